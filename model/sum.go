@@ -57,6 +57,18 @@ func (s *Sum) AddParts(small, large []float64) {
 	}
 }
 
+// AddTimes adds another sum n times, where n is below 2⁵³.
+func (s *Sum) AddTimes(other *Sum, n int64) {
+	add := func(parts, others []float64) []float64 {
+		for _, v := range others {
+			product := float64(v * float64(n)) // rounded here, and not fused with an addition
+			parts = addPart(addPart(parts, product), math.FMA(v, float64(n), -product))
+		}
+		return parts
+	}
+	s.small, s.large = add(s.small, other.small), add(s.large, other.large)
+}
+
 // Subtract takes another sum away.
 func (s *Sum) Subtract(other *Sum) {
 	for _, v := range other.small {

@@ -235,7 +235,7 @@ func (e *Service) run(
 	}
 	answer, err := m.merge(ctx, head, r.Plain)
 	if err == nil && p.snapshot.Features >= inventory.CheckedFeatures {
-		err = m.recount(ctx, p, s, scanOf)
+		err = m.recount(ctx, &recounter{plan: p, partial: r.Partial, scanOf: scanOf}, s)
 	}
 	if err == nil {
 		turn.Cost = render.PieceCost

@@ -3,7 +3,6 @@ package query
 import (
 	"cmp"
 	"context"
-	"errors"
 	"math"
 	"slices"
 	"time"
@@ -22,12 +21,10 @@ import (
 // both answers are about the same readings.
 
 const (
-	// mostRecounted is the most work that a question's recount may be, in readings.
-	mostRecounted = 100_000_000
+	// mostRecounted is the most work that a question's recount may be, in readings: about a minute of processor time.
+	mostRecounted = 2_000_000_000
 	// shareWork is the work for each share of a cell that a replica sends, in readings.
 	shareWork = 100
-	// zerosInOne is how many readings count as one in a cell of 0. Most such cells are idle, and a run of zeros is one term.
-	zerosInOne = 10
 )
 
 // recountRequest names some cells of a scan.
@@ -65,33 +62,57 @@ func (e *Service) serveDoubts(
 	})
 }
 
-// recount makes the complete cells of the merged series exact. A cell's bounds are true as they are, so it keeps them
-// if that is too much work, if there can never be room for it, or if one of its shards can no longer be read.
-// An overload passes, so it refuses the question: the same cell must not be exact at one asking and wide at the next.
-func (m *merger) recount(ctx context.Context, p *plan, s *scope, scanOf func(shards []int) *scanRequest) error {
-	if !slices.ContainsFunc(m.received.Groups, func(g subanswer.Group) bool { return subanswer.Rounded(g.Data) }) {
+// recount makes the complete cells of the merged series exact, or refuses the question: the same cell must not be
+// exact at one asking and wide at the next. A large question leaves out those whose value is not in doubt. It counts its
+// incomplete cells for that, so that late readings cannot make it larger.
+func (m *merger) recount(ctx context.Context, r *recounter, s *scope) error {
+	if !m.anyRounded() {
 		return nil
 	}
-	r := &recounter{plan: p, spread: m.spreadOf(s), scanOf: scanOf, held: m.Account.Open(ctx, m.turn.Client)}
-	if err := m.settleWhole(ctx, r); err != nil {
+	r.spread, r.held = m.spreadOf(s), m.Account.Open(ctx, m.turn.Client)
+	if err := m.settleWhole(ctx, r); err != nil && !wire.HasCode(err, wire.CodeTooLarge) || !m.anyRounded() {
 		return err
 	}
-	doubts, work, all, err := m.doubts(r.spread, func(c *doubted) (int64, bool) { return c.work(), true })
-	if err == nil && !all {
-		doubts, work, _, err = m.doubts(r.spread, func(c *doubted) (int64, bool) { return c.work(), c.Cancelled() })
+	every := func(*doubted) bool { return true }
+	most, err := m.weigh(r.spread, true, every)
+	if err != nil {
+		return err
 	}
+	if most <= mostRecounted {
+		if err = m.recountSome(ctx, r, every); !wire.HasCode(err, wire.CodeTooLarge) {
+			return err
+		}
+	}
+	if err = m.recountSome(ctx, r, (*doubted).Cancelled); wire.HasCode(err, wire.CodeTooLarge) {
+		return wire.TooLargef("positive and negative readings cancel in some cells, so they must be added up again without rounding, "+
+			"and that is too much for one question (%v): select fewer sources, or shorten the range", err)
+	}
+	return err
+}
+
+func (m *merger) anyRounded() bool {
+	return slices.ContainsFunc(m.received.Groups, func(g subanswer.Group) bool { return subanswer.Rounded(g.Data) })
+}
+
+func (m *merger) recountSome(ctx context.Context, r *recounter, wanted func(*doubted) bool) error {
+	doubts, work, err := m.doubts(r.spread, wanted)
 	if len(doubts) == 0 || err != nil {
 		return err
+	}
+	if work > mostRecounted {
+		return wire.TooLargef("about %d readings, limit %d", work, int64(mostRecounted))
 	}
 	return m.askAgain(ctx, r, methodRecount, doubts, work, func(parts []subanswer.Group) error { return m.mend(ctx, parts, r.held) })
 }
 
 // recounter is what it takes to ask the replicas about a question's cells.
 type recounter struct {
-	plan   *plan
-	spread spread
-	scanOf func(shards []int) *scanRequest
-	held   *memory.Reservation
+	plan *plan
+	// partial lets a group keep its bounds, which are true, if one of its shards can no longer be read.
+	partial bool
+	spread  spread
+	scanOf  func(shards []int) *scanRequest
+	held    *memory.Reservation
 }
 
 // askAgain asks the replicas about some cells, and hands on the shares of the groups for which every shard answered.
@@ -110,14 +131,11 @@ func (m *merger) askAgain(
 	call.final, call.homeBonus = true, pageBonus
 	call.body = func(shards []int) message { return &recountRequest{doubts, *r.scanOf(shards)} }
 	defer r.held.Release()
-	parts, err := m.gatherParts(ctx, call, r.spread, r.held)
-	if err == nil {
-		err = use(parts)
+	parts, err := m.gatherParts(ctx, call, r)
+	if err != nil {
+		return err
 	}
-	if refusal := (*wire.Error)(nil); errors.As(err, &refusal) && refusal.Code != wire.CodeInternal && refusal.Code != wire.CodeOverloaded {
-		return ctx.Err()
-	}
-	return err
+	return use(parts)
 }
 
 // spread returns, for the group that has some machine, its number of sources on each shard.
@@ -141,17 +159,17 @@ func (m *merger) spreadOf(s *scope) spread {
 }
 
 // gatherParts runs a recount's call. It returns the shares of the groups for which every shard answered.
-func (m *merger) gatherParts(ctx context.Context, call *call, spread spread, held *memory.Reservation) ([]subanswer.Group, error) {
-	call.intake = &intake{account: m.Account, held: held}
+func (m *merger) gatherParts(ctx context.Context, call *call, r *recounter) ([]subanswer.Group, error) {
+	call.intake = &intake{account: m.Account, held: r.held}
 	got := call.run(ctx)
 	lacking, shares := -call.intake.close(), 0
-	if err := got.failure(true); err != nil {
+	if err := got.failure(r.partial); err != nil {
 		return nil, err
 	}
 	for _, reply := range got.replies {
 		lacking, shares = lacking+int64(len(reply)), shares+subanswer.CountShares(reply)
 	}
-	if err := held.TryGrow(max(lacking, 0) + int64(shares)*int64(unsafe.Sizeof(subanswer.Group{}))); err != nil {
+	if err := r.held.TryGrow(max(lacking, 0) + int64(shares)*int64(unsafe.Sizeof(subanswer.Group{}))); err != nil {
 		return nil, err
 	}
 	parts := subanswer.Set{Groups: make([]subanswer.Group, 0, shares)}
@@ -161,7 +179,7 @@ func (m *merger) gatherParts(ctx context.Context, call *call, spread spread, hel
 		}
 	}
 	return slices.DeleteFunc(parts.Groups, func(g subanswer.Group) bool {
-		return slices.ContainsFunc(got.failed, func(shard int) bool { return spread(g.Machine)[shard] > 0 })
+		return slices.ContainsFunc(got.failed, func(shard int) bool { return r.spread(g.Machine)[shard] > 0 })
 	}), nil
 }
 
@@ -172,67 +190,71 @@ func (m *merger) readColumns(cells *wire.Series, g *subanswer.Group) error {
 	return nil
 }
 
-// doubted is a complete cell whose bounds differ.
+// doubted is a cell whose bounds differ.
 type doubted struct {
 	model.Figures
 	group  uint32 // the machine that names it
 	bucket int
-	// It has so many readings and sources, and the replicas send about so many shares of it.
-	stored, sources, shares int64
+	// It has so many readings and sources.
+	stored, sources int64
 }
 
-// work returns the work of recounting the cell. A level may be held from readings outside it, so each source counts.
-func (c *doubted) work() int64 {
-	least := c.sources + c.shares*shareWork
-	if c.Observed == 0 {
-		return least + c.stored/zerosInOne
-	}
-	return least + c.stored
+// doubts returns the wanted ones of the complete cells whose bounds differ, and the work of recounting them.
+func (m *merger) doubts(spread spread, wanted func(*doubted) bool) (doubts []recount.Doubt, work int64, err error) {
+	work, err = m.weigh(spread, false, func(c *doubted) bool {
+		if !wanted(c) {
+			return false
+		}
+		if len(doubts) == 0 || doubts[len(doubts)-1].Machine != c.group {
+			doubts = append(doubts, recount.Doubt{Machine: c.group})
+		}
+		d := &doubts[len(doubts)-1]
+		d.Buckets = append(d.Buckets, c.bucket)
+		return true
+	})
+	return doubts, work, err
 }
 
-// doubts returns those of the complete cells whose bounds differ that weigh wants, and the work that it gives for
-// them. It leaves out those that would take that past [mostRecounted], and tells whether it has all.
-func (m *merger) doubts(spread spread, weigh func(*doubted) (work int64, wanted bool)) (doubts []recount.Doubt, work int64, all bool, _ error) {
-	all = true
+// weigh visits the complete cells whose bounds differ, and perhaps the incomplete ones. It returns the work of recounting
+// those that the visitor takes. A reading counts once for all the buckets that are recounted together, and each
+// source counts in each, since a level may be held from readings outside it.
+func (m *merger) weigh(spread spread, incomplete bool, take func(*doubted) bool) (int64, error) {
 	var cells wire.Series
+	var work float64
 	var first uint32 // the machine that names the series in its first stretch
 	for k := range m.received.Groups {
 		g := &m.received.Groups[k]
 		if g.First == 0 {
 			first = g.Machine
 		}
-		if !subanswer.Rounded(g.Data) {
+		if !incomplete && !subanswer.Rounded(g.Data) {
 			continue
 		}
 		if err := m.readColumns(&cells, g); err != nil {
-			return nil, 0, false, err
+			return 0, err
 		}
-		c := doubted{group: first}
+		c, shares, taken, covered := doubted{group: first}, 0, 0, int64(0)
 		for _, sources := range spread(first) {
-			c.sources, c.shares = c.sources+int64(sources), c.shares+int64(scan.RecountShares(sources))
+			c.sources, shares = c.sources+int64(sources), shares+scan.RecountShares(sources)
 		}
 		for i, missing := range cells.Missing {
 			c.Figures = model.Figures{Observed: cells.Observed[i], Lower: cells.Lower[i], Upper: cells.Upper[i]}
-			if missing > 0 || !(c.Lower < c.Upper) {
-				continue
-			}
 			c.bucket, c.stored = int(g.First)+i, cells.Stored[i]
-			more, wanted := weigh(&c)
-			if !wanted {
+			if missing > 0 && !incomplete || missing == 0 && !(c.Lower < c.Upper) || !take(&c) {
 				continue
 			}
-			if work+more > mostRecounted {
-				all = false
-				continue
+			span := m.Bucket(c.bucket)
+			fresh := float64(span.To-max(span.From, covered)) / float64(span.Length())
+			work += fresh*(float64(c.stored)+float64(missing)) + float64(c.sources) + float64(shares*shareWork)
+			if m.Level && m.Then.Percent() > 0 { // it sorts the steps of its whole window
+				work += float64(c.stored / max(c.sources, 1))
 			}
-			if len(doubts) == 0 || doubts[len(doubts)-1].Machine != first {
-				doubts = append(doubts, recount.Doubt{Machine: first})
+			if taken, covered = taken+1, span.To; taken%scan.RecountedTogether == 0 {
+				covered = 0
 			}
-			d := &doubts[len(doubts)-1]
-			d.Buckets, work = append(d.Buckets, c.bucket), work+more
 		}
 	}
-	return doubts, work, all, nil
+	return int64(min(work, math.MaxInt64/2)), nil
 }
 
 // mend puts recounted cells into the series, given all their parts.
@@ -269,26 +291,36 @@ func (m *merger) mendStretch(ctx context.Context, g *subanswer.Group, parts []su
 	if err := m.readColumns(&cells, g); err != nil {
 		return err
 	}
+	var buckets []int
+	for _, part := range parts {
+		buckets = append(buckets, int(part.First))
+	}
 	var grown int64
 	defer func() { held.Shrink(grown) }()
-	for len(parts) > 0 && ctx.Err() == nil {
-		bucket := parts[0].First
-		cell := m.RecountCell(int(bucket))
-		for ; len(parts) > 0 && parts[0].First == bucket; parts = parts[1:] {
-			if err := cell.Receive(parts[0].Data); err != nil {
-				return internalError(err)
-			}
-			if more := int64(cell.Terms())*recount.TermBytes - grown; more > 0 {
-				if err := held.TryGrow(more); err != nil {
-					return err
+	for together := range scan.Together(slices.Compact(buckets)) {
+		empty := m.RecountCells(together, 0)
+		figures := recount.NewFigures(empty)
+		for k, bucket := range together {
+			cell := empty[k]
+			for ; len(parts) > 0 && int(parts[0].First) == bucket; parts = parts[1:] {
+				if err := cell.Receive(parts[0].Data); err != nil {
+					return internalError(err)
 				}
-				grown += more
+				if more := int64(cell.Terms())*recount.TermBytes + figures.Bytes() - grown; more > 0 {
+					if err := held.TryGrow(more); err != nil {
+						return err
+					}
+					grown += more
+				}
 			}
-		}
-		if v, i := cell.Figure(), bucket-g.First; math.Abs(v) <= math.MaxFloat64 {
-			cells.Observed[i], cells.Lower[i], cells.Upper[i] = v, v, v
+			if v, i := figures.Next(&cell), bucket-int(g.First); math.Abs(v) <= math.MaxFloat64 {
+				cells.Observed[i], cells.Lower[i], cells.Upper[i] = v, v, v
+			}
+			if err := ctx.Err(); err != nil {
+				return err
+			}
 		}
 	}
 	g.Data = subanswer.AppendColumns(nil, &cells)
-	return ctx.Err()
+	return nil
 }

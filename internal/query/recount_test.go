@@ -10,6 +10,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/base/facttest"
 	"github.com/lacuna-archive/lacuna/internal/base/goldentest"
+	"github.com/lacuna-archive/lacuna/internal/query/recount"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -125,6 +126,9 @@ func TestCompleteCellsAreExactWhereTermsCancel(t *testing.T) {
 				if rng.IntN(2) == 0 {
 					r.From, r.Step, r.Window = start+tick*rng.Int64N(6), pick(rng, 5*wire.Minute, 30*wire.Minute), pick(rng, 0, 5*wire.Minute, wire.Hour)
 				}
+				if round%4 > 1 && r.Window != 0 { // windows that overlap, and end between the beginnings of others
+					r.Step, r.Window = pick(rng, 5*wire.Minute, 15*wire.Minute), pick(rng, 20*wire.Minute, 125*wire.Minute)
+				}
 				for _, s := range c.nodes[round%5].answer(t, r, Binary).Series {
 					sources := slices.DeleteFunc(slices.Clone(tw.sources), func(source *twinSource) bool {
 						return slices.ContainsFunc(r.By, func(name string) bool { return source.Machine.Label(name) != s.Labels[name] })
@@ -174,13 +178,16 @@ func TestARecountKeepsItsBytes(t *testing.T) {
 	goldentest.Compare(t, "recount-request", "1", append([]byte(methodRecount), encode(request)...))
 	q := &request.Scan.Question
 	q.Reduction, q.Level, q.Then = model.Reduction{Across: model.AcrossSum}, true, model.ThenMax
-	sent, got := q.RecountCell(0), q.RecountCell(0)
-	sent.Span, sent.Start, got.Span = model.Span{From: 10, To: 20}, 10, model.Span{From: 10, To: 20}
+	q.Grid = model.Grid{Span: model.Span{From: 10, To: 20}, Step: 10, Width: 10, Buckets: 1}
+	cells := q.RecountCells([]int{0}, 0)
+	sent, got := cells[0], cells[0]
+	sent.Start = 10
 	for _, v := range []float64{1e300, 1e17, 0.5} {
 		sent.AddStretch(&model.Stretch{Span: sent.Span, Values: []float64{v}}, 10, sent.Span)
 		got.AddStretch(&model.Stretch{Span: sent.Span, Values: []float64{-math.Floor(v)}}, 10, sent.Span)
 	}
-	if err := got.Receive(goldentest.Compare(t, "recount", "1", sent.Append(nil))); err != nil || got.Figure() != 0.5 {
-		t.Errorf("got %v, %v", got.Figure(), err)
+	err := got.Receive(goldentest.Compare(t, "recount", "1", sent.Append(nil)))
+	if figure := recount.NewFigures(cells).Next(&got); err != nil || figure != 0.5 {
+		t.Errorf("got %v, %v", figure, err)
 	}
 }

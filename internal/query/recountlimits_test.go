@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -101,7 +102,7 @@ func cancellingPairs(t *testing.T) (c *testCluster, r Request, names []string) {
 
 func isAround(s *wire.Series, v float64) bool { return s.Lower[0] < v && v < s.Upper[0] }
 
-func TestAGroupThatLosesAShardBeforeItsRecountKeepsItsBounds(t *testing.T) {
+func TestAGroupThatLosesAShardBeforeItsRecountKeepsItsBoundsOnlyInAPartialAnswer(t *testing.T) {
 	for _, partial := range []bool{true, false} {
 		c, r, names := cancellingPairs(t)
 		lost := c.source(names[0]).Machine.Shard
@@ -116,14 +117,17 @@ func TestAGroupThatLosesAShardBeforeItsRecountKeepsItsBounds(t *testing.T) {
 			}
 			return serve()
 		})
-		r.Partial = partial
-		if a := c.nodes[0].answer(t, r, Binary); !isAround(&a.Series[0], 1) || !isExactly(&a.Series[1], 0, 1) {
-			t.Errorf("partial %v: got %+v", partial, a.Series)
+		if r.Partial = partial; !partial {
+			if _, err := c.nodes[0].Query(t.Context(), r, Binary); !wire.HasCode(err, wire.CodeUnavailable) {
+				t.Errorf("got %v", err)
+			}
+		} else if a := c.nodes[0].answer(t, r, Binary); !isAround(&a.Series[0], 1) || !isExactly(&a.Series[1], 0, 1) {
+			t.Errorf("got %+v", a.Series)
 		}
 	}
 }
 
-func TestARecountThatCanNeverFitLeavesTheBounds(t *testing.T) {
+func TestARecountThatCanNeverFitRefusesTheQuestion(t *testing.T) {
 	for name, around := range map[string]func(*recountRequest, func() ([]byte, error)) ([]byte, error){
 		"on the replicas": func(*recountRequest, func() ([]byte, error)) ([]byte, error) { return nil, wire.TooLargef("never") },
 		// Three such replies fit, but one does not once it is decoded.
@@ -139,10 +143,14 @@ func TestARecountThatCanNeverFitLeavesTheBounds(t *testing.T) {
 		c.aroundRecounts(around)
 		asked := c.nodes[0]
 		asked.Account = memory.NewAccount(12 << 20)
-		if a := asked.answer(t, r, Binary); !isAround(&a.Series[0], 1) || !isAround(&a.Series[1], 1) {
-			t.Errorf("%s: got %+v", name, a.Series)
+		if _, err := asked.Query(t.Context(), r, Binary); !isRefusedForCancelling(err) {
+			t.Errorf("%s: got %v", name, err)
 		}
 	}
+}
+
+func isRefusedForCancelling(err error) bool {
+	return wire.HasCode(err, wire.CodeTooLarge) && strings.Contains(err.Error(), "readings cancel")
 }
 
 func TestAnOverloadedRecountRefusesTheQuestion(t *testing.T) {
@@ -155,26 +163,52 @@ func TestAnOverloadedRecountRefusesTheQuestion(t *testing.T) {
 	}
 }
 
-// Each window has a day of readings, which cancel. All the windows have 1,244 million.
-func TestARecountIsLimitedHoweverWideTheBounds(t *testing.T) {
-	for rest, limit := range map[float64]int64{1: 100_000_000, 0: 1_000_000_000} {
-		c := newCluster(t, 3)
-		c.declare(held("m", "a", second, 1, math.Inf(-1), math.Inf(1)))
-		run := c.run("m", 1, 11*86400, 1e11+rest)
-		for i := 0; i < run.Len(); i += 2 {
-			run.Values[i] = -1e11
+// byTurns has a machine that reads -10^11, and then a little more than 10^11, each second for some days.
+func byTurns(t *testing.T, days int64, rest float64) *testCluster {
+	c := newCluster(t, 3)
+	c.declare(held("m", "a", second, 1, math.Inf(-1), math.Inf(1)))
+	run := c.run("m", 1, days*86400, 1e11+rest)
+	for i := 0; i < run.Len(); i += 2 {
+		run.Values[i] = -1e11
+	}
+	c.save(run)
+	return c
+}
+
+// Each window has a day of readings, which cancel. All the windows have 249 million.
+func TestWindowsThatOverlapShareTheirRecount(t *testing.T) {
+	c := byTurns(t, 3, 0.25)
+	for _, test := range []struct {
+		wire.Query
+		want float64
+	}{
+		{wire.Query{Over: "sum"}, 10800}, {wire.Query{Over: "avg", Across: "avg"}, 0.125},
+		{wire.Query{Then: "integral"}, 10800}, {wire.Query{Then: "avg"}, 0.125},
+	} {
+		r := hours(3 * 24)
+		r.Over, r.Then, r.Across, r.Step, r.Window = test.Over, test.Then, test.Across, wire.Minute, 24*wire.Hour
+		s := &c.nodes[0].answer(t, r, Binary).Series[0]
+		for i := range s.Observed {
+			if !isExactly(s, i, test.want) {
+				t.Fatalf("%+v: cell %d is from %v to %v", test.Query, i, s.Lower[i], s.Upper[i])
+			}
 		}
-		c.save(run)
-		var asked atomic.Int64
-		c.aroundRecounts(func(r *recountRequest, _ func() ([]byte, error)) ([]byte, error) {
-			asked.Store(int64(len(r.Doubts[0].Buckets)) * 86400)
+	}
+}
+
+// Windows of ten days at steps of 30 ms would take 2,800 passes, of 864,000 readings each.
+func TestALargeRecountIsRefusedUnlessNoValueIsInDoubt(t *testing.T) {
+	for rest, refused := range map[float64]bool{0.25: true, 1e5 + 0.25: false} {
+		c := byTurns(t, 11, rest)
+		c.aroundRecounts(func(*recountRequest, func() ([]byte, error)) ([]byte, error) {
+			t.Error("it was recounted")
 			return nil, wire.TooLargef("not in this test")
 		})
 		r := hours(11 * 24)
-		r.Over, r.Step, r.Window = "sum", wire.Minute, 24*wire.Hour
-		s := &c.nodes[0].answer(t, r, Binary).Series[0]
-		if !isAround(s, 43200*rest) || asked.Load() < limit/2 || asked.Load() > limit {
-			t.Errorf("%d readings were to be recounted, and the first cell is from %v to %v", asked.Load(), s.Lower[0], s.Upper[0])
+		r.Over, r.Step, r.Window = "sum", 30*wire.Millisecond, 240*wire.Hour
+		a, err := c.nodes[0].Answer(t.Context(), r)
+		if refused && !isRefusedForCancelling(err) || !refused && (err != nil || !isAround(&a.Series[0], 432000*rest)) {
+			t.Errorf("%v: got %v", rest, err)
 		}
 	}
 }

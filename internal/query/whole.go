@@ -13,32 +13,15 @@ import (
 
 // Whole readings give a cell a value that is a fraction with a limited denominator. If its bounds are too close for two
 // such fractions and have a whole number between them, that is its value. So before any recount, the replicas are
-// asked whether such cells have only whole readings. That looks at a reading once, however many windows it lies in.
+// asked whether such cells have only whole readings. That is quicker, and needs no memory.
 
 // checkedInOne is how many readings can be checked with the work of recounting one.
 const checkedInOne = 10
 
 // settleWhole makes those complete cells exact whose bounds leave whole readings only one value.
 func (m *merger) settleWhole(ctx context.Context, r *recounter) error {
-	var group uint32
-	var covered, spent int64 // the end of the group's last cell to check, and the work so far
-	doubts, work, _, err := m.doubts(r.spread, func(c *doubted) (int64, bool) {
-		if !m.pinned(c) {
-			return 0, false
-		}
-		span := m.Bucket(c.bucket)
-		if c.group != group {
-			group, covered = c.group, 0
-		}
-		fresh := float64(span.To-max(span.From, covered)) / float64(span.Length())
-		more := int64(fresh*float64(c.stored+c.sources))/checkedInOne + shareWork
-		if spent+more > mostRecounted {
-			return 0, false
-		}
-		covered, spent = span.To, spent+more
-		return more, true
-	})
-	if len(doubts) == 0 || err != nil {
+	doubts, work, err := m.doubts(r.spread, m.pinned)
+	if work /= checkedInOne; len(doubts) == 0 || work > mostRecounted || err != nil {
 		return err
 	}
 	return m.askAgain(ctx, r, methodWhole, doubts, work, func(parts []subanswer.Group) error {

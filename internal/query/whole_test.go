@@ -72,7 +72,9 @@ func TestALostShardDoesNotPassForWhole(t *testing.T) {
 		}
 		return serve()
 	})
-	if s := &c.nodes[0].answer(t, levelHours(1, "max"), Binary).Series[0]; !isAround(s, 1e-20) {
+	r := levelHours(1, "max")
+	r.Partial = true
+	if s := &c.nodes[0].answer(t, r, Binary).Series[0]; !isAround(s, 1e-20) {
 		t.Errorf("got %v to %v", s.Lower, s.Upper)
 	}
 }

@@ -1,6 +1,6 @@
 # The peak of an idle metric lost its values, or took minutes
 
-Scripts: `idle-peak-loses-its-values`, `recount-of-relayed-metric-takes-minutes`. Still open: `recount-limit-leaves-bounds`, `recount-of-fractions-is-slow`.
+Scripts: `idle-peak-loses-its-values`, `recount-of-relayed-metric-takes-minutes`.
 **Found by** a tester of [the recount's limits](recount-costs-too-much.md). No release had these faults.
 
 **How it showed.** Machines reported 0, and -1 once in 500 readings. Of 1,245 daily peaks of 1,000 such machines, 578 were 0 ± 2e-10, among them all
@@ -29,6 +29,5 @@ Both were sums over a sampled subquery of means, which is the shape of [an open 
 
 **Cost.** Fractions whose total may be whole take a third round trip. I did not measure that by itself.
 
-**What is left.** Fractions, sums of means, and whole numbers so large that their bounds are too wide still meet the limit, so a backlog can still take the value of such a point.
-The warning then blames missing readings. Small whole numbers meet it past a billion readings or a million cells in doubt. With -0.1 for -1, the second script takes 2.8 s for 0.11.
-Only the running sum was tried for those. Recounting the pieces that overlapping windows share, once each, would be the next step.
+**What was left.** Fractions, sums of means and very large whole numbers still met the limit. With -0.1 for -1, the second script took 2.8 s for 0.11.
+That has [its own fix](recount-limit-leaves-bounds.md).

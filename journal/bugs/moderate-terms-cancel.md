@@ -43,5 +43,5 @@ figures, also with one new node beside two old ones.
 
 That grew with the group, and has [a fix of its own](recount-costs-too-much.md).
 
-**What is left.** With over 100 million readings to recount, some cells keep their bounds.
+**What is left.** The recount has [a limit](recount-limit-leaves-bounds.md).
 Slack is 2^-42 of the negative terms. That is a thousand additions that all round the worst way, and no proof for any number.

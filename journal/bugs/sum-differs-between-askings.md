@@ -32,5 +32,8 @@ complete cell, and the script then held twice in two runs. But `level/site/83s` 
 complete cell is sure to be the same at the second asking, and its bounds would still move. So every ordinary question would cost twenty to fifty
 times as much, and the bug would remain. I did not keep it. Recounting only small questions would hide the script's case and no more.
 
+The recount has since become [quicker for windows that overlap](recount-limit-leaves-bounds.md). It still reads every reading, at 5 to 14 times the time of a plain
+total in those runs, and still cannot serve an incomplete cell. So I did not try again.
+
 **A way that is left.** Sums in two or three fixed bands of magnitude are exact in any order, and could run in vectors. Every kernel, the
 totals and the messages would have to carry them.

@@ -183,10 +183,13 @@ func (f filler) point(cells *wire.Series, i int) bounds.Point {
 // subquery, which is 0 while no source is on.
 func (p *plan) figuresOf(cells *wire.Series, i int) bounds.Point {
 	observed := cells.Observed[i]
-	cancelled := model.Figures{Observed: observed, Lower: cells.Lower[i], Upper: cells.Upper[i]}.Cancelled()
-	if cells.Missing[i] == 0 && !cancelled || p.observed {
-		if math.IsNaN(observed) {
+	figures := model.Figures{Observed: observed, Lower: cells.Lower[i], Upper: cells.Upper[i]}
+	if cells.Missing[i] == 0 && !figures.Cancelled() || p.observed {
+		switch {
+		case math.IsNaN(observed):
 			return bounds.Point{}
+		case !p.observed && figures.Lower < figures.Upper:
+			return bounds.Near(figures)
 		}
 		return bounds.Exactly(observed)
 	}

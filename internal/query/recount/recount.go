@@ -1,4 +1,4 @@
-// Package recount works out one complete cell from its readings, and rounds only the result. It serves the
+// Package recount works out complete cells from their readings, and rounds only the results. It serves the
 // few cells in which terms of both signs have all but cancelled, so that the usual sums may be far off.
 package recount
 
@@ -26,12 +26,17 @@ type Cell struct {
 	// Level tells that Then takes the place of Over.
 	Level bool
 	Then  model.Then
-	// Span is the bucket, and Start the earliest start of the sources.
-	Span  model.Span
-	Start int64
+	// Window is the time that decides the result. Span is the part of it that the cell gathers: all, unless it is in
+	// steps. It then leaves out what the cell before it has. Start is the earliest start of the sources.
+	Window, Span model.Span
+	Start        int64
 
 	// Levels that must meet in time are kept by the span for which they last. Other figures are kept by their weight.
 	terms map[model.Span]*term
+	// last is the term that was asked for last. Sources mostly need theirs in the same order.
+	last *term
+	// idle is the time of a level of 0 that is in no term yet, since the next may go on from it.
+	idle model.Span
 }
 
 // weight is the key of figures that count so many times, divided by a number.
@@ -42,30 +47,51 @@ type term struct {
 	count   int64
 	sum     model.Sum
 	extreme float64
+	key     model.Span
+	next    *term // that was asked for after it
 }
 
 func (c *Cell) picks() bool { return c.Across == model.AcrossMin || c.Across == model.AcrossMax }
 
 func (c *Cell) meansOverTime() bool { return c.Then == model.ThenAvg || c.Then == model.ThenIntegral }
 
-func (c *Cell) additive() bool { return c.Across == model.AcrossSum && c.meansOverTime() }
+// InSteps tells whether the sources must meet in time, so that the cell keeps each step of their levels.
+func (c *Cell) InSteps() bool { return c.Level && (c.Across != model.AcrossSum || !c.meansOverTime()) }
 
 func (c *Cell) term(key model.Span) *term {
+	switch last := c.last; {
+	case last == nil:
+		c.terms = map[model.Span]*term{}
+	case last.key == key:
+		return last
+	case last.next != nil && last.next.key == key:
+		c.last = last.next
+		return c.last
+	}
 	t := c.terms[key]
 	if t == nil {
-		if t = new(term); c.terms == nil {
-			c.terms = map[model.Span]*term{}
-		}
+		t = &term{key: key}
 		c.terms[key] = t
 	}
+	if c.last != nil {
+		c.last.next = t
+	}
+	c.last = t
 	return t
+}
+
+// Join adds the levels of another cell that is not in steps, as one term.
+func (c *Cell) Join(other *Cell) {
+	for key, t := range other.terms {
+		c.term(weight(1, 1)).sum.AddTimes(&t.sum, key.From)
+	}
 }
 
 // Terms returns the number of figures that the cell keeps apart. Each takes about [TermBytes].
 func (c *Cell) Terms() int { return len(c.terms) }
 
 // TermBytes is the memory of a term.
-const TermBytes = 200
+const TermBytes = 220
 
 func (c *Cell) add(t *term, v float64) {
 	if c.picks() {
@@ -93,25 +119,31 @@ type Machine struct {
 
 // Add adds readings.
 func (m *Machine) Add(over model.Over, run *model.Fact) {
-	switch first := m.count == 0; over {
-	case model.OverLast:
-		if first || run.Last() > m.latest {
-			m.latest, m.value = run.Last(), run.Values[run.Len()-1]
-		}
+	part := Machine{count: int64(run.Len()), latest: run.Last(), value: run.Values[run.Len()-1]}
+	switch over {
 	case model.OverMin:
-		if v := slices.Min(run.Values); first || v < m.value {
-			m.value = v
-		}
+		part.value = slices.Min(run.Values)
 	case model.OverMax:
-		if v := slices.Max(run.Values); first || v > m.value {
-			m.value = v
-		}
-	default:
+		part.value = slices.Max(run.Values)
+	case model.OverSum, model.OverAvg:
 		for _, v := range run.Values {
 			m.sum.Add(v)
 		}
 	}
-	m.count += int64(run.Len())
+	m.Join(over, &part)
+}
+
+// Join adds other readings of the machine.
+func (m *Machine) Join(over model.Over, other *Machine) {
+	if other.count == 0 {
+		return
+	}
+	if m.count == 0 || over == model.OverLast && other.latest > m.latest ||
+		over == model.OverMin && other.value < m.value || over == model.OverMax && other.value > m.value {
+		m.latest, m.value = other.latest, other.value
+	}
+	m.count += other.count
+	m.sum.AddParts(other.sum.Parts())
 }
 
 // AddMachine adds all that a machine has in the bucket of an over question.
@@ -131,42 +163,46 @@ func (c *Cell) AddMachine(m *Machine) {
 	}
 }
 
-// AddStretch adds what a source's stretch has within a window and the bucket.
+// AddStretch adds what a source's stretch has within a window and the cell's span.
 func (c *Cell) AddStretch(st *model.Stretch, period int64, window model.Span) {
-	in := st.Intersect(window).Intersect(c.Span)
-	if c.Then == model.ThenLast {
-		in.From = max(in.From, c.Span.To-1)
-	}
-	if in.Empty() || st.Values == nil && !st.Held {
-		return
-	}
-	if st.Values == nil {
-		c.add(c.term(c.keyOf(in)), st.Value)
-		return
-	}
-	var key model.Span
-	var t *term
-	for i := (in.From - st.From) / period; st.From+i*period < in.To; i++ {
-		from := st.From + i*period
-		for st.Values[i] == 0 && st.From+(i+1)*period < in.To && st.Values[i+1] == 0 { // most cells in doubt are idle
-			i++
+	switch in := st.Intersect(window).Intersect(c.Span); {
+	case in.Empty():
+	case st.Values != nil:
+		for i := (in.From - st.From) / period; st.From+i*period < in.To; i++ {
+			from := st.From + i*period
+			c.addLevel(model.Span{From: max(from, in.From), To: min(from+period, in.To)}, st.Values[i])
 		}
-		if next := c.keyOf(in.Intersect(model.Span{From: from, To: st.From + (i+1)*period})); next != key {
-			key, t = next, c.term(next)
-		}
-		c.add(t, st.Values[i])
+	case st.Held:
+		c.addLevel(in, st.Value)
 	}
 }
 
-func (c *Cell) keyOf(lasts model.Span) model.Span {
-	if c.additive() {
-		return weight(lasts.Length(), 1)
+// addLevel makes few terms of zeros, since most cells in doubt are idle.
+func (c *Cell) addLevel(lasts model.Span, v float64) {
+	switch {
+	case v == 0 && c.Across == model.AcrossSum:
+	case !c.InSteps():
+		c.add(c.term(weight(lasts.Length(), 1)), v)
+	case v != 0:
+		c.add(c.term(lasts), v)
+	case c.idle.To == lasts.From && !c.idle.Empty():
+		c.idle.To = lasts.To
+	default:
+		c.endIdle()
+		c.idle = lasts
 	}
-	return lasts
+}
+
+func (c *Cell) endIdle() {
+	if !c.idle.Empty() {
+		c.add(c.term(c.idle), 0)
+	}
+	c.idle = model.Span{}
 }
 
 // Append appends the cell for another node.
 func (c *Cell) Append(b []byte) []byte {
+	c.endIdle()
 	b = binary.AppendUvarint(b, uint64(c.Start))
 	for _, key := range slices.SortedFunc(maps.Keys(c.terms), compare) {
 		t := c.terms[key]
@@ -210,16 +246,13 @@ func (c *Cell) Receive(data []byte) error {
 	return r.Err()
 }
 
-// Figure returns the result of a cell that has its whole group, or NaN if there is none.
-func (c *Cell) Figure() float64 {
-	span := c.Span.Intersect(model.Span{From: c.Start, To: model.Forever})
+// figure returns the result of a cell that is not in steps.
+func (c *Cell) figure() float64 {
 	switch {
-	case len(c.terms) == 0 && (!c.Level || c.Across != model.AcrossSum || span.Empty()): // a level that adds up is 0 with none
+	case c.Level: // a level that adds up is 0 with no term
+		return c.overTime(c.weighed(), max(c.Span.Intersect(model.Span{From: c.Start, To: model.Forever}).Length(), 0))
+	case len(c.terms) == 0:
 		return math.NaN()
-	case c.Level && c.additive():
-		return c.overTime(span.Length())
-	case c.Level:
-		return c.reduce(span)
 	case c.picks():
 		return c.terms[weight(1, 1)].extreme
 	}
@@ -227,7 +260,7 @@ func (c *Cell) Figure() float64 {
 	for _, t := range c.terms {
 		machines += t.count
 	}
-	return c.weighed(c.divisor(machines))
+	return quotient(c.weighed(), c.divisor(machines))
 }
 
 // divisor returns what the sum of so many sources' figures is divided by.
@@ -238,51 +271,30 @@ func (c *Cell) divisor(sources int64) int64 {
 	return 1
 }
 
-// overTime returns the result, given that the terms are weighed by milliseconds, of which so many have a level.
-func (c *Cell) overTime(length int64) float64 {
-	if c.Then == model.ThenIntegral {
-		return c.weighed(1000)
+// overTime returns the result, given the sum of the levels of so many milliseconds.
+func (c *Cell) overTime(sum *big.Rat, length int64) float64 {
+	switch {
+	case length == 0:
+		return math.NaN()
+	case c.Then == model.ThenIntegral:
+		return quotient(sum, 1000)
 	}
-	return c.weighed(length)
+	return quotient(sum, length)
 }
 
-func (c *Cell) weighed(over int64) float64 {
+// weighed returns the sum of terms that are kept by their weight.
+func (c *Cell) weighed() *big.Rat {
 	sum := new(big.Rat)
 	for key, t := range c.terms {
 		share := t.sum.Rat()
 		sum.Add(sum, share.Mul(share, big.NewRat(key.From, key.To)))
 	}
-	f, _ := sum.Quo(sum, big.NewRat(over, 1)).Float64()
-	return f
+	return sum
 }
 
-// reduce combines the levels at each instant of a span, and then over time.
-func (c *Cell) reduce(span model.Span) float64 {
-	if c.Then == model.ThenLast {
-		span.From = span.To - 1
-	}
-	weighed := Cell{Then: c.Then}
-	var reducer model.Reducer
-	var length int64
-	reducer.Reset(c.Then, c.Span.Length())
-	c.eachStep(span, func(t *term, lasts int64) {
-		if t.count == 0 && c.Across != model.AcrossSum {
-			return
-		}
-		if length += lasts; c.picks() {
-			t.sum.Add(t.extreme)
-		}
-		if c.meansOverTime() {
-			weighed.term(weight(lasts, c.divisor(t.count))).sum.AddParts(t.sum.Parts())
-			return
-		}
-		v := t.sum.Over(c.divisor(t.count))
-		reducer.Add(model.Figures{Observed: v, Lower: v, Upper: v}, false, lasts)
-	})
-	if c.meansOverTime() {
-		return weighed.overTime(length)
-	}
-	return reducer.Figures().Observed
+func quotient(sum *big.Rat, over int64) float64 {
+	f, _ := sum.Quo(sum, big.NewRat(over, 1)).Float64()
+	return f
 }
 
 func compare(a, b model.Span) int {

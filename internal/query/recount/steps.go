@@ -9,38 +9,50 @@ import (
 	"github.com/lacuna-archive/lacuna/model"
 )
 
-// eachStep visits, in order, the parts of a span in which no level changes. It handles a term only when that comes
-// and when it goes, so its work does not grow with the number of terms that are present.
-func (c *Cell) eachStep(span model.Span, visit func(all *term, length int64)) {
-	coming := slices.SortedFunc(maps.Keys(c.terms), compare)
-	going := slices.SortedFunc(slices.Values(coming), func(a, b model.Span) int { return cmp.Compare(a.To, b.To) })
-	var all term
-	best := ranking{least: c.Across == model.AcrossMin}
+// steps goes through a cell's levels in order. It handles a term only when that comes and when it goes, so its work
+// does not grow with the number of terms that are present.
+type steps struct {
+	*Cell
+	coming, going []*term
+	all           term
+	best          ranking
+}
+
+func (c *Cell) steps() *steps {
+	c.endIdle()
+	s := &steps{Cell: c, best: ranking{least: c.Across == model.AcrossMin}}
+	s.coming = slices.SortedFunc(maps.Values(c.terms), func(a, b *term) int { return compare(a.key, b.key) })
+	s.going = slices.SortedFunc(slices.Values(s.coming), func(a, b *term) int { return cmp.Compare(a.key.To, b.key.To) })
+	return s
+}
+
+// each visits the parts of a span in which no level changes. Spans must come in order.
+func (s *steps) each(span model.Span, visit func(all *term, length int64)) {
 	for at := span.From; at < span.To; {
-		for ; len(coming) > 0 && coming[0].From <= at; coming = coming[1:] {
-			if t := c.terms[coming[0]]; c.picks() {
-				heap.Push(&best, candidate{t.extreme, coming[0].To})
+		for ; len(s.coming) > 0 && s.coming[0].key.From <= at; s.coming = s.coming[1:] {
+			if t := s.coming[0]; s.picks() {
+				heap.Push(&s.best, candidate{t.extreme, t.key.To})
 			} else {
-				c.join(&all, t)
+				s.join(&s.all, t)
 			}
 		}
-		for ; len(going) > 0 && going[0].To <= at; going = going[1:] {
-			if t := c.terms[going[0]]; !c.picks() {
-				all.count -= t.count
-				all.sum.Subtract(&t.sum)
+		for ; len(s.going) > 0 && s.going[0].key.To <= at; s.going = s.going[1:] {
+			if t := s.going[0]; !s.picks() {
+				s.all.count -= t.count
+				s.all.sum.Subtract(&t.sum)
 			}
 		}
-		if c.picks() {
-			all = best.at(at)
+		if s.picks() {
+			s.all = s.best.at(at)
 		}
 		end := span.To
-		if len(coming) > 0 {
-			end = min(end, coming[0].From)
+		if len(s.coming) > 0 {
+			end = min(end, s.coming[0].key.From)
 		}
-		if len(going) > 0 {
-			end = min(end, going[0].To)
+		if len(s.going) > 0 {
+			end = min(end, s.going[0].key.To)
 		}
-		visit(&all, end-at)
+		visit(&s.all, end-at)
 		at = end
 	}
 }

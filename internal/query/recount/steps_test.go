@@ -20,11 +20,14 @@ func TestManyLevelsThatOverlapAreReduced(t *testing.T) {
 		{model.AcrossMin, model.ThenMax, n - 0.5},
 		{model.AcrossMax, model.ThenMin, 0.5},
 	} {
-		c := Cell{Reduction: model.Reduction{Across: test.across}, Level: true, Then: test.then, Span: model.Span{To: 2 * n}}
+		c := Cell{Reduction: model.Reduction{Across: test.across}, Level: true, Then: test.then, Window: model.Span{To: 2 * n}}
+		if c.Span = c.Window; test.then == model.ThenLast {
+			c.Window.From = c.Window.To - 1
+		}
 		for i := range int64(n) {
 			c.AddStretch(&model.Stretch{Span: model.Span{From: i, To: i + n}, Held: true, Value: float64(i) + 0.5}, 1, c.Span)
 		}
-		if got := c.Figure(); got != test.want {
+		if got := NewFigures([]Cell{c}).Next(&c); got != test.want {
 			t.Errorf("%+v: got %v", test, got)
 		}
 	}

@@ -3,6 +3,7 @@ package scan
 import (
 	"cmp"
 	"context"
+	"iter"
 	"maps"
 	"slices"
 	"time"
@@ -17,8 +18,8 @@ import (
 // RecountCost is the rough processor time for recounting a reading.
 const RecountCost = 15 * time.Nanosecond
 
-// recountedTogether is the most buckets of a group that are recounted in one pass over its sources.
-const recountedTogether = 1024
+// RecountedTogether is the most buckets of a group that share one pass over its sources.
+const RecountedTogether = 1024
 
 // RecountShares returns about how many shares of a cell a replica writes, for so many sources of one shard.
 func RecountShares(sources int) int { return (sources-1)/pageSources + 1 }
@@ -26,6 +27,8 @@ func RecountShares(sources int) int { return (sources-1)/pageSources + 1 }
 // batch is all the terms that some machines of one shard have in a group, and some of its cells that are in doubt.
 type batch struct {
 	recount.Doubt
+	// covered is where the bucket before them ends, if they are recounted together with it.
+	covered int64
 	shard   Shard
 	sources []inventory.Source
 }
@@ -33,12 +36,12 @@ type batch struct {
 // Recount is [Scanner.Scan] for some complete cells. Its subanswer has [recount.Cell]s in place of stretches.
 func (sc *Scanner) Recount(ctx context.Context, q *Question, in *Input, doubts []recount.Doubt) ([]byte, error) {
 	s := &scan{Question: q, Input: in}
-	return sc.runBatches(ctx, s, doubts, q.Width, func(w *worker, b *batch) error { return s.recount(ctx, w, b) })
+	return sc.runBatches(ctx, s, doubts, func(w *worker, b *batch) error { return s.recount(ctx, w, b) })
 }
 
-// runBatches divides some doubts into batches and runs those. Each bucket is expected to take so many milliseconds of readings.
-func (sc *Scanner) runBatches(ctx context.Context, s *scan, doubts []recount.Doubt, width int64, run func(*worker, *batch) error) ([]byte, error) {
-	tasks, cost := s.divideDoubts(doubts, width)
+// runBatches divides some doubts into batches and runs those.
+func (sc *Scanner) runBatches(ctx context.Context, s *scan, doubts []recount.Doubt, run func(*worker, *batch) error) ([]byte, error) {
+	tasks, cost := s.divideDoubts(doubts)
 	return sc.runTasks(ctx, s, &reply{prefix: s.Prefix}, len(tasks), cost, func(i int, w *worker) error {
 		for _, b := range tasks[i] {
 			if err := run(w, &b); err != nil {
@@ -50,7 +53,7 @@ func (sc *Scanner) runBatches(ctx context.Context, s *scan, doubts []recount.Dou
 }
 
 // divideDoubts returns the batches of each task, and their expected cost.
-func (s *scan) divideDoubts(doubts []recount.Doubt, width int64) (tasks [][]batch, total time.Duration) {
+func (s *scan) divideDoubts(doubts []recount.Doubt) (tasks [][]batch, total time.Duration) {
 	type place struct{ doubt, shard int }
 	byKey, machines := map[string]int{}, map[place]map[string][]inventory.Source{}
 	for i, d := range doubts {
@@ -70,27 +73,76 @@ func (s *scan) divideDoubts(doubts []recount.Doubt, width int64) (tasks [][]batc
 	}
 	spent := maxTaskCost
 	for at, byName := range machines {
-		d := doubts[at.doubt]
 		all := slices.SortedFunc(maps.Values(byName), func(a, b []inventory.Source) int { return byID(a[0], b[0]) })
-		for d.Buckets = range slices.Chunk(doubts[at.doubt].Buckets, recountedTogether) {
-			slots := float64(len(d.Buckets)) * float64(min(width, s.To-s.From)) / float64(max(all[0][0].Period, finestPace))
-			each := 100*sourceCost + time.Duration(min(slots, 1e9))*RecountCost
-			for some := range slices.Chunk(all, min(int(maxTaskCost/each)+1, pageSources)) {
+		for buckets := range Together(doubts[at.doubt].Buckets) {
+			s.eachBatch(buckets, all, func(b batch, cost time.Duration) {
 				if spent >= maxTaskCost {
 					tasks, spent = append(tasks, nil), 0
 				}
-				last, cost := &tasks[len(tasks)-1], time.Duration(len(some))*each
-				*last = append(*last, batch{d, s.Shards[at.shard], inStoreOrder(slices.Concat(some...))})
+				b.Machine, b.shard = doubts[at.doubt].Machine, s.Shards[at.shard]
+				tasks[len(tasks)-1] = append(tasks[len(tasks)-1], b)
 				spent, total = spent+cost, total+cost
-			}
+			})
 		}
 	}
 	return tasks, total
 }
 
-// RecountCell returns a bucket's cell, with no source.
-func (q *Question) RecountCell(bucket int) recount.Cell {
-	return recount.Cell{Reduction: q.Reduction, Level: q.Level, Then: q.Then, Span: q.Bucket(bucket), Start: model.Forever}
+// eachBatch divides the work on some buckets and machines. Cells in steps are divided by time first, since each batch
+// writes all the steps of its time.
+func (s *scan) eachBatch(buckets []int, machines [][]inventory.Source, visit func(batch, time.Duration)) {
+	inSteps, pace := new(s.recountCell()).InSteps(), max(machines[0][0].Period, finestPace)
+	for covered := int64(0); len(buckets) > 0; {
+		b, n, each := batch{covered: covered}, 0, 100*sourceCost
+		for ; n < len(buckets) && (n == 0 || !inSteps || each*time.Duration(min(len(machines), pageSources)) < maxTaskCost); n++ {
+			window := s.Bucket(buckets[n])
+			each += time.Duration(min((window.To-max(window.From, covered))/pace+1, 1e9)) * RecountCost
+			covered = window.To
+		}
+		together := pageSources
+		if !inSteps {
+			together = min(int(maxTaskCost/each)+1, pageSources)
+		}
+		b.Buckets, buckets = buckets[:n], buckets[n:]
+		for some := range slices.Chunk(machines, together) {
+			b.sources = inStoreOrder(slices.Concat(some...))
+			visit(b, time.Duration(len(some))*each)
+		}
+	}
+}
+
+// Together yields those of a group's doubted buckets that are recounted together. They lie in one stretch.
+func Together(buckets []int) iter.Seq[[]int] {
+	return func(yield func([]int) bool) {
+		for len(buckets) > 0 {
+			n, _ := slices.BinarySearch(buckets, (buckets[0]/subanswer.Stretch+1)*subanswer.Stretch)
+			if n = min(n, RecountedTogether); !yield(buckets[:n]) {
+				return
+			}
+			buckets = buckets[n:]
+		}
+	}
+}
+
+func (q *Question) recountCell() recount.Cell {
+	return recount.Cell{Reduction: q.Reduction, Level: q.Level, Then: q.Then, Start: model.Forever}
+}
+
+// RecountCells returns the cells of some buckets that are recounted together, with no source. The bucket before them
+// ends at a time, which is 0 if there is none.
+func (q *Question) RecountCells(buckets []int, covered int64) []recount.Cell {
+	cells := make([]recount.Cell, len(buckets))
+	for i, bucket := range buckets {
+		c := &cells[i]
+		*c = q.recountCell()
+		if c.Window = q.Bucket(bucket); q.Level && q.Then == model.ThenLast {
+			c.Window.From = c.Window.To - 1
+		}
+		if c.Span = c.Window; c.InSteps() {
+			c.Span.From, covered = max(c.Span.From, covered), c.Span.To
+		}
+	}
+	return cells
 }
 
 // cellList is cells of one question, in order.
@@ -106,6 +158,9 @@ func (l cellList) overlapping(s model.Span) (i, j int) {
 // spans returns the time of the cells. Those that are near each other are quicker to read together.
 func (l cellList) spans() (spans []model.Span) {
 	for i := range l {
+		if l[i].Span.Empty() {
+			continue
+		}
 		if n := len(spans); n > 0 && l[i].Span.From <= spans[n-1].To+model.Hour {
 			spans[n-1].To = l[i].Span.To
 		} else {
@@ -117,11 +172,20 @@ func (l cellList) spans() (spans []model.Span) {
 
 // cellsOf returns a batch's cells, still empty.
 func (s *scan) cellsOf(b *batch) cellList {
-	cells := make(cellList, len(b.Buckets))
+	cells := s.RecountCells(b.Buckets, b.covered)
 	start := slices.MinFunc(b.sources, func(a, b inventory.Source) int { return cmp.Compare(a.Start, b.Start) }).Start
-	for i, bucket := range b.Buckets {
-		cells[i] = s.RecountCell(bucket)
+	for i := range cells {
 		cells[i].Start = start
+	}
+	return cells
+}
+
+// cellsOfPanes returns an empty cell for each pane.
+func (s *scan) cellsOfPanes(p *recount.Panes) cellList {
+	cells := make(cellList, len(p.Spans))
+	for i, span := range p.Spans {
+		cells[i] = s.recountCell()
+		cells[i].Span = span
 	}
 	return cells
 }
@@ -129,8 +193,10 @@ func (s *scan) cellsOf(b *batch) cellList {
 // recount writes a batch's cells.
 func (s *scan) recount(ctx context.Context, w *worker, b *batch) error {
 	cells, add := s.cellsOf(b), s.recountOver
-	if s.Level {
+	if cells[0].InSteps() {
 		add = s.recountLevels
+	} else if s.Level {
+		add = s.recountAreas
 	}
 	if err := add(ctx, w, b, cells); err != nil {
 		return err
@@ -141,6 +207,21 @@ func (s *scan) recount(ctx context.Context, w *worker, b *batch) error {
 	if int64(len(w.out)) > s.MaxBytes {
 		return ErrTooLarge
 	}
+	return nil
+}
+
+// recountAreas is for levels that add up over time.
+func (s *scan) recountAreas(ctx context.Context, w *worker, b *batch, cells cellList) error {
+	panes := recount.PanesOf(cells)
+	parts := s.cellsOfPanes(&panes)
+	if err := s.recountLevels(ctx, w, b, parts); err != nil {
+		return err
+	}
+	recount.Slide(&panes, parts, (*recount.Cell).Join, func(i int, pieces ...*recount.Cell) {
+		for _, piece := range pieces {
+			cells[i].Join(piece)
+		}
+	})
 	return nil
 }
 
@@ -184,32 +265,38 @@ func (s *scan) recountOver(ctx context.Context, w *worker, b *batch, cells cellL
 		return err
 	}
 	defer w.close()
-	rows := map[string][]recount.Machine{}
+	panes := recount.PanesOf(cells)
+	parts, rows := s.cellsOfPanes(&panes), map[string][]recount.Machine{}
 	add := func(source int, run *model.Fact) {
 		name := w.sources[source].Machine.Name
 		if rows[name] == nil {
-			rows[name] = make([]recount.Machine, len(cells))
+			rows[name] = make([]recount.Machine, len(parts))
 		}
 		row := rows[name]
-		for i, j := cells.overlapping(model.Span{From: run.Time, To: run.Last() + 1}); i < j; i++ {
-			if within, ok := run.Within(cells[i].Span); ok {
+		for i, j := parts.overlapping(model.Span{From: run.Time, To: run.Last() + 1}); i < j; i++ {
+			if within, ok := run.Within(parts[i].Span); ok {
 				row[i].Add(s.Over, &within)
 			}
 		}
 	}
 	var series tile.Series
 	days := w.reader.Days()
-	for _, span := range cells.spans() {
+	for _, span := range parts.spans() {
 		for _, day := range days {
 			if err := w.eachRun(ctx, &series, span.Intersect(model.Span{From: day, To: day + model.Day}), add); err != nil {
 				return err
 			}
 		}
 	}
+	join := func(into, part *recount.Machine) { into.Join(s.Over, part) }
 	for _, row := range rows {
-		for i := range row {
-			cells[i].AddMachine(&row[i])
-		}
+		recount.Slide(&panes, row, join, func(i int, pieces ...*recount.Machine) {
+			var whole recount.Machine
+			for _, piece := range pieces {
+				join(&whole, piece)
+			}
+			cells[i].AddMachine(&whole)
+		})
 	}
 	return nil
 }

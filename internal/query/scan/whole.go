@@ -21,7 +21,7 @@ func isFraction(v float64) bool { return v != math.Trunc(v) }
 // whole numbers in some of its cells.
 func (sc *Scanner) CheckWhole(ctx context.Context, q *Question, in *Input, doubts []recount.Doubt) ([]byte, error) {
 	s := &scan{Question: q, Input: in}
-	return sc.runBatches(ctx, s, doubts, min(q.Step, q.Width), func(w *worker, b *batch) error {
+	return sc.runBatches(ctx, s, doubts, func(w *worker, b *batch) error {
 		find := s.findFractionOver
 		if s.Level {
 			find = s.findFractionInLevels

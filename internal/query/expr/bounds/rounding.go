@@ -46,6 +46,11 @@ func (p Point) Rounded() Point {
 	return p.losing(p.lost.below()+model.LostOfSum(p.Lower), p.lost.above()+model.LostOfSum(p.Upper))
 }
 
+// Near returns a point with a value whose bounds allow for its rounding.
+func Near(f model.Figures) Point {
+	return Exactly(f.Observed).losing((f.Observed-f.Lower)/margin, (f.Upper-f.Observed)/margin)
+}
+
 // Outer returns the point with bounds that allow for what was lost, where that is more than their tolerance.
 func (p Point) Outer() Point {
 	if p.lost == 0 {
