@@ -22,8 +22,11 @@ Asking the replicas for exact sums whenever two totals are nearly equal reads ev
 **Tests.** `TestBoundsHoldWhatIsLeftOfSumsThatCancel` compares 16 shapes with fractions, and failed before. `TestTheWarningForSumsThatCancelNamesThem` is for the warning.
 `TestOrdinaryDifferencesOfSumsKeepTheirValues` guards the neighbours. `TestSumsOfTermsThatCancel` compares a point's outer bounds, since the point has a new field.
 
+I then compared 22 expressions on three kinds of data with the program before, and no point lost its value. But my first version let the loss of an upper bound of 10^13
+lower a deviation's or a quantile's lower bound by 37. `TestEachBoundCarriesItsOwnLoss` failed on that.
+
 **Cost.** A complete difference of nearly equal totals has bounds that differ a little, beside its value: about ±40 for each total of 10^13. An operator
-over sums is worked out twice for each point, and a subquery's window is read once more. I did not measure that.
+over sums is worked out twice for each point, and a subquery's window is read once more. In that comparison, on a busy machine, those expressions took up to about twice as long.
 
 **What is left.** A total under 2^23 that comes to a multiple of 1/1024 counts as exact, or else 5 − 5 would have bounds that differ. It may yet have lost
 about 1e-9, as 1,000 + 1e-14 has. The figure cannot tell, and only the readings could.

@@ -2,6 +2,7 @@ package bounds
 
 import (
 	"math"
+	"slices"
 
 	"github.com/lacuna-archive/lacuna/model"
 )
@@ -75,10 +76,10 @@ func (p Point) moved(below, above float64) Point {
 	}
 	lower, upper := p.Lower, p.Upper
 	if below > 0 {
-		lower = math.Nextafter(lower-below, -inf)
+		lower = min(lower-below, math.Nextafter(lower, -inf))
 	}
 	if above > 0 {
-		upper = math.Nextafter(upper+above, inf)
+		upper = max(upper+above, math.Nextafter(upper, inf))
 	}
 	return p.within(lower, upper, p.MayBeNaN)
 }
@@ -155,7 +156,8 @@ func (carry carrier) around(reduce Aggregation) Aggregation {
 	return func(points []Point) Point { return carry(reduce(points), points) }
 }
 
-// losses sums up what some points have lost, and their greatest size.
+// losses sums up what some points have lost, and their greatest size. most is what one may lack where it cancels with
+// another. Of bounds that are far apart, that goes by the smaller: the other point's is then as large as the greater.
 type losses struct{ below, above, most, size, certain float64 }
 
 func lossesOf(points []Point) (all losses) {
@@ -169,14 +171,18 @@ func lossesOf(points []Point) (all losses) {
 		}
 		below, above := p.lost.below(), p.lost.above()
 		all.below, all.above = all.below+below, all.above+above
-		all.most, all.size = max(all.most, below, above), max(all.size, p.magnitude())
+		if all.size = max(all.size, p.magnitude()); p.Known() || p.isInfinite() {
+			all.most = max(all.most, below, above)
+		} else {
+			all.most = max(all.most, min(below, above))
+		}
 	}
 	return all
 }
 
 func carrySum(r Point, points []Point) Point {
 	all := lossesOf(points)
-	for i := 0; i < len(points) && all.most > 0 && all.most < inf; i++ {
+	for i := 0; i < len(points) && all.below+all.above > 0; i++ {
 		if p := &points[i]; p.Presence == Possible { // then 0 may stand in for a bound
 			all.below -= min(max(p.Lower, 0), p.lost.below())
 			all.above -= min(max(-p.Upper, 0), p.lost.above())
@@ -232,21 +238,28 @@ func distance(a, b float64) float64 {
 
 // carryQuantile is carryPick for a result that may lie between two points.
 func carryQuantile(r Point, points []Point) Point {
-	before, after := Exactly(-inf), Exactly(inf)
-	for _, p := range points {
-		if p.Presence != Absent && p.Lower <= r.Lower && p.Lower > before.Lower {
-			before = p
-		}
-		if p.Presence != Absent && p.Upper >= r.Upper && p.Upper < after.Upper {
-			after = p
-		}
-	}
 	r = carryPick(r, points)
-	between := 0.0
-	if before.Lower < r.Lower && r.Upper < after.Upper {
-		between = lossesOf([]Point{before, after}).most
+	if !slices.ContainsFunc(points, Point.HasLost) {
+		return r
 	}
-	return r.losing(max(r.lost.below(), between), max(r.lost.above(), between))
+	below := lostAround(r.Lower, points, func(p *Point) (float64, float64) { return p.Lower, p.lost.below() })
+	above := lostAround(r.Upper, points, func(p *Point) (float64, float64) { return p.Upper, p.lost.above() })
+	return r.losing(max(r.lost.below(), below), max(r.lost.above(), above))
+}
+
+// lostAround returns the most that one bound has lost in the two points whose bound is next to a figure.
+func lostAround(figure float64, points []Point, bound func(*Point) (v, lost float64)) float64 {
+	before, after, lostBefore, lostAfter := -inf, inf, 0.0, 0.0
+	for i := range points {
+		v, lost := bound(&points[i])
+		if points[i].Presence != Absent && v <= figure && v > before {
+			before, lostBefore = v, lost
+		}
+		if points[i].Presence != Absent && v >= figure && v < after {
+			after, lostAfter = v, lost
+		}
+	}
+	return max(lostBefore, lostAfter)
 }
 
 // carryChange is for the change between points of a window, which Prometheus may extrapolate about three times.

@@ -22,4 +22,10 @@ func TestEachBoundCarriesItsOwnLoss(t *testing.T) {
 	if got := Operators["-"](Exactly(1e17), total).Outer(); !(got.Lower < -16) || got.Upper != 1e17 {
 		t.Errorf("the rest is %+v", got)
 	}
+	points := []Point{Exactly(1.5), Exactly(2.5), total, total}
+	for name, p := range map[string]Point{"stddev": Aggregations["stddev"](points), "quantile": Quantile(Exactly(0.5), points)} {
+		if got := p.Outer(); got.Lower != p.Lower {
+			t.Errorf("the lower bound of %s moved from %v to %v", name, p.Lower, got.Lower)
+		}
+	}
 }
