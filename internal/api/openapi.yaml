@@ -952,6 +952,7 @@ components:
       properties:
         retention: {type: string, description: "A duration, or forever."}
         warnings: {$ref: "#/components/schemas/Names"}
+        former_holds: {type: boolean, description: "The archive keeps former_hold and unaware. It does not until its upgrade from the first version has ended."}
         cell_label: {type: string, description: "The label that chooses a machine's cell, if there are cells."}
         cells:
           type: array

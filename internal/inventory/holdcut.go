@@ -30,14 +30,14 @@ var unawareness = spanList{field: "unaware", verb: "doubt", ahead: true, get: (*
 
 // noteFormerHold gives a stream of some term the former hold that it has from the source before it. No producer can
 // have gone by a term that is declared in the same change. A whole entry for a term in the past, such as a listing's,
-// says itself what former holds it has.
+// says itself what former holds it has. Neither is so of the first version's restore, which knows of no former holds.
 func (e *entry) noteFormerHold(m *Machine, s *Stream, before Source, hold int64) {
 	former := before.FormerHold
-	if before.Machine.ID != 0 {
+	if before.Machine.ID != 0 || e.restoring {
 		former = before.longestHold()
 	}
-	listed := m.Since < e.now && e.in.Site != "" && e.in.Streams[e.metricName(s.Metric)].Period != 0
-	if s.FormerHold = 0; former > max(hold, s.Period) && !listed && !e.restoring && e.base.Features >= CheckedFeatures {
+	listed := !e.restoring && m.Since < e.now && e.in.Site != "" && e.in.Streams[e.metricName(s.Metric)].Period != 0
+	if s.FormerHold = 0; former > max(hold, s.Period) && !listed && e.base.Features >= CheckedFeatures {
 		s.FormerHold = former
 	}
 }
@@ -84,7 +84,7 @@ func (s *Stream) doubts(span model.Span) bool {
 const unawareGrowth = 3
 
 // NewlyUnaware returns what must be declared unaware before facts are saved that state no hold, given the holes that
-// they touch and their [Stream.Claimable] time. A gap goes in whole, so that its count only falls from then on.
+// they touch and their [Stream.Claimable] time. A gap goes in whole, so that it needs one declaration.
 func (s *Stream) NewlyUnaware(holes []model.Hole, claimable model.Span, horizon int64) (spans []model.Span) {
 	for _, hole := range holes {
 		whole := hole.Span().Intersect(model.Span{From: horizon, To: s.End})

@@ -1,6 +1,7 @@
 package inventory
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/lacuna-archive/lacuna/model"
@@ -11,8 +12,9 @@ func TestAnUpgradeGivesEarlierTermsTheirFormerHolds(t *testing.T) {
 	s := founded("a", "b", "c")
 	s.Features = FirstFeatures
 	holds := map[string][]wire.Duration{
-		"cut":   {wire.Minute, wire.Second, 2 * wire.Second, wire.Hour},
-		"grown": {wire.Second, wire.Minute},
+		"cut":     {wire.Minute, wire.Second, 2 * wire.Second, wire.Hour},
+		"grown":   {wire.Second, wire.Minute},
+		"planned": {wire.Minute, wire.Minute, wire.Minute, wire.Second},
 	}
 	for name, lengths := range holds {
 		for i, hold := range lengths {
@@ -25,14 +27,25 @@ func TestAnUpgradeGivesEarlierTermsTheirFormerHolds(t *testing.T) {
 			s = declaredInTurn(t, s, m)
 		}
 	}
-	next := s.Apply(s.SwitchOn(CheckedFeatures))
+	next := s.Apply(s.SwitchOn(CheckedFeatures, now))
 	if next.Features != CheckedFeatures || next.Version != s.Version+1 {
 		t.Errorf("got features %d at version %d, after %d", next.Features, next.Version, s.Version)
 	}
-	for name, want := range map[string][]wire.Duration{"cut": {0, wire.Minute, wire.Minute, 0}, "grown": {0, 0}} {
+	seam := func(term int) int64 { return next.Terms("cut")[term-1].Streams[0].Start }
+	unaware := map[string]map[int][]model.Span{
+		"cut":     {1: {{From: seam(2), To: seam(3)}}, 2: {{From: seam(3), To: model.Floor(now+600_000, 1000) + 1000}}},
+		"planned": {},
+	}
+	for name, want := range map[string][]wire.Duration{
+		"cut": {0, wire.Minute, wire.Minute, 0}, "grown": {0, 0}, "planned": {0, 0, 0, wire.Minute},
+	} {
 		for i, former := range want {
-			if got := next.Terms(name)[i].Streams[0]; got.FormerHold != int64(former) || got.Unaware != nil {
+			got := next.Terms(name)[i].Streams[0]
+			if got.FormerHold != int64(former) {
 				t.Errorf("%s, term %d: got %+v, want a former hold of %v", name, i+1, got, former)
+			}
+			if !slices.Equal(got.unaware(), unaware[name][i]) {
+				t.Errorf("%s, term %d: %v is unaware, want %v", name, i+1, got.unaware(), unaware[name][i])
 			}
 			if s.Terms(name)[i].Streams[0].FormerHold != 0 {
 				t.Errorf("%s, term %d has changed in the earlier snapshot", name, i+1)
@@ -41,7 +54,7 @@ func TestAnUpgradeGivesEarlierTermsTheirFormerHolds(t *testing.T) {
 	}
 	plain := founded("a", "b", "c")
 	plain.Features = FirstFeatures
-	if c := plain.SwitchOn(CheckedFeatures); c.Version != plain.Version {
+	if c := plain.SwitchOn(CheckedFeatures, now); c.Version != plain.Version {
 		t.Error("the version rises though no machine changes")
 	}
 }

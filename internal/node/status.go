@@ -144,6 +144,7 @@ func (n *Node) Cluster(ctx context.Context) *wire.Cluster {
 	}
 	c := &wire.Cluster{Nodes: make([]wire.Node, len(members)), Shards: []wire.Shard{}, Horizon: max(snapshot.Horizon, 0)}
 	c.Forgotten, c.Unconfirmed, c.Lineage = snapshot.Forgotten(), snapshot.Unconfirmed(), snapshot.Lineage()
+	c.FormerHolds = snapshot.Features >= inventory.CheckedFeatures
 	if snapshot.ID != "" {
 		c.Retention = inventory.SpellRetention(snapshot.KeptFor())
 	}

@@ -37,6 +37,9 @@ func (r *restorer) learnLives(entries []client.Machine) error {
 		}
 	}
 	maps.Copy(r.lives, sourceLives(entries, r.header.Waiting))
+	if !r.header.PausesMeant {
+		r.doubtUnchecked(entries)
+	}
 	return nil
 }
 

@@ -27,6 +27,9 @@ type Header struct {
 	// Waiting says that the sources have their tails of the time in which readings wait. Only then is the rest of
 	// that time known to be closed.
 	Waiting bool `json:"waiting,omitempty"`
+	// PausesMeant says that the terms which shorten a hold and have no former hold were declared so. Otherwise they
+	// come from an archive that kept none, and their pauses may be false.
+	PausesMeant bool `json:"pauses_meant,omitempty"`
 }
 
 // ReadHeader reads the beginning of a backup.

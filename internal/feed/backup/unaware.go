@@ -20,6 +20,41 @@ func reachOf(s *client.SourceReadings, l life) int64 {
 	return l.end
 }
 
+// lackingFormerHolds returns the former hold of each source that is listed without one, although an earlier term had a
+// longer hold. The terms of each machine are in order.
+func lackingFormerHolds(entries []client.Machine) map[sourceName]client.Duration {
+	lacking, longest := map[sourceName]client.Duration{}, map[string]client.Duration{}
+	for i, m := range entries {
+		if i > 0 && m.Name != entries[i-1].Name {
+			clear(longest)
+		}
+		for metric, s := range m.Streams {
+			if s.FormerHold == 0 && longest[metric] > max(s.Hold, s.Period) {
+				lacking[sourceName{m.Name, metric, m.Term}] = longest[metric]
+			}
+			longest[metric] = max(longest[metric], s.Hold, s.Period)
+		}
+	}
+	return lacking
+}
+
+// doubtUnchecked does to the entries of an archive without former holds what the end of its upgrade would.
+func (r *restorer) doubtUnchecked(entries []client.Machine) {
+	lacking := lackingFormerHolds(entries)
+	for _, m := range entries {
+		for metric, s := range m.Streams {
+			source := sourceName{m.Name, metric, m.Term}
+			if lacking[source] == 0 {
+				continue
+			}
+			s.FormerHold = lacking[source]
+			if m.Streams[metric] = s; s.Hold != 0 {
+				r.unaware[source] = []client.Span{{From: r.lives[source].begin, To: model.Forever}}
+			}
+		}
+	}
+}
+
 // doubts has unaware spans by the archive's name of a machine, and by metric.
 type doubts map[string]map[string][]client.Span
 

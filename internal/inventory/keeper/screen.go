@@ -78,7 +78,8 @@ func (l *leader) switchFeaturesOn(reports map[string]report) error {
 	_, err := l.edit(func(s *inventory.Snapshot) (*inventory.Change, error) {
 		features := max(s.Features, common(s.Cluster))
 		l.log.Info("switching features on", "set", features)
-		return s.SwitchOn(features), nil
+		_, latest := l.Present()
+		return s.SwitchOn(features, latest), nil
 	})
 	return err
 }
