@@ -2,8 +2,10 @@ package e2e
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"strconv"
 	"testing"
 	"time"
 
@@ -217,5 +219,60 @@ func TestAFactWithoutAHoldWidensNoGapThatItLeavesAsItIs(t *testing.T) {
 		if after := c.ask(20, 80, 60); after.Missing != before.Missing || (result.Err() != nil) != f.refused {
 			t.Errorf("%s: got %v, and %d missing after %d", name, result.Err(), after.Missing, before.Missing)
 		}
+	}
+}
+
+// Two producers share an epoch, and only one gives its hold. Their readings come in any order.
+func TestFactsWithAndWithoutAHoldOnlyNarrow(t *testing.T) {
+	t.Parallel()
+	archive, random := nodetest.Start(t, 3).Client(), rand.New(rand.NewPCG(3, 4))
+	for round := range 6 {
+		hold := client.Duration(1+round%2*2) * client.Minute
+		c := newCutHold(t, archive, strconv.Itoa(round), hold)
+		var slots []int64
+		for slot := int64(0); slot < 130; slot += 1 + random.Int64N(9) {
+			slots = append(slots, slot)
+		}
+		before := c.ask(0, 120, 1)
+		for n, i := range random.Perm(len(slots)) {
+			stated := hold
+			if n > 3 && random.IntN(4) == 0 {
+				stated = 0
+			}
+			must(t, c.write(0, int64(i+1), stated, slots[i]))
+			a := c.ask(0, 120, 1)
+			if a.Missing > before.Missing {
+				t.Fatalf("round %d: missing grew from %d to %d", round, before.Missing, a.Missing)
+			}
+			now, was := a.Series[0], before.Series[0]
+			for slot := range 120 {
+				if now.Lower[slot] < was.Lower[slot] || now.Upper[slot] > was.Upper[slot] || now.Missing[slot] > was.Missing[slot] {
+					t.Fatalf("round %d, slot %d of %v: got %+v, after %+v", round, slot, slots, now, was)
+				}
+			}
+			before = a
+		}
+	}
+}
+
+// A write declares its holes before it is judged, and a rival may get it refused after that.
+func TestDeclaringHolesUnawareChangesNoAnswer(t *testing.T) {
+	t.Parallel()
+	c := newCutHold(t, nodetest.Start(t, 3).Client(), "m", client.Minute)
+	must(t, errors.Join(c.write(0, 1, client.Minute, 0), c.write(0, 4, client.Minute, 30), c.write(0, 7, client.Minute, 33)))
+	before := c.ask(0, 60, 10)
+	if full := c.ask(30, 34, 4); full.InGaps != 2 || full.AtLeast != 2 {
+		t.Errorf("a gap with a reading in each slot: got %+v", full)
+	}
+	var holes []client.Span
+	for _, slots := range [][2]int64{{1, 30}, {31, 33}, {34, 90}} {
+		holes = append(holes, client.Span{From: c.seam + slots[0]*slotLength, To: c.seam + slots[1]*slotLength})
+	}
+	_, err := c.archive.Declare(t.Context(), client.Declaration{
+		Backdate: true, Machines: []client.Machine{{Name: "m", Unaware: map[string][]client.Span{"jobs": holes}}},
+	})
+	must(t, err)
+	if after := c.ask(0, 60, 10); after.Counts != before.Counts || fmt.Sprint(after.Series) != fmt.Sprint(before.Series) {
+		t.Errorf("got %+v, after %+v", after, before)
 	}
 }

@@ -1,8 +1,7 @@
 package model
 
 // PauseDoubter finds the slots in which a source would count as off, but would not under the longer hold that its
-// producer may have meant. They have no stored reading, and count as retracted ones do. A gap with fewer readings than
-// slots is among them whole, so that their number only falls as facts arrive.
+// producer may have meant. They have no stored reading, and count as retracted ones do. They lie in no hole.
 type PauseDoubter struct {
 	// Period, Hold and Former are whole numbers of periods.
 	Period, Hold, Former int64
@@ -37,10 +36,7 @@ func (d *PauseDoubter) Readings(slots Span) {
 func (d *PauseDoubter) passHoles(holes []Hole, before int64) []Hole {
 	for ; len(holes) > 0 && holes[0].From < before; holes = holes[1:] {
 		h := &holes[0]
-		if d.End(h.From); !h.IsTail() && !h.Full(d.Period) {
-			d.add(h.Span())
-		}
-		if h.To != Forever {
+		if d.End(h.From); h.To != Forever {
 			d.Begin(h.To)
 		}
 	}

@@ -4,12 +4,31 @@ import (
 	"math"
 	"slices"
 
+	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // The twin answers a level question from the definition: it asks each source for over=last on the window
 // of each slot. It shares only the last step, model.Reducer, which is checked against possible histories.
+
+// inLevels returns the source as levels see it: under a shortened hold, a gap with an empty slot counts as retracted.
+func (s *twinSource) inLevels() *twinSource {
+	if s.Hold == 0 || s.FormerHold <= s.Hold {
+		return s
+	}
+	spans := slices.Clone(s.Amendments().Retracted)
+	for _, h := range s.holes {
+		if h.Count > 0 && h.Count*s.Period < h.To-h.From {
+			spans = append(spans, h.Span())
+		}
+	}
+	seen, stream := *s, *s.Stream
+	if seen.Stream = &stream; len(spans) > 0 {
+		stream.Retraction = &inventory.Retraction{Spans: spans}
+	}
+	return &seen
+}
 
 // hides returns what a source may hide in a window of a level question.
 func (s *twinSource) hides(w model.Span) (c model.Counts) {

@@ -139,7 +139,11 @@ func (tw *twin) answer(r Request) *wire.Answer {
 	}
 	sources := tw.matching(r.Match)
 	var holes int64
-	for _, s := range sources {
+	for i, s := range sources {
+		if r.Over == "" {
+			s = s.inLevels()
+			sources[i] = s
+		}
 		whole := model.Span{From: r.From, To: windows[len(windows)-1].To}
 		report := s.report(whole)
 		if r.Over == "" {

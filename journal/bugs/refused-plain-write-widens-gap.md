@@ -14,6 +14,6 @@ epoch begins with it. Comparing epochs and numbers with the holes alone would ha
 **Test.** `TestAFactWithoutAHoldWidensNoGapThatItLeavesAsItIs` failed before in all six cases. The tester's checker was extended to three metrics in one write, three more
 terms, repeats and conflicts without a hold, and an older backup that is restored last. It passed 164 seeds, 30 of them under kills and pauses.
 
-**What is left.** A fact that was news at the look can still be refused, if a rival is saved first, and its hole stays doubted. The declaration must come before the save, or a crash between them would leave a false pause.
+**What was left.** A fact that was news at the look can still be refused, if a rival is saved first. Declaring its hole [has since ceased to widen it](plain-fact-widens-gap-of-another.md).
 
 **Cost.** Facts without a hold whose time is not doubted yet travel to a replica twice, and are checked once more.

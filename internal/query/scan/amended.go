@@ -135,7 +135,7 @@ func (f *folder) addAmended(index, column int, row uint8, b *tile.Buckets) error
 func (s *scan) recountAmended(w *worker) {
 	for i := range w.sources {
 		src := &w.sources[i]
-		if !src.Amended() && src.Doubted() == nil {
+		if !src.Amended() && !src.HoldShortened() {
 			continue
 		}
 		a, window := s.amendments(w, i), s.Span

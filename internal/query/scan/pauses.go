@@ -38,25 +38,41 @@ func (s *scan) doubtPauses(ctx context.Context, w *worker) (bytes int64, _ error
 		return err
 	}
 	for i := range w.sources {
-		doubted := w.sources[i].Doubted()
-		if doubted == nil {
+		if !w.sources[i].HoldShortened() {
 			continue
 		}
 		level := &w.levels.Sources[i]
 		var window model.Span
 		around := level.Around(s.Span).Intersect(w.sources[i].life())
-		if parts := common(doubted, []model.Span{around}); len(parts) > 0 {
+		if parts := common(w.sources[i].Doubted(), []model.Span{around}); len(parts) > 0 {
 			window = model.Span{From: parts[0].From, To: parts[len(parts)-1].To}
 		}
 		spans, err := w.doubtedPauses(ctx, i, window, grow)
 		if err != nil {
 			return bytes, err
 		}
-		if len(spans) > 0 {
+		gaps := w.looseGaps(i, around)
+		if err := grow(len(gaps)); err != nil {
+			return bytes, err
+		}
+		if spans = append(spans, gaps...); len(spans) > 0 {
 			level.Amendments.Retracted = model.Union(append(spans, level.Amendments.Retracted...), math.MaxInt)
 		}
 	}
 	return bytes, nil
+}
+
+// looseGaps returns the gaps of source i that touch a window, and have fewer readings than slots. Under a shortened hold
+// they are in doubt whoever left them, since any of their readings may yet come without a hold.
+func (w *worker) looseGaps(i int, window model.Span) (gaps []model.Span) {
+	s := &w.sources[i]
+	w.holes = s.timeline.Holes(w.holes[:0], s.life(), window)
+	for _, h := range w.holes {
+		if !h.IsTail() && !h.Full(s.Period) {
+			gaps = append(gaps, h.Span())
+		}
+	}
+	return gaps
 }
 
 // doubtedPauses returns the spans in doubt that touch a window of whole slots of open source i.
