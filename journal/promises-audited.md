@@ -70,7 +70,7 @@ Three were still bugs, and are fixed: wrong clocks that lasted deleted days, que
 | X48 | `over` bounds widen with an interval or a retraction | mended: `retracted-values-are-trusted` |
 | X49 | one value beyond a limit makes a bound infinite | no bug: the narrower bound rested on a false limit |
 | X50 | a restored archive knows less | no fix: the backup has no more. What it lacks is a hole |
-| X51 | a gap or pause across a seam is a tail | no bug: wider than needed, and never wrong. Known for a restore: `restore-loses-mark-after-seam` |
+| X51 | a gap or pause across a seam is a tail | no bug: wider than needed, and never wrong. A restore [left such a tail open](bugs/restore-loses-mark-after-seam.md) |
 
 ## Stops, leaks and security
 

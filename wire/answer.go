@@ -126,6 +126,7 @@ type Gap struct {
 }
 
 // Tail is a stretch [From, To) in which a source may have taken any number of readings.
+// Binary readings up to [MaxTime] may have an empty one, which only gives the count at the end of a term's first hole.
 type Tail struct {
 	From int64 `json:"from"`
 	// To is zero if the tail is endless.

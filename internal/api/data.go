@@ -70,8 +70,12 @@ func (s *server) readings(w http.ResponseWriter, r *http.Request) error {
 	}
 	ctx, format := r.Context(), negotiate(w, r)
 	// Of the commands, only a backup and a restore ask for readings to the end of time.
-	if format == query.Binary && selection.To == wire.MaxTime && !strings.Contains(r.Header.Get("Accept"), wire.WholeListings) {
-		ctx = query.ForOldBackup(ctx)
+	if format == query.Binary && selection.To == wire.MaxTime {
+		if strings.Contains(r.Header.Get("Accept"), wire.WholeListings) {
+			ctx = query.ForBackup(ctx)
+		} else {
+			ctx = query.ForOldBackup(ctx)
+		}
 	}
 	if format == query.Binary && firstVersion(r) {
 		return s.Queries.WritePlainReadings(ctx, asker(r), selection, w)

@@ -27,6 +27,14 @@ type readingsRequest struct {
 	Cost    time.Duration
 }
 
+// anchoredRequest also asks for each [pageEntry.seamAnchor]. It needs [inventory.CheckedFeatures].
+type anchoredRequest struct{ *readingsRequest }
+
+func (r anchoredRequest) code(c *coder) {
+	r.readingsRequest.code(c)
+	codeNumber(c, new(1))
+}
+
 type pageSource struct {
 	ID         model.SourceID
 	Start, End int64
@@ -38,6 +46,9 @@ type pageEntry struct {
 	least, greatest float64
 	holes           []model.Hole
 	runs            []model.Fact
+	// seamAnchor is an empty tail, or nil. The first hole may be a gap from an earlier term, which is listed as a tail from the
+	// seam. This has the epoch and the count at its end, unless a later run or hole tells them. It travels among the holes.
+	seamAnchor *model.Hole
 }
 
 func holeFields(h *model.Hole) [5]*int64 {
@@ -69,6 +80,9 @@ func (p *pageEntry) read(r *codec.Reader) model.SourceID {
 			*v = r.Varint()
 		}
 	}
+	if len(p.holes) > 1 && p.holes[1].From == p.holes[1].To {
+		p.seamAnchor, p.holes = new(p.holes[1]), slices.Delete(p.holes, 1, 2)
+	}
 	p.runs = r.Facts()
 	return id
 }
@@ -77,6 +91,17 @@ func (p *pageEntry) read(r *codec.Reader) model.SourceID {
 func (p *pageEntry) describe(reader *store.Reader, i int, s pageSource, span model.Span) {
 	p.least, p.greatest = reader.Extremes(i)
 	p.holes = reader.Timeline(i).Holes(p.holes[:0], model.Span{From: s.Start, To: s.End}, span)
+}
+
+// addSeamAnchor puts the anchor of a source with some start among the holes, if it has one.
+func (p *pageEntry) addSeamAnchor(timeline *model.Timeline, start int64) {
+	gap := timeline.After(start)
+	switch {
+	case gap.IsTail() || gap.From >= start || len(p.holes) == 0 || p.holes[0].To != gap.To:
+	case len(p.runs) > 0 && p.runs[0].Epoch == gap.Epoch, len(p.holes) > 1 && p.holes[1].Epoch == gap.Epoch:
+	default:
+		p.holes = slices.Insert(p.holes, 1, model.Hole{Epoch: gap.Epoch, From: gap.To, To: gap.To, Before: gap.Before + gap.Count})
+	}
 }
 
 func decodePage(entries map[model.SourceID]*pageEntry, b []byte) error {
@@ -101,7 +126,8 @@ func pageBytes(entries map[model.SourceID]*pageEntry) (bytes int64) {
 func (e *Service) servePage(ctx context.Context, from string, payload []byte) ([]byte, error) {
 	var r request
 	var body readingsRequest
-	if _, err := decode(payload, &r, &body); err != nil {
+	anchored, err := decode(payload, &r, &body)
+	if err != nil {
 		return nil, err
 	}
 	shards, v, err := admit(ctx, e, from, &r)
@@ -118,7 +144,7 @@ func (e *Service) servePage(ctx context.Context, from string, payload []byte) ([
 	job := sched.Job{Client: r.Asker, Cost: body.Cost, Background: r.Background, Tasks: len(r.Shards)}
 	job.Run = func(i int) (err error) {
 		if shard := shards[r.Shards[i]]; shard != nil && pieces[1+i] == nil {
-			pieces[1+i], err = readPage(shard, body.Sources[i], body.Span)
+			pieces[1+i], err = readPage(shard, body.Sources[i], body.Span, len(anchored) > 0)
 		}
 		return err
 	}
@@ -128,7 +154,7 @@ func (e *Service) servePage(ctx context.Context, from string, payload []byte) ([
 	return bytes.Join(pieces, nil), nil
 }
 
-func readPage(shard scan.Shard, sources []pageSource, span model.Span) (b []byte, err error) {
+func readPage(shard scan.Shard, sources []pageSource, span model.Span, anchored bool) (b []byte, err error) {
 	slices.SortFunc(sources, func(a, b pageSource) int { return cmp.Compare(a.ID, b.ID) })
 	ids := make([]model.SourceID, len(sources))
 	for i, s := range sources {
@@ -157,7 +183,9 @@ func readPage(shard scan.Shard, sources []pageSource, span model.Span) (b []byte
 		if p.runs, err = reader.Runs(i, model.Span{From: span.From, To: p.until}); err != nil {
 			return nil, err
 		}
-		p.describe(reader, i, s, span)
+		if p.describe(reader, i, s, span); anchored {
+			p.addSeamAnchor(reader.Timeline(i), s.Start)
+		}
 		b = p.append(b, s.ID)
 	}
 	return b, nil

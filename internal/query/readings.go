@@ -92,7 +92,13 @@ func (e *Service) readings(ctx context.Context, s wire.Selection, like *readings
 	return totals, nil
 }
 
-type oldBackup struct{}
+type (
+	backup    struct{}
+	oldBackup struct{}
+)
+
+// ForBackup marks a request for readings as that of a backup, which also gets the anchors that no hole or run tells.
+func ForBackup(ctx context.Context) context.Context { return context.WithValue(ctx, backup{}, true) }
 
 // ForOldBackup marks a request for readings as that of a backup which knows only the listings of the first set of features.
 func ForOldBackup(ctx context.Context) context.Context {
@@ -262,6 +268,9 @@ func (r *readingsStream) fetch(
 			body.Sources = append(body.Sources, wanted[shard])
 			body.Cost += call.costs[shard]
 		}
+		if ctx.Value(backup{}) != nil && r.plan.snapshot.Features >= inventory.CheckedFeatures {
+			return anchoredRequest{body}
+		}
 		return body
 	}
 	got := call.run(ctx)
@@ -294,6 +303,9 @@ func (r *readingsStream) report(sources []*inventory.Source, entries map[model.S
 		}
 		own := a.Retract(entry.holes, s.Period, alive)
 		counts.Add(a.Counts(own, s.Period, r.span))
+		if entry.seamAnchor != nil && s.Admitted() <= s.Start { // the first hole begins with the source, so it is still the first
+			own = slices.Insert(slices.Clip(own), 1, *entry.seamAnchor)
+		}
 		if stored += entry.stored; i == 0 {
 			holes = slices.Clip(own)
 		} else {

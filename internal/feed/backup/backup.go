@@ -251,7 +251,7 @@ func fetchOnce(
 			contents = appendSubject(contents, s.Metric, s.From)
 		}
 		contents = client.AppendSourceReadings(contents, source)
-		got.totals.add(Totals{Sources: 1, Readings: source.Stored, Holes: int64(len(source.Gaps) + len(source.Tails))})
+		got.totals.add(Totals{Sources: 1, Readings: source.Stored, Holes: source.GapCount + source.TailCount})
 		if len(contents) < frameBytes {
 			return nil
 		}

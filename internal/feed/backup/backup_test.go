@@ -67,8 +67,19 @@ func expectEqual(t *testing.T, got, want *client.Client) {
 
 func expectSameFacts(t *testing.T, got, want *client.Client) {
 	t.Helper()
+	expectSameReadings(t, got, want, client.MaxTime)
+}
+
+// expectSameButAnchors is for the samples whose program knew no empty tails. Only readings up to the greatest time have those.
+func expectSameButAnchors(t *testing.T, got, want *client.Client) {
+	t.Helper()
+	expectSameReadings(t, got, want, client.MaxTime-1)
+}
+
+func expectSameReadings(t *testing.T, got, want *client.Client, to int64) {
+	t.Helper()
 	for _, metric := range []string{"load", "quiet"} {
-		s := client.Selection{Metric: metric, To: client.MaxTime}
+		s := client.Selection{Metric: metric, To: to}
 		a, errA := got.Readings(t.Context(), s)
 		b, errB := want.Readings(t.Context(), s)
 		check(t, errors.Join(errA, errB))

@@ -43,6 +43,9 @@ func clip(s *client.SourceReadings, l life) {
 		return !keep(g.Epoch, g.To, anchored(g.Epoch, g.From), false)
 	})
 	s.Tails = slices.DeleteFunc(s.Tails, func(t client.Tail) bool {
+		if isAnchor(t) {
+			return t.Epoch < l.origin || t.From <= l.begin
+		}
 		return !keep(min(t.Epoch, t.From), cmp.Or(t.To, model.Forever), anchored(t.Epoch, t.From), true)
 	})
 	if !exact {
@@ -52,4 +55,7 @@ func clip(s *client.SourceReadings, l life) {
 		s.Tails = slices.Insert(s.Tails, 0, client.Tail{From: l.begin, To: unknown % model.Forever, Epoch: l.begin})
 	}
 	s.GapCount, s.TailCount = int64(len(s.Gaps)), int64(len(s.Tails))
+	if slices.ContainsFunc(s.Tails, isAnchor) {
+		s.TailCount--
+	}
 }

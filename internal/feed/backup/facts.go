@@ -106,6 +106,9 @@ type stretch struct {
 	tail        bool
 }
 
+// isAnchor tells whether a tail is the empty one that gives the epoch and the count at the end of a term's first hole.
+func isAnchor(t client.Tail) bool { return t.To != 0 && t.From == t.To }
+
 // stretches lists a source's runs and holes that reach past from, in time order.
 func stretches(s *client.SourceReadings, l life, from int64) []stretch {
 	all := make([]stretch, 0, len(s.Runs)+len(s.Gaps)+len(s.Tails))
@@ -125,12 +128,18 @@ func stretches(s *client.SourceReadings, l life, from int64) []stretch {
 		}
 	}
 	for _, t := range s.Tails {
-		if to := cmp.Or(t.To, model.Forever); to > from {
+		switch to := cmp.Or(t.To, model.Forever); {
+		case to <= from:
+		case isAnchor(t):
+			all = append(all, stretch{first: anchor{t.Epoch, t.Seq, to}, last: anchor{t.Epoch, t.Seq, to}})
+		default:
 			// A tail ends where the next epoch begins, if the source lives that long.
 			all = append(all, stretch{first: anchor{min(t.Epoch, t.From), t.Seq, t.From}, last: anchor{to, 0, to}, tail: true})
 		}
 	}
-	slices.SortFunc(all, func(a, b stretch) int { return cmp.Compare(a.first.at, b.first.at) })
+	slices.SortFunc(all, func(a, b stretch) int {
+		return cmp.Or(cmp.Compare(a.first.at, b.first.at), cmp.Compare(a.last.at, b.last.at))
+	})
 	return all
 }
 

@@ -54,7 +54,7 @@ func (r *restorer) rejoin(ctx context.Context, p pause, reason error) error {
 	var archive []stretch
 	for i := range readings.Sources {
 		if s := &readings.Sources[i]; termOf(s) == p.life.term {
-			s.Tails = slices.DeleteFunc(s.Tails, client.Tail.Retracted)
+			s.Tails = slices.DeleteFunc(s.Tails, func(t client.Tail) bool { return t.Retracted() || isAnchor(t) })
 			archive = stretches(s, p.life, r.horizon)
 		}
 	}

@@ -91,7 +91,7 @@ func TestTermsFitBeforeTheOneThatAnAgentDeclaredAnew(t *testing.T) {
 	if restored := restore(t, got, file); len(restored.Renamed) > 0 {
 		t.Errorf("got %+v", restored)
 	}
-	expectSameFacts(t, got, want)
+	expectSameButAnchors(t, got, want)
 }
 
 // The first version's program took the sample, of an archive with fillTerms(12).
@@ -104,5 +104,5 @@ func TestTheFirstVersionsBackupOfTermsRestores(t *testing.T) {
 	if restored := restore(t, got, file); restored.Saved != restored.Held.Readings || len(restored.Renamed) > 0 {
 		t.Errorf("got %+v", restored)
 	}
-	expectSameFacts(t, got, want)
+	expectSameButAnchors(t, got, want)
 }
