@@ -103,7 +103,7 @@ func (r *restorer) declare(ctx context.Context, entries []client.Machine) error 
 // kept returns a machine's terms from the first that the archive keeps. A reading may be held beyond the end of its
 // term, and an end before the horizon is news to an archive that has the term.
 func (r *restorer) kept(m terms, homes []string) terms {
-	if len(homes) == 0 {
+	if len(homes) == 0 && !r.restarted[m.name()] {
 		r.endAbsent(m)
 	}
 	first := slices.IndexFunc(m, func(term client.Machine) bool {

@@ -41,10 +41,12 @@ func (r *restorer) learnGainedHolds(ctx context.Context) error {
 }
 
 // wouldGainTrust tells whether a source has pauses, from a time on, that only the archive's hold would vouch for.
-func (r *restorer) wouldGainTrust(name sourceName, s *client.SourceReadings, from int64) bool {
-	l, hold := r.lives[name], r.gainedHolds[name]
-	from, to := max(from, l.begin), min(l.end, r.header.Began)
-	return hold != 0 && holds.Pauses(s, client.Duration(l.period), hold, from, to) > 0
+func (r *restorer) wouldGainTrust(name sourceName, s *client.SourceReadings, from int64, overruns []overrun) bool {
+	l := r.lives[name]
+	own := overrun{Span: client.Span{From: max(from, l.begin), To: min(l.end, r.header.Began)}, hold: r.gainedHolds[name]}
+	return l.hold == 0 && !r.TrustPauses && slices.ContainsFunc(append(slices.Clip(overruns), own), func(o overrun) bool {
+		return o.hold != 0 && holds.Pauses(s, client.Duration(l.period), o.hold, o.From, o.To) > 0
+	})
 }
 
 // wouldGainHold tells whether a machine was declared anew since the backup, with a hold that the backup's

@@ -15,6 +15,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
+	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
@@ -232,10 +233,10 @@ func (r *restorer) restoreFrame(ctx context.Context, packed []byte) error {
 
 	var w facts
 	var sources, readings int64
-	var outliers []client.Machine
+	var outliers, formerHolds []client.Machine
 	doubted := doubts{}
 	flush := func() error {
-		if err := r.declareDoubts(ctx, doubted); err != nil {
+		if err := cmp.Or(r.declareEach(ctx, formerHolds), r.declareDoubts(ctx, doubted)); err != nil {
 			return err
 		}
 		if len(outliers) > 0 {
@@ -249,7 +250,7 @@ func (r *restorer) restoreFrame(ctx context.Context, packed []byte) error {
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		r.done(sources)
-		w, sources, readings, outliers = facts{}, 0, 0, nil
+		w, sources, readings, outliers, formerHolds = facts{}, 0, 0, nil, nil
 		return nil
 	}
 	add := func(source *client.SourceReadings) error {
@@ -267,7 +268,10 @@ func (r *restorer) restoreFrame(ctx context.Context, packed []byte) error {
 		if s.Machine, ok = r.names[termName{source.Machine, l.term}]; !ok {
 			return nil
 		}
-		if r.wouldGainTrust(name, source, from) {
+		end := r.resetAt(s.Machine, name)
+		reach := min(reachOf(&s, l), end)
+		overruns := r.overruns(s.Machine, name, model.Span{From: max(from, l.begin), To: reach})
+		if r.wouldGainTrust(name, source, from, overruns) {
 			r.refused.note(fmt.Errorf("%s of %s: %w", metric, s.Machine, errUntrustedPauses))
 			return nil
 		}
@@ -275,9 +279,15 @@ func (r *restorer) restoreFrame(ctx context.Context, packed []byte) error {
 			streams := map[string]client.Stream{metric: stream}
 			outliers = append(outliers, client.Machine{Name: s.Machine, Term: l.term, Streams: streams})
 		}
-		end := r.resetAt(s.Machine, name)
+		for _, o := range overruns {
+			if l.hold != 0 {
+				streams := map[string]client.Stream{metric: {FormerHold: client.Duration(l.hold)}}
+				formerHolds = append(formerHolds, client.Machine{Name: s.Machine, Term: o.term, Streams: streams})
+				doubted.add(s.Machine, metric, o.Span)
+			}
+		}
 		r.mu.Lock()
-		r.reach[name] = max(r.reach[name], min(reachOf(&s, l), end))
+		r.reach[name] = max(r.reach[name], reach)
 		r.mu.Unlock()
 		if r.noteDoubts(doubted, name); end < l.end {
 			var all facts

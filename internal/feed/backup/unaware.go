@@ -58,6 +58,33 @@ func (r *restorer) doubtUnchecked(entries []client.Machine) {
 // doubts has unaware spans by the archive's name of a machine, and by metric.
 type doubts map[string]map[string][]client.Span
 
+func (d doubts) add(machine, metric string, span client.Span) {
+	if d[machine] == nil {
+		d[machine] = map[string][]client.Span{}
+	}
+	d[machine][metric] = append(d[machine][metric], span)
+}
+
+// overrun is the time of a source's facts that the archive has in a later term, whose hold is shorter or new.
+type overrun struct {
+	client.Span
+	term int
+	hold client.Duration
+}
+
+// overruns returns those of one of the backup's sources, whose facts lie in some span, in a machine of the archive.
+func (r *restorer) overruns(machine string, source sourceName, facts model.Span) (all []overrun) {
+	hold := r.lives[source].hold
+	for _, m := range r.target.machines[machine] {
+		later, ok := lifeOf(&m, m.Streams[source.metric])
+		span := facts.Intersect(model.Span{From: later.begin, To: later.end})
+		if ok && m.Term > source.term && later.hold != 0 && (hold == 0 || later.hold < hold) && !span.Empty() {
+			all = append(all, overrun{client.Span(span), m.Term, client.Duration(later.hold)})
+		}
+	}
+	return all
+}
+
 // noteDoubts adds the unaware spans of one of the backup's sources, as far as its restored facts reach.
 func (r *restorer) noteDoubts(d doubts, source sourceName) {
 	r.mu.Lock()
@@ -65,10 +92,7 @@ func (r *restorer) noteDoubts(d doubts, source sourceName) {
 	name := r.names[termName{source.machine, source.term}]
 	for _, span := range r.unaware[source] {
 		if span.To = min(span.To, r.reach[source]); span.From < span.To {
-			if d[name] == nil {
-				d[name] = map[string][]client.Span{}
-			}
-			d[name][source.metric] = append(d[name][source.metric], span)
+			d.add(name, source.metric, span)
 		}
 	}
 }

@@ -1,0 +1,61 @@
+package backup
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// The archive has begun a term with a short hold, while the producer went on feeding the backup's.
+func TestFactsThatAreRestoredIntoALaterTermClaimNoNewPause(t *testing.T) {
+	t.Parallel()
+	for name, was := range map[string]client.Stream{
+		"hold":   {Period: client.Minute, Hold: 6 * client.Minute},
+		"period": {Period: 4 * client.Minute, Hold: 4 * client.Minute},
+		"listed": {Period: client.Minute, Hold: 6 * client.Minute},
+		"same":   {Period: client.Minute, Hold: client.Minute},
+		"none":   {Period: client.Minute},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			old, fresh := newStory(t), newStory(t)
+			old.declare(client.Machine{Name: "m", Site: "ayr", Start: minuteAt(0), Streams: map[string]client.Stream{"jobs": was}})
+			fresh.restore(backUp(t, old.Client))
+			jobs := client.Stream{Period: client.Minute, Hold: client.Minute}
+			term := client.Machine{Name: "m", Term: 2, Since: minuteAt(60), Streams: map[string]client.Stream{"jobs": jobs}}
+			if name == "listed" { // it gets no former hold
+				term.Site = "ayr"
+			}
+			fresh.declare(term)
+			run := client.Run{Machine: "m", Metric: "jobs", Epoch: *minuteAt(60), Seq: 1, Time: *minuteAt(60), Step: 4 * client.Minute, Values: []float64{8, 8, 8, 8}}
+			write(t, old.Client, client.Write{Runs: []client.Run{run}})
+			if err := fresh.attempt(backUp(t, old.Client)); errors.Is(err, errUntrustedPauses) != (name == "none") || err != nil && name != "none" {
+				t.Errorf("the restore gave %v", err)
+			}
+			if a := levelOf(t, fresh.Client, "m", 60, 72); a.Complete != (name == "same") {
+				t.Errorf("got %+v", a)
+			}
+		})
+	}
+}
+
+func TestARepeatedRestoreDoesNotTakeAStartThatLayAheadForExpired(t *testing.T) {
+	t.Parallel()
+	ahead := model.Ceil(time.Now().UnixMilli(), 60_000) + 300_000
+	jobs := client.Stream{Period: client.Minute, Hold: 5 * client.Minute}
+	old, fresh := newStory(t), newStory(t)
+	fresh.expireBefore(20)
+	fresh.declare(client.Machine{Name: "m", Site: "ayr", Streams: map[string]client.Stream{"jobs": jobs}})
+	jobs.History = new(day(0))
+	old.declare(client.Machine{Name: "m", Site: "ayr", Start: &ahead, Streams: map[string]client.Stream{"jobs": jobs}})
+	write(t, old.Client, client.Write{Runs: []client.Run{{Machine: "m", Metric: "jobs", Epoch: day(25), Seq: 1, Time: day(25), Values: []float64{8}}}})
+	file := backUp(t, old.Client)
+	fresh.restore(file, file)
+	listing, err := fresh.Machines(t.Context(), "")
+	if check(t, err); len(listing.Machines) != 1 || listing.Machines[0].End != nil {
+		t.Errorf("got %+v", listing.Machines)
+	}
+}
