@@ -17,8 +17,8 @@ type Cluster struct {
 	// were declared after it. Questions about it are refused as expired too.
 	Unconfirmed []Span  `json:"unconfirmed,omitempty"`
 	Lineage     Lineage `json:"lineage,omitzero"`
-	// FormerHolds says that the archive keeps [Stream.FormerHold] and [Machine.Unaware]. It does not until its upgrade
-	// from the first version has ended.
+	// FormerHolds says that the archive keeps [Stream.FormerHold] and [Machine.Unaware]. It does not while some node
+	// runs a release without them.
 	FormerHolds bool `json:"former_holds,omitzero"`
 	// CellLabel names the label that chooses a machine's cell, if the cluster is divided into Cells.
 	CellLabel string     `json:"cell_label,omitempty"`

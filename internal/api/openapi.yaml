@@ -952,7 +952,7 @@ components:
       properties:
         retention: {type: string, description: "A duration, or forever."}
         warnings: {$ref: "#/components/schemas/Names"}
-        former_holds: {type: boolean, description: "The archive keeps former_hold and unaware. It does not until its upgrade from the first version has ended."}
+        former_holds: {type: boolean, description: "The archive keeps former_hold and unaware. It does not while some node runs a release without them."}
         cell_label: {type: string, description: "The label that chooses a machine's cell, if there are cells."}
         cells:
           type: array

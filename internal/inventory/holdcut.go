@@ -30,7 +30,7 @@ var unawareness = spanList{field: "unaware", verb: "doubt", ahead: true, get: (*
 
 // noteFormerHold gives a stream of some term the former hold that it has from the source before it. No producer can
 // have gone by a term that is declared in the same change. A whole entry for a term in the past, such as a listing's,
-// says itself what former holds it has. Neither is so of the first version's restore, which knows of no former holds.
+// says itself what former holds it has. Neither is so of the restore of a release that knows of no former holds.
 func (e *entry) noteFormerHold(m *Machine, s *Stream, before Source, hold int64) {
 	former := before.FormerHold
 	if before.Machine.ID != 0 || e.restoring {

@@ -22,12 +22,12 @@ func TestOnlyAHoldThatShortensUnderAProducerIsMarked(t *testing.T) {
 		next     wire.Declaration
 		marked   bool
 	}{
-		"a shorter hold":              {CheckedFeatures, wire.Declaration{Machines: term(now+model.Hour, wire.Second)}, true},
-		"a longer one":                {CheckedFeatures, wire.Declaration{Machines: term(now+model.Hour, wire.Hour)}, false},
-		"a backdated term":            {CheckedFeatures, wire.Declaration{Machines: term(now-model.Hour, wire.Second), Backdate: true}, true},
-		"a listed one":                {CheckedFeatures, wire.Declaration{Machines: whole, Backdate: true}, false},
-		"the first version's restore": {CheckedFeatures, wire.Declaration{Machines: whole, Backdate: true, Restored: []wire.Span{{To: now}}}, true},
-		"before an upgrade":           {FirstFeatures, wire.Declaration{Machines: term(now+model.Hour, wire.Second)}, false},
+		"a shorter hold":     {CheckedFeatures, wire.Declaration{Machines: term(now+model.Hour, wire.Second)}, true},
+		"a longer one":       {CheckedFeatures, wire.Declaration{Machines: term(now+model.Hour, wire.Hour)}, false},
+		"a backdated term":   {CheckedFeatures, wire.Declaration{Machines: term(now-model.Hour, wire.Second), Backdate: true}, true},
+		"a listed one":       {CheckedFeatures, wire.Declaration{Machines: whole, Backdate: true}, false},
+		"an earlier restore": {CheckedFeatures, wire.Declaration{Machines: whole, Backdate: true, Restored: []wire.Span{{To: now}}}, true},
+		"before an upgrade":  {FirstFeatures, wire.Declaration{Machines: term(now+model.Hour, wire.Second)}, false},
 	} {
 		s := founded("a", "b", "c")
 		s.Features = c.features

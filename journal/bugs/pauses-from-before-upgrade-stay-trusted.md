@@ -1,6 +1,6 @@
 # False pauses from before an upgrade stayed complete
 
-Scripts: `pauses-from-before-upgrade-stay-trusted` and `declared-former-hold-leaves-false-pauses`. **Found by** testers of the fix for
+Scripts: `pauses-from-before-upgrade-stay-trusted`, `declared-former-hold-leaves-false-pauses`, `restored-release-term-has-no-former-hold` and `backlog-after-upgrade-widens-gap`. **Found by** testers of the fix for
 [shorter holds](shorter-hold-saves-refused-and-repeated.md).
 
 **How it showed.** Under f8b9c46, a term shortened a hold from 6m to 1m, and a producer went on with a reading of 8 every four minutes. After the upgrade,
@@ -24,10 +24,14 @@ such terms too, declared whole or taken back. So `/v1/cluster` says whether the 
 I expected the upgrade test to fail, as f8b9c46's `lacuna check` shortens holds and means its pauses. It holds those answers only to the truth, and passed 12 runs of 12.
 
 **Tests.** `TestAnUpgradeGivesEarlierTermsTheirFormerHolds`, `TestPausesUnderAShorterHoldAreDoubtedIfTheirArchiveKeptNoFormerHolds`, on a backup that f8b9c46 made, and the case
-"the first version's restore" of `TestOnlyAHoldThatShortensUnderAProducerIsMarked` each failed without their part. `TestPausesUnderAShorterHoldStayIfTheyWereMeant` fails
+"an earlier restore" of `TestOnlyAHoldThatShortensUnderAProducerIsMarked` each failed without their part. `TestPausesUnderAShorterHoldStayIfTheyWereMeant` fails
 without the note in the header. On processes, the first and the third way give 2 to 50.
 
 **Cost.** True short pauses of such sources are unknown until an administrator takes the doubt back, also those of the ten minutes after the upgrade. Their levels are
 worked out from the readings. f8b9c46 knows no such field in a header, and refuses those that it does not know.
+
+A tester of d48dd04 found that a restored term of f8b9c46 had no former hold, so that later writes made false pauses too. The second way mends that, also for a backup taken during the upgrade.
+The same tester saw `missing` go from 23 to 114 with the first late reading after an upgrade. It goes to 119 at the upgrade, and only falls from then on. That one step cannot be avoided: the
+earlier count trusted that the absent readings would keep to the new hold.
 
 **Limit.** If the term with the longer hold had expired before the upgrade or the backup, nothing says that there was one. The source then looks like any whose producer is slower than its declared hold.
