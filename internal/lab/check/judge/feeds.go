@@ -85,10 +85,23 @@ func (j *judge) readFeeds() {
 	}
 	for match, f := range j.fed {
 		readBack := false
+		var empty []*record.Event
 		for _, e := range j.events {
-			if answered(e, record.Readings) && e.Query.Match == match && len(e.Readings.Sources) > 0 {
+			switch {
+			case e.Kind != record.Readings || e.Query.Match != match:
+			case answered(e, record.Readings) && len(e.Readings.Sources) > 0:
 				j.checkFed(e, f, finish)
 				readBack = readBack || e.Begin >= finish
+			case answered(e, record.Readings) || e.Status == 404:
+				empty = append(empty, e)
+			}
+		}
+		for _, e := range empty {
+			for _, earlier := range f.shown {
+				if earlier.End < e.Begin {
+					j.fail(Feeds, e, "%s has no source, but line %d showed its readings", match, earlier.Line)
+					break
+				}
 			}
 		}
 		if !readBack {
@@ -101,7 +114,7 @@ func (j *judge) readFeeds() {
 func joinTerms(terms []client.SourceReadings) *client.SourceReadings {
 	all := &client.SourceReadings{Report: client.Report{Machine: terms[0].Machine}}
 	for _, t := range terms {
-		all.Runs = append(all.Runs, t.Runs...)
+		all.Counts, all.Runs = plus(all.Counts, t.Counts), append(all.Runs, t.Runs...)
 		all.Gaps, all.Tails = append(all.Gaps, t.Gaps...), append(all.Tails, t.Tails...)
 	}
 	return all
@@ -110,6 +123,7 @@ func joinTerms(terms []client.SourceReadings) *client.SourceReadings {
 // checkFed checks one answer about a fed source. One that began after finish must have everything.
 func (j *judge) checkFed(e *record.Event, f *fedSource, finish time.Duration) {
 	j.count(Feeds, "answers", 1)
+	j.checkTally(Feeds, e)
 	got := joinTerms(e.Readings.Sources)
 	j.checkPauses(e, f, got)
 	first, last := f.samples[0].Time, f.samples[len(f.samples)-1].Time

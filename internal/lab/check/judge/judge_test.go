@@ -116,7 +116,10 @@ func putOff(l lines) {
 }
 
 func leaveTail(l lines) {
-	l[lineFedBack].Readings.Sources[0].Tails = []client.Tail{{From: midnight + 500, To: midnight + 1500}}
+	r := l[lineFedBack].Readings
+	s := &r.Sources[0]
+	s.Tails, s.Counts = []client.Tail{{From: midnight + 500, To: midnight + 1500}}, client.Counts{Stored: int64(len(s.Runs[0].Values)), Missing: 1, InTail: 1}
+	r.Counts, r.Complete = s.Counts, false
 }
 
 func TestSoundRecordsPass(t *testing.T) {

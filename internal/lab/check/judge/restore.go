@@ -26,14 +26,20 @@ func (j *judge) checkRestored(e *record.Event) {
 	if !ok {
 		return
 	}
+	j.checkTally(Restores, e)
+	rest := slices.Clone(e.Readings.Sources)
 	for _, o := range all {
 		same := func(s client.SourceReadings) bool { return s.Machine == o.machine.name }
-		if i := slices.IndexFunc(e.Readings.Sources, same); i >= 0 {
+		if i := slices.IndexFunc(rest, same); i >= 0 {
 			least := between(o.least().readings, horizon, forever)
-			j.checkRestoredSource(e, &e.Readings.Sources[i], least, o.greatest().readings, o.truth)
+			j.checkRestoredSource(e, &rest[i], least, o.greatest().readings, o.truth)
+			rest = slices.Delete(rest, i, i+1)
 		} else if !o.least().absent {
 			j.fail(Restores, e, "%v was declared before the backup began, and is not restored", o)
 		}
+	}
+	if len(rest) > 0 {
+		j.fail(Restores, e, "%s is not selected, or is there twice", rest[0].Machine)
 	}
 }
 
@@ -46,6 +52,7 @@ func (j *judge) checkRestoredMover(e *record.Event, m *mover) {
 		}
 	}
 	if e.Status == 200 && len(e.Readings.Sources) > 0 {
+		j.checkTally(Restores, e)
 		j.count(Restores, "terms restored", len(e.Readings.Sources))
 		j.checkRestoredSource(e, joinTerms(e.Readings.Sources), early.saved, m.saved, m.taken)
 	} else if len(early.saved) > 0 {
@@ -63,12 +70,17 @@ func (j *judge) checkRestoredSource(e *record.Event, got *client.SourceReadings,
 	}
 	stored := storedAtoms(got.Runs)
 	j.count(Restores, "readings restored", len(stored))
-	for _, a := range stored {
+	for i, a := range stored {
+		if i > 0 && compareAtoms(stored[i-1], a) >= 0 {
+			j.fail(Restores, e, "%v: %v is repeated, or out of order", name, a)
+			return
+		}
 		if !has(most, a) {
 			j.fail(Restores, e, "%v: %v is restored, but was not saved before the backup ended", name, a)
 			return
 		}
 	}
+	var absent int64
 	for _, a := range between(truth, e.Query.From, e.Query.To) {
 		switch {
 		case has(stored, a):
@@ -79,7 +91,11 @@ func (j *judge) checkRestoredSource(e *record.Event, got *client.SourceReadings,
 			j.fail(Restores, e, "%v: %v was taken and is absent, but no hole says so", name, a)
 			return
 		default:
+			absent++
 			j.count(Restores, "absent readings found in holes", 1)
 		}
+	}
+	if got.Missing < absent {
+		j.fail(Restores, e, "%v: %d readings are absent, but missing is %d", name, absent, got.Missing)
 	}
 }
