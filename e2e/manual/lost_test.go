@@ -144,6 +144,11 @@ func TestBringingBackOneOfTwoNodes(t *testing.T) {
 func TestACrashBesideAPeerThatHasJustFallenSilent(t *testing.T) {
 	for name, remedy := range map[string]func(c *cluster){
 		"the peer comes back": func(c *cluster) { c.must(c.nodes[2].Signal(syscall.SIGCONT)) },
+		"the peer comes back empty": func(c *cluster) {
+			c.crash(c.nodes[2])
+			c.wipe(c.nodes[2])
+			c.start(c.nodes[2])
+		},
 		"the disk is trusted": func(c *cluster) {
 			c.stop(c.nodes[0])
 			c.startWith(c.nodes[0], trustDisk)
