@@ -1,5 +1,7 @@
 package client
 
+import "cmp"
+
 // meantHold returns the hold on which the source's next fact rests. With TrustSkips every skipped slot is a pause, and
 // without a known hold none is. A reading is still meant to stand for its own slot.
 func (s *Source) meantHold() Duration {
@@ -25,7 +27,7 @@ func (s *Source) retryHold(now instant) {
 }
 
 // shortenHold has a source go by the shorter hold for which a fact of a loan is refused. Each reading of that term is
-// sent again in an epoch of its own, so the slots between them stay unknown. It returns how many readings it takes back.
+// sent again in an epoch of its own, so the slots between them stay unknown. It returns how many readings it postpones.
 func (p *Producer) shortenHold(s *Source, l *loan, r Refusal) (taken int64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -37,14 +39,13 @@ func (p *Producer) shortenHold(s *Source, l *loan, r Refusal) (taken int64) {
 		return 0
 	}
 	taken = p.postpone(l, r)
-	for i := len(s.postponed) - int(taken); i < len(s.postponed); i++ {
-		if again := &s.postponed[i]; again.time >= r.Since {
-			again.epoch, again.seq, again.hold = again.time, 1, r.Hold
-		}
-	}
-	if !s.delayed {
-		p.delays++
-		p.offerAgain(s)
+	if again := s.postponed[len(s.postponed)-int(taken):]; taken == 1 {
+		again[0].epoch, again[0].seq, again[0].hold = again[0].time, 1, r.Hold
+	} else { // A part that lies in another term may be saved, and must keep its numbers. Only a verdict on each reading tells.
+		s.apartFrom, s.apartTo = min(cmp.Or(s.apartFrom, again[0].time), again[0].time), max(s.apartTo, again[taken-1].time)
 	}
 	return taken
 }
+
+// goesApart tells whether the reading of time t is sent in a run of its own.
+func (s *Source) goesApart(t int64) bool { return s.apartFrom <= t && t <= s.apartTo }

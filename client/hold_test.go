@@ -92,6 +92,48 @@ func TestAProducerNoticesThatTheHoldReachesItsPeriodAgain(t *testing.T) {
 	}
 }
 
+func TestARunOverAShortHoldIsRenumberedOnlyWhereItWasRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, ProducerConfig{})
+		r.hold = int64(30 * Second)
+		since, until := r.at(300).UnixMilli(), r.at(600).UnixMilli()
+		epochs := map[int64]int64{}
+		r.judge = func(w *Write) []Refusal { // as a node does, it saves the parts of a run that lie in other terms
+			refused := []Refusal{}
+			for i, run := range w.Runs {
+				var refusal *Refusal
+				for n := range int64(len(run.Values)) {
+					at := run.Time + n*int64(run.Step)
+					if len(run.Times) > 0 {
+						at = run.Times[n]
+					}
+					switch saved, has := epochs[at]; {
+					case since <= at && at < until && run.Hold > 10*Second:
+						refusal = &Refusal{Run: new(i), Code: CodeOutdated, Hold: 10 * Second, Since: since}
+					case has && saved != run.Epoch:
+						refusal = &Refusal{Run: new(i), Code: CodeConflict}
+					default:
+						epochs[at] = run.Epoch
+					}
+				}
+				if refusal != nil {
+					refused = append(refused, *refusal)
+				}
+			}
+			return refused
+		}
+		r.outage(t, 40)
+		if err := r.producer.Flush(t.Context()); err != nil || r.producer.Stats() != (ProducerStats{Saved: 40}) || len(epochs) != 40 {
+			t.Errorf("%d are stored: %+v, %v", len(epochs), r.producer.Stats(), err)
+		}
+		for at, epoch := range epochs {
+			if since <= at && at < until && epoch != at {
+				t.Errorf("the reading of %d claims a pause under the short hold", at)
+			}
+		}
+	})
+}
+
 func TestAWriteGoesWithoutBeliefsToANodeThatKnowsNone(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := new(ledger)

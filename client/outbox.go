@@ -235,7 +235,8 @@ func (l *loan) addMark(s *Source) {
 // addRuns adds readings as runs, one for each stretch of consecutive numbers.
 func (l *loan) addRuns(s *Source, readings []reading) {
 	for i, r := range readings {
-		if i == 0 || r.hold != readings[i-1].hold || !l.Runs[len(l.Runs)-1].Extend(r.epoch, r.seq, r.time, r.value) {
+		if i == 0 || r.hold != readings[i-1].hold || s.goesApart(r.time) ||
+			!l.Runs[len(l.Runs)-1].Extend(r.epoch, r.seq, r.time, r.value) {
 			run := Run{Machine: s.machine, Metric: s.metric, Belief: Belief{Hold: r.hold}}
 			run.Extend(r.epoch, r.seq, r.time, r.value)
 			l.Runs, l.runSources = append(l.Runs, run), append(l.runSources, s)

@@ -14,7 +14,7 @@ var ErrClosed = errors.New("the producer is closed")
 
 // ProducerConfig sets a producer's limit and its reports. The zero value is usable.
 type ProducerConfig struct {
-	// Buffer is how many readings may wait, at 32 bytes each; zero means a million.
+	// Buffer is how many readings may wait, at 40 bytes each; zero means a million.
 	// Beyond it, a source drops its oldest for each new one, and they show as a gap.
 	Buffer int
 	// Trouble, if set, is told of each refusal, and of why delivery is held up.
@@ -157,10 +157,11 @@ func (p producerQueue) Take(ctx context.Context, lane Lane) (Batch, error) {
 func (p *Producer) settle(l *loan, result WriteResult) {
 	var postponed int64
 	var holdUp error
+	var outdated []*Source
 	for _, r := range result.Refused {
 		source, epoch, t, what := l.subject(r)
 		if r.Code == CodeOutdated && r.Hold != 0 {
-			postponed += p.shortenHold(source, l, r)
+			postponed, outdated = postponed+p.shortenHold(source, l, r), append(outdated, source)
 			continue
 		}
 		err := fmt.Errorf("%s of %s on %s: %w", what, source.metric, source.machine, Errorf(422, r.Code, "%s", r.Message))
@@ -177,6 +178,12 @@ func (p *Producer) settle(l *loan, result WriteResult) {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	for _, s := range outdated {
+		if !s.delayed && len(s.postponed) > 0 {
+			p.delays++
+			p.offerAgain(s)
+		}
+	}
 	if holdUp != nil || p.delays == 0 {
 		p.lastTrouble = holdUp
 	}

@@ -24,6 +24,8 @@ type rhythm struct {
 	hold int64
 	// shortened is when a refusal last shortened it, by the time for which the program has run.
 	shortened int64
+	// From apartFrom to apartTo are the readings of runs that were refused for their hold.
+	apartFrom, apartTo int64
 	// seen is when the last reading was recorded, or else when the source was made.
 	seen instant
 	// stands is the slot up to which the next reading may follow the last, which is held until then.
