@@ -68,6 +68,16 @@ func markerSlack(interval int64) int64 { return interval / 8 }
 // return, in whichever order the two have come.
 func isAfterMarker(absentFrom, t, interval int64) bool { return t >= absentFrom+markerSlack(interval) }
 
+// beginsAfter tells whether the series begins or returns after time t, by no more than a marker's slack.
+func (m *member) beginsAfter(t, slack int64) bool {
+	if at := m.absenceAt(t); at >= 0 {
+		// One that a late marker makes ends with that, and one may go on in the next.
+		away := m.absences[at]
+		return away.From+slack+1 < away.To && away.To <= t+slack && m.absenceAt(away.To) < 0
+	}
+	return m.last != 0 && t < m.first && m.first <= t+slack
+}
+
 // comeBack ends the absence in which time t lies, if there is one.
 func (m *member) comeBack(t int64) {
 	if at := m.absenceAt(t); at >= 0 {
@@ -85,6 +95,9 @@ func (m *member) heed(r *report, interval int64) {
 		m.down.To = max(m.down.To, r.time)
 	}
 	if r.gone {
+		if m.absenceAt(model.Forever-1) >= 0 && m.lastAbsence() < r.time-markerSlack(interval) { // no report from before is a return
+			m.leave(r.time, 0, 0)
+		}
 		m.upUntil = model.Forever
 		return
 	}

@@ -69,6 +69,7 @@ func (r *request) spoolDelivery(tx *spool.Tx, d *delivery) (wake int64) {
 	source.Interval = hold
 	f.open()
 	f.standForTargets()
+	f.markRivalsOfBare()
 	if d.rule.Sum {
 		f.addUp()
 	} else {

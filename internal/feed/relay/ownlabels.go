@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 
@@ -19,8 +20,11 @@ type ownLabels struct {
 	mu sync.Mutex
 	// ofSenders has the hashes of the replica labels that have come with up.
 	ofSenders map[origin][]hashedLabel
-	variants  map[sentSeries][]variant
-	// unjudged has the time for which a series came before its target's first up, when no label could be told apart.
+	// atAddresses has those of all targets, and a zero for each address that sends up. They count for a target that has no
+	// up, such as one that pushed series name.
+	atAddresses map[sentLabel]bool
+	variants    map[sentSeries][]variant
+	// unjudged has the time for which a series came before the first up from its address, when no label could be told apart.
 	unjudged map[sentSeries]model.Span
 }
 
@@ -28,6 +32,11 @@ type ownLabels struct {
 type origin struct {
 	address string
 	target  int64
+}
+
+type sentLabel struct {
+	address string
+	label   hashedLabel
 }
 
 // sentSeries is a series without its replica labels, from one of the senders at an address.
@@ -42,6 +51,8 @@ type sentSeries struct {
 type variant struct {
 	replica int64
 	span    model.Span
+	// own are those of the labels that had not come with up.
+	own []hashedLabel
 }
 
 // hashedLabel is the hash of a label's name and value. An exporter's label may have the name of a sender's.
@@ -60,13 +71,17 @@ func (r *request) replicaLabelsOf(labels labelSet) (found []hashedLabel) {
 func (o *ownLabels) report(from origin, labels []hashedLabel) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if o.ofSenders == nil || len(o.ofSenders) > spool.MaxSources {
-		o.ofSenders = map[origin][]hashedLabel{}
+	if o.ofSenders == nil || max(len(o.ofSenders), len(o.atAddresses)) > spool.MaxSources {
+		o.ofSenders, o.atAddresses = map[origin][]hashedLabel{}, map[sentLabel]bool{}
 	}
-	seen := o.ofSenders[from]
+	seen, known := o.ofSenders[from]
+	if !known {
+		o.atAddresses[sentLabel{address: from.address}] = true
+	}
 	for _, label := range labels {
 		if !slices.Contains(seen, label) {
 			seen = append(seen[max(len(seen)+1-maxVariants, 0):], label)
+			o.atAddresses[sentLabel{from.address, label}] = true
 		}
 	}
 	o.ofSenders[from] = seen
@@ -81,8 +96,8 @@ func (o *ownLabels) markRivalled(from origin, k key, labels []hashedLabel, sampl
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	ofSenders, known := o.ofSenders[from]
-	id, hasOwn := sentSeries{key: k, address: from.address, series: samples[0].series}, false
-	if !known {
+	id := sentSeries{key: k, address: from.address, series: samples[0].series}
+	if !known && !o.atAddresses[sentLabel{address: from.address}] {
 		if len(labels) > 0 {
 			o.noteUnjudged(id, samples)
 		}
@@ -92,20 +107,25 @@ func (o *ownLabels) markRivalled(from origin, k key, labels []hashedLabel, sampl
 	if span, ok := o.unjudged[id]; ok {
 		unjudged = &span
 	}
+	var own []hashedLabel
+	isSenders := func(label hashedLabel) bool {
+		return slices.Contains(ofSenders, label) || !known && o.atAddresses[sentLabel{from.address, label}]
+	}
 	for _, label := range labels {
-		if slices.Contains(ofSenders, label) {
+		if isSenders(label) {
 			id.sender += uint64(label)
 		} else {
-			hasOwn = true
+			own = append(own, label)
 		}
 	}
-	if !hasOwn && o.variants[id] == nil {
+	if own == nil && o.variants[id] == nil {
 		return
 	}
 	if o.variants == nil || len(o.variants) > spool.MaxSources {
 		o.variants = map[sentSeries][]variant{}
 	}
-	variants := o.variants[id]
+	// One whose label has come with up since is another sender's.
+	variants := slices.DeleteFunc(o.variants[id], func(v variant) bool { return slices.ContainsFunc(v.own, isSenders) })
 	for i, s := range samples {
 		if s.isStale() {
 			continue
@@ -113,13 +133,13 @@ func (o *ownLabels) markRivalled(from origin, k key, labels []hashedLabel, sampl
 		samples[i].rivalled = slices.ContainsFunc(variants, func(v variant) bool {
 			return v.replica != s.replica && v.span.From-interval/2 < s.time && s.time < v.span.To+interval/2-1
 		})
-		if samples[i].rivalled {
-			samples[i].unjudged = unjudged
+		if samples[i].unjudged = unjudged; own != nil {
+			samples[i].bare = int64(xxh3.HashString(from.address) + id.sender)
 		}
 		if at := slices.IndexFunc(variants, func(v variant) bool { return v.replica == s.replica }); at >= 0 {
 			variants[at].span = model.Span{From: min(variants[at].span.From, s.time), To: max(variants[at].span.To, s.time+1)}
 		} else {
-			variants = append(variants[max(len(variants)+1-maxVariants, 0):], variant{s.replica, instant(s.time)})
+			variants = append(variants[max(len(variants)+1-maxVariants, 0):], variant{s.replica, instant(s.time), own})
 		}
 	}
 	o.variants[id] = variants
@@ -139,9 +159,37 @@ func (o *ownLabels) noteUnjudged(id sentSeries, samples []sample) {
 	o.unjudged[id] = span
 }
 
+// markRivalsOfBare marks the samples with an exporter's replica label for whose times the sender has given a series
+// without one. Most series have none, so their times are known only to their sources.
+func (f *feed) markRivalsOfBare() {
+	for i, s := range f.samples {
+		if s.bare == 0 || s.rivalled || !f.hasScrape(s.bare, s.time) {
+			continue
+		}
+		if s.rivalled = true; f.rule.Sum { // the label may yet prove to be a twin's, so this costs only its own scrape
+			f.mix(s, f.interval/2)
+		} else {
+			f.samples[i] = s
+		}
+	}
+}
+
+// hasScrape tells whether a sender's sample or sum is taken, or waits, under half an interval from time t.
+func (f *feed) hasScrape(replica, t int64) bool {
+	reach := f.interval/2 - 1
+	at, _ := slices.BinarySearchFunc(f.scrapes, t-reach, func(s scrape, t int64) int { return cmp.Compare(s.time, t) })
+	for ; at < len(f.scrapes) && f.scrapes[at].time <= t+reach; at++ {
+		if f.scrapes[at].replica == replica && len(f.scrapes[at].added) > 0 {
+			return true
+		}
+	}
+	return t <= f.forgotten && f.forgottenReplica == replica && f.covers(t, reach) ||
+		slices.ContainsFunc(f.recent, func(b beat) bool { return b.replica == replica && b.distance(t) <= reach })
+}
+
 // retractUnjudged retracts what was stored of a rivalled sample's series while its rivals passed for twins.
 func (f *feed) retractUnjudged(s sample) {
-	if s.unjudged == nil {
+	if s.unjudged == nil || !s.rivalled {
 		return
 	}
 	stored := func(t int64) bool { return f.covers(t, f.interval/2) || f.isSettled(t) }

@@ -1,6 +1,10 @@
 package relay
 
-import "github.com/prometheus/prometheus/prompb"
+import (
+	"strings"
+
+	"github.com/prometheus/prometheus/prompb"
+)
 
 func replicaOf(value string) prompb.Label { return label("replica", value) }
 
@@ -51,6 +55,70 @@ var storiesOfOwnLabels = map[string]func(*site){
 			s.send(s.series(slot, "3", replicaOf("y")))
 		}
 		s.awaitUnknown(2)
+	},
+	"also if the bare one's backlog is stored first": func(s *site) {
+		s.send(s.series(0, "555"), s.up(0, "111"))
+		s.restart("")
+		s.send(s.series(0, "333", replicaOf("y")), s.up(2, "1"))
+		s.expectRetracted("xxx")
+	},
+	"or waits in a sum": func(s *site) {
+		s.restart(sumRule)
+		s.send(s.series(0, "555"), s.up(0, "111"))
+		s.send(s.series(0, "333", replicaOf("y")))
+		s.wait(settling)
+		s.awaitDeclaration(s.t.Name())
+		s.expect("????")
+	},
+	"or comes after the other, and brings the first up": func(s *site) {
+		s.restart(sumRule)
+		s.send(s.series(0, strings.Repeat("3", 30), replicaOf("y")))
+		s.send(s.series(0, strings.Repeat("5", 31)), s.up(0, strings.Repeat("1", 31)))
+		s.send(s.series(30, "3", replicaOf("y")))
+		s.awaitAnswer()
+		s.wait(settling)
+		s.expect(strings.Repeat("?", 32))
+	},
+	"a twin's label that comes before its up costs no later sum beside a bare twin": func(s *site) {
+		s.restart(sumRule)
+		for slot := range int64(5) {
+			s.send(s.series(slot, "8"), s.up(slot, "1"))
+			s.send(later(interval*2/3, s.series(slot, "8", replicaOf("b"))))
+			s.send(later(interval*2/3, s.up(slot, "1", replicaOf("b"))))
+			s.wait(settling)
+		}
+		s.expectComplete(1, 4)
+	},
+	"nor if it scrapes just after that one": func(s *site) {
+		s.restart(sumRule)
+		for slot := range int64(5) {
+			s.send(s.series(slot, "8"), s.up(slot, "1"))
+			s.send(later(interval/3, s.series(slot, "8", replicaOf("b"))))
+			s.send(later(interval/3, s.up(slot, "1", replicaOf("b"))))
+			s.wait(settling)
+		}
+		s.expectComplete(2, 4)
+	},
+	"series that name a target without an up go by the sender's other ups": func(s *site) {
+		s.restart(sumRule)
+		s.send(s.up(0, "111", label("job", "gateway")), s.series(0, "555", replicaOf("x")))
+		s.send(s.series(0, "333", replicaOf("y")))
+		s.wait(settling)
+		s.awaitDeclaration(s.t.Name())
+		s.expect("????")
+	},
+	"and so do twins": func(s *site) {
+		s.restart(sumRule)
+		for _, twin := range []prompb.Label{replicaOf("x"), replicaOf("y")} {
+			s.send(s.series(0, "555", twin), s.up(0, "111", label("job", "gateway"), twin))
+		}
+		s.wait(settling)
+		s.expect("555?")
+	},
+	"a series may gain such a label": func(s *site) {
+		s.send(s.series(0, "55"), s.up(0, "1111"))
+		s.send(s.series(2, "33", replicaOf("y")))
+		s.expect("5533?")
 	},
 	"nor one on series whose times are a little apart": func(s *site) {
 		for slot := range int64(3) {

@@ -36,17 +36,40 @@ func (f *feed) heedReports() {
 	}
 }
 
-// expectPart gives a target that has never been up a member which is always away. So it is missed for as long as it is down.
+// expectPart sees to it that a target which is down has a member, so that it is missed for as long as that lasts. If the
+// target has no part in the sum, it turns the report into one that says so.
 func (f *feed) expectPart(r *report) {
-	speaksForIt := func(m member) bool { // a sibling shows that the exporter's series come from another path
-		return m.series != 0 && anySibling(m.target) == anySibling(r.target) && (m.first <= r.time || !mayBeOne(m.target, r.target))
-	}
-	if slices.ContainsFunc(f.members, speaksForIt) {
-		return
+	var hasSeries, hasMember, siblingHasSeries bool
+	var forerunner *member
+	for i := range f.members {
+		switch m := &f.members[i]; {
+		case m.series == 0 || anySibling(m.target) != anySibling(r.target):
+		case mayBeOne(m.target, r.target):
+			hasSeries, hasMember = hasSeries || m.last != 0, hasMember || m.first <= r.time
+		case m.last != 0 && m.upUntil != model.Forever:
+			siblingHasSeries = true
+		case m.last != 0 && m.down.To > m.last+1:
+			forerunner = m
+		}
 	}
 	from := r.owedSince - f.interval + f.jitter()
-	away, down := model.Span{From: from, To: model.Forever}, model.Span{From: from, To: r.time + 1}
-	f.seat(member{series: r.target | 1, target: r.target, first: from, absences: []model.Span{away}, down: down})
+	down := model.Span{From: from, To: r.time + 1}
+	switch {
+	case forerunner != nil && !hasSeries: // its target went while it was down, as when it gets other labels
+		forerunner.target, forerunner.upUntil = r.target, forerunner.down.From
+	case siblingHasSeries: // which shows that the exporter's series come from another path
+		r.gone = !hasSeries
+		return
+	case hasMember:
+		return
+	default: // a member that is always away
+		m := member{series: r.target | 1, target: r.target, first: from, down: down}
+		if r.wasUp {
+			m.first, m.upUntil = earliestTime, from
+		}
+		m.absences = []model.Span{{From: m.first, To: model.Forever}}
+		f.seat(m)
+	}
 	for _, s := range f.stretches {
 		if stored := down.Intersect(model.Span{From: s.first, To: s.next}); from <= s.last && !stored.Empty() {
 			f.tx.Retract(f.source, stored)

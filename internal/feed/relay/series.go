@@ -32,8 +32,10 @@ type sample struct {
 	target int64
 	// rivalled tells that its sender has another series at that time, which differs only in a replica label. It is not stored.
 	rivalled bool
-	// unjudged is set with that, to the time for which the series came before its target's first up, if it did.
+	// unjudged is the time for which the series came before any up, if it did and may be rivalled.
 	unjudged *model.Span
+	// bare is the replica that it would have without its exporter's replica labels, if it has any. It is not stored.
+	bare int64
 }
 
 // instant returns the span of one millisecond.
@@ -182,8 +184,8 @@ func (r *request) deliverReports(reports []report) {
 	slices.SortStableFunc(reports, func(a, b report) int { return cmp.Compare(one(b.up), one(a.up)) })
 	for _, report := range reports {
 		for _, rule := range report.rules {
-			if report.owedSince = 0; rule.Sum && !report.gone {
-				report.owedSince = r.targets.owes(&report, rule)
+			if report.owedSince = 0; rule.Sum {
+				report.owedSince, report.wasUp = r.targets.owes(&report, rule)
 			}
 			if k := (key{report.machine, rule}); (rule.Sum || report.failed()) && r.targets.feeds(k) {
 				d := r.deliveryFor(k)

@@ -131,17 +131,24 @@ func (f *feed) noteMixed() {
 	for _, s := range f.samples {
 		other, has := seen[part{s.time, s.series}]
 		if s.rivalled || has && other.replica != s.replica && other.value != s.value && !other.isStale() && !s.isStale() {
-			margin := f.patience(departure)
-			around := model.Span{From: s.time - margin, To: s.time + margin}
-			if !f.mixed.Empty() {
-				around = model.Span{From: min(around.From, f.mixed.From), To: max(around.To, f.mixed.To)}
-			}
-			f.mixed = around
-			f.retractUnjudged(s)
-			f.retractAround(s.time)
+			f.mix(s, f.patience(departure))
 		}
 		seen[part{s.time, s.series}] = s
 	}
+}
+
+// mix makes the sums within a margin of a sample unknown.
+func (f *feed) mix(s sample, margin int64) {
+	around := model.Span{From: s.time - margin, To: s.time + margin}
+	if s.rivalled && s.unjudged != nil {
+		around = model.Span{From: min(around.From, s.unjudged.From), To: max(around.To, s.unjudged.To)}
+	}
+	if !f.mixed.Empty() {
+		around = model.Span{From: min(around.From, f.mixed.From), To: max(around.To, f.mixed.To)}
+	}
+	f.mixed = around
+	f.retractUnjudged(s)
+	f.retractAround(s.time)
 }
 
 // isLate tells whether a member's sample belongs to a sum that was stored without waiting for it: the
@@ -242,6 +249,7 @@ func (f *feed) add(s sample, place int) {
 	if away := m.absenceAt(s.time); away >= 0 && isAfterMarker(m.absences[away].From, s.time, f.interval) {
 		m.comeBack(s.time)
 	}
+	f.doubtSumBefore(m, s)
 	if sum.has(place) {
 		f.count(old)
 		return
@@ -256,6 +264,15 @@ func (f *feed) add(s sample, place int) {
 	f.count(summed)
 }
 
+// doubtSumBefore retracts a sum that was stored just before a sample with which a member begins or returns.
+func (f *feed) doubtSumBefore(m *member, s sample) {
+	slack := markerSlack(f.interval)
+	if _, left, _ := f.around(s.time); left != nil && left.replica == s.replica && left.last < s.time && s.time <= left.last+slack &&
+		m.beginsAfter(left.last, slack) {
+		f.retractAround(left.last)
+	}
+}
+
 // awaitsArchive tells whether a sum can be stored only if the archive, which has yet to answer, knows of no lost spool.
 func (f *feed) awaitsArchive(s *scrape) bool { return f.source.Start == 0 && s.time < f.soundFrom() }
 
@@ -265,24 +282,32 @@ func (f *feed) isWhole(s *scrape) bool {
 		return false
 	}
 	var scraped, failed []int64
+	isScraped := func(m *member) bool {
+		if scraped == nil {
+			scraped, failed = f.survey(s)
+		}
+		_, has := slices.BinarySearch(scraped, m.target)
+		return has
+	}
 	for i := range f.members {
 		m := &f.members[i]
+		if m.series == 0 || s.has(i) {
+			continue
+		}
+		// Its target is scraped a little later, and a marker of that scrape would excuse the series that it follows.
+		if m.beginsAfter(s.time, markerSlack(f.interval)) && !isScraped(m) {
+			return false
+		}
 		// A founder that begins within an interval has this scrape at another time.
-		if m.series == 0 || s.has(i) || s.time < m.first && (int64(i) >= f.founders || m.first-s.time >= f.pace.Pace(f.interval)*9/10) {
+		if s.time < m.first && (int64(i) >= f.founders || m.first-s.time >= f.pace.Pace(f.interval)*9/10) {
 			continue
 		}
 		away := m.absenceAt(s.time)
 		if away < 0 {
 			return false
 		}
-		if scraped == nil {
-			scraped, failed = f.survey(s)
-		}
-		if slices.Contains(failed, m.absences[away].From) {
-			return false
-		}
 		// A marker is also what a failed scrape leaves. An earlier release kept no targets.
-		if _, has := slices.BinarySearch(scraped, m.target); !has && m.target != 0 && !m.wasUp(s.time) {
+		if !isScraped(m) && m.target != 0 && !m.wasUp(s.time) || slices.Contains(failed, m.absences[away].From) {
 			return false
 		}
 	}

@@ -52,6 +52,17 @@ func (s *site) beginSeriesWithoutLink() {
 	s.wait(settling)
 }
 
+// justAfter moves a series to another exporter, which is scraped a little later.
+func justAfter(ts prompb.TimeSeries) prompb.TimeSeries { return later(900, ofExporter(ts)) }
+
+// beginWithLateExporter gives a sum a series of each of two such exporters, and lets its first minute pass.
+func (s *site) beginWithLateExporter() {
+	s.restart(sumRule)
+	s.send(s.series(0, "5"), justAfter(s.series(0, "3", a)), justAfter(s.up(0, "1")))
+	s.awaitAnswer()
+	s.wait(2 * founding)
+}
+
 var storiesOfSums = map[string]func(*site){
 	"sums that wait outlast a restart": func(s *site) {
 		s.restart(sumRule)
@@ -172,6 +183,26 @@ var storiesOfSums = map[string]func(*site){
 		s.send(s.series(0, "555", a), s.series(0, "3", b), later(2, s.series(1, "s", b)))
 		s.wait(settling)
 		s.expect("855?")
+	},
+	"also if it is its exporter's only one": func(s *site) {
+		s.restart(sumRule)
+		s.send(s.series(0, "555"), ofExporter(s.series(0, "3")), later(900, ofExporter(s.series(1, "s"))), ofExporter(s.up(0, "111")))
+		s.wait(settling)
+		s.expect("855?")
+	},
+	"but an exporter that is scraped a little later is missed when one of its series follows another": func(s *site) {
+		s.beginWithLateExporter()
+		s.send(justAfter(s.series(1, "s3", a)), justAfter(s.series(1, "3s", b)), justAfter(s.up(1, "11")))
+		s.send(s.series(1, "55"))
+		s.wait(settling)
+		s.expect("????")
+	},
+	"and its sum is retracted if that series comes late": func(s *site) {
+		s.beginWithLateExporter()
+		s.send(s.series(1, "5"), justAfter(s.series(1, "s", a)), justAfter(s.up(1, "1")))
+		s.wait(settling)
+		s.send(justAfter(s.series(1, "3", b)))
+		s.expectRetracted(" x")
 	},
 	"a series may be away many times before its sums settle": func(s *site) {
 		s.restart(sumRule)

@@ -18,9 +18,10 @@ type report struct {
 	up, gone bool
 	// rules are those whose matchers the target's labels do not rule out.
 	rules []*Rule
-	// owedSince is set in the delivery for a sum: since when the target has been down, if it has never been up and
-	// others of its job have parts in such sums.
+	// owedSince is set in the delivery for a sum: since when the target has been down, if its job has parts in such sums.
+	// wasUp then tells whether its instance has been up before.
 	owedSince int64
+	wasUp     bool
 }
 
 func (r *report) failed() bool { return !r.up && !r.gone }
@@ -35,6 +36,8 @@ type targets struct {
 	fed map[key]bool
 	// named holds the machine of each target that has given a series, by [anySibling].
 	named map[int64]string
+	// failing holds the first failed scrape of each target that is down.
+	failing map[int64]int64
 }
 
 type job struct {
@@ -51,7 +54,8 @@ type target struct {
 }
 
 func (t *targets) makeRoom() {
-	if t.jobs == nil || len(t.jobs)+len(t.machines)+len(t.named)/2 > spool.MaxSources {
+	if t.jobs == nil || len(t.jobs)+len(t.machines)+(len(t.named)+len(t.failing))/2 > spool.MaxSources {
+		t.failing = map[int64]int64{}
 		t.jobs, t.machines, t.named = map[string]*job{}, map[string]map[string]*target{}, map[int64]string{}
 	}
 }
@@ -129,17 +133,27 @@ func (t *targets) expected(r report, interval int64) (rules []*Rule, since int64
 	return rules, since
 }
 
-// owes takes in a report, and returns its owedSince for a sum. A machine may have several targets in one job.
-func (t *targets) owes(r *report, rule *Rule) int64 {
+// owes takes in a report, and returns its owedSince and wasUp for a sum. A machine may have several targets in one job.
+func (t *targets) owes(r *report, rule *Rule) (since int64, wasUp bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	j, here := t.job(r.job), t.machines[r.machine][r.job]
+	if !r.failed() && r.time >= t.failing[r.target] {
+		delete(t.failing, r.target)
+	}
+	if r.gone {
+		return 0, false
+	}
 	// A machine's series that name no job come from one that has been up there.
 	gives := j.signs[rule] || j.gives[rule] && here != nil && here.upSince != model.Forever
-	if since := t.neverUpSince("\n"+r.instance, r); gives {
-		return since
+	switch since = t.neverUpSince("\n"+r.instance, r); {
+	case r.up || !gives:
+		return 0, false
+	case since != 0:
+		return since, false
 	}
-	return 0
+	t.failing[r.target] = min(cmp.Or(t.failing[r.target], r.time), r.time)
+	return t.failing[r.target], true
 }
 
 // neverUpSince takes in a report about what has some name in its job. It returns since when that has been down, or

@@ -1,6 +1,8 @@
 package relay
 
 import (
+	"github.com/prometheus/prometheus/prompb"
+
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/feed/feedtest"
 )
@@ -22,6 +24,17 @@ func (s *site) expectRetired(machine string) {
 
 // Two targets of one job and instance differ in these.
 var moduleA, moduleB = label("module", "a"), label("module", "b")
+
+// failThenRecover has a target fail in three scrapes and give 3 in the next two, while that of moduleA gives 5.
+func (s *site) failThenRecover(of func(prompb.TimeSeries) prompb.TimeSeries, module prompb.Label) {
+	for slot := int64(2); slot < 5; slot++ {
+		s.send(s.series(slot, "5", moduleA), s.up(slot, "1", moduleA), of(s.up(slot, "0", module)))
+		s.awaitAnswer()
+		s.wait(settling)
+	}
+	s.send(s.series(5, "55", moduleA), s.up(5, "11", moduleA), of(s.series(5, "33", module)), of(s.up(5, "11", module)))
+	s.wait(settling)
+}
 
 var storiesOfTargets = map[string]func(*site){
 	"a target that fails spoils no series of another at its instance": func(s *site) {
@@ -47,6 +60,51 @@ var storiesOfTargets = map[string]func(*site){
 		s.send(s.series(5, "4", moduleA), s.series(5, "4", moduleB))
 		s.wait(settling)
 		s.expect("88??88?")
+	},
+	"an exporter that is relabelled while it is down is no zero": func(s *site) {
+		s.restart(sumRule)
+		s.send(s.series(0, "55", moduleA), s.up(0, "11", moduleA), ofExporter(s.series(0, "3s", moduleA)), ofExporter(s.up(0, "10", moduleA)))
+		s.restart(sumRule)
+		s.send(ofExporter(s.up(2, "s", moduleA)))
+		s.failThenRecover(ofExporter, moduleB)
+		s.expect("8????88?")
+	},
+	"nor one that fails from its relabelling on, whose markers are late": func(s *site) {
+		s.restart(sumRule)
+		s.send(s.series(0, "55", moduleA), s.up(0, "11", moduleA), ofExporter(s.series(0, "33", moduleA)), ofExporter(s.up(0, "11", moduleA)))
+		s.send(s.series(2, "5", moduleA), s.up(2, "1", moduleA), ofExporter(s.up(2, "0", moduleB)))
+		s.wait(settling)
+		s.send(ofExporter(s.series(2, "s", moduleA)), ofExporter(s.up(2, "s", moduleA)))
+		s.send(s.series(3, "5", moduleA), s.up(3, "1", moduleA), ofExporter(s.up(3, "0", moduleB)))
+		s.wait(settling)
+		s.expect("885??")
+		s.expectRetracted("  x")
+	},
+	"nor one beside another at its instance": func(s *site) {
+		s.restart(sumRule)
+		s.send(s.series(0, "55", moduleA), s.up(0, "11", moduleA), s.series(0, "3s", moduleB), s.up(0, "10", moduleB))
+		s.send(s.up(2, "s", moduleB))
+		s.failThenRecover(func(ts prompb.TimeSeries) prompb.TimeSeries { return ts }, label("module", "c"))
+		s.expect("8????88?")
+	},
+	"nor one that has long been up without a series": func(s *site) {
+		s.declare(client.Stream{Period: 5000, Hold: 45_000})
+		s.restart(sumRule)
+		s.send(s.series(0, "55", moduleA), s.up(0, "11", moduleA), ofExporter(s.up(0, "11", moduleB)))
+		s.failThenRecover(ofExporter, moduleB)
+		s.expect("55???88?")
+	},
+	"a dead target is not missed once another at its instance has series again": func(s *site) {
+		s.restart(sumRule)
+		s.send(s.series(0, "44", moduleA), s.up(0, "11", moduleA), s.up(0, "00", moduleB))
+		s.send(s.series(2, "s", moduleA), s.up(2, "s", moduleA))
+		s.send(s.up(2, "0", moduleB))
+		relabelled := label("module", "c")
+		for slot := int64(3); slot < 6; slot++ {
+			s.send(s.series(slot, "4", relabelled), s.up(slot, "1", relabelled), s.up(slot, "0", moduleB))
+			s.wait(settling)
+		}
+		s.expectComplete(4, 5)
 	},
 	"a series that lacks a label of its target still has its failed scrapes": func(s *site) {
 		s.send(s.series(0, "1"), s.up(0, "1", moduleA))
@@ -137,6 +195,16 @@ var storiesOfTargets = map[string]func(*site){
 		s.send(s.series(3, "555", moduleB), s.up(3, "111", moduleB))
 		s.wait(settling)
 		s.expect("444555?")
+	},
+	"also if one of its series left earlier": func(s *site) {
+		s.restart(sumRule)
+		s.send(s.series(0, "44", moduleA), s.series(0, "1s", moduleA, b), s.up(0, "11", moduleA))
+		s.send(later(200, s.series(2, "s", moduleA)), later(200, s.up(2, "s", moduleA)))
+		s.send(s.series(2, "4", moduleA), s.up(2, "1", moduleA))
+		s.wait(2 * founding)
+		s.send(s.series(3, "555", moduleB), s.up(3, "111", moduleB))
+		s.wait(settling)
+		s.expect("544555?")
 	},
 	"a target that was never up can be retired at its start": func(s *site) {
 		s.send(s.up(0, "000"))
