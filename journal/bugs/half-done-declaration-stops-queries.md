@@ -22,3 +22,12 @@ The trial build planned on the sources that it knew once a short wait was over, 
 left out, the leader was killed just after it had acknowledged a new machine's first reading, while the other nodes' inventory syncs took 0.7 s. In 20 tries all three showed the
 reading, but none was ever asked beside an open announcement, so that proves nothing either way. The build was dropped, since without tails it calls answers complete that the new
 source falsifies. The tails were not built: an announcement has no period, hold or limits from which to count them.
+
+**A third attempt: the word of the leader that announced.** Only that leader can make the second commit. If its announcement failed to spread, it never proposes one, and the
+sources will not exist. A trial build remembered that revision, and answered without them. With two voters frozen 45 times, 27 tries met an open announcement at that leader.
+It answered 16 of those. In the other 11 it had no such word, as when the second commit is already proposed, and gave 503.
+
+That was not kept. It helps only at the former leader, unless a new message carries its word, and not at all if the leader is among the lost voters. For a commit that was
+proposed, two histories look the same to all who are left: the frozen voters have saved it, or they have not. Since `missing` may not grow, an answer must count the new source's
+slots, and since they may not exist, it can promise nothing else. So tails are the only whole fix. The announcement would have to carry the entire declaration, with its ids, so that replicas
+could scan the new sources, and find any readings that were acknowledged. A new term would still have to wait, since it moves readings from one site to another.

@@ -21,6 +21,16 @@ In the first, the three nodes restart. In the second, zone a's disks are copied;
 and readings are saved; zone a is put back on the copies, c dies, and b restarts. No shard has lost more than one replica. The three
 disks are the same in both, so nodes that serve in the first lose saved data in the second, as the earlier release would.
 
-The only way out is to make the second history impossible, by leaving the group at the two voters of a and b. That was worked through and not
-built: the inventory would then stop with either of them, and c could not return through a sponsor, which four nodes promise. `--trust-disk` at one
-voter ends the wait.
+**The second history, run with processes.** Zone a was copied, and b killed, while all three were paused. c came back through a sponsor, and a new machine got 60 readings.
+
+| program | after zone a's return to the copies |
+|---|---|
+| f8b9c46 | 1,440 readings of 1,500, called complete |
+| a trial build without the rule, as in f8b9c46 | the same |
+| the present one | no answer, and all 1,500 once c is back |
+
+So what f8b9c46 did in the first history was this loss, with luck on its side. No rule for a start can serve in one and refuse in the other.
+
+The only way out is to make the second history impossible: to leave the group at the two voters of a and b, or to pardon nobody while one zone has most votes. Either way c could not return
+through a sponsor, which four nodes promise, and the first would also stop the inventory with either voter. That trades one stop for another, so neither was built.
+`--trust-disk` at one voter ends the wait. By reading, the stop cannot begin once some shard has all three replicas on the nodes that are left, which is soon after `--replace-after`.
