@@ -37,6 +37,7 @@ type connections struct {
 	// Each holds the connections in one state, in the order in which they entered it.
 	fresh, idle, active list.List
 	evicted             int
+	parting             int // how many of the active ones end with their requests
 }
 
 func limitConnections(l net.Listener, limit int, account *memory.Account) *connections {
@@ -56,8 +57,10 @@ type clientConn struct {
 	asker atomic.Bool
 
 	// Guarded by all.mu. state is nil once the connection is closed.
-	state *list.List
-	place *list.Element
+	state   *list.List
+	place   *list.Element
+	since   time.Time // it has been in that state
+	parting bool
 }
 
 func (cs *connections) Accept() (net.Conn, error) {
@@ -123,8 +126,12 @@ func (c *clientConn) moveTo(state *list.List) {
 	if c.state != nil {
 		c.state.Remove(c.place)
 	}
+	if c.parting {
+		c.parting = false
+		c.all.parting--
+	}
 	if c.state = state; state != nil {
-		c.place = state.PushBack(c)
+		c.place, c.since = state.PushBack(c), time.Now()
 	}
 }
 

@@ -29,6 +29,8 @@ func serveLimited(t *testing.T, limit int) limited {
 	}))
 	all := limitConnections(server.Listener, limit, memory.NewAccount(8<<20))
 	server.Listener, server.Config.ConnState = all, all.track
+	tellProgress(server.Config)
+	all.part(server.Config)
 	server.Start()
 	t.Cleanup(server.Close)
 	return limited{all, t, all.Addr().String()}

@@ -98,6 +98,7 @@ func Start(cfg Config) (_ *Node, err error) {
 
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
 	tellProgress(n.http)
+	n.connections.part(n.http)
 	n.spawn(func() error { return n.http.Serve(clients) })
 	n.spawn(n.run)
 	n.spawn(n.logReadiness)

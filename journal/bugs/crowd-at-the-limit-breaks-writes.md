@@ -13,6 +13,16 @@
 **Limits.** With twice as many clients as connections, the node must close some: an idle one just as its client sends, or a new one before its ClientHello is read. Hardly any of that crowd got through, before or after.
 The manual asks for one connection for each agent. With the usual limits on open files, the lane's room is the tighter bound, and nothing changes.
 
-**Open: `crowd-at-the-limit-breaks-requests`.** With 256 clients on 128 connections, 28 of 2,211 requests lost their connection, and none of 2,640 with 100 clients.
-No further fix was built. A server cannot close an idle HTTP/1.1 connection without the risk that a request is on its way, and closing none would let idle clients keep all others out.
-Nothing is lost, since a write that has no reply is sent again.
+**Open, but rarer: `crowd-at-the-limit-breaks-requests`.** A server cannot close an idle HTTP/1.1 connection without the risk that a request is on its way, and closing none would let idle
+clients keep all others out. But it can close one with a reply that says so. So a node keeps an eighth of its places free, or 256 at most, by ending connections in that way. It does not while
+one has been idle for 75 s, which should go first. `TestNearTheLimitRepliesEndTheirConnectionsAndNoIdleOneIsClosed` failed without that.
+
+| broken requests, on an overloaded machine | before | after |
+|---|---|---|
+| 256 clients on 128 connections, ten requests a second each | 4.5 to 7.1% (nine runs) | 0.1 to 3.6% (ten runs) |
+| 1,024 clients on 512, one a second | 7.6 and 10.5% | 0 and 1.3% |
+
+What is left comes, it seems, from bursts of newcomers that outnumber the free places. A trial build had those wait for up to half a second. It gave 0 to 3.4% in the first row, which is no better, and a
+longer wait would put questions behind a crowd in the kernel's queue. Nothing is lost, since a write that has no reply is sent again.
+
+**Its cost.** Clients beyond the kept places connect anew for each request, a little before the limit is reached.
