@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"fmt"
 	"regexp"
 	"slices"
@@ -9,9 +10,9 @@ import (
 )
 
 var (
-	// calendarWord is a weekday or a month, perhaps with a year.
-	calendarWord = regexp.MustCompile(`^([a-z]{2,})\.?([ -]\d+)?$`)
-	plainClock   = regexp.MustCompile(`^\d\d?:(\d\d)(:\d\d)?( ?[ap]m)?$`)
+	// calendarWord is a weekday or a month, perhaps with a day or a year. Fr is one, and FR a country.
+	calendarWord = regexp.MustCompile(`^([A-Z][a-z]|[A-Za-z]{3,})\.?(?:[ -](\d+))?$`)
+	plainClock   = regexp.MustCompile(`(?i)^\d\d?:(\d\d)(:\d\d)?( ?[ap]m)?$`)
 	germanDays   = [...]string{"sonntag", "montag", "dienstag", "mittwoch", "donnerstag", "freitag", "samstag"}
 )
 
@@ -19,15 +20,40 @@ var (
 func (l *layout) repeatsTime(rows []line, column int) bool {
 	repeats := false
 	for _, r := range rows {
-		text, times := strings.ToLower(field(r.fields, column)), meanings(strings.TrimSpace(l.date+" "+l.timeIn(r.fields)))
+		text, times := field(r.fields, column), l.timesOf(r.fields)
 		if text == "" || times == nil {
 			continue
 		}
-		if repeats = slices.ContainsFunc(times, func(t time.Time) bool { return isPartOf(text, t) }); !repeats {
+		if repeats = isPartOfAny(text, times); !repeats {
 			break
 		}
 	}
 	return repeats
+}
+
+// calendarColumn follows a column that began by showing a part of the time, as a name can by chance.
+type calendarColumn struct {
+	// first stands for every text that agrees with its row's time.
+	first string
+	// last is the text of the row before.
+	last       string
+	lastAgreed bool
+}
+
+// label returns the text by which a row's field may name a series.
+func (c *calendarColumn) label(l *layout, record []string, text string) string {
+	if text != c.last {
+		c.last, c.lastAgreed = strings.Clone(text), isPartOfAny(text, l.timesOf(record))
+	}
+	if !c.lastAgreed {
+		return text
+	}
+	c.first = cmp.Or(c.first, c.last)
+	return c.first
+}
+
+func (l *layout) timesOf(record []string) []time.Time {
+	return meanings(strings.TrimSpace(l.date + " " + l.timeIn(record)))
 }
 
 // meanings returns the times that a text stands for under each order of dates.
@@ -40,6 +66,10 @@ func meanings(text string) (times []time.Time) {
 	return times
 }
 
+func isPartOfAny(text string, times []time.Time) bool {
+	return slices.ContainsFunc(times, func(t time.Time) bool { return isPartOf(text, t) })
+}
+
 func isPartOf(text string, t time.Time) bool {
 	const furthestZone = 14 * time.Hour
 	if m := plainClock.FindStringSubmatch(text); m != nil { // zones differ by quarters of an hour
@@ -50,8 +80,11 @@ func isPartOf(text string, t time.Time) bool {
 	}
 	if m := calendarWord.FindStringSubmatch(text); m != nil {
 		return slices.ContainsFunc([]time.Time{t, t.Add(-furthestZone), t.Add(furthestZone)}, func(there time.Time) bool {
+			if m[2] != "" && !slices.ContainsFunc([]string{"2", "02", "06", "2006"}, func(part string) bool { return m[2] == there.Format(part) }) {
+				return false
+			}
 			return slices.ContainsFunc([]string{there.Weekday().String(), germanDays[there.Weekday()], there.Month().String()},
-				func(name string) bool { return strings.HasPrefix(strings.ToLower(name), m[1]) })
+				func(name string) bool { return strings.HasPrefix(strings.ToLower(name), strings.ToLower(m[1])) })
 		})
 	}
 	return slices.ContainsFunc(meanings(text), func(shown time.Time) bool { return shown.Sub(t).Abs() < 24*time.Hour+furthestZone })

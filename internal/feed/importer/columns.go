@@ -26,6 +26,8 @@ type columns struct {
 	labelsCalled    []string
 	// tagged tells which labels go into a row's tag. One that differs in every row would hide the others.
 	tagged []bool
+	// calendars are the labels that, in the first rows, only show a part of the time again.
+	calendars []int
 	// hasClocks is set if the first rows have times of day.
 	hasClocks bool
 	// blanks were empty when the columns of the time were chosen.

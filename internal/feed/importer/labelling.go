@@ -34,6 +34,7 @@ type labelColumn struct {
 	called       string
 	rows, blanks int64
 	texts        []labelText
+	calendar     calendarColumn
 	// mayBePivot is set if an empty field may stand for the last text.
 	mayBePivot bool
 	last       string
@@ -62,9 +63,13 @@ func (in *input) tag(machine string, l *layout, record []string) uint8 {
 	}
 	var hash uint64
 	for k, i := range l.labels {
-		m.column(l.labelsCalled[k]).observe(field(record, i), field(l.header, i), i < l.times[0])
+		column, text := m.column(l.labelsCalled[k]), field(record, i)
+		if slices.Contains(l.calendars, i) {
+			text = column.calendar.label(l, record, text)
+		}
+		column.observe(text, field(l.header, i), i < l.times[0])
 		if l.tagged[k] {
-			hash = 31*hash + maphash.String(labelSeed, field(record, i))
+			hash = 31*hash + maphash.String(labelSeed, text)
 		}
 	}
 	for n := m.count; n > max(m.count-len(m.recent), 0); n-- {

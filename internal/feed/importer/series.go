@@ -19,6 +19,7 @@ var oneSeries = regexp.MustCompile(`(?i)^(units?|_measurement|tags|series)$`)
 // noteLabels finds the free columns that may name a row's metric, machine or series, or mark it as a total.
 func (l *layout) noteLabels(rows []line) {
 	l.metric, l.hosts, l.labels, l.tagged, l.remarks, l.blanks = -1, nil, nil, nil, nil, nil
+	l.calendars = nil
 	l.hasClocks = l.timeHas(rows, hasClock)
 	numeric := l.columnsWhere(rows, isNumber)
 	for i := range l.width {
@@ -45,12 +46,14 @@ func (l *layout) noteLabels(rows []line) {
 			l.metric = i
 		case l.machines == nil && (hostHeading.MatchString(name) || isText && (oneSeries.MatchString(name) || isPath)):
 			l.hosts = append(l.hosts, i)
-		case isText && l.repeatsTime(rows, i):
 		case isText || numberedSeries.MatchString(name) && !slices.ContainsFunc(rows, func(r line) bool {
 			return strings.ContainsAny(field(r.fields, i), ".,")
 		}):
 			l.labels = append(l.labels, i)
 			l.tagged = append(l.tagged, len(texts) < len(rows) || len(rows) < stepsNeeded)
+			if isText && l.repeatsTime(rows, i) {
+				l.calendars = append(l.calendars, i)
+			}
 		}
 	}
 	l.labelsCalled = l.called(l.labels...)

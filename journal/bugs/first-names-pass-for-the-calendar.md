@@ -1,0 +1,16 @@
+# A first name that agrees with the calendar hides the other series
+
+**Found by** an outside test of the importer at d48dd04. f8b9c46 has it too. The fix in [import-takes-names-for-dates](import-takes-names-for-dates.md) had mended it, and its last repair brought it back.
+
+**Showed as.** A file of December, sorted by the countries `DE`, `ES` and `IT`, was stored as one series: a complete 50 for 10, 50 and 90. So were the probes `mon-1` to `mon-3`, near a Monday.
+
+**Cause.** A column that agreed with the time in the first hundred lines was never looked at again. And any two letters, with any number after them, could be a month or a weekday.
+
+**Fix.** The column stays a label. All its texts that agree with their own row's time count as one name, and any other text as another. A number must be the day or the year.
+Two letters are a weekday only when written like `Fr`.
+
+**Tests.** Four cases of `TestAColumnThatMayNameSeriesStopsTheImport` failed without it. The script holds in both its forms.
+
+**Weighed.** Blanking the texts that agree lets `DE` and `ES` pass, since only one name is left. Following one zone through the file would be exact, but daylight saving breaks it.
+
+**Cost.** A row's time is read again whenever such a column's text changes; not measured. A column of months in another language stops the import at the first that differs from the English, and needs `--ignore-column`.
