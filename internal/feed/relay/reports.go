@@ -19,9 +19,7 @@ func (f *feed) heedReports() {
 		if !r.gone {
 			r.time = f.scrapeNear(sample{time: r.time, replica: r.replica})
 		}
-		if r.owedSince != 0 {
-			f.expectPart(&r)
-		}
+		spokenFor := r.owedSince != 0 && f.expectPart(&r)
 		feeds := false
 		for i := range f.members {
 			if m := &f.members[i]; m.series != 0 && mayBeOne(m.target, r.target) {
@@ -29,16 +27,16 @@ func (f *feed) heedReports() {
 				feeds = true
 			}
 		}
-		if feeds && r.failed() {
+		if feeds && r.failed() && !spokenFor {
 			f.noteMarker(sample{time: r.time, replica: r.replica})
 			f.spoil(sample{time: r.time, replica: r.replica})
 		}
 	}
 }
 
-// expectPart sees to it that a target which is down has a member, so that it is missed for as long as that lasts. If the
-// target has no part in the sum, it turns the report into one that says so.
-func (f *feed) expectPart(r *report) {
+// expectPart sees to it that a target which is down has a member, so that it is missed for as long as that lasts. It tells
+// whether only a sibling has series, which leaves it to [feed.isSpokenFor] whether a sum lacks anything.
+func (f *feed) expectPart(r *report) (spokenFor bool) {
 	var hasSeries, hasMember, siblingHasSeries bool
 	var forerunner *member
 	for i := range f.members {
@@ -57,18 +55,17 @@ func (f *feed) expectPart(r *report) {
 	switch {
 	case forerunner != nil && !hasSeries: // its target went while it was down, as when it gets other labels
 		forerunner.target, forerunner.upUntil = r.target, forerunner.down.From
-	case siblingHasSeries: // which shows that the exporter's series come from another path
-		r.gone = !hasSeries
-		return
-	case hasMember:
-		return
+	case hasMember, hasSeries && siblingHasSeries:
+		return siblingHasSeries && !hasSeries
 	default: // a member that is always away
 		m := member{series: r.target | 1, target: r.target, first: from, down: down}
-		if r.wasUp {
+		if r.wasUp || siblingHasSeries {
 			m.first, m.upUntil = earliestTime, from
 		}
 		m.absences = []model.Span{{From: m.first, To: model.Forever}}
-		f.seat(m)
+		if f.seat(m); siblingHasSeries {
+			return true
+		}
 	}
 	for _, s := range f.stretches {
 		if stored := down.Intersect(model.Span{From: s.first, To: s.next}); from <= s.last && !stored.Empty() {
@@ -78,6 +75,20 @@ func (f *feed) expectPart(r *report) {
 	if f.newest > r.time {
 		f.retractAround(r.time)
 	}
+	return false
+}
+
+// isSpokenFor tells whether a member stands for a target without series, beside a sibling that had some at the time of
+// a sum. That shows that the exporter's series come from another path.
+func (f *feed) isSpokenFor(m *member, s *scrape) bool {
+	for i := 0; i < len(f.members) && m.last == 0; i++ {
+		o := &f.members[i]
+		if o.last != 0 && anySibling(o.target) == anySibling(m.target) &&
+			(s.has(i) || !mayBeOne(o.target, m.target) && o.first <= s.time && o.upUntil != model.Forever) {
+			return true
+		}
+	}
+	return false
 }
 
 // spoil keeps the sum of a failed scrape from being stored. A sender may pass on the part of a reply that it has read.

@@ -307,7 +307,8 @@ func (f *feed) isWhole(s *scrape) bool {
 			return false
 		}
 		// A marker is also what a failed scrape leaves. An earlier release kept no targets.
-		if !isScraped(m) && m.target != 0 && !m.wasUp(s.time) || slices.Contains(failed, m.absences[away].From) {
+		if !isScraped(m) && m.target != 0 && !m.wasUp(s.time) && !f.isSpokenFor(m, s) ||
+			slices.Contains(failed, m.absences[away].From) {
 			return false
 		}
 	}

@@ -77,8 +77,24 @@ var storiesOfTargets = map[string]func(*site){
 		s.send(ofExporter(s.series(2, "s", moduleA)), ofExporter(s.up(2, "s", moduleA)))
 		s.send(s.series(3, "5", moduleA), s.up(3, "1", moduleA), ofExporter(s.up(3, "0", moduleB)))
 		s.wait(settling)
-		s.expect("885??")
-		s.expectRetracted("  x")
+		s.expect("88???")
+	},
+	"nor one that has recovered by then": func(s *site) {
+		s.restart(sumRule)
+		s.send(s.series(0, "55"), s.up(0, "11"), ofExporter(s.series(0, "33", moduleA)), ofExporter(s.up(0, "11", moduleA)))
+		s.wait(2 * founding)
+		s.send(s.series(2, "55"), s.up(2, "11"), ofExporter(s.series(3, "3", moduleB)), ofExporter(s.up(2, "01", moduleB)))
+		s.send(ofExporter(s.series(2, "s", moduleA)), ofExporter(s.up(2, "s", moduleA)))
+		s.wait(settling)
+		s.expect("88?8?")
+	},
+	"also if it has no series yet": func(s *site) {
+		s.restart(sumRule)
+		s.send(s.series(0, "55"), s.up(0, "11"), ofExporter(s.series(0, "33", moduleA)), ofExporter(s.up(0, "11", moduleA)))
+		s.send(s.series(2, "55"), s.up(2, "11"), ofExporter(s.up(2, "01", moduleB)))
+		s.send(ofExporter(s.series(2, "s", moduleA)), ofExporter(s.up(2, "s", moduleA)))
+		s.wait(settling)
+		s.expect("88?5?")
 	},
 	"nor one beside another at its instance": func(s *site) {
 		s.restart(sumRule)
