@@ -18,7 +18,7 @@ func TestNearTheLimitRepliesEndTheirConnectionsAndNoIdleOneIsClosed(t *testing.T
 	for range 2 * limit {
 		conn := l.open("", kept, 0)
 		_, _ = io.WriteString(conn, ask) // the read fails too
-		if reply, err := http.ReadResponse(bufio.NewReader(conn), nil); err != nil || !reply.Close {
+		if reply, err := http.ReadResponse(bufio.NewReader(conn), nil); err != nil || reply.Body.Close() != nil || !reply.Close {
 			t.Fatalf("the reply does not end its connection: %v", err)
 		}
 		_, _ = io.Copy(io.Discard, conn)
