@@ -57,6 +57,14 @@ func (s *Snapshot) Decide(c *Change, subject string, request uint64) *Change {
 	return c
 }
 
+// Postpone makes a change follow one more revision, which must only have announced something.
+func (c *Change) Postpone() {
+	c.Revision++
+	for i := range c.Decisions {
+		c.Decisions[i].Revision = c.Revision
+	}
+}
+
 func (s *Snapshot) addDecisions(added []Decision) {
 	if len(added) > 0 {
 		all := slices.Concat(s.decisions, added)

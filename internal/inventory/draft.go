@@ -179,17 +179,19 @@ func (d *Draft) sorted() (changed []*Machine) {
 
 // Ends returns the End facts that must be saved before the draft may be applied: one for each
 // existing source that it retires, or ends earlier. Their attempt is numbered by the next revision.
-func (d *Draft) Ends() []model.Fact {
-	var ends []model.Fact
-	for _, m := range d.sorted() {
-		old := d.base.MachineByID(m.ID)
+func (d *Draft) Ends() []model.Fact { return d.base.Ends(d.sorted()) }
+
+// Ends is [Draft.Ends] for the terms that a change puts.
+func (s *Snapshot) Ends(changed []*Machine) (ends []model.Fact) {
+	for _, m := range changed {
+		old := s.MachineByID(m.ID)
 		if old == nil {
 			continue
 		}
-		for i, s := range old.Streams {
-			if end := m.Streams[i].End; end < s.End && s.End > s.Start {
-				id := model.NewSourceID(s.Metric, m.ID)
-				ends = append(ends, model.Fact{Source: id, Kind: model.End, Period: s.Period, Seq: 2 * int64(d.base.Revision+1), Time: end})
+		for i, was := range old.Streams {
+			if end := m.Streams[i].End; end < was.End && was.End > was.Start {
+				id := model.NewSourceID(was.Metric, m.ID)
+				ends = append(ends, model.Fact{Source: id, Kind: model.End, Period: was.Period, Seq: 2 * int64(s.Revision+1), Time: end})
 			}
 		}
 	}

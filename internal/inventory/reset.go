@@ -12,7 +12,7 @@ import (
 // term after its last reading that is not ahead, and begins another that is like it. The past stays where it is, and
 // readers hide what lies beyond the end.
 //
-// End facts would conflict with those facts, so the leader holds the machine's writes back by an intent instead.
+// End facts conflict with those facts, so the leader holds the machine's writes back by an intent.
 
 // SoonAfter is how far ahead a fact may lie and still pass for one of the present, in milliseconds. Clocks differ.
 const SoonAfter = int64(5 * wire.Second)
