@@ -146,6 +146,7 @@ func (m *Machine) differs(declared *int64, known int64, round func(t, period int
 func (e *entry) declareStream(at int, metric string, newTerm bool) *wire.Error {
 	m, id, in := e.edit(at), e.metricID(metric), e.in.Streams[metric]
 	source, exists := m.Source(id)
+	planned := !exists && e.runsUntilPlannedEnd(at, id, in)
 	if !exists {
 		if err := e.addStream(at, id, in, newTerm); err != nil {
 			return err
@@ -193,7 +194,42 @@ func (e *entry) declareStream(at int, metric string, newTerm bool) *wire.Error {
 	if in.End != nil {
 		return endStream(s, *in.End)
 	}
+	if planned {
+		return e.carryOn(at, id)
+	}
 	return nil
+}
+
+// runsUntilPlannedEnd tells whether a new stream is that of a term whose end is yet to come, so that it goes on in the later
+// terms. One that is backdated with a start or a history is taken as a listing's, and is of its own term alone.
+func (e *entry) runsUntilPlannedEnd(at int, metric uint32, in wire.Stream) bool {
+	_, isLater := e.sourceAfter(at, metric)
+	end := e.terms[at].End
+	return end != NoEnd && end > e.now && !isLater && (!e.backdate || in.Start == nil && in.History == nil)
+}
+
+// carryOn gives a new stream of the term with some index to all the later terms, as if they began after it.
+func (e *entry) carryOn(at int, metric uint32) *wire.Error {
+	for at++; at < len(e.terms); at++ {
+		before, _ := e.sourceBefore(at, metric)
+		m := e.edit(at)
+		s, err := carryOver(before.Stream, wire.Stream{})
+		if err = cmp.Or(err, checkRoomForStream(m)); err != nil {
+			return err
+		}
+		m.setOrigin(&s, before.Origin())
+		m.Streams = append(m.Streams, s)
+		e.handOver(at, &s)
+	}
+	return nil
+}
+
+func checkRoomForStream(m *Machine) *wire.Error {
+	if len(m.Streams) < maxStreams {
+		return nil
+	}
+	return wire.Invalidf("a machine may have %d streams in a term; begin a new term, which leaves the ended "+
+		"ones behind, or spread them over several machines", maxStreams)
 }
 
 // declareHistory moves a stream's history, and the time from which its readings wait, in all its terms.
@@ -253,17 +289,18 @@ func (e *entry) addStream(at int, metric uint32, in wire.Stream, newTerm bool) *
 	later, isLater := e.sourceAfter(at, metric)
 	isHistory := m.End != NoEnd && (in.History != nil || in.Start != nil && !isLater)
 	admitted := e.backdate && m.End != NoEnd && (isHistory || isLater && later.Waits() && later.Start < m.End)
+	planned := e.runsUntilPlannedEnd(at, metric, in)
 	switch {
 	case period == 0:
 		return wire.Invalidf(`a new stream needs a period, such as "30s"`)
-	case m.End != NoEnd && !admitted:
+	case m.End != NoEnd && !admitted && !planned:
 		return conflictf("term %d has ended and takes no new streams, unless with a start or a history, and backdated; "+
 			"add it to the latest term, or begin a new one", m.Term())
 	case isHistory && isLater && model.Ceil(m.End, period) > later.Machine.Seam(later.Period):
 		return conflictf("a slot would lie in terms %d and %d; give a finer period", m.Term(), later.Machine.Term())
-	case len(m.Streams) == maxStreams:
-		return wire.Invalidf("a machine may have %d streams in a term; begin a new term, which leaves the ended "+
-			"ones behind, or spread them over several machines", maxStreams)
+	}
+	if err := checkRoomForStream(m); err != nil {
+		return err
 	}
 	s := Stream{Metric: metric, Period: period, End: NoEnd}
 	s.Min, s.Max = limits(in, math.Inf(-1), math.Inf(1))
@@ -291,6 +328,8 @@ func (e *entry) addStream(at int, metric uint32, in wire.Stream, newTerm bool) *
 	// A name that begins with a later term, as in a restore, had earlier ones.
 	s.Carried = at == 0 && s.FirstEpoch < m.Seam(period)
 	switch {
+	case planned && s.Start >= s.End:
+		return conflictf("term %d ends at %s, before the stream's first slot; add it to a later term", m.Term(), spell(m.End))
 	case resumed && (m.Seam(period) < before.End && before.End > before.Start):
 		return conflictf("it ends at %s in term %d, after this term begins; begin a new term", spell(before.End), before.Machine.Term())
 	case s.Start >= e.now || e.backdate, !resumed && e.base.lostSinceBackup(s.Start, period):

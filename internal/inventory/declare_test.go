@@ -135,10 +135,12 @@ func TestHistoryRetirementAndExpiry(t *testing.T) {
 	if again, err := declare(t, s, &wire.Declaration{Machines: s.Listing(nil).Machines}); err != nil || again.Version != s.Version {
 		t.Errorf("declaring the listing: %v", err)
 	}
-	for _, entry := range []string{`"end": 1798769999000`, `"streams": {"disk": {"period": "1s"}}`} {
-		if _, err := declareJSON(t, s, `{"machines": [{"name": "a", `+entry+`}]}`); !wire.HasCode(err, wire.CodeConflict) {
-			t.Errorf("%s on a retired machine: %v", entry, err)
-		}
+	if _, err := declareJSON(t, s, `{"machines": [{"name": "a", "end": 1798769999000}]}`); !wire.HasCode(err, wire.CodeConflict) {
+		t.Errorf("another end on a retired machine: %v", err)
+	}
+	disk := wire.Machine{Name: "a", Streams: map[string]wire.Stream{"disk": {Period: wire.Second}}}
+	if err := s.Draft(1798761661000).Declare(&wire.Declaration{Machines: []wire.Machine{disk}}); !wire.HasCode(err, wire.CodeConflict) {
+		t.Errorf("a new stream once the end has come: %v", err)
 	}
 	today := model.Floor(now, model.Day)
 	if s = s.Apply(s.Expire(today)); s.Machine("a") == nil || s.Expire(today) != nil {

@@ -42,6 +42,7 @@ func (d *Draft) CheckEnds() error {
 		old, terms := d.base.MachineByID(m.ID), d.terms(m.Name)
 		for i, s := range m.Streams {
 			known := old != nil && i < len(old.Streams) && old.Streams[i].End != NoEnd
+			known = known || old != nil && old.End != NoEnd && !s.Ended // a new stream takes its term's
 			if !known && s.endsFarAfter(d.now) && (s.Ended || m == terms[len(terms)-1]) {
 				return wire.Errorf(http.StatusUnprocessableEntity, wire.CodeFuture,
 					`machine %q: end %s is over %v ahead; correct it, or have an administrator send "backdate": true`,

@@ -10,5 +10,4 @@
 
 **Test.** `a target that is down is missed in a new metric until its planned end`, in the relay's `TestStories`, failed before. The tester's script, with a real Prometheus, holds.
 
-**Limit.** A term with an end takes a new stream only in a backdated declaration. Otherwise `unnamed@SITE` stands for the machine, so totals are incomplete
-all the same. The test first expected the hole under the machine's own name, and failed for that reason.
+**Limit.** A term with an end took a new stream only in a backdated declaration, so `unnamed@SITE` stood for the machine. That [has been mended](planned-end-takes-no-new-stream.md).

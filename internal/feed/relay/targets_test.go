@@ -176,9 +176,9 @@ var storiesOfTargets = map[string]func(*site){
 	"a target that is down is missed in a new metric until its planned end": func(s *site) {
 		streams := map[string]client.Stream{"other": {Period: 5000}}
 		s.change(client.Machine{Name: s.t.Name(), Site: "ayr", Start: s.at(0), End: s.at(10_000), Streams: streams})
-		unnamed := s.withUnnamed() // a term that has an end takes no new stream
+		s.withUnnamed()
 		s.send(s.up(3, "000"))
-		s.awaitTail(unnamed, 3)
+		s.awaitTail(s.t.Name(), 3)
 	},
 	"a dead target of another job has no part in the sum of a recording rule": func(s *site) {
 		s.restart(sumRule)
