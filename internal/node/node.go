@@ -42,6 +42,7 @@ type Node struct {
 	log      *slog.Logger
 	registry *prometheus.Registry
 	lock     *flock.Flock
+	reads    vfs.Watched
 	reserve  *vfs.Reserve
 	room     room
 
@@ -134,7 +135,8 @@ func lockFolder(dir string) (*flock.Flock, error) {
 // assemble builds every part that needs no inventory to exist.
 func (n *Node) assemble() (err error) {
 	cfg := n.cfg
-	n.reserve = vfs.NewReserve(cmp.Or(cfg.FS, vfs.OS), filepath.Join(cfg.Dir, "reserve"))
+	n.reads.FS = cmp.Or(cfg.FS, vfs.OS)
+	n.reserve = vfs.NewReserve(&n.reads, filepath.Join(cfg.Dir, "reserve"))
 	n.ingest = ingest.New(ingest.Config{
 		Transport: n.transport, Cores: cfg.Cores, Account: n.account, Connections: cfg.maxConnections(), Now: cfg.Now, Registerer: n.registry,
 	})
@@ -200,7 +202,7 @@ func (n *Node) run() error {
 	r, err := n.openReplicas(replica.Config{
 		Name: n.cfg.Name, Dir: n.replicaDir(), Transport: n.transport, Inventory: n.keeper,
 		Cores: n.cfg.Cores, Founding: n.keeper.Founding(), TrustDisk: n.keeper.TrustsDisk(), MayForget: n.mayForget,
-		FS: n.reserve, Cache: n.cache, Logger: n.log, Registerer: n.registry, Witness: witness{n.keeper},
+		FS: n.reserve, Reads: &n.reads, Cache: n.cache, Logger: n.log, Registerer: n.registry, Witness: witness{n.keeper},
 		Backlog: n.queries.Backlog, Now: n.cfg.Now, CheckpointEvery: n.cfg.TidyEvery,
 	})
 	if err != nil {

@@ -58,6 +58,7 @@ type Config struct {
 	Name      string
 	Dir       string
 	FS        vfs.FS       // nil means the operating system's
+	Reads     *vfs.Watched // if set, lies under FS
 	Cache     *cache.Cache // for the stores; may be nil
 	Transport *peer.Transport
 	Inventory Inventory
@@ -151,6 +152,7 @@ func open(cfg Config, tuning engine.Tuning) (*Set, error) {
 	set.engine, err = engine.Open(engine.Config{
 		Name:      cfg.Name,
 		FS:        cmp.Or(cfg.FS, vfs.OS),
+		Reads:     cfg.Reads,
 		Cache:     cfg.Cache,
 		Dir:       cfg.Dir,
 		Founding:  cfg.Founding,

@@ -15,5 +15,8 @@ after about 35 s, and the answer was whole.
 **A wrong guess.** Such a node might never finish a handover, so the first build had it fall silent for a seat that was to move, and the leader wait for its exclusion. It was no quicker, and
 was taken out: by rule 22, a new holder starts from two serving peers without the former one.
 
+**A regression, `full-disks-no-longer-expire`.** The counting file system was first put on top of the reserve, which expiry finds by its type. So full disks could not be freed.
+`TestAShorterRetentionFreesDisksThatAreAllFull` showed it, as did a tester of this change. It lies under the reserve.
+
 **Cost and limits.** Two atomic additions for each read of a file. The node stays ready, since it still saves writes, and a storage system may hold up the reads of all nodes.
 By reading, a peer that restarts meanwhile and needs one of its files waits for it.

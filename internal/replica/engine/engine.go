@@ -31,6 +31,7 @@ import (
 type Config struct {
 	Name                string
 	FS                  vfs.FS
+	Reads               *vfs.Watched // if set, lies under FS
 	Cache               *cache.Cache // for the stores; may be nil
 	Dir                 string
 	Founding, TrustDisk bool
@@ -88,7 +89,6 @@ type Engine struct {
 
 	cfg      Config
 	log      *wal.Log
-	reads    vfs.Watched // for the stores
 	replicas atomic.Pointer[roster]
 	outboxes outboxes
 	crew     crew
@@ -149,7 +149,7 @@ const maxShard = 1 << 30
 
 // Open restores the replicas in a folder. They stay idle until SetPlacement.
 func Open(cfg Config) (*Engine, error) {
-	e := &Engine{cfg: cfg, reads: vfs.Watched{FS: cfg.FS}}
+	e := &Engine{cfg: cfg}
 	e.replicas.Store(&roster{byShard: map[int]*replica{}})
 	e.syncing.init(e, e.sync)
 	e.noting.init(e, e.noteLength)

@@ -1,7 +1,7 @@
 package engine
 
 func (e *Engine) watchReads(now int64) {
-	if e.reads.Advance() {
+	if e.cfg.Reads == nil || e.cfg.Reads.Advance() {
 		e.readsEnded.Store(now)
 	}
 }
