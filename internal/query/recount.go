@@ -70,6 +70,9 @@ func (m *merger) recount(ctx context.Context, r *recounter, s *scope) error {
 		return nil
 	}
 	r.spread, r.held = m.spreadOf(s), m.Account.Open(ctx, m.turn.Client)
+	if err := m.settleAlone(r); err != nil {
+		return err
+	}
 	if err := m.settleWhole(ctx, r); err != nil && !wire.HasCode(err, wire.CodeTooLarge) || !m.anyRounded() {
 		return err
 	}

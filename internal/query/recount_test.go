@@ -81,7 +81,8 @@ func trueFigure(sources []*twinSource, q wire.Query, w model.Span, tick int64) *
 }
 
 // cancellingFederation has machines in pairs, whose large values are opposite, and change sign from one reading to the next.
-func (c *testCluster) cancellingFederation(rng *rand.Rand, tick, length int64) {
+// In some, no value is positive.
+func (c *testCluster) cancellingFederation(rng *rand.Rand, tick, length int64, notPositive bool) {
 	large, small := pick(rng, 3, 1e4, 1e9, 1e12, 1e17, 1e30), pick(rng, 0, 1, 0.1, 1e-5, 1e-20)
 	for pair := range pick(rng, 1, 3, 40) {
 		period, hold, kind := tick*pick[int64](rng, 1, 1, 2), pick[int64](rng, 1, 1, 3), pick(rng, "x", "y")
@@ -94,6 +95,9 @@ func (c *testCluster) cancellingFederation(rng *rand.Rand, tick, length int64) {
 			for j := range run.Values {
 				if run.Values[j] = small * float64(rng.IntN(3)); i < 2 && j%3 > 0 {
 					run.Values[j] = size * float64(1-2*((i+j)%2))
+				}
+				if notPositive {
+					run.Values[j] = 0 - math.Abs(run.Values[j])
 				}
 			}
 			half := run.Len() / 2
@@ -108,11 +112,11 @@ func (c *testCluster) cancellingFederation(rng *rand.Rand, tick, length int64) {
 
 func TestCompleteCellsAreExactWhereTermsCancel(t *testing.T) {
 	const tick, length = 5 * minute, 6 * model.Hour
-	for seed := range *levelSeeds {
+	for seed := range *levelSeeds * 2 {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			rng, c := rand.New(rand.NewPCG(seed, 17)), newCluster(t, 5)
-			c.cancellingFederation(rng, tick, length)
+			c.cancellingFederation(rng, tick, length, seed >= *levelSeeds)
 			tw, checked := c.twin(), 0
 			for round := range 80 {
 				if round == 30 {
@@ -123,6 +127,9 @@ func TestCompleteCellsAreExactWhereTermsCancel(t *testing.T) {
 				if r.Over = pick(rng, "sum", "avg", "last", "min", "max"); round%2 == 0 {
 					r.Over, r.Then = "", pick(rng, "avg", "integral", "min", "max", "last", "p50")
 				}
+				if round%10 > 7 {
+					r.Match = `{machine="m0-0"}`
+				}
 				if rng.IntN(2) == 0 {
 					r.From, r.Step, r.Window = start+tick*rng.Int64N(6), pick(rng, 5*wire.Minute, 30*wire.Minute), pick(rng, 0, 5*wire.Minute, wire.Hour)
 				}
@@ -131,7 +138,7 @@ func TestCompleteCellsAreExactWhereTermsCancel(t *testing.T) {
 				}
 				for _, s := range c.nodes[round%5].answer(t, r, Binary).Series {
 					sources := slices.DeleteFunc(slices.Clone(tw.sources), func(source *twinSource) bool {
-						return slices.ContainsFunc(r.By, func(name string) bool { return source.Machine.Label(name) != s.Labels[name] })
+						return r.Match != "" && source.Machine.Name != "m0-0" || slices.ContainsFunc(r.By, func(name string) bool { return source.Machine.Label(name) != s.Labels[name] })
 					})
 					for i := 0; i < len(s.Observed); i += 1 + rng.IntN(len(s.Observed)/6+1) {
 						w := model.Span{From: r.From + int64(i)*int64(r.Step)}

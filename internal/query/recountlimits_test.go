@@ -44,10 +44,12 @@ func isExactly(s *wire.Series, i int, v float64) bool {
 func TestOnlyCellsWithANegativeReadingAreRecountedForAnIdleMetric(t *testing.T) {
 	c := newCluster(t, 3)
 	c.declare(held("idle", "a", minute, 1, -1, 9), held("busy", "b", minute, 1, -1, 9))
+	c.declare(held("idler", "a", minute, 1, -1, 9))
+	c.save(c.run("idler", 1, 1440, 0))
 	c.save(c.run("idle", 1, 330, 0), c.run("idle", 331, 331, -0.5), c.run("idle", 332, 1440, 0))
 	c.save(c.run("busy", 1, 720, 3), c.run("busy", 721, 1500, 0), c.run("busy", 1501, 1501, -1))
 	var asked atomic.Int64
-	c.aroundRecounts(func(r *recountRequest, serve func() ([]byte, error)) ([]byte, error) {
+	c.aroundDoubts(methodWhole, (*Service).serveWhole, func(r *recountRequest, serve func() ([]byte, error)) ([]byte, error) {
 		if asked.Add(1); len(r.Doubts) != 1 || !slices.Equal(r.Doubts[0].Buckets, []int{5}) {
 			t.Errorf("recounted %v", r.Doubts)
 		}
@@ -65,7 +67,7 @@ func TestOnlyCellsWithANegativeReadingAreRecountedForAnIdleMetric(t *testing.T) 
 		c.flush()
 	}
 	if asked.Load() == 0 {
-		t.Error("the hour with -0.5 was not recounted")
+		t.Error("the hour with -0.5 was not looked at")
 	}
 }
 

@@ -50,6 +50,27 @@ func TestWholeNumbersThatCancelNeedNoRecount(t *testing.T) {
 	}
 }
 
+func TestCellsInWhichNothingCanCancelNeedNoRecount(t *testing.T) {
+	for then, values := range map[string][][]float64{"max": {{-0.1, 0}, {-700.3, 0}}, "p50": {{-0.1, 0, 0.1}}} {
+		c := newCluster(t, 3)
+		for i, some := range values {
+			name := fmt.Sprint("m", i)
+			c.declare(held(name, name, minute, 1, math.Inf(-1), math.Inf(1)))
+			run := c.run(name, 1, 60, 0)
+			for j := range run.Values {
+				run.Values[j] = some[j%len(some)]
+			}
+			c.save(run)
+		}
+		c.aroundRecounts(func(*recountRequest, func() ([]byte, error)) ([]byte, error) {
+			return nil, wire.TooLargef("past the limit")
+		})
+		if s := &c.nodes[0].answer(t, levelHours(1, then), Binary).Series[0]; !isExactly(s, 0, 0) {
+			t.Errorf("%s: got %v to %v", then, s.Lower, s.Upper)
+		}
+	}
+}
+
 func TestAFractionOnAnotherShardIsNotRoundedAway(t *testing.T) {
 	c, _ := spreadValues(t, 700, 1e-20, -700)
 	eachSumOfAnHour(t, c, func(q wire.Query, s *wire.Series) {

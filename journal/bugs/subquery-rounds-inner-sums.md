@@ -13,13 +13,13 @@ The tester also saw it with values under 1,000: 2.99999906e-7 for 3e-7. My test 
 - A sum or mean may have lost 2^-42 of itself, as in native questions. `+` and `-` add just what they round away. Every other operator passes the loss on.
 - Operators still work on the figures as they are. So values, filters and alerts are those of Prometheus.
 - An answer's bounds move outwards, by 16 times the loss, where that is over 1e-9 of them. The value stays.
-- Only where terms from 2^53 up have cancelled does a point lose its value, since even whole numbers are rounded there. The warning then names that cause.
+- At first a point lost its value where terms from 2^53 up had cancelled. That [fired alerts](unchanged-large-total-fires-alert.md), so the script's point has the value 0, within bounds that contain 2.
 
 **Ways that I weighed and did not build.** Widening each sum at once takes the value from every `sum(a) - sum(b)` that is 0, and makes `== 0` only possible.
 Asking the replicas for exact sums whenever two totals are nearly equal reads every reading for a plain panel, at twenty to fifty times the cost
 ([measured earlier](sum-differs-between-askings.md)), and every operator would need arithmetic in two floats.
 
-**Tests.** `TestBoundsHoldWhatIsLeftOfSumsThatCancel` compares 16 shapes with fractions, and failed before. `TestTheWarningForSumsThatCancelNamesThem` is for the warning.
+**Tests.** `TestBoundsHoldWhatIsLeftOfSumsThatCancel` compares 16 shapes with fractions, and failed before.
 `TestOrdinaryDifferencesOfSumsKeepTheirValues` guards the neighbours. `TestSumsOfTermsThatCancel` compares a point's outer bounds, since the point has a new field.
 
 I then compared 22 expressions on three kinds of data with the program before, and no point lost its value. But my first version let the loss of an upper bound of 10^13

@@ -98,18 +98,14 @@ func (s *server) evaluate(r *http.Request, f *form, request expr.Request, kind p
 }
 
 func warnOfDoubts(all []expr.Series, answer *reply) {
-	var points, uncertain, cancelled, possible int
+	var points, uncertain, possible int
 	for _, s := range all {
 		for i := range s.Points {
 			p := &s.Points[i]
 			if p.Presence != bounds.Absent {
 				points++
 			}
-			switch {
-			case p.Settled():
-			case p.Missing == 0 && p.Presence == bounds.Certain:
-				cancelled++
-			default:
+			if !p.Settled() {
 				uncertain++
 			}
 			if p.Presence == bounds.Possible {
@@ -120,10 +116,6 @@ func warnOfDoubts(all []expr.Series, answer *reply) {
 	if uncertain > 0 {
 		answer.Warn("%d of %d points are uncertain, because readings are missing; "+
 			`the series labelled %s="lower" and "upper" give their bounds`, uncertain, points, expr.VariantLabel)
-	}
-	if cancelled > 0 {
-		answer.Warn("%d of %d points are uncertain, because very large sums cancel and their rounding is all that is left; "+
-			`the series labelled %s="lower" and "upper" give their bounds`, cancelled, points, expr.VariantLabel)
 	}
 	if possible > 0 {
 		answer.Warn(`%d points are only possibly in the result; `+

@@ -81,7 +81,7 @@ func TestBoundsHoldWhatIsLeftOfSumsThatCancel(t *testing.T) {
 			if !(s.Lower[0]-tolerance <= truth && truth <= s.Upper[0]+tolerance) || s.Upper[0]-s.Lower[0] > 1e-8*large {
 				t.Errorf("%s of %v is from %v to %v, want %v", expr, values, s.Lower[0], s.Upper[0], truth)
 			}
-			if lost := math.IsNaN(s.Value[0]); lost && large < 1e15 || !lost && large > 1e15 && math.Abs(s.Value[0]-truth) > tolerance {
+			if !(s.Lower[0] <= s.Value[0] && s.Value[0] <= s.Upper[0]) {
 				t.Errorf("%s of %v has the value %v, want %v", expr, values, s.Value[0], truth)
 			}
 		}
@@ -91,7 +91,7 @@ func TestBoundsHoldWhatIsLeftOfSumsThatCancel(t *testing.T) {
 func TestOrdinaryDifferencesOfSumsKeepTheirValues(t *testing.T) {
 	t.Parallel()
 	a := startArchive(t)
-	for metric, v := range map[string]float64{"cpus": 64, "watts": 12.3, "bytes": 3e12} {
+	for metric, v := range map[string]float64{"cpus": 64, "watts": 12.3, "bytes": 3e12, "disks": 3e16} {
 		a.twoSites(t, metric, []float64{v, v}, []float64{v, v}, []float64{v, v}, []float64{v, v})
 		const none = `(sum(X{site="p"}) - sum(X{site="q"}))`
 		for _, expr := range []string{
@@ -99,6 +99,14 @@ func TestOrdinaryDifferencesOfSumsKeepTheirValues(t *testing.T) {
 			"sum_over_time(" + none + "[2m:1m])", "count(" + none + " >= 0) - 1",
 		} {
 			if s := a.inMinuteOne(t, expr, metric); s.Value[0] != 0 || s.Presence[0] != wire.PresenceCertain || metric == "cpus" && s.Lower[0] != s.Upper[0] {
+				t.Errorf("%s of %s is %+v", expr, metric, s)
+			}
+		}
+		for expr, most := range map[string][2]float64{
+			"sgn" + none: {-1, 1}, "floor(" + none + " / 1e20)": {-1, 0}, "abs(" + none + " + 0.301)": {0, 1e7},
+			"clamp_min(" + none + " + 0.301, 0)": {0, 1e7}, "count(" + none + " < 0) or vector(0)": {0, 0},
+		} {
+			if s := a.inMinuteOne(t, expr, metric); s.Lower[0] < most[0] || s.Upper[0] > most[1] {
 				t.Errorf("%s of %s is %+v", expr, metric, s)
 			}
 		}
@@ -110,15 +118,5 @@ func TestOrdinaryDifferencesOfSumsKeepTheirValues(t *testing.T) {
 				t.Errorf("%s of %s is %+v", expr, metric, s)
 			}
 		}
-	}
-}
-
-func TestTheWarningForSumsThatCancelNamesThem(t *testing.T) {
-	t.Parallel()
-	a := startArchive(t)
-	a.twoSites(t, "x", []float64{1e17, -1e17}, []float64{1, 1})
-	warnings := a.expect(t, `sum_over_time(sum(x{__lacuna__=""})[2m:1m])`, 1, map[string]float64{})
-	if len(warnings) != 1 || !strings.Contains(warnings[0], "very large sums cancel") {
-		t.Errorf("got %q", warnings)
 	}
 }

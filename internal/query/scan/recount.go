@@ -21,6 +21,9 @@ const RecountCost = 15 * time.Nanosecond
 // RecountedTogether is the most buckets of a group that share one pass over its sources.
 const RecountedTogether = 1024
 
+// mostSteps is about the most slots in a batch of cells in steps, each of which may take memory.
+const mostSteps = 1 << 16
+
 // RecountShares returns about how many shares of a cell a replica writes, for so many sources of one shard.
 func RecountShares(sources int) int { return (sources-1)/pageSources + 1 }
 
@@ -91,12 +94,16 @@ func (s *scan) divideDoubts(doubts []recount.Doubt) (tasks [][]batch, total time
 // eachBatch divides the work on some buckets and machines. Cells in steps are divided by time first, since each batch
 // writes all the steps of its time.
 func (s *scan) eachBatch(buckets []int, machines [][]inventory.Source, visit func(batch, time.Duration)) {
-	inSteps, pace := new(s.recountCell()).InSteps(), max(machines[0][0].Period, finestPace)
+	inSteps, period := new(s.recountCell()).InSteps(), machines[0][0].Period
 	for covered := int64(0); len(buckets) > 0; {
-		b, n, each := batch{covered: covered}, 0, 100*sourceCost
-		for ; n < len(buckets) && (n == 0 || !inSteps || each*time.Duration(min(len(machines), pageSources)) < maxTaskCost); n++ {
+		b, n, each, slots := batch{covered: covered}, 0, 100*sourceCost, int64(0)
+		for ; n < len(buckets); n++ {
+			if inSteps && n > 0 && (slots >= mostSteps || each*time.Duration(min(len(machines), pageSources)) >= maxTaskCost) {
+				break
+			}
 			window := s.Bucket(buckets[n])
-			each += time.Duration(min((window.To-max(window.From, covered))/pace+1, 1e9)) * RecountCost
+			fresh := window.To - max(window.From, covered)
+			each, slots = each+time.Duration(min(fresh/max(period, finestPace)+1, 1e9))*RecountCost, slots+fresh/period
 			covered = window.To
 		}
 		together := pageSources

@@ -13,14 +13,18 @@ import (
 // Mostly the least value that it ever had, or has in the range, gives so little that it cannot matter. Otherwise the
 // store finds its least in each bucket.
 
+// SumsOverTime tells whether the question adds up the readings or levels of a bucket.
+func (q *Question) SumsOverTime() bool {
+	if q.Level {
+		return q.Then == model.ThenAvg || q.Then == model.ThenIntegral
+	}
+	return q.Over.Sums()
+}
+
 // mayCancel tells whether the question adds readings up, and its cells can be recounted if those cancel.
 func (s *scan) mayCancel() bool {
-	overTime := s.Over.Sums()
-	if s.Level {
-		overTime = s.Then == model.ThenAvg || s.Then == model.ThenIntegral
-	}
 	counts := s.Across == model.AcrossCount || !s.Level && s.Over == model.OverCount
-	return !counts && (overTime || s.Across.Sums() && !s.ByMachine()) && s.Inventory.Features >= inventory.CheckedFeatures
+	return !counts && (s.SumsOverTime() || s.Across.Sums() && !s.ByMachine()) && s.Inventory.Features >= inventory.CheckedFeatures
 }
 
 // signed is an open source that has had a negative value, and the row of cells that it adds to.

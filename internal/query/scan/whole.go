@@ -3,8 +3,6 @@ package scan
 import (
 	"context"
 	"errors"
-	"math"
-	"slices"
 
 	"github.com/lacuna-archive/lacuna/internal/query/recount"
 	"github.com/lacuna-archive/lacuna/internal/query/subanswer"
@@ -12,66 +10,65 @@ import (
 	"github.com/lacuna-archive/lacuna/model"
 )
 
-// errFraction ends a search at the first value that is no whole number.
-var errFraction = errors.New("a reading is not whole")
+// errMixed ends a search once the readings are of no kind.
+var errMixed = errors.New("the readings are of no kind")
 
-func isFraction(v float64) bool { return v != math.Trunc(v) }
-
-// CheckWhole is like [Scanner.Recount], but each share only tells whether some of a group's sources have nothing but
-// whole numbers in some of its cells.
+// CheckWhole is like [Scanner.Recount], but each share only tells the [recount.Kind] of what some of a group's sources
+// have in some of its cells.
 func (sc *Scanner) CheckWhole(ctx context.Context, q *Question, in *Input, doubts []recount.Doubt) ([]byte, error) {
 	s := &scan{Question: q, Input: in}
 	return sc.runBatches(ctx, s, doubts, func(w *worker, b *batch) error {
-		find := s.findFractionOver
+		find := s.kindOver
 		if s.Level {
-			find = s.findFractionInLevels
+			find = s.kindOfLevels
 		}
-		err := find(ctx, w, b, s.cellsOf(b).spans())
-		if err != nil && !errors.Is(err, errFraction) {
+		kind := recount.EveryKind
+		if err := find(ctx, w, b, &kind); err != nil && !errors.Is(err, errMixed) {
 			return err
 		}
-		w.out = subanswer.AppendShare(w.out, b.Machine, b.Buckets[0], func(out []byte) []byte { return recount.AppendWhole(out, err == nil) })
+		w.out = subanswer.AppendShare(w.out, b.Machine, b.Buckets[0], kind.Append)
 		return nil
 	})
 }
 
-func (s *scan) findFractionInLevels(ctx context.Context, w *worker, b *batch, spans []model.Span) error {
+func (s *scan) kindOfLevels(ctx context.Context, w *worker, b *batch, kind *recount.Kind) error {
 	if err := w.openLevels(b.shard, b.sources, s.Span, false, s.Inventory); err != nil {
 		return err
 	}
 	defer w.close()
 	defer func() { w.levels.Reader = nil }()
 	s.cutHolds(w.levels.Sources)
-	var found error
 	look := func(st *model.Stretch, _ int64, _ model.Span) {
-		if found == nil && (st.Held && isFraction(st.Value) || slices.ContainsFunc(st.Values, isFraction)) {
-			found = errFraction
+		if *kind = kind.With(st.Values...); st.Held {
+			*kind = kind.With(st.Value)
 		}
 	}
-	for _, span := range spans {
-		if err := w.levels.EachStretch(ctx, span, look, func() error { return found }); err != nil {
+	pause := func() error {
+		if *kind == 0 {
+			return errMixed
+		}
+		return nil
+	}
+	for _, span := range s.cellsOf(b).spans() {
+		if err := w.levels.EachStretch(ctx, span, look, pause); err != nil {
 			return err
 		}
 	}
-	return found
+	return nil
 }
 
-func (s *scan) findFractionOver(ctx context.Context, w *worker, b *batch, spans []model.Span) error {
+func (s *scan) kindOver(ctx context.Context, w *worker, b *batch, kind *recount.Kind) error {
 	if err := w.open(b.shard, b.sources, s.Span); err != nil {
 		return err
 	}
 	defer w.close()
-	var found bool
-	look := func(_ int, run *model.Fact) { found = found || slices.ContainsFunc(run.Values, isFraction) }
+	look := func(_ int, run *model.Fact) { *kind = kind.With(run.Values...) }
 	var series tile.Series
 	days := w.reader.Days()
-	for _, span := range spans {
+	for _, span := range s.cellsOf(b).spans() {
 		for _, day := range days {
-			if err := w.eachRun(ctx, &series, span.Intersect(model.Span{From: day, To: day + model.Day}), look); err != nil {
+			if err := w.eachRun(ctx, &series, span.Intersect(model.Span{From: day, To: day + model.Day}), look); err != nil || *kind == 0 {
 				return err
-			}
-			if found {
-				return errFraction
 			}
 		}
 	}

@@ -11,13 +11,9 @@ import (
 // what each of its bounds may have lost. The operators work on the bounds as they are, as Prometheus does, and
 // [Point.Outer] moves them outwards for an answer.
 
-const (
-	// margin is how many times its loss a bound moves. The figure of a native question may have lost more than its own
-	// size shows, if its terms partly cancelled.
-	margin = 16
-	// wholeExact is the size from which a float64 cannot hold every whole number.
-	wholeExact = 0x1p53
-)
+// margin is how many times a loss is overstated. The figure of a native question may have lost more than its own size
+// shows, if its terms partly cancelled.
+const margin = 16
 
 // loss is how far the true bounds may lie below and above a point's. Each half is the leading bits of a float64.
 type loss uint32
@@ -44,12 +40,12 @@ func (p Point) HasLost() bool { return p.lost != 0 }
 
 // Rounded returns the point as a sum of any number of terms that do not cancel.
 func (p Point) Rounded() Point {
-	return p.losing(p.lost.below()+model.LostOfSum(p.Lower), p.lost.above()+model.LostOfSum(p.Upper))
+	return p.losing(p.lost.below()+margin*model.LostOfSum(p.Lower), p.lost.above()+margin*model.LostOfSum(p.Upper))
 }
 
 // Near returns a point with a value whose bounds allow for its rounding.
 func Near(f model.Figures) Point {
-	return Exactly(f.Observed).losing((f.Observed-f.Lower)/margin, (f.Upper-f.Observed)/margin)
+	return Exactly(f.Observed).losing(f.Observed-f.Lower, f.Upper-f.Observed)
 }
 
 // Outer returns the point with bounds that allow for what was lost, where that is more than their tolerance.
@@ -58,13 +54,13 @@ func (p Point) Outer() Point {
 		return p
 	}
 	f, below, above := model.Figures{Lower: p.Lower, Upper: p.Upper}, p.lost.below(), p.lost.above()
-	if below < inf && !f.Matters(below, p.Lower) {
+	if below < inf && !f.Matters(below/margin, p.Lower) {
 		below = 0
 	}
-	if above < inf && !f.Matters(above, p.Upper) {
+	if above < inf && !f.Matters(above/margin, p.Upper) {
 		above = 0
 	}
-	return p.moved(margin*below, margin*above)
+	return p.moved(below, above)
 }
 
 // widest returns the point with bounds that allow for all that was lost.
@@ -84,30 +80,19 @@ func (p Point) moved(below, above float64) Point {
 	return p.within(lower, upper, p.MayBeNaN)
 }
 
-// ofTerms returns a sum, given the size of its greatest term. If even whole terms were rounded, and too little is
-// left of them, it has only bounds.
-func (p Point) ofTerms(greatest float64) Point {
-	if greatest >= wholeExact && p.Known() {
-		if w := p.widest(); (model.Figures{Observed: p.Lower, Lower: w.Lower, Upper: w.Upper}).Cancelled() {
-			return p.Outer()
-		}
-	}
-	return p
-}
-
 // plus is [Add] for points that may have lost something, or lose something by it.
 func plus(a, b Point) Point {
 	return Add(a, b).losing(
 		a.lost.below()+b.lost.below()+lostOfAdding(a.Lower, b.Lower),
 		a.lost.above()+b.lost.above()+lostOfAdding(a.Upper, b.Upper),
-	).ofTerms(a.magnitude())
+	)
 }
 
 func minus(a, b Point) Point { return plus(a, Neg(b)) }
 
 func lostOfAdding(a, b float64) float64 {
 	if sum, lost := model.TwoSum(a, b); finite(sum) {
-		return math.Abs(lost)
+		return margin * math.Abs(lost)
 	}
 	return 0
 }
@@ -135,6 +120,9 @@ func Carrying(name string, f func(a, b, c Point) Point) func(a, b, c Point) Poin
 		if r = r.losing(r.Lower-wide.Lower, wide.Upper-r.Upper); jumps {
 			return r.Rounded()
 		}
+		if wide.Lower == 0 {
+			return r.losingAboveZero(inf, r.lost.above())
+		}
 		return r
 	}
 }
@@ -156,9 +144,9 @@ func (carry carrier) around(reduce Aggregation) Aggregation {
 	return func(points []Point) Point { return carry(reduce(points), points) }
 }
 
-// losses sums up what some points have lost, and their greatest size. most is what one may lack where it cancels with
+// losses sums up what some points have lost. most is what one may lack where it cancels with
 // another. Of bounds that are far apart, that goes by the smaller: the other point's is then as large as the greater.
-type losses struct{ below, above, most, size, certain float64 }
+type losses struct{ below, above, most, certain float64 }
 
 func lossesOf(points []Point) (all losses) {
 	for i := range points {
@@ -171,7 +159,7 @@ func lossesOf(points []Point) (all losses) {
 		}
 		below, above := p.lost.below(), p.lost.above()
 		all.below, all.above = all.below+below, all.above+above
-		if all.size = max(all.size, p.magnitude()); p.Known() || p.isInfinite() {
+		if p.Known() || p.isInfinite() {
 			all.most = max(all.most, below, above)
 		} else {
 			all.most = max(all.most, min(below, above))
@@ -188,7 +176,7 @@ func carrySum(r Point, points []Point) Point {
 			all.above -= min(max(-p.Upper, 0), p.lost.above())
 		}
 	}
-	return r.losing(all.below, all.above).Rounded().ofTerms(all.size)
+	return r.losing(all.below, all.above).Rounded()
 }
 
 func carryMean(r Point, points []Point) Point {
@@ -196,20 +184,25 @@ func carryMean(r Point, points []Point) Point {
 	if all.certain == 0 {
 		return carryPick(r, points).Rounded()
 	}
-	return r.losing(all.below/all.certain, all.above/all.certain).Rounded().ofTerms(all.size)
+	return r.losing(all.below/all.certain, all.above/all.certain).Rounded()
 }
 
 func carryDeviation(r Point, points []Point) Point {
-	return r.losingAboveZero(lossesOf(points).most)
+	most := lossesOf(points).most
+	return r.losingAboveZero(most, most)
 }
 
 func carryVariance(r Point, points []Point) Point {
 	most := lossesOf(points).most
-	return r.losingAboveZero(most * (most + 2*math.Sqrt(r.Upper)))
+	lost := most * (most + 2*math.Sqrt(r.Upper))
+	return r.losingAboveZero(lost, lost)
 }
 
 // losingAboveZero is for a result that is never negative.
-func (p Point) losingAboveZero(lost float64) Point { return p.losing(min(lost, p.Lower), lost) }
+func (p Point) losingAboveZero(below, above float64) Point {
+	most := math.Float64frombits(math.Float64bits(p.Lower) >> droppedBits << droppedBits) // which is not rounded up
+	return p.losing(min(below, most), above)
+}
 
 // carryPick is for a result whose bounds are those of some of the points. Only a point that reaches there can move one.
 func carryPick(r Point, points []Point) Point {
@@ -279,7 +272,7 @@ func (w *Window) carryChange(name string, r, ahead Point) Point {
 		lost *= 1 + ahead.magnitude()/seconds(w.Step)
 	}
 	if counts := name == "rate" || name == "irate" || name == "increase"; counts && r.Lower >= 0 {
-		return r.losingAboveZero(lost).ofTerms(all.size)
+		return r.losingAboveZero(lost, lost)
 	}
-	return r.losing(lost, lost).ofTerms(all.size)
+	return r.losing(lost, lost)
 }
