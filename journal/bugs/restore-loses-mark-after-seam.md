@@ -17,3 +17,6 @@ A replica sends one only if the request ends with one more byte, which nodes add
 **Test.** `TestLateReadingsCloseARestoredHoleAtASeamAsTheyWouldHave` failed before in all eight cases: with both counts, before a pause, a new epoch, an end, or a pause and an end.
 
 **Cost.** A Go program that asks for readings up to `MaxTime` may see the empty tail. Earlier backups still lack the count.
+
+A tester found that f8b9c46's restore trips over the empty tail if a new epoch begins right there (`released-restore-trips-over-empty-tail`). It gives status 1 and leaves a pause as a tail,
+with no reading lost and no wrong bound. That program cannot be changed, and the header that could make it refuse the file is written before any such tail is known. The changelog has the step.

@@ -59,3 +59,28 @@ func TestARepeatedRestoreDoesNotTakeAStartThatLayAheadForExpired(t *testing.T) {
 		t.Errorf("got %+v", listing.Machines)
 	}
 }
+
+// The machine is off in the five minutes before a seam that only the archive has. Its next readings come in the last
+// backup, whose mark after them conflicts with an epoch that an earlier one brought.
+func TestARefusedMarkIsRestatedInTheTermOfItsTime(t *testing.T) {
+	t.Parallel()
+	old, fresh := newStory(t), newStory(t)
+	take := func(epoch, seq, minute int64, n int) {
+		run := client.Run{Machine: "m", Metric: "jobs", Epoch: *minuteAt(epoch), Seq: seq, Time: *minuteAt(minute), Values: make([]float64, n)}
+		write(t, old.Client, client.Write{Runs: []client.Run{run}})
+		fresh.restore(backUp(t, old.Client))
+	}
+	jobs := client.Stream{Period: client.Minute, Hold: client.Minute}
+	old.declare(client.Machine{Name: "m", Site: "ayr", Start: minuteAt(0), Streams: map[string]client.Stream{"jobs": jobs}})
+	take(0, 1, 0, 55)
+	fresh.declare(client.Machine{Name: "m", Term: 2, Since: minuteAt(60), Labels: map[string]string{"rack": "7"}})
+	write(t, old.Client, client.Write{Marks: []client.Mark{{Machine: "m", Metric: "jobs", Epoch: *minuteAt(65), Through: *minuteAt(70)}}})
+	take(70, 1, 70, 10)
+	take(0, 56, 60, 5)
+	if a := levelOf(t, fresh.Client, "m", 55, 60); a.AtLeast != 0 {
+		t.Errorf("before the seam: got %+v", a.Counts)
+	}
+	if a := levelOf(t, fresh.Client, "m", 60, 80); !a.Complete || a.Stored != 15 {
+		t.Errorf("after the seam: got %+v", a.Counts)
+	}
+}

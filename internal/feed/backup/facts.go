@@ -167,7 +167,7 @@ func (w *facts) add(metric string, s *client.SourceReadings, l life, from int64)
 	known := anchor{begin, 0, begin}
 	pauses := len(w.pauses)
 	mark := func(a anchor) {
-		p := pause{a.mark(s.Machine, metric), a.at, l}
+		p := pause{a.mark(s.Machine, metric), a.at}
 		if a.seq == 0 {
 			p.since = max(a.epoch, edge)
 		} else if a.epoch == known.epoch && a.seq == known.seq {

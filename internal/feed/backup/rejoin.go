@@ -17,7 +17,6 @@ import (
 type pause struct {
 	client.Mark
 	since int64
-	life  life
 }
 
 // restate returns the anchors that tell an archive what a pause does, given the archive's stretches.
@@ -43,8 +42,30 @@ func restate(p pause, archive []stretch) (anchors []anchor, agrees bool) {
 	return anchors, true
 }
 
+// lifeAt returns the life of the archive's source to which a mark goes. That may be of another term than in the backup.
+func (r *restorer) lifeAt(ctx context.Context, mark client.Mark) (_ life, found bool, _ error) {
+	listing, err := r.client.Machines(ctx, client.MatchMachines(mark.Machine))
+	if err != nil {
+		return life{}, false, err
+	}
+	lives := livesOf(listing.Machines)
+	for _, m := range listing.Machines {
+		if l, ok := lives[sourceName{m.Name, mark.Metric, m.Term}]; ok && l.end >= mark.Through {
+			return l, true, nil
+		}
+	}
+	return life{}, false, nil
+}
+
 // rejoin restates a pause of a source that the archive has refused, for the reason given.
 func (r *restorer) rejoin(ctx context.Context, p pause, reason error) error {
+	l, found, err := r.lifeAt(ctx, p.Mark)
+	if err != nil {
+		return err
+	} else if !found {
+		r.refused.note(reason)
+		return nil
+	}
 	match := client.MatchMachines(p.Machine)
 	selection := client.Selection{Metric: p.Metric, From: r.horizon, To: client.MaxTime, Match: match}
 	readings, err := r.client.Readings(ctx, selection)
@@ -53,9 +74,9 @@ func (r *restorer) rejoin(ctx context.Context, p pause, reason error) error {
 	}
 	var archive []stretch
 	for i := range readings.Sources {
-		if s := &readings.Sources[i]; termOf(s) == p.life.term {
+		if s := &readings.Sources[i]; termOf(s) == l.term {
 			s.Tails = slices.DeleteFunc(s.Tails, func(t client.Tail) bool { return t.Retracted() || isAnchor(t) })
-			archive = stretches(s, p.life, r.horizon)
+			archive = stretches(s, l, r.horizon)
 		}
 	}
 	anchors, agrees := restate(p, archive)
