@@ -41,11 +41,24 @@ func TestANodeIsLossyOnlyIfAllItsLinksAre(t *testing.T) {
 		{[]lossyPeer{{15, true, 5 * time.Second}, {12, false, 0}, dead}, true},
 		{[]lossyPeer{{15, true, 0}, {12, true, 0}, {0, true, 0}}, false},
 		{[]lossyPeer{{15, false, 0}, dead}, false},
+		{[]lossyPeer{{15, true, 0}, dead}, true},
 		{[]lossyPeer{{1, true, 0}, {2, true, 0}}, false},
 	} {
 		if withLosses(c.peers).Lossy() != c.want {
 			t.Errorf("%+v", c)
 		}
+	}
+}
+
+func TestLossesCountForThirtyTwoHeartbeats(t *testing.T) {
+	var l losses
+	for beat := range 64 {
+		if l.note(beat < 32); beat == 32 && !l.many() {
+			t.Error("recent losses do not count")
+		}
+	}
+	if l.many() || l.few() {
+		t.Errorf("after 32 clean ones, many is %v and few is %v", l.many(), l.few())
 	}
 }
 

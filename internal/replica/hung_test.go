@@ -73,3 +73,21 @@ func TestRivalsAreDecidedWhileADiskHangs(t *testing.T) {
 	waittest.Eventually(t, "the third replica to return", func() bool { return len(c.nodes[0].Status()[0].Short) == 0 })
 	c.expect(2, 1, 1)
 }
+
+func TestAQuietShardIsLeftOutOfAHungDisk(t *testing.T) {
+	for name, writes := range map[string]bool{"beside a busy one": true, "with no write at all": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newTrio(t, 2)
+			c.hangDisks(2)
+			if writes {
+				c.save(0, run(1, 1, 7))
+				waittest.Eventually(t, "the sync to hang", c.nodes[2].SyncHangs)
+			}
+			waittest.Eventually(t, "the node to be ready to stop", c.nodes[1].PrepareToStop())
+			c.nodes[1].Close()
+			c.start(1)
+			c.awaitReady(1)
+		})
+	}
+}

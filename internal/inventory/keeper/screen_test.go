@@ -83,7 +83,9 @@ func TestANodeWithARevisionThatTheVotersLostIsKeptOut(t *testing.T) {
 		t.Fatalf("the story should give two machines one id, not %d and %d", lost.ID, other.ID)
 	}
 	c.await("it has looked at its replicas", asked.Load)
-	n.leaveDeadBranch()
+	if n.leaveDeadBranch(); n.Current().Machine("lost") == nil {
+		t.Fatal("it has dropped a machine whose readings it holds")
+	}
 	for _, name := range voters {
 		c.knows(name, "other")
 		c.awaitRefusal(bystander, name, "has forked")

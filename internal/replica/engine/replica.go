@@ -129,6 +129,7 @@ func (r *replica) Log(head, tail []byte, urgent bool) uint64 {
 }
 
 func (r *replica) DiskError() error { return r.engine.DiskError() }
+func (r *replica) SyncHangs() bool  { return r.engine.SyncHangs() }
 func (r *replica) Revision() uint64 { return r.engine.cfg.Revision() }
 
 func (r *replica) Flush(done func(error)) { r.background(&r.engine.flushes, r.store.Flush, done) }

@@ -43,6 +43,8 @@ type Env interface {
 	Log(head, tail []byte, urgent bool) uint64
 	// DiskError tells why the log cannot be synced just now, if so.
 	DiskError() error
+	// SyncHangs tells whether a sync of the log, for any shard, has lasted as long as makes a peer absent.
+	SyncHangs() bool
 	// Pull gives the store all that a node's store holds. It fails unless that replica is in the
 	// given life throughout.
 	Pull(node string, life uint64, done func(error))

@@ -146,7 +146,7 @@ func (r *Replica) hear(p *peer, m *Message) {
 	r.readPardons(m)
 	wasLeaving := p.leaving
 	if p.leaving = m.flags&flagLeaving != 0; p.leaving && !wasLeaving {
-		r.send(p, &Message{kind: kindStatus}) // it waits to hear that this replica lives
+		r.answerLeaving(p)
 	}
 	if m.mode >= joining {
 		p.followed = r.now

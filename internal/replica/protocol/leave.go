@@ -21,6 +21,18 @@ func (r *Replica) PrepareToStop() {
 	r.sendStatus()
 }
 
+// answerLeaving tells a peer that is about to stop that this replica could answer its next start. That takes a
+// sync, which a disk that hangs may not have been asked for yet.
+func (r *Replica) answerLeaving(p *peer) {
+	p.mayLeave = false
+	r.logState()
+	r.afterSyncInThisLife(func() {
+		if p.mayLeave = true; r.isPresent(p) {
+			r.send(p, &Message{kind: kindStatus})
+		}
+	})
+}
+
 // isHastened tells whether a peer must be excluded now, because one of the other two is about to stop.
 func (r *Replica) isHastened(p *peer) bool {
 	return (r.leaving != nil || r.other(p).leaving) && (p.stalled || r.unsoundFor(p) > r.cfg.Timing.Silence)
@@ -39,7 +51,7 @@ func (r *Replica) keepResignation(p *peer, m *Message) {
 // leavingFlags says how far this replica is with its stop, and what it knows of a peer's.
 func (r *Replica) leavingFlags(p *peer) flags {
 	return flagIf(r.leaving != nil, flagLeaving) | flagIf(r.resignation.durable, flagResigned) |
-		flagIf(p.leaving, flagSeesLeaving) | flagIf(p.resigned.isOut(), flagSeesResigned)
+		flagIf(p.leaving && p.mayLeave, flagSeesLeaving) | flagIf(p.resigned.isOut(), flagSeesResigned)
 }
 
 // mustResign tells whether a resignation is due, given the other survivor. If that one has resigned, this

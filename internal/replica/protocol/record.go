@@ -261,7 +261,7 @@ func (r *Replica) afterSync(do func()) {
 
 // stalled tells whether the log cannot be synced, or has not been for as long as makes a peer absent.
 func (r *Replica) stalled() bool {
-	return r.env.DiskError() != nil || len(r.steps) > 0 && r.now-r.steps[0].born > r.cfg.Timing.Silence
+	return r.env.DiskError() != nil || r.env.SyncHangs() || len(r.steps) > 0 && r.now-r.steps[0].born > r.cfg.Timing.Silence
 }
 
 // afterSyncInThisLife is afterSync for a step that a restart of the replica cancels.

@@ -91,6 +91,7 @@ type peer struct {
 
 	excludes                  bool   // it says that it excludes the third seat
 	leaving                   bool   // it is about to stop
+	mayLeave                  bool   // this replica has synced its log since it heard so
 	seesLeaving, seesResigned bool   // it knows that of this replica
 	resigned                  ticket // of the third seat's exclusion, if it has given up its word about that
 

@@ -70,6 +70,7 @@ func (w world) Salvage(done func([]int64, error))        { w.Flush(func(err erro
 func (world) Pardons(int, func([Seats]Pardon, error))    {}
 func (world) Pardon(Placement, int, Pardon, func(error)) {}
 func (world) DiskError() error                           { return nil }
+func (world) SyncHangs() bool                            { return false }
 func (world) Revision() uint64                           { return 0 }
 func (world) Living(uint64)                              {}
 func (world) Serving()                                   {}
