@@ -12,3 +12,6 @@
 
 **Notes.** Counting every node that is to be replaced as unfit was not taken: one unreadable day file makes it so, and says nothing about its vote.
 As with a failing disk, the vote goes only if another node can take it, and a hang is noticed only once there is a change to write.
+
+**`hung-node-is-given-a-vote`,** found by a tester of that fix. A node that was given a vote, or met an election first, hung while it saved the term, and never came to an append.
+Those writes are timed too. `TestAVoterThatCannotSaveATermHangs` failed without that. A hung node can still be given a vote, and loses it 12 s later if another can take it.

@@ -40,14 +40,15 @@ type Config struct {
 
 // Group is one node's part in the Raft group.
 type Group struct {
-	cfg       Config
-	name      string
-	stores    *stores
-	machine   *machine
-	logWrites writeTimer
-	waiting   atomic.Pointer[string]
-	running   atomic.Pointer[running]
-	pace      pace
+	cfg        Config
+	name       string
+	stores     *stores
+	machine    *machine
+	logWrites  writeTimer
+	voteWrites voteTimer
+	waiting    atomic.Pointer[string]
+	running    atomic.Pointer[running]
+	pace       pace
 
 	resignations resignations
 

@@ -44,8 +44,8 @@ func (g *Group) launch(floor position, restored bool) error {
 	config := g.raftConfig(g.pace.timeout(time.Now()))
 	config.NoSnapshotRestoreOnStart = restored
 	transport := newTransport(g, floor)
-	r, err := raft.NewRaft(config, g.machine, timedLog{g.stores.log, &g.logWrites}, pacedStore{g.stores.log, &g.pace},
-		g.stores.snapshots, transport)
+	r, err := raft.NewRaft(config, g.machine, timedLog{g.stores.log, &g.logWrites},
+		pacedStore{g.stores.log, &g.pace, &g.voteWrites}, g.stores.snapshots, transport)
 	if err != nil {
 		return errors.Join(fmt.Errorf("starting Raft in %s: %w", g.cfg.Dir, err), transport.Close())
 	}

@@ -78,15 +78,22 @@ func (p *pace) timeCall(times int, call func() error) error {
 // pacedStore is a stable store whose writes are timed. A vote takes three.
 type pacedStore struct {
 	*logStore
-	pace *pace
+	pace   *pace
+	writes *voteTimer
+}
+
+func (s pacedStore) time(write func() error) error {
+	s.writes.mu.Lock()
+	defer s.writes.mu.Unlock()
+	return s.writes.time(0, func() error { return s.pace.timeCall(3, write) })
 }
 
 func (s pacedStore) Set(key, value []byte) error {
-	return s.pace.timeCall(3, func() error { return s.logStore.Set(key, value) })
+	return s.time(func() error { return s.logStore.Set(key, value) })
 }
 
 func (s pacedStore) SetUint64(key []byte, value uint64) error {
-	return s.pace.timeCall(3, func() error { return s.logStore.SetUint64(key, value) })
+	return s.time(func() error { return s.logStore.SetUint64(key, value) })
 }
 
 // Stretch lengthens a wait for other voters, as much as their slowness has lengthened elections.

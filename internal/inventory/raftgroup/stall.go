@@ -2,6 +2,7 @@ package raftgroup
 
 import (
 	"errors"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -46,9 +47,15 @@ func (w *writeTimer) overdueBy(d time.Duration) bool {
 // stalled tells whether a write to Raft's log, or of a committed change to the ledger, is overdue.
 func (g *Group) stalled() bool { return g.logWrites.overdue() || g.machine.writes.overdue() }
 
-// Hangs tells whether such a write has been overdue for some time.
+// voteTimer times the writes of terms and votes, which a heartbeat may make beside Raft's main loop.
+type voteTimer struct {
+	mu sync.Mutex
+	writeTimer
+}
+
+// Hangs tells whether such a write, or one of a term or vote, has been overdue for some time.
 func (g *Group) Hangs(d time.Duration) bool {
-	return g.logWrites.overdueBy(d) || g.machine.writes.overdueBy(d)
+	return g.logWrites.overdueBy(d) || g.machine.writes.overdueBy(d) || g.voteWrites.overdueBy(d)
 }
 
 // timedLog is a log store whose appends are timed.
