@@ -93,6 +93,8 @@ type Clock struct {
 	jumpSince, lagSince Micros
 	// gained is what small steps have added to a Checked time since gainedSince. An outage is no such step.
 	gained, gainedSince Micros
+	// leapt is how much of the Lag is from jumps that this node saw while it ran, and so knows to be no outage.
+	leapt Micros
 	// backed says that some clock agrees with a Checked time, and backedAt is when one last did.
 	backed   bool
 	backedAt Micros
@@ -222,19 +224,26 @@ func (c *Clock) inherit(peers []State, e Evidence) {
 // follow moves the steady time to the clocks', unless that is a jump which has yet to last.
 func (c *Clock) follow(peers []State, uptime Micros) {
 	s := &c.state
+	c.leapt = min(c.leapt, s.Lag)
 	// Where the clocks are split in halves, the half nearer to the steady time counts.
 	clocks := c.high
 	if abs(c.low-s.Time) < abs(c.high-s.Time) {
 		clocks = c.low
 	}
+	reached := max(s.Reached, s.Time-c.leapt+uptime) // should the clocks have jumped back
 	if jump := clocks - s.Time; !near(clocks, s.Time) {
 		if c.jump == 0 || !near(jump, c.jump) {
 			c.jumpSince = uptime
 		}
 		c.jump = jump
-		believed := slices.ContainsFunc(peers, func(p State) bool { return p.Basis == Checked && near(p.Time, clocks) })
-		undone := jump < 0 && near(clocks, s.Time-s.Lag) // back to where they were before a jump
-		if !believed && !undone && c.Wait(uptime) > 0 {
+		believer := slices.IndexFunc(peers, func(p State) bool { return p.Basis == Checked && near(p.Time, clocks) })
+		undone := jump < 0 && near(clocks, s.Time-c.leapt) // back to where they were before a jump
+		switch {
+		case undone:
+			reached = 0
+		case believer >= 0: // which may have an administrator's word
+			reached = peers[believer].Reached
+		case c.Wait(uptime) > 0:
 			return
 		}
 	}
@@ -246,8 +255,8 @@ func (c *Clock) follow(peers []State, uptime Micros) {
 		c.gained, c.gainedSince = 0, uptime
 	}
 	switch {
-	case step < -Tolerance: // a jump that is believed leaves nothing to wait for
-		s.Reached = 0
+	case step < -Tolerance:
+		s.Reached = reached
 	case step+c.gained < -second: // more than the undoing of a recent step
 		s.Reached = max(s.Reached, s.Time-c.gained+uptime)
 	case clocks+uptime > s.Reached+Tolerance:
@@ -255,6 +264,9 @@ func (c *Clock) follow(peers []State, uptime Micros) {
 	}
 	if s.Basis == Checked && step <= Tolerance {
 		c.gained = max(0, c.gained+step)
+	}
+	if s.Basis == Checked {
+		c.leapt = max(0, c.leapt+step)
 	}
 	if back := step + s.Lag; back < -second {
 		s.MadeUp = max(0, s.MadeUp+back)

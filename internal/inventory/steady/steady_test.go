@@ -317,3 +317,39 @@ func TestOnlyTheUndoingOfARecentStepRepeatsNoTime(t *testing.T) {
 		}
 	}
 }
+
+func TestAJumpBackUndoesAJumpButNoOutage(t *testing.T) {
+	w := newWorld()
+	w.restart(hour, 0, 1, 2)
+	w.pass(minute)
+	w.setClocks(-hour, -hour)
+	w.pass(9 * minute)
+	w.expect(t, "after the outage", 0, -hour)
+
+	w = newWorld()
+	w.restart(2*day, 0, 1, 2)
+	w.pass(hour)
+	w.setClocks(hour, hour, hour)
+	w.pass(11 * minute)
+	w.expect(t, "once the jump is believed", hour, -2*day)
+	w.setClocks(0, 0, 0)
+	w.pass(second)
+	w.expect(t, "once it is undone", 0, -2*day)
+}
+
+func TestAJumpBackThatIsBelievedRepeatsTime(t *testing.T) {
+	for name, believe := range map[string]func(*world){
+		"at a start":     func(w *world) { w.restart(second, 0, 1, 2); w.pass(minute) },
+		"for its length": func(w *world) { w.pass(11 * minute) },
+	} {
+		w := newWorld()
+		w.setClocks(-hour, -hour, -hour)
+		believe(w)
+		w.expect(t, name, -hour, -hour)
+		for i, n := range w.nodes {
+			if wait := n.Repeating(w.now - n.began); wait < hour-2*minute {
+				t.Errorf("believed %s, node %d repeats %d s", name, i, wait/second)
+			}
+		}
+	}
+}
