@@ -13,4 +13,9 @@ Two letters are a weekday only when written like `Fr`.
 
 **Weighed.** Blanking the texts that agree lets `DE` and `ES` pass, since only one name is left. Following one zone through the file would be exact, but daylight saving breaks it.
 
-**Cost.** A row's time is read again whenever such a column's text changes; not measured. A column of months in another language stops the import at the first that differs from the English, and needs `--ignore-column`.
+**Cost.** A row's time is read again whenever such a column's text changes; not measured. Under another heading, a column of months in another language needs `--ignore-column`.
+
+**The next tester** (an outside test at a6bbf45) found two more. Seven files of one series were refused, such as `MO` and `TU` under `weekday`, `Weekend` among weekdays, and a second time that
+every other row lacks (`calendar-column-refuses-one-series`, a regression). And two jobs in turns, named only by their start times, were stored as one (`series-named-by-start-time`, also at f8b9c46).
+A column whose heading says weekday or month, and whose first rows agree, is now left alone. An empty second time counts as agreeing. A text that comes back within 20 hours, with another in between, is a name:
+no part of the time does that. Four more cases of the same test failed without this, and both scripts hold.

@@ -3,17 +3,21 @@ package importer
 import (
 	"cmp"
 	"fmt"
+	"hash/maphash"
 	"regexp"
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/lacuna-archive/lacuna/model"
 )
 
 var (
 	// calendarWord is a weekday or a month, perhaps with a day or a year. Fr is one, and FR a country.
-	calendarWord = regexp.MustCompile(`^([A-Z][a-z]|[A-Za-z]{3,})\.?(?:[ -](\d+))?$`)
-	plainClock   = regexp.MustCompile(`(?i)^\d\d?:(\d\d)(:\d\d)?( ?[ap]m)?$`)
-	germanDays   = [...]string{"sonntag", "montag", "dienstag", "mittwoch", "donnerstag", "freitag", "samstag"}
+	calendarWord    = regexp.MustCompile(`^([A-Z][a-z]|[A-Za-z]{3,})\.?(?:[ -](\d+))?$`)
+	calendarHeading = regexp.MustCompile(`(?i)^((week)?day([ _]?(of[ _]?week|name|type))?|dow|wochentag|month([ _]?name)?|monat)$`)
+	plainClock      = regexp.MustCompile(`(?i)^\d\d?:(\d\d)(:\d\d)?( ?[ap]m)?$`)
+	germanDays      = [...]string{"sonntag", "montag", "dienstag", "mittwoch", "donnerstag", "freitag", "samstag"}
 )
 
 // repeatsTime tells whether a column only shows a part of each row's time again, in whatever zone.
@@ -24,11 +28,18 @@ func (l *layout) repeatsTime(rows []line, column int) bool {
 		if text == "" || times == nil {
 			continue
 		}
+		if l.isHeadedCalendar(column) {
+			text = strings.ToUpper(text[:1]) + strings.ToLower(text[1:])
+		}
 		if repeats = isPartOfAny(text, times); !repeats {
 			break
 		}
 	}
 	return repeats
+}
+
+func (l *layout) isHeadedCalendar(column int) bool {
+	return calendarHeading.MatchString(field(l.header, column))
 }
 
 // calendarColumn follows a column that began by showing a part of the time, as a name can by chance.
@@ -38,12 +49,36 @@ type calendarColumn struct {
 	// last is the text of the row before.
 	last       string
 	lastAgreed bool
+	// recent are the latest texts that agreed, each with the time at which it came up.
+	recent []shownAt
+}
+
+type shownAt struct {
+	hash uint64
+	at   int64
+}
+
+// takesTurns notes that a text comes up, and tells whether it is back sooner than any part of the time is.
+func (c *calendarColumn) takesTurns(text string, t time.Time) (does bool) {
+	const remembered, soonest = 16, 20 * model.Hour
+	now := shownAt{maphash.String(labelSeed, text), t.UnixMilli()}
+	if i := slices.IndexFunc(c.recent, func(s shownAt) bool { return s.hash == now.hash }); i >= 0 {
+		from, to, between := min(c.recent[i].at, now.at), max(c.recent[i].at, now.at), c.recent[len(c.recent)-1].at
+		does = to-from < soonest && from < between && between < to
+		c.recent = slices.Delete(c.recent, i, i+1)
+	}
+	c.recent = append(c.recent[max(len(c.recent)-remembered, 0):], now)
+	return does
 }
 
 // label returns the text by which a row's field may name a series.
 func (c *calendarColumn) label(l *layout, record []string, text string) string {
+	if text == "" && !calendarWord.MatchString(c.first) { // a second time may be left out
+		return c.first
+	}
 	if text != c.last {
-		c.last, c.lastAgreed = strings.Clone(text), isPartOfAny(text, l.timesOf(record))
+		times := l.timesOf(record)
+		c.last, c.lastAgreed = strings.Clone(text), isPartOfAny(text, times) && !c.takesTurns(text, times[0])
 	}
 	if !c.lastAgreed {
 		return text

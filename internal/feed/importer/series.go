@@ -46,6 +46,7 @@ func (l *layout) noteLabels(rows []line) {
 			l.metric = i
 		case l.machines == nil && (hostHeading.MatchString(name) || isText && (oneSeries.MatchString(name) || isPath)):
 			l.hosts = append(l.hosts, i)
+		case isText && l.isHeadedCalendar(i) && l.repeatsTime(rows, i):
 		case isText || numberedSeries.MatchString(name) && !slices.ContainsFunc(rows, func(r line) bool {
 			return strings.ContainsAny(field(r.fields, i), ".,")
 		}):

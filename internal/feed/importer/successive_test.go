@@ -32,9 +32,11 @@ func rounds(format string, order func() []int) (texts []string) {
 }
 
 // calendar returns a file in which a column repeats a part of the time.
-func calendar(step int64, layout string) string {
+func calendar(step int64, layout string) string { return longCalendar(60, step, layout) }
+
+func longCalendar(rows, step int64, layout string) string {
 	lines := "time,value,shown\n"
-	for i := range int64(60) {
+	for i := range rows {
 		lines += fmt.Sprintf("%d,1,%s\n", begin+i*step, time.UnixMilli(begin+i*step).UTC().Format(layout))
 	}
 	return lines
@@ -85,6 +87,7 @@ func TestAColumnThatMayNameSeriesStopsTheImport(t *testing.T) {
 		"users, first like the month":      {stretches("user", 120, "jan", "tom")},
 		"probes like the weekday":          {stretches("probe", 1, rounds("mon-%d", func() []int { return []int{1, 2} })...)},
 		"countries like two weekdays":      {stretches("country", 1, strings.Fields(strings.Repeat("SU MO ", 8))...)},
+		"jobs named by their start":        {stretches("job", 1, rounds("2024-01-01T00:0%d:00Z", func() []int { return []int{1, 2, 3} })...)},
 		"one port after another":           {stretches("link", 12, "1/1/10", "1/1/11")},
 		"one country after another":        {stretches("country", 12, "FR", "TH")},
 		"two queues":                       {stretches("queue", 24, "batch", "debug")},
@@ -101,23 +104,26 @@ func TestAColumnThatMayNameSeriesStopsTheImport(t *testing.T) {
 		})
 	}
 	for name, file := range map[string]string{
-		"a status":               stretches("Job Status", 12, "running", "draining"),
-		"a switch":               stretches("turbo", 12, "on", "OFF"),
-		"weekdays":               calendar(model.Hour, "Monday"),
-		"dates":                  calendar(model.Hour, "1/2/06"),
-		"half days":              calendar(model.Hour, "PM"),
-		"a slow figure":          stretches("used", 12, "45G", "46G"),
-		"idle time":              stretches("id", 12, "100", "99"),
-		"a remark":               stretches("why", 12, "", "maintenance", ""),
-		"a week of days":         calendar(model.Day, "Mon"),
-		"short weekdays":         regexp.MustCompile(`(,[A-Z][a-z])[a-z]\n`).ReplaceAllString(calendar(model.Day, "Mon"), "$1\n"),
-		"weekdays with the day":  calendar(model.Day, "Mon 2"),
-		"a second clock":         calendar(6*model.Hour, "15:04"),
-		"months":                 calendar(model.Day, "Jan-06"),
-		"a spreadsheet's switch": stretches("aktiv", 12, "WAHR", "FALSCH"),
-		"a result":               stretches("result", 12, "success", "timeout"),
-		"rare remarks":           stretches("why", 4, "", "", "reboot", "", "", "upgrade", "", ""),
-		"a figure that wanders":  stretches("power", 1, rounds("%d W", func() []int { return random.Perm(20)[:9] })...),
+		"a status":                   stretches("Job Status", 12, "running", "draining"),
+		"a switch":                   stretches("turbo", 12, "on", "OFF"),
+		"weekdays":                   calendar(model.Hour, "Monday"),
+		"dates":                      calendar(model.Hour, "1/2/06"),
+		"half days":                  calendar(model.Hour, "PM"),
+		"a slow figure":              stretches("used", 12, "45G", "46G"),
+		"idle time":                  stretches("id", 12, "100", "99"),
+		"a remark":                   stretches("why", 12, "", "maintenance", ""),
+		"a week of days":             calendar(model.Day, "Mon"),
+		"short weekdays":             regexp.MustCompile(`(,[A-Z][a-z])[a-z]\n`).ReplaceAllString(calendar(model.Day, "Mon"), "$1\n"),
+		"weekdays with the day":      calendar(model.Day, "Mon 2"),
+		"capital weekdays":           strings.Replace(regexp.MustCompile(`(,[A-Z]{2})[A-Z]\n`).ReplaceAllString(strings.ToUpper(calendar(model.Day, "Mon")), "$1\n"), "SHOWN", "weekday", 1),
+		"weekends":                   strings.NewReplacer("shown", "daytype", "Saturday", "Weekend", "Sunday", "Weekend").Replace(longCalendar(200, model.Hour, "Monday")),
+		"a second time in some rows": regexp.MustCompile(`,2024-\S+[13579]:00:00Z`).ReplaceAllString(calendar(model.Hour, time.RFC3339), ","),
+		"a second clock":             calendar(6*model.Hour, "15:04"),
+		"months":                     calendar(model.Day, "Jan-06"),
+		"a spreadsheet's switch":     stretches("aktiv", 12, "WAHR", "FALSCH"),
+		"a result":                   stretches("result", 12, "success", "timeout"),
+		"rare remarks":               stretches("why", 4, "", "", "reboot", "", "", "upgrade", "", ""),
+		"a figure that wanders":      stretches("power", 1, rounds("%d W", func() []int { return random.Perm(20)[:9] })...),
 	} {
 		t.Run(name, func(t *testing.T) { (&history{t: t, archive: archive}).load(file) })
 	}
