@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/lacuna-archive/lacuna/internal/inventory/steady"
 )
 
 func TestTheLogTellsALongStopFromAJumpWhileRunning(t *testing.T) {
@@ -46,4 +48,25 @@ func TestTheLogTellsALongStopFromAJumpWhileRunning(t *testing.T) {
 	c.await("the stop is logged", func() bool { return logged("all nodes were stopped") })
 	ahead.Add(int64(time.Hour))
 	c.await("the jump is logged", func() bool { return logged("the clocks have jumped") })
+}
+
+func TestOutagesThatAddUpToADayAreWarnedOf(t *testing.T) {
+	t.Parallel()
+	c := formed(t, 3, func(cfg *Config) { cfg.Retention = 7 * 24 * time.Hour })
+	names, first := c.running(), map[string]*Keeper{}
+	for _, name := range names {
+		first[name] = c.node(name).Keeper
+		c.kill(name)
+	}
+	saved := steady.State{Basis: steady.Checked, Time: steady.Micros(time.Now().UnixMicro()),
+		Lag: steady.Of(5*time.Hour + 30*time.Second), MadeUp: steady.Of(20 * time.Hour)}
+	for _, name := range names {
+		if err := writeSealed(first[name].cfg.FS, first[name].clockPath(), clockFile{clockFormat, saved}); err != nil {
+			t.Fatal(err)
+		}
+		c.start(name)
+	}
+	c.await("the lag is warned of", func() bool {
+		return strings.Contains(strings.Join(c.node(names[0]).Warnings(), "\n"), "expiry is held back by 5h")
+	})
 }

@@ -95,9 +95,9 @@ func (k *Keeper) Warnings() (warnings []string) {
 	if trouble, ok := errors.AsType[*wire.Error](k.ClockTrouble()); ok {
 		warnings = append(warnings, trouble.Message)
 	}
-	if lag := k.clockReport().Lag; lag >= steady.LastingLag && s.KeptFor() != inventory.KeepForever {
+	if clock := k.clockReport(); clock.LagLasts() && clock.Lag >= steady.Of(time.Hour) && s.KeptFor() != inventory.KeepForever {
 		warnings = append(warnings, fmt.Sprintf("expiry is held back by %v, since the clocks jumped or all nodes were off; %s",
-			wire.Duration(model.Floor(lag.Millis(), model.Day)), confirmRemedy))
+			wire.Duration(model.Floor(clock.Lag.Millis(), model.Hour)), confirmRemedy))
 	}
 	holders := s.Holders()
 	if silent := slices.DeleteFunc(slices.Clone(holders), k.peers.Healthy); 2*len(silent) >= len(holders) {

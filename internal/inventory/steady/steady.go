@@ -73,6 +73,9 @@ type State struct {
 	Reached Micros `json:"reached,omitempty"`
 }
 
+// LagLasts tells whether only an administrator can end the lag.
+func (s State) LagLasts() bool { return s.MadeUp+s.Lag >= LastingLag }
+
 // Report is a node's wall clock and its State, read together.
 type Report struct {
 	Wall Micros
@@ -299,7 +302,7 @@ func (c *Clock) shedLag(peers []State, uptime Micros) {
 	if c.jump != 0 {
 		return
 	}
-	if s.MadeUp+s.Lag < LastingLag && uptime-c.lagSince >= longWait(s.Lag) {
+	if !s.LagLasts() && uptime-c.lagSince >= longWait(s.Lag) {
 		if s.Lag > second { // less is the noise of comparing clocks
 			s.MadeUp += s.Lag
 		}
