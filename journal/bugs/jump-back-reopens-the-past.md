@@ -15,3 +15,6 @@ Only a jump that the node saw while it ran can be undone. With processes, the de
 
 **Cost.** Clocks that were fast for long, or at a start of all nodes for over 30 s, need `lacuna clock confirm` once they are set right. Otherwise declarations get 503, with that
 remedy, for as long as the clocks were ahead. Until then, the correction is ignored for a time, like any other jump.
+
+**One more,** from the same test (`jump-back-after-small-step-reopens-the-past`, also at f8b9c46): clocks that stepped two minutes ahead and then jumped back by six passed for an undoing, since that is judged within five minutes.
+The four minutes beyond it repeated with no wait. An undoing now waits for whatever it goes back beyond the jump. `TestAJumpBackThatUndoesMoreThanAStepRepeatsTheRest` failed before, and the script holds.

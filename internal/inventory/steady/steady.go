@@ -243,7 +243,6 @@ func (c *Clock) follow(peers []State, uptime Micros) {
 		undone := jump < 0 && near(clocks, s.Time-c.leapt) // back to where they were before a jump
 		switch {
 		case undone:
-			reached = 0
 		case believer >= 0: // which may have an administrator's word
 			reached = peers[believer].Reached
 		case c.Wait(uptime) > 0:

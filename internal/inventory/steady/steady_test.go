@@ -353,3 +353,17 @@ func TestAJumpBackThatIsBelievedRepeatsTime(t *testing.T) {
 		}
 	}
 }
+
+func TestAJumpBackThatUndoesMoreThanAStepRepeatsTheRest(t *testing.T) {
+	w := newWorld()
+	w.setClocks(2*minute, 2*minute, 2*minute)
+	w.pass(minute)
+	w.setClocks(-4*minute, -4*minute, -4*minute)
+	w.pass(second)
+	w.expect(t, "after the jump", -4*minute, -4*minute)
+	for i, n := range w.nodes {
+		if wait := n.Repeating(w.now - n.began); wait < 4*minute-2*second || wait > 4*minute {
+			t.Errorf("node %d repeats %d s", i, wait/second)
+		}
+	}
+}
