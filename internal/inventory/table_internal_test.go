@@ -14,6 +14,7 @@ func TestNamesThatComeAndGoLeaveNoRoomBehind(t *testing.T) {
 	weigh := func() uint64 {
 		var memory runtime.MemStats
 		runtime.GC()
+		runtime.GC() // what earlier tests left in pools outlives one collection
 		runtime.ReadMemStats(&memory)
 		return memory.HeapAlloc
 	}
