@@ -15,5 +15,4 @@ ahead, in a later epoch. So where an End fact fails, the leader begins an empty 
 
 **Test.** `TestAResetKeepsFactsFromBeyondItsEnds` failed before. The script and that copy each passed three runs of three.
 
-**Cost and limit.** A reset takes one more change of the inventory, and up to two writes. The epoch is not saved if the leader dies just after its commit, and the fault can then still occur in a stream
-with a reading ahead.
+**Cost and limit.** A reset takes one more change of the inventory, and up to two writes. A leader that died just after its commit saved no epoch, so that was [moved before it](leader-dies-at-reset-reopens-pause.md).

@@ -3,6 +3,7 @@ package keeper
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -57,7 +58,8 @@ func (l *leader) reset(r request) (*inventory.Snapshot, error) {
 // A node that misses a reset may save a fact beyond an end. Readers hide it, and with it the pause before the end, which
 // may rest on it alone. So such facts are kept out where that can be done. The reset holds even if none of this succeeds.
 
-// saveResetEnds saves the ends that a reset gives, and returns those that it could not, as of sources with facts ahead.
+// saveResetEnds saves the ends that a reset gives, or an epoch where facts ahead contradict one. That is done before the
+// commit, after which the leader may be gone. It returns the ends that failed for another reason.
 func (l *leader) saveResetEnds(s *inventory.Snapshot, reset *inventory.Change) (unsaved []model.Fact, _ error) {
 	ends := s.Ends(reset.Machines)
 	if len(ends) == 0 {
@@ -73,16 +75,20 @@ func (l *leader) saveResetEnds(s *inventory.Snapshot, reset *inventory.Change) (
 	ctx, cancel := context.WithTimeout(l.lasting, endsTimeout)
 	defer cancel()
 	verdicts, _ := l.cfg.SaveEnds(ctx, listed, ends) // a shard that fails gives none, and is not asked again
+	var contradicted []model.Fact
 	for i, verdict := range verdicts {
-		if verdict != nil {
+		if _, conflicts := errors.AsType[*model.Conflict](verdict); conflicts {
+			contradicted = append(contradicted, ends[i])
+		} else if verdict != nil {
 			unsaved = append(unsaved, ends[i])
 		}
 	}
+	judgeEnds(l.lasting, l.cfg.SaveEnds, listed, epochsAt(contradicted))
 	return unsaved, nil
 }
 
 // epochsAt returns marks that begin an epoch at each of some ends, so that no earlier epoch can run on beyond it. They
-// cannot be lifted, so the ends must have taken effect.
+// cannot be lifted, so the ends must have taken effect, or the source must need a reset anyway.
 func epochsAt(ends []model.Fact) (marks []model.Fact) {
 	for _, end := range ends {
 		marks = append(marks, model.Fact{Source: end.Source, Kind: model.Mark, Period: end.Period, Epoch: end.Time, Time: end.Time})

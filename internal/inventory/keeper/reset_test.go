@@ -30,8 +30,8 @@ func TestAResetKeepsFactsFromBeyondItsEnds(t *testing.T) {
 			verdicts := make([]error, len(ends))
 			for i, end := range ends {
 				if end.Kind == model.Mark {
-					if marked.Store(&end); !isAhead(s, end.Source) || len(s.Terms("m")) != 2 {
-						t.Error("an epoch is begun in a source that has its end, or before the reset holds")
+					if marked.Store(&end); !isAhead(s, end.Source) || s.Resetting() != "m" || len(s.Terms("m")) != 1 {
+						t.Error("an epoch is begun in a source that has its end, or only after the commit, when the leader may be gone")
 					}
 				} else if isAhead(s, end.Source) {
 					verdicts[i] = new(model.Conflict)
