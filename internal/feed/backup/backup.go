@@ -246,6 +246,7 @@ func fetchOnce(
 			return nil
 		}
 		clip(source, l)
+		stowAnchor(source)
 		got.read = append(got.read, name)
 		if len(contents) == 0 {
 			contents = appendSubject(contents, s.Metric, s.From)

@@ -302,6 +302,7 @@ func (r *restorer) restoreFrame(ctx context.Context, packed []byte) error {
 		return flush()
 	}
 	_, err = client.DecodeReadings(bytes.NewReader(stream), func(entry *client.SourceReadings) error {
+		unstowAnchor(entry)
 		for _, source := range r.splitTerms(metric, entry) {
 			if err := add(source); err != nil {
 				return err
