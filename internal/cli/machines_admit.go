@@ -46,10 +46,14 @@ func (c *machinesAdmitCmd) Run(ctx context.Context, console *Console) error {
 		return err
 	}
 	s := newSheet(console.Out, "", "machine", "from", "metrics")
+	waiting := firstWaiting(listing.Machines)
 	for _, m := range admitted {
 		from := *cmp.Or(m.Since, new(int64(math.MaxInt64)))
 		for _, stream := range m.Streams {
 			from = min(from, *cmp.Or(stream.History, &from))
+		}
+		if from == math.MaxInt64 { // the readings go to an earlier term, and move nothing back
+			from = waiting[m.Name]
 		}
 		s.row(s.text(m.Name), clock(from), s.text(strings.Join(metricsOf(&m), " ")))
 	}
@@ -70,6 +74,19 @@ func (c *machinesAdmitCmd) Run(ctx context.Context, console *Console) error {
 			plural(a.machines, "machine"), a.version)
 	}
 	return a.omitted.err()
+}
+
+// firstWaiting returns the time from which readings wait, for each machine that has any.
+func firstWaiting(machines []client.Machine) map[string]int64 {
+	first := map[string]int64{}
+	for _, m := range machines {
+		for _, stream := range m.Streams {
+			if known, has := first[m.Name]; stream.Waiting != nil && (!has || *stream.Waiting < known) {
+				first[m.Name] = *stream.Waiting
+			}
+		}
+	}
+	return first
 }
 
 // choosesDouble reports whether matchers ask for doubles, or for a machine by its very name.
@@ -151,12 +168,27 @@ func admitLost(ctx context.Context, archive *client.Client) (admitted int, err e
 	if err != nil {
 		return 0, err
 	}
-	for _, m := range admissions(slices.DeleteFunc(listing.Machines, mayBeDouble)) {
+	machines := slices.DeleteFunc(listing.Machines, mayBeDouble)
+	taken := map[string]bool{}
+	for _, m := range admissions(machines) {
 		_, err := archive.Declare(ctx, client.Declaration{Machines: []client.Machine{m}})
 		if err == nil {
-			admitted++
+			taken[m.Name] = true
 		} else if !client.HasCode(err, client.CodeBackdated) && !client.HasCode(err, client.CodeConflict) {
-			return admitted, err
+			return 0, err
+		}
+	}
+	if len(taken) == 0 {
+		return 0, nil
+	}
+	// An entry may be taken and change nothing, if it rests on one that was refused.
+	if listing, err = archive.Machines(ctx, ""); err != nil {
+		return 0, err
+	}
+	before, after := firstWaiting(machines), firstWaiting(listing.Machines)
+	for name := range taken {
+		if after[name] != before[name] {
+			admitted++
 		}
 	}
 	return admitted, nil

@@ -1,6 +1,8 @@
 package relay
 
 import (
+	"time"
+
 	"github.com/prometheus/prometheus/prompb"
 
 	"github.com/lacuna-archive/lacuna/client"
@@ -179,6 +181,21 @@ var storiesOfTargets = map[string]func(*site){
 		s.withUnnamed()
 		s.send(s.up(3, "000"))
 		s.awaitTail(s.t.Name(), 3)
+	},
+	"a new metric is stored before a planned term": func(s *site) {
+		soon := time.Now().Add(7 * 24 * time.Hour).UnixMilli()
+		s.change(client.Machine{Name: s.t.Name(), Site: "ayr", Start: s.at(0), Streams: map[string]client.Stream{"other": {Period: 5000}}})
+		s.change(client.Machine{Name: s.t.Name(), Term: 2, Since: &soon, Labels: map[string]string{"rack": "7"}})
+		s.change(client.Machine{Name: s.t.Name(), Term: 3, Since: new(soon + 86_400_000), Labels: map[string]string{"rack": "8"}})
+		s.send(s.series(0, "11"))
+		s.expect("11")
+		listing, err := s.cluster.Client().Machines(s.t.Context(), client.MatchMachines(s.t.Name()))
+		s.must(err)
+		for _, m := range listing.Machines {
+			if load, has := m.Streams["load"]; !has || load.Waiting != nil {
+				s.t.Errorf("term %d has %+v", m.Term, m.Streams)
+			}
+		}
 	},
 	"a dead target of another job has no part in the sum of a recording rule": func(s *site) {
 		s.restart(sumRule)

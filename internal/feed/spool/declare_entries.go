@@ -21,9 +21,14 @@ func (d *declarer) lacking() []client.Machine {
 				wanted.of(source.Machine, term).Streams[source.Metric] = stream
 			}
 		} else if !d.isDueAfterEnd(source) {
-			machine, stream := wanted.of(source.Machine, latest.Term), d.newStream(source)
+			stream := d.newStream(source)
+			term := cmp.Or(d.termBeforePlans(source), latest.Term)
+			machine := wanted.of(source.Machine, term)
 			if machine.Streams[source.Metric] = stream; !known {
 				d.describe(machine, source, stream.Start)
+			}
+			for stream.Start, stream.Waiting = nil, nil; term < latest.Term; term++ {
+				wanted.of(source.Machine, term+1).Streams[source.Metric] = stream
 			}
 		}
 		if len(source.retracted) > 0 {
@@ -31,6 +36,18 @@ func (d *declarer) lacking() []client.Machine {
 		}
 	}
 	return wanted.inOrder()
+}
+
+// termBeforePlans returns the term that runs now, if later ones are planned and it has slots left for a new source, or else
+// zero. A source that was refused there goes to the latest term, where its readings wait.
+func (d *declarer) termBeforePlans(source *Source) int {
+	terms := d.known[source.Machine]
+	for i := 0; i < len(terms)-1 && !source.refused; i++ {
+		if m := &terms[i]; *cmp.Or(m.Since, new(int64)) <= d.now && *cmp.Or(m.End, new(int64)) > d.now+2*int64(source.Period) {
+			return m.Term
+		}
+	}
+	return 0
 }
 
 // describe fills in the entry of a machine that the archive does not have, for a source that begins at start.
