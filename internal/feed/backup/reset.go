@@ -78,6 +78,15 @@ func (t terms) hasReset() bool {
 	return false
 }
 
+// hasRenumbered tells whether a term that lay ahead at the backup has a later number in a machine of the archive, as a reset
+// gives it.
+func (r *restorer) hasRenumbered(machine string, term *client.Machine) bool {
+	return term.Since != nil && *term.Since > r.header.Began &&
+		slices.ContainsFunc(r.target.machines[machine], func(has client.Machine) bool {
+			return has.Term > term.Term && *has.Since == *term.Since && has.Site == term.Site && maps.Equal(has.Labels, term.Labels)
+		})
+}
+
 // previousBackup returns when the latest earlier backup of the same archive began that has been restored, or zero.
 func (r *restorer) previousBackup() (began int64) {
 	for _, h := range r.lineage.Histories {

@@ -129,3 +129,22 @@ func TestAStartThatLayAheadCostsNoHistory(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOlderBackupFindsThePlannedTermsThatAResetHasRenumbered(t *testing.T) {
+	t.Parallel()
+	ahead := model.Floor(time.Now().UnixMilli(), 1000) + 300_000
+	old, jobs := newStory(t), map[string]client.Stream{"jobs": {Period: client.Second, Hold: client.Second}}
+	old.declare(client.Machine{Name: "n1", Site: "ayr", Start: new(ahead - model.Hour), Streams: jobs})
+	old.declare(client.Machine{Name: "n1", Term: 2, Since: new(ahead + model.Hour), Labels: map[string]string{"rack": "7"}})
+	old.declare(client.Machine{Name: "n1", Term: 3, Since: new(ahead + model.Day), Site: "troon"})
+	write(t, old.Client, client.Write{Runs: []client.Run{{Machine: "n1", Metric: "jobs", Seq: 1, Time: ahead, Values: []float64{50}}}})
+	older := backUp(t, old.Client)
+	check(t, old.ResetMachine(t.Context(), "n1"))
+	fresh := newStory(t).restore(backUp(t, old.Client))
+	restored := restore(t, fresh.Client, older)
+	listing, err := fresh.Machines(t.Context(), "")
+	if check(t, err); len(restored.Renamed) > 0 || len(listing.Machines) != 4 {
+		t.Errorf("got %+v and the machines %q", restored, fresh.names())
+	}
+	fresh.expectUnknownAt(ahead)
+}
