@@ -84,3 +84,33 @@ func TestARefusedMarkIsRestatedInTheTermOfItsTime(t *testing.T) {
 		t.Errorf("after the seam: got %+v", a.Counts)
 	}
 }
+
+// The archive has a seam in a pause, and a mark soon after it. The last backup has forgotten the empty epoch that follows.
+func TestAPauseAcrossTheArchivesSeamIsNoConflict(t *testing.T) {
+	t.Parallel()
+	old, fresh := newStory(t), newStory(t)
+	mark := func(epoch, seq, through int64) {
+		write(t, old.Client, client.Write{Marks: []client.Mark{{Machine: "m", Metric: "jobs", Epoch: *minuteAt(epoch), Seq: seq, Through: *minuteAt(through)}}})
+	}
+	take := func(minute int64, n int) {
+		run := client.Run{Machine: "m", Metric: "jobs", Epoch: *minuteAt(minute), Seq: 1, Time: *minuteAt(minute), Values: make([]float64, n)}
+		write(t, old.Client, client.Write{Runs: []client.Run{run}})
+	}
+	catchUp := func() { restore(t, fresh.Client, backUp(t, old.Client)) }
+	jobs := client.Stream{Period: client.Minute, Hold: client.Minute}
+	old.declare(client.Machine{Name: "m", Site: "ayr", Start: minuteAt(0), Streams: map[string]client.Stream{"jobs": jobs}})
+	take(0, 20)
+	catchUp()
+	fresh.declare(client.Machine{Name: "m", Term: 2, Since: minuteAt(21), Labels: map[string]string{"rack": "7"}})
+	mark(0, 20, 23)
+	catchUp()
+	mark(23, 0, 35)
+	mark(35, 0, 37)
+	take(42, 5)
+	catchUp()
+	mark(35, 0, 42)
+	catchUp()
+	if a := levelOf(t, fresh.Client, "m", 23, 47); !a.Complete || a.Stored != 5 {
+		t.Errorf("got %+v", a.Counts)
+	}
+}

@@ -42,6 +42,16 @@ func restate(p pause, archive []stretch) (anchors []anchor, agrees bool) {
 	return anchors, true
 }
 
+// crossesSeam tells whether the archive's tail from a seam ends in an epoch of the term before, at a count that agrees with
+// a pause. No epoch can begin at that seam, so the tail stays.
+func crossesSeam(p pause, archive []stretch, seam int64) bool {
+	if len(archive) < 2 || !archive[0].tail || archive[0].first.at != seam {
+		return false
+	}
+	end := archive[1].first
+	return end.epoch < seam && (end.seq == 0 || end.epoch == p.Epoch && end.seq == p.Seq)
+}
+
 // lifeAt returns the life of the archive's source to which a mark goes. That may be of another term than in the backup.
 func (r *restorer) lifeAt(ctx context.Context, mark client.Mark) (_ life, found bool, _ error) {
 	listing, err := r.client.Machines(ctx, client.MatchMachines(mark.Machine))
@@ -73,16 +83,21 @@ func (r *restorer) rejoin(ctx context.Context, p pause, reason error) error {
 		return err
 	}
 	var archive []stretch
+	var crossed bool
 	for i := range readings.Sources {
 		if s := &readings.Sources[i]; termOf(s) == l.term {
-			s.Tails = slices.DeleteFunc(s.Tails, func(t client.Tail) bool { return t.Retracted() || isAnchor(t) })
+			s.Tails = slices.DeleteFunc(s.Tails, client.Tail.Retracted)
+			crossed = crossesSeam(p, stretches(s, l, r.horizon), l.seam)
+			s.Tails = slices.DeleteFunc(s.Tails, isAnchor)
 			archive = stretches(s, l, r.horizon)
 		}
 	}
 	anchors, agrees := restate(p, archive)
 	var w client.Write
 	for _, a := range anchors {
-		w.Marks = append(w.Marks, a.mark(p.Machine, p.Metric))
+		if !crossed || a.epoch != l.seam {
+			w.Marks = append(w.Marks, a.mark(p.Machine, p.Metric))
+		}
 	}
 	if len(w.Marks) > 0 {
 		result, err := r.client.Write(ctx, &w)
