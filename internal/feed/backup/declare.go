@@ -3,11 +3,14 @@ package backup
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/base/sleep"
 	"github.com/lacuna-archive/lacuna/internal/feed/spool"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -43,13 +46,35 @@ func (r *restorer) learnLives(entries []client.Machine) error {
 	return nil
 }
 
+// upgradePatience is time for an archive to notice that its last node has been upgraded.
+const upgradePatience = 10 * time.Second
+
+var errNotUpgraded = errors.New("nothing is restored, since some of the archive's nodes run an earlier lacuna: " +
+	"upgrade them first; lacuna status shows each node's version")
+
+// upgradedCluster returns the archive's state, unless it cannot take a restore yet.
+func (r *restorer) upgradedCluster(ctx context.Context) (*client.Cluster, error) {
+	for giveUp := time.Now().Add(upgradePatience); ; {
+		cluster, err := r.client.CurrentCluster(ctx)
+		if err != nil || cluster.FormerHolds {
+			return cluster, err
+		}
+		if time.Now().After(giveUp) {
+			return nil, errNotUpgraded
+		}
+		if err := sleep.For(ctx, time.Second/2); err != nil {
+			return nil, err
+		}
+	}
+}
+
 // declare declares a backup's machines beside those that the archive has. One that cannot be
 // declared is noted, and does not stop the others.
 func (r *restorer) declare(ctx context.Context, entries []client.Machine) error {
 	if err := r.learnLives(entries); err != nil {
 		return err
 	}
-	cluster, err := r.client.CurrentCluster(ctx)
+	cluster, err := r.upgradedCluster(ctx)
 	if err != nil {
 		return err
 	}
@@ -63,9 +88,7 @@ func (r *restorer) declare(ctx context.Context, entries []client.Machine) error 
 			return cmp.Or(err, foreign)
 		}
 	}
-	if err := r.step(ctx, wire.Restore{}); client.HasCode(err, client.CodeInvalid) {
-		return fmt.Errorf("%w. If the archive's nodes run an earlier lacuna, upgrade them first", err)
-	} else if err != nil {
+	if err := r.step(ctx, wire.Restore{}); err != nil {
 		return err
 	}
 	if err := r.endVanished(ctx, machines); err != nil {
