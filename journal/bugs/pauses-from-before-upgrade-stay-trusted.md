@@ -34,4 +34,4 @@ A tester of d48dd04 found that a restored term of f8b9c46 had no former hold, so
 The same tester saw `missing` go from 23 to 114 with the first late reading after an upgrade. It goes to 119 at the upgrade, and only falls from then on. That one step cannot be avoided: the
 earlier count trusted that the absent readings would keep to the new hold.
 
-**Limit.** If the term with the longer hold had expired before the upgrade or the backup, nothing says that there was one. The source then looks like any whose producer is slower than its declared hold.
+**Limit.** If the term with the longer hold had expired before the upgrade or the backup, nothing says that there was one. That [stays open](expired-longer-hold-leaves-false-pauses.md).
