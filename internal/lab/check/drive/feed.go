@@ -20,12 +20,8 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/lab/check/record"
 )
 
-const (
-	// RelayMetric is the metric that a relay under check must pass on, at an interval of one second.
-	RelayMetric = "check_relayed"
-	// AgentMetric is the stream that an agent under check fills with the time, in Unix milliseconds.
-	AgentMetric = "running_jobs"
-)
+// RelayMetric is the metric that a relay under check must pass on, at an interval of one second.
+const RelayMetric = "check_relayed"
 
 // feed is a source that reaches the archive through an agent or a relay.
 type feed struct {
@@ -59,7 +55,7 @@ func (r *run) feeds() []*feed {
 		feeds = append(feeds, f)
 	}
 	for machine, file := range r.Agents {
-		f := &feed{run: r, machine: machine, metric: AgentMetric, begun: begun}
+		f := &feed{run: r, machine: machine, metric: record.AgentMetric, begun: begun}
 		f.give = func(ctx context.Context) { f.learnPeriod(ctx); f.readLog(file) }
 		feeds = append(feeds, f)
 	}

@@ -17,12 +17,12 @@ func TestOnlyWhatAnAgentSaysItGaveUpOnIsExcused(t *testing.T) {
 		works = `time=T level=INFO msg="a collector works again" metric=`
 	)
 	lines := []string{
-		"1", fails + "load", "2", fails + AgentMetric, "3", "4", works + AgentMetric, "5",
-		"6", fails + AgentMetric, "killed 7", "8", "9",
+		"1", fails + "load", "2", fails + record.AgentMetric, "3", "4", works + record.AgentMetric, "5",
+		"6", fails + record.AgentMetric, "killed 7", "8", "9",
 		"10", `time=T level=WARN msg="a tick took longer than the period: its readings will show as a gap"`, "11",
 	}
 	var out bytes.Buffer
-	f := &feed{run: &run{log: record.NewWriter(&out, nil)}, machine: "a1", metric: AgentMetric, begun: 1}
+	f := &feed{run: &run{log: record.NewWriter(&out, nil)}, machine: "a1", metric: record.AgentMetric, begun: 1}
 	file := filepath.Join(t.TempDir(), "taken.log")
 	for n := range lines {
 		if err := os.WriteFile(file, []byte(strings.Join(lines[:n+1], "\n")+"\n"), 0o600); err != nil {

@@ -40,12 +40,9 @@ func (f *fedSource) imported(e *record.Event, from, to int64) *record.Event {
 	return nil
 }
 
-// fedBy returns the fed source that a question is about, if any.
-func (j *judge) fedBy(e *record.Event) *fedSource {
-	if e.Kind != record.Readings {
-		return nil
-	}
-	return j.fed[e.Query.Match]
+// aboutFed reports whether a question is about a fed source. An agent is one even if it took no sample during the run.
+func (j *judge) aboutFed(e *record.Event) bool {
+	return e.Kind == record.Readings && (j.fed[e.Query.Match] != nil || e.Query.Metric == record.AgentMetric)
 }
 
 func (j *judge) readFeeds() {
@@ -81,6 +78,11 @@ func (j *judge) readFeeds() {
 			if n == 0 && e.Way == record.Import && e.Decided() {
 				f.imports = append(f.imports, e)
 			}
+		}
+	}
+	for _, e := range j.events {
+		if j.aboutFed(e) && j.fed[e.Query.Match] == nil && !slices.Contains(j.idleAgents, e.Query.Match) {
+			j.idleAgents = append(j.idleAgents, e.Query.Match)
 		}
 	}
 	for match, f := range j.fed {

@@ -310,3 +310,12 @@ func FuzzRead(f *testing.F) {
 		}
 	})
 }
+
+func TestAnAgentThatTookNoSampleIsNotTested(t *testing.T) {
+	l, _ := sound(t)
+	l[lineFed].Way, l[lineFed].Samples, l[lineFedBack].Query.Metric = record.Agent, nil, record.AgentMetric
+	v := Judge(l[1:], nil, 0)
+	if text := v.Text(5); len(v.Violations) > 0 || !strings.Contains(text, `not tested: {machine="r"}`) {
+		t.Errorf("got\n%s", text)
+	}
+}

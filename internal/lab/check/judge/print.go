@@ -39,6 +39,9 @@ func (v *Verdict) Text(examples int) string {
 			p.Requests, p.AtDownNode, p.NoQuorum, p.ToldToWait, p.Refused, p.Stall.Round(time.Millisecond), p.DeclareStall.Round(time.Millisecond))
 	}
 	table.Flush()
+	for _, match := range v.idleAgents {
+		fmt.Fprintf(&text, "\nnot tested: %s, whose agent logged no value during the run\n", match)
+	}
 	for _, p := range Promises {
 		broken := v.Broken(p)
 		for _, x := range broken[:min(examples, len(broken))] {

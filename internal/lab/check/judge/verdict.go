@@ -63,6 +63,8 @@ type Verdict struct {
 	Exercised map[Promise]map[string]int
 	// Phases has the refusals and waits, by time.
 	Phases []*Phase
+	// idleAgents has matchers for the agents that took no sample.
+	idleAgents []string
 
 	mu sync.Mutex
 }
@@ -138,7 +140,7 @@ func (j *judge) checkReply(e *record.Event) {
 		j.fail(Form, e, "%s", e.Malformed)
 	case e.Status >= 500 && e.Status != 503:
 		j.fail(Form, e, "status %d: %s", e.Status, e.Error)
-	case !e.Decided() || e.Query == nil || j.fedBy(e) != nil:
+	case !e.Decided() || e.Query == nil || j.aboutFed(e):
 	case e.Status == 404 && e.Code == "no_match":
 		j.checkNoMatch(e)
 	case e.Kind != record.List && j.reach(e, true) < j.horizonBy(e):

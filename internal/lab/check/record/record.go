@@ -100,6 +100,10 @@ const (
 	ImportInterval = 30_000
 )
 
+// AgentMetric is the stream that an agent under check fills with the time, in Unix milliseconds. The run's own
+// machines do not have it.
+const AgentMetric = "running_jobs"
+
 // Sample is a value that an agent, a relay or an import was given. Within a source, no two
 // finite values are the same. An agent stamps its own readings, so there Time is near
 // the reading's; otherwise it is exact.
