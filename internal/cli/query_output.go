@@ -59,6 +59,8 @@ func writeAnswerTable(out io.Writer, a *client.Answer, by []string, zone *time.L
 
 func describeCell(s *client.Series, i int) (value, state string) {
 	switch {
+	case s.Missing[i] == 0 && math.IsNaN(s.Observed[i]) && s.Stored[i] > 0:
+		return "-", "complete: no value"
 	case s.Missing[i] == 0 && math.IsNaN(s.Observed[i]):
 		return "-", "complete: no reading was taken"
 	case s.Missing[i] == 0:

@@ -191,6 +191,16 @@ func TestPageSaysNothingFalse(t *testing.T) {
 			}
 		}
 	})
+	run("a cell without a value does not deny its readings", func(b *tab) {
+		evaluate[bool](b, `(import("./ui/format.js").then((m) => (globalThis.cell = m.cell)), true)`)
+		b.until("globalThis.cell")
+		for i, want := range []string{"no reading was taken", "no value, complete"} {
+			const series = `{observed: ["NaN", "NaN"], stored: [0, 120], missing: [0, 0], in_tail: [0, 0]}`
+			if got := evaluate[string](b, fmt.Sprintf("cell(%s, %d)[0]", series, i)); got != want {
+				b.t.Errorf("got %q, want %q", got, want)
+			}
+		}
+	})
 	// The browser's clock stays wrong, so this part comes last.
 	run("now is the node's", func(b *tab) {
 		wrong := page.AddScriptToEvaluateOnNewDocumentParams{Source: `{ const now = Date.now; Date.now = () => now() - 864e5 }`}

@@ -138,7 +138,8 @@ export function cell(s, i) {
   const isObserved = s.observed[i] !== "NaN";
   const observed = isObserved ? figure(s.observed[i]) : "none";
   const counts = `${count(s.stored[i])} stored, ${absent(s.missing[i], s.in_tail[i])}`;
-  if (s.missing[i] === 0) return [isObserved ? `${observed}, complete` : "no reading was taken", counts];
+  const valueless = s.stored[i] > 0 ? "no value, complete" : "no reading was taken";
+  if (s.missing[i] === 0) return [isObserved ? `${observed}, complete` : valueless, counts];
   const coverage = s.coverage ? [`coverage ${percent.format(s.coverage[i])}`] : [];
   return [bounds(s.lower[i], s.upper[i]), `from stored readings only: ${observed}`, counts, ...coverage];
 }
