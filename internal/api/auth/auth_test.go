@@ -147,6 +147,9 @@ func TestIdentify(t *testing.T) {
 	if p, err := identify(tokens{stale, fresh}, "Bearer lacuna_first"); p.IsAdmin() || !wire.HasCode(err, wire.CodeUnavailable) {
 		t.Errorf("the admin token of the node's credentials, which the leader has yet to record: %v", err)
 	}
+	if _, err := identify(tokens{stale, fresh}, "Bearer lacuna_unknown"); err == nil || !strings.Contains(err.Error(), NodeFile) {
+		t.Errorf("what may be the admin token of newer credentials: %v", err)
+	}
 }
 
 func TestARenewedFileIsUsedWithoutARestart(t *testing.T) {

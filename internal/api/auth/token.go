@@ -86,7 +86,8 @@ func Identify(tokens Inventory, r *http.Request) (Principal, error) {
 		return Principal{}, wire.Unavailablef("the cluster has not recorded this admin token yet; try again, and see that every node has the new node.pem")
 	}
 	if !known {
-		return Principal{}, unauthorized("this archive does not know the token; ask an administrator to run lacuna token create")
+		return Principal{}, unauthorized("this archive does not know the token; ask an administrator to run lacuna token create, " +
+			"or, if it is a new admin.token, give every node the node.pem that came with it")
 	}
 	if err := tokens.CheckToken(&token); err != nil {
 		return Principal{}, err
