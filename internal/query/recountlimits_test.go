@@ -169,12 +169,16 @@ func TestAnOverloadedRecountRefusesTheQuestion(t *testing.T) {
 func byTurns(t *testing.T, days int64, rest float64) *testCluster {
 	c := newCluster(t, 3)
 	c.declare(held("m", "a", second, 1, math.Inf(-1), math.Inf(1)))
-	run := c.run("m", 1, days*86400, 1e11+rest)
+	c.save(c.byTurns(1, days*86400, rest))
+	return c
+}
+
+func (c *testCluster) byTurns(first, last int64, rest float64) model.Fact {
+	run := c.run("m", first, last, 1e11+rest)
 	for i := 0; i < run.Len(); i += 2 {
 		run.Values[i] = -1e11
 	}
-	c.save(run)
-	return c
+	return run
 }
 
 // Each window has a day of readings, which cancel. All the windows have 249 million.
@@ -212,5 +216,26 @@ func TestALargeRecountIsRefusedUnlessNoValueIsInDoubt(t *testing.T) {
 		if refused && !isRefusedForCancelling(err) || !refused && (err != nil || !isAround(&a.Series[0], 432000*rest)) {
 			t.Errorf("%v: got %v", rest, err)
 		}
+	}
+}
+
+// The first windows are complete, and few enough for a recount. With those that a backlog completes, they are not.
+func TestABacklogDoesNotWidenCellsByEndingTheirRecount(t *testing.T) {
+	c := newCluster(t, 3)
+	c.declare(held("m", "a", second, 1, math.Inf(-1), math.Inf(1)))
+	r := hours(41 * 24)
+	r.Over, r.Step, r.Window = "sum", 120*wire.Millisecond, 40*wire.Day
+	after := func(first, last int64) *wire.Series {
+		c.save(c.byTurns(first, last, 1e5+0.25))
+		a, err := c.nodes[0].Answer(t.Context(), r)
+		must(t, err)
+		return &a.Series[0]
+	}
+	early, late := after(1, 40*86400+10), after(40*86400+11, 41*86400)
+	if early.Missing[0] > 0 || !isAround(late, 20*86400*(1e5+0.25)) {
+		t.Fatal("the first cell was not complete, or the whole question was recounted")
+	}
+	if late.Lower[0] < early.Lower[0] || late.Upper[0] > early.Upper[0] {
+		t.Errorf("[%v, %v] became [%v, %v]", early.Lower[0], early.Upper[0], late.Lower[0], late.Upper[0])
 	}
 }

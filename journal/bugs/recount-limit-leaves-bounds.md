@@ -29,6 +29,7 @@ be 0 again, with equal bounds. Deleting the check for whole numbers would save a
 `TestAGroupThatLosesAShardBeforeItsRecountKeepsItsBoundsOnlyInAPartialAnswer` failed before. The last three replace tests that demanded the wide bounds, and
 `TestALostShardDoesNotPassForWhole` asks with `partial`. `TestCompleteCellsAreExactWhereTermsCancel` has more windows that overlap, and passed with 150 seeds.
 The tester's comparison with fractions found no difference in 3,300 questions on three real nodes. The second script held four times in four.
+A second reading found that no test had the rule on incomplete cells. `TestABacklogDoesNotWidenCellsByEndingTheirRecount` has it, and fails if they are not counted.
 
 **Cost.** Seconds for 853 points over a week of 300 machines, on three nodes of two cores each, best of two askings on a busy machine. A star marks wide points.
 
