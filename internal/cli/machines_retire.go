@@ -109,7 +109,7 @@ func (c *machinesRetireCmd) plan(ctx context.Context, archive *client.Client, at
 	for _, m := range latestTerms(selected) {
 		running, heard, end := 0, false, at
 		for metric, stream := range m.Streams {
-			if stream.End == nil && cmp.Or(c.Metric, metric) == metric {
+			if c.Metric == "" && isExpected(stream, times.Now) || c.Metric == metric && stream.End == nil {
 				running, heard = running+1, heard || !isSilent[[2]string{m.Name, metric}]
 			}
 		}
@@ -121,7 +121,8 @@ func (c *machinesRetireCmd) plan(ctx context.Context, archive *client.Client, at
 				r.unchanged.add(m.Name, "%s", why)
 			}
 		}
-		switch began := earliestEnd(&m); {
+		began := earliestEnd(&m)
+		switch outlasting := lastToEnd(&m, max(end, began)); {
 		case m.End != nil && *m.End <= times.Now:
 			unchanged("it is retired already")
 		case running == 0 && (needSilence || c.Metric != ""):
@@ -136,6 +137,8 @@ func (c *machinesRetireCmd) plan(ctx context.Context, archive *client.Client, at
 			r.omitted.add(m.Name, "its next term is planned for %s, so it cannot end before that", clock(*m.Since))
 		case c.At != "last" && end < began && livedBefore(&m, began):
 			r.omitted.add(m.Name, "it cannot end before %s; retire it there, and use lacuna machines close for the time before", clock(began))
+		case c.Metric == "" && outlasting != "":
+			r.omitted.add(m.Name, "it cannot end before its stream %s, at %s", printable(outlasting), clock(*m.Streams[outlasting].End))
 		default:
 			r.add(terms[m.Name], c.Metric, end, max(end, began), times.Horizon)
 		}
@@ -150,6 +153,16 @@ func earliestEnd(m *client.Machine) int64 {
 		began = min(began, *cmp.Or(stream.Waiting, &began))
 	}
 	return began
+}
+
+// lastToEnd returns the metric with the latest end of its own, if that rules out an end of the term at some time.
+func lastToEnd(m *client.Machine, at int64) (last string) {
+	for metric, s := range m.Streams {
+		if s.End != nil && isExpected(s, max(at, *s.Start)) && (last == "" || *s.End > *m.Streams[last].End) {
+			last = metric
+		}
+	}
+	return last
 }
 
 // livedBefore reports whether a machine counts at any time before its term's earliest end.

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
@@ -70,7 +71,7 @@ func findSilent(
 	for _, m := range selected {
 		for name, stream := range m.Streams {
 			present := *cmp.Or(m.Since, &times.Now) <= times.Now && endOf(&m, stream) > times.Now
-			if declared = declared || name == metric; cmp.Or(metric, name) == name && present && stream.End == nil {
+			if declared = declared || name == metric; cmp.Or(metric, name) == name && present && isExpected(stream, times.Now) {
 				running[name] = append(running[name], m)
 			}
 		}
@@ -97,6 +98,11 @@ func findSilent(
 		return cmp.Or(cmp.Compare(a.Machine, b.Machine), cmp.Compare(a.Metric, b.Metric))
 	})
 	return silent, nil
+}
+
+// isExpected reports whether a stream has no end of its own, or one after the slot of a time.
+func isExpected(stream client.Stream, at int64) bool {
+	return stream.End == nil || *stream.End > model.Ceil(at, int64(stream.Period))
 }
 
 func writeSilent(out io.Writer, format string, silent []silence, now int64) error {

@@ -217,7 +217,7 @@ func TestOnlyAMachineWhoseEveryRunningStreamIsSilentIsRetired(t *testing.T) {
 		f.write(name, "load", thisHour-1, 1, thisHour-1, 1)
 	}
 	report, err := f.archive.Availability(t.Context(), client.AvailabilityQuery{Metric: "jobs", From: hourOf(0), To: hourOf(8)})
-	if err != nil || len(report.Silent) != 1 || report.Silent[0].Machine != "broken" {
+	if err != nil || len(report.Silent) != 2 || report.Silent[0].Machine != "trimmed" || report.Silent[1].Machine != "broken" {
 		t.Errorf("the report is %+v, %v", report, err)
 	}
 	f.says(0, "Nothing to retire", "machines retire --silent-for 1d --yes")
@@ -227,5 +227,5 @@ func TestOnlyAMachineWhoseEveryRunningStreamIsSilentIsRetired(t *testing.T) {
 	if _, err := f.archive.Declare(t.Context(), restored); err != nil {
 		t.Fatal(err)
 	}
-	f.says(0, "1 source silent", "machines silent --for 1d")
+	f.says(0, "2 sources silent", "machines silent --for 1d")
 }

@@ -45,10 +45,10 @@ func (a *availability) findSilent(ctx context.Context, now int64) ([]wire.Silent
 	return silent, nil
 }
 
-// runs reports whether a source is that of the present, and neither it nor its machine is retired.
+// runs reports whether a source is that of the present, and neither it nor its machine is retired yet. A stream that
+// is retired now ends with the present slot.
 func runs(s *inventory.Source, now int64) bool {
-	return s != nil && s.Start <= now && s.Machine.End > now &&
-		(s.End == inventory.NoEnd || s.Machine.End != inventory.NoEnd && s.End >= s.Machine.End)
+	return s != nil && s.Start <= now && s.Machine.End > now && (s.End >= s.Machine.End || s.End > model.Ceil(now, s.Period))
 }
 
 // lastHeard returns, for each silent machine, when the last of all its streams fell silent. Retiring it "at last"
@@ -79,6 +79,13 @@ func (a *availability) lastHeard(ctx context.Context, own *silences, now int64) 
 				since = model.Forever
 			}
 			last[name] = max(last[name], since)
+		}
+	}
+	for name, end := range last { // a machine cannot end before one of its streams
+		for _, s := range a.plan.snapshot.Machine(name).Streams {
+			if s.Ended && s.End-s.Period >= max(end, s.Start) {
+				last[name] = model.Forever
+			}
 		}
 	}
 	return last, nil
