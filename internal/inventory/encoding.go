@@ -168,7 +168,7 @@ func pack(machines []*Machine) packedMachines {
 			for _, n := range [...]int64{int64(s.Metric), s.Period, s.Hold, s.Start, s.FirstEpoch, s.Waiting, s.End} {
 				key = binary.BigEndian.AppendUint64(key, uint64(n))
 			}
-			for _, n := range [...]int64{s.Age, s.Resumes, s.Stranded, s.GivenUp, s.FormerHold,
+			for _, n := range [...]int64{s.Age, s.Resumes, s.Stranded, s.GivenUp, s.FormerHold, s.Vouched,
 				int64(one(s.Carried)), int64(one(s.Ended)), int64(one(s.HoldCut)), int64(one(s.Told))} {
 				key = binary.BigEndian.AppendUint64(key, uint64(n))
 			}

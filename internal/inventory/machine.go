@@ -79,6 +79,8 @@ type Stream struct {
 	Retraction *Retraction // nil if nothing is retracted
 	GivenUp    int64       // the producer will send nothing more from before this time; mostly 0
 	Losses     *Losses     // nor from these spans; mostly nil
+
+	Vouched int64 // the [Extent.Kept] of the reset that ended it: no pause before this rests on a fact beyond End; mostly 0
 }
 
 // Origin returns the beginning of the stream's history, or else its start. All its terms share that.

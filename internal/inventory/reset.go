@@ -205,9 +205,9 @@ func (m *Machine) cut(now, horizon int64, extents map[model.SourceID]Extent) *Ma
 		carried, seam := *s, next.Seam(s.Period)
 		extent := extents[model.NewSourceID(s.Metric, m.ID)]
 		carried.Carried, carried.Stranded, carried.Outliers = true, 0, s.outliersAfter(extent, horizon)
-		carried.Told, carried.Unaware = carried.Outliers != nil, nil
+		carried.Told, carried.Unaware, carried.Vouched = carried.Outliers != nil, nil, 0
 		next.setOrigin(&carried, s.Origin())
-		s.End, s.Ended, s.Resumes = max(seam, s.Start), false, seam
+		s.End, s.Ended, s.Resumes, s.Vouched = max(seam, s.Start), false, seam, extent.Kept
 		s.endUnaware()
 		if claimed := (model.Span{From: max(extent.Kept, s.Start), To: s.End}); extent.Claims && !claimed.Empty() {
 			retractions.set(s, model.Union(append(slices.Clone(s.retracted()), claimed), wire.MaxRetracted))

@@ -214,7 +214,7 @@ func carryOver(before *Stream, in wire.Stream) (Stream, *wire.Error) {
 	s := *before
 	s.Period, s.Hold = cmp.Or(int64(in.Period), s.Period), 0
 	s.Min, s.Max = limits(in, s.Min, s.Max)
-	s.End, s.Outliers, s.Carried, s.Stranded = NoEnd, nil, true, 0
+	s.End, s.Outliers, s.Carried, s.Stranded, s.Vouched = NoEnd, nil, true, 0, 0
 	if s.Min > s.Max {
 		return s, wire.Invalidf("min %v is above max %v; give both", wire.Float(s.Min), wire.Float(s.Max))
 	}

@@ -247,7 +247,7 @@ func (e *Service) serveGists(ctx context.Context, from string, payload []byte) (
 	pieces[0], job.Tasks = encode(&v), len(tasks)
 	job.Run = func(i int) error {
 		return gistWorkers.With(func(d *gistWorker) (err error) {
-			pieces[1+i], err = body.read(ctx, d, tasks[i].shard, tasks[i].sources)
+			pieces[1+i], err = body.read(ctx, d, e.Inventory.Current(), tasks[i].shard, tasks[i].sources)
 			return err
 		})
 	}
@@ -269,7 +269,7 @@ var gistWorkers sched.Rooms[gistWorker]
 
 // read returns an entry and the gists for each of some sources, which are in order, from one snapshot.
 func (r *gistsRequest) read(
-	ctx context.Context, d *gistWorker, shard scan.Shard, sources []gistSource,
+	ctx context.Context, d *gistWorker, snapshot *inventory.Snapshot, shard scan.Shard, sources []gistSource,
 ) ([]byte, error) {
 	ids, period := make([]model.SourceID, len(sources)), int64(model.Forever)
 	for i, s := range sources {
@@ -281,7 +281,7 @@ func (r *gistsRequest) read(
 	}
 	defer reader.Close()
 	for i := range sources {
-		if err := reader.Confine(i, model.Span{From: sources[i].Start, To: sources[i].End}); err != nil {
+		if err := sources[i].confine(reader, i, snapshot); err != nil {
 			return nil, err
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"unsafe"
 
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
+	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/query/scan"
 	"github.com/lacuna-archive/lacuna/internal/query/sched"
 	"github.com/lacuna-archive/lacuna/internal/store"
@@ -38,6 +39,19 @@ func (r anchoredRequest) code(c *coder) {
 type pageSource struct {
 	ID         model.SourceID
 	Start, End int64
+}
+
+// confine hides what source i of a reader has outside its life. The snapshot is the plan's, or a later one.
+func (s *pageSource) confine(reader *store.Reader, i int, snapshot *inventory.Snapshot) error {
+	var vouched int64
+	if s.End != inventory.NoEnd {
+		if m := snapshot.MachineByID(s.ID.Machine()); m != nil {
+			if source, ok := m.Source(s.ID.Metric()); ok {
+				vouched = source.Vouched
+			}
+		}
+	}
+	return reader.Confine(i, model.Span{From: s.Start, To: s.End}, vouched)
 }
 
 // pageEntry is one state of one source. The runs stop at until; the rest is for the whole span.
@@ -144,7 +158,7 @@ func (e *Service) servePage(ctx context.Context, from string, payload []byte) ([
 	job := sched.Job{Client: r.Asker, Cost: body.Cost, Background: r.Background, Tasks: len(r.Shards)}
 	job.Run = func(i int) (err error) {
 		if shard := shards[r.Shards[i]]; shard != nil && pieces[1+i] == nil {
-			pieces[1+i], err = readPage(shard, body.Sources[i], body.Span, len(anchored) > 0)
+			pieces[1+i], err = readPage(e.Inventory.Current(), shard, body.Sources[i], body.Span, len(anchored) > 0)
 		}
 		return err
 	}
@@ -154,7 +168,9 @@ func (e *Service) servePage(ctx context.Context, from string, payload []byte) ([
 	return bytes.Join(pieces, nil), nil
 }
 
-func readPage(shard scan.Shard, sources []pageSource, span model.Span, anchored bool) (b []byte, err error) {
+func readPage(
+	snapshot *inventory.Snapshot, shard scan.Shard, sources []pageSource, span model.Span, anchored bool,
+) (b []byte, err error) {
 	slices.SortFunc(sources, func(a, b pageSource) int { return cmp.Compare(a.ID, b.ID) })
 	ids := make([]model.SourceID, len(sources))
 	for i, s := range sources {
@@ -166,7 +182,7 @@ func readPage(shard scan.Shard, sources []pageSource, span model.Span, anchored 
 	}
 	defer reader.Close()
 	for i := range sources {
-		if err := reader.Confine(i, model.Span{From: sources[i].Start, To: sources[i].End}); err != nil {
+		if err := sources[i].confine(reader, i, snapshot); err != nil {
 			return nil, err
 		}
 	}

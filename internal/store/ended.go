@@ -17,9 +17,9 @@ type overrun struct {
 }
 
 // Confine is EndAt for a source's whole life. It has readings before its start if its history has moved back since the
-// question was planned, and their holes would not be counted.
-func (r *Reader) Confine(i int, life model.Span) error {
-	if err := r.EndAt(i, life.To); err != nil || life.From <= r.span.From {
+// question was planned, and their holes would not be counted. A pause up to vouched is known to rest on no hidden fact.
+func (r *Reader) Confine(i int, life model.Span, vouched int64) error {
+	if err := r.hideFrom(i, life.To, vouched); err != nil || life.From <= r.span.From {
 		return err
 	}
 	early, timeline := r.span.Intersect(model.Span{To: life.From}), r.Timeline(i)
@@ -38,14 +38,12 @@ func (r *Reader) Confine(i int, life model.Span) error {
 }
 
 // EndAt hides all that source i has from a slot boundary on. It comes before any other use of the reader.
-func (r *Reader) EndAt(i int, end int64) error {
+func (r *Reader) EndAt(i int, end int64) error { return r.hideFrom(i, end, 0) }
+
+func (r *Reader) hideFrom(i int, end, vouched int64) error {
 	if r.sources[i].timeline.Tail().From <= end {
 		return nil
 	}
-	return r.hideFrom(i, end)
-}
-
-func (r *Reader) hideFrom(i int, end int64) error {
 	src := *r.sources[i]
 	cut, beyond := end, int64(0)
 	if known := src.timeline.KnownAround(end); known.To > end {
@@ -62,6 +60,7 @@ func (r *Reader) hideFrom(i int, end int64) error {
 		if cut, err = other.ReadTo(0, model.Span{From: min(max(known.From, r.horizon), end), To: end}); err != nil {
 			return err
 		}
+		cut = max(cut, min(vouched, end))
 	}
 	r.overruns = append(r.overruns, overrun{i, model.Span{From: end, To: src.timeline.Tail().From}, model.Span{To: end}})
 	src.timeline = src.timeline.CutAt(cut, beyond)

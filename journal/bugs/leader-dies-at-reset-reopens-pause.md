@@ -1,19 +1,19 @@
-# A pause reopened if the leader died as a reset took effect
+# A write that missed a reset still reopened a pause
 
-**Found by** reading the fix for [stale writes after a reset](stale-write-after-reset-reopens-pause.md), and then shown on processes.
+Scripts: `leader-dies-at-reset-reopens-pause`, `write-during-reset-reopens-pause` and `stale-write-into-gap-reopens-pause`. The first was **found by** reading the fix for
+[stale writes after a reset](stale-write-after-reset-reopens-pause.md), and then shown on processes. A tester of that fix found the others.
 
-**How it showed.** A stream had a pause, and a reading ahead in a later epoch. Its machine was reset while one node was frozen, and the leader was killed as soon as the third listed the new term.
-The frozen node took the next reading, and a complete minute had 40 missing.
+**How it showed.** A stream had a pause with a mark through it. Its machine was reset, and its next true reading was saved beyond the end. A complete minute then had 40 missing, for good.
+That took a leader that died as the reset took effect, or a write in the moment in which the leader worked it out, or a stale node and an end that lay in a gap.
 
-**Cause.** The epoch that keeps such a reading out was saved after the commit, by a leader that could be gone.
+**Cause.** Readers hide such a reading, and the pause that leads up to it, which may rest on it alone. End facts and an epoch at the end were to keep it out, but could come too late or be contradicted.
 
-**Fix.** Where facts contradict an End fact, that epoch is saved before the commit (`keeper/reset.go`).
+**Fix.** The ended stream keeps how far its facts reached at the reset (`Stream.Vouched`), and readers hide no pause before that (`store/ended.go`). So it does not matter what is saved beyond the end.
+A replica takes the time from its own inventory, so no request has changed. The epoch at the end is gone.
 
-**Weighed.** The next leader could save it from a list in the inventory. But of three nodes, the stale one must wake before there is a next leader, and its write comes first.
+**What went wrong first.** I saved that epoch before the commit. That cured the first script in three runs of three, but neither of the others' causes, and an interrupted reset left an epoch that could not be lifted.
 
-**Test.** `TestAResetKeepsFactsFromBeyondItsEnds` demanded the epoch after the commit. It demands it before, and failed without the fix. The script failed at its one run before, and passed three of three after.
+**Tests.** `TestAPauseThatAResetFoundStaysBesideAHiddenReading` and `TestAResetKeepsFactsFromBeyondItsEnds` each failed without their part. The second used to demand the epoch. It forbids it, and demands
+the time. The three scripts pass, and so does the earlier one. The second held for 365 resets, where the tester saw it fail by the 61st.
 
-**Cost.** An epoch cannot be lifted. If the leader dies between it and the commit, the earlier epoch of a stream that has facts ahead is refused from that end on, and not only from those facts on, until the
-reset is repeated. With such an epoch written by hand, a reset gave the same terms and answers as without.
-
-**Limit.** By reading, a stale write that arrives in the moment between the leader's look at the facts and that epoch still lies beyond the end.
+**Cost.** One more field in a stream of the inventory, which only a reset sets, and so only once all nodes are upgraded.

@@ -15,4 +15,4 @@ ahead, in a later epoch. So where an End fact fails, the leader begins an empty 
 
 **Test.** `TestAResetKeepsFactsFromBeyondItsEnds` failed before. The script and that copy each passed three runs of three.
 
-**Cost and limit.** A reset takes one more change of the inventory, and up to two writes. A leader that died just after its commit saved no epoch, so that was [moved before it](leader-dies-at-reset-reopens-pause.md).
+**Cost and limit.** A reset takes one more change of the inventory, and up to two writes. The epoch left three ways open, so it was [replaced by the field that had been weighed](leader-dies-at-reset-reopens-pause.md).

@@ -3,7 +3,6 @@ package keeper
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -33,7 +32,6 @@ func (l *leader) reset(r request) (*inventory.Snapshot, error) {
 	defer l.planning.Unlock()
 	s := l.Current()
 	change, refusal := l.judgeReset(s, r)
-	var unsaved []model.Fact
 	if change != nil && len(change.Machines) > 0 {
 		announcement := s.Next()
 		announcement.Intent = inventory.ResetIntent(*r.FreeMachine)
@@ -44,56 +42,30 @@ func (l *leader) reset(r request) (*inventory.Snapshot, error) {
 		// No write of the machine is acknowledged from now on, so this plan misses none.
 		change, refusal = l.judgeReset(s, r)
 		change = cmp.Or(change, s.Next())
-		if unsaved, err = l.saveResetEnds(s, change); err != nil {
+		if err = l.saveResetEnds(s, change); err != nil {
 			return nil, err
 		}
 	}
 	s, err := l.commit(change)
-	if err == nil {
-		judgeEnds(l.lasting, l.cfg.SaveEnds, s, epochsAt(unsaved))
-	}
 	return s, cmp.Or(err, refusal)
 }
 
-// A node that misses a reset may save a fact beyond an end. Readers hide it, and with it the pause before the end, which
-// may rest on it alone. So such facts are kept out where that can be done. The reset holds even if none of this succeeds.
-
-// saveResetEnds saves the ends that a reset gives, or an epoch where facts ahead contradict one. That is done before the
-// commit, after which the leader may be gone. It returns the ends that failed for another reason.
-func (l *leader) saveResetEnds(s *inventory.Snapshot, reset *inventory.Change) (unsaved []model.Fact, _ error) {
+// saveResetEnds saves the ends of a reset that no fact contradicts, so that a node which misses it saves none beyond them.
+// The reset holds even if none of this succeeds.
+func (l *leader) saveResetEnds(s *inventory.Snapshot, reset *inventory.Change) error {
 	ends := s.Ends(reset.Machines)
 	if len(ends) == 0 {
-		return nil, nil
+		return nil
 	}
 	listing := s.Next()
 	listing.Intent, listing.Ending = s.Intent(), slices.Concat(s.Ending, ends)
 	listed, err := l.commit(listing)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	reset.Postpone()
-	ctx, cancel := context.WithTimeout(l.lasting, endsTimeout)
-	defer cancel()
-	verdicts, _ := l.cfg.SaveEnds(ctx, listed, ends) // a shard that fails gives none, and is not asked again
-	var contradicted []model.Fact
-	for i, verdict := range verdicts {
-		if _, conflicts := errors.AsType[*model.Conflict](verdict); conflicts {
-			contradicted = append(contradicted, ends[i])
-		} else if verdict != nil {
-			unsaved = append(unsaved, ends[i])
-		}
-	}
-	judgeEnds(l.lasting, l.cfg.SaveEnds, listed, epochsAt(contradicted))
-	return unsaved, nil
-}
-
-// epochsAt returns marks that begin an epoch at each of some ends, so that no earlier epoch can run on beyond it. They
-// cannot be lifted, so the ends must have taken effect, or the source must need a reset anyway.
-func epochsAt(ends []model.Fact) (marks []model.Fact) {
-	for _, end := range ends {
-		marks = append(marks, model.Fact{Source: end.Source, Kind: model.Mark, Period: end.Period, Epoch: end.Time, Time: end.Time})
-	}
-	return marks
+	judgeEnds(l.lasting, l.cfg.SaveEnds, listed, ends)
+	return nil
 }
 
 // judgeReset is judge for a reset. Replicas or clocks that fail give no verdict, so that a copy may succeed.

@@ -16,7 +16,7 @@ import (
 func TestAResetKeepsFactsFromBeyondItsEnds(t *testing.T) {
 	t.Parallel()
 	start := model.Floor(time.Now().UnixMilli(), model.Hour) - model.Hour
-	var saved, marked atomic.Pointer[model.Fact]
+	var saved atomic.Pointer[model.Fact]
 	isAhead := func(s *inventory.Snapshot, id model.SourceID) bool { return s.MetricName(id.Metric()) == "ahead" }
 	c := formed(t, 3, func(cfg *Config) {
 		cfg.Extents = func(_ context.Context, s *inventory.Snapshot, sources []inventory.Source, _ int64) (map[model.SourceID]inventory.Extent, error) {
@@ -29,10 +29,8 @@ func TestAResetKeepsFactsFromBeyondItsEnds(t *testing.T) {
 		cfg.SaveEnds = func(_ context.Context, s *inventory.Snapshot, ends []model.Fact) ([]error, error) {
 			verdicts := make([]error, len(ends))
 			for i, end := range ends {
-				if end.Kind == model.Mark {
-					if marked.Store(&end); !isAhead(s, end.Source) || s.Resetting() != "m" || len(s.Terms("m")) != 1 {
-						t.Error("an epoch is begun in a source that has its end, or only after the commit, when the leader may be gone")
-					}
+				if end.Kind != model.End {
+					t.Errorf("saved %+v, which could not be lifted", end)
 				} else if isAhead(s, end.Source) {
 					verdicts[i] = new(model.Conflict)
 				} else if saved.Store(&end); s.Resetting() != "m" || !slices.ContainsFunc(s.Ending, func(f model.Fact) bool { return f.Source == end.Source }) {
@@ -54,8 +52,12 @@ func TestAResetKeepsFactsFromBeyondItsEnds(t *testing.T) {
 	if end := saved.Load(); end == nil || end.Time != start+60_000 || len(s.Terms("m")) != 2 || len(s.Ending) > 0 {
 		t.Errorf("saved %+v, for %d terms, and %d ends are still listed", end, len(s.Terms("m")), len(s.Ending))
 	}
-	if mark := marked.Load(); mark == nil || mark.Epoch != start+60_000 || mark.Time != mark.Epoch || mark.Seq != 0 {
-		t.Errorf("the source with facts ahead got %+v", mark)
+	for i, term := range s.Terms("m") {
+		for _, stream := range term.Streams {
+			if want := []int64{start + 60_000, 0}[i]; stream.Vouched != want {
+				t.Errorf("term %d is vouched for up to %d, want %d", i+1, stream.Vouched, want)
+			}
+		}
 	}
 	if s.CheckUndecidedSince(s.Revision-1, `the reset of "m"`) == nil {
 		t.Error("a ticket from just before the reset passes for a later one")

@@ -72,7 +72,7 @@ func (f *snapshot) open(shard Shard, sources []inventory.Source, span model.Span
 	}
 	f.anySigned = false
 	for i := range sources {
-		if err := f.reader.Confine(i, model.Span{From: sources[i].Start, To: sources[i].End}); err != nil {
+		if err := f.reader.Confine(i, model.Span{From: sources[i].Start, To: sources[i].End}, sources[i].Vouched); err != nil {
 			f.close()
 			return err
 		}
