@@ -164,11 +164,11 @@ func (c Comparison) Filter(a, b Point) Point {
 		if r.Lower = least; least == 0 {
 			r.Lower = minusZero
 		}
-		r = r.losing(b.lost.below(), r.lost.above())
+		r = r.losing(b.lostBelow(), r.lostAbove())
 	}
 	if !c.greater && most < r.Upper {
 		r.Upper = most + 0 // which makes 0 of −0
-		r = r.losing(r.lost.below(), b.lost.above())
+		r = r.losing(r.lostBelow(), b.lostAbove())
 	}
 	r.MayBeNaN = false
 	return r

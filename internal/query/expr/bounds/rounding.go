@@ -15,23 +15,40 @@ import (
 // shows, if its terms partly cancelled.
 const margin = 16
 
-// loss is how far the true bounds may lie below and above a point's. Each half is the leading bits of a float64.
+// loss is how far the true bounds may lie below and above a point's. Each half is the leading bits of a float64,
+// rounded up, or toZero.
 type loss uint32
 
-const droppedBits = 47
+const (
+	droppedBits = 47
+	// toZero is a loss of the bound's own size. As leading bits it would be NaN.
+	toZero loss = 0xffff
+)
 
-func pack(v float64) loss {
+// pack returns one half of a loss, given how far its bound can move until it is 0. It is never less than v.
+func pack(v, room float64) loss {
 	if !(v > 0) {
 		return 0
 	}
-	return loss((math.Float64bits(v)-1)>>droppedBits + 1)
+	half := loss((math.Float64bits(v)-1)>>droppedBits + 1)
+	if v <= room && unpack(half, room) > room {
+		return toZero
+	}
+	return half
 }
 
-func (l loss) below() float64 { return math.Float64frombits(uint64(l>>16) << droppedBits) }
-func (l loss) above() float64 { return math.Float64frombits(uint64(l&0xffff) << droppedBits) }
+func unpack(half loss, room float64) float64 {
+	if half == toZero {
+		return room
+	}
+	return math.Float64frombits(uint64(half) << droppedBits)
+}
+
+func (p Point) lostBelow() float64 { return unpack(p.lost>>16, p.Lower) }
+func (p Point) lostAbove() float64 { return unpack(p.lost&0xffff, -p.Upper) }
 
 func (p Point) losing(below, above float64) Point {
-	p.lost = pack(below)<<16 | pack(above)
+	p.lost = pack(below, p.Lower)<<16 | pack(above, -p.Upper)
 	return p
 }
 
@@ -40,7 +57,7 @@ func (p Point) HasLost() bool { return p.lost != 0 }
 
 // Rounded returns the point as a sum of any number of terms that do not cancel.
 func (p Point) Rounded() Point {
-	return p.losing(p.lost.below()+margin*model.LostOfSum(p.Lower), p.lost.above()+margin*model.LostOfSum(p.Upper))
+	return p.losing(p.lostBelow()+margin*model.LostOfSum(p.Lower), p.lostAbove()+margin*model.LostOfSum(p.Upper))
 }
 
 // Near returns a point with a value whose bounds allow for its rounding.
@@ -48,23 +65,26 @@ func Near(f model.Figures) Point {
 	return Exactly(f.Observed).losing(f.Observed-f.Lower, f.Upper-f.Observed)
 }
 
-// Outer returns the point with bounds that allow for what was lost, where that is more than their tolerance.
+// Outer returns the point with bounds that allow for what was lost, where that is more than their tolerance
+// or puts their sign in doubt.
 func (p Point) Outer() Point {
 	if p.lost == 0 {
 		return p
 	}
-	f, below, above := model.Figures{Lower: p.Lower, Upper: p.Upper}, p.lost.below(), p.lost.above()
-	if below < inf && !f.Matters(below/margin, p.Lower) {
+	f, below, above := model.Figures{Lower: p.Lower, Upper: p.Upper}, p.lostBelow(), p.lostAbove()
+	if below < inf && !reachesZero(below, p.Lower) && !f.Matters(below/margin, p.Lower) {
 		below = 0
 	}
-	if above < inf && !f.Matters(above/margin, p.Upper) {
+	if above < inf && !reachesZero(above, -p.Upper) && !f.Matters(above/margin, p.Upper) {
 		above = 0
 	}
 	return p.moved(below, above)
 }
 
+func reachesZero(lost, room float64) bool { return 0 < room && room <= lost }
+
 // widest returns the point with bounds that allow for all that was lost.
-func (p Point) widest() Point { return p.moved(p.lost.below(), p.lost.above()) }
+func (p Point) widest() Point { return p.moved(p.lostBelow(), p.lostAbove()) }
 
 func (p Point) moved(below, above float64) Point {
 	if p.lost = 0; p.onlyNaN() {
@@ -83,12 +103,21 @@ func (p Point) moved(below, above float64) Point {
 // plus is [Add] for points that may have lost something, or lose something by it.
 func plus(a, b Point) Point {
 	return Add(a, b).losing(
-		a.lost.below()+b.lost.below()+lostOfAdding(a.Lower, b.Lower),
-		a.lost.above()+b.lost.above()+lostOfAdding(a.Upper, b.Upper),
+		addUp(addUp(a.lostBelow(), b.lostBelow()), lostOfAdding(a.Lower, b.Lower)),
+		addUp(addUp(a.lostAbove(), b.lostAbove()), lostOfAdding(a.Upper, b.Upper)),
 	)
 }
 
 func minus(a, b Point) Point { return plus(a, Neg(b)) }
+
+// addUp is a + b, rounded up.
+func addUp(a, b float64) float64 {
+	sum, lost := model.TwoSum(a, b)
+	if lost > 0 {
+		return math.Nextafter(sum, inf)
+	}
+	return sum
+}
 
 func lostOfAdding(a, b float64) float64 {
 	if sum, lost := model.TwoSum(a, b); finite(sum) {
@@ -117,11 +146,8 @@ func Carrying(name string, f func(a, b, c Point) Point) func(a, b, c Point) Poin
 			return r
 		}
 		wide := f(widen(a), widen(b), widen(c))
-		if r = r.losing(r.Lower-wide.Lower, wide.Upper-r.Upper); jumps {
+		if r = r.losing(addUp(r.Lower, -wide.Lower), addUp(wide.Upper, -r.Upper)); jumps {
 			return r.Rounded()
-		}
-		if wide.Lower == 0 {
-			return r.losingAboveZero(inf, r.lost.above())
 		}
 		return r
 	}
@@ -157,7 +183,7 @@ func lossesOf(points []Point) (all losses) {
 		if p.Presence == Absent || p.lost == 0 {
 			continue
 		}
-		below, above := p.lost.below(), p.lost.above()
+		below, above := p.lostBelow(), p.lostAbove()
 		all.below, all.above = all.below+below, all.above+above
 		if p.Known() || p.isInfinite() {
 			all.most = max(all.most, below, above)
@@ -172,8 +198,8 @@ func carrySum(r Point, points []Point) Point {
 	all := lossesOf(points)
 	for i := 0; i < len(points) && all.below+all.above > 0; i++ {
 		if p := &points[i]; p.Presence == Possible { // then 0 may stand in for a bound
-			all.below -= min(max(p.Lower, 0), p.lost.below())
-			all.above -= min(max(-p.Upper, 0), p.lost.above())
+			all.below -= min(max(p.Lower, 0), p.lostBelow())
+			all.above -= min(max(-p.Upper, 0), p.lostAbove())
 		}
 	}
 	return r.losing(all.below, all.above).Rounded()
@@ -200,8 +226,7 @@ func carryVariance(r Point, points []Point) Point {
 
 // losingAboveZero is for a result that is never negative.
 func (p Point) losingAboveZero(below, above float64) Point {
-	most := math.Float64frombits(math.Float64bits(p.Lower) >> droppedBits << droppedBits) // which is not rounded up
-	return p.losing(min(below, most), above)
+	return p.losing(min(below, p.Lower), above)
 }
 
 // carryPick is for a result whose bounds are those of some of the points. Only a point that reaches there can move one.
@@ -212,10 +237,10 @@ func carryPick(r Point, points []Point) Point {
 		if p.Presence == Absent || p.lost == 0 {
 			continue
 		}
-		if reach := p.lost.below() - distance(p.Lower, r.Lower); reach > below {
+		if reach := p.lostBelow() - distance(p.Lower, r.Lower); reach > below {
 			below = reach
 		}
-		if reach := p.lost.above() - distance(p.Upper, r.Upper); reach > above {
+		if reach := p.lostAbove() - distance(p.Upper, r.Upper); reach > above {
 			above = reach
 		}
 	}
@@ -235,9 +260,9 @@ func carryQuantile(r Point, points []Point) Point {
 	if !slices.ContainsFunc(points, Point.HasLost) {
 		return r
 	}
-	below := lostAround(r.Lower, points, func(p *Point) (float64, float64) { return p.Lower, p.lost.below() })
-	above := lostAround(r.Upper, points, func(p *Point) (float64, float64) { return p.Upper, p.lost.above() })
-	return r.losing(max(r.lost.below(), below), max(r.lost.above(), above))
+	below := lostAround(r.Lower, points, func(p *Point) (float64, float64) { return p.Lower, p.lostBelow() })
+	above := lostAround(r.Upper, points, func(p *Point) (float64, float64) { return p.Upper, p.lostAbove() })
+	return r.losing(max(r.lostBelow(), below), max(r.lostAbove(), above))
 }
 
 // lostAround returns the most that one bound has lost in the two points whose bound is next to a figure.
