@@ -34,8 +34,13 @@ func (r *Replica) answerLeaving(p *peer) {
 }
 
 // isHastened tells whether a peer must be excluded now, because one of the other two is about to stop.
+// One that is heard gets longer, since its disk may only be slow, and an outcast is of no use until its peer is back.
 func (r *Replica) isHastened(p *peer) bool {
-	return (r.leaving != nil || r.other(p).leaving) && (p.stalled || r.unsoundFor(p) > r.cfg.Timing.Silence)
+	patience := r.cfg.Timing.Silence
+	if r.hears(p) {
+		patience *= 3
+	}
+	return (r.leaving != nil || r.other(p).leaving) && r.unsoundFor(p) > patience
 }
 
 // keepResignation notes a peer's resignation, which lasts until that takes a new ticket.

@@ -1,6 +1,10 @@
 package protocol
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/lacuna-archive/lacuna/model"
+)
 
 // resigns has a replica resign its word about the third seat, and tell the other survivor.
 func (a *actor) resigns(to *actor) {
@@ -41,5 +45,51 @@ func TestLaterLifeOfAnOutcastEndsItsExclusion(t *testing.T) {
 	c.sendStatus()
 	if a.takes(kindStatus, c); a.state.excluded >= 0 {
 		t.Error("A still says that it holds everything")
+	}
+}
+
+// runWithSlowDisk lets ticks pass, in which one replica's syncs take long and cover only what was logged when they began.
+func (s *stage) runWithSlowDisk(slow *actor, syncTakes, ticks int, each func()) {
+	covered := slow.logEnd
+	for tick := 1; tick <= ticks; tick++ {
+		each()
+		if tick%syncTakes == 0 {
+			slow.Synced(covered)
+			covered = slow.logEnd
+		}
+		letters, jobs := s.letters, s.jobs
+		s.letters, s.jobs = nil, nil
+		for _, l := range letters {
+			s.actors[l.to].Receive(l.from, l.Message)
+		}
+		for _, job := range jobs {
+			job()
+		}
+		for _, name := range []string{"A", "B", "C"} {
+			if a := s.actors[name]; a != slow {
+				a.sync()
+			}
+			s.actors[name].Tick()
+		}
+	}
+}
+
+func TestAStopExcludesAHungDiskButNoSlowOne(t *testing.T) {
+	for syncTakes, hangs := range map[int]bool{35: false, 70: false, 90: false, 1000: true} { // Silence is 50
+		for _, busy := range []bool{false, true} {
+			s, a, b, c := newStage(t)
+			var source model.SourceID
+			stopped := false
+			b.PrepareToStop()
+			s.runWithSlowDisk(c, syncTakes, 500, func() {
+				if source++; busy && source%5 == 0 {
+					a.offers(source)
+				}
+				stopped = stopped || b.MayStop()
+			})
+			if excluded := a.state.excluded >= 0; !stopped || excluded != hangs {
+				t.Errorf("with syncs of %d ticks, busy %v: B may stop: %v; C is excluded: %v", syncTakes, busy, stopped, excluded)
+			}
+		}
 	}
 }

@@ -261,7 +261,8 @@ func (r *Replica) afterSync(do func()) {
 
 // stalled tells whether the log cannot be synced, or has not been for as long as makes a peer absent.
 func (r *Replica) stalled() bool {
-	return r.env.DiskError() != nil || r.env.SyncHangs() || len(r.steps) > 0 && r.now-r.steps[0].born > r.cfg.Timing.Silence
+	return r.env.DiskError() != nil || r.env.SyncHangs() ||
+		len(r.steps) > 0 && r.now-max(r.steps[0].born, r.stepped) > r.cfg.Timing.Silence
 }
 
 // afterSyncInThisLife is afterSync for a step that a restart of the replica cancels.
@@ -279,7 +280,7 @@ func (r *Replica) Synced(position uint64) {
 	r.synced = max(r.synced, position)
 	for len(r.steps) > 0 && r.steps[0].position <= r.synced {
 		do := r.steps[0].do
-		r.steps[0], r.steps = step{}, r.steps[1:]
+		r.steps[0], r.steps, r.stepped = step{}, r.steps[1:], r.now
 		do()
 	}
 	r.advance()

@@ -55,6 +55,7 @@ type Replica struct {
 	weight   [2]int // of loaded batches: live, and bulk
 
 	logged, stateLogged, synced uint64
+	stepped                     int // the tick at which a sync last let a step go on
 	steps                       []step
 	scratch                     []byte
 
