@@ -22,12 +22,14 @@ const (
 	clockFormat = 1
 	// saveClockEvery is well within steady.Tolerance, so that a quick restart of all nodes is no jump.
 	saveClockEvery = time.Minute
+	// lastRecordWait is how long a stop waits for a disk that may hang.
+	lastRecordWait = 3 * time.Second
 )
 
 // clock is the node's steady time, and its file.
 type clock struct {
 	began time.Time
-	saved steady.State // only the gossip loop touches it
+	saved steady.State // only the gossip loop touches it, and a stop after that
 
 	mu sync.Mutex
 	*steady.Clock
@@ -57,15 +59,35 @@ func (k *Keeper) loadClock() error {
 	return nil
 }
 
-// saveClock may fail without harm: an old record only makes the next start wait a little longer.
+// saveClock records the time if it has moved far enough, or what was reached has changed.
 func (k *Keeper) saveClock() {
 	s, last := k.clockReport().State, k.clock.saved
 	moved := max(s.Time-last.Time, last.Time-s.Time, s.Lag-last.Lag, last.Lag-s.Lag)
-	if s.Basis == steady.Unknown || moved < steady.Of(saveClockEvery) {
+	if moved >= steady.Of(saveClockEvery) || s.Confirmations != last.Confirmations || s.Reached > max(last.Reached, last.Time) {
+		k.recordClock(s)
+	}
+}
+
+// saveClockAtStop lets the next start see clocks that are behind by however little.
+func (k *Keeper) saveClockAtStop() {
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		k.recordClock(k.clockReport().State)
+	}()
+	select {
+	case <-done:
+	case <-time.After(lastRecordWait):
+	}
+}
+
+// recordClock may fail with little harm, since the peers keep records too.
+func (k *Keeper) recordClock(s steady.State) {
+	if s.Basis == steady.Unknown {
 		return
 	}
 	if k.clock.saved = s; k.Current().Features < inventory.CheckedFeatures {
-		s.Reached, s.MadeUp = 0, 0 // an earlier program may yet have to read the file
+		s.Reached, s.MadeUp, s.Confirmations = 0, 0, 0 // an earlier program may yet have to read the file
 	}
 	if err := writeSealed(k.cfg.FS, k.clockPath(), clockFile{clockFormat, s}); err != nil {
 		k.log.Warn("cannot record the time", "error", err)
@@ -217,8 +239,5 @@ func (k *Keeper) ConfirmClock(ctx context.Context, now int64) error {
 
 func (k *Keeper) compareClocks(ctx context.Context, _ struct{}) (struct{}, error) {
 	k.reachHealthy(ctx)
-	k.clock.mu.Lock()
-	defer k.clock.mu.Unlock()
-	k.clock.Disown()
 	return struct{}{}, nil
 }

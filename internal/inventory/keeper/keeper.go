@@ -232,6 +232,7 @@ func (k *Keeper) Close() error {
 	}
 	k.stop()
 	k.tasks.Wait()
+	k.saveClockAtStop()
 	return k.ledger.Close()
 }
 

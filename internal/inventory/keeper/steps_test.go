@@ -1,6 +1,7 @@
 package keeper
 
 import (
+	"os"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -48,5 +49,50 @@ func TestOneClockOfThreeConfirmsNoTime(t *testing.T) {
 	ahead[0].Store(int64(24 * time.Hour))
 	if err := n.ConfirmClock(t.Context(), time.Now().UnixMilli()+model.Day); !wire.HasCode(err, wire.CodeConflict) {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestAStopRecordsHowFarTheTimeHadCome(t *testing.T) {
+	t.Parallel()
+	c, ahead := withClocks(t)
+	names := c.running()
+	setClocks := func(to time.Duration) {
+		for i := range ahead {
+			ahead[i].Store(int64(to))
+		}
+	}
+	for _, name := range names {
+		c.await("the time is recorded", func() bool { _, err := os.Stat(c.node(name).clockPath()); return err == nil })
+	}
+	setClocks(50 * time.Second) // too little for the next regular record
+	for _, name := range names {
+		c.await("the time follows", func() bool { return c.node(name).now() > time.Now().UnixMilli()+45_000 })
+	}
+	shown := c.node("n1").now()
+	restart := func() {
+		for _, name := range names {
+			c.kill(name)
+		}
+		setClocks(0)
+		for _, name := range names {
+			c.start(name)
+		}
+		for _, name := range names {
+			c.await("the time is settled", func() bool { return c.node(name).doubt() == nil })
+		}
+	}
+	restart()
+	for _, name := range names {
+		if n := c.node(name); n.repeating() == nil && n.now() < shown-1000 {
+			t.Errorf("%s lets a machine begin %d ms before a time that was shown", name, shown-n.now())
+		}
+	}
+	c.awaitReady(names...)
+	c.await("the clocks are confirmed", func() bool { return c.node("n1").ConfirmClock(t.Context(), time.Now().UnixMilli()) == nil })
+	restart()
+	for _, name := range names {
+		if err := c.node(name).repeating(); err != nil {
+			t.Errorf("after a confirmation and a restart, %s says: %v", name, err)
+		}
 	}
 }

@@ -6,6 +6,9 @@
 // so expiry goes by a time that lags behind by every step, however small, for much longer. It never
 // makes up a day or more by itself, at once or in parts.
 //
+// Answers may call complete any time that a node has shown. So whenever the steady time goes back, for whatever
+// reason, all nodes keep where it stood, until an administrator confirms the clocks.
+//
 // The package is pure: the caller passes in uptimes and clock readings.
 package steady
 
@@ -36,9 +39,8 @@ const (
 	// Believing a false jump blocks its sources for as long as the jump is large. So a jump must last
 	// for a share of its size: 2 seconds for each day.
 	sizePerWait = 50_000
-	// bootWait lets clocks that are ahead at a boot be set right. A cluster that was off for under 1,000 times as
-	// long waits for less.
-	bootWait = 30 * second
+	// Clocks that are ahead at a boot get time to be set right: 1/1,000 of the jump, within these bounds.
+	leastBootWait, bootWait = 15 * second, 30 * second
 	// runningWait is the least wait if the node was running, and so saw that the time did not pass.
 	runningWait = 10 * minute
 	// longestWait is the most that writes wait for a jump against which a clock speaks.
@@ -69,8 +71,10 @@ type State struct {
 	Lag Micros `json:"lag"`
 	// MadeUp is how much lag has ended by itself since the clocks were last confirmed.
 	MadeUp Micros `json:"made_up,omitempty"`
-	// Reached is where the time stood before the clocks were set back, if they were. It does not run.
+	// Reached is the latest time that any node had shown when it stopped, or its time went back. It does not run.
 	Reached Micros `json:"reached,omitempty"`
+	// Confirmations counts the confirmations of the clocks. Each voids what was Reached before it.
+	Confirmations int `json:"confirmations,omitempty"`
 }
 
 // LagLasts tells whether only an administrator can end the lag.
@@ -94,8 +98,6 @@ type Clock struct {
 	// jump is how far the clocks are from the steady time, if that is over the Tolerance.
 	jump                Micros
 	jumpSince, lagSince Micros
-	// gained is what small steps have added to a Checked time since gainedSince. An outage is no such step.
-	gained, gainedSince Micros
 	// leapt is how much of the Lag is from jumps that this node saw while it ran, and so knows to be no outage.
 	leapt Micros
 	// backed says that some clock agrees with a Checked time, and backedAt is when one last did.
@@ -111,7 +113,7 @@ type heard struct {
 
 // New returns a clock at an uptime of 0, from what was saved, if anything.
 func New(saved State) *Clock {
-	saved.Basis = min(saved.Basis, Recorded)
+	saved.Basis, saved.Reached = min(saved.Basis, Recorded), max(saved.Reached, saved.Time)
 	return &Clock{state: saved, peers: map[string]heard{}, low: saved.Time, high: saved.Time}
 }
 
@@ -131,9 +133,6 @@ func (c *Clock) Sure() bool { return c.backed }
 
 // Repeating returns for how much longer the steady time goes through a stretch that it has passed before.
 func (c *Clock) Repeating(uptime Micros) Micros { return max(0, c.state.Reached-c.state.Time-uptime) }
-
-// Disown forgets that stretch, on an administrator's word that the clocks are right.
-func (c *Clock) Disown() { c.state.Reached, c.gained = 0, 0 }
 
 // Latest returns the latest that the true time may be, should the steady time be wrong.
 func (c *Clock) Latest(uptime Micros) Micros {
@@ -193,15 +192,34 @@ func (c *Clock) Step(e Evidence) {
 	slices.Sort(walls)
 	majority := len(walls)/2 + 1
 	c.walls, c.low, c.high = walls, walls[len(walls)-majority], walls[majority-1]
+	before := c.state
 	if len(peers) == 0 {
 		c.jumpSince = e.Uptime // one clock proves nothing, however long it lasts
 	} else if c.inherit(peers, e); c.state.Basis != Unknown {
 		c.follow(peers, e.Uptime)
 		c.shedLag(peers, e.Uptime)
 	}
+	c.keepReached(before, peers, e.Uptime)
 	agrees := func(wall Micros) bool { return near(wall, c.state.Time) }
 	if c.backed = c.state.Basis == Checked && slices.ContainsFunc(walls, agrees); c.backed {
 		c.backedAt = e.Uptime
+	}
+}
+
+// keepReached notes where the time stood before a Step, if that took it back, and what the peers have noted.
+func (c *Clock) keepReached(before State, peers []State, uptime Micros) {
+	s := &c.state
+	s.Reached, s.Confirmations = before.Reached, before.Confirmations
+	if before.Time-s.Time > second { // less is the noise of comparing clocks
+		s.Reached = max(s.Reached, before.Time+uptime)
+	}
+	for _, p := range peers {
+		switch {
+		case p.Confirmations == s.Confirmations:
+			s.Reached = max(s.Reached, p.Reached)
+		case p.Confirmations > s.Confirmations && near(p.Time, s.Time): // else the jump that was confirmed is yet to come
+			s.Reached, s.Confirmations = p.Reached, p.Confirmations
+		}
 	}
 }
 
@@ -233,39 +251,20 @@ func (c *Clock) follow(peers []State, uptime Micros) {
 	if abs(c.low-s.Time) < abs(c.high-s.Time) {
 		clocks = c.low
 	}
-	reached := max(s.Reached, s.Time-c.leapt+uptime) // should the clocks have jumped back
 	if jump := clocks - s.Time; !near(clocks, s.Time) {
 		if c.jump == 0 || !near(jump, c.jump) {
 			c.jumpSince = uptime
 		}
 		c.jump = jump
-		believer := slices.IndexFunc(peers, func(p State) bool { return p.Basis == Checked && near(p.Time, clocks) })
+		believed := slices.ContainsFunc(peers, func(p State) bool { return p.Basis == Checked && near(p.Time, clocks) })
 		undone := jump < 0 && near(clocks, s.Time-c.leapt) // back to where they were before a jump
-		switch {
-		case undone:
-		case believer >= 0: // which may have an administrator's word
-			reached = peers[believer].Reached
-		case c.Wait(uptime) > 0:
+		if !believed && !undone && c.Wait(uptime) > 0 {
 			return
 		}
 	}
 	step := clocks - s.Time
 	if step > second { // less is the noise of comparing clocks
 		c.lagSince = uptime
-	}
-	if uptime-c.gainedSince >= runningWait || c.gained <= second {
-		c.gained, c.gainedSince = 0, uptime
-	}
-	switch {
-	case step < -Tolerance:
-		s.Reached = reached
-	case step+c.gained < -second: // more than the undoing of a recent step
-		s.Reached = max(s.Reached, s.Time-c.gained+uptime)
-	case clocks+uptime > s.Reached+Tolerance:
-		s.Reached = 0
-	}
-	if s.Basis == Checked && step <= Tolerance {
-		c.gained = max(0, c.gained+step)
 	}
 	if s.Basis == Checked {
 		c.leapt = max(0, c.leapt+step)
@@ -282,7 +281,7 @@ func (c *Clock) follow(peers []State, uptime Micros) {
 // Wait returns how much longer the jump must last, if nothing changes.
 func (c *Clock) Wait(uptime Micros) Micros {
 	size := abs(c.jump)
-	due := c.jumpSince + max(size/sizePerWait, min(c.jump/1000, bootWait))
+	due := c.jumpSince + max(size/sizePerWait, min(c.jump, leastBootWait), min(c.jump/1000, bootWait))
 	if c.state.Basis == Checked {
 		// While a clock speaks against it, only the long wait will do.
 		due = c.jumpSince + longWait(size)
@@ -322,8 +321,12 @@ func (c *Clock) shedLag(peers []State, uptime Micros) {
 func (c *Clock) Confirm(uptime, now Micros, members int) (agreeing int, clocks Micros, ok bool) {
 	walls := slices.DeleteFunc(slices.Clone(c.walls), func(wall Micros) bool { return !near(wall+uptime, now) })
 	if ok = len(walls) > 0 && 2*len(walls) >= members; ok {
-		c.state, c.jump, c.backed = State{Basis: Checked, Time: walls[(len(walls)-1)/2]}, 0, true
-		c.gained = 0
+		last := c.state.Confirmations
+		for _, h := range c.peers {
+			last = max(last, h.Confirmations)
+		}
+		c.state = State{Basis: Checked, Time: walls[(len(walls)-1)/2], Confirmations: last + 1}
+		c.jump, c.backed = 0, true
 	}
 	if clocks = c.high + uptime; near(clocks, now) {
 		clocks = c.low + uptime

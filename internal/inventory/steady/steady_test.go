@@ -38,17 +38,22 @@ func (w *world) state(i int) State { return w.nodes[i].State(w.now - w.nodes[i].
 func (w *world) pass(d Micros) {
 	for end, step := w.now+d, max(second, d/1000); w.now < end; {
 		w.now += step
-		for i := range w.nodes {
-			n := &w.nodes[i]
-			uptime, wall := w.now-n.began, w.now+n.wrongBy
-			for j, peer := range w.nodes {
-				if j != i && !peer.down {
-					n.Hear(fmt.Sprint(j), Report{w.now + peer.wrongBy, w.state(j)}, uptime, uptime, wall)
-				}
+		w.exchange()
+	}
+}
+
+// exchange has each node hear its peers, and take a step.
+func (w *world) exchange() {
+	for i := range w.nodes {
+		n := &w.nodes[i]
+		uptime, wall := w.now-n.began, w.now+n.wrongBy
+		for j, peer := range w.nodes {
+			if j != i && !peer.down {
+				n.Hear(fmt.Sprint(j), Report{w.now + peer.wrongBy, w.state(j)}, uptime, uptime, wall)
 			}
-			if !n.down {
-				n.Step(Evidence{Uptime: uptime, Wall: wall, Alive: func(string) bool { return false }})
-			}
+		}
+		if !n.down {
+			n.Step(Evidence{Uptime: uptime, Wall: wall, Alive: func(string) bool { return false }})
 		}
 	}
 }
@@ -271,7 +276,7 @@ func TestDelaysAreNoJump(t *testing.T) {
 	}
 }
 
-func TestOnlyTheUndoingOfARecentStepRepeatsNoTime(t *testing.T) {
+func TestAStepBackRepeatsTimeWhateverCameBefore(t *testing.T) {
 	const ahead = 3 * minute
 	outage := func(off Micros) func(*world) {
 		return func(w *world) {
@@ -294,24 +299,21 @@ func TestOnlyTheUndoingOfARecentStepRepeatsNoTime(t *testing.T) {
 			then(w)
 		}
 	}
-	for name, c := range map[string]struct {
-		before  func(*world)
-		repeats bool
-	}{
-		"a short outage":                {outage(4 * minute), true},
-		"an outage of hours":            {outage(5 * hour), true},
-		"an outage of days":             {outage(2 * day), true},
-		"a recent step":                 {step(9 * minute), false},
-		"an old step":                   {step(11 * minute), true},
-		"a recent step after a weekend": {afterAWeekend(step(9 * minute)), false},
-		"an old step after a weekend":   {afterAWeekend(step(11 * minute)), true},
+	for name, before := range map[string]func(*world){
+		"a short outage":                outage(4 * minute),
+		"an outage of hours":            outage(5 * hour),
+		"an outage of days":             outage(2 * day),
+		"a recent step":                 step(9 * minute),
+		"an old step":                   step(11 * minute),
+		"a recent step after a weekend": afterAWeekend(step(9 * minute)),
+		"an old step after a weekend":   afterAWeekend(step(11 * minute)),
 	} {
 		w := newWorld()
-		c.before(w)
+		before(w)
 		w.setClocks(0, 0, 0)
 		w.pass(second)
 		for i, n := range w.nodes {
-			if wait := n.Repeating(w.now - n.began); c.repeats && wait < ahead-second || !c.repeats && wait > 0 {
+			if wait := n.Repeating(w.now - n.began); wait < ahead-second || wait > ahead {
 				t.Errorf("after %s, node %d repeats %d s", name, i, wait/second)
 			}
 		}
@@ -354,7 +356,7 @@ func TestAJumpBackThatIsBelievedRepeatsTime(t *testing.T) {
 	}
 }
 
-func TestAJumpBackThatUndoesMoreThanAStepRepeatsTheRest(t *testing.T) {
+func TestAJumpBackThatUndoesMoreThanAStepRepeatsItAll(t *testing.T) {
 	w := newWorld()
 	w.setClocks(2*minute, 2*minute, 2*minute)
 	w.pass(minute)
@@ -362,7 +364,7 @@ func TestAJumpBackThatUndoesMoreThanAStepRepeatsTheRest(t *testing.T) {
 	w.pass(second)
 	w.expect(t, "after the jump", -4*minute, -4*minute)
 	for i, n := range w.nodes {
-		if wait := n.Repeating(w.now - n.began); wait < 4*minute-2*second || wait > 4*minute {
+		if wait := n.Repeating(w.now - n.began); wait < 6*minute-2*second || wait > 6*minute {
 			t.Errorf("node %d repeats %d s", i, wait/second)
 		}
 	}

@@ -1,0 +1,109 @@
+package steady
+
+import (
+	"math/rand/v2"
+	"testing"
+)
+
+func (w *world) waits(i int) Micros { return w.nodes[i].Repeating(w.now - w.nodes[i].began) }
+
+func TestNothingBeginsBeforeATimeThatAnyNodeHasShown(t *testing.T) {
+	sizes := []Micros{3 * second, 40 * second, 2 * minute, 4 * minute, 6 * minute, hour, 2 * day}
+	for seed := range uint64(300) {
+		rng, w := rand.New(rand.NewPCG(seed, 0)), newWorld()
+		size := func() Micros { return sizes[rng.IntN(len(sizes))] }
+		var shown, wrong Micros
+		pass := func(d Micros) {
+			for range d / second {
+				for i := range w.nodes {
+					shown = max(shown, w.state(i).Time)
+				}
+				w.pass(second)
+				w.exchange()
+				for i, n := range w.nodes {
+					if early := shown - w.state(i).Time - w.waits(i); n.Sure() && early > second {
+						t.Fatalf("seed %d: node %d lets a machine begin %d s before a time that was shown", seed, i, early/second)
+					}
+				}
+			}
+		}
+		for range 20 {
+			i := rng.IntN(3)
+			switch rng.IntN(8) {
+			case 0, 1:
+				wrong += size() * Micros(1-2*rng.IntN(2))
+				w.setClocks(wrong, wrong, wrong)
+			case 2:
+				wrong = 0
+				w.setClocks(0, 0, 0)
+			case 3:
+				w.nodes[i].wrongBy += size() * Micros(1-2*rng.IntN(2))
+			case 4:
+				w.restart(size(), 0, 1, 2)
+			case 5:
+				w.restart(0, i)
+			case 6:
+				w.nodes[i].Clock, w.nodes[i].began = New(State{}), w.now
+				pass(second)
+			case 7:
+				w.setClocks(wrong, wrong, wrong)
+				pass(2 * second)
+				if _, _, ok := w.nodes[i].Confirm(w.now-w.nodes[i].began, w.now+wrong, 3); !ok {
+					t.Fatalf("seed %d: the clocks could not be confirmed", seed)
+				}
+				w.pass(2 * second)
+				if shown = 0; w.waits(0)+w.waits(1)+w.waits(2) > 0 {
+					t.Fatalf("seed %d: a wait outlasts a confirmation", seed)
+				}
+			}
+			pass([]Micros{0, 2 * second, 8 * second, minute, 11 * minute}[rng.IntN(5)])
+		}
+	}
+}
+
+func TestTheNodeThatStoppedLastTellsHowFarTheTimeHadCome(t *testing.T) {
+	w := newWorld()
+	early := [2]State{w.state(0), w.state(1)}
+	w.pass(3 * minute)
+	w.restart(0, 0, 1, 2)
+	w.nodes[0].Clock, w.nodes[1].Clock = New(early[0]), New(early[1])
+	w.setClocks(-2*minute, -2*minute, -2*minute)
+	w.pass(2 * second)
+	for i := range w.nodes {
+		if wait := w.waits(i); wait < 2*minute-2*second || wait > 2*minute {
+			t.Errorf("node %d waits %d s", i, wait/second)
+		}
+	}
+}
+
+func TestANodeThatMissedAConfirmationLearnsOfIt(t *testing.T) {
+	w := newWorld()
+	w.setClocks(-4*minute, -4*minute, -4*minute)
+	w.pass(2 * second)
+	w.nodes[2].down = true
+	w.nodes[0].Confirm(w.now-w.nodes[0].began, w.now-4*minute, 3)
+	w.pass(5 * second)
+	w.nodes[2].down = false
+	w.pass(2 * second)
+	for i := range w.nodes {
+		if wait := w.waits(i); wait > 0 {
+			t.Errorf("node %d waits %d s", i, wait/second)
+		}
+	}
+}
+
+func TestClocksThatAreSetRightSoonAfterABootCauseNoWait(t *testing.T) {
+	for _, ahead := range []Micros{400 * second, hour, day} {
+		w := newWorld()
+		w.setClocks(ahead, ahead, ahead)
+		w.restart(0, 0, 1, 2)
+		w.pass(14 * second)
+		w.setClocks(0, 0, 0)
+		w.pass(2 * second)
+		for i, n := range w.nodes {
+			if !n.Sure() || w.waits(i) > 0 {
+				t.Errorf("after %d s ahead, node %d is sure: %v, and waits %d s", ahead/second, i, n.Sure(), w.waits(i)/second)
+			}
+		}
+	}
+}
