@@ -15,4 +15,4 @@ archive has answered. Then that time is retracted, unless the relay's clock is b
 **Rejected, by reading.** Storing the last known difference of the clocks. A machine that boots with a clock behind would retract a whole outage, and a new spool would know none.
 
 **Cost.** A source's record has one more optional field, with a new sample. Setting the relay's clock while it runs changes nothing. But if it was over 30 s behind, and is set right and
-the relay restarted before the link returns, true samples are retracted. That looks just like the fault.
+the relay restarted before the link returns, true samples were retracted; see [what is left of that](corrected-slow-clock-retracts-true-samples.md).

@@ -17,5 +17,5 @@ Both modes then give 0 to 64.
 and recovered before the old one's marker came. Three runs of the final version, that seed among them, gave none.
 
 **Cost.** An exporter of that job and machine that never has the metric leaves the sum unknown while it is down, as it did after each start of the relay.
-By reading, a dead module can take over from its sibling, if that is relabelled while it is down too. The sum is then unknown until the module is mended or removed.
+A dead module could [take over from its sibling](dead-module-takes-over-from-its-sibling.md), if that was relabelled while it was down too.
 In a tester's seeded runs with stalls and relabellings, about 0.3% fewer sums were complete with this and the three fixes beside it.

@@ -22,6 +22,7 @@ const (
 
 // doubtSamplesAhead retracts the time of the samples that have come too early to be true.
 func (f *feed) doubtSamplesAhead() {
+	f.tx.FollowClock(f.source)
 	archive, known := f.tx.ArchiveTime()
 	now, hold := f.now, cadence.Hold(f.interval)
 	if known {

@@ -14,6 +14,9 @@ import (
 // maxVariants is how many values of its own replica labels are remembered for a series.
 const maxVariants = 8
 
+// maxTimes is how many times of samples are remembered for each, if no up names its target.
+const maxTimes = 16
+
 // ownLabels finds the replica labels that an exporter gives. A sender puts its own on everything, so on the metric
 // up too. Series of one sender that differ in any other are no twins, in whichever requests they come.
 type ownLabels struct {
@@ -24,7 +27,7 @@ type ownLabels struct {
 	// up, such as one that pushed series name.
 	atAddresses map[sentLabel]bool
 	variants    map[sentSeries][]variant
-	// unjudged has the time for which a series came before the first up from its address, when no label could be told apart.
+	// unjudged has the time for which a series came before the up that tells whose its labels are.
 	unjudged map[sentSeries]model.Span
 }
 
@@ -53,6 +56,35 @@ type variant struct {
 	span    model.Span
 	// own are those of the labels that had not come with up.
 	own []hashedLabel
+	// times are those of its latest samples, in order, if no up names its target.
+	times []int64
+	// apart tells that the variants had times of their own when that could last be told.
+	apart bool
+	// Until awaited, by the relay's clock, its own labels may be a twin's whose up of this target is yet to come.
+	awaited int64
+}
+
+func (v *variant) isAround(s sample, interval int64) bool {
+	return v.replica != s.replica && v.span.From-interval/2 < s.time && s.time < v.span.To+interval/2-1
+}
+
+func (v *variant) noteTime(t int64) {
+	if at, known := slices.BinarySearch(v.times, t); !known {
+		v.times = slices.Insert(v.times, at, t)
+		v.times = slices.Delete(v.times, 0, max(len(v.times)-maxTimes, 0))
+	}
+}
+
+// sharesTime tells whether another variant has the very time of a sample, as the series of one pushed page do. Twins
+// that are federated have times of their own. A sample from before the times that are kept goes by the last verdict.
+func sharesTime(variants []variant, s sample, interval int64) bool {
+	shares := slices.ContainsFunc(variants, func(v variant) bool {
+		return v.isAround(s, interval) && (slices.Contains(v.times, s.time) || !v.apart && len(v.times) == maxTimes && s.time < v.times[0])
+	})
+	for i := range variants {
+		variants[i].apart = !shares
+	}
+	return shares
 }
 
 // hashedLabel is the hash of a label's name and value. An exporter's label may have the name of a sender's.
@@ -89,7 +121,7 @@ func (o *ownLabels) report(from origin, labels []hashedLabel) {
 
 // markRivalled marks the samples of a series for whose times its sender has also given it with other replica labels,
 // or with none. Times that are under half an interval apart are one scrape's.
-func (o *ownLabels) markRivalled(from origin, k key, labels []hashedLabel, samples []sample, interval int64) {
+func (o *ownLabels) markRivalled(from origin, k key, labels []hashedLabel, samples []sample, now, interval int64) {
 	if len(samples) == 0 {
 		return
 	}
@@ -107,6 +139,7 @@ func (o *ownLabels) markRivalled(from origin, k key, labels []hashedLabel, sampl
 	if span, ok := o.unjudged[id]; ok {
 		unjudged = &span
 	}
+	unjudgedID := id
 	var own []hashedLabel
 	isSenders := func(label hashedLabel) bool {
 		return slices.Contains(ofSenders, label) || !known && o.atAddresses[sentLabel{from.address, label}]
@@ -130,16 +163,28 @@ func (o *ownLabels) markRivalled(from origin, k key, labels []hashedLabel, sampl
 		if s.isStale() {
 			continue
 		}
+		at := slices.IndexFunc(variants, func(v variant) bool { return v.replica == s.replica })
+		if at < 0 {
+			fresh := variant{replica: s.replica, span: instant(s.time), own: own, apart: len(variants) > 0 && variants[0].apart}
+			if own != nil && !slices.ContainsFunc(own, func(label hashedLabel) bool { return !o.atAddresses[sentLabel{from.address, label}] }) {
+				fresh.awaited = now + founding.Milliseconds()
+			}
+			variants = append(variants[max(len(variants)+1-maxVariants, 0):], fresh)
+			at = len(variants) - 1
+		}
+		// An awaited twin is no rival of one without a label.
+		awaited := now < variants[at].awaited
 		samples[i].rivalled = slices.ContainsFunc(variants, func(v variant) bool {
-			return v.replica != s.replica && v.span.From-interval/2 < s.time && s.time < v.span.To+interval/2-1
-		})
-		if samples[i].unjudged = unjudged; own != nil {
+			return v.isAround(s, interval) && (!awaited || v.own != nil) && (now >= v.awaited || own != nil)
+		}) && (known || sharesTime(variants, s, interval))
+		if samples[i].unjudged = unjudged; awaited {
+			o.noteUnjudged(unjudgedID, samples[i:i+1])
+		} else if own != nil {
 			samples[i].bare = int64(xxh3.HashString(from.address) + id.sender)
 		}
-		if at := slices.IndexFunc(variants, func(v variant) bool { return v.replica == s.replica }); at >= 0 {
-			variants[at].span = model.Span{From: min(variants[at].span.From, s.time), To: max(variants[at].span.To, s.time+1)}
-		} else {
-			variants = append(variants[max(len(variants)+1-maxVariants, 0):], variant{s.replica, instant(s.time), own})
+		variants[at].span = model.Span{From: min(variants[at].span.From, s.time), To: max(variants[at].span.To, s.time+1)}
+		if !known {
+			variants[at].noteTime(s.time)
 		}
 	}
 	o.variants[id] = variants

@@ -99,6 +99,27 @@ var storiesOfOwnLabels = map[string]func(*site){
 		}
 		s.expectComplete(2, 4)
 	},
+	"nor any sample, if another target's up has shown the label": func(s *site) {
+		s.send(s.up(0, "1", label("job", "other"), replicaOf("b")))
+		for slot := range int64(5) {
+			s.send(s.series(slot, "8"), s.up(slot, "1"))
+			s.send(later(interval/3, s.series(slot, "8", replicaOf("b"))))
+			if slot > 1 {
+				s.send(later(interval/3, s.up(slot, "1", replicaOf("b"))))
+			}
+		}
+		s.expectComplete(0, 4)
+	},
+	"but if its own up never does, that time is retracted": func(s *site) {
+		s.send(s.up(0, "1", label("job", "other"), replicaOf("b")))
+		for slot := range int64(3) {
+			s.send(s.series(slot, "5"), s.up(slot, "1"))
+			s.send(s.series(slot, "3", replicaOf("b")))
+			s.wait(founding * 2 / 3)
+		}
+		s.awaitUnknown(0)
+		s.awaitUnknown(2)
+	},
 	"series that name a target without an up go by the sender's other ups": func(s *site) {
 		s.restart(sumRule)
 		s.send(s.up(0, "111", label("job", "gateway")), s.series(0, "555", replicaOf("x")))
@@ -107,7 +128,27 @@ var storiesOfOwnLabels = map[string]func(*site){
 		s.awaitDeclaration(s.t.Name())
 		s.expect("????")
 	},
-	"and so do twins": func(s *site) {
+	"twins that are federated without their up have times of their own": func(s *site) {
+		s.send(s.up(0, "1", label("job", "federate")))
+		for slot := range int64(5) {
+			s.send(s.series(slot, "5", replicaOf("x")), later(interval/3, s.series(slot, "5", replicaOf("y"))))
+		}
+		s.expectComplete(0, 4)
+	},
+	"also in a backlog that one shard sends first": func(s *site) {
+		s.restart(sumRule)
+		s.send(s.up(0, "1", label("job", "federate")), s.series(0, "5", replicaOf("x")), later(interval/3, s.series(0, "5", replicaOf("y"))))
+		s.send(later(interval/3, s.series(1, strings.Repeat("5", 2*maxTimes), replicaOf("y"))))
+		s.send(s.series(1, strings.Repeat("5", 2*maxTimes), replicaOf("x")))
+		s.wait(settling)
+		s.expectComplete(0, 2*maxTimes)
+	},
+	"but such a backlog of pushed series is no twin's": func(s *site) {
+		s.send(s.up(0, "1", label("job", "gateway")), s.series(0, strings.Repeat("5", 2*maxTimes), replicaOf("x")))
+		s.send(s.series(1, "333", replicaOf("y")))
+		s.awaitUnknown(2)
+	},
+	"twins go by those other ups too": func(s *site) {
 		s.restart(sumRule)
 		for _, twin := range []prompb.Label{replicaOf("x"), replicaOf("y")} {
 			s.send(s.series(0, "555", twin), s.up(0, "111", label("job", "gateway"), twin))

@@ -46,7 +46,7 @@ func (f *feed) expectPart(r *report) (spokenFor bool) {
 			hasSeries, hasMember = hasSeries || m.last != 0, hasMember || m.first <= r.time
 		case m.last != 0 && m.upUntil != model.Forever:
 			siblingHasSeries = true
-		case m.last != 0 && m.down.To > m.last+1:
+		case m.last != 0 && m.down.To > m.last+1 && !f.followsDeadSibling(r, m):
 			forerunner = m
 		}
 	}
@@ -76,6 +76,15 @@ func (f *feed) expectPart(r *report) (spokenFor bool) {
 		f.retractAround(r.time)
 	}
 	return false
+}
+
+// followsDeadSibling tells whether a target is less like that of a member than like a sibling which was down, and
+// without series, while the member had some.
+func (f *feed) followsDeadSibling(r *report, m *member) bool {
+	return slices.ContainsFunc(f.members, func(dead member) bool {
+		return dead.series != 0 && dead.last == 0 && anySibling(dead.target) == anySibling(m.target) &&
+			dead.down.From <= m.last-f.interval && m.last < dead.down.To && f.siblings.isNearer(r.target, dead.target, m.target)
+	})
 }
 
 // isSpokenFor tells whether a member stands for a target without series, beside a sibling that had some at the time of

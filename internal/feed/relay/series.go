@@ -163,7 +163,7 @@ func (r *request) read(message []byte, decode decoder) error {
 			taken.delivery.samples[i].target = target
 		}
 		r.ownLabels.markRivalled(origin{r.sender, taken.instance}, taken.delivery.key, taken.replicas,
-			taken.delivery.samples[taken.from:taken.to], r.interval)
+			taken.delivery.samples[taken.from:taken.to], r.now, r.interval)
 	}
 	for _, d := range r.deliveries {
 		slices.SortStableFunc(d.samples, func(a, b sample) int {
@@ -185,7 +185,7 @@ func (r *request) deliverReports(reports []report) {
 	for _, report := range reports {
 		for _, rule := range report.rules {
 			if report.owedSince = 0; rule.Sum {
-				report.owedSince, report.wasUp = r.targets.owes(&report, rule)
+				report.owedSince, report.wasUp = r.targets.owes(&report, rule, r.interval)
 			}
 			if k := (key{report.machine, rule}); (rule.Sum || report.failed()) && r.targets.feeds(k) {
 				d := r.deliveryFor(k)

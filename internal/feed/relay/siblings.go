@@ -35,6 +35,8 @@ type siblings struct {
 	mu sync.Mutex
 	// known holds the targets that the senders have, by [anySibling].
 	known map[int64][]sibling
+	// left holds the labels of those that they no longer have.
+	left map[int64][]uint64
 }
 
 type sibling struct {
@@ -55,6 +57,12 @@ func (s *siblings) report(instance int64, labels []uint64, gone bool) int64 {
 	if s.known == nil || len(s.known) > spool.MaxSources {
 		s.known = map[int64][]sibling{}
 	}
+	if s.left == nil || len(s.left) > spool.MaxSources {
+		s.left = map[int64][]uint64{}
+	}
+	if gone {
+		s.left[target] = labels
+	}
 	known := s.known[instance]
 	switch at := slices.IndexFunc(known, func(other sibling) bool { return other.target == target }); {
 	case at >= 0 && gone:
@@ -63,6 +71,30 @@ func (s *siblings) report(instance int64, labels []uint64, gone bool) int64 {
 		s.known[instance] = append(known[max(len(known)+1-maxSiblings, 0):], sibling{target, labels})
 	}
 	return target
+}
+
+// isNearer tells whether a target is known to share more labels with one sibling than with another.
+func (s *siblings) isNearer(target, sibling, another int64) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	own, _ := s.labelsOf(target)
+	nearer, _ := s.labelsOf(sibling)
+	further, known := s.labelsOf(another)
+	var lead int64
+	for _, label := range own {
+		lead += one(slices.Contains(nearer, label)) - one(slices.Contains(further, label))
+	}
+	return known && lead > 0
+}
+
+func (s *siblings) labelsOf(target int64) (labels []uint64, known bool) {
+	for _, other := range s.known[anySibling(target)] {
+		if other.target == target {
+			return other.labels, true
+		}
+	}
+	labels, known = s.left[target]
+	return labels, known
 }
 
 // targetOf returns the target with the most labels, of those whose labels a series all has.

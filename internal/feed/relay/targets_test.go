@@ -27,6 +27,15 @@ func (s *site) expectRetired(machine string) {
 // Two targets of one job and instance differ in these.
 var moduleA, moduleB = label("module", "a"), label("module", "b")
 
+// inJob returns what moves a series to another exporter, of some job.
+func inJob(name string) func(prompb.TimeSeries) prompb.TimeSeries {
+	return func(ts prompb.TimeSeries) prompb.TimeSeries {
+		ts = ofExporter(ts)
+		ts.Labels = append(ts.Labels, label("job", name))
+		return ts
+	}
+}
+
 // failThenRecover has a target fail in three scrapes and give 3 in the next two, while that of moduleA gives 5.
 func (s *site) failThenRecover(of func(prompb.TimeSeries) prompb.TimeSeries, module prompb.Label) {
 	for slot := int64(2); slot < 5; slot++ {
@@ -70,6 +79,48 @@ var storiesOfTargets = map[string]func(*site){
 		s.send(ofExporter(s.up(2, "s", moduleA)))
 		s.failThenRecover(ofExporter, moduleB)
 		s.expect("8????88?")
+	},
+	"nor one that is alone in its job, after a restart": func(s *site) {
+		s.restart(sumRule)
+		ofGPU := inJob("gpu")
+		s.send(s.series(0, "55", moduleA), s.up(0, "11", moduleA), ofGPU(s.series(0, "3s", moduleA)), ofGPU(s.up(0, "10", moduleA)))
+		s.restart(sumRule)
+		s.send(ofGPU(s.up(2, "s", moduleA)))
+		s.failThenRecover(ofGPU, moduleB)
+		s.expect("8????88?")
+	},
+	"nor one whose job is renamed": func(s *site) {
+		s.restart(sumRule)
+		ofGPU := inJob("gpu")
+		s.send(s.series(0, "55", moduleA), s.up(0, "11", moduleA), ofGPU(s.series(0, "3s", moduleA)), ofGPU(s.up(0, "10", moduleA)))
+		s.send(ofGPU(s.up(2, "s", moduleA)))
+		s.failThenRecover(inJob("cuda"), moduleA)
+		s.expect("8????88?")
+	},
+	"a dead job at the instance of one that fails is not taken for its new name": func(s *site) {
+		s.restart(sumRule)
+		ofGPU, ofIPMI := inJob("gpu"), inJob("ipmi")
+		s.send(ofGPU(s.series(0, "3s")), ofGPU(s.up(0, "10")))
+		for slot := int64(2); slot < 6; slot++ {
+			s.send(ofIPMI(s.up(slot, "0")), ofGPU(s.up(slot, "0")))
+		}
+		s.send(ofGPU(s.series(6, "333")), ofGPU(s.up(6, "111")), ofIPMI(s.up(6, "000")))
+		s.wait(settling)
+		s.expect("3?????333?")
+	},
+	"a dead module does not take over from a sibling that is relabelled with it": func(s *site) {
+		s.restart(sumRule)
+		rack := label("rack", "7")
+		s.send(s.series(0, "44s", moduleA), s.up(0, "110", moduleA), s.up(0, "000", moduleB))
+		s.send(s.up(3, "s", moduleA), s.up(3, "s", moduleB))
+		s.send(s.up(3, "0", moduleB, rack))
+		s.send(s.up(3, "0", moduleA, rack))
+		s.wait(2 * founding)
+		for slot := int64(4); slot < 8; slot++ {
+			s.send(s.series(slot, "4", moduleA, rack), s.up(slot, "1", moduleA, rack), s.up(slot, "0", moduleB, rack))
+			s.wait(settling)
+		}
+		s.expectComplete(5, 7)
 	},
 	"nor one that fails from its relabelling on, whose markers are late": func(s *site) {
 		s.restart(sumRule)

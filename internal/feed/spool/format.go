@@ -224,7 +224,7 @@ func decodeSource(id uint64, value []byte) (*Source, error) {
 		s.mayLackParts = readSpans(r)
 	}
 	if bits&(1<<16) != 0 {
-		s.premature = premature{readSpans(r), r.Varint(), r.Varint()}
+		s.premature = premature{spans: readSpans(r), arrived: r.Varint(), lead: r.Varint()}
 	}
 	if r.Err() != nil || len(r.B) > 0 || bits&^(511|1<<12|3<<15) != 0 {
 		return nil, errMalformed

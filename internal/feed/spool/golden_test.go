@@ -67,7 +67,7 @@ func TestGoldenRecords(t *testing.T) {
 	if got, err := decodeSource(3, source); err != nil || !reflect.DeepEqual(got, &labelled) {
 		t.Errorf("the source with its machine's start reads as %+v, %v", got, err)
 	}
-	labelled.premature = premature{[]model.Span{{From: 840_000, To: 960_000}}, 780_000, 35_000}
+	labelled.premature = premature{spans: []model.Span{{From: 840_000, To: 960_000}}, arrived: 780_000, lead: 35_000}
 	source = goldentest.Compare(t, "premature-source", "3", encodeSource(&labelled))
 	if got, err := decodeSource(3, source); err != nil || !reflect.DeepEqual(got, &labelled) {
 		t.Errorf("the source with samples from ahead reads as %+v, %v", got, err)

@@ -18,16 +18,31 @@ const SenderIsAhead = "a sender's clock is ahead, so the time of its samples is 
 type premature struct {
 	// spans is only replaced.
 	spans []model.Span
-	// arrived is when the first came, and lead the most by which any was too early, both by [Spool.steadyTime].
+	// arrived is when the first came, and lead the most by which any was too early, both by this machine's clock.
 	arrived, lead int64
+	// step is how far that clock had been set since the spool was opened, when those were last moved. It is not stored.
+	step int64
 }
 
-// steadyTime returns this machine's time, as if its clock had not been set since the spool was opened.
-func (s *Spool) steadyTime() int64 { return s.opened.Add(time.Since(s.opened)).UnixMilli() }
+// follow moves what was noted by as much as this machine's clock has been set since, and returns the time.
+func (p *premature) follow(s *Spool) (now int64) {
+	present := time.Now()
+	step := (present.Round(0).Sub(s.opened) - present.Sub(s.opened)).Milliseconds()
+	p.arrived, p.lead, p.step = p.arrived+step-p.step, p.lead-(step-p.step), step
+	return present.UnixMilli()
+}
+
+// FollowClock keeps what [Tx.RetractIfBefore] has noted true for the next start, which knows only the clock as it is set then.
+func (tx *Tx) FollowClock(s *Source) {
+	if len(s.premature.spans) > 0 {
+		s.premature.follow(tx.spool)
+	}
+}
 
 // RetractIfBefore is [Tx.Retract] for what is false if the archive's time, which is not known yet, is now before t.
 func (tx *Tx) RetractIfBefore(s *Source, wrong model.Span, t int64) {
-	now, p := tx.spool.steadyTime(), &s.premature
+	p := &s.premature
+	now := p.follow(tx.spool)
 	if len(p.spans) == 0 {
 		p.arrived, p.lead = now, t-now
 	}
@@ -36,7 +51,8 @@ func (tx *Tx) RetractIfBefore(s *Source, wrong model.Span, t int64) {
 
 // settlePremature needs the archive's time.
 func (s *Spool) settlePremature(source *Source) {
-	p, behind := source.premature, s.presentOfArchive()-s.steadyTime()
+	p := source.premature
+	behind := s.presentOfArchive() - p.follow(s)
 	if source.premature = (premature{}); len(p.spans) == 0 || p.lead <= behind {
 		return
 	}

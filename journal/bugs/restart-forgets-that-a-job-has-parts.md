@@ -1,0 +1,19 @@
+# A sum went on without a down exporter that was alone in its job
+
+Also `sum-omits-job-renamed-around-restart`, which is open.
+
+**Found by** a tester of the relay's latest fixes, with a real Prometheus and vmagent. f8b9c46 has it too.
+
+**Showed as.** An exporter went down. Then the relay was restarted and the target got a label, or its job was renamed. Its `up` stayed 0, and the sum was a complete 5 for 8.
+
+**Cause.** Only memory held which jobs give a sum, and a renamed job never had.
+
+**Fix** (`targets.owes`). The members in the spool show again that their jobs give the sum. An instance that is down keeps its debt under another job's name, if that job's failures
+begin within five minutes after the old ones end, and the old `up` has a marker or stays silent for two minutes. Both runs then give 0 to 64.
+
+**Tests.** `nor one that is alone in its job, after a restart` and `nor one whose job is renamed` failed before. The story after them guards a dead job at the same instance.
+
+**Rejected, by reading.** Missing every job that has never been up. A dead IPMI exporter would stop its machine's sums.
+
+**Open.** The spool has one hash of job and instance, so a debt does not pass to a new name if the old one has not failed since the relay's start. A spool of f8b9c46 has no targets at all, so
+an exporter that is down over the upgrade is not missed either; the tester saw that. The first needs the instance in the stored format, which I did not try. For the second, the spool lacks the facts.
