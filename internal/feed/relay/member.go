@@ -46,11 +46,15 @@ func (m *member) leave(marker, slack, needed int64) {
 		return
 	}
 	away := model.Span{From: t, To: model.Forever}
+	var back int64
 	if at > 0 { // it may be that absence going on, or its return is still to come
+		if m.absences[at-1].To != model.Forever {
+			back = m.absences[at-1].To
+		}
 		m.absences[at-1].To = min(m.absences[at-1].To, t)
 	}
-	if marker <= m.last { // it came late
-		away.To = marker + 1
+	if marker <= m.last { // it came late, and sums may have been stored without the series until it was back
+		away.To = max(marker+1, back)
 	} else if at < len(m.absences) {
 		away.To = m.absences[at].From
 	}

@@ -71,6 +71,19 @@ var storiesOfSums = map[string]func(*site){
 		s.wait(settling)
 		s.expect("45?")
 	},
+	"a twin's late marker does not hide that its sum lacked a series": func(s *site) {
+		s.restart(sumRule)
+		x, y := replicaOf("x"), replicaOf("y")
+		s.send(s.series(0, "55", a, x), s.series(0, "3", b, x))
+		s.awaitAnswer()
+		s.wait(2 * founding)
+		s.send(s.series(1, "s", b, y))
+		s.send(s.series(2, "5", a, x))
+		s.send(later(2, s.series(2, "5", a, y)), later(2, s.series(2, "3", b, y)))
+		s.wait(settling)
+		s.send(later(1, s.series(1, "s", b, x)), s.series(2, "3", b, x))
+		s.awaitUnknown(2)
+	},
 	"a series beyond the limit may leave": func(s *site) {
 		s.restart(sumRule)
 		var all []prompb.TimeSeries
