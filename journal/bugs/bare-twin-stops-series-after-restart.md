@@ -1,19 +1,18 @@
 # A twin without a label stopped series after a restart
 
-**Found by** a tester of the relay's latest fixes, with two real Prometheus at one address. A regression against f8b9c46. Mended in part.
+**Found by** a tester of the relay's latest fixes, with two real Prometheus at one address. A regression against f8b9c46. Open.
 
 **Showed as.** Only one twin had a replica label. After three restarts of the relay, 14 of 16 machines had stopped, and some scrapes stayed holes.
 
 **Cause.** The label passed for the exporter's until that twin's `up` of that very target had come. The series was then a rival of the bare twin's.
 
-**Fix** (`variant.awaited`). If another target's `up` from that address has the label, the series is no rival of a bare one for a minute. If its own `up` still lacks the label then, that time is retracted.
-The script then had 0, 2 and 1 machines stopped in three runs; I take the rest for the open case below, and did not trace it.
+**Tried, and undone.** If another target's `up` from that address had the label, the series was no rival of a bare one for a minute, and that time was retracted if its own `up` still lacked the label then.
+The script had 0, 2 and 1 machines stopped in three runs. But the next tester (`awaited-label-passes-for-twin`, at d7d7dc1) got **a complete 5 for 8**: an exporter with a bare series and a labelled one, of which one
+ended, or whose relay was restarted, within that minute. A hole is the lesser fault, so the wait is gone, and both forms of that script hold.
 
-**Tests.** `nor any sample, if another target's up has shown the label` failed before. The next story guards the retraction.
+**Tests.** The story that demanded the wait has made way for `a label on another target's up makes no twin of a series that soon ends`, which fails with it.
 
 **Tried, and dropped.** Taking the label of any `up` for the sender's, for good. The script passed, but by reading a target with `replica="0"` would make twins of another exporter's series 0 and 1.
 
-**Cost.** By reading, if an exporter has a bare series and one with such a label, one counts for both during that minute. That stays if a series ends, or the relay is restarted, before the minute is over.
-
-**Open.** A series that comes before every `up` of its twin still begins a contest. Until that `up`, the requests are those of an exporter with a bare series and a labelled one.
+**Open.** A series that comes before its twin's `up` of that target begins a contest. Until that `up`, the requests are those of an exporter with a bare series and a labelled one.
 Keeping the senders' labels in the spool would mend it for restarts, and needs a change of format that I did not try.

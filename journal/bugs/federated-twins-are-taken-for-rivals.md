@@ -18,3 +18,6 @@ My first version did not pass the verdict on to a variant that came later, which
 
 **What has no fix.** Twins that give the same times and no `up`, beside a third sender that has one, send what a gateway's series would in two shards.
 Storing one of them would make the gateway's sum wrong.
+
+**Open: `federated-backlog-after-restart-is-dropped`,** found by the next tester at d7d7dc1; f8b9c46 gets it right. After a start there is no verdict, so a backlog beyond the 16 times passes for a rival. It is stored, as a hole.
+Judging by a request's newest sample first was weighed, and not built: one sample that a gateway's other series lacks would then make twins of a whole backlog. Keeping the verdict in the spool is left to try.

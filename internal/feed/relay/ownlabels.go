@@ -60,8 +60,6 @@ type variant struct {
 	times []int64
 	// apart tells that the variants had times of their own when that could last be told.
 	apart bool
-	// Until awaited, by the relay's clock, its own labels may be a twin's whose up of this target is yet to come.
-	awaited int64
 }
 
 func (v *variant) isAround(s sample, interval int64) bool {
@@ -121,7 +119,7 @@ func (o *ownLabels) report(from origin, labels []hashedLabel) {
 
 // markRivalled marks the samples of a series for whose times its sender has also given it with other replica labels,
 // or with none. Times that are under half an interval apart are one scrape's.
-func (o *ownLabels) markRivalled(from origin, k key, labels []hashedLabel, samples []sample, now, interval int64) {
+func (o *ownLabels) markRivalled(from origin, k key, labels []hashedLabel, samples []sample, interval int64) {
 	if len(samples) == 0 {
 		return
 	}
@@ -139,7 +137,6 @@ func (o *ownLabels) markRivalled(from origin, k key, labels []hashedLabel, sampl
 	if span, ok := o.unjudged[id]; ok {
 		unjudged = &span
 	}
-	unjudgedID := id
 	var own []hashedLabel
 	isSenders := func(label hashedLabel) bool {
 		return slices.Contains(ofSenders, label) || !known && o.atAddresses[sentLabel{from.address, label}]
@@ -166,20 +163,12 @@ func (o *ownLabels) markRivalled(from origin, k key, labels []hashedLabel, sampl
 		at := slices.IndexFunc(variants, func(v variant) bool { return v.replica == s.replica })
 		if at < 0 {
 			fresh := variant{replica: s.replica, span: instant(s.time), own: own, apart: len(variants) > 0 && variants[0].apart}
-			if own != nil && !slices.ContainsFunc(own, func(label hashedLabel) bool { return !o.atAddresses[sentLabel{from.address, label}] }) {
-				fresh.awaited = now + founding.Milliseconds()
-			}
 			variants = append(variants[max(len(variants)+1-maxVariants, 0):], fresh)
 			at = len(variants) - 1
 		}
-		// An awaited twin is no rival of one without a label.
-		awaited := now < variants[at].awaited
-		samples[i].rivalled = slices.ContainsFunc(variants, func(v variant) bool {
-			return v.isAround(s, interval) && (!awaited || v.own != nil) && (now >= v.awaited || own != nil)
-		}) && (known || sharesTime(variants, s, interval))
-		if samples[i].unjudged = unjudged; awaited {
-			o.noteUnjudged(unjudgedID, samples[i:i+1])
-		} else if own != nil {
+		samples[i].rivalled = slices.ContainsFunc(variants, func(v variant) bool { return v.isAround(s, interval) }) &&
+			(known || sharesTime(variants, s, interval))
+		if samples[i].unjudged = unjudged; own != nil {
 			samples[i].bare = int64(xxh3.HashString(from.address) + id.sender)
 		}
 		variants[at].span = model.Span{From: min(variants[at].span.From, s.time), To: max(variants[at].span.To, s.time+1)}

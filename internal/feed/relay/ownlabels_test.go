@@ -99,18 +99,16 @@ var storiesOfOwnLabels = map[string]func(*site){
 		}
 		s.expectComplete(2, 4)
 	},
-	"nor any sample, if another target's up has shown the label": func(s *site) {
+	"a label on another target's up makes no twin of a series that soon ends": func(s *site) {
 		s.send(s.up(0, "1", label("job", "other"), replicaOf("b")))
-		for slot := range int64(5) {
-			s.send(s.series(slot, "8"), s.up(slot, "1"))
-			s.send(later(interval/3, s.series(slot, "8", replicaOf("b"))))
-			if slot > 1 {
-				s.send(later(interval/3, s.up(slot, "1", replicaOf("b"))))
-			}
+		for slot := range int64(3) {
+			s.send(s.series(slot, "5"), s.up(slot, "1"))
+			s.send(s.series(slot, "3", replicaOf("b")))
 		}
-		s.expectComplete(0, 4)
+		s.awaitUnknown(0)
+		s.awaitUnknown(2)
 	},
-	"but if its own up never does, that time is retracted": func(s *site) {
+	"nor of one that goes on": func(s *site) {
 		s.send(s.up(0, "1", label("job", "other"), replicaOf("b")))
 		for slot := range int64(3) {
 			s.send(s.series(slot, "5"), s.up(slot, "1"))

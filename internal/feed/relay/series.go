@@ -163,7 +163,7 @@ func (r *request) read(message []byte, decode decoder) error {
 			taken.delivery.samples[i].target = target
 		}
 		r.ownLabels.markRivalled(origin{r.sender, taken.instance}, taken.delivery.key, taken.replicas,
-			taken.delivery.samples[taken.from:taken.to], r.now, r.interval)
+			taken.delivery.samples[taken.from:taken.to], r.interval)
 	}
 	for _, d := range r.deliveries {
 		slices.SortStableFunc(d.samples, func(a, b sample) int {
