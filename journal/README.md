@@ -7,7 +7,7 @@ are those of their time; [docs/performance.md](../docs/performance.md) has the c
 
 | area | decisions |
 |---|---|
-| goals | [the main job](main-job.md); [the baseline](baseline.md); [the first version, as measured](first-version.md); [the second](second-version.md); [six machines, old beside new](six-machines.md); [full size, and 980 hosts](full-size.md); [how it is measured](measuring.md); [an asker that keeps up](asking-fast.md); [how the promises are checked](fault-tests.md); [the promises on separate machines](promises-checked.md); [whole nodes under seeded faults](whole-nodes.md); [all checks on two cores](ci.md) |
+| goals | [the main job](main-job.md); [the baseline](baseline.md); [the first version, as measured](first-version.md); [the second](second-version.md); [six machines, old beside new](six-machines.md); [full size, and 980 hosts](full-size.md); [how it is measured](measuring.md); [an asker that keeps up](asking-fast.md); [how the promises are checked](fault-tests.md); [the promises on separate machines](promises-checked.md); [whole nodes under seeded faults](whole-nodes.md); [the manual's procedures as tests](procedures-as-tests.md); [all checks on two cores](ci.md) |
 | the model | [anchors, holes and bounds](model.md); [numbering data that has no numbers](unnumbered-data.md); [which series feeds a source](relay-series.md) |
 | storage | [day files](store-layout.md); [expiry on full disks](full-disks.md); [three years of passing machines](years.md); [block encoding](block-encoding.md); [rows of 64 sources](rows.md); [sweeping tiles](sweep.md); [regular sources](regular-sources.md); [the cache](cache.md); [the gap structure](gap-structure.md); [starting and converting](saved-index.md); [unconverted days](unconverted-days.md); [limits broken by expired readings](broken-limits.md) |
 | replication | [no leader, and the draft that failed](no-leader.md); [restarting beside a dead peer](dead-peer.md); [returning through one survivor](sponsors.md); [a move beside a lost disk](moves-beside-a-loss.md); [sharing barriers](shared-barriers.md); [the seeded simulation](simulation.md) |

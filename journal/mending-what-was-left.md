@@ -20,19 +20,34 @@ Each group of fixes went to another tester, and so did the repairs that followed
 - A test that was loosened hid a bug. Making `TestFullBufferLeavesAGap` strict again showed that the wrong readings were dropped.
 - A wrapper broke a type assertion. Counting reads on top of the disk's reserve kept full disks from expiring. The project's own test caught it, but its author had run only the nearby ones.
 
+**The last repairs had little testing,** since their three testers were cut off for most of their time. Those of resets, restores and the silent list, from 3417bde to bcfa5fe, were only read.
+We ran the earlier testers' tools on them at d7d7dc1 instead: the recorder with resets, on five nodes for three minutes (207,433 readings, 12,050 answers, no violation), 1,024 resets beside 48 faults, and catch-up restores of 500 random machines.
+The rule for clocks and the stop beside a slow disk got six minutes. The relay's repairs got ten, which showed two new bugs: one fix was [undone](bugs/bare-twin-stops-series-after-restart.md), and the other is listed.
+Forty seeds of whole nodes with only faults of clocks showed two old bugs, for which no fix has been tried.
+
+## Changed tests
+
+Testers read the changes that [the last account](mending-the-rest.md#changed-tests) left unread. They found two weaker than they looked, which were tightened, and one slightly weaker, which guards speed only.
+They also read the changes made here, and found none weakened without cause. Unread are the relay's story that went with the undone fix, the model's cases below, and two copies of testers' scripts:
+one accepts 401 from a node with an old `node.pem`, and one waits longer for a jump to be believed.
+
 ## The model
 
-Every `holds` case outside `vast/` that [had not been finished](bugs/sound-disk-discarded.md) was run. MODELRESULT
+Every `holds` case outside `vast/` that [had not been finished](bugs/sound-disk-discarded.md) was run. None showed a violation. Two need `-bits 30`: `resignation-one-W1-O0-R1` has 669 million states, and `pardon-twice-W0-O1` 555 million.
+`pardon-one` and `resignation-one` with an old disk and a restart had filled 429 million places by steps 27 and 23, of about 50. They moved to `vast/`, and their runs of up to 22 steps hold, with 131 and 350 million states.
+LASTCASE
 
-## The older cases
+## The outside scripts
+
+At d7d7dc1, 271 of the 279 scripts outside the storms held, some as the copies with an added step, and one more as such a copy in a run of its own. Six are listed open bugs. The set-up of `hold-skips-forgotten-days` fails as before.
 
 All 88 scripts of the first version's bugs were run at d48dd04, and 72 held as they are. Twelve more held with `--accept-pace`, which a first import needs. `relay-source-cap` ran out of time at a load of 130, and held at 95.
 Three needed another set-up, and held with it: the restore's `--merge` and vouch, a stand-in for `scontrol`, and four flipped bits at places that fit the new format of Raft's file. Nobody else has read those three copies.
 
 ## Tests on a crowded machine
 
-A run of all checks at a load of 200 failed in 15 tests of clusters, whose nodes stood still for many seconds. It ran in a session of its own, and the kernel there shares the cores between sessions,
-whatever the priorities within them. That may be what starved it, and the earlier runs at such loads; it was not proved. `TestGrowAndShrinkUnderLoadWithCrashes`, one of the 15, then passed 25 times in a row at a load of 30 to 100.
+A run of all checks at a load of 200 failed in 14 tests of clusters, whose nodes stood still for many seconds. It ran in a session of its own, and the kernel there shares the cores between sessions,
+whatever the priorities within them. That may be what starved it, and the earlier runs at such loads; it was not proved. `TestGrowAndShrinkUnderLoadWithCrashes`, one of them, then passed 25 times in a row at a load of 30 to 100.
 The same run showed a real flake: a test that weighs the heap counted what earlier tests had left in pools.
 
 ## What the fixes cost

@@ -28,6 +28,8 @@ at step 17, after 56 million states. Longer runs are checked only without facts.
 | `resignation-twice+20-steps` | holds, in a later run of its own |
 | the other 50 | **not finished, or not begun:** `out-pair` (1), `out-one` (2), `out-pair+prompt` (2), `out-one+prompt` (1), `two-out-at-once` (1), `out-one+no-renewal` (1), `out-one+no-doubt` (1), `backup-mid-start` (1), `move+one` (7), `move+one+reads` (2), `move+pair` (3), `move+out-comes-back` (1), `move+out` (1), `pardon-one` (2), `pardon-all-return` (2), `pardon-pair` (3), `pardon-survivor-dies` (1), `resignation-one` (6), `resignation-all-return` (2), `resignation-pair` (3), `resignation-survivor-dies` (1), `pardon-afresh` (2), `pardon-twice` (2), `resignation-twice` (1), `resignation-twice+frail` (1) |
 
+Those were [run later](../mending-what-was-left.md#the-model).
+
 **The simulation** uses the early fence-out of a crashed peer in three seeds of seven. 3,000 seeds and 1,000 walks passed.
 
 **Tests.** `TestAStartThatCameToNothingOutdatesNoDisk` fails without the fix. `TestALifeThatServedOutdatesAnEarlierDisk` guards the rest of the rule.

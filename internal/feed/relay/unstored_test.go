@@ -38,8 +38,9 @@ func (s *site) expectRetracted(want string) {
 func (s *site) awaitHole(at int64) {
 	s.t.Helper()
 	s.Drained()
+	archive := s.cluster.Client()
 	waittest.Eventually(s.t, "a hole", func() bool {
-		return feedtest.Held(s.t, s.cluster.Client(), s.t.Name(), "load", at, at+1).Missing > 0
+		return feedtest.Held(s.t, archive, s.t.Name(), "load", at, at+1).Missing > 0
 	})
 }
 
