@@ -391,13 +391,14 @@ var stories = map[string]func(*machine){
 		})
 	},
 	"a clock that falls back to a wrong time drops no reading": func(m *machine) {
-		m.origin = model.Floor(time.Now().UnixMilli(), period) - 2*period
+		now := time.Now().UnixMilli() // read once: the next slot may begin meanwhile
+		m.origin = model.Floor(now, period) - 2*period
 		m.take(-20, "1")
 		m.Drained()
 		m.link.Down.Store(true)
 		m.setClock(20)
 		m.take(1, "2")
-		m.wall = time.Now().UnixMilli() // which shows that the step was right
+		m.wall = now // which shows that the step was right
 		m.agent.Tick(m.t.Context(), m.wall)
 		m.setClock(-20)
 		m.take(-17, "9")
