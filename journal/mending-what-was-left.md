@@ -33,9 +33,9 @@ one accepts 401 from a node with an old `node.pem`, and one waits longer for a j
 
 ## The model
 
-Every `holds` case outside `vast/` that [had not been finished](bugs/sound-disk-discarded.md) was run. None showed a violation. Two need `-bits 30`: `resignation-one-W1-O0-R1` has 669 million states, and `pardon-twice-W0-O1` 555 million.
+Every `holds` case outside `vast/` that [had not been finished](bugs/sound-disk-discarded.md) was run. None showed a violation. `resignation-one-W1-O0-R1` has 669 million states and `pardon-twice-W0-O1` 555 million, and need `-bits 30`. `resignation-twice-W0-O1` has 1,311 million, and took 15 minutes and over 40 GB at `-bits 31`.
 `pardon-one` and `resignation-one` with an old disk and a restart had filled 429 million places by steps 27 and 23, of about 50. They moved to `vast/`, and their runs of up to 22 steps hold, with 131 and 350 million states.
-LASTCASE
+The rest took about an hour and a half on twelve busy cores.
 
 ## The outside scripts
 
@@ -46,9 +46,10 @@ Three needed another set-up, and held with it: the restore's `--merge` and vouch
 
 ## Tests on a crowded machine
 
-A run of all checks at a load of 200 failed in 14 tests of clusters, whose nodes stood still for many seconds. It ran in a session of its own, and the kernel there shares the cores between sessions,
+A run of all checks at a load of 200 failed in 14 tests of clusters, whose nodes stood still for many seconds. It ran under `setsid`, and that kernel shares the cores between such groups,
 whatever the priorities within them. That may be what starved it, and the earlier runs at such loads; it was not proved. `TestGrowAndShrinkUnderLoadWithCrashes`, one of them, then passed 25 times in a row at a load of 30 to 100.
-The same run showed a real flake: a test that weighs the heap counted what earlier tests had left in pools.
+The same run showed a real flake: a test that weighs the heap counted what earlier tests had left in pools. A later run showed another: a story of the agent read the real clock twice, and
+failed when a slot began in between, as the log's times showed. It reads the clock once. That change has had no second reading.
 
 ## What the fixes cost
 
