@@ -172,6 +172,6 @@ func TestARenewedFileIsUsedWithoutARestart(t *testing.T) {
 
 func (tokens) CheckToken(t *inventory.Token) error { return t.Check(0) }
 
-func (tokens) IsFirstAdmin(hash [32]byte) bool {
+func (tokens) IsFirstAdmin(_ context.Context, hash [32]byte) bool {
 	return hash == Hash("lacuna_first") || hash == Hash("lacuna_revoked")
 }

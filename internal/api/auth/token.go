@@ -62,8 +62,8 @@ type Inventory interface {
 	Refresh(context.Context) (*inventory.Snapshot, error)
 	// CheckToken refuses a token that is revoked or has expired.
 	CheckToken(*inventory.Token) error
-	// IsFirstAdmin reports whether a hash is that of the admin token in this node's credentials.
-	IsFirstAdmin(hash [32]byte) bool
+	// IsFirstAdmin reports whether a hash is that of the admin token in some node's credentials.
+	IsFirstAdmin(ctx context.Context, hash [32]byte) bool
 }
 
 // Identify returns who a request is from. Its error is a 401, or a 503 if a token that this node
@@ -80,10 +80,9 @@ func Identify(tokens Inventory, r *http.Request) (Principal, error) {
 		if err != nil {
 			return Principal{}, wire.Unavailablef("this node cannot check the token while it is starting or cut off; ask another node, or try again")
 		}
-		token, known = fresh.Token(hash)
-	}
-	if !known && tokens.IsFirstAdmin(hash) {
-		return Principal{}, wire.Unavailablef("the cluster has not recorded this admin token yet; try again, and see that every node has the new node.pem")
+		if token, known = fresh.Token(hash); !known && tokens.IsFirstAdmin(r.Context(), hash) {
+			return Principal{}, wire.Unavailablef("the cluster has not recorded this admin token yet; try again, and see that every node has the new node.pem")
+		}
 	}
 	if !known {
 		return Principal{}, unauthorized("this archive does not know the token; ask an administrator to run lacuna token create, " +

@@ -151,17 +151,3 @@ func (k *Keeper) found(hellos map[string]hello) error {
 	k.log.Info("founding a cluster", "cluster", first.Cluster.ID, "nodes", len(nodes), "shards", len(first.Cluster.Shards))
 	return k.ledger.Take(first.Encode())
 }
-
-// IsFirstAdmin reports whether a hash is that of the token which this node would add as the leader.
-func (k *Keeper) IsFirstAdmin(hash [32]byte) bool {
-	return k.cfg.FirstAdmin != nil && k.cfg.FirstAdmin().Hash == hash
-}
-
-func (k *Keeper) firstAdmin() *inventory.Token {
-	if k.cfg.FirstAdmin == nil {
-		return nil
-	}
-	admin := k.cfg.FirstAdmin()
-	admin.Created = k.cfg.Now().UnixMilli()
-	return admin
-}

@@ -130,6 +130,7 @@ type Keeper struct {
 	lease     lease
 	links     sync.Map // node → *link
 	refreshes sharedCall[*inventory.Snapshot]
+	admins    sharedCall[[][32]byte]
 
 	leader       atomic.Pointer[leader] // while this node leads
 	lastLeader   atomic.Pointer[string]

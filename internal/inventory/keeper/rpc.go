@@ -13,6 +13,7 @@ import (
 
 // The methods that keepers call on each other. All speak JSON, apart from records.
 const (
+	methodAdmin         = "inventory.admin"
 	methodCompareClocks = "inventory.clocks"
 	methodHello         = "inventory.hello"
 	methodOutliers      = "inventory.outliers"
@@ -24,6 +25,7 @@ const (
 )
 
 func (k *Keeper) serve() {
+	handle(k, methodAdmin, k.tellAdmin)
 	handle(k, methodCompareClocks, k.compareClocks)
 	handle(k, methodHello, k.tellHello)
 	handle(k, methodOutliers, k.tellOutliers)

@@ -275,14 +275,17 @@ func (k *Keeper) refresh() (*inventory.Snapshot, error) {
 	}
 }
 
+func (k *Keeper) healthyPeers() []string {
+	return slices.DeleteFunc(k.Current().Names(), func(name string) bool { return name == k.cfg.Name || !k.peers.Healthy(name) })
+}
+
 // gossip brings changes to nodes that missed them, compares clocks, and keeps the ledger's file short.
 func (k *Keeper) gossip() {
 	for sleep.For(k.ctx, gossipEvery) == nil {
 		k.ledger.Tidy()
 		k.stepClock()
 		k.saveClock()
-		healthy := slices.DeleteFunc(k.Current().Names(), func(name string) bool { return name == k.cfg.Name || !k.peers.Healthy(name) })
-		if len(healthy) > 0 {
+		if healthy := k.healthyPeers(); len(healthy) > 0 {
 			ctx, cancel := context.WithTimeout(k.ctx, gossipEvery)
 			_ = k.SyncWith(ctx, healthy[rand.IntN(len(healthy))]) // the next turn makes up for a failure
 			cancel()
