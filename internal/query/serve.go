@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -153,7 +154,7 @@ func (e *Service) scanWith(
 		return encode(&v), err
 	}
 	in := &scan.Input{
-		Shards: shards, Sole: body.Sole && len(v.failed) == 0, WithinLives: body.WithinLives,
+		Latest: e.Inventory.Current, Shards: shards, Sole: body.Sole && len(v.failed) == 0, WithinLives: body.WithinLives,
 		Asker: r.Asker, Weight: r.Weight, Memory: e.Account.Open(ctx, r.Asker),
 		Prefix: encode(&v), MaxBytes: peer.MaxPayload - 1<<20,
 	}
@@ -181,7 +182,31 @@ func (e *Service) scanWith(
 	if from == e.Transport.Name() && wire.HasCode(err, wire.CodeTooLarge) {
 		return nil, overloaded() // here the scan counts on top of the answer, and on another replica it may fit
 	}
+	if err == nil && in.HasTrusted() {
+		if err := e.confirmTrusted(ctx, from, r, in); err != nil {
+			return nil, err
+		}
+	}
 	return reply, e.explain(err, body.Question.Span)
+}
+
+var errDoubtedMeanwhile = wire.Unavailablef("pauses that the question has read were declared unaware meanwhile; try again")
+
+// confirmTrusted checks that no time which a scan has trusted was declared unaware before its facts were saved. Such a
+// declaration is spread first, so a second barrier meets it.
+func (e *Service) confirmTrusted(ctx context.Context, from string, r *request, in *scan.Input) error {
+	again := *r
+	again.Final, again.Shards = false, slices.Sorted(maps.Keys(in.Shards))
+	_, v, err := admit(ctx, e, from, &again)
+	switch {
+	case err != nil:
+		return err
+	case len(v.failed) > 0:
+		return errors.New(v.cause)
+	case in.DoubtedIn(e.Inventory.Current()):
+		return errDoubtedMeanwhile
+	}
+	return nil
 }
 
 // explain turns the errors of a scan that concern the user into refusals, and logs the node's own failures.

@@ -22,7 +22,7 @@ const (
 
 // pausesFrom returns the time from which facts decide which pauses of a source are in doubt from another time on.
 func pausesFrom(s *inventory.Source, from int64) int64 {
-	if s.Doubted() == nil {
+	if !s.HoldShortened() {
 		return from
 	}
 	return max(from-model.Ceil(s.FormerHold, s.Period), 0)
@@ -44,14 +44,19 @@ func (s *scan) doubtPauses(ctx context.Context, w *worker) (bytes int64, _ error
 		level := &w.levels.Sources[i]
 		var window model.Span
 		around := level.Around(s.Span).Intersect(w.sources[i].life())
-		if parts := common(w.sources[i].Doubted(), []model.Span{around}); len(parts) > 0 {
+		doubted := s.doubtedByNow(&w.sources[i].Source)
+		if parts := common(doubted, []model.Span{around}); len(parts) > 0 {
 			window = model.Span{From: parts[0].From, To: parts[len(parts)-1].To}
 		}
-		spans, err := w.doubtedPauses(ctx, i, window, grow)
+		spans, err := w.doubtedPauses(ctx, i, doubted, window, grow)
 		if err != nil {
 			return bytes, err
 		}
-		gaps := w.looseGaps(i, around)
+		w.holes = w.sources[i].timeline.Holes(w.holes[:0], w.sources[i].life(), around)
+		if err := s.noteTrusted(w.sources[i].ID, around, doubted, w.holes); err != nil {
+			return bytes, err
+		}
+		gaps := looseGaps(w.holes, w.sources[i].Period)
 		if err := grow(len(gaps)); err != nil {
 			return bytes, err
 		}
@@ -62,21 +67,21 @@ func (s *scan) doubtPauses(ctx context.Context, w *worker) (bytes int64, _ error
 	return bytes, nil
 }
 
-// looseGaps returns the gaps of source i that touch a window, and have fewer readings than slots. Under a shortened hold
+// looseGaps returns those of some holes that are gaps with fewer readings than slots. Under a shortened hold
 // they are in doubt whoever left them, since any of their readings may yet come without a hold.
-func (w *worker) looseGaps(i int, window model.Span) (gaps []model.Span) {
-	s := &w.sources[i]
-	w.holes = s.timeline.Holes(w.holes[:0], s.life(), window)
-	for _, h := range w.holes {
-		if !h.IsTail() && !h.Full(s.Period) {
+func looseGaps(holes []model.Hole, period int64) (gaps []model.Span) {
+	for _, h := range holes {
+		if !h.IsTail() && !h.Full(period) {
 			gaps = append(gaps, h.Span())
 		}
 	}
 	return gaps
 }
 
-// doubtedPauses returns the spans in doubt that touch a window of whole slots of open source i.
-func (f *snapshot) doubtedPauses(ctx context.Context, i int, window model.Span, grow func(spans int) error) ([]model.Span, error) {
+// doubtedPauses returns the pauses in some doubted spans that touch a window of whole slots of open source i.
+func (f *snapshot) doubtedPauses(
+	ctx context.Context, i int, doubted []model.Span, window model.Span, grow func(spans int) error,
+) ([]model.Span, error) {
 	if window.Empty() {
 		return nil, nil
 	}
@@ -101,7 +106,7 @@ func (f *snapshot) doubtedPauses(ctx context.Context, i int, window model.Span, 
 	}
 	d.Add(nil, holes, seen.To)
 	d.End(seen.To)
-	return slices.DeleteFunc(common(d.Spans, s.Doubted()), func(span model.Span) bool { return span.Intersect(window).Empty() }), nil
+	return slices.DeleteFunc(common(d.Spans, doubted), func(span model.Span) bool { return span.Intersect(window).Empty() }), nil
 }
 
 // common returns the time that lies in both of two lists, which are in order and apart.

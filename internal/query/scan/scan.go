@@ -30,6 +30,8 @@ var ErrTooLarge = errors.New("the part is too large")
 // Input is what a replica is to scan.
 type Input struct {
 	Inventory *inventory.Snapshot
+	// Latest, if set, returns the node's newest inventory.
+	Latest func() *inventory.Snapshot
 	// Shards has the shards that the replica is to answer for.
 	Shards map[int]Shard
 	// Selected is all that matches on those shards. Sole tells that nothing matches elsewhere.
@@ -46,6 +48,8 @@ type Input struct {
 	// Prefix begins the result, which may have at most MaxBytes.
 	Prefix   []byte
 	MaxBytes int64
+
+	trusted trusted
 }
 
 // Scanner scans for one node. It is safe for concurrent use.
