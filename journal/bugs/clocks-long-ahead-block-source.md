@@ -12,3 +12,5 @@ get 422 until `lacuna machines reset`.
 
 Every disk, clock and message is the same in both. Refusing the first reading stops every cluster that was off for a day, and a longer wait only moves the limit. Dropping it for the
 second loses a saved reading in history 2. Keeping both counts a day twice. So the choice is an operator's, and the reset keeps the past. Nothing was built.
+
+**Declarations stop too.** Once the clocks are right, nothing can begin for as long as they were ahead, or until `lacuna clock confirm`. In history 2, answers may have called that time complete.

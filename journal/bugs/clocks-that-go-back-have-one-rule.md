@@ -25,7 +25,4 @@ Two tests had pinned the exceptions. They became `TestAStepBackRepeatsTimeWhatev
 for as long as the step was. Clocks that were believed to be far ahead, as after over 15 s at a boot, need `lacuna clock confirm` once they are set right. A stop writes one more small file, and waits 3 s at most for it.
 Reports and the `clock` file have one more optional field; the file gets it once the second set of features is on.
 
-## Open: `crash-and-slow-boot-reopen-the-past`
-
-If all nodes crash, their records are up to a minute old. Clocks that are then behind by a little more than the outage lasted repeat that much unnoticed. The disks and clocks are then just those of an
-earlier crash with right clocks, so only two remedies exist, and neither was built: declarations wait for up to a minute after every quick restart from a crash of all, or each node syncs its record every second for good.
+A crash of all nodes was still a hole: see [the entry on that](crash-and-slow-boot-reopen-the-past.md).

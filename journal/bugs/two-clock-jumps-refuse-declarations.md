@@ -1,6 +1,4 @@
-# Two clock jumps refuse declarations for a moment
-
-Open. Nothing is lost, and no answer is wrong.
+# Two clock jumps refused declarations for a moment
 
 **Found by** the seeded test of whole nodes with only the `clock` fault, at about 2d39398, in seeds 22, 24 and 27.
 
@@ -12,10 +10,13 @@ a peer whose clock is wrong too, no clock in sight backs the steady time, and `K
 heard. In seed 22, the log has n1 in and out of the jump within one millisecond. This was read from the code and the logs,
 and the script was built on it.
 
-**Test.** `requests/two-clock-jumps-refuse-declarations.py` widens the moment by pausing the right node for 0.6 s. In one
-run each, f8b9c46, d48dd04 and d7d7dc1 refused 4 of 5 declarations. Without the jumps, none was refused. A first script,
-with a stream of declarations and no pause, did not hit the moment.
+With the right node paused for 0.6 s, f8b9c46 refused 4 of 5 declarations.
 
-**No fix was tried**, for lack of time. Keeping the old reports is unsafe: after all nodes were suspended, they would
-back a time that is past. The likely remedy is for a leader in doubt to ask its healthy peers afresh before it refuses,
-as `ConfirmClock` does. The checker is right, and is unchanged.
+**Fix.** Before a declaration or a reset is refused for doubt, the node asks all members afresh, in `lastingDoubt`. It waits for one that is silent only in the first 2 s of the doubt.
+
+**Tried.** Asking only the healthy members, as `ConfirmClock` does, still refused 4 of 5: a paused node is suspected 130 ms into a call.
+Keeping the old reports is unsafe: after all nodes were suspended, they would back a time that is past.
+
+**Cost.** While the time is in doubt, a declaration costs one more exchange with each member, and its refusal can take 2 s.
+
+**Test.** `TestALeaderInDoubtAsksTheOtherClocks` fails without it. The script held in 4 runs of 4.

@@ -4,94 +4,23 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"io/fs"
 	"net/http"
-	"path/filepath"
 	"sync"
 	"time"
 
-	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/inventory/steady"
 	"github.com/lacuna-archive/lacuna/internal/peer"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
-const (
-	clockFormat = 1
-	// saveClockEvery is well within steady.Tolerance, so that a quick restart of all nodes is no jump.
-	saveClockEvery = time.Minute
-	// lastRecordWait is how long a stop waits for a disk that may hang.
-	lastRecordWait = 3 * time.Second
-)
-
-// clock is the node's steady time, and its file.
+// clock is the node's steady time.
 type clock struct {
-	began time.Time
-	saved steady.State // only the gossip loop touches it, and a stop after that
+	began  time.Time
+	record clockRecord
 
 	mu sync.Mutex
 	*steady.Clock
-}
-
-// clockFile is the content of the file, sealed like the identity.
-type clockFile struct {
-	Format int `json:"format"`
-	steady.State
-}
-
-func (k *Keeper) clockPath() string { return filepath.Join(k.cfg.Dir, "clock") }
-
-// loadClock treats a damaged file as an absent one, since peers know the time too.
-func (k *Keeper) loadClock() error {
-	var file clockFile
-	err := readSealed(k.cfg.FS, k.clockPath(), &file)
-	switch {
-	case errors.Is(err, errDamaged), errors.Is(err, fs.ErrNotExist):
-		file = clockFile{}
-	case err != nil:
-		return err
-	case file.Format != clockFormat:
-		return fmt.Errorf("%s: %w", k.clockPath(), inventory.ErrNewerFormat)
-	}
-	k.clock.began, k.clock.Clock = time.Now(), steady.New(file.State)
-	return nil
-}
-
-// saveClock records the time if it has moved far enough, or what was reached has changed.
-func (k *Keeper) saveClock() {
-	s, last := k.clockReport().State, k.clock.saved
-	moved := max(s.Time-last.Time, last.Time-s.Time, s.Lag-last.Lag, last.Lag-s.Lag)
-	if moved >= steady.Of(saveClockEvery) || s.Confirmations != last.Confirmations || s.Reached > max(last.Reached, last.Time) {
-		k.recordClock(s)
-	}
-}
-
-// saveClockAtStop lets the next start see clocks that are behind by however little.
-func (k *Keeper) saveClockAtStop() {
-	done := make(chan struct{})
-	go func() {
-		defer close(done)
-		k.recordClock(k.clockReport().State)
-	}()
-	select {
-	case <-done:
-	case <-time.After(lastRecordWait):
-	}
-}
-
-// recordClock may fail with little harm, since the peers keep records too.
-func (k *Keeper) recordClock(s steady.State) {
-	if s.Basis == steady.Unknown {
-		return
-	}
-	if k.clock.saved = s; k.Current().Features < inventory.CheckedFeatures {
-		s.Reached, s.MadeUp, s.Confirmations = 0, 0, 0 // an earlier program may yet have to read the file
-	}
-	if err := writeSealed(k.cfg.FS, k.clockPath(), clockFile{clockFormat, s}); err != nil {
-		k.log.Warn("cannot record the time", "error", err)
-	}
 }
 
 func (k *Keeper) uptime() steady.Micros { return steady.Of(time.Since(k.clock.began)) }
@@ -170,6 +99,27 @@ func (k *Keeper) doubt() error {
 	return k.disagreement()
 }
 
+// newDoubt is how long a doubt that has just arisen waits for members that are slow to answer.
+const newDoubt = 2 * time.Second
+
+// lastingDoubt is doubt once the members have been heard afresh. A node forgets their clocks when its own
+// jumps, and one that is right may be the last to be heard again.
+func (k *Keeper) lastingDoubt(ctx context.Context) error {
+	if k.doubt() == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, newDoubt)
+	defer cancel()
+	k.clock.mu.Lock()
+	patience := k.clock.BackedAt() + steady.Of(newDoubt)
+	k.clock.mu.Unlock()
+	c := k.Current().Cluster
+	k.canvass(ctx, c, anyReply, func(replies map[string]probeReply) bool {
+		return k.doubt() == nil || len(replies) == len(c.Nodes) || k.allHealthyIn(c, replies) && k.uptime() >= patience
+	})
+	return k.doubt()
+}
+
 // disagreement returns how most clocks differ from the steady time, or nil.
 func (k *Keeper) disagreement() error {
 	k.clock.mu.Lock()
@@ -189,17 +139,32 @@ func (k *Keeper) disagreement() error {
 
 // ClockTrouble returns what an operator should know about the time, or nil.
 func (k *Keeper) ClockTrouble() error {
-	return cmp.Or(k.disagreement(), k.futureHorizon(), k.repeating())
+	repeating := k.repeating()
+	if _, brief := errors.AsType[briefRepeat](repeating); brief {
+		repeating = nil
+	}
+	return cmp.Or(k.disagreement(), k.futureHorizon(), repeating)
 }
+
+// longestBriefRepeat covers the wait after a crash, and the noise of comparing clocks.
+const longestBriefRepeat = recordAhead + time.Second
+
+// briefRepeat is a repeated time that ends so soon that declarations wait for that, and are not refused.
+type briefRepeat struct{ wait time.Duration }
+
+func (r briefRepeat) Error() string { return "nothing can begin for " + r.wait.String() }
 
 // repeating returns why no source may begin, while the clocks go through a time that answers may have called
 // complete. Nobody can tell whether they were wrong before or are now, so a later start might hide a running machine.
 func (k *Keeper) repeating() error {
 	k.clock.mu.Lock()
 	defer k.clock.mu.Unlock()
-	if wait := k.clock.Repeating(k.uptime()); wait > 0 {
+	switch wait := k.clock.Repeating(k.uptime()); {
+	case wait > steady.Of(longestBriefRepeat):
 		return wire.Unavailablef("most nodes' clocks have been set back, so no machine, stream or term can begin for %v; %s",
 			wire.Duration(model.Ceil(wait.Millis(), 1000)), confirmRemedy)
+	case wait > 0:
+		return briefRepeat{time.Duration(wait) * time.Microsecond}
 	}
 	return nil
 }

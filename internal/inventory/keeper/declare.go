@@ -7,6 +7,7 @@ import (
 	"reflect"
 	"slices"
 
+	"github.com/lacuna-archive/lacuna/internal/base/sleep"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/memory"
 	"github.com/lacuna-archive/lacuna/wire"
@@ -74,6 +75,10 @@ func (k *Keeper) vet(ctx context.Context, d *wire.Declaration) (*inventory.Snaps
 	if err != nil {
 		return nil, nil, err
 	}
+	var doubt error
+	if needsTime(d) {
+		doubt = k.lastingDoubt(ctx)
+	}
 	draft := s.Draft(k.now())
 	by := authorityOf(ctx)
 	if err = by.mayDeclare(s, draft, d); err != nil {
@@ -87,7 +92,7 @@ func (k *Keeper) vet(ctx context.Context, d *wire.Declaration) (*inventory.Snaps
 		err = cmp.Or(draft.CheckStarts(latest), s.CheckSince(d, latest), draft.CheckEnds())
 	}
 	// Which starts are past, and which are next, cannot be told while the time is in doubt.
-	if doubt := k.doubt(); doubt != nil && (err != nil || !draft.Empty()) && needsTime(d) {
+	if doubt != nil && (err != nil || !draft.Empty()) {
 		return nil, nil, doubt
 	}
 	return s, draft, err
@@ -186,6 +191,10 @@ func (l *leader) declareQueued() {
 			batch, size, effort = append(batch, q), size+len(q.Machines), effort+q.effort
 		}
 		s, err := l.commitBatch(slices.Clone(batch))
+		if repeat, brief := errors.AsType[briefRepeat](err); brief {
+			_ = sleep.For(l.lasting, repeat.wait) // if the reign ends, the callers learn that by themselves
+			continue
+		}
 		var out outcome
 		if err == nil {
 			out, err = outcomeOf(s), unconfirmed(l.spread(s))
@@ -232,8 +241,10 @@ func (l *leader) commitBatch(batch []*queued) (*inventory.Snapshot, error) {
 			return nil, err
 		}
 	}
-	if err := l.doubt(); err != nil && slices.ContainsFunc(batch, func(q *queued) bool { return needsTime(q.Declaration) }) {
-		return nil, err
+	if slices.ContainsFunc(batch, func(q *queued) bool { return needsTime(q.Declaration) }) {
+		if err := l.lastingDoubt(l.lasting); err != nil {
+			return nil, err
+		}
 	}
 	began := l.now()
 	now := began

@@ -73,7 +73,7 @@ func (l *leader) judgeReset(s *inventory.Snapshot, r request) (*inventory.Change
 	name, now := *r.FreeMachine, l.now()
 	var failure error
 	change, refusal := l.judge(s, r, fmt.Sprintf("the reset of %.255q", name), func(s *inventory.Snapshot) (*inventory.Change, error) {
-		if failure = l.doubt(); failure != nil {
+		if failure = l.lastingDoubt(l.lasting); failure != nil {
 			return nil, failure
 		}
 		ctx, cancel := context.WithTimeout(l.lasting, endsTimeout)

@@ -30,6 +30,7 @@ func (k *Keeper) run() {
 		return
 	}
 	k.tasks.Go(k.gossip)
+	go k.keepClockRecord()
 	k.tasks.Go(func() { k.failUnlessStopped(k.watchForStrangers()) })
 	k.tasks.Go(func() { k.failUnlessStopped(k.watchForClaims()) })
 	k.waitFor("it is catching up with the inventory")

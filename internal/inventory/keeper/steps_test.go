@@ -1,11 +1,14 @@
 package keeper
 
 import (
+	"fmt"
 	"os"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/lacuna-archive/lacuna/internal/base/vfs"
+	"github.com/lacuna-archive/lacuna/internal/inventory/steady"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -93,6 +96,115 @@ func TestAStopRecordsHowFarTheTimeHadCome(t *testing.T) {
 	for _, name := range names {
 		if err := c.node(name).repeating(); err != nil {
 			t.Errorf("after a confirmation and a restart, %s says: %v", name, err)
+		}
+	}
+}
+
+// crashAll restarts all nodes on the records of the time that they had while they ran.
+func (c *cluster) crashAll(meanwhile func()) {
+	names, records := c.running(), map[string][]byte{}
+	for _, name := range names {
+		path := c.node(name).clockPath()
+		c.await("the time is recorded", func() bool {
+			var err error
+			records[path], err = os.ReadFile(path)
+			return err == nil
+		})
+	}
+	for _, name := range names {
+		c.kill(name)
+	}
+	for path, record := range records {
+		if err := os.WriteFile(path, record, 0o600); err != nil {
+			c.t.Fatal(err)
+		}
+	}
+	meanwhile()
+	for _, name := range names {
+		c.start(name)
+	}
+	for _, name := range names {
+		c.await("the time is settled", func() bool { return c.node(name).doubt() == nil })
+	}
+}
+
+// awaitRecords returns once each node's record covers a time.
+func (c *cluster) awaitRecords(shown int64) {
+	for _, name := range c.running() {
+		c.await("the record is renewed", func() bool {
+			var file clockFile
+			return readSealed(vfs.OS, c.node(name).clockPath(), &file) == nil && file.Reached.Millis() >= shown
+		})
+	}
+}
+
+func TestACrashOfAllNodesReopensNoPast(t *testing.T) {
+	t.Parallel()
+	c, ahead := withClocks(t)
+	setClocks := func(to time.Duration) {
+		for i := range ahead {
+			ahead[i].Store(int64(to))
+		}
+	}
+	c.declare("n1", "old")
+	c.awaitRecords(0)
+	setClocks(25 * time.Second) // stands for running that long
+	c.await("the time follows", func() bool { return c.node("n1").now() > time.Now().UnixMilli()+20_000 })
+	shown := c.node("n1").now() + 2000 // time goes on after a record
+	c.awaitRecords(shown)
+	c.crashAll(func() { setClocks(0) })
+	c.awaitReady(c.running()...)
+	n := c.node(c.leader())
+	_, err := n.Declare(t.Context(), declaration("new"))
+	if m := n.Current().Machine("new"); m != nil && n.now() < shown || m == nil && !wire.HasCode(err, wire.CodeUnavailable) {
+		t.Errorf("got %v, and the machine %+v, after %d was shown", err, m, shown)
+	}
+}
+
+func TestARecordIsAheadOfItsTime(t *testing.T) {
+	t.Parallel()
+	c, _ := withClocks(t)
+	c.awaitRecords(time.Now().UnixMilli())
+	var file clockFile
+	if err := readSealed(vfs.OS, c.node("n1").clockPath(), &file); err != nil || file.Reached-file.Time <= steady.Of(saveClockEvery+checkRecordEvery) {
+		t.Errorf("%+v does not last until the next record: %v", file, err)
+	}
+}
+
+func TestADeclarationWaitsOutABriefRepeat(t *testing.T) {
+	t.Parallel()
+	c, ahead := withClocks(t)
+	c.declare("n1", "old")
+	n := c.node(c.leader())
+	shown := n.now()
+	for i := range ahead {
+		ahead[i].Store(int64(-recordAhead))
+	}
+	c.await("the time follows", func() bool { return n.now() < time.Now().UnixMilli()-2000 })
+	if err := n.ClockTrouble(); err != nil {
+		t.Error(err)
+	}
+	if c.declare(n.cfg.Name, "new"); n.now() < shown {
+		t.Errorf("a machine began %d ms before a time that was shown", shown-n.now())
+	}
+}
+
+func TestALeaderInDoubtAsksTheOtherClocks(t *testing.T) {
+	t.Parallel()
+	c, ahead := withClocks(t)
+	c.declare("n1", "old")
+	n := c.node(c.leader())
+	wrong := c.others(n.cfg.Name)[0]
+	for i := range 5 {
+		for _, name := range []string{wrong, n.cfg.Name} {
+			ahead[name[1]-'1'].Add(int64(20 * time.Hour))
+		}
+		// The leader forgets its peers' clocks, and hears the wrong one first.
+		if _, err := n.sync(t.Context(), wrong); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := n.request(t.Context(), request{Declare: new(declaration(fmt.Sprint("m", i)))}); err != nil {
+			t.Fatal(err)
 		}
 	}
 }

@@ -284,7 +284,6 @@ func (k *Keeper) gossip() {
 	for sleep.For(k.ctx, gossipEvery) == nil {
 		k.ledger.Tidy()
 		k.stepClock()
-		k.saveClock()
 		if healthy := k.healthyPeers(); len(healthy) > 0 {
 			ctx, cancel := context.WithTimeout(k.ctx, gossipEvery)
 			_ = k.SyncWith(ctx, healthy[rand.IntN(len(healthy))]) // the next turn makes up for a failure

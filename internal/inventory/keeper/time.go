@@ -15,3 +15,6 @@ func (k *Keeper) Now() time.Time {
 	}
 	return time.UnixMilli(k.now())
 }
+
+// Later returns the later of Now and the cluster's time. They differ only while that is in doubt.
+func (k *Keeper) Later() time.Time { return time.UnixMilli(max(k.Now().UnixMilli(), k.now())) }

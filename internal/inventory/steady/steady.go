@@ -131,6 +131,9 @@ func (c *Clock) Jump() Micros { return c.jump }
 // has not jumped: had the nodes been suspended, or been slow together, all would have.
 func (c *Clock) Sure() bool { return c.backed }
 
+// BackedAt returns the uptime at which the time was last Sure, or 0.
+func (c *Clock) BackedAt() Micros { return c.backedAt }
+
 // Repeating returns for how much longer the steady time goes through a stretch that it has passed before.
 func (c *Clock) Repeating(uptime Micros) Micros { return max(0, c.state.Reached-c.state.Time-uptime) }
 

@@ -61,6 +61,9 @@ type Engine struct {
 	StretchPoints int
 	// Now tells the present.
 	Now func() time.Time
+	// Later, if set, replaces Now for [LeaveOut]. Where the present is in doubt between two times, it tells the later,
+	// so that a range loses no step that may be long past.
+	Later func() time.Time
 }
 
 // Settling says what becomes of instants whose readings are not all due yet.
@@ -159,7 +162,11 @@ type evaluation struct {
 }
 
 func (g *Engine) begin(ctx context.Context, r Request) *evaluation {
-	return &evaluation{Engine: g, Request: r, ctx: ctx, now: g.Now().UnixMilli(), shared: map[sharedKey]vector{}}
+	now := g.Now
+	if r.Settling == LeaveOut && g.Later != nil {
+		now = g.Later
+	}
+	return &evaluation{Engine: g, Request: r, ctx: ctx, now: now().UnixMilli(), shared: map[sharedKey]vector{}}
 }
 
 // Evaluate answers a request whose expression is a scalar or an instant vector. Errors are of type

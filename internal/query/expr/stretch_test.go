@@ -47,7 +47,7 @@ func TestStretchesChangeNoResultAndKeepOnlyItsMemory(t *testing.T) {
 			account := memory.NewAccount(64 << 20)
 			ctx, held := account.Begin(t.Context(), "", nil)
 			e, _ := Parse(t.Context(), text)
-			engine := Engine{waves{emptyArchive{t}, &longest[i]}, emptyArchive{t}, points, time.Now}
+			engine := Engine{Archive: waves{emptyArchive{t}, &longest[i]}, Inventory: emptyArchive{t}, StretchPoints: points, Now: time.Now}
 			result, err := engine.Evaluate(ctx, Request{Expr: e, At: Range(1e6, 1e6+100_000, 1000)})
 			if err != nil || len(result.Series) != 3 {
 				t.Fatal(result, err)
