@@ -16,3 +16,6 @@ still unseen until it sends. The other half of K13, a clone beside an original t
 same to the archive and to the agent: (a) the machine crashes, its disk is restored from an image, and it boots; (b) it loses its
 link, and a clone boots from that image. In both, the old epoch falls silent and a new boot with an old spool begins another. Only
 a person, or the original's return, tells them apart; a tail for both would make every reinstallation wait for an operator.
+
+**Tried, and failed.** An agent with a copied spool declared its spare name whenever its name had earlier readings, and kept it. `k13-clone-passes-for-cut-off-original` passed, with 8 to 16. But with the original killed,
+as before a restore from an image, the archive listed a machine that does not exist, and a true complete 8 became 8 to 16. Nothing ends that tail, and any time limit would bring the wrong total back for a longer outage. I took it out.

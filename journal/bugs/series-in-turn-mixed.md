@@ -20,3 +20,6 @@ long stretches, so as to let a wind's direction or the busiest process pass. The
 `--ignore-column`: a flag costs less than an archive that cannot be mended. Series without a cycle that are told apart by a plain figure, or in a column headed
 `state`, still pass for one; the file then says the same as one of a single series: `time,gpu,busy` with `gpu` 0 and then 1 may be two devices, or one machine that got a GPU. To stop there would
 refuse every table with a second column of numbers. The script `import/series-named-by-figures` is expected to fail.
+
+I later tried the stop: figures under a heading such as `gpu`, `cpu` or `id`, and texts under one such as `state`, all counted as names. The script passed. But files of one series were refused, such as one with vmstat's idle time under `id`,
+or with a job's status, and three cases of the test above failed. Series that are numbered under any other heading would still have passed for one. I took it out.

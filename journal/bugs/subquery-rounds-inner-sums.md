@@ -30,3 +30,7 @@ over sums is worked out twice for each point, and a subquery's window is read on
 
 **What is left.** A total under 2^23 that comes to a multiple of 1/1024 counts as exact, or else 5 − 5 would have bounds that differ. It may yet have lost
 about 1e-9, as 1,000 + 1e-14 has. The figure cannot tell, and only the readings could.
+
+**Tried, and dropped.** Counting no total as exact. `round-total-passes-for-exact` passed, with ±7·10⁻⁹. But every difference of equal whole totals then had the faults that
+[only large ones have today](last-reading-widens-filtered-difference.md). For D = (2 + 3) − (1 + 4), the lower bound of `D >= 0` fell from 0 to −3.6·10⁻¹¹ with the last reading, `sgn(D)` was −1 to 1, and `floor(D)` −1 to 0.
+`TestOrdinaryDifferencesOfSumsKeepTheirValues` and `TestALossThatReachesZeroIsNotRoundedInwards` failed. Bounds that move outwards for counts of jobs are worse than a miss of 10⁻⁹, so I took it out.
