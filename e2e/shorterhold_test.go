@@ -276,3 +276,28 @@ func TestDeclaringHolesUnawareChangesNoAnswer(t *testing.T) {
 		t.Errorf("got %+v, after %+v", after, before)
 	}
 }
+
+// Whichever of two rivals gets a hole, the one without a hold doubts nothing that an answer has rested on.
+func TestMissingNeverGrowsWhenFactsWithAndWithoutAHoldRace(t *testing.T) {
+	t.Parallel()
+	archive := nodetest.Start(t, 3).Client()
+	var all []cutHold
+	for i := range 60 {
+		all = append(all, newCutHold(t, archive, fmt.Sprint("m", i), client.Minute))
+	}
+	for i, c := range all {
+		plain := make(chan error)
+		go func() {
+			run := client.Run{Machine: c.name, Metric: "jobs", Epoch: c.seam, Seq: 1, Time: c.seam, Step: 5 * client.Minute, Values: []float64{7, 7}}
+			_, err := archive.Write(t.Context(), &client.Write{Runs: []client.Run{run}})
+			plain <- err
+		}()
+		time.Sleep(time.Duration(i%10) * 100 * time.Microsecond)
+		_ = c.write(0, 1, client.Minute, 0, 5) // either may be refused
+		before := c.ask(0, 5, 5)
+		must(t, <-plain)
+		if after := c.ask(0, 5, 5); after.Missing > before.Missing || after.Complete && after.Series[0].Observed[0] != 8.0/5 {
+			t.Fatalf("%s: got %+v, and then %+v", c.name, before, after)
+		}
+	}
+}

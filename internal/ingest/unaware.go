@@ -4,9 +4,9 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"maps"
 	"math"
 	"slices"
-	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -72,39 +72,82 @@ func (s *Service) declareUnaware(ctx context.Context, b *resolvedWrite) (declare
 }
 
 func (s *Service) unawareEntries(ctx context.Context, b *resolvedWrite) (entries []wire.Machine, _ error) {
-	byShard := map[int][]*unawareSource{}
-	for _, source := range b.unaware {
-		byShard[source.Machine.Shard] = append(byShard[source.Machine.Shard], source)
+	sources := slices.Collect(maps.Values(b.unaware))
+	questions := make([]holesOf, len(sources))
+	for i, source := range sources {
+		questions[i] = holesOf{Source: source.ID, Life: model.Span{From: source.Start, To: source.End}, Facts: codec.AppendFacts(nil, source.facts)}
 	}
-	var mu sync.Mutex
+	holes, err := s.holesOfAll(ctx, b.snapshot, questions)
+	if err != nil {
+		return nil, err
+	}
 	byName := map[string]map[string][]wire.Span{} // a declaration takes one entry for all of a machine's streams and terms
+	for i, source := range sources {
+		name, metric := source.Machine.Name, b.snapshot.MetricName(source.Metric)
+		for _, span := range source.NewlyUnaware(holes[i], source.claimable, b.snapshot.Horizon) {
+			if byName[name] == nil {
+				byName[name] = map[string][]wire.Span{}
+				entries = append(entries, wire.Machine{Name: name, Unaware: byName[name]})
+			}
+			byName[name][metric] = append(byName[name][metric], wire.Span(span))
+		}
+	}
+	return entries, nil
+}
+
+// CutToHoles returns each of some entries with those parts of its unaware spans that no acknowledged fact has filled.
+func (s *Service) CutToHoles(ctx context.Context, snapshot *inventory.Snapshot, entries []wire.Machine) ([]wire.Machine, error) {
+	cut := make([]wire.Machine, len(entries))
+	var questions []holesOf
+	var owners []*wire.Machine
+	for i := range entries {
+		cut[i] = wire.Machine{Name: entries[i].Name, Unaware: map[string][]wire.Span{}}
+		for source, spans := range snapshot.UnawareBySource(&entries[i]) {
+			life := model.Span{From: source.Start, To: source.End}
+			questions, owners = append(questions, holesOf{Source: source.ID, Life: life, Spans: spans}), append(owners, &cut[i])
+		}
+	}
+	holes, err := s.holesOfAll(ctx, snapshot, questions)
+	if err != nil {
+		return nil, err
+	}
+	for i, q := range questions {
+		metric := snapshot.MetricName(q.Source.Metric())
+		for _, hole := range holes[i] {
+			for _, span := range q.Spans {
+				if part := span.Intersect(hole.Span()); !part.Empty() {
+					owners[i].Unaware[metric] = append(owners[i].Unaware[metric], wire.Span(part))
+				}
+			}
+		}
+	}
+	return cut, nil
+}
+
+// holesOfAll asks the shards of some sources, and returns the holes for each question.
+func (s *Service) holesOfAll(ctx context.Context, snapshot *inventory.Snapshot, questions []holesOf) ([][]model.Hole, error) {
+	byShard := map[int][]int{}
+	for i, q := range questions {
+		shard := snapshot.MachineByID(q.Source.Machine()).Shard
+		byShard[shard] = append(byShard[shard], i)
+	}
+	all := make([][]model.Hole, len(questions))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(shardsAtOnce)
-	for shard, sources := range byShard {
+	for shard, indexes := range byShard {
 		group.Go(func() error {
 			request := &holesRequest{Shard: shard}
-			for _, source := range sources {
-				life := model.Span{From: source.Start, To: source.End}
-				request.Sources = append(request.Sources, holesOf{source.ID, life, codec.AppendFacts(nil, source.facts)})
+			for _, i := range indexes {
+				request.Sources = append(request.Sources, questions[i])
 			}
-			holes, err := s.holes(ctx, b.snapshot, request)
-			mu.Lock()
-			defer mu.Unlock()
+			holes, err := s.holes(ctx, snapshot, request)
 			for i := range holes {
-				name, metric := sources[i].Machine.Name, b.snapshot.MetricName(sources[i].Metric)
-				for _, span := range sources[i].NewlyUnaware(holes[i], sources[i].claimable, b.snapshot.Horizon) {
-					if byName[name] == nil {
-						byName[name] = map[string][]wire.Span{}
-						entries = append(entries, wire.Machine{Name: name, Unaware: byName[name]})
-					}
-					byName[name][metric] = append(byName[name][metric], wire.Span(span))
-				}
+				all[indexes[i]] = holes[i]
 			}
 			return err
 		})
 	}
-	err := group.Wait()
-	return entries, err
+	return all, group.Wait()
 }
 
 type holesRequest struct {
@@ -112,11 +155,12 @@ type holesRequest struct {
 	Sources []holesOf
 }
 
-// holesOf asks for the holes of a source that some facts would change.
+// holesOf asks for the holes of a source that some facts would change, or else for those that touch some spans.
 type holesOf struct {
 	Source model.SourceID
 	Life   model.Span
-	Facts  []byte // as [codec.AppendFacts] writes them
+	Facts  []byte       // as [codec.AppendFacts] writes them
+	Spans  []model.Span `json:",omitempty"`
 }
 
 // askHoles returns, for each source, the holes that no acknowledged fact has filled.
@@ -167,6 +211,9 @@ func (h *holesOf) find(view *replica.View) (holes []model.Hole, _ error) {
 // touched returns the slots of those facts that may be saved as news. A repeat or a conflict stays one, unless the
 // conflict is with an end, which may yet be removed.
 func (h *holesOf) touched(view *replica.View) (slots []model.Span, _ error) {
+	if h.Spans != nil {
+		return h.Spans, nil
+	}
 	facts, err := new(codec.FactBuffer).Decode(h.Facts)
 	if err != nil {
 		return nil, err

@@ -1,6 +1,7 @@
 package inventory
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/lacuna-archive/lacuna/model"
@@ -103,6 +104,43 @@ func (s *Stream) NewlyUnaware(holes []model.Hole, claimable model.Span, horizon 
 		spans = append(spans, span)
 	}
 	return model.Union(spans, wire.MaxRetracted)
+}
+
+// UnawareBySource yields each source in whose life an entry has unaware spans, with those parts of them.
+func (s *Snapshot) UnawareBySource(entry *wire.Machine) iter.Seq2[Source, []model.Span] {
+	return func(yield func(Source, []model.Span) bool) {
+		for metric, spans := range entry.Unaware {
+			id, _ := s.MetricID(metric)
+			for _, term := range s.Terms(entry.Name) {
+				source, ok := term.Source(id)
+				var parts []model.Span
+				for i := 0; ok && i < len(spans); i++ {
+					if part := model.Span(spans[i]).Intersect(model.Span{From: source.Start, To: source.End}); !part.Empty() {
+						parts = append(parts, part)
+					}
+				}
+				if len(parts) > 0 && !yield(source, parts) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// firstUndoubted returns the earliest time in some spans that is not unaware, or [model.Forever].
+func (s *Stream) firstUndoubted(spans []model.Span) int64 {
+	first := int64(model.Forever)
+	for _, span := range spans {
+		for _, own := range s.unaware() {
+			if own.From <= span.From {
+				span.From = max(span.From, own.To)
+			}
+		}
+		if !span.Empty() {
+			first = min(first, span.From)
+		}
+	}
+	return first
 }
 
 // NeedsWholeListing tells whether a source has something that the listings of the first set of features cannot say, and

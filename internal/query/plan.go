@@ -188,12 +188,8 @@ func (e *Service) plan(
 	if err := checkSitesNamed(ctx, matchers); err != nil {
 		return nil, err
 	}
-	quick := matchers
-	if matchers.Costly() {
-		quick = nil // wait for any half-made declaration, rather than test its machines here
-	}
 	for refreshed := false; ; refreshed = true {
-		snapshot, err := e.Inventory.Decided(ctx, s.Metric, quick, s.To)
+		snapshot, err := e.decided(ctx, s.Metric, matchers, s.To)
 		if err != nil {
 			return nil, inventoryError(ctx, err)
 		}
@@ -225,6 +221,13 @@ func (e *Service) plan(
 			return nil, err
 		}
 	}
+}
+
+func (e *Service) decided(ctx context.Context, metric string, matchers inventory.Matchers, to int64) (*inventory.Snapshot, error) {
+	if matchers.Costly() {
+		matchers = nil // wait for any half-made declaration, rather than test its machines here
+	}
+	return e.Inventory.Decided(ctx, metric, matchers, to)
 }
 
 func noMatch(ctx context.Context, s wire.Selection, snapshot *inventory.Snapshot) error {

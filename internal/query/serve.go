@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/peer"
 	"github.com/lacuna-archive/lacuna/internal/query/scan"
 	"github.com/lacuna-archive/lacuna/internal/query/sched"
@@ -162,10 +163,11 @@ func (e *Service) scanWith(
 	if in.Inventory, err = e.Inventory.At(ctx, r.Revision, from); err != nil {
 		return nil, err
 	}
-	matchers, err := e.ParseMatchers(ctx, r.Asker, body.Match, in.Memory)
-	if err == nil {
-		matchers, err = e.Narrow(ctx, r.Asker, in.Inventory, matchers, body.Slices)
+	parsed, err := e.ParseMatchers(ctx, r.Asker, body.Match, in.Memory)
+	if err != nil {
+		return nil, err
 	}
+	matchers, err := e.Narrow(ctx, r.Asker, in.Inventory, parsed, body.Slices)
 	if err != nil {
 		return nil, err
 	}
@@ -183,7 +185,7 @@ func (e *Service) scanWith(
 		return nil, overloaded() // here the scan counts on top of the answer, and on another replica it may fit
 	}
 	if err == nil && in.HasTrusted() {
-		if err := e.confirmTrusted(ctx, from, r, in); err != nil {
+		if err := e.confirmTrusted(ctx, from, r, body, parsed, in); err != nil {
 			return nil, err
 		}
 	}
@@ -193,8 +195,10 @@ func (e *Service) scanWith(
 var errDoubtedMeanwhile = wire.Unavailablef("pauses that the question has read were declared unaware meanwhile; try again")
 
 // confirmTrusted checks that no time which a scan has trusted was declared unaware before its facts were saved. Such a
-// declaration is spread first, so a second barrier meets it.
-func (e *Service) confirmTrusted(ctx context.Context, from string, r *request, in *scan.Input) error {
+// declaration is spread first, so a second barrier meets it. One that is only announced may yet doubt what was read.
+func (e *Service) confirmTrusted(
+	ctx context.Context, from string, r *request, body *scanRequest, matchers inventory.Matchers, in *scan.Input,
+) error {
 	again := *r
 	again.Final, again.Shards = false, slices.Sorted(maps.Keys(in.Shards))
 	_, v, err := admit(ctx, e, from, &again)
@@ -203,10 +207,12 @@ func (e *Service) confirmTrusted(ctx context.Context, from string, r *request, i
 		return err
 	case len(v.failed) > 0:
 		return errors.New(v.cause)
-	case in.DoubtedIn(e.Inventory.Current()):
+	}
+	latest, err := e.decided(ctx, body.Metric, matchers, body.Question.To)
+	if err == nil && in.DoubtedIn(latest) {
 		return errDoubtedMeanwhile
 	}
-	return nil
+	return err
 }
 
 // explain turns the errors of a scan that concern the user into refusals, and logs the node's own failures.

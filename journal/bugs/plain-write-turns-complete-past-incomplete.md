@@ -1,6 +1,6 @@
 # One write without a hold made a complete past incomplete
 
-Scripts: `plain-write-turns-complete-past-incomplete` (fixed), and `plain-fact-doubts-later-pauses` and `hole-is-filled-before-it-is-doubted` (what is left).
+Scripts: `plain-write-turns-complete-past-incomplete` (fixed), and `plain-fact-doubts-later-pauses` (what is left).
 **Found by** a tester of the fixes to writes, at 25c83aa. 093610f caused it.
 
 **How it showed.** A term had shortened a hold. Its producer stated its hold, and an hour with true pauses was complete. After an import, or one plain
@@ -22,10 +22,10 @@ A gap between facts with a hold could still [turn into a tail](plain-fact-widens
 - *Time declared ahead.* Stored facts do not say what their producer stated. So without a declaration for every write, the spans must reach beyond the last plain
   fact: one former hold at first, and up to a day for a producer that has gone on long. A producer that states its hold and takes over has its pauses doubted
   until then. They were a tail before, so no answer goes back. Marking each stored fact would end this, but needs a new format for the log, the files and repair.
-- *A hole that is filled between the look and the declaration.* A rival with a hold may be saved and asked about meanwhile. Its pauses are then doubted, so `missing` grows,
-  although no answer is wrong. The declaration must come before the save, or a crash between them would leave a false pause. A second look cannot take it back, since answers
-  have rested on it. What would do is to announce each such declaration, hold back the source's questions, and look only then. That was not built: it takes two changes of the
-  inventory for one, and gives 503 to questions if the majority is lost in between, for a race that needs two producers of one source. With the leader killed, the script showed it 8 times of 8.
+  **Tried, and failed:** declaring nothing beyond a plain fact's slot. The script passed. But 100 plain writes took 100 changes of the inventory, for 6. And where the new producer
+  closed the old epoch with a mark, as after an upgrade, the ten minutes since the last plain reading were a complete 0.8, for 0.8 to 8. That is a wrong answer in place of a wide one.
+  Taking the doubt back when a new epoch begins has the same fault for a plain write that is under way, since that is saved before it learns of the change. I did not build that.
+- A hole that was filled between the look and the declaration made `missing` grow. That [is mended](hole-is-filled-before-it-is-doubted.md).
 - The time between spans that are joined beyond 256 is doubted too.
 
 **The tester's leads.** A stream that ended and returned with a shorter hold got no former hold (`TestAStreamThatReturnsWithAShorterHoldHasItsFormerOne`), and a plain

@@ -14,6 +14,6 @@ inventory, so the scan also notes the time that it has trusted, and passes a sec
 Planning the whole question again whenever a doubt had changed would have been shorter. I did not build it: while a fleet sends such backlogs, no long question would end.
 
 **Test.** `TestAScanDoubtsPausesThatWereDeclaredUnawareAfterItsBarrier` failed in both cases before, and fails in one without the second barrier.
-On processes, all 12 answers during the backlogs held 8.
+On processes, all 12 answers during the backlogs held 8. With twelve writers and questions of 60 ms, 68 series in 179 answers had missed it, and none does.
 
 **Cost.** A level question about a source with a shortened hold takes one more barrier, about 100 bytes for each such source, and opens the days of one former hold before its range. Others take none of that.

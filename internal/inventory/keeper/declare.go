@@ -27,6 +27,10 @@ var errManyDeclarations = wire.Overloadedf("too many declarations are waiting; t
 // Declare applies a declaration, whole or not at all, and returns an inventory version that holds
 // it and that every later request sees. The caller checks who may backdate.
 func (k *Keeper) Declare(ctx context.Context, d wire.Declaration) (uint64, error) {
+	return k.submit(ctx, d, false)
+}
+
+func (k *Keeper) submit(ctx context.Context, d wire.Declaration, inHoles bool) (uint64, error) {
 	if err := inventory.Validate(&d); err != nil {
 		return 0, err
 	}
@@ -58,13 +62,14 @@ func (k *Keeper) Declare(ctx context.Context, d wire.Declaration) (uint64, error
 			return 0, err
 		}
 	}
-	out, err := k.request(ctx, request{Declare: &d})
+	out, err := k.request(ctx, request{Declare: &d, InHoles: inHoles})
 	return out.Version, err
 }
 
-// Amend declares something of listed terms on the node's own authority, whoever's request it serves.
+// Amend declares the unaware spans of some entries, as far as they are still holes. It does so on the node's own
+// authority, whoever's request it serves.
 func (k *Keeper) Amend(ctx context.Context, entries []wire.Machine) error {
-	_, err := k.Declare(context.WithValue(ctx, authorityKey{}, nil), wire.Declaration{Backdate: true, Machines: entries})
+	_, err := k.submit(context.WithValue(ctx, authorityKey{}, nil), wire.Declaration{Backdate: true, Machines: entries}, true)
 	return err
 }
 
@@ -141,6 +146,7 @@ func (k *Keeper) latestStart(admin bool) int64 {
 type queued struct {
 	*wire.Declaration
 	by      *authority
+	inHoles bool
 	effort  int64
 	refusal error
 	// drafted says that some draft of its batch has held it.
@@ -155,9 +161,9 @@ func (q *queued) finish(out outcome, err error) {
 	close(q.done)
 }
 
-func (l *leader) declare(ctx context.Context, by *authority, d *wire.Declaration) (outcome, error) {
-	q := &queued{Declaration: d, by: by, done: make(chan struct{})}
-	q.effort, _ = l.Current().Effort(d)
+func (l *leader) declare(ctx context.Context, r request) (outcome, error) {
+	q := &queued{Declaration: r.Declare, by: r.By, inHoles: r.InHoles, done: make(chan struct{})}
+	q.effort, _ = l.Current().Effort(r.Declare)
 	select {
 	case l.queue <- q:
 	default:
@@ -255,7 +261,7 @@ func (l *leader) commitBatch(batch []*queued) (*inventory.Snapshot, error) {
 	unsettled := s.Ending
 	for {
 		announcement, ends := s.Next(), draft.Ends()
-		announcement.Intent, announcement.Ending = draft.Intent(), slices.Concat(s.Ending, ends)
+		announcement.Intent, announcement.Ending = s.AnnouncingUnaware(draft.Intent(), inHoles(batch)), slices.Concat(s.Ending, ends)
 		if announcement.Intent == nil && len(ends) == 0 {
 			break
 		}
@@ -266,6 +272,7 @@ func (l *leader) commitBatch(batch []*queued) (*inventory.Snapshot, error) {
 		// Every query from now on knows of the intent, so starts from now on falsify nothing.
 		now = max(now, l.now())
 		announced := len(batch)
+		batch = l.cutToHoles(s, batch)
 		if draft, batch = l.plan(s, began, now, batch, judgeEnds(l.lasting, l.cfg.SaveEnds, s, ends)); len(batch) == announced {
 			break
 		}

@@ -68,6 +68,7 @@ type Config struct {
 	// CheckEnds judges End facts and saves none. SaveEnds saves them.
 	CheckEnds, SaveEnds EndsFunc
 	Extents             ExtentsFunc
+	Holes               HolesFunc
 	// Shards reports on the shards that this node holds or is copying.
 	Shards func() map[int]inventory.ShardReport
 	// Full, if set, tells whether the disk has no room left, or fails writes.
@@ -325,7 +326,7 @@ func (k *Keeper) At(ctx context.Context, revision uint64, from string) (*invento
 }
 
 // Decided returns the snapshot on which to plan a query whose range ends at to. That is the current
-// one, unless a half-done declaration could add a source to the answer; then it waits for the outcome.
+// one, unless a half-done declaration could add a source or a doubt to the answer; then it waits for the outcome.
 func (k *Keeper) Decided(ctx context.Context, metric string, matchers inventory.Matchers, to int64) (*inventory.Snapshot, error) {
 	if s := k.Current(); !s.Undecided(metric, matchers, to) {
 		return s, nil
@@ -337,7 +338,7 @@ func (k *Keeper) Decided(ctx context.Context, metric string, matchers inventory.
 			return s, nil
 		}
 	}
-	return nil, wire.Unavailablef("a declaration that adds sources to this selection is half done, and the inventory has no leader to finish it; try again, or ask about an earlier range")
+	return nil, wire.Unavailablef("a declaration that changes this selection is half done, and the inventory has no leader to finish it; try again, or ask about an earlier range")
 }
 
 // followCluster tells the transport of changes in membership.

@@ -40,6 +40,9 @@ type request struct {
 	FreeMachine   *string        `json:",omitempty"`
 	Pardon        *pardonRequest `json:",omitempty"`
 
+	// InHoles limits the unaware spans of a declaration, which has nothing else, to the time that is a hole.
+	InHoles bool `json:",omitempty"`
+
 	By     *authority `json:",omitempty"`
 	Ticket *Ticket    `json:",omitempty"`
 	// Undated says that the ticket is the node's own, so the request may have been made at any time before.
@@ -216,7 +219,7 @@ func (k *Keeper) takeRequest(ctx context.Context, r request) (outcome, error) {
 	var err error
 	switch {
 	case r.Declare != nil:
-		return l.declare(ctx, r.By, r.Declare)
+		return l.declare(ctx, r)
 	case r.Join != nil:
 		// Joining waits for no shard, since the newcomer may be what a shard lacks.
 		if s, err = l.join(ctx, r.Join); err != nil {

@@ -1,10 +1,15 @@
 package keeper
 
 import (
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
@@ -27,5 +32,44 @@ func TestUnawareSpansAreDeclaredWhileTheTimeIsInDoubt(t *testing.T) {
 	}
 	if err := n.Amend(t.Context(), []wire.Machine{{Name: "m", Unaware: spans, Retracted: spans}}); !wire.HasCode(err, wire.CodeUnavailable) {
 		t.Errorf("with a retraction: got %v", err)
+	}
+}
+
+func TestOnlyWhatIsAHoleOnceQuestionsWaitIsDeclaredUnaware(t *testing.T) {
+	t.Parallel()
+	var blind atomic.Bool
+	c := formed(t, 3, func(cfg *Config) {
+		cfg.Holes = func(_ context.Context, s *inventory.Snapshot, entries []wire.Machine) ([]wire.Machine, error) {
+			metric := s.MetricName(s.Machine("m").Streams[0].Metric)
+			span := entries[0].Unaware[metric][0]
+			if !s.Undecided(metric, nil, span.From+1) || s.Undecided(metric, nil, span.From) {
+				t.Errorf("at the look for %+v, the intent is %+v", span, s.Intent())
+			}
+			if blind.Load() {
+				return nil, errors.New("the shard is down")
+			}
+			span.From += model.Hour
+			return []wire.Machine{{Name: "m", Unaware: map[string][]wire.Span{metric: {span}}}}, nil
+		}
+	})
+	n := c.node("n1")
+	c.await("all features are on", func() bool { return n.Current().Features >= inventory.CheckedFeatures })
+	c.declare("n1", "m")
+	s := n.Current().Machine("m").Streams[0]
+	entries := []wire.Machine{{Name: "m", Unaware: map[string][]wire.Span{
+		n.Current().MetricName(s.Metric): {{From: s.Start, To: s.Start + 2*model.Hour}},
+	}}}
+	blind.Store(true)
+	err := n.Amend(t.Context(), entries)
+	if now, _ := n.Refresh(t.Context()); !wire.HasCode(err, wire.CodeUnavailable) || now.Intent() != nil || now.Machine("m").Streams[0].Unaware != nil {
+		t.Fatalf("without a look: got %v, and the intent %+v", err, now.Intent())
+	}
+	blind.Store(false)
+	if err := n.Amend(t.Context(), entries); err != nil {
+		t.Fatal(err)
+	}
+	now, want := n.Current(), []model.Span{{From: s.Start + model.Hour, To: s.Start + 2*model.Hour}}
+	if got := now.Machine("m").Streams[0].Unaware; got == nil || !slices.Equal(got.Spans, want) || now.Intent() != nil {
+		t.Errorf("got %+v, want %+v", got, want)
 	}
 }
