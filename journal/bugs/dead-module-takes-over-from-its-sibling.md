@@ -13,4 +13,4 @@ The script then had all 16 machines complete, in each of three runs.
 
 **Rejected, by reading.** Letting the inherited series go once a new sibling has some. A module that is added meanwhile would excuse one that is still down.
 
-**Limit.** By reading, the first to fail still inherits if the labels give no hint, or a restart has lost those of the old targets.
+**Limit.** The first to fail still inherited if the labels gave no hint, or a restart had lost those of the old targets. So this rule has made way for [a count](part-passes-to-the-wrong-target.md).

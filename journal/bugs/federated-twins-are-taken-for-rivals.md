@@ -19,5 +19,8 @@ My first version did not pass the verdict on to a variant that came later, which
 **What has no fix.** Twins that give the same times and no `up`, beside a third sender that has one, send what a gateway's series would in two shards.
 Storing one of them would make the gateway's sum wrong.
 
-**Open: `federated-backlog-after-restart-is-dropped`,** found by the next tester at d7d7dc1; f8b9c46 gets it right. After a start there is no verdict, so a backlog beyond the 16 times passes for a rival. It is stored, as a hole.
-Judging by a request's newest sample first was weighed, and not built: one sample that a gateway's other series lacks would then make twins of a whole backlog. Keeping the verdict in the spool is left to try.
+**`federated-backlog-after-restart-is-dropped`** was found by the next tester at d7d7dc1; f8b9c46 gets it right. After a start there was no verdict, so a backlog beyond the 16 times passed for a rival.
+The source's memo keeps the verdict now (`relay/lessons.go`), and the script gives 22 complete readings. `federated twins are known after a restart` and the story after it failed before; the third guards a verdict that has changed.
+
+**Open: `federated-backlog-at-new-relay-is-a-hole`.** A spool that has never had the two side by side has no verdict.
+Judging by a request's newest sample first was weighed, and not built: one sample that a gateway's other series lacks would then make twins of a whole backlog.

@@ -1,6 +1,6 @@
 # A sum went on without a down exporter that was alone in its job
 
-Also `sum-omits-job-renamed-around-restart`, which is open.
+Also `sum-omits-job-that-was-never-up`, which is open.
 
 **Found by** a tester of the relay's latest fixes, with a real Prometheus and vmagent. f8b9c46 has it too.
 
@@ -15,5 +15,7 @@ begin within five minutes after the old ones end, and the old `up` has a marker 
 
 **Rejected, by reading.** Missing every job that has never been up. A dead IPMI exporter would stop its machine's sums.
 
-**Open.** The spool has one hash of job and instance, so a debt does not pass to a new name if the old one has not failed since the relay's start. A spool of f8b9c46 has no targets at all, so
-an exporter that is down over the upgrade is not missed either; the tester saw that. The first needs the instance in the stored format, which I did not try. For the second, the spool lacks the facts.
+**Since then** the debts have made way for [a count of targets](part-passes-to-the-wrong-target.md), which the spool keeps.
+
+**Open.** A job that the relay has never seen with the metric is not missed. Nor is one that is down over the upgrade, since a spool of f8b9c46 has no targets.
+The requests are those of the dead IPMI exporter above, with the opposite truth.

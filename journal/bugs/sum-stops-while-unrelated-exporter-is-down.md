@@ -15,5 +15,4 @@ whose exporter is idle, fails, and returns with 3. For the second it is `nor any
 **Weighed, and not tried.** Excusing a target that was up and never had a series brings back the wrong sum of that first story, so [the fix that caused the first row](sum-omits-down-exporter-after-relabelling.md) stays.
 Storing such sums with their time retracted would keep them for a `take_back`, but change the inventory for as long as an exporter is down, and keep a twin from filling the hole.
 
-The tester also saw the second row with a module that had series, and failed from a relabelling on. That one could be told apart, by an `up` that ends as another begins.
-I did not try it: such a hand-over has [stopped sums for good](dead-module-takes-over-from-its-sibling.md) once already.
+The tester also saw the second row with a module that had series, and failed from a relabelling on. [That is mended](part-passes-to-the-wrong-target.md).

@@ -94,9 +94,10 @@ func (f *feed) isAmongOwn(s sample) bool {
 	return before.replica == s.replica && after.replica == s.replica
 }
 
-func (f *feed) mayHaveBeenTaken(s sample) bool {
+// mayHaveBeenTaken tells whether a sample that was taken may have the time of this one, give or take some reach.
+func (f *feed) mayHaveBeenTaken(s sample, reach int64) bool {
 	return s.time <= f.forgotten ||
-		slices.ContainsFunc(f.recent, func(b beat) bool { return b.distance(s.time) <= b.slack })
+		slices.ContainsFunc(f.recent, func(b beat) bool { return b.distance(s.time) <= b.slack+reach })
 }
 
 // twinWasAhead tells whether a sample has been taken from another sender that is later than this one. For time whose
@@ -124,9 +125,10 @@ func (f *feed) meetInside(s sample) {
 		f.count(old)
 		return
 	}
-	if f.mayHaveBeenTaken(s) {
+	// A sum has the time of whichever part comes first, which may be another in a retry.
+	if reach := one(f.rule.Sum) * f.together(); f.mayHaveBeenTaken(s, reach) {
 		if !math.IsNaN(s.value) { // which is no reading, and contradicts none
-			f.tx.Inquire(f.source, s.time, s.value)
+			f.tx.Inquire(f.source, s.time, reach, s.value)
 		}
 		f.count(old)
 		return

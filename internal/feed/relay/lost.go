@@ -59,7 +59,7 @@ func (f *feed) missFailedScrapes(s sample, from, to int64) {
 
 // missIfJoined is missFailedScrapes for a marker that comes after both samples.
 func (f *feed) missIfJoined(marker sample) {
-	if f.covers(marker.time, 0) && f.isAmongOwn(marker) && !f.mayHaveBeenTaken(marker) {
+	if f.covers(marker.time, 0) && f.isAmongOwn(marker) && !f.mayHaveBeenTaken(marker, 0) {
 		f.miss(marker.time)
 	}
 }

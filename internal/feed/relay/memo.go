@@ -19,6 +19,7 @@ type memo struct {
 	// newest is the time of the latest sample, whatever became of it, and newestReplica its sender.
 	newest, newestReplica int64
 	pace                  cadence.Follower
+	lessons               []lesson
 	losses
 	choice
 	sums
@@ -67,6 +68,15 @@ func (m *memo) code(c *coder) {
 		c.ints(&m.ownerTarget, &m.founded, &m.founders)
 		c.span(&m.mixed)
 		c.flags(&m.pace.Tentative)
+	}
+	// A memo with neither of these lists ends here.
+	if c.reading && len(c.b) > 0 || len(m.lessons)+len(m.tenures) > 0 {
+		codeList(c, &m.lessons, func(l *lesson) { c.ints((*int64)(l)) })
+		codeList(c, &m.tenures, func(p *tenure) {
+			c.ints(&p.target, &p.instance, &p.began, &p.end, &p.marker, &p.lastUp, &p.fell, &p.rose, &p.unheard)
+			c.span(&p.gave)
+			c.span(&p.failed)
+		})
 	}
 }
 

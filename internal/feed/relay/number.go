@@ -47,6 +47,8 @@ type feed struct {
 	memo
 	tx     *spool.Tx
 	source *spool.Source
+	// lacking is the time in which a sum lacks an heir.
+	lacking []model.Span
 }
 
 // spoolDelivery takes a delivery into the spool. It returns when the source next has something to do, even without
@@ -69,6 +71,7 @@ func (r *request) spoolDelivery(tx *spool.Tx, d *delivery) (wake int64) {
 	source.Interval = hold
 	f.open()
 	f.standForTargets()
+	f.learn()
 	f.markRivalsOfBare()
 	if d.rule.Sum {
 		f.addUp()

@@ -29,6 +29,8 @@ type ownLabels struct {
 	variants    map[sentSeries][]variant
 	// unjudged has the time for which a series came before the up that tells whose its labels are.
 	unjudged map[sentSeries]model.Span
+	// resumed has what was known before the relay's start.
+	resumed map[sourceLesson]bool
 }
 
 // origin is a target, as the senders at one address have it.
@@ -119,14 +121,14 @@ func (o *ownLabels) report(from origin, labels []hashedLabel) {
 
 // markRivalled marks the samples of a series for whose times its sender has also given it with other replica labels,
 // or with none. Times that are under half an interval apart are one scrape's.
-func (o *ownLabels) markRivalled(from origin, k key, labels []hashedLabel, samples []sample, interval int64) {
+func (o *ownLabels) markRivalled(from origin, d *delivery, labels []hashedLabel, samples []sample, interval int64) {
 	if len(samples) == 0 {
 		return
 	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	ofSenders, known := o.ofSenders[from]
-	id := sentSeries{key: k, address: from.address, series: samples[0].series}
+	id := sentSeries{key: d.key, address: from.address, series: samples[0].series}
 	if !known && !o.atAddresses[sentLabel{address: from.address}] {
 		if len(labels) > 0 {
 			o.noteUnjudged(id, samples)
@@ -138,14 +140,25 @@ func (o *ownLabels) markRivalled(from origin, k key, labels []hashedLabel, sampl
 		unjudged = &span
 	}
 	var own []hashedLabel
+	cameWith := func(up uint64, label hashedLabel) lesson {
+		return lessonOf(up, from.address, from.target, uint64(label))
+	}
+	wasKnown := func(l lesson) bool { return o.resumed[sourceLesson{d.key, l}] }
 	isSenders := func(label hashedLabel) bool {
-		return slices.Contains(ofSenders, label) || !known && o.atAddresses[sentLabel{from.address, label}]
+		return slices.Contains(ofSenders, label) || wasKnown(cameWith(onOwnUp, label)) ||
+			!known && (o.atAddresses[sentLabel{from.address, label}] || wasKnown(cameWith(onOtherUp, label)))
 	}
 	for _, label := range labels {
 		if isSenders(label) {
 			id.sender += uint64(label)
 		} else {
 			own = append(own, label)
+		}
+		if slices.Contains(ofSenders, label) {
+			d.findings = append(d.findings, finding{cameWith(onOwnUp, label), true})
+		}
+		if known || o.atAddresses[sentLabel{from.address, label}] {
+			d.findings = append(d.findings, finding{cameWith(onOtherUp, label), !known})
 		}
 	}
 	if own == nil && o.variants[id] == nil {
@@ -156,13 +169,17 @@ func (o *ownLabels) markRivalled(from origin, k key, labels []hashedLabel, sampl
 	}
 	// One whose label has come with up since is another sender's.
 	variants := slices.DeleteFunc(o.variants[id], func(v variant) bool { return slices.ContainsFunc(v.own, isSenders) })
+	apart := lessonOf(timesApart, from.address, id.series, id.sender)
 	for i, s := range samples {
 		if s.isStale() {
 			continue
 		}
 		at := slices.IndexFunc(variants, func(v variant) bool { return v.replica == s.replica })
 		if at < 0 {
-			fresh := variant{replica: s.replica, span: instant(s.time), own: own, apart: len(variants) > 0 && variants[0].apart}
+			fresh := variant{replica: s.replica, span: instant(s.time), own: own, apart: wasKnown(apart)}
+			if len(variants) > 0 {
+				fresh.apart = variants[0].apart
+			}
 			variants = append(variants[max(len(variants)+1-maxVariants, 0):], fresh)
 			at = len(variants) - 1
 		}
@@ -176,7 +193,9 @@ func (o *ownLabels) markRivalled(from origin, k key, labels []hashedLabel, sampl
 			variants[at].noteTime(s.time)
 		}
 	}
-	o.variants[id] = variants
+	if o.variants[id] = variants; len(variants) > 0 {
+		d.findings = append(d.findings, finding{apart, variants[0].apart})
+	}
 }
 
 func (o *ownLabels) noteUnjudged(id sentSeries, samples []sample) {

@@ -1,12 +1,59 @@
 package relay
 
 import (
+	"strconv"
 	"strings"
+	"time"
 
 	"github.com/prometheus/prometheus/prompb"
 )
 
 func replicaOf(value string) prompb.Label { return label("replica", value) }
+
+// restartBesideBareTwin has a twin's series come before its up, which is of some job, after each of several restarts.
+func (s *site) restartBesideBareTwin(rule, job string) {
+	s.restart(rule)
+	var ofUp []prompb.Label
+	if job != "" {
+		ofUp = append(ofUp, label("job", job))
+	}
+	for slot := range int64(6) {
+		series, up := s.series(slot, "8", replicaOf("b")), s.up(slot, "1", append(ofUp, replicaOf("b"))...)
+		if slot > 1 {
+			s.restart(rule)
+		} else {
+			series, up = up, series
+		}
+		s.send(s.series(slot, "8"), s.up(slot, "1", ofUp...))
+		s.send(later(interval/3, series))
+		s.send(later(interval/3, up))
+		s.awaitAnswer()
+		s.wait(settling)
+	}
+	s.expectRetracted("      ")
+	s.expectComplete(0, 5)
+}
+
+// restartBeforeFederatedBacklog has twins without an up give some series each, and then one's backlog before the other's.
+func (s *site) restartBeforeFederatedBacklog(rule string, series int) {
+	send := func(slot int64, values, twin string, offset int64) {
+		request := []prompb.TimeSeries{s.up(slot, "1", label("job", "federate"))}
+		for i := range series {
+			request = append(request, later(offset, s.series(slot, values, replicaOf(twin), label("disk", strconv.Itoa(i)))))
+		}
+		s.send(request...)
+	}
+	s.restart(rule)
+	send(0, "55", "x", 0)
+	send(0, "55", "y", interval/3)
+	s.awaitAnswer()
+	s.wait(settling)
+	s.restart(rule)
+	send(2, strings.Repeat("5", 2*maxTimes), "x", 0)
+	send(2, strings.Repeat("5", 2*maxTimes), "y", interval/3)
+	s.wait(settling)
+	s.expectComplete(0, 2*maxTimes+1)
+}
 
 var storiesOfOwnLabels = map[string]func(*site){
 	"a replica label that up lacks makes no twins, in whichever requests": func(s *site) {
@@ -117,6 +164,46 @@ var storiesOfOwnLabels = map[string]func(*site){
 		}
 		s.awaitUnknown(0)
 		s.awaitUnknown(2)
+	},
+	"a twin's series that comes before its up of that target is a hole at first, and stored from then on": func(s *site) {
+		s.send(s.up(0, "1", label("job", "other"), replicaOf("b")))
+		for slot := range int64(10) {
+			s.send(s.series(slot, "8"), s.up(slot, "1"))
+			s.send(later(interval/3, s.series(slot, "8", replicaOf("b"))))
+			if slot > 1 {
+				s.send(later(interval/3, s.up(slot, "1", replicaOf("b"))))
+			}
+			s.wait(interval * time.Millisecond)
+		}
+		for slot := range int64(3) {
+			s.awaitUnknown(slot)
+		}
+		s.expectComplete(3, 9)
+	},
+	"a twin's label is known after restarts":          func(s *site) { s.restartBesideBareTwin("", "") },
+	"also in a sum":                                   func(s *site) { s.restartBesideBareTwin(sumRule, "") },
+	"and for series that name a target without an up": func(s *site) { s.restartBesideBareTwin("", "gateway") },
+	"a label that passed for a twin's before its target's up is the exporter's after a restart": func(s *site) {
+		s.send(s.up(0, "1", label("job", "other"), replicaOf("b")))
+		s.send(s.series(0, "3", replicaOf("b")))
+		s.restart("")
+		s.send(s.series(1, "555"), s.up(1, "111"))
+		s.send(s.series(1, "333", replicaOf("b")))
+		s.awaitUnknown(1)
+		s.awaitUnknown(3)
+	},
+	"federated twins are known after a restart": func(s *site) { s.restartBeforeFederatedBacklog("", 1) },
+	"also in a sum of many series":              func(s *site) { s.restartBeforeFederatedBacklog(sumRule, 2*maxLessons) },
+	"but not series whose times have come together since": func(s *site) {
+		s.send(s.up(0, "1", label("job", "gateway")), s.series(0, "5", replicaOf("x")), later(interval/3, s.series(0, "3", replicaOf("y"))))
+		s.restart(sumRule)
+		s.send(s.up(1, "1", label("job", "gateway")), s.series(1, "5", replicaOf("x")), s.series(1, "3", replicaOf("y")))
+		s.restart(sumRule)
+		s.send(s.up(40, "1", label("job", "gateway")), s.series(40, strings.Repeat("5", 3*maxTimes), replicaOf("x")))
+		s.send(s.series(40, "333", replicaOf("y")))
+		s.awaitAnswer()
+		s.wait(settling)
+		s.awaitUnknown(41)
 	},
 	"series that name a target without an up go by the sender's other ups": func(s *site) {
 		s.restart(sumRule)

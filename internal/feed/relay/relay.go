@@ -137,6 +137,7 @@ func (r *Relay) resume(machine string, source *spool.Source) {
 	if machine == r.Unnamed { // its members are no series
 		return
 	}
+	r.ownLabels.resume(k, m.lessons)
 	if r.targets.resume(k, &m); len(m.scrapes)+len(m.strays) > 0 {
 		r.alarms.Store(k, alarm{interval: cadence.IntervalOf(int64(source.Interval))})
 	}

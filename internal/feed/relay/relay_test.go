@@ -395,6 +395,7 @@ func TestStories(t *testing.T) {
 	maps.Copy(all, storiesOfTargets)
 	maps.Copy(all, storiesOfAlignedScrapes)
 	maps.Copy(all, storiesOfOwnLabels)
+	maps.Copy(all, storiesOfHeirs())
 	for name, story := range all {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

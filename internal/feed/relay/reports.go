@@ -38,7 +38,6 @@ func (f *feed) heedReports() {
 // whether only a sibling has series, which leaves it to [feed.isSpokenFor] whether a sum lacks anything.
 func (f *feed) expectPart(r *report) (spokenFor bool) {
 	var hasSeries, hasMember, siblingHasSeries bool
-	var forerunner *member
 	for i := range f.members {
 		switch m := &f.members[i]; {
 		case m.series == 0 || anySibling(m.target) != anySibling(r.target):
@@ -46,45 +45,36 @@ func (f *feed) expectPart(r *report) (spokenFor bool) {
 			hasSeries, hasMember = hasSeries || m.last != 0, hasMember || m.first <= r.time
 		case m.last != 0 && m.upUntil != model.Forever:
 			siblingHasSeries = true
-		case m.last != 0 && m.down.To > m.last+1 && !f.followsDeadSibling(r, m):
-			forerunner = m
 		}
 	}
 	from := r.owedSince - f.interval + f.jitter()
 	down := model.Span{From: from, To: r.time + 1}
-	switch {
-	case forerunner != nil && !hasSeries: // its target went while it was down, as when it gets other labels
-		forerunner.target, forerunner.upUntil = r.target, forerunner.down.From
-	case hasMember, hasSeries && siblingHasSeries:
+	if hasMember || hasSeries && siblingHasSeries {
 		return siblingHasSeries && !hasSeries
-	default: // a member that is always away
-		m := member{series: r.target | 1, target: r.target, first: from, down: down}
-		if r.wasUp || siblingHasSeries {
-			m.first, m.upUntil = earliestTime, from
-		}
-		m.absences = []model.Span{{From: m.first, To: model.Forever}}
-		if f.seat(m); siblingHasSeries {
-			return true
-		}
 	}
-	for _, s := range f.stretches {
-		if stored := down.Intersect(model.Span{From: s.first, To: s.next}); from <= s.last && !stored.Empty() {
-			f.tx.Retract(f.source, stored)
-		}
+	m := member{series: r.target | 1, target: r.target, first: from, down: down} // it is always away
+	if r.wasUp || siblingHasSeries {
+		m.first, m.upUntil = earliestTime, from
 	}
+	m.absences = []model.Span{{From: m.first, To: model.Forever}}
+	if f.seat(m); siblingHasSeries {
+		return true
+	}
+	f.retractSums(down)
 	if f.newest > r.time {
 		f.retractAround(r.time)
 	}
 	return false
 }
 
-// followsDeadSibling tells whether a target is less like that of a member than like a sibling which was down, and
-// without series, while the member had some.
-func (f *feed) followsDeadSibling(r *report, m *member) bool {
-	return slices.ContainsFunc(f.members, func(dead member) bool {
-		return dead.series != 0 && dead.last == 0 && anySibling(dead.target) == anySibling(m.target) &&
-			dead.down.From <= m.last-f.interval && m.last < dead.down.To && f.siblings.isNearer(r.target, dead.target, m.target)
-	})
+// retractSums retracts the sums that have been stored for a time in which a target was down.
+func (f *feed) retractSums(down model.Span) {
+	for _, s := range f.stretches {
+		stored := down.Intersect(model.Span{From: s.first, To: s.next})
+		if down.From <= s.last && !stored.Empty() && !f.source.HasRetracted(stored) {
+			f.tx.Retract(f.source, stored)
+		}
+	}
 }
 
 // isSpokenFor tells whether a member stands for a target without series, beside a sibling that had some at the time of
@@ -108,7 +98,7 @@ func (f *feed) spoil(failed sample) {
 	switch {
 	case !f.covers(failed.time, 0):
 		f.scrapeOf(failed).spoil()
-	case f.isAmongOwn(failed) && f.mayHaveBeenTaken(failed):
+	case f.isAmongOwn(failed) && f.mayHaveBeenTaken(failed, 0):
 		f.miss(failed.time)
 	case slices.ContainsFunc(f.recent, isNear): // the sum has the time of another part
 		f.miss(failed.time - f.together())

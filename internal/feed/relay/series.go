@@ -52,6 +52,8 @@ type delivery struct {
 	unusable []sample
 	// reports tell of the targets that may feed the source.
 	reports []report
+	// findings are what its series have shown of their replica labels.
+	findings []finding
 	// ran is time in which the machine ran, though it has no sample to show for that.
 	ran model.Span
 	// downSince is when a target that would feed the source was first found down, if it has never been up.
@@ -162,7 +164,7 @@ func (r *request) read(message []byte, decode decoder) error {
 		for i := taken.from; i < taken.to; i++ {
 			taken.delivery.samples[i].target = target
 		}
-		r.ownLabels.markRivalled(origin{r.sender, taken.instance}, taken.delivery.key, taken.replicas,
+		r.ownLabels.markRivalled(origin{r.sender, taken.instance}, taken.delivery, taken.replicas,
 			taken.delivery.samples[taken.from:taken.to], r.interval)
 	}
 	for _, d := range r.deliveries {
@@ -185,7 +187,7 @@ func (r *request) deliverReports(reports []report) {
 	for _, report := range reports {
 		for _, rule := range report.rules {
 			if report.owedSince = 0; rule.Sum {
-				report.owedSince, report.wasUp = r.targets.owes(&report, rule, r.interval)
+				report.owedSince, report.wasUp = r.targets.owes(&report, rule)
 			}
 			if k := (key{report.machine, rule}); (rule.Sum || report.failed()) && r.targets.feeds(k) {
 				d := r.deliveryFor(k)

@@ -323,6 +323,12 @@ func TestMemoFormats(t *testing.T) {
 		}
 	}
 
+	full.lessons = []lesson{59, -60}
+	full.tenures = []tenure{{61, 62, 63, 64, 65, 66, model.Span{From: 67, To: 68}, model.Span{From: 69, To: 70}, 71, 72, 73}}
+	if got := loadMemo(&spool.Source{Memo: goldentest.Compare(t, "learnt-memo", "3", full.bytes())}); !reflect.DeepEqual(got, full) {
+		t.Errorf("got %+v", got)
+	}
+
 	// Version 1 has the last time, its labels, the last unbroken time, the last contest, and the pace.
 	var old []byte
 	for _, field := range []int64{94_000, -77, 94_000, 4000, 30_000, 3, 30_001} {

@@ -24,6 +24,8 @@ type sums struct {
 	founded, founders int64
 	// In mixed, parts were told apart by a label that otherwise tells senders apart.
 	mixed model.Span
+	// tenures are the targets of the machine.
+	tenures []tenure
 }
 
 type scrape struct {
@@ -71,6 +73,9 @@ func (f *feed) addUp() {
 		for i := range f.members {
 			f.members[i].unheard += f.listened(f.membersHeard)
 		}
+		for i := range f.tenures {
+			f.tenures[i].unheard += f.listened(f.membersHeard)
+		}
 		f.membersHeard = f.now
 	}
 	places := map[int64]int{}
@@ -113,6 +118,10 @@ func (f *feed) addUp() {
 	}
 	f.doubtNewcomers(moved)
 	f.heedReports()
+	f.noteTenures()
+	f.dismissReplaced()
+	f.missHeirs()
+	f.forgetTenures()
 	f.release()
 }
 
@@ -278,7 +287,8 @@ func (f *feed) awaitsArchive(s *scrape) bool { return f.source.Start == 0 && s.t
 
 // isWhole tells whether a sum has a part from every member that had one then.
 func (f *feed) isWhole(s *scrape) bool {
-	if s.isSpoilt() || s.time < f.soundFrom() && !f.source.IsFirst() || f.mixed.From <= s.time && s.time < f.mixed.To {
+	if s.isSpoilt() || s.time < f.soundFrom() && !f.source.IsFirst() || f.mixed.From <= s.time && s.time < f.mixed.To ||
+		f.lacksHeir(s.time) {
 		return false
 	}
 	var scraped, failed []int64

@@ -22,6 +22,8 @@ type report struct {
 	// wasUp then tells whether its instance has been up before.
 	owedSince int64
 	wasUp     bool
+	// mayGive is set there if it is up, and series that name no job may be its own.
+	mayGive bool
 }
 
 func (r *report) failed() bool { return !r.up && !r.gone }
@@ -40,32 +42,11 @@ type targets struct {
 	failing map[int64]int64
 	// resumed holds the targets that had series in the sums of the spool, which shows that their jobs sign those.
 	resumed map[targetPart]bool
-	// debts holds the instances that are down and owe a part, whatever their job is called.
-	debts map[instancePart]debt
 }
 
 type targetPart struct {
 	target int64 // by [anySibling]
 	rule   *Rule
-}
-
-type instancePart struct {
-	instance string
-	rule     *Rule
-}
-
-type debt struct {
-	job string
-	// last is the time of the latest failure under that job, and gone tells that a stale marker has followed.
-	last int64
-	gone bool
-}
-
-// passesTo tells whether a target that has been down since it appeared is the debtor under another job's name: its
-// reports began when the debtor's ended.
-func (d debt) passesTo(r *report, since, interval int64) bool {
-	began := d.last < since && since <= d.last+patienceAt(interval, departure)
-	return began && (d.gone || r.time-since > patienceAt(interval, succession))
 }
 
 type job struct {
@@ -82,8 +63,8 @@ type target struct {
 }
 
 func (t *targets) makeRoom() {
-	if t.jobs == nil || len(t.jobs)+len(t.machines)+(len(t.named)+len(t.failing)+len(t.resumed)+len(t.debts))/2 > spool.MaxSources {
-		t.failing, t.resumed, t.debts = map[int64]int64{}, map[targetPart]bool{}, map[instancePart]debt{}
+	if t.jobs == nil || len(t.jobs)+len(t.machines)+(len(t.named)+len(t.failing)+len(t.resumed))/2 > spool.MaxSources {
+		t.failing, t.resumed = map[int64]int64{}, map[targetPart]bool{}
 		t.jobs, t.machines, t.named = map[string]*job{}, map[string]map[string]*target{}, map[int64]string{}
 	}
 }
@@ -165,7 +146,7 @@ func (t *targets) expected(r report, interval int64) (rules []*Rule, since int64
 }
 
 // owes takes in a report, and returns its owedSince and wasUp for a sum. A machine may have several targets in one job.
-func (t *targets) owes(r *report, rule *Rule, interval int64) (since int64, wasUp bool) {
+func (t *targets) owes(r *report, rule *Rule) (since int64, wasUp bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	j, here := t.job(r.job), t.machines[r.machine][r.job]
@@ -176,27 +157,14 @@ func (t *targets) owes(r *report, rule *Rule, interval int64) (since int64, wasU
 		j.signs[rule] = true
 		delete(t.resumed, part)
 	}
-	part := instancePart{r.instance, rule}
-	owed, has := t.debts[part]
-	isDebtor := has && owed.job == r.job
-	if isDebtor && r.time >= owed.last {
-		if r.up {
-			delete(t.debts, part)
-		} else if r.gone {
-			t.debts[part] = debt{r.job, owed.last, true}
-		}
-	}
 	if r.gone {
 		return 0, false
 	}
 	// A machine's series that name no job come from one that has been up there.
 	gives := j.signs[rule] || j.gives[rule] && here != nil && here.upSince != model.Forever
 	since = t.neverUpSince("\n"+r.instance, r)
-	if gives = gives || isDebtor || has && owed.passesTo(r, since, interval); r.up || !gives {
+	if r.mayGive = r.up && gives && !j.signs[rule]; r.up || !gives {
 		return 0, false
-	}
-	if r.time > owed.last {
-		t.debts[part] = debt{job: r.job, last: r.time}
 	}
 	if since != 0 {
 		return since, false

@@ -97,6 +97,28 @@ var storiesOfTargets = map[string]func(*site){
 		s.failThenRecover(inJob("cuda"), moduleA)
 		s.expect("8????88?")
 	},
+	"also across restarts": func(s *site) {
+		s.restart(sumRule)
+		ofGPU := inJob("gpu")
+		s.send(s.series(0, "55", moduleA), s.up(0, "11", moduleA), ofGPU(s.series(0, "3s", moduleA)), ofGPU(s.up(0, "10", moduleA)))
+		s.restart(sumRule)
+		s.send(ofGPU(s.up(2, "s", moduleA)))
+		s.restart(sumRule)
+		s.failThenRecover(inJob("cuda"), moduleA)
+		s.expect("8????88?")
+	},
+	"a job that was there before a restart does not take over from one that goes": func(s *site) {
+		s.restart(sumRule)
+		ofGPU, ofIPMI, ofPing := inJob("gpu"), inJob("ipmi"), inJob("ping")
+		s.send(s.series(0, "55"), s.up(0, "11"), ofGPU(s.series(0, "3s")), ofGPU(s.up(0, "10")))
+		s.send(ofIPMI(s.up(0, "00")), ofPing(s.up(0, "11")))
+		s.restart(sumRule)
+		s.send(ofGPU(s.up(2, "s")))
+		s.send(s.series(2, "5555"), s.up(2, "1111"), ofIPMI(s.up(2, "0000")), ofPing(s.up(2, "0000")))
+		s.awaitAnswer()
+		s.wait(settling)
+		s.expectComplete(3, 5)
+	},
 	"a dead job at the instance of one that fails is not taken for its new name": func(s *site) {
 		s.restart(sumRule)
 		ofGPU, ofIPMI := inJob("gpu"), inJob("ipmi")

@@ -26,6 +26,17 @@ var storiesOfAlignedScrapes = map[string]func(*site){
 		s.expect("88888?")
 		s.expectRetracted("     ")
 	},
+	"a retry of aligned scrapes retracts only the one with another sum": func(s *site) {
+		s.beginTwoExporters()
+		s.send(second(2, s.series(1, "3")))
+		s.send(s.series(1, "5555"))
+		s.send(second(2, s.series(2, "333")))
+		s.wait(settling)
+		s.expect("88888?")
+		s.send(s.series(1, "555"), second(2, s.series(1, "334")))
+		s.wait(settling)
+		s.expectRetracted("   x ")
+	},
 	"scrapes a second apart are not": func(s *site) {
 		s.beginTwoExporters()
 		s.send(s.series(1, "55"), second(1000, s.series(1, "33")))

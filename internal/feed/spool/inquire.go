@@ -24,12 +24,17 @@ import (
 // machinesPerInquiry keeps the URL within what proxies take.
 const machinesPerInquiry = 16
 
-// Inquire has the slot of time t retracted, unless the archive turns out to have that very reading, or a hole.
-func (tx *Tx) Inquire(s *Source, t int64, value float64) {
-	tx.entries = append(tx.entries, s.inquiryAboutValue(t, value))
+// Inquire has the slot of time t retracted, unless the archive turns out to have a hole, or that very reading, which
+// may be stored up to reach before or after t.
+func (tx *Tx) Inquire(s *Source, t, reach int64, value float64) {
+	e := s.inquiryAboutValue(t, value)
+	if e.seq == aboutValue {
+		e.seq += reach
+	}
+	tx.entries = append(tx.entries, e)
 }
 
-// An inquiry's number says what it asks about.
+// An inquiry's number says what it asks about. What it has over aboutValue is its reach.
 const aboutTime, aboutValue = 1, 2
 
 func (s *Source) inquiryAbout(t int64) entry {
@@ -47,7 +52,7 @@ func (s *Source) inquiryAboutValue(t int64, value float64) entry {
 // contradicts tells whether an inquiry has another value than a stored one. A sum's last digits depend on the order
 // of its parts.
 func (e entry) contradicts(stored float64) bool {
-	return e.seq == aboutValue && math.Abs(e.value-stored) > 1e-12*math.Abs(stored)
+	return e.seq >= aboutValue && math.Abs(e.value-stored) > 1e-12*math.Abs(stored)
 }
 
 // finding is what the archive has at the time of an inquiry.
@@ -69,6 +74,8 @@ type inquiries struct {
 	findings map[int64]finding
 	// values holds those of the readings that are stored.
 	values map[int64]float64
+	// reach is how far from an inquiry's time its reading may be.
+	reach int64
 }
 
 // inquire answers the inquiries, until ctx ends. It asks ever more rarely about those that have to wait.
@@ -129,9 +136,10 @@ func (s *Spool) lendInquiries() (edits []edit, bySource map[uint64]*inquiries) {
 			}
 			if bySource[e.source] == nil {
 				final := source.waiting == source.inquiring
-				bySource[e.source] = &inquiries{source.Machine, source.Metric, final, map[int64]finding{}, map[int64]float64{}}
+				bySource[e.source] = &inquiries{source.Machine, source.Metric, final, map[int64]finding{}, map[int64]float64{}, 0}
 			}
-			bySource[e.source].findings[e.time] = notAsked
+			q := bySource[e.source]
+			q.findings[e.time], q.reach = notAsked, max(q.reach, e.seq-aboutValue)
 		}
 	}
 	return edits, bySource
@@ -161,7 +169,7 @@ func askAboutMetric(ctx context.Context, archive *client.Client, some []*inquiri
 	for _, q := range some {
 		machines = append(machines, q.machine)
 		for t := range q.findings {
-			selection.From, selection.To = min(selection.From, t), max(selection.To, t+1)
+			selection.From, selection.To = min(selection.From, t-q.reach), max(selection.To, t+q.reach+1)
 		}
 	}
 	selection.Match = client.MatchMachines(machines...)
@@ -203,9 +211,9 @@ func (q *inquiries) find(terms []client.SourceReadings) {
 		}
 		for _, run := range terms[i].Runs {
 			for i, t := range run.Times {
-				if _, asked := q.findings[t]; asked {
-					set(t, t+1, isStored)
-					q.values[t] = run.Values[i]
+				set(t-q.reach, t+q.reach+1, isStored)
+				for at, _ := slices.BinarySearch(times, t-q.reach); at < len(times) && times[at] <= t+q.reach; at++ {
+					q.values[times[at]] = run.Values[i]
 				}
 			}
 		}

@@ -1,0 +1,171 @@
+package relay
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/prometheus/prometheus/prompb"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/base/waittest"
+	"github.com/lacuna-archive/lacuna/internal/feed/feedtest"
+)
+
+// A reload is what the targets of one instance do while their sender gets a new configuration. Each is named JOB or
+// JOB/MODULE, with a + for one more label, and has a character for each phase: the value of its series, - if it is up
+// without one, x if it is down, and a space if the sender does not have it.
+type reload struct {
+	targets map[string]string
+	// sums has a character for each phase: its sum, or ? if that is unknown.
+	sums string
+}
+
+var reloads = map[string]reload{
+	"a module fails from its relabelling on":    {map[string]string{"j/a": "555", "j/b": "3  ", "j/b+": " x3"}, "8?8"},
+	"all are relabelled, and one fails":         {map[string]string{"j/a": "5  ", "j/b": "3  ", "j/a+": " 55", "j/b+": " x3"}, "8?8"},
+	"likewise beside a dead one":                {map[string]string{"j/a": "5  ", "j/b": "3  ", "j/d": "x  ", "j/a+": " 55", "j/b+": " x3", "j/d+": " xx"}, "8?8"},
+	"a job fails from its renaming on":          {map[string]string{"a": "555", "b": "3  ", "c": " x3"}, "8?8"},
+	"one that is down is relabelled twice":      {map[string]string{"j/a": "55555", "j/b": "3x   ", "j/b+": "  x  ", "j/c": "   x3"}, "8???8"},
+	"or renamed twice":                          {map[string]string{"a": "55555", "b": "3x   ", "c": "  x  ", "d": "   x3"}, "8???8"},
+	"of two jobs that are down one is renamed":  {map[string]string{"a": "5xx55", "b": "3x   ", "c": "  xx3"}, "8???8"},
+	"or both, beside one without a part":        {map[string]string{"a": "5x   ", "b": "3x   ", "n": "-x   ", "c": "  x55", "d": "  xx3", "e": "  x--"}, "8???8"},
+	"one is added as one that is down moves":    {map[string]string{"j/a": "5555", "j/b": "3x  ", "j/b+": "  x3", "j/c": "  11"}, "8??9"},
+	"or later":                                  {map[string]string{"a": "55555", "b": "3x   ", "c": "  xx3", "d": "   11"}, "8???9"},
+	"a dead one goes as one that is down moves": {map[string]string{"a": "5555", "b": "3x  ", "d": "xx  ", "c": "  x3"}, "8??8"},
+	"an heir is removed":                        {map[string]string{"a": "555", "b": "3  ", "c": " x "}, "8?5"},
+	"an heir is up without series":              {map[string]string{"a": "555", "b": "3  ", "c": " x-"}, "8?5"},
+	"a module is mended beside a dead one":      {map[string]string{"j/a": "5x  ", "j/b": "  55", "j/d": "xxxx"}, "5?55"},
+	"also one without a label":                  {map[string]string{"j/a": "5x  ", "j/b": "  55", "j": "xxxx"}, "5?55"},
+	"both get labels that give no hint":         {map[string]string{"j/a": "5x   ", "j/d": "xx   ", "j/b": "  x55", "j/e": "  xxx"}, "5??55"},
+	"a job that is down and a dead one move":    {map[string]string{"a": "5x   ", "d": "xx   ", "b": "  x55", "e": "  xxx"}, "5??55"},
+	"a job that is up and a dead one move":      {map[string]string{"a": "5  ", "d": "x  ", "b": " 55", "e": " xx"}, "555"},
+	"a dead job is added as one moves":          {map[string]string{"a": "5  ", "b": " 55", "d": " xx"}, "555"},
+	"a dead module is added as one moves":       {map[string]string{"j/a": "5  ", "j/a+": " 55", "j/d": " xx"}, "555"},
+	"a dead job is added":                       {map[string]string{"a": "555", "d": " xx"}, "555"},
+	"a module is removed beside a dead one":     {map[string]string{"j/a": "555", "j/b": "3  ", "j/d": "xxx"}, "855"},
+	"also as the others move":                   {map[string]string{"j/a": "5  ", "j/b": "3  ", "j/d": "x  ", "j/a+": " 55", "j/d+": " xx"}, "855"},
+	"a job that is down is removed":             {map[string]string{"a": "5555", "b": "3x  ", "d": "xxxx", "n": "--xx"}, "8?55"},
+	"a dead job is added long after":            {map[string]string{"a": "555", "b": "3  ", "d": "  x"}, "855"},
+}
+
+// phase is a number of scrapes that outlasts what the relay remembers of series.
+const phase = 12
+
+// requests returns a request for each series of one scrape, in the order of the targets' names.
+func (r reload) requests(s *site, slot int64) (all []prompb.TimeSeries) {
+	for _, name := range slices.Sorted(maps.Keys(r.targets)) {
+		bare, more := strings.CutSuffix(name, "+")
+		job, module, _ := strings.Cut(bare, "/")
+		labels := []prompb.Label{label("job", job)}
+		if module != "" {
+			labels = append(labels, label("module", module))
+		}
+		if more {
+			labels = append(labels, label("rack", "7"))
+		}
+		now, before := r.targets[name][slot/phase], r.targets[name][max(slot-1, 0)/phase]
+		if now >= '0' && now <= '9' {
+			all = append(all, s.series(slot, string(now), labels...))
+		} else if before >= '0' && before <= '9' {
+			all = append(all, s.series(slot, "s", labels...))
+		}
+		switch {
+		case now == 'x':
+			all = append(all, s.up(slot, "0", labels...))
+		case now != ' ':
+			all = append(all, s.up(slot, "1", labels...))
+		case before != ' ':
+			all = append(all, s.up(slot, "s", labels...))
+		}
+	}
+	return all
+}
+
+func (r reload) tell(s *site, backwards, restarts bool) {
+	s.restart(sumRule)
+	slots := int64(phase * len(r.sums))
+	for slot := range slots {
+		if restarts && (slot%phase == 0 || slot%phase == 2) {
+			s.restart(sumRule)
+		}
+		requests := r.requests(s, slot)
+		if backwards {
+			slices.Reverse(requests)
+		}
+		for _, request := range requests {
+			s.send(request)
+		}
+		if slot == 0 {
+			s.awaitAnswer()
+		}
+		s.wait(interval * time.Millisecond)
+	}
+	s.Drained()
+	archive := s.cluster.Client()
+	defer archive.Close()
+	var got string
+	defer func() { s.t.Log("got", got) }()
+	waittest.Eventually(s.t, "the sums "+r.sums, func() bool {
+		got = s.standing(feedtest.Held(s.t, archive, s.t.Name(), "load", s.origin, s.origin+slots*interval), slots)
+		return r.allows(got)
+	})
+}
+
+// standing has a character for each slot: the digit that counts there, or ?.
+func (s *site) standing(held *client.SourceReadings, slots int64) string {
+	got := []byte(strings.Repeat("?", int(slots)))
+	for _, run := range held.Runs {
+		for i, at := range run.Times {
+			if !inTail(held, at) {
+				got[(at-s.origin)/interval] = '0' + byte(run.Values[i])
+			}
+		}
+	}
+	return string(got)
+}
+
+// allows tells whether no sum is wrong, and no phase lacks more than two: that of its change, and that during which
+// the series from before it are forgotten.
+func (r reload) allows(got string) bool {
+	for i, sum := range r.sums {
+		rest := strings.ReplaceAll(got[i*phase:(i+1)*phase], string(sum), "")
+		if len(rest) > 2 || strings.Trim(rest, "?") != "" {
+			return false
+		}
+	}
+	return true
+}
+
+func storiesOfHeirs() map[string]func(*site) {
+	stories := map[string]func(*site){}
+	for name, r := range reloads {
+		for i, way := range []string{"in order", "backwards", "in order with restarts", "backwards with restarts"} {
+			stories[fmt.Sprintf("in a reload %s %s", name, way)] = func(s *site) { r.tell(s, i%2 == 1, i >= 2) }
+		}
+	}
+	stories["a dead job that is added after a mended one has its series is no heir"] = func(s *site) {
+		s.restart(sumRule)
+		old, mended, dead := label("job", "a"), label("job", "b"), label("job", "d")
+		s.send(s.series(0, "5s", old), s.up(0, "10s", old))
+		s.send(s.series(2, "555555", mended), s.up(2, "111111", mended), s.up(5, "000", dead))
+		s.awaitAnswer()
+		s.wait(settling)
+		s.expect("5?555555?")
+	}
+	stories["a job that is down may be renamed without markers"] = func(s *site) {
+		s.restart(sumRule)
+		old, renamed := label("job", "a"), label("job", "b")
+		s.send(s.series(0, "5s", old), s.up(0, "10", old), s.series(0, "11"), s.up(0, "11"))
+		s.awaitAnswer()
+		s.send(s.series(2, "1"), s.up(2, "1"), s.up(2, "0", renamed))
+		for slot := int64(3); slot < 14; slot++ {
+			s.send(s.series(slot, "5", renamed), s.up(slot, "1", renamed), s.series(slot, "1"), s.up(slot, "1"))
+			s.wait(interval * time.Millisecond)
+		}
+		s.expect("6??66666666666?")
+	}
+	return stories
+}

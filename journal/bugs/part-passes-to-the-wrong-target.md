@@ -1,0 +1,34 @@
+# A sum's part passed to the wrong target, or to none
+
+**Found by** testers of the relay, with a real Prometheus and vmagent: the first two rows at d7d7dc1 or before, the others at 3c7cd51.
+
+| script | showed as | cause |
+|---|---|---|
+| `sum-omits-job-renamed-around-restart` | a complete 5 for 8 | only memory held an instance's debt |
+| `sum-omits-down-module`, with a module that fails from its relabelling on | a complete 5 for 8 | only a target that was down already had an heir |
+| `sum-omits-one-of-two-renamed-jobs` | a complete 5 for 8 | an instance had one debt, which another job overwrote |
+| `dead-module-stops-sum-of-mended-sibling` | no sums, for good. f8b9c46 stored them | any failing sibling inherited, unless labels in memory spoke against it |
+| `dead-job-inherits-debt-and-stops-sum` | likewise | any new failing job inherited, even if another had brought the series back |
+
+**One cause.** Two rules, for modules and for jobs, each picked an heir at the first failure, and could not take that back.
+
+**Fix** (`relay/heirs.go`). Both rules are gone. A sum's memo keeps the targets of its machine. At each instance it counts those that have left with series, and the new ones that have given some.
+While there are too few, a new one that is down makes the sum unknown. This is worked out again at each delivery, so a sum that waits is stored once the count is even.
+A job that was down and falls silent, as Prometheus leaves a renamed one, counts as gone two minutes after its successor began. Before, five minutes of sums were dropped.
+
+The first four scripts hold. Of the tester's twelve kinds of reload, with both senders and a restart, eleven end with complete sums, among them the fifth row with a dead job that is renamed too.
+
+**Tests.** `heirs_test.go` has 25 reloads, each in two orders, with and without restarts, and two more stories. `also across restarts` failed before too.
+
+**Tried, and dropped.** Keeping the debts in the spool mended the first row alone, and would have made the last outlast a restart.
+
+**Cost.** About 70 bytes in a sum's record for each target of its machine, up to 256. They are at the end of memo version 3, which was never released.
+
+**Open: `dead-target-added-as-another-goes-stops-sum`.** Each of these has a twin history with the same requests, so the sum is unknown while the new target is down:
+
+| a dead target is added | looks just like |
+|---|---|
+| as one that is down is mended under another name | the one that is down is renamed, and another with a part is added: `one is added as one that is down moves` |
+| as one with series is removed. This is new, and the price of the second row | that one is renamed, and fails from then on: `a job fails from its renaming on` |
+
+By reading, a target that was up until it was renamed is still not missed if another with series is added, or a dead one removed, in the same reload. That looks just like an ordinary move beside a dead target.
