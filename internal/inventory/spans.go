@@ -81,6 +81,12 @@ func (e *entry) addSpans(list spanList, byMetric map[string][]wire.Span) error {
 			more[id] = append(more[id], model.Span(span))
 		}
 	}
+	e.fileWithStrays(list, more)
+	return nil
+}
+
+// fileWithStrays files more spans of each metric, and those that lie outside their term's time.
+func (e *entry) fileWithStrays(list spanList, more map[uint32][]model.Span) {
 	for _, m := range e.terms {
 		for i := range m.Streams {
 			s := &m.Streams[i]
@@ -93,7 +99,6 @@ func (e *entry) addSpans(list spanList, byMetric map[string][]wire.Span) error {
 	for metric, spans := range more {
 		e.fileSpans(list, metric, spans)
 	}
-	return nil
 }
 
 // fileSpans adds some spans to the terms of a metric. Each term has the time until the next takes the metric up, and

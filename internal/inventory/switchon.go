@@ -8,7 +8,8 @@ import (
 
 // SwitchOn returns the change that raises the cluster's features. With [CheckedFeatures], it gives the terms that were
 // declared without them their former holds. No fact so far has been checked against its hold, so where that was
-// shortened, all the time that facts can have reached by now is unaware.
+// shortened, all the time that facts can have reached by now is unaware. Spans that a seam has passed move to the term of
+// their time.
 func (s *Snapshot) SwitchOn(features Features, now int64) *Change {
 	c := s.Next()
 	c.Cluster = s.Clone()
@@ -18,7 +19,7 @@ func (s *Snapshot) SwitchOn(features Features, now int64) *Change {
 	}
 	for m := range s.Machines() {
 		if m.Term() > 1 && m == s.Machine(m.Name) {
-			c.Machines = append(c.Machines, s.withFormerHolds(s.Terms(m.Name), now+MaxAhead.Milliseconds())...)
+			c.Machines = append(c.Machines, s.upgraded(s.Terms(m.Name), now+MaxAhead.Milliseconds())...)
 		}
 	}
 	if len(c.Machines) > 0 {
@@ -28,13 +29,15 @@ func (s *Snapshot) SwitchOn(features Features, now int64) *Change {
 	return c
 }
 
-// withFormerHolds returns amended copies of those terms of a machine that shorten a hold, or follow one that did.
-// Their facts lie no later than reach.
-func (s *Snapshot) withFormerHolds(terms []*Machine, reach int64) (changed []*Machine) {
+// upgraded returns amended copies of those terms of a machine that change. Their facts lie no later than reach.
+func (s *Snapshot) upgraded(terms []*Machine, reach int64) (changed []*Machine) {
+	e := &entry{Draft: s.Draft(0), terms: slices.Clone(terms), copied: map[*Machine]bool{}}
+	e.fileWithStrays(retractions, map[uint32][]model.Span{})
+	e.fileWithStrays(losses, map[uint32][]model.Span{})
 	latest := map[uint32]*Stream{}
-	for _, old := range terms {
-		m := *old
-		m.Streams, m.Amended = slices.Clone(old.Streams), s.Version+1
+	for at, old := range terms {
+		m := e.edit(at)
+		m.Amended = s.Version + 1
 		for i := range m.Streams {
 			in := &m.Streams[i]
 			if before := latest[in.Metric]; before != nil && before.longestHold() > max(in.Hold, in.Period) {
@@ -47,7 +50,7 @@ func (s *Snapshot) withFormerHolds(terms []*Machine, reach int64) (changed []*Ma
 			latest[in.Metric] = in
 		}
 		if !slices.EqualFunc(m.Streams, old.Streams, sameStream) {
-			changed = append(changed, &m)
+			changed = append(changed, m)
 		}
 	}
 	return changed

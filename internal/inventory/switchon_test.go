@@ -58,3 +58,24 @@ func TestAnUpgradeGivesEarlierTermsTheirFormerHolds(t *testing.T) {
 		t.Error("the version rises though no machine changes")
 	}
 }
+
+func TestAnUpgradeMovesSpansToTheTermOfTheirTime(t *testing.T) {
+	s := founded("a", "b", "c")
+	s.Features = FirstFeatures
+	s = declaredInTurn(t, s, wire.Machine{Name: "m", Site: "ayr", Start: new(int64(now - model.Day)), Streams: map[string]wire.Stream{"a": {Period: wire.Second}}})
+	s = declaredInTurn(t, s, wire.Machine{Name: "m", Term: 2, Since: new(int64(now - model.Hour)), Labels: map[string]string{"rack": "7"}})
+	first := &s.Terms("m")[0].Streams[0]
+	seam := first.End
+	across := []model.Span{{From: seam - model.Hour, To: seam + model.Hour}}
+	retractions.set(first, across)
+	losses.set(first, across)
+	next := s.Apply(s.SwitchOn(CheckedFeatures, now))
+	for i, want := range [][]model.Span{{{From: seam - model.Hour, To: seam}}, {{From: seam, To: seam + model.Hour}}} {
+		if got := next.Terms("m")[i].Streams[0]; !slices.Equal(got.retracted(), want) || !slices.Equal(got.Lost(), want) {
+			t.Errorf("term %d has retracted %v and given up %v, want %v", i+1, got.retracted(), got.Lost(), want)
+		}
+	}
+	if next.Version != s.Version+1 || len(first.retracted()) != 1 || first.retracted()[0] != across[0] {
+		t.Errorf("version %d follows %d, which has %v", next.Version, s.Version, first.retracted())
+	}
+}

@@ -9,7 +9,7 @@ zeros were exact and complete. A backdated `since` did the same to past spans, a
 
 **Fix.** A term keeps the spans from where it takes a metric up until the next term does, also past its own end, so no time is
 nobody's. After each entry of a declaration, spans that a seam has passed move to the term of their time. That holds for `given_up`
-too. Spans that an earlier release left in an ended term move with the machine's next declaration. No format changes.
+too. Spans that an earlier release left in an ended term move [when the upgrade ends](upgraded-retraction-stops-at-seam.md). No format changes.
 
 **Test.** `TestSpansFollowTheSeams`. Without the fix all its cases fail, and in most the listing could not be declared again unchanged.
 

@@ -77,9 +77,14 @@ func (l *leader) switchFeaturesOn(reports map[string]report) error {
 	}
 	_, err := l.edit(func(s *inventory.Snapshot) (*inventory.Change, error) {
 		features := max(s.Features, common(s.Cluster))
-		l.log.Info("switching features on", "set", features)
+		doubt := l.doubt()
 		_, latest := l.Present()
-		return s.SwitchOn(features, latest), nil
+		change := s.SwitchOn(features, latest)
+		if doubt != nil && len(change.Machines) > 0 { // nothing bounds the time that their facts have reached
+			return nil, fmt.Errorf("the upgrade cannot end yet: %w", doubt)
+		}
+		l.log.Info("switching features on", "set", features)
+		return change, nil
 	})
 	return err
 }

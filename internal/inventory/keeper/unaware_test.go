@@ -73,3 +73,40 @@ func TestOnlyWhatIsAHoleOnceQuestionsWaitIsDeclaredUnaware(t *testing.T) {
 		t.Errorf("got %+v, want %+v", got, want)
 	}
 }
+
+func TestAnUpgradeDoubtsAShortenedHoldOnlyOnceTheTimeIsKnown(t *testing.T) {
+	t.Parallel()
+	const stop = 24 * time.Hour
+	c := formed(t, 3, func(cfg *Config) {
+		cfg.features = featureRange{inventory.OldestFeatures, inventory.FirstFeatures}
+		cfg.Now = func() time.Time { return time.Now().Add(-stop) }
+	})
+	start := model.Floor(time.Now().UnixMilli(), model.Day) - 3*model.Day
+	for _, m := range []wire.Machine{
+		{Name: "m", Site: "ayr", Start: &start, Streams: map[string]wire.Stream{"jobs": {Period: wire.Minute, Hold: wire.Hour}}},
+		{Name: "m", Term: 2, Since: new(start + model.Hour), Streams: map[string]wire.Stream{"jobs": {Hold: wire.Minute}}},
+	} {
+		if _, err := c.node("n1").Declare(t.Context(), wire.Declaration{Backdate: true, Machines: []wire.Machine{m}}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	names := c.running()
+	for _, name := range names {
+		c.kill(name)
+	}
+	c.adjust = nil
+	for _, name := range names {
+		c.start(name)
+	}
+	n := c.node("n1")
+	c.await("a node leads", func() bool {
+		return slices.ContainsFunc(names, func(name string) bool { return c.node(name).leader.Load() != nil })
+	})
+	time.Sleep(2 * surveyIdle) // for the leader to hear that all are upgraded
+	c.await("the clocks are confirmed", func() bool { return n.ConfirmClock(t.Context(), time.Now().UnixMilli()) == nil })
+	c.await("all features are on", func() bool { return n.Current().Features >= inventory.CheckedFeatures })
+	spans, now := n.Current().Machine("m").Streams[0].Doubted(), time.Now().UnixMilli()
+	if len(spans) != 1 || spans[0].To < now || spans[0].To > now+model.Hour {
+		t.Errorf("at %d, %v is doubted", now, spans)
+	}
+}
