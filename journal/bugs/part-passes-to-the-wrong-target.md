@@ -12,15 +12,26 @@
 
 **One cause.** Two rules, for modules and for jobs, each picked an heir at the first failure, and could not take that back.
 
-**Fix** (`relay/heirs.go`). Both rules are gone. A sum's memo keeps the targets of its machine. At each instance it counts those that have left with series, and the new ones that have given some.
-While there are too few, a new one that is down makes the sum unknown. This is worked out again at each delivery, so a sum that waits is stored once the count is even.
+**Fix** (`relay/heirs.go`). Both rules are gone. A sum's memo keeps the targets of its machine. One that leaves with series makes a vacancy at its instance, which the nearest later one with series fills.
+Until then, a new one that is down makes the sum unknown, unless as many without series have left as have come. This is worked out again at each delivery, so a sum that waits is stored once the vacancy is filled.
 A job that was down and falls silent, as Prometheus leaves a renamed one, counts as gone two minutes after its successor began. Before, five minutes of sums were dropped.
 
 The first four scripts hold. Of the tester's twelve kinds of reload, with both senders and a restart, eleven end with complete sums, among them the fifth row with a dead job that is renamed too.
 
-**Tests.** `heirs_test.go` has 25 reloads, each in two orders, with and without restarts, and two more stories. `also across restarts` failed before too.
+**Tests.** `heirs_test.go` has 26 reloads, each in two orders, with and without restarts, and three more stories. `also across restarts` failed before too.
 
 **Tried, and dropped.** Keeping the debts in the spool mended the first row alone, and would have made the last outlast a restart.
+Then I counted all that had left an instance against all that had come. A later reload then counted against an earlier one, retracted right sums, and with twins could stop them for good.
+A throwaway test showed that, and `a second reload beside a dead module retracts nothing since the first` does now. That test had 120 seeded machines of 70 scrapes, with failures, relabellings, renamed jobs and restarts:
+
+| wrong sums, and right ones that are holes | before | with one count | with vacancies | other seeds, before | with vacancies |
+|---|---|---|---|---|---|
+| one sender | 111, 343 | 0, 480 | 0, 284 | 230, 167 | 0, 158 |
+| with shards that stall | 122, 445 | 0, 576 | 1, 376 | 231, 230 | 0, 200 |
+| twins that reload up to two scrapes apart | 134, 251 | 13, 392 | 2, 108 | 272, 79 | 0, 69 |
+
+With twins, 17 and 13 were wrong until a target that came down was paired with one that left down. I did not trace the three that are left.
+On a few machines the sums had not gone on by the end. Each had a dead target, and several reloads within five minutes.
 
 **Cost.** About 70 bytes in a sum's record for each target of its machine, up to 256. They are at the end of memo version 3, which was never released.
 

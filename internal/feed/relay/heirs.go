@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -9,8 +10,8 @@ import (
 )
 
 // A target that gets other labels, or whose job is renamed, is a new one to its sender. If it is down then, no series
-// shows that it has a part in a sum. So a sum keeps the targets of its machine, and counts at each instance: while
-// fewer new ones have given series than have left with some, a new one that is down may be the heir of a part.
+// shows that it has a part in a sum. So a sum keeps the targets of its machine. One that leaves with series makes
+// a vacancy at its instance. Until a later one has given series, any new one that is down may be the heir of its part.
 
 // tenure is what a sum knows of a target whose up it gets.
 type tenure struct {
@@ -26,6 +27,8 @@ type tenure struct {
 	fell, rose int64
 	// unheard is how long the sum has had samples without a report of it, or a failure of its heir.
 	unheard int64
+	// replaced is the target whose successor it is, once that is forgotten.
+	replaced int64
 }
 
 // maxTenures is how many targets a sum keeps.
@@ -89,108 +92,153 @@ func (f *feed) noteTenures() {
 // isDown tells whether its latest scrape has failed.
 func (p *tenure) isDown() bool { return p.lastUp < p.end }
 
+// cameDown tells whether it failed before it had series.
+func (p *tenure) cameDown() bool { return !p.failed.Empty() && p.failed.From < p.gave.From }
+
 // hasLeft tells whether a target has a stale marker, or has long been silent by some time.
 func (f *feed) hasLeft(p *tenure, by int64) bool {
 	return p.marker > p.end-markerSlack(f.interval) || by-p.end > f.patience(succession)
 }
 
-// change is what has come and gone at an instance.
-type change struct {
-	// givers have left with series, and idlers without. The last report of any was at end.
-	givers, idlers, newcomers []*tenure
-	end                       int64
-}
+// A vacancy is left by a target with series. Its successor is a later one that has given some, or nil.
+type vacancy struct{ giver, successor *tenure }
 
-// changeFor returns the change by which a target came, if one with series left in it.
-func (f *feed) changeFor(heir *tenure) (c change, ok bool) {
-	hasLeft := func(p *tenure) bool { return p != heir && p.instance == heir.instance && f.hasLeft(p, heir.end) }
-	since := int64(model.Forever)
+// vacancies pairs each target that has series with one that had left before it, the nearest in time.
+func (f *feed) vacancies() (all []vacancy) {
+	var latest int64
+	var newcomers []*tenure
 	for i := range f.tenures {
-		if p := &f.tenures[i]; hasLeft(p) {
-			if c.end = max(c.end, p.end); !p.gave.Empty() {
-				// One twin may keep a target that is down for a while after the other.
-				c.givers, since = append(c.givers, p), min(since, max(p.gave.To-1, p.end-f.patience(departure)))
+		latest = max(latest, f.tenures[i].end)
+	}
+	for i := range f.tenures {
+		if p := &f.tenures[i]; !p.gave.Empty() && f.hasLeft(p, latest) {
+			all = append(all, vacancy{giver: p})
+		}
+	}
+	for i := 0; i < len(f.tenures) && all != nil; i++ {
+		if p := &f.tenures[i]; !p.gave.Empty() && p.replaced == 0 {
+			newcomers = append(newcomers, p)
+		}
+	}
+	slices.SortStableFunc(newcomers, func(a, b *tenure) int { return cmp.Compare(a.began, b.began) })
+	for _, p := range newcomers {
+		var nearest *vacancy
+		distance := func(v *vacancy) int64 { // of those in one reload, a target that was down is likely to be so still
+			return max(p.began-v.giver.end, v.giver.end-p.began) + one(v.giver.isDown() != p.cameDown())*f.patience(succession)
+		}
+		for i := range all {
+			// One twin may keep a target for a while after the other.
+			v := &all[i]
+			fits := v.giver.instance == p.instance && v.giver.began+f.interval/2 < p.began && v.giver.end-f.patience(succession) < p.began
+			if fits && v.successor == nil && (nearest == nil || distance(v) < distance(nearest)) {
+				nearest = v
 			}
 		}
-	}
-	isNew := func(p *tenure) bool { return since < p.began && p.began <= c.end+f.patience(departure) }
-	if !isNew(heir) {
-		return change{}, false
-	}
-	for i := range f.tenures {
-		switch p := &f.tenures[i]; {
-		case p.instance != heir.instance:
-		case isNew(p) && (!p.gave.Empty() || !hasLeft(p)):
-			c.newcomers = append(c.newcomers, p)
-		case p.began <= since && p.gave.Empty() && hasLeft(p) && p.end > since-2*f.interval:
-			c.idlers = append(c.idlers, p)
+		if nearest != nil && p.began <= f.lastLeft(p)+f.patience(departure) {
+			nearest.successor = p
 		}
 	}
-	return c, true
+	return all
 }
 
-// parts returns how many of the newcomers may have a part.
-func (f *feed) parts(c change) int {
-	if !slices.ContainsFunc(c.givers, (*tenure).isDown) {
-		return min(len(c.givers), len(c.newcomers)-len(c.idlers))
+// lastLeft returns the last report of any other target that has left an instance, up to about when one came.
+func (f *feed) lastLeft(newcomer *tenure) (end int64) {
+	for i := range f.tenures {
+		p := &f.tenures[i]
+		if p != newcomer && p.instance == newcomer.instance && f.hasLeft(p, newcomer.end) && f.cameAfter(newcomer, p) {
+			end = max(end, p.end)
+		}
 	}
-	// A giver was down as it left, so its heir is likely to be. Only labels show that a newcomer is an idler's instead.
-	var followed, surplus int64
-	for _, idler := range c.idlers {
-		followed += one(slices.ContainsFunc(c.newcomers, func(p *tenure) bool { return f.follows(p, idler, c.givers) }))
-		surplus -= one(idler.isDown())
-	}
-	// If more have come than have left, those with series may be the additions.
-	for _, p := range c.newcomers {
-		surplus += one(!p.gave.Empty() || p.lastUp == 0)
-	}
-	return min(max(len(c.givers), int(surplus)), len(c.newcomers)-int(followed))
+	return end
 }
 
-// follows tells whether a target's labels are more like an idler's than like any giver's.
-func (f *feed) follows(p, idler *tenure, givers []*tenure) bool {
-	return anySibling(p.target) == anySibling(idler.target) && !slices.ContainsFunc(givers, func(giver *tenure) bool {
-		return anySibling(giver.target) == anySibling(p.target) && !f.siblings.isNearer(p.target, idler.target, giver.target)
-	})
+// cameAfter tells whether a target came too late to have been beside another, but for a twin's lag.
+func (f *feed) cameAfter(p, other *tenure) bool {
+	return p.began > other.began+f.interval/2 && p.began > other.end-f.patience(succession)
+}
+
+// newSince returns from when a target may have come in the place of one that has left with series.
+func (f *feed) newSince(giver *tenure) int64 {
+	return max(giver.gave.To, giver.end-f.patience(succession))
 }
 
 // inheritance returns the time in which a target may have had the part of one that has left, and no series.
-func (f *feed) inheritance(heir *tenure) model.Span {
-	c, ok := f.changeFor(heir)
-	parts := f.parts(c)
-	if !ok || parts <= 0 {
+func (f *feed) inheritance(heir *tenure, vacancies []vacancy) model.Span {
+	var until int64
+	for _, v := range vacancies {
+		if v.giver.instance == heir.instance && v.giver != heir && heir.began >= f.newSince(v.giver) && f.hasLeft(v.giver, heir.end) {
+			until = max(until, f.openUntil(v, heir))
+		}
+	}
+	if until <= heir.began {
 		return model.Span{}
+	}
+	left := f.lastLeft(heir)
+	if heir.began > left+f.patience(departure) {
+		return model.Span{}
+	}
+	if !heir.gave.Empty() {
+		until = min(until, heir.gave.From-f.together())
 	}
 	// It begins where those before it end, if that is just before its first scrape was due.
 	due := heir.began - f.interval + f.jitter()
-	span := model.Span{From: min(due, max(c.end+f.interval/2, due-settling.Milliseconds())), To: model.Forever}
-	var firstSeries []int64
-	for _, p := range c.newcomers {
-		if !p.gave.Empty() {
-			firstSeries = append(firstSeries, p.gave.From)
+	return model.Span{From: min(due, max(left+f.interval/2, due-settling.Milliseconds())), To: until}
+}
+
+// openUntil returns until when a target that came later may have been a vacancy's heir, or zero.
+func (f *feed) openUntil(v vacancy, heir *tenure) int64 {
+	if v.successor == heir {
+		return model.Forever
+	}
+	// Where as many without series have come as have left, they are taken for the same.
+	var newcomers, idlers []*tenure
+	since := f.newSince(v.giver)
+	for i := range f.tenures {
+		p := &f.tenures[i]
+		switch hasLeft := f.hasLeft(p, heir.end); {
+		case p == heir:
+			newcomers = append(newcomers, p)
+		case p.instance != heir.instance || !p.gave.Empty():
+		case p.began >= since && !hasLeft:
+			newcomers = append(newcomers, p)
+		case p.began < since && hasLeft && p.end+f.interval-f.together() > since:
+			idlers = append(idlers, p)
 		}
 	}
-	slices.Sort(firstSeries)
-	if n := len(c.givers); n <= len(firstSeries) && firstSeries[n-1] < due-f.interval-settling.Milliseconds() {
-		return model.Span{} // all had been replaced before it came
+	if v.successor == nil && v.giver.isDown() { // its heir is likely to be down too, so that takes a hint
+		idlers = slices.DeleteFunc(idlers, func(idler *tenure) bool {
+			return !slices.ContainsFunc(newcomers, func(p *tenure) bool { return f.isMoreLike(p, idler, v.giver) })
+		})
 	}
-	if parts <= len(firstSeries) {
-		span.To = firstSeries[parts-1] - f.together()
+	switch {
+	case len(newcomers) <= len(idlers):
+		return 0
+	case v.successor == nil || f.mayBeAnAddition(v, heir):
+		return model.Forever
 	}
-	if !heir.gave.Empty() {
-		span.To = min(span.To, heir.gave.From-f.together())
-	}
-	return span
+	return v.successor.gave.From - f.together()
+}
+
+// isMoreLike tells whether a target's labels are known to be nearer to those of one than to those of another.
+func (f *feed) isMoreLike(p, one, another *tenure) bool {
+	return anySibling(p.target) == anySibling(one.target) &&
+		(anySibling(p.target) != anySibling(another.target) || f.siblings.isNearer(p.target, one.target, another.target))
+}
+
+// mayBeAnAddition tells whether a successor may be an exporter of its own: the giver was down, it was not, and it
+// came no earlier than one that is.
+func (f *feed) mayBeAnAddition(v vacancy, heir *tenure) bool {
+	return v.giver.isDown() && !v.successor.cameDown() && heir.began <= v.successor.began+2*f.interval+settling.Milliseconds()
 }
 
 // missHeirs finds the time in which heirs were down, and retracts the sums that have been stored for it.
-func (f *feed) missHeirs() {
-	for i := range f.tenures {
+func (f *feed) missHeirs(vacancies []vacancy) {
+	for i := 0; i < len(f.tenures) && vacancies != nil; i++ {
 		p := &f.tenures[i]
 		if p.failed.Empty() {
 			continue
 		}
-		inherited := f.inheritance(p)
+		inherited := f.inheritance(p, vacancies)
 		downFrom := func(failure int64) model.Span {
 			if failure == p.began {
 				return inherited.Intersect(model.Span{To: p.rose - f.together()})
@@ -240,11 +288,17 @@ func (f *feed) lacksHeir(t int64) bool {
 
 // forgetTenures forgets the targets that are no longer heard of. Those without series stay longer, lest their successors
 // pass for heirs.
-func (f *feed) forgetTenures() {
-	before := len(f.tenures)
-	f.tenures = slices.DeleteFunc(f.tenures, func(p tenure) bool {
+func (f *feed) forgetTenures(vacancies []vacancy) {
+	isDue := func(p tenure) bool {
 		return p.unheard >= f.patience(departure)*(1+one(p.gave.Empty() && p.rose != model.Forever))
-	})
+	}
+	for _, v := range vacancies {
+		if v.successor != nil && isDue(*v.giver) {
+			v.successor.replaced = v.giver.target
+		}
+	}
+	before := len(f.tenures)
+	f.tenures = slices.DeleteFunc(f.tenures, isDue)
 	for i := 0; i < len(f.scrapes) && len(f.tenures) < before; i++ {
 		if f.lacksHeir(f.scrapes[i].time) {
 			f.scrapes[i].spoil()

@@ -27,6 +27,7 @@ var reloads = map[string]reload{
 	"a module fails from its relabelling on":    {map[string]string{"j/a": "555", "j/b": "3  ", "j/b+": " x3"}, "8?8"},
 	"all are relabelled, and one fails":         {map[string]string{"j/a": "5  ", "j/b": "3  ", "j/a+": " 55", "j/b+": " x3"}, "8?8"},
 	"likewise beside a dead one":                {map[string]string{"j/a": "5  ", "j/b": "3  ", "j/d": "x  ", "j/a+": " 55", "j/b+": " x3", "j/d+": " xx"}, "8?8"},
+	"or as one is down":                         {map[string]string{"j/a": "55  ", "j/b": "3x  ", "j/d": "xx  ", "j/a+": "  55", "j/b+": "  x3", "j/d+": "  xx"}, "8??8"},
 	"a job fails from its renaming on":          {map[string]string{"a": "555", "b": "3  ", "c": " x3"}, "8?8"},
 	"one that is down is relabelled twice":      {map[string]string{"j/a": "55555", "j/b": "3x   ", "j/b+": "  x  ", "j/c": "   x3"}, "8???8"},
 	"or renamed twice":                          {map[string]string{"a": "55555", "b": "3x   ", "c": "  x  ", "d": "   x3"}, "8???8"},
@@ -154,6 +155,26 @@ func storiesOfHeirs() map[string]func(*site) {
 		s.awaitAnswer()
 		s.wait(settling)
 		s.expect("5?555555?")
+	}
+	stories["a second reload beside a dead module retracts nothing since the first"] = func(s *site) {
+		s.restart(sumRule)
+		of := func(module prompb.Label, rack string) []prompb.Label {
+			return []prompb.Label{module, label("rack", rack)}
+		}
+		s.send(s.series(0, "55", of(moduleA, "1")...), s.up(0, "11", of(moduleA, "1")...), s.up(0, "00", of(moduleB, "1")...))
+		s.send(s.series(2, "s", of(moduleA, "1")...), s.up(2, "s", of(moduleA, "1")...), s.up(2, "s", of(moduleB, "1")...))
+		s.awaitAnswer()
+		s.wait(2 * founding)
+		s.send(s.series(2, "5555", of(moduleA, "2")...), s.up(2, "1111", of(moduleA, "2")...), s.up(2, "0000", of(moduleB, "2")...))
+		s.wait(settling)
+		s.send(s.up(6, "000", of(moduleB, "3")...), s.up(6, "111", of(moduleA, "3")...))
+		s.send(s.series(6, "s", of(moduleA, "2")...), s.up(6, "s", of(moduleA, "2")...))
+		s.send(s.series(6, "555", of(moduleA, "3")...), s.up(6, "s", of(moduleB, "2")...))
+		s.wait(settling)
+		s.send(s.series(8, "6", of(moduleA, "3")...)) // this retraction shows that any before it have arrived
+		s.wait(settling)
+		s.expectRetracted("        x")
+		s.expectComplete(2, 7)
 	}
 	stories["a job that is down may be renamed without markers"] = func(s *site) {
 		s.restart(sumRule)

@@ -73,7 +73,7 @@ func (m *memo) code(c *coder) {
 	if c.reading && len(c.b) > 0 || len(m.lessons)+len(m.tenures) > 0 {
 		codeList(c, &m.lessons, func(l *lesson) { c.ints((*int64)(l)) })
 		codeList(c, &m.tenures, func(p *tenure) {
-			c.ints(&p.target, &p.instance, &p.began, &p.end, &p.marker, &p.lastUp, &p.fell, &p.rose, &p.unheard)
+			c.ints(&p.target, &p.instance, &p.began, &p.end, &p.marker, &p.lastUp, &p.fell, &p.rose, &p.unheard, &p.replaced)
 			c.span(&p.gave)
 			c.span(&p.failed)
 		})

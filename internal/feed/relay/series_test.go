@@ -324,7 +324,7 @@ func TestMemoFormats(t *testing.T) {
 	}
 
 	full.lessons = []lesson{59, -60}
-	full.tenures = []tenure{{61, 62, 63, 64, 65, 66, model.Span{From: 67, To: 68}, model.Span{From: 69, To: 70}, 71, 72, 73}}
+	full.tenures = []tenure{{61, 62, 63, 64, 65, 66, model.Span{From: 67, To: 68}, model.Span{From: 69, To: 70}, 71, 72, 73, 74}}
 	if got := loadMemo(&spool.Source{Memo: goldentest.Compare(t, "learnt-memo", "3", full.bytes())}); !reflect.DeepEqual(got, full) {
 		t.Errorf("got %+v", got)
 	}

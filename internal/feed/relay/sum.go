@@ -120,8 +120,9 @@ func (f *feed) addUp() {
 	f.heedReports()
 	f.noteTenures()
 	f.dismissReplaced()
-	f.missHeirs()
-	f.forgetTenures()
+	vacancies := f.vacancies()
+	f.missHeirs(vacancies)
+	f.forgetTenures(vacancies)
 	f.release()
 }
 
