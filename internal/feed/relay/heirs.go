@@ -292,6 +292,14 @@ func (f *feed) forgetTenures(vacancies []vacancy) {
 	isDue := func(p tenure) bool {
 		return p.unheard >= f.patience(departure)*(1+one(p.gave.Empty() && p.rose != model.Forever))
 	}
+	for again := true; again; { // a giver goes with its successor, or its vacancy would open again
+		again = false
+		for _, v := range vacancies {
+			if v.successor != nil && isDue(*v.successor) && !isDue(*v.giver) {
+				v.giver.unheard, again = v.successor.unheard, true
+			}
+		}
+	}
 	for _, v := range vacancies {
 		if v.successor != nil && isDue(*v.giver) {
 			v.successor.replaced = v.giver.target

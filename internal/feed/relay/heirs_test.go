@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"testing"
 	"time"
 
 	"github.com/prometheus/prometheus/prompb"
@@ -12,6 +13,7 @@ import (
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/base/waittest"
 	"github.com/lacuna-archive/lacuna/internal/feed/feedtest"
+	"github.com/lacuna-archive/lacuna/model"
 )
 
 // A reload is what the targets of one instance do while their sender gets a new configuration. Each is named JOB or
@@ -189,4 +191,19 @@ func storiesOfHeirs() map[string]func(*site) {
 		s.expect("6??66666666666?")
 	}
 	return stories
+}
+
+// A target's marker may be late for the failure of an heir, which keeps only those that are known to have left.
+func TestAVacancyDoesNotOpenAgainWhenItsSuccessorIsForgotten(t *testing.T) {
+	f := &feed{request: &request{interval: interval}}
+	for i := range int64(4) {
+		began, end := (1+10*i)*interval, (10+10*i)*interval
+		p := tenure{target: i + 1, began: began, end: end, marker: end + interval, lastUp: end, gave: model.Span{From: began, To: end + 1}}
+		f.tenures = append(f.tenures, p)
+	}
+	f.tenures[2].unheard, f.tenures[3].marker = departure.Milliseconds(), 0
+	f.forgetTenures(f.vacancies())
+	if len(f.tenures) != 1 || f.tenures[0].target != 4 || f.vacancies() != nil {
+		t.Errorf("got %+v", f.tenures)
+	}
 }
