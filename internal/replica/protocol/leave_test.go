@@ -57,14 +57,7 @@ func (s *stage) runWithSlowDisk(slow *actor, syncTakes, ticks int, each func()) 
 			slow.Synced(covered)
 			covered = slow.logEnd
 		}
-		letters, jobs := s.letters, s.jobs
-		s.letters, s.jobs = nil, nil
-		for _, l := range letters {
-			s.actors[l.to].Receive(l.from, l.Message)
-		}
-		for _, job := range jobs {
-			job()
-		}
+		s.deliver()
 		for _, name := range []string{"A", "B", "C"} {
 			if a := s.actors[name]; a != slow {
 				a.sync()

@@ -108,6 +108,18 @@ func (s *stage) addActor(name string) *actor {
 	return a
 }
 
+// deliver hands over the messages that are under way, and does the jobs that wait.
+func (s *stage) deliver() {
+	letters, jobs := s.letters, s.jobs
+	s.letters, s.jobs = nil, nil
+	for _, l := range letters {
+		s.actors[l.to].Receive(l.from, l.Message)
+	}
+	for _, job := range jobs {
+		job()
+	}
+}
+
 // run lets ticks pass, with every message delivered and every log synced.
 func (s *stage) run(ticks int) {
 	for range ticks {
@@ -115,14 +127,7 @@ func (s *stage) run(ticks int) {
 			s.actors[name].Tick()
 		}
 		for len(s.letters)+len(s.jobs) > 0 {
-			letters, jobs := s.letters, s.jobs
-			s.letters, s.jobs = nil, nil
-			for _, l := range letters {
-				s.actors[l.to].Receive(l.from, l.Message)
-			}
-			for _, job := range jobs {
-				job()
-			}
+			s.deliver()
 			for _, name := range []string{"A", "B", "C"} {
 				s.actors[name].sync()
 			}
