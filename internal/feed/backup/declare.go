@@ -79,6 +79,7 @@ func (r *restorer) declare(ctx context.Context, entries []client.Machine) error 
 		return err
 	}
 	r.horizon, r.lineage = cluster.Horizon, cluster.Lineage
+	r.latestHorizon.Store(r.horizon)
 	if err := r.list(ctx); err != nil {
 		return err
 	}
@@ -107,7 +108,7 @@ func (r *restorer) declare(ctx context.Context, entries []client.Machine) error 
 		for _, name := range homes {
 			r.taken[name] = true
 		}
-		if m = r.kept(m, homes); len(m) > 0 && len(homes) > 0 {
+		if m = r.matchPlanned(r.kept(m, homes), homes); len(m) > 0 && len(homes) > 0 {
 			known = append(known, m)
 		} else if len(m) > 0 {
 			others = append(others, m)
@@ -131,7 +132,7 @@ func (r *restorer) kept(m terms, homes []string) terms {
 	}
 	first := slices.IndexFunc(m, func(term client.Machine) bool {
 		for _, s := range term.Streams {
-			if l, _ := lifeOf(&term, s); l.end-l.period > r.horizon-max(l.hold, l.period) {
+			if l, _ := lifeOf(&term, s); l.isKeptAt(r.horizon) {
 				return true
 			}
 		}
@@ -177,6 +178,9 @@ func (r *restorer) place(ctx context.Context, machines ...placed) error {
 	step := wire.Restore{Identities: map[string][]string{}}
 	var entries []client.Machine
 	for _, m := range machines {
+		if r.isMisnumbered(m) {
+			return errMisnumbered
+		}
 		// With the identity of its former start, a machine would pass for another than the one in later backups.
 		moved := r.restarted[m.name()] && m.as == m.name()
 		if entries = append(entries, r.entries(m)...); !r.own && !moved {

@@ -61,9 +61,9 @@ func (r *restorer) declareEnds(ctx context.Context, packed []byte) error {
 	for _, m := range byMachine(entries) {
 		last := ""
 		for _, term := range m {
-			switch name := cmp.Or(r.names[termName{term.Name, term.Term}], last); name {
-			case "":
-			case last:
+			switch name := cmp.Or(r.names[termName{term.Name, term.Term}], last); {
+			case name == "" || r.hasRenumbered(name, &term):
+			case name == last:
 				amendments[len(amendments)-1].terms = append(amendments[len(amendments)-1].terms, term)
 			default:
 				amendments, last = append(amendments, placed{terms{term}, name}), name

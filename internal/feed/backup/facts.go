@@ -45,6 +45,9 @@ func lifeOf(m *client.Machine, s client.Stream) (life, bool) {
 	return l, true
 }
 
+// isKeptAt tells whether a source can count from some horizon on.
+func (l life) isKeptAt(horizon int64) bool { return l.end-l.period > horizon-max(l.hold, l.period) }
+
 // livesOf returns the sources of a listing, which has every period and start.
 func livesOf(machines []client.Machine) map[sourceName]life { return sourceLives(machines, true) }
 

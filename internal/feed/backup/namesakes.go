@@ -179,10 +179,6 @@ func (r *restorer) placeKnown(ctx context.Context, m terms, homes []string) erro
 		return nil
 	}
 	for i := range m {
-		if at := slices.IndexFunc(homes, func(name string) bool { return r.hasRenumbered(name, &m[i]) }); at >= 0 {
-			r.direct(placed{m[i : i+1], homes[at]})
-			continue
-		}
 		name, err := r.placeTerm(ctx, m[i:i+1], homes)
 		if err != nil {
 			return err

@@ -68,7 +68,7 @@ func (r *restorer) lifeAt(ctx context.Context, mark client.Mark) (_ life, found 
 }
 
 // rejoin restates a pause of a source that the archive has refused, for the reason given.
-func (r *restorer) rejoin(ctx context.Context, p pause, reason error) error {
+func (r *restorer) rejoin(ctx context.Context, p pause, horizon int64, reason error) error {
 	l, found, err := r.lifeAt(ctx, p.Mark)
 	if err != nil {
 		return err
@@ -77,7 +77,7 @@ func (r *restorer) rejoin(ctx context.Context, p pause, reason error) error {
 		return nil
 	}
 	match := client.MatchMachines(p.Machine)
-	selection := client.Selection{Metric: p.Metric, From: r.horizon, To: client.MaxTime, Match: match}
+	selection := client.Selection{Metric: p.Metric, From: horizon, To: client.MaxTime, Match: match}
 	readings, err := r.client.Readings(ctx, selection)
 	if err != nil {
 		return err
@@ -87,9 +87,9 @@ func (r *restorer) rejoin(ctx context.Context, p pause, reason error) error {
 	for i := range readings.Sources {
 		if s := &readings.Sources[i]; termOf(s) == l.term {
 			s.Tails = slices.DeleteFunc(s.Tails, client.Tail.Retracted)
-			crossed = crossesSeam(p, stretches(s, l, r.horizon), l.seam)
+			crossed = crossesSeam(p, stretches(s, l, horizon), l.seam)
 			s.Tails = slices.DeleteFunc(s.Tails, isAnchor)
-			archive = stretches(s, l, r.horizon)
+			archive = stretches(s, l, horizon)
 		}
 	}
 	anchors, agrees := restate(p, archive)

@@ -14,7 +14,7 @@ import (
 // resetAt returns the time from which the archive has dropped a source's facts, if it has ended the term since. In
 // another archive that is no earlier than the backup, since the facts lay ahead then.
 func (r *restorer) resetAt(machine string, source sourceName) int64 {
-	if r.restarted[source.machine] {
+	if r.restarted[source.machine] || r.superseded[termName{source.machine, source.term}] {
 		return r.header.Began
 	}
 	known := r.target.machines[machine]
@@ -78,13 +78,15 @@ func (t terms) hasReset() bool {
 	return false
 }
 
-// hasRenumbered tells whether a term that lay ahead at the backup has a later number in a machine of the archive, as a reset
-// gives it.
-func (r *restorer) hasRenumbered(machine string, term *client.Machine) bool {
-	return term.Since != nil && *term.Since > r.header.Began &&
-		slices.ContainsFunc(r.target.machines[machine], func(has client.Machine) bool {
-			return has.Term > term.Term && *has.Since == *term.Since && has.Site == term.Site && maps.Equal(has.Labels, term.Labels)
-		})
+// hasLaterState tells whether the archive knows what became of the backup's machines: it is their own, or has had a newer
+// backup of that restored. It also returns the time from which that state has their facts.
+func (r *restorer) hasLaterState() (from int64, has bool) {
+	for _, h := range r.lineage.Histories {
+		if h.Newest.Archive == r.header.archive() && h.Newest.Began > r.header.Began {
+			from, has = max(from, h.Newest.Horizon), true
+		}
+	}
+	return from, has || r.own
 }
 
 // previousBackup returns when the latest earlier backup of the same archive began that has been restored, or zero.

@@ -80,6 +80,10 @@ type restorer struct {
 	vanished map[string]int64
 	// restarted has the machines whose start a reset has moved since the backup.
 	restarted map[string]bool
+	// superseded has the terms that lay ahead at the backup, and whose facts the archive has from a later state.
+	superseded map[termName]bool
+	// misnumbered has the terms whose number is that of another in a machine of the archive.
+	misnumbered map[termIn]bool
 	// unheld has the sources that are restored without their holds.
 	unheld map[sourceName]bool
 	// joinedTerms has the number of terms of each machine whose readings come in one entry for several.
@@ -96,7 +100,9 @@ type restorer struct {
 	// reach has the time up to which each source's facts are restored.
 	reach map[sourceName]int64
 	// dropped counts the readings that a reset has dropped since the backup.
-	dropped atomic.Int64
+	dropped int64
+	// latestHorizon is horizon, until a day expires during the restore.
+	latestHorizon atomic.Int64
 }
 
 // Options override what a restore refuses for safety.
@@ -126,6 +132,7 @@ func (o Options) Restore(ctx context.Context, c *client.Client, in io.Reader, pr
 		joinedTerms: map[string]int{}, lives: map[sourceName]life{}, names: map[termName]string{}, taken: map[string]bool{},
 		reported: map[Renamed]bool{}, vanished: map[string]int64{}, unheld: map[sourceName]bool{}, restarted: map[string]bool{},
 		unaware: map[sourceName][]client.Span{}, reach: map[sourceName]int64{},
+		superseded: map[termName]bool{}, misnumbered: map[termIn]bool{},
 		done: func(n int64) {
 			sources += n
 			progress(sources, file.header.Sources)
@@ -142,7 +149,7 @@ func (o Options) Restore(ctx context.Context, c *client.Client, in io.Reader, pr
 			"%d readings are restored, but the archive refused %d machines, runs or marks; the first is %w",
 			r.saved, r.refused.count, r.refused.first)
 	}
-	restored.Expired = restored.Held.Readings - r.saved - r.dropped.Load()
+	restored.Expired = restored.Held.Readings - r.saved - r.dropped
 	return restored, nil
 }
 
@@ -224,12 +231,52 @@ func unpackReadings(packed []byte) (metric string, from int64, stream []byte, er
 	return metric, from, subject.B, err
 }
 
+// restoreFrame restores a frame of readings. If a day expires meanwhile, it begins again from the next, since a run that
+// reaches into expired time is refused whole, and other marks are needed at the edge.
 func (r *restorer) restoreFrame(ctx context.Context, packed []byte) error {
+	for {
+		p := pass{horizon: r.latestHorizon.Load()}
+		err := r.restorePass(ctx, packed, &p)
+		if client.HasCode(err, client.CodeExpired) {
+			err = cmp.Or(r.checkHorizon(ctx, &p), err)
+		}
+		again := errors.Is(err, errDayExpired)
+		r.mu.Lock()
+		if again {
+			r.done(-p.sources)
+		} else {
+			r.saved, r.dropped = r.saved+p.saved, r.dropped+p.dropped
+		}
+		r.mu.Unlock()
+		if !again {
+			return err
+		}
+	}
+}
+
+// pass is one attempt at a frame of readings: the horizon by which it goes, and what it has done.
+type pass struct{ horizon, sources, saved, dropped int64 }
+
+var errDayExpired = errors.New("a day has expired during the restore")
+
+// checkHorizon returns errDayExpired if the archive's horizon has moved since a pass began.
+func (r *restorer) checkHorizon(ctx context.Context, p *pass) error {
+	cluster, err := r.client.CurrentCluster(ctx)
+	if err != nil || cluster.Horizon <= p.horizon {
+		return err
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.latestHorizon.Store(max(r.latestHorizon.Load(), cluster.Horizon))
+	return errDayExpired
+}
+
+func (r *restorer) restorePass(ctx context.Context, packed []byte, p *pass) error {
 	metric, from, stream, err := unpackReadings(packed)
 	if err != nil {
 		return err
 	}
-	from = max(from, r.horizon)
+	from = max(from, p.horizon)
 
 	var w facts
 	var sources, readings int64
@@ -244,12 +291,13 @@ func (r *restorer) restoreFrame(ctx context.Context, packed []byte) error {
 				return fmt.Errorf("declaring the limits that expired readings broke: %w", err)
 			}
 		}
-		if err := r.send(ctx, &w); err != nil {
+		if err := r.send(ctx, &w, p); err != nil {
 			return err
 		}
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		r.done(sources)
+		p.sources += sources
 		w, sources, readings, outliers, formerHolds = facts{}, 0, 0, nil, nil
 		return nil
 	}
@@ -265,7 +313,7 @@ func (r *restorer) restoreFrame(ctx context.Context, packed []byte) error {
 			r.refused.note(fmt.Errorf("%s of %s: %w", metric, source.Machine, errVanished))
 			return nil
 		}
-		if s.Machine, ok = r.names[termName{source.Machine, l.term}]; !ok {
+		if s.Machine, ok = r.names[termName{source.Machine, l.term}]; !ok || l.isKeptAt(r.horizon) && !l.isKeptAt(p.horizon) {
 			return nil
 		}
 		end := r.resetAt(s.Machine, name)
@@ -292,7 +340,7 @@ func (r *restorer) restoreFrame(ctx context.Context, packed []byte) error {
 		if r.noteDoubts(doubted, name); end < l.end {
 			var all facts
 			all.add(metric, &s, l, from)
-			r.dropped.Add(w.addUpTo(&all, end))
+			p.dropped += w.addUpTo(&all, end)
 		} else {
 			w.add(metric, &s, l, from)
 		}
@@ -318,7 +366,7 @@ func (r *restorer) restoreFrame(ctx context.Context, packed []byte) error {
 
 // send writes w in requests of a size that lets other work pass between them. Marks that conflict
 // are restated last, when the archive has all else that the backup knows of their sources.
-func (r *restorer) send(ctx context.Context, w *facts) error {
+func (r *restorer) send(ctx context.Context, w *facts, attempt *pass) error {
 	var rejoins []func() error
 	for runs, pauses := w.runs, w.pauses; len(runs)+len(pauses) > 0; {
 		n := 0
@@ -333,9 +381,11 @@ func (r *restorer) send(ctx context.Context, w *facts) error {
 		if err != nil {
 			return err
 		}
-		r.mu.Lock()
-		r.saved += result.Saved
-		r.mu.Unlock()
+		if attempt.saved += result.Saved; len(result.Refused) > 0 {
+			if err := r.checkHorizon(ctx, attempt); err != nil {
+				return err
+			}
+		}
 		for _, refusal := range result.Refused {
 			reason := func(metric, machine string) error {
 				return fmt.Errorf("of %s on %s: %w", metric, machine, &client.Error{Code: refusal.Code, Message: refusal.Message})
@@ -345,7 +395,7 @@ func (r *restorer) send(ctx context.Context, w *facts) error {
 			} else if p := pauses[*refusal.Mark]; refusal.Code != client.CodeConflict {
 				r.refused.note(reason(p.Metric, p.Machine))
 			} else {
-				rejoins = append(rejoins, func() error { return r.rejoin(ctx, p, reason(p.Metric, p.Machine)) })
+				rejoins = append(rejoins, func() error { return r.rejoin(ctx, p, attempt.horizon, reason(p.Metric, p.Machine)) })
 			}
 		}
 		runs, pauses = runs[n:], pauses[len(request.Marks):]

@@ -1,19 +1,12 @@
 package backup
 
-import (
-	"cmp"
-	"slices"
-
-	"github.com/lacuna-archive/lacuna/wire"
-)
+import "cmp"
 
 // doubtHiddenWaits has readings wait between a machine's terms wherever the backup cannot tell that none do. Without
 // [Header.Waiting], a term that lists the readings which wait before the start does not list its own. An archive that
 // has a later state of the machine knows better.
 func (r *restorer) doubtHiddenWaits(m terms, homes []string) {
-	if r.header.Waiting || len(homes) > 0 && (r.own || slices.ContainsFunc(r.lineage.Histories, func(h wire.Coverage) bool {
-		return h.Newest.Archive == r.header.archive() && h.Newest.Began > r.header.Began
-	})) {
+	if _, later := r.hasLaterState(); r.header.Waiting || len(homes) > 0 && later {
 		return
 	}
 	ends := map[string]int64{}

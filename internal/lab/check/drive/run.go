@@ -96,10 +96,7 @@ func Run(ctx context.Context, cfg Config, out io.Writer) error {
 	}
 	defer os.RemoveAll(folder)
 	r := &run{Config: cfg, id: "check-" + strings.ToLower(rand.Text()[:6]), failover: failover, byKind: map[kind][]*site{},
-		log: record.NewWriter(out, cfg.Names), http: &http.Client{Transport: cfg.Client.Transport}}
-	if r.http.Transport == nil {
-		r.http.Transport = client.NewTransport(cfg.Client.TLS)
-	}
+		log: record.NewWriter(out, cfg.Names), http: &http.Client{Transport: transport(cfg.Client)}}
 	defer r.http.CloseIdleConnections()
 	for i, name := range cfg.Names {
 		r.nodes = append(r.nodes, &node{name: name, url: strings.TrimSuffix(cfg.Client.URLs[i], "/")})

@@ -120,8 +120,8 @@ func (r *run) exchange(ctx context.Context, e *record.Event, req request) []byte
 	if req.header != nil {
 		out.Header = req.header
 	}
-	if r.Client.Token != "" && !req.anonymous {
-		out.Header.Set("Authorization", "Bearer "+r.Client.Token)
+	if token := token(r.Client); token != "" && !req.anonymous {
+		out.Header.Set("Authorization", "Bearer "+token)
 	}
 	reply, err := r.http.Do(out)
 	if err != nil {
