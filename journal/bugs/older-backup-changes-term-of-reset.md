@@ -9,6 +9,7 @@ held from the reset on. A level was a complete 0 where the truth was 60. The old
 
 **Fix.** Terms are matched by `since`, site and labels before anything is declared (`backup/planned.go`). One that the archive has under a later number is not declared.
 Reading the code showed the same fault with the oldest backup first, so a term is never joined with another that has its number. That order splits the machine, as it does with other labels.
+A first version ended the running term there, which left the producer without one until the planned term began. It now stays open.
 
 **Test.** `TestAPlannedTermIsNotJoinedWithThatOfAReset` failed before, in both orders and in the own archive.
 

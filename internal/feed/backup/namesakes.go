@@ -179,7 +179,11 @@ func (r *restorer) placeKnown(ctx context.Context, m terms, homes []string) erro
 		return nil
 	}
 	for i := range m {
-		name, err := r.placeTerm(ctx, m[i:i+1], homes)
+		term := m[i]
+		if i+1 < len(m) && r.isMisnumbered(placed{m[i+1 : i+2], homes[0]}) {
+			term = endless(term) // the next gets another name, and the producer needs a term under this one
+		}
+		name, err := r.placeTerm(ctx, terms{term}, homes)
 		if err != nil {
 			return err
 		}

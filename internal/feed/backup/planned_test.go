@@ -10,18 +10,19 @@ import (
 	"github.com/lacuna-archive/lacuna/model"
 )
 
-// plannedStory returns an archive in which n1 has a reading ahead and a planned term that gives it a hold, and its backups
-// from before and after a reset. The machine began an hour before that reading.
-func plannedStory(t *testing.T, ahead, since int64) (old story, older, newer []byte) {
+// plannedStory returns an archive in which n1 has a reading ahead and a planned term that gives it an interval, and its backups
+// from before that reading, and from before and after a reset. The machine began an hour before the reading.
+func plannedStory(t *testing.T, ahead, since int64) (old story, oldest, older, newer []byte) {
 	old = newStory(t)
-	stream := client.Stream{Period: client.Second, Min: new(client.Float(0)), Max: new(client.Float(64))}
+	stream := client.Stream{Period: client.Second, Hold: client.Minute, Min: new(client.Float(0)), Max: new(client.Float(64))}
 	old.declare(client.Machine{Name: "n1", Site: "ayr", Start: new(ahead - model.Hour), Streams: map[string]client.Stream{"jobs": stream}})
-	old.declare(client.Machine{Name: "n1", Term: 2, Since: &since, Streams: map[string]client.Stream{"jobs": {Hold: client.Second}}})
+	old.declare(client.Machine{Name: "n1", Term: 2, Since: &since, Streams: map[string]client.Stream{"jobs": {Interval: client.Minute}}})
 	old.readAt(ahead-model.Hour, 8)
+	oldest = backUp(t, old.Client)
 	old.readAt(ahead, 50)
 	older = backUp(t, old.Client)
 	check(t, old.ResetMachine(t.Context(), "n1"))
-	return old, older, backUp(t, old.Client)
+	return old, oldest, older, backUp(t, old.Client)
 }
 
 // readAt saves a reading of n1, in an epoch of its own.
@@ -41,16 +42,18 @@ func TestAPlannedTermIsNotJoinedWithThatOfAReset(t *testing.T) {
 	t.Parallel()
 	ahead := model.Floor(time.Now().UnixMilli(), 1000) + 300_000
 	planned := ahead + model.Day
-	old, older, newer := plannedStory(t, ahead, planned)
+	old, oldest, older, newer := plannedStory(t, ahead, planned)
 	want := old.machines()
 	for _, s := range []story{newStory(t).restore(newer), old} {
 		if got := s.restore(older).machines(); !reflect.DeepEqual(got, want) {
 			t.Errorf("got  %+v\nwant %+v", got, want)
 		}
 	}
-	for _, m := range newStory(t).restore(older, newer).machines() {
-		if m.Streams["jobs"].Hold != 0 && *m.Since != planned {
-			t.Errorf("oldest first, term %d of %s has the planned hold from %d on", m.Term, m.Name, *m.Since)
+	split := newStory(t).restore(oldest, newer)
+	split.readAt(ahead+1000, 10) // its producer carries on
+	for _, m := range split.machines() {
+		if m.Streams["jobs"].Interval == client.Minute && *m.Since != planned {
+			t.Errorf("oldest first, term %d of %s has the planned interval from %d on", m.Term, m.Name, *m.Since)
 		}
 	}
 }
@@ -58,7 +61,7 @@ func TestAPlannedTermIsNotJoinedWithThatOfAReset(t *testing.T) {
 func TestAnOlderBackupUndoesNoResetInAPlannedTerm(t *testing.T) {
 	t.Parallel()
 	ahead := model.Floor(time.Now().UnixMilli(), 1000) + 300_000
-	old, older, newer := plannedStory(t, ahead, ahead-5000)
+	old, _, older, newer := plannedStory(t, ahead, ahead-5000)
 	for _, s := range []story{newStory(t).restore(newer), old} {
 		restored, err := Options{}.Restore(t.Context(), s.Client, bytes.NewReader(older), quietly)
 		if check(t, err); restored.Saved != 1 || restored.Expired != 0 {
@@ -72,7 +75,7 @@ func TestAnOlderBackupUndoesNoResetInAPlannedTerm(t *testing.T) {
 func TestAPlannedTermKeepsItsReadingsIfNothingLaterIsKnown(t *testing.T) {
 	t.Parallel()
 	ahead := model.Floor(time.Now().UnixMilli(), 1000) + 300_000
-	_, older, _ := plannedStory(t, ahead, ahead-5000)
+	_, _, older, _ := plannedStory(t, ahead, ahead-5000)
 	fresh := newStory(t)
 	for range 2 {
 		if restored := restore(t, fresh.Client, older); restored.Saved != 2 {
