@@ -129,7 +129,8 @@ func (l *layout) chooseColumns(rows []line, o *Options) (err error) {
 	if l.times, err = l.columnsNamed("--time-column", o.TimeColumns); err != nil {
 		return err
 	}
-	if l.times == nil {
+	isGuess := l.times == nil
+	if isGuess {
 		if l.times, err = l.findTime(rows); err != nil {
 			return err
 		}
@@ -146,7 +147,11 @@ func (l *layout) chooseColumns(rows []line, o *Options) (err error) {
 	if slices.Sort(chosen); len(slices.Compact(slices.Clone(chosen))) < len(chosen) {
 		return fmt.Errorf("the time, the value and the machine need a column each; %s", l.describe())
 	}
+	if isGuess && l.hasRivalTime(rows, o) {
+		return l.unclearTime()
+	}
 	l.noteLabels(rows)
+	l.noteZoneInWords(rows)
 	return l.refuseFinerTime(rows, o)
 }
 
@@ -270,6 +275,7 @@ func (l *layout) under(header []string, row line, o *Options) (*layout, error) {
 	if err == nil {
 		err = cmp.Or(next.completeTime([]line{row}, o.TimeColumns != nil), next.refuseFinerTime([]line{row}, o))
 		next.noteLabels([]line{row})
+		next.noteZoneInWords([]line{row})
 		next.noteZone(next.header)
 	}
 	return &next, err

@@ -34,7 +34,10 @@ type layout struct {
 	// isSysstat is set under sysstat's title. The date is that of the time of day since, if its header has one.
 	isSysstat bool
 	since     string
-	zone      headedZone
+	// title counts sysstat's titles, and titleDate is the date in the last. headedAt is the time of day in the last header.
+	title               int
+	titleDate, headedAt string
+	zone                headedZone
 }
 
 // linesSniffed is how many of a file's lines are looked at to find its layout.
@@ -119,10 +122,6 @@ func trimRecord(record []string, separator rune) []string {
 		return record[:n-1]
 	}
 	return record
-}
-
-func (l line) isEvent() bool {
-	return l.timeAt >= 0 && slices.ContainsFunc(l.fields, event.MatchString)
 }
 
 func (l line) isComment() bool {
@@ -242,6 +241,7 @@ func sniff(top string, o *Options) (*layout, error) {
 	if at >= 0 {
 		l.skip = lines[at].last
 	}
+	l.zone = zoneInQuotes(top, l.skip, lines)
 	for i, title := range lines[:max(at+1, first)] {
 		if i <= at {
 			l.noteDate(title, o)
@@ -251,7 +251,7 @@ func sniff(top string, o *Options) (*layout, error) {
 		}
 	}
 	if l.header != nil {
-		l.noteStart(lines[at], o)
+		l.noteStart(lines[at])
 	}
 	rows = rowsUnderOneHeader(lines[at+1:], separator)
 	if len(rows) == 0 {

@@ -60,7 +60,7 @@ func (in *input) read(ctx context.Context, o *Options, rows *sorter, advance fun
 	for i, name := range o.Files {
 		f := &fileReader{
 			Options: o, index: i, input: in, rows: rows, latest: time.Now().Add(futureSlack).UnixMilli(),
-			times:   timeReader{zone: o.Zone, excluded: ordersOtherThan(o.DateOrder)},
+			times:   timeReader{zone: o.Zone, excluded: ordersOtherThan(o.DateOrder), readsRows: true},
 			numbers: numberReader{decimal: map[string]byte{"point": '.', "comma": ','}[o.Decimal]},
 			folds:   folds{},
 		}
@@ -98,14 +98,15 @@ type fileReader struct {
 	times     timeReader
 	numbers   numberReader
 	folds     folds
-	days      days
+	calendar  reports
+	spans     spans
 	// clockSpellings are those of the times of day so far.
 	clockSpellings []spelling
 	// These are of the last row.
-	current                *series
-	under                  *layout
-	lastDate, lastTimeText string
-	lastTime               instant
+	current      *series
+	under        *layout
+	lastTimeText string
+	lastTime     instant
 }
 
 func (f *fileReader) read(ctx context.Context, advance func(int64)) (err error) {
@@ -137,6 +138,9 @@ func (f *fileReader) read(ctx context.Context, advance func(int64)) (err error) 
 	if splitErr != nil {
 		return splitErr
 	}
+	if err := f.spans.verdict(); err != nil {
+		return err
+	}
 	return f.folds.resolve(f.rows, f.Zone)
 }
 
@@ -148,9 +152,13 @@ func (f *fileReader) add(c fields) (err error) {
 		f.input.Others, f.input.others = f.input.Others+1, appendNew(f.input.others, c.metric)
 		return nil
 	}
+	f.times.value = c.value
 	when, err := f.when(c)
 	if err != nil {
 		return err
+	}
+	if !f.times.spanLike.IsZero() {
+		f.spans.note(c, f.times.spanLike, f.Zone)
 	}
 	if when.at > f.latest && noValue[strings.ToLower(c.value)] {
 		return nil // its reading is yet to be taken
@@ -221,15 +229,9 @@ func (f *fileReader) onItsDay(c fields) (instant, error) {
 		f.clockSpellings = plain.used
 		return t.at, err
 	}
-	if start := c.date + " " + c.under.since; start != f.lastDate {
-		f.lastDate, f.days = start, days{inOrder: c.under.isSysstat}
-		if since, err := clockOf(c.under.since); err == nil && c.under.since != "" {
-			_, _ = f.days.of("", since) // the first time is never in doubt
-		}
-	}
 	at, err := clockOf(c.time)
 	if err == nil {
-		f.times.days, err = f.days.of(c.machine, at)
+		f.times.days, err = f.calendar.dayOf(c, at, clockOf, f.Date != "")
 	}
 	if err != nil {
 		return instant{}, err
@@ -273,6 +275,7 @@ func (f *fileReader) lookAhead(ctx context.Context, open fields) {
 	f.again(ctx, func(c fields) bool {
 		// Reading a field that has only one meaning teaches the reader.
 		if date && !f.times.knowsOrder() {
+			f.times.value = c.value
 			_, _ = f.times.read(c.dated())
 		}
 		_, _ = f.numbers.read(c.value)

@@ -284,7 +284,7 @@ func (t *table) followHeadings(record []string) error {
 				err = errors.New("it may be only a comment")
 			}
 			if err == nil && (fits || !h.isComment || next.endsInFreeText()) {
-				next.noteStart(h.whole, t.Options)
+				next.noteStart(h.whole)
 				for _, units := range headings[k+1:] {
 					if !units.isComment {
 						next.noteZone(units.names)

@@ -2,6 +2,7 @@ package importer
 
 import (
 	"bufio"
+	"cmp"
 	"io"
 	"regexp"
 	"strings"
@@ -11,9 +12,18 @@ var (
 	// sysstatTitle is the first line of sar and its kin. The date follows the machine's name.
 	sysstatTitle = regexp.MustCompile(`(?m)^Linux\s+\S+\s+\(.*?\)\s+(\S+).*CPU\)\s*$`)
 	sadfHeader   = regexp.MustCompile(`(?m)^# hostname;interval;timestamp;`)
-	// event is in a line of sysstat's that has a time, and is no row.
-	event = regexp.MustCompile(`^(LINUX-RESTART|RESTART$|COM( |$))`)
+	// sarEvent and sadfEvent are lines of sysstat's that have a time, and are no rows. Their fields are joined by semicolons.
+	sarEvent  = regexp.MustCompile(`(^|;)LINUX[-;]RESTART|^\d\d?:\d\d:\d\d;([^;\d]{1,4};)?COM(;|$)`)
+	sadfEvent = regexp.MustCompile(`^[^;]*;-1;[^;]*;COM( |;|$)`)
 )
+
+func (l line) isEvent() bool {
+	if l.timeAt < 0 {
+		return false
+	}
+	text := strings.Join(l.fields, ";")
+	return sarEvent.MatchString(text) || sadfEvent.MatchString(text)
+}
 
 // isBanner tells whether the line is sysstat's first, which has the date.
 func (l line) isBanner() bool {
@@ -26,18 +36,19 @@ func (l *layout) noteDate(title line, o *Options) {
 		return
 	}
 	l.isSysstat, l.since = true, ""
-	if m := sysstatTitle.FindStringSubmatch(strings.Join(title.fields, " ")); m != nil && o.Date == "" {
-		l.date = m[1]
+	if m := sysstatTitle.FindStringSubmatch(strings.Join(title.fields, " ")); m != nil {
+		l.title, l.titleDate, l.date = l.title+1, m[1], cmp.Or(o.Date, m[1])
 	}
 }
 
 // noteStart takes the time at which sar began from its first header. The title has the date of that time.
-func (l *layout) noteStart(header line, o *Options) {
-	if l.isSysstat && l.since == "" && o.Date == "" && timeOfDay.MatchString(header.fields[0]) {
-		if l.since = header.fields[0]; meridiem.MatchString(field(header.fields, 1)) {
-			l.since += " " + header.fields[1]
+func (l *layout) noteStart(header line) {
+	if l.headedAt = ""; timeOfDay.MatchString(header.fields[0]) {
+		if l.headedAt = header.fields[0]; meridiem.MatchString(field(header.fields, 1)) {
+			l.headedAt += " " + header.fields[1]
 		}
 	}
+	l.since = cmp.Or(l.since, l.headedAt)
 }
 
 // seekTable reads on to the first of sysstat's tables that has a column. It returns the text from

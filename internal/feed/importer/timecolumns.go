@@ -25,9 +25,10 @@ var (
 	twelveHours = regexp.MustCompile(`(^|[ T])(0?[1-9]|1[0-2]):\d\d(:\d\d([.,]\d+)?)?$`)
 	partOfDate  = regexp.MustCompile(`^\W?(Jan|Feb|Mar|Apr|May|Jun|Jul|Aug|Sep|Oct|Nov|Dec|\d{1,4}[-/]\w{1,3}[-/]\d{1,4})\W?$`)
 	// plainlyTime heads the time of a row, and no other time or count of seconds.
-	plainlyTime  = regexp.MustCompile(`(?i)^_*(time|date|unix|epoch|stamp|ts|t)([ _/]?(time|stamp|utc|[mun]?s|sec))*_*( ?[(\[,].*)?$`)
-	clockHeading = regexp.MustCompile(`(?i)^(time([ _]of[ _]day)?|clock|hours?|hh.*|uhrzeit|zeit|heure|hora)( ?[(\[,].*)?$`)
-	zoneHeading  = regexp.MustCompile(`(?i)^(tz.*|time[ _]?zone.*|(utc|gmt)[ _]?off(set)?.*|am[ _/]?pm)$`)
+	plainlyTime    = regexp.MustCompile(`(?i)^_*(time|date|unix|epoch|stamp|ts|t)([ _/]?(time|stamp|utc|[mun]?s|sec))*_*( ?[(\[,].*)?$`)
+	instantHeading = regexp.MustCompile(`(?i:stamp|epoch|unix|(^|[ _])(at|ts|date|when)$)|\p{Ll}At$`)
+	clockHeading   = regexp.MustCompile(`(?i)^(time([ _]of[ _]day)?|clock|hours?|hh.*|uhrzeit|zeit|heure|hora)( ?[(\[,].*)?$`)
+	zoneHeading    = regexp.MustCompile(`(?i)^(tz.*|time[ _]?zone.*|(utc|gmt)[ _]?off(set)?.*|am[ _/]?pm)$`)
 	// mayHeadZone has other meanings too. It takes whole words, also in camel case.
 	mayHeadZone = regexp.MustCompile(`(?i:offset|(^|\PL|time|zeit|local|utc|gmt)(zone|tz)s?($|[^\pL\d]|name|id))|` +
 		`\p{Ll}(Zone|T[Zz])($|\D)|^([Zz]one|[Tt]z)\p{Lu}`)
@@ -69,9 +70,40 @@ func (l *layout) findTime(rows []line) ([]int, error) {
 		found = slices.DeleteFunc(found, func(i int) bool { return slices.Contains(others, i) })
 	}
 	if len(found) != 1 {
-		return nil, fmt.Errorf("cannot tell which column holds the time: name it with --time-column; %s", l.describe())
+		return nil, l.unclearTime()
 	}
 	return found, nil
+}
+
+func (l *layout) unclearTime() error {
+	return fmt.Errorf("cannot tell which column holds the time: name it with --time-column; %s", l.describe())
+}
+
+// hasRivalTime tells whether a column of Unix times disagrees with dates that no heading calls the time.
+// A large figure is no rival: it is far from the dates, and has no heading of a time. Nor is one that stands still.
+func (l *layout) hasRivalTime(rows []line, o *Options) bool {
+	if plainlyTime.MatchString(field(l.header, l.times[0])) || l.date != "" || l.timeHas(rows, isUnixTime) {
+		return false
+	}
+	return slices.ContainsFunc(l.columnsOf(rows, func(field string) bool { return isNumber(field) && couldBePast(field) }), func(i int) bool {
+		name := field(l.header, i)
+		isNear, differs, moves := true, false, len(rows) == 1
+		dates := timeReader{zone: o.Zone, excluded: ordersOtherThan(o.DateOrder), headed: zoneInHeading(field(l.header, l.times[0]))}
+		for _, r := range rows {
+			unix, err := (&timeReader{zone: o.Zone}).read(field(r.fields, i))
+			if err != nil {
+				continue
+			}
+			moves = moves || field(r.fields, i) != field(rows[0].fields, i)
+			date, err := dates.read(l.timeIn(r.fields))
+			if err != nil { // the order of the date is not known yet, so any recent time may be near
+				date.at, differs = time.Now().UnixMilli(), true
+			}
+			apart := time.Duration(max(unix.at-date.at, date.at-unix.at)) * time.Millisecond
+			isNear, differs = isNear && apart < 366*24*time.Hour, differs || apart >= time.Minute && unix.at != date.again
+		}
+		return differs && moves && (isNear || instantHeading.MatchString(name))
+	})
 }
 
 func couldBePast(field string) bool {

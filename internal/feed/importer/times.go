@@ -47,6 +47,8 @@ type spelling struct {
 	// order is set if the same text could be read in another.
 	order order
 	zoned bool
+	// mayBeSpan is set if an offset follows the minutes, as does the end of 08:00-08:15.
+	mayBeSpan bool
 	// isUsual is set if it is taken without question, unless its order is ruled out.
 	isUsual bool
 	// needsOption is set if it is so rare that it is taken only once its order is known.
@@ -80,7 +82,7 @@ func spellings() (dates, clocks []spelling) {
 	} {
 		clocks = append(clocks, spelling{layout: clock})
 		for _, zone := range []string{"Z07:00", "Z0700", "Z07", " Z07:00", " Z0700", " Z07"} {
-			clocks = append(clocks, spelling{layout: clock + zone, zoned: true})
+			clocks = append(clocks, spelling{layout: clock + zone, zoned: true, mayBeSpan: !strings.Contains(clock, "05")})
 		}
 	}
 	return dates, append(clocks, spelling{})
@@ -106,6 +108,11 @@ type timeReader struct {
 	checkedHour int64
 	// days is added to each date.
 	days int
+	// value is that of the row whose time is read, if readsRows. A row without one may lie in the future.
+	value     string
+	readsRows bool
+	// spanLike is the last time read, if its offset may be the end of a span.
+	spanLike time.Time
 	// used holds the spellings met so far.
 	used []spelling
 	// Clock times in [steadyFrom, steadyTo) are far from any change of the zone's offset.
@@ -125,6 +132,7 @@ func isUnixTime(field string) bool {
 }
 
 func (r *timeReader) read(field string) (instant, error) {
+	r.spanLike = time.Time{}
 	field = strings.TrimSuffix(field, ":") // as rrdtool writes it
 	whole, fraction, _ := strings.Cut(strings.Replace(field, ",", ".", 1), ".")
 	if allDigits(whole) && allDigits(fraction) {
@@ -134,7 +142,7 @@ func (r *timeReader) read(field string) (instant, error) {
 	}
 	for _, s := range r.used {
 		if t, err := time.Parse(s.layout, field); err == nil {
-			return r.locate(field, t, s.zoned, "")
+			return r.locate(field, t, s, "")
 		}
 	}
 	at := strings.LastIndexByte(field, ' ')
@@ -147,7 +155,7 @@ func (r *timeReader) read(field string) (instant, error) {
 	text, name := tidy(field)
 	for _, s := range r.used {
 		if t, err := time.Parse(s.layout, text); err == nil {
-			return r.locate(field, t, s.zoned, name)
+			return r.locate(field, t, s, name)
 		}
 	}
 	found, t, err := r.recognise(field, text)
@@ -157,7 +165,7 @@ func (r *timeReader) read(field string) (instant, error) {
 	if found.order == 0 || r.knowsOrder() {
 		r.used = append(r.used, found)
 	}
-	return r.locate(field, t, found.zoned, name)
+	return r.locate(field, t, found, name)
 }
 
 func allDigits(text string) bool {
@@ -200,7 +208,7 @@ func (r *timeReader) recognise(field, text string) (found spelling, t time.Time,
 		}
 		readable |= s.order
 		// In 31/01/24 the year is not 2031.
-		future := !strings.Contains(date.layout, "2006") && time.Until(parsed) > 24*time.Hour
+		future := !strings.Contains(date.layout, "2006") && r.isTooLate(parsed)
 		if s.order&r.excluded == 0 && (!future || r.knowsOrder()) {
 			agree = agree && (possible == 0 || parsed.Equal(t))
 			found, t, possible = s, parsed, possible|s.order
@@ -230,13 +238,23 @@ func (r *timeReader) recognise(field, text string) (found spelling, t time.Time,
 		field, errUndecided, first, possible)
 }
 
+// isTooLate tells whether the row cannot be of a time, because that is yet to come. A sheet may have its coming
+// days filled in, with no values or with the zeros that its formulas give.
+func (r *timeReader) isTooLate(t time.Time) bool {
+	const day = 24 * time.Hour
+	if strings.Contains(r.value, "0") && !strings.ContainsAny(r.value, "123456789") {
+		return time.Until(t) > 366*day
+	}
+	return time.Until(t) > day && (!r.readsRows || !noValue[strings.ToLower(r.value)])
+}
+
 // parseAs reads a time whose date has a given spelling.
 func parseAs(date spelling, text string) (s spelling, t time.Time, ok bool) {
 	if !beginsWith(text, date.layout) {
 		return s, t, false
 	}
 	for _, clock := range clockSpellings {
-		s = spelling{layout: date.layout + clock.layout, order: date.order, zoned: clock.zoned}
+		s = spelling{layout: date.layout + clock.layout, order: date.order, zoned: clock.zoned, mayBeSpan: clock.mayBeSpan}
 		if t, err := time.Parse(s.layout, text); err == nil {
 			return s, t, true
 		}
@@ -251,12 +269,18 @@ func beginsWith(text, layout string) bool {
 	return err == nil || errors.As(err, &stopped) && stopped.LayoutElem == ""
 }
 
+// These are the start of 1970, in ticks of 100 ns since the years 1 and 1601.
+const dotNetEpoch, windowsEpoch = 621_355_968e9, 116_444_736e9
+
+// isTicks tells whether a number, as ticks, is a time between 1970 and 2070.
+func isTicks(n, epoch int64) bool { return epoch <= n && n < epoch+100*365*86_400e7 }
+
 // fromNumber reads a time that is all digits. Its size tells its unit, for the years 1973 to 5138.
 func (r *timeReader) fromNumber(digits string, n int64, fraction string) (instant, error) {
 	if size := len(digits); slices.Contains([]int{8, 12, 14}, size) && fraction == "" &&
 		(digits[:2] == "19" || digits[:2] == "20") {
 		if t, err := time.Parse("20060102150405"[:size], digits); err == nil {
-			return r.locate(digits, t, false, "")
+			return r.locate(digits, t, spelling{}, "")
 		}
 	}
 	// As Unix milliseconds, twelve digits would be before 2002.
@@ -265,7 +289,7 @@ func (r *timeReader) fromNumber(digits string, n int64, fraction string) (instan
 			return instant{}, fmt.Errorf("time %s %w: it may begin with a year of two digits: if so, give --date-order ymd",
 				digits, errUndecided)
 		}
-		return r.locate(digits, t, false, "")
+		return r.locate(digits, t, spelling{}, "")
 	}
 	switch {
 	case n < 1e8:
@@ -279,12 +303,19 @@ func (r *timeReader) fromNumber(digits string, n int64, fraction string) (instan
 		return instant{at: n}, nil
 	case n < 1e17:
 		return instant{at: n / 1e3}, nil
+	case isTicks(n, dotNetEpoch) || isTicks(n, windowsEpoch):
+		return instant{}, fmt.Errorf("time %s %w: it may count the ticks of .NET or Windows, or nanoseconds to a time before 1991: "+
+			"write dates or Unix milliseconds, or choose another --time-column", digits, errUndecided)
 	}
 	return instant{at: n / 1e6}, nil
 }
 
 // locate finds when the zone's clocks showed a time, which was parsed as UTC unless it is zoned.
-func (r *timeReader) locate(field string, t time.Time, zoned bool, name string) (instant, error) {
+func (r *timeReader) locate(field string, t time.Time, s spelling, name string) (instant, error) {
+	zoned := s.zoned
+	if s.mayBeSpan {
+		r.spanLike = t
+	}
 	t = t.Add(time.Duration(r.days) * 24 * time.Hour)
 	clock := t.UnixMilli()
 	if !zoned && name == "" && r.headed.text != "" {

@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"fmt"
 	"regexp"
 	"slices"
@@ -21,8 +22,25 @@ type headedZone struct {
 var (
 	headedOffset = regexp.MustCompile(`(?i)(?:^|UTC ?|GMT ?|[ (\[])([-+−])(\d\d?)(?::?(\d\d))?(?:$|[ )\]])`)
 	headedUTC    = regexp.MustCompile(`(?i)(^|[^a-z])(utc|gmt|z|zulu|universal time)($|[^a-z])`)
+	// signedPlace has the opposite sign to that of its offset.
+	signedPlace  = regexp.MustCompile(`(?i)Etc/GMT[-+][1-9]\d?`)
+	minutesApart = regexp.MustCompile(`^(30|45|1/2|½)`)
 	spelledZone  = regexp.MustCompile(`(?i)(standard|daylight|summer) time|local|\)\(-?[1-9]\d*\)`)
 	headingWord  = regexp.MustCompile(`[A-Za-z]+/[A-Za-z_/]+|[A-Za-z]+`)
+	// anyOffset is an offset in any spelling, and noOffset one of zero.
+	anyOffset = regexp.MustCompile(`(?i)(utc|gmt)[ _]*([+−±\p{Pd}][ _]*\d|([1-9]|1[0-4])($|\D))|(^|[ (\[,/])[+−\p{Pd}]\d|[(\[] *[+−\p{Pd}] *\d`)
+	noOffset  = regexp.MustCompile(`(?i)(utc|gmt) *[+−±\p{Pd}] *00?([:.]?00?)? ?h?($|[ )\]]|[.,]($|\D))`)
+	// qualifier makes another zone of UTC or an offset, and denied is what the times are said not to be.
+	qualifier = regexp.MustCompile(`(?i)(^|[^a-z])(plus|minus|ahead|behind|dst|daylight|summer|no[nt][ _-](in )?(utc|gmt))($|[^a-z])`)
+	denied    = regexp.MustCompile(`\b(?i:not?|without) (in )?((?i:local|dst|daylight|summer)|[A-FH-TV-Z][A-Z]+)( time)?`)
+	// zoneInWords is a zone in a sentence, and zoneLabel has what follows a word that announces one.
+	zoneInWords = regexp.MustCompile(`(?i)\b(standard|daylight( savings?)?|summer|winter|local|eastern|central|mountain|pacific|european)[ _-]?time|` +
+		`\b(time|date)\w*( (\w+ ){0,3}(are|is|in) | ?[:=(] ?)local($|[,;)]|\.$|\. | to | \()|(orts|lokal|sommer|winter)zeit|\b(heure|hora) local`)
+	zoneLabel  = regexp.MustCompile(`(?i)\b(?:time[ _-]?zone|zeitzone|fuseau horaire|tz\W*[:=]|(?:utc|gmt)[ _-]?offset)[\s:="']*(.*\w.*)`)
+	shiftedUTC = regexp.MustCompile(`(?i)\b(utc|gmt) *([+−±\p{Pd}]|plus|minus) *\d|\b(ahead of|behind|not( in)?) (utc|gmt)\b`)
+	titleWord  = regexp.MustCompile(`\w[\w/+-]*`)
+	ofTime     = regexp.MustCompile(`(?i)time|date|zeit|zone|heure|hora|\bin\b|\d:\d\d`)
+	cityTime   = regexp.MustCompile(`\b([A-Z][a-z]+) [Tt]ime\b`)
 	// remark is what a heading adds to its name, and format a word that such a remark may have without being a zone.
 	remark = regexp.MustCompile(`[(\[,].*`)
 	format = regexp.MustCompile(`(?i)^([ymdhsfjt/]+|[nu]s|(milli)?sec(onds?)?|min|iso|rfc|unix|epoch|date|time(stamp)?|datetime|am|pm|am/pm|` +
@@ -34,7 +52,14 @@ func zoneInHeading(heading string) headedZone {
 	if spelledZone.MatchString(heading) {
 		return headedZone{text: heading}
 	}
+	if place := signedPlace.FindString(heading); place != "" {
+		return headedZone{text: place}
+	}
 	if m := headedOffset.FindStringSubmatch(heading); m != nil {
+		before, after, _ := strings.Cut(heading, m[0])
+		if rest := before + " " + after; isQualified(rest) || hasSeasons(rest) || strings.HasSuffix(m[0], " ") && minutesApart.MatchString(after) {
+			return headedZone{text: heading}
+		}
 		hours, _ := strconv.ParseInt(m[2], 10, 64)
 		minutes, _ := strconv.ParseInt("0"+m[3], 10, 64)
 		z := headedZone{heading, (60*hours + minutes) * 60_000, true}
@@ -44,6 +69,9 @@ func zoneInHeading(heading string) headedZone {
 		return z
 	}
 	if headedUTC.MatchString(heading) {
+		if isQualified(heading) || hasOtherZone(denied.ReplaceAllString(heading, "")) {
+			return headedZone{text: heading}
+		}
 		return headedZone{text: "UTC", isFixed: true}
 	}
 	for _, word := range headingWord.FindAllString(heading, -1) {
@@ -54,24 +82,60 @@ func zoneInHeading(heading string) headedZone {
 		}
 	}
 	isStrange := func(word string) bool { return !format.MatchString(word) }
-	if slices.ContainsFunc(headingWord.FindAllString(remark.FindString(heading), -1), isStrange) {
+	if added := remark.FindString(heading); anyOffset.MatchString(added) || slices.ContainsFunc(headingWord.FindAllString(added, -1), isStrange) {
 		return headedZone{text: heading}
 	}
 	return headedZone{}
 }
 
-// isCity tells whether a zone is named after a word.
-func isCity(word string) bool {
-	city := strings.ToUpper(word[:1]) + strings.ToLower(word[1:])
-	return slices.ContainsFunc([]string{"Africa", "America", "Asia", "Australia", "Europe", "Pacific", "US"}, func(region string) bool {
-		_, err := time.LoadLocation(region + "/" + city)
-		return err == nil
+// isQualified tells whether a text has an offset, or words that change the meaning of one.
+func isQualified(text string) bool {
+	text = noOffset.ReplaceAllString(denied.ReplaceAllString(text, ""), "$1 ; ")
+	return anyOffset.MatchString(text) || qualifier.MatchString(text)
+}
+
+// hasOtherZone tells whether a text has the name of a zone that is not UTC, whatever marks are around it.
+func hasOtherZone(text string) bool {
+	isOther := func(word string) bool {
+		if rareZone.MatchString(word) || slices.Contains([]string{"ET", "CT", "MT", "PT"}, word) { // most of these are other words too
+			return strings.HasSuffix(word, "Z") || ofTime.MatchString(text)
+		}
+		return zoneField.MatchString(word) && !headedUTC.MatchString(word)
+	}
+	return slices.ContainsFunc(titleWord.FindAllString(text, -1), func(word string) bool {
+		return isOther(word) || word == strings.ToUpper(word) && slices.ContainsFunc(strings.Split(word, "/"), isOther)
 	})
 }
 
+// hasSeasons tells whether a text names a city whose clocks change. Windows shows such a zone with its winter's offset all year.
+func hasSeasons(text string) bool {
+	return slices.ContainsFunc(headingWord.FindAllString(text, -1), func(word string) bool {
+		zone := zoneOfCity(word)
+		if zone == nil {
+			return false
+		}
+		winter := time.Date(time.Now().Year(), time.January, 1, 0, 0, 0, 0, zone)
+		return winter.IsDST() != winter.AddDate(0, 6, 0).IsDST()
+	})
+}
+
+// zoneOfCity returns the zone that is named after a word, or nil.
+func zoneOfCity(word string) *time.Location {
+	city := strings.ToUpper(word[:1]) + strings.ToLower(word[1:])
+	for _, region := range []string{"Africa", "America", "Asia", "Australia", "Europe", "Pacific", "US"} {
+		if zone, err := time.LoadLocation(region + "/" + city); err == nil {
+			return zone
+		}
+	}
+	return nil
+}
+
+func isCity(word string) bool { return zoneOfCity(word) != nil }
+
 // zoneInTitle returns a zone other than UTC that a title or a comment names. It may be that of the rows or not.
 func zoneInTitle(title line) headedZone {
-	for word := range strings.FieldsFuncSeq(strings.Join(title.fields, " "), func(r rune) bool { return strings.ContainsRune(" \t()[],;=#", r) }) {
+	text := strings.Join(title.fields, " ")
+	for word := range strings.FieldsFuncSeq(text, func(r rune) bool { return strings.ContainsRune(" \t()[],;=#", r) }) {
 		if !zoneField.MatchString(word) && !strings.HasPrefix(word, "UTC") && !strings.HasPrefix(word, "GMT") {
 			continue
 		}
@@ -79,7 +143,48 @@ func zoneInTitle(title line) headedZone {
 			return headedZone{text: word}
 		}
 	}
+	if speaksOfZone(text) {
+		return headedZone{text: text}
+	}
 	return headedZone{}
+}
+
+// zoneInQuotes is zoneInTitle for those of a file's first lines whose quotes make them no records.
+func zoneInQuotes(top string, count int, records []line) (z headedZone) {
+	for i, text := range strings.SplitN(top, "\n", count+1)[:count] {
+		if strings.Contains(text, `"`) && !slices.ContainsFunc(records, func(l line) bool { return l.last == i+1 }) {
+			z = cmp.Or(zoneInTitle(line{fields: []string{strings.TrimSpace(text)}}), z)
+		}
+	}
+	return z
+}
+
+// speaksOfZone tells whether free text may name a zone other than UTC.
+func speaksOfZone(text string) bool {
+	text = denied.ReplaceAllString(text, "")
+	if m := zoneLabel.FindStringSubmatch(text); m != nil && strings.Trim(m[1], `+-0:. "'`) != "" && !strings.Contains(m[1], "Greenwich") {
+		if z := zoneInHeading(m[1]); !z.isFixed || z.offset != 0 {
+			return true
+		}
+	}
+	if m := cityTime.FindStringSubmatch(text); m != nil && isCity(m[1]) {
+		return true
+	}
+	return zoneInWords.MatchString(text) || hasOtherZone(text) || shiftedUTC.MatchString(noOffset.ReplaceAllString(text, ";"))
+}
+
+// noteZoneInWords looks for a column that names the zone in a way that cannot be applied. Only --timezone settles that.
+func (l *layout) noteZoneInWords(rows []line) {
+	for _, i := range l.columnsWhere(rows, func(field string) bool { return field != "" }) {
+		name := field(l.header, i)
+		for _, r := range rows {
+			cell := field(r.fields, i)
+			if l.zone.text == "" && cell != "" && mayHeadZone.MatchString(name) && !isNumber(cell) && !noValue[strings.ToLower(cell)] &&
+				(speaksOfZone(name+" "+cell+" time") || isCity(cell)) {
+				l.zone = headedZone{text: name + " " + cell}
+			}
+		}
+	}
 }
 
 // noteZone takes the zone of the times from a header or a row of units, if that names one.
@@ -97,7 +202,7 @@ func (z headedZone) check(clock time.Time, zone *time.Location) error {
 		if z.isFixed {
 			return nil
 		}
-		return fmt.Errorf("the lines above the rows may name the zone of the times, with %.60q: "+
+		return fmt.Errorf("the file may name the zone of the times, with %.60q: "+
 			"give the place with --timezone, such as Europe/Berlin or UTC", z.text)
 	}
 	agrees := true
