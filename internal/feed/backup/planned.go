@@ -1,10 +1,14 @@
 package backup
 
 import (
+	"cmp"
+	"context"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/model"
 )
 
 // A reset puts a term before those that are planned, so their numbers rise, and it empties those that have facts. So a
@@ -50,6 +54,9 @@ func (r *restorer) matchPlanned(m terms, homes []string) (rest terms) {
 			if later && begin > r.header.Began && begin >= from && known.numberOf(term) != 0 {
 				r.superseded[name] = true
 			}
+			if previous := r.previousBackup(); !r.own && previous != 0 && begin > previous && known.numberOf(term) == term.Term {
+				r.wasAhead[termIn{name, home}] = true
+			}
 			if has := known.term(term.Term); has != nil && !slices.Contains([]int{0, term.Term}, m.numberOf(has)) {
 				r.misnumbered[termIn{name, home}] = true
 			}
@@ -68,4 +75,69 @@ func (r *restorer) isMisnumbered(m placed) bool {
 	return slices.ContainsFunc(m.terms, func(term client.Machine) bool {
 		return r.misnumbered[termIn{termName{term.Name, term.Term}, m.as}]
 	})
+}
+
+// retractDropped retracts what an earlier backup has brought of a term that lay ahead then, unless this backup follows from
+// it. A reset has emptied the term otherwise, which no listing shows. It must be called before the source is written.
+func (r *restorer) retractDropped(ctx context.Context, metric string, s *client.SourceReadings, l life, from int64) error {
+	span := client.Span{From: max(from, l.begin), To: min(l.end, r.previousBackup()+client.MaxAhead)}
+	if span.From >= span.To {
+		return nil
+	}
+	selection := client.Selection{Metric: metric, Match: client.MatchMachines(s.Machine), From: span.From, To: span.To}
+	has, err := r.client.Readings(ctx, selection)
+	if err != nil {
+		return err
+	}
+	if !slices.ContainsFunc(has.Sources, func(earlier client.SourceReadings) bool {
+		return termOf(&earlier) == l.term && !follows(s, &earlier, model.Span(span))
+	}) {
+		return nil
+	}
+	entry := client.Machine{Name: s.Machine, Retracted: map[string][]client.Span{metric: {span}}}
+	_, err = r.client.Declare(ctx, client.Declaration{Machines: []client.Machine{entry}})
+	return err
+}
+
+// follows tells whether one state of a source can have come from another, within a span: it has all the readings of that,
+// and its other readings and its holes lie in the holes of that.
+func follows(later, earlier *client.SourceReadings, span model.Span) bool {
+	holes := holesOf(earlier, span)
+	wasUnknown := func(s model.Span) bool {
+		return slices.ContainsFunc(holes, func(hole model.Span) bool { return hole.Intersect(s) == s })
+	}
+	before, after := readingsOf(earlier, span), readingsOf(later, span)
+	for at, value := range after {
+		if was, ok := before[at]; ok && was != value || !ok && !wasUnknown(model.Span{From: at, To: at + 1}) {
+			return false
+		}
+		delete(before, at)
+	}
+	return len(before) == 0 && !slices.ContainsFunc(holesOf(later, span), func(hole model.Span) bool { return !wasUnknown(hole) })
+}
+
+// readingsOf returns the bits of a source's values in a span, by their times.
+func readingsOf(s *client.SourceReadings, span model.Span) map[int64]uint64 {
+	readings := map[int64]uint64{}
+	for _, run := range s.Runs {
+		for i, at := range run.Times {
+			if span.From <= at && at < span.To {
+				readings[at] = math.Float64bits(run.Values[i])
+			}
+		}
+	}
+	return readings
+}
+
+// holesOf returns the time of a source's gaps and tails within a span, apart from what is only retracted.
+func holesOf(s *client.SourceReadings, span model.Span) (holes []model.Span) {
+	for _, g := range s.Gaps {
+		holes = append(holes, span.Intersect(model.Span{From: g.From, To: g.To}))
+	}
+	for _, t := range s.Tails {
+		if !t.Retracted() {
+			holes = append(holes, span.Intersect(model.Span{From: t.From, To: cmp.Or(t.To, model.Forever)}))
+		}
+	}
+	return model.Union(slices.DeleteFunc(holes, model.Span.Empty), math.MaxInt)
 }

@@ -72,6 +72,29 @@ func TestAnOlderBackupUndoesNoResetInAPlannedTerm(t *testing.T) {
 	}
 }
 
+func TestANewerBackupRetractsWhatAResetHasDroppedFromAPlannedTerm(t *testing.T) {
+	t.Parallel()
+	ahead := model.Floor(time.Now().UnixMilli(), 1000) + 300_000
+	_, _, older, newer := plannedStory(t, ahead, ahead-5000)
+	newStory(t).restore(older, newer).expectUnknownAt(ahead)
+}
+
+func TestANewerBackupRetractsNothingOfAPlannedTermWithoutAReset(t *testing.T) {
+	t.Parallel()
+	ahead := model.Floor(time.Now().UnixMilli(), 1000) + 300_000
+	old, _, _, empty := plannedStory(t, ahead, ahead-5000)
+	old.readAt(ahead, 10)
+	one := backUp(t, old.Client)
+	write(t, old.Client, client.Write{Runs: []client.Run{
+		{Machine: "n1", Metric: "jobs", Epoch: ahead, Seq: 2, Time: ahead + 5000, Values: []float64{11}},
+		{Machine: "n1", Metric: "jobs", Epoch: ahead, Seq: 5, Time: ahead + 20_000, Values: []float64{12}},
+	}})
+	three := backUp(t, old.Client)
+	if got, want := newStory(t).restore(empty, one, three, backUp(t, old.Client)).machines(), old.machines(); !reflect.DeepEqual(got, want) {
+		t.Errorf("got  %+v\nwant %+v", got, want)
+	}
+}
+
 func TestAPlannedTermKeepsItsReadingsIfNothingLaterIsKnown(t *testing.T) {
 	t.Parallel()
 	ahead := model.Floor(time.Now().UnixMilli(), 1000) + 300_000

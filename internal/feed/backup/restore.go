@@ -82,6 +82,8 @@ type restorer struct {
 	restarted map[string]bool
 	// superseded has the terms that lay ahead at the backup, and whose facts the archive has from a later state.
 	superseded map[termName]bool
+	// wasAhead has the terms that a machine of the archive has from an earlier backup, at which they lay ahead.
+	wasAhead map[termIn]bool
 	// misnumbered has the terms whose number is that of another in a machine of the archive.
 	misnumbered map[termIn]bool
 	// unheld has the sources that are restored without their holds.
@@ -132,7 +134,7 @@ func (o Options) Restore(ctx context.Context, c *client.Client, in io.Reader, pr
 		joinedTerms: map[string]int{}, lives: map[sourceName]life{}, names: map[termName]string{}, taken: map[string]bool{},
 		reported: map[Renamed]bool{}, vanished: map[string]int64{}, unheld: map[sourceName]bool{}, restarted: map[string]bool{},
 		unaware: map[sourceName][]client.Span{}, reach: map[sourceName]int64{},
-		superseded: map[termName]bool{}, misnumbered: map[termIn]bool{},
+		superseded: map[termName]bool{}, wasAhead: map[termIn]bool{}, misnumbered: map[termIn]bool{},
 		done: func(n int64) {
 			sources += n
 			progress(sources, file.header.Sources)
@@ -315,6 +317,11 @@ func (r *restorer) restorePass(ctx context.Context, packed []byte, p *pass) erro
 		}
 		if s.Machine, ok = r.names[termName{source.Machine, l.term}]; !ok || l.isKeptAt(r.horizon) && !l.isKeptAt(p.horizon) {
 			return nil
+		}
+		if r.wasAhead[termIn{termName{source.Machine, l.term}, s.Machine}] {
+			if err := r.retractDropped(ctx, metric, &s, l, from); err != nil {
+				return err
+			}
 		}
 		end := r.resetAt(s.Machine, name)
 		reach := min(reachOf(&s, l), end)
