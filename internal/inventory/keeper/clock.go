@@ -154,6 +154,9 @@ type briefRepeat struct{ wait time.Duration }
 
 func (r briefRepeat) Error() string { return "nothing can begin for " + r.wait.String() }
 
+var errBriefRepeat = wire.Unavailablef("nodes have just crashed, or their clocks have been set back, so for a few seconds " +
+	"no machine, stream or term could begin; try again, and leave out any start or since that has passed")
+
 // repeating returns why no source may begin, while the clocks go through a time that answers may have called
 // complete. Nobody can tell whether they were wrong before or are now, so a later start might hide a running machine.
 func (k *Keeper) repeating() error {

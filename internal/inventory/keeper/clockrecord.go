@@ -12,8 +12,8 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/inventory/steady"
 )
 
-// A node that crashes cannot record how far its time had come. So while it runs, its record claims to have
-// reached a time a little ahead, and is renewed before that comes.
+// A node that crashes cannot record how far its time had come. So while it runs, its record has a lease
+// on a time a little ahead, and is renewed before that comes.
 
 const (
 	clockFormat = 1
@@ -97,9 +97,9 @@ func (k *Keeper) recordClock(s steady.State, ahead time.Duration) {
 		return
 	}
 	record := &k.clock.record
-	record.saved, s.Reached = s, max(s.Reached, s.Time+steady.Of(ahead))
+	record.saved, s.Leased = s, max(s.Leased, s.Time+steady.Of(ahead))
 	if k.Current().Features < inventory.CheckedFeatures {
-		s.Reached, s.MadeUp, s.Confirmations = 0, 0, 0 // an earlier program may yet have to read the file
+		s.Reached, s.Leased, s.MadeUp, s.Confirmations = 0, 0, 0, 0 // an earlier program may yet have to read the file
 	}
 	err := writeSealed(k.cfg.FS, k.clockPath(), clockFile{clockFormat, s})
 	if err != nil && !record.failing {

@@ -80,9 +80,9 @@ func (k *Keeper) vet(ctx context.Context, d *wire.Declaration) (*inventory.Snaps
 	if err != nil {
 		return nil, nil, err
 	}
-	var doubt error
+	var delay, doubt error
 	if needsTime(d) {
-		doubt = k.lastingDoubt(ctx)
+		delay, doubt = k.doubt(), k.lastingDoubt(ctx)
 	}
 	draft := s.Draft(k.now())
 	by := authorityOf(ctx)
@@ -100,7 +100,7 @@ func (k *Keeper) vet(ctx context.Context, d *wire.Declaration) (*inventory.Snaps
 	if doubt != nil && (err != nil || !draft.Empty()) {
 		return nil, nil, doubt
 	}
-	return s, draft, err
+	return s, draft, lateBy(delay, err)
 }
 
 // needsTime tells whether a declaration has more than the unaware spans for which a write waits.
@@ -161,7 +161,33 @@ func (q *queued) finish(out outcome, err error) {
 	close(q.done)
 }
 
+// declare waits out a brief repeat of the time. It does so outside the queue, so that the others go on.
 func (l *leader) declare(ctx context.Context, r request) (outcome, error) {
+	delay, patience := l.doubt(), longestBriefRepeat
+	for {
+		out, err := l.enqueue(ctx, r)
+		repeat, brief := errors.AsType[briefRepeat](err)
+		if !brief {
+			return out, lateBy(delay, err)
+		}
+		if delay, patience = errBriefRepeat, patience-repeat.wait; patience < 0 {
+			return outcome{}, delay
+		}
+		if err = sleep.For(ctx, repeat.wait); err != nil {
+			return outcome{}, err
+		}
+	}
+}
+
+// lateBy returns the cause of a delay, if any, in place of a final refusal that the delay may have brought about.
+func lateBy(delay, err error) error {
+	if delay != nil && wire.HasCode(err, wire.CodeBackdated) {
+		return delay
+	}
+	return err
+}
+
+func (l *leader) enqueue(ctx context.Context, r request) (outcome, error) {
 	q := &queued{Declaration: r.Declare, by: r.By, inHoles: r.InHoles, done: make(chan struct{})}
 	q.effort, _ = l.Current().Effort(r.Declare)
 	select {
@@ -197,10 +223,6 @@ func (l *leader) declareQueued() {
 			batch, size, effort = append(batch, q), size+len(q.Machines), effort+q.effort
 		}
 		s, err := l.commitBatch(slices.Clone(batch))
-		if repeat, brief := errors.AsType[briefRepeat](err); brief {
-			_ = sleep.For(l.lasting, repeat.wait) // if the reign ends, the callers learn that by themselves
-			continue
-		}
 		var out outcome
 		if err == nil {
 			out, err = outcomeOf(s), unconfirmed(l.spread(s))

@@ -133,7 +133,7 @@ func (c *cluster) awaitRecords(shown int64) {
 	for _, name := range c.running() {
 		c.await("the record is renewed", func() bool {
 			var file clockFile
-			return readSealed(vfs.OS, c.node(name).clockPath(), &file) == nil && file.Reached.Millis() >= shown
+			return readSealed(vfs.OS, c.node(name).clockPath(), &file) == nil && file.Leased.Millis() >= shown
 		})
 	}
 }
@@ -166,7 +166,7 @@ func TestARecordIsAheadOfItsTime(t *testing.T) {
 	c, _ := withClocks(t)
 	c.awaitRecords(time.Now().UnixMilli())
 	var file clockFile
-	if err := readSealed(vfs.OS, c.node("n1").clockPath(), &file); err != nil || file.Reached-file.Time <= steady.Of(saveClockEvery+checkRecordEvery) {
+	if err := readSealed(vfs.OS, c.node("n1").clockPath(), &file); err != nil || file.Leased-file.Time <= steady.Of(saveClockEvery+checkRecordEvery) {
 		t.Errorf("%+v does not last until the next record: %v", file, err)
 	}
 }
@@ -205,6 +205,60 @@ func TestALeaderInDoubtAsksTheOtherClocks(t *testing.T) {
 		}
 		if _, err := n.request(t.Context(), request{Declare: new(declaration(fmt.Sprint("m", i)))}); err != nil {
 			t.Fatal(err)
+		}
+	}
+}
+
+// startingIn declares a machine with a start that is in time by so much.
+func startingIn(n *testNode, name string, lead time.Duration) wire.Declaration {
+	d := declaration(name)
+	d.Machines[0].Start = new(n.now() + lead.Milliseconds())
+	d.Machines[0].Streams["load"] = wire.Stream{Period: wire.Second / 10}
+	return d
+}
+
+// hearOfCrash tells a node of a lease that it cannot rule out.
+func hearOfCrash(n *testNode, ahead time.Duration) {
+	n.clock.mu.Lock()
+	defer n.clock.mu.Unlock()
+	s := n.clock.State(n.uptime())
+	s.Leased = s.Time + steady.Of(ahead)
+	n.clock.Hear(fmt.Sprint("crashed", s.Time), steady.Report{Wall: n.wall(), State: s}, n.uptime(), n.uptime(), n.wall())
+	n.clock.Step(steady.Evidence{Uptime: n.uptime(), Wall: n.wall(), Alive: n.peers.Healthy})
+}
+
+func TestAWaitForALeaseMakesNoStartBackdated(t *testing.T) {
+	t.Parallel()
+	c, _ := withClocks(t)
+	c.declare("n1", "old")
+	n := c.node(c.leader())
+	d := startingIn(n, "new", 3*time.Second)
+	hearOfCrash(n, longestBriefRepeat)
+	if _, err := n.Declare(t.Context(), d); !wire.HasCode(err, wire.CodeUnavailable) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestLeasesThatFollowEachOtherHoldNoDeclarationForEver(t *testing.T) {
+	t.Parallel()
+	c, _ := withClocks(t)
+	c.declare("n1", "old")
+	n := c.node(c.leader())
+	hearOfCrash(n, recordAhead)
+	done := make(chan error)
+	go func() {
+		_, err := n.Declare(t.Context(), declaration("new"))
+		done <- err
+	}()
+	for {
+		select {
+		case err := <-done:
+			if !wire.HasCode(err, wire.CodeUnavailable) || n.Current().Machine("new") != nil {
+				t.Errorf("got %v", err)
+			}
+			return
+		case <-time.After(100 * time.Millisecond):
+			hearOfCrash(n, recordAhead)
 		}
 	}
 }

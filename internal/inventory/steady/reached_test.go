@@ -107,3 +107,43 @@ func TestClocksThatAreSetRightSoonAfterABootCauseNoWait(t *testing.T) {
 		}
 	}
 }
+
+// crash restarts a node on a record that it has just made.
+func (w *world) crash(i int, lease Micros) {
+	saved := w.state(i)
+	saved.Leased = saved.Time + lease
+	w.nodes[i].Clock, w.nodes[i].began = New(saved), w.now
+}
+
+func TestALeaseDoesNotBindThoseWhoOutlivedTheCrash(t *testing.T) {
+	w := newWorld()
+	for range 10 {
+		w.crash(1, 3*second)
+		w.crash(2, 3*second)
+		if w.pass(second); w.waits(0) > 0 || w.waits(1) != 2*second {
+			t.Fatalf("the node that ran waits %d µs, and one that crashed %d", w.waits(0), w.waits(1))
+		}
+	}
+}
+
+func TestALeaseBindsThoseWhoWereDownAtTheCrash(t *testing.T) {
+	w := newWorld()
+	w.restart(0, 0, 1)
+	w.nodes[2].down = true
+	w.pass(5 * second)
+	w.crash(2, 3*second)
+	w.nodes[2].down = false
+	if w.pass(second); w.waits(0) != 2*second || w.waits(1) != 2*second {
+		t.Errorf("they wait %d and %d µs", w.waits(0), w.waits(1))
+	}
+}
+
+func TestALeaseBindsThoseWhoseTimeWasBehind(t *testing.T) {
+	w := newWorld()
+	w.pass(2 * second)
+	ahead := w.now + minute
+	w.nodes[2].Clock, w.nodes[2].began = New(State{Basis: Checked, Time: ahead, Leased: ahead + 3*second}), w.now
+	if w.pass(second); w.waits(0) != minute+2*second {
+		t.Errorf("it waits %d µs", w.waits(0))
+	}
+}

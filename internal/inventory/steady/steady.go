@@ -73,7 +73,10 @@ type State struct {
 	MadeUp Micros `json:"made_up,omitempty"`
 	// Reached is the latest time that any node had shown when it stopped, or its time went back. It does not run.
 	Reached Micros `json:"reached,omitempty"`
-	// Confirmations counts the confirmations of the clocks. Each voids what was Reached before it.
+	// Leased is the latest time that a node may have shown before it crashed. Unlike Reached, it does not bind
+	// those who ran meanwhile, and so know how far the time had come.
+	Leased Micros `json:"leased,omitempty"`
+	// Confirmations counts the confirmations of the clocks. Each voids what was Reached or Leased before it.
 	Confirmations int `json:"confirmations,omitempty"`
 }
 
@@ -92,6 +95,8 @@ type Report struct {
 type Clock struct {
 	state State
 	peers map[string]heard
+	// leases is the least that each peer has told as Leased. Any more is from a crash that this node has outlived.
+	leases map[string]Micros
 	// walls is the clocks in sight, in order. Most have passed low, and most have not passed high.
 	walls     []Micros
 	low, high Micros
@@ -114,7 +119,7 @@ type heard struct {
 // New returns a clock at an uptime of 0, from what was saved, if anything.
 func New(saved State) *Clock {
 	saved.Basis, saved.Reached = min(saved.Basis, Recorded), max(saved.Reached, saved.Time)
-	return &Clock{state: saved, peers: map[string]heard{}, low: saved.Time, high: saved.Time}
+	return &Clock{state: saved, peers: map[string]heard{}, leases: map[string]Micros{}, low: saved.Time, high: saved.Time}
 }
 
 // State returns the state at an uptime.
@@ -134,8 +139,10 @@ func (c *Clock) Sure() bool { return c.backed }
 // BackedAt returns the uptime at which the time was last Sure, or 0.
 func (c *Clock) BackedAt() Micros { return c.backedAt }
 
-// Repeating returns for how much longer the steady time goes through a stretch that it has passed before.
-func (c *Clock) Repeating(uptime Micros) Micros { return max(0, c.state.Reached-c.state.Time-uptime) }
+// Repeating returns for how much longer the steady time goes through a stretch that it may have passed before.
+func (c *Clock) Repeating(uptime Micros) Micros {
+	return max(0, max(c.state.Reached, c.state.Leased)-c.state.Time-uptime)
+}
 
 // Latest returns the latest that the true time may be, should the steady time be wrong.
 func (c *Clock) Latest(uptime Micros) Micros {
@@ -160,7 +167,19 @@ func (c *Clock) Hear(node string, r Report, sent, received, wall Micros) {
 	}
 	// Its steady time is taken at its least, or two nodes could talk each other's forward.
 	r.Wall, r.Time = offset, r.Time-received
+	r.Leased = c.bindingLease(node, r.State, received)
 	c.peers[node] = heard{r, received}
+}
+
+// bindingLease returns as much of a peer's lease as this node cannot rule out by its own time.
+func (c *Clock) bindingLease(node string, p State, uptime Micros) Micros {
+	if least, met := c.leases[node]; !met || p.Leased < least {
+		c.leases[node] = p.Leased
+	}
+	if p.Reached-c.state.Time-uptime > second { // the peer was ahead of this node
+		return p.Leased
+	}
+	return c.leases[node]
 }
 
 // noteWall forgets the peers' clocks if this node's has jumped, since theirs have probably jumped too.
@@ -212,16 +231,16 @@ func (c *Clock) Step(e Evidence) {
 // keepReached notes where the time stood before a Step, if that took it back, and what the peers have noted.
 func (c *Clock) keepReached(before State, peers []State, uptime Micros) {
 	s := &c.state
-	s.Reached, s.Confirmations = before.Reached, before.Confirmations
+	s.Reached, s.Leased, s.Confirmations = before.Reached, before.Leased, before.Confirmations
 	if before.Time-s.Time > second { // less is the noise of comparing clocks
 		s.Reached = max(s.Reached, before.Time+uptime)
 	}
 	for _, p := range peers {
 		switch {
 		case p.Confirmations == s.Confirmations:
-			s.Reached = max(s.Reached, p.Reached)
+			s.Reached, s.Leased = max(s.Reached, p.Reached), max(s.Leased, p.Leased)
 		case p.Confirmations > s.Confirmations && near(p.Time, s.Time): // else the jump that was confirmed is yet to come
-			s.Reached, s.Confirmations = p.Reached, p.Confirmations
+			s.Reached, s.Leased, s.Confirmations = p.Reached, p.Leased, p.Confirmations
 		}
 	}
 }
