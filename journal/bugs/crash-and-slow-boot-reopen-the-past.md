@@ -6,7 +6,7 @@
 
 **Cause.** The record of the time was up to a minute old, and said nothing of what had been shown since.
 
-**Fix.** The record is a lease. A running node writes that it has reached 3 s ahead of its time, and renews that every 2 s. A stop in good order writes the true figure. No field is new.
+**Fix.** The record is a lease. A running node writes that it has reached 3 s ahead of its time, and renews that every 2 s. A stop in good order writes the true figure.
 A repeat of under 4 s is waited out by the leader and is no clock trouble, so a quick restart with right clocks refuses nothing.
 The record has its own goroutine: in the gossip loop, a silent peer would delay it, and a disk that hangs would stop the gossip.
 
@@ -14,9 +14,9 @@ The record has its own goroutine: in the gossip loop, a silent peer would delay 
 
 **Tests.** `TestACrashOfAllNodesReopensNoPast`, `TestARecordIsAheadOfItsTime` and `TestADeclarationWaitsOutABriefRepeat` fail without it. The script that showed the bug holds.
 
-**Cost.** Each node writes and syncs a small file and its folder every 2 s, also when idle; it was every minute. If any node returns within 3 s of its crash, a declaration that begins something
-waits for the rest of that time, and others wait behind it. That took 1.4 s after a restart of all three, and nothing after three restarts of one.
+**Cost.** Each node writes and syncs a small file and its folder every 2 s, also when idle; it was every minute. If all nodes return within 3 s of a crash, a declaration that begins something
+waits for the rest of that time. That took 1.4 s. At first [one node's crash did the same](one-nodes-crash-delays-declarations.md).
 
-**What is left.** The lease is not enforced: answers go on when no record can be written, since a full disk must not stop them. So time can still repeat unnoticed if the records of all nodes were late
+**What is left.** The lease is not enforced: answers go on when no record can be written, since a full disk must not stop them. So [time can still repeat](full-disks-and-slow-boot-reopen-the-past.md) unnoticed if the records of all nodes were late
 at the crash, and the clocks are then behind by more than the outage. That takes disks that are all full, or all need about a second to sync, or a step ahead in the last moment.
 Until the second set of features is on, the file has no lease, and up to 2 s can repeat.

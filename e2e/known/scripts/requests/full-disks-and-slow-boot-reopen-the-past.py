@@ -1,0 +1,26 @@
+"""No node can write a file for 35 s, as on full disks, and a site's last 20 s are answered as complete. All are killed, and start with room,
+and with clocks 25 s behind. A machine is declared. Right: the answer about those 20 s stands. CONTROL=1 leaves the disks alone."""
+import resource
+from lib import *
+
+c = Cluster()
+t = now() // 1000 * 1000 + 15000
+c.declare(machine("old", t))
+c.write(run("old", 1, t, 20))  # ahead of time, since full disks would take nothing
+time.sleep(3)
+if not CONTROL:
+    for p in c.p.values(): resource.prlimit(p.pid, resource.RLIMIT_FSIZE, (0, 0))
+time.sleep((t + 20500 - now()) / 1000)
+
+
+def missing():
+    ask = lambda: (r := c.call(0, f"/v1/query?metric=jobs&from={t}&to={t + 20000}"))[0] == 200 and r[1]
+    return need(until(ask, 20), "no answer")["missing"]
+
+
+need(missing() == 0, "the first answer is not complete")
+restart(c, -25)
+new = {k: v for k, v in machine("new", 0).items() if k != "start"}
+need(until(lambda: c.call(0, "/v1/machines", {"machines": [new]})[0] == 200, 45), "the machine was never declared")
+after = missing()
+finish(after > 0, "`missing` to stay 0", after)
