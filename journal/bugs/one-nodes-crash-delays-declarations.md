@@ -19,4 +19,6 @@ Accepting a start that was timely on arrival: within a lease, nobody knows wheth
 `TestALeaseBindsThoseWhoWereDownAtTheCrash` and `TestALeaseBindsThoseWhoseTimeWasBehind` guard the other side. In the tester's scripts, 60 declarations beside the crash loop and the 5 timely starts
 all succeed at once. The script of the bug that the lease fixed still holds.
 
+The seeded test of whole nodes, with clock, power and restart faults, found nothing about declarations or the time in 48 seeds of 4 episodes.
+
 **Cost.** Reports and the `clock` file have one more optional field. The file gets it once the second set of features is on.
