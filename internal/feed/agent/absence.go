@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"os"
@@ -99,7 +100,9 @@ func (m memo) sameBoot(now Moment) bool { return m.Boot != "" && m.Boot == now.B
 // resume makes a source ready for its reading at time t. It returns false if that slot is used.
 func (a *Agent) resume(tx *spool.Tx, source *spool.Source, t int64, now Moment) bool {
 	last, period := recall(source), int64(a.pace())
-	if source.Next < source.Seam && source.Seam <= t && t-source.Next < period && !source.Broken {
+	// Up to the seam, readings were due at the pace of the term that ends there.
+	before := min(period, cmp.Or(int64(source.HoldAt(source.Next)), period))
+	if source.Next < source.Seam && source.Seam <= t && t-source.Next < before && !source.Broken {
 		tx.Cross(source)
 	}
 	tx.Turn(source, t)

@@ -80,6 +80,11 @@ func (m *machine) expectLevel(slots int64, want string) {
 	}
 }
 
+// longer gives the stream a period and a hold of some slots.
+func longer(slots client.Duration) map[string]client.Stream {
+	return map[string]client.Stream{"jobs": {Period: slots * period, Hold: slots * period}}
+}
+
 func noChange(*spool.Config) {}
 
 var termStories = map[string]func(*machine){
@@ -165,6 +170,39 @@ var termStories = map[string]func(*machine){
 		m.restart()
 		m.link.Down.Store(false)
 		m.expectLevel(4, "4 stored, 4 missing, at least 0.667")
+	},
+	"terms that are planned change no period before their seams": func(m *machine) {
+		m.Drained()
+		m.amend(client.Machine{Term: 2, Since: new(m.origin + 6*period), Streams: longer(3)})
+		m.amend(client.Machine{Term: 3, Since: new(m.origin + 9*period), Labels: map[string]string{"rack": "7"}})
+		m.amend(client.Machine{Term: 4, Since: new(m.origin + 12*period), Streams: finer})
+		m.reconfigure(2, period, noChange)
+		m.take(2, "1")
+		m.awaitSeam()
+		m.take(3, "111111111")
+		m.tickEvery(period/3, 12, 13)
+		m.expectLevel(13, "11 stored, 0 missing, at least 1")
+	},
+	"downtime before the seam to a longer period is no pause": func(m *machine) {
+		m.Drained()
+		m.amend(client.Machine{Term: 2, Since: new(m.origin + 3*period), Streams: longer(3)})
+		m.reconfigure(3, 3*period, noChange)
+		m.awaitSeam()
+		m.take(3, "1")
+		m.expectOn(2, 3)
+	},
+	"what it numbered past a seam starts no dispute, though another term follows": func(m *machine) {
+		m.Drained()
+		m.link.Down.Store(true)
+		m.amend(client.Machine{Term: 2, Since: new(m.origin + 3*period), Streams: longer(3)})
+		m.amend(client.Machine{Term: 3, Since: new(m.origin + 9*period), Labels: map[string]string{"rack": "7"}})
+		m.take(2, "11")
+		m.restart()
+		m.link.Down.Store(false)
+		m.expectOn(0, 6)
+		if spares, err := m.administrator().Machines(m.t.Context(), fmt.Sprintf("{shared_name=%q}", m.t.Name())); err == nil && len(spares.Machines) > 0 {
+			m.t.Errorf("got %+v", spares.Machines)
+		}
 	},
 	"a limit that is no longer given is lifted": func(m *machine) {
 		m.reconfigure(2, period, func(c *spool.Config) {

@@ -187,6 +187,7 @@ func (d *declarer) adopt(source *Source) {
 		d.feeders[source.Machine] = machine.Feeder
 	}
 	source.site, source.term, source.since = machine.Site, machine.Term, *cmp.Or(machine.Since, new(int64))
+	source.beforePlan = beforePlan(d.known[source.Machine], d.now)
 	source.Start = max(model.Floor(*cmp.Or(stream.History, stream.Start), int64(lives[0].Period)), 1)
 	if between := betweenTerms(lives); !slices.Equal(between, source.between) {
 		source.between, source.stranded = between, nil
@@ -213,7 +214,7 @@ func (d *declarer) adopt(source *Source) {
 	d.settlePremature(source)
 	d.dropRetracted(source)
 	present, coming := source.presentLife(lives)
-	if source.Hold, source.Seam, source.coming = present.Hold, 0, nil; present.Period != source.Period {
+	if source.Hold = present.Hold; present.Period != source.Period {
 		d.warnRefused.Do(func() {
 			d.cfg.Log.Warn("the source was declared with another period, which holds",
 				"machine", source.Machine, "metric", source.Metric, "period", present.Period)
@@ -221,7 +222,5 @@ func (d *declarer) adopt(source *Source) {
 		source.Period, source.Next, source.Broken = present.Period, model.Ceil(source.Next, int64(present.Period)), true
 	}
 	source.unheld = source.unheld && present.Hold == 0
-	if coming != nil {
-		source.expect(coming)
-	}
+	source.expect(coming)
 }

@@ -63,7 +63,7 @@ func (s *Spool) watch(ctx context.Context, archive *client.Client) error {
 			if source.early != 0 || source.undecided || len(source.stranded) > 0 {
 				s.redeclare(source)
 			}
-			if source.disputed != 0 && source.successor == 0 && !s.cfg.OwnMachine && !source.isLive() {
+			if s.isUndecidable(source) {
 				s.endDispute(source)
 			}
 		}

@@ -91,7 +91,7 @@ func (s *Spool) noteFlags(source *Source) {
 		known.period, known.interval, known.min, known.max = now.period, now.interval, now.min, now.max
 	}
 	// A term is from now on. It is of no use to a machine of which a relay gets only old samples.
-	lacksHold := source.Start != 0 && source.Hold == 0 && source.coming == nil
+	lacksHold := source.Start != 0 && source.Hold == 0 && len(source.coming) == 0
 	if (now != source.applied || lacksHold) && !source.wantsTerm && s.runsNow(source) {
 		source.wantsTerm, s.unsettled[source] = true, true
 	}

@@ -77,6 +77,28 @@ func (s *Source) wins(e entry) bool {
 	return s.disputed != 0 && s.successor == 0 && s.shifted(e).epoch > s.disputed
 }
 
+// isUndecidable tells whether a source is in a dispute that no fact of its own will end, as it takes no more readings.
+// For a stream that an agent has dropped, the machine's other streams must have shown since that it has no rival.
+func (s *Spool) isUndecidable(source *Source) bool {
+	if source.disputed == 0 || source.successor != 0 {
+		return false
+	}
+	if !s.cfg.OwnMachine {
+		return !source.isLive()
+	}
+	cleared := false
+	for _, other := range s.byName {
+		if other.local != source.local || other.wantedPeriod == 0 {
+			continue
+		}
+		if other.disputed != 0 || other.suspected || other.waiting > 0 {
+			return false
+		}
+		cleared = cleared || other.savedEpoch == other.Epoch && other.Next > source.Next+2*other.step().Milliseconds()
+	}
+	return cleared
+}
+
 func (s *Spool) endDispute(source *Source) {
 	source.disputed, source.noticed = 0, 0
 	s.resweep()

@@ -213,6 +213,35 @@ func TestNamesAndStarts(t *testing.T) {
 		"a reading that loses its slot to a clone which is gone leaves a tail": func(s site) {
 			s.loseASlot(s.spool(true))
 		},
+		"the dispute of a stream that an agent has dropped ends": func(s site) {
+			t := s.began - 8*period
+			held := client.Stream{Period: period, Hold: period}
+			_, err := s.archive.Declare(s.Context(), client.Declaration{Backdate: true, Machines: []client.Machine{
+				{Name: "dropping", Site: "ayr", Start: &t, Streams: map[string]client.Stream{"jobs": held, "load": held}},
+			}})
+			if err != nil {
+				s.Fatal(err)
+			}
+			run := client.Run{Machine: "dropping", Metric: "jobs", Seq: 1, Time: t, Values: []float64{8}}
+			if _, err := s.archive.Write(s.Context(), &client.Write{Runs: []client.Run{run}}); err != nil {
+				s.Fatal(err)
+			}
+			cfg := config(s.TempDir(), true)
+			f := feedtest.Forward(s, cfg, s.archive)
+			s.take(f, "dropping", t)
+			s.awaitSpare("dropping", false)
+			f.Stop()
+			err = feedtest.Forward(s, cfg, s.archive).Update(func(tx *spool.Tx) {
+				source, _ := tx.Source("dropping", "load", period)
+				tx.Restart(source, s.began)
+				_ = tx.Take(source, s.began, 1)
+			})
+			if err != nil {
+				s.Fatal(err)
+			}
+			s.awaitSpare("dropping", true)
+			s.expectUnknown("dropping", t, 1)
+		},
 		"a relay's rival counts once it is admitted": func(s site) {
 			second, renamed, stop := s.clash("other", false)
 			s.command("totals are incomplete", "status")

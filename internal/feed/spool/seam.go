@@ -12,8 +12,11 @@ import (
 // The archive files each fact under a term by its time. So a source needs to know of terms only where
 // its period or hold changes, and where no term would take its readings.
 
-// pace is the period and the hold of a stream in one term.
-type pace struct{ period, hold client.Duration }
+// pace is the period and the hold of a stream from a seam on.
+type pace struct {
+	seam         int64
+	period, hold client.Duration
+}
 
 // life is a stream in one term, as the archive lists it.
 type life struct {
@@ -62,45 +65,55 @@ func (s *Source) isStranded(e entry) bool {
 	return !e.isMark() && slices.ContainsFunc(s.between, func(between span) bool { return between.contains(e.time) })
 }
 
-// presentLife returns the life by which a source is numbered, and the one that it has yet to turn to, if any.
-func (s *Source) presentLife(lives []life) (present, coming *life) {
-	latest := &lives[len(lives)-1]
-	if len(lives) > 1 {
-		if before := &lives[len(lives)-2]; s.Next <= latest.seam || before.Period == s.Period {
-			return before, latest
+// presentLife returns the life by which a source is numbered, and those that it has yet to turn to. That is the life of
+// its last slot, unless it has gone on past a seam at the period of an earlier one.
+func (s *Source) presentLife(lives []life) (present *life, coming []life) {
+	at := len(lives) - 1
+	for at > 0 && s.Next <= lives[at].seam {
+		at--
+	}
+	for i := at - 1; i >= 0 && (i == at-1 || lives[at].Period != s.Period); i-- {
+		if lives[i].Period == s.Period {
+			return &lives[i], lives[i+1:]
 		}
 	}
-	return latest, nil
+	return &lives[at], lives[at+1:]
 }
 
-// expect has a source turn to the pace of a life at its seam. If it has passed that, it turns now. Its
+// expect has a source turn to the pace of each life at its seam. If it has passed that, it turns now. Its
 // numbers since then do not tell which of the new slots it skipped, so each of those readings gets an
 // epoch of its own, and the slots between them stay unknown.
-func (s *Source) expect(l *life) {
-	if s.Seam, s.coming = l.seam, (&pace{l.Period, l.Hold}); s.Next <= l.seam {
-		return
+func (s *Source) expect(lives []life) {
+	s.Seam, s.coming = 0, nil
+	for _, l := range lives {
+		s.Seam, s.coming = lives[0].seam, append(s.coming, pace{l.seam, l.Period, l.Hold})
 	}
-	if l.Period != s.Period {
-		if s.waiting == 0 || s.misnumbered == (span{}) {
-			s.misnumbered.from = l.seam
+	for len(s.coming) > 0 && s.Next > s.Seam {
+		if s.coming[0].period != s.Period {
+			if s.waiting == 0 || s.misnumbered == (span{}) {
+				s.misnumbered.from = s.Seam
+			}
+			s.misnumbered.until = s.Next
 		}
-		s.misnumbered.until = s.Next
+		s.turn()
 	}
-	s.turn()
 }
 
 func (s *Source) turn() {
-	if s.coming.period != s.Period {
+	next := s.coming[0]
+	if next.period != s.Period {
 		s.Broken = s.Broken || s.Epoch != s.Seam || s.Next != s.Seam
-		s.Period, s.Next, s.periodFrom = s.coming.period, model.Ceil(s.Next, int64(s.coming.period)), s.Seam
+		s.Period, s.Next, s.periodFrom = next.period, model.Ceil(s.Next, int64(next.period)), s.Seam
 	}
-	s.Hold, s.coming = s.coming.hold, nil
+	if s.Hold, s.coming = next.hold, s.coming[1:]; len(s.coming) > 0 {
+		s.Seam = s.coming[0].seam
+	}
 }
 
-// Turn gives a source the period and hold of its new term, if time t lies in that and the archive has
+// Turn gives a source the period and hold of the term in which time t lies, if that is a later one and the archive has
 // confirmed it. With another period it is Broken, unless an empty epoch begins at the seam.
 func (tx *Tx) Turn(s *Source, t int64) {
-	if s.coming != nil && t >= s.Seam {
+	for len(s.coming) > 0 && t >= s.Seam {
 		s.turn()
 	}
 }

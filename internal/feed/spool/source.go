@@ -31,7 +31,7 @@ type Source struct {
 	Hold client.Duration
 	// Start is when the archive says that the source began; zero until it has been asked.
 	Start int64
-	// Seam is where the source's latest term begins, or one that has been asked for; zero if there is none.
+	// Seam is where the source's next term begins, or else its latest, or one that has been asked for; zero if there is none.
 	// Whoever takes its readings calls [Tx.Turn] before each.
 	Seam int64
 	// TwinUntil is the latest time of which a second sender may have given a sample. The caller sets it. A reading up
@@ -77,6 +77,9 @@ type Source struct {
 	// term and since are those of the machine's latest term; zero until the archive has been asked.
 	term  int
 	since int64
+	// beforePlan has the since of each term before that one, back to the one that ran when the archive was asked.
+	// It is only replaced.
+	beforePlan []int64
 	// listedLabels is the checksum of that term's labels, if it is not the first.
 	listedLabels uint64
 	// born is the machine's start, likewise. It tells the machine from a namesake in an archive that lacks that term.
@@ -137,8 +140,8 @@ type Source struct {
 	holds []termHold
 	// lostReturn is when the machine came back from a retirement, in an archive that was lost since.
 	lostReturn int64
-	// coming is the pace from the Seam on, if the source has yet to turn to it.
-	coming *pace
+	// coming has the paces from the Seam on, to which the source has yet to turn. It is only replaced.
+	coming []pace
 	// between is the time that lies in no term, and stranded has the slot of the first reading in each stretch of it.
 	between  []span
 	stranded []model.Span
