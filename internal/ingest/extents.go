@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/base/sleep"
@@ -57,7 +58,7 @@ func (s *Service) Extents(
 	return extents, err
 }
 
-// askShard asks the replicas of a shard in turn, until one answers.
+// askShard asks the replicas of a shard, until one answers.
 func (s *Service) askShard(ctx context.Context, snapshot *inventory.Snapshot, shard int, method string, request, answer any) error {
 	payload, err := json.Marshal(request)
 	if err != nil {
@@ -65,18 +66,44 @@ func (s *Service) askShard(ctx context.Context, snapshot *inventory.Snapshot, sh
 	}
 	err = errors.New("none answers")
 	for round := 0; round < extentsRounds && ctx.Err() == nil; round++ {
-		for _, node := range snapshot.Shards[shard].Holders() {
-			if !s.transport.Healthy(node) {
-				continue
-			}
+		healthy := slices.DeleteFunc(snapshot.Shards[shard].Holders(), func(node string) bool { return !s.transport.Healthy(node) })
+		if len(healthy) > 0 {
 			var reply []byte
-			if reply, err = s.askReplica(ctx, node, method, payload); err == nil {
+			if reply, err = s.askAny(ctx, healthy, method, payload); err == nil {
 				return json.Unmarshal(reply, answer)
 			}
 		}
 		_ = sleep.For(ctx, retryPause) // the loop tests ctx
 	}
 	return shardUnavailable(shard, err.Error())
+}
+
+// askAny returns the first answer of some nodes. Each is asked once the one before has failed, or is late.
+func (s *Service) askAny(ctx context.Context, nodes []string, method string, payload []byte) ([]byte, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type outcome struct {
+		reply []byte
+		err   error
+	}
+	outcomes := make(chan outcome, len(nodes))
+	for asked, failed := 0, 0; ; {
+		var late <-chan time.Time
+		if asked < len(nodes) {
+			go func(node string) {
+				reply, err := s.askReplica(ctx, node, method, payload)
+				outcomes <- outcome{reply, err}
+			}(nodes[asked])
+			asked, late = asked+1, time.After(s.live.hedgeAfter)
+		}
+		select {
+		case <-late:
+		case o := <-outcomes:
+			if failed++; o.err == nil || failed == len(nodes) {
+				return o.reply, o.err
+			}
+		}
+	}
 }
 
 func (s *Service) askReplica(ctx context.Context, node, method string, payload []byte) ([]byte, error) {

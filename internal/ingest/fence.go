@@ -25,6 +25,9 @@ func (s *Service) misfiled(ctx context.Context, b *resolvedWrite) (bool, error) 
 	if err != nil || current.Version == b.snapshot.Version && current.Resetting() == "" {
 		return false, err
 	}
+	if err := s.doubtSaved(ctx, b, current); err != nil {
+		return false, err
+	}
 	for _, p := range b.writes {
 		for i := range p.facts {
 			if !stillCovers(b.snapshot, current, &p.facts[i]) {

@@ -34,8 +34,12 @@ func (m *missingInventory) Refresh(context.Context) (*inventory.Snapshot, error)
 	return m.fresh, nil
 }
 
-func (m *missingInventory) Amend(_ context.Context, entries []wire.Machine) error {
+func (m *missingInventory) Amend(ctx context.Context, entries []wire.Machine) error {
 	m.amending()
+	return m.Doubt(ctx, entries)
+}
+
+func (m *missingInventory) Doubt(_ context.Context, entries []wire.Machine) error {
 	draft, d := m.fresh.Draft(0), &wire.Declaration{Backdate: true, Machines: entries}
 	if err := inventory.Validate(d); err != nil {
 		return err

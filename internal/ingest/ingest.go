@@ -35,6 +35,8 @@ type Inventory interface {
 	Refresh(ctx context.Context) (*inventory.Snapshot, error)
 	// Amend declares something of listed terms, on the node's own authority. Current then has it.
 	Amend(ctx context.Context, entries []wire.Machine) error
+	// Doubt is Amend for unaware spans that may be no holes any more.
+	Doubt(ctx context.Context, entries []wire.Machine) error
 	// Present returns the cluster's time, and the latest that it may be while clocks disagree.
 	Present() (now, latest int64)
 	// ClockTrouble returns why the time is in doubt, if most clocks make it so.

@@ -23,6 +23,7 @@ const (
 // resolvedWrite is a write whose facts are either refused or ready for the replicas.
 type resolvedWrite struct {
 	write    *wire.Write
+	mayWrite func(site string) bool
 	snapshot *inventory.Snapshot
 	writes   []shardWrite
 	refused  []refusal
@@ -32,7 +33,7 @@ type resolvedWrite struct {
 	heldBack bool
 	// unaware has the sources of which something may have to be declared before the write is saved.
 	unaware map[model.SourceID]*unawareSource
-	// doubtful says that a newer inventory, or a fresh look at the clocks, might take a refused fact.
+	// doubtful says that a newer inventory, or a fresh look at the clocks, might take a refused fact, or doubt one without a hold.
 	doubtful bool
 	// ahead says that a fact was refused for its time, and untimely that wrong clocks may be to blame.
 	ahead, untimely bool
@@ -45,7 +46,7 @@ type refusal struct {
 	hold, since int64
 }
 
-// resolve turns a write into facts. What it refuses for a declaration, it refuses only on an
+// resolve turns a write into facts. What it refuses for a declaration, or takes without a hold where one was shortened, it judges only on an
 // inventory that is certain to be current.
 func (s *Service) resolve(ctx context.Context, w *wire.Write, mayWrite func(string) bool) (*resolvedWrite, error) {
 	snapshot := s.inventory.Current()
@@ -56,7 +57,8 @@ func (s *Service) resolve(ctx context.Context, w *wire.Write, mayWrite func(stri
 	fresh, err := s.inventory.Refresh(ctx)
 	if err != nil {
 		return nil, wire.Unavailablef(
-			"the request names a source or a time that this node does not know, and it cannot confirm that its inventory is current (%v): send the request again",
+			"the request names a source or a time that this node does not know, or gives no hold where one was shortened, "+
+				"and the node cannot confirm that its inventory is current (%v): send the request again",
 			err,
 		)
 	}
@@ -94,7 +96,6 @@ var errClocksDisagree error = wire.Unavailablef(
 // resolver checks the facts of one write against one inventory.
 type resolver struct {
 	*resolvedWrite
-	mayWrite func(site string) bool
 	// A fact may lie up to MaxAhead after now. It is surely too late only that far after latest.
 	now, latest int64
 
@@ -115,7 +116,7 @@ type metricID struct {
 }
 
 func (s *Service) resolveOn(snapshot *inventory.Snapshot, w *wire.Write, mayWrite func(string) bool) *resolvedWrite {
-	r := resolver{resolvedWrite: &resolvedWrite{write: w, snapshot: snapshot}, mayWrite: mayWrite, resetting: snapshot.Resetting()}
+	r := resolver{resolvedWrite: &resolvedWrite{write: w, mayWrite: mayWrite, snapshot: snapshot}, resetting: snapshot.Resetting()}
 	r.now, r.latest = s.inventory.Present()
 	machines := make([]*inventory.Machine, len(w.Runs)+len(w.Marks))
 	names := finder{successors: &s.successors, snapshot: snapshot}

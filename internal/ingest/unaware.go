@@ -37,6 +37,7 @@ type unawareSource struct {
 }
 
 func (r *resolver) noteUnaware(source inventory.Source, f *model.Fact) {
+	r.doubtful = true // spans may have been taken back, and once the fact is saved, it is too late to find that out
 	claimable, undoubted := source.Claimable(f, r.snapshot.Horizon)
 	if !undoubted {
 		return
@@ -58,20 +59,67 @@ func (s *Service) declareUnaware(ctx context.Context, b *resolvedWrite) (declare
 	if len(b.unaware) == 0 {
 		return false, nil
 	}
-	entries, err := s.unawareEntries(ctx, b)
+	entries, err := s.unawareHoles(ctx, b)
 	if err != nil {
 		return false, err
 	}
+	return len(entries) > 0, declareInParts(ctx, s.inventory.Amend, entries)
+}
+
+// doubtSaved makes up for a former hold that was declared before a write, but that this node learnt of only from its replicas.
+func (s *Service) doubtSaved(ctx context.Context, b *resolvedWrite, current *inventory.Snapshot) error {
+	missed := func(id model.SourceID) bool {
+		before, after := b.snapshot.MachineByID(id.Machine()), current.MachineByID(id.Machine())
+		if before == after || before == nil || after == nil {
+			return false
+		}
+		was, had := before.Source(id.Metric())
+		is, has := after.Source(id.Metric())
+		return had && has && is.HoldShortened() && is.FormerHold > was.FormerHold
+	}
+	if !slices.ContainsFunc(b.writes, func(p shardWrite) bool {
+		return slices.ContainsFunc(p.facts, func(f model.Fact) bool { return missed(f.Source) })
+	}) {
+		return nil
+	}
+	var entries unawareEntries
+	for id, source := range s.resolveOn(current, b.write, b.mayWrite).unaware {
+		if missed(id) {
+			entries.add(current, source.Source, source.claimable)
+		}
+	}
+	return declareInParts(ctx, s.inventory.Doubt, entries.list)
+}
+
+func declareInParts(ctx context.Context, declare func(context.Context, []wire.Machine) error, entries []wire.Machine) error {
 	for some := range slices.Chunk(entries, unawareAtOnce) {
-		if err := s.inventory.Amend(ctx, some); err != nil {
-			return false, wire.Unavailablef(`a hold has been shortened, and the inventory cannot note that this write states none (%v): `+
+		if err := declare(ctx, some); err != nil {
+			return wire.Unavailablef(`a hold has been shortened, and the inventory cannot note that this write states none (%v): `+
 				`send the request again, or give its "hold"`, err)
 		}
 	}
-	return len(entries) > 0, nil
+	return nil
 }
 
-func (s *Service) unawareEntries(ctx context.Context, b *resolvedWrite) (entries []wire.Machine, _ error) {
+// unawareEntries gathers a declaration, which takes one entry for all of a machine's streams and terms.
+type unawareEntries struct {
+	list   []wire.Machine
+	byName map[string]map[string][]wire.Span
+}
+
+func (e *unawareEntries) add(snapshot *inventory.Snapshot, source inventory.Source, span model.Span) {
+	name, metric := source.Machine.Name, snapshot.MetricName(source.Metric)
+	if e.byName == nil {
+		e.byName = map[string]map[string][]wire.Span{}
+	}
+	if e.byName[name] == nil {
+		e.byName[name] = map[string][]wire.Span{}
+		e.list = append(e.list, wire.Machine{Name: name, Unaware: e.byName[name]})
+	}
+	e.byName[name][metric] = append(e.byName[name][metric], wire.Span(span))
+}
+
+func (s *Service) unawareHoles(ctx context.Context, b *resolvedWrite) ([]wire.Machine, error) {
 	sources := slices.Collect(maps.Values(b.unaware))
 	questions := make([]holesOf, len(sources))
 	for i, source := range sources {
@@ -81,18 +129,13 @@ func (s *Service) unawareEntries(ctx context.Context, b *resolvedWrite) (entries
 	if err != nil {
 		return nil, err
 	}
-	byName := map[string]map[string][]wire.Span{} // a declaration takes one entry for all of a machine's streams and terms
+	var entries unawareEntries
 	for i, source := range sources {
-		name, metric := source.Machine.Name, b.snapshot.MetricName(source.Metric)
 		for _, span := range source.NewlyUnaware(holes[i], source.claimable, b.snapshot.Horizon) {
-			if byName[name] == nil {
-				byName[name] = map[string][]wire.Span{}
-				entries = append(entries, wire.Machine{Name: name, Unaware: byName[name]})
-			}
-			byName[name][metric] = append(byName[name][metric], wire.Span(span))
+			entries.add(b.snapshot, source.Source, span)
 		}
 	}
-	return entries, nil
+	return entries.list, nil
 }
 
 // CutToHoles returns each of some entries with those parts of its unaware spans that no acknowledged fact has filled.

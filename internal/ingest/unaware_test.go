@@ -1,9 +1,13 @@
 package ingest
 
 import (
+	"context"
 	"testing"
 
+	"github.com/lacuna-archive/lacuna/internal/base/waittest"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/replica"
+	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
@@ -30,5 +34,57 @@ func TestAWriteWithoutAHoldIsSavedForSeveralStreamsAndTerms(t *testing.T) {
 				t.Errorf("term %d: got %+v", term.Term(), stream)
 			}
 		}
+	}
+}
+
+func TestAWriteWithoutAHoldDoesNotRelyOnSpansThatWereTakenBack(t *testing.T) {
+	old := founded(t)
+	old.Features = inventory.CheckedFeatures
+	load := func(hold wire.Duration) map[string]wire.Stream {
+		return map[string]wire.Stream{"load": {Period: wire.Minute, Hold: hold}}
+	}
+	old = declared(t, old, wire.Machine{Name: "b", Site: "ayr", Start: minute(0), Streams: load(wire.Hour)})
+	old = declared(t, old, wire.Machine{Name: "b", Term: 2, Since: minute(5), Streams: load(wire.Minute)})
+	old = declared(t, old, wire.Machine{Name: "b", Unaware: map[string][]wire.Span{"load": {{From: *minute(5), To: *minute(600)}}}})
+	draft := old.Draft(0)
+	err := draft.Declare(&wire.Declaration{Backdate: true, Seen: old.Version, Machines: []wire.Machine{
+		{Name: "b", TakeBack: []string{"load"}, Unaware: map[string][]wire.Span{"load": {}}},
+	}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	wantDoubt(t, old, old.Apply(draft.Change()), "b")
+}
+
+func TestAWriteWithoutAHoldIsDoubtedByANodeThatHadMissedTheFormerHold(t *testing.T) {
+	old := founded(t)
+	old.Features = inventory.CheckedFeatures
+	wantDoubt(t, old, declared(t, old, wire.Machine{Name: "a", Streams: map[string]wire.Stream{"load": {FormerHold: wire.Hour}}}), "a")
+}
+
+// wantDoubt has a node with an old inventory take a pause from a write without a hold.
+func wantDoubt(t *testing.T, old, fresh *inventory.Snapshot, machine string) {
+	t.Helper()
+	written := writeThrough(t, old, fresh, true, &wire.Write{Runs: []wire.Run{
+		{Machine: machine, Metric: "load", Seq: 1, Time: *minute(6), Step: 6 * wire.Minute, Values: []float64{8, 8}},
+	}})
+	doubted := written.inventory.Machine(machine).Streams[0].Doubted()
+	if len(written.facts) != 1 || len(doubted) != 1 || doubted[0].From > *minute(7) || doubted[0].To < *minute(12) {
+		t.Errorf("saved %v, and doubted %v", written.facts, doubted)
+	}
+}
+
+func (r *fakeReplica) Barrier(ctx context.Context, _ []int) []replica.View {
+	return []replica.View{{Err: r.verdict(ctx, model.Fact{})}}
+}
+
+// Questions wait while the leader looks for holes, so it cannot wait for one replica to time out.
+func TestHolesAreFoundBesideReplicasThatHang(t *testing.T) {
+	s, snapshot := services(t, &fakeReplica{verdict: hangs}, &fakeReplica{verdict: hangs}, &fakeReplica{verdict: saves})
+	waittest.Eventually(t, "the peers to be heard", func() bool { return s.transport.Healthy("n1") && s.transport.Healthy("n2") })
+	ctx, cancel := context.WithTimeout(t.Context(), extentsPatience)
+	defer cancel()
+	if _, err := s.askHoles(ctx, snapshot, &holesRequest{}); err != nil || ctx.Err() != nil {
+		t.Error(err, ctx.Err())
 	}
 }

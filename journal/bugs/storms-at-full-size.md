@@ -21,3 +21,21 @@ The slowest small question then took 0.14 s. Backlog sent to one node alone fail
 - **K22: not reproduced,** before or after. Its cause was blocks that miss the cache, on too few cores. Four days fit the cache, and making that work cheaper is no matter of turns.
 - **K23: not reproduced.** At two to eight times the capacity, the excess got 429, and half the capacity was served as usual two seconds later. [A few questions wait too long.](overload-keeps-some-questions-waiting.md) The askers were scripts, so this says nothing of the Go client's handshakes.
 - **K36: hardly reproduced.** In twenty spells of overload with shuns counted, a sound node was shunned once, and no question failed in that spell. Most shuns came earlier, while caches were cold. Nothing was changed. Refusing most weekly questions at twice the capacity is the design: the costliest go first.
+
+## Nearer to full size
+
+We then ran six nodes of three cores with 40,000 machines, 45 days of one metric and 30 of four, and a `GOMEMLIMIT` of 2,500 MiB, which is about the same memory for each reading as at full size.
+150 level questions a second began after two seconds of warm-up, during a storm, and a node was killed. Old and new ran in turn on one host of 32 cores. The file cache was not limited, and the links were loopback.
+
+| | f8b9c46 | 3c7cd51 |
+|---|---|---|
+| questions that failed, of about 4,500 | 0, 0, 0 | 0, 0, 0 |
+| p99 of one site or machine, ms | 79, 73, 210 | 50, 69, 46 |
+| p99 of every site, hourly, a week, ms | 1,187, 510, 1,144 | 889, 1,376, 1,113 |
+| p99 of a live write, ms | 35, 32, 47 | 33, 38, 36 |
+
+So that does not show K20 to K23 on either program, and says nothing of whether they are mended. The host held f8b9c46's first and third runs up more than the others.
+
+**K22's cause does show at a small size, once the rate is set by the warm capacity.** Weekly totals by site cost about four times as much from cold caches. `cold-caches-refuse-questions` restarts three nodes of one core,
+and asks at half of what they had just answered: 119 of 3,283 and 48 of 1,200 got 429, and none of 1,407 without the restart. It stays open. The cores are truly short for those seconds,
+so the remedies are cheaper decoding or a cache that outlasts a restart, and both are work on speed.

@@ -18,6 +18,12 @@ const holesTimeout = 3 * time.Second
 // HolesFunc returns each of some entries with those parts of its unaware spans that no acknowledged fact has filled.
 type HolesFunc func(context.Context, *inventory.Snapshot, []wire.Machine) ([]wire.Machine, error)
 
+// Doubt is [Keeper.Amend] for facts that are saved already: it declares the spans whole.
+func (k *Keeper) Doubt(ctx context.Context, entries []wire.Machine) error {
+	_, err := k.Declare(context.WithValue(ctx, authorityKey{}, nil), wire.Declaration{Backdate: true, Machines: entries})
+	return err
+}
+
 // inHoles returns the entries of a batch that are limited to holes.
 func inHoles(batch []*queued) (entries []wire.Machine) {
 	for _, q := range batch {
