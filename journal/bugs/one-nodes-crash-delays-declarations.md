@@ -20,5 +20,7 @@ Accepting a start that was timely on arrival: within a lease, nobody knows wheth
 all succeed at once. The script of the bug that the lease fixed still holds.
 
 The seeded test of whole nodes, with clock, power and restart faults, found nothing about declarations or the time in 48 seeds of 4 episodes.
+Seed 105 failed under "retention", as it does in 2 of 22 runs without this change. A partial answer about levels named as unavailable the one group whose hold reaches past the horizon, and gave
+another group. The judge excuses that only if no group is given, so its rule looks too narrow. It was left as it is.
 
 **Cost.** Reports and the `clock` file have one more optional field. The file gets it once the second set of features is on.
