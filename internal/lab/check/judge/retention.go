@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/lab/check/record"
 )
 
@@ -92,7 +93,7 @@ func (j *judge) reach(e *record.Event, possibly bool) int64 {
 		if s := m.sources[e.Query.Metric]; s != nil && possibly && last >= 0 {
 			// A reading anywhere in the first slot gives a level.
 			from = min(from, max(floor(s.reach(e.Query), s.period), s.start))
-		} else if s != nil && first >= 0 && ceil(m.stages[last].end, s.period) > max(s.reach(e.Query), s.start) {
+		} else if s != nil && first >= 0 && !leftOut(e, m) && ceil(m.stages[last].end, s.period) > max(s.reach(e.Query), s.start) {
 			from = min(from, max(s.reach(e.Query), s.start))
 		}
 	}
@@ -126,7 +127,7 @@ func (j *judge) checkNearExpiry(e *record.Event) {
 		j.count(Retention, "questions refused", 1)
 	case e.Status != 200:
 		j.fail(Retention, e, "a range from %d, with the horizon at %d, got %d: %s", q.From, most, e.Status, e.Error)
-	case j.reach(e, false) < least && (q.From < least || !blank(e)):
+	case j.reach(e, false) < least:
 		j.fail(Retention, e, "a range from %d is answered, but the horizon is %d", q.From, least)
 	default:
 		j.checkFigures(e)
@@ -147,9 +148,10 @@ func (j *judge) countEdge(e *record.Event) {
 	}
 }
 
-// blank reports whether e is a partial answer without any figure. Only a replica finds that a hold reaches
-// back past the horizon, and none has answered.
-func blank(e *record.Event) bool {
-	a := e.Answer
-	return a != nil && len(a.Unavailable) > 0 && len(a.Series)+len(a.Sources) == 0
+// leftOut reports whether a partial answer names a machine's group as unavailable. Only a replica finds that a hold
+// reaches back past the horizon, and perhaps none of that machine's has answered.
+func leftOut(e *record.Event, m *machine) bool {
+	return e.Answer != nil && slices.ContainsFunc(e.Answer.Unavailable, func(g client.Group) bool {
+		return groupKey(e.Query.By, g.Labels) == groupKey(e.Query.By, m.labels)
+	})
 }
