@@ -30,9 +30,9 @@ A throwaway test showed that, and `a second reload beside a dead module retracts
 | with shards that stall | 122, 445 | 0, 576 | 1, 352 | 231, 230 | 0, 200 |
 | twins that reload up to two scrapes apart | 134, 251 | 13, 392 | 2, 108 | 272, 79 | 0, 69 |
 
-With twins, 17 and 13 were wrong until a target that came down was paired with one that left down. I did not trace the three that are left.
+With twins, 17 and 13 were wrong until a target that came down was paired with one that left down. The kinds that were left are in [another entry](quick-reloads-give-short-or-stopped-sums.md).
 A vacancy opened again if its successor was forgotten first, which `TestAVacancyDoesNotOpenAgainWhenItsSuccessorIsForgotten` shows.
-On four machines the sums had not gone on by the end, as before the change. Each had a dead module, and a target that lived for one scrape. I take it that such a series is never told from the dead module's, and had no time to try a fix.
+On four machines the sums had not gone on by the end, as before the change. Each had a dead module, and a target that lived for one scrape. That entry has these too.
 
 **Cost.** About 70 bytes in a sum's record for each target of its machine, up to 256. They are at the end of memo version 3, which was never released.
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/lacuna-archive/lacuna/internal/feed/cadence"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -19,9 +20,9 @@ type tenure struct {
 	target, instance int64
 	// Its reports lie from began to end, apart from the latest stale marker.
 	began, end, marker int64
-	// lastUp is its latest good scrape, and gave the time in which it has had series.
+	// lastUp is its latest good scrape, and shown the time in which it has had series.
 	lastUp int64
-	gave   model.Span
+	shown  model.Span
 	// failed reaches from its first failure to its last. The latest run of them began at fell, and ended at rose, or Forever.
 	failed     model.Span
 	fell, rose int64
@@ -29,6 +30,11 @@ type tenure struct {
 	unheard int64
 	// replaced is the target whose successor it is, once that is forgotten.
 	replaced int64
+	// opener is the sender of its first report, and latest has the last report of each of two senders.
+	opener int64
+	latest [2]struct{ replica, time int64 }
+	// gave adds to shown the time of series that may yet turn out to be a sibling's. It is not stored.
+	gave model.Span
 }
 
 // maxTenures is how many targets a sum keeps.
@@ -40,7 +46,7 @@ func (p *tenure) heed(r *report, interval int64) {
 		p.marker = max(p.marker, r.time)
 	case r.up:
 		if p.lastUp = max(p.lastUp, r.time); r.mayGive {
-			p.gave = hull(p.gave, instant(r.time))
+			p.shown = hull(p.shown, instant(r.time))
 		}
 	default:
 		if r.time >= p.rose {
@@ -55,7 +61,25 @@ func (p *tenure) heed(r *report, interval int64) {
 	}
 	if !r.gone {
 		p.began, p.end, p.unheard = min(p.began, r.time), max(p.end, r.time), 0
+		if p.latest[0].replica != r.replica {
+			p.latest[0], p.latest[1] = p.latest[1], p.latest[0]
+		}
+		if last := &p.latest[0]; last.replica != r.replica || last.time < r.time {
+			last.replica, last.time = r.replica, r.time
+		}
 	}
+}
+
+func (p *tenure) hasMarker(interval int64) bool { return p.marker > p.end-markerSlack(interval) }
+
+// wasBeside tells whether the sender that first had a target has gone on scraping another.
+func (f *feed) wasBeside(p, other *tenure) bool {
+	for _, last := range other.latest {
+		if last.replica == p.opener && last.time > p.began+f.interval/2 {
+			return true
+		}
+	}
+	return false
 }
 
 func hull(a, b model.Span) model.Span {
@@ -65,27 +89,74 @@ func hull(a, b model.Span) model.Span {
 	return model.Span{From: min(a.From, b.From), To: max(a.To, b.To)}
 }
 
-// noteTenures takes in the reports of the delivery, and which targets have given series.
+// noteTenures takes in the reports of the delivery. A target that has been away begins another tenure.
 func (f *feed) noteTenures() {
 	for _, r := range f.reports {
-		at := slices.IndexFunc(f.tenures, func(p tenure) bool { return p.target == r.target })
-		if at < 0 && !r.gone && len(f.tenures) < maxTenures {
-			at, f.tenures = len(f.tenures), append(f.tenures, tenure{target: r.target, instance: nameHash(r.instance), began: r.time})
+		p := f.tenureAt(r.target, r.time)
+		if !r.gone && len(f.tenures) < maxTenures && (p == nil || f.wasAway(p, r.time)) {
+			if p != nil {
+				p.heed(&report{time: p.end + f.interval, gone: true}, f.interval)
+			}
+			f.tenures = append(f.tenures, tenure{target: r.target, instance: nameHash(r.instance), began: r.time, opener: r.replica})
+			p = &f.tenures[len(f.tenures)-1]
 		}
-		if at >= 0 {
-			f.tenures[at].heed(&r, f.interval)
+		if p != nil {
+			p.heed(&r, f.interval)
 		}
 	}
+}
+
+// tenureAt returns the tenure of a target to which a report of time t belongs, or nil.
+func (f *feed) tenureAt(target, t int64) (found *tenure) {
+	for i := range f.tenures {
+		if p := &f.tenures[i]; p.target == target && (found == nil || p.began-f.interval/2 <= t) {
+			found = p
+		}
+	}
+	return found
+}
+
+// wasAway tells whether the senders were without a target before time t. Prometheus gives no stale markers for a job
+// that is renamed, so a silence counts in which another target has come.
+func (f *feed) wasAway(p *tenure, t int64) bool {
+	cameMeanwhile := func(other tenure) bool {
+		return other.instance == p.instance && p.end < other.began && other.began < min(other.end, t-f.interval/2)
+	}
+	return cadence.Silent(t-p.end, f.interval) && (p.hasMarker(f.interval) || slices.ContainsFunc(f.tenures, cameMeanwhile))
+}
+
+// noteGivers works out which targets have given series.
+func (f *feed) noteGivers() {
 	for i := range f.tenures {
 		p := &f.tenures[i]
-		for j := 0; j < len(f.members) && p.lastUp != 0; j++ {
+		p.gave = p.shown
+		for j := range f.members {
 			// A series' first sample may come before the up of its target, and pass for another's.
-			m := &f.members[j]
-			gave := model.Span{From: max(m.first, p.began-f.together()), To: min(m.last, p.lastUp) + 1}
-			if m.last != 0 && (m.last > m.first || len(m.absences) > 0) && mayBeOne(m.target, p.target) && !gave.Empty() {
-				p.gave = hull(p.gave, gave)
+			if m := &f.members[j]; m.last != 0 && (m.last > m.first || len(m.absences) > 0) && mayBeOne(m.target, p.target) {
+				f.credit(p, m)
+				f.tellFailure(p, m)
 			}
 		}
+	}
+}
+
+// credit notes the time in which a series may have been a target's. That is for good once no more can be learnt of it.
+func (f *feed) credit(p *tenure, m *member) {
+	gave := model.Span{From: max(m.first, p.began-f.together()), To: min(m.last, p.lastUp) + 1}
+	if gave.Empty() {
+		return
+	}
+	if p.gave = hull(p.gave, gave); m.target == p.target || m.unheard >= f.patience(departure) {
+		p.shown = hull(p.shown, gave)
+	}
+}
+
+// tellFailure tells a member of a failure of its target that was reported before the series came.
+func (f *feed) tellFailure(p *tenure, m *member) {
+	if m.target == p.target && m.first < p.fell && m.down.To+f.together() <= p.fell {
+		down := model.Span{From: p.fell - f.interval + f.jitter(), To: min(p.rose-f.together(), p.end+1)}
+		m.down = hull(m.down, down)
+		f.retractSums(down)
 	}
 }
 
@@ -97,7 +168,7 @@ func (p *tenure) cameDown() bool { return !p.failed.Empty() && p.failed.From < p
 
 // hasLeft tells whether a target has a stale marker, or has long been silent by some time.
 func (f *feed) hasLeft(p *tenure, by int64) bool {
-	return p.marker > p.end-markerSlack(f.interval) || by-p.end > f.patience(succession)
+	return p.hasMarker(f.interval) || by-p.end > f.patience(succession)
 }
 
 // A vacancy is left by a target with series. Its successor is a later one that has given some, or nil.
@@ -124,13 +195,11 @@ func (f *feed) vacancies() (all []vacancy) {
 	for _, p := range newcomers {
 		var nearest *vacancy
 		distance := func(v *vacancy) int64 { // of those in one reload, a target that was down is likely to be so still
-			return max(p.began-v.giver.end, v.giver.end-p.began) + one(v.giver.isDown() != p.cameDown())*f.patience(succession)
+			return max(p.began-v.giver.end, v.giver.end-p.began) + one(v.giver.isDown() != p.cameDown())*f.patience(departure)
 		}
 		for i := range all {
-			// One twin may keep a target for a while after the other.
 			v := &all[i]
-			fits := v.giver.instance == p.instance && v.giver.began+f.interval/2 < p.began && v.giver.end-f.patience(succession) < p.began
-			if fits && v.successor == nil && (nearest == nil || distance(v) < distance(nearest)) {
+			if f.follows(p, v.giver) && v.successor == nil && (nearest == nil || distance(v) < distance(nearest)) {
 				nearest = v
 			}
 		}
@@ -157,16 +226,29 @@ func (f *feed) cameAfter(p, other *tenure) bool {
 	return p.began > other.began+f.interval/2 && p.began > other.end-f.patience(succession)
 }
 
-// newSince returns from when a target may have come in the place of one that has left with series.
-func (f *feed) newSince(giver *tenure) int64 {
-	return max(giver.gave.To, giver.end-f.patience(succession))
+// follows tells whether a target may be another under new labels.
+func (f *feed) follows(p, other *tenure) bool {
+	return p.instance == other.instance && f.cameAfter(p, other) && !f.wasBeside(p, other)
+}
+
+// newSince returns from when an heir may have come in the place of one that has left with series. Its sender may have
+// let that go before a twin did.
+func (f *feed) newSince(giver, heir *tenure) int64 {
+	since := giver.gave.To
+	for _, last := range giver.latest {
+		if last.replica == heir.opener && last.time+f.together() < giver.end {
+			since = min(since, last.time+1)
+		}
+	}
+	return max(since, giver.end-f.patience(succession))
 }
 
 // inheritance returns the time in which a target may have had the part of one that has left, and no series.
 func (f *feed) inheritance(heir *tenure, vacancies []vacancy) model.Span {
 	var until int64
 	for _, v := range vacancies {
-		if v.giver.instance == heir.instance && v.giver != heir && heir.began >= f.newSince(v.giver) && f.hasLeft(v.giver, heir.end) {
+		if v.successor == heir ||
+			v.giver.instance == heir.instance && v.giver != heir && heir.began >= f.newSince(v.giver, heir) && f.hasLeft(v.giver, heir.end) {
 			until = max(until, f.openUntil(v, heir))
 		}
 	}
@@ -192,7 +274,7 @@ func (f *feed) openUntil(v vacancy, heir *tenure) int64 {
 	}
 	// Where as many without series have come as have left, they are taken for the same.
 	var newcomers, idlers []*tenure
-	since := f.newSince(v.giver)
+	since := f.newSince(v.giver, heir)
 	for i := range f.tenures {
 		p := &f.tenures[i]
 		switch hasLeft := f.hasLeft(p, heir.end); {
@@ -205,18 +287,41 @@ func (f *feed) openUntil(v vacancy, heir *tenure) int64 {
 			idlers = append(idlers, p)
 		}
 	}
+	all := slices.Clone(idlers)
+	idlers = slices.DeleteFunc(idlers, func(idler *tenure) bool { // twins may have had one under two names
+		return slices.ContainsFunc(all, func(p *tenure) bool { return f.follows(p, idler) })
+	})
 	if v.successor == nil && v.giver.isDown() { // its heir is likely to be down too, so that takes a hint
 		idlers = slices.DeleteFunc(idlers, func(idler *tenure) bool {
 			return !slices.ContainsFunc(newcomers, func(p *tenure) bool { return f.isMoreLike(p, idler, v.giver) })
 		})
 	}
+	came := len(newcomers)
+	if v.successor != nil {
+		came -= f.idleAdditions(v, heir, newcomers, idlers)
+	}
 	switch {
-	case len(newcomers) <= len(idlers):
+	case came <= len(idlers):
 		return 0
 	case v.successor == nil || f.mayBeAnAddition(v, heir):
 		return model.Forever
 	}
 	return v.successor.gave.From - f.together()
+}
+
+// idleAdditions returns by how many the newcomers that have never failed outnumber the idlers that were up as they left.
+// One that came with the heir may be a dead one mended, unless the heir is more like an idler than like the giver.
+// If the heir has left, it may be one that has moved with it.
+func (f *feed) idleAdditions(v vacancy, heir *tenure, newcomers, idlers []*tenure) int {
+	var n int64
+	hinted := slices.ContainsFunc(idlers, func(idler *tenure) bool { return f.isMoreLike(heir, idler, v.giver) })
+	for _, p := range newcomers {
+		n += one(p.failed.Empty() && !f.hasLeft(heir, p.end) && (hinted || f.cameLater(p, heir)))
+	}
+	for _, p := range idlers {
+		n -= one(!p.isDown())
+	}
+	return int(max(n, 0))
 }
 
 // isMoreLike tells whether a target's labels are known to be nearer to those of one than to those of another.
@@ -228,7 +333,12 @@ func (f *feed) isMoreLike(p, one, another *tenure) bool {
 // mayBeAnAddition tells whether a successor may be an exporter of its own: the giver was down, it was not, and it
 // came no earlier than one that is.
 func (f *feed) mayBeAnAddition(v vacancy, heir *tenure) bool {
-	return v.giver.isDown() && !v.successor.cameDown() && heir.began <= v.successor.began+2*f.interval+settling.Milliseconds()
+	return v.giver.isDown() && !v.successor.cameDown() && !f.cameLater(heir, v.successor)
+}
+
+// cameLater tells whether a target came with a later reload than another.
+func (f *feed) cameLater(p, other *tenure) bool {
+	return p.began > other.began+2*f.interval+settling.Milliseconds()
 }
 
 // missHeirs finds the time in which heirs were down, and retracts the sums that have been stored for it.
@@ -268,9 +378,9 @@ func (f *feed) dismissReplaced() {
 	for i := range f.tenures {
 		p := &f.tenures[i]
 		replaces := func(other tenure) bool {
-			return other.instance == p.instance && other.began > p.end && !other.gave.Empty() && other.end-p.end > f.patience(succession)
+			return f.follows(&other, p) && !other.gave.Empty() && other.end-p.end > f.patience(succession)
 		}
-		if !p.isDown() || p.gave.Empty() || !slices.ContainsFunc(f.tenures, replaces) {
+		if !p.isDown() || p.gave.Empty() || f.tenureAt(p.target, model.Forever) != p || !slices.ContainsFunc(f.tenures, replaces) {
 			continue
 		}
 		for j := range f.members {
@@ -306,7 +416,17 @@ func (f *feed) forgetTenures(vacancies []vacancy) {
 		}
 	}
 	before := len(f.tenures)
-	f.tenures = slices.DeleteFunc(f.tenures, isDue)
+	var givers []tenure // that stay, with the idlers that were beside them
+	for _, v := range vacancies {
+		if !isDue(*v.giver) {
+			givers = append(givers, *v.giver)
+		}
+	}
+	f.tenures = slices.DeleteFunc(f.tenures, func(p tenure) bool {
+		return isDue(p) && !slices.ContainsFunc(givers, func(giver tenure) bool {
+			return p.gave.Empty() && p.instance == giver.instance && p.began < giver.gave.To && p.end+f.interval > giver.gave.To
+		})
+	})
 	for i := 0; i < len(f.scrapes) && len(f.tenures) < before; i++ {
 		if f.lacksHeir(f.scrapes[i].time) {
 			f.scrapes[i].spoil()

@@ -54,11 +54,23 @@ var reloads = map[string]reload{
 	"a dead job is added long after":            {map[string]string{"a": "555", "b": "3  ", "d": "  x"}, "855"},
 }
 
-// phase is a number of scrapes that outlasts what the relay remembers of series.
-const phase = 12
+var quickReloads = map[string]reload{
+	"one is undone, and made again":             {map[string]string{"a": "55555", "b": "3 3  ", "c": " x xx"}, "8?8??"},
+	"one is undone, and a dead job added":       {map[string]string{"a": "5 555", "a+": " 5   ", "d": "   xx"}, "55555"},
+	"one is added, then one that is down moves": {map[string]string{"a": "3xx  ", "b": "  111", "c": "   xx"}, "3????"},
+	"or one that fails from then on":            {map[string]string{"a": "33  ", "b": " 111", "c": "  xx"}, "34??"},
+	"one that is down is added, then removed":   {map[string]string{"a": "55555", "b": "3xx  ", "c": "  xxx"}, "8????"},
+	"an idle job is added after one is mended":  {map[string]string{"a": "5x   ", "a+": "  555", "d": "xx   ", "d+": "  xxx", "n": "   --"}, "5?555"},
+	"or as it is": {map[string]string{"a": "5x   ", "a+": "  555", "d": "xx   ", "d+": "  xxx", "n": "  ---"}, "5?555"},
+	"but it may be a dead one that is mended": {map[string]string{"a": "5x  ", "b": "  xx", "c": "  11", "d": "xx  ", "e": "  --"}, "5???"},
+	"all move, one is down, and one is added": {map[string]string{"a": "3x  ", "a+": "  xx", "n": "--  ", "n+": "  --", "b": "  11"}, "3???"},
+}
+
+// phase is a number of scrapes that outlasts what the relay remembers of series, and quickPhase is one that does not.
+const phase, quickPhase = 12, 3
 
 // requests returns a request for each series of one scrape, in the order of the targets' names.
-func (r reload) requests(s *site, slot int64) (all []prompb.TimeSeries) {
+func (r reload) requests(s *site, slot, phase int64) (all []prompb.TimeSeries) {
 	for _, name := range slices.Sorted(maps.Keys(r.targets)) {
 		bare, more := strings.CutSuffix(name, "+")
 		job, module, _ := strings.Cut(bare, "/")
@@ -87,14 +99,14 @@ func (r reload) requests(s *site, slot int64) (all []prompb.TimeSeries) {
 	return all
 }
 
-func (r reload) tell(s *site, backwards, restarts bool) {
+func (r reload) tell(s *site, phase int64, backwards, restarts bool) {
 	s.restart(sumRule)
-	slots := int64(phase * len(r.sums))
+	slots := phase * int64(len(r.sums))
 	for slot := range slots {
 		if restarts && (slot%phase == 0 || slot%phase == 2) {
 			s.restart(sumRule)
 		}
-		requests := r.requests(s, slot)
+		requests := r.requests(s, slot, phase)
 		if backwards {
 			slices.Reverse(requests)
 		}
@@ -113,7 +125,7 @@ func (r reload) tell(s *site, backwards, restarts bool) {
 	defer func() { s.t.Log("got", got) }()
 	waittest.Eventually(s.t, "the sums "+r.sums, func() bool {
 		got = s.standing(feedtest.Held(s.t, archive, s.t.Name(), "load", s.origin, s.origin+slots*interval), slots)
-		return r.allows(got)
+		return r.allows(got, int(phase))
 	})
 }
 
@@ -130,12 +142,11 @@ func (s *site) standing(held *client.SourceReadings, slots int64) string {
 	return string(got)
 }
 
-// allows tells whether no sum is wrong, and no phase lacks more than two: that of its change, and that during which
-// the series from before it are forgotten.
-func (r reload) allows(got string) bool {
+// allows tells whether no sum is wrong, and no phase lacks more than that of its change.
+func (r reload) allows(got string, phase int) bool {
 	for i, sum := range r.sums {
 		rest := strings.ReplaceAll(got[i*phase:(i+1)*phase], string(sum), "")
-		if len(rest) > 2 || strings.Trim(rest, "?") != "" {
+		if len(rest) > 1 || strings.Trim(rest, "?") != "" {
 			return false
 		}
 	}
@@ -144,9 +155,12 @@ func (r reload) allows(got string) bool {
 
 func storiesOfHeirs() map[string]func(*site) {
 	stories := map[string]func(*site){}
-	for name, r := range reloads {
-		for i, way := range []string{"in order", "backwards", "in order with restarts", "backwards with restarts"} {
-			stories[fmt.Sprintf("in a reload %s %s", name, way)] = func(s *site) { r.tell(s, i%2 == 1, i >= 2) }
+	for i, way := range []string{"in order", "backwards", "in order with restarts", "backwards with restarts"} {
+		for name, r := range reloads {
+			stories[fmt.Sprintf("in a reload %s %s", name, way)] = func(s *site) { r.tell(s, phase, i%2 == 1, i >= 2) }
+		}
+		for name, r := range quickReloads {
+			stories[fmt.Sprintf("in quick reloads %s %s", name, way)] = func(s *site) { r.tell(s, quickPhase, i%2 == 1, i >= 2) }
 		}
 	}
 	stories["a dead job that is added after a mended one has its series is no heir"] = func(s *site) {
@@ -177,6 +191,67 @@ func storiesOfHeirs() map[string]func(*site) {
 		s.wait(settling)
 		s.expectRetracted("        x")
 		s.expectComplete(2, 7)
+	}
+	stories["a job fails from its renaming on, for which one twin is late"] = func(s *site) {
+		s.restart(sumRule)
+		r := reload{targets: map[string]string{"a": "5555555555", "b": "3333      ", "c": "    xxxxxx"}}
+		for slot := range int64(8) {
+			for lag, twin := range []string{"x", "y"} {
+				for _, request := range r.requests(s, slot+2-2*int64(lag), 1) {
+					request.Labels = append(request.Labels, replicaOf(twin))
+					s.send(later(int64(lag)*(2*interval+interval/3), request))
+				}
+			}
+			if slot == 0 {
+				s.awaitAnswer()
+			}
+			s.wait(interval * time.Millisecond)
+		}
+		for slot := int64(6); slot < 10; slot++ {
+			s.awaitUnknown(slot)
+		}
+	}
+	stories["twins mend a job and rename it and a dead one, without markers"] = func(s *site) {
+		s.restart(sumRule)
+		const slots = 30
+		for slot := range int64(slots) {
+			for lag, twin := range []string{"x", "y"} {
+				of := func(job string) []prompb.Label { return []prompb.Label{label("job", job), replicaOf(twin)} }
+				send := func(series ...prompb.TimeSeries) {
+					for _, one := range series {
+						s.send(later(int64(lag)*interval/3, one))
+					}
+				}
+				switch {
+				case slot < 3:
+					send(s.up(slot, "0", of("d")...), s.series(slot, "5", of("a")...), s.up(slot, "1", of("a")...))
+				case slot < 6+2*int64(lag):
+					send(s.up(slot, "0", of("d")...), s.up(slot, "0", of("a")...))
+					if slot == 3 {
+						send(s.series(slot, "s", of("a")...))
+					}
+				default:
+					send(s.up(slot, "0", of("e")...), s.series(slot, "5", of("b")...), s.up(slot, "1", of("b")...))
+				}
+				if slot == 0 {
+					s.awaitAnswer()
+				}
+				s.wait(interval / 2 * time.Millisecond)
+			}
+		}
+		s.expectComplete(9, slots-2)
+	}
+	stories["no scrape is lost as a series that has ended is forgotten"] = func(s *site) {
+		s.restart(sumRule)
+		s.send(s.series(0, "1s", c), s.series(0, "11", a), s.series(0, "11", b))
+		s.awaitAnswer()
+		for slot := int64(2); slot < 16; slot++ {
+			s.wait(interval * time.Millisecond)
+			s.send(s.series(slot, "1", a))
+			s.send(s.series(slot, "1", b))
+		}
+		s.wait(settling)
+		s.expect("3222222222222222?")
 	}
 	stories["a job that is down may be renamed without markers"] = func(s *site) {
 		s.restart(sumRule)

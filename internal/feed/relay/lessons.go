@@ -3,6 +3,7 @@ package relay
 import (
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"github.com/zeebo/xxh3"
 )
@@ -45,11 +46,34 @@ type sourceLesson struct {
 // resume takes up the lessons of a source in the spool.
 func (o *ownLabels) resume(k key, lessons []lesson) {
 	if o.resumed == nil {
-		o.resumed = map[sourceLesson]bool{}
+		o.resumed = map[sourceLesson]int64{}
 	}
 	for _, l := range lessons {
-		o.resumed[sourceLesson{k, l}] = true
+		o.resumed[sourceLesson{k, l}] = 0
 	}
+}
+
+func (o *ownLabels) wasKnown(k key, l lesson) bool {
+	_, has := o.resumed[sourceLesson{k, l}]
+	return has
+}
+
+// confirming is how long, beyond an interval, a series may come with a sender's label before an up does.
+const confirming = 20 * time.Second
+
+// leanOn notes that a series has come for which only a lesson from before the start speaks, and tells whether there is one.
+// The sender may have changed its labels since, so the lesson is dropped unless an up soon confirms it.
+func (o *ownLabels) leanOn(d *delivery, l lesson, now, interval int64) bool {
+	since, has := o.resumed[sourceLesson{d.key, l}]
+	switch {
+	case !has:
+	case since == 0 || now < since:
+		o.resumed[sourceLesson{d.key, l}] = now
+	case now-since > interval+confirming.Milliseconds():
+		delete(o.resumed, sourceLesson{d.key, l})
+		d.findings = append(d.findings, finding{l, false})
+	}
+	return has
 }
 
 // learn puts the findings of the delivery in the memo. The lessons that were confirmed longest ago make room.

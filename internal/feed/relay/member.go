@@ -123,3 +123,8 @@ func (m *member) heed(r *report, interval int64) {
 
 // wasUp tells whether the member's target is known not to have failed at time t.
 func (m *member) wasUp(t int64) bool { return t <= m.upUntil && (t < m.down.From || t >= m.down.To) }
+
+// hasEnded tells whether the series had ended for good by time t, and not by a failure. The up of a fresh scrape may be still to come.
+func (m *member) hasEnded(t int64, fresh bool) bool {
+	return m.last < t && m.absenceAt(t) >= 0 && (m.wasUp(t) || fresh && t >= m.down.To)
+}

@@ -69,13 +69,22 @@ func (m *memo) code(c *coder) {
 		c.span(&m.mixed)
 		c.flags(&m.pace.Tentative)
 	}
-	// A memo with neither of these lists ends here.
-	if c.reading && len(c.b) > 0 || len(m.lessons)+len(m.tenures) > 0 {
+	// A memo with none of these lists ends here.
+	if c.reading && len(c.b) > 0 || len(m.lessons)+len(m.tenures)+len(m.early) > 0 {
 		codeList(c, &m.lessons, func(l *lesson) { c.ints((*int64)(l)) })
 		codeList(c, &m.tenures, func(p *tenure) {
 			c.ints(&p.target, &p.instance, &p.began, &p.end, &p.marker, &p.lastUp, &p.fell, &p.rose, &p.unheard, &p.replaced)
-			c.span(&p.gave)
+			c.ints(&p.opener, &p.latest[0].replica, &p.latest[0].time, &p.latest[1].replica, &p.latest[1].time)
+			c.span(&p.shown)
 			c.span(&p.failed)
+		})
+		codeList(c, &m.early, func(u *unplaced) {
+			c.ints(&u.series)
+			codeList(c, &u.labels, func(label *uint64) {
+				n := int64(*label)
+				c.ints(&n)
+				*label = uint64(n)
+			})
 		})
 	}
 }

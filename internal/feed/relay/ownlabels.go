@@ -29,8 +29,8 @@ type ownLabels struct {
 	variants    map[sentSeries][]variant
 	// unjudged has the time for which a series came before the up that tells whose its labels are.
 	unjudged map[sentSeries]model.Span
-	// resumed has what was known before the relay's start.
-	resumed map[sourceLesson]bool
+	// resumed has what was known before the relay's start, and since when a series has had only that to show, or zero.
+	resumed map[sourceLesson]int64
 }
 
 // origin is a target, as the senders at one address have it.
@@ -121,7 +121,7 @@ func (o *ownLabels) report(from origin, labels []hashedLabel) {
 
 // markRivalled marks the samples of a series for whose times its sender has also given it with other replica labels,
 // or with none. Times that are under half an interval apart are one scrape's.
-func (o *ownLabels) markRivalled(from origin, d *delivery, labels []hashedLabel, samples []sample, interval int64) {
+func (o *ownLabels) markRivalled(from origin, d *delivery, labels []hashedLabel, samples []sample, now, interval int64) {
 	if len(samples) == 0 {
 		return
 	}
@@ -135,19 +135,26 @@ func (o *ownLabels) markRivalled(from origin, d *delivery, labels []hashedLabel,
 		}
 		return
 	}
+	cameWith := func(up uint64, label hashedLabel) lesson {
+		return lessonOf(up, from.address, from.target, uint64(label))
+	}
+	isHeard := func(label hashedLabel) bool {
+		return slices.Contains(ofSenders, label) || !known && o.atAddresses[sentLabel{from.address, label}]
+	}
+	isSenders := func(label hashedLabel) bool {
+		return isHeard(label) || o.wasKnown(d.key, cameWith(onOwnUp, label)) || !known && o.wasKnown(d.key, cameWith(onOtherUp, label))
+	}
+	for _, label := range labels {
+		if !isHeard(label) &&
+			(o.leanOn(d, cameWith(onOwnUp, label), now, interval) || !known && o.leanOn(d, cameWith(onOtherUp, label), now, interval)) {
+			o.noteUnjudged(id, samples)
+		}
+	}
 	var unjudged *model.Span
 	if span, ok := o.unjudged[id]; ok {
 		unjudged = &span
 	}
 	var own []hashedLabel
-	cameWith := func(up uint64, label hashedLabel) lesson {
-		return lessonOf(up, from.address, from.target, uint64(label))
-	}
-	wasKnown := func(l lesson) bool { return o.resumed[sourceLesson{d.key, l}] }
-	isSenders := func(label hashedLabel) bool {
-		return slices.Contains(ofSenders, label) || wasKnown(cameWith(onOwnUp, label)) ||
-			!known && (o.atAddresses[sentLabel{from.address, label}] || wasKnown(cameWith(onOtherUp, label)))
-	}
 	for _, label := range labels {
 		if isSenders(label) {
 			id.sender += uint64(label)
@@ -176,7 +183,7 @@ func (o *ownLabels) markRivalled(from origin, d *delivery, labels []hashedLabel,
 		}
 		at := slices.IndexFunc(variants, func(v variant) bool { return v.replica == s.replica })
 		if at < 0 {
-			fresh := variant{replica: s.replica, span: instant(s.time), own: own, apart: wasKnown(apart)}
+			fresh := variant{replica: s.replica, span: instant(s.time), own: own, apart: o.wasKnown(d.key, apart)}
 			if len(variants) > 0 {
 				fresh.apart = variants[0].apart
 			}

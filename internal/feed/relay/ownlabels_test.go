@@ -192,6 +192,22 @@ var storiesOfOwnLabels = map[string]func(*site){
 		s.awaitUnknown(1)
 		s.awaitUnknown(3)
 	},
+	"a label that was the sender's is the exporter's once no up confirms it": func(s *site) {
+		s.restart(sumRule)
+		s.send(s.up(0, "1", replicaOf("x")), s.series(0, "8", replicaOf("x")))
+		s.awaitAnswer()
+		s.wait(2 * founding)
+		s.restart(sumRule)
+		sender := label("prometheus_replica", "p")
+		for slot := int64(1); slot < 6; slot++ {
+			s.send(s.up(slot, "1", sender), s.series(slot, "5", sender, replicaOf("x")))
+			s.send(s.series(slot, "3", sender, replicaOf("y")))
+			s.wait(interval * time.Millisecond)
+		}
+		for slot := int64(1); slot < 6; slot++ {
+			s.awaitUnknown(slot)
+		}
+	},
 	"federated twins are known after a restart": func(s *site) { s.restartBeforeFederatedBacklog("", 1) },
 	"also in a sum of many series":              func(s *site) { s.restartBeforeFederatedBacklog(sumRule, 2*maxLessons) },
 	"but not series whose times have come together since": func(s *site) {

@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"cmp"
 	"math"
 	"slices"
 
@@ -12,9 +11,57 @@ import (
 
 // This file has what the metric up means for a sum.
 
+// placeEarly finds the targets of series that came before their up. The next sample would, but there may be none.
+func (f *feed) placeEarly(places map[int64]int) {
+	waiting := map[int64]bool{}
+	f.early = slices.DeleteFunc(append(f.early, f.unplaced...), func(u unplaced) bool {
+		place, known := places[u.series]
+		if !known || place < 0 || waiting[u.series] {
+			return true
+		}
+		m := &f.members[place]
+		if m.target != anySibling(m.target) || m.last-m.first > f.patience(succession) {
+			return true
+		}
+		p := f.tenureOfSeries(m, u.labels)
+		if waiting[u.series] = true; p == nil {
+			return false
+		}
+		if m.target = p.target; p.hasMarker(f.interval) {
+			m.heed(&report{time: p.marker, gone: true}, f.interval)
+		}
+		return true
+	})
+}
+
+// tenureOfSeries returns the target with the most labels, of those that were there when a series began and whose labels it all has.
+func (f *feed) tenureOfSeries(m *member, labels []uint64) (found *tenure) {
+	most := 0
+	for i := range f.tenures {
+		if p := &f.tenures[i]; anySibling(p.target) == m.target && p.began-f.together() <= m.last && m.first <= p.end+f.together() {
+			if n := f.siblings.match(p.target, labels); n > most {
+				found, most = p, n
+			} else if n == most {
+				found = nil
+			}
+		}
+	}
+	return found
+}
+
+// targetAfter returns the target of a member after a sample. Until its up has come since a restart, the sample may pass for
+// that of a sibling with fewer labels.
+func (f *feed) targetAfter(m *member, s sample) int64 {
+	if s.target != m.target && m.target != anySibling(m.target) && !f.siblings.knows(m.target) {
+		if p := f.tenureAt(m.target, s.time); p != nil && !p.isDown() && !f.hasLeft(p, s.time) {
+			return m.target
+		}
+	}
+	return updateTarget(m.target, s.target)
+}
+
 // heedReports tells the members what the delivery's reports say of their targets.
 func (f *feed) heedReports() {
-	slices.SortStableFunc(f.reports, func(a, b report) int { return cmp.Compare(a.time, b.time) })
 	for _, r := range f.reports {
 		if !r.gone {
 			r.time = f.scrapeNear(sample{time: r.time, replica: r.replica})

@@ -52,6 +52,8 @@ type delivery struct {
 	unusable []sample
 	// reports tell of the targets that may feed the source.
 	reports []report
+	// unplaced are the series of a sum that are not known to come from one sibling.
+	unplaced []unplaced
 	// findings are what its series have shown of their replica labels.
 	findings []finding
 	// ran is time in which the machine ran, though it has no sample to show for that.
@@ -164,8 +166,11 @@ func (r *request) read(message []byte, decode decoder) error {
 		for i := taken.from; i < taken.to; i++ {
 			taken.delivery.samples[i].target = target
 		}
+		if d := taken.delivery; d.rule.Sum && target == taken.instance && taken.from < taken.to && len(taken.labels) > 0 {
+			d.unplaced = append(d.unplaced, unplaced{d.samples[taken.from].series, taken.labels})
+		}
 		r.ownLabels.markRivalled(origin{r.sender, taken.instance}, taken.delivery, taken.replicas,
-			taken.delivery.samples[taken.from:taken.to], r.interval)
+			taken.delivery.samples[taken.from:taken.to], r.now, r.interval)
 	}
 	for _, d := range r.deliveries {
 		slices.SortStableFunc(d.samples, func(a, b sample) int {

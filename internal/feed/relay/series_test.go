@@ -324,7 +324,11 @@ func TestMemoFormats(t *testing.T) {
 	}
 
 	full.lessons = []lesson{59, -60}
-	full.tenures = []tenure{{61, 62, 63, 64, 65, 66, model.Span{From: 67, To: 68}, model.Span{From: 69, To: 70}, 71, 72, 73, 74}}
+	full.tenures = []tenure{{
+		61, 62, 63, 64, 65, 66, model.Span{From: 67, To: 68}, model.Span{From: 69, To: 70}, 71, 72, 73, 74,
+		75, [2]struct{ replica, time int64 }{{76, 77}, {78, 79}}, model.Span{},
+	}}
+	full.early = []unplaced{{80, []uint64{81, math.MaxUint64}}}
 	if got := loadMemo(&spool.Source{Memo: goldentest.Compare(t, "learnt-memo", "3", full.bytes())}); !reflect.DeepEqual(got, full) {
 		t.Errorf("got %+v", got)
 	}

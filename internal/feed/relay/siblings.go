@@ -45,6 +45,16 @@ type sibling struct {
 	labels []uint64
 }
 
+// unplaced is a series that may be any sibling's, with the hashes of its other labels.
+type unplaced struct {
+	series int64
+	labels []uint64
+}
+
+func hasAll(labels, wanted []uint64) bool {
+	return !slices.ContainsFunc(wanted, func(label uint64) bool { return !slices.Contains(labels, label) })
+}
+
 // report takes in the other labels of a metric up, and returns its target.
 func (s *siblings) report(instance int64, labels []uint64, gone bool) int64 {
 	var sum uint64
@@ -87,6 +97,24 @@ func (s *siblings) isNearer(target, sibling, another int64) bool {
 	return known && lead > 0
 }
 
+// knows tells whether the up of a target has come since the relay's start.
+func (s *siblings) knows(target int64) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	_, known := s.labelsOf(target)
+	return known
+}
+
+// match returns how many labels a target is known to have, if a series has them all, or else zero.
+func (s *siblings) match(target int64, labels []uint64) int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if own, _ := s.labelsOf(target); hasAll(labels, own) {
+		return len(own)
+	}
+	return 0
+}
+
 func (s *siblings) labelsOf(target int64) (labels []uint64, known bool) {
 	for _, other := range s.known[anySibling(target)] {
 		if other.target == target {
@@ -104,7 +132,7 @@ func (s *siblings) targetOf(instance int64, labels []uint64) int64 {
 	target, most := instance, -1
 	for _, one := range s.known[instance] {
 		switch {
-		case slices.ContainsFunc(one.labels, func(label uint64) bool { return !slices.Contains(labels, label) }):
+		case !hasAll(labels, one.labels):
 		case len(one.labels) > most:
 			target, most = one.target, len(one.labels)
 		case len(one.labels) == most:

@@ -26,6 +26,8 @@ type sums struct {
 	mixed model.Span
 	// tenures are the targets of the machine.
 	tenures []tenure
+	// early are the members that may have come before the up of their target.
+	early []unplaced
 }
 
 type scrape struct {
@@ -117,8 +119,11 @@ func (f *feed) addUp() {
 		f.add(s, place)
 	}
 	f.doubtNewcomers(moved)
-	f.heedReports()
+	slices.SortStableFunc(f.reports, func(a, b report) int { return cmp.Compare(a.time, b.time) })
 	f.noteTenures()
+	f.placeEarly(places)
+	f.heedReports()
+	f.noteGivers()
 	f.dismissReplaced()
 	vacancies := f.vacancies()
 	f.missHeirs(vacancies)
@@ -255,7 +260,7 @@ func (f *feed) add(s sample, place int) {
 		return
 	}
 	m := &f.members[place]
-	m.first, m.last, m.target, m.unheard = min(m.first, s.time), max(m.last, s.time), updateTarget(m.target, s.target), 0
+	m.first, m.last, m.target, m.unheard = min(m.first, s.time), max(m.last, s.time), f.targetAfter(m, s), 0
 	if away := m.absenceAt(s.time); away >= 0 && isAfterMarker(m.absences[away].From, s.time, f.interval) {
 		m.comeBack(s.time)
 	}
@@ -349,13 +354,19 @@ func (f *feed) release() {
 	departed := func(m member) bool { return m.series != 0 && m.unheard >= patience }
 	someDeparted := slices.ContainsFunc(f.members, departed)
 	settled := func(since int64) bool { return f.now-since >= settling.Milliseconds() || f.now < since }
+	// What a sum lacks must not be forgotten while it waits.
+	outlasts := func(s *scrape) bool {
+		return !someDeparted || s.time >= f.soundFrom() && !f.lacksHeir(s.time) && !slices.ContainsFunc(f.members, func(m member) bool {
+			return departed(m) && !m.hasEnded(s.time, !settled(s.arrived))
+		})
+	}
 	excess := len(f.scrapes) - maxScrapes
 	f.scrapes = slices.DeleteFunc(f.scrapes, func(s scrape) bool {
 		whole := f.isWhole(&s)
 		switch {
 		case whole && (settled(s.arrived) || excess > 0 && settled(f.membersChanged)):
 			f.put(s.sample(), false)
-		case excess <= 0 && (whole || !someDeparted && (f.now-s.arrived < 2*patience || f.awaitsArchive(&s))):
+		case excess <= 0 && (whole || outlasts(&s) && (f.now-s.arrived < 2*patience || f.awaitsArchive(&s))):
 			if !whole && settled(s.arrived) && len(s.added) > 0 {
 				f.tx.Ran(f.source, instant(s.time))
 			}
