@@ -16,3 +16,10 @@ Each of those seeds is in the test, and failed before. Seeds 158, 481 and 485 gu
 `-lives N -seed S` runs others. No exporter comes or goes in these histories, so they have none of the cases that the relay cannot tell apart.
 
 **Cost.** A sum's record has the labels' hashes of each series without a known target, for its first two minutes. Version 3 of that record was never released, and changed again.
+
+**Open.** Of 2,500 machines, each told in three ways, two still went wrong, as they did at b750d412. They were traced too late to try a fix. Both come from pairing targets one at a time.
+
+| script, and `-seed 10` history | cause |
+|---|---|
+| `sum-omits-exporter-after-overlapping-reloads`, 262 | twins see one exporter return under two names. The first fills the other exporter's vacancy, whose heir then passes for a dead target |
+| `dead-targets-stop-sum-after-several-reloads`, 54 | the target that came down takes the nearer vacancy, so the sound one gets that of a giver that was down. It may then be an addition, and the dead ones are heirs |

@@ -10,6 +10,6 @@
 **Cause.** A target that returned kept the time at which it first came. So it was too old to be an heir, or to fill a vacancy.
 
 **Fix** (`relay/heirs.go`). It begins another tenure if it has missed a scrape, and either had a stale marker or another target came meanwhile.
-A silence alone does not count, since a job with a longer interval would then begin one at each scrape. If twins lag by more than the change lasted, no scrape is missed, and this does not apply.
+A silence alone does not count, since a job with a longer interval would then begin one at each scrape. Nor does the first report of a twin that is late: my first version took that for a return, which gave short sums in the seeded history 525. If twins lag by more than the change lasted, no scrape is missed, and this does not apply.
 
 **Tests.** The quick reloads `one is undone, and made again` and `one is undone, and a dead job added`, in `heirs_test.go`. Both of the tester's scripts hold.

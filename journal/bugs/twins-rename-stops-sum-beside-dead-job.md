@@ -7,4 +7,5 @@ Also, the old job counted as replaced only by one that began after its last repo
 
 **Fix** (`relay/heirs.go`). A target without series stays for as long as a vacancy that it was beside. A replacement goes by the same rule as a successor, which allows for twins.
 
-**Test.** `twins mend a job and rename it and a dead one, without markers`, in `heirs_test.go`.
+**Test.** `twins mend a job and rename it and a dead one, without markers`, in `heirs_test.go`. The tester's script holds: all ten machines go on.
+On two of them the first two minutes stayed retracted. By reading, the old dead job counts as present for that long, so the new one passes for [an addition](part-passes-to-the-wrong-target.md).

@@ -93,7 +93,7 @@ func hull(a, b model.Span) model.Span {
 func (f *feed) noteTenures() {
 	for _, r := range f.reports {
 		p := f.tenureAt(r.target, r.time)
-		if !r.gone && len(f.tenures) < maxTenures && (p == nil || f.wasAway(p, r.time)) {
+		if !r.gone && len(f.tenures) < maxTenures && (p == nil || f.wasAway(p, &r)) {
 			if p != nil {
 				p.heed(&report{time: p.end + f.interval, gone: true}, f.interval)
 			}
@@ -116,13 +116,16 @@ func (f *feed) tenureAt(target, t int64) (found *tenure) {
 	return found
 }
 
-// wasAway tells whether the senders were without a target before time t. Prometheus gives no stale markers for a job
+// wasAway tells whether the senders were without a target before a report. Prometheus gives no stale markers for a job
 // that is renamed, so a silence counts in which another target has come.
-func (f *feed) wasAway(p *tenure, t int64) bool {
-	cameMeanwhile := func(other tenure) bool {
-		return other.instance == p.instance && p.end < other.began && other.began < min(other.end, t-f.interval/2)
+func (f *feed) wasAway(p *tenure, r *report) bool {
+	if r.replica != p.latest[0].replica && r.replica != p.latest[1].replica { // a twin that is late has it for the first time
+		return false
 	}
-	return cadence.Silent(t-p.end, f.interval) && (p.hasMarker(f.interval) || slices.ContainsFunc(f.tenures, cameMeanwhile))
+	cameMeanwhile := func(other tenure) bool {
+		return other.instance == p.instance && p.end < other.began && other.began < min(other.end, r.time-f.interval/2)
+	}
+	return cadence.Silent(r.time-p.end, f.interval) && (p.hasMarker(f.interval) || slices.ContainsFunc(f.tenures, cameMeanwhile))
 }
 
 // noteGivers works out which targets have given series.

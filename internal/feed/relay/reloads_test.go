@@ -189,7 +189,7 @@ func TestNoSumIsWrongThroughFailuresAndReloads(t *testing.T) {
 	t.Parallel()
 	cluster := nodetest.Start(t, 3)
 	// These have rare events: series and their up overtake each other, a target lives for one scrape, an heir moves again.
-	seeds := [][2]uint64{{22, 7}, {57, 7}, {94, 7}, {158, 7}, {324, 7}, {359, 7}, {431, 7}, {469, 7}, {481, 7}, {485, 7}, {389, 9}}
+	seeds := [][2]uint64{{22, 7}, {57, 7}, {94, 7}, {158, 7}, {324, 7}, {359, 7}, {431, 7}, {469, 7}, {481, 7}, {485, 7}, {389, 9}, {525, 10}}
 	for n := range *lives {
 		seeds = append(seeds, [2]uint64{n, *seed})
 	}
