@@ -10,4 +10,4 @@
 
 **Test.** `TestAnEmptyRowToComeSettlesNoOrder`. It fails without the fix.
 
-**Cost.** A file that only such rows had settled needs `--date-order`. Any other value for a coming day, such as a forecast, still counts as a reading, and so rules an order out.
+**Cost.** A file that only such rows had settled needs `--date-order`. Forecasts [got the same allowance](forecast-settles-date-order.md) later.

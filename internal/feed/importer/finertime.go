@@ -34,6 +34,9 @@ func (l *layout) refuseFinerTime(rows []line, o *Options) error {
 	}
 	for _, i := range l.columnsOf(rows, allDigits) {
 		name := field(l.header, i)
+		if name == "us" && field(l.header, i+1) == "sy" {
+			continue // vmstat's shares of the processor: user and system
+		}
 		if fractionHeading.MatchString(name) && !l.timeHas(rows, hasFraction.MatchString) ||
 			secondHeading.MatchString(name) && !l.timeHas(rows, hasSeconds.MatchString) {
 			return fmt.Errorf("the column %q may hold a part of the times: if it does, write it into them, as in 14:30:05.750, "+

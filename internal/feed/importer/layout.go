@@ -37,7 +37,9 @@ type layout struct {
 	// title counts sysstat's titles, and titleDate is the date in the last. headedAt is the time of day in the last header.
 	title               int
 	titleDate, headedAt string
-	zone                headedZone
+	// restartedAt is the time of day of a restart that sar notes between the last row and this header.
+	restartedAt string
+	zone        headedZone
 }
 
 // linesSniffed is how many of a file's lines are looked at to find its layout.

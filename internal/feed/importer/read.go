@@ -60,7 +60,7 @@ func (in *input) read(ctx context.Context, o *Options, rows *sorter, advance fun
 	for i, name := range o.Files {
 		f := &fileReader{
 			Options: o, index: i, input: in, rows: rows, latest: time.Now().Add(futureSlack).UnixMilli(),
-			times:   timeReader{zone: o.Zone, excluded: ordersOtherThan(o.DateOrder), readsRows: true},
+			times:   timeReader{zone: o.Zone, excluded: ordersOtherThan(o.DateOrder)},
 			numbers: numberReader{decimal: map[string]byte{"point": '.', "comma": ','}[o.Decimal]},
 			folds:   folds{},
 		}
@@ -138,6 +138,9 @@ func (f *fileReader) read(ctx context.Context, advance func(int64)) (err error) 
 	if splitErr != nil {
 		return splitErr
 	}
+	if f.times.assumedUTC && f.table.remarked.text != "" {
+		return f.table.remarked.check(time.Time{}, time.UTC)
+	}
 	if err := f.spans.verdict(); err != nil {
 		return err
 	}
@@ -152,7 +155,7 @@ func (f *fileReader) add(c fields) (err error) {
 		f.input.Others, f.input.others = f.input.Others+1, appendNew(f.input.others, c.metric)
 		return nil
 	}
-	f.times.value = c.value
+	f.times.turnTo(c)
 	when, err := f.when(c)
 	if err != nil {
 		return err
@@ -231,7 +234,7 @@ func (f *fileReader) onItsDay(c fields) (instant, error) {
 	}
 	at, err := clockOf(c.time)
 	if err == nil {
-		f.times.days, err = f.calendar.dayOf(c, at, clockOf, f.Date != "")
+		f.times.days, err = f.calendar.dayOf(c, at, clockOf, f.Options)
 	}
 	if err != nil {
 		return instant{}, err
@@ -275,7 +278,7 @@ func (f *fileReader) lookAhead(ctx context.Context, open fields) {
 	f.again(ctx, func(c fields) bool {
 		// Reading a field that has only one meaning teaches the reader.
 		if date && !f.times.knowsOrder() {
-			f.times.value = c.value
+			f.times.turnTo(c)
 			_, _ = f.times.read(c.dated())
 		}
 		_, _ = f.numbers.read(c.value)

@@ -61,6 +61,7 @@ func (t *table) next() (fields, error) {
 			t.skipped.Others++
 			continue
 		}
+		t.restart = ""
 		if whole, err := t.isWhole(record, number); err != nil {
 			return fields{}, err
 		} else if !whole {
@@ -243,6 +244,8 @@ func (t *table) isNote(record []string, number int) bool {
 			next.noteDate(l, t.Options)
 			t.layout = &next
 		}
+	case l.isEvent() && slices.Contains(l.fields, "RESTART"):
+		t.restart = l.clock()
 	case l.isEvent(), !timed && isTotal(first) && !couldBeTime(when):
 	case t.isSysstat && t.date != "" && !isComment && !isDigit(first[0]): // a total, in any language
 	case len(record) == 1 && isDigit(first[0]) && twoWords.MatchString(first) && !couldBeTime(first): // "24 rows in set"
@@ -251,6 +254,9 @@ func (t *table) isNote(record []string, number int) bool {
 	case isComment:
 	case timed || l.isRow() || couldBeTime(when) || isNumber(value) || isDigit(first[0]):
 		return false
+	}
+	if t.remarked.text == "" && !t.isSysstat && !l.isEvent() && !l.isBanner() && (names == nil || !slices.Equal(names, t.firstHeading)) {
+		t.remarked = zoneInTitle(l)
 	}
 	t.skipped.Notes++
 	return true
@@ -285,6 +291,7 @@ func (t *table) followHeadings(record []string) error {
 			}
 			if err == nil && (fits || !h.isComment || next.endsInFreeText()) {
 				next.noteStart(h.whole)
+				next.restartedAt = t.restart
 				for _, units := range headings[k+1:] {
 					if !units.isComment {
 						next.noteZone(units.names)

@@ -8,12 +8,15 @@ import (
 	"strings"
 )
 
+// sarClock is the time that begins a line of sar's. Some locales add AM or PM, the zone, or both.
+const sarClock = `^\d\d?:\d\d:\d\d;([^;\d]{1,4};)?(([A-Z]{3,5}|[-+]\d\d(\d\d)?);)?`
+
 var (
 	// sysstatTitle is the first line of sar and its kin. The date follows the machine's name.
-	sysstatTitle = regexp.MustCompile(`(?m)^Linux\s+\S+\s+\(.*?\)\s+(\S+).*CPU\)\s*$`)
+	sysstatTitle = regexp.MustCompile(`(?m)^Linux\s+\S+\s+\(.*?\)\s+(\S+(?: \d\S*)*).*CPU\)\s*$`)
 	sadfHeader   = regexp.MustCompile(`(?m)^# hostname;interval;timestamp;`)
 	// sarEvent and sadfEvent are lines of sysstat's that have a time, and are no rows. Their fields are joined by semicolons.
-	sarEvent  = regexp.MustCompile(`(^|;)LINUX[-;]RESTART|^\d\d?:\d\d:\d\d;([^;\d]{1,4};)?COM(;|$)`)
+	sarEvent  = regexp.MustCompile(`(^|;)LINUX[-;]RESTART|` + sarClock + `(COM(;|$)|RESTART(;\D*)?$)`)
 	sadfEvent = regexp.MustCompile(`^[^;]*;-1;[^;]*;COM( |;|$)`)
 )
 
@@ -43,12 +46,19 @@ func (l *layout) noteDate(title line, o *Options) {
 
 // noteStart takes the time at which sar began from its first header. The title has the date of that time.
 func (l *layout) noteStart(header line) {
-	if l.headedAt = ""; timeOfDay.MatchString(header.fields[0]) {
-		if l.headedAt = header.fields[0]; meridiem.MatchString(field(header.fields, 1)) {
-			l.headedAt += " " + header.fields[1]
-		}
-	}
+	l.headedAt = header.clock()
 	l.since = cmp.Or(l.since, l.headedAt)
+}
+
+// clock returns the time of day with which a line begins, if any.
+func (l line) clock() string {
+	switch {
+	case !timeOfDay.MatchString(l.fields[0]):
+		return ""
+	case meridiem.MatchString(field(l.fields, 1)):
+		return l.fields[0] + " " + l.fields[1]
+	}
+	return l.fields[0]
 }
 
 // seekTable reads on to the first of sysstat's tables that has a column. It returns the text from

@@ -33,8 +33,12 @@ type table struct {
 
 	// headings are the lines since the last row that may be a header.
 	headings []heading
+	// restart is the time of day of a restart that sar has noted since the last row.
+	restart string
 	// inOtherTable is set under a header that lacks the wanted columns.
 	hadRow, inOtherTable bool
+	// remarked is a zone that a line among or under the rows names. It may be that of the rows above it too.
+	remarked headedZone
 	// firstFields counts the fields of the first row.
 	firstFields int
 	input       *input

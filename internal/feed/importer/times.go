@@ -108,9 +108,11 @@ type timeReader struct {
 	checkedHour int64
 	// days is added to each date.
 	days int
-	// value is that of the row whose time is read, if readsRows. A row without one may lie in the future.
+	// value is that of the row whose own date is read, if readsRows. Such a row may lie in the future.
 	value     string
 	readsRows bool
+	// assumedUTC is set once a time was read whose zone nothing had named.
+	assumedUTC bool
 	// spanLike is the last time read, if its offset may be the end of a span.
 	spanLike time.Time
 	// used holds the spellings met so far.
@@ -122,6 +124,9 @@ type timeReader struct {
 // instant is a time in Unix milliseconds. If the clock showed it twice, because it was put back,
 // again is the second time.
 type instant struct{ at, again int64 }
+
+// turnTo tells the reader whose time comes next. The date of a title is never one to come.
+func (r *timeReader) turnTo(c fields) { r.value, r.readsRows = c.value, c.date == "" }
 
 func (r *timeReader) knowsOrder() bool { return bits.OnesCount8(uint8(anyOrder&^r.excluded)) == 1 }
 
@@ -239,13 +244,13 @@ func (r *timeReader) recognise(field, text string) (found spelling, t time.Time,
 }
 
 // isTooLate tells whether the row cannot be of a time, because that is yet to come. A sheet may have its coming
-// days filled in, with no values or with the zeros that its formulas give.
+// days filled in, with no values, or for a year ahead with forecasts or the zeros that its formulas give.
 func (r *timeReader) isTooLate(t time.Time) bool {
 	const day = 24 * time.Hour
-	if strings.Contains(r.value, "0") && !strings.ContainsAny(r.value, "123456789") {
-		return time.Until(t) > 366*day
+	if !r.readsRows {
+		return time.Until(t) > day
 	}
-	return time.Until(t) > day && (!r.readsRows || !noValue[strings.ToLower(r.value)])
+	return time.Until(t) > 366*day && !noValue[strings.ToLower(r.value)]
 }
 
 // parseAs reads a time whose date has a given spelling.
@@ -330,7 +335,10 @@ func (r *timeReader) locate(field string, t time.Time, s spelling, name string) 
 		}
 	}
 	switch {
-	case zoned || name == "UTC" || name == "GMT" || r.zone == time.UTC && name == "":
+	case zoned || name == "UTC" || name == "GMT":
+		return instant{at: clock}, nil
+	case r.zone == time.UTC && name == "":
+		r.assumedUTC = true
 		return instant{at: clock}, nil
 	case name == "" && r.steadyFrom <= clock && clock < r.steadyTo:
 		return instant{at: clock - r.offset}, nil

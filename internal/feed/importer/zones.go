@@ -26,21 +26,30 @@ var (
 	signedPlace  = regexp.MustCompile(`(?i)Etc/GMT[-+][1-9]\d?`)
 	minutesApart = regexp.MustCompile(`^(30|45|1/2|½)`)
 	spelledZone  = regexp.MustCompile(`(?i)(standard|daylight|summer) time|local|\)\(-?[1-9]\d*\)`)
+	gluedZone    = regexp.MustCompile(`[a-z]([A-Z]{3,4})$`)
 	headingWord  = regexp.MustCompile(`[A-Za-z]+/[A-Za-z_/]+|[A-Za-z]+`)
 	// anyOffset is an offset in any spelling, and noOffset one of zero.
 	anyOffset = regexp.MustCompile(`(?i)(utc|gmt)[ _]*([+−±\p{Pd}][ _]*\d|([1-9]|1[0-4])($|\D))|(^|[ (\[,/])[+−\p{Pd}]\d|[(\[] *[+−\p{Pd}] *\d`)
 	noOffset  = regexp.MustCompile(`(?i)(utc|gmt) *[+−±\p{Pd}] *00?([:.]?00?)? ?h?($|[ )\]]|[.,]($|\D))`)
+	// besideUTC is a pace, a date or another time, which only looks like an offset after UTC.
+	besideUTC = regexp.MustCompile(`(?i)(utc|gmt)(?:[ _]*| +\p{Pd} +)` +
+		`(?:[1-3]?\d[ _-]?(?:m|mins?|minutes?|m?s|secs?|seconds?|d|days?)|\d+[-/.]\d+[-/.]\d+|\d\d?:\d\d(?::\d\d)? (?:utc|gmt))($|[^a-z])`)
 	// qualifier makes another zone of UTC or an offset, and denied is what the times are said not to be.
 	qualifier = regexp.MustCompile(`(?i)(^|[^a-z])(plus|minus|ahead|behind|dst|daylight|summer|no[nt][ _-](in )?(utc|gmt))($|[^a-z])`)
 	denied    = regexp.MustCompile(`\b(?i:not?|without) (in )?((?i:local|dst|daylight|summer)|[A-FH-TV-Z][A-Z]+)( time)?`)
 	// zoneInWords is a zone in a sentence, and zoneLabel has what follows a word that announces one.
 	zoneInWords = regexp.MustCompile(`(?i)\b(standard|daylight( savings?)?|summer|winter|local|eastern|central|mountain|pacific|european)[ _-]?time|` +
-		`\b(time|date)\w*( (\w+ ){0,3}(are|is|in) | ?[:=(] ?)local($|[,;)]|\.$|\. | to | \()|(orts|lokal|sommer|winter)zeit|\b(heure|hora) local`)
-	zoneLabel  = regexp.MustCompile(`(?i)\b(?:time[ _-]?zone|zeitzone|fuseau horaire|tz\W*[:=]|(?:utc|gmt)[ _-]?offset)[\s:="']*(.*\w.*)`)
-	shiftedUTC = regexp.MustCompile(`(?i)\b(utc|gmt) *([+−±\p{Pd}]|plus|minus) *\d|\b(ahead of|behind|not( in)?) (utc|gmt)\b`)
-	titleWord  = regexp.MustCompile(`\w[\w/+-]*`)
-	ofTime     = regexp.MustCompile(`(?i)time|date|zeit|zone|heure|hora|\bin\b|\d:\d\d`)
-	cityTime   = regexp.MustCompile(`\b([A-Z][a-z]+) [Tt]ime\b`)
+		`\b(time|date)\w*( (\w+ ){0,3}(are|is|in) | ?[:=(] ?)local($|[,;)]|\.$|\. | to | \()|(orts|lokal|sommer|winter)zeit|\b(heure|hora) local|` +
+		`\b(all times|times are|timestamps are)( are)?( in)?( us)? (eastern|central|mountain|pacific)\b`)
+	// namedTime is a place's time in a sentence about the times, and notTheClock a word that only begins like time.
+	namedTime   = regexp.MustCompile(`\b(?i:all times|times are|timestamps are)(?i: are)?(?i: in)? ((?:[A-Z]\w* ){1,2})[Tt]ime\b`)
+	placeless   = regexp.MustCompile(`(?i)utc|gmt|zulu|universal|greenwich|unix|epoch|posix`)
+	notTheClock = regexp.MustCompile(`(?i)time(rs?|outs?|lines?|[ _-]?series)\b`)
+	zoneLabel   = regexp.MustCompile(`(?i)\b(?:time[ _-]?zone|zeitzone|fuseau horaire|tz\W*[:=]|(?:utc|gmt|tz)[ _-]?offset)[\s:="']*(.*\w.*)`)
+	shiftedUTC  = regexp.MustCompile(`(?i)\b(utc|gmt) *([+−±\p{Pd}]|plus|minus) *\d|\b(ahead of|behind|not( in)?) (utc|gmt)\b`)
+	titleWord   = regexp.MustCompile(`\w[\w/+-]*`)
+	ofTime      = regexp.MustCompile(`(?i)time|date|zeit|zone|heure|hora|\bin\b|\d:\d\d`)
+	cityTime    = regexp.MustCompile(`\b(?:([A-Z][a-z]+) )?([A-Z][a-z]+) [Tt]ime\b`)
 	// remark is what a heading adds to its name, and format a word that such a remark may have without being a zone.
 	remark = regexp.MustCompile(`[(\[,].*`)
 	format = regexp.MustCompile(`(?i)^([ymdhsfjt/]+|[nu]s|(milli)?sec(onds?)?|min|iso|rfc|unix|epoch|date|time(stamp)?|datetime|am|pm|am/pm|` +
@@ -49,7 +58,7 @@ var (
 
 // zoneInHeading returns the zone that the heading of a time names, or may name.
 func zoneInHeading(heading string) headedZone {
-	if spelledZone.MatchString(heading) {
+	if spelledZone.MatchString(denied.ReplaceAllString(heading, "")) {
 		return headedZone{text: heading}
 	}
 	if place := signedPlace.FindString(heading); place != "" {
@@ -81,6 +90,12 @@ func zoneInHeading(heading string) headedZone {
 			return headedZone{text: word}
 		}
 	}
+	if m := gluedZone.FindStringSubmatch(heading); m != nil && zoneField.MatchString(m[1]) {
+		return zoneInHeading(m[1])
+	}
+	if zoneInWords.MatchString(heading) || hasOtherZone(heading) {
+		return headedZone{text: heading}
+	}
 	isStrange := func(word string) bool { return !format.MatchString(word) }
 	if added := remark.FindString(heading); anyOffset.MatchString(added) || slices.ContainsFunc(headingWord.FindAllString(added, -1), isStrange) {
 		return headedZone{text: heading}
@@ -91,6 +106,7 @@ func zoneInHeading(heading string) headedZone {
 // isQualified tells whether a text has an offset, or words that change the meaning of one.
 func isQualified(text string) bool {
 	text = noOffset.ReplaceAllString(denied.ReplaceAllString(text, ""), "$1 ; ")
+	text = besideUTC.ReplaceAllString(text, "$1 ; $2")
 	return anyOffset.MatchString(text) || qualifier.MatchString(text)
 }
 
@@ -121,9 +137,14 @@ func hasSeasons(text string) bool {
 
 // zoneOfCity returns the zone that is named after a word, or nil.
 func zoneOfCity(word string) *time.Location {
-	city := strings.ToUpper(word[:1]) + strings.ToLower(word[1:])
+	city := []byte(strings.ToLower(word))
+	for i, c := range city {
+		if 'a' <= c && c <= 'z' && (i == 0 || city[i-1] == '_') {
+			city[i] -= 'a' - 'A'
+		}
+	}
 	for _, region := range []string{"Africa", "America", "Asia", "Australia", "Europe", "Pacific", "US"} {
-		if zone, err := time.LoadLocation(region + "/" + city); err == nil {
+		if zone, err := time.LoadLocation(region + "/" + string(city)); err == nil {
 			return zone
 		}
 	}
@@ -162,15 +183,20 @@ func zoneInQuotes(top string, count int, records []line) (z headedZone) {
 // speaksOfZone tells whether free text may name a zone other than UTC.
 func speaksOfZone(text string) bool {
 	text = denied.ReplaceAllString(text, "")
-	if m := zoneLabel.FindStringSubmatch(text); m != nil && strings.Trim(m[1], `+-0:. "'`) != "" && !strings.Contains(m[1], "Greenwich") {
-		if z := zoneInHeading(m[1]); !z.isFixed || z.offset != 0 {
+	if m := zoneLabel.FindStringSubmatch(text); m != nil && strings.Trim(m[1], `+-0:. "'`) != "" {
+		isOfWindows := strings.HasPrefix(m[1], "(") && hasSeasons(m[1])
+		if z := zoneInHeading(m[1]); isOfWindows || (!z.isFixed || z.offset != 0) && !strings.Contains(m[1], "Greenwich") {
 			return true
 		}
 	}
-	if m := cityTime.FindStringSubmatch(text); m != nil && isCity(m[1]) {
+	if m := cityTime.FindStringSubmatch(text); m != nil && (isCity(m[2]) || m[1] != "" && isCity(m[1]+"_"+m[2])) {
 		return true
 	}
-	return zoneInWords.MatchString(text) || hasOtherZone(text) || shiftedUTC.MatchString(noOffset.ReplaceAllString(text, ";"))
+	if m := namedTime.FindStringSubmatch(text); m != nil && !placeless.MatchString(m[1]) {
+		return true
+	}
+	return zoneInWords.MatchString(notTheClock.ReplaceAllString(text, ";")) || hasOtherZone(text) ||
+		shiftedUTC.MatchString(besideUTC.ReplaceAllString(noOffset.ReplaceAllString(text, ";"), "$1 ; $2"))
 }
 
 // noteZoneInWords looks for a column that names the zone in a way that cannot be applied. Only --timezone settles that.
