@@ -24,6 +24,8 @@ type fakeReplica struct {
 	lag     time.Duration
 	// revision is that of its inventory.
 	revision uint64
+	// hung makes its barriers wait.
+	hung bool
 
 	calls, lagChecks atomic.Int32
 }

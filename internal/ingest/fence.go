@@ -2,6 +2,8 @@ package ingest
 
 import (
 	"context"
+	"encoding/json"
+	"errors"
 
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/model"
@@ -46,6 +48,35 @@ func (s *Service) catchUp(ctx context.Context, revision uint64) (*inventory.Snap
 		}
 	}
 	return s.inventory.Current(), nil
+}
+
+const methodRevision = "ingest.revision"
+
+// currentBy returns an inventory with every change that has been acknowledged. One shard's barrier tells that, so
+// no other shard's trouble matters.
+func (s *Service) currentBy(ctx context.Context, snapshot *inventory.Snapshot, shard int) (*inventory.Snapshot, error) {
+	ctx, cancel := context.WithTimeout(ctx, dispatchTimeout)
+	defer cancel()
+	var revision uint64
+	if err := s.askShard(ctx, snapshot, shard, methodRevision, shard, &revision); err != nil {
+		return nil, err
+	}
+	return s.catchUp(ctx, revision)
+}
+
+func (s *Service) tellRevision(ctx context.Context, _ string, payload []byte) ([]byte, error) {
+	var shard int
+	if err := json.Unmarshal(payload, &shard); err != nil {
+		return nil, err
+	}
+	if !s.origin.serving(shard) {
+		return nil, errors.New("node " + s.transport.Name() + " is behind")
+	}
+	view := (*s.origin.replica.Load()).Barrier(ctx, []int{shard})[0]
+	if view.Err != nil {
+		return nil, view.Err
+	}
+	return json.Marshal(max(view.Revision, s.inventory.Current().Revision))
 }
 
 // stillCovers tells whether a fact that was resolved on one inventory belongs to the same source in a later one.

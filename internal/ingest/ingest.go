@@ -113,6 +113,7 @@ func New(cfg Config) *Service {
 	cfg.Transport.Handle(methodExtents, s.tellExtents)
 	s.holes = s.askHoles
 	cfg.Transport.Handle(methodHoles, s.tellHoles)
+	cfg.Transport.Handle(methodRevision, s.tellRevision)
 	cfg.Transport.Receive(methodStarved, s.hearStarved)
 	s.pacer = newPacer(cores, s.backlog.gate)
 	s.metrics = newMetrics(cfg.Registerer, s.live, s.backlog)

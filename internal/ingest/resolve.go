@@ -33,7 +33,9 @@ type resolvedWrite struct {
 	heldBack bool
 	// unaware has the sources of which something may have to be declared before the write is saved.
 	unaware map[model.SourceID]*unawareSource
-	// doubtful says that a newer inventory, or a fresh look at the clocks, might take a refused fact, or doubt one without a hold.
+	// plain is a machine that gets facts without a hold where one was shortened, if there is any.
+	plain *inventory.Machine
+	// doubtful says that a newer inventory, or a fresh look at the clocks, might take a refused fact.
 	doubtful bool
 	// ahead says that a fact was refused for its time, and untimely that wrong clocks may be to blame.
 	ahead, untimely bool
@@ -51,14 +53,22 @@ type refusal struct {
 func (s *Service) resolve(ctx context.Context, w *wire.Write, mayWrite func(string) bool) (*resolvedWrite, error) {
 	snapshot := s.inventory.Current()
 	b := s.resolveOn(snapshot, w, mayWrite)
+	if b.plain != nil && !b.doubtful { // spans may have been taken back, and once a fact is saved, it is too late to find that out
+		current, err := s.currentBy(ctx, snapshot, b.plain.Shard)
+		if err != nil {
+			return nil, err
+		}
+		if current != snapshot {
+			snapshot, b = current, s.resolveOn(current, w, mayWrite)
+		}
+	}
 	if !b.doubtful {
 		return b, nil
 	}
 	fresh, err := s.inventory.Refresh(ctx)
 	if err != nil {
 		return nil, wire.Unavailablef(
-			"the request names a source or a time that this node does not know, or gives no hold where one was shortened, "+
-				"and the node cannot confirm that its inventory is current (%v): send the request again",
+			"the request names a source or a time that this node does not know, and it cannot confirm that its inventory is current (%v): send the request again",
 			err,
 		)
 	}

@@ -37,7 +37,7 @@ type unawareSource struct {
 }
 
 func (r *resolver) noteUnaware(source inventory.Source, f *model.Fact) {
-	r.doubtful = true // spans may have been taken back, and once the fact is saved, it is too late to find that out
+	r.plain = source.Machine
 	claimable, undoubted := source.Claimable(f, r.snapshot.Horizon)
 	if !undoubted {
 		return

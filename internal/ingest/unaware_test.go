@@ -7,7 +7,6 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/base/waittest"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/replica"
-	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
@@ -37,7 +36,9 @@ func TestAWriteWithoutAHoldIsSavedForSeveralStreamsAndTerms(t *testing.T) {
 	}
 }
 
-func TestAWriteWithoutAHoldDoesNotRelyOnSpansThatWereTakenBack(t *testing.T) {
+// withDoubtedMachine returns an inventory in which b's hold is shortened, and its time unaware.
+func withDoubtedMachine(t *testing.T) *inventory.Snapshot {
+	t.Helper()
 	old := founded(t)
 	old.Features = inventory.CheckedFeatures
 	load := func(hold wire.Duration) map[string]wire.Stream {
@@ -45,7 +46,11 @@ func TestAWriteWithoutAHoldDoesNotRelyOnSpansThatWereTakenBack(t *testing.T) {
 	}
 	old = declared(t, old, wire.Machine{Name: "b", Site: "ayr", Start: minute(0), Streams: load(wire.Hour)})
 	old = declared(t, old, wire.Machine{Name: "b", Term: 2, Since: minute(5), Streams: load(wire.Minute)})
-	old = declared(t, old, wire.Machine{Name: "b", Unaware: map[string][]wire.Span{"load": {{From: *minute(5), To: *minute(600)}}}})
+	return declared(t, old, wire.Machine{Name: "b", Unaware: map[string][]wire.Span{"load": {{From: *minute(5), To: *minute(600)}}}})
+}
+
+func TestAWriteWithoutAHoldDoesNotRelyOnSpansThatWereTakenBack(t *testing.T) {
+	old := withDoubtedMachine(t)
 	draft := old.Draft(0)
 	err := draft.Declare(&wire.Declaration{Backdate: true, Seen: old.Version, Machines: []wire.Machine{
 		{Name: "b", TakeBack: []string{"load"}, Unaware: map[string][]wire.Span{"load": {}}},
@@ -75,16 +80,36 @@ func wantDoubt(t *testing.T, old, fresh *inventory.Snapshot, machine string) {
 }
 
 func (r *fakeReplica) Barrier(ctx context.Context, _ []int) []replica.View {
-	return []replica.View{{Err: r.verdict(ctx, model.Fact{})}}
+	if r.hung {
+		<-ctx.Done()
+	}
+	return []replica.View{{Err: ctx.Err(), Revision: r.revision}}
 }
 
 // Questions wait while the leader looks for holes, so it cannot wait for one replica to time out.
 func TestHolesAreFoundBesideReplicasThatHang(t *testing.T) {
-	s, snapshot := services(t, &fakeReplica{verdict: hangs}, &fakeReplica{verdict: hangs}, &fakeReplica{verdict: saves})
+	s, snapshot := services(t, &fakeReplica{hung: true}, &fakeReplica{hung: true}, &fakeReplica{})
 	waittest.Eventually(t, "the peers to be heard", func() bool { return s.transport.Healthy("n1") && s.transport.Healthy("n2") })
 	ctx, cancel := context.WithTimeout(t.Context(), extentsPatience)
 	defer cancel()
 	if _, err := s.askHoles(ctx, snapshot, &holesRequest{}); err != nil || ctx.Err() != nil {
 		t.Error(err, ctx.Err())
+	}
+}
+
+// stuckInventory is current, but cannot confirm that, as when a shard elsewhere has lost its majority.
+type stuckInventory struct{ laggingInventory }
+
+func (*stuckInventory) Refresh(context.Context) (*inventory.Snapshot, error) {
+	return nil, wire.Unavailablef("two nodes hang")
+}
+
+func TestAWriteWithoutAHoldNeedsOnlyItsOwnShardOnceItsTimeIsDoubted(t *testing.T) {
+	doubted := withDoubtedMachine(t)
+	s, _ := services(t, &fakeReplica{revision: doubted.Revision, verdict: saves}, nil, nil)
+	s.SetInventory(&stuckInventory{laggingInventory{old: doubted}})
+	w := &wire.Write{Runs: []wire.Run{{Machine: "b", Metric: "load", Epoch: *minute(5), Seq: 1, Time: *minute(6), Values: []float64{8}}}}
+	if b, err := s.resolve(t.Context(), w, func(string) bool { return true }); err != nil || len(b.writes) != 1 {
+		t.Errorf("got %+v, %v", b, err)
 	}
 }
