@@ -8,13 +8,13 @@
 
 **Fix.** The facts of a term that began after the backup are left out if the archive has that term from a later state, which has all of them that stand (`backup/planned.go`).
 They are still restored if that state had expired the term's beginning, or with `--merge` into the own cluster, which says that it may have gone back.
-With the older backup first, the reading is there already. So the newer compares the term's first minutes with what the archive has, and retracts them unless it can have followed from that.
-[One case](backup-again-undoes-reset-of-planned-term.md) is open.
+With the older backup first, the reading is there already. So the newer compares the term's first minutes with what the archive has, and retracts them if the two contradict each other.
+[One case](backup-again-undoes-reset-of-planned-term.md) is open, and [another](oldest-first-keeps-dropped-reading.md).
 
 **Test.** `TestAnOlderBackupUndoesNoResetInAPlannedTerm` and `TestANewerBackupRetractsWhatAResetHasDroppedFromAPlannedTerm` failed before.
 `TestAPlannedTermKeepsItsReadingsIfNothingLaterIsKnown` and `TestANewerBackupRetractsNothingOfAPlannedTermWithoutAReset` guard the other side.
 
 **Cost.** If the newer backup's readings were restored only in part, the older one no longer fills that term's first minutes. They stay a hole until the newer is restored again.
-With the older first, a producer that fills a hole of the newer backup in those minutes, between the two restores, has them retracted too.
+The first form of the comparison [retracted true readings](oldest-first-retracts-live-readings.md).
 
 **Not chosen.** A number that the reset skips would show it, but producers and `machines apply` count on consecutive ones.

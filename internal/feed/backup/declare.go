@@ -163,7 +163,8 @@ func (r *restorer) step(ctx context.Context, step wire.Restore, machines ...clie
 		step.Coverage = r.header.coverage()
 	}
 	for i := range step.Coverage {
-		if step.Finished && !r.lacksMachines {
+		// A repeated restore finds what a reset has dropped only while the previous backup counts as the newest.
+		if step.Finished && !r.lacksMachines && len(r.wasAhead) == 0 {
 			step.Coverage[i].Newest = r.header.backup()
 		}
 	}

@@ -49,3 +49,23 @@ func TestADayThatExpiresDuringARestoreCostsNoOther(t *testing.T) {
 	fresh.expect(`{machine="runs"}`, 4, "8..8 of 24")
 	fresh.expect(`{machine="paused"}`, 4, "8..8 of 24")
 }
+
+func TestAnOutlierOfATermThatExpiresDuringARestoreDoesNotStopIt(t *testing.T) {
+	t.Parallel()
+	old := newStory(t)
+	old.declare(hourly("n1", "ayr", new(day(0)), 64))
+	old.relabel("n1", 2, 2)
+	run := eights("n1", day(0), 4*24)
+	run.Values[0] = 99
+	write(t, old.Client, client.Write{Runs: []client.Run{run}})
+	file := backUp(t, old.Client)
+
+	cluster := nodetest.Start(t, 3)
+	midnight := beforeWrites(sync.OnceFunc(func() { story{t, cluster.Client(0)}.expireBefore(2) }))
+	c, err := client.New(client.Config{URLs: []string{cluster.URL(0)}, Transport: midnight})
+	check(t, err)
+	defer c.Close()
+	if restored := restore(t, c, file); restored.Saved != 2*24 {
+		t.Errorf("got %+v", restored)
+	}
+}

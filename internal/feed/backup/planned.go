@@ -5,10 +5,12 @@ import (
 	"context"
 	"maps"
 	"math"
+	"net/http"
 	"slices"
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // A reset puts a term before those that are planned, so their numbers rise, and it empties those that have facts. So a
@@ -54,7 +56,8 @@ func (r *restorer) matchPlanned(m terms, homes []string) (rest terms) {
 			if later && begin > r.header.Began && begin >= from && known.numberOf(term) != 0 {
 				r.superseded[name] = true
 			}
-			if previous := r.previousBackup(); !r.own && previous != 0 && begin > previous && known.numberOf(term) == term.Term {
+			previous := r.previousBackup()
+			if !r.own && previous != 0 && previous < begin && begin < previous+client.MaxAhead && known.numberOf(term) == term.Term {
 				r.wasAhead[termIn{name, home}] = true
 			}
 			if has := known.term(term.Term); has != nil && !slices.Contains([]int{0, term.Term}, m.numberOf(has)) {
@@ -77,8 +80,8 @@ func (r *restorer) isMisnumbered(m placed) bool {
 	})
 }
 
-// retractDropped retracts what an earlier backup has brought of a term that lay ahead then, unless this backup follows from
-// it. A reset has emptied the term otherwise, which no listing shows. It must be called before the source is written.
+// retractDropped retracts what an earlier backup has brought of a term that lay ahead then, if this backup contradicts
+// it. A reset has emptied the term then, which no listing shows. It must be called before the source is written.
 func (r *restorer) retractDropped(ctx context.Context, metric string, s *client.SourceReadings, l life, from int64) error {
 	span := client.Span{From: max(from, l.begin), To: min(l.end, r.previousBackup()+client.MaxAhead)}
 	if span.From >= span.To {
@@ -89,8 +92,13 @@ func (r *restorer) retractDropped(ctx context.Context, metric string, s *client.
 	if err != nil {
 		return err
 	}
-	if !slices.ContainsFunc(has.Sources, func(earlier client.SourceReadings) bool {
-		return termOf(&earlier) == l.term && !follows(s, &earlier, model.Span(span))
+	var times wire.Times
+	if err := r.client.Call(ctx, http.MethodGet, "/v1/time", nil, nil, &times); err != nil {
+		return err
+	}
+	future := model.Ceil(times.Now+clockSlack, l.period)
+	if !slices.ContainsFunc(has.Sources, func(known client.SourceReadings) bool {
+		return termOf(&known) == l.term && contradicts(s, &known, model.Span(span), future)
 	}) {
 		return nil
 	}
@@ -99,21 +107,31 @@ func (r *restorer) retractDropped(ctx context.Context, metric string, s *client.
 	return err
 }
 
-// follows tells whether one state of a source can have come from another, within a span: it has all the readings of that,
-// and its other readings and its holes lie in the holes of that.
-func follows(later, earlier *client.SourceReadings, span model.Span) bool {
-	holes := holesOf(earlier, span)
-	wasUnknown := func(s model.Span) bool {
-		return slices.ContainsFunc(holes, func(hole model.Span) bool { return hole.Intersect(s) == s })
+// clockSlack is how far ahead a fact may be, in milliseconds, without a reset dropping it.
+const clockSlack = 5000
+
+// contradicts tells whether a backup's state of a source and the archive's cannot both be true, within a span. Each may
+// know what lies in a hole of the other, since a producer may have come back. But none has been in the future.
+func contradicts(backup, archive *client.SourceReadings, span model.Span, future int64) bool {
+	backupHoles, archiveHoles := holesOf(backup, span), holesOf(archive, span)
+	within := func(holes []model.Span, s model.Span) bool {
+		return s.Empty() || slices.ContainsFunc(holes, func(hole model.Span) bool { return hole.Intersect(s) == s })
 	}
-	before, after := readingsOf(earlier, span), readingsOf(later, span)
-	for at, value := range after {
-		if was, ok := before[at]; ok && was != value || !ok && !wasUnknown(model.Span{From: at, To: at + 1}) {
-			return false
+	known := readingsOf(archive, span)
+	for at, value := range readingsOf(backup, span) {
+		if has, ok := known[at]; ok && has != value || !ok && !within(archiveHoles, model.Span{From: at, To: at + 1}) {
+			return true
 		}
-		delete(before, at)
+		delete(known, at)
 	}
-	return len(before) == 0 && !slices.ContainsFunc(holesOf(later, span), func(hole model.Span) bool { return !wasUnknown(hole) })
+	for at := range known {
+		if !within(backupHoles, model.Span{From: at, To: at + 1}) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(backupHoles, func(hole model.Span) bool {
+		return !within(archiveHoles, model.Span{From: max(hole.From, future), To: hole.To})
+	})
 }
 
 // readingsOf returns the bits of a source's values in a span, by their times.

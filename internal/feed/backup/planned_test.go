@@ -2,11 +2,14 @@ package backup
 
 import (
 	"bytes"
+	"context"
+	"net/http"
 	"reflect"
 	"testing"
 	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -104,5 +107,75 @@ func TestAPlannedTermKeepsItsReadingsIfNothingLaterIsKnown(t *testing.T) {
 		if restored := restore(t, fresh.Client, older); restored.Saved != 2 {
 			t.Errorf("got %+v", restored)
 		}
+	}
+}
+
+// begunStory returns an archive in which n1's second term has begun, and a backup that says it is from just before that.
+func begunStory(t *testing.T, since int64) (old story, older []byte) {
+	old = newStory(t)
+	stream := client.Stream{Period: client.Second, Hold: client.Minute, Min: new(client.Float(0)), Max: new(client.Float(64))}
+	old.declare(client.Machine{Name: "n1", Site: "ayr", Start: new(since - model.Hour), Streams: map[string]client.Stream{"jobs": stream}})
+	old.declare(client.Machine{Name: "n1", Term: 2, Since: &since, Labels: map[string]string{"rack": "b"}})
+	old.readAt(since-model.Hour, 8)
+	return old, rewrite(t, backUp(t, old.Client), func(h *Header) { h.Began = since - 5000 }, nil)
+}
+
+func TestANewerBackupRetractsOnlyWhatContradictsIt(t *testing.T) {
+	t.Parallel()
+	since := model.Floor(time.Now().UnixMilli(), 1000) - 60_000
+	old, older := begunStory(t, since)
+	empty := backUp(t, old.Client)
+	old.readAt(since, 10)
+	newer := backUp(t, old.Client)
+	for _, file := range [][]byte{empty, newer} {
+		fresh := newStory(t).restore(older)
+		fresh.readAt(since, 10) // its producer is back
+		fresh.readAt(since+20_000, 11)
+		for _, m := range fresh.restore(file).machines() {
+			if len(m.Retracted) > 0 {
+				t.Errorf("term %d has %v retracted", m.Term, m.Retracted)
+			}
+		}
+	}
+	fresh := newStory(t).restore(older)
+	fresh.readAt(since, 50)
+	if fresh.attempt(newer) == nil {
+		t.Error("two values in one slot pass")
+	}
+	fresh.expectUnknownAt(since)
+}
+
+// withoutReadings is a link that fails when readings are asked for.
+type withoutReadings struct{ cancel func() }
+
+func (w withoutReadings) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.URL.Path == "/v1/readings" {
+		w.cancel()
+		return nil, context.Canceled
+	}
+	return http.DefaultTransport.RoundTrip(r)
+}
+
+func TestARepeatedRestoreRetractsWhatAnInterruptedOneHasNot(t *testing.T) {
+	t.Parallel()
+	ahead := model.Floor(time.Now().UnixMilli(), 1000) + 300_000
+	_, _, older, newer := plannedStory(t, ahead, ahead-5000)
+	cluster := nodetest.Start(t, 3)
+	fresh := story{t, cluster.Client()}.restore(older)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	c, err := client.New(client.Config{URLs: []string{cluster.URL(0)}, Transport: withoutReadings{cancel}})
+	check(t, err)
+	defer c.Close()
+	if _, err := Restore(ctx, c, bytes.NewReader(newer), quietly); err == nil {
+		t.Fatal("the restore was not interrupted")
+	}
+	fresh.restore(newer).expectUnknownAt(ahead)
+	fresh.restore(older).expectUnknownAt(ahead)
+	state, err := fresh.CurrentCluster(t.Context())
+	check(t, err)
+	file, err := newFileReader(bytes.NewReader(newer))
+	if check(t, err); state.Lineage.Histories[0].Newest != file.header.backup() {
+		t.Errorf("the newest backup is %+v", state.Lineage.Histories[0].Newest)
 	}
 }

@@ -65,17 +65,27 @@ func (r *restorer) mayLackPast(m, namesake terms) bool {
 	})
 }
 
-// hasReset tells whether one of the terms follows another at once and changes nothing, as that of a reset does.
+// hasReset tells whether one of the terms follows another at once and changes nothing, as that of a reset does. It may
+// have gained streams since, and lack those that had ended.
 func (t terms) hasReset() bool {
-	alike := func(a, b client.Stream) bool { return a.Period == b.Period && a.Hold == b.Hold }
 	for i := 1; i < len(t); i++ {
 		before, m := &t[i-1], &t[i]
 		if before.End != nil && *before.End == *m.Since && before.Site == m.Site && maps.Equal(before.Labels, m.Labels) &&
-			maps.EqualFunc(before.Streams, m.Streams, alike) {
+			sharedAreAlike(before.Streams, m.Streams) {
 			return true
 		}
 	}
 	return false
+}
+
+// sharedAreAlike tells whether the streams that two terms both have keep their periods and holds.
+func sharedAreAlike(before, after map[string]client.Stream) bool {
+	for metric, a := range before {
+		if b, has := after[metric]; has && (a.Period != b.Period || a.Hold != b.Hold) {
+			return false
+		}
+	}
+	return true
 }
 
 // hasLaterState tells whether the archive knows what became of the backup's machines: it is their own, or has had a newer

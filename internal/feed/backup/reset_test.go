@@ -148,3 +148,11 @@ func TestAnOlderBackupFindsThePlannedTermsThatAResetHasRenumbered(t *testing.T) 
 	}
 	fresh.expectUnknownAt(ahead)
 }
+
+func TestALaterStreamHidesNoReset(t *testing.T) {
+	t.Parallel()
+	ahead := model.Floor(time.Now().UnixMilli(), 1000) + 300_000
+	old, older, _ := resetStory(t, ahead-model.Hour, ahead)
+	old.declare(client.Machine{Name: "n1", Streams: map[string]client.Stream{"gpu": {Period: client.Second}}})
+	newStory(t).restore(older, backUp(t, old.Client)).expectUnknownAt(ahead)
+}

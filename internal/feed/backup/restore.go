@@ -82,7 +82,8 @@ type restorer struct {
 	restarted map[string]bool
 	// superseded has the terms that lay ahead at the backup, and whose facts the archive has from a later state.
 	superseded map[termName]bool
-	// wasAhead has the terms that a machine of the archive has from an earlier backup, at which they lay ahead.
+	// wasAhead has the terms that a machine of the archive has from an earlier backup, at which they lay ahead, until
+	// their facts have been compared.
 	wasAhead map[termIn]bool
 	// misnumbered has the terms whose number is that of another in a machine of the archive.
 	misnumbered map[termIn]bool
@@ -199,7 +200,11 @@ func (r *restorer) restoreFile(ctx context.Context, file *fileReader) error {
 			err = file.damaged()
 		}
 	}
-	return err
+	if err != nil || len(r.wasAhead) == 0 {
+		return err
+	}
+	clear(r.wasAhead)
+	return r.step(ctx, wire.Restore{Finished: true})
 }
 
 // readMachines returns the backup's machines, and the frame after them.
@@ -288,10 +293,8 @@ func (r *restorer) restorePass(ctx context.Context, packed []byte, p *pass) erro
 		if err := cmp.Or(r.declareEach(ctx, formerHolds), r.declareDoubts(ctx, doubted)); err != nil {
 			return err
 		}
-		if len(outliers) > 0 {
-			if _, err := r.client.Declare(ctx, client.Declaration{Machines: outliers}); err != nil {
-				return fmt.Errorf("declaring the limits that expired readings broke: %w", err)
-			}
+		if err := r.declareOutliers(ctx, outliers); err != nil {
+			return fmt.Errorf("declaring the limits that expired readings broke: %w", err)
 		}
 		if err := r.send(ctx, &w, p); err != nil {
 			return err
@@ -369,6 +372,25 @@ func (r *restorer) restorePass(ctx context.Context, packed []byte, p *pass) erro
 		return err
 	}
 	return flush()
+}
+
+// declareOutliers declares broken limits, apart from those of terms that have expired during the restore.
+func (r *restorer) declareOutliers(ctx context.Context, entries []client.Machine) error {
+	if len(entries) == 0 {
+		return nil
+	}
+	_, err := r.client.Declare(ctx, client.Declaration{Machines: entries})
+	if !disagrees(err) {
+		return err
+	}
+	if half := len(entries) / 2; half > 0 {
+		return cmp.Or(r.declareOutliers(ctx, entries[:half]), r.declareOutliers(ctx, entries[half:]))
+	}
+	listing, failure := r.client.Machines(ctx, client.MatchMachines(entries[0].Name))
+	if failure == nil && len(listing.Machines) > 0 && listing.Machines[0].Term > entries[0].Term {
+		return nil
+	}
+	return err
 }
 
 // send writes w in requests of a size that lets other work pass between them. Marks that conflict
