@@ -200,9 +200,23 @@ var termStories = map[string]func(*machine){
 		m.restart()
 		m.link.Down.Store(false)
 		m.expectOn(0, 6)
-		if spares, err := m.administrator().Machines(m.t.Context(), fmt.Sprintf("{shared_name=%q}", m.t.Name())); err == nil && len(spares.Machines) > 0 {
+		spares, err := m.administrator().Machines(m.t.Context(), fmt.Sprintf("{shared_name=%q}", m.t.Name()))
+		m.must(err)
+		if len(spares.Machines) > 0 {
 			m.t.Errorf("got %+v", spares.Machines)
 		}
+	},
+	"a longer period that ended while it had no link costs no later slot": func(m *machine) {
+		m.Drained()
+		m.link.Down.Store(true)
+		m.amend(client.Machine{Term: 2, Since: new(m.origin + 3*period), Streams: longer(3)})
+		m.amend(client.Machine{Term: 3, Since: new(m.origin + 6*period), Streams: finer})
+		m.take(6, "1")
+		m.restart()
+		m.link.Down.Store(false)
+		m.Drained()
+		m.tickEvery(period/3, 7, 9)
+		m.expectLevel(9, "9 stored, 4 missing, at least 0.481")
 	},
 	"a limit that is no longer given is lifted": func(m *machine) {
 		m.reconfigure(2, period, func(c *spool.Config) {

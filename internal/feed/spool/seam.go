@@ -88,14 +88,18 @@ func (s *Source) expect(lives []life) {
 	for _, l := range lives {
 		s.Seam, s.coming = lives[0].seam, append(s.coming, pace{l.seam, l.Period, l.Hold})
 	}
-	for len(s.coming) > 0 && s.Next > s.Seam {
+	reached, changed := s.Next, false
+	for len(s.coming) > 0 && reached > s.Seam {
 		if s.coming[0].period != s.Period {
 			if s.waiting == 0 || s.misnumbered == (span{}) {
 				s.misnumbered.from = s.Seam
 			}
-			s.misnumbered.until = s.Next
+			s.misnumbered.until, changed = reached, true
 		}
 		s.turn()
+	}
+	if changed { // the slots of the terms that it has passed through are over
+		s.Next = model.Ceil(reached, int64(s.Period))
 	}
 }
 
