@@ -38,10 +38,8 @@ func (m *machine) loseArchive(backup []client.Machine) {
 	}
 	m.cluster.WaitReady()
 	m.admin = nil
-	if len(backup) > 0 {
-		_, err := m.administrator().Declare(m.t.Context(), client.Declaration{Backdate: true, Machines: backup})
-		m.must(err)
-	}
+	_, err := m.administrator().Declare(m.t.Context(), client.Declaration{Backdate: true, Machines: backup})
+	m.must(err)
 	m.link.Down.Store(false)
 }
 
@@ -98,24 +96,6 @@ var beliefStories = map[string]func(*machine){
 		if term := m.awaitTerm(3); term.Site != "troon" {
 			m.t.Errorf("got %+v", term)
 		}
-	},
-	"an empty archive gets the running term, and none that is planned": func(m *machine) {
-		for i := range 2 {
-			m.amend(client.Machine{Term: i + 2, Since: new(m.origin + int64(i+1)*model.Day), Labels: map[string]string{"rack": "7"}})
-		}
-		m.take(2, "1")
-		m.Drained()
-		m.restart()
-		m.loseArchive(nil)
-		m.take(3, "1")
-		waittest.Eventually(m.t, "the machine", func() bool {
-			listing, err := m.administrator().Machines(m.t.Context(), client.MatchMachines(m.t.Name()))
-			return err == nil && len(listing.Machines) > 0
-		})
-		if term := m.terms()[0]; term.Term > 1 {
-			m.t.Fatalf("got %+v", term)
-		}
-		m.expectOn(3, 4)
 	},
 	"a restore loses its wider limit": func(m *machine) {
 		backup := m.terms()

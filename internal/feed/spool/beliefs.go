@@ -88,27 +88,6 @@ func (s *Source) outlived(terms []client.Machine) bool {
 	return n > 0 && terms[n-1].Term < s.term && terms[n-1].Start != nil && *terms[n-1].Start == s.born
 }
 
-// beforePlan returns the since of the terms that lead up to a machine's latest at its site, from the one that runs now.
-func beforePlan(terms []client.Machine, now int64) (sinces []int64) {
-	for i := len(terms) - 1; i > 0 && *cmp.Or(terms[i].Since, new(int64)) > now; i-- {
-		m := &terms[i-1]
-		if m.Site != terms[i].Site || max(m.Term, 1) != terms[i].Term-1 || *cmp.Or(m.End, &now) < now {
-			break
-		}
-		sinces = append(sinces, *cmp.Or(m.Since, new(int64)))
-	}
-	return sinces
-}
-
-// termAt returns the term that runs at a time, as far as the source knows, and its since.
-func (s *Source) termAt(now int64) (term int, since int64) {
-	term, since = s.term, s.since
-	for i := 0; i < len(s.beforePlan) && since > now && term > 1; i++ {
-		term, since = term-1, s.beforePlan[i]
-	}
-	return term, since
-}
-
 // noteLostTerms finds the sources that knew a later term of their machine than the archive lists, and has them ask
 // for what it changed. That is saved first, since the listing is about to replace what they knew.
 func (d *declarer) noteLostTerms() {

@@ -187,7 +187,6 @@ func (d *declarer) adopt(source *Source) {
 		d.feeders[source.Machine] = machine.Feeder
 	}
 	source.site, source.term, source.since = machine.Site, machine.Term, *cmp.Or(machine.Since, new(int64))
-	source.beforePlan = beforePlan(d.known[source.Machine], d.now)
 	source.Start = max(model.Floor(*cmp.Or(stream.History, stream.Start), int64(lives[0].Period)), 1)
 	if between := betweenTerms(lives); !slices.Equal(between, source.between) {
 		source.between, source.stranded = between, nil

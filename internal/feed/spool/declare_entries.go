@@ -53,9 +53,9 @@ func (d *declarer) termBeforePlans(source *Source) int {
 // describe fills in the entry of a machine that the archive does not have, for a source that begins at start.
 func (d *declarer) describe(machine *client.Machine, source *Source, start *int64) {
 	machine.Site = d.cfg.Site
-	// An archive that has lost the machine gets its running term back, so that a backup's terms fit around it.
-	if term, since := source.termAt(d.now); term > 1 && source.site == d.cfg.Site && !d.foreign[source.Machine] {
-		machine.Term, machine.Since = term, new(max(since, d.expired))
+	// An archive that has lost the machine gets its term back, so that a backup's terms fit before it.
+	if source.term > 1 && source.site == d.cfg.Site && !d.foreign[source.Machine] {
+		machine.Term, machine.Since = source.term, new(max(source.since, d.expired))
 	}
 	if machine.Start == nil || start != nil && *start < *machine.Start {
 		machine.Labels, machine.Start = d.declaredLabels(source, source.Machine), start
@@ -124,7 +124,7 @@ func (d *declarer) newStream(source *Source) client.Stream {
 	hold := holdFor(source.Interval, source.Period)
 	stream := client.Stream{Period: source.Period, Hold: hold, Min: limits.Min, Max: limits.Max, Start: &start}
 	stream.Interval = intervalFor(source.Pace, source.Period)
-	if term, _ := source.termAt(d.now); source.unheld && term <= 1 {
+	if source.unheld && source.term <= 1 {
 		stream.Hold = 0
 	}
 	if source.double { // it starts now, so that there is always a history for an administrator to admit

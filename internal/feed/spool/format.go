@@ -88,7 +88,7 @@ func encodeSource(s *Source) []byte {
 	bits := flag(s.double) | flag(s.startIsGuess)<<1 | flag(s.unheld)<<2 | flag(s.spare.name != "")<<3
 	bits |= flag(len(s.Labels) > 0)<<4 | flag(s.TwinUntil != 0 || f.own != "" || len(s.told)+len(s.lost) > 0)<<5
 	bits |= flag(s.listedLabels != 0)<<10 | flag(s.born != 0)<<11 | flag(s.dueSince != 0)<<12
-	bits |= flag(len(s.mayLackParts) > 0)<<15 | flag(len(s.premature.spans) > 0)<<16 | flag(len(s.beforePlan) > 0)<<17
+	bits |= flag(len(s.mayLackParts) > 0)<<15 | flag(len(s.premature.spans) > 0)<<16
 	bits |= flag(len(s.ran) > 0)<<6 | flag(s.least != limit{} || s.most != limit{})<<7 | flag(s.siteUnknown)<<8
 	b = appendInts(b, bits, int64(s.term), s.since, s.periodFrom, s.misnumbered.from, s.misnumbered.until)
 	if s.listedLabels != 0 {
@@ -123,9 +123,6 @@ func encodeSource(s *Source) []byte {
 	}
 	if p := s.premature; len(p.spans) > 0 {
 		b = appendInts(appendSpans(b, p.spans), p.arrived, p.lead)
-	}
-	if len(s.beforePlan) > 0 {
-		b = appendInts(binary.AppendUvarint(b, uint64(len(s.beforePlan))), s.beforePlan...)
 	}
 	return b
 }
@@ -229,12 +226,7 @@ func decodeSource(id uint64, value []byte) (*Source, error) {
 	if bits&(1<<16) != 0 {
 		s.premature = premature{spans: readSpans(r), arrived: r.Varint(), lead: r.Varint()}
 	}
-	if bits&(1<<17) != 0 {
-		for range r.Int(len(r.B)) {
-			s.beforePlan = append(s.beforePlan, r.Varint())
-		}
-	}
-	if r.Err() != nil || len(r.B) > 0 || bits&^(511|1<<12|7<<15) != 0 {
+	if r.Err() != nil || len(r.B) > 0 || bits&^(511|1<<12|3<<15) != 0 {
 		return nil, errMalformed
 	}
 	return s, nil

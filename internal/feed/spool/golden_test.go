@@ -72,11 +72,6 @@ func TestGoldenRecords(t *testing.T) {
 	if got, err := decodeSource(3, source); err != nil || !reflect.DeepEqual(got, &labelled) {
 		t.Errorf("the source with samples from ahead reads as %+v, %v", got, err)
 	}
-	labelled.beforePlan = []int64{90_000, 0}
-	source = goldentest.Compare(t, "planned-source", "3", encodeSource(&labelled))
-	if got, err := decodeSource(3, source); err != nil || !reflect.DeepEqual(got, &labelled) {
-		t.Errorf("the source with planned terms reads as %+v, %v", got, err)
-	}
 	asked := []entry{sampleSource.inquiryAbout(870_004)}
 	bundle = goldentest.Compare(t, "inquiry", "2", encodeBundle(asked))
 	if got, err := decodeBundle(bundle); err != nil || !reflect.DeepEqual(got, asked) {

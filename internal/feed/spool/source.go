@@ -77,9 +77,6 @@ type Source struct {
 	// term and since are those of the machine's latest term; zero until the archive has been asked.
 	term  int
 	since int64
-	// beforePlan has the since of each term before that one, back to the one that ran when the archive was asked.
-	// It is only replaced.
-	beforePlan []int64
 	// listedLabels is the checksum of that term's labels, if it is not the first.
 	listedLabels uint64
 	// born is the machine's start, likewise. It tells the machine from a namesake in an archive that lacks that term.
