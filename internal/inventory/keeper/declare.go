@@ -6,6 +6,7 @@ import (
 	"errors"
 	"reflect"
 	"slices"
+	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/base/sleep"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
@@ -62,9 +63,19 @@ func (k *Keeper) submit(ctx context.Context, d wire.Declaration, inHoles bool) (
 			return 0, err
 		}
 	}
+	vetted := time.Now()
 	out, err := k.request(ctx, request{Declare: &d, InHoles: inHoles})
+	if time.Since(vetted) > usualDeclaration {
+		err = lateBy(errSlowLeader, err)
+	}
 	return out.Version, err
 }
+
+// usualDeclaration is the lead that a start should need at most.
+const usualDeclaration = time.Second
+
+var errSlowLeader = wire.Unavailablef("the declaration was in time, but a start or since passed while it waited for the inventory's leader; " +
+	"try again, and leave out any that has passed")
 
 // Amend declares the unaware spans of some entries, as far as they are still holes. It does so on the node's own
 // authority, whoever's request it serves.

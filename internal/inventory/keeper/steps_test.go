@@ -67,7 +67,7 @@ func TestAStopRecordsHowFarTheTimeHadCome(t *testing.T) {
 	for _, name := range names {
 		c.await("the time is recorded", func() bool { _, err := os.Stat(c.node(name).clockPath()); return err == nil })
 	}
-	setClocks(50 * time.Second) // too little for the next regular record
+	setClocks(50 * time.Second)
 	for _, name := range names {
 		c.await("the time follows", func() bool { return c.node(name).now() > time.Now().UnixMilli()+45_000 })
 	}
@@ -217,7 +217,13 @@ func startingIn(n *testNode, name string, lead time.Duration) wire.Declaration {
 	return d
 }
 
-// hearOfCrash tells a node of a lease that it cannot rule out.
+// hearOfCrash tells every node, since any may come to lead, of a lease that it cannot rule out.
+func (c *cluster) hearOfCrash(ahead time.Duration) {
+	for _, name := range c.running() {
+		hearOfCrash(c.node(name), ahead)
+	}
+}
+
 func hearOfCrash(n *testNode, ahead time.Duration) {
 	n.clock.mu.Lock()
 	defer n.clock.mu.Unlock()
@@ -233,8 +239,30 @@ func TestAWaitForALeaseMakesNoStartBackdated(t *testing.T) {
 	c.declare("n1", "old")
 	n := c.node(c.leader())
 	d := startingIn(n, "new", 3*time.Second)
-	hearOfCrash(n, longestBriefRepeat)
+	c.hearOfCrash(longestBriefRepeat)
 	if _, err := n.Declare(t.Context(), d); !wire.HasCode(err, wire.CodeUnavailable) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestASlowLeaderMakesNoStartBackdated(t *testing.T) {
+	t.Parallel()
+	c, _ := withClocks(t)
+	c.declare("n1", "old")
+	// The leader takes the declaration, and plans nothing until its start has passed.
+	var reign *leader
+	c.await("one leads", func() bool { reign = c.node(c.leader()).leader.Load(); return reign != nil })
+	n := c.node(c.others(reign.cfg.Name)[0])
+	planning := &reign.planning
+	planning.Lock()
+	d, done := startingIn(n, "new", 5*time.Second), make(chan error)
+	go func() {
+		_, err := n.Declare(t.Context(), d)
+		done <- err
+	}()
+	c.await("the start has passed", func() bool { return n.now() > *d.Machines[0].Start+200 })
+	planning.Unlock()
+	if err := <-done; !wire.HasCode(err, wire.CodeUnavailable) && n.Current().Machine("new") == nil { // another may have come to lead
 		t.Errorf("got %v", err)
 	}
 }
@@ -244,7 +272,7 @@ func TestLeasesThatFollowEachOtherHoldNoDeclarationForEver(t *testing.T) {
 	c, _ := withClocks(t)
 	c.declare("n1", "old")
 	n := c.node(c.leader())
-	hearOfCrash(n, recordAhead)
+	c.hearOfCrash(recordAhead)
 	done := make(chan error)
 	go func() {
 		_, err := n.Declare(t.Context(), declaration("new"))
@@ -258,7 +286,7 @@ func TestLeasesThatFollowEachOtherHoldNoDeclarationForEver(t *testing.T) {
 			}
 			return
 		case <-time.After(100 * time.Millisecond):
-			hearOfCrash(n, recordAhead)
+			c.hearOfCrash(recordAhead)
 		}
 	}
 }
