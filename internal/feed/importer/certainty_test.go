@@ -35,10 +35,21 @@ const rowsInUTC = "\n2024-01-31 14:30,1\n2024-01-31 14:35,2\n"
 
 func TestAHeadingIsAppliedOnlyIfItsZoneIsCertain(t *testing.T) {
 	for _, remark := range []string{
-		"(UTC + 1)", "(GMT - 05:00)", "(UTC+1h)", "(UTC+5.5)", "(UTC+0.5)", "(UTC–5)", "(UTC+1, no DST)", "(GMT/BST)", "(UTC+1 / UTC+2)",
-		"(UTC+5 30)", "(UTC plus 1)", "(+1h)", "(not UTC)", "(UTC+01:00) Amsterdam, Berlin", "(UTC+1 DST)", "utc_1",
+		"(UTC + 1)", "(UTC+1h)", "(UTC+1, no DST)", "(UTC+1 / UTC+2)", "(no UTC)",
+		"(UTC plus 1)", "(+1h)", "(not UTC)", "(UTC+01:00) Amsterdam, Berlin", "(UTC+1 DST)", "utc_1",
 	} {
 		expectZoneDoubt(t, `"Time `+remark+`",v`, "")
+	}
+	for remark, place := range map[string]*time.Location{
+		"(GMT - 05:00)": zone(t, "America/New_York"), "(UTC–5)": zone(t, "Etc/GMT+5"), "(GMT/BST)": zone(t, "Europe/London"),
+		"(UTC+5.5)": zone(t, "Asia/Kolkata"), "(UTC+5 30)": zone(t, "Asia/Kolkata"), "(UTC+0.5)": time.FixedZone("half", 1800),
+		"(GMT - 5 m/d/y)": zone(t, "America/New_York"), "(GMT - 5 d.m.y)": zone(t, "America/New_York"),
+	} {
+		first := time.Date(2024, time.January, 31, 14, 30, 0, 0, time.UTC).In(place)
+		content := `"Time ` + remark + "\",v\n" + first.Format(time.DateTime) + ",1\n" + first.Add(5*time.Minute).Format(time.DateTime) + ",2\n"
+		expectRefusal(t, content, Options{}, "--timezone")
+		expectRefusal(t, content, Options{Zone: zone(t, "Europe/Berlin")}, "--timezone")
+		expectRows(t, content, Options{Zone: place}, bothRows)
 	}
 	const eastern = "Time (Etc/GMT+5),v\n2024-01-31 09:30,1\n2024-01-31 09:35,2\n"
 	expectRefusal(t, eastern, Options{}, "--timezone")

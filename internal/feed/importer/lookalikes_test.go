@@ -99,3 +99,31 @@ func TestAZoneIsHeededWhereverItIsNamed(t *testing.T) {
 	}
 	expectRows(t, "time,v\n2024-01-31T14:30:00Z,1\n2024-01-31T14:35:00Z,2\n\nTime zone: Europe/Berlin\n", Options{}, bothRows)
 }
+
+func TestAPlaceDoesNotOverruleAHeadingThatMaySayUTC(t *testing.T) {
+	berlin := Options{Zone: zone(t, "Europe/Berlin")}
+	for _, heading := range []string{
+		"Time (UTC, site Berlin CET)", "Time (UTC - 1 hour average)", "Time (UTC - 60 min)", "Time (UTC - 60s)", "Time UTC 1h",
+		"Time (UTC, DST ignored)", "Time (GMT; local is CET)", "Sample time in UTC (site is UTC + 1)", "Time (UTC + 1 hour mean)",
+	} {
+		content := `"` + heading + `",v` + rowsInUTC
+		expectRefusal(t, content, berlin, "--timezone UTC")
+		expectRows(t, content, Options{Zone: time.FixedZone("UTC", 0)}, bothRows)
+	}
+	const summer = "\",v\n2024-07-31 16:30,1\n"
+	expectRefusal(t, `"Time (UTC+1, no DST)`+summer, berlin, "--timezone")
+	for _, heading := range []string{"(UTC+01:00) Amsterdam, Berlin", "(UTC+1 / UTC+2)", "(UTC + 2)", "(local, not UTC)"} {
+		expectRows(t, `"Time `+heading+summer, berlin, "m 2024-07-31T14:30:00Z 1")
+	}
+}
+
+func TestARestartDoesNotExcuseARepeatedTable(t *testing.T) {
+	const table = "00:00:00 tps rtps\n00:10:00 1 9\n05:00:00 2 9\nAverage: 1 9\n\n05:05:00 LINUX RESTART\n\n"
+	expectRefusal(t, banner+table+table, Options{ValueColumn: "tps"}, "begins again")
+}
+
+func TestSarsTitlesWithDotsHaveTheDayFirst(t *testing.T) {
+	const table = "14:25:00 tps rtps\n14:30:00 1 9\n"
+	expectRows(t, titled("01.01.2024")+table+titled("02.01.2024")+table, Options{ValueColumn: "tps", Date: "2024-01-01"},
+		"m 2024-01-01T14:30:00Z 1; m 2024-01-02T14:30:00Z 1")
+}

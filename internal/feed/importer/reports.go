@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/lacuna-archive/lacuna/model"
 )
 
 // reports finds the day of rows that have only a time of day, in a file that may hold several of sysstat's
@@ -59,7 +61,8 @@ func (r *reports) dayOf(c fields, at int64, clockOf func(string) (int64, error),
 			// A header amid a table has the time of the row before it, or of this one.
 			beginsAgain = hasStart && l.headedAt == l.since && r.current.last != since && at < r.current.last
 			// After a restart that follows the last row, the table goes on.
-			if restart, err := clockOf(l.restartedAt); err == nil && l.restartedAt != "" && restart > r.current.last {
+			if restart, err := clockOf(l.restartedAt); err == nil && l.restartedAt != "" && restart > r.current.last &&
+				(since-restart+model.Day)%model.Day <= model.Hour {
 				beginsAgain = false
 			}
 		}
@@ -114,6 +117,7 @@ func titleSpellings(date string, o *Options) []spelling {
 		},
 		func(s spelling) bool { return s.order&excluded != 0 },
 		func(s spelling) bool { return s.order == yearFirst },
+		func(s spelling) bool { return s.order == monthFirst && strings.Contains(date, ".") },
 	} {
 		if fewer := slices.DeleteFunc(slices.Clone(left), isUnlikely); len(fewer) > 0 {
 			left = fewer

@@ -17,6 +17,8 @@ type headedZone struct {
 	// offset is the milliseconds by which the clock is ahead of UTC, if isFixed.
 	offset  int64
 	isFixed bool
+	// mayBeUTC is set if the time's own heading has UTC in it, beside something that leaves the zone open.
+	mayBeUTC bool
 }
 
 var (
@@ -33,10 +35,18 @@ var (
 	noOffset  = regexp.MustCompile(`(?i)(utc|gmt) *[+−±\p{Pd}] *00?([:.]?00?)? ?h?($|[ )\]]|[.,]($|\D))`)
 	// besideUTC is a pace, a date or another time, which only looks like an offset after UTC.
 	besideUTC = regexp.MustCompile(`(?i)(utc|gmt)(?:[ _]*| +\p{Pd} +)` +
-		`(?:[1-3]?\d[ _-]?(?:m|mins?|minutes?|m?s|secs?|seconds?|d|days?)|\d+[-/.]\d+[-/.]\d+|\d\d?:\d\d(?::\d\d)? (?:utc|gmt))($|[^a-z])`)
+		`(?:[1-3]?\d[ _-]?(?:m|mins?|minutes?|m?s|secs?|seconds?|d|days?)|\d+[-/.]\d+[-/.]\d+|\d\d?:\d\d(?::\d\d)? (?:utc|gmt))($|[^a-z/.]|[/.]($|[^a-z]))`)
 	// qualifier makes another zone of UTC or an offset, and denied is what the times are said not to be.
-	qualifier = regexp.MustCompile(`(?i)(^|[^a-z])(plus|minus|ahead|behind|dst|daylight|summer|no[nt][ _-](in )?(utc|gmt))($|[^a-z])`)
+	qualifier = regexp.MustCompile(`(?i)(^|[^a-z])(plus|minus|ahead|behind|dst|daylight|summer|no[nt]?[ _-](in )?(utc|gmt))($|[^a-z])`)
 	denied    = regexp.MustCompile(`\b(?i:not?|without) (in )?((?i:local|dst|daylight|summer)|[A-FH-TV-Z][A-Z]+)( time)?`)
+	// otherThanUTC has the word, but is no claim that the times are in UTC.
+	otherThanUTC = regexp.MustCompile(`(?i)no[nt]?[ _-](in )?(utc|gmt)`)
+	// gmtInWinter names the zone of places such as London.
+	gmtInWinter  = regexp.MustCompile(`(?i)gmt ?/ ?[bi]st|[bi]st ?/ ?gmt|gmt (standard|daylight|summer) time`)
+	offsetInName = regexp.MustCompile(`(?i)(utc|gmt)_(\d\d?)$`)
+	// looseOffset has a sign, hours, minutes or a fraction, and a word that makes a pace of them.
+	looseOffset = regexp.MustCompile(`(?i)(?:utc|gmt)[ _]*(?:(\+|plus)|[−\p{Pd}]|minus)[ _]*(\d\d?)(?:[:.h ]?(00|30|45)|[.,](5|75))?` +
+		`(\d|[ _-]?(?:h[a-z]* (?:av|mean)|(?:m|mins?|minutes?|m?s|secs?|seconds?|d|days?)(?:$|[^a-z/.])))?`)
 	// zoneInWords is a zone in a sentence, and zoneLabel has what follows a word that announces one.
 	zoneInWords = regexp.MustCompile(`(?i)\b(standard|daylight( savings?)?|summer|winter|local|eastern|central|mountain|pacific|european)[ _-]?time|` +
 		`\b(time|date)\w*( (\w+ ){0,3}(are|is|in) | ?[:=(] ?)local($|[,;)]|\.$|\. | to | \()|(orts|lokal|sommer|winter)zeit|\b(heure|hora) local|` +
@@ -71,7 +81,7 @@ func zoneInHeading(heading string) headedZone {
 		}
 		hours, _ := strconv.ParseInt(m[2], 10, 64)
 		minutes, _ := strconv.ParseInt("0"+m[3], 10, 64)
-		z := headedZone{heading, (60*hours + minutes) * 60_000, true}
+		z := headedZone{text: heading, offset: (60*hours + minutes) * 60_000, isFixed: true}
 		if m[1] != "+" {
 			z.offset = -z.offset
 		}
@@ -217,9 +227,40 @@ func (l *layout) noteZoneInWords(rows []line) {
 func (l *layout) noteZone(names []string) {
 	for _, i := range l.times {
 		if z := zoneInHeading(field(names, i)); z.text != "" {
+			z.mayBeUTC = !z.isFixed && headedUTC.MatchString(z.text) && !signedPlace.MatchString(z.text)
 			l.zone = z
 		}
 	}
+}
+
+// speaksFor tells whether each mention of UTC in a heading fits a clock's time in a zone.
+func speaksFor(heading string, clock time.Time, zone *time.Location) bool {
+	local := time.Date(clock.Year(), clock.Month(), clock.Day(), clock.Hour(), clock.Minute(), 0, 0, zone)
+	_, offset := local.Zone()
+	offsets := []int{offset}
+	heading = offsetInName.ReplaceAllString(heading, "$1+$2")
+	if hasSeasons(heading) || len(looseOffset.FindAllString(heading, 2)) == 2 {
+		for _, months := range []int{-4, -8} {
+			_, other := local.AddDate(0, months, 0).Zone()
+			offsets = append(offsets, other)
+		}
+	}
+	if _, winter := time.Date(clock.Year(), time.January, 1, 0, 0, 0, 0, zone).Zone(); winter == 0 {
+		heading = gmtInWinter.ReplaceAllString(heading, ";")
+	}
+	rest := looseOffset.ReplaceAllStringFunc(otherThanUTC.ReplaceAllString(heading, ";"), func(text string) string {
+		m := looseOffset.FindStringSubmatch(text)
+		hours, _ := strconv.Atoi(m[2])
+		named := 3600*hours + 60*map[string]int{"30": 30, "5": 30, "45": 45, "75": 45}[m[3]+m[4]]
+		if m[1] == "" {
+			named = -named
+		}
+		if m[5] == "" && slices.Contains(offsets, named) {
+			return ";"
+		}
+		return text
+	})
+	return !headedUTC.MatchString(rest) || offset == 0 && !anyOffset.MatchString(rest)
 }
 
 // check tells whether a clock's time, parsed as UTC, can be read by the header and by the zone of --timezone.
@@ -236,6 +277,11 @@ func (z headedZone) check(clock time.Time, zone *time.Location) error {
 	case z.isFixed:
 		_, offset := clock.Add(-time.Duration(z.offset) * time.Millisecond).In(zone).Zone()
 		agrees = z.text == "UTC" || int64(offset)*1000 == z.offset
+	case z.mayBeUTC && zone.String() != "UTC":
+		if !speaksFor(z.text, clock, zone) {
+			return fmt.Errorf("the header says %.60q, so the times may not be those of %s: give --timezone UTC "+
+				"if they are in UTC, or else take the zone out of the header and give it with --timezone", z.text, zone)
+		}
 	case !zoneField.MatchString(z.text) || zone.String() == "UTC" || strings.HasPrefix(zone.String(), "Etc/"):
 	case strings.Contains(z.text, "/"):
 		agrees = z.text == zone.String()
