@@ -110,6 +110,7 @@ func TestAPlaceDoesNotOverruleAHeadingThatMaySayUTC(t *testing.T) {
 		expectRefusal(t, content, berlin, "--timezone UTC")
 		expectRows(t, content, Options{Zone: time.FixedZone("UTC", 0)}, bothRows)
 	}
+	expectZoneDoubt(t, "TimeNonUTC,v", "")
 	const summer = "\",v\n2024-07-31 16:30,1\n"
 	expectRefusal(t, `"Time (UTC+1, no DST)`+summer, berlin, "--timezone")
 	for _, heading := range []string{"(UTC+01:00) Amsterdam, Berlin", "(UTC+1 / UTC+2)", "(UTC + 2)", "(local, not UTC)"} {

@@ -29,6 +29,7 @@ var (
 	minutesApart = regexp.MustCompile(`^(30|45|1/2|½)`)
 	spelledZone  = regexp.MustCompile(`(?i)(standard|daylight|summer) time|local|\)\(-?[1-9]\d*\)`)
 	gluedZone    = regexp.MustCompile(`[a-z]([A-Z]{3,4})$`)
+	gluedDenial  = regexp.MustCompile(`No[nt]?(UTC|GMT)$`)
 	headingWord  = regexp.MustCompile(`[A-Za-z]+/[A-Za-z_/]+|[A-Za-z]+`)
 	// anyOffset is an offset in any spelling, and noOffset one of zero.
 	anyOffset = regexp.MustCompile(`(?i)(utc|gmt)[ _]*([+−±\p{Pd}][ _]*\d|([1-9]|1[0-4])($|\D))|(^|[ (\[,/])[+−\p{Pd}]\d|[(\[] *[+−\p{Pd}] *\d`)
@@ -101,6 +102,9 @@ func zoneInHeading(heading string) headedZone {
 		}
 	}
 	if m := gluedZone.FindStringSubmatch(heading); m != nil && zoneField.MatchString(m[1]) {
+		if gluedDenial.MatchString(heading) {
+			return headedZone{text: heading}
+		}
 		return zoneInHeading(m[1])
 	}
 	if zoneInWords.MatchString(heading) || hasOtherZone(heading) {
