@@ -10,4 +10,4 @@
 
 **Test.** `TestALaterStreamHidesNoReset` failed before.
 
-**Cost.** A term that only adds a stream passes for a reset's. If the restore has to split that machine, the retracted time reaches to ten minutes after the older backup.
+**Cost.** A term that only added a stream [passed for a reset's](added-stream-passes-for-reset.md), which is mended.

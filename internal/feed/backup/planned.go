@@ -96,7 +96,12 @@ func (r *restorer) retractDropped(ctx context.Context, metric string, s *client.
 	if err := r.client.Call(ctx, http.MethodGet, "/v1/time", nil, nil, &times); err != nil {
 		return err
 	}
-	future := model.Ceil(times.Now+clockSlack, l.period)
+	future := model.Span{From: model.Ceil(times.Now+clockSlack, l.period), To: model.Forever}
+	if term := r.target.machines[s.Machine].term(l.term); term != nil {
+		if known, ok := lifeOf(term, term.Streams[metric]); ok {
+			future.To = known.end // a term has no holes after its end
+		}
+	}
 	if !slices.ContainsFunc(has.Sources, func(known client.SourceReadings) bool {
 		return termOf(&known) == l.term && contradicts(s, &known, model.Span(span), future)
 	}) {
@@ -112,7 +117,7 @@ const clockSlack = 5000
 
 // contradicts tells whether a backup's state of a source and the archive's cannot both be true, within a span. Each may
 // know what lies in a hole of the other, since a producer may have come back. But none has been in the future.
-func contradicts(backup, archive *client.SourceReadings, span model.Span, future int64) bool {
+func contradicts(backup, archive *client.SourceReadings, span, future model.Span) bool {
 	backupHoles, archiveHoles := holesOf(backup, span), holesOf(archive, span)
 	within := func(holes []model.Span, s model.Span) bool {
 		return s.Empty() || slices.ContainsFunc(holes, func(hole model.Span) bool { return hole.Intersect(s) == s })
@@ -130,7 +135,7 @@ func contradicts(backup, archive *client.SourceReadings, span model.Span, future
 		}
 	}
 	return slices.ContainsFunc(backupHoles, func(hole model.Span) bool {
-		return !within(archiveHoles, model.Span{From: max(hole.From, future), To: hole.To})
+		return !within(archiveHoles, hole.Intersect(future))
 	})
 }
 

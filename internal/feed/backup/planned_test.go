@@ -179,3 +179,17 @@ func TestARepeatedRestoreRetractsWhatAnInterruptedOneHasNot(t *testing.T) {
 		t.Errorf("the newest backup is %+v", state.Lineage.Histories[0].Newest)
 	}
 }
+
+func TestATermThatEndsBetweenTwoRestoresKeepsItsReadings(t *testing.T) {
+	t.Parallel()
+	since := model.Floor(time.Now().UnixMilli(), 1000) - 60_000
+	old, older := begunStory(t, since)
+	old.readAt(since, 10)
+	fresh := newStory(t).restore(older)
+	fresh.declare(client.Machine{Name: "n1", Term: 3, Since: new(since + 30_000), Labels: map[string]string{"rack": "c"}})
+	for _, m := range fresh.restore(backUp(t, old.Client)).machines() {
+		if len(m.Retracted) > 0 {
+			t.Errorf("term %d has %v retracted", m.Term, m.Retracted)
+		}
+	}
+}

@@ -71,7 +71,17 @@ func (t terms) hasReset() bool {
 	for i := 1; i < len(t); i++ {
 		before, m := &t[i-1], &t[i]
 		if before.End != nil && *before.End == *m.Since && before.Site == m.Site && maps.Equal(before.Labels, m.Labels) &&
-			sharedAreAlike(before.Streams, m.Streams) {
+			sharedAreAlike(before.Streams, m.Streams) && !addsStream(before, m) {
+			return true
+		}
+	}
+	return false
+}
+
+// addsStream tells whether a term began with a stream that the one before lacks.
+func addsStream(before, m *client.Machine) bool {
+	for metric, s := range m.Streams {
+		if _, had := before.Streams[metric]; !had && (s.Start == nil || *s.Start == *m.Since) {
 			return true
 		}
 	}

@@ -3,6 +3,7 @@ package backup
 import (
 	"bytes"
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -155,4 +156,21 @@ func TestALaterStreamHidesNoReset(t *testing.T) {
 	old, older, _ := resetStory(t, ahead-model.Hour, ahead)
 	old.declare(client.Machine{Name: "n1", Streams: map[string]client.Stream{"gpu": {Period: client.Second}}})
 	newStory(t).restore(older, backUp(t, old.Client)).expectUnknownAt(ahead)
+}
+
+func TestATermThatAddsAStreamIsNoReset(t *testing.T) {
+	t.Parallel()
+	since := model.Floor(time.Now().UnixMilli(), 1000) - 60_000
+	old, stream := newStory(t), client.Stream{Period: client.Second}
+	old.declare(client.Machine{Name: "n1", Site: "ayr", Start: new(since - model.Hour), Streams: map[string]client.Stream{"jobs": stream}})
+	older := rewrite(t, backUp(t, old.Client), func(h *Header) { h.Began = since - 5000 }, nil)
+	old.declare(client.Machine{Name: "n1", Term: 2, Since: &since, Streams: map[string]client.Stream{"gpu": stream}})
+	newer := rewrite(t, backUp(t, old.Client), func(h *Header) { h.Began = since + 5000 }, nil)
+	fresh, back := newStory(t).restore(older), since+20_000
+	fresh.readAt(back, 10)
+	for _, m := range fresh.restore(newer).machines() {
+		if m.Name == "n1" && slices.ContainsFunc(m.Retracted["jobs"], func(s client.Span) bool { return s.To > back }) {
+			t.Errorf("term %d has %v retracted, past the newer backup", m.Term, m.Retracted)
+		}
+	}
 }
