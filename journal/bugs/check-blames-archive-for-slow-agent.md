@@ -9,4 +9,4 @@
 **Fix.** A question about the agents' metric is about an agent. If that logged no value, its answers are checked only for their form, and the verdict names it as not tested.
 The record keeps its format, so earlier records are judged rightly too. A relay or an import that got no sample has no readings from before the run, so only agents have this fault.
 
-**Test.** `TestOnlyItsOwnUnavailableGroupSparesALevelItsRefusal` failed before in both directions. The saved record of that run fails `lacuna check verify` before, and passes after.
+**Test.** `TestAnAgentThatTookNoSampleIsNotTested` failed before. The script held three times in three.

@@ -6,6 +6,6 @@
 
 **Cause:** Any restart after the last row was taken to mean that the table goes on.
 
-**Fix:** The header must follow the restart within an hour. Otherwise a table that begins again is refused. That also refuses a true continuation past midnight whose first record comes later. A restart in the hour before the repeated header still looks like a continuation.
+**Fix:** The header must follow the restart within an hour. Otherwise a table that begins again is refused. That also refuses a true continuation past midnight whose first record comes later. A restart in the hour before the repeated header still looks like a continuation: a report that goes on past midnight has the same form. That is open, as `sar-repeated-after-late-restart`.
 
 **Test:** `TestARestartDoesNotExcuseARepeatedTable`.
