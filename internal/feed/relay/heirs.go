@@ -122,8 +122,9 @@ func (f *feed) wasAway(p *tenure, r *report) bool {
 	if r.replica != p.latest[0].replica && r.replica != p.latest[1].replica { // a twin that is late has it for the first time
 		return false
 	}
-	cameMeanwhile := func(other tenure) bool {
-		return other.instance == p.instance && p.end < other.began && other.began < min(other.end, r.time-f.interval/2)
+	cameMeanwhile := func(other tenure) bool { // where neither has had series, it may just be scraped less often
+		return (!p.shown.Empty() || !other.shown.Empty()) &&
+			other.instance == p.instance && p.end < other.began && other.began < min(other.end, r.time-f.interval/2)
 	}
 	return cadence.Silent(r.time-p.end, f.interval) && (p.hasMarker(f.interval) || slices.ContainsFunc(f.tenures, cameMeanwhile))
 }

@@ -3,6 +3,8 @@ package relay
 import (
 	"fmt"
 	"maps"
+	"math"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
@@ -12,7 +14,9 @@ import (
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/base/waittest"
+	"github.com/lacuna-archive/lacuna/internal/feed/cadence"
 	"github.com/lacuna-archive/lacuna/internal/feed/feedtest"
+	"github.com/lacuna-archive/lacuna/internal/feed/spool"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -264,6 +268,57 @@ func storiesOfHeirs() map[string]func(*site) {
 			s.wait(interval * time.Millisecond)
 		}
 		s.expect("6??66666666666?")
+	}
+	stories["a dead job that is scraped less often is no heir"] = func(s *site) {
+		s.restart(sumRule)
+		r := reload{targets: map[string]string{"a": "5555555555555555", "b": "33333           ", "n": "     -----------"}}
+		for slot := range int64(16) {
+			if slot%4 == 0 {
+				s.send(s.up(slot, "0", label("job", "d")))
+			}
+			if s.send(r.requests(s, slot, 1)...); slot == 0 {
+				s.awaitAnswer()
+			}
+			s.wait(interval * time.Millisecond)
+		}
+		s.expect("8888855555555555?")
+	}
+	stories["a renaming that breaks a job is undone and made again, without markers"] = func(s *site) {
+		s.restart(sumRule)
+		r := reload{targets: map[string]string{"a": "55555555", "b": "3 3     ", "c": " x xxxxx"}}
+		for slot := range int64(8 * quickPhase) {
+			s.send(slices.DeleteFunc(r.requests(s, slot, quickPhase), func(ts prompb.TimeSeries) bool { return math.IsNaN(ts.Samples[0].Value) })...)
+			if slot == 0 {
+				s.awaitAnswer()
+			}
+			s.wait(interval * time.Millisecond)
+		}
+		s.send(s.series(24, "55", label("job", "a")), s.up(24, "11", label("job", "a")), s.series(24, "33", label("job", "c")), s.up(24, "11", label("job", "c")))
+		s.wait(settling)
+		if got := s.standing(s.held(26), 26); strings.Contains(got, "5") || !strings.HasSuffix(got, "8") {
+			s.t.Errorf("got %s, want no sum but 8", got)
+		}
+	}
+	for _, other := range []string{"5s", "2m"} {
+		stories["the up of a job that is scraped every "+other+" leaves a sum its interval"] = func(s *site) {
+			s.restart(sumRule)
+			for slot := range int64(8) {
+				if s.send(s.series(slot, "5", label("job", "a")), s.up(slot, "1", label("job", "a"))); slot == 0 {
+					s.awaitAnswer()
+				}
+				r := post(later(3000, s.up(slot, "1", label("job", "n"))))
+				r.URL.RawQuery = "interval=" + other
+				expectReply(s.t, s.handler, r, http.StatusNoContent, "")
+				s.Each(func(_ string, source *spool.Source) {
+					if want := client.Duration(cadence.Hold(interval)); source.Interval != want {
+						s.t.Errorf("the hold is %v, want %v", source.Interval, want)
+					}
+				})
+				s.wait(interval * time.Millisecond)
+			}
+			s.expect("55555555?")
+			s.expectComplete(0, 7)
+		}
 	}
 	return stories
 }

@@ -250,13 +250,20 @@ func (r *Relay) receive(w http.ResponseWriter, req *http.Request) (status int, e
 func (r *request) store() error {
 	var cleared []key
 	err := r.Spool.Offer(func(tx *spool.Tx) {
+		asked := r.interval
 		for _, d := range r.deliveries {
+			// The up of another job may come with another interval. Only its own samples change that of a source.
+			r.interval = asked
+			if hold := tx.Interval(d.machine, d.rule.As); hold != 0 && len(d.samples) == 0 {
+				r.interval = cadence.IntervalOf(int64(hold))
+			}
 			if at := r.spoolDelivery(tx, d); at != 0 {
 				r.alarms.Store(d.key, alarm{at, r.interval})
 			} else if _, had := r.alarms.LoadAndDelete(d.key); had {
 				cleared = append(cleared, d.key)
 			}
 		}
+		r.interval = asked
 		r.applyOtherSightings()
 	})
 	if err != nil && len(r.deliveries) > 0 {

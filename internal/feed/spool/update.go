@@ -103,6 +103,14 @@ func (tx *Tx) Source(machine, metric string, period client.Duration) (*Source, e
 	return tx.SourceBeyondLimit(machine, metric, period), nil
 }
 
+// Interval returns that of a source, or zero if the spool has none.
+func (tx *Tx) Interval(machine, metric string) client.Duration {
+	if source := tx.spool.byName[name{machine, metric}]; source != nil {
+		return source.Interval
+	}
+	return 0
+}
+
 // SourceBeyondLimit is Source for the few that must have room, to show that others have none.
 func (tx *Tx) SourceBeyondLimit(machine, metric string, period client.Duration) *Source {
 	s := tx.spool
