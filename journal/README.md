@@ -3,7 +3,7 @@
 One file for each key decision: the problem, the options with their numbers, and why one won. Figures here
 are those of their time; [docs/performance.md](../docs/performance.md) has the current ones.
 
-[bugs/](bugs) has a file for each bug of the second version. [Mending them](mending-the-second-version.md), [the rest](mending-the-rest.md) and [what was left](mending-what-was-left.md) have the account as a whole, and what the fixes cost.
+[bugs/](bugs) has a file for each bug of the second version. [Mending them](mending-the-second-version.md), [the rest](mending-the-rest.md), [what was left](mending-what-was-left.md) and [the last](mending-the-last.md) have the account as a whole, and [what the fixes cost](cost-of-the-fixes.md).
 
 | area | decisions |
 |---|---|

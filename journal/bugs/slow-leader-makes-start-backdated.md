@@ -9,4 +9,5 @@
 **Fix.** The node that was asked has seen that the start was in time. If the leader then takes over a second and refuses it as backdated, for whatever reason, that node gives 503 and names the cause.
 A shorter delay keeps its 409, since producers act on that at once.
 
-**Tests.** `TestASlowLeaderMakesNoStartBackdated` fails without the fix. The two tests of leases now tell every node of the lease, and not only the leader; their limits are unchanged. No tester has tried this fix.
+**Tests.** `TestASlowLeaderMakesNoStartBackdated` fails without the fix. The two tests of leases now tell every node of the lease, and not only the leader; their limits are unchanged. No tester has tried this fix. A reader saw no loop or loss in the callers.
+If every attempt outlasts a producer's patience, it sees only 503, and its new term waits for a quicker leader.

@@ -233,15 +233,21 @@ func hearOfCrash(n *testNode, ahead time.Duration) {
 	n.clock.Step(steady.Evidence{Uptime: n.uptime(), Wall: n.wall(), Alive: n.peers.Healthy})
 }
 
+func lasts(reign *leader) bool { return reign != nil && reign.lasting.Err() == nil }
+
 func TestAWaitForALeaseMakesNoStartBackdated(t *testing.T) {
 	t.Parallel()
 	c, _ := withClocks(t)
 	c.declare("n1", "old")
 	n := c.node(c.leader())
 	d := startingIn(n, "new", 3*time.Second)
+	reign := n.leader.Load()
 	c.hearOfCrash(longestBriefRepeat)
-	if _, err := n.Declare(t.Context(), d); !wire.HasCode(err, wire.CodeUnavailable) {
+	_, err := n.Declare(t.Context(), d)
+	if !wire.HasCode(err, wire.CodeUnavailable) && (lasts(reign) || !wire.HasCode(err, wire.CodeUnknownOutcome)) {
 		t.Errorf("got %v", err)
+	} else if lasts(reign) && err.Error() != errBriefRepeat.Error() {
+		t.Errorf("the leader that waited does not say why: %v", err)
 	}
 }
 
@@ -262,7 +268,9 @@ func TestASlowLeaderMakesNoStartBackdated(t *testing.T) {
 	}()
 	c.await("the start has passed", func() bool { return n.now() > *d.Machines[0].Start+200 })
 	planning.Unlock()
-	if err := <-done; !wire.HasCode(err, wire.CodeUnavailable) && n.Current().Machine("new") == nil { // another may have come to lead
+	err := <-done
+	refused := wire.HasCode(err, wire.CodeUnavailable) && n.Current().Machine("new") == nil
+	if wire.HasCode(err, wire.CodeBackdated) || lasts(reign) && !refused { // a later leader may have been in time
 		t.Errorf("got %v", err)
 	}
 }
