@@ -18,13 +18,16 @@ const (
 	// CheckedFeatures adds what lets nodes check a write or a change against the state that it was meant for.
 	CheckedFeatures Features = 2
 
+	// ToldFeatures adds what lets nodes be told what they could not know, such as the list of corrections.
+	ToldFeatures Features = 3
+
 	// OldestFeatures is the earliest set that this program can keep to.
 	OldestFeatures = FirstFeatures
 )
 
 // NewestFeatures is the latest set that this program has. Only the test of upgrades changes it, to
 // stand in for the next release.
-var NewestFeatures = CheckedFeatures
+var NewestFeatures = ToldFeatures
 
 // Require refuses a request for something, named by what, that is not switched on yet.
 func (c *Cluster) Require(needed Features, what string) error {
