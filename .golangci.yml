@@ -28,6 +28,8 @@ linters:
             - pkg: github.com/lacuna-archive/lacuna/internal/query
             - pkg: github.com/lacuna-archive/lacuna/internal/replica
             - pkg: github.com/lacuna-archive/lacuna/internal/inventory
+            - pkg: github.com/lacuna-archive/lacuna/internal/catalog
+            - pkg: github.com/lacuna-archive/lacuna/internal/placement
             - pkg: github.com/lacuna-archive/lacuna/internal/store
             - pkg: github.com/lacuna-archive/lacuna/internal/peer
             - pkg: github.com/lacuna-archive/lacuna/wire
@@ -44,6 +46,8 @@ linters:
             - pkg: github.com/lacuna-archive/lacuna/internal/query
             - pkg: github.com/lacuna-archive/lacuna/internal/replica
             - pkg: github.com/lacuna-archive/lacuna/internal/inventory
+            - pkg: github.com/lacuna-archive/lacuna/internal/catalog
+            - pkg: github.com/lacuna-archive/lacuna/internal/placement
             - pkg: github.com/lacuna-archive/lacuna/internal/store
             - pkg: github.com/lacuna-archive/lacuna/internal/peer
             - pkg: github.com/lacuna-archive/lacuna/client
@@ -51,36 +55,38 @@ linters:
             - pkg: github.com/lacuna-archive/lacuna/internal/lab
             - pkg: github.com/lacuna-archive/lacuna/internal/feed
         server:
-          files: ["**/internal/node/**", "**/internal/api/**", "**/internal/ingest/**", "**/internal/query/**", "**/internal/replica/**", "**/internal/inventory/**", "**/internal/store/**", "**/internal/peer/**", "**/internal/memory/**", "!$test"]
+          files: ["**/internal/node/**", "**/internal/api/**", "**/internal/ingest/**", "**/internal/query/**", "**/internal/replica/**", "**/internal/inventory/**", "**/internal/catalog/**", "**/internal/placement/**", "**/internal/store/**", "**/internal/peer/**", "**/internal/memory/**", "!$test"]
           deny:
             - pkg: github.com/lacuna-archive/lacuna/client
             - pkg: github.com/lacuna-archive/lacuna/internal/cli
             - pkg: github.com/lacuna-archive/lacuna/internal/lab
             - pkg: github.com/lacuna-archive/lacuna/internal/feed
         below-node:
-          files: ["**/internal/api/**", "**/internal/ingest/**", "**/internal/query/**", "**/internal/replica/**", "**/internal/inventory/**", "**/internal/store/**", "**/internal/peer/**", "**/internal/memory/**", "!$test"]
+          files: ["**/internal/api/**", "**/internal/ingest/**", "**/internal/query/**", "**/internal/replica/**", "**/internal/inventory/**", "**/internal/catalog/**", "**/internal/placement/**", "**/internal/store/**", "**/internal/peer/**", "**/internal/memory/**", "!$test"]
           deny:
             - pkg: github.com/lacuna-archive/lacuna/internal/node
         below-api:
-          files: ["**/internal/ingest/**", "**/internal/query/**", "**/internal/replica/**", "**/internal/inventory/**", "**/internal/store/**", "**/internal/peer/**", "**/internal/memory/**", "!$test"]
+          files: ["**/internal/ingest/**", "**/internal/query/**", "**/internal/replica/**", "**/internal/inventory/**", "**/internal/catalog/**", "**/internal/placement/**", "**/internal/store/**", "**/internal/peer/**", "**/internal/memory/**", "!$test"]
           deny:
             - pkg: github.com/lacuna-archive/lacuna/internal/api
         below-ingest:
-          files: ["**/internal/query/**", "**/internal/replica/**", "**/internal/inventory/**", "**/internal/store/**", "**/internal/peer/**", "**/internal/memory/**", "!$test"]
+          files: ["**/internal/query/**", "**/internal/replica/**", "**/internal/inventory/**", "**/internal/catalog/**", "**/internal/placement/**", "**/internal/store/**", "**/internal/peer/**", "**/internal/memory/**", "!$test"]
           deny:
             - pkg: github.com/lacuna-archive/lacuna/internal/ingest
         below-query:
-          files: ["**/internal/ingest/**", "**/internal/replica/**", "**/internal/inventory/**", "**/internal/store/**", "**/internal/peer/**", "**/internal/memory/**", "!$test"]
+          files: ["**/internal/ingest/**", "**/internal/replica/**", "**/internal/inventory/**", "**/internal/catalog/**", "**/internal/placement/**", "**/internal/store/**", "**/internal/peer/**", "**/internal/memory/**", "!$test"]
           deny:
             - pkg: github.com/lacuna-archive/lacuna/internal/query
         below-replica:
-          files: ["**/internal/inventory/**", "**/internal/store/**", "**/internal/peer/**", "**/internal/memory/**", "!$test"]
+          files: ["**/internal/inventory/**", "**/internal/catalog/**", "**/internal/placement/**", "**/internal/store/**", "**/internal/peer/**", "**/internal/memory/**", "!$test"]
           deny:
             - pkg: github.com/lacuna-archive/lacuna/internal/replica
         below-inventory:
           files: ["**/internal/replica/**", "**/internal/store/**", "**/internal/peer/**", "**/internal/memory/**", "!$test"]
           deny:
             - pkg: github.com/lacuna-archive/lacuna/internal/inventory
+            - pkg: github.com/lacuna-archive/lacuna/internal/catalog
+            - pkg: github.com/lacuna-archive/lacuna/internal/placement
         clients:
           files: ["**/internal/feed/**", "**/client/*.go", "!**/feedtest/**", "!$test"]
           deny:
@@ -90,6 +96,8 @@ linters:
             - pkg: github.com/lacuna-archive/lacuna/internal/query
             - pkg: github.com/lacuna-archive/lacuna/internal/replica
             - pkg: github.com/lacuna-archive/lacuna/internal/inventory
+            - pkg: github.com/lacuna-archive/lacuna/internal/catalog
+            - pkg: github.com/lacuna-archive/lacuna/internal/placement
             - pkg: github.com/lacuna-archive/lacuna/internal/store
             - pkg: github.com/lacuna-archive/lacuna/internal/peer
             - pkg: github.com/lacuna-archive/lacuna/internal/cli

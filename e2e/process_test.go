@@ -25,16 +25,16 @@ import (
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/base/waittest"
 	"github.com/lacuna-archive/lacuna/internal/cli"
-	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/lab/localcluster"
 	"github.com/lacuna-archive/lacuna/internal/lab/ports"
+	"github.com/lacuna-archive/lacuna/internal/placement"
 )
 
 // TestMain lets the test binary stand in for the lacuna program.
 func TestMain(m *testing.M) {
 	if len(os.Args) > 1 && !strings.HasPrefix(os.Args[1], "-") {
 		if filepath.Base(os.Args[0]) == nextRelease {
-			inventory.NewestFeatures++
+			placement.NewestFeatures++
 		}
 		ctx, _ := signal.NotifyContext(context.Background(), syscall.SIGTERM)
 		os.Exit(cli.Main(ctx, os.Args[1:], &cli.Console{In: os.Stdin, Out: os.Stdout, Err: os.Stderr}))

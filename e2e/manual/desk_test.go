@@ -13,7 +13,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/base/waittest"
 	"github.com/lacuna-archive/lacuna/internal/cli"
-	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/placement"
 )
 
 // nextRelease is the name under which the test binary claims one more set of features.
@@ -23,7 +23,7 @@ const nextRelease = "lacuna-next"
 func TestMain(m *testing.M) {
 	if len(os.Args) > 1 && !strings.HasPrefix(os.Args[1], "-") {
 		if filepath.Base(os.Args[0]) == nextRelease {
-			inventory.NewestFeatures++
+			placement.NewestFeatures++
 		}
 		ctx, _ := signal.NotifyContext(context.Background(), syscall.SIGTERM)
 		os.Exit(cli.Main(ctx, os.Args[1:], &cli.Console{In: os.Stdin, Out: os.Stdout, Err: os.Stderr}))

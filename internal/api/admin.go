@@ -5,6 +5,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/api/auth"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
@@ -104,7 +105,7 @@ func (s *server) setNodeState(w http.ResponseWriter, r *http.Request) error {
 	if err := readSmallJSON(w, r, &change); err != nil {
 		return err
 	}
-	if err := s.Keeper.SetState(r.Context(), change.Name, inventory.NodeState(change.State)); err != nil {
+	if err := s.Keeper.SetState(r.Context(), change.Name, placement.NodeState(change.State)); err != nil {
 		return err
 	}
 	s.Logger.Info("changed a node's state", "member", change.Name, "state", change.State, "by", callerOf(r).Name())

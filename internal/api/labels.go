@@ -4,7 +4,7 @@ import (
 	"net/http"
 	"strings"
 
-	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
@@ -24,7 +24,7 @@ func (s *server) listLabels(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	if err := held.Grow(r.Context(), inventory.ParseMemory(len(v.Get("by")))); err != nil {
+	if err := held.Grow(r.Context(), catalog.ParseMemory(len(v.Get("by")))); err != nil {
 		return err
 	}
 	used := strings.Fields(strings.ReplaceAll(v.Get("by"), ",", " "))
@@ -42,12 +42,12 @@ func (s *server) listLabels(w http.ResponseWriter, r *http.Request) error {
 func (s *server) knownLabels(r *http.Request, used []string) ([]string, error) {
 	// A question's labels may pass on any inventory, so that the check costs no barrier.
 	known := s.Keeper.Current().LabelNames(callerOf(r).CanRead)
-	if len(used) == 0 || inventory.CheckLabels(used, known) != nil {
+	if len(used) == 0 || catalog.CheckLabels(used, known) != nil {
 		snapshot, err := s.Keeper.Refresh(r.Context())
 		if err != nil {
 			return nil, err
 		}
 		known = snapshot.LabelNames(callerOf(r).CanRead)
 	}
-	return known, inventory.CheckLabels(used, known)
+	return known, catalog.CheckLabels(used, known)
 }

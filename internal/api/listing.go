@@ -10,6 +10,7 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"github.com/lacuna-archive/lacuna/internal/api/auth"
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/memory"
 	"github.com/lacuna-archive/lacuna/internal/query"
@@ -25,7 +26,7 @@ const (
 	entryCost    = 1500 * time.Nanosecond
 )
 
-func entries(m *inventory.Machine) int { return 1 + len(m.Streams) + len(m.Labels) }
+func entries(m *catalog.Machine) int { return 1 + len(m.Streams) + len(m.Labels) }
 
 func (s *server) listMachines(w http.ResponseWriter, r *http.Request) error {
 	snapshot, machines, err := s.selectMachines(w, r)
@@ -84,7 +85,7 @@ func (s *server) listMachines(w http.ResponseWriter, r *http.Request) error {
 }
 
 // describe leaves out the values that a term took, if the caller sees it only as the machine's producer.
-func describe(snapshot *inventory.Snapshot, m *inventory.Machine, caller auth.Principal) wire.Machine {
+func describe(snapshot *inventory.Snapshot, m *catalog.Machine, caller auth.Principal) wire.Machine {
 	out := snapshot.Describe(m)
 	if !caller.CanRead(m.Site) {
 		for metric, stream := range out.Streams {
@@ -98,7 +99,7 @@ func describe(snapshot *inventory.Snapshot, m *inventory.Machine, caller auth.Pr
 // selectMachines returns the machines that a listing asks for and its caller may see, by name.
 func (s *server) selectMachines(
 	w http.ResponseWriter, r *http.Request,
-) (*inventory.Snapshot, []*inventory.Machine, error) {
+) (*inventory.Snapshot, []*catalog.Machine, error) {
 	v, err := formParameters(w, r)
 	if err != nil {
 		return nil, nil, err
@@ -122,13 +123,13 @@ func (s *server) selectMachines(
 	if matchers, err = s.Queries.Narrow(ctx, asker, snapshot, matchers, nil); err != nil {
 		return nil, nil, err
 	}
-	var machines []*inventory.Machine
+	var machines []*catalog.Machine
 	err = s.Queries.Run(ctx, sched.Single(asker, time.Duration(tested)*sortCost, func() error {
 		machines = snapshot.SelectMachines(matchers)
 		return nil
 	}))
 	// A producer also needs the terms that its machines had at other sites.
-	hidden := func(m *inventory.Machine) bool {
+	hidden := func(m *catalog.Machine) bool {
 		return !caller.CanRead(m.Site) && !caller.CanWrite(snapshot.Machine(m.Name).Site)
 	}
 	if err != nil {

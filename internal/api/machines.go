@@ -11,7 +11,7 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
-	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/memory"
 	"github.com/lacuna-archive/lacuna/internal/query/sched"
 	"github.com/lacuna-archive/lacuna/wire"
@@ -53,7 +53,7 @@ func readJSONText(ctx context.Context, body io.Reader) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return text, memory.Grow(ctx, inventory.DeclarationMemory(text))
+	return text, memory.Grow(ctx, catalog.DeclarationMemory(text))
 }
 
 // maxDeclared is the most machines in a declaration. No body has room for as many new ones, but it

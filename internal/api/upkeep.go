@@ -3,7 +3,7 @@ package api
 import (
 	"net/http"
 
-	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -13,7 +13,7 @@ func (s *server) setRetention(w http.ResponseWriter, r *http.Request) error {
 	if err := readSmallJSON(w, r, &change); err != nil {
 		return err
 	}
-	retention, err := inventory.ParseRetention(change.Retention)
+	retention, err := placement.ParseRetention(change.Retention)
 	if err != nil {
 		return wire.Invalidf("%v", err)
 	}

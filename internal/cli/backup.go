@@ -20,7 +20,7 @@ import (
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/base/vfs"
 	"github.com/lacuna-archive/lacuna/internal/feed/backup"
-	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
@@ -244,7 +244,7 @@ func (c *restoreCmd) Run(ctx context.Context, console *Console) error {
 
 // keepsLessThanAsked tells whether a cluster's oldest day is later than its retention would have it.
 func keepsLessThanAsked(cluster *client.Cluster, now time.Time) bool {
-	retention, err := inventory.ParseRetention(cluster.Retention)
+	retention, err := placement.ParseRetention(cluster.Retention)
 	return err == nil && cluster.Horizon > 0 && cluster.Horizon > now.UnixMilli()-retention
 }
 

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
-	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
@@ -78,7 +78,7 @@ func (c *nowCmd) Run(ctx context.Context, console *Console) error {
 		return usageError(err)
 	}
 	// The match has become part of an expression, so it must be nothing but matchers.
-	if _, err := inventory.ParseMatchers(c.Match); err != nil {
+	if _, err := catalog.ParseMatchers(c.Match); err != nil {
 		return usageError(err)
 	}
 	return c.evaluate(ctx, console, x)

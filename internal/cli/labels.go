@@ -8,13 +8,13 @@ import (
 	"strings"
 
 	"github.com/lacuna-archive/lacuna/client"
-	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 )
 
 // checkLabels refuses a label in match or by that no machine has.
 func checkLabels(ctx context.Context, archive *client.Client, match string, by ...string) error {
 	// Only the names are sent, since a list of machines can be too long for an address.
-	matchers, err := inventory.ParseMatchers(match)
+	matchers, err := catalog.ParseMatchers(match)
 	if err != nil {
 		return usageError(err)
 	}

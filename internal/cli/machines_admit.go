@@ -12,8 +12,8 @@ import (
 	"strings"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/feed/spool"
-	"github.com/lacuna-archive/lacuna/internal/inventory"
 )
 
 type machinesAdmitCmd struct {
@@ -32,7 +32,7 @@ func (c *machinesAdmitCmd) Run(ctx context.Context, console *Console) error {
 	if err != nil {
 		return err
 	}
-	matchers, err := inventory.ParseMatchers(c.Match)
+	matchers, err := catalog.ParseMatchers(c.Match)
 	if err != nil {
 		return usageError(err)
 	}
@@ -90,10 +90,10 @@ func firstWaiting(machines []client.Machine) map[string]int64 {
 }
 
 // choosesDouble reports whether matchers ask for doubles, or for a machine by its very name.
-func choosesDouble(matchers inventory.Matchers, name string) bool {
-	return slices.ContainsFunc(matchers, func(m *inventory.Matcher) bool {
+func choosesDouble(matchers catalog.Matchers, name string) bool {
+	return slices.ContainsFunc(matchers, func(m *catalog.Matcher) bool {
 		names := strings.Split(m.Value, "|")
-		return m.Name == spool.MaybeDoubleLabel || m.Name == inventory.MachineLabel &&
+		return m.Name == spool.MaybeDoubleLabel || m.Name == catalog.MachineLabel &&
 			(m.Value == name || slices.Contains(names, name) || slices.Contains(names, regexp.QuoteMeta(name)))
 	})
 }

@@ -9,7 +9,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/base/sleep"
-	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/placement"
 )
 
 type nodeCmd struct {
@@ -51,19 +51,19 @@ type nodeActivateCmd struct {
 
 func (c *nodeActivateCmd) Run(ctx context.Context, console *Console) error {
 	active := nodeChange{Name: c.Name, NoWait: true, Connection: c.Connection}
-	return active.run(ctx, console, inventory.Active)
+	return active.run(ctx, console, placement.Active)
 }
 
 type nodeDrainCmd struct{ nodeChange }
 
 func (c *nodeDrainCmd) Run(ctx context.Context, console *Console) error {
-	return c.run(ctx, console, inventory.Draining)
+	return c.run(ctx, console, placement.Draining)
 }
 
 type nodeRemoveCmd struct{ nodeChange }
 
 func (c *nodeRemoveCmd) Run(ctx context.Context, console *Console) error {
-	return c.run(ctx, console, inventory.Leaving)
+	return c.run(ctx, console, placement.Leaving)
 }
 
 // nodeChange sets a node's state, and follows what comes of it.
@@ -73,7 +73,7 @@ type nodeChange struct {
 	Connection
 }
 
-func (c *nodeChange) run(ctx context.Context, console *Console, state inventory.NodeState) error {
+func (c *nodeChange) run(ctx context.Context, console *Console, state placement.NodeState) error {
 	archive, err := c.asker()
 	if err != nil {
 		return err
@@ -97,7 +97,7 @@ func (c *nodeChange) run(ctx context.Context, console *Console, state inventory.
 		switch m := members[i]; {
 		case m.State != string(state):
 			return fmt.Errorf("somebody has made %s %s meanwhile", name, m.State)
-		case state == inventory.Draining && m.Replicas+m.Moving == 0 && !m.Voter:
+		case state == placement.Draining && m.Replicas+m.Moving == 0 && !m.Voter:
 			fmt.Fprintf(console.Err, "%s is drained, and may be stopped.\n", name)
 			return nil
 		case time.Since(said) > 2*time.Second:

@@ -13,9 +13,9 @@ import (
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/api/auth"
-	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/inventory/keeper"
 	"github.com/lacuna-archive/lacuna/internal/node"
+	"github.com/lacuna-archive/lacuna/internal/placement"
 )
 
 type serveCmd struct {
@@ -40,7 +40,7 @@ type serveCmd struct {
 type retention time.Duration
 
 func (r *retention) UnmarshalText(text []byte) error {
-	ms, err := inventory.ParseRetention(string(text))
+	ms, err := placement.ParseRetention(string(text))
 	if *r = 0; ms <= math.MaxInt64/int64(time.Millisecond) { // a time.Duration ends at 292 years
 		*r = retention(time.Duration(ms) * time.Millisecond)
 	}

@@ -12,8 +12,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/feed/spool"
-	"github.com/lacuna-archive/lacuna/internal/inventory"
 )
 
 // Spooling holds the flags that the agent and the relay share.
@@ -34,7 +34,7 @@ func checkNames(site, machine string, labels map[string]string, limits map[strin
 	for metric, l := range limits {
 		streams[metric] = client.Stream{Period: client.Second, Min: l.Min, Max: l.Max}
 	}
-	return inventory.Validate(&client.Declaration{Machines: []client.Machine{{Name: machine, Site: site, Labels: labels, Streams: streams}}})
+	return catalog.Validate(&client.Declaration{Machines: []client.Machine{{Name: machine, Site: site, Labels: labels, Streams: streams}}})
 }
 
 // spoolWhile opens the spool, and forwards what produce puts into it until either of them ends.

@@ -1,7 +1,7 @@
 package ingest
 
 import (
-	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -18,7 +18,7 @@ func (r *resolver) isForThisArchive(i int) bool {
 	return true
 }
 
-func (r *resolver) knowsLatestTerm(i int, latest *inventory.Machine) bool {
+func (r *resolver) knowsLatestTerm(i int, latest *catalog.Machine) bool {
 	if term := r.belief.Term; term != 0 && term != latest.Term() {
 		return r.doubt(i, wire.CodeOutdated,
 			"the latest term of machine %q is %d, not %d: list the machine, and send the fact again", latest.Name, latest.Term(), term)
@@ -27,7 +27,7 @@ func (r *resolver) knowsLatestTerm(i int, latest *inventory.Machine) bool {
 }
 
 // file gives a valid fact to its source, so that it claims no pause that its producer did not mean.
-func (r *resolver) file(i int, source inventory.Source, f *model.Fact) {
+func (r *resolver) file(i int, source catalog.Source, f *model.Fact) {
 	if site := source.Machine.Site; site != r.site && !r.mayWrite(site) {
 		if r.foreign == nil {
 			r.foreign = map[model.SourceID]bool{}

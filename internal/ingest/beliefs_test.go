@@ -6,12 +6,13 @@ import (
 	"testing"
 
 	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
 func TestAFactClaimsNoPauseThatItsProducerDidNotMean(t *testing.T) {
 	first := founded(t)
-	first.Features = inventory.CheckedFeatures
+	first.Features = placement.CheckedFeatures
 	shorter := wire.Machine{
 		Name: "a", Term: 2, Since: minute(5), Streams: map[string]wire.Stream{"load": {Period: 30 * wire.Second, Hold: 30 * wire.Second}},
 	}

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/base/gauge"
-	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/internal/replica"
 )
 
@@ -39,7 +39,7 @@ func (c candidate) before(o candidate) bool {
 
 // choose returns the best replica of a shard that is not among tried, or "": this node if it serves
 // the shard, else the nearest that is sound, else one that is slow, else any.
-func (d *dispatcher) choose(shard *inventory.Shard, tried []string) (node string) {
+func (d *dispatcher) choose(shard *placement.Shard, tried []string) (node string) {
 	var best candidate
 	for _, seat := range shard.Seats {
 		if slices.Contains(tried, seat.Node) {
@@ -79,7 +79,7 @@ func shuffle(name string, seed uint32) uint32 {
 }
 
 // startTrials gives a task's facts to any shunned replica that is due for a trial, beside its origin.
-func (d *dispatcher) startTrials(shard *inventory.Shard, t *task, origin string) (trials []*gauge.Trial) {
+func (d *dispatcher) startTrials(shard *placement.Shard, t *task, origin string) (trials []*gauge.Trial) {
 	for _, seat := range shard.Seats {
 		if d.op != opSave || seat.Node == origin || d.fitness(seat.Node, shard.ID) != shunned {
 			continue

@@ -12,6 +12,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/peer"
+	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/internal/replica"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
@@ -61,7 +62,7 @@ func services(t *testing.T, replicas ...*fakeReplica) (*Service, *inventory.Snap
 	t.Helper()
 	addresses := map[string]string{}
 	var services []*Service
-	var seats [3]inventory.Seat
+	var seats [3]placement.Seat
 	for i, r := range replicas {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		if err != nil {
@@ -78,7 +79,7 @@ func services(t *testing.T, replicas ...*fakeReplica) (*Service, *inventory.Snap
 	}
 	s := services[0]
 	s.transport.SetPeers(addresses)
-	snapshot := &inventory.Snapshot{Cluster: &inventory.Cluster{Shards: []inventory.Shard{{ID: 0, Seats: seats}, {ID: 1, Seats: seats}}}}
+	snapshot := &inventory.Snapshot{Cluster: &placement.Cluster{Shards: []placement.Shard{{ID: 0, Seats: seats}, {ID: 1, Seats: seats}}}}
 	return s, snapshot
 }
 

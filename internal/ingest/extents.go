@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/base/sleep"
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/peer"
 	"github.com/lacuna-archive/lacuna/internal/replica"
@@ -43,8 +44,8 @@ type extentsRequest struct {
 // Extents returns how far the facts of some sources of one machine reach, as seen from a time. It sees every
 // fact that was acknowledged on an inventory before the snapshot.
 func (s *Service) Extents(
-	ctx context.Context, snapshot *inventory.Snapshot, sources []inventory.Source, now int64,
-) (extents map[model.SourceID]inventory.Extent, err error) {
+	ctx context.Context, snapshot *inventory.Snapshot, sources []catalog.Source, now int64,
+) (extents map[model.SourceID]catalog.Extent, err error) {
 	if len(sources) == 0 {
 		return nil, nil
 	}
@@ -124,7 +125,7 @@ func (s *Service) tellExtents(ctx context.Context, _ string, payload []byte) ([]
 	if view.Err == nil && view.Revision < request.Revision {
 		return nil, errors.New("node " + view.Peer + " is behind")
 	}
-	extents := map[model.SourceID]inventory.Extent{}
+	extents := map[model.SourceID]catalog.Extent{}
 	for _, id := range request.Sources {
 		var err error
 		if extents[id], err = request.extentOf(&view, id); err != nil {
@@ -134,15 +135,15 @@ func (s *Service) tellExtents(ctx context.Context, _ string, payload []byte) ([]
 	return json.Marshal(extents)
 }
 
-func (r *extentsRequest) extentOf(view *replica.View, id model.SourceID) (extent inventory.Extent, _ error) {
+func (r *extentsRequest) extentOf(view *replica.View, id model.SourceID) (extent catalog.Extent, _ error) {
 	past := model.Span{From: max(r.Horizon, 0), To: r.Now + 1}
-	present := r.Now + inventory.SoonAfter
+	present := r.Now + catalog.SoonAfter
 	reader, err := view.Read([]model.SourceID{id}, model.Span{From: past.From, To: present})
 	if err != nil {
 		return extent, err
 	}
 	defer reader.Close()
-	if err := reader.EndAt(0, cmp.Or(r.Ends[id], inventory.NoEnd)); err != nil {
+	if err := reader.EndAt(0, cmp.Or(r.Ends[id], catalog.NoEnd)); err != nil {
 		return extent, err
 	}
 	timeline := reader.Timeline(0)

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
@@ -85,7 +86,7 @@ func stillCovers(before, after *inventory.Snapshot, f *model.Fact) bool {
 	switch {
 	case is == nil, is.Name == after.Resetting():
 		return false
-	case is == was && is.End == inventory.NoEnd:
+	case is == was && is.End == catalog.NoEnd:
 		return true
 	}
 	source, _ := is.Source(f.Source.Metric())

@@ -10,7 +10,9 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -41,11 +43,11 @@ func (m *missingInventory) Amend(ctx context.Context, entries []wire.Machine) er
 
 func (m *missingInventory) Doubt(_ context.Context, entries []wire.Machine) error {
 	draft, d := m.fresh.Draft(0), &wire.Declaration{Backdate: true, Machines: entries}
-	if err := inventory.Validate(d); err != nil {
+	if err := catalog.Validate(d); err != nil {
 		return err
 	}
 	err := draft.Declare(d)
-	m.fresh = m.fresh.Apply(draft.Change())
+	m.fresh = m.fresh.Apply(m.fresh.With(draft.Change()))
 	m.refreshed.Store(true)
 	return err
 }
@@ -58,14 +60,14 @@ func declared(t *testing.T, s *inventory.Snapshot, entries ...wire.Machine) *inv
 	if err := draft.Declare(&wire.Declaration{Backdate: true, Machines: entries}); err != nil {
 		t.Fatal(err)
 	}
-	return s.Apply(draft.Change())
+	return s.Apply(s.With(draft.Change()))
 }
 
 // founded returns an inventory on the nodes of [services], with machine a, which began two days ago.
 func founded(t *testing.T) *inventory.Snapshot {
 	t.Helper()
-	nodes := []inventory.Node{{Name: "n0"}, {Name: "n1"}, {Name: "n2"}}
-	return declared(t, inventory.Empty().Apply(inventory.Found("test", nodes, inventory.NoHorizon)), wire.Machine{
+	nodes := []placement.Node{{Name: "n0"}, {Name: "n1"}, {Name: "n2"}}
+	return declared(t, inventory.Empty().Apply(inventory.Found("test", nodes, placement.NoHorizon)), wire.Machine{
 		Name: "a", Site: "ayr", Start: minute(-2880),
 		Streams: map[string]wire.Stream{"load": {Period: wire.Minute, Hold: wire.Minute}},
 	})
@@ -132,7 +134,7 @@ func TestAWriteIsAcknowledgedOnlyForTheCurrentSource(t *testing.T) {
 		sent    int
 	}{
 		"a new term":                {declared(t, first, wire.Machine{Name: "a", Term: 2, Since: minute(5)}), "", 2},
-		"the old one has expired":   {returned.Apply(returned.Expire(midnight)), "", 2},
+		"the old one has expired":   {returned.Apply(returned.With(returned.Expire(midnight))), "", 2},
 		"a retirement":              {retired, wire.CodeInvalid, 1},
 		"a move to another site":    {declared(t, first, wire.Machine{Name: "a", Term: 2, Since: minute(20), Site: "troon"}), wire.CodeForbidden, 1},
 		"a term after this reading": {declared(t, first, wire.Machine{Name: "a", Term: 2, Since: minute(20)}), "", 1},
@@ -180,7 +182,7 @@ func TestAWriteWaitsForADeclarationThatMayTakeIt(t *testing.T) {
 		{Name: "b", Site: "ayr", Start: minute(5), Streams: map[string]wire.Stream{"load": {Period: wire.Minute}}},
 	} {
 		announcement := retired.Next()
-		announcement.Intent = &inventory.Intent{Machines: []*inventory.Machine{{Name: m.Name, Streams: make([]inventory.Stream, 1)}}}
+		announcement.Intent = &catalog.Intent{Machines: []*catalog.Machine{{Name: m.Name, Streams: make([]catalog.Stream, 1)}}}
 		announced := retired.Apply(announcement)
 		s, _ := services(t, &fakeReplica{verdict: func(context.Context, model.Fact) error { return nil }}, nil, nil)
 		s.SetInventory(&decidingInventory{laggingInventory: laggingInventory{old: announced, fresh: declared(t, announced, m)}})

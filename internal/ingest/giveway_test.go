@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/base/priority"
-	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/peer"
+	"github.com/lacuna-archive/lacuna/internal/placement"
 )
 
 // idleListener has no sockets, so that a test can run on a virtual clock.
@@ -62,7 +62,7 @@ func TestAStarvedNodeTellsItsPeers(t *testing.T) {
 	defer other.transport.Close()
 	s.transport.SetPeers(map[string]string{"n1": listener.Addr().String()})
 	snapshot := founded(t)
-	snapshot.Features = inventory.CheckedFeatures
+	snapshot.Features = placement.CheckedFeatures
 	s.SetInventory(&laggingInventory{old: snapshot})
 	for end := time.Now().Add(time.Minute); !other.starvation.holds(func(node string) bool { return node == "n0" }); time.Sleep(time.Millisecond) {
 		if s.NoteStarved(); time.Now().After(end) {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 )
 
@@ -17,21 +18,21 @@ type successors [1 << 19]atomic.Uint32
 type finder struct {
 	successors *successors
 	snapshot   *inventory.Snapshot
-	last       *inventory.Machine
+	last       *catalog.Machine
 	// id is that of last, but taken from the guess. So the next guess need not wait for a machine to come from
 	// memory, and the processor fetches several at once.
 	id uint32
 }
 
 // find returns the latest term of a name, or nil.
-func (f *finder) find(name string) *inventory.Machine {
+func (f *finder) find(name string) *catalog.Machine {
 	if f.last != nil && f.last.Name == name {
 		return f.last
 	}
 	guess := &f.successors[int(f.id)%len(f.successors)]
 	id := guess.Load()
 	m := f.snapshot.MachineByID(id)
-	if m == nil || m.Name != name || m.End != inventory.NoEnd { // a term that has ended may not be the latest
+	if m == nil || m.Name != name || m.End != catalog.NoEnd { // a term that has ended may not be the latest
 		if m = f.snapshot.Machine(name); m != nil {
 			if id = m.ID; f.last != nil {
 				guess.Store(id)
@@ -45,7 +46,7 @@ func (f *finder) find(name string) *inventory.Machine {
 // neighboursTogether yields the indexes of a write's facts, given their machines or nil. If those
 // jump about, it goes by machine instead: sorting once costs less than the cache misses of three
 // replicas. The facts of one machine keep their order.
-func neighboursTogether(machines []*inventory.Machine) iter.Seq[int] {
+func neighboursTogether(machines []*catalog.Machine) iter.Seq[int] {
 	order := make([]uint64, len(machines))
 	jumps, last := 0, uint32(0)
 	for i, m := range machines {

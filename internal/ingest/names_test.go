@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 )
 
 func TestScatteredMachinesAreGatheredAndKeepTheirFactsInOrder(t *testing.T) {
@@ -15,10 +15,10 @@ func TestScatteredMachinesAreGatheredAndKeepTheirFactsInOrder(t *testing.T) {
 		{[]uint32{9, 3, 9, 0, 3, 5}, []int{1, 4, 5, 0, 2, 3}},
 		{[]uint32{7, 7, 8, 9, 1, 2, 2, 3}, []int{0, 1, 2, 3, 4, 5, 6, 7}},
 	} {
-		machines := make([]*inventory.Machine, len(c.ids))
+		machines := make([]*catalog.Machine, len(c.ids))
 		for i, id := range c.ids {
 			if id != 0 {
-				machines[i] = &inventory.Machine{ID: id}
+				machines[i] = &catalog.Machine{ID: id}
 			}
 		}
 		if got := slices.Collect(neighboursTogether(machines)); !slices.Equal(got, c.want) {

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
@@ -34,7 +35,7 @@ type resolvedWrite struct {
 	// unaware has the sources of which something may have to be declared before the write is saved.
 	unaware map[model.SourceID]*unawareSource
 	// plain is a machine that gets facts without a hold where one was shortened, if there is any.
-	plain *inventory.Machine
+	plain *catalog.Machine
 	// doubtful says that a newer inventory, or a fresh look at the clocks, might take a refused fact.
 	doubtful bool
 	// ahead says that a fact was refused for its time, and untimely that wrong clocks may be to blame.
@@ -96,7 +97,7 @@ func (b *resolvedWrite) refusesAnnounced() bool {
 			refused[b.write.Marks[r.index-len(runs)].Machine] = true
 		}
 	}
-	return slices.ContainsFunc(intent.Machines, func(m *inventory.Machine) bool { return refused[m.Name] })
+	return slices.ContainsFunc(intent.Machines, func(m *catalog.Machine) bool { return refused[m.Name] })
 }
 
 var errClocksDisagree error = wire.Unavailablef(
@@ -128,10 +129,10 @@ type metricID struct {
 func (s *Service) resolveOn(snapshot *inventory.Snapshot, w *wire.Write, mayWrite func(string) bool) *resolvedWrite {
 	r := resolver{resolvedWrite: &resolvedWrite{write: w, mayWrite: mayWrite, snapshot: snapshot}, resetting: snapshot.Resetting()}
 	r.now, r.latest = s.inventory.Present()
-	machines := make([]*inventory.Machine, len(w.Runs)+len(w.Marks))
+	machines := make([]*catalog.Machine, len(w.Runs)+len(w.Marks))
 	names := finder{successors: &s.successors, snapshot: snapshot}
 	r.split = newSplitter(len(snapshot.Shards), len(machines), func(i int) int {
-		var m *inventory.Machine
+		var m *catalog.Machine
 		if i < len(w.Runs) {
 			m = names.find(w.Runs[i].Machine)
 		} else {
@@ -197,7 +198,7 @@ func (b *resolvedWrite) doubt(index int, code, format string, args ...any) bool 
 }
 
 // route gives a fact to its source, or refuses it. The latest term of the machine of that name is m, or nil.
-func (r *resolver) route(i int, m *inventory.Machine, machine, metric string, f *model.Fact) {
+func (r *resolver) route(i int, m *catalog.Machine, machine, metric string, f *model.Fact) {
 	if !r.isForThisArchive(i) {
 		return
 	}
@@ -244,7 +245,7 @@ func (r *resolver) route(i int, m *inventory.Machine, machine, metric string, f 
 }
 
 // complete fills in a fact from its source's declaration, and tells whether it is valid.
-func (r *resolver) complete(i int, source inventory.Source, f *model.Fact) bool {
+func (r *resolver) complete(i int, source catalog.Source, f *model.Fact) bool {
 	f.Source, f.Period = source.ID, source.Period
 	if f.Kind == model.Run && f.Times == nil {
 		f.Step = cmp.Or(f.Step, source.Period)
@@ -272,9 +273,9 @@ func (r *resolver) complete(i int, source inventory.Source, f *model.Fact) bool 
 		return r.doubt(i, wire.CodeInvalid,
 			"time %s lies beyond the source's end, %s: to bring it back, begin a new term of the machine",
 			stamp(last), stamp(source.End))
-	case last > r.now+inventory.MaxAhead.Milliseconds():
+	case last > r.now+catalog.MaxAhead.Milliseconds():
 		r.doubtful, r.ahead = true, true
-		r.untimely = r.untimely || last <= r.latest+inventory.MaxAhead.Milliseconds()
+		r.untimely = r.untimely || last <= r.latest+catalog.MaxAhead.Milliseconds()
 		return r.refuse(
 			i,
 			wire.CodeFuture,

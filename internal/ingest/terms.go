@@ -4,13 +4,13 @@ import (
 	"cmp"
 	"fmt"
 
-	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
 // routeByTerm gives a fact to the term in which it lies, and a mark through a seam to the earlier term.
 // A run over a seam becomes one run for each term. It tells whether any term has the metric.
-func (r *resolver) routeByTerm(i int, latest *inventory.Machine, metric uint32, f *model.Fact) (found bool) {
+func (r *resolver) routeByTerm(i int, latest *catalog.Machine, metric uint32, f *model.Fact) (found bool) {
 	for _, m := range r.snapshot.Terms(latest.Name) {
 		source, ok := m.Source(metric)
 		if !ok {
@@ -52,7 +52,7 @@ func canCut(f *model.Fact) bool {
 	return f.Step > 0 && f.Step <= (model.MaxTime-f.Time)/(n-1)
 }
 
-func betweenTerms(f *model.Fact, first inventory.Source) string {
+func betweenTerms(f *model.Fact, first catalog.Source) string {
 	return fmt.Sprintf("time %s lies before term %d, which begins at %s, and in no earlier one: "+
 		"send only what lies from then on, or have an administrator backdate the term",
 		stamp(f.Time), first.Machine.Term(), stamp(first.TakesFrom(f)))

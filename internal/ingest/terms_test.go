@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -34,11 +35,11 @@ func TestAFactGoesToTheTermOfItsTime(t *testing.T) {
 		if err := draft.Declare(&wire.Declaration{Backdate: true, Machines: entries}); err != nil {
 			t.Fatal(err)
 		}
-		return s.Apply(draft.Change())
+		return s.Apply(s.With(draft.Change()))
 	}
-	nodes := []inventory.Node{{Name: "n1"}, {Name: "n2"}, {Name: "n3"}}
+	nodes := []placement.Node{{Name: "n1"}, {Name: "n2"}, {Name: "n3"}}
 	first := declare(
-		inventory.Empty().Apply(inventory.Found("test", nodes, inventory.NoHorizon)),
+		inventory.Empty().Apply(inventory.Found("test", nodes, placement.NoHorizon)),
 		wire.Machine{
 			Name:    "a",
 			Site:    "ayr",

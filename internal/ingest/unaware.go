@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/replica"
 	"github.com/lacuna-archive/lacuna/internal/store"
@@ -30,13 +31,13 @@ const (
 
 // unawareSource is a source that gets facts without a hold outside the time that is doubted.
 type unawareSource struct {
-	inventory.Source
+	catalog.Source
 	facts []model.Fact
-	// claimable spans their [inventory.Stream.Claimable] time.
+	// claimable spans their [catalog.Stream.Claimable] time.
 	claimable model.Span
 }
 
-func (r *resolver) noteUnaware(source inventory.Source, f *model.Fact) {
+func (r *resolver) noteUnaware(source catalog.Source, f *model.Fact) {
 	r.plain = source.Machine
 	claimable, undoubted := source.Claimable(f, r.snapshot.Horizon)
 	if !undoubted {
@@ -107,7 +108,7 @@ type unawareEntries struct {
 	byName map[string]map[string][]wire.Span
 }
 
-func (e *unawareEntries) add(snapshot *inventory.Snapshot, source inventory.Source, span model.Span) {
+func (e *unawareEntries) add(snapshot *inventory.Snapshot, source catalog.Source, span model.Span) {
 	name, metric := source.Machine.Name, snapshot.MetricName(source.Metric)
 	if e.byName == nil {
 		e.byName = map[string]map[string][]wire.Span{}

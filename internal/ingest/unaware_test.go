@@ -6,13 +6,14 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/base/waittest"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/internal/replica"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
 func TestAWriteWithoutAHoldIsSavedForSeveralStreamsAndTerms(t *testing.T) {
 	s := founded(t)
-	s.Features = inventory.CheckedFeatures
+	s.Features = placement.CheckedFeatures
 	both := func(hold wire.Duration) map[string]wire.Stream {
 		return map[string]wire.Stream{"jobs": {Period: wire.Minute, Hold: hold}, "load": {Period: wire.Minute, Hold: hold}}
 	}
@@ -40,7 +41,7 @@ func TestAWriteWithoutAHoldIsSavedForSeveralStreamsAndTerms(t *testing.T) {
 func withDoubtedMachine(t *testing.T) *inventory.Snapshot {
 	t.Helper()
 	old := founded(t)
-	old.Features = inventory.CheckedFeatures
+	old.Features = placement.CheckedFeatures
 	load := func(hold wire.Duration) map[string]wire.Stream {
 		return map[string]wire.Stream{"load": {Period: wire.Minute, Hold: hold}}
 	}
@@ -58,12 +59,12 @@ func TestAWriteWithoutAHoldDoesNotRelyOnSpansThatWereTakenBack(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	wantDoubt(t, old, old.Apply(draft.Change()), "b")
+	wantDoubt(t, old, old.Apply(old.With(draft.Change())), "b")
 }
 
 func TestAWriteWithoutAHoldIsDoubtedByANodeThatHadMissedTheFormerHold(t *testing.T) {
 	old := founded(t)
-	old.Features = inventory.CheckedFeatures
+	old.Features = placement.CheckedFeatures
 	wantDoubt(t, old, declared(t, old, wire.Machine{Name: "a", Streams: map[string]wire.Stream{"load": {FormerHold: wire.Hour}}}), "a")
 }
 

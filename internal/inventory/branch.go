@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -91,8 +92,8 @@ func (s *Snapshot) Parting(revision uint64, branches []Branch) (shared uint64, o
 
 // KeepsSeatsOf tells whether a later snapshot of the same history has a node's shards placed as an earlier one does.
 func (s *Snapshot) KeepsSeatsOf(earlier *Snapshot, node string) bool {
-	holds := func(shard Shard) bool { return shard.SeatOf(node) >= 0 || shard.Former == node }
-	return slices.EqualFunc(s.Shards, earlier.Shards, func(now, was Shard) bool {
+	holds := func(shard placement.Shard) bool { return shard.SeatOf(node) >= 0 || shard.Former == node }
+	return slices.EqualFunc(s.Shards, earlier.Shards, func(now, was placement.Shard) bool {
 		return !holds(now) && !holds(was) || now.Seats == was.Seats && now.Former == was.Former && now.Pardons == was.Pardons
 	})
 }

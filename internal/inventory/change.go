@@ -2,11 +2,10 @@ package inventory
 
 import (
 	"cmp"
-	"maps"
-	"slices"
 
+	"github.com/lacuna-archive/lacuna/internal/catalog"
+	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/model"
-	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // Change leads from one snapshot to the next. It holds results, not requests, so applying it
@@ -16,65 +15,46 @@ type Change struct {
 	Revision uint64
 	// Whole says that the change starts from nothing, not from the revision before.
 	Whole bool
-
-	// These five always replace the snapshot's.
-	Version     uint64
-	Horizon     int64
-	LastMachine uint32
-	Intent      *Intent
-	Ending      []model.Fact
-
-	Cluster  *Cluster    // nil: unchanged
-	Restored []wire.Span // likewise
-	Reborn   int64       // with Restored; see Snapshot.reborn
-	Recovery *Recovery   // nil: unchanged
-	Tokens   []Token     // added, or replacing those with the same hash
-	Metrics  []string    // added; an empty name takes up the id of a dropped one
-	Slices   []SlicePlan // added
-	Machines []*Machine  // added, or replacing those with the same id
-	Spare    []SpareIDs  // replacing those of the same slice
-	Dropped  []uint32    // ids of machines
-	Branches []Branch    // added
-
-	// These leave before anything is added.
-	DroppedTokens  [][32]byte // hashes
-	DroppedMetrics []uint32   // ids, which are not given again
-
-	Ancestors     []string // added: the ids of archives whose history is restored
-	FirstDeclared int64    // 0: unchanged
-
-	Decisions []Decision // added
-
 	// Parent is the branch of the revision before, or 0 if that is not known.
 	Parent uint64
+
+	catalog.Change
+	Ending  []model.Fact       // always replaces the snapshot's
+	Cluster *placement.Cluster // nil: unchanged
+
+	Tokens        []Token    // added, or replacing those with the same hash
+	DroppedTokens [][32]byte // hashes; they leave before any is added
+	Branches      []Branch   // added
+	Decisions     []Decision // added
 }
 
-// SlicePlan is a slice without its machines.
-type SlicePlan struct {
-	Site  string
-	Shard int
-	// Region is the value of the cell label by which it was placed, if any.
-	Region string
+// Found returns the first revision of a cluster of at least three founders.
+func Found(id string, founders []placement.Node, horizon int64) *Change {
+	return FoundInCells(id, founders, horizon, "")
+}
+
+// FoundInCells is Found for a cluster that is divided into cells, unless cellLabel is empty.
+func FoundInCells(id string, founders []placement.Node, horizon int64, cellLabel string) *Change {
+	return &Change{Revision: 1, Whole: true, Change: catalog.Change{Horizon: horizon}, Cluster: placement.Found(id, founders, cellLabel)}
 }
 
 // Next returns a change that only raises the revision and ends any intent, for the caller to fill in.
-func (s *Snapshot) Next() *Change {
-	return &Change{Revision: s.Revision + 1, Version: s.Version, Horizon: s.Horizon, LastMachine: s.lastMachine, Ending: s.Ending}
+func (s *Snapshot) Next() *Change { return s.With(s.Catalog.Next()) }
+
+// With returns the next revision's change, given that of its catalog. It returns nil for nil.
+func (s *Snapshot) With(c *catalog.Change) *Change {
+	if c == nil {
+		return nil
+	}
+	return &Change{Revision: s.Revision + 1, Change: *c, Ending: s.Ending}
 }
 
 // Whole returns the change that makes this snapshot from nothing.
 func (s *Snapshot) Whole() *Change {
-	c := s.Next()
-	c.Revision, c.Whole = s.Revision, true
-	c.Intent, c.Cluster, c.Tokens, c.Metrics = s.intent, s.Cluster, s.tokens, s.metrics
-	c.Branches, c.Spare, c.Decisions = s.branches, s.spare, s.decisions
-	c.Restored, c.Reborn, c.Recovery = s.restored, s.reborn, s.recovery
-	c.Ancestors, c.FirstDeclared = s.ancestors, s.firstDeclared
-	for _, slice := range s.slices {
-		c.Slices = append(c.Slices, SlicePlan{slice.Site, slice.Shard, slice.Region})
-		c.Machines = append(c.Machines, slice.Machines...)
+	return &Change{
+		Revision: s.Revision, Whole: true, Change: *s.Catalog.Whole(), Ending: s.Ending, Cluster: s.Cluster,
+		Tokens: s.tokens, Branches: s.branches, Decisions: s.decisions,
 	}
-	return c
 }
 
 // Apply returns the snapshot after a change, which must be whole or made for this revision. The
@@ -84,109 +64,34 @@ func (s *Snapshot) Apply(c *Change) *Snapshot {
 		s = Empty()
 	}
 	next := *s
-	next.Revision, next.Version, next.Horizon = c.Revision, c.Version, c.Horizon
-	next.lastMachine, next.intent, next.Ending = c.LastMachine, c.Intent, c.Ending
-	if c.Cluster != nil {
-		next.Cluster = c.Cluster
-	}
-	if c.Restored != nil {
-		next.restored, next.reborn = c.Restored, c.Reborn
-	}
-	next.recovery = cmp.Or(c.Recovery, s.recovery)
-	next.ancestors = append(slices.Clip(s.ancestors), c.Ancestors...)
-	next.firstDeclared = max(s.firstDeclared, c.FirstDeclared)
+	next.Revision, next.Ending, next.Cluster = c.Revision, c.Ending, cmp.Or(c.Cluster, s.Cluster)
+	next.Catalog = *s.Catalog.In(next.Cluster).Apply(&c.Change)
 	next.putTokens(c.Tokens, c.DroppedTokens)
-	next.putMetrics(c.Metrics, c.DroppedMetrics)
 	next.addBranches(c.Branches)
 	next.addDecisions(c.Decisions)
-	next.spare = s.spare.with(c.Spare)
-	if len(c.Slices)+len(c.Machines)+len(c.Dropped) > 0 {
-		next.slices, next.regions = slices.Clone(s.slices), new(regionIndex)
-		next.addSlices(c.Slices)
-		next.putMachines(s, c.Machines, c.Dropped)
-	}
 	return &next
 }
 
-// Copies estimates how many entries of the index of names Apply copies for a change. That is what
-// keeping this snapshot beside the next one costs.
-func (s *Snapshot) Copies(c *Change) int {
-	return min(len(c.Machines)+len(c.Dropped), nameBlocks) * s.MachineCount() / nameBlocks
+// SwitchOn returns the change that raises the cluster's features, and migrates what they need.
+func (s *Snapshot) SwitchOn(features placement.Features, now int64) *Change {
+	c := s.With(s.Catalog.SwitchOn(features, now))
+	c.Cluster = s.Clone()
+	c.Cluster.Features = features
+	return c
 }
 
-func (s *Snapshot) putTokens(tokens []Token, dropped [][32]byte) {
-	if len(tokens)+len(dropped) == 0 {
-		return
+// SpreadRegion returns the change of [placement.Cluster.Spread], or nil.
+func (s *Snapshot) SpreadRegion(region string, cells int) (*Change, error) {
+	spread, err := s.Spread(s.Placed(), region, cells)
+	if spread == nil {
+		return nil, err
 	}
-	s.tokens = slices.DeleteFunc(slices.Clone(s.tokens), func(t Token) bool { return slices.Contains(dropped, t.Hash) })
-	for _, t := range tokens {
-		if i := s.tokenIndex(t.Hash); i >= 0 {
-			s.tokens[i] = t
-		} else {
-			s.tokens = append(s.tokens, t)
-		}
-	}
+	c := s.Next()
+	c.Cluster = spread
+	return c, nil
 }
 
-func (s *Snapshot) putMetrics(names []string, dropped []uint32) {
-	if len(names)+len(dropped) == 0 {
-		return
-	}
-	s.metrics = slices.Concat(s.metrics, names)
-	for _, id := range dropped {
-		s.metrics[id-1] = ""
-	}
-	s.metricIDs, s.keptMetrics = make(map[string]uint32, len(s.metricIDs)+len(names)-len(dropped)), nil
-	for i, name := range s.metrics {
-		if name != "" {
-			s.metricIDs[name], s.keptMetrics = uint32(i+1), append(s.keptMetrics, name)
-		}
-	}
-}
-
-func (s *Snapshot) addSlices(plans []SlicePlan) {
-	if len(plans) == 0 {
-		return
-	}
-	sites := make(map[string][]uint32, len(s.sites)+1)
-	maps.Copy(sites, s.sites)
-	for _, p := range plans {
-		id := uint32(len(s.slices))
-		s.slices = append(s.slices, &Slice{ID: id, Site: p.Site, Region: p.Region, Shard: p.Shard})
-		sites[p.Site] = append(slices.Clip(sites[p.Site]), id)
-	}
-	s.sites = sites
-}
-
-func (s *Snapshot) putMachines(parent *Snapshot, put []*Machine, dropped []uint32) {
-	s.byName, s.byID = parent.byName.clone(), parent.byID.clone(s.lastMachine)
-	touched := map[uint32][]*Machine{} // by slice: what is put into it
-	for _, id := range dropped {
-		if m := s.byID.get(id); m != nil {
-			s.byName.put(parent.byName, m.Name, id, nil)
-			s.byID.put(parent.byID, id, nil)
-			touched[m.Slice] = nil
-		}
-	}
-	for _, m := range put {
-		if old := parent.byID.get(m.ID); old != nil && old.Name != m.Name {
-			s.byName.put(parent.byName, old.Name, m.ID, nil)
-		}
-		s.byName.put(parent.byName, m.Name, m.ID, m)
-		s.byID.put(parent.byID, m.ID, m)
-		touched[m.Slice] = append(touched[m.Slice], m)
-	}
-	for id, machines := range touched {
-		old := s.slices[id]
-		for _, m := range old.Machines {
-			if s.byID.get(m.ID) == m {
-				machines = append(machines, m)
-			}
-		}
-		slices.SortFunc(machines, byName)
-		s.slices[id] = &Slice{
-			ID: id, Site: old.Site, Region: old.Region, Shard: old.Shard, Machines: machines, size: sizeOf(machines),
-		}
-		s.size += s.slices[id].size - old.size
-	}
+// Ends is [catalog.Catalog.EndFacts] for the next revision.
+func (s *Snapshot) Ends(changed []*catalog.Machine) []model.Fact {
+	return s.EndFacts(changed, s.Revision+1)
 }

@@ -12,15 +12,19 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/lacuna-archive/lacuna/internal/placement"
+	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // A sample is a record in base64, followed by a line for each value that it holds. Samples are never
 // changed or removed: each stands for records that are on somebody's disk.
 const sampleFolder = "testdata/records"
 
-// fullChange returns a change in which every field is set, each to a value of its own.
-func fullChange() *Change {
-	c, n := new(Change), 0
+// filled returns a value in which every field is set, each to a value of its own.
+func filled[T any]() *T {
+	whole, n := new(T), 0
 	var fill func(v reflect.Value)
 	fill = func(v reflect.Value) {
 		switch v.Kind() {
@@ -43,27 +47,26 @@ func fullChange() *Change {
 			setLeaf(v, n)
 		}
 	}
-	fill(reflect.ValueOf(c).Elem())
-	return c
+	fill(reflect.ValueOf(whole).Elem())
+	return whole
 }
 
-func setLeaf(v reflect.Value, n int) {
-	switch {
-	case v.CanInt():
-		v.SetInt(int64(n))
-	case v.CanUint():
-		v.SetUint(uint64(n%255 + 1))
-	case v.CanFloat():
-		v.SetFloat(float64(n) + 0.5)
-	case v.Kind() == reflect.Bool:
-		v.SetBool(n != 0)
-	default:
-		v.SetString(fmt.Sprint("text", n))
+func fullChange() *Change { return filled[Change]() }
+
+func fullRecord() *storedRecord {
+	r := filled[storedRecord]()
+	for _, machines := range [][]storedMachine{r.Machines.Machines, r.Announced.Machines} {
+		for i := range machines {
+			machines[i].Site, machines[i].Labels, machines[i].Streams = uint32(i), uint32(i), uint32(i)
+		}
 	}
+	r.Uses = nil
+	r.Uses = r.fieldsInUse()
+	return r
 }
 
-// leaves returns the values in a change that are not zero, by paths such as ".Machines[0].Name".
-func leaves(c *Change) map[string]reflect.Value {
+// leaves returns the values under some value that are not zero, by paths such as ".Machines[0].Name".
+func leaves(root string, whole any) map[string]reflect.Value {
 	found := map[string]reflect.Value{}
 	var walk func(path string, v reflect.Value)
 	walk = func(path string, v reflect.Value) {
@@ -83,17 +86,59 @@ func leaves(c *Change) map[string]reflect.Value {
 			}
 		}
 	}
-	walk("", reflect.ValueOf(c))
+	walk(root, reflect.ValueOf(whole))
 	return found
 }
 
-func spellChange(c *Change) []string {
-	var lines []string
-	for path, v := range leaves(c) {
+func spell(values map[string]reflect.Value) (lines []string) {
+	for path, v := range values {
 		lines = append(lines, fmt.Sprintf("%s = %#v", path, v.Interface()))
 	}
 	slices.Sort(lines)
 	return lines
+}
+
+func spellChange(c *Change) []string { return spell(leaves("", c)) }
+
+// spellRecord gives each machine the lists to which it refers.
+func spellRecord(r *storedRecord) []string {
+	values := leaves("", r.Change)
+	for root, all := range map[string]storedMachines{".Machines": r.Machines, ".Intent.Machines": r.Announced} {
+		for i, m := range all.Machines {
+			path := fmt.Sprintf("%s[%d]", root, i)
+			for field, v := range map[string]any{".Site": all.Sites[m.Site], ".Labels": all.Labels[m.Labels], ".Streams": all.Streams[m.Streams]} {
+				maps.Copy(values, leaves(path+field, v))
+			}
+			m.Site, m.Labels, m.Streams = 0, 0, 0
+			maps.Copy(values, leaves(path, m))
+		}
+	}
+	return spell(values)
+}
+
+func writeSample(t *testing.T, name string) {
+	r := fullRecord()
+	path := filepath.Join(sampleFolder, name+".golden")
+	text := base64.StdEncoding.EncodeToString(r.encode()) + "\n" + strings.Join(spellRecord(r), "\n") + "\n"
+	if err := errors.Join(os.MkdirAll(sampleFolder, 0o750), os.WriteFile(path, []byte(text), 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	t.Errorf("%s is new, since no sample had every field: commit it, and keep the older samples", path)
+}
+
+func setLeaf(v reflect.Value, n int) {
+	switch {
+	case v.CanInt():
+		v.SetInt(int64(n))
+	case v.CanUint():
+		v.SetUint(uint64(n%255 + 1))
+	case v.CanFloat():
+		v.SetFloat(float64(n) + 0.5)
+	case v.Kind() == reflect.Bool:
+		v.SetBool(n != 0)
+	default:
+		v.SetString(fmt.Sprint("text", n))
+	}
 }
 
 // missingLines returns the lines that are wanted and absent.
@@ -113,22 +158,12 @@ func reread(t *testing.T, r Record) *Change {
 	return c
 }
 
-func writeSample(t *testing.T, name string) {
-	c := fullChange()
-	path := filepath.Join(sampleFolder, name+".golden")
-	text := base64.StdEncoding.EncodeToString(c.Encode()) + "\n" + strings.Join(spellChange(c), "\n") + "\n"
-	if err := errors.Join(os.MkdirAll(sampleFolder, 0o750), os.WriteFile(path, []byte(text), 0o600)); err != nil {
-		t.Fatal(err)
-	}
-	t.Errorf("%s is new, since no sample had every field: commit it, and keep the older samples", path)
-}
-
 var notInFieldName = regexp.MustCompile(`\[\d+\]| = .*`)
 
 // To add a field, add it and run this test, which writes a sample that has it.
 func TestEveryFieldIsPinnedByASample(t *testing.T) {
 	unpinned := map[string]bool{}
-	for _, line := range spellChange(fullChange()) {
+	for _, line := range spellRecord(fullRecord()) {
 		unpinned[notInFieldName.ReplaceAllString(line, "")] = true
 	}
 	samples, _ := filepath.Glob(filepath.Join(sampleFolder, "*.golden"))
@@ -142,7 +177,9 @@ func TestEveryFieldIsPinnedByASample(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if got, want := spellChange(reread(t, record)), lines[1:]; !slices.Equal(got, want) {
+		reread(t, record)
+		stored, _ := Record(record).decode()
+		if got, want := spellRecord(stored), lines[1:]; !slices.Equal(got, want) {
 			t.Fatalf("%s no longer reads as it did; a field's name is part of the format.\nlost %q\nnew %q",
 				path, missingLines(got, want), missingLines(want, got))
 		}
@@ -157,19 +194,19 @@ func TestEveryFieldIsPinnedByASample(t *testing.T) {
 
 // Equal lists of labels and streams are stored once, so packing must notice every difference.
 func TestMachinesThatDifferInOneValueStayApart(t *testing.T) {
-	for path := range leaves(fullChange()) {
-		if !strings.HasPrefix(path, ".Machines[0]") {
+	for path := range leaves("", fullChange()) {
+		if !strings.HasPrefix(path, ".Change.Machines[0]") {
 			continue
 		}
 		c := fullChange()
 		c.Machines[1] = fullChange().Machines[0]
-		if v := leaves(c)[path]; v.Kind() == reflect.Bool {
+		if v := leaves("", c)[path]; v.Kind() == reflect.Bool {
 			v.SetBool(false)
 		} else {
 			setLeaf(v, 10_000)
 		}
 		if lost := missingLines(spellChange(reread(t, c.Encode())), spellChange(c)); len(lost) > 0 {
-			t.Fatalf("with machines that differ only in %s, pack or unpack loses %q", path, lost)
+			t.Fatalf("with machines that differ only in %s, storing or loading loses %q", path, lost)
 		}
 	}
 }
@@ -183,4 +220,55 @@ func TestAWholeChangeHoldsAllOfASnapshot(t *testing.T) {
 	if lost := missingLines(spellChange(Empty().Apply(c).Whole()), spellChange(c)); len(lost) > 0 {
 		t.Errorf("Apply or Whole loses %q", lost)
 	}
+}
+
+func TestEveryFieldInMemoryIsStored(t *testing.T) {
+	c := fullChange()
+	if lost := missingLines(spellChange(reread(t, c.Encode())), spellChange(c)); len(lost) > 0 {
+		t.Errorf("storing or loading loses %q", lost)
+	}
+}
+
+func FuzzRecord(f *testing.F) {
+	f.Add([]byte(fullChange().Encode()))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if len(data) < recordHeader {
+			return
+		}
+		if change, err := Record(data).Decode(); err == nil {
+			if err := change.Encode().Check(); err != nil {
+				t.Fatal(err)
+			}
+		}
+	})
+}
+
+func BenchmarkRecord(b *testing.B) {
+	s := Empty().Apply(Found("id", []placement.Node{{Name: "a"}, {Name: "b"}, {Name: "c"}}, placement.NoHorizon))
+	var d wire.Declaration
+	for i := range 40_000 {
+		m := wire.Machine{Name: fmt.Sprint("m", i), Site: fmt.Sprint("site", i%300), Streams: map[string]wire.Stream{}}
+		for metric := range 5 {
+			m.Streams[fmt.Sprint("metric", metric)] = wire.Stream{Period: wire.Minute, Start: new(now + int64(i%1000)*model.Hour)}
+		}
+		d.Machines = append(d.Machines, m)
+	}
+	draft := s.Draft(now - model.Day)
+	if err := draft.Declare(&d); err != nil {
+		b.Fatal(err)
+	}
+	s = s.Apply(s.With(draft.Change()))
+	record := s.Whole().Encode()
+	b.Run("encode", func(b *testing.B) {
+		for b.Loop() {
+			s.Whole().Encode()
+		}
+		b.ReportMetric(float64(len(record)), "bytes")
+	})
+	b.Run("load", func(b *testing.B) {
+		for b.Loop() {
+			change, _ := record.Decode()
+			Empty().Apply(change)
+		}
+	})
 }

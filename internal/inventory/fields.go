@@ -11,13 +11,13 @@ import (
 // the fields that hold a value in it, and a reader that lacks one of them refuses the record. A
 // new field that is still zero stops nobody, which lets old and new programs run side by side.
 
-// field is one place in the tree of types under packedChange.
+// field is one place in the tree of types under storedRecord.
 type field struct {
 	path   string  // such as ".Machines.Streams.Hold"
 	fields []field // of a struct, by index
 }
 
-var recordFields = fieldsOf("", reflect.TypeFor[packedChange]())
+var recordFields = fieldsOf("", reflect.TypeFor[storedRecord]())
 
 func fieldsOf(path string, t reflect.Type) field {
 	for t.Kind() == reflect.Pointer || t.Kind() == reflect.Slice || t.Kind() == reflect.Array {
@@ -73,14 +73,14 @@ func (u *usage) appendPaths(paths []string, f *field) []string {
 }
 
 // fieldsInUse returns the paths of the fields that are not zero.
-func (p *packedChange) fieldsInUse() []string {
+func (p *storedRecord) fieldsInUse() []string {
 	var u usage
 	u.note(&recordFields, reflect.ValueOf(p))
 	return u.appendPaths(nil, &recordFields)
 }
 
 // checkFields refuses a record whose writer used a field that this program lacks.
-func (p *packedChange) checkFields() error {
+func (p *storedRecord) checkFields() error {
 	for _, path := range p.Uses {
 		if !recordFields.has(path) {
 			return fmt.Errorf("it uses the field %.100q: %w", path, ErrNewerFormat)

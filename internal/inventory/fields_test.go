@@ -8,7 +8,7 @@ import (
 )
 
 func TestARecordWithAnUnknownFieldIsRefused(t *testing.T) {
-	p := fullChange().pack()
+	p := fullRecord()
 	if !slices.Contains(p.Uses, ".Machines.Streams.Outliers.Lowest") {
 		t.Fatalf("the record names only %q", p.Uses)
 	}
@@ -22,7 +22,7 @@ func TestARecordWithAnUnknownFieldIsRefused(t *testing.T) {
 func TestARecordNamesOnlyTheFieldsThatHoldAValue(t *testing.T) {
 	c := &Change{Revision: 2, Tokens: []Token{{Name: "a"}, {Revoked: true}}}
 	want := []string{".Change.Revision", ".Change.Tokens.Name", ".Change.Tokens.Revoked"}
-	if got := c.pack().Uses; !slices.Equal(got, want) {
+	if got := storeChange(c).fieldsInUse(); !slices.Equal(got, want) {
 		t.Errorf("got %q, want %q", got, want)
 	}
 }

@@ -1,10 +1,12 @@
 package inventory
 
 import (
+	"cmp"
 	"net/http"
 	"slices"
 	"time"
 
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
@@ -106,15 +108,15 @@ func (s *Snapshot) AddToken(t Token) (*Change, error) {
 func (t *Token) validate() error {
 	err := wire.CheckName("the token's name", t.Name)
 	for _, site := range t.Sites {
-		err = firstError(err, wire.CheckName("a site", site))
+		err = cmp.Or(err, wire.CheckName("a site", site))
 	}
 	switch {
 	case err != nil:
 		return wire.Invalidf("%v", err)
 	case t.Role != Read && t.Role != Write && t.Role != Admin:
 		return wire.Invalidf("%.60q is no role; choose read, write or admin", t.Role)
-	case t.Role == Write && len(t.Sites) == 0, len(t.Sites) > maxSites:
-		return wire.Invalidf("a write token, or a limited read token, is for named sites; name from 1 to %d", maxSites)
+	case t.Role == Write && len(t.Sites) == 0, len(t.Sites) > catalog.MaxSites:
+		return wire.Invalidf("a write token, or a limited read token, is for named sites; name from 1 to %d", catalog.MaxSites)
 	case t.Role == Admin && len(t.Sites) > 0:
 		return wire.Invalidf("an admin token covers every site; leave the sites out, or choose the role read or write")
 	case t.Expires != 0 && (t.Expires <= t.Created || t.Expires > wire.MaxTime):
@@ -152,4 +154,18 @@ func (s *Snapshot) RevokeToken(name string) (*Change, error) {
 		}
 	}
 	return c, nil
+}
+
+func (s *Snapshot) putTokens(tokens []Token, dropped [][32]byte) {
+	if len(tokens)+len(dropped) == 0 {
+		return
+	}
+	s.tokens = slices.DeleteFunc(slices.Clone(s.tokens), func(t Token) bool { return slices.Contains(dropped, t.Hash) })
+	for _, t := range tokens {
+		if i := s.tokenIndex(t.Hash); i >= 0 {
+			s.tokens[i] = t
+		} else {
+			s.tokens = append(s.tokens, t)
+		}
+	}
 }

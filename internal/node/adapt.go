@@ -5,6 +5,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/inventory/keeper"
+	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/internal/query"
 	"github.com/lacuna-archive/lacuna/internal/replica"
 	"github.com/lacuna-archive/lacuna/model"
@@ -13,7 +14,7 @@ import (
 // follower tells the replicas what the inventory has decided about them.
 type follower struct {
 	replica *replica.Set
-	cluster *inventory.Cluster
+	cluster *placement.Cluster
 	horizon int64
 }
 
@@ -28,7 +29,7 @@ func (f *follower) update(s *inventory.Snapshot) {
 	}
 }
 
-func placements(c *inventory.Cluster) []replica.Placement {
+func placements(c *placement.Cluster) []replica.Placement {
 	all := make([]replica.Placement, len(c.Shards))
 	for i, shard := range c.Shards {
 		all[i] = replica.Placement{Shard: shard.ID, Learner: shard.Learner, Former: shard.Former}
@@ -36,13 +37,13 @@ func placements(c *inventory.Cluster) []replica.Placement {
 		for j, seat := range shard.Seats {
 			holder, _ := c.Node(seat.Node)
 			all[i].Seats[j] = replica.Seat(seat)
-			all[i].Outgoing[j] = holder.State != inventory.Active || shard.Learner != "" && shard.LearnerSeat == j
+			all[i].Outgoing[j] = holder.State != placement.Active || shard.Learner != "" && shard.LearnerSeat == j
 		}
 	}
 	return all
 }
 
-func pardons(recorded [inventory.Replicas]inventory.Pardon) (all [inventory.Replicas]replica.Pardon) {
+func pardons(recorded [placement.Replicas]placement.Pardon) (all [placement.Replicas]replica.Pardon) {
 	for i, p := range recorded {
 		all[i] = replica.Pardon(p)
 	}
@@ -52,24 +53,24 @@ func pardons(recorded [inventory.Replicas]inventory.Pardon) (all [inventory.Repl
 // witness lets the replicas keep their pardons in the inventory.
 type witness struct{ keeper *keeper.Keeper }
 
-func (w witness) Pardons(ctx context.Context, shard int) ([inventory.Replicas]replica.Pardon, error) {
+func (w witness) Pardons(ctx context.Context, shard int) ([placement.Replicas]replica.Pardon, error) {
 	recorded, err := w.keeper.Pardons(ctx, shard)
 	return pardons(recorded), err
 }
 
 func (w witness) Pardon(ctx context.Context, p replica.Placement, seat int, pardon replica.Pardon) error {
-	var seats [inventory.Replicas]inventory.Seat
+	var seats [placement.Replicas]placement.Seat
 	for i, s := range p.Seats {
-		seats[i] = inventory.Seat(s)
+		seats[i] = placement.Seat(s)
 	}
-	return w.keeper.Pardon(ctx, p.Shard, seats, seat, inventory.Pardon(pardon))
+	return w.keeper.Pardon(ctx, p.Shard, seats, seat, placement.Pardon(pardon))
 }
 
 // shardReports tells the inventory how far this node has come with its shards, which paces moves.
-func (n *Node) shardReports() map[int]inventory.ShardReport {
-	reports := map[int]inventory.ShardReport{}
+func (n *Node) shardReports() map[int]placement.ShardReport {
+	reports := map[int]placement.ShardReport{}
 	for _, s := range n.shardStatus() {
-		reports[s.Shard] = inventory.ShardReport{
+		reports[s.Shard] = placement.ShardReport{
 			Serving: s.Serving, Generation: s.Generation, Excludes: s.Excludes, Copied: s.Copied, Progress: s.Progress,
 		}
 	}

@@ -11,7 +11,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/api/auth"
 	"github.com/lacuna-archive/lacuna/internal/base/localuser"
 	"github.com/lacuna-archive/lacuna/internal/base/vfs"
-	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 )
 
 // Config describes a node. Its errors speak of the flags of "lacuna serve".
@@ -52,7 +52,7 @@ type Config struct {
 }
 
 func (cfg *Config) check() error {
-	if err := inventory.CheckCellLabel(cfg.CellLabel); cfg.CellLabel != "" && err != nil {
+	if err := catalog.CheckCellLabel(cfg.CellLabel); cfg.CellLabel != "" && err != nil {
 		return fmt.Errorf("--cell-label: %w", err)
 	}
 	owners := map[string]string{}

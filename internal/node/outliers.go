@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/base/sleep"
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/store"
 	"github.com/lacuna-archive/lacuna/model"
@@ -49,14 +50,14 @@ func (n *Node) settle() error {
 }
 
 // outliers is keeper.Config.Outliers.
-func (n *Node) outliers(s *inventory.Snapshot, all bool) (found []inventory.Extremes) {
+func (n *Node) outliers(s *inventory.Snapshot, all bool) (found []catalog.Extremes) {
 	r, slices := n.replica.Load(), s.Slices()
 	if r == nil || len(slices) == 0 {
 		return nil
 	}
 	all = n.guard.held.Swap(false) || all
 	var ids []model.SourceID
-	var streams []*inventory.Stream
+	var streams []*catalog.Stream
 	first := rand.IntN(len(slices)) // so that full reports pass no slice over for ever
 	for i := 0; i < len(slices) && len(found) < maxOutliers; i++ {
 		slice := slices[(first+i)%len(slices)]
@@ -74,7 +75,7 @@ func (n *Node) outliers(s *inventory.Snapshot, all bool) (found []inventory.Extr
 		}
 		shard.Extremes(ids, func(j int, least, greatest float64) {
 			if streams[j].NewlyBrokenBy(least, greatest) || all && !streams[j].Covers(least, greatest) {
-				found = append(found, inventory.Extremes{Source: ids[j], Least: least, Greatest: greatest})
+				found = append(found, catalog.Extremes{Source: ids[j], Least: least, Greatest: greatest})
 			}
 		})
 	}

@@ -10,8 +10,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/peer"
+	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/internal/replica"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -144,9 +145,9 @@ func (n *Node) Cluster(ctx context.Context) *wire.Cluster {
 	}
 	c := &wire.Cluster{Nodes: make([]wire.Node, len(members)), Shards: []wire.Shard{}, Horizon: max(snapshot.Horizon, 0)}
 	c.Forgotten, c.Unconfirmed, c.Lineage = snapshot.Forgotten(), snapshot.Unconfirmed(), snapshot.Lineage()
-	c.FormerHolds = snapshot.Features >= inventory.CheckedFeatures
+	c.FormerHolds = snapshot.Features >= placement.CheckedFeatures
 	if snapshot.ID != "" {
-		c.Retention = inventory.SpellRetention(snapshot.KeptFor())
+		c.Retention = placement.SpellRetention(snapshot.KeptFor())
 	}
 	if c.Warnings = n.keeper.Warnings(); len(c.Unconfirmed) > 0 {
 		c.Warnings = append(c.Warnings, "questions about restored time are refused; finish the restore, declare again "+
@@ -190,27 +191,27 @@ func meanLoad(nodes []string, reports map[string]report) int {
 }
 
 // expectedMembers stands in for the inventory's list before the cluster has formed.
-func (n *Node) expectedMembers() []inventory.Node {
+func (n *Node) expectedMembers() []placement.Node {
 	names := []string{n.cfg.Name}
 	for name := range n.cfg.Peers {
 		names = append(names, name)
 	}
 	slices.Sort(names)
-	var members []inventory.Node
+	var members []placement.Node
 	for _, name := range slices.Compact(names) {
-		members = append(members, inventory.Node{Name: name, State: inventory.Active})
+		members = append(members, placement.Node{Name: name, State: placement.Active})
 	}
 	return members
 }
 
-func describeNode(member inventory.Node, r report, unreachable error) wire.Node {
+func describeNode(member placement.Node, r report, unreachable error) wire.Node {
 	node := wire.Node{Name: member.Name, Zone: member.Zone, State: "ready", Reason: r.NotReady, Version: r.Version}
 	switch {
 	case unreachable != nil:
 		node.State, node.Reason = "down", unreachable.Error()
 	case r.NotReady != "":
 		node.State = "unready"
-	case member.State != inventory.Active:
+	case member.State != placement.Active:
 		node.State = string(member.State)
 	}
 	for _, s := range r.Shards {
@@ -220,7 +221,7 @@ func describeNode(member inventory.Node, r report, unreachable error) wire.Node 
 	return node
 }
 
-func describeShard(shard *inventory.Shard, held []*inventory.Slice, reports map[string]report) wire.Shard {
+func describeShard(shard *placement.Shard, held []*catalog.Slice, reports map[string]report) wire.Shard {
 	d := wire.Shard{ID: shard.ID, Sites: []string{}, Replicas: shard.Holders()}
 	for _, slice := range held {
 		d.Sites = append(d.Sites, slice.Site)
@@ -249,7 +250,7 @@ func describeShard(shard *inventory.Shard, held []*inventory.Slice, reports map[
 
 // anyPairServes tells whether two replicas serve and hear each other. Both may still be short: a
 // replica that is behind, as after every move, catches up within the request that needs it.
-func anyPairServes(shard *inventory.Shard, reports map[string]report) bool {
+func anyPairServes(shard *placement.Shard, reports map[string]report) bool {
 	hears := func(node, other string) bool {
 		st := reports[node].Shards[shard.ID]
 		return st.Serving && !slices.Contains(st.Short, other)

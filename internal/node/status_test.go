@@ -4,12 +4,12 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/internal/replica"
 )
 
 func TestAShardIsStoppedOnlyIfNoTwoReplicasServeTogether(t *testing.T) {
-	shard := &inventory.Shard{Seats: [3]inventory.Seat{{Node: "a"}, {Node: "b"}, {Node: "c"}}}
+	shard := &placement.Shard{Seats: [3]placement.Seat{{Node: "a"}, {Node: "b"}, {Node: "c"}}}
 	for name, c := range map[string]struct {
 		short   map[string]string // whom each serving replica finds short
 		stopped bool

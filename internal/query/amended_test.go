@@ -104,7 +104,7 @@ func (c *testCluster) amend(rng *rand.Rand, length, periods int64) {
 		}
 		draft := c.latest().Draft(start + 2*length)
 		must(c.t, draft.Declare(&wire.Declaration{Backdate: true, Machines: []wire.Machine{in}}))
-		c.change(draft.Change())
+		c.change(c.latest().With(draft.Change()))
 	}
 }
 
@@ -153,7 +153,7 @@ func TestBoundsHoldWhateverARetractedReadingShouldHaveBeen(t *testing.T) {
 	must(t, draft.Declare(&wire.Declaration{Machines: []wire.Machine{
 		{Name: "a", Retracted: map[string][]wire.Span{"load": {{From: start + minute, To: start + minute + 1}}}},
 	}}))
-	c.change(draft.Change())
+	c.change(c.latest().With(draft.Change()))
 	for over, want := range map[string]string{"": "[9.833333333333334] [11.5]",
 		"sum": "[590] [690]", "min": "[0] [10]"} {
 		a := c.expectTwin(Request{Query: wire.Query{Metric: "load", From: start, To: start + model.Hour, Over: over}})
@@ -168,5 +168,5 @@ func (c *testCluster) retract(machine string, from, to int64) {
 	must(c.t, draft.Declare(&wire.Declaration{Machines: []wire.Machine{
 		{Name: machine, Retracted: map[string][]wire.Span{"load": {{From: from, To: to}}}},
 	}}))
-	c.change(draft.Change())
+	c.change(c.latest().With(draft.Change()))
 }

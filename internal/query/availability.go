@@ -7,8 +7,9 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/memory"
+	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/internal/query/scan"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
@@ -58,7 +59,7 @@ type termName struct {
 }
 
 type servedSource struct {
-	*inventory.Source
+	*catalog.Source
 	group *serviceTimes
 }
 
@@ -93,7 +94,7 @@ func (a *availability) timeIn(from, to int64) float64 {
 
 // withinLives tells whether every replica can cut a hold at its source's end.
 func (a *availability) withinLives() bool {
-	return a.plan.snapshot.Features >= inventory.CheckedFeatures
+	return a.plan.snapshot.Features >= placement.CheckedFeatures
 }
 
 func (a *availability) report(ctx context.Context, now int64) (*wire.Availability, error) {
@@ -141,9 +142,9 @@ func (a *availability) report(ctx context.Context, now int64) (*wire.Availabilit
 
 // keyOf returns the key of the group that has some labels.
 func (a *availability) keyOf(labels map[string]string) string {
-	m := inventory.Machine{Name: labels[inventory.MachineLabel], Site: labels[inventory.SiteLabel]}
+	m := catalog.Machine{Name: labels[catalog.MachineLabel], Site: labels[catalog.SiteLabel]}
 	for name, value := range labels {
-		m.Labels = append(m.Labels, inventory.Label{Name: name, Value: value})
+		m.Labels = append(m.Labels, catalog.Label{Name: name, Value: value})
 	}
 	return string((&scan.Question{By: a.By}).AppendKey(nil, &m))
 }

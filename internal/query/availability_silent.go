@@ -6,7 +6,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/memory"
 	"github.com/lacuna-archive/lacuna/internal/query/render"
 	"github.com/lacuna-archive/lacuna/model"
@@ -47,7 +47,7 @@ func (a *availability) findSilent(ctx context.Context, now int64) ([]wire.Silent
 
 // runs reports whether a source is that of the present, and neither it nor its machine is retired yet. A stream that
 // is retired now ends with the present slot.
-func runs(s *inventory.Source, now int64) bool {
+func runs(s *catalog.Source, now int64) bool {
 	return s != nil && s.Start <= now && s.Machine.End > now && (s.End >= s.Machine.End || s.End > model.Ceil(now, s.Period))
 }
 
@@ -57,12 +57,12 @@ func (a *availability) lastHeard(ctx context.Context, own *silences, now int64) 
 	last, others := maps.Clone(own.since), map[uint32][]string{}
 	for name := range own.since {
 		m := a.plan.snapshot.Machine(name)
-		if m.End != inventory.NoEnd || m.Since > now {
+		if m.End != catalog.NoEnd || m.Since > now {
 			last[name] = model.Forever
 			continue
 		}
 		for _, stream := range m.Streams {
-			if stream.Metric != own.metric && stream.End == inventory.NoEnd {
+			if stream.Metric != own.metric && stream.End == catalog.NoEnd {
 				others[stream.Metric] = append(others[stream.Metric], name)
 			}
 		}
@@ -135,7 +135,7 @@ func (s *silences) note(reports []wire.Report, at int64) {
 	for i := range reports {
 		r := &reports[i]
 		terms := s.plan.snapshot.Terms(r.Machine)
-		term := slices.IndexFunc(terms, func(m *inventory.Machine) bool { return m.ReportedTerm() == r.Term })
+		term := slices.IndexFunc(terms, func(m *catalog.Machine) bool { return m.ReportedTerm() == r.Term })
 		if term < 0 {
 			continue
 		}

@@ -14,7 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lacuna-archive/lacuna/internal/base/vfs"
-	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/lab/sim"
 	"github.com/lacuna-archive/lacuna/internal/query/scan"
 	"github.com/lacuna-archive/lacuna/internal/store/cache"
@@ -83,7 +83,7 @@ func simulated(b *testing.B) *testCluster {
 
 // reconnect gives some sources one reading at about a time, after a gap in all the slots since their last.
 func (c *testCluster) reconnect(match string, at int64) {
-	matchers, err := inventory.ParseMatchers(match)
+	matchers, err := catalog.ParseMatchers(match)
 	must(c.t, err)
 	for _, selected := range c.latest().Select("load", matchers) {
 		shard := c.stores[selected.Slice.Shard]

@@ -15,8 +15,10 @@ import (
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/base/vfs"
 	"github.com/lacuna-archive/lacuna/internal/base/vfs/memfs"
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/peer"
+	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/internal/store"
 	"github.com/lacuna-archive/lacuna/internal/store/cache"
 	"github.com/lacuna-archive/lacuna/model"
@@ -54,7 +56,7 @@ func newCluster(t testing.TB, nodes int) *testCluster {
 
 func newClusterOn(t testing.TB, nodes int, fs vfs.FS, dir string, files *cache.Cache) *testCluster {
 	c := &testCluster{t: t, cache: files, revisions: []*inventory.Snapshot{inventory.Empty()}, facts: map[model.SourceID][]model.Fact{}}
-	var founders []inventory.Node
+	var founders []placement.Node
 	addresses := map[string]string{}
 	for i := range nodes {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -70,10 +72,10 @@ func newClusterOn(t testing.TB, nodes int, fs vfs.FS, dir string, files *cache.C
 			n.Close()
 		})
 		c.nodes, addresses[n.name] = append(c.nodes, n), listener.Addr().String()
-		founders = append(founders, inventory.Node{Name: n.name, Addr: addresses[n.name], State: inventory.Active})
+		founders = append(founders, placement.Node{Name: n.name, Addr: addresses[n.name], State: placement.Active})
 	}
-	founding := inventory.Found("test", founders, inventory.NoHorizon)
-	founding.Cluster.Features = inventory.NewestFeatures
+	founding := inventory.Found("test", founders, placement.NoHorizon)
+	founding.Cluster.Features = placement.NewestFeatures
 	for shard := range c.change(founding).Shards {
 		s, err := store.Open(fs, fmt.Sprint(dir, "/", shard), c.cache)
 		must(t, err)
@@ -115,10 +117,10 @@ func (c *testCluster) change(change *inventory.Change) *inventory.Snapshot {
 func (c *testCluster) declare(machines ...client.Machine) {
 	draft := c.latest().Draft(0)
 	must(c.t, draft.Declare(&wire.Declaration{Backdate: true, Machines: machines}))
-	c.change(draft.Change())
+	c.change(c.latest().With(draft.Change()))
 }
 
-func (c *testCluster) source(machine string) inventory.Source {
+func (c *testCluster) source(machine string) catalog.Source {
 	s, _ := c.latest().Source(machine, "load")
 	return s
 }
@@ -141,9 +143,9 @@ func (n *testNode) setFault(fault func(ctx context.Context, shard int) error) { 
 func (n *testNode) runBarrier(ctx context.Context, shards []int) (views []View) {
 	for _, shard := range shards {
 		placed := &n.Current().Shards[shard]
-		other := n.cluster.node(placed.Seats[(placed.SeatOf(n.name)+1)%inventory.Replicas].Node)
+		other := n.cluster.node(placed.Seats[(placed.SeatOf(n.name)+1)%placement.Replicas].Node)
 		if other.dead.Load() {
-			other = n.cluster.node(placed.Seats[(placed.SeatOf(n.name)+2)%inventory.Replicas].Node)
+			other = n.cluster.node(placed.Seats[(placed.SeatOf(n.name)+2)%placement.Replicas].Node)
 		}
 		view := View{Shard: n.cluster.stores[shard], Peer: other.name, Revision: other.Durable()}
 		if placed.SeatOf(n.name) < 0 {
@@ -169,7 +171,7 @@ func (n *testNode) At(_ context.Context, revision uint64, _ string) (*inventory.
 	return n.cluster.revisions[revision], nil
 }
 
-func (n *testNode) Decided(context.Context, string, inventory.Matchers, int64) (*inventory.Snapshot, error) {
+func (n *testNode) Decided(context.Context, string, catalog.Matchers, int64) (*inventory.Snapshot, error) {
 	return n.Current(), nil
 }
 

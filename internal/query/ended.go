@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/query/scan"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
@@ -19,11 +19,11 @@ const fewEnded = 1024
 
 // scope is the part of a plan that is scanned.
 type scope struct {
-	selected []inventory.Selected
+	selected []catalog.Selected
 	sources  int
 	// thinned has the slices, in order, that the replicas too must take the ended sources from.
 	thinned []thinning
-	ended   inventory.Ended
+	ended   catalog.Ended
 }
 
 // thinning names a slice, and those of its machines whose ended sources stay, in order.
@@ -42,14 +42,14 @@ func (p *plan) scopeOf(q *scan.Question, omitEnded bool) (_ *scope, groups int, 
 		return p.scope, p.scope.groups(q), nil
 	}
 	reports := !q.CellsOnly && q.Detail != wire.DetailSummary
-	s := &scope{selected: p.selected, sources: p.sources, ended: inventory.Ended{By: q.From, Broken: !reports}}
+	s := &scope{selected: p.selected, sources: p.sources, ended: catalog.Ended{By: q.From, Broken: !reports}}
 	count := 0
 	for i := range s.selected {
 		count += s.ended.Count(&s.selected[i])
 	}
 	if (count > fewEnded || count > 0 && !reports) && (omitEnded || !q.ByMachine()) {
 		// A whole slice in one group is answered from its summaries, which beats a scan of most of it.
-		s = s.thin(q, omitEnded, func(in *inventory.Selected, ended int) bool {
+		s = s.thin(q, omitEnded, func(in *catalog.Selected, ended int) bool {
 			return 4*ended >= 3*len(in.Sources) || !in.Whole || !q.InOneGroup(*in)
 		})
 	}
@@ -59,15 +59,15 @@ func (p *plan) scopeOf(q *scan.Question, omitEnded bool) (_ *scope, groups int, 
 		if s.checkLimits(q, groups) == nil {
 			break
 		}
-		s = &scope{selected: p.selected, ended: inventory.Ended{By: q.From, Broken: broken}}
-		s = s.thin(q, true, func(*inventory.Selected, int) bool { return true })
+		s = &scope{selected: p.selected, ended: catalog.Ended{By: q.From, Broken: broken}}
+		s = s.thin(q, true, func(*catalog.Selected, int) bool { return true })
 		groups = s.groups(q)
 	}
 	return s, groups, s.checkLimits(q, groups)
 }
 
 // thin returns the scope without the ended sources of the slices where that is worth it.
-func (s *scope) thin(q *scan.Question, omitEnded bool, worth func(in *inventory.Selected, ended int) bool) *scope {
+func (s *scope) thin(q *scan.Question, omitEnded bool, worth func(in *catalog.Selected, ended int) bool) *scope {
 	rest := slices.Clone(s.selected)
 	groups := groupSet{q: q, omitEnded: omitEnded, begun: map[string]bool{}}
 	for i := range rest {
@@ -100,7 +100,7 @@ func (s *scope) thin(q *scan.Question, omitEnded bool, worth func(in *inventory.
 
 // withoutEnded is a replica's thinning of a slice. If reports are wanted, it also keeps the sources that have broken a
 // limit so lately that the inventory does not know yet.
-func withoutEnded(s inventory.Selected, ended inventory.Ended, kept []uint32, shard scan.Shard) inventory.Selected {
+func withoutEnded(s catalog.Selected, ended catalog.Ended, kept []uint32, shard scan.Shard) catalog.Selected {
 	if !ended.Broken {
 		ids := make([]model.SourceID, len(s.Sources))
 		for i := range s.Sources {
@@ -128,12 +128,12 @@ type groupSet struct {
 	key     []byte
 }
 
-func (g *groupSet) begins(s inventory.Source) bool {
+func (g *groupSet) begins(s catalog.Source) bool {
 	return s.Start <= g.q.From || !g.q.Level || g.q.Across != model.AcrossSum && g.q.Across != model.AcrossCount
 }
 
 // add takes sources of one slice.
-func (g *groupSet) add(sources []inventory.Source) {
+func (g *groupSet) add(sources []catalog.Source) {
 	if g.omitEnded && (!g.q.Level || !g.q.Across.Adds()) { // no group needs an ended source
 		return
 	}
@@ -155,7 +155,7 @@ func (g *groupSet) add(sources []inventory.Source) {
 }
 
 // needed adds those ended sources of one slice that their groups need, and returns their machines' ids in order.
-func (g *groupSet) needed(sources []inventory.Source, ended inventory.Ended) (machines []uint32) {
+func (g *groupSet) needed(sources []catalog.Source, ended catalog.Ended) (machines []uint32) {
 	for i, s := range sources {
 		if g.omitEnded && g.unbegun == 0 {
 			break
@@ -183,7 +183,7 @@ func (s *scope) groups(q *scan.Question) (n int) {
 	if !q.ByMachine() {
 		return len(representatives(q, s.selected))
 	}
-	var withTerms []inventory.Selected
+	var withTerms []catalog.Selected
 	for _, selected := range s.selected {
 		if selected.Terms {
 			withTerms = append(withTerms, selected)

@@ -9,7 +9,8 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/catalog"
+	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -51,7 +52,7 @@ func TestSkippingEndedSourcesChangesNoAnswer(t *testing.T) {
 	}
 	c.churn("cloud", "broken", 1, start+model.Hour, rng)
 	c.save(c.run("broken0", 1, 6, 99))
-	c.change(c.latest().Remember([]inventory.Extremes{{Source: c.source("broken0").ID, Least: 99, Greatest: 99}}))
+	c.change(c.latest().With(c.latest().Remember([]catalog.Extremes{{Source: c.source("broken0").ID, Least: 99, Greatest: 99}})))
 	c.churn("closed", "lately", 1, start+model.Hour, rng) // only its replicas know of this one
 	c.save(c.run("lately0", 1, 6, 99))
 	future := held("next", "closed", 10*minute, 1, 0, 64) // only the retired ones show that its site had begun
@@ -110,7 +111,7 @@ func TestABrokenLimitIsReportedEvenPastTheLimitOnCells(t *testing.T) {
 	c, rng := newCluster(t, 3), rand.New(rand.NewPCG(1, 2))
 	c.churn("cloud", "old", 200, start+model.Hour, rng)
 	c.save(c.run("old7", 1, 6, 99), c.run("old8", 1, 6, 99))
-	c.change(c.latest().Remember([]inventory.Extremes{{Source: c.source("old7").ID, Least: 99, Greatest: 99}}))
+	c.change(c.latest().With(c.latest().Remember([]catalog.Extremes{{Source: c.source("old7").ID, Least: 99, Greatest: 99}})))
 	a := c.nodes[0].answer(t, Request{Query: wire.Query{
 		Metric: "load", From: start + model.Day, To: start + 2*model.Day, By: []string{"machine"}, Step: wire.Second,
 	}}, Binary)
@@ -178,7 +179,7 @@ func TestAFailingQueryBacksOffWhileASeatMoves(t *testing.T) {
 		t.Fatal(err)
 	}
 	// Ten pauses fill the patience. A slow machine only makes fewer rounds.
-	if n := tries.Load(); n > 11*inventory.Replicas {
+	if n := tries.Load(); n > 11*placement.Replicas {
 		t.Errorf("the replicas were asked %d times", n)
 	}
 }

@@ -12,8 +12,8 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/base/gauge"
 	"github.com/lacuna-archive/lacuna/internal/base/sleep"
-	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/peer"
+	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
@@ -127,7 +127,7 @@ func (c *call) run(ctx context.Context) outcome {
 }
 
 // retryUntil asks for the failed shards again. At the deadline they stay failed, so that the asker can turn elsewhere.
-func (c *call) retryUntil(ctx context.Context, cluster *inventory.Cluster, got outcome, deadline time.Time) outcome {
+func (c *call) retryUntil(ctx context.Context, cluster *placement.Cluster, got outcome, deadline time.Time) outcome {
 	limited, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	again := c.ask(limited, cluster, got.failed, nil)
@@ -138,7 +138,7 @@ func (c *call) retryUntil(ctx context.Context, cluster *inventory.Cluster, got o
 }
 
 // worthAnotherTry tells whether shards failed for lost messages, although each has two replicas that seem to run.
-func (c *call) worthAnotherTry(got *outcome, cluster *inventory.Cluster, began time.Time) bool {
+func (c *call) worthAnotherTry(got *outcome, cluster *placement.Cluster, began time.Time) bool {
 	heard := func(node string) bool { return c.service.Transport.HeardSince(node, time.Now().Add(-patience)) }
 	lacksQuorum := func(shard int) bool {
 		return len(slices.DeleteFunc(slices.Clone(cluster.Shards[shard].Holders()), func(node string) bool { return !heard(node) })) < 2
@@ -163,7 +163,7 @@ type nodeRequest struct {
 }
 
 // ask gets shards answered by replicas that have not been tried.
-func (c *call) ask(ctx context.Context, cluster *inventory.Cluster, shards []int, tried []string) (all outcome) {
+func (c *call) ask(ctx context.Context, cluster *placement.Cluster, shards []int, tried []string) (all outcome) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	router := c.service.router
@@ -279,7 +279,7 @@ func (l *nodeRequest) watch(router *router, p progress, tick time.Duration) {
 
 // askNode gets a request answered: by its node, or else by the other replicas. If the node is slow or
 // falls silent, they race it.
-func (c *call) askNode(ctx context.Context, cluster *inventory.Cluster, l *nodeRequest, tried []string) outcome {
+func (c *call) askNode(ctx context.Context, cluster *placement.Cluster, l *nodeRequest, tried []string) outcome {
 	refused := false
 	defer func() { c.service.router.finished(l.assignment, refused) }()
 	race, cancel := context.WithCancel(ctx)

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -13,14 +14,14 @@ import (
 // for a restore, need those whatever is in doubt, so they get them as incomplete.
 type copying struct{}
 
-// checkRemembered refuses a selection that a restore leaves in doubt. See [inventory.Recovery].
-func checkRemembered(ctx context.Context, s wire.Selection, matchers inventory.Matchers, snapshot *inventory.Snapshot) error {
+// checkRemembered refuses a selection that a restore leaves in doubt. See [catalog.Recovery].
+func checkRemembered(ctx context.Context, s wire.Selection, matchers catalog.Matchers, snapshot *inventory.Snapshot) error {
 	doubt, found := snapshot.LastDoubt(s.Metric, matchers, wire.Span{From: s.From, To: s.To})
 	if inDoubt, copies := ctx.Value(copying{}).(*bool); copies {
 		*inDoubt, found = found, false
 		for _, span := range snapshot.Forgotten() {
 			if s.From < span.To && span.From < s.To && !snapshot.NamesKnownMachines(matchers) {
-				doubt, found = inventory.Doubt{Span: span, Forgotten: true}, true
+				doubt, found = catalog.Doubt{Span: span, Forgotten: true}, true
 			}
 		}
 	}

@@ -9,8 +9,10 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/memory"
+	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/internal/query/gist"
 	"github.com/lacuna-archive/lacuna/internal/query/scan"
 	"github.com/lacuna-archive/lacuna/internal/query/sched"
@@ -35,7 +37,7 @@ var ErrNoGists = errors.New("the replicas cannot yet leave retracted readings ou
 
 // SourceGists is one state of a source.
 type SourceGists struct {
-	Source *inventory.Source
+	Source *catalog.Source
 	// Holes, their Counts and LimitsBroken are as in a report on the selection.
 	Holes        []model.Hole
 	Counts       model.Counts
@@ -108,7 +110,7 @@ func (g *gistGatherer) gather(ctx context.Context, p *plan) ([]SourceGists, erro
 			s := rest[0].Source
 			a, shard := s.Amendments(), s.Machine.Shard
 			source := gistSource{pageSource{s.ID, s.Start, s.End}, s.Period, a.RetractedIn(like.Span)}
-			if len(source.retracted) > 0 && p.snapshot.Require(inventory.CheckedFeatures, "gists") != nil {
+			if len(source.retracted) > 0 && p.snapshot.Require(placement.CheckedFeatures, "gists") != nil {
 				return nil, ErrNoGists
 			}
 			own := like.cost(source)

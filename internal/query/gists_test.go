@@ -9,7 +9,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
 	"github.com/lacuna-archive/lacuna/internal/base/facttest"
-	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/internal/query/gist"
 	"github.com/lacuna-archive/lacuna/internal/query/render"
 	"github.com/lacuna-archive/lacuna/model"
@@ -123,7 +123,7 @@ func TestNoGistsOfARetractionWhileAReplicaMayIgnoreIt(t *testing.T) {
 	c := newCluster(t, 3)
 	c.declare(machine("a", "ayr", minute, 0, 9))
 	c.retract("a", start, start+minute)
-	c.latest().Features = inventory.FirstFeatures
+	c.latest().Features = placement.FirstFeatures
 	for from, want := range map[int64]error{start: ErrNoGists, start + minute: nil} {
 		w := windowsFrom(from, minute, minute, 1, gist.Ends)
 		s := wire.Selection{Metric: "load", From: w.From, To: w.To}

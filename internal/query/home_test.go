@@ -8,14 +8,15 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/base/gauge"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/placement"
 )
 
-func foundedOn(size int) []inventory.Shard {
-	nodes := make([]inventory.Node, size)
+func foundedOn(size int) []placement.Shard {
+	nodes := make([]placement.Node, size)
 	for i := range nodes {
 		nodes[i].Name = fmt.Sprint("n", i+1)
 	}
-	return inventory.Found("id", nodes, inventory.NoHorizon).Cluster.Shards
+	return inventory.Found("id", nodes, placement.NoHorizon).Cluster.Shards
 }
 
 func TestHomesAreSpreadOverTheNodes(t *testing.T) {

@@ -226,7 +226,7 @@ func TestLevelsOfHugeValuesStayFiniteAndLeaveOthersExact(t *testing.T) {
 func TestAHoldThatReachesPastTheHorizonIsExpired(t *testing.T) {
 	c := newCluster(t, 3)
 	c.declare(held("a", "ayr", minute, 3, 0, 9))
-	c.change(c.latest().Expire(start + model.Day))
+	c.change(c.latest().With(c.latest().Expire(start + model.Day)))
 	r := levelHours(26, "")
 	r.From += model.Day + 2*minute - 1
 	if _, err := c.nodes[0].Answer(t.Context(), r); !wire.HasCode(err, wire.CodeExpired) {

@@ -4,7 +4,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -25,7 +25,7 @@ func (s *twinSource) inLevels() *twinSource {
 	}
 	seen, stream := *s, *s.Stream
 	if seen.Stream = &stream; len(spans) > 0 {
-		stream.Retraction = &inventory.Retraction{Spans: spans}
+		stream.Retraction = &catalog.Retraction{Spans: spans}
 	}
 	return &seen
 }

@@ -147,7 +147,7 @@ func TestOnlyASourceThatRestsOnAnExpiredDayIsRefused(t *testing.T) {
 	first.Epoch, first.Time = horizon+2*model.Hour, horizon+2*model.Hour
 	c.save(c.run("a", 1, 3000, 1), first)
 	c.flush()
-	c.change(c.latest().Expire(horizon))
+	c.change(c.latest().With(c.latest().Expire(horizon)))
 	for _, s := range c.stores {
 		must(t, s.Expire(horizon, nil))
 	}

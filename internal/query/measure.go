@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/base/gauge"
-	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/placement"
 )
 
 func kindOf(whole time.Duration) gauge.Kind {
@@ -42,7 +42,7 @@ func (r *router) measure(l *nodeRequest, p progress, sole bool) {
 
 // startTrials gives each shunned node that is due for one a copy of its share: the shards to which it
 // is home, or else one that it holds. That also warms its cache for its return.
-func (c *call) startTrials(cluster *inventory.Cluster, shunned []string, chosen []*assignment) (trials []*gauge.Trial) {
+func (c *call) startTrials(cluster *placement.Cluster, shunned []string, chosen []*assignment) (trials []*gauge.Trial) {
 	for _, node := range shunned {
 		if c.background || slices.ContainsFunc(chosen, func(a *assignment) bool { return a.node == node }) {
 			continue

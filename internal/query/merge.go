@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/query/level"
 	"github.com/lacuna-archive/lacuna/internal/query/render"
@@ -35,7 +36,7 @@ type merger struct {
 	turn     sched.Job
 	received subanswer.Set
 	// unavailable has a member of each group that needs a shard which nobody answered for, by key.
-	unavailable map[string]*inventory.Machine
+	unavailable map[string]*catalog.Machine
 }
 
 func (m *merger) merge(ctx context.Context, head wire.Answer, plain bool) (*render.Answer, error) {
@@ -74,7 +75,7 @@ func (m *merger) leftOut(machine uint32) bool {
 
 // sortTerms puts groups that are in the order of machines and terms into that of their labels.
 func (m *merger) sortTerms(groups []subanswer.Group) {
-	member := func(g subanswer.Group) *inventory.Machine { return m.snapshot.MachineByID(g.Machine) }
+	member := func(g subanswer.Group) *catalog.Machine { return m.snapshot.MachineByID(g.Machine) }
 	for n := 0; len(groups) > 0; groups = groups[n:] {
 		for n = 1; n < len(groups) && member(groups[n]).Term() > 1 && member(groups[n]).Name == member(groups[0]).Name; {
 			n++
@@ -86,7 +87,7 @@ func (m *merger) sortTerms(groups []subanswer.Group) {
 // series returns the finished groups in order, one for each stretch of each series.
 func (m *merger) series(ctx context.Context, groups []subanswer.Group) ([]subanswer.Group, error) {
 	stretches := (m.Buckets-1)/subanswer.Stretch + 1
-	if stretches == 1 && len(m.By) > 0 && m.By[0] == inventory.MachineLabel {
+	if stretches == 1 && len(m.By) > 0 && m.By[0] == catalog.MachineLabel {
 		sorted := byName(nil, &m.order, m.snapshot, groups, func(g *subanswer.Group) uint32 { return g.Machine })
 		if len(m.By) > 1 { // a machine's terms may be in several groups
 			m.sortTerms(sorted)
@@ -140,7 +141,7 @@ func (m *merger) series(ctx context.Context, groups []subanswer.Group) ([]subans
 // share is one replica's sources of a group.
 type share struct {
 	*subanswer.Group
-	member *inventory.Machine
+	member *catalog.Machine
 }
 
 // splitGroup is a stretch of a group that came as cells, from one replica or several.

@@ -18,7 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lacuna-archive/lacuna/internal/base/vfs"
-	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/lab/bench"
 	"github.com/lacuna-archive/lacuna/internal/lab/sim"
 	"github.com/lacuna-archive/lacuna/internal/query/scan"
@@ -85,12 +85,12 @@ func newHeadline(b *testing.B) *headline {
 }
 
 // holds tells whether some sources have one of a slice's first machine.
-func holds(sources []model.SourceID, slice *inventory.Slice) bool {
+func holds(sources []model.SourceID, slice *catalog.Slice) bool {
 	return slices.ContainsFunc(sources, func(id model.SourceID) bool { return id.Machine() == slice.Machines[0].ID })
 }
 
 // feed saves what the machines of some slices send in a span.
-func (h *headline) feed(all []*inventory.Slice, span model.Span) {
+func (h *headline) feed(all []*catalog.Slice, span model.Span) {
 	var batch sim.Batch
 	for _, slice := range all {
 		for _, stream := range h.Streams {
@@ -105,7 +105,7 @@ func (h *headline) feed(all []*inventory.Slice, span model.Span) {
 
 // appendFacts appends what a source sends in a span. The facts use the batch's memory.
 func (h *headline) appendFacts(
-	facts []model.Fact, batch *sim.Batch, s inventory.Source, stream sim.Stream, span model.Span,
+	facts []model.Fact, batch *sim.Batch, s catalog.Source, stream sim.Stream, span model.Span,
 ) []model.Fact {
 	src, _ := h.Machine(s.Machine.Name).Source(stream)
 	if src.Site.Index%10 == 9 {

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 )
 
@@ -32,7 +33,7 @@ type namedMachine struct {
 	id   uint32
 }
 
-func named(m *inventory.Machine) namedMachine {
+func named(m *catalog.Machine) namedMachine {
 	return namedMachine{m.Name, int32(m.ReportedTerm()), m.ID}
 }
 

@@ -12,6 +12,7 @@ import (
 	"unsafe"
 
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/query/scan"
 	"github.com/lacuna-archive/lacuna/internal/query/sched"
@@ -28,7 +29,7 @@ type readingsRequest struct {
 	Cost    time.Duration
 }
 
-// anchoredRequest also asks for each [pageEntry.seamAnchor]. It needs [inventory.CheckedFeatures].
+// anchoredRequest also asks for each [pageEntry.seamAnchor]. It needs [placement.CheckedFeatures].
 type anchoredRequest struct{ *readingsRequest }
 
 func (r anchoredRequest) code(c *coder) {
@@ -44,7 +45,7 @@ type pageSource struct {
 // confine hides what source i of a reader has outside its life. The snapshot is the plan's, or a later one.
 func (s *pageSource) confine(reader *store.Reader, i int, snapshot *inventory.Snapshot) error {
 	var vouched int64
-	if s.End != inventory.NoEnd {
+	if s.End != catalog.NoEnd {
 		if m := snapshot.MachineByID(s.ID.Machine()); m != nil {
 			if source, ok := m.Source(s.ID.Metric()); ok {
 				vouched = source.Vouched

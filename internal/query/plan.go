@@ -9,6 +9,7 @@ import (
 	"unsafe"
 
 	"github.com/lacuna-archive/lacuna/internal/base/spelling"
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/query/scan"
 	"github.com/lacuna-archive/lacuna/model"
@@ -31,7 +32,7 @@ type Request struct {
 	CellsOnly bool
 	// OmitEnded waives the series of groups whose sources had all ended before the range.
 	OmitEnded bool
-	// WithinLives is that of [scan.Input]. It needs [inventory.CheckedFeatures].
+	// WithinLives is that of [scan.Input]. It needs [placement.CheckedFeatures].
 	WithinLives bool
 	// Plain asks for the first version of the binary encoding, which has no then, coverage or hold_unknown.
 	Plain bool
@@ -92,7 +93,7 @@ func (r *Request) question() (*scan.Question, error) {
 // plan is a selection on one snapshot of the inventory.
 type plan struct {
 	snapshot *inventory.Snapshot
-	selected []inventory.Selected
+	selected []catalog.Selected
 	sources  int
 	// final tells replicas to answer even if they know a newer inventory.
 	final bool
@@ -180,10 +181,10 @@ func (p *plan) bytes() (n int64) {
 	return n
 }
 
-const sourceBytes = int64(unsafe.Sizeof(inventory.Source{}))
+const sourceBytes = int64(unsafe.Sizeof(catalog.Source{}))
 
 func (e *Service) plan(
-	ctx context.Context, asker string, s wire.Selection, matchers inventory.Matchers,
+	ctx context.Context, asker string, s wire.Selection, matchers catalog.Matchers,
 ) (*plan, error) {
 	if err := checkSitesNamed(ctx, matchers); err != nil {
 		return nil, err
@@ -223,7 +224,7 @@ func (e *Service) plan(
 	}
 }
 
-func (e *Service) decided(ctx context.Context, metric string, matchers inventory.Matchers, to int64) (*inventory.Snapshot, error) {
+func (e *Service) decided(ctx context.Context, metric string, matchers catalog.Matchers, to int64) (*inventory.Snapshot, error) {
 	if matchers.Costly() {
 		matchers = nil // wait for any half-made declaration, rather than test its machines here
 	}
@@ -249,8 +250,8 @@ func noMatch(ctx context.Context, s wire.Selection, snapshot *inventory.Snapshot
 }
 
 // representatives returns one machine of each group among some sources, by the group's key.
-func representatives(q *scan.Question, selected []inventory.Selected) map[string]*inventory.Machine {
-	found := map[string]*inventory.Machine{}
+func representatives(q *scan.Question, selected []catalog.Selected) map[string]*catalog.Machine {
+	found := map[string]*catalog.Machine{}
 	var key []byte
 	for _, s := range selected {
 		for m := range s.Variety(q.By) {

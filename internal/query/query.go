@@ -7,8 +7,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/memory"
+	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/internal/query/render"
 	"github.com/lacuna-archive/lacuna/internal/query/scan"
 	"github.com/lacuna-archive/lacuna/internal/query/sched"
@@ -218,7 +219,7 @@ func (e *Service) run(
 	}
 	call.intake.leaveLobby()
 	if len(got.failed) > 0 {
-		m.unavailable = representatives(q, slices.DeleteFunc(slices.Clone(s.selected), func(s inventory.Selected) bool {
+		m.unavailable = representatives(q, slices.DeleteFunc(slices.Clone(s.selected), func(s catalog.Selected) bool {
 			return !slices.Contains(got.failed, s.Slice.Shard)
 		}))
 	}
@@ -234,7 +235,7 @@ func (e *Service) run(
 		head.Then = q.Then.String()
 	}
 	answer, err := m.merge(ctx, head, r.Plain)
-	if err == nil && p.snapshot.Features >= inventory.CheckedFeatures {
+	if err == nil && p.snapshot.Features >= placement.CheckedFeatures {
 		err = m.recount(ctx, &recounter{plan: p, partial: r.Partial, scanOf: scanOf}, s)
 	}
 	if err == nil {

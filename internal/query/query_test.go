@@ -425,7 +425,7 @@ func TestHolesAreListedWhenOneSourceHasThemAll(t *testing.T) {
 func TestBadQueriesAreRefusedBeforeAnyWork(t *testing.T) {
 	c := newCluster(t, 3)
 	c.declare(machine("a", "ayr", second, 0, 9), machine("b", "bude", second, 0, 9))
-	c.change(c.latest().Expire(start))
+	c.change(c.latest().With(c.latest().Expire(start)))
 	c.forbidBarriers()
 	for _, bad := range []struct {
 		status int

@@ -7,7 +7,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/catalog"
+	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/internal/query/render"
 	"github.com/lacuna-archive/lacuna/internal/query/sched"
 	"github.com/lacuna-archive/lacuna/model"
@@ -161,21 +162,21 @@ type spelledOut struct {
 var spelledOuts = sync.Pool{New: func() any { return new(spelledOut) }}
 
 // slots returns the most readings that one page can hold of a source.
-func (r *readingsStream) slots(s *inventory.Source, now int64) int64 {
+func (r *readingsStream) slots(s *catalog.Source, now int64) int64 {
 	life := r.span.Intersect(model.Span{From: s.Start, To: min(s.End, now+model.Hour)})
 	return min(max(0, life.To-life.From)/s.Period+1, pageReadings)
 }
 
 // pages cuts the sources, in order, into pages. It also returns the sum of their slots.
-func (r *readingsStream) pages() (pages [][]*inventory.Source, total int64) {
-	all := make([]*inventory.Source, 0, r.plan.sources)
+func (r *readingsStream) pages() (pages [][]*catalog.Source, total int64) {
+	all := make([]*catalog.Source, 0, r.plan.sources)
 	for _, s := range r.plan.selected {
 		for i := range s.Sources {
 			all = append(all, &s.Sources[i])
 		}
 	}
 	sources := byName(nil, &r.order, r.plan.snapshot, all,
-		func(s **inventory.Source) uint32 { return (*s).ID.Machine() })
+		func(s **catalog.Source) uint32 { return (*s).ID.Machine() })
 	now, first, inPage := time.Now().UnixMilli(), 0, int64(0)
 	for i, s := range sources {
 		slots := r.slots(s, now)
@@ -188,7 +189,7 @@ func (r *readingsStream) pages() (pages [][]*inventory.Source, total int64) {
 }
 
 // sharesEntry tells whether the answer has one entry for two sources.
-func (r *readingsStream) sharesEntry(a, b *inventory.Source) bool {
+func (r *readingsStream) sharesEntry(a, b *catalog.Source) bool {
 	return r.plain && a.Machine.Name == b.Machine.Name
 }
 
@@ -249,7 +250,7 @@ func (r *readingsStream) run(ctx context.Context) error {
 }
 
 func (r *readingsStream) fetch(
-	ctx context.Context, sources []*inventory.Source, span model.Span, final bool,
+	ctx context.Context, sources []*catalog.Source, span model.Span, final bool,
 ) (map[model.SourceID]*pageEntry, error) {
 	if r.bulk {
 		defer r.bulkPace.await(ctx)()
@@ -268,7 +269,7 @@ func (r *readingsStream) fetch(
 			body.Sources = append(body.Sources, wanted[shard])
 			body.Cost += call.costs[shard]
 		}
-		if ctx.Value(backup{}) != nil && r.plan.snapshot.Features >= inventory.CheckedFeatures {
+		if ctx.Value(backup{}) != nil && r.plan.snapshot.Features >= placement.CheckedFeatures {
 			return anchoredRequest{body}
 		}
 		return body
@@ -290,7 +291,7 @@ func (r *readingsStream) fetch(
 }
 
 // report sets the report of the entry that begins with the first of some sources.
-func (r *readingsStream) report(sources []*inventory.Source, entries map[model.SourceID]*pageEntry) {
+func (r *readingsStream) report(sources []*catalog.Source, entries map[model.SourceID]*pageEntry) {
 	var counts model.Counts
 	var stored int64
 	var holes []model.Hole
@@ -325,7 +326,7 @@ func (r *readingsStream) report(sources []*inventory.Source, entries map[model.S
 }
 
 // write passes on one source, and fetches the rest of its readings if a page could not hold them.
-func (r *readingsStream) write(ctx context.Context, s *inventory.Source, first *pageEntry) error {
+func (r *readingsStream) write(ctx context.Context, s *catalog.Source, first *pageEntry) error {
 	for entry := first; ; {
 		r.setRuns(outside(entry.runs, first.holes))
 		err := r.each(&r.out)
@@ -333,7 +334,7 @@ func (r *readingsStream) write(ctx context.Context, s *inventory.Source, first *
 		if err != nil || entry.until >= r.span.To {
 			return err
 		}
-		more, err := r.fetch(ctx, []*inventory.Source{s}, model.Span{From: entry.until, To: r.span.To}, true)
+		more, err := r.fetch(ctx, []*catalog.Source{s}, model.Span{From: entry.until, To: r.span.To}, true)
 		if err != nil {
 			return err
 		}

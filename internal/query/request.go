@@ -5,7 +5,7 @@ import (
 	"math"
 
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
-	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/query/scan"
 )
 
@@ -15,7 +15,7 @@ const (
 	methodScan     = "query.scan/6"
 	methodReadings = "query.readings"
 	methodGists    = "query.gists"
-	// methodRecount and methodWhole need [inventory.CheckedFeatures].
+	// methodRecount and methodWhole need [placement.CheckedFeatures].
 	methodRecount = "query.recount"
 	methodWhole   = "query.whole"
 )
@@ -47,7 +47,7 @@ type scanRequest struct {
 	Slices        []uint32
 	// Thinned has the slices, in order, whose Ended sources are left out.
 	Thinned []thinning
-	Ended   inventory.Ended
+	Ended   catalog.Ended
 	// Sole tells that the query needs no other shards.
 	Sole bool
 	// WithinLives is that of [scan.Input].

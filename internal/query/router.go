@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/base/gauge"
-	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/internal/query/scan"
 	"github.com/lacuna-archive/lacuna/internal/query/sched"
 )
@@ -140,7 +140,7 @@ type assignment struct {
 // the node that would finish soonest. It also returns the shards that have no replica left, and the
 // nodes that it found shunned.
 func (r *router) assign(
-	cluster *inventory.Cluster, shards []int, costs map[int]time.Duration, homeBonus time.Duration, tried []string,
+	cluster *placement.Cluster, shards []int, costs map[int]time.Duration, homeBonus time.Duration, tried []string,
 ) (chosen []*assignment, left []int, shunned []string) {
 	shards = slices.Clone(shards)
 	slices.SortFunc(shards, func(a, b int) int { return cmp.Or(cmp.Compare(costs[b], costs[a]), a-b) })
@@ -191,7 +191,7 @@ func (r *router) assign(
 		best.cost += costs[shard]
 		best.wait += costs[shard]
 	}
-	oneOfMany := len(chosen) > wantedNodes/2 || len(chosen) > inventory.Replicas && len(cluster.Nodes) > wantedNodes
+	oneOfMany := len(chosen) > wantedNodes/2 || len(chosen) > placement.Replicas && len(cluster.Nodes) > wantedNodes
 	for _, a := range chosen {
 		a.rank, a.oneOfMany = max(a.cost, whole/rankedShares), oneOfMany
 		*r.load(a.node).inHand(a) += a.cost

@@ -10,17 +10,18 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/base/gauge"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/internal/query/scan"
 	"github.com/lacuna-archive/lacuna/internal/query/sched"
 )
 
 // scattered returns a cluster of 96 nodes, and a question with one cost on each of 240 of its shards.
-func scattered(cost time.Duration) (*inventory.Cluster, map[int]time.Duration) {
-	nodes := make([]inventory.Node, 96)
+func scattered(cost time.Duration) (*placement.Cluster, map[int]time.Duration) {
+	nodes := make([]placement.Node, 96)
 	for i := range nodes {
 		nodes[i].Name = fmt.Sprint("n", i)
 	}
-	cluster := inventory.Found("id", nodes, inventory.NoHorizon).Cluster
+	cluster := inventory.Found("id", nodes, placement.NoHorizon).Cluster
 	costs := map[int]time.Duration{}
 	for _, shard := range rand.New(rand.NewPCG(1, 2)).Perm(len(cluster.Shards))[:240] {
 		costs[shard] = cost
@@ -82,7 +83,7 @@ func TestALargeQuestionInALargeClusterAsksFewNodesAndStaysHeavy(t *testing.T) {
 }
 
 func TestASmallQuestionAsksFewNodesAndOnlyWarmOnes(t *testing.T) {
-	cluster, r := &inventory.Cluster{Shards: foundedOn(6)}, newRouter("n1", func(string) bool { return true }, new(gauge.Gauge))
+	cluster, r := &placement.Cluster{Shards: foundedOn(6)}, newRouter("n1", func(string) bool { return true }, new(gauge.Gauge))
 	const rounds = 200
 	asked := 0
 	for range rounds {

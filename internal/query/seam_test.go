@@ -44,7 +44,7 @@ func TestASeamStaysCompleteWhenTheTermBeforeItExpires(t *testing.T) {
 		if a := c.nodes[0].answer(t, r, JSON); !a.Complete || len(c.latest().Terms("m")) != terms {
 			t.Errorf("with %d terms: got %+v", len(c.latest().Terms("m")), a.Counts)
 		}
-		c.change(c.latest().Expire(start + int64(day+1)*model.Day))
+		c.change(c.latest().With(c.latest().Expire(start + int64(day+1)*model.Day)))
 	}
 }
 
@@ -76,7 +76,7 @@ func TestASeamIsUnknownOnceTheHoldBeforeItHasExpired(t *testing.T) {
 	c.save(c.run("m", 1, 1439, 8))
 	c.declare(wire.Machine{Name: "m", Term: 2, Since: new(seam), Streams: held("m", "ayr", minute, 10, 0, 64).Streams})
 	c.save(model.Fact{Source: c.source("m").ID, Kind: model.Mark, Period: minute, Epoch: seam, Time: seam + 2*model.Hour})
-	c.change(c.latest().Expire(midnight))
+	c.change(c.latest().With(c.latest().Expire(midnight)))
 	r := levelHours(1, "")
 	r.From, r.To = midnight+10*minute, midnight+70*minute
 	if a := c.nodes[0].answer(t, r, JSON); a.Complete || len(c.latest().Terms("m")) != 1 {

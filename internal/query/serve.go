@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/peer"
 	"github.com/lacuna-archive/lacuna/internal/query/scan"
 	"github.com/lacuna-archive/lacuna/internal/query/sched"
@@ -197,7 +197,7 @@ var errDoubtedMeanwhile = wire.Unavailablef("pauses that the question has read w
 // confirmTrusted checks that no time which a scan has trusted was declared unaware before its facts were saved. Such a
 // declaration is spread first, so a second barrier meets it. One that is only announced may yet doubt what was read.
 func (e *Service) confirmTrusted(
-	ctx context.Context, from string, r *request, body *scanRequest, matchers inventory.Matchers, in *scan.Input,
+	ctx context.Context, from string, r *request, body *scanRequest, matchers catalog.Matchers, in *scan.Input,
 ) error {
 	again := *r
 	again.Final, again.Shards = false, slices.Sorted(maps.Keys(in.Shards))

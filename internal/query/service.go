@@ -19,6 +19,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/time/rate"
 
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/memory"
 	"github.com/lacuna-archive/lacuna/internal/peer"
@@ -41,7 +42,7 @@ const (
 type Inventory interface {
 	Current() *inventory.Snapshot
 	// Decided returns a snapshot in which no half-made declaration could change an answer.
-	Decided(ctx context.Context, metric string, matchers inventory.Matchers, to int64) (*inventory.Snapshot, error)
+	Decided(ctx context.Context, metric string, matchers catalog.Matchers, to int64) (*inventory.Snapshot, error)
 	// Refresh returns a snapshot with every declaration that had returned before the call.
 	Refresh(ctx context.Context) (*inventory.Snapshot, error)
 	// At returns the snapshot of a revision that the named node has.

@@ -14,23 +14,24 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/base/gauge"
 	"github.com/lacuna-archive/lacuna/internal/base/waittest"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/internal/query/sched"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // sixInThreeZones returns a cluster with n0 and n1 in one zone, n2 and n3 in the next, and n0's router.
-func sixInThreeZones() (*inventory.Cluster, *router) {
-	nodes := make([]inventory.Node, 6)
+func sixInThreeZones() (*placement.Cluster, *router) {
+	nodes := make([]placement.Node, 6)
 	for i := range nodes {
 		nodes[i].Name, nodes[i].Zone = fmt.Sprint("n", i), fmt.Sprint("z", i/2)
 	}
-	cluster := inventory.Found("id", nodes, inventory.NoHorizon).Cluster
+	cluster := inventory.Found("id", nodes, placement.NoHorizon).Cluster
 	return cluster, newRouter("n0", func(string) bool { return true }, new(gauge.Gauge))
 }
 
 // route assigns a question with one cost on each of some shards.
-func route(r *router, cluster *inventory.Cluster, from, to int, cost, bonus time.Duration) []*assignment {
+func route(r *router, cluster *placement.Cluster, from, to int, cost, bonus time.Duration) []*assignment {
 	costs := map[int]time.Duration{}
 	for shard := from; shard < to; shard++ {
 		costs[shard] = cost

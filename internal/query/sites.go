@@ -5,7 +5,7 @@ import (
 	"net/http"
 	"slices"
 
-	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
@@ -26,18 +26,18 @@ func SitesOf(ctx context.Context) (sites []string, limited bool) {
 	return sites, limited
 }
 
-func limitToSites(ctx context.Context, matchers inventory.Matchers) (inventory.Matchers, error) {
+func limitToSites(ctx context.Context, matchers catalog.Matchers) (catalog.Matchers, error) {
 	sites, limited := SitesOf(ctx)
 	if !limited {
 		return matchers, nil
 	}
-	within, err := inventory.MatchSites(sites)
+	within, err := catalog.MatchSites(sites)
 	return append(slices.Clip(matchers), within), err
 }
 
 // checkSitesNamed refuses matchers that name a site outside the asker's. Leaving it out would give a total
 // that is smaller than the one asked for.
-func checkSitesNamed(ctx context.Context, matchers inventory.Matchers) error {
+func checkSitesNamed(ctx context.Context, matchers catalog.Matchers) error {
 	sites, limited := SitesOf(ctx)
 	if !limited {
 		return nil

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/base/gauge"
-	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/internal/query/scan"
 )
 
@@ -65,7 +65,7 @@ func (v *survey) look(node string) *candidate {
 }
 
 // replicas returns those of a shard by seat. One that has been tried has no candidate.
-func (v *survey) replicas(shard *inventory.Shard) (all [inventory.Replicas]replica) {
+func (v *survey) replicas(shard *placement.Shard) (all [placement.Replicas]replica) {
 	nearest := farCost
 	for i, seat := range shard.Seats {
 		if !slices.Contains(v.tried, seat.Node) {
@@ -85,7 +85,7 @@ func (v *survey) replicas(shard *inventory.Shard) (all [inventory.Replicas]repli
 }
 
 // warm returns the replicas that keep a shard's summaries and have no handicap, its home first.
-func (v *survey) warm(shard *inventory.Shard) (nodes []string) {
+func (v *survey) warm(shard *placement.Shard) (nodes []string) {
 	all := v.replicas(shard)
 	for _, r := range all[:scan.WarmReplicas] {
 		if r.candidate != nil && r.handicap == 0 {
@@ -96,7 +96,7 @@ func (v *survey) warm(shard *inventory.Shard) (nodes []string) {
 }
 
 // home returns the first of a shard's warm replicas, if there is one, or the second if the first lags.
-func (v *survey) home(shard *inventory.Shard) string {
+func (v *survey) home(shard *placement.Shard) string {
 	switch warm := v.warm(shard); {
 	case len(warm) > 1 && relieves(shard.ID, v.nodes[warm[0]].lag, v.nodes[warm[1]].lag):
 		return warm[1]
@@ -109,7 +109,7 @@ func (v *survey) home(shard *inventory.Shard) string {
 // homes returns the replica that each shard leans to. If that makes many small shares, they are
 // gathered on fewer of the warm replicas, in the same way whenever the same shards are asked for,
 // unless some lag.
-func (v *survey) homes(cluster *inventory.Cluster, shards []int, costs map[int]time.Duration) map[int]string {
+func (v *survey) homes(cluster *placement.Cluster, shards []int, costs map[int]time.Duration) map[int]string {
 	homes, warm, shares := make(map[int]string, len(shards)), map[string][]int{}, map[string]bool{}
 	var total time.Duration
 	for _, shard := range shards {

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/lacuna-archive/lacuna/internal/base/vfs/memfs"
-	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -24,7 +24,7 @@ func (c *testCluster) expectLevels(from, to int64, step wire.Duration, thens ...
 func TestTotalsOfAFullSliceThatFallsSilentAtOnce(t *testing.T) {
 	c := newCluster(t, 3)
 	var machines []wire.Machine
-	for i := range inventory.SliceSize {
+	for i := range catalog.SliceSize {
 		machines = append(machines, held(fmt.Sprint("m", i), "ayr", 10*minute, 1, 0, 9))
 	}
 	c.declare(machines...)

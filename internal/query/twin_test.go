@@ -9,14 +9,14 @@ import (
 	"strings"
 
 	"github.com/lacuna-archive/lacuna/internal/base/facttest"
-	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // twinSource is a source as a plain list of readings and a plain list of holes.
 type twinSource struct {
-	inventory.Source
+	catalog.Source
 	readings []facttest.Reading
 	holes    []model.Hole
 	limits   model.Limits
@@ -63,7 +63,7 @@ func (c *testCluster) twin() *twin {
 }
 
 func (tw *twin) matching(match string) []*twinSource {
-	matchers, _ := inventory.ParseMatchers(match)
+	matchers, _ := catalog.ParseMatchers(match)
 	return slices.DeleteFunc(slices.Clone(tw.sources), func(s *twinSource) bool { return !matchers.Match(s.Machine) })
 }
 
@@ -193,7 +193,7 @@ func joinTerms(terms []*twinSource, w model.Span) *twinSource {
 	if len(terms) == 1 {
 		return terms[0]
 	}
-	one := &twinSource{Source: inventory.Source{Stream: new(inventory.Stream)}, periods: map[model.Hole]int64{}}
+	one := &twinSource{Source: catalog.Source{Stream: new(catalog.Stream)}, periods: map[model.Hole]int64{}}
 	one.limits = model.Limits{Min: math.Inf(1), Max: math.Inf(-1)}
 	for _, s := range terms {
 		one.readings, one.holes = append(one.readings, s.standing(w)...), append(one.holes, s.holes...)

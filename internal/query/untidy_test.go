@@ -159,7 +159,7 @@ func TestLevelsNearTheOldestDayMatchTheSlowTwin(t *testing.T) {
 				c.save(history...)
 			}
 			c.flush()
-			c.change(c.latest().Expire(horizon))
+			c.change(c.latest().With(c.latest().Expire(horizon)))
 			for _, s := range c.stores {
 				must(t, s.Expire(horizon, nil))
 			}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/memory"
 	"github.com/lacuna-archive/lacuna/internal/query/sched"
@@ -49,15 +50,15 @@ const parseCost = 100 * time.Nanosecond
 // ParseMatchers reads a match, and has held grow by the memory that it takes.
 func (e *Service) ParseMatchers(
 	ctx context.Context, asker, text string, held *memory.Reservation,
-) (inventory.Matchers, error) {
+) (catalog.Matchers, error) {
 	if text == "" {
 		return nil, nil
 	}
-	if err := held.Grow(ctx, inventory.ParseMemory(len(text))); err != nil {
+	if err := held.Grow(ctx, catalog.ParseMemory(len(text))); err != nil {
 		return nil, err
 	}
-	var set inventory.MatcherSet
-	var matchers inventory.Matchers
+	var set catalog.MatcherSet
+	var matchers catalog.Matchers
 	err := e.Run(ctx, sched.Single(asker, time.Duration(len(text))*parseCost, func() (err error) {
 		matchers, err = set.Parse(text)
 		return err
@@ -72,8 +73,8 @@ func (e *Service) ParseMatchers(
 // ones are run in the asker's share of the cores, and no further once ctx ends. It also applies
 // [WithinSites].
 func (e *Service) Narrow(
-	ctx context.Context, asker string, snapshot *inventory.Snapshot, matchers inventory.Matchers, in []uint32,
-) (inventory.Matchers, error) {
+	ctx context.Context, asker string, snapshot *inventory.Snapshot, matchers catalog.Matchers, in []uint32,
+) (catalog.Matchers, error) {
 	if err := checkSitesNamed(ctx, matchers); err != nil {
 		return nil, err
 	}

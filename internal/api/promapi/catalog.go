@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/memory"
 	"github.com/lacuna-archive/lacuna/internal/query/expr"
@@ -37,7 +38,7 @@ const maxSelectors = 32
 const sourceCost = 200 * time.Nanosecond
 
 // visitor takes the sources of one metric. It runs on many cores at once, and must not wait.
-type visitor func(metric string, sources iter.Seq[*inventory.Source]) error
+type visitor func(metric string, sources iter.Seq[*catalog.Source]) error
 
 // eachDeclared visits the sources that match any of the request's selectors (all, if it has none)
 // and were in service between its start and end. A source that matches twice is visited twice.
@@ -79,7 +80,7 @@ func (s *server) eachSelected(
 		if !expr.MatchAll(by.Names, metrics[i]) {
 			return nil
 		}
-		return visit(metrics[i], func(yield func(*inventory.Source) bool) {
+		return visit(metrics[i], func(yield func(*catalog.Source) bool) {
 			for _, selected := range snapshot.Select(metrics[i], machines) {
 				for j := range selected.Sources {
 					if source := &selected.Sources[j]; source.Start <= during.To && during.From < source.End && !yield(source) {
@@ -123,14 +124,14 @@ func parseSelectors(ctx context.Context, texts []string) ([]expr.Selector, error
 }
 
 // distinct answers with the strings that pick finds in the matching sources.
-func (s *server) distinct(r *http.Request, pick func(found map[string]bool, metric string, m *inventory.Machine)) (reply, error) {
+func (s *server) distinct(r *http.Request, pick func(found map[string]bool, metric string, m *catalog.Machine)) (reply, error) {
 	limit, err := limitOf(r)
 	if err != nil {
 		return reply{}, err
 	}
 	var mu sync.Mutex
 	found := map[string]bool{}
-	err = s.eachDeclared(r, func(metric string, sources iter.Seq[*inventory.Source]) error {
+	err = s.eachDeclared(r, func(metric string, sources iter.Seq[*catalog.Source]) error {
 		some := map[string]bool{}
 		for source := range sources {
 			pick(some, metric, source.Machine)
@@ -150,7 +151,7 @@ func (s *server) distinct(r *http.Request, pick func(found map[string]bool, metr
 }
 
 func (s *server) labelNames(r *http.Request) (reply, error) {
-	return s.distinct(r, func(found map[string]bool, _ string, m *inventory.Machine) {
+	return s.distinct(r, func(found map[string]bool, _ string, m *catalog.Machine) {
 		found[expr.NameLabel], found[expr.VariantLabel] = true, true
 		expr.EachLabel(m, func(name, _ string) { found[name] = true })
 	})
@@ -167,7 +168,7 @@ func (s *server) labelValues(r *http.Request) (reply, error) {
 	case holdLabel:
 		return s.holds(r)
 	}
-	return s.distinct(r, func(found map[string]bool, metric string, m *inventory.Machine) {
+	return s.distinct(r, func(found map[string]bool, metric string, m *catalog.Machine) {
 		if name == expr.NameLabel {
 			found[metric] = true
 		} else {
@@ -179,7 +180,7 @@ func (s *server) labelValues(r *http.Request) (reply, error) {
 func (s *server) holds(r *http.Request) (reply, error) {
 	var mu sync.Mutex
 	found := map[int64]bool{}
-	err := s.eachDeclared(r, func(_ string, sources iter.Seq[*inventory.Source]) error {
+	err := s.eachDeclared(r, func(_ string, sources iter.Seq[*catalog.Source]) error {
 		mu.Lock()
 		defer mu.Unlock()
 		for source := range sources {
@@ -203,7 +204,7 @@ func (s *server) holds(r *http.Request) (reply, error) {
 func (s *server) longestInterval(r *http.Request) (reply, error) {
 	var mu sync.Mutex
 	longest := int64(wire.Second)
-	err := s.eachDeclared(r, func(_ string, sources iter.Seq[*inventory.Source]) error {
+	err := s.eachDeclared(r, func(_ string, sources iter.Seq[*catalog.Source]) error {
 		mu.Lock()
 		defer mu.Unlock()
 		for source := range sources {
@@ -224,7 +225,7 @@ func (s *server) series(r *http.Request) (reply, error) {
 	}
 	var mu sync.Mutex
 	found := firstSeries{limit: limit}
-	err = s.eachDeclared(r, func(metric string, sources iter.Seq[*inventory.Source]) error {
+	err = s.eachDeclared(r, func(metric string, sources iter.Seq[*catalog.Source]) error {
 		some := firstSeries{limit: limit}
 		var b labels.ScratchBuilder
 		var reserved int64
@@ -319,12 +320,12 @@ func (s *server) metadata(r *http.Request) (reply, error) {
 	}
 	var by expr.Selector
 	if only := r.Form.Get("metric"); only != "" {
-		by.Names = inventory.Matchers{{Type: labels.MatchEqual, Name: expr.NameLabel, Value: only}}
+		by.Names = catalog.Matchers{{Type: labels.MatchEqual, Name: expr.NameLabel, Value: only}}
 	}
 	var mu sync.Mutex
 	described := map[string][]description{}
 	always := model.Span{From: math.MinInt64, To: math.MaxInt64}
-	err = s.eachSelected(r, snapshot, by, always, func(metric string, sources iter.Seq[*inventory.Source]) error {
+	err = s.eachSelected(r, snapshot, by, always, func(metric string, sources iter.Seq[*catalog.Source]) error {
 		var count int
 		var period wire.Duration
 		for source := range sources {

@@ -3,11 +3,11 @@ package keeper
 import (
 	"context"
 
-	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/peer"
+	"github.com/lacuna-archive/lacuna/internal/placement"
 )
 
-func (k *Keeper) setPeers(c *inventory.Cluster) {
+func (k *Keeper) setPeers(c *placement.Cluster) {
 	if c.ID == "" {
 		k.peers.SetPeers(k.cfg.Peers)
 	} else {
@@ -24,7 +24,7 @@ func (l *leader) relocate() error {
 		return nil
 	}
 	for name, addr := range l.cfg.Peers {
-		if c.Records(inventory.Node{Name: name, Addr: addr}) {
+		if c.Records(placement.Node{Name: name, Addr: addr}) {
 			return nil
 		}
 	}
@@ -37,7 +37,7 @@ func (l *leader) relocate() error {
 		}
 	}
 	l.log.Warn("every node has a new address; forgetting the old ones, so a member that stayed needs the new --peers")
-	_, err := l.editCluster(func(c *inventory.Cluster) (*inventory.Cluster, error) { return c.Relocate(self), nil })
+	_, err := l.editCluster(func(c *placement.Cluster) (*placement.Cluster, error) { return c.Relocate(self), nil })
 	return err
 }
 

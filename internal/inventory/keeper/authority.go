@@ -9,6 +9,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/inventory/steady"
+	"github.com/lacuna-archive/lacuna/internal/placement"
 )
 
 // Once a revocation has returned, its token must change nothing, also at a node that missed it.
@@ -118,9 +119,9 @@ func (k *Keeper) Leased(ctx context.Context) (*inventory.Snapshot, error) {
 func (k *Keeper) renewLease() (struct{}, error) {
 	began, c := k.instant(), k.Current().Cluster
 	shard := c.Shards[rand.IntN(len(c.Shards))]
-	one := &inventory.Cluster{Shards: []inventory.Shard{shard}}
+	one := &placement.Cluster{Shards: []placement.Shard{shard}}
 	for _, name := range shard.Holders() {
-		one.Nodes = append(one.Nodes, inventory.Node{Name: name})
+		one.Nodes = append(one.Nodes, placement.Node{Name: name})
 	}
 	ctx, cancel := context.WithTimeout(k.ctx, quickRenewal)
 	defer cancel()

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -41,7 +42,7 @@ func TestARevokedTokenChangesNothing(t *testing.T) {
 		"declaring":  declaring,
 		"a token":    leader.AddToken(ctx, inventory.Token{Name: "new", Hash: [32]byte{3}, Role: inventory.Admin}),
 		"revoking":   leader.RevokeToken(ctx, other.Name),
-		"a node":     leader.SetState(ctx, "n1", inventory.Active),
+		"a node":     leader.SetState(ctx, "n1", placement.Active),
 		"shortening": leader.SetRetention(ctx, model.Day, true),
 	} {
 		if !wire.HasCode(err, wire.CodeUnauthorized) {

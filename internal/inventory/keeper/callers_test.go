@@ -10,6 +10,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/peer"
+	"github.com/lacuna-archive/lacuna/internal/placement"
 )
 
 var founders, successors = []string{"n1", "n2", "n3"}, []string{"n4", "n5", "n6"}
@@ -21,7 +22,7 @@ func (c *cluster) outgrow() {
 	}
 	c.awaitReady(successors...)
 	for _, name := range founders {
-		c.await(name+" drains", func() bool { return c.node("n4").SetState(c.t.Context(), name, inventory.Draining) == nil })
+		c.await(name+" drains", func() bool { return c.node("n4").SetState(c.t.Context(), name, placement.Draining) == nil })
 	}
 	c.await("the founders hold nothing", func() bool {
 		s := c.node("n4").Current()

@@ -10,6 +10,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/base/sleep"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/inventory/steady"
+	"github.com/lacuna-archive/lacuna/internal/placement"
 )
 
 // A node that crashes cannot record how far its time had come. So while it runs, its record has a lease
@@ -98,7 +99,7 @@ func (k *Keeper) recordClock(s steady.State, ahead time.Duration) {
 	}
 	record := &k.clock.record
 	record.saved, s.Leased = s, max(s.Leased, s.Time+steady.Of(ahead))
-	if k.Current().Features < inventory.CheckedFeatures {
+	if k.Current().Features < placement.CheckedFeatures {
 		s.Reached, s.Leased, s.MadeUp, s.Confirmations = 0, 0, 0, 0 // an earlier program may yet have to read the file
 	}
 	err := writeSealed(k.cfg.FS, k.clockPath(), clockFile{clockFormat, s})

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/base/sleep"
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/memory"
 	"github.com/lacuna-archive/lacuna/wire"
@@ -20,7 +21,7 @@ const (
 	// batchMachines is the size at which the leader adds no more declarations to a change.
 	batchMachines = 20_000
 	// batchEffort is the same for their [inventory.Snapshot.Effort], so that other changes get their turn.
-	batchEffort = inventory.MaxEffort / 16
+	batchEffort = catalog.MaxEffort / 16
 )
 
 var errManyDeclarations = wire.Overloadedf("too many declarations are waiting; try again, or declare many machines in one request")
@@ -32,7 +33,7 @@ func (k *Keeper) Declare(ctx context.Context, d wire.Declaration) (uint64, error
 }
 
 func (k *Keeper) submit(ctx context.Context, d wire.Declaration, inHoles bool) (uint64, error) {
-	if err := inventory.Validate(&d); err != nil {
+	if err := catalog.Validate(&d); err != nil {
 		return 0, err
 	}
 	select {
@@ -58,7 +59,7 @@ func (k *Keeper) submit(ctx context.Context, d wire.Declaration, inHoles bool) (
 		return s.Version, k.spread(ctx, s)
 	}
 	// An end that is bound to fail should not hold up the writes of other sources.
-	if ends := draft.Ends(); len(ends) > 0 {
+	if ends := s.Ends(draft.Changed()); len(ends) > 0 {
 		if err := judgeEnds(ctx, k.cfg.CheckEnds, s, ends).against(&d); err != nil {
 			return 0, err
 		}
@@ -86,7 +87,7 @@ func (k *Keeper) Amend(ctx context.Context, entries []wire.Machine) error {
 
 // vet drafts a declaration behind a barrier. With a refusal that an undecided declaration could overturn,
 // it returns the snapshot too.
-func (k *Keeper) vet(ctx context.Context, d *wire.Declaration) (*inventory.Snapshot, *inventory.Draft, error) {
+func (k *Keeper) vet(ctx context.Context, d *wire.Declaration) (*inventory.Snapshot, *catalog.Draft, error) {
 	s, err := k.Refresh(ctx)
 	if err != nil {
 		return nil, nil, err
@@ -123,7 +124,7 @@ func needsTime(d *wire.Declaration) bool {
 }
 
 // mayDeclare checks a token's sites, and the work that it asks for. A machine can change its site, so only the draft can tell.
-func (a *authority) mayDeclare(s *inventory.Snapshot, draft *inventory.Draft, d *wire.Declaration) error {
+func (a *authority) mayDeclare(s *inventory.Snapshot, draft *catalog.Draft, d *wire.Declaration) error {
 	if a.isAdmin(s) {
 		return nil
 	}
@@ -135,11 +136,11 @@ func (a *authority) mayDeclare(s *inventory.Snapshot, draft *inventory.Draft, d 
 }
 
 // quota gives the streams of write tokens half of the node's memory, of which its account is a third.
-func (k *Keeper) quota(s *inventory.Snapshot, by *authority) inventory.Quota {
+func (k *Keeper) quota(s *inventory.Snapshot, by *authority) catalog.Quota {
 	if by.isAdmin(s) {
-		return inventory.AdminQuota
+		return catalog.AdminQuota
 	}
-	quota := inventory.WriteQuota
+	quota := catalog.WriteQuota
 	if k.cfg.Account != nil {
 		quota.Streams = s.StreamsWithin(k.cfg.Account.Limit() / 2 * 3)
 	}
@@ -148,9 +149,9 @@ func (k *Keeper) quota(s *inventory.Snapshot, by *authority) inventory.Quota {
 
 func (k *Keeper) latestStart(admin bool) int64 {
 	if admin {
-		return k.now() + inventory.PlannedAhead.Milliseconds()
+		return k.now() + catalog.PlannedAhead.Milliseconds()
 	}
-	return k.now() + inventory.MaxAhead.Milliseconds()
+	return k.now() + catalog.MaxAhead.Milliseconds()
 }
 
 // queued is a declaration at the leader.
@@ -293,7 +294,7 @@ func (l *leader) commitBatch(batch []*queued) (*inventory.Snapshot, error) {
 	}
 	unsettled := s.Ending
 	for {
-		announcement, ends := s.Next(), draft.Ends()
+		announcement, ends := s.Next(), s.Ends(draft.Changed())
 		announcement.Intent, announcement.Ending = s.AnnouncingUnaware(draft.Intent(), inHoles(batch)), slices.Concat(s.Ending, ends)
 		if announcement.Intent == nil && len(ends) == 0 {
 			break
@@ -314,7 +315,7 @@ func (l *leader) commitBatch(batch []*queued) (*inventory.Snapshot, error) {
 	}
 	var change *inventory.Change
 	if !draft.Empty() || s.Intent() != nil {
-		change = draft.Change()
+		change = s.With(draft.Change())
 		change.Ending = unsettled
 	}
 	return l.commit(change)
@@ -333,7 +334,7 @@ func (l *leader) announce(change *inventory.Change) (*inventory.Snapshot, error)
 }
 
 // plan drafts a batch. It notes why it refuses a declaration, and returns the others.
-func (l *leader) plan(s *inventory.Snapshot, began, now int64, batch []*queued, failed failedEnds) (*inventory.Draft, []*queued) {
+func (l *leader) plan(s *inventory.Snapshot, began, now int64, batch []*queued, failed failedEnds) (*catalog.Draft, []*queued) {
 	draft := s.Redraft(began, now)
 	return draft, slices.DeleteFunc(batch, func(q *queued) bool {
 		err := cmp.Or(q.by.check(s, now), q.by.mayDeclare(s, draft, q.Declaration),

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
@@ -107,7 +108,7 @@ func TestDelayedDeclarationFalsifiesNothing(t *testing.T) {
 			t.Error("a query passed an open intent")
 		}
 	}
-	elsewhere, _ := inventory.ParseMatchers(`site="troon"`)
+	elsewhere, _ := catalog.ParseMatchers(`site="troon"`)
 	if _, err := n.Decided(expired, "load", elsewhere, time.Now().UnixMilli()); err != nil {
 		t.Errorf("a query about another site waited: %v", err)
 	}

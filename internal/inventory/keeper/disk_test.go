@@ -10,6 +10,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/base/vfs"
 	"github.com/lacuna-archive/lacuna/internal/base/vfs/memfs"
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -71,7 +72,7 @@ func TestARefreshDoesNotWaitForAnotherNodesDisk(t *testing.T) {
 	defer disks[hung].Unlock()
 	// The asked node hears of a change, and is still saving it when the refresh begins.
 	disks[asked].Lock()
-	next := (&inventory.Change{Revision: c.node(leader).Current().Revision + 1, Metrics: []string{"new"}}).Encode()
+	next := (&inventory.Change{Revision: c.node(leader).Current().Revision + 1, Change: catalog.Change{Metrics: []string{"new"}}}).Encode()
 	if err := errors.Join(c.node(leader).ledger.Take(next), c.node(asked).ledger.Learn(next)); err != nil {
 		t.Error(err)
 	}

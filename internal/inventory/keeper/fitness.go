@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
@@ -25,7 +26,7 @@ type copying struct {
 
 // unfit returns the nodes that should take in no replica. One that has copied nothing for as long as
 // the patience is passed over for as long again.
-func (w copyWatch) unfit(c *inventory.Cluster, reports map[string]report, now time.Time, patience time.Duration) map[string]bool {
+func (w copyWatch) unfit(c *placement.Cluster, reports map[string]report, now time.Time, patience time.Duration) map[string]bool {
 	progress := map[string]float64{}
 	for _, s := range c.Shards {
 		if r := reports[s.Learner].Shards[s.ID]; s.Learner != "" && !r.Copied {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/peer"
+	"github.com/lacuna-archive/lacuna/internal/placement"
 )
 
 // Formation has one step, so a crash cannot leave it half done. Each founder first saves an id for
@@ -22,13 +23,13 @@ const helloTimeout = time.Second
 
 // hello is what a node says about itself.
 type hello struct {
-	Node      inventory.Node
+	Node      placement.Node
 	Life      string
 	Disk      string
 	Cluster   string // empty if the node is
 	Founders  []string
 	Now       int64
-	Features  inventory.Features
+	Features  placement.Features
 	CellLabel string
 	// Listening says that it has only just started, and CalledBy names a member of a cluster that has dialed it.
 	Listening bool   `json:",omitempty"`
@@ -120,8 +121,8 @@ func (k *Keeper) lookAround() error {
 		k.waitFor("it waits to form or join a cluster: " + strings.Join(obstacles[:min(len(obstacles), 5)], "; "))
 	case !founder:
 		k.waitFor("it waits to join, but the nodes in --peers have not formed a cluster")
-	case len(founders) < inventory.Replicas:
-		return fmt.Errorf("a new cluster needs at least %d nodes, and --peers names %d", inventory.Replicas, len(founders))
+	case len(founders) < placement.Replicas:
+		return fmt.Errorf("a new cluster needs at least %d nodes, and --peers names %d", placement.Replicas, len(founders))
 	case founders[0] != k.cfg.Name:
 		k.waitFor("it waits for " + founders[0] + " to hear from every founding node")
 	case slices.ContainsFunc(founders, func(name string) bool { return hellos[name].Listening }):
@@ -133,7 +134,7 @@ func (k *Keeper) lookAround() error {
 }
 
 func (k *Keeper) found(hellos map[string]hello) error {
-	var nodes []inventory.Node
+	var nodes []placement.Node
 	var clocks []int64
 	features := k.cfg.features.Newest
 	for _, h := range hellos {
@@ -141,10 +142,10 @@ func (k *Keeper) found(hellos map[string]hello) error {
 		h.Node.FoundingDisk = h.Disk
 		nodes, clocks = append(nodes, h.Node), append(clocks, h.Now)
 	}
-	first := inventory.FoundInCells(randomID(), nodes, inventory.NoHorizon, k.cfg.CellLabel)
+	first := inventory.FoundInCells(randomID(), nodes, placement.NoHorizon, k.cfg.CellLabel)
 	first.Horizon = first.Cluster.AgreedHorizon(clocks)
-	first.Cluster.Features, first.Cluster.ExpiresLate = features, features >= inventory.CheckedFeatures
-	first.Cluster.Witnessed = features >= inventory.CheckedFeatures && first.Cluster.CanWitness()
+	first.Cluster.Features, first.Cluster.ExpiresLate = features, features >= placement.CheckedFeatures
+	first.Cluster.Witnessed = features >= placement.CheckedFeatures && first.Cluster.CanWitness()
 	if admin := k.firstAdmin(); admin != nil {
 		first.Tokens = []inventory.Token{*admin}
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/base/waittest"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/peer"
+	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -121,7 +122,7 @@ func (c *cluster) open(name, dir string) (*testNode, error) {
 		Holes: func(_ context.Context, _ *inventory.Snapshot, all []wire.Machine) ([]wire.Machine, error) {
 			return all, nil
 		},
-		CheckEnds: allSaved, SaveEnds: allSaved, Shards: func() map[int]inventory.ShardReport { return c.reports(name) },
+		CheckEnds: allSaved, SaveEnds: allSaved, Shards: func() map[int]placement.ShardReport { return c.reports(name) },
 	}
 	if c.adjust != nil {
 		c.adjust(&cfg)
@@ -135,14 +136,14 @@ func (c *cluster) open(name, dir string) (*testNode, error) {
 	return n, nil
 }
 
-func (c *cluster) reports(name string) map[int]inventory.ShardReport {
-	reports := map[int]inventory.ShardReport{}
+func (c *cluster) reports(name string) map[int]placement.ShardReport {
+	reports := map[int]placement.ShardReport{}
 	if n := c.node(name); n != nil {
 		for _, s := range n.Current().Shards {
 			if seat := s.SeatOf(name); seat >= 0 {
-				reports[s.ID] = inventory.ShardReport{Serving: true, Generation: s.Seats[seat].Generation}
+				reports[s.ID] = placement.ShardReport{Serving: true, Generation: s.Seats[seat].Generation}
 			} else if s.Learner == name {
-				reports[s.ID] = inventory.ShardReport{Copied: true}
+				reports[s.ID] = placement.ShardReport{Copied: true}
 			}
 		}
 	}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/base/vfs"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/placement"
 )
 
 const identityFormat = 1
@@ -76,7 +77,7 @@ func setIdentityAside(disk vfs.FS, path, node string) error {
 	line, sum, _ := bytes.Cut(data, []byte("\n"))
 	if at := nodeField.FindSubmatchIndex(line); at != nil {
 		named, mended := string(line[at[2]:at[3]]), slices.Concat(line[:at[2]], []byte(node), line[at[3]:])
-		if named != node && inventory.CheckNodeName(named) == nil && !bytes.Equal(seal(mended), sum) {
+		if named != node && placement.CheckNodeName(named) == nil && !bytes.Equal(seal(mended), sum) {
 			return fmt.Errorf("%s is damaged, and seems to belong to node %q, not %q; correct --name or --data, "+
 				"or remove that file if the folder is this node's", path, named, node)
 		}

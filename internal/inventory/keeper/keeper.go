@@ -21,11 +21,13 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/base/sleep"
 	"github.com/lacuna-archive/lacuna/internal/base/vfs"
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/inventory/ledger"
 	"github.com/lacuna-archive/lacuna/internal/inventory/raftgroup"
 	"github.com/lacuna-archive/lacuna/internal/memory"
 	"github.com/lacuna-archive/lacuna/internal/peer"
+	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -70,7 +72,7 @@ type Config struct {
 	Extents             ExtentsFunc
 	Holes               HolesFunc
 	// Shards reports on the shards that this node holds or is copying.
-	Shards func() map[int]inventory.ShardReport
+	Shards func() map[int]placement.ShardReport
 	// Full, if set, tells whether the disk has no room left, or fails writes.
 	Full func() bool
 	// Unopened, if set, tells whether failing reads keep the node from opening its replicas.
@@ -84,7 +86,7 @@ type Config struct {
 	Standing func(shard int) Standing
 	// Outliers returns the extremes of this node's sources that break a limit which the snapshot
 	// takes to hold or, with all, that it does not cover.
-	Outliers func(s *inventory.Snapshot, all bool) []inventory.Extremes
+	Outliers func(s *inventory.Snapshot, all bool) []catalog.Extremes
 
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
@@ -207,7 +209,7 @@ func (cfg *Config) complete() error {
 		cfg.HeldSources = sync.OnceValues(cfg.HeldSources)
 	}
 	cfg.FS = cmp.Or(cfg.FS, vfs.OS)
-	cfg.features = cmp.Or(cfg.features, featureRange{inventory.OldestFeatures, inventory.NewestFeatures})
+	cfg.features = cmp.Or(cfg.features, featureRange{placement.OldestFeatures, placement.NewestFeatures})
 	if cfg.ReplaceAfter == 0 {
 		cfg.ReplaceAfter = DefaultReplaceAfter
 	}
@@ -217,14 +219,14 @@ func (cfg *Config) complete() error {
 	err := cfg.self().Validate()
 	for name, addr := range cfg.Peers {
 		if err == nil {
-			err = inventory.Node{Name: name, Addr: addr}.Validate()
+			err = placement.Node{Name: name, Addr: addr}.Validate()
 		}
 	}
 	return err
 }
 
-func (cfg *Config) self() inventory.Node {
-	return inventory.Node{Name: cfg.Name, Addr: cfg.Addr, Zone: cfg.Zone, Retention: cfg.Retention.Milliseconds()}
+func (cfg *Config) self() placement.Node {
+	return placement.Node{Name: cfg.Name, Addr: cfg.Addr, Zone: cfg.Zone, Retention: cfg.Retention.Milliseconds()}
 }
 
 // Close stops the service.
@@ -327,7 +329,7 @@ func (k *Keeper) At(ctx context.Context, revision uint64, from string) (*invento
 
 // Decided returns the snapshot on which to plan a query whose range ends at to. That is the current
 // one, unless a half-done declaration could add a source or a doubt to the answer; then it waits for the outcome.
-func (k *Keeper) Decided(ctx context.Context, metric string, matchers inventory.Matchers, to int64) (*inventory.Snapshot, error) {
+func (k *Keeper) Decided(ctx context.Context, metric string, matchers catalog.Matchers, to int64) (*inventory.Snapshot, error) {
 	if s := k.Current(); !s.Undecided(metric, matchers, to) {
 		return s, nil
 	}
@@ -343,7 +345,7 @@ func (k *Keeper) Decided(ctx context.Context, metric string, matchers inventory.
 
 // followCluster tells the transport of changes in membership.
 func (k *Keeper) followCluster() {
-	var last *inventory.Cluster
+	var last *placement.Cluster
 	for s := range k.Watch(k.ctx) {
 		if s.Cluster != last {
 			last = s.Cluster

@@ -10,6 +10,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/base/sleep"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/inventory/raftgroup"
+	"github.com/lacuna-archive/lacuna/internal/placement"
 )
 
 const spreadTimeout = 5 * time.Second
@@ -104,11 +105,11 @@ func (l *leader) edit(plan changePlan) (*inventory.Snapshot, error) {
 }
 
 // editCluster is edit for nodes and placement.
-func (l *leader) editCluster(plan func(*inventory.Cluster) (*inventory.Cluster, error)) (*inventory.Snapshot, error) {
+func (l *leader) editCluster(plan func(*placement.Cluster) (*placement.Cluster, error)) (*inventory.Snapshot, error) {
 	return l.edit(clusterPlan(plan))
 }
 
-func clusterPlan(plan func(*inventory.Cluster) (*inventory.Cluster, error)) changePlan {
+func clusterPlan(plan func(*placement.Cluster) (*placement.Cluster, error)) changePlan {
 	return func(s *inventory.Snapshot) (*inventory.Change, error) {
 		next, err := plan(s.Cluster)
 		if next == nil || err != nil {

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/placement"
 )
 
 // A voter that restarts must hear from every other voter. Beside a dead one, each restart therefore
@@ -30,7 +30,7 @@ func (k *Keeper) PrepareToStop() (done func() bool) {
 // Resign lets the other of two voters take a dropped node back while this one is away. It is for a node whose replicas
 // have resigned in favour of that node: a crash of the other voter then waits for it, as their shards do in any case.
 func (k *Keeper) Resign(outcast string) {
-	if k.Current().Features < inventory.CheckedFeatures {
+	if k.Current().Features < placement.CheckedFeatures {
 		return
 	}
 	ctx, cancel := context.WithTimeout(k.ctx, k.group.Stretch(raftPatience))

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
@@ -40,11 +41,11 @@ func TestGrowAndReplaceEveryFounder(t *testing.T) {
 	n := c.node("n6")
 	c.await("there are five voters", func() bool { return len(n.Current().Voters) == 5 })
 	for name := range c.founders {
-		if err := n.SetState(t.Context(), name, inventory.Leaving); err != nil {
+		if err := n.SetState(t.Context(), name, placement.Leaving); err != nil {
 			t.Fatal(err)
 		}
 	}
-	if err := n.SetState(t.Context(), "n4", inventory.Draining); !wire.HasCode(err, wire.CodeConflict) {
+	if err := n.SetState(t.Context(), "n4", placement.Draining); !wire.HasCode(err, wire.CodeConflict) {
 		t.Errorf("draining one of the last three: %v", err)
 	}
 	for name := range c.founders {
@@ -110,7 +111,7 @@ func TestFounderComesBackOnAnotherMachine(t *testing.T) {
 func TestNameInUseIsRefused(t *testing.T) {
 	t.Parallel()
 	c := formed(t, 3, nil)
-	_, err := c.node("n1").request(t.Context(), request{Join: &joinRequest{Node: inventory.Node{Name: "n2", Addr: "elsewhere:1"}, Life: "another"}})
+	_, err := c.node("n1").request(t.Context(), request{Join: &joinRequest{Node: placement.Node{Name: "n2", Addr: "elsewhere:1"}, Life: "another"}})
 	if !wire.HasCode(err, wire.CodeConflict) {
 		t.Fatal(err)
 	}

@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 )
 
 // Programs of two versions exchange these during an upgrade, and a renamed field would arrive as zero.
@@ -22,8 +22,8 @@ func TestMessagesOfTheFirstFeaturesStillDecode(t *testing.T) {
 		new(request): `{"Declare": {"machines": []}, "Join": {"Node": ` + node + `, "Life": "l"}, "SetState": ` + node + `,
 			"AddToken": {"Name": "t", "Hash": [1], "Role": "write", "Sites": ["s"], "Created": 1}, "RevokeToken": "t",
 			"SetRetention": {"Retention": 1, "Confirmed": true}, "RecallHorizon": 1, "By": [1], "Relay": true}`,
-		new(outcome):              `{"Revision": 2, "Version": 1}`,
-		new([]inventory.Extremes): `[{"Source": 1, "Least": 1, "Greatest": 2}]`,
+		new(outcome):            `{"Revision": 2, "Version": 1}`,
+		new([]catalog.Extremes): `[{"Source": 1, "Least": 1, "Greatest": 2}]`,
 	} {
 		decoder := json.NewDecoder(strings.NewReader(text))
 		decoder.DisallowUnknownFields()

@@ -3,7 +3,7 @@ package keeper
 import (
 	"testing"
 
-	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/placement"
 )
 
 func (c *cluster) awaitReached(name string) {
@@ -44,7 +44,7 @@ func TestANodeMovesMoreOftenThanTheInventoryRemembers(t *testing.T) {
 func TestARemovedFounderRejoinsAtAnotherAddress(t *testing.T) {
 	t.Parallel()
 	c := formed(t, 4, nil)
-	c.await("n3 leaves", func() bool { return c.node("n1").SetState(t.Context(), "n3", inventory.Leaving) == nil })
+	c.await("n3 leaves", func() bool { return c.node("n1").SetState(t.Context(), "n3", placement.Leaving) == nil })
 	_ = c.failure("n3")
 	c.kill("n3")
 	c.wipe("n3")

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/peer"
 )
@@ -18,7 +19,7 @@ const (
 	outliersTimeout    = 3 * time.Second
 )
 
-func (k *Keeper) tellOutliers(_ context.Context, all bool) ([]inventory.Extremes, error) {
+func (k *Keeper) tellOutliers(_ context.Context, all bool) ([]catalog.Extremes, error) {
 	if k.cfg.Outliers == nil {
 		return nil, nil
 	}
@@ -50,13 +51,15 @@ func (l *leader) rememberAndExpire(clocks []int64) (took time.Duration, err erro
 	seen := l.gatherOutliers(expiring)
 	took = time.Since(began)
 	if len(seen) > 0 {
-		_, err = l.edit(func(s *inventory.Snapshot) (*inventory.Change, error) { return s.Remember(seen), nil })
+		_, err = l.edit(func(s *inventory.Snapshot) (*inventory.Change, error) { return s.With(s.Remember(seen)), nil })
 	}
 	if err != nil || !expiring {
 		return took, err
 	}
 	// The retention may have been lengthened meanwhile, so the horizon is worked out again.
-	s, err := l.edit(func(s *inventory.Snapshot) (*inventory.Change, error) { return s.Expire(s.AgreedHorizon(clocks)), nil })
+	s, err := l.edit(func(s *inventory.Snapshot) (*inventory.Change, error) {
+		return s.With(s.Expire(s.AgreedHorizon(clocks))), nil
+	})
 	if err == nil && s.Horizon > before.Horizon {
 		l.log.Info("advanced the retention horizon", "oldest_day", time.UnixMilli(s.Horizon).UTC().Format(time.DateOnly))
 	}
@@ -64,9 +67,9 @@ func (l *leader) rememberAndExpire(clocks []int64) (took time.Duration, err erro
 }
 
 // gatherOutliers may miss some. A replica keeps those, expired or not, until a later round has them.
-func (l *leader) gatherOutliers(all bool) []inventory.Extremes {
+func (l *leader) gatherOutliers(all bool) []catalog.Extremes {
 	ctx, cancel := context.WithTimeout(l.lasting, outliersTimeout)
 	defer cancel()
-	replies := callAll[[]inventory.Extremes](ctx, l.Keeper, l.healthy(l.Current().Cluster), peer.Query, methodOutliers, all)
+	replies := callAll[[]catalog.Extremes](ctx, l.Keeper, l.healthy(l.Current().Cluster), peer.Query, methodOutliers, all)
 	return slices.Concat(slices.Collect(maps.Values(replies))...)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/base/sleep"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/peer"
+	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
@@ -29,7 +30,7 @@ const (
 type request struct {
 	Declare      *wire.Declaration `json:",omitempty"`
 	Join         *joinRequest      `json:",omitempty"`
-	SetState     *inventory.Node   `json:",omitempty"`
+	SetState     *placement.Node   `json:",omitempty"`
 	AddToken     *inventory.Token  `json:",omitempty"`
 	RevokeToken  *string           `json:",omitempty"`
 	SetRetention *retentionRequest `json:",omitempty"`
@@ -52,7 +53,7 @@ type request struct {
 }
 
 type joinRequest struct {
-	Node inventory.Node
+	Node placement.Node
 	Life string
 }
 
@@ -95,8 +96,8 @@ func (k *Keeper) RevokeToken(ctx context.Context, name string) error {
 }
 
 // SetState begins to drain or remove a node, or makes it active again.
-func (k *Keeper) SetState(ctx context.Context, node string, state inventory.NodeState) error {
-	return k.set(ctx, request{SetState: &inventory.Node{Name: node, State: state}})
+func (k *Keeper) SetState(ctx context.Context, node string, state placement.NodeState) error {
+	return k.set(ctx, request{SetState: &placement.Node{Name: node, State: state}})
 }
 
 // Removed tells whether this node has been taken out of the cluster. That is final.
@@ -227,7 +228,7 @@ func (k *Keeper) takeRequest(ctx context.Context, r request) (outcome, error) {
 		}
 		return outcomeOf(s), nil
 	case r.SetState != nil:
-		s, err = l.decide(r, fmt.Sprintf("the state of node %.70q", r.SetState.Name), clusterPlan(func(c *inventory.Cluster) (*inventory.Cluster, error) {
+		s, err = l.decide(r, fmt.Sprintf("the state of node %.70q", r.SetState.Name), clusterPlan(func(c *placement.Cluster) (*placement.Cluster, error) {
 			return c.SetState(r.SetState.Name, r.SetState.State)
 		}))
 	case r.Spread != nil:
@@ -236,7 +237,7 @@ func (k *Keeper) takeRequest(ctx context.Context, r request) (outcome, error) {
 		s, err = l.setRetention(ctx, r)
 	case r.RecallHorizon != nil:
 		s, err = l.editFor(r.By, func(s *inventory.Snapshot) (*inventory.Change, error) {
-			return s.RecallHorizon(*r.RecallHorizon), nil
+			return s.With(s.RecallHorizon(*r.RecallHorizon)), nil
 		})
 	case r.FreeMachine != nil:
 		s, err = l.reset(r)
@@ -285,5 +286,5 @@ func (l *leader) join(ctx context.Context, j *joinRequest) (*inventory.Snapshot,
 			return nil, wire.Errorf(http.StatusConflict, wire.CodeConflict, "a node named %s is already running at %s; choose another --name", known.Name, known.Addr)
 		}
 	}
-	return l.editCluster(func(c *inventory.Cluster) (*inventory.Cluster, error) { return c.Join(j.Node) })
+	return l.editCluster(func(c *placement.Cluster) (*placement.Cluster, error) { return c.Join(j.Node) })
 }

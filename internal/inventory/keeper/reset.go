@@ -6,13 +6,15 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
 // ExtentsFunc returns how far the facts of some sources of one machine reach, as seen from a time. It sees every
 // fact that was acknowledged on an inventory before the snapshot.
-type ExtentsFunc func(context.Context, *inventory.Snapshot, []inventory.Source, int64) (map[model.SourceID]inventory.Extent, error)
+type ExtentsFunc func(context.Context, *inventory.Snapshot, []catalog.Source, int64) (map[model.SourceID]catalog.Extent, error)
 
 // ResetMachine frees a machine whose facts or starts lie in the future; see [inventory.Snapshot.Reset].
 func (k *Keeper) ResetMachine(ctx context.Context, name string) error {
@@ -21,7 +23,7 @@ func (k *Keeper) ResetMachine(ctx context.Context, name string) error {
 		return err
 	}
 	// An earlier program would show the facts beyond the end, and would not hold writes back.
-	if err := s.Require(inventory.CheckedFeatures, "resetting a machine"); err != nil {
+	if err := s.Require(placement.CheckedFeatures, "resetting a machine"); err != nil {
 		return err
 	}
 	return k.set(ctx, request{FreeMachine: &name})
@@ -34,7 +36,7 @@ func (l *leader) reset(r request) (*inventory.Snapshot, error) {
 	change, refusal := l.judgeReset(s, r)
 	if change != nil && len(change.Machines) > 0 {
 		announcement := s.Next()
-		announcement.Intent = inventory.ResetIntent(*r.FreeMachine)
+		announcement.Intent = catalog.ResetIntent(*r.FreeMachine)
 		var err error
 		if s, err = l.announce(announcement); err != nil {
 			return nil, err
@@ -78,11 +80,12 @@ func (l *leader) judgeReset(s *inventory.Snapshot, r request) (*inventory.Change
 		}
 		ctx, cancel := context.WithTimeout(l.lasting, endsTimeout)
 		defer cancel()
-		var extents map[model.SourceID]inventory.Extent
+		var extents map[model.SourceID]catalog.Extent
 		if extents, failure = l.cfg.Extents(ctx, s, s.Unended(name, now), now); failure != nil {
 			return nil, failure
 		}
-		return s.Reset(name, now, extents)
+		reset, err := s.Reset(name, now, extents)
+		return s.With(reset), err
 	})
 	if failure != nil {
 		return nil, failure

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
@@ -19,10 +20,10 @@ func TestAResetKeepsFactsFromBeyondItsEnds(t *testing.T) {
 	var saved atomic.Pointer[model.Fact]
 	isAhead := func(s *inventory.Snapshot, id model.SourceID) bool { return s.MetricName(id.Metric()) == "ahead" }
 	c := formed(t, 3, func(cfg *Config) {
-		cfg.Extents = func(_ context.Context, s *inventory.Snapshot, sources []inventory.Source, _ int64) (map[model.SourceID]inventory.Extent, error) {
-			extents := map[model.SourceID]inventory.Extent{}
+		cfg.Extents = func(_ context.Context, s *inventory.Snapshot, sources []catalog.Source, _ int64) (map[model.SourceID]catalog.Extent, error) {
+			extents := map[model.SourceID]catalog.Extent{}
 			for _, source := range sources {
-				extents[source.ID] = inventory.Extent{Kept: start + 60_000, Ahead: isAhead(s, source.ID)}
+				extents[source.ID] = catalog.Extent{Kept: start + 60_000, Ahead: isAhead(s, source.ID)}
 			}
 			return extents, nil
 		}

@@ -10,12 +10,13 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/inventory/steady"
+	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // NoRetention is the Config.Retention of a node that leaves it to the cluster.
-const NoRetention = inventory.NoRetentionFlag * time.Millisecond
+const NoRetention = placement.NoRetentionFlag * time.Millisecond
 
 type retentionRequest struct {
 	Retention int64
@@ -56,7 +57,7 @@ func (l *leader) rehearse(ctx context.Context, by *authority) error {
 	return cmp.Or(err, ctx.Err())
 }
 
-func clocksIn(c *inventory.Cluster, reports map[string]report) (clocks []int64) {
+func clocksIn(c *placement.Cluster, reports map[string]report) (clocks []int64) {
 	for _, name := range c.Holders() {
 		if r, reported := reports[name]; reported {
 			clocks = append(clocks, r.ExpiryTime)
@@ -95,7 +96,7 @@ func (k *Keeper) Warnings() (warnings []string) {
 	if trouble, ok := errors.AsType[*wire.Error](k.ClockTrouble()); ok {
 		warnings = append(warnings, trouble.Message)
 	}
-	if clock := k.clockReport(); clock.LagLasts() && clock.Lag >= steady.Of(time.Hour) && s.KeptFor() != inventory.KeepForever {
+	if clock := k.clockReport(); clock.LagLasts() && clock.Lag >= steady.Of(time.Hour) && s.KeptFor() != placement.KeepForever {
 		warnings = append(warnings, fmt.Sprintf("expiry is held back by %v, since the clocks jumped or all nodes were off; %s",
 			wire.Duration(model.Floor(clock.Lag.Millis(), model.Hour)), confirmRemedy))
 	}
@@ -112,14 +113,14 @@ func (k *Keeper) Warnings() (warnings []string) {
 	return warnings
 }
 
-func shorterFlag(c *inventory.Cluster, n inventory.Node) string {
+func shorterFlag(c *placement.Cluster, n placement.Node) string {
 	flag, given := n.RetentionFlag()
 	if !given || flag >= c.KeptFor() {
 		return ""
 	}
 	return fmt.Sprintf("node %s was started with --retention %s, which deletes nothing while the cluster's is %s; "+
 		"drop the flag, or run lacuna retention set %[2]s",
-		n.Name, inventory.SpellRetention(flag), inventory.SpellRetention(c.KeptFor()))
+		n.Name, placement.SpellRetention(flag), placement.SpellRetention(c.KeptFor()))
 }
 
 // ForgetBefore frees the snapshots before a revision, for which At fails from then on.

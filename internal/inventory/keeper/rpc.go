@@ -6,7 +6,7 @@ import (
 	"encoding/json"
 	"sync"
 
-	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/memory"
 	"github.com/lacuna-archive/lacuna/internal/peer"
 )
@@ -47,7 +47,7 @@ func (k *Keeper) accounted(serve peer.Handler) peer.Handler {
 	return func(ctx context.Context, from string, payload []byte) ([]byte, error) {
 		held := account.Open(ctx, from)
 		defer held.Release()
-		if err := held.Grow(ctx, inventory.DeclarationMemory(payload)); err != nil {
+		if err := held.Grow(ctx, catalog.DeclarationMemory(payload)); err != nil {
 			return nil, err
 		}
 		return serve(ctx, from, payload)

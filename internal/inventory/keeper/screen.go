@@ -5,16 +5,17 @@ import (
 	"fmt"
 
 	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/placement"
 )
 
 // featureRange is the sets of features that a program can keep to.
-type featureRange struct{ Oldest, Newest inventory.Features }
+type featureRange struct{ Oldest, Newest placement.Features }
 
 // introduction is what a node tells a peer when they connect.
 type introduction struct {
 	Program featureRange
 	// Features is the set that is switched on, as far as the node knows.
-	Features         inventory.Features
+	Features         placement.Features
 	Revision, Branch uint64
 	// Addr is where the node is. Led says that it follows a leader or is one, so its cluster lives.
 	Addr string `json:",omitempty"`
@@ -59,13 +60,13 @@ func (k screen) Admit(node string, text json.RawMessage) error {
 	return nil
 }
 
-func errTooOld(node string, has, needed inventory.Features) error {
+func errTooOld(node string, has, needed placement.Features) error {
 	return fmt.Errorf("node %s runs a lacuna with feature set %d, and the cluster needs %d; upgrade it", node, has, needed)
 }
 
 // switchFeaturesOn raises the cluster's features to what every member's program has.
 func (l *leader) switchFeaturesOn(reports map[string]report) error {
-	common := func(c *inventory.Cluster) inventory.Features {
+	common := func(c *placement.Cluster) placement.Features {
 		common := l.cfg.features.Newest
 		for _, n := range c.Nodes {
 			common = min(common, reports[n.Name].Features) // a silent member counts as having none

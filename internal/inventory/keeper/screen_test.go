@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -21,9 +21,9 @@ func (c *cluster) awaitRefusal(from, to, reason string) {
 
 func TestFeaturesAreSwitchedOnOnceEveryMemberHasThem(t *testing.T) {
 	t.Parallel()
-	next := inventory.NewestFeatures + 1
+	next := placement.NewestFeatures + 1
 	c := formed(t, 3, nil)
-	c.adjust = func(cfg *Config) { cfg.features = featureRange{inventory.OldestFeatures, next} }
+	c.adjust = func(cfg *Config) { cfg.features = featureRange{placement.OldestFeatures, next} }
 	for _, name := range c.running() {
 		c.declare(name, "before-"+name)
 		if err := c.node(name).Current().Require(next, "it"); !wire.HasCode(err, wire.CodeUnavailable) {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
@@ -43,9 +44,9 @@ func (k *Keeper) doubts() (doubts map[int]Standing) {
 }
 
 // outlastsALoss tells whether each shard would find a revision again after the loss of any one of its replicas.
-func outlastsALoss(c *inventory.Cluster, revision uint64, replies map[string]probeReply) bool {
+func outlastsALoss(c *placement.Cluster, revision uint64, replies map[string]probeReply) bool {
 	holds := func(node string) bool { return replies[node].Durable >= revision }
-	return c.MeetsEveryBarrier(holds) && !slices.ContainsFunc(c.Shards, func(s inventory.Shard) bool {
+	return c.MeetsEveryBarrier(holds) && !slices.ContainsFunc(c.Shards, func(s placement.Shard) bool {
 		holders := s.Holders()
 		third := slices.IndexFunc(holders, func(node string) bool { return !holds(node) })
 		if third < 0 {

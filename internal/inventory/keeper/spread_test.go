@@ -9,13 +9,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/placement"
 )
 
-func shardsOn(holders ...string) *inventory.Cluster {
-	c := &inventory.Cluster{}
+func shardsOn(holders ...string) *placement.Cluster {
+	c := &placement.Cluster{}
 	for id, nodes := range holders {
-		shard := inventory.Shard{ID: id}
+		shard := placement.Shard{ID: id}
 		for i := range shard.Seats {
 			shard.Seats[i].Node = nodes[i : i+1]
 		}
@@ -83,7 +83,7 @@ func TestANodeThatCopiesNothingIsPassedOver(t *testing.T) {
 		progress float64
 		unfit    bool
 	}{{0, false}, {0.1, false}, {0.2, false}, {0.2, false}, {0.2, true}} {
-		reports := map[string]report{"d": {Shards: map[int]inventory.ShardReport{0: {Progress: step.progress}}}, "e": {Full: true}}
+		reports := map[string]report{"d": {Shards: map[int]placement.ShardReport{0: {Progress: step.progress}}}, "e": {Full: true}}
 		if unfit := w.unfit(c, reports, now.Add(time.Duration(minute)*time.Minute), 90*time.Second); unfit["d"] != step.unfit || !unfit["e"] {
 			t.Errorf("after %d minutes: %v", minute, unfit)
 		}
@@ -170,7 +170,7 @@ func TestAGrownClusterAllowsForFenceOutsFromBefore(t *testing.T) {
 	}
 	starting.Store(false)
 	c.await("two starting holders may vouch", twoStartersVouch)
-	c.await("n4 drains", func() bool { return c.node("n1").SetState(t.Context(), "n4", inventory.Draining) == nil })
+	c.await("n4 drains", func() bool { return c.node("n1").SetState(t.Context(), "n4", placement.Draining) == nil })
 	c.await("three nodes are left", func() bool { return !c.node("n1").Current().CanWitness() })
 	if c.node("n1").Current().Witnessed {
 		t.Error("a cluster that has shrunk takes its fence-outs for witnessed")

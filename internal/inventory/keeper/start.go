@@ -10,6 +10,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/base/sleep"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/peer"
+	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
@@ -160,7 +161,7 @@ func (k *Keeper) noteCaughtUp(replies map[string]probeReply) bool {
 	replied := func(node string) bool { _, ok := replies[node]; return ok || node == self }
 	if k.TrustsDisk() || led ||
 		s.Quorums(func(node string) bool { return node != self && replies[node].CaughtUp }) > 0 ||
-		slices.ContainsFunc(s.Shards, func(shard inventory.Shard) bool {
+		slices.ContainsFunc(s.Shards, func(shard placement.Shard) bool {
 			return !slices.ContainsFunc(shard.Holders(), func(node string) bool { return !replied(node) })
 		}) {
 		k.caughtUp.Store(true)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/peer"
+	"github.com/lacuna-archive/lacuna/internal/placement"
 )
 
 // impostor is a screen that introduces itself with a fixed text.
@@ -104,7 +105,7 @@ func TestANodeThatCannotReadItsReplicasIsReplaced(t *testing.T) {
 	})
 	unreadable.Store(true)
 	c.await("n1 has no seat", func() bool {
-		return !slices.ContainsFunc(c.node("n2").Current().Shards, func(s inventory.Shard) bool { return s.SeatOf("n1") >= 0 })
+		return !slices.ContainsFunc(c.node("n2").Current().Shards, func(s placement.Shard) bool { return s.SeatOf("n1") >= 0 })
 	})
 	unreadable.Store(false)
 	c.awaitSeats(c.running()...)

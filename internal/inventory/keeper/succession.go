@@ -4,7 +4,7 @@ import (
 	"context"
 	"slices"
 
-	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/placement"
 )
 
 // Raft keeps a committed change only while most voters keep their disks. But voters need not share a shard, so most of
@@ -24,9 +24,9 @@ func (k *Keeper) inherit(ctx context.Context) bool {
 }
 
 // mayLead tells whether some nodes that have replied are enough for that.
-func mayLead(c *inventory.Cluster, replies map[string]probeReply) bool {
+func mayLead(c *placement.Cluster, replies map[string]probeReply) bool {
 	replied := func(node string) bool { _, ok := replies[node]; return ok }
-	whole := func(shard inventory.Shard) bool {
+	whole := func(shard placement.Shard) bool {
 		return !slices.ContainsFunc(shard.Holders(), func(node string) bool { return !replied(node) })
 	}
 	// A voter that has caught up has made good whatever it lost.
@@ -37,10 +37,10 @@ func mayLead(c *inventory.Cluster, replies map[string]probeReply) bool {
 }
 
 // mayAllBeLost tells whether so many of some nodes could lose their disks while no shard loses more than one replica.
-func mayAllBeLost(c *inventory.Cluster, nodes []string, count int) bool {
+func mayAllBeLost(c *placement.Cluster, nodes []string, count int) bool {
 	for i, lost := range nodes {
 		apart := slices.DeleteFunc(slices.Clone(nodes[i+1:]), func(other string) bool {
-			return slices.ContainsFunc(c.Shards, func(s inventory.Shard) bool { return s.SeatOf(lost) >= 0 && s.SeatOf(other) >= 0 })
+			return slices.ContainsFunc(c.Shards, func(s placement.Shard) bool { return s.SeatOf(lost) >= 0 && s.SeatOf(other) >= 0 })
 		})
 		if mayAllBeLost(c, apart, count-1) {
 			return true

@@ -4,14 +4,14 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/placement"
 )
 
 // Nodes are letters, and capitals if they have caught up. The voters a, d and g share no shard.
 func TestVotersAloneMayNotLead(t *testing.T) {
-	c := &inventory.Cluster{}
+	c := &placement.Cluster{}
 	for _, holders := range []string{"abc", "def", "ghi"} {
-		var shard inventory.Shard
+		var shard placement.Shard
 		for i := range shard.Seats {
 			shard.Seats[i].Node = holders[i : i+1]
 		}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/peer"
+	"github.com/lacuna-archive/lacuna/internal/placement"
 )
 
 const (
@@ -24,7 +25,7 @@ const (
 type report struct {
 	// ExpiryTime is the time that it is sure has passed, and Retention its flag.
 	ExpiryTime, Retention int64
-	Shards                map[int]inventory.ShardReport
+	Shards                map[int]placement.ShardReport
 	// NoVote says why the node could not vote in Raft, if it could not.
 	NoVote   string
 	Revision uint64
@@ -41,7 +42,7 @@ type report struct {
 	// Idle says that its replicas are not open yet, or that their disk hangs, or fails writes though it has room.
 	Idle bool `json:",omitempty"`
 	// Features is the newest set that its program has.
-	Features inventory.Features
+	Features placement.Features
 }
 
 func (k *Keeper) tellReport(_ context.Context, leader string) (report, error) {
@@ -63,13 +64,13 @@ func (k *Keeper) tellReport(_ context.Context, leader string) (report, error) {
 	return r, nil
 }
 
-func (k *Keeper) gatherReports(ctx context.Context, c *inventory.Cluster) map[string]report {
+func (k *Keeper) gatherReports(ctx context.Context, c *placement.Cluster) map[string]report {
 	ctx, cancel := context.WithTimeout(ctx, k.group.Stretch(helloTimeout))
 	defer cancel()
 	return callAll[report](ctx, k, k.healthy(c), peer.Live, methodReport, k.cfg.Name)
 }
 
-func (k *Keeper) healthy(c *inventory.Cluster) []string {
+func (k *Keeper) healthy(c *placement.Cluster) []string {
 	return slices.DeleteFunc(c.Names(), func(name string) bool { return !k.peers.Healthy(name) })
 }
 
@@ -101,7 +102,7 @@ func (l *leader) supervise() {
 			}
 			inReach = time.Now()
 		}
-		survey := &inventory.Survey{Shards: map[string]map[int]inventory.ShardReport{}, Lost: map[string]bool{}, Dead: map[string]bool{}}
+		survey := &placement.Survey{Shards: map[string]map[int]placement.ShardReport{}, Lost: map[string]bool{}, Dead: map[string]bool{}}
 		for name, r := range reports {
 			survey.Shards[name] = r.Shards
 		}
@@ -153,7 +154,7 @@ func outOfReach(reports map[string]report) bool {
 
 // betterLeader names a voter that reaches enough nodes to spread a change, if the leader does not.
 // Raft is content with such a leader too, as long as it has a majority of the voters.
-func betterLeader(c *inventory.Cluster, reports map[string]report, leader string) string {
+func betterLeader(c *placement.Cluster, reports map[string]report, leader string) string {
 	for _, name := range c.Voters {
 		if !reports[leader].CanSpread && reports[name].CanSpread && reports[name].NoVote == "" {
 			return name
@@ -163,7 +164,7 @@ func betterLeader(c *inventory.Cluster, reports map[string]report, leader string
 }
 
 // stillSilent returns since when each member without a report has been silent.
-func stillSilent(c *inventory.Cluster, reports map[string]report, before map[string]time.Time) map[string]time.Time {
+func stillSilent(c *placement.Cluster, reports map[string]report, before map[string]time.Time) map[string]time.Time {
 	silent := map[string]time.Time{}
 	for _, name := range c.Names() {
 		if _, reported := reports[name]; reported {
@@ -185,12 +186,12 @@ func (l *leader) updateStragglers(reports map[string]report) {
 	}
 }
 
-func (l *leader) healVoters(reports map[string]report, survey *inventory.Survey) error {
+func (l *leader) healVoters(reports map[string]report, survey *placement.Survey) error {
 	fit := func(node string) bool { r, ok := reports[node]; return ok && r.NoVote == "" && !r.LogFails }
 	c, voters := l.Current().Cluster, l.group.Voters()
 	// A voter that takes no entries counts as lost, but only for the sake of a node that could.
-	hasRelief := slices.ContainsFunc(c.Nodes, func(n inventory.Node) bool {
-		return n.State == inventory.Active && fit(n.Name) && !reports[n.Name].Full && !slices.Contains(voters, n.Name)
+	hasRelief := slices.ContainsFunc(c.Nodes, func(n placement.Node) bool {
+		return n.State == placement.Active && fit(n.Name) && !reports[n.Name].Full && !slices.Contains(voters, n.Name)
 	})
 	lost := func(node string) bool { return survey.Lost[node] || hasRelief && reports[node].LogFails }
 	var err error
@@ -205,7 +206,7 @@ func (l *leader) healVoters(reports map[string]report, survey *inventory.Survey)
 		err = l.reign.WithdrawAnnouncements()
 	}
 	if voters := l.group.Voters(); err == nil && l.reign.Lasts() && !slices.Equal(voters, l.Current().Voters) {
-		_, err = l.editCluster(func(c *inventory.Cluster) (*inventory.Cluster, error) {
+		_, err = l.editCluster(func(c *placement.Cluster) (*placement.Cluster, error) {
 			next := c.Clone()
 			next.Voters = voters
 			return next, nil
@@ -214,13 +215,13 @@ func (l *leader) healVoters(reports map[string]report, survey *inventory.Survey)
 	return err
 }
 
-func (l *leader) rebalance(survey *inventory.Survey) error {
+func (l *leader) rebalance(survey *placement.Survey) error {
 	before := l.Current().Cluster
 	next := before.Rebalance(survey)
 	if next == nil {
 		return nil
 	}
-	s, err := l.editCluster(func(c *inventory.Cluster) (*inventory.Cluster, error) {
+	s, err := l.editCluster(func(c *placement.Cluster) (*placement.Cluster, error) {
 		if c != before {
 			return nil, nil // plan again after the next survey
 		}
@@ -232,7 +233,7 @@ func (l *leader) rebalance(survey *inventory.Survey) error {
 	return err
 }
 
-func (l *leader) logMoves(before, after *inventory.Cluster) {
+func (l *leader) logMoves(before, after *placement.Cluster) {
 	for i, shard := range after.Shards {
 		for seat, now := range shard.Seats {
 			if was := before.Shards[i].Seats[seat]; was != now {

@@ -14,6 +14,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/inventory/ledger"
 	"github.com/lacuna-archive/lacuna/internal/inventory/steady"
 	"github.com/lacuna-archive/lacuna/internal/peer"
+	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
@@ -168,7 +169,7 @@ func (k *Keeper) exchange(node string) (probeReply, error) {
 
 // canvass syncs with every member of a cluster at once, until the replies are enough. It asks
 // again those that fail or whose reply does not count, so that no slow node holds it up.
-func (k *Keeper) canvass(ctx context.Context, c *inventory.Cluster, counts func(probeReply) bool, enough func(replies map[string]probeReply) bool) (map[string]probeReply, bool) {
+func (k *Keeper) canvass(ctx context.Context, c *placement.Cluster, counts func(probeReply) bool, enough func(replies map[string]probeReply) bool) (map[string]probeReply, bool) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type answer struct {
@@ -212,14 +213,14 @@ func (k *Keeper) canvass(ctx context.Context, c *inventory.Cluster, counts func(
 }
 
 // allHealthyIn reports whether every healthy member has replied.
-func (k *Keeper) allHealthyIn(c *inventory.Cluster, replies map[string]probeReply) bool {
-	return !slices.ContainsFunc(c.Nodes, func(n inventory.Node) bool {
+func (k *Keeper) allHealthyIn(c *placement.Cluster, replies map[string]probeReply) bool {
+	return !slices.ContainsFunc(c.Nodes, func(n placement.Node) bool {
 		_, replied := replies[n.Name]
 		return !replied && k.peers.Healthy(n.Name)
 	})
 }
 
-func absent(c *inventory.Cluster, replies map[string]probeReply, counts func(probeReply) bool) string {
+func absent(c *placement.Cluster, replies map[string]probeReply, counts func(probeReply) bool) string {
 	return strings.Join(slices.DeleteFunc(c.Names(), func(name string) bool { return counts(replies[name]) }), ", ")
 }
 

@@ -10,6 +10,7 @@ import (
 	"net/http"
 
 	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
@@ -35,7 +36,7 @@ func (k *Keeper) NewTicket(ctx context.Context) (*Ticket, error) {
 	if _, err := k.Refresh(ctx); err != nil {
 		return nil, err
 	}
-	if s := k.Current(); s.Features >= inventory.CheckedFeatures {
+	if s := k.Current(); s.Features >= placement.CheckedFeatures {
 		return &Ticket{s.Revision, rand.Uint64()}, nil
 	}
 	return nil, nil
@@ -120,7 +121,7 @@ func (l *leader) judge(s *inventory.Snapshot, r request, subject string, plan ch
 func (r request) isFinal(s *inventory.Snapshot) bool {
 	if r.SetState != nil {
 		node, _ := s.Node(r.SetState.Name)
-		return node.State == inventory.Active && r.SetState.State == inventory.Leaving
+		return node.State == placement.Active && r.SetState.State == placement.Leaving
 	}
 	return r.FreeMachine != nil || r.SetRetention != nil && r.SetRetention.Retention < s.KeptFor()
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -34,12 +35,12 @@ func TestACopyOfARequestHasTheVerdictOfTheFirst(t *testing.T) {
 	}
 
 	refused := ticketed(t, n)
-	if err := n.SetState(refused, "n3", inventory.Leaving); !wire.HasCode(err, wire.CodeConflict) {
+	if err := n.SetState(refused, "n3", placement.Leaving); !wire.HasCode(err, wire.CodeConflict) {
 		t.Fatalf("removing one of three nodes: %v", err)
 	}
 	c.start("n4")
 	c.awaitReady("n4")
-	if err := n.SetState(refused, "n3", inventory.Leaving); !wire.HasCode(err, wire.CodeConflict) {
+	if err := n.SetState(refused, "n3", placement.Leaving); !wire.HasCode(err, wire.CodeConflict) {
 		t.Errorf("a copy of a refused request: %v", err)
 	}
 }
@@ -59,7 +60,7 @@ func TestANodeWithoutAMajorityLeavesNoShorteningBehind(t *testing.T) {
 		c.start(name)
 	}
 	c.awaitReady(others...)
-	if got := c.node(c.leader()).Current().KeptFor(); got != inventory.KeepForever {
+	if got := c.node(c.leader()).Current().KeptFor(); got != placement.KeepForever {
 		t.Errorf("the refused retention of %d days has taken effect", got/model.Day)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -17,7 +18,7 @@ func TestUnawareSpansAreDeclaredWhileTheTimeIsInDoubt(t *testing.T) {
 	t.Parallel()
 	c, ahead := withClocks(t)
 	n := c.node("n1")
-	c.await("all features are on", func() bool { return n.Current().Features >= inventory.CheckedFeatures })
+	c.await("all features are on", func() bool { return n.Current().Features >= placement.CheckedFeatures })
 	c.declare("n1", "m")
 	for i := range ahead {
 		ahead[i].Store(int64(24 * time.Hour))
@@ -53,7 +54,7 @@ func TestOnlyWhatIsAHoleOnceQuestionsWaitIsDeclaredUnaware(t *testing.T) {
 		}
 	})
 	n := c.node("n1")
-	c.await("all features are on", func() bool { return n.Current().Features >= inventory.CheckedFeatures })
+	c.await("all features are on", func() bool { return n.Current().Features >= placement.CheckedFeatures })
 	c.declare("n1", "m")
 	s := n.Current().Machine("m").Streams[0]
 	entries := []wire.Machine{{Name: "m", Unaware: map[string][]wire.Span{
@@ -78,7 +79,7 @@ func TestAnUpgradeDoubtsAShortenedHoldOnlyOnceTheTimeIsKnown(t *testing.T) {
 	t.Parallel()
 	const stop = 24 * time.Hour
 	c := formed(t, 3, func(cfg *Config) {
-		cfg.features = featureRange{inventory.OldestFeatures, inventory.FirstFeatures}
+		cfg.features = featureRange{placement.OldestFeatures, placement.FirstFeatures}
 		cfg.Now = func() time.Time { return time.Now().Add(-stop) }
 	})
 	start := model.Floor(time.Now().UnixMilli(), model.Day) - 3*model.Day
@@ -104,7 +105,7 @@ func TestAnUpgradeDoubtsAShortenedHoldOnlyOnceTheTimeIsKnown(t *testing.T) {
 	})
 	time.Sleep(2 * surveyIdle) // for the leader to hear that all are upgraded
 	c.await("the clocks are confirmed", func() bool { return n.ConfirmClock(t.Context(), time.Now().UnixMilli()) == nil })
-	c.await("all features are on", func() bool { return n.Current().Features >= inventory.CheckedFeatures })
+	c.await("all features are on", func() bool { return n.Current().Features >= placement.CheckedFeatures })
 	spans, now := n.Current().Machine("m").Streams[0].Doubted(), time.Now().UnixMilli()
 	if len(spans) != 1 || spans[0].To < now || spans[0].To > now+model.Hour {
 		t.Errorf("at %d, %v is doubted", now, spans)

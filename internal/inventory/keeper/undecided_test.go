@@ -29,7 +29,7 @@ func TestARepeatIsNotRefusedWhileTheFirstCopyIsUndecided(t *testing.T) {
 		verdict <- err
 	}()
 	c.await("the repeat is answered, or waits", func() bool { return len(verdict)+len(l.queue) > 0 })
-	_, err := l.commit(draft.Change())
+	_, err := l.commit(l.Current().With(draft.Change()))
 	l.planning.Unlock()
 	if repeat := <-verdict; err != nil || repeat != nil {
 		t.Errorf("the first copy got %v, and the repeat %v", err, repeat)

@@ -4,37 +4,37 @@ import (
 	"context"
 	"slices"
 
-	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/peer"
+	"github.com/lacuna-archive/lacuna/internal/placement"
 )
 
 type pardonRequest struct {
 	Shard  int
-	Seats  [inventory.Replicas]inventory.Seat
+	Seats  [placement.Replicas]placement.Seat
 	Seat   int
-	Pardon inventory.Pardon
+	Pardon placement.Pardon
 }
 
-func (p *pardonRequest) plan(c *inventory.Cluster) (*inventory.Cluster, error) {
+func (p *pardonRequest) plan(c *placement.Cluster) (*placement.Cluster, error) {
 	return c.Pardon(p.Shard, p.Seats, p.Seat, p.Pardon)
 }
 
 // Pardon returns once a pardon is spread, so that every later call of Pardons finds it. Seeing it in a
 // snapshot is not enough: that may be on too few disks yet.
 func (k *Keeper) Pardon(
-	ctx context.Context, shard int, seats [inventory.Replicas]inventory.Seat, seat int, pardon inventory.Pardon,
+	ctx context.Context, shard int, seats [placement.Replicas]placement.Seat, seat int, pardon placement.Pardon,
 ) error {
 	_, err := k.request(ctx, request{Pardon: &pardonRequest{shard, seats, seat, pardon}})
 	return err
 }
 
 // Pardons returns a shard's pardons, with all that Pardon had confirmed anywhere before the call.
-func (k *Keeper) Pardons(ctx context.Context, shard int) ([inventory.Replicas]inventory.Pardon, error) {
+func (k *Keeper) Pardons(ctx context.Context, shard int) ([placement.Replicas]placement.Pardon, error) {
 	for {
 		asked := k.Current().Cluster
 		s, err := k.Refresh(ctx)
 		if err != nil {
-			return [inventory.Replicas]inventory.Pardon{}, err
+			return [placement.Replicas]placement.Pardon{}, err
 		}
 		if k.Current().Cluster == asked { // if seats have moved, those were not the ones to ask
 			return s.Shards[shard].Pardons, k.save(ctx) // barriers show only what is durable
@@ -46,7 +46,7 @@ func (k *Keeper) Pardons(ctx context.Context, shard int) ([inventory.Replicas]in
 // every replica serves, knows of the growth, and knows of no fence-out.
 func (l *leader) noteWitnessed(reports map[string]report) error {
 	s := l.Current()
-	if s.Witnessed || s.Features < inventory.CheckedFeatures || !s.CanWitness() || s.Moves() > 0 {
+	if s.Witnessed || s.Features < placement.CheckedFeatures || !s.CanWitness() || s.Moves() > 0 {
 		return nil
 	}
 	holders := s.Holders()
@@ -61,7 +61,7 @@ func (l *leader) noteWitnessed(reports map[string]report) error {
 	}) {
 		return nil
 	}
-	_, err := l.editCluster(func(c *inventory.Cluster) (*inventory.Cluster, error) {
+	_, err := l.editCluster(func(c *placement.Cluster) (*placement.Cluster, error) {
 		if c != s.Cluster {
 			return nil, nil // ask again after the next survey
 		}

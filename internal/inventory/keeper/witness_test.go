@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/placement"
 )
 
 // Two nodes are cut off just as one of them loses its seats. They still take themselves for two holders of
@@ -27,12 +27,12 @@ func TestNoPardonIsConfirmedBehindTheBacksOfAShardsEarlierHolders(t *testing.T) 
 			c.cuts.Store([2]string{b, a}, true)
 		}
 	}
-	moved, err := leader.leader.Load().editCluster(func(old *inventory.Cluster) (*inventory.Cluster, error) {
+	moved, err := leader.leader.Load().editCluster(func(old *placement.Cluster) (*placement.Cluster, error) {
 		next := old.Clone()
 		for i := range next.Shards {
 			if s := &next.Shards[i]; s.SeatOf(former) >= 0 && s.SeatOf(stays) >= 0 {
 				taker := rest[slices.IndexFunc(rest, func(name string) bool { return s.SeatOf(name) < 0 })]
-				s.Seats[s.SeatOf(former)], s.Former = inventory.Seat{Node: taker, Generation: 1}, former
+				s.Seats[s.SeatOf(former)], s.Former = placement.Seat{Node: taker, Generation: 1}, former
 			}
 		}
 		return next, nil
@@ -40,8 +40,8 @@ func TestNoPardonIsConfirmedBehindTheBacksOfAShardsEarlierHolders(t *testing.T) 
 	if err != nil {
 		t.Fatal(err)
 	}
-	still := moved.Shards[slices.IndexFunc(moved.Shards, func(s inventory.Shard) bool { return s.Former == "" })]
-	pardon := inventory.Pardon{Incarnation: 2, Sponsor: leader.cfg.Name}
+	still := moved.Shards[slices.IndexFunc(moved.Shards, func(s placement.Shard) bool { return s.Former == "" })]
+	pardon := placement.Pardon{Incarnation: 2, Sponsor: leader.cfg.Name}
 	mustBeFound := func() {
 		t.Helper()
 		if found, err := c.node(stays).Pardons(t.Context(), still.ID); err == nil && found[0] != pardon {

@@ -248,7 +248,7 @@ func (s *state) apply(records []inventory.Record) error {
 		if !current.Leads(change, next) {
 			return fmt.Errorf("revision %d does not follow this node's %d: %w", r.Revision(), current.Revision, inventory.ErrForked)
 		}
-		copies := s.copies[len(s.copies)-1] + current.Copies(change)
+		copies := s.copies[len(s.copies)-1] + current.Copies(&change.Change)
 		if !follows {
 			s.snapshots, s.copies, s.records, s.bytes = nil, nil, nil, 0
 		}

@@ -13,14 +13,16 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/base/vfs"
 	"github.com/lacuna-archive/lacuna/internal/base/vfs/memfs"
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/placement"
 )
 
 // history returns revisions 1 to n. Each after the first adds a metric.
 func history(cluster string, n int) []inventory.Record {
-	records := []inventory.Record{inventory.Found(cluster, []inventory.Node{{Name: "a"}, {Name: "b"}, {Name: "c"}}, 0).Encode()}
+	records := []inventory.Record{inventory.Found(cluster, []placement.Node{{Name: "a"}, {Name: "b"}, {Name: "c"}}, 0).Encode()}
 	for revision := 2; revision <= n; revision++ {
-		records = append(records, (&inventory.Change{Revision: uint64(revision), Metrics: []string{fmt.Sprint(revision)}}).Encode())
+		records = append(records, (&inventory.Change{Revision: uint64(revision), Change: catalog.Change{Metrics: []string{fmt.Sprint(revision)}}}).Encode())
 	}
 	return records
 }
@@ -157,12 +159,12 @@ func TestLargeChangesAreKeptForLessLongThanSmallOnes(t *testing.T) {
 	add := func(machines int) {
 		c := l.Current().Next()
 		for i := range machines {
-			if i%inventory.SliceSize == 0 {
-				c.Slices = append(c.Slices, inventory.SlicePlan{Site: "ayr"})
+			if i%catalog.SliceSize == 0 {
+				c.Slices = append(c.Slices, catalog.SlicePlan{Site: "ayr"})
 			}
 			c.LastMachine++
 			slice := uint32(len(l.Current().Slices()) + len(c.Slices) - 1)
-			c.Machines = append(c.Machines, &inventory.Machine{ID: c.LastMachine, Slice: slice, Name: fmt.Sprint(c.LastMachine), Site: "ayr"})
+			c.Machines = append(c.Machines, &catalog.Machine{ID: c.LastMachine, Slice: slice, Name: fmt.Sprint(c.LastMachine), Site: "ayr"})
 		}
 		take(t, l, c.Encode())
 	}

@@ -16,7 +16,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
 )
 
-// boltFile is the log's file until inventory.CheckedFeatures is on. Its calls must be guarded.
+// boltFile is the log's file until placement.CheckedFeatures is on. Its calls must be guarded.
 type boltFile struct{ *raftbolt.BoltStore }
 
 func openBolt(path string) (logFile, error) {

@@ -18,9 +18,11 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/base/vfs/memfs"
 	"github.com/lacuna-archive/lacuna/internal/base/waittest"
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/inventory/ledger"
 	"github.com/lacuna-archive/lacuna/internal/peer"
+	"github.com/lacuna-archive/lacuna/internal/placement"
 )
 
 // trio is three groups whose ledgers are lost at each stop, so that only Raft can fill them.
@@ -68,7 +70,7 @@ func (c *trio) open(names ...string) {
 		c.disks[name] = memfs.New()
 		l, err := ledger.Open(c.disks[name], "/ledger", log)
 		c.must(err)
-		c.must(l.Take(inventory.Found("x", []inventory.Node{{Name: "a"}, {Name: "b"}, {Name: "c"}}, 0).Encode()))
+		c.must(l.Take(inventory.Found("x", []placement.Node{{Name: "a"}, {Name: "b"}, {Name: "c"}}, 0).Encode()))
 		c.groups[name], err = Open(Config{Dir: filepath.Join(c.dir, name), Transport: transport, Ledger: l, Logger: log})
 		c.must(err)
 	}
@@ -209,7 +211,7 @@ func TestChangePlannedInAnEarlierTermIsVoid(t *testing.T) {
 	c := newTrio(t)
 	reign := c.lead()
 	stale := &Reign{group: reign.group, raft: reign.raft, term: reign.term - 1}
-	if err := stale.Commit(&inventory.Change{Revision: 2, Metrics: []string{"stale"}}); err == nil {
+	if err := stale.Commit(&inventory.Change{Revision: 2, Change: catalog.Change{Metrics: []string{"stale"}}}); err == nil {
 		t.Error("it was committed")
 	}
 	c.commit(reign, "fresh")

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/placement"
 )
 
 // resigned returns a trio in which the leader has dropped a stopped node, and the other voter has resigned and stopped.
@@ -42,7 +43,7 @@ func featuresOn(g *Group) *inventory.Change {
 	s := g.cfg.Ledger.Current()
 	change := s.Next()
 	change.Cluster = s.Clone()
-	change.Cluster.Features = inventory.CheckedFeatures
+	change.Cluster.Features = placement.CheckedFeatures
 	return change
 }
 

@@ -10,7 +10,7 @@ import (
 	"strings"
 
 	"github.com/lacuna-archive/lacuna/client"
-	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 )
 
 // Sample is the part of an answer that is kept, to be compared with the truth
@@ -79,7 +79,7 @@ func (f *Federation) Sample(q client.Query, a *client.Answer, limit int, rng *ra
 	if q.Detail == client.DetailSummary {
 		return s, nil
 	}
-	matchers, err := inventory.ParseMatchers(q.Match)
+	matchers, err := catalog.ParseMatchers(q.Match)
 	if err != nil {
 		return nil, err
 	}

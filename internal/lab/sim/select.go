@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	"github.com/lacuna-archive/lacuna/client"
-	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 )
 
 // Group is the sources that share the values of a query's by labels.
@@ -21,7 +21,7 @@ func (f *Federation) Select(q client.Query) ([]Group, error) {
 	if !found {
 		return nil, fmt.Errorf("%q is not simulated here; choose from %v", q.Metric, f.metrics())
 	}
-	matchers, err := inventory.ParseMatchers(q.Match)
+	matchers, err := catalog.ParseMatchers(q.Match)
 	if err != nil {
 		return nil, err
 	}
@@ -49,7 +49,7 @@ func (f *Federation) Select(q client.Query) ([]Group, error) {
 }
 
 // candidates returns machines that include all that match: fewer, if a grid, a site or a machine is named.
-func (f *Federation) candidates(matchers inventory.Matchers) []*Machine {
+func (f *Federation) candidates(matchers catalog.Matchers) []*Machine {
 	for _, m := range matchers {
 		if m.Type.String() != "=" {
 			continue
@@ -69,7 +69,7 @@ func (f *Federation) candidates(matchers inventory.Matchers) []*Machine {
 	return f.AllMachines
 }
 
-func (m *Machine) matches(matchers inventory.Matchers) bool {
+func (m *Machine) matches(matchers catalog.Matchers) bool {
 	for _, matcher := range matchers {
 		if !matcher.Matches(m.Label(matcher.Name)) {
 			return false

@@ -6,7 +6,7 @@ import (
 	"sort"
 	"time"
 
-	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/query/expr/bounds"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
@@ -67,7 +67,7 @@ func (e *evaluation) keepAfter1970(p *plan, ends Instants) (*plan, Instants, err
 		return p, ends, err
 	}
 	start := int64(model.Forever)
-	noteStart := func(source *inventory.Source) { start = min(start, source.Start) }
+	noteStart := func(source *catalog.Source) { start = min(start, source.Start) }
 	if err := e.eachSource(p.Selector, noteStart); err != nil {
 		return p, ends, err
 	}
@@ -102,11 +102,11 @@ const (
 )
 
 // Interval returns the longest time that a source may take from one reading to the next.
-func Interval(source *inventory.Source) int64 { return max(source.Period, source.Hold) }
+func Interval(source *catalog.Source) int64 { return max(source.Period, source.Hold) }
 
 // due returns the time before which all of a source's readings should have arrived by now. That depends on
 // its declaration alone, so a dead machine does not hold the present back.
-func due(source *inventory.Source, now int64) int64 {
+func due(source *catalog.Source, now int64) int64 {
 	wait := Interval(source)
 	if wait > longestAwaited || source.End <= now-2*longestAwaited {
 		return now + 1

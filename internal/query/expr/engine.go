@@ -19,6 +19,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/query"
 	"github.com/lacuna-archive/lacuna/internal/query/expr/bounds"
@@ -40,8 +41,8 @@ type Archive interface {
 	) error
 	// Narrow and Run work in the asker's share of the cores.
 	Narrow(
-		ctx context.Context, asker string, s *inventory.Snapshot, m inventory.Matchers, in []uint32,
-	) (inventory.Matchers, error)
+		ctx context.Context, asker string, s *inventory.Snapshot, m catalog.Matchers, in []uint32,
+	) (catalog.Matchers, error)
 	Run(ctx context.Context, job sched.Job) error
 }
 

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/query"
 	"github.com/lacuna-archive/lacuna/internal/query/gist"
@@ -36,7 +37,7 @@ func (a emptyArchive) Readings(
 	if s.Metric == "" || s.From < 0 || s.From >= s.To {
 		a.t.Fatalf("the question is about %+v", s)
 	}
-	if again, err := inventory.ParseMatchers(s.Match); err == nil && again.String() != s.Match {
+	if again, err := catalog.ParseMatchers(s.Match); err == nil && again.String() != s.Match {
 		a.t.Fatalf("the matchers %s reach the archive as %s", s.Match, again)
 	}
 	return nil, wire.Errorf(404, wire.CodeNoMatch, "no source matches")
@@ -50,8 +51,8 @@ func (a emptyArchive) Gists(
 }
 
 func (emptyArchive) Narrow(
-	_ context.Context, _ string, _ *inventory.Snapshot, m inventory.Matchers, _ []uint32,
-) (inventory.Matchers, error) {
+	_ context.Context, _ string, _ *inventory.Snapshot, m catalog.Matchers, _ []uint32,
+) (catalog.Matchers, error) {
 	return m, nil
 }
 

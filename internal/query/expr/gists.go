@@ -7,7 +7,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
-	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/query"
 	"github.com/lacuna-archive/lacuna/internal/query/expr/bounds"
 	"github.com/lacuna-archive/lacuna/internal/query/gist"
@@ -75,7 +75,7 @@ func bySeries(sources []query.SourceGists) [][]query.SourceGists {
 }
 
 // alike tells whether two terms of a machine make one series.
-func alike(a, b *inventory.Machine) bool {
+func alike(a, b *catalog.Machine) bool {
 	same := true
 	compare := func(name, _ string) { same = same && a.Label(name) == b.Label(name) }
 	EachLabel(a, compare)

@@ -5,7 +5,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/query/expr/bounds"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
@@ -22,7 +22,7 @@ func (t *termHoles) end() int64 { return t.holes[len(t.holes)-1].To }
 
 // addHoles adds those of a source, as far as they lie before end. Each absent reading may have any value within the
 // stream's limits, unless those are broken. The stream may be nil.
-func (h *history) addHoles(holes []model.Hole, stream *inventory.Stream, broken bool, end int64) {
+func (h *history) addHoles(holes []model.Hole, stream *catalog.Stream, broken bool, end int64) {
 	if len(holes) == 0 {
 		return
 	}

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/query"
 	"github.com/lacuna-archive/lacuna/internal/query/expr/bounds"
 	"github.com/lacuna-archive/lacuna/model"
@@ -69,7 +69,7 @@ type survey struct {
 }
 
 // eachSource visits the sources that a selector chooses in this node's inventory.
-func (e *evaluation) eachSource(s Selector, visit func(*inventory.Source)) error {
+func (e *evaluation) eachSource(s Selector, visit func(*catalog.Source)) error {
 	selection, err := e.selection(s)
 	for _, selected := range selection {
 		for i := range selected.Sources {
@@ -79,7 +79,7 @@ func (e *evaluation) eachSource(s Selector, visit func(*inventory.Source)) error
 	return err
 }
 
-func (e *evaluation) selection(s Selector) ([]inventory.Selected, error) {
+func (e *evaluation) selection(s Selector) ([]catalog.Selected, error) {
 	snapshot := e.Inventory.Current()
 	machines, err := e.Archive.Narrow(e.ctx, e.Asker, snapshot, s.Machines, nil)
 	if err != nil {
@@ -89,7 +89,7 @@ func (e *evaluation) selection(s Selector) ([]inventory.Selected, error) {
 }
 
 // spacing returns the least time that a source takes for each reading.
-func spacing(stream *inventory.Stream) int64 { return max(stream.Period, stream.Interval) }
+func spacing(stream *catalog.Stream) int64 { return max(stream.Period, stream.Interval) }
 
 // eachSurvey visits the leaves that have a selector. It passes over the sources of each only once.
 func (e *evaluation) eachSurvey(p *program, visit func(*leaf)) error {
@@ -109,10 +109,10 @@ func (e *evaluation) eachSurvey(p *program, visit func(*leaf)) error {
 	return nil
 }
 
-func (e *evaluation) takeSurvey(p *plan, selection []inventory.Selected, span model.Span) *survey {
+func (e *evaluation) takeSurvey(p *plan, selection []catalog.Selected, span model.Span) *survey {
 	oldest := e.oldest(p, span.To)
 	s := &survey{due: e.now + 1, kept: oldest}
-	var seen inventory.Stream
+	var seen catalog.Stream
 	for _, selected := range selection {
 		for i := range selected.Sources {
 			source := &selected.Sources[i]
@@ -141,7 +141,7 @@ func (e *evaluation) takeSurvey(p *plan, selection []inventory.Selected, span mo
 			}
 		}
 	}
-	if p.across == "" || p.without || slices.Contains(p.grouping, inventory.MachineLabel) {
+	if p.across == "" || p.without || slices.Contains(p.grouping, catalog.MachineLabel) {
 		s.series = s.sources
 	}
 	s.series = max(1, min(s.series, s.sources))

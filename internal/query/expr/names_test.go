@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/internal/query"
 	"github.com/lacuna-archive/lacuna/internal/query/render"
 	"github.com/lacuna-archive/lacuna/model"
@@ -46,13 +47,13 @@ func (a declared) Cells(_ context.Context, r query.Request, _ func(*render.Answe
 // firstQuestion returns an expression's first native question about some machines.
 func firstQuestion(t *testing.T, text string, machines []wire.Machine, at int64) *asked {
 	t.Helper()
-	nodes := []inventory.Node{{Name: "a", State: inventory.Active}, {Name: "b", State: inventory.Active}, {Name: "c", State: inventory.Active}}
-	base := inventory.Empty().Apply(inventory.Found("test", nodes, inventory.NoHorizon))
+	nodes := []placement.Node{{Name: "a", State: placement.Active}, {Name: "b", State: placement.Active}, {Name: "c", State: placement.Active}}
+	base := inventory.Empty().Apply(inventory.Found("test", nodes, placement.NoHorizon))
 	draft := base.Draft(at)
 	if err := draft.Declare(&wire.Declaration{Backdate: true, Machines: machines}); err != nil {
 		t.Fatal(err)
 	}
-	archive := declared{emptyArchive{t}, base.Apply(draft.Change()), new(asked)}
+	archive := declared{emptyArchive{t}, base.Apply(base.With(draft.Change())), new(asked)}
 	e, _ := Parse(t.Context(), text)
 	engine := Engine{Archive: archive, Inventory: archive, Now: time.Now}
 	if _, err := engine.Evaluate(t.Context(), Request{Expr: e, At: Instant(at)}); !errors.Is(err, errAsked) {

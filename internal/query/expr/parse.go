@@ -11,7 +11,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/util/strutil"
 
-	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/memory"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -26,10 +26,10 @@ var promQL = parser.NewParser(parser.Options{})
 // PromQL's parser would compile each of those, whatever that takes. So it sees only a number in the
 // place of each, and the matchers in the result hold text alone: [NewSelector] makes them usable.
 func Parse(ctx context.Context, text string) (parser.Expr, error) {
-	if err := memory.Grow(ctx, inventory.ParseMemory(len(text))); err != nil {
+	if err := memory.Grow(ctx, catalog.ParseMemory(len(text))); err != nil {
 		return nil, err
 	}
-	var set inventory.MatcherSet
+	var set catalog.MatcherSet
 	numbered, patterns, err := numberPatterns(text, &set)
 	var expr parser.Expr
 	if err == nil {
@@ -52,7 +52,7 @@ func Parse(ctx context.Context, text string) (parser.Expr, error) {
 
 // numberPatterns checks the regular expressions of a query. It returns the query with a stand-in for
 // each, and what those stand for.
-func numberPatterns(text string, set *inventory.MatcherSet) (string, map[string]string, error) {
+func numberPatterns(text string, set *catalog.MatcherSet) (string, map[string]string, error) {
 	var numbered strings.Builder
 	patterns, copied := map[string]string{}, 0
 	lexer := parser.Lex(text)

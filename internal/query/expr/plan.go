@@ -8,7 +8,7 @@ import (
 
 	"github.com/prometheus/prometheus/promql/parser"
 
-	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
@@ -219,7 +219,7 @@ func (p *plan) isRangeSelector() bool { return p.over == "" && p.then == "" }
 // perMachine reports whether each source makes a series of its own with all its labels, less any
 // that "without" names.
 func (p *plan) perMachine() bool {
-	return p.across == "" || p.without && !slices.Contains(p.grouping, inventory.MachineLabel)
+	return p.across == "" || p.without && !slices.Contains(p.grouping, catalog.MachineLabel)
 }
 
 // keepsName reports whether results carry the metric's name, as they would in Prometheus.

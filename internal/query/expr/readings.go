@@ -9,7 +9,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 
-	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -82,7 +82,7 @@ func (r *reader) add(source *wire.SourceReadings) error {
 	if source.Stored+source.Missing > 0 {
 		machine := reportedTerm(r.Inventory.Current(), source.Machine, source.Term)
 		r.current = r.seriesOf(
-			r.plan.labelsOf(&r.builder, machine, map[string]string{inventory.MachineLabel: source.Machine}),
+			r.plan.labelsOf(&r.builder, machine, map[string]string{catalog.MachineLabel: source.Machine}),
 		)
 		r.current.missing += source.Missing
 		r.current.addHoles(holesOf(&source.Report), r.streamOf(machine), source.LimitsBroken, r.span.To)
@@ -121,7 +121,7 @@ func (r *reader) seriesOf(set labels.Labels) *history {
 }
 
 // streamOf returns a machine's stream of the metric, or nil. The machine may be nil.
-func (r *reader) streamOf(machine *inventory.Machine) *inventory.Stream {
+func (r *reader) streamOf(machine *catalog.Machine) *catalog.Stream {
 	if metric, known := r.Inventory.Current().MetricID(r.span.Metric); known && machine != nil {
 		if source, ok := machine.Source(metric); ok {
 			return source.Stream

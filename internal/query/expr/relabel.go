@@ -8,7 +8,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
-	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/memory"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -62,7 +62,7 @@ func (c *compiler) relabel(e *parser.Call, s scope) node {
 
 // pattern compiles a regular expression, within the limits of a matcher's.
 func (e *evaluation) pattern(text string) (*regexp.Regexp, error) {
-	var set inventory.MatcherSet
+	var set catalog.MatcherSet
 	var pattern *regexp.Regexp
 	_, err := set.New(labels.MatchRegexp, "", text)
 	if err == nil {

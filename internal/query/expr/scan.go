@@ -10,6 +10,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/memory"
 	"github.com/lacuna-archive/lacuna/internal/query"
@@ -292,8 +293,8 @@ func (e *evaluation) by(p *plan) ([]string, error) {
 			return name == NameLabel || name == VariantLabel
 		}), nil
 	}
-	names := map[string]bool{inventory.SiteLabel: true}
-	err := e.eachSource(p.Selector, func(source *inventory.Source) {
+	names := map[string]bool{catalog.SiteLabel: true}
+	err := e.eachSource(p.Selector, func(source *catalog.Source) {
 		for _, l := range source.Machine.Labels {
 			names[l.Name] = true
 		}
@@ -313,7 +314,7 @@ var errManyNames = errors.New("the selected machines have too many names of labe
 
 // labels returns what Prometheus would label a native group with.
 func (p *plan) labels(b *labels.ScratchBuilder, snapshot *inventory.Snapshot, native map[string]string) labels.Labels {
-	var machine *inventory.Machine
+	var machine *catalog.Machine
 	if p.perMachine() {
 		machine = termWith(snapshot, native)
 	}
@@ -321,7 +322,7 @@ func (p *plan) labels(b *labels.ScratchBuilder, snapshot *inventory.Snapshot, na
 }
 
 // labelsOf takes a machine's labels or, if that is nil, a group's.
-func (p *plan) labelsOf(b *labels.ScratchBuilder, machine *inventory.Machine, group map[string]string) labels.Labels {
+func (p *plan) labelsOf(b *labels.ScratchBuilder, machine *catalog.Machine, group map[string]string) labels.Labels {
 	b.Reset()
 	if p.pruned && machine != nil {
 		for _, name := range p.needed {

@@ -6,7 +6,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
-	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 )
 
 // The labels that are no machine's.
@@ -34,14 +34,14 @@ func (v Variant) IsBound() bool { return v == Lower || v == Upper }
 
 // Selector is a PromQL selector's matchers, sorted by what they choose.
 type Selector struct {
-	Names, Machines inventory.Matchers
-	variants        inventory.Matchers
+	Names, Machines catalog.Matchers
+	variants        catalog.Matchers
 }
 
 // NewSelector takes matchers that [Parse] has checked.
 func NewSelector(matchers []*labels.Matcher) (s Selector) {
 	for _, text := range matchers {
-		m, err := new(inventory.MatcherSet).New(text.Type, text.Name, text.Value)
+		m, err := new(catalog.MatcherSet).New(text.Type, text.Name, text.Value)
 		if err != nil {
 			panic(err)
 		}
@@ -89,14 +89,14 @@ func (s Selector) chosenVariants() []Variant {
 }
 
 // MatchAll reports whether a value passes every matcher.
-func MatchAll(matchers inventory.Matchers, value string) bool {
-	return !slices.ContainsFunc(matchers, func(m *inventory.Matcher) bool { return !m.Matches(value) })
+func MatchAll(matchers catalog.Matchers, value string) bool {
+	return !slices.ContainsFunc(matchers, func(m *catalog.Matcher) bool { return !m.Matches(value) })
 }
 
 // EachLabel calls visit for every label of a machine that is not empty, site and machine included.
-func EachLabel(m *inventory.Machine, visit func(name, value string)) {
-	visit(inventory.MachineLabel, m.Name)
-	visit(inventory.SiteLabel, m.Site)
+func EachLabel(m *catalog.Machine, visit func(name, value string)) {
+	visit(catalog.MachineLabel, m.Name)
+	visit(catalog.SiteLabel, m.Site)
 	for _, l := range m.Labels {
 		if l.Value != "" {
 			visit(l.Name, l.Value)

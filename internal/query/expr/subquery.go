@@ -9,7 +9,7 @@ import (
 
 	"github.com/prometheus/prometheus/promql/parser"
 
-	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/query/expr/bounds"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
@@ -177,7 +177,7 @@ func (c *compiler) livesOf(e *parser.VectorSelector) map[int64][]model.Span {
 	s := c.selector(e.LabelMatchers)
 	if s.lives == nil {
 		s.lives = map[int64][]model.Span{}
-		c.fail(c.eachSource(s.Selector, func(source *inventory.Source) {
+		c.fail(c.eachSource(s.Selector, func(source *catalog.Source) {
 			lives := s.lives[source.Period]
 			life := model.Span{From: source.Start, To: min(source.End, wire.MaxTime) + source.Reach()}
 			if source.Start < source.End && (len(lives) == 0 || lives[len(lives)-1] != life) { // most are alike

@@ -6,6 +6,7 @@ import (
 
 	"github.com/prometheus/prometheus/promql/parser"
 
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/query"
 	"github.com/lacuna-archive/lacuna/model"
@@ -20,7 +21,7 @@ func (e *evaluation) byMachine(p *plan) []string {
 	changing := slices.DeleteFunc(e.changingLabels(p, anyTime), func(name string) bool {
 		return p.without && slices.Contains(p.grouping, name)
 	})
-	return append([]string{inventory.MachineLabel}, changing...)
+	return append([]string{catalog.MachineLabel}, changing...)
 }
 
 // changingLabels returns, in order, the labels that differ between two terms of a selected machine in a span.
@@ -48,8 +49,8 @@ func (e *evaluation) changingLabels(p *plan, span model.Span) []string {
 
 // noteChanges adds the labels that change from one of a machine's terms to the next, but for those whose stream
 // of a metric lies outside a span.
-func noteChanges(changing map[string]bool, terms []*inventory.Machine, metric uint32, span model.Span) {
-	var before *inventory.Machine
+func noteChanges(changing map[string]bool, terms []*catalog.Machine, metric uint32, span model.Span) {
+	var before *catalog.Machine
 	for _, m := range terms {
 		if source, has := m.Source(metric); has && (source.Start >= span.To || source.EndedBy(span.From)) {
 			continue
@@ -101,9 +102,9 @@ func keepingApart(e *parser.AggregateExpr, names []string) *parser.AggregateExpr
 }
 
 // termWith returns a term of the machine that has some labels, or nil.
-func termWith(snapshot *inventory.Snapshot, labels map[string]string) *inventory.Machine {
+func termWith(snapshot *inventory.Snapshot, labels map[string]string) *catalog.Machine {
 terms:
-	for _, m := range snapshot.Terms(labels[inventory.MachineLabel]) {
+	for _, m := range snapshot.Terms(labels[catalog.MachineLabel]) {
 		for name, value := range labels {
 			if m.Label(name) != value {
 				continue terms
@@ -115,7 +116,7 @@ terms:
 }
 
 // reportedTerm returns the term of a machine that a report is about, or nil.
-func reportedTerm(snapshot *inventory.Snapshot, machine string, term int) *inventory.Machine {
+func reportedTerm(snapshot *inventory.Snapshot, machine string, term int) *catalog.Machine {
 	for _, m := range snapshot.Terms(machine) {
 		if m.ReportedTerm() == term {
 			return m

@@ -6,7 +6,7 @@ import (
 	"math/bits"
 
 	"github.com/lacuna-archive/lacuna/internal/base/vector"
-	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/store/tile"
 )
 
@@ -17,7 +17,7 @@ import (
 // that is shorter, two bytes for each change: the slots since the change before, and the lane.
 
 // A lane is a source of a cohort that is a member in some day. A set has room for a whole slice.
-var _ [tile.MaxColumns - inventory.SliceSize]struct{}
+var _ [tile.MaxColumns - catalog.SliceSize]struct{}
 
 // setBytes returns the bytes of one slot's lanes.
 func setBytes(lanes int) int { return (lanes + 7) / 8 }

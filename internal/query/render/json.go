@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"github.com/lacuna-archive/lacuna/internal/base/digits"
-	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
@@ -97,7 +97,7 @@ func appendHead(b []byte, a *wire.Answer) []byte {
 }
 
 // appendLabels begins a series.
-func appendLabels(b []byte, by []string, member *inventory.Machine) []byte {
+func appendLabels(b []byte, by []string, member *catalog.Machine) []byte {
 	b = append(b, `{"labels":{`...)
 	for i, name := range by {
 		if i > 0 {

@@ -8,7 +8,7 @@ import (
 	"errors"
 
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
-	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/query/subanswer"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
@@ -25,7 +25,7 @@ const (
 
 // Machines tells what the IDs in subanswers stand for.
 type Machines interface {
-	MachineByID(id uint32) *inventory.Machine
+	MachineByID(id uint32) *catalog.Machine
 	// Name returns a machine's name and its term as reports give it, without a look at the machine.
 	Name(id uint32) (name string, term int)
 }
@@ -76,7 +76,7 @@ func (a *Answer) readColumns(s *wire.Series, g *subanswer.Group) error {
 }
 
 // Member returns a machine of the group of series i.
-func (a *Answer) Member(i int) *inventory.Machine {
+func (a *Answer) Member(i int) *catalog.Machine {
 	return a.Machines.MachineByID(a.Groups[i*a.stretches()].Machine)
 }
 
@@ -172,7 +172,7 @@ func (a *Answer) columns() int {
 }
 
 // Labels returns the labels of the group to which a machine belongs.
-func Labels(by []string, member *inventory.Machine) map[string]string {
+func Labels(by []string, member *catalog.Machine) map[string]string {
 	labels := make(map[string]string, len(by))
 	for _, name := range by {
 		labels[name] = member.Label(name)

@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/query/subanswer"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
@@ -40,9 +40,9 @@ type numbered struct{}
 
 func (numbered) Name(id uint32) (string, int) { return fmt.Sprint("n", id), int(id%5/4) * 2 }
 
-func (n numbered) MachineByID(id uint32) *inventory.Machine {
+func (n numbered) MachineByID(id uint32) *catalog.Machine {
 	name, _ := n.Name(id)
-	return &inventory.Machine{Name: name, Site: `"a" <é>`}
+	return &catalog.Machine{Name: name, Site: `"a" <é>`}
 }
 
 // someSeries has exact cells or not, and counts of either width, depending on its number.

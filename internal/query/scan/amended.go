@@ -3,7 +3,7 @@ package scan
 import (
 	"sort"
 
-	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/store/tile"
 	"github.com/lacuna-archive/lacuna/model"
 )
@@ -12,7 +12,7 @@ import (
 // [model.Amendments]. They are gone through one by one.
 
 // levelAmendments returns those that bear on a level. Without a hold every slot counts, whatever the interval.
-func levelAmendments(s *inventory.Source) model.Amendments {
+func levelAmendments(s *catalog.Source) model.Amendments {
 	a := s.Amendments()
 	if s.Hold == 0 {
 		a.Interval = 0
@@ -21,7 +21,7 @@ func levelAmendments(s *inventory.Source) model.Amendments {
 }
 
 // mixAmendments adds a source's amendments, and the time before which its readings wait, to a checksum.
-func mixAmendments(sum uint64, s *inventory.Source) uint64 {
+func mixAmendments(sum uint64, s *catalog.Source) uint64 {
 	a := s.Amendments()
 	sum = mix(mix(sum, uint64(a.Interval)), uint64(s.Admitted()))
 	for _, span := range a.Retracted {

@@ -4,7 +4,7 @@ import (
 	"sync"
 
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
-	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/internal/query/subanswer"
 	"github.com/lacuna-archive/lacuna/model"
 )
@@ -63,7 +63,7 @@ func (s *scan) gather(g *group, first, size int, cells []model.Cell) (complete *
 
 func (s *scan) writeStretch(w *worker, g *group, first int, cells []model.Cell) {
 	if !g.whole || len(cells) < s.Buckets {
-		for i := 0; s.Inventory.Features < inventory.CheckedFeatures && i < len(cells); i++ {
+		for i := 0; s.Inventory.Features < placement.CheckedFeatures && i < len(cells); i++ {
 			cells[i] = s.Across.Plain(cells[i])
 		}
 		w.out = subanswer.AppendCells(w.out, g.member.ID, first, cells)

@@ -3,19 +3,19 @@ package scan
 import (
 	"time"
 
-	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/query/level"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
 // denseCost returns the processor time that a level question needs for a slice's share beyond its estimate, because
 // sources have more readings than [finestPace] assumes. Their numbers tell, and no file is read.
-func (s *scan) denseCost(selected inventory.Selected) (cost time.Duration) {
+func (s *scan) denseCost(selected catalog.Selected) (cost time.Duration) {
 	if !s.Level {
 		return 0
 	}
-	var fine []inventory.Source
-	var coarse *inventory.Stream
+	var fine []catalog.Source
+	var coarse *catalog.Stream
 	for _, source := range selected.Sources {
 		switch {
 		case source.Stream == coarse:

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
-	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/query/sched"
 )
 
@@ -27,7 +27,7 @@ const (
 
 // group is the sources with equal labels, among those that this replica scans.
 type group struct {
-	member *inventory.Machine
+	member *catalog.Machine
 	whole  bool // no other replica scans sources of it
 	tasks  int  // that have sources of it
 
@@ -39,14 +39,14 @@ type group struct {
 // task is some sources of one shard, in store order.
 type task struct {
 	shard   Shard
-	sources []inventory.Source
+	sources []catalog.Source
 	// groups are those of the sources, and rows has each source's index there. There are no groups
 	// if each source is one of its own.
 	groups []*group
 	rows   []uint8
 	// summarized is the slice, if the task has all its sources and can use its summaries, or for a level
 	// question its totals.
-	summarized *inventory.Slice
+	summarized *catalog.Slice
 	// fromCensus tells that the slice's totals are at hand, and count as an over question does.
 	fromCensus bool
 	// machines is set if several sources are terms of one machine. It numbers each source's; see terms.go.
@@ -68,13 +68,13 @@ func taskSize(sources int, each time.Duration, idleCores int) int {
 	return min(max(int(target/each)/pageSources, 1)*pageSources, maxTaskSources)
 }
 
-var sourceLists buffers.Of[inventory.Source]
+var sourceLists buffers.Of[catalog.Source]
 
 // divide sorts the sources into groups, and cuts them into tasks. It returns their expected cost.
 func (s *scan) divide(idleCores int) (total time.Duration) {
 	var scanned int
 	var scanning time.Duration
-	byShard := map[int][][]inventory.Source{}
+	byShard := map[int][][]catalog.Source{}
 	for _, selected := range s.Selected {
 		if len(selected.Sources) == 0 {
 			continue
@@ -117,7 +117,7 @@ func (s *scan) divide(idleCores int) (total time.Duration) {
 	return total + scanning + time.Duration(len(s.groups))*s.GroupCost()
 }
 
-func (s *scan) groupOf(m *inventory.Machine) *group {
+func (s *scan) groupOf(m *catalog.Machine) *group {
 	s.key = s.AppendKey(s.key[:0], m)
 	g := s.groups[string(s.key)]
 	if g == nil {
@@ -128,7 +128,7 @@ func (s *scan) groupOf(m *inventory.Machine) *group {
 }
 
 // InOneGroup tells whether the selected sources of one slice are.
-func (q *Question) InOneGroup(s inventory.Selected) bool {
+func (q *Question) InOneGroup(s catalog.Selected) bool {
 	if q.ByMachine() || q.BySliceAlone() {
 		return !q.ByMachine()
 	}
@@ -141,13 +141,13 @@ func (q *Question) InOneGroup(s inventory.Selected) bool {
 }
 
 // holdsGroupOf tells whether the scan has every matched source of a machine's group.
-func (s *scan) holdsGroupOf(m *inventory.Machine) bool {
-	return s.Sole || slices.Contains(s.By, inventory.SiteLabel) &&
-		!slices.ContainsFunc(s.Inventory.SiteSlices(m.Site), func(slice *inventory.Slice) bool { return s.Shards[slice.Shard] == nil })
+func (s *scan) holdsGroupOf(m *catalog.Machine) bool {
+	return s.Sole || slices.Contains(s.By, catalog.SiteLabel) &&
+		!slices.ContainsFunc(s.Inventory.SiteSlices(m.Site), func(slice *catalog.Slice) bool { return s.Shards[slice.Shard] == nil })
 }
 
 // addTask gives a row to each group among some sources, and adds a task for them.
-func (s *scan) addTask(shard int, sources []inventory.Source, summarized *inventory.Slice) {
+func (s *scan) addTask(shard int, sources []catalog.Source, summarized *catalog.Slice) {
 	t := task{shard: s.Shards[shard], sources: sources, summarized: summarized}
 	if summarized != nil {
 		sources = sources[:1]

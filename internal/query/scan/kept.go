@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -21,7 +22,7 @@ func CheckKept(from int64, snapshot *inventory.Snapshot) error {
 }
 
 // checkHeld refuses a level that may rest on a reading of a source from before the oldest kept day.
-func checkHeld(from int64, s *inventory.Source, snapshot *inventory.Snapshot) error {
+func checkHeld(from int64, s *catalog.Source, snapshot *inventory.Snapshot) error {
 	earliest := s.LevelKeptFrom(snapshot.Horizon)
 	if from >= earliest {
 		return nil

@@ -3,7 +3,7 @@ package scan
 import (
 	"time"
 
-	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/query/level"
 	"github.com/lacuna-archive/lacuna/model"
 )
@@ -25,22 +25,22 @@ func (q *Question) MayUseTotals() bool {
 	return q.Level && q.Across == model.AcrossSum && q.Length() <= level.MaxTotalledRange
 }
 
-func (q *Question) usesTotals(s inventory.Selected) bool {
+func (q *Question) usesTotals(s catalog.Selected) bool {
 	return q.MayUseTotals() && s.Whole && q.InOneGroup(s)
 }
 
 // hasTotals guesses whether a slice's totals are in the cache, by its first source and the middle of the range.
-func (s *scan) hasTotals(selected inventory.Selected) bool {
+func (s *scan) hasTotals(selected catalog.Selected) bool {
 	like := selected.Sources[0]
 	middle := (max(s.From, min(like.Start, s.To)) + s.To) / 2
 	return level.Cached(s.cache, selected.Slice.ID, like.Metric, like.Period, like.Hold, middle)
 }
 
-func (q *Question) slots(like *inventory.Stream) time.Duration {
+func (q *Question) slots(like *catalog.Stream) time.Duration {
 	return time.Duration(min(q.Length(), level.MaxTotalledRange) / max(like.Period, finestPace))
 }
 
-func (q *Question) totalsCost(s inventory.Selected) time.Duration {
+func (q *Question) totalsCost(s catalog.Selected) time.Duration {
 	like, n := s.Sources[0].Stream, time.Duration(len(s.Sources))
 	if !level.Totalled(like.Period) {
 		return n * q.levelCost(like)
@@ -53,7 +53,7 @@ func (q *Question) totalsCost(s inventory.Selected) time.Duration {
 }
 
 // walkCost estimates the processor time for going through each of a source's readings.
-func (q *Question) walkCost(like *inventory.Stream) time.Duration {
+func (q *Question) walkCost(like *catalog.Stream) time.Duration {
 	switch {
 	case like.Hold != like.Period:
 	case q.ByMachine() && (q.Then == model.ThenMin || q.Then == model.ThenMax): // the store has the extremes
@@ -65,7 +65,7 @@ func (q *Question) walkCost(like *inventory.Stream) time.Duration {
 }
 
 // levelCost estimates the processor time for a source that is not taken from totals.
-func (q *Question) levelCost(like *inventory.Stream) time.Duration {
+func (q *Question) levelCost(like *catalog.Stream) time.Duration {
 	buckets := time.Duration(q.Buckets)
 	cost := sourceCost + q.days()*dayCost + min(buckets, 48*q.days())*(hourCost+cutCost) + 3*buckets*bucketCost/2
 	if like.Hold != like.Period || !q.LevelReduction().Additive() {

@@ -9,7 +9,9 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/base/vector"
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/internal/query/level"
 	"github.com/lacuna-archive/lacuna/internal/query/subanswer"
 	"github.com/lacuna-archive/lacuna/internal/store"
@@ -35,7 +37,7 @@ const maxSharedCells = 2 * subanswer.Stretch
 
 // openLevels takes a snapshot of sources with all that their levels in a range rest on, and, if totals
 // is set, all that their totals do. The caller must call close.
-func (w *worker) openLevels(shard Shard, sources []inventory.Source, span model.Span, totals bool, snapshot *inventory.Snapshot) error {
+func (w *worker) openLevels(shard Shard, sources []catalog.Source, span model.Span, totals bool, snapshot *inventory.Snapshot) error {
 	list, needed := buffers.Sized(w.levels.Sources, len(sources)), span
 	for i := 1; i < len(sources); i++ {
 		if sources[i].Stream != sources[i-1].Stream {
@@ -132,7 +134,7 @@ func (s *scan) cutHolds(sources []level.Source) {
 func untotalled(s level.Source) bool { return !s.Totalled() }
 
 // loadTotals returns the cohorts of a slice whose sources the worker has open, with their totals.
-func (s *scan) loadTotals(ctx context.Context, w *worker, slice *inventory.Slice) ([]*level.Cohort, error) {
+func (s *scan) loadTotals(ctx context.Context, w *worker, slice *catalog.Slice) ([]*level.Cohort, error) {
 	cohorts := w.levels.Cohorts(slice.ID)
 	for _, c := range cohorts {
 		if err := w.levels.Load(ctx, c, s.cache, s.Span); err != nil {
@@ -259,7 +261,7 @@ func (s *scan) deliverShare(w *worker, g *group, first int, share *level.Share) 
 	}
 	defer func() { s.Memory.Shrink(st.walked.Release()) }()
 	if !g.whole || share.Buckets < s.Buckets {
-		if s.Inventory.Features < inventory.CheckedFeatures {
+		if s.Inventory.Features < placement.CheckedFeatures {
 			share.MergeLarge()
 		}
 		room := s.MaxBytes - s.bytes.Load()

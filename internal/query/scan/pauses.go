@@ -6,7 +6,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -21,7 +21,7 @@ const (
 )
 
 // pausesFrom returns the time from which facts decide which pauses of a source are in doubt from another time on.
-func pausesFrom(s *inventory.Source, from int64) int64 {
+func pausesFrom(s *catalog.Source, from int64) int64 {
 	if !s.HoldShortened() {
 		return from
 	}

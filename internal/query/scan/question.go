@@ -10,7 +10,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -51,15 +51,15 @@ func (q *Question) LevelReduction() model.LevelReduction {
 }
 
 // ByMachine tells whether each source is a group of its own.
-func (q *Question) ByMachine() bool { return slices.Contains(q.By, inventory.MachineLabel) }
+func (q *Question) ByMachine() bool { return slices.Contains(q.By, catalog.MachineLabel) }
 
 // BySliceAlone tells whether the sources of a slice are always in one group.
 func (q *Question) BySliceAlone() bool {
-	return len(q.By) == 0 || len(q.By) == 1 && q.By[0] == inventory.SiteLabel
+	return len(q.By) == 0 || len(q.By) == 1 && q.By[0] == catalog.SiteLabel
 }
 
 // AppendKey appends bytes that are equal for two machines exactly if they are in one group.
-func (q *Question) AppendKey(key []byte, m *inventory.Machine) []byte {
+func (q *Question) AppendKey(key []byte, m *catalog.Machine) []byte {
 	if len(q.By) > manyNames {
 		for _, name := range q.namesOf(nil, m) {
 			key = append(append(append(append(key, name...), 0xff), m.Label(name)...), 0xff)
@@ -73,7 +73,7 @@ func (q *Question) AppendKey(key []byte, m *inventory.Machine) []byte {
 }
 
 // Compare orders the groups of two machines.
-func (q *Question) Compare(a, b *inventory.Machine) int {
+func (q *Question) Compare(a, b *catalog.Machine) int {
 	names := q.By
 	if len(names) > manyNames {
 		names = q.namesOf(q.namesOf(nil, a), b)
@@ -93,14 +93,14 @@ func (q *Question) Compare(a, b *inventory.Machine) int {
 const manyNames = 128
 
 // namesOf appends those of very many names that a machine has, at a cost that does not grow with their number.
-func (q *Question) namesOf(names []string, m *inventory.Machine) []string {
+func (q *Question) namesOf(names []string, m *catalog.Machine) []string {
 	add := func(name string) {
 		if _, found := slices.BinarySearch(q.By[1:], name); found || name == q.By[0] {
 			names = append(names, name)
 		}
 	}
-	add(inventory.MachineLabel)
-	add(inventory.SiteLabel)
+	add(catalog.MachineLabel)
+	add(catalog.SiteLabel)
 	for _, l := range m.Labels {
 		add(l.Name)
 	}
@@ -140,7 +140,7 @@ func (q *Question) GroupCost() time.Duration {
 }
 
 // SliceCost estimates the processor time for a slice's share, if the replica's cache is warm.
-func (q *Question) SliceCost(s inventory.Selected) time.Duration {
+func (q *Question) SliceCost(s catalog.Selected) time.Duration {
 	switch {
 	case len(s.Sources) == 0:
 		return sourceCost
@@ -151,7 +151,7 @@ func (q *Question) SliceCost(s inventory.Selected) time.Duration {
 }
 
 // Cost estimates the processor time for scanning one source, which is like the stream given.
-func (q *Question) Cost(like *inventory.Stream) time.Duration {
+func (q *Question) Cost(like *catalog.Stream) time.Duration {
 	if q.Level {
 		return q.levelCost(like)
 	}

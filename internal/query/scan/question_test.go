@@ -6,7 +6,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 )
 
 func TestVeryManyNamesGroupAsTheFewThatMachinesHave(t *testing.T) {
@@ -17,11 +17,11 @@ func TestVeryManyNamesGroupAsTheFewThatMachinesHave(t *testing.T) {
 		many.By = append(many.By, fmt.Sprint("job", i))
 	}
 	slices.Sort(many.By[1:])
-	random := func() *inventory.Machine {
-		m := &inventory.Machine{Name: fmt.Sprint(rng.IntN(2)), Site: fmt.Sprint(rng.IntN(2))}
+	random := func() *catalog.Machine {
+		m := &catalog.Machine{Name: fmt.Sprint(rng.IntN(2)), Site: fmt.Sprint(rng.IntN(2))}
 		for _, name := range []string{"a", "b", "other", "z"} {
 			if value := rng.IntN(3); value > 0 {
-				m.Labels = append(m.Labels, inventory.Label{Name: name, Value: fmt.Sprint(value)})
+				m.Labels = append(m.Labels, catalog.Label{Name: name, Value: fmt.Sprint(value)})
 			}
 		}
 		return m

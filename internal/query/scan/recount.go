@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/query/recount"
 	"github.com/lacuna-archive/lacuna/internal/query/subanswer"
 	"github.com/lacuna-archive/lacuna/internal/store/tile"
@@ -33,7 +33,7 @@ type batch struct {
 	// covered is where the bucket before them ends, if they are recounted together with it.
 	covered int64
 	shard   Shard
-	sources []inventory.Source
+	sources []catalog.Source
 }
 
 // Recount is [Scanner.Scan] for some complete cells. Its subanswer has [recount.Cell]s in place of stretches.
@@ -58,7 +58,7 @@ func (sc *Scanner) runBatches(ctx context.Context, s *scan, doubts []recount.Dou
 // divideDoubts returns the batches of each task, and their expected cost.
 func (s *scan) divideDoubts(doubts []recount.Doubt) (tasks [][]batch, total time.Duration) {
 	type place struct{ doubt, shard int }
-	byKey, machines := map[string]int{}, map[place]map[string][]inventory.Source{}
+	byKey, machines := map[string]int{}, map[place]map[string][]catalog.Source{}
 	for i, d := range doubts {
 		byKey[string(s.AppendKey(nil, s.Inventory.MachineByID(d.Machine)))] = i
 	}
@@ -68,7 +68,7 @@ func (s *scan) divideDoubts(doubts []recount.Doubt) (tasks [][]batch, total time
 			if i, doubted := byKey[string(s.key)]; doubted {
 				at, name := place{i, selected.Slice.Shard}, source.Machine.Name
 				if machines[at] == nil {
-					machines[at] = map[string][]inventory.Source{}
+					machines[at] = map[string][]catalog.Source{}
 				}
 				machines[at][name] = append(machines[at][name], source)
 			}
@@ -76,7 +76,7 @@ func (s *scan) divideDoubts(doubts []recount.Doubt) (tasks [][]batch, total time
 	}
 	spent := maxTaskCost
 	for at, byName := range machines {
-		all := slices.SortedFunc(maps.Values(byName), func(a, b []inventory.Source) int { return byID(a[0], b[0]) })
+		all := slices.SortedFunc(maps.Values(byName), func(a, b []catalog.Source) int { return byID(a[0], b[0]) })
 		for buckets := range Together(doubts[at.doubt].Buckets) {
 			s.eachBatch(buckets, all, func(b batch, cost time.Duration) {
 				if spent >= maxTaskCost {
@@ -93,7 +93,7 @@ func (s *scan) divideDoubts(doubts []recount.Doubt) (tasks [][]batch, total time
 
 // eachBatch divides the work on some buckets and machines. Cells in steps are divided by time first, since each batch
 // writes all the steps of its time.
-func (s *scan) eachBatch(buckets []int, machines [][]inventory.Source, visit func(batch, time.Duration)) {
+func (s *scan) eachBatch(buckets []int, machines [][]catalog.Source, visit func(batch, time.Duration)) {
 	inSteps, period := new(s.recountCell()).InSteps(), machines[0][0].Period
 	for covered := int64(0); len(buckets) > 0; {
 		b, n, each, slots := batch{covered: covered}, 0, 100*sourceCost, int64(0)
@@ -180,7 +180,7 @@ func (l cellList) spans() (spans []model.Span) {
 // cellsOf returns a batch's cells, still empty.
 func (s *scan) cellsOf(b *batch) cellList {
 	cells := s.RecountCells(b.Buckets, b.covered)
-	start := slices.MinFunc(b.sources, func(a, b inventory.Source) int { return cmp.Compare(a.Start, b.Start) }).Start
+	start := slices.MinFunc(b.sources, func(a, b catalog.Source) int { return cmp.Compare(a.Start, b.Start) }).Start
 	for i := range cells {
 		cells[i].Start = start
 	}

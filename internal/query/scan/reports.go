@@ -4,7 +4,7 @@ import (
 	"context"
 	"slices"
 
-	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/query/level"
 	"github.com/lacuna-archive/lacuna/internal/query/render"
 	"github.com/lacuna-archive/lacuna/internal/query/subanswer"
@@ -39,9 +39,9 @@ func (s *scan) report(ctx context.Context, t *task, w *worker) error {
 
 // censusServes tells whether the reports of an over question are best taken from a slice's totals. With
 // a hold of one period, they are those of a level question.
-func (s *scan) censusServes(selected inventory.Selected) bool {
+func (s *scan) censusServes(selected catalog.Selected) bool {
 	return !s.CellsOnly && s.Detail != wire.DetailSummary && s.hasTotals(selected) &&
-		!slices.ContainsFunc(selected.Sources, func(src inventory.Source) bool { return src.Hold != src.Period })
+		!slices.ContainsFunc(selected.Sources, func(src catalog.Source) bool { return src.Hold != src.Period })
 }
 
 // writeReports writes the totals and reports of the worker's sources, whose stored readings are counted.

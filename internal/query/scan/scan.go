@@ -9,6 +9,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/base/vector"
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/memory"
 	"github.com/lacuna-archive/lacuna/internal/query/sched"
@@ -35,7 +36,7 @@ type Input struct {
 	// Shards has the shards that the replica is to answer for.
 	Shards map[int]Shard
 	// Selected is all that matches on those shards. Sole tells that nothing matches elsewhere.
-	Selected []inventory.Selected
+	Selected []catalog.Selected
 	Sole     bool
 	// WithinLives lets no hold run past its source's end.
 	WithinLives bool
@@ -73,7 +74,7 @@ type scan struct {
 	cache     *cache.Cache
 	groups    map[string]*group // by key
 	key       []byte
-	sorted    []inventory.Source // of the tasks that have no whole slice
+	sorted    []catalog.Source // of the tasks that have no whole slice
 	tasks     []task
 	holes     atomic.Int64 // counted so far
 	sources   atomic.Int64 // likewise

@@ -3,7 +3,7 @@ package scan
 import (
 	"slices"
 
-	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/internal/query/level"
 	"github.com/lacuna-archive/lacuna/internal/store/tile"
 	"github.com/lacuna-archive/lacuna/model"
@@ -24,7 +24,7 @@ func (q *Question) SumsOverTime() bool {
 // mayCancel tells whether the question adds readings up, and its cells can be recounted if those cancel.
 func (s *scan) mayCancel() bool {
 	counts := s.Across == model.AcrossCount || !s.Level && s.Over == model.OverCount
-	return !counts && (s.SumsOverTime() || s.Across.Sums() && !s.ByMachine()) && s.Inventory.Features >= inventory.CheckedFeatures
+	return !counts && (s.SumsOverTime() || s.Across.Sums() && !s.ByMachine()) && s.Inventory.Features >= placement.CheckedFeatures
 }
 
 // signed is an open source that has had a negative value, and the row of cells that it adds to.

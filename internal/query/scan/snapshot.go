@@ -6,7 +6,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/base/vector"
-	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/store"
 	"github.com/lacuna-archive/lacuna/internal/store/tile"
 	"github.com/lacuna-archive/lacuna/model"
@@ -22,7 +22,7 @@ type Shard interface {
 
 // source is one source in a snapshot.
 type source struct {
-	inventory.Source
+	catalog.Source
 	timeline *model.Timeline
 	limits   model.Limits // those that still hold
 	least    float64      // of its values, at any time
@@ -49,10 +49,10 @@ type snapshot struct {
 	anySigned bool
 }
 
-func byID(a, b inventory.Source) int { return cmp.Compare(a.ID, b.ID) }
+func byID(a, b catalog.Source) int { return cmp.Compare(a.ID, b.ID) }
 
 // inStoreOrder returns sources in the order of their IDs, in which the store files them.
-func inStoreOrder(sources []inventory.Source) []inventory.Source {
+func inStoreOrder(sources []catalog.Source) []catalog.Source {
 	if slices.IsSortedFunc(sources, byID) {
 		return sources
 	}
@@ -62,7 +62,7 @@ func inStoreOrder(sources []inventory.Source) []inventory.Source {
 }
 
 // open takes a snapshot of some sources of one shard, in store order. The caller must call close.
-func (f *snapshot) open(shard Shard, sources []inventory.Source, span model.Span) (err error) {
+func (f *snapshot) open(shard Shard, sources []catalog.Source, span model.Span) (err error) {
 	f.span, f.sources, f.ids = span, buffers.Sized(f.sources, len(sources)), buffers.Sized(f.ids, len(sources))
 	for i := range sources {
 		f.ids[i] = sources[i].ID

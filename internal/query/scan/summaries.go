@@ -6,7 +6,7 @@ import (
 	"weak"
 
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
-	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -34,7 +34,7 @@ type pageKey struct {
 type page struct {
 	// The cells hold for this slice, or a later one with the same members, with these limits broken.
 	// The pointer is weak, or a small page would keep all the machines of an old slice in memory.
-	slice           weak.Pointer[inventory.Slice]
+	slice           weak.Pointer[catalog.Slice]
 	members, limits uint64
 	// stamps holds the state of each cell's hours, or 0 if there is no cell.
 	stamps [pageSize]uint64
@@ -62,21 +62,21 @@ func (q *Question) Summarizable() bool {
 }
 
 // locate returns the page that has bucket i of a question, and the bucket's place there.
-func locate(q *Question, slice *inventory.Slice, metric uint32, i int) (pageKey, int) {
+func locate(q *Question, slice *catalog.Slice, metric uint32, i int) (pageKey, int) {
 	from := q.From + int64(i)*q.Step
 	at := from / q.Step % pageSize
 	return pageKey{slice.ID, metric, q.Over, from - at*q.Step}, int(at)
 }
 
 // has guesses whether most of a question's cells are there.
-func (m *summaries) has(q *Question, selected inventory.Selected) bool {
+func (m *summaries) has(q *Question, selected catalog.Selected) bool {
 	key, _ := locate(q, selected.Slice, selected.Sources[0].Metric, 0)
 	return m.get(key, selected.Slice) != nil
 }
 
 // get returns a page, if there is one that holds for a slice. Machines that come and go after the
 // page's time make no difference to it.
-func (m *summaries) get(key pageKey, slice *inventory.Slice) *page {
+func (m *summaries) get(key pageKey, slice *catalog.Slice) *page {
 	p := m.pages.get(key)
 	switch {
 	case p == nil || p.slice.Value() == slice:
@@ -91,7 +91,7 @@ func (m *summaries) get(key pageKey, slice *inventory.Slice) *page {
 }
 
 // members returns a checksum of what a slice declares about the time of a page.
-func members(key pageKey, slice *inventory.Slice) (sum uint64) {
+func members(key pageKey, slice *catalog.Slice) (sum uint64) {
 	to := key.from + model.Day
 	for _, s := range slice.Sources(key.metric) {
 		if s.Start < to && s.End > key.from {
@@ -131,7 +131,7 @@ func (f *folder) stamp(bucket model.Span, width int64) (sum uint64) {
 }
 
 // fill sets the worker's cells to those of the slice whose sources it has open.
-func (m *summaries) fill(q *Question, slice *inventory.Slice, w *worker) error {
+func (m *summaries) fill(q *Question, slice *catalog.Slice, w *worker) error {
 	metric, limits, work := w.sources[0].Metric, w.brokenLimits(), &w.pages
 	w.cells = buffers.Sized(w.cells, q.Buckets)
 	work.stamps, work.stale = buffers.Sized(work.stamps, q.Buckets), buffers.Sized(work.stale, q.Buckets)

@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/internal/store"
 	"github.com/lacuna-archive/lacuna/internal/store/tile"
 	"github.com/lacuna-archive/lacuna/model"
@@ -20,7 +22,7 @@ import (
 // rest of the scan free of terms. All terms of a machine are on one shard.
 
 // mayJoin tells whether a source is an exception, should another term of it be in its group.
-func (q *Question) mayJoin(s *inventory.Source) bool {
+func (q *Question) mayJoin(s *catalog.Source) bool {
 	later, earlier := s.Machine.Term() > 1, s.Resumes != 0
 	if q.ByMachine() {
 		return later || earlier
@@ -29,11 +31,11 @@ func (q *Question) mayJoin(s *inventory.Source) bool {
 }
 
 // takeJoined removes the exceptions from the selected sources, and returns them by shard and machine.
-func (s *scan) takeJoined() map[int][][]inventory.Source {
+func (s *scan) takeJoined() map[int][][]catalog.Source {
 	if s.Level && !s.ByMachine() {
 		return nil
 	}
-	terms := map[string][]inventory.Source{} // by machine and group
+	terms := map[string][]catalog.Source{} // by machine and group
 	for _, selected := range s.Selected {
 		for i := 0; selected.Terms && i < len(selected.Sources); i++ {
 			if src := selected.Sources[i]; s.mayJoin(&src) {
@@ -42,7 +44,7 @@ func (s *scan) takeJoined() map[int][][]inventory.Source {
 			}
 		}
 	}
-	joined, taken := map[int][][]inventory.Source{}, map[model.SourceID]bool{}
+	joined, taken := map[int][][]catalog.Source{}, map[model.SourceID]bool{}
 	for _, key := range slices.Sorted(maps.Keys(terms)) {
 		if sources := terms[key]; len(sources) > 1 {
 			joined[sources[0].Machine.Shard] = append(joined[sources[0].Machine.Shard], sources)
@@ -54,7 +56,7 @@ func (s *scan) takeJoined() map[int][][]inventory.Source {
 	if len(taken) == 0 {
 		return nil
 	}
-	isTaken := func(src inventory.Source) bool { return taken[src.ID] }
+	isTaken := func(src catalog.Source) bool { return taken[src.ID] }
 	s.Selected = slices.Clone(s.Selected)
 	for i := range s.Selected {
 		if left := &s.Selected[i]; left.Terms && slices.ContainsFunc(left.Sources, isTaken) {
@@ -77,7 +79,7 @@ func (s *scan) divideTerms() (total time.Duration) {
 	return total
 }
 
-func (s *scan) joinedTask(machines [][]inventory.Source) (t task) {
+func (s *scan) joinedTask(machines [][]catalog.Source) (t task) {
 	type place struct{ row, machine uint8 }
 	places := map[model.SourceID]place{}
 	for i, terms := range machines {
@@ -201,7 +203,7 @@ func (s *scan) joinedCell(w *worker, terms []int, window model.Span, b *joinedBu
 }
 
 // until returns where a later term cuts a source's last hold short, or Forever.
-func until(s *inventory.Source) int64 {
+func until(s *catalog.Source) int64 {
 	if s.Resumes == 0 || s.Resumes >= s.End+s.Reach() {
 		return model.Forever
 	}
@@ -219,7 +221,7 @@ func (f *snapshot) blind(i int, slots model.Span, shard Shard, declared *invento
 		return false, err
 	}
 	span, earlier, known := declared.HeldInto(&s.Source)
-	if !known || declared.Features < inventory.CheckedFeatures { // every replica must give the same answer
+	if !known || declared.Features < placement.CheckedFeatures { // every replica must give the same answer
 		return true, nil
 	}
 	off, err := wereOff(shard, earlier, span)
@@ -230,7 +232,7 @@ func (f *snapshot) blind(i int, slots model.Span, shard Shard, declared *invento
 }
 
 // wereOff tells whether some sources of a shard certainly took no reading in a span.
-func wereOff(shard Shard, sources []inventory.Source, span model.Span) (bool, error) {
+func wereOff(shard Shard, sources []catalog.Source, span model.Span) (bool, error) {
 	if len(sources) == 0 {
 		return true, nil
 	}

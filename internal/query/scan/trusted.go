@@ -6,6 +6,7 @@ import (
 	"sync"
 	"unsafe"
 
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/model"
 )
@@ -35,7 +36,7 @@ func doubtedIn(snapshot *inventory.Snapshot, id model.SourceID) []model.Span {
 }
 
 // doubtedByNow returns the spans in which a source's pauses are doubted. The source must be open already.
-func (in *Input) doubtedByNow(source *inventory.Source) []model.Span {
+func (in *Input) doubtedByNow(source *catalog.Source) []model.Span {
 	planned := source.Doubted()
 	if in.Latest == nil {
 		return planned

@@ -6,6 +6,7 @@ import (
 	"math/big"
 	"slices"
 
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/query/level"
 	"github.com/lacuna-archive/lacuna/internal/query/sched"
@@ -116,8 +117,8 @@ func (c *column) dueIn(hours model.Span, origin int64) model.Span {
 
 // holding is a slice's sources of one metric.
 type holding struct {
-	slice   *inventory.Slice
-	sources []inventory.Source
+	slice   *catalog.Slice
+	sources []catalog.Source
 	column  *column
 }
 
@@ -132,9 +133,9 @@ type warmTask struct {
 // wholeLife returns the time for which a slice's sources of a metric are worth warming: from the unit of time in
 // which the first starts, to the end of the day in which the last has ended. Where machines come and go, most
 // slices are retired for most of the days that are kept.
-func wholeLife(slice *inventory.Slice, metric uint32, unit int64) model.Span {
+func wholeLife(slice *catalog.Slice, metric uint32, unit int64) model.Span {
 	life := slice.Life(metric)
-	if life.From = model.Floor(life.From, unit); life.To != inventory.NoEnd {
+	if life.From = model.Floor(life.From, unit); life.To != catalog.NoEnd {
 		life.To = model.Ceil(life.To, model.Day)
 	}
 	return life
@@ -142,9 +143,9 @@ func wholeLife(slice *inventory.Slice, metric uint32, unit int64) model.Span {
 
 // hasReadings tells whether any of a slice's sources of a metric has one. Warming the others would cost
 // kilobytes for each day of each metric that is merely declared.
-func (w *Warming) hasReadings(slice *inventory.Slice, metric uint32) bool {
+func (w *Warming) hasReadings(slice *catalog.Slice, metric uint32) bool {
 	shard := w.Shards[slice.Shard]
-	return slices.ContainsFunc(slice.Sources(metric), func(s inventory.Source) bool { return shard.HasReadings(s.ID) })
+	return slices.ContainsFunc(slice.Sources(metric), func(s catalog.Source) bool { return shard.HasReadings(s.ID) })
 }
 
 // plan lists what is due among what is worth warming, the most useful first, up to a number of
@@ -265,7 +266,7 @@ func (m *summaries) warm(w *worker, t *warmTask, warming *Warming, c *cache.Cach
 }
 
 // current tells whether no data has landed since a question's cells were made.
-func (m *summaries) current(q *Question, slice *inventory.Slice, w *worker) bool {
+func (m *summaries) current(q *Question, slice *catalog.Slice, w *worker) bool {
 	for i := 0; i < q.Buckets; {
 		key, at := locate(q, slice, w.sources[0].Metric, i)
 		p := m.get(key, slice)

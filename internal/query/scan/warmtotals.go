@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/query/sched"
 	"github.com/lacuna-archive/lacuna/internal/store"
 	"github.com/lacuna-archive/lacuna/internal/store/cache"
@@ -57,8 +57,8 @@ func (c quietCache) Get(key cache.Key) cache.Entry { return c.Peek(key) }
 
 // totalsHolding is a slice's sources of one metric, and the days that a pass has yet to look at.
 type totalsHolding struct {
-	slice   *inventory.Slice
-	sources []inventory.Source
+	slice   *catalog.Slice
+	sources []catalog.Source
 	left    model.Span
 }
 
@@ -105,7 +105,7 @@ func (p *totalsPass) warm(ctx context.Context, w *worker, h *totalsHolding) erro
 // spareCache keeps the pages that a worker reads out of the cache, if they are old and would push out others: if
 // it is nearly full, or this node is not home to their shard. It keeps recent ones, which it needs at once when the
 // home fails.
-func (w *Warming) spareCache(c *cache.Cache, reading *worker, slice *inventory.Slice, span model.Span) {
+func (w *Warming) spareCache(c *cache.Cache, reading *worker, slice *catalog.Slice, span model.Span) {
 	if span.To <= w.Recent.From && (w.Rank(slice.Shard) > 0 || c.Used() > c.Size()/10*9) {
 		reading.reader.SpareCache()
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/base/vfs/memfs"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/internal/replica/protocol"
 )
 
@@ -53,11 +54,11 @@ func (c *cluster) pass(span time.Duration) {
 // newCluster returns just after a tick of n00, the only node whose ticks are at whole multiples of tick.
 func newCluster(t testing.TB, size int) *cluster {
 	c := &cluster{Rand: rand.New(rand.NewPCG(1, 1)), engines: map[string]*Engine{}}
-	nodes := make([]inventory.Node, size)
+	nodes := make([]placement.Node, size)
 	for i := range nodes {
-		nodes[i] = inventory.Node{Name: fmt.Sprintf("n%02d", i), Zone: fmt.Sprint(i % 3)}
+		nodes[i] = placement.Node{Name: fmt.Sprintf("n%02d", i), Zone: fmt.Sprint(i % 3)}
 	}
-	for _, shard := range inventory.Found("test", nodes, inventory.NoHorizon).Cluster.Shards {
+	for _, shard := range inventory.Found("test", nodes, placement.NoHorizon).Cluster.Shards {
 		p := protocol.Placement{Shard: shard.ID}
 		for i, seat := range shard.Seats {
 			p.Seats[i].Node = seat.Node

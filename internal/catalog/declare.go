@@ -1,0 +1,426 @@
+package catalog
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/internal/placement"
+	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+// entry applies one entry of a declaration to the terms of its machine.
+type entry struct {
+	*Draft
+	in       *wire.Machine
+	backdate bool
+	terms    []*Machine
+	copied   map[*Machine]bool // the terms that may be modified
+}
+
+// declareMachine returns a machine's terms as an entry of a declaration leaves them. Those that it
+// does not change are the old ones.
+func (d *Draft) declareMachine(old []*Machine, in *wire.Machine, backdate bool) ([]*Machine, error) {
+	in = d.asFirstMeant(old, in)
+	e := &entry{Draft: d, in: in, backdate: backdate, terms: slices.Clone(old), copied: map[*Machine]bool{}}
+	at, isNew, err := e.findTerm()
+	if err != nil {
+		return nil, err
+	}
+	if err := e.takeBack(at); err != nil {
+		return nil, err
+	}
+	m := e.edit(at)
+	if in.Feeder != "" && d.base.cluster.Features >= placement.CheckedFeatures { // until then, agents stay in doubt about their rivals
+		m.Feeder = in.Feeder
+	}
+	for _, metric := range slices.Sorted(maps.Keys(in.Streams)) {
+		if err := e.declareStream(at, metric, isNew); err != nil {
+			return nil, aboutStream(err, in.Name, metric)
+		}
+	}
+	if len(old) == 0 {
+		m.Start = firstEpoch(m.Streams)
+		if in.Start != nil {
+			m.Start = *in.Start
+		}
+	}
+	if len(m.Streams) == 0 {
+		return nil, wire.Invalidf("machine %q: all its streams have ended; give the new term a stream", in.Name)
+	}
+	if in.End != nil && m.End == NoEnd {
+		if err := retire(m, *in.End); err != nil {
+			return nil, err
+		}
+	}
+	prepended := one(len(old) > 0 && m.Term() < old[0].Term())
+	if prepended == 1 {
+		if err := e.joinLater(); err != nil {
+			return nil, err
+		}
+	}
+	if err := e.declareSpans(); err != nil {
+		return nil, err
+	}
+	for i, before := range old {
+		i += prepended
+		if m := e.terms[i]; m != before && m.End == before.End && m.Since == before.Since && m.Feeder == before.Feeder &&
+			slices.EqualFunc(m.Streams, before.Streams, sameStream) {
+			e.terms[i] = before
+		}
+	}
+	return e.terms, e.stamp(old)
+}
+
+func aboutStream(err *wire.Error, machine, metric string) error {
+	err.Message = fmt.Sprintf("machine %q, stream %q: %s", machine, metric, err.Message)
+	return err
+}
+
+// edit returns the term with some index, in a form that may be modified.
+func (e *entry) edit(at int) *Machine {
+	if !e.copied[e.terms[at]] {
+		m := *e.terms[at]
+		m.Streams = slices.Clone(m.Streams)
+		e.terms[at], e.copied[&m] = &m, true
+	}
+	return e.terms[at]
+}
+
+func firstEpoch(streams []Stream) int64 {
+	first := int64(model.Forever)
+	for _, s := range streams {
+		first = min(first, s.FirstEpoch)
+	}
+	return first
+}
+
+// sortedLabels leaves out empty values, which matchers cannot tell from absent ones.
+func sortedLabels(labels map[string]string) (sorted []Label) {
+	for name, value := range labels {
+		if value != "" {
+			sorted = append(sorted, Label{name, value})
+		}
+	}
+	slices.SortFunc(sorted, func(a, b Label) int { return strings.Compare(a.Name, b.Name) })
+	return sorted
+}
+
+// checkUnchanged refuses changes to what is fixed in a term.
+func checkUnchanged(old *Machine, in *wire.Machine) error {
+	var known string
+	switch {
+	case in.Site != "" && in.Site != old.Site:
+		known = fmt.Sprintf("site %q", old.Site)
+	case in.Labels != nil && !slices.Equal(sortedLabels(in.Labels), old.Labels):
+		known = "labels " + spellLabels(old.Labels)
+	case old.End != NoEnd && old.differs(in.End, old.End, model.Ceil):
+		known = "end " + spell(old.End)
+	default:
+		return checkStart(old, in)
+	}
+	return conflictf("machine %q already has %s in term %d; leave the field out, or begin a new term",
+		old.Name, known, old.Term())
+}
+
+func checkStart(old *Machine, in *wire.Machine) error {
+	if old.differs(in.Start, old.Start, model.Floor) {
+		return conflictf("machine %q already has start %s, which cannot change; leave the field out", old.Name, spell(old.Start))
+	}
+	return nil
+}
+
+// differs tells whether a declared time falls in another slot than a known one, for some stream.
+func (m *Machine) differs(declared *int64, known int64, round func(t, period int64) int64) bool {
+	return declared != nil && slices.ContainsFunc(m.Streams, func(s Stream) bool {
+		return round(*declared, s.Period) != round(known, s.Period)
+	})
+}
+
+// declareStream applies what the entry says of a metric to the term with some index.
+func (e *entry) declareStream(at int, metric string, newTerm bool) *wire.Error {
+	m, id, in := e.edit(at), e.metricID(metric), e.in.Streams[metric]
+	source, exists := m.Source(id)
+	planned := !exists && e.runsUntilPlannedEnd(at, id, in)
+	if !exists {
+		if err := e.addStream(at, id, in, newTerm); err != nil {
+			return err
+		}
+		source, _ = m.Source(id)
+	}
+	s := source.Stream
+	lo, hi := limits(in, s.Min, s.Max)
+	switch {
+	case in.Period != 0 && int64(in.Period) != s.Period:
+		return conflictf("it already has period %v; begin a new term to change it", wire.Duration(s.Period))
+	case in.Start != nil && model.Floor(*in.Start, s.Period) != model.Floor(s.FirstEpoch, s.Period):
+		return conflictf(`it already has start %s, which cannot change; leave it out, or reach further back with "history"`, spell(s.FirstEpoch))
+	case lo > s.Min || hi < s.Max:
+		return conflictf("it already has limits %v to %v; begin a new term to narrow them", wire.Float(s.Min), wire.Float(s.Max))
+	}
+	if err := declareHold(s, int64(in.Hold), e.backdate || !exists); err != nil {
+		return err
+	}
+	if err := declareInterval(s, int64(in.Interval), e.backdate || !exists); err != nil {
+		return err
+	}
+	if err := e.declareFormerHold(s, int64(in.FormerHold)); err != nil {
+		return err
+	}
+	s.Min, s.Max = lo, hi
+	if in.GivenUp != nil {
+		s.GivenUp = max(s.GivenUp, min(*in.GivenUp, e.now))
+	}
+	known := s.outliers()
+	s.remember(figure(in.Lowest, noOutliers.Lowest), figure(in.Highest, noOutliers.Highest))
+	if now := s.outliers(); e.base.cluster.Features >= placement.CheckedFeatures {
+		s.Told = s.Outliers != nil && (s.Told || now.Lowest < known.Lowest || now.Highest > known.Highest)
+	}
+	if in.Waiting != nil {
+		if err := e.declareWaiting(at, id, *in.Waiting); err != nil {
+			return err
+		}
+	}
+	if in.History != nil || in.Waiting != nil {
+		if err := e.declareHistory(id, in); err != nil {
+			return err
+		}
+	}
+	if in.End != nil {
+		return endStream(s, *in.End)
+	}
+	if planned {
+		return e.carryOn(at, id)
+	}
+	return nil
+}
+
+// runsUntilPlannedEnd tells whether a new stream is that of a term whose end is yet to come, so that it goes on in the later
+// terms. One that is backdated with a start or a history is taken as a listing's, and is of its own term alone.
+func (e *entry) runsUntilPlannedEnd(at int, metric uint32, in wire.Stream) bool {
+	_, isLater := e.sourceAfter(at, metric)
+	end := e.terms[at].End
+	return end != NoEnd && end > e.now && !isLater && (!e.backdate || in.Start == nil && in.History == nil)
+}
+
+// carryOn gives a new stream of the term with some index to all the later terms, as if they began after it.
+func (e *entry) carryOn(at int, metric uint32) *wire.Error {
+	for at++; at < len(e.terms); at++ {
+		before, _ := e.sourceBefore(at, metric)
+		m := e.edit(at)
+		s, err := carryOver(before.Stream, wire.Stream{})
+		if err = cmp.Or(err, checkRoomForStream(m)); err != nil {
+			return err
+		}
+		m.setOrigin(&s, before.Origin())
+		m.Streams = append(m.Streams, s)
+		e.handOver(at, &s)
+	}
+	return nil
+}
+
+func checkRoomForStream(m *Machine) *wire.Error {
+	if len(m.Streams) < maxStreams {
+		return nil
+	}
+	return wire.Invalidf("a machine may have %d streams in a term; begin a new term, which leaves the ended "+
+		"ones behind, or spread them over several machines", maxStreams)
+}
+
+// declareHistory moves a stream's history, and the time from which its readings wait, in all its terms.
+func (e *entry) declareHistory(metric uint32, in wire.Stream) *wire.Error {
+	var origin, earliest int64
+	first := true
+	for at, m := range e.terms {
+		s, ok := m.Source(metric)
+		if !ok {
+			continue
+		}
+		if first {
+			origin, earliest, first = s.Origin(), s.Origin()-s.Waiting, false
+			if in.Waiting != nil {
+				earliest = min(earliest, m.roundStart(*in.Waiting, s.Period))
+			}
+			if in.History != nil {
+				origin = min(origin, m.roundStart(*in.History, s.Period))
+			}
+			if origin < s.Origin() && !e.backdate && !e.base.lostSinceBackup(origin, s.Period) {
+				return backdatedf(`its history would begin earlier, which changes answers already given; %s`, askToBackdate)
+			}
+		}
+		if waiting := max(origin-earliest, 0); origin != s.Origin() || waiting != s.Waiting {
+			s, _ = e.edit(at).Source(metric)
+			s.Waiting = waiting
+			s.Machine.setOrigin(s.Stream, origin)
+		}
+	}
+	return nil
+}
+
+const askToBackdate = `an administrator may send "backdate": true`
+
+// declareHold gives a stream its hold. That changes the level of any past that the stream has.
+func declareHold(s *Stream, hold int64, mayChangePast bool) *wire.Error {
+	switch {
+	case hold == 0 || hold == s.Hold:
+		return nil
+	case hold%s.Period != 0:
+		return wire.Invalidf("hold %v is no whole number of periods of %v; use a multiple, such as %v",
+			wire.Duration(hold), wire.Duration(s.Period), wire.Duration(model.Ceil(hold, s.Period)))
+	case s.Hold != 0:
+		return conflictf("it already has hold %v; begin a new term to change it", wire.Duration(s.Hold))
+	case !mayChangePast:
+		return backdatedf(`it has no hold, and one would change answers already given; begin a new term, or %s`, askToBackdate)
+	}
+	s.Hold = hold
+	return nil
+}
+
+// addStream adds a stream to the term with some index. If another term has it, it keeps its
+// start, so that its producer's numbers may carry on.
+func (e *entry) addStream(at int, metric uint32, in wire.Stream, newTerm bool) *wire.Error {
+	m, period := e.edit(at), int64(in.Period)
+	// An ended term takes a stream only for readings of that time: its history, or those that wait in a later term.
+	later, isLater := e.sourceAfter(at, metric)
+	isHistory := m.End != NoEnd && (in.History != nil || in.Start != nil && !isLater)
+	admitted := e.backdate && m.End != NoEnd && (isHistory || isLater && later.Waits() && later.Start < m.End)
+	planned := e.runsUntilPlannedEnd(at, metric, in)
+	switch {
+	case period == 0:
+		return wire.Invalidf(`a new stream needs a period, such as "30s"`)
+	case m.End != NoEnd && !admitted && !planned:
+		return conflictf("term %d has ended and takes no new streams, unless with a start or a history, and backdated; "+
+			"add it to the latest term, or begin a new one", m.Term())
+	case isHistory && isLater && model.Ceil(m.End, period) > later.Machine.Seam(later.Period):
+		return conflictf("a slot would lie in terms %d and %d; give a finer period", m.Term(), later.Machine.Term())
+	}
+	if err := checkRoomForStream(m); err != nil {
+		return err
+	}
+	s := Stream{Metric: metric, Period: period, End: NoEnd}
+	s.Min, s.Max = limits(in, math.Inf(-1), math.Inf(1))
+	if in.Start == nil && newTerm && len(e.terms) == 1 {
+		in.Start = e.in.Start
+	}
+	before, resumed := e.sourceBefore(at, metric)
+	other, shared := before, resumed
+	if !shared {
+		other, shared = e.sourceAfter(at, metric)
+	}
+	switch {
+	case shared:
+		s.FirstEpoch, s.Waiting = other.FirstEpoch, other.Waiting
+	case in.Start != nil:
+		s.FirstEpoch = m.roundStart(*in.Start, period)
+	case newTerm && m.Term() > 1:
+		s.FirstEpoch = m.Seam(period)
+	default:
+		s.FirstEpoch = max(model.Floor(e.now, period)+period, m.Seam(period))
+	}
+	if m.setOrigin(&s, s.FirstEpoch); shared {
+		m.setOrigin(&s, other.Origin())
+	}
+	// A name that begins with a later term, as in a restore, had earlier ones.
+	s.Carried = at == 0 && s.FirstEpoch < m.Seam(period)
+	switch {
+	case planned && s.Start >= s.End:
+		return conflictf("term %d ends at %s, before the stream's first slot; add it to a later term", m.Term(), spell(m.End))
+	case resumed && (m.Seam(period) < before.End && before.End > before.Start):
+		return conflictf("it ends at %s in term %d, after this term begins; begin a new term", spell(before.End), before.Machine.Term())
+	case s.Start >= e.now || e.backdate, !resumed && e.base.lostSinceBackup(s.Start, period):
+	case resumed:
+		return backdatedf("it would return at the beginning of term %d, in the past; begin a new term, or %s", m.Term(), askToBackdate)
+	default:
+		return backdatedf(`its first slot begins at %s, in the past, which would falsify answers already given; leave start out, or have an administrator send "backdate": true`, spell(s.Start))
+	}
+	if resumed {
+		e.noteFormerHold(m, &s, before, int64(in.Hold))
+	}
+	if s.Carried = s.Carried || resumed && !before.Ended; admitted {
+		if err := e.handOn(at, &s); err != nil {
+			return err
+		}
+	}
+	m.Streams = append(m.Streams, s)
+	e.handOver(at, &s)
+	return nil
+}
+
+// roundStart rounds a start or a history down. One before the term belongs to a period of an earlier
+// term, and stays as it is.
+func (m *Machine) roundStart(t, period int64) int64 {
+	if t < m.Seam(period) {
+		return t
+	}
+	return model.Floor(t, period)
+}
+
+// setOrigin sets the origin of one of the term's streams, and all that follows from it.
+func (m *Machine) setOrigin(s *Stream, origin int64) {
+	seam := m.Seam(s.Period)
+	s.Start = max(model.Floor(origin-s.Waiting, s.Period), min(seam, cmp.Or(s.Stranded, seam)))
+	s.Age = s.Start - origin
+	if m.End != NoEnd && !s.Ended {
+		s.End = max(model.Ceil(m.End, s.Period), s.Start)
+	}
+}
+
+// An end is saved with the replicas, where a failed attempt to move it would remove it. So it never moves.
+
+func endStream(s *Stream, end int64) *wire.Error {
+	switch end = model.Ceil(end, s.Period); {
+	case s.End != NoEnd && end != s.End:
+		return conflictf("it already has end %s, which cannot change; leave it out", spell(s.End))
+	case end < s.Start:
+		return wire.Invalidf("end %s is before its start %s; give a later end", spell(end), spell(s.Start))
+	}
+	s.End, s.Ended = end, true
+	return nil
+}
+
+func retire(m *Machine, end int64) error {
+	lived := false
+	for i := range m.Streams {
+		s := &m.Streams[i]
+		rounded := model.Ceil(end, s.Period)
+		lived = lived || rounded >= s.Start
+		switch {
+		case !s.Ended:
+			s.End = max(rounded, s.Start)
+		case s.End > max(rounded, s.Start):
+			return conflictf("machine %q: %s is before the end of one of its streams, %s; give a later time",
+				m.Name, spell(end), spell(s.End))
+		}
+	}
+	if !lived {
+		return wire.Invalidf("machine %q: end %s is before its start %s; give a later end", m.Name, spell(end), spell(max(m.Start, m.Since)))
+	}
+	m.End = end
+	return nil
+}
+
+func spell(t int64) string {
+	return fmt.Sprintf("%d (%s)", t, time.UnixMilli(t).UTC().Format(time.RFC3339Nano))
+}
+
+func spellLabels(labels []Label) string {
+	pairs := make([]string, len(labels))
+	for i, l := range labels {
+		pairs[i] = fmt.Sprintf("%s=%q", l.Name, l.Value)
+	}
+	return "{" + strings.Join(pairs, ",") + "}"
+}
+
+func conflictf(format string, args ...any) *wire.Error {
+	return wire.Errorf(http.StatusConflict, wire.CodeConflict, format, args...)
+}
+
+func backdatedf(format string, args ...any) *wire.Error {
+	return wire.Errorf(http.StatusConflict, wire.CodeBackdated, format, args...)
+}

@@ -1,0 +1,313 @@
+package catalog
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+// A restore merges a backup's terms with those that the archive has. Backups come in any order, so each rule gives
+// the same result in either. A backup may know a term that is still open, and the archive a later one. The first
+// then ends where the second begins, which is only the latest that it can have ended, so a merge may move an end back.
+
+// merge returns the machines that a step of a restore changes, and the sites that it adds.
+func (d *Draft) merge(declaration *wire.Declaration) (changed map[string][]*Machine, sites map[string]bool, err error) {
+	changed, sites = map[string][]*Machine{}, map[string]bool{}
+	if err := d.rename(declaration.Restore.Renamed, changed); err != nil {
+		return nil, nil, err
+	}
+	entries := map[string][]wire.Machine{}
+	for _, in := range declaration.Machines {
+		in.Term = max(in.Term, 1)
+		if entries[in.Name] = append(entries[in.Name], in); in.Site != "" && d.base.sites[in.Site] == nil && !d.newSites[in.Site] {
+			sites[in.Site] = true
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(entries)) {
+		if changed[name] != nil {
+			return nil, nil, wire.Invalidf("machine %q is both renamed and declared; send two declarations", name)
+		}
+		old := d.terms(name)
+		e := &entry{Draft: d, backdate: true, terms: slices.Clone(old), copied: map[*Machine]bool{}}
+		if err := e.mergeMachine(entries[name], declaration.Restore.Identities[name]); err != nil {
+			return nil, nil, err
+		}
+		if e.keepUnchanged(old); !slices.Equal(old, e.terms) {
+			if changed[name] = e.terms; e.stamp(old) != nil {
+				return nil, nil, wire.Invalidf(`machine %q: a restore takes nothing back; leave "take_back" out`, name)
+			}
+		}
+		if err := d.checkNames(name, len(d.newSites)+len(sites)); err != nil {
+			return nil, nil, err
+		}
+	}
+	return changed, sites, nil
+}
+
+// rename frees the names of retired machines, so that the later machine of a name can have it.
+func (d *Draft) rename(names map[string]string, changed map[string][]*Machine) error {
+	for from, to := range names {
+		terms := d.terms(from)
+		switch taken := len(d.terms(to)) > 0; {
+		case len(terms) == 0 && taken:
+			continue
+		case len(terms) == 0 || terms[len(terms)-1].End == NoEnd || taken || changed[to] != nil:
+			return conflictf("machine %.100q cannot be renamed to %q; it must be retired, and the new name free", from, to)
+		}
+		changed[from] = []*Machine{}
+		for _, m := range terms {
+			renamed := *m
+			renamed.Name = to
+			changed[to] = append(changed[to], &renamed)
+		}
+	}
+	return nil
+}
+
+func (e *entry) mergeMachine(entries []wire.Machine, identities []string) error {
+	for i := range entries {
+		if e.in = &entries[i]; e.in.Term > 1 && e.in.Since == nil && e.in.Site != "" {
+			return wire.Invalidf(`machine %q: term %d has no "since"; give it as the backup has it`, e.in.Name, e.in.Term)
+		}
+		if err := e.mergeTerm(entries); err != nil {
+			return err
+		}
+	}
+	for at := range e.terms[1:] {
+		e.endBy(at, e.terms[at+1].Since)
+	}
+	for i := range entries {
+		e.in = &entries[i]
+		at, _ := termIndex(e.terms, e.in.Term)
+		for _, metric := range slices.Sorted(maps.Keys(e.in.Streams)) {
+			if err := e.mergeStream(at, metric); err != nil {
+				return aboutStream(err, e.in.Name, metric)
+			}
+		}
+	}
+	for at, m := range e.terms {
+		if len(m.Streams) == 0 || len(m.Streams) > maxStreams {
+			return wire.Invalidf("machine %q: term %d would have %d streams; it needs 1 to %d", m.Name, m.Term(), len(m.Streams), maxStreams)
+		}
+		if err := e.link(at); err != nil {
+			return err
+		}
+	}
+	for i := range entries {
+		e.in = &entries[i]
+		e.in.Unaware = e.unawareInTerm()
+		if err := e.declareSpans(); err != nil {
+			return err
+		}
+	}
+	all := strings.Join(identitiesOf(e.terms, identities...), " ")
+	for at := range e.terms {
+		e.edit(at).Identities = all
+	}
+	return nil
+}
+
+// termIndex returns where the term with some number is, or would go. A restore may leave numbers out.
+func termIndex(terms []*Machine, term int) (at int, found bool) {
+	return slices.BinarySearchFunc(terms, term, func(m *Machine, term int) int { return m.Term() - term })
+}
+
+// mergeTerm adds the term of the present entry, one of all those for its machine, or fits the one that is there.
+func (e *entry) mergeTerm(all []wire.Machine) error {
+	in := e.in
+	at, found := termIndex(e.terms, in.Term)
+	if !found {
+		if err := e.insertTerm(at, all); err != nil {
+			return err
+		}
+	}
+	m, labels := e.edit(at), sortedLabels(in.Labels)
+	if in.Site == m.Site && e.isDeclaredAgain(m) && labelOf(labels, e.base.cluster.CellLabel) == labelOf(m.Labels, e.base.cluster.CellLabel) {
+		m.Labels = labels
+	}
+	if in.Site != "" {
+		same := wire.Machine{Site: in.Site, Term: in.Term, Labels: map[string]string{}}
+		maps.Copy(same.Labels, in.Labels)
+		if err := checkUnchanged(m, &same); err != nil {
+			return err
+		}
+	}
+	if in.Since != nil && *in.Since < m.Since {
+		m.Since = *in.Since
+		for i := range m.Streams {
+			m.setOrigin(&m.Streams[i], m.Streams[i].Origin())
+		}
+	}
+	if in.End != nil {
+		e.endBy(at, *in.End)
+	}
+	return nil
+}
+
+func labelOf(labels []Label, name string) string { return (&Machine{Labels: labels}).Label(name) }
+
+// isDeclaredAgain tells whether a producer has brought back the term of the entry, with the number that it remembered.
+// It knows only the labels of its own flags, and the backup also those that an administrator gave.
+func (e *entry) isDeclaredAgain(m *Machine) bool {
+	since := e.in.Since
+	return since != nil && (*since == m.Since || *since < m.Since && m.Since <= m.Start)
+}
+
+func (e *entry) insertTerm(at int, all []wire.Machine) error {
+	in := e.in
+	if in.Site == "" {
+		return wire.Invalidf("machine %q has no term %d; give its site and streams", in.Name, in.Term)
+	}
+	m := &Machine{
+		Name: in.Name, Site: in.Site, Labels: sortedLabels(in.Labels), End: NoEnd, TermsBefore: in.Term - 1, Feeder: in.Feeder,
+		Start: *cmp.Or(in.Start, &e.now), Since: *cmp.Or(in.Since, new(int64)),
+	}
+	if len(e.terms) > 0 {
+		m.Start = e.terms[0].Start
+	}
+	if at > 0 {
+		// The backup's history must not make room for this term in one that the backup knows nothing of.
+		before := *e.terms[at-1]
+		if before.End = NoEnd; !slices.ContainsFunc(all, func(other wire.Machine) bool { return other.Term == before.Term() }) {
+			if err := checkFollows(&before, m.Since); err != nil {
+				return err
+			}
+		}
+	}
+	err := e.checkRoom()
+	e.terms, e.copied[m] = slices.Insert(e.terms, at, m), true
+	return err
+}
+
+// endBy ends the term with some index at a time, unless it has ended before.
+func (e *entry) endBy(at int, end int64) {
+	if end >= e.terms[at].End {
+		return
+	}
+	m := e.edit(at)
+	m.End = end
+	for i := range m.Streams {
+		s := &m.Streams[i]
+		s.End = min(s.End, max(model.Ceil(end, s.Period), s.Start))
+	}
+}
+
+// mergeStream applies what the present entry says of a metric. The archive's start stays, and an earlier one becomes
+// history. A backup's times are taken as they are, since they may lie on the slots of another term's period.
+func (e *entry) mergeStream(at int, metric string) *wire.Error {
+	m, id, in := e.edit(at), e.metricID(metric), e.in.Streams[metric]
+	start := cmp.Or(in.Start, e.in.Start)
+	lo, hi := limits(in, math.Inf(-1), math.Inf(1))
+	other, shared := e.sourceAfter(-1, id)
+	if _, exists := m.Source(id); !exists {
+		if in.Period == 0 || !shared && start == nil {
+			return wire.Invalidf("it has no period or start; give them as the backup has them")
+		}
+		s := Stream{Metric: id, Period: int64(in.Period), End: NoEnd, Min: lo, Max: hi}
+		if shared {
+			s.FirstEpoch, s.Waiting = other.FirstEpoch, other.Waiting
+			m.setOrigin(&s, other.Origin())
+		} else {
+			s.FirstEpoch = *start
+			m.setOrigin(&s, *start)
+		}
+		s.Carried = at == 0 && s.FirstEpoch < m.Seam(s.Period)
+		m.Streams = append(m.Streams, s)
+	}
+	origin := cmp.Or(in.History, start)
+	if origin != nil {
+		e.reachBack(id, *origin)
+	}
+	source, _ := m.Source(id)
+	rest := in
+	rest.Start, rest.History, rest.End, rest.Waiting = nil, nil, nil, nil
+	rest.Min, rest.Max = new(wire.Float(min(lo, source.Min))), new(wire.Float(max(hi, source.Max)))
+	if in.Interval <= in.Period { // a listing says so of a term that has lost its interval
+		rest.Interval = min(in.Interval, wire.Duration(source.Interval))
+	}
+	whole := e.in
+	defer func() { e.in = whole }()
+	e.in = &wire.Machine{Name: whole.Name, Term: whole.Term, Streams: map[string]wire.Stream{metric: rest}}
+	if err := e.declareStream(at, metric, false); err != nil {
+		return err
+	}
+	if in.Waiting != nil {
+		// It speaks of the time before the backup's origin, or else before this term, whatever the archive has admitted since.
+		if _, later := e.sourceBefore(at, id); !later || origin == nil || *in.Waiting >= *origin {
+			e.declareStranded(at, source.Stream, *in.Waiting)
+		}
+		if err := e.declareHistory(id, wire.Stream{Waiting: in.Waiting}); err != nil {
+			return err
+		}
+	}
+	if in.End != nil && model.Ceil(*in.End, source.Period) <= source.End {
+		source.End, source.Ended = max(model.Ceil(*in.End, source.Period), source.Start), true
+	}
+	return nil
+}
+
+// reachBack moves the origin of a metric's streams back to a time.
+func (e *entry) reachBack(metric uint32, origin int64) {
+	for at, m := range e.terms {
+		if s, ok := m.Source(metric); ok && origin < s.Origin() {
+			s, _ = e.edit(at).Source(metric)
+			s.Waiting = max(origin-(s.Origin()-s.Waiting), 0)
+			s.Machine.setOrigin(s.Stream, origin)
+		}
+	}
+}
+
+// link hands the streams of the term with some index over to the later terms.
+func (e *entry) link(at int) error {
+	m := e.edit(at)
+	if m.End != NoEnd && !slices.ContainsFunc(m.Streams, func(s Stream) bool { return model.Ceil(m.End, s.Period) >= s.Start }) {
+		return conflictf("machine %q: term %d would end at %s, before it began", m.Name, m.Term(), spell(m.End))
+	}
+	if at == len(e.terms)-1 {
+		return nil
+	}
+	next := e.terms[at+1]
+	if err := checkFollows(m, next.Since); err != nil {
+		return err
+	}
+	for i := range m.Streams {
+		s := &m.Streams[i]
+		if _, carried := next.Source(s.Metric); !carried {
+			s.Ended = true
+		}
+		later, ok := e.sourceAfter(at, s.Metric)
+		if !ok {
+			continue
+		}
+		index, _ := termIndex(e.terms, later.Machine.Term())
+		later, _ = e.edit(index).Source(s.Metric)
+		later.Carried = !s.Ended
+		seam := later.Machine.Seam(later.Period)
+		if s.End > max(seam, s.Start) { // no slot may lie in both terms, so the rest of that one is a tail of the later
+			s.End, s.Ended = max(model.Floor(seam, s.Period), s.Start), true
+			later.Stranded = s.End
+		}
+		if later.Stranded != 0 { // what waits in this term's time is not stranded
+			later.Machine.strand(later.Stream, max(later.Stranded, model.Ceil(s.End, later.Period)))
+		}
+		s.Resumes = min(seam, later.Start)
+		s.endUnaware()
+	}
+	return nil
+}
+
+// keepUnchanged puts the old terms back in the place of their equal copies.
+func (e *entry) keepUnchanged(old []*Machine) {
+	for _, before := range old {
+		at, _ := termIndex(e.terms, before.Term())
+		if m := e.terms[at]; m.End == before.End && m.Since == before.Since && m.Identities == before.Identities &&
+			slices.Equal(m.Labels, before.Labels) && slices.Equal(m.Streams, before.Streams) {
+			e.terms[at] = before
+		}
+	}
+}

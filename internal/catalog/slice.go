@@ -1,0 +1,171 @@
+package catalog
+
+import (
+	"cmp"
+	"maps"
+	"math/bits"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/lacuna-archive/lacuna/internal/placement"
+)
+
+// SliceSize is the most machines in a slice.
+const SliceSize = placement.SliceSize
+
+// Slice is some machines of one site, which live together on one shard. Snapshots share a *Slice
+// until one of its machines changes, so the pointer can key a cache.
+type Slice struct {
+	ID       uint32
+	Site     string
+	Region   string // see SlicePlan
+	Shard    int
+	Machines []*Machine // sorted by name
+
+	size        int64 // of the machines
+	streamsOnce sync.Once
+	streams     int64 // of the machines
+	indexOnce   sync.Once
+	index       map[string][]posting
+	metricsOnce sync.Once
+	metrics     []uint32
+	byMetric    atomic.Pointer[[]*metricSources] // in the order of metrics
+}
+
+// members is a set of indexes into Slice.Machines.
+type members [SliceSize / 64]uint64
+
+func firstMembers(n int) (m members) {
+	for i := range m {
+		m[i] = 1<<min(max(n-64*i, 0), 64) - 1
+	}
+	return m
+}
+
+func (m *members) add(i int)      { m[i/64] |= 1 << (i % 64) }
+func (m *members) remove(i int)   { m[i/64] &^= 1 << (i % 64) }
+func (m *members) has(i int) bool { return m[i/64]&(1<<(i%64)) != 0 }
+
+func (m *members) subtract(other *members) {
+	for i := range m {
+		m[i] &^= other[i]
+	}
+}
+
+func (m *members) count() (n int) {
+	for _, word := range m {
+		n += bits.OnesCount64(word)
+	}
+	return n
+}
+
+// posting is the machines of a slice that share one value of a label.
+type posting struct {
+	value   string
+	members members
+}
+
+// postings returns the values of a label in the slice, the empty one included. It returns
+// nothing if no machine has the label.
+func (s *Slice) postings(label string) []posting {
+	s.indexOnce.Do(s.buildIndex)
+	return s.index[label]
+}
+
+func (s *Slice) buildIndex() {
+	s.index = map[string][]posting{}
+	place := map[Label]int{}
+	for i, m := range s.Machines {
+		for _, l := range m.Labels {
+			at, ok := place[l]
+			if !ok {
+				at = len(s.index[l.Name])
+				place[l] = at
+				s.index[l.Name] = append(s.index[l.Name], posting{value: l.Value})
+			}
+			s.index[l.Name][at].members.add(i)
+		}
+	}
+	for name, list := range s.index {
+		without := firstMembers(len(s.Machines))
+		for i := range list {
+			without.subtract(&list[i].members)
+		}
+		if without != (members{}) {
+			s.index[name] = append(list, posting{members: without})
+		}
+	}
+}
+
+// Metrics returns, in order, the ids of the metrics that any of the slice's machines has.
+func (s *Slice) Metrics() []uint32 {
+	s.metricsOnce.Do(func() {
+		seen := map[uint32]bool{}
+		for _, m := range s.Machines {
+			for i := range m.Streams {
+				seen[m.Streams[i].Metric] = true
+			}
+		}
+		s.metrics = slices.Sorted(maps.Keys(seen))
+	})
+	return s.metrics
+}
+
+// noSources stands for every metric that a slice lacks.
+var noSources metricSources
+
+// metricSources is a slice's sources of one metric.
+type metricSources struct {
+	metric  uint32
+	members members
+	sources []Source
+	terms   bool // see Selected.Terms
+	ends    ends
+}
+
+// Sources returns the slice's sources of the metric with that id, sorted by machine.
+func (s *Slice) Sources(metric uint32) []Source { return s.metricSources(metric).sources }
+
+func (s *Slice) metricSources(metric uint32) *metricSources {
+	for {
+		var known []*metricSources
+		old := s.byMetric.Load()
+		if old != nil {
+			known = *old
+		}
+		at, found := slices.BinarySearchFunc(known, metric, func(c *metricSources, metric uint32) int {
+			return cmp.Compare(c.metric, metric)
+		})
+		if found {
+			return known[at]
+		}
+		if _, has := slices.BinarySearch(s.Metrics(), metric); !has {
+			return &noSources
+		}
+		c := &metricSources{metric: metric}
+		for i, m := range s.Machines {
+			if source, ok := m.Source(metric); ok {
+				c.members.add(i)
+				c.sources = append(c.sources, source)
+				c.terms = c.terms || m.Term() > 1 || source.Resumes != 0
+			}
+		}
+		shareStreams(c.sources)
+		c.ends = endsOf(c.sources)
+		known = slices.Insert(slices.Clip(known), at, c)
+		if s.byMetric.CompareAndSwap(old, &known) {
+			return c
+		}
+	}
+}
+
+// shareStreams gives neighbours that declare the same one stream. A wide question reads each, and would
+// otherwise wait for memory once for every machine.
+func shareStreams(sources []Source) {
+	for i := 1; i < len(sources); i++ {
+		if *sources[i].Stream == *sources[i-1].Stream {
+			sources[i].Stream = sources[i-1].Stream
+		}
+	}
+}

@@ -1,0 +1,111 @@
+package catalog
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/lacuna-archive/lacuna/internal/placement"
+)
+
+// siteInRegion is what the machines of one slice share.
+type siteInRegion struct{ name, region string }
+
+// place gives each new machine of a change its id and slice, adding slices as needed. The
+// machines are in the order of names and terms.
+func (s *Catalog) place(c *Change) {
+	load := s.cluster.Loads(s.Placed())
+	bySite := map[siteInRegion][]*Machine{}
+	var later []int
+	for i, m := range c.Machines {
+		switch {
+		case m.ID != 0:
+		case i > 0 && c.Machines[i-1].Name == m.Name || s.hasOtherTerm(m):
+			later = append(later, i)
+		default:
+			site := siteInRegion{m.Site, load.Region(m.Label(s.cluster.CellLabel))}
+			bySite[site] = append(bySite[site], m)
+		}
+	}
+	// Large sites go first, so that small ones can level what they leave.
+	for _, site := range slices.SortedFunc(maps.Keys(bySite), func(a, b siteInRegion) int {
+		return cmp.Or(len(bySite[b])-len(bySite[a]), cmp.Compare(a.name, b.name), cmp.Compare(a.region, b.region))
+	}) {
+		left := bySite[site]
+		size := len(left)
+		for _, slice := range s.SiteSlices(site.name) {
+			size += len(slice.Machines)
+		}
+		fill := func(slice uint32, shard, n int) {
+			for _, m := range left[:n] {
+				m.Slice, m.Shard = slice, shard
+			}
+			left = left[n:]
+			load.Add(shard, site.region, n, size)
+		}
+		existing := slices.DeleteFunc(s.SiteSlices(site.name), func(s *Slice) bool { return s.Region != site.region })
+		slices.SortStableFunc(existing, func(a, b *Slice) int { return load.Machines(a.Shard) - load.Machines(b.Shard) })
+		var used []int
+		for _, slice := range existing {
+			fill(slice.ID, slice.Shard, min(len(left), SliceSize-len(slice.Machines)))
+			used = append(used, slice.Shard)
+		}
+		for n := (len(left) + SliceSize - 1) / SliceSize; n > 0; n-- {
+			shard := load.ShardForSlice(used, site.region, size)
+			used = append(used, shard)
+			fill(uint32(len(s.slices)+len(c.Slices)), shard, len(left)/n)
+			c.Slices = append(c.Slices, SlicePlan{site.name, shard, site.region})
+		}
+	}
+	if len(later) > 0 {
+		s.placeTerms(c, later)
+	}
+	s.number(c)
+}
+
+func (s *Catalog) hasOtherTerm(m *Machine) bool {
+	return slices.ContainsFunc(s.Terms(m.Name), func(other *Machine) bool { return other.Term() != m.Term() })
+}
+
+// placeTerms puts those of a change's machines that have some indexes on the shard of their other
+// terms. A write over a seam, and a question about both sides of it, then go to one replica.
+func (s *Catalog) placeTerms(c *Change, indexes []int) {
+	added := map[uint32]int{}       // machines, by slice
+	fresh := map[SlicePlan]uint32{} // the last slice that the change adds there
+	for i, m := range c.Machines {
+		_, unplaced := slices.BinarySearch(indexes, i)
+		added[m.Slice] += one(m.ID == 0 && !unplaced)
+	}
+	for i, plan := range c.Slices {
+		fresh[SlicePlan{Site: plan.Site, Shard: plan.Shard}] = uint32(len(s.slices) + i)
+	}
+	room := func(plan SlicePlan) uint32 {
+		for _, slice := range s.SiteSlices(plan.Site) {
+			if slice.Shard == plan.Shard && len(slice.Machines)+added[slice.ID] < SliceSize {
+				return slice.ID
+			}
+		}
+		if id, ok := fresh[plan]; !ok || added[id] == SliceSize {
+			fresh[plan], c.Slices = uint32(len(s.slices)+len(c.Slices)), append(c.Slices, plan)
+		}
+		return fresh[plan]
+	}
+	for _, i := range indexes {
+		m := c.Machines[i]
+		other := s.Machine(m.Name)
+		if other == nil {
+			other = c.Machines[i-1]
+		}
+		m.Slice, m.Shard = room(SlicePlan{Site: m.Site, Shard: other.Shard}), other.Shard
+		added[m.Slice]++
+	}
+}
+
+// Placed returns what the placement needs to know of each slice.
+func (s *Catalog) Placed() []placement.Slice {
+	placed := make([]placement.Slice, len(s.slices))
+	for i, slice := range s.slices {
+		placed[i] = placement.Slice{Site: slice.Site, Region: slice.Region, Shard: slice.Shard, Machines: len(slice.Machines)}
+	}
+	return placed
+}

@@ -1,0 +1,109 @@
+package catalog
+
+import (
+	"slices"
+
+	"github.com/lacuna-archive/lacuna/internal/placement"
+	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+// A write token can only make answers less sure, and deletes no fact. So an administrator can undo what it has said of
+// the past. Unlike other declarations, that is harmful when it comes late, so it names the version that its sender saw.
+
+// takeBack empties both lists of some metrics, in the term that the entry names, or else in all. In the term with some
+// index, it lets the entry's streams replace what otherwise moves only one way.
+func (e *entry) takeBack(named int) error {
+	for _, metric := range e.in.TakeBack {
+		if !e.backdate || e.seen == 0 {
+			return wire.Invalidf(`machine %q: "take_back" changes the past; give "backdate" too, `+
+				`and as "seen" the "inventory" of a listing`, e.in.Name)
+		}
+		if err := e.base.cluster.Require(placement.CheckedFeatures, "take_back"); err != nil {
+			return err
+		}
+		if e.seen > e.base.Version {
+			return conflictf("version %d of the inventory is yet to come, so nothing is taken back; list machine %q, and make a new request",
+				e.seen, e.in.Name)
+		}
+		id := e.metricID(metric)
+		if _, known := e.sourceBefore(len(e.terms), id); !known {
+			return wire.Invalidf("machine %q has no stream %.60q to take back from; check the name", e.in.Name, metric)
+		}
+		for at, m := range e.terms {
+			if _, ok := m.Source(id); ok && (e.in.Term == 0 || e.in.Term == m.Term()) {
+				source, _ := e.edit(at).Source(id)
+				retractions.set(source.Stream, source.dropped())
+				source.Losses = nil
+				if _, given := e.in.Unaware[metric]; given {
+					source.Unaware = nil
+				}
+			}
+		}
+		if source, ok := e.edit(named).Source(id); ok {
+			if err := source.replace(e.in.Streams[metric]); err != nil {
+				return aboutStream(err, e.in.Name, metric)
+			}
+		}
+	}
+	return nil
+}
+
+// dropped returns the time that rests on a fact which a reset has dropped, if there is any.
+func (s *Stream) dropped() []model.Span {
+	if s.Retraction == nil || s.Retraction.Dropped.Empty() {
+		return nil
+	}
+	return []model.Span{s.Retraction.Dropped}
+}
+
+// replace forgets what is declared of each field that is given, or takes the given value.
+func (s *Stream) replace(in wire.Stream) *wire.Error {
+	known := s.outliers()
+	if s.Min, s.Max = limits(in, s.Min, s.Max); s.Min > s.Max {
+		return wire.Invalidf("min %v is above max %v; give both", wire.Float(s.Min), wire.Float(s.Max))
+	}
+	s.Outliers = nil
+	s.remember(figure(in.Lowest, known.Lowest), figure(in.Highest, known.Highest))
+	s.Told = s.Outliers != nil && (s.Told || s.outliers() != known)
+	if in.Interval != 0 {
+		s.Interval = 0
+	}
+	if in.GivenUp != nil {
+		s.GivenUp = 0
+	}
+	if in.FormerHold != 0 {
+		if s.FormerHold = 0; int64(in.FormerHold) <= max(s.Hold, s.Period) {
+			s.Unaware = nil
+		}
+	}
+	return nil
+}
+
+// stamp notes in the terms which an entry has changed the version that will hold them. It refuses to take anything
+// back from a machine that has been amended since the sender looked.
+func (e *entry) stamp(old []*Machine) error {
+	if e.base.cluster.Features < placement.CheckedFeatures || len(old) == 0 || slices.Equal(old, e.terms) {
+		return nil
+	}
+	// Only the declaration's own entries are exempt, not the others of its change.
+	late := slices.ContainsFunc(e.Draft.terms(e.in.Name), func(m *Machine) bool { return m.Amended > e.seen })
+	if len(e.in.TakeBack) > 0 && late {
+		return conflictf("machine %q has been changed since version %d, so nothing is taken back; list it, and make a new request",
+			e.in.Name, e.seen)
+	}
+	for _, before := range old {
+		if at, kept := termIndex(e.terms, before.Term()); kept && e.terms[at] != before {
+			e.terms[at].Amended = e.base.Version + 1
+		}
+	}
+	return nil
+}
+
+// sameStream tells whether two streams say the same.
+func sameStream(a, b Stream) bool {
+	same := a.outliers() == b.outliers() && slices.Equal(a.retracted(), b.retracted()) && slices.Equal(a.Lost(), b.Lost()) &&
+		slices.Equal(a.unaware(), b.unaware())
+	a.Outliers, a.Retraction, a.Losses, a.Unaware = b.Outliers, b.Retraction, b.Losses, b.Unaware
+	return same && a == b
+}

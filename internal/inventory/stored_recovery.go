@@ -1,0 +1,40 @@
+package inventory
+
+import (
+	"github.com/lacuna-archive/lacuna/internal/catalog"
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+type storedRecovery struct {
+	Histories   []storedHistory
+	Unconfirmed []storedSpan
+}
+
+type storedHistory struct {
+	Archives []string
+	Spans    []storedSpan
+	Newest   storedBackup
+}
+
+type storedBackup struct {
+	Archive        string
+	Horizon, Began int64
+}
+
+func storeRecovery(r catalog.Recovery) storedRecovery {
+	return storedRecovery{
+		Unconfirmed: each(r.Unconfirmed, storeWireSpan),
+		Histories: each(r.Histories, func(h wire.Coverage) storedHistory {
+			return storedHistory{Archives: h.Archives, Spans: each(h.Spans, storeWireSpan), Newest: storedBackup(h.Newest)}
+		}),
+	}
+}
+
+func (r storedRecovery) load() catalog.Recovery {
+	return catalog.Recovery{
+		Unconfirmed: each(r.Unconfirmed, storedSpan.loadWire),
+		Histories: each(r.Histories, func(h storedHistory) wire.Coverage {
+			return wire.Coverage{Archives: h.Archives, Spans: each(h.Spans, storedSpan.loadWire), Newest: wire.Backup(h.Newest)}
+		}),
+	}
+}
