@@ -15,8 +15,8 @@ const (
 )
 
 // One of these begins a binary write. Its last byte is the version: the second is for a write with
-// beliefs. docs/client.md has the layout.
-const writeMagic, beliefsMagic = "LcW\x01", "LcW\x02"
+// beliefs, and the third for one that is sent again. docs/client.md has the layout.
+const writeMagic, beliefsMagic, againMagic = "LcW\x01", "LcW\x02", "LcW\x03"
 
 // Flags of a fact. What is not flagged is as in the fact before.
 const (
@@ -54,9 +54,12 @@ func (w *Write) AppendBinary(b []byte) ([]byte, error) {
 	if err := h.check(); err != nil {
 		return b, err
 	}
-	if w.hasBeliefs() {
+	switch {
+	case w.FirstSent != 0:
+		b = appendNumbers(appendString(append(b, againMagic...), w.Archive), w.FirstSent)
+	case w.hasBeliefs():
 		b = appendString(append(b, beliefsMagic...), w.Archive)
-	} else {
+	default:
 		b = append(b, writeMagic...)
 	}
 	b = appendNumbers(b, int64(h.runs), int64(h.marks), int64(h.values), int64(h.times))
@@ -96,6 +99,7 @@ func (w *Write) AppendBinary(b []byte) ([]byte, error) {
 // writeHeader holds the totals of a write. times is the most that its runs list.
 type writeHeader struct {
 	archive                    []byte
+	firstSent                  int64
 	runs, marks, values, times uint64
 }
 
@@ -113,8 +117,10 @@ func readWriteHeader(r *codec.Reader) (h writeHeader, _ error) {
 	case writeMagic:
 	case beliefsMagic:
 		h.archive = r.Sized()
+	case againMagic:
+		h.archive, h.firstSent = r.Sized(), int64(r.Uvarint())
 	default:
-		return h, Invalidf("the body is not a binary write of version 1 or 2: send JSON as application/json, or use a matching client")
+		return h, Invalidf("the body is not a binary write of version 1 to 3: send JSON as application/json, or use a matching client")
 	}
 	h.runs, h.marks, h.values, h.times = r.Uvarint(), r.Uvarint(), r.Uvarint(), r.Uvarint()
 	return h, h.check()
@@ -261,7 +267,7 @@ func (d *WriteDecoder) Decode(b []byte) (*Write, error) {
 	if w.Archive != string(h.archive) {
 		w.Archive = string(h.archive)
 	}
-	w.Runs, w.Marks = slices.Grow(w.Runs[:0], int(runs)), w.Marks[:0]
+	w.FirstSent, w.Runs, w.Marks = h.firstSent, slices.Grow(w.Runs[:0], int(runs)), w.Marks[:0]
 	d.values, d.times = slices.Grow(d.values[:0], int(values)), d.times[:0]
 
 	var p previous

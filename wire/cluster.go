@@ -17,6 +17,8 @@ type Cluster struct {
 	// were declared after it. Questions about it are refused as expired too.
 	Unconfirmed []Span  `json:"unconfirmed,omitempty"`
 	Lineage     Lineage `json:"lineage,omitzero"`
+	// Waits has the sites whose producers wait for a restore.
+	Waits []Wait `json:"waits,omitempty"`
 	// FormerHolds says that the archive keeps [Stream.FormerHold] and [Machine.Unaware]. It does not while some node
 	// runs a release without them.
 	FormerHolds bool `json:"former_holds,omitzero"`

@@ -53,6 +53,15 @@ func TestGoldenWriteWithBeliefs(t *testing.T) {
 	}
 }
 
+func TestGoldenWriteThatIsSentAgain(t *testing.T) {
+	want := sampleWrite()
+	want.Archive, want.FirstSent, want.Runs[0].Belief = "0123abcd", t0, Belief{Term: 300, Hold: Minute}
+	golden := goldentest.Compare(t, "write", versionOf(againMagic), must(want.AppendBinary(nil)))
+	if got, err := new(WriteDecoder).Decode(golden); err != nil || fmt.Sprint(got) != fmt.Sprint(want) {
+		t.Errorf("it reads as %v, %v", got, err)
+	}
+}
+
 func TestGoldenAnswer(t *testing.T) {
 	want := sampleAnswer()
 	delete(want.Series[0].Labels, "gpu") // labels come in any order

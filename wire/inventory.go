@@ -23,6 +23,10 @@ type Declaration struct {
 	RestoredFrom []string `json:"restored_from,omitempty"`
 	// Confirmed takes spans out of [Cluster.Unconfirmed].
 	Confirmed []Span `json:"confirmed,omitempty"`
+	// Waits adds to [Cluster.Waits]. A write token may name its own sites.
+	Waits []Wait `json:"waits,omitempty"`
+	// NoRestoreOf has the ids of archives of which no backup will be restored, so that nobody waits for one. It needs Backdate.
+	NoRestoreOf []string `json:"no_restore_of,omitempty"`
 }
 
 // Span is the time [From, To), in Unix milliseconds.
@@ -140,6 +144,8 @@ func (s *Stream) UnmarshalJSONFrom(d *jsontext.Decoder) error {
 type Declared struct {
 	// Inventory is the version that holds the declaration.
 	Inventory uint64 `json:"inventory"`
+	// Waits says that one of the [Declaration.Waits] goes on.
+	Waits bool `json:"waits,omitzero"`
 }
 
 // Listing is the reply to GET /v1/machines. It has an entry for each matching term, by name and term.

@@ -10,13 +10,20 @@ import (
 type Write struct {
 	// Archive, if set, is the [Times.Archive] in which the producer has declared its sources.
 	Archive string `json:"archive,omitempty"`
-	Runs    []Run  `json:"runs,omitempty"`
-	Marks   []Mark `json:"marks,omitempty"`
+	// FirstSent is for facts that were saved before, and are sent again: a time by the archive's clock, no later than
+	// any of them was first sent. Those that a reset has dropped since then are refused as [CodeDropped].
+	FirstSent int64  `json:"first_sent,omitzero"`
+	Runs      []Run  `json:"runs,omitempty"`
+	Marks     []Mark `json:"marks,omitempty"`
 }
 
 // CodeOutdated is the code of a [Refusal] for a [Belief], or a [Write.Archive], that does not hold. The producer
 // should keep the fact, and list its machine again.
 const CodeOutdated = "outdated"
+
+// CodeDropped is the code of a [Refusal] for a fact that a reset has dropped, or a run with such a reading. See
+// [Write.FirstSent]. The run's readings before [Refusal.Since] may be sent again.
+const CodeDropped = "dropped"
 
 // Belief is what a producer took for granted when it numbered a fact. A field that is zero is not checked.
 type Belief struct {
@@ -110,7 +117,8 @@ type Refusal struct {
 	Mark    *int   `json:"mark,omitempty"`
 	Code    string `json:"code"`
 	Message string `json:"message"`
-	// Hold is the shorter hold for which a fact is [CodeOutdated], and Since the beginning of its term.
+	// Hold is the shorter hold for which a fact is [CodeOutdated], and Since the beginning of its term. For
+	// [CodeDropped], Since is where the dropped facts begin.
 	Hold  Duration `json:"hold,omitzero"`
 	Since int64    `json:"since,omitzero"`
 }

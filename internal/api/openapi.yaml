@@ -30,6 +30,7 @@ paths:
                 required: [inventory]
                 properties:
                   inventory: {$ref: "#/components/schemas/Count"}
+                  waits: {type: boolean, description: One of the declaration's waits goes on.}
         default: {$ref: "#/components/responses/Error"}
     get:
       operationId: listMachines
@@ -597,6 +598,14 @@ components:
           type: array
           description: Restored time whose later machines and retractions are all declared again. Needs backdate.
           items: {$ref: "#/components/schemas/Span"}
+        waits:
+          type: array
+          description: Says that producers have fed another archive, and wait for a restore of it. A write token may name its own sites.
+          items: {$ref: "#/components/schemas/Wait"}
+        no_restore_of:
+          type: array
+          description: The ids of archives of which no backup will be restored, so that nobody waits for one. Needs backdate.
+          items: {type: string}
         restore:
           type: object
           description: Makes this a step of a restore, which merges the machines with the archive's. Needs backdate.
@@ -683,11 +692,19 @@ components:
               history: {$ref: "#/components/schemas/Time"}
               waiting: {$ref: "#/components/schemas/Time"}
               given_up: {$ref: "#/components/schemas/Time"}
+    Wait:
+      type: object
+      additionalProperties: false
+      required: [archive, site]
+      properties:
+        archive: {type: string, description: The id of the archive that they fed.}
+        site: {type: string}
     Write:
       type: object
       additionalProperties: false
       properties:
         archive: {type: string, description: "The id from `/v1/time`. Another archive refuses every fact as `outdated`."}
+        first_sent: {type: integer, description: "For facts that are sent again, a time no later than they were first sent. Those that a reset has dropped since are refused as `dropped`."}
         runs:
           type: array
           items:
@@ -735,7 +752,7 @@ components:
             properties:
               run: {type: integer}
               mark: {type: integer}
-              code: {type: string, enum: [unknown_source, invalid, conflict, future, expired, forbidden, outdated]}
+              code: {type: string, enum: [unknown_source, invalid, conflict, future, expired, forbidden, outdated, dropped]}
               hold: {$ref: "#/components/schemas/Duration"}
               since: {$ref: "#/components/schemas/Time"}
               message: {type: string}
@@ -975,6 +992,10 @@ components:
             restored_from: {$ref: "#/components/schemas/Names"}
             first_declared: {$ref: "#/components/schemas/Time"}
             histories: {type: array, items: {$ref: "#/components/schemas/Coverage"}}
+        waits:
+          type: array
+          description: Sites whose producers wait for a restore. Questions that they could change get 422.
+          items: {$ref: "#/components/schemas/Wait"}
         unconfirmed:
           type: array
           description: Restored time for which nobody has vouched. Questions about it get 422.

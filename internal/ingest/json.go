@@ -16,7 +16,7 @@ import (
 
 // The fields of the objects in a JSON write.
 var (
-	writeFields = []string{"runs", "marks", "archive"}
+	writeFields = []string{"runs", "marks", "archive", "first_sent"}
 	runFields   = []string{"machine", "metric", "seq", "values", "time", "times", "step", "epoch", "term", "hold"}
 	markFields  = []string{"machine", "metric", "seq", "through", "epoch", "term", "hold"}
 )
@@ -65,9 +65,14 @@ func (d *jsonDecoder) document() error {
 			return d.list(d.mark)
 		}
 		v, err := d.in.ReadValue()
-		if err == nil {
-			v, err = text(v)
+		if err != nil {
+			return err
 		}
+		if name == "first_sent" {
+			d.write.FirstSent, err = parseInteger(v)
+			return err
+		}
+		v, err = text(v)
 		d.write.Archive = string(v)
 		return err
 	})

@@ -1,0 +1,15 @@
+package wire
+
+// Wait says that producers of a site fed another archive, and declare nothing here until a backup of that one is
+// restored, or an administrator says that none will be. Questions that the site could change are refused meanwhile.
+type Wait struct {
+	// Archive is the [Times.Archive] that they fed.
+	Archive string `json:"archive"`
+	Site    string `json:"site"`
+}
+
+// Mend names the commands that end the wait.
+func (w Wait) Mend() string {
+	return "restore a backup of that archive with lacuna restore, or, if none will come, " +
+		"run lacuna machines vouch --no-restore-of " + w.Archive + " --yes"
+}
