@@ -101,6 +101,7 @@ func (c *Client) do(ctx context.Context, req *request) (*reply, error) {
 			a.cancel = nil
 			if o.err == nil {
 				o.reply.cancel = cancel
+				c.receipt.renew(req.receipt, o.reply.receipt)
 				c.nodes[o.node].measured(time.Since(a.began))
 				if k.quiet {
 					k.settle(o.node, time.Now())

@@ -60,6 +60,7 @@ type Client struct {
 	calls    atomic.Int64 // that took a turn
 	home     home
 	speeds   speeds
+	receipt  heldReceipt
 	producer bool
 	token    func() string
 	roots    func() *x509.CertPool

@@ -25,11 +25,7 @@ func (c *Client) CurrentMembers(ctx context.Context) ([]Member, error) {
 }
 
 func (c *Client) getCurrent(ctx context.Context, path string, out any) error {
-	err := c.Call(ctx, http.MethodGet, path, url.Values{"current": {"true"}}, nil, out)
-	if HasCode(err, CodeInvalid) { // from a node that is yet to be upgraded
-		return c.Call(ctx, http.MethodGet, path, nil, nil, out)
-	}
-	return err
+	return c.Call(ctx, http.MethodGet, path, url.Values{"current": {"true"}}, nil, out)
 }
 
 // Readiness is what one node of the configuration says of itself.

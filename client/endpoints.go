@@ -23,7 +23,7 @@ func (c *Client) Declare(ctx context.Context, d Declaration) (uint64, error) {
 		d.Seen = listing.Inventory
 	}
 	var out Declared
-	req := &request{method: http.MethodPost, target: "/v1/machines", producing: c.producer}
+	req := &request{method: http.MethodPost, target: "/v1/machines", producing: c.producer, receipt: c.Receipt()}
 	err := c.callJSON(ctx, req, d, &out)
 	return out.Inventory, err
 }

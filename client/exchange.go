@@ -45,6 +45,8 @@ type request struct {
 	stream bool
 	// verdicts makes a 422 that lists refusals a good reply.
 	verdicts bool
+	// receipt is the client's, in a write or a declaration.
+	receipt Receipt
 }
 
 // reply is a good reply: whole in body, or to be read from stream.
@@ -54,6 +56,8 @@ type reply struct {
 	body   *bytes.Buffer
 	stream io.ReadCloser
 	cancel context.CancelFunc
+	// receipt comes with an acknowledgement.
+	receipt Receipt
 }
 
 var buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
@@ -98,6 +102,9 @@ func (c *Client) send(ctx context.Context, n *node, req *request) (*http.Respons
 	if req.contentType != "" {
 		r.Header.Set("Content-Type", req.contentType)
 	}
+	if req.receipt != "" {
+		r.Header.Set(wire.ReceiptHeader, string(req.receipt))
+	}
 	if req.accept != "" {
 		r.Header.Set("Accept", req.accept)
 	}
@@ -125,6 +132,7 @@ func (c *Client) exchange(ctx context.Context, n *node, req *request) (*reply, e
 	}
 	n.replied()
 	r := &reply{node: n, binary: strings.HasPrefix(resp.Header.Get("Content-Type"), MediaType)}
+	r.receipt = Receipt(resp.Header.Get(wire.ReceiptHeader))
 	good := resp.StatusCode/100 == 2
 	if good && req.stream {
 		r.stream = resp.Body

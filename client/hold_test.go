@@ -2,7 +2,6 @@ package client
 
 import (
 	"errors"
-	"net/http"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -131,28 +130,5 @@ func TestARunOverAShortHoldIsRenumberedOnlyWhereItWasRefused(t *testing.T) {
 				t.Errorf("the reading of %d claims a pause under the short hold", at)
 			}
 		}
-	})
-}
-
-func TestAWriteGoesWithoutBeliefsToANodeThatKnowsNone(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		l := new(ledger)
-		c, _ := fakeCluster(t, Config{}, 1, func(w http.ResponseWriter, r *http.Request) {
-			head := make([]byte, 4)
-			if body, _ := r.GetBody(); must(body.Read(head)) == 4 && string(head) == "LcW\x01" {
-				saving(l.save)(w, r)
-			} else {
-				http.Error(w, `{"error": {"code": "invalid", "message": "the body is not a binary write of version 1"}}`, http.StatusBadRequest)
-			}
-		})
-		belief := Belief{Term: 1, Hold: Second}
-		result, err := c.Write(t.Context(), &Write{
-			Archive: "a", Runs: []Run{{Machine: "n1", Metric: "load", Seq: 1, Time: 1000, Values: []float64{8}, Belief: belief}},
-			Marks: []Mark{{Machine: "n1", Metric: "load", Seq: 1, Through: 3000, Belief: belief}},
-		})
-		if err != nil || result.Saved != 1 {
-			t.Errorf("got %+v, %v", result, err)
-		}
-		l.expect(t, "epoch 0: 1-1 at 1", "epoch 0: 1 through 3")
 	})
 }

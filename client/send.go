@@ -14,11 +14,6 @@ import (
 // write that is too large for one request is sent in several.
 func (c *Client) Write(ctx context.Context, w *Write) (WriteResult, error) {
 	result, err := c.writeWhole(ctx, w)
-	if HasCode(err, CodeInvalid) { // as a node says that cannot check beliefs
-		if plain, differs := w.WithoutBeliefs(); differs {
-			result, err = c.writeWhole(ctx, plain)
-		}
-	}
 	var e *Error
 	if !errors.As(err, &e) || e.Status != http.StatusRequestEntityTooLarge {
 		return result, err
@@ -74,7 +69,7 @@ func (c *Client) writeHalves(ctx context.Context, w *Write) (WriteResult, error)
 
 func (c *Client) writeWhole(ctx context.Context, w *Write) (result WriteResult, err error) {
 	req := &request{method: http.MethodPost, target: "/v1/write", contentType: c.format, paced: true, verdicts: true}
-	req.producing, req.prompt = true, fewAndLive(w, time.Now())
+	req.producing, req.prompt, req.receipt = true, fewAndLive(w, time.Now()), c.Receipt()
 	if c.format == MediaType {
 		req.body, err = w.AppendBinary(make([]byte, 0, 64+24*(len(w.Runs)+len(w.Marks))+w.Readings()/2))
 	} else {

@@ -15,19 +15,14 @@ import (
 const CodeUnknownOutcome = wire.CodeUnknownOutcome
 
 // set makes an administrator's change. It first takes a ticket, so that no copy of the request, however
-// late it arrives, undoes a later decision. Without one, the request is sent only once.
+// late it arrives, undoes a later decision.
 func (c *Client) set(ctx context.Context, req *request, params url.Values, in, out any) error {
 	var given wire.Ticket
-	err := c.Call(ctx, http.MethodGet, "/v1/ticket", nil, nil, &given)
-	if err != nil && !HasCode(err, CodeNotFound) { // a node of an earlier version has none
+	if err := c.Call(ctx, http.MethodGet, "/v1/ticket", nil, nil, &given); err != nil {
 		return err
 	}
-	all := url.Values{}
-	if maps.Copy(all, params); given.Ticket != "" {
-		all.Set("ticket", given.Ticket)
-	} else {
-		req.once = true
-	}
+	all := url.Values{"ticket": {given.Ticket}}
+	maps.Copy(all, params)
 	req.target = withParams(req.target, all)
 	return unlessRefused(c.callJSON(ctx, req, in, out))
 }

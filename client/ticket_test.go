@@ -18,22 +18,3 @@ func TestALaterFailureDoesNotHideAnUnknownOutcome(t *testing.T) {
 		}
 	})
 }
-
-func TestAChangeGoesOnceToANodeThatHasNoTickets(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		changes := 0
-		c, _ := fakeCluster(t, Config{}, 3, func(w http.ResponseWriter, r *http.Request) {
-			if r.Method == http.MethodGet {
-				refusing(http.StatusNotFound, CodeNotFound, "")(w, r)
-				return
-			}
-			if changes++; r.URL.Query().Has("ticket") {
-				t.Errorf("it sent %v", r.URL)
-			}
-			refusing(http.StatusBadGateway, CodeInternal, "")(w, r)
-		})
-		if err := c.RevokeToken(t.Context(), "ayr"); !HasCode(err, CodeUnknownOutcome) || changes != 1 {
-			t.Errorf("after %d requests: %v", changes, err)
-		}
-	})
-}
