@@ -14,8 +14,8 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/peer"
 	"github.com/lacuna-archive/lacuna/internal/replica"
-	"github.com/lacuna-archive/lacuna/internal/store"
 	"github.com/lacuna-archive/lacuna/internal/store/tile"
+	"github.com/lacuna-archive/lacuna/internal/view"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -121,31 +121,28 @@ func (s *Service) tellExtents(ctx context.Context, _ string, payload []byte) ([]
 	if !s.origin.serving(request.Shard) || s.inventory.Durable() < request.Revision {
 		return nil, errors.New("node " + s.transport.Name() + " is behind")
 	}
-	view := (*s.origin.replica.Load()).Barrier(ctx, []int{request.Shard})[0]
-	if view.Err == nil && view.Revision < request.Revision {
-		return nil, errors.New("node " + view.Peer + " is behind")
+	shard := (*s.origin.replica.Load()).Barrier(ctx, []int{request.Shard})[0]
+	if shard.Err == nil && shard.Revision < request.Revision {
+		return nil, errors.New("node " + shard.Peer + " is behind")
 	}
 	extents := map[model.SourceID]catalog.Extent{}
 	for _, id := range request.Sources {
 		var err error
-		if extents[id], err = request.extentOf(&view, id); err != nil {
+		if extents[id], err = request.extentOf(&shard, id); err != nil {
 			return nil, err
 		}
 	}
 	return json.Marshal(extents)
 }
 
-func (r *extentsRequest) extentOf(view *replica.View, id model.SourceID) (extent catalog.Extent, _ error) {
+func (r *extentsRequest) extentOf(shard *replica.View, id model.SourceID) (extent catalog.Extent, _ error) {
 	past := model.Span{From: max(r.Horizon, 0), To: r.Now + 1}
 	present := r.Now + catalog.SoonAfter
-	reader, err := view.Read([]model.SourceID{id}, model.Span{From: past.From, To: present})
-	if err != nil {
+	reader, source := new(view.Reader), view.Outline{ID: id, End: cmp.Or(r.Ends[id], catalog.NoEnd)}
+	if err := reader.OpenOutlined(shard, []view.Outline{source}, model.Span{From: past.From, To: present}, nil); err != nil {
 		return extent, err
 	}
 	defer reader.Close()
-	if err := reader.EndAt(0, cmp.Or(r.Ends[id], catalog.NoEnd)); err != nil {
-		return extent, err
-	}
 	timeline := reader.Timeline(0)
 	period := timeline.Period()
 	if period == 0 {
@@ -178,7 +175,7 @@ func (r *extentsRequest) extentOf(view *replica.View, id model.SourceID) (extent
 }
 
 // extremesIn returns the least and the greatest value of a reader's only source in a span.
-func extremesIn(reader *store.Reader, span model.Span) ([2]wire.Float, error) {
+func extremesIn(reader *view.Reader, span model.Span) ([2]wire.Float, error) {
 	extremes := [2]wire.Float{wire.Float(math.Inf(1)), wire.Float(math.Inf(-1))}
 	if span.Empty() {
 		return extremes, nil

@@ -15,6 +15,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/replica"
 	"github.com/lacuna-archive/lacuna/internal/store"
+	"github.com/lacuna-archive/lacuna/internal/view"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -232,19 +233,17 @@ func (s *Service) tellHoles(ctx context.Context, _ string, payload []byte) ([]by
 	return json.Marshal(holes)
 }
 
-func (h *holesOf) find(view *replica.View) (holes []model.Hole, _ error) {
-	touched, err := h.touched(view)
+func (h *holesOf) find(shard *replica.View) (holes []model.Hole, _ error) {
+	touched, err := h.touched(shard)
 	if err != nil {
 		return nil, err
 	}
-	reader, err := view.Read([]model.SourceID{h.Source}, model.Span{From: model.MaxTime - 1, To: model.MaxTime}) // no readings are needed
-	if err != nil {
+	var reader view.Reader
+	noReadings := model.Span{From: model.MaxTime - 1, To: model.MaxTime}
+	if err := reader.OpenOutlined(shard, []view.Outline{{ID: h.Source, End: h.Life.To}}, noReadings, nil); err != nil {
 		return nil, err
 	}
 	defer reader.Close()
-	if err := reader.EndAt(0, h.Life.To); err != nil {
-		return nil, err
-	}
 	timeline := reader.Timeline(0)
 	for _, span := range touched {
 		holes = append(holes, timeline.Holes(nil, h.Life, span)...)

@@ -9,8 +9,8 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/memory"
-	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/internal/query/scan"
+	"github.com/lacuna-archive/lacuna/internal/view"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -69,8 +69,8 @@ const servedBytes = 512
 // serviceTimes is how some sources spent a range. Times are milliseconds, summed over the sources.
 type serviceTimes struct {
 	sources int64
-	// life lies between their starts and ends, and held also has the holds that outlast those, unless they are cut.
-	life, held float64
+	// life lies between their starts and ends.
+	life float64
 	// They were on for reporting by their stored readings, and for between least and most in truth.
 	reporting, least, most float64
 	inHoles, givenUp       float64
@@ -92,13 +92,8 @@ func (a *availability) timeIn(from, to int64) float64 {
 	return float64(max(0, min(to, a.To)-max(from, a.From)))
 }
 
-// withinLives tells whether every replica can cut a hold at its source's end.
-func (a *availability) withinLives() bool {
-	return a.plan.snapshot.Features >= placement.CheckedFeatures
-}
-
 func (a *availability) report(ctx context.Context, now int64) (*wire.Availability, error) {
-	request := Request{Asker: a.asker, OmitEnded: true, WithinLives: a.withinLives(), Query: wire.Query{
+	request := Request{Asker: a.asker, OmitEnded: true, WithinLives: true, Query: wire.Query{
 		Metric: a.Metric, From: a.From, To: a.To, Match: a.Match, By: a.By, Then: "integral", Across: "count",
 	}}
 	answer, err := a.answerOn(ctx, request, a.plan)
@@ -168,9 +163,6 @@ func (a *availability) addLives() {
 			if life := a.timeIn(s.Start, s.End); life > 0 {
 				g.sources, g.life = g.sources+1, g.life+life
 			}
-			if g.held += a.timeIn(s.Start, s.End); !a.withinLives() {
-				g.held += a.timeIn(s.End, s.HeldTo())
-			}
 		}
 	}
 }
@@ -181,7 +173,7 @@ func (a *availability) addSlots(reports []wire.Report) {
 	for i := range reports {
 		r := &reports[i]
 		s := a.sources[termName{r.Machine, r.Term}]
-		if s.Reach() > 0 || s.Amended() || s.Doubted() != nil {
+		if !view.CountsAreSlots(s.Source) {
 			s.group.mixed = true
 			continue
 		}
@@ -196,7 +188,7 @@ func (g *serviceTimes) addLevel(s *wire.Series) {
 		if math.IsNaN(seconds) {
 			return 0
 		}
-		return min(math.Round(1000*seconds), g.held)
+		return min(math.Round(1000*seconds), g.life)
 	}
 	g.reporting = milliseconds(s.Observed[0])
 	g.least, g.most = max(milliseconds(s.Lower[0]), g.reporting+g.slotsLeast), milliseconds(s.Upper[0])
@@ -207,18 +199,17 @@ func (g *serviceTimes) addLevel(s *wire.Series) {
 }
 
 func (g *serviceTimes) add(o *serviceTimes) {
-	g.sources, g.life, g.held = g.sources+o.sources, g.life+o.life, g.held+o.held
+	g.sources, g.life = g.sources+o.sources, g.life+o.life
 	g.reporting, g.least, g.most = g.reporting+o.reporting, g.least+o.least, g.most+o.most
 	g.inHoles, g.givenUp = g.inHoles+o.inHoles, g.givenUp+o.givenUp
 }
 
 func (g *serviceTimes) shares() wire.Shares {
-	ofHeld := func(time float64) wire.Float { return wire.Float(time / g.held) }
 	ofLife := func(time float64) wire.Float { return wire.Float(time / g.life) }
 	return wire.Shares{
 		Sources: g.sources, Seconds: g.life / 1000,
-		Reporting: ofHeld(g.reporting), Lost: ofHeld(g.least - g.reporting),
-		Unknown: ofHeld(g.most - g.least), Off: ofHeld(g.held - g.most),
+		Reporting: ofLife(g.reporting), Lost: ofLife(g.least - g.reporting),
+		Unknown: ofLife(g.most - g.least), Off: ofLife(g.life - g.most),
 		Coverage: ofLife(g.life - g.inHoles), MayFill: ofLife(g.inHoles - g.givenUp), GivenUp: ofLife(g.givenUp),
 	}
 }

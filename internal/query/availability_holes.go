@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/lacuna-archive/lacuna/internal/view"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -20,25 +21,15 @@ func (a *availability) holesRequest(match string, span model.Span) Request {
 	}}
 }
 
-// givenUp returns the time before which a source's producer will send nothing more. A producer says that of
-// its machine's latest term, and means the earlier ones too.
-func (a *availability) givenUp(s servedSource) (before int64) {
-	for _, m := range a.plan.snapshot.Terms(s.Machine.Name) {
-		if other, ok := m.Source(s.Metric); ok {
-			before = max(before, other.GivenUp)
-		}
-	}
-	return before
-}
-
 // addGivenUp adds up the time that will stay in holes, given the reports on the sources that have any. Holes are
 // listed later than those were made, and only shrink, so this never exceeds the time in holes.
 func (a *availability) addGivenUp(ctx context.Context, reports []wire.Report) error {
 	var names []string
 	for i := range reports {
 		s := a.sources[termName{reports[i].Machine, reports[i].Term}]
-		s.group.givenUp += a.retractedIn(s, s.Start, s.End)
-		if a.givenUp(s) > a.From || s.Losses != nil {
+		losses := view.LossesOf(a.plan.snapshot, s.Source)
+		s.group.givenUp += float64(losses.Retracted(a.span()))
+		if losses.MayBeGivenUp(a.span()) {
 			names = append(names, s.Machine.Name)
 		}
 	}
@@ -59,13 +50,9 @@ func (a *availability) addGivenUp(ctx context.Context, reports []wire.Report) er
 
 // holesGivenUp returns a source's time in holes that its producer has given up, less what is retracted.
 func (a *availability) holesGivenUp(s servedSource, r *wire.Report) (time float64) {
-	givenUp := model.Union(append(slices.Clone(s.Lost()), model.Span{To: a.givenUp(s)}), wire.MaxRetracted+1)
+	losses := view.LossesOf(a.plan.snapshot, s.Source)
 	add := func(from, to int64) {
-		for _, span := range givenUp {
-			if span = span.Intersect(model.Span{From: from, To: to}); !span.Empty() {
-				time += a.timeIn(span.From, span.To) - a.retractedIn(s, span.From, span.To)
-			}
-		}
+		time += float64(losses.GivenUp(a.span().Intersect(model.Span{From: from, To: to})))
 	}
 	for _, gap := range r.Gaps {
 		add(gap.From, gap.To)
@@ -75,14 +62,6 @@ func (a *availability) holesGivenUp(s servedSource, r *wire.Report) (time float6
 			tail.To = model.Forever
 		}
 		add(tail.From, tail.To)
-	}
-	return time
-}
-
-func (a *availability) retractedIn(s servedSource, from, to int64) (time float64) {
-	amendments := s.Amendments()
-	for _, span := range amendments.RetractedIn(model.Span{From: from, To: to}) {
-		time += a.timeIn(max(span.From, from), min(span.To, to))
 	}
 	return time
 }

@@ -6,8 +6,8 @@ import (
 	"testing"
 
 	"github.com/lacuna-archive/lacuna/internal/memory"
-	"github.com/lacuna-archive/lacuna/internal/query/scan"
 	"github.com/lacuna-archive/lacuna/internal/store"
+	"github.com/lacuna-archive/lacuna/internal/view"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -50,7 +50,7 @@ func TestThePercentileOfADenseSourceIsOnTheAccount(t *testing.T) {
 
 // spiedShard calls a function at each read.
 type spiedShard struct {
-	scan.Shard
+	view.Shard
 	read func()
 }
 

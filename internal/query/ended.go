@@ -6,6 +6,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/query/scan"
+	"github.com/lacuna-archive/lacuna/internal/view"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -100,7 +101,7 @@ func (s *scope) thin(q *scan.Question, omitEnded bool, worth func(in *catalog.Se
 
 // withoutEnded is a replica's thinning of a slice. If reports are wanted, it also keeps the sources that have broken a
 // limit so lately that the inventory does not know yet.
-func withoutEnded(s catalog.Selected, ended catalog.Ended, kept []uint32, shard scan.Shard) catalog.Selected {
+func withoutEnded(s catalog.Selected, ended catalog.Ended, kept []uint32, shard view.Shard) catalog.Selected {
 	if !ended.Broken {
 		ids := make([]model.SourceID, len(s.Sources))
 		for i := range s.Sources {

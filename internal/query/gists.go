@@ -3,7 +3,6 @@ package query
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 	"time"
 
@@ -12,10 +11,9 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/memory"
-	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/internal/query/gist"
-	"github.com/lacuna-archive/lacuna/internal/query/scan"
 	"github.com/lacuna-archive/lacuna/internal/query/sched"
+	"github.com/lacuna-archive/lacuna/internal/view"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -31,9 +29,6 @@ const (
 	gistBytes, sourceGistsBytes = 64, 256
 	gistHoleBytes               = 48
 )
-
-// ErrNoGists says that a source has a retraction, and some replica may be too old to heed it. Its readings serve.
-var ErrNoGists = errors.New("the replicas cannot yet leave retracted readings out of gists")
 
 // SourceGists is one state of a source.
 type SourceGists struct {
@@ -108,11 +103,7 @@ func (g *gistGatherer) gather(ctx context.Context, p *plan) ([]SourceGists, erro
 		most := max(pageGists/like.Windows.Buckets, 1)
 		for cost := time.Duration(0); len(rest) > 0 && cost < gistPageCost && len(index) < most; rest = rest[1:] {
 			s := rest[0].Source
-			a, shard := s.Amendments(), s.Machine.Shard
-			source := gistSource{pageSource{s.ID, s.Start, s.End}, s.Period, a.RetractedIn(like.Span)}
-			if len(source.retracted) > 0 && p.snapshot.Require(placement.CheckedFeatures, "gists") != nil {
-				return nil, ErrNoGists
-			}
+			source, shard := gistSource{pageSource{s.ID, s.Start, s.End}, s.Period, view.RetractedIn(s, like.Span)}, s.Machine.Shard
 			own := like.cost(source)
 			wanted[shard], index[s.ID] = append(wanted[shard], source), &rest[0]
 			cost, call.costs[shard] = cost+own, call.costs[shard]+own
@@ -157,11 +148,9 @@ func readGists(replies [][]byte, span model.Span, index map[model.SourceID]*Sour
 			if r.Err() != nil {
 				return 0, internalError(r.Err())
 			}
-			s, a := d.Source, d.Source.Amendments()
-			model.DoubtBefore(entry.holes, s.Admitted())
-			d.Holes = a.Retract(entry.holes, s.Period, span.Intersect(model.Span{From: s.Start, To: s.End}))
-			d.Counts, d.Gists = a.Counts(d.Holes, s.Period, span), gists
-			_, d.LimitsBroken = s.Limits(entry.least, entry.greatest)
+			d.Holes, d.Counts = view.Corrected(d.Source, entry.holes, span)
+			d.Gists = gists
+			_, d.LimitsBroken = d.Source.Limits(entry.least, entry.greatest)
 			size += int64(cap(d.Holes)) * gistHoleBytes
 		}
 	}
@@ -224,7 +213,7 @@ func (e *Service) serveGists(ctx context.Context, from string, payload []byte) (
 		return encode(&v), err
 	}
 	type task struct {
-		shard   scan.Shard
+		shard   view.Shard
 		sources []gistSource
 	}
 	var tasks []task
@@ -263,6 +252,7 @@ func (e *Service) serveGists(ctx context.Context, from string, payload []byte) (
 // gistWorker is a worker's memory for gists.
 type gistWorker struct {
 	gist.Maker
+	reader       view.Reader
 	entry        pageEntry
 	encoded, out []byte
 }
@@ -271,27 +261,18 @@ var gistWorkers sched.Rooms[gistWorker]
 
 // read returns an entry and the gists for each of some sources, which are in order, from one snapshot.
 func (r *gistsRequest) read(
-	ctx context.Context, d *gistWorker, snapshot *inventory.Snapshot, shard scan.Shard, sources []gistSource,
+	ctx context.Context, d *gistWorker, snapshot *inventory.Snapshot, shard view.Shard, sources []gistSource,
 ) ([]byte, error) {
-	ids, period := make([]model.SourceID, len(sources)), int64(model.Forever)
+	outlines, period := make([]view.Outline, len(sources)), int64(model.Forever)
 	for i, s := range sources {
-		ids[i], period = s.ID, min(period, s.Period)
+		outlines[i], period = s.outline(), min(period, s.Period)
+		outlines[i].Retracted = s.retracted
 	}
-	reader, err := shard.Read(ids, r.Span)
-	if err != nil {
+	reader, w := &d.reader, &r.Windows
+	if err := reader.OpenOutlined(shard, outlines, r.Span, snapshot); err != nil {
 		return nil, err
 	}
 	defer reader.Close()
-	for i := range sources {
-		if err := sources[i].confine(reader, i, snapshot); err != nil {
-			return nil, err
-		}
-	}
-	w := &r.Windows
-	d.Standing = func(i int, runs []model.Fact) []model.Fact {
-		return (&model.Amendments{Retracted: sources[i].retracted}).Standing(runs)
-	}
-	defer func() { d.Standing = nil }()
 	d.out = d.out[:0]
 	for i := 0; i < len(sources); {
 		batch, err := d.Make(ctx, reader, w, i, len(sources), period)
@@ -305,8 +286,8 @@ func (r *gistsRequest) read(
 					d.encoded = w.Append(d.encoded, j, &gists[j])
 				}
 			}
-			d.entry.describe(reader, i, sources[i].pageSource, r.Span)
-			d.out = codec.AppendSized(d.entry.append(d.out, ids[i]), d.encoded)
+			d.entry.describe(reader, i, r.Span)
+			d.out = codec.AppendSized(d.entry.append(d.out, sources[i].ID), d.encoded)
 			i++
 		}
 	}

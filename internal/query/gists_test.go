@@ -1,7 +1,6 @@
 package query
 
 import (
-	"errors"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -9,7 +8,6 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
 	"github.com/lacuna-archive/lacuna/internal/base/facttest"
-	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/internal/query/gist"
 	"github.com/lacuna-archive/lacuna/internal/query/render"
 	"github.com/lacuna-archive/lacuna/model"
@@ -117,18 +115,4 @@ func TestGistsOfAFinePeriod(t *testing.T) {
 		}
 		return nil
 	}))
-}
-
-func TestNoGistsOfARetractionWhileAReplicaMayIgnoreIt(t *testing.T) {
-	c := newCluster(t, 3)
-	c.declare(machine("a", "ayr", minute, 0, 9))
-	c.retract("a", start, start+minute)
-	c.latest().Features = placement.FirstFeatures
-	for from, want := range map[int64]error{start: ErrNoGists, start + minute: nil} {
-		w := windowsFrom(from, minute, minute, 1, gist.Ends)
-		s := wire.Selection{Metric: "load", From: w.From, To: w.To}
-		if err := c.nodes[0].Gists(t.Context(), "", s, w, func([]SourceGists) error { return nil }); !errors.Is(err, want) {
-			t.Errorf("got %v, want %v", err, want)
-		}
-	}
 }

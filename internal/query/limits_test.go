@@ -11,8 +11,8 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/base/vfs"
 	"github.com/lacuna-archive/lacuna/internal/base/vfs/memfs"
-	"github.com/lacuna-archive/lacuna/internal/query/scan"
 	"github.com/lacuna-archive/lacuna/internal/store"
+	"github.com/lacuna-archive/lacuna/internal/view"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -86,7 +86,7 @@ func TestAFailedReadLeavesNothingForLaterQuestions(t *testing.T) {
 }
 
 // panickingShard stands for a bug in a scan.
-type panickingShard struct{ scan.Shard }
+type panickingShard struct{ view.Shard }
 
 func (panickingShard) Read([]model.SourceID, model.Span) (*store.Reader, error) { panic("a bug") }
 

@@ -12,11 +12,9 @@ import (
 	"unsafe"
 
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
-	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
-	"github.com/lacuna-archive/lacuna/internal/query/scan"
 	"github.com/lacuna-archive/lacuna/internal/query/sched"
-	"github.com/lacuna-archive/lacuna/internal/store"
+	"github.com/lacuna-archive/lacuna/internal/view"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -29,7 +27,7 @@ type readingsRequest struct {
 	Cost    time.Duration
 }
 
-// anchoredRequest also asks for each [pageEntry.seamAnchor]. It needs [placement.CheckedFeatures].
+// anchoredRequest also asks for each [pageEntry.seamAnchor].
 type anchoredRequest struct{ *readingsRequest }
 
 func (r anchoredRequest) code(c *coder) {
@@ -42,18 +40,7 @@ type pageSource struct {
 	Start, End int64
 }
 
-// confine hides what source i of a reader has outside its life. The snapshot is the plan's, or a later one.
-func (s *pageSource) confine(reader *store.Reader, i int, snapshot *inventory.Snapshot) error {
-	var vouched int64
-	if s.End != catalog.NoEnd {
-		if m := snapshot.MachineByID(s.ID.Machine()); m != nil {
-			if source, ok := m.Source(s.ID.Metric()); ok {
-				vouched = source.Vouched
-			}
-		}
-	}
-	return reader.Confine(i, model.Span{From: s.Start, To: s.End}, vouched)
-}
+func (s pageSource) outline() view.Outline { return view.Outline{ID: s.ID, Start: s.Start, End: s.End} }
 
 // pageEntry is one state of one source. The runs stop at until; the rest is for the whole span.
 type pageEntry struct {
@@ -103,9 +90,9 @@ func (p *pageEntry) read(r *codec.Reader) model.SourceID {
 }
 
 // describe sets the extremes and the holes to those of a reader's source i.
-func (p *pageEntry) describe(reader *store.Reader, i int, s pageSource, span model.Span) {
+func (p *pageEntry) describe(reader *view.Reader, i int, span model.Span) {
 	p.least, p.greatest = reader.Extremes(i)
-	p.holes = reader.Timeline(i).Holes(p.holes[:0], model.Span{From: s.Start, To: s.End}, span)
+	p.holes = reader.Sources[i].Listed(p.holes[:0], span)
 }
 
 // addSeamAnchor puts the anchor of a source with some start among the holes, if it has one.
@@ -170,23 +157,17 @@ func (e *Service) servePage(ctx context.Context, from string, payload []byte) ([
 }
 
 func readPage(
-	snapshot *inventory.Snapshot, shard scan.Shard, sources []pageSource, span model.Span, anchored bool,
+	snapshot *inventory.Snapshot, shard view.Shard, sources []pageSource, span model.Span, anchored bool,
 ) (b []byte, err error) {
 	slices.SortFunc(sources, func(a, b pageSource) int { return cmp.Compare(a.ID, b.ID) })
-	ids := make([]model.SourceID, len(sources))
+	reader, outlines := new(view.Reader), make([]view.Outline, len(sources))
 	for i, s := range sources {
-		ids[i] = s.ID
+		outlines[i] = s.outline()
 	}
-	reader, err := shard.Read(ids, span)
-	if err != nil {
+	if err := reader.OpenOutlined(shard, outlines, span, snapshot); err != nil {
 		return nil, err
 	}
 	defer reader.Close()
-	for i := range sources {
-		if err := sources[i].confine(reader, i, snapshot); err != nil {
-			return nil, err
-		}
-	}
 	var p pageEntry
 	for i, s := range sources {
 		if p.stored, err = reader.Count(i, span); err != nil {
@@ -200,7 +181,7 @@ func readPage(
 		if p.runs, err = reader.Runs(i, model.Span{From: span.From, To: p.until}); err != nil {
 			return nil, err
 		}
-		if p.describe(reader, i, s, span); anchored {
+		if p.describe(reader, i, span); anchored {
 			p.addSeamAnchor(reader.Timeline(i), s.Start)
 		}
 		b = p.append(b, s.ID)
@@ -209,7 +190,7 @@ func readPage(
 }
 
 // pageEnd returns the time before which a source has a page's worth of readings in a span.
-func pageEnd(reader *store.Reader, source int, span model.Span) (until int64, err error) {
+func pageEnd(reader *view.Reader, source int, span model.Span) (until int64, err error) {
 	length := sort.Search(int(span.To-span.From), func(length int) bool {
 		n, failure := reader.Count(source, model.Span{From: span.From, To: span.From + int64(length)})
 		err = cmp.Or(err, failure)

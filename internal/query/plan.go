@@ -32,7 +32,7 @@ type Request struct {
 	CellsOnly bool
 	// OmitEnded waives the series of groups whose sources had all ended before the range.
 	OmitEnded bool
-	// WithinLives is that of [scan.Input]. It needs [placement.CheckedFeatures].
+	// WithinLives is that of [scan.Input].
 	WithinLives bool
 	// Plain asks for the first version of the binary encoding, which has no then, coverage or hold_unknown.
 	Plain bool

@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/catalog"
-	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/internal/query/render"
 	"github.com/lacuna-archive/lacuna/internal/query/sched"
+	"github.com/lacuna-archive/lacuna/internal/view"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -123,11 +123,9 @@ func checkOldBackup(ctx context.Context, p *plan) error {
 // checkPlain refuses the first version of the encoding for time that is retracted, or in which readings wait. A backup
 // by that version would keep neither, and so restore the time as complete.
 func checkPlain(p *plan, s wire.Selection) error {
-	asked := func(span model.Span) bool { return !span.Intersect(model.Span{From: s.From, To: s.To}).Empty() }
 	for _, selected := range p.selected {
 		for _, source := range selected.Sources {
-			waiting := model.Span{From: source.Start, To: source.TakesFrom(&model.Fact{Kind: model.Run})}
-			if asked(waiting) || slices.ContainsFunc(source.Amendments().Retracted, asked) {
+			if !view.AsStored(&source, model.Span{From: s.From, To: s.To}) {
 				return wire.Invalidf("machine %q has time that is retracted, or readings that wait, which this client "+
 					"cannot tell from other time: use a newer lacuna", source.Machine.Name)
 			}
@@ -269,7 +267,7 @@ func (r *readingsStream) fetch(
 			body.Sources = append(body.Sources, wanted[shard])
 			body.Cost += call.costs[shard]
 		}
-		if ctx.Value(backup{}) != nil && r.plan.snapshot.Features >= placement.CheckedFeatures {
+		if ctx.Value(backup{}) != nil {
 			return anchoredRequest{body}
 		}
 		return body
@@ -298,13 +296,13 @@ func (r *readingsStream) report(sources []*catalog.Source, entries map[model.Sou
 	report := wire.Report{Machine: sources[0].Machine.Name}
 	for i := 0; i == 0 || i < len(sources) && r.sharesEntry(sources[0], sources[i]); i++ {
 		s, entry := sources[i], entries[sources[i].ID]
-		a, alive := s.Amendments(), r.span.Intersect(model.Span{From: s.Start, To: s.End})
-		if !r.plain {
-			model.DoubtBefore(entry.holes, s.Admitted())
+		correct := view.Corrected
+		if r.plain {
+			correct = view.CorrectedButForWaiting
 		}
-		own := a.Retract(entry.holes, s.Period, alive)
-		counts.Add(a.Counts(own, s.Period, r.span))
-		if entry.seamAnchor != nil && s.Admitted() <= s.Start { // the first hole begins with the source, so it is still the first
+		own, absent := correct(s, entry.holes, r.span)
+		counts.Add(absent)
+		if entry.seamAnchor != nil && view.BeginsAsStored(s) { // the first hole begins with the source, so it is still the first
 			own = slices.Insert(slices.Clip(own), 1, *entry.seamAnchor)
 		}
 		if stored += entry.stored; i == 0 {

@@ -12,7 +12,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/peer"
 	"github.com/lacuna-archive/lacuna/internal/query/scan"
 	"github.com/lacuna-archive/lacuna/internal/query/sched"
-	"github.com/lacuna-archive/lacuna/internal/store"
+	"github.com/lacuna-archive/lacuna/internal/view"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -40,7 +40,7 @@ func (e *Service) views(ctx context.Context, shards []int) []View {
 // An inventory that an answer was about must never be missed by a later one. So two replicas of
 // each shard hold the plan's revision before the shard is read, and a newer one on either of them
 // sends the plan back.
-func admit(ctx context.Context, e *Service, from string, r *request) (map[int]scan.Shard, replyHead, error) {
+func admit(ctx context.Context, e *Service, from string, r *request) (map[int]view.Shard, replyHead, error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*patience)
 	defer cancel()
 	if !r.Background {
@@ -53,18 +53,18 @@ func admit(ctx context.Context, e *Service, from string, r *request) (map[int]sc
 		}
 	}
 	var v replyHead
-	shards := make(map[int]scan.Shard, len(r.Shards))
+	shards := make(map[int]view.Shard, len(r.Shards))
 	// A peer may die between the barrier and the sync. A new barrier then finds the other one.
 	for attempt, left := 1, r.Shards; len(left) > 0; attempt++ {
 		var again []int
 		synced := map[[2]string]error{}
-		for i, view := range e.views(ctx, left) {
-			err := view.Err
-			if err == nil && (view.Revision < r.Revision || view.Revision > e.Inventory.Durable() && !r.Final) {
+		for i, found := range e.views(ctx, left) {
+			err := found.Err
+			if err == nil && (found.Revision < r.Revision || found.Revision > e.Inventory.Durable() && !r.Final) {
 				// A newer revision must come from the peer, but any replica can hold the plan's.
-				nodes := [2]string{view.Peer}
-				if view.Revision < r.Revision {
-					nodes[1] = e.thirdReplica(left[i], view.Peer)
+				nodes := [2]string{found.Peer}
+				if found.Revision < r.Revision {
+					nodes[1] = e.thirdReplica(left[i], found.Peer)
 				}
 				var done bool
 				if err, done = synced[nodes]; !done {
@@ -74,8 +74,8 @@ func admit(ctx context.Context, e *Service, from string, r *request) (map[int]sc
 			}
 			switch {
 			case err == nil:
-				shards[left[i]] = view.Shard
-			case view.Err == nil && attempt < syncAttempts:
+				shards[left[i]] = found.Shard
+			case found.Err == nil && attempt < syncAttempts:
 				again = append(again, left[i])
 			default:
 				v.failed, v.cause = append(v.failed, left[i]), err.Error()
@@ -224,7 +224,7 @@ func (e *Service) explain(err error, span model.Span) error {
 		return wire.TooLargef(
 			"one node's share of the answer is over %d MiB: ask for fewer sources or a shorter range at a time, "+
 				"or for less detail", peer.MaxPayload>>20)
-	case errors.Is(err, store.ErrExpired):
+	case errors.Is(err, view.ErrExpired):
 		return cmp.Or(scan.CheckKept(span.From, e.Inventory.Current()), err)
 	case isFailure(err):
 		e.failures.Do(func() { e.Logger.Error("a task of a question failed", "error", err) })

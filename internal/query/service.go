@@ -27,6 +27,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/query/scan"
 	"github.com/lacuna-archive/lacuna/internal/query/sched"
 	"github.com/lacuna-archive/lacuna/internal/store/cache"
+	"github.com/lacuna-archive/lacuna/internal/view"
 )
 
 // Format is an encoding of answers.
@@ -56,7 +57,7 @@ type Inventory interface {
 // View is what a read barrier found for one shard.
 type View struct {
 	// Shard holds all that was acknowledged or shown before the barrier began, unless Err is set.
-	Shard scan.Shard
+	Shard view.Shard
 	Err   error
 	// Peer is the replica that the barrier was run with, and Revision its durable inventory.
 	Peer     string

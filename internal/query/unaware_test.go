@@ -5,15 +5,15 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/lacuna-archive/lacuna/internal/query/scan"
 	"github.com/lacuna-archive/lacuna/internal/store"
+	"github.com/lacuna-archive/lacuna/internal/view"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // overtaken is a shard on which something happens between the barrier and the read.
 type overtaken struct {
-	scan.Shard
+	view.Shard
 	meanwhile func()
 }
 

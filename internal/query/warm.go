@@ -7,6 +7,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/base/sleep"
 	"github.com/lacuna-archive/lacuna/internal/query/scan"
+	"github.com/lacuna-archive/lacuna/internal/view"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -37,7 +38,7 @@ func (e *Service) warm(ctx context.Context, warmer *scan.Warmer, now int64) {
 	warmer.Expire(snapshot.Horizon)
 	back := func(days int64) int64 { return max(snapshot.Horizon, model.Floor(now, model.Day)-days*model.Day) }
 	warming := &scan.Warming{
-		Inventory: snapshot, Shards: map[int]scan.Shard{},
+		Inventory: snapshot, Shards: map[int]view.Shard{},
 		Rank:   func(shard int) int { return snapshot.Shards[shard].SeatOf(e.Transport.Name()) },
 		Recent: model.Span{From: back(recentDays), To: model.Floor(now, model.Hour)},
 		Older:  model.Span{From: back(olderDays), To: back(recentDays)},
@@ -52,23 +53,13 @@ func (e *Service) warm(ctx context.Context, warmer *scan.Warmer, now int64) {
 	if len(seated) == 0 || warming.Recent.Empty() {
 		return
 	}
-	for i, view := range e.views(ctx, seated) {
-		if view.Err == nil && !beingConverted(view.Shard, model.Span{From: warming.Older.From, To: now}) {
-			warming.Shards[seated[i]] = view.Shard
+	for i, v := range e.views(ctx, seated) {
+		// Warming old files would cost more than converting them, and take the cores that would do that.
+		if v.Err == nil && !view.BeingConverted(v.Shard, model.Span{From: warming.Older.From, To: now}) {
+			warming.Shards[seated[i]] = v.Shard
 		}
 	}
 	if err := errors.Join(warmer.WarmTotals(ctx, warming), warmer.Warm(ctx, warming)); err != nil {
 		e.Logger.Debug("summaries were not brought up to date", "error", err)
 	}
-}
-
-// beingConverted tells whether a shard has files of an old format. Warming those would cost more than
-// converting them, and take the cores that would do that.
-func beingConverted(shard scan.Shard, span model.Span) bool {
-	reader, err := shard.Read(nil, span)
-	if err != nil {
-		return false
-	}
-	defer reader.Close()
-	return reader.HasOldFiles()
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/query/scan"
 	"github.com/lacuna-archive/lacuna/internal/store"
 	"github.com/lacuna-archive/lacuna/internal/store/cache"
+	"github.com/lacuna-archive/lacuna/internal/view"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -38,7 +39,7 @@ func TestRetiredSlicesAreWarmedOnlyForTheirLivesAndSeldom(t *testing.T) {
 	shard, warmer, now := &watchedShard{Shard: c.stores[id]}, c.nodes[0].scanner.NewWarmer(), start+30*model.Day
 	pass := func(later int64) int64 {
 		w := &scan.Warming{
-			Inventory: c.latest(), Shards: map[int]scan.Shard{id: shard}, Rank: func(int) int { return 0 },
+			Inventory: c.latest(), Shards: map[int]view.Shard{id: shard}, Rank: func(int) int { return 0 },
 			Older: model.Span{From: start, To: now - 8*model.Day}, Recent: model.Span{From: now - 8*model.Day, To: now},
 			Now: now + later,
 		}
@@ -66,11 +67,11 @@ func TestOnlyKeptDaysWithReadingsStayInTheCache(t *testing.T) {
 	id, kept := old.Machine.Shard, cache.New(64<<20, nil)
 	warmer, now := scan.New(c.nodes[0].scheduler, kept, 64<<20).NewWarmer(), start+30*model.Day
 
-	warm := func(stored scan.Shard) {
+	warm := func(stored view.Shard) {
 		for range 2 {
 			now += model.Hour
 			w := &scan.Warming{
-				Inventory: c.latest(), Shards: map[int]scan.Shard{id: stored}, Rank: func(int) int { return 0 },
+				Inventory: c.latest(), Shards: map[int]view.Shard{id: stored}, Rank: func(int) int { return 0 },
 				Older:  model.Span{From: start, To: now - 8*model.Day},
 				Recent: model.Span{From: now - 8*model.Day, To: now},
 				Now:    now,

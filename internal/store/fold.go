@@ -95,7 +95,7 @@ func (r *Reader) scan(i, j int, to scanner) error {
 	for _, p := range slices.Backward(r.parts[first:end]) {
 		var err error
 		switch day := (model.Span{From: p.base(), To: p.base() + model.Day}); {
-		case len(r.overruns) > 0 && r.hides(i, j, day):
+		case len(r.narrowings) > 0 && r.hides(i, j, day):
 			err = r.scanShown(p, i, j, to)
 		case p.format != 1:
 			r.addStops(p, ids, to.Cuts(day))

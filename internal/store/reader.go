@@ -26,9 +26,9 @@ type Reader struct {
 	scanned page2
 	stops   []stop
 	// columns are for the pages of a batch, which most days share. A sparse selection has many.
-	columns  [32]tile.Columns
-	counted  counts
-	overruns []overrun
+	columns    [32]tile.Columns
+	counted    counts
+	narrowings []narrowing
 	// unfinished counts the reads that have begun and not succeeded. They leave the reader's memory in any state.
 	unfinished int
 }
@@ -45,6 +45,14 @@ func (s *Shard) Read(sources []model.SourceID, span model.Span) (*Reader, error)
 	return r, err
 }
 
+// Reopen takes a new snapshot of source i alone, for a span that may begin before the horizon.
+func (r *Reader) Reopen(i int, span model.Span) (*Reader, error) {
+	return r.shard.snapshot(r.ids[i:i+1], span)
+}
+
+// Horizon returns the time before which readings may have expired.
+func (r *Reader) Horizon() int64 { return r.horizon }
+
 func (s *Shard) snapshot(ids []model.SourceID, span model.Span) (*Reader, error) {
 	r := readers.Get().(*Reader)
 	r.sources = slices.Grow(r.sources[:0], len(ids))
@@ -53,7 +61,7 @@ func (s *Shard) snapshot(ids []model.SourceID, span model.Span) (*Reader, error)
 		return nil, err
 	}
 	r.span, r.ids, r.cursors = span, append(r.ids[:0], ids...), r.cursors[:0]
-	r.counted.to, r.overruns = 0, r.overruns[:0]
+	r.counted.to, r.narrowings = 0, r.narrowings[:0]
 	return r, nil
 }
 

@@ -8,7 +8,7 @@ That took a leader that died as the reset took effect, or a write in the moment 
 
 **Cause.** Readers hide such a reading, and the pause that leads up to it, which may rest on it alone. End facts and an epoch at the end were to keep it out, but could come too late or be contradicted.
 
-**Fix.** The ended stream keeps how far its facts reached at the reset (`Stream.Vouched`), and readers hide no pause before that (`store/ended.go`). So it does not matter what is saved beyond the end.
+**Fix.** The ended stream keeps how far its facts reached at the reset (`Stream.Vouched`), and readers hide no pause before that (`view/life.go`). So it does not matter what is saved beyond the end.
 A replica takes the time from its own inventory, so no request has changed. The epoch at the end is gone.
 
 **What went wrong first.** I saved that epoch before the commit. That cured the first script in three runs of three, but neither of the others' causes, and an interrupted reset left an epoch that could not be lifted.

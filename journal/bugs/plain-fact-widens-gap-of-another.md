@@ -8,7 +8,7 @@ were. A write without a hold that a rival got refused could do the same.
 **Cause.** A gap with fewer readings than slots counted as a tail only once it was declared `unaware`. The second answer is needed: the producer of reading 2 may have meant either
 hold, and the node gets the same bytes. That was taken for a proof that no fix exists. But it shows that the first answer was too narrow, since such a reading could always come.
 
-**Fix.** Under a shortened hold, a level takes every such gap for a tail, whoever left it (`scan/pauses.go`). Declaring a hole `unaware` then changes no answer by itself,
+**Fix.** Under a shortened hold, a level takes every such gap for a tail, whoever left it (`view/pauses.go`). Declaring a hole `unaware` then changes no answer by itself,
 whether the write is saved or refused. The script gives 59, then 58, and the promises have one exception fewer.
 
 **Tests.** `TestFactsWithAndWithoutAHoldOnlyNarrow` and `TestDeclaringHolesUnawareChangesNoAnswer` failed before.

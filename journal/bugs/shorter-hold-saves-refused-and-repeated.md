@@ -11,7 +11,7 @@ numbers, and did nothing for later epochs or backdated terms.
 
 **Fix.** Facts are saved as they come. A stream remembers its `former_hold`. Before the first fact without a hold is saved, the node declares the
 stream `unaware` (`ingest/beliefs.go`, `inventory/holdcut.go`). A level then finds, from the readings, the slots that the former hold would have
-bridged, and takes them for retracted (`model/pauses.go`, `scan/pauses.go`). Both fields are listed, so a backup has them.
+bridged, and takes them for retracted (`model/pauses.go`, `view/pauses.go`). Both fields are listed, so a backup has them.
 The doubt was [later confined](plain-write-turns-complete-past-incomplete.md) to the holes that such facts fall in.
 
 **Tests.** `TestAShorterHoldKeepsNumbersAndDoubtsOnlyThePausesThatTheFormerBridged` and `TestDoubtedPausesHoldTheTruthAndOnlyNarrow` fail on the

@@ -7,7 +7,7 @@ reading turned from a tail into a complete 0, and no reset mended it.
 
 **Cause.** The fact settled in the old term after the reset had looked. Readers hid it, but kept the pause that only it claimed.
 
-**Fix.** Where no hole covers a source's end and facts lie beyond, the tail begins after the last reading or hole before the end (`store/ended.go`).
+**Fix.** Where no hole covers a source's end and facts lie beyond, the tail begins after the last reading or hole before the end (`view/life.go`).
 
 **Tests.** `TestAPauseThatOnlyAHiddenReadingClaimsIsATail` failed before. `TestAReaderShowsNothingBeyondASourcesEnd` expected the pause, and now expects that tail.
 

@@ -7,15 +7,15 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/query/expr/bounds"
+	"github.com/lacuna-archive/lacuna/internal/view"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // termHoles is the holes of one source, of which there is at least one.
 type termHoles struct {
-	model.Amendments
-	period int64
-	holes  []model.Hole
+	view.Rules
+	holes []model.Hole
 }
 
 func (t *termHoles) end() int64 { return t.holes[len(t.holes)-1].To }
@@ -28,12 +28,10 @@ func (h *history) addHoles(holes []model.Hole, stream *catalog.Stream, broken bo
 	}
 	reading := bounds.Point{Lower: math.Inf(-1), Upper: math.Inf(1), Missing: 1}
 	reading.Presence = bounds.Possible
-	term := termHoles{period: 1, holes: holes}
-	if stream != nil {
-		if term.Amendments, term.period = stream.Amendments(), stream.Period; !broken {
-			reading.Lower, reading.Upper = stream.Min, stream.Max
-		}
+	if stream != nil && !broken {
+		reading.Lower, reading.Upper = stream.Min, stream.Max
 	}
+	term := termHoles{view.RulesOf(stream), holes}
 	h.terms = append(h.terms, term)
 	for _, whole := range holes {
 		for part, tail := range term.Parts(whole, model.Span{To: end}) {
@@ -41,7 +39,7 @@ func (h *history) addHoles(holes []model.Hole, stream *catalog.Stream, broken bo
 			if tail {
 				doubt.Count = math.MaxInt
 			}
-			h.holes = append(h.holes, hole{doubt, term.period})
+			h.holes = append(h.holes, hole{doubt, term.SlotLength()})
 		}
 	}
 }
@@ -57,14 +55,4 @@ func holesOf(report *wire.Report) []model.Hole {
 	}
 	slices.SortFunc(holes, func(a, b model.Hole) int { return cmp.Compare(a.From, b.From) })
 	return holes
-}
-
-// retractedIn returns the spans in which a report's stored readings are retracted.
-func retractedIn(report *wire.Report) (spans []model.Span) {
-	for _, tail := range report.Tails {
-		if tail.Retracted() {
-			spans = append(spans, model.Span{From: tail.From, To: tail.To})
-		}
-	}
-	return spans
 }

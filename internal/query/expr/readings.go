@@ -10,7 +10,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/lacuna-archive/lacuna/internal/catalog"
-	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/internal/view"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
@@ -31,8 +31,8 @@ type reader struct {
 	machineFrom int
 	machine     string
 	current     *history
-	// retracted has the spans of the latest source that its readings have not passed.
-	retracted []model.Span
+	// sieve is for the readings of the latest source.
+	sieve view.Sieve
 	// spare has histories whose memory can be used again.
 	spare []*history
 	// inBatch counts the batch's readings, paid those for which memory is held, and total all so far.
@@ -86,16 +86,13 @@ func (r *reader) add(source *wire.SourceReadings) error {
 		)
 		r.current.missing += source.Missing
 		r.current.addHoles(holesOf(&source.Report), r.streamOf(machine), source.LimitsBroken, r.span.To)
-		r.retracted = retractedIn(&source.Report)
+		r.sieve = view.SieveOf(&source.Report)
 		r.current.samples = slices.Grow(r.current.samples, int(source.Stored))
 	}
 	for _, run := range source.Runs {
 		samples := r.current.samples
 		for i, t := range run.Times {
-			for len(r.retracted) > 0 && r.retracted[0].To <= t {
-				r.retracted = r.retracted[1:]
-			}
-			if len(r.retracted) == 0 || t < r.retracted[0].From {
+			if r.sieve.Stands(t) {
 				samples = append(samples, promql.FPoint{T: t, F: run.Values[i]})
 			}
 		}

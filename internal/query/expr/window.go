@@ -2,14 +2,12 @@ package expr
 
 import (
 	"context"
-	"errors"
 	"sort"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 
-	"github.com/lacuna-archive/lacuna/internal/query"
 	"github.com/lacuna-archive/lacuna/internal/query/expr/bounds"
 	"github.com/lacuna-archive/lacuna/model"
 )
@@ -51,9 +49,7 @@ func (c *compiler) windowed(name string, arguments []parser.Expr, s scope) node 
 			if w.function.Gist != 0 && w.ends.Count <= mostGists {
 				pruned := *p // a stream of readings needs all labels, to tell series apart
 				pruned.pruning = c.prunings[selector]
-				if v, err := c.ofGists(&pruned, w); !errors.Is(err, query.ErrNoGists) {
-					return v, err
-				}
+				return c.ofGists(&pruned, w)
 			}
 			return c.ofReadings(p, w)
 		}
@@ -164,6 +160,6 @@ func (h *history) cutHoles(w *bounds.Window, from, to int64) {
 	window := model.Span{From: from + 1, To: to + 1}
 	terms := h.terms[sort.Search(len(h.terms), func(i int) bool { return h.terms[i].end() > window.From }):]
 	for i := 0; i < len(terms) && terms[i].holes[0].From < window.To; i++ {
-		w.Missing += terms[i].Counts(terms[i].holes, terms[i].period, window).Missing()
+		w.Missing += terms[i].Absent(terms[i].holes, window).Missing()
 	}
 }

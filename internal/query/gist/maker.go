@@ -5,8 +5,8 @@ import (
 	"context"
 	"slices"
 
-	"github.com/lacuna-archive/lacuna/internal/store"
 	"github.com/lacuna-archive/lacuna/internal/store/tile"
+	"github.com/lacuna-archive/lacuna/internal/view"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -17,11 +17,8 @@ const (
 	mostSlots, mostGists = 1 << 20, 1 << 14
 )
 
-// Maker makes gists from a snapshot of the store. It reuses its memory.
+// Maker makes gists from a view. It reuses its memory.
 type Maker struct {
-	// Standing returns those of some runs of the reader's source i that are not retracted.
-	Standing func(i int, runs []model.Fact) []model.Fact
-
 	series tile.Series
 	gists  []Gist
 }
@@ -30,7 +27,7 @@ type Maker struct {
 // end as are best decoded together. None may have a period shorter than the one given. The gists are valid
 // until the next call.
 func (m *Maker) Make(
-	ctx context.Context, reader *store.Reader, w *Windows, first, end int, period int64,
+	ctx context.Context, reader *view.Reader, w *Windows, first, end int, period int64,
 ) ([]Gist, error) {
 	defer m.series.Forget()
 	length := int64(blockLength)
@@ -42,7 +39,7 @@ func (m *Maker) Make(
 		if n <= mostSlots {
 			m.gists = append(m.gists[:0], make([]Gist, w.Buckets)...)
 			runs, err := reader.Runs(first, reader.Span())
-			w.add(m.gists, m.Standing(first, runs))
+			w.add(m.gists, reader.Sources[first].Standing(runs))
 			return m.gists, cmp.Or(err, ctx.Err())
 		}
 		length = mostSlots * period
@@ -69,7 +66,7 @@ func (m *Maker) Make(
 }
 
 // add adds the readings that some sources have in a span.
-func (m *Maker) add(reader *store.Reader, w *Windows, first, end int, span model.Span) (err error) {
+func (m *Maker) add(reader *view.Reader, w *Windows, first, end int, span model.Span) (err error) {
 	var wanted tile.Set
 	for i := range end - first {
 		wanted.Flip(i)
@@ -86,7 +83,7 @@ func (m *Maker) add(reader *store.Reader, w *Windows, first, end int, span model
 				return err
 			}
 		}
-		w.add(gists, m.Standing(source, runs))
+		w.add(gists, reader.Sources[source].Standing(runs))
 		source++
 	}
 	return nil

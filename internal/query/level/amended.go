@@ -4,8 +4,7 @@ import "github.com/lacuna-archive/lacuna/model"
 
 // holesOf returns the holes that count for a source in a window, in memory that the next call reuses.
 func (w *Worker) holesOf(source int, window model.Span) []model.Hole {
-	s := &w.Sources[source]
-	w.holes = s.Amendments.Holes(w.holes[:0], w.Reader.Timeline(source), s.Period, s.Life, window)
+	w.holes = w.Sources[source].Holes(w.holes[:0], window)
 	return w.holes
 }
 
@@ -15,16 +14,15 @@ func (w *Worker) holesOf(source int, window model.Span) []model.Hole {
 func (w *Worker) CountAmended(shares []Share, shareOf func(source int) int) {
 	for i := range w.Sources {
 		s := &w.Sources[i]
-		if s.Hold == 0 || s.Amendments.Interval <= s.Period && s.Amendments.Retracted == nil || shareOf(i) < 0 {
+		if s.Hold == 0 || s.Plain() || shareOf(i) < 0 {
 			continue
 		}
 		share := &shares[shareOf(i)]
 		holes := w.holesOf(i, s.Around(share.Span))
-		added := s.Amendments.SplitFull(holes, s.Period)
+		added := s.BySlot(holes)
 		share.EachTouched(holes, s.Reach(), func(bucket int, _ *model.Hole) {
 			window, c := s.Window(share.Bucket(bucket)), &share.Cells[bucket]
-			bySlot := new(model.Amendments).Counts(added, s.Period, window)
-			amended := s.Amendments.Counts(holes, s.Period, window)
+			bySlot, amended := s.AbsentBySlot(added, window), s.Absent(holes, window)
 			c.Missing += amended.Missing() - bySlot.Missing()
 			c.InTail += amended.InTail - bySlot.InTail
 		})

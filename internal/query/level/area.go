@@ -24,7 +24,7 @@ const (
 // storeCanSum tells whether a source's share follows from sums of its readings: between a few times if
 // the question is additive, and else in each slot.
 func storeCanSum(s *Source, share *Share) bool {
-	if s.Hold != s.Period || s.Huge || s.Amendments.Retracted != nil {
+	if s.Hold != s.Period || s.Huge || !s.AllStand() {
 		return false
 	}
 	if share.reduced {

@@ -22,7 +22,7 @@ func Totalled(period int64) bool { return period >= leastTotalledPeriod && model
 // Totalled tells whether the source is in its slice's totals. Near a seam, a hold makes the counts of a
 // bucket depend on the source, so such a source is left out.
 func (s *Source) Totalled() bool {
-	return Totalled(s.Period) && !s.Huge && s.Amendments.Retracted == nil &&
+	return Totalled(s.Period) && !s.Huge && s.AllStand() &&
 		(s.Reach() == 0 || s.Until == model.Forever && !s.Blind)
 }
 
@@ -73,7 +73,7 @@ func (w *Worker) Cohorts(slice uint32) (cohorts []*Cohort) {
 			c = cohorts[at]
 		}
 		c.sources, c.checksum = append(c.sources, i), s.addTo(c.checksum, model.Forever)
-		c.start, c.changed = min(c.start, s.Life.From), max(c.changed, w.Reader.Changed(i))
+		c.start, c.changed = min(c.start, s.Life.From), max(c.changed, w.Reader.Caching().Changed(i))
 	}
 	return cohorts
 }
@@ -89,8 +89,8 @@ func (s *Source) addTo(sum uint64, before int64) uint64 {
 		end = model.Forever
 	}
 	own := mix(mix(uint64(s.ID), uint64(s.Life.From)), mix(uint64(end), math.Float64bits(s.Limits.Min)))
-	if s.Admitted != 0 {
-		own = mix(own, uint64(s.Admitted))
+	if s.Digest != 0 {
+		own = mix(own, s.Digest)
 	}
 	return mix(sum, mix(own, math.Float64bits(s.Limits.Max)))
 }

@@ -92,7 +92,7 @@ func (w *Worker) deriveSummed(levels *curve, members []int) error {
 	for lane, source := range members {
 		w.laneOf[source-first] = uint8(lane)
 	}
-	w.Reader.PrefetchNewest(d.Span)
+	w.Reader.Caching().PrefetchNewest(d.Span)
 	w.slots.Reset(d.Span, d.period, w.groups, 1)
 	if err := w.Reader.AddSlots(&w.slots, first, end); err != nil {
 		return err

@@ -121,7 +121,7 @@ func (c *Cohort) key(t int64) cache.Key { return key(c.slice, c.metric, c.period
 // stamp returns the state of all that the levels in a span rest on, as far as the snapshot has it.
 func (w *Worker) stamp(c *Cohort, span model.Span) uint64 {
 	from := max(span.From-c.reach(), model.Floor(w.Reader.Span().From, model.Day))
-	return w.Reader.LatestStamp(model.Span{From: from, To: span.To})
+	return w.Reader.Caching().LatestStamp(model.Span{From: from, To: span.To})
 }
 
 // vacantDay returns a day in which none of a cohort's sources lived: the one given, if it is such. It shares all

@@ -93,7 +93,7 @@ func (w *Worker) addSummedCurves(window model.Span, stored bool) error {
 		if stored {
 			w.builders[p.share].slots(period).putHoles(s, holes)
 		} else {
-			w.stretches = s.Stretches(w.stretches[:0], nil, holes, &s.Amendments, whole)
+			w.stretches = s.Rules.Stretches(w.stretches[:0], &s.LevelSource, nil, holes, whole)
 			w.builders[p.share].addSource(s, w.stretches, false)
 		}
 	}

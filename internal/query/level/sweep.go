@@ -83,7 +83,7 @@ func (w *Worker) sweep(runs *[]model.Fact, source int, window model.Span) (err e
 		if *runs, err = w.Reader.Runs(source, seen); err != nil {
 			return err
 		}
-		standing := s.Amendments.Standing(*runs)
+		standing := s.Standing(*runs)
 		found := len(standing) > 0 && standing[0].Time < window.From
 		if found || seen.From <= max(around.From, s.Life.From, w.Reader.Span().From) {
 			w.setStretches(source, *runs, seen, window)
@@ -96,7 +96,7 @@ func (w *Worker) sweep(runs *[]model.Fact, source int, window model.Span) (err e
 func (w *Worker) setStretches(source int, runs []model.Fact, seen, window model.Span) {
 	s, holes := &w.Sources[source], w.holesOf(source, seen)
 	w.even.reset(s)
-	for i, standing, next := 0, s.Amendments.Standing(runs), holes; i < len(standing); i++ {
+	for i, standing, next := 0, s.Standing(runs), holes; i < len(standing); i++ {
 		run := standing[i]
 		for ; len(next) > 0 && next[0].From < run.Last(); next = next[1:] {
 			if n := run.Before(next[0].From); n > 0 {
@@ -106,7 +106,7 @@ func (w *Worker) setStretches(source int, runs []model.Fact, seen, window model.
 		}
 		w.even.add(run)
 	}
-	w.stretches = s.Stretches(w.stretches[:0], w.even.runs, holes, &s.Amendments, window)
+	w.stretches = s.Rules.Stretches(w.stretches[:0], &s.LevelSource, w.even.runs, holes, window)
 	clear(w.even.runs)
 }
 

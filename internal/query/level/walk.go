@@ -25,7 +25,7 @@ func (w *Worker) walk(ctx context.Context, shares []Share) error {
 	}
 	for _, p := range w.picked {
 		s := &w.Sources[p.source]
-		for _, h := range s.Amendments.SplitFull(w.holesOf(p.source, s.Around(span)), s.Period) {
+		for _, h := range s.BySlot(w.holesOf(p.source, s.Around(span))) {
 			w.addHole(shares, p, h)
 		}
 		if share := &shares[p.share]; share.reduced {

@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"github.com/lacuna-archive/lacuna/internal/base/vector"
-	"github.com/lacuna-archive/lacuna/internal/store"
 	"github.com/lacuna-archive/lacuna/internal/store/tile"
+	"github.com/lacuna-archive/lacuna/internal/view"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -16,16 +16,16 @@ type Source struct {
 	ID model.SourceID
 	// Huge tells that sums of its values or limits may overflow or cancel.
 	Huge bool
-	// Amendments change what its holes hide. A source with a retraction is always walked.
-	Amendments model.Amendments
-	// Admitted is the time before which the Reader shows no gap of it.
-	Admitted int64
+	// Facts are those of the worker's reader. A source with retracted time is always walked.
+	*view.Facts
+	// Digest is its [view.TimelineDigest].
+	Digest uint64
 }
 
 // Worker adds the sources of one snapshot to shares. It reuses its memory.
 type Worker struct {
 	// Reader has the Sources, in order, from one hold before the first bucket's slot to the end of the last one's.
-	Reader  *store.Reader
+	Reader  *view.Reader
 	Sources []Source
 	// Grow is told of the memory that walked curves take, and may refuse it.
 	Grow func(bytes int64) error

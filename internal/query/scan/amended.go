@@ -3,32 +3,11 @@ package scan
 import (
 	"sort"
 
-	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/store/tile"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
-// The holes of a source with an interval or a retraction count otherwise than its timeline says: see
-// [model.Amendments]. They are gone through one by one.
-
-// levelAmendments returns those that bear on a level. Without a hold every slot counts, whatever the interval.
-func levelAmendments(s *catalog.Source) model.Amendments {
-	a := s.Amendments()
-	if s.Hold == 0 {
-		a.Interval = 0
-	}
-	return a
-}
-
-// mixAmendments adds a source's amendments, and the time before which its readings wait, to a checksum.
-func mixAmendments(sum uint64, s *catalog.Source) uint64 {
-	a := s.Amendments()
-	sum = mix(mix(sum, uint64(a.Interval)), uint64(s.Admitted()))
-	for _, span := range a.Retracted {
-		sum = mix(mix(sum, uint64(span.From)), uint64(span.To))
-	}
-	return sum
-}
+// The holes of a source that is not [view.Rules.Plain] are gone through one by one.
 
 // known is what is known of a source in one bucket, or of several terms of a machine.
 type known struct {
@@ -57,10 +36,7 @@ func (l *holeList) touching(window model.Span) []model.Hole {
 	return (*l)[:sort.Search(len(*l), func(i int) bool { return (*l)[i].From >= window.To })]
 }
 
-func (s *source) holesIn(window model.Span) holeList {
-	a := s.Amendments()
-	return a.Holes(nil, s.timeline, s.Period, s.life(), window)
-}
+func (s *source) holesIn(window model.Span) holeList { return s.Holes(nil, window) }
 
 // learn adds open source i to what is known of a window, given the holes that touch it and all its stored readings.
 func (f *snapshot) learn(
@@ -68,10 +44,10 @@ func (f *snapshot) learn(
 ) (err error) {
 	standing := stored
 	if len(holes) > 0 {
-		s, a := &f.sources[i], f.sources[i].Amendments()
-		a.AddAbsent(&k.absent, holes, s.Period, window)
+		s := &f.sources[i]
+		s.AddAbsent(&k.absent, holes, window)
 		k.lastHole = max(k.lastHole, holes[len(holes)-1].From)
-		if stored.count > 0 && len(a.RetractedIn(window)) > 0 {
+		if stored.count > 0 && !s.AllStandIn(window) {
 			standing, err = f.foldStanding(i, window, stat)
 			k.absent.Retracted += stored.count - standing.count
 		}
@@ -86,17 +62,8 @@ func (f *snapshot) learn(
 
 // foldStanding sums up those readings of open source i in a window that are not retracted.
 func (f *snapshot) foldStanding(i int, window model.Span, stat tile.Stat) (standing reading, _ error) {
-	a, edges := f.sources[i].Amendments(), []int64{window.From}
-	var stand []int // the panes between the edges that do
-	for part, retracted := range a.Cut(window) {
-		if edges = append(edges, part.To); !retracted {
-			stand = append(stand, len(edges)-2)
-		}
-	}
-	if len(stand) == 0 {
-		return standing, nil
-	}
-	if err := f.reader.Fold(&f.parts, i, i+1, edges, stat); err != nil {
+	stand, err := f.reader.FoldStanding(&f.parts, i, window, stat)
+	if err != nil {
 		return standing, err
 	}
 	for _, pane := range stand {
@@ -135,18 +102,18 @@ func (f *folder) addAmended(index, column int, row uint8, b *tile.Buckets) error
 func (s *scan) recountAmended(w *worker) {
 	for i := range w.sources {
 		src := &w.sources[i]
-		if !src.Amended() && !src.HoldShortened() {
+		if src.Plain() {
 			continue
 		}
-		a, window := s.amendments(w, i), s.Span
+		window := s.Span
 		var unseen int64
 		if s.Level {
 			level := &w.levels.Sources[i]
 			window = level.Window(window)
 			unseen = level.Unseen().Counts(src.Period, window).InTail
 		}
-		w.holes = a.Holes(w.holes[:0], src.timeline, src.Period, src.life(), window)
-		counts := a.Counts(w.holes, src.Period, window)
+		w.holes = src.Holes(w.holes[:0], window)
+		counts := src.Absent(w.holes, window)
 		if s.Level && src.Hold == 0 { // every slot without a standing reading is counted already
 			w.count(src).Tails = counts.Tails
 			continue
@@ -154,16 +121,4 @@ func (s *scan) recountAmended(w *worker) {
 		counts.InTail += unseen
 		src.counts, src.counted = counts, true
 	}
-}
-
-// countRetracted returns the retracted readings of source i in some whole slots.
-func (f *snapshot) countRetracted(i int, slots model.Span) (total int64, _ error) {
-	a := f.sources[i].Amendments()
-	for _, span := range a.RetractedIn(slots) {
-		n, err := f.reader.Count(i, span.Intersect(slots))
-		if total += n; err != nil {
-			return 0, err
-		}
-	}
-	return total, nil
 }

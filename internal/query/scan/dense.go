@@ -35,7 +35,7 @@ func (s *scan) denseCost(selected catalog.Selected) (cost time.Duration) {
 	defer f.close()
 	for i := range f.sources {
 		source := &f.sources[i]
-		tail := source.timeline.Tail()
+		tail := source.Timeline.Tail()
 		known := s.Intersect(model.Span{From: source.Start, To: tail.From})
 		readings := float64(max(known.Length(), 0)) * float64(tail.Before) / float64(max(tail.From-tail.Epoch, 1))
 		assumed := max(s.slots(source.Stream), 1)

@@ -106,7 +106,7 @@ func (f *folder) addColumns(b *tile.Buckets, column, first int, rows []uint8) er
 	clear(f.irregular)
 	sources := f.sources[first : first+len(rows)]
 	for i := range sources {
-		f.fetcher.Add(sources[i].timeline)
+		f.fetcher.Add(sources[i].Timeline)
 	}
 	f.fetcher.FetchIrregular(f.grid.Span)
 	f.members = f.members[:0]

@@ -8,6 +8,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/query/sched"
+	"github.com/lacuna-archive/lacuna/internal/view"
 )
 
 // A job waits for at most one task of its class, so those of light scans are the shorter.
@@ -38,7 +39,7 @@ type group struct {
 
 // task is some sources of one shard, in store order.
 type task struct {
-	shard   Shard
+	shard   view.Shard
 	sources []catalog.Source
 	// groups are those of the sources, and rows has each source's index there. There are no groups
 	// if each source is one of its own.

@@ -60,8 +60,7 @@ func (f *snapshot) resum(b *model.Bucket, stat tile.Stat, window model.Span, sou
 		if err != nil {
 			return false, err
 		}
-		a := f.sources[i].Amendments()
-		for _, run := range a.Standing(runs) {
+		for _, run := range f.sources[i].Standing(runs) {
 			for _, v := range run.Values {
 				sum.Add(v)
 			}

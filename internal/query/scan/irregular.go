@@ -11,13 +11,13 @@ import (
 // addIrregular does that for the source with some index, and notes the buckets in which it is not regular.
 func (f *folder) addIrregular(index, column int, row uint8, b *tile.Buckets) error {
 	s, g := &f.sources[index], &f.grid
-	if s.Amended() {
+	if !s.Plain() {
 		return f.addAmended(index, column, row, b)
 	}
 	if s.Period != f.table.Period || f.table.Unslotted.Has(column) || s.huge {
 		return f.addHoled(index, column, row, b, 0, g.Buckets)
 	}
-	f.spans = s.timeline.Irregular(f.spans[:0], s.life(), g.Span)
+	f.spans = s.Timeline.Irregular(f.spans[:0], s.life(), g.Span)
 	first, end := 0, 0
 	for _, span := range f.spans {
 		from, to := g.Overlapping(span)
@@ -95,9 +95,9 @@ func (f *folder) spread(s *source, row uint8, first, end int) {
 	g, t := &f.grid, &f.touched
 	window := model.Span{From: g.Bucket(first).From, To: g.Bucket(end - 1).To}
 	if g.Partitions() {
-		s.timeline.Sift(t, s.life(), window, g.From, g.Step)
+		s.Timeline.Sift(t, s.life(), window, g.From, g.Step)
 	} else {
-		t.Others = s.timeline.Holes(t.Others, s.life(), window)
+		t.Others = s.Timeline.Holes(t.Others, s.life(), window)
 	}
 	total, whole := t.Counted, window == f.span
 	for j := range t.Others {
@@ -140,14 +140,14 @@ func (f *folder) spreadByTotals(s *source, column int, b *tile.Buckets, first, e
 		if window == f.span {
 			c = *f.count(s)
 		} else {
-			c = s.timeline.Counts(s.Period, s.life(), window)
+			c = s.Timeline.Counts(s.Period, s.life(), window)
 		}
 		if c.Missing() == 0 {
 			continue
 		}
 		h := model.Hidden{AtLeast: c.AtLeast, Doubtful: c.Missing() - c.AtLeast, InTail: c.InTail}
 		if at := i*b.Stride + column; f.over == model.OverLast && b.Count[at] > 0 {
-			if window.From = b.Time[at]; s.timeline.Counts(s.Period, s.life(), window).Missing() > 0 {
+			if window.From = b.Time[at]; s.Timeline.Counts(s.Period, s.life(), window).Missing() > 0 {
 				h.LastFrom = window.To
 			}
 		}

@@ -45,7 +45,7 @@ func (w *worker) countFromTimelines() error {
 				return err
 			}
 		case s.Reach() > 0:
-			src.counts, src.counted = src.timeline.Counts(s.Period, s.Life, window), true
+			src.counts, src.counted = src.Timeline.Counts(s.Period, s.Life, window), true
 			src.counts.InTail += s.Unseen().Counts(s.Period, window).InTail
 		}
 	}
@@ -64,11 +64,10 @@ func (w *worker) distrustPauses(i int) error {
 	if err != nil {
 		return err
 	}
-	retracted, err := w.countRetracted(i, slots)
+	retracted, err := w.reader.CountRetracted(i, slots)
 	counts.InGaps, counts.AtLeast = 0, 0
-	w.holes = src.timeline.Holes(w.holes[:0], src.life(), window)
-	a := src.Amendments()
-	for _, h := range a.SplitFull(w.holes, src.Period) {
+	w.holes = src.Timeline.Holes(w.holes[:0], src.life(), window)
+	for _, h := range src.BySlot(w.holes) {
 		if h.Full(src.Period) {
 			c := h.Counts(src.Period, window)
 			counts.InGaps, counts.AtLeast = counts.InGaps+c.InGaps, counts.AtLeast+c.AtLeast

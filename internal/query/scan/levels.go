@@ -14,7 +14,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/internal/query/level"
 	"github.com/lacuna-archive/lacuna/internal/query/subanswer"
-	"github.com/lacuna-archive/lacuna/internal/store"
+	"github.com/lacuna-archive/lacuna/internal/view"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -37,7 +37,7 @@ const maxSharedCells = 2 * subanswer.Stretch
 
 // openLevels takes a snapshot of sources with all that their levels in a range rest on, and, if totals
 // is set, all that their totals do. The caller must call close.
-func (w *worker) openLevels(shard Shard, sources []catalog.Source, span model.Span, totals bool, snapshot *inventory.Snapshot) error {
+func (w *worker) openLevels(shard view.Shard, sources []catalog.Source, span model.Span, totals bool, snapshot *inventory.Snapshot) error {
 	list, needed := buffers.Sized(w.levels.Sources, len(sources)), span
 	for i := 1; i < len(sources); i++ {
 		if sources[i].Stream != sources[i-1].Stream {
@@ -47,10 +47,7 @@ func (w *worker) openLevels(shard Shard, sources []catalog.Source, span model.Sp
 	var around model.Span
 	for i := range sources {
 		in, s := &sources[i], &list[i]
-		s.ID, s.LevelSource = in.ID, model.LevelSource{
-			Period: in.Period, Hold: in.Hold, Life: model.Span{From: in.Start, To: in.End}, Until: until(in),
-		}
-		s.Amendments, s.Admitted = levelAmendments(in), in.Admitted()
+		s.ID, s.LevelSource, s.Digest = in.ID, view.Level(in), view.TimelineDigest(in)
 		if i > 0 && in.Stream == sources[i-1].Stream {
 			continue
 		}
@@ -62,7 +59,7 @@ func (w *worker) openLevels(shard Shard, sources []catalog.Source, span model.Sp
 				around = s.TotalsSpan(span)
 			}
 		}
-		from := max(pausesFrom(in, around.From), snapshot.Horizon, model.Floor(in.Start, model.Day))
+		from := max(view.PausesFrom(in, around.From), snapshot.Horizon, model.Floor(in.Start, model.Day))
 		needed = model.Span{From: min(needed.From, from), To: max(needed.To, around.To)}
 	}
 	if err := w.open(shard, sources, needed); err != nil {
@@ -71,13 +68,14 @@ func (w *worker) openLevels(shard Shard, sources []catalog.Source, span model.Sp
 	for i := range list {
 		s, limits := &list[i], w.sources[i].limits
 		var err error
-		if s.Blind, err = w.blind(i, s.Around(span), shard, snapshot); err != nil {
+		if s.Blind, err = w.reader.Blind(i, &sources[i], s.Around(span), snapshot); err != nil {
 			w.close()
 			return err
 		}
+		s.Facts = w.sources[i].Facts
 		s.Limits, s.Huge = limits, w.sources[i].huge || isHuge(limits.Min) || isHuge(limits.Max)
 	}
-	w.span, w.levels.Reader, w.levels.Sources = span, w.reader, list
+	w.span, w.levels.Reader, w.levels.Sources = span, &w.reader, list
 	return nil
 }
 
@@ -87,7 +85,7 @@ func isHuge(limit float64) bool { return !math.IsInf(limit, 0) && model.IsHuge(0
 func (s *scan) runLevels(ctx context.Context, t *task, w *worker) error {
 	totals := t.summarized != nil
 	err := w.openLevels(t.shard, t.sources, s.Span, totals, s.Inventory)
-	if totals && errors.Is(err, store.ErrExpired) { // the store has just dropped a day that only the totals rest on
+	if totals && errors.Is(err, view.ErrExpired) { // the store has just dropped a day that only the totals rest on
 		totals, err = false, w.openLevels(t.shard, t.sources, s.Span, false, s.Inventory)
 	}
 	if err != nil {
@@ -122,6 +120,32 @@ func (s *scan) runLevels(ctx context.Context, t *task, w *worker) error {
 	}
 	s.writeReports(w)
 	return nil
+}
+
+// doubtPauses does that for the worker's level sources. It returns the memory that it has taken, also with an error.
+func (s *scan) doubtPauses(ctx context.Context, w *worker) (taken int64, _ error) {
+	grow := func(bytes int64) error {
+		err := s.Memory.TryGrow(bytes)
+		if err == nil {
+			taken += bytes
+		}
+		return err
+	}
+	for i := range w.sources {
+		src := &w.sources[i]
+		if !src.HoldShortened() {
+			continue
+		}
+		around, doubted := w.levels.Sources[i].Around(s.Span), s.doubtedByNow(&src.Source)
+		w.holes = src.Listed(w.holes[:0], around)
+		if err := s.noteTrusted(src.ID, around.Intersect(src.life()), doubted, w.holes); err != nil {
+			return taken, err
+		}
+		if err := w.reader.DoubtPauses(ctx, i, &src.Source, doubted, around, grow); err != nil {
+			return taken, err
+		}
+	}
+	return taken, nil
 }
 
 // cutHolds ends each hold with its source, if the question asks for that.

@@ -12,6 +12,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/query/recount"
 	"github.com/lacuna-archive/lacuna/internal/query/subanswer"
 	"github.com/lacuna-archive/lacuna/internal/store/tile"
+	"github.com/lacuna-archive/lacuna/internal/view"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -32,7 +33,7 @@ type batch struct {
 	recount.Doubt
 	// covered is where the bucket before them ends, if they are recounted together with it.
 	covered int64
-	shard   Shard
+	shard   view.Shard
 	sources []catalog.Source
 }
 

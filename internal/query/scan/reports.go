@@ -107,7 +107,7 @@ func (f *folder) innerSlots(s *source) model.Span {
 func (f *folder) countWhole(i int, slots model.Span) (stored int64, _ model.Counts, _ error) {
 	var census model.Census
 	s := &f.sources[i]
-	s.timeline.Census(&census, s.Period, s.life(), slots)
+	s.Timeline.Census(&census, s.Period, s.life(), slots)
 	for _, span := range census.Uncounted {
 		n, err := f.reader.Count(i, span)
 		if err != nil {
@@ -140,8 +140,7 @@ func (s *scan) writeReport(w *worker, i int, list bool) {
 		if s.Level {
 			window = w.levels.Sources[i].Window(window)
 		}
-		a := s.amendments(w, i)
-		w.holes, listing = a.Holes(w.holes[:0], src.timeline, src.Period, src.life(), window), &w.report
+		w.holes, listing = src.Holes(w.holes[:0], window), &w.report
 		render.ListHoles(listing, w.holes)
 	}
 	w.out = subanswer.AppendReport(w.out, src.ID.Machine(), &tally, listing)

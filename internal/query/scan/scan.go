@@ -15,6 +15,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/query/sched"
 	"github.com/lacuna-archive/lacuna/internal/query/subanswer"
 	"github.com/lacuna-archive/lacuna/internal/store/cache"
+	"github.com/lacuna-archive/lacuna/internal/view"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -34,7 +35,7 @@ type Input struct {
 	// Latest, if set, returns the node's newest inventory.
 	Latest func() *inventory.Snapshot
 	// Shards has the shards that the replica is to answer for.
-	Shards map[int]Shard
+	Shards map[int]view.Shard
 	// Selected is all that matches on those shards. Sole tells that nothing matches elsewhere.
 	Selected []catalog.Selected
 	Sole     bool

@@ -60,7 +60,7 @@ func (n *silences) note(g *model.Grid, first, end int, s *source, row uint8, h *
 func (f *folder) allSilent(sources []source, rows []uint8) bool {
 	g := &f.grid
 	for i := range sources {
-		if s := &sources[i]; max(s.Start, s.timeline.Tail().From) > g.From || s.End < g.To || s.Amended() ||
+		if s := &sources[i]; max(s.Start, s.Timeline.Tail().From) > g.From || s.End < g.To || !s.Plain() ||
 			g.Buckets <= shortSilence {
 			return false
 		}

@@ -199,11 +199,10 @@ func (w *worker) eachFigure(list []signed, windows []model.Span, stat tile.Stat,
 			return err
 		}
 		for b := p.join(&w.table.Buckets, end-first); len(list) > 0 && list[0].source < end; list = list[1:] {
-			a := w.sources[list[0].source].Amendments()
 			for i, window := range windows {
 				var err error
 				r := readingAt(b, i*b.Stride+list[0].source-first)
-				if r.count > 0 && len(a.RetractedIn(window)) > 0 {
+				if r.count > 0 && !w.sources[list[0].source].AllStandIn(window) {
 					if r, err = w.foldStanding(list[0].source, window, stat); err != nil {
 						return err
 					}

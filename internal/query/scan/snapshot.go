@@ -7,29 +7,21 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/internal/catalog"
-	"github.com/lacuna-archive/lacuna/internal/store"
 	"github.com/lacuna-archive/lacuna/internal/store/tile"
+	"github.com/lacuna-archive/lacuna/internal/view"
 	"github.com/lacuna-archive/lacuna/model"
 )
-
-// Shard is a store that has passed a read barrier.
-type Shard interface {
-	Extremes(sources []model.SourceID, visit func(i int, least, greatest float64))
-	Read(sources []model.SourceID, span model.Span) (*store.Reader, error)
-	// HasReadings is a quick guess, for deciding what is worth warming.
-	HasReadings(model.SourceID) bool
-}
 
 // source is one source in a snapshot.
 type source struct {
 	catalog.Source
-	timeline *model.Timeline
-	limits   model.Limits // those that still hold
-	least    float64      // of its values, at any time
-	broken   bool
-	huge     bool  // see [model.IsHuge]
-	cancels  bool  // see [model.MayCancel]
-	stored   int64 // in the buckets folded so far
+	*view.Facts
+	limits  model.Limits // those that still hold
+	least   float64      // of its values, at any time
+	broken  bool
+	huge    bool  // see [model.IsHuge]
+	cancels bool  // see [model.MayCancel]
+	stored  int64 // in the buckets folded so far
 	// counts is what its holes may hide in the snapshot's whole span, once counted is set.
 	counts  model.Counts
 	counted bool
@@ -39,10 +31,9 @@ func (s *source) life() model.Span { return model.Span{From: s.Start, To: s.End}
 
 // snapshot is one state of some sources of a shard. It reuses its memory.
 type snapshot struct {
-	reader  *store.Reader
+	reader  view.Reader
 	span    model.Span
 	sources []source
-	ids     []model.SourceID
 	fetcher model.Prefetcher[vector.Memory]
 	parts   tile.Table // of a bucket that is partly retracted
 	// anySigned tells that some source has had a negative value.
@@ -62,25 +53,14 @@ func inStoreOrder(sources []catalog.Source) []catalog.Source {
 }
 
 // open takes a snapshot of some sources of one shard, in store order. The caller must call close.
-func (f *snapshot) open(shard Shard, sources []catalog.Source, span model.Span) (err error) {
-	f.span, f.sources, f.ids = span, buffers.Sized(f.sources, len(sources)), buffers.Sized(f.ids, len(sources))
-	for i := range sources {
-		f.ids[i] = sources[i].ID
-	}
-	if f.reader, err = shard.Read(f.ids, span); err != nil {
+func (f *snapshot) open(shard view.Shard, sources []catalog.Source, span model.Span) error {
+	if err := f.reader.Open(shard, sources, span); err != nil {
 		return err
 	}
-	f.anySigned = false
+	f.span, f.sources, f.anySigned = span, buffers.Sized(f.sources, len(sources)), false
 	for i := range sources {
-		if err := f.reader.Confine(i, model.Span{From: sources[i].Start, To: sources[i].End}, sources[i].Vouched); err != nil {
-			f.close()
-			return err
-		}
-		if sources[i].Waits() {
-			f.reader.DoubtBefore(i, sources[i].Admitted())
-		}
 		s := &f.sources[i]
-		*s = source{Source: sources[i], timeline: f.reader.Timeline(i)}
+		*s = source{Source: sources[i], Facts: &f.reader.Sources[i]}
 		least, greatest := f.reader.Extremes(i)
 		s.limits, s.broken = s.Limits(least, greatest)
 		s.huge, s.cancels = model.IsHuge(least, greatest), model.MayCancel(least, greatest)
@@ -91,14 +71,13 @@ func (f *snapshot) open(shard Shard, sources []catalog.Source, span model.Span) 
 
 func (f *snapshot) close() {
 	f.reader.Close()
-	f.reader = nil
 	clear(f.sources)
 }
 
 // prefetch prepares for a look at the holes of some sources, at the ends of a window or also between them.
 func (f *snapshot) prefetch(sources []source, window model.Span, between bool) {
 	for i := range sources {
-		f.fetcher.Add(sources[i].timeline)
+		f.fetcher.Add(sources[i].Timeline)
 	}
 	f.fetcher.Fetch(window, between)
 }
@@ -106,7 +85,7 @@ func (f *snapshot) prefetch(sources []source, window model.Span, between bool) {
 // count returns what a source's holes may hide in the snapshot's span.
 func (f *snapshot) count(s *source) *model.Counts {
 	if !s.counted {
-		s.counts, s.counted = s.timeline.Counts(s.Period, s.life(), f.span), true
+		s.counts, s.counted = s.Timeline.Counts(s.Period, s.life(), f.span), true
 	}
 	return &s.counts
 }

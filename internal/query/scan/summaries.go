@@ -7,6 +7,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/catalog"
+	"github.com/lacuna-archive/lacuna/internal/view"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -98,7 +99,7 @@ func members(key pageKey, slice *catalog.Slice) (sum uint64) {
 			for _, v := range [...]uint64{uint64(s.ID), uint64(s.Start), uint64(min(s.End, to)), math.Float64bits(s.Min), math.Float64bits(s.Max)} {
 				sum = mix(sum, v)
 			}
-			sum = mixAmendments(sum, &s)
+			sum = mix(sum, view.Digest(&s))
 		}
 	}
 	return sum
@@ -125,7 +126,7 @@ func (f *folder) stamp(bucket model.Span, width int64) (sum uint64) {
 		return 0
 	}
 	for hour := model.Floor(bucket.From, model.Hour); hour < bucket.To; hour += model.Hour {
-		sum = mix(sum, f.reader.Stamp(hour))
+		sum = mix(sum, f.reader.Caching().Stamp(hour))
 	}
 	return sum | 1<<63
 }

@@ -2,16 +2,12 @@ package scan
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"slices"
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/catalog"
-	"github.com/lacuna-archive/lacuna/internal/inventory"
-	"github.com/lacuna-archive/lacuna/internal/placement"
-	"github.com/lacuna-archive/lacuna/internal/store"
 	"github.com/lacuna-archive/lacuna/internal/store/tile"
 	"github.com/lacuna-archive/lacuna/model"
 )
@@ -200,52 +196,4 @@ func (s *scan) joinedCell(w *worker, terms []int, window model.Span, b *joinedBu
 	}
 	shrunk, err := w.resum(&bucket, stats[s.Over], window, terms...)
 	return s.CellOf(bucket, b.limits, shrunk), err
-}
-
-// until returns where a later term cuts a source's last hold short, or Forever.
-func until(s *catalog.Source) int64 {
-	if s.Resumes == 0 || s.Resumes >= s.End+s.Reach() {
-		return model.Forever
-	}
-	return s.Resumes
-}
-
-// blind tells whether the level of open source i, which rests on some slots, may be that of a reading
-// of the term before.
-func (f *snapshot) blind(i int, slots model.Span, shard Shard, declared *inventory.Snapshot) (bool, error) {
-	s := &f.sources[i]
-	if !s.Carried || s.Age <= 0 || s.Start <= slots.From || s.Start >= slots.To || s.Reach() == 0 {
-		return false, nil
-	}
-	if n, err := f.reader.Count(i, model.Span{From: s.Start, To: s.Start + s.Period}); n > 0 || err != nil {
-		return false, err
-	}
-	span, earlier, known := declared.HeldInto(&s.Source)
-	if !known || declared.Features < placement.CheckedFeatures { // every replica must give the same answer
-		return true, nil
-	}
-	off, err := wereOff(shard, earlier, span)
-	if errors.Is(err, store.ErrExpired) {
-		return true, nil
-	}
-	return !off, err
-}
-
-// wereOff tells whether some sources of a shard certainly took no reading in a span.
-func wereOff(shard Shard, sources []catalog.Source, span model.Span) (bool, error) {
-	if len(sources) == 0 {
-		return true, nil
-	}
-	var f snapshot
-	if err := f.open(shard, inStoreOrder(sources), span); err != nil {
-		return false, err
-	}
-	defer f.close()
-	for i := range f.sources {
-		s := &f.sources[i]
-		if n, err := f.reader.Count(i, span); n > 0 || err != nil || s.Hold == 0 || len(s.holesIn(span)) > 0 {
-			return false, err
-		}
-	}
-	return true, nil
 }

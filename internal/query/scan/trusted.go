@@ -8,6 +8,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/view"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -54,7 +55,7 @@ func (in *Input) noteTrusted(id model.SourceID, window model.Span, doubted []mod
 		unknown = append(unknown, h.Span())
 	}
 	var spans []model.Span
-	for _, span := range common(model.Union(unknown, math.MaxInt), []model.Span{window}) {
+	for _, span := range view.Common(model.Union(unknown, math.MaxInt), []model.Span{window}) {
 		if window.From < span.From {
 			spans = append(spans, model.Span{From: window.From, To: span.From})
 		}
@@ -84,7 +85,7 @@ func (in *Input) HasTrusted() bool { return len(in.trusted.spans) > 0 }
 // DoubtedIn tells whether an inventory doubts some time that a finished scan has trusted.
 func (in *Input) DoubtedIn(snapshot *inventory.Snapshot) bool {
 	for id, spans := range in.trusted.spans {
-		if len(common(spans, doubtedIn(snapshot, id))) > 0 {
+		if len(view.Common(spans, doubtedIn(snapshot, id))) > 0 {
 			return true
 		}
 	}

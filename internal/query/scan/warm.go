@@ -10,8 +10,8 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/query/level"
 	"github.com/lacuna-archive/lacuna/internal/query/sched"
-	"github.com/lacuna-archive/lacuna/internal/store"
 	"github.com/lacuna-archive/lacuna/internal/store/cache"
+	"github.com/lacuna-archive/lacuna/internal/view"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -33,7 +33,7 @@ const (
 // Warming says which summaries to keep ready.
 type Warming struct {
 	Inventory *inventory.Snapshot
-	Shards    map[int]Shard
+	Shards    map[int]view.Shard
 	// Rank tells how many other replicas of a shard are asked first for its summaries.
 	Rank func(shard int) int
 	// Recent and Older are whole hours, and Older ends where Recent begins.
@@ -85,16 +85,16 @@ type column struct {
 
 // survey makes a column from a snapshot of one source, which has the stamps of them all. An hour is due if
 // its stamp is after one given and no later than another.
-func survey(shard Shard, source model.SourceID, hours model.Span, after, upTo uint64) (*column, error) {
-	reader, err := shard.Read([]model.SourceID{source}, hours)
-	if err != nil {
+func survey(shard view.Shard, source model.SourceID, hours model.Span, after, upTo uint64) (*column, error) {
+	var reader view.Reader
+	if err := reader.OpenOutlined(shard, []view.Outline{{ID: source, End: model.Forever}}, hours, nil); err != nil {
 		return nil, err
 	}
 	defer reader.Close()
-	latest := reader.LatestStamp(hours)
+	latest := reader.Caching().LatestStamp(hours)
 	c := &column{all: after == 0 && latest <= upTo}
 	for i := int((hours.To-hours.From)/model.Hour) - 1; i >= 0 && !c.all && latest > after; i-- {
-		if stamp := reader.Stamp(hours.From + int64(i)*model.Hour); stamp > after && stamp <= upTo {
+		if stamp := reader.Caching().Stamp(hours.From + int64(i)*model.Hour); stamp > after && stamp <= upTo {
 			c.hours.SetBit(&c.hours, i, 1)
 		}
 	}
@@ -185,7 +185,7 @@ func (w *Warming) plan(holdings []holding, pages int) (tasks []warmTask) {
 func (wr *Warmer) Warm(ctx context.Context, w *Warming) error {
 	next := *wr
 	next.revision, next.checked, next.shards = w.Inventory.Revision, w.Now/recheckEvery, map[int]bool{}
-	next.began = [2]uint64{wr.began[1], store.LastStamp()}
+	next.began = [2]uint64{wr.began[1], view.LastStamp()}
 	// An hour that has changed since the last pass began is left for the next: in a storm it would be out of date
 	// again before it was used.
 	after, upTo := wr.began[0], wr.began[1]

@@ -7,8 +7,8 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/query/sched"
-	"github.com/lacuna-archive/lacuna/internal/store"
 	"github.com/lacuna-archive/lacuna/internal/store/cache"
+	"github.com/lacuna-archive/lacuna/internal/view"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -17,7 +17,7 @@ import (
 // storm it would be out of date again before it was used.
 func (wr *Warmer) WarmTotals(ctx context.Context, w *Warming) error {
 	settled := wr.settled
-	wr.settled = store.LastStamp()
+	wr.settled = view.LastStamp()
 	recheck := w.Now/recheckEvery != wr.checked
 	var holdings []totalsHolding
 	for _, slice := range w.Inventory.Slices() {
@@ -91,7 +91,7 @@ func (p *totalsPass) warm(ctx context.Context, w *worker, h *totalsHolding) erro
 	wanted := func() bool { return !h.left.Empty() && derived < derivedDays && p.room.Load() > 0 }
 	for ; wanted(); h.left.To = model.Floor(h.left.To-1, model.Day) {
 		day := h.left.Intersect(model.Span{From: model.Floor(h.left.To-1, model.Day), To: h.left.To})
-		for i := 0; i < len(cohorts) && w.reader.LatestStamp(day) <= p.settled; i++ {
+		for i := 0; i < len(cohorts) && w.reader.Caching().LatestStamp(day) <= p.settled; i++ {
 			if err := w.levels.Load(ctx, cohorts[i], kept, day); err != nil {
 				return err
 			}
@@ -107,6 +107,6 @@ func (p *totalsPass) warm(ctx context.Context, w *worker, h *totalsHolding) erro
 // home fails.
 func (w *Warming) spareCache(c *cache.Cache, reading *worker, slice *catalog.Slice, span model.Span) {
 	if span.To <= w.Recent.From && (w.Rank(slice.Shard) > 0 || c.Used() > c.Size()/10*9) {
-		reading.reader.SpareCache()
+		reading.reader.Caching().SpareCache()
 	}
 }

@@ -1,0 +1,64 @@
+package store
+
+import (
+	"slices"
+
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// narrowing is a source of a reader that has hidden readings in a span, on one side of those that are shown.
+type narrowing struct {
+	source int
+	model.Span
+	shown model.Span
+}
+
+// Narrow makes the reader give only those readings of source i that lie in a span. Its timeline stays as it is. The
+// others must all lie in hidden, whose days are then read source by source.
+func (r *Reader) Narrow(i int, shown, hidden model.Span) {
+	r.narrowings, r.counted.to = append(r.narrowings, narrowing{i, hidden, shown}), 0
+}
+
+// shown returns the part of a span in which the readings of source i are not hidden.
+func (r *Reader) shown(i int, span model.Span) model.Span {
+	for _, o := range r.narrowings {
+		if o.source == i {
+			span = span.Intersect(o.shown)
+		}
+	}
+	return span
+}
+
+// hides tells whether any of the sources from i to j-1 may have hidden readings in a span.
+func (r *Reader) hides(i, j int, span model.Span) bool {
+	return slices.ContainsFunc(r.narrowings, func(o narrowing) bool { return i <= o.source && o.source < j && !o.Intersect(span).Empty() })
+}
+
+// scanShown adds what a part shows of the sources from i to j-1. It goes source by source, since a page is read whole.
+func (r *Reader) scanShown(p *part, i, j int, to scanner) error {
+	var c cursor
+	var runs []model.Fact
+	c.reset(p, true)
+	for column, id := range r.ids[i:j] {
+		err := c.seek(id)
+		if runs = runs[:0]; c.id == id {
+			runs, err = c.runs(runs, to.Span())
+		}
+		if err != nil {
+			return err
+		}
+		for k := range runs {
+			r.addShown(i+column, column, &runs[k], to)
+		}
+	}
+	return nil
+}
+
+// addShown adds what a run of source i shows.
+func (r *Reader) addShown(i, column int, run *model.Fact, to scanner) {
+	if len(r.narrowings) == 0 {
+		to.AddRun(column, run)
+	} else if shown, ok := run.Within(r.shown(i, model.Always)); ok {
+		to.AddRun(column, &shown)
+	}
+}

@@ -1,0 +1,77 @@
+package view
+
+import (
+	"iter"
+
+	"github.com/lacuna-archive/lacuna/internal/catalog"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// Rules says how the holes and readings of one source count.
+type Rules struct {
+	period     int64
+	life       model.Span
+	amendments model.Amendments
+}
+
+// RulesOf returns those of a stream. One that is no longer declared, and so nil, may have a reading at any time.
+func RulesOf(s *catalog.Stream) (r Rules) {
+	if s == nil {
+		return Rules{period: 1, life: model.Always}
+	}
+	r.set(s)
+	return r
+}
+
+func (r *Rules) set(s *catalog.Stream) {
+	r.period, r.life, r.amendments = s.Period, model.Span{From: s.Start, To: s.End}, s.Amendments()
+}
+
+// SlotLength returns the source's period.
+func (r *Rules) SlotLength() int64 { return r.period }
+
+// Plain tells whether the source's timeline and readings count as they are.
+func (r *Rules) Plain() bool { return r.amendments.Interval <= r.period && r.AllStand() }
+
+// AllStand tells whether nothing is retracted. Only the counts of its holes may then differ from a plain source's.
+func (r *Rules) AllStand() bool { return len(r.amendments.Retracted) == 0 }
+
+// AllStandIn is AllStand for a window.
+func (r *Rules) AllStandIn(window model.Span) bool { return len(r.amendments.RetractedIn(window)) == 0 }
+
+// Standing returns the readings of some runs that give figures.
+func (r *Rules) Standing(runs []model.Fact) []model.Fact { return r.amendments.Standing(runs) }
+
+// The methods below take holes as [Facts.Holes] or [Corrected] gives them.
+
+// Absent returns what some holes may hide in a window.
+func (r *Rules) Absent(holes []model.Hole, window model.Span) model.Counts {
+	return r.amendments.Counts(holes, r.period, window)
+}
+
+// AddAbsent adds that to the window's bucket.
+func (r *Rules) AddAbsent(b *model.Bucket, holes []model.Hole, window model.Span) {
+	r.amendments.AddAbsent(b, holes, r.period, window)
+}
+
+// Parts yields, in order, the parts of a hole that lie in a window, and whether each counts as a tail.
+func (r *Rules) Parts(h model.Hole, window model.Span) iter.Seq2[model.Span, bool] {
+	return r.amendments.Parts(h, window)
+}
+
+// BySlot returns some holes as a level takes them: each full gap is cut into full gaps and tails.
+func (r *Rules) BySlot(holes []model.Hole) []model.Hole {
+	return r.amendments.SplitFull(holes, r.period)
+}
+
+// AbsentBySlot is Absent for holes as BySlot gives them, as if the source were plain.
+func (r *Rules) AbsentBySlot(holes []model.Hole, window model.Span) model.Counts {
+	return new(model.Amendments).Counts(holes, r.period, window)
+}
+
+// Stretches is [model.LevelSource.Stretches] for standing runs.
+func (r *Rules) Stretches(
+	dst []model.Stretch, s *model.LevelSource, runs []model.Fact, holes []model.Hole, window model.Span,
+) []model.Stretch {
+	return s.Stretches(dst, runs, holes, &r.amendments, window)
+}
