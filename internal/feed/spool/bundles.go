@@ -162,6 +162,7 @@ func (s *Spool) commit(sources []*Source, edits []edit) error {
 	for _, source := range slices.AppendSeq(slices.Clip(sources), maps.Keys(s.unsaved)) {
 		changes, s.latest = append(changes, sourceChange(source)), max(s.latest, source.Next)
 	}
+	changes = append(changes, s.noted...)
 	var added int64
 	for _, e := range edits {
 		change := recordlog.Change{Key: bundleKey(e.id)}

@@ -15,12 +15,13 @@ func (s *Spool) load() error {
 	if err := s.upgrade(); err != nil {
 		return err
 	}
-	found := contents{sources: map[uint64]*Source{}, bundles: map[uint64]bool{}}
+	found := contents{sources: map[uint64]*Source{}, bundles: map[uint64]bool{}, notes: map[uint64]bool{}}
 	log, damaged, err := recordlog.Open(s.cfg.Dir, found.replay)
 	if err != nil {
 		return err
 	}
 	s.log, s.nextSource, s.nextID = log, found.nextSource, found.nextBundle
+	s.foundNotes = found.notes
 	if found.err != nil {
 		return found.err
 	}
@@ -114,6 +115,7 @@ func (s *Spool) storeDistrust(changes []recordlog.Change, renewStamp bool) error
 type contents struct {
 	sources map[uint64]*Source
 	bundles map[uint64]bool
+	notes   map[uint64]bool
 	stamp   []byte
 	// These lie beyond every id in any record, since damage may bring a deleted one back.
 	nextSource, nextBundle uint64
@@ -139,6 +141,11 @@ func (c *contents) replay(change recordlog.Change) {
 				c.nextSource = max(c.nextSource, e.source+1)
 			}
 			c.bundles[change.ID] = true
+		}
+	case kindNote:
+		delete(c.notes, change.ID)
+		if change.Value != nil {
+			c.notes[change.ID] = true
 		}
 	default:
 		err = errMalformed

@@ -103,6 +103,10 @@ type Spool struct {
 	// searchedAt is when a search for idle sources last found none.
 	searchedAt time.Time
 
+	// noted has the notes of the running transaction, and foundNotes the ids of those that the spool was opened with.
+	noted      []recordlog.Change
+	foundNotes map[uint64]bool
+
 	// bundles holds the ids of the stored bundles, which only grow.
 	bundles []uint64
 	size    int64

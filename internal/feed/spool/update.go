@@ -62,6 +62,7 @@ func (s *Spool) update(take func(*Tx)) (err error) {
 	known, stored := s.nextSource, false
 	tx := &Tx{spool: s, began: time.Now(), before: map[*Source]Source{}}
 	defer func() { // also if take panics
+		s.noted = nil
 		if stored {
 			return
 		}
@@ -77,7 +78,7 @@ func (s *Spool) update(take func(*Tx)) (err error) {
 	for source := range tx.before {
 		s.noteFlags(source)
 	}
-	if len(tx.before) > 0 {
+	if len(tx.before)+len(s.noted) > 0 {
 		err = s.add(slices.Collect(maps.Keys(tx.before)), tx.entries)
 	}
 	stored = err == nil
