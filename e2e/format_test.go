@@ -3,11 +3,9 @@ package e2e
 import (
 	"archive/zip"
 	"encoding/json"
-	"flag"
 	"fmt"
 	"io/fs"
 	"math"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -15,15 +13,11 @@ import (
 	"testing"
 
 	"github.com/lacuna-archive/lacuna/client"
-	"github.com/lacuna-archive/lacuna/internal/base/facttest"
 	"github.com/lacuna-archive/lacuna/internal/base/waittest"
 	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
 	"github.com/lacuna-archive/lacuna/internal/node"
 	"github.com/lacuna-archive/lacuna/model"
 )
-
-var newSample = flag.String("sample", "",
-	"write the data folders of this version to a zip file, such as testdata/format-2.zip")
 
 var sampleSpan = model.Span{From: 20_000 * model.Day, To: 20_002 * model.Day}
 
@@ -176,78 +170,4 @@ func sameSeries(a, b client.Series) bool {
 	}
 	return slices.Equal(a.Stored, b.Stored) && slices.Equal(a.Missing, b.Missing) &&
 		slices.EqualFunc(a.Observed, b.Observed, near)
-}
-
-func TestWriteASample(t *testing.T) {
-	if *newSample == "" {
-		t.Skip("runs only with -sample")
-	}
-	cluster, rng := nodetest.Start(t, 3), rand.New(rand.NewPCG(1, 1))
-	c := cluster.Client()
-	var writes [2]client.Write
-	distinct := 0
-	for i := range 24 {
-		name, period := fmt.Sprint("n", i), []int64{60_000, 300_000, 3_600_000}[i%3]
-		machine := client.Machine{Name: name, Site: fmt.Sprint("s", i%2), Start: &sampleSpan.From,
-			Streams: map[string]client.Stream{"m": {Period: client.Duration(period), Hold: client.Duration(int64(i%4) * period),
-				Min: new(client.Float(-100))}}}
-		if i%5 == 0 {
-			machine.End, machine.Labels = &sampleSpan.To, map[string]string{"state": "retired"}
-		}
-		entries := []client.Machine{machine}
-		switch midway := sampleSpan.From + model.Day; i % 5 {
-		case 1:
-			entries[0].Term = 1
-			entries = append(entries, client.Machine{Name: name, Term: 2, Since: &midway, Site: "moved"})
-		case 2:
-			entries[0].Retracted = map[string][]client.Span{"m": {{From: midway, To: midway + model.Hour}}}
-		}
-		_, err := c.Declare(t.Context(), client.Declaration{Backdate: true, Machines: entries})
-		must(t, err)
-		facts := facttest.Scatter(rng, facttest.History(rng, 0, period, sampleSpan.From,
-			int(2*model.Day/period), int(model.Day/4/period)))
-		for _, f := range facts {
-			w := &writes[rng.IntN(4)/3]
-			if f.Kind == model.Mark {
-				w.Marks = append(w.Marks, client.Mark{Machine: name, Metric: "m",
-					Epoch: f.Epoch, Seq: f.Seq, Through: f.Time})
-				continue
-			}
-			run := client.Run{Machine: name, Metric: "m", Epoch: f.Epoch, Seq: f.Seq, Values: f.Values}
-			for _, r := range facttest.Readings([]model.Fact{f}, model.Always) {
-				run.Times = append(run.Times, r.Time)
-			}
-			w.Runs = append(w.Runs, run)
-		}
-		distinct += len(facttest.Readings(facts, model.Always))
-	}
-	_, err := c.Write(t.Context(), &writes[0])
-	must(t, err)
-	for i := range 3 { // a clean stop moves the log into day files
-		cluster.Stop(i)
-		cluster.Start(i)
-		cluster.WaitReady()
-	}
-	_, err = c.Write(t.Context(), &writes[1])
-	must(t, err)
-	got := contentsOf(t, c, "m", sampleSpan)
-	if got.Readings.Stored != int64(distinct) {
-		t.Fatalf("%d readings are stored, of %d", got.Readings.Stored, distinct)
-	}
-	staged := t.TempDir()
-	for i := range 3 {
-		must(t, os.CopyFS(filepath.Join(staged, cluster.Config(i).Name), os.DirFS(cluster.Config(i).Dir)))
-		for _, ballast := range []string{"reserve", "inventory/ledger.spare"} { // these only take room
-			must(t, os.RemoveAll(filepath.Join(staged, cluster.Config(i).Name, ballast)))
-		}
-	}
-	text, err := json.Marshal(got)
-	must(t, err)
-	must(t, os.WriteFile(filepath.Join(staged, "contents.json"), text, 0o600))
-	file, err := os.OpenFile(*newSample, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
-	must(t, err)
-	w := zip.NewWriter(file)
-	must(t, w.AddFS(os.DirFS(staged)))
-	must(t, w.Close())
-	must(t, file.Close())
 }

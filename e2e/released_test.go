@@ -1,98 +1,108 @@
 package e2e
 
 import (
+	"archive/zip"
+	"encoding/json"
+	"io/fs"
 	"os"
-	"os/exec"
 	"path/filepath"
-	"strings"
-	"syscall"
+	"slices"
 	"testing"
-	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
-	"github.com/lacuna-archive/lacuna/internal/base/waittest"
 	"github.com/lacuna-archive/lacuna/internal/lab/localcluster"
 )
 
-func needEarlierProgram(t *testing.T) string {
-	if *earlierProgram == "" {
-		t.Skip("runs only with -upgrade-from")
-	}
-	return *earlierProgram
+// release is what a released program said of the files that it left in testdata: the folders of three nodes with day
+// files and an unflushed log, a backup of them, and the spools of an agent and a relay. Never replace one.
+type release struct {
+	Began    int64
+	Contents contents
+	// Levels and Reset are absent where the release had no levels, or only a reset that deleted all.
+	Levels []client.Series  `json:",omitempty"`
+	Reset  *client.Readings `json:",omitempty"`
+	// Unsent is what the spools took after the nodes had stopped.
+	Unsent taken
 }
 
-func TestAnAgentOfAnEarlierProgramFeedsThisOne(t *testing.T) {
-	earlier := needEarlierProgram(t)
-	feedThrough(t, startProcesses(t), earlier, earlier)
-}
-
-func TestASpoolOfAnEarlierProgramOpensWhole(t *testing.T) {
-	feedThrough(t, startProcesses(t), needEarlierProgram(t), os.Args[0])
-}
-
-// feedThrough runs one agent with a link, again without, and then another with a link. The agent measures a
-// counter, so a reading that the spool loses shows as a number that is missing.
-func feedThrough(t *testing.T, c *localcluster.Cluster, first, second string) {
-	dir, began := t.TempDir(), time.Now().UnixMilli()
-	tally := filepath.Join(dir, "tally")
-	measured := func() int {
-		text, _ := os.ReadFile(tally) // absent before the first measurement
-		return len(text)
-	}
-	archive, err := client.New(client.Config{URLs: c.URLs()})
+func levelsOf(t *testing.T, c *client.Client) []client.Series {
+	a, err := c.Query(t.Context(), client.Query{
+		Metric: "m", From: sampleSpan.From, To: sampleSpan.To, Step: sampleStep, By: []string{"machine"},
+	})
 	must(t, err)
-	defer archive.Close()
-	stored := func(values ...int) func() bool {
-		return func() bool {
-			found, err := archive.Readings(t.Context(), client.Selection{
-				Metric: "running_jobs", From: began - 60_000, To: time.Now().UnixMilli() + 60_000})
-			if err != nil {
-				return false
-			}
-			times := map[int]int{}
-			for _, source := range found.Sources {
-				for _, run := range source.Runs {
-					for _, v := range run.Values {
-						times[int(v)]++
-					}
-				}
-			}
-			for _, v := range values {
-				if times[v] != 1 {
-					return false
-				}
-			}
-			return len(times) > 0
-		}
-	}
-	run := func(program, url, until string, done func() bool) {
-		agent := exec.Command(program, "agent", "--site", "ayr", "--machine", "m1", "--period", "1s", "--url", url,
-			"--spool", filepath.Join(dir, "spool"), "--running-jobs", "echo >>"+tally+"; wc -c <"+tally)
-		agent.Stderr = t.Output()
-		must(t, agent.Start())
-		defer func() { _, _ = agent.Process.Signal(syscall.SIGTERM), agent.Wait() }()
-		waittest.Eventually(t, until, done)
-	}
-	urls := strings.Join(c.URLs(), ",")
-	run(first, urls, "a reading is saved", stored())
-	must(t, c.Stop())
-	before := measured()
-	run(first, urls, "the agent measures without a link", func() bool { return measured() >= before+4 })
-	for _, n := range c.Nodes {
-		must(t, n.Restart())
-	}
-	must(t, c.WaitReady(t.Context()))
-	run(second, urls, "what was spooled is saved once", stored(before+1, before+2, before+3))
-	next := measured() + 2
-	run(second, urls, "new readings are saved", func() bool { return stored(next)() || stored(next+1)() })
+	return a.Series
 }
 
-func TestABackupOfAnEarlierProgramRestoresWhole(t *testing.T) {
-	old := loadedBy(t, needEarlierProgram(t))
-	file := filepath.Join(t.TempDir(), "backup")
-	old.run("backup", file)
-	restored := &upgrade{Cluster: startProcesses(t), t: t, program: os.Args[0], loaded: old.loaded}
-	restored.run("restore", file)
-	restored.run("machines", "vouch", "--yes")
-	old.before.check(t, "after the restore", restored.contents())
+// eachRelease unpacks each sample into a folder.
+func eachRelease(t *testing.T, test func(t *testing.T, dir string, r release)) {
+	samples, _ := filepath.Glob("testdata/release-*.zip")
+	if len(samples) == 0 {
+		t.Fatal("there is no sample")
+	}
+	for _, path := range samples {
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			t.Parallel()
+			sample, err := zip.OpenReader(path)
+			must(t, err)
+			defer sample.Close()
+			dir := t.TempDir()
+			must(t, os.CopyFS(dir, sample))
+			text, err := fs.ReadFile(sample, "release.json")
+			must(t, err)
+			var r release
+			must(t, json.Unmarshal(text, &r))
+			if path == "testdata/release-f8b9c46.zip" {
+				r.Contents.leaveOutRetracted()
+			}
+			test(t, dir, r)
+		})
+	}
+}
+
+// check compares readings, holes and answers. Listings are left out, since they gain fields.
+func (r release) check(t *testing.T, c *client.Client) {
+	ask := func() contents {
+		got := contentsOf(t, c, "m", sampleSpan)
+		got.Machines, got.Readings.Inventory = nil, r.Contents.Readings.Inventory
+		return got
+	}
+	r.Contents.Machines = nil
+	r.Contents.checkThroughConversion(t, c, ask)
+	if r.Levels != nil && !slices.EqualFunc(levelsOf(t, c), r.Levels, sameSeries) {
+		t.Error("the levels differ")
+	}
+	if r.Reset == nil {
+		return
+	}
+	left, err := c.Readings(t.Context(), client.Selection{Metric: r.Reset.Metric, From: r.Reset.From, To: r.Reset.To})
+	must(t, err)
+	if got, want := storedValues(left), storedValues(r.Reset); !slices.Equal(got, want) {
+		t.Errorf("the machine that was reset has %v, and had %v", got, want)
+	}
+}
+
+func TestEveryReleasesFoldersAndSpoolsOpenWhole(t *testing.T) {
+	eachRelease(t, func(t *testing.T, dir string, r release) {
+		cluster, err := localcluster.Start(localcluster.Config{Nodes: 3, Dir: dir, Args: []string{"--retention", "forever"}})
+		must(t, err)
+		t.Cleanup(func() { must(t, cluster.Stop()) })
+		must(t, cluster.WaitReady(t.Context()))
+		c := (&upgrade{Cluster: cluster, t: t}).client()
+		r.check(t, c)
+
+		self, err := os.Executable()
+		must(t, err)
+		fed := newFeeds(t, dir, cluster.URLs())
+		fed.start(self, "--label", "rack=r2")
+		fed.awaitSaved(c, r.Began, r.Unsent)
+	})
+}
+
+func TestEveryReleasesBackupRestoresWhole(t *testing.T) {
+	eachRelease(t, func(t *testing.T, dir string, r release) {
+		restored := &upgrade{Cluster: startProcesses(t), t: t, program: os.Args[0]}
+		restored.run("restore", filepath.Join(dir, "backup"))
+		restored.run("machines", "vouch", "--yes")
+		r.check(t, restored.client())
+	})
 }

@@ -2,10 +2,7 @@ package e2e
 
 import (
 	"bytes"
-	"context"
-	"encoding/json"
 	"flag"
-	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -21,44 +18,64 @@ import (
 	"github.com/lacuna-archive/lacuna/model"
 )
 
-var (
-	earlierProgram = flag.String("upgrade-from", "", "an earlier lacuna, from which a loaded cluster is upgraded")
-	stopAll        = flag.Bool("stop-all", false, "the changelog asks for a stop of all nodes in that upgrade")
-	changedKind    = flag.String("changed", "", "a kind of recorded request whose reply the changelog changes")
-)
+var earlierProgram = flag.String("upgrade-from", "", "the program of the last release")
 
 // nextRelease is the name under which the test binary claims one more set of features.
 const nextRelease = "lacuna-next"
 
+func needEarlierProgram(t *testing.T) string {
+	if *earlierProgram == "" {
+		t.Skip("runs only with -upgrade-from")
+	}
+	return *earlierProgram
+}
+
+// The earlier program's agent, relay, commands and check go on throughout. Until the last node has the new program,
+// any may go back.
 func TestAnUpgradeFromAnEarlierProgram(t *testing.T) {
-	u := beginUpgrade(t, needEarlierProgram(t))
-	if *stopAll {
-		// An operator who rolls all the same is told what to do, and the other nodes carry on.
-		u.restart(u.Nodes[0], os.Args[0])
-		waittest.Eventually(t, "the new node says why it waits", func() bool {
-			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-			defer cancel()
-			err := u.Nodes[0].WaitReady(ctx)
-			return err != nil && strings.Contains(err.Error(), "stop all nodes")
-		})
-		u.carryOn()
-		must(t, u.Stop())
-		u.stoppedAt = u.recorded()
-		for _, n := range u.Nodes {
-			u.restart(n, os.Args[0])
-		}
-		must(t, u.WaitReady(t.Context()))
-	} else {
-		for _, n := range u.Nodes {
-			u.roll(n, os.Args[0])
+	earlier := needEarlierProgram(t)
+	self, err := os.Executable()
+	must(t, err)
+	u := beginUpgrade(t, earlier)
+	began := time.Now().UnixMilli()
+	fed, want := newFeeds(t, t.TempDir(), u.URLs()), taken{}
+	stopFeeds := fed.start(earlier)
+	feed := func() {
+		for metric, values := range fed.take(2) {
+			want[metric] = append(want[metric], values...)
 		}
 	}
-	u.finish(*changedKind)
+	feed()
+	for _, step := range []struct {
+		node    int
+		program string
+	}{{0, self}, {1, self}, {0, earlier}, {1, earlier}, {0, self}, {1, self}, {2, self}} {
+		u.restart(u.Nodes[step.node], step.program)
+		feed()
+		must(t, u.WaitReady(t.Context()))
+		u.carryOn()
+	}
+	waittest.Eventually(t, "the features are switched on", u.switchedOn)
+	feed()
+	u.finish()
+	fed.awaitSaved(u.client(), began, want)
 
-	// This program's own check judges the changed replies, and what the earlier one cannot ask.
-	u.program, u.record = os.Args[0], u.record+".later"
+	// The new agent and relay take over spools that have readings in them.
+	must(t, u.Stop())
+	feed()
+	stopFeeds()
+	for _, n := range u.Nodes {
+		must(t, n.Restart())
+	}
+	must(t, u.WaitReady(t.Context()))
+	fed.start(self)
+	feed()
+	fed.awaitSaved(u.client(), began, want)
+
+	// This program's own check judges what the earlier one cannot ask.
+	u.program, u.record = self, u.record+".later"
 	u.beginCheck()
-	u.finish("")
+	u.finish()
 }
 
 func TestAnUpgradeRollsAndThenSwitchesFeaturesOn(t *testing.T) {
@@ -67,21 +84,16 @@ func TestAnUpgradeRollsAndThenSwitchesFeaturesOn(t *testing.T) {
 	next := filepath.Join(t.TempDir(), nextRelease)
 	must(t, os.Symlink(self, next))
 	u := beginUpgrade(t, self)
-	switchedOn := func() bool {
-		return slices.ContainsFunc(u.Nodes, func(n *localcluster.Node) bool {
-			return logHas(t, n, "switching features on")
-		})
-	}
 	u.roll(u.Nodes[0], next)
 	u.roll(u.Nodes[1], next)
 	u.roll(u.Nodes[0], self) // until the last node has it, any may go back
 	u.roll(u.Nodes[2], next)
-	if switchedOn() {
+	if u.switchedOn() {
 		t.Fatal("features were switched on while a node lacked them")
 	}
 	u.roll(u.Nodes[0], next)
-	waittest.Eventually(t, "the features are switched on", switchedOn)
-	u.finish("")
+	waittest.Eventually(t, "the features are switched on", u.switchedOn)
+	u.finish()
 
 	u.restart(u.Nodes[1], self)
 	if err := u.Nodes[1].WaitReady(t.Context()); err == nil || !strings.Contains(err.Error(), "upgrade it") {
@@ -98,8 +110,6 @@ type upgrade struct {
 	before  contents
 	record  string
 	check   *exec.Cmd
-	// stoppedAt is the size of the record when all nodes had stopped. Only later replies can have changed.
-	stoppedAt int64
 }
 
 func beginUpgrade(t *testing.T, earlier string) *upgrade {
@@ -155,7 +165,7 @@ func (u *upgrade) client() *client.Client {
 
 // contents leaves out the machines and the inventory's version, since the check declares more.
 func (u *upgrade) contents() contents {
-	c := contentsOf(u.t, u.client(), "load", u.loaded)
+	c := contentsOf(u.t, u.client(), "queue_length", u.loaded)
 	c.Machines, c.Readings.Inventory = nil, 0
 	return c
 }
@@ -186,60 +196,20 @@ func (u *upgrade) roll(n *localcluster.Node, program string) {
 	u.carryOn()
 }
 
-// finish ends the check, and has it judge all but the upgraded nodes' answers to one kind of request.
-func (u *upgrade) finish(unjudged string) {
+// finish ends the check, and has it judge its record.
+func (u *upgrade) finish() {
 	u.before.checkThroughConversion(u.t, u.client(), u.contents)
 	u.carryOn()
 	must(u.t, u.check.Process.Signal(syscall.SIGTERM))
 	if err := u.check.Wait(); err != nil {
 		u.t.Fatalf("%v\n%s", err, u.check.Stdout)
 	}
-	record, err := os.ReadFile(u.record)
-	must(u.t, err)
-	var lines [][]byte
-	var read int64
-	for line := range bytes.Lines(record) {
-		var e struct {
-			Kind   string
-			Status int
-		}
-		must(u.t, json.Unmarshal(line, &e))
-		if read += int64(len(line)); read <= u.stoppedAt || e.Kind != unjudged || e.Status != http.StatusOK {
-			lines = append(lines, line)
-		}
-	}
-	verify := func(program string, lines [][]byte) {
-		must(u.t, os.WriteFile(u.record, slices.Concat(lines...), 0o600))
-		checker := *u
-		checker.program = program
-		checker.run("check", "verify", u.record)
-	}
-	if u.program == *earlierProgram {
-		// Earlier nodes refuse a level just after the horizon even for sources that had not begun, and later ones answer it.
-		// Each check expects its own program's reply. So the earlier judges those refusals, this one those answers, and both the rest.
-		verify(os.Args[0], withoutLevelsAtTheHorizon(u.t, lines, http.StatusUnprocessableEntity))
-		lines = withoutLevelsAtTheHorizon(u.t, lines, http.StatusOK)
-	}
-	verify(u.program, lines)
+	u.run("check", "verify", u.record)
 	u.before.check(u.t, "after the upgrade", u.contents())
 }
 
-// withoutLevelsAtTheHorizon leaves out the replies of a status to questions about a level that begin just after the oldest day does.
-func withoutLevelsAtTheHorizon(t *testing.T, lines [][]byte, status int) [][]byte {
-	const longestReach = 6 * model.Hour
-	var horizons []int64
-	return slices.DeleteFunc(slices.Clone(lines), func(line []byte) bool {
-		var e struct {
-			Status  int
-			Cluster *client.Cluster
-			Query   *client.Query
-		}
-		if must(t, json.Unmarshal(line, &e)); e.Cluster != nil {
-			horizons = append(horizons, e.Cluster.Horizon)
-		}
-		return e.Status == status && e.Query != nil && e.Query.Then != "" &&
-			slices.ContainsFunc(horizons, func(h int64) bool { return h <= e.Query.From && e.Query.From < h+longestReach })
-	})
+func (u *upgrade) switchedOn() bool {
+	return slices.ContainsFunc(u.Nodes, func(n *localcluster.Node) bool { return logHas(u.t, n, "switching features on") })
 }
 
 func logHas(t *testing.T, n *localcluster.Node, text string) bool {

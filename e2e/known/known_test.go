@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -57,27 +58,32 @@ func readBugs(t *testing.T) (bugs []bug) {
 	return bugs
 }
 
-func TestEveryOpenBugIsListedAndDescribed(t *testing.T) {
+// fixedBugs returns the scripts that bugs.txt does not list. They have no reason to fail.
+func fixedBugs(t *testing.T) (fixed []bug) {
+	open := readBugs(t)
+	paths, _ := filepath.Glob("scripts/*/*.py")
+	for _, path := range paths {
+		script := strings.TrimSuffix(strings.TrimPrefix(path, "scripts/"), ".py")
+		if filepath.Base(script) != "lib" && !slices.ContainsFunc(open, func(b bug) bool { return b.script == script }) {
+			fixed = append(fixed, bug{script: script, weight: 1})
+		}
+	}
+	return fixed
+}
+
+func TestEveryOpenBugIsDescribed(t *testing.T) {
 	described, err := os.ReadFile(filepath.Join(repositoryDir, "docs", "known-issues.md"))
 	if err != nil {
 		t.Fatal(err)
 	}
-	listed := map[string]bool{}
 	for _, b := range readBugs(t) {
-		listed[filepath.Join("scripts", b.script+".py")] = true
 		if !strings.Contains(string(described), "/"+b.script+".py") {
 			t.Errorf("docs/known-issues.md does not link to %s", b.script)
 		}
 	}
-	scripts, _ := filepath.Glob("scripts/*/*.py")
-	for _, script := range scripts {
-		if !listed[script] && filepath.Base(script) != "lib.py" {
-			t.Errorf("bugs.txt does not list %s", script)
-		}
-	}
 }
 
-func TestOpenBugsStillShow(t *testing.T) {
+func TestOnlyOpenBugsShow(t *testing.T) {
 	program := filepath.Join(t.TempDir(), "lacuna")
 	if out, err := exec.Command("go", "build", "-C", repositoryDir, "-o", program, "./cmd/lacuna").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
@@ -87,7 +93,7 @@ func TestOpenBugsStillShow(t *testing.T) {
 	for i := range atOnce {
 		ports <- *firstPort + 100*i
 	}
-	for _, b := range readBugs(t) {
+	for _, b := range slices.Concat(readBugs(t), fixedBugs(t)) {
 		t.Run(b.script, func(t *testing.T) {
 			t.Parallel()
 			weight := min(b.weight, int64(atOnce))
@@ -97,7 +103,11 @@ func TestOpenBugsStillShow(t *testing.T) {
 			defer room.Release(weight)
 			port := <-ports
 			defer func() { ports <- port }()
-			b.expectFailure(t, program, port)
+			if b.reason != nil {
+				b.expectFailure(t, program, port)
+			} else if status, printed := b.run(t, program, port); status != 0 {
+				t.Errorf("bugs.txt does not list it, and it ends with status %d: %s", status, printed)
+			}
 		})
 	}
 }

@@ -1,0 +1,126 @@
+package e2e
+
+import (
+	"bytes"
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/klauspost/compress/snappy"
+	"github.com/prometheus/prometheus/prompb"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/base/waittest"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// feeds is an agent and a relay as processes. Both get the values of counters, so a lost reading is a missing number.
+type feeds struct {
+	t                 *testing.T
+	dir, urls, listen string
+	scraped           int
+}
+
+// taken lists values by metric.
+type taken map[string][]float64
+
+func newFeeds(t *testing.T, dir string, urls []string) *feeds {
+	return &feeds{t: t, dir: dir, urls: strings.Join(urls, ","), listen: fmt.Sprint("127.0.0.1:", freePorts(t, 1))}
+}
+
+// start runs both on the spools in the folder, until stop is called or the test ends.
+func (f *feeds) start(program string, flags ...string) (stop func()) {
+	var running []*exec.Cmd
+	for _, args := range [][]string{
+		{"agent", "--machine", "a1", "--period", "1s", "--running-jobs", "echo >>tally; wc -c <tally"},
+		{"relay", "--listen", f.listen, "--interval", "1s", "--metric", "relayed,min=0", "--metric", "sum(part),as=summed"},
+	} {
+		cmd := exec.Command(program, slices.Concat(args, flags, []string{"--site", "ayr", "--url", f.urls, "--spool", args[0]})...)
+		cmd.Dir, cmd.Stderr = f.dir, f.t.Output()
+		must(f.t, cmd.Start())
+		running = append(running, cmd)
+	}
+	stop = sync.OnceFunc(func() {
+		for _, cmd := range running {
+			_, _ = cmd.Process.Signal(syscall.SIGTERM), cmd.Wait() // what it lost shows in the archive
+		}
+	})
+	f.t.Cleanup(stop)
+	return stop
+}
+
+func (f *feeds) measured() int {
+	text, _ := os.ReadFile(filepath.Join(f.dir, "tally")) // absent before the first measurement
+	return len(text)
+}
+
+// take scrapes at each of the agent's next n readings, and returns what both have spooled meanwhile.
+func (f *feeds) take(n int) taken {
+	got, first := taken{}, f.measured()+1
+	for i := first; i < first+n; i++ {
+		waittest.Eventually(f.t, "the agent has gone on to its next reading", func() bool { return f.measured() > i })
+		f.scrape()
+		got["running_jobs"] = append(got["running_jobs"], float64(i))
+		got["relayed"] = append(got["relayed"], float64(f.scraped))
+		got["summed"] = append(got["summed"], float64(2*f.scraped))
+	}
+	return got
+}
+
+func (f *feeds) scrape() {
+	f.scraped++
+	now := time.Now().UnixMilli()
+	series := func(name string, value int, more ...prompb.Label) prompb.TimeSeries {
+		return prompb.TimeSeries{
+			Labels:  append([]prompb.Label{{Name: "__name__", Value: name}, {Name: "instance", Value: "e1"}}, more...),
+			Samples: []prompb.Sample{{Timestamp: now, Value: float64(value)}},
+		}
+	}
+	body, err := (&prompb.WriteRequest{Timeseries: []prompb.TimeSeries{
+		series("up", 1), series("relayed", f.scraped),
+		series("part", f.scraped, prompb.Label{Name: "queue", Value: "a"}),
+		series("part", f.scraped, prompb.Label{Name: "queue", Value: "b"}),
+	}}).Marshal()
+	must(f.t, err)
+	waittest.Eventually(f.t, "the relay takes a scrape", func() bool {
+		request, err := http.NewRequest(http.MethodPost, "http://"+f.listen+"/api/v1/write", bytes.NewReader(snappy.Encode(nil, body)))
+		must(f.t, err)
+		request.Header = http.Header{"Content-Type": {"application/x-protobuf"}, "Content-Encoding": {"snappy"}}
+		reply, err := http.DefaultClient.Do(request)
+		return err == nil && reply.Body.Close() == nil && reply.StatusCode == http.StatusNoContent
+	})
+}
+
+// awaitSaved waits until the archive has each value once, in the hour from a time on.
+func (f *feeds) awaitSaved(archive *client.Client, from int64, want taken) {
+	for metric, values := range want {
+		waittest.Eventually(f.t, fmt.Sprint(metric, " has ", values), func() bool {
+			found, err := archive.Readings(f.t.Context(), client.Selection{Metric: metric, From: from, To: from + model.Hour})
+			if err != nil {
+				return false
+			}
+			times := map[float64]int{}
+			for _, v := range storedValues(found) {
+				times[v]++
+			}
+			return !slices.ContainsFunc(values, func(v float64) bool { return times[v] != 1 })
+		})
+	}
+}
+
+func storedValues(r *client.Readings) (values []float64) {
+	for _, source := range r.Sources {
+		for _, run := range source.Runs {
+			values = append(values, run.Values...)
+		}
+	}
+	return values
+}
