@@ -83,7 +83,7 @@ func TestNoIDIsGivenTwice(t *testing.T) {
 			whole.Spare = nil // as in a record of format 1
 			fallthrough
 		case 2:
-			s = s.Apply(whole)
+			s = Empty().In(s.cluster).Apply(whole)
 		}
 		for m := range s.Machines() {
 			if owner := owners[m.ID]; owner != "" && owner != m.Name || s.MachineByID(m.ID) != m {

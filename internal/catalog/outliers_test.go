@@ -15,7 +15,7 @@ func TestOutliersAreRememberedUntilTheLimitCoversThem(t *testing.T) {
 	s, _ = declareJSON(t, s, twin)
 	expect := func(machine string, want model.Limits) {
 		t.Helper()
-		source, _ := Empty().Apply(s.Whole()).Source(machine, "jobs")
+		source, _ := Empty().In(s.cluster).Apply(s.Whole()).Source(machine, "jobs")
 		if got, _ := source.Limits(math.Inf(1), math.Inf(-1)); got != want {
 			t.Fatalf("%s has the limits %v, want %v", machine, got, want)
 		}

@@ -69,7 +69,7 @@ func TestARestoreLetsWhatWasLostBeDeclaredFromItsStart(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		_, err = declare(t, Empty().Apply(s.Whole()), machine("lost", c.asks))
+		_, err = declare(t, Empty().In(s.cluster).Apply(s.Whole()), machine("lost", c.asks))
 		if c.allowed && err != nil || !c.allowed && !wire.HasCode(err, wire.CodeBackdated) {
 			t.Errorf("%s: got %v", c.what, err)
 		}

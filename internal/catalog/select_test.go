@@ -90,7 +90,7 @@ func TestBadMatchersAreRefused(t *testing.T) {
 
 func TestAWholeChangeMakesTheSameCatalog(t *testing.T) {
 	s := federation(t, 2000, 300)
-	if got := Empty().Apply(s.Whole()); !reflect.DeepEqual(got.Whole(), s.Whole()) {
+	if got := Empty().In(s.cluster).Apply(s.Whole()); !reflect.DeepEqual(got.Whole(), s.Whole()) {
 		t.Fatal("the snapshot changed")
 	}
 }

@@ -53,9 +53,9 @@ func TestAQuotaStopsGrowthOfAnyKind(t *testing.T) {
 		}
 	}
 	next := base.Apply(draft.Change())
-	if next.MachineCount() != 500 || next.Size() != Empty().Apply(next.Whole()).Size() {
+	if next.MachineCount() != 500 || next.Size() != Empty().In(next.cluster).Apply(next.Whole()).Size() {
 		t.Errorf("%d machines take %d bytes, and %d when loaded anew",
-			next.MachineCount(), next.Size(), Empty().Apply(next.Whole()).Size())
+			next.MachineCount(), next.Size(), Empty().In(next.cluster).Apply(next.Whole()).Size())
 	}
 	expiry := next.Next()
 	expiry.Horizon, expiry.Dropped = now+model.Day, []uint32{next.Machine("ayr0").ID}
