@@ -73,6 +73,9 @@ type Machine struct {
 	// given-up time that the entry gives for them replace those of its term. It needs [Declaration.Backdate]
 	// and [Declaration.Seen].
 	TakeBack []string `json:"take_back,omitempty"`
+	// Corrections has the entries of the machine's list that touch this term. The spans above follow from them.
+	// The archive sets them, and only a restore takes them.
+	Corrections []Correction `json:"corrections,omitempty"`
 }
 
 // Stream declares one metric of a machine.

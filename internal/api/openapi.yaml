@@ -662,6 +662,21 @@ components:
           type: array
           description: Metrics whose retracted and given-up spans are dropped, in the named term or else in all. What the entry gives for their streams replaces what is declared. It needs `backdate` and `seen`.
           items: {type: string}
+        corrections:
+          type: array
+          description: The entries of the machine's list of corrections that touch this term. The archive sets them, and only a restore takes them.
+          items:
+            type: object
+            additionalProperties: false
+            required: [kind, metric, from, to]
+            properties:
+              id: {type: string}
+              kind: {type: string, enum: [retracted, unfounded, given_up, doubted, reset, take_back]}
+              of: {type: string, enum: [retracted, given_up, doubted], description: The kind that a take-back cancels.}
+              metric: {type: string}
+              from: {$ref: "#/components/schemas/Time"}
+              to: {$ref: "#/components/schemas/Time"}
+              made: {$ref: "#/components/schemas/Time"}
         feeder: {type: string, maxLength: 64, description: "What the machine's agent last said of itself. The archive only keeps it."}
         given_up:
           type: object

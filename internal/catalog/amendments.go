@@ -9,26 +9,12 @@ import (
 // it has written is false. It then shortens the interval, or retracts some time. Like a wider limit,
 // both only make answers less sure, so they need no term and no administrator.
 
-// Retraction is a stream's retracted slots, in order and apart. It is replaced, never changed.
-type Retraction struct {
-	Spans []model.Span
-	// Dropped is what a reset has retracted. A fact beyond the end claims it, so nobody can take that back.
-	Dropped model.Span
-}
-
 // Amended tells whether the stream's holes count otherwise than its facts alone say.
-func (s *Stream) Amended() bool { return s.hasInterval() || s.Retraction != nil }
+func (s *Stream) Amended() bool { return s.hasInterval() || len(s.retracted()) > 0 }
 
 // Amendments returns how they count.
 func (s *Stream) Amendments() model.Amendments {
 	return model.Amendments{Interval: s.Interval, Retracted: s.retracted()}
-}
-
-func (s *Stream) retracted() []model.Span {
-	if s.Retraction == nil {
-		return nil
-	}
-	return s.Retraction.Spans
 }
 
 // declareInterval gives a stream its interval, or shortens it.

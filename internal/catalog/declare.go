@@ -22,13 +22,22 @@ type entry struct {
 	backdate bool
 	terms    []*Machine
 	copied   map[*Machine]bool // the terms that may be modified
+
+	old    []*Machine // the terms as it found them
+	listed *[]Correction
+	added  []Correction
+	made   int64 // the date of its own corrections, once it has one
+}
+
+func (d *Draft) entry(old []*Machine, in *wire.Machine, backdate bool) *entry {
+	return &entry{Draft: d, in: in, backdate: backdate, old: old, terms: slices.Clone(old), copied: map[*Machine]bool{}}
 }
 
 // declareMachine returns a machine's terms as an entry of a declaration leaves them. Those that it
 // does not change are the old ones.
 func (d *Draft) declareMachine(old []*Machine, in *wire.Machine, backdate bool) ([]*Machine, error) {
 	in = d.asFirstMeant(old, in)
-	e := &entry{Draft: d, in: in, backdate: backdate, terms: slices.Clone(old), copied: map[*Machine]bool{}}
+	e := d.entry(old, in, backdate)
 	at, isNew, err := e.findTerm()
 	if err != nil {
 		return nil, err
@@ -65,16 +74,14 @@ func (d *Draft) declareMachine(old []*Machine, in *wire.Machine, backdate bool) 
 			return nil, err
 		}
 	}
-	if err := e.declareSpans(); err != nil {
+	if err := e.declareSpans(e.date); err != nil {
 		return nil, err
 	}
-	for i, before := range old {
-		i += prepended
-		if m := e.terms[i]; m != before && m.End == before.End && m.Since == before.Since && m.Feeder == before.Feeder &&
-			slices.EqualFunc(m.Streams, before.Streams, sameStream) {
-			e.terms[i] = before
-		}
+	e.applyCorrections()
+	if len(e.terms) == len(old) && slices.EqualFunc(e.terms, old, sameTerm) { // a take-back that gives all back leaves no record
+		return old, nil
 	}
+	e.keepUnchanged()
 	return e.terms, e.stamp(old)
 }
 
@@ -423,4 +430,20 @@ func conflictf(format string, args ...any) *wire.Error {
 
 func backdatedf(format string, args ...any) *wire.Error {
 	return wire.Errorf(http.StatusConflict, wire.CodeBackdated, format, args...)
+}
+
+// keepUnchanged puts the old terms back in the place of their equal copies.
+func (e *entry) keepUnchanged() {
+	for _, before := range e.old {
+		at, _ := termIndex(e.terms, before.Term())
+		if m := e.terms[at]; sameTerm(m, before) && slices.Equal(m.Corrections, before.Corrections) {
+			e.terms[at] = before
+		}
+	}
+}
+
+// sameTerm tells whether a copy of a term shows what the original does.
+func sameTerm(m, was *Machine) bool {
+	return m == was || m.End == was.End && m.Since == was.Since && m.Feeder == was.Feeder && m.Identities == was.Identities &&
+		slices.Equal(m.Labels, was.Labels) && slices.EqualFunc(m.Streams, was.Streams, sameStream)
 }

@@ -32,7 +32,11 @@ func declare(t testing.TB, s *Catalog, d *wire.Declaration) (*Catalog, error) {
 	if err := draft.Declare(d); err != nil {
 		return s, err
 	}
-	return s.Apply(draft.Change()), nil
+	change := draft.Change()
+	for _, m := range change.Machines { // a record gives them no room to spare
+		m.Streams = append(make([]Stream, 0, len(m.Streams)), m.Streams...)
+	}
+	return s.Apply(change), nil
 }
 
 func declareJSON(t testing.TB, s *Catalog, text string) (*Catalog, error) {

@@ -143,8 +143,13 @@ func (d *Draft) terms(name string) []*Machine {
 	return d.base.Terms(name)
 }
 
+// knownMetricID returns 0 for a metric that is not declared.
+func (d *Draft) knownMetricID(name string) uint32 {
+	return max(d.base.metricIDs[name], d.metricIDs[name])
+}
+
 func (d *Draft) metricID(name string) uint32 {
-	id := max(d.base.metricIDs[name], d.metricIDs[name])
+	id := d.knownMetricID(name)
 	if id == 0 {
 		d.newMetrics = append(d.newMetrics, name)
 		id = uint32(len(d.base.metrics) + len(d.newMetrics))

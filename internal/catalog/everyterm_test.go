@@ -53,9 +53,9 @@ func expectFaithfulListing(t *testing.T, name string, s *Catalog) {
 }
 
 func TestSpansFollowTheSeams(t *testing.T) {
-	for _, list := range []spanList{retractions, losses} {
+	for _, list := range spanFields[:2] {
 		span := func(from, to int) string {
-			return fmt.Sprintf(`%q: {"jobs": [{"from": @%d, "to": @%d }]}`, list.field, from, to)
+			return fmt.Sprintf(`%q: {"jobs": [{"from": @%d, "to": @%d }]}`, list.name, from, to)
 		}
 		for name, c := range map[string]struct {
 			entries []string
@@ -81,7 +81,7 @@ func TestSpansFollowTheSeams(t *testing.T) {
 				s = backdated(t, s, entry)
 			}
 			got := eachTerm(s, "jobs", func(s Source) (times []int64) {
-				for _, span := range list.get(s.Stream) {
+				for _, span := range *s.corrected().of(list.kind) {
 					if span = span.Intersect(model.Span{From: s.Start, To: s.End}); !span.Empty() {
 						times = append(times, span.From, span.To)
 					}
@@ -89,7 +89,7 @@ func TestSpansFollowTheSeams(t *testing.T) {
 				return times
 			})
 			if got != c.want {
-				t.Errorf("%s, %s: got %s, want %s", list.field, name, got, c.want)
+				t.Errorf("%s, %s: got %s, want %s", list.name, name, got, c.want)
 			}
 			expectFaithfulListing(t, name, s)
 		}

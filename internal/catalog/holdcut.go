@@ -14,21 +14,7 @@ import (
 // holes that it falls in are declared unaware. Levels doubt the pauses there that the former hold would have bridged.
 // Time that was no hole rests on other facts, and stays as it is.
 
-// Unaware has the spans of [wire.Machine.Unaware], in order and apart. They are replaced, never changed.
-type Unaware struct{ Spans []model.Span }
-
-func (s *Stream) unaware() []model.Span {
-	if s.Unaware == nil {
-		return nil
-	}
-	return s.Unaware.Spans
-}
-
-var unawareness = spanList{field: "unaware", verb: "doubt", ahead: true, get: (*Stream).unaware, set: func(s *Stream, all []model.Span) {
-	if s.Unaware = nil; len(all) > 0 {
-		s.Unaware = &Unaware{all}
-	}
-}}
+func (s *Stream) unaware() []model.Span { return s.corrected().Doubted }
 
 // noteFormerHold gives a stream of some term the former hold that it has from the source before it. No producer can
 // have gone by a term that is declared in the same change. A whole entry for a term in the past, such as a listing's,
@@ -63,10 +49,10 @@ func (s *Stream) HoldShortened() bool { return s.Hold != 0 && s.FormerHold > s.H
 
 // Doubted returns the spans in which the stream's pauses are doubted. There are mostly none.
 func (s *Stream) Doubted() []model.Span {
-	if s.Unaware == nil || !s.HoldShortened() {
+	if !s.HoldShortened() {
 		return nil
 	}
-	return s.Unaware.Spans
+	return s.unaware()
 }
 
 // Claimable returns the time in which a fact may claim a pause that the former hold would bridge, and whether some of
@@ -156,14 +142,7 @@ func (s *Catalog) losesHold(m *Machine, in *Stream) bool {
 	return ok && before.Hold != 0 && in.Hold == 0 && s.cluster.Features >= placement.CheckedFeatures
 }
 
-// endUnaware drops what was declared ahead beyond the stream's end, since the facts of a later term speak for themselves.
-func (s *Stream) endUnaware() {
-	if spans := s.unaware(); len(spans) > 0 && spans[len(spans)-1].To > s.End {
-		unawareness.set(s, within(spans, model.Span{To: s.End}))
-	}
-}
-
-// unawareInTerm is [Stream.endUnaware] for the spans of a backup's entry, which may not know that its term has ended.
+// unawareInTerm returns the unaware spans of a backup's entry up to the end of its term, which it may not know.
 func (e *entry) unawareInTerm() map[string][]wire.Span {
 	at, _ := termIndex(e.terms, e.in.Term)
 	byMetric := map[string][]wire.Span{}

@@ -39,7 +39,7 @@ func TestOnlyAHoldThatShortensUnderAProducerIsMarked(t *testing.T) {
 		if err != nil {
 			t.Fatalf("%s: %v", name, err)
 		}
-		if m := s.Machine("m"); m.Streams[0].FormerHold != int64(one(c.marked))*int64(wire.Minute) || m.Streams[0].Unaware != nil {
+		if m := s.Machine("m"); m.Streams[0].FormerHold != int64(one(c.marked))*int64(wire.Minute) || m.Streams[0].Corrected != nil {
 			t.Errorf("%s: got %+v", name, m)
 		}
 	}

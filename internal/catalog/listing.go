@@ -24,8 +24,7 @@ func (s *Catalog) Describe(m *Machine) wire.Machine {
 		Labels:  make(map[string]string, len(m.Labels)),
 		Streams: make(map[string]wire.Stream, len(m.Streams)),
 	}
-	out.Retracted, out.GivenUp = s.describeSpans(retractions, m), s.describeSpans(losses, m)
-	out.Unaware = s.describeSpans(unawareness, m)
+	s.describeCorrections(m, &out)
 	if m.Term() > 1 {
 		out.Since = new(m.Since)
 	}

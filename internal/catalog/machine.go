@@ -36,6 +36,8 @@ type Machine struct {
 	Identities string // see [Catalog.Identities]; separated by spaces, and mostly empty
 
 	Feeder string // see [wire.Machine.Feeder]
+
+	Corrections []Correction // those of all its terms, if it is the latest; mostly nil
 }
 
 // Term returns the term's number, from 1.
@@ -61,7 +63,6 @@ type Stream struct {
 	Period     int64
 	Hold       int64     // a whole number of periods, or 0 if none was declared
 	FormerHold int64     // a longer one, of an earlier term; mostly 0
-	Unaware    *Unaware  // where a producer may have gone by that; mostly nil
 	Start      int64     // the first slot in which it can have taken a reading; see waiting.go
 	FirstEpoch int64     // the declared start, rounded down to the period that it had then
 	Waiting    int64     // how long before Origin the producer's unsaved readings begin; mostly 0
@@ -73,10 +74,9 @@ type Stream struct {
 	Resumes  int64 // the seam at which a later term takes the metric up, or 0
 	Stranded int64 // when unsaved readings begin that lie before the seam and in no term; mostly 0
 
-	Interval   int64       // a whole number of periods, or 0 if none was declared; see [model.Amendments]
-	Retraction *Retraction // nil if nothing is retracted
-	GivenUp    int64       // the producer will send nothing more from before this time; mostly 0
-	Losses     *Losses     // nor from these spans; mostly nil
+	Interval  int64      // a whole number of periods, or 0 if none was declared; see [model.Amendments]
+	Corrected *Corrected // mostly nil
+	GivenUp   int64      // the producer will send nothing more from before this time; mostly 0
 
 	Vouched int64 // the [Extent.Kept] of the reset that ended it: no pause before this rests on a fact beyond End; mostly 0
 }

@@ -33,11 +33,11 @@ func (d *Draft) merge(declaration *wire.Declaration) (changed map[string][]*Mach
 			return nil, nil, wire.Invalidf("machine %q is both renamed and declared; send two declarations", name)
 		}
 		old := d.terms(name)
-		e := &entry{Draft: d, backdate: true, terms: slices.Clone(old), copied: map[*Machine]bool{}}
+		e := d.entry(old, nil, true)
 		if err := e.mergeMachine(entries[name], declaration.Restore.Identities[name]); err != nil {
 			return nil, nil, err
 		}
-		if e.keepUnchanged(old); !slices.Equal(old, e.terms) {
+		if e.keepUnchanged(); !slices.Equal(old, e.terms) {
 			if changed[name] = e.terms; e.stamp(old) != nil {
 				return nil, nil, wire.Invalidf(`machine %q: a restore takes nothing back; leave "take_back" out`, name)
 			}
@@ -100,11 +100,19 @@ func (e *entry) mergeMachine(entries []wire.Machine, identities []string) error 
 	}
 	for i := range entries {
 		e.in = &entries[i]
-		e.in.Unaware = e.unawareInTerm()
-		if err := e.declareSpans(); err != nil {
+		if err := e.mergeCorrections(); err != nil {
 			return err
 		}
 	}
+	e.applyCorrections()
+	for i := range entries { // spans without a correction are from before there were any, and so before any take-back
+		e.in = &entries[i]
+		e.in.Unaware = e.unawareInTerm()
+		if err := e.declareSpans(func() int64 { return 0 }); err != nil {
+			return err
+		}
+	}
+	e.applyCorrections()
 	all := strings.Join(identitiesOf(e.terms, identities...), " ")
 	for at := range e.terms {
 		e.edit(at).Identities = all
@@ -296,18 +304,6 @@ func (e *entry) link(at int) error {
 			later.Machine.strand(later.Stream, max(later.Stranded, model.Ceil(s.End, later.Period)))
 		}
 		s.Resumes = min(seam, later.Start)
-		s.endUnaware()
 	}
 	return nil
-}
-
-// keepUnchanged puts the old terms back in the place of their equal copies.
-func (e *entry) keepUnchanged(old []*Machine) {
-	for _, before := range old {
-		at, _ := termIndex(e.terms, before.Term())
-		if m := e.terms[at]; m.End == before.End && m.Since == before.Since && m.Identities == before.Identities &&
-			slices.Equal(m.Labels, before.Labels) && slices.Equal(m.Streams, before.Streams) {
-			e.terms[at] = before
-		}
-	}
 }

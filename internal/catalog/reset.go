@@ -75,9 +75,11 @@ func (s *Catalog) Reset(name string, now int64, extents map[model.SourceID]Exten
 	if len(terms) == 0 {
 		return nil, wire.Errorf(http.StatusNotFound, wire.CodeNotFound, "no machine is named %.100q; see lacuna machines", name)
 	}
-	c, starts, start, added := s.Next(), presentStarts(terms, now), terms[0].Start, 0
-	for _, old := range terms {
-		m := old.clone()
+	c, starts, start := s.Next(), presentStarts(terms, now), terms[0].Start
+	e := s.Draft(now).entry(terms, nil, true)
+	e.terms = nil
+	for i, old := range terms {
+		m, added := old.clone(), len(e.terms)-i
 		m.TermsBefore += added
 		changed := m.startAt(starts, now) || added > 0
 		var next *Machine
@@ -92,7 +94,7 @@ func (s *Catalog) Reset(name string, now int64, extents map[model.SourceID]Exten
 		case len(terms) == maxTerms:
 			return nil, wire.Invalidf("machine %q has %d terms, which is the limit; wait until the oldest expires", name, maxTerms)
 		default:
-			next = m.cut(now, s.Horizon, extents)
+			next = e.cut(m, extents)
 		}
 		if old == terms[0] { // all terms share the start
 			start = m.Start
@@ -104,16 +106,20 @@ func (s *Catalog) Reset(name string, now int64, extents map[model.SourceID]Exten
 			m.dropFarEnds(now)
 		}
 		if changed {
-			c.Machines = append(c.Machines, m)
+			e.add(m)
+		} else {
+			e.terms = append(e.terms, old)
 		}
 		if next != nil {
 			next.Start = start
-			c.Machines, added = append(c.Machines, next), added+1
+			e.add(next)
 		}
 	}
-	if len(c.Machines) == 0 {
+	if len(e.copied) == 0 {
 		return nil, nil
 	}
+	e.applyCorrections()
+	c.Machines = slices.DeleteFunc(e.terms, func(m *Machine) bool { return !e.copied[m] })
 	c.Version++
 	s.place(c)
 	return c, nil
@@ -179,8 +185,9 @@ func (m *Machine) startAt(starts map[uint32]int64, now int64) (changed bool) {
 }
 
 // cut ends a term as early as leaves it all that is not ahead, and returns the term that takes over. Where the facts ahead
-// claimed a pause or a gap before that end, it is retracted. It returns nil if the term ends by then anyway.
-func (m *Machine) cut(now, horizon int64, extents map[model.SourceID]Extent) *Machine {
+// claimed a pause or a gap before that end, it is unfounded. It returns nil if the term ends by then anyway.
+func (e *entry) cut(m *Machine, extents map[model.SourceID]Extent) *Machine {
+	now, horizon := e.now, e.base.Horizon
 	since, first := max(m.Since, min(m.Start, now))+1, int64(NoEnd)
 	for _, s := range m.Streams {
 		first = min(first, s.Start)
@@ -205,21 +212,11 @@ func (m *Machine) cut(now, horizon int64, extents map[model.SourceID]Extent) *Ma
 		carried, seam := *s, next.Seam(s.Period)
 		extent := extents[model.NewSourceID(s.Metric, m.ID)]
 		carried.Carried, carried.Stranded, carried.Outliers = true, 0, s.outliersAfter(extent, horizon)
-		carried.Told, carried.Unaware, carried.Vouched = carried.Outliers != nil, nil, 0
+		carried.Told, carried.Corrected, carried.Vouched = carried.Outliers != nil, nil, 0
 		next.setOrigin(&carried, s.Origin())
 		s.End, s.Ended, s.Resumes, s.Vouched = max(seam, s.Start), false, seam, extent.Kept
-		s.endUnaware()
 		if claimed := (model.Span{From: max(extent.Kept, s.Start), To: s.End}); extent.Claims && !claimed.Empty() {
-			retractions.set(s, model.Union(append(slices.Clone(s.retracted()), claimed), wire.MaxRetracted))
-			for _, earlier := range s.dropped() {
-				claimed.From = min(claimed.From, earlier.From)
-			}
-			s.Retraction.Dropped = claimed
-		}
-		carried.Retraction = nil
-		for _, list := range [...]spanList{retractions, losses} {
-			list.set(&carried, within(list.get(s), model.Span{From: seam, To: model.Forever}))
-			list.set(s, within(list.get(s), model.Span{To: seam}))
+			e.correct(Correction{Kind: wire.Unfounded, Metric: e.metricName(s.Metric), Span: claimed, Made: e.date()})
 		}
 		next.Streams = append(next.Streams, carried)
 	}

@@ -40,10 +40,13 @@ func (s *Catalog) StreamsWithin(bytes int64) int64 {
 
 // size estimates the memory that a term takes at a node, with its entries in the indexes.
 func (m *Machine) size() int64 {
-	const machineBytes, labelBytes, spanBytes = 256, 64, 16
+	const machineBytes, labelBytes, spanBytes, correctionBytes = 256, 64, 16, 72
 	n := machineBytes + len(m.Name) + len(m.Site) + len(m.Identities) + streamBytes*len(m.Streams)
 	for i := range m.Streams {
-		n += spanBytes * (len(m.Streams[i].retracted()) + len(m.Streams[i].Lost()) + len(m.Streams[i].unaware()))
+		n += spanBytes * m.Streams[i].Corrected.spans()
+	}
+	for _, c := range m.Corrections {
+		n += correctionBytes + len(c.Metric)
 	}
 	for _, l := range m.Labels {
 		n += labelBytes + len(l.Name) + len(l.Value)

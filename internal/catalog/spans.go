@@ -11,155 +11,138 @@ import (
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
-// Losses are the spans from which a stream's producer will send nothing more, in order and apart. They are replaced,
-// never changed.
-type Losses struct{ Spans []model.Span }
+// spanField is a field in which declarations and listings give the spans of one kind of correction, by metric.
+type spanField struct {
+	kind wire.CorrectionKind
+	// name and verb stand for it in errors.
+	name, verb string
+	of         func(*wire.Machine) *map[string][]wire.Span
+}
 
-// Lost returns the stream's [Losses].
-func (s *Stream) Lost() []model.Span {
-	if s.Losses == nil {
-		return nil
+var spanFields = [...]spanField{
+	{wire.Retracted, "retracted", "retract", func(m *wire.Machine) *map[string][]wire.Span { return &m.Retracted }},
+	{wire.GivenUp, "given_up", "give up", func(m *wire.Machine) *map[string][]wire.Span { return &m.GivenUp }},
+	{wire.Doubted, "unaware", "doubt", func(m *wire.Machine) *map[string][]wire.Span { return &m.Unaware }},
+}
+
+// declareSpans makes corrections, with some date, of the entry's spans.
+func (e *entry) declareSpans(date func() int64) error {
+	for _, field := range spanFields {
+		byMetric := *field.of(e.in)
+		for _, metric := range slices.Sorted(maps.Keys(byMetric)) {
+			if err := e.addSpans(field, metric, byMetric[metric], date()); err != nil {
+				return err
+			}
+		}
 	}
-	return s.Losses.Spans
+	return nil
 }
 
-// spanList is one of a stream's lists of spans, to which a declaration can only add, unless an administrator empties it.
-type spanList struct {
-	// field and verb name it in errors.
-	field, verb string
-	// ahead says that its spans may lie in the future.
-	ahead bool
-	get   func(*Stream) []model.Span
-	set   func(*Stream, []model.Span)
+func (e *entry) addSpans(field spanField, metric string, spans []wire.Span, made int64) error {
+	sources, latest := timesOf(e.terms, e.knownMetricID(metric)), e.now+model.Day
+	for _, s := range sources { // a listing has whole slots
+		latest = max(latest, model.Ceil(e.now+model.Day, s.Period))
+	}
+	if field.kind != wire.Doubted && slices.ContainsFunc(spans, func(s wire.Span) bool { return s.To > latest }) {
+		return aboutStream(wire.Invalidf("cannot %s the future; end the span by now", field.verb), e.in.Name, metric)
+	}
+	if len(sources) == 0 {
+		return wire.Invalidf("machine %q has no stream %q to %s from; check the name", e.in.Name, metric, field.verb)
+	}
+	takenBack := slices.Contains(e.in.TakeBack, metric)
+	for _, s := range sources {
+		shown, own := *s.corrected().of(field.kind), s.own.Intersect(model.Span{From: e.base.Horizon, To: model.Forever})
+		for _, span := range spans {
+			if part := model.Span(span).Intersect(own); !part.Empty() && (takenBack || !covers(shown, part)) {
+				e.correct(Correction{Kind: field.kind, Metric: metric, Span: part, Made: made})
+			}
+		}
+	}
+	return nil
 }
 
-var (
-	retractions = spanList{"retracted", "retract", false, (*Stream).retracted, func(s *Stream, all []model.Span) {
-		var dropped model.Span
-		if s.Retraction != nil {
-			dropped = s.Retraction.Dropped
-		}
-		if s.Retraction = nil; len(all) > 0 {
-			s.Retraction = &Retraction{all, dropped}
-		}
-	}}
-	losses = spanList{"given_up", "give up", false, (*Stream).Lost, func(s *Stream, all []model.Span) {
-		if s.Losses = nil; len(all) > 0 {
-			s.Losses = &Losses{all}
-		}
-	}}
-)
+// covers tells whether one of some spans, which are in order and apart, has all of another.
+func covers(spans []model.Span, span model.Span) bool {
+	i, _ := slices.BinarySearchFunc(spans, span.To, func(s model.Span, to int64) int { return 2*one(s.To >= to) - 1 })
+	return i < len(spans) && spans[i].From <= span.From
+}
 
-// declareSpans applies all that an entry says of spans.
-func (e *entry) declareSpans() error {
-	if len(e.in.Unaware) > 0 {
-		if err := e.base.cluster.Require(placement.CheckedFeatures, "unaware"); err != nil {
+// mergeCorrections adds those of a backup's entry.
+func (e *entry) mergeCorrections() error {
+	if len(e.in.Corrections) > 0 {
+		if err := e.base.cluster.Require(placement.ToldFeatures, "a backup with corrections"); err != nil {
 			return err
 		}
 	}
-	return firstError(e.addSpans(retractions, e.in.Retracted), e.addSpans(losses, e.in.GivenUp), e.addSpans(unawareness, e.in.Unaware))
-}
-
-// addSpans adds spans to a list of each metric, and files those that a seam has passed in the terms of their time.
-func (e *entry) addSpans(list spanList, byMetric map[string][]wire.Span) error {
-	more := map[uint32][]model.Span{}
-	for _, metric := range slices.Sorted(maps.Keys(byMetric)) {
-		id, spans := e.metricID(metric), byMetric[metric]
-		latest := e.now + model.Day
-		for _, m := range e.terms { // a listing has whole slots
-			if s, ok := m.Source(id); ok {
-				latest = max(latest, model.Ceil(e.now+model.Day, s.Period))
-			}
-		}
-		if !list.ahead && slices.ContainsFunc(spans, func(s wire.Span) bool { return s.To > latest }) {
-			return aboutStream(wire.Invalidf("cannot %s the future; end the span by now", list.verb),
-				e.in.Name, metric)
-		}
-		if _, known := e.sourceBefore(len(e.terms), id); !known {
-			return wire.Invalidf("machine %q has no stream %q to %s from; check the name", e.in.Name, metric, list.verb)
-		}
-		for _, span := range spans {
-			more[id] = append(more[id], model.Span(span))
+	for _, c := range e.in.Corrections {
+		if c.To > e.base.Horizon {
+			e.correct(Correction{Kind: c.Kind, Of: c.Of, Metric: c.Metric, Span: model.Span{From: c.From, To: c.To}, Made: c.Made})
 		}
 	}
-	e.fileWithStrays(list, more)
 	return nil
 }
 
-// fileWithStrays files more spans of each metric, and those that lie outside their term's time.
-func (e *entry) fileWithStrays(list spanList, more map[uint32][]model.Span) {
-	for _, m := range e.terms {
-		for i := range m.Streams {
-			s := &m.Streams[i]
-			if spans := list.get(s); len(spans) > 0 && (spans[0].From < s.Start || spans[len(spans)-1].To > s.Until()) {
-				before, after := model.Span{To: s.Start}, model.Span{From: s.Until(), To: model.Forever}
-				more[s.Metric] = append(append(more[s.Metric], within(spans, before)...), within(spans, after)...)
-			}
-		}
-	}
-	for metric, spans := range more {
-		e.fileSpans(list, metric, spans)
-	}
-}
-
-// fileSpans adds some spans to the terms of a metric. Each term has the time until the next takes the metric up, and
-// the first all before it, so that no span is lost if a term begins there later. Expired ones go only if there is news.
-func (e *entry) fileSpans(list spanList, metric uint32, more []model.Span) {
-	var own model.Span
-	for at, m := range e.terms {
-		source, ok := m.Source(metric)
-		if !ok {
-			continue
-		}
-		own.From, own.To = own.To, max(own.To, source.Until())
-		spans := within(more, own.Intersect(model.Span{From: e.base.Horizon, To: model.Forever}))
-		for i := range spans {
-			spans[i] = spans[i].Whole(source.Period).Intersect(own)
-		}
-		had := list.get(source.Stream)
-		spans = model.Union(append(spans, within(had, own)...), wire.MaxRetracted)
-		if !slices.Equal(spans, had) {
-			source, _ = e.edit(at).Source(metric)
-			list.set(source.Stream, slices.DeleteFunc(spans, func(s model.Span) bool { return s.To <= e.base.Horizon }))
-		}
-	}
-}
-
-// within returns the parts of some spans that lie in another.
-func within(spans []model.Span, whole model.Span) (parts []model.Span) {
-	for _, span := range spans {
-		if span = span.Intersect(whole); !span.Empty() {
-			parts = append(parts, span)
-		}
-	}
-	return parts
-}
-
-// describeSpans returns what a term has in a list.
-func (s *Catalog) describeSpans(list spanList, m *Machine) (byMetric map[string][]wire.Span) {
+// describeCorrections gives a term's listing what its streams show, and the corrections that touch their time.
+// The latest term lists the rest.
+func (s *Catalog) describeCorrections(m *Machine, out *wire.Machine) {
 	for i := range m.Streams {
-		for _, span := range list.get(&m.Streams[i]) {
-			if byMetric == nil {
-				byMetric = map[string][]wire.Span{}
+		for j := 0; m.Streams[i].Corrected != nil && j < len(spanFields); j++ {
+			byMetric, metric := spanFields[j].of(out), s.MetricName(m.Streams[i].Metric)
+			for _, span := range *m.Streams[i].Corrected.of(spanFields[j].kind) {
+				if *byMetric == nil {
+					*byMetric = map[string][]wire.Span{}
+				}
+				(*byMetric)[metric] = append((*byMetric)[metric], wire.Span(span))
 			}
-			metric := s.MetricName(m.Streams[i].Metric)
-			byMetric[metric] = append(byMetric[metric], wire.Span(span))
 		}
 	}
-	return byMetric
+	latest := s.Machine(m.Name)
+	var sources []timedSource
+	for i, c := range latest.Corrections {
+		if i == 0 || c.Metric != latest.Corrections[i-1].Metric {
+			sources = timesOf(s.Terms(m.Name), s.metricIDs[c.Metric])
+		}
+		touches := func(source timedSource) bool { return !source.own.Intersect(c.Span).Empty() }
+		at, has := slices.BinarySearchFunc(sources, m.Term(), func(s timedSource, term int) int { return s.Machine.Term() - term })
+		if has && touches(sources[at]) || m == latest && !slices.ContainsFunc(sources, touches) {
+			out.Corrections = append(out.Corrections, wire.Correction{
+				ID: c.ID(), Kind: c.Kind, Of: c.Of, Metric: c.Metric, From: c.From, To: c.To, Made: c.Made,
+			})
+		}
+	}
 }
 
-func (list spanList) validate(byMetric map[string][]wire.Span) error {
-	for metric, spans := range byMetric {
-		for _, s := range spans {
-			err := firstError(checkTime("from", &s.From), checkTime("to", &s.To))
-			if err == nil && s.From >= s.To {
-				err = errors.New("a span is empty; give from before to")
+func validateCorrections(m *wire.Machine) error {
+	for _, field := range spanFields {
+		for metric, spans := range *field.of(m) {
+			for _, s := range spans {
+				if err := validateSpan(s, false); err != nil {
+					return fmt.Errorf("%s of %.60q: %w", field.name, metric, err)
+				}
 			}
-			if err != nil {
-				return fmt.Errorf("%s of %.60q: %w", list.field, metric, err)
-			}
+		}
+	}
+	for _, c := range m.Corrections {
+		err := firstError(wire.CheckText("the metric", c.Metric, wire.MaxNameBytes),
+			validateSpan(wire.Span{From: c.From, To: c.To}, c.Kind == wire.ResetAway))
+		cancels := slices.ContainsFunc(spanFields[:], func(f spanField) bool { return f.kind == c.Of })
+		switch plain := c.Of == "" && (c.Kind == wire.ResetAway || slices.Contains(shownKinds[:], c.Kind)); {
+		case !plain && (c.Kind != wire.TakenBack || !cancels):
+			err = fmt.Errorf("the kind %.60q of %.60q is unknown; give it as a listing has it, to the version that listed it", c.Kind, c.Of)
+		case c.Made < 0 || c.Made > wire.MaxTime:
+			err = errors.New("made is no time; give it as a listing has it")
+		}
+		if err != nil {
+			return fmt.Errorf("a correction of %.60q: %w", c.Metric, err)
 		}
 	}
 	return nil
+}
+
+func validateSpan(s wire.Span, mayBeEmpty bool) error {
+	err := firstError(checkTime("from", &s.From), checkTime("to", &s.To))
+	if err == nil && (s.From > s.To || s.From == s.To && !mayBeEmpty) {
+		return errors.New("a span is empty; give from before to")
+	}
+	return err
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // SwitchOn returns what changes when the cluster's features are raised. With [placement.CheckedFeatures], it gives the terms that were
@@ -30,11 +31,9 @@ func (s *Catalog) SwitchOn(features placement.Features, now int64) *Change {
 
 // upgraded returns amended copies of those terms of a machine that change. Their facts lie no later than reach.
 func (s *Catalog) upgraded(terms []*Machine, reach int64) (changed []*Machine) {
-	e := &entry{Draft: s.Draft(0), terms: slices.Clone(terms), copied: map[*Machine]bool{}}
-	e.fileWithStrays(retractions, map[uint32][]model.Span{})
-	e.fileWithStrays(losses, map[uint32][]model.Span{})
+	e := s.Draft(0).entry(terms, nil, true)
 	latest := map[uint32]*Stream{}
-	for at, old := range terms {
+	for at := range terms {
 		m := e.edit(at)
 		m.Amended = s.Version + 1
 		for i := range m.Streams {
@@ -44,11 +43,14 @@ func (s *Catalog) upgraded(terms []*Machine, reach int64) (changed []*Machine) {
 			}
 			written := model.Span{From: in.Start, To: min(in.End, model.Floor(reach, in.Period)+in.Period)}
 			if in.HoldShortened() && !written.Empty() && written.To > s.Horizon {
-				unawareness.set(in, []model.Span{written})
+				e.correct(Correction{Kind: wire.Doubted, Metric: s.MetricName(in.Metric), Span: written})
 			}
 			latest[in.Metric] = in
 		}
-		if !slices.EqualFunc(m.Streams, old.Streams, sameStream) {
+	}
+	e.applyCorrections()
+	for at, m := range e.terms {
+		if !sameTerm(m, terms[at]) {
 			changed = append(changed, m)
 		}
 	}

@@ -69,8 +69,7 @@ func TestAnUpgradeMovesSpansToTheTermOfTheirTime(t *testing.T) {
 	first := &s.Terms("m")[0].Streams[0]
 	seam := first.End
 	across := []model.Span{{From: seam - model.Hour, To: seam + model.Hour}}
-	retractions.set(first, across)
-	losses.set(first, across)
+	first.Corrected = &Corrected{Retracted: across, GivenUp: across}
 	next := s.Apply(s.SwitchOn(placement.CheckedFeatures, now))
 	for i, want := range [][]model.Span{{{From: seam - model.Hour, To: seam}}, {{From: seam, To: seam + model.Hour}}} {
 		if got := next.Terms("m")[i].Streams[0]; !slices.Equal(got.retracted(), want) || !slices.Equal(got.Lost(), want) {

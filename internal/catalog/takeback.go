@@ -3,7 +3,6 @@ package catalog
 import (
 	"slices"
 
-	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -11,16 +10,13 @@ import (
 // A write token can only make answers less sure, and deletes no fact. So an administrator can undo what it has said of
 // the past. Unlike other declarations, that is harmful when it comes late, so it names the version that its sender saw.
 
-// takeBack empties both lists of some metrics, in the term that the entry names, or else in all. In the term with some
+// takeBack cancels the corrections of some metrics, in the term that the entry names, or else in all. In the term with some
 // index, it lets the entry's streams replace what otherwise moves only one way.
 func (e *entry) takeBack(named int) error {
 	for _, metric := range e.in.TakeBack {
 		if !e.backdate || e.seen == 0 {
 			return wire.Invalidf(`machine %q: "take_back" changes the past; give "backdate" too, `+
 				`and as "seen" the "inventory" of a listing`, e.in.Name)
-		}
-		if err := e.base.cluster.Require(placement.CheckedFeatures, "take_back"); err != nil {
-			return err
 		}
 		if e.seen > e.base.Version {
 			return conflictf("version %d of the inventory is yet to come, so nothing is taken back; list machine %q, and make a new request",
@@ -30,31 +26,35 @@ func (e *entry) takeBack(named int) error {
 		if _, known := e.sourceBefore(len(e.terms), id); !known {
 			return wire.Invalidf("machine %q has no stream %.60q to take back from; check the name", e.in.Name, metric)
 		}
-		for at, m := range e.terms {
-			if _, ok := m.Source(id); ok && (e.in.Term == 0 || e.in.Term == m.Term()) {
-				source, _ := e.edit(at).Source(id)
-				retractions.set(source.Stream, source.dropped())
-				source.Losses = nil
-				if _, given := e.in.Unaware[metric]; given {
-					source.Unaware = nil
+		_, undoubts := e.in.Unaware[metric]
+		for _, s := range timesOf(e.terms, id) {
+			if e.in.Term == 0 || e.in.Term == s.Machine.Term() {
+				e.cancel(s.Source, wire.Retracted)
+				e.cancel(s.Source, wire.GivenUp)
+				if undoubts {
+					e.cancel(s.Source, wire.Doubted)
 				}
 			}
 		}
 		if source, ok := e.edit(named).Source(id); ok {
-			if err := source.replace(e.in.Streams[metric]); err != nil {
+			in := e.in.Streams[metric]
+			if err := source.replace(in); err != nil {
 				return aboutStream(err, e.in.Name, metric)
+			}
+			if in.FormerHold != 0 && int64(in.FormerHold) <= max(source.Hold, source.Period) {
+				e.cancel(source, wire.Doubted)
 			}
 		}
 	}
 	return nil
 }
 
-// dropped returns the time that rests on a fact which a reset has dropped, if there is any.
-func (s *Stream) dropped() []model.Span {
-	if s.Retraction == nil || s.Retraction.Dropped.Empty() {
-		return nil
+// cancel takes back all that a source shows of one kind.
+func (e *entry) cancel(s Source, kind wire.CorrectionKind) {
+	if shown := *s.corrected().of(kind); len(shown) > 0 {
+		all := model.Span{From: shown[0].From, To: shown[len(shown)-1].To}
+		e.correct(Correction{Kind: wire.TakenBack, Of: kind, Metric: e.metricName(s.Metric), Span: all, Made: e.date()})
 	}
-	return []model.Span{s.Retraction.Dropped}
 }
 
 // replace forgets what is declared of each field that is given, or takes the given value.
@@ -73,9 +73,7 @@ func (s *Stream) replace(in wire.Stream) *wire.Error {
 		s.GivenUp = 0
 	}
 	if in.FormerHold != 0 {
-		if s.FormerHold = 0; int64(in.FormerHold) <= max(s.Hold, s.Period) {
-			s.Unaware = nil
-		}
+		s.FormerHold = 0
 	}
 	return nil
 }
@@ -83,7 +81,7 @@ func (s *Stream) replace(in wire.Stream) *wire.Error {
 // stamp notes in the terms which an entry has changed the version that will hold them. It refuses to take anything
 // back from a machine that has been amended since the sender looked.
 func (e *entry) stamp(old []*Machine) error {
-	if e.base.cluster.Features < placement.CheckedFeatures || len(old) == 0 || slices.Equal(old, e.terms) {
+	if len(old) == 0 || slices.Equal(old, e.terms) {
 		return nil
 	}
 	// Only the declaration's own entries are exempt, not the others of its change.
@@ -102,8 +100,7 @@ func (e *entry) stamp(old []*Machine) error {
 
 // sameStream tells whether two streams say the same.
 func sameStream(a, b Stream) bool {
-	same := a.outliers() == b.outliers() && slices.Equal(a.retracted(), b.retracted()) && slices.Equal(a.Lost(), b.Lost()) &&
-		slices.Equal(a.unaware(), b.unaware())
-	a.Outliers, a.Retraction, a.Losses, a.Unaware = b.Outliers, b.Retraction, b.Losses, b.Unaware
+	same := a.outliers() == b.outliers() && a.Corrected.equals(b.Corrected)
+	a.Outliers, a.Corrected = b.Outliers, b.Corrected
 	return same && a == b
 }

@@ -219,7 +219,7 @@ func carryOver(before *Stream, in wire.Stream) (Stream, *wire.Error) {
 	if s.Min > s.Max {
 		return s, wire.Invalidf("min %v is above max %v; give both", wire.Float(s.Min), wire.Float(s.Max))
 	}
-	s.Retraction, s.Losses, s.Unaware, s.Told = nil, nil, nil, false
+	s.Corrected, s.Told = nil, false
 	hold := cmp.Or(int64(in.Hold), before.Hold)
 	if in.NoHold {
 		hold = 0
@@ -346,7 +346,6 @@ func (e *entry) handOver(at int, s *Stream) {
 		index, _ := termIndex(e.terms, before.Machine.Term())
 		before, _ = e.edit(index).Source(s.Metric)
 		before.Resumes = min(e.terms[at].Seam(s.Period), s.Start)
-		before.endUnaware()
 	}
 }
 

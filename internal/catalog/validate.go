@@ -62,7 +62,7 @@ func validateMachine(m *wire.Machine) error {
 	); err != nil {
 		return err
 	}
-	if err := firstError(validateTerm(m), retractions.validate(m.Retracted), losses.validate(m.GivenUp), unawareness.validate(m.Unaware)); err != nil {
+	if err := firstError(validateTerm(m), validateCorrections(m)); err != nil {
 		return err
 	}
 	for name, value := range m.Labels {

@@ -51,7 +51,16 @@ func filled[T any]() *T {
 	return whole
 }
 
-func fullChange() *Change { return filled[Change]() }
+func fullChange() *Change {
+	c := filled[Change]()
+	for _, m := range slices.Concat(c.Machines, c.Intent.Machines) {
+		for _, s := range m.Streams {
+			s.Corrected.Unfounded = s.Corrected.Unfounded[:1] // there is never more
+			s.Corrected.Unfounded[0].To = 1 << 40
+		}
+	}
+	return c
+}
 
 func fullRecord() *storedRecord {
 	r := filled[storedRecord]()

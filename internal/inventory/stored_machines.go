@@ -5,6 +5,8 @@ import (
 	"fmt"
 
 	"github.com/lacuna-archive/lacuna/internal/catalog"
+	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // storedMachines has each site, and each list of labels or streams, once. Loaded machines share their equal lists,
@@ -27,6 +29,21 @@ type storedMachine struct {
 	Site, Labels, Streams uint32 // indexes into storedMachines
 	Feeder                string
 	Amended               uint64
+	Corrections           []storedCorrection
+}
+
+type storedCorrection struct {
+	Kind, Of       wire.CorrectionKind
+	Metric         string
+	From, To, Made int64
+}
+
+func storeCorrection(c catalog.Correction) storedCorrection {
+	return storedCorrection{Kind: c.Kind, Of: c.Of, Metric: c.Metric, From: c.From, To: c.To, Made: c.Made}
+}
+
+func (c storedCorrection) load() catalog.Correction {
+	return catalog.Correction{Kind: c.Kind, Of: c.Of, Metric: c.Metric, Span: model.Span{From: c.From, To: c.To}, Made: c.Made}
 }
 
 type storedLabel struct{ Name, Value string }
@@ -39,6 +56,7 @@ func storeMachines(machines []*catalog.Machine) storedMachines {
 			Name: m.Name, ID: m.ID, Slice: m.Slice, Shard: m.Shard, Start: m.Start, End: m.End,
 			TermsBefore: m.TermsBefore, Since: m.Since, Identities: m.Identities, Feeder: m.Feeder, Amended: m.Amended,
 			Site: sites.of(m.Site), Labels: labels.of(m.Labels), Streams: streams.of(m.Streams),
+			Corrections: each(m.Corrections, storeCorrection),
 		}
 		if int(out.Site) == len(all.Sites) {
 			all.Sites = append(all.Sites, m.Site)
@@ -68,6 +86,7 @@ func (all *storedMachines) load() ([]*catalog.Machine, error) {
 			Name: m.Name, ID: m.ID, Slice: m.Slice, Shard: m.Shard, Start: m.Start, End: m.End,
 			TermsBefore: m.TermsBefore, Since: m.Since, Identities: m.Identities, Feeder: m.Feeder, Amended: m.Amended,
 			Site: all.Sites[m.Site], Labels: labels[m.Labels], Streams: streams[m.Streams],
+			Corrections: each(m.Corrections, storedCorrection.load),
 		})
 	}
 	return machines, nil

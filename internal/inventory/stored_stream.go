@@ -1,6 +1,9 @@
 package inventory
 
-import "github.com/lacuna-archive/lacuna/internal/catalog"
+import (
+	"github.com/lacuna-archive/lacuna/internal/catalog"
+	"github.com/lacuna-archive/lacuna/model"
+)
 
 type storedStream struct {
 	Metric                   uint32
@@ -30,18 +33,37 @@ type storedRetraction struct {
 type storedOutliers struct{ Lowest, Highest float64 }
 
 func storeStream(s catalog.Stream) storedStream {
-	return storedStream{
+	out := storedStream{
 		Metric: s.Metric, Carried: s.Carried, Ended: s.Ended, Told: s.Told,
 		Period: s.Period, Hold: s.Hold, FormerHold: s.FormerHold, Interval: s.Interval,
 		Start: s.Start, FirstEpoch: s.FirstEpoch, End: s.End, Age: s.Age, Resumes: s.Resumes,
 		Waiting: s.Waiting, Stranded: s.Stranded, GivenUp: s.GivenUp, Vouched: s.Vouched, Min: s.Min, Max: s.Max,
 		Outliers: optional(s.Outliers, func(o catalog.Outliers) storedOutliers { return storedOutliers(o) }),
-		Unaware:  optional(s.Unaware, func(u catalog.Unaware) storedSpans { return storedSpans{each(u.Spans, storeSpan)} }),
-		Losses:   optional(s.Losses, func(l catalog.Losses) storedSpans { return storedSpans{each(l.Spans, storeSpan)} }),
-		Retraction: optional(s.Retraction, func(r catalog.Retraction) storedRetraction {
-			return storedRetraction{each(r.Spans, storeSpan), storeSpan(r.Dropped)}
-		}),
 	}
+	if c := s.Corrected; c != nil {
+		out.Unaware, out.Losses = storeSpans(c.Doubted), storeSpans(c.GivenUp)
+		if len(c.Retracted) > 0 {
+			out.Retraction = &storedRetraction{Spans: each(c.Retracted, storeSpan)}
+			for _, only := range c.Unfounded {
+				out.Retraction.Dropped = storeSpan(only)
+			}
+		}
+	}
+	return out
+}
+
+func storeSpans(spans []model.Span) *storedSpans {
+	if len(spans) == 0 {
+		return nil
+	}
+	return &storedSpans{each(spans, storeSpan)}
+}
+
+func (s *storedSpans) load() []model.Span {
+	if s == nil {
+		return nil
+	}
+	return each(s.Spans, storedSpan.load)
 }
 
 func (s storedStream) load() catalog.Stream {
@@ -50,11 +72,21 @@ func (s storedStream) load() catalog.Stream {
 		Period: s.Period, Hold: s.Hold, FormerHold: s.FormerHold, Interval: s.Interval,
 		Start: s.Start, FirstEpoch: s.FirstEpoch, End: s.End, Age: s.Age, Resumes: s.Resumes,
 		Waiting: s.Waiting, Stranded: s.Stranded, GivenUp: s.GivenUp, Vouched: s.Vouched, Min: s.Min, Max: s.Max,
-		Outliers: optional(s.Outliers, func(o storedOutliers) catalog.Outliers { return catalog.Outliers(o) }),
-		Unaware:  optional(s.Unaware, func(u storedSpans) catalog.Unaware { return catalog.Unaware{Spans: each(u.Spans, storedSpan.load)} }),
-		Losses:   optional(s.Losses, func(l storedSpans) catalog.Losses { return catalog.Losses{Spans: each(l.Spans, storedSpan.load)} }),
-		Retraction: optional(s.Retraction, func(r storedRetraction) catalog.Retraction {
-			return catalog.Retraction{Spans: each(r.Spans, storedSpan.load), Dropped: r.Dropped.load()}
-		}),
+		Outliers:  optional(s.Outliers, func(o storedOutliers) catalog.Outliers { return catalog.Outliers(o) }),
+		Corrected: s.corrected(),
 	}
+}
+
+func (s *storedStream) corrected() *catalog.Corrected {
+	if s.Retraction == nil && s.Losses == nil && s.Unaware == nil {
+		return nil
+	}
+	c := &catalog.Corrected{GivenUp: s.Losses.load(), Doubted: s.Unaware.load()}
+	if r := s.Retraction; r != nil {
+		c.Retracted = each(r.Spans, storedSpan.load)
+		if dropped := r.Dropped.load(); !dropped.Empty() {
+			c.Unfounded = []model.Span{dropped}
+		}
+	}
+	return c
 }

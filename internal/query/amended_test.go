@@ -31,7 +31,7 @@ func (s *twinSource) retract() {
 
 // standing returns the readings in a window that are not retracted.
 func (s *twinSource) standing(w model.Span) []facttest.Reading {
-	if s.Retraction == nil {
+	if len(s.Amendments().Retracted) == 0 {
 		return s.within(w)
 	}
 	return slices.DeleteFunc(slices.Clone(s.within(w)), func(r facttest.Reading) bool { return s.isRetracted(r.Time) })

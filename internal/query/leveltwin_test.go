@@ -25,7 +25,7 @@ func (s *twinSource) inLevels() *twinSource {
 	}
 	seen, stream := *s, *s.Stream
 	if seen.Stream = &stream; len(spans) > 0 {
-		stream.Retraction = &catalog.Retraction{Spans: spans}
+		stream.Corrected = &catalog.Corrected{Retracted: spans, Doubted: stream.Doubted()}
 	}
 	return &seen
 }

@@ -62,7 +62,7 @@ func TestOnlyWhatIsAHoleOnceQuestionsWaitIsDeclaredUnaware(t *testing.T) {
 	}}}
 	blind.Store(true)
 	err := n.Amend(t.Context(), entries)
-	if now, _ := n.Refresh(t.Context()); !wire.HasCode(err, wire.CodeUnavailable) || now.Intent() != nil || now.Machine("m").Streams[0].Unaware != nil {
+	if now, _ := n.Refresh(t.Context()); !wire.HasCode(err, wire.CodeUnavailable) || now.Intent() != nil || now.Machine("m").Streams[0].Corrected != nil {
 		t.Fatalf("without a look: got %v, and the intent %+v", err, now.Intent())
 	}
 	blind.Store(false)
@@ -70,7 +70,7 @@ func TestOnlyWhatIsAHoleOnceQuestionsWaitIsDeclaredUnaware(t *testing.T) {
 		t.Fatal(err)
 	}
 	now, want := n.Current(), []model.Span{{From: s.Start + model.Hour, To: s.Start + 2*model.Hour}}
-	if got := now.Machine("m").Streams[0].Unaware; got == nil || !slices.Equal(got.Spans, want) || now.Intent() != nil {
+	if got := now.Machine("m").Streams[0].Corrected; got == nil || !slices.Equal(got.Doubted, want) || now.Intent() != nil {
 		t.Errorf("got %+v, want %+v", got, want)
 	}
 }

@@ -1,0 +1,34 @@
+package wire
+
+// Correction is one entry in a machine's list of all that has been said against its past. Lists merge by union.
+type Correction struct {
+	// ID follows from the other fields, so it is the same in every archive. The archive sets it.
+	ID   string         `json:"id,omitempty"`
+	Kind CorrectionKind `json:"kind"`
+	// Of is the kind that a take-back cancels.
+	Of     CorrectionKind `json:"of,omitempty"`
+	Metric string         `json:"metric"`
+	From   int64          `json:"from"`
+	To     int64          `json:"to"`
+	// Made is when the archive took it, or 0 if that was before it kept such a list.
+	Made int64 `json:"made,omitzero"`
+}
+
+// CorrectionKind says what a [Correction] means for its span.
+type CorrectionKind string
+
+// The kinds of correction.
+const (
+	// Retracted time counts as a tail, whatever was written.
+	Retracted CorrectionKind = "retracted"
+	// Unfounded time rested on a fact that a reset has dropped. It counts as retracted, and cannot be taken back.
+	Unfounded CorrectionKind = "unfounded"
+	// GivenUp time has holes that its producer will not fill.
+	GivenUp CorrectionKind = "given_up"
+	// Doubted time has pauses that count as tails where a former hold would bridge them.
+	Doubted CorrectionKind = "doubted"
+	// ResetAway is the time of the facts that a reset has dropped. It may be empty.
+	ResetAway CorrectionKind = "reset"
+	// TakenBack cancels, in its span, the corrections of one kind that were made before it.
+	TakenBack CorrectionKind = "take_back"
+)
