@@ -28,6 +28,16 @@ type agentCmd struct {
 	TrustShutdowns bool            `help:"Count the machine as off while it is suspended, and from a shutdown to the next boot. Only if it is never rolled back."`
 }
 
+// Machine is what an agent finds where it runs.
+type Machine struct {
+	Host    agent.Host
+	Kernel  string
+	HasTwin func() bool
+	// Collectors are those that need no flag, and Command makes the others.
+	Collectors []agent.Collector
+	Command    func(metric, command string, most *client.Float) agent.Collector
+}
+
 func (c *agentCmd) Run(ctx context.Context, console *Console) (err error) {
 	if c.Period < 100*client.Millisecond {
 		return errors.New("--period must be at least 100ms")
@@ -37,15 +47,24 @@ func (c *agentCmd) Run(ctx context.Context, console *Console) (err error) {
 			return fmt.Errorf("%w: name the machine with --machine", err)
 		}
 	}
-	collectors, err := c.system(ctx)
-	if err != nil {
-		return err
+	machine := console.Machine
+	if machine == nil {
+		presence, err := agent.ShowPresence(c.Site, c.Machine)
+		if err != nil {
+			return err
+		}
+		defer presence.Close()
+		machine = &Machine{Host: agent.Linux{}, Kernel: agent.Kernel(), HasTwin: presence.HasTwin, Command: agent.Command}
+		if machine.Collectors, err = c.system(ctx); err != nil {
+			return err
+		}
 	}
+	collectors := machine.Collectors
 	if c.RunningJobs != "" {
-		collectors = append(collectors, agent.Command(agent.RunningJobs, c.RunningJobs, (*client.Float)(c.MaxRunningJobs)))
+		collectors = append(collectors, machine.Command(agent.RunningJobs, c.RunningJobs, (*client.Float)(c.MaxRunningJobs)))
 	}
 	if c.QueueLength != "" {
-		collectors = append(collectors, agent.Command(agent.QueueLength, c.QueueLength, (*client.Float)(c.MaxQueueLength)))
+		collectors = append(collectors, machine.Command(agent.QueueLength, c.QueueLength, (*client.Float)(c.MaxQueueLength)))
 	}
 	limits := map[string]spool.Limits{}
 	var metrics []string
@@ -55,17 +74,12 @@ func (c *agentCmd) Run(ctx context.Context, console *Console) (err error) {
 	if err := checkNames(c.Site, c.Machine, c.Label, limits); err != nil {
 		return err
 	}
-	presence, err := agent.ShowPresence(c.Site, c.Machine)
-	if err != nil {
-		return err
-	}
-	defer presence.Close()
-	c.kernel, c.hasTwin = agent.Kernel(), presence.HasTwin
+	c.kernel, c.hasTwin = machine.Kernel, machine.HasTwin
 	log := slog.New(slog.NewTextHandler(console.Err, nil))
 	return c.spoolWhile(ctx, agentRole, limits, log, func(ctx context.Context, readings *spool.Spool) error {
 		log.Info("taking readings", "machine", c.Machine, "site", c.Site, "period", c.Period, "metrics", metrics)
 		a := &agent.Agent{
-			Machine: c.Machine, Period: c.Period, Collectors: collectors, Host: agent.Linux{}, Spool: readings, Log: log,
+			Machine: c.Machine, Period: c.Period, Collectors: collectors, Host: machine.Host, Spool: readings, Log: log,
 			TrustShutdowns: c.TrustShutdowns,
 		}
 		a.Run(ctx)

@@ -27,7 +27,7 @@ func (o operator) run(code int, stdin string, args ...string) (out, notes string
 	o.Helper()
 	var stdout, stderr strings.Builder
 	args = append(args, "--url", strings.Join(o.cluster.URLs(), ","))
-	if got := Main(o.Context(), args, &Console{strings.NewReader(stdin), &stdout, &stderr}); got != code {
+	if got := Main(o.Context(), args, &Console{In: strings.NewReader(stdin), Out: &stdout, Err: &stderr}); got != code {
 		o.Fatalf("%q exited with %d, want %d:\n%s%s", args, got, code, &stdout, &stderr)
 	}
 	return stdout.String(), stderr.String()

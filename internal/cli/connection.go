@@ -6,6 +6,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"net/http"
 	"strings"
 	"time"
 
@@ -21,6 +22,14 @@ type Connection struct {
 	Token     string   `env:"LACUNA_TOKEN" group:"Connection" help:"Token to send. Other users of this machine can see a flag: prefer the variable or --token-file."`
 	TokenFile string   `env:"LACUNA_TOKEN_FILE" placeholder:"FILE" group:"Connection" help:"File that holds the token."`
 	CA        string   `name:"ca" env:"LACUNA_CA" placeholder:"FILE" group:"Connection" help:"The cluster's CA certificate, in PEM."`
+
+	transport http.RoundTripper
+}
+
+// AfterApply is called by the parser.
+func (c *Connection) AfterApply(console *Console) error {
+	c.transport = console.Transport
+	return nil
 }
 
 // chooseToken leaves a command one of the token and its file. A flag beats a variable, and the two variables are refused,
@@ -47,7 +56,7 @@ func chooseToken(command *kong.Context) error {
 
 // Config returns the client settings that the flags describe.
 func (c *Connection) Config() (client.Config, error) {
-	cfg := client.Config{URLs: c.URL, Token: c.Token}
+	cfg := client.Config{URLs: c.URL, Token: c.Token, Transport: c.transport}
 	if c.TokenFile != "" {
 		token, err := reread.New(parseToken, c.TokenFile)
 		if err != nil {

@@ -73,7 +73,7 @@ func TestATokenOnTheCommandLineBeatsTheEnvironment(t *testing.T) {
 		t.Setenv("LACUNA_TOKEN", c.token)
 		t.Setenv("LACUNA_TOKEN_FILE", c.file)
 		var out strings.Builder
-		Main(t.Context(), append([]string{"token", "show", "--url", server.URL}, c.args...), &Console{nil, &out, &out})
+		Main(t.Context(), append([]string{"token", "show", "--url", server.URL}, c.args...), &Console{Out: &out, Err: &out})
 		if !strings.Contains(out.String(), c.want) {
 			t.Errorf("%+v: %s", c, &out)
 		}

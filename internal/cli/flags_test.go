@@ -16,7 +16,7 @@ func TestRepeatedFlagsAreRefused(t *testing.T) {
 		`agent --site a --site b`:                                "--site",
 	} {
 		var out strings.Builder
-		code := Main(t.Context(), strings.Fields(command), &Console{strings.NewReader(""), &out, &out})
+		code := Main(t.Context(), strings.Fields(command), &Console{In: strings.NewReader(""), Out: &out, Err: &out})
 		if code != exitUsage || !strings.Contains(out.String(), flag+" is given more than once") {
 			t.Errorf("%s: exit %d: %s", command, code, &out)
 		}
@@ -60,7 +60,7 @@ func TestEmptyFlagsAreRefused(t *testing.T) {
 	} {
 		var out strings.Builder
 		args := append(strings.Split(command, "|"), "--url", "://")
-		code := Main(t.Context(), args, &Console{strings.NewReader(""), &out, &out})
+		code := Main(t.Context(), args, &Console{In: strings.NewReader(""), Out: &out, Err: &out})
 		if code != exitUsage || !strings.Contains(out.String(), flag+" is empty") {
 			t.Errorf("%s: exit %d: %s", command, code, &out)
 		}
@@ -75,7 +75,7 @@ func TestEmptyFlagsThatMeanNoneAreTaken(t *testing.T) {
 		`query|jobs|--by=|--url|://`,
 	} {
 		var out strings.Builder
-		Main(t.Context(), strings.Split(command, "|"), &Console{strings.NewReader(""), &out, &out})
+		Main(t.Context(), strings.Split(command, "|"), &Console{In: strings.NewReader(""), Out: &out, Err: &out})
 		if !strings.Contains(out.String(), "no port") && !strings.Contains(out.String(), "://") {
 			t.Errorf("%s did not get as far as its bad address: %s", command, &out)
 		}

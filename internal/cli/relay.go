@@ -66,7 +66,7 @@ func (c *relayCmd) Run(ctx context.Context, console *Console) error {
 		}
 		cfg.Secret = secret.Get
 	}
-	listener, scheme, err := c.listen()
+	listener, scheme, err := c.listen(console)
 	if err != nil {
 		return err
 	}
@@ -95,7 +95,11 @@ func (c *relayCmd) Run(ctx context.Context, console *Console) error {
 	})
 }
 
-func (c *relayCmd) listen() (_ net.Listener, scheme string, err error) {
+func (c *relayCmd) listen(console *Console) (listener net.Listener, scheme string, err error) {
+	if console.Listen != nil {
+		listener, err = console.Listen(c.Listen)
+		return listener, "http", err
+	}
 	address, err := net.ResolveTCPAddr("tcp", c.Listen)
 	if err != nil {
 		return nil, "", fmt.Errorf("--listen: %w", err)
@@ -110,7 +114,7 @@ func (c *relayCmd) listen() (_ net.Listener, scheme string, err error) {
 			return nil, "", fmt.Errorf("--tls-cert and --tls-key: %w", err)
 		}
 	}
-	listener, err := net.ListenTCP("tcp", address)
+	listener, err = net.ListenTCP("tcp", address)
 	if err != nil {
 		return nil, "", fmt.Errorf("%w: choose another address with --listen", err)
 	}

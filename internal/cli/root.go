@@ -9,6 +9,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
+	"net/http"
 
 	"github.com/alecthomas/kong"
 )
@@ -56,6 +58,11 @@ type root struct {
 type Console struct {
 	In       io.Reader
 	Out, Err io.Writer
+
+	// Tests replace the way to the archive, a relay's socket and an agent's machine with these.
+	Transport http.RoundTripper
+	Listen    func(address string) (net.Listener, error)
+	Machine   *Machine
 }
 
 // Exit codes.
