@@ -3,6 +3,7 @@ package wire
 import (
 	"cmp"
 	"encoding/json"
+	"slices"
 )
 
 // Counts says how much of a range is stored, and how much may be absent.
@@ -45,7 +46,8 @@ type Answer struct {
 	HolesListed bool `json:"holes_listed"`
 	// Sources reports on each source that is not complete or has broken its limits.
 	Sources []Report `json:"sources"`
-	// Unavailable names the groups that a partial answer leaves out.
+	// Unavailable names the groups that a partial answer leaves out. A site that waits for a restore is named too, and a
+	// group without labels stands for what a restore may lack. See [Answer.MayLack].
 	Unavailable []Group `json:"unavailable,omitempty"`
 	// Sites are those that the asker's token is limited to, if it is. The answer is about no others.
 	Sites []string `json:"sites,omitempty"`
@@ -59,6 +61,18 @@ func (a *Answer) Bucket(i int) (from, to int64) {
 	step := cmp.Or(int64(a.Step), a.To-a.From)
 	from = a.From + int64(i)*step
 	return from, min(from+step, a.To)
+}
+
+// MayLack tells whether a series of a partial answer may lack sources, so that its bounds hold only for those that are declared.
+func (a *Answer) MayLack(s *Series) bool {
+	return slices.ContainsFunc(a.Unavailable, func(g Group) bool {
+		for name, value := range g.Labels {
+			if own, grouped := s.Labels[name]; grouped && own != value {
+				return false
+			}
+		}
+		return true
+	})
 }
 
 // MarshalJSON leaves the totals out of a partial answer, so that they cannot be read as zero.

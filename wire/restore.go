@@ -31,4 +31,6 @@ type Backup struct {
 	Archive string `json:"archive"`
 	Horizon int64  `json:"horizon"`
 	Began   int64  `json:"began"`
+	// Corrections says that the backup has its machines' resets and take-backs.
+	Corrections bool `json:"corrections,omitzero"`
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 
@@ -41,7 +42,9 @@ func (s *server) declare(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	return writeJSON(w, http.StatusOK, wire.Declared{Inventory: version})
+	current := s.Keeper.Current()
+	waits := slices.ContainsFunc(d.Waits, func(wait wire.Wait) bool { return !current.Welcomes(wait.Archive) })
+	return writeJSON(w, http.StatusOK, wire.Declared{Inventory: version, Waits: waits})
 }
 
 // decodeCost is the rough processor time for decoding a byte of a declaration.

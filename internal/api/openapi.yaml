@@ -632,6 +632,7 @@ components:
           description: The latest of their backups whose machines were all declared.
           properties:
             archive: {type: string}
+            corrections: {type: boolean, description: The backup has its machines' resets and take-backs.}
             horizon: {$ref: "#/components/schemas/Time"}
             began: {$ref: "#/components/schemas/Time"}
     Span:

@@ -7,6 +7,7 @@ package catalog
 
 import (
 	"iter"
+	"sync/atomic"
 
 	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/wire"
@@ -39,12 +40,22 @@ type Catalog struct {
 
 	ancestors     []string // see lineage.go
 	firstDeclared int64
+	waiting       *Waiting // nil if nobody has waited for a restore
+	naming        uint64
 }
 
 // Empty returns the catalog of a cluster that has not formed.
 func Empty() *Catalog {
-	return &Catalog{Horizon: placement.NoHorizon, cluster: new(placement.Cluster)}
+	return &Catalog{Horizon: placement.NoHorizon, cluster: new(placement.Cluster), naming: newNaming()}
 }
+
+var namings atomic.Uint64
+
+func newNaming() uint64 { return namings.Add(1) }
+
+// Naming is the same in two catalogs of a process only if each id that both have has the same name and term in them.
+// A restore renames machines, and a reset renumbers terms. A later catalog has no smaller one.
+func (s *Catalog) Naming() uint64 { return s.naming }
 
 // Machine returns the latest term of the machine of that name, or nil.
 func (s *Catalog) Machine(name string) *Machine { return s.byName.get(name).latest }

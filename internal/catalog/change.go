@@ -20,6 +20,7 @@ type Change struct {
 	Restored []wire.Span // nil: unchanged
 	Reborn   int64       // with Restored; see Catalog.reborn
 	Recovery *Recovery   // nil: unchanged
+	Waiting  *Waiting    // likewise
 	Metrics  []string    // added; an empty name takes up the id of a dropped one
 	Slices   []SlicePlan // added
 	Machines []*Machine  // added, or replacing those with the same id
@@ -51,7 +52,7 @@ func (s *Catalog) Whole() *Change {
 	c := s.Next()
 	c.Intent, c.Metrics, c.Spare = s.intent, s.metrics, s.spare
 	c.Restored, c.Reborn, c.Recovery = s.restored, s.reborn, s.recovery
-	c.Ancestors, c.FirstDeclared = s.ancestors, s.firstDeclared
+	c.Ancestors, c.FirstDeclared, c.Waiting = s.ancestors, s.firstDeclared, s.waiting
 	for _, slice := range s.slices {
 		c.Slices = append(c.Slices, SlicePlan{slice.Site, slice.Shard, slice.Region})
 		c.Machines = append(c.Machines, slice.Machines...)
@@ -66,7 +67,7 @@ func (s *Catalog) Apply(c *Change) *Catalog {
 	if c.Restored != nil {
 		next.restored, next.reborn = c.Restored, c.Reborn
 	}
-	next.recovery = cmp.Or(c.Recovery, s.recovery)
+	next.recovery, next.waiting = cmp.Or(c.Recovery, s.recovery), cmp.Or(c.Waiting, s.waiting)
 	next.ancestors = append(slices.Clip(s.ancestors), c.Ancestors...)
 	next.firstDeclared = max(s.firstDeclared, c.FirstDeclared)
 	next.putMetrics(c.Metrics, c.DroppedMetrics)
@@ -126,8 +127,12 @@ func (s *Catalog) putMachines(parent *Catalog, put []*Machine, dropped []uint32)
 		}
 	}
 	for _, m := range put {
-		if old := parent.byID.get(m.ID); old != nil && old.Name != m.Name {
+		old := cmp.Or(parent.byID.get(m.ID), m)
+		if old.Name != m.Name {
 			s.byName.put(parent.byName, old.Name, m.ID, nil)
+		}
+		if old.Name != m.Name || old.Term() != m.Term() {
+			s.naming = newNaming()
 		}
 		s.byName.put(parent.byName, m.Name, m.ID, m)
 		s.byID.put(parent.byID, m.ID, m)

@@ -4,7 +4,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -27,6 +26,7 @@ type Draft struct {
 	newSites   map[string]bool
 	restored   []wire.Span // nil: unchanged
 	recovery   *Recovery   // likewise
+	waiting    *Waiting    // likewise
 	ancestors  []string    // added
 	grown      growth
 	sitesInUse *int // of base, once that is needed
@@ -51,6 +51,10 @@ func (d *Draft) Declare(declaration *wire.Declaration) error {
 
 // DeclareWithin is Declare with a smaller quota.
 func (d *Draft) DeclareWithin(declaration *wire.Declaration, quota Quota) error {
+	waiting, err := d.waitingAfter(declaration)
+	if err != nil {
+		return err
+	}
 	metrics := len(d.newMetrics)
 	changed, sites, err := d.resolve(declaration, quota)
 	if err == nil && len(d.newMetrics) > metrics {
@@ -68,6 +72,7 @@ func (d *Draft) DeclareWithin(declaration *wire.Declaration, quota Quota) error 
 	}
 	maps.Copy(d.changed, changed)
 	maps.Copy(d.newSites, sites)
+	d.waiting = waiting
 	d.noteRestore(declaration)
 	return nil
 }
@@ -76,11 +81,6 @@ func (d *Draft) DeclareWithin(declaration *wire.Declaration, quota Quota) error 
 func (d *Draft) resolve(
 	declaration *wire.Declaration, quota Quota,
 ) (changed map[string][]*Machine, sites map[string]bool, err error) {
-	if declaration.Restore != nil || declaration.Confirmed != nil {
-		if err := d.base.cluster.Require(placement.CheckedFeatures, "a restore"); err != nil {
-			return nil, nil, err
-		}
-	}
 	if declaration.Restore != nil {
 		return d.merge(declaration)
 	}
@@ -166,7 +166,10 @@ func (d *Draft) metricName(id uint32) string {
 }
 
 // Empty reports whether the declarations change nothing.
-func (d *Draft) Empty() bool {
+func (d *Draft) Empty() bool { return d.leavesMachines() && d.waiting == nil }
+
+// leavesMachines tells whether the draft needs no new version. An archive in which producers only wait is still new.
+func (d *Draft) leavesMachines() bool {
 	return len(d.changed) == 0 && d.restored == nil && d.recovery == nil && d.ancestors == nil
 }
 
@@ -225,7 +228,8 @@ func (d *Draft) Intent() *Intent {
 // Change numbers and places the new machines, and returns the change. It uses the draft up.
 func (d *Draft) Change() *Change {
 	c := d.base.Next()
-	if d.Empty() {
+	c.Waiting = d.waiting
+	if d.leavesMachines() {
 		return c
 	}
 	c.Version++

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 
@@ -14,6 +15,8 @@ const (
 	maxAncestors = 1000
 	maxIDBytes   = 64
 )
+
+var archiveID = regexp.MustCompile(`^\w[\w.-]{0,63}$`)
 
 // Lineage returns whose history the archive holds, and since when.
 func (s *Catalog) Lineage() wire.Lineage {

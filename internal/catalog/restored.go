@@ -15,7 +15,7 @@ import (
 // that archive's horizon on. Earlier time is forgotten, until an older backup or an administrator covers it.
 //
 // Nor does a backup know what was declared after it: new machines and terms, and retractions, which may concern any
-// of its time. So all time up to the restore is unconfirmed, until an administrator confirms it.
+// of its time. So all time is unconfirmed, the present too, until an administrator confirms it.
 
 // Recovery is what restores have left known and unknown. It is replaced, never changed.
 type Recovery struct {
@@ -70,7 +70,7 @@ func (s *Catalog) kept(spans []wire.Span) []wire.Span {
 	return cutSpans(spans, []wire.Span{{From: placement.NoHorizon, To: s.Horizon}})
 }
 
-// recovered returns the recovery. Before placement.CheckedFeatures, all restores make one history.
+// recovered returns the recovery. The restores of the first version make one history.
 func (s *Catalog) recovered() Recovery {
 	switch {
 	case s.recovery != nil:
@@ -104,7 +104,7 @@ func (s *Catalog) Unconfirmed() []wire.Span {
 // noteRestore records what a declaration says of the time that is known.
 func (d *Draft) noteRestore(declaration *wire.Declaration) {
 	step, vouched := declaration.Restore, declaration.Restored
-	if step == nil && len(declaration.RestoredFrom) > 0 && d.base.cluster.Features >= placement.CheckedFeatures {
+	if step == nil && len(declaration.RestoredFrom) > 0 {
 		whole := wire.Coverage{Archives: declaration.RestoredFrom, Spans: vouched}
 		step, vouched = &wire.Restore{Coverage: []wire.Coverage{whole}, Finished: true}, nil
 	}
@@ -116,8 +116,12 @@ func (d *Draft) noteRestore(declaration *wire.Declaration) {
 	r.Histories = slices.Clone(r.Histories)
 	if step != nil {
 		d.noteOwnHistory(&r, step)
+		doubtTo := int64(wire.MaxTime)
+		if d.base.cluster.Features < placement.ToldFeatures {
+			doubtTo = d.now
+		}
 		for _, c := range step.Coverage {
-			r.add(c, step, d.now)
+			r.add(c, step, d.now, doubtTo)
 			backedUp = slices.Concat(backedUp, c.Spans)
 		}
 	} else if d.recovery != nil || d.base.recovery != nil {
@@ -148,7 +152,7 @@ func (d *Draft) noteOwnHistory(r *Recovery, step *wire.Restore) {
 }
 
 // add takes in what a backup knew of one history. A backup of the first format names no archive.
-func (r *Recovery) add(c wire.Coverage, step *wire.Restore, now int64) {
+func (r *Recovery) add(c wire.Coverage, step *wire.Restore, now, doubtTo int64) {
 	at := slices.IndexFunc(r.Histories, func(h wire.Coverage) bool {
 		if len(c.Archives) == 0 {
 			return len(h.Archives) == 0 && (!step.Foreign || len(h.Spans) == 0 || slices.Equal(h.Spans, c.Spans))
@@ -164,7 +168,7 @@ func (r *Recovery) add(c wire.Coverage, step *wire.Restore, now int64) {
 	h := &r.Histories[at]
 	h.Archives = slices.Compact(slices.Sorted(slices.Values(slices.Concat(h.Archives, c.Archives))))
 	if len(h.Spans) == 0 || len(cutSpans(c.Spans, []wire.Span{{To: h.Spans[len(h.Spans)-1].To}})) > 0 { // the newest backup so far
-		r.Unconfirmed = joinSpans(r.Unconfirmed, []wire.Span{{To: now}})
+		r.Unconfirmed = joinSpans(r.Unconfirmed, []wire.Span{{To: doubtTo}})
 	}
 	r.Unconfirmed = joinSpans(r.Unconfirmed, cutSpans(cutSpans(c.Spans, h.Spans), []wire.Span{{From: now, To: wire.MaxTime}}))
 	if step.Finished {

@@ -44,7 +44,7 @@ func Validate(d *wire.Declaration) error {
 			return wire.Invalidf("machine %q: %v", m.Name, err)
 		}
 	}
-	return validateRestored(d)
+	return firstError(validateRestored(d), validateWaits(d))
 }
 
 // maxFeederBytes keeps a feeder within what [Machine.size] counts for a term.

@@ -254,13 +254,17 @@ func writeDoubts(out io.Writer, cluster *client.Cluster) {
 		fmt.Fprintf(out, "Questions about %s are refused: those days had expired, with their retired machines. "+
 			"Restore an older backup too, or see lacuna machines vouch --from.\n", describeSpan(span))
 	}
+	writeWaits(out, cluster)
 	if n := len(cluster.Unconfirmed); n > 0 {
-		fmt.Fprintf(out, `Questions about restored time, up to %s, are REFUSED until you vouch for it. A backup lacks what was declared after it.
+		fmt.Fprintf(out, `Questions about %s are REFUSED until you vouch for it. A backup lacks what was declared after it.
   1. Restore any other backups.
   2. Let agents and relays connect: they declare their machines and retractions again.
   3. Repeat the imports, retractions and changes to machines that came after the backup.
   4. Run: lacuna machines vouch --yes
-`, clock(cluster.Unconfirmed[n-1].To))
+`, describeSpan(wire.Span{From: cluster.Unconfirmed[0].From, To: cluster.Unconfirmed[n-1].To}))
+		if cluster.Unconfirmed[n-1].To == wire.MaxTime {
+			fmt.Fprintln(out, "Once all machines that run are declared, lacuna machines vouch --from now --yes frees the present alone.")
+		}
 	}
 }
 

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"slices"
 	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
@@ -11,12 +13,16 @@ import (
 )
 
 type machinesVouchCmd struct {
-	From string `placeholder:"TIME" help:"Vouch for all time since this one, also for days that no backup reached. 0 is all time."`
-	Yes  bool   `help:"Make the change. Without this, it is only shown."`
+	From        string   `placeholder:"TIME" help:"Vouch for all time since this one, also for days that no backup reached. 0 is all time, and now the present alone."`
+	NoRestoreOf []string `placeholder:"ARCHIVE" help:"Say instead that no backup of the archive with this id will be restored, so that its agents and relays stop waiting."`
+	Yes         bool     `help:"Make the change. Without this, it is only shown."`
 	Connection
 }
 
 func (c *machinesVouchCmd) Run(ctx context.Context, console *Console) error {
+	if len(c.NoRestoreOf) > 0 {
+		return c.endWaits(ctx, console)
+	}
 	var from int64
 	if c.From != "" {
 		var err error
@@ -55,8 +61,9 @@ func (c *machinesVouchCmd) Run(ctx context.Context, console *Console) error {
 		_, err := fmt.Fprintln(console.Out, "Only days that no backup reached are unknown. To vouch for those, give --from.")
 		return err
 	case len(d.Restored)+len(d.Confirmed) == 0:
-		_, err := fmt.Fprintln(console.Out, "Nothing to vouch for: no restore has left that time unknown.")
-		return err
+		fmt.Fprintln(console.Out, "Nothing to vouch for: no restore has left that time unknown.")
+		writeWaits(console.Out, cluster)
+		return nil
 	case !c.Yes:
 		return usageError(errors.New("nothing is changed yet. Answers will take the declared machines " +
 			"for all that ran then, and all that is not retracted for true. This cannot be undone: add --yes to go ahead"))
@@ -70,6 +77,50 @@ func (c *machinesVouchCmd) Run(ctx context.Context, console *Console) error {
 	fmt.Fprintln(console.Out, "Vouched for.")
 	writeDoubts(console.Out, cluster)
 	return nil
+}
+
+// endWaits lets the producers of other archives declare their machines without a restore.
+func (c *machinesVouchCmd) endWaits(ctx context.Context, console *Console) error {
+	if c.From != "" {
+		return usageError(errors.New("--from and --no-restore-of say different things: give them in two commands"))
+	}
+	archive, err := c.changer(ctx, changingPatience)
+	if err != nil {
+		return err
+	}
+	defer archive.Close()
+	cluster, err := archive.CurrentCluster(ctx)
+	if err != nil {
+		return err
+	}
+	for _, id := range c.NoRestoreOf {
+		sites := len(slices.DeleteFunc(slices.Clone(cluster.Waits), func(w wire.Wait) bool { return w.Archive != id }))
+		fmt.Fprintf(console.Out, "Producers of %s wait for a restore of archive %s.\n", plural(sites, "site"), printable(id))
+	}
+	if !c.Yes {
+		return usageError(errors.New("nothing is changed yet. They will declare their machines anew, and answers " +
+			"will take those for all there are. This cannot be undone: add --yes to go ahead"))
+	}
+	if _, err := archive.Declare(ctx, client.Declaration{Backdate: true, Machines: []client.Machine{}, NoRestoreOf: c.NoRestoreOf}); err != nil {
+		return err
+	}
+	if cluster, err = archive.CurrentCluster(ctx); err != nil {
+		return err
+	}
+	fmt.Fprintln(console.Out, "Nobody waits for that any more. Agents and relays declare their machines within seconds.")
+	writeDoubts(console.Out, cluster)
+	return nil
+}
+
+// writeWaits names the archives for whose restore producers wait.
+func writeWaits(out io.Writer, cluster *client.Cluster) {
+	named := map[string]bool{}
+	for _, w := range cluster.Waits {
+		if !named[w.Archive] {
+			fmt.Fprintf(out, "Producers that have fed archive %s WAIT, and totals with their sites are refused: %s\n", w.Archive, w.Mend())
+		}
+		named[w.Archive] = true
+	}
 }
 
 func describeSpan(s wire.Span) string {

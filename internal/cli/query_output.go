@@ -33,16 +33,19 @@ func writeAnswerTable(out io.Writer, a *client.Answer, by []string, zone *time.L
 	fmt.Fprintf(out, "%s: %s, %s to %s\n\n", printable(a.Metric), asked, clockIn(a.From, zone), clockIn(a.To, zone))
 	s := newSheet(out, "", slices.Concat(by, []string{"from", "value", "stored", "state"})...)
 	for _, series := range a.Series {
-		labels := labelFields(s, series.Labels, by)
+		labels, mayLack := labelFields(s, series.Labels, by), a.MayLack(&series)
 		for i, stored := range series.Stored {
 			from, _ := a.Bucket(i)
 			value, state := describeCell(&series, i)
+			if mayLack {
+				state = "PARTIAL: other machines may have run"
+			}
 			s.row(append(labels, clockIn(from, zone), value, itoa(stored), state)...)
 		}
 	}
 	for _, group := range a.Unavailable {
 		s.row(append(labelFields(s, group.Labels, by), clockIn(a.From, zone), "?", "?",
-			"UNAVAILABLE: its shard cannot be reached")...)
+			"UNAVAILABLE: its shard cannot be reached, or a restore leaves its machines in doubt")...)
 	}
 	if err := s.flush(); err != nil {
 		return err
@@ -144,10 +147,10 @@ func writeAnswerCSV(out io.Writer, a *client.Answer, by []string) error {
 	header := labelledHeader(by, columns)
 	s := newSheet(out, formatCSV, header...)
 	for _, series := range a.Series {
-		labels := labelFields(s, series.Labels, by)
+		labels, mayLack := labelFields(s, series.Labels, by), a.MayLack(&series)
 		for i, stored := range series.Stored {
 			from, to := a.Bucket(i)
-			complete, observed, value := series.Missing[i] == 0, client.Float(series.Observed[i]).String(), ""
+			complete, observed, value := series.Missing[i] == 0 && !mayLack, client.Float(series.Observed[i]).String(), ""
 			if complete && !math.IsNaN(series.Observed[i]) {
 				value = observed
 			}

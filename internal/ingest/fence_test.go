@@ -193,3 +193,16 @@ func TestAWriteWaitsForADeclarationThatMayTakeIt(t *testing.T) {
 		}
 	}
 }
+
+func TestAFactStaysWithAMachineThatARestoreRenames(t *testing.T) {
+	before := declared(t, founded(t), wire.Machine{Name: "a", End: minute(-2000)})
+	draft := before.Draft(0)
+	if err := draft.Declare(&wire.Declaration{Backdate: true, Restore: &wire.Restore{Renamed: map[string]string{"a": "b"}}}); err != nil {
+		t.Fatal(err)
+	}
+	source, _ := before.Source("a", "load")
+	f := &model.Fact{Source: source.ID, Kind: model.Run, Time: *minute(-2500), Values: []float64{1}}
+	if !stillCovers(before, before.Apply(before.With(draft.Change())), f) {
+		t.Error("the write must be resolved again")
+	}
+}

@@ -31,6 +31,7 @@ type storedChange struct {
 	Restored       []storedSpan
 	Reborn         int64
 	Recovery       *storedRecovery
+	Waiting        *storedWaiting
 	Tokens         []storedToken
 	Metrics        []string
 	Slices         []storedSlice
@@ -52,6 +53,7 @@ func storeChange(c *Change) *storedRecord {
 		Dropped: c.Dropped, DroppedTokens: c.DroppedTokens, DroppedMetrics: c.DroppedMetrics,
 		Cluster:   optional(c.Cluster, storeCluster),
 		Recovery:  optional(c.Recovery, storeRecovery),
+		Waiting:   optional(c.Waiting, storeWaiting),
 		Restored:  each(c.Restored, storeWireSpan),
 		Ending:    each(c.Ending, func(f model.Fact) storedFact { return storedFact(f) }),
 		Tokens:    each(c.Tokens, func(t Token) storedToken { return storedToken(t) }),
@@ -79,6 +81,7 @@ func (p *storedRecord) load() (_ *Change, err error) {
 			Version: s.Version, Horizon: s.Horizon, LastMachine: s.LastMachine, Reborn: s.Reborn, FirstDeclared: s.FirstDeclared,
 			Metrics: s.Metrics, Ancestors: s.Ancestors, Dropped: s.Dropped, DroppedMetrics: s.DroppedMetrics,
 			Recovery: optional(s.Recovery, storedRecovery.load),
+			Waiting:  optional(s.Waiting, storedWaiting.load),
 			Restored: each(s.Restored, storedSpan.loadWire),
 			Slices:   each(s.Slices, func(s storedSlice) catalog.SlicePlan { return catalog.SlicePlan(s) }),
 			Spare:    each(s.Spare, func(s storedSpare) catalog.SpareIDs { return catalog.SpareIDs(s) }),

@@ -19,6 +19,7 @@ type storedHistory struct {
 type storedBackup struct {
 	Archive        string
 	Horizon, Began int64
+	Corrections    bool
 }
 
 func storeRecovery(r catalog.Recovery) storedRecovery {
@@ -37,4 +38,19 @@ func (r storedRecovery) load() catalog.Recovery {
 			return wire.Coverage{Archives: h.Archives, Spans: each(h.Spans, storedSpan.loadWire), Newest: wire.Backup(h.Newest)}
 		}),
 	}
+}
+
+type storedWaiting struct {
+	Waits       []storedWait
+	NoRestoreOf []string
+}
+
+type storedWait struct{ Archive, Site string }
+
+func storeWaiting(w catalog.Waiting) storedWaiting {
+	return storedWaiting{Waits: each(w.Waits, func(w wire.Wait) storedWait { return storedWait(w) }), NoRestoreOf: w.NoRestoreOf}
+}
+
+func (w storedWaiting) load() catalog.Waiting {
+	return catalog.Waiting{Waits: each(w.Waits, func(w storedWait) wire.Wait { return wire.Wait(w) }), NoRestoreOf: w.NoRestoreOf}
 }

@@ -149,10 +149,8 @@ func (n *Node) Cluster(ctx context.Context) *wire.Cluster {
 	if snapshot.ID != "" {
 		c.Retention = placement.SpellRetention(snapshot.KeptFor())
 	}
-	if c.Warnings = n.keeper.Warnings(); len(c.Unconfirmed) > 0 {
-		c.Warnings = append(c.Warnings, "questions about restored time are refused; finish the restore, declare again "+
-			"what came after the backup, and run lacuna machines vouch")
-	}
+	c.Waits = snapshot.Waits()
+	c.Warnings = append(n.keeper.Warnings(), restoreWarnings(c)...)
 	reports := make([]report, len(members))
 	var asking sync.WaitGroup
 	for i, member := range members {

@@ -3,6 +3,7 @@ package query
 import (
 	"context"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/catalog"
@@ -10,35 +11,99 @@ import (
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
-// copying marks the context of a request for readings as they are stored. A backup, and an operator who is to vouch
-// for a restore, need those whatever is in doubt, so they get them as incomplete.
-type copying struct{}
+// A restore, or a wait for one, leaves open which machines there are. No bounds can allow for machines that nobody has
+// declared, so a question that they could change is refused. See [catalog.Recovery] and [catalog.Waiting].
 
-// checkRemembered refuses a selection that a restore leaves in doubt. See [catalog.Recovery].
-func checkRemembered(ctx context.Context, s wire.Selection, matchers catalog.Matchers, snapshot *inventory.Snapshot) error {
-	doubt, found := snapshot.LastDoubt(s.Metric, matchers, wire.Span{From: s.From, To: s.To})
-	if inDoubt, copies := ctx.Value(copying{}).(*bool); copies {
-		*inDoubt, found = found, false
-		for _, span := range snapshot.Forgotten() {
-			if s.From < span.To && span.From < s.To && !snapshot.NamesKnownMachines(matchers) {
-				doubt, found = catalog.Doubt{Span: span, Forgotten: true}, true
-			}
+// tolerance is what an asker takes in place of that refusal.
+type tolerance int
+
+const (
+	refuseDoubt tolerance = iota
+	// markDoubt gives the figures of the declared machines, in a partial answer.
+	markDoubt
+	// copyDoubt gives readings as they are stored, as incomplete. A backup needs those, and so does an operator who is
+	// to vouch for a restore.
+	copyDoubt
+)
+
+type toleranceKey struct{}
+
+func tolerating(ctx context.Context, t tolerance) context.Context {
+	return context.WithValue(ctx, toleranceKey{}, t)
+}
+
+// context marks the context of a request that takes a partial answer.
+func (r *Request) context(ctx context.Context) context.Context {
+	if r.Partial {
+		return tolerating(ctx, markDoubt)
+	}
+	return ctx
+}
+
+// checkKnown notes in a plan where machines may be undeclared, and refuses it unless the asker tolerates that.
+func (p *plan) checkKnown(ctx context.Context, s wire.Selection, matchers catalog.Matchers) error {
+	visible, err := limitToSites(ctx, matchers)
+	if err != nil {
+		return err
+	}
+	doubt, restored := p.snapshot.LastDoubt(s.Metric, matchers, wire.Span{From: s.From, To: s.To})
+	waits := p.snapshot.WaitsAmong(visible)
+	if restored {
+		p.undeclared = append(p.undeclared, wire.Group{Labels: map[string]string{}})
+	}
+	for _, w := range slices.CompactFunc(slices.Clone(waits), func(a, b wire.Wait) bool { return a.Site == b.Site }) {
+		p.undeclared = append(p.undeclared, wire.Group{Labels: map[string]string{catalog.SiteLabel: w.Site}})
+	}
+	t, _ := ctx.Value(toleranceKey{}).(tolerance)
+	switch {
+	case t == copyDoubt:
+		return checkCopy(s, matchers, p.snapshot)
+	case t == markDoubt && p.sources > 0:
+		return nil
+	case len(waits) > 0:
+		return wire.Errorf(http.StatusUnprocessableEntity, wire.CodeExpired,
+			"producers of site %q have fed archive %s, and wait to declare their machines in this one: %s. "+
+				"Until then, match other sites, or add partial=true", waits[0].Site, waits[0].Archive, waits[0].Mend())
+	case restored:
+		return errInDoubt(doubt)
+	}
+	return nil
+}
+
+// checkCopy refuses the readings of forgotten time, unless they are those of named machines.
+func checkCopy(s wire.Selection, matchers catalog.Matchers, snapshot *inventory.Snapshot) error {
+	for _, span := range slices.Backward(snapshot.Forgotten()) {
+		if s.From < span.To && span.From < s.To && !snapshot.NamesKnownMachines(matchers) {
+			return errInDoubt(catalog.Doubt{Span: span, Forgotten: true})
 		}
+	}
+	return nil
+}
+
+func errInDoubt(doubt catalog.Doubt) error {
+	refuse := func(format string, args ...any) error {
+		return wire.Errorf(http.StatusUnprocessableEntity, wire.CodeExpired, format, args...)
 	}
 	until := time.UnixMilli(doubt.To).UTC().Format(time.RFC3339)
 	switch {
-	case !found:
-		return nil
-	case doubt.To == wire.MaxTime:
-		return wire.Errorf(http.StatusUnprocessableEntity, wire.CodeExpired,
-			"a restore has yet to declare some of its machines: wait for it, or run it again if it has stopped")
+	case doubt.Forgotten && doubt.To == wire.MaxTime:
+		return refuse("a restore has yet to declare some of its machines: wait for it, or run it again if it has stopped")
 	case doubt.Forgotten:
-		return wire.Errorf(http.StatusUnprocessableEntity, wire.CodeExpired,
-			"the range reaches before %s, into days that had expired when the restored backup was made, so their "+
-				"machines are not all known: begin at %d or later, restore an older backup too, "+
-				"or see lacuna machines vouch", until, doubt.To)
+		return refuse("the range reaches before %s, into days that had expired when the restored backup was made, so their "+
+			"machines are not all known: begin at %d or later, restore an older backup too, "+
+			"or see lacuna machines vouch", until, doubt.To)
+	case doubt.To == wire.MaxTime:
+		return refuse("the archive was restored from a backup, which lacks the machines and retractions that came after it: " +
+			"declare those again and run lacuna machines vouch --yes. With --from now, that frees the present alone. " +
+			"Until then, partial=true gives the figures of the declared machines")
 	}
-	return wire.Errorf(http.StatusUnprocessableEntity, wire.CodeExpired,
-		"the range reaches before %s, into restored time, and the backup lacks the machines and retractions that came "+
-			"after it: begin at %d or later, or declare those again and run lacuna machines vouch", until, doubt.To)
+	return refuse("the range reaches before %s, into restored time, and the backup lacks the machines and retractions that came "+
+		"after it: begin at %d or later, add partial=true, or declare those again and run lacuna machines vouch --yes", until, doubt.To)
+}
+
+// mark makes an answer partial, if its plan has machines that may be undeclared.
+func (p *plan) mark(a *wire.Answer) {
+	if len(p.undeclared) > 0 {
+		a.Unavailable, a.Complete, a.Counts = append(a.Unavailable, p.undeclared...), false, wire.Counts{}
+	}
 }

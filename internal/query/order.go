@@ -13,8 +13,8 @@ import (
 )
 
 // machineOrder knows each machine's place in the order of names, so that putting an answer's
-// reports in order compares no strings. A machine's name never changes, so new machines are merged
-// in as large answers meet them. The zero value is ready.
+// reports in order compares no strings. New machines are merged in as large answers meet them, and
+// it begins again when one is renamed or renumbered. The zero value is ready.
 type machineOrder struct {
 	known atomic.Pointer[ranking]
 
@@ -25,6 +25,8 @@ type machineOrder struct {
 type ranking struct {
 	sorted []namedMachine
 	places []uint32
+	// naming is that of the catalogs for which it holds.
+	naming uint64
 }
 
 type namedMachine struct {
@@ -49,8 +51,8 @@ func (r *ranking) place(id uint32) uint32 {
 	return r.places[id]
 }
 
-func (o *machineOrder) ranking() *ranking {
-	if r := o.known.Load(); r != nil {
+func (o *machineOrder) ranking(snapshot *inventory.Snapshot) *ranking {
+	if r := o.known.Load(); r != nil && r.naming == snapshot.Naming() {
 		return r
 	}
 	return new(ranking)
@@ -63,7 +65,7 @@ type directory struct {
 }
 
 func (o *machineOrder) directory(snapshot *inventory.Snapshot) *directory {
-	return &directory{snapshot, o.ranking()}
+	return &directory{snapshot, o.ranking(snapshot)}
 }
 
 func (d *directory) Name(id uint32) (name string, term int) {
@@ -79,7 +81,7 @@ func (d *directory) Name(id uint32) (name string, term int) {
 // the same term of a machine.
 func byName[T any](sorted []T, o *machineOrder, snapshot *inventory.Snapshot, items []T, machine func(*T) uint32) []T {
 	sorted = slices.Grow(sorted, len(items))
-	if all, ok := byPlace(sorted, o.ranking(), items, machine); ok {
+	if all, ok := byPlace(sorted, o.ranking(snapshot), items, machine); ok {
 		return all
 	}
 	if len(items) < snapshot.MachineCount()/32 { // cheaper than a pass over every machine
@@ -136,7 +138,7 @@ func byComparison[T any](sorted []T, snapshot *inventory.Snapshot, items []T, ma
 func (o *machineOrder) learn(snapshot *inventory.Snapshot) *ranking {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	old := o.ranking()
+	old := o.ranking(snapshot)
 	if len(old.sorted) > 2*snapshot.MachineCount() {
 		old = new(ranking) // most have left the inventory
 	}
@@ -155,11 +157,13 @@ func (o *machineOrder) learn(snapshot *inventory.Snapshot) *ranking {
 		n, _ := slices.BinarySearchFunc(rest, m, compareNames)
 		merged, rest = append(append(merged, rest[:n]...), m), rest[n:]
 	}
-	r := &ranking{append(merged, rest...), make([]uint32, size)}
+	r := &ranking{append(merged, rest...), make([]uint32, size), snapshot.Naming()}
 	for i, m := range r.sorted {
 		r.places[m.id] = uint32(i + 1)
 	}
-	o.known.Store(r)
+	if known := o.known.Load(); known == nil || known.naming <= r.naming {
+		o.known.Store(r)
+	}
 	return r
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
@@ -31,6 +32,31 @@ func TestOnlyALargeAnswerPaysForRankingNewMachines(t *testing.T) {
 		}
 		if ranked := order.known.Load() != nil; len(names) != step.size || !slices.IsSorted(names) || ranked != step.ranked {
 			t.Errorf("%+v: got %v, ranked %v", step, names, ranked)
+		}
+	}
+}
+
+func TestTheOrderOfMachinesFollowsARename(t *testing.T) {
+	c := newCluster(t, 3)
+	retired := machine("a", "site", minute, 0, 1)
+	retired.End = new(*retired.Start + 60_000)
+	c.declare(retired, machine("b", "site", minute, 0, 1))
+	before := c.nodes[0].Inventory.Current()
+	draft := before.Draft(0)
+	if err := draft.Declare(&wire.Declaration{Backdate: true, Restore: &wire.Restore{Renamed: map[string]string{"a": "c"}}}); err != nil {
+		t.Fatal(err)
+	}
+	after := before.Apply(before.With(draft.Change()))
+	var order machineOrder
+	ids := []uint32{before.Machine("a").ID, before.Machine("b").ID}
+	for i, snapshot := range []*inventory.Snapshot{before, after, before} {
+		var names string
+		for _, id := range byName(nil, &order, snapshot, ids, func(id *uint32) uint32 { return *id }) {
+			name, _ := order.directory(snapshot).Name(id)
+			names += name
+		}
+		if want := []string{"ab", "bc", "ab"}[i]; names != want {
+			t.Errorf("question %d names %s, want %s", i, names, want)
 		}
 	}
 }

@@ -95,6 +95,8 @@ type plan struct {
 	snapshot *inventory.Snapshot
 	selected []catalog.Selected
 	sources  int
+	// undeclared has the groups in which machines may match that are not declared.
+	undeclared []wire.Group
 	// final tells replicas to answer even if they know a newer inventory.
 	final bool
 	// scope, if set, is what every question on the plan scans. They are then pieces of one, and have the same groups.
@@ -205,7 +207,7 @@ func (e *Service) plan(
 		for _, selected := range p.selected {
 			p.sources += len(selected.Sources)
 		}
-		switch forgotten := checkRemembered(ctx, s, matchers, snapshot); {
+		switch forgotten := p.checkKnown(ctx, s, matchers); {
 		case forgotten != nil && refreshed:
 			return nil, forgotten
 		case forgotten != nil: // an older backup may just have been restored

@@ -43,13 +43,10 @@ func (e *Service) WritePlainReadings(ctx context.Context, asker string, s wire.S
 func (e *Service) writeReadings(
 	ctx context.Context, asker string, s wire.Selection, out *render.ReadingsWriter, plain bool,
 ) error {
-	var inDoubt bool
-	ctx = context.WithValue(ctx, copying{}, &inDoubt)
-	totals, err := e.readings(ctx, s, &readingsStream{asker: asker, plain: plain, each: out.Source})
+	totals, err := e.readings(tolerating(ctx, copyDoubt), s, &readingsStream{asker: asker, plain: plain, each: out.Source})
 	if err != nil {
 		return err
 	}
-	totals.Complete = totals.Complete && !inDoubt
 	return out.End(totals)
 }
 
@@ -83,12 +80,12 @@ func (e *Service) readings(ctx context.Context, s wire.Selection, like *readings
 		defer spelledOuts.Put(stream.spelledOut)
 		err := stream.run(ctx)
 		totals.Inventory, totals.Counts = p.snapshot.Version, render.Counts(stream.stored, stream.counts)
+		totals.Complete = totals.Missing == 0 && len(p.undeclared) == 0
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	totals.Complete = totals.Missing == 0
 	totals.Sites, _ = SitesOf(ctx)
 	return totals, nil
 }

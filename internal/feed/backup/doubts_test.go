@@ -107,10 +107,6 @@ func TestRestoredTimeIsRefusedUntilItIsVouchedFor(t *testing.T) {
 	if err != nil || stored.Stored != 48 || stored.Complete {
 		t.Errorf("got %+v, %v", stored, err)
 	}
-	soon := time.Now().UnixMilli() + 1000
-	if _, err := fresh.Query(t.Context(), client.Query{Metric: "jobs", Over: "avg", From: soon, To: soon + 1}); err != nil {
-		t.Errorf("after the restore: %v", err)
-	}
 	vouch(t, fresh.Client)
 	_, err = Options{}.Restore(t.Context(), fresh.Client, bytes.NewReader(file), quietly)
 	check(t, err)
@@ -188,7 +184,7 @@ func TestALongerRetentionOfANewClusterKeepsMore(t *testing.T) {
 	}
 }
 
-func TestANewerBackupLeavesAllTimeUpToItsRestoreInDoubt(t *testing.T) {
+func TestANewerBackupLeavesAllTimeInDoubt(t *testing.T) {
 	t.Parallel()
 	old := newStory(t)
 	old.run("n1", 0, 3)

@@ -129,7 +129,7 @@ func (a *authority) mayDeclare(s *inventory.Snapshot, draft *catalog.Draft, d *w
 		return nil
 	}
 	token, _ := s.Token(*a)
-	if err := draft.CheckSites(d, token.Sites); err != nil {
+	if err := cmp.Or(draft.CheckSites(d, token.Sites), catalog.CheckWaits(d.Waits, token.Sites)); err != nil {
 		return err
 	}
 	return s.CheckEffort(d)

@@ -1,0 +1,30 @@
+package node
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+// restoreWarnings says which questions are refused for the sake of a restore, and how to end that.
+func restoreWarnings(c *wire.Cluster) (warnings []string) {
+	if len(c.Unconfirmed) > 0 {
+		warnings = append(warnings, "questions about restored time are refused; finish the restore, declare again "+
+			"what came after the backup, and run lacuna machines vouch")
+	}
+	sites := map[string][]string{}
+	for _, w := range c.Waits {
+		sites[w.Archive] = append(sites[w.Archive], w.Site)
+	}
+	for _, archive := range slices.Sorted(maps.Keys(sites)) {
+		where := fmt.Sprintf("site %q", sites[archive][0])
+		if more := len(sites[archive]) - 1; more > 0 {
+			where += fmt.Sprintf(" and %d more", more)
+		}
+		warnings = append(warnings, fmt.Sprintf("producers of %s have fed archive %s, and wait, so totals with them are refused; %s",
+			where, archive, wire.Wait{Archive: archive}.Mend()))
+	}
+	return warnings
+}
