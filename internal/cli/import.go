@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -11,6 +12,7 @@ import (
 	"time"
 	_ "time/tzdata" // --timezone, --tz and the nodes' calendars must work on a machine without a zone database
 
+	"github.com/alecthomas/kong"
 	"github.com/dustin/go-humanize"
 	"github.com/schollz/progressbar/v3"
 
@@ -21,29 +23,31 @@ import (
 
 type importCmd struct {
 	Connection
+	Naming
 	Files         []string        `arg:"" name:"file" help:"CSV files, plain or gzipped."`
 	Metric        string          `required:"" help:"The metric that the values belong to."`
 	Site          string          `required:"" help:"The site to which the machines belong."`
 	Machine       string          `xor:"machine" required:"" placeholder:"NAME" help:"The machine of every row. Give this or --machine-column."`
 	MachineColumn []string        `xor:"machine" required:"" sep:"none" placeholder:"COLUMN" help:"The column that names each row's machine: its name, or its position from 1. Several are joined with slashes."`
+	KeepPort      bool            `help:"Keep the port in a name such as wn1:9100, which the relay leaves off."`
 	TimeColumn    []string        `sep:"none" placeholder:"COLUMN" help:"The column of times, if there is doubt. Repeat it for a time that takes several."`
 	ValueColumn   string          `placeholder:"COLUMN" help:"The column of values, if there is doubt."`
-	IgnoreColumn  []string        `sep:"none" placeholder:"COLUMN" help:"A column that has no bearing on a row's time, value or series, though it may look so. May be repeated."`
+	IgnoreColumn  []string        `sep:"none" placeholder:"COLUMN" help:"A column that has no bearing on a row's time, value or series, though it may look so. May be repeated. With *, each machine's rows are one series, whatever else varies."`
 	Where         []string        `sep:"none" placeholder:"COLUMN=TEXT" help:"Take only the rows that have this text in this column. May be repeated."`
 	Min           *float64        `placeholder:"X" help:"The least possible value. Without it, holes have no lower bound."`
 	Max           *float64        `placeholder:"X" help:"The greatest possible value. Without it, holes have no upper bound."`
 	Period        client.Duration `placeholder:"DURATION" help:"The usual time between readings; a longer silence is unknown. A source's first import needs this or --accept-pace."`
 	AcceptPace    bool            `help:"Go by the pace that the rows show, also for a new source. Rows that were lost evenly then pass for complete."`
 	Resolution    client.Duration `placeholder:"DURATION" help:"The least time between two readings, also in files still to come (default: a second, or less if the rows need it)."`
-	Date          string          `placeholder:"YYYY-MM-DD" help:"The day of the first row, if the rows have only times of day."`
-	Timezone      string          `placeholder:"ZONE" help:"The zone of times that name none, such as Europe/London (default: UTC)."`
+	Date          string          `placeholder:"FIRST..LAST" help:"The days of the first and the last row, such as 2024-01-30..2024-01-31, if the rows have only times of day."`
+	Timezone      string          `placeholder:"ZONE" help:"The zone of times that name none, such as Europe/London (default: UTC, if nothing in the file may name another)."`
 	DateOrder     string          `enum:",dmy,mdy,ymd" default:"" placeholder:"dmy|mdy|ymd" help:"How to read 01/02/24, if the file does not tell."`
 	Decimal       string          `enum:",point,comma" default:"" placeholder:"point|comma" help:"The decimal sign, if the file does not tell."`
 	ShortRows     string          `enum:"stop,keep,skip" default:"stop" help:"Given a row that may be cut off: stop before writing, keep it as it is, or skip it."`
 	OnConflict    string          `enum:"stop,first,last,skip" default:"stop" help:"Given two values for one time: stop before writing, keep the first, keep the last, or skip both and leave a gap."`
 }
 
-func (c *importCmd) Run(ctx context.Context, console *Console) error {
+func (c *importCmd) Run(ctx context.Context, console *Console, command *kong.Context) error {
 	zone, err := time.LoadLocation(c.Timezone)
 	if err != nil {
 		return fmt.Errorf("--timezone: %w: give a name such as UTC, Local or America/New_York", err)
@@ -51,9 +55,15 @@ func (c *importCmd) Run(ctx context.Context, console *Console) error {
 	if c.Timezone == "UTC" { // it is stated, and so settles a header that may name a zone
 		zone = time.FixedZone("UTC", 0)
 	}
-	if _, err := time.Parse(time.DateOnly, c.Date); err != nil && c.Date != "" {
-		return fmt.Errorf("--date %q: write it like 2024-01-31", c.Date)
+	first, last, err := parseDays(c.Date)
+	if err != nil {
+		return err
 	}
+	told, err := c.told()
+	if err != nil {
+		return err
+	}
+	told.KeepPort = c.KeepPort
 	where := map[string]string{}
 	for _, condition := range c.Where {
 		column, text, ok := strings.Cut(condition, "=")
@@ -76,14 +86,54 @@ func (c *importCmd) Run(ctx context.Context, console *Console) error {
 		Files: c.Files, Metric: c.Metric, Site: c.Site, Machine: c.Machine,
 		MachineColumns: c.MachineColumn, TimeColumns: c.TimeColumn, ValueColumn: c.ValueColumn, Where: where,
 		Min: limits.Min, Max: limits.Max, Interval: c.Period, Resolution: c.Resolution,
-		IgnoredColumns: c.IgnoreColumn, AcceptPace: c.AcceptPace, Date: c.Date, ShortRows: c.ShortRows,
+		IgnoredColumns: c.IgnoreColumn, AcceptPace: c.AcceptPace, Date: first, LastDate: last, Naming: told, ShortRows: c.ShortRows,
 		Zone: zone, DateOrder: c.DateOrder, Decimal: c.Decimal, OnConflict: c.OnConflict, Progress: bar.begin,
 	})
 	bar.end()
 	if err == nil {
 		c.report(console.Out, summary)
 	}
+	if question := (*importer.Question)(nil); errors.As(err, &question) {
+		for _, answer := range question.Answers {
+			err = fmt.Errorf("%w\nif %s, run:\n  lacuna %s", err, answer.If, shellWords(withAnswer(command.Args, answer)))
+		}
+	}
 	return err
+}
+
+// parseDays reads --date.
+func parseDays(text string) (first, last string, err error) {
+	if text == "" {
+		return "", "", nil
+	}
+	first, last, isRange := strings.Cut(text, "..")
+	_, errFirst := time.Parse(time.DateOnly, first)
+	_, errLast := time.Parse(time.DateOnly, last)
+	if errFirst != nil || isRange && (errLast != nil || last < first) {
+		return "", "", fmt.Errorf("--date %q: write the first and the last day like 2024-01-30..2024-01-31", text)
+	}
+	return first, last, nil
+}
+
+// withAnswer returns a command's arguments with an answer's flag, in place of an earlier one that may not be repeated.
+func withAnswer(args []string, answer importer.Answer) []string {
+	end := slices.Index(args, "--")
+	if end < 0 {
+		end = len(args)
+	}
+	repeats := slices.Contains([]string{"--where", "--ignore-column", "--machine-name"}, answer.Flag)
+	var kept []string
+	for i := 0; i < end; i++ {
+		if flag, _, hasValue := strings.Cut(args[i], "="); repeats || flag != answer.Flag {
+			kept = append(kept, args[i])
+		} else if !hasValue && answer.Value != "" {
+			i++
+		}
+	}
+	if kept = append(kept, answer.Flag); answer.Value != "" {
+		kept = append(kept, answer.Value)
+	}
+	return append(kept, args[end:]...)
 }
 
 func (c *importCmd) report(out io.Writer, s *importer.Summary) {

@@ -17,17 +17,13 @@ type columns struct {
 	value           int
 	// filters choose the rows of one series.
 	filters []filter
-	// metric is a column that names each row's metric, or -1, and hosts name its machine or series, though
+	// metric is a column that names each row's metric, or -1, and hosts name its machine, though
 	// no option says so.
 	metric int
 	hosts  []int
 	// labels may name a row's series, and remarks may mark it as a total.
 	labels, remarks []int
 	labelsCalled    []string
-	// tagged tells which labels go into a row's tag. One that differs in every row would hide the others.
-	tagged []bool
-	// calendars are the labels that, in the first rows, only show a part of the time again.
-	calendars []int
 	// hasClocks is set if the first rows have times of day.
 	hasClocks bool
 	// blanks were empty when the columns of the time were chosen.
@@ -108,7 +104,8 @@ func (l *layout) describe() string {
 // chooseColumns finds the columns that the options name, and the others if there is no doubt.
 func (l *layout) chooseColumns(rows []line, o *Options) (err error) {
 	l.value = -1
-	if l.ignored, err = l.columnsNamed("--ignore-column", o.IgnoredColumns); err != nil {
+	ignored := slices.DeleteFunc(slices.Clone(o.IgnoredColumns), func(name string) bool { return name == AllColumns })
+	if l.ignored, err = l.columnsNamed("--ignore-column", ignored); err != nil {
 		return err
 	}
 	if l.machines, err = l.columnsNamed("--machine-column", o.MachineColumns); err != nil {
@@ -151,7 +148,7 @@ func (l *layout) chooseColumns(rows []line, o *Options) (err error) {
 		return l.unclearTime()
 	}
 	l.noteLabels(rows)
-	l.noteZoneInWords(rows)
+	l.noteZoneColumn(rows)
 	return l.refuseFinerTime(rows, o)
 }
 
@@ -237,7 +234,7 @@ func (l *layout) under(header []string, row line, o *Options) (*layout, error) {
 	next.width = len(next.header)
 	next.headerFields += next.width
 	sameName := func(a, b string) bool {
-		return a == b || !isTimeHeading(a) && zoneInHeading(a).text != "" && zoneInHeading(b).text != ""
+		return a == b || zoneField.MatchString(a) && zoneField.MatchString(b) // as vmstat heads its times
 	}
 	if slices.EqualFunc(next.header, l.header, sameName) {
 		next.noteZone(next.header)
@@ -275,7 +272,7 @@ func (l *layout) under(header []string, row line, o *Options) (*layout, error) {
 	if err == nil {
 		err = cmp.Or(next.completeTime([]line{row}, o.TimeColumns != nil), next.refuseFinerTime([]line{row}, o))
 		next.noteLabels([]line{row})
-		next.noteZoneInWords([]line{row})
+		next.noteZoneColumn([]line{row})
 		next.noteZone(next.header)
 	}
 	return &next, err

@@ -55,9 +55,11 @@ func (j *job) confirmPace() error {
 	if paces == nil {
 		return nil
 	}
-	return doubts.asError("rows that were lost evenly would pass for the pace",
+	pace := client.Duration(slices.Min(paces))
+	q := &Question{error: doubts.asError("rows that were lost evenly would pass for the pace",
 		fmt.Sprintf("give --period %v if readings were taken that often, or else the time that was between them\n"+
-			"if the machines or the files have several paces, give --accept-pace to go by the rows", client.Duration(slices.Min(paces))))
+			"if the machines or the files have several paces, give --accept-pace to go by the rows", pace))}
+	return q.answer(fmt.Sprint("readings were taken every ", pace), "--period", pace.String())
 }
 
 // confirmMetric stops at rows of another metric's name that would be added to a stream, unless they
@@ -68,6 +70,7 @@ func (j *job) confirmMetric() error {
 		slices.ContainsFunc(j.sources, func(s *source) bool { return s.known > 0 }) {
 		return nil
 	}
-	return fmt.Errorf("the column %q names the metric %q, and not %q: if they are the same, give --where %q",
-		j.input.metricColumn, j.input.metric, j.Metric, j.input.metricColumn+"="+j.input.metric)
+	where := j.input.metricColumn + "=" + j.input.metric
+	return ask("the column %q names the metric %q, and not %q: if they are the same, give --where %q",
+		j.input.metricColumn, j.input.metric, j.Metric, where).answer("they are the same", "--where", where)
 }

@@ -20,18 +20,27 @@ const machinesPerDeclaration = 10_000
 // longestHold is within what the archive allows.
 const longestHold = 365 * model.Day
 
+// listSite returns every term of the site's machines.
+func (j *job) listSite(ctx context.Context) ([]client.Machine, error) {
+	listing, err := j.archive.Machines(ctx, fmt.Sprintf("{site=%q}", j.Site))
+	if client.HasCode(err, client.CodeNoMatch) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return listing.Machines, nil
+}
+
 // lookUp finds what is declared already, and chooses a period for the other sources. A machine with
 // several terms has a source in each.
 func (j *job) lookUp(ctx context.Context) error {
-	listing, err := j.archive.Machines(ctx, fmt.Sprintf("{site=%q}", j.Site))
-	if err != nil && !client.HasCode(err, client.CodeNoMatch) {
+	machines, err := j.listSite(ctx)
+	if err != nil {
 		return err
 	}
 	declared := map[string][]client.Machine{}
-	if listing != nil {
-		for _, term := range listing.Machines {
-			declared[term.Name] = append(declared[term.Name], term)
-		}
+	for _, term := range machines {
+		declared[term.Name] = append(declared[term.Name], term)
 	}
 	for _, s := range slices.Clone(j.sources) {
 		s.period = cmp.Or(int64(j.Resolution), s.finestPeriod())
@@ -153,7 +162,7 @@ func (j *job) declare(ctx context.Context) error {
 			}
 		}
 		if !s.machineKnown {
-			machine.Start = &s.start
+			machine.Start, machine.Feeder = &s.start, wire.ImportFeeder
 		}
 		machine.Streams = map[string]client.Stream{j.Metric: stream}
 		machines = append(machines, machine)

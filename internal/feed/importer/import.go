@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/feed/naming"
 )
 
 // Values of [Options.OnConflict] and [Options.ShortRows].
@@ -37,7 +38,9 @@ type Options struct {
 	// joined with slashes, and those of several TimeColumns with spaces.
 	MachineColumns, TimeColumns []string
 	ValueColumn                 string
-	// IgnoredColumns have no bearing on a row's time, value or series, whatever they look like.
+	// Naming says which names are one machine.
+	Naming naming.Told
+	// IgnoredColumns have no bearing on a row's time, value or series, whatever they look like. One may be [AllColumns].
 	IgnoredColumns []string
 	// Where maps columns to the text that they must have in a row that is imported.
 	Where    map[string]string
@@ -48,8 +51,8 @@ type Options struct {
 	AcceptPace bool
 	// Resolution is the period declared for a new source. Zero means that the rows tell.
 	Resolution client.Duration
-	// Date is the day of the first row, if the rows have only times of day.
-	Date string
+	// Date and LastDate are the days of the first and the last row, if the rows have only times of day.
+	Date, LastDate string
 	// ShortRows says what becomes of a row that may be cut off: Stop, Keep or Skip.
 	ShortRows string
 	// Zone applies to times that name none. [time.UTC] itself means that none was given.
@@ -126,10 +129,7 @@ func Import(ctx context.Context, archive *client.Client, o Options) (*Summary, e
 	}
 	j := &job{Options: o, archive: archive, rows: newSorter(rowsInMemory), horizon: cluster.Horizon, began: time.Now().UnixMilli()}
 	defer j.rows.close()
-	if j.input, err = readFiles(ctx, &j.Options, j.rows); err != nil {
-		return nil, err
-	}
-	for _, stage := range []func(context.Context) error{j.survey, j.lookUp, j.check} {
+	for _, stage := range []func(context.Context) error{j.read, j.survey, j.lookUp, j.check} {
 		if err := stage(ctx); err != nil {
 			return nil, fmt.Errorf("%w\nnothing was written", err)
 		}
@@ -141,6 +141,15 @@ func Import(ctx context.Context, archive *client.Client, o Options) (*Summary, e
 		return nil, fmt.Errorf("%w\nsome rows may be saved: run the same import again to finish it", err)
 	}
 	return j.summary(), nil
+}
+
+func (j *job) read(ctx context.Context) error {
+	machines, err := j.listSite(ctx)
+	if err != nil {
+		return err
+	}
+	j.input, err = readFiles(ctx, &j.Options, naming.NewSite(j.Naming, machines), j.rows)
+	return err
 }
 
 // inParallel shares the sources out to the workers.
@@ -171,7 +180,7 @@ func (j *job) stage(ctx context.Context, name string, visit func(context.Context
 }
 
 func (j *job) summary() *Summary {
-	sum := &Summary{From: client.MaxTime, Skipped: j.input.Skipped, Choices: j.input.choices, Intervals: map[client.Duration]int{}}
+	sum := &Summary{From: client.MaxTime, Skipped: j.input.Skipped, Choices: append(j.input.choices, j.input.names.changes()...), Intervals: map[client.Duration]int{}}
 	for _, s := range j.sources {
 		sum.Saved += s.saved
 		sum.Known += s.known

@@ -1,7 +1,6 @@
 package importer
 
 import (
-	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -37,9 +36,11 @@ type layout struct {
 	// title counts sysstat's titles, and titleDate is the date in the last. headedAt is the time of day in the last header.
 	title               int
 	titleDate, headedAt string
-	// restartedAt is the time of day of a restart that sar notes between the last row and this header.
-	restartedAt string
-	zone        headedZone
+	// restarts counts those that sar has noted before this header.
+	restarts int
+	zone     headedZone
+	// titles are the lines above the rows that are no header, and no tool's own.
+	titles []string
 }
 
 // linesSniffed is how many of a file's lines are looked at to find its layout.
@@ -187,7 +188,7 @@ func couldBeTime(field string) bool {
 		return false
 	}
 	text, _ := tidy(field)
-	_, err := (&timeReader{zone: time.UTC}).read(text)
+	_, err := (&timeReader{zone: time.UTC, takesOffsets: true}).read(text)
 	return err == nil || errors.Is(err, errUndecided)
 }
 
@@ -243,14 +244,8 @@ func sniff(top string, o *Options) (*layout, error) {
 	if at >= 0 {
 		l.skip = lines[at].last
 	}
-	l.zone = zoneInQuotes(top, l.skip, lines)
-	for i, title := range lines[:max(at+1, first)] {
-		if i <= at {
-			l.noteDate(title, o)
-		}
-		if (i < at || i == at && l.header == nil || i > at && title.isComment()) && !title.isBanner() {
-			l.zone = cmp.Or(zoneInTitle(title), l.zone)
-		}
+	for _, title := range lines[:at+1] {
+		l.noteDate(title, o)
 	}
 	if l.header != nil {
 		l.noteStart(lines[at])
@@ -263,9 +258,13 @@ func sniff(top string, o *Options) (*layout, error) {
 	if err := l.chooseColumns(rows, o); err != nil {
 		return nil, err
 	}
-	if l.noteZone(l.header); l.misaligned != "" {
-		l.zone = cmp.Or(zoneInTitle(lines[at]), l.zone)
+	l.noteZone(l.header)
+	// The text is taken, since a title's quotes may make it no record.
+	above := l.skip
+	if l.header != nil {
+		above -= 1 + strings.Count(strings.Join(lines[at].fields, ""), "\n")
 	}
+	l.titles = slices.DeleteFunc(strings.SplitN(top, "\n", above+1)[:above], toolTitle.MatchString)
 	return l, nil
 }
 
@@ -379,7 +378,7 @@ func standsOver(header []string, row line) bool {
 	}
 	name = field(header, row.timeAt+1)
 	return !timeOfDay.MatchString(field(row.fields, row.timeAt+1)) || timeOfDay.MatchString(row.fields[row.timeAt]) ||
-		name == "" || isTimeHeading(name) || clockHeading.MatchString(name) || zoneInHeading(name).text != ""
+		name == "" || isTimeHeading(name) || clockHeading.MatchString(name) || zoneField.MatchString(name) || likeZone.MatchString(name)
 }
 
 func (l *layout) endsInFreeText() bool {

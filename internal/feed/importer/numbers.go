@@ -52,10 +52,11 @@ func (n *numberReader) read(field string) (float64, error) {
 	point, comma := pointNumber.MatchString(text), commaNumber.MatchString(text)
 	switch {
 	case point && comma && n.decimal == 0 && strings.ContainsAny(text, ".,"):
-		return 0, fmt.Errorf("value %.40q %w: "+
+		return 0, ask("value %.40q %w: "+
 			"its sign may set off decimals or thousands, and no other value in the file tells: "+
 			"give --decimal point or --decimal comma",
-			field, errUndecided)
+			field, errUndecided).
+			answer("decimals follow a point", "--decimal", "point").answer("they follow a comma", "--decimal", "comma")
 	case point && n.decimal != ',':
 		text = fromPoint.Replace(text)
 		if !comma {

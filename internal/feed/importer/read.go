@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/lacuna-archive/lacuna/internal/feed/naming"
 )
 
 // futureSlack is how far ahead of its clock the archive takes a reading.
@@ -19,16 +21,16 @@ type input struct {
 	// metric is the name to take from tables that name one in each row, in metricColumn. others are some of the rest.
 	metric, metricColumn string
 	others               []string
-	// hosts has the one name that each column of hosts has had so far.
-	hosts map[string]string
-	// labelling follows each machine's labels.
-	labelling map[string]*labelling
-	// labels are the columns that may name a series, and choices the ways in which tables were read.
-	labels, choices []string
+	names                *names
+	// unused are the columns that may name a series, and file is the index of the one being read.
+	unused []*unused
+	file   int
+	// choices are the ways in which tables were read.
+	choices []string
 }
 
 // readFiles hands every row of the files to the sorter.
-func readFiles(ctx context.Context, o *Options, rows *sorter) (*input, error) {
+func readFiles(ctx context.Context, o *Options, site *naming.Site, rows *sorter) (*input, error) {
 	var size int64
 	canRepeat := true
 	for _, name := range o.Files {
@@ -38,15 +40,17 @@ func readFiles(ctx context.Context, o *Options, rows *sorter) (*input, error) {
 		}
 		size, canRepeat = size+info.Size(), canRepeat && info.Mode().IsRegular()
 	}
-	in := &input{metric: o.Metric, hosts: map[string]string{}}
+	in := &input{metric: o.Metric, names: newNames(site)}
 	err := in.read(ctx, o, rows, o.Progress("reading", size))
 	if err == nil && rows.total == 0 && len(in.others) == 1 && canRepeat { // all the files have one metric, by another name
-		in = &input{metric: in.others[0], hosts: map[string]string{}}
+		in = &input{metric: in.others[0], names: in.names}
 		err = in.read(ctx, o, rows, o.Progress("reading", size))
 	}
 	switch {
-	case err != nil || rows.total > 0:
-		return in, err
+	case err != nil:
+		return nil, err
+	case rows.total > 0:
+		return in, in.confirmOneSeries()
 	case in.others != nil:
 		return nil, fmt.Errorf("the column %q names the metrics %q, and not %q: choose one with --where %s=NAME",
 			in.metricColumn, in.others, o.Metric, in.metricColumn)
@@ -58,6 +62,7 @@ func readFiles(ctx context.Context, o *Options, rows *sorter) (*input, error) {
 
 func (in *input) read(ctx context.Context, o *Options, rows *sorter, advance func(int64)) error {
 	for i, name := range o.Files {
+		in.file = i
 		f := &fileReader{
 			Options: o, index: i, input: in, rows: rows, latest: time.Now().Add(futureSlack).UnixMilli(),
 			times:   timeReader{zone: o.Zone, excluded: ordersOtherThan(o.DateOrder)},
@@ -98,12 +103,12 @@ type fileReader struct {
 	times     timeReader
 	numbers   numberReader
 	folds     folds
-	calendar  reports
-	spans     spans
+	days      days
 	// clockSpellings are those of the times of day so far.
 	clockSpellings []spelling
 	// These are of the last row.
 	current      *series
+	machine      string
 	under        *layout
 	lastTimeText string
 	lastTime     instant
@@ -138,10 +143,12 @@ func (f *fileReader) read(ctx context.Context, advance func(int64)) (err error) 
 	if splitErr != nil {
 		return splitErr
 	}
-	if f.times.assumedUTC && f.table.remarked.text != "" {
-		return f.table.remarked.check(time.Time{}, time.UTC)
+	if f.times.assumedUTC {
+		if err := f.table.remarked.allowUTC(); err != nil {
+			return err
+		}
 	}
-	if err := f.spans.verdict(); err != nil {
+	if err := f.days.confirm(f.Options); err != nil {
 		return err
 	}
 	return f.folds.resolve(f.rows, f.Zone)
@@ -155,13 +162,9 @@ func (f *fileReader) add(c fields) (err error) {
 		f.input.Others, f.input.others = f.input.Others+1, appendNew(f.input.others, c.metric)
 		return nil
 	}
-	f.times.turnTo(c)
 	when, err := f.when(c)
 	if err != nil {
 		return err
-	}
-	if !f.times.spanLike.IsZero() {
-		f.spans.note(c, f.times.spanLike, f.Zone)
 	}
 	if when.at > f.latest && noValue[strings.ToLower(c.value)] {
 		return nil // its reading is yet to be taken
@@ -170,14 +173,19 @@ func (f *fileReader) add(c fields) (err error) {
 		return fmt.Errorf("time %.40q is %s, which is not between 1970 and now: check --time-column and --timezone", c.time,
 			formatTime(when.at))
 	}
-	r := row{time: when.at, origin: newOrigin(f.index, c.line) | origin(c.tag)}
+	r := row{time: when.at, origin: newOrigin(f.index, c.line)}
 	if r.value, err = f.numbers.read(c.value); err != nil {
 		return err
 	}
-	if f.current == nil || f.current.machine != c.machine {
-		if f.current, err = f.rows.seriesOf(c.machine); err != nil {
+	if f.current == nil || f.machine != c.machine {
+		name, err := f.input.names.of(c.machine, f.Options)
+		if err != nil {
 			return err
 		}
+		if f.current, err = f.rows.seriesOf(name); err != nil {
+			return err
+		}
+		f.machine = c.machine
 	}
 	if f.Zone != time.UTC && f.folds.hold(f.current, r, when.again) {
 		return nil
@@ -189,7 +197,7 @@ func (f *fileReader) add(c fields) (err error) {
 func (f *fileReader) follow(l *layout) {
 	f.under, f.lastTimeText = l, ""
 	f.times.headed, f.times.checkedHour = l.zone, 0
-	f.input.labels = appendNew(f.input.labels, l.labelsCalled...)
+	f.times.takesOffsets = len(l.times) > 1 && headsZone(field(l.header, l.times[len(l.times)-1]))
 	if l.metric >= 0 {
 		f.input.metricColumn = l.header[l.metric]
 	}
@@ -226,7 +234,7 @@ func (f *fileReader) onItsDay(c fields) (instant, error) {
 	}
 	// The order of the rows is judged by the clock alone, whatever its zone.
 	clockOf := func(text string) (int64, error) {
-		plain := timeReader{zone: time.UTC, used: f.clockSpellings}
+		plain := timeReader{zone: time.UTC, used: f.clockSpellings, takesOffsets: true}
 		text, _ = tidy("2000-01-01 " + text)
 		t, err := plain.read(text)
 		f.clockSpellings = plain.used
@@ -234,7 +242,7 @@ func (f *fileReader) onItsDay(c fields) (instant, error) {
 	}
 	at, err := clockOf(c.time)
 	if err == nil {
-		f.times.days, err = f.calendar.dayOf(c, at, clockOf, f.Options)
+		f.times.days, err = f.days.of(c, at, clockOf, f.Options)
 	}
 	if err != nil {
 		return instant{}, err
@@ -254,7 +262,7 @@ func (f *fileReader) again(ctx context.Context, visit func(fields) (more bool)) 
 	if info, err := os.Stat(f.Files[f.index]); err != nil || !info.Mode().IsRegular() {
 		return
 	}
-	table, err := openTable(ctx, f.Files[f.index], f.Options, &input{metric: f.input.metric, hosts: map[string]string{}}, func(int64) {})
+	table, err := openTable(ctx, f.Files[f.index], f.Options, &input{metric: f.input.metric}, func(int64) {})
 	if err != nil {
 		return
 	}
@@ -278,7 +286,6 @@ func (f *fileReader) lookAhead(ctx context.Context, open fields) {
 	f.again(ctx, func(c fields) bool {
 		// Reading a field that has only one meaning teaches the reader.
 		if date && !f.times.knowsOrder() {
-			f.times.turnTo(c)
 			_, _ = f.times.read(c.dated())
 		}
 		_, _ = f.numbers.read(c.value)

@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"golang.org/x/text/encoding/unicode"
+
+	"github.com/lacuna-archive/lacuna/internal/feed/naming"
 )
 
 func noProgress(string, int64) func(int64) { return func(int64) {} }
@@ -35,7 +37,7 @@ func readText(t testing.TB, content string, o Options) (string, error) {
 	}, "load", "m", noProgress, cmp.Or(o.Zone, time.UTC)
 	rows := newSorter(rowsInMemory)
 	defer rows.close()
-	if _, err := readFiles(t.Context(), &o, rows); err != nil {
+	if _, err := readFiles(t.Context(), &o, naming.NewSite(o.Naming, nil), rows); err != nil {
 		return "", err
 	}
 	var lines []string
@@ -82,11 +84,11 @@ func TestLayouts(t *testing.T) {
 		"semicolon and tab":  swap(plain, ",", ";\t"),
 		"decimal comma":      swap(swap(plain, ",", ";"), "1.5", "1,5"),
 		"no header":          plain[len("time,value\n"):],
-		"title":              "Load of \"m\", weekly\nExported:,2024-02-01\n\n" + plain,
+		"title":              "\"Load\" report, weekly\nExported:,2024-02-01\n\n" + plain,
 		"separator hint":     "sep=;\n" + swap(plain, ",", ";"),
 		"units":              swap(plain, "value\n", "value\nUTC,jobs\n"),
-		"blank and comments": swap(plain, "1.5\n", "1.5\n\n,\n# rebooted\ntime,value\n"),
-		"total and remark":   plain + "Total,2001.5\nSource: the batch system\n",
+		"blank and comments": swap(plain, "1.5\n", "1.5\n\n,\n# page 2\ntime,value\n"),
+		"total and remark":   plain + "Total,2001.5\nEnd of report\n",
 		"trailing separator": swap(plain, "\n", ",\n"),
 		"value first":        "v,when\n1.5,1706711400\nN/A,1706711700\n\"2,000\",1706712000\n",
 		"date and time":      "Date,Time,load,other\n2024-01-31,14:30,1.5,7\n2024-01-31,14:35,,7\n2024-01-31,14:40,2e3,7\n",

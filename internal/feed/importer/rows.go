@@ -18,7 +18,6 @@ type fields struct {
 	date string
 	// under is the layout of the rows under its header, which no longer changes.
 	under *layout
-	tag   uint8
 	// metric is the metric that the row names, if the table has a column for that.
 	metric string
 }
@@ -39,6 +38,7 @@ func (t *table) next() (fields, error) {
 			return fields{}, fmt.Errorf("line %d: %w: a field with a quote in it must be quoted, and the quote doubled",
 				t.skip+broken.StartLine, broken.Err)
 		} else if err != nil {
+			t.noteRemarks(t.headings)
 			return fields{}, err
 		}
 		record = trimRecord(record, t.separator)
@@ -54,6 +54,7 @@ func (t *table) next() (fields, error) {
 				return fields{}, err
 			}
 		}
+		t.remarked.noteRow(!t.hadRow)
 		if !t.hadRow {
 			t.hadRow, t.firstFields = true, len(record)
 		}
@@ -61,7 +62,6 @@ func (t *table) next() (fields, error) {
 			t.skipped.Others++
 			continue
 		}
-		t.restart = ""
 		if whole, err := t.isWhole(record, number); err != nil {
 			return fields{}, err
 		} else if !whole {
@@ -137,17 +137,9 @@ func (t *table) pick(record []string, number int) (fields, error) {
 			c.machine += "/" + part
 		}
 	}
-	for _, i := range t.hosts {
-		if host, only := field(record, i), t.input.hosts[field(t.header, i)]; host != only && host != "" {
-			if only != "" {
-				return c, fmt.Errorf("line %d: the column %s has both %q and %q, whose rows --machine would mix: "+
-					"give it as --machine-column, choose one with --where, or give --ignore-column if they are one series",
-					number, t.called(i)[0], only, host)
-			}
-			t.input.hosts[field(t.header, i)] = strings.Clone(host)
-		}
+	if !slices.Contains(t.IgnoredColumns, AllColumns) {
+		t.input.observe(c.machine, t.layout, record)
 	}
-	c.tag = t.input.tag(c.machine, t.layout, record)
 	return c, nil
 }
 
@@ -231,12 +223,6 @@ func (t *table) isNote(record []string, number int) bool {
 	}
 	l := newLine(record, t.separator)
 	names := l.names(t.separator)
-	if isComment && t.zone.text == "" {
-		if z := zoneInTitle(l); z.text != "" {
-			next := *t.layout
-			next.zone, t.layout = z, &next
-		}
-	}
 	switch {
 	case l.isBanner():
 		if t.date != "" {
@@ -245,21 +231,52 @@ func (t *table) isNote(record []string, number int) bool {
 			t.layout = &next
 		}
 	case l.isEvent() && slices.Contains(l.fields, "RESTART"):
-		t.restart = l.clock()
-	case l.isEvent(), !timed && isTotal(first) && !couldBeTime(when):
-	case t.isSysstat && t.date != "" && !isComment && !isDigit(first[0]): // a total, in any language
-	case len(record) == 1 && isDigit(first[0]) && twoWords.MatchString(first) && !couldBeTime(first): // "24 rows in set"
+		t.restarts++
+	case l.isEvent(), toolTitle.MatchString(strings.Join(record, " ")):
+	case t.isSysstat && t.date != "" && !isComment && !isDigit(first[0]) && l.numbers > 0: // a total, in any language
+	case !timed && isTotal(first) && !couldBeTime(when),
+		len(record) == 1 && isDigit(first[0]) && twoWords.MatchString(first) && !couldBeTime(first), // "24 rows in set"
+		t.isSysstat && t.date != "" && !isComment && !isDigit(first[0]):
+		if !t.isSysstat || !strings.HasSuffix(first, ":") { // sar heads its totals too
+			t.remarked.note(strings.Join(record, " "))
+		}
 	case len(names) > 0 && (isComment || !timed && !isDigit(first[0]) && !isNumber(value) || l.timeAt == 0):
-		t.headings = append(t.headings[max(len(t.headings)-7, 0):], heading{names, number, isComment, l})
-	case isComment:
-	case timed || l.isRow() || couldBeTime(when) || isNumber(value) || isDigit(first[0]):
+		dropped := max(len(t.headings)-7, 0)
+		t.noteRemarks(t.headings[:dropped])
+		t.headings = append(t.headings[dropped:], heading{names, number, isComment, l})
+	case !isComment && (timed || l.isRow() || couldBeTime(when) || isNumber(value) || isDigit(first[0])):
 		return false
-	}
-	if t.remarked.text == "" && !t.isSysstat && !l.isEvent() && !l.isBanner() && (names == nil || !slices.Equal(names, t.firstHeading)) {
-		t.remarked = zoneInTitle(l)
+	default:
+		t.remarked.note(strings.Join(record, " "))
 	}
 	t.skipped.Notes++
 	return true
+}
+
+// noteRemarks takes lines that have turned out to be no new header.
+func (t *table) noteRemarks(lines []heading) {
+	for _, h := range lines {
+		isOfSar := t.isSysstat && h.whole.timeAt == 0
+		if !isOfSar && !slices.Equal(h.names, t.firstHeading) {
+			t.remarked.note(strings.Join(h.whole.fields, " "))
+		}
+	}
+}
+
+// noteUnits takes the lines between a header and its rows. Units have a word under each column.
+func (t *table) noteUnits(lines []heading) {
+	for _, h := range lines {
+		isUnits := !h.isComment && len(h.whole.fields) >= t.width
+		for i, name := range h.names {
+			isUnits = isUnits && (slices.Contains(t.times, i) || !twoWords.MatchString(name) && !zoneField.MatchString(name))
+		}
+		if !h.isComment && (isUnits || zoneInHeading(field(h.names, t.times[0])).isFixed) {
+			t.noteZone(h.names)
+		}
+		if !isUnits {
+			t.noteRemarks([]heading{h})
+		}
+	}
 }
 
 // followHeadings looks for a header among the lines above a row, and reads on by its names.
@@ -267,11 +284,7 @@ func (t *table) followHeadings(record []string) error {
 	headings, row := t.headings, newLine(record, t.separator)
 	t.headings = nil
 	if !t.hadRow {
-		for _, h := range headings { // these are units, under the first header
-			if !h.isComment {
-				t.noteZone(h.names)
-			}
-		}
+		t.noteUnits(headings)
 		return nil
 	}
 	var refusal error
@@ -291,17 +304,15 @@ func (t *table) followHeadings(record []string) error {
 			}
 			if err == nil && (fits || !h.isComment || next.endsInFreeText()) {
 				next.noteStart(h.whole)
-				next.restartedAt = t.restart
-				for _, units := range headings[k+1:] {
-					if !units.isComment {
-						next.noteZone(units.names)
-					}
-				}
+				next.restarts = t.restarts
 				t.layout, t.inOtherTable = next, false
+				t.noteRemarks(headings[:k])
+				t.noteUnits(headings[k+1:])
 				return nil
 			}
 		} else if slices.Equal(h.names, t.firstHeading) ||
 			t.width == 2 && slices.Contains([]string{"value", t.Metric}, field(h.names, t.value)) && zoneInHeading(field(h.names, t.times[0])).text == "" {
+			t.noteRemarks(slices.Delete(headings, k, k+1))
 			return nil
 		}
 		switch {
@@ -316,6 +327,7 @@ func (t *table) followHeadings(record []string) error {
 				"if it is a remark, put # before it", h.line, err))
 		}
 	}
+	t.noteRemarks(headings)
 	return refusal
 }
 
@@ -343,6 +355,7 @@ func (t *table) isWhole(record []string, number int) (bool, error) {
 			"if every row ends with a separator, give --decimal point, or end the header with one too", number, len(record), t.width, t.separator)
 	}
 	last, unended := len(record)-1, t.isUnended()
+	decimals := decimalsOf(field(record, t.value))
 	var doubt string
 	switch {
 	case len(record) < t.width && unended && t.ShortRows != Keep:
@@ -350,13 +363,30 @@ func (t *table) isWhole(record []string, number int) (bool, error) {
 	case len(record) < t.width && (t.value <= last || t.separator == ' ' && t.width > len(t.times)+1):
 		doubt = fmt.Sprintf("has %d fields where %d are expected, so it may be cut off, or its fields out of place",
 			len(record), t.width)
-	case unended && !t.isFree(last):
+	case unended && !t.isFree(last) && (last != t.value || decimals != t.decimals || decimals <= 0):
 		doubt = fmt.Sprintf("has no line end, so %.40q may be cut off", field(record, last))
+	}
+	if t.decimals == 0 {
+		t.decimals = decimals
+	} else if decimals != t.decimals && decimals != 0 {
+		t.decimals = -1
 	}
 	if doubt == "" || t.ShortRows == Keep || t.ShortRows == Skip {
 		return doubt == "" || t.ShortRows == Keep, nil
 	}
-	return false, fmt.Errorf("line %d %s: give --short-rows skip to leave such rows out, or --short-rows keep to take "+
-		"them as they are",
-		number, doubt)
+	return false, ask("line %d %s: give --short-rows skip to leave such rows out, or --short-rows keep to take them as they are", number, doubt).
+		answer("the file is whole", "--short-rows", Keep).answer("it may be cut off", "--short-rows", Skip)
+}
+
+// decimalsOf counts the digits after a value's decimal sign. It returns 0 for an empty one, and -1 if there are none.
+func decimalsOf(value string) int {
+	at := strings.LastIndexAny(value, ".,")
+	switch digits := value[at+1:]; {
+	case value == "":
+		return 0
+	case at < 0 || digits == "" || len(digits) == 3 || !allDigits(digits): // three may be thousands
+		return -1
+	default:
+		return len(digits)
+	}
 }

@@ -1,127 +1,189 @@
 package importer
 
 import (
+	"cmp"
 	"fmt"
 	"regexp"
 	"slices"
 	"strings"
 )
 
-// A table may hold several series, and tell them apart in any column. So each row carries a tag for
-// the text of the columns that could name a series, and rows whose tags take turns stop the import.
+// A table may hold several series, and tell them apart in any column, by any text. So a machine's rows
+// are one series only if each unused column stays the same in them, or can name none.
 
-// numberedSeries heads a column whose numbers may name series.
-var numberedSeries = regexp.MustCompile(`(?i)^(table|index|cpu|gpu|core|port|(.*[ _.])?id)$`)
+// AllColumns, among the ignored ones, says that each machine's rows are one series.
+const AllColumns = "*"
 
-// oneSeries heads a column whose text is the same in all rows of a series, as is Graphite's path.
-var oneSeries = regexp.MustCompile(`(?i)^(units?|_measurement|tags|series)$`)
+var (
+	// sysstatKey heads the numbers by which sysstat tells a table's series apart.
+	sysstatKey = regexp.MustCompile(`^(CPU|PID|TID|TGID|INTR|TTY|FAN|TEMP|IN|BUS)$`)
+	influxOwn  = regexp.MustCompile(`^(result|table|_start|_stop)$`)
+	rowHeading = regexp.MustCompile(`(?i)^(|#|n[or]\.?|row|line|index|id|unnamed: 0)$`)
+	fractional = regexp.MustCompile(`^[-+−(]?[\d.,' ]*[.,]\d*[1-9]`)
+)
 
 // noteLabels finds the free columns that may name a row's metric, machine or series, or mark it as a total.
 func (l *layout) noteLabels(rows []line) {
-	l.metric, l.hosts, l.labels, l.tagged, l.remarks, l.blanks = -1, nil, nil, nil, nil, nil
-	l.calendars = nil
+	l.metric, l.hosts, l.labels, l.remarks, l.blanks = -1, nil, nil, nil, nil
 	l.hasClocks = l.timeHas(rows, hasClock)
 	numeric := l.columnsWhere(rows, isNumber)
+	filled := l.columnsWhere(rows, func(field string) bool { return field != "" })
 	for i := range l.width {
-		name := field(l.header, i)
 		if !l.isOpen(i) {
 			continue
 		}
-		texts, totals := map[string]bool{}, 0
+		name, isText, totals := field(l.header, i), !slices.Contains(numeric, i), 0
 		for _, r := range rows {
-			if texts[field(r.fields, i)] = true; isTotal(field(r.fields, i)) {
+			if isTotal(field(r.fields, i)) {
 				totals++
 			}
 		}
-		isText := !slices.Contains(numeric, i)
-		isPath := l.header == nil && l.width == 3 && i == 0 && strings.Contains(rows[0].fields[0], ".")
-		if len(texts) == 1 && texts[""] {
+		if !slices.Contains(filled, i) {
 			l.blanks = append(l.blanks, i)
 		}
 		if isText && totals < len(rows) && totals <= max(len(rows)/4, 1) { // in many rows, such a word says how the values were made
 			l.remarks = append(l.remarks, i)
 		}
-		switch {
-		case isText && l.metric < 0 && metricHeading.MatchString(name):
-			l.metric = i
-		case l.machines == nil && (hostHeading.MatchString(name) || isText && (oneSeries.MatchString(name) || isPath)):
+		if l.machines == nil && hostHeading.MatchString(name) {
 			l.hosts = append(l.hosts, i)
-		case isText && l.isHeadedCalendar(i) && l.repeatsTime(rows, i):
-		case isText || numberedSeries.MatchString(name) && !slices.ContainsFunc(rows, func(r line) bool {
-			return strings.ContainsAny(field(r.fields, i), ".,")
-		}):
+		}
+		if isText && l.metric < 0 && metricHeading.MatchString(name) {
+			l.metric = i
+		} else if !l.isFigureOfTool(i, isText, rows[0]) {
 			l.labels = append(l.labels, i)
-			l.tagged = append(l.tagged, len(texts) < len(rows) || len(rows) < stepsNeeded)
-			if isText && l.repeatsTime(rows, i) {
-				l.calendars = append(l.calendars, i)
-			}
 		}
 	}
 	l.labelsCalled = l.called(l.labels...)
 }
 
-// turns follows the tags of a machine's rows, in order of time.
-type turns struct {
-	recent []turn
-	last   row
-	step   int64
-	// taken counts the rows that return to a recent tag, and uneven those that also break the pace.
-	rows, taken, uneven int64
-	// Of the rows that return for a second time or more, cyclic ones took as long as the time before.
-	cyclic, acyclic int64
-	example         [2]row
+// isFigureOfTool tells whether a known tool wrote the table, and names no series in a column.
+func (l *layout) isFigureOfTool(i int, isText bool, row line) bool {
+	name := field(l.header, i)
+	begins := func(names ...string) bool { return slices.Equal(l.header[:min(len(names), len(l.header))], names) }
+	switch {
+	case l.isSysstat || begins("hostname", "interval", "timestamp"):
+		isOfProcess := slices.Contains(l.header, "Command") // pidstat shows where a process last ran
+		return !isText && (!sysstatKey.MatchString(name) || name == "CPU" && isOfProcess)
+	case slices.Contains(l.header, "_time") && slices.Contains(l.header, "table"):
+		return influxOwn.MatchString(name)
+	}
+	isVmstat, isRRD := begins("r", "b"), strings.HasSuffix(row.fields[0], ":")
+	return isVmstat || isRRD
 }
 
-// turn is the row at which a tag last came up, and how many rows that was after the time before.
-type turn struct {
-	tag     uint8
-	at, gap int64
+// unused is a column that gives no part of a row, in all files.
+type unused struct {
+	called, heading string
+	machines        map[string]*course
+	// varies is set by the first machine in whose rows it does, with the texts one and another.
+	varies                bool
+	machine, one, another string
+	// Measurements have fractions, and not just a few values that recur. figures holds the first few.
+	hasFraction, recurs bool
+	words               int
+	figures             []string
+	// Row numbers and times go one way, from each of a machine's rows to the next.
+	isSequence bool
 }
 
-func (t *turns) observe(r row) {
-	const remembered = 16
-	step, tag := r.time-t.last.time, r.origin.tag()
-	if t.rows++; t.rows == 1 || tag != t.last.origin.tag() {
-		if i := slices.IndexFunc(t.recent, func(u turn) bool { return u.tag == tag }); i < 0 {
-			t.recent = append(t.recent[max(len(t.recent)-remembered, 0):], turn{tag: tag, at: t.rows})
+// course is what an unused column has had in the rows of one machine.
+type course struct {
+	last            string
+	file, direction int
+	filled          int
+	hadBlank        bool
+}
+
+// fewFigures is the most values that a column with fractions is thought to name series by.
+const fewFigures = 16
+
+// observe takes the unused fields of a row.
+func (in *input) observe(machine string, l *layout, record []string) {
+	for k, i := range l.labels {
+		at := slices.IndexFunc(in.unused, func(u *unused) bool { return u.called == l.labelsCalled[k] })
+		if at < 0 {
+			at = len(in.unused)
+			in.unused = append(in.unused, &unused{
+				called: l.labelsCalled[k], heading: field(l.header, i), machines: map[string]*course{}, isSequence: true,
+			})
+		}
+		if text := field(record, i); text != "" || field(record, l.value) != "" {
+			in.unused[at].observe(machine, text, in.file)
+		}
+	}
+}
+
+func (u *unused) observe(machine, text string, file int) {
+	c := u.machines[machine]
+	if c == nil {
+		c = &course{}
+		u.machines[strings.Clone(machine)] = c
+	}
+	if text == "" || !isDigit(text[0]) && noValue[strings.ToLower(text)] {
+		c.hadBlank = true
+	} else {
+		u.follow(c, text, file)
+		if c.filled++; c.filled > 1 && text != c.last && !u.varies {
+			u.varies, u.machine, u.one, u.another = true, strings.Clone(machine), c.last, strings.Clone(text)
+		}
+		if text != c.last {
+			c.last = strings.Clone(text)
+		}
+	}
+	// A single remark is no series.
+	if c.hadBlank && c.filled > 1 && !u.varies {
+		u.varies, u.machine, u.one = true, strings.Clone(machine), c.last
+	}
+}
+
+// follow notes whether a text fits a column of measurements, and one of row numbers or times.
+func (u *unused) follow(c *course, text string, file int) {
+	if len(u.figures) <= fewFigures {
+		if slices.Contains(u.figures, text) {
+			u.recurs = true
 		} else {
-			t.noteReturn(&t.recent[i])
-			if t.taken, t.example = t.taken+1, [2]row{t.last, r}; 4*max(step, t.step) > 5*min(step, t.step) {
-				t.uneven++
+			u.figures = append(u.figures, strings.Clone(text))
+			if isNumber(text) {
+				u.hasFraction = u.hasFraction || fractional.MatchString(text)
+			} else {
+				u.words++
 			}
 		}
 	}
-	t.last, t.step = r, step
-}
-
-func (t *turns) noteReturn(u *turn) {
-	gap := t.rows - u.at
-	if gap == u.gap {
-		t.cyclic++
-	} else if u.gap != 0 {
-		t.acyclic++
+	switch {
+	case !u.isSequence:
+	case c.filled == 0:
+		u.isSequence = allDigits(text) && rowHeading.MatchString(u.heading) || !allDigits(text) && couldBeTime(text) && hasClock(text) ||
+			isTimeHeading(u.heading) && couldBeTime(text)
+	case c.file == file:
+		direction := cmp.Or(cmp.Compare(len(text), len(c.last)), cmp.Compare(text, c.last))
+		u.isSequence, c.direction = direction != 0 && direction != -c.direction, direction
+	default:
+		c.direction = 0
 	}
-	u.at, u.gap = t.rows, gap
+	c.file = file
 }
 
-// showSeveralSeries is false for a state that changes now and then, or in no cycle, while the rows keep their pace.
-func (t *turns) showSeveralSeries() bool {
-	const fewest = 4
-	return t.taken >= fewest && (3*t.taken > 2*(t.rows-int64(len(t.recent))) && t.cyclic >= t.acyclic || 2*t.uneven > t.taken)
+func (u *unused) mayNameSeries() bool {
+	isMeasured := u.hasFraction && 2*u.words < len(u.figures) && (!u.recurs || len(u.figures) > fewFigures)
+	return u.varies && !isMeasured && (!u.isSequence || u.machines[u.machine].direction == 0)
 }
 
-// refuseMixedSeries stops at a machine whose rows belong to several series.
-func (j *job) refuseMixedSeries() error {
-	const remedy = "choose one series with --where, tell them apart with --machine-column, or give --ignore-column if they are one"
-	for _, s := range j.sources {
-		if s.turns.showSeveralSeries() {
-			return fmt.Errorf("the rows of %s take turns like several series, as at %s and %s, and differ in one of the columns %s: %s",
-				s.machine, j.place(s.turns.example[0]), j.place(s.turns.example[1]), strings.Join(j.input.labels, ", "), remedy)
-		}
-		if column, one, another := j.input.labelling[s.machine].severalSeries(); column != "" {
-			return fmt.Errorf("the rows of %s take turns or follow each other like several series, with %.60q and %.60q in the column %s: %s",
-				s.machine, one, another, column, remedy)
-		}
+// confirmOneSeries stops at a column that may tell several series apart among a machine's rows.
+func (in *input) confirmOneSeries() error {
+	doubtful := slices.DeleteFunc(slices.Clone(in.unused), func(u *unused) bool { return !u.mayNameSeries() })
+	if len(doubtful) == 0 {
+		return nil
 	}
-	return nil
+	var found complaints
+	for _, u := range doubtful {
+		found.add(func() string {
+			return fmt.Sprintf("column %s has %.60q and %.60q for %s", u.called, u.one, u.another, u.machine)
+		})
+	}
+	q := &Question{error: found.asError("the rows may be of several series, since other columns vary",
+		"choose one series with --where, tell them apart with --machine-column, or give --ignore-column if they are one")}
+	first := doubtful[0]
+	return q.answer("they are one series", "--ignore-column", AllColumns).
+		answer("you want only the first series", "--where", cmp.Or(first.heading, first.called)+"="+first.one)
 }

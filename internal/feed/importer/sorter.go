@@ -43,15 +43,14 @@ func compareRows(a, b row) int {
 	return cmp.Compare(a.origin, b.origin)
 }
 
-// origin is a file's index, a line number, and the row's tag. Origins sort in the order of the input.
+// origin is a file's index and a line number. Origins sort in the order of the input.
 type origin int64
 
-const lineBits, tagBits = 36, 8
+const lineBits = 36
 
-func newOrigin(file, line int) origin { return (origin(file)<<lineBits | origin(line)) << tagBits }
-func (o origin) file() int            { return int(o >> (lineBits + tagBits)) }
-func (o origin) line() int            { return int(o >> tagBits & (1<<lineBits - 1)) }
-func (o origin) tag() uint8           { return uint8(o) }
+func newOrigin(file, line int) origin { return origin(file)<<lineBits | origin(line) }
+func (o origin) file() int            { return int(o >> lineBits) }
+func (o origin) line() int            { return int(o & (1<<lineBits - 1)) }
 
 const (
 	rowBytes     = 24

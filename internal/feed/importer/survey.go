@@ -26,7 +26,6 @@ type source struct {
 	// steps is a random sample of the steps, kept only if there are too few to tell the interval.
 	steps []int64
 	paces cadence.History
-	turns turns
 	// knownPace is what the archive shows of the pace near the rows, or zero.
 	knownPace int64
 
@@ -166,9 +165,6 @@ func (j *job) survey(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := j.refuseMixedSeries(); err != nil {
-		return err
-	}
 	var pooled []int64
 	var kept, blank int64
 	for _, s := range j.sources {
@@ -207,7 +203,6 @@ func (j *job) surveySource(ctx context.Context, s *source, advance func(int64)) 
 			return nil
 		}
 		s.paces.Observe(r.time)
-		s.turns.observe(r)
 		step := r.time - previous
 		previous = r.time
 		if seen++; seen == 0 {

@@ -15,6 +15,8 @@ var (
 	// sysstatTitle is the first line of sar and its kin. The date follows the machine's name.
 	sysstatTitle = regexp.MustCompile(`(?m)^Linux\s+\S+\s+\(.*?\)\s+(\S+(?: \d\S*)*).*CPU\)\s*$`)
 	sadfHeader   = regexp.MustCompile(`(?m)^# hostname;interval;timestamp;`)
+	// toolTitle is a line of sysstat's or vmstat's above a header.
+	toolTitle = regexp.MustCompile(`^(Linux\s.*CPU\)\s*$|procs\s+-+memory)`)
 	// sarEvent and sadfEvent are lines of sysstat's that have a time, and are no rows. Their fields are joined by semicolons.
 	sarEvent  = regexp.MustCompile(`(^|;)LINUX[-;]RESTART|` + sarClock + `(COM(;|$)|RESTART(;\D*)?$)`)
 	sadfEvent = regexp.MustCompile(`^[^;]*;-1;[^;]*;COM( |;|$)`)

@@ -33,15 +33,16 @@ type table struct {
 
 	// headings are the lines since the last row that may be a header.
 	headings []heading
-	// restart is the time of day of a restart that sar has noted since the last row.
-	restart string
+	// restarts counts those that sar has noted.
+	restarts int
 	// inOtherTable is set under a header that lacks the wanted columns.
 	hadRow, inOtherTable bool
-	// remarked is a zone that a line among or under the rows names. It may be that of the rows above it too.
-	remarked headedZone
+	remarked             remarks
 	// firstFields counts the fields of the first row.
 	firstFields int
-	input       *input
+	// decimals counts those that every value so far has. It is negative if they differ.
+	decimals int
+	input    *input
 }
 
 // lineGuard passes text on, and stops at a line that is too long.
@@ -125,6 +126,10 @@ func openTable(ctx context.Context, name string, o *Options, all *input, advance
 	}
 	if t.layout, err = sniff(top, o); err != nil {
 		return nil, err
+	}
+	t.remarked.known = word.FindAllString(o.Metric+" "+field(t.header, t.value), -1)
+	for _, title := range t.titles {
+		t.remarked.note(title)
 	}
 	for range t.skip {
 		_, _ = text.ReadSlice('\n') // these lines are in the buffer

@@ -88,7 +88,10 @@ func (l *layout) hasRivalTime(rows []line, o *Options) bool {
 	return slices.ContainsFunc(l.columnsOf(rows, func(field string) bool { return isNumber(field) && couldBePast(field) }), func(i int) bool {
 		name := field(l.header, i)
 		isNear, differs, moves := true, false, len(rows) == 1
-		dates := timeReader{zone: o.Zone, excluded: ordersOtherThan(o.DateOrder), headed: zoneInHeading(field(l.header, l.times[0]))}
+		dates := timeReader{zone: o.Zone, excluded: ordersOtherThan(o.DateOrder), takesOffsets: true}
+		if z := zoneInHeading(field(l.header, l.times[0])); z.isFixed {
+			dates.headed = z
+		}
 		for _, r := range rows {
 			unix, err := (&timeReader{zone: o.Zone}).read(field(r.fields, i))
 			if err != nil {
@@ -107,7 +110,7 @@ func (l *layout) hasRivalTime(rows []line, o *Options) bool {
 }
 
 func couldBePast(field string) bool {
-	t, err := (&timeReader{zone: time.UTC}).read(field)
+	t, err := (&timeReader{zone: time.UTC, takesOffsets: true}).read(field)
 	return errors.Is(err, errUndecided) || err == nil && t.at <= time.Now().Add(futureSlack).UnixMilli()
 }
 
@@ -145,7 +148,7 @@ func (l *layout) completeTime(rows []line, wereNamed bool) error {
 		return fmt.Errorf("column %d has a part of a date, but no whole date is understood: "+
 			"write it like 2024-01-31, or name each column of the time with --time-column", dated[0]+1)
 	} else if l.date == "" {
-		return errors.New("the rows have times of day, and no date: give the day of the first row with --date")
+		return errors.New("the rows have times of day, and no date: give the days of the first and the last row with --date FIRST..LAST")
 	}
 	return nil
 }

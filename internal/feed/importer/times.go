@@ -108,13 +108,10 @@ type timeReader struct {
 	checkedHour int64
 	// days is added to each date.
 	days int
-	// value is that of the row whose own date is read, if readsRows. Such a row may lie in the future.
-	value     string
-	readsRows bool
+	// takesOffsets is set if what looks like an offset is one: it has a column of its own, or only the look of a time matters.
+	takesOffsets bool
 	// assumedUTC is set once a time was read whose zone nothing had named.
 	assumedUTC bool
-	// spanLike is the last time read, if its offset may be the end of a span.
-	spanLike time.Time
 	// used holds the spellings met so far.
 	used []spelling
 	// Clock times in [steadyFrom, steadyTo) are far from any change of the zone's offset.
@@ -125,9 +122,6 @@ type timeReader struct {
 // again is the second time.
 type instant struct{ at, again int64 }
 
-// turnTo tells the reader whose time comes next. The date of a title is never one to come.
-func (r *timeReader) turnTo(c fields) { r.value, r.readsRows = c.value, c.date == "" }
-
 func (r *timeReader) knowsOrder() bool { return bits.OnesCount8(uint8(anyOrder&^r.excluded)) == 1 }
 
 // isUnixTime tells whether a field that is a time counts from 1970, and so needs no zone.
@@ -137,7 +131,6 @@ func isUnixTime(field string) bool {
 }
 
 func (r *timeReader) read(field string) (instant, error) {
-	r.spanLike = time.Time{}
 	field = strings.TrimSuffix(field, ":") // as rrdtool writes it
 	whole, fraction, _ := strings.Cut(strings.Replace(field, ",", ".", 1), ".")
 	if allDigits(whole) && allDigits(fraction) {
@@ -153,7 +146,8 @@ func (r *timeReader) read(field string) (instant, error) {
 	at := strings.LastIndexByte(field, ' ')
 	if strings.Contains(field[at+1:], "/") && zoneField.MatchString(field[at+1:]) {
 		if place := field[at+1:]; at < 0 || place != r.zone.String() {
-			return instant{}, fmt.Errorf("time %.60q names its zone: give it with --timezone %s", field, place)
+			return instant{}, ask("time %.60q names its zone: give it with --timezone %s", field, place).
+				answer("all rows are in that zone", "--timezone", place)
 		}
 		return r.read(field[:at])
 	}
@@ -212,9 +206,7 @@ func (r *timeReader) recognise(field, text string) (found spelling, t time.Time,
 			return s, parsed, nil
 		}
 		readable |= s.order
-		// In 31/01/24 the year is not 2031.
-		future := !strings.Contains(date.layout, "2006") && r.isTooLate(parsed)
-		if s.order&r.excluded == 0 && (!future || r.knowsOrder()) {
+		if s.order&r.excluded == 0 {
 			agree = agree && (possible == 0 || parsed.Equal(t))
 			found, t, possible = s, parsed, possible|s.order
 		}
@@ -224,8 +216,6 @@ func (r *timeReader) recognise(field, text string) (found spelling, t time.Time,
 		return found, t, fmt.Errorf("%.40q is not a date and time that is understood: "+
 			"write it like 2024-01-31 14:30:00 or as Unix time, or choose another --time-column",
 			field)
-	case possible == 0 && readable&^r.excluded != 0:
-		return found, t, fmt.Errorf("date %.40q is not between 1970 and now: check --time-column", field)
 	case possible == 0:
 		return found, t, fmt.Errorf("date %.40q does not fit the order %s of the other dates or of --date-order: "+
 			"spell all dates one way",
@@ -238,19 +228,14 @@ func (r *timeReader) recognise(field, text string) (found spelling, t time.Time,
 	if possible&yearFirst != 0 {
 		first = "the year or another part"
 	}
-	return found, t, fmt.Errorf("date %.40q %w: %s may come first, and no other date in the file tells: "+
-		"give --date-order %s",
+	q := ask("date %.40q %w: %s may come first, and no other date in the file tells: give --date-order %s",
 		field, errUndecided, first, possible)
-}
-
-// isTooLate tells whether the row cannot be of a time, because that is yet to come. A sheet may have its coming
-// days filled in, with no values, or for a year ahead with forecasts or the zeros that its formulas give.
-func (r *timeReader) isTooLate(t time.Time) bool {
-	const day = 24 * time.Hour
-	if !r.readsRows {
-		return time.Until(t) > day
+	for i, part := range []string{"day", "month", "year"} {
+		if possible&(1<<i) != 0 {
+			q = q.answer("the "+part+" comes first", "--date-order", orderNames[i])
+		}
 	}
-	return time.Until(t) > 366*day && !noValue[strings.ToLower(r.value)]
+	return found, t, q
 }
 
 // parseAs reads a time whose date has a given spelling.
@@ -291,8 +276,8 @@ func (r *timeReader) fromNumber(digits string, n int64, fraction string) (instan
 	// As Unix milliseconds, twelve digits would be before 2002.
 	if t, err := time.Parse("060102150405", digits); err == nil && fraction == "" {
 		if r.excluded != anyOrder&^yearFirst {
-			return instant{}, fmt.Errorf("time %s %w: it may begin with a year of two digits: if so, give --date-order ymd",
-				digits, errUndecided)
+			return instant{}, ask("time %s %w: it may begin with a year of two digits: if so, give --date-order ymd",
+				digits, errUndecided).answer("it does", "--date-order", "ymd")
 		}
 		return r.locate(digits, t, spelling{}, "")
 	}
@@ -318,8 +303,10 @@ func (r *timeReader) fromNumber(digits string, n int64, fraction string) (instan
 // locate finds when the zone's clocks showed a time, which was parsed as UTC unless it is zoned.
 func (r *timeReader) locate(field string, t time.Time, s spelling, name string) (instant, error) {
 	zoned := s.zoned
-	if s.mayBeSpan {
-		r.spanLike = t
+	if s.mayBeSpan && !r.takesOffsets {
+		if err := checkOffset(field, t, r.zone); err != nil {
+			return instant{}, err
+		}
 	}
 	t = t.Add(time.Duration(r.days) * 24 * time.Hour)
 	clock := t.UnixMilli()
