@@ -171,6 +171,8 @@ func (n *testNode) At(_ context.Context, revision uint64, _ string) (*inventory.
 	return n.cluster.revisions[revision], nil
 }
 
+func (n *testNode) Recorded(context.Context, int64) error { return nil }
+
 func (n *testNode) Decided(context.Context, string, catalog.Matchers, int64) (*inventory.Snapshot, error) {
 	return n.Current(), nil
 }

@@ -191,6 +191,11 @@ func (e *Service) plan(
 	if err := checkSitesNamed(ctx, matchers); err != nil {
 		return nil, err
 	}
+	if ctx.Value(backup{}) == nil { // a backup calls nothing complete, and may be wanted most when the disks are full
+		if err := e.Inventory.Recorded(ctx, s.To); err != nil {
+			return nil, err
+		}
+	}
 	for refreshed := false; ; refreshed = true {
 		snapshot, err := e.decided(ctx, s.Metric, matchers, s.To)
 		if err != nil {

@@ -30,7 +30,7 @@ func (k *Keeper) wall() steady.Micros { return steady.Micros(k.cfg.Now().UnixMic
 func (k *Keeper) clockReport() steady.Report {
 	k.clock.mu.Lock()
 	defer k.clock.mu.Unlock()
-	return steady.Report{Wall: k.wall(), State: k.clock.State(k.uptime())}
+	return k.clock.Report(k.uptime(), k.wall())
 }
 
 // hearClock notes a peer's report, from a call that began at an uptime.
@@ -75,6 +75,16 @@ func (k *Keeper) Present() (now, latest int64) {
 func (k *Keeper) now() int64 {
 	now, _ := k.Present()
 	return now
+}
+
+// unanswered returns the time from which no node that this one has heard can have answered for the past. Where a peer
+// is further ahead than a brief repeat, it is about to say that its time has gone back.
+func (k *Keeper) unanswered() int64 {
+	k.clock.mu.Lock()
+	defer k.clock.mu.Unlock()
+	uptime := k.uptime()
+	shown, _ := k.clock.Known(uptime)
+	return min(shown, k.clock.State(uptime).Time+steady.Of(longestBriefRepeat)).Millis()
 }
 
 // expiryTime returns the time that this node is sure has passed.

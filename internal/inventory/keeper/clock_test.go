@@ -1,15 +1,19 @@
 package keeper
 
 import (
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
+	"github.com/lacuna-archive/lacuna/internal/base/vfs"
 	"github.com/lacuna-archive/lacuna/internal/inventory/steady"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 func TestTheLogTellsALongStopFromAJumpWhileRunning(t *testing.T) {
@@ -69,4 +73,61 @@ func TestOutagesThatAddUpToADayAreWarnedOf(t *testing.T) {
 	c.await("the lag is warned of", func() bool {
 		return strings.Contains(strings.Join(c.node(names[0]).Warnings(), "\n"), "expiry is held back by 5h")
 	})
+}
+
+func TestNothingBeginsInTheTimeThatSmallStepsBringAgain(t *testing.T) {
+	t.Parallel()
+	var behind atomic.Int64
+	c := formed(t, 3, func(cfg *Config) {
+		cfg.Now = func() time.Time { return time.Now().Add(-time.Duration(behind.Load())) }
+	})
+	for i, name := range c.running() {
+		n := c.node(name)
+		c.await("nothing holds declarations up", func() bool { return n.repeating() == nil && n.doubt() == nil })
+		shown := n.now()
+		behind.Add(int64(900 * time.Millisecond))
+		for _, other := range c.running() {
+			c.node(other).reachHealthy(t.Context())
+		}
+		d := declaration(fmt.Sprint("m", i))
+		d.Machines[0].Streams = map[string]wire.Stream{"load": {Period: wire.Duration(1)}}
+		if _, err := n.Declare(t.Context(), d); err != nil {
+			t.Fatal(err)
+		}
+		if source, _ := n.Current().Source(d.Machines[0].Name, "load"); source.Start < shown {
+			t.Errorf("it begins %d ms before a time that was shown", shown-source.Start)
+		}
+	}
+}
+
+// stuckClockFile fails the writes of the clock's file while it is stuck.
+type stuckClockFile struct {
+	vfs.FS
+	stuck *atomic.Bool
+}
+
+func (d stuckClockFile) Create(name string) (vfs.File, error) {
+	if d.stuck.Load() && strings.HasPrefix(filepath.Base(name), "clock") {
+		return nil, syscall.ENOSPC
+	}
+	return d.FS.Create(name)
+}
+
+func TestNoTimeIsAnsweredBeforeSomeNodeHasRecordedIt(t *testing.T) {
+	t.Parallel()
+	stuck := map[string]*atomic.Bool{"n1": {}, "n2": {}, "n3": {}}
+	c := formed(t, 3, func(cfg *Config) { cfg.FS = stuckClockFile{vfs.OS, stuck[cfg.Name]} })
+	n := c.node("n1")
+	present := func() error { return n.Recorded(t.Context(), wire.MaxTime) }
+	c.await("the time is recorded", func() bool { return present() == nil })
+	before := n.now()
+	for _, disk := range stuck {
+		disk.Store(true)
+	}
+	c.await("the present is refused", func() bool { return wire.HasCode(present(), wire.CodeUnavailable) })
+	if err := n.Recorded(t.Context(), before); err != nil {
+		t.Errorf("time that is recorded: %v", err)
+	}
+	stuck["n3"].Store(false)
+	c.await("another node's record will do", func() bool { return present() == nil })
 }

@@ -1,6 +1,7 @@
 package keeper
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -10,19 +11,23 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/base/sleep"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/inventory/steady"
-	"github.com/lacuna-archive/lacuna/internal/placement"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // A node that crashes cannot record how far its time had come. So while it runs, its record has a lease
-// on a time a little ahead, and is renewed before that comes.
+// on a time a little ahead, and is renewed before that comes. No question is answered about time that has passed beyond all leases.
 
 const (
 	clockFormat = 1
 	// saveClockEvery leaves a second of recordAhead for noticing that a record is due, and for the disk.
 	saveClockEvery, recordAhead = 2 * time.Second, 3 * time.Second
 	checkRecordEvery            = 250 * time.Millisecond
+	// longestRecord is the slowest write for which leases allow.
+	longestRecord = 15 * time.Second
 	// lastRecordWait is how long a stop waits for a disk that may hang.
 	lastRecordWait = 3 * time.Second
+	// leaseWait is how long a question waits for its time to be recorded.
+	leaseWait = 2 * time.Second
 )
 
 // clockRecord is the state of the clock's file.
@@ -30,6 +35,8 @@ type clockRecord struct {
 	writing chan struct{} // holds a token for whoever uses the file or the other fields
 	saved   steady.State
 	failing bool
+	// slow is how long the slowest of the last writes took, fading. Leases are longer by twice that.
+	slow time.Duration
 }
 
 // clockFile is the content of the file, sealed like the identity.
@@ -69,11 +76,15 @@ func (k *Keeper) saveClock() {
 	record := &k.clock.record
 	record.writing <- struct{}{}
 	defer func() { <-record.writing }()
-	s, last := k.clockReport().State, record.saved
+	s, last := k.clockReport(), record.saved
 	moved := max(s.Time-last.Time, last.Time-s.Time, s.Lag-last.Lag, last.Lag-s.Lag)
 	due := moved >= steady.Of(saveClockEvery) || s.Confirmations != last.Confirmations || s.Reached > max(last.Reached, last.Time)
 	if due && k.ctx.Err() == nil {
-		k.recordClock(s, recordAhead)
+		began := time.Now()
+		k.recordClock(s, recordAhead+2*record.slow)
+		if record.slow /= 2; time.Since(began) > checkRecordEvery {
+			record.slow = max(record.slow, min(time.Since(began), longestRecord))
+		}
 	}
 }
 
@@ -84,7 +95,7 @@ func (k *Keeper) saveClockAtStop() {
 		defer close(done)
 		k.clock.record.writing <- struct{}{}
 		defer func() { <-k.clock.record.writing }()
-		k.recordClock(k.clockReport().State, 0)
+		k.recordClock(k.clockReport(), 0)
 	}()
 	select {
 	case <-done:
@@ -93,18 +104,44 @@ func (k *Keeper) saveClockAtStop() {
 }
 
 // recordClock may fail with little harm, since the peers keep records too.
-func (k *Keeper) recordClock(s steady.State, ahead time.Duration) {
-	if s.Basis == steady.Unknown {
+func (k *Keeper) recordClock(r steady.Report, ahead time.Duration) {
+	if r.Basis == steady.Unknown {
 		return
 	}
-	record := &k.clock.record
-	record.saved, s.Leased = s, max(s.Leased, s.Time+steady.Of(ahead))
-	if k.Current().Features < placement.CheckedFeatures {
-		s.Reached, s.Leased, s.MadeUp, s.Confirmations = 0, 0, 0, 0 // an earlier program may yet have to read the file
-	}
+	record, s := &k.clock.record, r.State
+	record.saved, s.Leased = s, max(s.Leased, r.Shown, s.Time+steady.Of(ahead))
 	err := writeSealed(k.cfg.FS, k.clockPath(), clockFile{clockFormat, s})
 	if err != nil && !record.failing {
 		k.log.Warn("cannot record the time", "error", err)
 	}
-	record.failing = err != nil
+	if record.failing = err != nil; err == nil {
+		k.clock.mu.Lock()
+		defer k.clock.mu.Unlock()
+		k.clock.NoteRecord(s)
+	}
+}
+
+// Recorded returns once some node has recorded the time up to to, as far as that has passed. An answer about it then
+// stands through a crash of all nodes, even if they start with clocks that are behind.
+func (k *Keeper) Recorded(ctx context.Context, to int64) error {
+	k.clock.mu.Lock()
+	now := k.clock.State(k.uptime())
+	k.clock.mu.Unlock()
+	for began := time.Now(); now.Basis != steady.Unknown && k.recorded() < min(to, now.Time.Millis()); {
+		if time.Since(began) > leaseWait {
+			return wire.Unavailablef("no node can record the time, as on full or stalled disks, so an answer about the latest time "+
+				"could not be kept to; make room on one, or end the range by %s", spellTime(k.recorded()))
+		}
+		if err := sleep.For(ctx, retryEvery); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (k *Keeper) recorded() int64 {
+	k.clock.mu.Lock()
+	defer k.clock.mu.Unlock()
+	_, recorded := k.clock.Known(k.uptime())
+	return recorded.Millis()
 }

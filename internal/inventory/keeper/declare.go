@@ -304,7 +304,7 @@ func (l *leader) commitBatch(batch []*queued) (*inventory.Snapshot, error) {
 			return nil, err
 		}
 		// Every query from now on knows of the intent, so starts from now on falsify nothing.
-		now = max(now, l.now())
+		now = max(now, l.unanswered())
 		announced := len(batch)
 		batch = l.cutToHoles(s, batch)
 		if draft, batch = l.plan(s, began, now, batch, judgeEnds(l.lasting, l.cfg.SaveEnds, s, ends)); len(batch) == announced {

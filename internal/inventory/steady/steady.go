@@ -7,7 +7,7 @@
 // makes up a day or more by itself, at once or in parts.
 //
 // Answers may call complete any time that a node has shown. So whenever the steady time goes back, for whatever
-// reason, all nodes keep where it stood, until an administrator confirms the clocks.
+// reason, all nodes keep where it stood, until an administrator confirms the clocks. Nothing begins before that.
 //
 // The package is pure: the caller passes in uptimes and clock readings.
 package steady
@@ -87,6 +87,9 @@ func (s State) LagLasts() bool { return s.MadeUp+s.Lag >= LastingLag }
 type Report struct {
 	Wall Micros
 	State
+	// Shown is the latest that its steady time has been, and Recorded the lease on its disk. Neither runs, and a
+	// confirmation voids both.
+	Shown, Recorded Micros `json:",omitempty"`
 }
 
 // Clock is one node's steady time. It is not safe for concurrent use.
@@ -109,6 +112,8 @@ type Clock struct {
 	backed   bool
 	backedAt Micros
 	wall     Micros // this node's own clock
+	// shown and recorded are those of this node's [Report], the first as of the last Step.
+	shown, recorded Micros
 }
 
 type heard struct {
@@ -119,7 +124,10 @@ type heard struct {
 // New returns a clock at an uptime of 0, from what was saved, if anything.
 func New(saved State) *Clock {
 	saved.Basis, saved.Reached = min(saved.Basis, Recorded), max(saved.Reached, saved.Time)
-	return &Clock{state: saved, peers: map[string]heard{}, leases: map[string]Micros{}, low: saved.Time, high: saved.Time}
+	return &Clock{
+		state: saved, peers: map[string]heard{}, leases: map[string]Micros{}, recorded: max(saved.Reached, saved.Leased),
+		low: saved.Time, high: saved.Time,
+	}
 }
 
 // State returns the state at an uptime.
@@ -127,6 +135,30 @@ func (c *Clock) State(uptime Micros) State {
 	s := c.state
 	s.Time += uptime
 	return s
+}
+
+// Report returns what the node tells its peers.
+func (c *Clock) Report(uptime, wall Micros) Report {
+	s := c.State(uptime)
+	return Report{Wall: wall, State: s, Shown: max(c.shown, s.Time), Recorded: c.recorded}
+}
+
+// NoteRecord takes a state that has reached the disk.
+func (c *Clock) NoteRecord(saved State) {
+	if saved.Confirmations == c.state.Confirmations {
+		c.recorded = saved.Leased
+	}
+}
+
+// Known returns the latest time that this node knows to have been shown, and the latest lease that it knows to be on a disk.
+func (c *Clock) Known(uptime Micros) (shown, recorded Micros) {
+	shown, recorded = max(c.shown, c.state.Time+uptime), c.recorded
+	for _, h := range c.peers {
+		if h.Confirmations == c.state.Confirmations && h.Basis == Checked {
+			shown, recorded = max(shown, h.Shown), max(recorded, h.Recorded)
+		}
+	}
+	return shown, recorded
 }
 
 // Jump returns how far most clocks are ahead of the steady time, or 0 if they agree with it.
@@ -166,7 +198,7 @@ func (c *Clock) Hear(node string, r Report, sent, received, wall Micros) {
 		offset = min(max(own, earliest), latest)
 	}
 	// Its steady time is taken at its least, or two nodes could talk each other's forward.
-	r.Wall, r.Time = offset, r.Time-received
+	r.Wall, r.Time, r.Shown = offset, r.Time-received, max(r.Shown, r.Time)
 	r.Leased = c.bindingLease(node, r.State, received)
 	c.peers[node] = heard{r, received}
 }
@@ -232,8 +264,9 @@ func (c *Clock) Step(e Evidence) {
 func (c *Clock) keepReached(before State, peers []State, uptime Micros) {
 	s := &c.state
 	s.Reached, s.Leased, s.Confirmations = before.Reached, before.Leased, before.Confirmations
-	if before.Time-s.Time > second { // less is the noise of comparing clocks
-		s.Reached = max(s.Reached, before.Time+uptime)
+	c.shown = max(c.shown, before.Time+uptime)
+	if c.shown-s.Time-uptime > second { // for less, starts are put off by that much, and nothing is refused
+		s.Reached = max(s.Reached, c.shown)
 	}
 	for _, p := range peers {
 		switch {
@@ -241,6 +274,7 @@ func (c *Clock) keepReached(before State, peers []State, uptime Micros) {
 			s.Reached, s.Leased = max(s.Reached, p.Reached), max(s.Leased, p.Leased)
 		case p.Confirmations > s.Confirmations && near(p.Time, s.Time): // else the jump that was confirmed is yet to come
 			s.Reached, s.Leased, s.Confirmations = p.Reached, p.Leased, p.Confirmations
+			c.shown, c.recorded = 0, 0
 		}
 	}
 }
@@ -348,7 +382,7 @@ func (c *Clock) Confirm(uptime, now Micros, members int) (agreeing int, clocks M
 			last = max(last, h.Confirmations)
 		}
 		c.state = State{Basis: Checked, Time: walls[(len(walls)-1)/2], Confirmations: last + 1}
-		c.jump, c.backed = 0, true
+		c.jump, c.backed, c.shown, c.recorded = 0, true, 0, 0
 	}
 	if clocks = c.high + uptime; near(clocks, now) {
 		clocks = c.low + uptime

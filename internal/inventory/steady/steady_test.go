@@ -49,7 +49,7 @@ func (w *world) exchange() {
 		uptime, wall := w.now-n.began, w.now+n.wrongBy
 		for j, peer := range w.nodes {
 			if j != i && !peer.down {
-				n.Hear(fmt.Sprint(j), Report{w.now + peer.wrongBy, w.state(j)}, uptime, uptime, wall)
+				n.Hear(fmt.Sprint(j), Report{Wall: w.now + peer.wrongBy, State: w.state(j)}, uptime, uptime, wall)
 			}
 		}
 		if !n.down {
@@ -266,7 +266,7 @@ func TestDelaysAreNoJump(t *testing.T) {
 		c := New(State{Basis: Recorded, Time: began})
 		for range 20_000 {
 			sent := uptime
-			r := Report{began + delay(hour), State{Basis: Checked, Time: began + delay(minute)}}
+			r := Report{Wall: began + delay(hour), State: State{Basis: Checked, Time: began + delay(minute)}}
 			c.Hear(fmt.Sprint(rng.IntN(peers)), r, sent, delay(hour), began+delay(minute))
 			c.Step(Evidence{Uptime: uptime, Wall: began + delay(minute), Alive: func(string) bool { return true }})
 			if off := c.State(uptime).Time - began - uptime; c.Jump() != 0 || abs(off) > minute {

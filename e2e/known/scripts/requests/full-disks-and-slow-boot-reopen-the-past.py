@@ -1,5 +1,6 @@
-"""No node can write a file for 35 s, as on full disks, and a site's last 20 s are answered as complete. All are killed, and start with room,
-and with clocks 25 s behind. A machine is declared. Right: the answer about those 20 s stands. CONTROL=1 leaves the disks alone."""
+"""No node can write a file for 35 s, as on full disks, and a site's last 20 s are asked about. All are killed, and start with room,
+and with clocks 25 s behind. A machine is declared. Right: the question was refused with the mend, or its answer stands.
+CONTROL=1 leaves the disks alone, so it must be answered."""
 import resource
 from lib import *
 
@@ -18,6 +19,10 @@ def missing():
     return need(until(ask, 20), "no answer")["missing"]
 
 
+status, first = c.call(0, f"/v1/query?metric=jobs&from={t}&to={t + 20000}")[:2]
+if status == 503 and not CONTROL:
+    earlier = c.call(0, f"/v1/query?metric=jobs&from={t - 60000}&to={t - 15000}")[0]
+    finish("make room" not in str(first) or earlier != 200, "a refusal that names the mend, and earlier time answered", (first, earlier))
 need(missing() == 0, "the first answer is not complete")
 restart(c, -25)
 new = {k: v for k, v in machine("new", 0).items() if k != "start"}
