@@ -149,7 +149,7 @@ func (p *placer) number(epoch, seq int64, rows []row) {
 			continue
 		}
 		run := client.Run{
-			Machine: p.source.machine, Metric: p.Metric, Epoch: epoch, Seq: seq + int64(i),
+			Machine: p.source.machine, Metric: p.Metric, Epoch: epoch, Seq: seq + int64(i), Belief: p.source.belief(),
 			Times: make([]int64, end-i), Values: make([]float64, end-i),
 		}
 		for k, r := range rows[i:end] {
@@ -163,8 +163,11 @@ func (p *placer) number(epoch, seq int64, rows []row) {
 
 func (p *placer) mark(epoch, seq, through int64) {
 	p.facts.Marks = append(p.facts.Marks,
-		client.Mark{Machine: p.source.machine, Metric: p.Metric, Epoch: epoch, Seq: seq, Through: through})
+		client.Mark{Machine: p.source.machine, Metric: p.Metric, Epoch: epoch, Seq: seq, Through: through, Belief: p.source.belief()})
 }
+
+// belief states the hold by which the rows' steps were judged.
+func (s *source) belief() client.Belief { return client.Belief{Hold: client.Duration(s.hold)} }
 
 // misfit notes a row that the archive cannot take.
 func (j *job) misfit(s *source, r row, why func() string) {
