@@ -35,7 +35,7 @@ func TestEndpoints(t *testing.T) {
 
 	t.Run("unsupported expressions are refused by name", func(t *testing.T) {
 		for expr, name := range map[string]string{
-			`"text"`: "string", `load[1h:]`: "subquery by itself", `timestamp(load)`: "function timestamp",
+			`"text"`: "string", `timestamp(load)`: "function timestamp",
 			`count_values("v", load)`: "aggregation count_values", `histogram_sum(load)`: "function histogram_sum",
 			`{site="ayr"}`: "exactly one metric", `{__name__=~"lo.*"}`: "exactly one metric",
 			`sum without (__lacuna__) (load)`: "without __lacuna__",

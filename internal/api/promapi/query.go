@@ -79,6 +79,12 @@ func (s *server) evaluate(r *http.Request, f *form, request expr.Request, kind p
 		answer, err := s.readings(ctx, request, limit)
 		return answer, executionError(err)
 	}
+	if _, isSubquery := expr.Unwrap(request.Expr).(*parser.SubqueryExpr); isSubquery && kind == parser.ValueTypeVector {
+		if request, err = s.Unfold(ctx, request); err != nil {
+			return reply{}, executionError(err)
+		}
+		kind = parser.ValueTypeMatrix
+	}
 	value, err := s.Evaluate(ctx, request)
 	if err != nil {
 		return reply{}, executionError(err)

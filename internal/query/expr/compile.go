@@ -65,6 +65,8 @@ type compiler struct {
 	selectors map[*labels.Matcher]*compiledSelector
 	// prunings has the parts of whose series only some labels are needed.
 	prunings map[parser.Expr]pruning
+	// defaults is nil until a subquery needs its resolution.
+	defaults *defaults
 	err      error
 }
 
@@ -181,7 +183,7 @@ func (c *compiler) operator(e parser.Expr, s scope) node {
 	case *parser.Call:
 		return c.call(e, s)
 	case *parser.SubqueryExpr:
-		return c.fail(unsupported("a subquery by itself", "put it in a function, as in max_over_time(sum(load)[1d:])"))
+		return c.fail(wire.Invalidf("a subquery has no value at a step: put it in a function, as in max_over_time(sum(load)[1d:])"))
 	case *parser.MatrixSelector:
 		return c.fail(wire.Invalidf(
 			"a range vector has no value at a step: wrap it in a function such as avg_over_time"))

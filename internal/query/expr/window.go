@@ -18,6 +18,8 @@ type windows struct {
 	length    int64
 	ends      Instants
 	parameter []bounds.Point
+	// at are the instants themselves, before an offset or a pin made ends of them.
+	at Instants
 }
 
 // windowed is the node of a function of a range vector that no native question answers.
@@ -64,7 +66,7 @@ func (c *compiler) windowed(name string, arguments []parser.Expr, s scope) node 
 		if err != nil {
 			return nil, err
 		}
-		w := &windows{function, length, moved.of(at), v[0].Points}
+		w := &windows{function, length, moved.of(at), v[0].Points, at}
 		for i := 0; name == "predict_linear" && i < at.Count; i++ { // it looks ahead of the instant, not of the window
 			w.parameter[i] = bounds.Add(w.parameter[i], bounds.Exactly(float64(at.At(i)-w.ends.At(i))/1000))
 		}

@@ -13,8 +13,8 @@ var Functions = map[string]func(Point) Point{
 	"exp": monotone(math.Exp, -inf, inf), "sqrt": monotone(math.Sqrt, minusZero, inf),
 	"ln": monotone(math.Log, minusZero, inf), "log2": monotone(math.Log2, minusZero, inf),
 	"log10": monotone(math.Log10, minusZero, inf),
-	"deg":   monotone(func(v float64) float64 { return v * 180 / math.Pi }, -inf, inf),
-	"rad":   monotone(func(v float64) float64 { return v * math.Pi / 180 }, -inf, inf),
+	"deg":   monotone(func(v float64) float64 { return v * (180 / math.Pi) }, -inf, inf),
+	"rad":   monotone(func(v float64) float64 { return v * (math.Pi / 180) }, -inf, inf),
 
 	"asin": monotone(math.Asin, -1, 1), "acos": monotone(math.Acos, -1, 1), "atan": monotone(math.Atan, -inf, inf),
 	"sinh": monotone(math.Sinh, -inf, inf), "tanh": monotone(math.Tanh, -inf, inf),
