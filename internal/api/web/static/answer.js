@@ -101,6 +101,7 @@ export const answerPanel = new Panel("#answer", load, {
     totals.textContent = "";
     csv.disabled = true;
   },
+  onOverdue: () => setPill(verdict, "warn", "Out of date"),
   onFailure() {
     setPill(verdict, "bad", "No answer");
     csv.disabled = true;

@@ -106,10 +106,8 @@ async function load(signal) {
     .join(", ");
 }
 
-// A node waits two seconds at most for the others, so a longer silence is its own.
-const patience = { seconds: 6, advice: "this node may be frozen or cut off, and any other node serves the same page" };
-
 export const clusterPanel = new Panel("#cluster", load, {
   onFailure: () => setPill(health, "bad", "Cluster unknown"),
-  patience,
+  // A node waits two seconds at most for the others, so a longer silence is its own.
+  answersWithin: 6,
 });

@@ -3,6 +3,7 @@
 import { currentView, metricsOf } from "./address.js";
 import * as api from "./api.js";
 import { evaluationsCsv } from "./csv.js";
+import { h } from "./dom.js";
 import * as format from "./format.js";
 import { instantTable } from "./instant.js";
 import { keyOf } from "./order.js";
@@ -42,15 +43,36 @@ function summarise(evaluations, name) {
   };
 }
 
+/** @param {number} since by the browser's clock */
+const ago = (since) => `${format.age(`${Math.max(1, Date.now() - since)}ms`)} ago`;
+
+/**
+ * Says how old an evaluation's instant is. While the page is live, that goes on counting.
+ * @param {Evaluation} e
+ */
+function ageOf(e) {
+  if (!currentView().live) return `${format.age(e.age)} before it was asked`;
+  // The answer may have been long on its way.
+  const since = Date.now() - Math.max(e.age ? parseDuration(e.age) : 0, api.now() - e.times[0]);
+  const element = h("span", {}, ago(since));
+  element.dataset.since = String(since);
+  return element;
+}
+
+setInterval(() => {
+  for (const element of document.querySelectorAll("[data-since]")) {
+    element.textContent = ago(Number(element.getAttribute("data-since")));
+  }
+}, 1000);
+
 /**
  * @param {Evaluation[]} evaluations
  * @param {string[]} titles one for each
  * @returns {Outcome}
  */
 function present(evaluations, titles) {
-  const ago = currentView().live ? "ago" : "before it was asked";
   const tables = evaluations.map((e, i) =>
-    instantTable(`${titles[i]} at ${format.time(e.times[0])}, ${format.age(e.age)} ${ago}`, e),
+    instantTable(h("span", {}, `${titles[i]} at ${format.time(e.times[0])}, `, ageOf(e)), e),
   );
   return { ...summarise(evaluations, "now"), tables };
 }

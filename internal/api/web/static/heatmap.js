@@ -52,7 +52,8 @@ async function ask(view, signal) {
     metric: metricsOf(view)[0],
     match: view.match,
     by: "site",
-    over: "count",
+    // A level is also incomplete for a hole within a hold before it, so the map asks as the verdict does.
+    over: view.over && "count",
     from: from - (wallTime(from) - floor(wallTime(from), hour)),
     to,
     step,
@@ -60,7 +61,11 @@ async function ask(view, signal) {
     detail: "summary",
     partial: view.partial && "true",
   };
-  const answer = await api.query(question, signal);
+  const answer = await api.query(question, signal).catch((error) => {
+    if (!hasCode(error, "expired") || question.from === range.from) throw error;
+    question.from = range.from; // a hold may reach from the added time into expired days
+    return api.query(question, signal);
+  });
   return { answer, shareOf: await missingShares(answer, question, signal) };
 }
 

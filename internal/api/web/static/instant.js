@@ -33,7 +33,7 @@ function guess(s) {
 }
 
 /**
- * @param {string} title
+ * @param {Node} title
  * @param {Evaluation} evaluation
  */
 export function instantTable(title, { series }) {

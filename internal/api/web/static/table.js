@@ -9,7 +9,7 @@ const firstRows = 50;
 /**
  * Makes a table whose first column names each row. On a narrow screen a row is a card, with a label on each figure.
  * @template Item
- * @param {string} title
+ * @param {Node | string} title
  * @param {string[]} columns
  * @param {Item[]} items
  * @param {(item: Item) => (Node | string)[]} cells
