@@ -32,7 +32,8 @@ A first version let one dirty cell in such a column raise the question; now most
 
 `--ignore-column '*'` only says that the rows are one series. Had it ignored the columns in every way, a column of offsets would have been dropped with them.
 
-Two conventions stay, and the manual states both: a plain file is UTC, and `01.02.2024` is day first.
+Two conventions stay, and the manual states both: a plain file is UTC, and `01.02.2024` is day first. So a zone that is named only in a cell of an unused column,
+under a heading such as `note`, is not seen. Asking about every column of text would have put `--timezone` on nearly every export.
 
 ## Names
 

@@ -67,12 +67,14 @@ func TestWordsThatAreNotUnderstoodLeaveTheZoneOpen(t *testing.T) {
 	files = append(files, "Made in \"Beijing\" hall 2\ntime,value\n"+first+second, "Time zone,CST\ntime,value\n"+first+second,
 		"All times are UTC\ntime,value\n"+first+"# from here as in Beijing\n"+second,
 		"All times are UTC\ntime,value\n"+first+second+"Time zone: Beijing\n",
+		"time,load (Beijing time)\n"+first+second, "time,load [CST]\n"+first+second,
 		"time,value,zone\n"+strings.ReplaceAll(first+second, "\n", ",Beijing\n"),
 		"time,value,as in Beijing\n"+strings.ReplaceAll(first+second, "\n", ",\n"))
 	for _, content := range files {
 		expectQuestion(t, content, Options{}, "--timezone UTC")
 		expectRows(t, content, Options{Zone: zone(t, "Asia/Shanghai")}, bothRows)
 	}
+	expectRows(t, "Date/Time,Mean power (kW)\n"+rowsInUTC, Options{}, bothRows)
 	const eastern = "time,value\nTime zone,EDT\n2025-07-04 08:00,1\n"
 	expectQuestion(t, eastern, Options{}, "--timezone UTC")
 	expectRows(t, eastern, Options{Zone: zone(t, "America/New_York")}, "m 2025-07-04T12:00:00Z 1")

@@ -25,6 +25,7 @@ type headedZone struct {
 var (
 	word      = regexp.MustCompile(`\p{Lu}+\p{Ll}*|[\pL\pM]+|\pN+|[+−±]`)
 	camelCase = regexp.MustCompile(`(\p{Ll})(\p{Lu})`)
+	bracketed = regexp.MustCompile(`[(\[].*`)
 	// timeWord says that a column holds times, or how they are written.
 	timeWord = regexp.MustCompile(`(?i)^((date)?time(stamp)?|date|stamp|ts|ds|when|at|on|of|the|and|day|clock|hour|epoch|unix|` +
 		`start|begin|end|stop|period|interval|(sampl|measur|record|collect|creat|observ|updat|generat|receiv|insert|upload|poll|logg?)(ed?)?|` +
@@ -89,12 +90,15 @@ func (l *layout) noteZone(names []string) {
 	l.zone = cmp.Or(found, l.zone)
 }
 
-// noteZoneColumn looks for a column that may give the zone in words, or whose heading is a remark.
+// noteZoneColumn looks for a column that may give the zone in words, or whose heading has more than a name and a unit.
 func (l *layout) noteZoneColumn(rows []line) {
 	filled := l.columnsWhere(rows, func(field string) bool { return field != "" })
 	words := l.columnsWhere(rows, func(field string) bool { return !isNumber(field) && !noValue[strings.ToLower(field)] })
 	for i, name := range l.header {
-		if slices.Contains(words, i) && mayHeadZone.MatchString(name) || l.isOpen(i) && !slices.Contains(filled, i) && twoWords.MatchString(name) {
+		unit := strings.Trim(bracketed.FindString(name), "([])")
+		hasRemark := !slices.Contains(l.times, i) && (twoWords.MatchString(unit) || zoneField.MatchString(unit) && !statedUTC.MatchString(unit))
+		isRemark := l.isOpen(i) && !slices.Contains(filled, i) && twoWords.MatchString(name)
+		if hasRemark || isRemark || slices.Contains(words, i) && mayHeadZone.MatchString(name) {
 			l.zone = cmp.Or(l.zone, headedZone{text: name})
 		}
 	}
