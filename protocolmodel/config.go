@@ -40,7 +40,6 @@ const (
 	joinerGivesNoCopy
 	copyBeforeRecorded
 	emptyGivesCopy
-	unprovedGivesCopy
 	twoOutAtOnce
 	outWithinIncarnation
 	talkToOutcast

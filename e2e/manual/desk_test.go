@@ -11,7 +11,6 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/lacuna-archive/lacuna/internal/base/marker"
 	"github.com/lacuna-archive/lacuna/internal/base/waittest"
 	"github.com/lacuna-archive/lacuna/internal/cli"
 	"github.com/lacuna-archive/lacuna/internal/placement"
@@ -29,8 +28,7 @@ func TestMain(m *testing.M) {
 		ctx, _ := signal.NotifyContext(context.Background(), syscall.SIGTERM)
 		os.Exit(cli.Main(ctx, os.Args[1:], &cli.Console{In: os.Stdin, Out: os.Stdout, Err: os.Stderr}))
 	}
-	defer marker.UsersFolder().Sweep()
-	m.Run()
+	os.Exit(m.Run())
 }
 
 // desk is an operator's folder and shell, with a page of the manual at hand.

@@ -3,6 +3,7 @@ package chaos
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"sync"
 	"time"
 )
@@ -13,6 +14,8 @@ type logbook struct {
 	text bytes.Buffer
 	// written tells whoever waits on it of the next line.
 	written chan struct{}
+	// echo, if set, takes each line in place of text.
+	echo io.Writer
 }
 
 func (b *logbook) Write(line []byte) (int, error) {
@@ -22,6 +25,9 @@ func (b *logbook) Write(line []byte) (int, error) {
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	if b.echo != nil {
+		return b.echo.Write(line)
+	}
 	return b.text.Write(line)
 }
 

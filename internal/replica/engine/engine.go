@@ -6,7 +6,6 @@
 package engine
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -20,7 +19,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
-	"github.com/lacuna-archive/lacuna/internal/base/marker"
 	"github.com/lacuna-archive/lacuna/internal/base/vfs"
 	"github.com/lacuna-archive/lacuna/internal/replica/protocol"
 	"github.com/lacuna-archive/lacuna/internal/replica/wal"
@@ -37,7 +35,6 @@ type Config struct {
 	Cache               *cache.Cache // for the stores; may be nil
 	Dir                 string
 	Founding, TrustDisk bool
-	Marker              *marker.Marker // nil proves nothing
 	Tuning
 
 	// Go runs a function later, or concurrently.
@@ -92,8 +89,6 @@ type Engine struct {
 
 	cfg      Config
 	log      *wal.Log
-	old      bool // the log was behind the marker
-	logNote  logNote
 	replicas atomic.Pointer[roster]
 	outboxes outboxes
 	crew     crew
@@ -154,7 +149,6 @@ const maxShard = 1 << 30
 
 // Open restores the replicas in a folder. They stay idle until SetPlacement.
 func Open(cfg Config) (*Engine, error) {
-	cfg.Marker = cmp.Or(cfg.Marker, marker.Blank())
 	e := &Engine{cfg: cfg}
 	e.replicas.Store(&roster{byShard: map[int]*replica{}})
 	e.syncing.init(e, e.sync)
@@ -174,7 +168,6 @@ func Open(cfg Config) (*Engine, error) {
 		cfg.Logger.Error("the log is damaged; every shard of this node will be rebuilt from its peers", "error", log.Damage())
 		e.logDamaged.Store(true)
 	}
-	e.judgeLog()
 	if err := e.restore(records); err != nil {
 		return nil, err
 	}
@@ -221,11 +214,7 @@ func (e *Engine) restore(records [][]byte) error {
 			}
 			e.changeRoster(func(byShard map[int]*replica) { byShard[shard] = r })
 			intact := !e.logDamaged.Load() && slices.Contains(folders, strconv.Itoa(shard))
-			err = r.core.Restore(byShard[shard], intact)
-			if err == nil && e.old {
-				r.core.Old(errOld)
-			}
-			if err == nil && r.waiting != nil {
+			if err = r.core.Restore(byShard[shard], intact); err == nil && r.waiting != nil {
 				r.waiting.confirmed, err = protocol.ConfirmedRecords(byShard[shard], e.cfg.Random())
 			}
 			if err != nil {

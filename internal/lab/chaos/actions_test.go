@@ -1,0 +1,178 @@
+package chaos
+
+import (
+	"hash/fnv"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// unfixed names what does not hold yet. Actions and checks that wait for one of these run only with -with.
+var unfixed = []string{"sums", "kept", "relay", "restore"}
+
+func holds(fix string) bool {
+	return !slices.Contains(unfixed, fix) || *with == "all" || slices.Contains(strings.Split(*with, ","), fix)
+}
+
+// action is a kind of line in a list. Each must be harmless where it makes no sense, since shrinking drops any line.
+type action struct {
+	name string
+	// weight is how often seeds draw it, and args are the words that they choose from for each argument.
+	weight int
+	args   string
+	do     func(f *federation, args []string)
+}
+
+const (
+	anyNode    = "n1|n2|n3|n4"
+	anyAgent   = "a1|a2|a3"
+	anyFeeder  = "a1|a2|a3|r1|r1"
+	anyMachine = "a1|a1|a2|e1|f1|f3"
+)
+
+var actions = []action{
+	{"cluster", 0, "3|3|4|5 open|tokens", nil},
+	{"questions", 0, "1|2|3|4|5|6|7|8|9 1|2|3|4|5|6|7|8|9", nil}, // draws them, by its text
+	{"wait", 0, "1s|3s|7s|12s|25s|45s", func(f *federation, a []string) { f.wait(duration(a[0])) }},
+	{"heal", 3, "", func(f *federation, _ []string) { f.healAll() }},
+
+	{"start", 4, anyFeeder, onFeeder((*federation).start)},
+	{"stop", 2, anyFeeder, onFeeder((*federation).stop)},
+	{"reboot", 1, anyAgent, onFeeder(func(f *federation, p *feeder) { f.whileStopped(p, func() { p.booted = now() }) })},
+	{"unlink", 4, anyFeeder, onFeeder(func(f *federation, p *feeder) { f.setLink(p, true) })},
+	{"link", 3, anyFeeder, onFeeder(func(f *federation, p *feeder) { f.setLink(p, false) })},
+	{"lose-spool", 2, anyFeeder, onFeeder(func(f *federation, p *feeder) { f.replaceSpool(p, "") })},
+	{"copy-spool", 1, anyFeeder, onFeeder((*federation).copySpool)},
+	{"old-spool", 1, anyFeeder, onFeeder(func(f *federation, p *feeder) { f.replaceSpool(p, p.copied) })},
+	{"flag-label", 2, anyFeeder + " x|y|z", func(f *federation, a []string) { f.setFlag(f.feeder(a[0]), "label", "rack="+a[1]) }},
+	{"flag-period", 2, anyAgent + " 5s|10s", func(f *federation, a []string) { f.setFlag(f.feeder(a[0]), "period", a[1]) }},
+	{"exporter", 3, "e1|e2 node|gpu down|down|up", func(f *federation, a []string) {
+		if f.byName[a[0]] != nil && f.byName[a[0]].known || holds("relay") {
+			f.setExporter(f.exporter(a[0], a[1]), a[2] == "down")
+		}
+	}},
+	{"fleet", 0, "4|4|4|300", byOperator(func(f *federation, a []string) { f.startFleet(number(a[0])) })},
+
+	{"crash", 2, anyNode, onNode(func(_ *world, hosts []*host) { hosts[0].cutPower(); hosts[0].stop() })},
+	{"restart", 1, anyNode, onNode((*world).restart)},
+	{"copy-disk", 1, anyNode, onNode(func(_ *world, hosts []*host) { hosts[0].backup = hosts[0].copyDisk() })},
+	{"lose-disk", 2, anyNode, onNode((*world).loseData)},
+	{"fill-disk", 1, anyNode, onNode((*world).fillDisk)},
+	{"isolate", 2, anyNode, onNode((*world).isolate)},
+	{"cut", 1, anyNode, onNode((*world).cutLink)},
+	{"freeze", 1, anyNode, onNode((*world).freeze)},
+	{"mend", 2, anyNode, onNode((*world).mend)},
+	{"move", 1, anyNode, onNode((*world).moveSeats)},
+
+	{"label", 2, anyMachine + " x|y|z", onMachine(func(f *federation, m *machine, a []string) { f.change(m, "label", "rack="+a[0]) })},
+	{"period", 2, "a1|a2 5s|10s", onMachine(func(f *federation, m *machine, a []string) { f.change(m, "period", a[0]) })},
+	{"hold", 2, "f1|f3 5s|10s|20s", onMachine(func(f *federation, m *machine, a []string) { f.change(m, "hold", a[0]) })},
+	{"retract", 2, anyMachine + " 20s|40s|2m 10s|30s", onMachine(func(f *federation, m *machine, a []string) {
+		f.retract(m, duration(a[0]), duration(a[1]))
+	})},
+	{"take-back", 2, anyMachine, onMachine(func(f *federation, m *machine, _ []string) { f.takeBack(m) })},
+	{"write-ahead", 2, "a1|f1|f3 3m|9m", onMachine(func(f *federation, m *machine, a []string) { f.writeAhead(m, duration(a[0])) })},
+	{"reset", 2, "a1|f1|f3", onMachine(func(f *federation, m *machine, _ []string) { f.reset(m) })},
+	{"import", 2, "0|1|2|3|4|5", byOperator(func(f *federation, a []string) { f.importPiece(number(a[0])) })},
+
+	{"backup", 4, "", byOperator(func(f *federation, _ []string) {
+		if len(f.machines) > 0 {
+			f.backUp()
+		}
+	})},
+	{"lose-cluster", 2, "", func(f *federation, _ []string) {
+		if len(f.backups) > 0 && holds("restore") {
+			f.loseCluster()
+		}
+	}},
+	// The argument counts back from the newest backup.
+	{"restore", 3, "0|0|1|2", func(f *federation, a []string) {
+		if len(f.backups) > 0 && holds("restore") {
+			f.restore(f.backups[max(0, len(f.backups)-1-number(a[0]))])
+		}
+	}},
+}
+
+// perform does one line. Its random choices depend on its text alone. Any line but "cluster" founds a default one first.
+func (f *federation) perform(line string) {
+	seed := fnv.New64a()
+	_, _ = seed.Write([]byte(line)) // cannot fail
+	f.random = rand.New(rand.NewPCG(seed.Sum64(), 1))
+	words := strings.Fields(line)
+	if f.hosts == nil {
+		if words[0] == "cluster" {
+			if f.founders = number(words[1]); words[2] == "tokens" {
+				f.secure()
+			}
+		}
+		f.found()
+	}
+	if words[0] == "questions" || f.questions == nil {
+		f.questions = f.drawQuestions()
+	}
+	if a := actionNamed(words[0]); a.do != nil {
+		a.do(f, words[1:])
+	}
+}
+
+func actionNamed(name string) action {
+	if i := slices.IndexFunc(actions, func(a action) bool { return a.name == name }); i >= 0 {
+		return actions[i]
+	}
+	panic("no such action: " + name)
+}
+
+func onFeeder(do func(*federation, *feeder)) func(*federation, []string) {
+	return func(f *federation, args []string) { do(f, f.feeder(args[0])) }
+}
+
+// onNode gives a fault the members, from the named one on.
+func onNode(fault func(*world, []*host)) func(*federation, []string) {
+	return func(f *federation, args []string) {
+		hosts := f.members()
+		if i := slices.Index(names(hosts), args[0]); i >= 0 {
+			f.faulty = true
+			fault(f.world, slices.Concat(hosts[i:], hosts[:i]))
+			for _, finish := range f.afterBurst {
+				finish()
+			}
+			f.afterBurst = nil
+		}
+	}
+}
+
+// byOperator leaves an action out while the operator is busy with a lost cluster.
+func byOperator(do func(*federation, []string)) func(*federation, []string) {
+	return func(f *federation, args []string) {
+		if !f.restoring {
+			do(f, args)
+		}
+	}
+}
+
+// onMachine is for the operator's actions on a machine that the archive knows.
+func onMachine(do func(*federation, *machine, []string)) func(*federation, []string) {
+	return byOperator(func(f *federation, args []string) {
+		if m := f.byName[args[0]]; m != nil && m.known {
+			do(f, m, args[1:])
+		}
+	})
+}
+
+func number(text string) int {
+	n, err := strconv.Atoi(text)
+	if err != nil {
+		panic(err)
+	}
+	return n
+}
+
+func duration(text string) time.Duration {
+	d, err := time.ParseDuration(text)
+	if err != nil {
+		panic(err)
+	}
+	return d
+}

@@ -1,0 +1,222 @@
+package chaos
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/cli"
+	"github.com/lacuna-archive/lacuna/internal/feed/agent"
+	"github.com/lacuna-archive/lacuna/internal/lab/memnet"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// feeder is an agent or a relay: a command with a spool, on a host of its own.
+type feeder struct {
+	name, site, spool string
+	machines          []*machine
+	// flags holds those that actions change.
+	flags map[string]string
+	// prepare completes the command for one start.
+	prepare func(*cli.Console, *memnet.Process) (args []string)
+	// handedOver is the time of the newest reading that may have reached the spool.
+	handedOver func() int64
+	// kill is nil while it is stopped.
+	kill func()
+	// spoolMade is when the spool was, and cutAt when the link went down, if it is down.
+	spoolMade, cutAt int64
+	// copied is the folder of an earlier copy of the spool, if one was made.
+	copied string
+	// booted is when an agent's machine did.
+	booted int64
+}
+
+var sites = map[string]string{"a1": "ayr", "a2": "ayr", "a3": "bute", "r1": "troon"}
+
+const stopped = "the agent is stopped"
+
+func (p *feeder) isAgent() bool { return strings.HasPrefix(p.name, "a") }
+
+// feeder returns one by its name. It has no machines until its first start.
+func (f *federation) feeder(name string) *feeder {
+	if f.feeders[name] == nil {
+		f.feeders[name] = &feeder{
+			name: name, site: sites[name], spool: filepath.Join(f.newFolder(), "spool"), flags: map[string]string{},
+		}
+	}
+	return f.feeders[name]
+}
+
+func (f *federation) start(p *feeder) {
+	if p.kill != nil {
+		return
+	}
+	if p.machines == nil {
+		if p.spoolMade, f.correcting = now(), true; p.isAgent() {
+			f.install(p)
+		} else {
+			f.beginScraping(p)
+		}
+		for _, m := range p.machines {
+			m.rack = p.rack()
+			m.excuse(unclear, "the machine starts", model.Span{From: now(), To: now() + 2*step})
+		}
+	}
+	process := f.network.Start(p.name)
+	log := &life{log: &f.log}
+	console := &cli.Console{Out: log, Err: prefixed{log, p.name}, Transport: f.transport(process)}
+	args := slices.Concat(p.prepare(console, process), f.connection(p.site), []string{"--site", p.site, "--spool", p.spool})
+	for flag, value := range p.flags {
+		args = append(args, "--"+flag+"="+value)
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	ended := make(chan struct{})
+	go func() {
+		defer close(ended)
+		if code := cli.Main(ctx, args, console); ctx.Err() == nil {
+			f.failf("agents and relays keep running: %s has exited with status %d", p.name, code)
+		}
+	}()
+	p.kill = func() {
+		log.crashed.Store(true)
+		process.Kill()
+		cancel()
+		<-ended
+	}
+	for _, m := range p.machines {
+		m.endExcuse(stopped, now()+step+step/2)
+	}
+}
+
+func (p *feeder) rack() string { return strings.TrimPrefix(p.flags["label"], "rack=") }
+
+// stop kills it. A relay's sender keeps its samples meanwhile.
+func (f *federation) stop(p *feeder) {
+	if p.kill == nil {
+		return
+	}
+	p.kill()
+	if p.kill = nil; p.isAgent() {
+		p.machines[0].excuse(lost, stopped, from(now()))
+	}
+}
+
+// whileStopped restarts it around a change, or leaves it stopped.
+func (f *federation) whileStopped(p *feeder, change func()) {
+	running := p.kill != nil
+	f.stop(p)
+	if change(); running {
+		f.start(p)
+	}
+}
+
+// install gives an agent its machine.
+func (f *federation) install(p *feeder) {
+	m := f.newMachine(p.name, p.site, 100, jobs, queue)
+	p.machines, p.booted, p.handedOver = []*machine{m}, now()-model.Hour, now
+	if p.flags["period"] == "" {
+		p.flags["period"] = "10s"
+	}
+	p.prepare = func(console *cli.Console, _ *memnet.Process) []string {
+		host := kernel{id: fmt.Sprint(p.name, p.booted), booted: p.booted}
+		console.Machine = &cli.Machine{
+			Host: host, Kernel: host.id, HasTwin: func() bool { return false },
+			Command: func(metric, command string, most *client.Float) agent.Collector {
+				collector := agent.Command(metric, command, most)
+				collector.Read = func(context.Context) (float64, error) { return m.source(metric).take(now()), nil }
+				return collector
+			},
+		}
+		return []string{
+			"agent", "--machine", p.name, "--running-jobs=true", "--max-running-jobs=64", "--queue-length=true", "--max-queue-length=64",
+		}
+	}
+}
+
+// kernel is one boot of a machine whose clock is right.
+type kernel struct {
+	id     string
+	booted int64
+}
+
+func (k kernel) Now() agent.Moment {
+	return agent.Moment{Wall: now(), Boot: k.id, Up: now() - k.booted, Awake: now() - k.booted}
+}
+func (kernel) ShuttingDown() bool   { return false }
+func (kernel) BootsSince(int64) int { return 0 }
+
+// setFlag restarts it with another flag, which begins a term.
+func (f *federation) setFlag(p *feeder, flag, value string) {
+	if p.flags[flag] == value || p.machines != nil && p.kill == nil {
+		return
+	}
+	f.whileStopped(p, func() { p.flags[flag] = value })
+	for _, m := range p.machines {
+		if flag == "label" {
+			f.relabelled(m, p.rack())
+		} else {
+			f.paceChanged(m)
+		}
+	}
+}
+
+// setLink cuts or mends the link to all nodes. A cut link holds back what was on its way.
+func (f *federation) setLink(p *feeder, cut bool) {
+	for i := range mostNodes {
+		f.network.SetLink(p.name, nodeName(i), memnet.Link{Cut: cut})
+		f.network.SetLink(nodeName(i), p.name, memnet.Link{Cut: cut})
+	}
+	if !cut {
+		p.cutAt = 0
+	} else if p.cutAt == 0 {
+		p.cutAt = now()
+	}
+}
+
+func (f *federation) copySpool(p *feeder) {
+	if p.machines != nil {
+		f.whileStopped(p, func() {
+			p.copied = filepath.Join(f.newFolder(), "spool")
+			f.must(os.MkdirAll(p.spool, 0o700))
+			f.must(os.CopyFS(p.copied, os.DirFS(p.spool)))
+		})
+	}
+}
+
+// replaceSpool loses the spool, or puts a copy in its place. All that the archive has not shown may go with it.
+func (f *federation) replaceSpool(p *feeder, copied string) {
+	if p.machines == nil {
+		return
+	}
+	f.whileStopped(p, func() {
+		f.readAll()
+		if f.must(os.RemoveAll(p.spool)); copied != "" {
+			f.must(os.CopyFS(p.spool, os.DirFS(copied)))
+		}
+		p.spoolMade, f.correcting = now(), true
+		for _, m := range p.machines {
+			m.excuse(vague, "a new epoch begins", model.Span{From: p.handedOver(), To: p.handedOver() + step})
+			for _, s := range m.sources {
+				s.loseUnshown("the spool is lost", s.shown, p.handedOver())
+			}
+			if m.rack, f.changed[m] = anyRack, true; !m.known || f.restoring && !f.newestBackup().known[m] {
+				m.excuse(unclear, forgotten, from(m.life.From))
+			}
+		}
+	})
+}
+
+// prefixed names the writer of each line of a log.
+type prefixed struct {
+	log  *life
+	name string
+}
+
+func (p prefixed) Write(line []byte) (int, error) {
+	_, err := p.log.Write(slices.Concat([]byte(p.name+": "), line))
+	return len(line), err
+}

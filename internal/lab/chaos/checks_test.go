@@ -1,0 +1,428 @@
+package chaos
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// broken is a promise that the archive has not kept. Shrinking keeps to the same promise.
+type broken struct{ promise, detail string }
+
+func (b broken) Error() string { return b.promise + ": " + b.detail }
+
+func breaks(promise, format string, args ...any) error {
+	return broken{promise, fmt.Sprintf(format, args...)}
+}
+
+func clock(t int64) string {
+	if t >= model.MaxTime {
+		return "ever"
+	}
+	return time.UnixMilli(t).UTC().Format("15:04:05.999")
+}
+
+func spell(s model.Span) string { return clock(s.From) + " to " + clock(s.To) }
+
+// dawn is before all history.
+var dawn = midnight.Add(-3 * time.Hour).UnixMilli()
+
+// drawQuestions returns those that a run asks again and again. Each still needs its end.
+func (f *federation) drawQuestions() []client.Query {
+	recent := midnight.Add(-8 * time.Minute).UnixMilli()
+	questions := []client.Query{
+		{Metric: jobs, From: recent, Step: client.Duration(step), By: []string{"site"}, Then: "avg", Across: "sum"},
+		{Metric: jobs, From: dawn, Step: client.Hour, By: []string{"site"}, Then: "avg", Across: "sum"},
+		{Metric: queue, From: recent, Step: client.Duration(step), By: []string{"machine"}, Then: "max", Across: "sum"},
+	}
+	for range 5 {
+		q := client.Query{
+			Metric: oneOf(f.world, jobs, jobs, queue), From: recent, Step: oneOf[client.Duration](f.world, 10, 30, 60, 600, 3600) * client.Second,
+			By: oneOf(f.world, nil, []string{"site"}, []string{"site"}, []string{"machine"}, []string{"rack"}),
+		}
+		if q.Step >= client.Minute {
+			q.From = dawn
+		}
+		if q.Across = oneOf(f.world, "sum", "sum", "min", "max", "avg", "count"); f.random.IntN(3) == 0 {
+			q.Over = oneOf(f.world, "min", "max", "last", "sum", "avg")
+		} else {
+			q.Then = oneOf(f.world, "avg", "integral", "min", "max", "p50")
+		}
+		questions = append(questions, q)
+	}
+	return questions
+}
+
+func describe(q client.Query) string {
+	return fmt.Sprintf("%s by=%v across=%s then=%s over=%s", q.Metric, q.By, q.Across, q.Then, q.Over)
+}
+
+// look asks one node one question, and now and then for readings. A refusal is no fault until all is healed.
+func (f *federation) look() {
+	if f.restoring && len(f.restored) == 0 {
+		return // nobody has told the new cluster that it lacks anything
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), 2*time.Second)
+	defer cancel()
+	node := f.nodes[f.detail.IntN(len(f.nodes))]
+	_, err := f.ask(ctx, node, f.questions[f.detail.IntN(len(f.questions))], now())
+	if err == nil && f.detail.IntN(4) == 0 {
+		_, err = f.read(ctx, node, []string{jobs, queue}[f.detail.IntN(2)], `{site!="big"}`)
+	}
+	if errors.As(err, new(broken)) {
+		f.fail(err)
+	}
+}
+
+// cell is what an answer said of one group and bucket.
+type cell struct {
+	observed, lower, upper  float64
+	stored, missing, inTail int64
+	inventory               uint64
+}
+
+type cellKey struct {
+	question, group string
+	bucket          model.Span
+}
+
+// ask holds each cell of the time up to a moment against the truth, and against what it was before.
+func (f *federation) ask(ctx context.Context, node *client.Client, q client.Query, to int64) (*client.Answer, error) {
+	q.To, q.Detail = model.Floor(to, step), "holes"
+	a, err := node.Query(ctx, q)
+	if client.HasCode(err, client.CodeNoMatch) {
+		a, err = &client.Answer{}, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	groups := f.groupsOf(q)
+	for _, series := range a.Series {
+		name := strings.Join(slices.Collect(maps.Values(series.Labels)), "")
+		for i := range series.Stored {
+			begin := q.From + int64(i)*int64(q.Step)
+			key := cellKey{describe(q), name, model.Span{From: begin, To: min(begin+int64(q.Step), q.To)}}
+			c := cell{
+				series.Observed[i], series.Lower[i], series.Upper[i], series.Stored[i], series.Missing[i], series.InTail[i], a.Inventory,
+			}
+			if err := cmp.Or(f.checkTruth(q, groups[name], key.bucket, c), f.checkProgress(key, c)); err != nil {
+				return nil, fmt.Errorf("%w, in %s, group %q, %s", err, key.question, name, spell(key.bucket))
+			}
+		}
+		delete(groups, name)
+	}
+	for name, group := range groups {
+		if slices.ContainsFunc(group, func(s *source) bool {
+			return s.machine.known && !s.excused(unclear, model.Span{From: q.To - step, To: q.To})
+		}) {
+			return nil, breaks("every group is answered", "%s lacks %q", describe(q), name)
+		}
+	}
+	return a, nil
+}
+
+// groupsOf returns no groups for a question whose truth depends on terms, or on how many readings were taken.
+func (f *federation) groupsOf(q client.Query) map[string][]*source {
+	groups := map[string][]*source{}
+	by := strings.Join(q.By, "")
+	if by == "rack" || q.Over == "sum" || q.Over == "avg" {
+		return groups
+	}
+	for _, m := range f.machines {
+		if s := m.source(q.Metric); s != nil {
+			name := map[string]string{"site": m.site, "machine": m.name}[by]
+			groups[name] = append(groups[name], s)
+		}
+	}
+	return groups
+}
+
+func near(a, b float64) bool { return a == b || math.Abs(a-b) <= 1e-9*math.Abs(b) }
+
+func (f *federation) checkTruth(q client.Query, group []*source, bucket model.Span, c cell) error {
+	truth, clear := truthOf(q, group, bucket)
+	if len(group) == 0 || !clear || math.IsNaN(truth) {
+		return nil
+	}
+	f.checked++
+	if c.missing == 0 && !(near(c.observed, truth) && near(c.lower, truth) && near(c.upper, truth)) {
+		return breaks("complete means equal", "the truth is %v, and the cell %+v", truth, c)
+	}
+	if !(c.lower <= truth || near(c.lower, truth)) || !(truth <= c.upper || near(c.upper, truth)) {
+		return breaks("bounds contain the truth", "the truth is %v, and the cell %+v", truth, c)
+	}
+	return nil
+}
+
+// checkProgress compares with the last answer. While producers may correct the past, only one inventory's count.
+func (f *federation) checkProgress(key cellKey, c cell) error {
+	was, asked := f.cells[key]
+	f.cells[key] = c
+	if !asked || f.correcting && was.inventory != c.inventory {
+		return nil
+	}
+	if c.stored < was.stored || c.missing > was.missing || c.inTail > was.inTail {
+		return breaks("counts never go back", "the cell was %+v, and is %+v", was, c)
+	}
+	if c.lower < was.lower && !sameFigure(c.lower, was.lower) || c.upper > was.upper && !sameFigure(c.upper, was.upper) {
+		return breaks("bounds never move outwards", "the cell was %+v, and is %+v", was, c)
+	}
+	return nil
+}
+
+func sameFigure(a, b float64) bool { return a == b || !holds("sums") && near(a, b) }
+
+// corrected says that the past has just been corrected, so that earlier answers no longer bind.
+func (f *federation) corrected() { clear(f.cells) }
+
+// held is what the archive has of a source, under all its names and in all its terms.
+type held struct {
+	times []int64
+	holes []model.Span
+}
+
+// read checks that each reading was taken and is stored once, and that none has gone which was shown before.
+func (f *federation) read(ctx context.Context, node *client.Client, metric, match string) (map[*source]*held, error) {
+	all, err := node.Readings(ctx, client.Selection{Metric: metric, Match: match, From: dawn, To: now() + model.Hour})
+	if client.HasCode(err, client.CodeNoMatch) {
+		all, err = &client.Readings{}, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	found := map[*source]*held{}
+	for _, m := range f.machines {
+		if s := m.source(metric); s != nil && (match == "" || m.site != "big") {
+			found[s] = &held{}
+		}
+	}
+	for _, r := range all.Sources {
+		s := f.sourceOf(r.Machine, metric)
+		if s == nil {
+			return nil, breaks("no reading is made up", "there is no machine %s", r.Machine)
+		}
+		if err := f.gather(found[s], s, &r); err != nil {
+			return nil, err
+		}
+	}
+	for s, h := range found {
+		slices.Sort(h.times)
+		if len(slices.Compact(slices.Clone(h.times))) < len(h.times) {
+			return nil, breaks("a reading is stored once", "%v has one twice", s)
+		}
+		for t := range s.shown {
+			if _, stored := slices.BinarySearch(h.times, t); !stored {
+				return nil, breaks("a reading that was shown stays", "%v has lost that of %s", s, clock(t))
+			}
+		}
+		for _, t := range h.times {
+			s.shown[t] = true
+		}
+	}
+	return found, nil
+}
+
+func (f *federation) gather(h *held, s *source, r *client.SourceReadings) error {
+	var retracted []model.Span
+	for _, gap := range r.Gaps {
+		h.holes = append(h.holes, model.Span{From: gap.From, To: gap.To})
+	}
+	for _, tail := range r.Tails {
+		span := model.Span{From: tail.From, To: cmp.Or(tail.To, model.MaxTime)}
+		if h.holes = append(h.holes, span); tail.Retracted() {
+			retracted = append(retracted, span)
+		}
+	}
+	taken := s.takenSoFar()
+	for _, run := range r.Runs {
+		for i, t := range run.Times {
+			at := model.Span{From: t, To: t + 1}
+			_, wasTaken := slices.BinarySearch(taken, t)
+			switch value := run.Values[i]; {
+			case wasTaken && value == s.valueAt(t):
+				h.times = append(h.times, t)
+			case value == falseValue && f.isMistaken(s):
+			case slices.ContainsFunc(retracted, func(span model.Span) bool { return touch(span, at) }):
+			case value == falseValue:
+				return breaks("a reset stands", "%s of %s has the dropped reading of %s", s.metric, r.Machine, clock(t))
+			default:
+				return breaks("no reading is made up", "%s of %s has %v at %s, when the truth was %v (taken then: %v)",
+					s.metric, r.Machine, value, clock(t), s.valueAt(t), wasTaken)
+			}
+		}
+	}
+	return nil
+}
+
+const exactlyTheLost = "exactly the lost readings are missing"
+
+// checkExact demands every reading and a complete level, in all time up to a moment that has no excuse.
+func (f *federation) checkExact(ctx context.Context, until int64) error {
+	listing, err := f.admin.Machines(ctx, "")
+	if client.HasCode(err, client.CodeNoMatch) {
+		listing, err = &client.Listing{}, nil
+	}
+	if err != nil {
+		return err
+	}
+	terms := map[string][]client.Machine{}
+	for _, term := range listing.Machines {
+		terms[term.Name] = append(terms[term.Name], term)
+	}
+	for _, m := range f.machines {
+		if len(terms[m.name]) == 0 {
+			return breaks(exactlyTheLost, "%s is not listed", m.name)
+		}
+		m.excuseSeams(terms[m.name])
+		if rack := terms[m.name][len(terms[m.name])-1].Labels["rack"]; m.rack != anyRack && rack != m.rack {
+			return breaks("a change stands", "%s is in rack %q, and was put in %q", m.name, rack, m.rack)
+		}
+	}
+	for _, metric := range []string{jobs, queue} {
+		found, err := f.read(ctx, f.admin, metric, "")
+		if err != nil {
+			return err
+		}
+		for s, h := range found {
+			if err := s.checkWhole(h, terms[s.machine.name], until); err != nil {
+				return err
+			}
+		}
+		if err := f.checkLevels(ctx, metric, until); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// excuseSeams allows for producers that do not read in every slot. A term does not see what the one before it held.
+func (m *machine) excuseSeams(terms []client.Machine) {
+	const reason = "a pause crosses a seam"
+	for _, s := range m.sources {
+		s.dropExcuses(reason)
+		for _, term := range terms {
+			if term.Since != nil && !strings.HasPrefix(m.name, "a") {
+				s.excuse(vague, reason, model.Span{From: *term.Since - 1, To: *term.Since + 1})
+			}
+		}
+	}
+}
+
+func (s *source) checkWhole(h *held, terms []client.Machine, until int64) error {
+	for _, t := range s.takenSoFar() {
+		// A producer keeps one reading in a slot.
+		period := int64(1)
+		for _, term := range terms {
+			if term.Since == nil || *term.Since <= t {
+				period = max(1, int64(term.Streams[s.metric].Period))
+			}
+		}
+		i, _ := slices.BinarySearch(h.times, model.Floor(t, period))
+		stored := i < len(h.times) && h.times[i] < model.Floor(t, period)+period
+		if t < until && !stored && !s.excused(lost, stepOf(t)) {
+			return breaks(exactlyTheLost, "%v lacks the reading of %s; its holes are %v", s, clock(t), spellAll(h.holes))
+		}
+	}
+	for _, hole := range h.holes {
+		// A hole may begin where the slot of the last reading ends, which is within that reading's step.
+		for t := model.Ceil(max(hole.From, dawn), step); t < min(hole.To, until); t += step {
+			if !s.excused(vague, stepOf(t)) {
+				return breaks(exactlyTheLost, "%v has a hole from %s, and nothing was lost at %s", s, spell(hole), clock(t))
+			}
+		}
+	}
+	return nil
+}
+
+func spellAll(spans []model.Span) (all []string) {
+	for _, s := range spans {
+		all = append(all, spell(s))
+	}
+	return all
+}
+
+// longestHold is how far a hole can reach into later levels.
+const longestHold = 2 * step
+
+// checkLevels finds doubt that is no listed hole, such as that of pauses.
+func (f *federation) checkLevels(ctx context.Context, metric string, until int64) error {
+	q := client.Query{
+		Metric: metric, From: midnight.Add(-8 * time.Minute).UnixMilli(), Step: client.Duration(step),
+		By: []string{"machine"}, Then: "avg", Across: "sum",
+	}
+	a, err := f.ask(ctx, f.admin, q, until)
+	if err != nil {
+		return err
+	}
+	for _, series := range a.Series {
+		s := f.sourceOf(series.Labels["machine"], metric)
+		for i, missing := range series.Missing {
+			t := q.From + int64(i)*step
+			if missing > 0 && !s.excused(vague, model.Span{From: t - longestHold, To: t + 2*step}) {
+				return breaks(exactlyTheLost, "the level of %s of %s is incomplete at %s", metric, series.Labels["machine"], clock(t))
+			}
+		}
+	}
+	return nil
+}
+
+// allAnswers returns, as plain JSON values, what a node says of the time up to a moment.
+func (f *federation) allAnswers(ctx context.Context, node *client.Client, until int64) (plain map[string]any, err error) {
+	answers := map[string]any{}
+	for _, q := range f.questions {
+		a, err := f.ask(ctx, node, q, until)
+		if err != nil {
+			return nil, err
+		}
+		a.Inventory = 0
+		answers[describe(q)+" step="+q.Step.String()] = a
+	}
+	text, err := json.Marshal(answers)
+	f.must(err)
+	return plain, json.Unmarshal(text, &plain)
+}
+
+// difference names the first place at which two plain JSON values differ, if any.
+func difference(path string, a, b any) string {
+	switch a := a.(type) {
+	case map[string]any:
+		if b, ok := b.(map[string]any); ok && len(a) == len(b) {
+			for _, key := range slices.Sorted(maps.Keys(a)) {
+				if d := difference(path+"/"+key, a[key], b[key]); d != "" {
+					return d
+				}
+			}
+			return ""
+		}
+	case []any:
+		if b, ok := b.([]any); ok && len(a) == len(b) {
+			for i := range a {
+				if d := difference(fmt.Sprint(path, "/", i), a[i], b[i]); d != "" {
+					return d
+				}
+			}
+			return ""
+		}
+	case float64:
+		if b, ok := b.(float64); ok && (a == b || a != math.Trunc(a) || b != math.Trunc(b)) && sameFigure(a, b) {
+			return ""
+		}
+	default:
+		if a == b {
+			return ""
+		}
+	}
+	first, _ := json.Marshal(a) // both came from JSON
+	second, _ := json.Marshal(b)
+	return fmt.Sprintf("%s is %.700s, and was %.700s", path, second, first)
+}

@@ -1,0 +1,97 @@
+package chaos
+
+import (
+	"math/rand/v2"
+	"slices"
+	"strings"
+)
+
+// plots are actions that seldom meet by chance. Seeds draw them as they do single ones, and skip some of their lines.
+var plots = []string{
+	"unlink wait lose-spool wait link",
+	"unlink start wait link",
+	"unlink flag-period period wait link",
+	"copy-spool wait old-spool",
+	"copy-disk wait lose-disk",
+	"retract backup take-back backup",
+	"write-ahead backup reset backup",
+	"write-ahead label backup reset wait",
+	"backup wait restore",
+	"backup start wait unlink lose-cluster restore wait",
+	"backup wait backup wait lose-cluster wait restore restore restore heal",
+}
+
+// drawing makes a list from a seed. It keeps to machines that run, and mostly to the last one named, so that actions meet.
+type drawing struct {
+	*rand.Rand
+	list
+	running []string
+	last    string
+}
+
+func drawList(seed uint64) list {
+	d := &drawing{Rand: rand.New(rand.NewPCG(seed, 5))}
+	d.add("cluster")
+	d.add("questions")
+	if d.IntN(4) == 0 {
+		d.add("exporter")
+	}
+	for _, name := range []string{"start", "start", "start", "fleet", "heal"} {
+		if d.IntN(5) > 0 {
+			d.add(name)
+		}
+	}
+	// Each seed leaves out half of the kinds, since one that is always there hides what needs its absence.
+	deck := []string{"wait"}
+	for _, a := range actions {
+		deck = append(deck, slices.Repeat([]string{a.name}, a.weight*d.IntN(2))...)
+	}
+	for _, plot := range plots {
+		deck = append(deck, slices.Repeat([]string{plot}, 2*d.IntN(2))...)
+	}
+	for length := len(d.list) + 15 + d.IntN(30); len(d.list) < length; {
+		for name := range strings.FieldsSeq(deck[d.IntN(len(deck))]) {
+			if d.IntN(8) > 0 {
+				d.add(name)
+			}
+		}
+		if d.IntN(2) == 0 {
+			d.add("wait")
+		}
+	}
+	return d.list
+}
+
+// feederOf names the action or the feeder that brings a machine to life.
+var feederOf = map[byte]string{'e': "r1", 'f': "fleet"}
+
+func (d *drawing) add(name string) {
+	words := []string{name}
+	for i, arg := range strings.Fields(actionNamed(name).args) {
+		choices := strings.Split(arg, "|")
+		if i == 0 && name != "start" {
+			choices = d.narrow(choices)
+		}
+		words = append(words, choices[d.IntN(len(choices))])
+	}
+	if len(words) > 1 && strings.Contains("aefnr", words[1][:1]) {
+		d.last = words[1]
+	}
+	if name == "start" || name == "fleet" {
+		d.running = append(d.running, words...)
+	}
+	d.list = append(d.list, strings.Join(words, " "))
+}
+
+func (d *drawing) narrow(choices []string) []string {
+	if slices.Contains(choices, d.last) && d.IntN(5) > 0 {
+		return []string{d.last}
+	}
+	running := slices.DeleteFunc(slices.Clone(choices), func(word string) bool {
+		return !slices.Contains(d.running, word) && !slices.Contains(d.running, feederOf[word[0]])
+	})
+	if len(running) > 0 && d.IntN(8) > 0 {
+		return running
+	}
+	return choices
+}

@@ -1,0 +1,339 @@
+package chaos
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"maps"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/api/auth"
+	"github.com/lacuna-archive/lacuna/internal/lab/memnet"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// mostNodes counts the one that may join.
+const mostNodes = 6
+
+// federation is the whole system: a world's cluster, the machines whose truth is known, what feeds the archive from
+// them, and an operator. One goroutine plays a list of actions on it, and looks at the archive in between.
+type federation struct {
+	*world
+	founders int
+	// credentials is their folder, if the cluster has tokens. Agents and relays then have their sites' write tokens.
+	credentials string
+	urls        []string
+	// nodes has a client for each founder, which tries once.
+	nodes []*client.Client
+	// faulty is set from a fault of a node until it is healed.
+	faulty bool
+
+	machines   []*machine
+	byName     map[string]*machine
+	feeders    map[string]*feeder
+	exporters  map[string]*exporter
+	fleet      *fleet
+	running    context.Context
+	background sync.WaitGroup
+
+	deeds    []deed
+	paces    []paceChange
+	mistakes []*mistake
+	// changed holds the machines that have got another label since the last healing.
+	changed map[*machine]bool
+	// restored lists the backups that have been loaded since restoring was set by the loss of the cluster.
+	backups, restored []*backup
+	restoring         bool
+
+	questions []client.Query
+	cells     map[cellKey]cell
+	// correcting is set while producers may correct the past by themselves, as a new one does that had no link.
+	correcting bool
+	// checked counts the cells that were held against the truth.
+	checked int
+}
+
+func newFederation(folder string) *federation {
+	return &federation{
+		world: newWorld(1, folder), founders: 3, byName: map[string]*machine{}, feeders: map[string]*feeder{},
+		exporters: map[string]*exporter{}, changed: map[*machine]bool{}, cells: map[cellKey]cell{},
+	}
+}
+
+// errFailed ends a run by a panic, once its failure is noted.
+var errFailed = errors.New("the run has failed")
+
+func (f *federation) fail(err error) {
+	f.failf("%v", err)
+	panic(errFailed)
+}
+
+// play runs a list, heals what is left, and compares the answers of warm, restarted and restored nodes.
+func (f *federation) play(l list) {
+	time.Sleep(time.Until(midnight.Add(-3 * time.Minute)))
+	f.delay = 2 * time.Millisecond
+	f.network, f.log.written = memnet.New(f.delay), make(chan struct{})
+	var end context.CancelFunc
+	f.running, end = context.WithCancel(context.Background())
+	defer func() {
+		if p := recover(); p != nil && p != errFailed { //nolint:errorlint // it is never wrapped
+			panic(p)
+		}
+	}()
+	for _, line := range l {
+		f.log.note("%s", line)
+		f.perform(line)
+	}
+	f.perform("heal")
+	until := model.Floor(now(), step)
+	end()
+	for _, p := range f.feeders {
+		f.stop(p)
+	}
+	f.background.Wait()
+	time.Sleep(2 * time.Second) // for the last writes to be decided
+	f.compareNodes(until)
+}
+
+func nodeName(i int) string { return fmt.Sprint("n", i+1) }
+
+// found starts an empty cluster, and makes the sites' tokens.
+func (f *federation) found() {
+	f.hosts, f.urls, f.nodes, f.loser, f.draining, f.undo, f.faulty = nil, nil, nil, nil, nil, nil, true
+	peers := map[string]string{}
+	for i := range f.founders + 1 {
+		h := f.newHost(nodeName(i), i, peers)
+		f.hosts = append(f.hosts, h)
+		scheme := "http://"
+		if f.credentials != "" {
+			var err error
+			h.cfg.Credentials, err = auth.Load(f.credentials)
+			f.must(err)
+			scheme = "https://"
+		}
+		if i < f.founders {
+			peers[h.name], h.inUse, f.urls = h.cfg.PeerListen, true, append(f.urls, scheme+h.cfg.Listen)
+			f.nodes = append(f.nodes, f.newClient("users", f.urls[i:], -1))
+		}
+	}
+	f.admin = f.newClient("users", f.urls, 0)
+	f.healNodes()
+	if f.credentials == "" {
+		return
+	}
+	for _, site := range slices.Compact(slices.Sorted(maps.Values(sites))) {
+		token := f.operate("token", "create", site, "--role=write", "--site", site)
+		f.must(os.WriteFile(f.tokenFile(site), []byte(token), 0o600))
+	}
+}
+
+func (f *federation) secure() {
+	f.credentials = f.newFolder()
+	var hosts []string
+	for i := range mostNodes {
+		host, _, _ := strings.Cut(address(i, 0), ":")
+		hosts = append(hosts, host)
+	}
+	_, err := auth.Init(f.credentials, hosts)
+	f.must(err)
+}
+
+// tokenFile is the administrator's for no site.
+func (f *federation) tokenFile(site string) string {
+	if site == "" {
+		return filepath.Join(f.credentials, auth.AdminTokenFile)
+	}
+	return filepath.Join(f.credentials, site+".token")
+}
+
+// connection returns the flags with which a site's command reaches the archive.
+func (f *federation) connection(site string) []string {
+	flags := []string{"--url", strings.Join(f.urls, ",")}
+	if f.credentials != "" {
+		flags = append(flags, "--token-file", f.tokenFile(site))
+	}
+	return flags
+}
+
+func (f *federation) transport(process *memnet.Process) http.RoundTripper {
+	config := &tls.Config{RootCAs: x509.NewCertPool()}
+	if f.credentials != "" {
+		ca, err := os.ReadFile(filepath.Join(f.credentials, auth.CAFile))
+		f.must(err)
+		config.RootCAs.AppendCertsFromPEM(ca)
+	}
+	t := client.NewTransport(config)
+	t.Proxy, t.DialContext = nil, func(ctx context.Context, _, address string) (net.Conn, error) { return process.Dial(ctx, address) }
+	return t
+}
+
+// newClient returns an administrator's, on some host.
+func (f *federation) newClient(host string, urls []string, patience time.Duration) *client.Client {
+	cfg := client.Config{URLs: urls, Patience: patience, Transport: f.transport(f.network.Start(host))}
+	if f.credentials != "" {
+		token, err := os.ReadFile(f.tokenFile(""))
+		f.must(err)
+		cfg.Token = strings.TrimSpace(string(token))
+	}
+	c, err := client.New(cfg)
+	f.must(err)
+	return c
+}
+
+// wait lets time pass, and keeps looking. The operator notices false readings before their time comes.
+func (f *federation) wait(d time.Duration) {
+	for end := time.Now().Add(d); time.Now().Before(end); {
+		f.look()
+		time.Sleep(min(3*time.Second, time.Until(end)))
+		if slices.ContainsFunc(f.mistakes, func(m *mistake) bool { return m.stands && m.From > now() && m.From < now()+10*step }) {
+			f.healAll()
+		}
+	}
+}
+
+// readAll learns which readings are saved, if the cluster tells.
+func (f *federation) readAll() {
+	ctx, cancel := context.WithTimeout(context.Background(), 2*time.Second)
+	defer cancel()
+	for _, metric := range []string{jobs, queue} {
+		if _, err := f.read(ctx, f.admin, metric, ""); errors.As(err, new(broken)) {
+			f.fail(err)
+		}
+	}
+}
+
+// healNodes ends the faults of the nodes, and leaves those of the sites.
+func (f *federation) healNodes() {
+	if !f.faulty {
+		return
+	}
+	for _, h := range f.hosts {
+		f.setLinks(h, f.hosts, memnet.Link{}, memnet.Link{})
+	}
+	for _, undo := range f.undo {
+		undo()
+	}
+	if !f.awaitWhole() {
+		panic(errFailed)
+	}
+	f.undo, f.loser, f.faulty = nil, nil, false
+}
+
+// settleWithin is how long producers may take to deliver all that they have, once nothing is in their way.
+const settleWithin = 3 * time.Minute
+
+// healAll ends every fault, does what the manual asks of an operator, and demands exactly what was not lost.
+func (f *federation) healAll() {
+	f.healNodes()
+	for _, name := range slices.Sorted(maps.Keys(f.feeders)) {
+		p := f.feeders[name]
+		if f.setLink(p, false); p.machines != nil {
+			f.start(p)
+		}
+	}
+	for _, e := range f.exporters {
+		f.setExporter(e, false)
+	}
+	if f.restoring {
+		f.recover()
+	}
+	for _, wrong := range f.mistakes {
+		if wrong.stands {
+			f.reset(wrong.source.machine)
+		}
+	}
+	until := model.Ceil(now(), step) + 2*step
+	time.Sleep(time.Duration(until-now()+2000) * time.Millisecond)
+	if len(f.restored) > 0 {
+		f.operate("machines", "vouch", "--yes")
+		f.restoring, f.restored = false, nil
+	}
+	f.eventually(settleWithin, func(ctx context.Context) error {
+		err := f.checkExact(ctx, until)
+		if err != nil && f.correcting {
+			f.operate("machines", "admit", "--yes")
+		}
+		return err
+	})
+	for _, m := range f.machines {
+		m.known = true
+		m.endExcuse(learning, now()+step)
+		m.endExcuse(forgotten, now())
+	}
+	if clear(f.changed); f.correcting {
+		f.correcting = false
+		f.corrected()
+	}
+}
+
+// eventually repeats a check until it passes. Only what is still on its way, or a refusal, may hold that up.
+func (f *federation) eventually(within time.Duration, check func(context.Context) error) {
+	for deadline := time.Now().Add(within); ; time.Sleep(8 * time.Second) {
+		ctx, cancel := context.WithTimeout(context.Background(), 30*time.Second)
+		err := check(ctx)
+		cancel()
+		var b broken
+		switch {
+		case err == nil:
+			return
+		case errors.As(err, &b) && b.promise != exactlyTheLost && b.promise != "a change stands":
+			f.fail(err)
+		case time.Now().Before(deadline):
+			f.log.note("not yet: %v", err)
+		case b.promise == "":
+			f.fail(breaks("a healed archive answers", "%v", err))
+		default:
+			f.fail(err)
+		}
+	}
+}
+
+// compareNodes demands the same answers of each node as it is, after a restart of all, and restored from a backup.
+func (f *federation) compareNodes(until int64) {
+	var first map[string]any
+	compare := func(state string) {
+		f.log.note("comparing %s nodes", state)
+		for i, node := range f.nodes {
+			f.eventually(healWithin, func(ctx context.Context) error {
+				answers, err := f.allAnswers(ctx, node, until)
+				if err != nil {
+					return err
+				}
+				if first == nil {
+					first = answers
+				}
+				if d := difference("", first, answers); d != "" {
+					return breaks(state+" nodes give the same answers", "through %s, %s", nodeName(i), d)
+				}
+				return nil
+			})
+		}
+	}
+	compare("warm")
+	for _, h := range f.members() {
+		h.stop()
+		f.faulty = true
+		f.healNodes()
+	}
+	compare("restarted")
+	if len(f.machines) == 0 {
+		return
+	}
+	f.backUp()
+	f.killAll()
+	f.found()
+	f.restore(f.newestBackup())
+	f.operate("machines", "vouch", "--yes")
+	f.readAll()
+	compare("restored")
+}

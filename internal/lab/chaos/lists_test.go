@@ -1,0 +1,183 @@
+package chaos
+
+import (
+	"bytes"
+	"context"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"os/signal"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+var (
+	firstWorld = flag.Uint64("world", 1, "the first seed of the whole system")
+	worlds     = flag.Uint64("worlds", 4, "how many seeds of the whole system to run")
+	with       = flag.String("with", "", "fixes that are taken to have landed, with commas between, or all")
+	playFile   = flag.String("play", "", "a file with a list of actions to play, which prints the whole log")
+	shrinkFile = flag.String("shrink", "", "a file with a list of actions that fails, to be written shorter to FILE.shrunk")
+)
+
+// list is the lines of a run.
+type list []string
+
+func readList(t *testing.T, path string) (l list) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for line := range strings.Lines(string(text)) {
+		line, _, _ = strings.Cut(line, "#")
+		if words := strings.Fields(line); len(words) > 0 {
+			if a := actionNamed(words[0]); len(words)-1 != len(strings.Fields(a.args)) {
+				t.Fatalf("%s has %q, and the form is %q", path, line, a.name+" "+a.args)
+			}
+			l = append(l, strings.Join(words, " "))
+		}
+	}
+	return l
+}
+
+func (l list) String() string { return strings.Join(l, "\n") + "\n" }
+
+// TestPlay is one run. The others start it as a process, so that runs share nothing and a panic ends only one.
+func TestPlay(t *testing.T) {
+	if *playFile == "" {
+		t.Skip("runs only with -play")
+	}
+	// The first call starts a goroutine that virtual time would wait for.
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP, syscall.SIGPIPE)
+	l, folder := readList(t, *playFile), t.TempDir()
+	synctest.Test(t, func(*testing.T) {
+		f := newFederation(folder)
+		f.log.echo = os.Stdout
+		f.play(l)
+		f.log.note("%d cells were held against the truth", f.checked)
+		f.killAll()
+		f.must(os.RemoveAll(filepath.Dir(folder)))
+		syscall.Exit(len(f.failures)) // in place of stopping all that still runs
+	})
+}
+
+var failureLine = regexp.MustCompile(`(?m)==== FAILED: (([^:\n]*).*)$|^((?:panic|fatal error): .*)$`)
+
+// outcome is how a run ended. A sound one has no failure.
+type outcome struct {
+	promise, failure string
+	log              []byte
+}
+
+func run(t *testing.T, l list) outcome {
+	folder, err := os.MkdirTemp(t.TempDir(), "")
+	file := filepath.Join(folder, "list")
+	if err != nil || os.WriteFile(file, []byte(l.String()), 0o600) != nil {
+		return outcome{"", "cannot write " + file, nil}
+	}
+	defer os.RemoveAll(folder)
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
+	defer cancel()
+	cmd := exec.CommandContext(ctx, os.Args[0], "-test.run=^TestPlay$", "-play", file, "-with", *with)
+	cmd.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=400", "TMPDIR="+folder)
+	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGQUIT) }
+	log, err := cmd.CombinedOutput()
+	if found := failureLine.FindSubmatch(log); found != nil {
+		return outcome{string(found[2]), string(bytes.Join([][]byte{found[1], found[3]}, nil)), log}
+	}
+	if err != nil {
+		return outcome{"", err.Error(), log}
+	}
+	return outcome{log: log}
+}
+
+// expectSound keeps the list and the log of a run that fails.
+func expectSound(t *testing.T, l list) {
+	t.Parallel()
+	o := run(t, l)
+	if o.failure == "" {
+		return
+	}
+	folder, err := os.MkdirTemp("", "lacuna-world-"+filepath.Base(t.Name())+"-")
+	if err == nil {
+		err = os.WriteFile(filepath.Join(folder, "list"), []byte(l.String()), 0o600)
+	}
+	if err == nil {
+		err = os.WriteFile(filepath.Join(folder, "log"), o.log, 0o600)
+	}
+	if err != nil {
+		t.Error(err)
+	}
+	t.Errorf("%s\nthe log is beside the list: go test ./internal/lab/chaos -run Shrink -shrink %s/list", o.failure, folder)
+}
+
+func TestWorlds(t *testing.T) {
+	for seed := *firstWorld; seed < *firstWorld+*worlds; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { expectSound(t, drawList(seed)) })
+	}
+}
+
+func TestFixedBugsStayAway(t *testing.T) {
+	paths, _ := filepath.Glob("testdata/*.list")
+	if len(paths) == 0 {
+		t.Fatal("there is no list")
+	}
+	for _, path := range paths {
+		t.Run(filepath.Base(path), func(t *testing.T) { expectSound(t, readList(t, path)) })
+	}
+}
+
+// TestShrink drops ever shorter stretches of a list, for as long as it breaks the same promise.
+func TestShrink(t *testing.T) {
+	if *shrinkFile == "" {
+		t.Skip("runs only with -shrink")
+	}
+	l := readList(t, *shrinkFile)
+	_, last := firstFailing(t, slices.Repeat([]list{l}, 3), nil)
+	if last.failure == "" {
+		t.Fatal("the list does not fail")
+	}
+	for length := (len(l) + 3) / 4; length > 0; length /= 2 {
+		for at := 0; at < len(l); {
+			var shorter []list
+			for i := at; i < len(l) && len(shorter) < shrinkAtOnce; i += length {
+				shorter = append(shorter, slices.Concat(l[:i], l[min(i+length, len(l)):]))
+			}
+			i, o := firstFailing(t, shorter, &last.promise)
+			if at += i * length; i < len(shorter) {
+				l, last = shorter[i], o
+			}
+		}
+	}
+	for suffix, text := range map[string]string{".shrunk": "# " + last.failure + "\n" + l.String(), ".log": string(last.log)} {
+		if err := os.WriteFile(*shrinkFile+suffix, []byte(text), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	fmt.Printf("# %s\n%s", last.failure, l)
+}
+
+const shrinkAtOnce = 4
+
+// firstFailing runs lists side by side. It returns their number if none fails, or none by the given promise.
+func firstFailing(t *testing.T, lists []list, promise *string) (int, outcome) {
+	outcomes := make([]outcome, len(lists))
+	var all sync.WaitGroup
+	for i, l := range lists {
+		all.Go(func() { outcomes[i] = run(t, l) })
+	}
+	all.Wait()
+	for i, o := range outcomes {
+		if o.failure != "" && (promise == nil || o.promise == *promise) {
+			return i, o
+		}
+	}
+	return len(lists), outcome{}
+}

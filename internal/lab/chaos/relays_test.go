@@ -1,0 +1,172 @@
+package chaos
+
+import (
+	"bytes"
+	"context"
+	"math"
+	"net/http"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/klauspost/compress/snappy"
+	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/prompb"
+
+	"github.com/lacuna-archive/lacuna/internal/base/sleep"
+	"github.com/lacuna-archive/lacuna/internal/cli"
+	"github.com/lacuna-archive/lacuna/internal/lab/memnet"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+const relayAddress = "127.0.0.1:7690"
+
+// exporter is a target that Prometheus scrapes. Each machine has two, and its jobs are the sum of their parts. The one
+// of the job "node" has its queue too.
+type exporter struct {
+	machine, job string
+	down         atomic.Bool
+}
+
+func (f *federation) exporter(machine, job string) *exporter {
+	if f.exporters[machine+job] == nil {
+		f.exporters[machine+job] = &exporter{machine: machine, job: job}
+	}
+	return f.exporters[machine+job]
+}
+
+// setExporter takes one down, while its machine runs on, or brings it back.
+func (f *federation) setExporter(e *exporter, down bool) {
+	if m := f.byName[e.machine]; e.down.Swap(down) != down && m != nil {
+		e.excuse(m)
+	}
+}
+
+func (e *exporter) excuse(m *machine) {
+	reason := "the exporter " + e.job + " is down"
+	if !e.down.Load() {
+		m.endExcuse(reason, now()+step)
+		return
+	}
+	if m.source(jobs).excuse(lost, reason, from(now())); e.job == "node" {
+		m.source(queue).excuse(lost, reason, from(now()))
+	}
+}
+
+// beginScraping gives a relay its machines, and a Prometheus that scrapes them to the end of the run.
+func (f *federation) beginScraping(p *feeder) {
+	sender := &prometheus{f: f, requests: make(chan scrape, 10_000)}
+	for _, name := range []string{"e1", "e2"} {
+		m := f.newMachine(name, p.site, 4, jobs, queue)
+		p.machines = append(p.machines, m)
+		for _, job := range []string{"node", "gpu"} {
+			e := f.exporter(name, job)
+			e.excuse(m)
+			sender.targets = append(sender.targets, &target{exporter: e, of: m})
+		}
+	}
+	p.handedOver = sender.newest.Load
+	p.prepare = func(console *cli.Console, process *memnet.Process) []string {
+		console.Listen = process.Listen
+		return []string{
+			"relay", "--listen", relayAddress, "--interval=10s",
+			"--metric", "sum(jobs),as=" + jobs + ",min=0,max=64", "--metric", "queue,as=" + queue + ",min=0,max=64",
+		}
+	}
+	transport := f.transport(f.network.Start(p.name))
+	f.background.Go(func() { sender.scrapeAll(f.running) })
+	f.background.Go(func() { sender.sendAll(f.running, transport) })
+}
+
+// prometheus sends each scrape of a target as one request, in order, until the relay takes it.
+type prometheus struct {
+	f        *federation
+	targets  []*target
+	requests chan scrape
+	// newest is the time of the last scrape that it has tried to send.
+	newest atomic.Int64
+}
+
+type target struct {
+	*exporter
+	of *machine
+	// series names those of the last scrape, which get stale markers if the next fails.
+	series []string
+}
+
+type scrape struct {
+	time   int64
+	series []prompb.TimeSeries
+}
+
+func (p *prometheus) scrapeAll(ctx context.Context) {
+	for {
+		at := model.Ceil(now(), step) + 1000
+		if sleep.For(ctx, time.Duration(at-now())*time.Millisecond) != nil {
+			return
+		}
+		for _, t := range p.targets {
+			p.requests <- t.scrape(at)
+		}
+	}
+}
+
+func (t *target) scrape(at int64) scrape {
+	s := scrape{time: at}
+	add := func(name string, v float64) {
+		s.series = append(s.series, prompb.TimeSeries{
+			// No other machine has the job of its second exporter.
+			Labels: []prompb.Label{
+				{Name: "__name__", Value: name}, {Name: "instance", Value: t.machine + ":9100"},
+				{Name: "job", Value: map[string]string{"node": "node", "gpu": "gpu-" + t.machine}[t.job]},
+			},
+			Samples: []prompb.Sample{{Timestamp: at, Value: v}},
+		})
+	}
+	total := t.of.source(jobs).valueAt(at)
+	switch {
+	case t.down.Load():
+		for _, name := range t.series {
+			add(name, math.Float64frombits(value.StaleNaN))
+		}
+		t.series = nil
+		add("up", 0)
+		return s
+	case t.job == "node":
+		t.series = []string{"jobs", "queue"}
+		add("jobs", t.of.source(jobs).take(at)-math.Ceil(total/2))
+		add("queue", t.of.source(queue).take(at))
+	default:
+		t.series = []string{"jobs"}
+		add("jobs", math.Ceil(total/2))
+	}
+	add("up", 1)
+	return s
+}
+
+func (p *prometheus) sendAll(ctx context.Context, transport http.RoundTripper) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case s := <-p.requests:
+			p.newest.Store(s.time)
+			for !p.send(ctx, transport, s) && sleep.For(ctx, time.Second) == nil {
+			}
+		}
+	}
+}
+
+// send reports whether the request is done with.
+func (p *prometheus) send(ctx context.Context, transport http.RoundTripper, s scrape) bool {
+	body, err := (&prompb.WriteRequest{Timeseries: slices.Clone(s.series)}).Marshal()
+	p.f.must(err)
+	ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+relayAddress+"/api/v1/write",
+		bytes.NewReader(snappy.Encode(nil, body)))
+	p.f.must(err)
+	request.Header = http.Header{"Content-Type": {"application/x-protobuf"}, "Content-Encoding": {"snappy"}}
+	reply, err := transport.RoundTrip(request)
+	return err == nil && reply.Body.Close() == nil && reply.StatusCode < http.StatusInternalServerError
+}

@@ -1,0 +1,238 @@
+package chaos
+
+import (
+	"hash/fnv"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+const (
+	// step is how long a true value stands. Every period divides it, and every producer reads in its first slot. So a
+	// machine's level is known without a look at any term, hold or reading.
+	step = int64(10 * client.Second)
+
+	jobs, queue = "running_jobs", "queue_length"
+	// True values lie from 1 to 60, within limits of 0 and 64. Only a wrong clock's readings have falseValue.
+	falseValue = 63.5
+)
+
+func now() int64 { return time.Now().UnixMilli() }
+
+func stepOf(t int64) model.Span {
+	return model.Span{From: model.Floor(t, step), To: model.Floor(t, step) + step}
+}
+
+func from(t int64) model.Span { return model.Span{From: t, To: model.MaxTime} }
+
+func touch(a, b model.Span) bool { return a.From < b.To && b.From < a.To }
+
+// machine is what really happens on one, and what the archive may therefore say of it.
+type machine struct {
+	name, site string
+	life       model.Span
+	// known is set once the archive must have heard of it. Until then, totals may leave it out.
+	known   bool
+	sources []*source
+	// rack is the label that it was last given.
+	rack string
+}
+
+// source is one metric of a machine, in all its terms.
+type source struct {
+	machine *machine
+	metric  string
+	seed    uint64
+	// parts is how many values it can take between two whole numbers.
+	parts uint64
+
+	mu    sync.Mutex
+	taken []int64
+	// shown holds the readings that the archive has returned, and so must keep.
+	shown   map[int64]bool
+	excuses []*excuse
+}
+
+// leeway is what an excuse allows. Each allows all that those before it do.
+type leeway int
+
+const (
+	// vague time may be a hole, but its readings must be stored.
+	vague leeway = iota
+	// lost time may lack its readings.
+	lost
+	// unclear time has no one truth, as the slot in which a machine starts.
+	unclear
+)
+
+// excuse is why some time of a source need not be complete, even after healing.
+type excuse struct {
+	model.Span
+	leeway leeway
+	reason string
+}
+
+func (f *federation) newMachine(name, site string, parts uint64, metrics ...string) *machine {
+	m := &machine{name: name, site: site, life: from(model.Floor(now(), step))}
+	for _, metric := range metrics {
+		seed := fnv.New64a()
+		_, _ = seed.Write([]byte(name + metric)) // cannot fail
+		m.sources = append(m.sources, &source{machine: m, metric: metric, seed: seed.Sum64(), parts: parts, shown: map[int64]bool{}})
+	}
+	f.machines, f.byName[name] = append(f.machines, m), m
+	return m
+}
+
+// sourceOf finds a source by the archive's name for its machine, which may be a spare one.
+func (f *federation) sourceOf(name, metric string) *source {
+	own, _, _ := strings.Cut(name, "@")
+	if m := f.byName[own]; m != nil {
+		return m.source(metric)
+	}
+	return nil
+}
+
+func (m *machine) source(metric string) *source {
+	if i := slices.IndexFunc(m.sources, func(s *source) bool { return s.metric == metric }); i >= 0 {
+		return m.sources[i]
+	}
+	return nil
+}
+
+func (s *source) String() string { return s.metric + " of " + s.machine.name }
+
+func (s *source) valueAt(t int64) float64 {
+	drawn := rand.NewPCG(s.seed, uint64(t/step)).Uint64()
+	return float64(s.parts+drawn%(59*s.parts)) / float64(s.parts)
+}
+
+// take is a producer's reading. Producers call it from their own goroutines.
+func (s *source) take(t int64) float64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.taken = append(s.taken, t)
+	return s.valueAt(t)
+}
+
+// takenSoFar is in the order of time.
+func (s *source) takenSoFar() []int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Sorted(slices.Values(s.taken))
+}
+
+// excuse covers the steps that a span touches.
+func (s *source) excuse(l leeway, reason string, span model.Span) {
+	span.From = model.Floor(span.From, step)
+	if span.To != model.MaxTime {
+		span.To = model.Ceil(span.To, step)
+	}
+	s.excuses = append(s.excuses, &excuse{span, l, reason})
+}
+
+func (m *machine) excuse(l leeway, reason string, span model.Span) {
+	for _, s := range m.sources {
+		s.excuse(l, reason, span)
+	}
+}
+
+// endExcuse ends the endless excuses with a reason.
+func (m *machine) endExcuse(reason string, at int64) {
+	for _, s := range m.sources {
+		for _, e := range s.excuses {
+			if e.reason == reason && e.To == model.MaxTime {
+				e.To = model.Ceil(at, step)
+			}
+		}
+	}
+}
+
+func (s *source) dropExcuses(reason string) {
+	s.excuses = slices.DeleteFunc(s.excuses, func(e *excuse) bool { return e.reason == reason })
+}
+
+// loseUnshown excuses the readings up to a time that some archive has not shown.
+func (s *source) loseUnshown(reason string, shown map[int64]bool, through int64) {
+	for _, t := range s.takenSoFar() {
+		if t <= through && !shown[t] {
+			s.excuse(lost, reason, stepOf(t))
+		}
+	}
+}
+
+func (s *source) excused(least leeway, span model.Span) bool {
+	return slices.ContainsFunc(s.excuses, func(e *excuse) bool { return e.leeway >= least && touch(e.Span, span) })
+}
+
+// truthOf works out a cell. It is NaN if there is no result, and not clear if there is more than one.
+func truthOf(q client.Query, group []*source, bucket model.Span) (truth float64, clear bool) {
+	earliest := int64(model.MaxTime)
+	for _, s := range group {
+		if s.excused(unclear, bucket) || !s.machine.known && touch(s.machine.life, bucket) {
+			return 0, false
+		}
+		earliest = min(earliest, s.machine.life.From)
+	}
+	var figures []float64
+	if q.Over != "" {
+		for _, s := range group {
+			var values []float64
+			for t := max(bucket.From, s.machine.life.From); t < min(bucket.To, s.machine.life.To); t += step {
+				values = append(values, s.valueAt(t))
+			}
+			if len(values) > 0 {
+				figures = append(figures, reduce(q.Over, values))
+			}
+		}
+		return reduce(q.Across, figures), true
+	}
+	for t := max(bucket.From, earliest); t < bucket.To; t += step {
+		var values []float64
+		for _, s := range group {
+			if touch(s.machine.life, stepOf(t)) {
+				values = append(values, s.valueAt(t))
+			}
+		}
+		if len(values) > 0 {
+			figures = append(figures, reduce(q.Across, values))
+		} else if q.Across == "sum" || q.Across == "count" {
+			figures = append(figures, 0)
+		}
+	}
+	return reduce(q.Then, figures), true
+}
+
+func reduce(how string, values []float64) float64 {
+	if len(values) == 0 {
+		return math.NaN()
+	}
+	var sum float64
+	for _, v := range values {
+		sum += v
+	}
+	switch how {
+	case "sum":
+		return sum
+	case "avg":
+		return sum / float64(len(values))
+	case "integral":
+		return sum * float64(step) / 1000
+	case "count":
+		return float64(len(values))
+	case "min":
+		return slices.Min(values)
+	case "max":
+		return slices.Max(values)
+	case "last":
+		return values[len(values)-1]
+	case "p50":
+		return slices.Sorted(slices.Values(values))[(len(values)-1)/2]
+	}
+	panic("no such reduction: " + how)
+}
