@@ -31,10 +31,10 @@ func (c *Client) Write(ctx context.Context, w *Write) (WriteResult, error) {
 
 	runs := min(facts/2, len(w.Runs))
 	marks := facts/2 - runs
-	if result, err = c.Write(ctx, &Write{Archive: w.Archive, Runs: w.Runs[:runs], Marks: w.Marks[:marks]}); err != nil {
+	if result, err = c.Write(ctx, &Write{Archive: w.Archive, FirstSent: w.FirstSent, Runs: w.Runs[:runs], Marks: w.Marks[:marks]}); err != nil {
 		return WriteResult{}, err
 	}
-	rest, err := c.Write(ctx, &Write{Archive: w.Archive, Runs: w.Runs[runs:], Marks: w.Marks[marks:]})
+	rest, err := c.Write(ctx, &Write{Archive: w.Archive, FirstSent: w.FirstSent, Runs: w.Runs[runs:], Marks: w.Marks[marks:]})
 	if err != nil {
 		return WriteResult{}, err
 	}

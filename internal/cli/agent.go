@@ -25,14 +25,16 @@ type agentCmd struct {
 	MaxRunningJobs *float64        `placeholder:"N" help:"The most jobs that can run. Without it, holes have no upper bound."`
 	QueueLength    string          `placeholder:"COMMAND" help:"A bash command that prints the number of waiting jobs."`
 	MaxQueueLength *float64        `placeholder:"N" help:"The most jobs that can wait."`
+	Replaces       bool            `help:"This machine takes the place of the one that had its name, which runs no more. Give it for one start, and never in an image."`
 	TrustShutdowns bool            `help:"Count the machine as off while it is suspended, and from a shutdown to the next boot. Only if it is never rolled back."`
 }
 
 // Machine is what an agent finds where it runs.
 type Machine struct {
-	Host    agent.Host
-	Kernel  string
-	HasTwin func() bool
+	Host     agent.Host
+	Kernel   string
+	Hardware []string
+	HasTwin  func() bool
 	// Collectors are those that need no flag, and Command makes the others.
 	Collectors []agent.Collector
 	Command    func(metric, command string, most *client.Float) agent.Collector
@@ -55,6 +57,9 @@ func (c *agentCmd) Run(ctx context.Context, console *Console) (err error) {
 		}
 		defer presence.Close()
 		machine = &Machine{Host: agent.Linux{}, Kernel: agent.Kernel(), HasTwin: presence.HasTwin, Command: agent.Command}
+		if machine.Kernel != "" { // a container may see the cards of its host
+			machine.Hardware = agent.Hardware()
+		}
 		if machine.Collectors, err = c.system(ctx); err != nil {
 			return err
 		}
@@ -74,7 +79,7 @@ func (c *agentCmd) Run(ctx context.Context, console *Console) (err error) {
 	if err := checkNames(c.Site, c.Machine, c.Label, limits); err != nil {
 		return err
 	}
-	c.kernel, c.hasTwin = machine.Kernel, machine.HasTwin
+	c.kernel, c.hasTwin, c.hardware, c.replaces = machine.Kernel, machine.HasTwin, machine.Hardware, c.Replaces
 	log := slog.New(slog.NewTextHandler(console.Err, nil))
 	return c.spoolWhile(ctx, agentRole, limits, log, func(ctx context.Context, readings *spool.Spool) error {
 		log.Info("taking readings", "machine", c.Machine, "site", c.Site, "period", c.Period, "metrics", metrics)

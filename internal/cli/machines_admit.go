@@ -38,7 +38,7 @@ func (c *machinesAdmitCmd) Run(ctx context.Context, console *Console) error {
 	}
 	// Admitting a double counts its machine twice, so that takes a choice.
 	listing.Machines = slices.DeleteFunc(listing.Machines, func(m client.Machine) bool {
-		return mayBeDouble(m) && !choosesDouble(matchers, m.Name)
+		return isStandIn(m) || mayBeDouble(m) && !choosesDouble(matchers, m.Name)
 	})
 	admitted := admissions(listing.Machines)
 	if len(admitted) == 0 {
@@ -168,7 +168,7 @@ func admitLost(ctx context.Context, archive *client.Client) (admitted int, err e
 	if err != nil {
 		return 0, err
 	}
-	machines := slices.DeleteFunc(listing.Machines, mayBeDouble)
+	machines := slices.DeleteFunc(slices.DeleteFunc(listing.Machines, mayBeDouble), isStandIn)
 	taken := map[string]bool{}
 	for _, m := range admissions(machines) {
 		_, err := archive.Declare(ctx, client.Declaration{Machines: []client.Machine{m}})
@@ -203,8 +203,14 @@ func writeFeedNotes(ctx context.Context, out io.Writer, archive *client.Client) 
 		fmt.Fprintln(out, "The machines could not be listed, so it is not known whether any have readings that wait.")
 		return
 	}
-	var waiting, renamed, undecided []client.Machine
+	var waiting, renamed, undecided, standIns []client.Machine
 	for _, m := range listing.Machines {
+		if isStandIn(m) {
+			if m.End == nil {
+				standIns = append(standIns, m)
+			}
+			continue
+		}
 		waits := len(admissions([]client.Machine{m})) > 0
 		if mayBeDouble(m) && waits && m.End == nil {
 			undecided = append(undecided, m)
@@ -229,6 +235,13 @@ func writeFeedNotes(ctx context.Context, out io.Writer, archive *client.Client) 
 			"if the same, retire them with --at last.\n",
 			plural(len(undecided), "machine"), undecided[0].Name, spool.MaybeDoubleLabel)
 	}
+	if len(standIns) > 0 {
+		fmt.Fprintf(out, "The NAME of %s, such as %q, has a new agent, and the earlier machine may still run, so totals are incomplete. "+
+			"If those were replaced, run lacuna machines retire --match '{%s!=\"\"}' --at last.\n",
+			plural(len(standIns), "machine"), standIns[0].Labels[spool.StandsForLabel], spool.StandsForLabel)
+	}
 }
+
+func isStandIn(m client.Machine) bool { return m.Labels[spool.StandsForLabel] != "" }
 
 func mayBeDouble(m client.Machine) bool { return m.Labels[spool.MaybeDoubleLabel] != "" }

@@ -24,8 +24,10 @@ type Spooling struct {
 	Spool     string            `type:"path" placeholder:"DIR" help:"Folder for unsent readings (default: under $STATE_DIRECTORY, or else ~/.local/state/lacuna)."`
 	SpoolSize string            `default:"1GiB" help:"The most to keep unsent. Beyond it, an agent's oldest readings become a gap, and a relay refuses samples."`
 
-	kernel  string
-	hasTwin func() bool
+	kernel   string
+	hasTwin  func() bool
+	hardware []string
+	replaces bool
 }
 
 // checkNames refuses at once what the archive would refuse to declare.
@@ -64,7 +66,7 @@ func (f *Spooling) spoolWhile(ctx context.Context, role string, limits map[strin
 	}
 	readings, err := spool.Open(spool.Config{
 		Dir: dir, Limit: int64(size), Site: f.Site, Labels: f.Label, Limits: limits, OwnMachine: role == agentRole, Log: log,
-		Kernel: f.kernel, HasTwin: f.hasTwin, Unnamed: unnamed,
+		Kernel: f.kernel, HasTwin: f.hasTwin, Hardware: f.hardware, Replaces: f.replaces, Unnamed: unnamed,
 	})
 	if err != nil {
 		return err

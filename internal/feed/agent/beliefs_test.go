@@ -7,6 +7,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/base/waittest"
+	"github.com/lacuna-archive/lacuna/internal/feed/feedtest"
 	"github.com/lacuna-archive/lacuna/internal/feed/spool"
 	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
 	"github.com/lacuna-archive/lacuna/model"
@@ -30,6 +31,7 @@ func (m *machine) expectOn(from, to int64) {
 func (m *machine) loseArchive(backup []client.Machine) {
 	m.Drained()
 	m.link.Down.Store(true)
+	lost := feedtest.ArchiveID(m.t, m.administrator())
 	for i := range 3 {
 		m.cluster.Wipe(i)
 	}
@@ -40,6 +42,7 @@ func (m *machine) loseArchive(backup []client.Machine) {
 	m.admin = nil
 	_, err := m.administrator().Declare(m.t.Context(), client.Declaration{Backdate: true, Machines: backup})
 	m.must(err)
+	feedtest.NoRestore(m.t, m.administrator(), lost)
 	m.link.Down.Store(false)
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/base/waittest"
+	"github.com/lacuna-archive/lacuna/internal/feed/feedtest"
 	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
 	"github.com/lacuna-archive/lacuna/model"
 )
@@ -57,6 +58,7 @@ func TestARelayDeclaresEverySourceAgainInANewArchive(t *testing.T) {
 	quiet.Labels[1].Value = "quiet"
 	s.send(s.series(90, "8"), quiet)
 	s.Drained()
+	lost := feedtest.ArchiveID(t, s.cluster.Client())
 	for i := range 3 {
 		s.cluster.Wipe(i)
 	}
@@ -64,6 +66,7 @@ func TestARelayDeclaresEverySourceAgainInANewArchive(t *testing.T) {
 		s.cluster.Start(i)
 	}
 	s.cluster.WaitReady()
+	feedtest.NoRestore(t, s.cluster.Client(), lost)
 	s.send(s.series(91, "8"))
 	archive := s.cluster.Client()
 	waittest.Eventually(t, "the machine that sends nothing more", func() bool {

@@ -146,7 +146,9 @@ var storiesOfLives = map[string]func(*site){
 	"an archive that has lost a target which is down gets it again": func(s *site) {
 		s.send(s.up(0, "000", label("job", "batch")))
 		s.awaitTail(s.t.Name(), 0)
+		lost := feedtest.ArchiveID(s.t, s.cluster.Client())
 		s.cluster = nodetest.Start(s.t, 3)
+		feedtest.NoRestore(s.t, s.cluster.Client(), lost)
 		s.link.Redirect(s.cluster.URL(0))
 		s.send(s.up(3, "0", label("job", "batch")))
 		s.awaitTail(s.t.Name(), 0)

@@ -98,6 +98,7 @@ func (l *life) disturb(other *nodetest.Cluster) {
 		l.change(client.Machine{Name: l.t.Name(), Term: term, Since: next, Labels: map[string]string{"term": fmt.Sprint(term)}})
 	case event == 10 && l.cluster != other: // the archive is lost, and its backup was older than the machine
 		l.settle(0)
+		feedtest.NoRestore(l.t, other.Client(), feedtest.ArchiveID(l.t, l.cluster.Client()))
 		l.cluster, l.truth, l.retired = other, slices.Repeat([]float64{math.NaN()}, len(l.truth)), true
 		l.link.Redirect(other.URL(0))
 	default:

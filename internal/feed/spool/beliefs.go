@@ -67,21 +67,6 @@ func (s *Source) adoptHolds(lives []life) {
 	}
 }
 
-// enterArchive has every source declared again if another archive answers. A restore lacks all that was declared
-// after its backup, also of sources that have nothing to write.
-func (s *Spool) enterArchive() {
-	if s.archive == s.answering {
-		return
-	}
-	s.archive = s.answering
-	clear(s.feeders)
-	for _, source := range s.sources {
-		if source.Start != 0 {
-			source.Start, s.unsettled[source] = 0, true
-		}
-	}
-}
-
 // outlived tells whether some terms are the earlier ones of a source's machine, whose later term may be at another site.
 func (s *Source) outlived(terms []client.Machine) bool {
 	n := len(terms)

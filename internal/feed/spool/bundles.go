@@ -172,12 +172,17 @@ func (s *Spool) commit(sources []*Source, edits []edit) error {
 		}
 		changes = append(changes, change)
 	}
+	state := s.stateChanges()
+	changes = append(changes, state...)
 	err := s.log.Commit(changes)
 	if errors.Is(err, recordlog.ErrRemoved) {
 		err = s.recreate(changes)
 	}
 	if err != nil {
 		return fmt.Errorf("writing to the spool in %s: %w", s.cfg.Dir, err)
+	}
+	if len(state) > 0 {
+		s.storedState = state[0].Value
 	}
 	s.size += added
 	clear(s.unsaved)

@@ -1,16 +1,13 @@
 package spool
 
 import (
-	"cmp"
 	"context"
 	"math"
-	"net/http"
 	"slices"
 	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/model"
-	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // Rewind takes a source back from the future, where a wrong clock took it. Its unsent readings from
@@ -40,27 +37,29 @@ func (s *Spool) rewind(source *Source, wrongFrom, t int64) {
 	}
 	source.Next = source.Tick(t)
 	source.Epoch, source.Seq, source.Broken, source.Memo = source.Next, 0, true, nil
+	source.arrived = min(source.arrived, source.Next)
 	source.first, source.retry = min(source.first, source.Next), time.Time{}
 	s.redeclare(source)
 	s.resweep()
 }
 
-// askTime returns the archive's time, and learns its horizon.
-func (s *Spool) askTime(ctx context.Context, archive *client.Client) (int64, error) {
-	var times wire.Times
-	if err := archive.Call(ctx, http.MethodGet, "/v1/time", nil, nil, &times); err != nil {
-		return 0, err
+// mostOffset is how far this machine's clock may be from the archive's without a warning.
+const mostOffset = time.Second
+
+// reportOffset logs how far this machine's clock is from that of an archive, which told its time between two moments. A reading's
+// time is its source's word, so nothing else shows a clock that is steadily off.
+func (s *Spool) reportOffset(theirs int64, asked, answered time.Time) {
+	within := answered.Sub(asked)/2 + time.Millisecond
+	ahead := answered.Add(-within).Sub(time.UnixMilli(theirs))
+	figures := []any{"ahead", ahead.Round(time.Millisecond), "give_or_take", within.Round(time.Millisecond)}
+	if ahead.Abs()-within > mostOffset {
+		s.warnOffset.Do(func() {
+			s.cfg.Log.Warn("this machine's clock differs from the archive's, and the times that it gives are off by as much: "+
+				"set the wrong one right", figures...)
+		})
+		return
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.answering = cmp.Or(times.Archive, s.answering)
-	s.archiveTime, s.askedAt = times.Now, time.Now()
-	// As in [final], what is not a day old by this machine's clock has not expired.
-	if horizon := min(times.Horizon, model.Floor(time.Now().UnixMilli(), model.Day)-model.Day); horizon != s.horizon {
-		s.horizon = horizon
-		s.resweep()
-	}
-	return times.Now, nil
+	s.noteOffset.Do(func() { s.cfg.Log.Info("compared this machine's clock with the archive's", figures...) })
 }
 
 // ArchiveTime returns the archive's time, if it has been asked. Setting this machine's clock does not change that.

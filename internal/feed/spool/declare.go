@@ -62,6 +62,9 @@ func (s *Spool) declare(ctx context.Context, archive *client.Client, sources []S
 	if err := d.list(ctx); err != nil {
 		return err
 	}
+	if err := d.meetPredecessors(ctx); err != nil {
+		return err
+	}
 	d.noteLostTerms()
 	d.learnSites()
 	d.noteGuesses()
@@ -144,7 +147,7 @@ func (d *declarer) adopt(source *Source) {
 	if d.taken[source.Machine] {
 		source.Machine, source.Start, source.term = siteName(source.local, d.cfg.Site), 0, 0
 		source.site, source.applied.site = d.cfg.Site, d.cfg.Site
-		d.renamed[source.local] = source.Machine
+		d.renamed[source.local], source.stranger = source.Machine, d.cfg.OwnMachine
 		return
 	}
 	if applied, ok := d.applied[source.id]; ok {
@@ -176,6 +179,7 @@ func (d *declarer) adopt(source *Source) {
 		d.dropDouble(source)
 		return
 	}
+	d.state.Archive = d.Spool.archive
 	source.adoptHolds(lives)
 	if source.listedLabels, source.born = 0, 0; machine.Term > 1 {
 		source.listedLabels, source.born = labelSum(machine.Labels), *cmp.Or(machine.Start, new(int64))
@@ -183,7 +187,7 @@ func (d *declarer) adopt(source *Source) {
 	if source.double && !source.undecided { // it has been admitted as a machine of its own
 		source.double, d.renamed[source.local] = false, source.Machine
 	}
-	if source.siteUnknown = false; d.cfg.Kernel != "" && machine.Feeder != "" {
+	if source.siteUnknown = false; d.cfg.OwnMachine && machine.Feeder != "" {
 		d.feeders[source.Machine] = machine.Feeder
 	}
 	source.site, source.term, source.since = machine.Site, machine.Term, *cmp.Or(machine.Since, new(int64))

@@ -48,14 +48,14 @@ func (d *declarer) submit(ctx context.Context, machines []client.Machine) error 
 // declareFromFirst declares machines from their first reading on. If that has passed, only an
 // administrator may; for anyone else they start now. So they do if it is far ahead.
 func (d *declarer) declareFromFirst(ctx context.Context, machines []client.Machine) error {
-	_, err := d.archive.Declare(ctx, client.Declaration{Machines: machines})
+	err := d.tell(ctx, d.archive, client.Declaration{Machines: machines})
 	startNow := client.HasCode(err, client.CodeFuture)
 	if client.HasCode(err, client.CodeBackdated) {
-		_, err = d.archive.Declare(ctx, client.Declaration{Machines: machines, Backdate: true})
+		err = d.tell(ctx, d.archive, client.Declaration{Machines: machines, Backdate: true})
 		startNow = client.HasCode(err, client.CodeBackdated) || client.HasCode(err, client.CodeForbidden)
 	}
 	if startNow {
-		_, err = d.archive.Declare(ctx, client.Declaration{Machines: startingNow(machines)})
+		err = d.tell(ctx, d.archive, client.Declaration{Machines: startingNow(machines)})
 	}
 	return err
 }

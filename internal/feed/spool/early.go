@@ -59,6 +59,7 @@ func (s *Spool) watch(ctx context.Context, archive *client.Client) error {
 	var askedAt time.Time
 	for pause := time.Second; sleep.For(ctx, pause) == nil; pause = min(pause+pause/4, time.Minute) {
 		s.mu.Lock()
+		s.standInsSeen = false
 		for _, source := range s.sources {
 			if source.early != 0 || source.undecided || len(source.stranded) > 0 {
 				s.redeclare(source)

@@ -3,9 +3,11 @@ package spool
 import (
 	"context"
 	"crypto/sha256"
+	"encoding/base64"
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
@@ -22,36 +24,84 @@ type feeder struct {
 	kernel uint64
 	epoch  int64
 	metric string
+	// hardware is a hash of the machine's identity, or empty if that is not known.
+	hardware string
 }
 
 // A metric's name may be long and have spaces, so it too is given as a hash.
 const feederFormat = "agent %x %d %s"
 
-func (f feeder) String() string { return fmt.Sprintf(feederFormat, f.kernel, f.epoch, f.metric) }
+// unknownKernel is the feeder of an agent in a container.
+const unknownKernel = "agent"
+
+func (f feeder) String() string {
+	return strings.TrimSpace(fmt.Sprintf(feederFormat+" %s", f.kernel, f.epoch, f.metric, f.hardware))
+}
 
 func parseFeeder(text string) (f feeder, ok bool) {
-	_, err := fmt.Sscanf(text, feederFormat, &f.kernel, &f.epoch, &f.metric)
-	return f, err == nil
+	n, _ := fmt.Sscanf(text, feederFormat+" %s", &f.kernel, &f.epoch, &f.metric, &f.hardware)
+	return f, n >= 3
+}
+
+// sameMachine tells whether two agents are known to have run on one. A copy of a machine's memory has its kernel too, so
+// that counts only where the hardware is not known.
+func (f feeder) sameMachine(other feeder) bool {
+	if f.hardware != "" && other.hardware != "" {
+		return f.hardware == other.hardware
+	}
+	return f.kernel == other.kernel
 }
 
 func (s *Spool) feederOf(source *Source) feeder {
 	kernel, metric := sha256.Sum256([]byte(s.cfg.Kernel)), sha256.Sum256([]byte(source.Metric))
-	return feeder{binary.BigEndian.Uint64(kernel[:]), source.Epoch, fmt.Sprintf("%x", metric[:8])}
+	return feeder{binary.BigEndian.Uint64(kernel[:]), source.Epoch, fmt.Sprintf("%x", metric[:8]), s.state.Hardware}
+}
+
+// hardware returns the hashes of which any identifies this machine. Each is as long as a feeder has room for.
+func (s *Spool) hardware() (hashes []string) {
+	for _, id := range s.cfg.Hardware {
+		sum := sha256.Sum256([]byte(id))
+		hashes = append(hashes, base64.RawURLEncoding.EncodeToString(sum[:])[:10])
+	}
+	return hashes
+}
+
+// noteHardware tells whether the spool was last used on other hardware.
+func (s *Spool) noteHardware() (elsewhere bool) {
+	hashes, was := s.hardware(), s.state.Hardware
+	if len(hashes) == 0 || slices.Contains(hashes, was) {
+		return false
+	}
+	s.state.Hardware = hashes[0]
+	return was != ""
+}
+
+// ranHere tells whether a listed feeder is known to have run on this machine.
+func (s *Spool) ranHere(listed string) bool {
+	was, ok := parseFeeder(listed)
+	if hashes := s.hardware(); was.hardware != "" && len(hashes) > 0 {
+		return slices.Contains(hashes, was.hardware)
+	}
+	return ok && s.cfg.Kernel != "" && was.kernel == s.feederOf(&Source{}).kernel
 }
 
 // tellFeeder has the listing of an agent's machine name one of its present epochs.
 func (s *Spool) tellFeeder(ctx context.Context, archive *client.Client) error {
-	if s.cfg.Kernel == "" {
+	if !s.cfg.OwnMachine {
 		return nil
 	}
 	var entry client.Machine
 	s.mu.Lock()
 	for _, source := range s.byName {
 		// An epoch that goes on over a boot has a pause to prove, and sends nothing before that.
-		if source.Start == 0 || source.savedEpoch != source.Epoch && len(source.claims) == 0 {
+		if source.Start == 0 || source.stranger || source.savedEpoch != source.Epoch && len(source.claims) == 0 {
 			continue
 		}
-		if entry = (client.Machine{Name: source.Machine, Feeder: s.feederOf(source).String()}); entry.Feeder == s.feeders[entry.Name] {
+		entry = client.Machine{Name: source.Machine, Feeder: unknownKernel}
+		if s.cfg.Kernel != "" {
+			entry.Feeder = s.feederOf(source).String()
+		}
+		if entry.Feeder == s.feeders[entry.Name] {
 			entry.Name = ""
 			break
 		}
@@ -60,8 +110,8 @@ func (s *Spool) tellFeeder(ctx context.Context, archive *client.Client) error {
 	if entry.Name == "" {
 		return nil
 	}
-	// An archive of an earlier release refuses it, and its rivals then stay in doubt.
-	_, err := archive.Declare(ctx, client.Declaration{Machines: []client.Machine{entry}})
+	// If the archive refuses it, its rivals and successors stay in doubt.
+	err := s.tell(ctx, archive, client.Declaration{Machines: []client.Machine{entry}})
 	if _, refused := lastingRefusal(err); err != nil && !refused {
 		return err
 	}

@@ -21,10 +21,12 @@ const (
 	kindStamp = 1 + iota
 	kindSource
 	kindBundle
+	kindState
 )
 
 var (
 	stampKey     = recordlog.Key{Kind: kindStamp}
+	stateKey     = recordlog.Key{Kind: kindState}
 	errMalformed = errors.New("a record cannot be understood")
 )
 
@@ -90,6 +92,7 @@ func encodeSource(s *Source) []byte {
 	bits |= flag(s.listedLabels != 0)<<10 | flag(s.born != 0)<<11 | flag(s.dueSince != 0)<<12
 	bits |= flag(len(s.mayLackParts) > 0)<<15 | flag(len(s.premature.spans) > 0)<<16
 	bits |= flag(len(s.ran) > 0)<<6 | flag(s.least != limit{} || s.most != limit{})<<7 | flag(s.siteUnknown)<<8
+	bits |= flag(s.stranger) << 13
 	b = appendInts(b, bits, int64(s.term), s.since, s.periodFrom, s.misnumbered.from, s.misnumbered.until)
 	if s.listedLabels != 0 {
 		b = appendInts(b, int64(s.listedLabels))
@@ -123,6 +126,9 @@ func encodeSource(s *Source) []byte {
 	}
 	if p := s.premature; len(p.spans) > 0 {
 		b = appendInts(appendSpans(b, p.spans), p.arrived, p.lead)
+	}
+	if s.stranger {
+		b = appendInts(b, s.arrived)
 	}
 	return b
 }
@@ -226,7 +232,10 @@ func decodeSource(id uint64, value []byte) (*Source, error) {
 	if bits&(1<<16) != 0 {
 		s.premature = premature{spans: readSpans(r), arrived: r.Varint(), lead: r.Varint()}
 	}
-	if r.Err() != nil || len(r.B) > 0 || bits&^(511|1<<12|3<<15) != 0 {
+	if bits&(1<<13) != 0 {
+		s.stranger, s.arrived = true, r.Varint()
+	}
+	if r.Err() != nil || len(r.B) > 0 || bits&^(511|3<<12|3<<15) != 0 {
 		return nil, errMalformed
 	}
 	return s, nil

@@ -23,6 +23,7 @@ const (
 // Forward sends the spool's readings to an archive until ctx ends. It waits out any trouble with
 // the archive or the disk.
 func (s *Spool) Forward(ctx context.Context, archive *client.Client) error {
+	s.useReceipts(archive)
 	group, running := errgroup.WithContext(ctx)
 	group.Go(func() error { return archive.Drain(running, queue{s}, s.linkTrouble) })
 	group.Go(func() error { return s.settle(running, archive) })

@@ -67,7 +67,7 @@ func (s *Spool) giveUp(ctx context.Context, archive *client.Client) error {
 	if len(machines) == 0 {
 		return nil
 	}
-	_, err := archive.Declare(ctx, client.Declaration{Machines: machines})
+	err := s.tell(ctx, archive, client.Declaration{Machines: machines})
 	if _, refused := lastingRefusal(err); err != nil && !refused {
 		return err
 	}

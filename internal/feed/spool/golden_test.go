@@ -72,6 +72,11 @@ func TestGoldenRecords(t *testing.T) {
 	if got, err := decodeSource(3, source); err != nil || !reflect.DeepEqual(got, &labelled) {
 		t.Errorf("the source with samples from ahead reads as %+v, %v", got, err)
 	}
+	labelled.stranger, labelled.arrived = true, 930_000
+	source = goldentest.Compare(t, "stranger-source", "4", encodeSource(&labelled))
+	if got, err := decodeSource(3, source); err != nil || !reflect.DeepEqual(got, &labelled) {
+		t.Errorf("the source that is new to its name reads as %+v, %v", got, err)
+	}
 	asked := []entry{sampleSource.inquiryAbout(870_004)}
 	bundle = goldentest.Compare(t, "inquiry", "2", encodeBundle(asked))
 	if got, err := decodeBundle(bundle); err != nil || !reflect.DeepEqual(got, asked) {

@@ -25,6 +25,8 @@ func (s *Spool) load() error {
 	if found.err != nil {
 		return found.err
 	}
+	s.state, s.storedState = found.state, found.state.encode()
+	s.archive, s.answering = s.state.Archive, s.state.Archive
 	for _, id := range slices.Sorted(maps.Keys(found.sources)) {
 		source := found.sources[id]
 		s.register(source)
@@ -47,9 +49,14 @@ func (s *Spool) load() error {
 // distrust gives up the numbering of the sources for which it may be out of date.
 func (s *Spool) distrust(damaged bool, stamp []byte) error {
 	present, err := s.readStamp()
-	copied := err != nil || !bytes.Equal(present, stamp)
+	// A failed write leaves no stamp at all. A copy of the whole disk has the original's, but not its hardware.
+	elsewhere := s.noteHardware()
+	isImage := elsewhere || err == nil && !bytes.Equal(present, stamp)
+	copied := isImage || err != nil
 	s.isCopy = copied
-	isImage := copied && err == nil // a failed write leaves no stamp at all
+	if isImage {
+		s.state.StandIns = nil
+	}
 	switch {
 	case damaged:
 		s.cfg.Log.Error("the spool is damaged, or a write to it was cut short: what it lost will show as a hole")
@@ -72,6 +79,9 @@ func (s *Spool) distrust(damaged bool, stamp []byte) error {
 		}
 		if moved && copied { // it came with an image of another machine, which must stay where it is
 			source.site, source.applied.site, source.term = s.cfg.Site, s.cfg.Site, 0
+		}
+		if isImage {
+			source.stranger, source.arrived = s.cfg.OwnMachine && source.successor == 0, 0
 		}
 		if copied { // the original may still hold what this one has lost
 			source.lost, source.siteUnknown = nil, false
@@ -108,7 +118,7 @@ func (s *Spool) storeDistrust(changes []recordlog.Change, renewStamp bool) error
 		}
 		changes = append(changes, recordlog.Change{Key: stampKey, Value: renewed})
 	}
-	return s.log.Commit(changes)
+	return s.log.Commit(append(changes, s.stateChanges()...))
 }
 
 // contents is what the records of a spool add up to.
@@ -117,6 +127,7 @@ type contents struct {
 	bundles map[uint64]bool
 	notes   map[uint64]bool
 	stamp   []byte
+	state   state
 	// These lie beyond every id in any record, since damage may bring a deleted one back.
 	nextSource, nextBundle uint64
 	err                    error
@@ -127,6 +138,8 @@ func (c *contents) replay(change recordlog.Change) {
 	switch change.Kind {
 	case kindStamp:
 		c.stamp = slices.Clone(change.Value)
+	case kindState:
+		err = c.state.decode(change.Value)
 	case kindSource:
 		c.nextSource = max(c.nextSource, change.ID+1)
 		if delete(c.sources, change.ID); change.Value != nil {

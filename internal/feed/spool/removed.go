@@ -32,7 +32,7 @@ func (s *Spool) recreate(changes []recordlog.Change) error {
 	if err != nil {
 		return err
 	}
-	all := []recordlog.Change{{Key: stampKey, Value: stamp}}
+	all := []recordlog.Change{{Key: stampKey, Value: stamp}, {Key: stateKey, Value: s.state.encode()}}
 	for _, source := range s.sources {
 		all = append(all, sourceChange(source))
 	}

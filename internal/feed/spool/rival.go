@@ -114,7 +114,7 @@ func (s *Spool) giveWay(loser *Source) (changed []*Source) {
 	}
 	renamed := siteName(loser.local, s.cfg.Site) + "-" + s.suffix
 	double := loser.spare.name == "" || loser.spare.double || s.hasTwin()
-	if loser.spare.name != "" && loser.spare.double == double {
+	if loser.spare.name != "" && loser.spare.double == double && !loser.spareOutdated {
 		renamed = loser.spare.name
 	}
 	if s.cfg.OwnMachine {
@@ -124,6 +124,7 @@ func (s *Spool) giveWay(loser *Source) (changed []*Source) {
 			}
 		}
 	}
+	s.leaveName(loser.local, from)
 	s.warnRival.Do(func() {
 		s.cfg.Log.Error("another agent or relay of this site feeds a machine of the same name, so this one takes "+
 			"another: see lacuna status, and give each machine a name of its own", "machine", loser.local, "now", renamed)

@@ -143,6 +143,10 @@ func TestNamesAndStarts(t *testing.T) {
 			second, renamed, stop := s.clash("clone", true)
 			s.expectApart("clone", renamed, second, stop())
 			s.awaitSpare("clone", false) // it has no third name
+			waittest.Eventually(s, "the end of the stand-in", func() bool {
+				listing, err := s.archive.Machines(s.Context(), `{stands_for="clone"}`)
+				return err == nil && listing.Machines[0].End != nil
+			})
 			s.command("NAME IN USE", "status")
 		},
 		"an agent beside a relay is no other machine": func(s site) {
@@ -167,7 +171,7 @@ func TestNamesAndStarts(t *testing.T) {
 		"a clone that has yet to send its first reading leaves a tail": func(s site) {
 			s.feed(s.spool(true), "quiet", 20*period, 8)
 			waittest.Eventually(s, "the first machine's readings", func() bool { return len(s.values("quiet")) > 20 })
-			f, t := s.spool(true), model.Floor(time.Now().UnixMilli(), period)
+			f, t := feedtest.Forward(s, replacing(s.TempDir()), s.archive), model.Floor(time.Now().UnixMilli(), period)
 			err := f.Update(func(tx *spool.Tx) {
 				source, _ := tx.Source("quiet", "jobs", period)
 				source.Interval = 30 * client.Second // so that it yields for long
@@ -193,7 +197,7 @@ func TestNamesAndStarts(t *testing.T) {
 			s.feed(s.spool(true), "brief", 20*period, 8)
 			waittest.Eventually(s, "the first machine's readings", func() bool { return len(s.values("brief")) > 20 })
 			t := model.Floor(time.Now().UnixMilli(), period)
-			s.take(s.spool(true), "brief", t)
+			s.take(feedtest.Forward(s, replacing(s.TempDir()), s.archive), "brief", t)
 			s.awaitSpare("brief", false)
 			s.expectUnknown("brief", t, 1)
 		},
@@ -201,7 +205,7 @@ func TestNamesAndStarts(t *testing.T) {
 			s.feed(s.spool(true), "twin", 20*period, 8)
 			waittest.Eventually(s, "the first agent's readings", func() bool { return len(s.values("twin")) > 20 })
 			t := model.Floor(time.Now().UnixMilli(), period)
-			twin := config(s.TempDir(), true)
+			twin := replacing(s.TempDir())
 			twin.HasTwin = func() bool { return true }
 			s.take(feedtest.Forward(s, twin, s.archive), "twin", t)
 			s.awaitSpare("twin", false)
@@ -211,7 +215,7 @@ func TestNamesAndStarts(t *testing.T) {
 			s.expectUnknown("twin", t, 0)
 		},
 		"a reading that loses its slot to a clone which is gone leaves a tail": func(s site) {
-			s.loseASlot(s.spool(true))
+			s.loseASlot(feedtest.Forward(s, replacing(s.TempDir()), s.archive))
 		},
 		"the dispute of a stream that an agent has dropped ends": func(s site) {
 			t := s.began - 8*period
@@ -226,7 +230,7 @@ func TestNamesAndStarts(t *testing.T) {
 			if _, err := s.archive.Write(s.Context(), &client.Write{Runs: []client.Run{run}}); err != nil {
 				s.Fatal(err)
 			}
-			cfg := config(s.TempDir(), true)
+			cfg := replacing(s.TempDir())
 			f := feedtest.Forward(s, cfg, s.archive)
 			s.take(f, "dropping", t)
 			s.awaitSpare("dropping", false)
@@ -357,7 +361,7 @@ func TestAWriteTokenLeavesNoPastCompleteWithoutItsMachine(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	f := feedtest.Forward(t, spool.Config{Dir: t.TempDir(), OwnMachine: true}, connect())
+	f := feedtest.Forward(t, spool.Config{Dir: t.TempDir(), OwnMachine: true, Replaces: true}, connect())
 	s.loseASlot(f)
 
 	// The first answer that knows of a machine has its earlier reading as a tail.

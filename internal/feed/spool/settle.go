@@ -25,7 +25,7 @@ func (s *Spool) settle(ctx context.Context, archive *client.Client) error {
 			err, mendedAt = s.mendClock(ctx, archive), time.Now()
 		}
 		due, changed := s.chores()
-		err = errors.Join(err, s.settleSpares(ctx, archive), s.giveUp(ctx, archive))
+		err = errors.Join(err, s.settleStandIns(ctx, archive), s.settleSpares(ctx, archive), s.giveUp(ctx, archive))
 		if len(due.disputed) > 0 {
 			err = errors.Join(err, s.notice(ctx, archive, due.disputed))
 		}
@@ -65,6 +65,8 @@ func (s *Spool) chores() (due chores, changed <-chan struct{}) {
 	for source := range s.unsettled {
 		var list *[]Source
 		switch {
+		case source.hasArrived() && source.reach() > s.horizon:
+			list = &due.undeclared
 		case source.reach() <= s.horizon:
 			source.outdated, source.retracted, source.ran, source.dueSince = false, nil, nil, 0
 		case source.first == 0 && source.waiting+len(source.retracted) == 0 && !source.isUnconfirmed():

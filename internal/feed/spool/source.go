@@ -99,6 +99,10 @@ type Source struct {
 	least, most limit
 	// siteUnknown says that the source comes from format 1, which kept no site, and has not been seen in a listing.
 	siteUnknown bool
+	// stranger says that an agent's spool is new to the name, and has yet to find out who fed it; see predecessor.go. Its own
+	// readings begin at arrived, which is zero until the caller uses the source.
+	stranger bool
+	arrived  int64
 
 	// The rest is not stored.
 
@@ -109,8 +113,8 @@ type Source struct {
 	savedEpoch int64
 	// suspected says that somebody else feeds the source, though no fact of this one has met a conflict yet.
 	suspected bool
-	// spareDeclared says that the archive is known to have the spare name.
-	spareDeclared bool
+	// spareDeclared says that the archive is known to have the spare name, and spareOutdated that it has it under earlier flags.
+	spareDeclared, spareOutdated bool
 	// early is when the entries from before Start begin, if any have been seen.
 	early int64
 	// outdated says that the source's declaration must be looked at again.
@@ -232,7 +236,7 @@ func (s *Source) waits(e entry) bool {
 	switch {
 	case s.Start == 0, s.awaitsAdministrator(e), s.quickened, s.isBeingRetracted(e):
 		return true
-	case s.heldFrom != 0 && e.last() >= s.heldFrom:
+	case s.heldFrom != 0 && e.last() >= s.heldFrom, s.hasArrived() && e.last() >= s.arrived:
 		return true
 	case s.disputed != 0 && s.successor == 0 && e.attempt != inRun:
 		return true

@@ -1,9 +1,11 @@
 package spool
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
+	"maps"
 	"slices"
 	"strings"
 
@@ -77,7 +79,7 @@ func (d *declarer) settleSpare(ctx context.Context, family []Source) error {
 		return nil
 	}
 	name := family[0].spare.name
-	known, err := d.lookUp(ctx, name)
+	known, err := d.listTerms(ctx, client.MatchMachines(name))
 	if err != nil {
 		return err
 	}
@@ -87,13 +89,17 @@ func (d *declarer) settleSpare(ctx context.Context, family []Source) error {
 		}
 	}
 	machine, ends := d.describeSpare(family, known[name])
+	outdated := len(known) > 0 && differs(&known[name][0], &machine, family)
+	if len(known) > 0 { // it stays as it was declared, whatever the flags are now
+		machine.Site, machine.Labels = "", nil
+	}
 	dropped := slices.ContainsFunc(family, func(s Source) bool { return s.spare.until > s.spare.from })
 	needed := len(known) > 0 || open || dropped
 	if needed {
 		err = d.declareFromFirst(ctx, []client.Machine{machine})
 	}
 	if err == nil && needed && !open {
-		_, err = d.archive.Declare(ctx, client.Declaration{Machines: []client.Machine{ends}})
+		err = d.tell(ctx, d.archive, client.Declaration{Machines: []client.Machine{ends}})
 	}
 	if _, refused := lastingRefusal(err); refused {
 		d.cfg.Log.Error("the archive refused the spare name of a machine whose readings conflict",
@@ -105,11 +111,20 @@ func (d *declarer) settleSpare(ctx context.Context, family []Source) error {
 		if !slices.ContainsFunc(family, func(s Source) bool { return s.id == source.id && s.spare == source.spare }) {
 			return // it has changed meanwhile, and is looked at again
 		}
-		if source.spareDeclared = open; !open {
+		source.spareDeclared, source.spareOutdated = open, outdated
+		if !open {
 			source.spare = spare{}
 		}
 	})
 	return nil
+}
+
+// differs tells whether a spare name was declared under other flags than the present ones.
+func differs(listed, wanted *client.Machine, family []Source) bool {
+	return listed.Site != wanted.Site || !maps.Equal(listed.Labels, wanted.Labels) || slices.ContainsFunc(family, func(s Source) bool {
+		stream, has := listed.Streams[s.Metric]
+		return has && stream.Period != cmp.Or(s.wantedPeriod, s.Period)
+	})
 }
 
 // clearOfDoubt makes a spare name that is yet to be declared one that takes readings, if there is proof.

@@ -38,6 +38,10 @@ type Config struct {
 	OwnMachine bool
 	Kernel     string
 	HasTwin    func() bool
+	// Hardware holds texts of which any identifies that machine, the best first. Replaces says that no other machine
+	// which has fed its name still runs.
+	Hardware []string
+	Replaces bool
 	// Unnamed, if set, is the machine that is made a tail for readings whose own machine cannot be declared.
 	Unnamed string
 	Log     *slog.Logger
@@ -98,6 +102,14 @@ type Spool struct {
 	// archive is the id of the archive in which the sources are declared, and answering that of the one which last
 	// told its time. Only the goroutine that settles changes the first.
 	archive, answering string
+	awaiting           awaiting
+	// state is stored as storedState.
+	state       state
+	storedState []byte
+	// receipt returns the client's latest, while the spool is forwarded.
+	receipt func() client.Receipt
+	// standInsSeen is cleared when it is time to compare the stand-ins with the listing.
+	standInsSeen bool
 	// horizon is where the archive's oldest kept day begins, as far as is known.
 	horizon int64
 	// searchedAt is when a search for idle sources last found none.
@@ -127,7 +139,7 @@ type Spool struct {
 
 	warnFull, warnRefused, warnDropped, warnLink, warnEarly, warnDamage, warnClock, warnRival, warnTerm rate.Sometimes
 
-	warnRetracted, warnUnnamed rate.Sometimes
+	warnRetracted, warnUnnamed, warnStandIn, warnOffset, noteOffset rate.Sometimes
 }
 
 type name struct{ machine, metric string }
@@ -153,7 +165,8 @@ func Open(cfg Config) (*Spool, error) {
 	} {
 		warn.Interval = time.Minute
 	}
-	s.warnEarly.Interval = 24 * time.Hour
+	s.warnEarly.Interval, s.noteOffset.Interval = 24*time.Hour, 24*time.Hour
+	s.warnStandIn.Interval, s.warnOffset.Interval = time.Hour, time.Hour/2
 	err := s.takeLock()
 	if err == nil {
 		err = s.load()

@@ -155,7 +155,7 @@ func TestNewEpochOfAnAgentYieldsForAPeriod(t *testing.T) {
 		must(t, s.Update(func(tx *Tx) {
 			source, _ := tx.Source("n1", "load", 30_000)
 			tx.Restart(source, began.UnixMilli())
-			source.Start = source.Epoch
+			source.Start, source.stranger = source.Epoch, false
 			must(t, tx.Take(source, began.UnixMilli(), 1))
 		}))
 		s.settleLoan(s.lend(client.Live), client.WriteResult{})

@@ -271,7 +271,7 @@ func (d *declarer) submitTerms(
 	for _, a := range asks {
 		declaration.Machines = append(declaration.Machines, a.entry)
 	}
-	_, err := d.archive.Declare(ctx, declaration)
+	err := d.tell(ctx, d.archive, declaration)
 	refused, isRefused := lastingRefusal(err)
 	switch half := len(asks) / 2; {
 	case err == nil:

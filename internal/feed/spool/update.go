@@ -125,6 +125,7 @@ func (tx *Tx) SourceBeyondLimit(machine, metric string, period client.Duration) 
 	if source.touched, source.wantedPeriod = tx.began, period; source.Start == 0 {
 		s.unsettled[source] = true
 	}
+	s.arrive(source, source.firstSlotAfter(tx.began))
 	return source
 }
 
@@ -132,7 +133,7 @@ func (s *Spool) newSource(machine, metric string, period client.Duration) *Sourc
 	source := &Source{
 		Counter: client.Counter{Machine: cmp.Or(s.renamed[machine], machine), Metric: metric, Period: period},
 		Broken:  true, id: s.nextSource, local: machine, site: s.cfg.Site,
-		applied: flags{site: s.cfg.Site, labels: s.labels},
+		applied: flags{site: s.cfg.Site, labels: s.labels}, stranger: s.isNewName(machine),
 	}
 	s.register(source)
 	s.noteLimits(source)
@@ -145,6 +146,7 @@ func (tx *Tx) Restart(s *Source, t int64) {
 	s.Broken = false
 	s.first = earliest(s.first, s.Epoch)
 	if tx.spool.cfg.OwnMachine {
+		tx.spool.arrive(s, s.Epoch)
 		tx.spool.yield(s, t)
 		tx.spool.noteLoss(s, 0, s.Epoch) // unlike a relay's sender, an agent never fills the tail that this leaves
 	}

@@ -110,7 +110,7 @@ func (l *Log) load(s *segment, replay func(Change)) (sound bool, err error) {
 	}
 	l.segments = append(l.segments, s)
 	for _, r := range records {
-		if r.format != format {
+		if r.format < firstFormat || r.format > format {
 			return false, fmt.Errorf("%s has format %d: %w", s.path, r.format, ErrNewer)
 		}
 		if l.apply(s, r); r.Kind != 0 {

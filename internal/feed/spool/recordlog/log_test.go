@@ -108,11 +108,15 @@ func sample() (data []byte, ends []int) {
 
 func TestGoldenFile(t *testing.T) {
 	data, _ := sample()
-	dir := t.TempDir()
-	must(t, os.WriteFile(filepath.Join(dir, "spool-1.db"), goldentest.Compare(t, "file", "2", data), 0o600))
-	must(t, os.WriteFile(filepath.Join(dir, "spool.db"), appendRecord(nil, Change{Key{0, 2}, []byte{}}, true), 0o600))
-	if _, got, damaged := reopen(t, dir); damaged || !maps.Equal(got, map[Key]string{{2, 8}: "eight", {2, 9}: "nine"}) {
-		t.Errorf("got %v; damaged is %v", got, damaged)
+	earlier, err := os.ReadFile("testdata/file-2.golden")
+	must(t, err)
+	for _, file := range [][]byte{earlier, goldentest.Compare(t, "file", "3", data)} {
+		dir := t.TempDir()
+		must(t, os.WriteFile(filepath.Join(dir, "spool-1.db"), file, 0o600))
+		must(t, os.WriteFile(filepath.Join(dir, "spool.db"), appendRecord(nil, Change{Key{0, 2}, []byte{}}, true), 0o600))
+		if _, got, damaged := reopen(t, dir); damaged || !maps.Equal(got, map[Key]string{{2, 8}: "eight", {2, 9}: "nine"}) {
+			t.Errorf("got %v; damaged is %v", got, damaged)
+		}
 	}
 }
 

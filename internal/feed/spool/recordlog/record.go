@@ -14,7 +14,7 @@ import (
 //	4      F5 'L' 'c' 'S', by which a reader finds the next record after damage
 //	4      CRC-32C of all that follows
 //	4      the length of the value
-//	1      the format: 2
+//	1      the format: 3, or 2 in a file of an earlier release, whose records are the same
 //	1      flags: 1 deletes the key, 2 ends a commit
 //	1      the key's kind
 //	8      the key's id
@@ -24,7 +24,9 @@ import (
 const (
 	magic      = "\xf5LcS"
 	headerSize = 23
-	format     = 2
+	format     = 3
+	// firstFormat is the earliest that is read.
+	firstFormat = 2
 
 	flagDelete = 1
 	flagLast   = 2

@@ -1,0 +1,45 @@
+package agent
+
+import (
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+)
+
+// Hardware returns what tells this machine from its clones, and outlasts a new installation: the addresses that its network
+// cards were made with. Any one of them identifies it, so a card can be added. It returns nothing if there is none.
+func Hardware() []string { return hardwareIn("/sys") }
+
+func hardwareIn(sys string) []string {
+	read := func(path ...string) string {
+		text, _ := os.ReadFile(filepath.Join(path...)) // what cannot be read identifies nothing
+		return strings.TrimSpace(string(text))
+	}
+	cards, _ := filepath.Glob(filepath.Join(sys, "class/net/*")) // the pattern is valid
+	byPlace := map[string]string{}
+	for _, card := range cards {
+		place, err := filepath.EvalSymlinks(filepath.Join(card, "device"))
+		_, notVirtual := os.Stat(filepath.Join(place, "physfn"))
+		// Cards on USB move between machines, and those of management controllers all have one address.
+		if err != nil || notVirtual == nil || strings.Contains(place, "/usb") || read(card, "type") != "1" {
+			continue
+		}
+		if address := read(card, "bonding_slave/perm_hwaddr"); address != "" {
+			byPlace[place+" "+address] = address
+		} else if address = read(card, "address"); read(card, "addr_assign_type") == "0" {
+			byPlace[place+" "+address] = address
+		}
+	}
+	// Only root can read the board's id. It comes first, as some hypervisors give every guest the same address.
+	var withBoard, alone []string
+	board := read(sys, "class/dmi/id/product_uuid")
+	for _, place := range slices.Sorted(maps.Keys(byPlace)) {
+		if board != "" {
+			withBoard = append(withBoard, board+" "+byPlace[place])
+		}
+		alone = append(alone, byPlace[place])
+	}
+	return append(withBoard, alone...)
+}

@@ -1,0 +1,48 @@
+package agent
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+)
+
+func TestHardwareIsTheAddressesThatCardsWereMadeWith(t *testing.T) {
+	sys := t.TempDir()
+	must := func(err error) {
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	put := func(path, text string) {
+		must(os.MkdirAll(filepath.Dir(filepath.Join(sys, path)), 0o700))
+		must(os.WriteFile(filepath.Join(sys, path), []byte(text+"\n"), 0o600))
+	}
+	card := func(name, place, assigned string) {
+		put("class/net/"+name+"/address", name+"'s")
+		put("class/net/"+name+"/addr_assign_type", assigned)
+		put("class/net/"+name+"/type", "1")
+		if place != "" {
+			put(place+"/vendor", "")
+			must(os.Symlink(filepath.Join(sys, place), filepath.Join(sys, "class/net", name, "device")))
+		}
+	}
+	card("bridge", "", "0")
+	card("dock", "devices/pci0/usb1", "0")
+	card("random", "devices/pci1", "1")
+	card("function", "devices/pci2", "0")
+	put("devices/pci2/physfn", "")
+	if got := hardwareIn(sys); got != nil {
+		t.Errorf("got %q", got)
+	}
+	card("added", "devices/pci4", "0")
+	card("bonded", "devices/pci3", "3")
+	put("class/net/bonded/bonding_slave/perm_hwaddr", "permanent")
+	if got := hardwareIn(sys); !slices.Equal(got, []string{"permanent", "added's"}) {
+		t.Errorf("got %q", got)
+	}
+	put("class/dmi/id/product_uuid", "board")
+	if got := hardwareIn(sys); !slices.Equal(got, []string{"board permanent", "board added's", "permanent", "added's"}) {
+		t.Errorf("as root, got %q", got)
+	}
+}

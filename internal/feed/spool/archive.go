@@ -1,0 +1,140 @@
+package spool
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+// An archive that is founded anew knows nothing of what the last one was told. Whatever the spool declared there could
+// contradict the backup. So it declares nothing until the backup is restored, or an administrator has said that none will
+// come. Meanwhile it tells the archive that it waits, so that no total of its site is complete without it.
+
+// mostAwait is the longest pause between two questions whether to wait.
+const mostAwait = 30 * time.Second
+
+// awaiting is the state of such a wait.
+type awaiting struct {
+	since, next time.Time
+	why         error
+}
+
+// askTime returns the archive's time, and learns its id and its horizon. It fails for as long as the spool must wait.
+func (s *Spool) askTime(ctx context.Context, archive *client.Client) (int64, error) {
+	s.mu.Lock()
+	wait, fed := s.awaiting, s.state.Archive
+	s.mu.Unlock()
+	if time.Now().Before(wait.next) {
+		return 0, wait.why
+	}
+	var times wire.Times
+	asked := time.Now()
+	if err := archive.Call(ctx, http.MethodGet, "/v1/time", nil, nil, &times); err != nil {
+		return 0, err
+	}
+	answered := time.Now()
+	s.reportOffset(times.Now, asked, answered)
+	if fed != "" && fed != times.Archive {
+		if err := s.await(ctx, archive, fed); err != nil {
+			return 0, err
+		}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.answering, s.awaiting = times.Archive, awaiting{}
+	s.archiveTime, s.askedAt = times.Now, answered
+	// As in [final], what is not a day old by this machine's clock has not expired.
+	if horizon := min(times.Horizon, model.Floor(time.Now().UnixMilli(), model.Day)-model.Day); horizon != s.horizon {
+		s.horizon = horizon
+		s.resweep()
+	}
+	return times.Now, nil
+}
+
+// await returns nil if the archive may take the place of the one that the spool has fed.
+func (s *Spool) await(ctx context.Context, archive *client.Client, fed string) (why error) {
+	for _, site := range s.sites() {
+		waits, err := archive.Await(ctx, fed, site)
+		if err == nil && !waits {
+			return nil
+		}
+		why = errors.Join(why, err)
+	}
+	why = errors.Join(
+		fmt.Errorf("this is not the archive %s, which the spool has fed: %s", fed, wire.Wait{Archive: fed}.Mend()), why)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.awaiting.since.IsZero() {
+		s.awaiting.since = time.Now()
+	}
+	pause := min(time.Second+time.Since(s.awaiting.since)/8, mostAwait)
+	s.awaiting.next, s.awaiting.why = time.Now().Add(pause-rand.N(pause/2)), why
+	return why
+}
+
+// sites returns the spool's, and those to which its machines were moved.
+func (s *Spool) sites() []string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	sites := map[string]bool{s.cfg.Site: true}
+	for _, source := range s.byName {
+		sites[source.site] = true
+	}
+	return slices.Sorted(maps.Keys(sites))
+}
+
+// enterArchive has every source declared again if another archive answers. A restore lacks all that was declared
+// after its backup, also of sources that have nothing to write.
+func (s *Spool) enterArchive() {
+	if s.archive == s.answering {
+		return
+	}
+	s.archive = s.answering
+	clear(s.feeders)
+	for _, source := range s.sources {
+		if source.Start != 0 {
+			source.Start, s.unsettled[source] = 0, true
+		}
+	}
+}
+
+var errOtherArchive = errors.New("another archive answers now")
+
+// tell makes a declaration, unless the archive is no longer the one for which it was meant. Only the goroutine that
+// settles calls it.
+func (s *Spool) tell(ctx context.Context, archive *client.Client, d client.Declaration) error {
+	if _, err := s.askTime(ctx, archive); err != nil {
+		return fmt.Errorf("nothing is declared: %s", err.Error()) // which is no refusal of this declaration
+	}
+	s.mu.Lock()
+	same := s.archive == "" || s.archive == s.answering
+	s.mu.Unlock()
+	if !same {
+		return errOtherArchive
+	}
+	_, err := archive.Declare(ctx, d)
+	return err
+}
+
+// useReceipts gives a client the stored receipt, and has the spool store those that the client gets.
+func (s *Spool) useReceipts(archive *client.Client) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	archive.HoldReceipt(s.state.Receipt)
+	s.receipt = archive.Receipt
+}
+
+func (s *Spool) noteReceipt() {
+	if s.receipt != nil {
+		s.state.Receipt = s.receipt()
+	}
+}

@@ -1,0 +1,83 @@
+package spool_test
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/base/waittest"
+	"github.com/lacuna-archive/lacuna/internal/feed/backup"
+	"github.com/lacuna-archive/lacuna/internal/feed/feedtest"
+	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+func newSite(t *testing.T) site {
+	cluster := nodetest.Start(t, 3)
+	return site{t, cluster, cluster.Client(), model.Floor(time.Now().UnixMilli(), period)}
+}
+
+func (s site) backUp() *bytes.Buffer {
+	var file bytes.Buffer
+	if _, err := backup.Write(s.Context(), s.archive, &file, func(_, _ int64) {}); err != nil {
+		s.Fatal(err)
+	}
+	return &file
+}
+
+func (s site) restore(file *bytes.Buffer) {
+	if _, err := backup.Restore(s.Context(), s.archive, file, func(_, _ int64) {}); err != nil {
+		s.Fatal(err)
+	}
+}
+
+// expectWait checks that a spool has said that it waits, and has declared nothing.
+func (s site) expectWait() {
+	s.Helper()
+	waittest.Eventually(s, "word that the spool waits", func() bool {
+		cluster, err := s.archive.CurrentCluster(s.Context())
+		return err == nil && len(cluster.Waits) == 1 && cluster.Waits[0].Site == "ayr"
+	})
+	if listing, err := s.archive.Machines(s.Context(), ""); err != nil || len(listing.Machines) > 0 {
+		s.Errorf("got %+v, %v", listing, err)
+	}
+}
+
+func TestASpoolDeclaresNothingInAnotherArchiveUntilItIsTold(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"a running agent", "a restarted agent", "a relay", "no restore"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			lost, next := newSite(t), newSite(t)
+			var link feedtest.Link
+			cfg, from := config(t.TempDir(), name != "a relay"), lost.began-8*period
+			f := feedtest.Forward(t, cfg, link.Client(t, lost.cluster.URLs()))
+			lost.take(f, "n1", from)
+			f.Drained()
+			file := lost.backUp()
+			if name == "a restarted agent" {
+				f.Stop()
+				f = feedtest.Forward(t, cfg, next.archive)
+			}
+			link.Redirect(next.cluster.URL(0))
+			next.take(f, "n1", from+period)
+			next.take(f, "new", from+period)
+			next.expectWait()
+			if name == "no restore" {
+				feedtest.NoRestore(t, next.archive, feedtest.ArchiveID(t, lost.archive))
+			} else {
+				next.restore(file)
+			}
+			f.Drained()
+			for _, machine := range []string{"n1", "new"} {
+				if held := feedtest.Held(t, next.archive, machine, "jobs", from+period, from+2*period); held.Stored != 1 {
+					t.Errorf("got %+v", held)
+				}
+			}
+			if listing, err := next.archive.Machines(t.Context(), client.MatchMachines("n1")); err != nil || *listing.Machines[0].Start != from {
+				t.Errorf("got %+v, %v", listing, err)
+			}
+		})
+	}
+}

@@ -1,0 +1,233 @@
+package spool_test
+
+import (
+	"fmt"
+	"os"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/base/waittest"
+	"github.com/lacuna-archive/lacuna/internal/feed/feedtest"
+	"github.com/lacuna-archive/lacuna/internal/feed/spool"
+	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
+	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+// succession is a name whose first agent has had one reading saved, and has fallen silent.
+type succession struct {
+	site
+	name  string
+	first spool.Config
+	// slot is that of the next agent's first reading.
+	slot int64
+}
+
+// on returns the settings of an agent with a new spool, on a boot of its own.
+func (s succession) on(hardware ...string) spool.Config {
+	cfg := config(s.TempDir(), true)
+	cfg.Hardware, cfg.Limits = hardware, map[string]spool.Limits{"jobs": {Min: new(client.Float(0)), Max: new(client.Float(40))}}
+	return cfg
+}
+
+func (s succession) copied(cfg spool.Config) spool.Config {
+	if err := os.CopyFS(cfg.Dir, os.DirFS(s.first.Dir)); err != nil {
+		s.Fatal(err)
+	}
+	return cfg
+}
+
+// follow has the next agent's reading saved.
+func (s succession) follow(cfg spool.Config) *feedtest.Forwarder {
+	f := feedtest.Forward(s, cfg, s.archive)
+	s.take(f, s.name, s.slot)
+	f.Drained()
+	return f
+}
+
+func (s succession) standIns() []client.Machine {
+	listing, err := s.archive.Machines(s.Context(), fmt.Sprintf("{stands_for=%q}", s.name))
+	if err != nil {
+		s.Fatal(err)
+	}
+	return listing.Machines
+}
+
+func (s succession) awaitEnd() {
+	waittest.Eventually(s, "the stand-in's end", func() bool { return s.standIns()[0].End != nil })
+}
+
+var successions = map[string]func(succession){
+	"the same machine is installed again, with one more card": func(s succession) {
+		s.follow(s.on("new card", "card"))
+		s.expectUnknown(s.name, s.slot, 0)
+	},
+	"its spool comes back from a backup": func(s succession) {
+		s.follow(s.copied(s.on("card")))
+		s.expectUnknown(s.name, s.slot, 0)
+	},
+	"its spool is lost within one boot, on unknown hardware": func(s succession) {
+		cfg := s.on()
+		cfg.Kernel = s.first.Kernel
+		s.follow(cfg)
+		s.expectUnknown(s.name, s.slot, 0)
+	},
+	"a new spool on unknown hardware leaves a tail": func(s succession) {
+		s.follow(s.on())
+		s.expectUnknown(s.name, s.slot, 1)
+	},
+	"so does a copy of a running machine": func(s succession) {
+		cfg := s.copied(s.on("other card"))
+		cfg.Kernel = s.first.Kernel
+		s.follow(cfg)
+		s.expectUnknown(s.name, s.slot, 1)
+	},
+	"and a copy of the whole disk": func(s succession) {
+		cfg := s.on("other card")
+		cfg.Dir = s.first.Dir
+		s.follow(cfg)
+		s.expectUnknown(s.name, s.slot, 1)
+	},
+	"the stand-in has the first machine's labels and limits": func(s succession) {
+		cfg := s.copied(s.on("other card"))
+		cfg.Labels, cfg.Limits = map[string]string{"gpu": "none"}, nil
+		s.follow(cfg)
+		if in := s.standIns()[0]; in.Labels["gpu"] != "l4" || *in.Streams["jobs"].Max != 64 {
+			s.Errorf("got %+v", in)
+		}
+	},
+	"an agent that says whom it replaces leaves none": func(s succession) {
+		cfg := s.on("other card")
+		cfg.Replaces = true
+		s.follow(cfg)
+		s.expectUnknown(s.name, s.slot, 0)
+	},
+	"it may say so later": func(s succession) {
+		cfg := s.on("other card")
+		s.follow(cfg).Stop()
+		cfg.Replaces = true
+		feedtest.Forward(s, cfg, s.archive)
+		s.awaitEnd()
+		s.expectUnknown(s.name, s.slot, 0)
+	},
+	"or an administrator may, once": func(s succession) {
+		cfg := s.on("other card")
+		s.follow(cfg).Stop()
+		s.command("If those were replaced", "status")
+		waittest.Eventually(s, "the stand-in to be silent", func() bool { return time.Now().UnixMilli() > s.slot+4*period })
+		s.command("Retired", "machines", "retire", s.standIns()[0].Name, "--at", "last", "--yes")
+		s.slot += period
+		s.follow(cfg)
+		s.expectUnknown(s.name, s.slot-period, 0)
+		s.expectUnknown(s.name, s.slot, 0)
+	},
+	"a second agent on the machine leaves a tail while the first runs": func(s succession) {
+		var gone atomic.Bool
+		cfg := s.copied(s.on("card"))
+		cfg.HasTwin = func() bool { return !gone.Load() }
+		s.follow(cfg)
+		s.expectUnknown(s.name, s.slot, 1)
+		gone.Store(true)
+		s.awaitEnd()
+		s.expectUnknown(s.name, s.slot, 0)
+	},
+	"the name of a retired machine is free": func(s succession) {
+		s.command("Retired", "machines", "retire", s.name, "--at", fmt.Sprint(s.slot-period), "--yes")
+		s.follow(s.on("other card"))
+		s.expectUnknown(s.name, s.slot, 0)
+	},
+	"so is one that an import has made": func(s succession) {
+		_, err := s.archive.Declare(s.Context(), client.Declaration{Machines: []client.Machine{{Name: s.name, Feeder: wire.ImportFeeder}}})
+		if err != nil {
+			s.Fatal(err)
+		}
+		s.follow(s.on("other card"))
+		s.expectUnknown(s.name, s.slot, 0)
+	},
+	"the stand-in ends when the first machine is back under another name": func(s succession) {
+		s.feed(feedtest.Forward(s, s.on("other card"), s.archive), s.name, 20*period, 40)
+		waittest.Eventually(s, "the clone's readings", func() bool { return len(s.values(s.name)) > 20 })
+		s.feed(feedtest.Forward(s, s.first, s.archive), s.name, 0, 8)
+		s.awaitEnd()
+		from := model.Ceil(time.Now().UnixMilli(), period)
+		waittest.Eventually(s, "a complete total of both", func() bool {
+			a, err := s.archive.Query(s.Context(), client.Query{
+				Metric: "jobs", Match: fmt.Sprintf(`{machine=~"%s(@.*)?"}`, s.name), From: from, To: from + period,
+			})
+			return err == nil && a.Complete && a.Series[0].Lower[0] == 48
+		})
+	},
+}
+
+func TestAnAgentDoesNotPassForItsPredecessor(t *testing.T) {
+	t.Parallel()
+	cluster, count := nodetest.Start(t, 3), 0
+	for name, story := range successions {
+		count++
+		machine := fmt.Sprint("n", count)
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := succession{site: site{t, cluster, cluster.Client(), model.Floor(time.Now().UnixMilli(), period)}, name: machine}
+			s.first, s.slot = s.on("card"), s.began-4*period
+			s.first.Labels, s.first.Limits["jobs"] = map[string]string{"gpu": "l4"}, spool.Limits{Max: new(client.Float(64))}
+			f := feedtest.Forward(t, s.first, s.archive)
+			s.take(f, s.name, s.began-8*period)
+			f.Drained()
+			waittest.Eventually(t, "the agent's word", func() bool {
+				listing, err := s.archive.Machines(t.Context(), client.MatchMachines(s.name))
+				return err == nil && listing.Machines[0].Feeder != ""
+			})
+			f.Stop()
+			story(s)
+		})
+	}
+}
+
+func TestAnAgentDoesNotPassForAProgram(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.Start(t, 3)
+	s := succession{site: site{t, cluster, cluster.Client(), model.Floor(time.Now().UnixMilli(), period)}}
+	s.slot = s.began - 4*period
+	for missing, name := range []string{"declared", "fed"} {
+		s.name = name
+		s.declare(name, s.began-8*period)
+		if name == "fed" {
+			run := client.Run{Machine: name, Metric: "jobs", Seq: 1, Time: s.began - 8*period, Values: []float64{8}}
+			if _, err := s.archive.Write(t.Context(), &client.Write{Runs: []client.Run{run}}); err != nil {
+				t.Fatal(err)
+			}
+		}
+		s.follow(s.on("card"))
+		s.expectUnknown(name, s.slot, int64(missing))
+	}
+}
+
+func TestASpareNameIsRetiredUnderOtherFlags(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.Start(t, 3)
+	s := site{t, cluster, cluster.Client(), model.Floor(time.Now().UnixMilli(), period)}
+	slot := s.began - 8*period
+	s.declare("relabelled", slot)
+	run := client.Run{Machine: "relabelled", Metric: "jobs", Seq: 1, Time: slot, Values: []float64{8}}
+	if _, err := s.archive.Write(t.Context(), &client.Write{Runs: []client.Run{run}}); err != nil {
+		t.Fatal(err)
+	}
+	cfg := replacing(t.TempDir())
+	f := feedtest.Forward(t, cfg, s.archive)
+	s.take(f, "relabelled", slot)
+	s.awaitSpare("relabelled", false)
+	f.Stop()
+	cfg.Labels = map[string]string{"rack": "2"}
+	s.take(feedtest.Forward(t, cfg, s.archive), "relabelled", slot+period)
+	s.awaitSpare("relabelled", true)
+	s.expectUnknown("relabelled", slot+period, 0)
+}
+
+// replacing is the settings of an agent that needs no stand-in.
+func replacing(dir string) spool.Config {
+	cfg := config(dir, true)
+	cfg.Replaces = true
+	return cfg
+}

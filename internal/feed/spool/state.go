@@ -1,0 +1,41 @@
+package spool
+
+import (
+	"bytes"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/feed/spool/recordlog"
+)
+
+// state is what a spool stores that is no source's. Whatever has changed of it goes with the next commit.
+type state struct {
+	// Archive is the id of the last archive in which a source was declared.
+	Archive string         `json:"archive,omitempty"`
+	Receipt client.Receipt `json:"receipt,omitempty"`
+	// Hardware is the hash of the machine on which an agent last ran.
+	Hardware string `json:"hardware,omitempty"`
+	// StandIns is only replaced.
+	StandIns []standIn `json:"stand_ins,omitempty"`
+}
+
+func (s *state) encode() []byte {
+	b, _ := json.Marshal(s, json.Deterministic(true)) // its texts are valid, as they came in JSON or were checked
+	return b
+}
+
+func (s *state) decode(value []byte) error {
+	*s = state{}
+	return json.Unmarshal(value, s, json.RejectUnknownMembers(true))
+}
+
+// stateChanges returns the record of the state, unless that is stored as it is.
+func (s *Spool) stateChanges() []recordlog.Change {
+	s.noteReceipt()
+	value := s.state.encode()
+	if bytes.Equal(value, s.storedState) {
+		return nil
+	}
+	return []recordlog.Change{{Key: stateKey, Value: value}}
+}
