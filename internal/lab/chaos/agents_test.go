@@ -192,6 +192,9 @@ func (f *federation) replaceSpool(p *feeder, copied string) {
 	if p.machines == nil {
 		return
 	}
+	for _, e := range f.exporters {
+		f.setExporter(e, e.down.Load() && holds("relay"))
+	}
 	f.whileStopped(p, func() {
 		f.readAll()
 		if f.must(os.RemoveAll(p.spool)); copied != "" {
