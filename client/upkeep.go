@@ -17,6 +17,11 @@ func (c *Client) ConfirmClock(ctx context.Context, confirmation wire.ClockConfir
 	return c.callJSON(ctx, &request{method: http.MethodPost, target: "/v1/clock"}, confirmation, nil)
 }
 
+// EndUpgrade ends an upgrade that waits for an administrator's word.
+func (c *Client) EndUpgrade(ctx context.Context, upgrade wire.Upgrade) error {
+	return c.callJSON(ctx, &request{method: http.MethodPost, target: "/v1/upgrade"}, upgrade, nil)
+}
+
 // ResetMachine drops the facts of a machine that lie in the future, and brings a start there to the present. Its
 // readings up to now stay.
 func (c *Client) ResetMachine(ctx context.Context, name string) error {

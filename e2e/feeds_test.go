@@ -24,6 +24,7 @@ import (
 
 // feeds is an agent and a relay as processes. Both get the values of counters, so a lost reading is a missing number.
 type feeds struct {
+	pace              string // of the next start
 	t                 *testing.T
 	dir, urls, listen string
 	scraped           int
@@ -33,15 +34,15 @@ type feeds struct {
 type taken map[string][]float64
 
 func newFeeds(t *testing.T, dir string, urls []string) *feeds {
-	return &feeds{t: t, dir: dir, urls: strings.Join(urls, ","), listen: fmt.Sprint("127.0.0.1:", freePorts(t, 1))}
+	return &feeds{t: t, pace: "1s", dir: dir, urls: strings.Join(urls, ","), listen: fmt.Sprint("127.0.0.1:", freePorts(t, 1))}
 }
 
 // start runs both on the spools in the folder, until stop is called or the test ends.
 func (f *feeds) start(program string, flags ...string) (stop func()) {
 	var running []*exec.Cmd
 	for _, args := range [][]string{
-		{"agent", "--machine", "a1", "--period", "1s", "--running-jobs", "echo >>tally; wc -c <tally"},
-		{"relay", "--listen", f.listen, "--interval", "1s", "--metric", "relayed,min=0", "--metric", "sum(part),as=summed"},
+		{"agent", "--machine", "a1", "--period", f.pace, "--running-jobs", "echo >>tally; wc -c <tally"},
+		{"relay", "--listen", f.listen, "--interval", f.pace, "--metric", "relayed,min=0", "--metric", "sum(part),as=summed"},
 	} {
 		cmd := exec.Command(program, slices.Concat(args, flags, []string{"--site", "ayr", "--url", f.urls, "--spool", args[0]})...)
 		cmd.Dir, cmd.Stderr = f.dir, f.t.Output()

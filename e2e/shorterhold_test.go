@@ -3,9 +3,11 @@ package e2e
 import (
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"net/http"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -26,11 +28,20 @@ type cutHold struct {
 const slotLength = int64(client.Minute)
 
 func newCutHold(t *testing.T, archive *client.Client, name string, hold client.Duration) cutHold {
+	return newCutHoldAs(t, archive, name, client.Stream{Hold: hold})
+}
+
+// newRequiringCutHold takes only writes that state their hold.
+func newRequiringCutHold(t *testing.T, archive *client.Client, name string, hold client.Duration) cutHold {
+	return newCutHoldAs(t, archive, name, client.Stream{Hold: hold, RequireHold: new(true)})
+}
+
+func newCutHoldAs(t *testing.T, archive *client.Client, name string, later client.Stream) cutHold {
 	c := cutHold{t, archive, name, model.Floor(time.Now().UnixMilli(), model.Day) - model.Day - model.Hour}
 	jobs := client.Stream{Period: client.Minute, Hold: 6 * client.Minute, Min: new(client.Float(0)), Max: new(client.Float(8))}
 	for _, m := range []client.Machine{
 		{Name: name, Site: "ayr", Start: new(c.seam - model.Hour), Streams: map[string]client.Stream{"jobs": jobs}},
-		{Name: name, Term: 2, Since: &c.seam, Streams: map[string]client.Stream{"jobs": {Hold: hold}}},
+		{Name: name, Term: 2, Since: &c.seam, Streams: map[string]client.Stream{"jobs": later}},
 	} {
 		_, err := archive.Declare(t.Context(), client.Declaration{Backdate: true, Machines: []client.Machine{m}})
 		must(t, err)
@@ -76,7 +87,7 @@ func TestAShorterHoldKeepsNumbersAndDoubtsOnlyThePausesThatTheFormerBridged(t *t
 	if a := c.ask(19, 30, 11); !a.Complete || a.Series[0].Upper[0] != 0 {
 		t.Errorf("beyond the former hold: got %+v", a)
 	}
-	c = newCutHold(t, archive, "aware", 2*client.Minute)
+	c = newRequiringCutHold(t, archive, "aware", 2*client.Minute)
 	must(t, c.write(0, 1, 2*client.Minute, 0, 6))
 	if a := c.ask(2, 6, 4); !a.Complete || a.Series[0].Upper[0] != 0 {
 		t.Errorf("a pause that is meant: got %+v", a)
@@ -125,32 +136,68 @@ func TestDoubtedPausesHoldTheTruthAndOnlyNarrow(t *testing.T) {
 	}
 }
 
+// Where the term requires the hold, that is. It is put off, and once the term doubts, it is saved.
 func TestAFactWithoutAHoldCastsNoDoubtOnThePausesOfOthers(t *testing.T) {
 	t.Parallel()
-	archive := nodetest.Start(t, 3).Client()
+	cluster := nodetest.Start(t, 3)
+	archive := cluster.Client()
 	for name, plain := range map[string]struct{ epoch, seq, slot int64 }{
 		"later": {20, 4, 90}, "new-epoch": {33, 1, 33}, "earlier": {15, 1, 19}, "repeat": {20, 2, 26},
 	} {
-		c := newCutHold(t, archive, name, client.Minute)
+		c := newRequiringCutHold(t, archive, name, client.Minute)
 		must(t, c.write(20, 1, client.Minute, 20, 26, 32))
-		must(t, c.write(plain.epoch, plain.seq, 0, plain.slot))
+		body := fmt.Sprintf(`{"runs": [{"machine": %q, "metric": "jobs", "epoch": %d, "seq": %d, "time": %d, "values": [8]}]}`,
+			name, c.seam+plain.epoch*slotLength, plain.seq, c.seam+plain.slot*slotLength)
+		reply, err := http.Post(cluster.URLs()[0]+"/v1/write", "application/json", strings.NewReader(body))
+		must(t, err)
+		text, err := io.ReadAll(reply.Body)
+		if must(t, errors.Join(err, reply.Body.Close())); reply.StatusCode != http.StatusServiceUnavailable || !strings.Contains(string(text), "machines doubt-pauses") {
+			t.Errorf("%s: got %s, %s", name, reply.Status, text)
+		}
 		must(t, c.write(100, 1, client.Minute, 100, 106, 112))
 		for _, from := range []int64{20, 100} {
-			if a := c.ask(from, from+12, 12); !a.Complete {
+			if a := c.ask(from, from+12, 12); !a.Complete || a.Series[0].Observed[0] != 8.0/6 {
 				t.Errorf("%s, from slot %d: got %+v", name, from, a)
 			}
+		}
+		_, err = archive.Declare(t.Context(), client.Declaration{
+			Backdate: true, Machines: []client.Machine{{Name: name, Streams: map[string]client.Stream{"jobs": {RequireHold: new(false)}}}},
+		})
+		must(t, errors.Join(err, c.write(plain.epoch, plain.seq, 0, plain.slot)))
+		if a := c.ask(20, 32, 12); a.Complete || a.Series[0].Upper[0] != 8 {
+			t.Errorf("%s, once it doubts: got %+v", name, a)
 		}
 	}
 }
 
-func TestAProducerWithoutAHoldStaysDoubtedAndSeldomDeclares(t *testing.T) {
+// Whatever is written meanwhile, and through whichever node.
+func TestALateFormerHoldDoubtsItsWholeTerm(t *testing.T) {
+	t.Parallel()
+	archive := nodetest.Start(t, 3).Client()
+	c := newCutHold(t, archive, "m", 6*client.Minute)
+	must(t, c.write(0, 1, 0, 0, 10, 20))
+	if a := c.ask(0, 20, 20); !a.Complete {
+		t.Fatalf("at first: got %+v", a)
+	}
+	v, err := archive.Declare(t.Context(), client.Declaration{
+		Backdate: true, Machines: []client.Machine{{Name: "m", Streams: map[string]client.Stream{"jobs": {FormerHold: 30 * client.Minute}}}},
+	})
+	must(t, err)
+	before := c.ask(0, 20, 20)
+	must(t, errors.Join(c.write(0, 3, 0, 20), c.write(0, 4, 0, 30)))
+	if a := c.ask(0, 20, 20); before.Series[0].Upper[0] != 8 || a.Counts != before.Counts || a.Inventory != v {
+		t.Errorf("got %+v, and then %+v", before, a)
+	}
+}
+
+func TestAProducerWithoutAHoldStaysDoubtedAndDeclaresNothing(t *testing.T) {
 	t.Parallel()
 	c := newCutHold(t, nodetest.Start(t, 3).Client(), "m", client.Minute)
 	before := c.ask(0, 1, 1).Inventory
 	for i := range int64(100) {
 		must(t, c.write(0, i+1, 0, 4*i))
 	}
-	if a := c.ask(0, 396, 396); a.Series[0].Upper[0] != 8 || a.Inventory > before+6 {
+	if a := c.ask(0, 396, 396); a.Series[0].Upper[0] != 8 || a.Inventory != before {
 		t.Errorf("after version %d: got %+v", before, a)
 	}
 }
@@ -255,10 +302,10 @@ func TestFactsWithAndWithoutAHoldOnlyNarrow(t *testing.T) {
 	}
 }
 
-// A write declares its holes before it is judged, and a rival may get it refused after that.
+// A backlog may have its holes doubted before it is judged, and a rival may get it refused after that.
 func TestDeclaringHolesUnawareChangesNoAnswer(t *testing.T) {
 	t.Parallel()
-	c := newCutHold(t, nodetest.Start(t, 3).Client(), "m", client.Minute)
+	c := newRequiringCutHold(t, nodetest.Start(t, 3).Client(), "m", client.Minute)
 	must(t, errors.Join(c.write(0, 1, client.Minute, 0), c.write(0, 4, client.Minute, 30), c.write(0, 7, client.Minute, 33)))
 	before := c.ask(0, 60, 10)
 	if full := c.ask(30, 34, 4); full.InGaps != 2 || full.AtLeast != 2 {

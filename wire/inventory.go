@@ -65,7 +65,7 @@ type Machine struct {
 	// GivenUp is [Stream.GivenUp] for a producer that may still fill earlier holes. It holds, by metric, spans from
 	// which nothing more will come. They are kept as retracted ones are.
 	GivenUp map[string][]Span `json:"given_up,omitempty"`
-	// Unaware holds, by metric, the spans that facts without a hold may have claimed. Levels count as tails the pauses
+	// Unaware holds, by metric, the spans in which facts without a hold are taken. Levels count as tails the pauses
 	// there that [Stream.FormerHold] would bridge. The archive sets them. They are kept as retracted ones are.
 	Unaware map[string][]Span `json:"unaware,omitempty"`
 	// TakeBack names metrics whose retracted and given-up spans are dropped, in the named term or else in all,
@@ -78,6 +78,9 @@ type Machine struct {
 	Corrections []Correction `json:"corrections,omitempty"`
 }
 
+// AnyFormerHold is the longest former hold, for a stream whose true one is not known.
+const AnyFormerHold = 366 * Day
+
 // Stream declares one metric of a machine.
 type Stream struct {
 	// Period is the width of a slot: the source takes at most one reading in each.
@@ -88,8 +91,12 @@ type Stream struct {
 	// NoHold keeps the hold of the term before from carrying over into a new one. It takes no hold away.
 	NoHold bool `json:"no_hold,omitzero"`
 	// FormerHold is a longer hold of an earlier term, by which a producer may still go. A new term gets it by itself,
-	// unless it is backdated and its entry gives the site and the period. It only grows.
+	// unless it is backdated and its entry gives the site and the period. It only grows. Given later, it doubts the whole term.
 	FormerHold Duration `json:"former_hold,omitzero"`
+	// RequireHold decides, when a term under a former hold begins, what becomes of a write that states no hold. If true,
+	// it gets 503. If false, it is saved, and the whole term is [Machine.Unaware]. That is the default where the hold
+	// shortens, and otherwise the choice carries over. Later it can only turn false.
+	RequireHold *bool `json:"require_hold,omitempty"`
 	// Interval is how often readings are due, if the period is finer: a whole number of periods. Tails
 	// then count one absent reading for each interval that they touch. Within a term it only shortens.
 	Interval Duration `json:"interval,omitzero"`

@@ -14,6 +14,21 @@ type ClockConfirmation struct {
 	Now int64 `json:"now"`
 }
 
+// Upgrade is the body of POST /v1/upgrade.
+type Upgrade struct {
+	Pauses Pauses `json:"pauses"`
+}
+
+// Pauses is an administrator's word on the pauses of streams whose earlier terms have expired. Those may have had a
+// longer hold, of which no record is left.
+type Pauses string
+
+// Machines count as off in trusted pauses. Doubted ones are unknown.
+const (
+	TrustPauses Pauses = "trust"
+	DoubtPauses Pauses = "doubt"
+)
+
 // MachineReset is the body of POST /v1/machines/reset.
 type MachineReset struct {
 	Name string `json:"name"`

@@ -116,6 +116,7 @@ func (s *server) routes() map[string]methods {
 		"/v1/tokens": {get: {admin, s.joined(holding(stateBytes, s.listTokens))}, post: {admin, s.joined(ticketed(s.createToken))}, http.MethodDelete: {admin, s.joined(ticketed(s.revokeToken))}},
 
 		"/v1/retention":      {post: {admin, s.joined(ticketed(s.setRetention))}},
+		"/v1/upgrade":        {post: {admin, s.joined(s.endUpgrade)}},
 		"/v1/clock":          {post: {admin, s.joined(s.confirmClock)}},
 		"/v1/machines/reset": {post: {admin, s.joined(ticketed(s.resetMachine))}},
 

@@ -392,6 +392,27 @@ paths:
             application/json:
               schema: {type: object}
         default: {$ref: "#/components/responses/Error"}
+  /v1/upgrade:
+    post:
+      operationId: endUpgrade
+      summary: End an upgrade that waits for a word on the pauses of machines whose earlier terms have expired (administrators)
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [pauses]
+              additionalProperties: false
+              properties:
+                pauses: {type: string, enum: [trust, doubt]}
+      responses:
+        "200":
+          description: The upgrade has ended.
+          content:
+            application/json:
+              schema: {type: object}
+        default: {$ref: "#/components/responses/Error"}
   /v1/machines/reset:
     post:
       operationId: resetMachine
@@ -698,6 +719,7 @@ components:
               hold: {$ref: "#/components/schemas/Duration"}
               no_hold: {type: boolean, description: Keeps the hold of the term before out of a new term.}
               former_hold: {$ref: "#/components/schemas/Duration"}
+              require_hold: {type: boolean, description: "Under a former hold: true gives 503 to writes that state no hold, and false doubts the term's pauses."}
               interval: {$ref: "#/components/schemas/Duration"}
               min: {$ref: "#/components/schemas/Figure"}
               max: {$ref: "#/components/schemas/Figure"}
@@ -985,6 +1007,7 @@ components:
       properties:
         retention: {type: string, description: "A duration, or forever."}
         warnings: {$ref: "#/components/schemas/Names"}
+        pauses_known: {type: boolean, description: "No pause is trusted only because a term with a longer hold has expired. True once the upgrade to this release has ended."}
         former_holds: {type: boolean, description: "The archive keeps former_hold and unaware. It does not while some node runs a release without them."}
         cell_label: {type: string, description: "The label that chooses a machine's cell, if there are cells."}
         cells:

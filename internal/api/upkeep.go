@@ -39,6 +39,21 @@ func (s *server) confirmClock(w http.ResponseWriter, r *http.Request) error {
 	return writeJSON(w, http.StatusOK, struct{}{})
 }
 
+func (s *server) endUpgrade(w http.ResponseWriter, r *http.Request) error {
+	var upgrade wire.Upgrade
+	if err := readSmallJSON(w, r, &upgrade); err != nil {
+		return err
+	}
+	if upgrade.Pauses != wire.TrustPauses && upgrade.Pauses != wire.DoubtPauses {
+		return wire.Invalidf(`"pauses" must be %q or %q`, wire.TrustPauses, wire.DoubtPauses)
+	}
+	if err := s.Keeper.EndUpgrade(r.Context(), upgrade.Pauses); err != nil {
+		return err
+	}
+	s.Logger.Info("ended the upgrade", "pauses", upgrade.Pauses, "by", callerOf(r).Name())
+	return writeJSON(w, http.StatusOK, struct{}{})
+}
+
 func (s *server) resetMachine(w http.ResponseWriter, r *http.Request) error {
 	var reset wire.MachineReset
 	if err := readSmallJSON(w, r, &reset); err != nil {

@@ -78,6 +78,9 @@ func (d *Draft) declareMachine(old []*Machine, in *wire.Machine, backdate bool) 
 		return nil, err
 	}
 	e.applyCorrections()
+	if err := e.decidePauses(at); err != nil {
+		return nil, err
+	}
 	if len(e.terms) == len(old) && slices.EqualFunc(e.terms, old, sameTerm) { // a take-back that gives all back leaves no record
 		return old, nil
 	}
@@ -177,7 +180,7 @@ func (e *entry) declareStream(at int, metric string, newTerm bool) *wire.Error {
 	if err := declareInterval(s, int64(in.Interval), e.backdate || !exists); err != nil {
 		return err
 	}
-	if err := e.declareFormerHold(s, int64(in.FormerHold)); err != nil {
+	if err := e.declareFormerHold(s, in); err != nil {
 		return err
 	}
 	s.Min, s.Max = lo, hi

@@ -28,7 +28,6 @@ func TestOnlyAHoldThatShortensUnderAProducerIsMarked(t *testing.T) {
 		"a backdated term":   {placement.CheckedFeatures, wire.Declaration{Machines: term(now-model.Hour, wire.Second), Backdate: true}, true},
 		"a listed one":       {placement.CheckedFeatures, wire.Declaration{Machines: whole, Backdate: true}, false},
 		"an earlier restore": {placement.CheckedFeatures, wire.Declaration{Machines: whole, Backdate: true, Restored: []wire.Span{{To: now}}}, true},
-		"before an upgrade":  {placement.FirstFeatures, wire.Declaration{Machines: term(now+model.Hour, wire.Second)}, false},
 	} {
 		s := founded("a", "b", "c")
 		s.cluster.Features = c.features
@@ -39,7 +38,7 @@ func TestOnlyAHoldThatShortensUnderAProducerIsMarked(t *testing.T) {
 		if err != nil {
 			t.Fatalf("%s: %v", name, err)
 		}
-		if m := s.Machine("m"); m.Streams[0].FormerHold != int64(one(c.marked))*int64(wire.Minute) || m.Streams[0].Corrected != nil {
+		if m := s.Machine("m"); m.Streams[0].FormerHold != int64(one(c.marked))*int64(wire.Minute) || (m.Streams[0].Corrected != nil) != c.marked {
 			t.Errorf("%s: got %+v", name, m)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 
+	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
@@ -54,6 +55,9 @@ func (s *Catalog) Describe(m *Machine) wire.Machine {
 			stream.History = new(in.Origin())
 		}
 		stream.FormerHold = wire.Duration(in.FormerHold)
+		if in.RequiresHold() && s.cluster.Features >= placement.ToldFeatures {
+			stream.RequireHold = new(true)
+		}
 		if in.GivenUp != 0 {
 			stream.GivenUp = new(in.GivenUp)
 		}

@@ -113,6 +113,7 @@ func (e *entry) mergeMachine(entries []wire.Machine, identities []string) error 
 		}
 	}
 	e.applyCorrections()
+	e.decideRestoredPauses(entries)
 	all := strings.Join(identitiesOf(e.terms, identities...), " ")
 	for at := range e.terms {
 		e.edit(at).Identities = all

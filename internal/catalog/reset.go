@@ -214,6 +214,9 @@ func (e *entry) cut(m *Machine, extents map[model.SourceID]Extent) *Machine {
 		carried.Carried, carried.Stranded, carried.Outliers = true, 0, s.outliersAfter(extent, horizon)
 		carried.Told, carried.Corrected, carried.Vouched = carried.Outliers != nil, nil, 0
 		next.setOrigin(&carried, s.Origin())
+		if s.HoldShortened() && !s.RequiresHold() {
+			e.doubt(&carried, carried.onward(0))
+		}
 		s.End, s.Ended, s.Resumes, s.Vouched = max(seam, s.Start), false, seam, extent.Kept
 		if claimed := (model.Span{From: max(extent.Kept, s.Start), To: s.End}); extent.Claims && !claimed.Empty() {
 			e.correct(Correction{Kind: wire.Unfounded, Metric: e.metricName(s.Metric), Span: claimed, Made: e.date()})

@@ -9,6 +9,15 @@ import (
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
+func switchedOn(t *testing.T, s *Catalog, features placement.Features, told wire.Pauses) *Catalog {
+	t.Helper()
+	c, err := s.SwitchOn(features, now, told)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return s.Apply(c).In(&placement.Cluster{Features: features})
+}
+
 func TestAnUpgradeGivesEarlierTermsTheirFormerHolds(t *testing.T) {
 	s := founded("a", "b", "c")
 	s.cluster.Features = placement.FirstFeatures
@@ -28,8 +37,10 @@ func TestAnUpgradeGivesEarlierTermsTheirFormerHolds(t *testing.T) {
 			s = declaredInTurn(t, s, m)
 		}
 	}
-	next := s.Apply(s.SwitchOn(placement.CheckedFeatures, now))
-	next = next.In(&placement.Cluster{Features: placement.CheckedFeatures})
+	for m := range s.Machines() { // as that set's program left them
+		m.Streams[0].FormerHold, m.Streams[0].Corrected = 0, nil
+	}
+	next := switchedOn(t, s, placement.CheckedFeatures, "")
 	if next.Version != s.Version+1 {
 		t.Errorf("got version %d, after %d", next.Version, s.Version)
 	}
@@ -46,8 +57,8 @@ func TestAnUpgradeGivesEarlierTermsTheirFormerHolds(t *testing.T) {
 			if got.FormerHold != int64(former) {
 				t.Errorf("%s, term %d: got %+v, want a former hold of %v", name, i+1, got, former)
 			}
-			if !slices.Equal(got.unaware(), unaware[name][i]) {
-				t.Errorf("%s, term %d: %v is unaware, want %v", name, i+1, got.unaware(), unaware[name][i])
+			if !slices.Equal(got.Doubted(), unaware[name][i]) {
+				t.Errorf("%s, term %d: %v is unaware, want %v", name, i+1, got.Doubted(), unaware[name][i])
 			}
 			if s.Terms(name)[i].Streams[0].FormerHold != 0 {
 				t.Errorf("%s, term %d has changed in the earlier snapshot", name, i+1)
@@ -56,7 +67,7 @@ func TestAnUpgradeGivesEarlierTermsTheirFormerHolds(t *testing.T) {
 	}
 	plain := founded("a", "b", "c")
 	plain.cluster.Features = placement.FirstFeatures
-	if c := plain.SwitchOn(placement.CheckedFeatures, now); c.Version != plain.Version {
+	if switchedOn(t, plain, placement.CheckedFeatures, "").Version != plain.Version {
 		t.Error("the version rises though no machine changes")
 	}
 }
@@ -70,7 +81,7 @@ func TestAnUpgradeMovesSpansToTheTermOfTheirTime(t *testing.T) {
 	seam := first.End
 	across := []model.Span{{From: seam - model.Hour, To: seam + model.Hour}}
 	first.Corrected = &Corrected{Retracted: across, GivenUp: across}
-	next := s.Apply(s.SwitchOn(placement.CheckedFeatures, now))
+	next := switchedOn(t, s, placement.CheckedFeatures, "")
 	for i, want := range [][]model.Span{{{From: seam - model.Hour, To: seam}}, {{From: seam, To: seam + model.Hour}}} {
 		if got := next.Terms("m")[i].Streams[0]; !slices.Equal(got.retracted(), want) || !slices.Equal(got.Lost(), want) {
 			t.Errorf("term %d has retracted %v and given up %v, want %v", i+1, got.retracted(), got.Lost(), want)

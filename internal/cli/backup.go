@@ -156,7 +156,8 @@ type restoreCmd struct {
 	File        string `arg:"" help:"The backup to read, or - for standard input."`
 	Check       bool   `help:"Only verify that the backup is whole. This needs no archive."`
 	Merge       bool   `help:"Restore even into an archive that has machines already, such as those of its agents. This cannot be undone."`
-	TrustPauses bool   `help:"Restore the pauses of streams that have a hold on one side only. Their machines then count as off."`
+	TrustPauses bool   `xor:"pauses" help:"Trust the pauses of streams that have a hold on one side only, or whose earlier terms had expired. Their machines then count as off."`
+	DoubtPauses bool   `xor:"pauses" help:"Make the pauses unknown of streams whose earlier terms had expired, and may have had a longer hold."`
 	Connection
 }
 
@@ -205,7 +206,7 @@ func (c *restoreCmd) Run(ctx context.Context, console *Console) error {
 	if cluster, err := archive.Cluster(ctx); err == nil && slices.ContainsFunc(cluster.Shards, func(s wire.Shard) bool { return s.Stopped }) {
 		fmt.Fprintln(console.Err, "Some shards are stopped, and take no readings until they serve. A restore does not start them: see lacuna status.")
 	}
-	options := backup.Options{Merge: c.Merge, TrustPauses: c.TrustPauses}
+	options := backup.Options{Merge: c.Merge, TrustPauses: c.TrustPauses, DoubtPauses: c.DoubtPauses}
 	restored, err := options.Restore(ctx, archive, in, sourceProgress(console, "Restoring"))
 	if errors.Is(err, backup.ErrForeign) {
 		return fmt.Errorf("%w. Nothing was changed: check --url. If this archive replaces the backup's, "+

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -36,6 +37,32 @@ func TestATakeBackGoesByTheListingThatItWasMadeFrom(t *testing.T) {
 		}
 		if d, err := readDeclaration(strings.NewReader(string(text))); err != nil || d.Seen != c.want {
 			t.Errorf("%s: got %d, %v", text, d.Seen, err)
+		}
+	}
+}
+
+func TestAChangeRequiresTheHoldOnlyOnRequest(t *testing.T) {
+	listed := client.Machine{Name: "m", Site: "ayr", Term: 2, Streams: map[string]client.Stream{
+		"doubting":  {Period: client.Minute, Hold: 2 * client.Minute, FormerHold: client.Hour},
+		"requiring": {Period: client.Minute, Hold: 2 * client.Minute, FormerHold: client.Hour, RequireHold: new(true)},
+		"plain":     {Period: client.Minute, Hold: 2 * client.Minute},
+	}}
+	for want, c := range map[string]machinesChangeCmd{
+		"doubting:true": {RequireHold: true},
+		"doubting:true plain:true requiring:true":    {RequireHold: true, Hold: client.Minute},
+		"doubting:false plain:false requiring:false": {Hold: client.Minute, Since: "1h"},
+		"doubting plain requiring":                   {Hold: client.Minute},
+	} {
+		entry, _ := c.nextTerm(&listed, client.Stream{Hold: c.Hold})
+		var got []string
+		for _, metric := range metricsOf(&entry) {
+			if require := entry.Streams[metric].RequireHold; require != nil {
+				metric = fmt.Sprint(metric, ":", *require)
+			}
+			got = append(got, metric)
+		}
+		if strings.Join(got, " ") != want {
+			t.Errorf("got %q, want %s", got, want)
 		}
 	}
 }

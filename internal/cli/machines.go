@@ -23,17 +23,18 @@ import (
 )
 
 type machinesCmd struct {
-	List   machinesListCmd   `cmd:"" default:"withargs" help:"List machines and their sources (the default)."`
-	Apply  machinesApplyCmd  `cmd:"" help:"Declare the machines in an inventory file."`
-	Change machinesChangeCmd `cmd:"" help:"Begin a new term of machines: change their site, labels, periods, holds or limits."`
-	Silent machinesSilentCmd `cmd:"" help:"List the sources that have been silent for a given time."`
-	Retire machinesRetireCmd `cmd:"" help:"Set the end of machines, after which nothing is expected of them."`
-	Admit  machinesAdmitCmd  `cmd:"" help:"Take in the readings that agents and relays hold from before a declaration."`
-	Hold   machinesHoldCmd   `cmd:"" help:"Give holds to streams that have none, so that their levels are known."`
-	Reset  machinesResetCmd  `cmd:"" help:"Free machines that a wrong clock has stuck in the future."`
-	Close  machinesCloseCmd  `cmd:"" help:"State that sources took no readings in an unknown stretch."`
-	GiveUp machinesGiveUpCmd `cmd:"" help:"State that the holes before some time will never be filled."`
-	Vouch  machinesVouchCmd  `cmd:"" help:"State that no machine or retraction is lacking after a restore, so that restored time is answered."`
+	List        machinesListCmd        `cmd:"" default:"withargs" help:"List machines and their sources (the default)."`
+	Apply       machinesApplyCmd       `cmd:"" help:"Declare the machines in an inventory file."`
+	Change      machinesChangeCmd      `cmd:"" help:"Begin a new term of machines: change their site, labels, periods, holds or limits."`
+	Silent      machinesSilentCmd      `cmd:"" help:"List the sources that have been silent for a given time."`
+	Retire      machinesRetireCmd      `cmd:"" help:"Set the end of machines, after which nothing is expected of them."`
+	Admit       machinesAdmitCmd       `cmd:"" help:"Take in the readings that agents and relays hold from before a declaration."`
+	Hold        machinesHoldCmd        `cmd:"" help:"Give holds to streams that have none, so that their levels are known."`
+	DoubtPauses machinesDoubtPausesCmd `cmd:"" help:"Let a term with a shortened hold take writes that state none, at the price of its pauses."`
+	Reset       machinesResetCmd       `cmd:"" help:"Free machines that a wrong clock has stuck in the future."`
+	Close       machinesCloseCmd       `cmd:"" help:"State that sources took no readings in an unknown stretch."`
+	GiveUp      machinesGiveUpCmd      `cmd:"" help:"State that the holes before some time will never be filled."`
+	Vouch       machinesVouchCmd       `cmd:"" help:"State that no machine or retraction is lacking after a restore, so that restored time is answered."`
 }
 
 type machinesListCmd struct {

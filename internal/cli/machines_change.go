@@ -23,6 +23,7 @@ type machinesChangeCmd struct {
 	Metric      string            `help:"Change the period, hold or limits of this metric alone."`
 	Period      client.Duration   `placeholder:"DURATION" help:"The new period."`
 	Hold        client.Duration   `placeholder:"DURATION" help:"The new hold."`
+	RequireHold bool              `help:"Under a shortened hold, refuse writes that state no hold, and trust all pauses. Agents and relays state theirs."`
 	Min         *float64          `help:"The new least value. Needs --metric."`
 	Max         *float64          `help:"The new greatest value. Needs --metric."`
 	Revive      bool              `help:"Bring back those that are retired."`
@@ -36,8 +37,8 @@ type machinesChangeCmd struct {
 func (c *machinesChangeCmd) Run(ctx context.Context, console *Console) error {
 	stream := client.Stream{Period: c.Period, Hold: c.Hold, Min: (*client.Float)(c.Min), Max: (*client.Float)(c.Max)}
 	switch {
-	case c.Site == "" && len(c.Label) == 0 && stream == client.Stream{} && !c.Revive:
-		return usageError(errors.New("say what changes: --site, --label, --period, --hold, --min, --max or --revive"))
+	case c.Site == "" && len(c.Label) == 0 && stream == client.Stream{} && !c.Revive && !c.RequireHold:
+		return usageError(errors.New("say what changes: --site, --label, --period, --hold, --require-hold, --min, --max or --revive"))
 	case (c.Min != nil || c.Max != nil) && c.Metric == "":
 		return usageError(errors.New("limits are those of one metric: add --metric"))
 	case len(c.Names) == 0 && c.Match == "":
@@ -160,10 +161,15 @@ func (c *machinesChangeCmd) nextTerm(m *client.Machine, wanted client.Stream) (e
 		same := cmp.Or(wanted.Period, listed.Period) == listed.Period && cmp.Or(wanted.Hold, listed.Hold) == listed.Hold &&
 			keeps(wanted.Min, listed.Min) &&
 			keeps(wanted.Max, listed.Max)
-		if listed.End == nil && !same && cmp.Or(c.Metric, metric) == metric {
+		former, hold := max(listed.FormerHold, listed.Hold, listed.Period), cmp.Or(c.Hold, listed.Hold)
+		requires := c.RequireHold && hold != 0 && former > hold
+		if listed.End == nil && (!same || requires && listed.RequireHold == nil) && cmp.Or(c.Metric, metric) == metric {
 			stream := wanted
+			// With a since, the archive would take a shorter hold for the wish of the machine's agent or relay.
+			if requires || c.Since != "" && hold != 0 && hold < max(listed.Hold, listed.Period) {
+				stream.RequireHold = &requires
+			}
 			// A whole entry for the past gets no former hold by itself.
-			former, hold := max(listed.FormerHold, listed.Hold, listed.Period), cmp.Or(c.Hold, listed.Hold)
 			if c.Backdate && c.Period != 0 && former > hold && (hold != 0 || listed.FormerHold != 0) {
 				stream.FormerHold = former
 			}

@@ -43,7 +43,7 @@ func (r *resolver) file(i int, source catalog.Source, f *model.Fact) {
 		return
 	}
 	if meant == 0 && source.HoldShortened() {
-		r.noteUnaware(source, f)
+		r.checkUnstated(source, f)
 	}
 	r.split.add(source.Machine.Shard, i, f)
 }

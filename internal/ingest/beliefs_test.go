@@ -12,7 +12,7 @@ import (
 
 func TestAFactClaimsNoPauseThatItsProducerDidNotMean(t *testing.T) {
 	first := founded(t)
-	first.Features = placement.CheckedFeatures
+	first.Features = placement.ToldFeatures
 	shorter := wire.Machine{
 		Name: "a", Term: 2, Since: minute(5), Streams: map[string]wire.Stream{"load": {Period: 30 * wire.Second, Hold: 30 * wire.Second}},
 	}
@@ -40,10 +40,10 @@ func TestAFactClaimsNoPauseThatItsProducerDidNotMean(t *testing.T) {
 		"a term that the producer missed": {cut, cut, run("", 0, 3, 1, 0), "outdated"},
 		"a longer hold":                   {cut, cut, run("", 0, 4, 0, wire.Minute), "1:0:4+1 outdated 30s"},
 		"the same, in a mark":             {cut, cut, mark(wire.Belief{Hold: wire.Minute}), "outdated 30s"},
-		"no belief, over the seam":        {cut, cut, run("", 0, 4, 0, 0), "1:0:4+1 2:0:5+2 unaware from 5 to 7"},
-		"no belief, a term later":         {relabelled, relabelled, run("", 0, 11, 0, 0), "3:0:4+3 unaware from 10 to 14"},
-		"no belief, in a new epoch":       {relabelled, relabelled, run("", 5, 11, 0, 0), "3:5:4+3 unaware from 10 to 14"},
-		"no belief, in a mark":            {cut, cut, mark(wire.Belief{}), "2:-2880:4+0 unaware from 5 to 9"},
+		"no belief, over the seam":        {cut, cut, run("", 0, 4, 0, 0), "1:0:4+1 2:0:5+2"},
+		"no belief, a term later":         {relabelled, relabelled, run("", 0, 11, 0, 0), "3:0:4+3"},
+		"no belief, in a new epoch":       {relabelled, relabelled, run("", 5, 11, 0, 0), "3:5:4+3"},
+		"no belief, in a mark":            {cut, cut, mark(wire.Belief{}), "2:-2880:4+0"},
 		"a pause that is meant":           {cut, cut, mark(wire.AnyHold), "2:-2880:4+0"},
 	} {
 		written := writeThrough(t, c.old, c.fresh, true, c.write)
@@ -52,8 +52,8 @@ func TestAFactClaimsNoPauseThatItsProducerDidNotMean(t *testing.T) {
 			term := c.fresh.MachineByID(f.Source.Machine()).Term()
 			got = append(got, fmt.Sprintf("%d:%d:%d+%d", term, (f.Epoch-midnight)/60_000, f.Seq, f.Len()))
 		}
-		for _, span := range written.inventory.Machine("a").Streams[0].Doubted() {
-			got = append(got, fmt.Sprint("unaware from ", (span.From-midnight)/60_000, " to ", (span.To-midnight)/60_000))
+		if written.inventory != c.fresh {
+			t.Errorf("%s: the write has changed the inventory", name)
 		}
 		for _, refusal := range written.Refused {
 			if got = append(got, refusal.Code); refusal.Hold != 0 && refusal.Since == *shorter.Since {

@@ -2,8 +2,6 @@ package ingest
 
 import (
 	"context"
-	"encoding/json"
-	"errors"
 
 	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
@@ -28,17 +26,26 @@ func (s *Service) misfiled(ctx context.Context, b *resolvedWrite) (bool, error) 
 	if err != nil || current.Version == b.snapshot.Version && current.Resetting() == "" {
 		return false, err
 	}
-	if err := s.doubtSaved(ctx, b, current); err != nil {
-		return false, err
-	}
+	shortened := false
 	for _, p := range b.writes {
 		for i := range p.facts {
 			if !stillCovers(b.snapshot, current, &p.facts[i]) {
 				return true, nil
 			}
+			shortened = shortened || changedUnderShortHold(b.snapshot, current, p.facts[i].Source)
 		}
 	}
-	return false, nil
+	return shortened && len(s.resolveOn(current, b.write, b.mayWrite).undoubted) > 0, nil
+}
+
+// changedUnderShortHold tells whether a source may have lost some doubt, as when that is taken back.
+func changedUnderShortHold(before, after *inventory.Snapshot, id model.SourceID) bool {
+	m := after.MachineByID(id.Machine())
+	if m == before.MachineByID(id.Machine()) {
+		return false
+	}
+	source, _ := m.Source(id.Metric())
+	return source.HoldShortened()
 }
 
 // catchUp returns an inventory that has a revision, or at least all of it that has been acknowledged.
@@ -49,35 +56,6 @@ func (s *Service) catchUp(ctx context.Context, revision uint64) (*inventory.Snap
 		}
 	}
 	return s.inventory.Current(), nil
-}
-
-const methodRevision = "ingest.revision"
-
-// currentBy returns an inventory with every change that has been acknowledged. One shard's barrier tells that, so
-// no other shard's trouble matters.
-func (s *Service) currentBy(ctx context.Context, snapshot *inventory.Snapshot, shard int) (*inventory.Snapshot, error) {
-	ctx, cancel := context.WithTimeout(ctx, dispatchTimeout)
-	defer cancel()
-	var revision uint64
-	if err := s.askShard(ctx, snapshot, shard, methodRevision, shard, &revision); err != nil {
-		return nil, err
-	}
-	return s.catchUp(ctx, revision)
-}
-
-func (s *Service) tellRevision(ctx context.Context, _ string, payload []byte) ([]byte, error) {
-	var shard int
-	if err := json.Unmarshal(payload, &shard); err != nil {
-		return nil, err
-	}
-	if !s.origin.serving(shard) {
-		return nil, errors.New("node " + s.transport.Name() + " is behind")
-	}
-	view := (*s.origin.replica.Load()).Barrier(ctx, []int{shard})[0]
-	if view.Err != nil {
-		return nil, view.Err
-	}
-	return json.Marshal(max(view.Revision, s.inventory.Current().Revision))
 }
 
 // stillCovers tells whether a fact that was resolved on one inventory belongs to the same source in a later one.

@@ -36,12 +36,8 @@ func (m *missingInventory) Refresh(context.Context) (*inventory.Snapshot, error)
 	return m.fresh, nil
 }
 
-func (m *missingInventory) Amend(ctx context.Context, entries []wire.Machine) error {
+func (m *missingInventory) Amend(_ context.Context, entries []wire.Machine) error {
 	m.amending()
-	return m.Doubt(ctx, entries)
-}
-
-func (m *missingInventory) Doubt(_ context.Context, entries []wire.Machine) error {
 	draft, d := m.fresh.Draft(0), &wire.Declaration{Backdate: true, Machines: entries}
 	if err := catalog.Validate(d); err != nil {
 		return err
@@ -98,16 +94,10 @@ func writeThrough(t *testing.T, old, fresh *inventory.Snapshot, local bool, w *w
 	s, _ := services(t, replicas...)
 	missing := &missingInventory{laggingInventory: laggingInventory{old: old, fresh: fresh}}
 	s.SetInventory(missing)
-	s.holes = func(_ context.Context, _ *inventory.Snapshot, request *holesRequest) (holes [][]model.Hole, _ error) {
-		for _, source := range request.Sources { // none has facts yet
-			holes = append(holes, []model.Hole{{From: source.Life.From, To: source.Life.To}})
-		}
-		return holes, nil
-	}
 	missing.amending = func() {
 		mu.Lock()
 		defer mu.Unlock()
-		if len(got.facts) > 0 {
+		if len(got.facts) > 0 && old == fresh {
 			t.Error("a fact was saved before its declaration")
 		}
 	}

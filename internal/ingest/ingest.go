@@ -22,7 +22,6 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/memory"
 	"github.com/lacuna-archive/lacuna/internal/peer"
 	"github.com/lacuna-archive/lacuna/internal/replica"
-	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
@@ -35,8 +34,6 @@ type Inventory interface {
 	Refresh(ctx context.Context) (*inventory.Snapshot, error)
 	// Amend declares something of listed terms, on the node's own authority. Current then has it.
 	Amend(ctx context.Context, entries []wire.Machine) error
-	// Doubt is Amend for unaware spans that may be no holes any more.
-	Doubt(ctx context.Context, entries []wire.Machine) error
 	// Present returns the cluster's time, and the latest that it may be while clocks disagree.
 	Present() (now, latest int64)
 	// ClockTrouble returns why the time is in doubt, if most clocks make it so.
@@ -78,7 +75,6 @@ type Service struct {
 	metrics       *metrics
 	successors    successors
 	now           func() time.Time
-	holes         func(context.Context, *inventory.Snapshot, *holesRequest) ([][]model.Hole, error)
 }
 
 // New returns a service, which also answers the writes that other nodes forward.
@@ -111,7 +107,6 @@ func New(cfg Config) *Service {
 		l.joiner.send = func(jobs []*job) { s.dispatchJobs(context.Background(), opSave, l, s.inventory.Current, jobs) }
 	}
 	cfg.Transport.Handle(methodExtents, s.tellExtents)
-	s.holes = s.askHoles
 	cfg.Transport.Handle(methodHoles, s.tellHoles)
 	cfg.Transport.Handle(methodRevision, s.tellRevision)
 	cfg.Transport.Receive(methodStarved, s.hearStarved)
@@ -177,8 +172,8 @@ func (s *Service) Write(ctx context.Context, req Request) (wire.WriteResult, err
 
 // saveFenced has a write judged by the replicas, and tells whether it must be resolved again.
 func (s *Service) saveFenced(ctx context.Context, l *lane, b *resolvedWrite) (misfiled bool, _ error) {
-	if declared, err := s.declareUnaware(ctx, b); declared || err != nil {
-		return declared, err
+	if len(b.undoubted) > 0 {
+		return true, s.doubtFirst(ctx, b)
 	}
 	if bytes := b.dayBytes(); bytes > 0 {
 		if err := memory.TryGrow(ctx, bytes); err != nil {

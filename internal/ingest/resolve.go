@@ -32,10 +32,10 @@ type resolvedWrite struct {
 	foreign map[model.SourceID]bool
 	// heldBack says that one of its machines is being reset, or may be about to take a refused fact.
 	heldBack bool
-	// unaware has the sources of which something may have to be declared before the write is saved.
-	unaware map[model.SourceID]*unawareSource
-	// plain is a machine that gets facts without a hold where one was shortened, if there is any.
-	plain *catalog.Machine
+	// holdRequired is a source that does not take one of the facts, since that states no hold. For other such facts,
+	// undoubted has the time that must be doubted first, by machine and metric.
+	holdRequired *catalog.Source
+	undoubted    map[string]map[string][]wire.Span
 	// doubtful says that a newer inventory, or a fresh look at the clocks, might take a refused fact.
 	doubtful bool
 	// ahead says that a fact was refused for its time, and untimely that wrong clocks may be to blame.
@@ -49,20 +49,11 @@ type refusal struct {
 	hold, since int64
 }
 
-// resolve turns a write into facts. What it refuses for a declaration, or takes without a hold where one was shortened, it judges only on an
-// inventory that is certain to be current.
+// resolve turns a write into facts. What it refuses for a declaration, it judges only on an inventory that is
+// certain to be current.
 func (s *Service) resolve(ctx context.Context, w *wire.Write, mayWrite func(string) bool) (*resolvedWrite, error) {
 	snapshot := s.inventory.Current()
 	b := s.resolveOn(snapshot, w, mayWrite)
-	if b.plain != nil && !b.doubtful { // spans may have been taken back, and once a fact is saved, it is too late to find that out
-		current, err := s.currentBy(ctx, snapshot, b.plain.Shard)
-		if err != nil {
-			return nil, err
-		}
-		if current != snapshot {
-			snapshot, b = current, s.resolveOn(current, w, mayWrite)
-		}
-	}
 	if !b.doubtful {
 		return b, nil
 	}
@@ -75,6 +66,9 @@ func (s *Service) resolve(ctx context.Context, w *wire.Write, mayWrite func(stri
 	}
 	if fresh.Revision != snapshot.Revision || b.ahead {
 		b = s.resolveOn(fresh, w, mayWrite)
+	}
+	if b.holdRequired != nil {
+		return nil, b.refuseUnstated()
 	}
 	if b.heldBack = b.heldBack || b.refusesAnnounced(); b.untimely {
 		// A refusal is final, and producers drop what it names. So it needs certainty.

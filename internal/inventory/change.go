@@ -6,6 +6,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // Change leads from one snapshot to the next. It holds results, not requests, so applying it
@@ -73,11 +74,15 @@ func (s *Snapshot) Apply(c *Change) *Snapshot {
 }
 
 // SwitchOn returns the change that raises the cluster's features, and migrates what they need.
-func (s *Snapshot) SwitchOn(features placement.Features, now int64) *Change {
-	c := s.With(s.Catalog.SwitchOn(features, now))
+func (s *Snapshot) SwitchOn(features placement.Features, now int64, told wire.Pauses) (*Change, error) {
+	migrated, err := s.Catalog.SwitchOn(features, now, told)
+	if err != nil {
+		return nil, err
+	}
+	c := s.With(migrated)
 	c.Cluster = s.Clone()
 	c.Cluster.Features = features
-	return c
+	return c, nil
 }
 
 // SpreadRegion returns the change of [placement.Cluster.Spread], or nil.

@@ -12,7 +12,8 @@ import (
 // The twin answers a level question from the definition: it asks each source for over=last on the window
 // of each slot. It shares only the last step, model.Reducer, which is checked against possible histories.
 
-// inLevels returns the source as levels see it: under a shortened hold, a gap with an empty slot counts as retracted.
+// inLevels returns the source as levels see it: under a shortened hold, a gap with an empty slot counts as retracted,
+// and so does a slot in a doubted pause.
 func (s *twinSource) inLevels() *twinSource {
 	if s.Hold == 0 || s.FormerHold <= s.Hold {
 		return s
@@ -23,11 +24,41 @@ func (s *twinSource) inLevels() *twinSource {
 			spans = append(spans, h.Span())
 		}
 	}
+	known := s.End
+	for _, h := range s.holes {
+		if h.To >= s.End {
+			known = h.From
+		}
+	}
+	for slot := s.Start; slot < known; slot += s.Period {
+		if s.inDoubtedPause(slot) {
+			spans = append(spans, model.Span{From: slot, To: slot + s.Period})
+		}
+	}
 	seen, stream := *s, *s.Stream
 	if seen.Stream = &stream; len(spans) > 0 {
-		stream.Corrected = &catalog.Corrected{Retracted: spans, Doubted: stream.Doubted()}
+		stream.Corrected = &catalog.Corrected{Retracted: model.Union(spans, math.MaxInt), Doubted: stream.Doubted()}
+		seen.holes = slices.Clone(s.holes)
+		seen.retract()
 	}
 	return &seen
+}
+
+// inDoubtedPause tells whether the machine is off in a doubted slot, but might not be under the former hold.
+func (s *twinSource) inDoubtedPause(slot int64) bool {
+	if !s.Doubts(model.Span{From: slot, To: slot + s.Period}) {
+		return false
+	}
+	last, stored := s.Start-s.Period, false // the last slot that may have a reading
+	for _, h := range s.holes {
+		if h.From <= slot {
+			last = max(last, h.To-s.Period)
+		}
+	}
+	for _, r := range s.within(model.Span{From: last + s.Period, To: slot + s.Period}) {
+		last, stored = model.Floor(r.Time, s.Period), true
+	}
+	return last < slot && slot < last+model.Ceil(s.FormerHold, s.Period) && (!stored || slot >= last+s.Hold)
 }
 
 // hides returns what a source may hide in a window of a level question.

@@ -4,11 +4,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"maps"
 	"slices"
 	"time"
 
-	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/peer"
 	"github.com/lacuna-archive/lacuna/internal/query/scan"
 	"github.com/lacuna-archive/lacuna/internal/query/sched"
@@ -155,7 +153,7 @@ func (e *Service) scanWith(
 		return encode(&v), err
 	}
 	in := &scan.Input{
-		Latest: e.Inventory.Current, Shards: shards, Sole: body.Sole && len(v.failed) == 0, WithinLives: body.WithinLives,
+		Shards: shards, Sole: body.Sole && len(v.failed) == 0, WithinLives: body.WithinLives,
 		Asker: r.Asker, Weight: r.Weight, Memory: e.Account.Open(ctx, r.Asker),
 		Prefix: encode(&v), MaxBytes: peer.MaxPayload - 1<<20,
 	}
@@ -180,39 +178,20 @@ func (e *Service) scanWith(
 			in.Selected = append(in.Selected, s)
 		}
 	}
+	selected := in.Selected // the scan takes some out
 	reply, err := run(ctx, &body.Question, in)
 	if from == e.Transport.Name() && wire.HasCode(err, wire.CodeTooLarge) {
 		return nil, overloaded() // here the scan counts on top of the answer, and on another replica it may fit
 	}
-	if err == nil && in.HasTrusted() {
-		if err := e.confirmTrusted(ctx, from, r, body, parsed, in); err != nil {
+	if err == nil && in.TrustedPauses() {
+		stale, err := e.checkDoubts(ctx, from, r, selected, body.Question.Span)
+		if err != nil {
 			return nil, err
+		} else if stale != nil {
+			return encode(stale), nil
 		}
 	}
 	return reply, e.explain(err, body.Question.Span)
-}
-
-var errDoubtedMeanwhile = wire.Unavailablef("pauses that the question has read were declared unaware meanwhile; try again")
-
-// confirmTrusted checks that no time which a scan has trusted was declared unaware before its facts were saved. Such a
-// declaration is spread first, so a second barrier meets it. One that is only announced may yet doubt what was read.
-func (e *Service) confirmTrusted(
-	ctx context.Context, from string, r *request, body *scanRequest, matchers catalog.Matchers, in *scan.Input,
-) error {
-	again := *r
-	again.Final, again.Shards = false, slices.Sorted(maps.Keys(in.Shards))
-	_, v, err := admit(ctx, e, from, &again)
-	switch {
-	case err != nil:
-		return err
-	case len(v.failed) > 0:
-		return errors.New(v.cause)
-	}
-	latest, err := e.decided(ctx, body.Metric, matchers, body.Question.To)
-	if err == nil && in.DoubtedIn(latest) {
-		return errDoubtedMeanwhile
-	}
-	return err
 }
 
 // explain turns the errors of a scan that concern the user into refusals, and logs the node's own failures.

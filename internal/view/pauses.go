@@ -7,7 +7,9 @@ import (
 	"slices"
 
 	"github.com/lacuna-archive/lacuna/internal/catalog"
+	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // A level takes the pauses that are in doubt for retracted time: see [model.PauseDoubter]. No timeline lists pauses,
@@ -22,31 +24,48 @@ const (
 
 // PausesFrom returns the time from which facts decide which pauses of a source are in doubt from another time on.
 func PausesFrom(s *catalog.Source, from int64) int64 {
-	if !s.HoldShortened() {
+	switch {
+	case len(s.Doubted()) == 0:
 		return from
+	case s.FormerHold >= int64(wire.AnyFormerHold): // it bridges any pause, so no earlier reading matters
+		return max(from-s.Hold, 0)
 	}
 	return max(from-model.Ceil(s.FormerHold, s.Period), 0)
 }
 
 // DoubtPauses retracts, for a level, the pauses of source i that are in doubt in some whole slots. The reader must reach
-// back to [PausesFrom]. Grow is told of the memory that this takes, and may refuse it.
+// back to [PausesFrom]. Grow is told of the memory that this takes, and may refuse it. It tells whether any pause
+// there may be trusted; see [DoubtedSince].
 func (r *Reader) DoubtPauses(
-	ctx context.Context, i int, s *catalog.Source, doubted []model.Span, slots model.Span, grow func(bytes int64) error,
-) error {
+	ctx context.Context, i int, s *catalog.Source, slots model.Span, grow func(bytes int64) error,
+) (trusts bool, _ error) {
 	f := &r.Sources[i]
 	slots = slots.Intersect(f.life)
-	spans, err := r.doubtedPauses(ctx, i, s, doubted, slots, grow)
+	spans, err := r.doubtedPauses(ctx, i, s, s.Doubted(), slots, grow)
 	if err != nil {
-		return err
+		return false, err
 	}
 	gaps := looseGaps(f.Timeline.Holes(nil, f.life, slots), s.Period)
 	if err := grow(int64(len(gaps)) * doubtedBytes); err != nil {
-		return err
+		return false, err
 	}
 	if len(spans)+len(gaps) > 0 {
 		f.amendments.Retracted = model.Union(slices.Concat(spans, gaps, f.amendments.Retracted), math.MaxInt)
 	}
-	return nil
+	return !s.Doubts(slots), nil
+}
+
+// DoubtedSince tells whether a later inventory doubts more of the pauses that the levels of some sources rest on in a span.
+func DoubtedSince(later *inventory.Snapshot, sources []catalog.Source, span model.Span) bool {
+	return slices.ContainsFunc(sources, func(s catalog.Source) bool {
+		m := later.MachineByID(s.ID.Machine())
+		if m == nil || m == s.Machine {
+			return false
+		}
+		now, ok := m.Source(s.Metric)
+		slots := model.Span{From: span.From - s.Hold, To: span.To}
+		return ok && slices.ContainsFunc(common(now.Doubted(), []model.Span{slots}), func(doubted model.Span) bool { return !s.Doubts(doubted) })
+	})
 }
 
 // looseGaps returns those of some holes that are gaps with fewer readings than slots. Under a shortened hold
@@ -64,7 +83,7 @@ func looseGaps(holes []model.Hole, period int64) (gaps []model.Span) {
 func (r *Reader) doubtedPauses(
 	ctx context.Context, i int, s *catalog.Source, doubted []model.Span, slots model.Span, grow func(bytes int64) error,
 ) ([]model.Span, error) {
-	parts := Common(doubted, []model.Span{slots})
+	parts := common(doubted, []model.Span{slots})
 	if len(parts) == 0 {
 		return nil, nil
 	}
@@ -72,7 +91,7 @@ func (r *Reader) doubtedPauses(
 	seen := model.Span{From: max(PausesFrom(s, window.From), s.Start, model.Ceil(r.Span().From, s.Period)), To: window.To}
 	d := model.PauseDoubter{Period: s.Period, Hold: s.Hold, Former: model.Ceil(s.FormerHold, s.Period)}
 	d.Begin(seen.From)
-	holes := f.Timeline.Holes(nil, f.life, seen)
+	holes := f.Holes(nil, seen) // retracted time may hide a reading too
 	for _, midnight := range r.Days() {
 		day := seen.Intersect(model.Span{From: midnight, To: midnight + model.Day}.Whole(s.Period))
 		for part := (model.Span{To: day.From}); part.To < day.To; seen.From = part.To {
@@ -89,11 +108,11 @@ func (r *Reader) doubtedPauses(
 	}
 	d.Add(nil, holes, seen.To)
 	d.End(seen.To)
-	return slices.DeleteFunc(Common(d.Spans, doubted), func(span model.Span) bool { return span.Intersect(window).Empty() }), nil
+	return slices.DeleteFunc(common(d.Spans, doubted), func(span model.Span) bool { return span.Intersect(window).Empty() }), nil
 }
 
-// Common returns the time that lies in both of two lists, which are in order and apart.
-func Common(a, b []model.Span) (both []model.Span) {
+// common returns the time that lies in both of two lists, which are in order and apart.
+func common(a, b []model.Span) (both []model.Span) {
 	for len(a) > 0 && len(b) > 0 {
 		if span := a[0].Intersect(b[0]); !span.Empty() {
 			both = append(both, span)
@@ -109,14 +128,15 @@ func Common(a, b []model.Span) (both []model.Span) {
 
 // passReadings gives a doubter what lies in some whole slots, and returns the later holes.
 func (r *Reader) passReadings(d *model.PauseDoubter, i int, holes []model.Hole, slots model.Span) ([]model.Hole, error) {
+	f := &r.Sources[i]
 	n, err := r.Count(i, slots)
-	if err == nil && n == slots.Length()/d.Period {
+	if err == nil && n == slots.Length()/d.Period && f.AllStandIn(slots) {
 		holes = d.Add(nil, holes, slots.From)
 		d.Readings(slots)
 	} else if err == nil && n > 0 {
 		var runs []model.Fact
 		runs, err = r.Runs(i, slots)
-		holes = d.Add(runs, holes, slots.To)
+		holes = d.Add(f.Standing(runs), holes, slots.To)
 	}
 	return holes, err
 }

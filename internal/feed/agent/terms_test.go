@@ -144,7 +144,9 @@ var termStories = map[string]func(*machine){
 	},
 	"a shorter period": func(m *machine) {
 		m.reconfigure(2, period/3, noChange)
-		m.awaitTerm(2)
+		if jobs := m.awaitTerm(2).Streams["jobs"]; jobs.RequireHold == nil {
+			m.t.Errorf("the term takes writes that state no hold: %+v", jobs)
+		}
 		m.awaitSeam()
 		m.tickEvery(period/3, 2, 4)
 		m.expectLevel(4, "8 stored, 0 missing, at least 1")

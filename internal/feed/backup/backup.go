@@ -58,6 +58,7 @@ func Write(ctx context.Context, c *client.Client, out io.Writer, progress Progre
 	header.Identities = listing.Identities
 	header.Waiting = !maps.Equal(w.unread, sourceLives(machines, false))
 	header.PausesMeant = before.FormerHolds && len(lackingFormerHolds(machines)) > 0
+	header.PausesKnown = before.PausesKnown && len(ofUnknownPace(machines)) > 0
 	if w.file, err = newFileWriter(out); err != nil {
 		return Totals{}, err
 	}

@@ -43,7 +43,7 @@ func (r *restorer) learnLives(entries []client.Machine) error {
 	if !r.header.PausesMeant {
 		r.doubtUnchecked(entries)
 	}
-	return nil
+	return r.decideExpiredTerms(entries)
 }
 
 // upgradePatience is time for an archive to notice that its last node has been upgraded.

@@ -30,6 +30,8 @@ type Header struct {
 	// PausesMeant says that the terms which shorten a hold and have no former hold were declared so. Otherwise they
 	// come from an archive that kept none, and their pauses may be false.
 	PausesMeant bool `json:"pauses_meant,omitempty"`
+	// PausesKnown is [wire.Cluster.PausesKnown], if some machine has outlived a term.
+	PausesKnown bool `json:"pauses_known,omitempty"`
 }
 
 // ReadHeader reads the beginning of a backup.

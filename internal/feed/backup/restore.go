@@ -112,8 +112,9 @@ type restorer struct {
 type Options struct {
 	// Merge restores into an archive that has machines from elsewhere, which otherwise gives [ErrForeign].
 	Merge bool
-	// TrustPauses restores the pauses of streams that have a hold in only one of the backup and the archive.
-	TrustPauses bool
+	// TrustPauses restores the pauses of streams that have a hold in only one of the backup and the archive. It also
+	// trusts those of streams whose earlier terms had expired. DoubtPauses doubts the latter. Such a backup needs one of the two.
+	TrustPauses, DoubtPauses bool
 }
 
 // Restore is [Options.Restore] into any archive.

@@ -20,7 +20,7 @@ func TestDoubtFollowsRestoredFactsIntoALaterTermAndNoFurther(t *testing.T) {
 	run := client.Run{Machine: "m", Metric: "jobs", Epoch: *hour(1), Seq: 1, Time: *hour(1), Step: 4 * client.Hour, Values: []float64{8, 8, 8, 8}}
 	write(t, old, client.Write{Runs: []client.Run{run}})
 
-	declare(t, c, client.Machine{Name: "m", Term: 3, Since: hour(4), Labels: map[string]string{"rack": "7"}})
+	declare(t, c, client.Machine{Name: "m", Term: 3, Since: hour(4), Streams: map[string]client.Stream{"jobs": {RequireHold: new(true)}}})
 	restore(t, c, backUp(t, old))
 	run.Epoch, run.Time, run.Hold = *hour(14), *hour(14), client.Hour
 	write(t, c, client.Write{Runs: []client.Run{run}})

@@ -121,6 +121,9 @@ func changedStream(listed client.Stream, old, now flags) (change client.Stream) 
 	if change.Period != 0 || listed.Hold == 0 || now.interval != old.interval && hold != listed.Hold {
 		change.Hold = hold
 	}
+	if change.Hold != 0 && hold < max(listed.FormerHold, listed.Hold, listed.Period) { // each of the spool's facts states its hold
+		change.RequireHold = new(true)
+	}
 	if now.min != old.min && now.min > figure(listed.Min, -1) {
 		change.Min = new(client.Float(now.min))
 	}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"reflect"
 	"slices"
 	"time"
 
@@ -29,10 +28,6 @@ var errManyDeclarations = wire.Overloadedf("too many declarations are waiting; t
 // Declare applies a declaration, whole or not at all, and returns an inventory version that holds
 // it and that every later request sees. The caller checks who may backdate.
 func (k *Keeper) Declare(ctx context.Context, d wire.Declaration) (uint64, error) {
-	return k.submit(ctx, d, false)
-}
-
-func (k *Keeper) submit(ctx context.Context, d wire.Declaration, inHoles bool) (uint64, error) {
 	if err := catalog.Validate(&d); err != nil {
 		return 0, err
 	}
@@ -65,7 +60,7 @@ func (k *Keeper) submit(ctx context.Context, d wire.Declaration, inHoles bool) (
 		}
 	}
 	vetted := time.Now()
-	out, err := k.request(ctx, request{Declare: &d, InHoles: inHoles})
+	out, err := k.request(ctx, request{Declare: &d})
 	if time.Since(vetted) > usualDeclaration {
 		err = lateBy(errSlowLeader, err)
 	}
@@ -78,10 +73,9 @@ const usualDeclaration = time.Second
 var errSlowLeader = wire.Unavailablef("the declaration was in time, but a start or since passed while it waited for the inventory's leader; " +
 	"try again, and leave out any that has passed")
 
-// Amend declares the unaware spans of some entries, as far as they are still holes. It does so on the node's own
-// authority, whoever's request it serves.
+// Amend declares some entries on the node's own authority, whoever's request it serves.
 func (k *Keeper) Amend(ctx context.Context, entries []wire.Machine) error {
-	_, err := k.submit(context.WithValue(ctx, authorityKey{}, nil), wire.Declaration{Backdate: true, Machines: entries}, true)
+	_, err := k.Declare(context.WithValue(ctx, authorityKey{}, nil), wire.Declaration{Backdate: true, Machines: entries})
 	return err
 }
 
@@ -92,10 +86,7 @@ func (k *Keeper) vet(ctx context.Context, d *wire.Declaration) (*inventory.Snaps
 	if err != nil {
 		return nil, nil, err
 	}
-	var delay, doubt error
-	if needsTime(d) {
-		delay, doubt = k.doubt(), k.lastingDoubt(ctx)
-	}
+	delay, doubt := k.doubt(), k.lastingDoubt(ctx)
 	draft := s.Draft(k.now())
 	by := authorityOf(ctx)
 	if err = by.mayDeclare(s, draft, d); err != nil {
@@ -113,14 +104,6 @@ func (k *Keeper) vet(ctx context.Context, d *wire.Declaration) (*inventory.Snaps
 		return nil, nil, doubt
 	}
 	return s, draft, lateBy(delay, err)
-}
-
-// needsTime tells whether a declaration has more than the unaware spans for which a write waits.
-func needsTime(d *wire.Declaration) bool {
-	return len(d.Machines) == 0 || !reflect.DeepEqual(*d, wire.Declaration{Backdate: true, Machines: d.Machines}) ||
-		slices.ContainsFunc(d.Machines, func(m wire.Machine) bool {
-			return m.Unaware == nil || !reflect.DeepEqual(m, wire.Machine{Name: m.Name, Unaware: m.Unaware})
-		})
 }
 
 // mayDeclare checks a token's sites, and the work that it asks for. A machine can change its site, so only the draft can tell.
@@ -158,7 +141,6 @@ func (k *Keeper) latestStart(admin bool) int64 {
 type queued struct {
 	*wire.Declaration
 	by      *authority
-	inHoles bool
 	effort  int64
 	refusal error
 	// drafted says that some draft of its batch has held it.
@@ -200,7 +182,7 @@ func lateBy(delay, err error) error {
 }
 
 func (l *leader) enqueue(ctx context.Context, r request) (outcome, error) {
-	q := &queued{Declaration: r.Declare, by: r.By, inHoles: r.InHoles, done: make(chan struct{})}
+	q := &queued{Declaration: r.Declare, by: r.By, done: make(chan struct{})}
 	q.effort, _ = l.Current().Effort(r.Declare)
 	select {
 	case l.queue <- q:
@@ -281,10 +263,8 @@ func (l *leader) commitBatch(batch []*queued) (*inventory.Snapshot, error) {
 			return nil, err
 		}
 	}
-	if slices.ContainsFunc(batch, func(q *queued) bool { return needsTime(q.Declaration) }) {
-		if err := l.lastingDoubt(l.lasting); err != nil {
-			return nil, err
-		}
+	if err := l.lastingDoubt(l.lasting); err != nil {
+		return nil, err
 	}
 	began := l.now()
 	now := began
@@ -295,7 +275,7 @@ func (l *leader) commitBatch(batch []*queued) (*inventory.Snapshot, error) {
 	unsettled := s.Ending
 	for {
 		announcement, ends := s.Next(), s.Ends(draft.Changed())
-		announcement.Intent, announcement.Ending = s.AnnouncingUnaware(draft.Intent(), inHoles(batch)), slices.Concat(s.Ending, ends)
+		announcement.Intent, announcement.Ending = draft.Intent(), slices.Concat(s.Ending, ends)
 		if announcement.Intent == nil && len(ends) == 0 {
 			break
 		}
@@ -306,7 +286,6 @@ func (l *leader) commitBatch(batch []*queued) (*inventory.Snapshot, error) {
 		// Every query from now on knows of the intent, so starts from now on falsify nothing.
 		now = max(now, l.unanswered())
 		announced := len(batch)
-		batch = l.cutToHoles(s, batch)
 		if draft, batch = l.plan(s, began, now, batch, judgeEnds(l.lasting, l.cfg.SaveEnds, s, ends)); len(batch) == announced {
 			break
 		}

@@ -119,9 +119,6 @@ func (c *cluster) open(name, dir string) (*testNode, error) {
 	}
 	cfg := Config{
 		Name: name, Addr: name + ":1", Dir: dir, Peers: c.founders, Transport: n.transport, Logger: log,
-		Holes: func(_ context.Context, _ *inventory.Snapshot, all []wire.Machine) ([]wire.Machine, error) {
-			return all, nil
-		},
 		CheckEnds: allSaved, SaveEnds: allSaved, Shards: func() map[int]placement.ShardReport { return c.reports(name) },
 	}
 	if c.adjust != nil {

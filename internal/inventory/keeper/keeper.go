@@ -70,7 +70,6 @@ type Config struct {
 	// CheckEnds judges End facts and saves none. SaveEnds saves them.
 	CheckEnds, SaveEnds EndsFunc
 	Extents             ExtentsFunc
-	Holes               HolesFunc
 	// Shards reports on the shards that this node holds or is copying.
 	Shards func() map[int]placement.ShardReport
 	// Full, if set, tells whether the disk has no room left, or fails writes.

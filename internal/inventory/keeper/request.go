@@ -40,9 +40,7 @@ type request struct {
 	RecallHorizon *int64         `json:",omitempty"`
 	FreeMachine   *string        `json:",omitempty"`
 	Pardon        *pardonRequest `json:",omitempty"`
-
-	// InHoles limits the unaware spans of a declaration, which has nothing else, to the time that is a hole.
-	InHoles bool `json:",omitempty"`
+	EndUpgrade    *wire.Pauses   `json:",omitempty"`
 
 	By     *authority `json:",omitempty"`
 	Ticket *Ticket    `json:",omitempty"`
@@ -241,6 +239,8 @@ func (k *Keeper) takeRequest(ctx context.Context, r request) (outcome, error) {
 		})
 	case r.FreeMachine != nil:
 		s, err = l.reset(r)
+	case r.EndUpgrade != nil:
+		s, err = l.endUpgrade(ctx, r)
 	case r.Pardon != nil:
 		s, err = l.editCluster(r.Pardon.plan)
 	case r.AddToken != nil:

@@ -100,6 +100,11 @@ func (k *Keeper) Warnings() (warnings []string) {
 		warnings = append(warnings, fmt.Sprintf("expiry is held back by %v, since the clocks jumped or all nodes were off; %s",
 			wire.Duration(model.Floor(clock.Lag.Millis(), model.Hour)), confirmRemedy))
 	}
+	if s.Features < placement.ToldFeatures {
+		if waits, ok := errors.AsType[*wire.Error](s.CheckPausesKnown()); ok {
+			warnings = append(warnings, waits.Message)
+		}
+	}
 	holders := s.Holders()
 	if silent := slices.DeleteFunc(slices.Clone(holders), k.peers.Healthy); 2*len(silent) >= len(holders) {
 		warnings = append(warnings, fmt.Sprintf("nothing expires until most nodes that hold replicas answer, and %d of %d do not",

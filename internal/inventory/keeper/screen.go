@@ -1,11 +1,13 @@
 package keeper
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/placement"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // featureRange is the sets of features that a program can keep to.
@@ -73,14 +75,27 @@ func (l *leader) switchFeaturesOn(reports map[string]report) error {
 		}
 		return common
 	}
-	if c := l.Current().Cluster; common(c) <= c.Features {
+	s, told := l.Current(), *cmp.Or(l.pauses.Load(), new(wire.Pauses))
+	most := common(s.Cluster)
+	if told == "" && s.Features < placement.ToldFeatures && most >= placement.ToldFeatures {
+		if err := s.CheckPausesKnown(); err != nil {
+			if !l.askedForPauses.Swap(true) {
+				l.log.Warn("the upgrade waits for an administrator", "error", err)
+			}
+			most = placement.CheckedFeatures
+		}
+	}
+	if most <= s.Features {
 		return nil
 	}
 	_, err := l.edit(func(s *inventory.Snapshot) (*inventory.Change, error) {
-		features := max(s.Features, common(s.Cluster))
+		features := max(s.Features, min(most, common(s.Cluster)))
 		doubt := l.doubt()
 		_, latest := l.Present()
-		change := s.SwitchOn(features, latest)
+		change, err := s.SwitchOn(features, latest, told)
+		if err != nil {
+			return nil, err
+		}
 		if doubt != nil && len(change.Machines) > 0 { // nothing bounds the time that their facts have reached
 			return nil, fmt.Errorf("the upgrade cannot end yet: %w", doubt)
 		}

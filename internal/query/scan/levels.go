@@ -136,13 +136,11 @@ func (s *scan) doubtPauses(ctx context.Context, w *worker) (taken int64, _ error
 		if !src.HoldShortened() {
 			continue
 		}
-		around, doubted := w.levels.Sources[i].Around(s.Span), s.doubtedByNow(&src.Source)
-		w.holes = src.Listed(w.holes[:0], around)
-		if err := s.noteTrusted(src.ID, around.Intersect(src.life()), doubted, w.holes); err != nil {
+		trusts, err := w.reader.DoubtPauses(ctx, i, &src.Source, w.levels.Sources[i].Around(s.Span), grow)
+		if err != nil {
 			return taken, err
-		}
-		if err := w.reader.DoubtPauses(ctx, i, &src.Source, doubted, around, grow); err != nil {
-			return taken, err
+		} else if trusts {
+			s.trustedPauses.Store(true)
 		}
 	}
 	return taken, nil

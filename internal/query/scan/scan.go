@@ -32,8 +32,6 @@ var ErrTooLarge = errors.New("the part is too large")
 // Input is what a replica is to scan.
 type Input struct {
 	Inventory *inventory.Snapshot
-	// Latest, if set, returns the node's newest inventory.
-	Latest func() *inventory.Snapshot
 	// Shards has the shards that the replica is to answer for.
 	Shards map[int]view.Shard
 	// Selected is all that matches on those shards. Sole tells that nothing matches elsewhere.
@@ -51,8 +49,11 @@ type Input struct {
 	Prefix   []byte
 	MaxBytes int64
 
-	trusted trusted
+	trustedPauses atomic.Bool
 }
+
+// TrustedPauses tells whether a finished scan has trusted any pause under a shortened hold.
+func (in *Input) TrustedPauses() bool { return in.trustedPauses.Load() }
 
 // Scanner scans for one node. It is safe for concurrent use.
 type Scanner struct {

@@ -29,6 +29,7 @@ func TestAScanDoubtsPausesThatWereDeclaredUnawareAfterItsBarrier(t *testing.T) {
 			m := machine("m", "ayr", minute, 0, 8)
 			stream := m.Streams["load"]
 			stream.Hold, stream.FormerHold = wire.Minute, 30*wire.Minute
+			stream.RequireHold = new(true)
 			m.Streams["load"] = stream
 			c.declare(m)
 			var once sync.Once

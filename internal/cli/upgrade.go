@@ -1,0 +1,31 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+type upgradeCmd struct {
+	TrustPauses bool `xor:"pauses" required:"" help:"No expired term had a longer hold that its producer kept to. Machines count as off in their pauses, as before."`
+	DoubtPauses bool `xor:"pauses" required:"" help:"One may have had. The pauses of machines that have outlived a term become unknown."`
+	Connection
+}
+
+func (c *upgradeCmd) Run(ctx context.Context, console *Console) error {
+	archive, err := c.changer(ctx, changingPatience)
+	if err != nil {
+		return err
+	}
+	defer archive.Close()
+	pauses := wire.DoubtPauses
+	if c.TrustPauses {
+		pauses = wire.TrustPauses
+	}
+	if err := archive.EndUpgrade(ctx, wire.Upgrade{Pauses: pauses}); err != nil {
+		return err
+	}
+	_, err = fmt.Fprintln(console.Out, "The upgrade has ended.")
+	return err
+}
