@@ -38,6 +38,8 @@ type (
 	Declaration    = wire.Declaration
 	Machine        = wire.Machine
 	Stream         = wire.Stream
+	Summed         = wire.Summed
+	SiteSpool      = wire.SiteSpool
 	Span           = wire.Span
 	Declared       = wire.Declared
 	Listing        = wire.Listing

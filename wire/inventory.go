@@ -27,6 +27,8 @@ type Declaration struct {
 	Waits []Wait `json:"waits,omitempty"`
 	// NoRestoreOf has the ids of archives of which no backup will be restored, so that nobody waits for one. It needs Backdate.
 	NoRestoreOf []string `json:"no_restore_of,omitempty"`
+	// Spool records the first spool of a site's relays. A write token may name its own sites.
+	Spool *SiteSpool `json:"spool,omitempty"`
 }
 
 // Span is the time [From, To), in Unix milliseconds.
@@ -122,6 +124,8 @@ type Stream struct {
 	// GivenUp says that the producer has nothing more to send from before this time, so the holes there will stay.
 	// Only an availability report heeds it, and a late reading is still saved. It only moves later, up to now.
 	GivenUp *int64 `json:"given_up,omitempty"`
+	// Summed says that its readings are sums. Any token may add to it, and it carries over into a new term.
+	Summed *Summed `json:"summed,omitempty"`
 }
 
 // UnmarshalJSONFrom refuses a length of zero, which would pass for one that was left out.

@@ -40,7 +40,9 @@ type Catalog struct {
 
 	ancestors     []string // see lineage.go
 	firstDeclared int64
-	waiting       *Waiting // nil if nobody has waited for a restore
+	waiting       *Waiting                // nil if nobody has waited for a restore
+	spools        map[string]string       // the first of each site; see spools.go
+	summed        map[uint32]*wire.Summed // by metric; see [Catalog.noteSummed]
 	naming        uint64
 }
 

@@ -30,8 +30,9 @@ type Change struct {
 	Dropped        []uint32 // machines
 	DroppedMetrics []uint32
 
-	Ancestors     []string // added: the ids of archives whose history is restored
-	FirstDeclared int64    // 0: unchanged
+	Ancestors     []string         // added: the ids of archives whose history is restored
+	Spools        []wire.SiteSpool // added
+	FirstDeclared int64            // 0: unchanged
 }
 
 // SlicePlan is a slice without its machines.
@@ -53,6 +54,7 @@ func (s *Catalog) Whole() *Change {
 	c.Intent, c.Metrics, c.Spare = s.intent, s.metrics, s.spare
 	c.Restored, c.Reborn, c.Recovery = s.restored, s.reborn, s.recovery
 	c.Ancestors, c.FirstDeclared, c.Waiting = s.ancestors, s.firstDeclared, s.waiting
+	c.Spools = s.allSpools()
 	for _, slice := range s.slices {
 		c.Slices = append(c.Slices, SlicePlan{slice.Site, slice.Shard, slice.Region})
 		c.Machines = append(c.Machines, slice.Machines...)
@@ -70,6 +72,8 @@ func (s *Catalog) Apply(c *Change) *Catalog {
 	next.recovery, next.waiting = cmp.Or(c.Recovery, s.recovery), cmp.Or(c.Waiting, s.waiting)
 	next.ancestors = append(slices.Clip(s.ancestors), c.Ancestors...)
 	next.firstDeclared = max(s.firstDeclared, c.FirstDeclared)
+	next.putSpools(c.Spools)
+	next.noteSummed(c.Machines)
 	next.putMetrics(c.Metrics, c.DroppedMetrics)
 	next.spare = s.spare.with(c.Spare)
 	if len(c.Slices)+len(c.Machines)+len(c.Dropped) > 0 {

@@ -183,6 +183,9 @@ func (e *entry) declareStream(at int, metric string, newTerm bool) *wire.Error {
 	if err := e.declareFormerHold(s, in); err != nil {
 		return err
 	}
+	if err := e.declareSummed(s, in.Summed); err != nil {
+		return err
+	}
 	s.Min, s.Max = lo, hi
 	if in.GivenUp != nil {
 		s.GivenUp = max(s.GivenUp, min(*in.GivenUp, e.now))

@@ -24,10 +24,11 @@ type Draft struct {
 	newMetrics []string
 	metricIDs  map[string]uint32 // of newMetrics
 	newSites   map[string]bool
-	restored   []wire.Span // nil: unchanged
-	recovery   *Recovery   // likewise
-	waiting    *Waiting    // likewise
-	ancestors  []string    // added
+	restored   []wire.Span      // nil: unchanged
+	recovery   *Recovery        // likewise
+	waiting    *Waiting         // likewise
+	ancestors  []string         // added
+	spools     []wire.SiteSpool // added
 	grown      growth
 	sitesInUse *int // of base, once that is needed
 }
@@ -55,6 +56,10 @@ func (d *Draft) DeclareWithin(declaration *wire.Declaration, quota Quota) error 
 	if err != nil {
 		return err
 	}
+	spools, err := d.spoolsAfter(declaration.Spool)
+	if err != nil {
+		return err
+	}
 	metrics := len(d.newMetrics)
 	changed, sites, err := d.resolve(declaration, quota)
 	if err == nil && len(d.newMetrics) > metrics {
@@ -72,7 +77,7 @@ func (d *Draft) DeclareWithin(declaration *wire.Declaration, quota Quota) error 
 	}
 	maps.Copy(d.changed, changed)
 	maps.Copy(d.newSites, sites)
-	d.waiting = waiting
+	d.waiting, d.spools = waiting, spools
 	d.noteRestore(declaration)
 	return nil
 }
@@ -166,7 +171,7 @@ func (d *Draft) metricName(id uint32) string {
 }
 
 // Empty reports whether the declarations change nothing.
-func (d *Draft) Empty() bool { return d.leavesMachines() && d.waiting == nil }
+func (d *Draft) Empty() bool { return d.leavesMachines() && d.waiting == nil && d.spools == nil }
 
 // leavesMachines tells whether the draft needs no new version. An archive in which producers only wait is still new.
 func (d *Draft) leavesMachines() bool {
@@ -228,7 +233,7 @@ func (d *Draft) Intent() *Intent {
 // Change numbers and places the new machines, and returns the change. It uses the draft up.
 func (d *Draft) Change() *Change {
 	c := d.base.Next()
-	c.Waiting = d.waiting
+	c.Waiting, c.Spools = d.waiting, d.spools
 	if d.leavesMachines() {
 		return c
 	}

@@ -58,6 +58,7 @@ func (s *Catalog) Describe(m *Machine) wire.Machine {
 		if in.RequiresHold() && s.cluster.Features >= placement.ToldFeatures {
 			stream.RequireHold = new(true)
 		}
+		stream.Summed = in.Summed.unpack()
 		if in.GivenUp != 0 {
 			stream.GivenUp = new(in.GivenUp)
 		}

@@ -40,10 +40,10 @@ func (s *Catalog) StreamsWithin(bytes int64) int64 {
 
 // size estimates the memory that a term takes at a node, with its entries in the indexes.
 func (m *Machine) size() int64 {
-	const machineBytes, labelBytes, spanBytes, correctionBytes = 256, 64, 16, 72
+	const machineBytes, labelBytes, spanBytes, correctionBytes = 288, 64, 16, 72
 	n := machineBytes + len(m.Name) + len(m.Site) + len(m.Identities) + streamBytes*len(m.Streams)
 	for i := range m.Streams {
-		n += spanBytes * m.Streams[i].Corrected.spans()
+		n += spanBytes*m.Streams[i].Corrected.spans() + len(m.Streams[i].Summed)
 	}
 	for _, c := range m.Corrections {
 		n += correctionBytes + len(c.Metric)

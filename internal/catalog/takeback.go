@@ -69,6 +69,9 @@ func (s *Stream) replace(in wire.Stream) *wire.Error {
 	if in.Interval != 0 {
 		s.Interval = 0
 	}
+	if in.Summed != nil {
+		s.Summed = ""
+	}
 	if in.GivenUp != nil {
 		s.GivenUp = 0
 	}

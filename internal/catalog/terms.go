@@ -372,6 +372,9 @@ func (e *entry) sourceAfter(at int, metric uint32) (Source, bool) {
 // CheckSites refuses a declaration by a token for some sites. The site of a machine's latest term
 // decides for all its terms, and a new term needs its own site too.
 func (d *Draft) CheckSites(declaration *wire.Declaration, sites []string) error {
+	if err := checkSpool(declaration.Spool, sites); err != nil {
+		return err
+	}
 	allowed := make(map[string]bool, len(sites))
 	for _, site := range sites {
 		allowed[site] = true

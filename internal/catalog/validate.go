@@ -44,7 +44,7 @@ func Validate(d *wire.Declaration) error {
 			return wire.Invalidf("machine %q: %v", m.Name, err)
 		}
 	}
-	return firstError(validateRestored(d), validateWaits(d))
+	return firstError(validateRestored(d), validateWaits(d), validateSpool(d.Spool))
 }
 
 // maxFeederBytes keeps a feeder within what [Machine.size] counts for a term.
@@ -81,7 +81,7 @@ func validateMachine(m *wire.Machine) error {
 		}
 	}
 	for metric, s := range m.Streams {
-		if err := firstError(wire.CheckName("the metric's name", metric), validateStream(s)); err != nil {
+		if err := firstError(wire.CheckName("the metric's name", metric), validateStream(s), validateSummed(s.Summed)); err != nil {
 			return fmt.Errorf("stream %.60q: %w", metric, err)
 		}
 	}

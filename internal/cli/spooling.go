@@ -13,6 +13,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/catalog"
+	"github.com/lacuna-archive/lacuna/internal/feed/naming"
 	"github.com/lacuna-archive/lacuna/internal/feed/spool"
 )
 
@@ -28,6 +29,7 @@ type Spooling struct {
 	hasTwin  func() bool
 	hardware []string
 	replaces bool
+	names    *naming.Told
 }
 
 // checkNames refuses at once what the archive would refuse to declare.
@@ -66,7 +68,7 @@ func (f *Spooling) spoolWhile(ctx context.Context, role string, limits map[strin
 	}
 	readings, err := spool.Open(spool.Config{
 		Dir: dir, Limit: int64(size), Site: f.Site, Labels: f.Label, Limits: limits, OwnMachine: role == agentRole, Log: log,
-		Kernel: f.kernel, HasTwin: f.hasTwin, Hardware: f.hardware, Replaces: f.replaces, Unnamed: unnamed,
+		Kernel: f.kernel, HasTwin: f.hasTwin, Hardware: f.hardware, Replaces: f.replaces, Unnamed: unnamed, Names: f.names,
 	})
 	if err != nil {
 		return err

@@ -44,7 +44,10 @@ type storedChange struct {
 	FirstDeclared  int64
 	Decisions      []storedDecision
 	Parent         uint64
+	Spools         []storedSpool
 }
+
+type storedSpool struct{ Site, ID string }
 
 func storeChange(c *Change) *storedRecord {
 	r := &storedRecord{Machines: storeMachines(c.Machines), Change: storedChange{
@@ -54,6 +57,7 @@ func storeChange(c *Change) *storedRecord {
 		Cluster:   optional(c.Cluster, storeCluster),
 		Recovery:  optional(c.Recovery, storeRecovery),
 		Waiting:   optional(c.Waiting, storeWaiting),
+		Spools:    each(c.Spools, func(s wire.SiteSpool) storedSpool { return storedSpool(s) }),
 		Restored:  each(c.Restored, storeWireSpan),
 		Ending:    each(c.Ending, func(f model.Fact) storedFact { return storedFact(f) }),
 		Tokens:    each(c.Tokens, func(t Token) storedToken { return storedToken(t) }),
@@ -82,6 +86,7 @@ func (p *storedRecord) load() (_ *Change, err error) {
 			Metrics: s.Metrics, Ancestors: s.Ancestors, Dropped: s.Dropped, DroppedMetrics: s.DroppedMetrics,
 			Recovery: optional(s.Recovery, storedRecovery.load),
 			Waiting:  optional(s.Waiting, storedWaiting.load),
+			Spools:   each(s.Spools, func(s storedSpool) wire.SiteSpool { return wire.SiteSpool(s) }),
 			Restored: each(s.Restored, storedSpan.loadWire),
 			Slices:   each(s.Slices, func(s storedSlice) catalog.SlicePlan { return catalog.SlicePlan(s) }),
 			Spare:    each(s.Spare, func(s storedSpare) catalog.SpareIDs { return catalog.SpareIDs(s) }),

@@ -21,6 +21,7 @@ type storedStream struct {
 	GivenUp                  int64
 	Losses                   *storedSpans
 	Vouched                  int64
+	Summed                   string
 }
 
 type storedSpans struct{ Spans []storedSpan }
@@ -38,6 +39,7 @@ func storeStream(s catalog.Stream) storedStream {
 		Period: s.Period, Hold: s.Hold, FormerHold: s.FormerHold, Interval: s.Interval,
 		Start: s.Start, FirstEpoch: s.FirstEpoch, End: s.End, Age: s.Age, Resumes: s.Resumes,
 		Waiting: s.Waiting, Stranded: s.Stranded, GivenUp: s.GivenUp, Vouched: s.Vouched, Min: s.Min, Max: s.Max,
+		Summed:   string(s.Summed),
 		Outliers: optional(s.Outliers, func(o catalog.Outliers) storedOutliers { return storedOutliers(o) }),
 	}
 	if c := s.Corrected; c != nil {
@@ -73,6 +75,7 @@ func (s storedStream) load() catalog.Stream {
 		Start: s.Start, FirstEpoch: s.FirstEpoch, End: s.End, Age: s.Age, Resumes: s.Resumes,
 		Waiting: s.Waiting, Stranded: s.Stranded, GivenUp: s.GivenUp, Vouched: s.Vouched, Min: s.Min, Max: s.Max,
 		Outliers:  optional(s.Outliers, func(o storedOutliers) catalog.Outliers { return catalog.Outliers(o) }),
+		Summed:    catalog.Summed(s.Summed),
 		Corrected: s.corrected(),
 	}
 }

@@ -204,6 +204,9 @@ func (e *Service) plan(
 		if err := scan.CheckKept(s.From, snapshot); err != nil {
 			return nil, err
 		}
+		if err := e.checkSummed(ctx, asker, s, matchers, snapshot); err != nil {
+			return nil, err
+		}
 		narrowed, err := e.Narrow(ctx, asker, snapshot, matchers, nil)
 		if err != nil {
 			return nil, err

@@ -65,6 +65,9 @@ func (s *Spool) declare(ctx context.Context, archive *client.Client, sources []S
 	if err := d.meetPredecessors(ctx); err != nil {
 		return err
 	}
+	if err := d.checkSpellings(ctx); err != nil {
+		return err
+	}
 	d.noteLostTerms()
 	d.learnSites()
 	d.noteGuesses()

@@ -123,7 +123,7 @@ func (d *declarer) newStream(source *Source) client.Stream {
 	limits, start := d.limits[source.Metric], d.firstSlot(source)
 	hold := holdFor(source.Interval, source.Period)
 	stream := client.Stream{Period: source.Period, Hold: hold, Min: limits.Min, Max: limits.Max, Start: &start}
-	stream.Interval = intervalFor(source.Pace, source.Period)
+	stream.Interval, stream.Summed = intervalFor(source.Pace, source.Period), source.summed
 	if source.unheld && source.term <= 1 {
 		stream.Hold = 0
 	}
@@ -152,7 +152,7 @@ func (d *declarer) amendments(source *Source, lives []life) map[int]client.Strea
 // widening returns the wider limits and the shorter interval that one of the source's lives lacks.
 func (s *Source) widening(lives []life, i int) client.Stream {
 	l := &lives[i]
-	stream := client.Stream{Min: s.least.widened(s, l, l.Min, -1), Max: s.most.widened(s, l, l.Max, +1)}
+	stream := client.Stream{Min: s.least.widened(s, l, l.Min, -1), Max: s.most.widened(s, l, l.Max, +1), Summed: s.unsummed(l)}
 	// A term that ends within moments may be giving way to one for the new pace.
 	if i == len(lives)-1 || l.end > time.Now().Add(mostLead).UnixMilli() {
 		stream.Interval = s.shorterInterval(l)

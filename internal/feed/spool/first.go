@@ -20,10 +20,3 @@ func (tx *Tx) RetractUnlessFirst(s *Source, wrong model.Span) {
 		tx.spool.settleParts(s)
 	}
 }
-
-func (s *Spool) settleParts(source *Source) {
-	if len(source.mayLackParts) > 0 && !source.IsFirst() {
-		s.retract(source, source.mayLackParts...)
-	}
-	source.mayLackParts = nil
-}

@@ -90,7 +90,7 @@ func encodeSource(s *Source) []byte {
 	bits := flag(s.double) | flag(s.startIsGuess)<<1 | flag(s.unheld)<<2 | flag(s.spare.name != "")<<3
 	bits |= flag(len(s.Labels) > 0)<<4 | flag(s.TwinUntil != 0 || f.own != "" || len(s.told)+len(s.lost) > 0)<<5
 	bits |= flag(s.listedLabels != 0)<<10 | flag(s.born != 0)<<11 | flag(s.dueSince != 0)<<12
-	bits |= flag(len(s.mayLackParts) > 0)<<15 | flag(len(s.premature.spans) > 0)<<16
+	bits |= flag(len(s.mayLackParts) > 0)<<15 | flag(len(s.premature.spans) > 0)<<16 | flag(s.summed != nil)<<20
 	bits |= flag(len(s.ran) > 0)<<6 | flag(s.least != limit{} || s.most != limit{})<<7 | flag(s.siteUnknown)<<8
 	bits |= flag(s.stranger) << 13
 	b = appendInts(b, bits, int64(s.term), s.since, s.periodFrom, s.misnumbered.from, s.misnumbered.until)
@@ -126,6 +126,9 @@ func encodeSource(s *Source) []byte {
 	}
 	if p := s.premature; len(p.spans) > 0 {
 		b = appendInts(appendSpans(b, p.spans), p.arrived, p.lead)
+	}
+	if s.summed != nil {
+		b = appendSummed(b, s.summed)
 	}
 	if s.stranger {
 		b = appendInts(b, s.arrived)
@@ -231,6 +234,9 @@ func decodeSource(id uint64, value []byte) (*Source, error) {
 	}
 	if bits&(1<<16) != 0 {
 		s.premature = premature{spans: readSpans(r), arrived: r.Varint(), lead: r.Varint()}
+	}
+	if bits&(1<<20) != 0 {
+		s.summed, bits = readSummed(r), bits&^(1<<20)
 	}
 	if bits&(1<<13) != 0 {
 		s.stranger, s.arrived = true, r.Varint()

@@ -24,6 +24,7 @@ const (
 // the archive or the disk.
 func (s *Spool) Forward(ctx context.Context, archive *client.Client) error {
 	s.useReceipts(archive)
+	s.forwardOnce.Do(func() { s.client = archive; close(s.forwarding) })
 	group, running := errgroup.WithContext(ctx)
 	group.Go(func() error { return archive.Drain(running, queue{s}, s.linkTrouble) })
 	group.Go(func() error { return s.settle(running, archive) })

@@ -2,6 +2,7 @@ package spool
 
 import (
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -21,22 +22,38 @@ func (tx *Tx) SetNote(id uint64, value []byte) {
 	tx.spool.noted = append(tx.spool.noted, recordlog.Change{Key: noteKey(id), Value: value})
 }
 
-// Note returns a note as it was before the transaction, or nil if there is none or it is damaged.
-func (tx *Tx) Note(id uint64) ([]byte, error) {
-	value, err := tx.spool.log.Get(noteKey(id))
+// Note returns a note as it was before the transaction, or nil if there is none or it is damaged. If it cannot be
+// read, the transaction fails.
+func (tx *Tx) Note(id uint64) []byte {
+	value, err := tx.spool.note(id)
+	tx.err = errors.Join(tx.err, err)
+	return value
+}
+
+func (s *Spool) note(id uint64) ([]byte, error) {
+	value, err := s.log.Get(noteKey(id))
 	if errors.Is(err, recordlog.ErrDamaged) {
 		return nil, nil
 	}
 	return value, err
 }
 
-// TakeNoteIDs returns the ids of the notes that the spool had when it was opened. Only the first call gets them.
-func (s *Spool) TakeNoteIDs() []uint64 {
+// EachNote visits the notes that the spool was opened with. Only the first call does, so it comes before any change.
+func (s *Spool) EachNote(visit func(value []byte) error) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	ids := slices.Sorted(maps.Keys(s.foundNotes))
 	s.foundNotes = nil
-	return ids
+	for _, id := range ids {
+		value, err := s.note(id)
+		if err == nil && value != nil {
+			err = visit(value)
+		}
+		if err != nil {
+			return fmt.Errorf("reading the spool in %s: %w", s.cfg.Dir, err)
+		}
+	}
+	return nil
 }
 
 // Limit returns [Config.Limit].

@@ -1,6 +1,7 @@
 package spool
 
 import (
+	"errors"
 	"log/slog"
 	"slices"
 	"testing"
@@ -8,26 +9,26 @@ import (
 
 func TestNotesOutlastARestart(t *testing.T) {
 	cfg := Config{Dir: t.TempDir(), Limit: 1 << 20, Log: slog.New(slog.DiscardHandler)}
-	reopen := func(take func(*Tx)) []uint64 {
+	reopen := func(take func(*Tx)) (found []string) {
 		s, err := Open(cfg)
 		if err != nil {
 			t.Fatal(err)
 		}
 		defer s.Close()
-		if err := s.Offer(take); err != nil {
+		err = s.EachNote(func(value []byte) error { found = append(found, string(value)); return nil })
+		if err = errors.Join(err, s.Offer(take)); err != nil {
 			t.Fatal(err)
 		}
-		return s.TakeNoteIDs()
+		return found
 	}
 	reopen(func(tx *Tx) { tx.SetNote(7, []byte("seven")); tx.SetNote(8, []byte("eight")) })
 	reopen(func(tx *Tx) { tx.SetNote(8, nil) })
-	ids := reopen(func(tx *Tx) {
-		kept, _ := tx.Note(7)
-		if removed, err := tx.Note(8); string(kept) != "seven" || removed != nil || err != nil {
-			t.Errorf("got %q, %q, %v", kept, removed, err)
+	found := reopen(func(tx *Tx) {
+		if kept, removed := tx.Note(7), tx.Note(8); string(kept) != "seven" || removed != nil {
+			t.Errorf("got %q and %q", kept, removed)
 		}
 	})
-	if !slices.Equal(ids, []uint64{7}) {
-		t.Errorf("got the ids %v", ids)
+	if !slices.Equal(found, []string{"seven"}) {
+		t.Errorf("got %q", found)
 	}
 }

@@ -68,7 +68,9 @@ type Source struct {
 	// spare name from the first conflict, which need not be the earliest. It may then move the start back,
 	// if its token allows.
 	startIsGuess bool
-	// mayLackParts is to be retracted, should the archive know of one. It is only replaced.
+	// summed has the labels that its readings have summed away, or is nil. It is only replaced.
+	summed *client.Summed
+	// mayLackParts comes from an earlier release; see [Spool.settleParts].
 	mayLackParts []model.Span
 	// premature is to be retracted, should the archive's clock agree with this machine's.
 	premature premature
@@ -148,7 +150,7 @@ type Source struct {
 	stranded []model.Span
 	// confirmAt is the earliest time at which to compare ran with the listing again.
 	confirmAt time.Time
-	// quickened holds all entries, until the archive has the shorter interval.
+	// quickened holds all entries, until the archive has the shorter interval, or the summed labels.
 	quickened bool
 	// refused says that the archive will not declare the source. Another machine stands for it up to stoodIn.
 	refused bool

@@ -18,6 +18,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/base/vfs"
+	"github.com/lacuna-archive/lacuna/internal/feed/naming"
 	"github.com/lacuna-archive/lacuna/internal/feed/spool/recordlog"
 	"github.com/lacuna-archive/lacuna/model"
 )
@@ -44,7 +45,9 @@ type Config struct {
 	Replaces bool
 	// Unnamed, if set, is the machine that is made a tail for readings whose own machine cannot be declared.
 	Unnamed string
-	Log     *slog.Logger
+	// Names, if set, has a new machine checked against the spellings that the site has already.
+	Names *naming.Told
+	Log   *slog.Logger
 }
 
 // Limits bounds the values of a metric. A nil side is infinite.
@@ -63,6 +66,11 @@ var errInUse = errors.New("another process is using it: stop that, or give this 
 type Spool struct {
 	cfg  Config
 	lock *flock.Flock
+
+	// client is that of Forward, once forwarding is closed.
+	client      *client.Client
+	forwarding  chan struct{}
+	forwardOnce sync.Once
 
 	mu  sync.Mutex
 	log *recordlog.Log
@@ -151,7 +159,7 @@ func Open(cfg Config) (*Spool, error) {
 		return nil, fmt.Errorf("making the spool: %w: name a folder that this user can write with --spool", err)
 	}
 	s := &Spool{
-		cfg: cfg, maxSources: MaxSources,
+		cfg: cfg, maxSources: MaxSources, forwarding: make(chan struct{}),
 		sources: map[uint64]*Source{}, byName: map[name]*Source{}, renamed: map[string]string{},
 		unsettled: map[*Source]bool{}, lent: map[uint64]bool{}, parked: map[uint64]bool{}, changed: make(chan struct{}),
 		labels: labelSum(cfg.Labels), measured: map[string]bool{}, lead: leastLead,

@@ -25,6 +25,8 @@ type Tx struct {
 	began   time.Time
 	before  map[*Source]Source
 	entries []entry
+	// err, if set, keeps it from being stored.
+	err error
 }
 
 // Update runs take, and makes all that it did durable at once. If that fails, nothing of it remains,
@@ -75,6 +77,9 @@ func (s *Spool) update(take func(*Tx)) (err error) {
 		err = errors.Join(err, s.breakStamp())
 	}()
 	take(tx)
+	if tx.err != nil {
+		return tx.err
+	}
 	for source := range tx.before {
 		s.noteFlags(source)
 	}

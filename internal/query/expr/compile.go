@@ -102,6 +102,7 @@ func (e *evaluation) compile(guessing bool) (*program, error) {
 		return nil, wire.TooLargef("the expression has %d selectors, limit %d: "+
 			"join them with regular expressions, or split it", n, maxSelectors)
 	}
+	c.checkSummed()
 	whole := scope{when: func(at Instants) (Instants, float64) { return at, 0 }}
 	if c.root = c.node(e.Expr, whole); c.moodOf(e.Expr, whole) == certainly {
 		c.root = c.root.then(c.certainOnly)

@@ -1,0 +1,187 @@
+package catalog
+
+import (
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/lacuna-archive/lacuna/internal/placement"
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+// A label that a machine lacks is empty to a question. That is false of a sum whose parts had the label, so such a
+// stream says which they had, and questions that use one are refused. See journal/told-sums.md.
+
+// Summed is a [wire.Summed] as text, which keeps streams comparable: each label on a line, after a mark that tells
+// whether it is mixed. It is empty for a stream that is no sum.
+type Summed string
+
+const evenMark, mixedMark = "=", "*"
+
+func packSummed(s *wire.Summed) Summed {
+	var text strings.Builder
+	for i := 0; s != nil && i < len(s.Labels); i++ {
+		mark := evenMark
+		if slices.Contains(s.Mixed, s.Labels[i]) {
+			mark = mixedMark
+		}
+		text.WriteString("\n" + mark + s.Labels[i])
+	}
+	if text.Len() == 0 {
+		return ""
+	}
+	return Summed(text.String() + "\n")
+}
+
+func (s Summed) unpack() *wire.Summed {
+	if s == "" {
+		return nil
+	}
+	var out wire.Summed
+	for line := range strings.SplitSeq(strings.Trim(string(s), "\n"), "\n") {
+		if out.Labels = append(out.Labels, line[1:]); line[:1] == mixedMark {
+			out.Mixed = append(out.Mixed, line[1:])
+		}
+	}
+	return &out
+}
+
+func (s Summed) has(mark, label string) bool {
+	return strings.Contains(string(s), "\n"+mark+label+"\n")
+}
+
+// hides tells whether a question about the source cannot use a label.
+func (s Source) hides(label string) bool {
+	if s.Summed == "" || label == SiteLabel || label == MachineLabel {
+		return false
+	}
+	return s.Summed.has(mixedMark, label) || s.Summed.has(evenMark, label) && s.Machine.Label(label) == ""
+}
+
+// declareSummed adds to what a stream has summed away. That only refuses questions, so any token may.
+func (e *entry) declareSummed(s *Stream, in *wire.Summed) *wire.Error {
+	both, more := s.Summed.unpack().With(in)
+	switch {
+	case !more:
+		return nil
+	case len(both.Labels) > wire.MaxSummed:
+		return wire.Invalidf("it would have summed %d labels away, limit %d; drop some at the sender", len(both.Labels), wire.MaxSummed)
+	case e.base.cluster.Features < placement.ToldFeatures:
+		return wire.Unavailablef("%v", e.base.cluster.Require(placement.ToldFeatures, "a stream that is a sum"))
+	}
+	s.Summed = packSummed(both)
+	return nil
+}
+
+func validateSummed(s *wire.Summed) error {
+	if s == nil {
+		return nil
+	}
+	if len(s.Labels) > wire.MaxSummed || len(s.Mixed) > wire.MaxSummed {
+		return fmt.Errorf("summed may have %d labels; drop some at the sender", wire.MaxSummed)
+	}
+	for _, label := range slices.Concat(s.Labels, s.Mixed) {
+		if err := wire.CheckName("a summed label", label); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// noteSummed adds to the labels that any stream of each metric has summed away, which spares other questions a search.
+func (s *Catalog) noteSummed(machines []*Machine) {
+	var seen Stream
+	for _, m := range machines {
+		for i := range m.Streams {
+			in := &m.Streams[i]
+			if in.Summed == "" || in.Summed == seen.Summed && in.Metric == seen.Metric {
+				continue
+			}
+			seen = *in
+			if all, more := s.summed[in.Metric].With(in.Summed.unpack()); more {
+				grown := map[uint32]*wire.Summed{}
+				maps.Copy(grown, s.summed)
+				grown[in.Metric], s.summed = all, grown
+			}
+		}
+	}
+}
+
+// Use is what a question needs of its sources, besides the labels of its matchers.
+type Use struct {
+	// Labels are those by which it groups or joins.
+	Labels []string
+	// Counter names the function that takes them for counters, if there is one.
+	Counter string
+	// From is a time before which it needs nothing.
+	From int64
+}
+
+// CheckSummed refuses a question that needs what a sum among its sources has lost. narrow prepares matchers for [Catalog.Select].
+func (s *Catalog) CheckSummed(metric string, matchers Matchers, use Use, narrow func(Matchers) (Matchers, error)) error {
+	all := s.summed[s.metricIDs[metric]]
+	if all == nil {
+		return nil
+	}
+	mayHide := func(label string) bool {
+		_, found := slices.BinarySearch(all.Labels, label)
+		return found && label != SiteLabel && label != MachineLabel
+	}
+	var doubtful, sound Matchers
+	labels := slices.DeleteFunc(slices.Clone(use.Labels), func(label string) bool { return !mayHide(label) })
+	for _, m := range matchers {
+		if mayHide(m.Name) {
+			doubtful, labels = append(doubtful, m), append(labels, m.Name)
+		} else {
+			sound = append(sound, m)
+		}
+	}
+	if len(labels) == 0 && use.Counter == "" {
+		return nil
+	}
+	sound, err := narrow(sound)
+	if err != nil {
+		return err
+	}
+	labels, tests := slices.Compact(slices.Sorted(slices.Values(labels))), newFilter(doubtful)
+	for _, selected := range s.Select(metric, sound) {
+		for _, source := range selected.Sources {
+			if source.Summed == "" || source.HeldTo() <= use.From {
+				continue
+			}
+			hidden := slices.IndexFunc(labels, source.hides)
+			switch {
+			case hidden < 0 && use.Counter == "", tests.leavesOut(source):
+			case hidden >= 0:
+				return errSummedAway(metric, source, labels[hidden])
+			default:
+				return wire.Errorf(http.StatusUnprocessableEntity, wire.CodeInvalid,
+					"%s of machine %q is a sum of series, which falls when one of them ends, and %s would take that for a reset: "+
+						"relay a recording rule of their rates, or each counter with a --metric of its own", metric, source.Machine.Name, use.Counter)
+			}
+		}
+	}
+	return nil
+}
+
+// leavesOut tells whether a source fails a test of a label that it does not hide.
+func (f filter) leavesOut(source Source) bool {
+	for i := range f {
+		if t := &f[i]; !source.hides(t.Name) && !t.passes(source.Machine.Label(t.Name)) {
+			return true
+		}
+	}
+	return false
+}
+
+func errSummedAway(metric string, source Source, label string) error {
+	mend := fmt.Sprintf("give the relay --pass-label %s", label)
+	if source.Summed.has(mixedMark, label) {
+		mend = fmt.Sprintf("relay what you need as a metric of its own, as in --metric 'sum(NAME{%s=\"VALUE\"}),as=NEW'", label)
+	}
+	return wire.Errorf(http.StatusUnprocessableEntity, wire.CodeInvalid,
+		"%s of machine %q is a sum that has lost the label %q, so nothing can be selected or grouped by that: leave the label out, or %s",
+		metric, source.Machine.Name, label, mend)
+}

@@ -1,0 +1,79 @@
+package expr
+
+import (
+	"slices"
+
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"github.com/lacuna-archive/lacuna/internal/catalog"
+)
+
+// counterFunctions take a fall for a reset.
+var counterFunctions = []string{"rate", "irate", "increase", "resets"}
+
+// checkSummed refuses an expression that needs what a sum among its sources has lost.
+func (c *compiler) checkSummed() {
+	snapshot := c.Inventory.Current()
+	narrow := func(m catalog.Matchers) (catalog.Matchers, error) {
+		return c.Archive.Narrow(c.ctx, c.Asker, snapshot, m, nil)
+	}
+	parser.Inspect(c.Expr, func(node parser.Node, path []parser.Node) error {
+		if e, ok := node.(*parser.VectorSelector); ok && len(e.LabelMatchers) > 0 {
+			// The question that the selector becomes is checked for its own range.
+			if use := useOf(path); len(use.Labels) > 0 || use.Counter != "" {
+				s := c.selector(e.LabelMatchers)
+				c.fail(snapshot.CheckSummed(s.Metric(), s.Machines, use, narrow))
+			}
+		}
+		return nil
+	})
+}
+
+// useOf returns what the operators above a selector need of its sources. The outermost comes first in path.
+func useOf(path []parser.Node) (use catalog.Use) {
+	var made []string // labels that are no longer the source's
+	grouped := false
+	need := func(labels ...string) {
+		for _, label := range labels {
+			if !grouped && !slices.Contains(made, label) {
+				use.Labels = append(use.Labels, label)
+			}
+		}
+	}
+	for _, node := range slices.Backward(path) {
+		switch e := node.(type) {
+		case *parser.AggregateExpr:
+			if e.Without {
+				made = append(made, e.Grouping...)
+				continue
+			}
+			need(e.Grouping...)
+			grouped = grouped || !slices.Contains([]parser.ItemType{parser.TOPK, parser.BOTTOMK, parser.LIMITK, parser.LIMIT_RATIO}, e.Op)
+		case *parser.BinaryExpr:
+			if e.VectorMatching != nil && e.VectorMatching.On {
+				need(e.VectorMatching.MatchingLabels...)
+			}
+		case *parser.Call:
+			switch name := e.Func.Name; {
+			case slices.Contains(counterFunctions, name):
+				use.Counter = name
+			case name == "label_replace":
+				need(textOf(e.Args[3]))
+				made = append(made, textOf(e.Args[1]))
+			case name == "label_join":
+				for _, source := range e.Args[3:] {
+					need(textOf(source))
+				}
+				made = append(made, textOf(e.Args[1]))
+			}
+		}
+	}
+	return use
+}
+
+func textOf(e parser.Expr) string {
+	if text, ok := Unwrap(e).(*parser.StringLiteral); ok {
+		return text.Val
+	}
+	return ""
+}

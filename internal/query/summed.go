@@ -1,0 +1,24 @@
+package query
+
+import (
+	"context"
+
+	"github.com/lacuna-archive/lacuna/internal/catalog"
+	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+type groupingKey struct{}
+
+// groupingBy tells the plans of a context which labels their question groups by.
+func groupingBy(ctx context.Context, labels []string) context.Context {
+	return context.WithValue(ctx, groupingKey{}, labels)
+}
+
+// checkSummed refuses a question that selects or groups by a label which a sum among its sources has lost.
+func (e *Service) checkSummed(ctx context.Context, asker string, s wire.Selection, matchers catalog.Matchers, snapshot *inventory.Snapshot) error {
+	by, _ := ctx.Value(groupingKey{}).([]string)
+	return snapshot.CheckSummed(s.Metric, matchers, catalog.Use{Labels: by, From: s.From}, func(m catalog.Matchers) (catalog.Matchers, error) {
+		return e.Narrow(ctx, asker, snapshot, m, nil)
+	})
+}
