@@ -23,6 +23,7 @@ import (
 	"github.com/shirou/gopsutil/v4/process"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/base/marker"
 	"github.com/lacuna-archive/lacuna/internal/base/waittest"
 	"github.com/lacuna-archive/lacuna/internal/cli"
 	"github.com/lacuna-archive/lacuna/internal/lab/localcluster"
@@ -40,7 +41,8 @@ func TestMain(m *testing.M) {
 		os.Exit(cli.Main(ctx, os.Args[1:], &cli.Console{In: os.Stdin, Out: os.Stdout, Err: os.Stderr}))
 	}
 	os.Unsetenv("GOGC") // so that the nodes that are processes pace their collections as they do for users
-	os.Exit(m.Run())
+	defer marker.UsersFolder().Sweep()
+	m.Run()
 }
 
 func must(t *testing.T, err error) {

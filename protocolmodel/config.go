@@ -40,6 +40,7 @@ const (
 	joinerGivesNoCopy
 	copyBeforeRecorded
 	emptyGivesCopy
+	unprovedGivesCopy
 	twoOutAtOnce
 	outWithinIncarnation
 	talkToOutcast

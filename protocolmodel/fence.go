@@ -75,8 +75,11 @@ func (x *stepper) givesCopy(to *replica) bool {
 		return false
 	case to.mode == serving:
 		return to.doomed != 0 && (!x.voids() || o.since >= o.ticket)
+	case o.rebuilding:
+		return x.variant == emptyGivesCopy
 	default:
-		return !o.rebuilding || x.variant == emptyGivesCopy
+		// A disk that is no old copy has a proof, or the operator's word. No other has either.
+		return !to.rebuilding || !o.damaged || x.variant == unprovedGivesCopy
 	}
 }
 

@@ -14,6 +14,8 @@ var quick = []string{
 	"without/9-fencing-haves",
 	"without/11-withdrawal",
 	"without/15-copy-from-both",
+	"without/17-unproved-gives-none",
+	"limit/wipe-and-old-disk-are-never-wrong",
 	"without/19-both-copy-before-excluding",
 	"without/19-copy-before-excluding",
 	"without/20-starting-alone",

@@ -18,6 +18,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+
+	"github.com/lacuna-archive/lacuna/internal/base/marker"
 )
 
 var (
@@ -88,6 +90,7 @@ func TestOnlyOpenBugsShow(t *testing.T) {
 	if out, err := exec.Command("go", "build", "-C", repositoryDir, "-o", program, "./cmd/lacuna").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}
+	t.Cleanup(marker.UsersFolder().Sweep)
 	atOnce := min(max(runtime.NumCPU()/2, 1), mostAtOnce)
 	room, ports := semaphore.NewWeighted(int64(atOnce)), make(chan int, atOnce)
 	for i := range atOnce {

@@ -86,6 +86,7 @@ func (c *cluster) fork() (odd *node, held int) {
 	c.stop(odd)
 	c.crash(voters[:2]...)
 	c.wipe(voters[:2]...)
+	c.reboot(voters[:2]...)
 	c.start(voters...)
 	c.leaderOf(voters)
 	// A declaration gives the voters' history a revision of its own, even if it cannot be acknowledged.

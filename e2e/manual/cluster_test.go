@@ -6,12 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
 	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/base/marker"
 	"github.com/lacuna-archive/lacuna/internal/cli"
 	"github.com/lacuna-archive/lacuna/internal/lab/localcluster"
 	"github.com/lacuna-archive/lacuna/internal/lab/ports"
@@ -156,6 +158,18 @@ func (c *cluster) crash(nodes ...*node) {
 	}
 	for _, n := range nodes {
 		<-n.Exited()
+	}
+}
+
+// reboot takes the markers of some nodes that do not run.
+func (c *cluster) reboot(nodes ...*node) {
+	files, err := filepath.Glob(filepath.Join(cmp.Or(os.Getenv("LACUNA_MARKER_DIR"), string(marker.UsersFolder())), "*"))
+	c.must(err)
+	for _, file := range files {
+		text, _ := os.ReadFile(file) // another test's may be gone by now
+		if slices.ContainsFunc(nodes, func(n *node) bool { return strings.Contains(string(text), n.Dir+"\x00") }) {
+			c.must(os.Remove(file))
+		}
 	}
 }
 

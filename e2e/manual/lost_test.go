@@ -142,12 +142,38 @@ func TestBringingBackOneOfTwoNodes(t *testing.T) {
 }
 
 func TestACrashBesideAPeerThatHasJustFallenSilent(t *testing.T) {
+	c := open(t, "operations.md").found(3)
+	c.must(c.nodes[2].Signal(syscall.SIGSTOP))
+	c.crash(c.nodes[0])
+	c.start(c.nodes[0])
+	c.ready(c.nodes[0])
+	c.crash(c.nodes[2])
+	c.sound()
+}
+
+func TestALostDiskBesideAReboot(t *testing.T) {
+	c := open(t, "operations.md").found(3)
+	c.crash(c.nodes...)
+	c.reboot(c.nodes...)
+	c.wipe(c.nodes[1])
+	c.start(c.nodes...)
+	c.unready(c.nodes[0], "restart n2 once with "+trustDisk)
+	c.unready(c.nodes[1], "restart this node once with "+trustDisk)
+	c.stop(c.nodes[1])
+	c.startWith(c.nodes[1], trustDisk)
+	c.sound()
+}
+
+func TestARebootBesideAPeerThatHasJustFallenSilent(t *testing.T) {
 	for name, remedy := range map[string]func(c *cluster){
 		"the peer comes back": func(c *cluster) { c.must(c.nodes[2].Signal(syscall.SIGCONT)) },
 		"the peer comes back empty": func(c *cluster) {
 			c.crash(c.nodes[2])
 			c.wipe(c.nodes[2])
 			c.start(c.nodes[2])
+			c.unready(c.nodes[2], trustDisk)
+			c.stop(c.nodes[2])
+			c.startWith(c.nodes[2], trustDisk)
 		},
 		"the disk is trusted": func(c *cluster) {
 			c.stop(c.nodes[0])
@@ -160,6 +186,7 @@ func TestACrashBesideAPeerThatHasJustFallenSilent(t *testing.T) {
 			c := open(t, "operations.md").found(3)
 			c.must(c.nodes[2].Signal(syscall.SIGSTOP))
 			c.crash(c.nodes[0])
+			c.reboot(c.nodes[0])
 			c.start(c.nodes[0])
 			c.unready(c.nodes[0], trustDisk)
 			remedy(c)
@@ -211,6 +238,7 @@ func TestRestartingAllNodesBesideALostZone(t *testing.T) {
 			rest := c.voters()
 			c.sound()
 			c.stop(rest...)
+			c.reboot(rest...)
 			c.start(rest...)
 			c.unready(rest[0], "n4")
 			if remedy == "the zone comes back" {

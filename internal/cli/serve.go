@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/api/auth"
+	"github.com/lacuna-archive/lacuna/internal/base/marker"
 	"github.com/lacuna-archive/lacuna/internal/inventory/keeper"
 	"github.com/lacuna-archive/lacuna/internal/node"
 	"github.com/lacuna-archive/lacuna/internal/placement"
@@ -30,6 +32,7 @@ type serveCmd struct {
 	ReplaceAfter client.Duration `default:"10m" help:"How long a node may be silent before its shards are copied to others (default: ${default})."`
 	Credentials  string          `env:"LACUNA_CREDENTIALS" placeholder:"DIR" help:"Folder that lacuna init made. Needed to listen beyond loopback."`
 	TrustDisk    bool            `help:"For this start, vouch that the data folder is this node's latest, and serve without hearing from both peers. An older copy can lose readings."`
+	MarkerDir    marker.Folder   `env:"LACUNA_MARKER_DIR" placeholder:"DIR" help:"Folder on a tmpfs for the marker, which proves after a restart that the data folder is current (default: /dev/shm/lacuna-UID)."`
 	LogFormat    string          `enum:"text,json" default:"text" help:"Format of the log on standard error: text or json."`
 	LogLevel     string          `enum:"debug,info,warn,error" default:"info" help:"Least level to log: debug, info, warn or error."`
 	// StopWithStdin ties a node to the process that started it; see package localcluster.
@@ -52,7 +55,7 @@ func (c *serveCmd) Run(ctx context.Context, console *Console) (err error) {
 	cfg := node.Config{
 		Name: c.Name, Zone: c.Zone, Dir: c.Data, Listen: c.Listen, PeerListen: c.PeerListen,
 		ReplaceAfter: c.ReplaceAfter.Std(), Retention: keeper.NoRetention, TrustDisk: c.TrustDisk,
-		CellLabel: c.CellLabel,
+		CellLabel: c.CellLabel, Markers: cmp.Or(c.MarkerDir, marker.UsersFolder()),
 	}
 	if c.Retention != nil {
 		cfg.Retention = time.Duration(*c.Retention)

@@ -99,5 +99,5 @@ func barrier(r *replica.Set) query.Barrier {
 
 // heldSources tells the inventory what the replicas have, before they are opened.
 func (n *Node) heldSources() ([]model.SourceID, error) {
-	return replica.HeldSources(n.reserve, n.replicaDir(), n.cfg.Cores, n.log)
+	return replica.HeldSources(n.reserve, n.replicaDir(), n.keeper.Marker(), n.cfg.Cores, n.log)
 }

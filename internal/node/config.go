@@ -10,6 +10,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/api/auth"
 	"github.com/lacuna-archive/lacuna/internal/base/localuser"
+	"github.com/lacuna-archive/lacuna/internal/base/marker"
 	"github.com/lacuna-archive/lacuna/internal/base/vfs"
 	"github.com/lacuna-archive/lacuna/internal/catalog"
 )
@@ -34,6 +35,8 @@ type Config struct {
 	Version string
 	// TrustDisk vouches that the data folder is current, for this start.
 	TrustDisk bool
+	// Markers keeps the marker that proves the data folder current after a restart. Without it, no start is proved.
+	Markers marker.Host
 	// Credentials turn on TLS and tokens. Without them the node listens only on loopback.
 	Credentials *auth.Credentials
 	Resources

@@ -148,7 +148,7 @@ func (n *Node) assemble() (err error) {
 		Name: cfg.Name, Zone: cfg.Zone, Addr: cfg.PeerListen, Dir: filepath.Join(cfg.Dir, "inventory"),
 		CellLabel: cfg.CellLabel, ReplicaDir: n.replicaDir(), Standing: n.standing, Full: n.isFull,
 		Unopened: n.hasUnopened, Idle: n.isIdle, HeldSources: n.heldSources,
-		Peers: cfg.Peers, Retention: cfg.Retention, ReplaceAfter: cfg.ReplaceAfter, TrustDisk: cfg.TrustDisk,
+		Peers: cfg.Peers, Retention: cfg.Retention, ReplaceAfter: cfg.ReplaceAfter, TrustDisk: cfg.TrustDisk, Markers: cfg.Markers,
 		FirstAdmin: firstAdmin, Transport: n.transport, Logger: n.log, Registerer: n.registry, Now: cfg.Now, FS: cfg.FS,
 		CheckEnds: n.ingest.CheckEnds, SaveEnds: n.ingest.SaveEnds, Extents: n.ingest.Extents,
 		Shards: n.shardReports, Outliers: n.outliers,
@@ -203,7 +203,7 @@ func (n *Node) run() error {
 		Name: n.cfg.Name, Dir: n.replicaDir(), Transport: n.transport, Inventory: n.keeper,
 		Cores: n.cfg.Cores, Founding: n.keeper.Founding(), TrustDisk: n.keeper.TrustsDisk(), MayForget: n.mayForget,
 		FS: n.reserve, Reads: &n.reads, Cache: n.cache, Logger: n.log, Registerer: n.registry, Witness: witness{n.keeper},
-		Backlog: n.queries.Backlog, Now: n.cfg.Now, CheckpointEvery: n.cfg.TidyEvery,
+		Backlog: n.queries.Backlog, Now: n.cfg.Now, CheckpointEvery: n.cfg.TidyEvery, Marker: n.keeper.Marker(),
 	})
 	if err != nil {
 		return err
@@ -260,7 +260,7 @@ func (n *Node) Close() error {
 	if r := n.replica.Load(); r != nil {
 		errs = append(errs, r.Close())
 	}
-	errs = append(errs, n.lock.Unlock())
+	errs = append(errs, n.keeper.Marker().Close(), n.lock.Unlock())
 	n.log.Info("stopped")
 	return errors.Join(errs...)
 }

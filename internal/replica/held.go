@@ -6,16 +6,17 @@ import (
 	"math/rand/v2"
 	"sync"
 
+	"github.com/lacuna-archive/lacuna/internal/base/marker"
 	"github.com/lacuna-archive/lacuna/internal/base/vfs"
 	"github.com/lacuna-archive/lacuna/internal/replica/engine"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
 // HeldSources returns the sources of which the replicas in a folder have any fact, confirmed or not. They must not be open.
-func HeldSources(disk vfs.FS, dir string, cores int, logger *slog.Logger) ([]model.SourceID, error) {
+func HeldSources(disk vfs.FS, dir string, m *marker.Marker, cores int, logger *slog.Logger) ([]model.SourceID, error) {
 	var work sync.WaitGroup
 	e, err := engine.Open(engine.Config{
-		FS: disk, Dir: dir, Tuning: tuning(cores), Go: work.Go, Random: rand.Uint64, Logger: logger,
+		FS: disk, Dir: dir, Marker: m, Tuning: tuning(cores), Go: work.Go, Random: rand.Uint64, Logger: logger,
 		Send: func(string, bool, []byte) {}, Revision: func() uint64 { return 0 },
 	})
 	if err != nil {

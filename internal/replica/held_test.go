@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/lacuna-archive/lacuna/internal/base/marker"
 	"github.com/lacuna-archive/lacuna/internal/base/vfs"
 	"github.com/lacuna-archive/lacuna/model"
 )
@@ -20,7 +21,7 @@ func TestHeldSourcesIncludeThoseOfFactsThatWereNeverConfirmed(t *testing.T) {
 		want = append(want, pending.Source)
 	}
 	c.nodes[0].Close()
-	held, err := HeldSources(vfs.OS, c.configs[0].Dir, 1, slog.New(slog.DiscardHandler))
+	held, err := HeldSources(vfs.OS, c.configs[0].Dir, marker.Blank(), 1, slog.New(slog.DiscardHandler))
 	if err != nil || slices.ContainsFunc(want, func(id model.SourceID) bool { return !slices.Contains(held, id) }) {
 		t.Errorf("it holds %v, and should hold %v: %v", held, want, err)
 	}

@@ -16,6 +16,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/lacuna-archive/lacuna/internal/base/marker"
 	"github.com/lacuna-archive/lacuna/internal/base/sleep"
 	"github.com/lacuna-archive/lacuna/internal/base/vfs"
 	"github.com/lacuna-archive/lacuna/internal/peer"
@@ -73,6 +74,8 @@ type Config struct {
 	// TrustDisk is the operator's word that the disk is current. It lets each shard's first start
 	// finish without peers that are absent or rebuilding.
 	TrustDisk bool
+	// Marker proves the replicas current, or shows that they are old. Nil proves nothing.
+	Marker *marker.Marker
 	// Now and CheckpointEvery, if set, replace the wall clock and the usual time between checkpoints.
 	Now             func() time.Time
 	CheckpointEvery time.Duration
@@ -157,6 +160,7 @@ func open(cfg Config, tuning engine.Tuning) (*Set, error) {
 		Dir:       cfg.Dir,
 		Founding:  cfg.Founding,
 		TrustDisk: cfg.TrustDisk,
+		Marker:    cfg.Marker,
 		MayForget: cfg.MayForget,
 		Tuning:    tuning,
 		Go:        set.work.Go,

@@ -76,6 +76,7 @@ func (k *Keeper) findCluster() error {
 		return fmt.Errorf("this cluster was not founded with --cell-label %s, and that cannot change: "+
 			"leave the flag out, or restore a backup into a new cluster that has it", asked)
 	}
+	k.takeMarker()
 	k.peers.SetCluster(cluster)
 	k.setPeers(k.Current().Cluster)
 	k.markReplicas(cluster)

@@ -19,6 +19,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/lacuna-archive/lacuna/internal/base/marker"
 	"github.com/lacuna-archive/lacuna/internal/base/sleep"
 	"github.com/lacuna-archive/lacuna/internal/base/vfs"
 	"github.com/lacuna-archive/lacuna/internal/catalog"
@@ -61,6 +62,8 @@ type Config struct {
 	ReplaceAfter time.Duration
 	// TrustDisk vouches that the disk is current, for this start.
 	TrustDisk bool
+	// Markers, if set, keeps the marker of the data folder, which is the one around Dir.
+	Markers marker.Host
 	// FirstAdmin, if set, gives a token that is added unless the inventory has ever held it.
 	FirstAdmin func() *inventory.Token
 
@@ -113,6 +116,7 @@ type Keeper struct {
 
 	replicasOf string // the cluster that the replicas' folder named at the start, if any
 	wasBehind  bool   // the ledger was empty or damaged at some start, and had not caught up by this one
+	proof      proof
 	callers    callers
 	claim      atomic.Pointer[claim]
 	answers    sync.Map // node → the introduction with which it answered the last dial
@@ -174,6 +178,7 @@ func Open(cfg Config) (*Keeper, error) {
 	if err != nil {
 		return nil, errors.Join(err, k.ledger.Close())
 	}
+	k.takeMarker()
 	k.ctx, k.stop = context.WithCancel(context.Background())
 	k.waitFor("it is starting")
 	k.lastLeader.Store(new(""))

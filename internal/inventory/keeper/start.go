@@ -35,7 +35,7 @@ func (k *Keeper) run() {
 	k.tasks.Go(func() { k.failUnlessStopped(k.watchForStrangers()) })
 	k.tasks.Go(func() { k.failUnlessStopped(k.watchForClaims()) })
 	k.waitFor("it is catching up with the inventory")
-	if k.awaitCallers() != nil {
+	if k.awaitCallers() != nil || k.awaitWhatItHad() != nil {
 		return
 	}
 	k.tasks.Go(func() { k.failUnlessStopped(k.enter()) })
@@ -148,6 +148,7 @@ func (k *Keeper) catchUp() {
 		cancel()
 	}
 	k.noLongerBehind()
+	k.leaveProof()
 }
 
 // noteCaughtUp decides whether syncing with some nodes has restored every revision that was spread.
@@ -159,7 +160,7 @@ func (k *Keeper) noteCaughtUp(replies map[string]probeReply) bool {
 		led = led || r.Leads
 	}
 	replied := func(node string) bool { _, ok := replies[node]; return ok || node == self }
-	if k.TrustsDisk() || led ||
+	if k.TrustsDisk() || k.proof.holds || led ||
 		s.Quorums(func(node string) bool { return node != self && replies[node].CaughtUp }) > 0 ||
 		slices.ContainsFunc(s.Shards, func(shard placement.Shard) bool {
 			return !slices.ContainsFunc(shard.Holders(), func(node string) bool { return !replied(node) })

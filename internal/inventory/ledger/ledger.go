@@ -14,6 +14,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/lacuna-archive/lacuna/internal/base/marker"
 	"github.com/lacuna-archive/lacuna/internal/base/vfs"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 )
@@ -44,6 +45,7 @@ type Ledger struct {
 
 	fileMu  sync.Mutex
 	file    *file
+	cell    *marker.Cell          // nil until NoteIn
 	failure atomic.Pointer[error] // why the file has fallen behind, and is left to Tidy
 
 	wholeMu sync.Mutex
@@ -81,6 +83,14 @@ func Open(fs vfs.FS, dir string, log *slog.Logger) (*Ledger, error) {
 		l.durable.Store(s.current().Revision) // a full disk still holds what was read from it
 	}
 	return l, nil
+}
+
+// NoteIn has the durable revision noted in a cell, now and before each later one counts as durable.
+func (l *Ledger) NoteIn(cell *marker.Cell) {
+	l.fileMu.Lock()
+	defer l.fileMu.Unlock()
+	l.cell = cell
+	cell.Note(l.Durable())
 }
 
 // WasDamaged tells whether the file had lost its end when it was opened.
@@ -268,6 +278,9 @@ func (s *state) apply(records []inventory.Record) error {
 // saved notes the outcome of writing a state.
 func (l *Ledger) saved(s *state, err error) {
 	if err == nil {
+		if l.cell != nil {
+			l.cell.Note(s.current().Revision)
+		}
 		l.durable.Store(s.current().Revision)
 		l.failure.Store(nil)
 	} else if l.failure.Swap(&err) == nil {

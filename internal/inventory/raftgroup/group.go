@@ -17,6 +17,7 @@ import (
 
 	"github.com/hashicorp/raft"
 
+	"github.com/lacuna-archive/lacuna/internal/base/marker"
 	"github.com/lacuna-archive/lacuna/internal/base/vfs"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/inventory/ledger"
@@ -43,6 +44,8 @@ type Config struct {
 type Group struct {
 	cfg        Config
 	name       string
+	cell       *marker.Cell
+	proved     bool
 	stores     *stores
 	machine    *machine
 	logWrites  writeTimer
@@ -63,7 +66,7 @@ func Open(cfg Config) (*Group, error) {
 	if err != nil {
 		return nil, err
 	}
-	g := &Group{cfg: cfg, name: cfg.Transport.Name(), stores: stores, stopTending: func() {}}
+	g := &Group{cfg: cfg, name: cfg.Transport.Name(), stores: stores, cell: new(marker.Cell), stopTending: func() {}}
 	g.machine = &machine{ledger: cfg.Ledger, log: cfg.Logger, stores: stores}
 	stores.log.reserve, stores.snapshots.ledger = cfg.Reserve, cfg.Ledger
 	stores.log.mayAppend = func() bool { return cfg.Ledger.Current().Features >= placement.CheckedFeatures }
@@ -74,6 +77,9 @@ func Open(cfg Config) (*Group, error) {
 	cfg.Transport.Handle(methodResign, g.takeResignation)
 	return g, nil
 }
+
+// UseMarker lets a cell prove the stores current, which counts as TrustDisk does. It comes once, before Start.
+func (g *Group) UseMarker(cell *marker.Cell) { g.cell, g.proved = cell, g.stores.log.noteIn(cell) }
 
 // Start recovers and then joins in. The ledger must hold a formed cluster.
 func (g *Group) Start(ctx context.Context) error {

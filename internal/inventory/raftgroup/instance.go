@@ -64,6 +64,9 @@ func (r *running) halt() error {
 func (g *Group) tend(ctx context.Context) {
 	for asked := time.Now(); sleep.For(ctx, askEvery) == nil; {
 		r := g.running.Load()
+		if g.Current() {
+			g.cell.SetCurrent(true)
+		}
 		if g.sweepMark(); g.useResignation(ctx, r) {
 			continue
 		}

@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"github.com/hashicorp/raft"
+	"github.com/zeebo/xxh3"
 )
 
 // The keys of hashicorp/raft's stable store, and those of resign.go.
@@ -54,6 +55,21 @@ func (m *logMemory) whole() logChange {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
 	return logChange{entries: slices.Clone(m.log), values: maps.Clone(m.values)}
+}
+
+// after returns a copy to which a change has been applied.
+func (m *logMemory) after(c logChange) *logMemory {
+	next := new(logMemory)
+	next.apply(m.whole())
+	next.apply(c)
+	return next
+}
+
+// digest stands for all that the node has promised: its last entry, and the values. These need not grow, so only
+// equal digests say anything.
+func (m *logMemory) digest() uint64 {
+	_, last := m.ends()
+	return xxh3.HashString(fmt.Sprint(last, m.whole().values))
 }
 
 // check finds what Raft cannot have written.

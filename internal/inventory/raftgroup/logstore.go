@@ -16,6 +16,7 @@ import (
 
 	"github.com/hashicorp/raft"
 
+	"github.com/lacuna-archive/lacuna/internal/base/marker"
 	"github.com/lacuna-archive/lacuna/internal/base/vfs"
 )
 
@@ -41,6 +42,7 @@ type logStore struct {
 	failure   atomic.Pointer[error] // of the last write
 
 	writing sync.Mutex
+	cell    *marker.Cell // nil until noteIn
 	closed  bool
 	file    logFile // nil before the first write, and from a break until the file has been written afresh
 }
@@ -78,6 +80,9 @@ func (s *logStore) write(c logChange) error {
 	if s.isDueForRewrite() {
 		_ = guarded(s.rewrite) // the next write tries again
 	}
+	if s.cell != nil {
+		s.cell.Intend(s.after(c).digest())
+	}
 	change := func() error {
 		if s.file == nil {
 			if err := s.rewrite(); err != nil {
@@ -95,10 +100,26 @@ func (s *logStore) write(c logChange) error {
 		}
 		return err
 	})
-	if s.failure.Store(&err); err == nil {
-		s.apply(c)
+	s.failure.Store(&err)
+	if err != nil {
+		return err
 	}
-	return err
+	s.apply(c)
+	if s.cell != nil {
+		s.cell.Note(s.digest())
+	}
+	return nil
+}
+
+// noteIn has every write noted in a cell from now on, and tells whether that proves the log current.
+func (s *logStore) noteIn(cell *marker.Cell) (proved bool) {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	proved = cell.Current() && cell.IsAt(s.digest())
+	cell.SetCurrent(proved)
+	cell.Note(s.digest())
+	s.cell = cell
+	return proved
 }
 
 // trouble returns the error of the last write, or nil.

@@ -7,11 +7,13 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing/synctest"
 	"time"
 
+	"github.com/lacuna-archive/lacuna/internal/base/marker"
 	"github.com/lacuna-archive/lacuna/internal/base/vfs/memfs"
 	"github.com/lacuna-archive/lacuna/internal/lab/memnet"
 	"github.com/lacuna-archive/lacuna/internal/node"
@@ -29,6 +31,8 @@ type host struct {
 	ahead atomic.Int64
 	// inUse is set once the host has been given to the cluster.
 	inUse bool
+	// askingSince is when the node began to ask for --trust-disk.
+	askingSince time.Time
 	// life is nil while the node is stopped.
 	life *life
 }
@@ -64,7 +68,7 @@ func (w *world) newHost(name string, number int, peers map[string]string) *host 
 	h.cfg = node.Config{
 		Name: name, Dir: filepath.Join(w.newFolder(), "data"), Resources: node.Resources{Cores: 2, Memory: 8 << 30},
 		Listen: address(number, 7700), PeerListen: address(number, 7701), Peers: peers,
-		Retention: retention, ReplaceAfter: replaceAfter,
+		Retention: retention, ReplaceAfter: replaceAfter, Markers: new(marker.Memory),
 		Now: func() time.Time { return time.Now().Add(time.Duration(h.ahead.Load())).Round(0) },
 	}
 	return h
@@ -124,6 +128,22 @@ func (l *life) crash() {
 	l.process.Kill()
 }
 
+// vouchIfAsked is the operator of a node that has lost data while a peer has rebooted, and has long said so.
+func (h *host) vouchIfAsked(unready error) {
+	switch {
+	case unready == nil || !strings.Contains(unready.Error(), "this replica has lost data, and nothing proves"):
+		h.askingSince = time.Time{}
+	case h.askingSince.IsZero():
+		h.askingSince = time.Now()
+	case time.Since(h.askingSince) > 10*time.Second:
+		h.world.log.note("restart %s with --trust-disk", h.name)
+		h.stop()
+		h.cfg.TrustDisk = true
+		h.start()
+		h.cfg.TrustDisk, h.askingSince = false, time.Time{}
+	}
+}
+
 // exited reports whether the program has ended by itself.
 func (l *life) exited() bool {
 	select {
@@ -163,7 +183,7 @@ func (h *host) cutPower() {
 func (h *host) crash() {
 	if l := h.life; l != nil {
 		l.crash()
-		h.disk = h.disk.PowerCut(h.world.detail)
+		h.disk, h.cfg.Markers = h.disk.PowerCut(h.world.detail), new(marker.Memory)
 	}
 }
 

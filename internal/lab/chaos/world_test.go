@@ -233,9 +233,11 @@ func (w *world) lacking() error {
 		if h.start(); h.life == nil {
 			return fmt.Errorf("%s does not start; see its log", h.name)
 		}
-		if err := h.life.node.Ready(); err != nil {
+		err := h.life.node.Ready()
+		if err != nil {
 			lacks = append(lacks, fmt.Errorf("%s: %w", h.name, err))
 		}
+		h.vouchIfAsked(err)
 	}
 	if len(lacks) > 0 {
 		return errors.Join(lacks...)

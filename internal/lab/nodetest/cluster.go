@@ -17,6 +17,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/api/auth"
+	"github.com/lacuna-archive/lacuna/internal/base/marker"
 	"github.com/lacuna-archive/lacuna/internal/node"
 )
 
@@ -81,7 +82,7 @@ func (c *Cluster) newMember(role Option) *member {
 	m := &member{cfg: node.Config{
 		Name: name, Dir: filepath.Join(c.t.TempDir(), name), Resources: node.Resources{Cores: 2, Memory: 8 << 30},
 		Listen: c.network.reserve(c.t), PeerListen: c.network.reserve(c.t),
-		Bind: c.network.bind, Dial: c.network.dialer(name),
+		Bind: c.network.bind, Dial: c.network.dialer(name), Markers: new(marker.Memory),
 		Logger: slog.New(slog.NewTextHandler(&c.log, nil)).With("node", name),
 	}}
 	role(&m.cfg)
@@ -127,6 +128,13 @@ func (c *Cluster) Stop(i int) {
 		}
 		m.node = nil
 	}
+}
+
+// Reboot stops node i, and takes away the marker that would prove its disk current, or old.
+func (c *Cluster) Reboot(i int) {
+	c.t.Helper()
+	c.Stop(i)
+	c.members[i].cfg.Markers = new(marker.Memory)
 }
 
 // Wipe stops node i and empties its disk.

@@ -32,6 +32,7 @@ func (e *Engine) sync() {
 		}
 		return
 	}
+	e.noteLog(false)
 	if e.logError.Swap(nil) != nil {
 		e.cfg.Logger.Info("the log can be written again")
 	}
@@ -141,7 +142,7 @@ func (e *Engine) lastCheckpoint() error {
 		if r.core.Restate(); r.waiting != nil {
 			heads[i] = r.waiting.confirmed
 		} else {
-			flushes.Go(r.store.Flush)
+			flushes.Go(r.flush)
 		}
 	}
 	return e.dropLog(segment, flushes.Wait(), replicas, heads)
@@ -201,6 +202,7 @@ func (e *Engine) housekeep() {
 			continue
 		}
 		err := r.store.Expire(e.horizon.Load(), e.cfg.MayForget)
+		r.noteStore()
 		if err == nil && serving && !r.tidy.Swap(true) {
 			var kept []string
 			if kept, err = r.store.DropDamaged(); err != nil {

@@ -6,6 +6,7 @@
 package engine
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -19,6 +20,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
+	"github.com/lacuna-archive/lacuna/internal/base/marker"
 	"github.com/lacuna-archive/lacuna/internal/base/vfs"
 	"github.com/lacuna-archive/lacuna/internal/replica/protocol"
 	"github.com/lacuna-archive/lacuna/internal/replica/wal"
@@ -35,6 +37,7 @@ type Config struct {
 	Cache               *cache.Cache // for the stores; may be nil
 	Dir                 string
 	Founding, TrustDisk bool
+	Marker              *marker.Marker // nil proves nothing
 	Tuning
 
 	// Go runs a function later, or concurrently.
@@ -89,6 +92,8 @@ type Engine struct {
 
 	cfg      Config
 	log      *wal.Log
+	old      bool // the log was behind the marker
+	logNote  logNote
 	replicas atomic.Pointer[roster]
 	outboxes outboxes
 	crew     crew
@@ -149,6 +154,7 @@ const maxShard = 1 << 30
 
 // Open restores the replicas in a folder. They stay idle until SetPlacement.
 func Open(cfg Config) (*Engine, error) {
+	cfg.Marker = cmp.Or(cfg.Marker, marker.Blank())
 	e := &Engine{cfg: cfg}
 	e.replicas.Store(&roster{byShard: map[int]*replica{}})
 	e.syncing.init(e, e.sync)
@@ -168,6 +174,7 @@ func Open(cfg Config) (*Engine, error) {
 		cfg.Logger.Error("the log is damaged; every shard of this node will be rebuilt from its peers", "error", log.Damage())
 		e.logDamaged.Store(true)
 	}
+	e.judgeLog()
 	if err := e.restore(records); err != nil {
 		return nil, err
 	}
@@ -214,7 +221,11 @@ func (e *Engine) restore(records [][]byte) error {
 			}
 			e.changeRoster(func(byShard map[int]*replica) { byShard[shard] = r })
 			intact := !e.logDamaged.Load() && slices.Contains(folders, strconv.Itoa(shard))
-			if err = r.core.Restore(byShard[shard], intact); err == nil && r.waiting != nil {
+			err = r.core.Restore(byShard[shard], intact)
+			if err == nil && e.old {
+				r.core.Old(errOld)
+			}
+			if err == nil && r.waiting != nil {
 				r.waiting.confirmed, err = protocol.ConfirmedRecords(byShard[shard], e.cfg.Random())
 			}
 			if err != nil {

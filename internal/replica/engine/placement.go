@@ -70,6 +70,7 @@ func (e *Engine) place() {
 func (e *Engine) replace(p protocol.Placement) error {
 	r := e.find(p.Shard)
 	if r != nil && r.closed.Load() && !e.closed.Load() { // in this order: Stop closes replicas too
+		r.Proved(false)
 		r.store.Close()
 		if err := e.cfg.FS.RemoveAll(e.shardDir(p.Shard)); err != nil {
 			return err

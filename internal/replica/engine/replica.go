@@ -4,8 +4,10 @@ import (
 	"encoding/binary"
 	"fmt"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 
+	"github.com/lacuna-archive/lacuna/internal/base/marker"
 	"github.com/lacuna-archive/lacuna/internal/base/vfs"
 	"github.com/lacuna-archive/lacuna/internal/replica/protocol"
 	"github.com/lacuna-archive/lacuna/internal/store"
@@ -20,6 +22,8 @@ type replica struct {
 	store  *store.Shard
 	logger *slog.Logger
 	mail   mailbox
+	cell   *marker.Cell
+	noting sync.Mutex // orders the notes in cell
 
 	life                     atomic.Uint64
 	serving, ticking, closed atomic.Bool
@@ -59,12 +63,14 @@ func (e *Engine) openReplica(shard int, trusted bool) (*replica, error) {
 		prefix: binary.AppendUvarint(nil, uint64(shard)),
 		store:  st,
 		logger: e.cfg.Logger.With("shard", shard),
+		cell:   e.cfg.Marker.Shard(shard),
 	}
 	if r.mail.engine = e; st.Unopened() {
 		r.waiting = &waiting{served: map[string]int{}}
 	}
 	r.core = protocol.New(protocol.Config{
-		Node: e.cfg.Name, Founding: e.cfg.Founding, TrustDisk: trusted, Timing: e.cfg.Timing, Limits: e.cfg.Limits,
+		Node: e.cfg.Name, Founding: e.cfg.Founding && !e.old, TrustDisk: trusted, Proved: r.isProved(),
+		Timing: e.cfg.Timing, Limits: e.cfg.Limits,
 		Store: st, Env: r, Quicker: e.cfg.Quicker, Gone: e.cfg.Gone, Random: e.cfg.Random, Logger: r.logger,
 	})
 	r.publish()
@@ -132,7 +138,7 @@ func (r *replica) DiskError() error { return r.engine.DiskError() }
 func (r *replica) SyncHangs() bool  { return r.engine.SyncHangs() }
 func (r *replica) Revision() uint64 { return r.engine.cfg.Revision() }
 
-func (r *replica) Flush(done func(error)) { r.background(&r.engine.flushes, r.store.Flush, done) }
+func (r *replica) Flush(done func(error)) { r.background(&r.engine.flushes, r.flush, done) }
 
 func (r *replica) Salvage(done func([]int64, error)) {
 	r.engine.Counters.Salvages.Add(1)
@@ -140,6 +146,7 @@ func (r *replica) Salvage(done func([]int64, error)) {
 	r.tidy.Store(false)
 	var days []int64
 	r.background(&r.engine.flushes, func() (err error) {
+		defer r.noteStore()
 		days, err = r.store.Salvage()
 		return err
 	}, func(err error) { done(days, err) })

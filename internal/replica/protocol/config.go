@@ -58,6 +58,8 @@ type Env interface {
 	Living(life uint64)
 	// Serving says that the replica serves for the rest of its life.
 	Serving()
+	// Proved says whether the next process may take the disk for current, if it finds all that this one has synced.
+	Proved(bool)
 	// Dropped reports a fact that was never confirmed, and is now forgotten.
 	Dropped(f *model.Fact, why string)
 }
@@ -90,10 +92,12 @@ type Config struct {
 	Founding bool
 	// TrustDisk lets the first start finish without peers that are absent or rebuilding.
 	TrustDisk bool
-	Timing    Timing
-	Limits    Limits
-	Store     Store
-	Env       Env
+	// Proved says that the disk is known to be no old copy. It may still know of a loss.
+	Proved bool
+	Timing Timing
+	Limits Limits
+	Store  Store
+	Env    Env
 	// Quicker, if set, hints that one node answers sooner than another. A barrier asks that one first.
 	Quicker func(node, other string) bool
 	// Gone, if set, hints that nothing listens at a node's address.

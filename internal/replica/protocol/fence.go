@@ -68,7 +68,8 @@ func (r *Replica) onFence(p *peer, m *Message) {
 }
 
 // givesCopy tells whether a fence is answered with a copy. Starting replicas give each other
-// theirs, or restarts at the same time would deadlock. Two that may have lost the same fact do not.
+// theirs, or restarts at the same time would deadlock. Two that may have lost the same fact do not, and
+// a disk that is not known to be current may have lost any.
 func (r *Replica) givesCopy(m *Message) bool {
 	switch {
 	case r.mode != joining:
@@ -76,7 +77,7 @@ func (r *Replica) givesCopy(m *Message) bool {
 	case m.mode == serving:
 		return r.hasRenewed() // the asker may withdraw a fact, which no earlier copy of this disk may bring back
 	}
-	return r.state.lost.canRebuild(m.lost) || m.flags&flagForce != 0
+	return r.state.lost.canRebuild(m.lost) && (m.lost == 0 || r.isCurrent()) || m.flags&flagForce != 0
 }
 
 // fence asks a peer for its copy, or chases the one that it gave.

@@ -109,6 +109,9 @@ func (r *Replica) takeOver() {
 		r.state.lost = lostAnywhere // the former holder has lost the disk on which it held the seat
 	}
 	r.endWait()
+	if r.start.current {
+		r.afterSyncInThisLife(func() { r.prove(true) })
+	}
 }
 
 // endWait lets a new holder start like any other replica.

@@ -41,7 +41,9 @@ type Replica struct {
 	mode         mode
 	life         uint64 // random, and new whenever the replica stops serving
 	counter      uint64 // for ids and serials
-	trusted      bool
+	trusted      bool   // the operator has vouched for the disk, for this start
+	proved       bool   // the disk is no old copy: it has served, here or in a process that left proof
+	old          error  // why it is known to be one, until it serves
 	servingSince int
 	statusSent   int
 	peers        [Seats - 1]*peer
@@ -109,7 +111,7 @@ type peer struct {
 
 // New returns a replica that has no seat yet.
 func New(cfg Config) *Replica {
-	r := &Replica{cfg: cfg, env: cfg.Env, state: blankState(0, 0), trusted: cfg.TrustDisk, byID: map[id]*batch{}}
+	r := &Replica{cfg: cfg, env: cfg.Env, state: blankState(0, 0), trusted: cfg.TrustDisk, proved: cfg.Proved, byID: map[id]*batch{}}
 	r.stop()
 	return r
 }
@@ -194,6 +196,7 @@ func (r *Replica) Place(p Placement) {
 		r.begin()
 	case seat >= 0:
 		r.stop()
+		r.prove(false) // the disk that it takes over may be old
 		r.discardVotes("the seat is new")
 		r.state = blankState(seat, p.Seats[seat].Generation)
 		if r.speaks = r.state.ticket; r.speaks.generation > 0 {

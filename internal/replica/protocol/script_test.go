@@ -74,6 +74,7 @@ func (world) SyncHangs() bool                            { return false }
 func (world) Revision() uint64                           { return 0 }
 func (world) Living(uint64)                              {}
 func (world) Serving()                                   {}
+func (world) Proved(bool)                                {}
 func (world) Dropped(*model.Fact, string)                {}
 
 func newStage(t *testing.T) (s *stage, a, b, c *actor) {

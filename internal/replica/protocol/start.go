@@ -11,6 +11,7 @@ import (
 // from them. Only then does the replica vote or answer.
 type start struct {
 	began, sent int
+	patient     int // the last tick at which a proof had to wait for the usual start
 	probed      [Seats]*Message
 	ticketed    bool // the ticket of this life is chosen
 	recorded    [Seats]bool
@@ -30,7 +31,7 @@ type start struct {
 // begin ends the replica's present life, and begins the next with a full start.
 func (r *Replica) begin() {
 	r.stop()
-	r.start = start{began: r.now, sent: r.now}
+	r.start = start{began: r.now, sent: r.now, patient: r.now}
 	if !r.salvaging {
 		r.mode = probing
 		r.askAround()
@@ -94,6 +95,27 @@ func (st *state) mayBeVouchedFor() bool {
 	return !st.blank() && !st.rebuilding() && !st.returning && st.tenure == established
 }
 
+// isCurrent tells whether the disk is known to be no old copy, by a proof or on the operator's word.
+func (r *Replica) isCurrent() bool { return r.proved || r.trusted }
+
+func (r *Replica) prove(proved bool) {
+	r.proved = proved
+	r.env.Proved(proved)
+}
+
+// Old says that the disk is an old copy. It follows Restore. The replica rebuilds, but keeps its votes unless a peer
+// knows of a later life: they may be all that is left of some facts.
+func (r *Replica) Old(why error) {
+	r.old, r.state.lost, r.state.excluded = why, lostAnywhere, -1
+	r.logState()
+}
+
+// offersAStart tells whether this replica can start from a peer alone.
+func (r *Replica) offersAStart(p *peer) bool {
+	probed := r.start.probed[p.seat]
+	return r.hears(p) && p.alone && !p.stalled && probed != nil && r.suffices(p, probed)
+}
+
 func (r *Replica) tickStart() {
 	if r.start.finishing {
 		return
@@ -101,8 +123,13 @@ func (r *Replica) tickStart() {
 	if r.due(&r.start.sent) {
 		r.askAround()
 	}
-	// The operator's word stands in for peers that cannot give theirs, unless one knows better.
-	if !r.trusted || !r.state.mayBeVouchedFor() || r.now-r.start.began < r.cfg.Timing.Silence {
+	// Serving gains nothing while no peer is heard, or one's word is enough, and it may cost an exclusion.
+	if !slices.ContainsFunc(r.peers[:], r.hears) || slices.ContainsFunc(r.peers[:], r.offersAStart) {
+		r.start.patient = r.now
+	}
+	// A proof, or the operator's word, stands in for peers that cannot give theirs, unless one knows better.
+	due := r.trusted && r.now-r.start.began >= r.cfg.Timing.Silence || r.proved && r.now-r.start.patient >= r.cfg.Timing.Silence
+	if !due || !r.state.mayBeVouchedFor() {
 		return
 	}
 	stuck := false
@@ -113,7 +140,7 @@ func (r *Replica) tickStart() {
 		stuck = stuck || !r.hears(p) || p.stalled || p.lost != 0 || p.awaits || p.mode < joining
 	}
 	if stuck && r.synced >= r.stateLogged {
-		r.cfg.Logger.Warn("serving without a copy from both peers, on the operator's word that the disk is current")
+		r.cfg.Logger.Warn("serving without a copy from both peers, since the disk is known to be current", "proved", r.proved)
 		r.start.finishing = true
 		if !slices.ContainsFunc(r.peers[:], r.excludesFirmly) {
 			r.state.excluded = -1 // this replica may have resigned, and the other survivor gone on as a sponsor
@@ -306,7 +333,8 @@ func (r *Replica) serve() {
 	invariant.Check(r.seated() && !r.state.blank(), "a replica serves only in its own seat, under a ticket")
 	invariant.Check(!r.state.rebuilding() && r.state.tenure == established, "a replica serves only with all its facts")
 	r.stopStarting()
-	r.mode, r.trusted, r.servingSince = serving, false, r.now
+	r.prove(true)
+	r.mode, r.trusted, r.old, r.servingSince = serving, false, nil, r.now
 	r.speaks, r.suspicion.durable = r.state.ticket, true
 	r.env.Serving()
 	r.sendStatus()

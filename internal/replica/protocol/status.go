@@ -57,6 +57,9 @@ func (r *Replica) Status() Status {
 	if !st.Serving {
 		st.Waiting = r.waiting()
 	}
+	if !st.Serving && r.old != nil {
+		st.Waiting += fmt.Sprintf("; %v, so put the latest one back if it still exists", r.old)
+	}
 	for b := range r.batches() {
 		st.Open += b.open().count()
 		lacked, had := false, false
@@ -97,8 +100,20 @@ func (r *Replica) isFencedOut() bool {
 // isWaitingOutcast tells whether a peer could not join this replica even if that were vouched for.
 func (r *Replica) isWaitingOutcast(p *peer) bool { return r.state.excluded == p.seat && r.hears(p) }
 
+// withholdsCopy tells whether a starting peer has long given this replica no copy, as one on an unproved disk does.
+func (r *Replica) withholdsCopy(p *peer) bool {
+	return r.state.rebuilding() && r.mode == joining && p.mode == joining && r.start.copies.answers[p.seat] == nil &&
+		r.now-r.start.began > r.cfg.Timing.Silence
+}
+
+func unprovedBesideALoss(lost, unproved, mend string) string {
+	return fmt.Sprintf("stopped: %s has lost data, and nothing proves that the disk of %s is current, as after a reboot. "+
+		"If that came from a backup or snapshot, put its latest one back. Otherwise, or to go on with all that the three "+
+		"still hold, restart %s once with --trust-disk", lost, unproved, mend)
+}
+
 func (r *Replica) waiting() string {
-	var absent, stalled, rebuilding []string
+	var absent, stalled, rebuilding, unproved []string
 	needsFormer := false
 	for _, p := range r.peers {
 		needsFormer = needsFormer || r.hears(p) && p.awaits || r.awaitsFormer() && !r.serves(p)
@@ -108,6 +123,8 @@ func (r *Replica) waiting() string {
 			stalled = append(stalled, p.Node)
 		} else if !p.lost.canRebuild(r.state.lost) && p.mode != serving {
 			rebuilding = append(rebuilding, p.Node)
+		} else if r.withholdsCopy(p) {
+			unproved = append(unproved, p.Node)
 		}
 	}
 	switch {
@@ -136,6 +153,8 @@ func (r *Replica) waiting() string {
 	case len(absent) > 0 && slices.ContainsFunc(r.peers[:], r.isWaitingOutcast):
 		return fmt.Sprintf("waiting for %s to return, on an empty disk if its own is gone for good, "+
 			"since the third replica was fenced out", strings.Join(absent, " and "))
+	case len(absent) > 0 && r.proved:
+		return fmt.Sprintf("waiting for %s to return", strings.Join(absent, " or "))
 	case len(absent) > 0:
 		return fmt.Sprintf("waiting for %s to return and prove that this disk is current; "+
 			"if it certainly is (not restored from a backup or snapshot), restart this node once with --trust-disk",
@@ -149,11 +168,12 @@ func (r *Replica) waiting() string {
 		return fmt.Sprintf("stopped: this replica and the one on %s have both lost data, so saved readings may be gone; "+
 			"to go on with all that the three still hold, restart this node once with --trust-disk",
 			strings.Join(rebuilding, " and "))
-	case len(rebuilding) > 0 && r.state.isNewHolder():
-		return fmt.Sprintf("waiting for %s to rebuild", strings.Join(rebuilding, " and "))
+	case len(unproved) > 0:
+		return unprovedBesideALoss("this replica", strings.Join(unproved, " and "), "this node")
+	case len(rebuilding) > 0 && !r.isCurrent():
+		return unprovedBesideALoss("the replica on "+rebuilding[0], "this node", rebuilding[0])
 	case len(rebuilding) > 0:
-		return fmt.Sprintf("waiting for %s to rebuild; if that cannot finish without this node, and this disk is "+
-			"certainly current, restart this node once with --trust-disk", strings.Join(rebuilding, " and "))
+		return fmt.Sprintf("waiting for %s to rebuild", strings.Join(rebuilding, " and "))
 	case r.state.rebuilding():
 		return "rebuilding from its peers"
 	}

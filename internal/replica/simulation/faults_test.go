@@ -3,6 +3,7 @@ package simulation
 import (
 	"runtime"
 	"slices"
+	"strings"
 
 	"github.com/lacuna-archive/lacuna/internal/replica/engine"
 	"github.com/lacuna-archive/lacuna/internal/replica/protocol"
@@ -18,6 +19,7 @@ type hazards struct {
 	hurtSeats    []seatOfShard
 	anyMayBeHurt bool // set by scripts that go beyond the promises
 	stormy       bool
+	hasMarkers   bool               // if not, every start is as after a reboot
 	swapAfter    int                // no seat changes hands before this time
 	onCopy       func()             // runs once, when the next seat is about to
 	onSwap       func(former *node) // runs once, when the next seat changes hands
@@ -35,6 +37,9 @@ func (w *world) watch() {
 		if n.revision < len(w.history)-1 && w.chance(0.05) {
 			n.later(0, func() { n.learn(len(w.history) - 1) })
 		}
+	}
+	for _, n := range w.nodes {
+		n.unproved = n.unproved && n.ready() != nil
 	}
 	w.hurtSeats = slices.DeleteFunc(w.hurtSeats, w.isRebuilt)
 	if w.hurt != nil && w.chance(0.2) && len(w.hurtSeats) == 0 && w.hurt.whole() {
@@ -94,7 +99,9 @@ func (n *node) rollBack() {
 	n.note("rolled back", n)
 	n.kill()
 	n.disk = pick(n.world, n.backups[len(n.backups)-1], pick(n.world, n.backups...))
-	n.fs = n.fs.Clone()
+	if n.fs = n.fs.Clone(); n.hasMarkers && n.chance(0.5) {
+		n.host = nil
+	}
 }
 
 // spoil flips a bit in a file, cuts it short or removes it. Damage to the log shows only at a start.
@@ -427,7 +434,30 @@ func (w *world) heal() {
 		n.fs.SetRoom(-1)
 		n.start()
 	}
+	if w.within(deadline/2, w.mended) != nil {
+		w.vouchBesideAReboot()
+	}
 	w.await("the cluster does not heal", w.mended)
+}
+
+// vouchBesideAReboot does as a replica asks that has lost data beside an unproved disk. It takes a reboot, or a
+// seat that is changing hands, to come to that.
+func (w *world) vouchBesideAReboot() {
+	for _, n := range w.nodes {
+		for _, st := range n.statuses() {
+			if !strings.Contains(st.Waiting, "this replica has lost data, and nothing proves") {
+				continue
+			}
+			if !slices.ContainsFunc(w.holders(st.Shard), func(o *node) bool {
+				return o != n && (o.unproved || o.status(st.Shard).Rebuilding)
+			}) {
+				w.failf("%s needs the operator, though its peers have proofs", n.name)
+			}
+			w.note("needs the operator after a reboot", n)
+			n.restart(true)
+			break
+		}
+	}
 }
 
 func (w *world) mended() error {

@@ -79,6 +79,7 @@ func TestTrustDiskDoesNotCoverALaterSeat(t *testing.T) {
 
 func TestMoveEndsOnceADeadFormerHolderHasAnEmptyDisk(t *testing.T) {
 	story(t, never, func(w *world, a, b, c *node) {
+		w.hasMarkers = false
 		d := w.seatMovesBesideALoss(a, b, c, b.kill)
 		w.hurt = a
 		a.wipe()
@@ -86,6 +87,8 @@ func TestMoveEndsOnceADeadFormerHolderHasAnEmptyDisk(t *testing.T) {
 		w.pass(100)
 		d.mustWait("on an empty disk")
 		a.start()
+		d.mustWait("nothing proves that the disk of B", "--trust-disk")
+		d.restart(true)
 		w.mustServe()
 	})
 }

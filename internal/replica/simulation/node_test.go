@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,8 @@ import (
 	"strings"
 	"syscall"
 
+	"github.com/lacuna-archive/lacuna/internal/base/marker"
+	"github.com/lacuna-archive/lacuna/internal/base/vfs"
 	"github.com/lacuna-archive/lacuna/internal/base/vfs/memfs"
 	"github.com/lacuna-archive/lacuna/internal/replica/engine"
 	"github.com/lacuna-archive/lacuna/internal/replica/protocol"
@@ -30,6 +33,10 @@ type node struct {
 	name string
 	disk
 	backups []disk
+	host    *marker.Memory // nil from a reboot until the next start
+	marker  *marker.Marker // while the process runs
+	// unproved says that it has had no marker, or no disk for it, at some start since it was last ready.
+	unproved, lifeUnsaved bool
 
 	engine          *engine.Engine
 	life            int
@@ -76,10 +83,11 @@ func (n *node) start() {
 	n.tell("%s starts (trusted: %v)", n.name, n.trust)
 	n.life++
 	n.fs.SetFault(n.fault)
+	n.takeMarker()
 	e, err := engine.Open(engine.Config{
 		Healthy: func(string) bool { return true },
 		Name:    n.name, FS: n.fs, Dir: "data", Founding: n.founding, TrustDisk: n.trust, Tuning: n.tuning,
-		Go: n.spawn, Witness: n, Random: n.Uint64, Logger: slog.New(listener{node: n}),
+		Marker: n.marker, Go: n.spawn, Witness: n, Random: n.Uint64, Logger: slog.New(listener{node: n}),
 		Revision: func() uint64 { return uint64(n.revision) },
 		Gone:     func(name string) bool { return n.seesCrashes && n.node(name).engine == nil },
 		Busy:     func() bool { return n.now/tick%8 < 4 },
@@ -104,6 +112,19 @@ func (n *node) start() {
 		n.period = tick/2 + n.IntN(tick) // clocks run at different speeds
 		n.keepTime()
 	}
+}
+
+func (n *node) takeMarker() {
+	if n.host == nil || !n.hasMarkers {
+		n.host, n.unproved = new(marker.Memory), true
+	}
+	before, _ := vfs.ReadFile(n.fs, "life")
+	var err error
+	if n.marker, err = marker.Open(n.host, "cluster", n.name, 0, n.fs, "."); err != nil {
+		n.failf("%s gets no marker: %v", n.name, err)
+	}
+	after, _ := vfs.ReadFile(n.fs, "life")
+	n.lifeUnsaved, n.unproved = bytes.Equal(before, after), n.unproved || n.lifeUnsaved
 }
 
 func (n *node) keepTime() {
@@ -167,7 +188,10 @@ func (n *node) learn(revision int) {
 func (n *node) kill() {
 	n.tell("%s stops", n.name)
 	n.life++
-	n.engine, n.frozenUntil = nil, 0
+	if n.marker != nil {
+		_ = n.marker.Close()
+	}
+	n.engine, n.marker, n.frozenUntil = nil, nil, 0
 }
 
 // stopPatience is the ticks for which a node that is told to stop waits for its peers.
@@ -194,7 +218,7 @@ func (n *node) stop(stopped func()) {
 
 func (n *node) cutPower() {
 	n.kill()
-	n.fs, n.fuse, n.dark = n.fs.PowerCut(n.Rand), 0, false
+	n.fs, n.host, n.fuse, n.dark = n.fs.PowerCut(n.Rand), nil, 0, false
 }
 
 func (n *node) losePower() {

@@ -37,7 +37,7 @@ func try(run func()) (err error) {
 func runSeed(seed uint64, story io.Writer) (*world, error) {
 	w := newWorld(seed, 3+int(seed%3), 1+int(seed/3%2), story)
 	return w, try(func() {
-		w.retires, w.seesCrashes = seed%5 == 0, seed%7 < 3
+		w.retires, w.seesCrashes, w.hasMarkers = seed%5 == 0, seed%7 < 3, seed%11 > 2
 		w.setWitnessed(len(w.nodes) > protocol.Seats)
 		w.storm(400)
 		w.heal()
@@ -201,6 +201,7 @@ func TestSeeds(t *testing.T) {
 		"cut short in data/shards", "takes a seat", "restarts beside a dead peer",
 		"a disk is at risk in a move", "backed up while not ready", "queries of two shards",
 		"gets a pardon", "letting a fenced-out peer back in without the third replica, which is fenced out instead",
+		"needs the operator after a reboot", "serving without a copy from both peers, since the disk is known to be current",
 		"dropped: the peers hold rivals", "a peer has fenced this replica out; starting again",
 		"dropped: the peers have gone on without this replica, and hold all that was saved",
 	} {

@@ -39,6 +39,7 @@ func TestOutcastReturnsThroughOneSurvivor(t *testing.T) {
 
 func TestSurvivorReturnsThoughItsSponsoredPeerNeverStarted(t *testing.T) {
 	witnessed(t, func(w *world, a, b, c *node) {
+		w.hasMarkers = false
 		w.goOnWithout(c, a, b, 3)
 		b.kill()
 		w.cut(a, c, never, false)
@@ -79,6 +80,7 @@ func TestSponsorOnAnOldDiskDoesNotStartFromTheOtherSurvivor(t *testing.T) {
 
 func TestStartFromOnePeerWaitsForTheInventory(t *testing.T) {
 	witnessed(t, func(w *world, a, b, c *node) {
+		w.hasMarkers = false
 		w.goOnWithout(c, a, b, 3)
 		w.witness.downUntil = never * tick
 		a.restart(false)
@@ -174,7 +176,8 @@ func TestCrashBesideADiskThatHasLongBeenFull(t *testing.T) {
 }
 
 func TestCrashBesideADiskThatHasJustFilledSaysSo(t *testing.T) {
-	story(t, never, func(_ *world, a, _, c *node) {
+	story(t, never, func(w *world, a, _, c *node) {
+		w.hasMarkers = false
 		c.fillDisk()
 		a.restart(false)
 		a.mustWait("waiting for C, whose disk is full")
@@ -183,6 +186,7 @@ func TestCrashBesideADiskThatHasJustFilledSaysSo(t *testing.T) {
 
 func TestRemedyForAnOutcastBesideARestartedSurvivorLosesNothing(t *testing.T) {
 	story(t, 40, func(w *world, a, b, c *node) {
+		w.hasMarkers = false
 		w.goOnWithout(c, a, b, 3)
 		b.kill()
 		a.restart(false)
@@ -191,6 +195,8 @@ func TestRemedyForAnOutcastBesideARestartedSurvivorLosesNothing(t *testing.T) {
 		w.mayHurt(b)
 		b.wipe()
 		b.start()
+		b.mustWait("nothing proves", "--trust-disk")
+		b.restart(true)
 		w.mustServe()
 	})
 }
@@ -249,6 +255,7 @@ func TestOperatorCannotVouchForATicketThatASponsorWouldMiss(t *testing.T) {
 // its disk and the second's disk would start from each other. An empty disk for the second ends the wait.
 func TestFirstAndLastToStopGoOnWithAnEmptyDiskForTheSecond(t *testing.T) {
 	story(t, never, func(w *world, a, b, c *node) {
+		w.hasMarkers = true
 		a.mustStop()
 		b.save(3)
 		b.mustStop()

@@ -17,12 +17,13 @@ const never = 1 << 30
 
 // story runs a script, with several seeds, on a healthy shard at A, B and C, and a spare node D.
 // Every answer is checked against all that was acknowledged, and the cluster must heal afterwards.
+// The last seeds have markers and the others none, unless the script says.
 func story(t *testing.T, fenceOut int, script func(w *world, a, b, c *node)) {
 	t.Parallel()
-	for seed := range uint64(20) {
+	for seed := range uint64(26) {
 		var told strings.Builder
 		w := newWorld(seed, 4, 1, &told)
-		w.tuning.FenceOut = fenceOut
+		w.tuning.FenceOut, w.hasMarkers = fenceOut, seed >= 20
 		if err := try(func() {
 			w.heal()
 			script(w, w.nodes[0], w.nodes[1], w.nodes[2])
@@ -311,8 +312,9 @@ func TestDisksThatFillTogetherFenceNobodyOutAndStillAnswer(t *testing.T) {
 	})
 }
 
-func TestCrashSoonAfterAPeerDiedNeedsTheOperator(t *testing.T) {
+func TestRebootSoonAfterAPeerDiedNeedsTheOperator(t *testing.T) {
 	story(t, never, func(w *world, a, b, c *node) {
+		w.hasMarkers = false
 		c.kill()
 		b.save(1)
 		a.restart(false)
@@ -381,10 +383,18 @@ func TestOutcastReturnsToAWipedAndARestartedSurvivor(t *testing.T) {
 		w.goOnWithout(c, a, b, 3)
 		w.mayHurt(a)
 		a.wipe()
-		b.cutPower()
+		rebooted := w.chance(0.5)
+		if w.hasMarkers = true; rebooted {
+			b.cutPower()
+		} else {
+			b.kill()
+		}
 		for _, i := range w.Perm(3) {
 			w.nodes[i].start()
 			w.pass(w.IntN(30))
+		}
+		if rebooted {
+			w.heal() // which may take the operator's word
 		}
 		w.mustServe()
 	})
@@ -393,6 +403,7 @@ func TestOutcastReturnsToAWipedAndARestartedSurvivor(t *testing.T) {
 // The shard once stopped for the operator here, as the outcast counted as a second loss of data.
 func TestSurvivorLosesItsDiskWhileTheOutcastCatchesUp(t *testing.T) {
 	story(t, 40, func(w *world, a, b, c *node) {
+		w.hasMarkers = true
 		w.goOnWithout(c, a, b, 50)
 		c.start()
 		w.await("C is not let in", func() error {

@@ -97,6 +97,7 @@ func TestAFileThatIsUnreadableAtAStartOfAllIsCopiedFromTrustedPeers(t *testing.T
 	for name, files := range unreadableFiles {
 		t.Run(name, func(t *testing.T) {
 			story(t, never, func(w *world, a, b, c *node) {
+				w.hasMarkers = false
 				w.saveInFiles(a, b, c)
 				a.save(10)
 				w.mayHurt(a)

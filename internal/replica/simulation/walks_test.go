@@ -18,7 +18,7 @@ var walks = flag.Uint64("walks", 4, "how many walks to run, from the seed -first
 func runWalk(seed uint64, story io.Writer) error {
 	w := newWorld(seed, 4, 1, story)
 	return try(func() {
-		w.tuning.FenceOut, w.seatsStay, w.seesCrashes = 40, true, seed%7 < 3
+		w.tuning.FenceOut, w.seatsStay, w.seesCrashes, w.hasMarkers = 40, true, seed%7 < 3, seed%11 > 2
 		w.setWitnessed(seed%3 > 0)
 		w.heal()
 		w.beginMove(0, w.nodes[3])

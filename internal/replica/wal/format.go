@@ -127,6 +127,7 @@ func frameAt(data []byte, number uint64, offset int64) (body []byte, synced int6
 type contents struct {
 	records [][]byte
 	synced  int64  // the length that is proven to have been synced
+	whole   int64  // the length of the unbroken run of frames
 	beyond  []byte // the bodies of the whole frames after that
 }
 
@@ -162,6 +163,7 @@ func scan(data []byte, s segment) (c contents, damage error) {
 	if damage == nil && end < c.synced {
 		damage = fmt.Errorf("%d bytes were synced, but only the first %d are intact", c.synced, end)
 	}
+	c.whole = end
 	var malformed error
 	for _, f := range frames {
 		if f.offset < end || damage != nil {

@@ -121,6 +121,7 @@ func (l *Log) readSegment(s *segment, open bool) ([][]byte, error) {
 		l.damaged(name, damage)
 	}
 	s.length, l.unproven = found.synced, append(l.unproven, found.beyond...)
+	l.reach.Store(segment{s.number, found.whole}.place())
 	l.size.Add(found.synced + int64(len(found.beyond)))
 	return found.records, nil
 }

@@ -39,6 +39,7 @@ type Log struct {
 	dir    string
 	damage error
 	size   atomic.Int64
+	reach  atomic.Uint64
 
 	appending sync.Mutex
 	buffer    []byte // room for a frame's header, then the records of the next group
@@ -85,6 +86,13 @@ func (l *Log) Append(parts ...[]byte) Position {
 
 // Size returns roughly how many bytes the log has gained since the last Rotate, or Open found.
 func (l *Log) Size() int64 { return l.size.Load() }
+
+// Reach says where the last durable group ends, or what Open found. It grows from one process to the next, so an
+// earlier copy of the folder has a lower one.
+func (l *Log) Reach() uint64 { return l.reach.Load() }
+
+// place orders the ends of segments, which stay far below the 64 GiB that it has room for.
+func (s segment) place() uint64 { return s.number<<36 | uint64(s.length) }
 
 // Sync makes every appended record durable, and returns the position of the last durable one.
 func (l *Log) Sync() (Position, error) {
@@ -136,6 +144,7 @@ func (l *Log) write(frame []byte) error {
 	l.lengths.Lock()
 	l.manifest.segments[len(l.manifest.segments)-1].length = l.offset
 	l.lengths.Unlock()
+	l.reach.Store(l.last().place())
 	if l.put(frame[:frameHeader]) != nil {
 		_ = l.giveUpFile() // the group is durable; the next one meets the trouble
 	}
