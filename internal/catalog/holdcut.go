@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/model"
@@ -195,12 +196,15 @@ func (e *entry) decideRestoredPauses(entries []wire.Machine) {
 	e.applyCorrections()
 }
 
+// HasAgent tells whether an agent has fed the machine that says so. All those state their holds.
+func (m *Machine) HasAgent() bool { return strings.HasPrefix(m.Feeder, "agent") }
+
 // hasStatingProducer tells whether a stream is declared as an agent or relay does, which state their holds. Those of
 // the second set of features cannot ask for [wire.Stream.RequireHold]. A mistake makes no answer wrong: it costs a
 // refusal that names the mend, or wider bounds.
 func (s Source) hasStatingProducer() bool {
 	if s.Hold == s.Period {
-		return s.Machine.Feeder != ""
+		return s.Machine.HasAgent()
 	}
 	// A relay holds for one and a half intervals, and cuts an interval into the fewest slots that are fine enough.
 	slots := 2 * (s.Hold / s.Period) / 3

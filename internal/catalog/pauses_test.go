@@ -139,12 +139,12 @@ var producers = map[string]struct {
 	before, after [2]wire.Duration
 	states        bool
 }{
-	"an agent":          {"1", [2]wire.Duration{wire.Minute, wire.Minute}, [2]wire.Duration{10 * wire.Second, 10 * wire.Second}, true},
+	"an agent":          {"agent", [2]wire.Duration{wire.Minute, wire.Minute}, [2]wire.Duration{10 * wire.Second, 10 * wire.Second}, true},
 	"a relay":           {"", [2]wire.Duration{10 * wire.Second, 90 * wire.Second}, [2]wire.Duration{5 * wire.Second, 25 * wire.Second}, true},
 	"a quick relay":     {"", [2]wire.Duration{5 * wire.Second, 15 * wire.Second}, [2]wire.Duration{500, 1500}, true},
-	"a program":         {"", [2]wire.Duration{wire.Minute, wire.Minute}, [2]wire.Duration{10 * wire.Second, 10 * wire.Second}, false},
+	"a program":         {wire.ImportFeeder, [2]wire.Duration{wire.Minute, wire.Minute}, [2]wire.Duration{10 * wire.Second, 10 * wire.Second}, false},
 	"one with a hold":   {"", [2]wire.Duration{wire.Minute, wire.Hour}, [2]wire.Duration{wire.Minute, 3 * wire.Minute}, false},
-	"one beside agents": {"1", [2]wire.Duration{wire.Minute, wire.Hour}, [2]wire.Duration{wire.Minute, 2 * wire.Minute}, false},
+	"one beside agents": {"agent", [2]wire.Duration{wire.Minute, wire.Hour}, [2]wire.Duration{wire.Minute, 2 * wire.Minute}, false},
 }
 
 func TestEarlierAgentsAndRelaysKeepTheirPauses(t *testing.T) {

@@ -42,6 +42,9 @@ func (r *resolver) file(i int, source catalog.Source, f *model.Fact) {
 		refused.hold, refused.since = source.Hold, source.Start
 		return
 	}
+	if meant == 0 && source.Hold != 0 && source.Machine.HasAgent() {
+		r.checkOldAgent(source)
+	}
 	if meant == 0 && source.HoldShortened() {
 		r.checkUnstated(source, f)
 	}

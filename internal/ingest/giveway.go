@@ -9,7 +9,6 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/base/gauge"
 	"github.com/lacuna-archive/lacuna/internal/base/priority"
 	"github.com/lacuna-archive/lacuna/internal/peer"
-	"github.com/lacuna-archive/lacuna/internal/placement"
 )
 
 // methodStarved is a message without a payload: the sender's wide questions get less than their share of its cores.
@@ -38,8 +37,8 @@ func (s *Service) NoteStarved() {
 		st.quiet = priority.NextRound(now)
 	}
 	st.mu.Unlock()
-	if snapshot := s.inventory.Current(); tell && snapshot.Features >= placement.CheckedFeatures {
-		for _, node := range snapshot.Nodes {
+	if tell {
+		for _, node := range s.inventory.Current().Nodes {
 			if node.Name != self {
 				s.transport.Send(node.Name, peer.Live, methodStarved, nil)
 			}

@@ -25,7 +25,9 @@ func (r *resolver) checkUnstated(source catalog.Source, f *model.Fact) {
 	switch {
 	case source.Doubts(claimed):
 	case decided && source.RequiresHold():
-		r.holdRequired, r.doubtful = new(source), true
+		if r.putOff == nil {
+			r.putOff = r.refuseUnstated(source)
+		}
 	default:
 		if !decided && claimed.To > r.now { // so that a live producer seldom waits for a declaration
 			claimed.To = min(claimed.To+model.Day, source.End)
@@ -48,11 +50,26 @@ func (r *resolver) checkUnstated(source catalog.Source, f *model.Fact) {
 
 // refuseUnstated returns the error for a write that lacks a required hold. It is no refusal of single facts, since
 // producers drop those.
-func (b *resolvedWrite) refuseUnstated() error {
-	s := b.holdRequired
+func (b *resolvedWrite) refuseUnstated(s catalog.Source) error {
 	return wire.Unavailablef(`%s of machine %q has a shortened hold of %v in term %d, and takes only writes that state their "hold": `+
 		`give it, or upgrade the agent or relay. To take this write as it is, run lacuna machines doubt-pauses %[2]q --metric %[1]s --term %[4]d --yes`,
 		b.snapshot.MetricName(s.Metric), s.Machine.Name, wire.Duration(s.Hold), s.Machine.Term())
+}
+
+// agentMetrics are those that every agent reads.
+var agentMetrics = [...]string{"load", "free_cpus", "disk_free"}
+
+// checkOldAgent takes a fact without a hold for a stream that has one, on a machine that an agent has fed which states
+// its hold. If the write has all of an agent's metrics so, an earlier agent has taken over. The first one claims a pause
+// whenever it is stopped, even if its machine runs on.
+func (r *resolver) checkOldAgent(source catalog.Source) {
+	if i := slices.Index(agentMetrics[:], r.snapshot.MetricName(source.Metric)); i >= 0 {
+		r.unstatedAgentMetrics[i] = source.Machine
+	}
+	if r.putOff == nil && r.unstatedAgentMetrics == [...]*catalog.Machine{source.Machine, source.Machine, source.Machine} {
+		r.putOff = wire.Unavailablef(`machine %q was fed by an agent that states its hold, and this one does not, so its pauses `+
+			`may be false: upgrade the agent, which keeps its spool, or give "hold" in the write`, source.Machine.Name)
+	}
 }
 
 // doubtFirst declares the time of a write that is yet to be doubted.

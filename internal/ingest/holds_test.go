@@ -105,3 +105,35 @@ func TestAWriteWithoutAHoldDoesNotRelyOnADoubtThatWasTakenBack(t *testing.T) {
 		t.Errorf("doubted %s", doubtedMinutes(got.inventory))
 	}
 }
+
+func TestAnAgentThatStatesNoHoldCannotTakeOverFromOneThatDoes(t *testing.T) {
+	for name, c := range map[string]struct {
+		feeder  string
+		hold    wire.Duration
+		metrics int
+		refused bool
+	}{
+		"an earlier agent":            {"agent", 0, 3, true},
+		"a present one":               {"agent", wire.Minute, 3, false},
+		"an import of one metric":     {"agent", 0, 1, false},
+		"a machine without any agent": {wire.ImportFeeder, 0, 3, false},
+	} {
+		m, w := wire.Machine{Name: "b", Site: "ayr", Start: minute(0), Feeder: c.feeder, Streams: map[string]wire.Stream{}}, new(wire.Write)
+		for _, metric := range agentMetrics {
+			m.Streams[metric] = wire.Stream{Period: wire.Minute, Hold: wire.Minute}
+			w.Runs = append(w.Runs, wire.Run{
+				Machine: "b", Metric: metric, Epoch: *minute(0), Seq: 1, Time: *minute(6), Values: []float64{8}, Belief: wire.Belief{Hold: c.hold},
+			})
+		}
+		w.Runs = w.Runs[:c.metrics]
+		snapshot := founded(t)
+		snapshot.Features = placement.ToldFeatures
+		snapshot = declared(t, snapshot, m)
+		s, _ := services(t, &fakeReplica{}, nil, nil)
+		s.SetInventory(&laggingInventory{old: snapshot, fresh: snapshot})
+		_, err := s.resolve(t.Context(), w, func(string) bool { return true })
+		if (err != nil) != c.refused || c.refused && !strings.Contains(err.Error(), "upgrade the agent") {
+			t.Errorf("%s: got %v", name, err)
+		}
+	}
+}

@@ -32,10 +32,10 @@ type resolvedWrite struct {
 	foreign map[model.SourceID]bool
 	// heldBack says that one of its machines is being reset, or may be about to take a refused fact.
 	heldBack bool
-	// holdRequired is a source that does not take one of the facts, since that states no hold. For other such facts,
-	// undoubted has the time that must be doubted first, by machine and metric.
-	holdRequired *catalog.Source
-	undoubted    map[string]map[string][]wire.Span
+	// putOff is why the write is not taken as long as it states no hold.
+	putOff error
+	// undoubted has the time that must be doubted before facts without a hold are saved, by machine and metric.
+	undoubted map[string]map[string][]wire.Span
 	// doubtful says that a newer inventory, or a fresh look at the clocks, might take a refused fact.
 	doubtful bool
 	// ahead says that a fact was refused for its time, and untimely that wrong clocks may be to blame.
@@ -54,7 +54,7 @@ type refusal struct {
 func (s *Service) resolve(ctx context.Context, w *wire.Write, mayWrite func(string) bool) (*resolvedWrite, error) {
 	snapshot := s.inventory.Current()
 	b := s.resolveOn(snapshot, w, mayWrite)
-	if !b.doubtful {
+	if !b.doubtful && b.putOff == nil {
 		return b, nil
 	}
 	fresh, err := s.inventory.Refresh(ctx)
@@ -67,8 +67,8 @@ func (s *Service) resolve(ctx context.Context, w *wire.Write, mayWrite func(stri
 	if fresh.Revision != snapshot.Revision || b.ahead {
 		b = s.resolveOn(fresh, w, mayWrite)
 	}
-	if b.holdRequired != nil {
-		return nil, b.refuseUnstated()
+	if b.putOff != nil {
+		return nil, b.putOff
 	}
 	if b.heldBack = b.heldBack || b.refusesAnnounced(); b.untimely {
 		// A refusal is final, and producers drop what it names. So it needs certainty.
@@ -108,6 +108,8 @@ type resolver struct {
 	resetting string
 	// belief is that of the fact at hand.
 	belief wire.Belief
+	// unstatedAgentMetrics has the last machine that got a fact without a hold, for each of the [agentMetrics].
+	unstatedAgentMetrics [len(agentMetrics)]*catalog.Machine
 
 	// Consecutive facts mostly repeat the site, and use few metrics.
 	site    string

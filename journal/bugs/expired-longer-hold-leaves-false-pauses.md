@@ -1,6 +1,6 @@
 # False pauses stay trusted if the term with the longer hold has expired
 
-**Open.** **Found by** reading the fix for [pauses from before an upgrade](pauses-from-before-upgrade-stay-trusted.md), and then shown on processes.
+**Ended:** the upgrade and the restore [now ask](../shortened-holds.md#an-expired-term). **Found by** reading the fix for [pauses from before an upgrade](pauses-from-before-upgrade-stay-trusted.md), and then shown on processes.
 
 **Shows as.** Under f8b9c46, term 2 shortened a hold from 6m to 1m, and the producer went on with an 8 every four minutes. Term 1 expired. After the upgrade, and after a restore of that
 release's backup, the level is 2, complete. The script restores such a backup, which f8b9c46 took.

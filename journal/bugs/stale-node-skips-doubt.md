@@ -22,7 +22,7 @@ I kept the fix, since that answer is wide and the old one was wrong.
 
 **Tests.** `TestAWriteWithoutAHoldDoesNotRelyOnSpansThatWereTakenBack` and `TestAWriteWithoutAHoldIsDoubtedByANodeThatHadMissedTheFormerHold` failed before. Both scripts hold.
 
-**Open.** The second fix comes after the save. If the node dies in between, the producer's retry is a repeat, and the pauses stay trusted: 4, 36 and 4 of 40 machines in three runs, and none without the kill. A write that gets 503 at a cut-off node does the same (`cut-off-node-keeps-undoubted-pauses`).
+**Left open then, and [ended since](../shortened-holds.md).** The second fix comes after the save. If the node dies in between, the producer's retry is a repeat, and the pauses stay trusted: 4, 36 and 4 of 40 machines in three runs, and none without the kill. A write that gets 503 at a cut-off node does the same (`cut-off-node-keeps-undoubted-pauses`).
 Only the replicas could refuse in time, and a fact does not tell them that its producer stated no hold. That needs a new format between nodes, which I did not build.
 A barrier for every write without a hold would do too, at the price of a round trip for each write of every released agent. I did not try that.
 
