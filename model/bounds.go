@@ -1,6 +1,10 @@
 package model
 
-import "math"
+import (
+	"math"
+
+	"github.com/lacuna-archive/lacuna/model/exact"
+)
 
 // Limits are the least and greatest values that a source may take. An
 // undeclared side is infinite.
@@ -24,7 +28,7 @@ type Bucket struct {
 	// Stored is the number of stored readings that stand, and Value is their sum (for
 	// OverAvg and OverSum), least, greatest or last, as the reduction needs.
 	Stored int64
-	Value  float64
+	Value  exact.Sum
 	// From AtLeast to Missing readings are absent, InTail of them in tails.
 	AtLeast, Missing, InTail int64
 	// OpenEnd tells that a hole touches the window after the last of those readings.
@@ -45,53 +49,66 @@ func (b *Bucket) AddCounts(c Counts) {
 // Certain reports whether the source surely took a reading in the window.
 func (b *Bucket) Certain() bool { return b.Stored+b.AtLeast > 0 }
 
-// Observed reduces n > 0 stored readings, given their [Bucket.Value].
-func (o Over) Observed(n int64, value float64) float64 {
+// Observed reduces the stored readings of a bucket that has some. A mean is rounded, which is the only rounding before
+// the sources are combined. Observed tells whether that has changed it.
+func (o Over) Observed(b *Bucket) (figure exact.Sum, rounded bool) {
 	switch o {
 	case OverAvg:
-		return value / float64(n)
+		mean, side := b.Value.Over(b.Stored)
+		return exact.Binary(mean), side != 0
 	case OverCount:
-		return float64(n)
+		return whole(b.Stored), false
 	}
-	return value
+	return b.Value, false
 }
+
+func whole(n int64) exact.Sum { return exact.Decimal(n, 0) }
 
 // Bounds returns the least and greatest figure that the source can have in
 // the window, given that it took a reading there. It needs Stored+Missing > 0.
-func (o Over) Bounds(b *Bucket, l Limits) (lower, upper float64) {
+func (o Over) Bounds(b *Bucket, l Limits) (lower, upper exact.Sum) {
 	n, value := b.Stored, b.Value
-	fewest, most := float64(b.AtLeast), float64(b.Missing+b.Uncounted)
+	fewest, most := b.AtLeast, b.Missing+b.Uncounted
 	switch {
 	case b.Missing == 0:
-		v := o.Observed(n, value)
+		v, _ := o.Observed(b)
 		return v, v
 	case n == 0:
-		value, fewest = 0, max(fewest, 1)
+		value, fewest = exact.Sum{}, max(fewest, 1)
 	}
 	switch {
 	case o == OverCount:
-		return float64(n) + fewest, float64(n) + most
+		return whole(n + fewest), whole(n + most)
+	case o == OverAvg && n == 0:
+		return exact.Binary(l.Min), exact.Binary(l.Max)
+	}
+	least, greatest := exact.Of(l.Min), exact.Of(l.Max)
+	switch {
 	case o == OverSum:
-		return value + min(times(fewest, l.Min), most*l.Min), value + max(times(fewest, l.Max), most*l.Max)
+		lowest, highest := l.Widest(fewest, most)
+		return value.Add(least.Times(lowest)), value.Add(greatest.Times(highest))
 	case n == 0:
-		return l.Min, l.Max
+		return least, greatest
 	case o == OverAvg:
-		all := float64(n) + most
-		return (value + most*l.Min) / all, (value + most*l.Max) / all
+		low, high := over(value.Add(least.Times(most)), n+most), over(value.Add(greatest.Times(most)), n+most)
+		return exact.Binary(low.value), exact.Binary(high.value)
 	case o == OverMin:
-		return l.Min, value
+		return least, value
 	case o == OverMax:
-		return value, l.Max
+		return value, greatest
 	case b.OpenEnd:
-		return l.Min, l.Max
+		return least, greatest
 	}
 	return value, value
 }
 
-// times returns k·limit, where 0·∞ is 0.
-func times(k, limit float64) float64 {
-	if k == 0 {
-		return 0
+// Widest returns how many absent readings, from fewest to most, make a sum least, and how many make it greatest.
+func (l Limits) Widest(fewest, most int64) (atMin, atMax int64) {
+	if atMin, atMax = fewest, fewest; l.Min < 0 {
+		atMin = most
 	}
-	return k * limit
+	if l.Max > 0 {
+		atMax = most
+	}
+	return atMin, atMax
 }

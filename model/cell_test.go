@@ -8,6 +8,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/base/facttest"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/model/exact"
 )
 
 // The sources of these tests have slots of two milliseconds, from time 100.
@@ -45,15 +46,12 @@ func cellOf(sources []*archived, r model.Reduction, w model.Span) *model.Cell {
 		b := model.Bucket{Stored: int64(len(readings))}
 		b.AddCounts(s.timeline.Counts(shortPeriod, s.life, w))
 		if b.Stored > 0 {
-			name := r.Over.String()
-			if r.Over == model.OverAvg {
-				name = "sum"
-			}
-			b.Value = facttest.Reduce(name, facttest.ValuesOf(readings, w))
+			b.Value = facttest.BucketValue(r.Over, facttest.ValuesOf(readings, w))
 			b.OpenEnd = s.timeline.Counts(shortPeriod, s.life, model.Span{From: readings[b.Stored-1].Time, To: w.To}).Missing() > 0
 		}
-		if b.Missing == 0 && i%2 == 0 {
-			r.Across.AddComplete(&direct[0], r.Over.Observed(b.Stored, b.Value), b.Stored, int32(min(b.Stored, 1)))
+		if b.Missing == 0 && b.Stored > 0 && i%2 == 0 {
+			figure, _ := r.Over.Observed(&b)
+			r.Across.AddComplete(&direct[0], figure, b.Stored, 1)
 		} else {
 			r.Add(&direct[0], &b, s.limits)
 		}
@@ -166,11 +164,12 @@ func TestBoundsAreTheExtremesOfEveryPossibleHistory(t *testing.T) {
 			}
 			for _, across := range facttest.Acrosses {
 				cell := cellOf(sources, model.Reduction{Over: over, Across: across}, w)
-				_, lower, upper := across.Figures(cell)
+				f := model.Reduction{Over: over, Across: across}.Figures(cell)
+				lower, upper := f.Lower, f.Upper
 				part := func(i int) *model.Cell {
 					return cellOf(sources, model.Reduction{Over: over, Across: model.TallyParts[i]}, w)
 				}
-				if tally := model.NewTally(part(0), part(1), part(2)); tally.Cell(across) != *cell {
+				if tally := (model.Tally{*part(0), *part(1), *part(2)}); tally.Cell(across) != *cell {
 					t.Fatalf("seed %d, %v/%v: a tally gives %+v, want %+v", seed, over, across, tally.Cell(across), cell)
 				}
 				if empty := cell.Stored+cell.Missing == 0; empty != math.IsNaN(lower) || empty != math.IsNaN(upper) {
@@ -217,7 +216,8 @@ func TestAnswersStayHonestAndOnlyImprove(t *testing.T) {
 		for step, arrive := range append([]func(){func() {}}, arrivals...) {
 			arrive()
 			cell := cellOf(sources, r, w)
-			observed, lower, upper := r.Across.Figures(cell)
+			f := r.Figures(cell)
+			observed, lower, upper := f.Observed, f.Lower, f.Upper
 			switch {
 			case !math.IsNaN(truth) && !(lower <= truth+slack && truth-slack <= upper):
 				t.Fatalf("seed %d, step %d: [%v, %v] misses %v", seed, step, lower, upper, truth)
@@ -227,7 +227,7 @@ func TestAnswersStayHonestAndOnlyImprove(t *testing.T) {
 				t.Fatalf("seed %d, step %d: observed is %v with %d stored", seed, step, observed, cell.Stored)
 			case cell.Stored < before.Stored || cell.Missing > before.Missing || cell.InTail > before.InTail:
 				t.Fatalf("seed %d, step %d: %+v follows %+v", seed, step, cell, before)
-			case lower < wasLower-slack || upper > wasUpper+slack:
+			case lower < wasLower || upper > wasUpper:
 				t.Fatalf("seed %d, step %d: [%v, %v] follows [%v, %v]", seed, step, lower, upper, wasLower, wasUpper)
 			}
 			before, wasLower, wasUpper = cell, lower, upper
@@ -254,9 +254,9 @@ func TestABrokenLimitBecomesInfinite(t *testing.T) {
 
 func TestASumThatOverflowsKeepsHonestBounds(t *testing.T) {
 	var cell model.Cell
-	r := model.Reduction{Over: model.OverAvg}
-	r.Add(&cell, &model.Bucket{Stored: 2, Value: math.Inf(1), Missing: 1}, model.Limits{Min: math.Inf(-1), Max: math.Inf(1)})
-	if _, lower, upper := r.Across.Figures(&cell); !math.IsInf(lower, -1) || !math.IsInf(upper, 1) {
-		t.Errorf("bounds are [%v, %v]", lower, upper)
+	r := model.Reduction{Over: model.OverSum}
+	r.Add(&cell, &model.Bucket{Stored: 2, Value: exact.Of(1e308).Times(2)}, model.Limits{})
+	if f := r.Figures(&cell); !math.IsInf(f.Observed, 1) || f.Lower != math.MaxFloat64 || !math.IsInf(f.Upper, 1) {
+		t.Errorf("got %+v", f)
 	}
 }

@@ -55,15 +55,11 @@ type Stretch struct {
 	// Doubtful tells that the level may be that of an absent reading, so anything within the limits.
 	// Certain tells that the source surely has a level.
 	Doubtful, Certain bool
-	// Rough tells that the only doubt is what a sum may lose of Value; see [Roughen].
-	Rough bool
 }
 
 // Bounds returns what the source adds to the bounds of a sum in a Doubtful stretch.
 func (st *Stretch) Bounds(l Limits) (lower, upper float64) {
-	if st.Rough {
-		return st.Value - slackOf(st.Value), st.Value + slackOf(st.Value)
-	}
+
 	if st.Certain {
 		return l.Min, l.Max
 	}

@@ -42,7 +42,7 @@ func plainly(then model.Then, levels []float64) float64 {
 
 func reduce(then model.Then, instants []instant) model.Figures {
 	var r model.Reducer
-	r.Reset(then, 100)
+	r.Reset(then)
 	for _, in := range instants {
 		r.Add(model.Figures{Observed: math.NaN(), Lower: in.lower, Upper: in.upper}, in.open, in.length)
 	}

@@ -2,7 +2,8 @@ package model
 
 import (
 	"math"
-	"math/bits"
+
+	"github.com/lacuna-archive/lacuna/model/exact"
 )
 
 // LevelReduction is the arithmetic of a level question: across sources at each instant, then over time.
@@ -28,39 +29,44 @@ type LevelCell struct {
 	Alive, Holed int64
 	// Seen tells that a stored reading gives a level somewhere in the bucket.
 	Seen bool
-	// Figures are sums of levels times their [LevelRow.Weight] if the question is additive, until
-	// [LevelRow.Finish] makes them the result.
+	// Figures are set by [LevelRow.Finish].
 	Figures
 }
 
-// Figures is a result on the stored readings alone, and the bounds of its true value.
-type Figures struct{ Observed, Lower, Upper float64 }
-
-// NoFigures stands where there is certainly no result.
-var NoFigures = Figures{math.NaN(), math.NaN(), math.NaN()}
-
-// AddExact adds the same to all three.
-func (f *Figures) AddExact(v float64) {
-	f.Observed, f.Lower, f.Upper = f.Observed+v, f.Lower+v, f.Upper+v
+// Area is the sum of some sources' levels in a bucket of an additive question, each times its [LevelRow.Weight].
+type Area struct {
+	// Exact is that of the levels that are in no doubt. The others have the stored levels in doubt, and the bounds.
+	Exact, Observed, Lower, Upper exact.Sum
 }
 
-// Saturated returns the figures with an infinite bound where a sum has left the range of float64,
-// and so says nothing about that side.
-func (f Figures) Saturated() Figures {
-	if !(f.Lower <= math.MaxFloat64) {
-		f.Lower = math.Inf(-1)
+// Add adds the area of other sources.
+func (a *Area) Add(o *Area) {
+	if a.Exact = a.Exact.Add(o.Exact); o.inDoubt() {
+		a.Observed, a.Lower, a.Upper = a.Observed.Add(o.Observed), a.Lower.Add(o.Lower), a.Upper.Add(o.Upper)
 	}
-	if !(f.Upper >= -math.MaxFloat64) {
-		f.Upper = math.Inf(1)
-	}
-	return f
 }
 
-// Add adds the sources of another cell.
+func (a *Area) inDoubt() bool {
+	return a.Upper != exact.Sum{} || a.Lower != exact.Sum{} || a.Observed != exact.Sum{}
+}
+
+// over returns the figures of the area divided by n.
+func (a *Area) over(n int64) Figures {
+	sure := over(a.Exact, n)
+	with := func(more exact.Sum) rounded {
+		if more == (exact.Sum{}) {
+			return sure
+		}
+		return over(a.Exact.Add(more), n)
+	}
+	return figuresOf(with(a.Observed).value, with(a.Lower), with(a.Upper))
+}
+
+// Add adds the counts of another cell's sources.
 func (c *LevelCell) Add(d *LevelCell) {
 	c.Stored, c.Missing, c.InTail = c.Stored+d.Stored, c.Missing+d.Missing, c.InTail+d.InTail
 	c.Alive, c.Holed, c.Seen = c.Alive+d.Alive, c.Holed+d.Holed, c.Seen || d.Seen
-	c.Observed, c.Lower, c.Upper = c.Observed+d.Observed, c.Lower+d.Lower, c.Upper+d.Upper
+
 }
 
 // Coverage returns the share of the sources' time that lies in no hole.
@@ -77,24 +83,16 @@ type LevelRow struct {
 	Grid
 	LevelReduction
 	Cells []LevelCell
-	// Large, unless it is nil, has the part of each cell's sums that may overflow, times [Shrink].
-	Large []Figures
-	// Slack, unless it is nil, has what each cell's level may have lost of terms that cancel.
-	Slack []float64
-}
-
-// timeUnit returns the weight of a millisecond in a bucket of some width. It is a power of two, so it
-// changes no digits, and small enough that a sum of finite levels over the bucket stays finite.
-func timeUnit(width int64) float64 {
-	return math.Float64frombits(uint64(1023-bits.Len64(uint64(width))) << 52)
+	// Areas has that of each cell, if the question is additive.
+	Areas []Area
 }
 
 // Weight returns how much a level counts in an additive cell, if it lasts for so many of the bucket's
 // milliseconds, which may include the last.
-func (r *LevelRow) Weight(length int64, last bool) float64 {
+func (r *LevelRow) Weight(length int64, last bool) int64 {
 	switch {
 	case r.Then != ThenLast:
-		return float64(length) * timeUnit(r.Width)
+		return length
 	case last:
 		return 1
 	}
@@ -162,88 +160,55 @@ func (r *LevelRow) AddStretch(s *LevelSource, st *Stretch, n int64) {
 	for i, j := r.Overlapping(st.Span); i < j; i++ {
 		c, b := &r.Cells[i], r.Bucket(i)
 		in := b.Intersect(st.Span)
-		if c.Seen = c.Seen || st.Held || st.Values != nil; (st.Values != nil || st.Rough) && s.Hold == 0 {
+		if c.Seen = c.Seen || st.Held || st.Values != nil; st.Values != nil && s.Hold == 0 {
 			r.untrusted(i, -n*SlotsOf(in, s.Period).Touch)
 		}
-		weight := float64(n) * r.Weight(in.Length(), in.To == b.To)
-		switch {
-		case !additive || weight == 0:
+		weight := n * r.Weight(in.Length(), in.To == b.To)
+		if !additive || weight == 0 {
+			continue
+		}
+		switch area := &r.Areas[i]; {
 		case st.Values != nil && r.Across == AcrossSum:
-			c.AddExact(float64(n) * r.weigh(st, s.Period, in))
-		case st.Rough && math.Abs(value) >= huge:
-			lower, upper := st.Bounds(limits)
-			r.AddLarge(i, Figures{value * Shrink * weight, lower * Shrink * weight, upper * Shrink * weight})
+			area.Exact = area.Exact.Add(r.weigh(st, s.Period, in).Times(n))
 		case !st.Doubtful:
-			c.AddExact(weight * value)
+			area.Exact = area.Exact.Add(exact.Of(value).Times(weight))
 		default:
 			lower, upper := st.Bounds(limits)
-			if c.Lower, c.Upper = c.Lower+weight*lower, c.Upper+weight*upper; st.Held {
-				c.Observed += weight * value
+			area.Lower, area.Upper = area.Lower.Add(exact.Of(lower).Times(weight)), area.Upper.Add(exact.Of(upper).Times(weight))
+			if st.Held {
+				area.Observed = area.Observed.Add(exact.Of(value).Times(weight))
 			}
 		}
 	}
 }
 
-// AddLarge adds to the Large part of cell i.
-func (r *LevelRow) AddLarge(i int, f Figures) {
-	if r.Large == nil {
-		r.Large = make([]Figures, len(r.Cells))
-	}
-	sum := &r.Large[i]
-	sum.Observed, sum.Lower, sum.Upper = sum.Observed+f.Observed, sum.Lower+f.Lower, sum.Upper+f.Upper
-}
-
-// MergeLarge moves the Large parts into the cells.
-func (r *LevelRow) MergeLarge() {
-	for i, f := range r.Large {
-		r.Cells[i].Add(&LevelCell{Figures: Figures{f.Observed / Shrink, f.Lower / Shrink, f.Upper / Shrink}})
-	}
-	r.Large = nil
-}
-
 // weigh returns the share in a bucket of the stored readings that stand for some of its time.
-func (r *LevelRow) weigh(st *Stretch, period int64, in Span) (sum float64) {
+func (r *LevelRow) weigh(st *Stretch, period int64, in Span) exact.Sum {
 	first, last := (in.From-st.From)/period, (in.To-1-st.From)/period
 	if r.Then == ThenLast || first == last {
-		return st.Values[last] * r.Weight(in.Length(), true)
-	}
-	whole := r.Weight(period, false)
-	inner := st.Values[first+1 : last]
-	for ; len(inner) >= 4; inner = inner[4:] { // in pairs, so that few additions wait for the last
-		sum += (inner[0]*whole + inner[1]*whole) + (inner[2]*whole + inner[3]*whole)
-	}
-	for _, v := range inner {
-		sum += v * whole
+		return exact.Of(st.Values[last]).Times(r.Weight(in.Length(), true))
 	}
 	head, tail := st.From+(first+1)*period-in.From, in.To-st.From-last*period
-	return sum + st.Values[first]*r.Weight(head, false) + st.Values[last]*r.Weight(tail, false)
+	ends := exact.Of(st.Values[first]).Times(head).Add(exact.Of(st.Values[last]).Times(tail))
+	return exact.Total(st.Values[first+1 : last]).Times(period).Add(ends)
 }
 
 // Finish turns the cells of a whole group into its result. Start is the earliest of its sources: time
-// before that has no level. If the question is not additive, reduce gives the figures for a span.
-func (r *LevelRow) Finish(start int64, reduce func(Span) Figures) {
-	r.MergeLarge()
+// before that has no level. If the question is not additive, reduce gives the figures for a cell's span.
+func (r *LevelRow) Finish(start int64, reduce func(*LevelCell, Span) Figures) {
+
 	for i := range r.Cells {
 		c, span := &r.Cells[i], r.Bucket(i).Intersect(Span{start, Forever})
 		switch {
 		case span.Empty():
 			c.Figures = NoFigures
 		case !r.Additive():
-			c.Figures = reduce(span)
+			c.Figures = reduce(c, span)
 		default:
-			c.Figures = r.Then.ofWeighted(c.Figures, span.Length(), r.Width).Saturated()
+			c.Figures = r.Areas[i].over(r.Then.Divisor(span.Length()))
 		}
-		if c.Missing == 0 && !math.IsInf(c.Observed, 0) && !math.IsNaN(c.Observed) {
-			c.Figures = c.settled()
-		} else if c.Missing > 0 && !c.Seen {
+		if c.Figures = c.final(); c.Missing > 0 && !c.Seen {
 			c.Observed = math.NaN()
-		}
-		switch {
-		case r.Slack == nil || !c.Seen:
-		case r.Then == ThenIntegral:
-			c.Figures = c.allowing(r.Slack[i] * float64(span.Length()) / 1000)
-		default:
-			c.Figures = c.allowing(r.Slack[i])
 		}
 	}
 }

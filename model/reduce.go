@@ -61,3 +61,12 @@ func parseReduction(parameter, name string, names []string) (int, error) {
 	}
 	return i, nil
 }
+
+// Sums tells whether readings are added up.
+func (o Over) Sums() bool { return o == OverSum || o == OverAvg }
+
+// Sums tells whether the sources' figures are added up.
+func (a Across) Sums() bool { return a == AcrossSum || a == AcrossAvg }
+
+// Picks tells whether the result is the figure of one source.
+func (a Across) Picks() bool { return a == AcrossMin || a == AcrossMax }

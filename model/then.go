@@ -7,6 +7,8 @@ import (
 	"strconv"
 	"strings"
 	"unsafe"
+
+	"github.com/lacuna-archive/lacuna/model/exact"
 )
 
 // Then says how a group's level over the time in a bucket becomes one figure.
@@ -45,20 +47,18 @@ func ParseThen(name string) (Then, error) {
 	return 0, fmt.Errorf("then is %.60q; use one of %s, or a percentile from p1 to p99", name, strings.Join(thenNames, ", "))
 }
 
-// ofWeighted turns sums of weighted levels over so many milliseconds of a bucket into a result.
-func (t Then) ofWeighted(f Figures, length, width int64) Figures {
-	return Figures{t.ofSum(f.Observed, length, width), t.ofSum(f.Lower, length, width), t.ofSum(f.Upper, length, width)}
-}
+// Sums tells whether levels are added up over time.
+func (t Then) Sums() bool { return t == ThenAvg || t == ThenIntegral }
 
-func (t Then) ofSum(sum float64, length, width int64) float64 {
-	switch {
-	case t == ThenLast || math.IsInf(sum, 0):
-		return sum
-	case t == ThenIntegral:
-		return sum / (1000 * timeUnit(width))
+// Divisor returns what turns an [Area] into a result, given its milliseconds.
+func (t Then) Divisor(length int64) int64 {
+	switch t {
+	case ThenLast:
+		return 1
+	case ThenIntegral:
+		return 1000
 	}
-	// Rounding may put a mean just past the largest value.
-	return max(-math.MaxFloat64, min(sum/(float64(length)*timeUnit(width)), math.MaxFloat64))
+	return length
 }
 
 // Reducer applies a Then to a group's level, which it is given in time order. It reuses its memory.
@@ -66,15 +66,14 @@ func (t Then) ofSum(sum float64, length, width int64) float64 {
 // An instant is open if the group may have no level there. Each bound takes the open instants in if
 // they push it outwards, so it holds for every choice of them, and narrows as they are decided.
 type Reducer struct {
-	then  Then
-	width int64
+	then Then
 	// The upper bound is kept negated, so that both bounds are lower ones.
 	observed, lower, upper side
 }
 
-// Reset prepares for a bucket of at most some width.
-func (r *Reducer) Reset(then Then, width int64) {
-	r.then, r.width = then, width
+// Reset prepares for a bucket.
+func (r *Reducer) Reset(then Then) {
+	r.then = then
 	r.observed.reset(then)
 	r.lower.reset(then)
 	r.upper.reset(then.mirror())
@@ -92,10 +91,36 @@ func (t Then) mirror() Then {
 
 // Add adds some milliseconds with one level. A figure that is NaN has none.
 func (r *Reducer) Add(f Figures, open bool, length int64) {
-	weight := float64(length) * timeUnit(r.width)
-	r.observed.add(f.Observed, false, length, weight)
-	r.lower.add(f.Lower, open, length, weight)
-	r.upper.add(-f.Upper, open, length, weight)
+	if r.then.Sums() {
+		r.AddUnrounded(&Unrounded{fractionOf(f.Observed), fractionOf(f.Lower), fractionOf(f.Upper)}, open, length)
+		return
+	}
+	r.observed.add(f.Observed, false, length)
+	r.lower.add(f.Lower, open, length)
+	r.upper.add(-f.Upper, open, length)
+}
+
+func fractionOf(level float64) exact.Fraction {
+	if math.IsNaN(level) {
+		return exact.Fraction{}
+	}
+	return exact.Fraction{Sum: exact.Of(level), Per: 1}
+}
+
+// AddUnrounded is Add for a reduction that [Then.Sums].
+func (r *Reducer) AddUnrounded(u *Unrounded, open bool, length int64) {
+	r.observed.addArea(u.Observed, false, length)
+	r.lower.addArea(u.Lower, open, length)
+	r.upper.addArea(exact.Fraction{Sum: u.Upper.Sum.Neg(), Per: u.Upper.Per}, open, length)
+}
+
+// AddSlots is AddUnrounded for levels that are in no doubt, and each last for a period.
+func (r *Reducer) AddSlots(levels []float64, period int64) {
+	total := exact.Fraction{Sum: exact.Total(levels), Per: 1}
+	r.AddUnrounded(&Unrounded{total, total, total}, false, period)
+	for _, s := range [...]*side{&r.observed, &r.lower, &r.upper} {
+		s.length += int64(len(levels)-1) * period
+	}
 }
 
 // Grow tells whether n more levels may be added. Only a percentile keeps them, and asks allowed for their bytes.
@@ -114,12 +139,12 @@ func (r *Reducer) Grow(n int, allowed func(bytes int64) bool) bool {
 	return true
 }
 
-// Figures returns the result.
+// Figures returns the result. It may be called once.
 func (r *Reducer) Figures() Figures {
 	if p := r.then.Percent(); p > 0 {
-		return Figures{r.observed.percentile(p, false), r.lower.percentile(p, false), 0 - r.upper.percentile(p, true)}
+		return Figures{Observed: r.observed.percentile(p, false), Lower: r.lower.percentile(p, false), Upper: 0 - r.upper.percentile(p, true)}
 	}
-	return Figures{r.observed.result(r.width), r.lower.result(r.width), 0 - r.upper.result(r.width)}
+	return figuresOf(r.observed.result().value, r.lower.result(), r.upper.result().negated())
 }
 
 // timed is a level and the milliseconds for which it lasts.
@@ -131,18 +156,21 @@ type timed struct {
 // side reduces one of the three figures, to the least result that the open instants allow.
 type side struct {
 	then          Then
-	length, open  int64   // of the instants with a level for certain, and of the open ones
-	figure        float64 // of the former: their weighted sum, extreme or last level
-	least         float64 // of the latter; for an integral, the weighted sum of the negative ones
-	levels, opens []timed // for a percentile
-	room          int     // for so many of those together, as Grow has allowed
+	length, open  int64           // of the instants with a level for certain, and of the open ones
+	figure        float64         // of the former: their extreme or last level
+	least         float64         // of the latter
+	area          exact.Fractions // of the former, and for an integral of the open levels below 0
+	leastOpen     exact.Fraction  // least, for a mean
+	levels, opens []timed         // for a percentile
+	room          int             // for so many of those together, as Grow has allowed
 }
 
 func (s *side) reset(then Then) {
-	*s = side{then: then, levels: s.levels[:0], opens: s.opens[:0], room: s.room}
+	s.area.Reset()
+	*s = side{then: then, area: s.area, levels: s.levels[:0], opens: s.opens[:0], room: s.room}
 }
 
-func (s *side) add(v float64, open bool, length int64, weight float64) {
+func (s *side) add(v float64, open bool, length int64) {
 	switch {
 	case s.then == ThenLast:
 		s.figure = v
@@ -151,8 +179,7 @@ func (s *side) add(v float64, open bool, length int64, weight float64) {
 		switch {
 		case s.then.Percent() > 0:
 			s.opens = append(s.opens, timed{v, length})
-		case s.then == ThenIntegral:
-			s.least += min(0, v) * weight
+
 		case s.open == 0 || v < s.least:
 			s.least = v
 		}
@@ -161,8 +188,7 @@ func (s *side) add(v float64, open bool, length int64, weight float64) {
 		switch {
 		case s.then.Percent() > 0:
 			s.levels = append(s.levels, timed{v, length})
-		case s.then == ThenAvg || s.then == ThenIntegral:
-			s.figure += v * weight
+
 		case s.length == 0, s.then == ThenMin && v < s.figure, s.then == ThenMax && v > s.figure:
 			s.figure = v
 		}
@@ -170,26 +196,48 @@ func (s *side) add(v float64, open bool, length int64, weight float64) {
 	}
 }
 
-func (s *side) result(width int64) float64 {
+func (s *side) addArea(level exact.Fraction, open bool, length int64) {
+	switch {
+	case level.Per == 0:
+		return
+	case !open:
+		s.area.Add(level, length)
+		s.length += length
+		return
+	case s.then == ThenIntegral && level.Sum.Sign() < 0:
+		s.area.Add(level, length)
+	case s.open == 0 || level.Less(s.leastOpen):
+		s.leastOpen = level
+	}
+	s.open += length
+}
+
+func (s *side) areaOver(n int64) rounded {
+	value, side := s.area.Over(n)
+	return rounded{value, side}
+}
+
+func (s *side) result() rounded {
 	switch {
 	case s.then == ThenLast:
-		return s.figure
 	case s.length+s.open == 0:
-		return math.NaN()
+		return rounded{value: math.NaN()}
 	case s.then == ThenIntegral:
-		return s.then.ofSum(s.figure+s.least, 0, width)
+		return s.areaOver(s.then.Divisor(s.length))
+	case s.length == 0 && s.then == ThenAvg:
+		return over(s.leastOpen.Sum, s.leastOpen.Per)
 	case s.length == 0:
-		return s.least
+		return rounded{value: s.least}
+	case s.then == ThenAvg && s.open == 0:
+		return s.areaOver(s.length)
 	case s.then == ThenAvg:
-		mean := s.then.ofSum(s.figure, s.length, width)
-		if s.open == 0 || s.least >= mean {
-			return mean
-		}
-		return s.then.ofSum(s.figure+s.least*(float64(s.open)*timeUnit(width)), s.length+s.open, width)
+		without := s.areaOver(s.length)
+		s.area.Add(s.leastOpen, s.open)
+		return lesser(without, s.areaOver(s.length+s.open))
 	case s.then == ThenMin && s.open > 0:
-		return min(s.figure, s.least)
+		return rounded{value: min(s.figure, s.least)}
 	}
-	return s.figure
+	return rounded{value: s.figure}
 }
 
 // percentile returns the least x that can be percentile p. The open instants that help are those at or

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"encoding/json"
 	"slices"
+
+	"github.com/lacuna-archive/lacuna/model"
 )
 
 // Counts says how much of a range is stored, and how much may be absent.
@@ -109,6 +111,8 @@ type Series struct {
 	InTail  []int64 `json:"in_tail"`
 	// Coverage, in an answer about a level, is the share of the sources' time that lies in no hole.
 	Coverage Floats `json:"coverage,omitzero"`
+	// Rounding is for expressions, within a node. No answer has it.
+	Rounding []model.Rounding `json:"-"`
 }
 
 // Report says what one source lacks in a range.

@@ -40,7 +40,7 @@ func TestAveragesOfHugeValuesAreFinite(t *testing.T) {
 }
 
 // Each site's machines read its values at once, and its fourth reads them in turn.
-func TestBoundsContainASumThatCancelsOrOverflows(t *testing.T) {
+func TestASumThatCancelsOrOverflowsOnItsWayIsExact(t *testing.T) {
 	c := newCluster(t, 5)
 	sites := map[string][3]float64{"a": {1e17, 1, -1e17}, "b": {-1e13, 1e-4, 1e13}, "c": {1e308, 1e308, -1e308}, "d": {-1e17, -1, 2}}
 	truths := map[string]float64{"a": 1, "b": 1e-4, "c": 1e308, "d": -1e17}
@@ -61,9 +61,8 @@ func TestBoundsContainASumThatCancelsOrOverflows(t *testing.T) {
 		q.Metric, q.From = "load", start
 		a := c.nodes[0].answer(t, Request{Query: q}, Binary)
 		s, truth := a.Series[0], truths[kind]*share
-		rounding := 1e-9 * math.Abs(truth)
-		if !a.Complete || !(s.Lower[0] <= truth+rounding && truth-rounding <= s.Upper[0]) ||
-			kind == "d" && s.Lower[0] != s.Upper[0] || math.IsInf(s.Observed[0], 0) {
+		rounding := 1e-15 * math.Abs(truth)
+		if !a.Complete || !(math.Abs(s.Observed[0]-truth) <= rounding) || s.Lower[0] != s.Observed[0] || s.Upper[0] != s.Observed[0] {
 			t.Errorf("%+v: got %v within %v to %v, want %v", q, s.Observed, s.Lower, s.Upper, truth)
 		}
 	}

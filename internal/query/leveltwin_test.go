@@ -6,6 +6,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/model/exact"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
@@ -154,7 +155,8 @@ func twinReduce(sources []*twinSource, span model.Span, r model.LevelReduction) 
 		return model.NoFigures, false
 	}
 	var reducer model.Reducer
-	reducer.Reset(r.Then, span.Length())
+
+	reducer.Reset(r.Then)
 	for t := span.From; t < span.To; {
 		var cell model.Cell
 		next := span.To
@@ -163,14 +165,19 @@ func twinReduce(sources []*twinSource, span model.Span, r model.LevelReduction) 
 			model.Reduction{Over: model.OverLast, Across: r.Across}.Add(&cell, &b, s.limits)
 			next = min(next, model.Floor(t, s.Period)+s.Period)
 		}
-		var f model.Figures
-		if f.Observed, f.Lower, f.Upper = r.Across.Figures(&cell); r.Across.Adds() && cell.Stored == 0 {
-			if f.Observed = 0; cell.Missing == 0 {
-				f.Lower, f.Upper = 0, 0
+		level, open := r.Across.Unrounded(&cell), !r.Across.Adds() && cell.Complete+cell.Certain == 0
+		if zero := (exact.Fraction{Per: 1}); r.Across.Adds() && cell.Stored == 0 {
+			if level.Observed = zero; cell.Missing == 0 {
+				level.Lower, level.Upper = zero, zero
 			}
 		}
-		reducer.Add(f, !r.Across.Adds() && cell.Complete+cell.Certain == 0, next-t)
+		if r.Then.Sums() {
+			reducer.AddUnrounded(&level, open, next-t)
+		} else {
+			reducer.Add(level.Round(), open, next-t)
+		}
 		seen, t = seen || cell.Stored > 0, next
 	}
-	return reducer.Figures(), seen
+	f := reducer.Figures()
+	return model.Figures{Observed: f.Observed + 0, Lower: min(f.Lower, math.MaxFloat64) + 0, Upper: max(f.Upper, -math.MaxFloat64) + 0}, seen
 }

@@ -9,7 +9,6 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/memory"
-	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/internal/query/render"
 	"github.com/lacuna-archive/lacuna/internal/query/scan"
 	"github.com/lacuna-archive/lacuna/internal/query/sched"
@@ -175,7 +174,7 @@ func (e *Service) run(
 		return nil, overloaded()
 	}
 	turn.Cost, turn.Since = 0, time.Now()
-	scanOf := func(shards []int) *scanRequest {
+	call.body = func(shards []int) message {
 		body := &scanRequest{Question: *q, Metric: r.Metric, Match: r.Match, Sole: len(shards) == len(call.costs)}
 		body.Thinned, body.Ended, body.WithinLives = s.thinned, s.ended, r.WithinLives
 		for _, selected := range s.selected {
@@ -185,7 +184,7 @@ func (e *Service) run(
 		}
 		return body
 	}
-	call.body = func(shards []int) message { return scanOf(shards) }
+
 	call.intake = &intake{account: e.Account, held: held, lobby: &e.lobby, expected: expected}
 	defer call.intake.leaveLobby()
 	got := call.run(ctx)
@@ -238,9 +237,6 @@ func (e *Service) run(
 		head.Then = q.Then.String()
 	}
 	answer, err := m.merge(ctx, head, r.Plain)
-	if err == nil && p.snapshot.Features >= placement.CheckedFeatures {
-		err = m.recount(ctx, &recounter{plan: p, partial: r.Partial, scanOf: scanOf}, s)
-	}
 	if err == nil {
 		turn.Cost = render.PieceCost
 		answer.Lent, answer.Start = got.lent, func(work func()) { e.scheduler.Go(turn, work) }

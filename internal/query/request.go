@@ -15,9 +15,6 @@ const (
 	methodScan     = "query.scan/6"
 	methodReadings = "query.readings"
 	methodGists    = "query.gists"
-	// methodRecount and methodWhole need [placement.CheckedFeatures].
-	methodRecount = "query.recount"
-	methodWhole   = "query.whole"
 )
 
 // request asks a node to answer for some shards. A body follows it.

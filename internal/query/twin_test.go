@@ -6,7 +6,6 @@ import (
 	"math"
 	"reflect"
 	"slices"
-	"strings"
 
 	"github.com/lacuna-archive/lacuna/internal/base/facttest"
 	"github.com/lacuna-archive/lacuna/internal/catalog"
@@ -111,7 +110,7 @@ func addCounts(sum *wire.Counts, c wire.Counts) {
 
 func (s *twinSource) bucket(w model.Span, over model.Over, readings []facttest.Reading) *model.Bucket {
 	b := &model.Bucket{Stored: int64(len(readings))}
-	b.Value = facttest.Reduce(strings.Replace(over.String(), "avg", "sum", 1), facttest.ValuesOf(readings, w))
+	b.Value = facttest.BucketValue(over, facttest.ValuesOf(readings, w))
 	for _, h := range s.holes {
 		if h.To > w.From && h.From < w.To {
 			b.AddCounts(h.Counts(cmp.Or(s.periods[h], s.Period), w))
@@ -224,8 +223,8 @@ func twinSeries(sources []*twinSource, windows []model.Span, r model.Reduction) 
 			}
 			r.Add(&cell, b, one.limits)
 		}
-		observed, lower, upper := r.Across.Figures(&cell)
-		s.Observed, s.Lower, s.Upper = append(s.Observed, observed), append(s.Lower, lower), append(s.Upper, upper)
+		f := r.Figures(&cell)
+		s.Observed, s.Lower, s.Upper = append(s.Observed, f.Observed), append(s.Lower, f.Lower), append(s.Upper, f.Upper)
 		s.Stored, s.Missing, s.InTail = append(s.Stored, cell.Stored), append(s.Missing, cell.Missing), append(s.InTail, cell.InTail)
 	}
 	return s
@@ -237,7 +236,7 @@ func sameReport(a, b wire.Report) bool {
 	return lists && reflect.DeepEqual(a, b)
 }
 
-// difference describes the first way in which two answers differ, beyond rounding.
+// difference describes the first way in which two answers differ. Figures must have the same bits.
 func difference(got, want *wire.Answer) string {
 	head := func(a wire.Answer) string {
 		series, reports := len(a.Series), len(a.Sources)
@@ -247,13 +246,12 @@ func difference(got, want *wire.Answer) string {
 	if head(*got) != head(*want) {
 		return fmt.Sprintf("got\n%s, want\n%s", head(*got), head(*want))
 	}
-	near := func(a, b float64) bool {
-		return a == b || math.IsNaN(a) && math.IsNaN(b) || !math.IsInf(b, 0) && math.Abs(a-b) <= 1e-9*(1+math.Abs(b))
-	}
+	near := func(a, b float64) bool { return math.Abs(a-b) <= 1e-9 }
 	for i, w := range want.Series {
 		g := got.Series[i]
 		if !reflect.DeepEqual([]any{g.Labels, g.Stored, g.Missing, g.InTail}, []any{w.Labels, w.Stored, w.Missing, w.InTail}) ||
-			!slices.EqualFunc(slices.Concat(g.Observed, g.Lower, g.Upper, g.Coverage), slices.Concat(w.Observed, w.Lower, w.Upper, w.Coverage), near) {
+			!slices.EqualFunc(slices.Concat(g.Observed, g.Lower, g.Upper), slices.Concat(w.Observed, w.Lower, w.Upper), sameBits) ||
+			!slices.EqualFunc(g.Coverage, w.Coverage, near) {
 			return fmt.Sprintf("series %d is\n%.2000s, want\n%.2000s", i, fmt.Sprint(g), fmt.Sprint(w))
 		}
 	}
@@ -263,4 +261,8 @@ func difference(got, want *wire.Answer) string {
 		}
 	}
 	return ""
+}
+
+func sameBits(a, b float64) bool {
+	return math.Float64bits(a) == math.Float64bits(b) || math.IsNaN(a) && math.IsNaN(b)
 }

@@ -63,9 +63,9 @@ func scanOld(p *part, ids []model.SourceID, to scanner) error {
 // Span implements [codec.Scanner1].
 func (s *oldScan) Span() model.Span { return s.span }
 
-// EdgeAfter implements [codec.Scanner1]. Only a table has buckets.
+// EdgeAfter implements [codec.Scanner1]. Only a table has buckets, and no outline has an exact sum.
 func (s *oldScan) EdgeAfter(time int64) int64 {
-	if table, ok := s.scanner.(*tile.Table); ok {
+	if table, ok := s.scanner.(*tile.Table); ok && table.Stat != tile.Sum {
 		return table.EdgeAfter(time)
 	}
 	return time

@@ -29,8 +29,8 @@ func TestValuesThatNeverChangeAreAddedSlotBySlot(t *testing.T) {
 		reader.Close()
 		want := slices.Concat([]float64{sources / 2}, slices.Repeat([]float64{sources}, rows-1),
 			make([]float64, 96-rows))
-		if !slices.Equal(slots.Sums[0], want) {
-			t.Errorf("with %d rows, the sums are %v", rows, slots.Sums[0])
+		if !slices.Equal(slots.Sums[0].Units, want) {
+			t.Errorf("with %d rows, the sums are %v", rows, slots.Sums[0].Units)
 		}
 	}
 }

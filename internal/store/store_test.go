@@ -250,16 +250,12 @@ func (r *replica) verifyBuckets(got *tile.Table, source int, grid facttest.Grid,
 			}
 			continue
 		}
-		var sum, slack float64
-		for _, x := range v {
-			sum, slack = sum+x, slack+1e-12*math.Abs(x)
+		want := [...]float64{tile.Min: slices.Min(v), tile.Max: slices.Max(v), tile.Last: v[len(v)-1]}[got.Stat]
+		if got.Stat == tile.Sum {
+			want = facttest.BucketValue(model.OverSum, v).Float()
 		}
-		want := [...]float64{tile.Sum: sum, tile.Min: slices.Min(v), tile.Max: slices.Max(v), tile.Last: v[len(v)-1]}[got.Stat]
-		if got.Stat != tile.Sum {
-			slack = 0
-		}
-		if !(math.Abs(got.Value[i]-want) <= slack) || got.Stat == tile.Last && got.Time[i] != last[b] {
-			r.t.Fatalf("statistic %d in bucket %d of %v is %v, want %v", got.Stat, b, grid, got.Value[i], want)
+		if figure := got.Figure(i).Float(); figure != want || got.Stat == tile.Last && got.Time[i] != last[b] {
+			r.t.Fatalf("statistic %d in bucket %d of %v is %v, want %v", got.Stat, b, grid, figure, want)
 		}
 	}
 }

@@ -71,6 +71,21 @@ func TestBinarySumsEqualTheirTwin(t *testing.T) {
 	})
 }
 
+func TestFractionsEqualTheirTwin(t *testing.T) {
+	eachKind(t, func(t *testing.T, r *rand.Rand, values []float64) {
+		var total exact.Fractions
+		want, denominators := new(big.Rat), 1+r.Int64N(20)
+		for _, v := range values {
+			per, times := 1+r.Int64N(denominators), r.Int64N(1000)
+			total.Add(exact.Fraction{Sum: exact.Of(v), Per: per}, times)
+			want.Add(want, new(big.Rat).Mul(exacttest.Rat(v), big.NewRat(times, per)))
+		}
+		if got, _ := total.Over(7); got != exacttest.Over(want, 7) {
+			t.Fatalf("got %v, want %v", got, exacttest.Over(want, 7))
+		}
+	})
+}
+
 func TestAReadingComesBackAsItWas(t *testing.T) {
 	eachKind(t, func(t *testing.T, _ *rand.Rand, values []float64) {
 		for _, v := range values {

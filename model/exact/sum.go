@@ -57,7 +57,7 @@ func Of(v float64) Sum {
 	return Binary(v)
 }
 
-// Binary returns the binary value of a figure, such as a mean, that was never written as a decimal.
+// Binary returns the binary value of a figure, such as a mean, that was never written as a decimal. NaN counts as +∞.
 func Binary(v float64) Sum {
 	word := math.Float64bits(v)
 	mantissa, exponent := word&(1<<52-1)|1<<52, int(word>>52&0x7ff)-1075

@@ -45,9 +45,13 @@ func (s Sum) overWide(n int64) (float64, Side) {
 	if s.IsInf() {
 		return math.Inf(s.wide.Sign()), 0
 	}
-	// With so many more bits, rounding the quotient cannot change the float64 that is nearest to it.
-	const spareBits = 256
-	units, divisor := s.units(), newWide().Mul(unitsInOne, new(big.Float).SetInt64(n))
-	f, accuracy := new(big.Float).SetPrec(units.MinPrec()+spareBits).Quo(units, divisor).Float64()
+	return quotient(s.units(), newWide().SetInt64(n))
+}
+
+// quotient is [Sum.Over] for finite units, and any divisor, which it changes.
+func quotient(units, divisor *big.Float) (float64, Side) {
+	// With so many bits, rounding the quotient cannot change the float64 that is nearest to it.
+	divisor.Mul(divisor, unitsInOne)
+	f, accuracy := new(big.Float).SetPrec(units.MinPrec()+divisor.MinPrec()+128).Quo(units, divisor).Float64()
 	return f + 0, map[big.Accuracy]Side{big.Below: Above, big.Above: Below}[accuracy] // adding 0 leaves no −0
 }

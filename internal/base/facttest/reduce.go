@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/model/exact"
 )
 
 // Overs and Acrosses list every reduction.
@@ -35,6 +36,17 @@ func Reduce(name string, values []float64) float64 {
 		return slices.Max(values)
 	}
 	return values[len(values)-1]
+}
+
+// BucketValue returns the [model.Bucket.Value] of some readings.
+func BucketValue(over model.Over, values []float64) (value exact.Sum) {
+	if len(values) > 0 && !over.Sums() {
+		return exact.Of(Reduce(over.String(), values))
+	}
+	for _, v := range values {
+		value = value.Add(exact.Of(v))
+	}
+	return value
 }
 
 // ValuesOf returns the values of the readings that lie in a span.

@@ -96,3 +96,16 @@ var keepLanes = func() (table [16][4]int64) {
 	}
 	return table
 }()
+
+// Gather returns the figures of some lanes side by side, in room, and the sum of their counts. Unless power is 0,
+// each is divided by its count times that.
+func Gather(room, figures, counts *[64]float64, lanes uint64, power float64) (gathered []float64, count float64) {
+	n := 0
+	for ; lanes != 0; lanes, n = lanes&(lanes-1), n+1 {
+		i := bits.TrailingZeros64(lanes) % 64
+		if room[n%64], count = figures[i], count+counts[i]; power != 0 {
+			room[n%64] /= counts[i] * power
+		}
+	}
+	return room[:n], count
+}

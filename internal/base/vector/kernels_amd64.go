@@ -14,6 +14,9 @@ var accelerated = cpu.X86.HasAVX2 && cpu.X86.HasPOPCNT
 func addKernel(dst, a, b *float64, n int)
 
 //go:noescape
+func divideKernel(dst, v *float64, n int, d float64)
+
+//go:noescape
 func raiseKernel(dst *float64, n int, v float64)
 
 // Here n is any number from Block on.

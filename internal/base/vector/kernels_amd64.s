@@ -38,6 +38,24 @@ loop:
 	VZEROUPPER
 	RET
 
+// func divideKernel(dst, v *float64, n int, d float64)
+TEXT ·divideKernel(SB), NOSPLIT, $0-32
+	MOVQ         dst+0(FP), DI
+	MOVQ         v+8(FP), SI
+	MOVQ         n+16(FP), CX
+	VBROADCASTSD d+24(FP), Y1
+
+loop:
+	VMOVUPD (SI), Y0
+	VDIVPD  Y1, Y0, Y0
+	VMOVUPD Y0, (DI)
+	ADDQ    $32, SI
+	ADDQ    $32, DI
+	SUBQ    $4, CX
+	JNZ     loop
+	VZEROUPPER
+	RET
+
 // func raiseKernel(dst *float64, n int, v float64)
 TEXT ·raiseKernel(SB), NOSPLIT, $0-24
 	MOVQ         dst+0(FP), DI

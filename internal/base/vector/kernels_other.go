@@ -8,6 +8,7 @@ import "unsafe"
 var accelerated = false
 
 func addKernel(_, _, _ *float64, _ int)                             { panic("no kernel") }
+func divideKernel(_, _ *float64, _ int, _ float64)                  { panic("no kernel") }
 func raiseKernel(*float64, int, float64)                            { panic("no kernel") }
 func extremesKernel(*float64, int) (_, _ float64)                   { panic("no kernel") }
 func splitKernel(*float64, int, float64) (_ int, _, _ float64)      { panic("no kernel") }

@@ -32,6 +32,18 @@ func Add(dst, a, b []float64) {
 	}
 }
 
+// Divide sets dst to each of v divided by d. It may be v.
+func Divide(dst, v []float64, d float64) {
+	dst = dst[:len(v)]
+	i := blocks(len(v))
+	if i > 0 {
+		divideKernel(&dst[0], &v[0], i, d)
+	}
+	for ; i < len(v); i++ {
+		dst[i] = v[i] / d
+	}
+}
+
 // Raise adds v to each of dst.
 func Raise(dst []float64, v float64) {
 	i := blocks(len(dst))

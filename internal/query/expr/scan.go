@@ -16,6 +16,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/query"
 	"github.com/lacuna-archive/lacuna/internal/query/expr/bounds"
 	"github.com/lacuna-archive/lacuna/internal/query/render"
+	"github.com/lacuna-archive/lacuna/internal/query/rounded"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -174,10 +175,14 @@ func (e *evaluation) readSources(p *plan, request query.Request, f filler) (v ve
 
 // point returns what a cell says.
 func (f filler) point(cells *wire.Series, i int) bounds.Point {
-	if f.rounds {
-		return f.figuresOf(cells, i).Rounded()
+	switch p := f.figuresOf(cells, i); {
+	case !f.rounds:
+		return p
+	case len(cells.Rounding) == 0: // the nodes still exchange rounded sums
+		return p.Rough()
+	default:
+		return p.Rounded(cells.Rounding[i])
 	}
-	return f.figuresOf(cells, i)
 }
 
 // figuresOf takes a cell's figures as they are. A stored reading shows that the group has a value, and so does the total of a
@@ -185,7 +190,7 @@ func (f filler) point(cells *wire.Series, i int) bounds.Point {
 func (p *plan) figuresOf(cells *wire.Series, i int) bounds.Point {
 	observed := cells.Observed[i]
 	figures := model.Figures{Observed: observed, Lower: cells.Lower[i], Upper: cells.Upper[i]}
-	if cells.Missing[i] == 0 && !figures.Cancelled() || p.observed {
+	if cells.Missing[i] == 0 && !rounded.Cancelled(figures) || p.observed {
 		switch {
 		case math.IsNaN(observed):
 			return bounds.Point{}

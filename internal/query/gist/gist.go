@@ -36,8 +36,9 @@ const (
 	Changes
 )
 
-// steps returns the sum over the steps from a value through some others.
-func (k Kind) steps(before float64, values ...float64) (sum float64) {
+// steps goes on with a sum over the steps from a value through some others. It adds them one by one, in the order of
+// time, so that its rounding does not depend on how the readings are cut into runs.
+func (k Kind) steps(sum, before float64, values ...float64) float64 {
 	switch k {
 	case Counter:
 		for _, v := range values {
@@ -54,7 +55,7 @@ func (k Kind) steps(before float64, values ...float64) (sum float64) {
 			}
 			before = v
 		}
-		sum = float64(n)
+		sum += float64(n)
 	}
 	return sum
 }
@@ -66,7 +67,7 @@ func (w *Windows) Join(d, later *Gist) {
 	case d.Count == 0:
 		*d = *later
 	default:
-		d.Steps += w.Kind.steps(d.Last, later.First) + later.Steps
+		d.Steps = w.Kind.steps(d.Steps, d.Last, later.First) + later.Steps
 		if w.Kind == LastTwo {
 			if d.FirstAt, d.First = d.LastAt, d.Last; later.Count > 1 {
 				d.FirstAt, d.First = later.FirstAt, later.First
@@ -107,10 +108,11 @@ func (w *Windows) addRun(gists []Gist, run *model.Fact) {
 			d.FirstAt, d.First = run.At(prior), run.Values[prior]
 		}
 		if w.Kind != Ends {
-			d.Steps = w.Kind.steps(values[0], values[1:]...)
+
 			d.Least, d.Greatest = vector.Extremes(values)
 		}
 		w.Join(&gists[i], &d)
+		gists[i].Steps = w.Kind.steps(gists[i].Steps, values[0], values[1:]...)
 	}
 }
 

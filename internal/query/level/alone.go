@@ -65,7 +65,7 @@ func figuresOf(across model.Across, s *Source, st *model.Stretch, value float64)
 	if f = (model.Figures{Observed: none, Lower: limits.Min, Upper: limits.Max}); st.Held {
 		f.Observed = value
 	}
-	if across.Adds() || st.Rough {
+	if across.Adds() {
 		f.Lower, f.Upper = st.Bounds(limits)
 	}
 	return f, !across.Adds() && !st.Certain
@@ -90,7 +90,7 @@ func (l *loner) reset(s *Source, share *Share) {
 }
 
 func (l *loner) begin() {
-	l.reducer.Reset(l.share.Then, l.share.Width)
+	l.reducer.Reset(l.share.Then)
 	l.stored.reset(l.share.Then.Percent(), l.share.Width)
 	for k := range l.others {
 		l.others[k] = l.others[k][:0]
@@ -171,9 +171,7 @@ func (l *loner) takeSlots(st *model.Stretch, values []float64) {
 	case then == model.ThenLast:
 		l.takeLevel(st, values[len(values)-1], length)
 	default:
-		for _, v := range values {
-			l.takeLevel(st, v, period)
-		}
+		l.reducer.AddSlots(values, period)
 	}
 }
 
@@ -228,12 +226,12 @@ func (w *Worker) reducePeaks(s *Source, share *Share, sums *paneSums) {
 	for i, holed := range w.holeTimes {
 		b, peak := &p.buckets[i], by.Neutral()
 		for pane := b.first; pane <= b.last; pane++ {
-			peak = by.Join(peak, sums.columns[exact][pane])
+			peak = by.Join(peak, sums.peaks[pane])
 		}
 		stored := p.time(b, sums.stored[b.first], sums.stored[b.first+1], sums.stored[b.last], sums.stored[b.last+1])
 		begun := share.Bucket(i).Intersect(model.Span{From: s.Life.From, To: model.Forever})
 		off := begun.Length() - stored - holed.full - holed.other
-		l.reducer.Reset(share.Then, share.Width)
+		l.reducer.Reset(share.Then)
 		for _, part := range [...]struct {
 			*model.Stretch
 			length int64

@@ -3,12 +3,14 @@ package level
 import (
 	"cmp"
 	"context"
+	"math/bits"
 	"slices"
 
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/internal/store/tile"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/model/exact"
 )
 
 const (
@@ -24,7 +26,7 @@ const (
 // storeCanSum tells whether a source's share follows from sums of its readings: between a few times if
 // the question is additive, and else in each slot.
 func storeCanSum(s *Source, share *Share) bool {
-	if s.Hold != s.Period || s.Huge || !s.AllStand() {
+	if s.Hold != s.Period || !s.AllStand() {
 		return false
 	}
 	if share.reduced {
@@ -63,7 +65,7 @@ func (w *Worker) addAreas(ctx context.Context, shares []Share) error {
 		sums := &w.sums[i]
 		for cut := 1; cut < len(p.cuts); cut++ {
 			if row.Across == model.AcrossCount && row.Additive() { // a count is a sum of ones
-				sums.column(exact)[cut-1] = float64(sums.stored[cut])
+				sums.add(sure, cut-1, exact.Decimal(sums.stored[cut], 0))
 			}
 			sums.stored[cut] += sums.stored[cut-1]
 		}
@@ -130,7 +132,7 @@ func (w *Worker) sumGroups(ctx context.Context, shares []Share) (done bool, _ er
 		sums := &w.sums[i]
 		w.groupSums[i] = tile.PaneSums{Stored: sums.stored, Early: sums.early}
 		if row.Additive() && row.Across == model.AcrossSum {
-			w.groupSums[i].Sums = sums.column(exact)
+			w.groupSums[i].Sums = sums.column(sure)
 		}
 	}
 	for batch := range w.batches {
@@ -159,7 +161,8 @@ func (w *Worker) sumEach(ctx context.Context, shares []Share) error {
 			stat = tile.Min
 		}
 		for i := range w.sums {
-			vector.Raise(w.sums[i].column(exact), by.Neutral())
+			w.sums[i].peaks = zeroed(w.sums[i].peaks, len(p.cuts)-1)
+			vector.Raise(w.sums[i].peaks, by.Neutral())
 		}
 	case row.Across == model.AcrossCount || !row.Additive():
 		stat = tile.Count
@@ -224,19 +227,25 @@ func (w *Worker) gatherLanes(batch []pick) {
 
 // addFolded adds the table, which has the readings of a batch between some times, to their shares' sums.
 func (w *Worker) addFolded(at *paneCursor, times []int64, by vector.Combiner) {
-	p := &w.panes
+	p, table := &w.panes, &w.table
+	addable := table.Stat == tile.Sum && table.Sums.Addable(tile.Lanes)
 	for i, end := range times[1:] {
 		atCut := end == p.cuts[at.pane+1]*p.period
 		for _, l := range w.lanes {
-			counts, values := w.table.At(i, l.column)
-			if w.table.Stat == tile.Count {
-				values = counts
-			}
-			sum, count, _ := vector.Combine(by, values, counts, l.lanes, false)
+			counts, values := table.At(i, l.column)
+			figure, count, _ := vector.Combine(by, values, counts, l.lanes, false)
 			sums := &w.sums[l.share]
-			sums.stored[at.pane+1] += int64(count)
-			figure := &sums.column(exact)[at.pane]
-			if *figure = by.Join(*figure, sum); !atCut {
+			switch {
+			case by != vector.Sum:
+				sums.peaks[at.pane] = by.Join(sums.peaks[at.pane], figure)
+			case addable:
+				sums.add(sure, at.pane, vector.SumOfUnits(figure, table.Sums.Places()))
+			case table.Stat == tile.Sum:
+				for lanes := l.lanes; lanes != 0; lanes &= lanes - 1 {
+					sums.add(sure, at.pane, table.Sums.At(i*table.Stride+l.column+bits.TrailingZeros64(lanes)))
+				}
+			}
+			if sums.stored[at.pane+1] += int64(count); !atCut {
 				sums.early[at.edge] += int64(count)
 			}
 		}
@@ -294,12 +303,13 @@ func (w *Worker) addHoles(shares []Share, p pick) {
 	if share.Across == model.AcrossCount {
 		limits = model.Limits{Min: 1, Max: 1}
 	}
-	additive := share.Additive()
+	additive, least, greatest := share.Additive(), exact.Of(limits.Min), exact.Of(limits.Max)
 	for _, i := range sieve.Touched { // full gaps that lie within one bucket
 		c, slots := &share.Cells[i], sieve.Hidden[i].AtLeast
 		weight := share.Weight(slots*s.Period, false)
 		if c.Missing, c.Holed = c.Missing+slots, c.Holed+slots*s.Period; additive {
-			c.Lower, c.Upper = c.Lower+weight*limits.Min, c.Upper+weight*limits.Max
+			a := &share.Areas[i]
+			a.Lower, a.Upper = a.Lower.Add(least.Times(weight)), a.Upper.Add(greatest.Times(weight))
 		}
 	}
 	for _, h := range sieve.Others {

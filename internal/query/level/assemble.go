@@ -6,9 +6,9 @@ import (
 	"math/bits"
 	"slices"
 
-	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/internal/store/tile"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/model/exact"
 )
 
 // assemble returns a day that has the draft's hours, with their levels, and the other hours of an old one.
@@ -19,7 +19,7 @@ func (d *draft) assemble(old *day, levels *curve, sums *[tile.MaxColumns]int64) 
 	d.levelCodes, d.countCodes, d.presence = d.levelCodes[:0], d.countCodes[:0], d.presence[:0]
 	var present tile.Set
 	var counts [countColumns]int32
-	d.hours[0], d.levels, d.hourSums = hour{}, [dayHours][levelColumns]hourLevel{}, [levelColumns][dayHours]float64{}
+	d.hours[0], d.levels = hour{}, [dayHours][levelColumns]hourLevel{}
 	for i := range dayHours {
 		h, next := &d.hours[i], &d.hours[i+1]
 		if at := (i - first) * slots; i >= first && i < end {
@@ -50,19 +50,10 @@ func (d *draft) assemble(old *day, levels *curve, sums *[tile.MaxColumns]int64) 
 
 // packLevels packs an hour, which is some slots of a curve.
 func (d *draft) packLevels(hour int, levels *curve, at, slots int) {
-	for k, figures := range levels.columns[:levelColumns] {
-		if len(figures) == 0 {
-			continue
+	for k := range levelColumns {
+		if sums := &levels.columns[k]; len(sums.Units) > 0 {
+			d.levelCodes, d.levels[hour][k] = packHour(d.levelCodes, sums, at, at+slots)
 		}
-		h, begin := &d.levels[hour][k], len(d.levelCodes)
-		switch d.levelCodes, h.packing = pack(d.levelCodes, figures[at:at+slots]); h.width {
-		case 8:
-			d.hourSums[k][hour] = sumRaw(d.levelCodes[begin:])
-			continue
-		case 1, 2, 4:
-			h.total = vector.SumCodes(d.levelCodes[begin:], int(h.width))
-		}
-		d.hourSums[k][hour] = h.sum(h.total, slots)
 	}
 }
 
@@ -101,8 +92,7 @@ func (d *draft) copyHour(i int, old *day) {
 	}
 	levels, codes := old.levelsOf(i)
 	for j := range levels {
-		k := old.kept[j]
-		d.levels[i][k], d.hourSums[k][i] = levels[j], old.hourSums[j][i]
+		d.levels[i][old.kept[j]] = levels[j]
 	}
 	d.levelCodes, d.countCodes = append(d.levelCodes, codes...), append(d.countCodes, old.countCodesOf(i)...)
 	d.presence = append(d.presence, old.presenceOf(i)...)
@@ -111,12 +101,8 @@ func (d *draft) copyHour(i int, old *day) {
 // keepColumns gives a day those columns of levels that are not 0 throughout. The others have no codes.
 func (d *draft) keepColumns(next *day) {
 	for k := range levelColumns {
-		used, sum := false, 0.0
-		for hour := range d.levels {
-			used, sum = used || d.levels[hour][k].packing != (packing{}), sum+d.hourSums[k][hour]
-		}
-		if i := next.columns; used {
-			next.kept[i], next.sums[i], d.hourSums[i], next.columns = column(k), sum, d.hourSums[k], i+1
+		if slices.ContainsFunc(d.levels[:], func(hour [levelColumns]hourLevel) bool { return !hour[k].empty() }) {
+			next.kept[next.columns], next.columns = column(k), next.columns+1
 		}
 	}
 	d.kept = d.kept[:0]
@@ -125,5 +111,6 @@ func (d *draft) keepColumns(next *day) {
 			d.kept = append(d.kept, d.levels[hour][k])
 		}
 	}
-	next.levels, next.hourSums = d.kept, d.hourSums[:next.columns]
+	next.levels, next.sums = d.kept, make([]exact.Sum, next.columns)
+	next.addHours(next.sums, 0, dayHours)
 }

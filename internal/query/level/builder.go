@@ -42,7 +42,7 @@ func (b *builder) addSource(s *Source, stretches []model.Stretch, slotted bool) 
 	for i := range stretches {
 		steps += max(len(stretches[i].Values), 1)
 	}
-	if slots := b.Length() / s.Period; slotted || !s.Huge && slots <= min(maxSlots, int64(steps)*slotsPerStep) {
+	if slots := b.Length() / s.Period; slotted || slots <= min(maxSlots, int64(steps)*slotsPerStep) {
 		c := b.slots(s.Period)
 		for k := range stretches {
 			st := &stretches[k]
@@ -51,11 +51,7 @@ func (b *builder) addSource(s *Source, stretches []model.Stretch, slotted bool) 
 		}
 		return
 	}
-	c := b.ownCurve(s, stretches)
-	if s.Huge && (b.across == model.AcrossSum || b.across == model.AcrossAvg) {
-		c.shrink()
-	}
-	b.push(c)
+	b.push(b.ownCurve(s, stretches))
 }
 
 // ownCurve returns the curve of one source.
@@ -86,7 +82,7 @@ func (b *builder) ownCurve(s *Source, stretches []model.Stretch) *curve {
 
 // add adds a curve whose span contains the builder's.
 func (b *builder) add(o *curve) {
-	if o.period > 0 && !o.shrunk {
+	if o.period > 0 {
 		b.slots(o.period).absorb(o)
 		return
 	}

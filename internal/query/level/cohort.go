@@ -22,7 +22,7 @@ func Totalled(period int64) bool { return period >= leastTotalledPeriod && model
 // Totalled tells whether the source is in its slice's totals. Near a seam, a hold makes the counts of a
 // bucket depend on the source, so such a source is left out.
 func (s *Source) Totalled() bool {
-	return Totalled(s.Period) && !s.Huge && s.AllStand() &&
+	return Totalled(s.Period) && s.AllStand() &&
 		(s.Reach() == 0 || s.Until == model.Forever && !s.Blind)
 }
 

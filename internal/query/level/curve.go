@@ -21,13 +21,14 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/model/exact"
 )
 
 // column is a field of [model.Cell], for every step of a curve.
 type column uint8
 
 const (
-	exact    column = iota // combines the levels that are in no doubt
+	sure     column = iota // combines the levels that are in no doubt
 	observed               // combines the stored levels of the sources in doubt
 	lower                  // and these two, the bounds of those that are certain; in a sum, of all
 	upper
@@ -52,9 +53,6 @@ func (k column) combiner(a model.Across) vector.Combiner {
 	return vector.Sum
 }
 
-// isLevel tells a column of levels from one of counts.
-func (k column) isLevel() bool { return k <= upper || k >= least }
-
 // curve is the level of some sources over a span, as steps in which nothing changes.
 type curve struct {
 	model.Span
@@ -64,10 +62,9 @@ type curve struct {
 	// beginning of each.
 	period int64
 	starts []int64
-	// shrunk tells that levels are kept times [model.Shrink], since their sums may overflow.
-	shrunk bool
-	// A column is empty while no source has a share in it.
-	columns [curveColumns][]float64
+
+	// A column is empty while no source has a share in it. One that picks an extreme has floats for its units.
+	columns [curveColumns]vector.Sums
 }
 
 var curves = sync.Pool{New: func() any { return new(curve) }}
@@ -75,12 +72,12 @@ var curves = sync.Pool{New: func() any { return new(curve) }}
 // newCurve returns a curve of no source: with a step for each slot of a period, or with 0 just one.
 func newCurve(across model.Across, span model.Span, period int64) *curve {
 	c := curves.Get().(*curve)
-	c.Span, c.across, c.period, c.shrunk = span, across, period, false
+	c.Span, c.across, c.period = span, across, period
 	if c.steps, c.starts = 1, append(c.starts[:0], span.From); period > 0 {
 		c.steps = int(model.SlotsOf(span, period).Touch)
 	}
 	for k := range c.columns {
-		c.columns[k] = c.columns[k][:0]
+		c.columns[k].Reset(c.columns[k].Units[:0])
 	}
 	return c
 }
@@ -96,38 +93,49 @@ func (c *curve) release() {
 
 // fitted gives up the memory that the curve has from longer ones, and returns the bytes that it then holds.
 func (c *curve) fitted() int64 {
-	c.starts = fit(c.starts)
-	for k, values := range &c.columns {
-		c.columns[k] = fit(values)
+	c.starts = vector.Trimmed(c.starts)
+	for k := range c.columns {
+		c.columns[k].Trim()
 	}
 	return c.bytes()
 }
 
-func fit[T any](s []T) []T {
-	const slack = 64
-	if cap(s) <= 2*len(s)+slack {
-		return s
+func (c *curve) bytes() int64 {
+	n := 8 * cap(c.starts)
+	for k := range c.columns {
+		n += c.columns[k].Bytes()
 	}
-	return append([]T(nil), s...)
+	return int64(n)
 }
 
-func (c *curve) bytes() int64 {
-	n := cap(c.starts)
-	for _, values := range &c.columns {
-		n += cap(values)
-	}
-	return 8 * int64(n)
-}
+func (c *curve) has(k column) bool { return len(c.columns[k].Units) > 0 }
 
 // column returns a column, which it fills in if it is empty.
-func (c *curve) column(k column) []float64 {
-	if len(c.columns[k]) == 0 {
-		c.columns[k] = zeroed(c.columns[k], c.steps)
+func (c *curve) column(k column) *vector.Sums {
+	sums := &c.columns[k]
+	if !c.has(k) {
+		sums.Reset(zeroed(sums.Units, c.steps))
 		if v := k.combiner(c.across).Neutral(); v != 0 {
-			vector.Raise(c.columns[k], v)
+			vector.Raise(sums.Units, v)
 		}
 	}
-	return c.columns[k]
+	return sums
+}
+
+// unit returns step i of a column of counts or extremes.
+func (c *curve) unit(k column, i int) float64 {
+	if !c.has(k) {
+		return k.combiner(c.across).Neutral()
+	}
+	return c.columns[k].Units[i]
+}
+
+// at returns step i of a column.
+func (c *curve) at(k column, i int) exact.Sum {
+	if !c.has(k) || k.combiner(c.across) != vector.Sum {
+		return exact.Of(c.unit(k, i))
+	}
+	return c.columns[k].At(i)
 }
 
 func zeroed[T any](s []T, n int) []T {
@@ -164,8 +172,12 @@ func (c *curve) stepsOf(s model.Span) (i, j int) { return c.stepAt(s.From), c.st
 // put adds a source's stretch to the steps from i to j-1. Values has a level for each if it is stored.
 func (c *curve) put(i, j int, st *model.Stretch, values []float64, limits model.Limits) {
 	all := func(k column, v float64) {
-		if by := k.combiner(c.across); v != by.Neutral() && (k <= upper || !c.across.Adds()) {
-			by.All(c.column(k)[i:j], v)
+		switch by := k.combiner(c.across); {
+		case v == by.Neutral() || k > upper && c.across.Adds():
+		case by == vector.Sum:
+			c.column(k).Raise(i, j, v)
+		default:
+			by.All(c.column(k).Units[i:j], v)
 		}
 	}
 	value := st.Value
@@ -173,12 +185,16 @@ func (c *curve) put(i, j int, st *model.Stretch, values []float64, limits model.
 		value, values, limits = 1, nil, model.Limits{Min: 1, Max: 1}
 	}
 	switch {
+	case values != nil && c.across.Picks():
+		sure.combiner(c.across).Each(c.column(sure).Units[i:j], values)
+		all(complete, 1)
+		return
 	case values != nil:
-		exact.combiner(c.across).Each(c.column(exact)[i:j], values)
+		c.column(sure).AddEach(i, values[:j-i])
 		all(complete, 1)
 		return
 	case !st.Doubtful:
-		all(exact, value)
+		all(sure, value)
 		all(complete, 1)
 		return
 	case st.Held:
@@ -197,44 +213,26 @@ func (c *curve) put(i, j int, st *model.Stretch, values []float64, limits model.
 	}
 }
 
-// cell returns a step as a cell, whose figures are the group's level there.
-func (c *curve) cell(i int) model.Cell {
-	var v [curveColumns]float64
-	for k, values := range &c.columns {
-		if len(values) > 0 {
-			v[k] = values[i]
-		} else {
-			v[k] = column(k).combiner(c.across).Neutral()
-		}
+// level returns the group's level in a step, unless that is a sum, and whether it may have none.
+func (c *curve) level(i int) (_ model.Unrounded, open bool) {
+	cell := model.Cell{Complete: int32(c.unit(complete, i)), Certain: int32(c.unit(certain, i)), Optional: int32(c.unit(optional, i))}
+	if cell.Exact, cell.Missing = c.at(sure, i), int64(cell.Certain+cell.Optional); cell.Missing > 0 {
+		cell.Seen, cell.Observed, cell.Lower, cell.Upper = int32(c.unit(seen, i)), c.at(observed, i), c.at(lower, i), c.at(upper, i)
 	}
-	cell := model.Cell{
-		Exact: v[exact], Observed: v[observed], Lower: v[lower], Upper: v[upper], Shrunk: c.shrunk,
-		Complete: int32(v[complete]), Seen: int32(v[seen]), Certain: int32(v[certain]), Optional: int32(v[optional]),
+	if cell.Optional > 0 {
+		cell.Least, cell.Greatest = c.at(least, i), c.at(greatest, i)
 	}
-	if cell.Stored, cell.Missing = int64(cell.Complete), int64(cell.Certain+cell.Optional); cell.Optional > 0 {
-		cell.Least, cell.Greatest = v[least], v[greatest]
-	}
-	return cell
+	return c.across.Unrounded(&cell), cell.Complete+cell.Certain == 0
 }
 
-// shrink keeps the levels small enough for any sum.
-func (c *curve) shrink() {
-	for k, values := range &c.columns {
-		if !c.shrunk && column(k).isLevel() {
-			for i := range values {
-				values[i] *= model.Shrink
-			}
-		}
-	}
-	c.shrunk = true
+// isPicked tells whether the level in a step is the reading of one source, and in no doubt.
+func (c *curve) isPicked(i int) bool {
+	return c.across.Picks() && c.unit(complete, i) > 0 && c.unit(certain, i)+c.unit(optional, i) == 0
 }
 
-// absorb adds the sources of another curve, whose span contains this one's. It may shrink either.
+// absorb adds the sources of another curve, whose span contains this one's.
 func (c *curve) absorb(o *curve) {
-	if c.shrunk != o.shrunk {
-		c.shrink()
-		o.shrink()
-	}
+
 	first, end := o.stepsOf(c.Span)
 	if end-first > 1 && (c.period == 0 || o.period == 0 || o.period%c.period != 0) {
 		finer := c.cutLike(o, first, end)
@@ -249,9 +247,7 @@ func (c *curve) absorb(o *curve) {
 // from first to end-1, begin.
 func (c *curve) cutLike(o *curve, first, end int) *curve {
 	if o.period > 0 && (c.steps == 1 || c.period > 0 && c.period%o.period == 0) {
-		finer := newCurve(c.across, c.Span, o.period)
-		finer.shrunk = c.shrunk
-		return finer
+		return newCurve(c.across, c.Span, o.period)
 	}
 	finer := newCurve(c.across, c.Span, 0)
 	for i, j := 1, first+1; i < c.steps || j < end; {
@@ -263,20 +259,24 @@ func (c *curve) cutLike(o *curve, first, end int) *curve {
 			j++
 		}
 	}
-	finer.steps, finer.shrunk = len(finer.starts), c.shrunk
+	finer.steps = len(finer.starts)
 	return finer
 }
 
 // join is absorb for a curve in which nothing changes within a step of this one.
 func (c *curve) join(o *curve) {
 	first, end := o.stepsOf(c.Span)
-	for k, values := range &o.columns {
-		if len(values) == 0 {
+	for k := range curveColumns {
+		if !o.has(k) {
 			continue
 		}
-		by, dst := column(k).combiner(c.across), c.column(column(k))
-		if end-first == c.steps {
-			by.Each(dst, values[first:end])
+		by, dst, src := k.combiner(c.across), c.column(k), &o.columns[k]
+		switch {
+		case end-first == c.steps && by == vector.Sum:
+			dst.AddSums(0, src, first, end)
+			continue
+		case end-first == c.steps:
+			by.Each(dst.Units, src.Units[first:end])
 			continue
 		}
 		for i, step := 0, first; step < end; step++ {
@@ -289,7 +289,11 @@ func (c *curve) join(o *curve) {
 					j++
 				}
 			}
-			by.All(dst[i:j], values[step])
+			if by == vector.Sum {
+				dst.RaiseBy(i, j, src, step)
+			} else {
+				by.All(dst.Units[i:j], src.Units[step])
+			}
 			i = j
 		}
 	}
@@ -314,10 +318,10 @@ func (c *curve) putHoles(s *Source, holes []model.Hole) {
 		}
 		low, high := st.Bounds(s.Limits)
 		if low != 0 {
-			vector.Raise(c.column(lower)[i:j], low)
+			c.column(lower).Raise(i, j, low)
 		}
 		if high != 0 {
-			vector.Raise(c.column(upper)[i:j], high)
+			c.column(upper).Raise(i, j, high)
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/internal/store/tile"
+	"github.com/lacuna-archive/lacuna/model/exact"
 )
 
 // Totals have the first four columns of a curve, and these counts of sources in each slot.
@@ -37,13 +38,12 @@ type day struct {
 	current atomic.Uint64
 
 	// kept has the columns of levels that are not 0 throughout, and sums the whole day of each.
-	kept     [levelColumns]column
-	columns  uint8 // how many those are
-	slots    int   // in an hour
-	sums     [levelColumns]float64
-	hourSums [][dayHours]float64 // of each kept column
-	levels   []hourLevel         // by hour, and then by kept column
-	hours    []hour              // and one more, which has only what lies before it
+	kept    [levelColumns]column
+	columns uint8 // how many those are
+	slots   int   // in an hour
+	sums    []exact.Sum
+	levels  []hourLevel // by hour, and then by kept column
+	hours   []hour      // and one more, which has only what lies before it
 
 	levelCodes, countCodes, presence []byte
 	phases
@@ -56,12 +56,6 @@ type day struct {
 // stamp is the state of the store that an hour was derived from: the last change to that hour in the
 // shard, and the last change to the cohort's own sources in any hour. It is zero if the hour is absent.
 type stamp struct{ hour, cohort uint64 }
-
-// hourLevel is an hour of a column of levels.
-type hourLevel struct {
-	packing
-	total uint64 // of its codes
-}
 
 // hour has the counts of an hour, in one line of a processor's cache. A slot's count is its base plus
 // its code, if the column has any.
@@ -95,6 +89,18 @@ func (d *day) presenceOf(hour int) []byte {
 	return d.presence[d.hours[hour].presenceAt:d.hours[hour+1].presenceAt]
 }
 
+// addHours adds the levels of the hours from one to another to a sum for each kept column.
+func (d *day) addHours(sums []exact.Sum, from, to int) {
+	for hour := from; hour < to && d.columns > 0; hour++ {
+		levels, codes := d.levelsOf(hour)
+		for i := range levels {
+			if h := &levels[i]; !h.empty() {
+				sums[i], codes = sums[i].Add(h.whole(codes, d.slots)), codes[h.size:]
+			}
+		}
+	}
+}
+
 // prefetch asks for the fields that a question reads.
 func (d *day) prefetch() { vector.Prefetch(unsafe.Slice(d, 1)) }
 
@@ -103,7 +109,7 @@ func (d *day) addSlots(c *curve, first int) {
 	if d.columns == 0 {
 		return
 	}
-	var columns [levelColumns][]float64
+	var columns [levelColumns]*vector.Sums
 	for i, k := range d.kept[:d.columns] {
 		columns[i] = c.column(k)
 	}
@@ -114,8 +120,8 @@ func (d *day) addSlots(c *curve, first int) {
 	for at := 0; hour < end; hour, from = hour+1, 0 {
 		n, levels := min(c.steps-at, d.slots-from), d.levels[hour*int(d.columns):][:d.columns]
 		for i := range levels {
-			levels[i].addTo(columns[i][at:at+n], codes, from)
-			codes = codes[d.slots*int(levels[i].width):]
+			levels[i].addTo(columns[i], at, n, codes, from)
+			codes = codes[levels[i].size:]
 		}
 		at += n
 	}
@@ -149,7 +155,7 @@ func (d *day) seal() {
 		}
 		place(&b, &d.hours)
 		place(&b, &d.levels)
-		place(&b, &d.hourSums)
+
 		place(&b, &d.latest)
 		place(&b, &d.jittered)
 		place(&b, &d.census.sums)
@@ -162,5 +168,5 @@ func (d *day) seal() {
 		place(&b, &stamps)
 	}
 	d.stamps = (*[dayHours]stamp)(stamps)
-	d.bytes = int(unsafe.Sizeof(*d)) + 8*cap(b.words)
+	d.bytes = int(unsafe.Sizeof(*d)) + 8*cap(b.words) + int(unsafe.Sizeof(exact.Sum{}))*len(d.sums)
 }

@@ -20,10 +20,10 @@ type draft struct {
 	byLane  []phase
 
 	// What the new day borrows until it is sealed.
-	hours                            [dayHours + 1]hour
-	levels                           [dayHours][levelColumns]hourLevel
-	kept                             []hourLevel
-	hourSums                         [levelColumns][dayHours]float64
+	hours  [dayHours + 1]hour
+	levels [dayHours][levelColumns]hourLevel
+	kept   []hourLevel
+
 	levelCodes, countCodes, presence []byte
 	phases                           phases
 	census                           census
@@ -97,7 +97,7 @@ func (w *Worker) deriveSummed(levels *curve, members []int) error {
 	if err := w.Reader.AddSlots(&w.slots, first, end); err != nil {
 		return err
 	}
-	copy(levels.column(exact), w.slots.Sums[0])
+	levels.columns[sure].Set(&w.slots.Sums[0])
 	eachFlip(w.slots.Flips, func(column, slot int, comes bool) {
 		d.flips[slot].Flip(int(w.laneOf[column]))
 		d.changes[idle][slot] += 1 - 2*int32(index(comes))

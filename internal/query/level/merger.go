@@ -19,8 +19,11 @@ type Merger struct {
 	curve   *curve
 	// sums has the observed, lower and upper level of each step, if the curve is a plain sum. Those that
 	// are equal throughout share their memory.
-	sums    [3][]float64
-	room    [3][]float64
+	sums [3][]float64
+	room [3]vector.Sums
+	sure []float64
+	// rounds tells that the level of some instant in the bucket is a sum or a mean that was rounded.
+	rounds  bool
 	reducer model.Reducer
 	levels  [3]levels
 	cuts    [3][]timed // the levels beside those that last for less than a slot
@@ -55,22 +58,48 @@ func (m *Merger) seek(t int64) {
 	m.curve, m.sums[0] = m.builder.finish(), nil
 }
 
-// sum returns the three levels of a curve that is a sum.
+// sum returns the three levels of a curve that is a sum, each rounded once.
 func (m *Merger) sum() *[3][]float64 {
-	if c := m.curve; m.sums[0] == nil {
-		for i, k := range [...]column{observed, lower, upper} {
-			if m.sums[i] = c.column(exact); len(c.columns[k]) > 0 {
-				m.room[i] = buffers.Sized(m.room[i], c.steps)
-				vector.Add(m.room[i], m.sums[i], c.columns[k])
-				m.sums[i] = m.room[i]
-			}
+	if m.sums[0] != nil {
+		return &m.sums
+	}
+	c := m.curve
+	var undoubted []float64
+	for i, k := range [...]column{observed, lower, upper} {
+		if room := &m.room[i]; c.has(k) {
+			room.Set(c.column(sure))
+			room.AddSums(0, &c.columns[k], 0, c.steps)
+			m.sums[i] = room.Floats(room.Units)
+			continue
 		}
+		if undoubted == nil {
+			m.sure = buffers.Sized(m.sure, c.steps)
+			undoubted = c.column(sure).Floats(m.sure)
+		}
+		m.sums[i] = undoubted
 	}
 	return &m.sums
 }
 
-// figures reduces the group's level over a span.
-func (m *Merger) figures(span model.Span) model.Figures {
+// stepsOf returns the steps from i to j-1 that overlap part of the curve, and notes whether their sums are rounded.
+func (m *Merger) stepsOf(span model.Span) (i, j int) {
+	c := m.curve
+	i, j = c.stepsOf(span)
+	m.rounds = m.rounds || c.across == model.AcrossSum && c.has(sure) && c.columns[sure].Rounds(i, j)
+	return i, j
+}
+
+// figures reduces the group's level over a bucket's span.
+func (m *Merger) figures(c *model.LevelCell, span model.Span) model.Figures {
+	m.rounds = m.share.Across.Sums() && !m.share.Then.Sums() && c.Missing > 0
+	f := m.reduce(span)
+	if m.rounds {
+		f.Rounding = model.RoundedOnce
+	}
+	return f
+}
+
+func (m *Merger) reduce(span model.Span) model.Figures {
 	then := m.share.Then
 	if then == model.ThenLast {
 		span.From = span.To - 1
@@ -81,13 +110,13 @@ func (m *Merger) figures(span model.Span) model.Figures {
 		}
 	}
 	if m.seek(span.From); span.To <= m.curve.To && m.hasPlainExtremes() { // as most buckets do
-		return m.extremesOfSum(m.curve.stepsOf(span))
+		return m.extremesOfSum(m.stepsOf(span))
 	}
-	m.reducer.Reset(then, m.share.Width)
+	m.reducer.Reset(then)
 	for rest := span; !rest.Empty(); rest.From = m.curve.To {
 		m.seek(rest.From)
 		c, in := m.curve, rest.Intersect(m.curve.Span)
-		i, j := c.stepsOf(in)
+		i, j := m.stepsOf(in)
 		if !m.reducer.Grow(j-i, m.Budget.take) {
 			break
 		}
@@ -97,32 +126,36 @@ func (m *Merger) figures(span model.Span) model.Figures {
 		}
 		for from := in.From; i < j; i++ {
 			to := min(c.start(i+1), in.To)
-			f, open := m.level(i)
-			m.reducer.Add(f, open, to-from)
+			m.addStep(i, to-from)
 			from = to
 		}
 	}
 	return m.reducer.Figures()
 }
 
-// level returns the group's level in a step, and whether it may have none.
-func (m *Merger) level(i int) (f model.Figures, open bool) {
-	c := m.curve
-	if c.across.Adds() {
+// addStep gives the reducer the group's level in a step.
+func (m *Merger) addStep(i int, length int64) {
+	switch c := m.curve; {
+	case c.across.Adds():
 		sums := m.sum()
-		if f = (model.Figures{Observed: sums[0][i], Lower: sums[1][i], Upper: sums[2][i]}); c.shrunk {
-			f = model.Figures{Observed: f.Observed / model.Shrink, Lower: f.Lower / model.Shrink, Upper: f.Upper / model.Shrink}
-		}
-		return f.Saturated(), false
+		m.reducer.Add(model.Figures{Observed: sums[0][i], Lower: sums[1][i], Upper: sums[2][i]}, false, length)
+	case m.share.Then.Sums():
+		level, open := c.level(i)
+		m.reducer.AddUnrounded(&level, open, length)
+	case c.isPicked(i):
+		v := c.unit(sure, i)
+		m.reducer.Add(model.Figures{Observed: v, Lower: v, Upper: v}, false, length)
+	default:
+		level, open := c.level(i)
+		f := level.Round()
+		m.reducer.Add(f, open, length)
+		m.rounds = m.rounds || c.across == model.AcrossAvg && f.Rounding != 0
 	}
-	cell := c.cell(i)
-	f.Observed, f.Lower, f.Upper = c.across.Figures(&cell)
-	return f, cell.Complete+cell.Certain == 0
 }
 
 // hasPlainExtremes tells whether the question is for the floor or the peak of a curve that is a plain sum.
 func (m *Merger) hasPlainExtremes() bool {
-	return m.curve.across.Adds() && !m.curve.shrunk && (m.share.Then == model.ThenMin || m.share.Then == model.ThenMax)
+	return m.curve.across.Adds() && (m.share.Then == model.ThenMin || m.share.Then == model.ThenMax)
 }
 
 // extremesOfSum returns the floor or the peak of the steps from i to j-1.
@@ -139,7 +172,7 @@ func (m *Merger) extremesOfSum(i, j int) model.Figures {
 	return model.Figures{Observed: extremes[0], Lower: extremes[1], Upper: extremes[2]}
 }
 
-// percentileOfSum is figures for a sum whose steps are the slots of one period, as nearly all are.
+// percentileOfSum is reduce for a sum whose steps are the slots of one period, as nearly all are.
 func (m *Merger) percentileOfSum(span model.Span) (_ model.Figures, ok bool) {
 	var period int64
 	differs := [3]bool{true}
@@ -151,11 +184,11 @@ func (m *Merger) percentileOfSum(span model.Span) (_ model.Figures, ok bool) {
 	for rest := span; !rest.Empty(); rest.From = m.curve.To {
 		m.seek(rest.From)
 		c, in := m.curve, rest.Intersect(m.curve.Span)
-		i, j := c.stepsOf(in)
+		i, j := m.stepsOf(in)
 		if j-i > 2 && period == 0 {
 			period = c.period
 		}
-		if c.shrunk || j-i > 2 && (c.period == 0 || c.period != period) {
+		if j-i > 2 && (c.period == 0 || c.period != period) {
 			return model.Figures{}, false
 		}
 		sums := m.sum()

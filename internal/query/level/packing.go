@@ -4,7 +4,9 @@ import (
 	"encoding/binary"
 	"math"
 	"math/bits"
+	"slices"
 
+	"github.com/lacuna-archive/lacuna/internal/base/codec"
 	"github.com/lacuna-archive/lacuna/internal/base/vector"
 )
 
@@ -24,13 +26,15 @@ type packing struct {
 const (
 	maxPlaces = 6
 	infinite  = maxPlaces + 1
-	// A sum of decimals is a decimal but for its rounding errors, which packing may drop up to this share.
-	roundingNoise = 0x1p-45
+	// noise is the share by which a decimal times its power may miss a whole number.
+	noise = 0x1p-51
+	// listed stands for the places of sums that are no plain units. They follow one another in their own encoding.
+	listed = 0xff
 )
 
 var powersOfTen = [8]float64{1, 10, 100, 1e3, 1e4, 1e5, 1e6, 1}
 
-// pack appends the codes of one or more figures.
+// pack appends the codes of one or more figures, which come back as they were.
 func pack(codes []byte, figures []float64) ([]byte, packing) {
 	low, high := vector.Extremes(figures)
 	if low == high {
@@ -46,7 +50,7 @@ func pack(codes []byte, figures []float64) ([]byte, packing) {
 			break
 		}
 		base := math.RoundToEven(low * power)
-		if union, whole := vector.Whole(figures, power, base, roundingNoise); whole {
+		if union, whole := vector.Whole(figures, power, base, noise*float64(min(places, 1))); whole && (places == 0 || comeBack(figures, power)) {
 			p := packing{base: int64(base), shift: uint8(bits.TrailingZeros64(union) % 64), places: uint8(places)}
 			if size := bits.Len64(union >> p.shift); size < 32 {
 				p.width = 1 << bits.Len(uint(max(size-1, 0)/8))
@@ -59,6 +63,10 @@ func pack(codes []byte, figures []float64) ([]byte, packing) {
 		codes = binary.LittleEndian.AppendUint64(codes, math.Float64bits(f))
 	}
 	return codes, packing{width: 8}
+}
+
+func comeBack(figures []float64, power float64) bool {
+	return !slices.ContainsFunc(figures, func(f float64) bool { return math.RoundToEven(f*power)/power != f })
 }
 
 // appendInfinite returns nil unless each figure is 0 or an infinity.
@@ -100,34 +108,31 @@ func (p *packing) addTo(dst []float64, codes []byte, first int) {
 	}
 }
 
-// sum returns the sum of up to a thousand figures that are not kept as their own bits, given that of their codes.
-func (p *packing) sum(codes uint64, n int) float64 {
-	switch whole := float64(p.whole(codes, n)); {
-	case p.width == 0:
-		return p.constant() * float64(n)
-	case p.places == 0:
-		return whole
-	case p.places != infinite:
-		return whole / powersOfTen[p.places&7]
-	case codes > 0:
-		return p.constant()
-	}
-	return 0
+// appendPacked appends the packing and the codes of some figures, for another node.
+func appendPacked(b []byte, figures []float64) []byte {
+	head := len(b)
+	b, p := pack(append(b, make([]byte, 11)...), figures)
+	binary.LittleEndian.PutUint64(b[head:], uint64(p.base))
+	b[head+8], b[head+9], b[head+10] = p.width, p.shift, p.places
+	return b
 }
 
-// whole returns the sum of some figures times their power of ten, given that of their codes.
-func (p *packing) whole(codes uint64, n int) int64 {
-	return p.base*int64(n) + int64(codes<<(p.shift&63))
+// readPacked undoes appendPacked, into as many zeros.
+func readPacked(r *codec.Reader, zeros []float64) []float64 {
+	p := packing{base: int64(r.Uint64()), width: r.Byte(), shift: r.Byte(), places: r.Byte()}
+	if p.width > 8 || p.width&(p.width-1) != 0 {
+		r.Fail()
+	}
+	if codes := r.Bytes(len(zeros) * int(p.width)); r.Err() == nil {
+		p.addTo(zeros, codes, 0)
+	}
+	return zeros
 }
 
-// sumRaw adds up figures that are kept as their own bits.
-func sumRaw(raw []byte) (sum float64) {
-	figure := func(raw []byte) float64 { return math.Float64frombits(binary.LittleEndian.Uint64(raw)) }
-	for ; len(raw) >= 32; raw = raw[32:] { // in pairs, so that few additions wait for the last
-		sum += (figure(raw) + figure(raw[8:])) + (figure(raw[16:]) + figure(raw[24:]))
+// appendListed appends the sums from one index to another, each in its own encoding.
+func appendListed(b []byte, sums *vector.Sums, from, to int) []byte {
+	for i := from; i < to; i++ {
+		b = sums.At(i).Append(b)
 	}
-	for ; len(raw) >= 8; raw = raw[8:] {
-		sum += figure(raw)
-	}
-	return sum
+	return b
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/store/tile"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/model/exact"
 )
 
 // panes cuts the slots of one period wherever a bucket needs to tell them apart. A slot that an edge
@@ -146,7 +147,9 @@ func (p *panes) span() model.Span {
 // paneSums has, for some sources, the sum of each column of levels over the slots of each pane. An empty
 // column is all 0.
 type paneSums struct {
-	columns [levelColumns][]float64
+	columns [levelColumns][]exact.Sum
+	// peaks has, in their place, the extreme of each pane for a source that is alone.
+	peaks []float64
 	// stored is the number of readings before each cut, from any beginning, and early those of each edge's
 	// slot that lie before it.
 	stored, early []int64
@@ -159,31 +162,45 @@ func (s *paneSums) reset(p *panes) {
 	s.stored, s.early = zeroed(s.stored, len(p.cuts)), zeroed(s.early, len(p.edges))
 }
 
-func (s *paneSums) column(k column) []float64 {
+func (s *paneSums) column(k column) []exact.Sum {
 	if len(s.columns[k]) == 0 {
 		s.columns[k] = zeroed(s.columns[k], len(s.stored)-1)
 	}
 	return s.columns[k]
 }
 
-// area returns the sum of a column's levels in a bucket, each times the milliseconds for which it lasts.
-func (p *panes) area(levels []float64, b *bucketPanes) float64 {
+func (s *paneSums) add(k column, pane int, sum exact.Sum) {
+	if sum != (exact.Sum{}) {
+		sums := s.column(k)
+		sums[pane] = sums[pane].Add(sum)
+	}
+}
+
+// addArea adds to an area a column's levels in a bucket, each times the milliseconds for which it lasts.
+func (p *panes) addArea(area *exact.Sum, levels []exact.Sum, b *bucketPanes) {
+	add := func(level exact.Sum, length int64) {
+		if level != (exact.Sum{}) {
+			*area = area.Add(level.Times(length))
+		}
+	}
 	switch {
+	case len(levels) == 0:
 	case p.last:
-		return levels[b.last]
+		add(levels[b.last], 1)
 	case b.first == b.last:
-		return levels[b.first] * float64(p.period-b.head-b.tail)
+		add(levels[b.first], p.period-b.head-b.tail)
+	default:
+		add(levels[b.first], p.period-b.head)
+		for _, level := range levels[b.first+1 : b.last] {
+			add(level, p.period)
+		}
+		add(levels[b.last], p.period-b.tail)
 	}
-	var inner float64
-	for _, v := range levels[b.first+1 : b.last] {
-		inner += v
-	}
-	return levels[b.first]*float64(p.period-b.head) + inner*float64(p.period) + levels[b.last]*float64(p.period-b.tail)
 }
 
 // addTo adds sums to the cells of a row.
 func (p *panes) addTo(row *model.LevelRow, s *paneSums) {
-	additive, weight := row.Additive(), row.Weight(1, true)
+	additive := row.Additive()
 	for i := range p.buckets {
 		b, c := &p.buckets[i], &row.Cells[i]
 		touched := s.stored[b.last+1] - s.stored[b.first]
@@ -197,15 +214,11 @@ func (p *panes) addTo(row *model.LevelRow, s *paneSums) {
 		if !additive {
 			continue
 		}
-		var areas [levelColumns]float64
-		for k := range s.columns {
-			if len(s.columns[k]) > 0 {
-				areas[k] = p.area(s.columns[k], b)
-			}
-		}
-		c.Observed += weight * (areas[exact] + areas[observed])
-		c.Lower += weight * (areas[exact] + areas[lower])
-		c.Upper += weight * (areas[exact] + areas[upper])
+		a := &row.Areas[i]
+		p.addArea(&a.Exact, s.columns[sure], b)
+		p.addArea(&a.Observed, s.columns[observed], b)
+		p.addArea(&a.Lower, s.columns[lower], b)
+		p.addArea(&a.Upper, s.columns[upper], b)
 	}
 }
 

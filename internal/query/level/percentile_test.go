@@ -24,7 +24,7 @@ func TestAPercentileThatLeavesSlotsOutIsTheReducers(t *testing.T) {
 		rng := rand.New(rand.NewPCG(seed, 1))
 		p, slots, shape := []int64{1, 5, 20, 50, 80, 95, 99}[rng.IntN(7)], rng.IntN(3000), shapes[rng.IntN(len(shapes))]
 		var reducer model.Reducer
-		reducer.Reset(model.ThenLast+model.Then(p), model.Day)
+		reducer.Reset(model.ThenLast + model.Then(p))
 		var others []timed
 		length := int64(slots) * period
 		for range rng.IntN(8) {

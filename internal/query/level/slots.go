@@ -4,7 +4,6 @@ import (
 	"math/bits"
 	"slices"
 
-	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/internal/store/tile"
 	"github.com/lacuna-archive/lacuna/model"
 )
@@ -115,28 +114,29 @@ func (w *Worker) addSummedBatch(batch []pick, whole model.Span) error {
 		return err
 	}
 	for i := 0; i < len(w.builders) && across != model.AcrossCount; i++ {
-		vector.Sum.Each(w.builders[i].slots(period).column(exact), w.slots.Sums[i])
+		sums := &w.slots.Sums[i]
+		w.builders[i].slots(period).column(sure).AddSums(0, sums, 0, len(sums.Units))
 	}
 	if across == model.AcrossSum {
 		return nil
 	}
 	counts, k := w.slots.Sums, complete
 	if across == model.AcrossCount {
-		k = exact
+		k = sure
 	}
-	for _, changes := range counts {
-		clear(changes)
+	for i := range counts {
+		clear(counts[i].Units)
 	}
 	eachFlip(w.slots.Flips[:len(w.slots.Flips)-1], func(column, slot int, comes bool) {
 		if comes {
-			counts[w.groups[column]][slot]++
+			counts[w.groups[column]].Units[slot]++
 		} else {
-			counts[w.groups[column]][slot]--
+			counts[w.groups[column]].Units[slot]--
 		}
 	})
-	for i, changes := range counts {
-		if present := runningTotals(changes); present != nil {
-			vector.Sum.Each(w.builders[i].slots(period).column(k), present)
+	for i := range counts {
+		if present := runningTotals(counts[i].Units); present != nil {
+			w.builders[i].slots(period).column(k).AddUnits(0, present, 0)
 		}
 	}
 	return nil

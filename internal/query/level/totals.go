@@ -9,6 +9,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/internal/store/tile"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/model/exact"
 )
 
 // AddTotals adds a cohort to a share whose buckets lie in the span that was loaded.
@@ -97,15 +98,14 @@ func (t *tour) run() {
 func (t *tour) prefetchRecords(s *stop) {
 	d := t.days[s.day]
 	vector.Prefetch(d.hours[s.hour : s.hour+2])
-	if n := int(d.columns); t.withLevels && s.inside {
+	if n := int(d.columns); t.withLevels {
 		vector.Prefetch(d.levels[s.hour*n:][:n])
 	}
 	if !s.firstOfDay {
 		return
 	}
-	if vector.Prefetch(d.hours[dayHours:]); t.withLevels {
-		vector.Prefetch(d.hourSums)
-	}
+	vector.Prefetch(d.hours[dayHours:])
+	vector.Prefetch(d.sums)
 	if len(t.panes.edges) > 0 {
 		vector.Prefetch(d.latest)
 		vector.Prefetch(d.jittered)
@@ -138,15 +138,16 @@ func (t *tour) passTo(s *stop) {
 
 // addHours passes on to an hour of the same day, and adds the levels on the way to the pane before a cut.
 func (t *tour) addHours(d *day, end, cut int) {
-	for i := 0; i < int(d.columns) && t.withLevels && t.hour < end && cut > 0; i++ {
-		sum := d.sums[i]
+	if t.withLevels && t.hour < end && cut > 0 {
+		var room [levelColumns]exact.Sum
+		sums := d.sums
 		if end-t.hour < dayHours {
-			sum = 0
-			for _, v := range d.hourSums[i][t.hour:end] {
-				sum += v
-			}
+			sums = room[:]
+			d.addHours(sums, t.hour, end)
 		}
-		t.sums.column(d.kept[i])[cut-1] += sum
+		for i, k := range d.kept[:d.columns] {
+			t.sums.add(k, cut-1, sums[i])
+		}
 	}
 	t.hour = end
 }
@@ -187,26 +188,25 @@ func (t *tour) addLevels(d *day, s *stop) {
 	levels, codes := d.levelsOf(s.hour)
 	slots := t.panes.inHour[s.firstCut:s.endCut]
 	for i := range levels {
-		h, out := &levels[i], t.sums.column(d.kept[i])
 		// The piece before the first cut of all, and that after the last, lie in no pane.
-		pane, from, before := s.firstCut-1, 0, uint64(0)
+		h, pane, from, before, rest := &levels[i], s.firstCut-1, 0, uint64(0), codes
 		for j, upTo := range append(t.codesBefore(codes, int(h.width), h.total, slots), h.total) {
 			to := t.hourSlots
 			if j < len(slots) {
 				to = int(slots[j])
 			}
-			switch {
-			case uint(pane) >= uint(len(out)) || from == to:
-			case h.places == 0 && h.width&7 != 0: // as most are
-				out[pane] += float64(h.whole(upTo-before, to-from))
-			case h.width == 8:
-				out[pane] += sumRaw(codes[8*from : 8*to])
-			default:
-				out[pane] += h.sum(upTo-before, to-from)
+			var sum exact.Sum
+			if h.oneByOne() {
+				sum, rest = h.sumEach(rest, to-from)
+			} else {
+				sum = h.sum(upTo-before, to-from)
+			}
+			if uint(pane) < uint(len(t.panes.cuts)-1) {
+				t.sums.add(d.kept[i], pane, sum)
 			}
 			pane, from, before = pane+1, to, upTo
 		}
-		codes = codes[t.hourSlots*int(h.width):]
+		codes = codes[h.size:]
 	}
 }
 

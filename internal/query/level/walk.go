@@ -111,9 +111,7 @@ func (w *Worker) addSwept(p pick, share *Share, runs []model.Fact, window model.
 			share.AddRun(&within)
 		}
 	}
-	if s.Huge && share.Across != model.AcrossCount {
-		w.stretches = model.Roughen(nil, w.stretches, s.Period)
-	}
+
 	switch {
 	case share.reduced:
 		w.alone[p.share].add(w.stretches, window)
@@ -128,7 +126,7 @@ func (w *Worker) addSwept(p pick, share *Share, runs []model.Fact, window model.
 				st.Values = st.Values[1:]
 			}
 		}
-		if added := st.Doubtful && !st.Rough && holesStandAlone(&s.LevelSource, share); !added && !st.Empty() {
+		if added := st.Doubtful && holesStandAlone(&s.LevelSource, share); !added && !st.Empty() {
 			share.AddStretch(&s.LevelSource, &st, 1)
 		}
 	}

@@ -14,8 +14,7 @@ import (
 type Source struct {
 	model.LevelSource
 	ID model.SourceID
-	// Huge tells that sums of its values or limits may overflow or cancel.
-	Huge bool
+
 	// Facts are those of the worker's reader. A source with retracted time is always walked.
 	*view.Facts
 	// Digest is its [view.TimelineDigest].

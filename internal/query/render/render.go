@@ -153,6 +153,7 @@ func (a *Answer) readSeries(series []wire.Series, first int) error {
 		if err := a.readColumns(&stretch, g); err != nil {
 			return err
 		}
+		s.Rounding = append(s.Rounding, stretch.Rounding...)
 	}
 	return nil
 }

@@ -5,20 +5,56 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/store/tile"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/model/exact"
 )
 
 // The holes of a source that is not [view.Rules.Plain] are gone through one by one.
 
+// readings sums up some stored readings of a source.
+type readings struct {
+	count  int64
+	figure exact.Sum
+	time   int64 // of the last, for [tile.Last]
+}
+
+// storedAt returns what some buckets have at an index.
+func storedAt(b *tile.Buckets, at int) (r readings) {
+	if r.count = int64(b.Count[at]); r.count > 0 {
+		r.figure = b.Figure(at)
+	}
+	if b.Stat == tile.Last {
+		r.time = b.Time[at]
+	}
+	return r
+}
+
+// then adds later readings.
+func (r readings) then(later readings, stat tile.Stat) readings {
+	switch {
+	case later.count == 0:
+		return r
+	case r.count == 0:
+	case stat == tile.Sum:
+		later.figure = later.figure.Add(r.figure)
+	case stat == tile.Min:
+		later.figure = exact.Min(later.figure, r.figure)
+	case stat == tile.Max:
+		later.figure = exact.Max(later.figure, r.figure)
+	}
+	later.count += r.count
+	return later
+}
+
 // known is what is known of a source in one bucket, or of several terms of a machine.
 type known struct {
-	standing reading
+	standing readings
 	absent   model.Bucket // has all but the standing readings
 	lastHole int64        // where it begins
 }
 
 func (k *known) bucket() model.Bucket {
 	b := k.absent
-	b.Stored, b.Value, b.OpenEnd = k.standing.count, k.standing.value, k.lastHole > k.standing.time
+	b.Stored, b.Value, b.OpenEnd = k.standing.count, k.standing.figure, k.lastHole > k.standing.time
 	return b
 }
 
@@ -40,7 +76,7 @@ func (s *source) holesIn(window model.Span) holeList { return s.Holes(nil, windo
 
 // learn adds open source i to what is known of a window, given the holes that touch it and all its stored readings.
 func (f *snapshot) learn(
-	k *known, i int, window model.Span, holes []model.Hole, stored reading, stat tile.Stat,
+	k *known, i int, window model.Span, holes []model.Hole, stored readings, stat tile.Stat,
 ) (err error) {
 	standing := stored
 	if len(holes) > 0 {
@@ -61,13 +97,13 @@ func (f *snapshot) learn(
 }
 
 // foldStanding sums up those readings of open source i in a window that are not retracted.
-func (f *snapshot) foldStanding(i int, window model.Span, stat tile.Stat) (standing reading, _ error) {
+func (f *snapshot) foldStanding(i int, window model.Span, stat tile.Stat) (standing readings, _ error) {
 	stand, err := f.reader.FoldStanding(&f.parts, i, window, stat)
 	if err != nil {
 		return standing, err
 	}
 	for _, pane := range stand {
-		standing = standing.then(readingAt(&f.parts.Buckets, pane*f.parts.Stride), stat)
+		standing = standing.then(storedAt(&f.parts.Buckets, pane*f.parts.Stride), stat)
 	}
 	return standing, nil
 }
@@ -78,20 +114,17 @@ func (f *folder) addAmended(index, column int, row uint8, b *tile.Buckets) error
 	f.irregular[0] ^= lane
 	f.irregular[g.Buckets] ^= lane
 	list := s.holesIn(g.Span)
-	for i := 0; i < g.Buckets && (len(list) > 0 || s.huge); i++ {
+	for i := 0; i < g.Buckets && len(list) > 0; i++ {
 		window, at := g.Bucket(i), i*b.Stride+column
 		holes := list.touching(window)
-		if len(holes) == 0 && (!s.huge || b.Count[at] == 0) {
+		if len(holes) == 0 {
 			continue
 		}
 		var k known
-		if err := f.learn(&k, index, window, holes, readingAt(b, at), stats[f.over]); err != nil {
+		if err := f.learn(&k, index, window, holes, storedAt(b, at), stats[f.over]); err != nil {
 			return err
 		}
-		bucket := k.bucket()
-		if err := f.addBucket(index, row, i, &bucket); err != nil {
-			return err
-		}
+		f.addBucket(index, row, i, new(k.bucket()))
 		f.holed[i] |= lane
 		f.shared[f.offset+i] = true
 	}

@@ -4,7 +4,6 @@ import (
 	"sync"
 
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
-	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/internal/query/subanswer"
 	"github.com/lacuna-archive/lacuna/model"
 )
@@ -62,14 +61,14 @@ func (s *scan) gather(g *group, first, size int, cells []model.Cell) (complete *
 }
 
 func (s *scan) writeStretch(w *worker, g *group, first int, cells []model.Cell) {
-	if !g.whole || len(cells) < s.Buckets {
-		for i := 0; s.Inventory.Features < placement.CheckedFeatures && i < len(cells); i++ {
-			cells[i] = s.Across.Plain(cells[i])
-		}
+	switch {
+	case g.whole && len(cells) == s.Buckets:
+		w.out = subanswer.AppendSeries(w.out, g.member.ID, func(b []byte) []byte {
+			return w.series.AppendCells(b, s.Reduction, cells, s.TellsRounding(s.Inventory))
+		})
+	case Exact(s.Inventory):
 		w.out = subanswer.AppendCells(w.out, g.member.ID, first, cells)
-		return
+	default:
+		w.out = subanswer.AppendRoundedCells(w.out, g.member.ID, first, s.Across, cells)
 	}
-	w.out = subanswer.AppendSeries(w.out, g.member.ID, func(b []byte) []byte {
-		return w.series.AppendCells(b, s.Across, cells)
-	})
 }

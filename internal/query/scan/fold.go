@@ -30,7 +30,6 @@ type folder struct {
 	spans            []model.Span
 	lanes            bucketLanes
 	members          []rowSources
-	huge             []hugeCell
 }
 
 // target is rows of cells, one after another, and how sources are combined in them.
@@ -58,7 +57,7 @@ const blockFigures = 22 << 10
 func (f *folder) fold(g model.Grid, first int, rows []uint8, targets ...target) error {
 	f.targets, f.over, f.shared = append(f.targets[:0], targets...), targets[0].Over, buffers.Sized(f.shared, g.Buckets)
 	clear(f.shared)
-	f.huge = nil
+
 	blocks := (g.Buckets*min(len(rows), tile.Lanes)-1)/blockFigures + 1
 	size := (g.Buckets-1)/blocks + 1
 	for f.offset = 0; f.offset < g.Buckets; f.offset += size {
@@ -74,7 +73,7 @@ func (f *folder) fold(g model.Grid, first int, rows []uint8, targets ...target) 
 			}
 		}
 		f.addSilences()
-		f.mergeHuge()
+
 	}
 	return nil
 }
@@ -118,15 +117,11 @@ func (f *folder) addColumns(b *tile.Buckets, column, first int, rows []uint8) er
 		f.enrol(lane, row)
 	}
 	l := &f.lanes
-	l.begin(sources, f.over, f.table.Period)
+	l.begin(b, sources, f.over, f.table.Period, f.grid.Width)
 	regular := ^uint64(0) >> (tile.Lanes - len(rows))
 	cutsSlots := f.table.Period != 0 && cutsSlots(&f.grid, f.table.Period)
 	for i, holed := range f.holed {
-		if l.counts, l.values = b.At(i, column); f.over == model.OverCount {
-			l.values = l.counts
-		} else if f.over == model.OverLast {
-			l.times = (*[tile.Lanes]int64)(b.Time[i*b.Stride+column:])
-		}
+		l.moveTo(i*b.Stride + column)
 		if regular, l.holed = regular^f.irregular[i], 0; regular != 0 {
 			from, to := f.panes.edgesOf(i)
 			l.cut(&f.table.Cut[from], &f.table.Cut[to], column/tile.Lanes, regular)

@@ -14,8 +14,9 @@ func (f *folder) addIrregular(index, column int, row uint8, b *tile.Buckets) err
 	if !s.Plain() {
 		return f.addAmended(index, column, row, b)
 	}
-	if s.Period != f.table.Period || f.table.Unslotted.Has(column) || s.huge {
-		return f.addHoled(index, column, row, b, 0, g.Buckets)
+	if s.Period != f.table.Period || f.table.Unslotted.Has(column) {
+		f.addHoled(index, column, row, b, 0, g.Buckets)
+		return nil
 	}
 	f.spans = s.Timeline.Irregular(f.spans[:0], s.life(), g.Span)
 	first, end := 0, 0
@@ -25,14 +26,13 @@ func (f *folder) addIrregular(index, column int, row uint8, b *tile.Buckets) err
 			continue
 		}
 		if from > end {
-			if err := f.addHoled(index, column, row, b, first, end); err != nil {
-				return err
-			}
+			f.addHoled(index, column, row, b, first, end)
 			first = from
 		}
 		end = max(end, to)
 	}
-	return f.addHoled(index, column, row, b, first, end)
+	f.addHoled(index, column, row, b, first, end)
+	return nil
 }
 
 // Where buckets are wider than wideBucket, and have over manyHoles each, the timeline's running
@@ -43,9 +43,9 @@ const (
 )
 
 // addHoled adds the source with some index to those of the buckets from first to end-1 that its holes touch.
-func (f *folder) addHoled(index, column int, row uint8, b *tile.Buckets, first, end int) error {
+func (f *folder) addHoled(index, column int, row uint8, b *tile.Buckets, first, end int) {
 	if first == end {
-		return nil
+		return
 	}
 	s, g, t, lane := &f.sources[index], &f.grid, &f.touched, uint64(1)<<(column%tile.Lanes)
 	f.irregular[first] ^= lane
@@ -56,37 +56,29 @@ func (f *folder) addHoled(index, column int, row uint8, b *tile.Buckets, first, 
 	default:
 		f.spread(s, row, first, end)
 	}
-	if s.huge {
-		f.touchAll(column, b)
-	}
+
 	var bucket model.Bucket // filled field by field: copying a literal stalls on its fresh stores
 	for _, i := range t.Touched {
 		h, at := &t.Hidden[i], int(i)*b.Stride+column
-		bucket.Stored, bucket.Value = int64(b.Count[at]), b.Value[at]
+		if bucket.Stored = int64(b.Count[at]); bucket.Stored > 0 {
+			bucket.Value = b.Figure(at)
+		}
 		bucket.AtLeast, bucket.Missing, bucket.InTail = h.AtLeast, h.AtLeast+h.Doubtful, h.InTail
 		bucket.OpenEnd = f.over == model.OverLast && h.LastFrom > b.Time[at]
 		if h.Doubtful > h.InTail || h.InTail > 0 && cutsSlots(g, s.Period) {
 			f.shared[f.offset+int(i)] = true
 		}
-		if err := f.addBucket(index, row, int(i), &bucket); err != nil {
-			return err
-		}
+		f.addBucket(index, row, int(i), &bucket)
 		f.holed[i] |= lane
 	}
-	return nil
 }
 
 // addBucket adds the source with some index to bucket i of a row.
-func (f *folder) addBucket(index int, row uint8, i int, bucket *model.Bucket) error {
-	s := &f.sources[index]
-	if s.huge {
-		return f.addHuge(index, row, i, *bucket)
-	}
+func (f *folder) addBucket(index int, row uint8, i int, bucket *model.Bucket) {
 	for j := range f.targets {
 		target := &f.targets[j]
-		target.Add(&target.cells[f.cellOf(row, i)], bucket, s.limits)
+		target.Add(&target.cells[f.cellOf(row, i)], bucket, f.sources[index].limits)
 	}
-	return nil
 }
 
 // spread shares out a source's holes among the buckets from first to end-1, but for those that it leaves to the

@@ -1,21 +1,36 @@
 package scan
 
 import (
+	"math"
 	"math/bits"
 
 	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/internal/store/tile"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/model/exact"
 )
 
 // bucketLanes is one bucket of up to 64 sources, each in a lane. Where a source is regular (see
 // [model.Timeline.Irregular]), its missing readings are the slots that the bucket touches, less those with a stored
-// reading. So its bounds follow from the stored readings alone, for all lanes at once. The kernel knows its layout.
+// reading. So its bounds follow from the stored readings alone, for all lanes at once.
 type bucketLanes struct {
+	table          *tile.Buckets
+	at             int // the index of the first lane in it
 	counts, values *[tile.Lanes]float64
-	// least and greatest are the limits, or ones where readings are counted.
+	touch          float64
+
+	// inFloats tells that no operation on the values rounds but the division for a mean. Sums and counts are then whole numbers
+	// of units, so many of which make 1.
+	inFloats bool
+	places   int
+	power    float64
+	// least and greatest are the limits, in those units, or ones where readings are counted. Odd has the lanes whose limits
+	// are no such numbers.
 	least, greatest [tile.Lanes]float64
-	touch           float64
+	odd             uint64
+	// figures has room for what some lanes are observed to have, and for their bounds.
+	figures [3][tile.Lanes]float64
+
 	// holed has the regular lanes that have a reading missing.
 	holed uint64
 	// before and after have the lanes with a reading in a slot that the bucket touches, but outside the bucket.
@@ -43,15 +58,41 @@ type blank struct {
 	cell          model.Cell
 }
 
-// begin prepares for the buckets of some sources.
-func (b *bucketLanes) begin(sources []source, over model.Over, period int64) {
-	b.sources, b.over, b.period, b.made = sources, over, period, 0
-	for lane := range sources {
-		limits := sources[lane].limits
-		if over == model.OverCount {
-			limits = model.Limits{Min: 1, Max: 1}
+// begin prepares for the buckets of some sources, which are at most so wide.
+func (b *bucketLanes) begin(table *tile.Buckets, sources []source, over model.Over, period, width int64) {
+	b.table, b.sources, b.over, b.period, b.made, b.odd = table, sources, over, period, 0, 0
+	if b.inFloats, b.places = true, 0; over.Sums() {
+		b.places = table.Sums.Places()
+		b.inFloats = table.Sums.Plain() && float64(width+2)*math.Ldexp(exact.Power(b.places), -b.places) < 1<<53
+	}
+	b.power = exact.Power(b.places)
+	largest := 1 << 52 / float64(width/max(period, 1)+2)
+	inUnits := func(lane int, limit float64) float64 {
+		units, ok := exact.Digits(limit, b.power)
+		if !math.IsInf(limit, 0) && (!ok || math.Abs(units) > largest) {
+			b.odd |= 1 << lane
 		}
-		b.least[lane], b.greatest[lane] = limits.Min, limits.Max
+		return units
+	}
+	for lane := range sources {
+		switch l := sources[lane].limits; {
+		case over == model.OverCount:
+			b.least[lane], b.greatest[lane] = 1, 1
+		case over.Sums():
+			b.least[lane], b.greatest[lane] = inUnits(lane, l.Min), inUnits(lane, l.Max)
+		default:
+			b.least[lane], b.greatest[lane] = l.Min, l.Max
+		}
+	}
+}
+
+// moveTo takes the bucket whose first lane has some index in the table.
+func (b *bucketLanes) moveTo(at int) {
+	b.at = at
+	if b.counts, b.values = b.table.At(0, at); b.over == model.OverCount {
+		b.values = b.counts
+	} else if b.over == model.OverLast {
+		b.times = (*[tile.Lanes]int64)(b.table.Time[at:])
 	}
 }
 
@@ -84,72 +125,109 @@ func (b *bucketLanes) openEnd(lane int) bool {
 // fewLanes is the most that are quicker one by one.
 const fewLanes = 2
 
-var combiners = [model.AcrossMax + 1]vector.Combiner{model.AcrossMin: vector.Least, model.AcrossMax: vector.Greatest}
-
 // addTo adds some lanes to a cell, and tells whether any has a reading missing. Those that are not regular have none.
 func (b *bucketLanes) addTo(c *model.Cell, r model.Reduction, lanes uint64) bool {
-	holed := b.holed & lanes
-	figure, stored, complete := vector.Combine(combiners[r.Across], b.values, b.counts,
-		lanes&^holed, r.Over == model.OverAvg)
-	if r.Across.AddComplete(c, figure, int64(stored), int32(complete)); holed == 0 {
-		return false
+	holed, seen := b.holed&lanes, vector.NotZero(b.counts)&lanes
+	left := holed | seen
+	if complete := seen &^ holed; b.inFloats && complete != 0 {
+		b.addComplete(c, r.Across, complete)
+		left &^= complete
 	}
-	if bits.OnesCount64(holed) > fewLanes {
-		seen := vector.NotZero(b.counts) & holed
-		if accelerated && bits.OnesCount64(seen) > fewLanes {
-			b.addSeen(c, r, seen)
-			holed &^= seen
-		}
-		if some := holed &^ (seen | b.before | b.after); bits.OnesCount64(some) > fewLanes {
-			r.Across.Join(c, b.blankCell(r, some))
-			holed &^= some
-		}
+	if some := seen & holed &^ b.odd; b.inFloats && some != 0 {
+		b.addSeen(c, r.Across, some)
+		left &^= some
 	}
-	b.addEach(c, r, holed)
-	return true
+	if some := holed &^ (seen | b.before | b.after); bits.OnesCount64(some) > fewLanes {
+		r.Across.Join(c, b.blankCell(r, some))
+		left &^= some
+	}
+	b.addEach(c, r, left)
+	return holed != 0
 }
 
-// addEach adds regular lanes one by one.
+// addEach adds lanes one by one.
 func (b *bucketLanes) addEach(c *model.Cell, r model.Reduction, lanes uint64) {
-	var bucket model.Bucket // filled field by field: copying a literal stalls on its fresh stores
 	for ; lanes != 0; lanes &= lanes - 1 {
 		lane := bits.TrailingZeros64(lanes) % tile.Lanes
-		bucket.Stored, bucket.Value, bucket.Missing = int64(b.counts[lane]), b.values[lane], b.missing(lane)
-		bucket.AtLeast = max(bucket.Missing-bit(b.emptyFirst, lane)-bit(b.emptyLast, lane), 0)
-		bucket.OpenEnd = b.openEnd(lane)
+		bucket := model.Bucket{Stored: int64(b.counts[lane])}
+		if bucket.Stored > 0 {
+			bucket.Value = b.table.Figure(b.at + lane)
+		}
+		if bit(b.holed, lane) != 0 {
+			bucket.Missing, bucket.AtLeast, bucket.OpenEnd = b.missing(lane), b.atLeast(lane), b.openEnd(lane)
+		}
 		r.Add(c, &bucket, b.sources[lane].limits)
 	}
 }
 
-// The ways in which missing readings widen a source's figure. [model.Over.Bounds] has the arithmetic.
-const (
-	widenMean = iota
-	widenSum
-	widenToLimits
-)
+func (b *bucketLanes) atLeast(lane int) int64 {
+	return max(b.missing(lane)-bit(b.emptyFirst, lane)-bit(b.emptyLast, lane), 0)
+}
 
-// addSeen is addEach for lanes that have readings both stored and missing.
-func (b *bucketLanes) addSeen(c *model.Cell, r model.Reduction, lanes uint64) {
-	way, low, high := widenToLimits, uint64(0), uint64(0)
-	switch r.Over {
-	case model.OverAvg:
-		way = widenMean
-	case model.OverSum, model.OverCount:
-		way = widenSum
-	case model.OverMin:
-		low = lanes
-	case model.OverMax:
-		high = lanes
-	case model.OverLast:
-		for rest := lanes; rest != 0; rest &= rest - 1 {
-			if b.openEnd(bits.TrailingZeros64(rest) % tile.Lanes) {
-				low |= rest & -rest
-			}
-		}
-		high = low
+// addComplete is addEach in floats, for lanes that have readings and none missing.
+func (b *bucketLanes) addComplete(c *model.Cell, across model.Across, lanes uint64) {
+	power := 0.0
+	if b.over == model.OverAvg {
+		power, c.Rounded = b.power, c.Rounded || b.anyMeanRounds(lanes)
 	}
-	stored, missing, observed, lower, upper := holedKernel(b, lanes, low, high, way, int(combiners[r.Across]))
-	r.Across.AddSeen(c, int64(stored), int64(missing), observed, lower, upper, int32(bits.OnesCount64(lanes)))
+	figures, stored := vector.Gather(&b.figures[0], b.values, b.counts, lanes, power)
+	across.AddComplete(c, b.combine(across, figures), int64(stored), int32(len(figures)))
+}
+
+func (b *bucketLanes) anyMeanRounds(lanes uint64) bool {
+	for ; lanes != 0; lanes &= lanes - 1 {
+		lane := bits.TrailingZeros64(lanes) % tile.Lanes
+		if sum, n := b.values[lane], b.counts[lane]*b.power; math.FMA(sum/n, n, -sum) != 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// combine joins some lanes' figures.
+func (b *bucketLanes) combine(across model.Across, figures []float64) exact.Sum {
+	if across.Picks() {
+		least, greatest := vector.Extremes(figures)
+		if figures = append(figures[:0], least); across == model.AcrossMax {
+			figures[0] = greatest
+		}
+	}
+	switch b.over {
+	case model.OverAvg:
+		return exact.TotalBinary(figures)
+	case model.OverSum, model.OverCount:
+		return vector.TotalUnits(figures, b.places)
+	}
+	return exact.Total(figures)
+}
+
+// addSeen is addEach in floats, for lanes that have readings both stored and missing. It follows [model.Over.Bounds].
+func (b *bucketLanes) addSeen(c *model.Cell, across model.Across, lanes uint64) {
+	var stored, missing int64
+	n := 0
+	for ; lanes != 0; lanes, n = lanes&(lanes-1), n+1 {
+		lane := bits.TrailingZeros64(lanes) % tile.Lanes
+		count, most, v, low, high := b.counts[lane], b.missing(lane), b.values[lane], b.least[lane], b.greatest[lane]
+		switch {
+		case b.over == model.OverAvg:
+			m := float64(most)
+			all := (count + m) * b.power
+			v, low, high = v/(count*b.power), (v+m*low)/all, (v+m*high)/all
+		case b.over == model.OverSum || b.over == model.OverCount:
+			atMin, atMax := model.Limits{Min: low, Max: high}.Widest(b.atLeast(lane), most)
+			low, high = v+float64(atMin)*low, v+float64(atMax)*high
+		case b.over == model.OverMin:
+			high = v
+		case b.over == model.OverMax:
+			low = v
+		case !b.openEnd(lane):
+			low, high = v, v
+		}
+		b.figures[0][n], b.figures[1][n], b.figures[2][n] = v, low, high
+		stored, missing = stored+int64(count), missing+most
+	}
+	observed, lower, upper := b.combine(across, b.figures[0][:n]), b.combine(across, b.figures[1][:n]), b.combine(across, b.figures[2][:n])
+	across.AddSeen(c, stored, missing, observed, lower, upper, int32(n))
 }
 
 func (b *bucketLanes) blankCell(r model.Reduction, lanes uint64) *model.Cell {

@@ -3,29 +3,32 @@ package scan
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/lacuna-archive/lacuna/internal/base/facttest"
 	"github.com/lacuna-archive/lacuna/internal/store/tile"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/model/exact/exacttest"
 )
 
-// Lanes that are added together, with kernels or without, make the cell that they make one by one.
+// Lanes that are added together make the cell that they make one by one.
 func TestLanesAddUpAsSourcesDo(t *testing.T) {
 	const period = 10
-	defer func(was bool) { accelerated = was }(accelerated)
-	rng, kernels := rand.New(rand.NewPCG(1, 2)), accelerated
+	rng := rand.New(rand.NewPCG(1, 2))
 	for range 2000 {
 		r := model.Reduction{Over: facttest.Overs[rng.IntN(len(facttest.Overs))],
 			Across: facttest.Acrosses[rng.IntN(len(facttest.Acrosses))]}
 		sources := make([]source, tile.Lanes)
 		from := tile.CutSlot{Slot: 5, Offset: rng.Int32N(2)}
 		to := tile.CutSlot{Slot: 6 + rng.Int64N(5), Offset: rng.Int32N(2)}
-		b := bucketLanes{counts: new([tile.Lanes]float64), values: new([tile.Lanes]float64),
-			times: new([tile.Lanes]int64)}
+		var b bucketLanes
+		var table tile.Buckets
+		table.Reset(tile.Lanes, 1, stats[r.Over])
+		kind := exacttest.Kinds[rng.IntN(len(exacttest.Kinds))]
 		for lane := range sources {
-			sources[lane].limits = []model.Limits{{Min: 0, Max: 9}, {Min: -9, Max: -1},
-				{Min: math.Inf(-1), Max: math.Inf(1)}}[rng.IntN(41)/20]
+			sources[lane].limits = []model.Limits{{Min: 0, Max: 9}, {Min: -9, Max: -1}, {Min: math.Inf(-1), Max: math.Inf(1)},
+				{Min: 1e-3, Max: 1e15}}[rng.IntN(2+rng.IntN(21)/10)]
 			for slot, absent := from.Slot, rng.IntN(4); slot < to.Slot+int64(to.Offset); slot++ {
 				switch outside := rng.IntN(2) == 0; {
 				case rng.IntN(3) < absent:
@@ -34,8 +37,14 @@ func TestLanesAddUpAsSourcesDo(t *testing.T) {
 				case slot == to.Slot && outside:
 					to.Late.Flip(lane)
 				default:
-					b.counts[lane], b.values[lane], b.times[lane] = b.counts[lane]+1,
-						float64(rng.IntN(60)*60), slot*period
+					switch table.Count[lane]++; table.Stat {
+					case tile.Sum:
+						table.Sums.AddAll(lane, kind.Some(rng, 1))
+					case tile.Last:
+						table.Value[lane], table.Time[lane] = kind.Draw(rng), slot*period
+					default:
+						table.Value[lane] = kind.Draw(rng)
+					}
 					if slot == to.Slot {
 						to.Early.Flip(lane)
 					} else if slot == from.Slot && from.Offset > 0 {
@@ -44,34 +53,14 @@ func TestLanesAddUpAsSourcesDo(t *testing.T) {
 				}
 			}
 		}
-		if r.Over == model.OverCount {
-			b.values = b.counts
-		}
-		b.begin(sources, r.Over, period)
+		b.begin(&table, sources, r.Over, period, 6*period)
+		b.moveTo(0)
 		b.cut(&from, &to, 0, math.MaxUint64)
 		lanes := rng.Uint64() | rng.Uint64()>>rng.IntN(70)
-		var want model.Cell
+		var got, want model.Cell
 		b.addEach(&want, r, lanes)
-		for _, accelerated = range []bool{false, kernels} {
-			var got model.Cell
-			b.addTo(&got, r, lanes)
-			if !nearlyEqual(r.Across, got, want) {
-				t.Fatalf("%v, with kernels %v:\ngot  %+v\nwant %+v", r, accelerated, got, want)
-			}
+		if b.addTo(&got, r, lanes); !slices.Equal(got.Append(nil), want.Append(nil)) {
+			t.Fatalf("%v of %s:\ngot  %+v\nwant %+v", r, kind.Name, got, want)
 		}
 	}
-}
-
-func nearlyEqual(a model.Across, got, want model.Cell) bool {
-	figures := func(c *model.Cell) []float64 {
-		observed, lower, upper := a.Figures(c)
-		return []float64{observed, lower, upper, float64(c.Stored), float64(c.Missing),
-			float64(c.Certain), float64(c.Optional)}
-	}
-	for i, w := range figures(&want) {
-		if g := figures(&got)[i]; g != w && !(math.Abs(g-w) < 1e-9) && !(math.IsNaN(g) && math.IsNaN(w)) {
-			return false
-		}
-	}
-	return true
 }

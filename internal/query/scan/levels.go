@@ -3,7 +3,6 @@ package scan
 import (
 	"context"
 	"errors"
-	"math"
 	"sync"
 	"unsafe"
 
@@ -11,7 +10,6 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
-	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/internal/query/level"
 	"github.com/lacuna-archive/lacuna/internal/query/subanswer"
 	"github.com/lacuna-archive/lacuna/internal/view"
@@ -73,13 +71,11 @@ func (w *worker) openLevels(shard view.Shard, sources []catalog.Source, span mod
 			return err
 		}
 		s.Facts = w.sources[i].Facts
-		s.Limits, s.Huge = limits, w.sources[i].huge || isHuge(limits.Min) || isHuge(limits.Max)
+		s.Limits = limits
 	}
 	w.span, w.levels.Reader, w.levels.Sources = span, &w.reader, list
 	return nil
 }
-
-func isHuge(limit float64) bool { return !math.IsInf(limit, 0) && model.IsHuge(0, math.Abs(limit)) }
 
 // runLevels is run for a level question.
 func (s *scan) runLevels(ctx context.Context, t *task, w *worker) error {
@@ -176,16 +172,13 @@ func (s *scan) addTotals(ctx context.Context, w *worker, t *task, cohorts []*lev
 			}
 		}
 		work.CountAmended(shares, func(int) int { return 0 })
-		err := work.Add(ctx, shares, func(i int) int {
+		return work.Add(ctx, shares, func(i int) int {
 			if work.Sources[i].Totalled() {
 				return -1
 			}
 			return 0
 		})
-		if err != nil {
-			return err
-		}
-		return s.slackenShares(w, shares, func(int) int { return 0 })
+
 	})
 }
 
@@ -227,10 +220,7 @@ func (s *scan) addLevels(ctx context.Context, w *worker, add adder, groups []*gr
 				return -1
 			}
 			w.levels.CountAmended(shares, shareOf)
-			if err := add(ctx, shares, shareOf); err != nil {
-				return err
-			}
-			return s.slackenShares(w, shares, shareOf)
+			return add(ctx, shares, shareOf)
 		})
 		if err != nil {
 			return err
@@ -283,12 +273,13 @@ func (s *scan) deliverShare(w *worker, g *group, first int, share *level.Share) 
 	}
 	defer func() { s.Memory.Shrink(st.walked.Release()) }()
 	if !g.whole || share.Buckets < s.Buckets {
-		if s.Inventory.Features < placement.CheckedFeatures {
-			share.MergeLarge()
+		appendShare := share.Append
+		if !Exact(s.Inventory) {
+			appendShare = share.AppendRounded
 		}
 		room := s.MaxBytes - s.bytes.Load()
 		w.out = subanswer.AppendShare(w.out, g.member.ID, first, func(b []byte) []byte {
-			return share.Append(b, &w.levels.merger, room)
+			return appendShare(b, &w.levels.merger, room)
 		})
 		if int64(len(w.out)) > room {
 			return ErrTooLarge
@@ -299,7 +290,7 @@ func (s *scan) deliverShare(w *worker, g *group, first int, share *level.Share) 
 		return err
 	}
 	w.out = subanswer.AppendSeries(w.out, g.member.ID, func(b []byte) []byte {
-		return w.series.AppendLevels(b, share.Cells)
+		return w.series.AppendLevels(b, share.Cells, s.TellsRounding(s.Inventory))
 	})
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/store/tile"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/model/exact"
 )
 
 // panes cuts a grid at every edge of a bucket, so that the store can fold each reading once,
@@ -17,7 +18,7 @@ type panes struct {
 	out  tile.Buckets
 }
 
-// reading sums up the stored readings of some panes.
+// reading sums up the stored readings of some panes. A sum is in the units of their table.
 type reading struct {
 	count int64
 	value float64
@@ -70,16 +71,48 @@ func (p *panes) edgesOf(bucket int) (from, to int) {
 
 // join turns the figures of panes into those of buckets. The panes of a bucket are some before a
 // split, summed up backwards once, and some after it, summed up as they come. So the cost does not
-// grow with the overlap, and nothing is ever subtracted.
+// grow with the overlap.
 func (p *panes) join(in *tile.Buckets, sources int) *tile.Buckets {
 	if len(p.first) == 0 {
 		return in
 	}
 	p.out.Reset(sources, len(p.first), in.Stat)
+	most := 0
+	for i, first := range p.first {
+		most = max(most, p.end[i]-first)
+	}
+	if in.Stat == tile.Sum && !in.Sums.Addable(most) {
+		for source := range sources {
+			p.slideSums(in, source)
+		}
+		return &p.out
+	}
 	for source := range sources {
 		p.joinSource(in, source)
 	}
+	if in.Stat == tile.Sum {
+		p.out.Sums.Load(p.out.Sums.Units, in.Sums.Places())
+	}
 	return &p.out
+}
+
+// slideSums is joinSource for sums that floats cannot add. Exact ones lose nothing by subtraction.
+func (p *panes) slideSums(in *tile.Buckets, source int) {
+	var sum exact.Sum
+	var count float64
+	first, end := 0, 0
+	for i := range p.first {
+		for ; end < p.end[i]; end++ {
+			at := end*in.Stride + source
+			sum, count = sum.Add(in.Sums.At(at)), count+in.Count[at]
+		}
+		for ; first < p.first[i]; first++ {
+			at := first*in.Stride + source
+			sum, count = sum.Add(in.Sums.At(at).Neg()), count-in.Count[at]
+		}
+		p.out.Count[i*p.out.Stride+source] = count
+		p.out.Sums.Add(i*p.out.Stride+source, sum)
+	}
 }
 
 func (p *panes) joinSource(in *tile.Buckets, source int) {

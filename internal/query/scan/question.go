@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/catalog"
+	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -27,7 +29,7 @@ type Question struct {
 	Then   model.Then
 	By     []string
 	Detail string
-	// CellsOnly leaves out the totals and the reports.
+	// CellsOnly leaves out the totals and the reports. It is for expressions.
 	CellsOnly bool
 	// Sources, if set, is the number of matched sources. It lets a replica guess that the answer
 	// will have too many holes to list, and so leave its own out.
@@ -43,6 +45,14 @@ func (q *Question) Lists(holes int64) bool {
 func (q *Question) mayList(holes, sources int64) bool {
 	const sample, margin = MaxListed / 10, 4
 	return q.Lists(holes) && (holes <= sample || q.Lists(holes*q.Sources/sources/margin))
+}
+
+// Exact tells whether nodes exchange exact sums, or else those of package rounded.
+func Exact(snapshot *inventory.Snapshot) bool { return snapshot.Features >= placement.ToldFeatures }
+
+// TellsRounding tells whether finished cells come with their [model.Rounding].
+func (q *Question) TellsRounding(snapshot *inventory.Snapshot) bool {
+	return q.CellsOnly && Exact(snapshot)
 }
 
 // LevelReduction returns the arithmetic of a level question.

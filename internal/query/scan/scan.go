@@ -163,16 +163,11 @@ func (s *scan) run(ctx context.Context, t *task, w *worker) error {
 	if t.machines != nil {
 		return s.foldTerms(ctx, t, w)
 	}
-	if t.summarized != nil && w.anyHuge() { // summaries hold plain sums
-		t.summarized, t.rows = nil, make([]uint8, len(t.sources))
-	}
 	var err error
 	switch {
 	case t.summarized != nil:
 		if err = s.summaries.fill(s.Question, t.summarized, w); err == nil {
-			err = s.slackenCells(w, s.Grid, 0, len(w.sources), func(int) int { return 0 })
-		}
-		if err == nil {
+
 			err = s.deliver(w, t.groups[0], 0, w.cells)
 		}
 	case len(t.groups) > 0:
@@ -225,9 +220,6 @@ func (s *scan) foldGroups(ctx context.Context, w *worker, groups []*group, sourc
 		clear(w.cells)
 		grid := s.Cut(first, first+n)
 		if err := w.fold(grid, source, rows, target{s.Reduction, w.cells}); err != nil {
-			return err
-		}
-		if err := s.slackenCells(w, grid, source, source+len(rows), func(i int) int { return int(rows[i-source]) }); err != nil {
 			return err
 		}
 		for r, g := range groups {

@@ -86,7 +86,7 @@ func (f *folder) addSilences() {
 			}
 			f.shared[f.offset+i] = f.shared[f.offset+i] || slots.Inside < slots.Touch
 			for _, t := range f.targets {
-				t.AddSilent(&t.cells[f.cellOf(k.row, i)], &b, k.limits, sources)
+				t.AddAbsent(&t.cells[f.cellOf(k.row, i)], &b, k.limits, sources)
 			}
 		}
 	}

@@ -16,12 +16,9 @@ import (
 type source struct {
 	catalog.Source
 	*view.Facts
-	limits  model.Limits // those that still hold
-	least   float64      // of its values, at any time
-	broken  bool
-	huge    bool  // see [model.IsHuge]
-	cancels bool  // see [model.MayCancel]
-	stored  int64 // in the buckets folded so far
+	limits model.Limits // those that still hold
+	broken bool
+	stored int64 // in the buckets folded so far
 	// counts is what its holes may hide in the snapshot's whole span, once counted is set.
 	counts  model.Counts
 	counted bool
@@ -36,8 +33,6 @@ type snapshot struct {
 	sources []source
 	fetcher model.Prefetcher[vector.Memory]
 	parts   tile.Table // of a bucket that is partly retracted
-	// anySigned tells that some source has had a negative value.
-	anySigned bool
 }
 
 func byID(a, b catalog.Source) int { return cmp.Compare(a.ID, b.ID) }
@@ -57,14 +52,11 @@ func (f *snapshot) open(shard view.Shard, sources []catalog.Source, span model.S
 	if err := f.reader.Open(shard, sources, span); err != nil {
 		return err
 	}
-	f.span, f.sources, f.anySigned = span, buffers.Sized(f.sources, len(sources)), false
+	f.span, f.sources = span, buffers.Sized(f.sources, len(sources))
 	for i := range sources {
 		s := &f.sources[i]
 		*s = source{Source: sources[i], Facts: &f.reader.Sources[i]}
-		least, greatest := f.reader.Extremes(i)
-		s.limits, s.broken = s.Limits(least, greatest)
-		s.huge, s.cancels = model.IsHuge(least, greatest), model.MayCancel(least, greatest)
-		s.least, f.anySigned = least, f.anySigned || least < 0
+		s.limits, s.broken = s.Limits(f.reader.Extremes(i))
 	}
 	return nil
 }

@@ -218,7 +218,7 @@ func (w *worker) tally(g model.Grid, over model.Over) error {
 	}
 	w.pages.made = buffers.Sized(w.pages.made, g.Buckets)
 	for i := range w.pages.made {
-		w.pages.made[i] = model.NewTally(&rows[0].cells[i], &rows[1].cells[i], &rows[2].cells[i])
+		w.pages.made[i] = model.Tally{rows[0].cells[i], rows[1].cells[i], rows[2].cells[i]}
 	}
 	return nil
 }

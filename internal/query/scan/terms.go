@@ -102,16 +102,15 @@ type joinedBucket struct {
 	// limits are the widest of the terms that overlap the bucket, if any does.
 	limits   model.Limits
 	overlaps bool
-	huge     bool // one of those is
 }
 
 // foldTerms is run for the open sources of a task that has machines.
 func (s *scan) foldTerms(ctx context.Context, t *task, w *worker) error {
 	machines := int(slices.Max(t.machines)) + 1
 	size := min(max(blockFigures/max(machines, min(len(t.sources), pageSources)), 1), s.Buckets)
-	buckets, terms := make([]joinedBucket, machines*size), make([][]int, machines)
+	buckets, rows := make([]joinedBucket, machines*size), make([]int, machines)
 	for i, m := range t.machines {
-		terms[m] = append(terms[m], i)
+		rows[m] = int(t.rows[i])
 	}
 	for first := 0; first < s.Buckets; first += size {
 		if ctx.Err() != nil {
@@ -124,18 +123,11 @@ func (s *scan) foldTerms(ctx context.Context, t *task, w *worker) error {
 		}
 		w.cells = buffers.Sized(w.cells, len(t.groups)*g.Buckets)
 		clear(w.cells)
-		for m := range machines {
-			row := int(t.rows[terms[m][0]])
+		for m, row := range rows {
 			for i := range g.Buckets {
-				cell, err := s.joinedCell(w, terms[m], g.Bucket(i), &buckets[m*g.Buckets+i])
-				if err != nil {
-					return err
-				}
-				s.Across.Merge(w.cells[row*g.Buckets+i:], []model.Cell{cell})
+				b := &buckets[m*g.Buckets+i]
+				s.Add(&w.cells[row*g.Buckets+i], new(b.bucket()), b.limits)
 			}
-		}
-		if err := s.slackenCells(w, g, 0, len(w.sources), func(i int) int { return int(t.rows[i]) }); err != nil {
-			return err
 		}
 		for row, group := range t.groups {
 			if err := s.deliver(w, group, first, w.cells[row*g.Buckets:][:g.Buckets]); err != nil {
@@ -167,12 +159,12 @@ func (w *worker) joinTerms(g *model.Grid, stat tile.Stat, machines []uint8, buck
 			src, row := &w.sources[first+lane], buckets[int(machines[first+lane])*g.Buckets:]
 			holes := src.holesIn(g.Span)
 			for i, end := g.Overlapping(src.life()); i < end; i++ {
-				window, stored := g.Bucket(i), readingAt(folded, i*folded.Stride+lane)
+				window, stored := g.Bucket(i), storedAt(folded, i*folded.Stride+lane)
 				if err := w.learn(&row[i].known, first+lane, window, holes.touching(window), stored, stat); err != nil {
 					return err
 				}
 				row[i].widen(src.limits)
-				row[i].huge = row[i].huge || src.huge
+
 			}
 		}
 	}
@@ -184,16 +176,4 @@ func (b *joinedBucket) widen(limits model.Limits) {
 		limits = model.Limits{Min: min(limits.Min, b.limits.Min), Max: max(limits.Max, b.limits.Max)}
 	}
 	b.limits, b.overlaps = limits, true
-}
-
-// joinedCell returns the cell of one of a task's machines, given the indexes of its sources.
-func (s *scan) joinedCell(w *worker, terms []int, window model.Span, b *joinedBucket) (model.Cell, error) {
-	bucket := b.bucket()
-	if !b.huge {
-		var cell model.Cell
-		s.Add(&cell, &bucket, b.limits)
-		return cell, nil
-	}
-	shrunk, err := w.resum(&bucket, stats[s.Over], window, terms...)
-	return s.CellOf(bucket, b.limits, shrunk), err
 }

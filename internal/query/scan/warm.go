@@ -253,9 +253,7 @@ func (m *summaries) warm(w *worker, t *warmTask, warming *Warming, c *cache.Cach
 		return err
 	}
 	defer w.close()
-	if w.anyHuge() {
-		return nil
-	}
+
 	warming.spareCache(c, w, t.slice, t.hours)
 	for _, q := range due {
 		if err := m.fill(q, t.slice, w); err != nil {

@@ -13,47 +13,58 @@ import (
 
 // Finished cells travel as a byte of these flags, and then column by column as little-endian words:
 // observed and stored, and unless they are exact also lower, upper, missing, in_tail and any coverage.
+// A byte for the rounding of each cell may come before them all.
 const (
 	// formExact tells that nothing is missing, both bounds equal observed, and any coverage is 1.
 	formExact = 1 << iota
 	// formWide gives each count eight bytes instead of four.
 	formWide
 	formCoverage
-	// formRounded tells that some complete cell has bounds that differ.
-	formRounded
+	_ // set by nodes whose own sums are rounded
+	formRounding
 )
-
-// Rounded tells whether finished columns have a complete cell whose bounds differ.
-func Rounded(data []byte) bool { return len(data) > 0 && data[0]&formRounded != 0 }
 
 // ColumnWriter turns cells into finished columns. It reuses its memory, and its zero value is ready.
 type ColumnWriter struct{ series wire.Series }
 
-// AppendCells appends the columns of an over question's cells.
-func (w *ColumnWriter) AppendCells(b []byte, across model.Across, cells []model.Cell) []byte {
+// AppendCells appends the columns of an over question's cells, and perhaps their rounding.
+func (w *ColumnWriter) AppendCells(b []byte, r model.Reduction, cells []model.Cell, rounding bool) []byte {
+	return w.appendCells(b, cells, rounding, func(i int) model.Figures { return r.Figures(&cells[i]) })
+}
+
+func (w *ColumnWriter) appendCells(b []byte, cells []model.Cell, rounding bool, figures func(int) model.Figures) []byte {
 	s := &w.series
-	resizeColumns(s, len(cells), false)
+	resizeColumns(s, len(cells), false, rounding)
 	for i := range cells {
 		c := &cells[i]
-		s.Observed[i], s.Lower[i], s.Upper[i] = across.Figures(c)
+		setFigures(s, i, figures(i))
 		s.Stored[i], s.Missing[i], s.InTail[i] = c.Stored, c.Missing, c.InTail
 	}
 	return AppendColumns(b, s)
 }
 
-// AppendLevels appends the columns of a level question's cells.
-func (w *ColumnWriter) AppendLevels(b []byte, cells []model.LevelCell) []byte {
+func setFigures(s *wire.Series, i int, f model.Figures) {
+	if s.Observed[i], s.Lower[i], s.Upper[i] = f.Observed, f.Lower, f.Upper; len(s.Rounding) > 0 {
+		s.Rounding[i] = f.Rounding
+	}
+}
+
+// AppendLevels is AppendCells for a level question.
+func (w *ColumnWriter) AppendLevels(b []byte, cells []model.LevelCell, rounding bool) []byte {
 	s := &w.series
-	resizeColumns(s, len(cells), true)
+	resizeColumns(s, len(cells), true, rounding)
 	for i := range cells {
 		c := &cells[i]
-		s.Observed[i], s.Lower[i], s.Upper[i], s.Coverage[i] = c.Observed, c.Lower, c.Upper, c.Coverage()
-		s.Stored[i], s.Missing[i], s.InTail[i] = c.Stored, c.Missing, c.InTail
+		setFigures(s, i, c.Figures)
+		s.Stored[i], s.Missing[i], s.InTail[i], s.Coverage[i] = c.Stored, c.Missing, c.InTail, c.Coverage()
 	}
 	return AppendColumns(b, s)
 }
 
-func resizeColumns(s *wire.Series, n int, coverage bool) {
+func resizeColumns(s *wire.Series, n int, coverage, rounding bool) {
+	if s.Rounding = s.Rounding[:0]; rounding {
+		s.Rounding = buffers.Sized(s.Rounding, n)
+	}
 	s.Observed, s.Lower, s.Upper = buffers.Sized(s.Observed, n), buffers.Sized(s.Lower, n), buffers.Sized(s.Upper, n)
 	s.Stored, s.Missing, s.InTail = buffers.Sized(s.Stored, n), buffers.Sized(s.Missing, n), buffers.Sized(s.InTail, n)
 	if s.Coverage = s.Coverage[:0]; coverage {
@@ -67,9 +78,7 @@ func formOf(s *wire.Series) (form byte) {
 		observed, absent := math.Float64bits(s.Observed[i]), uint64(s.Missing[i]|s.InTail[i])
 		counts |= uint64(stored) | absent
 		inexact |= absent | (math.Float64bits(s.Lower[i]) ^ observed) | (math.Float64bits(s.Upper[i]) ^ observed)
-		if absent == 0 && s.Lower[i] < s.Upper[i] {
-			form |= formRounded
-		}
+
 	}
 	if inexact == 0 && !slices.ContainsFunc(s.Coverage, func(share float64) bool { return share != 1 }) {
 		form |= formExact
@@ -80,13 +89,20 @@ func formOf(s *wire.Series) (form byte) {
 	if len(s.Coverage) > 0 {
 		form |= formCoverage
 	}
+	if len(s.Rounding) > 0 {
+		form |= formRounding
+	}
 	return form
 }
 
 // AppendColumns appends the columns of a series.
 func AppendColumns(b []byte, s *wire.Series) []byte {
 	form := formOf(s)
-	b = appendCounts(appendFloats(append(b, form), s.Observed), form, s.Stored)
+	b = append(b, form)
+	for _, rounding := range s.Rounding {
+		b = append(b, byte(rounding))
+	}
+	b = appendCounts(appendFloats(b, s.Observed), form, s.Stored)
 	if form&formExact != 0 {
 		return b
 	}
@@ -116,7 +132,10 @@ func appendCounts(b []byte, form byte, column []int64) []byte {
 func ReadColumns(s *wire.Series, n int, data []byte) error {
 	r := codec.Reader{B: data}
 	form := r.Byte()
-	resizeColumns(s, n, form&formCoverage != 0)
+	resizeColumns(s, n, form&formCoverage != 0, form&formRounding != 0)
+	for i, rounding := range r.Bytes(len(s.Rounding)) {
+		s.Rounding[i] = model.Rounding(rounding)
+	}
 	readFloats(&r, s.Observed)
 	readCounts(&r, form, s.Stored)
 	if form&formExact != 0 {

@@ -6,7 +6,6 @@ package subanswer
 
 import (
 	"encoding/binary"
-	"math"
 
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
 	"github.com/lacuna-archive/lacuna/model"
@@ -110,88 +109,34 @@ func (s *Set) Decode(b []byte) error {
 	return r.Err()
 }
 
-// CountShares returns how many records a subanswer has that consists of those of [AppendShare].
-func CountShares(b []byte) (n int) {
-	for r := (codec.Reader{B: b}); len(r.B) > 0 && r.Err() == nil; n++ {
-		r.Bytes(1 + 4 + 4) // the tag, the machine and the first bucket
-		r.Bytes(int(r.Uint32()))
-	}
-	return n
-}
-
 // AppendShare appends a stretch of a group's share, from some bucket on, which write appends.
 func AppendShare(b []byte, machine uint32, first int, write func([]byte) []byte) []byte {
 	return appendSized(binary.LittleEndian.AppendUint32(appendTag(b, tagCells, machine), uint32(first)), write)
 }
 
-// AppendCells is AppendShare for the cells of an over question. A figure is written only if some source
-// has a share in it.
+// AppendCells is AppendShare for the cells of an over question.
 func AppendCells(b []byte, machine uint32, first int, cells []model.Cell) []byte {
 	return AppendShare(b, machine, first, func(b []byte) []byte {
 		for i := range cells {
-			c := &cells[i]
-			stored := uint64(c.Stored) << 1 // the lowest bit is Shrunk
-			if c.Shrunk {
-				stored |= 1
-			}
-			b = binary.AppendUvarint(b, stored)
-			b = appendFigures(b, c.Complete, c.Exact)
-			if c.Slack != 0 {
-				b = binary.LittleEndian.AppendUint64(binary.AppendUvarint(b, slackFollows), math.Float64bits(c.Slack))
-			}
-			if b = binary.AppendUvarint(b, uint64(c.Missing)); c.Missing > 0 {
-				b = binary.AppendUvarint(b, uint64(c.InTail))
-				b = appendFigures(b, c.Seen, c.Observed)
-				b = appendFigures(b, c.Certain, c.Lower, c.Upper)
-				b = appendFigures(b, c.Optional, c.Least, c.Greatest)
-			}
+			b = cells[i].Append(b)
 		}
 		return b
 	})
 }
 
-// slackFollows stands where a cell's missing readings do, and is more than those can be.
-const slackFollows = 1 << 63
-
-func appendFigures(b []byte, sources int32, figures ...float64) []byte {
-	if b = binary.AppendUvarint(b, uint64(sources)); sources > 0 {
-		for _, f := range figures {
-			b = binary.LittleEndian.AppendUint64(b, math.Float64bits(f))
-		}
-	}
-	return b
-}
-
 // MergeCells adds the cells of a [Group] to as many others.
 func MergeCells(cells []model.Cell, across model.Across, data []byte) error {
-	r := codec.Reader{B: data}
-	figures := func(sources *int32, figures ...*float64) {
-		if *sources = int32(r.Int(math.MaxInt32)); *sources > 0 {
-			for _, f := range figures {
-				*f = math.Float64frombits(r.Uint64())
-			}
-		}
-	}
+	var c model.Cell
 	for i := range cells {
-		var one [1]model.Cell
-		c := &one[0]
-		stored := r.Uvarint()
-		c.Stored, c.Shrunk = int64(stored>>1), stored&1 != 0
-		figures(&c.Complete, &c.Exact)
-		missing := r.Uvarint()
-		if missing == slackFollows {
-			c.Slack, missing = math.Float64frombits(r.Uint64()), r.Uvarint()
+		length := c.Read(data)
+		if length == 0 {
+			return codec.ErrMalformed
 		}
-		if c.Missing = int64(missing); c.Missing > 0 {
-			c.InTail = int64(r.Uvarint())
-			figures(&c.Seen, &c.Observed)
-			figures(&c.Certain, &c.Lower, &c.Upper)
-			figures(&c.Optional, &c.Least, &c.Greatest)
-		}
-		across.Merge(cells[i:], one[:])
+		across.Join(&cells[i], &c)
+		data = data[length:]
 	}
-	if len(r.B) > 0 {
-		r.Fail()
+	if len(data) > 0 {
+		return codec.ErrMalformed
 	}
-	return r.Err()
+	return nil
 }

@@ -5,22 +5,25 @@ import (
 	"testing"
 
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/model/exact"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
 var someCells = []model.Cell{
 	{},
-	{Stored: 240, Exact: 16.5, Complete: 2},
-	{Stored: 3, Missing: 9, InTail: 4, Seen: 1, Observed: 2, Certain: 1, Lower: -1, Upper: 7, Optional: 2, Least: -3, Greatest: 8},
+	{Stored: 240, Exact: exact.Of(16.5), Complete: 2},
+	{Stored: 3, Missing: 9, InTail: 4, Seen: 1, Observed: exact.Of(2), Certain: 1, Lower: exact.Of(-1), Upper: exact.Of(7), Optional: 2, Least: exact.Of(-3), Greatest: exact.Of(8)},
 }
 
 var someReport = wire.Report{Machine: "a", TailCount: 1, Tails: []wire.Tail{{From: 5}}}
 
 var someTally = Tally{Totals{1, model.Counts{InGaps: 2, InTail: 3, AtLeast: 4, Gaps: 5, Tails: 6}}, true, false}
 
-func somePart() []byte {
+func somePart() []byte { return partWith(AppendCells(nil, 1, Stretch, someCells)) }
+
+func partWith(cells []byte) []byte {
 	text := func(s string) func([]byte) []byte { return func(b []byte) []byte { return append(b, s...) } }
-	b := AppendTotals(AppendCells(nil, 1, Stretch, someCells), Totals{Stored: 5})
+	b := AppendTotals(cells, Totals{Stored: 5})
 	b = AppendReport(AppendSeries(b, 2, text("series")), 3, &someTally, &someReport)
 	return AppendTotals(b, Totals{Stored: 6, Counts: model.Counts{Tails: 1}})
 }
@@ -61,6 +64,7 @@ func FuzzDecode(f *testing.F) {
 			}
 			_ = ReadColumns(new(wire.Series), 3, g.Data)
 			_ = MergeCells(make([]model.Cell, 3), model.AcrossAvg, g.Data)
+			_ = MergeRoundedCells(make([]model.Cell, 3), make([]float64, 3), model.AcrossAvg, g.Data)
 		}
 	})
 }

@@ -36,16 +36,16 @@ func sumChanges(sums []float64, masks []byte, stride int, changes []int32, lanes
 	}
 }
 
-// addRunning adds to each of dst the sum of the steps up to its own, times factor over power. The steps
+// addRunning adds to each of dst the sum of the steps up to its own, times factor. The steps
 // are whole numbers whose sums are exact, so the order of adding them makes no difference.
-func addRunning(dst, steps []float64, sum, factor, power float64) {
+func addRunning(dst, steps []float64, sum, factor float64) {
 	i := 0
 	if accelerated && len(dst) >= 4 {
 		i = len(dst) &^ 3
-		sum = addRunningKernel(&dst[0], &steps[:i][0], i, sum, factor, power)
+		sum = addRunningKernel(&dst[0], &steps[:i][0], i, sum, factor)
 	}
 	for ; i < len(dst); i++ {
 		sum += steps[i]
-		dst[i] += float64(sum*factor) / power
+		dst[i] += sum * factor
 	}
 }

@@ -11,4 +11,4 @@ func laneValuesKernel(values *float64, heights *int32, base, factor, power float
 func sumChangesKernel(sums *float64, masks *byte, stride int, changes *int32, n int, lanes uint64)
 
 //go:noescape
-func addRunningKernel(dst, steps *float64, n int, sum, factor, power float64) (last float64)
+func addRunningKernel(dst, steps *float64, n int, sum, factor float64) (last float64)

@@ -123,13 +123,13 @@ loop:
 	VZEROUPPER
 	RET
 
-// func addRunningKernel(dst, steps *float64, n int, sum, factor, power float64) (last float64)
-TEXT ·addRunningKernel(SB), NOSPLIT, $0-56
+// func addRunningKernel(dst, steps *float64, n int, sum, factor float64) (last float64)
+TEXT ·addRunningKernel(SB), NOSPLIT, $0-48
 	MOVQ         dst+0(FP), DI
 	MOVQ         steps+8(FP), SI
 	MOVQ         n+16(FP), CX
 	VBROADCASTSD sum+24(FP), Y12
-	SCALING(factor+32(FP), power+40(FP))
+	VBROADCASTSD factor+32(FP), Y13
 
 loop:
 	VMOVUPD    (SI), Y0
@@ -141,13 +141,13 @@ loop:
 	VPERMPD    $0xff, Y0, Y1
 	VADDPD     Y12, Y0, Y0
 	VADDPD     Y1, Y12, Y12
-	SCALE(Y0)
+	VMULPD     Y13, Y0, Y0
 	VADDPD     (DI), Y0, Y0
 	VMOVUPD    Y0, (DI)
 	ADDQ       $32, SI
 	ADDQ       $32, DI
 	SUBQ       $4, CX
 	JNZ        loop
-	VMOVSD     X12, last+48(FP)
+	VMOVSD     X12, last+40(FP)
 	VZEROUPPER
 	RET

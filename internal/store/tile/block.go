@@ -10,6 +10,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/model/exact"
 )
 
 // Block is a block as a scan needs it in memory. It has been checked, and never changes.
@@ -32,7 +33,11 @@ type Block struct {
 	tileRoom   [blockRows/tileRows + 1]tile
 
 	// Of a loose block: the runs of each of its lanes, which have only times and values.
-	runs  [][]model.Fact
+	runs [][]model.Fact
+	// sums has that of each, once one was needed.
+	sums    []exact.Sum
+	sumOnce sync.Once
+
 	bytes int
 }
 
@@ -138,8 +143,21 @@ func (b *Block) readLoose(r *codec.Reader, h *head) {
 		} else {
 			b.runs[i] = evenRuns(times, values)
 		}
-		b.bytes += 8*n + cap(b.runs[i])*int(unsafe.Sizeof(model.Fact{})) + int(unsafe.Sizeof(b.runs))
+		b.bytes += 8*n + cap(b.runs[i])*int(unsafe.Sizeof(model.Fact{})) + int(unsafe.Sizeof(b.runs)+unsafe.Sizeof(exact.Sum{}))
 	}
+}
+
+// looseSum returns the sum of the readings in one of a loose block's lanes, by its rank.
+func (b *Block) looseSum(rank int) exact.Sum {
+	b.sumOnce.Do(func() {
+		b.sums = make([]exact.Sum, len(b.runs))
+		for i, runs := range b.runs {
+			for j := range runs {
+				b.sums[i] = b.sums[i].Add(exact.Total(runs[j].Values))
+			}
+		}
+	})
+	return b.sums[rank]
 }
 
 // evenRuns cuts readings wherever their step changes.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/base/vector"
+	"github.com/lacuna-archive/lacuna/model/exact"
 )
 
 // Stat is what a scan works out for each bucket, besides the number of readings.
@@ -35,8 +36,10 @@ type Buckets struct {
 	Stride int
 	// Count is a float so that vectors can divide by it. It is exact: no source has 2^53 slots.
 	Count []float64
-	Value []float64 // the statistic; without a reading, +Inf for Min, -Inf for Max, and else 0
-	Time  []int64   // for Last alone: the time of that reading
+	// Value is the statistic; without a reading, +Inf for Min, -Inf for Max, and else 0. For Sum it is the units of Sums.
+	Value []float64
+	Sums  vector.Sums
+	Time  []int64 // for Last alone: the time of that reading
 
 	counts, values []float64 // with their margins
 	times          []int64
@@ -58,6 +61,8 @@ func (b *Buckets) Reset(sources, buckets int, stat Stat) {
 		clear(b.Value[:n])
 	}
 	switch stat {
+	case Sum:
+		b.Sums.Reset(b.Value[:n])
 	case Min, Max:
 		vector.Raise(b.Value[:n], empty[stat])
 	case Last:
@@ -74,35 +79,39 @@ func (b *Buckets) At(bucket, column int) (counts, values *[Lanes]float64) {
 	return (*[Lanes]float64)(b.Count[i:]), (*[Lanes]float64)(b.Value[i:])
 }
 
-// add adds n > 0 readings, with their statistic and the time of the last, at an index.
+// Figure returns the statistic at an index that has a reading.
+func (b *Buckets) Figure(i int) exact.Sum {
+	switch b.Stat {
+	case Count:
+		return exact.Sum{}
+	case Sum:
+		return b.Sums.At(i)
+	}
+	return exact.Of(b.Value[i])
+}
+
+// addValues adds one or more readings at an index, given the time of the last.
+func (b *Buckets) addValues(i int, values []float64, time int64) {
+	v := values[len(values)-1]
+	switch b.Stat {
+	case Sum:
+		b.Sums.AddAll(i, values)
+	case Min:
+		v, _ = vector.Extremes(values)
+	case Max:
+		_, v = vector.Extremes(values)
+	}
+	b.add(i, len(values), v, time)
+}
+
+// add adds n > 0 readings, with the time of the last, at an index. It takes their statistic, unless that is Sum.
 func (b *Buckets) add(i, n int, v float64, time int64) {
 	switch {
-	case b.Stat == Sum:
-		b.Value[i] += v
+
 	case b.Stat == Last && time >= b.Time[i]:
 		b.Value[i], b.Time[i] = v, time
 	case b.Stat == Min && v < b.Value[i], b.Stat == Max && v > b.Value[i]:
 		b.Value[i] = v
 	}
 	b.Count[i] += float64(n)
-}
-
-// reduce returns a statistic of one or more values.
-func reduce(stat Stat, values []float64) (v float64) {
-	switch stat {
-	case Sum:
-		for ; len(values) >= 8; values = values[4:] { // in pairs, so that few additions wait for the last
-			v += (values[0] + values[1]) + (values[2] + values[3])
-		}
-		for _, x := range values {
-			v += x
-		}
-	case Min:
-		v, _ = vector.Extremes(values)
-	case Max:
-		_, v = vector.Extremes(values)
-	case Last:
-		v = values[len(values)-1]
-	}
-	return v
 }

@@ -31,7 +31,7 @@ type visit struct {
 }
 
 // AddPage adds the wanted lanes of a page. The columns must stay as they are until Finish. It loads no block that
-// lies within one bucket, except for Last, and then few if the newest pages come first.
+// lies within one bucket, except loose ones for Sum, and few for Last if the newest pages come first.
 func (t *Table) AddPage(p *Page, blocks Blocks, columns *Columns) error {
 	if t.sweep == nil {
 		t.sweep = new(sweep)
@@ -102,8 +102,8 @@ func (t *Table) planBlock(p *Page, i int, blocks Blocks, columns *Columns) error
 		t.sweep.add(visit{head: h, columns: columns, directory: p.data, edge: bucket + 1, countOnly: superseded})
 		return nil
 	}
-	if whole && t.Stat != Last {
-		t.addWholeLoose(h, bucket, columns)
+	if whole && t.Stat != Last && t.Stat != Sum {
+		t.addWholeLoose(h, nil, bucket, columns)
 		return nil
 	}
 	b, err := blocks.Block(i)
@@ -112,6 +112,10 @@ func (t *Table) planBlock(p *Page, i int, blocks Blocks, columns *Columns) error
 	}
 	if h.loose == nil {
 		t.planTiles(visit{head: h, columns: columns, block: b, after: -1, edge: bucket + 1}, span)
+		return nil
+	}
+	if whole && t.Stat == Sum {
+		t.addWholeLoose(h, b, bucket, columns)
 		return nil
 	}
 	for ; lanes != 0; lanes &= lanes - 1 {
@@ -161,12 +165,12 @@ func (t *Table) planTiles(v visit, span model.Span) {
 	}
 }
 
-// addWholeLoose adds a loose block to one bucket, from what the directory says of it.
-func (t *Table) addWholeLoose(h *head, bucket int, columns *Columns) {
-	for lanes := h.lanes & columns.lanes; lanes != 0; lanes &= lanes - 1 {
-		lane := bits.TrailingZeros64(lanes)
-		l := &h.loose[h.rank(lane)]
-		t.add(bucket*t.Stride+int(columns.of[lane]), l.count,
-			[...]float64{Sum: l.sum, Min: l.least, Max: l.greatest}[t.Stat], 0)
+// addWholeLoose adds a loose block to one bucket, from what the directory says of it. Only Sum needs the block.
+func (t *Table) addWholeLoose(h *head, b *Block, bucket int, columns *Columns) {
+	for lane := range eachLane(h.lanes & columns.lanes) {
+		l, at := &h.loose[h.rank(lane)], bucket*t.Stride+int(columns.of[lane])
+		if t.add(at, l.count, [...]float64{Min: l.least, Max: l.greatest}[t.Stat], 0); t.Stat == Sum {
+			t.Sums.Add(at, b.looseSum(h.rank(lane)))
+		}
 	}
 }

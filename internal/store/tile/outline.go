@@ -24,12 +24,13 @@ func (t *Table) EdgeAfter(time int64) int64 {
 	return time
 }
 
-// AddOutlines adds readings that lie in the bucket of some time. Columns has that of each outline's slot.
+// AddOutlines adds readings that lie in the bucket of some time. Their sums are rounded, so they do not serve Sum.
+// Columns has that of each outline's slot.
 func (t *Table) AddOutlines(time int64, outlines []codec.Outline, columns *[Lanes]int) {
 	at := t.bucketOf(time) * t.Stride
 	for i := range outlines {
 		if o := &outlines[i]; o.Count > 0 {
-			figure := [...]float64{Sum: o.Sum, Min: o.Least, Max: o.Top, Last: o.Last}[t.Stat]
+			figure := [...]float64{Min: o.Least, Max: o.Top, Last: o.Last}[t.Stat]
 			t.add(at+columns[o.Slot], o.Count, figure, o.LastTime)
 		}
 	}

@@ -22,6 +22,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
 	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/model/exact"
 )
 
 const (
@@ -80,13 +81,17 @@ type head struct {
 	scale
 	count, sum, least, greatest list
 	largeBases                  bool // their sum may be rounded
+	// A value is a whole number of units of so many decimal places. Without their signs, no value has more than
+	// largest, and all of a lane's no more than total.
+	places         int
+	largest, total float64
 
 	loose []looseLane // for each of its lanes, if it has no rows
 }
 
 type looseLane struct {
-	count                int
-	sum, least, greatest float64
+	count           int
+	least, greatest float64
 }
 
 // Open has a zero Page read the directory of a page of the day that begins at some time. It keeps the bytes, and
@@ -126,6 +131,7 @@ func (p *Page) joinBlocks() {
 		return
 	}
 	whole := p.blocks[0]
+	whole.total = 0
 	var count, sum, least, greatest, next row
 	for i := range p.blocks {
 		h := &p.blocks[i]
@@ -149,6 +155,7 @@ func (p *Page) joinBlocks() {
 			}
 			greatest[lane] = max(greatest[lane], h.greatest.get(p.data, lane))
 		}
+		whole.total += h.total
 		whole.lanes, whole.first, whole.last = whole.lanes|h.lanes, min(whole.first, h.first), max(whole.last, h.last)
 	}
 	p.wholeData, whole.count = keepList(make([]byte, 0, 6*Lanes+overread), &count)
@@ -183,12 +190,13 @@ func (p *Page) readHead(r *codec.Reader, i, size int) {
 			var room [3]float64
 			h.loose[j].count = r.Int(looseReadings)
 			r.Values(room[:0], 3)
-			h.loose[j].sum, h.loose[j].least, h.loose[j].greatest = room[0], room[1], room[2]
+			h.loose[j].least, h.loose[j].greatest = room[1], room[2] // after a rounded sum
 		}
 		return
 	}
 	h.width, h.start, h.rows = int64(r.Int(model.Day)), p.day+r.Varint(), r.Int(blockRows)
-	h.power, h.factor, h.base = math.Pow10(r.Int(codec.MaxPlaces)), float64(r.Uvarint()), new([Lanes]float64)
+	h.places = r.Int(codec.MaxPlaces)
+	h.power, h.factor, h.base = exact.Power(h.places), float64(r.Uvarint()), new([Lanes]float64)
 	if h.start > h.first || h.start < p.day-tileRows*model.Day || h.last >= h.start+int64(h.rows)*h.width {
 		r.Fail()
 	}
@@ -204,6 +212,13 @@ func (p *Page) readHead(r *codec.Reader, i, size int) {
 	}
 	h.count, h.sum = readList(r, p.Len(), size), readList(r, p.Len(), size)
 	h.least, h.greatest = readList(r, p.Len(), size), readList(r, p.Len(), size)
+	if r.Err() != nil {
+		return
+	}
+	for lane := range eachLane(h.lanes) {
+		h.largest = max(h.largest, (math.Abs(h.base[lane])+float64(h.greatest.get(p.data, lane)))*h.factor)
+	}
+	h.total = h.largest * float64(h.rows)
 }
 
 // Bytes returns the memory that the directory holds.

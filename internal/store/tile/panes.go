@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/model/exact"
 )
 
 // Edge is a time inside a slot.
@@ -15,7 +16,7 @@ type Edge struct{ Slot, Offset int64 }
 type PaneSums struct {
 	// Sums has their sum in each pane, unless it is empty in every group. Stored has their number in the pane
 	// before each cut, and Early in each edge's slot before it.
-	Sums          []float64
+	Sums          []exact.Sum
 	Stored, Early []int64
 }
 
@@ -89,14 +90,14 @@ func (s *Panes) AddRun(column int, f *model.Fact) {
 			}
 		}
 		if out.Stored[cut] += int64(j - i); s.summed && i < j {
-			out.Sums[cut-1] += reduce(Sum, f.Values[i:j])
+			out.Sums[cut-1] = out.Sums[cut-1].Add(exact.Total(f.Values[i:j]))
 		}
 		i = j
 	}
 }
 
 // AddPage adds the wanted lanes of a page. The columns must stay as they are until Finish. It loads no block
-// that lies within one pane.
+// that lies within one pane, except loose ones for their sums.
 func (s *Panes) AddPage(p *Page, blocks Blocks, columns *Columns) error {
 	g, span := s.groupingOf(columns), s.Span()
 	for i := range p.blocks {
@@ -108,22 +109,23 @@ func (s *Panes) AddPage(p *Page, blocks Blocks, columns *Columns) error {
 		v := paneVisit{head: h, grouping: g, directory: p.data, cut: s.cutAfter(first)}
 		whole := v.cut > 0 && s.cuts[v.cut] > last && first < last // a single slot may have an edge
 		switch {
-		case whole && h.loose != nil:
-			s.addWholeLoose(&v)
-			continue
+
 		case h.largeBases || !whole && h.loose == nil && (h.width != s.period || h.start%s.period != 0):
 			s.Unsuited = true
 			return nil
-		case !whole:
+		case !whole || h.loose != nil && s.summed:
 			var err error
 			if v.block, err = blocks.Block(i); err != nil {
 				return err
 			}
 		}
-		if h.loose != nil {
-			(&queued{head: h, block: v.block, columns: columns, lanes: g.wanted}).eachLoose(s.AddRun)
-		} else {
+		switch {
+		case h.loose == nil:
 			s.walk.add(s, v)
+		case whole:
+			s.addWholeLoose(&v)
+		default:
+			(&queued{head: h, block: v.block, columns: columns, lanes: g.wanted}).eachLoose(s.AddRun)
 		}
 	}
 	s.walk.run(s, 2*blocksAhead)
@@ -136,7 +138,7 @@ func (s *Panes) Finish() {
 	s.forgetGroupings()
 }
 
-// addWholeLoose adds a loose block to one pane, from what the directory says of it.
+// addWholeLoose adds a loose block to one pane.
 func (s *Panes) addWholeLoose(v *paneVisit) {
 	for lanes := v.head.lanes & v.wanted; lanes != 0; lanes &= lanes - 1 {
 		lane := bits.TrailingZeros64(lanes)
@@ -144,7 +146,7 @@ func (s *Panes) addWholeLoose(v *paneVisit) {
 		out := &s.out[s.groups[column]]
 		s.Stored[column] += int64(l.count)
 		if out.Stored[v.cut] += int64(l.count); s.summed {
-			out.Sums[v.cut-1] += l.sum
+			out.Sums[v.cut-1] = out.Sums[v.cut-1].Add(v.block.looseSum(v.head.rank(lane)))
 		}
 	}
 }

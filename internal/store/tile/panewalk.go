@@ -5,6 +5,7 @@ import (
 	"unsafe"
 
 	"github.com/lacuna-archive/lacuna/internal/base/vector"
+	"github.com/lacuna-archive/lacuna/model/exact"
 )
 
 // paneWalk takes blocks of rows from cut to cut. It spreads no change to its lane. A group's heights before a
@@ -139,11 +140,7 @@ func (w *paneWalk) addWhole(s *Panes, v *paneVisit) {
 func (s *Panes) addToPane(v *paneVisit, member, cut int, count, total int64) {
 	out := &s.out[v.members[member].group]
 	if out.Stored[cut] += count; s.summed {
-		sum := float64(total) * v.head.factor
-		if v.head.power != 1 {
-			sum /= v.head.power
-		}
-		out.Sums[cut-1] += sum
+		out.Sums[cut-1] = out.Sums[cut-1].Add(exact.Decimal(total, v.head.places).Times(int64(v.head.factor)))
 	}
 }
 

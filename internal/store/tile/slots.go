@@ -2,6 +2,7 @@ package tile
 
 import (
 	"math"
+	"math/bits"
 
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/base/vector"
@@ -21,7 +22,7 @@ func (s *Set) Has(column int) bool { return s[column/Lanes%len(s)]>>(column%Lane
 // of each group of them, and who has a reading when. It is complete after Finish, and reuses its memory.
 type Slots struct {
 	// Sums has, for each group, the sum in each slot.
-	Sums [][]float64
+	Sums []vector.Sums
 	// Flips has, for each slot and one more, the columns that have a reading in it and none in the slot
 	// before, or the reverse.
 	Flips []Set
@@ -54,8 +55,9 @@ func (s *Slots) ResetSums(span model.Span, period int64, groups []int, n int) {
 	s.setGroups(groups)
 	s.period, s.Sums, s.Flips = period, buffers.Sized(s.Sums, n), s.Flips[:0]
 	for i := range s.Sums {
-		s.Sums[i] = buffers.Sized(s.Sums[i], int(span.Length()/period))
-		clear(s.Sums[i])
+		zeros := buffers.Sized(s.Sums[i].Units, int(span.Length()/period))
+		clear(zeros)
+		s.Sums[i].Reset(zeros)
 	}
 }
 
@@ -81,7 +83,7 @@ func (s *Slots) AddRun(column int, f *model.Fact) {
 			}
 			earliest, latest = min(earliest, int32(next)), max(latest, int32(next))
 		}
-		if vector.Sum.Each(s.Sums[group][slot:][:n], f.Values[i:]); len(s.Flips) > 0 {
+		if s.Sums[group].AddEach(int(slot), f.Values[i:i+n]); len(s.Flips) > 0 {
 			s.Flips[slot].Flip(column)
 			s.Flips[int(slot)+n].Flip(column)
 			s.widen(column, earliest, latest)
@@ -101,11 +103,14 @@ func (s *Slots) Finish() {
 	s.forgetGroupings()
 }
 
+// largestInRows lets the units of a whole row, and their changes, add up as floats.
+const largestInRows = 1 << 51 / Lanes
+
 func (s *Slots) addBlock(q *queued) {
 	switch h := q.head; {
 	case h.loose != nil:
 		q.eachLoose(s.AddRun)
-	case h.width == s.period && h.start%s.period == 0 && !h.largeBases:
+	case h.width == s.period && h.start%s.period == 0 && h.largest <= largestInRows:
 		s.addRows(q)
 	default:
 		s.addLanes(q)
@@ -133,7 +138,7 @@ func (s *Slots) addRows(q *queued) {
 	s.steps = buffers.Sized(s.steps, len(g.members)+1)
 	origin := int((h.start - s.span.From) / s.period) // the slot of the block's first row
 	begin, end := q.first*tileRows, q.last*tileRows+s.rowsOf(q.last)
-	from, to := max(-origin, begin), min(len(s.Sums[0])-origin, end)
+	from, to := max(-origin, begin), min(len(s.Sums[0].Units)-origin, end)
 	for tile := q.first; tile <= q.last; tile++ {
 		s.fetchAhead(q, tile)
 		rows := min(to-tile*tileRows, tileRows)
@@ -152,7 +157,15 @@ func (s *Slots) addRows(q *queued) {
 		for _, step := range steps[begin:from] {
 			before += step
 		}
-		addRunning(s.Sums[g.members[i].group][origin+from:origin+to], steps[from:to], before, h.factor, h.power)
+		sums, own := &s.Sums[g.members[i].group], steps[from:to]
+		if scale, ok := sums.Room(h.largest*float64(bits.OnesCount64(g.members[i].lanes)), h.places); ok {
+			addRunning(sums.Units[origin+from:origin+to], own, before, h.factor*scale)
+			continue
+		}
+		for r, step := range own {
+			before += step
+			sums.Add(origin+from+r, vector.SumOfUnits(before*h.factor, h.places))
+		}
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"unsafe"
 
 	"github.com/lacuna-archive/lacuna/internal/base/vector"
+	"github.com/lacuna-archive/lacuna/model/exact"
 )
 
 // sweep takes a table's visits from edge to edge, and adds the buckets that they close.
@@ -337,6 +338,9 @@ func (s *sweep) emit(t *Table, v *visit, bucket int) {
 		times: &s.times, start: h.start, width: h.width}
 	if t.Stat > Sum {
 		f.heights = &s.key
+	} else if t.Stat == Sum && !t.scaleSums(h, &f, bucket) {
+		t.emitExactly(bucket, h, c, &f)
+		return
 	}
 	if c.packed {
 		pack(&s.packed[0], f.counts, c.lanes)
@@ -349,5 +353,24 @@ func (s *sweep) emit(t *Table, v *visit, bucket int) {
 	lanes := c.shifted(h.lanes)
 	for _, shift := range c.shifts {
 		t.emit(bucket*t.Stride+shift.by, &f, lanes&shift.lanes)
+	}
+}
+
+// scaleSums makes room in a table for a closed bucket's sums, and has the figures give them in its units.
+// It fails if they are too large for that.
+func (t *Table) scaleSums(h *head, f *figures, bucket int) bool {
+	rows := (t.edges[bucket+1]-t.edges[bucket])/h.width + 2
+	scale, ok := t.Sums.Room(min(h.total, h.largest*float64(rows)), h.places)
+	f.factor, f.power = h.factor*scale, 1
+	return ok
+}
+
+// emitExactly adds the sums of a closed bucket lane by lane, whatever their size.
+func (t *Table) emitExactly(bucket int, h *head, c *Columns, f *figures) {
+	for lane := range eachLane(h.lanes & c.lanes) {
+		at, n := bucket*t.Stride+int(c.of[lane]), int64(f.counts[lane])
+		bases := exact.Decimal(int64(h.base[lane]), h.places).Times(n)
+		t.Count[at] += float64(n)
+		t.Sums.Add(at, bases.Add(exact.Decimal(int64(f.heights[lane]), h.places)).Times(int64(h.factor)))
 	}
 }

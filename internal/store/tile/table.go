@@ -110,7 +110,7 @@ func (t *Table) AddRun(column int, f *model.Fact) {
 		if j == i+4 {
 			j = f.Before(edge)
 		}
-		t.add(bucket*t.Stride+column, j-i, reduce(t.Stat, f.Values[i:j]), f.At(j-1))
+		t.addValues(bucket*t.Stride+column, f.Values[i:j], f.At(j-1))
 		i = j
 	}
 }
@@ -131,7 +131,7 @@ func (t *Table) addEvenRun(column int, f *model.Fact) {
 			cut.Late[word] |= bit
 		}
 		if e > 0 && from < to {
-			t.add((e-1)*t.Stride+column, int(to-from), reduce(t.Stat, f.Values[from:to]), f.Time+(to-1)*t.Period)
+			t.addValues((e-1)*t.Stride+column, f.Values[from:to], f.Time+(to-1)*t.Period)
 		}
 		if from = to; cut.Slot-first >= n {
 			return

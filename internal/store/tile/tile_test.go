@@ -11,7 +11,9 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
 	"github.com/lacuna-archive/lacuna/internal/base/facttest"
+	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/model/exact"
 )
 
 const day = 20_000 * model.Day
@@ -96,6 +98,9 @@ func (s *sample) use(bytes []byte, rng *rand.Rand) (found []any, err error) {
 		n := grid.Len() * table.Stride
 		found = append(found,
 			fmt.Sprint(table.Count[:n], table.Value[:min(int(stat), 1)*n], table.Time[:int(stat/Last)*n], table.Cut))
+		if stat == Sum {
+			found = append(found, fmt.Sprint(floats(&table.Sums)))
+		}
 	}
 	columns.Match(p, s.ids)
 	series, err := s.series(p, blocks, s.span, Set{rng.Uint64()})
@@ -107,13 +112,20 @@ func (s *sample) use(bytes []byte, rng *rand.Rand) (found []any, err error) {
 		return nil, err
 	}
 	panes.Finish()
-	found = append(found, fmt.Sprint(sums, panes.Stored))
+	for _, group := range sums {
+		found = append(found, fmt.Sprint(group.Stored, group.Early, panes.Stored))
+		for _, sum := range group.Sums {
+			found = append(found, sum.Float())
+		}
+	}
 	var slots Slots
 	slots.Reset(s.span, s.period, make([]int, len(s.ids)), 1)
 	err = slots.AddPage(p, blocks, &columns)
 	slots.Finish()
-	return append(found, fmt.Sprint(slots.Sums, slots.Flips)), err
+	return append(found, fmt.Sprint(floats(&slots.Sums[0]), slots.Flips)), err
 }
+
+func floats(s *vector.Sums) []float64 { return s.Floats(make([]float64, len(s.Units))) }
 
 // randomPanes returns panes that are reset for some buckets, and for two groups of some of the sources.
 func (s *sample) randomPanes(rng *rand.Rand) (*Panes, []PaneSums) {
@@ -140,7 +152,7 @@ func (s *sample) randomPanes(rng *rand.Rand) (*Panes, []PaneSums) {
 		groups[i] = rng.IntN(3) - 1
 	}
 	for i := range sums {
-		sums[i] = PaneSums{make([]float64, summed*(len(cuts)-1)), make([]int64, len(cuts)), make([]int64, len(edges))}
+		sums[i] = PaneSums{make([]exact.Sum, summed*(len(cuts)-1)), make([]int64, len(cuts)), make([]int64, len(edges))}
 	}
 	panes := new(Panes)
 	panes.Reset(model.Span{From: grid.From, To: grid.To}, s.period, cuts, edges, groups, sums)
@@ -242,7 +254,7 @@ func TestPanesAddUpTheReadings(t *testing.T) {
 		}
 		suited++
 		_, want := s.randomPanes(rand.New(rand.NewPCG(seed, 6)))
-		_, sizes := s.randomPanes(rand.New(rand.NewPCG(seed, 6)))
+
 		for column, group := range panes.groups {
 			if group < 0 {
 				continue
@@ -254,8 +266,7 @@ func TestPanesAddUpTheReadings(t *testing.T) {
 				slot, v := r.Time/s.period, math.Float64frombits(r.Bits)
 				cut := panes.cutAfter(slot)
 				if want[group].Stored[cut]++; panes.summed {
-					want[group].Sums[cut-1] += v
-					sizes[group].Sums[cut-1] += math.Abs(v)
+					want[group].Sums[cut-1] = want[group].Sums[cut-1].Add(exact.Of(v))
 				}
 				for e := panes.edgeFrom(slot); e < len(panes.edges) && panes.edges[e].Slot == slot; e++ {
 					if r.Time%s.period < panes.edges[e].Offset {
@@ -269,7 +280,7 @@ func TestPanesAddUpTheReadings(t *testing.T) {
 				t.Fatalf("seed %d: got %v, want %v", seed, got[g], want[g])
 			}
 			for i, sum := range got[g].Sums {
-				if math.Abs(sum-want[g].Sums[i]) > 1e-12*sizes[g].Sums[i] {
+				if sum.Add(want[g].Sums[i].Neg()).Sign() != 0 {
 					t.Fatalf("seed %d, pane %d: got %v, want %v", seed, i, sum, want[g].Sums[i])
 				}
 			}
@@ -318,9 +329,9 @@ func TestSlotsAddUpTheReadings(t *testing.T) {
 		}
 		p, _ := openPage(slices.Clone(s.bytes[:s.at.Directory]), s.at, day)
 		var columns Columns
-		var got, want, sizes Slots
+		var got, want Slots
 		columns.Match(p, s.ids)
-		for _, slots := range []*Slots{&got, &want, &sizes} {
+		for _, slots := range []*Slots{&got, &want} {
 			slots.Reset(span, s.period, groups, 2)
 		}
 		if err := got.AddPage(p, opened{p, s.bytes}, &columns); err != nil {
@@ -331,16 +342,16 @@ func TestSlotsAddUpTheReadings(t *testing.T) {
 			for _, r := range facttest.Readings(runs, span) {
 				v := math.Float64frombits(r.Bits)
 				want.AddRun(column, &model.Fact{Time: r.Time, Step: 1, Values: []float64{v}})
-				sizes.AddRun(column, &model.Fact{Time: r.Time, Step: 1, Values: []float64{math.Abs(v)}})
+
 			}
 			if got.Earliest[column] > want.Earliest[column] || got.Latest[column] < want.Latest[column] {
 				t.Fatalf("seed %d: column %d has readings outside its phases", seed, column)
 			}
 		}
-		for slot := range want.Sums[0] {
+		for slot := range want.Sums[0].Units {
 			for g := range 2 {
-				if got.Flips[slot] != want.Flips[slot] || math.Abs(got.Sums[g][slot]-want.Sums[g][slot]) > 1e-12*sizes.Sums[g][slot] {
-					t.Fatalf("seed %d, slot %d: got %v, want %v", seed, slot, got.Sums[g][slot], want.Sums[g][slot])
+				if got.Flips[slot] != want.Flips[slot] || got.Sums[g].At(slot).Add(want.Sums[g].At(slot).Neg()).Sign() != 0 {
+					t.Fatalf("seed %d, slot %d: got %v, want %v", seed, slot, got.Sums[g].At(slot), want.Sums[g].At(slot))
 				}
 			}
 		}

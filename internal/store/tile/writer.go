@@ -255,6 +255,17 @@ func (w *Writer) addLoose(lanes uint64) {
 	for lane := range eachLane(lanes) {
 		values := w.lanes[lane].values
 		least, greatest := vector.Extremes(values)
-		w.heads = codec.AppendValues(binary.AppendUvarint(w.heads, uint64(len(values))), []float64{reduce(Sum, values), least, greatest})
+		w.heads = codec.AppendValues(binary.AppendUvarint(w.heads, uint64(len(values))), []float64{roundedSum(values), least, greatest})
 	}
+}
+
+// roundedSum returns the sum that a directory has for a loose lane. No scan uses it, but earlier programs do.
+func roundedSum(values []float64) (sum float64) {
+	for ; len(values) >= 8; values = values[4:] {
+		sum += (values[0] + values[1]) + (values[2] + values[3])
+	}
+	for _, v := range values {
+		sum += v
+	}
+	return sum
 }

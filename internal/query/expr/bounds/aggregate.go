@@ -6,6 +6,7 @@ import (
 	"sort"
 
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/model/exact"
 )
 
 // Aggregation reduces some points, of which none is absent. The result is there if any of them is.
@@ -42,43 +43,45 @@ func count(points []Point) Point {
 	return Any(points).within(float64(certain), float64(len(points)), false)
 }
 
-func sum(points []Point) Point {
+func sum(points []Point) Point { return plainSum(points).roundedOnce(points, 1) }
+
+// plainSum is right about infinities, NaN and the sign of 0.
+func plainSum(points []Point) Point {
 	total := Exactly(minusZero)
 	for _, p := range points {
-		if p.Presence == Possible {
-			p = either(p, Exactly(0))
-		}
-		total = Add(total, p)
+		total = Add(total, p.orZero())
 	}
-	if total.Presence = Any(points).Presence; mayCancel(points) {
-		total.Lower = exactSum(points, total.Lower, func(p Point) float64 { return p.Lower })
-		total.Upper = exactSum(points, total.Upper, func(p Point) float64 { return p.Upper })
-	}
+	total.Presence = Any(points).Presence
 	return total
 }
 
-// mayCancel tells whether some points have bounds of both signs, whose plain sum may be far off.
-func mayCancel(points []Point) bool {
-	return slices.ContainsFunc(points, func(p Point) bool { return p.Lower < 0 }) &&
-		slices.ContainsFunc(points, func(p Point) bool { return p.Upper > 0 })
+func (p Point) orZero() Point {
+	if p.Presence == Possible {
+		return either(p, Exactly(0))
+	}
+	return p
 }
 
-// exactSum returns the sum of one bound of some points, rounded once. If a term is not finite, the plain sum stands.
-func exactSum(points []Point, plain float64, bound func(Point) float64) float64 {
-	var total model.Sum
-	for _, p := range points {
-		if p.Presence == Possible {
-			p = either(p, Exactly(0))
-		}
-		if !finite(bound(p)) {
-			return plain
-		}
-		total.Add(bound(p))
+// roundedOnce corrects the plain sum of some points, divided by n. A bound stands if a term of it is not finite.
+func (p Point) roundedOnce(points []Point, n int) Point {
+	var lower, upper exact.Sum
+	for _, term := range points {
+		term = term.orZero()
+		lower, upper = lower.Add(exact.Binary(term.Lower)), upper.Add(exact.Binary(term.Upper))
 	}
-	if exact := total.Over(1); exact != plain { // which keeps −0
-		return exact
+	var below, above exact.Side
+	p.Lower, below = nearest(lower, n, p.Lower)
+	p.Upper, above = nearest(upper, n, p.Upper)
+	return p.Rounded(model.Rounding(below&exact.Below | above&exact.Above))
+}
+
+// nearest returns sum / n rounded once, or else a plain figure, which keeps its −0.
+func nearest(sum exact.Sum, n int, plain float64) (float64, exact.Side) {
+	f, side := sum.Over(int64(max(n, 1)))
+	if f == plain || sum.IsInf() {
+		return plain, side
 	}
-	return plain
+	return f, side
 }
 
 func finite(v float64) bool { return math.Abs(v) <= math.MaxFloat64 }
@@ -100,41 +103,45 @@ func avg(points []Point) Point {
 }
 
 func mean(points []Point) Point {
-	total := sum(points)
+	total := plainSum(points)
 	if total.onlyNaN() || !slices.ContainsFunc(points, func(p Point) bool { return p.Presence == Possible }) {
-		return Div(total, Exactly(float64(len(points))))
+		return Div(total, Exactly(float64(len(points)))).roundedOnce(points, len(points))
 	}
 	lower := leastMean(points, func(p Point) float64 { return p.Lower })
 	upper := -leastMean(points, func(p Point) float64 { return -p.Upper })
 	if lower > upper {
 		return total.unknown()
 	}
-	return total.within(lower, upper, total.MayBeNaN)
+	return total.within(lower, upper, total.MayBeNaN).Rounded(model.RoundedOnce)
 }
 
 // leastMean takes in the possible points, least first, for as long as they lower the mean.
 func leastMean(points []Point, value func(Point) float64) float64 {
 	certain, possible := splitValues(points, value)
-	var total model.Sum
+	var total exact.Sum
 	var infinite float64 // the sum of those terms
 	var n int64
 	add := func(v float64) {
 		if n++; finite(v) {
-			total.Add(v)
+			total = total.Add(exact.Binary(v))
 		} else {
 			infinite += v
 		}
+	}
+	mean := func() float64 {
+		f, _ := total.Over(max(n, 1))
+		return f + infinite
 	}
 	for _, v := range certain {
 		add(v)
 	}
 	for _, v := range possible {
-		if n > 0 && !(v < total.Near()/float64(n)+infinite) {
+		if n > 0 && !(v < mean()) {
 			break
 		}
 		add(v)
 	}
-	return total.Over(1)/float64(n) + infinite
+	return mean()
 }
 
 // splitValues returns one value of each point, for the certain ones and, sorted, for the others. NaN counts as −∞.

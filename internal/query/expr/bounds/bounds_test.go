@@ -238,7 +238,7 @@ func TestBoundsAreAsTightAsTheirInputs(t *testing.T) {
 		{of("irate"), Exactly(1)},
 		{of("resets"), between(0, 1)},
 	} {
-		if fmt.Sprintf("%.5v", c.got) != fmt.Sprintf("%.5v", c.want) {
+		if fmt.Sprintf("%.5v", c.got.Outer()) != fmt.Sprintf("%.5v", c.want) {
 			t.Errorf("case %d gives %v, want %v", i, c.got, c.want)
 		}
 	}

@@ -11,9 +11,8 @@ import (
 // what each of its bounds may have lost. The operators work on the bounds as they are, as Prometheus does, and
 // [Point.Outer] moves them outwards for an answer.
 
-// margin is how many times a loss is overstated. The figure of a native question may have lost more than its own size
-// shows, if its terms partly cancelled.
-const margin = 16
+// tolerance is the share of itself within which a bound is left as it is.
+const tolerance = 1e-9
 
 // loss is how far the true bounds may lie below and above a point's. Each half is the leading bits of a float64,
 // rounded up, or toZero.
@@ -55,9 +54,30 @@ func (p Point) losing(below, above float64) Point {
 // HasLost reports whether rounding may have moved the point's bounds.
 func (p Point) HasLost() bool { return p.lost != 0 }
 
-// Rounded returns the point as a sum of any number of terms that do not cancel.
-func (p Point) Rounded() Point {
-	return p.losing(p.lostBelow()+margin*model.LostOfSum(p.Lower), p.lostAbove()+margin*model.LostOfSum(p.Upper))
+// losingMore adds to what the point has lost.
+func (p Point) losingMore(below, above float64) Point {
+	return p.losing(addUp(p.lostBelow(), below), addUp(p.lostAbove(), above))
+}
+
+// Rounded returns the point with bounds that have been rounded in some way.
+func (p Point) Rounded(how model.Rounding) Point {
+	if how == 0 {
+		return p
+	}
+	return p.losingMore(model.Figures{Lower: p.Lower, Upper: p.Upper, Rounding: how}.Lost())
+}
+
+// Rough is Rounded where nothing tells how. It allows thousands of last digits, but none for a small bound that is a
+// multiple of 1/1024.
+func (p Point) Rough() Point {
+	lost := func(bound float64) float64 {
+		size := math.Abs(bound)
+		if size < 0x1p23 && size*1024 == math.Trunc(size*1024) || !finite(size) {
+			return 0
+		}
+		return size * 0x1p-38
+	}
+	return p.losingMore(lost(p.Lower), lost(p.Upper))
 }
 
 // Near returns a point with a value whose bounds allow for its rounding.
@@ -65,23 +85,20 @@ func Near(f model.Figures) Point {
 	return Exactly(f.Observed).losing(f.Observed-f.Lower, f.Upper-f.Observed)
 }
 
-// Outer returns the point with bounds that allow for what was lost, where that is more than their tolerance
-// or puts their sign in doubt.
+// Outer returns the point with bounds that allow for what was lost, where that is more than their tolerance.
 func (p Point) Outer() Point {
 	if p.lost == 0 {
 		return p
 	}
-	f, below, above := model.Figures{Lower: p.Lower, Upper: p.Upper}, p.lostBelow(), p.lostAbove()
-	if below < inf && !reachesZero(below, p.Lower) && !f.Matters(below/margin, p.Lower) {
+	below, above := p.lostBelow(), p.lostAbove()
+	if below < inf && !(below > tolerance*math.Abs(p.Lower)) {
 		below = 0
 	}
-	if above < inf && !reachesZero(above, -p.Upper) && !f.Matters(above/margin, p.Upper) {
+	if above < inf && !(above > tolerance*math.Abs(p.Upper)) {
 		above = 0
 	}
 	return p.moved(below, above)
 }
-
-func reachesZero(lost, room float64) bool { return 0 < room && room <= lost }
 
 // widest returns the point with bounds that allow for all that was lost.
 func (p Point) widest() Point { return p.moved(p.lostBelow(), p.lostAbove()) }
@@ -103,7 +120,7 @@ func (p Point) moved(below, above float64) Point {
 // plus is [Add] for points that may have lost something, or lose something by it.
 func plus(a, b Point) Point {
 	return Add(a, b).losing(
-		addUp(addUp(a.lostBelow(), b.lostBelow()), lostOfAdding(a.Lower, b.Lower)),
+		addUp(addUp(a.lostBelow(), b.lostBelow()), lostOfAdding(-a.Lower, -b.Lower)),
 		addUp(addUp(a.lostAbove(), b.lostAbove()), lostOfAdding(a.Upper, b.Upper)),
 	)
 }
@@ -112,18 +129,26 @@ func minus(a, b Point) Point { return plus(a, Neg(b)) }
 
 // addUp is a + b, rounded up.
 func addUp(a, b float64) float64 {
-	sum, lost := model.TwoSum(a, b)
+	sum, lost := twoSum(a, b)
 	if lost > 0 {
 		return math.Nextafter(sum, inf)
 	}
 	return sum
 }
 
+// lostOfAdding returns how far a + b lies above its float64, or 0.
 func lostOfAdding(a, b float64) float64 {
-	if sum, lost := model.TwoSum(a, b); finite(sum) {
-		return margin * math.Abs(lost)
+	if _, lost := twoSum(a, b); lost > 0 {
+		return lost
 	}
 	return 0
+}
+
+// twoSum returns a + b, and what rounding took from it.
+func twoSum(a, b float64) (sum, lost float64) {
+	sum = a + b
+	ofB := sum - a
+	return sum, (a - (sum - ofB)) + (b - ofB)
 }
 
 // abrupt has the operators and functions that jump, or whose bounds are far apart for any operand that is not known.
@@ -147,7 +172,7 @@ func Carrying(name string, f func(a, b, c Point) Point) func(a, b, c Point) Poin
 		}
 		wide := f(widen(a), widen(b), widen(c))
 		if r = r.losing(addUp(r.Lower, -wide.Lower), addUp(wide.Upper, -r.Upper)); jumps {
-			return r.Rounded()
+			return r.Rough()
 		}
 		return r
 	}
@@ -202,15 +227,15 @@ func carrySum(r Point, points []Point) Point {
 			all.above -= min(max(-p.Upper, 0), p.lostAbove())
 		}
 	}
-	return r.losing(all.below, all.above).Rounded()
+	return r.losingMore(all.below, all.above)
 }
 
 func carryMean(r Point, points []Point) Point {
 	all := lossesOf(points)
 	if all.certain == 0 {
-		return carryPick(r, points).Rounded()
+		return carryPick(r, points).losingMore(r.lostBelow(), r.lostAbove())
 	}
-	return r.losing(all.below/all.certain, all.above/all.certain).Rounded()
+	return r.losingMore(all.below/all.certain, all.above/all.certain)
 }
 
 func carryDeviation(r Point, points []Point) Point {

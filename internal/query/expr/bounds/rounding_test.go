@@ -6,7 +6,7 @@ import (
 	"github.com/lacuna-archive/lacuna/model"
 )
 
-func TestACellThatWasNotRecountedKeepsItsValueAndItsBounds(t *testing.T) {
+func TestACompleteCellWithSlackKeepsItsValueAndItsBounds(t *testing.T) {
 	p := Near(model.Figures{Observed: 1000, Lower: 999.999, Upper: 1000.001})
 	if outer := p.Outer(); !p.Settled() || outer.Lower > 999.999 || outer.Lower < 999.998 || outer.Upper < 1000.001 {
 		t.Errorf("got %+v within %+v", p, outer)
@@ -15,11 +15,11 @@ func TestACellThatWasNotRecountedKeepsItsValueAndItsBounds(t *testing.T) {
 
 // A bound of 0 owes nothing to the rounding of the other.
 func TestEachBoundCarriesItsOwnLoss(t *testing.T) {
-	total := Exactly(0).within(0, 1e17, false).Rounded()
+	total := Exactly(0).within(0, 1e17, false).Rounded(model.RoundedAbove)
 	if got := Operators["*"](total, Exactly(2)).Outer(); got.Lower != 0 || got.Upper != 2e17 {
 		t.Errorf("twice the total is %+v", got)
 	}
-	if got := Operators["-"](Exactly(1e17), total).Outer(); !(got.Lower < -16) || got.Upper != 1e17 {
+	if got := Operators["-"](Exactly(1e17), total).Outer(); !(got.Lower <= -16) || got.Upper != 1e17 {
 		t.Errorf("the rest is %+v", got)
 	}
 	points := []Point{Exactly(1.5), Exactly(2.5), total, total}

@@ -9,6 +9,8 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/lacuna-archive/lacuna/internal/query/gist"
+	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/model/exact"
 )
 
 // Window is what is known of one series in the time (From, To], in milliseconds.
@@ -43,15 +45,10 @@ type WindowFunction struct {
 	bound func(w *doubtful) Point
 	// Gist, unless 0, is the kind that can stand for the samples.
 	Gist gist.Kind
-	// adds tells that bound also serves exact samples of both signs, which Prometheus may not add up right.
+	// adds tells that the function is a sum or a mean, which is rounded once.
 	adds bool
 	// carry passes on what the points have lost. Counts have none, and nor do the functions of two points or more.
 	carry carrier
-}
-
-func (w *Window) mayCancel() bool {
-	return slices.ContainsFunc(w.Samples, func(s promql.FPoint) bool { return s.F < 0 }) &&
-		slices.ContainsFunc(w.Samples, func(s promql.FPoint) bool { return s.F > 0 })
 }
 
 // doubtful is a window with doubts, while a function of it is bounded.
@@ -105,6 +102,7 @@ type Caller struct {
 	arguments parser.Expressions
 	parameter []promql.Vector
 	matrix    promql.Matrix
+	values    []float64
 }
 
 // NewCaller returns a Caller.
@@ -144,12 +142,16 @@ func (c *Caller) Call(f WindowFunction, w *Window, parameter Point) Point {
 
 func (c *Caller) call(f WindowFunction, w *Window, parameter Point) Point {
 	missing := w.Missing + parameter.Missing
-	if len(w.Doubts) == 0 && parameter.Known() && (!f.adds || !w.mayCancel()) {
+	if len(w.Doubts) == 0 && parameter.Known() {
 		if w.gist.Count >= 2 && f.Gist != gist.LastTwo {
 			return Point{Missing: missing, Flags: Flags{Presence: Certain}}.At(w.ofGist(f))
 		}
 		v, ok := c.prometheus(f.name, w, parameter.Lower)
-		return Point{Missing: missing, Flags: Flags{Presence: presenceOf(ok, true)}}.At(v)
+		r := Point{Missing: missing, Flags: Flags{Presence: presenceOf(ok, true)}}.At(v)
+		if f.adds && ok {
+			return c.roundedOnce(r, w, f.name == "avg_over_time")
+		}
+		return r
 	}
 	d := doubtful{Window: w, parameter: parameter}
 	d.known = func(name string) (float64, bool) { return c.prometheus(name, w, 0) }
@@ -173,6 +175,20 @@ func (c *Caller) call(f WindowFunction, w *Window, parameter Point) Point {
 	r := f.bound(&d)
 	r.Presence, r.Missing = presence, missing
 	return r
+}
+
+// roundedOnce corrects what Prometheus makes of the sum or the mean of a window's samples.
+func (c *Caller) roundedOnce(p Point, w *Window, mean bool) Point {
+	c.values = c.values[:0]
+	for _, s := range w.Samples {
+		c.values = append(c.values, s.F)
+	}
+	n := 1
+	if mean {
+		n = len(c.values)
+	}
+	v, side := nearest(exact.TotalBinary(c.values), n, p.Lower)
+	return p.At(v).Rounded(model.Rounding(side))
 }
 
 func unordered(reduce Aggregation, carry carrier) WindowFunction {

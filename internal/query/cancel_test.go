@@ -9,9 +9,8 @@ import (
 	"testing"
 
 	"github.com/lacuna-archive/lacuna/internal/base/facttest"
-	"github.com/lacuna-archive/lacuna/internal/base/goldentest"
-	"github.com/lacuna-archive/lacuna/internal/query/recount"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/model/exact/exacttest"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
@@ -37,18 +36,23 @@ func exactly(name string, values []*big.Rat) *big.Rat {
 	return sum
 }
 
-// trueFigure works a complete cell out in fractions. All periods are whole ticks, and so are a level's buckets.
+// trueFigure works a complete cell out in fractions. Only a machine's mean over time is rounded.
+// All periods are whole ticks, and so are a level's buckets.
 func trueFigure(sources []*twinSource, q wire.Query, w model.Span, tick int64) *big.Rat {
 	var figures []*big.Rat
 	if q.Over != "" {
 		byMachine := map[string][]*big.Rat{}
 		for _, s := range sources {
 			for _, v := range facttest.ValuesOf(s.within(w), w) {
-				byMachine[s.Machine.Name] = append(byMachine[s.Machine.Name], new(big.Rat).SetFloat64(v))
+				byMachine[s.Machine.Name] = append(byMachine[s.Machine.Name], exacttest.Rat(v))
 			}
 		}
 		for _, values := range byMachine {
-			figures = append(figures, exactly(q.Over, values))
+			figure := exactly(q.Over, values)
+			if q.Over == "avg" {
+				figure.SetFloat64(exacttest.Over(figure, 1))
+			}
+			figures = append(figures, figure)
 		}
 		return exactly(q.Across, figures)
 	}
@@ -56,7 +60,7 @@ func trueFigure(sources []*twinSource, q wire.Query, w model.Span, tick int64) *
 		var levels []*big.Rat
 		for _, s := range sources {
 			if b := s.instant(t); b.Stored > 0 {
-				levels = append(levels, new(big.Rat).SetFloat64(b.Value))
+				levels = append(levels, exacttest.Rat(b.Value.Float()))
 			}
 		}
 		if q.Across == "sum" && slices.ContainsFunc(sources, func(s *twinSource) bool { return s.Start <= t }) {
@@ -150,7 +154,7 @@ func TestCompleteCellsAreExactWhereTermsCancel(t *testing.T) {
 							continue
 						}
 						want, _ := exact.Float64()
-						if checked++; !(math.Abs(s.Observed[i]-want) <= 1e-9*math.Abs(want)) || s.Lower[i] != s.Observed[i] || s.Upper[i] != s.Observed[i] {
+						if checked++; s.Observed[i] != want || s.Lower[i] != s.Observed[i] || s.Upper[i] != s.Observed[i] {
 							t.Fatalf("%+v, %v, cell %d: got %v within %v to %v, want %v", r, s.Labels, i, s.Observed[i], s.Lower[i], s.Upper[i], want)
 						}
 					}
@@ -164,7 +168,7 @@ func TestCompleteCellsAreExactWhereTermsCancel(t *testing.T) {
 }
 
 // The fourth machine is silent, and may have read 0. The last bucket has no negative reading.
-func TestBoundsOfAnIncompleteSumAllowForTermsThatCancel(t *testing.T) {
+func TestBoundsOfAnIncompleteSumAreExactWhereTermsCancel(t *testing.T) {
 	c := newCluster(t, 5)
 	for i, v := range []float64{1e12, 1e-4, -1e12} {
 		c.declare(held(fmt.Sprint("m", i), "a", minute, 1, math.Inf(-1), math.Inf(1)))
@@ -174,27 +178,8 @@ func TestBoundsOfAnIncompleteSumAllowForTermsThatCancel(t *testing.T) {
 	for _, q := range []wire.Query{{Over: "last"}, {Over: "sum"}, {Then: "avg"}, {Then: "max"}} {
 		q.Metric, q.From, q.To, q.Step = "load", start, start+5*minute, wire.Minute
 		s := c.nodes[0].answer(t, Request{Query: q}, Binary).Series[0]
-		if !(s.Lower[0] <= 1e-4 && s.Lower[0] > -1 && s.Upper[0] >= 64+1e-4) || s.Lower[4] != 0 || s.Upper[4] != 64 {
+		if s.Lower[0] != 1e-4 || s.Upper[0] != 64.0001 || s.Lower[4] != 0 || s.Upper[4] != 64 {
 			t.Errorf("%+v: got %v to %v", q, s.Lower, s.Upper)
 		}
-	}
-}
-
-func TestARecountKeepsItsBytes(t *testing.T) {
-	request := goldentest.Full[recountRequest]()
-	goldentest.Compare(t, "recount-request", "1", append([]byte(methodRecount), encode(request)...))
-	q := &request.Scan.Question
-	q.Reduction, q.Level, q.Then = model.Reduction{Across: model.AcrossSum}, true, model.ThenMax
-	q.Grid = model.Grid{Span: model.Span{From: 10, To: 20}, Step: 10, Width: 10, Buckets: 1}
-	cells := q.RecountCells([]int{0}, 0)
-	sent, got := cells[0], cells[0]
-	sent.Start = 10
-	for _, v := range []float64{1e300, 1e17, 0.5} {
-		sent.AddStretch(&model.Stretch{Span: sent.Span, Values: []float64{v}}, 10, sent.Span)
-		got.AddStretch(&model.Stretch{Span: sent.Span, Values: []float64{-math.Floor(v)}}, 10, sent.Span)
-	}
-	err := got.Receive(goldentest.Compare(t, "recount", "1", sent.Append(nil)))
-	if figure := recount.NewFigures(cells).Next(&got); err != nil || figure != 0.5 {
-		t.Errorf("got %v, %v", figure, err)
 	}
 }

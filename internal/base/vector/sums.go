@@ -1,0 +1,315 @@
+package vector
+
+import (
+	"math"
+	"unsafe"
+
+	"github.com/lacuna-archive/lacuna/model/exact"
+)
+
+// Sums is a column of exact sums. While its terms are short decimals, each sum is a whole number of units of one
+// decimal place. Floats add those without rounding, so the kernels serve them. Any other term goes to an [exact.Sum].
+type Sums struct {
+	// Units may be read, and be added to within the [Sums.Room] that was made. They are whole numbers or infinite.
+	Units  []float64
+	places int
+	// reach is no less than any finite one of the Units, whatever its sign, and no more than maxUnits.
+	reach float64
+	// rest, unless it is empty, has what each sum is beyond its units.
+	rest []exact.Sum
+}
+
+const (
+	// maxUnits lets two of the Units be added without rounding.
+	maxUnits = 1 << 52
+	// maxTerm leaves room for some terms between two looks at the reach.
+	maxTerm = maxUnits / 4
+)
+
+// Reset begins with some memory that is all 0.
+func (s *Sums) Reset(zeros []float64) {
+	clear(s.rest)
+	s.Units, s.places, s.reach, s.rest = zeros, 0, 0, s.rest[:0]
+}
+
+// Load begins with some whole numbers of units, up to 2⁵² or infinite.
+func (s *Sums) Load(units []float64, places int) {
+	s.Reset(units)
+	s.places = places
+	s.measure()
+}
+
+// Set makes the column a copy of another, in its own memory.
+func (s *Sums) Set(o *Sums) {
+	s.Reset(append(s.Units[:0], o.Units...))
+	s.places, s.reach, s.rest = o.places, o.reach, append(s.rest, o.rest...)
+}
+
+// Places returns the decimal place of a unit.
+func (s *Sums) Places() int { return s.places }
+
+// Plain tells whether the Units are all there is to the sums.
+func (s *Sums) Plain() bool { return len(s.rest) == 0 }
+
+// Addable tells whether the sums are plain, and any n of their Units add up to some that Load takes.
+func (s *Sums) Addable(n int) bool {
+	if s.Plain() && s.reach*float64(n) > maxUnits {
+		s.measure()
+	}
+	return s.Plain() && s.reach*float64(n) <= maxUnits
+}
+
+// Bytes returns the memory that the column holds.
+func (s *Sums) Bytes() int { return 8*cap(s.Units) + int(unsafe.Sizeof(exact.Sum{}))*cap(s.rest) }
+
+// Trim gives up the memory that the column has from longer ones.
+func (s *Sums) Trim() { s.Units, s.rest = Trimmed(s.Units), Trimmed(s.rest) }
+
+// Trimmed returns a slice, or a copy if it has far more memory than it needs.
+func Trimmed[T any](s []T) []T {
+	const slack = 64
+	if cap(s) <= 2*len(s)+slack {
+		return s
+	}
+	return append([]T(nil), s...)
+}
+
+// SumOfUnits returns a whole number of units, or an infinity.
+func SumOfUnits(units float64, places int) exact.Sum {
+	if math.Abs(units) > math.MaxFloat64 {
+		return exact.Binary(units)
+	}
+	return exact.Decimal(int64(units), places)
+}
+
+// TotalUnits returns the sum of up to a thousand whole numbers of units, each up to 2⁵³ or infinite.
+func TotalUnits(units []float64, places int) exact.Sum {
+	var sum int64
+	for _, n := range units {
+		if math.Abs(n) > math.MaxFloat64 {
+			return exact.Binary(n)
+		}
+		sum += int64(n)
+	}
+	return exact.Decimal(sum, places)
+}
+
+// At returns sum i.
+func (s *Sums) At(i int) exact.Sum {
+	if s.Plain() {
+		return SumOfUnits(s.Units[i], s.places)
+	}
+	return s.rest[i].Add(SumOfUnits(s.Units[i], s.places))
+}
+
+// Room prepares for adding to each of the Units, up to some size in all, in units of some place. Those must then be
+// multiplied by scale. It fails if they are too large for that.
+func (s *Sums) Room(size float64, places int) (scale float64, ok bool) {
+	if places > s.places && size <= maxTerm {
+		s.refine(places)
+	}
+	if places > s.places || size*exact.Power(s.places-places) > maxTerm {
+		return 0, false
+	}
+	scale = exact.Power(s.places - places)
+	if s.reach+size*scale > maxUnits {
+		s.shrinkTo(maxUnits / 2)
+	}
+	s.reach += size * scale
+	return scale, true
+}
+
+// refine makes the units those of a later place.
+func (s *Sums) refine(places int) {
+	scale := exact.Power(places - s.places)
+	if s.reach*scale > maxUnits {
+		s.shrinkTo(maxUnits / scale)
+	}
+	for i := 0; i < len(s.Units) && s.reach > 0; i++ {
+		s.Units[i] *= scale
+	}
+	s.places, s.reach = places, s.reach*scale
+}
+
+// shrinkTo brings the reach within a limit. If need be, it moves all the units to the rest.
+func (s *Sums) shrinkTo(limit float64) {
+	if s.measure(); s.reach <= limit {
+		return
+	}
+	for i, units := range s.Units {
+		s.addRest(i, SumOfUnits(units, s.places))
+	}
+	clear(s.Units)
+	s.reach = 0
+}
+
+func (s *Sums) measure() {
+	least, greatest := Extremes(s.Units)
+	if least < -math.MaxFloat64 {
+		_, _, least = Split(s.Units, least)
+	}
+	if greatest > math.MaxFloat64 {
+		_, greatest, _ = Split(s.Units, math.MaxFloat64)
+	}
+	s.reach = max(-least, greatest, 0)
+}
+
+func (s *Sums) addRest(i int, term exact.Sum) {
+	if s.Plain() {
+		s.rest = append(s.rest, make([]exact.Sum, len(s.Units))...)
+	}
+	s.rest[i] = s.rest[i].Add(term)
+}
+
+// addUnits adds to one of the Units, if that leaves it in reach.
+func (s *Sums) addUnits(i int, units float64) bool {
+	sum := s.Units[i] + units
+	if size := math.Abs(sum); size > maxUnits && size <= math.MaxFloat64 {
+		return false
+	} else if size > s.reach && size <= maxUnits {
+		s.reach = size
+	}
+	s.Units[i] = sum
+	return true
+}
+
+// Add adds a term to sum i.
+func (s *Sums) Add(i int, term exact.Sum) {
+	if s.Plain() {
+		digits, places, ok := term.Decimal()
+		if ok && places > s.places && math.Abs(digits) <= maxTerm {
+			s.refine(places)
+		}
+		if ok && places <= s.places {
+			if units := digits * exact.Power(s.places-places); math.Abs(units) <= maxUnits && s.addUnits(i, units) {
+				return
+			}
+		}
+	}
+	s.addRest(i, term)
+}
+
+// AddAll adds some readings to sum i.
+func (s *Sums) AddAll(i int, values []float64) {
+	for len(values) > 0 {
+		some := values[:min(len(values), exact.MostDigits)]
+		units, taken := exact.AddDigits(some, exact.Power(s.places))
+		if max(units, -units) > maxUnits || !s.addUnits(i, float64(units)) {
+			s.addRest(i, exact.Decimal(units, s.places))
+		}
+		if values = values[len(some):]; taken < len(some) {
+			s.Add(i, exact.Total(some[taken:]))
+		}
+	}
+}
+
+// AddEach adds a reading to each sum from some index on.
+func (s *Sums) AddEach(first int, values []float64) {
+	for i, v := range values {
+		units, ok := exact.Digits(v, exact.Power(s.places))
+		if math.IsInf(v, 0) {
+			units, ok = v, true
+		}
+		if !ok || !s.addUnits(first+i, units) {
+			s.Add(first+i, exact.Of(v))
+		}
+	}
+}
+
+// Raise adds a reading or a limit to the sums from i to j-1.
+func (s *Sums) Raise(i, j int, v float64) {
+	units, ok := exact.Digits(v, exact.Power(s.places))
+	if ok || math.IsInf(v, 0) {
+		s.RaiseUnits(i, j, units, s.places)
+	} else if places, ok := exact.Places(v); ok {
+		s.RaiseUnits(i, j, math.RoundToEven(v*exact.Power(places)), places)
+	} else {
+		s.raiseRest(i, j, exact.Binary(v))
+	}
+}
+
+// RaiseUnits is Raise for a whole number of units of some place, or an infinity.
+func (s *Sums) RaiseUnits(i, j int, units float64, places int) {
+	if math.IsInf(units, 0) {
+		Raise(s.Units[i:j], units)
+	} else if scale, ok := s.Room(math.Abs(units), places); ok {
+		Raise(s.Units[i:j], units*scale)
+	} else {
+		s.raiseRest(i, j, SumOfUnits(units, places))
+	}
+}
+
+// RaiseBy is Raise for one of the sums of another column.
+func (s *Sums) RaiseBy(i, j int, o *Sums, index int) {
+	if s.RaiseUnits(i, j, o.Units[index], o.places); !o.Plain() {
+		s.raiseRest(i, j, o.rest[index])
+	}
+}
+
+func (s *Sums) raiseRest(i, j int, term exact.Sum) {
+	for ; i < j && term != (exact.Sum{}); i++ {
+		s.addRest(i, term)
+	}
+}
+
+// AddUnits adds some units that Load takes to the sums from some index on.
+func (s *Sums) AddUnits(first int, units []float64, places int) {
+	var o Sums
+	o.Load(units, places)
+	s.AddSums(first, &o, 0, len(units))
+}
+
+// AddSums adds those of another column from one index to another, to the sums from some index on.
+func (s *Sums) AddSums(first int, o *Sums, from, to int) {
+	dst, units := s.Units[first:][:to-from], o.Units[from:to]
+	scale, ok := s.Room(o.reach, o.places)
+	if !ok {
+		part := Sums{Units: units}
+		part.measure()
+		scale, ok = s.Room(part.reach, o.places)
+	}
+	switch {
+	case !ok:
+		for i, n := range units {
+			s.addRest(first+i, SumOfUnits(n, o.places))
+		}
+	case scale == 1:
+		Add(dst, dst, units)
+	default:
+		for i, n := range units {
+			dst[i] += n * scale
+		}
+	}
+	for i := 0; i < to-from && !o.Plain(); i++ {
+		s.addRest(first+i, o.rest[from+i])
+	}
+}
+
+// Floats returns the nearest float64 of each sum. They lie in room, which may be the Units, unless the Units are those floats.
+func (s *Sums) Floats(room []float64) []float64 {
+	switch {
+	case !s.Plain():
+		for i := range s.Units {
+			room[i] = s.At(i).Float()
+		}
+	case s.places == 0:
+		return s.Units
+	default:
+		Divide(room, s.Units, exact.Power(s.places))
+	}
+	return room[:len(s.Units)]
+}
+
+// Rounds tells whether any of the sums from i to j-1 is no float64.
+func (s *Sums) Rounds(i, j int) bool {
+	fives := int64(exact.Power(s.places)) >> s.places
+	for ; i < j && (fives > 1 || !s.Plain()); i++ {
+		if s.Plain() && int64(s.Units[i])%fives == 0 {
+			continue
+		}
+		if _, side := s.At(i).Over(1); side != 0 {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,55 @@
+package exact
+
+import (
+	"cmp"
+	"math/big"
+	"slices"
+)
+
+// Fraction is a sum divided by a whole number above 0, such as a mean that is not rounded yet.
+type Fraction struct {
+	Sum Sum
+	Per int64
+}
+
+// Round is [Sum.Over].
+func (f Fraction) Round() (float64, Side) { return f.Sum.Over(f.Per) }
+
+// Less tells whether f < o.
+func (f Fraction) Less(o Fraction) bool { return f.Sum.Times(o.Per).Less(o.Sum.Times(f.Per)) }
+
+// Fractions adds fractions without rounding. It keeps a sum for each denominator. Its zero value is 0.
+type Fractions struct{ terms []Fraction }
+
+// Reset makes the total 0, and keeps its memory.
+func (t *Fractions) Reset() { t.terms = t.terms[:0] }
+
+// Add adds a fraction n times.
+func (t *Fractions) Add(f Fraction, n int64) {
+	i, found := 0, len(t.terms) > 0 && t.terms[0].Per == f.Per
+	if !found {
+		i, found = slices.BinarySearchFunc(t.terms, f.Per, func(term Fraction, per int64) int { return cmp.Compare(term.Per, per) })
+	}
+	if !found {
+		t.terms = slices.Insert(t.terms, i, Fraction{Per: f.Per})
+	}
+	t.terms[i].Sum = t.terms[i].Sum.Add(f.Sum.Times(n))
+}
+
+// Over is [Sum.Over] for the total.
+func (t *Fractions) Over(n int64) (float64, Side) {
+	if i := slices.IndexFunc(t.terms, func(f Fraction) bool { return f.Sum.IsInf() }); i >= 0 {
+		return t.terms[i].Round()
+	}
+	if len(t.terms) == 1 && t.terms[0].Per <= 1<<62/n {
+		return t.terms[0].Sum.Over(t.terms[0].Per * n)
+	}
+	precision := wideBits + 64*uint(len(t.terms))
+	units, divisor, term := new(big.Float).SetPrec(precision), big.NewFloat(1).SetPrec(precision), new(big.Float).SetPrec(precision)
+	for _, f := range t.terms {
+		per := new(big.Float).SetInt64(f.Per)
+		units.Add(units.Mul(units, per), term.Mul(f.Sum.units(), divisor))
+		divisor.Mul(divisor, per)
+	}
+	return quotient(units, divisor.Mul(divisor, new(big.Float).SetInt64(n)))
+}
