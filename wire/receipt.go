@@ -42,7 +42,7 @@ func (r Receipt) Next(sent, got Receipt) Receipt {
 		return r
 	case got.Series() == r.Series() && got.Revision() > r.Revision():
 		return got
-	case got.Series() != r.Series() && sent == r: // only an archive that has seen r may replace it
+	case sent == r && (got.Series() != r.Series() || got.Revision() < r.Revision()): // the archive has seen r, and disowns it
 		return got
 	}
 	return r

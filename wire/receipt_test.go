@@ -11,6 +11,7 @@ func TestWhichReceiptAProducerKeeps(t *testing.T) {
 		"a later revision":                   {"a.7.x", "a.6.x", "a.10.x", "a.10.x"},
 		"not the same revision again":        {"a.7.x", "a.7.x", "a.7.y", "a.7.x"},
 		"not a late reply":                   {"a.7.x", "a.5.x", "a.6.x", "a.7.x"},
+		"an earlier one, which has seen it":  {"a.7.x", "a.7.x", "a.6.x", "a.6.x"},
 		"not a reply without one":            {"a.7.x", "a.7.x", "", "a.7.x"},
 		"not one that is too long":           {"", "", Receipt("a.7." + strings.Repeat("x", MaxReceipt)), ""},
 		"another series, which has seen it":  {"a.7.x", "a.7.x", "b.2.x", "b.2.x"},

@@ -176,6 +176,9 @@ func (s *server) joined(serve endpoint) endpoint {
 		if err := s.awaitMember(r); err != nil {
 			return wire.Unavailablef("%v: try again, or ask another node", err)
 		}
+		if err := s.honourReceipt(r); err != nil {
+			return err
+		}
 		return s.onCurrentToken(serve, w, r)
 	}
 }

@@ -18,12 +18,14 @@ func (s *server) write(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	s.Keeper.RenewReceipt()
 	result, err := s.Ingest.Write(r.Context(), ingest.Request{
 		Body: body, Size: size, Binary: contentType(r) == wire.MediaType, MayWrite: callerOf(r).CanWrite,
 	})
 	if err != nil {
 		return err
 	}
+	s.giveReceipt(w)
 	if len(result.Refused) > 0 {
 		return writeJSON(w, http.StatusUnprocessableEntity, result)
 	}

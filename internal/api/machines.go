@@ -42,6 +42,7 @@ func (s *server) declare(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	s.giveReceipt(w)
 	current := s.Keeper.Current()
 	waits := slices.ContainsFunc(d.Waits, func(wait wire.Wait) bool { return !current.Welcomes(wait.Archive) })
 	return writeJSON(w, http.StatusOK, wire.Declared{Inventory: version, Waits: waits})

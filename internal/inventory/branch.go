@@ -36,15 +36,20 @@ func (s *Snapshot) Branch() uint64 {
 // Contradicts reports whether this snapshot's history has another branch at some revision. It
 // cannot tell about a later revision, nor about one from before the branches that it remembers.
 func (s *Snapshot) Contradicts(revision, branch uint64) bool {
+	own, known := s.branchAt(revision)
+	return known && own != branch
+}
+
+func (s *Snapshot) branchAt(revision uint64) (branch uint64, known bool) {
 	if revision > s.Revision {
-		return false
+		return 0, false
 	}
 	for _, b := range slices.Backward(s.branches) {
 		if b.First <= revision {
-			return b.ID != branch
+			return b.ID, true
 		}
 	}
-	return branch != 0 && len(s.branches) < keptBranches
+	return 0, len(s.branches) < keptBranches
 }
 
 // Stamp marks a change that follows this snapshot as made on a branch.

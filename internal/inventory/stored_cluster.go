@@ -12,12 +12,13 @@ type storedCluster struct {
 	ExpiresLate bool
 	Witnessed   bool
 	CellLabel   string
+	ReceiptKey  string
 }
 
 func storeCluster(c placement.Cluster) storedCluster {
 	return storedCluster{
 		ID: c.ID, Voters: c.Voters, Retention: c.Retention, Features: c.Features, ExpiresLate: c.ExpiresLate,
-		Witnessed: c.Witnessed, CellLabel: c.CellLabel,
+		Witnessed: c.Witnessed, CellLabel: c.CellLabel, ReceiptKey: c.ReceiptKey,
 		Nodes:  each(c.Nodes, func(n placement.Node) storedNode { return storedNode(n) }),
 		Shards: each(c.Shards, storeShard),
 	}
@@ -26,7 +27,7 @@ func storeCluster(c placement.Cluster) storedCluster {
 func (c storedCluster) load() placement.Cluster {
 	return placement.Cluster{
 		ID: c.ID, Voters: c.Voters, Retention: c.Retention, Features: c.Features, ExpiresLate: c.ExpiresLate,
-		Witnessed: c.Witnessed, CellLabel: c.CellLabel,
+		Witnessed: c.Witnessed, CellLabel: c.CellLabel, ReceiptKey: c.ReceiptKey,
 		Nodes:  each(c.Nodes, func(n storedNode) placement.Node { return placement.Node(n) }),
 		Shards: each(c.Shards, storedShard.load),
 	}

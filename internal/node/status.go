@@ -54,6 +54,9 @@ func (n *Node) awaited() error {
 	if !n.member.Load() {
 		return n.notMember()
 	}
+	if err := n.keeper.Stopped(); err != nil {
+		return err
+	}
 	r := n.replica.Load()
 	if err := n.unopened.Load(); r == nil && err != nil {
 		return *err

@@ -28,6 +28,8 @@ type Cluster struct {
 	Witnessed bool
 	// CellLabel names the label that chooses a machine's cell. If it is empty, every Cell is 0.
 	CellLabel string
+	// ReceiptKey is the secret with which receipts are signed. It is empty until ToldFeatures is on.
+	ReceiptKey string
 }
 
 // NodeState says what is to become of a node.

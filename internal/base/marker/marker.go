@@ -139,6 +139,9 @@ func Open(host Host, cluster, node string, shards int, disk vfs.FS, folder strin
 	if err != nil {
 		return nil, err
 	}
+	if before != path {
+		m.Unbroken().Note(0) // it may be a copy that goes its own way
+	}
 	life := &m.cells[lifeCell]
 	if last, _ := strconv.ParseUint(string(text), 16, 64); last == 0 || !life.IsAt(last) {
 		m.Doubt()

@@ -61,6 +61,9 @@ func (k *Keeper) Declare(ctx context.Context, d wire.Declaration) (uint64, error
 	}
 	vetted := time.Now()
 	out, err := k.request(ctx, request{Declare: &d})
+	if err == nil {
+		k.noteSpread(out.Revision)
+	}
 	if time.Since(vetted) > usualDeclaration {
 		err = lateBy(errSlowLeader, err)
 	}

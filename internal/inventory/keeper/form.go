@@ -147,6 +147,7 @@ func (k *Keeper) found(hellos map[string]hello) error {
 	first.Horizon = first.Cluster.AgreedHorizon(clocks)
 	first.Cluster.Features, first.Cluster.ExpiresLate = features, features >= placement.CheckedFeatures
 	first.Cluster.Witnessed = features >= placement.CheckedFeatures && first.Cluster.CanWitness()
+	giveReceiptKey(first.Cluster)
 	if admin := k.firstAdmin(); admin != nil {
 		first.Tokens = []inventory.Token{*admin}
 	}

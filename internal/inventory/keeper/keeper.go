@@ -117,6 +117,7 @@ type Keeper struct {
 	replicasOf string // the cluster that the replicas' folder named at the start, if any
 	wasBehind  bool   // the ledger was empty or damaged at some start, and had not caught up by this one
 	proof      proof
+	receipts   receipts
 	callers    callers
 	claim      atomic.Pointer[claim]
 	answers    sync.Map // node → the introduction with which it answered the last dial
@@ -156,7 +157,7 @@ func Open(cfg Config) (*Keeper, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := k.loadClock(); err != nil {
+	if err := errors.Join(k.loadClock(), k.loadUnmet()); err != nil {
 		return nil, err
 	}
 	k.identity.Store(id)

@@ -12,6 +12,8 @@ const carriedBytes = 32 << 10
 
 // link is this keeper's dealings with another.
 type link struct {
+	// unbroken is what the node said at the last exchange; see [inventory.Receipt].
+	unbroken  atomic.Uint64
 	exchanges sharedCall[probeReply]
 	// revision is what the other had at the last exchange, or 0. It only guides what a probe carries.
 	revision atomic.Uint64

@@ -46,6 +46,9 @@ func (k *Keeper) takeMarker() {
 		m.Doubt()
 	}
 	k.proof.holds = cell.Current()
+	if !k.proof.holds || m.Unbroken().Reach() == 0 {
+		m.Unbroken().Note(uint64(max(k.wall().Millis(), k.now())))
+	}
 	k.group.UseMarker(m.Raft())
 	k.proof.marker.Store(m)
 }

@@ -41,6 +41,8 @@ type request struct {
 	FreeMachine   *string        `json:",omitempty"`
 	Pardon        *pardonRequest `json:",omitempty"`
 	EndUpgrade    *wire.Pauses   `json:",omitempty"`
+	// EndSeries names the series of receipts that is to be void.
+	EndSeries *string `json:",omitempty"`
 
 	By     *authority `json:",omitempty"`
 	Ticket *Ticket    `json:",omitempty"`
@@ -243,6 +245,8 @@ func (k *Keeper) takeRequest(ctx context.Context, r request) (outcome, error) {
 		s, err = l.endUpgrade(ctx, r)
 	case r.Pardon != nil:
 		s, err = l.editCluster(r.Pardon.plan)
+	case r.EndSeries != nil:
+		s, err = l.endSeries(*r.EndSeries)
 	case r.AddToken != nil:
 		s, err = l.decide(r, tokenSubject(r.AddToken.Name), r.planAddToken)
 	case r.RevokeToken != nil:

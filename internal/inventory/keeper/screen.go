@@ -99,6 +99,7 @@ func (l *leader) switchFeaturesOn(reports map[string]report) error {
 		if doubt != nil && len(change.Machines) > 0 { // nothing bounds the time that their facts have reached
 			return nil, fmt.Errorf("the upgrade cannot end yet: %w", doubt)
 		}
+		giveReceiptKey(change.Cluster)
 		l.log.Info("switching features on", "set", features)
 		return change, nil
 	})

@@ -76,6 +76,9 @@ func (k *Keeper) spread(ctx context.Context, s *inventory.Snapshot) error {
 	replies, ok := k.canvass(ctx, s.Cluster, settled, func(replies map[string]probeReply) bool {
 		return outlastsALoss(s.Cluster, s.Revision, replies)
 	})
+	if ok {
+		k.noteSpread(s.Revision)
+	}
 	return unspread(s, replies, ok)
 }
 

@@ -147,6 +147,7 @@ func (k *Keeper) catchUp() {
 		k.canvass(ctx, k.Current().Cluster, anyReply, k.noteCaughtUp)
 		cancel()
 	}
+	k.tasks.Go(k.renounceReceipts)
 	k.noLongerBehind()
 	k.leaveProof()
 }

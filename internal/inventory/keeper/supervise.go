@@ -127,6 +127,7 @@ func (l *leader) supervise() {
 		l.warnOfDelay(l.switchFeaturesOn(reports))
 		l.warnOfDelay(l.noteWitnessed(reports))
 		l.updateStragglers(reports)
+		l.RenewReceipt()
 		wait := surveyIdle
 		if len(c.Voters) < c.WantedVoters() || c.Moves() > 0 {
 			wait = surveyBusy

@@ -32,6 +32,7 @@ type probe struct {
 	Cluster  string `json:",omitempty"`
 	Revision uint64 `json:",omitempty"`
 	Records  []byte `json:",omitempty"`
+	receiptNews
 }
 
 type probeReply struct {
@@ -48,15 +49,18 @@ type probeReply struct {
 	// Doubts has the standing of each replica that is not plainly serving. It was read once the revision stood was durable.
 	Doubts map[int]Standing `json:",omitempty"`
 	stood  uint64
+	receiptNews
 }
 
 func (k *Keeper) tellProbe(ctx context.Context, p probe) (probeReply, error) {
 	if k.learnCarried(p.Cluster, p.Records) {
 		_ = k.save(ctx) // the reply says what is durable, and the caller goes by that
 	}
+	k.hearReceiptNews(p.receiptNews)
 	l := k.leader.Load()
 	reply := probeReply{
-		Leads: p.Starting && l != nil && l.reign.Verify(), CaughtUp: k.caughtUp.Load(), Leader: k.group.Leader(),
+		receiptNews: k.tellReceiptNews(),
+		Leads:       p.Starting && l != nil && l.reign.Verify(), CaughtUp: k.caughtUp.Load(), Leader: k.group.Leader(),
 		Cluster: k.Current().ID, Revision: k.Current().Revision, Durable: k.Durable(), Clock: k.clockReport(),
 	}
 	reply.Doubts, reply.stood = k.doubts(), reply.Durable
@@ -129,7 +133,7 @@ func (k *Keeper) exchange(node string) (probeReply, error) {
 	defer cancel()
 	sent := k.uptime()
 	known, current := &k.linkTo(node).revision, k.Current()
-	p := probe{Starting: !k.caughtUp.Load(), Cluster: current.ID, Revision: current.Revision}
+	p := probe{Starting: !k.caughtUp.Load(), Cluster: current.ID, Revision: current.Revision, receiptNews: k.tellReceiptNews()}
 	if revision := known.Load(); revision > 0 {
 		p.Records = k.carried(revision)
 	}
@@ -163,6 +167,10 @@ func (k *Keeper) exchange(node string) (probeReply, error) {
 			reply.Durable, err = strconv.ParseUint(string(payload), 10, 64)
 		}
 	}
+	if err == nil {
+		k.hearUnbroken(node, reply.Unbroken)
+	}
+	k.hearReceiptNews(reply.receiptNews)
 	known.Store(max(reply.Revision, reply.Durable))
 	return reply, err
 }
