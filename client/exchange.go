@@ -109,7 +109,7 @@ func (c *Client) send(ctx context.Context, n *node, req *request) (*http.Respons
 		r.Header.Set("Accept", req.accept)
 	}
 	if req.accept == MediaType {
-		r.Header.Set("Accept", wire.AcceptLatest+wire.WholeListings)
+		r.Header.Set("Accept", wire.AcceptLatest+wire.WholeListings+wire.ToldListings)
 		r.Header.Set("Accept-Encoding", "identity")
 	}
 	resp, err := c.http.Do(r)

@@ -79,7 +79,7 @@ func TestShortenedHoldsThroughAnUpgradeFromAnEarlierProgram(t *testing.T) {
 		if i == 4 {
 			waittest.Eventually(t, "the upgrade has ended", func() bool {
 				c, err := archive.CurrentCluster(t.Context())
-				return err == nil && c.PausesKnown
+				return err == nil && c.Corrections
 			})
 		}
 		writeAndAsk(fmt.Sprint("after step ", i))

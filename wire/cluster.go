@@ -22,8 +22,9 @@ type Cluster struct {
 	// FormerHolds says that the archive keeps [Stream.FormerHold] and [Machine.Unaware]. It does not while some node
 	// runs a release without them.
 	FormerHolds bool `json:"former_holds,omitzero"`
-	// PausesKnown says that no stream's pauses are trusted only because a term with a longer hold has expired; see [Pauses].
-	PausesKnown bool `json:"pauses_known,omitzero"`
+	// Corrections says that the archive keeps [Machine.Corrections], and that no pause is trusted only because a term with
+	// a longer hold has expired; see [Pauses]. It does not until its upgrade has ended.
+	Corrections bool `json:"corrections,omitzero"`
 	// CellLabel names the label that chooses a machine's cell, if the cluster is divided into Cells.
 	CellLabel string     `json:"cell_label,omitempty"`
 	Cells     []NodeCell `json:"cells,omitempty"`

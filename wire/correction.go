@@ -27,8 +27,12 @@ const (
 	GivenUp CorrectionKind = "given_up"
 	// Doubted time has pauses that count as tails where a former hold would bridge them.
 	Doubted CorrectionKind = "doubted"
-	// ResetAway is the time of the facts that a reset has dropped. It may be empty.
+	// ResetAway is the time from the first reading that a reset has dropped to the end of the last fact. It is empty if
+	// the reset has dropped only marks, or nothing.
 	ResetAway CorrectionKind = "reset"
 	// TakenBack cancels, in its span, the corrections of one kind that were made before it.
 	TakenBack CorrectionKind = "take_back"
+	// Figures is only ever what a take-back is of: a stream's limits, outliers, interval, former hold or given-up time. It
+	// keeps an older backup from bringing those back.
+	Figures CorrectionKind = "figures"
 )

@@ -14,7 +14,28 @@ type Restore struct {
 	Identities map[string][]string `json:"identities,omitempty"`
 	// Renamed gives new names to retired machines, by their present ones.
 	Renamed map[string]string `json:"renamed,omitempty"`
+	// Terms says how the backup's terms find the archive's. By default that is by their numbers.
+	Terms TermMatch `json:"terms,omitempty"`
+	// Try changes nothing, and only tells whether the step would be refused.
+	Try bool `json:"try,omitzero"`
+	// Refit, for one machine, repeats the resets that the backup brings. It is refused if that would hide a reading which
+	// they have not dropped.
+	Refit bool `json:"refit,omitzero"`
+	// Follows, with Refit, makes the archive's machine the terms after the backup's. They begin with its first reading, and
+	// if it has none, no earlier than this time.
+	Follows int64 `json:"follows,omitzero"`
 }
+
+// TermMatch is a way in which a backup's terms find the archive's. In both, those with the same since are one, and so are
+// those with the same number that are alike and overlap. Numbers rise where that makes room.
+type TermMatch string
+
+const (
+	// TermsAgree refuses two terms with one number that are not one.
+	TermsAgree TermMatch = "agree"
+	// TermsByTime puts them in order.
+	TermsByTime TermMatch = "by_time"
+)
 
 // Coverage is the time for which all the machines of one history are known. A history is that of an archive, and of
 // those that took its place.

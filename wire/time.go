@@ -9,3 +9,10 @@ type Times struct {
 	// Archive is the archive's id. One that was founded anew has another, also if it holds a backup of the first.
 	Archive string `json:"archive,omitempty"`
 }
+
+const (
+	// SoonAfter is how far ahead a fact may lie and still pass for one of the present, in milliseconds. Clocks differ.
+	SoonAfter = int64(5 * Second)
+	// PlannedAhead is how far ahead an end may lie, and a start or a since that an administrator gives, in milliseconds.
+	PlannedAhead = int64(90 * Day)
+)

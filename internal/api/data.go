@@ -78,6 +78,9 @@ func (s *server) readings(w http.ResponseWriter, r *http.Request) error {
 		} else {
 			ctx = query.ForOldBackup(ctx)
 		}
+		if !strings.Contains(r.Header.Get("Accept"), wire.ToldListings) {
+			ctx = query.ForUntoldBackup(ctx)
+		}
 	}
 	if format == query.Binary && firstVersion(r) {
 		return s.Queries.WritePlainReadings(ctx, asker(r), selection, w)

@@ -636,6 +636,10 @@ components:
             foreign: {type: boolean, description: The backup is not known to be of an archive that was restored here before.}
             finished: {type: boolean, description: All the backup's machines are declared.}
             identities: {$ref: "#/components/schemas/Identities"}
+            terms: {type: string, enum: [agree, by_time], description: "Matches terms by their since, and not by their numbers. `agree` refuses two different terms with one number."}
+            try: {type: boolean, description: "Changes nothing, and only tells whether the step would be refused."}
+            refit: {type: boolean, description: "For one machine: repeats the resets that the backup brings, unless that would hide a reading which they have not dropped."}
+            follows: {type: integer, description: "With refit: the archive's machine becomes the terms after the backup's, from its first reading on, or else from this time."}
             renamed: {type: object, description: New names of retired machines., additionalProperties: {type: string}}
     Identities:
       type: object
@@ -694,7 +698,7 @@ components:
             properties:
               id: {type: string}
               kind: {type: string, enum: [retracted, unfounded, given_up, doubted, reset, take_back]}
-              of: {type: string, enum: [retracted, given_up, doubted], description: The kind that a take-back cancels.}
+              of: {type: string, enum: [retracted, given_up, doubted, figures], description: The kind that a take-back cancels.}
               metric: {type: string}
               from: {$ref: "#/components/schemas/Time"}
               to: {$ref: "#/components/schemas/Time"}
@@ -1007,7 +1011,7 @@ components:
       properties:
         retention: {type: string, description: "A duration, or forever."}
         warnings: {$ref: "#/components/schemas/Names"}
-        pauses_known: {type: boolean, description: "No pause is trusted only because a term with a longer hold has expired. True once the upgrade to this release has ended."}
+        corrections: {type: boolean, description: The archive keeps lists of corrections. It does not until all its nodes are upgraded.}
         former_holds: {type: boolean, description: "The archive keeps former_hold and unaware. It does not while some node runs a release without them."}
         cell_label: {type: string, description: "The label that chooses a machine's cell, if there are cells."}
         cells:

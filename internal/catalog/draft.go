@@ -29,6 +29,7 @@ type Draft struct {
 	waiting    *Waiting         // likewise
 	ancestors  []string         // added
 	spools     []wire.SiteSpool // added
+	dropped    []uint32         // the ids of terms that a [Refit] replaces
 	grown      growth
 	sitesInUse *int // of base, once that is needed
 }
@@ -238,6 +239,7 @@ func (d *Draft) Change() *Change {
 		return c
 	}
 	c.Version++
+	c.Dropped = d.dropped
 	c.Metrics, c.Machines, c.Restored, c.Recovery = d.newMetrics, d.Changed(), d.restored, d.recovery
 	if c.Ancestors = d.ancestors; d.base.Version == 0 {
 		c.FirstDeclared = d.now

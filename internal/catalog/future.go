@@ -33,7 +33,7 @@ func (d *Draft) CheckStarts(latest int64) error {
 }
 
 // PlannedAhead is how far ahead an end may lie, and a start or a since that an administrator gives.
-const PlannedAhead = 90 * 24 * time.Hour
+const PlannedAhead = time.Duration(wire.PlannedAhead) * time.Millisecond
 
 // CheckEnds refuses a draft with a new end beyond [PlannedAhead], as from a mistyped year. An end never moves, so the
 // source would be a tail in every answer until then.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -17,6 +18,11 @@ import (
 
 // merge returns the machines that a step of a restore changes, and the sites that it adds.
 func (d *Draft) merge(declaration *wire.Declaration) (changed map[string][]*Machine, sites map[string]bool, err error) {
+	if declaration.Restore.Terms != "" || declaration.Restore.Try {
+		if err := d.base.cluster.Require(placement.ToldFeatures, "this step of a restore"); err != nil {
+			return nil, nil, err
+		}
+	}
 	changed, sites = map[string][]*Machine{}, map[string]bool{}
 	if err := d.rename(declaration.Restore.Renamed, changed); err != nil {
 		return nil, nil, err
@@ -33,11 +39,17 @@ func (d *Draft) merge(declaration *wire.Declaration) (changed map[string][]*Mach
 			return nil, nil, wire.Invalidf("machine %q is both renamed and declared; send two declarations", name)
 		}
 		old := d.terms(name)
+		if match := declaration.Restore.Terms; match != "" {
+			if old, err = d.align(old, entries[name], match); err != nil {
+				return nil, nil, err
+			}
+		}
 		e := d.entry(old, nil, true)
 		if err := e.mergeMachine(entries[name], declaration.Restore.Identities[name]); err != nil {
 			return nil, nil, err
 		}
-		if e.keepUnchanged(); !slices.Equal(old, e.terms) {
+		e.keepUnchanged()
+		if !slices.Equal(d.terms(name), e.terms) {
 			if changed[name] = e.terms; e.stamp(old) != nil {
 				return nil, nil, wire.Invalidf(`machine %q: a restore takes nothing back; leave "take_back" out`, name)
 			}
@@ -136,7 +148,7 @@ func (e *entry) mergeTerm(all []wire.Machine) error {
 		}
 	}
 	m, labels := e.edit(at), sortedLabels(in.Labels)
-	if in.Site == m.Site && e.isDeclaredAgain(m) && labelOf(labels, e.base.cluster.CellLabel) == labelOf(m.Labels, e.base.cluster.CellLabel) {
+	if in.Site == m.Site && isDeclaredAgain(m, in) && labelOf(labels, e.base.cluster.CellLabel) == labelOf(m.Labels, e.base.cluster.CellLabel) {
 		m.Labels = labels
 	}
 	if in.Site != "" {
@@ -160,10 +172,10 @@ func (e *entry) mergeTerm(all []wire.Machine) error {
 
 func labelOf(labels []Label, name string) string { return (&Machine{Labels: labels}).Label(name) }
 
-// isDeclaredAgain tells whether a producer has brought back the term of the entry, with the number that it remembered.
+// isDeclaredAgain tells whether a producer has brought back the term of an entry, with the number that it remembered.
 // It knows only the labels of its own flags, and the backup also those that an administrator gave.
-func (e *entry) isDeclaredAgain(m *Machine) bool {
-	since := e.in.Since
+func isDeclaredAgain(m *Machine, in *wire.Machine) bool {
+	since := in.Since
 	return since != nil && (*since == m.Since || *since < m.Since && m.Since <= m.Start)
 }
 

@@ -3,7 +3,9 @@ package catalog
 import (
 	"net/http"
 	"slices"
+	"strings"
 
+	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -12,10 +14,8 @@ import (
 // term after its last reading that is not ahead, and begins another that is like it. The past stays where it is, and
 // readers hide what lies beyond the end.
 //
-// End facts conflict with those facts, so the leader holds the machine's writes back by an intent.
-
-// SoonAfter is how far ahead a fact may lie and still pass for one of the present, in milliseconds. Clocks differ.
-const SoonAfter = int64(5 * wire.Second)
+// End facts conflict with those facts, so the leader holds the machine's writes back by an intent. The machine's list of
+// corrections records what was dropped, so that no backup and no producer brings it back.
 
 // Extent is how far the saved facts of a source reach.
 type Extent struct {
@@ -23,6 +23,8 @@ type Extent struct {
 	Kept int64
 	// Ahead says that there are others, and Claims that those make more than a tail of the time from Kept on.
 	Ahead, Claims bool
+	// Dropped reaches from the first of those readings to the end of the last fact. It is empty if there are only marks.
+	Dropped model.Span `json:",omitzero"`
 	// Stored has the least and the greatest of its values. Staying breaks a limit only if one that is not ahead does.
 	Stored, Staying [2]wire.Float
 }
@@ -89,7 +91,7 @@ func (s *Catalog) Reset(name string, now int64, extents map[model.SourceID]Exten
 		}
 		switch {
 		case !slices.ContainsFunc(old.Streams, ahead):
-		case !slices.ContainsFunc(old.Streams, func(s Stream) bool { return s.Start <= now }): // it has no past
+		case old.isAhead(now):
 			c.Dropped, m.ID, changed = append(c.Dropped, m.ID), 0, true
 		case len(terms) == maxTerms:
 			return nil, wire.Invalidf("machine %q has %d terms, which is the limit; wait until the oldest expires", name, maxTerms)
@@ -105,6 +107,7 @@ func (s *Catalog) Reset(name string, now int64, extents map[model.SourceID]Exten
 		} else if latest && m.ID == 0 {
 			m.dropFarEnds(now)
 		}
+		e.recordReset(old, m, next, extents)
 		if changed {
 			e.add(m)
 		} else {
@@ -118,11 +121,51 @@ func (s *Catalog) Reset(name string, now int64, extents map[model.SourceID]Exten
 	if len(e.copied) == 0 {
 		return nil, nil
 	}
+	e.keepIdentity()
 	e.applyCorrections()
 	c.Machines = slices.DeleteFunc(e.terms, func(m *Machine) bool { return !e.copied[m] })
 	c.Version++
 	s.place(c)
 	return c, nil
+}
+
+// isAhead tells whether the term has no past at some time.
+func (m *Machine) isAhead(now int64) bool {
+	return !slices.ContainsFunc(m.Streams, func(s Stream) bool { return s.Start <= now })
+}
+
+// recordReset adds a correction for each stream of a term that has lost facts, a start or a far end. The reset has made m of
+// the term, and next takes over if it was cut.
+func (e *entry) recordReset(old, m, next *Machine, extents map[model.SourceID]Extent) {
+	if e.base.cluster.Features < placement.ToldFeatures {
+		return
+	}
+	for i := range old.Streams {
+		was, s := &old.Streams[i], &m.Streams[i]
+		extent := extents[model.NewSourceID(was.Metric, old.ID)]
+		span, replaced := model.Span{From: e.date(), To: e.date()}, m.ID == 0 || next != nil
+		switch {
+		case m.ID == 0 && extent.Kept > was.Start: // an emptied term also loses the facts of the next seconds
+			span = model.Span{From: was.Start, To: max(extent.Kept, extent.Dropped.To)}
+		case replaced && extent.Ahead:
+			span = extent.Dropped
+		case s.FirstEpoch == was.FirstEpoch && (!replaced || !was.endsFarAfter(e.now)):
+			continue
+		}
+		e.correct(Correction{Kind: wire.ResetAway, Metric: e.metricName(was.Metric), Span: span, Made: e.date()})
+	}
+}
+
+// keepIdentity lets backups from before a reset find the machine, although its start has moved.
+func (e *entry) keepIdentity() {
+	was := e.old[0]
+	if e.terms[0].Start == was.Start || e.base.cluster.Features < placement.ToldFeatures {
+		return
+	}
+	all := strings.Join(identitiesOf(e.terms, wire.Identity(e.base.cluster.ID, was.Name, was.Start)), " ")
+	for at := range e.terms {
+		e.edit(at).Identities = all
+	}
 }
 
 func (m *Machine) clone() *Machine {
@@ -151,7 +194,7 @@ func presentStarts(terms []*Machine, now int64) map[uint32]int64 {
 	for _, m := range slices.Backward(terms) {
 		for _, s := range m.Streams {
 			delete(starts, s.Metric)
-			if next := max(model.Floor(now, s.Period)+s.Period, m.Seam(s.Period)); s.FirstEpoch > max(next, now+SoonAfter) {
+			if next := max(model.Floor(now, s.Period)+s.Period, m.Seam(s.Period)); s.FirstEpoch > max(next, now+wire.SoonAfter) {
 				starts[s.Metric] = next
 			}
 		}

@@ -86,7 +86,7 @@ func TestTheListingAfterAnyResetCanBeDeclared(t *testing.T) {
 		for range 2 {
 			extents := map[model.SourceID]Extent{}
 			for _, source := range s.Unended("m", now) {
-				soon, ahead := model.Ceil(now+SoonAfter, source.Period), random.IntN(2) == 0
+				soon, ahead := model.Ceil(now+wire.SoonAfter, source.Period), random.IntN(2) == 0
 				kept := min(model.Floor(now+offsets[random.IntN(len(offsets))], source.Period), soon, source.End)
 				if kept <= source.Start {
 					kept = 0

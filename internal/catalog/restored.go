@@ -172,7 +172,8 @@ func (r *Recovery) add(c wire.Coverage, step *wire.Restore, now, doubtTo int64) 
 	}
 	r.Unconfirmed = joinSpans(r.Unconfirmed, cutSpans(cutSpans(c.Spans, h.Spans), []wire.Span{{From: now, To: wire.MaxTime}}))
 	if step.Finished {
-		if h.Spans = joinSpans(h.Spans, c.Spans); c.Newest.Began > h.Newest.Began {
+		h.Spans = joinSpans(h.Spans, c.Spans)
+		if c.Newest.Began > h.Newest.Began {
 			h.Newest = c.Newest
 		}
 	}
@@ -309,5 +310,5 @@ func validateRestore(d *wire.Declaration) error {
 			return wire.Invalidf(`"renamed": %v`, err)
 		}
 	}
-	return nil
+	return validateRefit(d)
 }

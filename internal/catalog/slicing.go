@@ -20,7 +20,7 @@ func (s *Catalog) place(c *Change) {
 	for i, m := range c.Machines {
 		switch {
 		case m.ID != 0:
-		case i > 0 && c.Machines[i-1].Name == m.Name || s.hasOtherTerm(m):
+		case i > 0 && c.Machines[i-1].Name == m.Name || s.keepsTermOf(m.Name, c):
 			later = append(later, i)
 		default:
 			site := siteInRegion{m.Site, load.Region(m.Label(s.cluster.CellLabel))}
@@ -63,8 +63,9 @@ func (s *Catalog) place(c *Change) {
 	s.number(c)
 }
 
-func (s *Catalog) hasOtherTerm(m *Machine) bool {
-	return slices.ContainsFunc(s.Terms(m.Name), func(other *Machine) bool { return other.Term() != m.Term() })
+// keepsTermOf tells whether a name has a term that a change does not drop.
+func (s *Catalog) keepsTermOf(name string, c *Change) bool {
+	return slices.ContainsFunc(s.Terms(name), func(m *Machine) bool { return !slices.Contains(c.Dropped, m.ID) })
 }
 
 // placeTerms puts those of a change's machines that have some indexes on the shard of their other

@@ -125,7 +125,7 @@ func validateCorrections(m *wire.Machine) error {
 	for _, c := range m.Corrections {
 		err := firstError(wire.CheckText("the metric", c.Metric, wire.MaxNameBytes),
 			validateSpan(wire.Span{From: c.From, To: c.To}, c.Kind == wire.ResetAway))
-		cancels := slices.ContainsFunc(spanFields[:], func(f spanField) bool { return f.kind == c.Of })
+		cancels := c.Of == wire.Figures || slices.ContainsFunc(spanFields[:], func(f spanField) bool { return f.kind == c.Of })
 		switch plain := c.Of == "" && (c.Kind == wire.ResetAway || slices.Contains(shownKinds[:], c.Kind)); {
 		case !plain && (c.Kind != wire.TakenBack || !cancels):
 			err = fmt.Errorf("the kind %.60q of %.60q is unknown; give it as a listing has it, to the version that listed it", c.Kind, c.Of)

@@ -38,6 +38,9 @@ func (e *entry) takeBack(named int) error {
 		}
 		if source, ok := e.edit(named).Source(id); ok {
 			in := e.in.Streams[metric]
+			if life := source.life().Intersect(model.Span{To: model.MaxTime}); source.isSurerBy(in) && !life.Empty() {
+				e.correct(Correction{Kind: wire.TakenBack, Of: wire.Figures, Metric: metric, Span: life, Made: e.date()})
+			}
 			if err := source.replace(in); err != nil {
 				return aboutStream(err, e.in.Name, metric)
 			}
@@ -55,6 +58,15 @@ func (e *entry) cancel(s Source, kind wire.CorrectionKind) {
 		all := model.Span{From: shown[0].From, To: shown[len(shown)-1].To}
 		e.correct(Correction{Kind: wire.TakenBack, Of: kind, Metric: e.metricName(s.Metric), Span: all, Made: e.date()})
 	}
+}
+
+// isSurerBy tells whether replacing the stream's figures moves one the way that only a take-back can.
+func (s *Stream) isSurerBy(in wire.Stream) bool {
+	lo, hi := limits(in, s.Min, s.Max)
+	known := s.outliers()
+	return lo > s.Min || hi < s.Max || figure(in.Lowest, known.Lowest) > known.Lowest || figure(in.Highest, known.Highest) < known.Highest ||
+		s.hasInterval() && int64(in.Interval) > s.Interval || in.GivenUp != nil && *in.GivenUp < s.GivenUp ||
+		in.FormerHold != 0 && int64(in.FormerHold) < s.FormerHold
 }
 
 // replace forgets what is declared of each field that is given, or takes the given value.

@@ -20,7 +20,6 @@ import (
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/base/vfs"
 	"github.com/lacuna-archive/lacuna/internal/feed/backup"
-	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
@@ -150,123 +149,6 @@ func writeWhole(ctx context.Context, archive *client.Client, name string, write 
 		return err
 	}
 	return vfs.OS.SyncDir(filepath.Dir(name))
-}
-
-type restoreCmd struct {
-	File        string `arg:"" help:"The backup to read, or - for standard input."`
-	Check       bool   `help:"Only verify that the backup is whole. This needs no archive."`
-	Merge       bool   `help:"Restore even into an archive that has machines already, such as those of its agents. This cannot be undone."`
-	TrustPauses bool   `xor:"pauses" help:"Trust the pauses of streams that have a hold on one side only, or whose earlier terms had expired. Their machines then count as off."`
-	DoubtPauses bool   `xor:"pauses" help:"Make the pauses unknown of streams whose earlier terms had expired, and may have had a longer hold."`
-	Connection
-}
-
-func (c *restoreCmd) Run(ctx context.Context, console *Console) error {
-	in, rereadable := console.In, false
-	if c.File != "-" {
-		file, err := os.Open(c.File)
-		if err != nil {
-			return err
-		}
-		defer file.Close()
-		info, err := file.Stat()
-		if err != nil {
-			return err
-		}
-		if info.IsDir() {
-			return fmt.Errorf("%s is a folder: give a file that lacuna backup wrote", c.File)
-		}
-		if in, rereadable = file, info.Mode().IsRegular(); rereadable {
-			in = io.NewSectionReader(file, 0, info.Size())
-		}
-	}
-	// A damaged file is found before anything is changed, unless it comes down a pipe.
-	if c.Check || rereadable {
-		header, totals, err := backup.Check(in)
-		if err != nil {
-			return fmt.Errorf("%s: %w", c.File, err)
-		}
-		fmt.Fprintf(console.Out, "The backup of %s is whole: %s.\n", clock(header.Began), describeTotals(totals))
-		if c.Check {
-			return nil
-		}
-		if _, err := in.(io.Seeker).Seek(0, io.SeekStart); err != nil {
-			return err
-		}
-	}
-
-	archive, err := c.changer(ctx, copyingPatience)
-	if err != nil {
-		return err
-	}
-	defer archive.Close()
-	if err := c.checkOneArchive(ctx); err != nil {
-		return err
-	}
-	if cluster, err := archive.Cluster(ctx); err == nil && slices.ContainsFunc(cluster.Shards, func(s wire.Shard) bool { return s.Stopped }) {
-		fmt.Fprintln(console.Err, "Some shards are stopped, and take no readings until they serve. A restore does not start them: see lacuna status.")
-	}
-	options := backup.Options{Merge: c.Merge, TrustPauses: c.TrustPauses, DoubtPauses: c.DoubtPauses}
-	restored, err := options.Restore(ctx, archive, in, sourceProgress(console, "Restoring"))
-	if errors.Is(err, backup.ErrForeign) {
-		return fmt.Errorf("%w. Nothing was changed: check --url. If this archive replaces the backup's, "+
-			"or the two are to be joined for good, add --merge", err)
-	}
-	for _, m := range restored.Renamed {
-		fmt.Fprintf(console.Out, "RENAMED %s to %s: the archive has another machine of that name, or another declaration of it. "+
-			"If it runs no more under this one, retire it with lacuna machines retire --at last.\n",
-			printable(m.From), printable(m.To))
-	}
-	if restored.Held.Sources > 0 {
-		admitted, admitErr := admitLost(ctx, archive)
-		if err = errors.Join(err, admitErr); admitted > 0 {
-			fmt.Fprintf(console.Out, "Admitted the earlier readings of %s that the backup lacks.\n", plural(admitted, "machine"))
-		}
-	}
-	if err != nil {
-		return fmt.Errorf("%w\nWhat is restored so far is correct, and it is safe to run the restore again", err)
-	}
-	fmt.Fprintf(console.Out, "Restored %s of %s.\n", plural(restored.Saved, "reading"), plural(restored.Held.Sources, "source"))
-	cluster, err := archive.CurrentCluster(ctx)
-	if err != nil {
-		return err
-	}
-	if restored.Expired > 0 {
-		fmt.Fprintf(console.Out, "LEFT OUT %s from before this archive's oldest kept day. To keep them, restore into a new "+
-			"cluster that has a longer retention before its first machine is declared.\n", plural(restored.Expired, "reading"))
-	}
-	writeDoubts(console.Out, cluster)
-	if restored.Expired > 0 && keepsLessThanAsked(cluster, time.Now()) {
-		return fmt.Errorf("the retention is %s, but was shorter before, and the days that expired then stay expired: "+
-			"keep the backup", cluster.Retention)
-	}
-	return nil
-}
-
-// keepsLessThanAsked tells whether a cluster's oldest day is later than its retention would have it.
-func keepsLessThanAsked(cluster *client.Cluster, now time.Time) bool {
-	retention, err := placement.ParseRetention(cluster.Retention)
-	return err == nil && cluster.Horizon > 0 && cluster.Horizon > now.UnixMilli()-retention
-}
-
-// writeDoubts says what restores have left unknown, and what the operator must do about it.
-func writeDoubts(out io.Writer, cluster *client.Cluster) {
-	for _, span := range cluster.Forgotten {
-		fmt.Fprintf(out, "Questions about %s are refused: those days had expired, with their retired machines. "+
-			"Restore an older backup too, or see lacuna machines vouch --from.\n", describeSpan(span))
-	}
-	writeWaits(out, cluster)
-	if n := len(cluster.Unconfirmed); n > 0 {
-		fmt.Fprintf(out, `Questions about %s are REFUSED until you vouch for it. A backup lacks what was declared after it.
-  1. Restore any other backups.
-  2. Let agents and relays connect: they declare their machines and retractions again.
-  3. Repeat the imports, retractions and changes to machines that came after the backup.
-  4. Run: lacuna machines vouch --yes
-`, describeSpan(wire.Span{From: cluster.Unconfirmed[0].From, To: cluster.Unconfirmed[n-1].To}))
-		if cluster.Unconfirmed[n-1].To == wire.MaxTime {
-			fmt.Fprintln(out, "Once all machines that run are declared, lacuna machines vouch --from now --yes frees the present alone.")
-		}
-	}
 }
 
 func describeTotals(t backup.Totals) string {

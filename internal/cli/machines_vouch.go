@@ -107,7 +107,7 @@ func (c *machinesVouchCmd) endWaits(ctx context.Context, console *Console) error
 	if cluster, err = archive.CurrentCluster(ctx); err != nil {
 		return err
 	}
-	fmt.Fprintln(console.Out, "Nobody waits for that any more. Agents and relays declare their machines within seconds.")
+	fmt.Fprintln(console.Out, "Nobody waits for that any more. Agents and relays declare their machines within a minute, and totals lack each until then.")
 	writeDoubts(console.Out, cluster)
 	return nil
 }

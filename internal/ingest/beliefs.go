@@ -34,6 +34,9 @@ func (r *resolver) file(i int, source catalog.Source, f *model.Fact) {
 		}
 		r.foreign[source.ID] = true
 	}
+	if !r.stands(i, source, f) {
+		return
+	}
 	meant := int64(r.belief.Hold)
 	if source.Hold != 0 && meant > source.Hold {
 		r.doubt(i, wire.CodeOutdated, "the hold at time %s is %v, not %v: begin an epoch after each longer step, and give that hold",

@@ -13,6 +13,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/peer"
+	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/internal/replica"
 	"github.com/lacuna-archive/lacuna/internal/store/tile"
 	"github.com/lacuna-archive/lacuna/internal/view"
@@ -39,6 +40,8 @@ type extentsRequest struct {
 	Ends map[model.SourceID]int64
 	// Limits has the declared min and max of each.
 	Limits map[model.SourceID][2]wire.Float
+	// Records asks for [catalog.Extent.Dropped].
+	Records bool `json:",omitempty"`
 }
 
 // Extents returns how far the facts of some sources of one machine reach, as seen from a time. It sees every
@@ -50,6 +53,7 @@ func (s *Service) Extents(
 		return nil, nil
 	}
 	request := extentsRequest{Shard: sources[0].Machine.Shard, Revision: snapshot.Revision, Now: now, Horizon: snapshot.Horizon}
+	request.Records = snapshot.Features >= placement.ToldFeatures
 	request.Ends, request.Limits = map[model.SourceID]int64{}, map[model.SourceID][2]wire.Float{}
 	for _, source := range sources {
 		request.Sources, request.Ends[source.ID] = append(request.Sources, source.ID), source.End
@@ -118,28 +122,36 @@ func (s *Service) tellExtents(ctx context.Context, _ string, payload []byte) ([]
 	if err := json.Unmarshal(payload, &request); err != nil {
 		return nil, err
 	}
-	if !s.origin.serving(request.Shard) || s.inventory.Durable() < request.Revision {
-		return nil, errors.New("node " + s.transport.Name() + " is behind")
-	}
-	shard := (*s.origin.replica.Load()).Barrier(ctx, []int{request.Shard})[0]
-	if shard.Err == nil && shard.Revision < request.Revision {
-		return nil, errors.New("node " + shard.Peer + " is behind")
+	shard, err := s.settledAt(ctx, request.Shard, request.Revision)
+	if err != nil {
+		return nil, err
 	}
 	extents := map[model.SourceID]catalog.Extent{}
 	for _, id := range request.Sources {
-		var err error
-		if extents[id], err = request.extentOf(&shard, id); err != nil {
+		if extents[id], err = request.extentOf(shard, id); err != nil {
 			return nil, err
 		}
 	}
 	return json.Marshal(extents)
 }
 
+// settledAt returns a shard with every fact that was acknowledged on an inventory before some revision.
+func (s *Service) settledAt(ctx context.Context, shard int, revision uint64) (*replica.View, error) {
+	if !s.origin.serving(shard) || s.inventory.Durable() < revision {
+		return nil, errors.New("node " + s.transport.Name() + " is behind")
+	}
+	settled := (*s.origin.replica.Load()).Barrier(ctx, []int{shard})[0]
+	if settled.Err == nil && settled.Revision < revision {
+		return nil, errors.New("node " + settled.Peer + " is behind")
+	}
+	return &settled, nil
+}
+
 func (r *extentsRequest) extentOf(shard *replica.View, id model.SourceID) (extent catalog.Extent, _ error) {
 	past := model.Span{From: max(r.Horizon, 0), To: r.Now + 1}
-	present := r.Now + catalog.SoonAfter
+	present := r.Now + wire.SoonAfter
 	reader, source := new(view.Reader), view.Outline{ID: id, End: cmp.Or(r.Ends[id], catalog.NoEnd)}
-	if err := reader.OpenOutlined(shard, []view.Outline{source}, model.Span{From: past.From, To: present}, nil); err != nil {
+	if err := reader.OpenOutlined(shard, []view.Outline{source}, model.Span{From: past.From, To: model.MaxTime}, nil); err != nil {
 		return extent, err
 	}
 	defer reader.Close()
@@ -165,6 +177,11 @@ func (r *extentsRequest) extentOf(shard *replica.View, id model.SourceID) (exten
 			return extent, err
 		}
 	}
+	if extent.Ahead && r.Records {
+		if extent.Dropped, err = droppedFrom(reader, extent.Kept); err != nil {
+			return extent, err
+		}
+	}
 	least, greatest := reader.Extremes(0)
 	extent.Stored = [2]wire.Float{wire.Float(least), wire.Float(greatest)}
 	extent.Staying = extent.Stored
@@ -172,6 +189,16 @@ func (r *extentsRequest) extentOf(shard *replica.View, id model.SourceID) (exten
 		extent.Staying, err = extremesIn(reader, model.Span{From: past.From, To: min(extent.Kept, present)})
 	}
 	return extent, err
+}
+
+// droppedFrom returns the [catalog.Extent.Dropped] of a reader's only source.
+func droppedFrom(reader *view.Reader, kept int64) (model.Span, error) {
+	reach := reader.Timeline(0).Tail().From
+	first, found, err := firstSlot(reader, model.Span{From: kept, To: reach})
+	if !found {
+		first = reach
+	}
+	return model.Span{From: first, To: reach}, err
 }
 
 // extremesIn returns the least and the greatest value of a reader's only source in a span.

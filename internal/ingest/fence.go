@@ -68,7 +68,7 @@ func stillCovers(before, after *inventory.Snapshot, f *model.Fact) bool {
 		return true
 	}
 	source, _ := is.Source(f.Source.Metric())
-	return !liesBeyond(f, source.End) && before.Machine(was.Name).Site == after.Machine(is.Name).Site
+	return f.Time >= source.Start && !liesBeyond(f, source.End) && before.Machine(was.Name).Site == after.Machine(is.Name).Site
 }
 
 // liesBeyond tells whether a source that ends at some time cannot have produced a fact.

@@ -107,6 +107,7 @@ func New(cfg Config) *Service {
 		l.joiner.send = func(jobs []*job) { s.dispatchJobs(context.Background(), opSave, l, s.inventory.Current, jobs) }
 	}
 	cfg.Transport.Handle(methodExtents, s.tellExtents)
+	cfg.Transport.Handle(methodSearch, s.tellSearch)
 	cfg.Transport.Handle(methodHoles, s.tellHoles)
 	cfg.Transport.Handle(methodRevision, s.tellRevision)
 	cfg.Transport.Receive(methodStarved, s.hearStarved)

@@ -150,7 +150,7 @@ func (n *Node) assemble() (err error) {
 		Unopened: n.hasUnopened, Idle: n.isIdle, HeldSources: n.heldSources,
 		Peers: cfg.Peers, Retention: cfg.Retention, ReplaceAfter: cfg.ReplaceAfter, TrustDisk: cfg.TrustDisk, Markers: cfg.Markers,
 		FirstAdmin: firstAdmin, Transport: n.transport, Logger: n.log, Registerer: n.registry, Now: cfg.Now, FS: cfg.FS,
-		CheckEnds: n.ingest.CheckEnds, SaveEnds: n.ingest.SaveEnds, Extents: n.ingest.Extents,
+		CheckEnds: n.ingest.CheckEnds, SaveEnds: n.ingest.SaveEnds, Extents: n.ingest.Extents, Search: n.ingest.Search,
 		Shards: n.shardReports, Outliers: n.outliers,
 		Account: n.account, Reserve: n.reserve,
 	})

@@ -149,11 +149,10 @@ func (n *Node) Cluster(ctx context.Context) *wire.Cluster {
 	c := &wire.Cluster{Nodes: make([]wire.Node, len(members)), Shards: []wire.Shard{}, Horizon: max(snapshot.Horizon, 0)}
 	c.Forgotten, c.Unconfirmed, c.Lineage = snapshot.Forgotten(), snapshot.Unconfirmed(), snapshot.Lineage()
 	c.FormerHolds = snapshot.Features >= placement.CheckedFeatures
-	c.PausesKnown = snapshot.Features >= placement.ToldFeatures
 	if snapshot.ID != "" {
 		c.Retention = placement.SpellRetention(snapshot.KeptFor())
 	}
-	c.Waits = snapshot.Waits()
+	c.Waits, c.Corrections = snapshot.Waits(), snapshot.Features >= placement.ToldFeatures
 	c.Warnings = append(n.keeper.Warnings(), restoreWarnings(c)...)
 	reports := make([]report, len(members))
 	var asking sync.WaitGroup

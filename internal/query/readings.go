@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"slices"
@@ -66,7 +67,7 @@ func (e *Service) readings(ctx context.Context, s wire.Selection, like *readings
 	}
 	totals := &wire.Readings{Metric: s.Metric, From: s.From, To: s.To}
 	err := e.withPlan(ctx, like.asker, s, func(p *plan) error {
-		if err := checkOldBackup(ctx, p); err != nil {
+		if err := cmp.Or(checkOldBackup(ctx, p), checkUntoldBackup(ctx, p)); err != nil {
 			return err
 		}
 		if like.plain {
@@ -91,8 +92,9 @@ func (e *Service) readings(ctx context.Context, s wire.Selection, like *readings
 }
 
 type (
-	backup    struct{}
-	oldBackup struct{}
+	backup       struct{}
+	oldBackup    struct{}
+	untoldBackup struct{}
 )
 
 // ForBackup marks a request for readings as that of a backup, which also gets the anchors that no hole or run tells.
@@ -101,6 +103,27 @@ func ForBackup(ctx context.Context) context.Context { return context.WithValue(c
 // ForOldBackup marks a request for readings as that of a backup which knows only the listings of the first set of features.
 func ForOldBackup(ctx context.Context) context.Context {
 	return context.WithValue(ctx, oldBackup{}, true)
+}
+
+// ForUntoldBackup marks a request for readings as that of a backup without [wire.ToldListings].
+func ForUntoldBackup(ctx context.Context) context.Context {
+	return context.WithValue(ctx, untoldBackup{}, true)
+}
+
+// checkUntoldBackup refuses such a backup the sources of which it would leave something out.
+func checkUntoldBackup(ctx context.Context, p *plan) error {
+	if ctx.Value(untoldBackup{}) == nil {
+		return nil
+	}
+	for _, selected := range p.selected {
+		for _, source := range selected.Sources {
+			if lost := p.snapshot.BeyondEarlierBackups(source); lost != "" {
+				return wire.Invalidf("machine %q has %s, which this client's backup would leave out: "+
+					"run the backup with the lacuna that the nodes have", source.Machine.Name, lost)
+			}
+		}
+	}
+	return nil
 }
 
 // checkOldBackup refuses such a backup the sources of which it would drop a part, and so restore false pauses as complete.

@@ -44,7 +44,7 @@ func Write(ctx context.Context, c *client.Client, out io.Writer, progress Progre
 	if err != nil {
 		return Totals{}, err
 	}
-	w := &writer{client: c, archive: before.Lineage.ID, done: func(n int64) { progress(n, header.Sources) }}
+	w := &writer{client: c, archive: before.Lineage.ID, corrections: before.Corrections, done: func(n int64) { progress(n, header.Sources) }}
 	listing, err := w.list(ctx)
 	if err != nil {
 		return Totals{}, err
@@ -55,11 +55,10 @@ func Write(ctx context.Context, c *client.Client, out io.Writer, progress Progre
 	machines := listing.Machines
 	w.unread = livesOf(machines)
 	header.Machines, header.Sources = int64(len(byMachine(machines))), int64(len(w.unread))
-	header.Identities = listing.Identities
+	header.Identities, header.Corrections = listing.Identities, w.corrections
 	header.Waiting = !maps.Equal(w.unread, sourceLives(machines, false))
 	header.PausesMeant = before.FormerHolds && len(lackingFormerHolds(machines)) > 0
-	header.PausesKnown = before.PausesKnown && len(ofUnknownPace(machines)) > 0
-	if w.file, err = newFileWriter(out); err != nil {
+	if w.file, err = newFileWriter(out, header.format()); err != nil {
 		return Totals{}, err
 	}
 	if err := w.file.writeJSON(headerFrame, header); err != nil {
@@ -75,6 +74,9 @@ func Write(ctx context.Context, c *client.Client, out io.Writer, progress Progre
 		}
 		later, err := w.list(ctx)
 		if err != nil {
+			return Totals{}, err
+		}
+		if err := checkNumbers(machines, later.Machines); err != nil {
 			return Totals{}, err
 		}
 		machines = amended(machines, later.Machines)
@@ -95,6 +97,8 @@ type writer struct {
 	archive string
 	// horizon is the archive's after the last listing, and so past the end of every machine which that has lost.
 	horizon int64
+	// corrections says that the archive kept them before the listing.
+	corrections bool
 
 	mu     sync.Mutex
 	file   *fileWriter
@@ -118,6 +122,9 @@ func (w *writer) list(ctx context.Context) (*client.Listing, error) {
 	}
 	if w.horizon = cluster.Horizon; cluster.Lineage.ID != w.archive {
 		return nil, ErrOtherArchive
+	}
+	if cluster.Corrections != w.corrections {
+		return nil, errors.New("the archive's upgrade has finished meanwhile: back up again")
 	}
 	return listing, nil
 }

@@ -39,6 +39,12 @@ func (r *restorer) learnLives(entries []client.Machine) error {
 			r.unaware[sourceName{m.Name, metric, m.Term}] = spans
 		}
 	}
+	for _, m := range byMachine(entries) {
+		r.listed[m.name()] = m
+		for _, reset := range m.beyond(nil, wire.ResetAway) {
+			r.firstSent = max(r.firstSent, reset.Made+1)
+		}
+	}
 	maps.Copy(r.lives, sourceLives(entries, r.header.Waiting))
 	if !r.header.PausesMeant {
 		r.doubtUnchecked(entries)
@@ -56,7 +62,7 @@ var errNotUpgraded = errors.New("nothing is restored, since some of the archive'
 func (r *restorer) upgradedCluster(ctx context.Context) (*client.Cluster, error) {
 	for giveUp := time.Now().Add(upgradePatience); ; {
 		cluster, err := r.client.CurrentCluster(ctx)
-		if err != nil || cluster.FormerHolds {
+		if err != nil || cluster.Corrections {
 			return cluster, err
 		}
 		if time.Now().After(giveUp) {
@@ -89,45 +95,56 @@ func (r *restorer) declare(ctx context.Context, entries []client.Machine) error 
 			return cmp.Or(err, foreign)
 		}
 	}
+	if err := r.checkOrder(); err != nil {
+		return err
+	}
+	// Those that the archive has go first, since they may end a namesake of the others.
+	var known, others []terms
+	for _, m := range machines {
+		homes := r.homes(m)
+		r.doubtHiddenWaits(m, homes)
+		for _, name := range homes {
+			r.taken[name], r.known[m.name()] = true, true
+		}
+		if m = r.kept(m, homes); len(m) > 0 && len(homes) > 0 {
+			known = append(known, m)
+		} else if len(m) > 0 {
+			others = append(others, m)
+		}
+	}
+	if err := r.settleClashes(ctx, others); err != nil {
+		return err
+	}
 	if err := r.step(ctx, wire.Restore{}); err != nil {
 		return err
 	}
 	if err := r.endVanished(ctx, machines); err != nil {
 		return err
 	}
-	// Those that the archive has go first, since they may end a namesake of the others.
-	var known, others []terms
-	for _, m := range machines {
-		homes, namesake := r.homes(m), r.target.machines[m.name()]
-		r.restarted[m.name()] = len(homes) == 0 && r.hasRestarted(m, namesake)
-		if r.restarted[m.name()] && !r.mayLackPast(m, namesake) {
-			r.direct(placed{m, m.name()})
-			continue
-		}
-		r.doubtHiddenWaits(m, homes)
-		for _, name := range homes {
-			r.taken[name] = true
-		}
-		if m = r.matchPlanned(r.kept(m, homes), homes); len(m) > 0 && len(homes) > 0 {
-			known = append(known, m)
-		} else if len(m) > 0 {
-			others = append(others, m)
-		}
-	}
 	for _, group := range [][]terms{known, others} {
-		for some := range slices.Chunk(group, frameMachines) {
-			if err := r.declareSome(ctx, some); err != nil {
-				return fmt.Errorf("declaring the backup's machines: %w", err)
-			}
+		if err := r.declareAll(ctx, group); err != nil {
+			return err
 		}
 	}
-	return r.step(ctx, wire.Restore{Finished: true})
+	if err := r.step(ctx, wire.Restore{Finished: true}); err != nil {
+		return err
+	}
+	return r.list(ctx)
+}
+
+func (r *restorer) declareAll(ctx context.Context, machines []terms) error {
+	for some := range slices.Chunk(machines, frameMachines) {
+		if err := r.declareSome(ctx, some); err != nil {
+			return fmt.Errorf("declaring the backup's machines: %w", err)
+		}
+	}
+	return nil
 }
 
 // kept returns a machine's terms from the first that the archive keeps. A reading may be held beyond the end of its
 // term, and an end before the horizon is news to an archive that has the term.
 func (r *restorer) kept(m terms, homes []string) terms {
-	if len(homes) == 0 && !r.restarted[m.name()] {
+	if len(homes) == 0 {
 		r.endAbsent(m)
 	}
 	first := slices.IndexFunc(m, func(term client.Machine) bool {
@@ -136,7 +153,7 @@ func (r *restorer) kept(m terms, homes []string) terms {
 				return true
 			}
 		}
-		return slices.ContainsFunc(homes, func(name string) bool { return r.target.machines[name][0].Term <= term.Term })
+		return slices.ContainsFunc(homes, func(name string) bool { return r.target.machines[name].at(sinceOf(&term)) != nil })
 	})
 	if first < 0 {
 		return nil
@@ -163,8 +180,7 @@ func (r *restorer) step(ctx context.Context, step wire.Restore, machines ...clie
 		step.Coverage = r.header.coverage()
 	}
 	for i := range step.Coverage {
-		// A repeated restore finds what a reset has dropped only while the previous backup counts as the newest.
-		if step.Finished && !r.lacksMachines && len(r.wasAhead) == 0 {
+		if step.Finished && !r.lacksMachines {
 			step.Coverage[i].Newest = r.header.backup()
 		}
 	}
@@ -174,19 +190,18 @@ func (r *restorer) step(ctx context.Context, step wire.Restore, machines ...clie
 	return err
 }
 
-// place declares machines, all or none, and notes where their readings go.
-func (r *restorer) place(ctx context.Context, machines ...placed) error {
-	step := wire.Restore{Identities: map[string][]string{}}
+// place declares machines in a step, all or none, and notes where their readings go.
+func (r *restorer) place(ctx context.Context, step wire.Restore, machines ...placed) error {
+	step.Identities, step.Terms = map[string][]string{}, wire.TermsByTime
 	var entries []client.Machine
 	for _, m := range machines {
-		if r.isMisnumbered(m) {
-			return errMisnumbered
+		if !r.known[m.name()] {
+			step.Terms = wire.TermsAgree
 		}
-		// With the identity of its former start, a machine would pass for another than the one in later backups.
-		moved := r.restarted[m.name()] && m.as == m.name()
-		if entries = append(entries, r.entries(m)...); !r.own && !moved {
+		if !r.own {
 			step.Identities[m.as] = r.identities(m.terms)
 		}
+		entries = append(entries, r.entries(m)...)
 	}
 	if err := r.step(ctx, step, entries...); err != nil {
 		return err
@@ -210,10 +225,10 @@ func (r *restorer) direct(m placed) {
 
 // entries returns what declares some terms.
 func (r *restorer) entries(m placed) []client.Machine {
-	entries := slices.Clone(m.terms)
+	entries := r.withoutUndone(m)
 	for i := range entries {
 		e := &entries[i]
-		e.Name, e.Streams = m.as, maps.Clone(e.Streams)
+		e.Name = m.as
 		// An earlier start would become a history, which is how a person admits a machine that may be a double.
 		undecided := e.Labels[spool.MaybeDoubleLabel] != "" && r.target.machines[m.as] != nil
 		for metric, s := range e.Streams {
@@ -250,7 +265,7 @@ func (r *restorer) declareSome(ctx context.Context, machines []terms) error {
 		}
 	}
 	if len(all) == len(machines) {
-		if err := r.place(ctx, all...); !disagrees(err) {
+		if err := r.place(ctx, wire.Restore{}, all...); !disagrees(err) {
 			return err
 		}
 	}

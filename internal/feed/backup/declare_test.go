@@ -79,7 +79,7 @@ func TestRestoreBesideLaterDeclarations(t *testing.T) {
 	declare(t, fresh, hourly("agent", "ayr", nil, 64), hourly("widened", "ayr", start, 128), hourly("narrowed", "ayr", nil, 32),
 		hourly("moved", "troon", nil, 64), hourly("reused", "ayr", nil, 64), hourly("rival", "troon", start, 64))
 	for range 2 {
-		restored := restore(t, fresh, file)
+		restored := story{t, fresh}.told(asTwo, file)
 		const at = "@20260101T000000Z"
 		renamed := []Renamed{{"moved", "moved" + at}, {"reused", "reused" + at}, {"rival", "rival" + at}}
 		if restored.Saved != 7*24 || !reflect.DeepEqual(restored.Renamed, renamed) {
@@ -94,26 +94,6 @@ func TestRestoreBesideLaterDeclarations(t *testing.T) {
 	q.From, q.To = t0+model.Day, t0+2*model.Day
 	if a, err := fresh.Query(t.Context(), q); err != nil || a.InTail != 6*24 || a.Series[0].Upper[0] != 5*64+128 {
 		t.Errorf("the day after: %+v, %v", a, err)
-	}
-}
-
-func TestAMachineThatMayBeItsNamesakeIsAHole(t *testing.T) {
-	t.Parallel()
-	old, fresh := nodetest.Start(t, 3).Client(), nodetest.Start(t, 3).Client()
-	m := hourly("n1", "ayr", new(int64(t0)), 64)
-	for c, gpu := range map[*client.Client]string{old: "a100", fresh: "h100"} {
-		m.Labels = map[string]string{"gpu": gpu}
-		declare(t, c, m)
-		write(t, c, client.Write{Runs: []client.Run{eights("n1", t0, 24)}})
-	}
-	_, err := Restore(t.Context(), fresh, bytes.NewReader(backUp(t, old)), quietly)
-	if !client.HasCode(err, client.CodeConflict) || !strings.Contains(err.Error(), "refused 1 machines") {
-		t.Errorf("got %v", err)
-	}
-	vouch(t, fresh)
-	a, err := fresh.Query(t.Context(), client.Query{Metric: "jobs", From: t0, To: t0 + model.Day, Over: "avg"})
-	if err != nil || a.Complete || a.Series[0].Lower[0] != 8 || a.Series[0].Upper[0] < 16 {
-		t.Errorf("got %+v, %v", a, err)
 	}
 }
 
@@ -140,7 +120,8 @@ func TestPausesWithoutAHoldGainNoTrustInARestore(t *testing.T) {
 			t.Errorf("%s: got %+v, %v", match, a, err)
 		}
 	}
-	if _, err := Restore(t.Context(), fresh, bytes.NewReader(file), quietly); !errors.Is(err, errUntrustedPauses) {
+	options := Options{Merge: true, OneMachine: []string{"n1"}}
+	if _, err := options.Restore(t.Context(), fresh, bytes.NewReader(file), quietly); !errors.Is(err, errUntrustedPauses) {
 		t.Errorf("got %v", err)
 	}
 	vouch(t, fresh)

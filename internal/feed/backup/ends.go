@@ -48,6 +48,21 @@ func amended(listed, later []client.Machine) (machines []client.Machine) {
 	return machines
 }
 
+// checkNumbers refuses a later listing in which a reset has renumbered a term. The readings of that may have gone under
+// the number of another.
+func checkNumbers(listed, later []client.Machine) error {
+	before := map[string]terms{}
+	for _, m := range byMachine(listed) {
+		before[m.name()] = m
+	}
+	for _, m := range later {
+		if was := before[m.Name].counterpart(&m); was != nil && was.Term != m.Term {
+			return fmt.Errorf("a reset or a restore has renumbered the terms of %s meanwhile: back up again", m.Name)
+		}
+	}
+	return nil
+}
+
 // declareEnds amends the restored machines with a frame of ends. No readings may be under way.
 func (r *restorer) declareEnds(ctx context.Context, packed []byte) error {
 	var entries []client.Machine
@@ -57,18 +72,17 @@ func (r *restorer) declareEnds(ctx context.Context, packed []byte) error {
 	if err := r.learnLives(entries); err != nil {
 		return err
 	}
-	var amendments []placed
+	if err := r.list(ctx); err != nil {
+		return err
+	}
+	var machines []terms
 	for _, m := range byMachine(entries) {
-		last := ""
-		for _, term := range m {
-			switch name := cmp.Or(r.names[termName{term.Name, term.Term}], last); {
-			case name == "" || r.hasRenumbered(name, &term):
-			case name == last:
-				amendments[len(amendments)-1].terms = append(amendments[len(amendments)-1].terms, term)
-			default:
-				amendments, last = append(amendments, placed{terms{term}, name}), name
-			}
+		if homes := r.homes(m); len(homes) > 0 {
+			r.known[m.name()], machines = true, append(machines, r.kept(m, homes))
 		}
+	}
+	if err := r.declareAll(ctx, slices.DeleteFunc(machines, func(m terms) bool { return len(m) == 0 })); err != nil {
+		return err
 	}
 	doubted := doubts{}
 	for _, term := range entries {
@@ -76,35 +90,5 @@ func (r *restorer) declareEnds(ctx context.Context, packed []byte) error {
 			r.noteDoubts(doubted, sourceName{term.Name, metric, term.Term})
 		}
 	}
-	if err := r.amend(ctx, amendments); err != nil {
-		return err
-	}
-	return r.declareDoubts(ctx, doubted)
-}
-
-// amend halves a declaration that is refused, until it has found the machines that are at fault. Those still get
-// their retractions and doubts.
-func (r *restorer) amend(ctx context.Context, machines []placed) error {
-	if len(machines) == 0 {
-		return nil
-	}
-	err := r.place(ctx, machines...)
-	switch half := len(machines) / 2; {
-	case !disagrees(err):
-		return err
-	case half == 0:
-		r.refused.note(fmt.Errorf("the end of machine %s: %w", machines[0].as, err))
-		for _, term := range machines[0].terms {
-			entry := client.Machine{Name: machines[0].as, Retracted: term.Retracted, Unaware: term.Unaware}
-			if _, err := r.client.Declare(ctx, client.Declaration{Machines: []client.Machine{entry}}); err != nil && !disagrees(err) {
-				return err
-			}
-		}
-		return nil
-	default:
-		if err := r.amend(ctx, machines[:half]); err != nil {
-			return err
-		}
-		return r.amend(ctx, machines[half:])
-	}
+	return cmp.Or(r.list(ctx), r.declareDoubts(ctx, doubted))
 }

@@ -38,7 +38,7 @@ func ofUnknownPace(entries []client.Machine) map[sourceName]bool {
 func (r *restorer) decideExpiredTerms(entries []client.Machine) error {
 	unknown := ofUnknownPace(entries)
 	switch {
-	case len(unknown) == 0 || r.header.PausesKnown || r.TrustPauses:
+	case len(unknown) == 0 || r.header.Corrections || r.TrustPauses:
 		return nil
 	case !r.DoubtPauses:
 		names := map[string]bool{}

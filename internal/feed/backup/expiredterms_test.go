@@ -19,7 +19,8 @@ func TestABackupWithAnExpiredTermNeedsAWordOnItsPauses(t *testing.T) {
 	const firstReading = 1799330400000
 	file, err := os.ReadFile("testdata/expiredhold2.backup")
 	check(t, err)
-	for options, doubts := range map[Options]bool{{DoubtPauses: true}: true, {TrustPauses: true}: false} {
+	for _, doubts := range []bool{true, false} {
+		options := Options{DoubtPauses: doubts, TrustPauses: !doubts}
 		c, again := nodetest.Start(t, 3).Client(), nodetest.Start(t, 3).Client()
 		_, err := Options{}.Restore(t.Context(), c, bytes.NewReader(file), quietly)
 		if !strings.Contains(fmt.Sprint(err), "--doubt-pauses") {

@@ -21,10 +21,10 @@ type life struct {
 	begin, end int64
 	// origin is the earliest epoch that it may have. In a later term that is before begin.
 	origin int64
-	// term counts from 1, and seam is 0 in that one.
-	term     int
-	seam     int64
-	min, max *client.Float
+	// term counts from 1. Since and seam are 0 in that one.
+	term        int
+	since, seam int64
+	min, max    *client.Float
 }
 
 func lifeOf(m *client.Machine, s client.Stream) (life, bool) {
@@ -36,7 +36,7 @@ func lifeOf(m *client.Machine, s client.Stream) (life, bool) {
 	l.origin = model.Floor(*begin, l.period)
 	l.begin = l.origin
 	if l.term = m.Term; m.Since != nil {
-		l.seam = model.Ceil(*m.Since, l.period)
+		l.since, l.seam = *m.Since, model.Ceil(*m.Since, l.period)
 		l.begin = max(l.begin, l.seam)
 	}
 	if end := cmp.Or(s.End, m.End); end != nil {

@@ -18,8 +18,9 @@ import (
 )
 
 const (
-	magic   = "LACUNABK"
-	version = 2 // format 1 is the same, less Header.Covered and Archives, frames of ends, holds and terms
+	magic = "LACUNABK"
+	// Format 2 is the same less corrections. Format 1 also lacks Header.Covered and Archives, frames of ends, holds and terms.
+	version = 3
 )
 
 // The kinds of frame, in their order in a file.
@@ -69,8 +70,8 @@ type fileWriter struct {
 	sum uint32
 }
 
-func newFileWriter(out io.Writer) (*fileWriter, error) {
-	_, err := out.Write(binary.LittleEndian.AppendUint32([]byte(magic), version))
+func newFileWriter(out io.Writer, format uint32) (*fileWriter, error) {
+	_, err := out.Write(binary.LittleEndian.AppendUint32([]byte(magic), format))
 	return &fileWriter{out: out}, err
 }
 

@@ -30,8 +30,17 @@ type Header struct {
 	// PausesMeant says that the terms which shorten a hold and have no former hold were declared so. Otherwise they
 	// come from an archive that kept none, and their pauses may be false.
 	PausesMeant bool `json:"pauses_meant,omitempty"`
-	// PausesKnown is [wire.Cluster.PausesKnown], if some machine has outlived a term.
-	PausesKnown bool `json:"pauses_known,omitempty"`
+	// Corrections says that the machines have their lists of corrections, and so every reset and take-back since the
+	// first backup that says so.
+	Corrections bool `json:"corrections,omitempty"`
+}
+
+// format returns the oldest that can hold the backup, so that nodes which go back during an upgrade can restore it.
+func (h *Header) format() uint32 {
+	if h.Corrections {
+		return version
+	}
+	return 2
 }
 
 // ReadHeader reads the beginning of a backup.
@@ -65,7 +74,7 @@ func (h *Header) archive() string {
 }
 
 func (h *Header) backup() wire.Backup {
-	b := wire.Backup{Archive: h.archive(), Began: h.Began}
+	b := wire.Backup{Archive: h.archive(), Began: h.Began, Corrections: h.Corrections}
 	if len(h.Covered) > 0 {
 		b.Horizon = h.Covered[0].From
 	}

@@ -1,17 +1,17 @@
 package backup
 
 import (
-	"crypto/sha256"
-	"fmt"
+	"cmp"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // A name may be given again, and a restored machine may get another name or start. So a machine is known by the name and
-// start that it had in an archive, which never change there. An archive keeps the identities under which it got a
+// start that it had in an archive, and keeps that identity if a reset moves its start. An archive also keeps the identities under which it got a
 // machine's past, and its backups pass them on. Any later backup of that past then goes where the first went.
 
 // terms is the entries of one machine in a listing, in order.
@@ -21,10 +21,23 @@ func (t terms) name() string { return t[0].Name }
 
 func (t terms) last() *client.Machine { return &t[len(t)-1] }
 
-// term returns the entry with some number, or nil.
-func (t terms) term(number int) *client.Machine {
-	if at := slices.IndexFunc(t, func(m client.Machine) bool { return m.Term == number }); at >= 0 {
-		return &t[at]
+// sinceOf returns when a term begins, or 0 for the first.
+func sinceOf(m *client.Machine) int64 { return *cmp.Or(m.Since, new(int64)) }
+
+// at returns the last term that has begun by some time, or nil.
+func (t terms) at(when int64) *client.Machine {
+	for i := range slices.Backward(t) {
+		if sinceOf(&t[i]) <= when {
+			return &t[i]
+		}
+	}
+	return nil
+}
+
+// counterpart returns the term that begins with one of another state of the machine, or nil. Their numbers may differ.
+func (t terms) counterpart(term *client.Machine) *client.Machine {
+	if same := t.at(sinceOf(term)); same != nil && sinceOf(same) == sinceOf(term) {
+		return same
 	}
 	return nil
 }
@@ -45,11 +58,8 @@ func byMachine(entries []client.Machine) (machines []terms) {
 	return machines
 }
 
-// tag begins the identities of an archive's machines.
-func tag(archive string) string { return fmt.Sprintf("%.6x-", sha256.Sum256([]byte(archive))) }
-
 func (t terms) identityIn(archive string) string {
-	return fmt.Sprintf("%s%.10x", tag(archive), sha256.Sum256(fmt.Appendf(nil, "%d %s", *t[0].Start, t.name())))
+	return wire.Identity(archive, t.name(), *t[0].Start)
 }
 
 // identities returns those of a machine of the backup.
@@ -90,8 +100,20 @@ func (r *restorer) homes(m terms) (names []string) {
 	for _, id := range ids {
 		names = append(names, r.holders(m, id)...)
 	}
+	if names == nil && r.hasRestarted(m) {
+		return []string{m.name()}
+	}
 	slices.Sort(names)
 	return slices.Compact(names)
+}
+
+// hasRestarted tells whether a later state has the machine with an earlier start, which lay ahead at the backup. That was a
+// reset which left no record, since another machine of the name could only have begun after this one.
+func (r *restorer) hasRestarted(m terms) bool {
+	_, later := r.hasLaterState()
+	namesake := r.target.machines[m.name()]
+	return later && !r.header.Corrections && namesake != nil && (r.own || r.isAnother(m, namesake)) &&
+		r.header.Began <= *namesake[0].Start && *namesake[0].Start < *m[0].Start
 }
 
 // holders returns the names of the archive's machines that have an identity of m. Where either side names no archive, that
@@ -101,13 +123,13 @@ func (r *restorer) holders(m terms, id string) []string {
 		return r.target.holders[id]
 	}
 	return slices.DeleteFunc(slices.Clone(r.target.holders[id]), func(name string) bool {
-		first := r.target.machines[name].term(m[0].Term)
+		first := r.target.machines[name].counterpart(&m[0])
 		return m[0].Term == 1 && first != nil && first.Site != m[0].Site
 	})
 }
 
 // isUnnamed tells whether an identity comes from a backup that names no archive.
-func isUnnamed(id string) bool { return strings.HasPrefix(id, tag("")) }
+func isUnnamed(id string) bool { return strings.HasPrefix(id, wire.IdentityTag("")) }
 
 // isAnother tells whether a namesake has the past of another machine that had the name in one of the same archives.
 func (r *restorer) isAnother(m, namesake terms) bool {
@@ -124,7 +146,7 @@ func (r *restorer) isAnother(m, namesake terms) bool {
 
 // restoredFrom returns the archive's machines that backups of another have brought, by name.
 func (t *target) restoredFrom(archive string) map[string]terms {
-	found, prefix := map[string]terms{}, tag(archive)
+	found, prefix := map[string]terms{}, wire.IdentityTag(archive)
 	for name, m := range t.machines {
 		if slices.ContainsFunc(t.identities[name], func(id string) bool { return strings.HasPrefix(id, prefix) }) {
 			found[name] = m

@@ -83,10 +83,10 @@ func TestANamesakeWithTheSameHistoryIsNotAddedToIt(t *testing.T) {
 	fresh.declare(client.Machine{Name: "n1", Streams: map[string]client.Stream{"jobs": {History: new(day(0))}}})
 	fresh.write("n1", 0, 0, 1)
 	for range 2 {
-		if err := fresh.attempt(file); !client.HasCode(err, client.CodeConflict) {
-			t.Errorf("got %v", err)
+		if _, clashes := errors.AsType[*ClashError](fresh.attempt(file)); !clashes {
+			t.Error("they were taken for one, or for two")
 		}
-		fresh.expect("", 0, "8..72 of 24")
+		fresh.expect("", 0, once)
 	}
 }
 
@@ -98,7 +98,8 @@ func TestARenamedMachineEndsOnlyWhereABackupSaysSo(t *testing.T) {
 	old.write("n1", 0, 1, 2)
 	old.declare(client.Machine{Name: "n1", End: new(day(2))})
 	fresh.declare(hourly("n1", "troon", new(day(5)), 64))
-	fresh.restore(monday).expect(`site="ayr"`, 6, unknown)
+	fresh.told(asTwo, monday)
+	fresh.expect(`site="ayr"`, 6, unknown)
 	fresh.restore(old.backUpOn(3)).expect(`site="ayr"`, 1, once)
 	fresh.expect(`site="ayr"`, 6, off)
 }

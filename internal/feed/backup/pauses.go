@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -20,30 +21,14 @@ var (
 		"so it gets none: add --trust-pauses if the machine was off in them")
 )
 
-// learnGainedHolds finds the holds that the archive has for the backup's streams that have none.
-func (r *restorer) learnGainedHolds(ctx context.Context) error {
-	listed := false
-	for source, l := range r.lives {
-		if l.hold != 0 || r.TrustPauses {
-			continue
-		}
-		if !listed {
-			if err := r.list(ctx); err != nil {
-				return err
-			}
-			listed = true
-		}
-		if m := r.target.machines[r.names[termName{source.machine, source.term}]].term(source.term); m != nil {
-			r.gainedHolds[source] = m.Streams[source.metric].Hold
-		}
-	}
-	return nil
-}
-
 // wouldGainTrust tells whether a source has pauses, from a time on, that only the archive's hold would vouch for.
-func (r *restorer) wouldGainTrust(name sourceName, s *client.SourceReadings, from int64, overruns []overrun) bool {
+func (r *restorer) wouldGainTrust(machine string, name sourceName, s *client.SourceReadings, from int64, overruns []overrun) bool {
 	l := r.lives[name]
-	own := overrun{Span: client.Span{From: max(from, l.begin), To: min(l.end, r.header.Began)}, hold: r.gainedHolds[name]}
+	own := overrun{Span: client.Span{From: max(from, l.begin), To: min(l.end, r.header.Began)}}
+	if term := r.target.machines[machine].at(l.since); term != nil {
+		own.hold = term.Streams[name.metric].Hold
+		own.To = min(own.To, *cmp.Or(term.End, &own.To))
+	}
 	return l.hold == 0 && !r.TrustPauses && slices.ContainsFunc(append(slices.Clip(overruns), own), func(o overrun) bool {
 		return o.hold != 0 && holds.Pauses(s, client.Duration(l.period), o.hold, o.From, o.To) > 0
 	})
@@ -58,7 +43,7 @@ func (r *restorer) wouldGainHold(m, namesake terms) bool {
 // givesHolds returns the sources of one machine that have a hold, and none in the same term of another.
 func givesHolds(m, other terms) (sources []sourceName) {
 	for _, term := range m {
-		if has := other.term(term.Term); has != nil {
+		if has := other.counterpart(&term); has != nil {
 			for metric, s := range term.Streams {
 				if lacks, ok := has.Streams[metric]; ok && lacks.Hold == 0 && s.Hold != 0 {
 					sources = append(sources, sourceName{term.Name, metric, term.Term})
@@ -76,7 +61,7 @@ func (r *restorer) withholdHolds(ctx context.Context, m placed) (withheld []sour
 	}
 	known := r.target.machines[m.as]
 	for _, source := range givesHolds(m.terms, known) {
-		term := known.term(source.term)
+		term := known.at(r.lives[source].since)
 		has, _ := lifeOf(term, term.Streams[source.metric])
 		from, to := max(has.begin, r.horizon), min(has.end, time.Now().UnixMilli())
 		for _, span := range []client.Span{{From: from, To: min(to, r.header.backup().Horizon)}, {From: max(from, r.header.Began), To: to}} {
@@ -86,7 +71,7 @@ func (r *restorer) withholdHolds(ctx context.Context, m placed) (withheld []sour
 			selection := client.Selection{Metric: source.metric, Match: client.MatchMachines(m.as), From: span.From, To: span.To}
 			_, err := r.client.StreamReadings(ctx, selection, func(s *client.SourceReadings) error {
 				hold := client.Duration(r.lives[source].hold)
-				if termOf(s) == source.term && holds.Pauses(s, client.Duration(has.period), hold, span.From, span.To) > 0 {
+				if termOf(s) == term.Term && holds.Pauses(s, client.Duration(has.period), hold, span.From, span.To) > 0 {
 					withheld, r.unheld[source] = append(withheld, source), true
 				}
 				return nil

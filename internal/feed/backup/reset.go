@@ -1,133 +1,183 @@
 package backup
 
 import (
+	"cmp"
+	"context"
 	"maps"
 	"slices"
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
-// A reset ends a term before facts that a wrong clock had stamped. A backup from before it still has those, and they
-// would go to the term that follows, and block the machine again.
+// Resets and take-backs are corrections, so a restore sees which of them only one side has. If that is the archive, the
+// backup's dropped facts are left out. If it is the backup, the archive repeats the reset. See journal/resets-in-backups.md.
 
-// resetAt returns the time from which the archive has dropped a source's facts, if it has ended the term since. In
-// another archive that is no earlier than the backup, since the facts lay ahead then.
-func (r *restorer) resetAt(machine string, source sourceName) int64 {
-	if r.restarted[source.machine] || r.superseded[termName{source.machine, source.term}] {
-		return r.header.Began
+// beyond returns a machine's corrections of one kind that another state of it lacks.
+func (t terms) beyond(other terms, kind wire.CorrectionKind) (news []wire.Correction) {
+	seen := map[string]bool{}
+	for _, m := range other {
+		for _, c := range m.Corrections {
+			seen[c.ID] = true
+		}
 	}
-	known := r.target.machines[machine]
-	term := known.term(source.term)
-	later := slices.IndexFunc(known, func(m client.Machine) bool { return m.Term > source.term })
-	if later < 0 {
-		return model.Forever
-	}
-	if term == nil { // a producer has brought back only the term that it was in
-		return max(model.Ceil(*known[later].Since, r.lives[source].period), r.header.Began)
-	}
-	l, declared := lifeOf(term, term.Streams[source.metric])
-	switch {
-	case !declared:
-		return model.Forever
-	case r.own:
-		return l.end
-	}
-	return max(l.end, r.header.Began)
-}
-
-// isRestartOf tells whether one machine is another after a reset has moved its start, which lay ahead at some time, back
-// to the present. Both must be of one archive.
-func (t terms) isRestartOf(before terms, then int64) bool {
-	return t != nil && then <= *t[0].Start && *t[0].Start < *before[0].Start
-}
-
-// hasRestarted tells whether the archive has a machine of the backup as a reset of its start has left it: in its own
-// inventory, from a later backup, or as the machine's producer has declared it again.
-func (r *restorer) hasRestarted(m, namesake terms) bool {
-	if !namesake.isRestartOf(m, r.header.Began) {
-		return false
-	}
-	// A start further ahead was planned, and can have no facts.
-	return r.own || r.isAnother(m, namesake) || sharesSite(m, namesake) && *m[0].Start <= r.header.Began+client.MaxAhead
-}
-
-// mayLackPast tells whether a machine whose start lay ahead has a history from before the backup, which its namesake
-// need not have because only a producer has declared that.
-func (r *restorer) mayLackPast(m, namesake terms) bool {
-	return !r.own && !r.isAnother(m, namesake) && slices.ContainsFunc(m, func(term client.Machine) bool {
-		for metric := range term.Streams {
-			if r.lives[sourceName{term.Name, metric, term.Term}].begin < r.header.Began {
-				return true
+	for _, m := range t {
+		for _, c := range m.Corrections {
+			if c.Kind == kind && !seen[c.ID] {
+				news, seen[c.ID] = append(news, c), true
 			}
 		}
-		return false
+	}
+	return news
+}
+
+// newResets returns those of a machine of the backup that one of the archive lacks, and would keep.
+func (r *restorer) newResets(m terms, home string) []wire.Correction {
+	return slices.DeleteFunc(m.beyond(r.target.machines[home], wire.ResetAway), func(c wire.Correction) bool { return c.To <= r.horizon })
+}
+
+// withoutUndone returns some terms of the backup without what the archive has undone since: the far ends that a reset has
+// dropped, and the limits and other figures that were taken back.
+func (r *restorer) withoutUndone(m placed) terms {
+	known, listed, left := r.target.machines[m.as], r.listed[m.name()], slices.Clone(m.terms)
+	resets, takeBacks := known.beyond(listed, wire.ResetAway), known.beyond(listed, wire.TakenBack)
+	for i := range left {
+		term := &left[i]
+		term.Streams = maps.Clone(term.Streams)
+		for _, c := range resets {
+			isFar := func(end *int64) bool { return end != nil && *end > c.Made+wire.PlannedAhead }
+			if s, has := term.Streams[c.Metric]; has && term.Term == listed.last().Term && isFar(cmp.Or(s.End, term.End)) {
+				s.End, term.End = nil, nil
+				term.Streams[c.Metric] = s
+			}
+		}
+		for _, c := range takeBacks {
+			s, has := term.Streams[c.Metric]
+			if same := known.at(c.From); has && c.Of == wire.Figures && same != nil && same == known.counterpart(term) {
+				now := same.Streams[c.Metric]
+				s.Min, s.Max, s.Lowest, s.Highest = now.Min, now.Max, now.Lowest, now.Highest
+				s.Interval, s.GivenUp, s.FormerHold = now.Interval, now.GivenUp, now.FormerHold
+				term.Streams[c.Metric] = s
+			}
+		}
+	}
+	return left
+}
+
+// retractDropped retracts the facts that an earlier backup has brought to a machine of the archive, and that a reset of this
+// one has dropped, with the time that rests on them. That is for an archive that cannot repeat the reset, since a producer
+// has written there meanwhile. It tells whether there are any.
+func (r *restorer) retractDropped(ctx context.Context, m terms, home string) (found bool, _ error) {
+	known := r.target.machines[home]
+	entry := client.Machine{Name: home, Term: known.last().Term}
+	for _, c := range r.newResets(m, home) {
+		term := known.at(c.To - 1)
+		has, err := r.hasFacts(ctx, term, c)
+		if err != nil {
+			return false, err
+		} else if !has {
+			continue
+		}
+		from := max(sinceOf(term), c.Made)
+		if cut := m.at(c.Made + wire.SoonAfter); cut != nil && sinceOf(cut) > sinceOf(term) {
+			from = min(from, sinceOf(cut))
+		}
+		entry.Corrections = append(entry.Corrections,
+			wire.Correction{Kind: wire.Unfounded, Metric: c.Metric, From: min(from, c.To-1), To: c.To, Made: c.Made})
+	}
+	if entry.Corrections == nil {
+		return false, nil
+	}
+	return true, r.step(ctx, wire.Restore{}, entry)
+}
+
+// hasFacts tells whether a term of the archive, if there is one, has any fact in the time of a reset.
+func (r *restorer) hasFacts(ctx context.Context, term *client.Machine, reset wire.Correction) (bool, error) {
+	span := model.Span{From: reset.From, To: reset.To}
+	if span.Empty() { // it has dropped only marks
+		span.From = reset.Made
+	}
+	if term == nil {
+		return false, nil
+	}
+	l, declared := lifeOf(term, term.Streams[reset.Metric])
+	span = span.Intersect(model.Span{From: max(l.begin, r.horizon), To: l.end})
+	if !declared || span.Empty() {
+		return false, nil
+	}
+	selection := client.Selection{Metric: reset.Metric, Match: client.MatchMachines(term.Name), From: span.From, To: span.To}
+	stored, err := r.client.Readings(ctx, selection)
+	if err != nil {
+		return false, err
+	}
+	covers := func(t client.Tail) bool {
+		return !t.Retracted() && t.From <= span.From && cmp.Or(t.To, model.Forever) >= span.To
+	}
+	return !slices.ContainsFunc(stored.Sources, func(s client.SourceReadings) bool { return slices.ContainsFunc(s.Tails, covers) }), nil
+}
+
+// sieve is which of a source's facts the archive does not get.
+type sieve struct {
+	// resets are the archive's, and the backup lacks them.
+	resets []wire.Correction
+	// from is a time from which it gets none, since they lay ahead at the backup, and what became of them is not known.
+	from int64
+}
+
+// sieveOf returns that of a source of the backup, whose facts go to some machine of the archive.
+func (r *restorer) sieveOf(machine string, source sourceName) sieve {
+	known := r.target.machines[machine]
+	s := sieve{from: model.Forever}
+	s.resets = slices.DeleteFunc(known.beyond(r.listed[source.machine], wire.ResetAway), func(c wire.Correction) bool {
+		return c.Metric != source.metric
+	})
+	l := r.lives[source]
+	if term := known.at(l.since); term != nil && term != known.last() { // a term that the backup lacks may follow
+		if ended, declared := lifeOf(term, term.Streams[source.metric]); declared && ended.end < l.end {
+			s.from = max(ended.end, r.header.Began)
+		}
+	}
+	if r.unplanned[termName{source.machine, source.term}] {
+		s.from = r.header.Began
+	}
+	// The resets after a backup without corrections may have left no record. But a later state has all that they have not dropped.
+	if from, later := r.hasLaterState(); later && !r.header.Corrections && (!r.own || !r.Merge) {
+		s.from = min(s.from, max(from, r.header.Began+wire.SoonAfter))
+	}
+	return s
+}
+
+func (s sieve) passesAll() bool { return len(s.resets) == 0 && s.from == model.Forever }
+
+func (s sieve) drops(f *model.Fact) bool {
+	return f.Time > s.from || f.Time == s.from && f.Kind == model.Run || slices.ContainsFunc(s.resets, func(c wire.Correction) bool {
+		return model.Dropped(f, model.Span{From: c.From, To: c.To}, c.Made)
 	})
 }
 
-// hasReset tells whether one of the terms follows another at once and changes nothing, as that of a reset does. It may
-// have gained streams since, and lack those that had ended.
-func (t terms) hasReset() bool {
-	for i := 1; i < len(t); i++ {
-		before, m := &t[i-1], &t[i]
-		if before.End != nil && *before.End == *m.Since && before.Site == m.Site && maps.Equal(before.Labels, m.Labels) &&
-			sharedAreAlike(before.Streams, m.Streams) && !addsStream(before, m) {
-			return true
-		}
-	}
-	return false
-}
-
-// addsStream tells whether a term began with a stream that the one before lacks.
-func addsStream(before, m *client.Machine) bool {
-	for metric, s := range m.Streams {
-		if _, had := before.Streams[metric]; !had && (s.Start == nil || *s.Start == *m.Since) {
-			return true
-		}
-	}
-	return false
-}
-
-// sharedAreAlike tells whether the streams that two terms both have keep their periods and holds.
-func sharedAreAlike(before, after map[string]client.Stream) bool {
-	for metric, a := range before {
-		if b, has := after[metric]; has && (a.Period != b.Period || a.Hold != b.Hold) {
-			return false
-		}
-	}
-	return true
-}
-
-// hasLaterState tells whether the archive knows what became of the backup's machines: it is their own, or has had a newer
-// backup of that restored. It also returns the time from which that state has their facts.
-func (r *restorer) hasLaterState() (from int64, has bool) {
-	for _, h := range r.lineage.Histories {
-		if h.Newest.Archive == r.header.archive() && h.Newest.Began > r.header.Began {
-			from, has = max(from, h.Newest.Horizon), true
-		}
-	}
-	return from, has || r.own
-}
-
-// previousBackup returns when the latest earlier backup of the same archive began that has been restored, or zero.
-func (r *restorer) previousBackup() (began int64) {
-	for _, h := range r.lineage.Histories {
-		if h.Newest.Archive == r.header.archive() && h.Newest.Began < r.header.Began {
-			began = max(began, h.Newest.Began)
-		}
-	}
-	return began
-}
-
-// addUpTo adds the facts of another write, as far as they lie before an end. It returns how many readings do not.
-func (w *facts) addUpTo(other *facts, end int64) (dropped int64) {
+// addSifted adds the facts of another write that pass a sieve. It returns how many readings do not.
+func (w *facts) addSifted(other *facts, s sieve) (dropped int64) {
 	for _, run := range other.runs {
-		n, _ := slices.BinarySearch(run.Times, end)
-		if dropped += int64(len(run.Times) - n); n > 0 {
-			run.Times, run.Values = run.Times[:n], run.Values[:n]
-			w.runs = append(w.runs, run)
+		first := 0
+		for i := 0; i <= len(run.Times); i++ {
+			if i < len(run.Times) && !s.drops(&model.Fact{Kind: model.Run, Times: run.Times[i : i+1], Time: run.Times[i], Values: run.Values[i : i+1]}) {
+				continue
+			}
+			if first < i {
+				part := run
+				part.Seq, part.Times, part.Values = run.Seq+int64(first), run.Times[first:i], run.Values[first:i]
+				w.runs = append(w.runs, part)
+			}
+			if first = i + 1; i < len(run.Times) {
+				dropped++
+			}
 		}
 	}
-	w.pauses = append(w.pauses, slices.DeleteFunc(other.pauses, func(p pause) bool { return p.Through > end })...)
+	for _, p := range other.pauses {
+		if !s.drops(&model.Fact{Kind: model.Mark, Time: p.Through}) {
+			w.pauses = append(w.pauses, p)
+		}
+	}
 	return dropped
 }

@@ -32,6 +32,7 @@ type Restored struct {
 	// Saved counts the readings that the archive now has. Expired ones are older than its retention.
 	Saved, Expired int64
 	Renamed        []Renamed
+	Superseded     []Superseded
 }
 
 type sourceName struct {
@@ -78,21 +79,19 @@ type restorer struct {
 	lacksMachines bool
 	// vanished has the ends that machines were given for being absent from a later state of their archive.
 	vanished map[string]int64
-	// restarted has the machines whose start a reset has moved since the backup.
-	restarted map[string]bool
-	// superseded has the terms that lay ahead at the backup, and whose facts the archive has from a later state.
-	superseded map[termName]bool
-	// wasAhead has the terms that a machine of the archive has from an earlier backup, at which they lay ahead, until
-	// their facts have been compared.
-	wasAhead map[termIn]bool
-	// misnumbered has the terms whose number is that of another in a machine of the archive.
-	misnumbered map[termIn]bool
+	// listed has the backup's machines.
+	listed map[string]terms
+	// known has those that are one with a machine of the archive, and apart those that are not with their namesakes.
+	known, apart map[string]bool
+	superseded   []Superseded
+	// unplanned has the terms that were only planned at the backup, and are left out.
+	unplanned map[termName]bool
+	// firstSent is later than every reset that the backup has. See [wire.Write.FirstSent].
+	firstSent int64
 	// unheld has the sources that are restored without their holds.
 	unheld map[sourceName]bool
 	// joinedTerms has the number of terms of each machine whose readings come in one entry for several.
 	joinedTerms map[string]int
-	// gainedHolds has the archive's hold for each source that has none in the backup.
-	gainedHolds map[sourceName]client.Duration
 	// unaware has the spans of that name, for the sources that have any.
 	unaware map[sourceName][]client.Span
 
@@ -102,7 +101,7 @@ type restorer struct {
 	saved   int64
 	// reach has the time up to which each source's facts are restored.
 	reach map[sourceName]int64
-	// dropped counts the readings that a reset has dropped since the backup.
+	// dropped counts the readings that no [sieve] has passed.
 	dropped int64
 	// latestHorizon is horizon, until a day expires during the restore.
 	latestHorizon atomic.Int64
@@ -115,6 +114,11 @@ type Options struct {
 	// TrustPauses restores the pauses of streams that have a hold in only one of the backup and the archive. It also
 	// trusts those of streams whose earlier terms had expired. DoubtPauses doubts the latter. Such a backup needs one of the two.
 	TrustPauses, DoubtPauses bool
+	// OneMachine and TwoMachines name the machines that are, and are not, their namesakes in the archive. A clash that
+	// neither names gives a [ClashError].
+	OneMachine, TwoMachines []string
+	// NoResets says that no machine was reset since the older backups that the archive has, which otherwise may give [ErrOlderFirst].
+	NoResets bool
 }
 
 // Restore is [Options.Restore] into any archive.
@@ -127,16 +131,16 @@ func Restore(ctx context.Context, c *client.Client, in io.Reader, progress Progr
 // finishes the job. Machines and facts that are refused do not stop the others.
 func (o Options) Restore(ctx context.Context, c *client.Client, in io.Reader, progress Progress) (Restored, error) {
 	file, err := newFileReader(in)
-	if err != nil {
+	if err = cmp.Or(o.check(), err); err != nil {
 		return Restored{}, err
 	}
 	var sources int64
 	r := &restorer{
-		Options: o, client: c, header: &file.header, gainedHolds: map[sourceName]client.Duration{},
+		Options: o, client: c, header: &file.header, firstSent: 1,
 		joinedTerms: map[string]int{}, lives: map[sourceName]life{}, names: map[termName]string{}, taken: map[string]bool{},
-		reported: map[Renamed]bool{}, vanished: map[string]int64{}, unheld: map[sourceName]bool{}, restarted: map[string]bool{},
+		reported: map[Renamed]bool{}, vanished: map[string]int64{}, unheld: map[sourceName]bool{},
 		unaware: map[sourceName][]client.Span{}, reach: map[sourceName]int64{},
-		superseded: map[termName]bool{}, wasAhead: map[termIn]bool{}, misnumbered: map[termIn]bool{},
+		listed: map[string]terms{}, known: map[string]bool{}, apart: map[string]bool{}, unplanned: map[termName]bool{},
 		done: func(n int64) {
 			sources += n
 			progress(sources, file.header.Sources)
@@ -144,7 +148,7 @@ func (o Options) Restore(ctx context.Context, c *client.Client, in io.Reader, pr
 	}
 	r.done(0)
 	err = r.restoreFile(ctx, file)
-	restored := Restored{Saved: r.saved, Renamed: r.renamed}
+	restored := Restored{Saved: r.saved, Renamed: r.renamed, Superseded: r.superseded}
 	if err != nil {
 		return restored, err
 	}
@@ -186,9 +190,7 @@ func (r *restorer) restoreFile(ctx context.Context, file *fileReader) error {
 		r.header.Covered = covered(from, r.header.Began, nil)
 	}
 	r.header.Archives = slices.DeleteFunc(r.header.Archives, func(id string) bool { return id == "" })
-	if err = r.declare(ctx, machines); err == nil {
-		err = r.learnGainedHolds(ctx)
-	}
+	err = r.declare(ctx, machines)
 	for err == nil && next.kind != 0 {
 		switch next.kind {
 		case readingsFrame:
@@ -201,11 +203,7 @@ func (r *restorer) restoreFile(ctx context.Context, file *fileReader) error {
 			err = file.damaged()
 		}
 	}
-	if err != nil || len(r.wasAhead) == 0 {
-		return err
-	}
-	clear(r.wasAhead)
-	return r.step(ctx, wire.Restore{Finished: true})
+	return err
 }
 
 // readMachines returns the backup's machines, and the frame after them.
@@ -322,21 +320,17 @@ func (r *restorer) restorePass(ctx context.Context, packed []byte, p *pass) erro
 		if s.Machine, ok = r.names[termName{source.Machine, l.term}]; !ok || l.isKeptAt(r.horizon) && !l.isKeptAt(p.horizon) {
 			return nil
 		}
-		if r.wasAhead[termIn{termName{source.Machine, l.term}, s.Machine}] {
-			if err := r.retractDropped(ctx, metric, &s, l, from); err != nil {
-				return err
-			}
-		}
-		end := r.resetAt(s.Machine, name)
-		reach := min(reachOf(&s, l), end)
+		sieve := r.sieveOf(s.Machine, name)
+		reach := min(reachOf(&s, l), sieve.from)
 		overruns := r.overruns(s.Machine, name, model.Span{From: max(from, l.begin), To: reach})
-		if r.wouldGainTrust(name, source, from, overruns) {
+		if r.wouldGainTrust(s.Machine, name, source, from, overruns) {
 			r.refused.note(fmt.Errorf("%s of %s: %w", metric, s.Machine, errUntrustedPauses))
 			return nil
 		}
-		if stream, found := expiredOutliers(&s, l, from); found {
+		term := r.target.machines[s.Machine].at(l.since)
+		if stream, found := expiredOutliers(&s, l, from); found && term != nil {
 			streams := map[string]client.Stream{metric: stream}
-			outliers = append(outliers, client.Machine{Name: s.Machine, Term: l.term, Streams: streams})
+			outliers = append(outliers, client.Machine{Name: s.Machine, Term: term.Term, Streams: streams})
 		}
 		for _, o := range overruns {
 			if l.hold != 0 {
@@ -348,12 +342,13 @@ func (r *restorer) restorePass(ctx context.Context, packed []byte, p *pass) erro
 		r.mu.Lock()
 		r.reach[name] = max(r.reach[name], reach)
 		r.mu.Unlock()
-		if r.noteDoubts(doubted, name); end < l.end {
+		r.noteDoubts(doubted, name)
+		if sieve.passesAll() {
+			w.add(metric, &s, l, from)
+		} else {
 			var all facts
 			all.add(metric, &s, l, from)
-			p.dropped += w.addUpTo(&all, end)
-		} else {
-			w.add(metric, &s, l, from)
+			p.dropped += w.addSifted(&all, sieve)
 		}
 		if readings += s.Stored; readings < writeReadings && len(w.runs)+len(w.pauses) < writeFacts {
 			return nil
@@ -403,7 +398,7 @@ func (r *restorer) send(ctx context.Context, w *facts, attempt *pass) error {
 		for readings := 0; n < min(len(runs), writeFacts) && readings < 2*writeReadings; n++ {
 			readings += len(runs[n].Values)
 		}
-		request := &client.Write{Runs: runs[:n]}
+		request := &client.Write{FirstSent: r.firstSent, Runs: runs[:n]}
 		for _, p := range pauses[:min(len(pauses), writeFacts)] {
 			request.Marks = append(request.Marks, p.Mark)
 		}

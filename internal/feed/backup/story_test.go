@@ -75,8 +75,8 @@ func rewrite(t *testing.T, file []byte, change func(*Header), totals *Totals) []
 	r, err := newFileReader(bytes.NewReader(file))
 	check(t, err)
 	var out bytes.Buffer
-	w, err := newFileWriter(&out)
 	change(&r.header)
+	w, err := newFileWriter(&out, r.header.format())
 	check(t, errors.Join(err, w.writeJSON(headerFrame, r.header)))
 	for {
 		kind, packed, err := r.next()
@@ -91,6 +91,26 @@ func rewrite(t *testing.T, file []byte, change func(*Header), totals *Totals) []
 		totals = r.totals
 	}
 	check(t, w.writeJSON(endFrame, totals))
+	return out.Bytes()
+}
+
+// rewriteMachines returns a backup with other entries.
+func rewriteMachines(t *testing.T, file []byte, change func(*client.Machine)) []byte {
+	t.Helper()
+	r, err := newFileReader(bytes.NewReader(file))
+	check(t, err)
+	var out bytes.Buffer
+	w, err := newFileWriter(&out, r.header.format())
+	check(t, errors.Join(err, w.writeJSON(headerFrame, r.header)))
+	machines, next, err := readMachines(r)
+	for i := range machines {
+		change(&machines[i])
+	}
+	check(t, errors.Join(err, w.writeJSON(machinesFrame, machines)))
+	for ; next.kind != 0; next, err = nextFrame(r) {
+		check(t, errors.Join(err, w.write(next.kind, next.packed)))
+	}
+	check(t, errors.Join(err, w.writeJSON(endFrame, r.totals)))
 	return out.Bytes()
 }
 

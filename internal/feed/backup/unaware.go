@@ -78,7 +78,7 @@ func (r *restorer) overruns(machine string, source sourceName, facts model.Span)
 	for _, m := range r.target.machines[machine] {
 		later, ok := lifeOf(&m, m.Streams[source.metric])
 		span := facts.Intersect(model.Span{From: later.begin, To: later.end})
-		if ok && m.Term > source.term && later.hold != 0 && (hold == 0 || later.hold < hold) && !span.Empty() {
+		if ok && sinceOf(&m) > r.lives[source].since && later.hold != 0 && (hold == 0 || later.hold < hold) && !span.Empty() {
 			all = append(all, overrun{client.Span(span), m.Term, client.Duration(later.hold)})
 		}
 	}

@@ -32,7 +32,8 @@ func TestNamesakesOfUnnamedArchivesAtOtherSitesStayApart(t *testing.T) {
 			if err := fresh.restoreUnmerged(second); !errors.Is(err, ErrForeign) {
 				t.Errorf("without a merge: %v", err)
 			}
-			fresh.restore(second, first, second)
+			fresh.told(asTwo, second)
+			fresh.restore(first, second)
 			fresh.expect(`site="ayr"`, 1, once)
 			fresh.expect(`site="troon"`, 1, once)
 		})

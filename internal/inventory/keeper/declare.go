@@ -37,6 +37,10 @@ func (k *Keeper) Declare(ctx context.Context, d wire.Declaration) (uint64, error
 	default:
 		return 0, errManyDeclarations
 	}
+	step := cmp.Or(d.Restore, new(wire.Restore))
+	if step.Refit {
+		return k.refit(ctx, &d)
+	}
 	s, draft, err := k.vet(ctx, &d)
 	if s != nil && err != nil && (wire.HasCode(err, wire.CodeBackdated) || s.Intent() != nil) {
 		// An earlier copy may have been in time, and lie in Raft's log alone. Once the leader has answered a
@@ -58,6 +62,9 @@ func (k *Keeper) Declare(ctx context.Context, d wire.Declaration) (uint64, error
 		if err := judgeEnds(ctx, k.cfg.CheckEnds, s, ends).against(&d); err != nil {
 			return 0, err
 		}
+	}
+	if step.Try {
+		return s.Version, nil
 	}
 	vetted := time.Now()
 	out, err := k.request(ctx, request{Declare: &d})

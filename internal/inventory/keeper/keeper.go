@@ -73,6 +73,7 @@ type Config struct {
 	// CheckEnds judges End facts and saves none. SaveEnds saves them.
 	CheckEnds, SaveEnds EndsFunc
 	Extents             ExtentsFunc
+	Search              SearchFunc
 	// Shards reports on the shards that this node holds or is copying.
 	Shards func() map[int]placement.ShardReport
 	// Full, if set, tells whether the disk has no room left, or fails writes.

@@ -44,6 +44,9 @@ type request struct {
 	// EndSeries names the series of receipts that is to be void.
 	EndSeries *string `json:",omitempty"`
 
+	// Refit is a declaration with [wire.Restore.Refit].
+	Refit *wire.Declaration `json:",omitempty"`
+
 	By     *authority `json:",omitempty"`
 	Ticket *Ticket    `json:",omitempty"`
 	// Undated says that the ticket is the node's own, so the request may have been made at any time before.
@@ -243,6 +246,8 @@ func (k *Keeper) takeRequest(ctx context.Context, r request) (outcome, error) {
 		s, err = l.reset(r)
 	case r.EndUpgrade != nil:
 		s, err = l.endUpgrade(ctx, r)
+	case r.Refit != nil:
+		s, err = l.refit(r)
 	case r.Pardon != nil:
 		s, err = l.editCluster(r.Pardon.plan)
 	case r.EndSeries != nil:

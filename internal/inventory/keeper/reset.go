@@ -8,7 +8,6 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
-	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -18,31 +17,31 @@ type ExtentsFunc func(context.Context, *inventory.Snapshot, []catalog.Source, in
 
 // ResetMachine frees a machine whose facts or starts lie in the future; see [inventory.Snapshot.Reset].
 func (k *Keeper) ResetMachine(ctx context.Context, name string) error {
-	s, err := k.Refresh(ctx)
-	if err != nil {
-		return err
-	}
-	// An earlier program would show the facts beyond the end, and would not hold writes back.
-	if err := s.Require(placement.CheckedFeatures, "resetting a machine"); err != nil {
+	if _, err := k.Refresh(ctx); err != nil {
 		return err
 	}
 	return k.set(ctx, request{FreeMachine: &name})
 }
 
 func (l *leader) reset(r request) (*inventory.Snapshot, error) {
+	return l.withWritesHeld(*r.FreeMachine, func(s *inventory.Snapshot) (*inventory.Change, error) { return l.judgeReset(s, r) })
+}
+
+// withWritesHeld commits a change to one machine that rests on how far its facts reach. The plan may give a change with its refusal.
+func (l *leader) withWritesHeld(name string, plan changePlan) (*inventory.Snapshot, error) {
 	l.planning.Lock()
 	defer l.planning.Unlock()
 	s := l.Current()
-	change, refusal := l.judgeReset(s, r)
+	change, refusal := plan(s)
 	if change != nil && len(change.Machines) > 0 {
 		announcement := s.Next()
-		announcement.Intent = catalog.ResetIntent(*r.FreeMachine)
+		announcement.Intent = catalog.ResetIntent(name)
 		var err error
 		if s, err = l.announce(announcement); err != nil {
 			return nil, err
 		}
 		// No write of the machine is acknowledged from now on, so this plan misses none.
-		change, refusal = l.judgeReset(s, r)
+		change, refusal = plan(s)
 		change = cmp.Or(change, s.Next())
 		if err = l.saveResetEnds(s, change); err != nil {
 			return nil, err

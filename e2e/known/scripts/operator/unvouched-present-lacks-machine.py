@@ -1,5 +1,5 @@
-"""The manual's order: restore (step 2), then tokens and agents (step 3). Time after the restore is answered at once. Until the machine that
-the backup lacks is heard, totals of that time are complete without it, although nobody has vouched. CONTROL=1 backs up after n2."""
+"""After a restore, one agent is heard, and another whose machine the backup lacks is not. Totals of the present are refused, or partial
+on request, until both are back and an administrator has vouched for the present. Restored time stays refused."""
 from lib import *
 
 
@@ -13,18 +13,24 @@ def check():
     old.do("backup", "b")
     agent(1, 30)
     until("n2", lambda: latest(old).complete and latest(old).lower == 40)
-    if CONTROL:
-        old.do("backup", "b", "--overwrite")
     for link in links:
         link.lead_to(None)
     old.down()
     new = Cluster("new", 1)
     new.do("restore", "b")
-    time.sleep(5)
+    restored = now()
     links[0].lead_to(new.port)
-    until("n1 again", lambda: latest(new).stored >= 2, 90)
+    partly = lambda: new.must("/v1/query", metric="running_jobs", from_=(end := now() // SECOND * SECOND - 2 * SECOND) - 2 * SECOND, to=end, partial="true")
+    until("n1 again", lambda: partly()["series"][0]["lower"] == [10], 60)
     got = latest(new)
-    return got.allows(40), "40 jobs run, and nobody has vouched; got %s" % got
+    if not got.refused or "machines vouch" not in str(got.said) or partly()["complete"]:
+        return False, "40 jobs run, and nobody has vouched; got %s" % got
+    links[1].lead_to(new.port)
+    until("n2 again", lambda: len(new.machines()) == 2, 60)
+    new.do("machines", "vouch", "--from", "now", "--yes")
+    until(None, lambda: latest(new).complete, 30)
+    got, past = latest(new), new.total(restored - SECOND, restored, "running_jobs")
+    return got.complete and got.lower == 40 and past.refused, "expected a complete 40, and a refusal of restored time; got %s, and %s" % (got, past)
 
 
 run(check)

@@ -1,0 +1,19 @@
+package catalog
+
+import (
+	"slices"
+
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+// BeyondEarlierBackups returns what a source has that a backup without [wire.ToldListings] would leave out, or "".
+func (s *Catalog) BeyondEarlierBackups(source Source) string {
+	lost := func(c Correction) bool { return c.Kind == wire.ResetAway || c.Kind == wire.TakenBack }
+	switch {
+	case slices.ContainsFunc(s.Machine(source.Machine.Name).Corrections, lost):
+		return "a reset or a take-back"
+	case source.Summed != "":
+		return "a stream that has summed labels away"
+	}
+	return ""
+}

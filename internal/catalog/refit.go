@@ -1,0 +1,212 @@
+package catalog
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/lacuna-archive/lacuna/internal/placement"
+	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+// A merge never takes time with facts from a source. A refit does, so the leader holds the machine's writes back as for a
+// reset, and looks where its readings lie. It repeats the resets that a backup brings, and can make the archive's machine
+// follow the backup's. It hides no reading but those that the resets have dropped. See journal/resets-in-backups.md.
+
+// Refit is a restore step for one machine, with [wire.Restore.Refit].
+type Refit struct {
+	base *Catalog
+	step *wire.Declaration
+	name string
+	// resets are those that the step brings.
+	resets []Correction
+}
+
+// Refit begins to plan a declaration that has passed [Validate].
+func (s *Catalog) Refit(d *wire.Declaration) (*Refit, error) {
+	r := &Refit{base: s, step: d, name: d.Machines[0].Name}
+	known := s.Corrections(r.name)
+	for _, in := range d.Machines {
+		for _, c := range in.Corrections {
+			reset := Correction{Kind: c.Kind, Metric: c.Metric, Span: model.Span{From: c.From, To: c.To}, Made: c.Made}
+			if c.Kind == wire.ResetAway && !slices.Contains(known, reset) && !slices.Contains(r.resets, reset) {
+				r.resets = append(r.resets, reset)
+			}
+		}
+	}
+	return r, s.cluster.Require(placement.ToldFeatures, "this step of a restore")
+}
+
+// Name returns that of the machine.
+func (r *Refit) Name() string { return r.name }
+
+// Search is a source whose readings are looked for, outside the time of some dropped ones.
+type Search struct {
+	Source
+	Dropped []model.Span
+}
+
+// Searches returns one for each of the machine's sources.
+func (r *Refit) Searches() (searches []Search) {
+	for _, source := range r.base.Unended(r.name, placement.NoHorizon) {
+		search := Search{Source: source}
+		for _, reset := range r.resetsOf(source.Stream) {
+			search.Dropped = append(search.Dropped, reset.Span)
+		}
+		searches = append(searches, search)
+	}
+	return searches
+}
+
+func (r *Refit) resetsOf(s *Stream) []Correction {
+	return slices.DeleteFunc(slices.Clone(r.resets), func(c Correction) bool { return c.Metric != r.base.MetricName(s.Metric) })
+}
+
+// Change returns the change, given the slots from the first to the last reading that each search has found.
+func (r *Refit) Change(now int64, read map[model.SourceID]model.Span) (*Change, error) {
+	d, step := r.base.Draft(now), *r.step
+	step.Machines = slices.Clone(step.Machines)
+	terms := r.repeatResets(r.base.Terms(r.name))
+	if step.Restore.Follows != 0 && len(terms) > 0 {
+		var err error
+		if terms, err = r.follow(terms, &step, read); err != nil {
+			return nil, err
+		}
+	}
+	if len(terms) > 0 {
+		d.changed[r.name] = terms
+	}
+	if err := d.Declare(&step); err != nil {
+		return nil, err
+	}
+	for _, old := range r.base.Terms(r.name) {
+		at := slices.IndexFunc(d.terms(r.name), func(m *Machine) bool { return m.ID == old.ID })
+		left := &noMachine
+		if at < 0 {
+			d.dropped = append(d.dropped, old.ID)
+		} else {
+			left = d.terms(r.name)[at]
+		}
+		if err := r.checkShown(old, left, read); err != nil {
+			return nil, err
+		}
+	}
+	return d.Change(), nil
+}
+
+// checkShown refuses to hide a reading of a term. Where a reset cuts it, the list has what rested on the hidden facts.
+func (r *Refit) checkShown(old, left *Machine, read map[model.SourceID]model.Span) error {
+	for i := range old.Streams {
+		was, shown := &old.Streams[i], model.Span{}
+		if s, ok := left.Source(was.Metric); ok {
+			shown = model.Span{From: s.Start, To: s.End}
+			if s.End < was.End && len(r.resetsOf(was)) > 0 {
+				s.Vouched = s.End
+			}
+		}
+		if slots := read[model.NewSourceID(was.Metric, old.ID)]; !slots.Empty() && slots.Intersect(shown) != slots {
+			return conflictf("machine %q, stream %q: term %d has readings from %s to %s, which do not fit the backup's terms",
+				r.name, r.base.MetricName(was.Metric), old.Term(), spell(slots.From), spell(slots.To))
+		}
+	}
+	return nil
+}
+
+// repeatResets does to the terms what a merge cannot: it moves the starts that lay ahead at a reset, and empties the terms
+// that had no past then. Where a reset has ended a term, the backup has that end.
+func (r *Refit) repeatResets(old []*Machine) []*Machine {
+	terms := slices.Clone(old)
+	for _, reset := range r.resets {
+		metric, _ := r.base.MetricID(reset.Metric)
+		starts := map[uint32]int64{}
+		for _, in := range r.step.Machines {
+			if s, listed := in.Streams[reset.Metric]; listed && s.Start != nil {
+				starts[metric] = *s.Start
+			}
+		}
+		for at, m := range old {
+			s, has := m.Source(metric)
+			if !has {
+				continue
+			}
+			edited := terms[at].clone()
+			dropped := !s.life().Intersect(reset.Span).Empty() || s.Start < reset.To && reset.To <= s.End && reset.Empty()
+			if m.isAhead(reset.Made) && (dropped || s.endsFarAfter(reset.Made)) {
+				edited.ID, terms[at] = 0, edited
+				if at == len(old)-1 {
+					edited.dropFarEnds(reset.Made)
+				}
+			}
+			if start, listed := starts[metric]; listed && reset.Made < s.FirstEpoch && start < s.FirstEpoch {
+				edited.startAt(starts, reset.Made)
+				terms[at] = edited
+			}
+		}
+	}
+	for at, m := range terms {
+		if m.Start != terms[0].Start { // all terms share the start
+			terms[at] = m.clone()
+			terms[at].Start = terms[0].Start
+		}
+	}
+	return terms
+}
+
+func (s *Stream) life() model.Span { return model.Span{From: s.Start, To: s.End} }
+
+// follow returns the archive's terms from its first reading on, with the numbers after the backup's. It ends the backup's
+// last term there, and gives that the streams which only the archive had before.
+func (r *Refit) follow(terms []*Machine, step *wire.Declaration, read map[model.SourceID]model.Span) ([]*Machine, error) {
+	since, last := int64(model.Forever), &step.Machines[len(step.Machines)-1]
+	for _, slots := range read {
+		if !slots.Empty() {
+			since = min(since, slots.From)
+		}
+	}
+	if since == model.Forever {
+		since = max(step.Restore.Follows, terms[0].Since, terms[0].Start)
+	}
+	terms = slices.DeleteFunc(slices.Clone(terms), func(m *Machine) bool { return m.End <= since })
+	if len(terms) == 0 || since <= sinceOf(last) {
+		return nil, conflictf("machine %q cannot follow term %d of the backup, since it has ended, or has earlier readings", r.name, last.Term)
+	}
+	first := terms[0].clone()
+	first.Since, last.Streams = max(first.Since, since), maps.Clone(last.Streams)
+	for i := range first.Streams {
+		s := &first.Streams[i]
+		metric := r.base.MetricName(s.Metric)
+		if s.Start < since && !slices.ContainsFunc(step.Machines, func(in wire.Machine) bool { return in.Streams[metric].Period != 0 }) {
+			last.Streams[metric] = wire.Stream{
+				Period: wire.Duration(s.Period), Hold: wire.Duration(s.Hold), Min: finite(s.Min), Max: finite(s.Max), Start: new(s.FirstEpoch),
+				Summed: s.Summed.unpack(),
+			}
+		}
+		s.Stranded = 0
+		first.setOrigin(s, s.Origin())
+		s.End = max(s.End, s.Start)
+	}
+	terms[0] = first
+	for at, m := range terms {
+		terms[at] = m.numbered(max(m.Term(), last.Term+1+at))
+	}
+	return terms, nil
+}
+
+func validateRefit(d *wire.Declaration) error {
+	step := d.Restore
+	if step.Terms != "" && step.Terms != wire.TermsAgree && step.Terms != wire.TermsByTime {
+		return wire.Invalidf(`"terms" is %.60q; give %s or %s`, step.Terms, wire.TermsAgree, wire.TermsByTime)
+	}
+	if step.Follows != 0 && !step.Refit {
+		return wire.Invalidf(`"follows" goes with "refit"; give both, or neither`)
+	}
+	if !step.Refit {
+		return nil
+	}
+	whole := func(m wire.Machine) bool { return m.Name == d.Machines[0].Name && m.Term > 0 && len(m.Streams) > 0 }
+	if len(d.Machines) == 0 || slices.ContainsFunc(d.Machines, func(m wire.Machine) bool { return !whole(m) }) ||
+		step.Try || len(step.Renamed) > 0 {
+		return wire.Invalidf(`"refit" takes the terms of one machine as a backup has them, and goes without "try" and "renamed"`)
+	}
+	return checkTime("follows", &step.Follows)
+}

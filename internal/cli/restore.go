@@ -1,0 +1,210 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/feed/backup"
+	"github.com/lacuna-archive/lacuna/internal/placement"
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+type restoreCmd struct {
+	Files       []string `arg:"" name:"file" help:"The backups to read, in any order, or - for standard input. The newest is restored first."`
+	Check       bool     `help:"Only verify that the backups are whole. This needs no archive."`
+	Merge       bool     `help:"Restore even into an archive that has machines already, such as those of its agents. This cannot be undone."`
+	OneMachine  []string `placeholder:"NAME" sep:"none" help:"This machine is the archive's of that name, although they are declared otherwise. '*' stands for all such."`
+	TwoMachines []string `placeholder:"NAME" sep:"none" help:"This machine is not the archive's of that name, and is restored as NAME@START. '*' stands for all that are declared otherwise."`
+	NoResets    bool     `help:"No machine was reset since an older backup of format 1 or 2 that the archive has, so this one may follow it."`
+	TrustPauses bool     `xor:"pauses" help:"Trust the pauses of streams that have a hold on one side only, or whose earlier terms had expired. Their machines then count as off."`
+	DoubtPauses bool     `xor:"pauses" help:"Make the pauses unknown of streams whose earlier terms had expired, and may have had a longer hold."`
+	Connection
+}
+
+// backupFile is a backup that is about to be restored.
+type backupFile struct {
+	name  string
+	in    io.Reader
+	began int64
+}
+
+func (c *restoreCmd) Run(ctx context.Context, console *Console) error {
+	var files []backupFile
+	for _, name := range c.Files {
+		file := backupFile{name: name, in: console.In}
+		if name != "-" {
+			opened, err := os.Open(name)
+			if err != nil {
+				return err
+			}
+			defer opened.Close()
+			file.in = opened
+		}
+		if err := c.verify(&file, console); err != nil {
+			return err
+		}
+		files = append(files, file)
+	}
+	if c.Check {
+		return nil
+	}
+	slices.SortStableFunc(files, func(a, b backupFile) int { return cmp.Compare(b.began, a.began) })
+
+	archive, err := c.changer(ctx, copyingPatience)
+	if err != nil {
+		return err
+	}
+	defer archive.Close()
+	if err := c.checkOneArchive(ctx); err != nil {
+		return err
+	}
+	if cluster, err := archive.Cluster(ctx); err == nil && slices.ContainsFunc(cluster.Shards, func(s wire.Shard) bool { return s.Stopped }) {
+		fmt.Fprintln(console.Err, "Some shards are stopped, and take no readings until they serve. A restore does not start them: see lacuna status.")
+	}
+	var expired int64
+	for _, file := range files {
+		restored, err := c.restore(ctx, archive, file, console)
+		if err != nil && len(files) > 1 {
+			return fmt.Errorf("%s: %w\nAny older backups were not restored", file.name, err)
+		} else if err != nil {
+			return err
+		}
+		expired += restored.Expired
+	}
+	cluster, err := archive.CurrentCluster(ctx)
+	if err != nil {
+		return err
+	}
+	if expired > 0 {
+		fmt.Fprintf(console.Out, "LEFT OUT %s from before this archive's oldest kept day. To keep them, restore into a new "+
+			"cluster that has a longer retention before its first machine is declared.\n", plural(expired, "reading"))
+	}
+	writeDoubts(console.Out, cluster)
+	if expired > 0 && keepsLessThanAsked(cluster, time.Now()) {
+		return fmt.Errorf("the retention is %s, but was shorter before, and the days that expired then stay expired: "+
+			"keep the backup", cluster.Retention)
+	}
+	return nil
+}
+
+// verify finds a damaged file before anything is changed, and learns its time. A pipe can be read only once.
+func (c *restoreCmd) verify(file *backupFile, console *Console) error {
+	var again io.Reader
+	if opened, ok := file.in.(*os.File); ok && file.name != "-" {
+		info, err := opened.Stat()
+		switch {
+		case err != nil:
+			return err
+		case info.IsDir():
+			return fmt.Errorf("%s is a folder: give a file that lacuna backup wrote", file.name)
+		case info.Mode().IsRegular():
+			again = io.NewSectionReader(opened, 0, info.Size())
+		}
+	}
+	switch {
+	case again != nil || c.Check:
+	case len(c.Files) > 1:
+		return usageError(fmt.Errorf("%s is a pipe, which cannot be sorted among other backups: restore it by itself", file.name))
+	default:
+		return nil
+	}
+	header, totals, err := backup.Check(file.in)
+	if err != nil {
+		return fmt.Errorf("%s: %w", file.name, err)
+	}
+	file.in, file.began = again, header.Began
+	_, err = fmt.Fprintf(console.Out, "The backup of %s is whole: %s.\n", clock(header.Began), describeTotals(totals))
+	return err
+}
+
+func (c *restoreCmd) restore(ctx context.Context, archive *client.Client, file backupFile, console *Console) (backup.Restored, error) {
+	options := backup.Options{
+		Merge: c.Merge, TrustPauses: c.TrustPauses, DoubtPauses: c.DoubtPauses,
+		OneMachine: c.OneMachine, TwoMachines: c.TwoMachines, NoResets: c.NoResets,
+	}
+	restored, err := options.Restore(ctx, archive, file.in, sourceProgress(console, "Restoring"))
+	if mend := mendOf(err); mend != "" {
+		return restored, fmt.Errorf("%w. Nothing was changed: %s", err, mend)
+	}
+	for _, m := range restored.Renamed {
+		fmt.Fprintf(console.Out, "RENAMED %s to %s: the archive has another machine of that name, or another declaration of it. "+
+			"If it runs no more under this one, retire it with lacuna machines retire --at last.\n",
+			printable(m.From), printable(m.To))
+	}
+	for _, m := range restored.Superseded {
+		fmt.Fprintf(console.Out, "KEPT the archive's declaration of %s from %s on. If the backup's is right, "+
+			"repeat it with lacuna machines change.\n", printable(m.Name), clock(m.From))
+	}
+	if restored.Held.Sources > 0 {
+		admitted, admitErr := admitLost(ctx, archive)
+		if err = errors.Join(err, admitErr); admitted > 0 {
+			fmt.Fprintf(console.Out, "Admitted the earlier readings of %s that the backup lacks.\n", plural(admitted, "machine"))
+		}
+	}
+	if err != nil {
+		return restored, fmt.Errorf("%w\nWhat is restored so far is correct, and it is safe to run the restore again", err)
+	}
+	_, err = fmt.Fprintf(console.Out, "Restored %s of %s.\n", plural(restored.Saved, "reading"), plural(restored.Held.Sources, "source"))
+	return restored, err
+}
+
+// namedClashes is how many clashes an error lists.
+const namedClashes = 20
+
+// mendOf returns what to do about a restore that was refused before it changed anything, or else "".
+func mendOf(err error) string {
+	clash, clashes := errors.AsType[*backup.ClashError](err)
+	switch {
+	case errors.Is(err, backup.ErrForeign):
+		return "check --url. If this archive replaces the backup's, or the two are to be joined for good, add --merge"
+	case errors.Is(err, backup.ErrOlderFirst):
+		return "add --no-resets if lacuna machines reset was not run between the two backups. Otherwise start a new cluster, " +
+			"and give all the files to one lacuna restore"
+	case !clashes:
+		return ""
+	}
+	var mend strings.Builder
+	mend.WriteString("add --one-machine NAME for each that is the same machine, as when its agent has declared it again, " +
+		"and --two-machines NAME for each that is another. '*' stands for all of them")
+	for _, c := range clash.Clashes[:min(len(clash.Clashes), namedClashes)] {
+		fmt.Fprintf(&mend, "\n  %s: %s", printable(c.Name), c.Reason)
+	}
+	if more := len(clash.Clashes) - namedClashes; more > 0 {
+		fmt.Fprintf(&mend, "\n  and %d more", more)
+	}
+	return mend.String()
+}
+
+// keepsLessThanAsked tells whether a cluster's oldest day is later than its retention would have it.
+func keepsLessThanAsked(cluster *client.Cluster, now time.Time) bool {
+	retention, err := placement.ParseRetention(cluster.Retention)
+	return err == nil && cluster.Horizon > 0 && cluster.Horizon > now.UnixMilli()-retention
+}
+
+// writeDoubts says what restores have left unknown, and what the operator must do about it.
+func writeDoubts(out io.Writer, cluster *client.Cluster) {
+	for _, span := range cluster.Forgotten {
+		fmt.Fprintf(out, "Questions about %s are refused: those days had expired, with their retired machines. "+
+			"Restore an older backup too, or see lacuna machines vouch --from.\n", describeSpan(span))
+	}
+	writeWaits(out, cluster)
+	if n := len(cluster.Unconfirmed); n > 0 {
+		fmt.Fprintf(out, `Questions about %s are REFUSED until you vouch for it. A backup lacks what was declared after it.
+  1. Restore any other backups.
+  2. Let agents and relays connect: they declare their machines and retractions again.
+  3. Repeat the imports, retractions and changes to machines that came after the backup.
+  4. Run: lacuna machines vouch --yes
+`, describeSpan(wire.Span{From: cluster.Unconfirmed[0].From, To: cluster.Unconfirmed[n-1].To}))
+		if cluster.Unconfirmed[n-1].To == wire.MaxTime {
+			fmt.Fprintln(out, "Once all machines that run are declared, lacuna machines vouch --from now --yes frees the present alone.")
+		}
+	}
+}
