@@ -15,3 +15,5 @@ and availability each applied retractions and intervals. A new way to read had t
 depguard cannot see a method call, so it only keeps `query` from importing the store. forbidigo refuses the store's `Read`, and the stream's corrections, there.
 
 **One rule fell away.** Levels zeroed the interval of a source without a hold, but nothing that they call for such a source reads it.
+
+**Speed.** The 40 questions of `BenchmarkQuestions` take 1.00 times the processor time that they took before, as the geometric mean of the best of three alternating runs. On that busy machine single ones differed by a quarter either way.

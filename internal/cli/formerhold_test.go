@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -8,6 +9,7 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
 )
 
 func TestABackdatedPeriodPassesTheFormerHoldOn(t *testing.T) {
@@ -65,4 +67,27 @@ func TestAChangeRequiresTheHoldOnlyOnRequest(t *testing.T) {
 			t.Errorf("got %q, want %s", got, want)
 		}
 	}
+}
+
+func TestATermThatRequiresTheHoldCanBeToldToDoubt(t *testing.T) {
+	t.Parallel()
+	o := operator{t, nodetest.Start(t, 3)}
+	o.run(0, `{"machines": [{"name": "m", "site": "ayr", "start": 1767225600000,
+		"streams": {"jobs": {"period": "1m", "hold": "6m", "min": 0, "max": 8}}}]}`, "machines", "apply", "-", "--backdate")
+	o.says(0, "machines change m --hold 1m --require-hold --since 2026-01-01T01:00:00Z --backdate --yes", "Began a term")
+	const seam = newYear + 3_600_000
+	result, err := o.cluster.Client().Write(t.Context(), &client.Write{Runs: []client.Run{{
+		Machine: "m", Metric: "jobs", Epoch: seam, Seq: 1, Time: seam, Step: 4 * client.Minute, Values: []float64{8, 8},
+		Belief: client.Belief{Hold: client.Minute},
+	}}})
+	if err := errors.Join(err, result.Err()); err != nil {
+		t.Fatal(err)
+	}
+	const level = "query jobs --format csv --from 2026-01-01T01:00:00Z --to 2026-01-01T01:04:00Z"
+	o.says(0, level, ",true,2,2,2,2,")
+	o.says(exitUsage, "machines doubt-pauses m", "--yes")
+	o.says(0, "machines doubt-pauses m --term 1 --yes", "Nothing to do")
+	o.says(0, "machines doubt-pauses m --metric jobs --term 2 --yes", "Doubted the pauses of 1 source")
+	o.says(0, level, ",false,,2,2,8,")
+	o.says(exitFailed, "upgrade --trust-pauses", "has ended already")
 }

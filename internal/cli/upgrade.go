@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/lacuna-archive/lacuna/wire"
@@ -23,7 +24,10 @@ func (c *upgradeCmd) Run(ctx context.Context, console *Console) error {
 	if c.TrustPauses {
 		pauses = wire.TrustPauses
 	}
-	if err := archive.EndUpgrade(ctx, wire.Upgrade{Pauses: pauses}); err != nil {
+	err = archive.EndUpgrade(ctx, wire.Upgrade{Pauses: pauses})
+	if wire.HasCode(err, wire.CodeNotFound) {
+		return errors.New("some node runs an earlier lacuna: upgrade every node first; lacuna status shows each node's version")
+	} else if err != nil {
 		return err
 	}
 	_, err = fmt.Fprintln(console.Out, "The upgrade has ended.")

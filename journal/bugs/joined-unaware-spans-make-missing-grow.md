@@ -1,4 +1,6 @@
-# Spans that are joined make `missing` grow (open)
+# Spans that are joined make `missing` grow
+
+**Ended:** a term now [doubts all its time or none](../shortened-holds.md).
 
 **Found by** a tester of the fixes to holds, at b750d412. 3c7cd51 has it too.
 
