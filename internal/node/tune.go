@@ -63,7 +63,7 @@ func TuneProcess() (Resources, error) {
 	// everything else to heavy queries. So from here on, GOMAXPROCS is not the number of cores.
 	runtime.GOMAXPROCS(2*r.Cores + 2)
 	var err error
-	r.Memory, err = memlimit.Set(memlimit.WithRatio(0.8), memlimit.WithProvider(memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)))
+	r.Memory, err = memlimit.Set(memlimit.WithRatio(0.8), memlimit.WithProvider(leastOf(memlimit.FromCgroup, memlimit.FromSystem)))
 	if err != nil {
 		return r, fmt.Errorf("cannot tell how much memory there is; set GOMEMLIMIT: %w", err)
 	}
@@ -72,6 +72,17 @@ func TuneProcess() (Resources, error) {
 		keepHeadroom(min(r.Memory/32, 256<<20))
 	}
 	return r, nil
+}
+
+// leastOf gives the machine's memory, or a container's limit if there is one and that is less.
+func leastOf(container, machine memlimit.Provider) memlimit.Provider {
+	return func() (uint64, error) {
+		size, err := machine()
+		if limit, none := container(); none == nil && (err != nil || limit < size) {
+			return limit, nil
+		}
+		return size, err
+	}
 }
 
 // keepHeadroom lets the heap grow by at least so many bytes between collections.

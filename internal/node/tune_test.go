@@ -5,6 +5,8 @@ import (
 	"runtime/metrics"
 	"testing"
 	"time"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
 )
 
 // The setting for an empty heap would let a large one grow sixty-fold.
@@ -25,4 +27,21 @@ func TestHeadroomFollowsTheHeap(t *testing.T) {
 		}
 	}
 	runtime.KeepAlive(held)
+}
+
+func TestAContainersLimitCountsOnlyBelowTheMachinesMemory(t *testing.T) {
+	none := func() (uint64, error) { return 0, memlimit.ErrNoLimit }
+	for name, c := range map[string]struct {
+		container, machine memlimit.Provider
+		want               uint64
+	}{
+		"a lower limit":        {memlimit.Limit(4), memlimit.Limit(8), 4},
+		"a higher limit":       {memlimit.Limit(16), memlimit.Limit(8), 8},
+		"no limit":             {none, memlimit.Limit(8), 8},
+		"a machine that hides": {memlimit.Limit(4), none, 4},
+	} {
+		if got, err := leastOf(c.container, c.machine)(); got != c.want || err != nil {
+			t.Errorf("%s: got %d and %v, want %d", name, got, err, c.want)
+		}
+	}
 }
