@@ -59,15 +59,16 @@ func eachRelease(t *testing.T, test func(t *testing.T, dir string, r release)) {
 	}
 }
 
-// check compares readings, holes and answers. Listings are left out, since they gain fields.
+// ask returns readings, holes and answers. Listings are left out, since they gain fields.
+func (r release) ask(t *testing.T, c *client.Client) contents {
+	got := contentsOf(t, c, "m", sampleSpan)
+	got.Machines, got.Readings.Inventory = nil, r.Contents.Readings.Inventory
+	return got
+}
+
 func (r release) check(t *testing.T, c *client.Client) {
-	ask := func() contents {
-		got := contentsOf(t, c, "m", sampleSpan)
-		got.Machines, got.Readings.Inventory = nil, r.Contents.Readings.Inventory
-		return got
-	}
 	r.Contents.Machines = nil
-	r.Contents.checkThroughConversion(t, c, ask)
+	r.Contents.checkThroughConversion(t, c, func() contents { return r.ask(t, c) })
 	if r.Levels != nil && !slices.EqualFunc(levelsOf(t, c), r.Levels, sameSeries) {
 		t.Error("the levels differ")
 	}
@@ -95,6 +96,22 @@ func TestEveryReleasesFoldersAndSpoolsOpenWhole(t *testing.T) {
 		fed := newFeeds(t, dir, cluster.URLs())
 		fed.start(self, "--label", "rack=r2")
 		fed.awaitSaved(c, r.Began, r.Unsent)
+	})
+}
+
+// The samples' nodes were all running when they were killed, so two alone need the operator's word.
+func TestEveryReleasesFoldersOpenBesideANodeThatStaysDown(t *testing.T) {
+	eachRelease(t, func(t *testing.T, dir string, r release) {
+		cluster, err := localcluster.Start(localcluster.Config{
+			Nodes: 3, Dir: dir, Args: []string{"--retention", "forever", "--trust-disk"},
+			Wrap: func(i int) []string { return map[int][]string{2: {"true"}}[i] },
+		})
+		must(t, err)
+		t.Cleanup(func() { must(t, cluster.Stop()) })
+		two := &localcluster.Cluster{Nodes: cluster.Nodes[:2]}
+		must(t, two.WaitReady(t.Context()))
+		r.Contents.Machines = nil
+		r.Contents.check(t, "with two nodes", r.ask(t, (&upgrade{Cluster: two, t: t}).client()))
 	})
 }
 

@@ -15,12 +15,8 @@ func (s *server) giveTicket(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	var reply wire.Ticket
-	if ticket != nil {
-		reply.Ticket = ticket.String()
-	}
 	w.Header().Set("Cache-Control", "no-store")
-	return writeJSON(w, http.StatusOK, reply)
+	return writeJSON(w, http.StatusOK, wire.Ticket{Ticket: ticket.String()})
 }
 
 // ticketed moves a request's ticket, if it has one, from its parameters to its context.

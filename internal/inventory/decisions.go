@@ -2,8 +2,6 @@ package inventory
 
 import (
 	"slices"
-
-	"github.com/lacuna-archive/lacuna/internal/placement"
 )
 
 // Setting something is safe to repeat only while nobody else has set it. A request can be held up for any
@@ -49,9 +47,6 @@ func (s *Snapshot) CheckUndecidedSince(revision uint64, subject string) error {
 // Decide returns a change that also records a decision. Given none, it makes one: setting what is set
 // already is a decision too.
 func (s *Snapshot) Decide(c *Change, subject string, request uint64) *Change {
-	if s.Features < placement.CheckedFeatures {
-		return c
-	}
 	if c == nil {
 		c = s.Next()
 	}

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/base/sleep"
-	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/internal/replica"
 )
 
@@ -87,7 +86,7 @@ func (p *proof) run(ctx context.Context) {
 // prove keeps the node's proof current.
 func (n *Node) prove(r *replica.Set) error {
 	n.proof.barrier, n.proof.lossy = r.Barrier, func() bool {
-		n.transport.SayReady(n.keeper.Current().Features >= placement.CheckedFeatures && n.awaited() == nil)
+		n.transport.SayReady(n.awaited() == nil)
 		return n.transport.Lossy()
 	}
 	n.proof.serving = func() (shards []int) {

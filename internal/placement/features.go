@@ -21,8 +21,8 @@ const (
 	// ToldFeatures adds what lets nodes be told what they could not know, such as the list of corrections.
 	ToldFeatures Features = 3
 
-	// OldestFeatures is the earliest set that this program can keep to.
-	OldestFeatures = FirstFeatures
+	// OldestFeatures is the earliest set that this program can keep to. It switches that on before it answers anything.
+	OldestFeatures = CheckedFeatures
 )
 
 // NewestFeatures is the latest set that this program has. Only the test of upgrades changes it, to

@@ -145,8 +145,8 @@ func (k *Keeper) found(hellos map[string]hello) error {
 	}
 	first := inventory.FoundInCells(randomID(), nodes, placement.NoHorizon, k.cfg.CellLabel)
 	first.Horizon = first.Cluster.AgreedHorizon(clocks)
-	first.Cluster.Features, first.Cluster.ExpiresLate = features, features >= placement.CheckedFeatures
-	first.Cluster.Witnessed = features >= placement.CheckedFeatures && first.Cluster.CanWitness()
+	first.Cluster.Features, first.Cluster.ExpiresLate = features, true
+	first.Cluster.Witnessed = first.Cluster.CanWitness()
 	giveReceiptKey(first.Cluster)
 	if admin := k.firstAdmin(); admin != nil {
 		first.Tokens = []inventory.Token{*admin}

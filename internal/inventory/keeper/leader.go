@@ -59,7 +59,7 @@ func (k *Keeper) lead(reign *raftgroup.Reign) {
 		l.abdicate()
 		return
 	}
-	if l.relocate() != nil {
+	if l.relocate() != nil || l.migrate() != nil {
 		return
 	}
 	// An intent that the last leader left open is withdrawn. Whoever asked for it asks again.

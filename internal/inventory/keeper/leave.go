@@ -4,8 +4,6 @@ import (
 	"context"
 	"slices"
 	"time"
-
-	"github.com/lacuna-archive/lacuna/internal/placement"
 )
 
 // A voter that restarts must hear from every other voter. Beside a dead one, each restart therefore
@@ -30,9 +28,6 @@ func (k *Keeper) PrepareToStop() (done func() bool) {
 // Resign lets the other of two voters take a dropped node back while this one is away. It is for a node whose replicas
 // have resigned in favour of that node: a crash of the other voter then waits for it, as their shards do in any case.
 func (k *Keeper) Resign(outcast string) {
-	if k.Current().Features < placement.CheckedFeatures {
-		return
-	}
 	ctx, cancel := context.WithTimeout(k.ctx, k.group.Stretch(raftPatience))
 	defer cancel()
 	if err := k.group.Resign(ctx, outcast); err != nil {

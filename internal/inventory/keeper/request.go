@@ -35,8 +35,7 @@ type request struct {
 	RevokeToken  *string           `json:",omitempty"`
 	SetRetention *retentionRequest `json:",omitempty"`
 	Spread       *wire.Spread      `json:",omitempty"`
-	// RecallHorizon is a confirmed time, and FreeMachine the name of one to reset. The first set of features
-	// had a ResetMachine that deleted all readings, so that name must not be used again.
+	// RecallHorizon is a confirmed time, and FreeMachine the name of one to reset.
 	RecallHorizon *int64         `json:",omitempty"`
 	FreeMachine   *string        `json:",omitempty"`
 	Pardon        *pardonRequest `json:",omitempty"`

@@ -17,9 +17,6 @@ type ExtentsFunc func(context.Context, *inventory.Snapshot, []catalog.Source, in
 
 // ResetMachine frees a machine whose facts or starts lie in the future; see [inventory.Snapshot.Reset].
 func (k *Keeper) ResetMachine(ctx context.Context, name string) error {
-	if _, err := k.Refresh(ctx); err != nil {
-		return err
-	}
 	return k.set(ctx, request{FreeMachine: &name})
 }
 

@@ -63,6 +63,9 @@ func (k screen) Admit(node string, text json.RawMessage) error {
 }
 
 func errTooOld(node string, has, needed placement.Features) error {
+	if has < placement.OldestFeatures {
+		return fmt.Errorf("node %s runs a lacuna that is too old to work beside this one: stop all nodes, upgrade them, and start them again", node)
+	}
 	return fmt.Errorf("node %s runs a lacuna with feature set %d, and the cluster needs %d; upgrade it", node, has, needed)
 }
 
@@ -82,7 +85,7 @@ func (l *leader) switchFeaturesOn(reports map[string]report) error {
 			if !l.askedForPauses.Swap(true) {
 				l.log.Warn("the upgrade waits for an administrator", "error", err)
 			}
-			most = placement.CheckedFeatures
+			return nil
 		}
 	}
 	if most <= s.Features {

@@ -58,6 +58,9 @@ func (k *Keeper) enter() error {
 	if err := k.register(); err != nil {
 		return err
 	}
+	if err := k.awaitMigration(); err != nil {
+		return err
+	}
 	s := k.Current()
 	k.setPeers(s.Cluster)
 	if warning := shorterFlag(s.Cluster, k.cfg.self()); warning != "" {

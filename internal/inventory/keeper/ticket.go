@@ -31,15 +31,12 @@ func ParseTicket(text string) (*Ticket, error) {
 	return t, nil
 }
 
-// NewTicket returns a ticket that follows every acknowledged change, or nil while some node may not know of tickets.
+// NewTicket returns a ticket that follows every acknowledged change.
 func (k *Keeper) NewTicket(ctx context.Context) (*Ticket, error) {
 	if _, err := k.Refresh(ctx); err != nil {
 		return nil, err
 	}
-	if s := k.Current(); s.Features >= placement.CheckedFeatures {
-		return &Ticket{s.Revision, rand.Uint64()}, nil
-	}
-	return nil, nil
+	return &Ticket{k.Current().Revision, rand.Uint64()}, nil
 }
 
 type ticketKey struct{}
@@ -56,7 +53,7 @@ func (k *Keeper) set(ctx context.Context, r request) (err error) {
 		if r.Ticket, err = k.NewTicket(ctx); err != nil {
 			return err
 		}
-		r.Undated = r.Ticket != nil
+		r.Undated = true
 	}
 	_, err = k.request(ctx, r)
 	return err

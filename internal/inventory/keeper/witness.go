@@ -46,7 +46,7 @@ func (k *Keeper) Pardons(ctx context.Context, shard int) ([placement.Replicas]pl
 // every replica serves, knows of the growth, and knows of no fence-out.
 func (l *leader) noteWitnessed(reports map[string]report) error {
 	s := l.Current()
-	if s.Witnessed || s.Features < placement.CheckedFeatures || !s.CanWitness() || s.Moves() > 0 {
+	if s.Witnessed || !s.CanWitness() || s.Moves() > 0 {
 		return nil
 	}
 	holders := s.Holders()

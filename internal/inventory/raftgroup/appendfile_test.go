@@ -13,13 +13,6 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/base/goldentest"
 )
 
-func openAppending(t *testing.T, dir string) *stores {
-	t.Helper()
-	s := mustOpen(t, dir)
-	s.log.mayAppend = func() bool { return true }
-	return s
-}
-
 func TestTheLogKeepsItsFormat(t *testing.T) {
 	c := logChange{deleteFirst: 2, deleteLast: 3, values: map[string][]byte{string(termKey): {0, 0, 0, 0, 0, 0, 0, 4}}}
 	c.entries = []*raft.Log{{Index: 1, Term: 4, Type: raft.LogBarrier, Data: []byte("data")}}
@@ -33,11 +26,9 @@ func TestTheLogKeepsItsFormat(t *testing.T) {
 	}
 }
 
-func TestTheLogLeavesBboltOnceTheFeaturesAllow(t *testing.T) {
+func TestTheLogLeavesBboltAtItsNextWrite(t *testing.T) {
 	dir := filepath.Join(t.TempDir(), "raft")
-	s := mustOpen(t, dir)
-	entries := fill(t, s)
-	check(t, s.log.Close())
+	entries := fillBolt(t, dir)
 	hasLeft := func() bool {
 		data, err := os.ReadFile(filepath.Join(dir, logName))
 		check(t, err)
@@ -46,7 +37,7 @@ func TestTheLogLeavesBboltOnceTheFeaturesAllow(t *testing.T) {
 	if hasLeft() {
 		t.Fatal("it has left already")
 	}
-	mustGoOn(t, openAppending(t, dir), dir, entries)
+	mustGoOn(t, mustOpen(t, dir), dir, entries)
 	if _, err := os.Stat(dir + ".damaged"); err == nil || !hasLeft() {
 		t.Error("it has not left whole")
 	}
@@ -54,7 +45,7 @@ func TestTheLogLeavesBboltOnceTheFeaturesAllow(t *testing.T) {
 
 func TestASmallEntryNeedsLittleRoomAfterALargeOne(t *testing.T) {
 	dir := t.TempDir()
-	s := openAppending(t, dir)
+	s := mustOpen(t, dir)
 	defer s.log.Close()
 	size := func() int64 {
 		info, err := os.Stat(filepath.Join(dir, logName))
@@ -74,7 +65,7 @@ func TestASmallEntryNeedsLittleRoomAfterALargeOne(t *testing.T) {
 func TestOnlyTheLastRecordPassesForAnUnfinishedWrite(t *testing.T) {
 	t.Parallel()
 	dir := filepath.Join(t.TempDir(), "raft")
-	path, s := filepath.Join(dir, logName), openAppending(t, dir)
+	path, s := filepath.Join(dir, logName), mustOpen(t, dir)
 	entries := fill(t, s)
 	last := len(appendRecord(nil, logChange{entries: []*raft.Log{entryAt(31)}}))
 	check(t, errors.Join(s.log.StoreLog(entryAt(31)), s.log.Close()))

@@ -16,10 +16,20 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
 )
 
-// boltFile is the log's file until placement.CheckedFeatures is on. Its calls must be guarded.
-type boltFile struct{ *raftbolt.BoltStore }
+// readBolt reads the log's file as the first releases wrote it. The next write replaces it. It must be guarded.
+func readBolt(path string, into *logMemory) (err error) {
+	if err := checkPages(path); err != nil {
+		return err
+	}
+	store, err := openBolt(path)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, store.Close()) }()
+	return readEntries(store, into)
+}
 
-func openBolt(path string) (logFile, error) {
+func openBolt(path string) (*raftbolt.BoltStore, error) {
 	var file *os.File
 	options := &bbolt.Options{Timeout: time.Second, OpenFile: func(name string, flag int, mode os.FileMode) (_ *os.File, err error) {
 		file, err = os.OpenFile(name, flag, mode)
@@ -35,13 +45,10 @@ func openBolt(path string) (logFile, error) {
 	}()
 	store, err := raftbolt.New(raftbolt.Options{Path: path, BoltOptions: options, MsgpackUseNewTimeFormat: true})
 	file = nil // bbolt has closed it, or keeps it
-	if err != nil {
-		return nil, err
-	}
-	return boltFile{store}, nil
+	return store, err
 }
 
-func (f boltFile) read(into *logMemory) error {
+func readEntries(f *raftbolt.BoltStore, into *logMemory) error {
 	c := logChange{values: map[string][]byte{}}
 	for _, key := range stableKeys {
 		if value, err := f.Get(key); err == nil {
@@ -77,33 +84,8 @@ func (f boltFile) read(into *logMemory) error {
 	return nil
 }
 
-func (f boltFile) write(c logChange) (err error) {
-	if c.deleteLast > 0 {
-		err = f.DeleteRange(c.deleteFirst, c.deleteLast)
-	}
-	if len(c.entries) > 0 && err == nil {
-		err = f.StoreLogs(withChecksums(c.entries))
-	}
-	for key, value := range c.values {
-		if err == nil {
-			err = f.Set([]byte(key), value)
-		}
-	}
-	return err
-}
-
 func checksum(entry *raft.Log) []byte {
 	b := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, entry.Index), entry.Term)
 	b = binary.BigEndian.AppendUint32(append(b, byte(entry.Type)), codec.Checksum(entry.Data))
 	return binary.BigEndian.AppendUint32(nil, codec.Checksum(b))
-}
-
-// withChecksums returns entries as they are stored. Raft leaves their Extensions to us.
-func withChecksums(entries []*raft.Log) []*raft.Log {
-	stored := make([]*raft.Log, len(entries))
-	for i, entry := range entries {
-		stored[i] = new(*entry)
-		stored[i].Extensions = checksum(entry)
-	}
-	return stored
 }

@@ -22,7 +22,6 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/inventory/ledger"
 	"github.com/lacuna-archive/lacuna/internal/peer"
-	"github.com/lacuna-archive/lacuna/internal/placement"
 )
 
 // enqueueTimeout bounds the wait for Raft to take a request in, not for its outcome.
@@ -69,7 +68,6 @@ func Open(cfg Config) (*Group, error) {
 	g := &Group{cfg: cfg, name: cfg.Transport.Name(), stores: stores, cell: new(marker.Cell), stopTending: func() {}}
 	g.machine = &machine{ledger: cfg.Ledger, log: cfg.Logger, stores: stores}
 	stores.log.reserve, stores.snapshots.ledger = cfg.Reserve, cfg.Ledger
-	stores.log.mayAppend = func() bool { return cfg.Ledger.Current().Features >= placement.CheckedFeatures }
 	g.waiting.Store(new("the cluster has not formed"))
 	g.resignations.offers = map[string]uint64{}
 	g.resignations.returned, _ = stores.log.GetUint64(returnedKey)

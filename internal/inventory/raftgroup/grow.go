@@ -4,8 +4,6 @@ import (
 	"errors"
 
 	"github.com/hashicorp/raft"
-
-	"github.com/lacuna-archive/lacuna/internal/placement"
 )
 
 // The entry that adds a third voter can be committed by the leader and that node alone. If the leader's disk were then
@@ -19,8 +17,7 @@ var errGrowing = errors.New("a voter is being added")
 func (r *Reign) AddVoter(name string) error {
 	id, address := raft.ServerID(name), raft.ServerAddress(name)
 	var announcement uint64
-	// Earlier programs would take an announced node for a voter.
-	if len(r.group.Voters()) == 2 && r.group.cfg.Ledger.Current().Features >= placement.CheckedFeatures {
+	if len(r.group.Voters()) == 2 {
 		// This changes no majority, so a resignation outlasts it, and is used if the other voter has gone.
 		future := r.raft.AddNonvoter(id, address, 0, enqueueTimeout)
 		if err := r.await(future); err != nil {

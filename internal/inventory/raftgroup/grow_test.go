@@ -14,13 +14,12 @@ import (
 func pair(t *testing.T) (c *trio, third string) {
 	c = newTrio(t)
 	reign := c.lead()
-	c.must(reign.Commit(featuresOn(reign.group)))
 	c.commit(reign, "first")
 	c.awaitMetrics("first")
 	third = map[string]string{"a": "b", "b": "c", "c": "a"}[reign.group.name]
 	c.stop(third)
 	c.await("the third node is dropped", func() bool { return c.lead().RemoveVoter(third) == nil })
-	c.openChecked(third)
+	c.open(third)
 	c.start(third)
 	return c, third
 }
@@ -44,7 +43,7 @@ func TestAGroupOfTwoGrowsOnlyOnceBothKnow(t *testing.T) {
 	if err := reign.AddVoter(third); err == nil || slices.Contains(reign.group.Voters(), third) {
 		t.Fatalf("%s was added behind the back of %s: %v", third, other, err)
 	}
-	c.openChecked(other)
+	c.open(other)
 	c.start(other)
 	c.await("it is added", func() bool { return c.lead().AddVoter(third) == nil })
 	c.stop(other)
@@ -68,7 +67,7 @@ func TestALeaderThatLostItsDiskWaitsForAnAnnouncedNode(t *testing.T) {
 	if len(started) > 0 {
 		t.Fatal("an empty disk takes part without hearing from a node that may have its entries")
 	}
-	c.openChecked(third)
+	c.open(third)
 	c.must(<-started)
 }
 
@@ -96,7 +95,7 @@ func TestAResignationOutlastsAnAnnouncement(t *testing.T) {
 	if err := (&Reign{group: g, raft: r.Raft, stopped: r.transport.stopped}).AddVoter(third); err == nil {
 		t.Fatal("it was announced without the other voter")
 	}
-	c.openChecked(third)
+	c.open(third)
 	c.start(third)
 	c.commit(c.lead(), "without the giver")
 }

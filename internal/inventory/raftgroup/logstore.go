@@ -27,6 +27,7 @@ type logFile interface {
 	io.Closer
 	read(into *logMemory) error
 	write(logChange) error
+	isWasteful(kept []*raft.Log) bool
 }
 
 // logStore is Raft's log store and stable store. It reads its file once, checks it, and from then on
@@ -37,9 +38,7 @@ type logStore struct {
 	log      *slog.Logger
 	stopping chan struct{}
 	reserve  *vfs.Reserve
-	// mayAppend tells whether the cluster's features allow an appendFile.
-	mayAppend func() bool
-	failure   atomic.Pointer[error] // of the last write
+	failure  atomic.Pointer[error] // of the last write
 
 	writing sync.Mutex
 	cell    *marker.Cell // nil until noteIn
@@ -54,17 +53,14 @@ func (s *logStore) load() error {
 	case errors.Is(err, fs.ErrNotExist):
 		return nil
 	case err != nil:
-	case bytes.HasPrefix(data, []byte(appendMagic)):
-		s.file, err = openAppendFile(s.path)
+	case !bytes.HasPrefix(data, []byte(appendMagic)):
+		err = readBolt(s.path, &s.logMemory)
 	default:
-		if err = checkPages(s.path); err == nil {
-			s.file, err = openBolt(s.path)
+		if s.file, err = openAppendFile(s.path); err == nil {
+			err = s.file.read(&s.logMemory)
 		}
 	}
 	if err != nil {
-		return err
-	}
-	if err := s.file.read(&s.logMemory); err != nil {
 		return err
 	}
 	return s.check()
@@ -77,8 +73,8 @@ func (s *logStore) write(c logChange) error {
 	if s.closed {
 		return os.ErrClosed
 	}
-	if s.isDueForRewrite() {
-		_ = guarded(s.rewrite) // the next write tries again
+	if s.file != nil && s.file.isWasteful(s.whole().entries) {
+		_ = s.rewrite() // the next write tries again
 	}
 	if s.cell != nil {
 		s.cell.Intend(s.after(c).digest())
@@ -92,11 +88,11 @@ func (s *logStore) write(c logChange) error {
 		return s.file.write(c)
 	}
 	err := s.reserve.DoSparingly(func() error {
-		err := guarded(change)
-		if err != nil && !vfs.IsFull(err) && s.file != nil { // bbolt has many errors for a damaged page
+		err := change()
+		if err != nil && !vfs.IsFull(err) && s.file != nil {
 			s.log.Warn("the Raft log's file cannot be changed; writing it afresh", "file", s.path, "error", err)
 			s.abandon()
-			err = guarded(change)
+			err = change()
 		}
 		return err
 	})
@@ -137,36 +133,26 @@ func (s *logStore) retry() {
 	}
 	s.writing.Lock()
 	defer s.writing.Unlock()
-	if !s.closed && guarded(s.rewrite) == nil {
+	if !s.closed && s.rewrite() == nil {
 		s.failure.Store(nil)
 	}
 }
 
-func (s *logStore) isDueForRewrite() bool {
-	if f, ok := s.file.(*appendFile); ok {
-		return f.isWasteful(s.whole().entries)
-	}
-	return s.file != nil && s.mayAppend()
-}
-
-// abandon lets go of a file. A panic may have left its locks held, so nobody waits for that.
+// abandon lets go of the file.
 func (s *logStore) abandon() {
 	if s.file != nil {
-		go guarded(s.file.Close) //nolint:errcheck // nothing in the file is needed
+		_ = s.file.Close() // nothing in it is needed
 	}
 	s.file = nil
 }
 
 // rewrite replaces the file with what the memory holds.
 func (s *logStore) rewrite() error {
-	temp, open := s.path+".tmp", openBolt
-	if s.mayAppend() {
-		open = openAppendFile
-	}
+	temp := s.path + ".tmp"
 	if err := os.RemoveAll(temp); err != nil {
 		return err
 	}
-	file, err := open(temp)
+	file, err := openAppendFile(temp)
 	if err != nil {
 		return errors.Join(err, os.RemoveAll(temp))
 	}

@@ -41,6 +41,20 @@ func fill(t *testing.T, s *stores) (entries []*raft.Log) {
 	return entries
 }
 
+// fillBolt is fill for a folder of the first releases.
+func fillBolt(t *testing.T, dir string) (entries []*raft.Log) {
+	check(t, os.Mkdir(dir, 0o700))
+	old, err := openBolt(filepath.Join(dir, logName))
+	check(t, err)
+	var stored []*raft.Log
+	for index := range uint64(30) {
+		entries, stored = append(entries, entryAt(index+1)), append(stored, entryAt(index+1))
+		stored[index].Extensions = checksum(entries[index])
+	}
+	check(t, errors.Join(old.SetUint64(termKey, 2), old.StoreLogs(stored), old.Close()))
+	return entries
+}
+
 // mustGoOn checks that a store takes one more entry, and holds just these and that one after a restart.
 func mustGoOn(t *testing.T, s *stores, dir string, entries []*raft.Log) {
 	t.Helper()
@@ -63,9 +77,7 @@ func mustGoOn(t *testing.T, s *stores, dir string, entries []*raft.Log) {
 func TestFlippedBitCostsEntriesButNeverChangesOne(t *testing.T) {
 	t.Parallel()
 	dir := filepath.Join(t.TempDir(), "raft")
-	path, s := filepath.Join(dir, "raft.db"), mustOpen(t, dir)
-	entries := fill(t, s)
-	check(t, s.log.Close())
+	path, entries := filepath.Join(dir, "raft.db"), fillBolt(t, dir)
 	sound, err := os.ReadFile(path)
 	check(t, err)
 	var bits []int
@@ -119,9 +131,8 @@ func TestFileThatBreaksWhileOpenIsWrittenAfresh(t *testing.T) {
 
 func TestEntriesOfTheFirstVersionNeedNoChecksum(t *testing.T) {
 	dir := t.TempDir()
-	file, err := openBolt(filepath.Join(dir, "raft.db"))
+	old, err := openBolt(filepath.Join(dir, "raft.db"))
 	check(t, err)
-	old := file.(boltFile)
 	check(t, errors.Join(old.SetUint64(termKey, 2), old.StoreLog(entryAt(1)), old.Close()))
 	s := mustOpen(t, dir)
 	defer s.log.Close()
@@ -134,9 +145,8 @@ func TestEntriesOfTheFirstVersionNeedNoChecksum(t *testing.T) {
 func TestDamageThatStopsTheOpeningLeavesNoLock(t *testing.T) {
 	t.Parallel()
 	dir := filepath.Join(t.TempDir(), "raft")
-	path, s := filepath.Join(dir, "raft.db"), mustOpen(t, dir)
-	fill(t, s)
-	check(t, s.log.Close())
+	path := filepath.Join(dir, "raft.db")
+	fillBolt(t, dir)
 	sound, err := os.ReadFile(path)
 	check(t, err)
 	for page := 2 * os.Getpagesize(); page < len(sound) && sound[page] != 0; page += os.Getpagesize() {

@@ -47,7 +47,7 @@ func TestElectionsEndOnSlowDisks(t *testing.T) {
 	c.awaitMetrics("one")
 	for _, g := range c.groups {
 		g.stores.log.writing.Lock()
-		g.stores.log.file, g.stores.log.mayAppend = slowFile{g.stores.log.file}, func() bool { return false }
+		g.stores.log.file = slowFile{g.stores.log.file}
 		g.stores.log.writing.Unlock()
 	}
 	c.stop(reign.group.name)

@@ -12,7 +12,6 @@ import (
 	"github.com/hashicorp/raft"
 
 	"github.com/lacuna-archive/lacuna/internal/peer"
-	"github.com/lacuna-archive/lacuna/internal/placement"
 )
 
 // A node that lost or rolled back its disk may have forgotten votes and entries on which the group
@@ -41,9 +40,8 @@ func (g *Group) position() position {
 }
 
 func (g *Group) tellPosition(_ context.Context, asker string, _ []byte) ([]byte, error) {
-	mayResign := g.cfg.Ledger.Current().Features >= placement.CheckedFeatures
-	p := g.resignations.answer(asker, g.position, mayResign && g.Leader() == g.name)
-	p.Fit, p.Resigned = mayResign && g.Waiting() == "" && g.DiskError() == nil, g.stores.mark()
+	p := g.resignations.answer(asker, g.position, g.Leader() == g.name)
+	p.Fit, p.Resigned = g.Waiting() == "" && g.DiskError() == nil, g.stores.mark()
 	return json.Marshal(p)
 }
 

@@ -7,9 +7,6 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-
-	"github.com/lacuna-archive/lacuna/internal/inventory"
-	"github.com/lacuna-archive/lacuna/internal/placement"
 )
 
 // resigned returns a trio in which the leader has dropped a stopped node, and the other voter has resigned and stopped.
@@ -17,7 +14,6 @@ func resigned(t *testing.T) (c *trio, leader, giver, third string) {
 	c = newTrio(t)
 	reign := c.lead()
 	others := map[string]string{"a": "bc", "b": "ac", "c": "ab"}[reign.group.name]
-	c.must(reign.Commit(featuresOn(reign.group)))
 	c.commit(reign, "first")
 	c.awaitMetrics("first")
 	third = others[:1]
@@ -39,24 +35,9 @@ func (g *Group) holds() bool {
 	return g.resignations.held != nil
 }
 
-func featuresOn(g *Group) *inventory.Change {
-	s := g.cfg.Ledger.Current()
-	change := s.Next()
-	change.Cluster = s.Clone()
-	change.Cluster.Features = placement.CheckedFeatures
-	return change
-}
-
-func (c *trio) openChecked(names ...string) {
-	c.open(names...)
-	for _, name := range names {
-		c.must(c.groups[name].cfg.Ledger.Take(featuresOn(c.groups[name]).Encode()))
-	}
-}
-
 // openAsTwo is open for nodes whose ledgers know that the third node was dropped.
 func (c *trio) openAsTwo(leader, giver string, names ...string) {
-	c.openChecked(names...)
+	c.open(names...)
 	for _, name := range names {
 		l := c.groups[name].cfg.Ledger
 		change := l.Current().Next()
@@ -69,7 +50,7 @@ func (c *trio) openAsTwo(leader, giver string, names ...string) {
 func TestADroppedNodeVotesAgainBesideOneThatResigned(t *testing.T) {
 	t.Parallel()
 	c, _, giver, third := resigned(t)
-	c.openChecked(third)
+	c.open(third)
 	c.start(third)
 	c.commit(c.lead(), "without the giver")
 	c.open(giver)
@@ -86,7 +67,7 @@ func TestALeaderThatMayHaveUsedAResignationWaitsForTheThirdNode(t *testing.T) {
 	c, leader, giver, third := resigned(t)
 	disk, backup := filepath.Join(c.dir, leader), filepath.Join(c.dir, "backup")
 	c.must(os.CopyFS(backup, os.DirFS(disk)))
-	c.openChecked(third)
+	c.open(third)
 	c.start(third)
 	c.commit(c.lead(), "without the giver")
 	c.stop(leader, third)
@@ -102,7 +83,7 @@ func TestALeaderThatMayHaveUsedAResignationWaitsForTheThirdNode(t *testing.T) {
 	if len(started) > 0 {
 		t.Fatal("an old disk takes part without hearing from the node that has its entries")
 	}
-	c.openChecked(third)
+	c.open(third)
 	c.must(<-started)
 	// Only the third node may stand, and the logs of the others say that it has no vote.
 	c.start(third)

@@ -65,9 +65,7 @@ func (s *stores) open(dir string, log *slog.Logger) (err error) {
 	if s.snapshots, err = openSnapshots(dir, log); err != nil {
 		return err
 	}
-	s.log = &logStore{
-		path: filepath.Join(dir, logName), log: log, stopping: make(chan struct{}), mayAppend: func() bool { return false },
-	}
+	s.log = &logStore{path: filepath.Join(dir, logName), log: log, stopping: make(chan struct{})}
 	if err := guarded(s.log.load); err != nil {
 		s.log.abandon()
 		return err
