@@ -98,6 +98,9 @@ func (s *Spool) enterArchive() {
 	if s.archive == s.answering {
 		return
 	}
+	if s.archive != "" {
+		s.doubtArchive()
+	}
 	s.archive = s.answering
 	clear(s.feeders)
 	for _, source := range s.sources {
@@ -125,6 +128,16 @@ func (s *Spool) tell(ctx context.Context, archive *client.Client, d client.Decla
 	return err
 }
 
+// redeclareAll has the declaration of every source compared with the archive's again.
+func (s *Spool) redeclareAll() {
+	clear(s.feeders)
+	for _, source := range s.sources {
+		if source.Start != 0 {
+			s.redeclare(source)
+		}
+	}
+}
+
 // useReceipts gives a client the stored receipt, and has the spool store those that the client gets.
 func (s *Spool) useReceipts(archive *client.Client) {
 	s.mu.Lock()
@@ -134,7 +147,13 @@ func (s *Spool) useReceipts(archive *client.Client) {
 }
 
 func (s *Spool) noteReceipt() {
-	if s.receipt != nil {
-		s.state.Receipt = s.receipt()
+	if s.receipt == nil {
+		return
 	}
+	latest := s.receipt()
+	if s.state.Receipt != "" && latest.Series() != s.state.Receipt.Series() { // the nodes may have gone on from old disks
+		s.doubtArchive()
+		s.redeclareAll()
+	}
+	s.state.Receipt = latest
 }

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/lacuna-archive/lacuna/client"
-	"github.com/lacuna-archive/lacuna/model"
 )
 
 // Each write names the archive, and each fact the latest term and the hold under which it was numbered. The archive
@@ -15,16 +14,34 @@ import (
 type termHold struct {
 	seam int64
 	hold client.Duration
+	// checksum is that of the term; see [life.checksum].
+	checksum uint32
+}
+
+func termHolds(lives []life, metric string) []termHold {
+	holds := make([]termHold, len(lives))
+	for i := range lives {
+		holds[i] = termHold{lives[i].seam, lives[i].Hold, lives[i].checksum(metric)}
+	}
+	return holds
+}
+
+// termAt returns the term that takes a reading of time t, or zero if there is none.
+func termAt(holds []termHold, t int64) termHold {
+	for i, h := range slices.Backward(holds) {
+		if h.seam <= t || i == 0 {
+			return h
+		}
+	}
+	return termHold{}
 }
 
 // HoldAt returns the hold that the archive has for a reading of time t; zero if it has none, or has not been asked.
 func (s *Source) HoldAt(t int64) client.Duration {
-	for i, h := range slices.Backward(s.holds) {
-		if h.seam <= t || i == 0 {
-			return h.hold
-		}
+	if len(s.holds) == 0 {
+		return s.Hold
 	}
-	return s.Hold
+	return termAt(s.holds, t).hold
 }
 
 // meantHold returns how long a reading of time t stands, as far as the spool knows.
@@ -58,58 +75,8 @@ func (s *Source) sendApart(e *entry) *Source {
 // ends, since they will not be saved in it.
 func (s *Source) adoptHolds(lives []life) {
 	meant := s.meantHold(s.Next - 1)
-	s.holds = make([]termHold, len(lives))
-	for i, l := range lives {
-		s.holds[i] = termHold{l.seam, l.Hold}
-	}
+	s.holds = termHolds(lives, s.Metric)
 	if hold := s.HoldAt(s.Next - 1); hold != 0 && hold < meant && s.Next > s.Epoch {
 		s.Broken, s.shifts, s.claims = true, slices.Concat(s.shifts, s.claims), nil
 	}
-}
-
-// outlived tells whether some terms are the earlier ones of a source's machine, whose later term may be at another site.
-func (s *Source) outlived(terms []client.Machine) bool {
-	n := len(terms)
-	return n > 0 && terms[n-1].Term < s.term && terms[n-1].Start != nil && *terms[n-1].Start == s.born
-}
-
-// noteLostTerms finds the sources that knew a later term of their machine than the archive lists, and has them ask
-// for what it changed. That is saved first, since the listing is about to replace what they knew.
-func (d *declarer) noteLostTerms() {
-	var changed []Source
-	for i := range d.copies {
-		if d.recallLostTerm(&d.copies[i]) {
-			changed = append(changed, d.copies[i])
-		}
-	}
-	if len(changed) > 0 {
-		d.change(changed, func(source *Source) { d.recallLostTerm(source) })
-	}
-}
-
-// recallLostTerm takes a flag for not yet applied if the listing differs from the term that the source knew. Where
-// it does not, the listing may have an administrator's change, which stands.
-func (d *declarer) recallLostTerm(source *Source) (lost bool) {
-	latest, known := d.latest(source.Machine)
-	if source.lostReturn = 0; !known || latest.Term >= source.term || source.successor != 0 {
-		return false
-	}
-	if latest.Site != source.site {
-		source.site, source.applied.site = latest.Site, latest.Site
-	}
-	if labels := labelSum(latest.Labels); labels != source.listedLabels && source.listedLabels == labelSum(d.declaredLabels(source, source.Machine)) {
-		source.applied.labels = ^d.labels
-	}
-	if listed, has := latest.Streams[source.Metric]; has && source.applied.period != 0 && (listed.Period != source.Period || listed.Hold != source.Hold) {
-		source.applied.period, source.applied.interval = listed.Period, listed.Hold
-	}
-	if latest.End != nil {
-		// If several terms are lost, the machine may have come back at any time.
-		if source.lostReturn = max(*latest.End, d.expired); source.term == latest.Term+1 {
-			source.lostReturn = max(source.lostReturn, source.since)
-		}
-		source.addRan(model.Span{From: source.lostReturn, To: model.Ceil(source.lostReturn, int64(source.Period)) + 1})
-	}
-	source.wantsTerm = source.wantsTerm || d.runsNow(source)
-	return true
 }

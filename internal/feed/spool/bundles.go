@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/feed/spool/recordlog"
 )
@@ -174,7 +175,10 @@ func (s *Spool) commit(sources []*Source, edits []edit) error {
 	}
 	state := s.stateChanges()
 	changes = append(changes, state...)
-	err := s.log.Commit(changes)
+	for key, value := range s.unsavedListings {
+		changes = append(changes, recordlog.Change{Key: key, Value: value})
+	}
+	err := s.commitToLog(changes)
 	if errors.Is(err, recordlog.ErrRemoved) {
 		err = s.recreate(changes)
 	}
@@ -186,7 +190,9 @@ func (s *Spool) commit(sources []*Source, edits []edit) error {
 	}
 	s.size += added
 	clear(s.unsaved)
+	clear(s.unsavedListings)
 	s.account(edits)
+	s.trimKept(time.Time{})
 	s.wake()
 	return nil
 }

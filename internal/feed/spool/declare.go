@@ -1,7 +1,6 @@
 package spool
 
 import (
-	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -68,7 +67,9 @@ func (s *Spool) declare(ctx context.Context, archive *client.Client, sources []S
 	if err := d.checkSpellings(ctx); err != nil {
 		return err
 	}
-	d.noteLostTerms()
+	if err := d.restate(ctx); err != nil {
+		return err
+	}
 	d.learnSites()
 	d.noteGuesses()
 	before := d.known
@@ -94,6 +95,9 @@ func (s *Spool) declare(ctx context.Context, archive *client.Client, sources []S
 	if err != nil {
 		return err
 	}
+	s.mu.Lock()
+	d.rememberListings(func(string) bool { return true })
+	s.mu.Unlock()
 	checked := map[uint64]int64{}
 	for i := range d.copies {
 		checked[d.copies[i].id], d.ran[d.copies[i].id] = d.copies[i].doubted, d.copies[i].ran
@@ -184,17 +188,14 @@ func (d *declarer) adopt(source *Source) {
 	}
 	d.state.Archive = d.Spool.archive
 	source.adoptHolds(lives)
-	if source.listedLabels, source.born = 0, 0; machine.Term > 1 {
-		source.listedLabels, source.born = labelSum(machine.Labels), *cmp.Or(machine.Start, new(int64))
-	}
 	if source.double && !source.undecided { // it has been admitted as a machine of its own
 		source.double, d.renamed[source.local] = false, source.Machine
 	}
 	if source.siteUnknown = false; d.cfg.OwnMachine && machine.Feeder != "" {
 		d.feeders[source.Machine] = machine.Feeder
 	}
-	source.site, source.term, source.since = machine.Site, machine.Term, *cmp.Or(machine.Since, new(int64))
-	source.Start = max(model.Floor(*cmp.Or(stream.History, stream.Start), int64(lives[0].Period)), 1)
+	source.site, source.term = machine.Site, machine.Term
+	source.Start = originOf(lives)
 	if between := betweenTerms(lives); !slices.Equal(between, source.between) {
 		source.between, source.stranded = between, nil
 	}
@@ -202,10 +203,7 @@ func (d *declarer) adopt(source *Source) {
 		source.early = 0
 	}
 	// The limits, or the early readings, may have changed since the copy was made.
-	amended := true
-	for i := range lives {
-		amended = amended && source.widening(lives, i) == client.Stream{}
-	}
+	amended := source.isAmendedIn(lives)
 	if source.outdated = !amended || d.reachBack(source, lives) != (client.Stream{}); source.outdated {
 		source.retry = time.Now().Add(retryAfter / 10)
 	}

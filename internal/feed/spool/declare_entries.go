@@ -53,10 +53,6 @@ func (d *declarer) termBeforePlans(source *Source) int {
 // describe fills in the entry of a machine that the archive does not have, for a source that begins at start.
 func (d *declarer) describe(machine *client.Machine, source *Source, start *int64) {
 	machine.Site = d.cfg.Site
-	// An archive that has lost the machine gets its term back, so that a backup's terms fit before it.
-	if source.term > 1 && source.site == d.cfg.Site && !d.foreign[source.Machine] {
-		machine.Term, machine.Since = source.term, new(max(source.since, d.expired))
-	}
 	if machine.Start == nil || start != nil && *start < *machine.Start {
 		machine.Labels, machine.Start = d.declaredLabels(source, source.Machine), start
 	}
@@ -158,6 +154,16 @@ func (s *Source) widening(lives []life, i int) client.Stream {
 		stream.Interval = s.shorterInterval(l)
 	}
 	return stream
+}
+
+// isAmendedIn tells whether none of a source's lives lacks any widening.
+func (s *Source) isAmendedIn(lives []life) bool {
+	for i := range lives {
+		if s.widening(lives, i) != (client.Stream{}) {
+			return false
+		}
+	}
+	return true
 }
 
 // shorterInterval returns the interval that the source keeps, if one of its lives has a longer one, or else zero.

@@ -3,6 +3,7 @@ package spool
 import (
 	"context"
 	"fmt"
+	"iter"
 	"maps"
 	"net/url"
 	"regexp"
@@ -31,7 +32,10 @@ func (d *declarer) list(ctx context.Context) (err error) {
 		return nil
 	}
 	d.mu.Lock()
-	families := d.families(func(machine string) bool { return elsewhere[machine] })
+	families, remembered := d.families(func(machine string) bool { return elsewhere[machine] }), map[string][]client.Machine{}
+	for machine := range elsewhere {
+		remembered[machine] = d.remembered(machine)
+	}
 	d.mu.Unlock()
 	for names := range slices.Chunk(slices.Sorted(maps.Keys(elsewhere)), 16) {
 		found, err := d.listTerms(ctx, client.MatchMachines(names...))
@@ -40,8 +44,8 @@ func (d *declarer) list(ctx context.Context) (err error) {
 		}
 		for _, name := range names {
 			terms := found[name]
-			fed := slices.ContainsFunc(families[name], func(s Source) bool {
-				return s.began(terms) || s.outlived(terms) || s.term != 0 &&
+			fed := continues(terms, remembered[name]) || slices.ContainsFunc(families[name], func(s Source) bool {
+				return s.began(terms) || s.term != 0 &&
 					slices.ContainsFunc(terms, func(m client.Machine) bool { return m.Site == s.site })
 			})
 			delete(d.known, name)
@@ -92,25 +96,29 @@ const namesPerLookUp = 5000
 // lookUpCopies returns the terms at this site of the copies' machines. It asks by name, since a listing of
 // the whole site has every retired machine too, and would make each arrival cost as much as all of those.
 func (d *declarer) lookUpCopies(ctx context.Context) (map[string][]client.Machine, error) {
-	names := make([]string, len(d.copies))
-	for i := range d.copies {
-		names[i] = d.copies[i].Machine
-	}
-	slices.Sort(names)
 	known := map[string][]client.Machine{}
-	for names = slices.Compact(names); len(names) > 0; {
-		n := 0
-		for size := 0; n < len(names) && size < namesPerLookUp; n++ {
-			size += len(url.QueryEscape(strconv.Quote(regexp.QuoteMeta(names[n]))))
-		}
-		found, err := d.lookUp(ctx, names[:n]...)
+	for names := range inLookUps(slices.Sorted(d.machines())) {
+		found, err := d.lookUp(ctx, names...)
 		if err != nil {
 			return nil, err
 		}
 		maps.Copy(known, found)
-		names = names[n:]
 	}
 	return known, nil
+}
+
+// inLookUps yields some machines' names in parts that each fit a URL.
+func inLookUps(names []string) iter.Seq[[]string] {
+	return func(yield func([]string) bool) {
+		for n := 0; len(names) > 0; names, n = names[n:], 0 {
+			for size := 0; n < len(names) && size < namesPerLookUp; n++ {
+				size += len(url.QueryEscape(strconv.Quote(regexp.QuoteMeta(names[n]))))
+			}
+			if !yield(names[:n]) {
+				return
+			}
+		}
+	}
 }
 
 // lookUp returns the terms at this site of the machines of some names.

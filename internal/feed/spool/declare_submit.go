@@ -67,7 +67,7 @@ func (d *declarer) tryAnotherName(ctx context.Context, machine client.Machine) (
 	source := &d.copies[slices.IndexFunc(d.copies, func(s Source) bool { return s.Machine == refused })]
 	local := source.local
 	machine.Name = siteName(local, d.cfg.Site)
-	machine.Labels, machine.Term, machine.Since = d.declaredLabels(source, machine.Name), 0, nil
+	machine.Labels, machine.Term = d.declaredLabels(source, machine.Name), 0
 	ours, err := d.lookUp(ctx, refused)
 	if terms := ours[refused]; err != nil || machine.Site == "" || machine.Name == refused ||
 		len(terms) > 0 && terms[len(terms)-1].End == nil {

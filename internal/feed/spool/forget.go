@@ -1,6 +1,7 @@
 package spool
 
 import (
+	"slices"
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/feed/spool/recordlog"
@@ -50,11 +51,30 @@ func (s *Spool) forget(idle func(*Source) bool) {
 			changes = append(changes, recordlog.Change{Key: sourceKey(source.id)})
 		}
 	}
-	if err := s.log.Commit(changes); err != nil {
+	if err := s.commitToLog(slices.Concat(changes, s.listingsOf(changes))); err != nil {
 		s.linkTrouble(err)
 		return
 	}
 	for _, change := range changes {
 		s.unregister(s.sources[change.ID])
 	}
+}
+
+// listingsOf returns the deletions of the listings that only some deleted sources needed.
+func (s *Spool) listingsOf(deleted []recordlog.Change) (changes []recordlog.Change) {
+	gone, machines := map[uint64]bool{}, map[string]bool{}
+	for _, change := range deleted {
+		if machine := s.sources[change.ID].Machine; s.log.Size(listingKey(machine)) > 0 {
+			gone[change.ID], machines[machine] = true, true
+		}
+	}
+	for id, source := range s.sources {
+		if !gone[id] {
+			delete(machines, source.Machine)
+		}
+	}
+	for machine := range machines {
+		changes = append(changes, recordlog.Change{Key: listingKey(machine)})
+	}
+	return changes
 }

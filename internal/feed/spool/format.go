@@ -22,6 +22,7 @@ const (
 	kindSource
 	kindBundle
 	kindState
+	kindListing
 )
 
 var (
@@ -89,17 +90,10 @@ func encodeSource(s *Source) []byte {
 	)
 	bits := flag(s.double) | flag(s.startIsGuess)<<1 | flag(s.unheld)<<2 | flag(s.spare.name != "")<<3
 	bits |= flag(len(s.Labels) > 0)<<4 | flag(s.TwinUntil != 0 || f.own != "" || len(s.told)+len(s.lost) > 0)<<5
-	bits |= flag(s.listedLabels != 0)<<10 | flag(s.born != 0)<<11 | flag(s.dueSince != 0)<<12
+	bits |= flag(s.dueSince != 0)<<12 | flag(s.stranger)<<13
 	bits |= flag(len(s.mayLackParts) > 0)<<15 | flag(len(s.premature.spans) > 0)<<16 | flag(s.summed != nil)<<20
 	bits |= flag(len(s.ran) > 0)<<6 | flag(s.least != limit{} || s.most != limit{})<<7 | flag(s.siteUnknown)<<8
-	bits |= flag(s.stranger) << 13
-	b = appendInts(b, bits, int64(s.term), s.since, s.periodFrom, s.misnumbered.from, s.misnumbered.until)
-	if s.listedLabels != 0 {
-		b = appendInts(b, int64(s.listedLabels))
-	}
-	if s.born != 0 {
-		b = appendInts(b, s.born)
-	}
+	b = appendInts(b, bits, int64(s.term), 0, s.periodFrom, s.misnumbered.from, s.misnumbered.until)
 	if s.spare.name != "" {
 		b = appendInts(appendTexts(b, s.spare.name), flag(s.spare.double), s.spare.from, s.spare.until)
 	}
@@ -200,13 +194,12 @@ func decodeSource(id uint64, value []byte) (*Source, error) {
 	}
 	bits := r.Varint()
 	s.double, s.startIsGuess, s.unheld = bits&1 != 0, bits&2 != 0, bits&4 != 0
-	s.term, s.since = int(r.Varint()), r.Varint()
+	s.term, _ = int(r.Varint()), r.Varint() // earlier releases kept the term's since
 	s.periodFrom, s.misnumbered = r.Varint(), span{r.Varint(), r.Varint()}
-	if bits&(1<<10) != 0 {
-		s.listedLabels, bits = uint64(r.Varint()), bits&^(1<<10)
-	}
-	if bits&(1<<11) != 0 {
-		s.born, bits = r.Varint(), bits&^(1<<11)
+	for _, unused := range []int64{1 << 10, 1 << 11} { // and its labels' checksum, and the machine's start
+		if bits&unused != 0 {
+			_, bits = r.Varint(), bits&^unused
+		}
 	}
 	if bits&8 != 0 {
 		s.spare = spare{string(r.Sized()), r.Varint() != 0, span{r.Varint(), r.Varint()}}

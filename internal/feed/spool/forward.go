@@ -29,6 +29,7 @@ func (s *Spool) Forward(ctx context.Context, archive *client.Client) error {
 	group.Go(func() error { return archive.Drain(running, queue{s}, s.linkTrouble) })
 	group.Go(func() error { return s.settle(running, archive) })
 	group.Go(func() error { return s.watch(running, archive) })
+	group.Go(func() error { return s.auditKept(running, archive) })
 	group.Go(func() error { return s.inquire(running, archive) })
 	group.Go(func() error { return s.lookForRival(running, archive) })
 	if err := group.Wait(); ctx.Err() == nil {
@@ -74,6 +75,8 @@ type loan struct {
 	// edits holds each bundle, with the entries that stay in the spool.
 	edits []edit
 	write client.Write
+	// sent is the archive's time when the loan began.
+	sent int64
 	// runs and marks hold the entries behind each fact of the write.
 	runs, marks [][]lentEntry
 }
@@ -92,7 +95,7 @@ func (s *Spool) lend(lane client.Lane) *loan {
 	if lane == client.Live {
 		since = liveSince(bundles, time.Now().UnixMilli())
 	}
-	l := &loan{write: client.Write{Archive: s.archive}}
+	l := &loan{write: client.Write{Archive: s.archive}, sent: s.presentOfArchive()}
 	var sent []lentEntry
 	for _, stored := range bundles {
 		var kept []entry

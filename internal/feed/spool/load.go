@@ -54,6 +54,10 @@ func (s *Spool) distrust(damaged bool, stamp []byte) error {
 	isImage := elsewhere || err == nil && !bytes.Equal(present, stamp)
 	copied := isImage || err != nil
 	s.isCopy = copied
+	if err := s.openKept(damaged || copied); err != nil {
+		return err
+	}
+	var changes []recordlog.Change
 	if isImage {
 		s.state.StandIns = nil
 	}
@@ -66,9 +70,9 @@ func (s *Spool) distrust(damaged bool, stamp []byte) error {
 	if damaged {
 		s.noteDamage()
 	}
-	var changes []recordlog.Change
 	for _, source := range s.sources {
 		s.noteLimits(source)
+		s.audits.step = min(s.audits.step, source.step())
 		moved := source.applied.site != s.cfg.Site
 		if moved { // should it be declared anew, that must not be from a time that it spent at the old site
 			source.first = 0
@@ -79,6 +83,7 @@ func (s *Spool) distrust(damaged bool, stamp []byte) error {
 		}
 		if moved && copied { // it came with an image of another machine, which must stay where it is
 			source.site, source.applied.site, source.term = s.cfg.Site, s.cfg.Site, 0
+			changes = append(changes, recordlog.Change{Key: listingKey(source.Machine)})
 		}
 		if isImage {
 			source.stranger, source.arrived = s.cfg.OwnMachine && source.successor == 0, 0
@@ -140,6 +145,7 @@ func (c *contents) replay(change recordlog.Change) {
 		c.stamp = slices.Clone(change.Value)
 	case kindState:
 		err = c.state.decode(change.Value)
+	case kindListing: // it is read when it is needed
 	case kindSource:
 		c.nextSource = max(c.nextSource, change.ID+1)
 		if delete(c.sources, change.ID); change.Value != nil {

@@ -21,15 +21,17 @@ type pace struct {
 // life is a stream in one term, as the archive lists it.
 type life struct {
 	client.Stream
+	of        *client.Machine
 	term      int
 	seam, end int64
 }
 
 // livesOf returns a metric's stream in each term that has it.
 func livesOf(terms []client.Machine, metric string) (lives []life) {
-	for _, m := range terms {
+	for i := range terms {
+		m := &terms[i]
 		if stream, ok := m.Streams[metric]; ok {
-			l := life{Stream: stream, term: max(m.Term, 1), end: model.Forever}
+			l := life{Stream: stream, of: m, term: max(m.Term, 1), end: model.Forever}
 			if l.Start = cmp.Or(l.Start, m.Start); m.Since != nil {
 				l.seam = model.Ceil(*m.Since, int64(stream.Period))
 			}
@@ -40,6 +42,12 @@ func livesOf(terms []client.Machine, metric string) (lives []life) {
 		}
 	}
 	return lives
+}
+
+// originOf returns the first slot of a stream, which has some lives.
+func originOf(lives []life) int64 {
+	stream := &lives[len(lives)-1]
+	return max(model.Floor(*cmp.Or(stream.History, stream.Start), int64(lives[0].Period)), 1)
 }
 
 // betweenTerms returns the stretches for which a term may yet be begun, or moved back. What comes after a

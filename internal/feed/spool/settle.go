@@ -116,6 +116,9 @@ func (s *Spool) prove(ctx context.Context, archive *client.Client, sources []Sou
 		e := entry{epoch: claim.epoch, seq: claim.seq, time: claim.through, value: math.NaN()}
 		write.Marks = append(write.Marks, sources[i].mark(e))
 	}
+	s.mu.Lock()
+	saved := &acknowledged{sent: s.presentOfArchive()}
+	s.mu.Unlock()
 	result, err := archive.Write(ctx, &write)
 	if err != nil {
 		return err
@@ -124,6 +127,14 @@ func (s *Spool) prove(ctx context.Context, archive *client.Client, sources []Sou
 	for _, refusal := range result.Refused {
 		refused[sources[*refusal.Mark].id] = refusal
 	}
+	for i := range sources {
+		if _, isRefused := refused[sources[i].id]; !isRefused {
+			saved.addMark(&sources[i], &write.Marks[i])
+		}
+	}
+	s.mu.Lock()
+	s.keep(saved)
+	s.mu.Unlock()
 	s.change(sources, func(source *Source) {
 		claim := offered[source.id]
 		refusal, isRefused := refused[source.id]

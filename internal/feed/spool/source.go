@@ -76,13 +76,8 @@ type Source struct {
 	premature premature
 	// applied is the flags for which no term is to be asked any more.
 	applied flags
-	// term and since are those of the machine's latest term; zero until the archive has been asked.
-	term  int
-	since int64
-	// listedLabels is the checksum of that term's labels, if it is not the first.
-	listedLabels uint64
-	// born is the machine's start, likewise. It tells the machine from a namesake in an archive that lacks that term.
-	born int64
+	// term is the machine's latest; zero until the archive has been asked.
+	term int
 	// periodFrom is the seam at which the period last changed. The entries in misnumbered were taken at the
 	// old period after that.
 	periodFrom  int64
@@ -141,8 +136,6 @@ type Source struct {
 	doubted, checked int64
 	// holds has the hold of each term, in order, once the archive has been asked.
 	holds []termHold
-	// lostReturn is when the machine came back from a retirement, in an archive that was lost since.
-	lostReturn int64
 	// coming has the paces from the Seam on, to which the source has yet to turn. It is only replaced.
 	coming []pace
 	// between is the time that lies in no term, and stranded has the slot of the first reading in each stretch of it.

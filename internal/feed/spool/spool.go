@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"path/filepath"
 	"sync"
 	"time"
@@ -118,6 +119,10 @@ type Spool struct {
 	receipt func() client.Receipt
 	// standInsSeen is cleared when it is time to compare the stand-ins with the listing.
 	standInsSeen bool
+	// kept has the facts that are saved, and unsavedListings the listings that go with the next commit.
+	kept            *recordlog.Trail
+	audits          audits
+	unsavedListings map[recordlog.Key][]byte
 	// horizon is where the archive's oldest kept day begins, as far as is known.
 	horizon int64
 	// searchedAt is when a search for idle sources last found none.
@@ -147,7 +152,7 @@ type Spool struct {
 
 	warnFull, warnRefused, warnDropped, warnLink, warnEarly, warnDamage, warnClock, warnRival, warnTerm rate.Sometimes
 
-	warnRetracted, warnUnnamed, warnStandIn, warnOffset, noteOffset rate.Sometimes
+	warnRetracted, warnUnnamed, warnStandIn, warnKept, warnOffset, noteOffset rate.Sometimes
 }
 
 type name struct{ machine, metric string }
@@ -166,6 +171,8 @@ func Open(cfg Config) (*Spool, error) {
 		losses: map[uint64][]model.Span{}, giveUpAt: time.Now().Add(lookForLosses),
 		inquiring: map[uint64]time.Time{}, newInquiry: make(chan struct{}, 1), unadmitted: map[uint64]bool{},
 		unsaved: map[*Source]bool{}, feeders: map[string]string{}, opened: time.Now(),
+		unsavedListings: map[recordlog.Key][]byte{},
+		audits:          audits{step: longestStep, since: time.Now(), steps: routineSteps * rand.Float64()},
 	}
 	for _, warn := range []*rate.Sometimes{
 		&s.warnFull, &s.warnRefused, &s.warnDropped, &s.warnLink, &s.warnDamage, &s.warnClock, &s.warnRival, &s.warnTerm,
@@ -174,7 +181,7 @@ func Open(cfg Config) (*Spool, error) {
 		warn.Interval = time.Minute
 	}
 	s.warnEarly.Interval, s.noteOffset.Interval = 24*time.Hour, 24*time.Hour
-	s.warnStandIn.Interval, s.warnOffset.Interval = time.Hour, time.Hour/2
+	s.warnStandIn.Interval, s.warnKept.Interval, s.warnOffset.Interval = time.Hour, time.Hour, time.Hour/2
 	err := s.takeLock()
 	if err == nil {
 		err = s.load()

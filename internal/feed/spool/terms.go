@@ -98,9 +98,6 @@ func (d *declarer) planTerms() ([]*ask, error) {
 	for _, name := range slices.Sorted(maps.Keys(families)) {
 		latest, _ := d.latest(name)
 		source, returned := inUse[name], returns[name]
-		if latest.End != nil && source.lostReturn != 0 {
-			returned = earliest(returned, source.lostReturn)
-		}
 		if returned == 0 && d.runsAgain(source) { // its first reading is due in the next slot
 			returned = max(source.Tick(source.touched.UnixMilli())+int64(source.Period), *latest.End)
 		}

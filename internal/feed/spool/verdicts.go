@@ -40,6 +40,7 @@ func (s *Spool) settleLoan(l *loan, result client.WriteResult) {
 			changed = append(changed, source)
 		}
 	}
+	s.keep(s.savedOf(l))
 	for _, e := range l.edits {
 		s.takeBack(e)
 	}
@@ -49,6 +50,22 @@ func (s *Spool) settleLoan(l *loan, result client.WriteResult) {
 			return a.source == b.source && a.time == b.time && a.attempt == b.attempt
 		})
 	}))
+}
+
+// savedOf returns the facts of a loan that no refusal has struck out.
+func (s *Spool) savedOf(l *loan) *acknowledged {
+	saved := &acknowledged{sent: l.sent}
+	for i, entries := range l.runs {
+		if entries != nil && s.sources[entries[0].source] != nil {
+			saved.addRun(s.sources[entries[0].source], &l.write.Runs[i])
+		}
+	}
+	for i, entries := range l.marks {
+		if entries != nil && s.sources[entries[0].source] != nil {
+			saved.addMark(s.sources[entries[0].source], &l.write.Marks[i])
+		}
+	}
+	return saved
 }
 
 // takeBack ends the loan of a bundle, and says when the backlog lane is to look at it again.
@@ -87,6 +104,7 @@ func (s *Spool) postpone(source *Source, code string) {
 	switch code {
 	case client.CodeUnknownSource: // the archive was restored from before the declaration, or the machine has expired
 		source.Start = 0
+		s.doubtArchive()
 		s.redeclare(source)
 		return
 	case client.CodeOutdated: // the listing will tell what has changed

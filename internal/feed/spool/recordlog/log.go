@@ -189,6 +189,9 @@ func (l *Log) Abandon(keys []Key) {
 	_ = l.clean(segmentSize) // as in Commit
 }
 
+// NoteRoom says that the caller has freed some of a full disk, so that the next commit tries again at once.
+func (l *Log) NoteRoom() { l.crampedAt = time.Time{} }
+
 // Copy makes changes durable, each as a commit of its own, so that damage to one never costs another.
 func (l *Log) Copy(changes []Change) error {
 	if len(changes) == 0 {

@@ -1,0 +1,370 @@
+package spool
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/base/sleep"
+	"github.com/lacuna-archive/lacuna/internal/feed/spool/recordlog"
+	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+// An audit asks the archive for its holes in the time of the kept facts, and sends again those that lie in one.
+//
+// An archive that goes back loses all that it acknowledged since some moment. So a routine audit covers only the last write before the
+// previous audit, and those since. All the kept facts are audited at a start, after a sign that the archive has changed, and for as long
+// as any is found missing. Audits are timed in steps of the sources, so that they stay a small share of the writes.
+
+const (
+	// A routine audit comes every routineSteps on average, and one that is urgent within urgentSteps.
+	routineSteps = 120
+	urgentSteps  = 10
+	longestStep  = 30 * time.Second
+	// auditAtOnce is the most sources that are listed together.
+	auditAtOnce = 10_000
+)
+
+// audits is when the next is due.
+type audits struct {
+	// step is the shortest of any source.
+	step time.Duration
+	// It is due some steps after since, and begins at a place in the trail.
+	since time.Time
+	steps float64
+	from  recordlog.Place
+	// urgent is set from a sign until an audit begins.
+	urgent bool
+}
+
+// doubtArchive takes note of a sign that the archive may lack what it has acknowledged.
+func (s *Spool) doubtArchive() {
+	if !s.audits.urgent {
+		s.audits = audits{step: s.audits.step, since: time.Now(), steps: urgentSteps * rand.Float64(), urgent: true}
+	}
+}
+
+// auditKept makes the audits, until ctx ends.
+func (s *Spool) auditKept(ctx context.Context, archive *client.Client) error {
+	for again := float64(urgentSteps); sleep.For(ctx, time.Second) == nil; {
+		a, next := s.beginAudit(archive)
+		if a == nil {
+			continue
+		}
+		err := a.run(ctx)
+		if err != nil && ctx.Err() == nil {
+			s.linkTrouble(err)
+		}
+		s.mu.Lock()
+		plan := &s.audits
+		switch spread := 0.5 + rand.Float64(); {
+		case plan.urgent: // there has been another sign meanwhile
+		case a.found:
+			plan.since, plan.steps, plan.from, again = time.Now(), again*spread, 0, min(2*again, routineSteps)
+		case err != nil:
+			plan.since, plan.steps, again = time.Now(), again*spread, min(2*again, routineSteps)
+		default:
+			plan.since, plan.steps, plan.from, again = time.Now(), routineSteps*spread, next, urgentSteps
+		}
+		if err == nil { // so facts outlast a loss of the link, and a wait for a restore
+			s.trimKept(time.Now().Add(-keepFor))
+		}
+		s.mu.Unlock()
+	}
+	return ctx.Err()
+}
+
+// audit is one round.
+type audit struct {
+	*declarer
+	each func(visit func(value []byte) error) error
+	// id is the archive's, and lacks has the sources with holes by their ids.
+	id    string
+	lacks map[uint64]*lack
+	// found says that the archive has lacked something, which calls for another look.
+	found bool
+	saved int64
+}
+
+// lack is the holes of a source, and how it is declared now.
+type lack struct {
+	name
+	term  int
+	terms []termHold
+	// origin is the earliest epoch that it takes.
+	origin int64
+	holes  []hole
+}
+
+type hole struct {
+	model.Span
+	isTail bool
+}
+
+// beginAudit returns one if it is due, and where the next routine one is to begin.
+func (s *Spool) beginAudit(archive *client.Client) (_ *audit, next recordlog.Place) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	plan := &s.audits
+	if time.Since(plan.since) < time.Duration(plan.steps*float64(plan.step)) {
+		return nil, 0
+	}
+	plan.urgent = false
+	return &audit{
+		declarer: &declarer{Spool: s, archive: archive}, each: s.kept.From(plan.from), lacks: map[uint64]*lack{},
+	}, s.kept.Last()
+}
+
+func (a *audit) run(ctx context.Context) error {
+	reaches, err := a.reaches()
+	if err != nil || len(reaches) == 0 {
+		return err
+	}
+	if a.now, err = a.askTime(ctx, a.archive); err != nil {
+		return err
+	}
+	a.mu.Lock()
+	a.id, a.expired = a.answering, a.horizon
+	ids := slices.DeleteFunc(slices.Collect(maps.Keys(reaches)), func(id uint64) bool {
+		return a.sources[id] == nil || reaches[id].To <= a.expired
+	})
+	slices.SortFunc(ids, func(x, y uint64) int { return cmp.Compare(a.sources[x].Machine, a.sources[y].Machine) })
+	a.mu.Unlock()
+	for some := range slices.Chunk(ids, auditAtOnce) {
+		if err := a.findHoles(ctx, some, reaches); err != nil {
+			return err
+		}
+	}
+	if len(a.lacks) == 0 {
+		return nil
+	}
+	err = a.fill(ctx)
+	if a.saved > 0 {
+		a.cfg.Log.Warn("the archive had lost readings that it had acknowledged, and has them again", "readings", a.saved)
+	}
+	return err
+}
+
+// reach is the time of a source's kept facts, and that of the first which is a reading.
+type reach struct {
+	model.Span
+	firstReading int64
+}
+
+func (a *audit) reaches() (map[uint64]reach, error) {
+	all := map[uint64]reach{}
+	return all, a.each(func(value []byte) error {
+		write, err := decodeAcknowledged(value)
+		for _, f := range write.facts {
+			r := all[f.source]
+			r.From, r.To = earliest(r.From, f.last()), max(r.To, f.last()+1)
+			if !f.isMark() {
+				r.firstReading = earliest(r.firstReading, f.time)
+			}
+			all[f.source] = r
+		}
+		return err
+	})
+}
+
+// findHoles adds the lacks of some sources.
+func (a *audit) findHoles(ctx context.Context, ids []uint64, reaches map[uint64]reach) error {
+	a.mu.Lock()
+	a.copies = a.copies[:0]
+	for _, id := range ids {
+		if source := a.sources[id]; source != nil {
+			a.copies = append(a.copies, *source)
+		}
+	}
+	a.mu.Unlock()
+	if err := a.list(ctx); err != nil {
+		return err
+	}
+	byMetric := map[string]map[string]*Source{}
+	for _, source := range a.declaredAsBefore(reaches) {
+		if byMetric[source.Metric] == nil {
+			byMetric[source.Metric] = map[string]*Source{}
+		}
+		byMetric[source.Metric][source.Machine] = source
+	}
+	for metric, sources := range byMetric {
+		for names := range inLookUps(slices.Sorted(maps.Keys(sources))) {
+			selection := client.Selection{Metric: metric, Match: client.MatchMachines(names...), From: model.Forever}
+			for _, name := range names {
+				r := reaches[sources[name].id]
+				selection.From, selection.To = min(selection.From, max(r.From, a.expired)), max(selection.To, r.To)
+			}
+			_, err := a.archive.StreamReadings(ctx, selection, func(held *client.SourceReadings) error {
+				if source := sources[held.Machine]; source != nil {
+					a.addHoles(source, &held.Report)
+				}
+				return nil
+			})
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// declaredAsBefore returns the copies of which the listing lacks nothing. A fact could make time complete that was retracted, so the
+// others are declared again first, and wait for the next audit.
+func (a *audit) declaredAsBefore(reaches map[uint64]reach) (ready []*Source) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	lost := map[string]bool{}
+	for machine := range a.machines() {
+		lost[machine] = !a.lostOf(machine).isEmpty()
+	}
+	a.rememberListings(func(machine string) bool { return !lost[machine] })
+	for i := range a.copies {
+		source := a.sources[a.copies[i].id]
+		if source == nil || source.Machine != a.copies[i].Machine {
+			continue
+		}
+		terms := a.known[source.Machine]
+		lives := livesOf(terms, source.Metric)
+		untold := unlisted(source.told, terms, source.Metric, a.expired)
+		if len(untold) > 0 {
+			a.retract(source, untold...)
+		}
+		if lost[source.Machine] || len(lives) == 0 || len(source.retracted) > 0 || !source.isAmendedIn(lives) {
+			a.redeclare(source)
+			a.found = true
+			continue
+		}
+		begins := max(lives[0].seam, originOf(lives))
+		if first := reaches[source.id].firstReading; a.expired <= first && first != 0 && first < begins {
+			a.noteRan(source, source.slotAt(first)) // they wait for an administrator, as unsaved ones would
+			a.found = true
+		}
+		ready = append(ready, &a.copies[i])
+	}
+	return ready
+}
+
+func (a *audit) addHoles(source *Source, report *client.Report) {
+	var holes []hole
+	for _, gap := range report.Gaps {
+		holes = append(holes, hole{Span: model.Span{From: gap.From, To: gap.To}})
+	}
+	for _, tail := range report.Tails {
+		if !tail.Retracted() {
+			holes = append(holes, hole{model.Span{From: tail.From, To: cmp.Or(tail.To, model.Forever)}, true})
+		}
+	}
+	if len(holes) == 0 {
+		return
+	}
+	l := a.lacks[source.id]
+	if l == nil {
+		latest, _ := a.latest(source.Machine)
+		lives := livesOf(a.known[source.Machine], source.Metric)
+		l = &lack{name: name{source.Machine, source.Metric}, term: latest.Term, terms: termHolds(lives, source.Metric), origin: originOf(lives)}
+		a.lacks[source.id] = l
+	}
+	l.holes = append(l.holes, holes...)
+	slices.SortFunc(l.holes, func(x, y hole) int { return cmp.Compare(x.From, y.From) })
+}
+
+// isFilledBy tells whether a fact would make a hole smaller, and be filed as it was before.
+func (l *lack) isFilledBy(f *keptFact) bool {
+	at := sort.Search(len(l.holes), func(i int) bool { return l.holes[i].From > f.last() }) - 1
+	if at < 0 || f.last() >= l.holes[at].To || f.isMark() && f.time == l.holes[at].To && !l.holes[at].isTail {
+		return false
+	}
+	term := termAt(l.terms, f.last())
+	return term.checksum == f.filed && f.last() >= max(term.seam, l.origin) && (!f.isMark() || f.epoch >= l.origin)
+}
+
+// fill sends the kept facts that lie in holes.
+func (a *audit) fill(ctx context.Context) error {
+	var batch []acknowledged
+	size := 0
+	err := a.each(func(value []byte) error {
+		write, err := decodeAcknowledged(value)
+		write.facts = slices.Clone(slices.DeleteFunc(write.facts, func(f keptFact) bool {
+			return a.lacks[f.source] == nil || f.time < a.expired || !a.lacks[f.source].isFilledBy(&f)
+		}))
+		if len(write.facts) > 0 {
+			batch, size = append(batch, write), size+len(write.facts)
+		}
+		if err == nil && size >= backlogEntries {
+			err = a.send(ctx, batch)
+			batch, size = nil, 0
+		}
+		return err
+	})
+	if err != nil || len(batch) == 0 {
+		return err
+	}
+	return a.send(ctx, batch)
+}
+
+// send writes the facts of some earlier writes as one. A reset drops only what was sent before it, so if it refuses any, they go in halves.
+func (a *audit) send(ctx context.Context, batch []acknowledged) error {
+	write := a.compose(batch)
+	result, err := a.archive.Write(ctx, &write)
+	if err != nil {
+		return err
+	}
+	a.saved, a.found = a.saved+result.Saved, a.found || result.Saved > 0
+	dropped := false
+	for _, refusal := range result.Refused {
+		switch refusal.Code {
+		case wire.CodeDropped:
+			dropped = true
+		case client.CodeConflict, client.CodeExpired:
+		default:
+			a.found = true
+		}
+	}
+	if half := len(batch) / 2; dropped && half > 0 {
+		a.saved -= result.Saved
+		if err := a.send(ctx, batch[:half]); err != nil {
+			return err
+		}
+		return a.send(ctx, batch[half:])
+	}
+	return nil
+}
+
+func (a *audit) compose(batch []acknowledged) client.Write {
+	write := client.Write{Archive: a.id}
+	var facts []keptFact
+	for _, earlier := range batch {
+		write.FirstSent, facts = earliest(write.FirstSent, max(earlier.sent, 1)), append(facts, earlier.facts...)
+	}
+	slices.SortFunc(facts, func(x, y keptFact) int { return cmp.Or(cmp.Compare(x.source, y.source), cmp.Compare(x.time, y.time)) })
+	var origins []int64
+	var last *keptFact // of the last run
+	for i := range facts {
+		f, l := &facts[i], a.lacks[facts[i].source]
+		belief := client.Belief{Term: l.term, Hold: f.hold}
+		if f.isMark() {
+			write.Marks = append(write.Marks,
+				client.Mark{Machine: l.machine, Metric: l.metric, Epoch: f.epoch, Seq: f.seq, Through: f.time, Belief: belief})
+			continue
+		}
+		joins := last != nil && last.source == f.source && last.hold == f.hold && last.filed == f.filed
+		if !joins || !write.Runs[len(write.Runs)-1].Extend(f.epoch, f.seq, f.time, f.value) {
+			run := client.Run{Machine: l.machine, Metric: l.metric, Belief: belief}
+			run.Extend(f.epoch, f.seq, f.time, f.value)
+			write.Runs, origins = append(write.Runs, run), append(origins, l.origin)
+		}
+		last = f
+	}
+	for i := range write.Runs {
+		if run := &write.Runs[i]; run.Epoch < origins[i] { // so it rests on no earlier number
+			run.Epoch, run.Seq = run.Times[0], 1
+		}
+	}
+	return write
+}

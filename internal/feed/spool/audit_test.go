@@ -1,0 +1,260 @@
+package spool_test
+
+import (
+	"bytes"
+	"cmp"
+	"os"
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/base/waittest"
+	"github.com/lacuna-archive/lacuna/internal/feed/feedtest"
+	"github.com/lacuna-archive/lacuna/internal/feed/spool"
+	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// recovery is a spool whose archive is lost some readings after its backup. The site is the archive that answers.
+type recovery struct {
+	site
+	*feedtest.Forwarder
+	cfg spool.Config
+	// writeToken says that the spool is no administrator, and producer is its client.
+	writeToken bool
+	producer   *client.Client
+	origin     int64
+	file       *bytes.Buffer
+}
+
+// found begins an archive.
+func (r *recovery) found(t *testing.T) {
+	option, config := nodetest.Secured(t)
+	cluster := nodetest.Start(t, 3, option)
+	config.URLs = cluster.URLs()
+	connect := func() *client.Client {
+		c, err := client.New(config)
+		r.must(err)
+		t.Cleanup(c.Close)
+		return c
+	}
+	r.site = site{T: t, cluster: cluster}
+	r.archive = connect()
+	if r.writeToken {
+		var err error
+		config.Token, err = r.archive.CreateToken(t.Context(), client.Token{Name: "ayr", Role: "write", Sites: []string{"ayr"}})
+		r.must(err)
+	}
+	r.producer = connect()
+}
+
+func (r *recovery) must(err error) {
+	if err != nil {
+		r.Helper()
+		r.Fatal(err)
+	}
+}
+
+func (r *recovery) at(slot int64) *int64 { return new(r.origin + slot*period) }
+
+// saves has the readings of some slots saved.
+func (r *recovery) saves(slots ...int64) {
+	for _, slot := range slots {
+		r.take(r.Forwarder, "n1", *r.at(slot))
+	}
+	r.Drained()
+}
+
+func (r *recovery) amend(entry client.Machine) {
+	r.Helper()
+	entry.Name = "n1"
+	_, err := r.archive.Declare(r.Context(), client.Declaration{Backdate: true, Machines: []client.Machine{entry}})
+	r.must(err)
+}
+
+func (r *recovery) terms() []client.Machine {
+	listing, err := r.archive.Machines(r.Context(), client.MatchMachines("n1"))
+	r.must(err)
+	return listing.Machines
+}
+
+// relists restarts the spool, which lists its machine before it sends anything.
+func (r *recovery) relists(slots ...int64) {
+	r.Stop()
+	r.Forwarder = feedtest.Forward(r, r.cfg, r.producer)
+	r.saves(slots...)
+}
+
+// lose restores the backup, if there is one, into another archive, and starts the spool there.
+func (r *recovery) lose() {
+	r.Stop()
+	lost := feedtest.ArchiveID(r, r.archive)
+	if r.found(r.T); r.file != nil {
+		r.restore(r.file)
+	} else {
+		feedtest.NoRestore(r, r.archive, lost)
+	}
+	r.Forwarder = feedtest.Forward(r, r.cfg, r.producer)
+}
+
+// await waits for a picture of the first slots: a reading is x, and the others are blank.
+func (r *recovery) await(want string) {
+	r.Helper()
+	waittest.Eventually(r, "the readings "+want, func() bool {
+		got := bytes.Repeat([]byte{' '}, len(want))
+		held, err := r.archive.Readings(r.Context(), client.Selection{
+			Metric: "jobs", Match: client.MatchMachines("n1"), From: r.origin, To: *r.at(int64(len(want))),
+		})
+		for i := 0; err == nil && i < len(held.Sources); i++ {
+			for _, run := range held.Sources[i].Runs {
+				for _, t := range run.Times {
+					got[(t-r.origin)/period] = 'x'
+				}
+			}
+		}
+		return string(got) == want
+	})
+}
+
+// shapeOf returns what decides how the terms' readings count.
+func shapeOf(terms []client.Machine) (shape []any) {
+	for _, m := range terms {
+		jobs := m.Streams["jobs"]
+		shape = append(shape, m.Term, m.Site, m.Labels, *cmp.Or(m.Since, new(int64)), *cmp.Or(m.End, new(int64)), jobs.Period, jobs.Hold)
+	}
+	return shape
+}
+
+func (r *recovery) expectTerms(want []client.Machine) {
+	r.Helper()
+	if got := shapeOf(r.terms()); !reflect.DeepEqual(got, shapeOf(want)) {
+		r.Errorf("the terms are\n%v, want\n%v", got, shapeOf(want))
+	}
+}
+
+var longHold = map[string]client.Stream{"jobs": {Hold: 3 * period}}
+
+var recoveries = map[string]func(*recovery){
+	"readings and pauses come again": func(r *recovery) {
+		r.must(r.Update(func(tx *spool.Tx) {
+			source, _ := tx.Source("n1", "jobs", period)
+			tx.Pause(source, *r.at(4))
+		}))
+		r.saves(4, 5)
+		r.lose()
+		r.await("xx  xx")
+		feedtest.Expect(r, r.archive, "n1", "jobs", r.origin, period, "00..00?")
+	},
+	"a copy leaves them to its original": func(r *recovery) {
+		r.saves(2, 3)
+		r.Stop()
+		original := r.cfg
+		r.cfg.Dir, r.cfg.Replaces = r.TempDir(), true
+		r.must(os.CopyFS(r.cfg.Dir, os.DirFS(original.Dir)))
+		r.Forwarder = feedtest.Forward(r, r.cfg, r.producer)
+		r.saves(4)
+		r.lose()
+		r.await("xx  x")
+	},
+	"an administrator's retraction goes first": func(r *recovery) {
+		r.saves(2, 3)
+		wrong := map[string][]client.Span{"jobs": {{From: *r.at(2), To: *r.at(3)}}}
+		r.amend(client.Machine{Retracted: wrong})
+		r.relists(4)
+		r.lose()
+		waittest.Eventually(r, "the readings", func() bool {
+			return feedtest.Held(r, r.archive, "n1", "jobs", *r.at(3), *r.at(5)).Stored == 2
+		})
+		if got := r.terms()[0].Retracted; !reflect.DeepEqual(got, wrong) {
+			r.Errorf("got %v", got)
+		}
+	},
+	"one that was taken back stays so": func(r *recovery) {
+		r.amend(client.Machine{Retracted: map[string][]client.Span{"jobs": {{From: *r.at(0), To: *r.at(1)}}}})
+		r.relists(2)
+		r.amend(client.Machine{TakeBack: []string{"jobs"}})
+		r.relists(3)
+		if got := r.terms()[0].Retracted; len(got) > 0 {
+			r.Errorf("got %v", got)
+		}
+	},
+	"an administrator's terms go first, or else their readings stay a hole": func(r *recovery) {
+		r.saves(2)
+		r.amend(client.Machine{Term: 2, Since: r.at(3), Streams: longHold, Labels: map[string]string{"gpu": "l4"}})
+		r.amend(client.Machine{Term: 3, Since: new(r.origin + 7*model.Day), Labels: map[string]string{"gpu": "none"}})
+		r.saves(3, 4)
+		want := r.terms()
+		r.lose()
+		if r.writeToken {
+			r.await("xxx  ")
+			// It may neither backdate a term nor plan one.
+			want = want[:2]
+			want[0].End, want[1].Since, want[1].End = r.terms()[1].Since, r.terms()[1].Since, nil
+		} else {
+			r.await("xxxxx")
+		}
+		r.expectTerms(want)
+	},
+	"a machine that no backup has comes again, with a term that is planned": func(r *recovery) {
+		r.amend(client.Machine{Term: 2, Since: r.at(2), Streams: longHold})
+		r.amend(client.Machine{Term: 3, Since: new(r.origin + 7*model.Day), Labels: map[string]string{"gpu": "l4"}})
+		r.saves(2, 3)
+		want := r.terms()
+		r.file = nil
+		r.lose()
+		if !r.writeToken {
+			r.await("xxxx")
+			r.expectTerms(want)
+			return
+		}
+		waittest.Eventually(r, "word that readings wait", func() bool {
+			return len(r.terms()) == 1 && r.terms()[0].Streams["jobs"].Waiting != nil
+		})
+		r.amend(client.Machine{Term: 2, Since: r.at(2), Streams: map[string]client.Stream{"jobs": {History: r.at(2)}}})
+		r.await("  xx")
+		want[1].End = nil
+		r.expectTerms(want[1:2])
+	},
+	"a full spool keeps the newest": func(r *recovery) {
+		r.cfg.Limit = 1024
+		r.relists(2)
+		for slot := range int64(37) {
+			r.saves(3 + slot)
+		}
+		r.lose()
+		waittest.Eventually(r, "the newest readings", func() bool {
+			return feedtest.Held(r, r.archive, "n1", "jobs", *r.at(30), *r.at(40)).Stored == 10
+		})
+		if held := feedtest.Held(r, r.archive, "n1", "jobs", *r.at(2), *r.at(10)); held.Stored != 0 || held.AtLeast != 8 {
+			r.Errorf("got %+v", held)
+		}
+	},
+}
+
+func TestASpoolSendsAgainWhatAnArchiveHasLost(t *testing.T) {
+	t.Parallel()
+	bothTokens := []string{
+		"an administrator's terms go first, or else their readings stay a hole",
+		"a machine that no backup has comes again, with a term that is planned",
+	}
+	run := func(name string, story func(*recovery), writeToken bool) {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := &recovery{cfg: config(t.TempDir(), true), writeToken: writeToken}
+			r.origin = model.Floor(time.Now().UnixMilli(), period) - 40*period
+			r.found(t)
+			r.amend(client.Machine{Site: "ayr", Start: &r.origin, Streams: map[string]client.Stream{"jobs": {Period: period, Hold: period}}})
+			r.Forwarder = feedtest.Forward(t, r.cfg, r.producer)
+			r.saves(0, 1)
+			r.file = r.backUp()
+			story(r)
+		})
+	}
+	for name, story := range recoveries {
+		if run(name, story, true); slices.Contains(bothTokens, name) {
+			run(name+", with an administrator's token", story, false)
+		}
+	}
+}

@@ -1,0 +1,139 @@
+package spool
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/fnv"
+	"math"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/base/codec"
+	"github.com/lacuna-archive/lacuna/internal/feed/spool/recordlog"
+)
+
+// An archive loses facts that it has acknowledged if it is restored from a backup, or put back on old disks. So the spool keeps
+// them for a while, in a trail beside its log, in the room that unsaved facts leave. audit.go sends them again.
+
+const (
+	keptName = "kept"
+	keepFor  = 2 * 24 * time.Hour
+	// A fact from further ahead than this is not kept: a reset may drop it, and then be lost itself.
+	keptAhead = 5 * time.Second
+)
+
+// keptFact is an entry with the numbers under which it was saved.
+type keptFact struct {
+	entry
+	// filed is the checksum of the name, term and hold under which it was; see [life.checksum].
+	filed uint32
+}
+
+// acknowledged is the facts that one write has had saved.
+type acknowledged struct {
+	// sent is the archive's time, no later than that write.
+	sent  int64
+	facts []keptFact
+	// step is the shortest of their sources. It is not stored.
+	step time.Duration
+}
+
+// checksum covers all that decides which answers count a fact of the life, and as what.
+func (l *life) checksum(metric string) uint32 {
+	sum := fnv.New32a()
+	fmt.Fprintf(sum, "%q %q %q %d %d %d", l.of.Name, metric, l.of.Site, labelSum(l.of.Labels), l.Period, l.Hold)
+	return sum.Sum32()
+}
+
+func (a *acknowledged) add(source *Source, e entry) {
+	if e.time <= a.sent+keptAhead.Milliseconds() {
+		e.source, a.step = source.id, min(cmp.Or(a.step, source.step()), source.step())
+		a.facts = append(a.facts, keptFact{e, termAt(source.holds, e.last()).checksum})
+	}
+}
+
+func (a *acknowledged) addRun(source *Source, run *client.Run) {
+	for i, t := range run.Times {
+		a.add(source, entry{epoch: run.Epoch, seq: run.Seq + int64(i), time: t, value: run.Values[i], hold: run.Hold})
+	}
+}
+
+func (a *acknowledged) addMark(source *Source, mark *client.Mark) {
+	a.add(source, entry{epoch: mark.Epoch, seq: mark.Seq, time: mark.Through, value: math.NaN(), hold: mark.Hold})
+}
+
+// encode returns the time, the facts as a bundle, and four bytes for each.
+func (a *acknowledged) encode() []byte {
+	entries := make([]entry, len(a.facts))
+	for i := range a.facts {
+		entries[i] = a.facts[i].entry
+	}
+	b := codec.AppendSized(appendInts(nil, a.sent), encodeBundle(entries))
+	for i := range a.facts {
+		b = binary.LittleEndian.AppendUint32(b, a.facts[i].filed)
+	}
+	return b
+}
+
+func decodeAcknowledged(value []byte) (a acknowledged, _ error) {
+	r := &codec.Reader{B: value}
+	a.sent = r.Varint()
+	entries, err := decodeBundle(r.Sized())
+	if err != nil || len(r.B) != 4*len(entries) {
+		return a, errMalformed
+	}
+	a.facts = make([]keptFact, len(entries))
+	for i, e := range entries {
+		a.facts[i] = keptFact{e, binary.LittleEndian.Uint32(r.B[4*i:])}
+	}
+	return a, nil
+}
+
+// openKept finds the facts that are kept. Those in a copy are the original's to send, and after damage the spool may have
+// forgotten what it retracted.
+func (s *Spool) openKept(distrusted bool) (err error) {
+	if s.kept, err = recordlog.OpenTrail(filepath.Join(s.cfg.Dir, keptName)); err != nil {
+		return err
+	}
+	if distrusted {
+		return s.kept.Trim(-1, time.Time{})
+	}
+	return nil
+}
+
+// keep adds facts to the trail. Nothing is owed of them, so they are left out if that fails.
+func (s *Spool) keep(a *acknowledged) {
+	if len(a.facts) == 0 {
+		return
+	}
+	s.audits.step = min(s.audits.step, a.step)
+	s.keptTrouble(s.kept.Append(a.encode(), s.cfg.Limit/8))
+}
+
+// trimKept leaves the trail only the room that unsaved facts do not need.
+func (s *Spool) trimKept(before time.Time) {
+	s.keptTrouble(s.kept.Trim(s.cfg.Limit-s.size, before))
+}
+
+func (s *Spool) keptTrouble(err error) {
+	if err != nil {
+		s.warnKept.Do(func() {
+			s.cfg.Log.Warn("saved readings cannot be kept, so they would be holes if the archive lost them", "error", err)
+		})
+	}
+}
+
+// commitToLog commits changes. On a full disk, it gives up the kept facts for them.
+func (s *Spool) commitToLog(changes []recordlog.Change) error {
+	err := s.log.Commit(changes)
+	if full := errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT); !full || s.kept.Size() == 0 {
+		return err
+	}
+	s.keptTrouble(errors.Join(err, s.kept.Trim(-1, time.Time{})))
+	s.log.NoteRoom()
+	return s.log.Commit(changes)
+}
