@@ -29,7 +29,7 @@ const (
 	anyNode    = "n1|n2|n3|n4"
 	anyAgent   = "a1|a2|a3"
 	anyFeeder  = "a1|a2|a3|r1|r1"
-	anyMachine = "a1|a1|a2|e1|f1|f3"
+	anyMachine = "a1|a2|a3|e1|f1|f3"
 )
 
 var actions = []action{
@@ -67,14 +67,15 @@ var actions = []action{
 	{"move", 1, anyNode, onNode((*world).moveSeats)},
 
 	{"label", 2, anyMachine + " x|y|z", onMachine(func(f *federation, m *machine, a []string) { f.change(m, "label", "rack="+a[0]) })},
-	{"period", 2, "a1|a2 5s|10s", onMachine(func(f *federation, m *machine, a []string) { f.change(m, "period", a[0]) })},
+	{"period", 2, anyAgent + " 5s|10s", onMachine(func(f *federation, m *machine, a []string) { f.change(m, "period", a[0]) })},
 	{"hold", 2, "f1|f3 5s|10s|20s", onMachine(func(f *federation, m *machine, a []string) { f.change(m, "hold", a[0]) })},
+	{"plan", 1, anyMachine + " 30s|2m", onMachine(func(f *federation, m *machine, a []string) { f.plan(m, duration(a[0])) })},
 	{"retract", 2, anyMachine + " 20s|40s|2m 10s|30s", onMachine(func(f *federation, m *machine, a []string) {
 		f.retract(m, duration(a[0]), duration(a[1]))
 	})},
 	{"take-back", 2, anyMachine, onMachine(func(f *federation, m *machine, _ []string) { f.takeBack(m) })},
-	{"write-ahead", 2, "a1|f1|f3 3m|9m", onMachine(func(f *federation, m *machine, a []string) { f.writeAhead(m, duration(a[0])) })},
-	{"reset", 2, "a1|f1|f3", onMachine(func(f *federation, m *machine, _ []string) { f.reset(m) })},
+	{"write-ahead", 2, anyMachine + " 3m|9m", onMachine(func(f *federation, m *machine, a []string) { f.writeAhead(m, duration(a[0])) })},
+	{"reset", 2, anyMachine, onMachine(func(f *federation, m *machine, _ []string) { f.reset(m) })},
 	{"import", 2, "0|1|2|3|4|5", byOperator(func(f *federation, a []string) { f.importPiece(number(a[0])) })},
 
 	{"backup", 4, "", byOperator(func(f *federation, _ []string) {
@@ -88,7 +89,7 @@ var actions = []action{
 		}
 	}},
 	// The argument counts back from the newest backup.
-	{"restore", 3, "0|0|1|2", func(f *federation, a []string) {
+	{"restore", 3, "0|1|1|2", func(f *federation, a []string) {
 		if len(f.backups) > 0 && holds("restore") {
 			f.restore(f.backups[max(0, len(f.backups)-1-number(a[0]))])
 		}

@@ -124,7 +124,7 @@ func (f *federation) install(p *feeder) {
 	p.prepare = func(console *cli.Console, _ *memnet.Process) []string {
 		host := kernel{id: fmt.Sprint(p.name, p.booted), booted: p.booted}
 		console.Machine = &cli.Machine{
-			Host: host, Kernel: host.id, HasTwin: func() bool { return false },
+			Host: host, Kernel: host.id, Hardware: []string{p.name}, HasTwin: func() bool { return false },
 			Command: func(metric, command string, most *client.Float) agent.Collector {
 				collector := agent.Command(metric, command, most)
 				collector.Read = func(context.Context) (float64, error) { return m.source(metric).take(now()), nil }

@@ -327,6 +327,9 @@ func (s *source) checkWhole(h *held, terms []client.Machine, until int64) error 
 				period = max(1, int64(term.Streams[s.metric].Period))
 			}
 		}
+		if s.excused(vague, stepOf(t)) { // it may not know of a shorter period yet
+			period = step
+		}
 		i, _ := slices.BinarySearch(h.times, model.Floor(t, period))
 		stored := i < len(h.times) && h.times[i] < model.Floor(t, period)+period
 		if t < until && !stored && !s.excused(lost, stepOf(t)) {

@@ -6,6 +6,8 @@ import (
 	"strings"
 )
 
+const disaster = " lose-cluster wait restore restore restore heal"
+
 // plots are actions that seldom meet by chance. Seeds draw them as they do single ones, and skip some of their lines.
 var plots = []string{
 	"unlink wait lose-spool wait link",
@@ -13,12 +15,13 @@ var plots = []string{
 	"unlink flag-period period wait link",
 	"copy-spool wait old-spool",
 	"copy-disk wait lose-disk",
-	"retract backup take-back backup",
-	"write-ahead backup reset backup",
-	"write-ahead label backup reset wait",
 	"backup wait restore",
-	"backup start wait unlink lose-cluster restore wait",
-	"backup wait backup wait lose-cluster wait restore restore restore heal",
+	"backup start heal unlink lose-cluster restore wait wait heal",
+	"retract backup take-back backup restore restore",
+	"retract backup take-back backup" + disaster,
+	"write-ahead backup reset backup" + disaster,
+	"plan write-ahead backup reset wait restore backup" + disaster,
+	"backup label period hold wait backup wait" + disaster,
 }
 
 // drawing makes a list from a seed. It keeps to machines that run, and mostly to the last one named, so that actions meet.
@@ -37,7 +40,7 @@ func drawList(seed uint64) list {
 		d.add("exporter")
 	}
 	for _, name := range []string{"start", "start", "start", "fleet", "heal"} {
-		if d.IntN(5) > 0 {
+		if d.IntN(6) > 0 {
 			d.add(name)
 		}
 	}
@@ -51,7 +54,7 @@ func drawList(seed uint64) list {
 	}
 	for length := len(d.list) + 15 + d.IntN(30); len(d.list) < length; {
 		for name := range strings.FieldsSeq(deck[d.IntN(len(deck))]) {
-			if d.IntN(8) > 0 {
+			if d.IntN(12) > 0 {
 				d.add(name)
 			}
 		}
@@ -84,7 +87,7 @@ func (d *drawing) add(name string) {
 }
 
 func (d *drawing) narrow(choices []string) []string {
-	if slices.Contains(choices, d.last) && d.IntN(5) > 0 {
+	if slices.Contains(choices, d.last) && d.IntN(8) > 0 {
 		return []string{d.last}
 	}
 	running := slices.DeleteFunc(slices.Clone(choices), func(word string) bool {

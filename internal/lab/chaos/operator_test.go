@@ -74,7 +74,7 @@ const anyRack = "?"
 
 // relabelled notes a machine's new label. Of two changes between healings, either may come last.
 func (f *federation) relabelled(m *machine, rack string) {
-	if m.rack = rack; f.changed[m] || m.rack == anyRack {
+	if m.rack = rack; f.changed[m] || m.planned > now() {
 		m.rack = anyRack
 	}
 	f.changed[m] = true
@@ -94,6 +94,9 @@ type paceChange struct {
 
 // change begins a term.
 func (f *federation) change(m *machine, flag, value string) {
+	if m.planned > now() {
+		return
+	}
 	args := []string{"machines", "change", m.name, "--" + flag + "=" + value, "--yes"}
 	do := func() {
 		if f.isMistaken(m.source(jobs)) { // no term can end before its facts do
@@ -115,6 +118,16 @@ func (f *federation) change(m *machine, flag, value string) {
 	}
 	do() // no correction, so earlier answers still bind
 	f.deeds = append(f.deeds, deed{now(), do})
+}
+
+// plan declares a term that begins later.
+func (f *federation) plan(m *machine, lead time.Duration) {
+	if m.planned > now() || f.isMistaken(m.source(jobs)) {
+		return
+	}
+	since := model.Floor(now()+lead.Milliseconds(), step)
+	f.operate("machines", "change", m.name, fmt.Sprint("--label=plan=", since), fmt.Sprint("--since=", since), "--yes")
+	m.planned, m.rack = since, anyRack
 }
 
 const retractedByOperator = "the operator has retracted it"

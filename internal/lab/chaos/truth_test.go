@@ -42,6 +42,8 @@ type machine struct {
 	sources []*source
 	// rack is the label that it was last given.
 	rack string
+	// planned is when the last term begins that was declared ahead of its time.
+	planned int64
 }
 
 // source is one metric of a machine, in all its terms.
