@@ -10,7 +10,7 @@ import (
 )
 
 // unfixed names what does not hold yet. Actions and checks that wait for one of these run only with -with.
-var unfixed = []string{"sums", "kept", "relay", "restore"}
+var unfixed = []string{"kept", "relay", "restore"}
 
 func holds(fix string) bool {
 	return !slices.Contains(unfixed, fix) || *with == "all" || slices.Contains(strings.Split(*with, ","), fix)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -292,13 +293,37 @@ func (f *federation) restore(b *backup) {
 	}
 }
 
+var noRestoreComes = regexp.MustCompile(`machines vouch --no-restore-of \w+ --yes`)
+
+// endWaits tells producers of an archive which was lost without a backup, as lacuna status says to.
+func (f *federation) endWaits() {
+	for _, command := range slices.Compact(noRestoreComes.FindAllString(f.operate("status"), -1)) {
+		f.operate(strings.Fields(command)...)
+	}
+}
+
+// awaitProducers waits until agents and relays have declared what the backup lacks, and deliver again.
+func (f *federation) awaitProducers() {
+	since := now()
+	f.eventually(settleWithin, func(ctx context.Context) error {
+		f.endWaits()
+		found, err := f.read(ctx, f.admin, queue, "")
+		for s, h := range found {
+			if len(h.times) == 0 || slices.Max(h.times) < since {
+				return breaks(exactlyTheLost, "%v has had no reading since the restore", s)
+			}
+		}
+		return err
+	})
+}
+
 // recover does what the manual asks after losing a cluster, up to the vouch.
 func (f *federation) recover() {
 	b := f.newestBackup()
 	if !slices.Contains(f.restored, b) {
 		f.restore(b)
 	}
-	time.Sleep(30 * time.Second) // for agents and relays to declare what the backup lacks
+	f.awaitProducers()
 	for i, d := range f.deeds {
 		if d.at > b.began {
 			d.redo()
