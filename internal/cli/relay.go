@@ -21,10 +21,13 @@ import (
 
 type relayCmd struct {
 	Spooling
-	Metric       []string        `required:"" sep:"none" placeholder:"SERIES[,as=NAME][,min=X][,max=X]" help:"What to pass on (NAME, NAME{MATCHERS} or sum(NAME{MATCHERS})), its name in the archive, and its limits. May be repeated."`
+	Naming
+	Metric       []string        `required:"" sep:"none" placeholder:"SERIES[,as=NAME][,min=X][,max=X][,ends_after=DURATION]" help:"What to pass on (NAME, NAME{MATCHERS} or sum(NAME{MATCHERS})), its name in the archive, its limits, and after how long a silent series has left its sum. May be repeated."`
 	Interval     client.Duration `required:"" placeholder:"DURATION" help:"The sender's scrape interval. A longer silence is unknown."`
 	MachineLabel string          `default:"instance" help:"The label that names the machine. A port is left off."`
-	ReplicaLabel []string        `default:"replica,*_replica,__replica__,replica_id" placeholder:"NAME" help:"Labels that tell apart senders which scrape the same targets. One sender's samples are enough (default: ${default})."`
+	ReplicaLabel []string        `placeholder:"NAME" help:"Labels that tell apart senders which scrape the same targets, or none (default: replica,*_replica,__replica__,replica_id, where the target's up has them too)."`
+	WholeAfter   client.Duration `placeholder:"DURATION" help:"Say that the sender delivers a scrape's samples within this time of each other, so that a sum does not wait for its count of them."`
+	WholeBefore  time.Time       `placeholder:"TIME" help:"Say that no other spool has taken parts of the scrapes before this time, such as 2026-03-01T12:00:00Z."`
 	PassLabel    []string        `placeholder:"NAME" help:"Labels of the series that become those of their machines, such as gpu,rack."`
 	Listen       string          `default:"127.0.0.1:7690" help:"Where to listen. Beyond loopback, it takes --secret-file, --tls-cert and --tls-key."`
 	SecretFile   string          `placeholder:"FILE" help:"File with the bearer token that senders must present."`
@@ -39,6 +42,14 @@ func (c *relayCmd) Run(ctx context.Context, console *Console) error {
 	log := slog.New(slog.NewTextHandler(console.Err, nil))
 	cfg := relay.Config{MachineLabel: c.MachineLabel, ReplicaLabels: c.ReplicaLabel, Interval: c.Interval, Log: log}
 	cfg.Unnamed, cfg.PassLabels = c.unnamed(), c.PassLabel
+	if c.WholeAfter < 0 {
+		return errors.New("--whole-after: give a length such as 6s")
+	}
+	names, err := c.told()
+	if err != nil {
+		return err
+	}
+	cfg.Names, c.names, cfg.WholeAfter, cfg.WholeBefore = names, &names, c.WholeAfter, c.WholeBefore.UnixMilli()
 	labels := map[string]string{}
 	for _, name := range c.PassLabel {
 		labels[name] = "any"

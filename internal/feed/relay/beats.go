@@ -139,3 +139,21 @@ func (f *feed) meetInside(s sample) {
 		"--interval must be the scrape interval")
 	f.noteTaken(s) // so that a retry of it changes nothing
 }
+
+// takenIn returns the times in a span of the samples that have been taken from some senders. For those that are
+// forgotten it gives times an interval apart.
+func (f *feed) takenIn(span model.Span, from func(replica int64) bool) (times []int64) {
+	for _, b := range f.recent {
+		step := max(b.step, 1)
+		for k := max(span.From-b.slack-b.first+step-1, 0) / step; k < b.count && b.first+k*step < span.To+b.slack && from(b.replica); k++ {
+			times = append(times, b.first+k*step)
+		}
+	}
+	for i := 0; span.From <= f.forgotten && i < len(f.stretches) && (f.forgottenReplica == 0 || from(f.forgottenReplica)); i++ {
+		within := span.Intersect(model.Span{From: f.stretches[i].first, To: min(f.stretches[i].last, f.forgotten) + 1})
+		for t := within.From; t < within.To; t += f.interval {
+			times = append(times, t)
+		}
+	}
+	return times
+}

@@ -43,8 +43,8 @@ const (
 const severalSeries = "several series give %s of %s, which is unknown meanwhile: " +
 	`choose one with --metric 'NAME{label="value"}', add them up with --metric 'sum(NAME)', or name the --replica-label`
 
-// choose takes the samples of the one series that feeds the source.
-func (f *feed) choose() {
+// choose takes those of some samples that are of the one series which feeds the source.
+func (f *feed) choose(samples []sample) {
 	if waited := f.now - f.strayArrived; waited > f.patience(succession) && !f.contested || waited > f.patience(longContest) {
 		f.drop(&f.strays)
 	}
@@ -55,16 +55,16 @@ func (f *feed) choose() {
 	}
 	for _, s := range f.unusable { // nothing tells when such a series has its samples
 		isOther := func(other sample) bool { return other.series != s.series && !other.isStale() }
-		if f.contested || f.owner != 0 && f.owner != s.series || slices.ContainsFunc(f.samples, isOther) {
+		if f.contested || f.owner != 0 && f.owner != s.series || slices.ContainsFunc(samples, isOther) {
 			f.contest()
 		}
 	}
-	for i, s := range f.samples {
+	for i, s := range samples {
 		if s.isStale() {
 			f.count(stale)
 			f.noteMarker(s)
 		} else {
-			later := f.samples[i+1:]
+			later := samples[i+1:]
 			for len(later) > 0 && later[0].isStale() {
 				later = later[1:]
 			}
@@ -103,10 +103,7 @@ func (f *feed) offer(s sample, later []sample) {
 		next = later[0]
 	}
 	switch {
-	// One request comes from one sender, so a label that it varies within a scrape is no replica's.
-	case next.time == s.time && (next.series != s.series || next.replica != s.replica && next.value != s.value),
-		s.rivalled, !f.contested && f.overlaps(s):
-		f.retractUnjudged(s)
+	case next.time == s.time && next.series != s.series, !f.contested && f.overlaps(s):
 		f.contest()
 	case f.owner == 0 && !f.contested:
 		f.owner, f.since, f.ownerTarget = s.series, s.time, 0

@@ -6,6 +6,7 @@ import (
 	"io"
 	"mime"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/klauspost/compress/snappy"
@@ -36,11 +37,21 @@ func (s labelSet) get(name string) string {
 	return ""
 }
 
+func (s labelSet) String() string {
+	pairs := make([]string, len(s))
+	for i, label := range s {
+		pairs[i] = label.Name + "=" + label.Value
+	}
+	return "{" + strings.Join(pairs, ",") + "}"
+}
+
 // sent is a series as the sender gave it. It is valid only until the next is unpacked.
 type sent struct {
-	labels                labelSet
-	samples               []prompb.Sample
-	histograms, exemplars int
+	labels  labelSet
+	samples []prompb.Sample
+	// histograms has the time and the sum of each.
+	histograms []prompb.Sample
+	exemplars  int
 }
 
 // decoder visits the series of a message one at a time, so that memory goes only to those wanted.
@@ -48,7 +59,13 @@ type decoder func(message []byte, visit func(*sent)) error
 
 // decoders holds one for each value of the content type's proto parameter.
 var decoders = map[string]decoder{
-	"": decodeV1, "prometheus.WriteRequest": decodeV1, "io.prometheus.write.v2.Request": decodeV2,
+	"": decodeV1, "prometheus.WriteRequest": decodeV1, protoV2: decodeV2,
+}
+
+const protoV2 = "io.prometheus.write.v2.Request"
+
+func isVersion2(req *http.Request) bool {
+	return strings.Contains(req.Header.Get("Content-Type"), protoV2)
 }
 
 // unpack returns the protobuf message in a request, and its decoder.
@@ -126,7 +143,10 @@ func decodeV1(message []byte, visit func(*sent)) error {
 		if err := ts.Unmarshal(content); err != nil {
 			return err
 		}
-		s = sent{ts.Labels, ts.Samples, len(ts.Histograms), len(ts.Exemplars)}
+		s = sent{ts.Labels, ts.Samples, s.histograms[:0], len(ts.Exemplars)}
+		for i := range ts.Histograms {
+			s.histograms = append(s.histograms, prompb.Sample{Timestamp: ts.Histograms[i].Timestamp, Value: ts.Histograms[i].Sum})
+		}
 		visit(&s)
 		return nil
 	})
@@ -161,7 +181,10 @@ func decodeV2(message []byte, visit func(*sent)) error {
 		if err := ts.Unmarshal(content); err != nil {
 			return err
 		}
-		s = sent{s.labels[:0], s.samples[:0], len(ts.Histograms), len(ts.Exemplars)}
+		s = sent{s.labels[:0], s.samples[:0], s.histograms[:0], len(ts.Exemplars)}
+		for i := range ts.Histograms {
+			s.histograms = append(s.histograms, prompb.Sample{Timestamp: ts.Histograms[i].Timestamp, Value: ts.Histograms[i].Sum})
+		}
 		size := 0
 		for refs := ts.LabelsRefs; len(refs) > 0; refs = refs[2:] {
 			if len(refs) == 1 || int64(max(refs[0], refs[1])) >= int64(len(symbols)) {

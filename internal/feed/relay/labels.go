@@ -2,6 +2,7 @@ package relay
 
 import (
 	"maps"
+	"slices"
 	"strings"
 
 	"github.com/lacuna-archive/lacuna/internal/feed/spool"
@@ -11,6 +12,7 @@ import (
 // Labels belong to series at the sender, and to machines in the archive, where each change takes a term. A
 // machine's series may disagree, as when only one job has a label. So a value stays for as long as any series
 // keeps showing it, and only then gives way to another, or to none. See journal/site-tokens.md.
+// A label in which the parts of a sum differ describes no machine, and is not passed on.
 
 const (
 	// A value lapses once it has not been seen for leastLapse and for lapseIntervals.
@@ -29,6 +31,8 @@ type machineLabels struct {
 	// labels is replaced, never changed. lapses has the time of samples from which each may change.
 	labels map[string]string
 	lapses map[string]int64
+	// mixed has the time of samples up to which a label is not passed on.
+	mixed map[string]int64
 }
 
 // sight notes the labels of a series that is relayed, or tells of a target.
@@ -57,7 +61,7 @@ func (r *request) sight(s *sent) {
 	if r.sightings == nil {
 		r.sightings = map[string][]sighting{}
 	}
-	machine := machineName(s.labels.get(r.MachineLabel))
+	machine := r.machineIn(s.labels)
 	r.sightings[machine] = append(r.sightings[machine], seen)
 }
 
@@ -72,7 +76,7 @@ func (r *request) passLabels(machine string, source *spool.Source) {
 		if len(r.labels) >= spool.MaxSources { // the spool has them too
 			clear(r.labels)
 		}
-		m = &machineLabels{labels: map[string]string{}, lapses: map[string]int64{}}
+		m = &machineLabels{labels: map[string]string{}, lapses: map[string]int64{}, mixed: map[string]int64{}}
 		r.labels[strings.Clone(machine)] = m
 	}
 	// After a start, the series that had a label gets its time to show it again.
@@ -102,7 +106,7 @@ func (r *request) applySightings(machine string, m *machineLabels) {
 				switch value, held := seen.values[i], m.labels[name]; {
 				case value == held && held != "":
 					m.lapses[name] = max(m.lapses[name], r.lapseAfter(seen.time))
-				case value != held && !confirming && seen.time >= m.lapses[name]:
+				case value != held && !confirming && seen.time >= max(m.lapses[name], m.mixed[name]):
 					m.replace(name, value, seen.time, r.lapseAfter(seen.time))
 				}
 			}
@@ -125,5 +129,77 @@ func (m *machineLabels) set(name, value string, lapses int64) {
 	m.labels, m.lapses[name] = maps.Clone(m.labels), lapses
 	if m.labels[name] = value; value == "" {
 		delete(m.labels, name)
+	}
+}
+
+// declareLabels has a sum's stream say which labels its parts have had, and takes those in which they differ from its machine.
+func (j *judge) declareLabels() {
+	var summed wire.Summed
+	var parts []*series
+	for _, views := range j.views {
+		for _, s := range views {
+			if !s.isTarget && s.labels != nil {
+				parts = append(parts, s)
+			}
+		}
+	}
+	// Parts differ only if they meet in a sum. A change of labels is no difference.
+	now := slices.DeleteFunc(slices.Clone(parts), func(s *series) bool { return s.history.last() < j.book.newest-j.interval })
+	meetings := map[int64][]*series{}
+	for _, s := range now {
+		if last := s.history[len(s.history)-1]; last.state == present {
+			meetings[last.last] = append(meetings[last.last], s)
+		}
+	}
+	summed.Labels = j.namesOf(parts)
+	for _, met := range meetings {
+		summed.Mixed = append(summed.Mixed, j.differences(met)...)
+	}
+	j.declareSummed(&summed)
+}
+
+// namesOf returns the names of the labels that some series have, apart from their own name and their sender's labels.
+func (f *feed) namesOf(parts []*series) (names []string) {
+	for _, s := range parts {
+		for _, label := range s.labels {
+			isSenders := s.unproved == 0 && f.isReplicaLabel(label.Name)
+			if label.Name != nameLabel && !isSenders && !slices.Contains(names, label.Name) && wire.CheckName("", label.Name) == nil {
+				names = append(names, label.Name)
+			}
+		}
+	}
+	return names
+}
+
+// differences returns the names of the labels in which some series differ.
+func (f *feed) differences(parts []*series) []string {
+	parts = slices.DeleteFunc(slices.Clone(parts), func(s *series) bool { return s.labels == nil })
+	return slices.DeleteFunc(f.namesOf(parts), func(name string) bool {
+		return !slices.ContainsFunc(parts, func(s *series) bool { return s.labels.get(name) != parts[0].labels.get(name) })
+	})
+}
+
+// declareSummed adds to the labels that the source has summed away.
+func (f *feed) declareSummed(summed *wire.Summed) {
+	f.tx.Sum(f.source, summed)
+	m := f.labels[f.machine]
+	for _, name := range summed.Mixed {
+		if m != nil && slices.Contains(f.PassLabels, name) {
+			f.warn("mixed "+name, "a label is not passed on, because the parts of a sum differ in it", "label", name, "machine", f.machine)
+			m.set(name, "", 0)
+			m.mixed[name], f.source.Labels = f.lapseAfter(f.book.newest), m.labels
+		}
+	}
+}
+
+// noteDifferences declares the labels in which the parts of a sum differ, before it is stored.
+func (j *judge) noteDifferences(s *scrape) {
+	parts := make([]*series, len(s.parts))
+	for i, p := range s.parts {
+		parts[i] = p.series
+	}
+	if !slices.Equal(parts, j.compared) {
+		j.compared = parts
+		j.declareSummed(&wire.Summed{Mixed: j.differences(parts)})
 	}
 }

@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"cmp"
 	"encoding/binary"
 	"math"
 	"math/bits"
@@ -19,16 +18,17 @@ type memo struct {
 	// newest is the time of the latest sample, whatever became of it, and newestReplica its sender.
 	newest, newestReplica int64
 	pace                  cadence.Follower
-	lessons               []lesson
+	standIns              []standIn
+	// former is what an earlier release kept of a sum, until the source has a book.
+	former formerSum
 	losses
 	choice
-	sums
 	beats
 }
 
 // A memo is varints, in the order of [memo.code]. The first is minus the version. In version 1 it was
 // a time, and so not negative.
-const memoVersion = 3
+const memoVersion = 4
 
 func (m *memo) code(c *coder) {
 	c.ints(&m.period, &m.newest, &m.newestReplica, &m.pace.Last, &m.pace.Repeats, &m.pace.Steady)
@@ -44,65 +44,33 @@ func (m *memo) code(c *coder) {
 			c.float(&s.value)
 		})
 	}
-	c.ints(&m.membersHeard, &m.membersChanged)
-	codeList(c, &m.members, func(s *member) {
-		if c.ints(&s.series, &s.first, &s.last); c.version > 2 {
-			c.ints(&s.target, &s.upUntil, &s.down.From, &s.down.To)
-			codeList(c, &s.absences, c.span)
-		} else {
-			s.absences = make([]model.Span, 1)
-			c.span(&s.absences[0])
-		}
-		c.ints(&s.unheard, &s.lateFrom, &s.lateTo)
-	})
-	codeList(c, &m.scrapes, func(s *scrape) {
-		c.ints(&s.time, &s.replica, &s.arrived)
-		c.float(&s.sum)
-		codeList(c, &s.added, func(word *int64) { c.ints(word) })
-	})
+	if c.version < 4 {
+		m.former.code(c)
+		m.standIns = m.former.standIns()
+	} else {
+		codeList(c, &m.standIns, func(s *standIn) { c.ints(&s.target, &s.last) })
+	}
 	c.ints(&m.clash, &m.forgotten, &m.forgottenReplica, &m.forgottenOfOthers)
 	c.flags(&m.keepsClashing)
 	codeList(c, &m.lost, c.span)
 	codeList(c, &m.recent, func(b *beat) { c.ints(&b.first, &b.step, &b.count, &b.replica, &b.slack) })
 	if c.version > 2 {
-		c.ints(&m.ownerTarget, &m.founded, &m.founders)
-		c.span(&m.mixed)
+		c.ints(&m.ownerTarget)
+		if c.version == 3 {
+			c.ints(new(int64), new(int64))
+			c.span(&m.former.mixed)
+		}
 		c.flags(&m.pace.Tentative)
 	}
-	// A memo with none of these lists ends here.
-	if c.reading && len(c.b) > 0 || len(m.lessons)+len(m.tenures)+len(m.early) > 0 {
-		codeList(c, &m.lessons, func(l *lesson) { c.ints((*int64)(l)) })
-		codeList(c, &m.tenures, func(p *tenure) {
-			c.ints(&p.target, &p.instance, &p.began, &p.end, &p.marker, &p.lastUp, &p.fell, &p.rose, &p.unheard, &p.replaced)
-			c.ints(&p.opener, &p.latest[0].replica, &p.latest[0].time, &p.latest[1].replica, &p.latest[1].time)
-			c.span(&p.shown)
-			c.span(&p.failed)
-		})
-		codeList(c, &m.early, func(u *unplaced) {
-			c.ints(&u.series)
-			codeList(c, &u.labels, func(label *uint64) {
-				n := int64(*label)
-				c.ints(&n)
-				*label = uint64(n)
-			})
-		})
-	}
+	// Version 3 may go on with its guesses at targets and twins.
 }
 
 // wakeAt returns when the source next has something to do without a delivery, or zero.
-func (m *memo) wakeAt(now, interval int64) (wake int64) {
-	if len(m.strays) > 0 && !m.contested { // only a delivery ends a contest
-		wake = m.strayArrived + patienceAt(interval, succession) + 1
+func (m *memo) wakeAt(interval int64) int64 {
+	if len(m.strays) == 0 || m.contested { // only a delivery ends a contest
+		return 0
 	}
-	soundFrom := m.soundFrom()
-	for _, s := range m.scrapes {
-		// Until the archive has answered, it is not known whether a sum from before soundFrom can be stored.
-		if settled := s.arrived + settling.Milliseconds(); settled > now || s.time < soundFrom {
-			settled = max(settled, now+1)
-			wake = min(cmp.Or(wake, settled), settled)
-		}
-	}
-	return wake
+	return m.strayArrived + patienceAt(interval, succession) + 1
 }
 
 func (m *memo) bytes() []byte {
@@ -117,7 +85,7 @@ func loadMemo(source *spool.Source) (m memo) {
 	c := &coder{b: source.Memo, reading: true}
 	var first int64
 	switch c.ints(&first); {
-	case first == -memoVersion, first == -2:
+	case -memoVersion <= first && first <= -2:
 		c.version = -first
 		m.code(c)
 	case first > 0:
@@ -153,6 +121,36 @@ func (c *coder) ints(fields ...*int64) {
 		var size int
 		*field, size = binary.Varint(c.b)
 		c.b, c.failed = c.b[max(size, 0):], c.failed || size <= 0
+	}
+}
+
+// after codes a field as its difference from the one before.
+func (c *coder) after(before, field *int64) {
+	step := *field - *before
+	c.ints(&step)
+	if *before += step; c.reading {
+		*field = *before
+	}
+}
+
+func (c *coder) hash(field *uint64) {
+	n := int64(*field)
+	if c.ints(&n); c.reading {
+		*field = uint64(n)
+	}
+}
+
+func (c *coder) texts(fields ...*string) {
+	for _, field := range fields {
+		n := int64(len(*field))
+		switch c.ints(&n); {
+		case !c.reading:
+			c.b = append(c.b, *field...)
+		case n < 0 || n > int64(len(c.b)):
+			c.failed = true
+		default:
+			*field, c.b = string(c.b[:n]), c.b[n:]
+		}
 	}
 }
 

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"sort"
@@ -45,15 +46,19 @@ type feed struct {
 	*request
 	*delivery
 	memo
-	tx     *spool.Tx
 	source *spool.Source
-	// lacking is the time in which a sum lacks an heir.
-	lacking []model.Span
+	// book is nil for a source whose samples are numbered as they come.
+	book *book
 }
 
 // spoolDelivery takes a delivery into the spool. It returns when the source next has something to do, even without
 // a delivery, or zero.
-func (r *request) spoolDelivery(tx *spool.Tx, d *delivery) (wake int64) {
+func (r *request) spoolDelivery(d *delivery) (wake int64) {
+	tx := r.tx
+	if d.rule.Sum && tx.Interval(d.machine, d.rule.As) == 0 && d.begins() == 0 && len(d.unnamed) == 0 && !r.books[d.key].waits() {
+		r.keepUps(d)
+		return 0
+	}
 	period := client.Duration(periodFor(r.interval))
 	source, err := tx.Source(d.machine, d.rule.As, period)
 	if err != nil {
@@ -63,7 +68,7 @@ func (r *request) spoolDelivery(tx *spool.Tx, d *delivery) (wake int64) {
 		source = tx.SourceBeyondLimit(d.machine, d.rule.As, period)
 	}
 	r.passLabels(d.machine, source)
-	f := &feed{request: r, delivery: d, memo: loadMemo(source), tx: tx, source: source}
+	f := &feed{request: r, delivery: d, memo: loadMemo(source), source: source}
 	hold := client.Duration(cadence.Hold(r.interval))
 	if source.Interval != 0 && source.Interval != hold { // --interval has changed, and so has the pace
 		f.pace, source.Pace = cadence.Follower{}, 0
@@ -71,16 +76,39 @@ func (r *request) spoolDelivery(tx *spool.Tx, d *delivery) (wake int64) {
 	source.Interval = hold
 	f.open()
 	f.standForTargets()
-	f.learn()
-	f.markRivalsOfBare()
-	if d.rule.Sum {
-		f.addUp()
-	} else {
-		f.choose()
-	}
 	f.doubtSamplesAhead()
+	switch {
+	case d.machine == r.Unnamed && len(d.arrivals) == 0:
+	case d.rule.Sum:
+		f.book = r.book(d.key)
+		f.addUp()
+	case r.books[d.key] != nil || r.needsBook(d):
+		f.book = r.book(d.key)
+		f.choose(f.screen())
+	default:
+		f.choose(d.samples)
+	}
+	wake = f.wakeAt(r.interval)
+	if f.book != nil {
+		f.forgetHistory()
+		wake = earlier(wake, f.book.wakeAt())
+		if !d.rule.Sum && f.book.isClear() {
+			r.dropBook(d.key)
+		}
+	}
 	f.close()
-	return f.wakeAt(r.now, r.interval)
+	return wake
+}
+
+// earlier returns the earlier of two times, of which zero is none.
+func earlier(a, b int64) int64 { return min(cmp.Or(a, b), cmp.Or(b, a)) }
+
+// keepUps notes the targets of a machine that has no part of a sum as yet, and so no source.
+func (r *request) keepUps(d *delivery) {
+	f := &feed{request: r, delivery: d, book: r.book(d.key)}
+	f.enter()
+	f.newest = f.book.newest
+	f.forgetHistory()
 }
 
 // open brings the memo into line with what the spool has learnt since it was written.
@@ -176,14 +204,12 @@ func (f *feed) standsIn(t, other int64) int64 {
 func (f *feed) put(s sample, crowded bool) {
 	at, left, right := f.around(s.time)
 	f.cross(left, s.time)
-	pace, slot := f.pace.Pace(f.interval), f.slot(s.time)
+	slot := f.slot(s.time)
 	switch {
 	case f.covers(s.time, 0) && f.isAmongOwn(s):
 		f.meetInside(s)
 		return
-	case left != nil && left.replica != s.replica && (s.time-left.last <= pace/2 || s.time < left.next),
-		right != nil && right.replica != s.replica && right.first-s.time <= pace/2,
-		f.twinGave(s) && f.isSettled(s.time):
+	case f.isSpare(s):
 		f.count(spare)
 		return
 	case left != nil && s.time <= left.last, left == nil && f.isAmongBeats(s.time):
@@ -223,6 +249,15 @@ func (f *feed) put(s sample, crowded bool) {
 		f.stretches[at].first, f.stretches[at].touched = this.first, f.now
 		f.stretches = slices.Delete(f.stretches, at-1, at)
 	}
+}
+
+// isSpare tells whether a twin has given a sample so near to this one that it has no place.
+func (f *feed) isSpare(s sample) bool {
+	_, left, right := f.around(s.time)
+	near := f.pace.Pace(f.interval) / 2
+	return left != nil && left.replica != s.replica && (s.time-left.last <= near || s.time < left.next) ||
+		right != nil && right.replica != s.replica && right.first-s.time <= near ||
+		f.twinGave(s) && f.isSettled(s.time)
 }
 
 // cross prepares for a sample that may be the first in a new term, given the stretch before it. Neither

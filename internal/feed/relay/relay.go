@@ -2,8 +2,8 @@
 //
 // A request is decoded (decode.go) and sorted by source (series.go). A source then takes one series
 // (choice.go) or the sum of several (sum.go), and numbers its samples in whatever order they come
-// (number.go). The reply waits until all of that is durable. A sample that cannot be stored leaves a
-// hole (lost.go), and its reason goes to the log.
+// (number.go). Samples that cannot be judged yet wait in the source's book (book.go). The reply waits until all
+// of that is durable. A sample that cannot be stored leaves a hole (lost.go), and its reason goes to the log.
 package relay
 
 import (
@@ -28,6 +28,7 @@ import (
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/base/sleep"
 	"github.com/lacuna-archive/lacuna/internal/feed/cadence"
+	"github.com/lacuna-archive/lacuna/internal/feed/naming"
 	"github.com/lacuna-archive/lacuna/internal/feed/spool"
 )
 
@@ -37,12 +38,18 @@ type Config struct {
 	Rules []Rule
 	// MachineLabel names the label that tells the machine.
 	MachineLabel string
+	// Names says what has been told of the names that it gives.
+	Names naming.Told
 	// Unnamed is the machine that stands for series without that label. It gets no reading, since they
 	// may be of several machines or of none. So it is a tail, which keeps totals from being complete.
 	Unnamed string
 	// ReplicaLabels name the labels that tell apart senders which scrape the same targets. A name may
-	// begin with *, for any beginning.
+	// begin with *, for any beginning. If it is nil, the usual names count where an up proves them.
 	ReplicaLabels []string
+	// WholeAfter, if set, says that senders deliver a scrape's samples within that time of each other, whatever its count says.
+	WholeAfter client.Duration
+	// WholeBefore says that no other spool has taken parts of the scrapes before this time.
+	WholeBefore int64
 	// PassLabels name the labels of series that become those of their machines.
 	PassLabels []string
 	// Interval is the usual time between a series' samples, unless a request's URL gives another.
@@ -60,6 +67,8 @@ const (
 	WritePath = "/api/v1/write"
 	// maxRequests is how many are read at once. Others wait on their connections.
 	maxRequests = 16
+	// sourcesAtOnce is how many one transaction looks at when their time has come.
+	sourcesAtOnce = 256
 )
 
 // Relay is the handler of a relay. It also serves its own figures at /metrics.
@@ -67,17 +76,32 @@ type Relay struct {
 	Config
 	http.Handler
 	rulesByName map[string][]*Rule
+	sums        []*Rule
 	turns       chan struct{}
 	outcomes    *prometheus.CounterVec
 	targets     targets
 	siblings    siblings
-	ownLabels   ownLabels
 	watch       watch
 	labels      map[string]*machineLabels
 	// warnings holds a [rate.Sometimes] for each kind of warning.
 	warnings sync.Map
 	// alarms holds an [alarm] for each source that has something to do once some time has passed.
 	alarms sync.Map
+	// enrolled is closed once the spool may take the parts of sums.
+	enrolled      chan struct{}
+	enrolmentWait time.Duration
+	// unreadable is why the spool's notes could not be read. Nothing is taken without them.
+	unreadable     error
+	waitingSamples prometheus.Gauge
+
+	// mu is held for each transaction, and guards the rest.
+	mu        sync.Mutex
+	books     map[key]*book
+	origins   map[originKey]*origin
+	load      load
+	enrolment enrolment
+	// forgotAt is when idle books were last looked for. Only Run uses it.
+	forgotAt int64
 }
 
 // alarm is when to look at a source again, and the interval of its sender.
@@ -90,14 +114,17 @@ func New(cfg Config) *Relay {
 	}
 	cfg.Unnamed = cmp.Or(cfg.Unnamed, "unnamed")
 	r := &Relay{Config: cfg, rulesByName: map[string][]*Rule{}, turns: make(chan struct{}, maxRequests)}
-	r.labels = map[string]*machineLabels{}
+	r.labels, r.books, r.origins = map[string]*machineLabels{}, map[key]*book{}, map[originKey]*origin{}
 	r.watch = watch{unmatched: map[*Rule]bool{}, names: map[string]bool{}, began: cfg.Now().UnixMilli()}
 	r.outcomes = prometheus.NewCounterVec(prometheus.CounterOpts{
 		Name: "lacuna_relay_samples_total", Help: "Samples received, by what became of them.",
 	}, []string{"outcome"})
+	r.waitingSamples = prometheus.NewGauge(prometheus.GaugeOpts{
+		Name: "lacuna_relay_waiting_samples", Help: "Samples that wait for the rest of their sum, or for a flag that the log names.",
+	})
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(
-		r.outcomes,
+		r.outcomes, r.waitingSamples,
 		prometheus.NewGaugeFunc(
 			prometheus.GaugeOpts{Name: "lacuna_spool_bytes", Help: "Bytes of readings that wait to be saved."},
 			func() float64 { waiting, _ := cfg.Spool.Status(); return float64(waiting) }),
@@ -112,13 +139,19 @@ func New(cfg Config) *Relay {
 	for i := range r.Rules {
 		rule := &r.Rules[i]
 		r.rulesByName[rule.Name], r.watch.unmatched[rule] = append(r.rulesByName[rule.Name], rule), true
+		if rule.Sum {
+			r.sums = append(r.sums, rule)
+		}
 		registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "lacuna_relay_unmatched", Help: "1 if no series has matched a relayed metric since the start.",
 			ConstLabels: prometheus.Labels{"metric": rule.As},
 		}, func() float64 { return float64(one(r.watch.isUnmatched(rule))) }))
 	}
 	if cfg.Spool != nil {
-		cfg.Spool.Each(r.resume)
+		hasSources := false
+		cfg.Spool.Each(func(machine string, source *spool.Source) { hasSources = true; r.resume(machine, source) })
+		r.unreadable = r.loadNotes()
+		r.prepareEnrolment(hasSources)
 	}
 	mux := http.NewServeMux()
 	mux.HandleFunc("POST "+WritePath, r.write)
@@ -127,24 +160,36 @@ func New(cfg Config) *Relay {
 	return r
 }
 
-// resume takes up a source of the spool, with the sums and strays that it holds.
+// ruleAs returns the rule of a metric of the archive, or nil.
+func (r *Relay) ruleAs(metric string) *Rule {
+	if i := slices.IndexFunc(r.Rules, func(rule Rule) bool { return rule.As == metric }); i >= 0 {
+		return &r.Rules[i]
+	}
+	return nil
+}
+
+// resume takes up a source of the spool, with the strays that it holds.
 func (r *Relay) resume(machine string, source *spool.Source) {
-	i := slices.IndexFunc(r.Rules, func(rule Rule) bool { return rule.As == source.Metric })
-	if i < 0 {
+	k, m := key{machine, r.ruleAs(source.Metric)}, loadMemo(source)
+	if k.rule == nil || machine == r.Unnamed {
 		return
 	}
-	k, m := key{machine, &r.Rules[i]}, loadMemo(source)
-	if machine == r.Unnamed { // its members are no series
-		return
+	r.targets.resume(k, m.ownerTarget)
+	for _, member := range m.former.members {
+		r.targets.resume(k, member.target)
 	}
-	r.ownLabels.resume(k, m.lessons)
-	if r.targets.resume(k, &m); len(m.scrapes)+len(m.strays) > 0 {
+	if len(m.former.scrapes)+len(m.strays) > 0 {
 		r.alarms.Store(k, alarm{interval: cadence.IntervalOf(int64(source.Interval))})
 	}
 }
 
 // Run does what must be done even if no request comes, until ctx ends.
 func (r *Relay) Run(ctx context.Context) {
+	var background sync.WaitGroup
+	defer background.Wait()
+	if len(r.sums) > 0 {
+		background.Go(func() { r.keepEnrolled(ctx) })
+	}
 	for sleep.For(ctx, time.Second) == nil {
 		r.tick()
 	}
@@ -156,12 +201,20 @@ func (r *Relay) tick() {
 	byInterval := map[int64][]*delivery{}
 	for source, set := range r.alarms.Range {
 		// No alarm is set further ahead than this, unless the clock has been put back since.
-		if a := set.(alarm); a.at <= now || a.at > now+2*patienceAt(a.interval, succession) {
+		if a := set.(alarm); a.at <= now || a.at > now+2*patienceAt(a.interval, succession)+r.settling() {
 			byInterval[a.interval] = append(byInterval[a.interval], &delivery{key: source.(key)})
 		}
 	}
-	for interval, deliveries := range byInterval {
-		req := &request{Relay: r, now: now, interval: interval, deliveries: deliveries}
+	var requests []*request
+	for interval, all := range byInterval {
+		for deliveries := range slices.Chunk(all, sourcesAtOnce) {
+			requests = append(requests, &request{Relay: r, now: now, interval: interval, deliveries: deliveries})
+		}
+	}
+	if distance(now, r.forgotAt) > time.Hour.Milliseconds() {
+		requests, r.forgotAt = append(requests, &request{Relay: r, now: now, forgets: true}), now
+	}
+	for _, req := range requests {
 		if err := req.store(); err != nil {
 			r.warn("spool", "sums wait, because the spool takes nothing", "error", err)
 		}
@@ -229,27 +282,44 @@ func (r *Relay) receive(w http.ResponseWriter, req *http.Request) (status int, e
 	if err := in.read(body, decode); err != nil {
 		return http.StatusBadRequest, fmt.Errorf("the body is not a remote write request: %w", err)
 	}
+	if err := in.awaitEnrolment(req.Context()); err != nil {
+		return http.StatusServiceUnavailable, err
+	}
 	if err := in.store(); err != nil {
 		return http.StatusServiceUnavailable, err // not 429, which senders may give up on
 	}
 	r.watch.warn(r.Log, in.now, in.interval)
-	// Other senders report an error and go on. Telegraf sends the batch again for ever, and holds up all
-	// that is behind it, so it gets none.
-	usable := slices.ContainsFunc(in.deliveries, func(d *delivery) bool { return len(d.samples) > 0 })
-	if err := in.failure(usable); err != nil && !strings.HasPrefix(req.UserAgent(), "Telegraf") {
-		return http.StatusBadRequest, err
-	}
 	// A sender of version 2.0 takes a success without these for a receiver that did not understand it.
-	for what, n := range map[string]int{"Samples": in.sent.samples, "Histograms": in.sent.histograms, "Exemplars": in.sent.exemplars} {
+	for what, n := range map[string]int{
+		"Samples": in.sent.samples - in.unwritten.samples, "Histograms": in.sent.histograms - in.unwritten.histograms, "Exemplars": in.sent.exemplars,
+	} {
 		w.Header().Set("X-Prometheus-Remote-Write-"+what+"-Written", strconv.Itoa(n))
+	}
+	// Version 2.0 wants an error for any refused sample. In version 1.0 that would say that none was written. Telegraf
+	// sends a batch again for ever after an error, and holds up all that is behind it, so it gets none.
+	usable := slices.ContainsFunc(in.deliveries, func(d *delivery) bool { return len(d.samples) > 0 })
+	if err := in.failure(); err != nil && (!usable || isVersion2(req)) && !strings.HasPrefix(req.UserAgent(), "Telegraf") {
+		return http.StatusBadRequest, err
 	}
 	return 0, nil
 }
 
 // store makes the deliveries durable, and reports what became of their samples.
 func (r *request) store() error {
-	var cleared []key
+	if r.unreadable != nil {
+		return r.unreadable
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	alarms := map[key]alarm{}
 	err := r.Spool.Offer(func(tx *spool.Tx) {
+		r.tx, r.newBooks, r.newOrigins = tx, map[key]*book{}, map[originKey]*origin{}
+		if r.forgets {
+			r.forgetIdle()
+		}
+		r.dropOldestPages()
+		r.addProofs()
+		r.addCounts()
 		asked := r.interval
 		for _, d := range r.deliveries {
 			// The up of another job may come with another interval. Only its own samples change that of a source.
@@ -257,20 +327,21 @@ func (r *request) store() error {
 			if hold := tx.Interval(d.machine, d.rule.As); hold != 0 && len(d.samples) == 0 {
 				r.interval = cadence.IntervalOf(int64(hold))
 			}
-			if at := r.spoolDelivery(tx, d); at != 0 {
-				r.alarms.Store(d.key, alarm{at, r.interval})
-			} else if _, had := r.alarms.LoadAndDelete(d.key); had {
-				cleared = append(cleared, d.key)
-			}
+			alarms[d.key] = alarm{r.spoolDelivery(d), r.interval}
 		}
 		r.interval = asked
 		r.applyOtherSightings()
+		r.saveCopies()
 	})
-	if err != nil && len(r.deliveries) > 0 {
-		for _, k := range cleared { // what they waited with is back
-			r.alarms.Store(k, alarm{interval: r.interval})
-		}
+	if err != nil && len(r.deliveries)+len(r.proofs)+len(r.counted) > 0 {
 		return err
+	} else if err == nil {
+		r.keepCopies()
+	}
+	for k, a := range alarms {
+		if r.alarms.Delete(k); a.at != 0 {
+			r.alarms.Store(k, a)
+		}
 	}
 	if r.slowPace > 0 {
 		r.warn("slow", "a series is slower than --interval, so all between its samples is unknown: give the scrape interval",

@@ -43,6 +43,8 @@ type site struct {
 	// rule is the text of --metric, and ahead how far the relay's clock is.
 	rule  string
 	ahead time.Duration
+	// flags, if set, changes the others.
+	flags func(*Config)
 }
 
 func (s *site) start() {
@@ -57,7 +59,13 @@ func (s *site) start() {
 		}
 		cfg.Rules = []Rule{rule}
 	}
+	if s.flags != nil {
+		s.flags(&cfg)
+	}
 	s.handler = New(cfg)
+	if len(s.handler.sums) > 0 && !s.handler.enrolment.answered && !s.link.Down.Load() {
+		waittest.Eventually(s.t, "the spool's record", func() bool { return s.handler.enrol(s.t.Context()) == nil })
+	}
 }
 
 // restart starts the relay again, with another --metric.
@@ -85,7 +93,7 @@ func later(ms int64, ts prompb.TimeSeries) prompb.TimeSeries {
 
 func config(t testing.TB, s *spool.Spool) Config {
 	return Config{
-		Rules: []Rule{{Name: "node_load1", As: "load"}}, MachineLabel: "instance", ReplicaLabels: []string{"*replica"},
+		Rules: []Rule{{Name: "node_load1", As: "load"}}, MachineLabel: "instance",
 		Interval: interval, Spool: s, Log: feedtest.Log(t),
 	}
 }
@@ -393,9 +401,8 @@ func TestStories(t *testing.T) {
 	maps.Copy(all, storiesOfSums)
 	maps.Copy(all, storiesOfLives)
 	maps.Copy(all, storiesOfTargets)
-	maps.Copy(all, storiesOfAlignedScrapes)
-	maps.Copy(all, storiesOfOwnLabels)
-	maps.Copy(all, storiesOfHeirs())
+	maps.Copy(all, storiesOfTwins)
+	maps.Copy(all, storiesOfSetUps)
 	for name, story := range all {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -405,6 +412,8 @@ func TestStories(t *testing.T) {
 				dir:     t.TempDir(),
 				origin:  model.Floor(time.Now().UnixMilli()-3*model.Hour, model.Hour),
 			}
+			// They share a site, so few are its first relay.
+			s.flags = func(cfg *Config) { cfg.ReplicaLabels, cfg.WholeBefore = []string{"replica"}, model.Forever }
 			s.start()
 			story(s)
 		})

@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
@@ -23,12 +24,14 @@ type Rule struct {
 	// Matchers choose among its series.
 	Matchers []*labels.Matcher
 	// Sum adds up a machine's series. Without it, a machine must have only one.
-	Sum    bool
-	Limits spool.Limits
+	Sum bool
+	// EndsAfter, if set, says that a series or a target which has been silent for so long has ended.
+	EndsAfter client.Duration
+	Limits    spool.Limits
 }
 
 // ParseRule reads NAME, NAME{MATCHERS} or sum(NAME{MATCHERS}), followed by any of ,as=NAME ,min=X
-// and ,max=X.
+// ,max=X and ,ends_after=DURATION.
 func ParseRule(spec string) (Rule, error) {
 	var r Rule
 	// The options begin at the first comma after the selector, which may have commas of its own.
@@ -51,8 +54,13 @@ func ParseRule(spec string) (Rule, error) {
 			r.Limits.Min = new(client.Float(number))
 		case key == "max" && err == nil:
 			r.Limits.Max = new(client.Float(number))
+		case key == "ends_after":
+			r.EndsAfter, err = client.ParseDuration(text)
+			if err != nil || r.EndsAfter <= 0 || !r.Sum {
+				return r, fmt.Errorf("%q: give a sum a length such as ends_after=5m", option)
+			}
 		default:
-			return r, fmt.Errorf("%q is none of as=NAME, min=NUMBER and max=NUMBER: give each metric its own --metric", option)
+			return r, fmt.Errorf("%q is none of as=NAME, min=NUMBER, max=NUMBER and ends_after=DURATION: give each metric its own --metric", option)
 		}
 	}
 	return r, nil
@@ -102,4 +110,42 @@ func (r *Rule) mayMatch(target labelSet) bool {
 		value := target.get(m.Name)
 		return value != "" && m.Name != nameLabel && !m.Matches(value)
 	})
+}
+
+// flag returns the flag that gives a sum's rule, as a shell takes it. Its quotes are those that a log leaves as they are.
+func (r *Rule) flag() string {
+	quote := func(text string) string {
+		if strconv.CanBackquote(text) {
+			return "`" + text + "`"
+		}
+		return strconv.Quote(text)
+	}
+	name, matchers := r.Name, []string{}
+	if !model.LegacyValidation.IsValidMetricName(name) {
+		name, matchers = "", append(matchers, nameLabel+"="+quote(name))
+	}
+	for _, m := range r.Matchers {
+		label := m.Name
+		if !model.LegacyValidation.IsValidLabelName(label) {
+			label = quote(label)
+		}
+		matchers = append(matchers, label+m.Type.String()+quote(m.Value))
+	}
+	if len(matchers) > 0 {
+		name += "{" + strings.Join(matchers, ",") + "}"
+	}
+	spec := "sum(" + name + ")"
+	if r.As != r.Name {
+		spec += ",as=" + r.As
+	}
+	if r.Limits.Min != nil {
+		spec += ",min=" + r.Limits.Min.String()
+	}
+	if r.Limits.Max != nil {
+		spec += ",max=" + r.Limits.Max.String()
+	}
+	if r.EndsAfter != 0 {
+		spec += ",ends_after=" + r.EndsAfter.String()
+	}
+	return "--metric '" + strings.ReplaceAll(spec, "'", `'\''`) + "'"
 }

@@ -2,16 +2,13 @@ package relay
 
 import (
 	"cmp"
-	"net"
 	"slices"
-	"strconv"
-	"strings"
 	"time"
 
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/prompb"
-	"github.com/zeebo/xxh3"
 
+	"github.com/lacuna-archive/lacuna/internal/feed/spool"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -30,12 +27,6 @@ type sample struct {
 	series, replica int64
 	// target is a hash of the labels that name what was scraped. It is not stored.
 	target int64
-	// rivalled tells that its sender has another series at that time, which differs only in a replica label. It is not stored.
-	rivalled bool
-	// unjudged is the time for which the series came before any up, if it did and may be rivalled.
-	unjudged *model.Span
-	// bare is the replica that it would have without its exporter's replica labels, if it has any. It is not stored.
-	bare int64
 }
 
 // instant returns the span of one millisecond.
@@ -50,12 +41,12 @@ type delivery struct {
 	samples []sample
 	// unusable has one sample for each series that gave something other than a number with a usable time.
 	unusable []sample
-	// reports tell of the targets that may feed the source.
+	// reports tell of the failed scrapes of targets that may feed a source of one series.
 	reports []report
-	// unplaced are the series of a sum that are not known to come from one sibling.
-	unplaced []unplaced
-	// findings are what its series have shown of their replica labels.
-	findings []finding
+	// arrivals are the series that it was taken from, and for a sum the ups that pass its selector.
+	arrivals []arrival
+	// recounted has the times of scrapes whose counts have a new verdict.
+	recounted []int64
 	// ran is time in which the machine ran, though it has no sample to show for that.
 	ran model.Span
 	// downSince is when a target that would feed the source was first found down, if it has never been up.
@@ -113,13 +104,22 @@ type request struct {
 	// sightings holds what series say of the labels that are passed on, by machine.
 	sightings map[string][]sighting
 	taken     []takenSeries
+	// proofs are the ups that have replica labels, and counted the samples for each exporter's counts.
+	proofs  []identity
+	counted map[int64][]counted
+
+	// During its transaction, it has copies of the books and origins that it changes. A nil one is removed.
+	tx         *spool.Tx
+	newBooks   map[key]*book
+	newOrigins map[originKey]*origin
+	// forgets says that it is to look for idle ones.
+	forgets bool
 }
 
 // takenSeries is a series whose target is settled once the whole request is read.
 type takenSeries struct {
 	instance int64
 	labels   []uint64
-	replicas []hashedLabel
 	// Its samples are those in [from, to) of the delivery.
 	delivery *delivery
 	from, to int
@@ -138,19 +138,24 @@ func (r *request) deliveryFor(k key) *delivery {
 func (r *request) read(message []byte, decode decoder) error {
 	r.bySource = map[key]*delivery{}
 	var reports []report
+	var ups []arrival
 	err := decode(message, func(s *sent) {
 		r.sent.samples += len(s.samples)
-		r.sent.histograms += s.histograms
+		r.sent.histograms += len(s.histograms)
 		r.sent.exemplars += s.exemplars
 		name, wanted := s.labels.get(nameLabel), false
+		unwritten := 0
 		for _, rule := range r.rulesByName[name] {
 			if rule.matches(s.labels) {
-				r.take(s, rule)
-				wanted = true
+				wanted, unwritten = true, r.take(s, rule)
 			}
 		}
-		if !wanted {
-			r.counts[ignored] += len(s.samples) + s.histograms
+		r.countIn(name, s)
+		if wanted {
+			r.unwritten.samples += unwritten
+			r.unwritten.histograms += len(s.histograms)
+		} else {
+			r.counts[ignored] += len(s.samples) + len(s.histograms)
 			r.watch.sawUnwanted(name, s.samples)
 		}
 		if wanted || name == "up" {
@@ -158,26 +163,61 @@ func (r *request) read(message []byte, decode decoder) error {
 		}
 		if name == "up" {
 			reports = append(reports, r.reportsIn(s)...)
+			ups = append(ups, r.upIn(s))
 		}
 	})
 	r.deliverReports(reports)
+	r.deliverUps(ups)
 	for _, taken := range r.taken { // a target's up comes after its series
 		target := r.siblings.targetOf(taken.instance, taken.labels)
 		for i := taken.from; i < taken.to; i++ {
 			taken.delivery.samples[i].target = target
 		}
-		if d := taken.delivery; d.rule.Sum && target == taken.instance && taken.from < taken.to && len(taken.labels) > 0 {
-			d.unplaced = append(d.unplaced, unplaced{d.samples[taken.from].series, taken.labels})
-		}
-		r.ownLabels.markRivalled(origin{r.sender, taken.instance}, taken.delivery, taken.replicas,
-			taken.delivery.samples[taken.from:taken.to], r.now, r.interval)
 	}
 	for _, d := range r.deliveries {
-		slices.SortStableFunc(d.samples, func(a, b sample) int {
-			return cmp.Or(cmp.Compare(a.time, b.time), cmp.Compare(one(b.isStale()), one(a.isStale())))
-		})
+		sortSamples(d.samples)
 	}
 	return err
+}
+
+func sortSamples(samples []sample) {
+	slices.SortStableFunc(samples, func(a, b sample) int {
+		return cmp.Or(cmp.Compare(a.time, b.time), cmp.Compare(one(b.isStale()), one(a.isStale())))
+	})
+}
+
+// upIn returns a series of the metric up, with its usable samples.
+func (r *request) upIn(s *sent) arrival {
+	up := arrival{labels: slices.Clone(s.labels), identity: r.identify(s.labels), isTarget: true}
+	for _, given := range s.samples {
+		if r.isReport(given) {
+			up.samples = append(up.samples, given)
+		}
+	}
+	return up
+}
+
+func (r *request) isReport(s prompb.Sample) bool {
+	return (s.Value == 0 || s.Value == 1 || !isReal(s)) && r.isPlausible(s.Timestamp)
+}
+
+// deliverUps gives each up to the sums of its machine whose selectors it passes.
+func (r *request) deliverUps(ups []arrival) {
+	for _, up := range ups {
+		if len(up.doubtful) > 0 {
+			r.proofs = append(r.proofs, up.identity)
+		}
+		machine := r.machineIn(up.labels)
+		if wire.CheckName("machine", machine) != nil { // exporters may name their machine themselves
+			machine = r.targets.machineOf(up.instance)
+		}
+		for _, rule := range r.sums {
+			if machine != "" && len(up.samples) > 0 && rule.mayMatch(up.labels) {
+				d := r.deliveryFor(key{machine, rule})
+				d.arrivals = append(d.arrivals, up)
+			}
+		}
+	}
 }
 
 // deliverReports gives what the sender says of its targets to the sources on which that bears.
@@ -191,10 +231,7 @@ func (r *request) deliverReports(reports []report) {
 	slices.SortStableFunc(reports, func(a, b report) int { return cmp.Compare(one(b.up), one(a.up)) })
 	for _, report := range reports {
 		for _, rule := range report.rules {
-			if report.owedSince = 0; rule.Sum {
-				report.owedSince, report.wasUp = r.targets.owes(&report, rule)
-			}
-			if k := (key{report.machine, rule}); (rule.Sum || report.failed()) && r.targets.feeds(k) {
+			if k := (key{report.machine, rule}); !rule.Sum && report.failed() && r.targets.feeds(k) {
 				d := r.deliveryFor(k)
 				d.reports = append(d.reports, report)
 			}
@@ -224,64 +261,55 @@ func one(set bool) int64 {
 	return 0
 }
 
-// take adds a series that a rule matches.
-func (r *request) take(s *sent, rule *Rule) {
+// take adds a series that a rule matches. It returns how many of its samples it refuses.
+func (r *request) take(s *sent, rule *Rule) (refused int) {
 	r.watch.sawWanted(rule)
-	machine := machineName(s.labels.get(r.MachineLabel))
+	machine := r.machineIn(s.labels)
 	if err := wire.CheckName("machine", machine); err != nil {
 		r.takeUnnamed(s, rule, err)
-		return
+		return len(s.samples)
 	}
 	d := r.deliveryFor(key{machine, rule})
-	one, others := r.identify(s.labels)
-	from, unusable := len(d.samples), s.histograms > 0
-	r.targets.gives(machine, s.labels.get("job"), one.target, rule)
-	if unusable {
-		r.reject(s.histograms, "%s is a histogram: relay a recording rule that makes one number of it", rule.Name)
+	a := arrival{labels: slices.Clone(s.labels), identity: r.identify(s.labels), unusable: len(s.histograms) > 0}
+	one, from := sample{series: a.series, replica: a.replica, target: a.instance}, len(d.samples)
+	r.targets.gives(machine, s.labels.get("job"), a.instance, rule)
+	if a.unusable {
+		r.reject(len(s.histograms), "%s is a histogram: relay a recording rule that makes one number of it", rule.Name)
 	}
 	for _, given := range s.samples {
 		if r.isPlausible(given.Timestamp) {
 			one.time, one.value = given.Timestamp, given.Value
-			d.samples = append(d.samples, one)
+			d.samples, a.samples = append(d.samples, one), append(a.samples, given)
 			continue
 		}
 		r.reject(1, "%s of %s has the time %d: send Unix milliseconds, at most %v ahead of the relay's clock",
 			rule.Name, machine, given.Timestamp, futureSlack)
-		unusable = unusable || isReal(given)
+		a.unusable = a.unusable || isReal(given)
 	}
-	r.taken = append(r.taken, takenSeries{one.target, others, r.replicaLabelsOf(s.labels), d, from, len(d.samples)})
-	if unusable { // its machine must still show as a hole
+	r.taken = append(r.taken, takenSeries{a.instance, a.others, d, from, len(d.samples)})
+	if a.unusable { // its machine must still show as a hole
 		d.unusable = append(d.unusable, one)
 		d.noteRan(instant(r.now))
 	}
+	if a.unusable || len(a.samples) > 0 {
+		d.arrivals = append(d.arrivals, a)
+	}
+	return len(s.samples) - len(a.samples)
 }
 
-// identify returns a sample that has only the hashes of some labels, and [anySibling] for a target. It also returns
-// the hash of each label that may tell siblings apart.
-func (r *request) identify(labels labelSet) (_ sample, others []uint64) {
-	others = make([]uint64, 0, len(labels))
-	var series, target uint64
-	replica := xxh3.HashString(r.sender)
-	for _, label := range labels {
-		hash := xxh3.HashStringSeed(label.Value, xxh3.HashString(label.Name))
-		if r.isReplicaLabel(label.Name) {
-			replica += hash
-		} else if series += hash; label.Name == "job" || label.Name == "instance" {
-			target += hash
-		} else if label.Name != nameLabel {
-			others = append(others, hash)
-		}
-	}
-	return sample{series: int64(series | 1), replica: int64(replica), target: anySibling(int64(target)) | (siblingBits + 1)}, others
+// machineIn returns the name of the machine that some labels name.
+func (r *Relay) machineIn(labels labelSet) string {
+	name, _ := r.Names.Name(labels.get(r.MachineLabel))
+	return name
 }
 
 // takeUnnamed leaves a hole for a series whose machine is not known.
 func (r *request) takeUnnamed(s *sent, rule *Rule, why error) {
-	r.reject(len(s.samples)+s.histograms, "%s: its label %s must name the machine (see --machine-label): %w. "+
+	r.reject(len(s.samples)+len(s.histograms), "%s: its label %s must name the machine (see --machine-label): %w. "+
 		"Totals are incomplete until that is mended, or a selector leaves it out, and the machine %s is retired",
 		rule.Name, r.MachineLabel, why, r.Unnamed)
 	note := func(t int64) { r.deliveryFor(key{r.Unnamed, rule}).noteRan(instant(t)) }
-	if s.histograms > 0 {
+	if len(s.histograms) > 0 {
 		note(r.now)
 	}
 	for _, given := range s.samples {
@@ -295,20 +323,13 @@ func (r *request) takeUnnamed(s *sent, rule *Rule, why error) {
 
 func isReal(s prompb.Sample) bool { return !value.IsStaleNaN(s.Value) }
 
-func (r *request) isReplicaLabel(name string) bool {
-	return slices.ContainsFunc(r.ReplicaLabels, func(pattern string) bool {
-		end, isPattern := strings.CutPrefix(pattern, "*")
-		return name == pattern || isPattern && strings.HasSuffix(name, end)
-	})
-}
-
 func (r *request) isPlausible(t int64) bool {
 	return earliestTime <= t && t <= r.now+futureSlack.Milliseconds()
 }
 
 // reportsIn returns what a series of the metric up says of its target.
 func (r *request) reportsIn(s *sent) (reports []report) {
-	machine := machineName(s.labels.get(r.MachineLabel))
+	machine := r.machineIn(s.labels)
 	if wire.CheckName("machine", machine) != nil { // exporters may name their machine themselves
 		machine = ""
 	}
@@ -318,11 +339,10 @@ func (r *request) reportsIn(s *sent) (reports []report) {
 			rules = append(rules, rule)
 		}
 	}
-	id, others := r.identify(s.labels)
-	r.ownLabels.report(origin{r.sender, id.target}, r.replicaLabelsOf(s.labels))
+	id := r.identify(s.labels)
 	for _, given := range s.samples {
-		if (given.Value == 0 || given.Value == 1 || !isReal(given)) && r.isPlausible(given.Timestamp) {
-			target := r.siblings.report(id.target, others, !isReal(given))
+		if r.isReport(given) {
+			target := r.siblings.report(id.instance, id.others, !isReal(given))
 			reports = append(reports, report{
 				machine: machine, instance: s.labels.get("instance"), job: s.labels.get("job"), time: given.Timestamp, target: target, replica: id.replica,
 				up: given.Value == 1, gone: !isReal(given), rules: rules,
@@ -330,13 +350,4 @@ func (r *request) reportsIn(s *sent) (reports []report) {
 		}
 	}
 	return reports
-}
-
-// machineName leaves the port off an address. Anything else, such as a probed URL, stays whole.
-func machineName(label string) string {
-	host, port, err := net.SplitHostPort(label)
-	if _, notPort := strconv.ParseUint(port, 10, 16); err != nil || notPort != nil || host == "" {
-		return label
-	}
-	return host
 }

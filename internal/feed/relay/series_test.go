@@ -2,25 +2,16 @@ package relay
 
 import (
 	"bytes"
-	"encoding/binary"
 	"fmt"
 	"log/slog"
-	"math"
 	"math/rand/v2"
-	"os"
-	"reflect"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/prometheus/prometheus/prompb"
 
-	"github.com/lacuna-archive/lacuna/client"
-	"github.com/lacuna-archive/lacuna/internal/base/goldentest"
-	"github.com/lacuna-archive/lacuna/internal/feed/cadence"
 	"github.com/lacuna-archive/lacuna/internal/feed/feedtest"
-	"github.com/lacuna-archive/lacuna/internal/feed/spool"
-	"github.com/lacuna-archive/lacuna/model"
 )
 
 var a, b, c = label("disk", "a"), label("disk", "b"), label("disk", "c")
@@ -134,11 +125,6 @@ var storiesOfSeveralSeries = map[string]func(*site){
 		}
 		s.expect("1????")
 	},
-	"an exporter's own replica label makes no pair": func(s *site) {
-		s.send(s.series(0, "11", label("replica", "x")), s.series(0, "99", label("replica", "y")))
-		s.awaitDeclaration(s.t.Name())
-		s.expect("???")
-	},
 	"either of a pair is enough": func(s *site) {
 		for i := range int64(8) {
 			if i < 3 || i > 5 {
@@ -210,15 +196,6 @@ var storiesOfSeveralSeries = map[string]func(*site){
 		s.wait(settling)
 		s.expect("3?5?")
 	},
-	"a sum goes on without a series that has long been silent": func(s *site) {
-		s.restart("sum(node_load1)")
-		s.send(s.series(0, "2", b))
-		for i := range int64(13) {
-			s.send(s.series(i, "1", a))
-			s.wait(interval * time.Millisecond)
-		}
-		s.expect("3??????????11?")
-	},
 	"a target that is down from the start is a hole": func(s *site) {
 		up := func(machine, job, values string) prompb.TimeSeries {
 			ts := s.series(0, values, label("job", job))
@@ -237,17 +214,6 @@ var storiesOfSeveralSeries = map[string]func(*site){
 	},
 }
 
-func TestMachineNames(t *testing.T) {
-	for given, want := range map[string]string{
-		"n1:9100": "n1", "n1": "n1", "[::1]:9100": "::1", "fe80::1": "fe80::1", ":9100": ":9100", "rack:a": "rack:a",
-		"https://shop.example/health": "https://shop.example/health", "http://shop.example:8080": "http://shop.example:8080",
-	} {
-		if got := machineName(given); got != want {
-			t.Errorf("%s: got %s", given, got)
-		}
-	}
-}
-
 func TestParseRule(t *testing.T) {
 	for spec, want := range map[string]string{
 		"cpu.usage-idle,min=0":            "cpu.usage-idle cpu.usage-idle [] false",
@@ -258,6 +224,8 @@ func TestParseRule(t *testing.T) {
 		"x offset 1m":                     "recording rule",
 		`{job="node"}`:                    "names no metric",
 		`free{a=x}`:                       "parse error",
+		"sum(a),ends_after=0s":            "such as ends_after=5m",
+		"a,ends_after=1m":                 "give a sum",
 		"a,b":                             "its own --metric",
 	} {
 		r, err := ParseRule(spec)
@@ -285,68 +253,5 @@ func TestARuleThatMatchesNothingIsLogged(t *testing.T) {
 		if !strings.Contains(log.String(), want) {
 			t.Errorf("the log lacks %q: %s", want, &log)
 		}
-	}
-}
-
-func TestMemoFormats(t *testing.T) {
-	full := memo{
-		stretches: []stretch{{1, 2, 3, 4, 5, 6, 7, true}}, period: 8, newest: 9, newestReplica: 10,
-		pace: cadence.Follower{Last: 11, Repeats: 12, Steady: 13},
-		choice: choice{
-			owner: 14, since: 15, until: 16, contested: true, held: []sample{{17, 18.5, 19, 20, 0, false, nil, 0}}, alone: 21, candidateHeard: 22,
-			strays: []sample{{1, 2, 3, 4, 0, false, nil, 0}}, strayArrived: 23, markers: []sample{{5, 6, 7, 8, 0, false, nil, 0}},
-		},
-		sums: sums{
-			members: []member{{
-				series: 25, first: 26, last: 27, absences: []model.Span{{From: 28, To: math.MaxInt64}},
-				unheard: 29, lateFrom: 42, lateTo: 43,
-			}},
-			membersHeard: 30, membersChanged: 31, scrapes: []scrape{{32, 33, -34.5, []int64{35}, 36}},
-		},
-		beats:  beats{[]beat{{37, 38, 39, 40, 44}}, 41, 48, 49},
-		losses: losses{[]model.Span{{From: 46, To: 47}}, 45, true},
-	}
-	second, err := os.ReadFile("testdata/memo-2.golden")
-	if got := loadMemo(&spool.Source{Memo: second}); err != nil || !reflect.DeepEqual(got, full) {
-		t.Errorf("version 2 reads as %+v, %v", got, err)
-	}
-	full.ownerTarget, full.founded, full.founders, full.mixed = 50, 51, 52, model.Span{From: 53, To: 54}
-	full.pace.Tentative, full.members[0].down = true, model.Span{From: 55, To: 56}
-	full.members[0].target, full.members[0].upUntil = 57, 58
-	stored := goldentest.Compare(t, "memo", "3", full.bytes())
-	if got := loadMemo(&spool.Source{Memo: stored}); !reflect.DeepEqual(got, full) {
-		t.Errorf("got %+v", got)
-	}
-	for n := range stored {
-		if got := loadMemo(&spool.Source{Memo: stored[:n]}); !reflect.DeepEqual(got, memo{}) {
-			t.Errorf("from %d bytes, got %+v", n, got)
-		}
-	}
-
-	full.lessons = []lesson{59, -60}
-	full.tenures = []tenure{{
-		61, 62, 63, 64, 65, 66, model.Span{From: 67, To: 68}, model.Span{From: 69, To: 70}, 71, 72, 73, 74,
-		75, [2]struct{ replica, time int64 }{{76, 77}, {78, 79}}, model.Span{},
-	}}
-	full.early = []unplaced{{80, []uint64{81, math.MaxUint64}}}
-	if got := loadMemo(&spool.Source{Memo: goldentest.Compare(t, "learnt-memo", "3", full.bytes())}); !reflect.DeepEqual(got, full) {
-		t.Errorf("got %+v", got)
-	}
-
-	// Version 1 has the last time, its labels, the last unbroken time, the last contest, and the pace.
-	var old []byte
-	for _, field := range []int64{94_000, -77, 94_000, 4000, 30_000, 3, 30_001} {
-		old = binary.AppendVarint(old, field)
-	}
-	got := loadMemo(
-		&spool.Source{Memo: old, Counter: client.Counter{Period: 15_000, Epoch: 30_000, Seq: 3, Next: 105_000}})
-	want := memo{
-		stretches: []stretch{
-			{first: 30_000, last: 94_000, epoch: 30_000, seq: 3, next: 105_000},
-		}, period: 15_000, newest: 94_000,
-		pace: cadence.Follower{Last: 30_000, Repeats: 3, Steady: 30_001}, beats: beats{forgotten: 94_000},
-	}
-	if !reflect.DeepEqual(got, want) {
-		t.Errorf("got %+v", got)
 	}
 }

@@ -35,19 +35,11 @@ type siblings struct {
 	mu sync.Mutex
 	// known holds the targets that the senders have, by [anySibling].
 	known map[int64][]sibling
-	// left holds the labels of those that they no longer have.
-	left map[int64][]uint64
 }
 
 type sibling struct {
 	target int64
 	// labels has a hash of each of its other labels.
-	labels []uint64
-}
-
-// unplaced is a series that may be any sibling's, with the hashes of its other labels.
-type unplaced struct {
-	series int64
 	labels []uint64
 }
 
@@ -67,12 +59,6 @@ func (s *siblings) report(instance int64, labels []uint64, gone bool) int64 {
 	if s.known == nil || len(s.known) > spool.MaxSources {
 		s.known = map[int64][]sibling{}
 	}
-	if s.left == nil || len(s.left) > spool.MaxSources {
-		s.left = map[int64][]uint64{}
-	}
-	if gone {
-		s.left[target] = labels
-	}
 	known := s.known[instance]
 	switch at := slices.IndexFunc(known, func(other sibling) bool { return other.target == target }); {
 	case at >= 0 && gone:
@@ -81,48 +67,6 @@ func (s *siblings) report(instance int64, labels []uint64, gone bool) int64 {
 		s.known[instance] = append(known[max(len(known)+1-maxSiblings, 0):], sibling{target, labels})
 	}
 	return target
-}
-
-// isNearer tells whether a target is known to share more labels with one sibling than with another.
-func (s *siblings) isNearer(target, sibling, another int64) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	own, _ := s.labelsOf(target)
-	nearer, _ := s.labelsOf(sibling)
-	further, known := s.labelsOf(another)
-	var lead int64
-	for _, label := range own {
-		lead += one(slices.Contains(nearer, label)) - one(slices.Contains(further, label))
-	}
-	return known && lead > 0
-}
-
-// knows tells whether the up of a target has come since the relay's start.
-func (s *siblings) knows(target int64) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	_, known := s.labelsOf(target)
-	return known
-}
-
-// match returns how many labels a target is known to have, if a series has them all, or else zero.
-func (s *siblings) match(target int64, labels []uint64) int {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if own, _ := s.labelsOf(target); hasAll(labels, own) {
-		return len(own)
-	}
-	return 0
-}
-
-func (s *siblings) labelsOf(target int64) (labels []uint64, known bool) {
-	for _, other := range s.known[anySibling(target)] {
-		if other.target == target {
-			return other.labels, true
-		}
-	}
-	labels, known = s.left[target]
-	return labels, known
 }
 
 // targetOf returns the target with the most labels, of those whose labels a series all has.

@@ -2,323 +2,363 @@ package relay
 
 import (
 	"fmt"
+	"log/slog"
+	"net/http"
+	"regexp"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/prometheus/prometheus/prompb"
 
 	"github.com/lacuna-archive/lacuna/client"
-	"github.com/lacuna-archive/lacuna/internal/base/waittest"
-	"github.com/lacuna-archive/lacuna/internal/feed/spool"
+	"github.com/lacuna-archive/lacuna/model"
 )
 
 const sumRule = "sum(node_load1)"
 
-// ofExporter moves a series to another port of its machine.
-func ofExporter(ts prompb.TimeSeries) prompb.TimeSeries {
+// ofJob moves a series to the exporter of another job.
+func ofJob(job string, ts prompb.TimeSeries) prompb.TimeSeries {
 	ts.Labels[1].Value = strings.TrimSuffix(ts.Labels[1].Value, "0") + "1"
+	ts.Labels = append(ts.Labels, label("job", job))
 	return ts
 }
 
-// awaitAnswer waits until the spool has learnt from the archive what that has of its sources.
-func (s *site) awaitAnswer() {
-	waittest.Eventually(s.t, "the archive's answer", func() bool {
-		answered := true
-		s.Each(func(_ string, source *spool.Source) { answered = answered && source.Start != 0 })
-		return answered
-	})
+func named(name string, ts prompb.TimeSeries) prompb.TimeSeries {
+	ts.Labels[0].Value = name
+	return ts
 }
 
-// loseSpoolAndExpectHole has a new spool get the rest of eight scrapes, of which the old one took six parts.
-func (s *site) loseSpoolAndExpectHole() {
-	s.dir = s.t.TempDir()
-	s.restart(sumRule)
-	s.send(s.series(0, "55555555", a), s.series(6, "33", b))
-	s.awaitAnswer()
-	s.wait(settling)
-	s.expect("??????88?")
+// rest lets all settle that time alone can settle.
+func (s *site) rest() { s.wait(settling + interval*time.Millisecond) }
+
+// logged keeps a log.
+type logged struct {
+	sync.Mutex
+	text strings.Builder
 }
 
-// beginSeriesWithoutLink has six sums numbered before their second series is heard of, and only then reaches the archive.
-func (s *site) beginSeriesWithoutLink() {
+func (l *logged) Write(p []byte) (int, error) {
+	l.Lock()
+	defer l.Unlock()
+	return l.text.Write(p)
+}
+
+// listen restarts the relay with a rule and the default flags, and returns what gives the last mend in its log.
+func (s *site) listen(rule string) (mend func() string) {
+	log := new(logged)
+	s.flags = func(cfg *Config) { cfg.Log = slog.New(slog.NewTextHandler(log, nil)) }
+	s.spool.Site = fmt.Sprintf("%x", hashOf("", s.t.Name()))
+	s.restart(rule)
+	return func() string {
+		s.t.Helper()
+		found := regexp.MustCompile(`mend="(.*)"`).FindAllStringSubmatch(log.text.String(), -1)
+		if len(found) == 0 {
+			s.t.Fatalf("the log has no mend: %s", &log.text)
+		}
+		return found[len(found)-1][1]
+	}
+}
+
+// follow restarts the relay with a flag from its log.
+func (s *site) follow(mend, want string) {
+	s.t.Helper()
+	if !strings.HasPrefix(mend, want) {
+		s.t.Errorf("the log says %s, want %s", mend, want)
+	}
+	flag, text, _ := strings.Cut(mend, " ")
+	s.flags = func(cfg *Config) {
+		switch flag {
+		case "--replica-label":
+			cfg.ReplicaLabels = strings.Split(text, ",")
+		case "--whole-after":
+			cfg.WholeAfter, _ = client.ParseDuration(text)
+		case "--whole-before":
+			before, _ := time.Parse(time.RFC3339, text)
+			cfg.WholeBefore = before.UnixMilli()
+		}
+	}
+	if flag == "--metric" {
+		s.rule = strings.Replace(strings.Trim(text, "'"), ",as=load", "", 1)
+	}
+	s.restart(s.rule)
+	s.rest()
+}
+
+func (s *site) expectWaiting(n int) {
+	s.t.Helper()
+	if want := fmt.Sprintf("lacuna_relay_waiting_samples %d\n", n); !strings.Contains(s.metrics(), want) {
+		s.t.Errorf("want %sin %s", want, s.metrics())
+	}
+}
+
+func (s *site) expectHole(picture string) {
+	s.t.Helper()
+	s.rest()
+	s.awaitDeclaration(s.t.Name())
+	s.expect(picture)
+}
+
+// loseSpool has a site's first spool take six parts, and a second the rest of eight scrapes.
+func (s *site) loseSpool(more ...prompb.TimeSeries) (mend func() string) {
+	s.listen(sumRule)
 	s.link.Down.Store(true)
-	s.restart(sumRule)
-	s.send(s.series(0, "555555", a))
-	s.wait(settling)
-	s.send(s.series(6, "55", a), s.series(6, "33", b))
-	s.restart(sumRule)
+	s.send(s.series(0, "333333", b))
+	s.dir = s.t.TempDir()
+	s.Stop()
 	s.link.Down.Store(false)
-	s.awaitAnswer()
-	s.wait(settling)
-}
-
-// justAfter moves a series to another exporter, which is scraped a little later.
-func justAfter(ts prompb.TimeSeries) prompb.TimeSeries { return later(900, ofExporter(ts)) }
-
-// beginWithLateExporter gives a sum a series of each of two such exporters, and lets its first minute pass.
-func (s *site) beginWithLateExporter() {
-	s.restart(sumRule)
-	s.send(s.series(0, "5"), justAfter(s.series(0, "3", a)), justAfter(s.up(0, "1")))
-	s.awaitAnswer()
-	s.wait(2 * founding)
+	mend = s.listen(sumRule)
+	s.send(append(more, s.series(0, "55555555", a), s.series(6, "33", b))...)
+	return mend
 }
 
 var storiesOfSums = map[string]func(*site){
-	"sums that wait outlast a restart": func(s *site) {
-		s.restart(sumRule)
-		s.send(s.series(0, "12", a), s.series(0, "33", b))
-		s.restart(sumRule)
-		s.wait(settling)
-		s.expect("45?")
+	"a dead job holds a sum up until the selector leaves it out": func(s *site) {
+		mend := s.listen(sumRule + ",min=0")
+		s.send(later(9000, ofJob("ipmi", s.up(-1, "00000"))), later(700, ofJob("smart", s.up(0, "0"))))
+		s.send(s.series(0, "1234", a), s.series(0, "1111", b), s.up(0, "1111"))
+		s.expectHole("?????")
+		s.expectWaiting(8)
+		s.follow(mend(), "--metric 'sum(node_load1{job!=`ipmi`,job!=`smart`}),as=load,min=0'")
+		s.expect("2345?")
+		s.expectComplete(0, 3)
+		s.expectWaiting(0)
 	},
-	"a twin's late marker does not hide that its sum lacked a series": func(s *site) {
-		s.restart(sumRule)
-		x, y := replicaOf("x"), replicaOf("y")
-		s.send(s.series(0, "55", a, x), s.series(0, "3", b, x))
-		s.awaitAnswer()
-		s.wait(2 * founding)
-		s.send(s.series(1, "s", b, y))
-		s.send(s.series(2, "5", a, x))
-		s.send(later(2, s.series(2, "5", a, y)), later(2, s.series(2, "3", b, y)))
-		s.wait(settling)
-		s.send(later(1, s.series(1, "s", b, x)), s.series(2, "3", b, x))
-		s.awaitUnknown(2)
+	"a selector that leaves all out loses no part": func(s *site) {
+		s.listen(sumRule)
+		s.send(s.series(0, "1234"), ofJob("ipmi", s.up(0, "0000")))
+		s.restart(`sum(node_load1{job="mistyped"})`)
+		s.rest()
+		s.restart(`sum(node_load1{job!="ipmi"})`)
+		s.expectHole("1234?")
 	},
-	"a series beyond the limit may leave": func(s *site) {
-		s.restart(sumRule)
-		var all []prompb.TimeSeries
-		for i := range maxMembers {
-			all = append(all, s.series(0, "0", label("id", fmt.Sprint(i))))
+	"a silent series holds it up until the rule says that it has ended": func(s *site) {
+		mend := s.listen(sumRule)
+		s.send(s.series(0, "2", b))
+		for slot := range int64(600) {
+			s.send(s.series(slot/50, "1", a))
 		}
-		s.send(all...)
-		s.send(s.series(1, "1s", a))
+		s.expectHole("3????????????")
+		s.follow(mend(), "--metric 'sum(node_load1),as=load,ends_after=5m'")
+		s.expect("311111111111?")
 	},
-	"an exporter that fails is no zero, for however long": func(s *site) {
+	"ends_after waits out its time, and excuses no shorter silence": func(s *site) {
+		s.listen(sumRule + ",ends_after=2m")
+		s.send(s.series(0, "11111111", a), s.series(0, "22 2", b))
+		s.expectHole("33?3?????")
+		s.send(s.series(8, "1", a))
+		s.expectHole("33?311111?")
+	},
+	"markers without an up may be those of a failure": func(s *site) {
+		s.listen(sumRule)
+		s.send(s.series(0, strings.Repeat("5", 14)), ofJob("gpu", s.series(0, "3s           3")))
+		s.expectHole("8????????????8?")
+	},
+	"a sum waits for as many samples as its sender has counted": func(s *site) {
+		s.listen(sumRule)
+		s.send(s.series(0, "555", a), s.up(0, "111"), named(countName, s.series(0, "233")), named("other", s.series(0, "11")))
+		s.send(named("other", s.series(0, "11")), s.series(0, "555", a))
+		s.expectHole("5???")
 		s.restart(sumRule)
-		s.send(s.series(0, "55"), ofExporter(s.series(0, "3s")), ofExporter(s.up(0, "10")))
-		for slot := int64(2); slot < 15; slot++ {
-			s.wait(interval * time.Millisecond)
-			s.send(s.series(slot, "5"), s.up(slot, "1"), ofExporter(s.up(slot, "0")))
-		}
-		s.send(s.series(15, "55"), ofExporter(s.series(15, "33")), ofExporter(s.up(15, "11")))
-		s.wait(settling)
-		s.expect("8??????????????88?")
+		s.send(s.series(1, "22", b))
+		s.expectHole("57??")
+		s.send(named("other", s.series(2, "1")))
+		s.expectHole("577?")
+		s.expectRetracted("   ")
 	},
-	"one that is up without a series, or is no longer scraped, is": func(s *site) {
-		s.restart(sumRule)
-		s.send(s.series(0, "5555"), ofExporter(s.series(0, "3s")), ofExporter(s.up(0, "11s")))
-		s.wait(settling)
-		s.expect("8555?")
+	"a series that a counted scrape lacks has ended": func(s *site) {
+		s.listen(sumRule)
+		s.send(s.series(0, "555", a), s.series(0, "2", b), s.up(0, "111"), named(countName, s.series(0, "211")))
+		s.expectHole("755?")
 	},
-	"a series that does not return from a failed scrape has left": func(s *site) {
-		s.restart(sumRule)
-		s.send(s.series(0, "5s555", a), s.series(0, "3s", b), s.up(0, "10111"))
-		s.wait(settling)
-		s.expect("8?555?")
+	"a count that the sender never meets needs a flag": func(s *site) {
+		mend := s.listen(sumRule)
+		s.send(s.series(0, "555"), s.up(0, "111"), named(countName, s.series(0, "999")))
+		s.expectHole("????")
+		s.wait(time.Hour)
+		s.send(s.series(3, "5"), s.up(3, "1"), named(countName, s.series(3, "9")))
+		s.expectHole("?????")
+		s.follow(mend(), "--whole-after 6s")
+		s.expect("5555?")
 	},
-	"one of two that left together may be back for a single scrape": func(s *site) {
-		s.restart(sumRule)
-		s.send(s.series(0, "555555"), s.series(0, "1s 1s", a), s.series(0, "2s", b), s.up(0, "111111"))
-		s.wait(settling)
-		s.expect("855655?")
+	"exporters with times of their own give no sum, until one is left out": func(s *site) {
+		mend := s.listen(sumRule)
+		s.send(s.series(0, "555"))
+		s.send(later(interval/3, ofJob("gpu", s.series(0, "333"))))
+		s.expectHole("????")
+		s.follow(mend(), "--metric 'sum(node_load1{job!=`gpu`}),as=load'")
+		s.expect("555?")
 	},
-	"exporters that are scraped at different times give no sum": func(s *site) {
-		s.restart(sumRule)
-		s.send(s.series(0, "5"))
-		s.wait(settling)
-		s.Drained()
-		s.send(later(interval/3, ofExporter(s.series(0, "3"))))
-		s.expectRetracted("x")
+	"aligned scrapes are one, whichever comes first, also in a retry": func(s *site) {
+		s.listen(sumRule)
+		s.send(later(2, ofJob("gpu", s.series(0, "333"))))
+		s.send(s.series(0, "5555"), later(-1, ofJob("gpu", s.series(3, "3"))))
+		s.expectHole("8888?")
+		s.send(s.series(1, "555"), later(2, ofJob("gpu", s.series(1, "34"))))
+		s.rest()
+		s.expectRetracted("  x ")
 	},
-	"a scrape that breaks off is no sum": func(s *site) {
-		s.restart(sumRule)
-		s.send(s.series(0, "55555", a), s.series(0, "33s 3", b), s.up(0, "11001"))
-		s.send(s.series(5, "55", a), s.series(5, "3s", b))
-		s.wait(settling)
-		s.expect("88??885?")
-		s.send(s.up(5, "10"))
-		s.expectRetracted("      x ")
+	"a target that is relabelled between aligned scrapes is not counted twice": func(s *site) {
+		s.listen(sumRule)
+		s.send(s.series(0, "55s"), later(3, s.series(1, "55", a)), later(3, s.up(1, "11")))
+		s.expectHole("5?5?")
 	},
-	"an exporter that has never been up is no zero": func(s *site) {
-		s.restart(sumRule)
-		s.send(ofExporter(s.up(0, "0")))
-		s.send(s.series(0, "5"), s.up(0, "1"))
-		s.wait(settling)
-		s.expect("5?")
-		s.send(s.series(1, "5555"), s.up(1, "1111"), ofExporter(s.series(3, "33")), ofExporter(s.up(1, "0011")))
-		s.wait(settling)
-		s.expectRetracted("x    ")
-		s.expect("5??88?")
+	"a failure that is told late retracts its sum": func(s *site) {
+		s.listen(sumRule)
+		s.send(s.series(0, "5555"), ofJob("gpu", s.series(0, "3133")), ofJob("gpu", s.up(0, "1 11")))
+		s.expectHole("8688?")
+		s.send(ofJob("gpu", s.up(1, "0")))
+		s.expectRetracted(" x  ")
 	},
-	"nor is it missed once it is up without a series": func(s *site) {
-		s.restart(sumRule)
-		s.send(s.series(0, "5555"), s.up(0, "1111"), ofExporter(s.up(0, "0010")))
-		s.wait(settling)
-		s.awaitDeclaration(s.t.Name())
-		s.expect("?????")
-		s.send(s.series(4, "55"), s.up(4, "11"), ofExporter(s.up(4, "11")))
-		s.wait(settling)
-		s.expect("????55?")
-	},
-	"an exporter is down until its next good scrape": func(s *site) {
-		s.restart(sumRule)
-		other := func(ts prompb.TimeSeries) prompb.TimeSeries { return later(interval/2, ofExporter(ts)) }
-		s.send(s.series(0, "55555"), other(s.series(0, "3s 33")), other(s.up(0, "10011")))
-		s.wait(settling)
-		s.awaitDeclaration(s.t.Name())
-		s.expect("??????")
-	},
-	"series with times of their own give no sum": func(s *site) {
-		s.restart(sumRule)
-		s.send(s.series(0, "55", a), later(300, s.series(0, "33", b)))
-		s.awaitAnswer()
-		s.wait(settling)
-		s.expect("???")
-	},
-	"nor if the later one comes first": func(s *site) {
-		s.restart(sumRule)
-		s.send(later(300, s.series(0, "33", b)))
-		s.send(s.series(0, "55", a))
-		s.awaitAnswer()
-		s.wait(settling)
-		s.expect("???")
-	},
-	"nor do exporters that are scraped nearly an interval apart": func(s *site) {
-		s.restart(sumRule)
-		s.send(s.series(0, "5"))
-		s.wait(settling)
-		s.Drained()
-		s.send(later(interval*19/20, ofExporter(s.series(0, "3"))))
-		s.expectRetracted("x")
-	},
-	"a marker may be dated a little after its scrape": func(s *site) {
-		s.restart(sumRule)
-		s.send(s.series(0, "555", a), s.series(0, "3", b), later(2, s.series(1, "s", b)))
-		s.wait(settling)
-		s.expect("855?")
-	},
-	"also if it is its exporter's only one": func(s *site) {
-		s.restart(sumRule)
-		s.send(s.series(0, "555"), ofExporter(s.series(0, "3")), later(900, ofExporter(s.series(1, "s"))), ofExporter(s.up(0, "111")))
-		s.wait(settling)
-		s.expect("855?")
-	},
-	"but an exporter that is scraped a little later is missed when one of its series follows another": func(s *site) {
-		s.beginWithLateExporter()
-		s.send(justAfter(s.series(1, "s3", a)), justAfter(s.series(1, "3s", b)), justAfter(s.up(1, "11")))
-		s.send(s.series(1, "55"))
-		s.wait(settling)
-		s.expect("????")
-	},
-	"and its sum is retracted if that series comes late": func(s *site) {
-		s.beginWithLateExporter()
-		s.send(s.series(1, "5"), justAfter(s.series(1, "s", a)), justAfter(s.up(1, "1")))
-		s.wait(settling)
-		s.send(justAfter(s.series(1, "3", b)))
-		s.expectRetracted(" x")
-	},
-	"a series may be away many times before its sums settle": func(s *site) {
-		s.restart(sumRule)
-		s.send(s.series(0, strings.Repeat("555", 20), a), s.series(0, strings.Repeat("3s ", 20), b))
-		s.wait(settling)
-		s.expect(strings.Repeat("855", 20) + "?")
-	},
-	"a marker may overtake the return before it": func(s *site) {
-		s.restart(sumRule)
-		s.send(s.series(0, "555555", a), s.series(0, "3s", b))
-		s.wait(settling)
-		s.send(s.series(4, "s", b))
-		s.send(s.series(2, "33", b))
-		s.expectRetracted("  xx  ")
+	"a second sender with other parts is no twin": func(s *site) {
+		s.listen(sumRule)
+		s.send(s.series(0, "555"))
+		s.expectHole("555?")
+		other := post(ofJob("gpu", s.series(1, "333")))
+		other.RemoteAddr = "192.0.2.77:4000"
+		expectReply(s.t, s.handler, other, http.StatusNoContent, "")
+		s.send(s.series(3, "5"))
+		s.expectHole("555??")
+		s.expectRetracted(" xx")
 	},
 	"a series whose times are unusable is missed": func(s *site) {
-		s.restart(sumRule)
-		s.send(s.series(0, "55", a), inSeconds(s.series(0, "33", b)))
-		s.wait(settling)
-		s.awaitDeclaration(s.t.Name())
-		s.expect("???")
+		s.listen(sumRule + ",ends_after=1m")
+		s.send(s.series(0, "5555", a), inSeconds(s.series(0, "3333", b)))
+		s.expectHole("?????")
 	},
-	"parts that differ in a replica label are no twins": func(s *site) {
-		s.restart(sumRule)
-		s.send(s.series(0, "5", label("replica", "x")), s.series(0, "3", label("replica", "y")))
-		s.send(s.series(1, "5", label("replica", "x")))
-		s.send(s.series(1, "3", label("replica", "y")))
-		s.wait(settling)
-		s.awaitDeclaration(s.t.Name())
-		s.expect("???")
+	"a site's first spool stores a backlog in which a series begins late": func(s *site) {
+		s.listen(sumRule)
+		s.change(client.Machine{Name: s.t.Name(), Site: s.spool.Site, Start: &s.origin, Streams: map[string]client.Stream{"load": {Period: 5000, Hold: 45_000}}})
+		s.send(s.series(0, "55555555", a), s.series(6, "33", b))
+		s.expectHole("55555588?")
 	},
-	"a first relay stores the backlog of a sum once it has declared it": func(s *site) {
-		s.link.Down.Store(true)
-		s.restart(sumRule)
-		s.send(s.series(0, "55555555", a))
-		s.send(s.series(6, "33", b))
-		s.wait(3 * departure)
-		s.link.Down.Store(false)
-		s.awaitAnswer()
-		s.restart(sumRule)
-		s.wait(settling)
+	"a later one does once it is told that none before it took parts": func(s *site) {
+		mend := s.loseSpool()
+		s.expectHole("??????88?")
+		s.follow(mend(), "--whole-before 20")
 		s.expect("55555588?")
 	},
-	"a spool that is lost without a link leaves no half of a declared sum": func(s *site) {
-		s.declare(client.Stream{Period: 5000, Hold: 45_000})
+	"or where counts prove that": func(s *site) {
+		s.loseSpool(s.up(0, "11111111"), named(countName, s.series(0, "11122222")))
+		s.expectHole("555???88?")
+	},
+	"and retracts what it stored before a series came": func(s *site) {
+		s.listen(sumRule)
+		s.dir = s.t.TempDir()
+		s.listen(sumRule)
+		s.send(s.series(0, "5555", a))
+		s.wait(settling)
+		s.send(s.series(3, "3", b))
+		s.expectRetracted("xxxx")
+	},
+	"a new spool takes no part before it has reached the archive": func(s *site) {
+		s.link.Down.Store(true)
+		s.listen(sumRule)
+		s.handler.enrolmentWait = 0
+		expectReply(s.t, s.handler, post(s.series(0, "5")), http.StatusServiceUnavailable, "reached the archive")
+		s.link.Down.Store(false)
+		s.restart(sumRule)
 		s.link.Down.Store(true)
 		s.restart(sumRule)
-		s.send(s.series(0, "333333", b))
-		s.dir = s.t.TempDir()
-		s.restart(sumRule)
+		s.send(s.series(0, "5"))
 		s.link.Down.Store(false)
-		s.loseSpoolAndExpectHole()
+		s.expectHole("5?")
 	},
-	"a first relay without a link keeps its sums when a series begins": func(s *site) {
-		s.beginSeriesWithoutLink()
-		s.expect("55555588?")
-		s.expectRetracted("        ")
+	"parts that wait get half the spool, and keep nothing out": func(s *site) {
+		s.spool.Limit = 8192
+		s.listen(sumRule)
+		for slot := range int64(300) {
+			s.send(s.series(slot, "1", a), s.series(slot, "1", b), s.series(slot, "1", c), ofJob("ipmi", s.up(slot, "0")))
+			s.wait(settling)
+		}
+		if s.handler.load.bytes > 4096+64 || !strings.Contains(s.metrics(), `outcome="refused"`) {
+			s.t.Errorf("%d bytes wait: %s", s.handler.load.bytes, s.metrics())
+		}
+		s.restart(`sum(node_load1{job!="ipmi"})`)
+		s.rest()
+		s.awaitTail(s.t.Name(), 0)
+		s.expectComplete(250, 299)
 	},
-	"one that follows a lost spool retracts them": func(s *site) {
-		s.restart(sumRule)
-		s.send(s.series(0, "333333", b))
-		s.awaitAnswer()
-		s.dir = s.t.TempDir()
-		s.beginSeriesWithoutLink()
-		s.expectRetracted("xxxxxx  ")
+	"series that have ended are forgotten, but not while a sum waits for them": func(s *site) {
+		s.origin -= 2 * model.Day
+		s.listen(sumRule)
+		s.send(s.series(0, "555", a), s.series(0, "3 s", b), s.up(0, "111"))
+		for slot := int64(500); slot <= 5000; slot += 500 {
+			s.send(s.series(slot, "5", a), s.series(slot, "1s", label("id", fmt.Sprint(slot))), s.up(slot, "11"))
+			s.rest()
+		}
+		if n := len(s.handler.books[key{s.t.Name(), s.handler.sums[0]}].series); n != 3+6 {
+			s.t.Errorf("the book has %d series", n)
+		}
+		s.send(s.series(1, "3", b))
+		s.expectHole("885?")
 	},
-	"a spool that is lost before its first sum leaves no half of one": func(s *site) {
-		s.restart(sumRule)
-		s.send(s.series(0, "333333", b))
-		s.awaitAnswer()
-		s.loseSpoolAndExpectHole()
+}
+
+func replicaOf(value string) prompb.Label { return label("replica", value) }
+
+// sendApart has two series with a label that may mark twins come in requests of their own, scrape by scrape.
+func (s *site) sendApart(offset int64) {
+	for slot := range int64(4) {
+		s.send(s.series(slot, "5", replicaOf("x")))
+		s.send(later(offset, s.series(slot, "3", replicaOf("y"))))
+		s.wait(interval * time.Millisecond)
+	}
+	s.expectHole("?????")
+}
+
+var storiesOfTwins = map[string]func(*site){
+	"twins without an up wait for the flag": func(s *site) {
+		mend := s.listen("")
+		s.sendApart(0)
+		s.expectWaiting(8)
+		s.follow(mend(), "--replica-label replica")
+		s.expect("5555?")
+		s.expectComplete(0, 3)
 	},
-	"nor if the sum was declared beforehand": func(s *site) {
-		s.declare(client.Stream{Period: 5000, Hold: 45_000})
-		s.restart(sumRule)
-		s.send(s.series(0, "333333", b))
-		s.awaitAnswer()
-		s.loseSpoolAndExpectHole()
+	"or for their ups": func(s *site) {
+		s.listen("")
+		s.sendApart(1000)
+		s.restart("")
+		s.send(s.up(4, "1", replicaOf("x")))
+		s.expectHole("?????")
+		s.send(s.up(4, "1", replicaOf("y")))
+		s.expect("5555?")
+		s.expectWaiting(0)
 	},
-	"nor if it has readings": func(s *site) {
-		s.origin -= interval
-		s.declare(client.Stream{Period: 5000, Hold: 45_000})
-		s.send(s.series(0, "8"))
-		s.expect("8")
-		s.origin += interval
-		s.loseSpoolAndExpectHole()
+	"an exporter's label makes parts, once the relay is told": func(s *site) {
+		s.listen(sumRule)
+		s.send(s.up(0, "1111"))
+		s.sendApart(0)
+		s.follow("--replica-label none", "")
+		s.expect("8888?")
 	},
-	"a lost spool leaves no half of a sum": func(s *site) {
-		s.restart(sumRule)
-		s.send(s.series(0, "55", a), s.series(0, "3", b))
+	"another target's up proves nothing": func(s *site) {
+		s.listen("")
+		s.send(ofJob("other", s.up(0, "1", replicaOf("x"))), ofJob("other", s.up(0, "1", replicaOf("y"))))
+		s.sendApart(0)
+	},
+	"one value alone needs no proof": func(s *site) {
+		s.listen("")
+		s.send(s.series(0, "55", replicaOf("x")))
 		s.wait(settling)
-		s.Drained()
-		s.dir = s.t.TempDir()
-		s.restart(sumRule)
-		s.send(s.series(1, "333", b), s.series(2, "55", a))
-		s.wait(settling)
-		s.expect("8?88?")
-		s.dir = s.t.TempDir()
-		s.restart(sumRule)
-		s.send(s.series(4, "3", b))
-		s.wait(interval * time.Millisecond) // the half is stored before the other series is heard of
-		s.send(s.series(5, "3", b), s.series(5, "5", a))
-		s.wait(settling)
-		s.expectRetracted("    x ")
+		s.send(s.series(2, "5", replicaOf("x")))
+		s.expect("555?")
+	},
+	"a twin's series may come before its up, beside one without a label": func(s *site) {
+		s.listen("")
+		s.send(s.series(0, "555"), s.up(0, "111"))
+		s.send(later(3000, s.series(2, "55", replicaOf("y"))))
+		s.send(later(3000, s.up(2, "1", replicaOf("y"))))
+		s.expectHole("5555?")
+		s.expectComplete(0, 3)
+	},
+	"if none comes, what was stored of that time is retracted, and both wait": func(s *site) {
+		s.listen("")
+		s.send(s.series(0, "555"), s.up(0, "111"))
+		s.send(s.series(1, "333", replicaOf("y")))
+		s.send(s.series(3, "5"))
+		s.expectHole("555??")
+		s.expectRetracted(" xx")
 	},
 }

@@ -18,7 +18,7 @@ const (
 	old
 	// spare samples come from one of a pair of senders, whose other has given that scrape.
 	spare
-	// summed samples went into a sum, which is counted too when it is taken or refused.
+	// summed samples are kept for a sum, which is counted too when it is taken or refused.
 	summed
 	refused
 )
@@ -30,6 +30,8 @@ type tally struct {
 	counts [len(outcomeNames)]int
 	// sent counts all that the request has.
 	sent struct{ samples, histograms, exemplars int }
+	// unwritten counts those of them that were refused.
+	unwritten struct{ samples, histograms int }
 	// reasons holds the first refusal of each kind, by its format.
 	reasons map[string]error
 	// rejected counts the refused samples that were unusable in themselves, and rejection is the first.
@@ -51,9 +53,9 @@ func (t *tally) refuse(format string, args ...any) {
 	}
 }
 
-// failure returns why a request is not acknowledged, or nil. usable says that a sample had a source.
-func (t *tally) failure(usable bool) error {
-	if t.rejected > 0 && !usable {
+// failure returns why some samples of a request are not acknowledged, or nil.
+func (t *tally) failure() error {
+	if t.rejected > 0 {
 		return fmt.Errorf("%d samples were refused; the first: %w", t.rejected, t.rejection)
 	}
 	return nil

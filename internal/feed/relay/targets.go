@@ -18,12 +18,6 @@ type report struct {
 	up, gone bool
 	// rules are those whose matchers the target's labels do not rule out.
 	rules []*Rule
-	// owedSince is set in the delivery for a sum: since when the target has been down, if its job has parts in such sums.
-	// wasUp then tells whether its instance has been up before.
-	owedSince int64
-	wasUp     bool
-	// mayGive is set there if it is up, and series that name no job may be its own.
-	mayGive bool
 }
 
 func (r *report) failed() bool { return !r.up && !r.gone }
@@ -38,23 +32,12 @@ type targets struct {
 	fed map[key]bool
 	// named holds the machine of each target that has given a series, by [anySibling].
 	named map[int64]string
-	// failing holds the first failed scrape of each target that is down.
-	failing map[int64]int64
-	// resumed holds the targets that had series in the sums of the spool, which shows that their jobs sign those.
-	resumed map[targetPart]bool
-}
-
-type targetPart struct {
-	target int64 // by [anySibling]
-	rule   *Rule
 }
 
 type job struct {
 	// wasUp is set once any of its targets has been scraped, and gives holds what those had.
 	wasUp bool
 	gives map[*Rule]bool
-	// signs holds those whose series name the job. The others are a guess, since a recording rule has dropped the label.
-	signs map[*Rule]bool
 }
 
 type target struct {
@@ -63,15 +46,14 @@ type target struct {
 }
 
 func (t *targets) makeRoom() {
-	if t.jobs == nil || len(t.jobs)+len(t.machines)+(len(t.named)+len(t.failing)+len(t.resumed))/2 > spool.MaxSources {
-		t.failing, t.resumed = map[int64]int64{}, map[targetPart]bool{}
+	if t.jobs == nil || len(t.jobs)+len(t.machines)+len(t.named)/2 > spool.MaxSources {
 		t.jobs, t.machines, t.named = map[string]*job{}, map[string]map[string]*target{}, map[int64]string{}
 	}
 }
 
 func (t *targets) job(name string) *job {
 	if t.makeRoom(); t.jobs[name] == nil {
-		t.jobs[name] = &job{gives: map[*Rule]bool{}, signs: map[*Rule]bool{}}
+		t.jobs[name] = &job{gives: map[*Rule]bool{}}
 	}
 	return t.jobs[name]
 }
@@ -80,8 +62,7 @@ func (t *targets) job(name string) *job {
 func (t *targets) gives(machine, job string, target int64, rule *Rule) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	own := t.job(job)
-	own.gives[rule], own.signs[rule] = true, true
+	t.job(job).gives[rule] = true
 	t.noteFed(key{machine, rule})
 	t.named[anySibling(target)] = machine
 	if job == "" { // a recording rule has dropped the label
@@ -98,20 +79,12 @@ func (t *targets) noteFed(k key) {
 	t.fed[k] = true
 }
 
-// resume takes up a source of the spool, and the targets that have fed it.
-func (t *targets) resume(k key, m *memo) {
+// resume takes up a source of the spool, and a target that has fed it, unless that is zero.
+func (t *targets) resume(k key, target int64) {
 	t.noteFed(k)
 	t.makeRoom()
-	if m.ownerTarget != 0 {
-		t.named[anySibling(m.ownerTarget)] = k.machine
-	}
-	for i := range m.members {
-		if target := m.members[i].target; target != 0 {
-			t.named[anySibling(target)] = k.machine
-			if m.members[i].last != 0 {
-				t.resumed[targetPart{anySibling(target), k.rule}] = true
-			}
-		}
+	if target != 0 {
+		t.named[anySibling(target)] = k.machine
 	}
 }
 
@@ -143,34 +116,6 @@ func (t *targets) expected(r report, interval int64) (rules []*Rule, since int64
 		}
 	}
 	return rules, since
-}
-
-// owes takes in a report, and returns its owedSince and wasUp for a sum. A machine may have several targets in one job.
-func (t *targets) owes(r *report, rule *Rule) (since int64, wasUp bool) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	j, here := t.job(r.job), t.machines[r.machine][r.job]
-	if !r.failed() && r.time >= t.failing[r.target] {
-		delete(t.failing, r.target)
-	}
-	if part := (targetPart{anySibling(r.target), rule}); t.resumed[part] {
-		j.signs[rule] = true
-		delete(t.resumed, part)
-	}
-	if r.gone {
-		return 0, false
-	}
-	// A machine's series that name no job come from one that has been up there.
-	gives := j.signs[rule] || j.gives[rule] && here != nil && here.upSince != model.Forever
-	since = t.neverUpSince("\n"+r.instance, r)
-	if r.mayGive = r.up && gives && !j.signs[rule]; r.up || !gives {
-		return 0, false
-	}
-	if since != 0 {
-		return since, false
-	}
-	t.failing[r.target] = min(cmp.Or(t.failing[r.target], r.time), r.time)
-	return t.failing[r.target], true
 }
 
 // neverUpSince takes in a report about what has some name in its job. It returns since when that has been down, or

@@ -1,0 +1,112 @@
+package relay
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/internal/base/sleep"
+	"github.com/lacuna-archive/lacuna/internal/feed/spool"
+)
+
+// The parts of a sum come apart, so a spool that was lost may have taken some. The next would then see series that seem
+// to begin late. So a spool takes no part before the archive has it on record, and its site's first knows that it is.
+
+// enrolment is a spool's record of that.
+type enrolment struct {
+	id string
+	// made is when the spool was, or zero if an earlier release made it.
+	made int64
+	// answered tells that an archive has a spool of the site on record, and first that it is this one.
+	answered, first bool
+}
+
+var errNotEnrolled = errors.New("this spool is new, and takes the parts of sums once it has reached the archive")
+
+const (
+	// enrolmentWait is how long a request waits for that.
+	enrolmentWait = 10 * time.Second
+	// It is repeated after enrolAgain, for an archive that has been restored without it.
+	enrolAgain = time.Hour
+)
+
+// prepareEnrolment gives a spool its record, if it has none. hasSources says that it is not new.
+func (r *Relay) prepareEnrolment(hasSources bool) {
+	if r.enrolment.id == "" {
+		r.enrolment = enrolment{id: rand.Text()}
+		if !hasSources {
+			r.enrolment.made = r.Now().UnixMilli()
+		}
+	}
+	r.enrolled, r.enrolmentWait = make(chan struct{}), enrolmentWait
+	if r.enrolment.answered || r.enrolment.made == 0 {
+		close(r.enrolled)
+	}
+}
+
+// keepEnrolled has the archive keep the spool on record, until ctx ends.
+func (r *Relay) keepEnrolled(ctx context.Context) {
+	for pause := time.Duration(0); sleep.For(ctx, pause) == nil; {
+		err := r.enrol(ctx)
+		if pause = enrolAgain; err != nil && ctx.Err() == nil {
+			r.warn("enrol", "the archive does not have this spool on record yet. A new spool takes no sums until it has", "error", err)
+			pause = time.Second
+		}
+	}
+}
+
+func (r *Relay) enrol(ctx context.Context) error {
+	// Its id must be durable before the archive learns it.
+	if err := r.changeEnrolment(func(*enrolment) {}); err != nil {
+		return err
+	}
+	var metrics []string
+	for _, rule := range r.sums {
+		metrics = append(metrics, rule.As)
+	}
+	first, err := r.Spool.Enrol(ctx, r.enrolment.id, metrics)
+	if err != nil || r.enrolment.answered {
+		return err
+	}
+	if err = r.changeEnrolment(func(e *enrolment) { e.answered, e.first = true, first }); err == nil && r.enrolment.made != 0 {
+		close(r.enrolled)
+	}
+	return err
+}
+
+func (r *Relay) changeEnrolment(change func(*enrolment)) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	n := note{kind: enrolmentNote, enrolment: r.enrolment}
+	change(&n.enrolment)
+	err := r.Spool.Offer(func(tx *spool.Tx) { tx.SetNote(noteID(n.kind, n.name, 0), n.encode()) })
+	if err == nil {
+		r.enrolment = n.enrolment
+	}
+	return err
+}
+
+// awaitEnrolment returns an error if the request has something for a sum, and the spool may not take that.
+func (r *request) awaitEnrolment(ctx context.Context) error {
+	if !slices.ContainsFunc(r.deliveries, func(d *delivery) bool { return d.rule.Sum }) {
+		return nil
+	}
+	select {
+	case <-r.enrolled:
+		return nil
+	case <-ctx.Done():
+	case <-time.After(r.enrolmentWait):
+	}
+	return errNotEnrolled
+}
+
+// doubtsUntil returns the time after which no earlier spool can have taken a scrape.
+func (r *Relay) doubtsUntil() int64 { return r.enrolment.made + ordinarySkew.Milliseconds() }
+
+// mayHaveLostParts tells whether an earlier spool may have taken what a series gave at time t, before it begins here.
+func (j *judge) mayHaveLostParts(s *series, t int64) bool {
+	return s.founder && !j.enrolment.first && j.enrolment.made != 0 && j.WholeBefore <= t && t < j.doubtsUntil() &&
+		len(s.history) > 0 && s.history[0].first < j.doubtsUntil()+j.interval
+}

@@ -1,0 +1,126 @@
+package relay
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/lacuna-archive/lacuna/client"
+)
+
+// explain logs why samples wait, with the flag that would have them stored.
+func (j *judge) explain(o *obstacle) {
+	if j.explained[o.kind] || o.kind == notYet {
+		return
+	}
+	j.explained[o.kind] = true
+	why, mend := j.reason(o)
+	args := []any{"metric", j.rule.As, "machine", j.machine, "series", o.series.labels.String()}
+	if mend != "" {
+		args = append(args, "mend", mend)
+	}
+	// A machine that is down must not hide another's mend.
+	j.warn(fmt.Sprint(o.kind, j.rule.As, mend != ""), "samples wait in the spool, and their time is unknown: "+why, args...)
+}
+
+func (j *judge) reason(o *obstacle) (why, mend string) {
+	switch o.kind {
+	case targetDown:
+		if narrower := j.withoutIdleTargets(o.series); narrower != nil {
+			return "targets that pass the selector are down. If they have no part in the sum, leave them out", narrower.flag()
+		}
+		if last := o.series.history[len(o.series.history)-1]; last.state == down && j.book.newest-last.last > j.patience(succession) {
+			return "a target was down when its sender last spoke of it. If it has been removed, say when silence means that", j.lapsing()
+		}
+		return "a target with a part in the sum is down", ""
+	case seriesSilent:
+		return "a series has fallen silent, and nothing says that it has ended. If it has, say when silence means that", j.lapsing()
+	case ownTimes:
+		narrower := *j.rule
+		if m := distinction(o.series, []*series{o.other}); m != nil {
+			narrower.Matchers = append(slices.Clip(narrower.Matchers), m)
+			mend = narrower.flag()
+		}
+		return "the series of a sum have different times. Align their scrapes, or leave one out, and give it a --metric of its own", mend
+	case countShort:
+		return "fewer samples of a scrape have come than its " + countName + " says. If the sender leaves some out " +
+			"(write_relabel_configs, honor_labels, or samples with their own times), say how soon it delivers the rest", "--whole-after 6s"
+	case twinsUntold:
+		proved, all := j.replicaNames(o.series, o.other)
+		return "series differ in a label that their up does not have. If it is the exporter's, give --replica-label " +
+			cmp.Or(proved, "none") + ". If it tells twin senders apart, say so", "--replica-label " + all
+	case spoolLost:
+		return "a series begins late in the first backlog of this spool, and an earlier relay of the site may have taken its beginning. " +
+			"If none did, say so", "--whole-before " + time.UnixMilli(j.doubtsUntil()+999).UTC().Format(time.RFC3339)
+	}
+	return "a series lacks its sample of a scrape", ""
+}
+
+func (j *judge) lapsing() string {
+	if j.rule.EndsAfter != 0 {
+		return ""
+	}
+	told := *j.rule
+	told.EndsAfter = client.Duration(j.patience(5 * time.Minute))
+	return told.flag()
+}
+
+// withoutIdleTargets returns the rule with a selector that leaves out a target, and all others that are down and have
+// no known series. It returns nil if that target has some, or no label sets it apart.
+func (j *judge) withoutIdleTargets(first *series) *Rule {
+	var parts []*series
+	for _, views := range j.views {
+		parts = append(parts, slices.DeleteFunc(slices.Clone(views), func(s *series) bool { return s.isTarget || s.labels == nil })...)
+	}
+	narrower := *j.rule
+	for _, target := range append([]*series{first}, j.targets...) {
+		wasDown := slices.ContainsFunc(target.history, func(r run) bool { return r.state == down })
+		if m := distinction(target, parts); wasDown && m != nil && narrower.mayMatch(target.labels) {
+			narrower.Matchers = append(slices.Clip(narrower.Matchers), m)
+		} else if target == first && len(narrower.Matchers) == len(j.rule.Matchers) {
+			return nil
+		}
+	}
+	return &narrower
+}
+
+// distinction returns a matcher that one series fails and some others pass, or nil. The job serves for most machines,
+// and the instance for fewest.
+func distinction(unwanted *series, wanted []*series) *labels.Matcher {
+	names := []string{"job"}
+	for _, label := range unwanted.labels {
+		if label.Name != nameLabel && label.Name != "instance" && slices.Contains(unwanted.others, hashOf(label.Name, label.Value)) {
+			names = append(names, label.Name)
+		}
+	}
+	for _, name := range append(names, "instance") {
+		value := unwanted.labels.get(name)
+		if value != "" && !slices.ContainsFunc(wanted, func(s *series) bool { return s.labels.get(name) == value }) {
+			return labels.MustNewMatcher(labels.MatchNotEqual, name, value)
+		}
+	}
+	return nil
+}
+
+// replicaNames returns lists of the replica labels of some series: those that are known to mark twins, and all.
+func (j *judge) replicaNames(of ...*series) (proved, all string) {
+	var doubtful, names []string
+	for _, s := range of {
+		for _, label := range s.labels {
+			if !j.isReplicaLabel(label.Name) {
+				continue
+			}
+			names = append(names, label.Name)
+			if j.peek(s.origin()).unproved([]uint64{hashOf(label.Name, label.Value)}) != 0 {
+				doubtful = append(doubtful, label.Name)
+			}
+		}
+	}
+	names = slices.Compact(slices.Sorted(slices.Values(names)))
+	all = strings.Join(names, ",")
+	return strings.Join(slices.DeleteFunc(names, func(name string) bool { return slices.Contains(doubtful, name) }), ","), all
+}

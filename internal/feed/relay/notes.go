@@ -1,0 +1,308 @@
+package relay
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/prometheus/prometheus/prompb"
+	"github.com/zeebo/xxh3"
+)
+
+// Books, origins and the spool's own record are kept in memory, and stored as notes of the spool.
+
+// origin is what is known of an exporter, as the senders at one address have it. A transaction works on a copy.
+type origin struct {
+	// proofs has the replica labels that have come with its up.
+	proofs []uint64
+	// counts are by time, and counted is the latest time for which a sender has given one.
+	counts  []count
+	counted int64
+	// heard is when it last came, by the relay's clock, to within a day.
+	heard int64
+
+	// books has the sources in whose books it is.
+	books   []key
+	changed bool
+}
+
+type originKey struct {
+	address  string
+	instance int64
+}
+
+func (s *series) origin() originKey { return originKey{s.address, s.instance} }
+
+func (o *origin) addBook(k key) {
+	if !slices.Contains(o.books, k) {
+		o.books = append(slices.Clip(o.books), k)
+	}
+}
+
+// keepIdle is how long an origin is kept that does not come, and a book in which nothing waits.
+const keepIdle = 30 * 24 * time.Hour
+
+// peek returns an origin that is not to be changed, or nil.
+func (r *request) peek(k originKey) *origin { return cmp.Or(r.newOrigins[k], r.origins[k]) }
+
+// origin returns the transaction's copy of an origin that has come.
+func (r *request) origin(k originKey) *origin {
+	o := r.newOrigins[k]
+	if o == nil {
+		o = new(*cmp.Or(r.origins[k], &origin{}))
+		o.counts, r.newOrigins[k] = slices.Clone(o.counts), o
+	}
+	if distance(r.now, o.heard) > (24 * time.Hour).Milliseconds() {
+		o.heard, o.changed = r.now, true
+	}
+	return o
+}
+
+// book returns the transaction's copy of a book, or a new one.
+func (r *request) book(k key) *book {
+	b := r.newBooks[k]
+	if b == nil {
+		b = cmp.Or(r.books[k], &book{head: head{opened: r.now}}).clone()
+		r.newBooks[k] = b
+	}
+	return b
+}
+
+// dropBook removes a book in which nothing waits.
+func (r *request) dropBook(k key) {
+	for _, s := range r.book(k).series {
+		r.tx.SetNote(noteID(seriesNote, k.name(), s.number), nil)
+	}
+	r.tx.SetNote(noteID(headNote, k.name(), 0), nil)
+	r.newBooks[k] = nil
+}
+
+// forgetIdle removes the books and origins that have long been idle.
+func (r *request) forgetIdle() {
+	before := r.now - keepIdle.Milliseconds()
+	for k, b := range r.books {
+		if len(b.pages) == 0 && max(b.newest, b.opened) < before {
+			r.dropBook(k)
+		}
+	}
+	for k, o := range r.origins {
+		if o.heard < before && !slices.ContainsFunc(o.books, func(k key) bool { return r.books[k] != nil }) {
+			r.tx.SetNote(noteID(originNote, name{machine: k.address}, k.instance), nil)
+			r.newOrigins[k] = nil
+		}
+	}
+}
+
+// saveCopies writes what the transaction has changed in books and origins. Pages are written as they are made.
+func (r *request) saveCopies() {
+	for k, b := range r.newBooks {
+		if b == nil {
+			continue
+		}
+		if old := r.books[k]; old == nil || old.head != b.head {
+			r.save(0, &note{kind: headNote, name: k.name(), head: b.head})
+		}
+		for i := range b.series {
+			if s := &b.series[i]; s.changed {
+				s.changed = false
+				r.save(s.number, &note{kind: seriesNote, name: k.name(), series: *s})
+			}
+		}
+	}
+	for k, o := range r.newOrigins {
+		if o != nil && o.changed {
+			o.changed = false
+			r.save(k.instance, &note{kind: originNote, name: name{machine: k.address}, instance: k.instance, origin: *o})
+		}
+	}
+}
+
+func (r *request) save(number int64, n *note) {
+	r.tx.SetNote(noteID(n.kind, n.name, number), n.encode())
+}
+
+// keepCopies puts the transaction's copies in the place of their originals, once they are durable.
+func (r *request) keepCopies() {
+	for k, b := range r.newBooks {
+		if old := r.books[k]; old != nil {
+			r.load.add(old, -1)
+		}
+		if delete(r.books, k); b != nil {
+			r.books[k] = b
+			r.load.add(b, +1)
+		}
+	}
+	for k, o := range r.newOrigins {
+		if delete(r.origins, k); o != nil {
+			r.origins[k] = o
+		}
+	}
+	r.waitingSamples.Set(float64(r.load.samples))
+}
+
+// loadNotes reads the spool's notes. All that waits is judged again, since the flags may be others.
+func (r *Relay) loadNotes() error {
+	now, books := r.Now().UnixMilli(), map[name]*book{}
+	err := r.Spool.EachNote(func(stored []byte) error {
+		var n note
+		if !n.decode(stored) {
+			return fmt.Errorf("the spool has a note that this release cannot read: run the release that wrote it")
+		}
+		if books[n.name] == nil && n.kind != originNote && n.kind != enrolmentNote {
+			books[n.name] = &book{}
+		}
+		switch b := books[n.name]; n.kind {
+		case enrolmentNote:
+			r.enrolment = n.enrolment
+		case originNote:
+			r.origins[originKey{n.name.machine, n.instance}] = &n.origin
+		case headNote:
+			b.head = n.head
+		case seriesNote:
+			b.series = append(b.series, n.series)
+		case pageNote:
+			b.pages = append(b.pages, page{n.entries[0].time, n.entries[len(n.entries)-1].time, int64(len(stored)), int64(len(n.entries)), 1})
+		}
+		return nil
+	})
+	for name, b := range books {
+		rule := r.ruleAs(name.metric)
+		if rule == nil { // it waits for a relay that has such a rule
+			rule = &Rule{As: name.metric}
+		}
+		r.resumeBook(key{name.machine, rule}, b, now)
+	}
+	r.waitingSamples.Set(float64(r.load.samples))
+	return err
+}
+
+func (r *Relay) resumeBook(k key, b *book, now int64) {
+	slices.SortFunc(b.series, func(a, b series) int { return cmp.Compare(a.number, b.number) })
+	slices.SortFunc(b.pages, func(a, b page) int { return cmp.Compare(a.first, b.first) })
+	for i := range b.series {
+		s := &b.series[i]
+		s.heard, b.newest = now, max(b.newest, s.history.last())
+		if s.labels == nil {
+			continue
+		}
+		s.identity = r.identifyAt(s.address, s.labels)
+		if s.isTarget {
+			s.excluded = !k.rule.Sum || !k.rule.mayMatch(s.labels)
+		} else if s.excluded = s.labels.get(nameLabel) != k.rule.Name || !k.rule.matches(s.labels); !s.excluded {
+			r.targets.resume(k, s.instance)
+		}
+		if r.origins[s.origin()] == nil {
+			r.origins[s.origin()] = &origin{}
+		}
+		r.origins[s.origin()].addBook(k)
+	}
+	r.books[k] = b
+	if k.rule.Name == "" {
+		for i := range b.pages {
+			b.pages[i].samples = 0
+		}
+	} else if len(b.pages) > 0 {
+		r.alarms.Store(k, alarm{interval: int64(r.Interval)})
+	}
+	r.load.add(b, +1)
+}
+
+type noteKind int64
+
+const (
+	headNote noteKind = 1 + iota
+	seriesNote
+	pageNote
+	originNote
+	enrolmentNote
+)
+
+// name names a source in the spool.
+type name struct{ machine, metric string }
+
+func (k key) name() name { return name{k.machine, k.rule.As} }
+
+func noteID(kind noteKind, of name, number int64) uint64 {
+	return xxh3.HashString(fmt.Sprintf("%d %q %q %d", kind, of.machine, of.metric, number))
+}
+
+// note is one of the spool's. It is varints, in the order of [note.code], and has only the fields of its kind.
+type note struct {
+	kind noteKind
+	// name is that of its book, or has the address of an origin.
+	name      name
+	head      head
+	series    series
+	entries   []entry
+	instance  int64
+	origin    origin
+	enrolment enrolment
+}
+
+func (n *note) encode() []byte {
+	c := &coder{}
+	n.code(c)
+	return c.b
+}
+
+func (n *note) decode(stored []byte) (ok bool) {
+	c := &coder{b: stored, reading: true}
+	if n.code(c); c.failed || len(c.b) > 0 {
+		*n = note{}
+		return false
+	}
+	return true
+}
+
+func (n *note) code(c *coder) {
+	c.ints((*int64)(&n.kind))
+	c.texts(&n.name.machine, &n.name.metric)
+	switch n.kind {
+	case headNote:
+		c.ints(&n.head.opened, &n.head.begins, &n.head.forgotten)
+	case seriesNote:
+		s := &n.series
+		c.ints(&s.number, &s.series, &s.replica, &s.instance)
+		c.flags(&s.isTarget, &s.founder)
+		c.texts(&s.address)
+		codeList(c, (*[]prompb.Label)(&s.labels), func(l *prompb.Label) { c.texts(&l.Name, &l.Value) })
+		var t int64
+		codeList(c, (*[]run)(&s.history), func(r *run) {
+			c.after(&t, &r.first)
+			c.after(&t, &r.last)
+			c.ints((*int64)(&r.state))
+		})
+	case pageNote:
+		var t, arrived int64
+		codeList(c, &n.entries, func(e *entry) {
+			c.ints(&e.series)
+			c.after(&t, &e.time)
+			c.after(&arrived, &e.arrived)
+			c.float(&e.value)
+		})
+		c.failed = c.failed || len(n.entries) == 0
+	case originNote:
+		c.ints(&n.instance, &n.origin.counted, &n.origin.heard)
+		codeList(c, &n.origin.proofs, c.hash)
+		codeList(c, &n.origin.counts, func(one *count) {
+			c.ints(&one.time, &one.touched)
+			codeList(c, &one.claims, func(one *claim) {
+				c.ints(&one.target, &one.replica, &one.n)
+				c.flags(&one.hasUp)
+			})
+			codeList(c, &one.shares, func(s *share) {
+				c.ints(&s.replica, &s.n)
+				codeList(c, &s.doubtful, c.hash)
+				codeList(c, &s.batches, func(batch *int64) { c.ints(batch) })
+			})
+		})
+	case enrolmentNote:
+		e := &n.enrolment
+		c.texts(&e.id)
+		c.ints(&e.made)
+		c.flags(&e.answered, &e.first)
+	default:
+		c.failed = true
+	}
+}

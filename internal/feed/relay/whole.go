@@ -1,0 +1,290 @@
+package relay
+
+import (
+	"cmp"
+	"slices"
+)
+
+// A sum is whole when every series and every target that the selector lets through is accounted for:
+//
+//	a series  has given its part, has not begun, has a stale marker, or is absent from a scrape that was counted
+//	a target  is not down, and its count is not short
+//
+// Silence accounts for nothing, unless the rule says ends_after. Each sender is judged by what it has said itself.
+// Only where it has said nothing of a series does the word of the others count.
+
+type obstacleKind int
+
+const (
+	// notYet is what the next scrape, or a little time, will settle.
+	notYet obstacleKind = iota
+	targetDown
+	seriesSilent
+	partMissing
+	ownTimes
+	countShort
+	twinsUntold
+	spoolLost
+)
+
+// obstacle is why a scrape has no sum.
+type obstacle struct {
+	kind          obstacleKind
+	series, other *series
+	// wake is when it may have passed, by the relay's clock, or zero if time alone will not end it.
+	wake int64
+}
+
+// judge decides on the scrapes of a book, whose list of series must not change meanwhile.
+type judge struct {
+	*feed
+	// views has what the senders have of each series and target that the selector lets through.
+	views   [][]*series
+	targets []*series
+	// doubtful tells that some series has a label which may mark a twin.
+	doubtful  bool
+	explained map[obstacleKind]bool
+	newestOf  map[int64]int64
+	// compared are the parts whose labels were last compared.
+	compared []*series
+}
+
+func (f *feed) newJudge() *judge {
+	j, places := &judge{feed: f, explained: map[obstacleKind]bool{}, newestOf: f.book.newestBySender()}, map[seriesKey]int{}
+	for i := range f.book.series {
+		s := &f.book.series[i]
+		if s.excluded {
+			continue
+		}
+		k := seriesKey{series: s.series, isTarget: s.isTarget}
+		if _, known := places[k]; !known {
+			places[k], j.views = len(j.views), append(j.views, nil)
+		}
+		j.views[places[k]], j.doubtful = append(j.views[places[k]], s), j.doubtful || s.unproved != 0
+		if s.isTarget {
+			j.targets = append(j.targets, s)
+		}
+	}
+	return j
+}
+
+// markerSlack is how long after its scrape a marker may be dated. vmagent stamps them by its clock.
+func (f *feed) markerSlack() int64 { return f.interval / 8 }
+
+// nearlyInterval is less than any step from one scrape of a target to its next.
+func (f *feed) nearlyInterval() int64 { return f.pace.Pace(f.interval) * 9 / 10 }
+
+// obstacleTo returns why a scrape has no sum, or nil if it is whole.
+func (j *judge) obstacleTo(s *scrape) *obstacle {
+	if o := j.until(s.arrived + j.settling()); o != nil {
+		return o
+	}
+	if o := j.untoldTwins(s.time); o != nil {
+		return o
+	}
+	var found *obstacle
+	for _, views := range j.views {
+		for _, w := range j.witnesses(views, s) {
+			var o *obstacle
+			if w.isTarget {
+				o = j.objectionOfTarget(w, s)
+			} else {
+				o = j.objectionOfSeries(w, s)
+			}
+			// A target that is down explains all else.
+			if o != nil && o.kind == targetDown {
+				return o
+			}
+			found = cmp.Or(found, o)
+		}
+	}
+	if found != nil {
+		return found
+	}
+	if s.time-j.book.begins < j.interval { // each target has had its turn only after an interval
+		found = j.untilNextScrape(s)
+	}
+	return cmp.Or(found, j.objectionOfSuccessors(s))
+}
+
+// until returns an obstacle that lasts to some time of the relay's clock, or nil if that has come.
+func (j *judge) until(wake int64) *obstacle {
+	if j.now >= wake || wake > j.now+j.longestWait() { // or the clock has been put back
+		return nil
+	}
+	return &obstacle{wake: wake}
+}
+
+// untilNextScrape lasts until the senders have gone an interval beyond a scrape, or have had the time to.
+func (j *judge) untilNextScrape(s *scrape) *obstacle {
+	if j.book.newest >= s.time+j.nearlyInterval() {
+		return nil
+	}
+	return j.until(s.arrived + j.longestWait())
+}
+
+// witnesses returns the views of one series by which a scrape is judged.
+func (j *judge) witnesses(views []*series, s *scrape) []*series {
+	if slices.ContainsFunc(views, s.has) {
+		return nil
+	}
+	knows := func(w *series) bool {
+		return w.sender == s.sender && len(w.history) > 0 && w.history[0].first <= s.time+j.together()
+	}
+	known := slices.ContainsFunc(views, knows)
+	return slices.DeleteFunc(slices.Clone(views), func(w *series) bool {
+		return w.sender != s.sender && (known || !w.isTarget && j.speaksFor(s, j.targetOf(w, w.sender)))
+	})
+}
+
+// speaksFor tells whether the sender of a scrape has a twin's target too, and so would have told of its series. Senders
+// that differ only in their address may be one, whose requests take several ways, unless it has given the target up.
+func (j *judge) speaksFor(s *scrape, target *series) bool {
+	return target != nil && slices.ContainsFunc(j.targets, func(own *series) bool {
+		if own.sender != s.sender || own.series != target.series {
+			return false
+		}
+		at, _ := own.history.around(s.time + j.markerSlack())
+		return at != nil && (at.state == ended || own.labels.String() != target.labels.String())
+	})
+}
+
+func (j *judge) objectionOfTarget(w *series, s *scrape) *obstacle {
+	at, next := w.history.around(s.time + j.together())
+	switch {
+	case at != nil && at.state == down && at.last >= s.time-j.together():
+		return &obstacle{kind: targetDown, series: w}
+	case at != nil && at.state == down:
+		return j.objectionOfSilence(w, s, at.last, targetDown)
+	case at != nil && at.state == present:
+		return j.objectionOfCount(w, s, next == nil && at.last <= s.time+j.together())
+	case next != nil && next.state == down && next.first-s.time <= j.reachBack(w, next.first, false):
+		return &obstacle{kind: targetDown, series: w}
+	case at == nil && next != nil && next.state == down && j.mayHaveLostParts(w, s.time):
+		return &obstacle{kind: spoolLost, series: w}
+	case at != nil && s.time-at.last < j.interval: // it may be back under other labels
+		return j.untilNextScrape(s)
+	}
+	return nil
+}
+
+func (j *judge) objectionOfSeries(w *series, s *scrape) *obstacle {
+	at, next := w.history.around(s.time + j.together())
+	if at != nil && at.state == present && at.last >= s.time-j.together() {
+		return j.missing(w, at, s)
+	}
+	if next != nil && next.state == ended && next.first <= s.time+j.markerSlack() {
+		at, next = w.history.around(next.first)
+	}
+	if s.verdicts[j.targetOf(w, s.sender)] == whole {
+		if w.sender == s.sender && at != nil && at.state == present {
+			j.record(w, s.time, ended)
+		}
+		return nil
+	}
+	sharesInstance := func(p part) bool { return p.instance == w.instance }
+	switch {
+	case at != nil && at.state == present:
+		o := j.objectionOfSilence(w, s, at.last, seriesSilent)
+		if o != nil && o.wake == 0 && w.sender == s.sender && s.time-at.last < j.nearlyInterval() {
+			o.kind, o.other = ownTimes, s.parts[0].series
+		}
+		return o
+	case next != nil && next.state == present && next.first-s.time <= j.reachBack(w, next.first, slices.ContainsFunc(s.parts, sharesInstance)):
+		return &obstacle{kind: ownTimes, series: w, other: s.parts[0].series}
+	case at == nil && j.mayHaveLostParts(w, s.time):
+		return &obstacle{kind: spoolLost, series: w}
+	case at == nil || w.labels == nil:
+		return nil
+	}
+	// A marker is also what a failed scrape leaves. The target's up tells which, or else its other series.
+	target := j.targetOf(w, w.sender)
+	if (target == nil || target.history.last() < at.first-j.markerSlack()) && !slices.ContainsFunc(s.parts, sharesInstance) {
+		return j.objectionOfSilence(w, s, at.first, seriesSilent)
+	}
+	// Others that left with it are back in this scrape, so it may be on its way.
+	if slices.ContainsFunc(s.parts, func(p part) bool { return sharesInstance(p) && p.returnsFrom(at.first) }) {
+		return j.untilNextScrape(s)
+	}
+	return nil
+}
+
+// returnsFrom tells whether a part is the first of its series after a marker of some time.
+func (p part) returnsFrom(marker int64) bool {
+	before, _ := p.history.around(p.time - 1)
+	return before != nil && before.state == ended && before.first == marker
+}
+
+// missing is the objection of a series that has samples around a scrape, and none in it.
+func (j *judge) missing(w *series, at *run, s *scrape) *obstacle {
+	past := (s.time - at.first) % j.pace.Pace(j.interval)
+	if w.sender == s.sender && min(past, j.pace.Pace(j.interval)-past) > j.together() {
+		return &obstacle{kind: ownTimes, series: w, other: s.parts[0].series}
+	}
+	return &obstacle{kind: partMissing, series: w}
+}
+
+// objectionOfSilence is that of a series of which nothing is known since some time, unless the rule says that it has ended.
+// Silence counts only for as long as the scrape's own sender has gone on.
+func (j *judge) objectionOfSilence(w *series, s *scrape, since int64, kind obstacleKind) *obstacle {
+	back := w.history.nextAlive(since)
+	switch {
+	case back != 0 && back-since <= j.endsAfter() && kind == seriesSilent:
+		return &obstacle{kind: partMissing, series: w}
+	case cmp.Or(back, j.newestOf[s.sender])-since <= j.endsAfter():
+		return &obstacle{kind: kind, series: w}
+	case back == 0: // a series that is only behind, in a backlog, is heard all the time
+		return j.until(w.heard + j.settling())
+	}
+	return nil
+}
+
+// reachBack returns how long before its first sample a series bears on a sum. Each target is scraped at a time of its
+// own, so a new one may belong to any sum of the interval before. A known exporter's series begin with a scrape.
+func (j *judge) reachBack(w *series, first int64, ofKnownExporter bool) int64 {
+	opening := first-j.book.begins < j.interval
+	switch {
+	case !w.isTarget && ofKnownExporter && !opening:
+		return j.markerSlack()
+	case !ofKnownExporter && opening:
+		return j.pace.Pace(j.interval) - 2*j.together()
+	}
+	return j.nearlyInterval()
+}
+
+// objectionOfSuccessors keeps a target from counting twice that was relabelled between the times of one aligned scrape.
+// If only new series have some time, those of each earlier time must go on.
+func (j *judge) objectionOfSuccessors(s *scrape) *obstacle {
+	if !slices.ContainsFunc(s.parts, func(p part) bool { return p.time != s.time }) {
+		return nil
+	}
+	hasPast, goesOn := map[int64]bool{}, map[int64]bool{}
+	for _, p := range s.parts {
+		at, _ := p.history.around(p.time)
+		hasPast[p.time] = hasPast[p.time] || at != nil && at.first < p.time
+		goesOn[p.time] = goesOn[p.time] || at != nil && at.last > p.time || p.history.nextAlive(p.time) != 0
+	}
+	for begun, past := range hasPast {
+		for t, on := range goesOn {
+			if !past && t < begun && !on {
+				return &obstacle{}
+			}
+		}
+	}
+	return nil
+}
+
+// targetOf returns the target of a series at some sender: of those whose labels it all has, the one with the most.
+func (j *judge) targetOf(w *series, sender int64) (found *series) {
+	most := -1
+	for _, t := range j.targets {
+		switch {
+		case t.sender != sender || t.instance != w.instance || !hasAll(w.others, t.others):
+		case len(t.others) > most:
+			found, most = t, len(t.others)
+		case len(t.others) == most:
+			found = nil
+		}
+	}
+	return found
+}
