@@ -37,21 +37,6 @@ type Belief struct {
 // AnyHold is the belief of a fact whose pauses are meant, whatever the hold.
 var AnyHold = Belief{Hold: Millisecond}
 
-// WithoutBeliefs returns a write as an archive with only the first set of features takes it, and whether that differs.
-func (w *Write) WithoutBeliefs() (_ *Write, differs bool) {
-	if !w.hasBeliefs() {
-		return w, false
-	}
-	plain := &Write{Runs: slices.Clone(w.Runs), Marks: slices.Clone(w.Marks)}
-	for i := range plain.Runs {
-		plain.Runs[i].Belief = Belief{}
-	}
-	for i := range plain.Marks {
-		plain.Marks[i].Belief = Belief{}
-	}
-	return plain, true
-}
-
 func (w *Write) hasBeliefs() bool {
 	return w.Archive != "" || slices.ContainsFunc(w.Runs, func(r Run) bool { return r.Belief != Belief{} }) ||
 		slices.ContainsFunc(w.Marks, func(m Mark) bool { return m.Belief != Belief{} })
