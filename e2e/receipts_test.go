@@ -85,7 +85,7 @@ func (c receipted) copyStopped() (copies []string) {
 func (c receipted) copyFolders() []string {
 	copies := c.copyStopped()
 	for i := range 3 {
-		c.Cluster.Start(i)
+		c.Start(i)
 	}
 	c.WaitReady()
 	return copies
@@ -100,7 +100,7 @@ func (c receipted) startOn(folders []string, reboot bool) {
 		must(c.T, os.CopyFS(c.Config(i).Dir, os.DirFS(folder)))
 	}
 	for i := range 3 {
-		c.Cluster.Start(i)
+		c.Start(i)
 	}
 }
 
@@ -128,7 +128,7 @@ func (c receipted) mustAnswer(sources int) {
 func (c receipted) restartTrusted(node int) {
 	c.Stop(node)
 	c.Config(node).TrustDisk = true
-	c.Cluster.Start(node)
+	c.Start(node)
 }
 
 func TestOldFoldersDoNotServeInTheSameBoot(t *testing.T) {
@@ -214,7 +214,7 @@ func TestAReceiptFromARehearsalStopsNobody(t *testing.T) {
 	unbroken := func(r wire.Receipt) string { return strings.Split(string(r), ".")[3] }
 	for i := range 3 { // one at a time, so the cluster has run throughout
 		c.Reboot(i)
-		c.Cluster.Start(i)
+		c.Start(i)
 		c.WaitReady()
 		waittest.Eventually(t, "the node has heard how long its peers have run", func() bool {
 			return unbroken(c.write(i, "")) < unbroken(receipt)
@@ -224,4 +224,28 @@ func TestAReceiptFromARehearsalStopsNobody(t *testing.T) {
 		t.Errorf("the write gets %d and %q: %s", status, got, reply)
 	}
 	c.mustAnswer(1)
+}
+
+func TestAWipedFolderBesideARebootedOldOneWaitsForTheLatest(t *testing.T) {
+	t.Parallel()
+	c := startReceipted(t)
+	c.write(0, "")
+	old := c.copyStopped()
+	c.Start(0) // and not the third, so that it knows of no later life
+	c.Start(1)
+	c.declare("late")
+	latest := c.copyStopped()
+	empty := t.TempDir()
+	c.startOn([]string{old[0], empty, latest[2]}, true)
+	waittest.Eventually(t, "the empty node names the mend", func() bool {
+		_, reply, _ := c.post(1, "/v1/ready", "", "")
+		return strings.Contains(reply, "nothing proves") && strings.Contains(reply, "restart this node once with --trust-disk")
+	})
+	if status, reply, _ := c.post(0, firstMinute, "", ""); status != http.StatusServiceUnavailable {
+		t.Fatalf("the old node answers %d: %s", status, reply)
+	}
+	stopped := c.copyStopped()
+	c.Config(1).TrustDisk = true
+	c.startOn([]string{latest[0], stopped[1], stopped[2]}, true)
+	c.mustAnswer(2)
 }

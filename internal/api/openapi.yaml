@@ -15,6 +15,8 @@ paths:
     post:
       operationId: declare
       summary: Declare machines and their streams, all or nothing
+      parameters:
+        - $ref: "#/components/parameters/receipt"
       requestBody:
         required: true
         content:
@@ -23,6 +25,8 @@ paths:
       responses:
         "200":
           description: The version that holds the declaration. Every later request to any node sees it.
+          headers:
+            Lacuna-Receipt: {$ref: "#/components/headers/Receipt"}
           content:
             application/json:
               schema:
@@ -54,6 +58,8 @@ paths:
     post:
       operationId: write
       summary: Save runs and marks, in any order and any number of times
+      parameters:
+        - $ref: "#/components/parameters/receipt"
       requestBody:
         required: true
         content:
@@ -64,11 +70,15 @@ paths:
       responses:
         "200":
           description: Every run and mark is saved on two of three replicas, now or earlier.
+          headers:
+            Lacuna-Receipt: {$ref: "#/components/headers/Receipt"}
           content:
             application/json:
               schema: {$ref: "#/components/schemas/WriteResult"}
         "422":
           description: The runs and marks that are named are refused, and all others are saved.
+          headers:
+            Lacuna-Receipt: {$ref: "#/components/headers/Receipt"}
           content:
             application/json:
               schema: {$ref: "#/components/schemas/WriteResult"}
@@ -522,7 +532,18 @@ components:
       type: http
       scheme: bearer
       description: Needed unless the node has no credentials and listens on loopback alone.
+  headers:
+    Receipt:
+      description: Keep the one with the highest revision, which is its second field, and send it back.
+      schema: {type: string, maxLength: 200}
   parameters:
+    receipt:
+      name: Lacuna-Receipt
+      in: header
+      description: >-
+        From an earlier acknowledgement. If it shows that the nodes were put back on old disks, they stop and answer 503.
+        One that is garbled or another archive's is ignored.
+      schema: {type: string}
     ticket:
       name: ticket
       in: query

@@ -31,7 +31,7 @@ type serveCmd struct {
 	Retention    *retention      `placeholder:"DURATION" help:"How long to keep readings, or forever. A new cluster records it (default: 90d); later it can only lengthen that."`
 	ReplaceAfter client.Duration `default:"10m" help:"How long a node may be silent before its shards are copied to others (default: ${default})."`
 	Credentials  string          `env:"LACUNA_CREDENTIALS" placeholder:"DIR" help:"Folder that lacuna init made. Needed to listen beyond loopback."`
-	TrustDisk    bool            `help:"For this start, vouch that the data folder is this node's latest, and serve without hearing from both peers. An older copy can lose readings."`
+	TrustDisk    bool            `help:"For this start, vouch that no later data folder of this node is to be had, and go on without peers that are away or have lost data. On an older copy, this gives up what was saved since."`
 	MarkerDir    marker.Folder   `env:"LACUNA_MARKER_DIR" placeholder:"DIR" help:"Folder on a tmpfs for the marker, which proves after a restart that the data folder is current (default: /dev/shm/lacuna-UID)."`
 	LogFormat    string          `enum:"text,json" default:"text" help:"Format of the log on standard error: text or json."`
 	LogLevel     string          `enum:"debug,info,warn,error" default:"info" help:"Least level to log: debug, info, warn or error."`

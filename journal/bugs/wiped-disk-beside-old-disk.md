@@ -1,5 +1,7 @@
 # A wiped disk beside an old one gives a wrong answer (K3, K4)
 
+**Since fixed:** the shard now stops; see [old-disks.md](../old-disks.md). What follows is why it had stayed open.
+
 **Found by:** The project's own model, as `limit/wipe-and-old-disk-at-once`. The script shows it with processes.
 
 **How it shows:** While C is down, A and B save readings. A is put back on a snapshot from before, B is wiped, and all start. The

@@ -58,7 +58,7 @@ func (r *Replica) Status() Status {
 		st.Waiting = r.waiting()
 	}
 	if !st.Serving && r.old != nil {
-		st.Waiting += fmt.Sprintf("; %v, so put the latest one back if it still exists", r.old)
+		st.Waiting += fmt.Sprintf("; %v", r.old)
 	}
 	for b := range r.batches() {
 		st.Open += b.open().count()
@@ -166,7 +166,7 @@ func (r *Replica) waiting() string {
 			strings.Join(stalled, " and "))
 	case len(rebuilding) > 0 && r.state.rebuilding():
 		return fmt.Sprintf("stopped: this replica and the one on %s have both lost data, so saved readings may be gone; "+
-			"to go on with all that the three still hold, restart this node once with --trust-disk",
+			"put a later disk back if there is one; or, to go on with all that the three still hold, restart this node once with --trust-disk",
 			strings.Join(rebuilding, " and "))
 	case len(unproved) > 0:
 		return unprovedBesideALoss("this replica", strings.Join(unproved, " and "), "this node")

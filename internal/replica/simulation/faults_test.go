@@ -434,15 +434,15 @@ func (w *world) heal() {
 		n.fs.SetRoom(-1)
 		n.start()
 	}
-	if w.within(deadline/2, w.mended) != nil {
-		w.vouchBesideAReboot()
+	// The word lasts until the replica serves. If it then finds more damage, it may ask again.
+	for vouched := 0; vouched < 3 && w.within(deadline/2, w.mended) != nil && w.vouchBesideAReboot(); vouched++ {
 	}
 	w.await("the cluster does not heal", w.mended)
 }
 
 // vouchBesideAReboot does as a replica asks that has lost data beside an unproved disk. It takes a reboot, or a
 // seat that is changing hands, to come to that.
-func (w *world) vouchBesideAReboot() {
+func (w *world) vouchBesideAReboot() (asked bool) {
 	for _, n := range w.nodes {
 		for _, st := range n.statuses() {
 			if !strings.Contains(st.Waiting, "this replica has lost data, and nothing proves") {
@@ -455,9 +455,11 @@ func (w *world) vouchBesideAReboot() {
 			}
 			w.note("needs the operator after a reboot", n)
 			n.restart(true)
+			asked = true
 			break
 		}
 	}
+	return asked
 }
 
 func (w *world) mended() error {
