@@ -5,6 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"io"
+	"math"
 	"runtime"
 	"strings"
 	"syscall"
@@ -23,10 +24,11 @@ import (
 )
 
 var (
-	benchMachines = flag.Int("machines", 2000, "machines in the benchmarks' federation")
-	benchDays     = flag.Int64("days", 8, "days of history for the benchmarks")
-	benchMetric   = flag.String("metric", "running_jobs", "the simulated metric of the benchmarks")
-	benchDir      = flag.String("dir", "", "where the benchmarks keep their history between runs")
+	benchMachines  = flag.Int("machines", 2000, "machines in the benchmarks' federation")
+	benchDays      = flag.Int64("days", 8, "days of history for the benchmarks")
+	benchMetric    = flag.String("metric", "running_jobs", "the simulated metric of the benchmarks")
+	benchUnrounded = flag.Bool("unrounded", false, "scale the values, so that they are no short decimals; needs a -dir of its own")
+	benchDir       = flag.String("dir", "", "where the benchmarks keep their history between runs")
 )
 
 // simulated returns three services over files that hold a simulated history.
@@ -59,6 +61,9 @@ func simulated(b *testing.B) *testCluster {
 						batch.Reset()
 						batch.Add(src, day/sim.Period, (day+model.Day)/sim.Period)
 						for _, r := range batch.Runs {
+							for i := 0; i < len(r.Values) && *benchUnrounded; i++ {
+								r.Values[i] *= 3 / math.Pi
+							}
 							c.stores[shard].Apply([]model.Fact{{
 								Source: s.ID, Period: s.Period, Step: s.Period, Epoch: cmp.Or(r.Epoch, s.Start),
 								Seq: r.Seq, Time: sim.ReadingTime(&r, 0), Times: r.Times, Values: r.Values,

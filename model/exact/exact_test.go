@@ -41,7 +41,7 @@ func eachKind(t *testing.T, check func(t *testing.T, r *rand.Rand, values []floa
 			for range 200 {
 				check(t, r, kind.Some(r, 1+r.IntN(1<<r.IntN(8))))
 			}
-			check(t, r, kind.Some(r, 2*exact.MostDigits+1))
+			check(t, r, kind.Some(r, 2*exact.MostTerms+1))
 		})
 	}
 }
@@ -63,18 +63,19 @@ func TestSumsEqualTheirTwin(t *testing.T) {
 
 func TestBinarySumsEqualTheirTwin(t *testing.T) {
 	eachKind(t, func(t *testing.T, _ *rand.Rand, values []float64) {
-		want := new(big.Rat)
+		got, want := exact.Sum{}, new(big.Rat)
 		for _, v := range values {
+			got = got.Add(exact.Binary(v))
 			want.Add(want, new(big.Rat).SetFloat64(v))
 		}
-		mustEqual(t, exact.TotalBinary(values), want, 1)
+		mustEqual(t, got, want, 1)
 	})
 }
 
 func TestFractionsEqualTheirTwin(t *testing.T) {
 	eachKind(t, func(t *testing.T, r *rand.Rand, values []float64) {
 		var total exact.Fractions
-		want, denominators := new(big.Rat), 1+r.Int64N(20)
+		want, denominators := new(big.Rat), 1+r.Int64N(40)
 		for _, v := range values {
 			per, times := 1+r.Int64N(denominators), r.Int64N(1000)
 			total.Add(exact.Fraction{Sum: exact.Of(v), Per: per}, times)
@@ -147,7 +148,7 @@ func FuzzRead(f *testing.F) {
 func BenchmarkTotal(b *testing.B) {
 	ways := map[string]func([]float64) float64{
 		"readings": func(values []float64) float64 { return exact.Total(values).Float() },
-		"means":    func(values []float64) float64 { return exact.TotalBinary(values).Float() },
+
 		"rounding": func(values []float64) (sum float64) {
 			for ; len(values) > 0; values = values[4:] {
 				sum += (values[0] + values[1]) + (values[2] + values[3])

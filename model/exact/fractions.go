@@ -2,6 +2,7 @@ package exact
 
 import (
 	"cmp"
+	"math"
 	"math/big"
 	"slices"
 )
@@ -41,8 +42,8 @@ func (t *Fractions) Over(n int64) (float64, Side) {
 	if i := slices.IndexFunc(t.terms, func(f Fraction) bool { return f.Sum.IsInf() }); i >= 0 {
 		return t.terms[i].Round()
 	}
-	if len(t.terms) == 1 && t.terms[0].Per <= 1<<62/n {
-		return t.terms[0].Sum.Over(t.terms[0].Per * n)
+	if total, ok := t.joined(math.MaxInt64 / n); ok {
+		return total.Sum.Over(total.Per * n)
 	}
 	precision := wideBits + 64*uint(len(t.terms))
 	units, divisor, term := new(big.Float).SetPrec(precision), big.NewFloat(1).SetPrec(precision), new(big.Float).SetPrec(precision)
@@ -52,4 +53,16 @@ func (t *Fractions) Over(n int64) (float64, Side) {
 		divisor.Mul(divisor, per)
 	}
 	return quotient(units, divisor.Mul(divisor, new(big.Float).SetInt64(n)))
+}
+
+// joined returns the total as one fraction, if the product of the denominators is within a limit.
+func (t *Fractions) joined(limit int64) (total Fraction, ok bool) {
+	total.Per = 1
+	for _, f := range t.terms {
+		if f.Per > limit/total.Per {
+			return total, false
+		}
+		total = Fraction{total.Sum.Times(f.Per).Add(f.Sum.Times(total.Per)), total.Per * f.Per}
+	}
+	return total, true
 }

@@ -25,29 +25,29 @@ func (s Sum) Float() float64 {
 
 // Over returns the float64 that is nearest to s / n, for n above 0, and where that quotient lies. It is never −0.
 func (s Sum) Over(n int64) (float64, Side) {
-	twos := bits.TrailingZeros64(uint64(n))
-	tooLarge, divisor := bits.Mul64(uint64(n)>>twos, fives[MaxPlaces])
-	if s.wide != nil || tooLarge != 0 {
+	if s.wide != nil {
 		return s.overWide(n)
 	}
 	size, negative := s.size()
-	up := bits.LeadingZeros64(size.high)
-	if up == 64 {
-		up += bits.LeadingZeros64(size.middle)
-	}
-	if up == 128 {
-		up += bits.LeadingZeros64(size.low)
-	}
-	if up == 192 {
+	if size == (Sum{}) {
 		return 0, 0
+	}
+	size, up := size.normalized()
+	var left uint64
+	tooLarge, divisor := bits.Mul64(uint64(n), fives[MaxPlaces])
+	if tooLarge != 0 { // in two steps
+		var further int
+		size, left = size.divided(fives[MaxPlaces])
+		size, further = size.normalized()
+		up, divisor = up+further, uint64(n)
 	}
 
 	// The quotient has 62 or 63 bits. Setting the lowest where anything is left keeps the conversion from seeing a tie.
-	size, down := size.shiftedUp(up), bits.LeadingZeros64(divisor)
-	quotient, left := bits.Div64(size.high>>2, size.high<<62|size.middle>>2, divisor<<down)
-	quotient |= min(left|size.middle&3|size.low, 1)
+	down := bits.LeadingZeros64(divisor)
+	quotient, rest := bits.Div64(size.high>>2, size.high<<62|size.middle>>2, divisor<<down)
+	quotient |= min(left|rest|size.middle&3|size.low, 1)
 	rounded := float64(int64(quotient))
-	f := rounded * math.Float64frombits(uint64(1023+66-up+down-twos-unitShift)<<52)
+	f := rounded * math.Float64frombits(uint64(1023+66-up+down-unitShift)<<52)
 
 	var side Side
 	if back := uint64(rounded); quotient > back {
@@ -59,4 +59,15 @@ func (s Sum) Over(n int64) (float64, Side) {
 		return -f, side.Opposite()
 	}
 	return f, side
+}
+
+// normalized shifts words that are not all 0 until their highest bit is set, and tells by how much.
+func (s Sum) normalized() (_ Sum, up int) {
+	if up = bits.LeadingZeros64(s.high); up == 64 {
+		up += bits.LeadingZeros64(s.middle)
+	}
+	if up == 128 {
+		up += bits.LeadingZeros64(s.low)
+	}
+	return s.shiftedUp(up), up
 }

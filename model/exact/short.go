@@ -5,19 +5,19 @@ import (
 	"math/bits"
 )
 
-// maxDigits is more than the digits of a short decimal can be.
-const maxDigits = 1 << 51
+// MaxDigits is more than the digits of a short decimal can be.
+const MaxDigits = 1 << 51
 
 // Digits returns the digits of a value that is a short decimal with the places of some [Power], and whether it is one.
 func Digits(v, power float64) (float64, bool) {
 	digits := math.RoundToEven(v * power)
-	return digits, math.Abs(digits) < maxDigits && digits/power == v
+	return digits, math.Abs(digits) < MaxDigits && digits/power == v
 }
 
 // mostPlaces has, for each binary exponent up to 51, the most places with which some value can be a short decimal.
 var mostPlaces = func() (table [52]int8) {
 	for exponent := range table {
-		for table[exponent] < MaxPlaces && math.Ldexp(tens[table[exponent]+1], exponent) <= maxDigits {
+		for table[exponent] < MaxPlaces && math.Ldexp(tens[table[exponent]+1], exponent) <= MaxDigits {
 			table[exponent]++
 		}
 	}
@@ -35,7 +35,7 @@ func short(v float64) (digits int64, places int, ok bool) {
 		return whole, 0, true
 	}
 	places = int(mostPlaces[exponent])
-	if places > 0 && math.RoundToEven(math.Abs(v)*tens[places]) >= maxDigits {
+	if places > 0 && math.RoundToEven(math.Abs(v)*tens[places]) >= MaxDigits {
 		places--
 	}
 	scaled, ok := Digits(v, tens[places])
@@ -48,7 +48,10 @@ func Places(v float64) (places int, ok bool) {
 	for ; ok && places > 0 && digits%10 == 0; places-- {
 		digits /= 10
 	}
-	return places, ok
+	if !ok {
+		return 0, false
+	}
+	return places, true
 }
 
 // factors returns the words of a sum that is above 0 as an odd number × 2^twos × 5^(MaxPlaces - places), with the
@@ -88,7 +91,7 @@ func (s Sum) Decimal() (digits float64, places int, ok bool) {
 	odd, twos, fewest := size.factors()
 	places = max(fewest, unitShift-twos)
 	digits = math.Ldexp(float64(odd.low)*float64(fives[places-fewest]), twos-unitShift+places)
-	ok = odd.middle|odd.high == 0 && digits < maxDigits
+	ok = odd.middle|odd.high == 0 && digits < MaxDigits
 	if negative {
 		digits = -digits
 	}

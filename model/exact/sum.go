@@ -21,7 +21,7 @@ const MaxPlaces = 14
 type Sum struct {
 	// The words are one signed number of units. A unit is 2⁻⁶⁴ × 10^-MaxPlaces.
 	low, middle, high uint64
-	// wide, unless it is nil, has the units that the words cannot hold. It is never changed.
+	// wide, unless it is nil, has the units that the words cannot hold. It is never changed. If infinite, it is plusInf or minusInf.
 	wide *big.Float
 }
 
@@ -84,7 +84,7 @@ func (s Sum) Add(o Sum) Sum {
 	switch {
 	case int64((s.high^high)&(o.high^high)) < 0:
 		return Sum{wide: addWide(s.units(), o.units())}
-	case o.wide == nil:
+	case o.wide == nil || s.IsInf():
 		return Sum{low, middle, high, s.wide}
 	}
 	return Sum{low, middle, high, addWide(s.wide, o.wide)}
@@ -109,14 +109,27 @@ func (s Sum) Times(n int64) Sum {
 
 // Neg returns −s.
 func (s Sum) Neg() Sum {
-	if s.wide == nil && s.high != 1<<63 {
+	switch {
+	case s.wide == nil && s.high != 1<<63:
 		return s.signed(true)
+	case s.wide == plusInf:
+		return Sum{wide: minusInf}
+	case s.wide == minusInf:
+		return Sum{wide: plusInf}
 	}
 	return Sum{wide: newWide().Neg(s.units())}
 }
 
 // IsInf tells whether the sum is an infinity. One that is merely beyond the range of float64 is not.
-func (s Sum) IsInf() bool { return s.wide != nil && s.wide.IsInf() }
+func (s Sum) IsInf() bool { return s.wide == plusInf || s.wide == minusInf }
+
+// Bytes returns about how much memory the sum holds beyond its struct.
+func (s Sum) Bytes() int {
+	if s.wide == nil || s.IsInf() {
+		return 0
+	}
+	return 64 + int(s.wide.MinPrec()/8)
+}
 
 // Sign returns -1, 0 or 1.
 func (s Sum) Sign() int {
@@ -131,7 +144,10 @@ func (s Sum) Sign() int {
 
 // Less tells whether s < o.
 func (s Sum) Less(o Sum) bool {
-	if s.wide != nil || o.wide != nil {
+	switch {
+	case s.IsInf() || o.IsInf():
+		return s.wide != o.wide && (s.wide == minusInf || o.wide == plusInf)
+	case s.wide != nil || o.wide != nil:
 		return s.units().Cmp(o.units()) < 0
 	}
 	_, borrow := bits.Sub64(s.low, o.low, 0)

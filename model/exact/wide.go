@@ -53,5 +53,5 @@ func quotient(units, divisor *big.Float) (float64, Side) {
 	// With so many bits, rounding the quotient cannot change the float64 that is nearest to it.
 	divisor.Mul(divisor, unitsInOne)
 	f, accuracy := new(big.Float).SetPrec(units.MinPrec()+divisor.MinPrec()+128).Quo(units, divisor).Float64()
-	return f + 0, map[big.Accuracy]Side{big.Below: Above, big.Above: Below}[accuracy] // adding 0 leaves no −0
+	return f + 0, [...]Side{Above, 0, Below}[accuracy-big.Below] // adding 0 leaves no −0
 }

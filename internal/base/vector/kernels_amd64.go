@@ -39,7 +39,10 @@ func sumCodesKernel(codes *byte, n, width int) uint64
 func prefetchKernel(p unsafe.Pointer, bytes int)
 
 //go:noescape
-func combineKernel(figures, counts *[64]float64, lanes uint64, by int, mean bool) (figure, count float64, n int)
+func gatherKernel(room, figures, counts *[64]float64, lanes uint64, power float64) (count float64)
+
+//go:noescape
+func cutKernel(v *float64, n int, coarse, fine float64) (high, low float64, left uint64)
 
 //go:noescape
 func shortKernel(counts *[64]float64, total float64) (one, two, three uint64)

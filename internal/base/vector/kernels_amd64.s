@@ -266,61 +266,77 @@ loop:
 	JB         loop
 	RET
 
-// COMBINE is the loop over the lanes in R10, with the neutral figure in Y14. It keeps the figures in Y0,
-// their counts in Y1 and their number in Y2.
-#define COMBINE(op, loop, whole) \
-loop:                               \
-	MOVL      R10, AX;              \
-	ANDL      $15, AX;              \
-	SHLL      $5, AX;               \
-	VMOVUPD   (R11)(AX*1), Y3;      \
-	VANDPD    (DX)(BX*8), Y3, Y3;   \
-	VCMPPD    $4, Y15, Y3, Y4;      \
-	VMOVUPD   (SI)(BX*8), Y5;       \
-	TESTB     R12, R12;             \
-	JZ        whole;                \
-	VDIVPD    Y3, Y5, Y5;           \
-whole:                              \
-	VBLENDVPD Y4, Y5, Y14, Y5;      \
-	op        Y0, Y5, Y0;           \
-	VADDPD    Y3, Y1, Y1;           \
-	VPSUBQ    Y4, Y2, Y2;           \
-	ADDQ      $4, BX;               \
-	SHRQ      $4, R10;              \
-	JNZ       loop;                 \
-	FOLD(op, X0, Y0);               \
-	JMP       done
-
-// func combineKernel(figures, counts *[64]float64, lanes uint64, by int, mean bool) (figure, count float64, n int)
-TEXT ·combineKernel(SB), NOSPLIT, $0-64
-	MOVQ         figures+0(FP), SI
-	MOVQ         counts+8(FP), DX
-	MOVQ         lanes+16(FP), R10
-	MOVB         mean+32(FP), R12
+// func gatherKernel(room, figures, counts *[64]float64, lanes uint64, power float64) (count float64)
+TEXT ·gatherKernel(SB), NOSPLIT, $0-48
+	MOVQ         room+0(FP), DI
+	MOVQ         figures+8(FP), SI
+	MOVQ         counts+16(FP), DX
+	MOVQ         lanes+24(FP), R10
+	MOVQ         power+32(FP), R12
+	VBROADCASTSD power+32(FP), Y14
 	LEAQ         ·keepLanes(SB), R11
+	LEAQ         ·squeeze(SB), R8
+	VPXOR        Y1, Y1, Y1
 	BSFQ         R10, CX             // begin at the first four that have a lane
 	ANDQ         $60, CX
 	SHRQ         CX, R10
-	MOVQ         CX, BX
-	MOVQ         by+24(FP), CX
-	LEAQ         ·neutrals(SB), AX
-	VBROADCASTSD (AX)(CX*8), Y14
-	VMOVUPD      Y14, Y0
+
+loop:
+	MOVL    R10, AX
+	ANDL    $15, AX
+	POPCNTL AX, BX
+	SHLL    $5, AX
+	VMOVUPD (SI)(CX*8), Y2
+	VMOVUPD (DX)(CX*8), Y3
+	VANDPD  (R11)(AX*1), Y3, Y4
+	VADDPD  Y4, Y1, Y1
+	TESTQ   R12, R12
+	JZ      store
+	VMULPD  Y14, Y3, Y3
+	VDIVPD  Y3, Y2, Y2
+
+store:
+	VMOVDQU (R8)(AX*1), Y3
+	VPERMD  Y2, Y3, Y2
+	VMOVUPD Y2, (DI)
+	LEAQ    (DI)(BX*8), DI
+	ADDQ    $4, CX
+	SHRQ    $4, R10
+	JNZ     loop
+	FOLD(VADDPD, X1, Y1)
+	VMOVSD  X1, count+40(FP)
+	VZEROUPPER
+	RET
+
+// func cutKernel(v *float64, n int, coarse, fine float64) (high, low float64, left uint64)
+TEXT ·cutKernel(SB), NOSPLIT, $0-56
+	MOVQ         v+0(FP), SI
+	MOVQ         n+8(FP), CX
+	VBROADCASTSD coarse+16(FP), Y13
+	VBROADCASTSD fine+24(FP), Y14
+	VPXOR        Y0, Y0, Y0
 	VPXOR        Y1, Y1, Y1
 	VPXOR        Y2, Y2, Y2
-	VPXOR        Y15, Y15, Y15
-	CMPQ         CX, $1
-	JEQ          least
-	JA           greatest
-	COMBINE(VADDPD, sum, wholeSum)
-	COMBINE(VMINPD, least, wholeLeast)
-	COMBINE(VMAXPD, greatest, wholeGreatest)
 
-done:
+loop:
+	VMOVUPD (SI), Y3
+	VADDPD  Y13, Y3, Y4
+	VSUBPD  Y13, Y4, Y4
+	VADDPD  Y4, Y0, Y0
+	VSUBPD  Y4, Y3, Y3
+	VADDPD  Y14, Y3, Y4
+	VSUBPD  Y14, Y4, Y4
+	VADDPD  Y4, Y1, Y1
+	VSUBPD  Y4, Y3, Y3
+	VORPD   Y3, Y2, Y2
+	ADDQ    $32, SI
+	SUBQ    $4, CX
+	JNZ     loop
+	FOLD(VADDPD, X0, Y0)
 	FOLD(VADDPD, X1, Y1)
-	FOLD(VPADDQ, X2, Y2)
-	VMOVSD X0, figure+40(FP)
-	VMOVSD X1, count+48(FP)
-	VMOVQ  X2, n+56(FP)
+	FOLD(VORPD, X2, Y2)
+	VMOVSD  X0, high+32(FP)
+	VMOVSD  X1, low+40(FP)
+	VMOVQ   X2, left+48(FP)
 	VZEROUPPER
 	RET

@@ -60,7 +60,13 @@ func (s *Sums) Addable(n int) bool {
 }
 
 // Bytes returns the memory that the column holds.
-func (s *Sums) Bytes() int { return 8*cap(s.Units) + int(unsafe.Sizeof(exact.Sum{}))*cap(s.rest) }
+func (s *Sums) Bytes() int {
+	n := 8*cap(s.Units) + int(unsafe.Sizeof(exact.Sum{}))*cap(s.rest)
+	for _, rest := range s.rest {
+		n += rest.Bytes()
+	}
+	return n
+}
 
 // Trim gives up the memory that the column has from longer ones.
 func (s *Sums) Trim() { s.Units, s.rest = Trimmed(s.Units), Trimmed(s.rest) }
@@ -80,18 +86,6 @@ func SumOfUnits(units float64, places int) exact.Sum {
 		return exact.Binary(units)
 	}
 	return exact.Decimal(int64(units), places)
-}
-
-// TotalUnits returns the sum of up to a thousand whole numbers of units, each up to 2⁵³ or infinite.
-func TotalUnits(units []float64, places int) exact.Sum {
-	var sum int64
-	for _, n := range units {
-		if math.Abs(n) > math.MaxFloat64 {
-			return exact.Binary(n)
-		}
-		sum += int64(n)
-	}
-	return exact.Decimal(sum, places)
 }
 
 // At returns sum i.
@@ -143,15 +137,17 @@ func (s *Sums) shrinkTo(limit float64) {
 	s.reach = 0
 }
 
-func (s *Sums) measure() {
-	least, greatest := Extremes(s.Units)
+func (s *Sums) measure() { s.reach = reachOf(s.Units) }
+
+func reachOf(units []float64) float64 {
+	least, greatest := Extremes(units)
 	if least < -math.MaxFloat64 {
-		_, _, least = Split(s.Units, least)
+		_, _, least = Split(units, least)
 	}
 	if greatest > math.MaxFloat64 {
-		_, greatest, _ = Split(s.Units, math.MaxFloat64)
+		_, greatest, _ = Split(units, math.MaxFloat64)
 	}
-	s.reach = max(-least, greatest, 0)
+	return max(-least, greatest, 0)
 }
 
 func (s *Sums) addRest(i int, term exact.Sum) {
@@ -192,7 +188,7 @@ func (s *Sums) Add(i int, term exact.Sum) {
 // AddAll adds some readings to sum i.
 func (s *Sums) AddAll(i int, values []float64) {
 	for len(values) > 0 {
-		some := values[:min(len(values), exact.MostDigits)]
+		some := values[:min(len(values), exact.MostTerms)]
 		units, taken := exact.AddDigits(some, exact.Power(s.places))
 		if max(units, -units) > maxUnits || !s.addUnits(i, float64(units)) {
 			s.addRest(i, exact.Decimal(units, s.places))
@@ -254,31 +250,32 @@ func (s *Sums) raiseRest(i, j int, term exact.Sum) {
 
 // AddUnits adds some units that Load takes to the sums from some index on.
 func (s *Sums) AddUnits(first int, units []float64, places int) {
-	var o Sums
-	o.Load(units, places)
-	s.AddSums(first, &o, 0, len(units))
+	if s.addWithin(first, units, places, reachOf(units)) {
+		return
+	}
+	for i, n := range units {
+		s.addRest(first+i, SumOfUnits(n, places))
+	}
+}
+
+// addWithin is AddUnits for units with some reach. It fails if there is no room for that.
+func (s *Sums) addWithin(first int, units []float64, places int, reach float64) bool {
+	dst := s.Units[first:][:len(units)]
+	scale, ok := s.Room(reach, places)
+	if ok && scale == 1 {
+		Add(dst, dst, units)
+		return true
+	}
+	for i := 0; i < len(units) && ok; i++ {
+		dst[i] += units[i] * scale
+	}
+	return ok
 }
 
 // AddSums adds those of another column from one index to another, to the sums from some index on.
 func (s *Sums) AddSums(first int, o *Sums, from, to int) {
-	dst, units := s.Units[first:][:to-from], o.Units[from:to]
-	scale, ok := s.Room(o.reach, o.places)
-	if !ok {
-		part := Sums{Units: units}
-		part.measure()
-		scale, ok = s.Room(part.reach, o.places)
-	}
-	switch {
-	case !ok:
-		for i, n := range units {
-			s.addRest(first+i, SumOfUnits(n, o.places))
-		}
-	case scale == 1:
-		Add(dst, dst, units)
-	default:
-		for i, n := range units {
-			dst[i] += n * scale
-		}
+	if units := o.Units[from:to]; !s.addWithin(first, units, o.places, o.reach) {
+		s.AddUnits(first, units, o.places)
 	}
 	for i := 0; i < to-from && !o.Plain(); i++ {
 		s.addRest(first+i, o.rest[from+i])

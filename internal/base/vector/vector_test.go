@@ -29,7 +29,8 @@ func TestKernelsAgreeWithThePortableLoops(t *testing.T) {
 			for i := range figures {
 				figures[i], counts[i] = rng.NormFloat64(), float64(rng.IntN(4))
 			}
-			figure, stored, n := Combine(Combiner(rng.IntN(3)), &figures, &counts, rng.Uint64()>>rng.IntN(64)<<rng.IntN(9), rng.IntN(2) == 0)
+			gathered, stored := Gather(new([64]float64), &figures, &counts, rng.Uint64()>>rng.IntN(64)<<rng.IntN(9), float64(100*rng.IntN(2)))
+			Divide(raised, raised, 100)
 			least, greatest := Extremes(v)
 			by, joined, below7 := Combiner(rng.IntN(3)), slices.Clone(v), make([]uint64, 2)
 			by.Each(joined, decoded)
@@ -44,7 +45,7 @@ func TestKernelsAgreeWithThePortableLoops(t *testing.T) {
 			packed := AppendCodes([]byte{1}, whole, 100, -24, 3, 1<<rng.IntN(3))
 			beyond := AppendBeyond([]float64{1}, v, float64(rng.IntN(9)), float64(2*rng.IntN(2)-1))
 			count, below, above := Split(v, float64(rng.IntN(9)))
-			return fmt.Sprint(figure, stored, n, sum, raised, decoded, least, greatest, count, below, above,
+			return fmt.Sprint(gathered, stored, sum, raised, decoded, least, greatest, count, below, above,
 				joined, below7, union, isWhole, string(packed), beyond,
 				SumCodes(codes[1:1+4*rng.IntN(50)], 1<<rng.IntN(3)))
 		}

@@ -176,13 +176,7 @@ func (l *loner) takeSlots(st *model.Stretch, values []float64) {
 }
 
 // extreme returns the floor or the peak of some values.
-func extreme(then model.Then, values []float64) float64 {
-	floor, peak := vector.Extremes(values)
-	if then == model.ThenMin {
-		return floor
-	}
-	return peak
-}
+func extreme(then model.Then, values []float64) float64 { return peakCombiner(then).Of(values) }
 
 func (l *loner) finish() {
 	c := &l.share.Cells[l.bucket]

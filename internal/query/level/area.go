@@ -228,18 +228,18 @@ func (w *Worker) gatherLanes(batch []pick) {
 // addFolded adds the table, which has the readings of a batch between some times, to their shares' sums.
 func (w *Worker) addFolded(at *paneCursor, times []int64, by vector.Combiner) {
 	p, table := &w.panes, &w.table
-	addable := table.Stat == tile.Sum && table.Sums.Addable(tile.Lanes)
+	var room [tile.Lanes]float64
 	for i, end := range times[1:] {
 		atCut := end == p.cuts[at.pane+1]*p.period
 		for _, l := range w.lanes {
 			counts, values := table.At(i, l.column)
-			figure, count, _ := vector.Combine(by, values, counts, l.lanes, false)
+			figures, count := vector.Gather(&room, values, counts, l.lanes, 0)
 			sums := &w.sums[l.share]
 			switch {
 			case by != vector.Sum:
-				sums.peaks[at.pane] = by.Join(sums.peaks[at.pane], figure)
-			case addable:
-				sums.add(sure, at.pane, vector.SumOfUnits(figure, table.Sums.Places()))
+				sums.peaks[at.pane] = by.Join(sums.peaks[at.pane], by.Of(figures))
+			case table.Stat == tile.Sum && table.Sums.Plain():
+				sums.add(sure, at.pane, vector.TotalUnits(figures, table.Sums.Places()))
 			case table.Stat == tile.Sum:
 				for lanes := l.lanes; lanes != 0; lanes &= lanes - 1 {
 					sums.add(sure, at.pane, table.Sums.At(i*table.Stride+l.column+bits.TrailingZeros64(lanes)))

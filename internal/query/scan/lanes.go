@@ -20,7 +20,7 @@ type bucketLanes struct {
 	touch          float64
 
 	// inFloats tells that no operation on the values rounds but the division for a mean. Sums and counts are then whole numbers
-	// of units, so many of which make 1.
+	// of units, so many of which make 1. For other values, places is a guess.
 	inFloats bool
 	places   int
 	power    float64
@@ -186,19 +186,19 @@ func (b *bucketLanes) anyMeanRounds(lanes uint64) bool {
 
 // combine joins some lanes' figures.
 func (b *bucketLanes) combine(across model.Across, figures []float64) exact.Sum {
-	if across.Picks() {
-		least, greatest := vector.Extremes(figures)
-		if figures = append(figures[:0], least); across == model.AcrossMax {
-			figures[0] = greatest
-		}
+	switch across {
+	case model.AcrossMin:
+		figures = append(figures[:0], vector.Least.Of(figures))
+	case model.AcrossMax:
+		figures = append(figures[:0], vector.Greatest.Of(figures))
 	}
 	switch b.over {
 	case model.OverAvg:
-		return exact.TotalBinary(figures)
+		return vector.TotalBinary(figures)
 	case model.OverSum, model.OverCount:
 		return vector.TotalUnits(figures, b.places)
 	}
-	return exact.Total(figures)
+	return vector.TotalReadings(figures, &b.places)
 }
 
 // addSeen is addEach in floats, for lanes that have readings both stored and missing. It follows [model.Over.Bounds].

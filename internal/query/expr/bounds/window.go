@@ -8,9 +8,9 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 
+	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/internal/query/gist"
 	"github.com/lacuna-archive/lacuna/model"
-	"github.com/lacuna-archive/lacuna/model/exact"
 )
 
 // Window is what is known of one series in the time (From, To], in milliseconds.
@@ -187,7 +187,7 @@ func (c *Caller) roundedOnce(p Point, w *Window, mean bool) Point {
 	if mean {
 		n = len(c.values)
 	}
-	v, side := nearest(exact.TotalBinary(c.values), n, p.Lower)
+	v, side := nearest(vector.TotalBinary(c.values), n, p.Lower)
 	return p.At(v).Rounded(model.Rounding(side))
 }
 

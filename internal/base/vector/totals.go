@@ -1,0 +1,119 @@
+package vector
+
+import (
+	"math"
+	"math/bits"
+	"slices"
+
+	"github.com/lacuna-archive/lacuna/model/exact"
+)
+
+// fewLanes is the most that are quicker one by one.
+const fewLanes = 2
+
+// Gather returns the figures of some lanes side by side, in room, and the sum of their counts. Unless power is 0,
+// each is divided by its count times that.
+func Gather(room, figures, counts *[64]float64, lanes uint64, power float64) (gathered []float64, count float64) {
+	if accelerated && bits.OnesCount64(lanes) > fewLanes {
+		return room[:bits.OnesCount64(lanes)], gatherKernel(room, figures, counts, lanes, power)
+	}
+	n := 0
+	for ; lanes != 0; lanes, n = lanes&(lanes-1), n+1 {
+		i := bits.TrailingZeros64(lanes) % 64
+		if room[n%64], count = figures[i], count+counts[i]; power != 0 {
+			room[n%64] /= counts[i] * power
+		}
+	}
+	return room[:n], count
+}
+
+// keepLanes has, for each mask of four lanes, all ones in those that are set.
+//
+//nolint:unused // the assembly reads it
+var keepLanes = func() (table [16][4]int64) {
+	for m := range table {
+		for i := range 4 {
+			table[m][i] = -int64(m >> i & 1)
+		}
+	}
+	return table
+}()
+
+// TotalUnits returns the sum of up to a thousand whole numbers of units, each up to 2⁵³ or infinite.
+func TotalUnits(units []float64, places int) exact.Sum {
+	var sum int64
+	for _, n := range units {
+		if math.Abs(n) > math.MaxFloat64 {
+			return exact.Binary(n)
+		}
+		sum += int64(n)
+	}
+	return exact.Decimal(sum, places)
+}
+
+// TotalReadings is [exact.Total] for up to 64 readings. It is quickest if they have no more than some places, which it
+// raises for the next call if they have.
+func TotalReadings(values []float64, places *int) exact.Sum {
+	var room [64]int64
+	digits := room[:len(values)]
+	if done := ScaleAll(digits, values, exact.Power(*places)); done < len(values) {
+		more, _ := exact.Places(values[done])
+		*places = max(*places, more)
+		return exact.Total(values)
+	}
+	var sum, sizes int64
+	for _, n := range digits {
+		sum, sizes = sum+n, sizes|max(n, -n)
+	}
+	if sizes >= exact.MaxDigits {
+		return exact.Total(values)
+	}
+	return exact.Decimal(sum, *places)
+}
+
+// TotalBinary returns the sum of some figures, each as [exact.Binary] counts it. Here NaN is allowed.
+func TotalBinary(figures []float64) (total exact.Sum) {
+	for len(figures) > 0 {
+		some := figures[:min(len(figures), cutTogether)]
+		figures = figures[len(some):]
+		if high, low, ok := cut(some); ok {
+			total = total.Add(exact.Binary(high)).Add(exact.Binary(low))
+			continue
+		}
+		for _, f := range some {
+			if total = total.Add(exact.Binary(f)); total.IsInf() {
+				return total
+			}
+		}
+	}
+	return total
+}
+
+// cutTogether is how many figures leave [cut] room for their sums.
+const cutTogether = 64
+
+// cut cuts figures at two binary places, which the largest one sets, and adds up the parts. Floats add those without
+// rounding. It fails if a figure has digits below both places.
+func cut(figures []float64) (high, low float64, ok bool) {
+	if len(figures) <= 2 {
+		return 0, 0, false
+	}
+	least, greatest := Extremes(figures)
+	exponent := math.Float64bits(max(-least, greatest)) << 1 >> 53
+	if exponent < 100 || exponent > 2000 {
+		return 0, 0, least == 0 && greatest == 0 && !slices.ContainsFunc(figures, math.IsNaN)
+	}
+	// Adding one of these, and taking it away again, rounds to its last digit.
+	coarse, fine := math.Float64frombits((exponent+7)<<52|1<<51), math.Float64frombits((exponent+7-46)<<52|1<<51)
+	var left uint64
+	i := blocks(len(figures))
+	if i > 0 {
+		high, low, left = cutKernel(&figures[0], i, coarse, fine)
+	}
+	for _, f := range figures[i:] {
+		first := f + coarse - coarse
+		second := f - first + fine - fine
+		high, low, left = high+first, low+second, left|math.Float64bits(f-first-second)
+	}
+	return high, low, left<<1 == 0
+}
