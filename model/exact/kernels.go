@@ -1,7 +1,8 @@
 package exact
 
 import (
-	"slices"
+	"math"
+	"math/bits"
 )
 
 // MostTerms is how many short decimals can be added up as integers.
@@ -31,23 +32,61 @@ func AddDigits(values []float64, power float64) (sum int64, taken int) {
 
 // Total returns the sum of some readings or limits, each as [Of] counts it.
 func Total(values []float64) (total Sum) {
-	// Neighbours mostly have the same places. After a few surprises, they are taken for unrounded floats.
-	const patience = 4
-	for some := range slices.Chunk(values, MostTerms) {
-		for surprises, places := 0, 0; len(some) > 0 && surprises < patience; surprises++ {
-			digits, taken := AddDigits(some, tens[places])
-			total, some = total.Add(Decimal(digits, places)), some[taken:]
-			if len(some) == 0 {
-				break
+	for len(values) > 0 {
+		some := values[:min(len(values), MostTerms)]
+		values = values[len(some):]
+		whole, taken := AddDigits(some, 1)
+		all := parts{whole: whole}
+		for _, v := range some[taken:] {
+			if p, ok := partsOf(v); ok {
+				all = parts{all.whole + p.whole, all.decimals + p.decimals, all.high + p.high, all.low + p.low}
+			} else {
+				total = total.Add(Of(v))
 			}
-			if next, ok := Places(some[0]); ok {
-				places = next
-			}
-			total, some = total.Add(Of(some[0])), some[1:]
 		}
-		for _, v := range some {
-			total = total.Add(Of(v))
-		}
+		total = total.Add(all.sum())
 	}
 	return total
+}
+
+// parts is a whole number and a fraction: in units of the last decimal place, of 2^-partBits, and of the square of that.
+// Parts add up without carries.
+type parts struct{ whole, decimals, high, low int64 }
+
+const partBits = unitShift / 2
+
+// partsOf returns what a reading counts as, unless it is tiny or large. A quarter of all unrounded floats happen to be short
+// decimals, so it works out both kinds of fraction, and does not branch on which one counts.
+func partsOf(v float64) (_ parts, ok bool) {
+	if !(math.Abs(v) < 1<<45) {
+		return parts{}, false
+	}
+	places, whole := mostPlacesOf(v), int64(v)
+	digits := math.RoundToEven(v * tens[places])
+	var isShort int64
+	if digits/tens[places] == v {
+		isShort = -1
+	}
+	decimals := (int64(digits) - whole*int64(tens[places])) * int64(tens[MaxPlaces-places])
+	fraction := (v - float64(whole)) * (1 << partBits)
+	high := int64(fraction)
+	fraction = (fraction - float64(high)) * (1 << partBits)
+	low := int64(fraction)
+	return parts{whole, decimals & isShort, high &^ isShort, low &^ isShort}, float64(low) == fraction || isShort != 0
+}
+
+func (p parts) sum() Sum {
+	inFives := func(n int64) Sum {
+		middle, low := bits.Mul64(uint64(n), fives[MaxPlaces])
+		return Sum{low: low, middle: middle - fives[MaxPlaces]&uint64(n>>63), high: uint64(n >> 63)}
+	}
+	decimals := Sum{middle: uint64(p.decimals), high: uint64(p.decimals >> 63)}
+	return Decimal(p.whole, 0).plus(decimals).plus(inFives(p.high).shiftedUp(partBits)).plus(inFives(p.low))
+}
+
+// plus is Add for words that cannot overflow.
+func (s Sum) plus(o Sum) Sum {
+	low, carry := bits.Add64(s.low, o.low, 0)
+	middle, carry := bits.Add64(s.middle, o.middle, carry)
+	return Sum{low: low, middle: middle, high: s.high + o.high + carry}
 }

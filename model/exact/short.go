@@ -24,20 +24,22 @@ var mostPlaces = func() (table [52]int8) {
 	return table
 }()
 
-// short returns the short decimal of a value, perhaps with more places than it needs. One that has some places also
-// has any more that leave room for its digits, so one trial is enough.
-func short(v float64) (digits int64, places int, ok bool) {
-	exponent := max(int(math.Float64bits(v)>>52&0x7ff)-1023, 0)
-	if exponent >= len(mostPlaces) {
-		return 0, 0, false
-	}
-	if whole := int64(v); float64(whole) == v {
-		return whole, 0, true
-	}
-	places = int(mostPlaces[exponent])
-	if places > 0 && math.RoundToEven(math.Abs(v)*tens[places]) >= MaxDigits {
+// mostPlacesOf returns the most places that leave room for the digits of a value below [MaxDigits]. A short decimal with
+// fewer places has those too, so one trial tells whether it is one.
+func mostPlacesOf(v float64) int {
+	places := int(mostPlaces[max(int(math.Float64bits(v)>>52&0x7ff)-1023, 0)])
+	if math.Abs(v)*tens[places] >= MaxDigits-0.5 {
 		places--
 	}
+	return max(places, 0)
+}
+
+// short returns the short decimal of a value, perhaps with more places than it needs.
+func short(v float64) (digits int64, places int, ok bool) {
+	if !(math.Abs(v) < MaxDigits) {
+		return 0, 0, false
+	}
+	places = mostPlacesOf(v)
 	scaled, ok := Digits(v, tens[places])
 	return int64(scaled), places, ok
 }

@@ -51,6 +51,12 @@ func Decimal(digits int64, places int) Sum {
 
 // Of returns what a reading or a limit counts as. It must not be NaN.
 func Of(v float64) Sum {
+	if whole := int64(v); float64(whole) == v && math.Abs(v) < MaxDigits {
+		return Decimal(whole, 0)
+	}
+	if p, ok := partsOf(v); ok {
+		return p.sum()
+	}
 	if digits, places, ok := short(v); ok {
 		return Decimal(digits, places)
 	}
@@ -78,16 +84,16 @@ func Binary(v float64) Sum {
 
 // Add returns s + o. Infinities must have one sign.
 func (s Sum) Add(o Sum) Sum {
-	low, carry := bits.Add64(s.low, o.low, 0)
-	middle, carry := bits.Add64(s.middle, o.middle, carry)
-	high := s.high + o.high + carry
+	sum := s.plus(o)
 	switch {
-	case int64((s.high^high)&(o.high^high)) < 0:
+	case int64((s.high^sum.high)&(o.high^sum.high)) < 0:
 		return Sum{wide: addWide(s.units(), o.units())}
 	case o.wide == nil || s.IsInf():
-		return Sum{low, middle, high, s.wide}
+		sum.wide = s.wide
+	default:
+		sum.wide = addWide(s.wide, o.wide)
 	}
-	return Sum{low, middle, high, addWide(s.wide, o.wide)}
+	return sum
 }
 
 // Times returns s × n, for n that is not negative. 0 × ∞ is 0.

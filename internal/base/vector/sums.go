@@ -202,6 +202,10 @@ func (s *Sums) AddAll(i int, values []float64) {
 // AddEach adds a reading to each sum from some index on.
 func (s *Sums) AddEach(first int, values []float64) {
 	for i, v := range values {
+		if !s.Plain() && v != math.Trunc(v) { // most likely no short decimal either
+			s.addRest(first+i, exact.Of(v))
+			continue
+		}
 		units, ok := exact.Digits(v, exact.Power(s.places))
 		if math.IsInf(v, 0) {
 			units, ok = v, true
