@@ -4,6 +4,7 @@ import (
 	"math"
 	"math/big"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/lacuna-archive/lacuna/internal/base/goldentest"
@@ -37,8 +38,10 @@ func mustEqual(t *testing.T, got exact.Sum, want *big.Rat, n int64) {
 func eachKind(t *testing.T, check func(t *testing.T, r *rand.Rand, values []float64)) {
 	for i, kind := range exacttest.Kinds {
 		t.Run(kind.Name, func(t *testing.T) {
-			r := rand.New(rand.NewPCG(1, uint64(i)))
-			for range 200 {
+			r, kernels := rand.New(rand.NewPCG(1, uint64(i))), *exact.Accelerated
+			defer func() { *exact.Accelerated = kernels }()
+			for round := range 200 {
+				*exact.Accelerated = kernels && round%4 > 0
 				check(t, r, kind.Some(r, 1+r.IntN(1<<r.IntN(8))))
 			}
 			check(t, r, kind.Some(r, 2*exact.MostTerms+1))
@@ -59,6 +62,19 @@ func TestSumsEqualTheirTwin(t *testing.T) {
 			t.Fatalf("%v < %v is not %v", values[0], got.Float(), less)
 		}
 	})
+}
+
+// A short decimal has a place less from each of these sizes on.
+func TestTotalsAgreeWithTheirTwinWhereDigitsRunOut(t *testing.T) {
+	for places := range exact.MaxPlaces + 2 {
+		for _, v := range []float64{1 << 51 / math.Pow10(places), math.Ldexp(1, 4*places-10), math.Ldexp(1, 45)} {
+			for v, step := v*(1-0x1p-48), 0; step < 70; v, step = math.Nextafter(v, math.Inf(1)), step+1 {
+				values := slices.Repeat([]float64{v * float64(1-step%2*2)}, 128)
+				mustEqual(t, exact.Total(values), new(big.Rat).Mul(exacttest.Rat(values[0]), big.NewRat(128, 1)), 1)
+				mustEqual(t, exact.Of(v), exacttest.Rat(v), 1)
+			}
+		}
+	}
 }
 
 func TestBinarySumsEqualTheirTwin(t *testing.T) {

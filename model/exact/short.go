@@ -5,41 +5,39 @@ import (
 	"math/bits"
 )
 
-// MaxDigits is more than the digits of a short decimal can be.
-const MaxDigits = 1 << 51
+// maxDigits is more than the digits of a short decimal can be.
+const maxDigits = 1 << 51
 
 // Digits returns the digits of a value that is a short decimal with the places of some [Power], and whether it is one.
 func Digits(v, power float64) (float64, bool) {
 	digits := math.RoundToEven(v * power)
-	return digits, math.Abs(digits) < MaxDigits && digits/power == v
+	return digits, math.Abs(digits) < maxDigits && digits/power == v
 }
 
 // mostPlaces has, for each binary exponent up to 51, the most places with which some value can be a short decimal.
 var mostPlaces = func() (table [52]int8) {
 	for exponent := range table {
-		for table[exponent] < MaxPlaces && math.Ldexp(tens[table[exponent]+1], exponent) <= MaxDigits {
+		for table[exponent] < MaxPlaces && math.Ldexp(tens[table[exponent]+1], exponent) <= maxDigits {
 			table[exponent]++
 		}
 	}
 	return table
 }()
 
-// mostPlacesOf returns the most places that leave room for the digits of a value below [MaxDigits]. A short decimal with
-// fewer places has those too, so one trial tells whether it is one.
-func mostPlacesOf(v float64) int {
-	places := int(mostPlaces[max(int(math.Float64bits(v)>>52&0x7ff)-1023, 0)])
-	if math.Abs(v)*tens[places] >= MaxDigits-0.5 {
-		places--
-	}
-	return max(places, 0)
-}
-
-// short returns the short decimal of a value, perhaps with more places than it needs.
+// short returns the short decimal of a value, perhaps with more places than it needs. One that has some places also
+// has any more that leave room for its digits, so one trial is enough.
 func short(v float64) (digits int64, places int, ok bool) {
-	if !(math.Abs(v) < MaxDigits) {
+	exponent := max(int(math.Float64bits(v)>>52&0x7ff)-1023, 0)
+	if exponent >= len(mostPlaces) {
 		return 0, 0, false
 	}
-	places = mostPlacesOf(v)
+	if whole := int64(v); float64(whole) == v {
+		return whole, 0, true
+	}
+	places = int(mostPlaces[exponent])
+	if places > 0 && math.RoundToEven(math.Abs(v)*tens[places]) >= maxDigits {
+		places--
+	}
 	scaled, ok := Digits(v, tens[places])
 	return int64(scaled), places, ok
 }
@@ -93,7 +91,7 @@ func (s Sum) Decimal() (digits float64, places int, ok bool) {
 	odd, twos, fewest := size.factors()
 	places = max(fewest, unitShift-twos)
 	digits = math.Ldexp(float64(odd.low)*float64(fives[places-fewest]), twos-unitShift+places)
-	ok = odd.middle|odd.high == 0 && digits < MaxDigits
+	ok = odd.middle|odd.high == 0 && digits < maxDigits
 	if negative {
 		digits = -digits
 	}

@@ -51,12 +51,7 @@ func Decimal(digits int64, places int) Sum {
 
 // Of returns what a reading or a limit counts as. It must not be NaN.
 func Of(v float64) Sum {
-	if whole := int64(v); float64(whole) == v && math.Abs(v) < MaxDigits {
-		return Decimal(whole, 0)
-	}
-	if p, ok := partsOf(v); ok {
-		return p.sum()
-	}
+
 	if digits, places, ok := short(v); ok {
 		return Decimal(digits, places)
 	}
@@ -94,6 +89,13 @@ func (s Sum) Add(o Sum) Sum {
 		sum.wide = addWide(s.wide, o.wide)
 	}
 	return sum
+}
+
+// plus adds the words alone.
+func (s Sum) plus(o Sum) Sum {
+	low, carry := bits.Add64(s.low, o.low, 0)
+	middle, carry := bits.Add64(s.middle, o.middle, carry)
+	return Sum{low: low, middle: middle, high: s.high + o.high + carry}
 }
 
 // Times returns s × n, for n that is not negative. 0 × ∞ is 0.

@@ -187,15 +187,17 @@ func (s *Sums) Add(i int, term exact.Sum) {
 
 // AddAll adds some readings to sum i.
 func (s *Sums) AddAll(i int, values []float64) {
-	for len(values) > 0 {
-		some := values[:min(len(values), exact.MostTerms)]
-		units, taken := exact.AddDigits(some, exact.Power(s.places))
-		if max(units, -units) > maxUnits || !s.addUnits(i, float64(units)) {
-			s.addRest(i, exact.Decimal(units, s.places))
-		}
-		if values = values[len(some):]; taken < len(some) {
-			s.Add(i, exact.Total(some[taken:]))
-		}
+	const many = 16 // from which the kernel is quicker
+	if !s.Plain() || len(values) > many {
+		s.Add(i, exact.Total(values))
+		return
+	}
+	units, taken := exact.AddDigits(values, exact.Power(s.places))
+	if max(units, -units) > maxUnits || !s.addUnits(i, float64(units)) {
+		s.addRest(i, exact.Decimal(units, s.places))
+	}
+	if taken < len(values) {
+		s.Add(i, exact.Total(values[taken:]))
 	}
 }
 

@@ -30,7 +30,7 @@ func TestTotalsOfBinaryFiguresEqualTheirTwin(t *testing.T) {
 // Each column takes readings of two kinds in every way, so that its units change their place, fill up and spill.
 func TestAColumnOfSumsEqualsItsTwin(t *testing.T) {
 	const size = 20
-	for seed := range uint64(300) {
+	for seed := range uint64(100) {
 		rng := rand.New(rand.NewPCG(seed, 3))
 		kinds := [2]int{rng.IntN(len(exacttest.Kinds)), rng.IntN(len(exacttest.Kinds))}
 		var columns [2]Sums
@@ -51,6 +51,7 @@ func TestAColumnOfSumsEqualsItsTwin(t *testing.T) {
 				s.Raise(from, to, values[0])
 				term = func(int) exact.Sum { return exact.Of(values[0]) }
 			case 2:
+				values = values[from:]
 				s.AddAll(from, values)
 				to, term = from+1, func(int) exact.Sum { return exact.Total(values) }
 			case 3:

@@ -51,26 +51,6 @@ func TotalUnits(units []float64, places int) exact.Sum {
 	return exact.Decimal(sum, places)
 }
 
-// TotalReadings is [exact.Total] for up to 64 readings. It is quickest if they have no more than some places, which it
-// raises for the next call if they have.
-func TotalReadings(values []float64, places *int) exact.Sum {
-	var room [64]int64
-	digits := room[:len(values)]
-	if done := ScaleAll(digits, values, exact.Power(*places)); done < len(values) {
-		more, _ := exact.Places(values[done])
-		*places = max(*places, more)
-		return exact.Total(values)
-	}
-	var sum, sizes int64
-	for _, n := range digits {
-		sum, sizes = sum+n, sizes|max(n, -n)
-	}
-	if sizes >= exact.MaxDigits {
-		return exact.Total(values)
-	}
-	return exact.Decimal(sum, *places)
-}
-
 // TotalBinary returns the sum of some figures, each as [exact.Binary] counts it. Here NaN is allowed.
 func TotalBinary(figures []float64) (total exact.Sum) {
 	for len(figures) > 0 {

@@ -20,7 +20,7 @@ type bucketLanes struct {
 	touch          float64
 
 	// inFloats tells that no operation on the values rounds but the division for a mean. Sums and counts are then whole numbers
-	// of units, so many of which make 1. For other values, places is a guess.
+	// of units, so many of which make 1.
 	inFloats bool
 	places   int
 	power    float64
@@ -198,7 +198,7 @@ func (b *bucketLanes) combine(across model.Across, figures []float64) exact.Sum 
 	case model.OverSum, model.OverCount:
 		return vector.TotalUnits(figures, b.places)
 	}
-	return vector.TotalReadings(figures, &b.places)
+	return exact.Total(figures)
 }
 
 // addSeen is addEach in floats, for lanes that have readings both stored and missing. It follows [model.Over.Bounds].

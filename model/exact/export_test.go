@@ -1,0 +1,4 @@
+package exact
+
+// Accelerated lets tests run the portable code too.
+var Accelerated = &accelerated
