@@ -153,7 +153,7 @@ func (c Comparison) Passes(a, b Point) Presence {
 // fires for every value that comes back sees none that fails.
 func (c Comparison) Filter(a, b Point) Point {
 	r := a.Needing(b)
-	if r.Presence = min(r.Presence, c.Passes(a, b)); r.Presence == Absent || c.less && c.greater || a.Known() {
+	if r.Presence = min(r.Presence, c.Passes(a, b)); r.Presence == Absent || c.less && c.greater || a.Known() && a.lost == 0 {
 		return r
 	}
 	least, most := b.Lower, b.Upper
@@ -170,8 +170,14 @@ func (c Comparison) Filter(a, b Point) Point {
 		r.Upper = most + 0 // which makes 0 of −0
 		r = r.losing(r.lostBelow(), b.lostAbove())
 	}
+	if c.less || b.lost != 0 {
+		least = -inf
+	}
+	if c.greater || b.lost != 0 {
+		most = inf
+	}
 	r.MayBeNaN = false
-	return r
+	return r.confined(least, most)
 }
 
 // Bool is the comparison with bool: 1 where it passes, and 0 where it fails.

@@ -3,6 +3,7 @@ package bounds
 import (
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/lacuna-archive/lacuna/model"
 )
@@ -100,6 +101,26 @@ func (p Point) Outer() Point {
 	return p.moved(below, above)
 }
 
+// confined returns a point that is known to lie from least to most, with no loss that reaches past either. No loss can
+// end just there, so the bound itself moves. The point then has no one value, and truly rounding has left that in doubt.
+func (p Point) confined(least, most float64) Point {
+	if p.lost == 0 {
+		return p
+	}
+	outer, below, above := p.Outer(), p.lostBelow(), p.lostAbove()
+	if outer.Lower < least {
+		if below = 0; least < p.Lower {
+			p.Lower = least
+		}
+	}
+	if outer.Upper > most {
+		if above = 0; most > p.Upper {
+			p.Upper = most
+		}
+	}
+	return p.losing(below, above)
+}
+
 // widest returns the point with bounds that allow for all that was lost.
 func (p Point) widest() Point { return p.moved(p.lostBelow(), p.lostAbove()) }
 
@@ -161,7 +182,7 @@ var abrupt = map[string]bool{
 
 // Carrying makes the operator or function of some name pass on what its operands have lost. It ignores those that it does not take.
 func Carrying(name string, f func(a, b, c Point) Point) func(a, b, c Point) Point {
-	widen, jumps := Point.widest, abrupt[name]
+	widen, jumps, clamps := Point.widest, abrupt[name], strings.HasPrefix(name, "clamp")
 	if jumps {
 		widen = Point.Outer
 	}
@@ -171,8 +192,12 @@ func Carrying(name string, f func(a, b, c Point) Point) func(a, b, c Point) Poin
 			return r
 		}
 		wide := f(widen(a), widen(b), widen(c))
-		if r = r.losing(addUp(r.Lower, -wide.Lower), addUp(wide.Upper, -r.Upper)); jumps {
+		switch r = r.losing(addUp(r.Lower, -wide.Lower), addUp(wide.Upper, -r.Upper)); {
+		case jumps:
 			return r.Rough()
+		case clamps:
+			limits := f(a.within(-inf, inf, false), widen(b), widen(c))
+			return r.confined(limits.Lower, limits.Upper)
 		}
 		return r
 	}
