@@ -187,7 +187,7 @@ func (r *Recovery) equals(other *Recovery) bool {
 }
 
 // A machine that was declared after the last backup is lost with its archive, and only its producer knows of it. So a
-// restore, which an administrator runs, lets any token declare a stream that starts between the backup and this
+// restore, which an administrator runs, lets any token declare a stream or a term that begins between the backup and this
 // archive's beginning.
 
 // rebirth returns from when the archive has known machines by itself, given the time of a restore.
@@ -201,7 +201,7 @@ func (s *Catalog) rebirth(now int64) int64 {
 	return now
 }
 
-// lostSinceBackup tells whether a stream with some start may have been declared in an archive that was lost.
+// lostSinceBackup tells whether a stream or a term with some start may have been declared in an archive that was lost.
 func (s *Catalog) lostSinceBackup(start, period int64) bool {
 	if len(s.restored) == 0 {
 		return false

@@ -102,3 +102,21 @@ func TestOuterSpacesAreRefusedUnlessStored(t *testing.T) {
 func newArchive() *Catalog {
 	return Empty().In(placement.Found("id", []placement.Node{{Name: "a"}, {Name: "b"}, {Name: "c"}}, ""))
 }
+
+func TestARestoreLetsALostTermBeginWhenItDid(t *testing.T) {
+	const hour, backedUp = 3_600_000, now - 10*3_600_000
+	streams := map[string]wire.Stream{"load": {Period: wire.Second}}
+	s, err := declare(t, newArchive(), &wire.Declaration{
+		Backdate: true, Restored: []wire.Span{{To: backedUp}},
+		Machines: []wire.Machine{{Name: "m", Site: "ayr", Start: new(int64(backedUp - 5*hour)), Streams: streams}},
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for since, allowed := range map[int64]bool{backedUp + hour: true, backedUp - hour: false} {
+		_, err := declare(t, s, &wire.Declaration{Machines: []wire.Machine{{Name: "m", Term: 2, Since: &since, Site: "troon"}}})
+		if (err == nil) != allowed {
+			t.Errorf("%d ms after the backup: got %v", since-backedUp, err)
+		}
+	}
+}

@@ -292,7 +292,7 @@ func (e *entry) checkTimely(since int64) error {
 			"machine %q: the term's beginning passed while it was declared; send the declaration again",
 			in.Name,
 		)
-	case e.backdate:
+	case e.backdate, e.base.lostSinceBackup(since, 0):
 	case since < e.now:
 		return backdatedf("machine %q: since %s is past, which would change answers already given; leave it out, or %s",
 			in.Name, spell(since), askToBackdate)

@@ -171,3 +171,38 @@ func TestTheFirstVersionGetsNoReadingsThatItWouldBackUpAsTrue(t *testing.T) {
 		}
 	}
 }
+
+func TestRestoringSeveralBackupsBesideAClash(t *testing.T) {
+	t.Parallel()
+	old, monday, answer := backedUp(t)
+	tuesday := filepath.Join(t.TempDir(), "tuesday.backup")
+	old.run(0, `{"machines": [{"name": "n1", "streams": {"jobs": {"max": 1000}}}]}`, "machines", "apply", "-")
+	old.run(0, "", "backup", tuesday)
+	fresh := operator{t, nodetest.Start(t, 3)}
+	fresh.run(0, `{"machines": [{"name": "n1", "site": "troon", "streams": {"jobs": {"period": "1m"}}}]}`, "machines", "apply", "-")
+	both := "restore --merge " + monday + " " + tuesday
+	fresh.says(exitUsage, both+" -", "restore it by itself")
+	fresh.says(exitFailed, both, tuesday+`: the archive declares 1 of the backup's machines otherwise, such as "n1". Nothing was changed: add --one-machine`)
+	fresh.says(exitFailed, both+" --one-machine n1 --two-machines n1", "leave one out")
+	fresh.says(0, both+" --one-machine n1", "KEPT the archive's declaration of n1")
+	fresh.says(0, "machines vouch --from now --yes", "are REFUSED until you vouch")
+	fresh.says(exitFailed, firstHour, "lacuna machines vouch")
+	fresh.says(0, firstHour+" --partial", "false")
+	fresh.says(0, "machines vouch --yes", "Vouched for")
+	fresh.says(0, firstHour, strings.SplitN(answer, "\n", 2)[0])
+}
+
+func TestSayingThatNoRestoreWillCome(t *testing.T) {
+	t.Parallel()
+	o, _, answer := backedUp(t)
+	if waits, err := o.cluster.Client().Await(t.Context(), "lost", "ayr"); err != nil || !waits {
+		t.Fatalf("got %v, %v", waits, err)
+	}
+	const mend = "machines vouch --no-restore-of lost --yes"
+	o.says(exitFailed, firstHour, mend)
+	o.says(0, "status", mend)
+	o.says(0, "machines vouch --yes", mend)
+	o.says(exitUsage, "machines vouch --no-restore-of lost", "Producers of 1 site wait")
+	o.says(0, mend, "Nobody waits")
+	o.expect(0, firstHour, answer)
+}

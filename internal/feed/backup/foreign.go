@@ -49,7 +49,9 @@ func (r *restorer) isBlankCopy(ctx context.Context, backup []terms) (bool, error
 	}
 	for metric := range metrics {
 		all := client.Query{Metric: metric, Over: "count", Detail: client.DetailSummary, From: r.horizon, To: time.Now().UnixMilli()}
-		if answer, err := r.client.Query(ctx, all); err != nil || answer.Stored > 0 {
+		all.Partial = true // producers may be waiting
+		answer, err := r.client.Query(ctx, all)
+		if err != nil || len(answer.Series) == 0 || answer.Series[0].Stored[0] > 0 {
 			return false, err
 		}
 	}

@@ -80,6 +80,7 @@ func TestAnArchiveWithOnlyTheBackupsDeclarationsCountsAsEmpty(t *testing.T) {
 	blank.declare(hourly("n1", "ayr", new(day(0)), 128))
 	used.declare(hourly("n1", "ayr", new(day(0)), 128))
 	used.write("n1", 0, 1, 2)
+	blank.waits(old.id(), "ayr")
 	for s, want := range map[story]error{blank: nil, used: ErrForeign} {
 		if _, err := (Options{}).Restore(t.Context(), s.Client, bytes.NewReader(file), quietly); !errors.Is(err, want) {
 			t.Errorf("got %v, want %v", err, want)

@@ -88,6 +88,8 @@ func TestANamesakeWithTheSameHistoryIsNotAddedToIt(t *testing.T) {
 		}
 		fresh.expect("", 0, once)
 	}
+	fresh.told(Options{OneMachine: []string{"n1"}}, file)
+	fresh.expect("", 0, "8..72 of 48")
 }
 
 func TestARenamedMachineEndsOnlyWhereABackupSaysSo(t *testing.T) {

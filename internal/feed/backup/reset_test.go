@@ -294,3 +294,17 @@ func TestAResetDuringABackup(t *testing.T) {
 		}
 	}
 }
+
+func TestAFastClockBetweenTwoRestoresIsNoReset(t *testing.T) {
+	t.Parallel()
+	old, since := newStory(t), model.Floor(time.Now().UnixMilli(), 1000)-10_000
+	old.declare(secondly("n1", since-model.Hour))
+	old.declare(client.Machine{Name: "n1", Term: 2, Since: &since, Labels: map[string]string{"rack": "b"}})
+	fresh := newStory(t).restore(rewrite(t, backUp(t, old.Client), func(h *Header) { h.Began = since - 5000 }, nil))
+	old.take("n1", since, 1, since, 10, 10, 10, 10)
+	fresh.take("n1", since+120_000, 1, since+120_000, 10)
+	a, err := fresh.restore(backUp(t, old.Client)).Query(t.Context(), client.Query{Metric: "jobs", From: since, To: since + 4000})
+	if check(t, err); !a.Complete || a.Series[0].Lower[0] != 10 {
+		t.Errorf("got %+v", a)
+	}
+}
