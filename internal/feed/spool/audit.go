@@ -72,8 +72,8 @@ func (s *Spool) auditKept(ctx context.Context, archive *client.Client) error {
 		default:
 			plan.since, plan.steps, plan.from, again = time.Now(), routineSteps*spread, next, urgentSteps
 		}
-		if err == nil { // so facts outlast a loss of the link, and a wait for a restore
-			s.trimKept(time.Now().Add(-keepFor))
+		if err == nil && a.now != 0 { // so facts outlast a loss of the link, and a wait for a restore
+			s.trimKept(time.UnixMilli(min(a.now, time.Now().UnixMilli())).Add(-keepFor))
 		}
 		s.mu.Unlock()
 	}
@@ -122,13 +122,21 @@ func (s *Spool) beginAudit(archive *client.Client) (_ *audit, next recordlog.Pla
 }
 
 func (a *audit) run(ctx context.Context) error {
+	a.mu.Lock()
+	empty := a.kept.Size() == 0
+	a.mu.Unlock()
+	if empty {
+		return nil
+	}
+	now, err := a.askTime(ctx, a.archive) // first, so that no file is read while there is no link
+	if err != nil {
+		return err
+	}
 	reaches, err := a.reaches()
-	if err != nil || len(reaches) == 0 {
+	if err != nil {
 		return err
 	}
-	if a.now, err = a.askTime(ctx, a.archive); err != nil {
-		return err
-	}
+	a.now = now
 	a.mu.Lock()
 	a.id, a.expired = a.answering, a.horizon
 	ids := slices.DeleteFunc(slices.Collect(maps.Keys(reaches)), func(id uint64) bool {

@@ -3,9 +3,14 @@ package spool_test
 import (
 	"bytes"
 	"cmp"
+	"fmt"
+	"io"
+	"net/http"
 	"os"
 	"reflect"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -15,6 +20,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/feed/spool"
 	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // recovery is a spool whose archive is lost some readings after its backup. The site is the archive that answers.
@@ -256,5 +262,71 @@ func TestASpoolSendsAgainWhatAnArchiveHasLost(t *testing.T) {
 		if run(name, story, true); slices.Contains(bothTokens, name) {
 			run(name+", with an administrator's token", story, false)
 		}
+	}
+}
+
+// forgetful is the link to an archive that may lose what it acknowledges, without any sign.
+type forgetful struct {
+	loses atomic.Bool
+	// askedFrom is the beginning of the last question about readings, and receipt that of the last write.
+	askedFrom, receipt atomic.Value
+}
+
+func (f *forgetful) RoundTrip(r *http.Request) (*http.Response, error) {
+	switch r.URL.Path {
+	case "/v1/readings":
+		f.askedFrom.Store(r.URL.Query().Get("from"))
+	case "/v1/write":
+		if f.receipt.Store(r.Header.Get(wire.ReceiptHeader)); f.loses.Load() {
+			return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader(`{"saved": 1}`))}, nil
+		}
+	}
+	return http.DefaultTransport.RoundTrip(r)
+}
+
+func (f *forgetful) client(s site) *client.Client {
+	c, err := client.New(client.Config{URLs: s.cluster.URLs(), Transport: f})
+	if err != nil {
+		s.Fatal(err)
+	}
+	s.Cleanup(c.Close)
+	return c
+}
+
+func TestARoutineAuditAsksAboutLittleAndFindsWhatWasLost(t *testing.T) {
+	t.Parallel()
+	s, link := newSite(t), new(forgetful)
+	r := &recovery{site: s, origin: s.began - 8*period}
+	r.Forwarder = feedtest.Forward(t, config(t.TempDir(), false), link.client(s))
+	audit := func() { waittest.Eventually(t, "the audit", r.Audit()) }
+	for slot := range int64(3) {
+		r.saves(slot)
+	}
+	audit()
+	r.saves(3)
+	if audit(); link.askedFrom.Load() != fmt.Sprint(*r.at(2)) {
+		t.Errorf("it asked from %v, and its last audit ended at %d", link.askedFrom.Load(), *r.at(2))
+	}
+	link.loses.Store(true)
+	r.saves(4)
+	link.loses.Store(false)
+	r.saves(5)
+	r.await("xxxx x")
+	audit()
+	r.await("xxxxxx")
+}
+
+func TestASpoolKeepsItsReceipt(t *testing.T) {
+	t.Parallel()
+	s, link, cfg := newSite(t), new(forgetful), config(t.TempDir(), false)
+	r := &recovery{site: s, origin: s.began - 8*period}
+	first := link.client(s)
+	r.Forwarder = feedtest.Forward(t, cfg, first)
+	r.saves(0)
+	r.Stop()
+	link.loses.Store(true) // which gives no other
+	r.Forwarder = feedtest.Forward(t, cfg, link.client(s))
+	if r.saves(1); first.Receipt() == "" || link.receipt.Load() != string(first.Receipt()) {
+		t.Errorf("it sent %q, and had got %q", link.receipt.Load(), first.Receipt())
 	}
 }

@@ -111,7 +111,7 @@ func (s *Spool) keep(a *acknowledged) {
 		return
 	}
 	s.audits.step = min(s.audits.step, a.step)
-	s.keptTrouble(s.kept.Append(a.encode(), s.cfg.Limit/8))
+	s.keptTrouble(s.kept.Append(a.encode(), time.UnixMilli(a.sent), s.cfg.Limit/8))
 }
 
 // trimKept leaves the trail only the room that unsaved facts do not need.

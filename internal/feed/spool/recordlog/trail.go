@@ -66,8 +66,8 @@ func (t *Trail) Size() int64 { return t.size }
 // Last returns a place no later than that of the newest value.
 func (t *Trail) Last() Place { return t.last }
 
-// Append adds a value. It begins another file if the last has reached a size.
-func (t *Trail) Append(value []byte, fileSize int64) error {
+// Append adds a value of some time, which becomes that of its file. It begins another file if the last has reached a size.
+func (t *Trail) Append(value []byte, at time.Time, fileSize int64) error {
 	if n := len(t.files); n == 0 || time.Since(t.begun) >= longestFile || t.files[n-1].size >= min(fileSize, segmentSize) {
 		if err := vfs.OS.MkdirAll(t.dir); err != nil {
 			return err
@@ -83,11 +83,11 @@ func (t *Trail) Append(value []byte, fileSize int64) error {
 	}
 	t.last++
 	n, err := file.Write(appendRecord(nil, Change{Key{1, uint64(t.last)}, value}, true))
-	head.size, head.written, t.size = head.size+int64(n), time.Now(), t.size+int64(n)
-	return errors.Join(err, file.Close())
+	head.size, head.written, t.size = head.size+int64(n), at, t.size+int64(n)
+	return errors.Join(err, file.Close(), os.Chtimes(file.Name(), at, at))
 }
 
-// Trim deletes the oldest files, until the rest fit a size and none was last written before a time.
+// Trim deletes the oldest files, until the rest fit a size and none is from before a time.
 func (t *Trail) Trim(size int64, before time.Time) error {
 	for len(t.files) > 0 && (t.size > size || t.files[0].written.Before(before)) {
 		if err := os.Remove(t.path(t.files[0].number)); err != nil && !errors.Is(err, fs.ErrNotExist) {

@@ -15,7 +15,7 @@ func TestATrailKeepsTheNewestValuesInOrder(t *testing.T) {
 	must(t, err)
 	add := func(values string) {
 		for _, value := range values {
-			must(t, trail.Append([]byte{byte(value)}, 2*(headerSize+1)))
+			must(t, trail.Append([]byte{byte(value)}, time.Unix(int64(value), 0), 2*(headerSize+1)))
 		}
 	}
 	expect := func(from Place, want string) {
@@ -39,6 +39,8 @@ func TestATrailKeepsTheNewestValuesInOrder(t *testing.T) {
 	add("f")
 	expect(d, "df")
 	must(t, trail.Trim(trail.Size()-1, time.Time{}))
+	expect(0, "cdf")
+	must(t, trail.Trim(trail.Size(), time.Unix('d', 0)))
 	expect(0, "cdf")
 	must(t, trail.Trim(trail.Size(), time.Now().Add(time.Minute)))
 	add("g")
