@@ -20,7 +20,7 @@ Both proofs assumed that nothing else is kept. Two things are: the machine's mem
 The order matters. Without markers, the second step stopped five of the simulation's stories that had needed no operator. With them, such a
 story stops only if it has a reboot, or a seat that is changing hands. The simulation fails if a replica asks for the operator in any other case.
 
-In 10 of 6,000 seeds the word was needed twice: the replica served, and found another damaged file before its peers had finished starting. No seed lost a fact.
+In 10 of about 5,600 seeds the word was needed twice: the replica served, and found another damaged file before its peers had finished starting. No seed lost a fact.
 
 ## The marker
 

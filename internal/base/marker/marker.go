@@ -137,7 +137,7 @@ func Open(host Host, cluster, node string, shards int, disk vfs.FS, folder strin
 	text, _ := vfs.ReadFile(disk, filepath.Join(folder, lifeName)) // a folder without one is unproved
 	m, before, err := host.take(cluster+"-"+node, path, cellsFor(shards))
 	if err != nil {
-		return nil, err
+		return nil, errors.Join(err, disk.RemoveAll(filepath.Join(folder, lifeName))) // the folder is about to leave its marker behind
 	}
 	if before != path {
 		m.Unbroken().Note(0) // it may be a copy that goes its own way

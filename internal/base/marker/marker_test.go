@@ -122,9 +122,12 @@ func TestAGarbledMarkerProvesNothing(t *testing.T) {
 }
 
 func TestAFolderThatOthersMayWriteToIsRefused(t *testing.T) {
-	host := inMemory(t)
+	host, folder := inMemory(t), t.TempDir()
+	run(t, host, "n1", folder, false, 0, 5)
 	must(t, os.Chmod(string(host), 0o777)) //nolint:gosec // that is the test
-	if _, err := Open(host, "cluster", "n1", 12, vfs.OS, t.TempDir()); err == nil {
+	if _, err := Open(host, "cluster", "n1", 12, vfs.OS, folder); err == nil {
 		t.Error("it was used")
 	}
+	must(t, os.Chmod(string(host), 0o700))
+	run(t, host, "n1", folder, false, 5, 5) // a process has run without the marker
 }
