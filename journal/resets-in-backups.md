@@ -16,7 +16,8 @@ last fact. Lists merge by union, so a restore sees which side lacks which reset.
 |---|---|
 | the backup | the restore leaves out the readings in the span, and the marks between the reset and the span's end |
 | the archive | the leader repeats it, with the machine's writes held back. It first looks where the readings lie, and refuses to hide one outside the span |
-| the archive, and a producer has written there | the span is retracted for good, and the terms go one by one |
+| the archive, and a producer has written before the span | the same, but the term ends after those readings. The seeded world found this: without it, the dropped facts blocked the agent |
+| the archive, and a producer has written after it | the span is retracted for good, and the terms go one by one |
 
 ## Options
 

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -67,6 +68,7 @@ func (r *Refit) Change(now int64, read map[model.SourceID]model.Span) (*Change, 
 	d, step := r.base.Draft(now), *r.step
 	step.Machines = slices.Clone(step.Machines)
 	terms := r.repeatResets(r.base.Terms(r.name))
+	postponed := r.postponeCut(d, step.Machines, read)
 	if step.Restore.Follows != 0 && len(terms) > 0 {
 		var err error
 		if terms, err = r.follow(terms, &step, read); err != nil {
@@ -87,20 +89,52 @@ func (r *Refit) Change(now int64, read map[model.SourceID]model.Span) (*Change, 
 		} else {
 			left = d.terms(r.name)[at]
 		}
-		if err := r.checkShown(old, left, read); err != nil {
+		if err := r.checkShown(old, left, read, !postponed); err != nil {
 			return nil, err
 		}
 	}
 	return d.Change(), nil
 }
 
-// checkShown refuses to hide a reading of a term. Where a reset cuts it, the list has what rested on the hidden facts.
-func (r *Refit) checkShown(old, left *Machine, read map[model.SourceID]model.Span) error {
+// postponeCut has the backup's term of a reset begin after the readings that a producer has written meanwhile, if those end
+// before the dropped ones. It tells whether it has.
+func (r *Refit) postponeCut(d *Draft, entries []wire.Machine, read map[model.SourceID]model.Span) (postponed bool) {
+	for _, old := range r.base.Terms(r.name) {
+		next := slices.IndexFunc(entries, func(in wire.Machine) bool { return sinceOf(&in) > old.Since })
+		if next < 1 || !d.isSameTerm(old, &entries[next]) {
+			continue
+		}
+		since, latest := sinceOf(&entries[next]), min(old.End, *cmp.Or(entries[next].End, &old.End))-1
+		dropped := false
+		for i := range old.Streams {
+			s := &old.Streams[i]
+			since = max(since, read[model.NewSourceID(s.Metric, old.ID)].To-s.Period+1)
+			for _, reset := range r.resetsOf(s) {
+				if s.hasDropped(reset) {
+					latest, dropped = min(latest, reset.From), true
+				}
+			}
+		}
+		if dropped && sinceOf(&entries[next]) < since && since <= latest {
+			entries[next-1].End, entries[next].Since, postponed = &since, &since, true
+		}
+	}
+	return postponed
+}
+
+// hasDropped tells whether a reset has dropped facts in the stream's time.
+func (s *Stream) hasDropped(reset Correction) bool {
+	return reset.To > reset.Made && s.Start < reset.To && reset.From < s.End+int64(one(reset.Empty()))
+}
+
+// checkShown refuses to hide a reading of a term. Exact says that it is cut where the reset did, so that the list has all that
+// rested on the hidden facts. Otherwise readers doubt the last pause.
+func (r *Refit) checkShown(old, left *Machine, read map[model.SourceID]model.Span, exact bool) error {
 	for i := range old.Streams {
 		was, shown := &old.Streams[i], model.Span{}
 		if s, ok := left.Source(was.Metric); ok {
 			shown = model.Span{From: s.Start, To: s.End}
-			if s.End < was.End && len(r.resetsOf(was)) > 0 {
+			if exact && s.End < was.End && len(r.resetsOf(was)) > 0 {
 				s.Vouched = s.End
 			}
 		}
@@ -130,8 +164,7 @@ func (r *Refit) repeatResets(old []*Machine) []*Machine {
 				continue
 			}
 			edited := terms[at].clone()
-			dropped := !s.life().Intersect(reset.Span).Empty() || s.Start < reset.To && reset.To <= s.End && reset.Empty()
-			if m.isAhead(reset.Made) && (dropped || s.endsFarAfter(reset.Made)) {
+			if m.isAhead(reset.Made) && (s.hasDropped(reset) || s.endsFarAfter(reset.Made)) {
 				edited.ID, terms[at] = 0, edited
 				if at == len(old)-1 {
 					edited.dropFarEnds(reset.Made)

@@ -133,10 +133,10 @@ func (r *restorer) sieveOf(machine string, source sourceName) sieve {
 		return c.Metric != source.metric
 	})
 	l := r.lives[source]
-	if term := known.at(l.since); term != nil && term != known.last() { // a term that the backup lacks may follow
-		if ended, declared := lifeOf(term, term.Streams[source.metric]); declared && ended.end < l.end {
-			s.from = max(ended.end, r.header.Began)
-		}
+	// A later term that the backup lacks may be that of a reset, which its producer has declared again.
+	later := slices.IndexFunc(known, func(m client.Machine) bool { return m.Term > source.term && sinceOf(&m) > l.since })
+	if later >= 0 && model.Ceil(sinceOf(&known[later]), l.period) < l.end {
+		s.from = max(model.Ceil(sinceOf(&known[later]), l.period), r.header.Began)
 	}
 	if r.unplanned[termName{source.machine, source.term}] {
 		s.from = r.header.Began

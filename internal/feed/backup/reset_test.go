@@ -308,3 +308,20 @@ func TestAFastClockBetweenTwoRestoresIsNoReset(t *testing.T) {
 		t.Errorf("got %+v", a)
 	}
 }
+
+func TestAResetIsRepeatedAfterWhatAProducerHasWrittenBeforeTheDroppedFacts(t *testing.T) {
+	t.Parallel()
+	r := newResets(t)
+	fresh := newStory(t).restore(r.older)
+	fresh.take("epoch", 0, 3, r.start+2000, 9, 9)
+	fresh.restore(r.newer, r.newer, r.older)
+	if r.expectNoneDropped(fresh); !slices.Equal(fresh.names(), r.names()) {
+		t.Errorf("the archive has %q", fresh.names())
+	}
+	for at, want := range map[int64]float64{r.start + 3000: 9, r.ahead: 10} {
+		a, err := fresh.Query(t.Context(), client.Query{Metric: "jobs", Match: `machine="epoch"`, From: at, To: at + 1000})
+		if check(t, err); !a.Complete || a.Series[0].Lower[0] != want {
+			t.Errorf("got %+v, want a complete %v", a, want)
+		}
+	}
+}
