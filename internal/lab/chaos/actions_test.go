@@ -10,7 +10,7 @@ import (
 )
 
 // unfixed names what does not hold yet. Actions and checks that wait for one of these run only with -with.
-var unfixed = []string{"kept", "relay", "restore"}
+var unfixed = []string{"kept", "restore"}
 
 func holds(fix string) bool {
 	return !slices.Contains(unfixed, fix) || *with == "all" || slices.Contains(strings.Split(*with, ","), fix)
@@ -49,13 +49,21 @@ var actions = []action{
 	{"flag-label", 2, anyFeeder + " x|y|z", func(f *federation, a []string) { f.setFlag(f.feeder(a[0]), "label", "rack="+a[1]) }},
 	{"flag-period", 2, anyAgent + " 5s|10s", func(f *federation, a []string) { f.setFlag(f.feeder(a[0]), "period", a[1]) }},
 	{"exporter", 3, "e1|e2 node|gpu down|down|up", func(f *federation, a []string) {
-		if f.byName[a[0]] != nil && f.byName[a[0]].known || holds("relay") {
-			f.setExporter(f.exporter(a[0], a[1]), a[2] == "down")
+		f.setExporter(f.exporter(a[0], a[1]), a[2] == "down")
+	}},
+	{"dead-job", 1, "e1|e2", func(f *federation, a []string) { f.exporter(a[0], deadJob).down.Store(true) }},
+	{"twins", 0, "", func(f *federation, _ []string) {
+		if p := f.feeder("r1"); p.senders == nil {
+			p.senders = []*prometheus{{replica: "a"}, {replica: "b"}}
 		}
 	}},
+	{"rest-twin", 2, "a|b|none", func(f *federation, a []string) { f.feeder("r1").restTwin(a[0]) }},
+	{"retire", 1, anyAgent, onMachine(func(f *federation, m *machine, _ []string) { f.retire(m) })},
+	{"clone", 1, anyAgent + " spool|none", onMachine(func(f *federation, m *machine, a []string) { f.clone(m, a[0] == "spool") })},
 	{"fleet", 0, "4|4|4|300", byOperator(func(f *federation, a []string) { f.startFleet(number(a[0])) })},
 
 	{"crash", 2, anyNode, onNode(func(_ *world, hosts []*host) { hosts[0].cutPower(); hosts[0].stop() })},
+	{"kill", 2, anyNode, onNode(func(_ *world, hosts []*host) { hosts[0].killProcess() })},
 	{"restart", 1, anyNode, onNode((*world).restart)},
 	{"copy-disk", 1, anyNode, onNode(func(_ *world, hosts []*host) { hosts[0].backup = hosts[0].copyDisk() })},
 	{"lose-disk", 2, anyNode, onNode((*world).loseData)},
@@ -69,6 +77,7 @@ var actions = []action{
 	{"label", 2, anyMachine + " x|y|z", onMachine(func(f *federation, m *machine, a []string) { f.change(m, "label", "rack="+a[0]) })},
 	{"period", 2, anyAgent + " 5s|10s", onMachine(func(f *federation, m *machine, a []string) { f.change(m, "period", a[0]) })},
 	{"hold", 2, "f1|f3 5s|10s|20s", onMachine(func(f *federation, m *machine, a []string) { f.change(m, "hold", a[0]) })},
+	{"require-hold", 1, "f1|f3", onMachine(func(f *federation, m *machine, _ []string) { f.change(m, "hold", "5s", "--require-hold") })},
 	{"plan", 1, anyMachine + " 30s|2m", onMachine(func(f *federation, m *machine, a []string) { f.plan(m, duration(a[0])) })},
 	{"retract", 2, anyMachine + " 20s|40s|2m 10s|30s", onMachine(func(f *federation, m *machine, a []string) {
 		f.retract(m, duration(a[0]), duration(a[1]))
@@ -79,7 +88,7 @@ var actions = []action{
 	{"import", 2, "0|1|2|3|4|5", byOperator(func(f *federation, a []string) { f.importPiece(number(a[0])) })},
 
 	{"backup", 4, "", byOperator(func(f *federation, _ []string) {
-		if len(f.machines) > 0 {
+		if len(f.machines) > 0 && !f.hasClone() {
 			f.backUp()
 		}
 	})},
@@ -88,9 +97,19 @@ var actions = []action{
 			f.loseCluster()
 		}
 	}},
+	{"copy-disks", 0, "", byOperator(func(f *federation, _ []string) {
+		if !f.hasClone() {
+			f.copyDisks()
+		}
+	})},
+	{"roll-back", 0, "", byOperator(func(f *federation, _ []string) {
+		if f.snapshot != nil && holds("kept") {
+			f.rollBack()
+		}
+	})},
 	// The argument counts back from the newest backup.
 	{"restore", 3, "0|1|1|2", func(f *federation, a []string) {
-		if len(f.backups) > 0 && holds("restore") {
+		if len(f.backups) > 0 && holds("restore") && (f.base == nil || f.base.file != "") {
 			f.restore(f.backups[max(0, len(f.backups)-1-number(a[0]))])
 		}
 	}},
@@ -147,7 +166,7 @@ func onNode(fault func(*world, []*host)) func(*federation, []string) {
 // byOperator leaves an action out while the operator is busy with a lost cluster.
 func byOperator(do func(*federation, []string)) func(*federation, []string) {
 	return func(f *federation, args []string) {
-		if !f.restoring {
+		if f.base == nil {
 			do(f, args)
 		}
 	}
@@ -156,7 +175,7 @@ func byOperator(do func(*federation, []string)) func(*federation, []string) {
 // onMachine is for the operator's actions on a machine that the archive knows.
 func onMachine(do func(*federation, *machine, []string)) func(*federation, []string) {
 	return byOperator(func(f *federation, args []string) {
-		if m := f.byName[args[0]]; m != nil && m.known {
+		if m := f.byName[args[0]]; m != nil && m.known && m.clone == nil && m.runsAt(now()+2*step) && !m.source(jobs).excused(unclear, stepOf(now())) {
 			do(f, m, args[1:])
 		}
 	})

@@ -33,13 +33,16 @@ type feeder struct {
 	copied string
 	// booted is when an agent's machine did.
 	booted int64
+	// selector narrows a relay's sum, and senders feed it.
+	selector string
+	senders  []*prometheus
 }
 
 var sites = map[string]string{"a1": "ayr", "a2": "ayr", "a3": "bute", "r1": "troon"}
 
 const stopped = "the agent is stopped"
 
-func (p *feeder) isAgent() bool { return strings.HasPrefix(p.name, "a") }
+func (p *feeder) isAgent() bool { return !strings.HasPrefix(p.name, "r") }
 
 // feeder returns one by its name. It has no machines until its first start.
 func (f *federation) feeder(name string) *feeder {
@@ -55,9 +58,12 @@ func (f *federation) start(p *feeder) {
 	if p.kill != nil {
 		return
 	}
+	if p.isOff() {
+		f.revive(p.machines[0])
+	}
 	if p.machines == nil {
 		if p.spoolMade, f.correcting = now(), true; p.isAgent() {
-			f.install(p)
+			f.install(p, p.name)
 		} else {
 			f.beginScraping(p)
 		}
@@ -114,8 +120,8 @@ func (f *federation) whileStopped(p *feeder, change func()) {
 	}
 }
 
-// install gives an agent its machine.
-func (f *federation) install(p *feeder) {
+// install gives an agent its machine, and the name by which it calls that.
+func (f *federation) install(p *feeder, name string) {
 	m := f.newMachine(p.name, p.site, 100, jobs, queue)
 	p.machines, p.booted, p.handedOver = []*machine{m}, now()-model.Hour, now
 	if p.flags["period"] == "" {
@@ -132,7 +138,7 @@ func (f *federation) install(p *feeder) {
 			},
 		}
 		return []string{
-			"agent", "--machine", p.name, "--running-jobs=true", "--max-running-jobs=64", "--queue-length=true", "--max-queue-length=64",
+			"agent", "--machine", name, "--running-jobs=true", "--max-running-jobs=64", "--queue-length=true", "--max-queue-length=64",
 		}
 	}
 }
@@ -156,7 +162,7 @@ func (f *federation) setFlag(p *feeder, flag, value string) {
 	}
 	f.whileStopped(p, func() { p.flags[flag] = value })
 	for _, m := range p.machines {
-		if flag == "label" {
+		if m.changes = append(m.changes, from(now())); flag == "label" {
 			f.relabelled(m, p.rack())
 		} else {
 			f.paceChanged(m)
@@ -189,11 +195,8 @@ func (f *federation) copySpool(p *feeder) {
 
 // replaceSpool loses the spool, or puts a copy in its place. All that the archive has not shown may go with it.
 func (f *federation) replaceSpool(p *feeder, copied string) {
-	if p.machines == nil {
+	if p.machines == nil || p.machines[0].clone != nil { // it would forget which name it has taken
 		return
-	}
-	for _, e := range f.exporters {
-		f.setExporter(e, e.down.Load() && holds("relay"))
 	}
 	f.whileStopped(p, func() {
 		f.readAll()
@@ -204,9 +207,9 @@ func (f *federation) replaceSpool(p *feeder, copied string) {
 		for _, m := range p.machines {
 			m.excuse(vague, "a new epoch begins", model.Span{From: p.handedOver(), To: p.handedOver() + step})
 			for _, s := range m.sources {
-				s.loseUnshown("the spool is lost", s.shown, p.handedOver())
+				s.loseUnshown("the spool is lost", s.shown, model.Span{To: p.handedOver() + 1})
 			}
-			if m.rack, f.changed[m] = anyRack, true; !m.known || f.restoring && !f.newestBackup().known[m] {
+			if m.rack, f.changed[m] = anyRack, true; !m.known || f.base != nil && !f.base.known[m] {
 				m.excuse(unclear, forgotten, from(m.life.From))
 			}
 		}

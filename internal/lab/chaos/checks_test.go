@@ -69,8 +69,8 @@ func describe(q client.Query) string {
 
 // look asks one node one question, and now and then for readings. A refusal is no fault until all is healed.
 func (f *federation) look() {
-	if f.restoring && len(f.restored) == 0 {
-		return // nobody has told the new cluster that it lacks anything
+	if f.base != nil && len(f.restored) == 0 {
+		return // nobody may have told the nodes that they lack anything
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), 2*time.Second)
 	defer cancel()
@@ -139,7 +139,7 @@ func (f *federation) groupsOf(q client.Query) map[string][]*source {
 		return groups
 	}
 	for _, m := range f.machines {
-		if s := m.source(q.Metric); s != nil {
+		if s := m.source(q.Metric); s != nil && (by != "machine" || m.clone == nil) {
 			name := map[string]string{"site": m.site, "machine": m.name}[by]
 			groups[name] = append(groups[name], s)
 		}
@@ -251,6 +251,7 @@ func (f *federation) gather(h *held, s *source, r *client.SourceReadings) error 
 			switch value := run.Values[i]; {
 			case wasTaken && value == s.valueAt(t):
 				h.times = append(h.times, t)
+			case s.machine.clone != nil && value == s.machine.clone.source(s.metric).valueAt(t):
 			case value == falseValue && f.isMistaken(s):
 			case slices.ContainsFunc(retracted, func(span model.Span) bool { return touch(span, at) }):
 			case value == falseValue:
@@ -280,6 +281,9 @@ func (f *federation) checkExact(ctx context.Context, until int64) error {
 		terms[term.Name] = append(terms[term.Name], term)
 	}
 	for _, m := range f.machines {
+		if m.clone == m {
+			continue
+		}
 		if len(terms[m.name]) == 0 {
 			return breaks(exactlyTheLost, "%s is not listed", m.name)
 		}
@@ -298,7 +302,7 @@ func (f *federation) checkExact(ctx context.Context, until int64) error {
 				return err
 			}
 		}
-		if err := f.checkLevels(ctx, metric, until); err != nil {
+		if err := f.checkLevels(ctx, metric, found, until); err != nil {
 			return err
 		}
 	}
@@ -358,7 +362,7 @@ func spellAll(spans []model.Span) (all []string) {
 const longestHold = 2 * step
 
 // checkLevels finds doubt that is no listed hole, such as that of pauses.
-func (f *federation) checkLevels(ctx context.Context, metric string, until int64) error {
+func (f *federation) checkLevels(ctx context.Context, metric string, found map[*source]*held, until int64) error {
 	q := client.Query{
 		Metric: metric, From: midnight.Add(-8 * time.Minute).UnixMilli(), Step: client.Duration(step),
 		By: []string{"machine"}, Then: "avg", Across: "sum",
@@ -372,7 +376,8 @@ func (f *federation) checkLevels(ctx context.Context, metric string, until int64
 		for i, missing := range series.Missing {
 			t := q.From + int64(i)*step
 			if missing > 0 && !s.excused(vague, model.Span{From: t - longestHold, To: t + 2*step}) {
-				return breaks(exactlyTheLost, "the level of %s of %s is incomplete at %s", metric, series.Labels["machine"], clock(t))
+				return breaks(exactlyTheLost, "the level of %s of %s is incomplete at %s; its holes are %v",
+					metric, series.Labels["machine"], clock(t), spellAll(found[s].holes))
 			}
 		}
 	}

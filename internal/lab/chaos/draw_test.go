@@ -15,6 +15,8 @@ var plots = []string{
 	"unlink flag-period period wait link",
 	"copy-spool wait old-spool",
 	"copy-disk wait lose-disk",
+	"unlink clone wait link wait",
+	"retire wait unlink start wait link",
 	"backup wait restore",
 	"backup start heal unlink lose-cluster restore wait wait heal",
 	"retract backup take-back backup restore restore",
@@ -36,8 +38,10 @@ func drawList(seed uint64) list {
 	d := &drawing{Rand: rand.New(rand.NewPCG(seed, 5))}
 	d.add("cluster")
 	d.add("questions")
-	if d.IntN(4) == 0 {
-		d.add("exporter")
+	for _, name := range []string{"exporter", "twins"} {
+		if d.IntN(4) == 0 {
+			d.add(name)
+		}
 	}
 	for _, name := range []string{"start", "start", "start", "fleet", "heal"} {
 		if d.IntN(6) > 0 {
@@ -51,6 +55,9 @@ func drawList(seed uint64) list {
 	}
 	for _, plot := range plots {
 		deck = append(deck, slices.Repeat([]string{plot}, 2*d.IntN(2))...)
+	}
+	if d.IntN(8) == 0 { // it takes long to heal
+		deck = append(deck, slices.Repeat([]string{"copy-disks wait start label wait roll-back wait"}, 4)...)
 	}
 	for length := len(d.list) + 15 + d.IntN(30); len(d.list) < length; {
 		for name := range strings.FieldsSeq(deck[d.IntN(len(deck))]) {
@@ -77,7 +84,7 @@ func (d *drawing) add(name string) {
 		}
 		words = append(words, choices[d.IntN(len(choices))])
 	}
-	if len(words) > 1 && strings.Contains("aefnr", words[1][:1]) {
+	if len(words) > 1 && len(words[1]) == 2 && strings.Contains("aefnr", words[1][:1]) {
 		d.last = words[1]
 	}
 	if name == "start" || name == "fleet" {

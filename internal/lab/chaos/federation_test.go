@@ -43,6 +43,7 @@ type federation struct {
 	feeders    map[string]*feeder
 	exporters  map[string]*exporter
 	fleet      *fleet
+	clones     []*feeder
 	running    context.Context
 	background sync.WaitGroup
 
@@ -51,9 +52,10 @@ type federation struct {
 	mistakes []*mistake
 	// changed holds the machines that have got another label since the last healing.
 	changed map[*machine]bool
-	// restored lists the backups that have been loaded since restoring was set by the loss of the cluster.
+	// restored lists the backups that have been loaded since the last healing.
 	backups, restored []*backup
-	restoring         bool
+	// snapshot is the last copy of all disks. base is all that is left of a cluster, from its loss until the healing.
+	snapshot, base *backup
 
 	questions []client.Query
 	cells     map[cellKey]cell
@@ -230,23 +232,32 @@ func (f *federation) healNodes() {
 }
 
 // settleWithin is how long producers may take to deliver all that they have, once nothing is in their way.
-const settleWithin = 3 * time.Minute
+// With no sign that the archive has lost anything, they look for holes only within searchWithin.
+const settleWithin, searchWithin = 5 * time.Minute, 30 * time.Minute
 
 // healAll ends every fault, does what the manual asks of an operator, and demands exactly what was not lost.
 func (f *federation) healAll() {
 	f.healNodes()
 	for _, name := range slices.Sorted(maps.Keys(f.feeders)) {
 		p := f.feeders[name]
-		if f.setLink(p, false); p.machines != nil {
+		if f.setLink(p, false); p.machines != nil && !p.isOff() {
+			f.mendRelay(p)
 			f.start(p)
 		}
 	}
 	for _, e := range f.exporters {
-		f.setExporter(e, false)
+		if e.job != deadJob {
+			f.setExporter(e, false)
+		}
 	}
-	if f.restoring {
-		f.recover()
+	f.endClones()
+	within := settleWithin
+	if f.base != nil {
+		if f.recover(); f.base.file == "" {
+			within = searchWithin
+		}
 	}
+	f.doubtPauses()
 	for _, wrong := range f.mistakes {
 		if wrong.stands {
 			f.reset(wrong.source.machine)
@@ -256,9 +267,9 @@ func (f *federation) healAll() {
 	time.Sleep(time.Duration(until-now()+2000) * time.Millisecond)
 	if len(f.restored) > 0 {
 		f.operate("machines", "vouch", "--yes")
-		f.restoring, f.restored = false, nil
 	}
-	f.eventually(settleWithin, func(ctx context.Context) error {
+	f.base, f.restored, f.rolledBack = nil, nil, false
+	f.eventually(within, func(ctx context.Context) error {
 		err := f.checkExact(ctx, until)
 		if err != nil && f.correcting {
 			f.operate("machines", "admit", "--yes")
@@ -269,6 +280,15 @@ func (f *federation) healAll() {
 		m.known = true
 		m.endExcuse(learning, now()+step)
 		m.endExcuse(forgotten, now())
+		m.endExcuse(lostTerm, now())
+		for _, s := range m.sources {
+			s.dropExcuses(reviving)
+		}
+		for i, change := range m.changes {
+			if change.To == model.MaxTime {
+				m.changes[i].To = max(now(), m.planned)
+			}
+		}
 	}
 	if clear(f.changed); f.correcting {
 		f.correcting = false
@@ -332,7 +352,7 @@ func (f *federation) compareNodes(until int64) {
 	f.backUp()
 	f.killAll()
 	f.found()
-	f.restore(f.newestBackup())
+	f.restore(f.backups[len(f.backups)-1])
 	f.operate("machines", "vouch", "--yes")
 	f.readAll()
 	compare("restored")

@@ -128,10 +128,12 @@ func (l *life) crash() {
 	l.process.Kill()
 }
 
-// vouchIfAsked is the operator of a node that has lost data while a peer has rebooted, and has long said so.
+// vouchIfAsked is the operator of a node that has lost data while a peer has rebooted, or that runs on
+// an old disk as all others do, and has long said so.
 func (h *host) vouchIfAsked(unready error) {
+	says := func(text string) bool { return unready != nil && strings.Contains(unready.Error(), text) }
 	switch {
-	case unready == nil || !strings.Contains(unready.Error(), "this replica has lost data, and nothing proves"):
+	case !says("this replica has lost data, and nothing proves") && !(h.world.rolledBack && says("the nodes run on old data folders")):
 		h.askingSince = time.Time{}
 	case h.askingSince.IsZero():
 		h.askingSince = time.Now()
@@ -190,6 +192,14 @@ func (h *host) crash() {
 func (h *host) kill() {
 	h.crash()
 	h.stop()
+}
+
+// killProcess ends the program alone, so the machine keeps its markers and all that was written.
+func (h *host) killProcess() {
+	if l := h.life; l != nil {
+		l.crash()
+		h.stop()
+	}
 }
 
 // copyDisk takes a snapshot, at a moment when every goroutine waits.

@@ -5,8 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
-	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -94,11 +92,13 @@ type paceChange struct {
 }
 
 // change begins a term.
-func (f *federation) change(m *machine, flag, value string) {
+func (f *federation) change(m *machine, flag, value string, more ...string) {
 	if m.planned > now() {
 		return
 	}
 	args := []string{"machines", "change", m.name, "--" + flag + "=" + value, "--yes"}
+	args = append(args, more...)
+	m.changes = append(m.changes, model.Span{From: now(), To: model.MaxTime})
 	do := func() {
 		if f.isMistaken(m.source(jobs)) { // no term can end before its facts do
 			f.reset(m)
@@ -121,6 +121,22 @@ func (f *federation) change(m *machine, flag, value string) {
 	f.deeds = append(f.deeds, deed{now(), do})
 }
 
+// doubtPauses lets the fleet's program write again, if its refusal says how.
+func (f *federation) doubtPauses() {
+	for f.fleet != nil {
+		f.fleet.refusal.Store(new(""))
+		time.Sleep(3 * time.Second)
+		if f.fleet.sent.Load() < now() {
+			time.Sleep(time.Duration(step) * time.Millisecond)
+		}
+		command := regexp.MustCompile(`machines doubt-pauses .*? --yes`).FindString(*f.fleet.refusal.Load())
+		if command == "" {
+			return
+		}
+		f.record(func() { f.operate(strings.Fields(strings.ReplaceAll(command, `"`, ""))...) })
+	}
+}
+
 // plan declares a term that begins later.
 func (f *federation) plan(m *machine, lead time.Duration) {
 	if m.planned > now() || f.isMistaken(m.source(jobs)) {
@@ -128,7 +144,7 @@ func (f *federation) plan(m *machine, lead time.Duration) {
 	}
 	since := model.Floor(now()+lead.Milliseconds(), step)
 	f.operate("machines", "change", m.name, fmt.Sprint("--label=plan=", since), fmt.Sprint("--since=", since), "--yes")
-	m.planned, m.rack = since, anyRack
+	m.planned, m.rack, m.changes = since, anyRack, append(m.changes, from(since))
 }
 
 const retractedByOperator = "the operator has retracted it"
@@ -202,136 +218,9 @@ func (f *federation) reset(m *machine) {
 	f.corrected()
 	for _, wrong := range f.mistakes {
 		if wrong.source.machine == m && wrong.stands {
-			wrong.reset = now()
+			wrong.reset, m.changes = now(), append(m.changes, from(began-step))
 			wrong.setStanding(false)
 			m.excuse(vague, "a reset ends the term", model.Span{From: began - step, To: now() + step})
 		}
-	}
-}
-
-// backup is a file, and what it must hold.
-type backup struct {
-	file  string
-	began int64
-	shown map[*source]map[int64]bool
-	known map[*machine]bool
-}
-
-func (f *federation) backUp() {
-	f.readAll()
-	b := &backup{
-		file: filepath.Join(f.newFolder(), "backup"), began: now(),
-		shown: map[*source]map[int64]bool{}, known: map[*machine]bool{},
-	}
-	for _, m := range f.machines {
-		b.known[m] = m.known
-		for _, s := range m.sources {
-			b.shown[s] = maps.Clone(s.shown)
-		}
-	}
-	f.operate("backup", b.file)
-	f.backups = append(f.backups, b)
-	time.Sleep(time.Millisecond) // so that what follows has a later time
-}
-
-func (f *federation) newestBackup() *backup { return f.backups[len(f.backups)-1] }
-
-// loseCluster founds an empty one at the same addresses. Agents and relays run on, and get new tokens.
-func (f *federation) loseCluster() {
-	b := f.newestBackup()
-	f.killAll()
-	f.restoring, f.restored, f.correcting = true, nil, true
-	f.corrected()
-	for _, p := range f.feeders {
-		acknowledged := now()
-		if holds("kept") {
-			acknowledged = p.spoolMade
-		} else if p.cutAt != 0 {
-			acknowledged = max(p.cutAt, p.spoolMade)
-		}
-		for _, m := range p.machines {
-			for _, s := range m.sources {
-				s.loseUnshown("it came after the backup", b.shown[s], acknowledged)
-			}
-			if !b.known[m] && p.spoolMade > m.life.From+step {
-				m.excuse(unclear, forgotten, from(m.life.From))
-			}
-			m.rack, f.changed[m] = anyRack, true
-		}
-	}
-	for _, m := range f.machines {
-		for _, s := range m.sources {
-			clear(s.shown)
-		}
-	}
-	for _, change := range f.paces {
-		change.machine.excuse(vague, learning, from(change.at))
-	}
-	for _, wrong := range f.mistakes {
-		wrong.setStanding(true)
-	}
-	if f.fleet != nil {
-		f.fleet.held.Store(true)
-	}
-	f.found()
-}
-
-const forgotten = "nobody knows that it ran"
-
-// restore loads a backup, which may have been loaded before or be of this very cluster.
-func (f *federation) restore(b *backup) {
-	f.operate("restore", b.file)
-	f.corrected()
-	f.restored, f.correcting = append(f.restored, b), true
-	for s, shown := range b.shown {
-		maps.Copy(s.shown, shown)
-	}
-	for _, wrong := range f.mistakes {
-		if wrong.reset != 0 && wrong.reset <= b.began {
-			wrong.setStanding(false)
-		}
-	}
-}
-
-var noRestoreComes = regexp.MustCompile(`machines vouch --no-restore-of \w+ --yes`)
-
-// endWaits tells producers of an archive which was lost without a backup, as lacuna status says to.
-func (f *federation) endWaits() {
-	for _, command := range slices.Compact(noRestoreComes.FindAllString(f.operate("status"), -1)) {
-		f.operate(strings.Fields(command)...)
-	}
-}
-
-// awaitProducers waits until agents and relays have declared what the backup lacks, and deliver again.
-func (f *federation) awaitProducers() {
-	since := now()
-	f.eventually(settleWithin, func(ctx context.Context) error {
-		f.endWaits()
-		found, err := f.read(ctx, f.admin, queue, "")
-		for s, h := range found {
-			if len(h.times) == 0 || slices.Max(h.times) < since {
-				return breaks(exactlyTheLost, "%v has had no reading since the restore", s)
-			}
-		}
-		return err
-	})
-}
-
-// recover does what the manual asks after losing a cluster, up to the vouch.
-func (f *federation) recover() {
-	b := f.newestBackup()
-	if !slices.Contains(f.restored, b) {
-		f.restore(b)
-	}
-	f.awaitProducers()
-	for i, d := range f.deeds {
-		if d.at > b.began {
-			d.redo()
-			f.deeds[i].at = now()
-		}
-	}
-	if f.fleet != nil {
-		f.fleet.sent.Store(f.fleet.start)
-		f.fleet.held.Store(false)
 	}
 }

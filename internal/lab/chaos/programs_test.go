@@ -3,6 +3,7 @@ package chaos
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -23,6 +24,8 @@ type fleet struct {
 	// sent is the time before which all is saved. While held is set, the program sends nothing.
 	sent atomic.Int64
 	held atomic.Bool
+	// refusal is the last that it got.
+	refusal atomic.Pointer[string]
 }
 
 // drops tells whether the reading of a machine at some time is lost.
@@ -97,10 +100,11 @@ func (fl *fleet) send(f *federation, archive *client.Client, from, to int64) boo
 	ctx, cancel := context.WithTimeout(f.running, 10*time.Second)
 	defer cancel()
 	result, err := archive.Write(ctx, &w)
-	if err == nil && result.Err() != nil {
-		f.log.note("the fleet's readings are refused: %v", result.Err())
+	if err = errors.Join(err, result.Err()); err != nil {
+		f.log.note("the fleet's readings are refused: %v", err)
+		fl.refusal.Store(new(err.Error()))
 	}
-	return err == nil && result.Err() == nil
+	return err == nil
 }
 
 // The machine h1 was retired before the run. Its history comes in files of ten minutes.

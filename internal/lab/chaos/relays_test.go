@@ -53,34 +53,69 @@ func (e *exporter) excuse(m *machine) {
 	}
 }
 
-// beginScraping gives a relay its machines, and a Prometheus that scrapes them to the end of the run.
+// beginScraping gives a relay its machines, and a Prometheus or two that scrape them to the end of the run.
 func (f *federation) beginScraping(p *feeder) {
-	sender := &prometheus{f: f, requests: make(chan scrape, 10_000)}
 	for _, name := range []string{"e1", "e2"} {
 		m := f.newMachine(name, p.site, 4, jobs, queue)
 		p.machines = append(p.machines, m)
-		for _, job := range []string{"node", "gpu"} {
-			e := f.exporter(name, job)
-			e.excuse(m)
-			sender.targets = append(sender.targets, &target{exporter: e, of: m})
-		}
+		f.exporter(name, "node").excuse(m)
+		f.exporter(name, "gpu").excuse(m)
 	}
-	p.handedOver = sender.newest.Load
+	if p.senders == nil {
+		p.senders = []*prometheus{{}}
+	}
+	for i, sender := range p.senders {
+		sender.f, sender.requests, sender.lag = f, make(chan scrape, 10_000), int64(i)*twinLag
+		for _, m := range p.machines {
+			for _, job := range []string{"node", "gpu", deadJob} {
+				sender.targets = append(sender.targets, &target{exporter: f.exporter(m.name, job), of: m, replica: sender.replica})
+			}
+		}
+		transport := f.transport(f.network.Start(p.name))
+		f.background.Go(func() { sender.scrapeAll(f.running) })
+		f.background.Go(func() { sender.sendAll(f.running, transport) })
+	}
+	p.handedOver = func() int64 { return max(p.senders[0].newest.Load(), p.senders[len(p.senders)-1].newest.Load()) }
 	p.prepare = func(console *cli.Console, process *memnet.Process) []string {
 		console.Listen = process.Listen
 		return []string{
 			"relay", "--listen", relayAddress, "--interval=10s",
-			"--metric", "sum(jobs),as=" + jobs + ",min=0,max=64", "--metric", "queue,as=" + queue + ",min=0,max=64",
+			"--metric", "sum(jobs" + p.selector + "),as=" + jobs + ",min=0,max=64", "--metric", "queue,as=" + queue + ",min=0,max=64",
 		}
 	}
-	transport := f.transport(f.network.Start(p.name))
-	f.background.Go(func() { sender.scrapeAll(f.running) })
-	f.background.Go(func() { sender.sendAll(f.running, transport) })
+}
+
+// deadJob has no part in any sum. Prometheus has a target of it only while that is down.
+const deadJob = "dead"
+
+// mendRelay leaves a dead job out of the sum, which must then be stored for all the time that it waited.
+func (f *federation) mendRelay(p *feeder) {
+	hasDead := func(m *machine) bool { return f.exporter(m.name, deadJob).down.Load() }
+	if p.selector == "" && slices.ContainsFunc(p.machines, hasDead) {
+		f.whileStopped(p, func() { p.selector = `{job!="` + deadJob + `"}` })
+	}
+}
+
+// twinLag is how much later the second of two senders scrapes.
+const twinLag = 2000
+
+// restTwin stops one of two senders from scraping, and has the other do so.
+func (p *feeder) restTwin(replica string) {
+	// Between the twins' scrapes, the change would cost one.
+	if phase := now() % step; phase <= 1000+twinLag {
+		time.Sleep(time.Duration(1001+twinLag-phase) * time.Millisecond)
+	}
+	for _, sender := range p.senders {
+		sender.rests.Store(sender.replica == replica)
+	}
 }
 
 // prometheus sends each scrape of a target as one request, in order, until the relay takes it.
 type prometheus struct {
 	f        *federation
+	replica  string
+	lag      int64
+	rests    atomic.Bool
 	targets  []*target
 	requests chan scrape
 	// newest is the time of the last scrape that it has tried to send.
@@ -89,7 +124,8 @@ type prometheus struct {
 
 type target struct {
 	*exporter
-	of *machine
+	of      *machine
+	replica string
 	// series names those of the last scrape, which get stale markers if the next fails.
 	series []string
 }
@@ -101,12 +137,14 @@ type scrape struct {
 
 func (p *prometheus) scrapeAll(ctx context.Context) {
 	for {
-		at := model.Ceil(now(), step) + 1000
+		at := model.Ceil(now(), step) + 1000 + p.lag
 		if sleep.For(ctx, time.Duration(at-now())*time.Millisecond) != nil {
 			return
 		}
 		for _, t := range p.targets {
-			p.requests <- t.scrape(at)
+			if !p.rests.Load() && (t.job != deadJob || t.down.Load()) {
+				p.requests <- t.scrape(at)
+			}
 		}
 	}
 }
@@ -118,10 +156,13 @@ func (t *target) scrape(at int64) scrape {
 			// No other machine has the job of its second exporter.
 			Labels: []prompb.Label{
 				{Name: "__name__", Value: name}, {Name: "instance", Value: t.machine + ":9100"},
-				{Name: "job", Value: map[string]string{"node": "node", "gpu": "gpu-" + t.machine}[t.job]},
+				{Name: "job", Value: map[string]string{"node": "node", "gpu": "gpu-" + t.machine, deadJob: deadJob}[t.job]},
 			},
 			Samples: []prompb.Sample{{Timestamp: at, Value: v}},
 		})
+		if last := &s.series[len(s.series)-1]; t.replica != "" {
+			last.Labels = append(last.Labels, prompb.Label{Name: "replica", Value: t.replica})
+		}
 	}
 	total := t.of.source(jobs).valueAt(at)
 	switch {

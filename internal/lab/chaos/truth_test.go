@@ -37,6 +37,12 @@ func touch(a, b model.Span) bool { return a.From < b.To && b.From < a.To }
 type machine struct {
 	name, site string
 	life       model.Span
+	// off lists the times in which it was retired.
+	off []*model.Span
+	// changes lists when terms may have begun.
+	changes []model.Span
+	// clone, if set, is another machine that has run under its name.
+	clone *machine
 	// known is set once the archive must have heard of it. Until then, totals may leave it out.
 	known   bool
 	sources []*source
@@ -107,6 +113,10 @@ func (m *machine) source(metric string) *source {
 	return nil
 }
 
+func (m *machine) runsAt(t int64) bool {
+	return touch(m.life, stepOf(t)) && !slices.ContainsFunc(m.off, func(off *model.Span) bool { return touch(*off, stepOf(t)) })
+}
+
 func (s *source) String() string { return s.metric + " of " + s.machine.name }
 
 func (s *source) valueAt(t int64) float64 {
@@ -159,10 +169,10 @@ func (s *source) dropExcuses(reason string) {
 	s.excuses = slices.DeleteFunc(s.excuses, func(e *excuse) bool { return e.reason == reason })
 }
 
-// loseUnshown excuses the readings up to a time that some archive has not shown.
-func (s *source) loseUnshown(reason string, shown map[int64]bool, through int64) {
+// loseUnshown excuses the readings of a span that some archive has not shown. One of two twins' is enough.
+func (s *source) loseUnshown(reason string, shown map[int64]bool, span model.Span) {
 	for _, t := range s.takenSoFar() {
-		if t <= through && !shown[t] {
+		if span.From <= t && t < span.To && !shown[t] && !shown[t-twinLag] && !shown[t+twinLag] {
 			s.excuse(lost, reason, stepOf(t))
 		}
 	}
@@ -185,8 +195,13 @@ func truthOf(q client.Query, group []*source, bucket model.Span) (truth float64,
 	if q.Over != "" {
 		for _, s := range group {
 			var values []float64
-			for t := max(bucket.From, s.machine.life.From); t < min(bucket.To, s.machine.life.To); t += step {
-				values = append(values, s.valueAt(t))
+			if s.machine.clone != nil { // a bucket may have its readings under two names
+				return 0, false
+			}
+			for t := max(bucket.From, s.machine.life.From); t < bucket.To; t += step {
+				if s.machine.runsAt(t) {
+					values = append(values, s.valueAt(t))
+				}
 			}
 			if len(values) > 0 {
 				figures = append(figures, reduce(q.Over, values))
@@ -197,7 +212,7 @@ func truthOf(q client.Query, group []*source, bucket model.Span) (truth float64,
 	for t := max(bucket.From, earliest); t < bucket.To; t += step {
 		var values []float64
 		for _, s := range group {
-			if touch(s.machine.life, stepOf(t)) {
+			if s.machine.runsAt(t) {
 				values = append(values, s.valueAt(t))
 			}
 		}

@@ -51,6 +51,8 @@ type world struct {
 	retention time.Duration
 	// loser is the node that has lost data since the cluster was last whole, if any.
 	loser *host
+	// rolledBack is set while all nodes may have come back on old disks.
+	rolledBack bool
 	// draining is the node that has been told to give up its replicas, if any.
 	draining *host
 	// out names the nodes that count as down, whatever they say, until the cluster is whole again.

@@ -1,0 +1,89 @@
+package chaos
+
+import (
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+func (p *feeder) isOff() bool { return p.machines != nil && !p.machines[0].runsAt(now()+2*step) }
+
+// retire switches an agent's machine off, and the operator ends it.
+func (f *federation) retire(m *machine) {
+	p := f.feeder(m.name)
+	if p.kill == nil || m.planned > now() || f.isMistaken(m.source(jobs)) || f.changed[m] || m.source(jobs).excused(vague, stepOf(now())) {
+		return
+	}
+	f.stop(p)
+	end := model.Ceil(now(), step)
+	m.off = append(m.off, new(from(end)))
+	m.endExcuse(stopped, end)
+	m.excuse(unclear, "the last reading is held past the end", stepOf(end))
+	f.operate("machines", "retire", m.name, fmt.Sprint("--at=", end), "--yes")
+	f.wait(time.Duration(end+step-now()) * time.Millisecond)
+}
+
+const reviving = "the archive may not know that it is back"
+
+// revive switches it on again. Its agent asks for a new term.
+func (f *federation) revive(m *machine) {
+	m.off[len(m.off)-1].To = model.Floor(now(), step)
+	m.excuse(unclear, "the machine starts", model.Span{From: now(), To: now() + 2*step})
+	m.excuse(unclear, reviving, from(now()))
+	m.changes = append(m.changes, from(now()))
+	f.correcting, f.changed[m] = true, true
+}
+
+const cloned = "two machines have one name"
+
+// clone starts a copy of a running agent's machine on other hardware, with a copy of its spool or none.
+// Once that has had time to reach the archive, the site's totals must allow for both.
+func (f *federation) clone(m *machine, withSpool bool) {
+	original := f.feeder(m.name)
+	if original.kill == nil || len(f.backups) > 0 || f.snapshot != nil || f.isMistaken(m.source(jobs)) || len(m.off) > 0 {
+		return
+	}
+	f.healNodes()
+	p := &feeder{name: "c" + m.name, site: m.site, spool: f.newFolder(), flags: maps.Clone(original.flags)}
+	if withSpool {
+		f.whileStopped(original, func() { f.must(os.CopyFS(p.spool, os.DirFS(original.spool))) })
+	}
+	f.readAll()
+	f.install(p, m.name)
+	twin := p.machines[0]
+	m.clone, twin.clone, m.rack, f.correcting = twin, twin, anyRack, true
+	twin.excuse(unclear, "the machine starts", model.Span{From: now(), To: now() + 2*step})
+	twin.excuse(lost, "it is a clone", from(now()))
+	for _, s := range m.sources {
+		s.loseUnshown(cloned, s.shown, model.Always)
+		s.excuse(lost, cloned, from(now()))
+	}
+	f.start(p)
+	f.clones = append(f.clones, p)
+	time.Sleep(time.Duration(3*step) * time.Millisecond)
+	twin.known = true
+}
+
+func (f *federation) hasClone() bool {
+	return slices.ContainsFunc(f.machines, func(m *machine) bool { return m.clone != nil })
+}
+
+// endClones switches them off, lets the originals find a name, and retires the names that are then silent.
+func (f *federation) endClones() {
+	for _, p := range f.clones {
+		p.kill()
+		twin := p.machines[0]
+		twin.life.To = model.Ceil(now(), step)
+		twin.excuse(unclear, "the machine stops", model.Span{From: now() - step, To: now() + 2*step})
+		f.wait(90 * time.Second)
+		name := strings.TrimPrefix(p.name, "c")
+		f.operate("machines", "retire", "--match", fmt.Sprintf(`{machine=~"%s(@.*)?"}`, name), "--silent-for=30s", "--yes")
+		f.byName[name].endExcuse(cloned, now()+step)
+	}
+	f.clones = nil
+}

@@ -1,0 +1,196 @@
+package chaos
+
+import (
+	"context"
+	"maps"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// backup is a file or a copy of every node's disk, and what it must hold.
+type backup struct {
+	file  string
+	disks map[*host]*image
+	began int64
+	shown map[*source]map[int64]bool
+	known map[*machine]bool
+}
+
+func (f *federation) newBackup() *backup {
+	f.readAll()
+	b := &backup{began: now(), shown: map[*source]map[int64]bool{}, known: map[*machine]bool{}}
+	for _, m := range f.machines {
+		b.known[m] = m.known
+		for _, s := range m.sources {
+			b.shown[s] = maps.Clone(s.shown)
+		}
+	}
+	return b
+}
+
+func (f *federation) backUp() {
+	b := f.newBackup()
+	b.file = filepath.Join(f.newFolder(), "backup")
+	f.operate("backup", b.file)
+	f.backups = append(f.backups, b)
+}
+
+func (f *federation) copyDisks() {
+	f.healNodes()
+	f.snapshot = f.newBackup()
+	f.snapshot.disks = map[*host]*image{}
+	for _, h := range f.members() {
+		f.snapshot.disks[h] = h.copyDisk()
+	}
+}
+
+// loseCluster founds an empty one at the same addresses. Agents and relays run on, and get new tokens.
+func (f *federation) loseCluster() {
+	f.killAll()
+	f.fallBack(f.backups[len(f.backups)-1])
+	f.snapshot = nil
+	f.found()
+}
+
+// rollBack reboots every node on the last copy of its disk. Later backups are lost too.
+func (f *federation) rollBack() {
+	f.killAll()
+	b := f.snapshot
+	f.fallBack(b)
+	f.backups = slices.DeleteFunc(f.backups, func(later *backup) bool { return later.began >= b.began })
+	for _, h := range f.hosts {
+		h.replaceDisk(b.disks[h])
+		h.inUse = b.disks[h] != nil
+	}
+	f.faulty, f.loser, f.rolledBack = true, nil, true
+	f.healNodes()
+	f.regain(b)
+}
+
+const forgotten = "nobody knows that it ran"
+
+// fallBack notes what may be lost for good when the archive has no more than a backup.
+func (f *federation) fallBack(b *backup) {
+	f.base, f.restored, f.correcting = b, nil, true
+	f.corrected()
+	for _, p := range f.feeders {
+		for _, m := range p.machines {
+			m.rack, f.changed[m] = anyRack, true
+			f.loseAcknowledged(p, m, b)
+			if !b.known[m] && p.spoolMade > m.life.From+step {
+				m.excuse(unclear, forgotten, from(m.life.From))
+			}
+		}
+	}
+	for _, m := range f.machines {
+		for _, s := range m.sources {
+			clear(s.shown)
+		}
+		for _, off := range m.off {
+			if off.From >= b.began-step || off.To >= b.began-3*step && off.To < now()+step {
+				m.excuse(vague, "its retirement or return is lost", *off)
+				m.excuse(unclear, reviving, from(min(off.To, now())))
+			}
+		}
+	}
+	for _, change := range f.paces {
+		change.machine.excuse(vague, learning, from(change.at))
+	}
+	for _, wrong := range f.mistakes {
+		wrong.setStanding(true)
+	}
+	if f.fleet != nil {
+		f.fleet.held.Store(true)
+	}
+}
+
+// loseAcknowledged excuses what a spool has not kept, and what it may not send again because its term is lost.
+func (f *federation) loseAcknowledged(p *feeder, m *machine, b *backup) {
+	through := now()
+	if p.cutAt != 0 {
+		through = max(p.cutAt, p.spoolMade)
+	}
+	for _, s := range m.sources {
+		s.loseUnshown("it came after the backup", b.shown[s], model.Span{To: p.spoolMade + 1})
+		if !holds("kept") || p.isOff() || !b.known[m] && len(m.changes) > 0 {
+			s.loseUnshown("it came after the backup", b.shown[s], model.Span{To: through + 1})
+		}
+		for _, change := range m.changes {
+			if change.To >= b.began && f.credentials != "" {
+				s.excuse(lost, lostTerm, from(change.From))
+			}
+		}
+	}
+}
+
+const lostTerm = "a write token cannot backdate the term that is lost"
+
+// restore loads a backup, which may have been loaded before or be of this very cluster.
+func (f *federation) restore(b *backup) {
+	if out := f.operate("restore", b.file); strings.Contains(out, "RENAMED") {
+		f.fail(breaks("a restore splits no machine", "%s", out[strings.Index(out, "RENAMED"):]))
+	}
+	f.restored, f.correcting = append(f.restored, b), true
+	f.corrected()
+	f.regain(b)
+}
+
+func (f *federation) regain(b *backup) {
+	for s, shown := range b.shown {
+		maps.Copy(s.shown, shown)
+	}
+	for _, wrong := range f.mistakes {
+		if wrong.reset != 0 && wrong.reset <= b.began {
+			wrong.setStanding(false)
+		}
+	}
+}
+
+var noRestoreComes = regexp.MustCompile(`machines vouch --no-restore-of \w+ --yes`)
+
+// endWaits frees the producers of an archive which was lost without a backup, as lacuna status says to.
+func (f *federation) endWaits() {
+	for _, command := range slices.Compact(noRestoreComes.FindAllString(f.operate("status"), -1)) {
+		f.operate(strings.Fields(command)...)
+	}
+}
+
+// awaitProducers waits until agents and relays have declared what the backup lacks, and deliver again.
+func (f *federation) awaitProducers() {
+	since := now()
+	f.eventually(settleWithin, func(ctx context.Context) error {
+		f.faulty = f.faulty || f.rolledBack // a producer's receipt may have stopped them since
+		f.healNodes()
+		f.endWaits()
+		found, err := f.read(ctx, f.admin, queue, "")
+		for s, h := range found {
+			if s.machine.runsAt(now()) && (len(h.times) == 0 || slices.Max(h.times) < since) {
+				return breaks(exactlyTheLost, "%v has had no reading since the restore", s)
+			}
+		}
+		return err
+	})
+}
+
+// recover does what the manual asks after losing a cluster, up to the vouch.
+func (f *federation) recover() {
+	b := f.base
+	if b.file != "" && !slices.Contains(f.restored, b) {
+		f.restore(b)
+	}
+	f.awaitProducers()
+	for i, d := range f.deeds {
+		if d.at > b.began {
+			d.redo()
+			f.deeds[i].at = now()
+		}
+	}
+	if f.fleet != nil {
+		f.fleet.sent.Store(f.fleet.start)
+		f.fleet.held.Store(false)
+	}
+}
