@@ -56,9 +56,6 @@ With a write token, the time before the new name's declaration is [a tail too](w
 
 ## What cannot be mended
 
-- **A clone that stops before it has sent a reading,** within two periods of its start, has told the archive nothing. Its declaration is the original's,
-  word for word, and any fact that could show a difference would end the original's epoch if it were saved.
-- **While the original has no link, nothing shows that there are two.** The clone's disk is the original's, bit for bit, as after a move to other
-  hardware, and the archive hears one producer.
+- **While the original has no link, nothing shows that there are two.** That now leaves [a stand-in](stand-ins.md), from the clone's start.
 - **A machine's own facts that are saved a few minutes ahead look like a rival,** if the spool that knew of them is lost. It takes a new name. The old one
   becomes a tail, so no total is wrongly complete.

@@ -19,3 +19,5 @@ a person, or the original's return, tells them apart; a tail for both would make
 
 **Tried, and failed.** An agent with a copied spool declared its spare name whenever its name had earlier readings, and kept it. `k13-clone-passes-for-cut-off-original` passed, with 8 to 16. But with the original killed,
 as before a restore from an image, the archive listed a machine that does not exist, and a true complete 8 became 8 to 16. Nothing ends that tail, and any time limit would bring the wrong total back for a longer outage. I took it out.
+
+**Fixed later** by [a stand-in](../stand-ins.md), which the hardware's identity makes needless for a new installation.

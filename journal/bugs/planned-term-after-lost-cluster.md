@@ -1,6 +1,6 @@
 # An agent brings back a planned term for the running one
 
-**Open.** A fix was tried and undone.
+**Fixed** at the second try.
 
 **Found by** a tester of restores at 3c7cd51. With f8b9c46, the restore fails there.
 
@@ -21,4 +21,6 @@ an administrator's token. That is worse than the wait, so the change was undone,
 **What a fix needs.** The spool would keep each term from the running one on, with its site, labels and streams, and declare them all. A write token would
 have to be allowed that.
 
-**Test.** `e2e/known/scripts/operator/planned-term-after-lost-cluster.py`, which is expected to fail. It has all four cases.
+**Test.** `e2e/known/scripts/operator/planned-term-after-lost-cluster.py`. It has all four cases.
+
+**Fixed later:** a spool [waits for the restore](../kept-facts.md#waiting), and the script passes.

@@ -111,7 +111,15 @@ func (s *Spool) keep(a *acknowledged) {
 		return
 	}
 	s.audits.step = min(s.audits.step, a.step)
-	s.keptTrouble(s.kept.Append(a.encode(), time.UnixMilli(a.sent), s.cfg.Limit/8))
+	err := s.kept.Append(a.encode(), time.UnixMilli(a.sent), s.cfg.Limit/8)
+	if isDiskFull(err) { // the newest are worth most
+		err = errors.Join(err, s.kept.Trim(s.kept.Size()/2, time.Time{}))
+	}
+	s.keptTrouble(err)
+}
+
+func isDiskFull(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
 
 // trimKept leaves the trail only the room that unsaved facts do not need.
@@ -130,7 +138,7 @@ func (s *Spool) keptTrouble(err error) {
 // commitToLog commits changes. On a full disk, it gives up the kept facts for them.
 func (s *Spool) commitToLog(changes []recordlog.Change) error {
 	err := s.log.Commit(changes)
-	if full := errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT); !full || s.kept.Size() == 0 {
+	if !isDiskFull(err) || s.kept.Size() == 0 {
 		return err
 	}
 	s.keptTrouble(errors.Join(err, s.kept.Trim(-1, time.Time{})))

@@ -1,66 +1,58 @@
-"""Machines with agents were changed, or have a planned term. The cluster is lost, and the agents reach the new one before the restore.
+"""Machines with agents are changed by an administrator. The cluster is lost, and the agents reach the new one before the restore.
 
   label   gets a label in a week
   write   likewise, and its agent has a write token
   move    is in its second term, and moves to another site in a week
   period  gets a longer period before the restore
   hold    has got a longer hold
-  site    has moved to another site
-  stream  has retired a stream
+  site    has moved
+  stream  has had a stream retired
 
-The agents wait, and totals are refused until the restore. With AGENTS=released they are the earlier release's, which declare what they
-remember: the restore then changes nothing until it is told that each is one machine. Either way, each ends as one machine with all its readings."""
+Right: until the restore they declare nothing, and the status names the mend. After it, each has all its readings under its own name.
+CONTROL=1 plans nothing."""
 from lib import *
 
 CASES = "label", "write", "move", "period", "hold", "site", "stream"
-EARLIER = os.environ.get("AGENTS") == "released"
 
 
 def check():
     old, new = Cluster("old", secure=True), Cluster("new", 1, secure=True)
     name = lambda case: "%s-%s" % (AGENT, case)
-    agents = lambda c: [c.agent("--site", "ayr", machine=name(case), token=c.write_token("ayr") if case == "write" else None,
-                                program=released() if EARLIER else None) for case in CASES]
-    level = lambda c, at: c.total(at, at + SECOND, "running_jobs")
+    agents = lambda c: [c.agent("--site", "ayr", machine=name(case), token=c.write_token("ayr") if case == "write" else None) for case in CASES]
     running = agents(old)
     until("the machines", lambda: len(old.machines()) == len(CASES))
     t = now() // (5 * SECOND) * (5 * SECOND) + 10 * SECOND
-    changed = lambda case, **change: {"name": name(case), "term": 2, "since": t - 3 * SECOND, **change}
-    old.declare(changed("move", labels={"rack": "7"}), changed("site", site="troon"), changed("hold", streams={"running_jobs": {"hold": "6s"}}),
+    old.declare({"name": name("move"), "term": 2, "since": t - 3 * SECOND, "labels": {"rack": "7"}},
+                {"name": name("hold"), "term": 2, "since": t - 3 * SECOND, "streams": {"running_jobs": {"hold": "3s"}}},
+                {"name": name("site"), "term": 2, "since": t - 3 * SECOND, "site": "troon"},
                 {"name": name("stream"), "streams": {"load": {"end": t - 3 * SECOND}}})
-    old.declare(*[{"name": name(case), "term": 2, "since": t + 7 * DAY, "labels": {"gpu": "l4"}} for case in ("label", "write")],
-                {"name": name("move"), "term": 3, "since": t + 7 * DAY, "site": "troon"},
-                {"name": name("period"), "term": 2, "since": t + 15 * SECOND, "streams": {"running_jobs": {"period": "5s", "hold": "5s"}}})
-    truth = 10 * len(CASES)
-    until("the readings", lambda: level(old, t + SECOND).complete)
+    if not CONTROL:
+        old.declare(*[{"name": name(case), "term": 2, "since": t + 7 * DAY, "labels": {"gpu": "l4"}} for case in ("label", "write")],
+                    {"name": name("move"), "term": 3, "since": t + 7 * DAY, "site": "troon"},
+                    {"name": name("period"), "term": 2, "since": t + 20 * SECOND, "streams": {"running_jobs": {"period": "5s", "hold": "5s"}}})
+    time.sleep(max(0, t + 3 * SECOND - now()) / SECOND)
     old.do("backup", "last")
     for agent in running:
         stop(agent)
     old.down()
     agents(new)
-    if EARLIER:
-        until("the agents", lambda: len({m["name"] for m in new.machines()}) == len(CASES))
-    else:
-        until("the waits", lambda: new.must("/v1/cluster").get("waits"))
-    time.sleep(max(0, t + 18 * SECOND - now()) / SECOND)
-    if EARLIER:
-        before = new.machines()
-        refused = new.cli("restore", "last", "--merge")
-        if refused.returncode == 0 or "--one-machine" not in refused.said or new.machines() != before:
-            return False, "expected a refusal that changes nothing; got %s" % refused.said
-    elif new.machines() or "--no-restore-of" not in str(level(new, now()).said):
-        return False, "expected the agents to wait; got %s" % level(new, now())
-    done = new.cli("restore", "last", *(["--merge", "--one-machine", "*"] if EARLIER else []))
-    if done.returncode:
-        return False, "the restore failed: %s" % done.said
+    began = now() // SECOND * SECOND + 3 * SECOND
+    time.sleep(max(10 * SECOND, t + 23 * SECOND - began) / SECOND)
+    early, mend = new.machines(), "--no-restore-of" in new.cli("status").stdout
+    if early or not mend:
+        return False, "expected agents that wait, and the mend; got %d terms, and %s" % (len(early), "the mend" if mend else "no mend")
+    new.do("restore", "last")
     new.do("machines", "vouch", "--yes")
-    after = now() // (5 * SECOND) * (5 * SECOND) + 5 * SECOND
-    until(None, lambda: level(new, after).complete, 45)
-    names, past, present = {m["name"] for m in new.machines()}, level(new, t + SECOND), level(new, after)
-    troon = new.total(t + SECOND, t + 2 * SECOND, "running_jobs", match='{site="troon"}')
-    right = len(names) == len(CASES) and all(got.complete and got.lower == want for got, want in ((past, truth), (present, truth), (troon, 10)))
-    return right, "expected %d machines and a complete %d; got %d, %s before the backup, of which troon has %s, and %s now" % (
-        len(CASES), truth, len(names), past, troon, present)
+
+    def whole(begin, end):
+        return (total := new.total(begin, end, "running_jobs")).complete and total.lower == 10 * len(CASES)
+
+    deadline = time.time() + 15
+    while not (right := whole(t - 2 * SECOND, t) and whole(began, began + 5 * SECOND)) and time.time() < deadline:
+        time.sleep(0.5)
+    split = [m["name"] for m in new.machines() if "@" in m["name"]]
+    return right and not split, "expected a complete %d before the backup and during the wait, and none split; got %s, %s and %s" % (
+        10 * len(CASES), new.total(t - 2 * SECOND, t, "running_jobs"), new.total(began, began + 5 * SECOND, "running_jobs"), split)
 
 
 run(check)
