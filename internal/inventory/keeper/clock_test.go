@@ -131,3 +131,29 @@ func TestNoTimeIsAnsweredBeforeSomeNodeHasRecordedIt(t *testing.T) {
 	stuck["n3"].Store(false)
 	c.await("another node's record will do", func() bool { return present() == nil })
 }
+
+// slowClockFile makes each write of the clock's file take longer.
+type slowClockFile struct {
+	vfs.FS
+	delay *atomic.Int64
+}
+
+func (d slowClockFile) Create(name string) (vfs.File, error) {
+	if strings.HasPrefix(filepath.Base(name), "clock") {
+		time.Sleep(time.Duration(d.delay.Load()))
+	}
+	return d.FS.Create(name)
+}
+
+func TestDisksThatTurnSlowFailNoQuestion(t *testing.T) {
+	t.Parallel()
+	var delay atomic.Int64
+	c := formed(t, 3, func(cfg *Config) { cfg.FS = slowClockFile{vfs.OS, &delay} })
+	n := c.node("n1")
+	c.await("the time is recorded", func() bool { return n.doubt() == nil && n.recorded() > n.now() })
+	delay.Store(int64(4 * time.Second))
+	c.await("the leases have run out", func() bool { return n.recorded() < n.now() })
+	if err := n.Recorded(t.Context(), wire.MaxTime); err != nil {
+		t.Error(err)
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/base/sleep"
@@ -22,19 +23,21 @@ const (
 	// saveClockEvery leaves a second of recordAhead for noticing that a record is due, and for the disk.
 	saveClockEvery, recordAhead = 2 * time.Second, 3 * time.Second
 	checkRecordEvery            = 250 * time.Millisecond
-	// longestRecord is the slowest write for which leases allow.
+	// longestRecord is the slowest write for which leases and questions allow.
 	longestRecord = 15 * time.Second
 	// lastRecordWait is how long a stop waits for a disk that may hang.
 	lastRecordWait = 3 * time.Second
-	// leaseWait is how long a question waits for its time to be recorded.
+	// leaseWait is how long a question waits for a peer's record, if this node's disk refuses its own.
 	leaseWait = 2 * time.Second
+	// slowFades is over how many writes a slow one is forgotten. That takes minutes, since a busy disk stalls again.
+	slowFades = 64
 )
 
 // clockRecord is the state of the clock's file.
 type clockRecord struct {
 	writing chan struct{} // holds a token for whoever uses the file or the other fields
 	saved   steady.State
-	failing bool
+	failing atomic.Bool // may be read without the token
 	// slow is how long the slowest of the last writes took, fading. Leases are longer by twice that.
 	slow time.Duration
 }
@@ -82,7 +85,8 @@ func (k *Keeper) saveClock() {
 	if due && k.ctx.Err() == nil {
 		began := time.Now()
 		k.recordClock(s, recordAhead+2*record.slow)
-		if record.slow /= 2; time.Since(began) > checkRecordEvery {
+		record.slow -= record.slow / slowFades
+		if time.Since(began) > checkRecordEvery {
 			record.slow = max(record.slow, min(time.Since(began), longestRecord))
 		}
 	}
@@ -111,10 +115,11 @@ func (k *Keeper) recordClock(r steady.Report, ahead time.Duration) {
 	record, s := &k.clock.record, r.State
 	record.saved, s.Leased = s, max(s.Leased, r.Shown, s.Time+steady.Of(ahead))
 	err := writeSealed(k.cfg.FS, k.clockPath(), clockFile{clockFormat, s})
-	if err != nil && !record.failing {
+	if err != nil && !record.failing.Load() {
 		k.log.Warn("cannot record the time", "error", err)
 	}
-	if record.failing = err != nil; err == nil {
+	record.failing.Store(err != nil)
+	if err == nil {
 		k.clock.mu.Lock()
 		defer k.clock.mu.Unlock()
 		k.clock.NoteRecord(s)
@@ -128,7 +133,9 @@ func (k *Keeper) Recorded(ctx context.Context, to int64) error {
 	now := k.clock.State(k.uptime())
 	k.clock.mu.Unlock()
 	for began := time.Now(); now.Basis != steady.Unknown && k.recorded() < min(to, now.Time.Millis()); {
-		if time.Since(began) > leaseWait {
+		// A disk that is only slow takes one write to show that, and another to lengthen the lease.
+		overdue := now.Time.Millis()-k.recorded() > longestRecord.Milliseconds()
+		if waited := time.Since(began); waited > longestRecord || waited > leaseWait && (overdue || k.clock.record.failing.Load()) {
 			return wire.Unavailablef("no node can record the time, as on full or stalled disks, so an answer about the latest time "+
 				"could not be kept to; make room on one, or end the range by %s", spellTime(k.recorded()))
 		}
