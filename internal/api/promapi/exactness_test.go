@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/lacuna-archive/lacuna/wire"
@@ -71,15 +72,22 @@ func TestADefaultResolutionRestsOnTheSourcesOfEachWindow(t *testing.T) {
 		`sum(count_over_time(jobs[5m:]))`:                     {5, 58, 32, 5, 5},
 	} {
 		x := wire.Expression{Expr: expr, From: *minuteAt(15) - 30_000, To: *minuteAt(55), Step: 10 * wire.Minute}
-		if got := a.values(t, x); !slices.Equal(got, want) {
-			t.Errorf("%s is %v, want %v", expr, got, want)
+		if _, err := a.native.Evaluate(t.Context(), x); err == nil || !strings.Contains(err.Error(), "name the resolution, as in [1h:10s]") {
+			t.Errorf("%s in a range with two resolutions: got %v", expr, err)
 		}
-		for i, inRange := range a.values(t, x) {
-			alone := a.values(t, wire.Expression{Expr: expr, Time: x.From + int64(i)*int64(x.Step)})
-			if alone[0] != inRange {
-				t.Errorf("%s, step %d: %v alone, and %v in a range", expr, i, alone, inRange)
+		for i := range want {
+			if alone := a.values(t, wire.Expression{Expr: expr, Time: x.From + int64(i)*int64(x.Step)}); alone[0] != want[i] {
+				t.Errorf("%s, step %d: got %v, want %v", expr, i, alone, want[i])
 			}
 		}
+		x.Expr = fmt.Sprintf("%s / %[1]s", expr)
+		if got := a.values(t, x); !slices.Equal(got, []float64{1, 1, 1, 1, 1}) {
+			t.Errorf("%s is %v", x.Expr, got)
+		}
+	}
+	x := wire.Expression{Expr: "absent_over_time((jobs > 0)[5m:])", From: *minuteAt(15), To: *minuteAt(55), Step: wire.Minute}
+	if _, err := a.native.Evaluate(t.Context(), x); err != nil {
+		t.Errorf("%s counts no samples: %v", x.Expr, err)
 	}
 }
 

@@ -58,6 +58,9 @@ func (c *compiler) windowed(name string, arguments []parser.Expr, s scope) node 
 	} else {
 		sub := ranged.(*parser.SubqueryExpr)
 		moved, length = c.subqueryShift(sub), c.length(sub.Range.Milliseconds(), sub.RangeExpr)
+		if countsSamples(name) {
+			c.checkOneResolution(name, sub, s)
+		}
 		apply = c.subquery(sub, moved, length, s)
 	}
 	scalar := c.node(parameter, s.reduced())
