@@ -24,6 +24,8 @@ type columns struct {
 	// labels may name a row's series, and remarks may mark it as a total.
 	labels, remarks []int
 	labelsCalled    []string
+	// notes are the columns of text that only some rows fill, or whose heading promises remarks.
+	notes []int
 	// hasClocks is set if the first rows have times of day.
 	hasClocks bool
 	// blanks were empty when the columns of the time were chosen.

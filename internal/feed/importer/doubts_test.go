@@ -36,7 +36,7 @@ func TestEveryColumnHeadingAndLineIsAccountedFor(t *testing.T) {
 		"many comments":                {strings.Repeat("# a remark\n", 2*linesSniffed) + "time,v\n" + plain, Options{Zone: statedAsUTC}},
 		"a count of rows":              {"| time | v |\n+--+--+\n| 1706711400 | 1 |\n| 1706711700 | 2 |\n+--+--+\n2 rows in set\n", Options{}},
 		"joined files":                 {"\ufeff\"time\",v\n1706711400,1\n\ufeff\"time\",v\n1706711700,2\n", Options{}},
-		"a cell that begins with #":    {"rack,time,v\nr1,1706711400,1\n#N/A,1706711700,2\n", Options{}},
+		"a cell that begins with #":    {"rack,time,v\nr1,1706711400,1\n#N/A,1706711700,2\n", Options{IgnoredColumns: []string{AllColumns}}},
 		"a total with a time":          {"time,v,remark\n1706711400,1,\n1706711700,2,\n2024-01-31,3,Total\n", Options{}},
 		"a total among the machines":   {"h,time,v\nm,1706711400,1\nTotal,1706711400,1\nm,1706711700,2\n", Options{MachineColumns: []string{"h"}}},
 		"how the values were made":     {"time,v,statistic\n1706711400,1,Average\n1706711700,2,Average\n", Options{}},

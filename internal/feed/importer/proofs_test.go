@@ -237,3 +237,63 @@ func TestALastValueWithTheDecimalsOfAllOthersIsWhole(t *testing.T) {
 	}
 	expectQuestion(t, "time,v\n1706711100,1.5\n1706711400,1.25\n1706711700,2.5", Options{}, "--short-rows keep")
 }
+
+func TestALastRowWithoutALineEndIsWholeUnlessItsLastFieldIsShort(t *testing.T) {
+	for _, content := range []string{
+		"time,v\r\n1706711400,1\r\n1706711700,2", "time,v\n1706711400,001%\n1706711700,2%", "v,time\n1,2024-01-31 14:30\n2,2024-01-31 14:35",
+	} {
+		expectRows(t, content, Options{}, bothRows)
+	}
+	byHost := Options{MachineColumns: []string{"host"}}
+	expectRows(t, "time,v,host\n1706711400,1,m\n1706711700,2,m", byHost, bothRows)
+	expectQuestion(t, "time,v,host\n1706711400,1,m1\n1706711700,2,m", byHost, "--short-rows keep")
+	for _, rows := range []string{"1706711700,2", "1706711400,9.75\n1706711700,10.5", "1706711400,10\n1706711700,2."} {
+		expectQuestion(t, "time,v\n"+rows, Options{}, "--short-rows keep")
+	}
+}
+
+func TestAZoneMayBeNamedInACellOrByOneWord(t *testing.T) {
+	const first, second = "2024-01-31 22:30,1", "2024-01-31 22:35,2"
+	cells := func(heading, one, another string) string {
+		return "time,value," + heading + "\n" + first + "," + one + "\n" + second + "," + another + "\n"
+	}
+	for _, content := range []string{
+		cells("x", "", "Beijing"), cells("x", "Beijing time", "Beijing time"), cells("x", "北京时间", "北京时间"), cells("note", "Beijing", "Beijing"),
+		cells("Beijing", "", ""), cells("\n,,Beijing", "", ""),
+		"time,value\n,Beijing\n" + first + "\n" + second + "\n", "time,load (Beijing)\n" + first + "\n" + second + "\n",
+		"All times are UTC\n" + cells("note", "", "Time zone: Beijing"),
+	} {
+		expectQuestion(t, content, Options{}, "--timezone UTC")
+		expectQuestion(t, content, Options{IgnoredColumns: []string{AllColumns}}, "--timezone UTC")
+		expectRows(t, content, Options{Zone: zone(t, "Asia/Shanghai"), IgnoredColumns: []string{AllColumns}}, bothRows)
+	}
+	late := "time,value,note\n" + strings.Repeat(first+",\n", 2*linesSniffed) + second + ",Beijing\n"
+	expectQuestion(t, late, Options{}, "--timezone UTC")
+	for _, content := range []string{
+		cells("host", "wn1", "wn1"), cells("unit", "deg C", "deg C"), cells("note", "", ""), cells("note", "N/A", ""), cells("\n,°C,", "", ""),
+		"All times are UTC\n" + cells("note", "", "new fan"),
+	} {
+		expectRows(t, strings.ReplaceAll(content, " 22:", " 14:"), Options{}, bothRows)
+	}
+}
+
+func TestOnlyItsHeadingSaysThatAColumnHoldsMeasurements(t *testing.T) {
+	var fractions, whole []string
+	for i := range 40 {
+		fractions, whole = append(fractions, fmt.Sprint(2400.5+float64(i))), append(whole, fmt.Sprint(i%3))
+	}
+	for _, content := range []string{
+		beside("Frequency (MHz)", 2, fractions...), beside("depth", 1, fractions...), beside("cpu", 1, whole...), beside("user", 1, whole...),
+		beside("load balancer", 1, whole...), beside("MHz", 1, fractions...), beside("gpu", 1, "_", "gpu1", "_"), beside("disk", 1, "1.2.1", "1.2.2"),
+	} {
+		expectQuestion(t, content, Options{}, "--ignore-column *")
+	}
+	for _, content := range []string{
+		beside("cpu", 2, fractions...), beside("mem_used_bytes", 1, whole...), beside("CPU (%)", 1, whole...), beside("runningJobs", 1, whole...),
+		beside("Temp [°C]", 9, "20.5", "21"), strings.Replace(beside("wn2", 1, whole...), "value", "wn1", 1),
+	} {
+		if _, err := readText(t, content, Options{ValueColumn: "2"}); err != nil {
+			t.Errorf("%.60q: %v", content, err)
+		}
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 )
 
 // fields is the text of one row.
@@ -123,6 +124,9 @@ func (t *table) pick(record []string, number int) (fields, error) {
 			return c, fmt.Errorf("line %d: column %d has %q, which may be part of the time: "+
 				"fill that column in all rows, or give --ignore-column %[2]d", number, i+1, text)
 		}
+	}
+	for k := 0; t.Zone == time.UTC && !t.isSysstat && k < len(t.labels); k++ {
+		t.remarked.noteCell(field(record, t.labels[k]), slices.Contains(t.notes, t.labels[k]))
 	}
 	c.machine = t.Machine
 	for k, i := range t.machines {
@@ -268,7 +272,7 @@ func (t *table) noteUnits(lines []heading) {
 	for _, h := range lines {
 		isUnits := !h.isComment && len(h.whole.fields) >= t.width
 		for i, name := range h.names {
-			isUnits = isUnits && (slices.Contains(t.times, i) || !twoWords.MatchString(name) && !zoneField.MatchString(name))
+			isUnits = isUnits && (slices.Contains(t.times, i) || isUnit(name))
 		}
 		if !h.isComment && (isUnits || zoneInHeading(field(h.names, t.times[0])).isFixed) {
 			t.noteZone(h.names)
@@ -355,7 +359,6 @@ func (t *table) isWhole(record []string, number int) (bool, error) {
 			"if every row ends with a separator, give --decimal point, or end the header with one too", number, len(record), t.width, t.separator)
 	}
 	last, unended := len(record)-1, t.isUnended()
-	decimals := decimalsOf(field(record, t.value))
 	var doubt string
 	switch {
 	case len(record) < t.width && unended && t.ShortRows != Keep:
@@ -363,30 +366,13 @@ func (t *table) isWhole(record []string, number int) (bool, error) {
 	case len(record) < t.width && (t.value <= last || t.separator == ' ' && t.width > len(t.times)+1):
 		doubt = fmt.Sprintf("has %d fields where %d are expected, so it may be cut off, or its fields out of place",
 			len(record), t.width)
-	case unended && !t.isFree(last) && (last != t.value || decimals != t.decimals || decimals <= 0):
+	case unended && !t.isFree(last) && !t.lastFields.admits(field(record, last)):
 		doubt = fmt.Sprintf("has no line end, so %.40q may be cut off", field(record, last))
 	}
-	if t.decimals == 0 {
-		t.decimals = decimals
-	} else if decimals != t.decimals && decimals != 0 {
-		t.decimals = -1
-	}
+	t.lastFields.add(field(record, last))
 	if doubt == "" || t.ShortRows == Keep || t.ShortRows == Skip {
 		return doubt == "" || t.ShortRows == Keep, nil
 	}
 	return false, ask("line %d %s: give --short-rows skip to leave such rows out, or --short-rows keep to take them as they are", number, doubt).
 		answer("the file is whole", "--short-rows", Keep).answer("it may be cut off", "--short-rows", Skip)
-}
-
-// decimalsOf counts the digits after a value's decimal sign. It returns 0 for an empty one, and -1 if there are none.
-func decimalsOf(value string) int {
-	at := strings.LastIndexAny(value, ".,")
-	switch digits := value[at+1:]; {
-	case value == "":
-		return 0
-	case at < 0 || digits == "" || len(digits) == 3 || !allDigits(digits): // three may be thousands
-		return -1
-	default:
-		return len(digits)
-	}
 }

@@ -19,15 +19,15 @@ var (
 	sysstatKey = regexp.MustCompile(`^(CPU|PID|TID|TGID|INTR|TTY|FAN|TEMP|IN|BUS)$`)
 	influxOwn  = regexp.MustCompile(`^(result|table|_start|_stop)$`)
 	rowHeading = regexp.MustCompile(`(?i)^(|#|n[or]\.?|row|line|index|id|unnamed: 0)$`)
-	fractional = regexp.MustCompile(`^[-+−(]?[\d.,' ]*[.,]\d*[1-9]`)
 )
 
 // noteLabels finds the free columns that may name a row's metric, machine or series, or mark it as a total.
 func (l *layout) noteLabels(rows []line) {
-	l.metric, l.hosts, l.labels, l.remarks, l.blanks = -1, nil, nil, nil, nil
+	l.metric, l.hosts, l.labels, l.remarks, l.blanks, l.notes = -1, nil, nil, nil, nil, nil
 	l.hasClocks = l.timeHas(rows, hasClock)
 	numeric := l.columnsWhere(rows, isNumber)
 	filled := l.columnsWhere(rows, func(field string) bool { return field != "" })
+	sparse := l.columnsWhere(rows, func(field string) bool { return field == "" })
 	for i := range l.width {
 		if !l.isOpen(i) {
 			continue
@@ -44,12 +44,15 @@ func (l *layout) noteLabels(rows []line) {
 		if isText && totals < len(rows) && totals <= max(len(rows)/4, 1) { // in many rows, such a word says how the values were made
 			l.remarks = append(l.remarks, i)
 		}
+		if isText && (slices.Contains(sparse, i) || noteHeading.MatchString(name) || name == "" && l.header != nil) {
+			l.notes = append(l.notes, i)
+		}
 		if l.machines == nil && hostHeading.MatchString(name) {
 			l.hosts = append(l.hosts, i)
 		}
 		if isText && l.metric < 0 && metricHeading.MatchString(name) {
 			l.metric = i
-		} else if !l.isFigureOfTool(i, isText, rows[0]) {
+		} else if !l.isFigureOfTool(i, isText, rows[0]) && (isText || !l.headsMeasure(i)) {
 			l.labels = append(l.labels, i)
 		}
 	}
@@ -78,10 +81,10 @@ type unused struct {
 	// varies is set by the first machine in whose rows it does, with the texts one and another.
 	varies                bool
 	machine, one, another string
-	// Measurements have fractions, and not just a few values that recur. figures holds the first few.
-	hasFraction, recurs bool
-	words               int
-	figures             []string
+	// remarks is in how many of a machine's rows it may have a text, among blanks. A single remark is no series.
+	remarks int
+	// mayBeMeasured is set if its heading leaves it to the figures: parts are numbered without fractions.
+	mayBeMeasured, hasFraction bool
 	// Row numbers and times go one way, from each of a machine's rows to the next.
 	isSequence bool
 }
@@ -94,9 +97,6 @@ type course struct {
 	hadBlank        bool
 }
 
-// fewFigures is the most values that a column with fractions is thought to name series by.
-const fewFigures = 16
-
 // observe takes the unused fields of a row.
 func (in *input) observe(machine string, l *layout, record []string) {
 	for k, i := range l.labels {
@@ -105,7 +105,11 @@ func (in *input) observe(machine string, l *layout, record []string) {
 			at = len(in.unused)
 			in.unused = append(in.unused, &unused{
 				called: l.labelsCalled[k], heading: field(l.header, i), machines: map[string]*course{}, isSequence: true,
+				mayBeMeasured: l.headsPart(i),
 			})
+			if noteHeading.MatchString(field(l.header, i)) {
+				in.unused[at].remarks = 1
+			}
 		}
 		if text := field(record, i); text != "" || field(record, l.value) != "" {
 			in.unused[at].observe(machine, text, in.file)
@@ -130,26 +134,14 @@ func (u *unused) observe(machine, text string, file int) {
 			c.last = strings.Clone(text)
 		}
 	}
-	// A single remark is no series.
-	if c.hadBlank && c.filled > 1 && !u.varies {
+	if c.hadBlank && c.filled > u.remarks && !u.varies {
 		u.varies, u.machine, u.one = true, strings.Clone(machine), c.last
 	}
 }
 
 // follow notes whether a text fits a column of measurements, and one of row numbers or times.
 func (u *unused) follow(c *course, text string, file int) {
-	if len(u.figures) <= fewFigures {
-		if slices.Contains(u.figures, text) {
-			u.recurs = true
-		} else {
-			u.figures = append(u.figures, strings.Clone(text))
-			if isNumber(text) {
-				u.hasFraction = u.hasFraction || fractional.MatchString(text)
-			} else {
-				u.words++
-			}
-		}
-	}
+	u.hasFraction = u.hasFraction || u.mayBeMeasured && fractional.MatchString(text)
 	switch {
 	case !u.isSequence:
 	case c.filled == 0:
@@ -165,7 +157,7 @@ func (u *unused) follow(c *course, text string, file int) {
 }
 
 func (u *unused) mayNameSeries() bool {
-	isMeasured := u.hasFraction && 2*u.words < len(u.figures) && (!u.recurs || len(u.figures) > fewFigures)
+	isMeasured := u.hasFraction && u.mayBeMeasured
 	return u.varies && !isMeasured && (!u.isSequence || u.machines[u.machine].direction == 0)
 }
 

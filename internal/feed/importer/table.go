@@ -40,9 +40,8 @@ type table struct {
 	remarked             remarks
 	// firstFields counts the fields of the first row.
 	firstFields int
-	// decimals counts those that every value so far has. It is negative if they differ.
-	decimals int
-	input    *input
+	lastFields  lengths
+	input       *input
 }
 
 // lineGuard passes text on, and stops at a line that is too long.

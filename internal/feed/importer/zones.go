@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode"
 )
 
 // A zone can be named in any words. So times without one are read as UTC only if all that stands around them
@@ -41,6 +42,7 @@ var (
 	mentionOfUTC = regexp.MustCompile(`(?i)(no[nt]?[ _-]?)?(?:utc|gmt)(?:(/)|[ _]*(?:(\+|plus|_)|[−\p{Pd}]|minus) *(\d\d?))?`)
 	// zoneStatement begins a line that gives the zone of all times, and goes on with that zone.
 	zoneStatement = regexp.MustCompile(`(?i)^\W*(?:(?:all )?(?:times|timestamps)(?: are)?(?: in)?|time[ _]?zone|tz)\b[\s:=,;"']*(.*?)[\s.,;"']*$`)
+	noteHeading   = regexp.MustCompile(`(?i)^(notes?|comments?|remarks?|events?|info|description|bemerkung|kommentar)$`)
 	// signedClock is a time of day with what may be an offset.
 	signedClock = regexp.MustCompile(`:\d\d(\.\d+)? ?-\d|(^|[\s(])-\d\d:?\d\d\b`)
 )
@@ -95,9 +97,8 @@ func (l *layout) noteZoneColumn(rows []line) {
 	filled := l.columnsWhere(rows, func(field string) bool { return field != "" })
 	words := l.columnsWhere(rows, func(field string) bool { return !isNumber(field) && !noValue[strings.ToLower(field)] })
 	for i, name := range l.header {
-		unit := strings.Trim(bracketed.FindString(name), "([])")
-		hasRemark := !slices.Contains(l.times, i) && (twoWords.MatchString(unit) || zoneField.MatchString(unit) && !statedUTC.MatchString(unit))
-		isRemark := l.isOpen(i) && !slices.Contains(filled, i) && twoWords.MatchString(name)
+		hasRemark := !slices.Contains(l.times, i) && !slices.Contains(l.ignored, i) && !isUnit(statedUTC.ReplaceAllString(bracketed.FindString(name), ""))
+		isRemark := l.isOpen(i) && !slices.Contains(filled, i) && !noteHeading.MatchString(name) && !headsZone(name) && !isUnit(name)
 		if hasRemark || isRemark || slices.Contains(words, i) && mayHeadZone.MatchString(name) {
 			l.zone = cmp.Or(l.zone, headedZone{text: name})
 		}
@@ -156,6 +157,7 @@ type remarks struct {
 	statesUTC       bool
 	// sinceRow is a line since the last row that is not understood.
 	sinceRow string
+	lastCell string
 }
 
 func (r *remarks) note(text string) {
@@ -172,6 +174,23 @@ func (r *remarks) note(text string) {
 		r.unread, r.sinceRow = cmp.Or(r.unread, text), text
 	}
 }
+
+// noteCell takes a text in an unused column. Only one word that is no remark, such as a name or a unit, says nothing of the times.
+func (r *remarks) noteCell(text string, isRemark bool) {
+	if r.unread != "" && !r.statesUTC || !strings.ContainsFunc(text, unicode.IsLetter) {
+		return
+	}
+	isSpaceless := func(c rune) bool { return unicode.In(c, unicode.Han, unicode.Hiragana, unicode.Katakana, unicode.Thai) }
+	isPhrase := strings.Contains(text, " ") || strings.ContainsFunc(text, isSpaceless)
+	if (isRemark || isPhrase) && text != r.lastCell && !noValue[strings.ToLower(text)] && !isUnit(text) && !couldBeTime(text) {
+		sinceRow := r.sinceRow
+		r.note(strings.Clone(text))
+		r.sinceRow = sinceRow // it does not part the rows
+	}
+	r.lastCell = text
+}
+
+func isNoLetter(c rune) bool { return !unicode.IsLetter(c) }
 
 // noteRow takes a row, which may have others before it.
 func (r *remarks) noteRow(isFirst bool) {
