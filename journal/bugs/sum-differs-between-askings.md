@@ -1,6 +1,6 @@
 # The last digits of a sum differ between askings
 
-**Found by** an outside test of questions at f8b9c46. It was a known issue, and it is still open.
+**Found by** an outside test of questions at f8b9c46. It stayed open until [sums became exact](../exact-sums.md).
 
 **How it showed.** A complete hour of unrounded values was 39240.31437625569 and then 39240.314376255694. Whole numbers are not affected.
 
