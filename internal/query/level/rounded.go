@@ -38,8 +38,7 @@ func (s *Share) AppendRounded(b []byte, m *Merger, limit int64) []byte {
 		a := &s.Areas[i]
 		anyShrunk = anyShrunk || scaleOf(a) == rounded.Shrunk
 		length := s.Bucket(i).Intersect(model.Span{From: s.Start, To: model.Forever}).Length()
-		mean, _ := a.Exact.Add(a.Observed).Over(max(s.Weight(length, true), 1))
-		slack[i] = rounded.Slack(mean)
+		slack[i] = rounded.Plain.Slack(max(s.Weight(length, true), 1), a.Exact.Add(a.Observed), a.Exact.Add(a.Lower), a.Exact.Add(a.Upper))
 	}
 	appendArea := func(b []byte, a *model.Area, scale rounded.Scale) []byte {
 		if scaleOf(a) != scale {
@@ -72,11 +71,11 @@ func (s *Share) appendRoundedCurve(b []byte, c *curve, slack []float64) []byte {
 			if rounded.ScaleOf(level) == rounded.Shrunk {
 				scale, flags = rounded.Shrunk, shrunkCurve
 			}
-			if k > observed || level.Sign() >= 0 {
+			if level.Sign() >= 0 {
 				continue
 			}
 			for at, end := s.Overlapping(model.Span{From: c.start(i), To: c.start(i + 1)}); at < end; at++ {
-				slack[at] = max(slack[at], rounded.Slack(level.Float()))
+				slack[at] = max(slack[at], rounded.Plain.Slack(1, level))
 			}
 		}
 	}

@@ -19,8 +19,15 @@ const lostShare = 0x1p-42
 // tolerance is the share of itself within which a figure counts as exact.
 const tolerance = 1e-9
 
-// Slack returns that of a figure.
-func Slack(figure float64) float64 { return min(max(-figure, 0), math.MaxFloat64) * lostShare }
+// Slack returns that of some sums, each divided by a number, on the scale. An infinite bound needs none.
+func (s Scale) Slack(over int64, sums ...exact.Sum) (slack float64) {
+	for _, sum := range sums {
+		if !sum.IsInf() && sum.Sign() < 0 {
+			slack += min(-s.Float(sum, over), math.MaxFloat64) * lostShare
+		}
+	}
+	return slack
+}
 
 // Cancelled tells whether the bounds of a complete cell leave its value in doubt. They allow for rounding thousands of
 // times over, so only wide ones do.
@@ -85,6 +92,3 @@ func (s Scale) Sum(figure float64, over int64) exact.Sum {
 	}
 	return exact.Of(figure)
 }
-
-// Slack returns some slack that is on the scale as a plain one.
-func (s Scale) Slack(slack float64) float64 { return s.Sum(slack, 1).Float() }

@@ -29,7 +29,7 @@ func TestARoundedSubanswerKeepsItsBytes(t *testing.T) {
 	sample, err := os.ReadFile("testdata/subanswer-1.golden")
 	series := goldentest.Full[wire.Series]()
 	series.Rounding = nil
-	if err != nil || !bytes.HasPrefix(sample, partWith(AppendRoundedCells(nil, 1, Stretch, model.AcrossSum, someCells))) ||
+	if err != nil || !bytes.HasPrefix(sample, partWith(AppendRoundedCells(nil, 1, Stretch, model.AcrossMin, someCells))) ||
 		!bytes.HasSuffix(sample, otherRecords(nil, series)) {
 		t.Errorf("the bytes differ from the sample (%v)", err)
 	}

@@ -24,7 +24,7 @@ func appendRounded(b []byte, across model.Across, c *model.Cell) []byte {
 	stored, scale, slack := uint64(c.Stored)<<1, rounded.Plain, 0.0
 	if across.Sums() {
 		scale = rounded.ScaleOf(c.Exact, c.Observed, c.Lower, c.Upper, c.Least, c.Greatest)
-		slack = rounded.Slack(scale.Float(c.Exact, 1)) + rounded.Slack(scale.Float(c.Observed, 1))
+		slack = scale.Slack(1, c.Exact, c.Observed, c.Lower, c.Upper, c.Least, c.Greatest)
 	}
 	if scale == rounded.Shrunk {
 		stored++
@@ -63,7 +63,7 @@ func MergeRoundedCells(cells []model.Cell, slack []float64, across model.Across,
 		figures(&c.Complete, &c.Exact)
 		missing := r.Uvarint()
 		if missing == rounded.SlackFollows {
-			slack[i] += scale.Slack(math.Float64frombits(r.Uint64()))
+			slack[i] += scale.Sum(math.Float64frombits(r.Uint64()), 1).Float()
 			missing = r.Uvarint()
 		}
 		if c.Missing = int64(missing); c.Missing > 0 {
