@@ -59,7 +59,9 @@ func (s *Spool) auditKept(ctx context.Context, archive *client.Client) error {
 		}
 		err := a.run(ctx)
 		if err != nil && ctx.Err() == nil {
-			s.linkTrouble(err)
+			s.warnAudit.Do(func() {
+				s.cfg.Log.Warn("it is not known yet whether the archive still has all that it acknowledged", "error", err)
+			})
 		}
 		s.mu.Lock()
 		plan := &s.audits

@@ -223,6 +223,16 @@ var recoveries = map[string]func(*recovery){
 		want[1].End = nil
 		r.expectTerms(want[1:2])
 	},
+	"any token gives back a term that began after the backup": func(r *recovery) {
+		r.origin = model.Ceil(time.Now().UnixMilli(), period) + period
+		r.amend(client.Machine{Term: 2, Since: &r.origin, Streams: longHold})
+		r.saves(0, 1)
+		want := r.terms()
+		waittest.Eventually(r, "the term to begin", func() bool { return time.Now().UnixMilli() > r.origin })
+		r.lose()
+		r.await("xx")
+		r.expectTerms(want)
+	},
 	"a full spool keeps the newest": func(r *recovery) {
 		r.cfg.Limit = 1024
 		r.relists(2)

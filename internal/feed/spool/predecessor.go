@@ -82,8 +82,11 @@ func (d *declarer) meetPredecessors(ctx context.Context) error {
 func (d *declarer) meet(ctx context.Context, source *Source, family []Source) error {
 	terms := d.known[source.Machine]
 	at := slices.IndexFunc(terms, func(m client.Machine) bool { return m.End == nil || *m.End > d.now })
-	if d.cfg.Replaces || at < 0 {
+	if at < 0 {
 		return nil
+	}
+	if d.cfg.Replaces {
+		return d.inheritStandIns(ctx, source)
 	}
 	predecessor := &terms[at]
 	same := d.ranHere(terms[len(terms)-1].Feeder)
@@ -110,6 +113,29 @@ func (d *declarer) meet(ctx context.Context, source *Source, family []Source) er
 		return fmt.Errorf("declaring a stand-in for the machine that had this name, which --replaces makes needless: %w", err)
 	}
 	return nil
+}
+
+// inheritStandIns takes over those that earlier spools have declared for a source's name, in order to end them.
+func (d *declarer) inheritStandIns(ctx context.Context, source *Source) error {
+	listed, err := d.listTerms(ctx, fmt.Sprintf("{%s=%q}", StandsForLabel, source.Machine))
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, terms := range listed {
+		if m := terms[len(terms)-1]; m.End == nil {
+			m.Start = new(countsFrom(&m))
+			d.state.StandIns = append(slices.Clip(d.state.StandIns), standIn{Machine: m, Local: source.local})
+		}
+	}
+	return err
+}
+
+// countsFrom returns the first time at which a term has a reading or a hole.
+func countsFrom(m *client.Machine) int64 {
+	from := int64(model.Forever)
+	for _, s := range m.Streams {
+		from = min(from, *cmp.Or(s.Waiting, s.History, s.Start))
+	}
+	return from
 }
 
 // wasFed tells whether a name has had a producer that may still run.
@@ -260,11 +286,7 @@ func (d *declarer) predecessorReturned(ctx context.Context, in standIn) (int64, 
 		if !ok || !now.sameMachine(was) || name == in.Machine.Labels[StandsForLabel] || terms[len(terms)-1].End != nil {
 			continue
 		}
-		from := int64(model.Forever)
-		for _, s := range terms[0].Streams {
-			from = min(from, *cmp.Or(s.Waiting, s.History, s.Start))
-		}
-		return max(from, *in.Machine.Start), nil
+		return max(countsFrom(&terms[0]), *in.Machine.Start), nil
 	}
 	return 0, err
 }

@@ -112,6 +112,14 @@ var successions = map[string]func(succession){
 		s.awaitEnd()
 		s.expectUnknown(s.name, s.slot, 0)
 	},
+	"also with yet another spool": func(s succession) {
+		s.follow(s.on()).Stop()
+		cfg := s.on()
+		cfg.Replaces, s.slot = true, s.slot+period
+		s.follow(cfg)
+		s.awaitEnd()
+		s.expectUnknown(s.name, s.slot-period, 0)
+	},
 	"or an administrator may, once": func(s succession) {
 		cfg := s.on("other card")
 		s.follow(cfg).Stop()
@@ -183,6 +191,22 @@ func TestAnAgentDoesNotPassForItsPredecessor(t *testing.T) {
 			story(s)
 		})
 	}
+}
+
+func TestAWriteTokenDeclaresAndEndsAStandIn(t *testing.T) {
+	t.Parallel()
+	r := &recovery{writeToken: true, origin: model.Floor(time.Now().UnixMilli(), period) - 8*period}
+	r.found(t)
+	r.amend(client.Machine{Site: "ayr", Start: &r.origin, Feeder: "agent", Streams: map[string]client.Stream{"jobs": {Period: period}}})
+	r.cfg = config(t.TempDir(), true)
+	r.Forwarder = feedtest.Forward(t, r.cfg, r.producer)
+	r.saves(2)
+	r.expectUnknown("n1", *r.at(2), 1)
+	r.cfg.Replaces = true
+	r.relists(3)
+	succession{site: r.site, name: "n1"}.awaitEnd()
+	r.expectUnknown("n1", *r.at(2), 0)
+	r.expectUnknown("n1", *r.at(3), 0)
 }
 
 func TestAnAgentDoesNotPassForAProgram(t *testing.T) {

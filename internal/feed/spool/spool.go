@@ -152,7 +152,7 @@ type Spool struct {
 
 	warnFull, warnRefused, warnDropped, warnLink, warnEarly, warnDamage, warnClock, warnRival, warnTerm rate.Sometimes
 
-	warnRetracted, warnUnnamed, warnStandIn, warnKept, warnOffset, noteOffset rate.Sometimes
+	warnRetracted, warnUnnamed, warnStandIn, warnKept, warnAudit, warnOffset, noteOffset rate.Sometimes
 }
 
 type name struct{ machine, metric string }
@@ -181,7 +181,9 @@ func Open(cfg Config) (*Spool, error) {
 		warn.Interval = time.Minute
 	}
 	s.warnEarly.Interval, s.noteOffset.Interval = 24*time.Hour, 24*time.Hour
-	s.warnStandIn.Interval, s.warnKept.Interval, s.warnOffset.Interval = time.Hour, time.Hour, time.Hour/2
+	for _, warn := range []*rate.Sometimes{&s.warnStandIn, &s.warnKept, &s.warnAudit, &s.warnOffset} {
+		warn.Interval = time.Hour / 2
+	}
 	err := s.takeLock()
 	if err == nil {
 		err = s.load()
