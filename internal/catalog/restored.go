@@ -116,7 +116,7 @@ func (d *Draft) noteRestore(declaration *wire.Declaration) {
 	r.Histories = slices.Clone(r.Histories)
 	if step != nil {
 		d.noteOwnHistory(&r, step)
-		doubtTo := int64(wire.MaxTime)
+		doubtTo := wire.MaxTime
 		if d.base.cluster.Features < placement.ToldFeatures {
 			doubtTo = d.now
 		}

@@ -18,9 +18,8 @@ import (
 type tolerance int
 
 const (
-	refuseDoubt tolerance = iota
 	// markDoubt gives the figures of the declared machines, in a partial answer.
-	markDoubt
+	markDoubt tolerance = iota + 1
 	// copyDoubt gives readings as they are stored, as incomplete. A backup needs those, and so does an operator who is
 	// to vouch for a restore.
 	copyDoubt

@@ -57,7 +57,7 @@ func Write(ctx context.Context, c *client.Client, out io.Writer, progress Progre
 	header.Machines, header.Sources = int64(len(byMachine(machines))), int64(len(w.unread))
 	header.Identities, header.Corrections = listing.Identities, w.corrections
 	header.Waiting = !maps.Equal(w.unread, sourceLives(machines, false))
-	header.PausesMeant = before.FormerHolds && len(lackingFormerHolds(machines)) > 0
+	header.PausesMeant = len(lackingFormerHolds(machines)) > 0
 	if w.file, err = newFileWriter(out, header.format()); err != nil {
 		return Totals{}, err
 	}
@@ -107,14 +107,11 @@ type writer struct {
 	done   func(sources int64)
 }
 
-// list returns the machines, with numbers for their terms even from nodes that know of none.
+// list returns the machines, unless the archive is no longer the one that the backup began with.
 func (w *writer) list(ctx context.Context) (*client.Listing, error) {
 	listing, err := w.client.Machines(ctx, "")
 	if err != nil {
 		return nil, err
-	}
-	for i := range listing.Machines {
-		listing.Machines[i].Term = max(listing.Machines[i].Term, 1)
 	}
 	cluster, err := w.client.CurrentCluster(ctx)
 	if err != nil {

@@ -42,6 +42,11 @@ func (o Options) check() error {
 
 // settleClashes decides, for the machines that no backup has brought to the archive, which are one with their namesakes.
 func (r *restorer) settleClashes(ctx context.Context, machines []terms) error {
+	for _, name := range slices.Concat(r.OneMachine, r.TwoMachines) {
+		if name != EveryClash && r.target.machines[name] == nil {
+			return fmt.Errorf("nothing is restored, since the archive has no machine %q with which one could clash: check the name", name)
+		}
+	}
 	var open []terms
 	for _, m := range machines {
 		namesake := r.target.machines[m.name()]

@@ -9,7 +9,6 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
-	"regexp"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -39,16 +38,6 @@ func through(t *testing.T, route func(*http.Request) string, edit func([]byte) [
 	check(t, err)
 	t.Cleanup(c.Close)
 	return c
-}
-
-func TestABackupOfNodesThatNumberNoTermsHasTheirReadings(t *testing.T) {
-	t.Parallel()
-	cluster := nodetest.Start(t, 3)
-	story{t, cluster.Client()}.run("n1", 0, 1)
-	c := through(t, func(*http.Request) string { return cluster.URL(0) }, func(reply []byte) []byte {
-		return regexp.MustCompile(`"term":1,`).ReplaceAll(reply, nil)
-	})
-	newStory(t).restore(backUp(t, c)).expect("", 0, once)
 }
 
 func TestABackupFailsIfAnotherArchiveAnswers(t *testing.T) {
