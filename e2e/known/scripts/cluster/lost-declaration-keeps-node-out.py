@@ -1,4 +1,4 @@
-"""While one voter is down, a machine is declared and reports. The other two voters lose their disks, and the cluster goes on without the
+"""While one voter is down, a machine is declared and reports. The other two voters lose their disks and reboot, and the cluster goes on without the
 declaration. The node that has no vote returns with it, and with the readings. Right: it joins again. CONTROL=1 sends no readings."""
 from lib import *
 c = Cluster(4); c.fill()
@@ -7,7 +7,7 @@ voters = [int(n["name"][1:]) for n in members if n.get("voter")]; need(len(voter
 other = next(i for i in c.founders if i not in voters); names = [f"lost{k}" for k in range(8)]
 time.sleep(1); c.kill(voters[2]); c.declare(other, names)
 if not CONTROL: c.write(other, names, 0, 5)
-time.sleep(1); c.kill(other, *voters[:2]); c.wipe(*voters[:2]); c.start(*voters)
+time.sleep(1); c.kill(other, *voters[:2]); c.wipe(*voters[:2]); c.reboot(*voters[:2]); c.start(*voters)
 need(until(lambda: c.leader(voters), 20), "no leader")
 joined = lambda: "peer is reachable" in c.log(other)[seen:]
 for _ in range(3): c.call(voters[2], "/v1/machines", c.machines(["later"]), timeout=2)
