@@ -1,6 +1,9 @@
 package spool
 
 import (
+	"log/slog"
+	"regexp"
+	"strings"
 	"testing"
 	"time"
 
@@ -50,5 +53,25 @@ func TestAFastClockPutsOffNoStartAndNoTerm(t *testing.T) {
 	s.sources[0].voids = []void{{s.nextID, span{0, now + client.MaxAhead}}} // which leaves the reading of an hour ahead
 	if asks, err := d.planTerms(); err != nil || len(asks) != 1 || asks[0].returned > now {
 		t.Errorf("a retired machine would not return by now: %v, %v", asks, err)
+	}
+}
+
+func TestOnlyAClockThatIsSurelyOffGetsAWarning(t *testing.T) {
+	asked := time.UnixMilli(origin)
+	for _, c := range []struct {
+		theirs, took time.Duration
+		want         string
+	}{
+		{10 * time.Millisecond, 20 * time.Millisecond, "level=INFO"},
+		{9 * time.Second, 10 * time.Second, "level=INFO"},
+		{-5 * time.Second, 20 * time.Millisecond, "level=WARN.* ahead=5.0"},
+		{5 * time.Second, 20 * time.Millisecond, "level=WARN.* ahead=-4.9"},
+	} {
+		var log strings.Builder
+		s := &Spool{cfg: Config{Log: slog.New(slog.NewTextHandler(&log, nil))}}
+		s.reportOffset(asked.Add(c.theirs).UnixMilli(), asked, asked.Add(c.took))
+		if !regexp.MustCompile(c.want).MatchString(log.String()) {
+			t.Errorf("%+v: got %s", c, &log)
+		}
 	}
 }
