@@ -30,6 +30,10 @@ type head struct {
 	opened, begins int64
 	// forgotten is the latest time of which some history has been dropped.
 	forgotten int64
+	// uncounted is the latest time of which an earlier release may have taken samples, without counting them.
+	uncounted int64
+	// selector has what all its waiting samples had to pass; see split.go.
+	selector string
 }
 
 // series is a series of the metric, or the up of a target, as one sender has it.
@@ -93,6 +97,7 @@ type news struct {
 
 // enter puts the delivery's series into the book. It returns their samples, and what was news.
 func (f *feed) enter() (fresh []entry, all []news) {
+	f.noteSelector()
 	b, places := f.book, map[seriesKey]int{}
 	for i := range b.series {
 		s := &b.series[i]
@@ -113,6 +118,10 @@ func (f *feed) enter() (fresh []entry, all []news) {
 			f.origin(s.origin()).addBook(f.key)
 		}
 		s.heard = f.now
+		if len(a.samples) > 0 && s.history.last() > f.now+futureSlack.Milliseconds() { // a clock has been put right
+			s.history, s.changed = s.history[:s.history.begunBy(f.now+futureSlack.Milliseconds())], true
+			b.newest = min(b.newest, f.now)
+		}
 		for _, given := range a.samples {
 			n := news{place: place, time: given.Timestamp, state: stateOf(given, a.isTarget)}
 			n.before, _ = s.history.around(n.time)
@@ -214,7 +223,7 @@ func (f *feed) endsAfter() int64 {
 }
 
 // forgetHistory drops the runs that are long past, and the series that have only such. It keeps all on which a waiting
-// sample may depend, and whatever no stored sample has gone beyond.
+// sample may depend, and each silent series that no stored sample has gone beyond.
 func (f *feed) forgetHistory() {
 	b, runs, memory := f.book, 0, longMemory
 	for i := range b.series {
@@ -224,7 +233,13 @@ func (f *feed) forgetHistory() {
 		memory = shortMemory
 	}
 	horizon := f.newest - f.patience(memory)
-	b.series = slices.DeleteFunc(b.series, func(s series) bool { return f.forgetRuns(&s, horizon) })
+	b.series = slices.DeleteFunc(b.series, func(s series) bool {
+		if n := len(s.history); n > 0 && s.history[n-1].state == ended {
+			return f.forgetRuns(&s, b.newest-f.patience(memory))
+		}
+		return f.forgetRuns(&s, horizon)
+	})
+	horizon = max(horizon, b.newest-f.patience(memory))
 	for i := range b.series {
 		s := &b.series[i]
 		if len(s.history) < 2 || s.history[1].first >= horizon {

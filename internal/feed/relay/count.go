@@ -216,10 +216,11 @@ func (r *request) forgetCounts(o *origin) {
 	var kept []count
 	for i, c := range o.counts {
 		idle, later, done := distance(r.now, c.touched), len(o.counts)-1-i, o.isDone(&c)
+		unwanted := o.counted == 0 && (idle > r.settling() || later >= maxCounts/16)
+		if later >= fewCounts && (done || unwanted) {
+			continue
+		}
 		if idle > keepSeen.Milliseconds() || done && idle > r.settling() {
-			if later >= fewCounts && (done || o.counted == 0) {
-				continue
-			}
 			c.shares = slices.Clone(c.shares)
 			for i := range c.shares {
 				c.shares[i].seen = nil
@@ -260,7 +261,7 @@ func (c *count) hasClaimOf(target *series) bool {
 // objectionOfCount is that of a target which was up when it was last heard of. isLatest says that this was no later than the scrape.
 func (j *judge) objectionOfCount(w *series, s *scrape, isLatest bool) *obstacle {
 	switch {
-	case j.WholeAfter != 0:
+	case j.WholeAfter != 0, s.time <= j.book.uncounted:
 	case s.verdicts[w] == short:
 		return &obstacle{kind: countShort, series: w}
 	case s.verdicts[w] != uncounted || !isLatest || !j.isCounted(w, s.time):

@@ -67,7 +67,7 @@ func TestMemoFormats(t *testing.T) {
 func TestNoteFormats(t *testing.T) {
 	of := name{"n1", "jobs"}
 	for sample, want := range map[string]note{
-		"head": {kind: headNote, name: of, head: head{1, 2, 3}},
+		"head": {kind: headNote, name: of, head: head{1, 2, 3, 4, `"jobs"`}},
 		"series": {kind: seriesNote, name: of, series: series{
 			number: 1, isTarget: true, address: "::1", labels: labelSet{a, b}, identity: identity{series: 2, replica: -3, instance: 4},
 			history: history{{5, 6, down}, {7, 7, ended}}, founder: true,

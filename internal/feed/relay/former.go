@@ -60,6 +60,7 @@ func (f *feed) enterFormer() (entries []entry) {
 			places[k] = f.addSeries(s)
 			f.book.series[places[k]].founder = false
 			f.book.newest, f.book.begins = max(f.book.newest, m.last), earlier(f.book.begins, m.first)
+			f.book.uncounted = max(f.book.uncounted, m.last+f.longestWait())
 		}
 		return f.book.series[places[k]].number
 	}

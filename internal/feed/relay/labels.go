@@ -2,7 +2,6 @@ package relay
 
 import (
 	"maps"
-	"slices"
 	"strings"
 
 	"github.com/lacuna-archive/lacuna/internal/feed/spool"
@@ -71,14 +70,7 @@ func (r *request) passLabels(machine string, source *spool.Source) {
 		source.Labels = nil
 		return
 	}
-	m := r.labels[machine]
-	if m == nil {
-		if len(r.labels) >= spool.MaxSources { // the spool has them too
-			clear(r.labels)
-		}
-		m = &machineLabels{labels: map[string]string{}, lapses: map[string]int64{}, mixed: map[string]int64{}}
-		r.labels[strings.Clone(machine)] = m
-	}
+	m := r.labelsOf(machine)
 	// After a start, the series that had a label gets its time to show it again.
 	for _, name := range r.PassLabels {
 		if _, seen := m.lapses[name]; !seen && source.Labels[name] != "" {
@@ -87,6 +79,18 @@ func (r *request) passLabels(machine string, source *spool.Source) {
 	}
 	r.applySightings(machine, m)
 	source.Labels = m.labels
+}
+
+func (r *Relay) labelsOf(machine string) *machineLabels {
+	m := r.labels[machine]
+	if m == nil {
+		if len(r.labels) >= spool.MaxSources { // the spool has them too
+			clear(r.labels)
+		}
+		m = &machineLabels{labels: map[string]string{}, lapses: map[string]int64{}, mixed: map[string]int64{}}
+		r.labels[strings.Clone(machine)] = m
+	}
+	return m
 }
 
 // applyOtherSightings applies those of machines for which the request has nothing else, such as targets that are down.
@@ -129,77 +133,5 @@ func (m *machineLabels) set(name, value string, lapses int64) {
 	m.labels, m.lapses[name] = maps.Clone(m.labels), lapses
 	if m.labels[name] = value; value == "" {
 		delete(m.labels, name)
-	}
-}
-
-// declareLabels has a sum's stream say which labels its parts have had, and takes those in which they differ from its machine.
-func (j *judge) declareLabels() {
-	var summed wire.Summed
-	var parts []*series
-	for _, views := range j.views {
-		for _, s := range views {
-			if !s.isTarget && s.labels != nil {
-				parts = append(parts, s)
-			}
-		}
-	}
-	// Parts differ only if they meet in a sum. A change of labels is no difference.
-	now := slices.DeleteFunc(slices.Clone(parts), func(s *series) bool { return s.history.last() < j.book.newest-j.interval })
-	meetings := map[int64][]*series{}
-	for _, s := range now {
-		if last := s.history[len(s.history)-1]; last.state == present {
-			meetings[last.last] = append(meetings[last.last], s)
-		}
-	}
-	summed.Labels = j.namesOf(parts)
-	for _, met := range meetings {
-		summed.Mixed = append(summed.Mixed, j.differences(met)...)
-	}
-	j.declareSummed(&summed)
-}
-
-// namesOf returns the names of the labels that some series have, apart from their own name and their sender's labels.
-func (f *feed) namesOf(parts []*series) (names []string) {
-	for _, s := range parts {
-		for _, label := range s.labels {
-			isSenders := s.unproved == 0 && f.isReplicaLabel(label.Name)
-			if label.Name != nameLabel && !isSenders && !slices.Contains(names, label.Name) && wire.CheckName("", label.Name) == nil {
-				names = append(names, label.Name)
-			}
-		}
-	}
-	return names
-}
-
-// differences returns the names of the labels in which some series differ.
-func (f *feed) differences(parts []*series) []string {
-	parts = slices.DeleteFunc(slices.Clone(parts), func(s *series) bool { return s.labels == nil })
-	return slices.DeleteFunc(f.namesOf(parts), func(name string) bool {
-		return !slices.ContainsFunc(parts, func(s *series) bool { return s.labels.get(name) != parts[0].labels.get(name) })
-	})
-}
-
-// declareSummed adds to the labels that the source has summed away.
-func (f *feed) declareSummed(summed *wire.Summed) {
-	f.tx.Sum(f.source, summed)
-	m := f.labels[f.machine]
-	for _, name := range summed.Mixed {
-		if m != nil && slices.Contains(f.PassLabels, name) {
-			f.warn("mixed "+name, "a label is not passed on, because the parts of a sum differ in it", "label", name, "machine", f.machine)
-			m.set(name, "", 0)
-			m.mixed[name], f.source.Labels = f.lapseAfter(f.book.newest), m.labels
-		}
-	}
-}
-
-// noteDifferences declares the labels in which the parts of a sum differ, before it is stored.
-func (j *judge) noteDifferences(s *scrape) {
-	parts := make([]*series, len(s.parts))
-	for i, p := range s.parts {
-		parts[i] = p.series
-	}
-	if !slices.Equal(parts, j.compared) {
-		j.compared = parts
-		j.declareSummed(&wire.Summed{Mixed: j.differences(parts)})
 	}
 }

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"bytes"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -12,6 +13,7 @@ import (
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/base/waittest"
 	"github.com/lacuna-archive/lacuna/internal/feed/feedtest"
+	"github.com/lacuna-archive/lacuna/internal/feed/naming"
 	"github.com/lacuna-archive/lacuna/internal/feed/spool"
 	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
 )
@@ -98,6 +100,24 @@ var storiesOfLives = map[string]func(*site){
 		padded.Labels[1].Value = "padded "
 		s.send(padded)
 		s.awaitTail(unnamed, 0)
+	},
+	"so is one that the site has in another spelling, until the relay is told": func(s *site) {
+		for i, told := range []naming.Told{{Alike: naming.Same}, {Names: map[string]string{"spelt1": "Spelt1.example.org"}}, {Alike: naming.Distinct}} {
+			short := fmt.Sprint("spelt", i)
+			long, given := "S"+short[1:]+".example.org", s.series(2, "99")
+			s.change(client.Machine{Name: long, Site: "ayr", Start: s.at(0), Streams: map[string]client.Stream{"load": {Period: 5000, Hold: 45_000}}})
+			s.spool.Names, given.Labels[1].Value = &naming.Told{}, short+":9100"
+			unnamed := s.withUnnamed()
+			s.send(given)
+			s.awaitTail(unnamed, 2)
+			if s.isDeclared(short) {
+				s.t.Errorf("%s is declared beside %s", short, long)
+			}
+			s.spool.Names = &told
+			s.restart("")
+			s.Drained()
+			feedtest.Expect(s.t, s.cluster.Client(), []string{long, long, short}[i], "load", *s.at(2), interval, "99?")
+		}
 	},
 	"so is one whose name is lost to damage": func(s *site) {
 		s.link.Down.Store(true)

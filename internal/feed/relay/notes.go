@@ -2,6 +2,7 @@ package relay
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -147,7 +148,7 @@ func (r *Relay) loadNotes() error {
 	err := r.Spool.EachNote(func(stored []byte) error {
 		var n note
 		if !n.decode(stored) {
-			return fmt.Errorf("the spool has a note that this release cannot read: run the release that wrote it")
+			return errors.New("the spool has a note that this release cannot read: run the release that wrote it")
 		}
 		if books[n.name] == nil && n.kind != originNote && n.kind != enrolmentNote {
 			books[n.name] = &book{}
@@ -166,6 +167,10 @@ func (r *Relay) loadNotes() error {
 		}
 		return nil
 	})
+	if err != nil {
+		return err
+	}
+	r.split(books)
 	for name, b := range books {
 		rule := r.ruleAs(name.metric)
 		if rule == nil { // it waits for a relay that has such a rule
@@ -174,7 +179,7 @@ func (r *Relay) loadNotes() error {
 		r.resumeBook(key{name.machine, rule}, b, now)
 	}
 	r.waitingSamples.Set(float64(r.load.samples))
-	return err
+	return nil
 }
 
 func (r *Relay) resumeBook(k key, b *book, now int64) {
@@ -198,6 +203,7 @@ func (r *Relay) resumeBook(k key, b *book, now int64) {
 		r.origins[s.origin()].addBook(k)
 	}
 	r.books[k] = b
+	r.resumeMixed(k, b, now)
 	if k.rule.Name == "" {
 		for i := range b.pages {
 			b.pages[i].samples = 0
@@ -260,7 +266,8 @@ func (n *note) code(c *coder) {
 	c.texts(&n.name.machine, &n.name.metric)
 	switch n.kind {
 	case headNote:
-		c.ints(&n.head.opened, &n.head.begins, &n.head.forgotten)
+		c.ints(&n.head.opened, &n.head.begins, &n.head.forgotten, &n.head.uncounted)
+		c.texts(&n.head.selector)
 	case seriesNote:
 		s := &n.series
 		c.ints(&s.number, &s.series, &s.replica, &s.instance)

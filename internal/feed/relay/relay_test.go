@@ -321,6 +321,22 @@ var stories = map[string]func(*site){
 		}
 		s.expect("7?")
 	},
+	"and its sender is told of each sample that is refused": func(s *site) {
+		body, _ := (&writev2.Request{
+			Symbols: []string{"", "__name__", "node_load1", "instance", s.t.Name()},
+			Timeseries: []writev2.TimeSeries{
+				{LabelsRefs: []uint32{1, 2, 3, 4}, Samples: []writev2.Sample{{Timestamp: s.origin, Value: 7}, {Timestamp: s.origin + model.Day, Value: 9}}},
+				{LabelsRefs: []uint32{1, 2}, Samples: []writev2.Sample{{Timestamp: s.origin, Value: 9}}},
+			},
+		}).Marshal()
+		r, reply := rawRequest(snappy.Encode(nil, body)), httptest.NewRecorder()
+		r.Header.Set("Content-Type", "application/x-protobuf;proto="+protoV2)
+		s.handler.ServeHTTP(reply, r)
+		if reply.Code != http.StatusBadRequest || reply.Header().Get("X-Prometheus-Remote-Write-Samples-Written") != "1" {
+			s.t.Errorf("got %+v", reply)
+		}
+		s.expect("7?")
+	},
 	"jitter costs no reading and invents no hole": func(s *site) {
 		ts := s.series(0, strings.Repeat("1", 200))
 		random := rand.New(rand.NewPCG(5, 6))

@@ -23,7 +23,12 @@ type scrape struct {
 	parts   []part
 	// verdicts has those of its targets' counts.
 	verdicts map[*series]verdict
+	// returns has the absences that end with its parts.
+	returns map[absence]bool
 }
+
+// absence is that of an exporter's series which got their stale markers at one time.
+type absence struct{ instance, marker int64 }
 
 type part struct {
 	*series
@@ -75,7 +80,7 @@ func (f *feed) addUp() {
 		}
 	}
 	j := f.newJudge()
-	j.declareLabels()
+	j.declareLabels(news)
 	for i := 0; i < len(j.targets) && f.source.Epoch == 0; i++ { // a new source begins with the time in which they were down
 		if at := slices.IndexFunc(j.targets[i].history, func(r run) bool { return r.state == down }); at >= 0 {
 			f.downSince = earlier(f.downSince, j.targets[i].history[at].first)
@@ -94,7 +99,7 @@ func (j *judge) release(entries []entry) (left []waiting) {
 	for i, s := range scrapes {
 		j.readCounts(s)
 		if obstacles[i] = j.obstacleTo(s); obstacles[i] == nil {
-			j.noteDifferences(s)
+			j.declareParts(s)
 			j.put(s.sample(), false)
 		}
 	}
@@ -157,7 +162,12 @@ func (j *judge) gather(entries []entry) (scrapes []*scrape, excluded []entry) {
 		return len(s.parts) == 0 || slices.ContainsFunc(orphaned, func(t int64) bool { return distance(t, s.time) <= j.together() })
 	})
 	for _, s := range scrapes {
-		s.parts = withoutRetries(s.parts)
+		s.parts, s.returns = withoutRetries(s.parts), map[absence]bool{}
+		for _, p := range s.parts {
+			if before, _ := p.history.around(p.time - 1); before != nil && before.state == ended {
+				s.returns[absence{p.instance, before.first}] = true
+			}
+		}
 	}
 	slices.SortStableFunc(scrapes, func(a, b *scrape) int { return cmp.Compare(a.time, b.time) })
 	return scrapes, excluded

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"encoding/binary"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -12,6 +13,8 @@ import (
 	"github.com/prometheus/prometheus/prompb"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/feed/feedtest"
+	"github.com/lacuna-archive/lacuna/internal/feed/spool"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -188,6 +191,66 @@ var storiesOfSums = map[string]func(*site){
 		s.expectHole("????")
 		s.follow(mend(), "--metric 'sum(node_load1{job!=`gpu`}),as=load'")
 		s.expect("555?")
+	},
+	"each gets its parts once it has a metric of its own": func(s *site) {
+		s.listen(`sum(node_load1{job!="ipmi"})`)
+		s.send(s.series(0, "555"), later(interval/3, ofJob("gpu", s.series(0, "333"))))
+		s.expectHole("????")
+		s.flags = func(cfg *Config) {
+			for _, spec := range []string{`sum(node_load1{job!="ipmi",job="gpu"}),as=gpu`, "sum(node_load1),as=wider"} {
+				rule, err := ParseRule(spec)
+				s.must(err)
+				cfg.Rules = append(cfg.Rules, rule)
+			}
+		}
+		s.restart(`sum(node_load1{job!="ipmi",job!="gpu"})`)
+		s.expectHole("555?")
+		feedtest.Expect(s.t, s.cluster.Client(), s.t.Name(), "gpu", s.origin, interval, "333?")
+		if feedtest.Held(s.t, s.cluster.Client(), s.t.Name(), "wider", s.origin, *s.at(3)) != nil {
+			s.t.Error("a wider sum got parts that may be too few")
+		}
+	},
+	"a label in which the parts differ is not passed on, also after a restart": func(s *site) {
+		s.listen(sumRule)
+		s.flags = func(cfg *Config) { cfg.PassLabels = []string{"model", "rack"} }
+		rack := label("rack", "7")
+		s.restart(sumRule)
+		s.send(s.series(0, "55", a, rack, label("model", "H100")), s.series(0, "33", b, rack, label("model", "L4")))
+		s.expectHole("88?")
+		s.restart(sumRule)
+		s.send(s.up(2, "1", rack, label("model", "H100")))
+		if got := s.handler.labels[s.t.Name()].labels; len(got) != 1 {
+			s.t.Errorf("the machine is to have %v", got)
+		}
+		listing, err := s.cluster.Client().Machines(s.t.Context(), client.MatchMachines(s.t.Name()))
+		s.must(err)
+		m := listing.Machines[0]
+		if got := fmt.Sprint(m.Labels, *m.Streams["load"].Summed); got != "map[rack:7] {[disk instance model rack] [disk model]}" {
+			s.t.Errorf("got %s", got)
+		}
+	},
+	"a sum of an earlier release goes on, with the parts that waited, and says what it sums away": func(s *site) {
+		s.declare(client.Stream{Period: 5000, Hold: 45_000})
+		at := func(slot int64) int64 { return *s.at(slot) + 4000 }
+		first, second := s.handler.identifyAt("192.0.2.1", s.series(0, "", a).Labels), s.handler.identifyAt("192.0.2.1", s.series(0, "", b).Labels)
+		former := memo{period: 5000, former: formerSum{
+			members: []formerMember{{first.series, first.instance, at(0), at(1), nil}, {second.series, second.instance, at(0), at(0), nil}},
+			scrapes: []formerScrape{{at(0), first.replica, 1, 8, []int64{3}}, {at(1), first.replica, 1, 5, []int64{1}}},
+		}}
+		c := &coder{b: binary.AppendVarint(nil, -3), version: 3}
+		former.code(c)
+		s.must(s.Offer(func(tx *spool.Tx) {
+			source := tx.SourceBeyondLimit(s.t.Name(), "load", 5000)
+			source.Memo, source.Interval = c.b, 45_000
+		}))
+		s.restart(sumRule)
+		s.expectHole("8??")
+		s.send(s.series(1, "22", b), s.series(2, "5", a), s.up(1, "11"), named(countName, s.series(1, "22")))
+		s.expectHole("877?")
+		listing, err := s.cluster.Client().Machines(s.t.Context(), client.MatchMachines(s.t.Name()))
+		if s.must(err); listing.Machines[0].Streams["load"].Summed == nil {
+			s.t.Errorf("got %+v", listing.Machines)
+		}
 	},
 	"aligned scrapes are one, whichever comes first, also in a retry": func(s *site) {
 		s.listen(sumRule)

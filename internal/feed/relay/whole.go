@@ -45,8 +45,8 @@ type judge struct {
 	doubtful  bool
 	explained map[obstacleKind]bool
 	newestOf  map[int64]int64
-	// compared are the parts whose labels were last compared.
-	compared []*series
+	// declared are the parts whose labels were last declared.
+	declared []*series
 }
 
 func (f *feed) newJudge() *judge {
@@ -203,16 +203,10 @@ func (j *judge) objectionOfSeries(w *series, s *scrape) *obstacle {
 		return j.objectionOfSilence(w, s, at.first, seriesSilent)
 	}
 	// Others that left with it are back in this scrape, so it may be on its way.
-	if slices.ContainsFunc(s.parts, func(p part) bool { return sharesInstance(p) && p.returnsFrom(at.first) }) {
+	if s.returns[absence{w.instance, at.first}] {
 		return j.untilNextScrape(s)
 	}
 	return nil
-}
-
-// returnsFrom tells whether a part is the first of its series after a marker of some time.
-func (p part) returnsFrom(marker int64) bool {
-	before, _ := p.history.around(p.time - 1)
-	return before != nil && before.state == ended && before.first == marker
 }
 
 // missing is the objection of a series that has samples around a scrape, and none in it.

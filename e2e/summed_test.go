@@ -1,0 +1,95 @@
+package e2e
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+func TestQuestionsAboutWhatASumHasLostAreRefused(t *testing.T) {
+	g := newGuarded(t)
+	summed := func(s client.Summed) map[string]client.Stream { return map[string]client.Stream{"jobs": {Summed: &s}} }
+	writer := g.with(g.token("write", "ayr"))
+	g.declare(writer, false, client.Machine{Name: "n1.ayr", Streams: summed(client.Summed{Labels: []string{"job", "site"}})})
+	g.declare(writer, false, client.Machine{Name: "n1.ayr", Streams: summed(client.Summed{Mixed: []string{"account"}})})
+	labelled := jobsAt("n1.oban", "oban", hourly(0, 64))
+	labelled.Start, labelled.Labels = &g.yesterday, map[string]string{"rack": "7", "model": "H100"}
+	g.declare(g.admin, true, labelled)
+	g.declare(g.admin, false, client.Machine{Name: "n1.oban", Streams: summed(client.Summed{Labels: []string{"rack"}, Mixed: []string{"model"}})})
+
+	expect := func(token, refusal, path string, form ...any) {
+		t.Helper()
+		if strings.HasPrefix(path, "/v1") {
+			form = append(form, "metric", "jobs", "from", g.yesterday, "to", g.yesterday+model.Day)
+		} else {
+			form = append(form, "time", g.yesterday/1000+7200)
+		}
+		status, text := g.ask(token, path, form...)
+		if refusal == "" && status != http.StatusOK || refusal != "" && (status != http.StatusUnprocessableEntity || !strings.Contains(text, refusal)) {
+			t.Errorf("%s %v: got %d %s, want %q", path, form, status, text, refusal)
+		}
+	}
+	admin := g.settings.Token
+	for match, refusal := range map[string]string{
+		`{account!="atlas"}`: "as=NEW", `{account="atlas"}`: "as=NEW", `{job="slurm"}`: "--pass-label job", `{model="H100"}`: "model",
+		`{rack="7"}`: "", `{site="ayr"}`: "", `{site="troon",account!="atlas"}`: "", `{rack="7",account!="atlas"}`: "",
+	} {
+		for _, path := range []string{"/v1/query", "/v1/readings", "/v1/availability"} {
+			expect(admin, refusal, path, "match", match)
+		}
+		expect(admin, refusal, "/api/v1/query", "query", "sum(jobs"+match+")")
+		expect(admin, refusal, "/api/v1/query", "query", "jobs"+match+"[2h]")
+	}
+	for by, refusal := range map[string]string{"account": "account", "site,job": "job", "site,machine,rack": ""} {
+		expect(admin, refusal, "/v1/query", "by", by)
+		expect(admin, refusal, "/v1/query", "by", by, "step", "day")
+		expect(admin, refusal, "/v1/availability", "by", by)
+		expect(admin, refusal, "/api/v1/query", "query", "sum by ("+by+") (jobs)")
+		expect(admin, refusal, "/api/v1/query", "query", "topk by ("+by+") (1, abs(jobs))")
+	}
+	for query, refusal := range map[string]string{
+		"rate(jobs[2h])": "reset", "sum(increase(jobs[2h]))": "reset", "irate(jobs[2h])": "reset", "resets(sum(jobs)[2h:])": "reset",
+		`rate(jobs{site="troon"}[2h])`: "", "delta(jobs[2h])": "", "sum without (account) (jobs)": "",
+		"jobs / on (machine, account) jobs":                                       "account",
+		`label_replace(jobs, "team", "$1", "account", "(.*)")`:                    "account",
+		`sum by (account) (label_replace(jobs, "account", "$1", "site", "(.*)"))`: "",
+	} {
+		expect(admin, refusal, "/api/v1/query", "query", query)
+	}
+	reader := g.token("read", "troon") // learns nothing of other sites
+	expect(reader, "", "/v1/query", "by", "account")
+	expect(reader, "", "/api/v1/query", "query", "rate(jobs[2h])")
+
+	g.declare(writer, false, client.Machine{Name: "n1.ayr", Term: 2, Labels: map[string]string{"rack": "1"}})
+	listing, err := g.admin.Machines(t.Context(), client.MatchMachines("n1.ayr"))
+	if must(t, err); listing.Machines[1].Streams["jobs"].Summed == nil {
+		t.Errorf("the new term has %+v", listing.Machines[1].Streams)
+	}
+	for _, term := range []int{1, 2} {
+		g.declare(g.admin, true, client.Machine{Name: "n1.ayr", Term: term, TakeBack: []string{"jobs"}, Streams: summed(client.Summed{})})
+	}
+	expect(admin, "", "/v1/query", "by", "account")
+}
+
+func TestOnlyASitesFirstSpoolIsRecorded(t *testing.T) {
+	g := newGuarded(t)
+	writer := g.with(g.token("write", "ayr"))
+	for _, step := range []struct {
+		spool client.SiteSpool
+		code  string
+	}{
+		{client.SiteSpool{Site: "ayr", ID: "first"}, ""},
+		{client.SiteSpool{Site: "ayr", ID: "second"}, client.CodeConflict},
+		{client.SiteSpool{Site: "ayr", ID: "first"}, ""},
+		{client.SiteSpool{Site: "troon", ID: "first"}, client.CodeForbidden},
+		{client.SiteSpool{Site: "ayr"}, client.CodeInvalid},
+	} {
+		_, err := writer.Declare(t.Context(), client.Declaration{Machines: []client.Machine{}, Spool: &step.spool})
+		if step.code == "" && err != nil || step.code != "" && !client.HasCode(err, step.code) {
+			t.Errorf("%+v: got %v", step, err)
+		}
+	}
+}

@@ -1,0 +1,102 @@
+package relay
+
+import (
+	"slices"
+
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+// A sum's stream says which labels its parts have had, so that the archive can refuse questions about them. One in which
+// they differ describes no machine, and is not passed on.
+
+// declareLabels declares those of the series that have just come.
+func (j *judge) declareLabels(all []news) {
+	var parts []*series
+	for _, n := range all {
+		if s := &j.book.series[n.place]; !s.isTarget && !s.excluded && (len(parts) == 0 || parts[len(parts)-1] != s) {
+			parts = append(parts, s)
+		}
+	}
+	if len(parts) > 0 {
+		j.declareSummed(&wire.Summed{Labels: j.namesOf(parts), Mixed: j.latestDifferences(j.book)})
+	}
+}
+
+// declareParts declares the labels of a sum that is about to be stored.
+func (j *judge) declareParts(s *scrape) {
+	parts := make([]*series, len(s.parts))
+	for i, p := range s.parts {
+		parts[i] = p.series
+	}
+	if !slices.Equal(parts, j.declared) {
+		j.declared = parts
+		j.declareSummed(&wire.Summed{Labels: j.namesOf(parts), Mixed: j.differences(parts)})
+	}
+}
+
+func (f *feed) declareSummed(summed *wire.Summed) {
+	f.tx.Sum(f.source, summed)
+	for _, name := range summed.Mixed {
+		if slices.Contains(f.PassLabels, name) {
+			f.warn("mixed "+name, "a label is not passed on, because the parts of a sum differ in it", "label", name, "machine", f.machine)
+			m := f.labelsOf(f.machine)
+			m.set(name, "", 0)
+			m.mixed[name], f.source.Labels = f.lapseAfter(f.book.newest), m.labels
+		}
+	}
+}
+
+// resumeMixed keeps other series from giving such a label back after a start, before the parts have come again.
+func (r *Relay) resumeMixed(k key, b *book, now int64) {
+	if !k.rule.Sum || len(r.PassLabels) == 0 {
+		return
+	}
+	for _, name := range r.latestDifferences(b) {
+		r.labelsOf(k.machine).mixed[name] = now + patienceAt(int64(r.Interval), succession)
+	}
+}
+
+// latestDifferences returns the labels in which the parts of each sender's latest scrape differ. A change of labels
+// is no difference.
+func (r *Relay) latestDifferences(b *book) (names []string) {
+	latest := map[int64][]*series{}
+	for i := range b.series {
+		s := &b.series[i]
+		if s.isTarget || s.excluded || len(s.history) == 0 || s.history[len(s.history)-1].state != present {
+			continue
+		}
+		switch others := latest[s.replica]; {
+		case len(others) == 0 || s.history.last() > others[0].history.last():
+			latest[s.replica] = []*series{s}
+		case s.history.last() == others[0].history.last():
+			latest[s.replica] = append(others, s)
+		}
+	}
+	for _, parts := range latest {
+		names = append(names, r.differences(parts)...)
+	}
+	return names
+}
+
+// differences returns the names of the labels in which some series differ.
+func (r *Relay) differences(parts []*series) []string {
+	parts = slices.DeleteFunc(slices.Clone(parts), func(s *series) bool { return s.labels == nil })
+	return slices.DeleteFunc(r.namesOf(parts), func(name string) bool {
+		return !slices.ContainsFunc(parts, func(s *series) bool { return s.labels.get(name) != parts[0].labels.get(name) })
+	})
+}
+
+// namesOf returns the names of the labels that some series have, apart from their own name and their sender's labels.
+func (r *Relay) namesOf(parts []*series) (names []string) {
+	for _, s := range parts {
+		for _, label := range s.labels {
+			if label.Name == nameLabel || slices.Contains(names, label.Name) || s.unproved == 0 && r.isReplicaLabel(label.Name) {
+				continue
+			}
+			if wire.CheckName("a label", label.Name) == nil { // or no question can name it
+				names = append(names, label.Name)
+			}
+		}
+	}
+	return names
+}
