@@ -644,6 +644,14 @@ components:
           type: array
           description: Says that producers have fed another archive, and wait for a restore of it. A write token may name its own sites.
           items: {$ref: "#/components/schemas/Wait"}
+        spool:
+          type: object
+          additionalProperties: false
+          required: [site, id]
+          description: Records the first spool of a site's relays. Any other gets 409. A write token may name its own sites.
+          properties:
+            site: {type: string}
+            id: {type: string}
         no_restore_of:
           type: array
           description: The ids of archives of which no backup will be restored, so that nobody waits for one. Needs backdate.
@@ -755,6 +763,13 @@ components:
               history: {$ref: "#/components/schemas/Time"}
               waiting: {$ref: "#/components/schemas/Time"}
               given_up: {$ref: "#/components/schemas/Time"}
+              summed:
+                type: object
+                additionalProperties: false
+                description: Says that each reading is a sum of series. Questions that need their labels, or a counter, get 422.
+                properties:
+                  labels: {type: array, items: {type: string}, description: The labels of those series. A question may use one only if the machine has it too.}
+                  mixed: {type: array, items: {type: string}, description: Those in which the parts of one sum have differed. No question may use them.}
     Wait:
       type: object
       additionalProperties: false

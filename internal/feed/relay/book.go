@@ -269,7 +269,7 @@ func (f *feed) forgetRuns(s *series, before int64) bool {
 		}
 		f.book.forgotten = max(f.book.forgotten, last.last)
 	}
-	f.tx.SetNote(noteID(seriesNote, f.key.name(), s.number), nil)
+	f.tx.SetNote(noteID(seriesNote, f.name(), s.number), nil)
 	return true
 }
 

@@ -263,7 +263,7 @@ func (w *world) faults(archive *client.Client, told bool) (faults []string) {
 		case !told || !scraped || x.lost[n]:
 		case w.rough && n < x.stops && x.stops-n <= 5: // it stopped before ends_after could tell what its restart had ended
 		case !stored[n] && w.senders[len(w.senders)-1].offset != 0 && !inTail(held, w.timeOf(n)): // a twin's reading stands then
-		case !stored[n] && !(w.lagging && inRetracted(held, w.timeOf(n))):
+		case !stored[n] && (!w.lagging || !inRetracted(held, w.timeOf(n))):
 			faults = append(faults, fmt.Sprintf("scrape %d is not stored", n))
 		case !sound[n] && !w.lagging && !w.rough:
 			faults = append(faults, fmt.Sprintf("scrape %d is retracted", n))

@@ -41,7 +41,7 @@ func (j *judge) reason(o *obstacle) (why, mend string) {
 		return "a series has fallen silent, and nothing says that it has ended. If it has, say when silence means that", j.lapsing()
 	case ownTimes:
 		narrower := *j.rule
-		if m := distinction(o.series, []*series{o.other}); m != nil {
+		if m := distinction(o.series, []*series{o.other}, true); m != nil {
 			narrower.Matchers = append(slices.Clip(narrower.Matchers), m)
 			mend = narrower.flag()
 		}
@@ -74,12 +74,15 @@ func (j *judge) lapsing() string {
 func (j *judge) withoutIdleTargets(first *series) *Rule {
 	var parts []*series
 	for _, views := range j.views {
-		parts = append(parts, slices.DeleteFunc(slices.Clone(views), func(s *series) bool { return s.isTarget || s.labels == nil })...)
+		parts = append(parts, slices.DeleteFunc(slices.Clone(views), func(s *series) bool { return s.isTarget })...)
 	}
 	narrower := *j.rule
 	for _, target := range append([]*series{first}, j.targets...) {
 		wasDown := slices.ContainsFunc(target.history, func(r run) bool { return r.state == down })
-		if m := distinction(target, parts); wasDown && m != nil && narrower.mayMatch(target.labels) {
+		// An earlier release kept no labels, and a job that gives the metric anywhere must stay.
+		unknown := slices.ContainsFunc(parts, func(s *series) bool { return s.labels == nil && s.instance == target.instance })
+		m := distinction(target, parts, !j.request.targets.hasGiven(target.labels.get("job"), j.rule))
+		if wasDown && !unknown && m != nil && narrower.mayMatch(target.labels) {
 			narrower.Matchers = append(slices.Clip(narrower.Matchers), m)
 		} else if target == first && len(narrower.Matchers) == len(j.rule.Matchers) {
 			return nil
@@ -90,8 +93,11 @@ func (j *judge) withoutIdleTargets(first *series) *Rule {
 
 // distinction returns a matcher that one series fails and some others pass, or nil. The job serves for most machines,
 // and the instance for fewest.
-func distinction(unwanted *series, wanted []*series) *labels.Matcher {
-	names := []string{"job"}
+func distinction(unwanted *series, wanted []*series, byJob bool) *labels.Matcher {
+	var names []string
+	if byJob {
+		names = append(names, "job")
+	}
 	for _, label := range unwanted.labels {
 		if label.Name != nameLabel && label.Name != "instance" && slices.Contains(unwanted.others, hashOf(label.Name, label.Value)) {
 			names = append(names, label.Name)

@@ -86,7 +86,7 @@ func testSender(t *testing.T, config, command string) {
 	target := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		if n := scrapes.Add(1); n < 8 || n > 10 {
 			w.Header().Set("Content-Type", "text/plain; version=0.0.4")
-			fmt.Fprintf(w, "scrapes %d\nunwanted 1\n", n)
+			fmt.Fprintf(w, "scrapes %d\nunwanted 1\npart{of=\"all\"} %[1]d\npart{of=\"%d\"} 100\n", n, n/4)
 		} else {
 			w.WriteHeader(http.StatusInternalServerError)
 		}
@@ -106,6 +106,7 @@ func testSender(t *testing.T, config, command string) {
 			done <- cli.Main(ctx, []string{
 				"relay", "--url", cluster.URL(0), "--site", "ayr", "--spool", filepath.Join(dir, "spool"), "--listen", reserved.Address(0),
 				"--interval", "500ms", "--metric", "scrapes,as=jobs,min=0,max=1000", "--secret-file", filepath.Join(dir, "secret"),
+				"--metric", "sum(part)",
 				"--tls-cert", filepath.Join(dir, "relay.crt"), "--tls-key", filepath.Join(dir, "relay.key"),
 			}, &cli.Console{Out: t.Output(), Err: t.Output()})
 		}()
@@ -164,6 +165,22 @@ func testSender(t *testing.T, config, command string) {
 		}
 		last = n
 	}
+	waittest.Eventually(t, "the sum of every good scrape", func() bool {
+		sums := map[int64]float64{}
+		if held := feedtest.Held(t, archive, "127.0.0.1", "part", began, time.Now().UnixMilli()); held != nil {
+			for _, run := range held.Runs {
+				for i, at := range run.Times {
+					sums[at] = run.Values[i]
+				}
+			}
+		}
+		for n, at := range times {
+			if sums[at] != float64(n+100) {
+				return false
+			}
+		}
+		return true
+	})
 	if feedtest.Held(t, archive, "127.0.0.1", "unwanted", began, began+1) != nil {
 		t.Error("a metric that was not asked for was declared")
 	}

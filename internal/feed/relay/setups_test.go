@@ -2,6 +2,7 @@ package relay
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -16,7 +17,8 @@ func (s *site) target(slot int64, parts, ups string, pairs ...string) []prompb.T
 	for ; len(pairs) > 0; pairs = pairs[2:] {
 		labels = append(labels, label(pairs[0], pairs[1]))
 	}
-	return []prompb.TimeSeries{s.series(slot, parts, labels...), s.up(slot, ups, labels...)}
+	both := []prompb.TimeSeries{s.series(slot, parts, labels...), s.up(slot, ups, labels...)}
+	return slices.DeleteFunc(both, func(ts prompb.TimeSeries) bool { return len(ts.Samples) == 0 })
 }
 
 // sendLate sends some series a while after their slots.

@@ -42,7 +42,7 @@ func (s *scrape) has(p *series) bool {
 
 // bySeries is an order that does not depend on that of arrival, so a retry gives the same bits.
 func bySeries(a, b *series) int {
-	return cmp.Or(cmp.Compare(a.identity.series, b.identity.series), cmp.Compare(a.number, b.number))
+	return cmp.Or(cmp.Compare(a.series, b.series), cmp.Compare(a.number, b.number))
 }
 
 func (s *scrape) sample() sample {

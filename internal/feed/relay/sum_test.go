@@ -127,6 +127,13 @@ var storiesOfSums = map[string]func(*site){
 		s.expectComplete(0, 3)
 		s.expectWaiting(0)
 	},
+	"the log leaves no job out that has parts on another machine": func(s *site) {
+		mend := s.listen(sumRule)
+		elsewhere := s.series(0, "3", label("job", "gpu"))
+		elsewhere.Labels[1].Value = s.t.Name() + "-other"
+		s.send(elsewhere, s.series(0, "55"), ofJob("gpu", s.up(0, "00")))
+		s.expectMended(mend, "--metric 'sum(node_load1{instance!=", 0, 2, "5")
+	},
 	"a selector that leaves all out loses no part": func(s *site) {
 		s.listen(sumRule)
 		s.send(s.series(0, "1234"), ofJob("ipmi", s.up(0, "0000")))

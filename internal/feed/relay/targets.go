@@ -38,6 +38,8 @@ type job struct {
 	// wasUp is set once any of its targets has been scraped, and gives holds what those had.
 	wasUp bool
 	gives map[*Rule]bool
+	// signs holds those whose series name the job. A recording rule may have dropped the label from others.
+	signs map[*Rule]bool
 }
 
 type target struct {
@@ -53,7 +55,7 @@ func (t *targets) makeRoom() {
 
 func (t *targets) job(name string) *job {
 	if t.makeRoom(); t.jobs[name] == nil {
-		t.jobs[name] = &job{gives: map[*Rule]bool{}}
+		t.jobs[name] = &job{gives: map[*Rule]bool{}, signs: map[*Rule]bool{}}
 	}
 	return t.jobs[name]
 }
@@ -62,7 +64,8 @@ func (t *targets) job(name string) *job {
 func (t *targets) gives(machine, job string, target int64, rule *Rule) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.job(job).gives[rule] = true
+	own := t.job(job)
+	own.gives[rule], own.signs[rule] = true, true
 	t.noteFed(key{machine, rule})
 	t.named[anySibling(target)] = machine
 	if job == "" { // a recording rule has dropped the label
@@ -93,6 +96,13 @@ func (t *targets) machineOf(target int64) string {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return t.named[anySibling(target)]
+}
+
+// hasGiven tells whether a job has given a series for a rule, since the relay's start.
+func (t *targets) hasGiven(job string, rule *Rule) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.jobs[job] != nil && t.jobs[job].signs[rule]
 }
 
 func (t *targets) feeds(k key) bool {

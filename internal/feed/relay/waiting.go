@@ -76,7 +76,7 @@ func (f *feed) review(fresh []entry, judge func([]entry) []waiting) {
 
 // takePage removes a page from the spool, and returns its entries.
 func (f *feed) takePage(p page) []entry {
-	id := noteID(pageNote, f.key.name(), p.first)
+	id := noteID(pageNote, f.name(), p.first)
 	stored := f.tx.Note(id)
 	f.tx.SetNote(id, nil)
 	var n note
@@ -95,7 +95,7 @@ func (f *feed) writePages(all []waiting) {
 		if at < len(b.pages) {
 			next = b.pages[at].first
 		}
-		p, n := page{first: all[0].time, last: all[0].time}, note{kind: pageNote, name: f.key.name()}
+		p, n := page{first: all[0].time, last: all[0].time}, note{kind: pageNote, name: f.name()}
 		for ; len(all) > 0 && all[0].time < next; all = all[1:] {
 			step := all[0].time - p.last
 			if step > f.patience(pageSilence) || len(n.entries) >= pageEntries && step > f.together() {
