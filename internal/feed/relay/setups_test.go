@@ -43,6 +43,9 @@ func (s *site) expectBetween(from int64, picture string) {
 	s.t.Helper()
 	s.rest()
 	s.awaitDeclaration(s.t.Name())
+	if picture[0] == '?' { // its start may have yet to move back
+		s.awaitTail(s.t.Name(), from)
+	}
 	s.origin += from * interval
 	s.expect(picture)
 	if !strings.Contains(picture, "?") {
