@@ -11,7 +11,7 @@ import (
 
 func TestWritesAndDeclarationsCarryTheLatestReceipt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		given := []string{"a.7.x", "a.6.x", "", "b.2.x", "b.3.x"}
+		given := []string{"a.7.x", "a.7.x", "", "b.2.x", "b.3.x"}
 		var sent []string
 		c, _ := fakeCluster(t, Config{}, 1, func(w http.ResponseWriter, r *http.Request) {
 			w.Header().Set(wire.ReceiptHeader, given[len(sent)])

@@ -151,7 +151,8 @@ func (s *Spool) noteReceipt() {
 		return
 	}
 	latest := s.receipt()
-	if s.state.Receipt != "" && latest.Series() != s.state.Receipt.Series() { // the nodes may have gone on from old disks
+	// The nodes may have gone on from old disks.
+	if held := s.state.Receipt; held != "" && (latest.Series() != held.Series() || latest.Revision() < held.Revision()) {
 		s.doubtArchive()
 		s.redeclareAll()
 	}

@@ -50,15 +50,18 @@ func (q queue) Take(ctx context.Context, lane client.Lane) (client.Batch, error)
 	for {
 		q.mu.Lock()
 		l := q.lend(lane)
+		empty := len(l.write.Runs)+len(l.write.Marks) == 0
+		if empty && len(l.edits) > 0 { // at once, since a full spool would drop newer bundles in place of those that are lent
+			q.endLoan(l, client.WriteResult{})
+		}
 		changed := q.changed
 		q.mu.Unlock()
 		switch {
 		case len(l.edits) == 0:
-		case len(l.write.Runs)+len(l.write.Marks) > 0:
+		case !empty:
 			done := func(result client.WriteResult) error { q.settleLoan(l, result); return nil }
 			return client.Batch{Write: l.write, Done: done, Return: func() bool { return q.cancelLoan(l) }}, nil
 		default:
-			q.settleLoan(l, client.WriteResult{})
 			continue
 		}
 		select {

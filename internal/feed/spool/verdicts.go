@@ -12,6 +12,10 @@ import (
 func (s *Spool) settleLoan(l *loan, result client.WriteResult) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.endLoan(l, result)
+}
+
+func (s *Spool) endLoan(l *loan, result client.WriteResult) {
 	var changed []*Source
 	for _, refusal := range result.Refused {
 		facts, i := l.runs, refusal.Run
