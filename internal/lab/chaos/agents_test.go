@@ -212,6 +212,11 @@ func (f *federation) replaceSpool(p *feeder, copied string) {
 			if m.rack, f.changed[m] = anyRack, true; !m.known || f.base != nil && !f.base.known[m] {
 				m.excuse(unclear, forgotten, from(m.life.From))
 			}
+			for _, e := range m.sources[0].excuses {
+				if e.reason == reviving {
+					m.excuse(unclear, forgotten, e.Span)
+				}
+			}
 		}
 	})
 }

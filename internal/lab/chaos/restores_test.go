@@ -94,6 +94,9 @@ func (f *federation) fallBack(b *backup) {
 			if off.From >= b.began-step || off.To >= b.began-3*step && off.To < now()+step {
 				m.excuse(vague, "its retirement or return is lost", *off)
 				m.excuse(unclear, reviving, from(min(off.To, now())))
+				if f.feeder(m.name).spoolMade > off.To {
+					m.excuse(unclear, forgotten, from(off.To))
+				}
 			}
 		}
 	}
