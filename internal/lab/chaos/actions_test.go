@@ -10,7 +10,7 @@ import (
 )
 
 // unfixed names what does not hold yet. Actions and checks that wait for one of these run only with -with.
-var unfixed = []string{"kept", "restore"}
+var unfixed = []string{}
 
 func holds(fix string) bool {
 	return !slices.Contains(unfixed, fix) || *with == "all" || slices.Contains(strings.Split(*with, ","), fix)
@@ -71,6 +71,12 @@ var actions = []action{
 	{"isolate", 2, anyNode, onNode((*world).isolate)},
 	{"cut", 1, anyNode, onNode((*world).cutLink)},
 	{"freeze", 1, anyNode, onNode((*world).freeze)},
+	{"wrong-clock", 1, anyNode, onNode(func(w *world, hosts []*host) { // one at a time, which must change nothing
+		for _, h := range hosts {
+			h.ahead.Store(0)
+		}
+		w.stepClocks(hosts[:1])
+	})},
 	{"mend", 2, anyNode, onNode((*world).mend)},
 	{"move", 1, anyNode, onNode((*world).moveSeats)},
 

@@ -32,7 +32,7 @@ func TestSeeds(t *testing.T) {
 
 func runSeed(t *testing.T, seed uint64) {
 	// It is printed now, and not logged, so that it shows even if a node panics.
-	fmt.Printf("replay: go test ./internal/lab/chaos -count 5 -seeds 1 -seed %d -episodes %d -without '%s'\n",
+	fmt.Printf("replay: go test ./internal/lab/chaos -run TestSeeds -count 5 -seeds 1 -seed %d -episodes %d -without '%s'\n",
 		seed, *episodes, *without)
 	w := newWorld(seed, t.TempDir())
 	inVirtualTime(t, func() { w.run(*episodes) })
