@@ -59,6 +59,7 @@ func (f *federation) start(p *feeder) {
 		return
 	}
 	if p.isOff() {
+		p.booted = now()
 		f.revive(p.machines[0])
 	}
 	if p.machines == nil {

@@ -75,7 +75,11 @@ func (f *federation) look() {
 	ctx, cancel := context.WithTimeout(context.Background(), 2*time.Second)
 	defer cancel()
 	node := f.nodes[f.detail.IntN(len(f.nodes))]
-	_, err := f.ask(ctx, node, f.questions[f.detail.IntN(len(f.questions))], now())
+	q := f.questions[f.detail.IntN(len(f.questions))]
+	if q.Step == client.Duration(step) && f.detail.IntN(3) == 0 { // the present may be answered while the past is refused
+		q.From = model.Floor(now(), step) - step
+	}
+	_, err := f.ask(ctx, node, q, now())
 	if err == nil && f.detail.IntN(4) == 0 {
 		_, err = f.read(ctx, node, []string{jobs, queue}[f.detail.IntN(2)], `{site!="big"}`)
 	}

@@ -257,7 +257,6 @@ func (f *federation) healAll() {
 			within = searchWithin
 		}
 	}
-	f.doubtPauses()
 	for _, wrong := range f.mistakes {
 		if wrong.stands {
 			f.reset(wrong.source.machine)
@@ -270,6 +269,7 @@ func (f *federation) healAll() {
 	}
 	f.base, f.restored, f.rolledBack = nil, nil, false
 	f.eventually(within, func(ctx context.Context) error {
+		f.doubtPauses()
 		err := f.checkExact(ctx, until)
 		if err != nil && f.correcting {
 			f.operate("machines", "admit", "--yes")

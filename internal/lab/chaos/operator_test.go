@@ -73,7 +73,7 @@ const anyRack = "?"
 
 // relabelled notes a machine's new label. Of two changes between healings, either may come last.
 func (f *federation) relabelled(m *machine, rack string) {
-	if m.rack = rack; f.changed[m] || m.planned > now() {
+	if m.rack = rack; f.changed[m] || m.planned > now() || m.clone != nil {
 		m.rack = anyRack
 	}
 	f.changed[m] = true
@@ -121,19 +121,16 @@ func (f *federation) change(m *machine, flag, value string, more ...string) {
 	f.deeds = append(f.deeds, deed{now(), do})
 }
 
-// doubtPauses lets the fleet's program write again, if its refusal says how.
+var doubtsPauses = regexp.MustCompile(`machines doubt-pauses .*? --yes`)
+
+// doubtPauses lets the fleet's program write again, if its last refusal says how.
 func (f *federation) doubtPauses() {
-	for f.fleet != nil {
-		f.fleet.refusal.Store(new(""))
-		time.Sleep(3 * time.Second)
-		if f.fleet.sent.Load() < now() {
-			time.Sleep(time.Duration(step) * time.Millisecond)
-		}
-		command := regexp.MustCompile(`machines doubt-pauses .*? --yes`).FindString(*f.fleet.refusal.Load())
-		if command == "" {
-			return
-		}
-		f.record(func() { f.operate(strings.Fields(strings.ReplaceAll(command, `"`, ""))...) })
+	if f.fleet == nil {
+		return
+	}
+	if command := doubtsPauses.FindString(*f.fleet.refusal.Swap(new(""))); command != "" {
+		f.operate(strings.Fields(strings.ReplaceAll(command, `"`, ""))...)
+		f.corrected()
 	}
 }
 
@@ -203,6 +200,7 @@ func (f *federation) writeAhead(m *machine, lead time.Duration) {
 	defer cancel()
 	result, err := f.admin.Write(ctx, &client.Write{Runs: []client.Run{{
 		Machine: m.name, Metric: jobs, Epoch: at, Seq: 1, Time: at, Step: client.Duration(step), Values: []float64{falseValue, falseValue},
+		Belief: client.Belief{Hold: client.Duration(step / 2)},
 	}}})
 	if err = errors.Join(err, result.Err()); err != nil {
 		f.fail(breaks("a sound write is saved", "%v", err))

@@ -58,6 +58,7 @@ func (f *federation) startFleet(size int) {
 		m.known = true
 	}
 	fl.sent.Store(fl.start)
+	fl.refusal.Store(new(""))
 	f.fleet = fl
 	archive := f.newClient("fleet", f.urls, -1)
 	f.background.Go(func() { fl.feed(f, archive) })
@@ -100,9 +101,12 @@ func (fl *fleet) send(f *federation, archive *client.Client, from, to int64) boo
 	ctx, cancel := context.WithTimeout(f.running, 10*time.Second)
 	defer cancel()
 	result, err := archive.Write(ctx, &w)
+	var refusal string
 	if err = errors.Join(err, result.Err()); err != nil {
+		refusal = err.Error()
+	}
+	if *fl.refusal.Swap(&refusal) != refusal && err != nil {
 		f.log.note("the fleet's readings are refused: %v", err)
-		fl.refusal.Store(new(err.Error()))
 	}
 	return err == nil
 }
