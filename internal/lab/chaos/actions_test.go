@@ -9,13 +9,6 @@ import (
 	"time"
 )
 
-// unfixed names what does not hold yet. Actions and checks that wait for one of these run only with -with.
-var unfixed = []string{}
-
-func holds(fix string) bool {
-	return !slices.Contains(unfixed, fix) || *with == "all" || slices.Contains(strings.Split(*with, ","), fix)
-}
-
 // action is a kind of line in a list. Each must be harmless where it makes no sense, since shrinking drops any line.
 type action struct {
 	name string
@@ -99,7 +92,7 @@ var actions = []action{
 		}
 	})},
 	{"lose-cluster", 2, "", func(f *federation, _ []string) {
-		if len(f.backups) > 0 && holds("restore") {
+		if len(f.backups) > 0 {
 			f.loseCluster()
 		}
 	}},
@@ -109,13 +102,13 @@ var actions = []action{
 		}
 	})},
 	{"roll-back", 0, "", byOperator(func(f *federation, _ []string) {
-		if f.snapshot != nil && holds("kept") {
+		if f.snapshot != nil {
 			f.rollBack()
 		}
 	})},
 	// The argument counts back from the newest backup.
 	{"restore", 3, "0|1|1|2", func(f *federation, a []string) {
-		if len(f.backups) > 0 && holds("restore") && (f.base == nil || f.base.file != "") {
+		if len(f.backups) > 0 && (f.base == nil || f.base.file != "") {
 			f.restore(f.backups[max(0, len(f.backups)-1-number(a[0]))])
 		}
 	}},

@@ -178,13 +178,11 @@ func (f *federation) checkProgress(key cellKey, c cell) error {
 	if c.stored < was.stored || c.missing > was.missing || c.inTail > was.inTail {
 		return breaks("counts never go back", "the cell was %+v, and is %+v", was, c)
 	}
-	if c.lower < was.lower && !sameFigure(c.lower, was.lower) || c.upper > was.upper && !sameFigure(c.upper, was.upper) {
+	if c.lower < was.lower || c.upper > was.upper {
 		return breaks("bounds never move outwards", "the cell was %+v, and is %+v", was, c)
 	}
 	return nil
 }
-
-func sameFigure(a, b float64) bool { return a == b || !holds("sums") && near(a, b) }
 
 // corrected says that the past has just been corrected, so that earlier answers no longer bind.
 func (f *federation) corrected() { clear(f.cells) }
@@ -423,10 +421,6 @@ func difference(path string, a, b any) string {
 					return d
 				}
 			}
-			return ""
-		}
-	case float64:
-		if b, ok := b.(float64); ok && (a == b || a != math.Trunc(a) || b != math.Trunc(b)) && sameFigure(a, b) {
 			return ""
 		}
 	default:

@@ -197,7 +197,7 @@ func (f *federation) wait(d time.Duration) {
 	for end := time.Now().Add(d); time.Now().Before(end); {
 		f.look()
 		time.Sleep(min(3*time.Second, time.Until(end)))
-		if slices.ContainsFunc(f.mistakes, func(m *mistake) bool { return m.stands && m.From > now() && m.From < now()+10*step }) {
+		if slices.ContainsFunc(f.mistakes, func(m *mistake) bool { return m.stands && m.From > now() && m.From < now()+noticedAhead }) {
 			f.healAll()
 		}
 	}
@@ -216,7 +216,7 @@ func (f *federation) readAll() {
 
 // healNodes ends the faults of the nodes, and leaves those of the sites.
 func (f *federation) healNodes() {
-	if !f.faulty {
+	if !f.faulty && !f.rolledBack { // on old disks, a producer's receipt may stop them at any time
 		return
 	}
 	for _, h := range f.hosts {
@@ -250,18 +250,14 @@ func (f *federation) healAll() {
 			f.setExporter(e, false)
 		}
 	}
-	f.endClones()
 	within := settleWithin
 	if f.base != nil {
 		if f.recover(); f.base.file == "" {
 			within = searchWithin
 		}
 	}
-	for _, wrong := range f.mistakes {
-		if wrong.stands {
-			f.reset(wrong.source.machine)
-		}
-	}
+	f.resetAll()
+	f.endClones()
 	until := model.Ceil(now(), step) + 2*step
 	time.Sleep(time.Duration(until-now()+2000) * time.Millisecond)
 	if len(f.restored) > 0 {

@@ -22,7 +22,6 @@ import (
 var (
 	firstWorld = flag.Uint64("world", 1, "the first seed of the whole system")
 	worlds     = flag.Uint64("worlds", 4, "how many seeds of the whole system to run")
-	with       = flag.String("with", "", "fixes that are taken to have landed, with commas between, or all")
 	playFile   = flag.String("play", "", "a file with a list of actions to play, which prints the whole log")
 	shrinkFile = flag.String("shrink", "", "a file with a list of actions that fails, to be written shorter to FILE.shrunk")
 )
@@ -85,7 +84,7 @@ func run(t *testing.T, l list) outcome {
 	defer os.RemoveAll(folder)
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
 	defer cancel()
-	cmd := exec.CommandContext(ctx, os.Args[0], "-test.run=^TestPlay$", "-play", file, "-with", *with)
+	cmd := exec.CommandContext(ctx, os.Args[0], "-test.run=^TestPlay$", "-play", file)
 	cmd.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=400", "TMPDIR="+folder)
 	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGQUIT) }
 	log, err := cmd.CombinedOutput()

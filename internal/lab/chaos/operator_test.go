@@ -171,9 +171,20 @@ func (f *federation) takeBack(m *machine) {
 type mistake struct {
 	source *source
 	model.Span
-	// reset is when the operator dropped them. They stand until then, and may again after a restore.
-	reset  int64
-	stands bool
+	// They stand from when they were written until they were reset, and may again after a restore.
+	written, reset int64
+	stands         bool
+}
+
+// noticedAhead is how long before their time the operator notices them at the latest.
+const noticedAhead = 12 * step
+
+func (f *federation) resetAll() {
+	for _, wrong := range f.mistakes {
+		if wrong.stands {
+			f.reset(wrong.source.machine)
+		}
+	}
 }
 
 func (f *federation) isMistaken(s *source) bool {
@@ -205,7 +216,7 @@ func (f *federation) writeAhead(m *machine, lead time.Duration) {
 	if err = errors.Join(err, result.Err()); err != nil {
 		f.fail(breaks("a sound write is saved", "%v", err))
 	}
-	wrong := &mistake{source: s, Span: model.Span{From: at, To: at + 2*step}}
+	wrong := &mistake{source: s, written: now(), Span: model.Span{From: at, To: at + 2*step}}
 	wrong.setStanding(true)
 	f.mistakes = append(f.mistakes, wrong)
 }

@@ -50,6 +50,9 @@ func (f *federation) copyDisks() {
 
 // loseCluster founds an empty one at the same addresses. Agents and relays run on, and get new tokens.
 func (f *federation) loseCluster() {
+	if f.isTooLate(f.backups[len(f.backups)-1]) {
+		return
+	}
 	f.killAll()
 	f.fallBack(f.backups[len(f.backups)-1])
 	f.snapshot = nil
@@ -58,8 +61,11 @@ func (f *federation) loseCluster() {
 
 // rollBack reboots every node on the last copy of its disk. Later backups are lost too.
 func (f *federation) rollBack() {
-	f.killAll()
 	b := f.snapshot
+	if f.isTooLate(b) {
+		return
+	}
+	f.killAll()
 	f.fallBack(b)
 	f.backups = slices.DeleteFunc(f.backups, func(later *backup) bool { return later.began >= b.began })
 	for _, h := range f.hosts {
@@ -69,6 +75,13 @@ func (f *federation) rollBack() {
 	f.faulty, f.loser, f.rolledBack = true, nil, true
 	f.healNodes()
 	f.regain(b)
+}
+
+// isTooLate tells whether a backup has false readings whose time would come before the operator could reset them again.
+func (f *federation) isTooLate(b *backup) bool {
+	return slices.ContainsFunc(f.mistakes, func(m *mistake) bool {
+		return m.written <= b.began && (m.reset == 0 || m.reset > b.began) && m.From < now()+noticedAhead
+	})
 }
 
 const forgotten = "nobody knows that it ran"
@@ -119,7 +132,7 @@ func (f *federation) loseAcknowledged(p *feeder, m *machine, b *backup) {
 	}
 	for _, s := range m.sources {
 		s.loseUnshown("it came after the backup", b.shown[s], model.Span{To: p.spoolMade + 1})
-		if !holds("kept") || p.isOff() || !b.known[m] && len(m.changes) > 0 {
+		if p.isOff() || !b.known[m] && len(m.changes) > 0 {
 			s.loseUnshown("it came after the backup", b.shown[s], model.Span{To: through + 1})
 		}
 		for _, change := range m.changes {
@@ -166,7 +179,6 @@ func (f *federation) endWaits() {
 func (f *federation) awaitProducers() {
 	since := now()
 	f.eventually(settleWithin, func(ctx context.Context) error {
-		f.faulty = f.faulty || f.rolledBack // a producer's receipt may have stopped them since
 		f.healNodes()
 		f.endWaits()
 		found, err := f.read(ctx, f.admin, queue, "")
@@ -185,6 +197,7 @@ func (f *federation) recover() {
 	if b.file != "" && !slices.Contains(f.restored, b) {
 		f.restore(b)
 	}
+	f.resetAll()
 	f.awaitProducers()
 	for i, d := range f.deeds {
 		if d.at > b.began {
