@@ -20,6 +20,10 @@ func (f *federation) retire(m *machine) {
 		return
 	}
 	f.stop(p)
+	f.readAll()
+	for _, s := range m.sources {
+		s.loseUnshown("it is in the spool of a machine that is off", s.shown, model.Always)
+	}
 	end := model.Ceil(now(), step)
 	m.off = append(m.off, new(from(end)))
 	m.endExcuse(stopped, end)
