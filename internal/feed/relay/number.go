@@ -297,8 +297,8 @@ func (f *feed) extend(this *stretch, s sample) {
 		this.epoch, this.seq, this.sealed = this.next, 0, false
 	}
 	if start := f.source.Start; this.epoch < start && s.time >= start { // the archive takes no epoch from before the start
-		this.epoch, this.seq = max(start, this.next), 0
-		this.next = this.epoch
+		f.mark(this, start) // for when the readings before it are admitted
+		this.epoch, this.seq = this.next, 0
 	}
 	slot := f.slot(s.time)
 	if math.IsNaN(s.value) || math.IsInf(s.value, 0) {
