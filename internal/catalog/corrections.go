@@ -3,7 +3,9 @@ package catalog
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
+	"sort"
 
 	"github.com/zeebo/xxh3"
 
@@ -58,7 +60,13 @@ func correctionsOf(terms []*Machine, metricName func(uint32) string) (list []Cor
 			}
 		}
 	}
+	slices.SortFunc(list, compareCorrections)
 	return list
+}
+
+// prefixWhile returns how many corrections at the head of a sorted list pass a test, which no later one may pass.
+func prefixWhile(list []Correction, test func(*Correction) bool) int {
+	return sort.Search(len(list), func(i int) bool { return !test(&list[i]) })
 }
 
 // correct adds a correction to the machine's list.
@@ -93,19 +101,23 @@ func (e *entry) applyCorrections() {
 	if len(due) == 0 && !slices.ContainsFunc(e.terms[:latest], func(m *Machine) bool { return m.Corrections != nil }) {
 		return
 	}
-	var list []Correction
-	byMetric := map[string][]Correction{}
-	for _, c := range slices.Concat(e.corrections(), e.added) {
-		if due[c.Metric] {
-			byMetric[c.Metric] = append(byMetric[c.Metric], c)
-		} else {
-			list = append(list, c)
-		}
+	added := map[string][]Correction{}
+	for _, c := range e.added {
+		added[c.Metric] = append(added[c.Metric], c)
 	}
-	for metric := range due {
-		list = append(list, e.correctMetric(e.knownMetricID(metric), byMetric[metric])...)
+	rest := e.corrections()
+	list := slices.Grow([]Correction(nil), len(rest)+len(e.added))
+	for _, metric := range slices.Sorted(maps.Keys(due)) {
+		from := prefixWhile(rest, func(c *Correction) bool { return c.Metric < metric })
+		to := prefixWhile(rest, func(c *Correction) bool { return c.Metric <= metric })
+		own := e.correctMetric(e.knownMetricID(metric), slices.Concat(rest[from:to], added[metric]))
+		slices.SortFunc(own, compareCorrections)
+		list, rest = append(append(list, rest[:from]...), own...), rest[to:]
 	}
-	slices.SortFunc(list, compareCorrections)
+	list = append(list, rest...)
+	if len(list) == 0 {
+		list = nil
+	}
 	e.listed, e.added = &list, nil
 	if e.base.cluster.Features < placement.ToldFeatures {
 		return

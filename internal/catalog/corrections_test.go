@@ -150,3 +150,39 @@ func TestUnknownCorrectionsAreRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestALongListCountsAsEffortForEachEntry(t *testing.T) {
+	const terms = 300
+	s := withPast(t, withFeatures(placement.ToldFeatures))
+	d := &wire.Declaration{Backdate: true}
+	for term := 2; term <= terms; term++ {
+		d.Machines = append(d.Machines, wire.Machine{Name: "m", Term: term, Since: new(slots(term*10, 0).From)})
+	}
+	s, err := declare(t, s, d)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for i := range d.Machines {
+		d.Machines[i] = wire.Machine{Name: "m", Term: i + 2}
+	}
+	if err := s.CheckEffort(d); err != nil {
+		t.Errorf("with no list: %v", err)
+	}
+	s.Machine("m").Corrections = make([]Correction, terms*wire.MaxRetracted)
+	if s.CheckEffort(d) == nil {
+		t.Error("every entry may go through the list")
+	}
+	if err := s.CheckEffort(&wire.Declaration{Machines: d.Machines[:1]}); err != nil {
+		t.Errorf("one entry: %v", err)
+	}
+}
+
+// Trying every divisor of these intervals would take hours.
+func TestAPrimeIntervalIsJudgedAtOnce(t *testing.T) {
+	const prime = 20_000_000_089
+	for range maxStreams {
+		if s := (Source{Stream: &Stream{Period: 1, Hold: prime + prime/2}}); !s.hasStatingProducer() {
+			t.Fatal("a relay would declare that hold")
+		}
+	}
+}

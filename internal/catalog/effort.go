@@ -10,10 +10,12 @@ const (
 	MaxEffort = 1 << 29
 	// copyEffort is that of copying a stream, where passing one in a search counts as 1.
 	copyEffort = 20
+	// correctionEffort is that of filing an entry of a machine's list again.
+	correctionEffort = 100
 )
 
-// extent is how many terms a machine has at most, and how many streams each.
-type extent struct{ terms, streams int64 }
+// extent is how many terms a machine has at most, how many streams each, and how many corrections.
+type extent struct{ terms, streams, corrections int64 }
 
 // Effort estimates the work of drafting a declaration, beyond what grows with its length alone, and says how
 // much a write token is allowed. That is enough for one entry about each of its machines, and MaxEffort more.
@@ -29,15 +31,23 @@ func (s *Catalog) Effort(d *wire.Declaration) (effort, allowed int64) {
 			for _, m := range terms {
 				x.streams = max(x.streams, int64(len(m.Streams)))
 				allowed += int64(len(m.Streams)) * (maxStreams + 2*copyEffort)
+				for j := range m.Streams {
+					x.corrections += int64(m.Streams[j].Corrected.spans())
+				}
 			}
+			if len(terms) > 0 {
+				x.corrections = max(x.corrections, int64(len(terms[len(terms)-1].Corrections)))
+			}
+			allowed += x.corrections * correctionEffort
 		}
 		term, listed := termFor(in, terms)
 		added, searches := s.searches(in, term)
 		x.streams = min(x.streams+added, maxStreams)
+		effort += x.corrections * correctionEffort
 		if !listed && (in.Term != 0 || x.terms == 0) {
 			x.terms = min(x.terms+1, maxTerms)
+			x.corrections += x.streams // it may doubt their pauses
 		}
-		extents[in.Name] = x
 		effort += x.terms + copyEffort*x.streams
 		if x.terms > 1 && (!listed || in.Since != nil) { // each stream is handed over
 			effort += x.streams * x.streams
@@ -48,8 +58,10 @@ func (s *Catalog) Effort(d *wire.Declaration) (effort, allowed int64) {
 		for _, byMetric := range [...]map[string][]wire.Span{in.Retracted, in.GivenUp, in.Unaware} {
 			for _, spans := range byMetric {
 				effort += (x.terms - 1) * int64(len(spans)+one(seen)*wire.MaxRetracted) * copyEffort
+				x.corrections += int64(len(spans)) + x.terms
 			}
 		}
+		extents[in.Name] = x
 	}
 	return effort, allowed
 }

@@ -207,10 +207,11 @@ func (s Source) hasStatingProducer() bool {
 		return s.Machine.HasAgent()
 	}
 	// A relay holds for one and a half intervals, and cuts an interval into the fewest slots that are fine enough.
-	slots := 2 * (s.Hold / s.Period) / 3
+	slots := (2*(s.Hold/s.Period) + 1) / 3
 	interval := slots * s.Period
 	widest := max(interval/6, min(interval/2, 5000))
-	for fewer := int64(1); fewer < slots; fewer++ {
+	const mostTried = 64 // a year's interval may have no divisor at all
+	for fewer := int64(1); fewer < min(slots, mostTried); fewer++ {
 		if interval%fewer == 0 && interval/fewer <= widest {
 			return false
 		}

@@ -96,20 +96,45 @@ func (s *Catalog) describeCorrections(m *Machine, out *wire.Machine) {
 			}
 		}
 	}
-	latest := s.Machine(m.Name)
-	var sources []timedSource
-	for i, c := range latest.Corrections {
-		if i == 0 || c.Metric != latest.Corrections[i-1].Metric {
-			sources = timesOf(s.Terms(m.Name), s.metricIDs[c.Metric])
+	terms := s.Terms(m.Name)
+	latest := terms[len(terms)-1]
+	for rest := latest.Corrections; len(rest) > 0; {
+		first := rest[0]
+		n := prefixWhile(rest, func(c *Correction) bool { return c.Metric == first.Metric && c.Kind == first.Kind })
+		alike := rest[:n]
+		rest = rest[n:]
+		own, unowned := listedTime(terms, m, s.metricIDs[first.Metric])
+		if m != latest && slices.Contains(shownKinds[:], first.Kind) { // these are cut at the seams
+			alike = alike[:prefixWhile(alike, func(c *Correction) bool { return c.From < own.To })]
+			alike = alike[prefixWhile(alike, func(c *Correction) bool { return c.From < own.From }):]
 		}
-		touches := func(source timedSource) bool { return !source.own.Intersect(c.Span).Empty() }
-		at, has := slices.BinarySearchFunc(sources, m.Term(), func(s timedSource, term int) int { return s.Machine.Term() - term })
-		if has && touches(sources[at]) || m == latest && !slices.ContainsFunc(sources, touches) {
-			out.Corrections = append(out.Corrections, wire.Correction{
-				ID: c.ID(), Kind: c.Kind, Of: c.Of, Metric: c.Metric, From: c.From, To: c.To, Made: c.Made,
-			})
+		for _, c := range alike {
+			if !own.Intersect(c.Span).Empty() || m == latest && (c.From >= unowned || c.Empty()) {
+				out.Corrections = append(out.Corrections, wire.Correction{
+					ID: c.ID(), Kind: c.Kind, Of: c.Of, Metric: c.Metric, From: c.From, To: c.To, Made: c.Made,
+				})
+			}
 		}
 	}
+}
+
+// listedTime returns the time that [timesOf] gives to one of some terms, and where that of all terms up to it ends.
+func listedTime(terms []*Machine, m *Machine, metric uint32) (own model.Span, end int64) {
+	at, _ := termIndex(terms, m.Term())
+	source, has := m.Source(metric)
+	if !has && at < len(terms)-1 {
+		return own, 0
+	}
+	for _, earlier := range slices.Backward(terms[:at]) {
+		if before, ok := earlier.Source(metric); ok {
+			own.From = before.Until()
+			break
+		}
+	}
+	if has {
+		own.To = source.Until()
+	}
+	return own, max(own.From, own.To)
 }
 
 func validateCorrections(m *wire.Machine) error {

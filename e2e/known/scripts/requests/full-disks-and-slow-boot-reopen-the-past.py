@@ -10,7 +10,7 @@ c.declare(machine("old", t))
 c.write(run("old", 1, t, 20))  # ahead of time, since full disks would take nothing
 time.sleep(3)
 if not CONTROL:
-    for p in c.p.values(): resource.prlimit(p.pid, resource.RLIMIT_FSIZE, (0, 0))
+    for p in c.p.values(): resource.prlimit(p.pid, resource.RLIMIT_FSIZE, (0, resource.RLIM_INFINITY))
 time.sleep((t + 20500 - now()) / 1000)
 
 
@@ -22,7 +22,9 @@ def missing():
 status, first = c.call(0, f"/v1/query?metric=jobs&from={t}&to={t + 20000}")[:2]
 if status == 503 and not CONTROL:
     earlier = c.call(0, f"/v1/query?metric=jobs&from={t - 60000}&to={t - 15000}")[0]
-    finish("make room" not in str(first) or earlier != 200, "a refusal that names the mend, and earlier time answered", (first, earlier))
+    resource.prlimit(c.p[1].pid, resource.RLIMIT_FSIZE, (resource.RLIM_INFINITY, resource.RLIM_INFINITY))
+    got = "make room" in str(first), earlier, missing()
+    finish(got != (True, 200, 0), "a refusal that names the mend, earlier time answered, and a complete answer once one disk has room", got)
 need(missing() == 0, "the first answer is not complete")
 restart(c, -25)
 new = {k: v for k, v in machine("new", 0).items() if k != "start"}
