@@ -27,13 +27,12 @@ An import of `wn1:9100` beside a relay's `wn1` also gave a complete total of 14 
 | No unused column varies | A second column of whole numbers, a state or a weekday needs `--ignore-column '*'` |
 
 The last rule was first meant to have no exception. Then every table of load averages, and every export with row numbers, would have needed the flag.
-So columns pass if they have fractions and over 16 values or none twice, or if they are row numbers or times that move with every row. Bands of 2.4 and 5.2 do not pass.
-A first version let one dirty cell in such a column raise the question; now most of its values must be numbers.
+So columns pass if [their heading names a measurement](checking-holds-time-and-imports.md#imports), or if they are row numbers or times that move with every row.
 
 `--ignore-column '*'` only says that the rows are one series. Had it ignored the columns in every way, a column of offsets would have been dropped with them.
 
-Two conventions stay, and the manual states both: a plain file is UTC, and `01.02.2024` is day first. So a zone that is named only in a cell of an unused column,
-under a heading such as `note`, is not seen. Asking about every column of text would have put `--timezone` on nearly every export.
+Two conventions stay, and the manual states both: a plain file is UTC, and `01.02.2024` is day first. Asking about every column of text would have put `--timezone` on nearly every export,
+so only remarks count, and not a name or a unit that fills its column.
 
 ## Names
 

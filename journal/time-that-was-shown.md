@@ -28,7 +28,7 @@ however far they went together. Now the distance from the mark counts.
 ## What it costs
 
 A lease is 3 s ahead and is renewed every 2 s, so a write of the file has about 0.75 s. If all disks are slower than that at once, a question that
-ends now would wait, and after 2 s be refused. So a node lengthens its leases by twice its slowest recent write. The price is a longer
+ends now would wait. So a node lengthens its leases by twice its slowest recent write. The price is a longer
 wait for declarations after a crash on such a disk.
 
 With every disk full, questions about the last moments are refused. No reading is saved then either. Backups are exempt: they call nothing complete, and are
