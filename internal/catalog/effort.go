@@ -15,7 +15,11 @@ const (
 )
 
 // extent is how many terms a machine has at most, how many streams each, and how many corrections.
-type extent struct{ terms, streams, corrections int64 }
+type extent struct {
+	terms, streams, corrections int64
+	// mayDoubt says that some hold may be shortened, so that a new term adds corrections.
+	mayDoubt bool
+}
 
 // Effort estimates the work of drafting a declaration, beyond what grows with its length alone, and says how
 // much a write token is allowed. That is enough for one entry about each of its machines, and MaxEffort more.
@@ -33,6 +37,7 @@ func (s *Catalog) Effort(d *wire.Declaration) (effort, allowed int64) {
 				allowed += int64(len(m.Streams)) * (maxStreams + 2*copyEffort)
 				for j := range m.Streams {
 					x.corrections += int64(m.Streams[j].Corrected.spans())
+					x.mayDoubt = x.mayDoubt || m.Streams[j].FormerHold != 0
 				}
 			}
 			if len(terms) > 0 {
@@ -44,9 +49,12 @@ func (s *Catalog) Effort(d *wire.Declaration) (effort, allowed int64) {
 		added, searches := s.searches(in, term)
 		x.streams = min(x.streams+added, maxStreams)
 		effort += x.corrections * correctionEffort
+		for _, stream := range in.Streams {
+			x.mayDoubt = x.mayDoubt || stream.FormerHold != 0 || x.terms > 0 && stream.Hold != 0
+		}
 		if !listed && (in.Term != 0 || x.terms == 0) {
 			x.terms = min(x.terms+1, maxTerms)
-			x.corrections += x.streams // it may doubt their pauses
+			x.corrections += x.streams * int64(one(x.mayDoubt))
 		}
 		effort += x.terms + copyEffort*x.streams
 		if x.terms > 1 && (!listed || in.Since != nil) { // each stream is handed over
