@@ -33,7 +33,7 @@ where the earlier relay took 3.5 s and 47 MB. Both wrote about 110 MB. These wer
 
 A count that stays short may be a sender's filter, or a loss. To ignore counts that are always short would be one more guess, so it takes `--whole-after`.
 
-The seeded test, `TestSumsAreWhatExportersHeld`, found what the first version had wrong. It had passed every story.
+The seeded test, `TestSumsAreWhatExportersHeld`, found what the first version had wrong. The causes were read from the logs, and mended together.
 
 | what failed | of seeds | the mend |
 |---|---|---|
