@@ -91,6 +91,17 @@ func (d *Draft) waitingAfter(declaration *wire.Declaration) (*Waiting, error) {
 	return &w, d.base.cluster.Require(placement.ToldFeatures, "waiting for a restore")
 }
 
+// noteWaiting takes in the result of waitingAfter. A lost archive of which no restore will come is like an empty backup:
+// its machines are declared one by one, so all time is unconfirmed.
+func (d *Draft) noteWaiting(w *Waiting) {
+	if w != nil && len(w.NoRestoreOf) > len(cmp.Or(d.waiting, new(d.base.waitingNow())).NoRestoreOf) {
+		r := *cmp.Or(d.recovery, new(d.base.recovered()))
+		r.Unconfirmed = []wire.Span{{To: wire.MaxTime}}
+		d.recovery = &r
+	}
+	d.waiting = w
+}
+
 func (w *Waiting) add(wait wire.Wait) {
 	first, _ := slices.BinarySearchFunc(w.Waits, wire.Wait{Site: wait.Site}, compareWaits)
 	last := first + maxSiteWaits - 1

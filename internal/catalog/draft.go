@@ -78,8 +78,9 @@ func (d *Draft) DeclareWithin(declaration *wire.Declaration, quota Quota) error 
 	}
 	maps.Copy(d.changed, changed)
 	maps.Copy(d.newSites, sites)
-	d.waiting, d.spools = waiting, spools
 	d.noteRestore(declaration)
+	d.noteWaiting(waiting)
+	d.spools = spools
 	return nil
 }
 

@@ -226,7 +226,7 @@ type Doubt struct {
 // LastDoubt returns the latest time in a span that a restore leaves open for a metric of the machines that match. No
 // forgotten machine can have had a name while a known source of that name lived.
 func (s *Catalog) LastDoubt(metric string, matchers Matchers, span wire.Span) (last Doubt, found bool) {
-	if s.restored == nil {
+	if s.restored == nil && s.recovery == nil {
 		return Doubt{}, false
 	}
 	forgotten := s.Forgotten()

@@ -98,8 +98,8 @@ func (c *machinesVouchCmd) endWaits(ctx context.Context, console *Console) error
 		fmt.Fprintf(console.Out, "Producers of %s wait for a restore of archive %s.\n", plural(sites, "site"), printable(id))
 	}
 	if !c.Yes {
-		return usageError(errors.New("nothing is changed yet. They will declare their machines anew, and answers " +
-			"will take those for all there are. This cannot be undone: add --yes to go ahead"))
+		return usageError(errors.New("nothing is changed yet. They will declare their machines anew, and all questions " +
+			"are refused until you vouch that they have. This cannot be undone: add --yes to go ahead"))
 	}
 	if _, err := archive.Declare(ctx, client.Declaration{Backdate: true, Machines: []client.Machine{}, NoRestoreOf: c.NoRestoreOf}); err != nil {
 		return err
@@ -107,7 +107,7 @@ func (c *machinesVouchCmd) endWaits(ctx context.Context, console *Console) error
 	if cluster, err = archive.CurrentCluster(ctx); err != nil {
 		return err
 	}
-	fmt.Fprintln(console.Out, "Nobody waits for that any more. Agents and relays declare their machines within a minute, and totals lack each until then.")
+	fmt.Fprintln(console.Out, "Nobody waits for that any more.")
 	writeDoubts(console.Out, cluster)
 	return nil
 }

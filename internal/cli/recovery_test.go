@@ -204,6 +204,8 @@ func TestSayingThatNoRestoreWillCome(t *testing.T) {
 	o.says(0, "status", mend)
 	o.says(0, "machines vouch --yes", mend)
 	o.says(exitUsage, "machines vouch --no-restore-of lost", "Producers of 1 site wait")
-	o.says(0, mend, "Nobody waits")
+	o.says(0, mend, "REFUSED until you vouch")
+	o.says(exitFailed, firstHour, "lacuna machines vouch --yes")
+	o.says(0, "machines vouch --yes", "Vouched for")
 	o.expect(0, firstHour, answer)
 }

@@ -197,10 +197,10 @@ func writeDoubts(out io.Writer, cluster *client.Cluster) {
 	}
 	writeWaits(out, cluster)
 	if n := len(cluster.Unconfirmed); n > 0 {
-		fmt.Fprintf(out, `Questions about %s are REFUSED until you vouch for it. A backup lacks what was declared after it.
+		fmt.Fprintf(out, `Questions about %s are REFUSED until you vouch for it. Only what a backup has is declared yet.
   1. Restore any other backups.
-  2. Let agents and relays connect: they declare their machines and retractions again.
-  3. Repeat the imports, retractions and changes to machines that came after the backup.
+  2. Let agents and relays connect, and give them a minute to declare their machines and retractions again.
+  3. Repeat the imports, retractions and changes to machines that no backup has.
   4. Run: lacuna machines vouch --yes
 `, describeSpan(wire.Span{From: cluster.Unconfirmed[0].From, To: cluster.Unconfirmed[n-1].To}))
 		if cluster.Unconfirmed[n-1].To == wire.MaxTime {

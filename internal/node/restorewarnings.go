@@ -11,8 +11,8 @@ import (
 // restoreWarnings says which questions are refused for the sake of a restore, and how to end that.
 func restoreWarnings(c *wire.Cluster) (warnings []string) {
 	if len(c.Unconfirmed) > 0 {
-		warnings = append(warnings, "questions about restored time are refused; finish the restore, declare again "+
-			"what came after the backup, and run lacuna machines vouch")
+		warnings = append(warnings, "questions are refused since this archive has taken the place of another; finish any restore, "+
+			"declare again what no backup has, and run lacuna machines vouch")
 	}
 	sites := map[string][]string{}
 	for _, w := range c.Waits {

@@ -93,12 +93,12 @@ func errInDoubt(doubt catalog.Doubt) error {
 			"machines are not all known: begin at %d or later, restore an older backup too, "+
 			"or see lacuna machines vouch", until, doubt.To)
 	case doubt.To == wire.MaxTime:
-		return refuse("the archive was restored from a backup, which lacks the machines and retractions that came after it: " +
+		return refuse("the archive has taken the place of another, and may lack the machines and retractions that no restored backup has: " +
 			"declare those again and run lacuna machines vouch --yes. With --from now, that frees the present alone. " +
 			"Until then, partial=true gives the figures of the declared machines")
 	}
-	return refuse("the range reaches before %s, into restored time, and the backup lacks the machines and retractions that came "+
-		"after it: begin at %d or later, add partial=true, or declare those again and run lacuna machines vouch --yes", until, doubt.To)
+	return refuse("the range reaches before %s, and may lack the machines and retractions that no restored backup "+
+		"has: begin at %d or later, add partial=true, or declare those again and run lacuna machines vouch --yes", until, doubt.To)
 }
 
 // mark makes an answer partial, if its plan has machines that may be undeclared.

@@ -73,10 +73,16 @@ func TestAWaitConcernsItsSiteUntilNoRestoreWillCome(t *testing.T) {
 	if got := s.partly(0); got != "8 false [{map[site:troon]}]" {
 		t.Errorf("the partial answer is %s", got)
 	}
-	_, err = s.Declare(t.Context(), client.Declaration{Backdate: true, Machines: []client.Machine{}, NoRestoreOf: []string{"lost"}})
+	none := client.Declaration{Backdate: true, Machines: []client.Machine{}, NoRestoreOf: []string{"lost"}}
+	_, err = s.Declare(t.Context(), none)
 	if check(t, err); s.waits("lost", "troon", "bude") {
 		t.Error("the wait goes on")
 	}
+	s.expect("", 0, client.CodeExpired) // the producers have yet to declare their machines
+	s.expect("", 32, client.CodeExpired)
+	vouch(t, s.Client)
+	_, err = s.Declare(t.Context(), none)
+	check(t, err)
 	s.expect("", 0, once)
 }
 

@@ -16,11 +16,13 @@ func ArchiveID(t testing.TB, archive *client.Client) string {
 	return cluster.Lineage.ID
 }
 
-// NoRestore tells an archive that no backup of a lost one will come, so that its spools go on.
+// NoRestore tells an archive that no backup of a lost one will come, so that its spools go on. It vouches at once.
 func NoRestore(t testing.TB, archive *client.Client, lost string) {
 	t.Helper()
-	d := client.Declaration{Backdate: true, Machines: []client.Machine{}, NoRestoreOf: []string{lost}}
-	if _, err := archive.Declare(t.Context(), d); err != nil {
-		t.Fatal(err)
+	for _, d := range []client.Declaration{{NoRestoreOf: []string{lost}}, {Confirmed: []client.Span{{To: client.MaxTime}}}} {
+		d.Backdate, d.Machines = true, []client.Machine{}
+		if _, err := archive.Declare(t.Context(), d); err != nil {
+			t.Fatal(err)
+		}
 	}
 }
