@@ -53,8 +53,7 @@ sender says when it first sent them. The term that a fact states does not serve:
 
 - Files of formats 1 and 2 have no record, so the newest must come first. An older one then leaves to it all that lay ahead.
 - With the older backup first, a limit that was taken back stays wide. Narrowing it could undo what a producer has widened since.
-- One case can still hide true readings, as a hole. The older backup comes first, a producer then writes only within the span, and the newer backup comes once
-  that has passed. While the span lasts, facts that do not reach ahead count as the producer's.
+- With the older backup first, a reading in the span may be a dropped one or a producer's. The restore [asks](restores-tested.md).
 - A reset that was lost with its cluster is in no backup. It must be made again, like any other change.
 
 I expected the code to shrink. The backup package lost about 570 lines and gained about 750, and the nodes gained the repeat.

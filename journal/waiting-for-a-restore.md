@@ -27,5 +27,5 @@ So the record is one pair of archive and site. It takes no version of the invent
 ## What it costs
 
 - A write token can have totals over all sites refused, since they include its own. Other sites' questions are answered, and a site records at most four waits.
-- After "no restore will come", totals lack each waiting machine until it next asks, as they lack any new machine.
+- After "no restore will come", all time is in doubt until the vouch, [as after a restore](restores-tested.md).
 - A cluster that is lost before its first backup leaves its spools waiting for a restore that cannot come. The seeded world met that in 4 of 40 runs, and the command ends it.

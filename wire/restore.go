@@ -18,9 +18,11 @@ type Restore struct {
 	Terms TermMatch `json:"terms,omitempty"`
 	// Try changes nothing, and only tells whether the step would be refused.
 	Try bool `json:"try,omitzero"`
-	// Refit, for one machine, repeats the resets that the backup brings. It is refused if that would hide a reading which
-	// they have not dropped.
+	// Refit, for one machine, repeats the resets that the backup brings. It is refused if that would hide a reading, apart
+	// from those that they have dropped and that still lie ahead.
 	Refit bool `json:"refit,omitzero"`
+	// Drop, with Refit, says that all the readings in the time of the dropped ones are those, and not a producer's.
+	Drop bool `json:"drop,omitzero"`
 	// Follows, with Refit, makes the archive's machine the terms after the backup's. They begin with its first reading, and
 	// if it has none, no earlier than this time.
 	Follows int64 `json:"follows,omitzero"`

@@ -47,12 +47,19 @@ type Search struct {
 	Dropped []model.Span
 }
 
-// Searches returns one for each of the machine's sources.
-func (r *Refit) Searches() (searches []Search) {
+// Searches returns one for each of the machine's sources. Once the time of a dropped reading has come, a true one may be in
+// its place, and only a person can tell which it is.
+func (r *Refit) Searches(now int64) (searches []Search) {
+	wrong := model.Span{From: now + wire.SoonAfter, To: model.Forever}
+	if r.step.Restore.Drop {
+		wrong.From = 0
+	}
 	for _, source := range r.base.Unended(r.name, placement.NoHorizon) {
 		search := Search{Source: source}
 		for _, reset := range r.resetsOf(source.Stream) {
-			search.Dropped = append(search.Dropped, reset.Span)
+			if span := reset.Intersect(wrong); !span.Empty() {
+				search.Dropped = append(search.Dropped, span)
+			}
 		}
 		searches = append(searches, search)
 	}
@@ -230,16 +237,16 @@ func validateRefit(d *wire.Declaration) error {
 	if step.Terms != "" && step.Terms != wire.TermsAgree && step.Terms != wire.TermsByTime {
 		return wire.Invalidf(`"terms" is %.60q; give %s or %s`, step.Terms, wire.TermsAgree, wire.TermsByTime)
 	}
-	if step.Follows != 0 && !step.Refit {
-		return wire.Invalidf(`"follows" goes with "refit"; give both, or neither`)
+	if (step.Follows != 0 || step.Drop) && !step.Refit {
+		return wire.Invalidf(`"follows" and "drop" go with "refit"; add that, or leave them out`)
 	}
 	if !step.Refit {
 		return nil
 	}
 	whole := func(m wire.Machine) bool { return m.Name == d.Machines[0].Name && m.Term > 0 && len(m.Streams) > 0 }
 	if len(d.Machines) == 0 || slices.ContainsFunc(d.Machines, func(m wire.Machine) bool { return !whole(m) }) ||
-		step.Try || len(step.Renamed) > 0 {
-		return wire.Invalidf(`"refit" takes the terms of one machine as a backup has them, and goes without "try" and "renamed"`)
+		len(step.Renamed) > 0 {
+		return wire.Invalidf(`"refit" takes the terms of one machine as a backup has them, and goes without "renamed"`)
 	}
 	return checkTime("follows", &step.Follows)
 }

@@ -182,7 +182,7 @@ func TestRestoringSeveralBackupsBesideAClash(t *testing.T) {
 	fresh.run(0, `{"machines": [{"name": "n1", "site": "troon", "streams": {"jobs": {"period": "1m"}}}]}`, "machines", "apply", "-")
 	both := "restore --merge " + monday + " " + tuesday
 	fresh.says(exitUsage, both+" -", "restore it by itself")
-	fresh.says(exitFailed, both, tuesday+`: the archive declares 1 of the backup's machines otherwise, such as "n1". Nothing was changed: add --one-machine`)
+	fresh.says(exitFailed, both, tuesday+`: the archive has 1 of the backup's machines otherwise, such as "n1". Nothing was changed: add --one-machine`)
 	fresh.says(exitFailed, both+" --one-machine n1 --two-machines n1", "leave one out")
 	fresh.says(exitFailed, both+" --two-machines nl", "check the name")
 	fresh.says(0, both+" --one-machine n1", "KEPT the archive's declaration of n1")

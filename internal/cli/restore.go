@@ -18,14 +18,16 @@ import (
 )
 
 type restoreCmd struct {
-	Files       []string `arg:"" name:"file" help:"The backups to read, in any order, or - for standard input. The newest is restored first."`
-	Check       bool     `help:"Only verify that the backups are whole. This needs no archive."`
-	Merge       bool     `help:"Restore even into an archive that has machines already, such as those of its agents. This cannot be undone."`
-	OneMachine  []string `placeholder:"NAME" sep:"none" help:"This machine is the archive's of that name, although they are declared otherwise. '*' stands for all such."`
-	TwoMachines []string `placeholder:"NAME" sep:"none" help:"This machine is not the archive's of that name, and is restored as NAME@START. '*' stands for all that are declared otherwise."`
-	NoResets    bool     `help:"No machine was reset since an older backup of format 1 or 2 that the archive has, so this one may follow it."`
-	TrustPauses bool     `xor:"pauses" help:"Trust the pauses of streams that have a hold on one side only, or whose earlier terms had expired. Their machines then count as off."`
-	DoubtPauses bool     `xor:"pauses" help:"Make the pauses unknown of streams whose earlier terms had expired, and may have had a longer hold."`
+	Files        []string `arg:"" name:"file" help:"The backups to read, in any order, or - for standard input. The newest is restored first."`
+	Check        bool     `help:"Only verify that the backups are whole. This needs no archive."`
+	Merge        bool     `help:"Restore even into an archive that has machines already, such as those of its agents. This cannot be undone."`
+	OneMachine   []string `placeholder:"NAME" sep:"none" help:"This machine is the archive's of that name, although they are declared otherwise. '*' stands for all such."`
+	TwoMachines  []string `placeholder:"NAME" sep:"none" help:"This machine is not the archive's of that name, and is restored as NAME@START. '*' stands for all that are declared otherwise."`
+	DropReadings []string `placeholder:"NAME" sep:"none" help:"This machine's readings in the time of a reset are those that it has dropped, so hide them. '*' stands for all such."`
+	KeepReadings []string `placeholder:"NAME" sep:"none" help:"This machine's readings in the time of a reset are true ones that its producer has written since. '*' stands for all such."`
+	NoResets     bool     `help:"No machine was reset since an older backup of format 1 or 2 that the archive has, so this one may follow it."`
+	TrustPauses  bool     `xor:"pauses" help:"Trust the pauses of streams that have a hold on one side only, or whose earlier terms had expired. Their machines then count as off."`
+	DoubtPauses  bool     `xor:"pauses" help:"Make the pauses unknown of streams whose earlier terms had expired, and may have had a longer hold."`
 	Connection
 }
 
@@ -129,6 +131,7 @@ func (c *restoreCmd) restore(ctx context.Context, archive *client.Client, file b
 	options := backup.Options{
 		Merge: c.Merge, TrustPauses: c.TrustPauses, DoubtPauses: c.DoubtPauses,
 		OneMachine: c.OneMachine, TwoMachines: c.TwoMachines, NoResets: c.NoResets,
+		DropReadings: c.DropReadings, KeepReadings: c.KeepReadings,
 	}
 	restored, err := options.Restore(ctx, archive, file.in, sourceProgress(console, "Restoring"))
 	if mend := mendOf(err); mend != "" {
@@ -172,15 +175,29 @@ func mendOf(err error) string {
 		return ""
 	}
 	var mend strings.Builder
-	mend.WriteString("add --one-machine NAME for each that is the same machine, as when its agent has declared it again, " +
-		"and --two-machines NAME for each that is another. '*' stands for all of them")
-	for _, c := range clash.Clashes[:min(len(clash.Clashes), namedClashes)] {
-		fmt.Fprintf(&mend, "\n  %s: %s", printable(c.Name), c.Reason)
+	for kind, remedy := range clashMends {
+		some := slices.DeleteFunc(slices.Clone(clash.Clashes), func(c backup.Clash) bool { return c.Kind != backup.ClashKind(kind) })
+		if len(some) == 0 {
+			continue
+		}
+		fmt.Fprintf(&mend, "%s. '*' stands for all of them\n", remedy)
+		for _, c := range some[:min(len(some), namedClashes)] {
+			fmt.Fprintf(&mend, "  %s: %s\n", printable(c.Name), c.Reason)
+		}
+		if more := len(some) - namedClashes; more > 0 {
+			fmt.Fprintf(&mend, "  and %d more\n", more)
+		}
 	}
-	if more := len(clash.Clashes) - namedClashes; more > 0 {
-		fmt.Fprintf(&mend, "\n  and %d more", more)
-	}
-	return mend.String()
+	return strings.TrimSpace(mend.String())
+}
+
+var clashMends = [...]string{
+	backup.Namesake: "add --one-machine NAME for each that is the same machine, as when its agent has declared it again, " +
+		"and --two-machines NAME for each that is another",
+	backup.Overtaken: "producers have written past terms that the archive lacks. Start a new cluster, and give all the files to one " +
+		"lacuna restore. Or add --one-machine NAME: such a term may then become NAME@START, and its time be retracted under NAME",
+	backup.Reset: "add --drop-readings NAME for each whose readings in that time came from an older backup, and --keep-readings NAME " +
+		"for each whose producer has written them since. lacuna readings shows them",
 }
 
 // keepsLessThanAsked tells whether a cluster's oldest day is later than its retention would have it.

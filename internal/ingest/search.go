@@ -10,7 +10,6 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/replica"
 	"github.com/lacuna-archive/lacuna/internal/view"
 	"github.com/lacuna-archive/lacuna/model"
-	"github.com/lacuna-archive/lacuna/wire"
 )
 
 const methodSearch = "ingest.search"
@@ -19,7 +18,6 @@ type searchRequest struct {
 	Shard int
 	// Revision is as in [extentsRequest].
 	Revision uint64
-	Now      int64
 	Sources  []searched
 }
 
@@ -29,15 +27,15 @@ type searched struct {
 	Dropped []model.Span
 }
 
-// Search returns the slots from the first to the last reading of some sources of one machine, as seen from a time. It
+// Search returns the slots from the first to the last reading of some sources of one machine. It
 // sees every fact that was acknowledged on an inventory before the snapshot.
 func (s *Service) Search(
-	ctx context.Context, snapshot *inventory.Snapshot, searches []catalog.Search, now int64,
+	ctx context.Context, snapshot *inventory.Snapshot, searches []catalog.Search,
 ) (read map[model.SourceID]model.Span, err error) {
 	if len(searches) == 0 {
 		return nil, nil
 	}
-	request := searchRequest{Shard: searches[0].Machine.Shard, Revision: snapshot.Revision, Now: now}
+	request := searchRequest{Shard: searches[0].Machine.Shard, Revision: snapshot.Revision}
 	for _, search := range searches {
 		life := model.Span{From: max(search.Start, snapshot.Horizon), To: search.End}
 		request.Sources = append(request.Sources, searched{search.ID, life, search.Dropped})
@@ -57,14 +55,14 @@ func (s *Service) tellSearch(ctx context.Context, _ string, payload []byte) ([]b
 	}
 	read := map[model.SourceID]model.Span{}
 	for _, source := range request.Sources {
-		if read[source.ID], err = source.search(shard, request.Now); err != nil {
+		if read[source.ID], err = source.search(shard); err != nil {
 			return nil, err
 		}
 	}
 	return json.Marshal(read)
 }
 
-func (s *searched) search(shard *replica.View, now int64) (slots model.Span, _ error) {
+func (s *searched) search(shard *replica.View) (slots model.Span, _ error) {
 	left := s.Life.Intersect(model.Span{To: model.MaxTime})
 	if left.Empty() {
 		return slots, nil
@@ -75,14 +73,7 @@ func (s *searched) search(shard *replica.View, now int64) (slots model.Span, _ e
 	}
 	defer reader.Close()
 	reach := reader.Timeline(0).Tail().From
-	var dropped []model.Span
-	for _, span := range s.Dropped {
-		// While its time lasts, facts that do not reach ahead may be those of a producer that has come back.
-		if !span.Empty() && (span.To <= now || reach > now+wire.SoonAfter) {
-			dropped = append(dropped, span)
-		}
-	}
-	for _, skipped := range append(model.Union(dropped, math.MaxInt), model.Span{From: reach, To: model.Forever}) {
+	for _, skipped := range append(model.Union(s.Dropped, math.MaxInt), model.Span{From: reach, To: model.Forever}) {
 		part := left.Intersect(model.Span{To: min(skipped.From, reach)})
 		left.From = max(left.From, skipped.To)
 		first, found, err := firstSlot(reader, part)

@@ -13,12 +13,30 @@ import (
 // A machine of the backup may have a namesake in the archive that is declared otherwise. They may be one machine, which
 // must not count twice, or two, which must both count. Only a person knows, so a restore looks for these before it changes anything.
 
-// EveryClash, in [Options.OneMachine] or [Options.TwoMachines], stands for all that neither names.
+// EveryClash, in one of two opposite [Options], stands for all the machines that neither names.
 const EveryClash = "*"
 
-// Clash is a machine whose namesake in the archive is declared otherwise.
+// says tells whether one of two opposite options is for a machine.
+func says(this, other []string, name string) bool {
+	return slices.Contains(this, name) || slices.Contains(this, EveryClash) && !slices.Contains(other, name)
+}
+
+// ClashKind is what a restore must be told about a machine.
+type ClashKind int
+
+const (
+	// Namesake is declared otherwise in the archive. It needs [Options.OneMachine] or [Options.TwoMachines].
+	Namesake ClashKind = iota
+	// Overtaken has been written past a term that the backup brings. It needs [Options.OneMachine].
+	Overtaken
+	// Reset has readings in the time of a reset that the backup brings. It needs [Options.DropReadings] or [Options.KeepReadings].
+	Reset
+)
+
+// Clash is a machine of the backup that does not fit the archive's.
 type Clash struct {
 	Name string
+	Kind ClashKind
 	// Reason is the first difference.
 	Reason string
 }
@@ -27,7 +45,7 @@ type Clash struct {
 type ClashError struct{ Clashes []Clash }
 
 func (e *ClashError) Error() string {
-	return fmt.Sprintf("the archive declares %d of the backup's machines otherwise, such as %q", len(e.Clashes), e.Clashes[0].Name)
+	return fmt.Sprintf("the archive has %d of the backup's machines otherwise, such as %q", len(e.Clashes), e.Clashes[0].Name)
 }
 
 // check refuses options that contradict each other.
@@ -37,17 +55,35 @@ func (o Options) check() error {
 			return fmt.Errorf("%q is given both as one machine and as two: leave one out", name)
 		}
 	}
+	for _, name := range o.DropReadings {
+		if slices.Contains(o.KeepReadings, name) {
+			return fmt.Errorf("the readings of %q are both to be dropped and to be kept: leave one out", name)
+		}
+	}
 	return nil
 }
 
-// settleClashes decides, for the machines that no backup has brought to the archive, which are one with their namesakes.
-func (r *restorer) settleClashes(ctx context.Context, machines []terms) error {
-	for _, name := range slices.Concat(r.OneMachine, r.TwoMachines) {
+// settleClashes refuses a restore that has not been told enough. Known has the machines that a backup has brought to the archive.
+func (r *restorer) settleClashes(ctx context.Context, known, others []terms) error {
+	for _, name := range slices.Concat(r.OneMachine, r.TwoMachines, r.DropReadings, r.KeepReadings) {
 		if name != EveryClash && r.target.machines[name] == nil {
 			return fmt.Errorf("nothing is restored, since the archive has no machine %q with which one could clash: check the name", name)
 		}
 	}
-	var open []terms
+	untold, err := r.settleNamesakes(ctx, others)
+	if err != nil {
+		return err
+	}
+	more, err := r.findOvertaken(ctx, known)
+	if untold = append(untold, more...); err == nil && untold != nil {
+		return &ClashError{untold}
+	}
+	return err
+}
+
+// settleNamesakes decides which machines are one with their namesakes, and returns the clashes of which it has not been told.
+func (r *restorer) settleNamesakes(ctx context.Context, machines []terms) (untold []Clash, _ error) {
+	var open []placed
 	for _, m := range machines {
 		namesake := r.target.machines[m.name()]
 		switch {
@@ -55,60 +91,59 @@ func (r *restorer) settleClashes(ctx context.Context, machines []terms) error {
 		case slices.Contains(r.TwoMachines, m.name()):
 			r.apart[m.name()] = true
 		case !endsBefore(m, namesake) && !endsBefore(namesake, m):
-			open = append(open, m)
+			open = append(open, placed{m, m.name()})
 		}
 	}
-	var untold []Clash
-	for some := range slices.Chunk(open, frameMachines) {
-		clashes, err := r.findClashes(ctx, some)
-		if err != nil {
-			return err
-		}
-		for _, c := range clashes {
-			switch {
-			case slices.Contains(r.OneMachine, c.Name) || slices.Contains(r.OneMachine, EveryClash):
-				r.known[c.Name] = true
-			case slices.Contains(r.TwoMachines, EveryClash):
-				r.apart[c.Name] = true
-			default:
-				untold = append(untold, c)
-			}
+	clashes, err := r.findClashes(ctx, Namesake, open)
+	for _, c := range clashes {
+		switch {
+		case says(r.OneMachine, r.TwoMachines, c.Name):
+			r.known[c.Name] = true
+		case says(r.TwoMachines, r.OneMachine, c.Name):
+			r.apart[c.Name] = true
+		default:
+			untold = append(untold, c)
 		}
 	}
-	if untold != nil {
-		return &ClashError{untold}
-	}
-	return nil
+	return untold, err
 }
 
-// findClashes tries to join machines with their namesakes, and halves those that are refused.
-func (r *restorer) findClashes(ctx context.Context, machines []terms) ([]Clash, error) {
-	var entries []client.Machine
-	var err error
-	for _, m := range machines {
-		if r.wouldGainHold(m, r.target.machines[m.name()]) {
-			err = errGainsHold
+// findClashes tries to join machines with those of the archive, and halves those that are too many or refused.
+func (r *restorer) findClashes(ctx context.Context, kind ClashKind, machines []placed) ([]Clash, error) {
+	if len(machines) == 0 {
+		return nil, nil
+	}
+	if len(machines) <= frameMachines {
+		switch err := r.try(ctx, wire.Restore{}, machines...); {
+		case !disagrees(err):
+			return nil, err
+		case len(machines) == 1:
+			return []Clash{{machines[0].name(), kind, differenceIn(err)}}, nil
 		}
-		entries = append(entries, r.entries(placed{m, m.name()})...)
 	}
-	if err == nil {
-		_, err = r.client.Declare(ctx, client.Declaration{
-			Backdate: true, Machines: entries, Restore: &wire.Restore{Try: true, Terms: wire.TermsAgree},
-		})
-	}
-	half := len(machines) / 2
-	switch {
-	case !disagrees(err):
-		return nil, err
-	case half == 0:
-		return []Clash{{machines[0].name(), differenceIn(err)}}, nil
-	}
-	first, err := r.findClashes(ctx, machines[:half])
+	first, err := r.findClashes(ctx, kind, machines[:len(machines)/2])
 	if err != nil {
 		return nil, err
 	}
-	second, err := r.findClashes(ctx, machines[half:])
+	second, err := r.findClashes(ctx, kind, machines[len(machines)/2:])
 	return append(first, second...), err
+}
+
+// try is place, but changes nothing.
+func (r *restorer) try(ctx context.Context, step wire.Restore, machines ...placed) error {
+	step.Try, step.Terms = true, wire.TermsByTime
+	var entries []client.Machine
+	for _, m := range machines {
+		if !r.known[m.name()] {
+			step.Terms = wire.TermsAgree
+			if r.wouldGainHold(m.terms, r.target.machines[m.as]) {
+				return errGainsHold
+			}
+		}
+		entries = append(entries, r.entries(m)...)
+	}
+	_, err := r.client.Declare(ctx, client.Declaration{Backdate: true, Machines: entries, Restore: &step})
+	return err
 }
 
 var errGainsHold = &client.Error{Code: client.CodeConflict, Message: "the archive gives it a hold, and the backup none"}

@@ -20,7 +20,7 @@ func (s story) told(o Options, file []byte) Restored {
 	return restored
 }
 
-var asTwo = Options{TwoMachines: []string{EveryClash}}
+var asOne, asTwo = Options{OneMachine: []string{EveryClash}}, Options{TwoMachines: []string{EveryClash}}
 
 // changedMachines returns a backup of day 3 with machines that were changed on day 1, and an archive in which their agents
 // have declared what they remember, and have written day 4.
@@ -82,7 +82,10 @@ func TestOneMachineHasTheBackupsTermsAndThenTheArchives(t *testing.T) {
 	if fresh.restore(file); !reflect.DeepEqual(fresh.machines(), once) {
 		t.Errorf("a second restore gives\n%+v\nafter\n%+v", fresh.machines(), once)
 	}
-	for _, s := range []story{fresh, newStory(t).restore(backUp(t, fresh.Client), file)} {
+	next := newStory(t).restore(backUp(t, fresh.Client))
+	next.expectClashes(Options{}, file, Overtaken, "planned")
+	next.told(asOne, file)
+	for _, s := range []story{fresh, next} {
 		if len(s.names()) != 5 {
 			t.Errorf("the archive has %q", s.names())
 		}

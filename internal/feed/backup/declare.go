@@ -112,7 +112,7 @@ func (r *restorer) declare(ctx context.Context, entries []client.Machine) error 
 			others = append(others, m)
 		}
 	}
-	if err := r.settleClashes(ctx, others); err != nil {
+	if err := r.settleClashes(ctx, known, others); err != nil {
 		return err
 	}
 	if err := r.step(ctx, wire.Restore{}); err != nil {

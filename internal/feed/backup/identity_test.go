@@ -50,7 +50,9 @@ func TestTermsThatNoLongerFitCountOnce(t *testing.T) {
 	fresh := newStory(t)
 	fresh.declare(hourly("n1", "ayr", new(day(5)), 64))
 	fresh.write("n1", 5, 5, 6)
-	fresh.restore(monday, tuesday, tuesday, monday)
+	fresh.restore(monday).expectClashes(Options{}, tuesday, Overtaken, "n1")
+	fresh.told(asOne, tuesday)
+	fresh.restore(tuesday, monday)
 	fresh.write("n1", 0, 3, 4) // the producer repeats what it has, under the name that it knows
 	next := newStory(t).restore(backUp(t, fresh.Client), tuesday, monday)
 	for _, s := range []story{fresh, next} {

@@ -23,7 +23,7 @@ type Superseded struct {
 func (r *restorer) placeKnown(ctx context.Context, m terms, homes []string) error {
 	whole, alone := placed{m, homes[0]}, len(homes) == 1
 	if alone && len(r.newResets(m, homes[0])) > 0 && len(r.homes(m)) > 0 {
-		if err := r.join(ctx, wire.Restore{Refit: true}, whole); !disagrees(err) {
+		if err := r.join(ctx, wire.Restore{Refit: true, Drop: r.drops(m.name())}, whole); !disagrees(err) {
 			return err
 		}
 	}
@@ -127,6 +127,9 @@ func (r *restorer) placeTerm(ctx context.Context, term client.Machine, homes []s
 		return homes[0], nil
 	}
 	alias := placed{terms{term}, terms{term}.alias()}
+	if !r.maySplit(term.Name) && !slices.Contains(homes, alias.as) {
+		return "", errOvertaken
+	}
 	return alias.as, r.join(ctx, wire.Restore{}, alias)
 }
 

@@ -69,13 +69,25 @@ func (r *restorer) withoutUndone(m placed) terms {
 // one has dropped, with the time that rests on them. That is for an archive that cannot repeat the reset, since a producer
 // has written there meanwhile. It tells whether there are any.
 func (r *restorer) retractDropped(ctx context.Context, m terms, home string) (found bool, _ error) {
-	known := r.target.machines[home]
-	entry := client.Machine{Name: home, Term: known.last().Term}
+	if r.keeps(m.name()) {
+		return false, nil
+	}
+	spans, err := r.droppedTime(ctx, m, home)
+	if err != nil || len(spans) == 0 {
+		return false, err
+	} else if !r.drops(m.name()) {
+		return false, errMayBeDropped
+	}
+	return true, r.step(ctx, wire.Restore{}, client.Machine{Name: home, Term: r.target.machines[home].last().Term, Corrections: spans})
+}
+
+// droppedTime returns what retracts the time of each new reset in which a machine of the archive has facts.
+func (r *restorer) droppedTime(ctx context.Context, m terms, home string) (spans []wire.Correction, _ error) {
 	for _, c := range r.newResets(m, home) {
-		term := known.at(c.To - 1)
+		term := r.target.machines[home].at(c.To - 1)
 		has, err := r.hasFacts(ctx, term, c)
 		if err != nil {
-			return false, err
+			return nil, err
 		} else if !has {
 			continue
 		}
@@ -83,13 +95,9 @@ func (r *restorer) retractDropped(ctx context.Context, m terms, home string) (fo
 		if cut := m.at(c.Made + wire.SoonAfter); cut != nil && sinceOf(cut) > sinceOf(term) {
 			from = min(from, sinceOf(cut))
 		}
-		entry.Corrections = append(entry.Corrections,
-			wire.Correction{Kind: wire.Unfounded, Metric: c.Metric, From: min(from, c.To-1), To: c.To, Made: c.Made})
+		spans = append(spans, wire.Correction{Kind: wire.Unfounded, Metric: c.Metric, From: min(from, c.To-1), To: c.To, Made: c.Made})
 	}
-	if entry.Corrections == nil {
-		return false, nil
-	}
-	return true, r.step(ctx, wire.Restore{}, entry)
+	return spans, nil
 }
 
 // hasFacts tells whether a term of the archive, if there is one, has any fact in the time of a reset.

@@ -167,8 +167,12 @@ func TestARepeatedResetHidesNothingThatAProducerHasWritten(t *testing.T) {
 		for _, name := range []string{"pause", "planned"} {
 			s.take(name, later, 1, later, 9)
 		}
-		if err := s.attempt(r.newer); err != nil && s == clean {
-			t.Error(err)
+		if s == dirty {
+			s.expectClashes(Options{}, r.newer, Reset, "pause", "planned")
+			_, _ = Options{DropReadings: []string{EveryClash}}.Restore(t.Context(), s.Client, bytes.NewReader(r.newer), quietly) // may refuse marks
+			vouch(t, s.Client)
+		} else {
+			s.restore(r.newer)
 		}
 		r.expectNoneDropped(s)
 		stored, err := s.Readings(t.Context(), client.Selection{Metric: "jobs", From: later, To: later + 1000})

@@ -117,6 +117,9 @@ type Options struct {
 	// OneMachine and TwoMachines name the machines that are, and are not, their namesakes in the archive. A clash that
 	// neither names gives a [ClashError].
 	OneMachine, TwoMachines []string
+	// DropReadings and KeepReadings name the machines whose readings in the time of a reset are, and are not, those that
+	// it has dropped.
+	DropReadings, KeepReadings []string
 	// NoResets says that no machine was reset since the older backups that the archive has, which otherwise may give [ErrOlderFirst].
 	NoResets bool
 }
