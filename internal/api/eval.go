@@ -188,7 +188,7 @@ func evaluatedSeries(series expr.Series, least bounds.Presence) wire.EvaluatedSe
 			s.Lower[i], s.Upper[i] = outer.Lower+0, outer.Upper+0 // which makes 0 of −0
 		}
 		if p.Settled() {
-			s.Value[i] = p.Upper
+			s.Value[i] = p.Value()
 		}
 	}
 	return s

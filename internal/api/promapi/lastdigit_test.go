@@ -90,3 +90,56 @@ func TestBoundsOfADifferenceNeverMoveOutwards(t *testing.T) {
 		}
 	}
 }
+
+// The difference is truly 1, and its value is 0.
+func TestAComparisonThatRoundingLeavesInDoubtIsOnlyPossible(t *testing.T) {
+	t.Parallel()
+	a := startArchive(t)
+	a.twoSites(t, "x", []float64{1e17, 1e17}, []float64{1e17, 1e17}, []float64{1, 1}, []float64{0, 0})
+	a.twoSites(t, "equal", []float64{10.1, 10.1}, []float64{10.3, 10.3}, []float64{0.2, 0.2}, []float64{0, 0})
+	for _, total := range totalsOfP {
+		for test, truth := range map[string]float64{" > 0.5": 1, " == 1": 1, " <= 1": 1, " > bool 0.5": 1, " < bool 0.5": 0} {
+			expr := lessTotalOfQ(total) + test
+			s := a.inMinuteOne(t, expr, "x")
+			if s.Lower[0] > truth || s.Upper[0] < truth || !math.IsNaN(s.Value[0]) {
+				t.Errorf("%s is %+v, want %v within its bounds", expr, s, truth)
+			}
+		}
+		if s := a.inMinuteOne(t, lessTotalOfQ(total)+" < 0.5", "x"); s.Presence[0] != "possible" {
+			t.Errorf("%s: a test that truly fails is %s", total, s.Presence[0])
+		}
+	}
+	if s := a.inMinuteOne(t, lessTotalOfQ(totalsOfP[0])+" == 0", "equal"); s.Value[0] != 0 {
+		t.Errorf("equal totals give %+v", s)
+	}
+}
+
+func TestASumBeyondTheRangeOfFloatsKeepsItsNearBound(t *testing.T) {
+	t.Parallel()
+	const most = math.MaxFloat64
+	a := startArchive(t)
+	a.twoSites(t, "x", []float64{1e308, 1e308}, []float64{most, most}, []float64{1e308, 1e308}, []float64{0, 0})
+	for _, total := range append(totalsOfP[:len(totalsOfP)-1:len(totalsOfP)-1], `sum_over_time(X{machine="x-0"}[2m])`, `sum_over_time(X{machine="x-0"}[2m:1m])`) {
+		if s := a.inMinuteOne(t, total, "x"); s.Lower[0] != most || s.Upper[0] <= most || s.Value[0] <= most {
+			t.Errorf("%s is %+v", total, s)
+		}
+		if s := a.inMinuteOne(t, "-"+total, "x"); s.Upper[0] != -most || s.Lower[0] >= -most || s.Value[0] >= -most {
+			t.Errorf("-%s is %+v", total, s)
+		}
+		for rest, truth := range map[string]float64{" / 2": 1e308, ` - ignoring (machine, site) sum(X{site="q"})`: 1e308 - most + 1e308} {
+			if s := a.inMinuteOne(t, total+rest, "x"); !(s.Lower[0] <= truth && s.Lower[0] > -1e300 && s.Upper[0] >= truth) {
+				t.Errorf("%s%s is %+v, want %v within its bounds", total, rest, s, truth)
+			}
+		}
+	}
+}
+
+func TestTheLastDigitOfATinyMeanIsAllThatItsBoundsAllow(t *testing.T) {
+	t.Parallel()
+	const least = math.SmallestNonzeroFloat64
+	a := startArchive(t)
+	a.twoSites(t, "x", []float64{least, least}, []float64{0, 0}, []float64{4 * least, 4 * least}, []float64{0, 0})
+	if s := a.inMinuteOne(t, `avg(X{site="p"})`, "x"); s.Lower[0] < least || s.Lower[0] > 2*least || s.Upper[0] != 3*least {
+		t.Errorf("got %+v", s)
+	}
+}

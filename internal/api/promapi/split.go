@@ -53,5 +53,5 @@ func figure(p *bounds.Point, variant expr.Variant) (float64, bool) {
 	case expr.Possible:
 		return 1, there
 	}
-	return p.Upper, there && p.Settled()
+	return p.Value(), there && p.Settled()
 }

@@ -53,7 +53,7 @@ var errOverflow = errors.New("a sum is infinite before it is scaled")
 func (v vector) overflows() bool {
 	return slices.ContainsFunc(v, func(s Series) bool {
 		return slices.ContainsFunc(s.Points, func(p bounds.Point) bool {
-			return math.IsInf(p.Lower, 1) || math.IsInf(p.Upper, -1)
+			return p.Overflowed() || math.IsInf(p.Lower, 1) || math.IsInf(p.Upper, -1)
 		})
 	})
 }

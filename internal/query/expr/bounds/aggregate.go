@@ -72,7 +72,7 @@ func (p Point) roundedOnce(points []Point, n int) Point {
 	var below, above exact.Side
 	p.Lower, below = nearest(lower, n, p.Lower)
 	p.Upper, above = nearest(upper, n, p.Upper)
-	return p.Rounded(model.Rounding(below&exact.Below | above&exact.Above))
+	return p.Rounded(model.Rounding(below&exact.Below|above&exact.Above)).ofFiniteTerms(!lower.IsInf(), !upper.IsInf())
 }
 
 // nearest returns sum / n rounded once, or else a plain figure, which keeps its −0.

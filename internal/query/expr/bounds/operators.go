@@ -141,7 +141,19 @@ func (c Comparison) Flipped() Comparison { return Comparison{c.greater, c.equal,
 func (c Comparison) AsksAbove() bool { return c.greater && !c.less }
 
 // Passes tells whether a stands in that order to b, if both are there. NaN passes != and nothing else.
-func (c Comparison) Passes(a, b Point) Presence {
+func (c Comparison) Passes(a, b Point) Presence { return c.passes(c.inDoubt(a, b)) }
+
+// inDoubt returns the points as an answer shows them, if what they have lost could change the ruling. Beside 0 the
+// rounded figures decide, so that a − b >= 0 holds for equal totals, as a >= b does.
+func (c Comparison) inDoubt(a, b Point) (_, _ Point) {
+	isZero := func(p Point) bool { return p.Lower == 0 && p.Upper == 0 && p.lost == 0 }
+	if a.lost|b.lost == 0 || isZero(a) || isZero(b) || c.passes(a.Outer(), b.Outer()) == c.passes(a, b) {
+		return a, b
+	}
+	return a.Outer(), b.Outer()
+}
+
+func (c Comparison) passes(a, b Point) Presence {
 	less, greater, equal := a.Lower < b.Upper, a.Upper > b.Lower, a.Lower <= b.Upper && b.Lower <= a.Upper
 	isNaN, nanPasses := a.MayBeNaN || b.MayBeNaN, c.less && c.greater
 	passes := less && c.less || equal && c.equal || greater && c.greater || isNaN && nanPasses
@@ -152,8 +164,9 @@ func (c Comparison) Passes(a, b Point) Presence {
 // Filter is the comparison without bool. Its bounds are narrowed to what can pass, so that a rule which
 // fires for every value that comes back sees none that fails.
 func (c Comparison) Filter(a, b Point) Point {
+	a, b = c.inDoubt(a, b)
 	r := a.Needing(b)
-	if r.Presence = min(r.Presence, c.Passes(a, b)); r.Presence == Absent || c.less && c.greater || a.Known() && a.lost == 0 {
+	if r.Presence = min(r.Presence, c.passes(a, b)); r.Presence == Absent || c.less && c.greater || a.Known() && a.lost == 0 {
 		return r
 	}
 	least, most := b.Lower, b.Upper

@@ -59,7 +59,21 @@ func Exactly(v float64) Point { return Point{Lower: v, Upper: v, Flags: Flags{Ce
 
 // Settled reports whether the point has one known value, or is known to be absent.
 func (p Point) Settled() bool {
-	return p.Presence == Absent || p.Presence == Certain && (p.onlyNaN() || p.Lower == p.Upper && !p.MayBeNaN)
+	return p.Presence == Absent || p.Presence == Certain && (p.onlyNaN() || (p.Lower == p.Upper || p.Missing == 0 && p.Overflowed()) && !p.MayBeNaN)
+}
+
+// Overflowed reports whether the point is a sum beyond the range of float64. Its near bound is the largest one, since
+// arithmetic may bring it back within that range.
+func (p Point) Overflowed() bool {
+	return p.Lower == math.MaxFloat64 && p.Upper == inf || p.Lower == -inf && p.Upper == -math.MaxFloat64
+}
+
+// Value returns that of a settled point.
+func (p Point) Value() float64 {
+	if p.Lower == -inf {
+		return -inf
+	}
+	return p.Upper
 }
 
 // Known reports whether the point, if it is there, has one value.

@@ -16,13 +16,14 @@ import (
 const tolerance = 1e-9
 
 // loss is how far the true bounds may lie below and above a point's. Each half is the leading bits of a float64,
-// rounded up, or toZero.
+// rounded up, or one of the codes below.
 type loss uint32
 
 const (
 	droppedBits = 47
-	// toZero is a loss of the bound's own size. As leading bits it would be NaN.
-	toZero loss = 0xffff
+	// As leading bits these would be NaN. toZero is a loss of the bound's own size. tiniest + n is n times the least
+	// float64, for which the leading bits would allow 2⁴⁷ times as much.
+	tiniest, toZero loss = 0xffe0, 0xffff
 )
 
 // pack returns one half of a loss, given how far its bound can move until it is 0. It is never less than v.
@@ -30,7 +31,11 @@ func pack(v, room float64) loss {
 	if !(v > 0) {
 		return 0
 	}
-	half := loss((math.Float64bits(v)-1)>>droppedBits + 1)
+	bits := math.Float64bits(v)
+	if bits < uint64(toZero-tiniest) {
+		return tiniest + loss(bits)
+	}
+	half := loss((bits-1)>>droppedBits + 1)
 	if v <= room && unpack(half, room) > room {
 		return toZero
 	}
@@ -38,8 +43,11 @@ func pack(v, room float64) loss {
 }
 
 func unpack(half loss, room float64) float64 {
-	if half == toZero {
+	switch {
+	case half == toZero:
 		return room
+	case half > tiniest:
+		return math.Float64frombits(uint64(half - tiniest))
 	}
 	return math.Float64frombits(uint64(half) << droppedBits)
 }
@@ -83,7 +91,21 @@ func (p Point) Rough() Point {
 
 // Near returns a point with a value whose bounds allow for its rounding.
 func Near(f model.Figures) Point {
+	if !finite(f.Observed) {
+		return Exactly(f.Observed).ofFiniteTerms(true, true)
+	}
 	return Exactly(f.Observed).losing(f.Observed-f.Lower, f.Upper-f.Observed)
+}
+
+// ofFiniteTerms keeps the near bound of a sum finite if the terms of that bound are.
+func (p Point) ofFiniteTerms(lower, upper bool) Point {
+	if lower {
+		p.Lower = min(p.Lower, math.MaxFloat64)
+	}
+	if upper {
+		p.Upper = max(p.Upper, -math.MaxFloat64)
+	}
+	return p
 }
 
 // Outer returns the point with bounds that allow for what was lost, where that is more than their tolerance.

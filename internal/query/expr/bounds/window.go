@@ -187,8 +187,9 @@ func (c *Caller) roundedOnce(p Point, w *Window, mean bool) Point {
 	if mean {
 		n = len(c.values)
 	}
-	v, side := nearest(vector.TotalBinary(c.values), n, p.Lower)
-	return p.At(v).Rounded(model.Rounding(side))
+	total := vector.TotalBinary(c.values)
+	v, side := nearest(total, n, p.Lower)
+	return p.At(v).Rounded(model.Rounding(side)).ofFiniteTerms(!total.IsInf(), !total.IsInf())
 }
 
 func unordered(reduce Aggregation, carry carrier) WindowFunction {
