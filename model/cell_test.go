@@ -259,4 +259,9 @@ func TestASumThatOverflowsKeepsHonestBounds(t *testing.T) {
 	if f := r.Figures(&cell); !math.IsInf(f.Observed, 1) || f.Lower != math.MaxFloat64 || !math.IsInf(f.Upper, 1) {
 		t.Errorf("got %+v", f)
 	}
+	cell, r.Over = model.Cell{}, model.OverAvg
+	r.Add(&cell, &model.Bucket{Stored: 2, Value: exact.Of(1e308).Times(2), Missing: 1}, model.Limits{Min: math.Inf(-1), Max: math.Inf(1)})
+	if f := r.Figures(&cell); f.Observed != 1e308 || !math.IsInf(f.Lower, -1) || !math.IsInf(f.Upper, 1) {
+		t.Errorf("an incomplete mean is %+v", f)
+	}
 }

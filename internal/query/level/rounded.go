@@ -2,6 +2,7 @@ package level
 
 import (
 	"encoding/binary"
+	"iter"
 	"math"
 	"math/bits"
 	"slices"
@@ -139,6 +140,25 @@ func (s *Share) allowForSlack() {
 		}
 		if c.Seen {
 			c.Figures = rounded.Allowing(c.Figures, slack, c.Missing == 0)
+		}
+	}
+}
+
+// Picked yields the steps of the least or greatest level in a complete bucket, and when each lasts.
+func (s *Share) Picked(m *Merger, bucket model.Span) iter.Seq2[model.Span, float64] {
+	return func(yield func(model.Span, float64) bool) {
+		if s.Then == model.ThenLast {
+			bucket.From = bucket.To - 1
+		}
+		m.reset(s)
+		for rest := bucket; !rest.Empty(); rest.From = m.curve.To {
+			m.seek(rest.From)
+			c := m.curve
+			for i, j := c.stepsOf(rest.Intersect(c.Span)); i < j; i++ {
+				if c.isPicked(i) && !yield(bucket.Intersect(model.Span{From: c.start(i), To: c.start(i + 1)}), c.unit(sure, i)) {
+					return
+				}
+			}
 		}
 	}
 }
