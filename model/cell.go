@@ -31,6 +31,14 @@ type Cell struct {
 	Least, Greatest exact.Sum
 }
 
+// bytes returns about how much memory the cell holds beyond its struct.
+func (c *Cell) bytes() int {
+	if c.Missing == 0 {
+		return c.Exact.Bytes()
+	}
+	return c.Exact.Bytes() + c.Observed.Bytes() + c.Lower.Bytes() + c.Upper.Bytes() + c.Least.Bytes() + c.Greatest.Bytes()
+}
+
 // Reduction is the arithmetic of a query: over time, then across sources.
 type Reduction struct {
 	Over   Over
@@ -117,12 +125,16 @@ func (a Across) addOptional(c *Cell, least, greatest exact.Sum, n int32) {
 	c.Optional += n
 }
 
-// Merge adds the sources of each cell in from to its counterpart in cells.
-func (a Across) Merge(cells, from []Cell) {
+// Merge adds the sources of each cell in from to its counterpart in cells. It returns by how much the memory of their
+// sums has grown.
+func (a Across) Merge(cells, from []Cell) (grown int64) {
 	cells = cells[:len(from)]
 	for i := range from {
+		before := cells[i].bytes()
 		a.Join(&cells[i], &from[i])
+		grown += int64(cells[i].bytes() - before)
 	}
+	return grown
 }
 
 // Join adds the sources of one cell to another.

@@ -265,3 +265,13 @@ func TestASumThatOverflowsKeepsHonestBounds(t *testing.T) {
 		t.Errorf("an incomplete mean is %+v", f)
 	}
 }
+
+func TestMergingTellsTheMemoryOfTinyAndHugeSums(t *testing.T) {
+	var cells [1]model.Cell
+	add := func(v float64) int64 {
+		return model.AcrossSum.Merge(cells[:], []model.Cell{{Stored: 1, Complete: 1, Exact: exact.Of(v)}})
+	}
+	if usual, huge, both := add(0.3), add(1e300), add(1e-300); usual != 0 || huge < 64 || both < 240 {
+		t.Errorf("grew by %d, %d and %d bytes", usual, huge, both)
+	}
+}

@@ -46,6 +46,11 @@ func (a *Area) Add(o *Area) {
 	}
 }
 
+// Bytes returns about how much memory the area holds beyond its struct.
+func (a *Area) Bytes() int {
+	return a.Exact.Bytes() + a.Observed.Bytes() + a.Lower.Bytes() + a.Upper.Bytes()
+}
+
 func (a *Area) inDoubt() bool {
 	return a.Upper != exact.Sum{} || a.Lower != exact.Sum{} || a.Observed != exact.Sum{}
 }

@@ -133,10 +133,10 @@ func (s Sum) IsInf() bool { return s.wide == plusInf || s.wide == minusInf }
 
 // Bytes returns about how much memory the sum holds beyond its struct.
 func (s Sum) Bytes() int {
-	if s.wide == nil || s.IsInf() {
+	if s.wide == nil {
 		return 0
 	}
-	return 64 + int(s.wide.MinPrec()/8)
+	return wideBytes(s.wide)
 }
 
 // Sign returns -1, 0 or 1.

@@ -12,6 +12,13 @@ var unitsInOne = big.NewFloat(math.Ldexp(float64(fives[MaxPlaces]), unitShift))
 
 func newWide() *big.Float { return new(big.Float).SetPrec(wideBits) }
 
+func wideBytes(wide *big.Float) int {
+	if wide.IsInf() {
+		return 0
+	}
+	return 96 + int(wide.MinPrec()/8)
+}
+
 // addWide adds two numbers, of which the first may be nil.
 func addWide(a, b *big.Float) *big.Float {
 	switch {

@@ -64,15 +64,19 @@ func (s *Share) Forget() {
 	s.Walked, s.tracks = nil, s.tracks[:0]
 }
 
-// Add adds the sources of another share, which has the same buckets and the same Walked.
-func (s *Share) Add(o *Share) {
+// Add adds the sources of another share, which has the same buckets and the same Walked. It returns by how much
+// the memory of its sums has grown.
+func (s *Share) Add(o *Share) (grown int64) {
 	for i := range s.Cells {
 		s.Cells[i].Add(&o.Cells[i])
 	}
 	for i := range s.Areas {
+		before := s.Areas[i].Bytes()
 		s.Areas[i].Add(&o.Areas[i])
+		grown += int64(s.Areas[i].Bytes() - before)
 	}
 	s.Start, s.tracks = min(s.Start, o.Start), append(s.tracks, o.tracks...)
+	return grown
 }
 
 func (s *Share) allTracks() []Track {

@@ -11,7 +11,8 @@ import (
 // stretch is up to [subanswer.Stretch] of a group's cells, while tasks add to them.
 type stretch struct {
 	cells *[]model.Cell
-	added int // cells, by all tasks together
+	added int   // cells, by all tasks together
+	bytes int64 // on the account
 }
 
 var gatheredCells = sync.Pool{New: func() any { return new([]model.Cell) }}
@@ -30,7 +31,7 @@ func (s *scan) deliver(w *worker, g *group, first int, cells []model.Cell) error
 		} else if all != nil {
 			s.writeStretch(w, g, begin, *all)
 			gatheredCells.Put(all)
-			s.Memory.Shrink(int64(size) * CellSize)
+			s.Memory.Shrink(g.stretches[first/subanswer.Stretch].bytes)
 		}
 		first, cells = first+n, cells[n:]
 	}
@@ -49,15 +50,26 @@ func (s *scan) gather(g *group, first, size int, cells []model.Cell) (complete *
 		if err := s.Memory.TryGrow(int64(size) * CellSize); err != nil {
 			return nil, err
 		}
-		st.cells = gatheredCells.Get().(*[]model.Cell)
+		st.cells, st.bytes = gatheredCells.Get().(*[]model.Cell), int64(size)*CellSize
 		*st.cells = buffers.Sized(*st.cells, size)
 		clear(*st.cells)
 	}
-	s.Across.Merge((*st.cells)[first%subanswer.Stretch:], cells)
+	if err := s.growBy(&st.bytes, s.Across.Merge((*st.cells)[first%subanswer.Stretch:], cells)); err != nil {
+		return nil, err
+	}
 	if st.added += len(cells); st.added == g.tasks*size {
 		complete, st.cells = st.cells, nil
 	}
 	return complete, nil
+}
+
+// growBy claims the memory by which tiny or huge sums have grown, and counts it in held.
+func (s *scan) growBy(held *int64, bytes int64) error {
+	if bytes <= 0 {
+		return nil
+	}
+	*held += bytes
+	return s.Memory.TryGrow(bytes)
 }
 
 func (s *scan) writeStretch(w *worker, g *group, first int, cells []model.Cell) {

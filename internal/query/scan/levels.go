@@ -27,7 +27,8 @@ type levelWork struct {
 type levelStretch struct {
 	share  *level.Share
 	walked level.Walked
-	added  int // by so many tasks
+	added  int   // by so many tasks
+	bytes  int64 // of the share, on the account
 }
 
 // maxSharedCells is the most cells, of all its groups, that a task adds to at a time.
@@ -269,7 +270,7 @@ func (s *scan) deliverShare(w *worker, g *group, first int, share *level.Share) 
 		}
 		defer gathered.Put(share)
 		defer share.Forget()
-		defer s.Memory.Shrink(int64(share.Buckets) * level.CellSize)
+		defer s.Memory.Shrink(st.bytes)
 	}
 	defer func() { s.Memory.Shrink(st.walked.Release()) }()
 	if !g.whole || share.Buckets < s.Buckets {
@@ -305,10 +306,12 @@ func (s *scan) gatherShare(g *group, st *levelStretch, share *level.Share) (comp
 		if err := s.Memory.TryGrow(int64(share.Buckets) * level.CellSize); err != nil {
 			return nil, err
 		}
-		st.share = gathered.Get().(*level.Share)
+		st.share, st.bytes = gathered.Get().(*level.Share), int64(share.Buckets)*level.CellSize
 		st.share.Reset(share.Grid, share.LevelReduction, &st.walked)
 	}
-	st.share.Add(share)
+	if err := s.growBy(&st.bytes, st.share.Add(share)); err != nil {
+		return nil, err
+	}
 	if st.added++; st.added == g.tasks {
 		complete, st.share = st.share, nil
 	}
