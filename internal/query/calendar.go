@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/lacuna-archive/lacuna/internal/query/scan"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
@@ -77,11 +78,9 @@ func (e *Service) joinPieces(
 		return nil, err
 	}
 	q.Buckets = buckets
-	fixed := *p
-	if fixed.scope, _, err = p.scopeOf(q, r.OmitEnded); err != nil {
+	if err := p.fixScope(q, r.OmitEnded); err != nil {
 		return nil, err
 	}
-	p = &fixed
 	r.Then, r.Across = "", "" // no reduction changes the counts, and these are the cheapest
 	answer, err := e.answerOn(ctx, r, p)
 	if err != nil {
@@ -90,22 +89,48 @@ func (e *Service) joinPieces(
 	for i := range answer.Series {
 		answer.Series[i] = wire.Series{Labels: answer.Series[i].Labels}
 	}
-	sameGroup := func(a, b wire.Series) bool { return maps.Equal(a.Labels, b.Labels) }
 	for _, request := range pieces {
 		request.CellsOnly, request.Detail = true, wire.DetailSummary
 		piece, err := e.answerOn(ctx, request, p)
 		if err != nil {
 			return nil, err
 		}
-		if !slices.EqualFunc(answer.Series, piece.Series, sameGroup) {
-			return nil, wire.Unavailablef("a shard came or went while the partial answer was made: ask again")
+		if err := appendPiece(answer, piece); err != nil {
+			return nil, err
 		}
-		for i := range piece.Series {
-			appendCells(&answer.Series[i], &piece.Series[i])
-		}
-		answer.Then, answer.Across = piece.Then, piece.Across
 	}
 	return answer, nil
+}
+
+// fixScope makes every question on the plan scan what one does, also once the plan is renewed.
+func (p *plan) fixScope(q *scan.Question, omitEnded bool) (err error) {
+	again := p.again
+	p.again = func() (*plan, error) {
+		fresh, err := again()
+		if err == nil {
+			fresh.scope, _, err = fresh.scopeOf(q, omitEnded)
+		}
+		return fresh, err
+	}
+	p.scope, _, err = p.scopeOf(q, omitEnded)
+	return err
+}
+
+// appendPiece adds the cells of a piece to those of an answer. On a renewed plan, the piece may have later groups, which are
+// left out, and holes of later sources.
+func appendPiece(answer, piece *wire.Answer) error {
+	rest := piece.Series
+	for i := range answer.Series {
+		s := &answer.Series[i]
+		k := slices.IndexFunc(rest, func(more wire.Series) bool { return maps.Equal(s.Labels, more.Labels) })
+		if k < 0 {
+			return wire.Unavailablef("a shard or a group went while the answer was made: ask again")
+		}
+		appendCells(s, &rest[k])
+		answer.Complete, rest = answer.Complete && slices.Max(rest[k].Missing) == 0, rest[k+1:]
+	}
+	answer.Then, answer.Across = piece.Then, piece.Across
+	return nil
 }
 
 func appendCells(s, more *wire.Series) {

@@ -168,6 +168,9 @@ func (n *testNode) Current() *inventory.Snapshot {
 func (n *testNode) At(_ context.Context, revision uint64, _ string) (*inventory.Snapshot, error) {
 	n.cluster.mu.Lock()
 	defer n.cluster.mu.Unlock()
+	if n.Durable() > revision+2*mostBehind {
+		return nil, wire.Unavailablef("revision %d is forgotten", revision)
+	}
 	return n.cluster.revisions[revision], nil
 }
 

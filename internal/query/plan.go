@@ -101,6 +101,30 @@ type plan struct {
 	final bool
 	// scope, if set, is what every question on the plan scans. They are then pieces of one, and have the same groups.
 	scope *scope
+	// again plans the selection on the present inventory.
+	again func() (*plan, error)
+}
+
+// mostBehind is how many revisions a plan may be old when a pass over the replicas begins. They keep several times as many.
+const mostBehind = 64
+
+// renew replaces a plan whose inventory the replicas may have forgotten, as they do during a long question
+// of several passes. A later pass may then see more sources and groups than an earlier one.
+func (e *Service) renew(ctx context.Context, p *plan) error {
+	revision := p.snapshot.Revision
+	if _, err := e.Inventory.At(ctx, revision, e.Transport.Name()); err == nil && e.Inventory.Current().Revision <= revision+mostBehind {
+		return nil
+	}
+	fresh, err := p.again()
+	if err != nil {
+		return err
+	}
+	if len(p.undeclared) > 0 { // which the earlier passes lack
+		fresh.undeclared = p.undeclared
+	}
+	fresh.final, fresh.again = true, p.again
+	*p = *fresh
+	return nil
 }
 
 // staleError says that a plan's inventory may not be the newest.
@@ -124,15 +148,22 @@ func (e *Service) withPlan(ctx context.Context, asker string, s wire.Selection, 
 	if err != nil {
 		return err
 	}
-	for round := 0; ; round++ {
+	var planned int64
+	again := func() (*plan, error) {
 		p, err := e.plan(ctx, asker, s, matchers)
+		if err != nil {
+			return nil, err
+		}
+		held.Shrink(planned)
+		planned = p.bytes()
+		return p, held.TryGrow(planned)
+	}
+	for round := 0; ; round++ {
+		p, err := again()
 		if err != nil {
 			return err
 		}
-		if err := held.TryGrow(p.bytes()); err != nil {
-			return err
-		}
-		p.final = round > 0
+		p.final, p.again = round > 0, again
 		var stale *staleError
 		if err := run(p); !errors.As(err, &stale) {
 			return err

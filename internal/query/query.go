@@ -137,6 +137,9 @@ func (e *Service) run(
 	ctx context.Context, r *Request, q *scan.Question, p *plan, held *memory.Reservation,
 ) (*render.Answer, error) {
 	held.Release()
+	if err := e.renew(ctx, p); err != nil {
+		return nil, err
+	}
 	s, groups, err := p.scopeOf(q, r.OmitEnded)
 	if err != nil {
 		return nil, err
