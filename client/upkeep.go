@@ -17,7 +17,7 @@ func (c *Client) ConfirmClock(ctx context.Context, confirmation wire.ClockConfir
 	return c.callJSON(ctx, &request{method: http.MethodPost, target: "/v1/clock"}, confirmation, nil)
 }
 
-// EndUpgrade ends an upgrade that waits for an administrator's word.
+// EndUpgrade gives an administrator's word on the pauses that an upgrade has left unknown.
 func (c *Client) EndUpgrade(ctx context.Context, upgrade wire.Upgrade) error {
 	return c.callJSON(ctx, &request{method: http.MethodPost, target: "/v1/upgrade"}, upgrade, nil)
 }

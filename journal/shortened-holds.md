@@ -44,7 +44,11 @@ it can be told apart: on a machine that a later agent has fed, when one write ha
 ## An expired term
 
 Nothing tells a stream whose longer hold has expired from one that was only relabelled ([the note](bugs/expired-longer-hold-leaves-false-pauses.md)). Doubting them all without asking would make every pause of a
-long-lived fleet unknown, and take it off the cached totals. So the upgrade and the restore ask. A waiting upgrade keeps the previous release's features, and answers as that did.
+long-lived fleet unknown, and take it off the cached totals. So at first the upgrade and the restore both asked, and a waiting upgrade kept the previous release's features.
+
+That was wrong for the upgrade. A tester reproduced the complete 2 for 8 while it waited, and the wait also kept every other fix of the release off, on any cluster where some agent had changed a
+label over 90 days ago. Refusing those level questions would have stopped dashboards at the moment of an upgrade. Now the upgrade doubts at once, and `--trust-pauses` takes that back. It deletes the
+wait, and the leader's memory of a word. A former hold of 367 days marks the streams that have not been decided, so it needs no stored field.
 
 ## Found on the way
 

@@ -405,7 +405,7 @@ paths:
   /v1/upgrade:
     post:
       operationId: endUpgrade
-      summary: End an upgrade that waits for a word on the pauses of machines whose earlier terms have expired (administrators)
+      summary: Decide about the pauses that an upgrade has left unknown, of machines whose earlier terms have expired (administrators)
       requestBody:
         required: true
         content:

@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 
@@ -185,7 +184,7 @@ func TestOpenTermsDoubtFromAnUpgradeOrARestoreOn(t *testing.T) {
 	}
 }
 
-func TestAnUpgradeAsksAboutStreamsWhoseEarlierTermHasExpired(t *testing.T) {
+func TestAnUpgradeDoubtsStreamsWhoseEarlierTermHasExpired(t *testing.T) {
 	outlived := func(hold wire.Duration, start int64) *Catalog {
 		s := founded("a", "b", "c")
 		s.cluster.Features = placement.CheckedFeatures
@@ -194,17 +193,29 @@ func TestAnUpgradeAsksAboutStreamsWhoseEarlierTermHasExpired(t *testing.T) {
 		})
 	}
 	s := outlived(wire.Minute, now-9*model.Day)
-	if _, err := s.SwitchOn(placement.ToldFeatures, now, ""); !strings.Contains(fmt.Sprint(err), "lacuna upgrade --doubt-pauses") {
-		t.Errorf("without a word: got %v", err)
-	}
-	for told, want := range map[wire.Pauses]string{wire.TrustPauses: "trusts", wire.DoubtPauses: "doubts"} {
-		if got := kinds(switchedOn(t, s, placement.ToldFeatures, told)); got != want {
-			t.Errorf("told to %s: it %s", told, got)
+	for told, want := range map[wire.Pauses]string{"": "doubts", wire.TrustPauses: "trusts", wire.DoubtPauses: "doubts"} {
+		next := switchedOn(t, s, placement.ToldFeatures, told)
+		if got, untold := kinds(next), next.CheckPausesKnown(); got != want || (untold != nil) != (told == "") {
+			t.Errorf("told %q: it %s, and warns: %v", told, got, untold)
+		}
+		if got := kinds(restoredFrom(t, next.Listing(nil).Machines)); got != want {
+			t.Errorf("told %q, and restored: it %s", told, got)
+		}
+		if again, err := declare(t, next, &wire.Declaration{Machines: next.Listing(nil).Machines}); err != nil || again.Version != next.Version {
+			t.Errorf("told %q: declaring the listing: %v", told, err)
 		}
 	}
 	for name, s := range map[string]*Catalog{"no hold": outlived(0, now-9*model.Day), "a new stream": outlived(wire.Minute, now-model.Hour)} {
-		if err := s.CheckPausesKnown(); err != nil {
-			t.Errorf("%s: got %v", name, err)
+		if next := switchedOn(t, s, placement.ToldFeatures, ""); next.Version != s.Version {
+			t.Errorf("%s: the upgrade changes it to %+v", name, next.Machine("m"))
 		}
+	}
+	shorter := wire.Machine{Name: "m", Term: 3, Streams: streamA(wire.Stream{Period: wire.Second, Hold: wire.Second})}
+	if got := kinds(switchedOn(t, declaredInTurn(t, s, shorter), placement.ToldFeatures, wire.TrustPauses)); got != "trusts doubts" {
+		t.Errorf("with a hold that is known to be shortened, it %s", got)
+	}
+	known := wire.Machine{Name: "m", Streams: streamA(wire.Stream{FormerHold: wire.Hour})}
+	if got := kinds(switchedOn(t, declaredInTurn(t, s, known), placement.ToldFeatures, wire.TrustPauses)); got != "doubts" {
+		t.Errorf("with a former hold from the expired term, it %s", got)
 	}
 }

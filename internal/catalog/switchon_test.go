@@ -11,11 +11,11 @@ import (
 
 func switchedOn(t *testing.T, s *Catalog, features placement.Features, told wire.Pauses) *Catalog {
 	t.Helper()
-	c, err := s.SwitchOn(features, now, told)
-	if err != nil {
-		t.Fatal(err)
+	s = s.Apply(s.SwitchOn(features, now)).In(&placement.Cluster{Features: features})
+	if c := s.TellPauses(told, now); c != nil && told != "" {
+		s = s.Apply(c)
 	}
-	return s.Apply(c).In(&placement.Cluster{Features: features})
+	return s
 }
 
 func TestAnUpgradeGivesEarlierTermsTheirFormerHolds(t *testing.T) {

@@ -107,7 +107,7 @@ func validateStream(s wire.Stream) error {
 		return fmt.Errorf("period must be from 1ms to %v", maxPeriod)
 	case s.Hold < 0 || s.Hold > maxPeriod:
 		return fmt.Errorf("hold must be from one period to %v", maxPeriod)
-	case s.FormerHold < 0 || s.FormerHold > maxPeriod:
+	case s.FormerHold < 0 || s.FormerHold > maxPeriod && int64(s.FormerHold) != untoldFormerHold:
 		return fmt.Errorf("former_hold must be from one period to %v", maxPeriod)
 	case s.Hold != 0 && s.NoHold:
 		return errors.New(`it has both "hold" and "no_hold"; leave one out`)

@@ -89,5 +89,5 @@ func TestATermThatRequiresTheHoldCanBeToldToDoubt(t *testing.T) {
 	o.says(0, "machines doubt-pauses m --term 1 --yes", "Nothing to do")
 	o.says(0, "machines doubt-pauses m --metric jobs --term 2 --yes", "Doubted the pauses of 1 source")
 	o.says(0, level, ",false,,2,2,8,")
-	o.says(exitFailed, "upgrade --trust-pauses", "has ended already")
+	o.says(0, "upgrade --trust-pauses", "No pauses wait")
 }

@@ -39,7 +39,7 @@ type root struct {
 	Node      nodeCmd      `cmd:"" help:"List, drain and remove nodes."`
 	Spread    spreadCmd    `cmd:"" help:"Give a region more cells of nodes, or fewer."`
 	Retention retentionCmd `cmd:"" help:"Show or change how long readings are kept."`
-	Upgrade   upgradeCmd   `cmd:"" help:"End an upgrade that lacuna status says is waiting for a decision."`
+	Upgrade   upgradeCmd   `cmd:"" help:"Decide about the pauses that lacuna status says an upgrade has left unknown."`
 	Clock     clockCmd     `cmd:"" help:"Confirm the time after the clocks have jumped."`
 
 	// Feeding it.

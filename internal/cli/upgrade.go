@@ -10,7 +10,7 @@ import (
 
 type upgradeCmd struct {
 	TrustPauses bool `xor:"pauses" required:"" help:"No expired term had a longer hold that its producer kept to. Machines count as off in their pauses, as before."`
-	DoubtPauses bool `xor:"pauses" required:"" help:"One may have had. The pauses of machines that have outlived a term become unknown."`
+	DoubtPauses bool `xor:"pauses" required:"" help:"One may have had. The pauses of machines that have outlived a term stay unknown."`
 	Connection
 }
 
@@ -30,6 +30,6 @@ func (c *upgradeCmd) Run(ctx context.Context, console *Console) error {
 	} else if err != nil {
 		return err
 	}
-	_, err = fmt.Fprintln(console.Out, "The upgrade has ended.")
+	_, err = fmt.Fprintln(console.Out, "No pauses wait for a decision any more.")
 	return err
 }

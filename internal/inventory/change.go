@@ -6,7 +6,6 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/model"
-	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // Change leads from one snapshot to the next. It holds results, not requests, so applying it
@@ -73,18 +72,6 @@ func (s *Snapshot) Apply(c *Change) *Snapshot {
 	return &next
 }
 
-// SwitchOn returns the change that raises the cluster's features, and migrates what they need.
-func (s *Snapshot) SwitchOn(features placement.Features, now int64, told wire.Pauses) (*Change, error) {
-	migrated, err := s.Catalog.SwitchOn(features, now, told)
-	if err != nil {
-		return nil, err
-	}
-	c := s.With(migrated)
-	c.Cluster = s.Clone()
-	c.Cluster.Features = features
-	return c, nil
-}
-
 // SpreadRegion returns the change of [placement.Cluster.Spread], or nil.
 func (s *Snapshot) SpreadRegion(region string, cells int) (*Change, error) {
 	spread, err := s.Spread(s.Placed(), region, cells)
@@ -99,4 +86,12 @@ func (s *Snapshot) SpreadRegion(region string, cells int) (*Change, error) {
 // Ends is [catalog.Catalog.EndFacts] for the next revision.
 func (s *Snapshot) Ends(changed []*catalog.Machine) []model.Fact {
 	return s.EndFacts(changed, s.Revision+1)
+}
+
+// SwitchOn returns the change that raises the cluster's features, and migrates what they need.
+func (s *Snapshot) SwitchOn(features placement.Features, now int64) *Change {
+	c := s.With(s.Catalog.SwitchOn(features, now))
+	c.Cluster = s.Clone()
+	c.Cluster.Features = features
+	return c
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/inventory/raftgroup"
 	"github.com/lacuna-archive/lacuna/internal/placement"
-	"github.com/lacuna-archive/lacuna/wire"
 )
 
 const spreadTimeout = 5 * time.Second
@@ -30,9 +29,6 @@ type leader struct {
 	nudge    chan struct{} // tells the supervisor that the cluster has changed
 	expiries chan []int64  // the members' times, from the supervisor, when days are due to expire
 	cramped  atomic.Bool   // most voters' disks are full
-
-	pauses         atomic.Pointer[wire.Pauses] // an administrator's word, while it waits for the upgrade to end
-	askedForPauses atomic.Bool
 }
 
 func (k *Keeper) leadWhenElected() {

@@ -19,7 +19,7 @@ func (l *leader) migrate() error {
 	l.log.Info("switching features on", "set", l.cfg.features.Oldest)
 	_, err := l.edit(func(s *inventory.Snapshot) (*inventory.Change, error) {
 		_, latest := l.Present()
-		return s.SwitchOn(l.cfg.features.Oldest, max(latest, l.wall().Millis()), "")
+		return s.SwitchOn(l.cfg.features.Oldest, max(latest, l.wall().Millis())), nil
 	})
 	return err
 }

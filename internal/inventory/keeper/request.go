@@ -244,7 +244,7 @@ func (k *Keeper) takeRequest(ctx context.Context, r request) (outcome, error) {
 	case r.FreeMachine != nil:
 		s, err = l.reset(r)
 	case r.EndUpgrade != nil:
-		s, err = l.endUpgrade(ctx, r)
+		s, err = l.endUpgrade(r)
 	case r.Refit != nil:
 		s, err = l.refit(r)
 	case r.Pardon != nil:

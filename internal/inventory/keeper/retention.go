@@ -100,10 +100,8 @@ func (k *Keeper) Warnings() (warnings []string) {
 		warnings = append(warnings, fmt.Sprintf("expiry is held back by %v, since the clocks jumped or all nodes were off; %s",
 			wire.Duration(model.Floor(clock.Lag.Millis(), model.Hour)), confirmRemedy))
 	}
-	if s.Features < placement.ToldFeatures {
-		if waits, ok := errors.AsType[*wire.Error](s.CheckPausesKnown()); ok {
-			warnings = append(warnings, waits.Message)
-		}
+	if untold := s.CheckPausesKnown(); untold != nil {
+		warnings = append(warnings, untold.Message)
 	}
 	holders := s.Holders()
 	if silent := slices.DeleteFunc(slices.Clone(holders), k.peers.Healthy); 2*len(silent) >= len(holders) {

@@ -1,13 +1,11 @@
 package keeper
 
 import (
-	"cmp"
 	"encoding/json"
 	"fmt"
 
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/placement"
-	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // featureRange is the sets of features that a program can keep to.
@@ -78,16 +76,8 @@ func (l *leader) switchFeaturesOn(reports map[string]report) error {
 		}
 		return common
 	}
-	s, told := l.Current(), *cmp.Or(l.pauses.Load(), new(wire.Pauses))
+	s := l.Current()
 	most := common(s.Cluster)
-	if told == "" && s.Features < placement.ToldFeatures && most >= placement.ToldFeatures {
-		if err := s.CheckPausesKnown(); err != nil {
-			if !l.askedForPauses.Swap(true) {
-				l.log.Warn("the upgrade waits for an administrator", "error", err)
-			}
-			return nil
-		}
-	}
 	if most <= s.Features {
 		return nil
 	}
@@ -95,10 +85,7 @@ func (l *leader) switchFeaturesOn(reports map[string]report) error {
 		features := max(s.Features, min(most, common(s.Cluster)))
 		doubt := l.doubt()
 		_, latest := l.Present()
-		change, err := s.SwitchOn(features, latest, told)
-		if err != nil {
-			return nil, err
-		}
+		change := s.SwitchOn(features, latest)
 		if doubt != nil && len(change.Machines) > 0 { // nothing bounds the time that their facts have reached
 			return nil, fmt.Errorf("the upgrade cannot end yet: %w", doubt)
 		}

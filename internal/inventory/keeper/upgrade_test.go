@@ -1,7 +1,6 @@
 package keeper
 
 import (
-	"slices"
 	"strings"
 	"testing"
 
@@ -10,7 +9,7 @@ import (
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
-func TestAnUpgradeWaitsForAWordOnThePausesOfAnExpiredTerm(t *testing.T) {
+func TestAnUpgradeDoubtsThePausesAfterAnExpiredTermUntilItIsTold(t *testing.T) {
 	t.Parallel()
 	c := formed(t, 3, func(cfg *Config) { cfg.features = featureRange{placement.OldestFeatures, placement.CheckedFeatures} })
 	now := c.node("n1").now()
@@ -27,24 +26,26 @@ func TestAnUpgradeWaitsForAWordOnThePausesOfAnExpiredTerm(t *testing.T) {
 		c.start(name)
 		c.awaitReady(name)
 	}
-	c.await("the leader has asked", func() bool {
-		return slices.ContainsFunc(c.running(), func(name string) bool {
-			l := c.node(name).leader.Load()
-			return l != nil && l.askedForPauses.Load()
-		})
-	})
 	n := c.node("n2")
-	if warnings := strings.Join(n.Warnings(), "\n"); n.Current().Features != placement.CheckedFeatures || !strings.Contains(warnings, "lacuna upgrade --trust-pauses") {
-		t.Fatalf("with set %d, the warnings are %q", n.Current().Features, warnings)
+	c.await("the upgrade has ended", func() bool { return n.Current().Features == placement.ToldFeatures })
+	state := func() (doubts, warns bool) {
+		s, err := n.Refresh(t.Context())
+		if err != nil {
+			t.Fatal(err)
+		}
+		stream := s.Machine("m").Streams[0]
+		return stream.Doubts(model.Span{From: stream.Start, To: now + model.Day}),
+			strings.Contains(strings.Join(n.Warnings(), "\n"), "lacuna upgrade --trust-pauses")
 	}
-	if err := n.EndUpgrade(t.Context(), wire.DoubtPauses); err != nil {
-		t.Fatal(err)
+	if doubts, warns := state(); !doubts || !warns {
+		t.Fatalf("before a word: doubts %v, warns %v", doubts, warns)
 	}
-	s := n.Current()
-	if stream := s.Machine("m").Streams[0]; s.Features != placement.ToldFeatures || !stream.Doubts(model.Span{From: stream.Start, To: now + model.Day}) {
-		t.Errorf("with set %d, it doubts %v", s.Features, stream.Doubted())
-	}
-	if err := n.EndUpgrade(t.Context(), wire.TrustPauses); !wire.HasCode(err, wire.CodeConflict) {
-		t.Errorf("a second word: got %v", err)
+	for _, word := range []wire.Pauses{wire.TrustPauses, wire.TrustPauses, wire.DoubtPauses} { // only the first counts
+		if err := n.EndUpgrade(t.Context(), word); err != nil {
+			t.Fatal(err)
+		}
+		if doubts, warns := state(); doubts || warns {
+			t.Errorf("after %q: doubts %v, warns %v", word, doubts, warns)
+		}
 	}
 }
