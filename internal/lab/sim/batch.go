@@ -31,13 +31,16 @@ func (b *Batch) addIf(src Source, from, to int64, wanted func(Span) bool) {
 }
 
 func (b *Batch) addSpan(src Source, span Span) {
+	if src.Metric == RelayedJobs {
+		span = src.renumbered(span)
+	}
 	run := client.Run{Machine: src.Name, Metric: string(src.Metric), Seq: span.Seq}
 	if span.Epoch != src.Start {
 		run.Epoch = span.Epoch
 	}
 	b.values = src.AppendValues(b.values, span.Slot, span.N)
 	run.Values = b.values[len(b.values)-int(span.N):]
-	if src.Jitters && span.N > 1 {
+	if (src.Jitters || src.Metric == RelayedJobs) && span.N > 1 {
 		for slot := span.Slot; slot < span.End(); slot++ {
 			b.times = append(b.times, src.Time(slot))
 		}

@@ -82,9 +82,10 @@ func (f *Federation) Declaration(m *Machine) client.Machine {
 	}
 	for src := range f.sourcesOf(m) {
 		lo, hi := src.Limits()
-		stream := client.Stream{Period: client.Duration(Period), Start: &src.Start, Min: new(client.Float(lo))}
+		period, hold := src.Metric.terms()
+		stream := client.Stream{Period: client.Duration(period), Start: &src.Start, Min: new(client.Float(lo))}
 		if !f.NoHolds {
-			stream.Hold = stream.Period // a machine that is on skips no slot
+			stream.Hold = client.Duration(hold)
 		}
 		if !math.IsInf(hi, 1) {
 			stream.Max = new(client.Float(hi))
@@ -109,7 +110,7 @@ func Discover(ctx context.Context, c *client.Client) (*Federation, error) {
 	if _, err := fmt.Sscanf(signature+" "+cmp.Or(grids, "1"), configFormat+" %d", &cfg.Seed, &cfg.Machines, &cfg.Sites, &cfg.GapsPerWeek, &cfg.Grids); err != nil {
 		return nil, fmt.Errorf("the archive's machine %s is not the simulator's (%w); use another archive", firstMachine, err)
 	}
-	for _, metric := range Metrics {
+	for _, metric := range knownMetrics {
 		stream, declared := m.Streams[string(metric)]
 		if stream.Start == nil {
 			stream.Start = m.Start
@@ -145,7 +146,7 @@ func Establish(ctx context.Context, c *client.Client, cfg Config) (*Federation, 
 }
 
 func (f *Federation) metrics() []Metric {
-	return slices.DeleteFunc(slices.Clone(Metrics), func(m Metric) bool {
+	return slices.DeleteFunc(slices.Clone(knownMetrics), func(m Metric) bool {
 		_, found := f.Stream(m)
 		return !found
 	})

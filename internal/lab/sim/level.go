@@ -8,8 +8,8 @@ import (
 	"strings"
 )
 
-// Every simulated source has one period and a hold of one slot. So a source's level in a slot is that
-// slot's reading, and a group's level changes only between slots.
+// The sources of a metric share a period, so a group's level changes only between slots. Unless they are
+// relayed, they have a hold of one slot, and a source's level in a slot is that slot's reading.
 
 // instant is a group in one slot.
 type instant struct {
@@ -18,6 +18,14 @@ type instant struct {
 	// certain and optional are the upper limits of the sources that are in a hole: of those that are
 	// known to have a reading there, and of those that may have one. Every lower limit is 0.
 	certain, optional tally
+}
+
+func (i *instant) add(reading float64, lost bool) {
+	if lost {
+		i.lost.addOne(reading)
+	} else {
+		i.delivered.addOne(reading)
+	}
 }
 
 // bounds returns the least and the greatest level that the stored facts allow.
@@ -102,20 +110,24 @@ type LevelCell struct {
 // Level combines sources in each slot, and reduces the result over the time in [from, to).
 func (o *Oracle) Level(sources []Source, from, to int64, then, across string) LevelCell {
 	cell := LevelCell{Cell: Cell{Census: Census{Exact: true}}, Coverage: 1}
-	touched := interval{from / Period, (to + Period - 1) / Period}
+	period, addLevels := Period, o.addReadings
+	if len(sources) > 0 && sources[0].Metric == RelayedJobs {
+		period, addLevels = relayPeriod, o.addHeld
+	}
+	touched := interval{from / period, (to + period - 1) / period}
 	instants := make([]instant, touched.to-touched.from)
 	earliest := Never
 	var lived, inHoles int64
 	for _, src := range sources {
 		earliest = min(earliest, src.Start)
-		o.addReadings(instants, touched, src)
+		addLevels(instants, touched, src)
 		census, report := o.Report(src, from, to)
 		cell.add(census)
 		lived += overlap(interval{src.Start, src.End}, interval{from, to})
 		_, limit := src.Limits()
 		addHole := func(begin, end int64, full bool) {
 			inHoles += overlap(interval{begin, end}, interval{from, to})
-			for slot := max(begin/Period, touched.from); slot < min(end/Period, touched.to); slot++ {
+			for slot := max(begin/period, touched.from); slot < min(end/period, touched.to); slot++ {
 				if at := &instants[slot-touched.from]; full {
 					at.certain.addOne(limit)
 				} else {
@@ -133,7 +145,7 @@ func (o *Oracle) Level(sources []Source, from, to int64, then, across string) Le
 	if lived > 0 {
 		cell.Coverage = float64(lived-inHoles) / float64(lived)
 	}
-	cell.reduce(instants, interval{max(from, earliest), to}, touched.from, then, across)
+	cell.reduce(instants, interval{max(from, earliest), to}, touched.from*period, period, then, across)
 	return cell
 }
 
@@ -144,22 +156,18 @@ func (o *Oracle) addReadings(instants []instant, slots interval, src Source) {
 		o.values = src.AppendValues(o.values[:0], s.Slot, s.N)
 		at := instants[s.Slot-slots.from:]
 		for i, v := range o.values {
-			if s.Lost {
-				at[i].lost.addOne(v)
-			} else {
-				at[i].delivered.addOne(v)
-			}
+			at[i].add(v, s.Lost)
 		}
 	}
 }
 
-// reduce works out the cell's figures over some milliseconds, from the instants that begin with a slot.
-func (c *LevelCell) reduce(instants []instant, during interval, firstSlot int64, then, across string) {
+// reduce works out the cell's figures over some milliseconds, from instants that begin at first, a period apart.
+func (c *LevelCell) reduce(instants []instant, during interval, first, period int64, then, across string) {
 	var taken, delivered, lower, upper []stretch
 	var anyOpen, anyDelivered, anyHole bool
 	for i := range instants {
-		at, begin := &instants[i], (firstSlot+int64(i))*Period
-		ms := overlap(interval{begin, begin + Period}, during)
+		at, begin := &instants[i], first+int64(i)*period
+		ms := overlap(interval{begin, begin + period}, during)
 		if ms == 0 {
 			continue
 		}

@@ -131,7 +131,7 @@ func consistent(q client.Query, a *client.Answer, buckets int) error {
 		}
 		for b := range buckets {
 			stored, missing = stored+s.Stored[b], missing+s.Missing[b]
-			if !cellConsistent(&s, b, q.Then != "") {
+			if !cellConsistent(&s, b, q) {
 				return fmt.Errorf("series %v, bucket %d: observed %g in [%g, %g] with %d stored and %d missing",
 					s.Labels, b, s.Observed[b], s.Lower[b], s.Upper[b], s.Stored[b], s.Missing[b])
 			}
@@ -146,13 +146,16 @@ func consistent(q client.Query, a *client.Answer, buckets int) error {
 	return reportsConsistent(q, a)
 }
 
-func cellConsistent(s *client.Series, b int, level bool) bool {
+func cellConsistent(s *client.Series, b int, q client.Query) bool {
 	observed, lower, upper, complete := s.Observed[b], s.Lower[b], s.Upper[b], s.Missing[b] == 0
 	switch {
 	case complete && !(near(lower, observed) && near(upper, observed)), math.IsNaN(lower) != math.IsNaN(upper):
 		return false
-	case level:
-		return atMost(lower, upper) && s.Coverage[b] >= 0 && s.Coverage[b] <= 1 && complete == (s.Coverage[b] == 1)
+	case q.Then != "":
+		// Under a long hold, a hole just before the bucket makes it incomplete, and takes nothing from its coverage.
+		covered := s.Coverage[b] == 1
+		return atMost(lower, upper) && s.Coverage[b] >= 0 && s.Coverage[b] <= 1 &&
+			(complete == covered || covered && Metric(q.Metric) == RelayedJobs)
 	}
 	empty := s.Stored[b] == 0 && complete
 	return math.IsNaN(observed) == (s.Stored[b] == 0) && math.IsNaN(lower) == empty

@@ -179,6 +179,9 @@ func (o *Oracle) Report(src Source, from, to int64) (Census, *client.Report) {
 	r.Stored, r.Missing = c.Delivered, r.InGaps+r.InTail
 	r.GapCount, r.TailCount = int64(len(r.Gaps)), int64(len(r.Tails))
 	c.Counts = r.Counts
+	if src.Metric == RelayedJobs {
+		c.Exact = o.unbroken(src, touched)
+	}
 	return c, r
 }
 

@@ -87,6 +87,22 @@ func (f *Federation) firstLack(ctx context.Context, c *client.Client, sites []*S
 	return to, metric, nil
 }
 
+// Delivered counts the readings that are taken before a time's slot, and not lost.
+func (f *Federation) Delivered(until int64) (readings int64) {
+	var spans []Span
+	for _, m := range f.AllMachines {
+		for src := range f.sourcesOf(m) {
+			spans = src.AppendSpans(spans[:0], 0, until/Period)
+			for _, s := range spans {
+				if !s.Lost {
+					readings += s.N
+				}
+			}
+		}
+	}
+	return readings
+}
+
 // deliveredByHour counts the readings that are not lost in each hour of [from, to), which are whole slots.
 func deliveredByHour(machines []*Machine, stream Stream, from, to int64) []int64 {
 	const slots = Hour / Period

@@ -6,7 +6,7 @@ import (
 	"slices"
 )
 
-// Metric is one of the five simulated metrics.
+// Metric is one of the simulated metrics.
 type Metric string
 
 // The simulated metrics.
@@ -21,15 +21,21 @@ const (
 	LoadAverage Metric = "load"
 	// DiskFree is bytes, in whole 4 KiB blocks, and creeps downwards.
 	DiskFree Metric = "disk_free"
+	// RelayedJobs is like RunningJobs, but stored as a relay would: with a fine period, a long hold, and tails for gaps.
+	RelayedJobs Metric = "jobs_relayed"
+	// Utilisation is a share that uses every bit of a float, as the result of a division does.
+	Utilisation Metric = "utilisation"
 )
 
-// Metrics lists every simulated metric.
+// Metrics lists the five metrics of the usual federation.
 var Metrics = []Metric{RunningJobs, FreeCPUs, QueueLength, LoadAverage, DiskFree}
+
+var knownMetrics = append(slices.Clone(Metrics), RelayedJobs, Utilisation)
 
 // UnmarshalText accepts the name of a simulated metric.
 func (m *Metric) UnmarshalText(text []byte) error {
-	if !slices.Contains(Metrics, Metric(text)) {
-		return fmt.Errorf("%q is not simulated; choose from %v", text, Metrics)
+	if !slices.Contains(knownMetrics, Metric(text)) {
+		return fmt.Errorf("%q is not simulated; choose from %v", text, knownMetrics)
 	}
 	*m = Metric(text)
 	return nil
@@ -49,7 +55,9 @@ const (
 // The greatest is infinite for the queue and the load.
 func (s Source) Limits() (lo, hi float64) {
 	switch s.Metric {
-	case RunningJobs, FreeCPUs:
+	case Utilisation:
+		return 0, 1
+	case RunningJobs, FreeCPUs, RelayedJobs:
 		return 0, float64(s.Cores)
 	case DiskFree:
 		return 0, float64(s.Cores) * diskBlocksPerCore * diskBlock
@@ -101,7 +109,12 @@ func (s Source) fill(out []float64, key uint64, stretch int64) {
 	d := dice(hash(key, saltValues, stretch))
 	cores := int64(s.Cores)
 	switch s.Metric {
-	case RunningJobs:
+	case Utilisation:
+		busy := float64(s.busy(stretch))
+		for i := range out {
+			out[i] = (busy - 64*float64(d.next()>>11)/(1<<53)) / 1024
+		}
+	case RunningJobs, RelayedJobs:
 		walk(out, d, jobSteps, cores*s.busy(stretch)>>10, cores)
 	case FreeCPUs:
 		walk(out, d, cpuSteps, cores-cores*s.busy(stretch)>>10, cores)

@@ -49,7 +49,8 @@ func (f *Federation) Verify(s *Sample, o *Oracle, budget int64) (Verified, error
 	}
 	for _, c := range s.cells {
 		g := groups[c.series]
-		cost := int64(len(g.Sources)) * (costOfSource + (c.to-c.from)/Period)
+		period, _ := Metric(q.Metric).terms()
+		cost := int64(len(g.Sources)) * (costOfSource + (c.to-c.from)/period)
 		if cost > budget {
 			continue
 		}

@@ -81,6 +81,47 @@ func TestTheArchiveAgreesWithTheTruth(t *testing.T) {
 	}
 }
 
+func TestTheArchiveAgreesWithTheTruthAboutRelayedDataAndFloats(t *testing.T) {
+	const settled = past + 3*Day + 7*Minute
+	f, c := loaded(t, Config{Seed: 4, Machines: 150, GapsPerWeek: 100, Streams: []Stream{{RelayedJobs, past}, {Utilisation, past}}}, settled)
+	d := dice(2)
+	for i := range 300 {
+		length := 1 + d.below(pick(&d, Minute, Hour, Day))
+		from := pick(&d, past-Minute, past+d.below(3*Day), past+d.below(3*Day), settled-d.below(length))
+		q := client.Query{
+			Metric: string(pick(&d, RelayedJobs, RelayedJobs, Utilisation)), From: from, To: from + length, Step: client.Duration(1 + length/(1+d.below(30))),
+			Match: pick(&d, "", `{site="site001"}`), By: pick(&d, nil, []string{"machine"}), Across: pick(&d, "sum", "count", "min", "max", "avg"),
+		}
+		if i%3 == 0 {
+			q.Over = pick(&d, "avg", "sum", "count", "min", "max", "last")
+		} else {
+			q.Then = pick(&d, "avg", "integral", "min", "max", "last", "p95")
+		}
+		answer, err := c.Query(t.Context(), q)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if err := verifyAll(f, q, answer, settled); err != nil {
+			t.Fatalf("%s: %v", q.Values().Encode(), err)
+		}
+	}
+
+	q := client.Query{Metric: string(RelayedJobs), From: past + Day, To: past + Day + Hour, By: []string{"machine"}, Then: "avg"}
+	answer, err := c.Query(t.Context(), q)
+	if err != nil || answer.InTail == 0 || answer.InGaps != 0 {
+		t.Fatalf("silences should be tails: %+v, %v", answer, err)
+	}
+	whole := &answer.Series[slices.IndexFunc(answer.Series, func(s client.Series) bool { return s.Missing[0] == 0 })]
+	whole.Observed[0], whole.Lower[0], whole.Upper[0] = whole.Observed[0]+0.01, whole.Lower[0]+0.01, whole.Upper[0]+0.01
+	if verifyAll(f, q, answer, settled) == nil {
+		t.Error("a wrong level passed")
+	}
+	stored, err := c.Query(t.Context(), client.Query{Metric: string(Utilisation), From: past, To: settled, Over: "avg"})
+	if err != nil || 2*stored.Stored != f.Delivered(settled) {
+		t.Errorf("%d readings are said to be delivered, and one of two metrics has %+v, %v", f.Delivered(settled), stored.Counts, err)
+	}
+}
+
 func TestWhatOneSiteOwesIsFoundWhileItsFirstMachineIsSilent(t *testing.T) {
 	cfg := Config{Seed: 4, Machines: 60, GapsPerWeek: 100, Streams: []Stream{{RunningJobs, past}}}
 	f, oracle, settled := newFederation(t, cfg), Oracle{}, past+2*Hour
