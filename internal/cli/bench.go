@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"runtime/debug"
 	"slices"
 	"time"
 
@@ -18,6 +17,8 @@ import (
 
 type benchCmd struct {
 	Headline benchHeadlineCmd `cmd:"" default:"withargs" help:"Ask the mix of questions during a storm and a node's failure (the default)."`
+	Full     benchFullCmd     `cmd:"" help:"Run the whole headline at full size, in 8 GiB a node, and compare it with its goals."`
+	Overload benchOverloadCmd `cmd:"" help:"Ask that archive up to ten times as much as it can answer, and see it recover."`
 	Single   benchSingleCmd   `cmd:"" help:"Ask each class of question one at a time, also with a node killed and after a restart."`
 	Growth   benchGrowthCmd   `cmd:"" help:"Measure the CPU that each kind of work costs, and its spread over the nodes."`
 	Peers    benchPeersCmd    `cmd:"" help:"Run other stores beside Lacuna, on the same readings and CPUs."`
@@ -53,8 +54,7 @@ func (a benchArchive) canJudge(mixes ...bench.Mix) error {
 
 // with calls run with the archive. A local one is loaded up to lag before now.
 func (t *BenchTarget) with(ctx context.Context, console *Console, lag time.Duration, run func(benchArchive) error) (err error) {
-	// Decoded answers are large and short-lived; collecting them often would show in the waits.
-	defer debug.SetGCPercent(debug.SetGCPercent(400))
+	defer collectSeldom()()
 	var a benchArchive
 	if t.Nodes == 0 {
 		if a.config, err = t.Config(); err != nil {
@@ -84,7 +84,7 @@ func (t *BenchTarget) with(ctx context.Context, console *Console, lag time.Durat
 		}
 		defer os.RemoveAll(dir)
 	}
-	a.local, err = bench.StartLocal(ctx, localcluster.Config{Program: t.Program, Nodes: int(t.Nodes), Dir: dir, BasePort: int(t.Port)}, t.CPUs)
+	a.local, err = bench.StartLocal(ctx, localcluster.Config{Program: t.Program, Nodes: int(t.Nodes), Dir: dir, BasePort: int(t.Port)}, t.CPUs, nil)
 	if err != nil {
 		return err
 	}
@@ -93,7 +93,7 @@ func (t *BenchTarget) with(ctx context.Context, console *Console, lag time.Durat
 		return err
 	}
 	a.config = client.Config{URLs: a.local.URLs(), JSON: t.JSON}
-	if a.federation, err = a.local.Populate(ctx, t.federation(), time.Now().Add(-lag).UnixMilli(), benchLog(console)); err != nil {
+	if a.federation, err = a.local.Populate(ctx, t.federation(), time.Now().Add(-lag).UnixMilli(), 3*time.Minute, benchLog(console)); err != nil {
 		return err
 	}
 	return run(a)
@@ -215,12 +215,7 @@ func questionSeed(chosen uint64) uint64 {
 	return uint64(time.Now().UnixNano())
 }
 
-func wrongAnswers(record *bench.Record) error {
-	if n := record.Wrong(); n > 0 {
-		return fmt.Errorf("%d answers were wrong", n)
-	}
-	return nil
-}
+func wrongAnswers(record *bench.Record) error { return wrongCount(record.Wrong()) }
 
 type benchSingleCmd struct {
 	BenchTarget

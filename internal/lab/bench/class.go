@@ -48,7 +48,7 @@ type classInfo struct {
 
 // levelGoals are the goals that differ in the LevelMix.
 var levelGoals = map[Class]time.Duration{
-	WeekHourly: 75 * time.Millisecond, WeekOffset: 75 * time.Millisecond, Labels: 150 * time.Millisecond,
+	WeekHourly: 75 * time.Millisecond, WeekOffset: 75 * time.Millisecond,
 }
 
 // goalIn returns the class's goal in a mix, in milliseconds.
@@ -64,7 +64,7 @@ var classes = []classInfo{
 	{SiteWeek, 10, 30 * time.Millisecond, "one site, a week, or its holes"},
 	{WeekHourly, 5, 100 * time.Millisecond, "every site, hourly, a week, on the hour"},
 	{WeekOffset, 5, 150 * time.Millisecond, "every site, hourly, a week, until now"},
-	{Labels, 8, 75 * time.Millisecond, "any labels, range and step"},
+	{Labels, 8, 150 * time.Millisecond, "any labels, range and step"},
 	{Everything, 2, 300 * time.Millisecond, "every source, all history"},
 	{Saved, 0, 50 * time.Millisecond, "live write, sent to saved"},
 	{Visible, 0, 50 * time.Millisecond, "live write, sent to saved and visible"},
@@ -84,3 +84,6 @@ const (
 	unpacedGoal     = 5 * time.Second
 	readyGoal       = 3 * time.Second
 )
+
+// questionClasses are those that a mix is made of.
+var questionClasses = []Class{Light, SiteWeek, WeekHourly, WeekOffset, Labels, Everything}

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"fmt"
+	"os"
 	"os/exec"
 	"runtime"
 	"strconv"
@@ -51,21 +52,42 @@ func (c CPUs) share(i, n int) CPUs {
 	return CPUs{c.first + i*c.count/n, c.count / n}
 }
 
+func allowedCPUs() ([]uint64, error) {
+	self, err := procfs.Self()
+	if err != nil {
+		return nil, fmt.Errorf("confining programs to CPUs needs Linux: %w", err)
+	}
+	status, err := self.NewStatus()
+	return status.CpusAllowedList, err
+}
+
+// firstCPUs returns the first n of this process's CPUs. They must be in a row, and leave it a quarter as many.
+func firstCPUs(n int) (CPUs, error) {
+	if n == 0 {
+		return CPUs{}, nil
+	}
+	allowed, err := allowedCPUs()
+	if err != nil {
+		return CPUs{}, err
+	}
+	if own := (n + 3) / 4; len(allowed) < n+own || int(allowed[n-1]-allowed[0]) != n-1 {
+		return CPUs{}, fmt.Errorf("the nodes need %d CPUs in a row and the benchmark %d more, but it may use only %v; "+
+			"for a trial, lower --cores", n, own, allowed)
+	}
+	return CPUs{int(allowed[0]), n}, nil
+}
+
 // Avoid moves this process to those of its CPUs that are outside c, if there are any.
 func (c CPUs) Avoid() error {
 	if c.count == 0 {
 		return nil
 	}
-	self, err := procfs.Self()
-	if err != nil {
-		return fmt.Errorf("--cpus needs Linux: %w", err)
-	}
-	status, err := self.NewStatus()
+	allowed, err := allowedCPUs()
 	if err != nil {
 		return err
 	}
 	var rest []string
-	for _, cpu := range status.CpusAllowedList {
+	for _, cpu := range allowed {
 		if int(cpu) < c.first || int(cpu) >= c.first+c.count {
 			rest = append(rest, strconv.Itoa(int(cpu)))
 		}
@@ -73,7 +95,7 @@ func (c CPUs) Avoid() error {
 	if len(rest) == 0 {
 		return nil
 	}
-	out, err := exec.Command("taskset", "-a", "-p", "-c", strings.Join(rest, ","), strconv.Itoa(self.PID)).CombinedOutput()
+	out, err := exec.Command("taskset", "-a", "-p", "-c", strings.Join(rest, ","), strconv.Itoa(os.Getpid())).CombinedOutput()
 	if err != nil {
 		return fmt.Errorf("--cpus needs taskset: %w: %s", err, out)
 	}

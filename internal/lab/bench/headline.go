@@ -29,8 +29,7 @@ const (
 // Headline is one run of the mix of questions, with live readings and a storm.
 //
 // Questions begin Warmup before Begin. A twelfth of the way through the run,
-// every site comes back from a partition; half-way, Fault is called. With Agents, they
-// say when the sites come back, and Fault is called a second later.
+// every site comes back from a partition; with Agents, they say when. Faults are caused meanwhile.
 type Headline struct {
 	Archive    client.Config
 	Federation *sim.Federation
@@ -54,10 +53,19 @@ type Headline struct {
 	Unpaced bool
 	// Agents, if set, replaces each site's one sender.
 	Agents *Agents
-	Fault  func() error
+	// Faults are in order of time.
+	Faults []Fault
+	// Mend, if set, is called when the last request has ended, before the saved readings are counted.
+	Mend func(*Record) error
 	// Watch, if set, is called at Begin, and what it returns at the end.
 	Watch func() func(*Record)
 	Log   Log
+}
+
+// Fault is something that is done to the archive, At after the beginning or once the fault before it is done.
+type Fault struct {
+	At time.Duration
+	Do func(context.Context) error
 }
 
 // Log is where a benchmark says what it is doing, and where it draws progress bars.
@@ -106,6 +114,11 @@ func (h Headline) Run(ctx context.Context) (*Record, error) {
 	if err := r.load(ctx); err != nil {
 		return nil, err
 	}
+	if h.Mend != nil {
+		if err := h.Mend(&r.record); err != nil {
+			return nil, err
+		}
+	}
 	if err := r.record.countSaved(ctx, h); err != nil {
 		return nil, err
 	}
@@ -116,17 +129,22 @@ func (h Headline) Run(ctx context.Context) (*Record, error) {
 
 // load asks, writes and causes the fault.
 func (r *run) load(ctx context.Context) error {
-	// A weekly answer takes 15 ms to decode. While all of Go's threads do that, no other reply is even noticed, and
-	// the wait would be the benchmark's own. With spare threads the system runs whichever has just woken.
 	if r.Rate > 0 {
-		runtime.GOMAXPROCS(3 * runtime.GOMAXPROCS(0))
-		defer runtime.SetDefaultGOMAXPROCS()
+		defer spareThreads()()
 	}
 	group, running := errgroup.WithContext(ctx)
 	for _, part := range []func(context.Context) error{r.ask, r.askAnew, r.feed, r.flush, r.direct} {
 		group.Go(func() error { return part(running) })
 	}
 	return group.Wait()
+}
+
+// spareThreads lasts until what it returns is called. A weekly answer takes 15 ms to decode. While all of Go's threads
+// do that, no other reply is even noticed, and the wait would be the benchmark's own. With spare threads the system
+// runs whichever has just woken.
+func spareThreads() (restore func()) {
+	runtime.GOMAXPROCS(3 * runtime.GOMAXPROCS(0))
+	return runtime.SetDefaultGOMAXPROCS
 }
 
 // prepare fixes Begin, and loads what the archive lacks before the backlog.
@@ -196,16 +214,18 @@ func (r *run) direct(ctx context.Context) error {
 	if r.Watch != nil {
 		defer r.update(r.Watch())
 	}
-	if r.Fault != nil {
-		at := r.Duration / 2
-		if r.Agents != nil {
-			at = r.Agents.Return() + time.Second
-		}
-		if err := sleep.Until(ctx, r.Begin.Add(at)); err != nil {
+	for i, fault := range r.Faults {
+		if err := sleep.Until(ctx, r.Begin.Add(fault.At)); err != nil {
 			return err
 		}
-		r.update(func(rec *Record) { rec.FaultAt = time.Since(r.Begin) })
-		if err := r.Fault(); err != nil {
+		r.update(func(rec *Record) {
+			if i == 0 {
+				rec.FaultAt = time.Since(r.Begin)
+			} else {
+				rec.LaterFaults = append(rec.LaterFaults, time.Since(r.Begin))
+			}
+		})
+		if err := fault.Do(ctx); err != nil {
 			return err
 		}
 	}
@@ -233,7 +253,7 @@ func (r *run) ask(ctx context.Context) error {
 			return err
 		}
 		asking.Go(func() { r.askOne(ctx, r.askers, class, q, sendAt, seed) })
-		due = due.Add(time.Duration(g.rng.ExpFloat64() / r.Rate * float64(time.Second)))
+		due = due.Add(g.pause(r.Rate))
 	}
 	r.update(func(rec *Record) { rec.Repeats = g.repeats })
 	return nil

@@ -21,10 +21,10 @@ const readyTimeout = 5 * time.Minute
 // Local is a cluster on this machine that the benchmark starts, and can break.
 type Local struct{ *localcluster.Cluster }
 
-// StartLocal starts a cluster on the given CPUs, and waits until it is ready.
-func StartLocal(ctx context.Context, cfg localcluster.Config, cpus CPUs) (*Local, error) {
+// StartLocal starts a cluster on the given CPUs, and waits until it is ready. memory may be nil.
+func StartLocal(ctx context.Context, cfg localcluster.Config, cpus CPUs, memory MemoryGroups) (*Local, error) {
 	cfg.Args = []string{"--retention", "forever"}
-	cfg.Wrap = func(i int) []string { return cpus.share(i, cfg.Nodes).Wrap() }
+	cfg.Wrap = func(i int) []string { return append(memory.wrap(i), cpus.share(i, cfg.Nodes).Wrap()...) }
 	cluster, err := localcluster.Start(cfg)
 	if err != nil {
 		return nil, err
@@ -42,9 +42,9 @@ func (l *Local) waitReady(ctx context.Context) error {
 	return l.WaitReady(ctx)
 }
 
-// Populate declares a federation and loads it up to until, then waits for the
+// Populate declares a federation and loads it up to until, then waits, for so long at most, for the
 // nodes to finish the work that loading left them.
-func (l *Local) Populate(ctx context.Context, cfg sim.Config, until int64, log Log) (*sim.Federation, error) {
+func (l *Local) Populate(ctx context.Context, cfg sim.Config, until int64, patience time.Duration, log Log) (*sim.Federation, error) {
 	c, err := client.New(client.Config{URLs: l.URLs()})
 	if err != nil {
 		return nil, err
@@ -61,7 +61,7 @@ func (l *Local) Populate(ctx context.Context, cfg sim.Config, until int64, log L
 		return nil, err
 	}
 	began := time.Now()
-	if err := WaitQuiet(ctx, l.PIDs()...); err != nil {
+	if err := waitQuiet(ctx, patience, l.PIDs()); err != nil {
 		return nil, err
 	}
 	fmt.Fprintf(log.Notes, "the nodes worked for another %.0f s\n", time.Since(began).Seconds())
@@ -110,9 +110,13 @@ const (
 func (l *Local) Run(ctx context.Context, h Headline, s Scenario) (*Record, error) {
 	signal, fails := map[Scenario]syscall.Signal{Kill: syscall.SIGKILL, Freeze: syscall.SIGSTOP}[s]
 	if fails {
-		h.Fault = func() error { return l.victim().Signal(signal) }
+		at := h.Duration / 2
+		if h.Agents != nil {
+			at = h.Agents.Return() + time.Second
+		}
+		h.Faults = []Fault{{at, func(context.Context) error { return l.victim().Signal(signal) }}}
 	}
-	h.Watch = func() func(*Record) { return watch(l.PIDs()) }
+	h.Watch = func() func(*Record) { return watch(l.PIDs) }
 	r, err := h.Run(ctx)
 	if err != nil || !fails {
 		return r, err
@@ -128,6 +132,7 @@ func (l *Local) Run(ctx context.Context, h Headline, s Scenario) (*Record, error
 type usage struct {
 	seconds map[int]float64
 	memory  uint64 // the highest sum seen
+	fullest uint64 // the most that any one has held
 }
 
 // sample returns the processes' CPU seconds so far.
@@ -142,9 +147,11 @@ func (u *usage) sample(pids []int) (seconds float64) {
 			u.seconds[pid] = times.User + times.System
 		}
 		if info, err := p.MemoryInfo(); err == nil {
-			memory += info.RSS
+			memory, u.fullest = memory+info.RSS, max(u.fullest, info.RSS)
 		}
-		seconds += u.seconds[pid]
+	}
+	for _, used := range u.seconds {
+		seconds += used
 	}
 	u.memory = max(u.memory, memory)
 	return seconds
@@ -154,9 +161,9 @@ func (u *usage) sample(pids []int) (seconds float64) {
 func CPUSeconds(pids []int) float64 { return new(usage).sample(pids) }
 
 // watch samples processes until the function that it returns is called.
-func watch(pids []int) func(*Record) {
+func watch(pids func() []int) func(*Record) {
 	var u usage
-	began, before := time.Now(), u.sample(pids)
+	began, before := time.Now(), u.sample(pids())
 	stop := make(chan struct{})
 	go func() {
 		for {
@@ -164,23 +171,25 @@ func watch(pids []int) func(*Record) {
 			case <-stop:
 				return
 			case <-time.After(time.Second / 2):
-				u.sample(pids)
+				u.sample(pids())
 			}
 		}
 	}()
 	return func(r *Record) {
 		stop <- struct{}{}
-		r.Cores = (u.sample(pids) - before) / time.Since(began).Seconds()
-		r.Memory = u.memory
+		r.Cores = (u.sample(pids()) - before) / time.Since(began).Seconds()
+		r.Memory, r.NodeMemory = u.memory, u.fullest
 	}
 }
 
 // WaitQuiet waits, for three minutes at most, until each process has used less
 // than a fifth of a core, on average, for two seconds.
-func WaitQuiet(ctx context.Context, pids ...int) error {
+func WaitQuiet(ctx context.Context, pids ...int) error { return waitQuiet(ctx, 3*time.Minute, pids) }
+
+func waitQuiet(ctx context.Context, limit time.Duration, pids []int) error {
 	const interval = 2 * time.Second
 	var u usage
-	for deadline := time.Now().Add(3 * time.Minute); time.Now().Before(deadline); {
+	for deadline := time.Now().Add(limit); time.Now().Before(deadline); {
 		before := u.sample(pids)
 		if err := sleep.For(ctx, interval); err != nil {
 			return err

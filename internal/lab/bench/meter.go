@@ -24,6 +24,7 @@ func NewMeteredClient(cfg client.Config) (*client.Client, error) {
 type trace struct {
 	lastByte atomic.Pointer[time.Time]
 	refusal  atomic.Int64 // the status of a 429 or 503, which the client may have retried
+	slowest  atomic.Int64 // the longest that one attempt has waited for a reply to begin
 }
 
 const refusedPrefix = "refused with "
@@ -33,10 +34,8 @@ type traceKey struct{}
 // Measure makes one call of a metered client and returns when the last byte of
 // its reply came. A refusal is an error, even if the client then got through.
 func Measure(ctx context.Context, limit time.Duration, call func(context.Context) error) (time.Time, error) {
-	var t trace
-	ctx, cancel := context.WithTimeout(context.WithValue(ctx, traceKey{}, &t), limit)
-	defer cancel()
-	if err := call(ctx); err != nil {
+	t, err := traced(ctx, limit, call)
+	if err != nil {
 		return time.Time{}, err
 	}
 	if status := t.refusal.Load(); status != 0 {
@@ -45,13 +44,25 @@ func Measure(ctx context.Context, limit time.Duration, call func(context.Context
 	return *t.lastByte.Load(), nil
 }
 
+func traced(ctx context.Context, limit time.Duration, call func(context.Context) error) (*trace, error) {
+	t := new(trace)
+	ctx, cancel := context.WithTimeout(context.WithValue(ctx, traceKey{}, t), limit)
+	defer cancel()
+	return t, call(ctx)
+}
+
 type meter struct{ *http.Transport }
 
 func (m meter) RoundTrip(req *http.Request) (*http.Response, error) {
+	began := time.Now()
 	resp, err := m.Transport.RoundTrip(req)
-	t, traced := req.Context().Value(traceKey{}).(*trace)
-	if err != nil || !traced {
+	t, found := req.Context().Value(traceKey{}).(*trace)
+	if !found {
 		return resp, err
+	}
+	t.slowest.Store(max(t.slowest.Load(), int64(time.Since(began))))
+	if err != nil {
+		return nil, err
 	}
 	if resp.StatusCode == http.StatusTooManyRequests || resp.StatusCode == http.StatusServiceUnavailable {
 		t.refusal.Store(int64(resp.StatusCode))

@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/lab/sim"
@@ -214,6 +215,11 @@ func (g *questioner) between(lo, hi int64) int64 {
 }
 
 func oneOf[T any](g *questioner, from ...T) T { return from[g.rng.IntN(len(from))] }
+
+// pause draws the time until the next question, of so many a second.
+func (g *questioner) pause(rate float64) time.Duration {
+	return time.Duration(g.rng.ExpFloat64() / rate * float64(time.Second))
+}
 
 // fork returns a source of chance for another goroutine.
 func (g *questioner) fork() *rand.Rand { return rand.New(rand.NewPCG(g.rng.Uint64(), 2)) }

@@ -25,9 +25,10 @@ type Record struct {
 	Duration      time.Duration
 	Rate          float64
 	JSON, Unpaced bool
-	// Fault says what was done at FaultAt, if anything.
-	Fault   string
-	FaultAt time.Duration
+	// Fault says what was done at FaultAt and at LaterFaults, if anything.
+	Fault       string
+	FaultAt     time.Duration
+	LaterFaults []time.Duration `json:",omitempty"`
 
 	Waits []Wait
 	// Failures are those that belong to no Wait.
@@ -35,9 +36,9 @@ type Record struct {
 	// Repeats counts questions that were asked before.
 	Repeats int
 	// Checked counts what was compared with the truth, in that many Answers,
-	// of which CellsTooLarge had no cell within the budget.
-	Checked                sim.Verified
-	Answers, CellsTooLarge int
+	// of which CellsTooLarge had no cell within the budget, and ReportsOnly had no budget.
+	Checked                             sim.Verified
+	Answers, CellsTooLarge, ReportsOnly int
 
 	BacklogReadings int64
 	BacklogTook     time.Duration
@@ -55,11 +56,11 @@ type Record struct {
 	// OwnCores is what the benchmark's processes used during the run.
 	OwnCores float64
 
-	// Of a local cluster only: the cores in use during the run, the sum of the
-	// nodes' peak resident bytes, and how long the failed node took to be ready again.
-	Cores  float64
-	Memory uint64
-	Ready  time.Duration
+	// Of a local cluster only: the cores in use during the run, the most resident bytes of all
+	// nodes and of any one, and how long the failed node took to be ready again.
+	Cores              float64
+	Memory, NodeMemory uint64
+	Ready              time.Duration
 }
 
 // Wait is one request.
@@ -123,6 +124,7 @@ func (r *Record) Merge(o *Record) error {
 	r.Checked.Add(o.Checked)
 	r.Answers += o.Answers
 	r.CellsTooLarge += o.CellsTooLarge
+	r.ReportsOnly += o.ReportsOnly
 	r.Agents += o.Agents
 	r.Dials += o.Dials
 	r.BacklogStored += o.BacklogStored
@@ -150,18 +152,25 @@ func budget(class Class) int64 {
 	}
 }
 
+// mostBudgets is how many answers of a record get a budget, so that checking a fast run takes no longer than making it.
+const mostBudgets = 20_000
+
 // verify compares the samples with the truth, on every core.
 func (r *Record) verify(ctx context.Context, f *sim.Federation, settled int64, samples []sampled) error {
 	var mu sync.Mutex
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
-	for _, s := range samples {
+	for i, s := range samples {
 		if ctx.Err() != nil {
 			break
 		}
 		group.Go(func() error {
 			w := &r.Waits[s.wait]
-			checked, err := f.Verify(s.Sample, &sim.Oracle{Settled: settled}, budget(w.Class))
+			var allowed int64
+			if i*mostBudgets%len(samples) < mostBudgets { // which spreads them evenly
+				allowed = budget(w.Class)
+			}
+			checked, err := f.Verify(s.Sample, &sim.Oracle{Settled: settled}, allowed)
 			if err != nil {
 				w.Failure = wrong(err).Error()
 			}
@@ -169,7 +178,9 @@ func (r *Record) verify(ctx context.Context, f *sim.Federation, settled int64, s
 			defer mu.Unlock()
 			r.Checked.Add(checked)
 			r.Answers++
-			if checked.Cells == 0 {
+			if allowed == 0 {
+				r.ReportsOnly++
+			} else if checked.Cells == 0 {
 				r.CellsTooLarge++
 			}
 			return nil

@@ -57,13 +57,25 @@ func (r *Record) worstWindow(class Class) (worst float64) {
 	return worst
 }
 
+// worstRatio returns the highest p99 of any class in any ten seconds, over its goal.
+func (r *Record) worstRatio() (worst float64) {
+	for _, c := range classes {
+		worst = max(worst, r.worstWindow(c.class)/c.goalIn(r.Mix))
+	}
+	return worst
+}
+
 // stall returns the longest wait of any light question or live write from a
-// second before the fault to five after, or in the whole run if its time is not known.
+// second before a fault to five after, or in the whole run if its time is not known.
 func (r *Record) stall() float64 {
 	if r.Fault == "" {
 		return r.waits(0, math.MaxInt64, Light, Saved, AgentLive, AgentLiveAfter).quantile(1)
 	}
-	return r.waits(r.FaultAt-time.Second, r.FaultAt+5*time.Second, Light, Saved, AgentLiveAfter).quantile(1)
+	var longest float64
+	for _, at := range append([]time.Duration{r.FaultAt}, r.LaterFaults...) {
+		longest = max(longest, r.waits(at-time.Second, at+5*time.Second, Light, Saved, AgentLiveAfter).quantile(1))
+	}
+	return longest
 }
 
 func verdict(measured, goal float64) string {
@@ -82,7 +94,7 @@ func (r *Record) Print(out io.Writer) error {
 		r.Duration, encoding(r.JSON), cmp.Or(r.Fault, "no node failed by this program"))
 	table := tabwriter.NewWriter(&b, 0, 0, 2, ' ', tabwriter.AlignRight)
 	fmt.Fprintln(table, "class\tcount\tfailed\tp50 ms\tp90\tp99\tmax\tworst 10 s\tgoal\t\t  what")
-	var logSum, measured, worstRatio float64
+	var logSum, measured float64
 	for _, c := range classes {
 		ws := r.waits(0, math.MaxInt64, c.class)
 		if len(ws) == 0 {
@@ -93,11 +105,12 @@ func (r *Record) Print(out io.Writer) error {
 		fmt.Fprintf(table, "%s\t%d\t%d\t%.1f\t%.1f\t%.1f\t%.1f\t%.1f\t%.0f\t%s\t  %s\n", c.class, len(ws), len(ws)-answered,
 			ws.quantile(0.5), ws.quantile(0.9), p99, ws.quantile(1), worst, goal, verdict(p99, goal), c.about)
 		fmt.Fprintf(&last, "%s=%.1f ", c.class, p99)
-		logSum, measured, worstRatio = logSum+math.Log(p99/goal), measured+1, max(worstRatio, worst/goal)
+		logSum, measured = logSum+math.Log(p99/goal), measured+1
 	}
 	if err := table.Flush(); err != nil {
 		return err
 	}
+	worstRatio := r.worstRatio()
 	fmt.Fprintf(&b, "\nworst ten seconds: %.1f times its goal; goal %d: %s\n", worstRatio, worstWindowGoal, verdict(worstRatio, worstWindowGoal))
 	fmt.Fprintf(&b, "longest stall: %.0f ms; goal %s: %s\n", r.stall(), stallGoal, verdict(r.stall(), millis(stallGoal)))
 	r.printBacklog(&b)
@@ -142,6 +155,9 @@ func (r *Record) printBacklog(b *strings.Builder) {
 func (r *Record) printChecks(b *strings.Builder) int {
 	fmt.Fprintf(b, "checked %d answers: %d cells, %d reports and %d totals against the truth; %d answers had no cell small enough\n",
 		r.Answers, r.Checked.Cells, r.Checked.Reports, r.Checked.Totals, r.CellsTooLarge)
+	if r.ReportsOnly > 0 {
+		fmt.Fprintf(b, "note: of %d of those answers, only the sources and reports were compared\n", r.ReportsOnly)
+	}
 	if r.Repeats > 0 {
 		fmt.Fprintf(b, "note: %d questions were repeats; load more history to leave room for new ones\n", r.Repeats)
 	}

@@ -26,7 +26,7 @@ const (
 // Lacuna is three nodes of a lacuna program, which may be "" for this one.
 func Lacuna(program string, way Way) Peer {
 	return Peer{Name: string(way), copies: 3, open: func(ctx context.Context, s setting) (store, error) {
-		local, err := bench.StartLocal(ctx, localcluster.Config{Program: program, Nodes: 3, Dir: s.dir, BasePort: s.port}, s.cpus)
+		local, err := bench.StartLocal(ctx, localcluster.Config{Program: program, Nodes: 3, Dir: s.dir, BasePort: s.port}, s.cpus, nil)
 		if err != nil {
 			return nil, err
 		}
