@@ -667,7 +667,8 @@ components:
             identities: {$ref: "#/components/schemas/Identities"}
             terms: {type: string, enum: [agree, by_time], description: "Matches terms by their since, and not by their numbers. `agree` refuses two different terms with one number."}
             try: {type: boolean, description: "Changes nothing, and only tells whether the step would be refused."}
-            refit: {type: boolean, description: "For one machine: repeats the resets that the backup brings, unless that would hide a reading which they have not dropped."}
+            refit: {type: boolean, description: "For one machine: repeats the resets that the backup brings, unless that would hide a reading, apart from dropped ones that still lie ahead."}
+            drop: {type: boolean, description: "With refit: all readings in the time of the dropped ones are those, and may be hidden."}
             follows: {type: integer, description: "With refit: the archive's machine becomes the terms after the backup's, from its first reading on, or else from this time."}
             renamed: {type: object, description: New names of retired machines., additionalProperties: {type: string}}
     Identities:

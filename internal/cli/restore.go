@@ -196,8 +196,8 @@ var clashMends = [...]string{
 		"and --two-machines NAME for each that is another",
 	backup.Overtaken: "producers have written past terms that the archive lacks. Start a new cluster, and give all the files to one " +
 		"lacuna restore. Or add --one-machine NAME: such a term may then become NAME@START, and its time be retracted under NAME",
-	backup.Reset: "add --drop-readings NAME for each whose readings in that time came from an older backup, and --keep-readings NAME " +
-		"for each whose producer has written them since. lacuna readings shows them",
+	backup.Reset: "see what each has in that time, with lacuna readings. If false readings still lie ahead, run lacuna machines reset NAME " +
+		"first. Otherwise add --drop-readings NAME if an older backup has brought them, or --keep-readings NAME if its producer has written them",
 }
 
 // keepsLessThanAsked tells whether a cluster's oldest day is later than its retention would have it.

@@ -3,11 +3,14 @@ package backup
 import (
 	"bytes"
 	"errors"
+	"net/http"
 	"reflect"
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
 )
 
 // told restores a backup into any archive, and vouches for it.
@@ -103,4 +106,24 @@ func TestOneMachineHasTheBackupsTermsAndThenTheArchives(t *testing.T) {
 	fresh.write("site", 0, 5, 6)
 	fresh.expect(`site="troon"`, 3, "8..8 of 24")
 	fresh.expect(`machine="site"`, 5, "8..8 of 24")
+}
+
+func TestAMachineThatComesToClashDuringTheRestoreGoesAsItIsTold(t *testing.T) {
+	t.Parallel()
+	old, cluster := newStory(t), nodetest.Start(t, 3)
+	old.run("n1", 0, 1)
+	fresh := story{t, cluster.Client()}
+	agent := sync.OnceFunc(func() {
+		fresh.declare(hourly("n1", "troon", new(day(0)), 64))
+		fresh.write("n1", 0, 4, 5)
+	})
+	overtaken := through(t, func(r *http.Request) string {
+		if r.Method == http.MethodPost && r.URL.Path == "/v1/machines" {
+			agent()
+		}
+		return cluster.URL(0)
+	}, bytes.Clone)
+	story{t, overtaken}.told(asOne, old.backUpOn(1))
+	fresh.expect(`site="ayr"`, 0, once)
+	fresh.expect(`site="troon"`, 4, once)
 }

@@ -40,6 +40,9 @@ func (r *restorer) declareOne(ctx context.Context, m terms) error {
 		err = r.placeKnown(ctx, m, []string{m.name()})
 	default:
 		err = r.placeNew(ctx, m)
+		if disagrees(err) && r.settlesLate(ctx, m) {
+			return r.declareOne(ctx, m)
+		}
 	}
 	if !disagrees(err) {
 		return err
@@ -47,6 +50,15 @@ func (r *restorer) declareOne(ctx context.Context, m terms) error {
 	r.lacksMachines = true
 	r.refused.note(fmt.Errorf("machine %s, with its readings: %w", m.name(), err))
 	return nil
+}
+
+// settlesLate tells whether a machine has come to clash during the restore, and that has been told which it is.
+func (r *restorer) settlesLate(ctx context.Context, m terms) bool {
+	if r.known[m.name()] || r.apart[m.name()] || r.list(ctx, m.name()) != nil {
+		return false
+	}
+	_, err := r.settleNamesakes(ctx, []terms{m})
+	return err == nil && (r.known[m.name()] || r.apart[m.name()])
 }
 
 // join is place for a machine that the archive may have under that name.

@@ -51,6 +51,9 @@ func (f *federation) operate(args ...string) string {
 			f.fail(breaks("the operator's "+args[0]+" succeeds", "lacuna %s: %v", strings.Join(args, " "), err))
 		}
 		f.healNodes()
+		for _, found := range inTimeOfReset.FindAllStringSubmatch(err.Error(), -1) {
+			args = append(args, f.judgeReadings(found[1])...)
+		}
 		time.Sleep(3 * time.Second)
 		patience = healWithin
 	}

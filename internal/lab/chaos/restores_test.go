@@ -155,6 +155,24 @@ func (f *federation) restore(b *backup) {
 	f.regain(b)
 }
 
+var inTimeOfReset = regexp.MustCompile(`(\S+): a reset has dropped facts`)
+
+// judgeReadings does what a restore asks about a machine's readings in the time of a reset, and returns the flags to add.
+func (f *federation) judgeReadings(name string) []string {
+	for _, wrong := range f.mistakes {
+		brings := func(b *backup) bool { return wrong.written <= b.began && (wrong.reset == 0 || b.began < wrong.reset) }
+		switch {
+		case wrong.source.machine.name != name || !wrong.stands || !slices.ContainsFunc(f.restored, brings):
+		case wrong.From > now()+noticedAhead:
+			f.operate("machines", "reset", name, "--yes")
+			return nil
+		default:
+			return []string{"--drop-readings", name}
+		}
+	}
+	return []string{"--keep-readings", name}
+}
+
 func (f *federation) regain(b *backup) {
 	for s, shown := range b.shown {
 		maps.Copy(s.shown, shown)
