@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"encoding/json"
 	"fmt"
 	"maps"
 	"os"
@@ -8,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -77,6 +79,18 @@ func (f *federation) hasClone() bool {
 	return slices.ContainsFunc(f.machines, func(m *machine) bool { return m.clone != nil })
 }
 
+// admitDoubles says of each spare name that may be a double that it is a machine of its own.
+func (f *federation) admitDoubles() {
+	var listing client.Listing
+	f.must(json.Unmarshal([]byte(f.operate("machines", "--format=json")), &listing))
+	for _, m := range listing.Machines {
+		if m.Labels["maybe_double"] != "" && m.End == nil {
+			f.operate("machines", "admit", "--match", client.MatchMachines(m.Name), "--yes")
+			f.wait(time.Minute)
+		}
+	}
+}
+
 // endClones switches them off, lets the originals find a name, and retires the names that are then silent.
 func (f *federation) endClones() {
 	for _, p := range f.clones {
@@ -84,7 +98,9 @@ func (f *federation) endClones() {
 		twin := p.machines[0]
 		twin.life.To = model.Ceil(now(), step)
 		twin.excuse(unclear, "the machine stops", model.Span{From: now() - step, To: now() + 2*step})
-		f.wait(90 * time.Second)
+		f.wait(30 * time.Second)
+		f.admitDoubles()
+		f.wait(time.Minute)
 		name := strings.TrimPrefix(p.name, "c")
 		f.operate("machines", "retire", "--match", fmt.Sprintf(`{machine=~"%s(@.*)?"}`, name), "--silent-for=30s", "--yes")
 		f.byName[name].endExcuse(cloned, now()+step)
