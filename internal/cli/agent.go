@@ -34,6 +34,7 @@ type Machine struct {
 	Host     agent.Host
 	Kernel   string
 	Hardware []string
+	Copyable bool
 	HasTwin  func() bool
 	// Collectors are those that need no flag, and Command makes the others.
 	Collectors []agent.Collector
@@ -58,7 +59,7 @@ func (c *agentCmd) Run(ctx context.Context, console *Console) (err error) {
 		defer presence.Close()
 		machine = &Machine{Host: agent.Linux{}, Kernel: agent.Kernel(), HasTwin: presence.HasTwin, Command: agent.Command}
 		if machine.Kernel != "" { // a container may see the cards of its host
-			machine.Hardware = agent.Hardware()
+			machine.Hardware, machine.Copyable = agent.Hardware()
 		}
 		if machine.Collectors, err = c.system(ctx); err != nil {
 			return err
@@ -79,7 +80,8 @@ func (c *agentCmd) Run(ctx context.Context, console *Console) (err error) {
 	if err := checkNames(c.Site, c.Machine, c.Label, limits); err != nil {
 		return err
 	}
-	c.kernel, c.hasTwin, c.hardware, c.replaces = machine.Kernel, machine.HasTwin, machine.Hardware, c.Replaces
+	c.kernel, c.hasTwin, c.replaces = machine.Kernel, machine.HasTwin, c.Replaces
+	c.hardware, c.copyable = machine.Hardware, machine.Copyable
 	log := slog.New(slog.NewTextHandler(console.Err, nil))
 	return c.spoolWhile(ctx, agentRole, limits, log, func(ctx context.Context, readings *spool.Spool) error {
 		log.Info("taking readings", "machine", c.Machine, "site", c.Site, "period", c.Period, "metrics", metrics)

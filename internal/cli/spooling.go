@@ -28,6 +28,7 @@ type Spooling struct {
 	kernel   string
 	hasTwin  func() bool
 	hardware []string
+	copyable bool
 	replaces bool
 	names    *naming.Told
 }
@@ -68,7 +69,7 @@ func (f *Spooling) spoolWhile(ctx context.Context, role string, limits map[strin
 	}
 	readings, err := spool.Open(spool.Config{
 		Dir: dir, Limit: int64(size), Site: f.Site, Labels: f.Label, Limits: limits, OwnMachine: role == agentRole, Log: log,
-		Kernel: f.kernel, HasTwin: f.hasTwin, Hardware: f.hardware, Replaces: f.replaces, Unnamed: unnamed, Names: f.names,
+		Kernel: f.kernel, HasTwin: f.hasTwin, Hardware: f.hardware, Copyable: f.copyable, Replaces: f.replaces, Unnamed: unnamed, Names: f.names,
 	})
 	if err != nil {
 		return err

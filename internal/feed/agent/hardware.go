@@ -4,15 +4,24 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 )
 
 // Hardware returns what tells this machine from its clones, and outlasts a new installation: the addresses that its network
 // cards were made with. Any one of them identifies it, so a card can be added. It returns nothing if there is none.
-func Hardware() []string { return hardwareIn("/sys") }
+//
+// A clone may have the same, unless the addresses are a maker's and the processor says that it runs under no hypervisor. Only x86 can.
+func Hardware() (ids []string, copyable bool) { return hardwareIn("/sys", "/proc") }
 
-func hardwareIn(sys string) []string {
+var (
+	processorFlags = regexp.MustCompile(`(?m)^flags\s*:.*`)
+	// The second lowest bit of the first byte is set in an address that anybody may choose.
+	chosenAddress = regexp.MustCompile(`^.[2367abef]|^00:00:00`)
+)
+
+func hardwareIn(sys, proc string) (ids []string, copyable bool) {
 	read := func(path ...string) string {
 		text, _ := os.ReadFile(filepath.Join(path...)) // what cannot be read identifies nothing
 		return strings.TrimSpace(string(text))
@@ -41,5 +50,7 @@ func hardwareIn(sys string) []string {
 		}
 		alone = append(alone, byPlace[place])
 	}
-	return append(withBoard, alone...)
+	flags := strings.Fields(processorFlags.FindString(read(proc, "cpuinfo")))
+	copyable = len(flags) == 0 || slices.Contains(flags, "hypervisor") || slices.ContainsFunc(alone, chosenAddress.MatchString)
+	return append(withBoard, alone...), copyable
 }

@@ -32,17 +32,33 @@ func TestHardwareIsTheAddressesThatCardsWereMadeWith(t *testing.T) {
 	card("random", "devices/pci1", "1")
 	card("function", "devices/pci2", "0")
 	put("devices/pci2/physfn", "")
-	if got := hardwareIn(sys); got != nil {
+	if got, _ := hardwareIn(sys, sys); got != nil {
 		t.Errorf("got %q", got)
 	}
 	card("added", "devices/pci4", "0")
 	card("bonded", "devices/pci3", "3")
 	put("class/net/bonded/bonding_slave/perm_hwaddr", "permanent")
-	if got := hardwareIn(sys); !slices.Equal(got, []string{"permanent", "added's"}) {
+	if got, _ := hardwareIn(sys, sys); !slices.Equal(got, []string{"permanent", "added's"}) {
 		t.Errorf("got %q", got)
 	}
 	put("class/dmi/id/product_uuid", "board")
-	if got := hardwareIn(sys); !slices.Equal(got, []string{"board permanent", "board added's", "permanent", "added's"}) {
+	if got, _ := hardwareIn(sys, sys); !slices.Equal(got, []string{"board permanent", "board added's", "permanent", "added's"}) {
 		t.Errorf("as root, got %q", got)
+	}
+	for _, c := range []struct {
+		processor, address string
+		copyable           bool
+	}{
+		{"flags\t: fpu sse", "3c:ec:ef:01:02:03", false},
+		{"flags\t: fpu hypervisor sse", "00:50:56:01:02:03", true},
+		{"flags\t: fpu sse", "52:54:00:12:34:56", true},
+		{"Features\t: fp asimd", "3c:ec:ef:01:02:03", true},
+	} {
+		put("cpuinfo", "processor\t: 0\n"+c.processor)
+		put("class/net/added/address", c.address)
+		put("class/net/bonded/bonding_slave/perm_hwaddr", "3c:ec:ef:01:02:04")
+		if _, copyable := hardwareIn(sys, sys); copyable != c.copyable {
+			t.Errorf("got %v for %+v", copyable, c)
+		}
 	}
 }

@@ -44,12 +44,12 @@ func parseFeeder(text string) (f feeder, ok bool) {
 }
 
 // sameMachine tells whether two agents are known to have run on one. A copy of a machine's memory has its kernel too, so
-// that counts only where the hardware is not known.
-func (f feeder) sameMachine(other feeder) bool {
-	if f.hardware != "" && other.hardware != "" {
-		return f.hardware == other.hardware
+// other hardware comes first.
+func (s *Spool) sameMachine(a, b feeder) bool {
+	if a.hardware != "" && b.hardware != "" && (a.hardware != b.hardware || !s.cfg.Copyable) {
+		return a.hardware == b.hardware
 	}
-	return f.kernel == other.kernel
+	return a.kernel == b.kernel
 }
 
 func (s *Spool) feederOf(source *Source) feeder {
@@ -79,10 +79,13 @@ func (s *Spool) noteHardware() (elsewhere bool) {
 // ranHere tells whether a listed feeder is known to have run on this machine.
 func (s *Spool) ranHere(listed string) bool {
 	was, ok := parseFeeder(listed)
-	if hashes := s.hardware(); was.hardware != "" && len(hashes) > 0 {
-		return slices.Contains(hashes, was.hardware)
+	here, hashes := s.feederOf(&Source{}), s.hardware()
+	if len(hashes) == 0 {
+		here.hardware = ""
+	} else if slices.Contains(hashes, was.hardware) {
+		here.hardware = was.hardware
 	}
-	return ok && s.cfg.Kernel != "" && was.kernel == s.feederOf(&Source{}).kernel
+	return ok && s.cfg.Kernel != "" && s.sameMachine(was, here)
 }
 
 // tellFeeder has the listing of an agent's machine name one of its present epochs.

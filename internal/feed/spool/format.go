@@ -90,7 +90,7 @@ func encodeSource(s *Source) []byte {
 	)
 	bits := flag(s.double) | flag(s.startIsGuess)<<1 | flag(s.unheld)<<2 | flag(s.spare.name != "")<<3
 	bits |= flag(len(s.Labels) > 0)<<4 | flag(s.TwinUntil != 0 || f.own != "" || len(s.told)+len(s.lost) > 0)<<5
-	bits |= flag(s.dueSince != 0)<<12 | flag(s.stranger)<<13
+	bits |= flag(s.dueSince != 0)<<12 | flag(s.stranger)<<13 | flag(s.left != 0)<<14
 	bits |= flag(len(s.mayLackParts) > 0)<<15 | flag(len(s.premature.spans) > 0)<<16 | flag(s.summed != nil)<<20
 	bits |= flag(len(s.ran) > 0)<<6 | flag(s.least != limit{} || s.most != limit{})<<7 | flag(s.siteUnknown)<<8
 	b = appendInts(b, bits, int64(s.term), 0, s.periodFrom, s.misnumbered.from, s.misnumbered.until)
@@ -126,6 +126,9 @@ func encodeSource(s *Source) []byte {
 	}
 	if s.stranger {
 		b = appendInts(b, s.arrived)
+	}
+	if s.left != 0 {
+		b = appendInts(b, s.left)
 	}
 	return b
 }
@@ -234,7 +237,10 @@ func decodeSource(id uint64, value []byte) (*Source, error) {
 	if bits&(1<<13) != 0 {
 		s.stranger, s.arrived = true, r.Varint()
 	}
-	if r.Err() != nil || len(r.B) > 0 || bits&^(511|3<<12|3<<15) != 0 {
+	if bits&(1<<14) != 0 {
+		s.left = r.Varint()
+	}
+	if r.Err() != nil || len(r.B) > 0 || bits&^(511|7<<12|3<<15) != 0 {
 		return nil, errMalformed
 	}
 	return s, nil

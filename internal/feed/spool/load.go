@@ -85,8 +85,8 @@ func (s *Spool) distrust(damaged bool, stamp []byte) error {
 			source.site, source.applied.site, source.term = s.cfg.Site, s.cfg.Site, 0
 			changes = append(changes, recordlog.Change{Key: listingKey(source.Machine)})
 		}
-		if isImage {
-			source.stranger, source.arrived = s.cfg.OwnMachine && source.successor == 0, 0
+		if s.cfg.OwnMachine {
+			source.estrange(isImage)
 		}
 		if copied { // the original may still hold what this one has lost
 			source.lost, source.siteUnknown = nil, false

@@ -14,7 +14,8 @@ import (
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
-// An agent whose spool is new or a copy may find its name fed by a predecessor that is silent. That may have been this very
+// An agent may find its name fed by a predecessor that is silent: ever, if its spool is new or a copy, and otherwise since the
+// spool's last reading, which is all that gives away a copy of a whole virtual machine. That may have been this very
 // machine, or be another that has lost its link. Unless the hardware shows the first, the agent declares a stand-in before it
 // sends anything: the predecessor's declaration under a spare name, which is a tail. The stand-in ends when:
 //
@@ -57,6 +58,17 @@ func (s *Spool) arrive(source *Source, t int64) {
 	}
 }
 
+// estrange has an agent find out who else has fed a source's name: ever, or since it last ran.
+func (s *Source) estrange(ever bool) {
+	switch {
+	case s.successor != 0:
+	case ever:
+		s.stranger, s.arrived, s.left = true, 0, 0
+	case !s.stranger:
+		s.stranger, s.arrived, s.left = true, 0, max(s.Next, s.ahead.until, 1)
+	}
+}
+
 func (s *Source) hasArrived() bool { return s.stranger && s.arrived != 0 }
 
 // meetPredecessors declares the stand-ins that the copies need, and lets them go on.
@@ -74,7 +86,7 @@ func (d *declarer) meetPredecessors(ctx context.Context) error {
 		if err := d.meet(ctx, source, family); err != nil {
 			return err
 		}
-		d.change(append(family, *source), func(source *Source) { source.stranger = false })
+		d.change(append(family, *source), func(source *Source) { source.stranger, source.left = false, 0 })
 	}
 	return nil
 }
@@ -140,16 +152,20 @@ func countsFrom(m *client.Machine) int64 {
 
 // wasFed tells whether a name has had a producer that may still run.
 func (d *declarer) wasFed(ctx context.Context, terms []client.Machine, family []Source) (bool, error) {
-	latest := &terms[len(terms)-1]
+	latest, left := &terms[len(terms)-1], int64(0)
+	for i := range family {
+		left = max(left, family[i].left)
+	}
 	switch {
+	case left != 0:
 	case slices.ContainsFunc(family, func(s Source) bool { return s.term != 0 }): // by the original of this spool
 		return true, nil
 	case latest.Feeder != "":
 		return latest.Feeder != wire.ImportFeeder, nil
 	}
-	found := errors.New("it has readings")
+	found, from := errors.New("it has readings"), max(left, d.expired)
 	for _, metric := range slices.Sorted(maps.Keys(latest.Streams)) {
-		all := client.Selection{Metric: metric, Match: client.MatchMachines(latest.Name), From: d.expired, To: d.now + 2*client.MaxAhead}
+		all := client.Selection{Metric: metric, Match: client.MatchMachines(latest.Name), From: from, To: max(d.now, from) + 2*client.MaxAhead}
 		_, err := d.archive.StreamReadings(ctx, all, func(held *client.SourceReadings) error {
 			if len(held.Runs) > 0 {
 				return found
@@ -283,7 +299,7 @@ func (d *declarer) predecessorReturned(ctx context.Context, in standIn) (int64, 
 	renamed, err := d.listTerms(ctx, fmt.Sprintf("{site=%q,%s=%q}", in.Machine.Site, SharedNameLabel, in.Local))
 	for name, terms := range renamed {
 		now, ok := parseFeeder(terms[len(terms)-1].Feeder)
-		if !ok || !now.sameMachine(was) || name == in.Machine.Labels[StandsForLabel] || terms[len(terms)-1].End != nil {
+		if !ok || !d.sameMachine(now, was) || name == in.Machine.Labels[StandsForLabel] || terms[len(terms)-1].End != nil {
 			continue
 		}
 		return max(countsFrom(&terms[0]), *in.Machine.Start), nil

@@ -32,6 +32,22 @@ func (s succession) on(hardware ...string) spool.Config {
 	return cfg
 }
 
+// virtual returns those of an agent with some spool, on a boot of a virtual machine that has the first one's card.
+func (s succession) virtual(dir string) spool.Config {
+	cfg := s.on("card")
+	cfg.Dir, cfg.Copyable = dir, true
+	return cfg
+}
+
+// goesOn has a reading saved of which the first spool knows nothing, as it is now a copy of the one that took that.
+func (s succession) goesOn() {
+	t := s.began - 8*period
+	run := client.Run{Machine: s.name, Metric: "jobs", Epoch: t, Seq: 2, Time: t + period, Values: []float64{8}}
+	if result, err := s.archive.Write(s.Context(), &client.Write{Runs: []client.Run{run}}); err != nil || result.Saved != 1 {
+		s.Fatal(result, err)
+	}
+}
+
 func (s succession) copied(cfg spool.Config) spool.Config {
 	if err := os.CopyFS(cfg.Dir, os.DirFS(s.first.Dir)); err != nil {
 		s.Fatal(err)
@@ -42,9 +58,21 @@ func (s succession) copied(cfg spool.Config) spool.Config {
 // follow has the next agent's reading saved.
 func (s succession) follow(cfg spool.Config) *feedtest.Forwarder {
 	f := feedtest.Forward(s, cfg, s.archive)
-	s.take(f, s.name, s.slot)
+	s.boots(f)
 	f.Drained()
 	return f
+}
+
+// boots takes the first reading of a boot, which begins an epoch.
+func (s succession) boots(f *feedtest.Forwarder) {
+	err := f.Update(func(tx *spool.Tx) {
+		source, _ := tx.Source(s.name, "jobs", period)
+		tx.Restart(source, s.slot)
+	})
+	if err != nil {
+		s.Fatal(err)
+	}
+	s.take(f, s.name, s.slot)
 }
 
 func (s succession) standIns() []client.Machine {
@@ -89,6 +117,37 @@ var successions = map[string]func(succession){
 		cfg.Dir = s.first.Dir
 		s.follow(cfg)
 		s.expectUnknown(s.name, s.slot, 1)
+	},
+	"a virtual machine with the same card proves nothing": func(s succession) {
+		s.follow(s.virtual(s.TempDir()))
+		s.expectUnknown(s.name, s.slot, 1)
+	},
+	"it may be rebooted": func(s succession) {
+		s.follow(s.virtual(s.first.Dir))
+		s.expectUnknown(s.name, s.slot, 0)
+	},
+	"but a copy of all of it is found by what the original has sent since": func(s succession) {
+		s.goesOn()
+		s.follow(s.virtual(s.first.Dir))
+		s.expectUnknown(s.name, s.slot, 1)
+	},
+	"also after a start without a link": func(s succession) {
+		s.goesOn()
+		var link feedtest.Link
+		link.Down.Store(true)
+		f := feedtest.Forward(s, s.virtual(s.first.Dir), link.Client(s, s.cluster.URLs()))
+		s.boots(f)
+		f.Stop()
+		s.slot += period
+		s.follow(s.virtual(s.first.Dir))
+		s.expectUnknown(s.name, s.slot-period, 1)
+	},
+	"the disk of a real machine may go back": func(s succession) {
+		s.goesOn()
+		cfg := s.on("card")
+		cfg.Dir = s.first.Dir
+		s.follow(cfg)
+		s.expectUnknown(s.name, s.slot, 0)
 	},
 	"the stand-in has the first machine's labels and limits": func(s succession) {
 		cfg := s.copied(s.on("other card"))

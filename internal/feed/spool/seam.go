@@ -76,6 +76,11 @@ func (s *Source) isStranded(e entry) bool {
 // presentLife returns the life by which a source is numbered, and those that it has yet to turn to. That is the life of
 // its last slot, unless it has gone on past a seam at the period of an earlier one.
 func (s *Source) presentLife(lives []life) (present *life, coming []life) {
+	for i := range lives[1:] { // the period may have changed, and changed back
+		if next := &lives[i+1]; lives[i].Period == s.Period && next.Period != s.Period && max(s.periodFrom, s.first) < next.seam && next.seam < s.Next {
+			return &lives[i], lives[i+1:]
+		}
+	}
 	at := len(lives) - 1
 	for at > 0 && s.Next <= lives[at].seam {
 		at--

@@ -96,10 +96,10 @@ type Source struct {
 	least, most limit
 	// siteUnknown says that the source comes from format 1, which kept no site, and has not been seen in a listing.
 	siteUnknown bool
-	// stranger says that an agent's spool is new to the name, and has yet to find out who fed it; see predecessor.go. Its own
-	// readings begin at arrived, which is zero until the caller uses the source.
-	stranger bool
-	arrived  int64
+	// stranger says that an agent's spool has yet to find out who fed the name since left, or ever if that is zero; see
+	// predecessor.go. Its own readings begin at arrived, which is zero until the caller uses the source.
+	stranger      bool
+	left, arrived int64
 
 	// The rest is not stored.
 
@@ -231,7 +231,7 @@ func (s *Source) waits(e entry) bool {
 	switch {
 	case s.Start == 0, s.awaitsAdministrator(e), s.quickened, s.isBeingRetracted(e):
 		return true
-	case s.heldFrom != 0 && e.last() >= s.heldFrom, s.hasArrived() && e.last() >= s.arrived:
+	case s.heldFrom != 0 && e.last() >= s.heldFrom, s.hasArrived() && e.last() >= earliest(s.left, s.arrived):
 		return true
 	case s.disputed != 0 && s.successor == 0 && e.attempt != inRun:
 		return true

@@ -40,9 +40,10 @@ type Config struct {
 	OwnMachine bool
 	Kernel     string
 	HasTwin    func() bool
-	// Hardware holds texts of which any identifies that machine, the best first. Replaces says that no other machine
-	// which has fed its name still runs.
+	// Hardware holds texts of which any identifies that machine, the best first. Copyable says that a clone may have
+	// them too. Replaces says that no other machine which has fed its name still runs.
 	Hardware []string
+	Copyable bool
 	Replaces bool
 	// Unnamed, if set, is the machine that is made a tail for readings whose own machine cannot be declared.
 	Unnamed string
