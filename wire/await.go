@@ -8,6 +8,9 @@ type Wait struct {
 	Site    string `json:"site"`
 }
 
+// UnknownArchive stands for the id of an archive that producers of an earlier release fed. Any restore ends a wait for it.
+const UnknownArchive = "unknown"
+
 // Mend names the commands that end the wait.
 func (w Wait) Mend() string {
 	return "restore a backup of that archive with lacuna restore, or, if none will come, " +

@@ -36,8 +36,8 @@ func (s *Catalog) waitingNow() Waiting { return *cmp.Or(s.waiting, new(Waiting))
 // Welcomes tells whether producers that have fed some archive may declare their machines in this one.
 func (s *Catalog) Welcomes(archive string) bool {
 	unfinished := slices.ContainsFunc(s.recovered().Histories, func(h wire.Coverage) bool { return len(h.Spans) == 0 })
-	return archive == s.cluster.ID || slices.Contains(s.waitingNow().NoRestoreOf, archive) ||
-		slices.Contains(s.ancestors, archive) && !unfinished
+	restored := slices.Contains(s.ancestors, archive) || archive == wire.UnknownArchive && len(s.ancestors) > 0
+	return archive == s.cluster.ID || slices.Contains(s.waitingNow().NoRestoreOf, archive) || restored && !unfinished
 }
 
 // Waits returns the waits that go on.

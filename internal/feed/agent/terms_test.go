@@ -208,6 +208,21 @@ var termStories = map[string]func(*machine){
 			m.t.Errorf("got %+v", spares.Machines)
 		}
 	},
+	"nor does a period that changed and changed back": func(m *machine) {
+		m.Drained()
+		m.link.Down.Store(true)
+		m.amend(client.Machine{Term: 2, Since: new(m.origin + 3*period), Streams: longer(3)})
+		m.amend(client.Machine{Term: 3, Since: new(m.origin + 9*period), Streams: longer(1)})
+		m.take(2, "11x1111x1")
+		m.restart()
+		m.link.Down.Store(false)
+		m.Drained()
+		spares, err := m.administrator().Machines(m.t.Context(), fmt.Sprintf("{shared_name=%q}", m.t.Name()))
+		m.must(err)
+		if len(spares.Machines) > 0 {
+			m.t.Errorf("got %+v", spares.Machines)
+		}
+	},
 	"a longer period that ended while it had no link costs no later slot": func(m *machine) {
 		m.Drained()
 		m.link.Down.Store(true)

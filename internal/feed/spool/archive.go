@@ -31,7 +31,7 @@ type awaiting struct {
 // askTime returns the archive's time, and learns its id and its horizon. It fails for as long as the spool must wait.
 func (s *Spool) askTime(ctx context.Context, archive *client.Client) (int64, error) {
 	s.mu.Lock()
-	wait, fed := s.awaiting, s.state.Archive
+	wait := s.awaiting
 	s.mu.Unlock()
 	if time.Now().Before(wait.next) {
 		return 0, wait.why
@@ -43,10 +43,12 @@ func (s *Spool) askTime(ctx context.Context, archive *client.Client) (int64, err
 	}
 	answered := time.Now()
 	s.reportOffset(times.Now, asked, answered)
-	if fed != "" && fed != times.Archive {
-		if err := s.await(ctx, archive, fed); err != nil {
-			return 0, err
-		}
+	fed, err := s.formerArchive(ctx, archive, times)
+	if fed != "" {
+		err = s.await(ctx, archive, fed)
+	}
+	if err != nil {
+		return 0, err
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -70,7 +72,7 @@ func (s *Spool) await(ctx context.Context, archive *client.Client, fed string) (
 		why = errors.Join(why, err)
 	}
 	why = errors.Join(
-		fmt.Errorf("this is not the archive %s, which the spool has fed: %s", fed, wire.Wait{Archive: fed}.Mend()), why)
+		fmt.Errorf("the spool has fed another archive (%s): %s", fed, wire.Wait{Archive: fed}.Mend()), why)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.awaiting.since.IsZero() {

@@ -9,6 +9,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/base/waittest"
 	"github.com/lacuna-archive/lacuna/internal/feed/backup"
 	"github.com/lacuna-archive/lacuna/internal/feed/feedtest"
+	"github.com/lacuna-archive/lacuna/internal/feed/spool"
 	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
 	"github.com/lacuna-archive/lacuna/model"
 )
@@ -44,9 +45,16 @@ func (s site) expectWait() {
 	}
 }
 
+func downgrade(t *testing.T, cfg spool.Config, latest client.Machine) {
+	cfg.Site, cfg.Log = "ayr", feedtest.Log(t)
+	if err := spool.Downgrade(cfg, latest); err != nil {
+		t.Fatal(err)
+	}
+}
+
 func TestASpoolDeclaresNothingInAnotherArchiveUntilItIsTold(t *testing.T) {
 	t.Parallel()
-	for _, name := range []string{"a running agent", "a restarted agent", "a relay", "no restore"} {
+	for _, name := range []string{"a running agent", "a restarted agent", "a relay", "no restore", "an upgraded agent"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			lost, next := newSite(t), newSite(t)
@@ -56,7 +64,11 @@ func TestASpoolDeclaresNothingInAnotherArchiveUntilItIsTold(t *testing.T) {
 			lost.take(f, "n1", from)
 			f.Drained()
 			file := lost.backUp()
-			if name == "a restarted agent" {
+			if name == "an upgraded agent" {
+				f.Stop()
+				downgrade(t, cfg, client.Machine{Name: "n1"})
+			}
+			if name == "a restarted agent" || name == "an upgraded agent" {
 				f.Stop()
 				f = feedtest.Forward(t, cfg, next.archive)
 			}

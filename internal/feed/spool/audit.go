@@ -255,6 +255,9 @@ func (a *audit) declaredAsBefore(reaches map[uint64]reach) (ready []*Source) {
 			a.noteRan(source, source.slotAt(first)) // they wait for an administrator, as unsaved ones would
 			a.found = true
 		}
+		for _, l := range lives { // nothing tells when they are admitted
+			a.found = a.found || l.Waiting != nil && reaches[source.id].From < l.seam
+		}
 		ready = append(ready, &a.copies[i])
 	}
 	return ready

@@ -93,6 +93,38 @@ func (r *recovery) relists(slots ...int64) {
 	r.saves(slots...)
 }
 
+// cutOff leaves the reading of a slot in the spool, which is stopped.
+func (r *recovery) cutOff(slot int64) {
+	r.Stop()
+	var link feedtest.Link
+	link.Down.Store(true)
+	r.Forwarder = feedtest.Forward(r, r.cfg, link.Client(r, r.cluster.URLs()))
+	r.take(r.Forwarder, "n1", *r.at(slot))
+	r.Stop()
+}
+
+// expectUnder waits until a slot has some readings and holes among the machines with a value of the label gpu.
+func (r *recovery) expectUnder(gpu string, slot, stored, missing int64) {
+	r.Helper()
+	waittest.Eventually(r, fmt.Sprintf("%d stored and %d missing under %q", stored, missing, gpu), func() bool {
+		held, err := r.archive.Readings(r.Context(), client.Selection{
+			Metric: "jobs", Match: fmt.Sprintf("{gpu=%q}", gpu), From: *r.at(slot), To: *r.at(slot + 1),
+		})
+		var has, lacks int64
+		for i := 0; err == nil && i < len(held.Sources); i++ {
+			has, lacks = has+held.Sources[i].Stored, lacks+held.Sources[i].Missing
+		}
+		return err == nil && has == stored && lacks == missing
+	})
+}
+
+// admit takes in the readings that wait before the latest term.
+func (r *recovery) admit() {
+	terms := r.terms()
+	latest := terms[len(terms)-1]
+	r.amend(client.Machine{Term: latest.Term, Since: latest.Streams["jobs"].Waiting})
+}
+
 // lose restores the backup, if there is one, into another archive, and starts the spool there.
 func (r *recovery) lose() {
 	r.Stop()
@@ -186,7 +218,7 @@ var recoveries = map[string]func(*recovery){
 			r.Errorf("got %v", got)
 		}
 	},
-	"an administrator's terms go first, or else their readings stay a hole": func(r *recovery) {
+	"an administrator's terms go first, or else their readings wait": func(r *recovery) {
 		r.saves(2)
 		r.amend(client.Machine{Term: 2, Since: r.at(3), Streams: longHold, Labels: map[string]string{"gpu": "l4"}})
 		r.amend(client.Machine{Term: 3, Since: new(r.origin + 7*model.Day), Labels: map[string]string{"gpu": "none"}})
@@ -197,11 +229,45 @@ var recoveries = map[string]func(*recovery){
 			r.await("xxx  ")
 			// It may neither backdate a term nor plan one.
 			want = want[:2]
-			want[0].End, want[1].Since, want[1].End = r.terms()[1].Since, r.terms()[1].Since, nil
-		} else {
-			r.await("xxxxx")
+			want[1].End = nil
+			r.expectUnder("l4", 3, 0, 1)
+			r.admit()
 		}
+		r.await("xxxxx")
 		r.expectTerms(want)
+	},
+	"a backlog never counts under the labels of another term": func(r *recovery) {
+		r.amend(client.Machine{Term: 2, Since: r.at(2), Labels: map[string]string{"gpu": "a100"}})
+		r.amend(client.Machine{Term: 3, Since: r.at(3), Labels: map[string]string{"gpu": "l4"}})
+		r.relists()
+		r.saves(2)
+		r.cutOff(3)
+		r.lose()
+		r.expectUnder("l4", 3, 0, 1)
+		r.expectUnder("a100", 2, 0, 1)
+		r.expectUnder("", 2, 0, 0)
+		r.admit()
+		r.expectUnder("l4", 3, 1, 0)
+		r.expectUnder("l4", 2, 0, 0)
+	},
+	"a spool of an earlier release recalls its term": func(r *recovery) {
+		r.cfg.Labels = map[string]string{"gpu": "l4"}
+		r.amend(client.Machine{Term: 2, Since: r.at(2), Labels: r.cfg.Labels, Streams: longHold})
+		r.relists(2)
+		r.cutOff(3)
+		want := r.terms()
+		downgrade(r.T, r.cfg, want[1])
+		if r.lose(); r.writeToken {
+			r.expectUnder("l4", 3, 0, 1)
+			r.admit()
+		}
+		r.await("xxxx")
+		r.expectTerms(want)
+	},
+	"an upgrade alone is no reason to wait": func(r *recovery) {
+		r.Stop()
+		downgrade(r.T, r.cfg, r.terms()[0])
+		r.relists(2)
 	},
 	"a machine that no backup has comes again, with a term that is planned": func(r *recovery) {
 		r.amend(client.Machine{Term: 2, Since: r.at(2), Streams: longHold})
@@ -252,8 +318,9 @@ var recoveries = map[string]func(*recovery){
 func TestASpoolSendsAgainWhatAnArchiveHasLost(t *testing.T) {
 	t.Parallel()
 	bothTokens := []string{
-		"an administrator's terms go first, or else their readings stay a hole",
+		"an administrator's terms go first, or else their readings wait",
 		"a machine that no backup has comes again, with a term that is planned",
+		"a spool of an earlier release recalls its term",
 	}
 	run := func(name string, story func(*recovery), writeToken bool) {
 		t.Run(name, func(t *testing.T) {

@@ -194,7 +194,7 @@ func (d *declarer) adopt(source *Source) {
 	if source.siteUnknown = false; d.cfg.OwnMachine && machine.Feeder != "" {
 		d.feeders[source.Machine] = machine.Feeder
 	}
-	source.site, source.term = machine.Site, machine.Term
+	source.site, source.term, source.recalled = machine.Site, machine.Term, recalled{}
 	source.Start = originOf(lives)
 	if between := betweenTerms(lives); !slices.Equal(between, source.between) {
 		source.between, source.stranded = between, nil

@@ -46,7 +46,7 @@ func (d *declarer) list(ctx context.Context) (err error) {
 			terms := found[name]
 			fed := continues(terms, remembered[name]) || slices.ContainsFunc(families[name], func(s Source) bool {
 				return s.began(terms) || s.term != 0 &&
-					slices.ContainsFunc(terms, func(m client.Machine) bool { return m.Site == s.site })
+					slices.ContainsFunc(terms, func(m client.Machine) bool { return m.Site == s.site || *m.Start == s.recalled.born })
 			})
 			delete(d.known, name)
 			if !d.foreign[name] && (fed || len(terms) > 0 && terms[len(terms)-1].Site == d.cfg.Site) {

@@ -1,6 +1,28 @@
 package spool
 
-import "time"
+import (
+	"time"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/feed/spool/recordlog"
+)
+
+// Downgrade leaves in a closed spool what an earlier release would have stored of its one machine's latest term.
+func Downgrade(cfg Config, latest client.Machine) error {
+	s, err := Open(cfg)
+	if err != nil {
+		return err
+	}
+	defer s.Close()
+	changes := []recordlog.Change{{Key: stateKey, Value: new(state).encode()}, {Key: listingKey(latest.Name)}}
+	for _, source := range s.sources {
+		if source.stranger, source.left = false, 0; latest.Since != nil {
+			source.recalled = recalled{*latest.Since, *latest.Start, labelSum(latest.Labels)}
+		}
+		changes = append(changes, sourceChange(source))
+	}
+	return s.log.Commit(changes)
+}
 
 // Audit has the next audit come now. It returns a function that tells whether it is over.
 func (s *Spool) Audit() (over func() bool) {

@@ -93,7 +93,14 @@ func encodeSource(s *Source) []byte {
 	bits |= flag(s.dueSince != 0)<<12 | flag(s.stranger)<<13 | flag(s.left != 0)<<14
 	bits |= flag(len(s.mayLackParts) > 0)<<15 | flag(len(s.premature.spans) > 0)<<16 | flag(s.summed != nil)<<20
 	bits |= flag(len(s.ran) > 0)<<6 | flag(s.least != limit{} || s.most != limit{})<<7 | flag(s.siteUnknown)<<8
-	b = appendInts(b, bits, int64(s.term), 0, s.periodFrom, s.misnumbered.from, s.misnumbered.until)
+	bits |= flag(s.recalled.labels != 0)<<10 | flag(s.recalled.born != 0)<<11
+	b = appendInts(b, bits, int64(s.term), s.recalled.since, s.periodFrom, s.misnumbered.from, s.misnumbered.until)
+	if s.recalled.labels != 0 {
+		b = appendInts(b, int64(s.recalled.labels))
+	}
+	if s.recalled.born != 0 {
+		b = appendInts(b, s.recalled.born)
+	}
 	if s.spare.name != "" {
 		b = appendInts(appendTexts(b, s.spare.name), flag(s.spare.double), s.spare.from, s.spare.until)
 	}
@@ -197,12 +204,13 @@ func decodeSource(id uint64, value []byte) (*Source, error) {
 	}
 	bits := r.Varint()
 	s.double, s.startIsGuess, s.unheld = bits&1 != 0, bits&2 != 0, bits&4 != 0
-	s.term, _ = int(r.Varint()), r.Varint() // earlier releases kept the term's since
+	s.term, s.recalled.since = int(r.Varint()), r.Varint()
 	s.periodFrom, s.misnumbered = r.Varint(), span{r.Varint(), r.Varint()}
-	for _, unused := range []int64{1 << 10, 1 << 11} { // and its labels' checksum, and the machine's start
-		if bits&unused != 0 {
-			_, bits = r.Varint(), bits&^unused
-		}
+	if bits&(1<<10) != 0 {
+		s.recalled.labels = uint64(r.Varint())
+	}
+	if bits&(1<<11) != 0 {
+		s.recalled.born = r.Varint()
 	}
 	if bits&8 != 0 {
 		s.spare = spare{string(r.Sized()), r.Varint() != 0, span{r.Varint(), r.Varint()}}
@@ -240,7 +248,7 @@ func decodeSource(id uint64, value []byte) (*Source, error) {
 	if bits&(1<<14) != 0 {
 		s.left = r.Varint()
 	}
-	if r.Err() != nil || len(r.B) > 0 || bits&^(511|7<<12|3<<15) != 0 {
+	if r.Err() != nil || len(r.B) > 0 || bits&^(511|31<<10|3<<15) != 0 {
 		return nil, errMalformed
 	}
 	return s, nil

@@ -34,27 +34,19 @@ func golden(t *testing.T, name string) []byte {
 }
 
 func TestGoldenRecords(t *testing.T) {
-	expect := func(value []byte, want *Source) {
-		t.Helper()
-		if got, err := decodeSource(3, value); err != nil || !reflect.DeepEqual(got, want) {
-			t.Errorf("the source reads as %+v, %v", got, err)
-		}
+	source := goldentest.Compare(t, "source", "2", encodeSource(sampleSource))
+	if got, err := decodeSource(3, source); err != nil || !reflect.DeepEqual(got, sampleSource) {
+		t.Errorf("the source reads as %+v, %v", got, err)
 	}
-	expect(golden(t, "source-2"), sampleSource)
-	full := *sampleSource
-	full.Labels = map[string]string{"gpu": "a100", "rack": "7"}
-	full.TwinUntil, full.told = 450_000, []model.Span{{From: 30_000, To: 60_000}}
-	full.lost = []model.Span{{From: 480_000, To: 510_000}}
-	full.applied.own = string(appendLabels(nil, map[string]string{"gpu": "l4"}))
-	for _, name := range []string{"labelled-source-2", "listed-source-3", "born-source-3"} {
-		expect(golden(t, name), &full)
+	labelled := *sampleSource
+	labelled.Labels = map[string]string{"gpu": "a100", "rack": "7"}
+	labelled.TwinUntil, labelled.told = 450_000, []model.Span{{From: 30_000, To: 60_000}}
+	labelled.lost = []model.Span{{From: 480_000, To: 510_000}}
+	labelled.applied.own = string(appendLabels(nil, map[string]string{"gpu": "l4"}))
+	source = goldentest.Compare(t, "labelled-source", "2", encodeSource(&labelled))
+	if got, err := decodeSource(3, source); err != nil || !reflect.DeepEqual(got, &labelled) {
+		t.Errorf("the labelled source reads as %+v, %v", got, err)
 	}
-	full.premature = premature{spans: []model.Span{{From: 840_000, To: 960_000}}, arrived: 780_000, lead: 35_000}
-	expect(golden(t, "premature-source-3"), &full)
-	full.stranger, full.arrived = true, 930_000
-	full.summed = &client.Summed{Labels: []string{"cpu"}, Mixed: []string{"job"}}
-	expect(goldentest.Compare(t, "source", "4", encodeSource(&full)), &full)
-
 	bundle := goldentest.Compare(t, "batch", "2", encodeBundle(sampleEntries))
 	if got, err := decodeBundle(bundle); err != nil || !reflect.DeepEqual(got, sampleEntries) {
 		t.Errorf("the batch reads as %+v, %v", got, err)
@@ -64,6 +56,27 @@ func TestGoldenRecords(t *testing.T) {
 	bundle = goldentest.Compare(t, "batch", "3", encodeBundle(held))
 	if got, err := decodeBundle(bundle); err != nil || !reflect.DeepEqual(got, held) {
 		t.Errorf("the batch with holds reads as %+v, %v", got, err)
+	}
+	labelled.recalled.labels = 1 << 63
+	source = goldentest.Compare(t, "listed-source", "3", encodeSource(&labelled))
+	if got, err := decodeSource(3, source); err != nil || !reflect.DeepEqual(got, &labelled) {
+		t.Errorf("the source of a later term reads as %+v, %v", got, err)
+	}
+	labelled.recalled.born = 30_000
+	source = goldentest.Compare(t, "born-source", "3", encodeSource(&labelled))
+	if got, err := decodeSource(3, source); err != nil || !reflect.DeepEqual(got, &labelled) {
+		t.Errorf("the source with its machine's start reads as %+v, %v", got, err)
+	}
+	labelled.premature = premature{spans: []model.Span{{From: 840_000, To: 960_000}}, arrived: 780_000, lead: 35_000}
+	source = goldentest.Compare(t, "premature-source", "3", encodeSource(&labelled))
+	if got, err := decodeSource(3, source); err != nil || !reflect.DeepEqual(got, &labelled) {
+		t.Errorf("the source with samples from ahead reads as %+v, %v", got, err)
+	}
+	labelled.recalled, labelled.stranger, labelled.left, labelled.arrived = recalled{}, true, 900_000, 930_000
+	labelled.summed = &client.Summed{Labels: []string{"cpu"}, Mixed: []string{"job"}}
+	source = goldentest.Compare(t, "source", "4", encodeSource(&labelled))
+	if got, err := decodeSource(3, source); err != nil || !reflect.DeepEqual(got, &labelled) {
+		t.Errorf("the source of a stranger reads as %+v, %v", got, err)
 	}
 	asked := []entry{sampleSource.inquiryAbout(870_004)}
 	bundle = goldentest.Compare(t, "inquiry", "2", encodeBundle(asked))
@@ -77,7 +90,7 @@ func TestGoldenStateAndKeptFacts(t *testing.T) {
 		Name: "n1@ayr-x7k2qd", Site: "ayr", Start: new(int64(30_000)), Labels: map[string]string{StandsForLabel: "n1"},
 		Streams: map[string]client.Stream{"load": {Period: 30_000, Hold: 60_000, Min: new(client.Float(0))}},
 	}
-	want := state{"archive", "a.7.proof", "hardware", []standIn{{machine, "n1", true, 60_000}}}
+	want := state{"archive", "a.7.proof", "hardware", []standIn{{machine, "n1", true, 60_000}}, 90_000}
 	var got state
 	if err := got.decode(goldentest.Compare(t, "state", "4", want.encode())); err != nil || !reflect.DeepEqual(got, want) {
 		t.Errorf("the state reads as %+v, %v", got, err)

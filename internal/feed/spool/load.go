@@ -34,6 +34,7 @@ func (s *Spool) load() error {
 			s.nextID = max(s.nextID, v.beforeBundle)
 		}
 	}
+	s.noteUnknownArchive()
 	s.bundles, s.liveFrom = slices.Sorted(maps.Keys(found.bundles)), s.nextID
 	for _, id := range s.bundles {
 		stored, err := s.read(id)

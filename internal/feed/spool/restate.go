@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"fmt"
 	"hash/fnv"
 	"iter"
 	"maps"
@@ -20,7 +21,7 @@ import (
 
 // An archive that is restored lacks the terms and retractions that came after its backup, whoever made them. So the spool
 // stores the last listing of each machine that has any, and declares what a later listing lacks as it was. If its token may not
-// begin a term in the past, the present one begins now.
+// begin a term in the past, the present one begins now, and its earlier time is a tail until an administrator admits it.
 
 func listingKey(machine string) recordlog.Key {
 	sum := fnv.New64a()
@@ -155,6 +156,10 @@ func without(span model.Span, others []model.Span) (left []model.Span) {
 func (d *declarer) restate(ctx context.Context) error {
 	losses := map[string]loss{}
 	d.mu.Lock()
+	if err := d.recallListings(); err != nil {
+		d.mu.Unlock()
+		return err
+	}
 	for machine := range d.machines() {
 		if l := d.lostOf(machine); !l.isEmpty() {
 			losses[machine] = l
@@ -222,14 +227,41 @@ func (d *declarer) restateTerms(ctx context.Context, machine string, l loss) err
 	if client.HasCode(err, client.CodeBackdated) || client.HasCode(err, client.CodeFuture) {
 		err = d.tell(ctx, d.archive, client.Declaration{Machines: exact, Backdate: true})
 	}
-	open := slices.DeleteFunc(slices.Clone(l.terms), func(m client.Machine) bool { return m.End != nil && *m.End <= d.now })
-	if _, refused := lastingRefusal(err); !refused || len(open) == 0 {
+	if _, refused := lastingRefusal(err); !refused {
 		return err
 	}
-	// The terms that are over cannot be had again.
+	return d.beginAnew(ctx, machine, l)
+}
+
+// beginAnew declares what any token may of a machine's lost terms. None of their time must count under an earlier one's labels.
+func (d *declarer) beginAnew(ctx context.Context, machine string, l loss) error {
+	latest, known := d.latest(machine)
+	if known && l.end != nil && *l.end <= d.now {
+		err := d.tell(ctx, d.archive, client.Declaration{Machines: []client.Machine{{Name: machine, Term: latest.Term, End: l.end}}})
+		if _, refused := lastingRefusal(err); err != nil && !refused { // somebody else may have fed it since
+			return err
+		}
+	}
 	var rest []client.Machine
-	for i := range open {
-		rest = append(rest, d.declarationOf(&open[i], !known && i == 0))
+	var waiting *int64 // from when the present term's site and labels have held
+	for i := range slices.Backward(l.terms) {
+		switch m := &l.terms[i]; {
+		case m.End == nil || *m.End > d.now:
+			isFirst := !known && (i == 0 || *l.terms[i-1].End <= d.now)
+			rest, waiting = slices.Insert(rest, 0, d.declarationOf(m, isFirst)), m.Since
+		case !known: // an older backup may yet bring it
+		case len(rest) > 0 && m.Site == rest[0].Site && maps.Equal(m.Labels, rest[0].Labels):
+			waiting = m.Since
+		default:
+			if err := d.standInForTerm(ctx, m); err != nil {
+				return err
+			}
+		}
+	}
+	if len(rest) == 0 {
+		return nil
+	}
+	for i := range rest {
 		if known {
 			rest[i].Term = latest.Term + 1 + i
 		}
@@ -240,8 +272,13 @@ func (d *declarer) restateTerms(ctx context.Context, machine string, l loss) err
 	}
 	maps.DeleteFunc(present.Streams, func(_ string, s client.Stream) bool { return s.End != nil && *s.End <= d.now })
 	if known && *present.Since <= d.now {
+		for metric, s := range present.Streams {
+			s.Waiting = waiting
+			present.Streams[metric] = s
+		}
 		present.Since = nil
 	}
+	var err error
 	if known {
 		err = d.tell(ctx, d.archive, client.Declaration{Machines: rest[:1]})
 	} else {
@@ -251,6 +288,33 @@ func (d *declarer) restateTerms(ctx context.Context, machine string, l loss) err
 		return err
 	}
 	return d.tell(ctx, d.archive, client.Declaration{Machines: rest[1:]})
+}
+
+// standInForTerm leaves a tail, under its site and labels, for a term that is over and cannot be had again. Its unsaved readings
+// are dropped, since they could only be admitted to another term.
+func (d *declarer) standInForTerm(ctx context.Context, lost *client.Machine) error {
+	from := max(*cmp.Or(lost.Since, lost.Start), d.expired)
+	d.mu.Lock()
+	family := d.families(func(machine string) bool { return machine == lost.Name })[lost.Name]
+	d.mu.Unlock()
+	d.change(family, func(source *Source) {
+		source.voids = append(slices.Clip(source.voids), void{d.nextID, span{from, *lost.End}})
+	})
+	in := d.describeStandIn(lost, from)
+	in.Name = fmt.Sprintf("%s-%d", siteName(lost.Name, lost.Site), from)
+	d.cfg.Log.Error("the archive has lost a term that is over, which only an administrator's token can declare again: "+
+		"its time stays unknown", "machine", lost.Name, "stand_in", in.Name)
+	listed, err := d.listTerms(ctx, client.MatchMachines(in.Name))
+	if err == nil && len(listed) == 0 {
+		err = d.declareFromFirst(ctx, []client.Machine{in})
+	}
+	if err == nil {
+		err = d.tell(ctx, d.archive, client.Declaration{Machines: []client.Machine{{Name: in.Name, End: lost.End}}})
+	}
+	if _, refused := lastingRefusal(err); refused { // the token is for another site
+		return nil
+	}
+	return err
 }
 
 // declarationOf returns the entry that begins a term as it was listed, with nothing carried over.

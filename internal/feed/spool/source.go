@@ -77,7 +77,8 @@ type Source struct {
 	// applied is the flags for which no term is to be asked any more.
 	applied flags
 	// term is the machine's latest; zero until the archive has been asked.
-	term int
+	term     int
+	recalled recalled
 	// periodFrom is the seam at which the period last changed. The entries in misnumbered were taken at the
 	// old period after that.
 	periodFrom  int64

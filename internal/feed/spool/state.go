@@ -18,6 +18,8 @@ type state struct {
 	Hardware string `json:"hardware,omitempty"`
 	// StandIns is only replaced.
 	StandIns []standIn `json:"stand_ins,omitempty"`
+	// FedUntil is how far an earlier release had come, if that fed an archive.
+	FedUntil int64 `json:"fed_until,omitzero"`
 }
 
 func (s *state) encode() []byte {
