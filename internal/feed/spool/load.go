@@ -54,7 +54,7 @@ func (s *Spool) distrust(damaged bool, stamp []byte) error {
 	elsewhere := s.noteHardware()
 	isImage := elsewhere || err == nil && !bytes.Equal(present, stamp)
 	copied := isImage || err != nil
-	s.isCopy = copied
+	s.isCopy, s.mayLackWrites = copied, damaged || isImage
 	if err := s.openKept(damaged || copied); err != nil {
 		return err
 	}

@@ -94,6 +94,8 @@ type Spool struct {
 	// opened is when the spool was. isCopy says that it was new then, or not the one that was last written.
 	opened time.Time
 	isCopy bool
+	// mayLackWrites says that it was a copy or damaged then.
+	mayLackWrites bool
 	// archiveTime is what the archive said when it was last asked, at askedAt.
 	archiveTime int64
 	askedAt     time.Time
@@ -240,6 +242,9 @@ func (s *Spool) Status() (waiting, dropped int64) {
 	defer s.mu.Unlock()
 	return s.size, s.dropped
 }
+
+// MayLackWrites tells whether the spool was a copy or damaged when it was opened, so that it may lack what it had acknowledged.
+func (s *Spool) MayLackWrites() bool { return s.mayLackWrites }
 
 func (s *Spool) wake() {
 	close(s.changed)
