@@ -116,6 +116,12 @@ func (r *Replica) offersAStart(p *peer) bool {
 	return r.hears(p) && p.alone && !p.stalled && probed != nil && r.suffices(p, probed)
 }
 
+// mayHaveMetACopy tells whether a peer that has not answered could have started a copy of this disk alone, on another
+// machine. No marker here shows that, and the third replica would not know, since it was fenced out.
+func (r *Replica) mayHaveMetACopy(p *peer) bool {
+	return r.start.probed[p.seat] == nil && r.state.known[r.other(p).seat].isOut()
+}
+
 func (r *Replica) tickStart() {
 	if r.start.finishing {
 		return
@@ -128,7 +134,8 @@ func (r *Replica) tickStart() {
 		r.start.patient = r.now
 	}
 	// A proof, or the operator's word, stands in for peers that cannot give theirs, unless one knows better.
-	due := r.trusted && r.now-r.start.began >= r.cfg.Timing.Silence || r.proved && r.now-r.start.patient >= r.cfg.Timing.Silence
+	proved := r.proved && !slices.ContainsFunc(r.peers[:], r.mayHaveMetACopy)
+	due := r.trusted && r.now-r.start.began >= r.cfg.Timing.Silence || proved && r.now-r.start.patient >= r.cfg.Timing.Silence
 	if !due || !r.state.mayBeVouchedFor() {
 		return
 	}

@@ -448,6 +448,9 @@ func (w *world) vouchBesideAReboot() (asked bool) {
 			if !strings.Contains(st.Waiting, "this replica has lost data, and nothing proves") {
 				continue
 			}
+			if w.hurt == nil && !w.anyMayBeHurt {
+				w.failf("%s needs the operator, though no disk has lost data", n.name)
+			}
 			if !slices.ContainsFunc(w.holders(st.Shard), func(o *node) bool {
 				return o != n && (o.unproved || o.status(st.Shard).Rebuilding)
 			}) {

@@ -151,3 +151,51 @@ func TestAnOldStoreBesideTheLatestLogIsUnproved(t *testing.T) {
 		w.mustStayStopped(a, c)
 	})
 }
+
+// moveAwayAndBack runs a node on a copy of its disk on another machine. The first machine keeps its marker.
+func (n *node) moveAwayAndBack(meanwhile func()) {
+	n.kill()
+	host, left := n.host, disk{n.fs.Clone(), n.founding, n.revision}
+	n.host = nil
+	n.start()
+	meanwhile()
+	n.kill()
+	n.mayHurt(n)
+	n.host, n.disk = host, left
+}
+
+// Only the other survivor has met the copy, so the outcast cannot say that the first machine's disk is old.
+func TestAProofDoesNotStandInForTheOtherSurvivor(t *testing.T) {
+	for name, tell := range map[string]func(*testing.T, func(w *world, a, b, c *node)){
+		"witnessed":   witnessed,
+		"unwitnessed": func(t *testing.T, script func(w *world, a, b, c *node)) { story(t, 40, script) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, func(w *world, a, b, c *node) {
+				w.hasMarkers = true
+				w.goOnWithout(c, a, b, 3)
+				a.moveAwayAndBack(func() { b.save(3) })
+				b.kill()
+				a.start()
+				c.start()
+				w.pass(400)
+				w.mustStayStopped(a, c)
+				a.mustWait("waiting for B")
+			})
+		})
+	}
+}
+
+func TestAPeerOverrulesTheProofOfADiskThatWasLeftBehind(t *testing.T) {
+	marked(t, func(w *world, a, b, c *node) {
+		a.moveAwayAndBack(func() {
+			a.mustAnswer()
+			c.kill()
+			b.save(3)
+		})
+		b.kill()
+		a.start()
+		c.start()
+		w.mustStayStopped(a, c)
+	})
+}
