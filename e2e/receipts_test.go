@@ -249,3 +249,28 @@ func TestAWipedFolderBesideARebootedOldOneWaitsForTheLatest(t *testing.T) {
 	c.startOn([]string{latest[0], stopped[1], stopped[2]}, true)
 	c.mustAnswer(2)
 }
+
+// The old folders have the latest inventory, and lack only a reading. A declaration that they took would go with them.
+func TestOldFoldersTakeNoDeclarationBeforeTheLatestAreBack(t *testing.T) {
+	t.Parallel()
+	c := startReceipted(t)
+	var old []string
+	for i := range 3 {
+		old = append(old, filepath.Join(t.TempDir(), "data"))
+		waittest.Eventually(t, "the folder is copied", func() bool {
+			return os.RemoveAll(old[i]) == nil && os.CopyFS(old[i], os.DirFS(c.Config(i).Dir)) == nil
+		})
+	}
+	c.write(0, "")
+	latest := c.copyStopped()
+	c.startOn(old, false)
+	for i := range 3 {
+		c.mustBeStopped(i)
+	}
+	late := `{"machines": [{"name": "late", "site": "ayr", "streams": {"jobs": {"period": "1m"}}}]}`
+	if status, reply, _ := c.post(0, "/v1/machines", late, ""); status != http.StatusServiceUnavailable || !strings.Contains(reply, "latest folder") {
+		t.Errorf("the declaration gets %d: %s", status, reply)
+	}
+	c.startOn(latest, false)
+	c.mustAnswer(1)
+}

@@ -101,3 +101,8 @@ func barrier(r *replica.Set) query.Barrier {
 func (n *Node) heldSources() ([]model.SourceID, error) {
 	return replica.HeldSources(n.reserve, n.replicaDir(), n.keeper.Marker(), n.cfg.Cores, n.log)
 }
+
+// isOldCopy tells the inventory, before the replicas are opened, whether they are from an earlier time.
+func (n *Node) isOldCopy() bool {
+	return replica.IsOldCopy(n.reserve, n.replicaDir(), n.keeper.Marker())
+}

@@ -27,3 +27,6 @@ func HeldSources(disk vfs.FS, dir string, m *marker.Marker, cores int, logger *s
 	held, err := e.HeldSources()
 	return held, errors.Join(err, e.Close())
 }
+
+// IsOldCopy tells whether the replicas in a folder are an earlier copy of those that the marker knows. They must not be open.
+func IsOldCopy(disk vfs.FS, dir string, m *marker.Marker) bool { return engine.IsOldCopy(disk, dir, m) }

@@ -85,6 +85,8 @@ type Config struct {
 	// HeldSources, if set, returns the sources of which the replicas have any fact. It is called at most once, and
 	// before Await has returned.
 	HeldSources func() ([]model.SourceID, error)
+	// OldReplicas, if set, tells whether the marker shows the replicas to be an old copy. It is called before Await has returned.
+	OldReplicas func() bool
 	// Standing, if set, says how the replica of a shard stands with its peers at this very moment.
 	Standing func(shard int) Standing
 	// Outliers returns the extremes of this node's sources that break a limit which the snapshot

@@ -2,7 +2,6 @@ package keeper
 
 import (
 	"context"
-	"fmt"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
@@ -72,15 +71,23 @@ func (k *Keeper) leaveProof() {
 	}
 }
 
-// awaitWhatItHad keeps a node whose ledger is behind the marker out of service, until it has that revision again or
-// knows that it was never acknowledged.
+// awaitWhatItHad keeps a node whose folder is behind the marker out of service, until others have given it all that was
+// acknowledged. An old copy needs their word even if it has the latest revision: old copies alone could acknowledge a
+// change, which would be lost when the latest folders are put back.
 func (k *Keeper) awaitWhatItHad() error {
-	if k.proof.lacks == 0 {
+	old := k.cfg.OldReplicas != nil && k.cfg.OldReplicas()
+	if k.proof.lacks == 0 && !old {
 		return nil
+	}
+	k.waitFor("stopped: its data folder is old, and lacks what this node has saved since the machine booted. " +
+		"Put its latest folder back, or start the nodes that have the rest. If those are lost for good, restart this node " +
+		"once with --trust-disk, to go on without what came later")
+	enough := func(replies map[string]probeReply) bool {
+		return !old && k.Current().Revision >= k.proof.lacks || k.hasAllFromOthers(replies)
 	}
 	for !k.cfg.TrustDisk && k.ctx.Err() == nil {
 		ctx, cancel := context.WithTimeout(k.ctx, helloTimeout)
-		_, done := k.canvass(ctx, k.Current().Cluster, func(probeReply) bool { return false }, k.hasWhatItHad)
+		_, done := k.canvass(ctx, k.Current().Cluster, func(probeReply) bool { return false }, enough)
 		cancel()
 		if done {
 			break
@@ -90,11 +97,8 @@ func (k *Keeper) awaitWhatItHad() error {
 	return k.ctx.Err()
 }
 
-func (k *Keeper) hasWhatItHad(replies map[string]probeReply) bool {
+func (k *Keeper) hasAllFromOthers(replies map[string]probeReply) bool {
 	s, self := k.Current(), k.cfg.Name
-	k.waitFor(fmt.Sprintf("stopped: its data folder is old. It has revision %d of the inventory, and had %d since the machine booted. "+
-		"Put its latest folder back, or start the nodes that have the rest. If those are lost for good, restart this node "+
-		"once with --trust-disk, to go on without what came later", s.Revision, k.proof.lacks))
 	knows := func(node string) bool { return node != self && replies[node].CaughtUp }
 	// If a shard's third replica is fenced out, the other holder has saved every acknowledged change too.
 	isAlone := func(shard placement.Shard) bool {
@@ -103,5 +107,5 @@ func (k *Keeper) hasWhatItHad(replies map[string]probeReply) bool {
 			return knows(node) && standing.Serving && len(standing.Out) > 0 && !slices.Contains(standing.Out, self)
 		})
 	}
-	return s.Revision >= k.proof.lacks || s.Quorums(knows) > 0 || slices.ContainsFunc(s.Shards, isAlone)
+	return s.Quorums(knows) > 0 || slices.ContainsFunc(s.Shards, isAlone)
 }

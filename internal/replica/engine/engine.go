@@ -149,6 +149,8 @@ func (e *Engine) find(shard int) *replica   { return e.replicas.Load().byShard[s
 func (e *Engine) shardsDir() string         { return filepath.Join(e.cfg.Dir, "shards") }
 func (e *Engine) shardDir(shard int) string { return filepath.Join(e.shardsDir(), strconv.Itoa(shard)) }
 
+func logDir(dir string) string { return filepath.Join(dir, "log") }
+
 // maxShard bounds the shard numbers that are read from disks and frames.
 const maxShard = 1 << 30
 
@@ -166,7 +168,7 @@ func Open(cfg Config) (*Engine, error) {
 	e.flushes.engine, e.gives.engine, e.takes.engine = e, e, e
 	e.nextCheckpoint.Store(int64(cfg.CheckpointEvery))
 
-	log, records, err := wal.Open(cfg.FS, filepath.Join(cfg.Dir, "log"))
+	log, records, err := wal.Open(cfg.FS, logDir(cfg.Dir))
 	if err != nil {
 		return nil, fmt.Errorf("opening the log: %w", err)
 	}

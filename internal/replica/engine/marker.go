@@ -3,6 +3,10 @@ package engine
 import (
 	"errors"
 	"sync"
+
+	"github.com/lacuna-archive/lacuna/internal/base/marker"
+	"github.com/lacuna-archive/lacuna/internal/base/vfs"
+	"github.com/lacuna-archive/lacuna/internal/replica/wal"
 )
 
 // The marker has a cell for the log, and one for each replica: how far its store reaches, and whether it has served.
@@ -23,13 +27,26 @@ func (e *Engine) noteLog(begin bool) {
 	}
 }
 
+// isBehind tells whether a log lacks what the marker has noted, and no damage explains that.
+func isBehind(log *wal.Log, m *marker.Marker) bool {
+	return log.Reach() < m.Log().Reach() && log.Damage() == nil
+}
+
+// IsOldCopy tells whether the replicas in a folder are an earlier copy of those that the marker knows. They must not be open.
+func IsOldCopy(disk vfs.FS, dir string, m *marker.Marker) bool {
+	if m.Log().Reach() == 0 {
+		return false
+	}
+	log, _, err := wal.Open(disk, logDir(dir)) // Open reports a failure
+	return err == nil && log.Reach() > 0 && isBehind(log, m)
+}
+
 // judgeLog compares the log with the marker, before anything is written to it.
 func (e *Engine) judgeLog() {
-	behind := e.log.Reach() < e.cfg.Marker.Log().Reach()
-	if behind || e.log.Damage() != nil {
+	e.old = isBehind(e.log, e.cfg.Marker)
+	if e.old || e.log.Damage() != nil {
 		e.cfg.Marker.DoubtShards()
 	}
-	e.old = behind && e.log.Damage() == nil
 	e.noteLog(e.log.Reach() == 0) // an empty disk has nothing to pass for current
 }
 
