@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/lacuna-archive/lacuna/internal/base/marker"
 	"github.com/lacuna-archive/lacuna/internal/base/waittest"
 	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
 	"github.com/lacuna-archive/lacuna/wire"
@@ -273,4 +274,38 @@ func TestOldFoldersTakeNoDeclarationBeforeTheLatestAreBack(t *testing.T) {
 	}
 	c.startOn(latest, false)
 	c.mustAnswer(1)
+}
+
+// The first machine keeps a marker that is true to the folder there. Two such nodes could elect a leader, and fork the inventory.
+func TestAFolderThatWasLeftOnAnotherMachineWaitsForTheNodeThatKnowsBetter(t *testing.T) {
+	t.Parallel()
+	c := startReceipted(t)
+	c.write(0, "")
+	left, first := c.copyStopped()[0], c.Config(0).Markers
+	c.Config(0).Markers = new(marker.Memory)
+	for i := range 3 {
+		c.Start(i)
+	}
+	c.WaitReady()
+	c.Stop(2)
+	c.declare("late")
+	c.Stop(0)
+	c.Stop(1)
+
+	c.Wipe(0)
+	c.Config(0).Markers = first
+	must(t, os.CopyFS(c.Config(0).Dir, os.DirFS(left)))
+	c.Start(0)
+	c.Start(2)
+	waittest.Eventually(t, "the replicas wait for the second node", func() bool {
+		_, reply, _ := c.post(0, "/v1/ready", "", "")
+		return strings.Contains(reply, "waiting for n2")
+	})
+	for _, body := range []string{"", `{"machines": [{"name": "forked", "site": "ayr", "streams": {"other": {"period": "1m"}}}]}`} {
+		if status, reply, _ := c.post(2, "/v1/machines", body, ""); status != http.StatusServiceUnavailable {
+			t.Fatalf("%q gets %d: %s", body, status, reply)
+		}
+	}
+	c.Start(1)
+	c.mustAnswer(2)
 }

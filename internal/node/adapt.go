@@ -106,3 +106,8 @@ func (n *Node) heldSources() ([]model.SourceID, error) {
 func (n *Node) isOldCopy() bool {
 	return replica.IsOldCopy(n.reserve, n.replicaDir(), n.keeper.Marker())
 }
+
+func (n *Node) proofStands() bool {
+	r := n.replica.Load()
+	return r != nil && r.ProofStands()
+}

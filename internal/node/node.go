@@ -147,7 +147,7 @@ func (n *Node) assemble() (err error) {
 	n.keeper, err = keeper.Open(keeper.Config{
 		Name: cfg.Name, Zone: cfg.Zone, Addr: cfg.PeerListen, Dir: filepath.Join(cfg.Dir, "inventory"),
 		CellLabel: cfg.CellLabel, ReplicaDir: n.replicaDir(), Standing: n.standing, Full: n.isFull,
-		Unopened: n.hasUnopened, Idle: n.isIdle, HeldSources: n.heldSources, OldReplicas: n.isOldCopy,
+		Unopened: n.hasUnopened, Idle: n.isIdle, HeldSources: n.heldSources, OldReplicas: n.isOldCopy, ProofStands: n.proofStands,
 		Peers: cfg.Peers, Retention: cfg.Retention, ReplaceAfter: cfg.ReplaceAfter, TrustDisk: cfg.TrustDisk, Markers: cfg.Markers,
 		FirstAdmin: firstAdmin, Transport: n.transport, Logger: n.log, Registerer: n.registry, Now: cfg.Now, FS: cfg.FS,
 		CheckEnds: n.ingest.CheckEnds, SaveEnds: n.ingest.SaveEnds, Extents: n.ingest.Extents, Search: n.ingest.Search,

@@ -290,6 +290,9 @@ func (set *Set) Unopened() bool { return set.engine.Unopened() }
 // Store returns this node's copy of a shard, or nil. It has passed no barrier, so it may lack saved facts.
 func (set *Set) Store(shard int) *store.Shard { return set.engine.Store(shard) }
 
+// ProofStands tells whether the peers have let a replica serve on the marker's proof.
+func (s *Set) ProofStands() bool { return s.engine.ProofStands() }
+
 // Serving tells whether this node's replica of a shard votes and answers.
 func (set *Set) Serving(shard int) bool { return set.engine.Serving(shard) }
 

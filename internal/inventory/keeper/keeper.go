@@ -87,6 +87,8 @@ type Config struct {
 	HeldSources func() ([]model.SourceID, error)
 	// OldReplicas, if set, tells whether the marker shows the replicas to be an old copy. It is called before Await has returned.
 	OldReplicas func() bool
+	// ProofStands, if set, tells whether the peers have let a replica serve on the marker's proof.
+	ProofStands func() bool
 	// Standing, if set, says how the replica of a shard stands with its peers at this very moment.
 	Standing func(shard int) Standing
 	// Outliers returns the extremes of this node's sources that break a limit which the snapshot

@@ -48,9 +48,13 @@ func (k *Keeper) takeMarker() {
 	if !k.proof.holds || m.Unbroken().Reach() == 0 {
 		m.Unbroken().Note(uint64(max(k.wall().Millis(), k.now())))
 	}
-	k.group.UseMarker(m.Raft())
+	k.group.UseMarker(m.Raft(), k.proofStands)
 	k.proof.marker.Store(m)
 }
+
+// proofStands tells whether the proofs of the ledger and the Raft state may be used. They would be untrue if the node had
+// run on another machine since, which only the replicas can find out from their peers.
+func (k *Keeper) proofStands() bool { return k.cfg.ProofStands != nil && k.cfg.ProofStands() }
 
 func (k *Keeper) openMarker(c *placement.Cluster) *marker.Marker {
 	if k.cfg.Markers == nil {

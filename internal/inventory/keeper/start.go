@@ -164,7 +164,7 @@ func (k *Keeper) noteCaughtUp(replies map[string]probeReply) bool {
 		led = led || r.Leads
 	}
 	replied := func(node string) bool { _, ok := replies[node]; return ok || node == self }
-	if k.TrustsDisk() || k.proof.holds || led ||
+	if k.TrustsDisk() || k.proof.holds && k.proofStands() || led ||
 		s.Quorums(func(node string) bool { return node != self && replies[node].CaughtUp }) > 0 ||
 		slices.ContainsFunc(s.Shards, func(shard placement.Shard) bool {
 			return !slices.ContainsFunc(shard.Holders(), func(node string) bool { return !replied(node) })

@@ -44,7 +44,7 @@ type Group struct {
 	cfg        Config
 	name       string
 	cell       *marker.Cell
-	proved     bool
+	proved     func() bool
 	stores     *stores
 	machine    *machine
 	logWrites  writeTimer
@@ -66,6 +66,7 @@ func Open(cfg Config) (*Group, error) {
 		return nil, err
 	}
 	g := &Group{cfg: cfg, name: cfg.Transport.Name(), stores: stores, cell: new(marker.Cell), stopTending: func() {}}
+	g.proved = func() bool { return false }
 	g.machine = &machine{ledger: cfg.Ledger, log: cfg.Logger, stores: stores}
 	stores.log.reserve, stores.snapshots.ledger = cfg.Reserve, cfg.Ledger
 	g.waiting.Store(new("the cluster has not formed"))
@@ -76,8 +77,14 @@ func Open(cfg Config) (*Group, error) {
 	return g, nil
 }
 
-// UseMarker lets a cell prove the stores current, which counts as TrustDisk does. It comes once, before Start.
-func (g *Group) UseMarker(cell *marker.Cell) { g.cell, g.proved = cell, g.stores.log.noteIn(cell) }
+// UseMarker lets a cell prove the stores current, which counts as TrustDisk does once the proof stands. It comes once,
+// before Start.
+func (g *Group) UseMarker(cell *marker.Cell, stands func() bool) {
+	g.cell = cell
+	if g.stores.log.noteIn(cell) {
+		g.proved = stands
+	}
+}
 
 // Start recovers and then joins in. The ledger must hold a formed cluster.
 func (g *Group) Start(ctx context.Context) error {

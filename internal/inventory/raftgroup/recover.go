@@ -52,7 +52,7 @@ func (g *Group) recover(ctx context.Context) (position, error) {
 	heard := map[string]position{g.name: own}
 	for round := 0; ; round++ {
 		floor, silent := g.floor(heard)
-		if len(silent) == 0 || (g.cfg.TrustDisk || g.proved) && round > 0 && own.Term > 0 {
+		if len(silent) == 0 || (g.cfg.TrustDisk || g.proved()) && round > 0 && own.Term > 0 {
 			if mark := g.stores.mark(); mark != nil && mark.isReturned(heard) {
 				_ = g.stores.log.Set(resignedKey, nil) // or else it lapses later
 			}

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"errors"
+	"slices"
 	"sync"
 
 	"github.com/lacuna-archive/lacuna/internal/base/marker"
@@ -60,6 +61,7 @@ func (r *replica) isProved() bool {
 		r.cell.SetCurrent(false)
 	}
 	r.engine.noteLog(r.cell.Current())
+	r.keptProof.Store(r.cell.Current())
 	return r.cell.Current()
 }
 
@@ -78,4 +80,13 @@ func (r *replica) flush() error {
 func (r *replica) Proved(proved bool) {
 	r.engine.noteLog(proved)
 	r.cell.SetCurrent(proved)
+	if !proved {
+		r.keptProof.Store(false)
+	}
+}
+
+// ProofStands tells whether a replica serves on the proof that it started with. A marker knows only its own machine,
+// but the peers would have overruled that proof if the node had run on another one since.
+func (e *Engine) ProofStands() bool {
+	return slices.ContainsFunc(e.all(), func(r *replica) bool { return r.keptProof.Load() && r.serving.Load() })
 }

@@ -16,14 +16,15 @@ import (
 
 // replica is this node's copy of one shard, and the protocol.Env of its core.
 type replica struct {
-	engine *Engine
-	shard  int
-	prefix []byte // of its log records
-	store  *store.Shard
-	logger *slog.Logger
-	mail   mailbox
-	cell   *marker.Cell
-	noting sync.Mutex // orders the notes in cell
+	engine    *Engine
+	shard     int
+	prefix    []byte // of its log records
+	store     *store.Shard
+	logger    *slog.Logger
+	mail      mailbox
+	cell      *marker.Cell
+	keptProof atomic.Bool // the marker proved it at its start, and nothing has overruled that
+	noting    sync.Mutex  // orders the notes in cell
 
 	life                     atomic.Uint64
 	serving, ticking, closed atomic.Bool

@@ -200,6 +200,7 @@ func (r *Replica) takeTicket() {
 	r.state.returning = r.state.returning || highest.isOut() && own.less(highest)
 	switch {
 	case old:
+		r.prove(false)
 		r.discardVotes("the peers have gone on from a later state than this disk's")
 	case r.state.blank() && own.generation == 0:
 		// Nothing was ever confirmed if neither peer has recorded this seat.
