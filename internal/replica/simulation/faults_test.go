@@ -435,9 +435,12 @@ func (w *world) heal() {
 		n.start()
 	}
 	// The word lasts until the replica serves. If it then finds more damage, it may ask again.
-	for vouched := 0; vouched < 3 && w.within(deadline/2, w.mended) != nil && w.vouchBesideAReboot(); vouched++ {
+	for vouched := 0; w.within(deadline/2, w.mended) != nil; vouched++ {
+		if vouched == 3 || !w.vouchBesideAReboot() {
+			w.awaitFor(deadline/2, "the cluster does not heal", w.mended)
+			return
+		}
 	}
-	w.await("the cluster does not heal", w.mended)
 }
 
 // vouchBesideAReboot does as a replica asks that has lost data beside an unproved disk. It takes a reboot, or a

@@ -169,8 +169,10 @@ func (w *world) within(ticks int, condition func() error) error {
 // deadline is the ticks in which a cluster without faults must do anything.
 const deadline = 1000
 
-func (w *world) await(what string, condition func() error) {
-	if err := w.within(deadline, condition); err != nil {
+func (w *world) await(what string, condition func() error) { w.awaitFor(deadline, what, condition) }
+
+func (w *world) awaitFor(ticks int, what string, condition func() error) {
+	if err := w.within(ticks, condition); err != nil {
 		for _, n := range w.nodes {
 			w.tell("%s: %+v", n.name, n.statuses())
 		}
