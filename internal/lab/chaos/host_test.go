@@ -132,7 +132,8 @@ func (l *life) crash() {
 // an old disk as all others do, and has long said so.
 func (h *host) vouchIfAsked(unready error) {
 	says := func(text string) bool { return unready != nil && strings.Contains(unready.Error(), text) }
-	asks := says("this replica has lost data, and nothing proves") || h.world.rolledBack && says("the nodes run on old data folders")
+	hasLoss := h.world.loser != nil || h.world.rolledBack // power cuts alone need no operator
+	asks := hasLoss && says("this replica has lost data, and nothing proves") || h.world.rolledBack && says("the nodes run on old data folders")
 	switch {
 	case !asks:
 		h.askingSince = time.Time{}
