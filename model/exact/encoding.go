@@ -97,7 +97,7 @@ func readWide(b []byte) (_ Sum, length int) {
 		return Sum{}, 0
 	}
 	size, m := binary.Uvarint(b[1+n:])
-	if m <= 0 || size > uint64(min(len(b)-1-n-m, wideBits/8)) {
+	if m <= 0 || size > uint64(min(len(b)-1-n-m, (wideBits/2-int(twos))/8)) {
 		return Sum{}, 0
 	}
 	length = 1 + n + m + int(size)
