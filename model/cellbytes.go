@@ -63,6 +63,10 @@ type cellReader struct {
 }
 
 func (r *cellReader) count() int64 {
+	if b := r.b; len(b) > 0 && b[0] < 0x80 {
+		r.b = b[1:]
+		return int64(b[0])
+	}
 	v, n := binary.Uvarint(r.b)
 	r.b, r.failed = r.b[max(n, 0):], r.failed || n <= 0
 	return int64(v)

@@ -3,6 +3,7 @@ package exact
 import (
 	"encoding/binary"
 	"math/big"
+	"math/bits"
 )
 
 // A sum begins with one of these tags, or with 32 × its number of words + 2 × its places + 1 if it is negative. Its
@@ -87,7 +88,10 @@ func Read(b []byte) (s Sum, length int) {
 		}
 		odd[i], length = word, length+n
 	}
-	s = Sum{low: odd[0], middle: odd[1], high: odd[2]}.Times(int64(fives[MaxPlaces-places]))
+	scale := fives[MaxPlaces-places]
+	over, low := bits.Mul64(odd[0], scale)
+	further, middle := bits.Mul64(odd[1], scale)
+	s = Sum{low: low, middle: middle, high: odd[2] * scale}.plus(Sum{middle: over, high: further})
 	return s.shiftedUp(int(b[1])).signed(b[0]%2 == 1), length
 }
 
