@@ -60,17 +60,25 @@ func (a Across) combine(x exact.Sum, nx int32, y exact.Sum, ny int32) exact.Sum 
 	return x.Add(y)
 }
 
+// into is combine in place.
+func (a Across) into(x *exact.Sum, nx int32, y *exact.Sum, ny int32) {
+	if ny > 0 && (nx == 0 || a.Picks() || !x.Grow(y)) {
+		*x = a.combine(*x, nx, *y, ny)
+	}
+}
+
 // AddComplete adds sources that have a reading and that none of their holes touch, given their figures
 // as the reduction combines them, and the number of their readings.
 func (a Across) AddComplete(c *Cell, figure exact.Sum, stored int64, sources int32) {
-	c.Exact = a.combine(c.Exact, c.Complete, figure, sources)
+	a.into(&c.Exact, c.Complete, &figure, sources)
 	c.Stored, c.Complete = c.Stored+stored, c.Complete+sources
 }
 
 // AddSeen is AddComplete for sources that have a reading, and others missing in gaps.
 func (a Across) AddSeen(c *Cell, stored, missing int64, observed, lower, upper exact.Sum, sources int32) {
-	c.Observed = a.combine(c.Observed, c.Seen, observed, sources)
-	c.Lower, c.Upper = a.combine(c.Lower, c.Certain, lower, sources), a.combine(c.Upper, c.Certain, upper, sources)
+	a.into(&c.Observed, c.Seen, &observed, sources)
+	a.into(&c.Lower, c.Certain, &lower, sources)
+	a.into(&c.Upper, c.Certain, &upper, sources)
 	c.Stored, c.Missing, c.Seen, c.Certain = c.Stored+stored, c.Missing+missing, c.Seen+sources, c.Certain+sources
 }
 
@@ -130,9 +138,14 @@ func (a Across) addOptional(c *Cell, least, greatest exact.Sum, n int32) {
 func (a Across) Merge(cells, from []Cell) (grown int64) {
 	cells = cells[:len(from)]
 	for i := range from {
-		before := cells[i].bytes()
-		a.Join(&cells[i], &from[i])
-		grown += int64(cells[i].bytes() - before)
+		c, d := &cells[i], &from[i]
+		if !exact.AnyWide(&d.Exact, &d.Observed, &d.Lower, &d.Upper, &d.Least, &d.Greatest) {
+			a.Join(c, d)
+			continue
+		}
+		before := c.bytes()
+		a.Join(c, d)
+		grown += int64(c.bytes() - before)
 	}
 	return grown
 }
@@ -140,19 +153,21 @@ func (a Across) Merge(cells, from []Cell) (grown int64) {
 // Join adds the sources of one cell to another.
 func (a Across) Join(c, d *Cell) {
 	c.Stored, c.Rounded = c.Stored+d.Stored, c.Rounded || d.Rounded
-	c.Exact = a.combine(c.Exact, c.Complete, d.Exact, d.Complete)
+	a.into(&c.Exact, c.Complete, &d.Exact, d.Complete)
 	c.Complete += d.Complete
 	if d.Missing == 0 {
 		return
 	}
 	c.Missing += d.Missing
 	c.InTail += d.InTail
-	c.Observed = a.combine(c.Observed, c.Seen, d.Observed, d.Seen)
+	a.into(&c.Observed, c.Seen, &d.Observed, d.Seen)
 	c.Seen += d.Seen
-	c.Lower = a.combine(c.Lower, c.Certain, d.Lower, d.Certain)
-	c.Upper = a.combine(c.Upper, c.Certain, d.Upper, d.Certain)
+	a.into(&c.Lower, c.Certain, &d.Lower, d.Certain)
+	a.into(&c.Upper, c.Certain, &d.Upper, d.Certain)
 	c.Certain += d.Certain
-	a.addOptional(c, d.Least, d.Greatest, d.Optional)
+	if d.Optional > 0 {
+		a.addOptional(c, d.Least, d.Greatest, d.Optional)
+	}
 }
 
 // Figures returns a cell's result on the stored readings, and the bounds of

@@ -91,6 +91,16 @@ func (s Sum) Add(o Sum) Sum {
 	return sum
 }
 
+// Grow adds to a sum in place, and tells whether it has. It leaves what is wide or overflows to [Sum.Add].
+func (s *Sum) Grow(o *Sum) bool {
+	sum := s.plus(*o)
+	if o.wide != nil || int64((s.high^sum.high)&(o.high^sum.high)) < 0 {
+		return false
+	}
+	s.low, s.middle, s.high = sum.low, sum.middle, sum.high
+	return true
+}
+
 // plus adds the words alone.
 func (s Sum) plus(o Sum) Sum {
 	low, carry := bits.Add64(s.low, o.low, 0)
@@ -137,6 +147,16 @@ func (s Sum) Bytes() int {
 		return 0
 	}
 	return wideBytes(s.wide)
+}
+
+// AnyWide tells whether some sum is infinite, or holds memory beyond its struct.
+func AnyWide(sums ...*Sum) bool {
+	for _, s := range sums {
+		if s.wide != nil {
+			return true
+		}
+	}
+	return false
 }
 
 // Sign returns -1, 0 or 1.
