@@ -88,6 +88,27 @@ func TestBinarySumsEqualTheirTwin(t *testing.T) {
 	})
 }
 
+func TestUsualFiguresAddUpAsIntegers(t *testing.T) {
+	r := rand.New(rand.NewPCG(1, 2))
+	for n := range 1000 {
+		figures, want := []float64{0, math.Copysign(0, -1)}, new(big.Rat)
+		for range n {
+			f := math.Ldexp(1+r.Float64(), []int{-12, r.IntN(64) - 12, 51}[r.IntN(3)]) * [...]float64{1, -1}[r.IntN(2)*(n%2)]
+			figures = append(figures, f)
+			want.Add(want, new(big.Rat).SetFloat64(f))
+		}
+		got, ok := exact.TotalUsual(figures)
+		if mustEqual(t, got, want, 1); !ok {
+			t.Fatalf("%v were refused", figures)
+		}
+	}
+	for _, f := range []float64{0x1p52, -0x1.fp-13, 5e-324, math.Inf(1), math.NaN()} {
+		if _, ok := exact.TotalUsual([]float64{1, f}); ok {
+			t.Errorf("%v was taken", f)
+		}
+	}
+}
+
 func TestFractionsEqualTheirTwin(t *testing.T) {
 	eachKind(t, func(t *testing.T, r *rand.Rand, values []float64) {
 		var total exact.Fractions

@@ -1,5 +1,10 @@
 package exact
 
+import (
+	"math"
+	"math/bits"
+)
+
 // MostTerms is how many short decimals can be added up as integers.
 const MostTerms = 2048
 
@@ -56,4 +61,26 @@ func totalOneByOne(values []float64) (total Sum) {
 		total = total.Add(Of(v))
 	}
 	return total
+}
+
+// TotalUsual returns the sum of up to a thousand figures, each as [Binary] counts it. It fails unless all are 0, or have
+// a size from 2⁻¹² to 2⁵², since it adds them as whole numbers of 2⁻⁶⁴.
+func TotalUsual(figures []float64) (_ Sum, ok bool) {
+	var high, low, shifts uint64
+	for _, f := range figures {
+		word := math.Float64bits(f)
+		mantissa, shift := int64(word&(1<<52-1)|1<<52), word<<1>>53-(1075-64)
+		if word<<1 == 0 {
+			mantissa, shift = 0, 0
+		}
+		sign := int64(word) >> 63
+		mantissa = (mantissa ^ sign) - sign
+		var carry uint64
+		low, carry = bits.Add64(low, uint64(mantissa)<<(shift%64), 0)
+		high, _ = bits.Add64(high, uint64(mantissa>>1>>(^shift%64)), carry)
+		shifts |= shift
+	}
+	total := Decimal(int64(high), 0)
+	over, under := bits.Mul64(low, fives[MaxPlaces]<<MaxPlaces)
+	return total.plus(Sum{low: under, middle: over}), shifts < 64
 }

@@ -53,6 +53,12 @@ func TotalUnits(units []float64, places int) exact.Sum {
 
 // TotalBinary returns the sum of some figures, each as [exact.Binary] counts it. Here NaN is allowed.
 func TotalBinary(figures []float64) (total exact.Sum) {
+	const few = 24 // up to which integers are quicker than vectors
+	if len(figures) <= few {
+		if usual, ok := exact.TotalUsual(figures); ok {
+			return usual
+		}
+	}
 	for len(figures) > 0 {
 		some := figures[:min(len(figures), cutTogether)]
 		figures = figures[len(some):]
