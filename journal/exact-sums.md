@@ -105,4 +105,4 @@ Until the third set of features is on, nodes exchange that release's floats and 
 | **fail if the asker has the shard itself, and else a sum beyond float64** | the asker recounts by itself, or keeps its first bounds, which are true |
 
 With six nodes upgraded one by one, 128 questions about cancelling, huge and unrounded values were put to every node at four stages. None was refused, and every bound held. A fifth
-of the cells had bounds that differed while both programs ran. One case can still get 503: an old node, terms that cancel within a `min` or `max` level, and a shard whose replicas are all new.
+of the cells had bounds that differed while both programs ran. Terms that cancel within a `min` or `max` level still got 503, which [the check](exact-sums-checked.md) mended.

@@ -120,7 +120,7 @@ func warnOfDoubts(all []expr.Series, answer *reply) {
 		}
 	}
 	if uncertain > 0 {
-		answer.Warn("%d of %d points are uncertain, because readings are missing; "+
+		answer.Warn("%d of %d points are uncertain, because readings are missing or sums were rounded; "+
 			`the series labelled %s="lower" and "upper" give their bounds`, uncertain, points, expr.VariantLabel)
 	}
 	if possible > 0 {

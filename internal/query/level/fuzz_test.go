@@ -1,6 +1,7 @@
 package level
 
 import (
+	"errors"
 	"math"
 	"testing"
 
@@ -24,7 +25,7 @@ func FuzzReceive(f *testing.F) {
 		if rounded {
 			receive = share.ReceiveRounded
 		}
-		if receive(data) == nil && receive(data) == nil {
+		if errors.Join(receive(data), receive(data)) == nil { // as from two replicas
 			_ = share.Finish(new(Merger))
 		}
 	})
