@@ -163,7 +163,7 @@ func (f *federation) judgeReadings(name string) []string {
 		brings := func(b *backup) bool { return wrong.written <= b.began && (wrong.reset == 0 || b.began < wrong.reset) }
 		switch {
 		case wrong.source.machine.name != name || !wrong.stands || !slices.ContainsFunc(f.restored, brings):
-		case wrong.From > now()+noticedAhead:
+		case wrong.From > now()+step:
 			f.operate("machines", "reset", name, "--yes")
 			return nil
 		default:
