@@ -84,7 +84,7 @@ func (f *federation) start(p *feeder) {
 	ended := make(chan struct{})
 	go func() {
 		defer close(ended)
-		if code := cli.Main(ctx, args, console); ctx.Err() == nil {
+		if code := cli.Main(ctx, args, console); !log.crashed.Load() { // a killed relay may lose its listener first
 			f.failf("agents and relays keep running: %s has exited with status %d", p.name, code)
 		}
 	}()
