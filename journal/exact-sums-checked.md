@@ -27,8 +27,20 @@ mended bugs pass as they were. The tests that replace them are as strict, but fo
 
 Readings and expressions name no old revision, and succeeded beside 140 and 280 declarations.
 
-With 1 GiB a node, 480 machines and half a million cells, nodes reached 780 MB on integers, where the last release reached 380. Readings of 10^±300 took them to 1,050 MB, of which at most 570 were live.
-No node died. Such readings get 413 from about half a million cells, which the last release answered.
+## Very many buckets
+
+No node died, with 1 GiB each and 480 machines. But a replica holds a group's cells until its last task has ended, and those had doubled in size. So from 1.3 million cells of integers it
+gave 413, where the last release answered. A scan of over 2¹⁸ cells now keeps them packed meanwhile. All the package's tests also pass with every scan packed.
+
+| question | the last release | exact sums | packed |
+|---|---|---|---|
+| 61 groups, 1.05 million cells, `over=sum` | 0.3 s, 402 MB | 0.9 s, 763 MB | 1.1 s, 305 MB |
+| 1.5 million | 0.6 s, 622 MB | 413 | 1.5 s, 363 MB |
+| one group, 1.44 million, `over=sum` | 13 s, 711 MB | 413 | 31 s, 453 MB |
+| the same, `then=avg` | 1.3 s, 730 MB | 413 | 9.2 s, 408 MB |
+
+Each is one run on a busy machine, with the peak of the fullest node, which includes earlier questions' garbage. Readings that mix 10⁻³⁰⁰ and 10³⁰⁰ take a node to its soft limit, of which
+at most 570 MB were live before the packing. Their levels can still get 413 from half a million cells, since each sum has 250 bytes of digits.
 
 ## What stays
 

@@ -8,9 +8,6 @@ import (
 	"github.com/lacuna-archive/lacuna/model"
 )
 
-// CellSize is the memory that a cell of a share takes.
-const CellSize = int64(unsafe.Sizeof(model.LevelCell{}) + unsafe.Sizeof(model.Area{}))
-
 // Share is what some of a group's sources give to some buckets. Shares of disjoint sources add up.
 type Share struct {
 	model.LevelRow
@@ -56,6 +53,11 @@ func (s *Share) Reset(grid model.Grid, r model.LevelReduction, walked *Walked) {
 	if r.Additive() {
 		s.Areas = zeroed(s.Areas, grid.Buckets)
 	}
+}
+
+// Bytes returns the memory of the cells and the areas, without what tiny or huge sums add.
+func (s *Share) Bytes() int64 {
+	return int64(len(s.Cells)*int(unsafe.Sizeof(model.LevelCell{})) + len(s.Areas)*int(unsafe.Sizeof(model.Area{})))
 }
 
 // Forget lets go of the tracks, so that a share that waits to be used again holds only its own memory.

@@ -10,9 +10,10 @@ import (
 
 // stretch is up to [subanswer.Stretch] of a group's cells, while tasks add to them.
 type stretch struct {
-	cells *[]model.Cell
-	added int   // cells, by all tasks together
-	bytes int64 // on the account
+	cells  *[]model.Cell
+	packed [][]byte // in their place; see packed.go
+	added  int      // cells, by all tasks together
+	bytes  int64    // on the account
 }
 
 var gatheredCells = sync.Pool{New: func() any { return new([]model.Cell) }}
@@ -46,24 +47,39 @@ func (s *scan) gather(g *group, first, size int, cells []model.Cell) (complete *
 		g.stretches = make([]stretch, (s.Buckets-1)/subanswer.Stretch+1)
 	}
 	st := &g.stretches[first/subanswer.Stretch]
-	if st.cells == nil {
-		if err := s.Memory.TryGrow(int64(size) * CellSize); err != nil {
-			return nil, err
-		}
-		st.cells, st.bytes = gatheredCells.Get().(*[]model.Cell), int64(size)*CellSize
-		*st.cells = buffers.Sized(*st.cells, size)
-		clear(*st.cells)
+	add := s.gatherPlain
+	if s.packs() {
+		add = s.gatherPacked
 	}
-	if err := s.growBy(&st.bytes, s.Across.Merge((*st.cells)[first%subanswer.Stretch:], cells)); err != nil {
+	if err := add(st, first%subanswer.Stretch, size, cells); err != nil {
 		return nil, err
 	}
-	if st.added += len(cells); st.added == g.tasks*size {
-		complete, st.cells = st.cells, nil
+	if st.added += len(cells); st.added < g.tasks*size {
+		return nil, nil
 	}
+	if s.packs() {
+		if err := s.unpackStretch(st, size); err != nil {
+			return nil, err
+		}
+	}
+	complete, st.cells = st.cells, nil
 	return complete, nil
 }
 
-// growBy claims the memory by which tiny or huge sums have grown, and counts it in held.
+// gatherPlain adds cells to a stretch of some size, from some index on.
+func (s *scan) gatherPlain(st *stretch, first, size int, cells []model.Cell) error {
+	if st.cells == nil {
+		if err := s.growBy(&st.bytes, int64(size)*CellSize); err != nil {
+			return err
+		}
+		st.cells = gatheredCells.Get().(*[]model.Cell)
+		*st.cells = buffers.Sized(*st.cells, size)
+		clear(*st.cells)
+	}
+	return s.growBy(&st.bytes, s.Across.Merge((*st.cells)[first:], cells))
+}
+
+// growBy claims some memory, and counts it in held.
 func (s *scan) growBy(held *int64, bytes int64) error {
 	if bytes <= 0 {
 		return nil

@@ -26,6 +26,7 @@ type levelWork struct {
 // levelStretch is up to [subanswer.Stretch] of a group's cells, while tasks add to them.
 type levelStretch struct {
 	share  *level.Share
+	packed []byte // in its place; see packed.go
 	walked level.Walked
 	added  int   // by so many tasks
 	bytes  int64 // of the share, on the account
@@ -302,11 +303,14 @@ var gathered = sync.Pool{New: func() any { return new(level.Share) }}
 func (s *scan) gatherShare(g *group, st *levelStretch, share *level.Share) (complete *level.Share, _ error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	if s.packs() && share.Additive() {
+		return s.gatherPackedShare(g, st, share)
+	}
 	if st.share == nil {
-		if err := s.Memory.TryGrow(int64(share.Buckets) * level.CellSize); err != nil {
+		if err := s.growBy(&st.bytes, share.Bytes()); err != nil {
 			return nil, err
 		}
-		st.share, st.bytes = gathered.Get().(*level.Share), int64(share.Buckets)*level.CellSize
+		st.share = gathered.Get().(*level.Share)
 		st.share.Reset(share.Grid, share.LevelReduction, &st.walked)
 	}
 	if err := s.growBy(&st.bytes, st.share.Add(share)); err != nil {
