@@ -393,6 +393,27 @@ func TestARoutineAuditAsksAboutLittleAndFindsWhatWasLost(t *testing.T) {
 	r.await("xxxxxx")
 }
 
+func TestWhatAResetHasDroppedIsNotSentAgain(t *testing.T) {
+	t.Parallel()
+	s, link := newSite(t), new(forgetful)
+	r := &recovery{site: s, origin: model.Floor(time.Now().UnixMilli(), period) - 8*period}
+	r.Forwarder = feedtest.Forward(t, config(t.TempDir(), false), link.client(s))
+	r.saves(0)
+	link.loses.Store(true)
+	r.saves(1)
+	link.loses.Store(false)
+	r.saves(2)
+	ahead := (time.Now().UnixMilli()-r.origin)/period + 18 // near enough to be kept
+	r.saves(ahead, ahead+200)
+	r.must(s.archive.ResetMachine(t.Context(), "n1"))
+	if time.Now().UnixMilli() >= *r.at(ahead) {
+		t.Skip("the reading was no longer ahead at the reset")
+	}
+	waittest.Eventually(t, "its time to pass", func() bool { return time.Now().UnixMilli() > *r.at(ahead + 1) })
+	waittest.Eventually(t, "the audit", r.Audit())
+	r.await("xxx" + strings.Repeat(" ", int(ahead)))
+}
+
 func TestASpoolKeepsItsReceipt(t *testing.T) {
 	t.Parallel()
 	s, link, cfg := newSite(t), new(forgetful), config(t.TempDir(), false)

@@ -53,6 +53,9 @@ func (d *declarer) termBeforePlans(source *Source) int {
 // describe fills in the entry of a machine that the archive does not have, for a source that begins at start.
 func (d *declarer) describe(machine *client.Machine, source *Source, start *int64) {
 	machine.Site = d.cfg.Site
+	if d.cfg.OwnMachine { // with no epoch as yet, but a successor finds that an agent runs, and where
+		machine.Feeder = d.feederText(&Source{Counter: client.Counter{Metric: source.Metric}})
+	}
 	if machine.Start == nil || start != nil && *start < *machine.Start {
 		machine.Labels, machine.Start = d.declaredLabels(source, source.Machine), start
 	}

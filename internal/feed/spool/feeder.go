@@ -57,6 +57,13 @@ func (s *Spool) feederOf(source *Source) feeder {
 	return feeder{binary.BigEndian.Uint64(kernel[:]), source.Epoch, fmt.Sprintf("%x", metric[:8]), s.state.Hardware}
 }
 
+func (s *Spool) feederText(source *Source) string {
+	if s.cfg.Kernel == "" {
+		return unknownKernel
+	}
+	return s.feederOf(source).String()
+}
+
 // hardware returns the hashes of which any identifies this machine. Each is as long as a feeder has room for.
 func (s *Spool) hardware() (hashes []string) {
 	for _, id := range s.cfg.Hardware {
@@ -100,10 +107,7 @@ func (s *Spool) tellFeeder(ctx context.Context, archive *client.Client) error {
 		if source.Start == 0 || source.stranger || source.savedEpoch != source.Epoch && len(source.claims) == 0 {
 			continue
 		}
-		entry = client.Machine{Name: source.Machine, Feeder: unknownKernel}
-		if s.cfg.Kernel != "" {
-			entry.Feeder = s.feederOf(source).String()
-		}
+		entry = client.Machine{Name: source.Machine, Feeder: s.feederText(source)}
 		if entry.Feeder == s.feeders[entry.Name] {
 			entry.Name = ""
 			break

@@ -287,6 +287,61 @@ func TestAnAgentDoesNotPassForAProgram(t *testing.T) {
 	}
 }
 
+func TestAnAgentIsKnownFromItsDeclarationOn(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.Start(t, 3)
+	s := succession{site: site{t, cluster, cluster.Client(), model.Floor(time.Now().UnixMilli(), period)}}
+	s.slot = s.began - 4*period
+	for missing, card := range []string{"card", "other card"} {
+		s.name, s.first = fmt.Sprint("n", missing), s.on("card")
+		f := feedtest.Forward(t, s.first, s.archive)
+		waittest.Eventually(t, "the declaration", func() (declared bool) {
+			return f.Update(func(tx *spool.Tx) {
+				source, _ := tx.Source(s.name, "jobs", period)
+				tx.Restart(source, s.began-8*period)
+				declared = source.Start != 0
+			}) == nil && declared
+		})
+		f.Stop()
+		if card == "card" {
+			s.follow(s.copied(s.on(card)))
+		} else {
+			s.follow(s.on(card))
+		}
+		s.expectUnknown(s.name, s.slot, int64(missing))
+	}
+}
+
+func TestAMachineThatRanAsADoubleIsNotTakenForOff(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	stopRelay := s.feed(s.spool(false), "n1", 20*period, 8)
+	waittest.Eventually(t, "the relay's readings", func() bool { return len(s.values("n1")) > 20 })
+	f := s.spool(true)
+	stopAgent := s.feed(f, "n1", 0, 40)
+	var double string
+	waittest.Eventually(t, "the agent to give way", func() bool {
+		f.Each(func(_ string, source *spool.Source) {
+			if source.Machine != "n1" && source.Start != 0 {
+				double = source.Machine
+			}
+		})
+		return double != ""
+	})
+	stopRelay()
+	stopAgent()
+	end := model.Ceil(time.Now().UnixMilli(), period) + 24*period
+	s.take(f, "n1", end)
+	_, err := s.archive.Declare(t.Context(), client.Declaration{Machines: []client.Machine{{Name: "n1", End: &end}, {Name: double, End: &end}}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	waittest.Eventually(t, "a hole where the agent ran", func() bool {
+		a, err := s.archive.Query(t.Context(), client.Query{Metric: "jobs", Over: "sum", Match: `{machine="n1"}`, From: end, To: end + period})
+		return err == nil && a.Missing == 1
+	})
+}
+
 func TestASpareNameIsRetiredUnderOtherFlags(t *testing.T) {
 	t.Parallel()
 	cluster := nodetest.Start(t, 3)

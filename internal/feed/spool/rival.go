@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/model"
 )
 
 // Two machines of one site that have the same name, as clones do, feed the same sources. The one
@@ -160,6 +161,9 @@ func (s *Spool) dropDouble(source *Source) {
 	source.Machine, source.Start, source.first, source.Broken = source.local, 0, 0, true
 	source.undecided, source.double, source.early, source.term = false, false, 0, 0
 	source.ran, source.dueSince, s.suffix = nil, 0, "" // another dispute must not come to the retired name
+	if source.Seq > 0 {                                // its own name may have been retired too
+		source.addRan(model.Span{From: source.Epoch, To: source.Next - int64(source.Period) + 1})
+	}
 }
 
 // siteName is the name of a machine whose own belongs to another site.
