@@ -195,6 +195,9 @@ func (d *declarer) adopt(source *Source) {
 		d.feeders[source.Machine] = machine.Feeder
 	}
 	source.site, source.term, source.recalled = machine.Site, machine.Term, recalled{}
+	if len(source.stranded) > 0 && !slices.Equal(betweenTerms(lives), source.between) || originOf(lives) < source.Start {
+		d.doubtArchive() // kept facts may have been admitted too
+	}
 	source.Start = originOf(lives)
 	if between := betweenTerms(lives); !slices.Equal(between, source.between) {
 		source.between, source.stranded = between, nil

@@ -1,6 +1,9 @@
 package spool
 
 import (
+	"os"
+	"os/exec"
+	"syscall"
 	"testing"
 	"time"
 
@@ -24,6 +27,41 @@ func TestKeptFactsLeaveTheirRoomToUnsavedOnes(t *testing.T) {
 		if must(t, err); s.size+s.kept.Size() > s.cfg.Limit || s.dropped > 0 {
 			t.Fatalf("%d bytes wait, %d are kept, and %d readings are dropped", s.size, s.kept.Size(), s.dropped)
 		}
+	}
+}
+
+// The test runs itself again in a namespace, where it may mount a small disk.
+func TestKeptFactsLeaveAFullDiskToUnsavedOnes(t *testing.T) {
+	const small = "LACUNA_TEST_SMALL_DISK"
+	dir := os.Getenv(small)
+	if dir == "" {
+		if err := exec.CommandContext(t.Context(), "unshare", "-rm", "true").Run(); err != nil {
+			t.Skip("no mount namespaces:", err)
+		}
+		again := exec.CommandContext(t.Context(), "unshare", "-rm", os.Args[0], "-test.run", "^"+t.Name()+"$")
+		again.Env = append(os.Environ(), small+"="+t.TempDir())
+		if said, err := again.CombinedOutput(); err != nil {
+			t.Fatalf("%v: %s", err, said)
+		}
+		return
+	}
+	must(t, syscall.Mount("none", dir, "tmpfs", 0, "size=8m"))
+	s := open(t, dir)
+	s.archiveTime, s.askedAt = origin+10_000*30_000, time.Now()
+	const machines = 500
+	slot, most := int64(0), int64(0)
+	for ; s.kept.Size() >= most || s.kept.Size() < most*3/4; slot++ { // until the disk has been full, and nearly is again
+		_, err := take(s, machines, slot)
+		must(t, err)
+		s.settleLoan(s.lend(client.Live), client.WriteResult{})
+		most = max(most, s.kept.Size())
+	}
+	for ; s.size < most*3/4; slot++ {
+		_, err := take(s, machines, slot)
+		must(t, err)
+	}
+	if most < 4<<20 || s.dropped > 0 {
+		t.Errorf("%d bytes were kept, and %d readings are dropped", most, s.dropped)
 	}
 }
 

@@ -79,6 +79,9 @@ func (t *Trail) Append(value []byte, at time.Time, fileSize int64) error {
 	file, err := os.OpenFile(t.path(head.number), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		t.begun = time.Time{} // its folder may be gone
+		if head.size == 0 {
+			t.files = t.files[:len(t.files)-1]
+		}
 		return err
 	}
 	t.last++
