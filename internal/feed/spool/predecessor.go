@@ -163,9 +163,10 @@ func (d *declarer) wasFed(ctx context.Context, terms []client.Machine, family []
 	case latest.Feeder != "":
 		return latest.Feeder != wire.ImportFeeder, nil
 	}
-	found, from := errors.New("it has readings"), max(left, d.expired)
+	found, to := errors.New("it has readings"), d.now+2*client.MaxAhead
+	from := min(max(left, d.expired), to-1) // the clock may have been far ahead
 	for _, metric := range slices.Sorted(maps.Keys(latest.Streams)) {
-		all := client.Selection{Metric: metric, Match: client.MatchMachines(latest.Name), From: from, To: max(d.now, from) + 2*client.MaxAhead}
+		all := client.Selection{Metric: metric, Match: client.MatchMachines(latest.Name), From: from, To: to}
 		_, err := d.archive.StreamReadings(ctx, all, func(held *client.SourceReadings) error {
 			if len(held.Runs) > 0 {
 				return found
