@@ -175,7 +175,7 @@ func Open(cfg Config) (*Spool, error) {
 		inquiring: map[uint64]time.Time{}, newInquiry: make(chan struct{}, 1), unadmitted: map[uint64]bool{},
 		unsaved: map[*Source]bool{}, feeders: map[string]string{}, opened: time.Now(),
 		unsavedListings: map[recordlog.Key][]byte{},
-		audits:          audits{step: longestStep, since: time.Now(), steps: routineSteps * rand.Float64()},
+		audits:          audits{step: longestStep, since: time.Now(), steps: urgentSteps * rand.Float64()},
 	}
 	for _, warn := range []*rate.Sometimes{
 		&s.warnFull, &s.warnRefused, &s.warnDropped, &s.warnLink, &s.warnDamage, &s.warnClock, &s.warnRival, &s.warnTerm,
