@@ -42,10 +42,12 @@ The first passed until the harness also asked about the present alone. Its quest
 |---|---|
 | with the older backup first, a reset machine was split, and its kept readings were stored twice | `oldest-first-splits-reset-machine` |
 | kept readings came back after one restore, but not after a second | `cluster-is-lost-twice` |
+| when twins' backlogs reached a new relay together, a sound sum was retracted | `twin-begins-in-a-backlog` |
+| a restart just after a restore put off the search for lost readings, by up to an hour | `relay-restarts-after-restore` |
 | a spool that was copied before its first reading got a stand-in on the same hardware | `spool-is-copied-before-its-first-reading` |
 | after an admit, one slot stayed a tail before a relay's declared start. 4ed53717 has that too | `admitted-relay-readings-join-the-start` |
 
-The last two lose no reading and give no wrong figure. Only the demand for exactness shows them.
+All but the first give no wrong figure. Only the demand for exactness shows them.
 
 ## Wrong guesses
 
