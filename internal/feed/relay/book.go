@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -22,6 +23,8 @@ type book struct {
 	pages []page
 	// newest is the time of the latest sample or marker.
 	newest int64
+	// mend is the flag for which its source has waited since its latest reading, if there is one.
+	mend string
 }
 
 // head is the part of a book that seldom changes.
@@ -83,7 +86,7 @@ const (
 )
 
 func (b *book) clone() *book {
-	return &book{head: b.head, series: slices.Clone(b.series), pages: slices.Clone(b.pages), newest: b.newest}
+	return &book{head: b.head, series: slices.Clone(b.series), pages: slices.Clone(b.pages), newest: b.newest, mend: b.mend}
 }
 
 // news is a sample or a marker that a history lacked.
@@ -223,11 +226,15 @@ func (f *feed) endsAfter() int64 {
 }
 
 // forgetHistory drops the runs that are long past, and the series that have only such. It keeps all on which a waiting
-// sample may depend, and each silent series that no stored sample has gone beyond.
+// sample may depend, each silent series that no stored sample has gone beyond, and those which show that a target that is down has a part.
 func (f *feed) forgetHistory() {
 	b, runs, memory := f.book, 0, longMemory
+	failed := map[int64]int64{} // since when each exporter is down
 	for i := range b.series {
-		runs += len(b.series[i].history)
+		s := &b.series[i]
+		if runs += len(s.history); len(s.history) > 0 && s.history[len(s.history)-1].state == down {
+			failed[s.instance] = earlier(failed[s.instance], s.history[len(s.history)-1].first)
+		}
 	}
 	if runs > crowdedBook {
 		memory = shortMemory
@@ -235,7 +242,7 @@ func (f *feed) forgetHistory() {
 	horizon := f.newest - f.patience(memory)
 	b.series = slices.DeleteFunc(b.series, func(s series) bool {
 		if n := len(s.history); n > 0 && s.history[n-1].state == ended {
-			return f.forgetRuns(&s, b.newest-f.patience(memory))
+			return (s.isTarget || s.history.last() < cmp.Or(failed[s.instance], model.Forever)-f.interval) && f.forgetRuns(&s, b.newest-f.patience(memory))
 		}
 		return f.forgetRuns(&s, horizon)
 	})

@@ -11,13 +11,13 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/feed/spool"
 )
 
-// The parts of a sum come apart, so a spool that was lost may have taken some. The next would then see series that seem
-// to begin late. So a spool takes no part before the archive has it on record, and its site's first knows that it is.
+// The parts of a sum come apart, so a spool that was lost may have taken some. The next would then take the rest for
+// the whole. So a spool takes no part before the archive has it on record, and its site's first knows that it is.
 
 // enrolment is a spool's record of that.
 type enrolment struct {
 	id string
-	// made is when the spool was, or zero if an earlier release made it.
+	// made is when the spool was, or was found to be a copy or damaged. It is zero if an earlier release made it.
 	made int64
 	// answered tells that an archive has a spool of the site on record, and first that it is this one.
 	answered, first bool
@@ -39,6 +39,9 @@ func (r *Relay) prepareEnrolment(hasSources bool) {
 		if !hasSources {
 			r.enrolment.made = r.Now().UnixMilli()
 		}
+	}
+	if false { // it is then its own successor
+		r.enrolment.made, r.enrolment.answered, r.enrolment.first = r.Now().UnixMilli(), true, false
 	}
 	r.enrolled, r.enrolmentWait = make(chan struct{}), enrolmentWait
 	if r.enrolment.answered || r.enrolment.made == 0 {
@@ -105,8 +108,26 @@ func (r *request) awaitEnrolment(ctx context.Context) error {
 // doubtsUntil returns the time after which no earlier spool can have taken a scrape.
 func (r *Relay) doubtsUntil() int64 { return r.enrolment.made + ordinarySkew.Milliseconds() }
 
+// mayBeShared tells whether an earlier spool may have taken parts of a scrape.
+func (r *Relay) mayBeShared(t int64) bool {
+	return !r.enrolment.first && r.enrolment.made != 0 && r.WholeBefore <= t && t < r.doubtsUntil()
+}
+
 // mayHaveLostParts tells whether an earlier spool may have taken what a series gave at time t, before it begins here.
 func (j *judge) mayHaveLostParts(s *series, t int64) bool {
-	return s.founder && !j.enrolment.first && j.enrolment.made != 0 && j.WholeBefore <= t && t < j.doubtsUntil() &&
-		len(s.history) > 0 && s.history[0].first < j.doubtsUntil()+j.interval
+	return s.founder && j.mayBeShared(t) && len(s.history) > 0 && s.history[0].first < j.doubtsUntil()+j.interval
+}
+
+// objectionOfLostSpool is that to a scrape from before the spool was made. Another may have taken all of some series,
+// which only a count can rule out.
+func (j *judge) objectionOfLostSpool(s *scrape) *obstacle {
+	if s.time >= j.enrolment.made || !j.mayBeShared(s.time) {
+		return nil
+	}
+	for _, p := range s.parts {
+		if s.verdicts[j.targetOf(p.series, s.sender)] != whole {
+			return &obstacle{kind: spoolLost, series: p.series}
+		}
+	}
+	return nil
 }

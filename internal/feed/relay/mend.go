@@ -12,13 +12,15 @@ import (
 	"github.com/lacuna-archive/lacuna/client"
 )
 
-// explain logs why samples wait, with the flag that would have them stored.
+// explain logs why samples wait, and gives the obstacle the flag that would have them stored.
 func (j *judge) explain(o *obstacle) {
-	if j.explained[o.kind] || o.kind == notYet {
+	if mend, known := j.explained[*o]; known || o.kind == notYet {
+		o.mend = mend
 		return
 	}
-	j.explained[o.kind] = true
 	why, mend := j.reason(o)
+	j.explained[*o] = mend
+	o.mend = mend
 	args := []any{"metric", j.rule.As, "machine", j.machine, "series", o.series.labels.String()}
 	if mend != "" {
 		args = append(args, "mend", mend)
@@ -54,7 +56,7 @@ func (j *judge) reason(o *obstacle) (why, mend string) {
 		return "series differ in a label that their up does not have. If it is the exporter's, give --replica-label " +
 			cmp.Or(proved, "none") + ". If it tells twin senders apart, say so", "--replica-label " + all
 	case spoolLost:
-		return "a series begins late in the first backlog of this spool, and an earlier relay of the site may have taken its beginning. " +
+		return "these scrapes began before this spool was made, copied or damaged, so a spool that is lost may have taken some of their parts. " +
 			"If none did, say so", "--whole-before " + time.UnixMilli(j.doubtsUntil()+999).UTC().Format(time.RFC3339)
 	}
 	return "a series lacks its sample of a scrape", ""

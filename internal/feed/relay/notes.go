@@ -163,7 +163,8 @@ func (r *Relay) loadNotes() error {
 		case seriesNote:
 			b.series = append(b.series, n.series)
 		case pageNote:
-			b.pages = append(b.pages, page{n.entries[0].time, n.entries[len(n.entries)-1].time, int64(len(stored)), int64(len(n.entries)), 1})
+			first, last := n.entries[0].time, n.entries[len(n.entries)-1].time
+			b.pages = append(b.pages, page{first: first, last: last, bytes: int64(len(stored)), samples: int64(len(n.entries)), wake: 1})
 		}
 		return nil
 	})

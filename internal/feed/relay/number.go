@@ -91,7 +91,7 @@ func (r *request) spoolDelivery(d *delivery) (wake int64) {
 	wake = f.wakeAt(r.interval)
 	if f.book != nil {
 		f.forgetHistory()
-		wake = earlier(wake, f.book.wakeAt())
+		wake, f.book.mend = earlier(wake, f.book.wakeAt()), f.book.mendAfter(f.newest)
 		if !d.rule.Sum && f.book.isClear() {
 			r.dropBook(d.key)
 		}

@@ -214,6 +214,7 @@ func (r *Relay) tick() {
 	if distance(now, r.forgotAt) > time.Hour.Milliseconds() {
 		requests, r.forgotAt = append(requests, &request{Relay: r, now: now, forgets: true}), now
 	}
+	requests = append(requests, &request{Relay: r, now: now, makesRoom: true})
 	for _, req := range requests {
 		if err := req.store(); err != nil {
 			r.warn("spool", "sums wait, because the spool takes nothing", "error", err)
@@ -285,6 +286,9 @@ func (r *Relay) receive(w http.ResponseWriter, req *http.Request) (status int, e
 	if err := in.awaitEnrolment(req.Context()); err != nil {
 		return http.StatusServiceUnavailable, err
 	}
+	if err := in.checkRoom(); err != nil {
+		return http.StatusServiceUnavailable, err
+	}
 	if err := in.store(); err != nil {
 		return http.StatusServiceUnavailable, err // not 429, which senders may give up on
 	}
@@ -317,7 +321,9 @@ func (r *request) store() error {
 		if r.forgets {
 			r.forgetIdle()
 		}
-		r.dropOldestPages()
+		if r.makesRoom {
+			r.dropFutilePages()
+		}
 		r.addProofs()
 		r.addCounts()
 		asked := r.interval

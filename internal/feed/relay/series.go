@@ -112,8 +112,8 @@ type request struct {
 	tx         *spool.Tx
 	newBooks   map[key]*book
 	newOrigins map[originKey]*origin
-	// forgets says that it is to look for idle ones.
-	forgets bool
+	// forgets says that it is to look for idle ones, and makesRoom for futile pages.
+	forgets, makesRoom bool
 }
 
 // takenSeries is a series whose target is settled once the whole request is read.

@@ -116,7 +116,7 @@ func (j *judge) release(entries []entry) (left []waiting) {
 			j.explain(o)
 		}
 		for _, p := range s.parts {
-			left = append(left, waiting{p.entry, o.wake})
+			left = append(left, waiting{p.entry, o.wake, o.mend})
 		}
 		for target, v := range s.verdicts {
 			left = append(left, waiting{entry: entry{series: target.number, time: s.time, value: float64(v)}})

@@ -304,9 +304,17 @@ var storiesOfSums = map[string]func(*site){
 	},
 	"a later one does once it is told that none before it took parts": func(s *site) {
 		mend := s.loseSpool()
-		s.expectHole("??????88?")
+		s.expectHole("?????????")
 		s.follow(mend(), "--whole-before 20")
 		s.expect("55555588?")
+	},
+	"a series may have begun and ended in a lost spool": func(s *site) {
+		s.listen(sumRule)
+		s.send(s.series(1, "33s", b))
+		s.dir = s.t.TempDir()
+		s.listen(sumRule)
+		s.send(s.series(0, "5555", a), s.up(0, "1111"))
+		s.expectHole("?????")
 	},
 	"or where counts prove that": func(s *site) {
 		s.loseSpool(s.up(0, "11111111"), named(countName, s.series(0, "11122222")))
@@ -316,9 +324,9 @@ var storiesOfSums = map[string]func(*site){
 		s.listen(sumRule)
 		s.dir = s.t.TempDir()
 		s.listen(sumRule)
-		s.send(s.series(0, "5555", a))
-		s.wait(settling)
-		s.send(s.series(3, "3", b))
+		s.send(s.series(0, "5555", a), s.up(0, "1111"), named(countName, s.series(0, "1111")))
+		s.rest()
+		s.send(ofJob("gpu", s.series(3, "3", b)))
 		s.expectRetracted("xxxx")
 	},
 	"a new spool takes no part before it has reached the archive": func(s *site) {
@@ -334,20 +342,38 @@ var storiesOfSums = map[string]func(*site){
 		s.link.Down.Store(false)
 		s.expectHole("5?")
 	},
-	"parts that wait get half the spool, and keep nothing out": func(s *site) {
+	"parts that wait for a flag are never dropped: their sender keeps the rest": func(s *site) {
 		s.spool.Limit = 8192
-		s.listen(sumRule)
-		for slot := range int64(300) {
-			s.send(s.series(slot, "1", a), s.series(slot, "1", b), s.series(slot, "1", c), ofJob("ipmi", s.up(slot, "0")))
-			s.wait(settling)
+		mend := s.listen(sumRule)
+		scrape := func(slot int64) *http.Request {
+			return post(s.series(slot, "1", a), s.series(slot, "1", b), s.series(slot, "1", c), ofJob("ipmi", s.up(slot, "0")))
 		}
-		if s.handler.load.bytes > 4096+64 || !strings.Contains(s.metrics(), `outcome="refused"`) {
+		slot := int64(0)
+		for ; s.handler.excess() <= 0; slot++ {
+			expectReply(s.t, s.handler, scrape(slot), http.StatusNoContent, "")
+			s.wait(interval * time.Millisecond)
+		}
+		s.wait(time.Hour)
+		expectReply(s.t, s.handler, scrape(slot), http.StatusServiceUnavailable, mend())
+		sound := s.series(slot, "1")
+		sound.Labels[1].Value = s.t.Name() + "-other"
+		s.send(sound)
+		s.follow(mend(), "--metric 'sum(node_load1{job!=`ipmi`})")
+		expectReply(s.t, s.handler, scrape(slot), http.StatusNoContent, "")
+		s.expectBetween(0, steadily("3", int(slot)+1))
+	},
+	"parts that lack a dead exporter's make room, also after days": func(s *site) {
+		s.spool.Limit, s.origin = 8192, s.origin-3*model.Day
+		s.listen(sumRule)
+		s.send(ofJob("gpu", s.series(0, "3s")), ofJob("gpu", s.up(0, "10")), s.series(0, "11", a))
+		for slot := int64(2); slot < 8000; slot += 20 {
+			s.send(s.series(slot, steadily("1", 20), a), ofJob("gpu", s.up(slot, steadily("0", 20))))
+			s.wait(20 * interval * time.Millisecond)
+		}
+		if s.handler.excess() > 0 || !strings.Contains(s.metrics(), `outcome="refused"`) {
 			s.t.Errorf("%d bytes wait: %s", s.handler.load.bytes, s.metrics())
 		}
-		s.restart(`sum(node_load1{job!="ipmi"})`)
-		s.rest()
-		s.awaitTail(s.t.Name(), 0)
-		s.expectComplete(250, 299)
+		s.expectHole("4???")
 	},
 	"series that have ended are forgotten, but not while a sum waits for them": func(s *site) {
 		s.origin -= 2 * model.Day

@@ -180,7 +180,7 @@ func (f *feed) screen() []sample {
 			if s.excluded {
 				left = append(left, waiting{entry: e})
 			} else if o := j.obstacleToSample(s, e); o != nil {
-				left = append(left, waiting{e, o.wake})
+				left = append(left, waiting{e, o.wake, o.mend})
 			} else {
 				passed = append(passed, sample{e.time, e.value, s.series, s.replica, cmp.Or(targets[s.series], s.instance)})
 			}

@@ -26,6 +26,9 @@ type page struct {
 	bytes, samples int64
 	// wake is when it is to be judged again, by the relay's clock, or zero.
 	wake int64
+	// arrived is when its last entry came. mend is the flag that would have some stored, of which the latest has the time mendAt.
+	arrived, mendAt int64
+	mend            string
 }
 
 const (
@@ -45,10 +48,11 @@ func (f *feed) reopen(from, to int64) {
 	}
 }
 
-// waiting is an entry that still waits, and when time alone may change that, or zero.
+// waiting is an entry that still waits, when time alone may change that, or zero, and the flag that would, if there is one.
 type waiting struct {
 	entry
 	wake int64
+	mend string
 }
 
 // review has some fresh entries judged, with those that are due. What judge returns goes on waiting.
@@ -102,6 +106,9 @@ func (f *feed) writePages(all []waiting) {
 				break
 			}
 			p.last, p.wake, n.entries = all[0].time, earlier(p.wake, all[0].wake), append(n.entries, all[0].entry)
+			if p.arrived = max(p.arrived, all[0].arrived); all[0].mend != "" {
+				p.mend, p.mendAt = all[0].mend, all[0].time
+			}
 			if s := b.numbered(all[0].series); !s.isTarget && !s.excluded {
 				p.samples++
 			}
@@ -131,47 +138,4 @@ func (b *book) wakeAt() (wake int64) {
 		wake = earlier(wake, p.wake)
 	}
 	return wake
-}
-
-// load is the size of what waits.
-type load struct{ bytes, samples int64 }
-
-func (l *load) add(b *book, sign int64) {
-	for _, p := range b.pages {
-		l.bytes, l.samples = l.bytes+sign*p.bytes, l.samples+sign*p.samples
-	}
-}
-
-// dropOldestPages keeps what waits within half the spool's size. It may never leave otherwise, and to refuse the
-// sender would stop all that can be stored.
-func (r *request) dropOldestPages() {
-	excess := r.load.bytes - r.Spool.Limit()/2
-	if excess <= 0 {
-		return
-	}
-	type held struct {
-		key
-		page
-	}
-	var all []held
-	for k, b := range r.books {
-		for _, p := range b.pages {
-			all = append(all, held{k, p})
-		}
-	}
-	slices.SortFunc(all, func(a, b held) int { return cmp.Compare(a.last, b.last) })
-	excess += r.Spool.Limit() / 64 // so that this is seldom
-	for _, h := range all {
-		if excess <= 0 {
-			break
-		}
-		b := r.book(h.key)
-		b.pages = slices.DeleteFunc(b.pages, func(p page) bool { return p.first == h.first })
-		r.tx.SetNote(noteID(pageNote, h.name(), h.first), nil)
-		excess -= h.bytes
-		for range h.samples {
-			r.refuse("samples that wait for a flag fill half of --spool-size, so the oldest are dropped, and stay a hole: " +
-				"give the flag that the log names, or raise --spool-size")
-		}
-	}
 }

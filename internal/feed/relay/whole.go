@@ -33,6 +33,8 @@ type obstacle struct {
 	series, other *series
 	// wake is when it may have passed, by the relay's clock, or zero if time alone will not end it.
 	wake int64
+	// mend is the flag that would end it, once it has been explained.
+	mend string
 }
 
 // judge decides on the scrapes of a book, whose list of series must not change meanwhile.
@@ -43,14 +45,14 @@ type judge struct {
 	targets []*series
 	// doubtful tells that some series has a label which may mark a twin.
 	doubtful  bool
-	explained map[obstacleKind]bool
+	explained map[obstacle]string
 	newestOf  map[int64]int64
 	// declared are the parts whose labels were last declared.
 	declared []*series
 }
 
 func (f *feed) newJudge() *judge {
-	j, places := &judge{feed: f, explained: map[obstacleKind]bool{}, newestOf: f.book.newestBySender()}, map[seriesKey]int{}
+	j, places := &judge{feed: f, explained: map[obstacle]string{}, newestOf: f.book.newestBySender()}, map[seriesKey]int{}
 	for i := range f.book.series {
 		s := &f.book.series[i]
 		if s.excluded {
@@ -104,7 +106,7 @@ func (j *judge) obstacleTo(s *scrape) *obstacle {
 	if s.time-j.book.begins < j.interval { // each target has had its turn only after an interval
 		found = j.untilNextScrape(s)
 	}
-	return cmp.Or(found, j.objectionOfSuccessors(s))
+	return cmp.Or(found, j.objectionOfSuccessors(s), j.objectionOfLostSpool(s))
 }
 
 // until returns an obstacle that lasts to some time of the relay's clock, or nil if that has come.
