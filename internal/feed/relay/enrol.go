@@ -40,7 +40,7 @@ func (r *Relay) prepareEnrolment(hasSources bool) {
 			r.enrolment.made = r.Now().UnixMilli()
 		}
 	}
-	if false { // it is then its own successor
+	if r.Spool.MayLackWrites() { // it is then its own successor
 		r.enrolment.made, r.enrolment.answered, r.enrolment.first = r.Now().UnixMilli(), true, false
 	}
 	r.enrolled, r.enrolmentWait = make(chan struct{}), enrolmentWait

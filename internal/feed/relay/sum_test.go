@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"os"
 	"regexp"
 	"strings"
 	"sync"
@@ -308,14 +309,6 @@ var storiesOfSums = map[string]func(*site){
 		s.follow(mend(), "--whole-before 20")
 		s.expect("55555588?")
 	},
-	"a series may have begun and ended in a lost spool": func(s *site) {
-		s.listen(sumRule)
-		s.send(s.series(1, "33s", b))
-		s.dir = s.t.TempDir()
-		s.listen(sumRule)
-		s.send(s.series(0, "5555", a), s.up(0, "1111"))
-		s.expectHole("?????")
-	},
 	"or where counts prove that": func(s *site) {
 		s.loseSpool(s.up(0, "11111111"), named(countName, s.series(0, "11122222")))
 		s.expectHole("555???88?")
@@ -328,6 +321,30 @@ var storiesOfSums = map[string]func(*site){
 		s.rest()
 		s.send(ofJob("gpu", s.series(3, "3", b)))
 		s.expectRetracted("xxxx")
+	},
+	"a series may have begun and ended in a lost spool": func(s *site) {
+		s.listen(sumRule)
+		s.send(s.series(1, "33s", b))
+		s.dir = s.t.TempDir()
+		s.listen(sumRule)
+		s.send(s.series(0, "5555", a), s.up(0, "1111"))
+		s.expectHole("?????")
+	},
+	"a spool that is rolled back is a later one": func(s *site) {
+		mend, copied := s.listen(sumRule), s.t.TempDir()
+		s.send(s.series(0, "55", a))
+		s.expectHole("55?")
+		s.Stop()
+		s.must(os.CopyFS(copied, os.DirFS(s.dir)))
+		s.start()
+		s.send(s.series(2, "33s", b))
+		s.dir = copied
+		s.restart(sumRule)
+		s.send(s.series(2, "555", a))
+		s.restart(sumRule)
+		s.expectHole("55????")
+		s.follow(mend(), "--whole-before 20")
+		s.expect("55555?")
 	},
 	"a new spool takes no part before it has reached the archive": func(s *site) {
 		s.link.Down.Store(true)
@@ -342,14 +359,14 @@ var storiesOfSums = map[string]func(*site){
 		s.link.Down.Store(false)
 		s.expectHole("5?")
 	},
-	"parts that wait for a flag are never dropped: their sender keeps the rest": func(s *site) {
+	"parts that wait for a flag are never dropped, and their sender keeps the rest": func(s *site) {
 		s.spool.Limit = 8192
 		mend := s.listen(sumRule)
 		scrape := func(slot int64) *http.Request {
 			return post(s.series(slot, "1", a), s.series(slot, "1", b), s.series(slot, "1", c), ofJob("ipmi", s.up(slot, "0")))
 		}
 		slot := int64(0)
-		for ; s.handler.excess() <= 0; slot++ {
+		for ; s.handler.excess() <= 0 && slot < 1000; slot++ {
 			expectReply(s.t, s.handler, scrape(slot), http.StatusNoContent, "")
 			s.wait(interval * time.Millisecond)
 		}
