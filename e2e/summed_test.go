@@ -53,9 +53,12 @@ func TestQuestionsAboutWhatASumHasLostAreRefused(t *testing.T) {
 	for query, refusal := range map[string]string{
 		"rate(jobs[2h])": "reset", "sum(increase(jobs[2h]))": "reset", "irate(jobs[2h])": "reset", "resets(sum(jobs)[2h:])": "reset",
 		`rate(jobs{site="troon"}[2h])`: "", "delta(jobs[2h])": "", "sum without (account) (jobs)": "",
-		"jobs / on (machine, account) jobs":                                       "account",
-		`label_replace(jobs, "team", "$1", "account", "(.*)")`:                    "account",
-		`sum by (account) (label_replace(jobs, "account", "$1", "site", "(.*)"))`: "",
+		"max without (account) (jobs)": "account", "count without (account) (jobs)": "account", "max without (job) (jobs)": "",
+		"jobs / ignoring (account) group_left sum without (account) (jobs)":                   "account",
+		"sum without (account) (jobs) / ignoring (account, job) sum without (account) (jobs)": "",
+		"jobs / on (machine, account) jobs":                                                   "account",
+		`label_replace(jobs, "team", "$1", "account", "(.*)")`:                                "account",
+		`sum by (account) (label_replace(jobs, "account", "$1", "site", "(.*)"))`:             "",
 	} {
 		expect(admin, refusal, "/api/v1/query", "query", query)
 	}

@@ -113,6 +113,8 @@ func (s *Catalog) noteSummed(machines []*Machine) {
 type Use struct {
 	// Labels are those by which it groups or joins.
 	Labels []string
+	// Merged are those in which it takes the series of one machine to differ, and does not just add them up.
+	Merged []string
 	// Counter names the function that takes them for counters, if there is one.
 	Counter string
 	// From is a time before which it needs nothing.
@@ -138,7 +140,8 @@ func (s *Catalog) CheckSummed(metric string, matchers Matchers, use Use, narrow 
 			sound = append(sound, m)
 		}
 	}
-	if len(labels) == 0 && use.Counter == "" {
+	merged := slices.DeleteFunc(slices.Clone(use.Merged), func(label string) bool { return !slices.Contains(all.Mixed, label) })
+	if len(labels)+len(merged) == 0 && use.Counter == "" {
 		return nil
 	}
 	sound, err := narrow(sound)
@@ -152,8 +155,13 @@ func (s *Catalog) CheckSummed(metric string, matchers Matchers, use Use, narrow 
 				continue
 			}
 			hidden := slices.IndexFunc(labels, source.hides)
+			mixed := slices.IndexFunc(merged, func(label string) bool { return source.Summed.has(mixedMark, label) })
 			switch {
-			case hidden < 0 && use.Counter == "", tests.leavesOut(source):
+			case hidden < 0 && mixed < 0 && use.Counter == "", tests.leavesOut(source):
+			case mixed >= 0:
+				return wire.Errorf(http.StatusUnprocessableEntity, wire.CodeInvalid,
+					"%s of machine %q is already a sum over the label %q, so its parts cannot be compared or counted: "+
+						"leave the label out, or relay a recording rule that does this", metric, source.Machine.Name, merged[mixed])
 			case hidden >= 0:
 				return errSummedAway(metric, source, labels[hidden])
 			default:

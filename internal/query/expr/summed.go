@@ -20,7 +20,7 @@ func (c *compiler) checkSummed() {
 	parser.Inspect(c.Expr, func(node parser.Node, path []parser.Node) error {
 		if e, ok := node.(*parser.VectorSelector); ok && len(e.LabelMatchers) > 0 {
 			// The question that the selector becomes is checked for its own range.
-			if use := useOf(path); len(use.Labels) > 0 || use.Counter != "" {
+			if use := useOf(path); len(use.Labels)+len(use.Merged) > 0 || use.Counter != "" {
 				s := c.selector(e.LabelMatchers)
 				c.fail(snapshot.CheckSummed(s.Metric(), s.Machines, use, narrow))
 			}
@@ -33,25 +33,30 @@ func (c *compiler) checkSummed() {
 func useOf(path []parser.Node) (use catalog.Use) {
 	var made []string // labels that are no longer the source's
 	grouped := false
-	need := func(labels ...string) {
-		for _, label := range labels {
-			if !grouped && !slices.Contains(made, label) {
-				use.Labels = append(use.Labels, label)
-			}
-		}
+	own := func(labels []string) []string {
+		return slices.DeleteFunc(slices.Clone(labels), func(label string) bool { return grouped || slices.Contains(made, label) })
 	}
+	need := func(labels ...string) { use.Labels = append(use.Labels, own(labels)...) }
 	for _, node := range slices.Backward(path) {
 		switch e := node.(type) {
 		case *parser.AggregateExpr:
 			if e.Without {
+				if e.Op != parser.SUM {
+					use.Merged = append(use.Merged, own(e.Grouping)...)
+				}
 				made = append(made, e.Grouping...)
 				continue
 			}
 			need(e.Grouping...)
 			grouped = grouped || !slices.Contains([]parser.ItemType{parser.TOPK, parser.BOTTOMK, parser.LIMITK, parser.LIMIT_RATIO}, e.Op)
 		case *parser.BinaryExpr:
-			if e.VectorMatching != nil && e.VectorMatching.On {
+			if e.VectorMatching == nil {
+				continue
+			}
+			if e.VectorMatching.On {
 				need(e.VectorMatching.MatchingLabels...)
+			} else {
+				use.Merged = append(use.Merged, own(e.VectorMatching.MatchingLabels)...)
 			}
 		case *parser.Call:
 			switch name := e.Func.Name; {
