@@ -42,6 +42,7 @@ func (r *Relay) prepareEnrolment(hasSources bool) {
 	}
 	if r.Spool.MayLackWrites() { // it is then its own successor
 		r.enrolment.made, r.enrolment.answered, r.enrolment.first = r.Now().UnixMilli(), true, false
+		_ = r.changeEnrolment(func(*enrolment) {}) // a spool that is full stores it at the next enrolment
 	}
 	r.enrolled, r.enrolmentWait = make(chan struct{}), enrolmentWait
 	if r.enrolment.answered || r.enrolment.made == 0 {

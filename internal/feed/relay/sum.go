@@ -89,6 +89,7 @@ func (f *feed) addUp() {
 	for _, n := range news {
 		j.retractContradicted(n)
 	}
+	j.retractCut(news)
 	f.review(append(former, fresh...), j.release)
 }
 

@@ -160,6 +160,19 @@ var storiesOfSums = map[string]func(*site){
 		s.send(s.series(8, "1", a))
 		s.expectHole("33?311111?")
 	},
+	"a series that ends as its sender is killed may have had a last part": func(s *site) {
+		s.listen(sumRule + ",ends_after=1m")
+		s.send(s.series(0, "555  5555", a), s.series(0, "33", b))
+		s.expectHole("88???5555?")
+	},
+	"one that begins then may have had a first": func(s *site) {
+		s.listen(sumRule)
+		s.send(s.series(0, "555", a))
+		s.expectHole("555?")
+		s.send(s.series(5, "33", b))
+		s.send(s.series(5, "55", a))
+		s.expectRetracted("  x")
+	},
 	"markers without an up may be those of a failure": func(s *site) {
 		s.listen(sumRule)
 		s.send(s.series(0, strings.Repeat("5", 14)), ofJob("gpu", s.series(0, "3s           3")))

@@ -117,6 +117,7 @@ func TestBoundsHoldWhatARelayedMachineReallyDid(t *testing.T) {
 			l := &life{site: s, random: rand.New(rand.NewPCG(*seed, n))}
 			if n%2 == 1 {
 				l.rule = sumRule
+				l.flags = func(cfg *Config) { cfg.WholeBefore = model.Forever } // spools are lost only between scrapes
 			}
 			l.start()
 			l.scrape()

@@ -103,10 +103,20 @@ func (j *judge) obstacleTo(s *scrape) *obstacle {
 	if found != nil {
 		return found
 	}
-	if s.time-j.book.begins < j.interval { // each target has had its turn only after an interval
+	if s.time-j.beginning(s.sender) < j.interval { // each target has had its turn only after an interval
 		found = j.untilNextScrape(s)
 	}
-	return cmp.Or(found, j.objectionOfSuccessors(s), j.objectionOfLostSpool(s))
+	return cmp.Or(found, j.objectionOfSuccessors(s), j.objectionOfLostSpool(s), j.objectionOfCut(s))
+}
+
+// beginning returns the time of the first that the book has of a sender.
+func (j *judge) beginning(sender int64) (first int64) {
+	for i := range j.book.series {
+		if s := &j.book.series[i]; s.sender == sender && len(s.history) > 0 {
+			first = earlier(first, s.history[0].first)
+		}
+	}
+	return first
 }
 
 // until returns an obstacle that lasts to some time of the relay's clock, or nil if that has come.
@@ -117,9 +127,9 @@ func (j *judge) until(wake int64) *obstacle {
 	return &obstacle{wake: wake}
 }
 
-// untilNextScrape lasts until the senders have gone an interval beyond a scrape, or have had the time to.
+// untilNextScrape lasts until a scrape's sender has gone an interval beyond it, or has had the time to.
 func (j *judge) untilNextScrape(s *scrape) *obstacle {
-	if j.book.newest >= s.time+j.nearlyInterval() {
+	if j.newestOf[s.sender] >= s.time+j.nearlyInterval() {
 		return nil
 	}
 	return j.until(s.arrived + j.longestWait())
