@@ -16,6 +16,7 @@ The relay was killed twice, an exporter failed, and the sender was killed. Teleg
 | drop only what no flag could store, and refuse requests that add to the rest | chosen |
 
 Requests without such samples still pass. A sender's queue does not get past the refused one, though, so sound series in the same queue wait with it.
+Real Prometheus met the 503 with 37,315 samples waiting. After a restart with the flag that it named, the whole time was complete.
 A target that is down keeps its ended series in the book. After a day it would otherwise pass for one without a part, and its samples for ones that a flag could store.
 
 ## Parts that the relay never saw
@@ -26,6 +27,9 @@ A target that is down keeps its ended series in the book. After a day it would o
 | a spool that was then rolled back or damaged. It still took itself for its site's first | the same |
 | `kill -9` of Prometheus, in a scrape of which some shards had sent their part. With `ends_after`, one sum of 704 was a complete 962 | the last 6 s before a sender's silence are unknown, if a series begins or ends over it |
 | a sender without a count, which leaves no silence | still wrong. The bytes are those of a sound run |
+
+Forty machines were scraped each second, with `--whole-after 6s` and `ends_after`, and Prometheus was killed three times. Before the mend, 12 of 2,812 complete sums were wrong. After it, none of 2,033 was.
+So it costs up to six sums for each kill at that pace, and one at an interval of 10 s or more. With counts, none of 2,860 was wrong. These were single runs.
 
 To refuse all sums without a count would end the last. But a sender that filters its series can give no count, so each such site would set a flag and be where it was.
 
@@ -40,6 +44,8 @@ The test of random lives loses its spool only between scrapes, and now says so w
 
 No sum was wrong with two aligned targets at one instance under vmagent, twins with and without `up`, federation, write relabelling that keeps the count, a site token, or an upgrade from the earlier relay.
 Where samples waited, the log's flag had them stored. Federation needs `--whole-after`, since the first sender's counts come along, and a scrape may be missed.
+
+A sum that the earlier relay declared got its labels in all its terms. A machine that the upgraded relay never heard of got none, and a question about it alone is not refused.
 
 Eight of the nine scripts whose set-ups changed gave a hole and a flag, and the exact figure with it, against real processes. The ninth, a new spool without a link, got 503.
 
