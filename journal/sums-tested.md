@@ -39,13 +39,15 @@ The test of random lives loses its spool only between scrapes, and now says so w
 
 - A twin's first scrape got no time for its other targets, since the book had begun with the first twin. Its sum was stored in part and retracted for good. That time is now given to each sender.
 - `max without (account)` and `ignoring (account)` were answered as if the sum were one account. They are refused for a label in which the parts differ.
+- A machine that was retired before the relay's upgrade had no `summed` list, so a question about it alone ignored its matcher. It now gets the labels that its rule has lost on other machines, apart from those that are passed on.
+  Questions about the whole site were refused for those already.
 
 ## What held
 
 No sum was wrong with two aligned targets at one instance under vmagent, twins with and without `up`, federation, write relabelling that keeps the count, a site token, or an upgrade from the earlier relay.
 Where samples waited, the log's flag had them stored. Federation needs `--whole-after`, since the first sender's counts come along, and a scrape may be missed.
 
-A sum that the earlier relay declared got its labels in all its terms. A machine that the upgraded relay never heard of got none, and a question about it alone is not refused.
+A sum that the earlier relay declared got its labels in all its terms. An import beside the relay, before and after it and in another spelling, was stopped until `--alike same`, and lost nothing. A backup and a restore kept the labels.
 
 Eight of the nine scripts whose set-ups changed gave a hole and a flag, and the exact figure with it, against real processes. The ninth, a new spool without a link, got 503.
 

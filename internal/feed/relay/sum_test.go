@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/prometheus/prompb"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/base/waittest"
 	"github.com/lacuna-archive/lacuna/internal/feed/feedtest"
 	"github.com/lacuna-archive/lacuna/internal/feed/spool"
 	"github.com/lacuna-archive/lacuna/model"
@@ -272,6 +273,28 @@ var storiesOfSums = map[string]func(*site){
 		if s.must(err); listing.Machines[0].Streams["load"].Summed == nil {
 			s.t.Errorf("got %+v", listing.Machines)
 		}
+	},
+	"one whose machine is retired gets the labels of the others, and stays retired": func(s *site) {
+		s.listen(sumRule)
+		s.send(s.series(0, "55"))
+		s.expectHole("55?")
+		s.change(client.Machine{Name: s.t.Name(), End: s.at(2)})
+		c := &coder{b: binary.AppendVarint(nil, -3), version: 3}
+		(&memo{period: 5000, former: formerSum{members: []formerMember{{1, 0, s.origin, s.origin, nil}}}}).code(c)
+		s.must(s.Offer(func(tx *spool.Tx) { tx.SourceBeyondLimit(s.t.Name(), "load", 5000).Memo = c.b }))
+		s.restart(sumRule)
+		for _, part := range []prompb.TimeSeries{s.series(9, "5", a), s.series(9, "3", b)} {
+			part.Labels[1].Value = s.t.Name() + "-other"
+			s.send(part)
+		}
+		s.rest()
+		s.Drained()
+		waittest.Eventually(s.t, "the labels", func() bool {
+			listing, err := s.cluster.Client().Machines(s.t.Context(), client.MatchMachines(s.t.Name()))
+			s.must(err)
+			m := listing.Machines[len(listing.Machines)-1]
+			return m.End != nil && fmt.Sprint(m.Streams["load"].Summed) == "&{[disk instance] [disk]}"
+		})
 	},
 	"aligned scrapes are one, whichever comes first, also in a retry": func(s *site) {
 		s.listen(sumRule)
