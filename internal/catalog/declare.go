@@ -10,7 +10,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -46,7 +45,7 @@ func (d *Draft) declareMachine(old []*Machine, in *wire.Machine, backdate bool) 
 		return nil, err
 	}
 	m := e.edit(at)
-	if in.Feeder != "" && d.base.cluster.Features >= placement.CheckedFeatures { // until then, agents stay in doubt about their rivals
+	if in.Feeder != "" {
 		m.Feeder = in.Feeder
 	}
 	for _, metric := range slices.Sorted(maps.Keys(in.Streams)) {
@@ -192,9 +191,8 @@ func (e *entry) declareStream(at int, metric string, newTerm bool) *wire.Error {
 	}
 	known := s.outliers()
 	s.remember(figure(in.Lowest, noOutliers.Lowest), figure(in.Highest, noOutliers.Highest))
-	if now := s.outliers(); e.base.cluster.Features >= placement.CheckedFeatures {
-		s.Told = s.Outliers != nil && (s.Told || now.Lowest < known.Lowest || now.Highest > known.Highest)
-	}
+	now := s.outliers()
+	s.Told = s.Outliers != nil && (s.Told || now.Lowest < known.Lowest || now.Highest > known.Highest)
 	if in.Waiting != nil {
 		if err := e.declareWaiting(at, id, *in.Waiting); err != nil {
 			return err

@@ -143,8 +143,4 @@ func TestAListingSaysWhatDoesNotCarryOver(t *testing.T) {
 	if _, err := declareJSON(t, s, entries(false, fmt.Sprintf(next, `, "hold": "30s"`))); codeOf(err) != wire.CodeInvalid {
 		t.Errorf("a hold and none: got %v", err)
 	}
-	s.cluster.Features = placement.FirstFeatures
-	if _, err := declareJSON(t, s, entries(false, fmt.Sprintf(next, ""))); err == nil {
-		t.Error("no_hold passed while the leader may not know it")
-	}
 }

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -103,11 +102,6 @@ func (e *entry) beginTerm() error {
 			continue
 		}
 		metric := e.metricName(before.Metric)
-		if in.Streams[metric].NoHold {
-			if err := e.base.cluster.Require(placement.CheckedFeatures, "no_hold"); err != nil {
-				return err
-			}
-		}
 		s, err := carryOver(&before, in.Streams[metric])
 		if err != nil {
 			return aboutStream(err, in.Name, metric)
