@@ -29,10 +29,11 @@ The price is that the inventory waits for the replicas' 1.5 s. A copy that was s
 
 ## What held
 
-- Power cuts of all nodes, rolling reboots, and both during joins, drains and removals, never needed the operator. The simulation and the whole-node episodes now fail if they do.
+- Power cuts of all nodes, rolling reboots, and both during joins, drains and removals, never needed the operator. The simulation and the whole-node episodes now fail if they do, and 2,500 further seeds of the simulation passed.
 - Real agents met all nodes on rebooted old disks. The nodes stopped within a second, one `--trust-disk` sufficed, and every value that the agents had taken was stored once 20 s later.
   That included a machine and a term from after the snapshots.
-- Node-by-node upgrades from the last release, with steps back, TLS and tokens.
+- Node-by-node upgrades from the last release, with steps back, TLS and tokens. Until one has ended, a wipe beside a mere restart needs the operator. If the wiped node
+  runs the earlier program, only its upgraded peer names the mend, which works.
 - Complete cells had equal bits, and no bound moved outwards by a last digit.
 
 ## The tests that had changed
@@ -41,3 +42,6 @@ Healing in the simulation had gained half its deadline even where no operator ca
 Both are as strict as before again. The model's new rule applies only where two disks fail at once, so it cannot change the long cases.
 
 Four stops now need a reboot, and had lost their failing scripts. Each has one again, and so has the new stop.
+
+The recorder was wrong three times. It restarted a removed node and blamed its exit, took the reply to its own timeout for a refusal, and did not know that a declaration
+gets 503 if its `since` passes while a leader that has just crashed waits. With those mended, it still catches all 45 forged lines.
