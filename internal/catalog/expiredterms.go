@@ -13,20 +13,33 @@ import (
 const untoldFormerHold = int64(wire.AnyFormerHold + wire.Day)
 
 // unknownFormerHolds returns one for each metric with a hold that a machine had in a term that has expired. Where the
-// hold is known to have been shortened back then, nobody is asked.
+// hold is known to have been longer than the kept terms show, nobody is asked.
 func unknownFormerHolds(terms []*Machine) map[uint32]int64 {
 	first, former := terms[0], map[uint32]int64{}
 	for i := 0; first.Term() > 1 && i < len(first.Streams); i++ {
 		s := &first.Streams[i]
-		switch held := slices.ContainsFunc(timesOf(terms, s.Metric), func(s timedSource) bool { return s.Hold != 0 }); {
+		sources := timesOf(terms, s.Metric)
+		switch held := slices.ContainsFunc(sources, func(s timedSource) bool { return s.Hold != 0 }); {
 		case !held || s.FirstEpoch >= first.Seam(s.Period):
-		case s.FormerHold != 0:
+		case recallLongerHold(sources):
 			former[s.Metric] = int64(wire.AnyFormerHold)
 		default:
 			former[s.Metric] = untoldFormerHold
 		}
 	}
 	return former
+}
+
+// recallLongerHold tells whether one of a metric's sources has a former hold that none before it accounts for.
+func recallLongerHold(sources []timedSource) bool {
+	var longest int64
+	for _, s := range sources {
+		if s.FormerHold > longest {
+			return true
+		}
+		longest = max(longest, s.longestHold())
+	}
+	return false
 }
 
 func (m *Machine) hasUntoldPauses() bool {

@@ -73,8 +73,12 @@ func (e *entry) declareFormerHold(s *Stream, in wire.Stream) *wire.Error {
 	if in.RequireHold != nil && e.base.cluster.Features < placement.ToldFeatures {
 		return wire.Unavailablef(`"require_hold" needs a newer lacuna on every node: finish the upgrade`)
 	}
-	if int64(in.FormerHold) > max(s.Hold, s.Period) {
-		s.FormerHold = max(s.FormerHold, int64(in.FormerHold))
+	switch former := int64(in.FormerHold); {
+	case former <= max(s.Hold, s.Period):
+	case s.FormerHold == untoldFormerHold && former != untoldFormerHold: // so trusting all the others leaves this one in doubt
+		s.FormerHold = int64(wire.AnyFormerHold)
+	default:
+		s.FormerHold = max(s.FormerHold, former)
 	}
 	return nil
 }

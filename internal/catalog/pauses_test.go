@@ -218,4 +218,14 @@ func TestAnUpgradeDoubtsStreamsWhoseEarlierTermHasExpired(t *testing.T) {
 	if got := kinds(switchedOn(t, declaredInTurn(t, s, known), placement.ToldFeatures, wire.TrustPauses)); got != "doubts" {
 		t.Errorf("with a former hold from the expired term, it %s", got)
 	}
+	later := wire.Machine{Name: "m", Term: 3, Site: "troon"}
+	if got := kinds(switchedOn(t, declaredInTurn(t, s, later, known), placement.ToldFeatures, wire.TrustPauses)); got != "doubts doubts" {
+		t.Errorf("with a former hold that was declared for a later term, it %s", got)
+	}
+	upgraded := s.cluster.Clone()
+	upgraded.Features = placement.ToldFeatures
+	excepted := declaredInTurn(t, switchedOn(t, s, placement.ToldFeatures, "").In(upgraded), known)
+	if got := kinds(switchedOn(t, excepted, placement.ToldFeatures, wire.TrustPauses)); got != "doubts" {
+		t.Errorf("with a former hold that was declared before the word, it %s", got)
+	}
 }
