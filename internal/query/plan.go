@@ -99,6 +99,8 @@ type plan struct {
 	undeclared []wire.Group
 	// final tells replicas to answer even if they know a newer inventory.
 	final bool
+	// used tells that a pass has been made on it, which would have sent back a stale plan.
+	used bool
 	// scope, if set, is what every question on the plan scans. They are then pieces of one, and have the same groups.
 	scope *scope
 	// again plans the selection on the present inventory.
@@ -111,7 +113,8 @@ const mostBehind = 64
 // renew replaces a plan whose inventory the replicas may have forgotten, as they do during a long question
 // of several passes. A later pass may then see more sources and groups than an earlier one.
 func (e *Service) renew(ctx context.Context, p *plan) error {
-	revision := p.snapshot.Revision
+	revision, used := p.snapshot.Revision, p.used
+	p.used = true
 	if _, err := e.Inventory.At(ctx, revision, e.Transport.Name()); err == nil && e.Inventory.Current().Revision <= revision+mostBehind {
 		return nil
 	}
@@ -122,7 +125,7 @@ func (e *Service) renew(ctx context.Context, p *plan) error {
 	if len(p.undeclared) > 0 { // which the earlier passes lack
 		fresh.undeclared = p.undeclared
 	}
-	fresh.final, fresh.again = true, p.again
+	fresh.final, fresh.used, fresh.again = p.final || used, true, p.again
 	*p = *fresh
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/lacuna-archive/lacuna/internal/inventory"
@@ -59,5 +60,37 @@ func TestAnAvailabilityReportOutlivesItsInventory(t *testing.T) {
 	report, err := outlived(t).Availability(t.Context(), "", q)
 	if must(t, err); report.Total.Sources != 1 || report.Total.Reporting != 1 {
 		t.Errorf("got %+v", report)
+	}
+}
+
+// catchingUp is an inventory that gets many changes, but not the last, between a question's plan and its first pass.
+type catchingUp struct {
+	*testNode
+	to   uint64
+	once sync.Once
+}
+
+func (c *catchingUp) At(ctx context.Context, revision uint64, from string) (*inventory.Snapshot, error) {
+	c.once.Do(func() { c.revision.Store(c.to) })
+	return c.testNode.At(ctx, revision, from)
+}
+
+func TestAPlanThatIsRenewedBeforeItsFirstPassMayStillBeSentBack(t *testing.T) {
+	c := newCluster(t, 4)
+	c.declare(held("old", "old", minute, 1, 0, 64))
+	c.save(c.run("old", 1, 60, 5))
+	shard := c.latest().Shards[c.source("old").Machine.Shard]
+	asked := c.nodes[slices.IndexFunc(c.nodes, func(n *testNode) bool { return shard.SeatOf(n.name) < 0 })]
+	behind := asked.revision.Load()
+	for i := range mostBehind + 1 {
+		c.declare(held(fmt.Sprint("other", i), "other", minute, 1, 0, 64))
+	}
+	asked.Inventory = &catchingUp{testNode: asked, to: asked.revision.Load()}
+	c.declare(held("silent", "old", minute, 1, 0, 64))
+	asked.revision.Store(behind)
+	q := wire.Query{Metric: "load", Match: `{site="old"}`, From: start, To: start + model.Hour}
+	a, err := asked.Answer(t.Context(), Request{Query: q})
+	if must(t, err); a.Complete {
+		t.Errorf("a declared machine is left out: %+v", a)
 	}
 }
