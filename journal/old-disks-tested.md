@@ -27,6 +27,9 @@ to the stale folder. With one peer away, that is one old disk and one node down,
 Letting a proof expire would only have made this rarer. Having peers remember each node's boot needs a new message and a place to keep it, and the tickets say the same.
 The price is that the inventory waits for the replicas' 1.5 s. A copy that was started with `--trust-disk` can still be unknown to one peer.
 
+**During an upgrade, a mean's bounds could turn infinite.** An upgraded node sent slack for a cell in which no source was certain, and an earlier one divided that by
+the number of certain sources. It took a negative limit, and showed in 6 answers of one run. Such a cell now has no slack, as in the last release.
+
 ## What held
 
 - Power cuts of all nodes, rolling reboots, and both during joins, drains and removals, never needed the operator. The simulation and the whole-node episodes now fail if they do, and 2,500 further seeds of the simulation passed.

@@ -26,6 +26,9 @@ func appendRounded(b []byte, across model.Across, c *model.Cell) []byte {
 		scale = rounded.ScaleOf(c.Exact, c.Observed, c.Lower, c.Upper, c.Least, c.Greatest)
 		slack = scale.Slack(1, c.Exact, c.Observed, c.Lower, c.Upper, c.Least, c.Greatest)
 	}
+	if across == model.AcrossAvg && c.Complete+c.Certain == 0 {
+		slack = 0 // the last release divides it by the number of those
+	}
 	if scale == rounded.Shrunk {
 		stored++
 	}
