@@ -26,8 +26,8 @@ func (o Options) drops(name string) bool { return says(o.DropReadings, o.KeepRea
 func (o Options) keeps(name string) bool { return says(o.KeepReadings, o.DropReadings, name) }
 
 // maySplit tells whether terms of a known machine may go under another name.
-func (o Options) maySplit(name string) bool {
-	return says(o.OneMachine, o.TwoMachines, name) || o.drops(name)
+func (r *restorer) maySplit(name string) bool {
+	return says(r.OneMachine, r.TwoMachines, name) || r.drops(name) && len(r.listed[name].beyond(nil, wire.ResetAway)) > 0
 }
 
 // findOvertaken returns the clashes of known machines of which the restore has not been told.

@@ -83,6 +83,7 @@ func TestATermThatAProducerHasOvertakenChangesNothingUntilTheRestoreIsTold(t *te
 	newer := old.backUpOn(2)
 
 	fresh.expectClashes(Options{}, newer, Overtaken, "moved", "planned")
+	fresh.expectClashes(Options{DropReadings: []string{EveryClash}}, newer, Overtaken, "moved", "planned") // none was reset
 	fresh.expectClashes(Options{OneMachine: []string{"planned"}, TwoMachines: []string{EveryClash}}, newer, Overtaken, "moved")
 	fresh.told(Options{OneMachine: []string{EveryClash}}, newer)
 	fresh.restore(newer, older)
