@@ -1,5 +1,5 @@
 """No node can write a file for 35 s, as on full disks, and a site's last 20 s are asked about. All are killed, and start with room,
-and with clocks 25 s behind. A machine is declared. Right: the question was refused with the mend, or its answer stands.
+and with clocks 25 s behind. A machine is declared. Right: the answer stands. A refusal names the mend, and ends once one disk has room.
 CONTROL=1 leaves the disks alone, so it must be answered."""
 import resource
 from lib import *
@@ -24,7 +24,7 @@ if status == 503 and not CONTROL:
     earlier = c.call(0, f"/v1/query?metric=jobs&from={t - 60000}&to={t - 15000}")[0]
     resource.prlimit(c.p[1].pid, resource.RLIMIT_FSIZE, (resource.RLIM_INFINITY, resource.RLIM_INFINITY))
     got = "make room" in str(first), earlier, missing()
-    finish(got != (True, 200, 0), "a refusal that names the mend, earlier time answered, and a complete answer once one disk has room", got)
+    if got != (True, 200, 0): finish(True, "a refusal that names the mend, earlier time answered, and a complete answer once one disk has room", got)
 need(missing() == 0, "the first answer is not complete")
 restart(c, -25)
 new = {k: v for k, v in machine("new", 0).items() if k != "start"}
