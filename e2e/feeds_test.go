@@ -3,10 +3,12 @@ package e2e
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -28,13 +30,18 @@ type feeds struct {
 	t                 *testing.T
 	dir, urls, listen string
 	scraped           int
+	log               *os.File
+	relayFlags        []string // of the next start
 }
 
 // taken lists values by metric.
 type taken map[string][]float64
 
 func newFeeds(t *testing.T, dir string, urls []string) *feeds {
-	return &feeds{t: t, pace: "1s", dir: dir, urls: strings.Join(urls, ","), listen: fmt.Sprint("127.0.0.1:", freePorts(t, 1))}
+	log, err := os.Create(filepath.Join(t.TempDir(), "log"))
+	must(t, err)
+	t.Cleanup(func() { must(t, log.Close()) })
+	return &feeds{t: t, log: log, pace: "1s", dir: dir, urls: strings.Join(urls, ","), listen: fmt.Sprint("127.0.0.1:", freePorts(t, 1))}
 }
 
 // start runs both on the spools in the folder, until stop is called or the test ends.
@@ -42,10 +49,10 @@ func (f *feeds) start(program string, flags ...string) (stop func()) {
 	var running []*exec.Cmd
 	for _, args := range [][]string{
 		{"agent", "--machine", "a1", "--period", f.pace, "--running-jobs", "echo >>tally; wc -c <tally"},
-		{"relay", "--listen", f.listen, "--interval", f.pace, "--metric", "relayed,min=0", "--metric", "sum(part),as=summed"},
+		append([]string{"relay", "--listen", f.listen, "--interval", f.pace, "--metric", "relayed,min=0", "--metric", "sum(part),as=summed"}, f.relayFlags...),
 	} {
 		cmd := exec.Command(program, slices.Concat(args, flags, []string{"--site", "ayr", "--url", f.urls, "--spool", args[0]})...)
-		cmd.Dir, cmd.Stderr = f.dir, f.t.Output()
+		cmd.Dir, cmd.Stderr = f.dir, io.MultiWriter(f.t.Output(), f.log)
 		must(f.t, cmd.Start())
 		running = append(running, cmd)
 	}
@@ -124,4 +131,16 @@ func storedValues(r *client.Readings) (values []float64) {
 		}
 	}
 	return values
+}
+
+// awaitMend returns the flags for which the log asks.
+func (f *feeds) awaitMend() []string {
+	var found [][]byte
+	waittest.Eventually(f.t, "the log names a mend", func() bool {
+		text, err := os.ReadFile(f.log.Name())
+		must(f.t, err)
+		found = regexp.MustCompile(`mend="(.*?)"`).FindSubmatch(text)
+		return found != nil
+	})
+	return strings.Fields(string(found[1]))
 }

@@ -4,6 +4,7 @@ import (
 	"archive/zip"
 	"encoding/json"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -94,7 +95,16 @@ func TestEveryReleasesFoldersAndSpoolsOpenWhole(t *testing.T) {
 		self, err := os.Executable()
 		must(t, err)
 		fed := newFeeds(t, dir, cluster.URLs())
-		fed.start(self, "--label", "rack=r2")
+		stop := fed.start(self, "--label", "rack=r2")
+		if r.Unsent["summed"] != nil {
+			// An unpacked spool is a copy, whose original may have taken more parts of the scrapes that were still open.
+			whole := maps.Clone(r.Unsent)
+			delete(whole, "summed")
+			fed.awaitSaved(c, r.Began, whole)
+			fed.relayFlags = fed.awaitMend()
+			stop()
+			fed.start(self, "--label", "rack=r2")
+		}
 		fed.awaitSaved(c, r.Began, r.Unsent)
 	})
 }
