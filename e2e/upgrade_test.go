@@ -163,10 +163,14 @@ func (u *upgrade) client() *client.Client {
 	return c
 }
 
-// contents leaves out the machines and the inventory's version, since the check declares more.
+// contents leaves out the machines and the inventory's version, since the check declares more, and the agent's own load.
 func (u *upgrade) contents() contents {
-	c := contentsOf(u.t, u.client(), "queue_length", u.loaded)
+	c := contentsOf(u.t, u.client(), "load", u.loaded)
 	c.Machines, c.Readings.Inventory = nil, 0
+	c.Readings.Sources = slices.DeleteFunc(c.Readings.Sources, func(s client.SourceReadings) bool { return s.Machine == "a1" })
+	for over, series := range c.Series {
+		c.Series[over] = slices.DeleteFunc(series, func(s client.Series) bool { return s.Labels["machine"] == "a1" })
+	}
 	return c
 }
 

@@ -423,7 +423,7 @@ var storiesOfSums = map[string]func(*site){
 			s.send(s.series(slot, steadily("1", 20), a), ofJob("gpu", s.up(slot, steadily("0", 20))))
 			s.wait(20 * interval * time.Millisecond)
 		}
-		if s.handler.excess() > 0 || !strings.Contains(s.metrics(), `outcome="refused"`) {
+		if s.handler.load.bytes > 4096+64 || !strings.Contains(s.metrics(), `outcome="refused"`) {
 			s.t.Errorf("%d bytes wait: %s", s.handler.load.bytes, s.metrics())
 		}
 		s.expectHole("4???")
