@@ -59,7 +59,11 @@ func (q queue) Take(ctx context.Context, lane client.Lane) (client.Batch, error)
 		switch {
 		case len(l.edits) == 0:
 		case !empty:
-			done := func(result client.WriteResult) error { q.settleLoan(l, result); return nil }
+			done := func(result client.WriteResult) error {
+				q.savePrefixes(ctx, l, result)
+				q.settleLoan(l, result)
+				return nil
+			}
 			return client.Batch{Write: l.write, Done: done, Return: func() bool { return q.cancelLoan(l) }}, nil
 		default:
 			continue

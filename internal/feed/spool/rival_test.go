@@ -3,6 +3,7 @@ package spool_test
 import (
 	"context"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -148,6 +149,41 @@ func TestNamesAndStarts(t *testing.T) {
 				return err == nil && listing.Machines[0].End != nil
 			})
 			s.command("NAME IN USE", "status")
+		},
+		"readings that waited in a spool when it was copied count once": func(s site) {
+			var link feedtest.Link
+			original, clone := config(s.TempDir(), true), config(s.TempDir(), true)
+			slot := func(n int64) int64 { return s.began + (n-20)*period }
+			f := feedtest.Forward(s, original, link.Client(s, s.cluster.URLs()))
+			s.take(f, "copied", slot(0))
+			f.Drained()
+			link.Down.Store(true)
+			for n := range int64(5) {
+				s.take(f, "copied", slot(1+n))
+			}
+			f.Stop()
+			if err := os.CopyFS(clone.Dir, os.DirFS(original.Dir)); err != nil {
+				s.Fatal(err)
+			}
+			f = feedtest.Forward(s, original, link.Client(s, s.cluster.URLs()))
+			s.take(f, "copied", slot(6))
+			f.Stop()
+			second := feedtest.Forward(s, clone, s.archive)
+			s.take(second, "copied", slot(6)+1)
+			s.feed(second, "copied", 20*period, 8)
+			waittest.Eventually(s, "the clone's readings", func() bool { return len(s.values("copied")) > 20 })
+			f = feedtest.Forward(s, original, s.archive)
+			s.feed(f, "copied", 0, 40)
+			waittest.Eventually(s, "the original's own reading", func() bool {
+				held, err := s.archive.Readings(s.Context(), client.Selection{Metric: "jobs", Match: `{shared_name="copied"}`, From: slot(0), To: slot(7)})
+				if err != nil || len(held.Sources) == 0 || held.Sources[0].Stored == 0 {
+					return false
+				}
+				if runs := held.Sources[0].Runs; runs[0].Times[0] != slot(6) {
+					s.Errorf("its new name has %+v", runs)
+				}
+				return true
+			})
 		},
 		"an agent beside a relay is no other machine": func(s site) {
 			s.expectDoubt("relayed", config(s.TempDir(), false), config(s.TempDir(), true))
