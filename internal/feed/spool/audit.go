@@ -74,7 +74,7 @@ func (s *Spool) auditKept(ctx context.Context, archive *client.Client) error {
 		default:
 			plan.since, plan.steps, plan.from, again = time.Now(), routineSteps*spread, next, urgentSteps
 		}
-		if err == nil && a.now != 0 { // so facts outlast a loss of the link, and a wait for a restore
+		if err == nil && a.now != 0 && len(s.lostTerms) == 0 { // so facts outlast a loss of the link, and a wait for a restore or a term
 			s.trimKept(time.UnixMilli(min(a.now, time.Now().UnixMilli())).Add(-keepFor))
 		}
 		s.mu.Unlock()

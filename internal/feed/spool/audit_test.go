@@ -7,12 +7,15 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"path/filepath"
 	"reflect"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/go-json-experiment/json"
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/base/waittest"
@@ -123,6 +126,20 @@ func (r *recovery) admit() {
 	terms := r.terms()
 	latest := terms[len(terms)-1]
 	r.amend(client.Machine{Term: latest.Term, Since: latest.Streams["jobs"].Waiting})
+}
+
+// applyLostTerms makes the declaration that the spool has left for an administrator.
+func (r *recovery) applyLostTerms() {
+	var text []byte
+	waittest.Eventually(r, "the file of lost terms", func() bool {
+		text, _ = os.ReadFile(filepath.Join(r.cfg.Dir, spool.LostTermsFile))
+		return len(text) > 0
+	})
+	var declaration client.Declaration
+	r.must(json.Unmarshal(text, &declaration))
+	declaration.Backdate = true
+	_, err := r.archive.Declare(r.Context(), declaration)
+	r.must(err)
 }
 
 // lose restores the backup, if there is one, into another archive, and starts the spool there.
@@ -245,10 +262,42 @@ var recoveries = map[string]func(*recovery){
 		r.lose()
 		r.expectUnder("l4", 3, 0, 1)
 		r.expectUnder("a100", 2, 0, 1)
-		r.expectUnder("", 2, 0, 0)
-		r.admit()
+		r.expectUnder("", 2, 0, 1)
+		r.applyLostTerms()
 		r.expectUnder("l4", 3, 1, 0)
+		r.expectUnder("a100", 2, 1, 0)
 		r.expectUnder("l4", 2, 0, 0)
+		r.expectUnder("", 2, 0, 0)
+	},
+	"unsaved readings of a term that is over wait for it, also over a restart": func(r *recovery) {
+		r.amend(client.Machine{Term: 2, Since: r.at(2), Labels: map[string]string{"gpu": "a100"}})
+		r.amend(client.Machine{Term: 3, Since: r.at(4), Labels: map[string]string{"gpu": "l4"}})
+		r.relists(2)
+		r.cutOff(3)
+		want := r.terms()
+		r.lose()
+		r.take(r.Forwarder, "n1", *r.at(4))
+		r.expectUnder("a100", 3, 0, 1)
+		r.expectUnder("l4", 4, 0, 1)
+		r.Stop()
+		r.Forwarder = feedtest.Forward(r, r.cfg, r.producer)
+		r.applyLostTerms()
+		r.await("xxxxx")
+		r.expectTerms(want)
+		r.expectUnder("a100", 3, 1, 0)
+		r.expectUnder("a100", 4, 0, 0)
+	},
+	"a spool of an earlier release waits to be told an administrator's labels": func(r *recovery) {
+		change := client.Machine{Term: 2, Since: r.at(2), Labels: map[string]string{"gpu": "l4"}}
+		r.amend(change)
+		r.relists(2)
+		r.cutOff(3)
+		downgrade(r.T, r.cfg, r.terms()[1])
+		r.lose()
+		r.expectUnder("", 3, 0, 2) // the machine and its stand-in
+		r.amend(change)
+		r.expectUnder("l4", 3, 1, 0)
+		r.expectUnder("", 3, 0, 0)
 	},
 	"a spool of an earlier release recalls its term": func(r *recovery) {
 		r.cfg.Labels = map[string]string{"gpu": "l4"}
@@ -321,6 +370,7 @@ func TestASpoolSendsAgainWhatAnArchiveHasLost(t *testing.T) {
 		"an administrator's terms go first, or else their readings wait",
 		"a machine that no backup has comes again, with a term that is planned",
 		"a spool of an earlier release recalls its term",
+		"a spool of an earlier release waits to be told an administrator's labels",
 	}
 	run := func(name string, story func(*recovery), writeToken bool) {
 		t.Run(name, func(t *testing.T) {

@@ -38,6 +38,8 @@ type declarer struct {
 	ran map[uint64][]model.Span
 	// dueSince holds that of the copies, by id.
 	dueSince map[uint64]int64
+	// awaited holds the machines that turned out to wait for terms; see [Spool.lostTerms].
+	awaited map[string][]client.Machine
 }
 
 // declare makes the archive know some sources, and learns their start, period and hold from it.
@@ -67,9 +69,11 @@ func (s *Spool) declare(ctx context.Context, archive *client.Client, sources []S
 	if err := d.checkSpellings(ctx); err != nil {
 		return err
 	}
+	d.awaited = map[string][]client.Machine{}
 	if err := d.restate(ctx); err != nil {
 		return err
 	}
+	d.setAside()
 	d.learnSites()
 	d.noteGuesses()
 	before := d.known

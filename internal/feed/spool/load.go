@@ -35,6 +35,9 @@ func (s *Spool) load() error {
 		}
 	}
 	s.noteUnknownArchive()
+	if err := s.saveLostTerms(); err != nil { // the next listing tells whether any are still lost
+		s.linkTrouble(err)
+	}
 	s.bundles, s.liveFrom = slices.Sorted(maps.Keys(found.bundles)), s.nextID
 	for _, id := range s.bundles {
 		stored, err := s.read(id)

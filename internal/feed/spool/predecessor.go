@@ -36,6 +36,8 @@ type standIn struct {
 	Twin bool `json:"twin,omitzero"`
 	// Until is when this machine took another name, or zero.
 	Until int64 `json:"until,omitzero"`
+	// Term is set if it stands for a lost term of this very machine instead; see lostterms.go.
+	Term int `json:"term,omitzero"`
 }
 
 // isNewName tells whether the spool has yet to find out who fed a machine's name before it.
@@ -204,7 +206,7 @@ func (s *Spool) noteStandIn(in standIn) (standIn, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, old := range s.state.StandIns {
-		if old.Machine.Labels[StandsForLabel] == in.Machine.Labels[StandsForLabel] {
+		if old.Machine.Labels[StandsForLabel] == in.Machine.Labels[StandsForLabel] && old.Term == in.Term {
 			return old, nil
 		}
 	}
@@ -240,6 +242,7 @@ func (s *Spool) settleStandIns(ctx context.Context, archive *client.Client) erro
 // knownEnd returns where a stand-in is to end, as far as the agent knows without asking, or zero.
 func (s *Spool) knownEnd(in standIn) int64 {
 	switch {
+	case in.Term != 0:
 	case s.cfg.Replaces, in.Twin && !s.hasTwin():
 		return *in.Machine.Start
 	case in.Until != 0:
@@ -274,6 +277,9 @@ func (d *declarer) settleStandIn(ctx context.Context, in standIn) error {
 			return err
 		}
 	}
+	if end == 0 && in.Term != 0 {
+		return nil
+	}
 	if end == 0 {
 		d.warnStandIn.Do(func() {
 			d.cfg.Log.Error("another machine has fed this name, and may only have lost its link, so totals are incomplete: if this one "+
@@ -293,6 +299,9 @@ func (d *declarer) settleStandIn(ctx context.Context, in standIn) error {
 
 // predecessorReturned returns from when the machine of a stand-in counts under a name that it has taken, or zero.
 func (d *declarer) predecessorReturned(ctx context.Context, in standIn) (int64, error) {
+	if in.Term != 0 {
+		return d.termReturned(ctx, in)
+	}
 	was, ok := parseFeeder(in.Machine.Feeder)
 	if !ok {
 		return 0, nil

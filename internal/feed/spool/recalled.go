@@ -83,8 +83,8 @@ func (d *declarer) recallListings() error {
 		if own := d.declaredLabels(source, machine); labelSum(own) == source.recalled.labels {
 			lost.Labels = own
 		} else if labelSum(before.Labels) != source.recalled.labels {
-			d.cfg.Log.Error("the archive has lost a change of a machine's labels, which the spool does not know: "+
-				"repeat it with lacuna machines change", "machine", machine)
+			lost.Labels = map[string]string{unknownLabels: "true"}
+			maps.Copy(lost.Labels, before.Labels)
 		}
 		maps.DeleteFunc(lost.Streams, func(_ string, s client.Stream) bool { return s.End != nil })
 		for i := range family {

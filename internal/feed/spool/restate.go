@@ -22,6 +22,7 @@ import (
 // An archive that is restored lacks the terms and retractions that came after its backup, whoever made them. So the spool
 // stores the last listing of each machine that has any, and declares what a later listing lacks as it was. If its token may not
 // begin a term in the past, the present one begins now, and its earlier time is a tail until an administrator admits it.
+// See lostterms.go for where that would not do.
 
 func listingKey(machine string) recordlog.Key {
 	sum := fnv.New64a()
@@ -207,13 +208,19 @@ func (d *declarer) restate(ctx context.Context) error {
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.rememberListings(func(machine string) bool { return !losses[machine].isEmpty() })
+	d.rememberListings(func(machine string) bool {
+		_, waits := d.awaited[machine]
+		return !losses[machine].isEmpty() && !waits
+	})
 	return nil
 }
 
 func (d *declarer) restateTerms(ctx context.Context, machine string, l loss) error {
 	if len(l.terms) == 0 {
 		return nil
+	}
+	if l.terms[0].Labels[unknownLabels] != "" {
+		return d.awaitTerms(ctx, machine, l, nil)
 	}
 	latest, known := d.latest(machine)
 	var exact []client.Machine
@@ -229,6 +236,9 @@ func (d *declarer) restateTerms(ctx context.Context, machine string, l loss) err
 	}
 	if _, refused := lastingRefusal(err); !refused {
 		return err
+	}
+	if known && (client.HasCode(err, client.CodeBackdated) || client.HasCode(err, client.CodeForbidden)) && d.needsAdministrator(l) {
+		return d.awaitTerms(ctx, machine, l, exact)
 	}
 	return d.beginAnew(ctx, machine, l)
 }
@@ -290,7 +300,7 @@ func (d *declarer) beginAnew(ctx context.Context, machine string, l loss) error 
 	return d.tell(ctx, d.archive, client.Declaration{Machines: rest[1:]})
 }
 
-// standInForTerm leaves a tail, under its site and labels, for a term that is over and cannot be had again. Its unsaved readings
+// standInForTerm leaves a tail, under its site and labels, for a term that is over and that no token can have again. Its unsaved readings
 // are dropped, since they could only be admitted to another term.
 func (d *declarer) standInForTerm(ctx context.Context, lost *client.Machine) error {
 	from := max(*cmp.Or(lost.Since, lost.Start), d.expired)
@@ -302,7 +312,7 @@ func (d *declarer) standInForTerm(ctx context.Context, lost *client.Machine) err
 	})
 	in := d.describeStandIn(lost, from)
 	in.Name = fmt.Sprintf("%s-%d", siteName(lost.Name, lost.Site), from)
-	d.cfg.Log.Error("the archive has lost a term that is over, which only an administrator's token can declare again: "+
+	d.cfg.Log.Error("the archive has lost a term that is over, and has been told otherwise of that time since: "+
 		"its time stays unknown", "machine", lost.Name, "stand_in", in.Name)
 	listed, err := d.listTerms(ctx, client.MatchMachines(in.Name))
 	if err == nil && len(listed) == 0 {

@@ -152,6 +152,8 @@ type Spool struct {
 	newInquiry chan struct{}
 	// changed is closed, and replaced, whenever a sender may have something new to do.
 	changed chan struct{}
+	// lostTerms has the machines that wait for an administrator to give terms back, with the declaration if it is known.
+	lostTerms map[string][]client.Machine
 
 	warnFull, warnRefused, warnDropped, warnLink, warnEarly, warnDamage, warnClock, warnRival, warnTerm rate.Sometimes
 
@@ -175,6 +177,7 @@ func Open(cfg Config) (*Spool, error) {
 		inquiring: map[uint64]time.Time{}, newInquiry: make(chan struct{}, 1), unadmitted: map[uint64]bool{},
 		unsaved: map[*Source]bool{}, feeders: map[string]string{}, opened: time.Now(),
 		unsavedListings: map[recordlog.Key][]byte{},
+		lostTerms:       map[string][]client.Machine{},
 		audits:          audits{step: longestStep, since: time.Now(), steps: urgentSteps * rand.Float64()},
 	}
 	for _, warn := range []*rate.Sometimes{

@@ -18,6 +18,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/api/auth"
+	"github.com/lacuna-archive/lacuna/internal/feed/spool"
 	"github.com/lacuna-archive/lacuna/internal/lab/memnet"
 	"github.com/lacuna-archive/lacuna/model"
 )
@@ -268,6 +269,7 @@ func (f *federation) healAll() {
 		f.doubtPauses()
 		err := f.checkExact(ctx, until)
 		if err != nil && f.correcting {
+			f.applyLostTerms()
 			f.operate("machines", "admit", "--yes")
 		}
 		return err
@@ -289,6 +291,16 @@ func (f *federation) healAll() {
 	if clear(f.changed); f.correcting {
 		f.correcting = false
 		f.corrected()
+	}
+}
+
+// applyLostTerms gives back the terms for which spools wait, as their logs ask.
+func (f *federation) applyLostTerms() {
+	for _, name := range slices.Sorted(maps.Keys(f.feeders)) {
+		file := filepath.Join(f.feeders[name].spool, spool.LostTermsFile)
+		if _, err := os.Stat(file); err == nil {
+			f.operate("machines", "apply", "--backdate", file)
+		}
 	}
 }
 

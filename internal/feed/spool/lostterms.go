@@ -1,0 +1,143 @@
+package spool
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/base/vfs"
+)
+
+// No term can be put between two others. So if one is lost that only an administrator can give back, its machine must not begin a
+// later one. All its readings wait, and each lost term has a stand-in, which ends once the term is listed again.
+
+// LostTermsFile, in the spool's folder, has the declaration for which readings wait, if any do.
+const LostTermsFile = "lost-terms.json"
+
+// unknownLabels is a label of a remembered term whose others are only those of the term before. No archive takes its name.
+const unknownLabels = "?"
+
+// needsAdministrator tells whether some of a loss's time could not be admitted to a term that begins now.
+func (d *declarer) needsAdministrator(l loss) bool {
+	present := slices.IndexFunc(l.terms, func(m client.Machine) bool { return m.End == nil || *m.End > d.now })
+	return present < 0 || slices.ContainsFunc(l.terms[:present], func(m client.Machine) bool {
+		return m.Site != l.terms[present].Site || !maps.Equal(m.Labels, l.terms[present].Labels)
+	})
+}
+
+// awaitTerms has a machine wait for its lost terms. Their declaration is nil if the spool does not know it.
+func (d *declarer) awaitTerms(ctx context.Context, machine string, l loss, declaration []client.Machine) error {
+	d.awaited[machine] = declaration
+	mend := "lacuna machines apply --backdate " + filepath.Join(d.cfg.Dir, LostTermsFile)
+	if declaration == nil {
+		mend = fmt.Sprintf("lacuna machines change %s --backdate --since %s --label NAME=VALUE --yes, with the labels that it had then",
+			machine, time.UnixMilli(*l.terms[0].Since).UTC().Format(time.RFC3339Nano))
+	}
+	d.warnTerm.Do(func() {
+		d.cfg.Log.Error("the archive has lost a term of a machine, whose readings wait in the spool until an administrator runs "+mend,
+			"machine", machine)
+	})
+	for i := range l.terms {
+		if err := d.standInUntilListed(ctx, &l.terms[i]); err != nil {
+			return err
+		}
+	}
+	entry := client.Machine{Name: machine}
+	for i := range d.copies {
+		if d.copies[i].Machine == machine {
+			addRetracted(&entry, &d.copies[i])
+		}
+	}
+	if entry.Retracted == nil {
+		return nil
+	}
+	err := d.tell(ctx, d.archive, client.Declaration{Machines: []client.Machine{entry}})
+	if _, refused := lastingRefusal(err); refused { // they are told again with the terms
+		return nil
+	}
+	return err
+}
+
+func (d *declarer) standInUntilListed(ctx context.Context, lost *client.Machine) error {
+	from := max(*cmp.Or(lost.Since, lost.Start), d.expired)
+	in := standIn{Machine: d.describeStandIn(lost, from), Term: lost.Term}
+	if from > d.now || len(in.Machine.Streams) == 0 {
+		return nil
+	}
+	delete(in.Machine.Labels, unknownLabels)
+	for _, in.Machine.Site = range []string{lost.Site, d.cfg.Site} { // the token may be for the second alone
+		noted, err := d.noteStandIn(in)
+		if err == nil {
+			err = d.settleStandIn(ctx, noted)
+		}
+		if _, refused := lastingRefusal(err); !refused {
+			return err
+		}
+		if err := d.forgetStandIn(noted.Machine.Name); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// termReturned returns the start of a lost term's stand-in if that term is listed again, or else zero.
+func (d *declarer) termReturned(ctx context.Context, in standIn) (int64, error) {
+	machine, from := in.Machine.Labels[StandsForLabel], *in.Machine.Start
+	listed, err := d.listTerms(ctx, client.MatchMachines(machine))
+	if slices.ContainsFunc(listed[machine], func(m client.Machine) bool { return m.Term >= in.Term && *cmp.Or(m.Since, m.Start) <= from }) {
+		return from, nil
+	}
+	return 0, err
+}
+
+// setAside takes the copies of the machines that wait for terms out of this declaration, and has them tried again later.
+func (d *declarer) setAside() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	changed := false
+	for machine := range d.machines() {
+		_, waited := d.lostTerms[machine]
+		declaration, waits := d.awaited[machine]
+		if delete(d.lostTerms, machine); waits {
+			d.lostTerms[machine] = declaration
+		}
+		changed = changed || waits || waited
+	}
+	if !changed {
+		return
+	}
+	d.standInsSeen = false
+	d.copies = slices.DeleteFunc(d.copies, func(copied Source) bool {
+		_, waits := d.awaited[copied.Machine]
+		if source := d.sources[copied.id]; waits && source != nil {
+			source.Start, source.retry, d.unsettled[source] = 0, time.Now().Add(retryAfter/2), true
+		}
+		return waits
+	})
+	if err := d.saveLostTerms(); err != nil {
+		d.linkTrouble(err)
+	}
+}
+
+func (s *Spool) saveLostTerms() error {
+	var all client.Declaration
+	for _, machine := range slices.Sorted(maps.Keys(s.lostTerms)) {
+		all.Machines = append(all.Machines, s.lostTerms[machine]...)
+	}
+	file := filepath.Join(s.cfg.Dir, LostTermsFile)
+	if len(all.Machines) == 0 {
+		return os.RemoveAll(file)
+	}
+	text, err := json.Marshal(all, json.Deterministic(true), jsontext.Multiline(true))
+	return errors.Join(err, vfs.WriteFile(vfs.OS, file, text))
+}
