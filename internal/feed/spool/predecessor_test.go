@@ -3,6 +3,7 @@ package spool_test
 import (
 	"fmt"
 	"os"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -84,7 +85,18 @@ func (s succession) standIns() []client.Machine {
 }
 
 func (s succession) awaitEnd() {
-	waittest.Eventually(s, "the stand-in's end", func() bool { return s.standIns()[0].End != nil })
+	waittest.Eventually(s, "the end of each stand-in", func() bool {
+		all := s.standIns()
+		return len(all) > 0 && !slices.ContainsFunc(all, func(m client.Machine) bool { return m.End == nil })
+	})
+}
+
+func (s succession) feeder() string {
+	listing, err := s.archive.Machines(s.Context(), client.MatchMachines(s.name))
+	if err != nil {
+		s.Fatal(err)
+	}
+	return listing.Machines[0].Feeder
 }
 
 var successions = map[string]func(succession){
@@ -214,8 +226,10 @@ var successions = map[string]func(succession){
 		s.expectUnknown(s.name, s.slot, 0)
 	},
 	"the stand-in ends when the first machine is back under another name": func(s succession) {
+		firstWord := s.feeder()
 		s.feed(feedtest.Forward(s, s.on("other card"), s.archive), s.name, 20*period, 40)
-		waittest.Eventually(s, "the clone's readings", func() bool { return len(s.values(s.name)) > 20 })
+		// Without the clone's word there is no proof of two machines, and an administrator must decide.
+		waittest.Eventually(s, "the clone's readings and word", func() bool { return len(s.values(s.name)) > 20 && s.feeder() != firstWord })
 		s.feed(feedtest.Forward(s, s.first, s.archive), s.name, 0, 8)
 		s.awaitEnd()
 		from := model.Ceil(time.Now().UnixMilli(), period)
@@ -223,7 +237,10 @@ var successions = map[string]func(succession){
 			a, err := s.archive.Query(s.Context(), client.Query{
 				Metric: "jobs", Match: fmt.Sprintf(`{machine=~"%s(@.*)?"}`, s.name), From: from, To: from + period,
 			})
-			return err == nil && a.Complete && a.Series[0].Lower[0] == 48
+			if err == nil && a.Complete && a.Series[0].Lower[0] != 48 {
+				s.Fatalf("got a complete %v", a.Series[0].Lower[0])
+			}
+			return err == nil && a.Complete
 		})
 	},
 }

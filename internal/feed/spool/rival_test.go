@@ -168,10 +168,11 @@ func TestNamesAndStarts(t *testing.T) {
 			f = feedtest.Forward(s, original, link.Client(s, s.cluster.URLs()))
 			s.take(f, "copied", slot(6))
 			f.Stop()
-			second := feedtest.Forward(s, clone, s.archive)
+			name := succession{site: s, name: "copied"}
+			firstWord, second := name.feeder(), feedtest.Forward(s, clone, s.archive)
 			s.take(second, "copied", slot(6)+1)
 			s.feed(second, "copied", 20*period, 8)
-			waittest.Eventually(s, "the clone's readings", func() bool { return len(s.values("copied")) > 20 })
+			waittest.Eventually(s, "the clone's readings and word", func() bool { return len(s.values("copied")) > 20 && name.feeder() != firstWord })
 			f = feedtest.Forward(s, original, s.archive)
 			s.feed(f, "copied", 0, 40)
 			waittest.Eventually(s, "the original's own reading", func() bool {
