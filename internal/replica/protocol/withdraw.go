@@ -5,9 +5,15 @@ import "slices"
 // maxDeclined is how many refused offers a withdrawal keeps.
 const maxDeclined = 16
 
+// headStart is how long a lower seat may take to vote, be refused and withdraw, in waits for a first answer.
+const headStart = 8
+
 // withdrawal is the wait for the copies that let a replica take back some of its votes.
 type withdrawal struct {
 	exchange
+	// began is its first tick, and asked the last at which no peer had answered. What follows may be a wait for the third.
+	began, asked int
+	answered     bool
 	// declined are offers that were refused meanwhile. They get the votes that come free. Otherwise a
 	// producer that sends its fact again at once could take them back every time.
 	declined []declined
@@ -64,6 +70,9 @@ func (r *Replica) tickWithdrawal() {
 	if r.speaks != r.state.ticket {
 		return // one is about to begin
 	}
+	if r.now < r.patientUntil {
+		return
+	}
 	found := false
 	for b := range r.batches() {
 		if r.now-b.born >= 2*(r.state.seat+1)*r.cfg.Timing.Resend+r.withdrawalDelay {
@@ -83,8 +92,9 @@ func (r *Replica) tickWithdrawal() {
 	r.withdrawalDelay = int(r.cfg.Random() % uint64(2*r.cfg.Timing.Resend))
 	r.state.ticket.round++
 	r.logState()
+	began := r.now
 	r.afterSyncInThisLife(func() {
-		r.speaks, r.withdrawal = r.state.ticket, &withdrawal{exchange: r.newExchange()}
+		r.speaks, r.withdrawal = r.state.ticket, &withdrawal{exchange: r.newExchange(), began: began, asked: r.now}
 		r.fenceBoth(&r.withdrawal.exchange)
 	})
 }
@@ -103,12 +113,28 @@ func (r *Replica) endsWithdrawal(e *exchange, p *peer) bool {
 	return r.met(e, p)
 }
 
+// letLowerSeatGoFirst puts the next withdrawal off, if a lower seat has lately raised its ticket too. On slow disks a
+// withdrawal outlasts the difference between the seats' waits, so both would drop their rivals every time.
+func (r *Replica) letLowerSeatGoFirst(firstAnswer int) {
+	lead := min(headStart*firstAnswer, 2*r.cfg.Timing.Patience)
+	if slices.ContainsFunc(r.voters(), func(p *peer) bool { return p.seat < r.state.seat && r.now-p.met < lead }) {
+		r.patientUntil = r.now + lead
+	}
+}
+
 func (r *Replica) advanceWithdrawal() {
 	w := r.withdrawal
-	if w == nil || slices.ContainsFunc(r.voters(), func(p *peer) bool { return !r.endsWithdrawal(&w.exchange, p) }) {
+	if w == nil {
+		return
+	}
+	if !w.answered {
+		w.asked, w.answered = r.now, slices.ContainsFunc(r.peers[:], func(p *peer) bool { return w.answers[p.seat] != nil })
+	}
+	if slices.ContainsFunc(r.voters(), func(p *peer) bool { return !r.endsWithdrawal(&w.exchange, p) }) {
 		return
 	}
 	r.withdrawal = nil
+	r.letLowerSeatGoFirst(w.asked - w.began)
 	r.recheckPending()
 	for b := range r.batches() {
 		if lost := b.withdrawing.and(b.pending); lost.any() {

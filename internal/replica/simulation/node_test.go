@@ -47,6 +47,7 @@ type node struct {
 	unsavedUntil    int  // it saves none
 	frozenUntil     int
 	slowUntil       int
+	jobsTake        int // at the least
 	failUntil       int
 	fuse            int // operations that change the disk before the power fails; 0 means no limit
 	dark            bool
@@ -154,7 +155,7 @@ func (n *node) spawn(job func()) {
 	if n.now < n.slowUntil && n.chance(0.3) {
 		n.later(n.IntN(8*tick), job)
 	} else {
-		n.later(n.IntN(150), job)
+		n.later(n.jobsTake+n.IntN(150), job)
 	}
 }
 

@@ -256,6 +256,20 @@ func TestWithdrawnVoteGoesToTheRival(t *testing.T) {
 	})
 }
 
+// A withdrawal then outlasts the difference between the seats' waits, so both survivors make their first at once.
+func TestSlowSurvivorsTakeTurnsAtWithdrawing(t *testing.T) {
+	story(t, 40, func(w *world, a, b, c *node) {
+		c.kill()
+		w.awaitAlone(a, b)
+		a.period, b.period, a.jobsTake, b.jobsTake = tick, tick, 6*tick, 6*tick
+		w.mustDecideRivals()
+		if dropped := w.seen["dropped: the peers hold rivals"]; dropped > 3 {
+			w.failf("one pair of rivals took %d withdrawals", dropped)
+		}
+		a.jobsTake, b.jobsTake = 0, 0
+	})
+}
+
 func TestRivalsAreDecidedWithADiskFull(t *testing.T) {
 	story(t, never, func(w *world, _, _, c *node) {
 		c.fs.SetRoom(0)
