@@ -15,7 +15,7 @@ Most bugs that were left after that were guesses. [What ending them took](being-
 | goals | [the main job](main-job.md); [the baseline](baseline.md); [the first version, as measured](first-version.md); [the second](second-version.md); [six machines, old beside new](six-machines.md); [full size, and 980 hosts](full-size.md); [how it is measured](measuring.md); [the whole headline in one command](whole-headline.md); [an asker that keeps up](asking-fast.md); [how the promises are checked](fault-tests.md); [the promises on separate machines](promises-checked.md); [whole nodes under seeded faults](whole-nodes.md); [the manual's procedures as tests](procedures-as-tests.md); [all checks on two cores](ci.md) |
 | the model | [anchors, holes and bounds](model.md); [numbering data that has no numbers](unnumbered-data.md); [which series feeds a source](relay-series.md) |
 | storage | [day files](store-layout.md); [expiry on full disks](full-disks.md); [three years of passing machines](years.md); [block encoding](block-encoding.md); [rows of 64 sources](rows.md); [sweeping tiles](sweep.md); [regular sources](regular-sources.md); [the cache](cache.md); [the gap structure](gap-structure.md); [starting and converting](saved-index.md); [unconverted days](unconverted-days.md); [limits broken by expired readings](broken-limits.md) |
-| replication | [no leader, and the draft that failed](no-leader.md); [restarting beside a dead peer](dead-peer.md); [returning through one survivor](sponsors.md); [a move beside a lost disk](moves-beside-a-loss.md); [sharing barriers](shared-barriers.md); [the seeded simulation](simulation.md) |
+| replication | [no leader, and the draft that failed](no-leader.md); [restarting beside a dead peer](dead-peer.md); [returning through one survivor](sponsors.md); [a move beside a lost disk](moves-beside-a-loss.md); [rivals on slow disks](rivals-on-slow-disks.md); [sharing barriers](shared-barriers.md); [the seeded simulation](simulation.md) |
 | writing | [forwarding and hedging](write-path.md); [admission in a storm](storms.md); [joining small writes](joined-writes.md); [parsing JSON](json-parsing.md); [the memory of a backlog](backlog-memory.md) |
 | asking | [scanning](scanning.md); [summaries](summaries.md); [ended sources](ended-sources.md); [levels from totals](totals.md); [the cost of the level mix](level-mix.md); [scheduling](query-scheduling.md); [overload](overload.md); [memory and connections](request-memory.md); [matchers](matchers.md); [who writes the answer](answer-encoding.md); [what a question costs beside its scan](answer-cost.md); [the Prometheus API](prometheus-api.md); [PromQL with bounds](bounded-expressions.md); [the page](web-page.md); [availability](availability.md); [calendar steps](calendar.md); [levels in PromQL, and holds for old streams](asking-levels.md) |
 | the cluster | [the inventory](inventory.md); [machine ids](machine-ids.md); [terms](terms.md); [a Raft voter on an old disk](raft-recovery.md); [damage to its file](raft-damage.md); [moving replicas](membership.md); [credentials](credentials.md); [sites that run themselves](site-tokens.md); [changing the CA](changing-the-ca.md); [clocks](clocks.md); [copies and forks](copies.md); [formats and versions](formats-and-versions.md); [folders by role](layout.md); [backups](backup.md); [a restore into the wrong cluster](wrong-cluster.md); [a sick node](sick-node.md); [scaling](scaling.md); [cells, and 96 nodes again](growth.md) |

@@ -61,3 +61,8 @@ All but the first give no wrong figure. Only the demand for exactness shows them
 
 Wrong clocks on agents and relays, moves between sites, expiry, a spool that is full or torn, and questions in the middle of an operator's command. False readings are always reset before their time comes.
 The episodes and the packages' own tests cover most of these, each alone. Goroutines are not scheduled by the seed, so two failures of some twenty did not show again when shrunk.
+
+## An excuse that is wider than it need be
+
+Once a lost spool has taken part of a scrape, the operator never gives that relay `--whole-before`, and its later backlogs of sums
+may stay holes. The flag has no lower end, so it would be a lie about that one scrape.

@@ -40,3 +40,12 @@ A waiting question first probed all peers every 25 ms for their leases. In a sta
 the cluster is weakest. Gossip brings the same news within half a second, so the question now only waits.
 
 Without the `max`, the new test had machines begin 426 ms before a time that was shown.
+
+## What the long lease costs
+
+A recorded check had one declaration refused for 12 s, with no fault in progress, just after a node's restart. Its lease must have been about 16 s long. The run froze
+nodes for seconds, and a freeze in the middle of a write looked like a slow disk, for minutes afterwards. The busy host's disk may also have stalled; the record does not say which.
+A write is now timed by counting ticks, which a frozen process misses. After a true stall the refusal remains, and is a known issue.
+
+The right mend is for a restarted node to drop the long part of its lease once it hears a peer that ran through its crash. A first sketch could take a peer for such a witness after
+a crash of all nodes with clocks that are behind, which is the very case that leases are for. It needs a proof of having run, such as the peer's having heard this node's earlier life.

@@ -174,7 +174,7 @@ func (k *Keeper) repeating() error {
 	defer k.clock.mu.Unlock()
 	switch wait := k.clock.Repeating(k.uptime()); {
 	case wait > steady.Of(longestBriefRepeat):
-		return wire.Unavailablef("most nodes' clocks have been set back, so no machine, stream or term can begin for %v; %s",
+		return wire.Unavailablef("most nodes' clocks have been set back, or a node has crashed on a slow disk, so no machine, stream or term can begin for %v; %s",
 			wire.Duration(model.Ceil(wait.Millis(), 1000)), confirmRemedy)
 	case wait > 0:
 		return briefRepeat{time.Duration(wait) * time.Microsecond}

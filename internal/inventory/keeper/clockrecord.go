@@ -83,11 +83,29 @@ func (k *Keeper) saveClock() {
 	moved := max(s.Time-last.Time, last.Time-s.Time, s.Lag-last.Lag, last.Lag-s.Lag)
 	due := moved >= steady.Of(saveClockEvery) || s.Confirmations != last.Confirmations || s.Reached > max(last.Reached, last.Time)
 	if due && k.ctx.Err() == nil {
-		began := time.Now()
-		k.recordClock(s, recordAhead+2*record.slow)
-		record.slow -= record.slow / slowFades
-		if time.Since(began) > checkRecordEvery {
-			record.slow = max(record.slow, min(time.Since(began), longestRecord))
+		ticker := time.NewTicker(checkRecordEvery)
+		defer ticker.Stop()
+		ticks := ticksDuring(ticker.C, func() { k.recordClock(s, recordAhead+2*record.slow) })
+		if record.slow -= record.slow / slowFades; ticks > 0 {
+			record.slow = max(record.slow, min(time.Duration(ticks+1)*checkRecordEvery, longestRecord))
+		}
+	}
+}
+
+// ticksDuring counts the ticks that come while some work is done. A frozen process misses them, so it does not take
+// its disk for slow.
+func ticksDuring(ticks <-chan time.Time, work func()) (n int) {
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		work()
+	}()
+	for {
+		select {
+		case <-ticks:
+			n++
+		case <-done:
+			return n
 		}
 	}
 }
