@@ -7,7 +7,7 @@ killed node again after the run. At full size the archive failed in just what th
 Those runs had been put together by hand, and their answers were timed but not checked.
 
 `lacuna bench full` now does all of it. It is a new command, since `bench` and its flags are released. It was developed with 1,000
-machines for 30 days on a busy host, so this entry has no timings.
+machines for 30 days on a busy host, so only the last section has timings.
 
 ## How runs share one load
 
@@ -56,3 +56,52 @@ and a hold of 45 s, and gave the oracle held levels. Beside a silence it checks 
 - The first overload table said that the benchmark had used 14.8 of its 5 cores. It had fallen behind, and the stage had lasted three times as long as planned.
   Questions are now drawn beforehand, the table says how late they were sent, and a second's delay makes the run a trial.
 - Checking every answer's cells would take longer than a fast run itself. So 20,000 answers get that. The rest are still checked against themselves, and their reports against the truth.
+
+## The first figures
+
+The command works at the three-node size, and both programs miss every goal for processor time, the level mix's by six to nine times.
+"Old" is 4ed53717. "New" is the commit "Mark the earlier sums of machines that no longer report", which also ran the benchmark for both.
+
+The machine was a virtual one that ran nothing else, on a shared host: 32 AMD EPYC cores, 125 GiB, Linux 6.18, cgroups of version 1, ext4 with 79 GiB free, Go 1.26.8.
+Each node had its four cores and 8 GiB, and every run said `trial=0`.
+
+```sh
+new/lacuna bench full --data data --nodes 3 --program old/lacuna --steps costs,storm --load-only
+new/lacuna bench full --data data --nodes 3 --program PROGRAM --steps costs               # old, new, three times
+new/lacuna bench full --data data --nodes 3 --program PROGRAM --steps storm --mix levels  # in the first turn only
+```
+
+The load of 20,000 machines for 90 days took 357 s: 251 s for 25.8 billion readings, and 100 s in which the nodes went on working.
+It takes 34 GiB, or 0.465 bytes a reading, which meets the goal of 0.56. A run of `costs` took 148 to 164 s, and a storm 172 and 181 s.
+
+The runs are in the order in which they were made. Times are milliseconds of processor time for a question. No request failed, and no answer was wrong.
+
+| run | levels: mix | small | restarted | cold | `over`: mix | small | restarted | cold |
+|---|---|---|---|---|---|---|---|---|
+| old 1 | 87.9 | 7.54 | 1.52 | 1.89 | 71.3 | 9.57 | 1.74 | 1.97 |
+| new 1 | 91.8 | 7.80 | 1.29 | 2.19 | 79.1 | 10.7 | 1.54 | 1.90 |
+| old 2 | 86.6 | 7.16 | 1.27 | 2.26 | 66.1 | 11.1 | 1.59 | 1.96 |
+| new 2 | 76.4 | 8.81 | 1.64 | 2.82 | 74.4 | 11.7 | 1.65 | 1.84 |
+| old 3 | 71.7 | 7.92 | 1.69 | 2.27 | 61.9 | 9.49 | 1.45 | 2.31 |
+| new 3 | 62.7 | 7.47 | 1.88 | 2.35 | 61.1 | 10.5 | 1.60 | 2.23 |
+| median, old | 86.6 | 7.54 | 1.52 | 2.26 | 66.1 | 9.57 | 1.59 | 1.97 |
+| median, new | 76.4 | 7.80 | 1.64 | 2.35 | 74.4 | 10.7 | 1.60 | 1.90 |
+| must; goal | 10.5; 6 | 1; 0.6 | 1.1 | 1.8; 1.3 | 16.5; 10 | 1; 0.6 | 1.1 | 1.8; 1.3 |
+
+These runs show no gain, and no sure loss. The two programs' ranges overlap in every column. The level mix fell from about 90 ms to 63 as the runs
+went on, whichever program ran, so the new one's lower median may only come from its running second. We did not find the cause. The host's own cache of the
+disk, which a guest cannot empty, is one guess. Against that drift, the new program's `over` mix cost 11% and 13% more in two turns and 1% less in the third,
+and its small `over` questions 5 to 12% more in all three. That may be a real loss. The ratios after a restart vary too much to judge a goal of 1.1 from three runs.
+
+The level storm ran once for each program, at 560 questions a second, at which nothing must fail. Both failed it.
+
+| | failed requests | wrong answers | p99 of saving, ms | killed node ready, s | a node's own memory, GiB (must 3; goal 2) | the benchmark's own cores |
+|---|---|---|---|---|---|---|
+| old | 16,044 | 0 | 101 | 2.13 | 6.40 | 1.79 |
+| new | 16,559 | 0 | 106 | 1.87 | 6.36 | 1.75 |
+
+The p99 of every class of question and of becoming visible, the stall and the worst ten seconds were all infinite. We kept only the first three failures that each run printed.
+They were refusals with 429, beginning in the first second, before any node was killed. At this rate the storm cannot tell two programs apart: lower `--level-rate` until
+nothing fails. Twelve cores at 80 ms a question would answer 150 a second.
+
+Not run: the `over` storm, `other-data`, `bench overload`, six nodes, and cgroups of version 2.
