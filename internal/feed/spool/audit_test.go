@@ -429,6 +429,7 @@ func TestARoutineAuditAsksAboutLittleAndFindsWhatWasLost(t *testing.T) {
 	for slot := range int64(3) {
 		r.saves(slot)
 	}
+	audit() // which may be that of the start, begun before the last of those writes
 	audit()
 	r.saves(3)
 	if audit(); link.askedFrom.Load() != fmt.Sprint(*r.at(2)) {
