@@ -30,3 +30,8 @@ On real processes, six pairs were sent just after a clean stop of the third node
 
 What stays is the length of the path: a fence-out, one collision and one withdrawal alone are about 20 syncs in a row, and a request
 has 10 s. A fact that an End has defeated is also withdrawn, so it may wait out a head start.
+
+## What the mend costs
+
+This was found by reading, and not run. The pause holds up all of a replica's withdrawals, also once the lower seat has died. A stall of 1.25 s in the middle of one
+gives the full 10 s, in which an unrelated pair of rivals can get 503. The pause should end when the lower seat is no longer a voter, and a stall should not pass for a slow disk.
