@@ -31,7 +31,7 @@ With syncs of 0.5 s, and just after a stop or a crash of all nodes, no question 
 |---|---|
 | A zone in a note, a row of units, a heading's brackets, or over an empty column was read as UTC | All these are words around the times, so they must be understood. One word that fills a column is still a name or a unit, or nearly every export would need `--timezone` |
 | Any column with over 16 fractions passed for measurements, so 20 frequencies were stored as one series | Figures prove nothing here. Without any exception the manual's own example needs a flag, and a rule for blocks and cycles misses a log in random order. So the heading must say it. That also frees `time,cpu,mem,jobs`, which needed a flag |
-| A last row without a line end stopped most exports of spreadsheets | Taking them all would store [14 for 145](bugs/k12-cut-last-cell.md) again. The row is now whole if its last field is as long as any above it. That is no proof: a first 100, cut to 10, passes |
+| A last row without a line end stopped most exports of spreadsheets | Taking them all would store [14 for 145](bugs/k12-cut-last-cell.md) again. We tried calling the row whole if its last field is as long as any above it ("Read remarks in cells, and let headings say which columns are measurements"). That is no proof: a first 100, cut to 10, was stored for good. So the rule is deleted, and such a file stops with the flag to give |
 
 ## What held
 

@@ -230,26 +230,15 @@ func TestTwoPortsOfAHostAreOneMachineOrTwo(t *testing.T) {
 	expectRows(t, content, told(naming.Told{KeepPort: true}), "m:9100 2024-01-31T14:30:00Z 1; m:9200 2024-01-31T14:35:00Z 2")
 }
 
-func TestALastValueWithTheDecimalsOfAllOthersIsWhole(t *testing.T) {
-	expectRows(t, "time,v\n1706711400,1.00\n1706711700,2.00", Options{}, bothRows)
-	for _, last := range []string{"2.0", "2", "2."} {
-		expectQuestion(t, "time,v\n1706711400,1.00\n1706711700,"+last, Options{}, "--short-rows keep")
+func TestALastRowWithoutALineEndIsWholeOnlyIfItsLastFieldIsClosed(t *testing.T) {
+	for _, rows := range []string{"1706711400,1%\n1706711700,2%", "1706711400,1\n1706711700,\"2\""} {
+		expectRows(t, "time,v\n"+rows, Options{}, bothRows)
 	}
-	expectQuestion(t, "time,v\n1706711100,1.5\n1706711400,1.25\n1706711700,2.5", Options{}, "--short-rows keep")
-}
-
-func TestALastRowWithoutALineEndIsWholeUnlessItsLastFieldIsShort(t *testing.T) {
-	for _, content := range []string{
-		"time,v\r\n1706711400,1\r\n1706711700,2", "time,v\n1706711400,001%\n1706711700,2%", "v,time\n1,2024-01-31 14:30\n2,2024-01-31 14:35",
-	} {
-		expectRows(t, content, Options{}, bothRows)
-	}
-	byHost := Options{MachineColumns: []string{"host"}}
-	expectRows(t, "time,v,host\n1706711400,1,m\n1706711700,2,m", byHost, bothRows)
-	expectQuestion(t, "time,v,host\n1706711400,1,m1\n1706711700,2,m", byHost, "--short-rows keep")
-	for _, rows := range []string{"1706711700,2", "1706711400,9.75\n1706711700,10.5", "1706711400,10\n1706711700,2."} {
+	for _, rows := range []string{"1706711700,2", "1706711400,99\n1706711700,10", "1706711400,1.5\n1706711700,2.7", "1706711400,10\n1706711700,2."} {
 		expectQuestion(t, "time,v\n"+rows, Options{}, "--short-rows keep")
 	}
+	expectQuestion(t, "time,v,host\n1706711400,1,m\n1706711700,2,m", Options{MachineColumns: []string{"host"}}, "--short-rows keep")
+	expectRows(t, "time,v\r\n1706711400,1\r\n1706711700,2", Options{ShortRows: Keep}, bothRows)
 }
 
 func TestAZoneMayBeNamedInACellOrByOneWord(t *testing.T) {

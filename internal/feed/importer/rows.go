@@ -366,10 +366,9 @@ func (t *table) isWhole(record []string, number int) (bool, error) {
 	case len(record) < t.width && (t.value <= last || t.separator == ' ' && t.width > len(t.times)+1):
 		doubt = fmt.Sprintf("has %d fields where %d are expected, so it may be cut off, or its fields out of place",
 			len(record), t.width)
-	case unended && !t.isFree(last) && !t.lastFields.admits(field(record, last)):
+	case unended && !t.isFree(last) && !strings.HasSuffix(field(record, last), "%"):
 		doubt = fmt.Sprintf("has no line end, so %.40q may be cut off", field(record, last))
 	}
-	t.lastFields.add(field(record, last))
 	if doubt == "" || t.ShortRows == Keep || t.ShortRows == Skip {
 		return doubt == "" || t.ShortRows == Keep, nil
 	}

@@ -40,7 +40,6 @@ type table struct {
 	remarked             remarks
 	// firstFields counts the fields of the first row.
 	firstFields int
-	lastFields  lengths
 	input       *input
 }
 
