@@ -68,7 +68,7 @@ func (c *Client) writeHalves(ctx context.Context, w *Write) (WriteResult, error)
 }
 
 func (c *Client) writeWhole(ctx context.Context, w *Write) (result WriteResult, err error) {
-	req := &request{method: http.MethodPost, target: "/v1/write", contentType: c.format, paced: true, verdicts: true}
+	req := &request{method: http.MethodPost, target: "/v1/write", contentType: c.format, accept: c.format, paced: true, verdicts: true}
 	req.producing, req.prompt, req.receipt = true, fewAndLive(w, time.Now()), c.Receipt()
 	if c.format == MediaType {
 		req.body, err = w.AppendBinary(make([]byte, 0, 64+24*(len(w.Runs)+len(w.Marks))+w.Readings()/2))

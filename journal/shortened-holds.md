@@ -39,7 +39,7 @@ streams are declared: a machine's `feeder`, or the period and hold that a relay 
 names the mend, or bounds are wider. An earlier agent in a container has no feeder, so its terms doubt until `machines change --require-hold`.
 
 The first version's agent claims a pause whenever it is stopped, under any hold, and takes over a declared machine without a word. Its writes look like the simulator's. So it is refused only where
-it can be told apart: on a machine that a later agent has fed, when one write has all three of an agent's metrics without a hold.
+it can be told apart: on a machine that a later agent has fed, when one write has all three of an agent's metrics without a hold. Elsewhere [its pauses alone are refused](first-agents-pauses.md).
 
 ## An expired term
 

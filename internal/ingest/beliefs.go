@@ -28,7 +28,7 @@ func (r *resolver) knowsLatestTerm(i int, latest *catalog.Machine) bool {
 
 // file gives a valid fact to its source, so that it claims no pause that its producer did not mean.
 func (r *resolver) file(i int, source catalog.Source, f *model.Fact) {
-	if site := source.Machine.Site; site != r.site && !r.mayWrite(site) {
+	if site := source.Machine.Site; site != r.site && !r.request.MayWrite(site) {
 		if r.foreign == nil {
 			r.foreign = map[model.SourceID]bool{}
 		}
@@ -50,6 +50,9 @@ func (r *resolver) file(i int, source catalog.Source, f *model.Fact) {
 	}
 	if meant == 0 && source.HoldShortened() {
 		r.checkUnstated(source, f)
+	}
+	if r.offersPause && !r.takesOfferedPause(i, source, f) {
+		return
 	}
 	r.split.add(source.Machine.Shard, i, f)
 }

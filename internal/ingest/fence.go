@@ -35,7 +35,7 @@ func (s *Service) misfiled(ctx context.Context, b *resolvedWrite) (bool, error) 
 			shortened = shortened || changedUnderShortHold(b.snapshot, current, p.facts[i].Source)
 		}
 	}
-	return shortened && len(s.resolveOn(current, b.write, b.mayWrite).undoubted) > 0, nil
+	return shortened && len(s.resolveOn(current, b.write, b.request).undoubted) > 0, nil
 }
 
 // changedUnderShortHold tells whether a source may have lost some doubt, as when that is taken back.

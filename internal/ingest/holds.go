@@ -56,22 +56,6 @@ func (b *resolvedWrite) refuseUnstated(s catalog.Source) error {
 		b.snapshot.MetricName(s.Metric), s.Machine.Name, wire.Duration(s.Hold), s.Machine.Term())
 }
 
-// agentMetrics are those that every agent reads.
-var agentMetrics = [...]string{"load", "free_cpus", "disk_free"}
-
-// checkOldAgent takes a fact without a hold for a stream that has one, on a machine that an agent has fed which states
-// its hold. If the write has all of an agent's metrics so, an earlier agent has taken over. The first one claims a pause
-// whenever it is stopped, even if its machine runs on.
-func (r *resolver) checkOldAgent(source catalog.Source) {
-	if i := slices.Index(agentMetrics[:], r.snapshot.MetricName(source.Metric)); i >= 0 {
-		r.unstatedAgentMetrics[i] = source.Machine
-	}
-	if r.putOff == nil && r.unstatedAgentMetrics == [...]*catalog.Machine{source.Machine, source.Machine, source.Machine} {
-		r.putOff = wire.Unavailablef(`machine %q was fed by an agent that states its hold, and this one does not, so its pauses `+
-			`may be false: upgrade the agent, which keeps its spool, or give "hold" in the write`, source.Machine.Name)
-	}
-}
-
 // doubtFirst declares the time of a write that is yet to be doubted.
 func (s *Service) doubtFirst(ctx context.Context, b *resolvedWrite) error {
 	for names := range slices.Chunk(slices.Sorted(maps.Keys(b.undoubted)), undoubtedAtOnce) {

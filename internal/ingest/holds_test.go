@@ -53,7 +53,7 @@ func (*stuckInventory) Refresh(context.Context) (*inventory.Snapshot, error) {
 func TestADoubtingTermTakesAWriteWithoutAHoldLikeAnyOther(t *testing.T) {
 	s, _ := services(t, &fakeReplica{hung: true}, nil, nil)
 	s.SetInventory(&stuckInventory{laggingInventory{old: withShorterHold(t, false)}})
-	if b, err := s.resolve(t.Context(), unstated(), func(string) bool { return true }); err != nil || len(b.writes) != 1 || b.undoubted != nil {
+	if b, err := s.resolve(t.Context(), unstated(), Request{MayWrite: func(string) bool { return true }}); err != nil || len(b.writes) != 1 || b.undoubted != nil {
 		t.Errorf("got %+v, %v", b, err)
 	}
 }
@@ -62,7 +62,7 @@ func TestARequiringTermPutsOffAWriteWithoutAHoldUntilItDoubts(t *testing.T) {
 	requiring := withShorterHold(t, true)
 	s, _ := services(t, &fakeReplica{}, nil, nil)
 	s.SetInventory(&laggingInventory{old: requiring, fresh: requiring})
-	_, err := s.resolve(t.Context(), unstated(), func(string) bool { return true })
+	_, err := s.resolve(t.Context(), unstated(), Request{MayWrite: func(string) bool { return true }})
 	if !wire.HasCode(err, wire.CodeUnavailable) || !strings.Contains(err.Error(), `lacuna machines doubt-pauses "b" --metric load --term 2`) {
 		t.Errorf("got %v", err)
 	}
@@ -131,7 +131,7 @@ func TestAnAgentThatStatesNoHoldCannotTakeOverFromOneThatDoes(t *testing.T) {
 		snapshot = declared(t, snapshot, m)
 		s, _ := services(t, &fakeReplica{}, nil, nil)
 		s.SetInventory(&laggingInventory{old: snapshot, fresh: snapshot})
-		_, err := s.resolve(t.Context(), w, func(string) bool { return true })
+		_, err := s.resolve(t.Context(), w, Request{MayWrite: func(string) bool { return true }})
 		if (err != nil) != c.refused || c.refused && !strings.Contains(err.Error(), "upgrade the agent") {
 			t.Errorf("%s: got %v", name, err)
 		}

@@ -134,6 +134,8 @@ type Request struct {
 	Size int64
 	// Binary is true for the binary encoding, and false for JSON.
 	Binary bool
+	// EarlierClient says that the sender has not shown itself to be later than the first version.
+	EarlierClient bool
 	// MayWrite tells whether the sender may write for a site.
 	MayWrite func(site string) bool
 }
@@ -148,7 +150,7 @@ func (s *Service) Write(ctx context.Context, req Request) (wire.WriteResult, err
 		return wire.WriteResult{}, err
 	}
 	for {
-		b, err := s.resolve(ctx, w, req.MayWrite)
+		b, err := s.resolve(ctx, w, req)
 		if err != nil {
 			return wire.WriteResult{}, err
 		}

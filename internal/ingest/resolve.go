@@ -24,7 +24,7 @@ const (
 // resolvedWrite is a write whose facts are either refused or ready for the replicas.
 type resolvedWrite struct {
 	write    *wire.Write
-	mayWrite func(site string) bool
+	request  Request
 	snapshot *inventory.Snapshot
 	writes   []shardWrite
 	refused  []refusal
@@ -51,9 +51,9 @@ type refusal struct {
 
 // resolve turns a write into facts. What it refuses for a declaration, it judges only on an inventory that is
 // certain to be current.
-func (s *Service) resolve(ctx context.Context, w *wire.Write, mayWrite func(string) bool) (*resolvedWrite, error) {
+func (s *Service) resolve(ctx context.Context, w *wire.Write, req Request) (*resolvedWrite, error) {
 	snapshot := s.inventory.Current()
-	b := s.resolveOn(snapshot, w, mayWrite)
+	b := s.resolveOn(snapshot, w, req)
 	if !b.doubtful && b.putOff == nil {
 		return b, nil
 	}
@@ -65,7 +65,7 @@ func (s *Service) resolve(ctx context.Context, w *wire.Write, mayWrite func(stri
 		)
 	}
 	if fresh.Revision != snapshot.Revision || b.ahead {
-		b = s.resolveOn(fresh, w, mayWrite)
+		b = s.resolveOn(fresh, w, req)
 	}
 	if b.putOff != nil {
 		return nil, b.putOff
@@ -108,6 +108,8 @@ type resolver struct {
 	resetting string
 	// belief is that of the fact at hand.
 	belief wire.Belief
+	// offersPause is what [mayOfferPause] says of the write.
+	offersPause bool
 	// unstatedAgentMetrics has the last machine that got a fact without a hold, for each of the [agentMetrics].
 	unstatedAgentMetrics [len(agentMetrics)]*catalog.Machine
 
@@ -122,8 +124,9 @@ type metricID struct {
 	id   uint32
 }
 
-func (s *Service) resolveOn(snapshot *inventory.Snapshot, w *wire.Write, mayWrite func(string) bool) *resolvedWrite {
-	r := resolver{resolvedWrite: &resolvedWrite{write: w, mayWrite: mayWrite, snapshot: snapshot}, resetting: snapshot.Resetting()}
+func (s *Service) resolveOn(snapshot *inventory.Snapshot, w *wire.Write, req Request) *resolvedWrite {
+	r := resolver{resolvedWrite: &resolvedWrite{write: w, request: req, snapshot: snapshot}, resetting: snapshot.Resetting()}
+	r.offersPause = mayOfferPause(w, req)
 	r.now, r.latest = s.inventory.Present()
 	machines := make([]*catalog.Machine, len(w.Runs)+len(w.Marks))
 	names := finder{successors: &s.successors, snapshot: snapshot}
@@ -208,7 +211,7 @@ func (r *resolver) route(i int, m *catalog.Machine, machine, metric string, f *m
 		return
 	}
 	if m.Site != r.site {
-		r.site, r.allowed = m.Site, r.mayWrite(m.Site)
+		r.site, r.allowed = m.Site, r.request.MayWrite(m.Site)
 	}
 	if !r.allowed {
 		r.doubt(

@@ -78,7 +78,7 @@ func TestAFactGoesToTheTermOfItsTime(t *testing.T) {
 		"the site that a machine left": {moved, moved, "ayr", run(1, 0, 0, 1), "saved 0 forbidden"},
 	} {
 		s := &Service{inventory: &laggingInventory{old: c.old, fresh: c.fresh}}
-		b, err := s.resolve(t.Context(), c.write, func(site string) bool { return site == c.site })
+		b, err := s.resolve(t.Context(), c.write, Request{MayWrite: func(site string) bool { return site == c.site }})
 		if err != nil {
 			t.Fatal(err)
 		}
