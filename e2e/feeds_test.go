@@ -93,7 +93,7 @@ func (f *feeds) scrape() {
 		}
 	}
 	body, err := (&prompb.WriteRequest{Timeseries: []prompb.TimeSeries{
-		series("up", 1), series("relayed", f.scraped),
+		series("up", 1), series("scrape_samples_post_metric_relabeling", 3), series("relayed", f.scraped),
 		series("part", f.scraped, prompb.Label{Name: "queue", Value: "a"}),
 		series("part", f.scraped, prompb.Label{Name: "queue", Value: "b"}),
 	}}).Marshal()

@@ -26,7 +26,7 @@ type relayCmd struct {
 	Interval     client.Duration `required:"" placeholder:"DURATION" help:"The sender's scrape interval. A longer silence is unknown."`
 	MachineLabel string          `default:"instance" help:"The label that names the machine. A port is left off."`
 	ReplicaLabel []string        `placeholder:"NAME" help:"Labels that tell apart senders which scrape the same targets, or none (default: replica,*_replica,__replica__,replica_id, where the target's up has them too)."`
-	WholeAfter   client.Duration `placeholder:"DURATION" help:"Say that the sender delivers a scrape's samples within this time of each other, so that a sum does not wait for its count of them."`
+	WholeAfter   client.Duration `placeholder:"DURATION" help:"Say that the sender loses no part of a scrape, and delivers all within this time. Sums need this if the sender filters series, or does not count them."`
 	WholeBefore  time.Time       `placeholder:"TIME" help:"Say that no other spool has taken parts of the scrapes before this time, such as 2026-03-01T12:00:00Z."`
 	PassLabel    []string        `placeholder:"NAME" help:"Labels of the series that become those of their machines, such as gpu,rack."`
 	Listen       string          `default:"127.0.0.1:7690" help:"Where to listen. Beyond loopback, it takes --secret-file, --tls-cert and --tls-key."`

@@ -54,7 +54,7 @@ const (
 	// A count forgets its series after keepSeen, and is given up after keepCount, or when there are maxCounts later ones.
 	keepSeen, keepCount = time.Minute, 10 * time.Minute
 	maxCounts           = 4096
-	// Those that are met, or of an exporter for which no sender gives any, are kept only among the fewCounts latest.
+	// Those that are met, or that no sender gives and no sum needs, are kept only among the fewCounts latest.
 	fewCounts = 16
 	// A sender that has counted an exporter's scrapes is expected to for this long.
 	expectCounts = 5 * time.Minute
@@ -216,7 +216,7 @@ func (r *request) forgetCounts(o *origin) {
 	var kept []count
 	for i, c := range o.counts {
 		idle, later, done := distance(r.now, c.touched), len(o.counts)-1-i, o.isDone(&c)
-		unwanted := o.counted == 0 && (idle > r.settling() || later >= maxCounts/16)
+		unwanted := r.WholeAfter != 0 && o.counted == 0 && (idle > r.settling() || later >= maxCounts/16)
 		if later >= fewCounts && (done || unwanted) {
 			continue
 		}
@@ -261,7 +261,7 @@ func (c *count) hasClaimOf(target *series) bool {
 // objectionOfCount is that of a target which was up when it was last heard of. isLatest says that this was no later than the scrape.
 func (j *judge) objectionOfCount(w *series, s *scrape, isLatest bool) *obstacle {
 	switch {
-	case j.WholeAfter != 0, s.time <= j.book.uncounted:
+	case !j.needsCount(s):
 	case s.verdicts[w] == short:
 		return &obstacle{kind: countShort, series: w}
 	case s.verdicts[w] != uncounted || !isLatest || !j.isCounted(w, s.time):
@@ -269,6 +269,33 @@ func (j *judge) objectionOfCount(w *series, s *scrape, isLatest bool) *obstacle 
 		return &obstacle{kind: countShort, series: w}
 	case distance(s.time-w.history.last(), j.interval) <= j.together(): // it is due in this scrape too
 		return j.until(s.arrived + j.longestWait())
+	}
+	return nil
+}
+
+func (j *judge) needsCount(s *scrape) bool { return j.WholeAfter == 0 && s.time > j.book.uncounted }
+
+// objectionOfNoCount is that of an exporter whose samples nobody has counted. A series whose first samples were lost
+// would pass for one that began later.
+func (j *judge) objectionOfNoCount(s *scrape) *obstacle {
+	if !j.needsCount(s) {
+		return nil
+	}
+	hasCount := map[int64]bool{}
+	for target := range s.verdicts {
+		hasCount[target.instance] = hasCount[target.instance] || s.verdicts[target] >= enough
+	}
+	for _, p := range s.parts {
+		if !hasCount[p.instance] {
+			return &obstacle{kind: countLacking, series: p.series}
+		}
+	}
+	for _, target := range j.targets {
+		at, _ := target.history.around(s.time + j.together())
+		isUp := at != nil && at.state == present && at.last >= s.time-j.together()
+		if isUp && target.sender == s.sender && !hasCount[target.instance] && !j.isCounted(target, s.time) {
+			return &obstacle{kind: countLacking, series: target}
+		}
 	}
 	return nil
 }

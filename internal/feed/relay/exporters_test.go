@@ -306,6 +306,9 @@ func TestSumsAreWhatExportersHeld(t *testing.T) {
 			w.run()
 			w.check(false)
 			w.flags = func(cfg *Config) { cfg.ReplicaLabels = []string{"replica"} }
+			if !w.passesUp || !w.passesCount {
+				w.wholeAfter = 6000
+			}
 			w.restart(`sum(node_load1{job!~"idle.*"}),ends_after=2m`)
 			w.check(true)
 		})

@@ -51,6 +51,9 @@ func (j *judge) reason(o *obstacle) (why, mend string) {
 	case countShort:
 		return "fewer samples of a scrape have come than its " + countName + " says. If the sender leaves some out " +
 			"(write_relabel_configs, honor_labels, or samples with their own times), say how soon it delivers the rest", "--whole-after 6s"
+	case countLacking:
+		return "a scrape has come without its up or its " + countName + ", so it may lack a series. Have the sender pass on " +
+			"all series of the target. Or, if it loses no part of a scrape, say how soon it delivers all", "--whole-after 6s"
 	case twinsUntold:
 		proved, all := j.replicaNames(o.series, o.other)
 		return "series differ in a label that their up does not have. If it is the exporter's, give --replica-label " +

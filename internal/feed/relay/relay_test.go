@@ -43,6 +43,8 @@ type site struct {
 	// rule is the text of --metric, and ahead how far the relay's clock is.
 	rule  string
 	ahead time.Duration
+	// wholeAfter is for a sender that gives no counts.
+	wholeAfter client.Duration
 	// flags, if set, changes the others.
 	flags func(*Config)
 }
@@ -52,6 +54,7 @@ func (s *site) start() {
 	s.Forwarder = feedtest.Forward(s.t, s.spool, s.link.Client(s.t, s.cluster.URLs()))
 	cfg := config(s.t, s.Spool)
 	cfg.Now = func() time.Time { return time.Now().Add(s.ahead) }
+	cfg.WholeAfter = s.wholeAfter
 	if s.rule != "" {
 		rule, err := ParseRule(s.rule + ",as=load")
 		if err != nil {
@@ -428,6 +431,7 @@ func TestStories(t *testing.T) {
 				dir:     t.TempDir(),
 				origin:  model.Floor(time.Now().UnixMilli()-3*model.Hour, model.Hour),
 			}
+			s.wholeAfter = 6000
 			// They share a site, so few are its first relay.
 			s.flags = func(cfg *Config) { cfg.ReplicaLabels, cfg.WholeBefore = []string{"replica"}, model.Forever }
 			s.start()

@@ -180,6 +180,7 @@ var storiesOfSums = map[string]func(*site){
 		s.expectHole("8????????????8?")
 	},
 	"a sum waits for as many samples as its sender has counted": func(s *site) {
+		s.wholeAfter = 0
 		s.listen(sumRule)
 		s.send(s.series(0, "555", a), s.up(0, "111"), named(countName, s.series(0, "233")), named("other", s.series(0, "11")))
 		s.send(named("other", s.series(0, "11")), s.series(0, "555", a))
@@ -192,11 +193,52 @@ var storiesOfSums = map[string]func(*site){
 		s.expectRetracted("   ")
 	},
 	"a series that a counted scrape lacks has ended": func(s *site) {
+		s.wholeAfter = 0
 		s.listen(sumRule)
 		s.send(s.series(0, "555", a), s.series(0, "2", b), s.up(0, "111"), named(countName, s.series(0, "211")))
 		s.expectHole("755?")
 	},
+	"a sender without a count may have lost a series' first samples": func(s *site) {
+		s.wholeAfter = 0
+		mend := s.listen(sumRule)
+		s.send(s.series(0, "5555", a), s.series(2, "33", b), s.up(0, "1111"))
+		s.expectHole("?????")
+		s.expectWaiting(6)
+		s.send(s.series(0, "33", b))
+		s.expectMended(mend, "--whole-after 6s", 0, 4, "8")
+	},
+	"so may one that loses its count with them": func(s *site) {
+		s.wholeAfter = 0
+		s.listen(sumRule)
+		s.send(s.series(0, "55555", a), s.series(3, "33", b), s.up(0, "1  11"), named(countName, s.series(0, "1  22")))
+		s.expectHole("5??88?")
+	},
+	"or that counts only the target which has had parts": func(s *site) {
+		s.wholeAfter = 0
+		s.listen(sumRule)
+		s.send(s.series(0, "555"), s.up(0, "111"), named(countName, s.series(0, "111")), ofJob("gpu", s.up(0, "111")))
+		s.expectHole("????")
+	},
+	"counts may come well after a backlog's parts, or before them": func(s *site) {
+		s.wholeAfter = 0
+		s.listen(sumRule)
+		s.send(s.series(0, steadily("5", 30)))
+		s.rest()
+		s.send(s.up(0, steadily("1", 60)))
+		s.send(named(countName, s.series(0, steadily("1", 60))))
+		s.rest()
+		s.send(s.series(30, steadily("5", 30)))
+		s.expectBetween(0, steadily("5", 60))
+	},
+	"the first count may come before any part": func(s *site) {
+		s.wholeAfter = 0
+		s.listen(sumRule)
+		s.send(s.up(0, steadily("1", 30)), named(countName, s.series(0, steadily("1", 30))))
+		s.send(s.series(0, steadily("5", 30)))
+		s.expectBetween(0, steadily("5", 30))
+	},
 	"a count that the sender never meets needs a flag": func(s *site) {
+		s.wholeAfter = 0
 		mend := s.listen(sumRule)
 		s.send(s.series(0, "555"), s.up(0, "111"), named(countName, s.series(0, "999")))
 		s.expectHole("????")
@@ -252,6 +294,7 @@ var storiesOfSums = map[string]func(*site){
 		}
 	},
 	"a sum of an earlier release goes on, with the parts that waited, and says what it sums away": func(s *site) {
+		s.wholeAfter = 0
 		s.declare(client.Stream{Period: 5000, Hold: 45_000})
 		at := func(slot int64) int64 { return *s.at(slot) + 4000 }
 		first, second := s.handler.identifyAt("192.0.2.1", s.series(0, "", a).Labels), s.handler.identifyAt("192.0.2.1", s.series(0, "", b).Labels)
@@ -346,10 +389,12 @@ var storiesOfSums = map[string]func(*site){
 		s.expect("55555588?")
 	},
 	"or where counts prove that": func(s *site) {
+		s.wholeAfter = 0
 		s.loseSpool(s.up(0, "11111111"), named(countName, s.series(0, "11122222")))
 		s.expectHole("555???88?")
 	},
 	"and retracts what it stored before a series came": func(s *site) {
+		s.wholeAfter = 0
 		s.listen(sumRule)
 		s.dir = s.t.TempDir()
 		s.listen(sumRule)

@@ -116,7 +116,7 @@ func TestBoundsHoldWhatARelayedMachineReallyDid(t *testing.T) {
 			s := &site{t: t, cluster: cluster, dir: t.TempDir(), origin: model.Floor(time.Now().UnixMilli()-3*model.Hour, model.Hour)}
 			l := &life{site: s, random: rand.New(rand.NewPCG(*seed, n))}
 			if n%2 == 1 {
-				l.rule = sumRule
+				l.rule, l.wholeAfter = sumRule, 6000
 				l.flags = func(cfg *Config) { cfg.WholeBefore = model.Forever } // spools are lost only between scrapes
 			}
 			l.start()

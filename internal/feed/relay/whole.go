@@ -8,7 +8,7 @@ import (
 // A sum is whole when every series and every target that the selector lets through is accounted for:
 //
 //	a series  has given its part, has not begun, has a stale marker, or is absent from a scrape that was counted
-//	a target  is not down, and its count is not short
+//	a target  is not down, and its count has come and is not short, or --whole-after stands in for that
 //
 // Silence accounts for nothing, unless the rule says ends_after. Each sender is judged by what it has said itself.
 // Only where it has said nothing of a series does the word of the others count.
@@ -23,6 +23,7 @@ const (
 	partMissing
 	ownTimes
 	countShort
+	countLacking
 	twinsUntold
 	spoolLost
 )
@@ -106,7 +107,7 @@ func (j *judge) obstacleTo(s *scrape) *obstacle {
 	if s.time-j.beginning(s.sender) < j.interval { // each target has had its turn only after an interval
 		found = j.untilNextScrape(s)
 	}
-	return cmp.Or(found, j.objectionOfSuccessors(s), j.objectionOfLostSpool(s), j.objectionOfCut(s))
+	return cmp.Or(found, j.objectionOfSuccessors(s), j.objectionOfLostSpool(s), j.objectionOfCut(s), j.objectionOfNoCount(s))
 }
 
 // beginning returns the time of the first that the book has of a sender.

@@ -36,9 +36,6 @@ type feeder struct {
 	// selector narrows a relay's sum, and senders feed it.
 	selector string
 	senders  []*prometheus
-	// asked is the --whole-before that a relay's log has last named. lostPart says that it would be a lie.
-	asked    wholeBefore
-	lostPart bool
 }
 
 var sites = map[string]string{"a1": "ayr", "a2": "ayr", "a3": "bute", "r1": "troon"}
@@ -208,7 +205,6 @@ func (f *federation) replaceSpool(p *feeder, copied string) {
 			f.must(os.CopyFS(p.spool, os.DirFS(copied)))
 		}
 		p.spoolMade, f.correcting = now(), true
-		p.noteLostParts()
 		for _, m := range p.machines {
 			m.excuse(vague, "a new epoch begins", model.Span{From: p.handedOver(), To: p.handedOver() + step})
 			for _, s := range m.sources {

@@ -267,7 +267,6 @@ func (f *federation) healAll() {
 	f.base, f.restored, f.rolledBack = nil, nil, false
 	f.eventually(within, func(ctx context.Context) error {
 		f.doubtPauses()
-		f.vouchForBacklogs()
 		err := f.checkExact(ctx, until)
 		if err != nil && f.correcting {
 			f.applyLostTerms()

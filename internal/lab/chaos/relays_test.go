@@ -3,11 +3,8 @@ package chaos
 import (
 	"bytes"
 	"context"
-	"io"
-	"maps"
 	"math"
 	"net/http"
-	"regexp"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -80,7 +77,7 @@ func (f *federation) beginScraping(p *feeder) {
 	}
 	p.handedOver = func() int64 { return max(p.senders[0].newest.Load(), p.senders[len(p.senders)-1].newest.Load()) }
 	p.prepare = func(console *cli.Console, process *memnet.Process) []string {
-		console.Listen, console.Err = process.Listen, io.MultiWriter(console.Err, &p.asked)
+		console.Listen = process.Listen
 		return []string{
 			"relay", "--listen", relayAddress, "--interval=10s",
 			"--metric", "sum(jobs" + p.selector + "),as=" + jobs + ",min=0,max=64", "--metric", "queue,as=" + queue + ",min=0,max=64",
@@ -96,37 +93,6 @@ func (f *federation) mendRelay(p *feeder) {
 	hasDead := func(m *machine) bool { return f.exporter(m.name, deadJob).down.Load() }
 	if p.selector == "" && slices.ContainsFunc(p.machines, hasDead) {
 		f.whileStopped(p, func() { p.selector = `{job!="` + deadJob + `"}` })
-	}
-}
-
-// wholeBefore finds that flag's value in a log.
-type wholeBefore struct{ atomic.Pointer[string] }
-
-var namesWholeBefore = regexp.MustCompile(`mend="--whole-before (\S+)"`)
-
-func (w *wholeBefore) Write(line []byte) (int, error) {
-	if found := namesWholeBefore.FindSubmatch(line); found != nil {
-		w.Store(new(string(found[1])))
-	}
-	return len(line), nil
-}
-
-// noteLostParts follows the loss of a relay's spool. If one has ever taken only part of a scrape, nobody can truly say
-// that its successor's backlog is whole.
-func (p *feeder) noteLostParts() {
-	p.lostPart = p.lostPart || slices.ContainsFunc(p.senders, func(sender *prometheus) bool { return sender.midScrape.Load() })
-	for i := 0; p.lostPart && i < len(p.machines); i++ {
-		p.machines[i].source(jobs).excuse(lost, "a lost spool had part of a scrape", model.Span{From: p.handedOver(), To: now() + step})
-	}
-}
-
-// vouchForBacklogs gives relays the --whole-before for which they ask, where that is true.
-func (f *federation) vouchForBacklogs() {
-	for _, name := range slices.Sorted(maps.Keys(f.feeders)) {
-		p := f.feeders[name]
-		if asked := p.asked.Swap(nil); asked != nil && !p.lostPart && p.flags["whole-before"] != *asked {
-			f.whileStopped(p, func() { p.flags["whole-before"] = *asked })
-		}
 	}
 }
 
@@ -154,8 +120,6 @@ type prometheus struct {
 	requests chan scrape
 	// newest is the time of the last scrape that it has tried to send.
 	newest atomic.Int64
-	// midScrape says that the relay has taken some targets' requests of that time, and not the one that is under way.
-	midScrape atomic.Bool
 }
 
 type target struct {
@@ -218,6 +182,7 @@ func (t *target) scrape(at int64) scrape {
 		add("jobs", math.Ceil(total/2))
 	}
 	add("up", 1)
+	add("scrape_samples_post_metric_relabeling", float64(len(t.series)))
 	return s
 }
 
@@ -227,10 +192,9 @@ func (p *prometheus) sendAll(ctx context.Context, transport http.RoundTripper) {
 		case <-ctx.Done():
 			return
 		case s := <-p.requests:
-			p.midScrape.Store(p.newest.Swap(s.time) == s.time)
+			p.newest.Store(s.time)
 			for !p.send(ctx, transport, s) && sleep.For(ctx, time.Second) == nil {
 			}
-			p.midScrape.Store(false)
 		}
 	}
 }
