@@ -30,9 +30,6 @@ import (
 //go:embed openapi.yaml
 var OpenAPI []byte
 
-// prometheusPath is where the Prometheus API lies. Errors under it take that API's form.
-const prometheusPath = "/api/v1/"
-
 // Node tells how the node behind the API is doing.
 type Node interface {
 	// AwaitMember returns nil once the node has an inventory to serve requests
@@ -94,7 +91,7 @@ func (s *server) routes() map[string]methods {
 	metrics := plain(promhttp.HandlerFor(s.Registry, promhttp.HandlerOpts{}))
 	labels := route{reader, s.joined(s.listLabels)}
 	page := route{anyone, plain(web.Handler())}
-	return map[string]methods{
+	routes := map[string]methods{
 		"/v1/machines":     {get: {anyToken, s.joined(s.listMachines)}, post: {writer, s.joined(s.declare)}},
 		"/v1/labels":       {get: labels, post: labels},
 		writePath:          {post: {writer, s.joined(s.write)}},
@@ -120,8 +117,6 @@ func (s *server) routes() map[string]methods {
 		"/v1/clock":          {post: {admin, s.joined(s.confirmClock)}},
 		"/v1/machines/reset": {post: {admin, s.joined(ticketed(s.resetMachine))}},
 
-		prometheusPath: {get: prometheusAPI, post: prometheusAPI},
-
 		"/{$}":       {get: page},
 		"/ui/":       {get: page},
 		"/ui/charts": {post: {reader, s.drawChart}},
@@ -132,6 +127,10 @@ func (s *server) routes() map[string]methods {
 
 		"/": nil,
 	}
+	for _, path := range promapi.Paths() {
+		routes[path] = methods{get: prometheusAPI, post: prometheusAPI}
+	}
+	return routes
 }
 
 // pick returns the route for a request's method.

@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"runtime/debug"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -106,7 +105,7 @@ func (s *server) fail(w *responseWriter, r *http.Request, err error) {
 		_, _ = io.CopyN(io.Discard, r.Body, 2*maxBody)
 	}
 	var body any = wire.ErrorBody{Error: e}
-	if strings.HasPrefix(r.URL.Path, prometheusPath) {
+	if promapi.Serves(r.URL.Path) {
 		body = promapi.ErrorBody(e)
 	}
 	_ = writeJSON(w, e.Status, body) // nobody is left to tell

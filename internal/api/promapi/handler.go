@@ -1,7 +1,7 @@
 // Package promapi answers the query side of the Prometheus HTTP API.
 //
 // Package expr evaluates the expressions. A series whose points are all certain is given as it is. Any other is
-// two series, labelled __lacuna__, of its lower and its upper bound.
+// two series, labelled __lacuna__, of its lower and its upper bound, unless the address asks for one line.
 package promapi
 
 import (
@@ -32,7 +32,7 @@ type server struct {
 // endpoint answers one request, whose form is parsed.
 type endpoint func(r *http.Request) (reply, error)
 
-// New returns the handler for everything under /api/v1/. It only reads, whatever the method.
+// New returns the handler for everything under [Paths]. It only reads, whatever the method.
 // asker names who sent a request, so that the archive is shared fairly.
 func New(engine *expr.Engine, asker func(*http.Request) string) http.Handler {
 	s := &server{engine, asker}
@@ -51,8 +51,10 @@ func New(engine *expr.Engine, asker func(*http.Request) string) http.Handler {
 		"rules":            always(map[string][]any{"groups": {}}),
 		"status/buildinfo": always(map[string]string{"version": semantics, "application": "Lacuna"}),
 	} {
-		mux.Handle("GET /api/v1/"+path, s.handle(e))
-		mux.Handle("POST /api/v1/"+path, s.handle(e))
+		for _, under := range Paths() {
+			mux.Handle("GET "+under+path, s.handle(e))
+			mux.Handle("POST "+under+path, s.handle(e))
+		}
 	}
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
 		writeError(w, wire.Errorf(http.StatusNotFound, wire.CodeNotFound,
@@ -96,6 +98,7 @@ func (s *server) serve(e endpoint, w http.ResponseWriter, r *http.Request) error
 // taking refuses parameters other than the known ones, so that a typing mistake never widens a
 // selection.
 func taking(e endpoint, known ...string) endpoint {
+	known = append(known, lineParameter)
 	return func(r *http.Request) (reply, error) {
 		given := maps.Clone(r.Form)
 		if given.Has("match[]") {

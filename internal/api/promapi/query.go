@@ -61,7 +61,7 @@ func executionError(err error) error {
 // evaluate answers a query whose series are a vector or a matrix, unless its expression has another type.
 func (s *server) evaluate(r *http.Request, f *form, request expr.Request, kind parser.ValueType) (_ reply, err error) {
 	f.require("query")
-	request.Asker, request.Lookback = s.asker(r), f.duration("lookback_delta", 0)
+	request.Asker, request.Lookback, request.Line = s.asker(r), f.duration("lookback_delta", 0), f.line(r)
 	timeout, limit := f.duration("timeout", 0), f.limit()
 	if f.err != nil {
 		return reply{}, f.err
@@ -93,7 +93,7 @@ func (s *server) evaluate(r *http.Request, f *form, request expr.Request, kind p
 	warnOfDoubts(value.Series, &answer)
 	// A scalar has no labels to tell bounds by, so an uncertain one is given as a vector.
 	if kind == parser.ValueTypeVector && request.Expr.Type() == parser.ValueTypeScalar &&
-		value.Exact() && slices.Contains(variants, expr.Plain) {
+		len(value.Series) == 1 && value.Exact() && slices.Contains(variants, expr.Plain) {
 		kind, variants = parser.ValueTypeScalar, []expr.Variant{expr.Plain}
 	}
 	splitting := func(some []expr.Series) iter.Seq[*series] { return split(some, variants, value.At) }

@@ -12,8 +12,18 @@ import (
 // node evaluates a part of an expression. A scalar is one series without labels, which is never absent.
 type node func(at Instants) (vector, error)
 
+// holeRule says what a program makes of missing readings.
+type holeRule int
+
+const (
+	boundHoles holeRule = iota
+	guessHoles
+	ignoreHoles
+)
+
 // program is a compiled expression.
 type program struct {
+	holes  holeRule
 	root   node
 	leaves []*leaf
 	// ordered tells that the expression sorts its series, which counts at a single instant.
@@ -56,8 +66,6 @@ func (s scope) reduced() scope {
 type compiler struct {
 	*evaluation
 	program
-	// guessing makes the program of an estimate.
-	guessing bool
 	// uses counts the leaves that ask each native question.
 	uses map[string]int
 	// selectors has what is known of each, by its first matcher. Every operator above a selector may ask, and a
@@ -95,9 +103,9 @@ func (c *compiler) selector(matchers []*labels.Matcher) *compiledSelector {
 	return c.selectors[matchers[0]]
 }
 
-func (e *evaluation) compile(guessing bool) (*program, error) {
+func (e *evaluation) compile(holes holeRule) (*program, error) {
 	c := e.newCompiler()
-	c.guessing = guessing
+	c.holes = holes
 	if n := len(parser.ExtractSelectors(e.Expr)); n > maxSelectors {
 		return nil, wire.TooLargef("the expression has %d selectors, limit %d: "+
 			"join them with regular expressions, or split it", n, maxSelectors)
@@ -112,10 +120,10 @@ func (e *evaluation) compile(guessing bool) (*program, error) {
 }
 
 // runAt is run for one instant, which may be another than was asked about. That is then start() and end() too.
-func (e *evaluation) runAt(p *program, at Instants, guessing bool) (_ vector, err error) {
+func (e *evaluation) runAt(p *program, at Instants) (_ vector, err error) {
 	if asked := e.Request; p.atEdge && at.First != asked.At.First {
 		e.At, e.End = at, 0
-		p, err = e.compile(guessing)
+		p, err = e.compile(p.holes)
 		if e.Request = asked; err != nil {
 			return nil, err
 		}

@@ -144,7 +144,7 @@ func (e *evaluation) runSettled(p *program, at Instants) (vector, Instants, erro
 	}
 	if e.Settling == Present {
 		at.First = min(at.First, settled)
-		v, err := e.runAt(p, at, false)
+		v, err := e.runAt(p, at)
 		return v, at, err
 	}
 	before := e.held
@@ -159,7 +159,7 @@ func (e *evaluation) runSettled(p *program, at Instants) (vector, Instants, erro
 		e.inform("later readings are not all due yet, so this is the answer for %s", when)
 		at.First = settled
 		if err = e.hold(before); err == nil {
-			v, err = e.runAt(p, at, false)
+			v, err = e.runAt(p, at)
 		}
 	case keep > 0:
 		e.inform("steps left out at the end: %d. Readings after %s are not all due yet", at.Count-keep, when)

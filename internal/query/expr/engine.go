@@ -98,6 +98,9 @@ type Request struct {
 	MustMatch bool
 	// Estimate asks for [Result.Estimates]. It needs one instant.
 	Estimate bool
+	// Line, unless empty, has each uncertain point replaced by one figure or dropped. Only a warning then tells of it.
+	// It does not apply to an expression that chooses its own variants.
+	Line Line
 }
 
 // Series has a point for each instant of an evaluation.
@@ -187,7 +190,7 @@ func (g *Engine) Evaluate(ctx context.Context, r Request) (*Result, error) {
 func (e *evaluation) evaluate() (*Result, error) {
 	for {
 		version := e.Inventory.Current().Version
-		p, err := e.compile(false)
+		p, err := e.compile(boundHoles)
 		if err != nil {
 			return nil, err
 		}
@@ -200,7 +203,7 @@ func (e *evaluation) evaluate() (*Result, error) {
 		case err != nil || e.Inventory.Current().Version == version:
 			return result, err
 		default:
-			if newer, err := e.compile(false); err != nil || slices.Equal(newer.assumed, p.assumed) {
+			if newer, err := e.compile(boundHoles); err != nil || slices.Equal(newer.assumed, p.assumed) {
 				return result, err
 			}
 		}
@@ -214,7 +217,7 @@ func (e *evaluation) evaluate() (*Result, error) {
 func (e *evaluation) answer(p *program) (_ *Result, err error) {
 	var guess *program
 	if e.Estimate {
-		if guess, err = e.compile(true); err != nil {
+		if guess, err = e.compile(guessHoles); err != nil {
 			return nil, err
 		}
 	}
@@ -236,6 +239,9 @@ func (e *evaluation) answer(p *program) (_ *Result, err error) {
 	}
 	if err == nil && guess != nil {
 		result.Estimates, err = e.estimates(guess, result)
+	}
+	if err == nil && e.Line != "" && !slices.ContainsFunc(parser.ExtractSelectors(e.Expr), choosesVariants) {
+		err = e.drawLines(result)
 	}
 	return result, err
 }

@@ -16,7 +16,7 @@ func (e *evaluation) estimates(guessing *program, result *Result) ([]float64, er
 	guessed := vector(result.Series)
 	if !result.Exact() {
 		var err error
-		if guessed, err = e.runAt(guessing, result.At, true); err != nil {
+		if guessed, err = e.runAt(guessing, result.At); err != nil {
 			return nil, err
 		}
 	}

@@ -112,7 +112,7 @@ func (d *gistReader) points(terms []query.SourceGists) ([]bounds.Point, error) {
 		}
 		d.history.cutHoles(&d.window, d.ends.At(i)-d.length, d.ends.At(i))
 		d.window.SetGist(&whole)
-		points[i] = d.caller.Call(d.function, &d.window, d.parameter[i])
+		points[i] = d.call(d.caller, &d.window, i)
 	}
 	for i := d.wanted.Buckets; i < len(points); i++ { // under @, all windows are one
 		points[i] = points[0]

@@ -54,7 +54,7 @@ var acrosses = []string{"sum", "avg", "count", "min", "max"}
 
 // pushDown returns the plan of an expression, or nil if no native question has its shape.
 func (c *compiler) pushDown(e parser.Expr) *plan {
-	if _, bare := e.(*parser.VectorSelector); c.guessing && !bare {
+	if _, bare := e.(*parser.VectorSelector); c.holes == guessHoles && !bare {
 		return nil // each source is estimated by itself
 	}
 	if p := c.planOf(e, c.Lookback); p != nil && (!p.scaledInside || !c.overflowed) && (!p.without || !c.manyNames) {

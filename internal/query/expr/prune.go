@@ -18,7 +18,7 @@ type pruning struct {
 
 // prune notes the labels that an aggregation needs of its operand, as far down as operators take each point by itself.
 func (c *compiler) prune(operand parser.Expr, by grouping) {
-	if by.without || c.guessing || slices.Contains(by.names, NameLabel) {
+	if by.without || c.holes == guessHoles || slices.Contains(by.names, NameLabel) {
 		return
 	}
 	for sampled := false; operand != nil; operand = soleOperand(operand) {

@@ -24,6 +24,7 @@ import (
 // scanned is the node of a native question.
 func (c *compiler) scanned(p *plan, s scope) node {
 	c.leaves = append(c.leaves, &leaf{plan: p, scope: s})
+	p.observed = c.holes == ignoreHoles
 	question := p.question()
 	c.uses[question]++
 	return func(at Instants) (v vector, err error) {
@@ -33,7 +34,7 @@ func (c *compiler) scanned(p *plan, s scope) node {
 		} else {
 			v, err = c.scan(p, ends)
 		}
-		if err == nil && c.guessing {
+		if err == nil && c.holes == guessHoles {
 			err = c.guess(p, ends.First, v)
 		}
 		if err == nil && p.scaledInside && v.overflows() {

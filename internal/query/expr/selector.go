@@ -71,12 +71,15 @@ func Variants(e parser.Expr) []Variant { return variantsOf(e, NewSelector) }
 
 func variantsOf(e parser.Expr, selector func([]*labels.Matcher) Selector) []Variant {
 	for _, matchers := range parser.ExtractSelectors(e) {
-		if !slices.ContainsFunc(matchers, func(m *labels.Matcher) bool { return m.Name == VariantLabel }) {
-			continue
+		if choosesVariants(matchers) {
+			return selector(matchers).chosenVariants()
 		}
-		return selector(matchers).chosenVariants()
 	}
 	return []Variant{Plain, Lower, Upper}
+}
+
+func choosesVariants(matchers []*labels.Matcher) bool {
+	return slices.ContainsFunc(matchers, func(m *labels.Matcher) bool { return m.Name == VariantLabel })
 }
 
 // chosenVariants is for a selector with a matcher on [VariantLabel].

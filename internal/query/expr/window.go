@@ -19,12 +19,13 @@ type windows struct {
 	ends      Instants
 	parameter []bounds.Point
 	// at are the instants themselves, before an offset or a pin made ends of them.
-	at Instants
+	at    Instants
+	holes holeRule
 }
 
 // windowed is the node of a function of a range vector that no native question answers.
 func (c *compiler) windowed(name string, arguments []parser.Expr, s scope) node {
-	if c.guessing {
+	if c.holes == guessHoles {
 		return c.fail(unsupported("an estimate of "+name,
 			"estimates are for levels; leave out the estimate, or the range"))
 	}
@@ -69,7 +70,7 @@ func (c *compiler) windowed(name string, arguments []parser.Expr, s scope) node 
 		if err != nil {
 			return nil, err
 		}
-		w := &windows{function, length, moved.of(at), v[0].Points, at}
+		w := &windows{function, length, moved.of(at), v[0].Points, at, c.holes}
 		for i := 0; name == "predict_linear" && i < at.Count; i++ { // it looks ahead of the instant, not of the window
 			w.parameter[i] = bounds.Add(w.parameter[i], bounds.Exactly(float64(at.At(i)-w.ends.At(i))/1000))
 		}
@@ -92,9 +93,17 @@ func (w *windows) of(ctx context.Context, h *history) []bounds.Point {
 		if h.cut(&window, w.ends.At(i)-w.length, w.ends.At(i)); i%64 == 0 && ctx.Err() != nil {
 			return nil
 		}
-		points[i] = caller.Call(w.function, &window, w.parameter[i])
+		points[i] = w.call(caller, &window, i)
 	}
 	return points
+}
+
+// call returns the function of the window at a step.
+func (w *windows) call(caller *bounds.Caller, window *bounds.Window, step int) bounds.Point {
+	if w.holes == ignoreHoles {
+		window.Doubts, window.Missing = window.Doubts[:0], 0
+	}
+	return caller.Call(w.function, window, w.parameter[step])
 }
 
 // history is what is known of one series: the readings and holes of a source, or the points of a subquery.
