@@ -44,6 +44,6 @@ My first design kept the spare name of a [dispute](shared-names.md) open. It was
 
 ## What stays
 
-- A copy of a whole virtual machine, whose original has saved nothing since, looks like a reboot. [A test](testing-spools.md) found the other clones with one card address.
+- [A copy that differs in nothing](identical-copies.md), whose original has saved nothing since, looks like a reboot. [A test](testing-spools.md) found the other clones with one card address.
 - A new spool asks for no term, so its readings count under the name's labels, not those of its flags.
 - A copy of a running machine's memory goes on without a start, and shows only by conflicts.

@@ -35,6 +35,7 @@ type Machine struct {
 	Kernel   string
 	Hardware []string
 	Copyable bool
+	Board    string
 	HasTwin  func() bool
 	// Collectors are those that need no flag, and Command makes the others.
 	Collectors []agent.Collector
@@ -60,6 +61,7 @@ func (c *agentCmd) Run(ctx context.Context, console *Console) (err error) {
 		machine = &Machine{Host: agent.Linux{}, Kernel: agent.Kernel(), HasTwin: presence.HasTwin, Command: agent.Command}
 		if machine.Kernel != "" { // a container may see the cards of its host
 			machine.Hardware, machine.Copyable = agent.Hardware()
+			machine.Board = agent.Board()
 		}
 		if machine.Collectors, err = c.system(ctx); err != nil {
 			return err
@@ -81,7 +83,7 @@ func (c *agentCmd) Run(ctx context.Context, console *Console) (err error) {
 		return err
 	}
 	c.kernel, c.hasTwin, c.replaces = machine.Kernel, machine.HasTwin, c.Replaces
-	c.hardware, c.copyable = machine.Hardware, machine.Copyable
+	c.hardware, c.copyable, c.board = machine.Hardware, machine.Copyable, machine.Board
 	log := slog.New(slog.NewTextHandler(console.Err, nil))
 	return c.spoolWhile(ctx, agentRole, limits, log, func(ctx context.Context, readings *spool.Spool) error {
 		log.Info("taking readings", "machine", c.Machine, "site", c.Site, "period", c.Period, "metrics", metrics)

@@ -29,6 +29,7 @@ type Spooling struct {
 	hasTwin  func() bool
 	hardware []string
 	copyable bool
+	board    string
 	replaces bool
 	names    *naming.Told
 }
@@ -69,7 +70,8 @@ func (f *Spooling) spoolWhile(ctx context.Context, role string, limits map[strin
 	}
 	readings, err := spool.Open(spool.Config{
 		Dir: dir, Limit: int64(size), Site: f.Site, Labels: f.Label, Limits: limits, OwnMachine: role == agentRole, Log: log,
-		Kernel: f.kernel, HasTwin: f.hasTwin, Hardware: f.hardware, Copyable: f.copyable, Replaces: f.replaces, Unnamed: unnamed, Names: f.names,
+		Kernel: f.kernel, HasTwin: f.hasTwin, Hardware: f.hardware, Copyable: f.copyable, Board: f.board,
+		Replaces: f.replaces, Unnamed: unnamed, Names: f.names,
 	})
 	if err != nil {
 		return err

@@ -41,7 +41,14 @@ func TestHardwareIsTheAddressesThatCardsWereMadeWith(t *testing.T) {
 	if got, _ := hardwareIn(sys, sys); !slices.Equal(got, []string{"permanent", "added's"}) {
 		t.Errorf("got %q", got)
 	}
+	put("run/board", "BOARD")
+	if got := boardIn(sys, filepath.Join(sys, "run")); got != "board" {
+		t.Errorf("from the unit, got the board %q", got)
+	}
 	put("class/dmi/id/product_uuid", "board")
+	if got := boardIn(sys, ""); got != "board" {
+		t.Errorf("as root, got the board %q", got)
+	}
 	if got, _ := hardwareIn(sys, sys); !slices.Equal(got, []string{"board permanent", "board added's", "permanent", "added's"}) {
 		t.Errorf("as root, got %q", got)
 	}

@@ -64,13 +64,18 @@ func (s *Spool) feederText(source *Source) string {
 	return s.feederOf(source).String()
 }
 
-// hardware returns the hashes of which any identifies this machine. Each is as long as a feeder has room for.
+// hardware returns the hashes of which any identifies this machine.
 func (s *Spool) hardware() (hashes []string) {
 	for _, id := range s.cfg.Hardware {
-		sum := sha256.Sum256([]byte(id))
-		hashes = append(hashes, base64.RawURLEncoding.EncodeToString(sum[:])[:10])
+		hashes = append(hashes, hashID(id))
 	}
 	return hashes
+}
+
+// hashID returns as long a hash as a feeder has room for.
+func hashID(id string) string {
+	sum := sha256.Sum256([]byte(id))
+	return base64.RawURLEncoding.EncodeToString(sum[:])[:10]
 }
 
 // noteHardware tells whether the spool was last used on other hardware.
@@ -81,6 +86,15 @@ func (s *Spool) noteHardware() (elsewhere bool) {
 	}
 	s.state.Hardware = hashes[0]
 	return was != ""
+}
+
+// noteBoard tells whether the spool was last used on another board.
+func (s *Spool) noteBoard() (elsewhere bool) {
+	was := s.state.Board
+	if s.cfg.Board != "" {
+		s.state.Board = hashID(s.cfg.Board)
+	}
+	return was != "" && was != s.state.Board
 }
 
 // ranHere tells whether a listed feeder is known to have run on this machine.

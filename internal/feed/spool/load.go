@@ -54,8 +54,8 @@ func (s *Spool) load() error {
 func (s *Spool) distrust(damaged bool, stamp []byte) error {
 	present, err := s.readStamp()
 	// A failed write leaves no stamp at all. A copy of the whole disk has the original's, but not its hardware.
-	elsewhere := s.noteHardware()
-	isImage := elsewhere || err == nil && !bytes.Equal(present, stamp)
+	otherCards, otherBoard := s.noteHardware(), s.noteBoard()
+	isImage := otherCards || otherBoard || err == nil && !bytes.Equal(present, stamp)
 	copied := isImage || err != nil
 	s.isCopy, s.mayLackWrites = copied, damaged || isImage
 	if err := s.openKept(damaged || copied); err != nil {

@@ -143,6 +143,18 @@ var successions = map[string]func(succession){
 		s.follow(s.virtual(s.first.Dir))
 		s.expectUnknown(s.name, s.slot, 1)
 	},
+	"or by the new id that its board was given": func(s succession) {
+		cfg := s.virtual(s.first.Dir)
+		for _, cfg.Board = range []string{"board", "board", ""} {
+			s.follow(cfg).Stop()
+			s.expectUnknown(s.name, s.slot, 0)
+			s.slot += period
+		}
+		cfg = s.virtual(s.first.Dir)
+		cfg.Board = "other board"
+		s.follow(cfg)
+		s.expectUnknown(s.name, s.slot, 1)
+	},
 	"also after a start without a link": func(s succession) {
 		s.goesOn()
 		var link feedtest.Link

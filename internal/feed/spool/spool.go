@@ -45,6 +45,8 @@ type Config struct {
 	Hardware []string
 	Copyable bool
 	Replaces bool
+	// Board is the id of that machine's board, if it is known. Another shows another machine, whatever the Hardware.
+	Board string
 	// Unnamed, if set, is the machine that is made a tail for readings whose own machine cannot be declared.
 	Unnamed string
 	// Names, if set, has a new machine checked against the spellings that the site has already.

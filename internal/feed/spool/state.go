@@ -20,6 +20,8 @@ type state struct {
 	StandIns []standIn `json:"stand_ins,omitempty"`
 	// FedUntil is how far an earlier release had come, if that fed an archive.
 	FedUntil int64 `json:"fed_until,omitzero"`
+	// Board is the hash of the last [Config.Board] that was known.
+	Board string `json:"board,omitempty"`
 }
 
 func (s *state) encode() []byte {
