@@ -20,6 +20,8 @@ type action struct {
 
 const (
 	anyNode    = "n1|n2|n3|n4"
+	anyNodes   = "n1|n2|n3|all|all"
+	anyHistory = "p1|p1|p2"
 	anyAgent   = "a1|a2|a3"
 	anyFeeder  = "a1|a2|a3|r1|r1"
 	anyMachine = "a1|a2|a3|e1|f1|f3"
@@ -27,6 +29,7 @@ const (
 
 var actions = []action{
 	{"cluster", 0, "3|3|4|5 open|tokens", nil},
+	{"old-cluster", 0, "3|3|4|5 open|tokens", nil},               // of the release before, until an upgrade
 	{"questions", 0, "1|2|3|4|5|6|7|8|9 1|2|3|4|5|6|7|8|9", nil}, // draws them, by its text
 	{"wait", 0, "1s|3s|7s|12s|25s|45s", func(f *federation, a []string) { f.wait(duration(a[0])) }},
 	{"heal", 3, "", func(f *federation, _ []string) { f.healAll() }},
@@ -73,6 +76,25 @@ var actions = []action{
 	{"mend", 2, anyNode, onNode((*world).mend)},
 	{"move", 1, anyNode, onNode((*world).moveSeats)},
 
+	{"checkpoint", 4, anyNodes, onNodes((*federation).checkpoint)},
+	{"merge", 1, anyNodes, onNodes((*federation).merge)},
+	{"checkpoint-every", 1, anyNodes + " 7s|25s|70s", func(f *federation, a []string) { f.checkpointEvery(f.named(a[0]), duration(a[1])) }},
+	{"trip", 1, anyNode, onNode((*world).trip)},
+	{"damage", 1, anyNode, onNode((*world).damage)},
+	{"upgrade", 0, anyNodes, onNodes((*federation).upgrade)},
+	{"expire", 1, "24h|24h|48h", byOperator(func(f *federation, a []string) { f.expire(duration(a[0])) })},
+
+	// The arguments are its site, machines, pace and values, and how many days ago its midnight was.
+	{
+		"history", 1, "p1|p2 3|12|20|60|60|100|270 plain|plain|slow|relayed|relayed|relayed|held|odd|ragged|brief " +
+			"whole|whole|cents|floats|floats|bytes|mixed 1|2|2|2|3",
+		byOperator(func(f *federation, a []string) { f.beginHistory(a[0], number(a[1]), paces[a[2]], a[3], number(a[4])) }),
+	},
+	// The number only varies the chances.
+	{"fill", 2, anyHistory + " all|most|early|stretch|stretch|lanes|lane|specks|specks 1|2|3|4|5|6|7|8|9", onHistory((*federation).fill)},
+	{"redeclare", 1, anyHistory + " limits|limits|holds|holds|retraction", onHistory((*federation).redeclare)},
+	{"break-limit", 1, anyHistory + " 1|2|3", onHistory(func(f *federation, h *history, _ string) { f.breakLimit(h) })},
+
 	{"label", 2, anyMachine + " x|y|z", onMachine(func(f *federation, m *machine, a []string) { f.change(m, "label", "rack="+a[0]) })},
 	{"period", 2, anyAgent + " 5s|10s", onMachine(func(f *federation, m *machine, a []string) { f.change(m, "period", a[0]) })},
 	{"hold", 2, "f1|f3 5s|10s|20s", onMachine(func(f *federation, m *machine, a []string) { f.change(m, "hold", a[0]) })},
@@ -114,14 +136,14 @@ var actions = []action{
 	}},
 }
 
-// perform does one line. Its random choices depend on its text alone. Any line but "cluster" founds a default one first.
+// perform does one line. Its random choices depend on its text alone. A list that names no cluster gets a default one.
 func (f *federation) perform(line string) {
 	seed := fnv.New64a()
 	_, _ = seed.Write([]byte(line)) // cannot fail
 	f.random = rand.New(rand.NewPCG(seed.Sum64(), 1))
 	words := strings.Fields(line)
 	if f.hosts == nil {
-		if words[0] == "cluster" {
+		if f.upgrading = words[0] == "old-cluster"; f.upgrading || words[0] == "cluster" {
 			if f.founders = number(words[1]); words[2] == "tokens" {
 				f.secure()
 			}
@@ -131,9 +153,21 @@ func (f *federation) perform(line string) {
 	if words[0] == "questions" || f.questions == nil {
 		f.questions = f.drawQuestions()
 	}
+	if f.upgrading && !suitsOldCluster(words) {
+		f.finishUpgrade()
+	}
 	if a := actionNamed(words[0]); a.do != nil {
 		a.do(f, words[1:])
 	}
+}
+
+// besideUpgrade names the actions whose promises need no new feature. Any other first finishes the upgrade.
+var besideUpgrade = strings.Fields(`old-cluster questions wait upgrade start stop link unlink fleet import exporter twins
+	crash kill restart copy-disk lose-disk fill-disk isolate cut freeze mend move trip damage
+	checkpoint merge checkpoint-every expire history fill redeclare break-limit`)
+
+func suitsOldCluster(words []string) bool {
+	return slices.Contains(besideUpgrade, words[0]) && !slices.Contains(words, "r1")
 }
 
 func actionNamed(name string) action {
@@ -160,6 +194,23 @@ func onNode(fault func(*world, []*host)) func(*federation, []string) {
 			f.afterBurst = nil
 		}
 	}
+}
+
+// named returns one member, or all.
+func (f *federation) named(name string) []*host {
+	return slices.DeleteFunc(f.members(), func(h *host) bool { return name != "all" && h.name != name })
+}
+
+func onNodes(do func(*federation, []*host)) func(*federation, []string) {
+	return func(f *federation, args []string) { do(f, f.named(args[0])) }
+}
+
+func onHistory(do func(*federation, *history, string)) func(*federation, []string) {
+	return byOperator(func(f *federation, args []string) {
+		if h := f.histories[args[0]]; h != nil {
+			do(f, h, args[1])
+		}
+	})
 }
 
 // byOperator leaves an action out while the operator is busy with a lost cluster.

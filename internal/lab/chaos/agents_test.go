@@ -108,7 +108,11 @@ func (f *federation) stop(p *feeder) {
 	}
 	p.kill()
 	if p.kill = nil; p.isAgent() {
-		p.machines[0].excuse(lost, stopped, from(now()))
+		m := p.machines[0]
+		m.excuse(lost, stopped, from(now()))
+		if back, unwitnessed := m.returnedWithoutReading(); unwitnessed {
+			m.excuse(unclear, stopped, from(back))
+		}
 	}
 }
 

@@ -86,6 +86,9 @@ func (f *federation) look() {
 	if errors.As(err, new(broken)) {
 		f.fail(err)
 	}
+	if err == nil && f.detail.IntN(3) == 0 {
+		f.glanceAtHistories(node, false)
+	}
 }
 
 // cell is what an answer said of one group and bucket.
@@ -93,6 +96,10 @@ type cell struct {
 	observed, lower, upper  float64
 	stored, missing, inTail int64
 	inventory               uint64
+}
+
+func cellOf(s *client.Series, i int) cell {
+	return cell{observed: s.Observed[i], lower: s.Lower[i], upper: s.Upper[i], stored: s.Stored[i], missing: s.Missing[i], inTail: s.InTail[i]}
 }
 
 type cellKey struct {
@@ -116,9 +123,8 @@ func (f *federation) ask(ctx context.Context, node *client.Client, q client.Quer
 		for i := range series.Stored {
 			begin := q.From + int64(i)*int64(q.Step)
 			key := cellKey{describe(q), name, model.Span{From: begin, To: min(begin+int64(q.Step), q.To)}}
-			c := cell{
-				series.Observed[i], series.Lower[i], series.Upper[i], series.Stored[i], series.Missing[i], series.InTail[i], a.Inventory,
-			}
+			c := cellOf(&series, i)
+			c.inventory = a.Inventory
 			if err := cmp.Or(f.checkTruth(q, groups[name], key.bucket, c), f.checkProgress(key, c)); err != nil {
 				return nil, fmt.Errorf("%w, in %s, group %q, %s", err, key.question, name, spell(key.bucket))
 			}
@@ -159,6 +165,13 @@ func (f *federation) checkTruth(q client.Query, group []*source, bucket model.Sp
 		return nil
 	}
 	f.checked++
+	return c.holdAgainst(truth, near)
+}
+
+func (c cell) holdAgainst(truth float64, near func(a, b float64) bool) error {
+	if math.IsNaN(truth) {
+		return nil
+	}
 	if c.missing == 0 && !(near(c.observed, truth) && near(c.lower, truth) && near(c.upper, truth)) {
 		return breaks("complete means equal", "the truth is %v, and the cell %+v", truth, c)
 	}
@@ -178,7 +191,8 @@ func (f *federation) checkProgress(key cellKey, c cell) error {
 	if c.stored < was.stored || c.missing > was.missing || c.inTail > was.inTail {
 		return breaks("counts never go back", "the cell was %+v, and is %+v", was, c)
 	}
-	if c.lower < was.lower || c.upper > was.upper {
+	rounded := f.upgrading && (c.lower >= was.lower || near(c.lower, was.lower)) && (c.upper <= was.upper || near(c.upper, was.upper))
+	if (c.lower < was.lower || c.upper > was.upper) && !rounded {
 		return breaks("bounds never move outwards", "the cell was %+v, and is %+v", was, c)
 	}
 	return nil

@@ -24,6 +24,18 @@ var plots = []string{
 	"write-ahead backup reset backup" + disaster,
 	"plan write-ahead backup reset wait restore backup" + disaster,
 	"backup label period hold wait backup wait" + disaster,
+	"checkpoint fill checkpoint fill merge",
+	"checkpoint redeclare fill checkpoint",
+	"checkpoint break-limit checkpoint redeclare",
+	"fill trip checkpoint mend",
+	"checkpoint damage restart wait",
+	"checkpoint expire wait fill",
+}
+
+// upgradePlots meet the conversion of day files, which begins once the last node is upgraded.
+var upgradePlots = []string{
+	"fill checkpoint", "fill", "redeclare", "trip", "trip", "restart", "crash mend", "kill mend", "lose-disk", "copy-disk", "fill-disk",
+	"move", "damage", "merge", "expire", "wait", "wait",
 }
 
 // drawing makes a list from a seed. It keeps to machines that run, and mostly to the last one named, so that actions meet.
@@ -36,8 +48,25 @@ type drawing struct {
 
 func drawList(seed uint64) list {
 	d := &drawing{Rand: rand.New(rand.NewPCG(seed, 5))}
-	d.add("cluster")
+	old := d.IntN(4) == 0
+	if old {
+		d.add("old-cluster")
+	} else {
+		d.add("cluster")
+	}
 	d.add("questions")
+	if d.IntN(4) == 0 {
+		d.add("checkpoint-every")
+	}
+	length := 15 + d.IntN(30)
+	switch {
+	case old:
+		d.addUpgrade()
+		length -= 15
+	case d.IntN(2) == 0:
+		d.addPlot("history checkpoint fill redeclare checkpoint")
+		length -= 5
+	}
 	for _, name := range []string{"exporter", "twins"} {
 		if d.IntN(4) == 0 {
 			d.add(name)
@@ -59,17 +88,37 @@ func drawList(seed uint64) list {
 	if d.IntN(8) == 0 { // it takes long to heal
 		deck = append(deck, slices.Repeat([]string{"copy-disks wait start label wait roll-back wait"}, 4)...)
 	}
-	for length := len(d.list) + 15 + d.IntN(30); len(d.list) < length; {
-		for name := range strings.FieldsSeq(deck[d.IntN(len(deck))]) {
-			if d.IntN(12) > 0 {
-				d.add(name)
-			}
-		}
+	for length += len(d.list); len(d.list) < length; {
+		d.addPlot(deck[d.IntN(len(deck))])
 		if d.IntN(2) == 0 {
 			d.add("wait")
 		}
 	}
 	return d.list
+}
+
+func (d *drawing) addPlot(plot string) {
+	for name := range strings.FieldsSeq(plot) {
+		if d.IntN(12) > 0 {
+			d.add(name)
+		}
+	}
+}
+
+// addUpgrade fills day files of the older format, and has things happen before, amid and after a rolling upgrade.
+func (d *drawing) addUpgrade() {
+	meddle := func(times int) {
+		for range times {
+			d.addPlot(upgradePlots[d.IntN(len(upgradePlots))])
+		}
+	}
+	d.add("history")
+	d.addPlot("start checkpoint fill checkpoint")
+	meddle(1)
+	d.add("upgrade")
+	meddle(2)
+	d.list = append(d.list, "upgrade all")
+	meddle(3)
 }
 
 // feederOf names the action or the feeder that brings a machine to life.
@@ -79,15 +128,18 @@ func (d *drawing) add(name string) {
 	words := []string{name}
 	for i, arg := range strings.Fields(actionNamed(name).args) {
 		choices := strings.Split(arg, "|")
-		if i == 0 && name != "start" {
+		if i == 0 && name != "start" && name != "history" {
 			choices = d.narrow(choices)
 		}
 		words = append(words, choices[d.IntN(len(choices))])
 	}
+	if strings.HasPrefix(actionNamed(name).args, anyHistory) && !slices.Contains(d.running, "history") {
+		return
+	}
 	if len(words) > 1 && len(words[1]) == 2 && strings.Contains("aefnr", words[1][:1]) {
 		d.last = words[1]
 	}
-	if name == "start" || name == "fleet" {
+	if name == "start" || name == "fleet" || name == "history" {
 		d.running = append(d.running, words...)
 	}
 	d.list = append(d.list, strings.Join(words, " "))

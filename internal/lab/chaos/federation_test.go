@@ -20,6 +20,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/api/auth"
 	"github.com/lacuna-archive/lacuna/internal/feed/spool"
 	"github.com/lacuna-archive/lacuna/internal/lab/memnet"
+	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -38,12 +39,17 @@ type federation struct {
 	nodes []*client.Client
 	// faulty is set from a fault of a node until it is healed.
 	faulty bool
+	// upgrading is set until a cluster that was founded by the release before is known to have the new features on.
+	upgrading bool
+	// lostExpired is set once a cluster in which days may have expired is lost.
+	lostExpired bool
 
 	machines   []*machine
 	byName     map[string]*machine
 	feeders    map[string]*feeder
 	exporters  map[string]*exporter
 	fleet      *fleet
+	histories  map[string]*history
 	clones     []*feeder
 	running    context.Context
 	background sync.WaitGroup
@@ -69,7 +75,7 @@ type federation struct {
 func newFederation(folder string) *federation {
 	return &federation{
 		world: newWorld(1, folder), founders: 3, byName: map[string]*machine{}, feeders: map[string]*feeder{},
-		exporters: map[string]*exporter{}, changed: map[*machine]bool{}, cells: map[cellKey]cell{},
+		exporters: map[string]*exporter{}, changed: map[*machine]bool{}, cells: map[cellKey]cell{}, histories: map[string]*history{},
 	}
 }
 
@@ -123,6 +129,9 @@ func (f *federation) found() {
 			h.cfg.Credentials, err = auth.Load(f.credentials)
 			f.must(err)
 			scheme = "https://"
+		}
+		if i < f.founders && f.upgrading {
+			h.features = placement.OldestFeatures
 		}
 		if i < f.founders {
 			peers[h.name], h.inUse, f.urls = h.cfg.PeerListen, true, append(f.urls, scheme+h.cfg.Listen)
@@ -229,7 +238,10 @@ func (f *federation) healNodes() {
 	if !f.awaitWhole() {
 		panic(errFailed)
 	}
-	f.undo, f.loser, f.faulty = nil, nil, false
+	f.undo, f.faulty = nil, false
+	if f.loser != nil && !f.loser.damaged.Load() {
+		f.loser = nil
+	}
 }
 
 // settleWithin is how long producers may take to deliver all that they have, once nothing is in their way.
@@ -314,7 +326,7 @@ func (f *federation) eventually(within time.Duration, check func(context.Context
 		switch {
 		case err == nil:
 			return
-		case errors.As(err, &b) && b.promise != exactlyTheLost && b.promise != "a change stands":
+		case errors.As(err, &b) && b.promise != exactlyTheLost && b.promise != "a change stands" && b.promise != tidyFiles:
 			f.fail(err)
 		case time.Now().Before(deadline):
 			f.log.note("not yet: %v", err)
@@ -343,7 +355,7 @@ func (f *federation) compareNodes(until int64) {
 				if d := difference("", first, answers); d != "" {
 					return breaks(state+" nodes give the same answers", "through %s, %s", nodeName(i), d)
 				}
-				return nil
+				return f.checkHistories(ctx, node)
 			})
 		}
 	}
@@ -353,12 +365,14 @@ func (f *federation) compareNodes(until int64) {
 		f.faulty = true
 		f.healNodes()
 	}
+	f.awaitTidyFiles()
 	compare("restarted")
-	if len(f.machines) == 0 {
+	if len(f.machines)+len(f.histories) == 0 {
 		return
 	}
 	f.backUp()
 	f.killAll()
+	f.forgetExpired()
 	f.found()
 	f.restore(f.backups[len(f.backups)-1])
 	f.operate("machines", "vouch", "--yes")

@@ -17,6 +17,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/base/vfs/memfs"
 	"github.com/lacuna-archive/lacuna/internal/lab/memnet"
 	"github.com/lacuna-archive/lacuna/internal/node"
+	"github.com/lacuna-archive/lacuna/internal/placement"
 )
 
 // host is a machine that runs one node.
@@ -29,6 +30,12 @@ type host struct {
 	backup *image
 	// ahead is how far the wall clock is ahead of the true time.
 	ahead atomic.Int64
+	// features, if set, is the newest set that its program has.
+	features placement.Features
+	// tripIn, if set, becomes its life's crashIn when that next makes a day file.
+	tripIn atomic.Int64
+	// damaged is set once one of its day files has been.
+	damaged atomic.Bool
 	// inUse is set once the host has been given to the cluster.
 	inUse bool
 	// askingSince is when the node began to ask for --trust-disk.
@@ -80,7 +87,19 @@ func (h *host) start() {
 		return
 	}
 	l := &life{log: &h.world.log, process: h.world.network.Start(h.name), ended: make(chan struct{})}
-	h.disk.SetFault(l.beforeOperation)
+	h.disk.SetFault(func(op memfs.Op, name string) error {
+		if op == memfs.OpCreate && filepath.Ext(name) == ".part" && h.tripIn.Load() > 0 {
+			l.crashIn.Store(h.tripIn.Swap(0))
+		}
+		if op == memfs.OpRename && strings.HasSuffix(name, ".part.damaged") && !h.damaged.Load() && !l.crashed.Load() {
+			h.world.failf("no sound day file is set aside: %s makes %s", h.name, name) // repair would hide such a bug
+		}
+		return l.beforeOperation(op, name)
+	})
+	if h.features != 0 { // only lists do this, and each has a process of its own
+		defer func(newest placement.Features) { placement.NewestFeatures = newest }(placement.NewestFeatures)
+		placement.NewestFeatures = h.features
+	}
 	cfg := h.cfg
 	cfg.FS, cfg.Bind = mounted{h.disk, cfg.Dir}, l.process.Listen
 	cfg.Logger = slog.New(slog.NewTextHandler(l, nil)).With("node", h.name)

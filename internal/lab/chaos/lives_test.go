@@ -45,6 +45,15 @@ func (f *federation) revive(m *machine) {
 	f.correcting, f.changed[m] = true, true
 }
 
+// returnedWithoutReading tells whether a machine is back, and has taken no reading since. Its term need not begin before it does.
+func (m *machine) returnedWithoutReading() (back int64, _ bool) {
+	if len(m.off) == 0 {
+		return 0, false
+	}
+	back = m.off[len(m.off)-1].To
+	return back, back <= now() && !slices.ContainsFunc(m.source(jobs).takenSoFar(), func(t int64) bool { return t >= back })
+}
+
 const cloned = "two machines have one name"
 
 // clone starts a copy of a running agent's machine on other hardware, with a copy of its spool or none.

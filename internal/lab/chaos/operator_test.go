@@ -47,6 +47,10 @@ func (f *federation) operate(args ...string) string {
 			args = append(args, mends[i])
 			continue
 		}
+		if strings.Contains(err.Error(), "no hold in the backup, but a hold in the archive") && named("--trust-pauses") && len(f.histories) > 0 {
+			args = append(args, "--trust-pauses") // a history's pauses are true
+			continue
+		}
 		if tries == 4 {
 			f.fail(breaks("the operator's "+args[0]+" succeeds", "lacuna %s: %v", strings.Join(args, " "), err))
 		}

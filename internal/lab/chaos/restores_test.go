@@ -89,6 +89,7 @@ const forgotten = "nobody knows that it ran"
 // fallBack notes what may be lost for good when the archive has no more than a backup.
 func (f *federation) fallBack(b *backup) {
 	f.base, f.restored, f.correcting = b, nil, true
+	f.forgetExpired()
 	f.corrected()
 	for _, p := range f.feeders {
 		for _, m := range p.machines {
