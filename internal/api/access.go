@@ -3,7 +3,6 @@ package api
 import (
 	"cmp"
 	"context"
-	"net"
 	"net/http"
 
 	"github.com/lacuna-archive/lacuna/internal/api/auth"
@@ -73,12 +72,6 @@ func (s *server) authorize(r *http.Request, need access) (*http.Request, error) 
 func callerOf(r *http.Request) auth.Principal {
 	caller, _ := r.Context().Value(callerKey{}).(auth.Principal)
 	return caller
-}
-
-// asker names the sender of a query, so that nodes can share their time fairly.
-func asker(r *http.Request) string {
-	host, _, _ := net.SplitHostPort(r.RemoteAddr)
-	return callerOf(r).Name() + "@" + host
 }
 
 func forbidden(format string, args ...any) error {

@@ -42,12 +42,14 @@ func (s *server) handler(path string, m methods) http.Handler {
 		if err == nil && s.Tokens && (found.need == overseer || found.need == reader || found.need == anyToken) {
 			err = s.admitReader(w, r)
 		}
-		if err == nil {
-			if found.need == probe { // a node that is short of memory is not down
-				err = found.serve(w, r)
-			} else {
-				err = s.accounted(found.serve, w, r)
-			}
+		switch {
+		case err != nil:
+		case found.need == probe: // a node that is short of memory is not down
+			err = found.serve(w, r)
+		case found.need == reader || found.need == anyToken:
+			err = s.asking(found.serve, w, r)
+		default:
+			err = s.accounted(found.serve, w, r)
 		}
 		if w.status >= http.StatusInternalServerError && r.Context().Err() != nil {
 			w.status = statusClientGone // the Prometheus API writes its own errors
@@ -132,7 +134,9 @@ type responseWriter struct {
 	// permit, if set, is asked before each piece of the reply. After its refusal nothing more is sent.
 	permit  func() error
 	refusal error
-	client  clientWatch
+	// replying, if set, is called when the reply begins.
+	replying func()
+	client   clientWatch
 	// compressor, if set, is to grow before the reply is compressed. sent counts the reply's bytes until then.
 	compressor *memory.Reservation
 	sent       int
@@ -145,6 +149,9 @@ func (w *responseWriter) begin(status int) error {
 	}
 	if w.refusal == nil && w.status == 0 {
 		w.status = status
+		if w.replying != nil {
+			w.replying()
+		}
 	}
 	return w.refusal
 }

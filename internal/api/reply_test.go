@@ -20,7 +20,7 @@ import (
 
 func serving(e endpoint) http.Handler {
 	s := &server{Config: Config{Account: memory.NewAccount(1 << 30), Logger: slog.New(slog.DiscardHandler)}, metrics: newMetrics(prometheus.NewRegistry())}
-	return s.compressed(s.handler("/", methods{http.MethodGet: {reader, e}}))
+	return s.compressed(s.handler("/", methods{http.MethodGet: {overseer, e}}))
 }
 
 func TestOnlyLargeTextForOtherMachinesIsCompressed(t *testing.T) {

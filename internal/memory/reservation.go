@@ -3,6 +3,7 @@ package memory
 import (
 	"context"
 
+	"github.com/lacuna-archive/lacuna/internal/base/asker"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
@@ -21,22 +22,22 @@ type contextKey struct{}
 // While the request holds much and an asker with less is waiting, yield is called now and then, if it
 // is not nil. It reports whether the request will now give its memory back. It must neither block
 // nor use the account.
-func (a *Account) Begin(ctx context.Context, asker string, yield func() bool) (context.Context, *Reservation) {
+func (a *Account) Begin(ctx context.Context, user string, yield func() bool) (context.Context, *Reservation) {
 	both := &struct {
 		Reservation
 		request
-	}{request: request{asker: asker, yield: yield}}
+	}{request: request{asker: asker.Of(user), yield: yield}}
 	both.Reservation = Reservation{account: a, request: &both.request}
 	return context.WithValue(ctx, contextKey{}, &both.Reservation), &both.Reservation
 }
 
 // Open returns an empty reservation, for memory with a life of its own. If ctx carries a request,
 // it counts as that request's, so that a request never waits for itself.
-func (a *Account) Open(ctx context.Context, asker string) *Reservation {
+func (a *Account) Open(ctx context.Context, user string) *Reservation {
 	if r := from(ctx); r != nil && r.account == a {
 		return &Reservation{account: a, request: r.request}
 	}
-	return &Reservation{account: a, request: &request{asker: asker}}
+	return &Reservation{account: a, request: &request{asker: asker.Of(user)}}
 }
 
 // ForWrite marks the reservation's request, which holds nothing yet, as one that saves readings.

@@ -162,6 +162,7 @@ func (n *Node) assemble() (err error) {
 		Transport: n.transport, Inventory: n.keeper, Cores: cfg.Cores, Account: n.account, Logger: n.log, Registerer: n.registry,
 		Cache: n.cache, Asked: n.ingest.NoteQuestion, Now: n.keeper.Now,
 	})
+	n.reads.Waiting = n.queries.DiskWait
 	n.queries.OnStarved(n.ingest.NoteStarved)
 	n.transport.Handle(methodStatus, n.serveStatus)
 	n.registerMetrics()

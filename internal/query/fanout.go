@@ -103,6 +103,9 @@ func (o *outcome) failure(partial bool) error {
 // run asks each replica once, unless seats are moving or messages are lost. A node that loses a seat then fails the
 // whole request in hand, and one that gains a seat is about to serve, so they are asked again.
 func (c *call) run(ctx context.Context) outcome {
+	if err := c.awaitSlot(ctx); err != nil {
+		return outcome{fatal: err}
+	}
 	cluster, began := c.plan.snapshot.Cluster, time.Now()
 	got := c.ask(ctx, cluster, slices.Collect(maps.Keys(c.costs)), nil)
 	pause := checkEvery

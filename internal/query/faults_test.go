@@ -9,10 +9,8 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/memory"
-	"github.com/lacuna-archive/lacuna/internal/query/sched"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -158,33 +156,6 @@ func TestAFrozenLastReplicaEndsInARefusal(t *testing.T) {
 	if _, err := asked.Query(t.Context(), hours(1), JSON); !wire.HasCode(err, wire.CodeUnavailable) {
 		t.Errorf("got %v", err)
 	}
-}
-
-func TestReplicasWithoutRoomRefuseHeavyQueriesOnly(t *testing.T) {
-	c := newCluster(t, 3)
-	c.declare(machine("a", "ayr", minute, 0, 9))
-	for _, n := range c.nodes {
-		jobs := int(4*time.Second/sched.LightCost) * c.nodes[0].Cores // more than the backlog that a node accepts
-		refused, release := make(chan error, jobs), make(chan bool)
-		defer close(release)
-		for range jobs {
-			go func() {
-				refused <- n.scheduler.Run(t.Context(), sched.Job{Cost: sched.LightCost + 1, Tasks: 10_000, Run: func(int) error {
-					<-release
-					return context.Canceled
-				}})
-			}()
-		}
-		if err := <-refused; !errors.Is(err, sched.ErrBusy) {
-			t.Fatal(err)
-		}
-	}
-	heavy := hours(2)
-	heavy.Step, heavy.Partial = 1, true
-	if _, err := c.nodes[0].Query(t.Context(), heavy, JSON); !wire.HasCode(err, wire.CodeOverloaded) {
-		t.Errorf("got %v", err)
-	}
-	c.expectTwin(hours(2))
 }
 
 func TestAStaleNodeAnswersOnTheNewestInventory(t *testing.T) {

@@ -238,6 +238,9 @@ func (e *Service) plan(
 		if err := scan.CheckKept(s.From, snapshot); err != nil {
 			return nil, err
 		}
+		if err := awaitSlotToPlan(ctx, snapshot, matchers); err != nil {
+			return nil, err
+		}
 		if err := e.checkSummed(ctx, asker, s, matchers, snapshot); err != nil {
 			return nil, err
 		}

@@ -151,9 +151,6 @@ func (e *Service) run(
 	if err := e.Account.Check(expected + 2*cells*cellBytes); err != nil {
 		return nil, err
 	}
-	if err := held.Grow(ctx, expected); err != nil {
-		return nil, err
-	}
 	call := e.newCall(p, r.Asker, methodScan)
 	switch {
 	case (q.Summarizable() || q.MayUseTotals()) && !q.ByMachine():
@@ -170,13 +167,14 @@ func (e *Service) run(
 	if !q.CellsOnly && q.Detail != wire.DetailSummary {
 		call.reporting = time.Duration(s.sources) * render.ReportCost
 	}
-	// This node's own queue shows how busy the replicas are, since it is one of them.
-	turn := sched.Job{Client: r.Asker, Cost: whole / time.Duration(len(p.snapshot.Nodes))}
-	turn.Rank = (whole + call.reporting) / rankedShares
-	if !e.scheduler.Admits(turn) {
-		return nil, overloaded()
+	turn := sched.Job{Client: r.Asker, Rank: (whole + call.reporting) / rankedShares}
+	if err := awaitSlot(ctx, turn.Rank); err != nil {
+		return nil, err
 	}
-	turn.Cost, turn.Since = 0, time.Now()
+	if err := held.Grow(ctx, expected); err != nil {
+		return nil, err
+	}
+	turn.Since = time.Now()
 	call.body = func(shards []int) message {
 		body := &scanRequest{Question: *q, Metric: r.Metric, Match: r.Match, Sole: len(shards) == len(call.costs)}
 		body.Thinned, body.Ended, body.WithinLives = s.thinned, s.ended, r.WithinLives

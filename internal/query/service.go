@@ -132,6 +132,9 @@ func New(cfg Config) *Service {
 		}),
 	}
 	e.scheduler.Logger = cfg.Logger
+	if cfg.Registerer != nil {
+		cfg.Registerer.MustRegister(prometheus.CollectorFunc(e.scheduler.Collect))
+	}
 	e.scanner = scan.New(e.scheduler, cfg.Cache, min(cfg.Account.Limit()/4, maxSummaryBytes))
 	cfg.Transport.HandleLent(methodScan, e.guarded(e.serveScan))
 	cfg.Transport.Handle(methodReadings, e.guarded(e.servePage))

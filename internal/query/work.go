@@ -16,6 +16,9 @@ import (
 // are no questions, such as listings. The job must wait for neither clients nor memory.
 func (e *Service) Run(ctx context.Context, job sched.Job) error {
 	e.Asked()
+	if err := awaitSlot(ctx, max(job.Cost, job.Rank)); err != nil {
+		return err
+	}
 	switch err := e.scheduler.Run(ctx, job); {
 	case errors.Is(err, sched.ErrBusy):
 		return overloaded()

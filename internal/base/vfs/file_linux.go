@@ -8,6 +8,17 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+func (f osFile) ReadCached(b []byte, offset int64) (filled, waits bool) {
+	if conn, err := f.SyscallConn(); err == nil {
+		// ReadAt reports any trouble.
+		_ = conn.Control(func(fd uintptr) {
+			n, err := unix.Preadv2(int(fd), [][]byte{b}, offset, unix.RWF_NOWAIT)
+			filled, waits = n == len(b), err == nil && n < len(b) || errors.Is(err, unix.EAGAIN)
+		})
+	}
+	return filled, waits
+}
+
 func (f osFile) Expect(offset, size int64) {
 	if conn, err := f.SyscallConn(); err == nil {
 		// It is only a hint: the read that follows reports any trouble.

@@ -3,3 +3,5 @@
 package vfs
 
 func (osFile) Expect(_, _ int64) {}
+
+func (osFile) ReadCached([]byte, int64) (filled, waits bool) { return false, false }

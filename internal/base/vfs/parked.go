@@ -97,6 +97,11 @@ func (f *parkedFile) ReadAt(b []byte, offset int64) (n int, err error) {
 	return n, err
 }
 
+func (f *parkedFile) ReadCached(b []byte, offset int64) (filled, waits bool) {
+	_ = f.use(func(o File) error { filled, waits = o.ReadCached(b, offset); return nil }) // ReadAt reports any trouble
+	return filled, waits
+}
+
 func (f *parkedFile) Expect(offset, size int64) {
 	_ = f.use(func(o File) error { o.Expect(offset, size); return nil }) // the read that follows reports any trouble
 }

@@ -35,6 +35,8 @@ type File interface {
 	io.Closer
 	Sync() error
 	Size() (int64, error)
+	// ReadCached fills b if it can without waiting for the disk. Otherwise it tells whether ReadAt is known to have to wait.
+	ReadCached(b []byte, offset int64) (filled, waits bool)
 	// Expect hints that some bytes will soon be read. It does not wait for them.
 	Expect(offset, size int64)
 	// Pad may put zeros after all that has been written, for later writes to replace. Those then sync sooner,

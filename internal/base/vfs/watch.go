@@ -5,6 +5,8 @@ import "sync/atomic"
 // Watched is a file system that can tell whether a read hangs. It reads no clock, and takes no lock.
 type Watched struct {
 	FS
+	// Waiting, if set, is called with 1 when a read begins to wait for the disk, and with -1 when it has ended.
+	Waiting func(change int)
 	round   atomic.Uint32
 	running [2]atomic.Int64 // reads, by the parity of the round in which they began
 }
@@ -42,5 +44,15 @@ type watchedFile struct {
 
 func (f watchedFile) ReadAt(p []byte, offset int64) (int, error) {
 	defer f.watch.begin().Add(-1)
+	if f.watch.Waiting != nil {
+		filled, waits := f.ReadCached(p, offset)
+		if filled {
+			return len(p), nil
+		}
+		if waits {
+			f.watch.Waiting(1)
+			defer f.watch.Waiting(-1)
+		}
+	}
 	return f.File.ReadAt(p, offset)
 }

@@ -6,53 +6,61 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/lacuna-archive/lacuna/internal/base/asker"
 )
+
+// workersEachCore is how many tasks may be under way for a core, if all but one wait for the disk.
+const workersEachCore = 4
 
 // pool is the workers and the waiting jobs of one class.
 type pool struct {
 	owner   *Scheduler
-	size    time.Duration // the number of workers, as a divisor
-	maxWait time.Duration
 	running atomic.Int32 // tasks that somebody waits for
+	// behindSince is since when some task that somebody waits for has always been waiting, or nil.
+	behindSince atomic.Pointer[time.Time]
 
 	mu     sync.Mutex
 	work   sync.Cond
-	queues []*queue // one for each client with a task that has not begun
-	// fair is how much a client would have been served that had always had work.
-	fair    time.Duration
-	pace    pace
-	turns   uint64 // counts the tasks that workers have begun
-	closed  bool
-	workers sync.WaitGroup
+	queues []*queue // one for each asker with a task that has not begun
+	// fair is how much an asker would have been served that had always had work.
+	fair time.Duration
+	// The time that the tasks of each user, and of each asker, have lately taken.
+	users, askers map[string]fading
+	pruned        time.Time
+	alarm         *time.Timer // goes off starvedAfter after it has fallen behind
+	turns         uint64      // counts the tasks that workers have begun
+	busy          int         // workers
+	closed        bool
+	workers       sync.WaitGroup
 }
 
-// queue holds one client's jobs, the most urgent first.
+// queue holds one asker's jobs, the most urgent first.
 type queue struct {
-	client     string
+	asker      string
 	background bool
 	served     time.Duration
-	patience   time.Duration // a factor
 	jobs       []*job
 }
 
 type job struct {
 	Job
 	queue         *queue
-	came          time.Time
+	came, due     time.Time
 	next, running int
 	err           error
 	done          chan struct{}
 	rescuer       *time.Timer
 }
 
-// newPool starts the workers. Each calls prepare first, and takes every step through account.
-func newPool(owner *Scheduler, maxWait time.Duration, prepare func(), account func(j *job, step func() time.Duration)) *pool {
-	p := &pool{owner: owner, size: time.Duration(owner.cores), maxWait: maxWait}
+// newPool starts the workers. Each calls prepare first.
+func newPool(owner *Scheduler, prepare func()) *pool {
+	p := &pool{owner: owner, users: map[string]fading{}, askers: map[string]fading{}}
 	p.work.L = &p.mu
-	for range owner.cores {
+	for range workersEachCore * owner.cores {
 		p.workers.Go(func() {
 			prepare()
-			p.serve(account)
+			p.serve()
 		})
 	}
 	return p
@@ -108,39 +116,74 @@ func (p *pool) add(j *job) error {
 	if j.queue = p.queueOf(&j.Job); j.queue == nil {
 		// Idle time earns no credit. Level with the least served is not enough for that: in a stream of
 		// newcomers that is always another newcomer, and whoever has had one task would never get a second.
-		j.queue = &queue{client: j.Client, background: j.Background, served: p.fair, patience: calmPatience}
+		j.queue = &queue{asker: asker.Of(j.Client), background: j.Background, served: p.fair}
 		if least := p.leastServed(); least != nil && !least.background {
 			j.queue.served = max(p.fair, least.served)
 		}
 		p.queues = append(p.queues, j.queue)
 	}
-	j.queue.adapt(p.wait(workLeft(j.queue.jobs)), p.maxWait)
-	at, _ := slices.BinarySearchFunc(j.queue.jobs, j, byUrgency)
-	// The node that admitted the request saw only its own queue. Behind a crowd, the pace counts here too.
-	ahead := workLeft(j.queue.jobs[:at])
-	if j.Since.IsZero() && (ahead > p.maxWait*p.size || at >= crowd && p.wait(ahead) > p.maxWait) {
+	now := time.Now()
+	// It also lets later jobs pass for as long as its user has lately had all cores.
+	used := time.Duration(p.users[j.Client].at(now)) / time.Duration(p.owner.cores)
+	j.due = j.came.Add(passedFor(j.Rank) + used)
+	at, _ := slices.BinarySearchFunc(j.queue.jobs, j, func(a, b *job) int { return a.due.Compare(b.due) })
+	// The slots of many nodes may all be spent on a few replicas.
+	if j.Since.IsZero() && at > burst && now.Sub(j.queue.jobs[burst].came) > lately {
 		return ErrBusy
 	}
-	if j.queue.jobs = slices.Insert(j.queue.jobs, at, j); !j.Since.IsZero() {
+	j.queue.jobs = slices.Insert(j.queue.jobs, at, j)
+	if !j.Since.IsZero() {
 		p.rescue(j)
 	}
-	p.work.Signal()
+	if !j.Background && p.idle() {
+		p.behindSince.Store(&now)
+		if p.alarm != nil {
+			p.alarm.Reset(starvedAfter)
+		}
+	}
+	p.signal()
 	return nil
 }
 
-// queueOf returns nil if the job's client has none waiting.
+// passedFor returns for how long a job lets later ones pass. Among jobs that take moments, little patience gives the shortest
+// longest wait. One that takes seconds must give way to those throughout.
+func passedFor(rank time.Duration) time.Duration {
+	const moment = 100 * time.Millisecond
+	rank = min(rank, time.Minute)
+	return rank * (2 + rank/moment)
+}
+
+// idle tells that every task has begun that somebody waits for.
+func (p *pool) idle() bool { return p.behindSince.Load() == nil }
+
+// mayBegin tells whether there is a task, and a core for it.
+func (p *pool) mayBegin() bool {
+	return len(p.queues) > 0 && p.busy < p.owner.cores+int(p.owner.reading.Load())
+}
+
+func (p *pool) signal() {
+	if p.mayBegin() {
+		p.work.Signal()
+	}
+}
+
+func (p *pool) wake() {
+	if !p.idle() {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.signal()
+	}
+}
+
+// queueOf returns nil if the job's asker has none waiting.
 func (p *pool) queueOf(j *Job) *queue {
+	own := asker.Of(j.Client)
 	for _, q := range p.queues {
-		if q.client == j.Client && q.background == j.Background {
+		if q.asker == own && q.background == j.Background {
 			return q
 		}
 	}
 	return nil
-}
-
-func byUrgency(a, b *job) int {
-	due := func(j *job) time.Time { return j.came.Add(j.queue.patience * min(j.Rank, time.Hour)) }
-	return due(a).Compare(due(b))
 }
 
 // workLeft estimates the processor time of the tasks that have not begun.
@@ -149,23 +192,6 @@ func workLeft(jobs []*job) (work time.Duration) {
 		work += j.Cost / time.Duration(j.Tasks) * time.Duration(j.Tasks-j.next)
 	}
 	return work
-}
-
-// A queue is strained from when its work takes a sixth of the longest wait, until that is down to a 24th.
-const strainedShare, calmShare = 6, 24
-
-// adapt fits the queue's patience to how long its work will take.
-func (q *queue) adapt(wait, most time.Duration) {
-	was := q.patience
-	switch {
-	case wait > most/strainedShare:
-		q.patience = strainedPatience
-	case wait < most/calmShare:
-		q.patience = calmPatience
-	}
-	if q.patience != was {
-		slices.SortStableFunc(q.jobs, byUrgency)
-	}
 }
 
 func (p *pool) leastServed() (least *queue) {
@@ -198,48 +224,48 @@ func (p *pool) dequeue(j *job) {
 	q := j.queue
 	if q.jobs = slices.DeleteFunc(q.jobs, func(o *job) bool { return o == j }); len(q.jobs) == 0 {
 		p.queues = slices.DeleteFunc(p.queues, func(o *queue) bool { return o == q })
+		if !slices.ContainsFunc(p.queues, func(o *queue) bool { return !o.background }) {
+			p.behindSince.Store(nil)
+		}
 	}
 }
 
-func (p *pool) serve(account func(*job, func() time.Duration)) {
+func (p *pool) serve() {
 	p.mu.Lock()
+	defer p.mu.Unlock()
 	for !p.closed || len(p.queues) > 0 {
-		q := p.leastServed()
-		if q == nil {
+		if !p.closed && !p.mayBegin() {
 			p.work.Wait()
 			continue
 		}
 		p.turns++
-		j := q.jobs[0]
-		account(j, func() time.Duration { return p.step(j) })
+		p.busy++
+		p.step(p.leastServed().jobs[0])
+		p.busy--
 	}
-	p.mu.Unlock()
 }
 
-// step runs a job's next task, and returns how long that took. The caller holds the lock, which is free meanwhile.
-func (p *pool) step(j *job) time.Duration {
+// step runs a job's next task. The caller holds the lock, which is free meanwhile.
+func (p *pool) step(j *job) {
 	q, task, sharing := j.queue, j.next, time.Duration(len(p.queues))
 	j.running++
 	if j.next++; j.next == j.Tasks {
 		p.dequeue(j)
 	}
-	if len(p.queues) > 0 {
-		p.work.Signal()
-	}
+	p.signal()
 	p.mu.Unlock()
 	took, err := p.do(j, task)
 	p.mu.Lock()
 	if q.served += took; !q.background {
 		p.fair += took / sharing
 	}
-	p.pace.add(j.Cost/time.Duration(j.Tasks), took)
+	p.charge(&j.Job, took)
 	if err != nil {
 		p.stop(j, err)
 	}
 	if j.running--; j.running == 0 && j.next == j.Tasks {
 		close(j.done)
 	}
-	return took
 }
 
 // stuckAfter is longer than nearly every task that only computes.

@@ -1,15 +1,18 @@
 // Package sched shares a node's cores between queries, and other requests that compute.
 //
-// Work comes as jobs of short tasks. Light jobs have workers of their own, and the workers for
-// heavy jobs run at a lower priority of the operating system, so that they hold up
-// nothing else. When that leaves them less than their share, work that can wait yields to them.
-// Within each class, clients get equal shares, and each client's cheap jobs pass its costly ones for a while.
+// A request first needs a slot at the node that it was put to, small or wide. Slots bound the work in the whole cluster,
+// so requests wait, and are refused, only there.
+//
+// Work then comes as jobs of short tasks. Light jobs have workers of their own, and the workers for
+// heavy jobs run at a lower priority of the operating system, so that they hold up nothing else.
+// Within each class, askers get equal shares. Of an asker's jobs, cheap ones and those of modest users pass the others for a while.
 package sched
 
 import (
 	"context"
 	"errors"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/base/priority"
@@ -19,19 +22,14 @@ import (
 // above it: such questions are most of a busy node's work, and every message waits behind light workers.
 const LightCost = 15 * time.Millisecond
 
-// How many times its own cost a job lets later, cheaper jobs pass. While a client's jobs are keeping
-// up, little patience gives the shortest longest wait. Once they are not, the costliest must give
-// way to all others.
-const calmPatience, strainedPatience = 2, 100
+// Slots for each core. A small request spends most of its time on messages, while two wide ones keep a core busy.
+const smallSlots, wideSlots = 32, 2
 
-// A job is refused if the jobs of its client that would run before it need all cores for this long.
-const (
-	maxLightWait = time.Second
-	maxHeavyWait = 3 * time.Second
-)
+// waitingEachCore bounds the requests that wait for either kind of slot. Each holds about 100 KB with its connection.
+const waitingEachCore = 2048
 
 var (
-	// ErrBusy refuses a job that would wait too long.
+	// ErrBusy refuses a request or a job in an overload.
 	ErrBusy = errors.New("too much work is waiting")
 	// ErrClosed is the result of a job that a closed Scheduler did not finish.
 	ErrClosed = errors.New("the node is shutting down")
@@ -41,6 +39,7 @@ var (
 
 // Job is a number of independent tasks.
 type Job struct {
+	// Client is the user, as package asker names one.
 	Client string
 	// Cost is the expected processor time of all the tasks together.
 	Cost time.Duration
@@ -74,35 +73,33 @@ type Scheduler struct {
 	Logger       *slog.Logger
 	cores        int
 	light, heavy *pool
-	share        *share
+	small, wide  *gate
+	// reading counts the reads that wait for the disk.
+	reading atomic.Int32
 }
 
 // New starts a scheduler that keeps up to the given number of cores busy.
 func New(cores int) *Scheduler {
-	return newScheduler(cores, priority.ThreadClock, priority.ProcessClock)
+	s := &Scheduler{Logger: slog.Default(), cores: cores}
+	s.light, s.heavy = newPool(s, func() {}), newPool(s, priority.Lower)
+	s.small = newGate(smallSlots*cores, waitingEachCore*cores, s.light.idle)
+	s.wide = newGate(wideSlots*(cores+1), waitingEachCore*cores, s.heavy.idle)
+	return s
 }
 
-func newScheduler(cores int, threadClock func() func() (time.Duration, bool), processClock func() (time.Duration, bool)) *Scheduler {
-	s := &Scheduler{Logger: slog.Default(), cores: cores, share: newShare(cores, processClock)}
-	s.light = newPool(s, maxLightWait, func() {}, func(j *job, step func() time.Duration) {
-		s.share.charge(j.Client, step())
-	})
-	s.heavy = newPool(s, maxHeavyWait, func() {
-		priority.Lower()
-		s.share.addWorker(threadClock())
-	}, func(_ *job, step func() time.Duration) {
-		s.share.working(1)
-		defer s.share.working(-1)
-		step()
-	})
-	return s
+// DiskWait says that a read begins to wait for the disk, or with -1 that it has ended. One more task may run meanwhile.
+func (s *Scheduler) DiskWait(change int) {
+	s.reading.Add(int32(change))
+	if change > 0 {
+		s.light.wake()
+		s.heavy.wake()
+	}
 }
 
 // Close ends the jobs that are left, and waits for the workers.
 func (s *Scheduler) Close() {
 	s.light.close()
 	s.heavy.close()
-	s.share.close()
 }
 
 // Backlog estimates for how long the light tasks that have not begun will keep all cores busy. Heavy ones do
@@ -125,22 +122,12 @@ func (s *Scheduler) IdleCores() int {
 // Run does a job. After a task fails or ctx ends, no further task begins. No task is running when
 // Run returns.
 func (s *Scheduler) Run(ctx context.Context, j Job) error {
-	p := s.classify(&j)
-	switch {
-	case j.Tasks == 0:
+	if j.Tasks == 0 {
 		return nil
-	case p == s.heavy && !j.Background:
-		s.share.awaited(j.Client, 1)
-		defer s.share.awaited(j.Client, -1)
-	case p == s.light && j.Since.IsZero():
-		if err := s.share.yield(ctx, j.Client); err != nil {
-			return err
-		}
 	}
+	p := s.classify(&j)
 	if p == s.light && j.Tasks == 1 && !j.queued {
-		began := time.Now()
-		defer func() { s.share.charge(j.Client, time.Since(began)) }()
-		return s.runTask(&j, 0)
+		return p.runHere(&j)
 	}
 	return p.run(ctx, j)
 }
@@ -149,10 +136,6 @@ func (s *Scheduler) Run(ctx context.Context, j Job) error {
 func (s *Scheduler) Go(like Job, work func()) {
 	p := s.classify(&like)
 	like.Tasks, like.certain, like.Run = 1, true, func(int) error { work(); return nil }
-	if p == s.heavy && !like.Background {
-		s.share.awaited(like.Client, 1)
-		like.Run = func(int) error { defer s.share.awaited(like.Client, -1); work(); return nil }
-	}
 	if p.add(newJob(like)) != nil {
 		go func() { _ = s.runTask(&like, 0) }()
 	}
@@ -162,9 +145,15 @@ func (s *Scheduler) runTask(j *Job, task int) error {
 	return s.Guard(func() error { return j.Run(task) })
 }
 
-// classify completes a job's rank, and returns its pool.
+// classify completes a job's rank, and returns its pool. Whoever has so many light jobs that they would starve
+// another's heavy ones takes turns with those instead.
 func (s *Scheduler) classify(j *Job) *pool {
-	if j.Rank = max(j.Rank, j.Cost); j.Rank > LightCost || j.Background {
+	j.Rank = max(j.Rank, j.Cost)
+	if j.Rank > LightCost || j.Background {
+		return s.heavy
+	}
+	user, all := s.light.greedy(j.Client)
+	if all && s.heavy.hasOthers(j.Client, user) {
 		return s.heavy
 	}
 	return s.light

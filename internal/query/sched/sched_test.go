@@ -9,6 +9,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/lacuna-archive/lacuna/internal/base/asker"
 )
 
 // order runs jobs on one core, each arriving a moment after the one before, and returns the names
@@ -44,43 +46,6 @@ func TestCheapJobsPassCostlyOnes(t *testing.T) {
 	got := order(t, map[int]Job{0: {Cost: time.Minute, Tasks: 5}, 1: {Cost: time.Second, Tasks: 2}}, "Hm")
 	if got != "HmmHHHH" {
 		t.Errorf("ran %s", got)
-	}
-}
-
-func TestAJobIsPassedForLongOnlyUnderStrain(t *testing.T) {
-	for _, c := range []struct {
-		cheap int // jobs that wait already
-		want  bool
-	}{{cheap: 0, want: false}, {cheap: 10, want: true}} {
-		synctest.Test(t, func(t *testing.T) {
-			s := New(1)
-			defer s.Close()
-			var askers sync.WaitGroup
-			var cheapDone atomic.Int32
-			ask := func(cost time.Duration, done func()) {
-				askers.Go(func() {
-					if s.Run(t.Context(), Job{Cost: cost, Tasks: 10, Run: func(int) error { time.Sleep(cost / 10); return nil }}) == nil {
-						done()
-					}
-				})
-				synctest.Wait()
-			}
-			cheap := func() { ask(100*time.Millisecond, func() { cheapDone.Add(1) }) }
-			for range 1 + c.cheap {
-				cheap()
-			}
-			var passedBy int32
-			ask(200*time.Millisecond, func() { passedBy = cheapDone.Load() })
-			const later = 30
-			for range later { // as fast as they are done
-				time.Sleep(100*time.Millisecond - time.Microsecond)
-				cheap()
-			}
-			askers.Wait()
-			if long := passedBy > later; long != c.want {
-				t.Errorf("behind %d more jobs, a costly one waited for %d", c.cheap, passedBy)
-			}
-		})
 	}
 }
 
@@ -132,23 +97,155 @@ func TestAJobStopsEarly(t *testing.T) {
 	}
 }
 
-func TestOnlyJobsThatWouldWaitLongAreRefused(t *testing.T) {
+// taking is a job of tasks that each take a second.
+func taking(client string, cost time.Duration) Job {
+	return Job{Client: client, Cost: cost, Tasks: int(cost / time.Second), Run: func(int) error { time.Sleep(time.Second); return nil }}
+}
+
+func TestAJobIsRefusedOnlyBehindACrowdOfItsAskersThatHasWaitedLong(t *testing.T) {
+	for ahead, want := range map[int]error{burst: context.DeadlineExceeded, 2 * burst: ErrBusy} {
+		synctest.Test(t, func(t *testing.T) {
+			s := New(1)
+			defer s.Close()
+			for range ahead {
+				go func() { _ = s.Run(t.Context(), taking("a", time.Minute)) }()
+			}
+			time.Sleep(2 * lately)
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			defer cancel()
+			if err := s.Run(ctx, taking("a", time.Minute)); !errors.Is(err, want) {
+				t.Errorf("behind %d jobs: %v", ahead, err)
+			}
+			if err := errors.Join(s.Run(t.Context(), taking("a", time.Second)), s.Run(t.Context(), taking("b", time.Minute))); err != nil {
+				t.Errorf("a cheaper job, and another asker's: %v", err)
+			}
+		})
+	}
+}
+
+func TestTheRestOfAnAdmittedRequestRunsWhateverHappens(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := New(1)
+		go func() { _ = s.Run(t.Context(), taking("a", time.Minute)) }()
+		synctest.Wait()
+		rest := Job{Client: "a", Rank: time.Hour, Since: time.Now()}
+		var ran sync.WaitGroup
+		ran.Add(2)
+		s.Go(rest, ran.Done) // and then the scheduler closes
+		s.Close()
+		s.Go(rest, ran.Done)
+		ran.Wait()
+	})
+}
+
+func TestTheRestOfARequestDoesNotWaitForWorkersThatAreStuck(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := New(2)
+		defer s.Close()
+		go func() { _ = s.Run(t.Context(), taking("a", time.Minute)) }()
+		synctest.Wait()
+		began, ran := time.Now(), 0
+		err := s.Run(t.Context(),
+			Job{Rank: time.Second, Since: began, Tasks: 3, Run: func(int) error { ran++; return nil }})
+		if took := time.Since(began); err != nil || ran != 3 || took != stuckAfter {
+			t.Errorf("%d tasks ran in %v: %v", ran, took, err)
+		}
+	})
+}
+
+func TestNoCoreIdlesWhileTasksWaitForTheDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const cores, tasks = 2, 80
+		s := New(cores)
+		defer s.Close()
+		for _, c := range []struct{ reads, atOnce int }{{0, cores}, {1, workersEachCore * cores}, {0, cores}} {
+			began := time.Now()
+			err := s.Run(t.Context(), Job{Cost: time.Second, Tasks: tasks, Run: func(int) error {
+				s.DiskWait(c.reads)
+				defer s.DiskWait(-c.reads)
+				time.Sleep(time.Millisecond)
+				return nil
+			}})
+			if atOnce := tasks / int(time.Since(began).Milliseconds()); err != nil || atOnce != c.atOnce {
+				t.Errorf("with %d reads each, %d tasks ran at once: %v", c.reads, atOnce, err)
+			}
+		}
+	})
+}
+
+// shares keeps a job of each user waiting on one core, and returns how many tasks of a thousand the first user gets.
+func shares(t *testing.T, users ...string) (first int32) {
 	synctest.Test(t, func(t *testing.T) {
 		s := New(1)
 		defer s.Close()
-		run := func(client string, cost time.Duration) error {
-			return s.Run(t.Context(), Job{Client: client, Cost: cost, Tasks: int(cost / time.Second), Run: func(int) error {
-				time.Sleep(time.Second)
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		var askers sync.WaitGroup
+		ran := make([]atomic.Int32, len(users))
+		for i, user := range users {
+			job := Job{Client: user, Cost: 50 * time.Millisecond, Tasks: 5, Run: func(int) error {
+				time.Sleep(10 * time.Millisecond)
+				ran[i].Add(1)
 				return nil
-			}})
+			}}
+			askers.Go(func() {
+				for ctx.Err() == nil {
+					_ = s.Run(ctx, job)
+				}
+			})
 		}
-		go func() { _ = run("a", time.Minute) }()
-		time.Sleep(time.Millisecond)
-		if err := run("a", time.Minute); !errors.Is(err, ErrBusy) {
-			t.Errorf("a second vast job: %v", err)
-		}
-		if err := errors.Join(run("a", time.Second), run("b", 10*time.Second)); err != nil {
-			t.Errorf("a cheaper job, and another client's: %v", err)
+		askers.Wait()
+		first = ran[0].Load()
+	})
+	return first
+}
+
+func TestUsersDivideTheirAskersShareOfTheCores(t *testing.T) {
+	modest, greedy := asker.For("grafana", "modest"), asker.For("grafana", "greedy")
+	if got := shares(t, modest, greedy, greedy, greedy, greedy, greedy); got < 400 {
+		t.Errorf("beside a user with five jobs, another got %d tasks", got)
+	}
+	users := []string{"script"}
+	for _, name := range "abcdefgh" {
+		users = append(users, asker.For("grafana", string(name)))
+	}
+	if got := shares(t, users...); got < 450 {
+		t.Errorf("beside an asker with eight names, another got %d tasks", got)
+	}
+}
+
+func TestLightJobsTakeTurnsWithHeavyOnesOnlyIfTheyWouldStarveAnothers(t *testing.T) {
+	busy := asker.For("grafana", "busy")
+	for planner, want := range map[string]bool{"script": true, asker.For("grafana", "planner"): true, busy: false} {
+		synctest.Test(t, func(t *testing.T) {
+			s := New(1)
+			defer s.Close()
+			for range 3 {
+				_ = s.Run(t.Context(), Single(busy, 0, func() error { time.Sleep(time.Second); return nil }))
+			}
+			go func() { _ = s.Run(t.Context(), taking(planner, time.Minute)) }()
+			synctest.Wait()
+			if got := s.classify(&Job{Client: busy}) == s.heavy; got != want || s.classify(&Job{Client: "modest"}) != s.light {
+				t.Errorf("beside %q, they take turns: %v", planner, got)
+			}
+		})
+	}
+}
+
+func TestStarvationIsToldWhileHeavyTasksWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := New(1)
+		defer s.Close()
+		var told atomic.Int32
+		s.OnStarved(func() { told.Add(1) })
+		for _, c := range []struct {
+			cost time.Duration
+			told bool
+		}{{time.Second, false}, {2 * time.Second, true}, {time.Second, false}} {
+			_ = s.Run(t.Context(), taking("a", c.cost))
+			if n := told.Swap(0); n > 50 != c.told || n > 0 != c.told || s.Starved() {
+				t.Errorf("a job of %v had it told %d times", c.cost, n)
+			}
 		}
 	})
 }

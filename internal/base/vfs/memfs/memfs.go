@@ -300,6 +300,8 @@ func (m *FS) SyncAll(files []vfs.File) error {
 	return nil
 }
 
+func (*file) ReadCached([]byte, int64) (filled, waits bool) { return false, false }
+
 func (*file) Expect(_, _ int64) {}
 
 func (f *file) Pad(int64) {

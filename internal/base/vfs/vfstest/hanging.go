@@ -56,3 +56,5 @@ func (h hangingDay) ReadAt(p []byte, offset int64) (int, error) {
 	defer h.hang.RUnlock()
 	return h.File.ReadAt(p, offset)
 }
+
+func (hangingDay) ReadCached([]byte, int64) (filled, waits bool) { return false, true }

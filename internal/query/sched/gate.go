@@ -1,0 +1,233 @@
+package sched
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/internal/base/asker"
+)
+
+const (
+	// patience is how long a request of a flood waits before it is refused. Holding it costs no processor time, and
+	// is what slows down a client that asks again at once.
+	patience = time.Second
+	// A request that has had its slot for lapseAfter, while no task waits for the workers, waits for something other
+	// than cores. Its slot goes to the next, until mostLapsed times the slots have lapsed so.
+	lapseAfter, mostLapsed = time.Second, 8
+	// reviewEvery is how often both are looked for, while any request waits.
+	reviewEvery = 50 * time.Millisecond
+)
+
+// gate lets a few requests of one class work at a time. The others wait before anything is spent on them.
+// journal/admission.md has the reasons.
+type gate struct {
+	slots, mostWaiting int
+	// idle tells that no task waits for the workers of this class.
+	idle func() bool
+
+	mu            sync.Mutex
+	waiting       []*claim // in order of arrival
+	working       []*claim
+	lapsed        int
+	all           party
+	askers, users parties
+	admitted      fading
+	refused       int
+	reviews       int // counts from 1
+	reviewing     bool
+}
+
+// claim is a request's place at a gate.
+type claim struct {
+	gate        *gate
+	asker, user *party
+	// since is when it came, and later when it got its slot.
+	since   time.Time
+	verdict chan error
+	lapsed  bool
+}
+
+// party is a user, an asker or everybody, while any of its requests is at a gate.
+type party struct {
+	name            string
+	claims, working int
+	// floodingAt is the last review that found it to ask for more than the gate can let in.
+	floodingAt int
+}
+
+type parties map[string]*party
+
+func (ps parties) join(name string) *party {
+	if ps[name] == nil {
+		ps[name] = &party{name: name}
+	}
+	ps[name].claims++
+	return ps[name]
+}
+
+func (ps parties) leave(p *party) {
+	p.claims--
+	if p.claims == 0 {
+		delete(ps, p.name)
+	}
+}
+
+func newGate(slots, mostWaiting int, idle func() bool) *gate {
+	return &gate{slots: slots, mostWaiting: mostWaiting, idle: idle, reviews: 1, askers: parties{}, users: parties{}}
+}
+
+// enter waits for a slot.
+func (g *gate) enter(ctx context.Context, user string) (*claim, error) {
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
+	c := &claim{gate: g, verdict: make(chan error, 1)}
+	g.mu.Lock()
+	c.asker, c.user, c.since = g.askers.join(asker.Of(user)), g.users.join(user), time.Now()
+	if g.hasRoomFor(c) { // and so for none that waits
+		g.admit(c)
+	} else {
+		g.enqueue(c)
+	}
+	g.mu.Unlock()
+	var err error
+	select {
+	case err = <-c.verdict:
+	case <-ctx.Done():
+		err = ctx.Err()
+	}
+	if err != nil {
+		c.leave()
+		return nil, err
+	}
+	return c, nil
+}
+
+// hasRoomFor keeps half as many slots again for users who have none, and as many for such askers. So nobody waits for the end of
+// another's long questions, and no number of users takes what is kept for other askers.
+func (g *gate) hasRoomFor(c *claim) bool {
+	switch {
+	case c.asker.working == 0:
+		return len(g.working) < 2*g.slots
+	case c.user.working == 0:
+		return len(g.working) < g.slots+g.slots/2
+	}
+	return len(g.working) < g.slots
+}
+
+func (g *gate) admit(c *claim) {
+	c.since = time.Now()
+	g.working, g.admitted = append(g.working, c), g.admitted.plus(1, c.since)
+	c.asker.working++
+	c.user.working++
+	c.verdict <- nil
+}
+
+func (g *gate) enqueue(c *claim) {
+	g.waiting = append(g.waiting, c)
+	if len(g.waiting) > g.mostWaiting {
+		greediest := slices.MaxFunc(g.waiting, func(a, b *claim) int {
+			return cmp.Or(a.asker.claims-b.asker.claims, a.user.claims-b.user.claims)
+		})
+		remove(&g.waiting, greediest)
+		g.refuse(greediest)
+	}
+	if !g.reviewing {
+		g.reviewing = true
+		time.AfterFunc(reviewEvery, g.review)
+	}
+}
+
+func (g *gate) refuse(c *claim) {
+	g.refused++
+	c.verdict <- ErrBusy
+}
+
+// leave ends a claim, whatever has become of it. It may be nil.
+func (c *claim) leave() {
+	if c == nil {
+		return
+	}
+	g := c.gate
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.askers.leave(c.asker)
+	g.users.leave(c.user)
+	switch {
+	case c.lapsed:
+		g.lapsed--
+	case g.vacate(c):
+		g.fill()
+	default:
+		remove(&g.waiting, c)
+	}
+}
+
+// vacate frees a claim's slot, and tells whether it had one.
+func (g *gate) vacate(c *claim) bool {
+	had := remove(&g.working, c)
+	if had {
+		c.asker.working--
+		c.user.working--
+	}
+	return had
+}
+
+func remove(claims *[]*claim, c *claim) bool {
+	at := slices.Index(*claims, c)
+	if at >= 0 {
+		*claims = slices.Delete(*claims, at, at+1)
+	}
+	return at >= 0
+}
+
+// fill gives out the free slots. The asker who has fewest goes first, and of its users the one who has fewest. Among equals
+// that is the oldest request, but in a flood the newest, which can still be answered promptly.
+func (g *gate) fill() {
+	for {
+		var next *claim
+		for _, c := range g.waiting {
+			if g.hasRoomFor(c) && (next == nil || c.passes(next)) {
+				next = c
+			}
+		}
+		if next == nil {
+			return
+		}
+		remove(&g.waiting, next)
+		g.admit(next)
+	}
+}
+
+func (c *claim) passes(older *claim) bool {
+	more := cmp.Or(c.asker.working-older.asker.working, c.user.working-older.user.working)
+	return more < 0 || more == 0 && older.flooder() != nil
+}
+
+func (g *gate) review() {
+	idle := g.idle()
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	now := time.Now()
+	for idle && len(g.working) > 0 && now.Sub(g.working[0].since) >= lapseAfter && g.lapsed < mostLapsed*g.slots {
+		g.working[0].lapsed = true
+		g.lapsed++
+		g.vacate(g.working[0])
+	}
+	g.findFloods(now)
+	g.waiting = slices.DeleteFunc(g.waiting, func(c *claim) bool {
+		late := c.flooder() != nil && now.Sub(c.since) >= patience
+		if late {
+			g.refuse(c)
+		}
+		return late
+	})
+	g.fill()
+	g.reviewing = len(g.waiting) > 0
+	if g.reviewing {
+		time.AfterFunc(reviewEvery, g.review)
+	}
+}

@@ -1,0 +1,61 @@
+package sched
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+)
+
+// Ticket is one request's claim to a slot on the node that it was put to. It is safe for concurrent use.
+type Ticket struct {
+	scheduler *Scheduler
+	user      string
+
+	mu      sync.Mutex // is held while it waits
+	slot    *claim
+	refused bool
+	done    bool
+}
+
+type ticketKey struct{}
+
+// Begin returns a context that carries a request's ticket, for [Admit]. The caller must call [Ticket.Done].
+func (s *Scheduler) Begin(ctx context.Context, user string) (context.Context, *Ticket) {
+	t := &Ticket{scheduler: s, user: user}
+	return context.WithValue(ctx, ticketKey{}, t), t
+}
+
+// Admit returns once the request that ctx carries has a slot for work of some rank. One that turns out not to be light gives
+// its small slot back, and queues for a wide one. The error is [ErrBusy], or that of ctx. Without a ticket it does nothing.
+func Admit(ctx context.Context, rank time.Duration) error {
+	t, _ := ctx.Value(ticketKey{}).(*Ticket)
+	if t == nil {
+		return nil
+	}
+	needed, wide := t.scheduler.small, t.scheduler.wide
+	if rank > LightCost {
+		needed = wide
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	switch {
+	case t.refused: // or each part of an expression would queue in turn
+		return ErrBusy
+	case t.done, t.slot != nil && (t.slot.gate == needed || t.slot.gate == wide):
+		return nil
+	}
+	t.slot.leave()
+	var err error
+	t.slot, err = needed.enter(ctx, t.user)
+	t.refused = errors.Is(err, ErrBusy)
+	return err
+}
+
+// Done gives the slot back. What remains of the request needs none, and is not refused for want of one.
+func (t *Ticket) Done() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.slot.leave()
+	t.slot, t.done = nil, true
+}

@@ -1,0 +1,64 @@
+package sched
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/internal/base/asker"
+)
+
+const (
+	// taskOverhead stands for what a light job costs outside its tasks, in requests, plans and barriers.
+	taskOverhead = 100 * time.Microsecond
+	// greedyShare is the part of the cores from which light jobs can starve heavy ones.
+	greedyShare = 0.125
+)
+
+// runHere runs a job of one task in the caller's goroutine.
+func (p *pool) runHere(j *Job) error {
+	began := time.Now()
+	err := p.owner.runTask(j, 0)
+	took := time.Since(began)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.charge(j, took)
+	return err
+}
+
+// charge notes what a task took. The caller holds the lock.
+func (p *pool) charge(j *Job, took time.Duration) {
+	if j.Background {
+		return
+	}
+	now, own, used := time.Now(), asker.Of(j.Client), float64(took+taskOverhead)
+	p.users[j.Client], p.askers[own] = p.users[j.Client].plus(used, now), p.askers[own].plus(used, now)
+	if now.Sub(p.pruned) > lately {
+		p.pruned = now
+		gone := func(_ string, f fading) bool { return now.Sub(f.as) > 3*lately }
+		maps.DeleteFunc(p.users, gone)
+		maps.DeleteFunc(p.askers, gone)
+	}
+}
+
+// greedy tells whether a user has lately had over greedyShare of the cores, and whether all users of its asker have.
+func (p *pool) greedy(user string) (alone, all bool) {
+	now, much := time.Now(), greedyShare*float64(p.owner.cores)*float64(lately)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.users[user].at(now) > much, p.askers[asker.Of(user)].at(now) > much
+}
+
+// hasOthers tells whether a job of another asker is waiting, or, if fellows count, one of any other user.
+func (p *pool) hasOthers(user string, fellows bool) bool {
+	if p.idle() {
+		return false
+	}
+	own := asker.Of(user)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return slices.ContainsFunc(p.queues, func(q *queue) bool {
+		return !q.background && (fellows || q.asker != own) &&
+			slices.ContainsFunc(q.jobs, func(j *job) bool { return j.Client != user && j.Rank > LightCost })
+	})
+}

@@ -1,0 +1,66 @@
+package query
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/internal/catalog"
+	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/query/sched"
+)
+
+// fewMachines is the most that a question about several sites selects before it has a wide slot.
+const fewMachines = 1024
+
+// Begin returns the context for a request that must have a slot before it works; see [sched.Admit].
+func (e *Service) Begin(ctx context.Context, user string) (context.Context, *sched.Ticket) {
+	return e.scheduler.Begin(ctx, user)
+}
+
+// Starved tells whether wide questions are waiting for this node's cores.
+func (e *Service) Starved() bool { return e.scheduler.Starved() }
+
+// OnStarved has tell called many times a second while that lasts. It must not block.
+func (e *Service) OnStarved(tell func()) { e.scheduler.OnStarved(tell) }
+
+// DiskWait is that of [sched.Scheduler].
+func (e *Service) DiskWait(change int) { e.scheduler.DiskWait(change) }
+
+// awaitSlot also calls it an overload if the request's time ends while it waits.
+func awaitSlot(ctx context.Context, rank time.Duration) error {
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	err := sched.Admit(ctx, rank)
+	if errors.Is(err, sched.ErrBusy) || errors.Is(err, context.DeadlineExceeded) {
+		return overloaded()
+	}
+	return err
+}
+
+// awaitSlotToPlan tells a wide question by its selection alone, since its plan would cost as much as a small one's answer.
+func awaitSlotToPlan(ctx context.Context, snapshot *inventory.Snapshot, matchers catalog.Matchers) error {
+	if err := awaitSlot(ctx, 0); err != nil {
+		return err
+	}
+	if snapshot.MostMatched(matchers) <= fewMachines {
+		return nil
+	}
+	matchers, err := limitToSites(ctx, matchers)
+	if err != nil || !matchers.Costly() && !snapshot.IsWide(matchers, fewMachines) {
+		return err
+	}
+	return awaitSlot(ctx, sched.LightCost+1)
+}
+
+func (c *call) awaitSlot(ctx context.Context) error {
+	var whole time.Duration
+	for _, cost := range c.costs {
+		whole += cost
+	}
+	if c.background {
+		return awaitSlot(ctx, sched.LightCost+1)
+	}
+	return awaitSlot(ctx, whole/rankedShares)
+}
