@@ -50,16 +50,20 @@ func (b *Bucket) AddCounts(c Counts) {
 func (b *Bucket) Certain() bool { return b.Stored+b.AtLeast > 0 }
 
 // Observed reduces the stored readings of a bucket that has some. A mean is rounded, which is the only rounding before
-// the sources are combined. Observed tells whether that has changed it.
-func (o Over) Observed(b *Bucket) (figure exact.Sum, rounded bool) {
+// the sources are combined. Observed tells what that did.
+func (o Over) Observed(b *Bucket) (exact.Sum, Means) {
 	switch o {
 	case OverAvg:
 		mean, side := b.Value.Over(b.Stored)
-		return exact.Binary(mean), side != 0
+		inexact := side != 0
+		if !exact.IsBinary(mean) {
+			inexact = b.Value.Add(exact.Of(-mean).Times(b.Stored)).Sign() != 0
+		}
+		return exact.Binary(mean), Means{side != 0, inexact, SizeOf(-mean)}
 	case OverCount:
-		return whole(b.Stored), false
+		return whole(b.Stored), Means{}
 	}
-	return b.Value, false
+	return b.Value, Means{}
 }
 
 func whole(n int64) exact.Sum { return exact.Decimal(n, 0) }
@@ -90,8 +94,9 @@ func (o Over) Bounds(b *Bucket, l Limits) (lower, upper exact.Sum) {
 	case n == 0:
 		return least, greatest
 	case o == OverAvg:
-		low, high := over(value.Add(least.Times(most)), n+most), over(value.Add(greatest.Times(most)), n+most)
-		return exact.Binary(low.value), exact.Binary(high.value)
+		low, _ := value.Add(least.Times(most)).Over(n + most)
+		high, _ := value.Add(greatest.Times(most)).Over(n + most)
+		return exact.Binary(low), exact.Binary(high)
 	case o == OverMin:
 		return least, value
 	case o == OverMax:

@@ -15,8 +15,7 @@ type Cell struct {
 	// Exact combines the figures of the Complete sources.
 	Exact    exact.Sum
 	Complete int32
-	// Rounded tells that the mean of one of them was.
-	Rounded bool
+	Means
 
 	// The rest is about sources that a hole touches, and is zero if Missing is.
 	// Seen of them have a stored reading that stands. Each is Certain or Optional.
@@ -88,14 +87,15 @@ func (r Reduction) Add(c *Cell, b *Bucket, l Limits) {
 	c.Stored += b.Stored + b.Retracted
 	if b.Missing == 0 {
 		if b.Stored > 0 {
-			figure, rounded := r.Over.Observed(b)
+			figure, means := r.Over.Observed(b)
+			a.AddMeans(c, &figure, 1, means)
 			c.Exact, c.Complete = a.combine(c.Exact, c.Complete, figure, 1), c.Complete+1
-			c.Rounded = c.Rounded || rounded
 		}
 		return
 	}
 	if b.Stored > 0 {
-		figure, _ := r.Over.Observed(b)
+		figure, means := r.Over.Observed(b)
+		c.Negative = max(c.Negative, means.Negative)
 		c.Observed, c.Seen = a.combine(c.Observed, c.Seen, figure, 1), c.Seen+1
 	}
 	r.AddAbsent(c, b, l, 1)
@@ -108,6 +108,9 @@ func (r Reduction) AddAbsent(c *Cell, b *Bucket, l Limits, n int32) {
 	c.Missing += b.Missing * int64(n)
 	c.InTail += b.InTail * int64(n)
 	lower, upper := r.Over.Bounds(b, l)
+	if r.Over == OverAvg && b.Stored == 0 { // no mean tells how far its bounds can cancel those of others
+		c.Negative = max(c.Negative, SizeOf(l.Min), SizeOf(-l.Max))
+	}
 	if a == AcrossSum && !certain {
 		lower, upper = exact.Min(lower, exact.Sum{}), exact.Max(upper, exact.Sum{})
 	}
@@ -152,7 +155,10 @@ func (a Across) Merge(cells, from []Cell) (grown int64) {
 
 // Join adds the sources of one cell to another.
 func (a Across) Join(c, d *Cell) {
-	c.Stored, c.Rounded = c.Stored+d.Stored, c.Rounded || d.Rounded
+	c.Stored += d.Stored
+	if c.Means != d.Means || c.Inexact {
+		a.AddMeans(c, &d.Exact, d.Complete, d.Means)
+	}
 	a.into(&c.Exact, c.Complete, &d.Exact, d.Complete)
 	c.Complete += d.Complete
 	if d.Missing == 0 {
@@ -175,8 +181,8 @@ func (a Across) Join(c, d *Cell) {
 // nothing is missing either.
 func (r Reduction) Figures(c *Cell) Figures {
 	f := new(r.Across.Unrounded(c)).Round()
-	if c.Rounded || r.Over == OverAvg && c.Missing > 0 {
-		f.Rounding = RoundedTwice
+	if r.Over == OverAvg {
+		f.Rounding = r.Across.roundingOfMeans(c, f)
 	}
 	if r.Across == AcrossCount {
 		f.Rounding = 0

@@ -21,10 +21,13 @@ func (c *Cell) Read(b []byte) (length int) {
 	return len(b) - len(r.b)
 }
 
+// negativeShift puts [Means.Negative] above the count of complete sources and its flag.
+const negativeShift = 33
+
 func (c *Cell) appendCounts(b []byte) []byte {
-	complete := int64(c.Complete) << 1
+	complete := int64(c.Negative)<<negativeShift | int64(c.Complete)<<1
 	if c.Rounded {
-		complete++
+		complete |= 1
 	}
 	counts := []int64{c.Stored, complete, c.Missing, c.InTail, int64(c.Seen), int64(c.Certain), int64(c.Optional)}
 	if c.Missing == 0 {
@@ -38,7 +41,11 @@ func (c *Cell) appendCounts(b []byte) []byte {
 
 func (c *Cell) appendFigures(b []byte) []byte {
 	if c.Complete > 0 {
-		b = c.Exact.Append(b)
+		var inexact byte
+		if c.Inexact {
+			inexact = 1
+		}
+		b = append(c.Exact.Append(b), inexact)
 	}
 	if c.Seen > 0 {
 		b = c.Observed.Append(b)
@@ -81,7 +88,8 @@ func (r *cellReader) sum() exact.Sum {
 func (r *cellReader) counts(c *Cell) {
 	c.Stored = r.count()
 	complete := r.count()
-	c.Complete, c.Rounded, c.Missing = int32(complete>>1), complete&1 != 0, r.count()
+	c.Means = Means{Rounded: complete&1 != 0, Negative: Size(complete >> negativeShift)}
+	c.Complete, c.Missing = int32(complete>>1), r.count()
 	if c.InTail, c.Seen, c.Certain, c.Optional = 0, 0, 0, 0; c.Missing != 0 {
 		c.InTail, c.Seen, c.Certain, c.Optional = r.count(), int32(r.count()), int32(r.count()), int32(r.count())
 	}
@@ -90,7 +98,7 @@ func (r *cellReader) counts(c *Cell) {
 
 func (r *cellReader) figures(c *Cell) {
 	if c.Complete > 0 {
-		c.Exact = r.sum()
+		c.Exact, c.Inexact = r.sum(), r.count() != 0
 	}
 	if c.Seen > 0 {
 		c.Observed = r.sum()

@@ -17,21 +17,26 @@ var NoFigures = Figures{Observed: math.NaN(), Lower: math.NaN(), Upper: math.NaN
 
 // Rounding tells how far the bounds may lie outside those of some [Figures], had nothing been rounded. Whoever subtracts
 // one figure from another needs that. Like the figures, it follows from the facts alone.
-type Rounding uint8
+//
+// A bound that is not rounded counts as a reading does, so 0.3 is just that. The bits from slackShift on have the [Size] of
+// what both bounds may have lost besides, by terms that cancelled.
+type Rounding uint16
 
 const (
 	// RoundedBelow allows for the lower bound's last digit, and RoundedAbove for the upper bound's.
 	RoundedBelow = Rounding(exact.Below)
 	RoundedAbove = Rounding(exact.Above)
 	RoundedOnce  = RoundedBelow | RoundedAbove
-	// RoundedTwice allows two last digits on both sides. It is for figures that are made of rounded means.
-	RoundedTwice = 4 | RoundedOnce
+	// roundedTwice makes two last digits of each. It is for figures that are made of rounded means.
+	roundedTwice Rounding = 4
+
+	slackShift = 3
 )
 
 // Lost returns how far the bounds may lie below and above the figures' own.
 func (f Figures) Lost() (below, above float64) {
 	digits := 1.0
-	if f.Rounding == RoundedTwice {
+	if f.Rounding&roundedTwice != 0 {
 		digits = 2
 	}
 	if f.Rounding&RoundedBelow != 0 && !math.IsInf(f.Lower, 0) {
@@ -40,7 +45,19 @@ func (f Figures) Lost() (below, above float64) {
 	if f.Rounding&RoundedAbove != 0 && !math.IsInf(f.Upper, 0) {
 		above = digits * (math.Nextafter(f.Upper, math.Inf(1)) - f.Upper)
 	}
-	return below, above
+	slack := math.Float64frombits(uint64(f.Rounding>>slackShift) << 52)
+	return below + slack, above + slack
+}
+
+// MaybeRounded returns the rounding of figures of which nobody knows more. A bound of 0 has no digits to lose.
+func (f Figures) MaybeRounded() (r Rounding) {
+	if f.Lower != 0 {
+		r |= RoundedBelow
+	}
+	if f.Upper != 0 {
+		r |= RoundedAbove
+	}
+	return r
 }
 
 // Unrounded is [Figures] before they are rounded. A fraction whose denominator is 0 stands for no figure.
@@ -68,7 +85,7 @@ type rounded struct {
 }
 
 func over(sum exact.Sum, n int64) rounded {
-	value, side := sum.Over(n)
+	value, side := sum.Figure(n)
 	return rounded{value, side}
 }
 

@@ -21,11 +21,13 @@ func TestPackedTalliesKeepEveryBit(t *testing.T) {
 			return exact.Of(figures[rng.IntN(1+int(seed)%len(figures))]).Times(int64(sources))
 		}
 		tally := func() (t model.Tally) {
-			c := model.Cell{Stored: count(), Missing: count(), Complete: rng.Int32N(257), Rounded: rng.IntN(2) == 0}
+			c := model.Cell{Stored: count(), Missing: count(), Complete: rng.Int32N(257), Means: model.Means{Rounded: rng.IntN(2) == 0}}
 			if c.Missing > 0 {
 				c.InTail, c.Seen, c.Certain, c.Optional = count(), rng.Int32N(257), rng.Int32N(257), rng.Int32N(2)
 			}
+			c.Negative = model.Size(seed % 2047)
 			for k := range t {
+				c.Inexact = c.Complete>>k&1 != 0
 				c.Exact, c.Observed, c.Lower, c.Upper = figure(c.Complete), figure(c.Seen), figure(c.Certain), figure(c.Certain)
 				c.Least, c.Greatest = figure(c.Optional), figure(c.Optional)
 				t[k] = c

@@ -213,7 +213,7 @@ func (s *side) addArea(level exact.Fraction, open bool, length int64) {
 }
 
 func (s *side) areaOver(n int64) rounded {
-	value, side := s.area.Over(n)
+	value, side := s.area.Figure(n)
 	return rounded{value, side}
 }
 

@@ -303,14 +303,18 @@ func (s *Sums) Floats(room []float64) []float64 {
 	return room[:len(s.Units)]
 }
 
-// Rounds tells whether any of the sums from i to j-1 is no float64.
+// Rounds tells whether any of the sums from i to j-1 is not what its float64 counts as.
 func (s *Sums) Rounds(i, j int) bool {
-	fives := int64(exact.Power(s.places)) >> s.places
-	for ; i < j && (fives > 1 || !s.Plain()); i++ {
-		if s.Plain() && int64(s.Units[i])%fives == 0 {
-			continue
+	if s.Plain() && i < j {
+		if s.places == 0 {
+			return false
 		}
-		if _, side := s.At(i).Over(1); side != 0 {
+		if least, greatest := Extremes(s.Units[i:j]); max(-least, greatest) < 1<<51 {
+			return false
+		}
+	}
+	for ; i < j; i++ {
+		if _, side := s.At(i).Figure(1); side != 0 {
 			return true
 		}
 	}

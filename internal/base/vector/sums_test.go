@@ -65,7 +65,7 @@ func TestAColumnOfSumsEqualsItsTwin(t *testing.T) {
 				want[k][i] = want[k][i].Add(term(i))
 			}
 			for i, f := range s.Floats(make([]float64, size)) {
-				_, side := want[k][i].Over(1)
+				_, side := want[k][i].Figure(1)
 				if s.At(i).Add(want[k][i].Neg()).Sign() != 0 || f != want[k][i].Float() || s.Rounds(i, i+1) != (side != 0) {
 					t.Fatalf("seed %d: sum %d is %v, want %v", seed, i, f, want[k][i].Float())
 				}

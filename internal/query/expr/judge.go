@@ -118,6 +118,9 @@ func (e *evaluation) filterOperator(f filter) stepOperator {
 	}
 	strict := f.mood() == certainly
 	return func(a, b bounds.Point, step int) bounds.Point {
+		if f.left != judge(Missing) && f.right != judge(Missing) {
+			a, b = f.InDoubt(a, b)
+		}
 		r := a.Needing(b)
 		truly := min(r.Presence, f.Passes(f.left.foresee(a), f.right.foresee(b)))
 		if truly == bounds.Possible {
@@ -140,8 +143,11 @@ func (e *evaluation) rank(j judge, descending bool, k bounds.Point, column []bou
 		}
 		bounds.Top(k, points, tie)
 	}
+	for i := range column {
+		column[i] = column[i].Outer()
+	}
 	var truly []bounds.Point
-	if j != judge(Plain) && slices.ContainsFunc(column, func(p bounds.Point) bool { return p.Missing > 0 }) {
+	if j != judge(Plain) && slices.ContainsFunc(column, func(p bounds.Point) bool { return p.Missing > 0 || !p.Settled() }) {
 		truly = slices.Clone(column)
 		top(truly, j.foresee)
 	}

@@ -22,8 +22,9 @@ type Merger struct {
 	sums [3][]float64
 	room [3]vector.Sums
 	sure []float64
-	// rounds tells that the level of some instant in the bucket is a sum or a mean that was rounded.
+	// rounds tells that the bucket's percentile may be a level that was rounded. Other figures go by sides.
 	rounds  bool
+	sides   sides
 	reducer model.Reducer
 	levels  [3]levels
 	cuts    [3][]timed // the levels beside those that last for less than a slot
@@ -85,16 +86,17 @@ func (m *Merger) sum() *[3][]float64 {
 func (m *Merger) stepsOf(span model.Span) (i, j int) {
 	c := m.curve
 	i, j = c.stepsOf(span)
-	m.rounds = m.rounds || c.across == model.AcrossSum && c.has(sure) && c.columns[sure].Rounds(i, j)
+	m.rounds = m.rounds || m.share.Then.Percent() > 0 && c.across == model.AcrossSum && c.has(sure) && c.columns[sure].Rounds(i, j)
 	return i, j
 }
 
 // figures reduces the group's level over a bucket's span.
 func (m *Merger) figures(c *model.LevelCell, span model.Span) model.Figures {
-	m.rounds = m.share.Across.Sums() && !m.share.Then.Sums() && c.Missing > 0
+	m.rounds, m.sides = m.share.Across.Sums() && m.share.Then.Percent() > 0 && c.Missing > 0, sides{}
 	f := m.reduce(span)
+	f.Rounding |= m.sides.of(f)
 	if m.rounds {
-		f.Rounding = model.RoundedOnce
+		f.Rounding |= f.MaybeRounded()
 	}
 	return f
 }
@@ -138,7 +140,11 @@ func (m *Merger) addStep(i int, length int64) {
 	switch c := m.curve; {
 	case c.across.Adds():
 		sums := m.sum()
-		m.reducer.Add(model.Figures{Observed: sums[0][i], Lower: sums[1][i], Upper: sums[2][i]}, false, length)
+		f := model.Figures{Observed: sums[0][i], Lower: sums[1][i], Upper: sums[2][i]}
+		m.reducer.Add(f, false, length)
+		if m.share.Then.Percent() == 0 {
+			m.noteSums(f, i, i+1)
+		}
 	case m.share.Then.Sums():
 		level, open := c.level(i)
 		m.reducer.AddUnrounded(&level, open, length)
@@ -149,7 +155,7 @@ func (m *Merger) addStep(i int, length int64) {
 		level, open := c.level(i)
 		f := level.Round()
 		m.reducer.Add(f, open, length)
-		m.rounds = m.rounds || c.across == model.AcrossAvg && f.Rounding != 0
+		m.sides.add(f)
 	}
 }
 
@@ -169,7 +175,9 @@ func (m *Merger) extremesOfSum(i, j int) model.Figures {
 			extremes[k] = extreme(m.share.Then, values[i:j])
 		}
 	}
-	return model.Figures{Observed: extremes[0], Lower: extremes[1], Upper: extremes[2]}
+	f := model.Figures{Observed: extremes[0], Lower: extremes[1], Upper: extremes[2]}
+	m.noteSums(f, i, j)
+	return f
 }
 
 // percentileOfSum is reduce for a sum whose steps are the slots of one period, as nearly all are.

@@ -168,10 +168,37 @@ func (b *bucketLanes) atLeast(lane int) int64 {
 func (b *bucketLanes) addComplete(c *model.Cell, across model.Across, lanes uint64) {
 	power := 0.0
 	if b.over == model.OverAvg {
-		power, c.Rounded = b.power, c.Rounded || b.anyMeanRounds(lanes)
+		power = b.power
 	}
 	figures, stored := vector.Gather(&b.figures[0], b.values, b.counts, lanes, power)
-	across.AddComplete(c, b.combine(across, figures), int64(stored), int32(len(figures)))
+	b.noteNegative(c, figures)
+	figure, sources := b.combine(across, figures), int32(len(figures))
+	if b.over == model.OverAvg {
+		across.AddMeans(c, &figure, sources, model.Means{
+			Rounded: c.Rounded || b.anyMeanRounds(lanes),
+			Inexact: (across.Picks() || c.Complete+sources == 1) && b.isInexactMean(lanes, figures[0]),
+		})
+	}
+	across.AddComplete(c, figure, int64(stored), sources)
+}
+
+func (b *bucketLanes) noteNegative(c *model.Cell, means []float64) {
+	if b.over == model.OverAvg {
+		c.Negative = max(c.Negative, model.SizeOf(-vector.Least.Of(means)))
+	}
+}
+
+// isInexactMean tells whether some lane's mean is rounded to a figure, and is not what that counts as.
+func (b *bucketLanes) isInexactMean(lanes uint64, figure float64) bool {
+	digits, power := exact.Ratio(figure)
+	for ; lanes != 0 && figure != 0; lanes &= lanes - 1 {
+		lane := bits.TrailingZeros64(lanes) % tile.Lanes
+		sum, n := b.values[lane], b.counts[lane]*b.power
+		if product := digits * n; sum/n == figure && (product != sum*power || math.FMA(digits, n, -product) != math.FMA(sum, power, -product)) {
+			return true
+		}
+	}
+	return false
 }
 
 func (b *bucketLanes) anyMeanRounds(lanes uint64) bool {
@@ -184,7 +211,7 @@ func (b *bucketLanes) anyMeanRounds(lanes uint64) bool {
 	return false
 }
 
-// combine joins some lanes' figures.
+// combine joins some lanes' figures. One that it picks becomes the first.
 func (b *bucketLanes) combine(across model.Across, figures []float64) exact.Sum {
 	switch across {
 	case model.AcrossMin:
@@ -226,6 +253,7 @@ func (b *bucketLanes) addSeen(c *model.Cell, across model.Across, lanes uint64) 
 		b.figures[0][n], b.figures[1][n], b.figures[2][n] = v, low, high
 		stored, missing = stored+int64(count), missing+most
 	}
+	b.noteNegative(c, b.figures[0][:n])
 	observed, lower, upper := b.combine(across, b.figures[0][:n]), b.combine(across, b.figures[1][:n]), b.combine(across, b.figures[2][:n])
 	across.AddSeen(c, stored, missing, observed, lower, upper, int32(n))
 }

@@ -13,7 +13,7 @@ import (
 
 // Finished cells travel as a byte of these flags, and then column by column as little-endian words:
 // observed and stored, and unless they are exact also lower, upper, missing, in_tail and any coverage.
-// A byte for the rounding of each cell may come before them all.
+// A varint for the rounding of each cell may come before them all.
 const (
 	// formExact tells that nothing is missing, both bounds equal observed, and any coverage is 1.
 	formExact = 1 << iota
@@ -100,7 +100,7 @@ func AppendColumns(b []byte, s *wire.Series) []byte {
 	form := formOf(s)
 	b = append(b, form)
 	for _, rounding := range s.Rounding {
-		b = append(b, byte(rounding))
+		b = binary.AppendUvarint(b, uint64(rounding))
 	}
 	b = appendCounts(appendFloats(b, s.Observed), form, s.Stored)
 	if form&formExact != 0 {
@@ -133,8 +133,8 @@ func ReadColumns(s *wire.Series, n int, data []byte) error {
 	r := codec.Reader{B: data}
 	form := r.Byte()
 	resizeColumns(s, n, form&formCoverage != 0, form&formRounding != 0)
-	for i, rounding := range r.Bytes(len(s.Rounding)) {
-		s.Rounding[i] = model.Rounding(rounding)
+	for i := range s.Rounding {
+		s.Rounding[i] = model.Rounding(r.Uvarint())
 	}
 	readFloats(&r, s.Observed)
 	readCounts(&r, form, s.Stored)

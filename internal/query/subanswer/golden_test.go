@@ -19,7 +19,7 @@ func otherRecords(b []byte, series *wire.Series) []byte {
 }
 
 func TestASubanswerKeepsItsBytes(t *testing.T) {
-	b := AppendCells(somePart(), 4, 0, []model.Cell{{Stored: 1, Exact: exact.Of(0.1), Complete: 1, Rounded: true}})
+	b := AppendCells(somePart(), 4, 0, []model.Cell{{Stored: 1, Exact: exact.Of(0.1), Complete: 1, Means: model.Means{Rounded: true}}})
 	if err := new(Set).Decode(goldentest.Compare(t, "subanswer", "2", otherRecords(b, goldentest.Full[wire.Series]()))); err != nil {
 		t.Error(err)
 	}

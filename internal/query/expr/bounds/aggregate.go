@@ -16,7 +16,11 @@ type Aggregation func(points []Point) Point
 var Aggregations = map[string]Aggregation{
 	"sum": carrier(carrySum).around(sum), "avg": carrier(carryMean).around(avg), "count": count,
 	"min": carrier(carryPick).around(least), "max": carrier(carryPick).around(greatest), "group": group,
-	"stdvar": carrier(carryVariance).around(variance), "stddev": carrier(carryDeviation).around(deviation),
+	"stdvar": carrier(carryVariance).around(spreading(variance, true)), "stddev": carrier(carryDeviation).around(spreading(deviation, false)),
+}
+
+func spreading(reduce Aggregation, squared bool) Aggregation {
+	return func(points []Point) Point { return reduce(points).spread(squared, valuesOf(points)) }
 }
 
 func group(points []Point) Point { return Any(points).At(1) }
@@ -67,7 +71,12 @@ func (p Point) roundedOnce(points []Point, n int) Point {
 	var lower, upper exact.Sum
 	for _, term := range points {
 		term = term.orZero()
-		lower, upper = lower.Add(exact.Binary(term.Lower)), upper.Add(exact.Binary(term.Upper))
+		bound := exact.Of(term.Lower)
+		lower = lower.Add(bound)
+		if term.Upper != term.Lower {
+			bound = exact.Of(term.Upper)
+		}
+		upper = upper.Add(bound)
 	}
 	var below, above exact.Side
 	p.Lower, below = nearest(lower, n, p.Lower)
@@ -77,7 +86,7 @@ func (p Point) roundedOnce(points []Point, n int) Point {
 
 // nearest returns sum / n rounded once, or else a plain figure, which keeps its −0.
 func nearest(sum exact.Sum, n int, plain float64) (float64, exact.Side) {
-	f, side := sum.Over(int64(max(n, 1)))
+	f, side := sum.Figure(int64(max(n, 1)))
 	if f == plain || sum.IsInf() {
 		return plain, side
 	}
@@ -112,7 +121,7 @@ func mean(points []Point) Point {
 	if lower > upper {
 		return total.unknown()
 	}
-	return total.within(lower, upper, total.MayBeNaN).Rounded(model.RoundedOnce)
+	return total.within(lower, upper, total.MayBeNaN).Rounded(model.Figures{Lower: lower, Upper: upper}.MaybeRounded())
 }
 
 // leastMean takes in the possible points, least first, for as long as they lower the mean.
@@ -123,7 +132,7 @@ func leastMean(points []Point, value func(Point) float64) float64 {
 	var n int64
 	add := func(v float64) {
 		if n++; finite(v) {
-			total = total.Add(exact.Binary(v))
+			total = total.Add(exact.Of(v))
 		} else {
 			infinite += v
 		}
@@ -212,7 +221,7 @@ func variance(points []Point) Point {
 
 // Quantile is PromQL's, which interpolates between neighbours and sorts NaN first.
 func Quantile(share Point, points []Point) Point {
-	return carryQuantile(quantile(share, points), points)
+	return carryQuantile(quantile(share, points).interpolated(share, boundsOf(points)), points)
 }
 
 func quantile(share Point, points []Point) Point {

@@ -254,3 +254,25 @@ func BenchmarkFilterAndSum(b *testing.B) {
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(points)), "ns/point")
 }
+
+func BenchmarkArithmetic(b *testing.B) {
+	rate, _ := WindowFunctionNamed("rate")
+	caller := NewCaller()
+	w := Window{To: 300_000, Samples: []promql.FPoint{{T: 100_000}, {T: 250_000}}}
+	all := map[string]Operator{"plus": plus, "times": Operators["*"], "over": Operators["/"],
+		"sum": func(p, q Point) Point { return sum([]Point{p, q, p, q, p, q, p, q}) },
+		"rate": func(p, q Point) Point {
+			w.Samples[0].F, w.Samples[1].F = p.Lower, q.Lower
+			return caller.Call(rate, &w, Exactly(0))
+		},
+	}
+	for _, name := range slices.Sorted(maps.Keys(all)) {
+		for _, per := range []float64{1, 100, math.Pi} {
+			b.Run(fmt.Sprintf("%s/per-%.4v", name, per), func(b *testing.B) {
+				for i, op := 0, all[name]; b.Loop(); i++ {
+					op(Exactly(float64(i%1000)/per), Exactly(float64(i%1000+7)/per))
+				}
+			})
+		}
+	}
+}

@@ -16,6 +16,11 @@ func (w *Window) SetGist(d *gist.Gist) {
 // count returns the number of exact samples.
 func (w *Window) count() int { return max(len(w.Samples), int(w.gist.Count)) }
 
+// isNear tells whether an edge of a window lies within 1.1 mean intervals of samples that span some time.
+func isNear(edge, span int64, samples int) bool {
+	return seconds(edge) < seconds(span)/float64(samples-1)*1.1
+}
+
 // ofGist is Prometheus's function of two or more samples, where its own code would need them all at hand.
 func (w *Window) ofGist(f WindowFunction) float64 {
 	d := &w.gist
@@ -26,7 +31,7 @@ func (w *Window) ofGist(f WindowFunction) float64 {
 	mean := sampled / float64(d.Count-1)
 	// The change is stretched to an edge that is near, and otherwise by half an interval.
 	reach := func(ms int64) float64 {
-		if seconds(ms) < mean*1.1 {
+		if isNear(ms, d.LastAt-d.FirstAt, int(d.Count)) {
 			return seconds(ms)
 		}
 		return mean / 2

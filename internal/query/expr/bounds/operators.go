@@ -7,8 +7,8 @@ type Operator func(a, b Point) Point
 
 // Operators holds PromQL's arithmetic, by its spelling.
 var Operators = map[string]Operator{
-	"+": plus, "-": minus, "*": carrying("*", Mul), "/": carrying("/", Div),
-	"%": carrying("%", mod), "^": carrying("^", pow), "atan2": carrying("atan2", atan2),
+	"+": plus, "-": minus, "*": times, "/": over,
+	"%": remainder, "^": carrying("^", pow), "atan2": carrying("atan2", atan2),
 }
 
 // Add is a + b.
@@ -73,22 +73,26 @@ func (p Point) corners(a, b Point, f func(x, y float64) float64) Point {
 
 // Share is part / (part + rest). Div would let the part be least above the line and greatest below it, and so
 // allow a share of over 1.
-var Share = carrying("/", share)
+func Share(part, rest Point) Point { return Operator(share).carrying(part, rest) }
 
 func share(part, rest Point) Point {
-	r := Div(part, Add(part, rest))
+	r := over(part, plus(part, rest))
 	if r.Known() || math.Signbit(part.Lower) || !(rest.Lower >= 0) || math.IsInf(part.Lower+rest.Lower, 0) {
 		return r
 	}
-	r.Upper = min(r.Upper, 1)
-	if least := part.Lower / (part.Lower + rest.Upper); least > r.Lower {
-		r.Lower = least
+	at := func(part, rest float64) Point { return over(Exactly(part), plus(Exactly(part), Exactly(rest))) }
+	least, most := r, r
+	if most.Upper >= 1 {
+		most = Exactly(1)
 	}
-	if whole := part.Upper + rest.Lower; whole < inf && part.Upper/whole < r.Upper {
-		r.Upper = part.Upper / whole
+	if p := at(part.Lower, rest.Upper); p.Lower > least.Lower {
+		least = p
 	}
-	r.Lower = min(r.Lower, r.Upper) // against rounding
-	return r
+	if p := at(part.Upper, rest.Lower); part.Upper+rest.Lower < inf && p.Upper < most.Upper {
+		most = p
+	}
+	r.Lower, r.Upper = min(least.Lower, most.Upper), most.Upper // against rounding
+	return r.losing(least.lostBelow(), most.lostAbove())
 }
 
 func mod(a, b Point) Point {
@@ -141,16 +145,14 @@ func (c Comparison) Flipped() Comparison { return Comparison{c.greater, c.equal,
 func (c Comparison) AsksAbove() bool { return c.greater && !c.less }
 
 // Passes tells whether a stands in that order to b, if both are there. NaN passes != and nothing else.
-func (c Comparison) Passes(a, b Point) Presence { return c.passes(c.inDoubt(a, b)) }
+func (c Comparison) Passes(a, b Point) Presence { return c.passes(c.InDoubt(a, b)) }
 
-// inDoubt returns the points as an answer shows them, if what they have lost could change the ruling. Beside 0 the
-// rounded figures decide, so that a − b >= 0 holds for equal totals, as a >= b does.
-func (c Comparison) inDoubt(a, b Point) (_, _ Point) {
-	isZero := func(p Point) bool { return p.Lower == 0 && p.Upper == 0 && p.lost == 0 }
-	if a.lost|b.lost == 0 || isZero(a) || isZero(b) || c.passes(a.Outer(), b.Outer()) == c.passes(a, b) {
+// InDoubt returns the points with bounds that allow for all that they have lost, if that could change the ruling.
+func (c Comparison) InDoubt(a, b Point) (_, _ Point) {
+	if a.lost|b.lost == 0 || c.passes(a.widest(), b.widest()) == c.passes(a, b) {
 		return a, b
 	}
-	return a.Outer(), b.Outer()
+	return a.widest(), b.widest()
 }
 
 func (c Comparison) passes(a, b Point) Presence {
@@ -164,7 +166,7 @@ func (c Comparison) passes(a, b Point) Presence {
 // Filter is the comparison without bool. Its bounds are narrowed to what can pass, so that a rule which
 // fires for every value that comes back sees none that fails.
 func (c Comparison) Filter(a, b Point) Point {
-	a, b = c.inDoubt(a, b)
+	a, b = c.InDoubt(a, b)
 	r := a.Needing(b)
 	if r.Presence = min(r.Presence, c.passes(a, b)); r.Presence == Absent || c.less && c.greater || a.Known() && a.lost == 0 {
 		return r

@@ -3,14 +3,13 @@ package bounds
 import (
 	"math"
 	"slices"
-	"strings"
 
 	"github.com/lacuna-archive/lacuna/model"
 )
 
 // A sum is rounded, and what that took from it is all that is left if it then cancels with another. So a point carries
-// what each of its bounds may have lost. The operators work on the bounds as they are, as Prometheus does, and
-// [Point.Outer] moves them outwards for an answer.
+// what each of its bounds may have lost. Arithmetic works on the bounds as they are, and [Point.Outer] moves them outwards for
+// an answer. Comparisons, and functions that jump, allow for all that was lost.
 
 // tolerance is the share of itself within which a bound is left as it is.
 const tolerance = 1e-9
@@ -152,23 +151,13 @@ func (p Point) moved(below, above float64) Point {
 	}
 	lower, upper := p.Lower, p.Upper
 	if below > 0 {
-		lower = min(lower-below, math.Nextafter(lower, -inf))
+		lower = 0 - addUp(-lower, below)
 	}
 	if above > 0 {
-		upper = max(upper+above, math.Nextafter(upper, inf))
+		upper = addUp(upper, above)
 	}
 	return p.within(lower, upper, p.MayBeNaN)
 }
-
-// plus is [Add] for points that may have lost something, or lose something by it.
-func plus(a, b Point) Point {
-	return Add(a, b).losing(
-		addUp(addUp(a.lostBelow(), b.lostBelow()), lostOfAdding(-a.Lower, -b.Lower)),
-		addUp(addUp(a.lostAbove(), b.lostAbove()), lostOfAdding(a.Upper, b.Upper)),
-	)
-}
-
-func minus(a, b Point) Point { return plus(a, Neg(b)) }
 
 // addUp is a + b, rounded up.
 func addUp(a, b float64) float64 {
@@ -179,60 +168,11 @@ func addUp(a, b float64) float64 {
 	return sum
 }
 
-// lostOfAdding returns how far a + b lies above its float64, or 0.
-func lostOfAdding(a, b float64) float64 {
-	if _, lost := twoSum(a, b); lost > 0 {
-		return lost
-	}
-	return 0
-}
-
 // twoSum returns a + b, and what rounding took from it.
 func twoSum(a, b float64) (sum, lost float64) {
 	sum = a + b
 	ofB := sum - a
 	return sum, (a - (sum - ofB)) + (b - ofB)
-}
-
-// abrupt has the operators and functions that jump, or whose bounds are far apart for any operand that is not known.
-// They take an operand that is within its tolerance as it is.
-var abrupt = map[string]bool{
-	"%": true, "^": true, "atan2": true, "ceil": true, "floor": true, "round": true, "sgn": true,
-	"sin": true, "cos": true, "tan": true, "minute": true, "hour": true, "day_of_week": true, "day_of_month": true,
-	"day_of_year": true, "month": true, "year": true, "days_in_month": true,
-}
-
-// Carrying makes the operator or function of some name pass on what its operands have lost. It ignores those that it does not take.
-func Carrying(name string, f func(a, b, c Point) Point) func(a, b, c Point) Point {
-	widen, jumps, clamps := Point.widest, abrupt[name], strings.HasPrefix(name, "clamp")
-	if jumps {
-		widen = Point.Outer
-	}
-	return func(a, b, c Point) Point {
-		r := f(a, b, c)
-		if a.lost|b.lost|c.lost == 0 {
-			return r
-		}
-		wide := f(widen(a), widen(b), widen(c))
-		switch r = r.losing(addUp(r.Lower, -wide.Lower), addUp(wide.Upper, -r.Upper)); {
-		case jumps:
-			return r.Rough()
-		case clamps:
-			limits := f(a.within(-inf, inf, false), widen(b), widen(c))
-			return r.confined(limits.Lower, limits.Upper)
-		}
-		return r
-	}
-}
-
-func carrying(name string, op Operator) Operator {
-	f := Carrying(name, func(a, b, _ Point) Point { return op(a, b) })
-	return func(a, b Point) Point {
-		if a.lost|b.lost == 0 {
-			return op(a, b)
-		}
-		return f(a, b, Point{})
-	}
 }
 
 // carrier gives the result of a reduction what it has lost, given its points. Some of those may be absent.
@@ -287,13 +227,13 @@ func carryMean(r Point, points []Point) Point {
 
 func carryDeviation(r Point, points []Point) Point {
 	most := lossesOf(points).most
-	return r.losingAboveZero(most, most)
+	return r.losingAboveZero(r.lostBelow()+most, r.lostAbove()+most)
 }
 
 func carryVariance(r Point, points []Point) Point {
 	most := lossesOf(points).most
 	lost := most * (most + 2*math.Sqrt(r.Upper))
-	return r.losingAboveZero(lost, lost)
+	return r.losingAboveZero(r.lostBelow()+lost, r.lostAbove()+lost)
 }
 
 // losingAboveZero is for a result that is never negative.
@@ -328,13 +268,13 @@ func distance(a, b float64) float64 {
 
 // carryQuantile is carryPick for a result that may lie between two points.
 func carryQuantile(r Point, points []Point) Point {
-	r = carryPick(r, points)
 	if !slices.ContainsFunc(points, Point.HasLost) {
 		return r
 	}
+	picked := carryPick(r, points)
 	below := lostAround(r.Lower, points, func(p *Point) (float64, float64) { return p.Lower, p.lostBelow() })
 	above := lostAround(r.Upper, points, func(p *Point) (float64, float64) { return p.Upper, p.lostAbove() })
-	return r.losing(max(r.lostBelow(), below), max(r.lostAbove(), above))
+	return r.losingMore(max(picked.lostBelow(), below), max(picked.lostAbove(), above))
 }
 
 // lostAround returns the most that one bound has lost in the two points whose bound is next to a figure.
@@ -352,24 +292,43 @@ func lostAround(figure float64, points []Point, bound func(*Point) (v, lost floa
 	return max(lostBefore, lostAfter)
 }
 
-// carryChange is for the change between points of a window, which Prometheus may extrapolate about three times.
-// A slope is that for each second between two points, and a prediction goes on along it.
+// carryChange is for the change between points of a window. A reset that rounding has made up adds a whole value to it.
 func (w *Window) carryChange(name string, r, ahead Point) Point {
 	all := lossesOf(w.Points)
 	if all.most == 0 {
-		return r.losing(0, 0)
+		return r
 	}
-	lost := 8 * all.most
+	r = r.losingChange(name, w.perChange(name, all.most, ahead))
+	if madeUp, _ := w.stepsInDoubt(Comparison{less: true}); madeUp > 0 && countsUp(name) && r.Lower > 0 {
+		return r.within(0, r.Upper, r.MayBeNaN).losing(0, r.lostAbove())
+	}
+	return r
+}
+
+func countsUp(name string) bool { return name == "rate" || name == "irate" || name == "increase" }
+
+// perChange returns what a function of changes loses, if each sample has lost so much. Prometheus may extrapolate
+// about three times. A slope is that for each second between two samples, and a prediction goes on along it.
+func (w *Window) perChange(name string, lost float64, ahead Point) float64 {
+	gap := w.Step
+	if n := len(w.Samples); gap == 0 && n > 1 {
+		gap = (w.Samples[n-1].T - w.Samples[0].T) / int64(n-1)
+	}
+	lost *= 8
 	switch name {
 	case "rate":
-		lost /= seconds(w.To - w.From)
+		return lost / seconds(w.To-w.From)
 	case "irate", "deriv":
-		lost /= seconds(w.Step)
+		return lost / seconds(max(gap, 1))
 	case "predict_linear":
-		lost *= 1 + ahead.magnitude()/seconds(w.Step)
+		return lost * (1 + ahead.magnitude()/seconds(max(gap, 1)))
 	}
-	if counts := name == "rate" || name == "irate" || name == "increase"; counts && r.Lower >= 0 {
-		return r.losingAboveZero(lost, lost)
+	return lost
+}
+
+func (p Point) losingChange(name string, lost float64) Point {
+	if countsUp(name) && p.Lower >= 0 {
+		return p.losingAboveZero(p.lostBelow()+lost, p.lostAbove()+lost)
 	}
-	return r.losing(lost, lost)
+	return p.losingMore(lost, lost)
 }

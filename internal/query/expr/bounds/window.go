@@ -8,9 +8,9 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 
-	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/internal/query/gist"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/model/exact"
 )
 
 // Window is what is known of one series in the time (From, To], in milliseconds.
@@ -130,7 +130,7 @@ func (c *Caller) prometheus(name string, w *Window, parameter float64) (float64,
 // Call returns a function of a window. The parameter is the share of quantile_over_time, or how many
 // seconds after the window predict_linear looks. For other functions it is exactly 0.
 func (c *Caller) Call(f WindowFunction, w *Window, parameter Point) Point {
-	switch r := c.call(f, w, parameter); {
+	switch r := w.ownRounding(f, c.call(f, w, parameter), parameter); {
 	case f.carry != nil:
 		return f.carry(r, w.Points)
 	case f.fewest > 1:
@@ -187,7 +187,10 @@ func (c *Caller) roundedOnce(p Point, w *Window, mean bool) Point {
 	if mean {
 		n = len(c.values)
 	}
-	total := vector.TotalBinary(c.values)
+	if slices.ContainsFunc(c.values, func(v float64) bool { return !finite(v) }) {
+		return p
+	}
+	total := exact.Total(c.values)
 	v, side := nearest(total, n, p.Lower)
 	return p.At(v).Rounded(model.Rounding(side)).ofFiniteTerms(!total.IsInf(), !total.IsInf())
 }

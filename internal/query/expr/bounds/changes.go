@@ -1,0 +1,240 @@
+package bounds
+
+import (
+	"math"
+
+	"github.com/lacuna-archive/lacuna/internal/query/gist"
+)
+
+// This file has what the functions of a window lose by their own arithmetic.
+
+// ownRounding corrects what Prometheus makes of a window.
+func (w *Window) ownRounding(f WindowFunction, r, parameter Point) Point {
+	if r.Presence == Absent || r.onlyNaN() {
+		return r
+	}
+	known := len(w.Doubts) == 0 && finite(r.Lower)
+	switch f.name {
+	case "changes", "resets":
+		return w.doubtSteps(f, r)
+	case "quantile_over_time":
+		return r.interpolated(parameter, w.each)
+	case "stddev_over_time", "stdvar_over_time":
+		return r.spread(f.name == "stdvar_over_time", w.eachSample)
+	case "delta", "increase", "rate":
+		if known {
+			return r.corrected(w.stretched(f))
+		}
+	case "idelta", "irate":
+		if r.Known() && finite(r.Lower) && len(w.Samples) > 1 && (known || r.Lower != 0) {
+			return r.corrected(w.lastChange(f))
+		}
+	}
+	if f.fewest < 2 {
+		return r
+	}
+	all := extentOf(w.each)
+	if all.least == all.greatest && len(w.Doubts) == 0 {
+		return r
+	}
+	lost := w.perChange(f.name, all.size()*fewRoundings, parameter)
+	if all.round && f.Gist != 0 {
+		lost = 0
+	}
+	return r.losingChange(f.name, lost).approximate(r.Upper == 0)
+}
+
+// corrected returns the point with the value and the losses of another, if that is a number.
+func (p Point) corrected(by Point) Point {
+	if !by.Known() || !finite(by.Lower) {
+		return p.approximate(false)
+	}
+	return p.At(by.Lower).losing(by.lostBelow(), by.lostAbove())
+}
+
+// stretched is delta, increase or rate for a window without doubts. It divides last, so that a short result is exact.
+func (w *Window) stretched(f WindowFunction) Point {
+	first, last := w.Samples[0], w.Samples[len(w.Samples)-1]
+	change := minus(Exactly(last.F), Exactly(first.F))
+	if f.Gist == gist.Counter {
+		change = plus(change, w.beforeResets())
+	}
+	if change.Lower == 0 && change.lost == 0 {
+		return change
+	}
+	// Times count parts of a millisecond, so that half the mean interval is whole.
+	sampled, parts := float64(last.T-first.T), 2*float64(w.count()-1)
+	reach := func(ms int64) float64 {
+		if isNear(ms, last.T-first.T, w.count()) {
+			return float64(ms) * parts
+		}
+		return sampled
+	}
+	before, after, per := reach(first.T-w.From), reach(w.To-last.T), sampled*parts
+	var total Point
+	if f.Gist == gist.Counter && change.Lower > 0 && first.F >= 0 && per*(first.F/change.Lower) < before {
+		total = plus(times(change, Exactly(per+after)), times(Exactly(first.F), Exactly(per))) // it began at 0
+	} else {
+		total = times(change, Exactly(per+before+after))
+	}
+	if f.name == "rate" {
+		return over(total, times(Exactly(per), Exactly(seconds(w.To-w.From))))
+	}
+	return over(total, Exactly(per))
+}
+
+// beforeResets returns the sum of a counter's values before each of its resets.
+func (w *Window) beforeResets() Point {
+	total := Exactly(w.gist.Steps)
+	if w.gist.Count > 0 {
+		if lost := math.Abs(total.Lower) * fewRoundings * float64(w.gist.Count); !total.isRound() {
+			return total.losing(lost, lost)
+		}
+		return total
+	}
+	for i, s := range w.Samples[1:] {
+		if before := w.Samples[i].F; s.F < before {
+			total = plus(total, Exactly(before))
+		}
+	}
+	return total
+}
+
+// lastChange is idelta or irate.
+func (w *Window) lastChange(f WindowFunction) Point {
+	before, last := w.Samples[len(w.Samples)-2], w.Samples[len(w.Samples)-1]
+	change := minus(Exactly(last.F), Exactly(before.F))
+	if f.name == "idelta" {
+		return change
+	}
+	if last.F < before.F {
+		change = Exactly(last.F)
+	}
+	return over(change, Exactly(seconds(last.T-before.T)))
+}
+
+// stepsInDoubt counts the neighbours between which rounding may have made up a step, and those where it may have hidden one.
+func (w *Window) stepsInDoubt(step Comparison) (madeUp, hidden float64) {
+	var before Point
+	for _, p := range w.Points {
+		if !p.exact() {
+			continue
+		}
+		if before.Presence == Certain && step.Passes(p, before) == Possible {
+			if step.passes(p, before) == Certain {
+				madeUp++
+			} else {
+				hidden++
+			}
+		}
+		before = p
+	}
+	return madeUp, hidden
+}
+
+func (w *Window) doubtSteps(f WindowFunction, r Point) Point {
+	madeUp, hidden := w.stepsInDoubt(Comparison{less: true, greater: f.Gist == gist.Changes})
+	return r.within(max(r.Lower-madeUp, 0), r.Upper+hidden, false)
+}
+
+func (w *Window) eachSample(yield func(float64)) {
+	for _, s := range w.Samples {
+		yield(s.F)
+	}
+}
+
+// each yields the values of the samples and the bounds of the doubts.
+func (w *Window) each(yield func(float64)) {
+	w.eachSample(yield)
+	for _, d := range w.Doubts {
+		yield(d.Lower)
+		yield(d.Upper)
+	}
+}
+
+// figures yields those from which a result was computed.
+type figures func(yield func(float64))
+
+func boundsOf(points []Point) figures {
+	return func(yield func(float64)) {
+		for i := range points {
+			if yield(points[i].Lower); !points[i].Known() {
+				yield(points[i].Upper)
+			}
+		}
+	}
+}
+
+func valuesOf(points []Point) figures {
+	return func(yield func(float64)) {
+		for i := range points {
+			if points[i].exact() {
+				yield(points[i].Lower)
+			}
+		}
+	}
+}
+
+// extent describes the finite ones of some figures.
+type extent struct {
+	least, greatest, count float64
+	round                  bool
+}
+
+func extentOf(each figures) extent {
+	e := extent{least: inf, greatest: -inf, round: true}
+	each(func(v float64) {
+		if finite(v) {
+			e = extent{min(e.least, v), max(e.greatest, v), e.count + 1, e.round && isRound(v)}
+		}
+	})
+	return e
+}
+
+func (e extent) size() float64 { return max(-e.least, e.greatest, 0) }
+
+// interpolated gives a quantile what it loses between the two figures beside it.
+func (p Point) interpolated(share Point, each figures) Point {
+	lost := func(bound float64) float64 {
+		before, after, same := -inf, inf, 0
+		each(func(v float64) {
+			switch {
+			case v < bound:
+				before = max(before, v)
+			case v > bound:
+				after = min(after, v)
+			case v == bound:
+				same++
+			}
+		})
+		if same > 0 || !finite(bound) || share.isRound() && isRound(before) && isRound(after) && isRound(bound) {
+			return 0
+		}
+		beside := extentOf(func(yield func(float64)) { yield(before); yield(after) })
+		return (beside.size() + max(beside.greatest-beside.least, 0)*extentOf(each).count) * fewRoundings
+	}
+	below := lost(p.Lower)
+	if p.Known() {
+		return p.losingMore(below, below)
+	}
+	return p.losingMore(below, lost(p.Upper))
+}
+
+// spread gives a variance, or else a deviation, what it loses by the running mean of the exact values.
+func (p Point) spread(squared bool, each figures) Point {
+	all := extentOf(each)
+	if !p.Known() {
+		p = p.approximate(all.round)
+	}
+	if !(all.least < all.greatest) || all.round && all.size() < 0x1p23 && p.isRound() {
+		return p
+	}
+	lost := func(bound float64) float64 {
+		most := all.size() * fewRoundings * math.Sqrt(all.count)
+		if squared {
+			return most * (most + 2*math.Sqrt(bound))
+		}
+		return most
+	}
+	return p.losingAboveZero(p.lostBelow()+lost(p.Lower), p.lostAbove()+lost(p.Upper))
+}
