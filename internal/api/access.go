@@ -41,6 +41,8 @@ func (s *server) authorize(r *http.Request, need access) (*http.Request, error) 
 	case !s.Tokens:
 		if err = cmp.Or(checkHost(r), checkOrigin(r)); err == nil && need == admin {
 			err = checkOwner(r)
+		} else if err == nil && need < probe {
+			err = s.checkGuest(r)
 		}
 	case need >= probe:
 		return r, nil

@@ -18,6 +18,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/api/promapi"
 	"github.com/lacuna-archive/lacuna/internal/api/web"
+	"github.com/lacuna-archive/lacuna/internal/base/localuser"
 	"github.com/lacuna-archive/lacuna/internal/ingest"
 	"github.com/lacuna-archive/lacuna/internal/inventory/keeper"
 	"github.com/lacuna-archive/lacuna/internal/memory"
@@ -51,8 +52,9 @@ type Config struct {
 	Registry *prometheus.Registry
 	Logger   *slog.Logger
 	// Tokens says that callers need a token. Without it, the node must listen
-	// on loopback alone, and every local program is an administrator.
+	// on loopback alone, where its own user and root are administrators, and Guests may read and write.
 	Tokens bool
+	Guests localuser.Guests
 }
 
 type server struct {

@@ -1,13 +1,13 @@
 package api
 
 import (
-	"net"
 	"net/http"
 	"net/netip"
 	"net/url"
 	"strings"
 
 	"github.com/lacuna-archive/lacuna/internal/base/localuser"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // A node without tokens trusts every program on its machine, and a browser is
@@ -42,11 +42,19 @@ func isLoopback(hostPort string) bool {
 
 // checkOwner refuses the other users of the machine what only an administrator may do.
 func checkOwner(r *http.Request) error {
-	local, _ := r.Context().Value(http.LocalAddrContextKey).(net.Addr)
-	remote, err := netip.ParseAddrPort(r.RemoteAddr)
-	if err != nil || !localuser.IsOther(local, net.TCPAddrFromAddrPort(remote)) {
+	if _, refused := (localuser.Guests{}).Refuse(r.Context()); !refused {
 		return nil
 	}
 	return forbidden("a node without credentials takes this only from its own user and root: " +
 		"run the command as one of those, or set up credentials with lacuna init")
+}
+
+// checkGuest gives a 401, after which agents and relays keep their readings and try again.
+func (s *server) checkGuest(r *http.Request) error {
+	name, refused := s.Guests.Refuse(r.Context())
+	if !refused {
+		return nil
+	}
+	return wire.Errorf(http.StatusUnauthorized, wire.CodeUnauthorized, "this node has no credentials, and does not admit the user %s: "+
+		"start it with --allow-user %[1]s, or set up credentials with lacuna init", name)
 }

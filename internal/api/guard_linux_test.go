@@ -1,12 +1,12 @@
 package api
 
 import (
-	"context"
 	"net"
 	"net/http"
 	"net/http/httptest"
 	"testing"
 
+	"github.com/lacuna-archive/lacuna/internal/base/localuser"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
@@ -21,17 +21,27 @@ func TestAClosedConnectionIsNoAdministrators(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	ctx := context.WithValue(t.Context(), http.LocalAddrContextKey, l.Addr())
-	r := httptest.NewRequestWithContext(ctx, http.MethodPost, "http://localhost/", nil)
-	r.RemoteAddr = caller.LocalAddr().String()
-	if _, err := new(server).authorize(r, admin); err != nil {
+	c, err := l.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	ask := func(guests localuser.Guests, need access) error {
+		r := httptest.NewRequestWithContext(localuser.WithCaller(t.Context(), c), http.MethodPost, "http://localhost/", nil)
+		_, err := (&server{Config: Config{Guests: guests}}).authorize(r, need)
+		return err
+	}
+	if err := ask(localuser.Guests{}, admin); err != nil {
 		t.Errorf("the node's own user got %v", err)
 	}
 	_ = caller.Close()
-	if _, err := new(server).authorize(r, admin); !wire.HasCode(err, wire.CodeForbidden) {
+	if err := ask(localuser.Everyone, admin); !wire.HasCode(err, wire.CodeForbidden) {
 		t.Errorf("an unknown user got %v", err)
 	}
-	if _, err := new(server).authorize(r, writer); err != nil {
+	if err := ask(localuser.Guests{}, writer); !wire.HasCode(err, wire.CodeUnauthorized) {
 		t.Errorf("an unknown user's write got %v", err)
+	}
+	if err := ask(localuser.Everyone, writer); err != nil {
+		t.Errorf("where all are admitted, it got %v", err)
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/base/localuser"
 	"github.com/lacuna-archive/lacuna/internal/base/reread"
 	"github.com/lacuna-archive/lacuna/internal/feed/relay"
 	"github.com/lacuna-archive/lacuna/internal/feed/spool"
@@ -31,6 +32,7 @@ type relayCmd struct {
 	PassLabel    []string        `placeholder:"NAME" help:"Labels of the series that become those of their machines, such as gpu,rack."`
 	Listen       string          `default:"127.0.0.1:7690" help:"Where to listen. Beyond loopback, it takes --secret-file, --tls-cert and --tls-key."`
 	SecretFile   string          `placeholder:"FILE" help:"File with the bearer token that senders must present."`
+	AllowUser    []string        `placeholder:"USER" help:"Without a secret, the users who may send besides this one and root, such as prometheus; or all."`
 	TLSCert      string          `name:"tls-cert" and:"tls" placeholder:"FILE" help:"The relay's certificate, in PEM."`
 	TLSKey       string          `name:"tls-key" and:"tls" placeholder:"FILE" help:"The certificate's key, in PEM."`
 }
@@ -77,6 +79,13 @@ func (c *relayCmd) Run(ctx context.Context, console *Console) error {
 		}
 		cfg.Secret = secret.Get
 	}
+	dir, err := c.folder("relay")
+	if err != nil {
+		return err
+	}
+	if cfg.Guests, err = localuser.GuestsOf(dir, c.AllowUser); err != nil {
+		return err
+	}
 	listener, scheme, err := c.listen(console)
 	if err != nil {
 		return err
@@ -91,7 +100,7 @@ func (c *relayCmd) Run(ctx context.Context, console *Console) error {
 		defer stop()
 		background.Go(func() { handler.Run(ctx) })
 		server := &http.Server{
-			Handler: handler, ErrorLog: slog.NewLogLogger(log.Handler(), slog.LevelWarn),
+			Handler: handler, ConnContext: localuser.WithCaller, ErrorLog: slog.NewLogLogger(log.Handler(), slog.LevelWarn),
 			ReadHeaderTimeout: 10 * time.Second, ReadTimeout: time.Minute, IdleTimeout: 10 * time.Minute,
 		}
 		log.Info("taking remote write", "url", scheme+"://"+listener.Addr().String()+relay.WritePath)

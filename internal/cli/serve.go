@@ -14,6 +14,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/api/auth"
+	"github.com/lacuna-archive/lacuna/internal/base/localuser"
 	"github.com/lacuna-archive/lacuna/internal/base/marker"
 	"github.com/lacuna-archive/lacuna/internal/inventory/keeper"
 	"github.com/lacuna-archive/lacuna/internal/node"
@@ -31,6 +32,7 @@ type serveCmd struct {
 	Retention    *retention      `placeholder:"DURATION" help:"How long to keep readings, or forever. A new cluster records it (default: 90d); later it can only lengthen that."`
 	ReplaceAfter client.Duration `default:"10m" help:"How long a node may be silent before its shards are copied to others (default: ${default})."`
 	Credentials  string          `env:"LACUNA_CREDENTIALS" placeholder:"DIR" help:"Folder that lacuna init made. Needed to listen beyond loopback."`
+	AllowUser    []string        `placeholder:"USER" help:"Without credentials, the users who may read and write besides this one and root, or all."`
 	TrustDisk    bool            `help:"For this start, vouch that no later data folder of this node is to be had, and go on without peers that are away or have lost data. On an older copy, this gives up what was saved since."`
 	MarkerDir    marker.Folder   `env:"LACUNA_MARKER_DIR" placeholder:"DIR" help:"Folder on a tmpfs for the marker, which proves after a restart that the data folder is current (default: /dev/shm/lacuna-UID)."`
 	LogFormat    string          `enum:"text,json" default:"text" help:"Format of the log on standard error: text or json."`
@@ -83,6 +85,9 @@ func (c *serveCmd) Run(ctx context.Context, console *Console) (err error) {
 		}()
 	}
 	if cfg.Resources, err = node.TuneProcess(); err != nil {
+		return err
+	}
+	if cfg.Guests, err = localuser.GuestsOf(c.Data, c.AllowUser); err != nil {
 		return err
 	}
 	n, err := node.Start(cfg)

@@ -18,11 +18,12 @@ import (
 )
 
 type upCmd struct {
-	Nodes     int    `default:"3" help:"Number of nodes, from 3 to 100 (default: ${default})."`
-	Data      string `default:"lacuna-data" placeholder:"DIR" help:"Folder for the nodes' data and logs, kept from one run to the next (default: ${default})."`
-	Port      int    `default:"7700" help:"First port. The nodes take one each for clients, then one each for peers (default: ${default})."`
-	Retention string `help:"How long a new cluster keeps readings, such as 90d (default: forever). Later it can only lengthen that."`
-	Demo      bool   `help:"Feed the cluster from a simulated federation whose links flap."`
+	Nodes     int      `default:"3" help:"Number of nodes, from 3 to 100 (default: ${default})."`
+	Data      string   `default:"lacuna-data" placeholder:"DIR" help:"Folder for the nodes' data and logs, kept from one run to the next (default: ${default})."`
+	Port      int      `default:"7700" help:"First port. The nodes take one each for clients, then one each for peers (default: ${default})."`
+	Retention string   `help:"How long a new cluster keeps readings, such as 90d (default: forever). Later it can only lengthen that."`
+	AllowUser []string `placeholder:"USER" help:"The users who may read and write besides this one and root, or all."`
+	Demo      bool     `help:"Feed the cluster from a simulated federation whose links flap."`
 }
 
 // demoPage shows a site whose link goes down and comes back every few minutes.
@@ -55,8 +56,12 @@ func (c *upCmd) Run(ctx context.Context, console *Console) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	go stopWithGoRun(ctx, stop)
+	args := c.retentionArgs()
+	for _, name := range c.AllowUser {
+		args = append(args, "--allow-user="+name)
+	}
 	cluster, err := localcluster.Start(localcluster.Config{
-		Nodes: c.Nodes, Dir: c.Data, BasePort: c.Port, Args: c.retentionArgs(),
+		Nodes: c.Nodes, Dir: c.Data, BasePort: c.Port, Args: args,
 	})
 	if err != nil {
 		return err

@@ -39,6 +39,8 @@ type Config struct {
 	Markers marker.Host
 	// Credentials turn on TLS and tokens. Without them the node listens only on loopback.
 	Credentials *auth.Credentials
+	// Guests are the other users of the machine who may read and write if there are no credentials.
+	Guests localuser.Guests
 	Resources
 	Logger *slog.Logger
 

@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"net/http"
 	"path/filepath"
 	"sync"
@@ -22,6 +23,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/lacuna-archive/lacuna/internal/api"
+	"github.com/lacuna-archive/lacuna/internal/base/localuser"
 	"github.com/lacuna-archive/lacuna/internal/base/vfs"
 	"github.com/lacuna-archive/lacuna/internal/ingest"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
@@ -169,9 +171,11 @@ func (n *Node) assemble() (err error) {
 	n.http = &http.Server{
 		Handler: api.New(api.Config{
 			Node: n, Keeper: n.keeper, Ingest: n.ingest, Queries: n.queries, Account: n.account,
-			Registry: n.registry, Logger: n.log, Tokens: cfg.Credentials != nil,
+			Registry: n.registry, Logger: n.log, Tokens: cfg.Credentials != nil, Guests: cfg.Guests,
 		}),
-		ConnContext:       withDistance,
+		ConnContext: func(ctx context.Context, c net.Conn) context.Context {
+			return localuser.WithCaller(withDistance(ctx, c), c)
+		},
 		ConnState:         n.connections.track,
 		ReadHeaderTimeout: 10 * time.Second,
 		ReadTimeout:       2 * time.Minute,

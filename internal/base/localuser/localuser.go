@@ -1,26 +1,49 @@
-// Package localuser tells whose program is at the other end of a loopback connection.
+// Package localuser tells whose program is at the other end of a loopback connection, and keeps other users out.
+// Where the system does not tell, it admits everyone.
 package localuser
 
 import (
+	"context"
 	"net"
 	"os"
+	"sync"
 )
 
-// IsOther tells whether the other end of a connection may belong to a user who is neither this process's nor root.
-// It is false where the system does not tell.
-func IsOther(local, remote net.Addr) bool { return isOtherThan(os.Geteuid(), local, remote) }
+// nobody owns a socket that its program has closed.
+const nobody = -1
 
-func isOtherThan(user int, local, remote net.Addr) bool {
-	near, _ := local.(*net.TCPAddr)
-	far, _ := remote.(*net.TCPAddr)
+var ownID = os.Geteuid()
+
+func callerOn(c net.Conn) int {
+	near, _ := c.LocalAddr().(*net.TCPAddr)
+	far, _ := c.RemoteAddr().(*net.TCPAddr)
 	if near == nil || far == nil {
-		return false
+		return ownID
 	}
 	owner, err := ownerOf(far.AddrPort(), near.AddrPort())
-	if err != nil { // its program has closed it, unless no socket can be looked up at all
-		return canTell()
+	switch {
+	case err == nil:
+		return owner
+	case canTell():
+		return nobody
 	}
-	return owner != user && owner != 0
+	return ownID
+}
+
+type callerKey struct{}
+
+// WithCaller returns the context for the requests of a connection, which [Guests.Refuse] needs.
+func WithCaller(ctx context.Context, c net.Conn) context.Context {
+	return context.WithValue(ctx, callerKey{}, sync.OnceValue(func() int { return callerOn(c) }))
+}
+
+// Refuse tells whether the user who sent a request is kept out, and names that user if so.
+func (g Guests) Refuse(ctx context.Context) (name string, refused bool) {
+	caller, connected := ctx.Value(callerKey{}).(func() int)
+	if g.everyone || !connected || g.admit(caller()) {
+		return "", false
+	}
+	return nameOf(caller()), true
 }
 
 // Listener closes the connections of other users.
@@ -30,7 +53,7 @@ type Listener struct{ net.Listener }
 func (l Listener) Accept() (net.Conn, error) {
 	for {
 		c, err := l.Listener.Accept()
-		if err != nil || !IsOther(c.LocalAddr(), c.RemoteAddr()) {
+		if err != nil || (Guests{}).admit(callerOn(c)) {
 			return c, err
 		}
 		_ = c.Close() // nothing was sent

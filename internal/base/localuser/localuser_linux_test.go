@@ -21,11 +21,11 @@ func TestAConnectionIsItsUsersUntilThatClosesIt(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer c.Close()
-	user := os.Geteuid()
-	if got := isOtherThan(user+1, c.LocalAddr(), c.RemoteAddr()); got != (user != 0) {
-		t.Errorf("to another user's node, user %d is another: %v", user, got)
+	if got := callerOn(c); got != os.Geteuid() {
+		t.Errorf("the caller is user %d", got)
 	}
-	if _ = caller.Close(); !IsOther(c.LocalAddr(), c.RemoteAddr()) {
+	_ = caller.Close()
+	if _, refused := (Guests{}).Refuse(WithCaller(t.Context(), c)); !refused {
 		t.Error("a closed socket passes for root's")
 	}
 }

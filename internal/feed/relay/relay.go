@@ -26,6 +26,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/base/localuser"
 	"github.com/lacuna-archive/lacuna/internal/base/sleep"
 	"github.com/lacuna-archive/lacuna/internal/feed/cadence"
 	"github.com/lacuna-archive/lacuna/internal/feed/naming"
@@ -56,6 +57,8 @@ type Config struct {
 	Interval client.Duration
 	// Secret, if set, returns what must come with each request as a bearer token.
 	Secret func() string
+	// Guests are the other users of the machine who may send if there is no secret.
+	Guests localuser.Guests
 	Spool  *spool.Spool
 	Log    *slog.Logger
 	// Now is the clock. The default is [time.Now].
@@ -232,10 +235,18 @@ func (r *Relay) warn(kind, message string, args ...any) {
 	limit.(*rate.Sometimes).Do(func() { r.Log.Warn(message, args...) })
 }
 
-// guard keeps out requests without the secret, and those that a web page makes through a browser.
+// guard keeps out requests without the secret, those of other users if there is none, and those that a web page makes through a browser.
 func (r *Relay) guard(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
-		switch {
+		guests := r.Guests
+		if r.Secret != nil {
+			guests = localuser.Everyone
+		}
+		switch name, refused := guests.Refuse(req.Context()); {
+		case refused: // after a 401 or a 403, the sender would drop its samples
+			mend := "start the relay with --allow-user " + name
+			r.warn("user", "a sender is kept out, and must hold its samples: "+mend)
+			http.Error(w, "the relay does not admit this user: "+mend, http.StatusServiceUnavailable)
 		case r.Secret != nil && !presents(req, r.Secret()):
 			r.warn("secret", "a sender has the wrong secret, and may drop what it sent", "from", req.RemoteAddr)
 			w.Header().Set("WWW-Authenticate", "Bearer")
