@@ -20,47 +20,53 @@ const (
 	firstRequestAfter = 3 * time.Second
 	// Over crowdOfFresh such connections are a crowd, however young they are.
 	crowdOfFresh = 64
+	// At the limit, newcomers wait for room: for mostPatience in all, of which each gives patienceEach back.
+	// So however the others stall, hundreds a second come in.
+	mostPatience, patienceEach = 2 * time.Second, 4 * time.Millisecond
 	// freeHeadBytes is how much may arrive ahead of a request, handshake and headers together, before
 	// it counts on the account of memory. Each further byte may take headByteBytes once it is parsed.
 	freeHeadBytes, headByteBytes = 64 << 10, 16
 )
 
 // connections is a listener that bounds the clients' open connections, so that they cannot use up the
-// descriptors that the log and the peers need. At the limit it closes an old connection rather than
-// stop accepting, since clients that do nothing could otherwise keep all others out.
+// descriptors that the log and the peers need. At the limit it waits for replies to end their connections, which
+// breaks nothing. If that takes long it closes one, since clients that do nothing could otherwise keep all others out.
 type connections struct {
 	net.Listener
 	limit   int
 	account *memory.Account
+	// left tells Accept that a connection has ended, or may be shed.
+	left chan struct{}
 
 	mu sync.Mutex
-	// Each holds the connections in one state, in the order in which they entered it.
-	fresh, idle, active list.List
-	evicted             int
-	parting             int // how many of the active ones end with their requests
+	// Each holds the connections in one state, in the order in which they entered it. Queued ones are those
+	// of the Go client's producers that wait for a handshake. Others are fresh until their first request.
+	fresh, queued, idle, active list.List
+	evicted                     int
+	parting                     int // how many of the active ones end with their requests
+	patience                    time.Duration
 }
 
 func limitConnections(l net.Listener, limit int, account *memory.Account) *connections {
-	return &connections{Listener: l, limit: limit, account: account}
+	return &connections{Listener: l, limit: limit, account: account, left: make(chan struct{}, 1), patience: mostPatience}
 }
 
 // clientConn is one of the connections.
 type clientConn struct {
 	net.Conn
-	all      *connections
-	accepted time.Time
-	host     string
+	all  *connections
+	host string
 	// head counts the bytes that have arrived ahead of the next request. It is -1 while one is served.
 	head       atomic.Int64
 	headMemory *memory.Reservation
-	// asker says that its ClientHello was not a producer's.
-	asker atomic.Bool
 
 	// Guarded by all.mu. state is nil once the connection is closed.
 	state   *list.List
 	place   *list.Element
 	since   time.Time // it has been in that state
 	parting bool
+	// shed ends the wait of a queued connection.
+	shed func()
 }
 
 func (cs *connections) Accept() (net.Conn, error) {
@@ -68,40 +74,72 @@ func (cs *connections) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &clientConn{Conn: conn, all: cs, accepted: time.Now()}
+	c := &clientConn{Conn: conn, all: cs}
 	c.host, _, _ = net.SplitHostPort(conn.RemoteAddr().String())
 	c.headMemory = cs.account.Open(context.Background(), c.host)
 	var victim *clientConn
 	cs.mu.Lock()
+	cs.awaitRoom()
 	if cs.count() >= cs.limit {
-		victim = cs.leastNeeded(c.accepted)
+		victim = cs.leastNeeded(time.Now())
 		victim.moveTo(nil)
 		cs.evicted++
 	}
 	c.moveTo(&cs.fresh)
 	cs.mu.Unlock()
 	if victim != nil {
+		if victim.shed != nil {
+			victim.shed()
+		}
 		_ = victim.Close() // its goroutine finds that out, and does the rest
 	}
 	return c, nil
 }
 
-func (cs *connections) count() int { return cs.fresh.Len() + cs.idle.Len() + cs.active.Len() }
+func (cs *connections) count() int {
+	return cs.fresh.Len() + cs.queued.Len() + cs.idle.Len() + cs.active.Len()
+}
+
+// awaitRoom waits, while patience lasts, until a newcomer can come in without breaking a request. cs.mu is held,
+// except while it waits.
+func (cs *connections) awaitRoom() {
+	const lookEvery = 10 * time.Millisecond
+	for cs.count() >= cs.limit && cs.patience > 0 && cs.needless(time.Now()) == nil {
+		began := time.Now()
+		cs.mu.Unlock()
+		select {
+		case <-cs.left:
+		case <-time.After(lookEvery):
+		}
+		cs.mu.Lock()
+		cs.patience -= min(time.Since(began), 2*lookEvery) // beyond that, this process has stalled
+	}
+	cs.patience = min(cs.patience+patienceEach, mostPatience)
+}
+
+func oldest(state *list.List) *clientConn { return state.Front().Value.(*clientConn) }
+
+// needless returns a connection on which no request is to be expected, if there is one.
+func (cs *connections) needless(now time.Time) *clientConn {
+	switch {
+	case cs.fresh.Len() > 0 && now.Sub(oldest(&cs.fresh).since) > firstRequestAfter:
+		return oldest(&cs.fresh)
+	case cs.idle.Len() > 0 && now.Sub(oldest(&cs.idle).since) > abandonedAfter:
+		return oldest(&cs.idle)
+	case cs.queued.Len() > 0:
+		return oldest(&cs.queued)
+	}
+	return nil
+}
 
 // leastNeeded chooses the connection to close: one that never made a request, else the longest idle.
 // Young ones go only if they are many, or else each newcomer would close the one before.
 func (cs *connections) leastNeeded(now time.Time) *clientConn {
-	oldest := func(state *list.List) *clientConn { return state.Front().Value.(*clientConn) }
+	if c := cs.needless(now); c != nil {
+		return c
+	}
 	switch {
-	case cs.fresh.Len() > 0 && now.Sub(oldest(&cs.fresh).accepted) > firstRequestAfter:
-		return oldest(&cs.fresh)
 	case cs.fresh.Len() > max(cs.limit/8, crowdOfFresh):
-		// A crowd that waits for handshakes must push out neither those that are in use, nor the askers who pass it.
-		for e, n := cs.fresh.Front(), 0; n < crowdOfFresh/2; e, n = e.Next(), n+1 {
-			if c := e.Value.(*clientConn); !c.asker.Load() {
-				return c
-			}
-		}
 		return oldest(&cs.fresh)
 	case cs.idle.Len() > 0:
 		return oldest(&cs.idle)
@@ -135,6 +173,21 @@ func (c *clientConn) moveTo(state *list.List) {
 	}
 }
 
+// queue has a connection count as queued until done is called. Meanwhile it may be shed, to make room.
+func (c *clientConn) queue(shed func()) (done func()) {
+	move := func(state *list.List, shed func()) {
+		c.all.mu.Lock()
+		defer c.all.mu.Unlock()
+		if c.state != nil {
+			c.shed = shed
+			c.moveTo(state)
+		}
+	}
+	move(&c.all.queued, shed)
+	c.all.wake()
+	return func() { move(&c.all.fresh, nil) }
+}
+
 // track is for [http.Server.ConnState].
 func (cs *connections) track(conn net.Conn, state http.ConnState) {
 	c := underlying(conn)
@@ -156,6 +209,16 @@ func (cs *connections) track(conn net.Conn, state http.ConnState) {
 	defer cs.mu.Unlock()
 	if c.state != nil {
 		c.moveTo(next)
+	}
+	if next == nil {
+		cs.wake()
+	}
+}
+
+func (cs *connections) wake() {
+	select {
+	case cs.left <- struct{}{}:
+	default:
 	}
 }
 

@@ -88,7 +88,7 @@ func TestTheLeastNeededConnectionIsSilentOrOfTheBusiestHost(t *testing.T) {
 	for _, host := range []string{"modest", "greedy", "greedy"} {
 		(&clientConn{host: host}).moveTo(&all.active)
 	}
-	(&clientConn{host: "silent", accepted: now}).moveTo(&all.fresh)
+	(&clientConn{host: "silent"}).moveTo(&all.fresh)
 	if got := all.leastNeeded(now).host; got != "greedy" {
 		t.Errorf("while one is still shaking hands: %s", got)
 	}

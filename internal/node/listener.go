@@ -33,6 +33,10 @@ const (
 	handshakeTimeout = 10 * time.Second
 )
 
+// shedAlert is the TLS record that errHandshakeShed causes: the fatal alert internal_error. From it, the Go client
+// knows that the node lives, and stays away for a while.
+const shedAlert = "\x15\x03\x03\x00\x02\x02\x50"
+
 var errHandshakeShed = errors.New("too many TLS handshakes are waiting")
 
 // listenTLS serves TLS to clients, of which tens of thousands may come at once.
@@ -65,8 +69,6 @@ func listenTLS(l net.Listener, config *tls.Config, cores int, crowded, starved f
 		queue, patient := askers, slices.Contains(hello.SupportedProtos, wire.ProducerProtocol)
 		if patient || len(hello.SupportedProtos) == 0 {
 			queue = producers
-		} else if c, counted := hello.Conn.(*queuedConn).Conn.(*clientConn); counted {
-			c.asker.Store(true)
 		}
 		if !hello.Conn.(*queuedConn).awaitTurn(queue, patient) {
 			return nil, errHandshakeShed
@@ -115,7 +117,14 @@ func (c *queuedConn) awaitTurn(q *handshakeQueue, patient bool) bool {
 		_, err := io.WriteString(c.Conn, wire.StillQueued)
 		return err == nil
 	}
-	if !q.enter(waitOn) {
+	evicted := make(chan struct{})
+	if counted, ok := c.Conn.(*clientConn); ok && patient {
+		defer counted.queue(func() {
+			_, _ = io.WriteString(c.Conn, shedAlert) // it is closed either way
+			close(evicted)
+		})()
+	}
+	if !q.enter(waitOn, evicted) {
 		return false
 	}
 	c.holding.Store(q)
@@ -162,7 +171,7 @@ type handshakeQueue struct {
 
 // enter waits for a turn, and reports whether it got one before it was stale. That is after
 // staleAfter, unless waitOn then says, now and then, to wait on.
-func (q *handshakeQueue) enter(waitOn func() bool) bool {
+func (q *handshakeQueue) enter(waitOn func() bool, evicted <-chan struct{}) bool {
 	granted := make(chan bool, 1)
 	q.mu.Lock()
 	place := q.waiting.PushBack(granted)
@@ -178,12 +187,15 @@ func (q *handshakeQueue) enter(waitOn func() bool) bool {
 		case turn := <-granted:
 			return turn
 		case <-time.After(wait):
-			if !waitOn() {
-				q.mu.Lock()
-				q.decide(place, false)
-				q.mu.Unlock()
+			if waitOn() {
+				continue
 			}
+		case <-evicted:
 		}
+		q.mu.Lock()
+		q.decide(place, false)
+		q.mu.Unlock()
+		return <-granted
 	}
 }
 

@@ -218,7 +218,7 @@ func TestAFullQueueShedsItsOldest(t *testing.T) {
 		shed := make(chan int, maxWaitingHandshakes+2)
 		for i := range cap(shed) {
 			go func() {
-				if !q.enter(func() bool { return false }) {
+				if !q.enter(func() bool { return false }, nil) {
 					shed <- i
 				}
 			}()
