@@ -15,6 +15,6 @@ func (c *Client) Await(ctx context.Context, former string, sites ...string) (wai
 		d.Waits = append(d.Waits, wire.Wait{Archive: former, Site: site})
 	}
 	var out Declared
-	err := c.callJSON(ctx, &request{method: http.MethodPost, target: "/v1/machines", producing: c.producer}, d, &out)
+	err := c.callJSON(ctx, &request{method: http.MethodPost, target: "/v1/machines"}, d, &out)
 	return out.Waits, err
 }

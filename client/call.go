@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -42,8 +43,8 @@ type call struct {
 	connected chan struct{}
 	// paused holds back all nodes, when the archive paces writes or is overloaded.
 	paused time.Time
-	// turnedAway counts the replies of 429.
-	turnedAway int
+	// refusals counts the attempts that living nodes have turned down, and turnedAway those of overloaded ones.
+	refusals, turnedAway int
 	// failure is what the call reports if it gives up.
 	failure error
 }
@@ -54,6 +55,8 @@ type attempt struct {
 	// cancel is set while the attempt is in flight.
 	cancel   context.CancelFunc
 	failures int
+	// paid is what it took from the client's budget.
+	paid float64
 	// link is set for a quiet call, and overdue once the attempt has taken too long.
 	link    *link
 	overdue bool
@@ -72,12 +75,18 @@ type outcome struct {
 
 // do returns the first good reply to req. The caller closes it.
 func (c *Client) do(ctx context.Context, req *request) (*reply, error) {
+	if c.producer && !req.producing {
+		req = new(*req)
+		req.producing = true
+	}
 	k := &call{
 		client: c, req: req, began: time.Now(), jitter: rand.N(time.Duration(256)),
 		attempts: make([]attempt, len(c.nodes)),
 		outcomes: make(chan outcome, len(c.nodes)),
 	}
-	if k.quiet = c.home.quiet(k.began) && req.producing; k.quiet {
+	c.budget.noteCall(k.began)
+	k.quiet = c.home.quiet(k.began) && req.producing
+	if k.quiet {
 		k.connected = make(chan struct{}, 1)
 	} else {
 		k.first = c.nextTurn(k.began)
@@ -101,6 +110,7 @@ func (c *Client) do(ctx context.Context, req *request) (*reply, error) {
 			a.cancel = nil
 			if o.err == nil {
 				o.reply.cancel = cancel
+				c.budget.earn(time.Now())
 				c.receipt.renew(req.receipt, o.reply.receipt)
 				c.nodes[o.node].measured(time.Since(a.began))
 				if k.quiet {
@@ -154,19 +164,23 @@ func (k *call) advance(ctx context.Context, now time.Time) (time.Duration, error
 		return wait, nil
 	}
 	i, at := k.choose(now, flying)
+	due, price := i >= 0 && !at.After(now), k.price(now, flying)
 	switch {
-	case i >= 0 && !at.After(now):
+	case due && k.client.budget.pay(price, now):
 		if flying {
 			k.hedges++
 		}
+		k.attempts[i].paid = price
 		k.start(ctx, i, now)
 		return quietLimit, nil
 	case flying:
 		return wait, nil
 	case i < 0:
 		return 0, k.failure
+	case due:
+		return scatter(budgetLook), nil
 	}
-	return at.Sub(now), nil
+	return min(at.Sub(now), lastBackoff), nil
 }
 
 // silenceLimit is how long a call waits for a node that says nothing.
@@ -176,14 +190,20 @@ func (c *Client) silenceLimit() time.Duration { return max(c.patience, leastSile
 // goes to no other, unless the call is quiet: what that knows of the others may be a minute old.
 func (k *call) choose(now time.Time, hedge bool) (best int, when time.Time) {
 	best = -1
+	paused := k.paused
+	if k.quiet {
+		if until, why := k.client.home.away(); until.After(now) {
+			paused, k.failure = later(paused, until), cmp.Or(k.failure, why)
+		}
+	}
 	for step := range k.attempts {
 		i := (k.first + step) % len(k.attempts)
 		if k.quiet {
 			i = k.client.home.order[step]
 		}
 		a := &k.attempts[i]
-		at := later(later(a.next, k.paused), now)
-		again := a.failures > 0 || !k.paused.IsZero()
+		at := later(later(a.next, paused), now)
+		again := a.failures > 0 || !paused.IsZero() || k.price(now, false) > 0
 		if a.cancel != nil || a.final || (again && at.Sub(k.began) > k.client.patience) {
 			continue
 		}
@@ -192,7 +212,7 @@ func (k *call) choose(now time.Time, hedge bool) (best int, when time.Time) {
 		if usable && !at.After(now) {
 			return i, now
 		}
-		if (usable || !hedge || k.quiet) && (best < 0 || at.Before(when)) {
+		if (usable || !hedge || k.quiet) && (best < 0 || a.next.Before(k.attempts[best].next)) {
 			best, when = i, at
 		}
 	}
@@ -236,7 +256,17 @@ func (k *call) note(i int, err error, now time.Time) bool {
 
 	var refusal *Error
 	if !errors.As(err, &refusal) {
-		k.client.nodes[i].failed()
+		switch {
+		case !hungUp(err):
+			k.client.budget.pay(-a.paid, now) // it has cost the archive nothing
+			k.client.nodes[i].failed()
+		case !k.quiet:
+			k.client.nodes[i].failed()
+			backoff = lastBackoff
+			k.turnAway(backoff, now)
+		case k.client.home.stayAway(err, now) > 1: // at first it keeps its node, since all have the same crowd
+			k.client.nodes[i].failed()
+		}
 		// All nodes get the same jitter, so that they keep their order while a link is down, and
 		// a producer is back at its home when the link returns.
 		a.next, a.final = now.Add(backoff+backoff*k.jitter/1024), untrusted(err)
@@ -251,15 +281,9 @@ func (k *call) note(i int, err error, now time.Time) bool {
 		k.failure = err
 	}
 	a.next, a.final = now.Add(jitter(max(backoff, refusal.RetryAfter))), !refusal.Temporary()
+	k.refusals++
 	if refusal.Status == http.StatusTooManyRequests {
-		// One busy node may be alone in that. Two mean a busy archive, which asking all the rest would add to. The
-		// pauses double, or in a long overload the refusals themselves would take a sixth of its cores.
-		switch k.turnedAway++; {
-		case k.req.paced || k.quiet:
-			k.paused = a.next
-		case k.turnedAway > 1:
-			k.paused = now.Add(a.next.Sub(now) << min(k.turnedAway-2, mostDoublings))
-		}
+		k.turnAway(a.next.Sub(now), now)
 	}
 	if refusal.Status >= http.StatusInternalServerError {
 		k.client.nodes[i].failed()
@@ -268,6 +292,21 @@ func (k *call) note(i int, err error, now time.Time) bool {
 		return refusal.Status == http.StatusTooManyRequests || refusal.Status == http.StatusServiceUnavailable
 	}
 	return refusal.Temporary() || refusal.Status >= http.StatusInternalServerError
+}
+
+// turnAway notes that an overloaded node wants a pause. One busy node may be alone in that. Two mean a busy archive,
+// which asking all the rest would add to. The pauses double, or in a long overload the refusals themselves would
+// take a sixth of its cores.
+func (k *call) turnAway(pause time.Duration, now time.Time) {
+	k.turnedAway++
+	if k.req.paced || k.quiet {
+		k.paused = now.Add(pause)
+		return
+	}
+	k.client.budget.noteOverload(now)
+	if k.turnedAway > 1 {
+		k.paused = now.Add(pause << min(k.turnedAway-2, mostDoublings))
+	}
 }
 
 // jitter lengthens d by up to a quarter, so that producers do not return in step.

@@ -339,9 +339,9 @@ func TestOnlyLongQuestionsAmongManyNodesAreProbedLessOften(t *testing.T) {
 		question  bool
 		age, want time.Duration
 	}{
-		{6, true, time.Minute, quietLimit},
-		{96, false, time.Minute, quietLimit},
-		{96, true, 2 * quietLimit, quietLimit},
+		{6, true, time.Minute, 2 * quietLimit},
+		{96, false, time.Minute, 2 * quietLimit},
+		{96, true, quietLimit, quietLimit},
 		{96, true, 6 * quietLimit, 3 * quietLimit},
 		{96, true, time.Minute, 8 * quietLimit},
 	} {

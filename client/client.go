@@ -43,7 +43,7 @@ type Config struct {
 	// 30 seconds. If it is negative, a call tries each node once. It does not limit
 	// a call that a living node is working on: the context does.
 	Patience time.Duration
-	// Producer says that the client declares and lists machines only in order to write for them.
+	// Producer says that the client declares and asks only in order to write.
 	// Those calls then go where its writes go, on the same connection.
 	Producer bool
 	// JSON makes the client use JSON where it would use the binary encoding.
@@ -60,6 +60,7 @@ type Client struct {
 	calls    atomic.Int64 // that took a turn
 	home     home
 	speeds   speeds
+	budget   budget
 	receipt  heldReceipt
 	producer bool
 	token    func() string

@@ -23,7 +23,7 @@ func (c *Client) Declare(ctx context.Context, d Declaration) (uint64, error) {
 		d.Seen = listing.Inventory
 	}
 	var out Declared
-	req := &request{method: http.MethodPost, target: "/v1/machines", producing: c.producer, receipt: c.Receipt()}
+	req := &request{method: http.MethodPost, target: "/v1/machines", receipt: c.Receipt()}
 	err := c.callJSON(ctx, req, d, &out)
 	return out.Inventory, err
 }
@@ -35,7 +35,7 @@ func (c *Client) Machines(ctx context.Context, match string) (*Listing, error) {
 		params.Set("match", match)
 	}
 	var out Listing
-	req := &request{method: http.MethodGet, target: withParams("/v1/machines", params), producing: c.producer}
+	req := &request{method: http.MethodGet, target: withParams("/v1/machines", params)}
 	if err := c.callJSON(ctx, req, nil, &out); err != nil {
 		return nil, err
 	}

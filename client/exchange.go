@@ -84,6 +84,14 @@ func (r *reply) notFromANode(err error) error {
 	return fmt.Errorf("%s did not reply as a Lacuna node does: %w", r.node.base, err)
 }
 
+type userKey struct{}
+
+// WithUser returns a context for the questions that a program asks on a user's behalf. In an overload, its users
+// divide the token's share equally.
+func WithUser(ctx context.Context, name string) context.Context {
+	return context.WithValue(ctx, userKey{}, name)
+}
+
 // send makes one HTTP request to one node.
 func (c *Client) send(ctx context.Context, n *node, req *request) (*http.Response, error) {
 	if req.producing {
@@ -101,6 +109,13 @@ func (c *Client) send(ctx context.Context, n *node, req *request) (*http.Respons
 	}
 	if req.contentType != "" {
 		r.Header.Set("Content-Type", req.contentType)
+	}
+	if deadline, limited := ctx.Deadline(); limited && !req.paced {
+		// It is rounded up, so that a node does not give up before the caller does.
+		r.Header.Set(wire.TimeoutHeader, wire.FormatTimeout(time.Until(deadline)+time.Millisecond))
+	}
+	if user, named := ctx.Value(userKey{}).(string); named {
+		r.Header.Set(wire.UserHeader, url.PathEscape(user))
 	}
 	if req.receipt != "" {
 		r.Header.Set(wire.ReceiptHeader, string(req.receipt))

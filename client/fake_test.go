@@ -18,6 +18,8 @@ import (
 type fakeNode struct {
 	mu           sync.Mutex
 	dead, frozen bool
+	// hangsUp sheds every handshake.
+	hangsUp bool
 	// distance delays every reply.
 	distance time.Duration
 	serve    http.HandlerFunc
@@ -43,7 +45,7 @@ type fakeNetwork map[string]*fakeNode
 func (f fakeNetwork) RoundTrip(r *http.Request) (*http.Response, error) {
 	n, probe := f[r.URL.Host], r.URL.Path == "/v1/ready"
 	n.mu.Lock()
-	dead, serve, distance := n.dead, n.serve, n.distance
+	hangsUp, dead, serve, distance := n.hangsUp, n.dead, n.serve, n.distance
 	if !probe {
 		n.calls = append(n.calls, time.Now())
 	} else {
@@ -52,6 +54,9 @@ func (f fakeNetwork) RoundTrip(r *http.Request) (*http.Response, error) {
 	n.mu.Unlock()
 	if dead {
 		return nil, &net.OpError{Op: "dial", Err: io.ErrClosedPipe}
+	}
+	if hangsUp {
+		return nil, &net.OpError{Op: "dial", Err: &net.OpError{Op: "remote error", Err: io.ErrClosedPipe}}
 	}
 	w := httptest.NewRecorder()
 	if !probe {

@@ -33,6 +33,8 @@ const (
 	// An arrival that took longer than crowdedArrival shows that there is a crowd. A live write is then
 	// slow at every node, and a hedge would only add a handshake.
 	crowdedArrival = 300 * time.Millisecond
+	// After a node has hung up on its handshake, a producer dials none for about firstAbsence. That doubles twice.
+	firstAbsence = 4 * time.Second
 )
 
 // home keeps a quiet producer on one connection to one node. A federation has tens of thousands of
@@ -54,6 +56,26 @@ type home struct {
 	// took, with the wait for its handshake.
 	arrived time.Time
 	arrival time.Duration
+	// hangUps counts those since the last good reply. The last, hangUp, keeps all calls away until back.
+	hangUps int
+	hangUp  error
+	back    time.Time
+}
+
+// stayAway notes a hang-up, and returns how many there have been in a row.
+func (h *home) stayAway(hangUp error, now time.Time) int {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.hangUp, h.back = hangUp, now.Add(scatter(firstAbsence<<min(h.hangUps, 2)))
+	h.hangUps++
+	return h.hangUps
+}
+
+// away tells until when the producer stays away from all nodes, and why.
+func (h *home) away() (until time.Time, why error) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.back, h.hangUp
 }
 
 // quiet counts a call, and reports whether the client makes few.
@@ -170,6 +192,7 @@ func (k *call) settle(i int, now time.Time) {
 	h := &k.client.home
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	h.hangUps, h.back = 0, time.Time{}
 	if a := &k.attempts[i]; a.link.fresh {
 		h.arrival = now.Sub(a.began)
 	}

@@ -13,8 +13,8 @@ import (
 )
 
 // How a slow call is told from a frozen node. Once a call has waited for
-// quietLimit, the client asks its node whether it is ready, and again after each
-// further quietLimit. A node that is working on a heavy call says so at once. One
+// quietLimit, the client asks its node whether it is ready, and then again at up to
+// twice that pause. A node that is working on a heavy call says so at once. One
 // that does not is suspect, and only then is the call sent to another node too.
 const (
 	quietLimit = 40 * time.Millisecond
@@ -49,10 +49,11 @@ const (
 // probePause returns how long a node may be silent before it is probed, for a call of some age. Among many
 // nodes, few other replies stand in for the probes, and those of long questions would outnumber all calls.
 func (k *call) probePause(age time.Duration) time.Duration {
+	pause := min(max(age, quietLimit), 2*quietLimit)
 	if !k.req.question {
-		return quietLimit
+		return pause
 	}
-	return max(quietLimit, min(age/2, quietLimit*time.Duration(len(k.client.nodes))/fewNodes))
+	return max(pause, min(age/2, quietLimit*time.Duration(len(k.client.nodes))/fewNodes))
 }
 
 // node is what a client knows of one node's health. All calls share it, so a
