@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"net/http"
 	"strings"
 	"testing"
@@ -8,6 +9,20 @@ import (
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/model"
 )
+
+// expectRefusal asks about jobs, and wants an answer if refusal is empty.
+func (g *guarded) expectRefusal(token, refusal, path string, form ...any) {
+	g.t.Helper()
+	if strings.HasPrefix(path, "/v1") {
+		form = append(form, "metric", "jobs", "from", g.yesterday, "to", g.yesterday+model.Day)
+	} else {
+		form = append(form, "time", g.yesterday/1000+7200)
+	}
+	status, text := g.ask(token, path, form...)
+	if refusal == "" && status != http.StatusOK || refusal != "" && (status != http.StatusUnprocessableEntity || !strings.Contains(text, refusal)) {
+		g.t.Errorf("%s %v: got %d %s, want %q", path, form, status, text, refusal)
+	}
+}
 
 func TestQuestionsAboutWhatASumHasLostAreRefused(t *testing.T) {
 	g := newGuarded(t)
@@ -18,20 +33,9 @@ func TestQuestionsAboutWhatASumHasLostAreRefused(t *testing.T) {
 	labelled := jobsAt("n1.oban", "oban", hourly(0, 64))
 	labelled.Start, labelled.Labels = &g.yesterday, map[string]string{"rack": "7", "model": "H100"}
 	g.declare(g.admin, true, labelled)
-	g.declare(g.admin, false, client.Machine{Name: "n1.oban", Streams: summed(client.Summed{Labels: []string{"rack"}, Mixed: []string{"model"}})})
+	g.declare(g.admin, false, client.Machine{Name: "n1.oban", Streams: summed(client.Summed{Labels: []string{"rack"}, Mixed: []string{"model"}, Complete: true})})
 
-	expect := func(token, refusal, path string, form ...any) {
-		t.Helper()
-		if strings.HasPrefix(path, "/v1") {
-			form = append(form, "metric", "jobs", "from", g.yesterday, "to", g.yesterday+model.Day)
-		} else {
-			form = append(form, "time", g.yesterday/1000+7200)
-		}
-		status, text := g.ask(token, path, form...)
-		if refusal == "" && status != http.StatusOK || refusal != "" && (status != http.StatusUnprocessableEntity || !strings.Contains(text, refusal)) {
-			t.Errorf("%s %v: got %d %s, want %q", path, form, status, text, refusal)
-		}
-	}
+	expect := g.expectRefusal
 	admin := g.settings.Token
 	for match, refusal := range map[string]string{
 		`{account!="atlas"}`: "as=NEW", `{account="atlas"}`: "as=NEW", `{job="slurm"}`: "--pass-label job", `{model="H100"}`: "model",
@@ -75,6 +79,54 @@ func TestQuestionsAboutWhatASumHasLostAreRefused(t *testing.T) {
 		g.declare(g.admin, true, client.Machine{Name: "n1.ayr", Term: term, TakeBack: []string{"jobs"}, Streams: summed(client.Summed{})})
 	}
 	expect(admin, "", "/v1/query", "by", "account")
+}
+
+func TestLabelsThatNoListHasAreRefusedUntilItIsComplete(t *testing.T) {
+	g := newGuarded(t)
+	declare := func(name, site, metric string, summed *client.Summed, labels map[string]string) {
+		stream := client.Stream{Period: 5000, Interval: 30_000, Hold: 45_000, Summed: summed}
+		g.declare(g.admin, true, client.Machine{Name: name, Site: site, Start: &g.yesterday, Labels: labels, Streams: map[string]client.Stream{metric: stream}})
+	}
+	declare("untold", "oban", "jobs", nil, nil)
+	declare("upgraded", "bute", "jobs", &client.Summed{Labels: []string{"*", "job"}}, nil)
+	declare("listed", "wick", "jobs", &client.Summed{Labels: []string{"job"}}, nil)
+	declare("racked", "skye", "jobs", &client.Summed{Labels: []string{"*"}}, map[string]string{"rack": "7"})
+	declare("other", "skye", "load", nil, map[string]string{"account": "atlas", "queue": "long"})
+	g.declare(g.admin, false, client.Machine{Name: "untold", Term: 2})
+	expect := func(site, label, refusal string) {
+		t.Helper()
+		match := fmt.Sprintf(`{site=%q,%s!="x"}`, site, label)
+		g.expectRefusal(g.settings.Token, refusal, "/v1/query", "match", match)
+		g.expectRefusal(g.settings.Token, refusal, "/v1/query", "match", fmt.Sprintf("{site=%q}", site), "by", label)
+		g.expectRefusal(g.settings.Token, refusal, "/api/v1/query", "query", "sum(jobs"+match+")")
+		g.expectRefusal(g.settings.Token, refusal, "/api/v1/query", "query", fmt.Sprintf("sum by (%s) (jobs{site=%q})", label, site))
+	}
+	const mend = "lacuna machines summed --metric jobs --labels none --yes"
+	for _, site := range []string{"oban", "bute", "wick"} {
+		expect(site, "account", mend)
+	}
+	expect("bute", "rack", mend)
+	for _, site := range []string{"oban", "wick", "skye"} {
+		expect(site, "rack", "")
+	}
+	expect("ayr", "account", "")                                              // no relay can feed its streams
+	g.expectRefusal(g.token("read", "oban"), mend, "/v1/query", "by", "rack") // learns nothing of other sites
+	g.expectRefusal(g.settings.Token, "", "/api/v1/query", "query", `rate(jobs{site="oban"}[2h])`)
+
+	declare("upgraded", "bute", "jobs", &client.Summed{Mixed: []string{"queue"}, Complete: true}, nil)
+	expect("bute", "queue", "as=NEW")
+	expect("bute", "job", "--pass-label job")
+	expect("bute", "rack", "")
+	expect("oban", "account", mend)
+	for _, m := range []client.Machine{{Name: "untold", Term: 1}, {Name: "untold", Term: 2}, {Name: "listed"}} {
+		m.Streams = map[string]client.Stream{"jobs": {Summed: &client.Summed{Complete: true}}}
+		g.declare(g.admin, false, m)
+	}
+	declare("upgraded", "bute", "jobs", &client.Summed{Labels: []string{"*"}}, nil)
+	for _, site := range []string{"oban", "bute", "wick"} {
+		expect(site, "account", "")
+	}
+	g.expectRefusal(g.settings.Token, "", "/api/v1/query", "query", `rate(jobs{site="oban"}[2h])`)
 }
 
 func TestOnlyASitesFirstSpoolIsRecorded(t *testing.T) {

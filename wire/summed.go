@@ -9,10 +9,16 @@ import (
 // A question that would need them is refused, and so is one that takes the sum for a counter.
 type Summed struct {
 	// Labels has the names of the series' labels. A question may use one only if the machine has it too.
+	// [AnyLabel] among them says that there may have been others.
 	Labels []string `json:"labels"`
 	// Mixed has those of them in which the parts of one sum have differed. No question may use them.
 	Mixed []string `json:"mixed,omitempty"`
+	// Complete says that there have been no others, whatever [AnyLabel] says. Without Labels, the stream is no sum.
+	Complete bool `json:"complete,omitzero"`
 }
+
+// AnyLabel stands for labels that nobody has recorded.
+const AnyLabel = "*"
 
 // MaxSummed is the most labels that a stream may have summed away.
 const MaxSummed = 256
@@ -27,7 +33,8 @@ func (s *Summed) With(other *Summed) (_ *Summed, more bool) {
 		return slices.Compact(slices.Sorted(slices.Values(slices.Concat(lists...))))
 	}
 	both := Summed{Labels: union(own.Labels, other.Labels, other.Mixed), Mixed: union(own.Mixed, other.Mixed)}
-	if len(both.Labels)+len(both.Mixed) == len(own.Labels)+len(own.Mixed) {
+	both.Complete = own.Complete || other.Complete
+	if len(both.Labels)+len(both.Mixed) == len(own.Labels)+len(own.Mixed) && both.Complete == own.Complete {
 		return s, false
 	}
 	return &both, true

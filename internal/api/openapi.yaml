@@ -769,8 +769,9 @@ components:
                 additionalProperties: false
                 description: Says that each reading is a sum of series. Questions that need their labels, or a counter, get 422.
                 properties:
-                  labels: {type: array, items: {type: string}, description: The labels of those series. A question may use one only if the machine has it too.}
+                  labels: {type: array, items: {type: string}, description: "The labels of those series, with * for unknown ones. A question may use one only if the machine has it too."}
                   mixed: {type: array, items: {type: string}, description: Those in which the parts of one sum have differed. No question may use them.}
+                  complete: {type: boolean, description: "There have been no other labels. With none at all, the stream is no sum."}
     Wait:
       type: object
       additionalProperties: false

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"net/http"
@@ -12,13 +13,17 @@ import (
 )
 
 // A label that a machine lacks is empty to a question. That is false of a sum whose parts had the label, so such a
-// stream says which they had, and questions that use one are refused. See journal/told-sums.md.
+// stream says which they had, and questions that use one are refused. Where that list may be short, so are
+// those that use a label which can only be the parts'. See journal/told-sums.md and journal/untold-sums.md.
 
 // Summed is a [wire.Summed] as text, which keeps streams comparable: each label on a line, after a mark that tells
-// whether it is mixed. It is empty for a stream that is no sum.
+// whether it is mixed. A last line marks a complete list. It is empty if nothing was declared.
 type Summed string
 
-const evenMark, mixedMark = "=", "*"
+const evenMark, mixedMark, completeMark = "=", "*", "."
+
+// noSum is a complete list of no labels.
+const noSum = "\n" + completeMark + "\n"
 
 func packSummed(s *wire.Summed) Summed {
 	var text strings.Builder
@@ -28,6 +33,9 @@ func packSummed(s *wire.Summed) Summed {
 			mark = mixedMark
 		}
 		text.WriteString("\n" + mark + s.Labels[i])
+	}
+	if s != nil && s.Complete {
+		text.WriteString("\n" + completeMark)
 	}
 	if text.Len() == 0 {
 		return ""
@@ -39,10 +47,15 @@ func (s Summed) unpack() *wire.Summed {
 	if s == "" {
 		return nil
 	}
-	var out wire.Summed
+	out := wire.Summed{Labels: []string{}}
 	for line := range strings.SplitSeq(strings.Trim(string(s), "\n"), "\n") {
-		if out.Labels = append(out.Labels, line[1:]); line[:1] == mixedMark {
-			out.Mixed = append(out.Mixed, line[1:])
+		switch mark, label := line[:1], line[1:]; mark {
+		case completeMark:
+			out.Complete = true
+		case mixedMark:
+			out.Labels, out.Mixed = append(out.Labels, label), append(out.Mixed, label)
+		default:
+			out.Labels = append(out.Labels, label)
 		}
 	}
 	return &out
@@ -52,15 +65,28 @@ func (s Summed) has(mark, label string) bool {
 	return strings.Contains(string(s), "\n"+mark+label+"\n")
 }
 
-// hides tells whether a question about the source cannot use a label.
-func (s Source) hides(label string) bool {
-	if s.Summed == "" || label == SiteLabel || label == MachineLabel {
-		return false
-	}
-	return s.Summed.has(mixedMark, label) || s.Summed.has(evenMark, label) && s.Machine.Label(label) == ""
+func (s Summed) isSum() bool { return s != "" && s != noSum }
+
+// mayBeSum tells whether the stream is one, or has an interval such as a relay declares. An earlier relay called nothing a sum.
+func (s *Stream) mayBeSum() bool {
+	return s.Summed.isSum() || s.Summed == "" && s.hasInterval() && s.Interval <= 10*s.Period
 }
 
-// declareSummed adds to what a stream has summed away. That only refuses questions, so any token may.
+// hides tells whether a question about the source cannot use a label. No machine with its metric has the foreign ones.
+func (s Source) hides(label string, foreign map[string]bool) bool {
+	switch {
+	case label == SiteLabel || label == MachineLabel:
+		return false
+	case s.Summed.has(mixedMark, label):
+		return true
+	case s.Machine.Label(label) != "":
+		return false
+	}
+	mayBeUnlisted := s.Summed.has(evenMark, wire.AnyLabel) || foreign[label]
+	return s.Summed.has(evenMark, label) || mayBeUnlisted && !s.Summed.has(completeMark, "")
+}
+
+// declareSummed adds to what a stream has summed away. That takes no label off its lists, so any token may.
 func (e *entry) declareSummed(s *Stream, in *wire.Summed) *wire.Error {
 	both, more := s.Summed.unpack().With(in)
 	switch {
@@ -123,13 +149,18 @@ type Use struct {
 
 // CheckSummed refuses a question that needs what a sum among its sources has lost. narrow prepares matchers for [Catalog.Select].
 func (s *Catalog) CheckSummed(metric string, matchers Matchers, use Use, narrow func(Matchers) (Matchers, error)) error {
-	all := s.summed[s.metricIDs[metric]]
-	if all == nil {
+	if s.cluster.Features < placement.ToldFeatures { // nobody could declare what a refusal asks for
 		return nil
 	}
+	all := cmp.Or(s.summed[s.metricIDs[metric]], new(wire.Summed))
+	foreign, err := s.foreignLabels(metric, matchers, use.Labels, narrow)
+	if err != nil || len(all.Labels)+len(foreign) == 0 {
+		return err
+	}
+	isOpen := slices.Contains(all.Labels, wire.AnyLabel)
 	mayHide := func(label string) bool {
-		_, found := slices.BinarySearch(all.Labels, label)
-		return found && label != SiteLabel && label != MachineLabel
+		_, listed := slices.BinarySearch(all.Labels, label)
+		return (listed || isOpen || foreign[label]) && label != SiteLabel && label != MachineLabel
 	}
 	var doubtful, sound Matchers
 	labels := slices.DeleteFunc(slices.Clone(use.Labels), func(label string) bool { return !mayHide(label) })
@@ -144,20 +175,20 @@ func (s *Catalog) CheckSummed(metric string, matchers Matchers, use Use, narrow 
 	if len(labels)+len(merged) == 0 && use.Counter == "" {
 		return nil
 	}
-	sound, err := narrow(sound)
+	sound, err = narrow(sound)
 	if err != nil {
 		return err
 	}
 	labels, tests := slices.Compact(slices.Sorted(slices.Values(labels))), newFilter(doubtful)
 	for _, selected := range s.Select(metric, sound) {
 		for _, source := range selected.Sources {
-			if source.Summed == "" || source.HeldTo() <= use.From {
+			if !source.mayBeSum() || source.HeldTo() <= use.From {
 				continue
 			}
-			hidden := slices.IndexFunc(labels, source.hides)
+			hidden := slices.IndexFunc(labels, func(label string) bool { return source.hides(label, foreign) })
 			mixed := slices.IndexFunc(merged, func(label string) bool { return source.Summed.has(mixedMark, label) })
 			switch {
-			case hidden < 0 && mixed < 0 && use.Counter == "", tests.leavesOut(source):
+			case hidden < 0 && mixed < 0 && (use.Counter == "" || !source.Summed.isSum()), tests.leavesOut(source, foreign):
 			case mixed >= 0:
 				return wire.Errorf(http.StatusUnprocessableEntity, wire.CodeInvalid,
 					"%s of machine %q is already a sum over the label %q, so its parts cannot be compared or counted: "+
@@ -174,10 +205,44 @@ func (s *Catalog) CheckSummed(metric string, matchers Matchers, use Use, narrow 
 	return nil
 }
 
+// foreignLabels returns those of a question that no machine with the metric has, among the machines that its asker may see.
+func (s *Catalog) foreignLabels(metric string, matchers Matchers, labels []string, narrow func(Matchers) (Matchers, error)) (map[string]bool, error) {
+	foreign := map[string]bool{}
+	for _, label := range labels {
+		foreign[label] = true
+	}
+	for _, m := range matchers {
+		foreign[m.Name] = true
+	}
+	delete(foreign, SiteLabel)
+	delete(foreign, MachineLabel)
+	if len(foreign) == 0 {
+		return foreign, nil
+	}
+	visible, err := narrow(nil)
+	if err != nil {
+		return nil, err
+	}
+	id := s.metricIDs[metric]
+	s.match(visible, func(slice *Slice, _ members) {
+		maps.DeleteFunc(foreign, func(label string, _ bool) bool { return slice.hasLabelled(id, label) })
+	})
+	return foreign, nil
+}
+
+// hasLabelled tells whether some machine of the slice has both a metric and a label.
+func (s *Slice) hasLabelled(metric uint32, label string) bool {
+	return slices.ContainsFunc(s.postings(label), func(p posting) bool {
+		without := p.members
+		without.subtract(&s.metricSources(metric).members)
+		return p.value != "" && without != p.members
+	})
+}
+
 // leavesOut tells whether a source fails a test of a label that it does not hide.
-func (f filter) leavesOut(source Source) bool {
+func (f filter) leavesOut(source Source, foreign map[string]bool) bool {
 	for i := range f {
-		if t := &f[i]; !source.hides(t.Name) && !t.passes(source.Machine.Label(t.Name)) {
+		if t := &f[i]; !source.hides(t.Name, foreign) && !t.passes(source.Machine.Label(t.Name)) {
 			return true
 		}
 	}
@@ -185,6 +250,12 @@ func (f filter) leavesOut(source Source) bool {
 }
 
 func errSummedAway(metric string, source Source, label string) error {
+	if !source.Summed.has(evenMark, label) && !source.Summed.has(mixedMark, label) {
+		return wire.Errorf(http.StatusUnprocessableEntity, wire.CodeInvalid,
+			"machine %q lacks the label %.60q, and its %s may be a sum of series that had it: leave the label out, or have an administrator run "+
+				"lacuna machines summed --metric %[3]s --labels none --yes, giving in place of none any labels that were summed away",
+			source.Machine.Name, label, metric)
+	}
 	mend := fmt.Sprintf("give the relay --pass-label %s", label)
 	if source.Summed.has(mixedMark, label) {
 		mend = fmt.Sprintf("relay what you need as a metric of its own, as in --metric 'sum(NAME{%s=\"VALUE\"}),as=NEW'", label)

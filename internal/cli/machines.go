@@ -34,6 +34,7 @@ type machinesCmd struct {
 	Reset       machinesResetCmd       `cmd:"" help:"Free machines that a wrong clock has stuck in the future."`
 	Close       machinesCloseCmd       `cmd:"" help:"State that sources took no readings in an unknown stretch."`
 	GiveUp      machinesGiveUpCmd      `cmd:"" help:"State that the holes before some time will never be filled."`
+	Summed      machinesSummedCmd      `cmd:"" help:"State all the labels that a metric's readings have summed away, so that questions may use any other."`
 	Vouch       machinesVouchCmd       `cmd:"" help:"State that no machine or retraction is lacking after a restore, so that restored time is answered."`
 }
 

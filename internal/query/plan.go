@@ -241,9 +241,6 @@ func (e *Service) plan(
 		if err := awaitSlotToPlan(ctx, snapshot, matchers); err != nil {
 			return nil, err
 		}
-		if err := e.checkSummed(ctx, asker, s, matchers, snapshot); err != nil {
-			return nil, err
-		}
 		narrowed, err := e.Narrow(ctx, asker, snapshot, matchers, nil)
 		if err != nil {
 			return nil, err
@@ -252,10 +249,10 @@ func (e *Service) plan(
 		for _, selected := range p.selected {
 			p.sources += len(selected.Sources)
 		}
-		switch forgotten := p.checkKnown(ctx, s, matchers); {
-		case forgotten != nil && refreshed:
-			return nil, forgotten
-		case forgotten != nil: // an older backup may just have been restored
+		switch refusal := cmp.Or(e.checkSummed(ctx, asker, s, matchers, snapshot), p.checkKnown(ctx, s, matchers)); {
+		case refusal != nil && refreshed:
+			return nil, refusal
+		case refusal != nil: // a label may just have been declared, or an older backup restored
 		case int64(p.sources) > math.MaxInt64/(s.To-s.From+1): // a source may have a slot for each millisecond
 			return nil, wire.TooLargef(
 				"%d sources from %d to %d may have more readings than 63 bits can count: shorten the range", p.sources,

@@ -23,6 +23,7 @@ func TestMemoFormats(t *testing.T) {
 			strays: []sample{{1, 2, 3, 4, 0}}, strayArrived: 23, markers: []sample{{5, 6, 7, 8, 0}},
 		},
 		former: formerSum{
+			exists:  true,
 			members: []formerMember{{series: 25, first: 26, last: 27, absences: []model.Span{{From: 28, To: math.MaxInt64}}}},
 			scrapes: []formerScrape{{32, 33, 36, -34.5, []int64{35}}},
 		},

@@ -5,10 +5,12 @@ import (
 	"slices"
 
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // formerSum is what memos of versions 2 and 3 keep of a sum: its series by their hashes, and the sums that wait.
 type formerSum struct {
+	exists  bool
 	members []formerMember
 	scrapes []formerScrape
 	// In mixed, twins and parts could not be told apart.
@@ -30,6 +32,7 @@ type formerScrape struct {
 }
 
 func (s *formerSum) code(c *coder) {
+	s.exists = true
 	var unused int64
 	c.ints(&unused, &unused)
 	codeList(c, &s.members, func(m *formerMember) {
@@ -52,6 +55,9 @@ func (s *formerSum) code(c *coder) {
 // enterFormer puts what an earlier release kept into the book. It returns the parts that waited there. The first of
 // each scrape stands for the sum of all.
 func (f *feed) enterFormer() (entries []entry) {
+	if f.former.exists { // it kept no labels
+		f.tx.Sum(f.source, &wire.Summed{Labels: []string{wire.AnyLabel}})
+	}
 	places := map[seriesKey]int{}
 	numberOf := func(m *formerMember, replica int64) int64 {
 		k := seriesKey{series: m.series, replica: replica}

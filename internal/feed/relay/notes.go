@@ -190,7 +190,6 @@ func (r *Relay) resumeBook(k key, b *book, now int64) {
 		s := &b.series[i]
 		s.heard, b.newest = now, max(b.newest, s.history.last())
 		if s.labels == nil {
-			r.noteUnlisted(k)
 			continue
 		}
 		s.identity = r.identifyAt(s.address, s.labels)

@@ -101,7 +101,6 @@ type Relay struct {
 	mu        sync.Mutex
 	books     map[key]*book
 	origins   map[originKey]*origin
-	unlisted  map[*Rule]*unlisted
 	load      load
 	enrolment enrolment
 	// forgotAt is when idle books were last looked for. Only Run uses it.
@@ -119,7 +118,6 @@ func New(cfg Config) *Relay {
 	cfg.Unnamed = cmp.Or(cfg.Unnamed, "unnamed")
 	r := &Relay{Config: cfg, rulesByName: map[string][]*Rule{}, turns: make(chan struct{}, maxRequests)}
 	r.labels, r.books, r.origins = map[string]*machineLabels{}, map[key]*book{}, map[originKey]*origin{}
-	r.unlisted = map[*Rule]*unlisted{}
 	r.watch = watch{unmatched: map[*Rule]bool{}, names: map[string]bool{}, began: cfg.Now().UnixMilli()}
 	r.outcomes = prometheus.NewCounterVec(prometheus.CounterOpts{
 		Name: "lacuna_relay_samples_total", Help: "Samples received, by what became of them.",
@@ -182,9 +180,8 @@ func (r *Relay) resume(machine string, source *spool.Source) {
 	r.targets.resume(k, m.ownerTarget)
 	for _, member := range m.former.members {
 		r.targets.resume(k, member.target)
-		r.noteUnlisted(k)
 	}
-	if len(m.former.scrapes)+len(m.strays) > 0 {
+	if len(m.former.scrapes)+len(m.strays) > 0 || k.rule.Sum && m.former.exists {
 		r.alarms.Store(k, alarm{interval: cadence.IntervalOf(int64(source.Interval))})
 	}
 }

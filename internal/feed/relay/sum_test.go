@@ -289,7 +289,7 @@ var storiesOfSums = map[string]func(*site){
 		listing, err := s.cluster.Client().Machines(s.t.Context(), client.MatchMachines(s.t.Name()))
 		s.must(err)
 		m := listing.Machines[0]
-		if got := fmt.Sprint(m.Labels, *m.Streams["load"].Summed); got != "map[rack:7] {[disk instance model rack] [disk model]}" {
+		if got := fmt.Sprint(m.Labels, *m.Streams["load"].Summed); got != "map[rack:7] {[disk instance model rack] [disk model] false}" {
 			s.t.Errorf("got %s", got)
 		}
 	},
@@ -313,11 +313,11 @@ var storiesOfSums = map[string]func(*site){
 		s.send(s.series(1, "22", b), s.series(2, "5", a), s.up(1, "11"), named(countName, s.series(1, "22")))
 		s.expectHole("877?")
 		listing, err := s.cluster.Client().Machines(s.t.Context(), client.MatchMachines(s.t.Name()))
-		if s.must(err); listing.Machines[0].Streams["load"].Summed == nil {
+		if s.must(err); fmt.Sprint(listing.Machines[0].Streams["load"].Summed) != "&{[* disk instance] [disk] false}" {
 			s.t.Errorf("got %+v", listing.Machines)
 		}
 	},
-	"one whose machine is retired gets the labels of the others, and stays retired": func(s *site) {
+	"one whose machine is retired says that its labels are unknown, and stays retired": func(s *site) {
 		s.listen(sumRule)
 		s.send(s.series(0, "55"))
 		s.expectHole("55?")
@@ -326,17 +326,13 @@ var storiesOfSums = map[string]func(*site){
 		(&memo{period: 5000, former: formerSum{members: []formerMember{{1, 0, s.origin, s.origin, nil}}}}).code(c)
 		s.must(s.Offer(func(tx *spool.Tx) { tx.SourceBeyondLimit(s.t.Name(), "load", 5000).Memo = c.b }))
 		s.restart(sumRule)
-		for _, part := range []prompb.TimeSeries{s.series(9, "5", a), s.series(9, "3", b)} {
-			part.Labels[1].Value = s.t.Name() + "-other"
-			s.send(part)
-		}
 		s.rest()
 		s.Drained()
 		waittest.Eventually(s.t, "the labels", func() bool {
 			listing, err := s.cluster.Client().Machines(s.t.Context(), client.MatchMachines(s.t.Name()))
 			s.must(err)
 			m := listing.Machines[len(listing.Machines)-1]
-			return m.End != nil && fmt.Sprint(m.Streams["load"].Summed) == "&{[disk instance] [disk]}"
+			return m.End != nil && fmt.Sprint(m.Streams["load"].Summed) == "&{[* instance] [] false}"
 		})
 	},
 	"aligned scrapes are one, whichever comes first, also in a retry": func(s *site) {

@@ -3,7 +3,6 @@ package relay
 import (
 	"slices"
 
-	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
@@ -37,48 +36,12 @@ func (j *judge) declareParts(s *scrape) {
 
 func (f *feed) declareSummed(summed *wire.Summed) {
 	f.tx.Sum(f.source, summed)
-	f.lendLabels(summed)
 	for _, name := range summed.Mixed {
 		if slices.Contains(f.PassLabels, name) {
 			f.warn("mixed "+name, "a label is not passed on, because the parts of a sum differ in it", "label", name, "machine", f.machine)
 			m := f.labelsOf(f.machine)
 			m.set(name, "", 0)
 			m.mixed[name], f.source.Labels = f.lapseAfter(f.book.newest), m.labels
-		}
-	}
-}
-
-// unlisted is the sums of one rule that an earlier release has fed, and the labels that they have been lent.
-type unlisted struct {
-	machines map[string]bool
-	lent     *wire.Summed
-}
-
-func (r *Relay) noteUnlisted(k key) {
-	if !k.rule.Sum {
-		return
-	}
-	if r.unlisted[k.rule] == nil {
-		r.unlisted[k.rule] = &unlisted{machines: map[string]bool{}}
-	}
-	r.unlisted[k.rule].machines[k.machine] = true
-}
-
-// lendLabels gives such sums the labels that one of their rule has lost, since their own parts may never come again.
-func (f *feed) lendLabels(summed *wire.Summed) {
-	u := f.unlisted[f.rule]
-	if u == nil {
-		return
-	}
-	lost := slices.DeleteFunc(slices.Clone(summed.Labels), func(name string) bool { return slices.Contains(f.PassLabels, name) })
-	all, more := u.lent.With(&wire.Summed{Labels: lost, Mixed: summed.Mixed})
-	if !more {
-		return
-	}
-	u.lent = all
-	for machine := range u.machines {
-		if f.tx.Interval(machine, f.rule.As) != 0 {
-			f.tx.Sum(f.tx.SourceBeyondLimit(machine, f.rule.As, client.Duration(periodFor(f.interval))), all)
 		}
 	}
 }

@@ -114,6 +114,10 @@ func (f *federation) ask(ctx context.Context, node *client.Client, q client.Quer
 	if client.HasCode(err, client.CodeNoMatch) {
 		a, err = &client.Answer{}, nil
 	}
+	if len(q.By) > 0 && isRefusedForNoRack(ctx, node, q.Metric, err) {
+		q.By = nil // which gives the same one group
+		return f.ask(ctx, node, q, to)
+	}
 	if err != nil {
 		return nil, err
 	}

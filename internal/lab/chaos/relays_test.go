@@ -6,6 +6,7 @@ import (
 	"math"
 	"net/http"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/prompb"
 
+	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/base/sleep"
 	"github.com/lacuna-archive/lacuna/internal/cli"
 	"github.com/lacuna-archive/lacuna/internal/lab/memnet"
@@ -94,6 +96,18 @@ func (f *federation) mendRelay(p *feeder) {
 	if p.selector == "" && slices.ContainsFunc(p.machines, hasDead) {
 		f.whileStopped(p, func() { p.selector = `{job!="` + deadJob + `"}` })
 	}
+}
+
+// isRefusedForNoRack tells whether a question was rightly refused, since only the parts of a sum could have a rack.
+func isRefusedForNoRack(ctx context.Context, node *client.Client, metric string, refusal error) bool {
+	if refusal == nil || !strings.Contains(refusal.Error(), `lacks the label "rack"`) {
+		return false
+	}
+	listing, err := node.Machines(ctx, "")
+	return err == nil && !slices.ContainsFunc(listing.Machines, func(m client.Machine) bool {
+		_, has := m.Streams[metric]
+		return has && m.Labels["rack"] != ""
+	})
 }
 
 // twinLag is how much later the second of two senders scrapes.
