@@ -11,10 +11,10 @@ and no term can be put between two others.
 | begin no term, and leave the exact declaration in `lost-terms.json` | chosen. The machine's live readings wait too, until that file is applied |
 
 The listed term stays open meanwhile, so the machine is a tail under its name. Each lost term has a stand-in, which has no end, since an end cannot move. It is retired at its start when the term
-is back, and declared again if somebody retires it before. If the archive has been told otherwise of that time since, no token can give the term back, and its readings are still dropped.
+is back, and declared again if somebody retires it before. If the archive has been told otherwise of that time since, no token can give the term back, and its readings were dropped, until [they got a stand-in](overtaken-terms.md).
 
 A spool of the last release has only a checksum of an administrator's labels. It gave the term back with the earlier ones, which was a wrong complete figure. It now waits in the same way.
-A stand-in cannot have labels that nobody knows, so a selection by those still lacks the machine.
+A stand-in cannot have labels that nobody knows, so a selection by those lacked the machine, until such questions were refused.
 
 ## A reading under two names
 

@@ -11,6 +11,13 @@ type Wait struct {
 // UnknownArchive stands for the id of an archive that producers of an earlier release fed. Any restore ends a wait for it.
 const UnknownArchive = "unknown"
 
+// StandsFor is the label of a stand-in that holds the name of the machine for which it stands.
+const StandsFor = "stands_for"
+
+// LabelsUnknown is the label of a stand-in for a machine whose labels were lost. Its value is their checksum. Questions that go by
+// labels are refused at its site, for as long as it lives.
+const LabelsUnknown = "lacuna_labels_unknown"
+
 // Mend names the commands that end the wait.
 func (w Wait) Mend() string {
 	return "restore a backup of that archive with lacuna restore, or, if none will come, " +

@@ -204,6 +204,9 @@ func (f filter) apply(slice *Slice, left members) members {
 type regionIndex struct {
 	once   sync.Once
 	slices map[string][]uint32
+
+	unlabelledOnce sync.Once
+	unlabelled     []*Machine // see [Catalog.Unlabelled]
 }
 
 // slicesByCellLabel returns the slices in which some machine has each value of the cell label, the empty one

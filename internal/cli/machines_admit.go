@@ -242,6 +242,9 @@ func writeFeedNotes(ctx context.Context, out io.Writer, archive *client.Client) 
 	}
 }
 
-func isStandIn(m client.Machine) bool { return m.Labels[spool.StandsForLabel] != "" }
+// isStandIn reports whether a machine is only a tail for another, and takes no readings.
+func isStandIn(m client.Machine) bool {
+	return m.Labels[spool.StandsForLabel] != "" && m.Labels[spool.LostTermLabel] == ""
+}
 
 func mayBeDouble(m client.Machine) bool { return m.Labels[spool.MaybeDoubleLabel] != "" }

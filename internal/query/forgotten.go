@@ -54,6 +54,13 @@ func (p *plan) checkKnown(ctx context.Context, s wire.Selection, matchers catalo
 	for _, w := range slices.CompactFunc(slices.Clone(waits), func(a, b wire.Wait) bool { return a.Site == b.Site }) {
 		p.undeclared = append(p.undeclared, wire.Group{Labels: map[string]string{catalog.SiteLabel: w.Site}})
 	}
+	by, _ := ctx.Value(groupingKey{}).([]string)
+	unlabelled := p.snapshot.Unlabelled(s.Metric, visible, by, wire.Span{From: s.From, To: s.To})
+	for _, m := range unlabelled {
+		if !slices.ContainsFunc(p.undeclared, func(g wire.Group) bool { return g.Labels[catalog.SiteLabel] == m.Site }) {
+			p.undeclared = append(p.undeclared, wire.Group{Labels: map[string]string{catalog.SiteLabel: m.Site}})
+		}
+	}
 	t, _ := ctx.Value(toleranceKey{}).(tolerance)
 	switch {
 	case t == copyDoubt:
@@ -66,6 +73,8 @@ func (p *plan) checkKnown(ctx context.Context, s wire.Selection, matchers catalo
 				"Until then, match other sites, or add partial=true", waits[0].Site, waits[0].Archive, waits[0].Mend())
 	case restored:
 		return errInDoubt(doubt)
+	case len(unlabelled) > 0:
+		return errUnlabelled(unlabelled[0])
 	}
 	return nil
 }
@@ -78,6 +87,17 @@ func checkCopy(s wire.Selection, matchers catalog.Matchers, snapshot *inventory.
 		}
 	}
 	return nil
+}
+
+func errUnlabelled(standIn *catalog.Machine) error {
+	machine := standIn.Label(wire.StandsFor)
+	mend := "repeat the lacuna machines change " + machine + " that the log of its agent or relay gives"
+	if standIn.End != catalog.NoEnd {
+		mend = "ask about the time after " + time.UnixMilli(standIn.End).UTC().Format(time.RFC3339Nano)
+	}
+	return wire.Errorf(http.StatusUnprocessableEntity, wire.CodeExpired,
+		"the archive has lost labels that an administrator gave machine %q of site %q, so it is not known where that counts: %s. "+
+			"Or select and group by site alone, match other sites, or add partial=true", machine, standIn.Site, mend)
 }
 
 func errInDoubt(doubt catalog.Doubt) error {

@@ -36,11 +36,26 @@ func (tx *Tx) Retract(s *Source, wrong model.Span) { tx.spool.retract(s, wrong) 
 
 // HasRetracted tells whether all of a span lies in one that the source has retracted.
 func (s *Source) HasRetracted(span model.Span) bool {
+	return s.nameHasRetracted(span) &&
+		!slices.ContainsFunc(s.displaced, func(p *displacement) bool { return !span.Intersect(p.span(s.Metric)).Empty() })
+}
+
+func (s *Source) nameHasRetracted(span model.Span) bool {
 	covers := func(wrong model.Span) bool { return wrong.From <= span.From && span.To <= wrong.To }
 	return slices.ContainsFunc(s.told, covers) || slices.ContainsFunc(s.retracted, covers)
 }
 
+// retract has some of a source's time retracted, wherever its readings go.
 func (s *Spool) retract(source *Source, wrong ...model.Span) {
+	for _, p := range source.displaced {
+		if p.retract(source.Metric, wrong...) {
+			s.displacedChanged, s.standInsSeen = true, false
+		}
+	}
+	s.retractUnderName(source, wrong...)
+}
+
+func (s *Spool) retractUnderName(source *Source, wrong ...model.Span) {
 	spans := slices.Clone(source.retracted)
 	for _, span := range wrong {
 		spans = append(spans, span.Whole(int64(source.Period)))

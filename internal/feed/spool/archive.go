@@ -104,6 +104,7 @@ func (s *Spool) enterArchive() {
 		s.doubtArchive()
 	}
 	s.archive = s.answering
+	s.doubtDisplaced()
 	clear(s.feeders)
 	for _, source := range s.sources {
 		if source.Start != 0 {
@@ -132,6 +133,7 @@ func (s *Spool) tell(ctx context.Context, archive *client.Client, d client.Decla
 
 // redeclareAll has the declaration of every source compared with the archive's again.
 func (s *Spool) redeclareAll() {
+	s.doubtDisplaced()
 	clear(s.feeders)
 	for _, source := range s.sources {
 		if source.Start != 0 {

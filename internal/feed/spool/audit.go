@@ -243,7 +243,7 @@ func (a *audit) declaredAsBefore(reaches map[uint64]reach) (ready []*Source) {
 		lives := livesOf(terms, source.Metric)
 		untold := unlisted(source.told, terms, source.Metric, a.expired)
 		if len(untold) > 0 {
-			a.retract(source, untold...)
+			a.retractUnderName(source, untold...)
 		}
 		if lost[source.Machine] || len(lives) == 0 || len(source.retracted) > 0 || !source.isAmendedIn(lives) {
 			a.redeclare(source)

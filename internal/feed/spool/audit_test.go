@@ -38,6 +38,18 @@ type recovery struct {
 	file       *bytes.Buffer
 }
 
+// newRecovery has the first two slots saved and backed up.
+func newRecovery(t *testing.T, ownMachine, writeToken bool) *recovery {
+	r := &recovery{cfg: config(t.TempDir(), ownMachine), writeToken: writeToken}
+	r.origin = model.Floor(time.Now().UnixMilli(), period) - 40*period
+	r.found(t)
+	r.amend(client.Machine{Site: "ayr", Start: &r.origin, Streams: map[string]client.Stream{"jobs": {Period: period, Hold: period}}})
+	r.Forwarder = feedtest.Forward(t, r.cfg, r.producer)
+	r.saves(0, 1)
+	r.file = r.backUp()
+	return r
+}
+
 // found begins an archive.
 func (r *recovery) found(t *testing.T) {
 	option, config := nodetest.Secured(t)
@@ -143,13 +155,16 @@ func (r *recovery) applyLostTerms() {
 }
 
 // lose restores the backup, if there is one, into another archive, and starts the spool there.
-func (r *recovery) lose() {
+func (r *recovery) lose(meanwhile ...func()) {
 	r.Stop()
 	lost := feedtest.ArchiveID(r, r.archive)
 	if r.found(r.T); r.file != nil {
 		r.restore(r.file)
 	} else {
 		feedtest.NoRestore(r, r.archive, lost)
+	}
+	for _, happen := range meanwhile {
+		happen()
 	}
 	r.Forwarder = feedtest.Forward(r, r.cfg, r.producer)
 }
@@ -375,14 +390,7 @@ func TestASpoolSendsAgainWhatAnArchiveHasLost(t *testing.T) {
 	run := func(name string, story func(*recovery), writeToken bool) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			r := &recovery{cfg: config(t.TempDir(), true), writeToken: writeToken}
-			r.origin = model.Floor(time.Now().UnixMilli(), period) - 40*period
-			r.found(t)
-			r.amend(client.Machine{Site: "ayr", Start: &r.origin, Streams: map[string]client.Stream{"jobs": {Period: period, Hold: period}}})
-			r.Forwarder = feedtest.Forward(t, r.cfg, r.producer)
-			r.saves(0, 1)
-			r.file = r.backUp()
-			story(r)
+			story(newRecovery(t, true, writeToken))
 		})
 	}
 	for name, story := range recoveries {

@@ -50,6 +50,10 @@ func (s *Source) meantHold(t int64) client.Duration {
 }
 
 func (s *Source) belief(e entry) client.Belief {
+	if p := s.displacedAt(e.last()); p != nil && !e.isMark() {
+		stream := p.Streams[s.Metric]
+		return client.Belief{Hold: cmp.Or(stream.Hold, stream.Period)}
+	}
 	hold := s.meantHold(e.last())
 	return client.Belief{Term: s.term, Hold: min(cmp.Or(e.hold, hold), hold)}
 }

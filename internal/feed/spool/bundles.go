@@ -174,7 +174,7 @@ func (s *Spool) commit(sources []*Source, edits []edit) error {
 		changes = append(changes, change)
 	}
 	state := s.stateChanges()
-	changes = append(changes, state...)
+	changes = append(append(changes, state...), s.displacedChanges()...)
 	for key, value := range s.unsavedListings {
 		changes = append(changes, recordlog.Change{Key: key, Value: value})
 	}
@@ -188,7 +188,7 @@ func (s *Spool) commit(sources []*Source, edits []edit) error {
 	if len(state) > 0 {
 		s.storedState = state[0].Value
 	}
-	s.size += added
+	s.size, s.displacedChanged = s.size+added, false
 	clear(s.unsaved)
 	clear(s.unsavedListings)
 	s.account(edits)

@@ -53,7 +53,7 @@ func (s *Spool) countBySlot(periods map[uint64]int64) (map[uint64]map[int64]int,
 			return nil, err
 		}
 		for _, e := range stored.entries {
-			if period := periods[e.source]; period != 0 && !e.isMark() && !e.isInquiry() {
+			if period := periods[e.source]; period != 0 && !e.isMark() && !e.isInquiry() && s.sources[e.source].displacedAt(e.time) == nil {
 				counts[e.source][model.Floor(e.time, period)]++
 			}
 		}

@@ -202,7 +202,7 @@ func (d *declarer) adopt(source *Source) {
 	if len(source.stranded) > 0 && !slices.Equal(betweenTerms(lives), source.between) || originOf(lives) < source.Start {
 		d.doubtArchive() // kept facts may have been admitted too
 	}
-	source.Start = originOf(lives)
+	source.Start, source.unwanted = originOf(lives), afterOwnEnds(lives)
 	if between := betweenTerms(lives); !slices.Equal(between, source.between) {
 		source.between, source.stranded = between, nil
 	}

@@ -199,6 +199,12 @@ func (s *Spool) route(bundle uint64, e *entry) *Source {
 	}
 	for source != nil && !source.isVoid(bundle, *e) && e.time >= s.horizon {
 		if !source.handsOver(*e) {
+			if p := source.displacedAt(e.last()); p != nil {
+				if !s.divert(source, p, e) {
+					return nil
+				}
+				return source
+			}
 			if source.outlastsHold(*e) {
 				return source.sendApart(e)
 			}
@@ -236,6 +242,9 @@ func (l *loan) compose(sources map[uint64]*Source, sent []lentEntry) {
 			l.write.Marks, l.marks = append(l.write.Marks, source.mark(sent[0].entry)), append(l.marks, sent[:n])
 		} else {
 			run := client.Run{Machine: source.Machine, Metric: source.Metric, Belief: source.belief(sent[0].entry)}
+			if p := source.displacedAt(sent[0].time); p != nil {
+				run.Machine = p.Name
+			}
 			for n = 0; n < len(sent) && (n == 0 || sent[n].joins(sent[0].entry) && source.belief(sent[n].entry) == run.Belief); n++ {
 				if e := source.shifted(sent[n].entry); !run.Extend(e.epoch, e.seq, e.time, e.value) {
 					break

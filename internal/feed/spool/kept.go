@@ -50,7 +50,7 @@ func (l *life) checksum(metric string) uint32 {
 }
 
 func (a *acknowledged) add(source *Source, e entry) {
-	if e.time <= a.sent+keptAhead.Milliseconds() {
+	if e.time <= a.sent+keptAhead.Milliseconds() && source.displacedAt(e.last()) == nil {
 		e.source, a.step = source.id, min(cmp.Or(a.step, source.step()), source.step())
 		a.facts = append(a.facts, keptFact{e, termAt(source.holds, e.last()).checksum})
 	}

@@ -25,6 +25,9 @@ func (s *Spool) load() error {
 	if found.err != nil {
 		return found.err
 	}
+	if err := s.loadDisplaced(); err != nil {
+		return err
+	}
 	s.state, s.storedState = found.state, found.state.encode()
 	s.archive, s.answering = s.state.Archive, s.state.Archive
 	for _, id := range slices.Sorted(maps.Keys(found.sources)) {

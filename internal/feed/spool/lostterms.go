@@ -24,15 +24,38 @@ import (
 // LostTermsFile, in the spool's folder, has the declaration for which readings wait, if any do.
 const LostTermsFile = "lost-terms.json"
 
-// unknownLabels is a label of a remembered term whose others are only those of the term before. No archive takes its name.
-const unknownLabels = "?"
-
 // needsAdministrator tells whether some of a loss's time could not be admitted to a term that begins now.
 func (d *declarer) needsAdministrator(l loss) bool {
 	present := slices.IndexFunc(l.terms, func(m client.Machine) bool { return m.End == nil || *m.End > d.now })
-	return present < 0 || slices.ContainsFunc(l.terms[:present], func(m client.Machine) bool {
-		return m.Site != l.terms[present].Site || !maps.Equal(m.Labels, l.terms[present].Labels)
-	})
+	return present < 0 || slices.ContainsFunc(l.terms[:present], func(m client.Machine) bool { return !fits(&m, &l.terms[present]) })
+}
+
+// freeFrom returns the earliest since that a term can have after a machine's latest: no end and no saved fact may lie beyond its seam.
+func (d *declarer) freeFrom(ctx context.Context, latest *client.Machine) (int64, error) {
+	if latest.End != nil {
+		return *latest.End, nil
+	}
+	free := max(*cmp.Or(latest.Since, latest.Start)+1, d.expired)
+	for metric, s := range latest.Streams {
+		if s.End != nil {
+			free = max(free, *s.End)
+			continue
+		}
+		ahead := max(d.now+client.MaxAhead, free, *cmp.Or(s.Start, latest.Start)) + int64(s.Period)
+		beyond := client.Selection{Metric: metric, Match: client.MatchMachines(latest.Name), From: ahead, To: ahead + int64(s.Period)}
+		_, err := d.archive.StreamReadings(ctx, beyond, func(held *client.SourceReadings) error {
+			for _, tail := range held.Tails {
+				if tail.To == 0 {
+					free = max(free, tail.From-int64(s.Period)+1)
+				}
+			}
+			return nil
+		})
+		if err != nil {
+			return 0, fmt.Errorf("asking how far %s has been fed: %s", latest.Name, err.Error()) // which is no refusal of a term
+		}
+	}
+	return free, nil
 }
 
 // awaitTerms has a machine wait for its lost terms. Their declaration is nil if the spool does not know it.
@@ -40,8 +63,19 @@ func (d *declarer) awaitTerms(ctx context.Context, machine string, l loss, decla
 	d.awaited[machine] = declaration
 	mend := "lacuna machines apply --backdate " + filepath.Join(d.cfg.Dir, LostTermsFile)
 	if declaration == nil {
+		latest, _ := d.latest(machine)
+		free, err := d.freeFrom(ctx, &latest)
+		if err != nil {
+			return err
+		}
+		lost := &l.terms[0]
 		mend = fmt.Sprintf("lacuna machines change %s --backdate --since %s --label NAME=VALUE --yes, with the labels that it had then",
-			machine, time.UnixMilli(*l.terms[0].Since).UTC().Format(time.RFC3339Nano))
+			machine, time.UnixMilli(*lost.Since).UTC().Format(time.RFC3339Nano))
+		if free > *lost.Since {
+			mend = fmt.Sprintf("lacuna machines change %s --label NAME=VALUE --yes, with the labels that it had before the loss", machine)
+		} else if lost.Term > latest.Term+1 { // nothing is known of those between, not even when they began
+			mend, lost.Since = fmt.Sprintf("%s, after repeating the %d changes before that one", mend, lost.Term-latest.Term-1), &free
+		}
 	}
 	d.warnTerm.Do(func() {
 		d.cfg.Log.Error("the archive has lost a term of a machine, whose readings wait in the spool until an administrator runs "+mend,
@@ -74,7 +108,6 @@ func (d *declarer) standInUntilListed(ctx context.Context, lost *client.Machine)
 	if from > d.now || len(in.Machine.Streams) == 0 {
 		return nil
 	}
-	delete(in.Machine.Labels, unknownLabels)
 	for _, in.Machine.Site = range []string{lost.Site, d.cfg.Site} { // the token may be for the second alone
 		noted, err := d.noteStandIn(in)
 		if err == nil {
@@ -90,14 +123,20 @@ func (d *declarer) standInUntilListed(ctx context.Context, lost *client.Machine)
 	return nil
 }
 
-// termReturned returns the start of a lost term's stand-in if that term is listed again, or else zero.
-func (d *declarer) termReturned(ctx context.Context, in standIn) (int64, error) {
-	machine, from := in.Machine.Labels[StandsForLabel], *in.Machine.Start
-	listed, err := d.listTerms(ctx, client.MatchMachines(machine))
-	if slices.ContainsFunc(listed[machine], func(m client.Machine) bool { return m.Term >= in.Term && *cmp.Or(m.Since, m.Start) <= from }) {
-		return from, nil
+// termReturned returns the start of a lost term's stand-in if its machine no longer waits for it, or else zero.
+func (d *declarer) termReturned(ctx context.Context, in standIn) (_ int64, err error) {
+	machine := in.Machine.Labels[StandsForLabel]
+	if d.known, err = d.listTerms(ctx, client.MatchMachines(machine)); err != nil {
+		return 0, err
 	}
-	return 0, err
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.now, d.expired = d.presentOfArchive(), d.horizon
+	l := d.lostOf(machine)
+	if len(l.terms) > 0 && l.terms[0].Term <= in.Term || len(l.terms) == 0 && l.overtaken {
+		return 0, nil
+	}
+	return *in.Machine.Start, nil
 }
 
 // setAside takes the copies of the machines that wait for terms out of this declaration, and has them tried again later.

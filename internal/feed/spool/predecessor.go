@@ -24,7 +24,7 @@ import (
 //	either of the two takes another name; see rival.go             both count from then on
 
 // StandsForLabel holds the name whose earlier machine a stand-in stands for.
-const StandsForLabel = "stands_for"
+const StandsForLabel = wire.StandsFor
 
 // standIn is one that has not ended.
 type standIn struct {
@@ -195,7 +195,10 @@ func (d *declarer) describeStandIn(of *client.Machine, from int64) client.Machin
 	m.Labels[StandsForLabel] = of.Name
 	for metric, s := range of.Streams {
 		if s.End == nil || *s.End > from {
-			m.Streams[metric] = client.Stream{Period: s.Period, Hold: s.Hold, Interval: s.Interval, Min: s.Min, Max: s.Max, Start: &from}
+			m.Streams[metric] = client.Stream{
+				Period: s.Period, Hold: s.Hold, Interval: s.Interval, Min: s.Min, Max: s.Max, Start: &from,
+				Summed: s.Summed,
+			}
 		}
 	}
 	return m
@@ -231,6 +234,12 @@ func (s *Spool) settleStandIns(ctx context.Context, archive *client.Client) erro
 	s.standInsSeen = true
 	s.mu.Unlock()
 	var err error
+	if due {
+		err = s.settleDisplaced(ctx, archive)
+	}
+	if err != nil { // a lost term's stand-in must not end before the one that takes its place is declared
+		return err
+	}
 	for _, in := range all {
 		if due || s.knownEnd(in) != 0 {
 			err = errors.Join(err, (&declarer{Spool: s, archive: archive}).settleStandIn(ctx, in))

@@ -186,3 +186,21 @@ func TestAnEpochFromAnEarlierTermIsNotAnnouncedAsWaiting(t *testing.T) {
 		t.Errorf("readings wait from %d ms after the first start", source.early-origin)
 	}
 }
+
+func TestAnInvalidReadingIsDroppedOnlyAfterItsStreamsEnd(t *testing.T) {
+	s := open(t, t.TempDir())
+	_, err := take(s, 1, 0)
+	must(t, err)
+	s.sources[0].checked = model.Forever
+	s.settleLoan(s.lend(client.Live), client.WriteResult{Refused: []client.Refusal{{Run: new(0), Code: client.CodeForbidden}}})
+	for _, want := range []int64{0, 1} {
+		for i := 0; i < 6 && s.dropped == 0; i++ {
+			s.resweep()
+			s.settleLoan(s.lend(client.Backlog), client.WriteResult{Refused: []client.Refusal{{Run: new(0), Code: client.CodeInvalid}}})
+		}
+		if s.dropped != want {
+			t.Fatalf("%d were dropped, with %v unwanted", s.dropped, s.sources[0].unwanted)
+		}
+		s.sources[0].unwanted = []span{{origin, model.Forever}}
+	}
+}

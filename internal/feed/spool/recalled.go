@@ -1,10 +1,10 @@
 package spool
 
 import (
-	"cmp"
 	"context"
 	"maps"
 	"slices"
+	"strconv"
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/wire"
@@ -60,12 +60,69 @@ func (s *Spool) formerArchive(ctx context.Context, archive *client.Client, times
 	return wire.UnknownArchive, nil
 }
 
+// termsBeforeLost returns a copy of the listed terms that begin before the one that a source recalls, if the listing lacks that.
+func (s *Source) termsBeforeLost(listed []client.Machine) []client.Machine {
+	if s.recalled.since == 0 {
+		return nil
+	}
+	terms := slices.DeleteFunc(slices.Clone(listed), func(m client.Machine) bool { return timeOf(&m).From > s.recalled.since })
+	if n := len(terms); n == 0 || terms[n-1].Term >= s.term || timeOf(&terms[n-1]).From == s.recalled.since {
+		return nil
+	}
+	return terms
+}
+
+// recognizeLabels gives the remembered terms of which only a checksum is known the listed labels that have it.
+func recognizeLabels(was, listed []client.Machine) {
+	for i := range was {
+		for k := 0; k < len(listed) && was[i].Labels[wire.LabelsUnknown] != ""; k++ {
+			if was[i].Labels[wire.LabelsUnknown] == strconv.FormatUint(labelSum(listed[k].Labels), 16) {
+				was[i].Labels = listed[k].Labels
+			}
+		}
+	}
+}
+
+// learnListings stores the listing of each machine whose term is only recalled, also if it has nothing to send: the archive
+// could be lost before it has. One whose term is lost already is declared again.
+func (s *Spool) learnListings(ctx context.Context, archive *client.Client) error {
+	d := &declarer{Spool: s, archive: archive}
+	s.mu.Lock()
+	for _, source := range s.byName {
+		if source.recalled.since != 0 && s.log.Size(listingKey(source.Machine)) == 0 {
+			d.copies = append(d.copies, *source)
+		}
+	}
+	s.mu.Unlock()
+	if len(d.copies) == 0 {
+		return nil
+	}
+	if _, err := s.askTime(ctx, archive); err != nil {
+		return err
+	}
+	if err := d.list(ctx); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err := d.recallListings(); err != nil {
+		return err
+	}
+	d.rememberListings(func(machine string) bool { return d.remembered(machine) == nil })
+	for i := range d.copies {
+		if source := s.sources[d.copies[i].id]; source != nil && len(source.termsBeforeLost(d.known[source.Machine])) > 0 {
+			s.redeclare(source)
+		}
+	}
+	return nil
+}
+
 // recallListings stores a listing with the term that the sources recall, for each machine whose own lacks that.
 func (d *declarer) recallListings() error {
 	behind := map[string]*Source{}
 	for i := range d.copies {
 		source := &d.copies[i]
-		if latest, known := d.latest(source.Machine); known && source.recalled.since != 0 && latest.Term < source.term {
+		if len(source.termsBeforeLost(d.known[source.Machine])) > 0 {
 			behind[source.Machine] = source
 		}
 	}
@@ -73,17 +130,19 @@ func (d *declarer) recallListings() error {
 		return nil
 	}
 	for machine, family := range d.families(func(machine string) bool { return behind[machine] != nil && d.remembered(machine) == nil }) {
-		terms, source := slices.Clone(d.known[machine]), behind[machine]
+		source := behind[machine]
+		terms := source.termsBeforeLost(d.known[machine])
 		before, since := &terms[len(terms)-1], source.recalled.since
 		lost := client.Machine{
-			Name: machine, Term: before.Term + 1, Site: source.site, Start: before.Start, Since: &since, Labels: before.Labels,
+			Name: machine, Term: source.term, Site: source.site, Start: before.Start, Since: &since, Labels: before.Labels,
 			Streams: maps.Clone(before.Streams),
 		}
-		before.End = cmp.Or(before.End, &since)
+		before.End = new(min(timeOf(before).To, since))
 		if own := d.declaredLabels(source, machine); labelSum(own) == source.recalled.labels {
 			lost.Labels = own
-		} else if labelSum(before.Labels) != source.recalled.labels {
-			lost.Labels = map[string]string{unknownLabels: "true"}
+		}
+		if labelSum(lost.Labels) != source.recalled.labels || lost.Term > before.Term+1 && since > d.expired {
+			lost.Labels = map[string]string{wire.LabelsUnknown: strconv.FormatUint(source.recalled.labels, 16)}
 			maps.Copy(lost.Labels, before.Labels)
 		}
 		maps.DeleteFunc(lost.Streams, func(_ string, s client.Stream) bool { return s.End != nil })

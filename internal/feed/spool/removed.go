@@ -3,6 +3,7 @@ package spool
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/lacuna-archive/lacuna/internal/base/vfs"
 	"github.com/lacuna-archive/lacuna/internal/feed/spool/recordlog"
@@ -36,5 +37,6 @@ func (s *Spool) recreate(changes []recordlog.Change) error {
 	for _, source := range s.sources {
 		all = append(all, sourceChange(source))
 	}
-	return s.log.Commit(append(all, changes...))
+	s.displacedChanged = len(s.displaced) > 0
+	return s.log.Commit(slices.Concat(all, s.displacedChanges(), changes))
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"fmt"
 	"hash/fnv"
 	"iter"
 	"maps"
@@ -22,7 +21,7 @@ import (
 // An archive that is restored lacks the terms and retractions that came after its backup, whoever made them. So the spool
 // stores the last listing of each machine that has any, and declares what a later listing lacks as it was. If its token may not
 // begin a term in the past, the present one begins now, and its earlier time is a tail until an administrator admits it.
-// See lostterms.go for where that would not do.
+// See lostterms.go and displaced.go for where that would not do.
 
 func listingKey(machine string) recordlog.Key {
 	sum := fnv.New64a()
@@ -91,23 +90,25 @@ type loss struct {
 	// end is that of the last term that is still listed.
 	end       *int64
 	retracted map[string][]model.Span
+	// overtaken says that other terms are listed in the time of lost ones.
+	overtaken bool
 }
 
-func (l loss) isEmpty() bool { return len(l.terms)+len(l.retracted) == 0 }
+func (l loss) isEmpty() bool { return len(l.terms)+len(l.retracted) == 0 && !l.overtaken }
 
 func (d *declarer) lostOf(machine string) (l loss) {
 	was, listed := d.remembered(machine), d.known[machine]
 	if len(was) == 0 || len(listed) > 0 && !continues(listed, was) {
 		return l
 	}
-	l.retracted = map[string][]model.Span{}
-	latest, _ := d.latest(machine)
+	l.retracted, l.overtaken = map[string][]model.Span{}, len(d.overtaken(was, listed)) > 0
+	latest, known := d.latest(machine)
 	for i := range was {
 		m := &was[i]
-		if m.Term == latest.Term && latest.End == nil {
+		if known && timeOf(m).From <= timeOf(&latest).From && latest.End == nil {
 			l.end = m.End
 		}
-		if m.Term > latest.Term && (m.End == nil || *m.End > d.expired) {
+		if m.Term > latest.Term && timeOf(m).To > d.expired && (!known || timeOf(m).From > timeOf(&latest).From) {
 			l.terms = append(l.terms, *m)
 		}
 		for metric, spans := range m.Retracted {
@@ -174,7 +175,7 @@ func (d *declarer) restate(ctx context.Context) error {
 	for _, source := range d.sources {
 		l := losses[source.Machine]
 		if spans := l.retracted[source.Metric]; len(spans) > 0 {
-			d.retract(source, spans...)
+			d.retractUnderName(source, spans...)
 			d.unsaved[source] = true
 		}
 		// The archive does not count the machine in the lost terms. Should they be refused, it must be told that it ran.
@@ -208,10 +209,14 @@ func (d *declarer) restate(ctx context.Context) error {
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.rememberListings(func(machine string) bool {
+	settled := func(machine string) bool {
 		_, waits := d.awaited[machine]
 		return !losses[machine].isEmpty() && !waits
-	})
+	}
+	for machine, family := range d.families(settled) {
+		d.displace(machine, family)
+	}
+	d.rememberListings(settled)
 	return nil
 }
 
@@ -219,7 +224,7 @@ func (d *declarer) restateTerms(ctx context.Context, machine string, l loss) err
 	if len(l.terms) == 0 {
 		return nil
 	}
-	if l.terms[0].Labels[unknownLabels] != "" {
+	if l.terms[0].Labels[wire.LabelsUnknown] != "" {
 		return d.awaitTerms(ctx, machine, l, nil)
 	}
 	latest, known := d.latest(machine)
@@ -228,7 +233,11 @@ func (d *declarer) restateTerms(ctx context.Context, machine string, l loss) err
 		exact = append(exact, client.Machine{Name: machine, Term: latest.Term, End: l.end})
 	}
 	for i := range l.terms {
-		exact = append(exact, d.declarationOf(&l.terms[i], !known && i == 0))
+		entry := d.declarationOf(&l.terms[i], !known && i == 0)
+		if known {
+			entry.Term = latest.Term + 1 + i
+		}
+		exact = append(exact, entry)
 	}
 	err := d.tell(ctx, d.archive, client.Declaration{Machines: exact})
 	if client.HasCode(err, client.CodeBackdated) || client.HasCode(err, client.CodeFuture) {
@@ -238,7 +247,13 @@ func (d *declarer) restateTerms(ctx context.Context, machine string, l loss) err
 		return err
 	}
 	if known && (client.HasCode(err, client.CodeBackdated) || client.HasCode(err, client.CodeForbidden)) && d.needsAdministrator(l) {
-		return d.awaitTerms(ctx, machine, l, exact)
+		free, err := d.freeFrom(ctx, &latest)
+		if err != nil {
+			return err
+		}
+		if free <= *cmp.Or(l.end, l.terms[0].Since) {
+			return d.awaitTerms(ctx, machine, l, exact)
+		}
 	}
 	return d.beginAnew(ctx, machine, l)
 }
@@ -260,12 +275,8 @@ func (d *declarer) beginAnew(ctx context.Context, machine string, l loss) error 
 			isFirst := !known && (i == 0 || *l.terms[i-1].End <= d.now)
 			rest, waiting = slices.Insert(rest, 0, d.declarationOf(m, isFirst)), m.Since
 		case !known: // an older backup may yet bring it
-		case len(rest) > 0 && m.Site == rest[0].Site && maps.Equal(m.Labels, rest[0].Labels):
+		case len(rest) > 0 && fits(m, &rest[0]):
 			waiting = m.Since
-		default:
-			if err := d.standInForTerm(ctx, m); err != nil {
-				return err
-			}
 		}
 	}
 	if len(rest) == 0 {
@@ -298,33 +309,6 @@ func (d *declarer) beginAnew(ctx context.Context, machine string, l loss) error 
 		return err
 	}
 	return d.tell(ctx, d.archive, client.Declaration{Machines: rest[1:]})
-}
-
-// standInForTerm leaves a tail, under its site and labels, for a term that is over and that no token can have again. Its unsaved readings
-// are dropped, since they could only be admitted to another term.
-func (d *declarer) standInForTerm(ctx context.Context, lost *client.Machine) error {
-	from := max(*cmp.Or(lost.Since, lost.Start), d.expired)
-	d.mu.Lock()
-	family := d.families(func(machine string) bool { return machine == lost.Name })[lost.Name]
-	d.mu.Unlock()
-	d.change(family, func(source *Source) {
-		source.voids = append(slices.Clip(source.voids), void{d.nextID, span{from, *lost.End}})
-	})
-	in := d.describeStandIn(lost, from)
-	in.Name = fmt.Sprintf("%s-%d", siteName(lost.Name, lost.Site), from)
-	d.cfg.Log.Error("the archive has lost a term that is over, and has been told otherwise of that time since: "+
-		"its time stays unknown", "machine", lost.Name, "stand_in", in.Name)
-	listed, err := d.listTerms(ctx, client.MatchMachines(in.Name))
-	if err == nil && len(listed) == 0 {
-		err = d.declareFromFirst(ctx, []client.Machine{in})
-	}
-	if err == nil {
-		err = d.tell(ctx, d.archive, client.Declaration{Machines: []client.Machine{{Name: in.Name, End: lost.End}}})
-	}
-	if _, refused := lastingRefusal(err); refused { // the token is for another site
-		return nil
-	}
-	return err
 }
 
 // declarationOf returns the entry that begins a term as it was listed, with nothing carried over.

@@ -37,7 +37,7 @@ func (s *Spool) retell(ctx context.Context, archive *client.Client) error {
 	}
 	s.change(d.copies, func(source *Source) {
 		if lost := unlisted(compared[source.id], d.known[source.Machine], source.Metric, s.horizon); len(lost) > 0 {
-			s.retract(source, lost...)
+			s.retractUnderName(source, lost...)
 		}
 	})
 	return nil

@@ -68,6 +68,21 @@ func betweenTerms(lives []life) (spans []span) {
 	return spans
 }
 
+// afterOwnEnds returns the stretches in which a stream is not wanted. An end never moves.
+func afterOwnEnds(lives []life) (spans []span) {
+	for i, l := range lives {
+		if l.End == nil {
+			continue
+		}
+		until := int64(model.Forever)
+		if i+1 < len(lives) {
+			until = lives[i+1].seam
+		}
+		spans = append(spans, span{*l.End, until})
+	}
+	return spans
+}
+
 // isStranded tells whether an entry is a reading that lies in no term.
 func (s *Source) isStranded(e entry) bool {
 	return !e.isMark() && slices.ContainsFunc(s.between, func(between span) bool { return between.contains(e.time) })

@@ -19,10 +19,14 @@ type chores struct{ undeclared, unproved, disputed []Source }
 // settle does those chores, until ctx ends.
 func (s *Spool) settle(ctx context.Context, archive *client.Client) error {
 	var mendedAt time.Time
-	for {
+	for learned := false; ; {
 		var err error
 		if time.Since(mendedAt) >= time.Second {
 			err, mendedAt = s.mendClock(ctx, archive), time.Now()
+		}
+		if !learned {
+			unlearned := s.learnListings(ctx, archive)
+			err, learned = errors.Join(err, unlearned), unlearned == nil
 		}
 		due, changed := s.chores()
 		err = errors.Join(err, s.settleStandIns(ctx, archive), s.settleSpares(ctx, archive), s.giveUp(ctx, archive))

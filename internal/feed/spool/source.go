@@ -142,6 +142,10 @@ type Source struct {
 	// between is the time that lies in no term, and stranded has the slot of the first reading in each stretch of it.
 	between  []span
 	stranded []model.Span
+	// unwanted is the time after an administrator has ended the stream.
+	unwanted []span
+	// displaced is that of its machine; see [Spool.displaced].
+	displaced []*displacement
 	// confirmAt is the earliest time at which to compare ran with the listing again.
 	confirmAt time.Time
 	// quickened holds all entries, until the archive has the shorter interval, or the summed labels.
@@ -244,6 +248,9 @@ func (s *Source) waits(e entry) bool {
 
 // awaitsAdministrator tells whether an entry would wait for ever, if nobody stepped in.
 func (s *Source) awaitsAdministrator(e entry) bool {
+	if p := s.displacedAt(e.last()); p != nil {
+		return !p.admitted
+	}
 	return s.refused || s.Start != 0 && (s.isEarly(e) || s.undecided || s.isStranded(e))
 }
 

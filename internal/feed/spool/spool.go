@@ -156,10 +156,13 @@ type Spool struct {
 	changed chan struct{}
 	// lostTerms has the machines that wait for an administrator to give terms back, with the declaration if it is known.
 	lostTerms map[string][]client.Machine
+	// displaced has, by machine, the stand-ins of the terms that cannot be given back.
+	displaced        map[string][]*displacement
+	displacedChanged bool
 
 	warnFull, warnRefused, warnDropped, warnLink, warnEarly, warnDamage, warnClock, warnRival, warnTerm rate.Sometimes
 
-	warnRetracted, warnUnnamed, warnStandIn, warnKept, warnAudit, warnOffset, noteOffset rate.Sometimes
+	warnRetracted, warnUnnamed, warnStandIn, warnKept, warnAudit, warnOffset, noteOffset, warnDisplaced rate.Sometimes
 }
 
 type name struct{ machine, metric string }
@@ -180,11 +183,12 @@ func Open(cfg Config) (*Spool, error) {
 		unsaved: map[*Source]bool{}, feeders: map[string]string{}, opened: time.Now(),
 		unsavedListings: map[recordlog.Key][]byte{},
 		lostTerms:       map[string][]client.Machine{},
+		displaced:       map[string][]*displacement{},
 		audits:          audits{step: longestStep, since: time.Now(), steps: urgentSteps * rand.Float64()},
 	}
 	for _, warn := range []*rate.Sometimes{
 		&s.warnFull, &s.warnRefused, &s.warnDropped, &s.warnLink, &s.warnDamage, &s.warnClock, &s.warnRival, &s.warnTerm,
-		&s.warnRetracted, &s.warnUnnamed,
+		&s.warnRetracted, &s.warnUnnamed, &s.warnDisplaced,
 	} {
 		warn.Interval = time.Minute
 	}
@@ -213,7 +217,7 @@ func (s *Spool) takeLock() error {
 
 // register makes a source known by its id, and by its name unless another has taken over from it.
 func (s *Spool) register(source *Source) {
-	s.sources[source.id] = source
+	s.sources[source.id], source.displaced = source, s.displaced[source.Machine]
 	s.nextSource, s.latest = max(s.nextSource, source.id+1), max(s.latest, source.Next)
 	if source.successor != 0 {
 		return

@@ -150,7 +150,8 @@ func (d *declarer) firstAfterEnd(families map[string][]Source) (map[string]int64
 		}
 		for _, e := range stored.entries {
 			end, ended := ends[e.source]
-			if source := d.sources[e.source]; ended && e.time >= end && !e.isMark() && !source.isVoid(stored.id, e) {
+			if source := d.sources[e.source]; ended && e.time >= end && !e.isMark() && !source.isVoid(stored.id, e) &&
+				source.displacedAt(e.time) == nil {
 				first[source.Machine] = earliest(first[source.Machine], source.Tick(e.time))
 			}
 		}

@@ -33,7 +33,7 @@ func (s *Spool) endLoan(l *loan, result client.WriteResult) {
 			continue
 		}
 		source := s.sources[saved[0].source]
-		if source == nil {
+		if source == nil || source.displacedAt(saved[0].last()) != nil {
 			continue
 		}
 		if source.shifted(saved[0].entry).epoch == source.Epoch {
@@ -103,6 +103,15 @@ func final(code string, t int64) bool {
 		code == client.CodeExpired && t < time.Now().UnixMilli()-model.Day
 }
 
+// isBeyondMending tells whether nobody could have a reading saved that was refused by itself: it has expired, its slot is taken, or an
+// administrator has ended its stream. No other refusal makes a spool drop a reading.
+func (s *Source) isBeyondMending(code string, e entry) bool {
+	if code == client.CodeInvalid {
+		return slices.ContainsFunc(s.unwanted, func(after span) bool { return after.contains(e.time) })
+	}
+	return final(code, e.time)
+}
+
 // postpone deals with a refusal that may not last.
 func (s *Spool) postpone(source *Source, code string) {
 	switch code {
@@ -135,6 +144,19 @@ func (s *Spool) handleRefusal(
 	fate, warn := "they stay in the spool", &s.warnRefused
 	first := entries[0].entry
 	isFinal, epoch := final(refusal.Code, first.time), first.time
+	if p := source.displacedAt(first.last()); p != nil {
+		if first.attempt == inRun || !source.isBeyondMending(refusal.Code, first) {
+			l.keep(entries)
+			p.admitted = false
+			s.linkTrouble(client.WriteResult{Refused: []client.Refusal{refusal}}.Err())
+			return nil
+		}
+		s.dropped++
+		if refusal.Code == client.CodeConflict { // a namesake's spool has lost the same term
+			s.retract(source, source.slotAt(first.time))
+		}
+		return []*Source{source}
+	}
 	if refusal.Code == client.CodeOutdated {
 		l.keep(entries)
 		s.postpone(source, refusal.Code)
@@ -158,6 +180,10 @@ func (s *Spool) handleRefusal(
 			e.time > source.TwinUntil:
 			fate = "the archive is asked whether it has them already"
 			*kept = append(*kept, source.inquiryAboutValue(e.time, e.value))
+		case e.attempt == alone && !source.isBeyondMending(refusal.Code, e.entry):
+			e.attempt, isFinal = inOwnEpoch, false
+			*kept = append(*kept, e.entry)
+			s.redeclare(source)
 		case e.attempt == alone || refusal.Code == client.CodeExpired:
 			fate, warn = "they are dropped", &s.warnDropped
 			s.dropped++

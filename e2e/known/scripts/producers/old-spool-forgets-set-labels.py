@@ -1,6 +1,8 @@
 """An administrator labels n1, with 8 jobs, gpu=l4 after the last backup. Its agent is of the release that stores only a
 checksum of labels. The cluster is lost, restored and vouched for, and the agent is upgraded.
-Right: the total of gpu=l4 has bounds around 8. CONTROL=1 uses today's agent throughout."""
+Right: the total of gpu=l4 is refused with the mend, and is exactly 8 after the command that the log gives.
+CONTROL=1 uses today's agent throughout."""
+import re
 import lib
 from lib import *
 
@@ -26,5 +28,13 @@ need(until(lambda: len(c.machines()) > 1, 30), "the agent declared nothing")
 c.do("machines", "vouch", "--yes")
 begin = floor(now()) + 2000
 sleep_to(begin + 4000)
-a = c.ask("running_jobs", begin, begin + 2000, match='{gpu="l4"}')
-finish(a.holds(8), "bounds around 8", a)
+if not CONTROL:
+    for question in ({"match": '{gpu="l4"}'}, {"by": "gpu"}):
+        status, reply = c.call("/v1/query", metric="running_jobs", from_=begin, to=begin + 2000, **question)
+        if status != 422 or "lacuna machines change n1" not in str(reply): finish(False, "a refusal with the mend", reply)
+    mend = need(re.search(r"runs lacuna (machines change .*? --yes)", log("agent")), "the log has no mend")
+    c.do(*mend[1].replace("NAME=VALUE", "gpu=l4").split())
+    until(lambda: c.call("/v1/query", metric="running_jobs", from_=begin, to=begin + 2000, by="gpu")[0] == 200, 20)
+exact = lambda a: a.complete and a.holds(8)
+a = c.settled("running_jobs", begin, begin + 2000, exact, match='{gpu="l4"}')
+finish(exact(a), "exactly 8", a)

@@ -1,0 +1,39 @@
+package catalog
+
+import (
+	"slices"
+
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+// Unlabelled returns the machines with [wire.LabelsUnknown] whose true labels could change an answer about a metric in some time,
+// given the question's matchers and the labels by which it groups.
+func (s *Catalog) Unlabelled(metric string, matchers Matchers, by []string, span wire.Span) (found []*Machine) {
+	byLabels := slices.ContainsFunc(by, func(name string) bool { return name != SiteLabel }) ||
+		slices.ContainsFunc(matchers, func(m *Matcher) bool { return m.Name != SiteLabel && m.Name != MachineLabel })
+	if !byLabels || s.regions == nil {
+		return nil
+	}
+	s.regions.unlabelledOnce.Do(func() {
+		for _, slice := range s.slices {
+			if len(slice.postings(wire.LabelsUnknown)) == 0 {
+				continue
+			}
+			for _, m := range slice.Machines {
+				if m.Label(wire.LabelsUnknown) != "" {
+					s.regions.unlabelled = append(s.regions.unlabelled, m)
+				}
+			}
+		}
+	})
+	for _, m := range s.regions.unlabelled {
+		excludes := func(t *Matcher) bool {
+			return t.Name == SiteLabel && !t.Matches(m.Site) || t.Name == MachineLabel && !t.Matches(m.Label(wire.StandsFor))
+		}
+		source, has := m.Source(s.metricIDs[metric])
+		if has && max(source.Start, span.From) < min(source.End, span.To) && !slices.ContainsFunc(matchers, excludes) {
+			found = append(found, m)
+		}
+	}
+	return found
+}

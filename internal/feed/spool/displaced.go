@@ -1,0 +1,322 @@
+package spool
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/feed/spool/recordlog"
+	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+// Nobody can give a lost term back once the archive has been told otherwise of its time. Under the machine's own name, its readings
+// would then count with another term's site and labels. So they go to a stand-in that is declared as the term was, and their slots are
+// retracted under the name, so that the machine never counts twice. A restore does the same with a term that no longer fits.
+
+// LostTermLabel tells such a stand-in from those that take no readings.
+const LostTermLabel = "lost_term"
+
+// displacedKey has the declarations of those stand-ins. It is apart from the state, which every commit encodes.
+var displacedKey = recordlog.Key{Kind: kindListing}
+
+// displacement is the stand-in for some time of a lost term.
+type displacement struct {
+	// Machine has a start and an end. Its Retracted is only replaced.
+	client.Machine
+	// admitted says that the archive is known to have all of that declaration, and to take readings for it.
+	admitted bool
+}
+
+func (p *displacement) span(metric string) model.Span {
+	stream, has := p.Streams[metric]
+	if !has {
+		return model.Span{}
+	}
+	return model.Span{From: *stream.Start, To: model.Ceil(*p.End, int64(stream.Period))}
+}
+
+// displacedAt returns the stand-in that takes a source's readings of time t, if any does.
+func (s *Source) displacedAt(t int64) *displacement {
+	for _, p := range s.displaced {
+		if in := p.span(s.Metric); in.From <= t && t < in.To && p.Labels[StandsForLabel] == s.Machine {
+			return p
+		}
+	}
+	return nil
+}
+
+// fits tells whether the readings of a term would count alike in another, and have room there.
+func fits(m, other *client.Machine) bool {
+	for metric, s := range m.Streams {
+		if other.Streams[metric].Period > s.Period {
+			return false
+		}
+	}
+	return m.Site == other.Site && maps.Equal(m.Labels, other.Labels)
+}
+
+func timeOf(m *client.Machine) model.Span {
+	return model.Span{From: *cmp.Or(m.Since, new(int64)), To: *cmp.Or(m.End, new(int64(model.Forever)))}
+}
+
+// overtaken returns the parts of some remembered terms whose readings would now go to a term that they do not fit. A listed term
+// also takes those that are admitted from the stretch before it. What was declared since the remembered listing stands.
+func (d *declarer) overtaken(was, listed []client.Machine) (parts []client.Machine) {
+	among := func(terms []client.Machine, m *client.Machine) bool {
+		from := timeOf(m).From
+		return slices.ContainsFunc(terms, func(other client.Machine) bool {
+			return timeOf(&other).From <= from && from < timeOf(&other).To && fits(m, &other)
+		})
+	}
+	for i := range was {
+		if was[i].Since == nil || among(listed, &was[i]) {
+			continue
+		}
+		for k := range listed {
+			other, taken := &listed[k], timeOf(&listed[k])
+			switch {
+			case other.Term >= was[0].Term && !among(was, other):
+				taken.To = taken.From
+			case k == len(listed)-1:
+				taken.To = model.Forever
+			}
+			if k > 0 {
+				taken.From = timeOf(&listed[k-1]).To
+			}
+			taken = taken.Intersect(timeOf(&was[i]))
+			taken.From = max(taken.From, d.expired)
+			if part := was[i]; !taken.Empty() && taken.From <= d.now && taken.To != model.Forever && !fits(&part, other) {
+				part.Since, part.End = &taken.From, &taken.To
+				parts = append(parts, part)
+			}
+		}
+	}
+	return parts
+}
+
+// displace gives a stand-in to each overtaken part of a machine's remembered terms. They are stored with the next commit.
+func (d *declarer) displace(machine string, family []Source) {
+	was, listed := d.remembered(machine), d.known[machine]
+	recognizeLabels(was, listed)
+	for _, part := range d.overtaken(was, listed) {
+		p := &displacement{Machine: d.describeStandIn(&part, *part.Since)}
+		p.Name, p.End = fmt.Sprintf("%s-%d", siteName(machine, part.Site), *part.Since), part.End
+		p.Labels[LostTermLabel] = "true"
+		for metric, s := range p.Streams {
+			s.Start = new(model.Ceil(*part.Since, int64(s.Period)))
+			p.Streams[metric] = s
+		}
+		maps.DeleteFunc(p.Streams, func(metric string, _ client.Stream) bool { return p.span(metric).Empty() })
+		if len(p.Streams) == 0 || slices.ContainsFunc(d.displaced[machine], func(old *displacement) bool { return old.Name == p.Name }) {
+			continue
+		}
+		for metric, spans := range part.Retracted {
+			for _, wrong := range spans {
+				p.retract(metric, model.Span(wrong))
+			}
+		}
+		d.displaced[machine] = append(slices.Clip(d.displaced[machine]), p)
+		for i := range family {
+			p.retract(family[i].Metric, slices.Concat(family[i].told, family[i].retracted)...)
+			d.sources[family[i].id].displaced = d.displaced[machine]
+		}
+		d.cfg.Log.Warn("the archive has lost a term, and has been told otherwise of its time since, so its readings go to a stand-in",
+			"machine", machine, "stand_in", p.Name)
+		d.displacedChanged, d.standInsSeen = true, false
+	}
+}
+
+// retract adds the stand-in's part of some spans to its declaration, and tells whether it has any.
+func (p *displacement) retract(metric string, wrong ...model.Span) bool {
+	var spans []model.Span
+	for _, span := range wrong {
+		if part := span.Intersect(p.span(metric)); !part.Empty() {
+			spans = append(spans, part.Whole(int64(p.Streams[metric].Period)))
+		}
+	}
+	if len(spans) == 0 {
+		return false
+	}
+	for _, span := range p.Retracted[metric] {
+		spans = append(spans, model.Span(span))
+	}
+	all := map[string][]client.Span{}
+	maps.Copy(all, p.Retracted)
+	all[metric] = nil
+	for _, span := range model.Union(spans, wire.MaxRetracted) {
+		all[metric] = append(all[metric], client.Span(span))
+	}
+	p.Retracted, p.admitted = all, false
+	return true
+}
+
+// divert readies an entry for a stand-in, and tells whether it is to be sent. Only readings are, each in an epoch of its own.
+func (s *Spool) divert(source *Source, p *displacement, e *entry) bool {
+	stream := p.Streams[source.Metric]
+	slot := model.Floor(e.time, int64(stream.Period))
+	switch {
+	case e.isMark():
+		return false
+	case e.isInquiry(): // what the name has says nothing of the stand-in
+		s.retract(source, model.Span{From: slot, To: e.time + 1})
+		s.unsaved[source] = true
+		return false
+	}
+	e.attempt, e.ownEpoch = inOwnEpoch, slot
+	stands := model.Span{From: slot, To: p.span(source.Metric).To}
+	now, lead := s.presentOfArchive(), mostLead.Milliseconds()
+	if slot < now-lead || stands.To < now+lead { // or else each live reading would need a declaration, until a planned term begins
+		stands.To = min(stands.To, slot+int64(max(stream.Hold, stream.Period)))
+	}
+	if p.admitted && !source.nameHasRetracted(stands) {
+		s.retractUnderName(source, stands)
+		s.unsaved[source] = true
+	}
+	return true
+}
+
+// displacedChanges returns the record of the stand-ins, unless that is stored as it is.
+func (s *Spool) displacedChanges() []recordlog.Change {
+	if !s.displacedChanged {
+		return nil
+	}
+	var all []client.Machine
+	for _, machine := range slices.Sorted(maps.Keys(s.displaced)) {
+		for _, p := range s.displaced[machine] {
+			if *p.End > s.horizon {
+				all = append(all, p.Machine)
+			}
+		}
+	}
+	value, _ := json.Marshal(all, json.Deterministic(true)) // they came as JSON
+	return []recordlog.Change{{Key: displacedKey, Value: value}}
+}
+
+func (s *Spool) loadDisplaced() error {
+	if s.log.Size(displacedKey) == 0 {
+		return nil
+	}
+	var all []client.Machine
+	value, err := s.log.Get(displacedKey)
+	if err == nil {
+		err = json.Unmarshal(value, &all)
+	}
+	for _, m := range all {
+		machine := m.Labels[StandsForLabel]
+		s.displaced[machine] = append(s.displaced[machine], &displacement{Machine: m})
+	}
+	return err
+}
+
+// doubtDisplaced has every stand-in looked up again.
+func (s *Spool) doubtDisplaced() {
+	for _, all := range s.displaced {
+		for _, p := range all {
+			p.admitted, s.standInsSeen = false, false
+		}
+	}
+}
+
+// settleDisplaced declares the stand-ins that are not known to be admitted, and frees the readings of those that are.
+func (s *Spool) settleDisplaced(ctx context.Context, archive *client.Client) error {
+	due := map[string]client.Machine{}
+	s.mu.Lock()
+	for _, all := range s.displaced {
+		for _, p := range all {
+			if !p.admitted && *p.End > s.horizon {
+				due[p.Name] = p.Machine
+			}
+		}
+	}
+	s.mu.Unlock()
+	mends := map[string]bool{}
+	for names := range inLookUps(slices.Sorted(maps.Keys(due))) {
+		if err := (&declarer{Spool: s, archive: archive}).offerDisplaced(ctx, due, names, mends); err != nil {
+			return err
+		}
+	}
+	if len(mends) > 0 {
+		s.warnDisplaced.Do(func() {
+			for mend := range mends {
+				s.cfg.Log.Error("the unsaved readings of a lost term wait in the spool until an administrator " + mend)
+			}
+		})
+	}
+	return nil
+}
+
+// offerDisplaced settles some of the stand-ins that are due, and adds what an administrator must do for them to mends. One that the
+// archive refuses does not hold up the others.
+func (d *declarer) offerDisplaced(ctx context.Context, due map[string]client.Machine, names []string, mends map[string]bool) error {
+	listed, err := d.declareDisplaced(ctx, due, names)
+	switch refusal, refused := lastingRefusal(err); {
+	case refused && len(names) > 1:
+		half := len(names) / 2
+		return errors.Join(d.offerDisplaced(ctx, due, names[:half], mends), d.offerDisplaced(ctx, due, names[half:], mends))
+	case refused:
+		mends[fmt.Sprintf("lets this program declare a stand-in at site %s: %v", due[names[0]].Site, refusal)] = true
+		return nil
+	case err != nil:
+		return err
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, name := range names {
+		m := due[name]
+		if !isAdmitted(&m, listed[name]) {
+			mends["runs lacuna machines admit --yes"] = true
+			continue
+		}
+		for _, p := range d.displaced[m.Labels[StandsForLabel]] {
+			if p.Name == name && maps.EqualFunc(p.Retracted, m.Retracted, slices.Equal) {
+				p.admitted = true
+				d.resweep()
+			}
+		}
+	}
+	return nil
+}
+
+func isAdmitted(m *client.Machine, listed []client.Machine) bool {
+	for metric, s := range m.Streams {
+		if lives := livesOf(listed, metric); len(lives) == 0 || originOf(lives) > *s.Start {
+			return false
+		}
+	}
+	return true
+}
+
+// declareDisplaced declares what the archive lacks of some stand-ins, and returns their listing.
+func (d *declarer) declareDisplaced(
+	ctx context.Context, due map[string]client.Machine, names []string,
+) (map[string][]client.Machine, error) {
+	if _, err := d.askTime(ctx, d.archive); err != nil {
+		return nil, err
+	}
+	listed, err := d.listTerms(ctx, client.MatchMachines(names...))
+	if err != nil {
+		return nil, err
+	}
+	var lacking []client.Machine
+	for _, name := range names {
+		if m := due[name]; listed[name] == nil {
+			lacking = append(lacking, m)
+		} else if m.Retracted != nil {
+			lacking = append(lacking, client.Machine{Name: name, Retracted: m.Retracted})
+		}
+	}
+	if len(lacking) == 0 {
+		return listed, nil
+	}
+	if err := d.declareFromFirst(ctx, lacking); err != nil {
+		return nil, err
+	}
+	return d.listTerms(ctx, client.MatchMachines(names...))
+}
