@@ -66,7 +66,6 @@ type Replica struct {
 	start               start
 	withdrawal          *withdrawal
 	withdrawalDelay     int // ticks by which the next one is put off
-	patientUntil        int // the tick before which none begins
 	suspicion           suspicion
 	handover            *handover
 	pardoning           inquiry
@@ -108,6 +107,7 @@ type peer struct {
 	pullAfter int
 
 	outrunUntil int // the tick until which barriers ask the other peer first
+	firstUntil  int // the tick until which it may withdraw first
 }
 
 // New returns a replica that has no seat yet.

@@ -70,9 +70,7 @@ func (r *Replica) tickWithdrawal() {
 	if r.speaks != r.state.ticket {
 		return // one is about to begin
 	}
-	if r.now < r.patientUntil {
-		return
-	}
+	yields := slices.ContainsFunc(r.voters(), func(p *peer) bool { return r.now < p.firstUntil && r.canVote(p) })
 	found := false
 	for b := range r.batches() {
 		if r.now-b.born >= 2*(r.state.seat+1)*r.cfg.Timing.Resend+r.withdrawalDelay {
@@ -81,6 +79,9 @@ func (r *Replica) tickWithdrawal() {
 				if p.mode != joining || !r.serves(r.other(p)) || r.state.excluded >= 0 { // one that is starting refuses nothing
 					b.withdrawing = b.withdrawing.and(b.refused[p.seat])
 				}
+			}
+			if yields {
+				b.withdrawing = r.defeated(b, b.withdrawing)
 			}
 			found = found || b.withdrawing.any()
 		}
@@ -99,6 +100,16 @@ func (r *Replica) tickWithdrawal() {
 	})
 }
 
+// defeated returns those of some facts that the store contradicts. No peer's withdrawal would let them win.
+func (r *Replica) defeated(b *batch, among mask) (found mask) {
+	for i := range among.all() {
+		if _, err := r.check(&b.facts[i]); isConflict(err) {
+			found.set(i)
+		}
+	}
+	return found
+}
+
 // endsWithdrawal tells whether a peer's copy is all that a withdrawal needs of it, and has an unfit
 // one asked for again. If the third is excluded, both disks must say so. If it is starting, it may
 // have lost a fact of which a HAVE is still on its way to this peer.
@@ -114,11 +125,14 @@ func (r *Replica) endsWithdrawal(e *exchange, p *peer) bool {
 }
 
 // letLowerSeatGoFirst puts the next withdrawal off, if a lower seat has lately raised its ticket too. On slow disks a
-// withdrawal outlasts the difference between the seats' waits, so both would drop their rivals every time.
+// withdrawal outlasts the difference between the seats' waits, so both would drop their rivals every time. A lead that
+// is too long costs nothing, since it holds only while that seat can end the contest by itself.
 func (r *Replica) letLowerSeatGoFirst(firstAnswer int) {
 	lead := min(headStart*firstAnswer, 2*r.cfg.Timing.Patience)
-	if slices.ContainsFunc(r.voters(), func(p *peer) bool { return p.seat < r.state.seat && r.now-p.met < lead }) {
-		r.patientUntil = r.now + lead
+	for _, p := range r.voters() {
+		if p.seat < r.state.seat && r.now-p.met < lead {
+			p.firstUntil = r.now + lead
+		}
 	}
 }
 
