@@ -10,14 +10,16 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/inventory/steady"
 	"github.com/lacuna-archive/lacuna/internal/peer"
+	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // clock is the node's steady time.
 type clock struct {
-	began  time.Time
-	record clockRecord
+	began   time.Time
+	counted steady.Micros // see [steady.Evidence.Began]
+	record  clockRecord
 
 	mu sync.Mutex
 	*steady.Clock
@@ -31,6 +33,17 @@ func (k *Keeper) clockReport() steady.Report {
 	k.clock.mu.Lock()
 	defer k.clock.mu.Unlock()
 	return k.clock.Report(k.uptime(), k.wall())
+}
+
+// clockReportFor is clockReport for one peer.
+func (k *Keeper) clockReportFor(node string) steady.Report {
+	r := k.clockReport()
+	if k.Current().Features >= placement.ToldFeatures {
+		k.clock.mu.Lock()
+		defer k.clock.mu.Unlock()
+		r.Bound = k.clock.BoundBy(node)
+	}
+	return r
 }
 
 // hearClock notes a peer's report, from a call that began at an uptime.
@@ -50,6 +63,7 @@ func (k *Keeper) stepClock() {
 	before := k.clock.Jump()
 	k.clock.Step(steady.Evidence{
 		Uptime: k.uptime(), Wall: k.wall(), Alive: k.peers.Healthy, Expired: steady.Micros(1000 * s.ExpiredAt()),
+		Began: k.clock.counted,
 	})
 	after, basis := k.clock.Jump(), k.clock.State(k.uptime()).Basis
 	k.clock.mu.Unlock()
@@ -174,7 +188,7 @@ func (k *Keeper) repeating() error {
 	defer k.clock.mu.Unlock()
 	switch wait := k.clock.Repeating(k.uptime()); {
 	case wait > steady.Of(longestBriefRepeat):
-		return wire.Unavailablef("most nodes' clocks have been set back, or a node has crashed on a slow disk, so no machine, stream or term can begin for %v; %s",
+		return wire.Unavailablef("most nodes' clocks have been set back, or all have crashed on slow disks, so no machine, stream or term can begin for %v; %s",
 			wire.Duration(model.Ceil(wait.Millis(), 1000)), confirmRemedy)
 	case wait > 0:
 		return briefRepeat{time.Duration(wait) * time.Microsecond}

@@ -1,6 +1,7 @@
 package keeper
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -65,7 +66,7 @@ func TestOutagesThatAddUpToADayAreWarnedOf(t *testing.T) {
 	saved := steady.State{Basis: steady.Checked, Time: steady.Micros(time.Now().UnixMicro()),
 		Lag: steady.Of(5*time.Hour + 30*time.Second), MadeUp: steady.Of(20 * time.Hour)}
 	for _, name := range names {
-		if err := writeSealed(first[name].cfg.FS, first[name].clockPath(), clockFile{clockFormat, saved}); err != nil {
+		if err := writeSealed(first[name].cfg.FS, first[name].clockPath(), clockFile{Format: clockFormat, State: saved}); err != nil {
 			t.Fatal(err)
 		}
 		c.start(name)
@@ -155,5 +156,76 @@ func TestDisksThatTurnSlowFailNoQuestion(t *testing.T) {
 	c.await("the leases have run out", func() bool { return n.recorded() < n.now() })
 	if err := n.Recorded(t.Context(), wire.MaxTime); err != nil {
 		t.Error(err)
+	}
+}
+
+// killAndEditClock stops a node once it knows the time, and changes its record.
+func (c *cluster) killAndEditClock(name string, edit func(*clockFile)) {
+	c.t.Helper()
+	n := c.node(name)
+	c.await("the time is known", func() bool { return n.doubt() == nil })
+	c.kill(name)
+	var file clockFile
+	err := readSealed(vfs.OS, n.clockPath(), &file)
+	edit(&file)
+	if err := errors.Join(err, writeSealed(vfs.OS, n.clockPath(), file)); err != nil {
+		c.t.Fatal(err)
+	}
+}
+
+func (c *cluster) compareClocks() {
+	for _, name := range c.running() {
+		for _, other := range c.others(name) {
+			c.await("the clocks are compared", func() bool { return c.node(name).SyncWith(c.t.Context(), other) == nil })
+		}
+	}
+}
+
+func TestALongStopIsBelievedAtOnceUnlessEveryMachineRebooted(t *testing.T) {
+	t.Parallel()
+	for rebooted, believed := range map[int]bool{0: true, 2: true, 3: false} {
+		c := formed(t, 3, nil)
+		c.compareClocks()
+		names := c.running()
+		for i, name := range names {
+			c.killAndEditClock(name, func(f *clockFile) {
+				// The wait after ten years outlasts any test.
+				f.State = steady.State{Basis: steady.Checked, Time: f.Time - steady.Of(10*365*24*time.Hour)}
+				if i < rebooted {
+					f.Booted = f.Time - steady.Of(time.Hour)
+				}
+			})
+		}
+		for _, name := range names {
+			c.start(name)
+		}
+		c.compareClocks()
+		c.compareClocks()
+		for _, name := range names {
+			if _, err := c.node(name).Time(); (err == nil) != believed {
+				t.Errorf("after %d reboots, %s says: %v", rebooted, name, err)
+			}
+		}
+	}
+}
+
+func TestALongLeaseEndsBesideAPeerThatOutlivedTheCrash(t *testing.T) {
+	t.Parallel()
+	c := formed(t, 3, nil)
+	c.compareClocks()
+	c.killAndEditClock("n1", func(f *clockFile) { f.Leased += steady.Of(time.Hour) })
+	n := c.start("n1")
+	c.await("a machine may begin", func() bool { return n.doubt() == nil && n.repeating() == nil })
+}
+
+func TestAFreezeInAWriteIsNoSlowDisk(t *testing.T) {
+	var record clockRecord
+	record.noteWrite(1)
+	if record.slow != 0 {
+		t.Errorf("one tick counts as %v", record.slow)
+	}
+	record.noteWrite(2)
+	if record.slow != 3*checkRecordEvery {
+		t.Errorf("two ticks count as %v", record.slow)
 	}
 }

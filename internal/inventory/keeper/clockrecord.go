@@ -9,9 +9,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/shirou/gopsutil/v4/host"
+
 	"github.com/lacuna-archive/lacuna/internal/base/sleep"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/inventory/steady"
+	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
@@ -37,6 +40,7 @@ const (
 type clockRecord struct {
 	writing chan struct{} // holds a token for whoever uses the file or the other fields
 	saved   steady.State
+	booted  steady.Micros
 	failing atomic.Bool // may be read without the token
 	// slow is how long the slowest of the last writes took, fading. Leases are longer by twice that.
 	slow time.Duration
@@ -46,6 +50,8 @@ type clockRecord struct {
 type clockFile struct {
 	Format int `json:"format"`
 	steady.State
+	// Booted is the steady time less the machine's uptime. It lets a start tell how long the node was off.
+	Booted steady.Micros `json:"booted,omitempty"`
 }
 
 func (k *Keeper) clockPath() string { return filepath.Join(k.cfg.Dir, "clock") }
@@ -63,8 +69,20 @@ func (k *Keeper) loadClock() error {
 		return fmt.Errorf("%s: %w", k.clockPath(), inventory.ErrNewerFormat)
 	}
 	k.clock.began, k.clock.Clock = time.Now(), steady.New(file.State)
-	k.clock.record.writing = make(chan struct{}, 1)
+	k.clock.record.writing, k.clock.record.booted = make(chan struct{}, 1), file.Booted
+	if up := machineUptime(); up > 0 && file.Booted != 0 {
+		k.clock.counted = file.Booted + up
+	}
 	return nil
+}
+
+// machineUptime returns 0 if the system does not tell. A long stop then counts as one with a reboot.
+func machineUptime() steady.Micros {
+	seconds, err := host.Uptime()
+	if err != nil {
+		return 0
+	}
+	return steady.Of(time.Duration(seconds) * time.Second)
 }
 
 // keepClockRecord runs apart from the node's tasks, so that a disk that hangs holds up neither them nor a stop.
@@ -85,10 +103,15 @@ func (k *Keeper) saveClock() {
 	if due && k.ctx.Err() == nil {
 		ticker := time.NewTicker(checkRecordEvery)
 		defer ticker.Stop()
-		ticks := ticksDuring(ticker.C, func() { k.recordClock(s, recordAhead+2*record.slow) })
-		if record.slow -= record.slow / slowFades; ticks > 0 {
-			record.slow = max(record.slow, min(time.Duration(ticks+1)*checkRecordEvery, longestRecord))
-		}
+		record.noteWrite(ticksDuring(ticker.C, func() { k.recordClock(s, recordAhead+2*record.slow) }))
+	}
+}
+
+// noteWrite takes the ticks that a write has lasted. A freeze of any length gives one.
+func (r *clockRecord) noteWrite(ticks int) {
+	r.slow -= r.slow / slowFades
+	if ticks > 1 {
+		r.slow = max(r.slow, min(time.Duration(ticks+1)*checkRecordEvery, longestRecord))
 	}
 }
 
@@ -132,7 +155,10 @@ func (k *Keeper) recordClock(r steady.Report, ahead time.Duration) {
 	}
 	record, s := &k.clock.record, r.State
 	record.saved, s.Leased = s, max(s.Leased, r.Shown, s.Time+steady.Of(ahead))
-	err := writeSealed(k.cfg.FS, k.clockPath(), clockFile{clockFormat, s})
+	if up := machineUptime(); up > 0 && s.Basis == steady.Checked && k.Current().Features >= placement.ToldFeatures {
+		record.booted = s.Time - up
+	}
+	err := writeSealed(k.cfg.FS, k.clockPath(), clockFile{clockFormat, s, record.booted})
 	if err != nil && !record.failing.Load() {
 		k.log.Warn("cannot record the time", "error", err)
 	}

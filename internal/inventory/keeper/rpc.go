@@ -29,9 +29,9 @@ func (k *Keeper) serve() {
 	handle(k, methodCompareClocks, k.compareClocks)
 	handle(k, methodHello, k.tellHello)
 	handle(k, methodOutliers, k.tellOutliers)
-	handle(k, methodProbe, k.tellProbe)
 	handle(k, methodReport, k.tellReport)
 	k.peers.Handle(methodRequest, k.accounted(inJSON(k.takeRequest)))
+	k.peers.Handle(methodProbe, inJSONFrom(k.tellProbe))
 	k.peers.Handle(methodPull, k.givePull)
 	k.peers.Handle(methodPush, k.takePush)
 }
@@ -55,12 +55,16 @@ func (k *Keeper) accounted(serve peer.Handler) peer.Handler {
 }
 
 func inJSON[In, Out any](answer func(context.Context, In) (Out, error)) peer.Handler {
-	return func(ctx context.Context, _ string, payload []byte) ([]byte, error) {
+	return inJSONFrom(func(ctx context.Context, _ string, in In) (Out, error) { return answer(ctx, in) })
+}
+
+func inJSONFrom[In, Out any](answer func(ctx context.Context, from string, in In) (Out, error)) peer.Handler {
+	return func(ctx context.Context, from string, payload []byte) ([]byte, error) {
 		var in In
 		if err := json.Unmarshal(payload, &in); err != nil {
 			return nil, err
 		}
-		out, err := answer(ctx, in)
+		out, err := answer(ctx, from, in)
 		if err != nil {
 			return nil, err
 		}

@@ -17,7 +17,8 @@ func TestSealedFilesKeepTheirFormat(t *testing.T) {
 	for name, content := range map[string]any{
 		"identity":     &identity{Format: identityFormat, Node: "n1", Disk: "disk", Cluster: "cluster", MemberAt: 7},
 		"replica-mark": &replicaMark{"cluster"},
-		"clock":        &clockFile{clockFormat, steady.State{Basis: steady.Checked, Time: 1798761600000000, Lag: 5}},
+		"clock":        &clockFile{Format: clockFormat, State: steady.State{Basis: steady.Checked, Time: 1798761600000000, Lag: 5}},
+		"clock-booted": &clockFile{clockFormat, steady.State{Basis: steady.Checked, Time: 1798761600000000}, 1798761500000000},
 	} {
 		err := writeSealed(vfs.OS, path, content)
 		data, _ := vfs.ReadFile(vfs.OS, path)

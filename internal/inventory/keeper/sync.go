@@ -52,7 +52,7 @@ type probeReply struct {
 	receiptNews
 }
 
-func (k *Keeper) tellProbe(ctx context.Context, p probe) (probeReply, error) {
+func (k *Keeper) tellProbe(ctx context.Context, from string, p probe) (probeReply, error) {
 	if k.learnCarried(p.Cluster, p.Records) {
 		_ = k.save(ctx) // the reply says what is durable, and the caller goes by that
 	}
@@ -61,7 +61,7 @@ func (k *Keeper) tellProbe(ctx context.Context, p probe) (probeReply, error) {
 	reply := probeReply{
 		receiptNews: k.tellReceiptNews(),
 		Leads:       p.Starting && l != nil && l.reign.Verify(), CaughtUp: k.caughtUp.Load(), Leader: k.group.Leader(),
-		Cluster: k.Current().ID, Revision: k.Current().Revision, Durable: k.Durable(), Clock: k.clockReport(),
+		Cluster: k.Current().ID, Revision: k.Current().Revision, Durable: k.Durable(), Clock: k.clockReportFor(from),
 	}
 	reply.Doubts, reply.stood = k.doubts(), reply.Durable
 	if p.Cluster != "" && p.Cluster == reply.Cluster {
@@ -123,7 +123,7 @@ func (k *Keeper) SyncWith(ctx context.Context, node string) error {
 // sync is SyncWith, but does not wait for this node's disk, nor mind if the other's fails.
 func (k *Keeper) sync(ctx context.Context, node string) (probeReply, error) {
 	if node == k.cfg.Name {
-		return k.tellProbe(ctx, probe{Starting: !k.caughtUp.Load()})
+		return k.tellProbe(ctx, node, probe{Starting: !k.caughtUp.Load()})
 	}
 	return k.linkTo(node).exchanges.do(ctx, func() (probeReply, error) { return k.exchange(node) })
 }

@@ -147,3 +147,29 @@ func TestALeaseBindsThoseWhoseTimeWasBehind(t *testing.T) {
 		t.Errorf("it waits %d µs", w.waits(0))
 	}
 }
+
+func TestALeaseBindsItsOwnNodeOnlyIfNobodyOutlivedTheCrash(t *testing.T) {
+	w := newWorld()
+	w.pass(2 * second)
+	for i := range 9 {
+		w.crash(i%3, 33*second)
+		w.pass(2 * second)
+		if wait := w.waits(0) + w.waits(1) + w.waits(2); wait > 0 {
+			t.Fatalf("after crash %d, they wait %d µs", i, wait)
+		}
+	}
+	// All crash, and their clocks are then behind. Two have met again before the one with the long lease starts.
+	w.crash(0, 0)
+	w.crash(1, 0)
+	w.crash(2, 33*second)
+	w.setClocks(-second, -second, -second)
+	w.nodes[2].down = true
+	w.pass(5 * second)
+	w.nodes[2].down = false
+	w.pass(5 * second)
+	for i := range w.nodes {
+		if w.waits(i) != 24*second {
+			t.Errorf("node %d waits %d µs", i, w.waits(i))
+		}
+	}
+}

@@ -90,6 +90,8 @@ type Report struct {
 	// Shown is the latest that its steady time has been, and Recorded the lease on its disk. Neither runs, and a
 	// confirmation voids both.
 	Shown, Recorded Micros `json:",omitempty"`
+	// Bound is the sender's [Clock.BoundBy] the receiver.
+	Bound *Micros `json:",omitempty"`
 }
 
 // Clock is one node's steady time. It is not safe for concurrent use.
@@ -100,6 +102,8 @@ type Clock struct {
 	peers map[string]heard
 	// leases is the least that each peer has told as Leased. Any more is from a crash that this node has outlived.
 	leases map[string]Micros
+	// own is as much of the lease on this node's disk at its start as no peer has ruled out. It is not in state.
+	own Micros
 	// walls is the clocks in sight, in order. Most have passed low, and most have not passed high.
 	walls     []Micros
 	low, high Micros
@@ -124,16 +128,18 @@ type heard struct {
 // New returns a clock at an uptime of 0, from what was saved, if anything.
 func New(saved State) *Clock {
 	saved.Basis, saved.Reached = min(saved.Basis, Recorded), max(saved.Reached, saved.Time)
-	return &Clock{
+	c := &Clock{
 		state: saved, peers: map[string]heard{}, leases: map[string]Micros{}, recorded: max(saved.Reached, saved.Leased),
 		low: saved.Time, high: saved.Time,
 	}
+	c.own, c.state.Leased = saved.Leased, 0
+	return c
 }
 
 // State returns the state at an uptime.
 func (c *Clock) State(uptime Micros) State {
 	s := c.state
-	s.Time += uptime
+	s.Time, s.Leased = s.Time+uptime, max(s.Leased, c.own)
 	return s
 }
 
@@ -173,7 +179,7 @@ func (c *Clock) BackedAt() Micros { return c.backedAt }
 
 // Repeating returns for how much longer the steady time goes through a stretch that it may have passed before.
 func (c *Clock) Repeating(uptime Micros) Micros {
-	return max(0, max(c.state.Reached, c.state.Leased)-c.state.Time-uptime)
+	return max(0, max(c.state.Reached, c.state.Leased, c.own)-c.state.Time-uptime)
 }
 
 // Latest returns the latest that the true time may be, should the steady time be wrong.
@@ -201,6 +207,19 @@ func (c *Clock) Hear(node string, r Report, sent, received, wall Micros) {
 	r.Wall, r.Time, r.Shown = offset, r.Time-received, max(r.Shown, r.Time)
 	r.Leased = c.bindingLease(node, r.State, received)
 	c.peers[node] = heard{r, received}
+	if r.Bound != nil && r.Basis == Checked && r.Confirmations == c.state.Confirmations && c.state.Reached-r.Shown <= second {
+		c.own = min(c.own, max(*r.Bound, r.Shown))
+	}
+}
+
+// BoundBy returns the least lease that a peer has told, or nil if it has not been heard. If that is less than the one
+// on which the peer started, this node has heard an earlier life of it, and so has run through its crash.
+func (c *Clock) BoundBy(node string) *Micros {
+	least, met := c.leases[node]
+	if !met {
+		return nil
+	}
+	return &least
 }
 
 // bindingLease returns as much of a peer's lease as this node cannot rule out by its own time.
@@ -232,6 +251,9 @@ type Evidence struct {
 	Alive func(node string) bool
 	// Expired is the time up to which expiry is known to have come, or 0. It stands in for a lost record.
 	Expired Micros
+	// Began is the time at an uptime of 0, counted from the node's record on its machine's uptime, or 0. After a reboot
+	// it is far too early.
+	Began Micros
 }
 
 // Step brings the steady time up to date.
@@ -250,7 +272,7 @@ func (c *Clock) Step(e Evidence) {
 	if len(peers) == 0 {
 		c.jumpSince = e.Uptime // one clock proves nothing, however long it lasts
 	} else if c.inherit(peers, e); c.state.Basis != Unknown {
-		c.follow(peers, e.Uptime)
+		c.follow(peers, e.Uptime, e.Began)
 		c.shedLag(peers, e.Uptime)
 	}
 	c.keepReached(before, peers, e.Uptime)
@@ -274,7 +296,7 @@ func (c *Clock) keepReached(before State, peers []State, uptime Micros) {
 			s.Reached, s.Leased = max(s.Reached, p.Reached), max(s.Leased, p.Leased)
 		case p.Confirmations > s.Confirmations && near(p.Time, s.Time): // else the jump that was confirmed is yet to come
 			s.Reached, s.Leased, s.Confirmations = p.Reached, p.Leased, p.Confirmations
-			c.shown, c.recorded = 0, 0
+			c.shown, c.recorded, c.own = 0, 0, 0
 		}
 	}
 }
@@ -299,7 +321,7 @@ func (c *Clock) inherit(peers []State, e Evidence) {
 }
 
 // follow moves the steady time to the clocks', unless that is a jump which has yet to last.
-func (c *Clock) follow(peers []State, uptime Micros) {
+func (c *Clock) follow(peers []State, uptime, began Micros) {
 	s := &c.state
 	c.leapt = min(c.leapt, s.Lag)
 	// Where the clocks are split in halves, the half nearer to the steady time counts.
@@ -313,8 +335,9 @@ func (c *Clock) follow(peers []State, uptime Micros) {
 		}
 		c.jump = jump
 		believed := slices.ContainsFunc(peers, func(p State) bool { return p.Basis == Checked && near(p.Time, clocks) })
-		undone := jump < 0 && near(clocks, s.Time-c.leapt) // back to where they were before a jump
-		if !believed && !undone && c.Wait(uptime) > 0 {
+		undone := jump < 0 && near(clocks, s.Time-c.leapt)                              // back to where they were before a jump
+		counted := s.Basis == Recorded && jump > 0 && began != 0 && near(clocks, began) // the machine saw that time pass
+		if !believed && !undone && !counted && c.Wait(uptime) > 0 {
 			return
 		}
 	}
@@ -382,7 +405,7 @@ func (c *Clock) Confirm(uptime, now Micros, members int) (agreeing int, clocks M
 			last = max(last, h.Confirmations)
 		}
 		c.state = State{Basis: Checked, Time: walls[(len(walls)-1)/2], Confirmations: last + 1}
-		c.jump, c.backed, c.shown, c.recorded = 0, true, 0, 0
+		c.jump, c.backed, c.shown, c.recorded, c.own = 0, true, 0, 0, 0
 	}
 	if clocks = c.high + uptime; near(clocks, now) {
 		clocks = c.low + uptime

@@ -49,7 +49,8 @@ func (w *world) exchange() {
 		uptime, wall := w.now-n.began, w.now+n.wrongBy
 		for j, peer := range w.nodes {
 			if j != i && !peer.down {
-				n.Hear(fmt.Sprint(j), Report{Wall: w.now + peer.wrongBy, State: w.state(j)}, uptime, uptime, wall)
+				r := Report{Wall: w.now + peer.wrongBy, State: w.state(j), Bound: peer.BoundBy(fmt.Sprint(i))}
+				n.Hear(fmt.Sprint(j), r, uptime, uptime, wall)
 			}
 		}
 		if !n.down {
