@@ -70,18 +70,10 @@ func (st *Stretch) Bounds(l Limits) (lower, upper float64) {
 // and holes are in time order, and have all that touches the window. Of what lies within reach before
 // it, they have the last reading and the holes after that. Both are as the amendments give them.
 func (s *LevelSource) Stretches(dst []Stretch, runs []Fact, holes []Hole, a *Amendments, window Span) []Stretch {
-	w := sweep{LevelSource: s, amendments: a, out: dst, window: window.Intersect(Span{s.Life.From, s.Until})}
-	w.at = w.window.From
-	if s.Hold == 0 {
-		w.doubtful = s.Life.To
-	} else if s.Blind {
-		w.doubtful = s.Life.From + s.Reach()
-	}
+	w := s.newSweep(dst, a, window)
 	for i := range runs {
 		run := &runs[i]
-		for ; len(holes) > 0 && holes[0].From < run.Time; holes = holes[1:] {
-			w.hole(&holes[0])
-		}
+		holes = w.holesBefore(holes, run.Time)
 		for first, n := 0, run.Len(); first < n; {
 			from, end := Floor(run.At(first), s.Period), n
 			if run.Last() >= from+int64(n-first)*s.Period { // some slot is skipped
@@ -93,11 +85,7 @@ func (s *LevelSource) Stretches(dst []Stretch, runs []Fact, holes []Hole, a *Ame
 			first = end
 		}
 	}
-	for i := range holes {
-		w.hole(&holes[i])
-	}
-	w.advance(w.window.To)
-	return w.out
+	return w.finish(holes)
 }
 
 // sweep goes through a source's readings and holes in time order. Each leaves its mark on the slots
@@ -113,6 +101,31 @@ type sweep struct {
 	held, doubtful, certain int64   // the times until which those hold
 }
 
+func (s *LevelSource) newSweep(dst []Stretch, a *Amendments, window Span) sweep {
+	w := sweep{LevelSource: s, amendments: a, out: dst, window: window.Intersect(Span{s.Life.From, s.Until})}
+	w.at = w.window.From
+	if s.Hold == 0 {
+		w.doubtful = s.Life.To
+	} else if s.Blind {
+		w.doubtful = s.Life.From + s.Reach()
+	}
+	return w
+}
+
+// holesBefore passes the holes that begin before a time, and returns the others.
+func (w *sweep) holesBefore(holes []Hole, time int64) []Hole {
+	for ; len(holes) > 0 && holes[0].From < time; holes = holes[1:] {
+		w.hole(&holes[0])
+	}
+	return holes
+}
+
+func (w *sweep) finish(holes []Hole) []Stretch {
+	w.holesBefore(holes, Forever)
+	w.advance(w.window.To)
+	return w.out
+}
+
 // readings passes stored readings in consecutive slots.
 func (w *sweep) readings(from int64, values []float64) {
 	w.advance(from)
@@ -124,7 +137,13 @@ func (w *sweep) readings(from int64, values []float64) {
 		}
 		w.out, w.at = append(w.out, Stretch{Span: in, Values: shown}), in.To
 	}
-	if w.value, w.held = values[len(values)-1], to+w.Reach(); w.Hold != 0 {
+	w.hold(values[len(values)-1], to)
+}
+
+// hold lets a stored reading stand beyond the end of its slot.
+func (w *sweep) hold(value float64, slotEnd int64) {
+	w.value, w.held = value, slotEnd+w.Reach()
+	if w.Hold != 0 {
 		w.doubtful = 0
 	}
 }
