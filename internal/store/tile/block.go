@@ -196,7 +196,7 @@ func (h *head) maskBytes() (from, to int) {
 func (l *loader) readRows(r *codec.Reader, p *Page, h *head, b *Block) {
 	b.width, b.stride = readWidth(r), 8*r.Int(1)
 	masks, n := l.readMasks(r, h, b)
-	changes := readCoded(r, &l.changes, packedSize(n, b.width))
+	changes := codec.ReadCoded(r, &l.changes, packedSize(n, b.width))
 	l.patches = buffers.Sized(l.patches, r.Int(n))
 	for i, index := 0, -1; i < len(l.patches); i++ {
 		index += 1 + r.Int(n)
@@ -226,7 +226,7 @@ func (l *loader) readMasks(r *codec.Reader, h *head, b *Block) (masks []byte, ch
 		return l.masks, h.rows * bits.OnesCount64(h.lanes)
 	}
 	from, to := h.maskBytes()
-	narrow := append(readCoded(r, &l.changes, h.rows*(to-from)), make([]byte, 8)...)
+	narrow := append(codec.ReadCoded(r, &l.changes, h.rows*(to-from)), make([]byte, 8)...)
 	l.masks = buffers.Sized(l.masks, 8*h.rows)
 	for i := range h.rows {
 		mask := binary.LittleEndian.Uint64(narrow[i*(to-from):]) << (8 * from) & h.lanes
@@ -246,7 +246,7 @@ func (b *Block) readTimes(r *codec.Reader, h *head) {
 		j := jitter{at: uint32(size), reach: int32(1 + r.Int(int(h.width))), lane: uint8(bits.TrailingZeros64(lanes))}
 		b.jitters, size = append(b.jitters, j), size+h.rows*offsetSize(j.reach)
 	}
-	readCoded(r, &b.offsets, size)
+	codec.ReadCoded(r, &b.offsets, size)
 }
 
 // cutTiles decodes every row once, to lay out the tiles with their checkpoints and extremes.

@@ -13,8 +13,8 @@ import (
 
 // rowsDraft is the memory in which a block of rows is made.
 type rowsDraft struct {
-	heights                     [1 + blockRows]row // after one that is empty
-	columns                     columns            // the same, lane by lane
+	heights                     [1 + blockRows]row       // after one that is empty
+	columns                     [Lanes * blockRows]int32 // the same, lane by lane
 	changes                     [(1 + blockRows) * Lanes]int32
 	masks                       [blockRows]uint64
 	lanes                       [Lanes]laneInts
@@ -34,7 +34,7 @@ type laneInts struct {
 }
 
 // addRows makes a block of rows of those lanes that fit one, and returns them.
-func (w *Writer) addRows(lanes uint64, b beat) (taken uint64) {
+func (w *Writer) addRows(lanes uint64, b codec.Beat) (taken uint64) {
 	if w.rows == nil {
 		w.rows = new(rowsDraft)
 	}
@@ -44,23 +44,23 @@ func (w *Writer) addRows(lanes uint64, b beat) (taken uint64) {
 		return 0
 	}
 	first, last := w.spanOf(taken)
-	start := b.startOf(model.Floor(b.rowOf(first), tileRows))
-	rows, readings := int((last-start)/b.width)+1, 0
+	start := b.StartOf(model.Floor(b.RowOf(first), tileRows))
+	rows, readings := int((last-start)/b.Width)+1, 0
 	for lane := range eachLane(taken) {
 		readings += len(w.lanes[lane].values)
 	}
-	if 2*readings < 3*int((last-first)/b.width+1) { // rows would take more memory than loose readings do
+	if 2*readings < 3*int((last-first)/b.Width+1) { // rows would take more memory than loose readings do
 		return 0
 	}
 	d.chooseBases(taken)
-	jittered := d.fill(w, taken, start, b.width, rows)
+	jittered := d.fill(w, taken, start, b.Width, rows)
 	begin := len(w.body)
 	w.body = d.appendChanges(w.body, &head{lanes: taken, rows: rows})
 	w.body = append(binary.AppendUvarint(codec.AppendList(w.body, d.phases), jittered), d.reaches...)
-	w.body = appendCoded(w.body, d.offsets)
+	w.body = codec.AppendCoded(w.body, d.offsets)
 
 	w.addHead(kindRows, taken, begin)
-	w.heads = binary.AppendUvarint(binary.AppendVarint(binary.AppendUvarint(w.heads, uint64(b.width)), start-w.Day), uint64(rows))
+	w.heads = binary.AppendUvarint(binary.AppendVarint(binary.AppendUvarint(w.heads, uint64(b.Width)), start-w.Day), uint64(rows))
 	w.heads = binary.AppendUvarint(binary.AppendUvarint(w.heads, uint64(places)), uint64(factor))
 	var bases [Lanes]int64
 	for lane := range w.Len() {
@@ -145,8 +145,8 @@ func (d *rowsDraft) chooseBases(lanes uint64) {
 // fill sets the heights, and what describes each lane's heights and times. It returns the lanes that jitter.
 func (d *rowsDraft) fill(w *Writer, lanes uint64, start, width int64, rows int) (jittered uint64) {
 	d.phases, d.reaches, d.offsets = d.phases[:0], d.reaches[:0], d.offsets[:0]
-	for lane := range d.columns {
-		clear(d.columns[lane][:rows])
+	for lane := range Lanes {
+		clear(d.columns[lane*blockRows:][:rows])
 	}
 	for lane := range eachLane(lanes) {
 		l := &d.lanes[lane]
@@ -159,7 +159,7 @@ func (d *rowsDraft) fill(w *Writer, lanes uint64, start, width int64, rows int) 
 			jittered |= 1 << lane
 		}
 	}
-	transpose(d.heights[1:], &d.columns, rows)
+	vector.Transpose(d.heights[1:][:rows], d.columns[:], blockRows, Lanes)
 	return jittered
 }
 
@@ -168,7 +168,7 @@ func (d *rowsDraft) fillEven(lane int, runs []model.Fact, start, width int64) {
 	l := &d.lanes[lane]
 	d.sum[lane] = 0
 	for i, ints := 0, l.ints; i < len(runs); i, ints = i+1, ints[runs[i].Len():] {
-		d.sum[lane] += vector.Narrow(d.columns[lane][(runs[i].Time-start)/width:],
+		d.sum[lane] += vector.Narrow(d.columns[lane*blockRows:][(runs[i].Time-start)/width:],
 			ints[:runs[i].Len()], l.factor, l.base)
 	}
 }
@@ -184,7 +184,7 @@ func (d *rowsDraft) fillUneven(lane int, times []int64, start, width int64, rows
 		if offset >= width {
 			r, begins, offset = r+int(offset/width), begins+offset-offset%width, offset%width
 		}
-		d.columns[lane][r], offsets[r] = heights[i], int32(offset)
+		d.columns[lane*blockRows:][r], offsets[r] = heights[i], int32(offset)
 		earliest, latest = min(earliest, offset), max(latest, offset)
 	}
 	if d.phases = append(d.phases, earliest); earliest == latest {
@@ -201,11 +201,11 @@ func (d *rowsDraft) fillUneven(lane int, times []int64, start, width int64, rows
 
 // appendChanges appends the heights, as the changes from row to row.
 func (d *rowsDraft) appendChanges(dst []byte, h *head) []byte {
-	n := differences(d.changes[:], d.masks[:], d.heights[:1+h.rows], 0)
+	n := vector.Differences(d.changes[:], d.masks[:], d.heights[:1+h.rows], 0)
 	// Where nearly every height changes, the masks cost more than they save.
 	masked := 100*n <= 85*h.rows*bits.OnesCount64(h.lanes)
 	if !masked {
-		n = differences(d.changes[:], d.masks[:], d.heights[:1+h.rows], h.lanes)
+		n = vector.Differences(d.changes[:], d.masks[:], d.heights[:1+h.rows], h.lanes)
 	}
 	changes, masks := d.changes[:n], d.plain[:0]
 	width, patches := chooseWidth(changes)
@@ -215,7 +215,7 @@ func (d *rowsDraft) appendChanges(dst []byte, h *head) []byte {
 			masks = binary.LittleEndian.AppendUint64(masks, mask>>(8*from))[:len(masks)+to-from]
 		}
 		dst[len(dst)-1] = 1
-		dst = appendCoded(dst, masks)
+		dst = codec.AppendCoded(dst, masks)
 	}
 	patched, last := binary.AppendUvarint(masks[:0], uint64(patches)), -1
 	for i, unused := 0, 32-width; patches > 0; i++ {
@@ -225,7 +225,7 @@ func (d *rowsDraft) appendChanges(dst []byte, h *head) []byte {
 		}
 	}
 	d.plain = appendPacked(patched, changes, 0, width)
-	return append(appendCoded(dst, d.plain[len(patched):]), d.plain[:len(patched)]...)
+	return append(codec.AppendCoded(dst, d.plain[len(patched):]), d.plain[:len(patched)]...)
 }
 
 // chooseWidth returns the width at which the changes take least memory, and how many then need a patch.

@@ -31,7 +31,7 @@ type Writer struct {
 // laneDraft is a source on its way into a page.
 type laneDraft struct {
 	period, step, numbered int64
-	beat                   beat
+	beat                   codec.Beat
 	runs                   []model.Fact
 	next                   int                   // the first of the runs that has readings in no block yet
 	all, rest              []float64             // the values of the runs, and those of them that are in no block yet
@@ -68,10 +68,10 @@ func (w *Writer) AddOutline(id model.SourceID, runs, marks []model.Fact, supply 
 	l.supply = supply
 	count := l.keepValues()
 	if n == 0 {
-		like = beat{}
+		like = codec.Beat{}
 	}
-	l.step = usualStep(runs, count, l.period)
-	l.beat = chooseBeat(runs, count, l.period, l.step, like)
+	l.step = codec.UsualStep(runs, count, l.period)
+	l.beat = codec.ChooseBeat(runs, count, l.period, l.step, like)
 	w.ids, w.readings = append(w.ids, id), w.readings+count
 	w.numbers = codec.AppendNumbering(w.numbers, runs, marks, w.Day, l.period, l.step)
 	return true
@@ -142,7 +142,7 @@ func eachLane(lanes uint64) func(yield func(int) bool) {
 }
 
 // addBlocks puts all the readings of some lanes, which have one beat, in blocks.
-func (w *Writer) addBlocks(lanes uint64, b beat) {
+func (w *Writer) addBlocks(lanes uint64, b codec.Beat) {
 	for {
 		first, end := int64(model.Forever), int64(model.Forever)
 		for lane := range eachLane(lanes) {
@@ -151,8 +151,8 @@ func (w *Writer) addBlocks(lanes uint64, b beat) {
 		if first == model.Forever {
 			return
 		}
-		if b.width > 0 {
-			end = b.startOf(model.Floor(b.rowOf(first), blockRows) + blockRows)
+		if b.Width > 0 {
+			end = b.StartOf(model.Floor(b.RowOf(first), blockRows) + blockRows)
 		}
 		var taken uint64
 		for lane := range eachLane(lanes) {
@@ -160,7 +160,7 @@ func (w *Writer) addBlocks(lanes uint64, b beat) {
 				taken |= 1 << lane
 			}
 		}
-		if b.width > 0 {
+		if b.Width > 0 {
 			taken &^= w.addRows(taken, b)
 		}
 		if taken != 0 {

@@ -1,16 +1,19 @@
-package tile
+package codec
 
 import "github.com/lacuna-archive/lacuna/model"
 
-// beat cuts time into rows: row i begins at i × width - lead. A lane has at most one reading in each.
+// Beat cuts time into rows: row i begins at i × width - lead. A lane has at most one reading in each.
 // The zero beat stands for none, so that the lane's readings are loose.
-type beat struct{ width, lead int64 }
+type Beat struct{ Width, Lead int64 }
 
-func (b beat) rowOf(time int64) int64  { return (time + b.lead) / b.width }
-func (b beat) startOf(row int64) int64 { return row*b.width - b.lead }
+// RowOf returns the row that has a time.
+func (b Beat) RowOf(time int64) int64 { return (time + b.Lead) / b.Width }
 
-// usualStep estimates the time between readings, from the longest run.
-func usualStep(runs []model.Fact, count int, period int64) int64 {
+// StartOf returns the time at which a row begins.
+func (b Beat) StartOf(row int64) int64 { return row*b.Width - b.Lead }
+
+// UsualStep estimates the time between readings, from the longest run.
+func UsualStep(runs []model.Fact, count int, period int64) int64 {
 	longest := new(model.Fact)
 	for i := range runs {
 		if runs[i].Len() > longest.Len() {
@@ -28,47 +31,47 @@ func usualStep(runs []model.Fact, count int, period int64) int64 {
 	return period
 }
 
-// chooseBeat returns rows that a source's runs fill well, if there are any. Its slots are the first
+// ChooseBeat returns rows that a source's runs fill well, if there are any. Its slots are the first
 // choice. A source that declares a finer period than it needs gets rows as wide as its step, like
 // those of its neighbour if it can, and shifted by half if its readings jitter across their edges.
-func chooseBeat(runs []model.Fact, count int, period, step int64, like beat) beat {
+func ChooseBeat(runs []model.Fact, count int, period, step int64, like Beat) Beat {
 	const second = 1000
 	width := step
 	switch {
-	case 50*max(like.width-step, step-like.width) <= step:
-		width = like.width
+	case 50*max(like.Width-step, step-like.Width) <= step:
+		width = like.Width
 	case step >= 5*second && period < second:
 		width = model.Floor(step+second/2, second)
 	}
-	for _, b := range [...]beat{{period, 0}, {width, 0}, {width, width / 2}} {
-		if b.width <= model.Day && b.fits(runs, count) {
+	for _, b := range [...]Beat{{period, 0}, {width, 0}, {width, width / 2}} {
+		if b.Width <= model.Day && b.fits(runs, count) {
 			return b
 		}
 	}
-	return beat{}
+	return Beat{}
 }
 
 // fits tells whether no two readings share a row, and few follow an empty one. Each such break costs two changes.
-func (b beat) fits(runs []model.Fact, count int) bool {
+func (b Beat) fits(runs []model.Fact, count int) bool {
 	breaks, free := 0, int64(0) // where the row after the last reading's begins
 	for i := range runs {
 		f, n := &runs[i], runs[i].Len()
-		if f.Times == nil && f.Step == b.width {
+		if f.Times == nil && f.Step == b.Width {
 			n = 1
 		}
 		for j := range n {
 			switch t := f.At(j); {
 			case t < free:
 				return false
-			case t >= free+b.width || free == 0:
+			case t >= free+b.Width || free == 0:
 				if breaks++; breaks > 2+count/4 {
 					return false
 				}
-				free = b.startOf(b.rowOf(t))
+				free = b.StartOf(b.RowOf(t))
 			}
-			free += b.width
+			free += b.Width
 		}
-		free += int64(f.Len()-n) * b.width
+		free += int64(f.Len()-n) * b.Width
 	}
 	return true
 }

@@ -1,0 +1,143 @@
+package vector
+
+import (
+	"encoding/binary"
+	"math/bits"
+	"slices"
+)
+
+// Transpose sets some rows from columns, which begin stride numbers apart. It reads each column, and sets rows,
+// on to a multiple of 4, and does so for whole blocks of lanes.
+func Transpose(rows []Row, columns []int32, stride, lanes int) {
+	n := (len(rows) + 3) &^ 3
+	rows, columns = rows[:n], columns[:(padded(lanes)-1)*stride+n]
+	if accelerated && n > 0 {
+		transposeKernel(&rows[0], &columns[0], 4*stride, n, padded(lanes))
+		return
+	}
+	for r := range rows {
+		for lane := range padded(lanes) {
+			rows[r][lane] = columns[lane*stride+r]
+		}
+	}
+}
+
+// Differences sets a mask for each row after the first, of the lanes that differ from the row before or are among
+// always, and lists their changes. It returns how many those are, and needs room for a row more.
+func Differences(changes []int32, masks []uint64, rows []Row, always uint64) (n int) {
+	_, _ = changes[len(rows)*Lanes-1], masks[len(rows)-2]
+	if accelerated {
+		return differencesKernel(&changes[0], &masks[0], &rows[0], len(rows)-1, always)
+	}
+	for r := range rows[1:] {
+		masks[r] = 0
+		for lane, height := range &rows[r+1] {
+			if change := height - rows[r][lane]; change != 0 || always>>lane&1 != 0 {
+				changes[n], masks[r], n = change, masks[r]|1<<lane, n+1
+			}
+		}
+	}
+	return n
+}
+
+// setLanes has, for each mask of eight lanes, those that are set.
+//
+//nolint:unused // the assembly reads it
+var setLanes = func() (table [256][Block]int32) {
+	for m := range table {
+		for n, left := 0, uint8(m); left != 0; n, left = n+1, left&(left-1) {
+			table[m][n] = int32(bits.TrailingZeros8(left))
+		}
+	}
+	return table
+}()
+
+// TileWriter makes what a [Tile] reads.
+type TileWriter struct {
+	dense        bool
+	nibbles      [256]uint8 // one more than the nibble of each change, or 0
+	changes      [(1 + TileRows) * Lanes]int32
+	masks        [TileRows]uint64
+	small, large []byte
+}
+
+// Reset prepares for the tiles of a group.
+func (w *TileWriter) Reset(s *Steps) {
+	w.dense, w.nibbles = s.Dense, [256]uint8{}
+	for i, change := range s.Changes {
+		w.nibbles[uint8(change)] = uint8(i + 1)
+	}
+}
+
+// Append appends the tile of one page. The first of the rows is that before the tile. What they have beyond the
+// lanes does not count.
+func (w *TileWriter) Append(dst []byte, rows []Row, lanes int) []byte {
+	all, masks := uint64(1)<<lanes-1, w.masks[:len(rows)-1]
+	w.small, w.large = w.small[:0], w.large[:0]
+	var n, nibbles int
+	if w.dense {
+		Differences(w.changes[:], masks, rows, all)
+		n = w.keepBytes(masks, lanes)
+	} else {
+		Differences(w.changes[:], masks, rows, 0)
+		n = w.keepNibbles(masks, all)
+		nibbles = (n + 1) / 2
+	}
+	for _, size := range [...]int{nibbles, len(w.small), len(w.large)} {
+		dst = binary.LittleEndian.AppendUint16(dst, uint16(size))
+	}
+	dst = append(append(dst, w.small...), w.large...)
+	for r := 0; r < len(masks) && nibbles > 0; r++ {
+		dst = binary.LittleEndian.AppendUint64(dst, masks[r])[:len(dst)+padded(lanes)/8]
+	}
+	size, width := nibbles, 4
+	if w.dense {
+		size, width = n, 8
+	}
+	dst = slices.Grow(dst, size)[:len(dst)+size]
+	Pack(dst[len(dst)-size:], w.changes[:n], 0, width)
+	return dst
+}
+
+// keepBytes leaves a change that fits a byte for each lane and row, and returns their number.
+func (w *TileWriter) keepBytes(masks []uint64, lanes int) (n int) {
+	at := 0
+	for _, mask := range masks {
+		n, at = n+copy(w.changes[n:], w.changes[at:at+lanes]), at+bits.OnesCount64(mask)
+	}
+	for i, left := 0, Wider(w.changes[:n], 8); left > 0; i++ {
+		if change := w.changes[i]; change != int32(int8(change)) {
+			w.patch(i/lanes, i%lanes, change)
+			w.changes[i], left = 0, left-1
+		}
+	}
+	return n
+}
+
+// keepNibbles leaves the nibbles of the common changes, and only their bits in the masks. It returns their number.
+func (w *TileWriter) keepNibbles(masks []uint64, all uint64) (n int) {
+	at := 0
+	for r, mask := range masks {
+		masks[r] &= all
+		for i, left := at, mask&all; left != 0; i, left = i+1, left&(left-1) {
+			change := w.changes[i]
+			if nibble := w.nibbles[uint8(change)]; nibble != 0 && change == int32(int8(change)) {
+				w.changes[n], n = int32(nibble-1), n+1
+			} else {
+				w.patch(r, bits.TrailingZeros64(left), change)
+				masks[r] &^= left & -left
+			}
+		}
+		at += bits.OnesCount64(mask)
+	}
+	return n
+}
+
+func (w *TileWriter) patch(row, lane int, change int32) {
+	place := int32(row*Lanes + lane)
+	if change >= -2048 && change < 2048 {
+		w.small = binary.LittleEndian.AppendUint32(w.small, uint32(change<<12|place))[:len(w.small)+smallPatch]
+	} else {
+		w.large = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint16(w.large, uint16(place)), uint32(change))
+	}
+}
