@@ -77,7 +77,7 @@ func newClusterOn(t testing.TB, nodes int, fs vfs.FS, dir string, files *cache.C
 	founding := inventory.Found("test", founders, placement.NoHorizon)
 	founding.Cluster.Features = placement.NewestFeatures
 	for shard := range c.change(founding).Shards {
-		s, err := store.Open(fs, fmt.Sprint(dir, "/", shard), c.cache)
+		s, err := store.Open(fs, fmt.Sprint(dir, "/", shard), store.Options{Cache: c.cache})
 		must(t, err)
 		t.Cleanup(s.Close)
 		c.stores = append(c.stores, s)

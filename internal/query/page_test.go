@@ -10,7 +10,7 @@ import (
 
 // A source's history may move back, and be written, after a question is planned.
 func TestAPageHasNoReadingFromBeforeThePlannedStart(t *testing.T) {
-	shard, err := store.Open(vfs.OS, t.TempDir(), nil)
+	shard, err := store.Open(vfs.OS, t.TempDir(), store.Options{})
 	if err != nil {
 		t.Fatal(err)
 	}

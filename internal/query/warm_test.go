@@ -81,7 +81,7 @@ func TestOnlyKeptDaysWithReadingsStayInTheCache(t *testing.T) {
 		}
 	}
 	cached := func() bool { return level.Cached(kept, old.Machine.Slice, old.Metric, old.Period, old.Hold, start) }
-	empty, err := store.Open(memfs.New(), "empty", nil)
+	empty, err := store.Open(memfs.New(), "empty", store.Options{})
 	must(t, err)
 	defer empty.Close()
 	if warm(empty); cached() {

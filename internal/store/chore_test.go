@@ -21,7 +21,7 @@ func goOn() error { return nil }
 
 func openOn(t *testing.T, fs vfs.FS) *replica {
 	t.Helper()
-	s, err := store.Open(fs, "shard", nil)
+	s, err := store.Open(fs, "shard", store.Options{})
 	must(t, err)
 	must(t, s.Damage())
 	return &replica{Shard: s, t: t}

@@ -59,7 +59,7 @@ func TestALongPeriodKeepsOnlyItsOwnReadingFromExpiring(t *testing.T) {
 
 func TestThreeYearsOfPassingSourcesLeaveAShardLevel(t *testing.T) {
 	const kept, daily = 5, 20
-	s, err := store.Open(memfs.New(), "shard", nil)
+	s, err := store.Open(memfs.New(), "shard", store.Options{})
 	must(t, err)
 	defer s.Close()
 	var first int64
@@ -85,7 +85,7 @@ func TestThreeYearsOfPassingSourcesLeaveAShardLevel(t *testing.T) {
 }
 
 func TestASourceWithoutAnEndLeavesOnceItsOwnerSaysThatItIsGone(t *testing.T) {
-	s, err := store.Open(memfs.New(), "shard", nil)
+	s, err := store.Open(memfs.New(), "shard", store.Options{})
 	must(t, err)
 	defer s.Close()
 	for day := range int64(3) {

@@ -118,9 +118,10 @@ func (s *Shard) dropFrozen(bytes int64) {
 	clear(s.headDays)
 	s.dirty = slices.DeleteFunc(s.dirty, func(id model.SourceID) bool {
 		src := s.toChange(id)
-		src.frozen, src.dirty = pile{}, false
+		src.frozen, src.dirty, src.headDays = pile{}, false, daySet{}
 		for f := range src.head() {
 			src.dirty, s.headDays[day(f.fact.Time)] = true, true
+			src.headDays.add(day(f.fact.Time))
 		}
 		return !src.dirty
 	})

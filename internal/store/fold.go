@@ -12,6 +12,8 @@ import (
 	"github.com/lacuna-archive/lacuna/model"
 )
 
+var errWideBatch = fmt.Errorf("a batch has over %d sources", tile.MaxColumns)
+
 // Batch returns the end of the sources, at most so many, that are best folded together with source i, of
 // those before upTo. A page holds many side by side, so a batch ends with a page of the oldest part if it can.
 func (r *Reader) Batch(i, upTo, most int) int {
@@ -83,7 +85,7 @@ const (
 
 func (r *Reader) scan(i, j int, to scanner) error {
 	if j-i > tile.MaxColumns {
-		return fmt.Errorf("a batch has %d sources, and the most is %d", j-i, tile.MaxColumns)
+		return errWideBatch
 	}
 	r.unfinished++
 	span, ids := to.Span(), r.ids[i:j]
@@ -158,7 +160,7 @@ func (r *Reader) visitStops(ids []model.SourceID, to scanner, short bool) error 
 		}
 	}
 	if finish(to); unseen > 0 {
-		r.shard.cache.CountHits(cache.Page, unseen)
+		r.shard.options.Cache.CountHits(cache.Page, unseen)
 	}
 	return nil
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
 	"github.com/lacuna-archive/lacuna/internal/store/cache"
+	"github.com/lacuna-archive/lacuna/internal/store/dayfile"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -38,7 +39,8 @@ type part struct {
 	partName
 	path   string
 	file   partFile
-	pages  []codec.Location
+	groups *dayfile.File    // in format 3
+	pages  []codec.Location // in older formats
 	format byte
 	// directoryBytes is the size of its pages' directories, which tells what indexing it costs.
 	directoryBytes int64
@@ -67,7 +69,7 @@ func damaged(path, format string, args ...any) error {
 
 // openPart returns a part with one reference.
 func (s *Shard) openPart(name partName) (*part, error) {
-	p := &part{partName: name, path: filepath.Join(s.dir, name.fileName()), cache: s.cache, id: lastPart.Add(1)}
+	p := &part{partName: name, path: filepath.Join(s.dir, name.fileName()), cache: s.options.Cache, id: lastPart.Add(1)}
 	var err error
 	if p.file, err = s.fs.Open(p.path); err != nil {
 		return nil, readError(p.path, err)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/internal/store/cache"
+	"github.com/lacuna-archive/lacuna/internal/store/dayfile"
 	"github.com/lacuna-archive/lacuna/internal/store/tile"
 	"github.com/lacuna-archive/lacuna/model"
 )
@@ -25,6 +26,9 @@ type Reader struct {
 	stamps  stampView
 	scanned page2
 	stops   []stop
+	batch   batch
+	group   dayfile.Group
+	opened  *dayfile.Entry // in group
 	// columns are for the pages of a batch, which most days share. A sparse selection has many.
 	columns    [32]tile.Columns
 	counted    counts
@@ -104,7 +108,8 @@ func (r *Reader) Close() {
 	clear(r.sources)
 	clear(r.cursors)
 	r.forgetColumns()
-	r.shard, r.parts, r.scanned = nil, nil, page2{}
+	r.batch.reset()
+	r.shard, r.parts, r.scanned, r.opened = nil, nil, page2{}, nil
 	if r.unfinished == 0 {
 		readers.Put(r)
 	}
@@ -162,10 +167,10 @@ func (r *Reader) Runs(i int, span model.Span) ([]model.Fact, error) {
 
 // runs is Runs, given a cursor for each part by its index.
 func (r *Reader) runs(i int, span model.Span, cursorOf func(int) *cursor) (runs []model.Fact, _ error) {
-	r.unfinished++
 	if span = r.shown(i, span); span.Empty() {
 		return nil, nil
 	}
+	r.unfinished++
 	src := r.sources[i]
 	from, to := overlapping(r.parts, span)
 	for j := from; j < to; j++ {
@@ -178,6 +183,13 @@ func (r *Reader) runs(i int, span model.Span, cursorOf func(int) *cursor) (runs 
 			return nil, r.shard.note(c.damage(err))
 		}
 	}
+	r.unfinished--
+	return r.withHead(runs, i, span), nil
+}
+
+// withHead adds the head's runs of source i to some of its others, cuts all to a span, and sorts them.
+func (r *Reader) withHead(runs []model.Fact, i int, span model.Span) []model.Fact {
+	src := r.sources[i]
 	src.eachRun(span, func(f *model.Fact) {
 		runs = append(runs, *f)
 		runs[len(runs)-1].Values = slices.Clone(f.Values)
@@ -190,8 +202,7 @@ func (r *Reader) runs(i int, span model.Span, cursorOf func(int) *cursor) (runs 
 		}
 	}
 	sortByTime(kept)
-	r.unfinished--
-	return kept, nil
+	return kept
 }
 
 func sortByTime(facts []model.Fact) {

@@ -14,7 +14,6 @@ import (
 	"sync/atomic"
 
 	"github.com/lacuna-archive/lacuna/internal/base/vfs"
-	"github.com/lacuna-archive/lacuna/internal/store/cache"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -33,9 +32,9 @@ var (
 
 // Shard is the store of one shard. Its methods may be called concurrently.
 type Shard struct {
-	fs    vfs.FS
-	dir   string
-	cache *cache.Cache
+	fs      vfs.FS
+	dir     string
+	options Options
 
 	work         sync.Mutex // held while the set of files changes; taken before mu
 	serial       uint64     // of the newest file
@@ -62,9 +61,9 @@ type Shard struct {
 }
 
 // Open opens the shard in a folder, or begins one. Damage is no error here, nor is a file that the disk fails to read:
-// Damage and Unopened report those. Without a cache, each scan reads its files.
-func Open(fs vfs.FS, dir string, c *cache.Cache) (*Shard, error) {
-	s := newShard(fs, dir, c)
+// Damage and Unopened report those.
+func Open(fs vfs.FS, dir string, o Options) (*Shard, error) {
+	s := newShard(fs, dir, o)
 	if err := s.loadOrWait(); err != nil {
 		s.Close()
 		return nil, fmt.Errorf("opening %s: %w", dir, err)
@@ -73,8 +72,8 @@ func Open(fs vfs.FS, dir string, c *cache.Cache) (*Shard, error) {
 	return s, nil
 }
 
-func newShard(fs vfs.FS, dir string, c *cache.Cache) *Shard {
-	s := &Shard{fs: fs, dir: dir, cache: c, headDays: map[int64]bool{}, givenUp: map[string]bool{}}
+func newShard(fs vfs.FS, dir string, o Options) *Shard {
+	s := &Shard{fs: fs, dir: dir, options: o, headDays: map[int64]bool{}, givenUp: map[string]bool{}}
 	s.stamps.reset()
 	s.relist()
 	return s

@@ -20,6 +20,7 @@ type source struct {
 	stamp      uint64 // of its last change since the shard was loaded
 	dirty      bool
 	least, top float64 // of every stored value
+	headDays   daySet  // of the facts in the head
 	timeline   model.Timeline
 	open       model.Fact // the newest run, if it has readings
 	id         model.SourceID
@@ -64,6 +65,7 @@ func (s *source) extend(f *model.Fact) bool {
 // begin adds a fact of its own to the head, and returns the memory of its readings.
 func (s *source) begin(f *model.Fact) (bytes int) {
 	kept := keep(f)
+	s.headDays.add(day(f.Time))
 	s.least, s.top = codec.Extremes(f.Values, s.least, s.top)
 	if f.Kind == model.Run && f.Len() <= shortRun {
 		s.close()

@@ -10,7 +10,7 @@ import (
 )
 
 func TestAMarkTakesNoMemoryForTheDaysThatItCovers(t *testing.T) {
-	s, err := Open(vfs.OS, t.TempDir(), nil)
+	s, err := Open(vfs.OS, t.TempDir(), Options{})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -64,7 +64,7 @@ func newReplica(t testing.TB) *replica {
 
 func (r *replica) open() {
 	var err error
-	r.Shard, err = store.Open(unsynced{vfs.OS}, r.dir, r.cache)
+	r.Shard, err = store.Open(unsynced{vfs.OS}, r.dir, store.Options{Cache: r.cache})
 	must(r.t, err)
 }
 

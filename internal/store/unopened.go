@@ -76,7 +76,7 @@ func (s *Shard) reload(giveUp bool) error {
 	if !s.Unopened() {
 		return s.usable()
 	}
-	next := newShard(s.fs, s.dir, s.cache)
+	next := newShard(s.fs, s.dir, s.options)
 	s.mu.RLock()
 	maps.Copy(next.givenUp, s.givenUp)
 	path := s.unreadable.path

@@ -41,7 +41,7 @@ func TestAFailedReadIsNoDamage(t *testing.T) {
 		if err := scrub(r); !errors.Is(err, syscall.EIO) || r.Damage() != nil {
 			t.Fatalf("with %q failing, the scrub gave %v, and the damage is %v", failing, err, r.Damage())
 		}
-		again, err := store.Open(fs, "shard", nil)
+		again, err := store.Open(fs, "shard", store.Options{})
 		must(t, err)
 		if _, err := again.Check(&r.facts[0]); !errors.Is(err, syscall.EIO) || !again.Unopened() || again.Damage() != nil {
 			t.Errorf("with %q failing, a shard that was opened meanwhile gave %v, and the damage is %v", failing, err, again.Damage())
@@ -66,7 +66,7 @@ func TestAFileThatWasSetAsideOutlastsTheLastOtherCopy(t *testing.T) {
 	must(t, fs.RemoveAll("shard/manifest"))
 	r.Close()
 	var err error
-	r.Shard, err = store.Open(fs, "shard", nil)
+	r.Shard, err = store.Open(fs, "shard", store.Options{})
 	must(t, err)
 	_, err = r.Salvage()
 	must(t, err)
@@ -86,7 +86,7 @@ func TestAShardThatCouldNotBeOpenedKeepsWhatItWasGivenMeanwhile(t *testing.T) {
 	r.Close()
 	failReads(fs, ".part")
 	var err error
-	r.Shard, err = store.Open(fs, "shard", nil)
+	r.Shard, err = store.Open(fs, "shard", store.Options{})
 	must(t, err)
 	r.Apply(r.facts[:len(r.facts)/2]) // as its owner's log repeats them
 	if r.Reread(true) == nil || r.Flush() == nil {
@@ -108,7 +108,7 @@ func TestEveryFaultOfTheDiskLeavesAShardUnopened(t *testing.T) {
 			}
 			return nil
 		})
-		if s, err := store.Open(fs, "shard", nil); opens != (err == nil && s.Unopened()) {
+		if s, err := store.Open(fs, "shard", store.Options{}); opens != (err == nil && s.Unopened()) {
 			t.Errorf("with reads that give %q, opening gave %v", failure, err)
 		}
 	}
@@ -118,7 +118,7 @@ func TestAFileIsNotSetAsideOnAnEarlierWord(t *testing.T) {
 	r, fs, _ := flushed(t)
 	r.Close()
 	failReads(fs, ".part")
-	s, err := store.Open(fs, "shard", nil)
+	s, err := store.Open(fs, "shard", store.Options{})
 	must(t, err)
 	defer s.Close()
 	var first string

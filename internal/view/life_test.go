@@ -23,7 +23,7 @@ func must(t testing.TB, err error) {
 }
 
 func newShard(t *testing.T) *store.Shard {
-	shard, err := store.Open(vfs.OS, t.TempDir(), nil)
+	shard, err := store.Open(vfs.OS, t.TempDir(), store.Options{})
 	must(t, err)
 	t.Cleanup(func() { shard.Close() })
 	return shard

@@ -1,0 +1,19 @@
+package store
+
+import (
+	"github.com/lacuna-archive/lacuna/internal/store/cache"
+	"github.com/lacuna-archive/lacuna/internal/store/dayfile"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// NewestFormat is the latest format of parts that this program writes.
+const NewestFormat = 3
+
+// Options is what a shard needs to know of its cluster. Its functions must be safe for concurrent use, and may be nil.
+type Options struct {
+	// Format returns that of new parts: 2 while any node may go back to a program that reads no later one.
+	Format func() int
+	// Declare sets dst[i] to what the catalog says of ids[i]. It leaves alone those that it does not know.
+	Declare func(ids []model.SourceID, dst []dayfile.Declared)
+	Cache   *cache.Cache
+}

@@ -1,0 +1,194 @@
+package store
+
+import (
+	"slices"
+
+	"github.com/lacuna-archive/lacuna/internal/store/dayfile"
+	"github.com/lacuna-archive/lacuna/internal/store/tile"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// Piece is a group that has some of a batch in a day.
+type Piece struct {
+	Entry *dayfile.Entry
+	// Columns has each lane's place in the batch, or -1. It must not be changed. Within one batch, groups with
+	// equal members share it.
+	Columns []int16
+	// Has is the set of those columns, and Wanted their number.
+	Has    tile.Set
+	Wanted int
+	// Alone tells that no other part, nor the head, has a fact of those columns in the day.
+	Alone bool
+
+	part *part
+}
+
+// Pieces returns the groups that have facts of a batch, the sources from i to j-1, in a day. The list lasts until the next
+// call, and a copy of a piece until the reader is used for another batch. It also gives the columns that may have facts
+// of that day in the head, and in files of older formats. It pays no heed to [Reader.Narrow].
+func (r *Reader) Pieces(i, j int, midnight int64) (pieces []Piece, inHead, inOld tile.Set, err error) {
+	if err := r.beginBatch(i, j); err != nil {
+		return nil, inHead, inOld, err
+	}
+	b := &r.batch
+	pieces = b.pieces[:0]
+	from, to := overlapping(r.parts, model.Span{From: midnight, To: midnight + model.Day})
+	for _, p := range r.parts[from:to] {
+		if p.groups == nil {
+			p.addSpanned(&inOld, b.ids)
+		} else if pieces, err = b.appendPieces(pieces, p); err != nil {
+			return nil, inHead, inOld, r.shard.note(p.damage(err))
+		}
+	}
+	if d := day(midnight); b.headDays.mayHave(d) {
+		for column, src := range r.sources[i:j] {
+			if src.headDays.mayHave(d) {
+				inHead.Flip(column)
+			}
+		}
+	}
+	markAlone(pieces, inHead, inOld)
+	b.pieces = pieces
+	return pieces, inHead, inOld, nil
+}
+
+func markAlone(pieces []Piece, inHead, inOld tile.Set) {
+	for w := range inHead {
+		once, twice := inHead[w]|inOld[w], uint64(0)
+		for k := range pieces {
+			once, twice = once|pieces[k].Has[w], twice|once&pieces[k].Has[w]
+		}
+		for k := 0; twice != 0 && k < len(pieces); k++ {
+			pieces[k].Alone = pieces[k].Alone && pieces[k].Has[w]&twice == 0
+		}
+	}
+}
+
+// addSpanned adds the columns of the sources that a page of an older format spans.
+func (p *part) addSpanned(set *tile.Set, ids []model.SourceID) {
+	for g := range p.pagesWith(ids) {
+		column, _ := slices.BinarySearch(ids, p.pages[g].First)
+		for ; column < len(ids) && ids[column] <= p.pages[g].Last; column++ {
+			if !set.Has(column) {
+				set.Flip(column)
+			}
+		}
+	}
+}
+
+// Use opens a piece for read, which must not use the reader. Its error counts as damage, unless the disk has failed a read.
+// A group that is used twice in a row keeps what it has read.
+func (r *Reader) Use(p *Piece, read func(*dayfile.Group) error) error {
+	r.unfinished++
+	if r.opened != p.Entry {
+		r.opened = p.Entry
+		r.group.Open(p.part.groups, p.Entry)
+	}
+	if err := read(&r.group); err != nil {
+		r.opened = nil
+		return r.shard.note(p.part.damage(err))
+	}
+	r.unfinished--
+	return nil
+}
+
+// HeadRuns returns the readings of source i in a span that are in no file yet, as Runs does.
+func (r *Reader) HeadRuns(i int, span model.Span) []model.Fact {
+	return r.withHead(nil, i, r.shown(i, span))
+}
+
+// batch finds some of a reader's sources in groups. Most days have the same members, which it matches only once.
+type batch struct {
+	from, to int
+	ids      []model.SourceID
+	headDays daySet
+	matches  map[lanesOf]match
+	columns  []int16 // of all the matches
+	pieces   []Piece
+}
+
+type lanesOf struct {
+	members dayfile.Members
+	metric  uint64
+}
+
+type match struct {
+	columns []int16
+	has     tile.Set
+	wanted  int
+}
+
+func (r *Reader) beginBatch(i, j int) error {
+	b := &r.batch
+	if b.from == i && b.to == j {
+		return nil
+	}
+	if j-i > tile.MaxColumns {
+		return errWideBatch
+	}
+	b.reset()
+	b.from, b.to, b.ids = i, j, r.ids[i:j]
+	for _, src := range r.sources[i:j] {
+		b.headDays.join(src.headDays)
+	}
+	return nil
+}
+
+func (b *batch) reset() {
+	clear(b.matches)
+	clear(b.pieces[:cap(b.pieces)])
+	*b = batch{matches: b.matches, columns: b.columns[:0], pieces: b.pieces[:0]}
+}
+
+// appendPieces appends the groups of a part that have any of the batch.
+func (b *batch) appendPieces(pieces []Piece, p *part) ([]Piece, error) {
+	for rest := b.ids; len(rest) > 0; {
+		metric, n := rest[0].Metric(), len(rest)
+		if rest[n-1].Metric() != metric {
+			n, _ = slices.BinarySearch(rest, model.NewSourceID(metric+1, 0))
+		}
+		entries, err := p.groups.Contents(metric)
+		if err != nil {
+			return nil, err
+		}
+		first, last := rest[0].Machine(), rest[n-1].Machine()
+		for k := range entries {
+			e := &entries[k]
+			if e.Members.Machine(0) > last || e.Members.Machine(e.Lanes()-1) < first {
+				continue
+			}
+			if m := b.match(e); m.wanted > 0 {
+				pieces = append(pieces, Piece{e, m.columns, m.has, m.wanted, true, p})
+			}
+		}
+		rest = rest[n:]
+	}
+	return pieces, nil
+}
+
+func (b *batch) match(e *dayfile.Entry) match {
+	key := lanesOf{e.Members, uint64(e.Metric)}
+	m, known := b.matches[key]
+	if known {
+		return m
+	}
+	begin := len(b.columns)
+	column, _ := slices.BinarySearch(b.ids, e.Source(0))
+	for lane := range e.Lanes() {
+		id, place := e.Source(lane), int16(-1)
+		for column < len(b.ids) && b.ids[column] < id {
+			column++
+		}
+		if column < len(b.ids) && b.ids[column] == id {
+			m.has.Flip(column)
+			place, column, m.wanted = int16(column), column+1, m.wanted+1
+		}
+		b.columns = append(b.columns, place)
+	}
+	if b.matches == nil {
+		b.matches = map[lanesOf]match{}
+	}
+	m.columns = slices.Clip(b.columns[begin:])
+	b.matches[key] = m
+	return m
+}
