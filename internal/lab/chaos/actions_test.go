@@ -82,6 +82,7 @@ var actions = []action{
 	{"trip", 1, anyNode, onNode((*world).trip)},
 	{"damage", 1, anyNode, onNode((*world).damage)},
 	{"upgrade", 0, anyNodes, onNodes((*federation).upgrade)},
+	{"await-files", 0, "", byOperator(func(f *federation, _ []string) { f.awaitTidyFiles() })},
 	{"expire", 1, "24h|24h|48h", byOperator(func(f *federation, a []string) { f.expire(duration(a[0])) })},
 
 	// The arguments are its site, machines, pace and values, and how many days ago its midnight was.

@@ -8,6 +8,9 @@ import (
 
 const disaster = " lose-cluster wait restore restore restore heal"
 
+// expiry lasts until the days are deleted, and then has a node do without its memory of them.
+const expiry = "checkpoint expire fill await-files lose-disk fill checkpoint"
+
 // plots are actions that seldom meet by chance. Seeds draw them as they do single ones, and skip some of their lines.
 var plots = []string{
 	"unlink wait lose-spool wait link",
@@ -29,7 +32,7 @@ var plots = []string{
 	"checkpoint break-limit checkpoint redeclare",
 	"fill trip checkpoint mend",
 	"checkpoint damage restart wait",
-	"checkpoint expire wait fill",
+	expiry,
 }
 
 // upgradePlots meet the conversion of day files, which begins once the last node is upgraded.
@@ -66,6 +69,10 @@ func drawList(seed uint64) list {
 	case d.IntN(2) == 0:
 		d.addPlot("history checkpoint fill redeclare checkpoint")
 		length -= 5
+		if d.IntN(3) == 0 {
+			d.addPlot(expiry)
+			length -= 10
+		}
 	}
 	for _, name := range []string{"exporter", "twins"} {
 		if d.IntN(4) == 0 {

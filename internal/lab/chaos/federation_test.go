@@ -360,6 +360,11 @@ func (f *federation) compareNodes(until int64) {
 		}
 	}
 	compare("warm")
+	for _, h := range f.members() { // all at once first, or peers would give back from memory what files have lost
+		h.stop()
+	}
+	f.faulty = true
+	f.healNodes()
 	for _, h := range f.members() {
 		h.stop()
 		f.faulty = true

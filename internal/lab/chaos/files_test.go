@@ -179,6 +179,7 @@ const tidyWithin = 5 * time.Minute
 
 // awaitTidyFiles demands that nodes convert and delete their day files by themselves.
 func (f *federation) awaitTidyFiles() {
+	f.healNodes()
 	f.eventually(tidyWithin, func(ctx context.Context) error {
 		cluster, err := f.admin.Cluster(ctx)
 		if err != nil {
