@@ -92,7 +92,7 @@ func (r Record) Decode() (c *Change, err error) {
 
 func (r Record) decode() (*storedRecord, error) {
 	stored := new(storedRecord)
-	if err := gob.NewDecoder(flate.NewReader(bytes.NewReader(r[recordHeader:]))).Decode(stored); err != nil {
+	if err := decodeBody(r[recordHeader:], stored); err != nil {
 		return nil, err
 	}
 	return stored, stored.checkFields()
