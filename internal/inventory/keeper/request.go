@@ -187,7 +187,7 @@ func (k *Keeper) guessLeader(attempt int) string {
 	return voters[attempt/2%len(voters)]
 }
 
-// forward makes one attempt, which it abandons if the node falls silent.
+// forward makes one attempt, which it abandons if the node falls silent: at once if another has taken the lead.
 func (k *Keeper) forward(ctx context.Context, node string, r request) (outcome, error) {
 	if node == k.cfg.Name {
 		return k.takeRequest(ctx, r)
@@ -197,11 +197,14 @@ func (k *Keeper) forward(ctx context.Context, node string, r request) (outcome, 
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	believed := k.knownLeader()
 	go func() {
 		defer cancel()
-		for heard := time.Now(); time.Since(heard) < k.group.Stretch(silentLeader) && sleep.For(ctx, silentLeader/4) == nil; {
+		for heard := time.Now(); time.Since(heard) < k.group.Stretch(silentLeader) && sleep.For(ctx, retryEvery) == nil; {
 			if k.peers.Healthy(node) {
 				heard = time.Now()
+			} else if !slices.Contains([]string{"", believed, node}, k.knownLeader()) {
+				return
 			}
 		}
 	}()

@@ -73,6 +73,7 @@ func Open(cfg Config) (*Group, error) {
 	g.resignations.offers = map[string]uint64{}
 	g.resignations.returned, _ = stores.log.GetUint64(returnedKey)
 	cfg.Transport.Handle(methodPosition, g.tellPosition)
+	cfg.Transport.Handle(methodMisses, g.tellMisses)
 	cfg.Transport.Handle(methodResign, g.takeResignation)
 	return g, nil
 }
@@ -93,6 +94,7 @@ func (g *Group) Start(ctx context.Context) error {
 	}
 	ctx, g.stopTending = context.WithCancel(context.WithoutCancel(ctx))
 	g.tending.Go(func() { g.tend(ctx) })
+	g.tending.Go(func() { g.replaceLostLeaders(ctx) })
 	return nil
 }
 

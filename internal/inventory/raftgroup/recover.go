@@ -97,6 +97,10 @@ func (g *Group) floor(heard map[string]position) (floor position, silent []strin
 
 // ask records the positions of those nodes that answer, and reports whether any did.
 func (g *Group) ask(ctx context.Context, nodes []string, heard map[string]position) (answered bool) {
+	return g.askBy(ctx, methodPosition, nodes, heard)
+}
+
+func (g *Group) askBy(ctx context.Context, method string, nodes []string, heard map[string]position) (answered bool) {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
 	var mu sync.Mutex
@@ -104,7 +108,7 @@ func (g *Group) ask(ctx context.Context, nodes []string, heard map[string]positi
 	for _, name := range nodes {
 		calls.Go(func() {
 			var p position
-			reply, err := g.cfg.Transport.Call(ctx, name, peer.Live, methodPosition, nil)
+			reply, err := g.cfg.Transport.Call(ctx, name, peer.Live, method, nil)
 			if err == nil && json.Unmarshal(reply, &p) == nil {
 				mu.Lock()
 				defer mu.Unlock()

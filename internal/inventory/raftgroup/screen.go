@@ -117,14 +117,18 @@ func trim(r *raft.AppendEntriesRequest, snapshot entryID) {
 
 // contact is the last message from a leader.
 type contact struct {
-	term uint64
-	at   time.Time
+	term  uint64
+	at    time.Time
+	first time.Time // when the first of that term came
 }
 
 // hear times the silence between two messages of one leader.
 func (t *transport) hear(term uint64) {
 	now := time.Now()
-	if last := t.heard.Swap(&contact{term, now}); last != nil && last.term == term {
+	latest := &contact{term, now, now}
+	if last := t.heard.Load(); last != nil && last.term == term {
+		latest.first = last.first
 		t.group.pace.observe(last.at, now, 1)
 	}
+	t.heard.Store(latest)
 }
