@@ -16,6 +16,7 @@ type fitness int
 const (
 	here fitness = iota
 	sound
+	starting
 	shunned
 	silent
 )
@@ -38,7 +39,7 @@ func (c candidate) before(o candidate) bool {
 }
 
 // choose returns the best replica of a shard that is not among tried, or "": this node if it serves
-// the shard, else the nearest that is sound, else one that is slow, else any.
+// the shard, else the nearest that is sound, else one that is starting or slow, else any.
 func (d *dispatcher) choose(shard *placement.Shard, tried []string) (node string) {
 	var best candidate
 	for _, seat := range shard.Seats {
@@ -65,6 +66,8 @@ func (d *dispatcher) fitness(node string, shard int) fitness {
 		return shunned
 	case self:
 		return here
+	case d.transport.Starting(node):
+		return starting
 	}
 	return sound
 }

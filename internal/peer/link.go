@@ -52,6 +52,7 @@ type link struct {
 	replied   atomic.Int64           // the uptime of its last reply to a call
 	echoed    atomic.Int64           // the uptime of its last echo
 	sound     atomic.Bool            // what that echo said
+	wasSound  atomic.Bool            // any echo of that process
 	losses    losses
 	seen      chan struct{} // the peer has dialed us
 	overdue   chan struct{} // a call has waited for it
@@ -119,6 +120,7 @@ func (l *link) conn(lane Lane) *conn {
 		}
 		c.life.Store(&theirs.Life)
 		c.run(socket)
+		signal(l.overdue) // its process may have ended
 	})
 	return c
 }
@@ -132,7 +134,9 @@ func (l *link) watch() {
 		if err == nil {
 			log.Info("peer is reachable", "address", *l.current.Load())
 			reported = ""
-			l.life.Store(&theirs.Life)
+			if *l.life.Swap(&theirs.Life) != theirs.Life {
+				l.wasSound.Store(false)
+			}
 			l.setDown(nil)
 			err = l.beat(socket)
 			l.suspectAt.Store(0)
@@ -183,6 +187,7 @@ func (l *link) beat(socket net.Conn) error {
 		}
 		countLoss()
 		l.sound.Store(reply[0] == echoSound)
+		l.wasSound.Store(l.wasSound.Load() || reply[0] == echoSound)
 		l.echoed.Store(l.t.uptime())
 		l.t.gauge.Pinged(l.node, time.Since(sent))
 		usual += (time.Since(sent) - usual) / 16

@@ -60,6 +60,19 @@ func (t *Transport) SayReady(ready bool) {
 		clean = clean || l.healthy() && l.losses.few()
 	}
 	t.sound.Store(ready && clean)
+	if ready {
+		t.wasReady.Store(true)
+	}
+}
+
+// Starting reports whether a node's process has never been ready, so that it is better left to catch up. Across a link
+// that loses packets no node says that it is. It is a hint, like Healthy.
+func (t *Transport) Starting(node string) bool {
+	if node == t.cfg.Name {
+		return !t.wasReady.Load()
+	}
+	l := (*t.links.Load())[node]
+	return l != nil && !l.wasSound.Load() && l.losses.few()
 }
 
 // echoByte is what this node answers to a heartbeat.

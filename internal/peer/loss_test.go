@@ -5,6 +5,9 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/lacuna-archive/lacuna/internal/base/waittest"
+	"github.com/lacuna-archive/lacuna/internal/lab/ports"
 )
 
 // lossyPeer is the far end of a link.
@@ -101,5 +104,22 @@ func TestAResentHeartbeatLeavesNoNodeAloneOnALossyNetwork(t *testing.T) {
 				t.Errorf("%+v", c)
 			}
 		})
+	}
+}
+
+func TestEachProcessOfAPeerIsStartingUntilItHasBeenReady(t *testing.T) {
+	reserved, err := ports.Reserve(1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { reserved.Close() })
+	a := start(t, Config{Name: "a"}, "127.0.0.1:0")
+	a.SetPeers(map[string]string{"b": reserved.Address(0)})
+	for range 2 {
+		b := start(t, Config{Name: "b"}, reserved.Address(0))
+		b.SetPeers(map[string]string{"a": addressOf(a)})
+		waittest.Within(t, time.Minute, "it is starting", func() bool { return a.Healthy("b") && a.Starting("b") && b.Starting("b") })
+		waittest.Within(t, time.Minute, "it has started", func() bool { b.SayReady(true); return !a.Starting("b") && !b.Starting("b") })
+		b.Close()
 	}
 }

@@ -95,9 +95,10 @@ type Transport struct {
 
 	unscreenedUntil atomic.Int64 // the uptime until which a node of an older version counts as present
 
-	sound   atomic.Bool // what its echoes say
-	cluster atomic.Pointer[string]
-	links   atomic.Pointer[map[string]*link]
+	sound    atomic.Bool // what its echoes say
+	wasReady atomic.Bool
+	cluster  atomic.Pointer[string]
+	links    atomic.Pointer[map[string]*link]
 
 	mu     sync.Mutex // orders SetPeers, Close and the start of tasks
 	closed bool

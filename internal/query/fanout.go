@@ -29,6 +29,8 @@ const (
 	longestPause = movePatience / 5
 	// slowAfter is how much longer than its expected cost a request may take before it is hedged.
 	slowAfter = 10 * time.Millisecond
+	// stuckAfter is how much later still, and than twice that time, it may draw on the reserve for hedges.
+	stuckAfter = 60 * time.Millisecond
 	// checkEvery is how often the health of a node that owes a reply is looked at. For an old request
 	// that slows to rarestCheck.
 	checkEvery, rarestCheck = 5 * time.Millisecond, 80 * time.Millisecond
@@ -266,8 +268,13 @@ func (l *nodeRequest) watch(router *router, p progress, tick time.Duration) {
 		grace += young
 	}
 	up := router.up(l.node)
-	if !l.hedged && (!up && l.silent >= grace || slow && router.mayHedge(l.assignment)) {
+	switch {
+	case l.hedged:
+	case !up && l.silent >= grace || slow && router.mayHedge(l.assignment):
 		l.hedged, l.charged = true, up
+		close(l.hedge)
+	case slow && p.took > 2*p.slowFrom(l.assignment)+stuckAfter && router.mayRescue(l.assignment):
+		l.hedged = true
 		close(l.hedge)
 	}
 	if l.silent += tick; up {

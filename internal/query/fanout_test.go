@@ -1,6 +1,7 @@
 package query
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -47,5 +48,42 @@ func TestAWideShareIsHedgedLateAndLaterWithoutIdleCores(t *testing.T) {
 		if l.hedged != c.hedged {
 			t.Errorf("%+v: hedged is %t", c, l.hedged)
 		}
+	}
+}
+
+func TestJitterDoesNotSpendTheHedgesThatAStuckNodeNeeds(t *testing.T) {
+	r := newRouter("self", func(string) bool { return true }, new(gauge.Gauge))
+	hedgedAfter := func(took time.Duration) bool {
+		l := nodeRequest{assignment: &assignment{node: "other", cost: time.Millisecond, shards: make([]int, 12)}, hedge: make(chan struct{})}
+		l.watch(r, progress{took: took, half: true, usual: 3 * time.Millisecond}, checkEvery)
+		return l.hedged
+	}
+	for hedgedAfter(20 * time.Millisecond) {
+	}
+	for i := range 100 {
+		if !hedgedAfter(150 * time.Millisecond) {
+			t.Fatalf("request %d waits for the stuck node", i)
+		}
+	}
+}
+
+func TestAStartingNodeIsAskedOnlyIfNoOtherCanBe(t *testing.T) {
+	cluster, r := sixInThreeZones()
+	asked := func() (nodes []string) {
+		for _, a := range route(r, cluster, 0, len(cluster.Shards), 5*time.Millisecond, 0) {
+			r.finished(a, false)
+			nodes = append(nodes, a.node)
+		}
+		return nodes
+	}
+	for _, starting := range []string{"n0", "n3"} {
+		r.starting = func(node string) bool { return node == starting }
+		if got := asked(); slices.Contains(got, starting) {
+			t.Errorf("%s is starting, and %v are asked", starting, got)
+		}
+	}
+	r.starting = func(string) bool { return true }
+	if got := asked(); len(got) != 6 {
+		t.Errorf("all are starting, and %v are asked", got)
 	}
 }

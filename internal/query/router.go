@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/lacuna-archive/lacuna/internal/base/gauge"
 	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/internal/query/scan"
@@ -37,7 +39,7 @@ const (
 	smallQuestion = 3 * gatheredCost
 	// heavyWeight divides the heavy work in hand for a light request, which runs ahead of it.
 	heavyWeight = 20
-	// A node that is too far comes after all near ones, then one that is shunned, and last one that misses heartbeats.
+	// A node that is too far comes after all near ones, then one that is starting or shunned, and last one that misses heartbeats.
 	farCost, shunCost, suspectCost = time.Hour, 10 * time.Hour, 100 * time.Hour
 	// failureCost is added for each refusal. It then fades.
 	failureCost     = 100 * time.Millisecond
@@ -68,13 +70,18 @@ const (
 	hedgeBurst      = time.Second
 	// hedgeCost is charged for each of a hedge's shards on top of its work, or tiny ones would be free.
 	hedgeCost = time.Millisecond
+	// Ordinary jitter spends all of that. So requests that are stuck have a reserve.
+	reserveBurst, reservePerSecond = 500 * time.Millisecond, 50 * time.Millisecond
 )
 
 // router chooses replicas. It is safe for concurrent use.
 type router struct {
 	self    string
 	healthy func(node string) bool
-	gauge   *gauge.Gauge
+	// starting tells whether a node has yet to be ready for the first time.
+	starting func(node string) bool
+	gauge    *gauge.Gauge
+	reserve  *rate.Limiter // for stuck requests, in nanoseconds of work
 	// overhead is what sole requests take beyond their distance and their work.
 	overhead gauge.Usual
 
@@ -105,8 +112,9 @@ func (l *nodeLoad) penaltyAt(now time.Time) time.Duration {
 
 func newRouter(self string, healthy func(string) bool, g *gauge.Gauge) *router {
 	return &router{
-		self: self, healthy: healthy, gauge: g,
-		nodes: map[string]*nodeLoad{}, lightCredit: hedgeBurst, heavyCredit: hedgeBurst,
+		self: self, healthy: healthy, gauge: g, starting: func(string) bool { return false },
+		reserve: rate.NewLimiter(rate.Limit(reservePerSecond), int(reserveBurst)),
+		nodes:   map[string]*nodeLoad{}, lightCredit: hedgeBurst, heavyCredit: hedgeBurst,
 	}
 }
 
@@ -249,6 +257,11 @@ func (r *router) mayHedge(a *assignment) bool {
 	}
 	*credit -= a.hedgePrice()
 	return true
+}
+
+// mayRescue is mayHedge for an assignment that is stuck.
+func (r *router) mayRescue(a *assignment) bool {
+	return r.reserve.AllowN(time.Now(), int(min(a.cost+hedgeCost, reserveBurst)))
 }
 
 // refund gives back half the price of a hedge that has won.

@@ -132,6 +132,7 @@ func New(cfg Config) *Service {
 		}),
 	}
 	e.scheduler.Logger = cfg.Logger
+	e.router.starting = cfg.Transport.Starting
 	if cfg.Registerer != nil {
 		cfg.Registerer.MustRegister(prometheus.CollectorFunc(e.scheduler.Collect))
 	}

@@ -25,7 +25,8 @@ type survey struct {
 type candidate struct {
 	assignment
 	// unfit is 0 for a sound node, and otherwise what puts it behind those.
-	unfit time.Duration
+	unfit    time.Duration
+	starting bool
 	// wait is how long it would take to get to one more shard, once it is weighed.
 	wait    time.Duration
 	weighed bool
@@ -60,18 +61,29 @@ func (v *survey) look(node string) *candidate {
 		c.unfit = suspectCost
 	case v.router.gauge.Shunned(node, c.kind):
 		c.unfit, v.shunned = shunCost, append(v.shunned, node)
+	default:
+		c.starting = v.router.starting(node)
 	}
 	return c
 }
 
 // replicas returns those of a shard by seat. One that has been tried has no candidate.
 func (v *survey) replicas(shard *placement.Shard) (all [placement.Replicas]replica) {
-	nearest := farCost
+	nearest, anyReady := farCost, false
 	for i, seat := range shard.Seats {
 		if !slices.Contains(v.tried, seat.Node) {
 			c := v.look(seat.Node)
-			all[i], nearest = replica{c, c.unfit}, min(nearest, c.distance+c.unfit)
+			all[i], anyReady = replica{c, c.unfit}, anyReady || c.unfit == 0 && !c.starting
 		}
+	}
+	for i, r := range all {
+		if r.candidate == nil {
+			continue
+		}
+		if r.starting && anyReady {
+			all[i].handicap = shunCost
+		}
+		nearest = min(nearest, r.distance+all[i].handicap)
 	}
 	if v.whole > smallQuestion {
 		nearest += homeReach
