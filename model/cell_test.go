@@ -166,12 +166,6 @@ func TestBoundsAreTheExtremesOfEveryPossibleHistory(t *testing.T) {
 				cell := cellOf(sources, model.Reduction{Over: over, Across: across}, w)
 				f := model.Reduction{Over: over, Across: across}.Figures(cell)
 				lower, upper := f.Lower, f.Upper
-				part := func(i int) *model.Cell {
-					return cellOf(sources, model.Reduction{Over: over, Across: model.TallyParts[i]}, w)
-				}
-				if tally := (model.Tally{*part(0), *part(1), *part(2)}); tally.Cell(across) != *cell {
-					t.Fatalf("seed %d, %v/%v: a tally gives %+v, want %+v", seed, over, across, tally.Cell(across), cell)
-				}
 				if empty := cell.Stored+cell.Missing == 0; empty != math.IsNaN(lower) || empty != math.IsNaN(upper) {
 					t.Fatalf("seed %d, %v/%v: bounds [%v, %v] for %+v", seed, over, across, lower, upper, cell)
 				} else if empty {

@@ -81,7 +81,7 @@ func simulated(b *testing.B) *testCluster {
 	must(b, loading.Wait())
 	for _, n := range c.nodes {
 		n.Cache = cache.New(4<<30, nil)
-		n.scanner = scan.New(n.scheduler, n.Cache, 1<<30)
+		n.scanner = scan.New(n.scheduler, n.Cache)
 	}
 	return c
 }
@@ -133,7 +133,6 @@ func BenchmarkQuestions(b *testing.B) {
 		{"week/offset-now", odd, week, wire.Query{Step: wire.Hour, By: site}},
 		{"week/offset-max-now", odd, week, wire.Query{Step: wire.Hour, By: site, Over: "max", Across: "max"}},
 		{"week/by-label", 0, week, wire.Query{Step: wire.Hour, By: []string{"os"}}},
-		{"week/first", 0, week, wire.Query{Step: wire.Hour, By: site}},
 		{"week/held", 0, week, wire.Query{By: []string{"machine"}, Over: "count", Detail: wire.DetailSummary}},
 		{"week/holes", 0, week, wire.Query{Detail: wire.DetailHoles}},
 		{"site/5m", 0, model.Day, wire.Query{Match: `{site="site000"}`, Step: 5 * wire.Minute}},
@@ -183,11 +182,6 @@ func BenchmarkQuestions(b *testing.B) {
 					r.To = end - odd + asked*shift%model.Hour
 					r.From = r.To - bench.length
 				}
-				if bench.name == "week/first" {
-					for _, n := range c.nodes {
-						n.scanner = scan.New(n.scheduler, n.Cache, 1<<30)
-					}
-				}
 				result, err := c.nodes[0].Query(b.Context(), r, JSON)
 				must(b, err)
 				defer result.Close()
@@ -197,9 +191,6 @@ func BenchmarkQuestions(b *testing.B) {
 			began := processorTime()
 			ask()
 			first := processorTime() - began
-			for range 6 { // until each replica has made its summaries
-				ask()
-			}
 			began = processorTime()
 			for b.Loop() {
 				ask()

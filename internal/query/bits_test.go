@@ -66,7 +66,7 @@ func (h *history) cut(rng *rand.Rand, c *testCluster) (facts []model.Fact) {
 	return facts
 }
 
-// questionsOfEachPath has those that summaries, totals, whole blocks, tiles, slots, walks and overlapping windows serve.
+// questionsOfEachPath has those that totals, whole blocks, tiles, slots, walks and overlapping windows serve.
 func questionsOfEachPath(rng *rand.Rand) (all []Request) {
 	for _, reduction := range []string{"avg", "sum", "max", "last", "then avg", "then integral", "then max", "then p50", "then last"} {
 		for _, by := range [][]string{nil, {"site"}, {"kind"}, {"machine"}} {
@@ -197,5 +197,5 @@ func TestRoundedSharesGiveBoundsThatHold(t *testing.T) {
 
 func (n *testNode) forgetCaches() {
 	n.Cache = cache.New(64<<20, nil)
-	n.scanner = scan.New(n.scheduler, n.Cache, 64<<20)
+	n.scanner = scan.New(n.scheduler, n.Cache)
 }

@@ -49,9 +49,9 @@ func (p *plan) scopeOf(q *scan.Question, omitEnded bool) (_ *scope, groups int, 
 		count += s.ended.Count(&s.selected[i])
 	}
 	if (count > fewEnded || count > 0 && !reports) && (omitEnded || !q.ByMachine()) {
-		// A whole slice in one group is answered from its summaries, which beats a scan of most of it.
+		// The level of a whole slice in one group comes from its totals, which beats a scan of most of it.
 		s = s.thin(q, omitEnded, func(in *catalog.Selected, ended int) bool {
-			return 4*ended >= 3*len(in.Sources) || !in.Whole || !q.InOneGroup(*in)
+			return !q.Level || 4*ended >= 3*len(in.Sources) || !in.Whole || !q.InOneGroup(*in)
 		})
 	}
 	groups = s.groups(q)

@@ -23,7 +23,7 @@ func TestAveragesOfHugeValuesAreFinite(t *testing.T) {
 		"last": {{top, top, top}, {1e-308, 1e-308, 1e-308}, {top, 0, top}},
 	} {
 		for _, by := range [][]string{nil, {"site"}, {"machine"}} {
-			for _, across := range []string{"max", "avg"} { // the first leaves summaries for the second
+			for _, across := range []string{"max", "avg"} {
 				q := wire.Query{Metric: "load", From: start, To: start + 180*minute, Step: wire.Hour, Over: over, Across: across, By: by}
 				for _, s := range c.nodes[0].answer(t, Request{Query: q}, Binary).Series {
 					for i, figures := range want {

@@ -79,7 +79,7 @@ func newHeadline(b *testing.B) *headline {
 	}
 	must(b, loading.Wait())
 	for _, n := range h.nodes {
-		n.Cache, n.scanner = shared, scan.New(n.scheduler, shared, 1<<30)
+		n.Cache, n.scanner = shared, scan.New(n.scheduler, shared)
 	}
 	return h
 }
@@ -186,12 +186,6 @@ func (h *headline) warmUp(b *testing.B) (spent float64) {
 func BenchmarkMix(b *testing.B) {
 	h := newHeadline(b)
 	b.Logf("warming took %.0f ms, and the cache holds %d MB", h.warmUp(b), h.cache.Used()>>20)
-	if began := processorTime(); bench.Mix(*mixKind) == bench.OverMix {
-		for _, n := range h.nodes {
-			n.warm(b.Context(), n.scanner.NewWarmer(), h.now)
-		}
-		b.Logf("the nodes' own warming took %v", processorTime()-began)
-	}
 	parts, inClass, mean := map[string][]wire.Query{}, map[string]int{}, 0.0
 	for class, q := range bench.DrawClasses(h.Federation, bench.Mix(*mixKind), 1, h.now, *mixQuestions) {
 		name := string(class) + "/" + strings.NewReplacer("min", "peak", "max", "peak").Replace(q.Then)

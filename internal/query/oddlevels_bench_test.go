@@ -76,7 +76,7 @@ func BenchmarkOddLevels(b *testing.B) {
 			keepTotals := func() {
 				totals := cache.New(4<<30, nil)
 				for _, n := range c.nodes {
-					n.scanner = scan.New(n.scheduler, totals, 1<<30)
+					n.scanner = scan.New(n.scheduler, totals)
 				}
 			}
 			for _, q := range []struct {

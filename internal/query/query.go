@@ -153,7 +153,7 @@ func (e *Service) run(
 	}
 	call := e.newCall(p, r.Asker, methodScan)
 	switch {
-	case (q.Summarizable() || q.MayUseTotals()) && !q.ByMachine():
+	case q.MayUseTotals() && !q.ByMachine():
 		call.homeBonus = summaryBonus
 	default:
 		call.homeBonus = pageBonus

@@ -15,8 +15,6 @@ import (
 	"testing"
 
 	"github.com/lacuna-archive/lacuna/internal/base/facttest"
-	"github.com/lacuna-archive/lacuna/internal/base/vfs/memfs"
-	"github.com/lacuna-archive/lacuna/internal/query/scan"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -165,7 +163,7 @@ func randomRequest(rng *rand.Rand, length int64) Request {
 	return r
 }
 
-// The same questions are asked again as facts arrive, so that summaries have to notice each change.
+// The same questions are asked again as facts arrive.
 func TestAnswersMatchTheSlowTwin(t *testing.T) {
 	const length = 3 * model.Day
 	for seed := range uint64(2) {
@@ -265,76 +263,7 @@ func TestWideBucketsWithManyHoles(t *testing.T) {
 	}
 }
 
-// With the disk failing, only an answer that needs no file can be given.
-func TestWarmSummariesAnswerAFirstAsking(t *testing.T) {
-	fs := memfs.New()
-	c := newClusterOn(t, 3, fs, "/data", nil)
-	var first, late []model.Fact
-	for i, name := range []string{"a", "b", "c", "d"} {
-		c.declare(machine(name, []string{"ayr", "bude"}[i%2], minute, 0, 9))
-		first = append(first, c.run(name, 1, 100, float64(i)), c.run(name, 400, 1000, 5))
-		late = append(late, c.run(name, 200, 230+int64(i), 7))
-	}
-	warmers := map[*testNode]*scan.Warmer{}
-	for _, n := range c.nodes {
-		warmers[n] = n.scanner.NewWarmer()
-	}
-	for _, batch := range [][]model.Fact{first, late, nil} { // changed hours are made once they have settled
-		c.save(batch...)
-		for _, s := range c.stores {
-			must(t, s.Flush())
-		}
-		for _, n := range c.nodes {
-			n.warm(t.Context(), warmers[n], start+model.Day+minute)
-		}
-	}
-	fs.SetFault(func(memfs.Op, string) error { return errors.New("the disk was read") })
-	for seat := range 3 { // the last has only the default reduction
-		for _, n := range c.nodes {
-			n.setFault(func(_ context.Context, shard int) error {
-				if c.latest().Shards[shard].SeatOf(n.name) != seat {
-					return errors.New("ask another")
-				}
-				return nil
-			})
-		}
-		for i, over := range facttest.Overs {
-			if seat < scan.WarmReplicas || over == model.OverAvg {
-				r := hours(24)
-				r.Over, r.Across, r.By = over.String(), facttest.Acrosses[i%5].String(), []string{"site"}
-				c.expectTwin(r)
-			}
-		}
-	}
-}
-
-func TestSummariesOutliveChangesAfterTheirTime(t *testing.T) {
-	fs := memfs.New()
-	c := newClusterOn(t, 3, fs, "/data", nil)
-	c.declare(machine("a", "ayr", minute, 0, 64))
-	c.save(c.run("a", 1, 30, 8), c.run("a", 61, 180, 8))
-	for _, s := range c.stores {
-		must(t, s.Flush())
-	}
-	for _, n := range c.nodes {
-		n.warm(t.Context(), n.scanner.NewWarmer(), start+model.Day+minute)
-	}
-	late := machine("b", "ayr", minute, 0, 64)
-	late.Start = new(start + model.Day)
-	c.declare(late, wire.Machine{Name: "a", End: new(start + 2*model.Day)})
-	fs.SetFault(func(memfs.Op, string) error { return errors.New("the disk was read") })
-	r := hours(24)
-	r.Detail = wire.DetailSummary
-	c.expectTwin(r)
-
-	fs.SetFault(nil)
-	c.declare(machine("c", "ayr", minute, 0, 64))
-	c.expectTwin(r)
-	c.declare(wire.Machine{Name: "c", End: new(start + 5*model.Hour)})
-	c.expectTwin(r)
-}
-
-func TestSummariesOfOverlappingWindowsSeeANewMachine(t *testing.T) {
+func TestOverlappingWindowsSeeANewMachine(t *testing.T) {
 	c := newCluster(t, 3)
 	c.declare(machine("a", "ayr", minute, 0, 64))
 	r := hours(27)
@@ -352,14 +281,14 @@ func TestTotalsCountAHoleOnceHoweverManyBucketsShareIt(t *testing.T) {
 	sparse := c.run("sparse", 60, 70, 1)
 	sparse.Time += 30 * minute
 	c.save(c.run("full", 1, 50, 1), c.run("full", 70, 150, 1), c.run("sparse", 1, 50, 1), sparse)
-	for _, offset := range []int64{0, 1, 0, 1} { // the second time from summaries
+	for _, offset := range []int64{0, 1} {
 		r := hours(4)
 		r.From, r.Detail = r.From+offset, wire.DetailSummary
 		c.expectTwin(r)
 	}
 }
 
-func TestSummariesFollowTheLimits(t *testing.T) {
+func TestBoundsFollowTheLimits(t *testing.T) {
 	c := newCluster(t, 3)
 	c.declare(machine("a", "ayr", minute, 0, 64))
 	c.save(c.run("a", 1, 30, 8), c.run("a", 61, 180, 8))

@@ -79,7 +79,7 @@ type Config struct {
 	Now func() time.Time
 	// Cores is how many cores questions may keep busy. Default: 2.
 	Cores int
-	// Account is the node's memory for requests. Summaries take up to a quarter as much again.
+	// Account is the node's memory for requests.
 	// Default: one of 2 GiB.
 	Account *memory.Account
 	// Cache is the node's. Default: one of 256 MiB.
@@ -105,8 +105,6 @@ type Service struct {
 	stop    context.CancelFunc
 	warming sync.WaitGroup
 }
-
-const maxSummaryBytes = 768 << 20
 
 // New starts a service.
 func New(cfg Config) *Service {
@@ -136,7 +134,7 @@ func New(cfg Config) *Service {
 	if cfg.Registerer != nil {
 		cfg.Registerer.MustRegister(prometheus.CollectorFunc(e.scheduler.Collect))
 	}
-	e.scanner = scan.New(e.scheduler, cfg.Cache, min(cfg.Account.Limit()/4, maxSummaryBytes))
+	e.scanner = scan.New(e.scheduler, cfg.Cache)
 	cfg.Transport.HandleLent(methodScan, e.guarded(e.serveScan))
 	cfg.Transport.Handle(methodReadings, e.guarded(e.servePage))
 	cfg.Transport.HandleLent(methodRecount, e.guarded(e.serveRecount))

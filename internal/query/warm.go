@@ -2,7 +2,6 @@ package query
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/base/sleep"
@@ -19,7 +18,7 @@ const (
 	leastRest, mostRest = 2 * time.Second, 5 * time.Second
 )
 
-// keepWarm keeps the totals and the hourly summaries current, so that neither a first asking nor the
+// keepWarm keeps the totals current, so that neither a first asking nor the
 // query after late data has to make them. Answers never depend on it.
 func (e *Service) keepWarm(ctx context.Context) {
 	warmer := e.scanner.NewWarmer()
@@ -59,7 +58,7 @@ func (e *Service) warm(ctx context.Context, warmer *scan.Warmer, now int64) {
 			warming.Shards[seated[i]] = v.Shard
 		}
 	}
-	if err := errors.Join(warmer.WarmTotals(ctx, warming), warmer.Warm(ctx, warming)); err != nil {
-		e.Logger.Debug("summaries were not brought up to date", "error", err)
+	if err := warmer.WarmTotals(ctx, warming); err != nil {
+		e.Logger.Debug("totals were not brought up to date", "error", err)
 	}
 }

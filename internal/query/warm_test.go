@@ -45,7 +45,6 @@ func TestRetiredSlicesAreWarmedOnlyForTheirLivesAndSeldom(t *testing.T) {
 		}
 		shard.reach = 0
 		must(t, warmer.WarmTotals(t.Context(), w))
-		must(t, warmer.Warm(t.Context(), w))
 		return shard.reach
 	}
 	if reach := pass(0); reach == 0 || reach > start+2*model.Day {
@@ -54,10 +53,6 @@ func TestRetiredSlicesAreWarmedOnlyForTheirLivesAndSeldom(t *testing.T) {
 	if reach := pass(2 * second); reach != 0 {
 		t.Errorf("a pass with nothing new reads up to %d", reach)
 	}
-	c.save(c.run("old1", 1, 6, 8))
-	if pass(4*second) != 0 || pass(6*second) == 0 {
-		t.Error("late data is not warmed in the pass after the one that finds it")
-	}
 }
 
 func TestOnlyKeptDaysWithReadingsStayInTheCache(t *testing.T) {
@@ -65,7 +60,7 @@ func TestOnlyKeptDaysWithReadingsStayInTheCache(t *testing.T) {
 	c.churn("cloud", "old", 5, start+model.Hour, rand.New(rand.NewPCG(1, 2)))
 	old := c.source("old0")
 	id, kept := old.Machine.Shard, cache.New(64<<20, nil)
-	warmer, now := scan.New(c.nodes[0].scheduler, kept, 64<<20).NewWarmer(), start+30*model.Day
+	warmer, now := scan.New(c.nodes[0].scheduler, kept).NewWarmer(), start+30*model.Day
 
 	warm := func(stored view.Shard) {
 		for range 2 {
@@ -77,7 +72,6 @@ func TestOnlyKeptDaysWithReadingsStayInTheCache(t *testing.T) {
 				Now:    now,
 			}
 			must(t, warmer.WarmTotals(t.Context(), w))
-			must(t, warmer.Warm(t.Context(), w))
 		}
 	}
 	cached := func() bool { return level.Cached(kept, old.Machine.Slice, old.Metric, old.Period, old.Hold, start) }
@@ -108,7 +102,7 @@ func TestDaysInWhichNoMachineLivedTakeLittleOfTheCache(t *testing.T) {
 	c.save(c.run("old0", 1, 6, 8))
 	kept := cache.New(64<<20, nil)
 	for _, n := range c.nodes {
-		n.scanner = scan.New(n.scheduler, kept, 64<<20)
+		n.scanner = scan.New(n.scheduler, kept)
 	}
 	r := levelHours(24*days, "")
 	r.Step = wire.Day

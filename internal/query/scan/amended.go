@@ -121,12 +121,11 @@ func (f *folder) addAmended(index, column int, row uint8, b *tile.Buckets) error
 			continue
 		}
 		var k known
-		if err := f.learn(&k, index, window, holes, storedAt(b, at), stats[f.over]); err != nil {
+		if err := f.learn(&k, index, window, holes, storedAt(b, at), stats[f.Over]); err != nil {
 			return err
 		}
 		f.addBucket(index, row, i, new(k.bucket()))
 		f.holed[i] |= lane
-		f.shared[f.offset+i] = true
 	}
 	return nil
 }

@@ -10,12 +10,11 @@ import (
 // buckets at a time, so that their figures stay in a core's cache.
 type folder struct {
 	snapshot
-	// shared marks the buckets whose absent readings may also count in a neighbour. The counts of
-	// all other buckets add up to those of their range, and what their gaps hide is certain.
-	shared []bool
 
-	targets []target
-	over    model.Over
+	model.Reduction
+	// target has a row of so many cells for each group.
+	target  []model.Cell
+	buckets int
 	grid    model.Grid // of the block
 	offset  int        // of its first bucket among all
 
@@ -32,12 +31,6 @@ type folder struct {
 	members          []rowSources
 }
 
-// target is rows of cells, one after another, and how sources are combined in them.
-type target struct {
-	model.Reduction
-	cells []model.Cell
-}
-
 // rowSources has a bit for each of 64 sources that belongs to a row.
 type rowSources struct {
 	row     uint8
@@ -50,14 +43,14 @@ var stats = [...]tile.Stat{
 }
 
 // blockFigures is the most sources times buckets in a block.
-const blockFigures = 22 << 10
+const blockFigures = 44 << 10
 
-// fold adds the sources from some index on, each to the row that rows names for it, in targets that
-// have one reduction over time.
-func (f *folder) fold(g model.Grid, first int, rows []uint8, targets ...target) error {
-	f.targets, f.over, f.shared = append(f.targets[:0], targets...), targets[0].Over, buffers.Sized(f.shared, g.Buckets)
-	clear(f.shared)
+// batchSize returns the most sources that are folded together into so many buckets. They fill whole pages.
+func batchSize(buckets int) int { return max(blockFigures/buckets/tile.Lanes, 1) * tile.Lanes }
 
+// fold adds the sources from some index on, each to the row of cells that rows names for it.
+func (f *folder) fold(g model.Grid, first int, rows []uint8, r model.Reduction, cells []model.Cell) error {
+	f.Reduction, f.target, f.buckets = r, cells, g.Buckets
 	blocks := (g.Buckets*min(len(rows), tile.Lanes)-1)/blockFigures + 1
 	size := (g.Buckets-1)/blocks + 1
 	for f.offset = 0; f.offset < g.Buckets; f.offset += size {
@@ -67,25 +60,26 @@ func (f *folder) fold(g model.Grid, first int, rows []uint8, targets ...target) 
 		}
 		f.silences.reset()
 		for i, to := first, 0; i < first+len(rows); i = to {
-			to = f.reader.Batch(i, first+len(rows), max(blockFigures/size, tile.Lanes))
+			to = f.reader.Batch(i, first+len(rows), batchSize(size))
 			if err := f.foldBatch(i, rows[i-first:to-first]); err != nil {
 				return err
 			}
 		}
 		f.addSilences()
-
 	}
 	return nil
 }
 
-// cellOf returns the index in a target of one of the block's buckets.
-func (f *folder) cellOf(row uint8, bucket int) int { return int(row)*len(f.shared) + f.offset + bucket }
+// cell returns that of a row in one of the block's buckets.
+func (f *folder) cell(row uint8, bucket int) *model.Cell {
+	return &f.target[int(row)*f.buckets+f.offset+bucket]
+}
 
 func (f *folder) foldBatch(first int, rows []uint8) error {
 	if f.allSilent(f.sources[first:first+len(rows)], rows) {
 		return nil
 	}
-	if err := f.reader.Fold(&f.table, first, first+len(rows), f.panes.edges, stats[f.over]); err != nil {
+	if err := f.reader.Fold(&f.table, first, first+len(rows), f.panes.edges, stats[f.Over]); err != nil {
 		return err
 	}
 	b := f.panes.join(&f.table.Buckets, len(rows))
@@ -117,9 +111,8 @@ func (f *folder) addColumns(b *tile.Buckets, column, first int, rows []uint8) er
 		f.enrol(lane, row)
 	}
 	l := &f.lanes
-	l.begin(b, sources, f.over, f.table.Period, f.grid.Width)
+	l.begin(b, sources, f.Over, f.table.Period, f.grid.Width)
 	regular := ^uint64(0) >> (tile.Lanes - len(rows))
-	cutsSlots := f.table.Period != 0 && cutsSlots(&f.grid, f.table.Period)
 	for i, holed := range f.holed {
 		l.moveTo(i*b.Stride + column)
 		if regular, l.holed = regular^f.irregular[i], 0; regular != 0 {
@@ -127,12 +120,7 @@ func (f *folder) addColumns(b *tile.Buckets, column, first int, rows []uint8) er
 			l.cut(&f.table.Cut[from], &f.table.Cut[to], column/tile.Lanes, regular)
 		}
 		for _, m := range f.members {
-			for j := range f.targets {
-				t := &f.targets[j]
-				if l.addTo(&t.cells[f.cellOf(m.row, i)], t.Reduction, m.sources&^holed) && cutsSlots {
-					f.shared[f.offset+i] = true
-				}
-			}
+			l.addTo(f.cell(m.row, i), f.Reduction, m.sources&^holed)
 		}
 	}
 	l.sources = nil

@@ -45,11 +45,8 @@ type task struct {
 	// if each source is one of its own.
 	groups []*group
 	rows   []uint8
-	// summarized is the slice, if the task has all its sources and can use its summaries, or for a level
-	// question its totals.
+	// summarized is the slice, if the task has all its sources and a level question can use its totals.
 	summarized *catalog.Slice
-	// fromCensus tells that the slice's totals are at hand, and count as an over question does.
-	fromCensus bool
 	// machines is set if several sources are terms of one machine. It numbers each source's; see terms.go.
 	machines []uint8
 }
@@ -83,39 +80,37 @@ func (s *scan) divide(idleCores int) (total time.Duration) {
 		shard, n := selected.Slice.Shard, time.Duration(len(selected.Sources))
 		dense := s.denseCost(selected)
 		cold := n*s.Cost(selected.Sources[0].Stream) + dense
-		switch {
-		case s.usesTotals(selected) && !s.WithinLives:
+		if s.usesTotals(selected) && !s.WithinLives {
 			s.addTask(shard, inStoreOrder(selected.Sources), selected.Slice)
 			if total += s.totalsCost(selected) + dense; !s.hasTotals(selected) {
 				total += n * s.walkCost(selected.Sources[0].Stream)
 			}
-		case selected.Whole && s.Summarizable() && s.InOneGroup(selected):
-			s.addTask(shard, inStoreOrder(selected.Sources), selected.Slice)
-			s.tasks[len(s.tasks)-1].fromCensus = s.censusServes(selected)
-			if s.summaries.has(s.Question, selected) {
-				total += n*s.summarizedCost() + time.Duration(s.Buckets)*bucketCost
-			} else {
-				total += cold
-			}
-		default:
-			byShard[shard] = append(byShard[shard], selected.Sources)
-			scanned, scanning = scanned+len(selected.Sources), scanning+cold
+			continue
 		}
+		byShard[shard] = append(byShard[shard], selected.Sources)
+		scanned, scanning = scanned+len(selected.Sources), scanning+cold
 	}
 	s.sorted = sourceLists.Get(scanned)
 	for shard, lists := range byShard {
+		s.addTasks(shard, lists, taskSize(scanned, scanning/time.Duration(scanned), idleCores))
+	}
+	return total + scanning + time.Duration(len(s.groups))*s.GroupCost()
+}
+
+// addTasks cuts the sources of a shard's slices into tasks of at most some size. Files keep a slice's sources side by
+// side, so a task has several slices only if it reads them all at once.
+func (s *scan) addTasks(shard int, lists [][]catalog.Source, size int) {
+	for together := min(size, batchSize(s.Buckets)); len(lists) > 0; {
 		first := len(s.sorted)
-		for _, list := range lists {
-			s.sorted = append(s.sorted, list...)
+		for len(lists) > 0 && (len(s.sorted) == first || len(s.sorted)-first+len(lists[0]) <= together) {
+			s.sorted, lists = append(s.sorted, lists[0]...), lists[1:]
 		}
 		sources := slices.Clip(s.sorted[first:])
 		slices.SortFunc(sources, byID)
-		size := taskSize(scanned, scanning/time.Duration(scanned), idleCores)
 		for some := range slices.Chunk(sources, size) {
 			s.addTask(shard, some, nil)
 		}
 	}
-	return total + scanning + time.Duration(len(s.groups))*s.GroupCost()
 }
 
 func (s *scan) groupOf(m *catalog.Machine) *group {

@@ -64,10 +64,7 @@ func (f *folder) addHoled(index, column int, row uint8, b *tile.Buckets, first, 
 			bucket.Value = b.Figure(at)
 		}
 		bucket.AtLeast, bucket.Missing, bucket.InTail = h.AtLeast, h.AtLeast+h.Doubtful, h.InTail
-		bucket.OpenEnd = f.over == model.OverLast && h.LastFrom > b.Time[at]
-		if h.Doubtful > h.InTail || h.InTail > 0 && cutsSlots(g, s.Period) {
-			f.shared[f.offset+int(i)] = true
-		}
+		bucket.OpenEnd = f.Over == model.OverLast && h.LastFrom > b.Time[at]
 		f.addBucket(index, row, int(i), &bucket)
 		f.holed[i] |= lane
 	}
@@ -75,10 +72,7 @@ func (f *folder) addHoled(index, column int, row uint8, b *tile.Buckets, first, 
 
 // addBucket adds the source with some index to bucket i of a row.
 func (f *folder) addBucket(index int, row uint8, i int, bucket *model.Bucket) {
-	for j := range f.targets {
-		target := &f.targets[j]
-		target.Add(&target.cells[f.cellOf(row, i)], bucket, f.sources[index].limits)
-	}
+	f.Add(f.cell(row, i), bucket, f.sources[index].limits)
 }
 
 // spread shares out a source's holes among the buckets from first to end-1, but for those that it leaves to the
@@ -138,7 +132,7 @@ func (f *folder) spreadByTotals(s *source, column int, b *tile.Buckets, first, e
 			continue
 		}
 		h := model.Hidden{AtLeast: c.AtLeast, Doubtful: c.Missing() - c.AtLeast, InTail: c.InTail}
-		if at := i*b.Stride + column; f.over == model.OverLast && b.Count[at] > 0 {
+		if at := i*b.Stride + column; f.Over == model.OverLast && b.Count[at] > 0 {
 			if window.From = b.Time[at]; s.Timeline.Counts(s.Period, s.life(), window).Missing() > 0 {
 				h.LastFrom = window.To
 			}

@@ -125,8 +125,8 @@ func (b *bucketLanes) openEnd(lane int) bool {
 // fewLanes is the most that are quicker one by one.
 const fewLanes = 2
 
-// addTo adds some lanes to a cell, and tells whether any has a reading missing. Those that are not regular have none.
-func (b *bucketLanes) addTo(c *model.Cell, r model.Reduction, lanes uint64) bool {
+// addTo adds some lanes to a cell. Those that are not regular have no reading missing.
+func (b *bucketLanes) addTo(c *model.Cell, r model.Reduction, lanes uint64) {
 	holed, seen := b.holed&lanes, vector.NotZero(b.counts)&lanes
 	left := holed | seen
 	if complete := seen &^ holed; b.inFloats && complete != 0 {
@@ -142,7 +142,6 @@ func (b *bucketLanes) addTo(c *model.Cell, r model.Reduction, lanes uint64) bool
 		left &^= some
 	}
 	b.addEach(c, r, left)
-	return holed != 0
 }
 
 // addEach adds lanes one by one.

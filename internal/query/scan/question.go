@@ -117,11 +117,6 @@ func (q *Question) namesOf(names []string, m *catalog.Machine) []string {
 	return names
 }
 
-// cutsSlots tells whether edges lie inside the slots of a period.
-func cutsSlots(g *model.Grid, period int64) bool {
-	return g.From%period != 0 || g.Step%period != 0 || g.To%period != 0
-}
-
 // Rough processor times, by which work is cut into tasks, ordered and spread over nodes.
 // BenchmarkQuestions prints them beside the real ones.
 const (
@@ -136,9 +131,6 @@ const (
 func (q *Question) days() time.Duration {
 	return time.Duration(min((q.To-q.From)/model.Day+1, 400)) // a longer range is mostly empty
 }
-
-// summarizedCost estimates the processor time for a source whose cells are in the summaries.
-func (q *Question) summarizedCost() time.Duration { return sourceCost + q.days()*dayCost }
 
 // GroupCost estimates the processor time for writing a group. Very long rows of cells fit neither
 // a core's cache nor a worker's own memory.

@@ -1,11 +1,6 @@
 package scan
 
 import (
-	"context"
-	"slices"
-
-	"github.com/lacuna-archive/lacuna/internal/catalog"
-	"github.com/lacuna-archive/lacuna/internal/query/level"
 	"github.com/lacuna-archive/lacuna/internal/query/render"
 	"github.com/lacuna-archive/lacuna/internal/query/subanswer"
 	"github.com/lacuna-archive/lacuna/model"
@@ -13,35 +8,17 @@ import (
 )
 
 // report writes the totals and reports of a task whose cells have been delivered.
-func (s *scan) report(ctx context.Context, t *task, w *worker) error {
+func (s *scan) report(w *worker) error {
 	if s.CellsOnly {
 		return nil
 	}
-	if t.summarized != nil && w.pages.additive && s.Detail == wire.DetailSummary {
-		w.out = subanswer.AppendTotals(w.out, totalsOf(w.cells))
-		return nil
-	}
-	var err error
-	switch {
-	case t.fromCensus && t.summarized != nil && !slices.ContainsFunc(w.levels.Sources, untotalled):
-		var cohorts []*level.Cohort
-		if cohorts, err = s.loadTotals(ctx, w, t.summarized); err == nil {
-			err = w.countCohorts(cohorts)
+	if !s.Partitions() { // else each reading was folded once, and so counted
+		if err := w.takeCensus(); err != nil {
+			return err
 		}
-	case t.summarized != nil || !s.Partitions(): // else each reading was folded once, and so counted
-		err = w.takeCensus()
 	}
-	if err == nil {
-		s.writeReports(w)
-	}
-	return err
-}
-
-// censusServes tells whether the reports of an over question are best taken from a slice's totals. With
-// a hold of one period, they are those of a level question.
-func (s *scan) censusServes(selected catalog.Selected) bool {
-	return !s.CellsOnly && s.Detail != wire.DetailSummary && s.hasTotals(selected) &&
-		!slices.ContainsFunc(selected.Sources, func(src catalog.Source) bool { return src.Hold != src.Period })
+	s.writeReports(w)
+	return nil
 }
 
 // writeReports writes the totals and reports of the worker's sources, whose stored readings are counted.
@@ -116,16 +93,6 @@ func (f *folder) countWhole(i int, slots model.Span) (stored int64, _ model.Coun
 		stored += n
 	}
 	return stored + census.Stored, census.Counts, nil
-}
-
-// totalsOf adds up cells that share no absent readings. It leaves out the number of holes.
-func totalsOf(cells []model.Cell) (t subanswer.Totals) {
-	for i := range cells {
-		c := &cells[i]
-		t.Stored, t.InGaps, t.InTail = t.Stored+c.Stored, t.InGaps+c.Missing-c.InTail, t.InTail+c.InTail
-	}
-	t.AtLeast = t.InGaps
-	return t
 }
 
 func (s *scan) writeReport(w *worker, i int, list bool) {

@@ -58,36 +58,32 @@ func (in *Input) TrustedPauses() bool { return in.trustedPauses.Load() }
 // Scanner scans for one node. It is safe for concurrent use.
 type Scanner struct {
 	scheduler *sched.Scheduler
-	summaries *summaries
 	cache     *cache.Cache
 }
 
-// New returns a scanner that works on the given scheduler, keeps totals in a cache, and so many
-// bytes of summaries.
-func New(scheduler *sched.Scheduler, c *cache.Cache, summaryBytes int64) *Scanner {
-	return &Scanner{scheduler: scheduler, cache: c, summaries: newSummaries(summaryBytes)}
+// New returns a scanner that works on the given scheduler, and keeps totals in a cache.
+func New(scheduler *sched.Scheduler, c *cache.Cache) *Scanner {
+	return &Scanner{scheduler: scheduler, cache: c}
 }
 
 // scan is one question in progress.
 type scan struct {
 	*Question
 	*Input
-	summaries *summaries
-	cache     *cache.Cache
-	groups    map[string]*group // by key
-	key       []byte
-	sorted    []catalog.Source // of the tasks that have no whole slice
-	tasks     []task
-	holes     atomic.Int64 // counted so far
-	sources   atomic.Int64 // likewise
-	bytes     atomic.Int64 // written so far
+	cache   *cache.Cache
+	groups  map[string]*group // by key
+	key     []byte
+	sorted  []catalog.Source // of the tasks that have no whole slice
+	tasks   []task
+	holes   atomic.Int64 // counted so far
+	sources atomic.Int64 // likewise
+	bytes   atomic.Int64 // written so far
 }
 
 // worker is the memory of a running task.
 type worker struct {
 	folder
 	cells  []model.Cell
-	pages  pageWork
 	levels levelWork
 	alone  [pageSources]group
 	holes  []model.Hole
@@ -106,7 +102,7 @@ const taskBytes = 8 << 10
 
 // Scan returns the replica's subanswer, in a buffer that package buffers has lent.
 func (sc *Scanner) Scan(ctx context.Context, q *Question, in *Input) ([]byte, error) {
-	s := &scan{Question: q, Input: in, summaries: sc.summaries, cache: sc.cache, groups: map[string]*group{}}
+	s := &scan{Question: q, Input: in, cache: sc.cache, groups: map[string]*group{}}
 	cost := s.divideTerms()
 	cost += s.divide(sc.scheduler.IdleCores())
 	defer sourceLists.Put(s.sorted)
@@ -156,7 +152,7 @@ func (s *scan) run(ctx context.Context, t *task, w *worker) error {
 	if s.Level {
 		return s.runLevels(ctx, t, w)
 	}
-	if err := s.openTask(t, w); err != nil {
+	if err := w.open(t.shard, t.sources, s.Span); err != nil {
 		return err
 	}
 	defer w.close()
@@ -164,31 +160,15 @@ func (s *scan) run(ctx context.Context, t *task, w *worker) error {
 		return s.foldTerms(ctx, t, w)
 	}
 	var err error
-	switch {
-	case t.summarized != nil:
-		if err = s.summaries.fill(s.Question, t.summarized, w); err == nil {
-
-			err = s.deliver(w, t.groups[0], 0, w.cells)
-		}
-	case len(t.groups) > 0:
+	if len(t.groups) > 0 {
 		err = s.foldGroups(ctx, w, t.groups, 0, t.rows)
-	default:
+	} else {
 		err = s.foldEach(ctx, w)
 	}
 	if err != nil {
 		return err
 	}
-	return s.report(ctx, t, w)
-}
-
-// openTask takes the snapshot for an over question. The reports of a summarized slice come from the
-// census in its totals, if those are at hand.
-func (s *scan) openTask(t *task, w *worker) error {
-	if t.fromCensus && w.openLevels(t.shard, t.sources, s.Span, true, s.Inventory) == nil {
-		return nil
-	}
-	t.fromCensus = false
-	return w.open(t.shard, t.sources, s.Span)
+	return s.report(w)
 }
 
 // foldEach makes a group of each of the worker's sources.
@@ -219,7 +199,7 @@ func (s *scan) foldGroups(ctx context.Context, w *worker, groups []*group, sourc
 		w.cells = buffers.Sized(w.cells, n*len(groups))
 		clear(w.cells)
 		grid := s.Cut(first, first+n)
-		if err := w.fold(grid, source, rows, target{s.Reduction, w.cells}); err != nil {
+		if err := w.fold(grid, source, rows, s.Reduction, w.cells); err != nil {
 			return err
 		}
 		for r, g := range groups {

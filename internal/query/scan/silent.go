@@ -84,10 +84,7 @@ func (f *folder) addSilences() {
 			if k.tail {
 				b.AtLeast, b.InTail = 0, slots.Touch
 			}
-			f.shared[f.offset+i] = f.shared[f.offset+i] || slots.Inside < slots.Touch
-			for _, t := range f.targets {
-				t.AddAbsent(&t.cells[f.cellOf(k.row, i)], &b, k.limits, sources)
-			}
+			f.AddAbsent(f.cell(k.row, i), &b, k.limits, sources)
 		}
 	}
 }

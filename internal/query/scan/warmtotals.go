@@ -19,6 +19,7 @@ func (wr *Warmer) WarmTotals(ctx context.Context, w *Warming) error {
 	settled := wr.settled
 	wr.settled = view.LastStamp()
 	recheck := w.Now/recheckEvery != wr.checked
+	wr.checked = w.Now / recheckEvery
 	var holdings []totalsHolding
 	for _, slice := range w.Inventory.Slices() {
 		if w.Shards[slice.Shard] != nil && w.Rank(slice.Shard) < WarmReplicas {
