@@ -11,36 +11,41 @@ const TileRows = 60
 // The bytes of a tile's patches.
 const smallPatch, largePatch = 3, 6
 
-// Steps says how the tiles of a group have the changes from row to row. Any other change is a patch.
-type Steps struct {
-	Changes [16]int8 // what each nibble stands for
-	Dense   bool     // a byte for each lane and row, in place of masks and nibbles
-}
+// denseTile stands in place of the bytes of a tile's nibbles, if it has a byte for each lane and row instead.
+const denseTile = 0xffff
+
+// Steps is the change from row to row that each nibble stands for. Any other change is a patch.
+type Steps [16]int8
 
 // Tile is some rows of one page, as changes from the row before. It reuses its memory.
 type Tile struct {
 	small, large, masks, changes []byte
 	lanes, rows                  int
 	steps                        *Steps
+	dense                        bool
 
 	patches      [Lanes * Lanes]int32 // all 0 between calls
 	wide, spread [TileRows*Lanes + Overrun]byte
 }
 
 // Read takes the tile of a page from some bytes, which have the capacity of [Overrun], and returns what follows.
-// It copies nothing, and decodes nothing yet.
+// It copies nothing, and decodes nothing yet. A tile without any change has no bytes.
 func (t *Tile) Read(b []byte, lanes, rows int, steps *Steps) (rest []byte, ok bool) {
 	const sizes = 6
+	if len(b) == 0 {
+		b = noChanges[:sizes]
+	}
 	if len(b) < sizes || uint(lanes-1) >= Lanes || uint(rows-1) >= TileRows {
 		return nil, false
 	}
 	le := binary.LittleEndian
 	n, small, large, masks := int(le.Uint16(b)), int(le.Uint16(b[2:])), int(le.Uint16(b[4:])), 0
+	t.dense = n == denseTile
 	switch {
+	case t.dense:
+		n = rows * lanes
 	case 2*n > lanes*rows+1:
 		return nil, false
-	case steps.Dense:
-		n = rows * lanes
 	case n > 0:
 		masks = rows * (padded(lanes) >> 3)
 	}
@@ -76,12 +81,53 @@ func (t *Tile) Heights(dst []Row, before *Row) {
 	t.unpatch()
 }
 
-var noChanges [Overrun]byte
+// Lane is Heights for one lane. It finds the lane's change among those of each row, without laying out the others.
+func (t *Tile) Lane(dst []int32, before int32, lane int) {
+	var changes [Lanes]int32
+	switch {
+	case t.dense:
+		for r := range changes[:t.rows] {
+			changes[r] = int32(int8(t.changes[r*t.lanes+lane]))
+		}
+	case len(t.masks) > 0:
+		t.laneNibbles(changes[:t.rows], uint(lane)%Lanes)
+	}
+	for b := t.small; len(b) >= smallPatch; b = b[smallPatch:] {
+		if int(b[0]%Lanes) == lane {
+			x := int32(binary.LittleEndian.Uint32(b[:4]))
+			changes[x>>6&63] += x << 8 >> 20
+		}
+	}
+	for b := t.large; len(b) >= largePatch; b = b[largePatch:] {
+		if int(b[0]%Lanes) == lane {
+			changes[binary.LittleEndian.Uint16(b)>>6&63] += int32(binary.LittleEndian.Uint32(b[2:]))
+		}
+	}
+	for r, change := range changes[:min(len(dst), t.rows)] {
+		before += change
+		dst[r] = before
+	}
+}
+
+func (t *Tile) laneNibbles(changes []int32, lane uint) {
+	stride := padded(t.lanes) >> 3
+	masks, nibbles, steps := t.masks[:len(t.masks)+8], t.changes, t.steps
+	all, below, at := uint64(1)<<(8*stride)-1, uint64(1)<<lane-1, 0
+	for r := range changes {
+		mask := binary.LittleEndian.Uint64(masks[r*stride:]) & all
+		i := uint(at + bits.OnesCount64(mask&below))
+		pair := nibbles[min(i/2, uint(len(nibbles)-1))]
+		changes[r] = int32(steps[pair>>(i%2*4)&15]) & -int32(mask>>(lane%Lanes)&1)
+		at += bits.OnesCount64(mask)
+	}
+}
+
+var noChanges [2 * Overrun]byte
 
 // expand returns a byte for each lane of the rows from one to another, which lie stride apart from row 0 on.
 // Patches are not among them.
 func (t *Tile) expand(from, to int) (changes []byte, stride int) {
-	if t.steps.Dense {
+	if t.dense {
 		return t.changes, t.lanes
 	}
 	if len(t.masks) == 0 {
@@ -93,14 +139,14 @@ func (t *Tile) expand(from, to int) (changes []byte, stride int) {
 	if accelerated {
 		end := min((skip+ones(masks)+1)>>1, len(t.changes))
 		if first := skip >> 1; first < end {
-			widenKernel(&t.wide[2*first], &t.changes[first], &t.steps.Changes, end-first)
+			widenKernel(&t.wide[2*first], &t.changes[first], (*[16]int8)(t.steps), end-first)
 		}
 		spreadKernel(&dst[0], &t.wide[skip], &masks[0], len(masks))
 		return t.spread[:], stride * 8
 	}
 	for i := range 8 * len(masks) {
 		if dst[i] = 0; masks[i/8]>>(i%8)&1 != 0 && skip/2 < len(t.changes) {
-			dst[i], skip = byte(t.steps.Changes[t.changes[skip/2]>>(skip%2*4)&15]), skip+1
+			dst[i], skip = byte(t.steps[t.changes[skip/2]>>(skip%2*4)&15]), skip+1
 		}
 	}
 	return t.spread[:], stride * 8

@@ -35,7 +35,7 @@ func TestLanesComeBack(t *testing.T) {
 
 // randomTile reads a tile of random heights, and returns them after the row before.
 func randomTile(t *testing.T, r *rand.Rand, tile *Tile) (rows []Row, lanes int) {
-	steps := &Steps{Changes: [16]int8{1, -1, 2, -2, 3, -3, 4, -4, 5, -5, 6, -6, 7, -7, 127, -128}, Dense: r.IntN(3) == 0}
+	steps := &Steps{1, -1, 2, -2, 3, -3, 4, -4, 5, -5, 6, -6, 7, -7, 127, -128}
 	rows, lanes = make([]Row, 2+r.IntN(TileRows)), min(1+r.IntN(90), Lanes)
 	calm, top := 1+r.IntN(1<<r.IntN(12)), int32(2)<<r.IntN(24)
 	for lane := range Lanes {
@@ -63,8 +63,10 @@ func TestTilesComeBack(t *testing.T) {
 			rows, lanes := randomTile(t, r, tile)
 			got := make([]Row, r.IntN(len(rows)))
 			tile.Heights(got, &rows[0])
+			lane, alone := r.IntN(lanes), make([]int32, len(got))
+			tile.Lane(alone, rows[0][lane], lane)
 			for i := range got {
-				if !slices.Equal(got[i][:lanes], rows[1+i][:lanes]) {
+				if !slices.Equal(got[i][:lanes], rows[1+i][:lanes]) || alone[i] != got[i][lane] {
 					t.Fatalf("row %d is %v for %v", i, got[i], rows[1+i])
 				}
 			}

@@ -54,7 +54,6 @@ var setLanes = func() (table [256][Block]int32) {
 
 // TileWriter makes what a [Tile] reads.
 type TileWriter struct {
-	dense        bool
 	nibbles      [256]uint8 // one more than the nibble of each change, or 0
 	changes      [(1 + TileRows) * Lanes]int32
 	masks        [TileRows]uint64
@@ -63,8 +62,8 @@ type TileWriter struct {
 
 // Reset prepares for the tiles of a group.
 func (w *TileWriter) Reset(s *Steps) {
-	w.dense, w.nibbles = s.Dense, [256]uint8{}
-	for i, change := range s.Changes {
+	w.nibbles = [256]uint8{}
+	for i, change := range s {
 		w.nibbles[uint8(change)] = uint8(i + 1)
 	}
 }
@@ -74,29 +73,45 @@ func (w *TileWriter) Reset(s *Steps) {
 func (w *TileWriter) Append(dst []byte, rows []Row, lanes int) []byte {
 	all, masks := uint64(1)<<lanes-1, w.masks[:len(rows)-1]
 	w.small, w.large = w.small[:0], w.large[:0]
-	var n, nibbles int
-	if w.dense {
+	n, nibbles := Differences(w.changes[:], masks, rows, 0), 0
+	if n == 0 {
+		return dst
+	}
+	dense := w.suitsBytes(w.changes[:n], len(masks), lanes)
+	if dense {
 		Differences(w.changes[:], masks, rows, all)
-		n = w.keepBytes(masks, lanes)
+		n, nibbles = w.keepBytes(masks, lanes), denseTile
 	} else {
-		Differences(w.changes[:], masks, rows, 0)
-		n = w.keepNibbles(masks, all)
+		n = w.keepNibbles(masks, all, smallPatch*n > len(masks)*padded(lanes)/8+n/2)
 		nibbles = (n + 1) / 2
 	}
 	for _, size := range [...]int{nibbles, len(w.small), len(w.large)} {
 		dst = binary.LittleEndian.AppendUint16(dst, uint16(size))
 	}
 	dst = append(append(dst, w.small...), w.large...)
-	for r := 0; r < len(masks) && nibbles > 0; r++ {
+	for r := 0; r < len(masks) && nibbles > 0 && !dense; r++ {
 		dst = binary.LittleEndian.AppendUint64(dst, masks[r])[:len(dst)+padded(lanes)/8]
 	}
 	size, width := nibbles, 4
-	if w.dense {
+	if dense {
 		size, width = n, 8
 	}
 	dst = slices.Grow(dst, size)[:len(dst)+size]
 	Pack(dst[len(dst)-size:], w.changes[:n], 0, width)
 	return dst
+}
+
+// suitsBytes tells whether a dense tile is at most a seventh longer than one with masks. It is twice as quick to scan.
+func (w *TileWriter) suitsBytes(changes []int32, rows, lanes int) bool {
+	dense, masks := rows*lanes*7/8, rows*padded(lanes)/8
+	if smallPatch*len(changes) < dense {
+		return false
+	}
+	uncommon := -Wider(changes, 8) // which are patches either way
+	for _, change := range changes {
+		uncommon += int((w.nibbles[uint8(change)] - 1) >> 7)
+	}
+	return dense <= masks+(len(changes)-uncommon)/2+smallPatch*uncommon
 }
 
 // keepBytes leaves a change that fits a byte for each lane and row, and returns their number.
@@ -115,13 +130,14 @@ func (w *TileWriter) keepBytes(masks []uint64, lanes int) (n int) {
 }
 
 // keepNibbles leaves the nibbles of the common changes, and only their bits in the masks. It returns their number.
-func (w *TileWriter) keepNibbles(masks []uint64, all uint64) (n int) {
+// Changes that are too few to be worth the masks all become patches.
+func (w *TileWriter) keepNibbles(masks []uint64, all uint64, worth bool) (n int) {
 	at := 0
 	for r, mask := range masks {
 		masks[r] &= all
 		for i, left := at, mask&all; left != 0; i, left = i+1, left&(left-1) {
 			change := w.changes[i]
-			if nibble := w.nibbles[uint8(change)]; nibble != 0 && change == int32(int8(change)) {
+			if nibble := w.nibbles[uint8(change)]; nibble != 0 && change == int32(int8(change)) && worth {
 				w.changes[n], n = int32(nibble-1), n+1
 			} else {
 				w.patch(r, bits.TrailingZeros64(left), change)
