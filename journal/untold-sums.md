@@ -45,3 +45,9 @@ The mark only grows, so a relay that repeats its `*` undoes nothing. A question 
 **What has no fix.** Suppose that no producer ever says that a stream is a sum, and that its parts had a label which machines with that metric have too, or that it was declared by hand without such an interval. The archive then holds the same bytes as for one series
 without that label, where the answer is right and the third version's manual promises it. The same goes for `rate`, and for a recording rule's sum at any version. Upgrading the relay on its spool ends it, as does the command.
 See `undeclared-sum-passes-for-series.py`.
+
+## A later spool's first sums
+
+The seeded world found a hole where nothing was lost. A spool was replaced, stored two sums, and then heard of a dead job for the first time.
+The lost spool might have had that job's earlier samples, so both sums were retracted. Leaving the job out brought back all that had waited, but not those two.
+So a spool that is not its site's first now holds its first sums until no such series can begin: for 36 s and an interval. Two stories advance their clock further for it.

@@ -119,6 +119,15 @@ func (j *judge) mayHaveLostParts(s *series, t int64) bool {
 	return s.founder && j.mayBeShared(t) && len(s.history) > 0 && s.history[0].first < j.doubtsUntil()+j.interval
 }
 
+// untilAllHaveBegun lasts while a series could still begin that puts a scrape in doubt. The parts of a sum that waits
+// can be stored after a mend, and those of one that was retracted cannot.
+func (j *judge) untilAllHaveBegun(s *scrape) *obstacle {
+	if !j.mayBeShared(s.time) || j.now < j.enrolment.made {
+		return nil
+	}
+	return j.until(min(j.doubtsUntil(), j.now) + j.longestWait())
+}
+
 // objectionOfLostSpool is that to a scrape from before the spool was made. Another may have taken all of some series,
 // which only a count can rule out.
 func (j *judge) objectionOfLostSpool(s *scrape) *obstacle {

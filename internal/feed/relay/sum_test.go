@@ -387,6 +387,7 @@ var storiesOfSums = map[string]func(*site){
 	"or where counts prove that": func(s *site) {
 		s.wholeAfter = 0
 		s.loseSpool(s.up(0, "11111111"), named(countName, s.series(0, "11122222")))
+		s.rest()
 		s.expectHole("555???88?")
 	},
 	"and retracts what it stored before a series came": func(s *site) {
@@ -396,6 +397,7 @@ var storiesOfSums = map[string]func(*site){
 		s.listen(sumRule)
 		s.send(s.series(0, "5555", a), s.up(0, "1111"), named(countName, s.series(0, "1111")))
 		s.rest()
+		s.rest() // a later spool waits longer for its first sums
 		s.send(ofJob("gpu", s.series(3, "3", b)))
 		s.expectRetracted("xxxx")
 	},
