@@ -31,10 +31,20 @@ func UsualStep(runs []model.Fact, count int, period int64) int64 {
 	return period
 }
 
-// ChooseBeat returns rows that a source's runs fill well, if there are any. Its slots are the first
+// ChooseBeat returns rows that a source's runs fill well, if there are any.
+func ChooseBeat(runs []model.Fact, count int, period, step int64, like Beat) Beat {
+	for _, b := range Beats(period, step, like) {
+		if b.Width <= model.Day && b.Fits(runs, count) {
+			return b
+		}
+	}
+	return Beat{}
+}
+
+// Beats returns the rows that may suit a source. Its slots are the first
 // choice. A source that declares a finer period than it needs gets rows as wide as its step, like
 // those of its neighbour if it can, and shifted by half if its readings jitter across their edges.
-func ChooseBeat(runs []model.Fact, count int, period, step int64, like Beat) Beat {
+func Beats(period, step int64, like Beat) [3]Beat {
 	const second = 1000
 	width := step
 	switch {
@@ -43,16 +53,11 @@ func ChooseBeat(runs []model.Fact, count int, period, step int64, like Beat) Bea
 	case step >= 5*second && period < second:
 		width = model.Floor(step+second/2, second)
 	}
-	for _, b := range [...]Beat{{period, 0}, {width, 0}, {width, width / 2}} {
-		if b.Width <= model.Day && b.fits(runs, count) {
-			return b
-		}
-	}
-	return Beat{}
+	return [...]Beat{{period, 0}, {width, 0}, {width, width / 2}}
 }
 
-// fits tells whether no two readings share a row, and few follow an empty one. Each such break costs two changes.
-func (b Beat) fits(runs []model.Fact, count int) bool {
+// Fits tells whether no two readings share a row, and few follow an empty one. Each such break costs two changes.
+func (b Beat) Fits(runs []model.Fact, count int) bool {
 	breaks, free := 0, int64(0) // where the row after the last reading's begins
 	for i := range runs {
 		f, n := &runs[i], runs[i].Len()

@@ -119,3 +119,8 @@ func (r *Reader) List(n int) (l List) {
 
 // At returns number i.
 func (l *List) At(i int) int64 { return l.at(uint(i)) }
+
+// Unpack sets dst to the numbers from some index on.
+func (l *List) Unpack(dst []int64, from int) {
+	unpack(dst, l.b, uint(from)*l.width, l.width, l.least)
+}

@@ -25,22 +25,53 @@ type Numbering struct {
 // AppendNumbering describes how runs are numbered. A segment is written as its difference from what
 // the one before and the step would suggest, so a plain gap takes about five bytes.
 func AppendNumbering(dst []byte, runs, marks []model.Fact, day, period, step int64) []byte {
-	prev := segment{epoch: -1, last: day}
-	for len(runs) > 0 {
-		s := segment{epoch: runs[0].Epoch, seq: runs[0].Seq, first: runs[0].Time}
-		for ; len(runs) > 0 && runs[0].Epoch == s.epoch && runs[0].Seq == s.seq+s.n; runs = runs[1:] {
-			s.n, s.last = s.n+int64(runs[0].Len()), runs[0].Last()
+	n := NewNumberer(day, period, step)
+	return n.Finish(n.Append(dst, runs), marks)
+}
+
+// Numberer is AppendNumbering for runs that come a few at a time.
+type Numberer struct {
+	day, period, step int64
+	written, open     segment
+}
+
+// NewNumberer begins the numbers of one source.
+func NewNumberer(day, period, step int64) Numberer {
+	return Numberer{day: day, period: period, step: step, written: segment{epoch: -1, last: day}}
+}
+
+// Append takes the next runs.
+func (n *Numberer) Append(dst []byte, runs []model.Fact) []byte {
+	for i := range runs {
+		run, s := &runs[i], &n.open
+		if s.n == 0 || run.Epoch != s.epoch || run.Seq != s.seq+s.n {
+			dst = n.appendOpen(dst)
+			*s = segment{epoch: run.Epoch, seq: run.Seq, first: run.Time}
 		}
-		skip := s.seq - prev.seq - prev.n
-		if s.epoch == prev.epoch {
-			dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(s.n<<1)), uint64(skip))
-		} else {
-			dst, skip = binary.AppendUvarint(dst, uint64(s.n<<1|1)), 0
-			dst = binary.AppendVarint(binary.AppendVarint(dst, day/period-s.epoch/period), s.seq-(s.first-s.epoch)/period)
-		}
-		dst = binary.AppendVarint(binary.AppendVarint(dst, s.first-prev.last-(skip+1)*step), s.last-s.first-(s.n-1)*step)
-		prev = s
+		s.n, s.last = s.n+int64(run.Len()), run.Last()
 	}
+	return dst
+}
+
+func (n *Numberer) appendOpen(dst []byte) []byte {
+	s, prev := n.open, n.written
+	if s.n == 0 {
+		return dst
+	}
+	skip := s.seq - prev.seq - prev.n
+	if s.epoch == prev.epoch {
+		dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(s.n<<1)), uint64(skip))
+	} else {
+		dst, skip = binary.AppendUvarint(dst, uint64(s.n<<1|1)), 0
+		dst = binary.AppendVarint(binary.AppendVarint(dst, n.day/n.period-s.epoch/n.period), s.seq-(s.first-s.epoch)/n.period)
+	}
+	n.written = s
+	return binary.AppendVarint(binary.AppendVarint(dst, s.first-prev.last-(skip+1)*n.step), s.last-s.first-(s.n-1)*n.step)
+}
+
+// Finish appends the rest.
+func (n *Numberer) Finish(dst []byte, marks []model.Fact) []byte {
+	dst = n.appendOpen(dst)
 	if len(marks) == 0 {
 		return append(dst, 0)
 	}
@@ -98,8 +129,7 @@ func (n *Numbering) AppendKnown(known []model.Known) []model.Known {
 // runs that reach into a span. They share the values, but not the times.
 func (n *Numbering) AppendRuns(runs []model.Fact, before int64, times []int64, values []float64, span model.Span) []model.Fact {
 	segments := n.segments
-	i := sort.Search(len(segments), func(i int) bool { return segments[i].before+segments[i].n > before })
-	for ; i < len(segments) && len(values) > 0; i++ {
+	for i := n.segmentAfter(before); i < len(segments) && len(values) > 0; i++ {
 		s := &segments[i]
 		size := int(min(s.before+s.n-before, int64(len(values))))
 		if times[0] < span.To && times[size-1] >= span.From {
@@ -114,6 +144,17 @@ func (n *Numbering) AppendRuns(runs []model.Fact, before int64, times []int64, v
 		before, values, times = before+int64(size), values[size:], times[size:]
 	}
 	return runs
+}
+
+// segmentAfter returns the segment of the reading that comes after so many others.
+func (n *Numbering) segmentAfter(before int64) int {
+	return sort.Search(len(n.segments), func(i int) bool { return n.segments[i].before+n.segments[i].n > before })
+}
+
+// Number returns the epoch and the number of the reading that comes after so many others, which are fewer than Len.
+func (n *Numbering) Number(before int64) (epoch, seq int64) {
+	s := &n.segments[n.segmentAfter(before)]
+	return s.epoch, s.seq + before - s.before
 }
 
 // evenStep returns the distance between times, or 0 if it varies or there is only one.

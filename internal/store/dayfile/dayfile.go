@@ -4,7 +4,11 @@ package dayfile
 
 import (
 	"encoding/binary"
+	"math"
 
+	"github.com/zeebo/xxh3"
+
+	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/model/exact"
 )
@@ -16,11 +20,18 @@ const (
 	// MaxLanes is the most sources in a group.
 	MaxLanes = 256
 	// PageLanes is the lanes in each page of a group but the last.
-	PageLanes = 64
+	PageLanes = vector.Lanes
 	// TileRows is the most rows in a tile.
-	TileRows = 60
-	// Overread is the capacity that all bytes from a [Group] have past their end.
-	Overread = 128
+	TileRows = vector.TileRows
+
+	dayHours = 24
+	// leastWidth is that of the narrowest rows, so a lane with a beat has at most mostRows readings.
+	leastWidth = 1000
+	mostRows   = model.Day/leastWidth + 1
+	// leastTotalled is the shortest period with totals.
+	leastTotalled = 5000
+	// mostDigits is more than the digits of a short decimal; see package exact.
+	mostDigits = 1 << 51
 )
 
 var le = binary.LittleEndian
@@ -31,6 +42,15 @@ type Declared struct {
 	Hold   int64
 	Limits model.Limits
 	Known  bool // if not, the group is not settled
+}
+
+// Digest returns a lane's term of [Entry.Digest], which is the wrapping sum of those of all lanes.
+func Digest(id model.SourceID, hold int64, limits model.Limits) uint64 {
+	var b [32]byte
+	for i, word := range [...]uint64{uint64(id), uint64(hold), math.Float64bits(limits.Min), math.Float64bits(limits.Max)} {
+		le.PutUint64(b[8*i:], word)
+	}
+	return xxh3.Hash(b[:])
 }
 
 // Hour is what a group's chains have in an hour. An area is value × slots.

@@ -29,7 +29,7 @@ type Entry struct {
 
 	body, head extent
 	ends       [levelRecords]uint32 // in the body, of the records that need no head
-	day        string               // the day's area and settled figures, as the file has them
+	day        []byte               // the day's area and settled figures, as the file has them
 }
 
 // extent is some bytes of a file.

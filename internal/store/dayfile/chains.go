@@ -1,0 +1,180 @@
+package dayfile
+
+import (
+	"slices"
+
+	"github.com/lacuna-archive/lacuna/internal/base/buffers"
+	"github.com/lacuna-archive/lacuna/internal/base/codec"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// chainLists is the record of chains, as far as it has been decoded.
+type chainLists struct {
+	read   bool
+	begins [MaxLanes + 1]int64 // how many chains the lanes before have
+	spans  []int64             // each chain's first slot in the day, and then each one's slots
+	lasts  []byte
+	// filled has the rows of each chain of the lanes that are marked.
+	filled []Stretch
+	marked [MaxLanes]bool
+}
+
+// firstSlot returns the beginning of the slot in which a day begins. Slots of the day are counted from it.
+func firstSlot(day, period int64) int64 { return model.Floor(day, period) }
+
+// appendChains appends some chains of a day. Their number is not recorded.
+func (d *draft) appendChains(dst []byte, chains []model.Chain) []byte {
+	n, period := len(chains), d.entry.Period
+	d.ints, d.floats = buffers.Sized(d.ints, 2*n), buffers.Sized(d.floats, n)
+	origin := firstSlot(d.day, period)
+	for i, c := range chains {
+		d.ints[i], d.ints[n+i], d.floats[i] = (c.From-origin)/period, c.Length()/period, c.Last
+	}
+	return codec.AppendValues(codec.AppendList(codec.AppendList(dst, d.ints[:n]), d.ints[n:]), d.floats)
+}
+
+// writeChains writes the records of edges and of chains.
+func (d *draft) writeChains() {
+	d.chains = d.chains[:0]
+	for _, l := range d.lanes {
+		d.chains = append(d.chains, model.Chain{Span: l.span(), Last: l.values[len(l.values)-1]})
+	}
+	d.out = d.appendChains(d.out, d.chains)
+	d.seal()
+
+	var counts [MaxLanes]int64
+	d.chains = d.chains[:0]
+	for i, l := range d.lanes {
+		d.chains, counts[i] = append(d.chains, l.chains...), int64(len(l.chains))
+	}
+	d.out = d.appendChains(codec.AppendList(d.out, counts[:len(d.lanes)]), d.chains)
+	d.seal()
+}
+
+// readSpans reads the first slots of n chains and then their slots, into room. All lie in the day.
+func (g *Group) readSpans(r *codec.Reader, room []int64, n int) []int64 {
+	room = buffers.Sized(room, 2*n)
+	firsts, lengths := r.List(n), r.List(n)
+	firsts.Unpack(room[:n], 0)
+	lengths.Unpack(room[n:], 0)
+	slots := (g.file.day+model.Day-1)/g.entry.Period - g.file.day/g.entry.Period + 1
+	var negative int64
+	for i, length := range room[n:] {
+		negative |= room[i] | length | (length - 1) | (slots - room[i]) | (slots - room[i] - length)
+	}
+	if negative < 0 {
+		r.Fail()
+	}
+	return room
+}
+
+// readLasts reads the last values of the chains that have some spans, and appends those chains.
+func (g *Group) readLasts(dst []model.Chain, r *codec.Reader, spans []int64) ([]model.Chain, error) {
+	n, period := len(spans)/2, g.entry.Period
+	g.room.lasts = r.Values(g.room.lasts[:0], n)
+	if r.Err() != nil {
+		return dst, g.malformed()
+	}
+	origin := firstSlot(g.file.day, period)
+	dst = slices.Grow(dst, n)[:len(dst)+n]
+	for i, last := range g.room.lasts {
+		c := &dst[len(dst)-n+i]
+		c.From = origin + spans[i]*period
+		c.To, c.Last = c.From+spans[n+i]*period, last
+	}
+	return dst, nil
+}
+
+// Edges appends, for each lane of rows or columns, the slots from its first reading to its last, and its last value.
+func (g *Group) Edges(dst []model.Chain) ([]model.Chain, error) {
+	b, err := g.Bytes(EdgesRecord)
+	if err != nil {
+		return dst, err
+	}
+	r := codec.Reader{B: b}
+	g.room.ints = g.readSpans(&r, g.room.ints, g.entry.Lanes())
+	return g.readLasts(dst, &r, g.room.ints)
+}
+
+// readCounts reads a list of counts, and sets each of begins to the sum of those before. That is at most some limit.
+func readCounts(r *codec.Reader, begins []int64, least, limit int64) (total int) {
+	counts := r.List(len(begins) - 1)
+	counts.Unpack(begins[1:], 0)
+	for i, n := range begins[1:] {
+		if n < least || n > limit-begins[i] {
+			r.Fail()
+			return 0
+		}
+		begins[i+1] += begins[i]
+	}
+	return int(begins[len(begins)-1])
+}
+
+func (g *Group) readChains() error {
+	c := &g.chains
+	if c.read {
+		return nil
+	}
+	b, err := g.Bytes(ChainsRecord)
+	if err != nil {
+		return err
+	}
+	r, lanes := codec.Reader{B: b}, g.entry.Lanes()
+	n := readCounts(&r, c.begins[:lanes+1], 1, int64(lanes+8*len(b)))
+	c.spans = g.readSpans(&r, c.spans, n)
+	for lane := 0; lane < lanes && r.Err() == nil; lane++ {
+		for i, lengths := c.begins[lane]+1, c.spans[n:]; i < c.begins[lane+1]; i++ {
+			if c.spans[i] < c.spans[i-1]+lengths[i-1] {
+				r.Fail()
+			}
+		}
+	}
+	c.read, c.lasts, c.filled, c.marked = r.Err() == nil, r.B, buffers.Sized(c.filled, n), [MaxLanes]bool{}
+	return g.failure(r.Err())
+}
+
+// Chains gives the chains of each lane of rows or columns, in time order. They last until the next call.
+func (g *Group) Chains(visit func(lane int, chains []model.Chain)) error {
+	c, err := &g.chains, g.readChains()
+	if err == nil {
+		g.room.chains, err = g.readLasts(g.room.chains[:0], &codec.Reader{B: c.lasts}, c.spans)
+	}
+	for lane := 0; err == nil && lane < g.entry.Lanes(); lane++ {
+		visit(lane, slices.Clip(g.room.chains[c.begins[lane]:c.begins[lane+1]]))
+	}
+	return err
+}
+
+// ChainSlots is Chains without the values. Those of a lane are from begins[lane] to before begins[lane+1]. Each has a
+// first slot, counted from the day's, and so many slots.
+func (g *Group) ChainSlots() (begins, firsts, slots []int64, _ error) {
+	if err := g.readChains(); err != nil {
+		return nil, nil, nil, err
+	}
+	c := &g.chains
+	return c.begins[:g.entry.Lanes()+1], c.spans[:len(c.filled)], c.spans[len(c.filled):], nil
+}
+
+// filled returns the rows of each of a lane's chains, which have a reading each. The head has been read.
+func (g *Group) filled(lane int) ([]Stretch, error) {
+	if err := g.readChains(); err != nil {
+		return nil, err
+	}
+	c, h, period := &g.chains, &g.head, g.entry.Period
+	filled := c.filled[c.begins[lane]:c.begins[lane+1]]
+	if c.marked[lane] {
+		return filled, nil
+	}
+	firsts, lengths := c.spans[c.begins[lane]:], c.spans[len(c.filled):][c.begins[lane]:]
+	origin, free := firstSlot(g.file.day, period)-h.Start, 0
+	for i := range filled {
+		from := origin + firsts[i]*period
+		s := Stretch{int(from / h.Width), int((from+lengths[i]*period-1)/h.Width) + 1}
+		if from < 0 || s.From < free || s.To > h.Rows {
+			return nil, g.malformed()
+		}
+		filled[i], free = s, s.To
+	}
+	c.marked[lane] = true
+	return filled, nil
+}

@@ -1,0 +1,253 @@
+package dayfile
+
+import (
+	"cmp"
+	"encoding/binary"
+
+	"github.com/lacuna-archive/lacuna/internal/base/buffers"
+	"github.com/lacuna-archive/lacuna/internal/base/codec"
+	"github.com/lacuna-archive/lacuna/internal/base/vector"
+	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/model/exact"
+)
+
+// draft makes groups, and reuses its memory from one to the next.
+type draft struct {
+	day  int64
+	held heldLanes
+	// out has the bytes of the part that have not been passed on, and heads those of the metric's heads.
+	out, heads []byte
+	sealedTo   int // in out
+
+	// These are of the group that is being made.
+	entry    Entry
+	head     Head
+	lanes    []*lane
+	headFrom int
+	ends     []int64
+	blocks   []LooseBlock
+	scale    scale
+	// phase and reach have a number for each lane. Those of figures lie by block, then by lane.
+	phase, reach [MaxLanes]int32
+	figures      [figureCount][]int32
+	// begins has, for each lane and then for each block and the end, how many readings come before.
+	begins []int32
+
+	rows     rowsRoom
+	levels   levels
+	settling settling
+
+	// Any step may use these.
+	numbers, bytes []byte
+	ints           []int64
+	offsets        []int32
+	floats         []float64
+	sums           []exact.Sum
+	chains         []model.Chain
+}
+
+// begin begins a group.
+func (d *draft) begin(kind Kind, lanes []*lane) {
+	d.bytes = d.bytes[:0]
+	for _, l := range lanes {
+		d.bytes = le.AppendUint32(d.bytes, l.id.Machine())
+	}
+	d.entry = Entry{Kind: kind, Period: lanes[0].period, Members: membersOf(d.bytes)}
+	d.head.setLanes(len(lanes))
+	d.lanes, d.ends, d.blocks, d.sealedTo, d.headFrom = append(d.lanes[:0], lanes...), d.ends[:0], d.blocks[:0], len(d.out), len(d.heads)
+	for r := Record(0); r < levelRecords && kind == Loose; r++ {
+		d.seal()
+	}
+}
+
+// seal ends a record of the body, which is absent if it has no bytes.
+func (d *draft) seal() {
+	if len(d.out) > d.sealedTo {
+		d.out = sealed(d.out, d.sealedTo)
+	}
+	d.entry.body.size += int64(len(d.out) - d.sealedTo)
+	d.ends, d.sealedTo = append(d.ends, d.entry.body.size), len(d.out)
+}
+
+// finish ends the group's head with the places of its records.
+func (d *draft) finish() *Entry {
+	for r := range d.entry.ends {
+		d.entry.ends[r] = uint32(d.ends[r])
+	}
+	d.heads = sealed(codec.AppendList(d.heads, d.ends[levelRecords:]), d.headFrom)
+	d.entry.head.size = int64(len(d.heads) - d.headFrom)
+	return &d.entry
+}
+
+// write writes the body and the head of a group.
+func (d *draft) write(kind Kind, lanes []*lane) *Entry {
+	d.begin(kind, lanes)
+	for _, l := range lanes {
+		d.entry.Readings += int64(len(l.values))
+	}
+	if kind == Loose {
+		d.writeLoose()
+		return d.finish()
+	}
+	span := d.placeRows()
+	d.writeLevels(span)
+	if kind == Rows {
+		d.writeRows()
+	} else {
+		d.writeColumns()
+	}
+	d.writeJitter()
+	d.writeNumbers()
+	d.writeHead()
+	return d.finish()
+}
+
+// page returns the lanes of a page.
+func (d *draft) page(i int) []*lane { return d.lanes[i*PageLanes:][:d.head.Pages[i].Lanes] }
+
+// placeRows finds the group's rows and blocks, and which of them each lane fills. It returns the span of all chains.
+func (d *draft) placeRows() model.Span {
+	h, beat, span := &d.head, d.lanes[0].beat, d.lanes[0].span()
+	for _, l := range d.lanes {
+		span = model.Span{From: min(span.From, l.span().From), To: max(span.To, l.span().To)}
+		d.entry.Bridge = max(d.entry.Bridge, l.bridge)
+	}
+	midnight := beat.RowOf(d.day)
+	first := midnight + model.Floor(beat.RowOf(span.From)-midnight, int64(blockRowsOf(beat.Width)))
+	h.Width, h.Start, h.Rows = beat.Width, beat.StartOf(first), int(beat.RowOf(span.To-1)-first)+1
+	h.layOut(&d.entry)
+
+	d.begins, d.figures[Absent] = d.begins[:0], buffers.Sized(d.figures[Absent], h.Blocks*h.Lanes)
+	for i, l := range d.lanes {
+		for _, c := range l.chains {
+			l.filled = append(l.filled, Stretch{int(beat.RowOf(c.From) - first), int(beat.RowOf(c.To-1)-first) + 1})
+		}
+		d.begins = append(d.begins, 0)
+		filled, passed := l.filled, 0
+		for block := range h.Blocks {
+			end := (block + 1) * h.BlockRows
+			for ; len(filled) > 0 && filled[0].To <= end; filled = filled[1:] {
+				passed += filled[0].To - filled[0].From
+			}
+			d.begins = append(d.begins, int32(passed+readingsBefore(filled, end)))
+			from, to := d.inBlock(i, block)
+			d.figures[Absent][block*h.Lanes+i] = int32(h.BlockRows) - (to - from)
+		}
+	}
+	return span
+}
+
+// inBlock returns which of a lane's readings lie in a block.
+func (d *draft) inBlock(lane, block int) (from, to int32) {
+	if block == WholeDay {
+		return 0, int32(len(d.lanes[lane].values))
+	}
+	begins := d.begins[lane*(d.head.Blocks+1)+block:]
+	return begins[0], begins[1]
+}
+
+// writeFigure writes the records of a figure that is kept as lanes.
+func (d *draft) writeFigure(f Figure) {
+	h := &d.head
+	for page := range h.Pages {
+		for block := range h.Blocks {
+			d.out = vector.AppendLanes(d.out, d.figures[f][block*h.Lanes+page*PageLanes:][:h.Pages[page].Lanes])
+		}
+		d.seal()
+	}
+}
+
+// writeJitter finds each lane's phase and reach, and writes a record for each that has a reach.
+func (d *draft) writeJitter() {
+	for i, l := range d.lanes {
+		phase, even := l.evenPhase()
+		d.phase[i], d.reach[i] = int32(phase), 0
+		if !even {
+			d.phase[i], d.reach[i] = d.writeOffsets(l)
+		}
+	}
+}
+
+func (d *draft) writeOffsets(l *lane) (phase, reach int32) {
+	d.ints = l.appendTimes(d.ints[:0])
+	rest := d.ints
+	for _, s := range l.filled {
+		begins := d.head.Start + int64(s.From)*d.head.Width
+		for i := range rest[:s.To-s.From] {
+			rest[i], begins = rest[i]-begins, begins+d.head.Width
+		}
+		rest = rest[s.To-s.From:]
+	}
+	earliest, latest := vector.Bounds(d.ints)
+	if earliest == latest {
+		return int32(earliest), 0
+	}
+	first := l.filled[0].From
+	rows := l.filled[len(l.filled)-1].To - first
+	d.offsets, d.bytes, rest = buffers.Sized(d.offsets, rows), buffers.Sized(d.bytes, rows), d.ints
+	clear(d.offsets)
+	for _, s := range l.filled {
+		vector.Narrow(d.offsets[s.From-first:], rest[:s.To-s.From], 1, earliest)
+		rest = rest[s.To-s.From:]
+	}
+	d.out = appendUvarints(d.out, first, rows)
+	for left := latest - earliest; left > 0; left >>= 8 {
+		vector.Pack(d.bytes, d.offsets, 0, 8)
+		d.out = codec.AppendCoded(d.out, d.bytes)
+		for i := 0; i < rows && left>>8 > 0; i++ {
+			d.offsets[i] >>= 8
+		}
+	}
+	d.seal()
+	return int32(earliest), int32(latest - earliest)
+}
+
+// writeNumbers writes a record of numbers for each page.
+func (d *draft) writeNumbers() {
+	for page := range d.head.Pages {
+		var steps, begins [PageLanes]int64
+		lanes := d.page(page)
+		d.numbers = d.numbers[:0]
+		for i, l := range lanes {
+			steps[i], begins[i] = cmp.Or(l.beat.Width, min(l.step, model.Day)), int64(len(d.numbers))
+			d.numbers = codec.AppendNumbering(d.numbers, l.runs, l.marks, d.day, l.period, steps[i])
+		}
+		d.sealNumbers(steps[:len(lanes)], begins[:len(lanes)])
+	}
+}
+
+func (d *draft) sealNumbers(steps, begins []int64) {
+	d.out = append(codec.AppendList(codec.AppendList(d.out, steps), begins), d.numbers...)
+	d.seal()
+}
+
+// writeHead writes the head of rows or columns, up to the places of the records.
+func (d *draft) writeHead() {
+	h := &d.head
+	d.heads = appendUvarints(binary.AppendVarint(appendUvarints(d.heads, h.Width), h.Start-d.day), h.Rows)
+	if d.entry.Kind == Rows {
+		d.heads = d.scale.append(d.heads)
+		for _, step := range h.Steps {
+			d.heads = append(d.heads, byte(step))
+		}
+	}
+	for page := range h.Pages {
+		var readings vector.Row
+		var jitters uint64
+		lanes, first := d.page(page), page*PageLanes
+		for i, l := range lanes {
+			readings[i], jitters = int32(len(l.values)), jitters|uint64(min(d.reach[first+i], 1))<<i
+		}
+		d.heads = binary.AppendUvarint(d.heads, jitters)
+		for _, numbers := range [...][]int32{readings[:], d.phase[first:], d.reach[first:]} {
+			d.heads = vector.AppendLanes(d.heads, numbers[:len(lanes)])
+		}
+		if d.entry.Kind == Rows {
+			d.writeDailyRows(page)
+			continue
+		}
+		for _, f := range [...]Figure{Sums, Greatest, Least} {
+			d.heads = d.appendColumnFigure(d.heads, f, page, WholeDay)
+		}
+	}
+}

@@ -1,0 +1,208 @@
+package dayfile
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/lacuna-archive/lacuna/internal/base/buffers"
+	"github.com/lacuna-archive/lacuna/internal/base/codec"
+	"github.com/lacuna-archive/lacuna/internal/base/vector"
+	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/model/exact"
+)
+
+// readingRoom is the memory in which a group is decoded.
+type readingRoom struct {
+	// Facts hands these out.
+	values []float64
+	times  []int64
+
+	extremes, lasts []float64
+	ints            []int64
+	heights         []int32
+	codes           []byte
+	chains          []model.Chain
+	column          Column
+	tile            *vector.Tile
+}
+
+func (r *readingRoom) someTile() *vector.Tile {
+	if r.tile == nil {
+		r.tile = new(vector.Tile)
+	}
+	return r.tile
+}
+
+// Disown leaves the values and times that Facts has returned to the caller.
+func (g *Group) Disown() { g.room.values, g.room.times = nil, nil }
+
+// Number reads how a lane's readings are numbered, and its marks and ends.
+func (g *Group) Number(n *codec.Numbering, lane int) error {
+	b, err := g.record(func(h *Head) Record { return h.numbers + Record(lane/PageLanes) })
+	if err != nil {
+		return err
+	}
+	var count int64
+	page := &g.head.Pages[lane/PageLanes]
+	if g.entry.Kind == Loose {
+		for _, block := range g.loose.of(lane) {
+			count += block.Readings
+		}
+	} else {
+		count = int64(laneOf(page.Readings, lane))
+	}
+	r := codec.Reader{B: b}
+	steps, begins := r.List(page.Lanes), r.List(page.Lanes)
+	r.Bytes(int(begins.At(lane % PageLanes)))
+	return g.failure(n.Read(&r, g.entry.Source(lane), g.file.day, g.entry.Period, steps.At(lane%PageLanes), count))
+}
+
+// Facts appends a lane's readings in a span, in time order, and all its marks and ends.
+// The values and times last until the next call, or for good after Disown.
+func (g *Group) Facts(runs, marks []model.Fact, lane int, span model.Span) (_, _ []model.Fact, _ error) {
+	err := g.Number(&g.numbers, lane)
+	span = span.Intersect(model.Span{From: g.file.day, To: g.file.day + model.Day})
+	switch {
+	case err != nil || span.Empty():
+	case g.entry.Kind == Loose:
+		runs, err = g.appendLoose(runs, lane, span)
+	default:
+		runs, err = g.appendBeaten(runs, lane, span)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	return runs, append(marks, g.numbers.Marks...), nil
+}
+
+// appendBeaten appends a run for each of a lane's chains in a span.
+func (g *Group) appendBeaten(runs []model.Fact, lane int, span model.Span) ([]model.Fact, error) {
+	h, room := &g.head, &g.room
+	filled, err := g.filled(lane)
+	if err != nil {
+		return nil, err
+	}
+	from := max(int((span.From-h.Start)/h.Width), filled[0].From)
+	to := min(int((span.To-1-h.Start)/h.Width)+1, filled[len(filled)-1].To)
+	before := readingsBefore(filled, from)
+	count := readingsBefore(filled, to) - before
+	switch {
+	case int64(readingsBefore(filled, h.Rows)) != g.numbers.Len():
+		return nil, g.malformed()
+	case count <= 0:
+		return runs, nil
+	case g.entry.Kind == Rows:
+		err = g.decodeRows(lane, filled, Stretch{from, to}, count)
+	default:
+		err = g.decodeColumns(lane, Stretch{from, to}, count)
+	}
+	var offsets []int32
+	page := &h.Pages[lane/PageLanes]
+	if err == nil && laneOf(page.Reach, lane) != 0 {
+		offsets, err = g.Offsets(lane)
+		room.times = buffers.Sized(room.times, count)
+	}
+	if err != nil {
+		return nil, err
+	}
+	start, done := h.Start+int64(laneOf(page.Phase, lane)), 0
+	for s := range within(filled, Stretch{from, to}) {
+		end := done + s.To - s.From
+		run := model.Fact{Source: g.entry.Source(lane), Period: g.entry.Period, Step: h.Width, Time: start + int64(s.From)*h.Width, Values: room.values[done:end]}
+		run.Epoch, run.Seq = g.numbers.Number(int64(before + done))
+		if offsets != nil {
+			shift(&run, room.times[done:end], offsets[s.From:s.To])
+		}
+		if inside, ok := run.Within(span); ok {
+			runs = append(runs, inside)
+		}
+		done = end
+	}
+	return runs, nil
+}
+
+// shift moves each reading of an even run by an offset. Unless those are all the same, it keeps their times in room.
+func shift(run *model.Fact, room []int64, offsets []int32) {
+	time, step, differ := run.Time, run.Step, int32(0)
+	for i, offset := range offsets[:len(room)] {
+		room[i], time, differ = time+int64(offset), time+step, differ|(offset^offsets[0])
+	}
+	run.Time = room[0]
+	if differ != 0 {
+		run.Times, run.Step = room, run.Period
+	}
+}
+
+// within yields the parts of some stretches that lie in another.
+func within(filled []Stretch, rows Stretch) iter.Seq[Stretch] {
+	return func(yield func(Stretch) bool) {
+		for _, s := range filled {
+			part := Stretch{max(s.From, rows.From), min(s.To, rows.To)}
+			if s.From >= rows.To || part.From < part.To && !yield(part) {
+				return
+			}
+		}
+	}
+}
+
+func readingsBefore(filled []Stretch, row int) (n int) {
+	for s := range within(filled, Stretch{0, row}) {
+		n += s.To - s.From
+	}
+	return n
+}
+
+// decodeRows sets the room's values to the so many that a lane has in some rows.
+func (g *Group) decodeRows(lane int, filled []Stretch, rows Stretch, count int) error {
+	h, room, page := &g.head, &g.room, lane/PageLanes
+	first, last := h.TileOf(rows.From), h.TileOf(rows.To-1)
+	if !h.HasCheckpoint(first) {
+		first--
+	}
+	if err := g.fetchAll(h.CheckpointRecord(page, first), h.TileRecord(page, last)); err != nil {
+		return err
+	}
+	checkpoint, err := g.Checkpoint(page, first)
+	if err != nil {
+		return err
+	}
+	if _, ok := vector.ReadLanes(nil, checkpoint, h.Pages[page].Lanes); !ok {
+		return g.malformed()
+	}
+	room.heights = buffers.Sized(room.heights, h.Rows)
+	for tile, height := first, laneOf(checkpoint, lane); tile <= last; tile++ {
+		if err := g.Tile(room.someTile(), page, tile); err != nil {
+			return err
+		}
+		row, n := h.RowsOf(tile)
+		room.tile.Lane(room.heights[row:row+n], height, lane%PageLanes)
+		height = room.heights[row+n-1]
+	}
+	room.values, room.codes = buffers.Sized(room.values, count), buffers.Sized(room.codes, 4*count+vector.Overrun)[:0]
+	for s := range within(filled, rows) {
+		at := len(room.codes)
+		room.codes = room.codes[:at+4*(s.To-s.From)]
+		vector.Pack(room.codes[at:], room.heights[s.From:s.To], 0, 32)
+	}
+	base := h.Pages[page].Bases.At(lane % PageLanes)
+	clear(room.values)
+	vector.AddCodes(room.values, room.codes, 4, vector.Scale{Base: float64(base * h.Factor), Unit: float64(h.Factor), Divisor: exact.Power(h.Places)})
+	return nil
+}
+
+// decodeColumns is decodeRows for columns.
+func (g *Group) decodeColumns(lane int, rows Stretch, count int) error {
+	h, room := &g.head, &g.room
+	first, last := rows.From/h.BlockRows, (rows.To-1)/h.BlockRows
+	if err := g.fetchAll(h.ValuesRecord(lane, first), h.ValuesRecord(lane, last)); err != nil {
+		return err
+	}
+	room.values = slices.Grow(room.values[:0], count)
+	for block, c := first, &room.column; block <= last; block++ {
+		if err := g.Column(c, lane, block); err != nil {
+			return err
+		}
+		room.values = append(room.values, c.Values[readingsBefore(c.Filled, rows.From):readingsBefore(c.Filled, rows.To)]...)
+	}
+	return nil
+}

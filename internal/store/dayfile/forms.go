@@ -1,0 +1,149 @@
+package dayfile
+
+import (
+	"encoding/binary"
+	"math"
+
+	"github.com/lacuna-archive/lacuna/internal/base/codec"
+	"github.com/lacuna-archive/lacuna/internal/base/vector"
+	"github.com/lacuna-archive/lacuna/model/exact"
+)
+
+// This file has the forms that several records share.
+
+const crcSize = 4
+
+// sealed ends the record that b has from some offset on.
+func sealed(b []byte, begin int) []byte { return le.AppendUint32(b, codec.Checksum(b[begin:])) }
+
+// unsealed checks a record, and returns it without its checksum.
+func unsealed(record []byte) ([]byte, error) {
+	n := len(record) - crcSize
+	if n < 1 {
+		return nil, codec.ErrMalformed
+	}
+	if codec.Checksum(record[:n]) != le.Uint32(record[n:]) {
+		return nil, codec.ErrChecksum
+	}
+	return record[:n], nil
+}
+
+func appendUvarints[T int | int64](dst []byte, numbers ...T) []byte {
+	for _, n := range numbers {
+		dst = binary.AppendUvarint(dst, uint64(n))
+	}
+	return dst
+}
+
+// scale is what an integer stands for: itself × factor / 10^places.
+type scale struct {
+	places int
+	factor int64
+}
+
+func (s scale) append(dst []byte) []byte { return appendUvarints(dst, int64(s.places), s.factor) }
+
+func readScale(r *codec.Reader) scale { return scale{r.Int(exact.MaxPlaces), int64(r.Int(mostDigits))} }
+
+func (s scale) sum(n int64) exact.Sum {
+	if s.factor == 1 {
+		return exact.Decimal(n, s.places)
+	}
+	return exact.Decimal(n, s.places).Times(s.factor)
+}
+
+func gcd(a, b int64) int64 {
+	for b != 0 && a != 1 {
+		a, b = b, a%b
+	}
+	return max(a, -a)
+}
+
+// The forms of some sums.
+const (
+	scaledSums = iota
+	anySums
+)
+
+// appendSums appends sums without rounding. Their number is not recorded.
+func appendSums(dst []byte, sums []exact.Sum) []byte {
+	var room [PageLanes]int64
+	if len(sums) > 1 && len(sums) <= len(room) {
+		if s, ok := scaleSums(room[:len(sums)], sums); ok {
+			return codec.AppendList(s.append(append(dst, scaledSums)), room[:len(sums)])
+		}
+	}
+	dst = append(dst, anySums)
+	for _, sum := range sums {
+		dst = sum.Append(dst)
+	}
+	return dst
+}
+
+// scaleSums turns up to a page of sums into integers of one scale, if they are short decimals.
+func scaleSums(ints []int64, sums []exact.Sum) (s scale, ok bool) {
+	var own [PageLanes]int
+	for i, sum := range sums {
+		digits, places, ok := sum.Decimal()
+		if !ok {
+			return s, false
+		}
+		ints[i], own[i], s.places = int64(digits), places, max(s.places, places)
+	}
+	for i := range ints {
+		digits := float64(ints[i]) * exact.Power(s.places-own[i])
+		if math.Abs(digits) >= mostDigits {
+			return s, false
+		}
+		ints[i], s.factor = int64(digits), gcd(s.factor, int64(digits))
+	}
+	s.factor = max(s.factor, 1)
+	for i := 0; i < len(ints) && s.factor > 1; i++ {
+		ints[i] /= s.factor
+	}
+	return s, true
+}
+
+// readSums fills dst with what appendSums wrote.
+func readSums(r *codec.Reader, dst []exact.Sum) {
+	var ints [PageLanes]int64
+	switch form := r.Byte(); {
+	case form == scaledSums && len(dst) <= len(ints):
+		s, list := readScale(r), r.List(len(dst))
+		list.Unpack(ints[:len(dst)], 0)
+		for i, n := range ints[:len(dst)] {
+			dst[i] = exact.Decimal(n*s.factor, s.places)
+		}
+	case form == anySums:
+		for i := range dst {
+			dst[i] = readSum(r)
+		}
+	default:
+		r.Fail()
+	}
+}
+
+func readSum(r *codec.Reader) exact.Sum {
+	sum, n := exact.Read(r.B)
+	if n == 0 {
+		r.Fail()
+	}
+	r.B = r.B[n:]
+	return sum
+}
+
+// readLanes passes over the packed numbers of one page, and returns them.
+func readLanes(r *codec.Reader, lanes int) []byte {
+	rest, ok := vector.ReadLanes(nil, r.B, lanes)
+	if !ok {
+		r.Fail()
+	}
+	return r.Bytes(len(r.B) - len(rest))
+}
+
+// laneOf returns one of the packed numbers of a page, which readLanes has taken from a group's bytes.
+func laneOf(packed []byte, lane int) int32 {
+	width := int(packed[0])
+	bit := lane % PageLanes * width
+	return int32(le.Uint64(packed[1+bit/8:][:8]) >> (bit % 8) & (1<<width - 1))
+}
