@@ -17,7 +17,6 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/base/vfs"
 	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/lab/sim"
-	"github.com/lacuna-archive/lacuna/internal/query/scan"
 	"github.com/lacuna-archive/lacuna/internal/store/cache"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
@@ -79,10 +78,6 @@ func simulated(b *testing.B) *testCluster {
 		})
 	}
 	must(b, loading.Wait())
-	for _, n := range c.nodes {
-		n.Cache = cache.New(4<<30, nil)
-		n.scanner = scan.New(n.scheduler, n.Cache)
-	}
 	return c
 }
 

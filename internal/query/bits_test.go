@@ -8,8 +8,6 @@ import (
 	"testing"
 
 	"github.com/lacuna-archive/lacuna/internal/placement"
-	"github.com/lacuna-archive/lacuna/internal/query/scan"
-	"github.com/lacuna-archive/lacuna/internal/store/cache"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/model/exact/exacttest"
 	"github.com/lacuna-archive/lacuna/wire"
@@ -141,11 +139,7 @@ func TestTheSameFactsGiveTheSameBitsHoweverTheyAreCut(t *testing.T) {
 			_, err := s.Compact(start + 9*model.Day)
 			must(t, err)
 		}
-		for _, n := range c.nodes {
-			n.forgetCaches()
-		}
 		compare(c, "merged")
-		compare(c, "cached")
 	})
 }
 
@@ -193,9 +187,4 @@ func TestRoundedSharesGiveBoundsThatHold(t *testing.T) {
 			}
 		}
 	})
-}
-
-func (n *testNode) forgetCaches() {
-	n.Cache = cache.New(64<<20, nil)
-	n.scanner = scan.New(n.scheduler, n.Cache)
 }

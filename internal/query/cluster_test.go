@@ -66,7 +66,6 @@ func newClusterOn(t testing.TB, nodes int, fs vfs.FS, dir string, files *cache.C
 		transport := peer.New(peer.Config{Name: n.name, Listener: listener, Logger: logger})
 		n.Service = New(Config{Transport: transport, Inventory: n, Cores: runtime.GOMAXPROCS(0),
 			Logger: slog.New(slog.NewTextHandler(&c.log, nil))})
-		n.stop() // tests warm the summaries themselves
 		t.Cleanup(func() {
 			transport.Close()
 			n.Close()

@@ -1,7 +1,6 @@
 package query
 
 import (
-	"errors"
 	"flag"
 	"fmt"
 	"math"
@@ -11,7 +10,6 @@ import (
 	"testing"
 
 	"github.com/lacuna-archive/lacuna/internal/base/facttest"
-	"github.com/lacuna-archive/lacuna/internal/base/vfs/memfs"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -234,34 +232,6 @@ func TestAHoldThatReachesPastTheHorizonIsExpired(t *testing.T) {
 	}
 	r.From++
 	c.expectTwin(r)
-}
-
-// With the disk failing, only an answer that needs no file can be given.
-func TestWarmTotalsAnswerAtAnyOffset(t *testing.T) {
-	fs := memfs.New()
-	c := newClusterOn(t, 3, fs, "/data", nil)
-	for i, name := range []string{"a", "b", "c"} {
-		c.declare(held(name, "ayr", minute, 2, 0, 9))
-		c.save(c.run(name, 1, 100, float64(i)), c.run(name, 400, 9000, 5))
-	}
-	c.flush()
-	for _, n := range c.nodes {
-		warmer := n.scanner.NewWarmer()
-		for range 2 { // days are derived once they have settled
-			n.warm(t.Context(), warmer, start+7*model.Day)
-		}
-	}
-	fs.SetFault(func(memfs.Op, string) error { return errors.New("the disk was read") })
-	for _, then := range []string{"avg", "max", "p95"} {
-		r := levelHours(6*24, then)
-		r.From, r.Step, r.CellsOnly = r.From+5*minute+7, 83*wire.Minute, true
-		got := c.nodes[0].answer(t, r, Binary)
-		want := c.twin().answer(r)
-		want.Counts, want.Sources = wire.Counts{}, nil
-		if d := difference(got, want); d != "" {
-			t.Errorf("then=%s: %s", then, d)
-		}
-	}
 }
 
 func TestTheFirstBinaryVersionHasLevelsWithoutTheirNewFields(t *testing.T) {

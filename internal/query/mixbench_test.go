@@ -21,7 +21,6 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/lab/bench"
 	"github.com/lacuna-archive/lacuna/internal/lab/sim"
-	"github.com/lacuna-archive/lacuna/internal/query/scan"
 	"github.com/lacuna-archive/lacuna/internal/store/cache"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
@@ -78,9 +77,6 @@ func newHeadline(b *testing.B) *headline {
 		})
 	}
 	must(b, loading.Wait())
-	for _, n := range h.nodes {
-		n.Cache, n.scanner = shared, scan.New(n.scheduler, shared)
-	}
 	return h
 }
 

@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"github.com/lacuna-archive/lacuna/internal/base/vfs"
-	"github.com/lacuna-archive/lacuna/internal/query/scan"
 	"github.com/lacuna-archive/lacuna/internal/store/cache"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
@@ -73,17 +72,10 @@ func BenchmarkOddLevels(b *testing.B) {
 	} {
 		b.Run(data.name, func(b *testing.B) {
 			c, asked := data.load(b), int64(0)
-			keepTotals := func() {
-				totals := cache.New(4<<30, nil)
-				for _, n := range c.nodes {
-					n.scanner = scan.New(n.scheduler, totals)
-				}
-			}
 			for _, q := range []struct {
 				name string
 				wire.Query
 			}{
-				{"cold", wire.Query{Then: "avg"}},
 				{"avg", wire.Query{Then: "avg"}},
 				{"max", wire.Query{Then: "max"}},
 				{"cut-avg", wire.Query{Then: "avg", Match: `{os="a"}`}},
@@ -96,9 +88,7 @@ func BenchmarkOddLevels(b *testing.B) {
 					asked++
 					r.Metric, r.Step = "load", max(r.Step, 3601*wire.Second)
 					r.From = start + model.Hour + asked*7919%model.Hour
-					if r.To = r.From + 7*model.Day; q.name == "cold" {
-						keepTotals()
-					}
+					r.To = r.From + 7*model.Day
 					result, err := c.nodes[0].Query(b.Context(), r, JSON)
 					must(b, err)
 					defer result.Close()

@@ -11,7 +11,6 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -75,14 +74,14 @@ type Config struct {
 	Inventory Inventory
 	// Asked, if set, is called for each question, each share of one, and each job of [Service.Run].
 	Asked func()
-	// Now tells the present, up to which reports go and days are kept warm. Default: time.Now.
+	// Now tells the present, up to which reports go. Default: time.Now.
 	Now func() time.Time
 	// Cores is how many cores questions may keep busy. Default: 2.
 	Cores int
 	// Account is the node's memory for requests.
 	// Default: one of 2 GiB.
 	Account *memory.Account
-	// Cache is the node's. Default: one of 256 MiB.
+	// Cache is no longer used.
 	Cache      *cache.Cache
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
@@ -101,17 +100,12 @@ type Service struct {
 	lobby     lobby
 	hedges    prometheus.Counter
 	failures  rate.Sometimes // are logged
-
-	stop    context.CancelFunc
-	warming sync.WaitGroup
 }
 
 // New starts a service.
 func New(cfg Config) *Service {
 	cfg.Account, cfg.Logger = cmp.Or(cfg.Account, memory.NewAccount(2<<30)), cmp.Or(cfg.Logger, slog.Default())
-	if cfg.Cores = cmp.Or(cfg.Cores, 2); cfg.Cache == nil {
-		cfg.Cache = cache.New(256<<20, nil)
-	}
+	cfg.Cores = cmp.Or(cfg.Cores, 2)
 	if cfg.Now == nil {
 		cfg.Now = time.Now
 	}
@@ -134,15 +128,12 @@ func New(cfg Config) *Service {
 	if cfg.Registerer != nil {
 		cfg.Registerer.MustRegister(prometheus.CollectorFunc(e.scheduler.Collect))
 	}
-	e.scanner = scan.New(e.scheduler, cfg.Cache)
+	e.scanner = scan.New(e.scheduler)
 	cfg.Transport.HandleLent(methodScan, e.guarded(e.serveScan))
 	cfg.Transport.Handle(methodReadings, e.guarded(e.servePage))
 	cfg.Transport.HandleLent(methodRecount, e.guarded(e.serveRecount))
 	cfg.Transport.HandleLent(methodWhole, e.guarded(e.serveWhole))
 	cfg.Transport.HandleLent(methodGists, e.guarded(e.serveGists))
-	var ctx context.Context
-	ctx, e.stop = context.WithCancel(context.Background())
-	e.warming.Go(func() { e.keepWarm(ctx) })
 	return e
 }
 
@@ -150,8 +141,4 @@ func New(cfg Config) *Service {
 func (e *Service) Serve(barrier Barrier) { e.barrier.Store(&barrier) }
 
 // Close ends the work in progress.
-func (e *Service) Close() {
-	e.stop()
-	e.warming.Wait()
-	e.scheduler.Close()
-}
+func (e *Service) Close() { e.scheduler.Close() }

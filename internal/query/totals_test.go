@@ -1,11 +1,9 @@
 package query
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 
-	"github.com/lacuna-archive/lacuna/internal/base/vfs/memfs"
 	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
@@ -57,7 +55,6 @@ func TestTotalsOfTheFinestPeriod(t *testing.T) {
 	}
 }
 
-// That is more readings than a lane's packed sums hold, in more days than one entry of the cache does.
 func TestReportsOfALongRangeAtTheFinestPeriod(t *testing.T) {
 	const days, slots = 125, model.Day / (5 * second)
 	c := newCluster(t, 3)
@@ -69,39 +66,5 @@ func TestReportsOfALongRangeAtTheFinestPeriod(t *testing.T) {
 	got := a.Sources[0]
 	if got.Stored != 2 || got.InGaps != days*slots-2 || len(got.Gaps) != 1 || a.Series[0].Missing[0] != got.InGaps {
 		t.Errorf("got %+v and %+v, want one gap of %d", got, a.Series[0], days*slots-2)
-	}
-}
-
-// With the disk failing, an hour that is derived again fails the question.
-func TestAReadingOutdatesOnlyTheTotalsOfItsOwnSlice(t *testing.T) {
-	fs := memfs.New()
-	c := newClusterOn(t, 3, fs, "/data", nil)
-	c.declare(held("a", "ayr", minute, 1, 0, 9))
-	neighbour := ""
-	for i := 0; neighbour == ""; i++ {
-		name := fmt.Sprint("b", i)
-		if c.declare(held(name, name, minute, 1, 0, 9)); c.source(name).Machine.Shard == c.source("a").Machine.Shard {
-			neighbour = name
-		}
-	}
-	c.save(c.run("a", 1, 90, 2))
-	c.flush()
-	for _, n := range c.nodes {
-		warmer := n.scanner.NewWarmer()
-		for range 2 { // days are derived once they have settled
-			n.warm(t.Context(), warmer, start+2*model.Hour)
-		}
-	}
-	r := levelHours(2, "avg")
-	r.Match, r.CellsOnly = `{site="ayr"}`, true
-	fs.SetFault(func(memfs.Op, string) error { return errors.New("the disk was read") })
-	c.save(c.run(neighbour, 1, 90, 5))
-	if got := c.nodes[0].answer(t, r, Binary).Series[0].Observed; got[0] != 2 || got[1] != 1 {
-		t.Errorf("after a neighbour's readings: got %v, want 2 and 1", got)
-	}
-	fs.SetFault(nil)
-	c.save(c.run("a", 91, 120, 4))
-	if got := c.nodes[0].answer(t, r, Binary).Series[0].Observed; got[0] != 2 || got[1] != 3 {
-		t.Errorf("after its own: got %v, want 2 and 3", got)
 	}
 }

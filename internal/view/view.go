@@ -26,6 +26,4 @@ var ErrExpired = store.ErrExpired
 type Shard interface {
 	Extremes(sources []model.SourceID, visit func(i int, least, greatest float64))
 	Read(sources []model.SourceID, span model.Span) (*store.Reader, error)
-	// HasReadings is a quick guess, for deciding what is worth warming.
-	HasReadings(model.SourceID) bool
 }

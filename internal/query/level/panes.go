@@ -19,44 +19,9 @@ type panes struct {
 	cuts    []int64 // in slots; pane i is from cuts[i] to cuts[i+1]
 	buckets []bucketPanes
 	edges   []tile.Edge // those that lie inside a slot, in time order
-
-	// For totals: the hours that have cuts, and how many slots of its hour lie before each cut.
-	stops  []stop
-	inHour []uint16
 }
 
-// stop is an hour that has cuts. One at the hour's end is its own, and one at its beginning only if
-// it is the first of all, so no stop lies outside the panes.
-type stop struct {
-	day, hour          int   // the first cut's day is 0
-	origin             int64 // its first slot
-	firstCut, endCut   int
-	firstEdge, endEdge int
-	inside             bool // some cut is not at its end
-	firstOfDay         bool
-}
-
-// findStops sets the stops, unless it has them already.
-func (p *panes) findStops() {
-	if len(p.stops) > 0 {
-		return
-	}
-	slots, firstDay, edges := model.Hour/p.period, p.cuts[0]*p.period/model.Day, 0
-	p.inHour = buffers.Sized(p.inHour, len(p.cuts))
-	for i := 0; i < len(p.cuts); {
-		hour := max(p.cuts[i]-1, p.cuts[0]) / slots
-		s := stop{day: int(hour/dayHours - firstDay), hour: int(hour % dayHours), origin: hour * slots}
-		s.firstCut, s.firstEdge, s.inside = i, edges, p.cuts[i] < s.origin+slots
-		for ; i < len(p.cuts) && p.cuts[i] <= s.origin+slots; i++ {
-			p.inHour[i] = uint16(p.cuts[i] - s.origin)
-		}
-		for edges < len(p.edges) && p.edges[edges].Slot < s.origin+slots {
-			edges++
-		}
-		s.endCut, s.endEdge, s.firstOfDay = i, edges, s.firstCut == 0 || p.stops[len(p.stops)-1].day < s.day
-		p.stops = append(p.stops, s)
-	}
-}
+const levelColumns = upper + 1
 
 // bucketPanes is where a bucket lies among the panes.
 type bucketPanes struct {
@@ -74,7 +39,7 @@ func (p *panes) reset(row *model.LevelRow, period, reach int64) {
 	if p.grid == row.Grid && p.period == period && p.reach == reach && p.last == last {
 		return
 	}
-	p.grid, p.period, p.reach, p.last, p.stops = row.Grid, period, reach, last, p.stops[:0]
+	p.grid, p.period, p.reach, p.last = row.Grid, period, reach, last
 	p.cuts, p.edges, p.buckets = p.cuts[:0], p.edges[:0], buffers.Sized(p.buckets, row.Buckets)
 	back, inOrder := reach/period, row.Partitions() && reach == 0
 	cut := func(slot int64) {
@@ -137,11 +102,6 @@ func (p *panes) find(index *int32, e tile.Edge) int32 {
 		*index++
 	}
 	return *index
-}
-
-// span returns the time of all the panes.
-func (p *panes) span() model.Span {
-	return model.Span{From: p.cuts[0] * p.period, To: p.cuts[len(p.cuts)-1] * p.period}
 }
 
 // paneSums has, for some sources, the sum of each column of levels over the slots of each pane. An empty
@@ -219,31 +179,6 @@ func (p *panes) addTo(row *model.LevelRow, s *paneSums) {
 		p.addArea(&a.Observed, s.columns[observed], b)
 		p.addArea(&a.Lower, s.columns[lower], b)
 		p.addArea(&a.Upper, s.columns[upper], b)
-	}
-}
-
-func (n *counts) holed() int64 { return n[inFullGap] + n[inTail] + n[inLooseGap] }
-
-// addCounts adds to the cells of a row, given the counts before each cut, and sets the readings before each.
-// Trusted tells that the sources have a hold.
-func (p *panes) addCounts(row *model.LevelRow, before []counts, stored []int64, trusted bool) {
-	for i := range before {
-		n := &before[i]
-		stored[i] = n[alive] - n[inFullGap] - n[inTail] - n[idle]
-	}
-	for i := range p.buckets {
-		b, c := &p.buckets[i], &row.Cells[i]
-		window, first, second := &before[b.window], &before[b.first], &before[b.first+1]
-		last, end := &before[b.last], &before[b.last+1]
-		tails := end[inTail] - window[inTail]
-		if !trusted {
-			tails += end[idle] - window[idle]
-		}
-		c.InTail += tails
-		c.Missing += tails + end[inFullGap] - window[inFullGap]
-		c.Seen = c.Seen || end[standing] > first[standing]
-		c.Alive += p.time(b, first[alive], second[alive], last[alive], end[alive])
-		c.Holed += p.time(b, first.holed(), second.holed(), last.holed(), end.holed())
 	}
 }
 

@@ -13,12 +13,8 @@ import (
 // Source is a source in a snapshot.
 type Source struct {
 	model.LevelSource
-	ID model.SourceID
-
 	// Facts are those of the worker's reader. A source with retracted time is always walked.
 	*view.Facts
-	// Digest is its [view.TimelineDigest].
-	Digest uint64
 }
 
 // Worker adds the sources of one snapshot to shares. It reuses its memory.
@@ -38,7 +34,6 @@ type Worker struct {
 	summed    []pick // sources for the store to add up
 	alike     map[likeness]int64
 	holes     []model.Hole
-	indexes   []int // of a cohort
 	stretches []model.Stretch
 	builders  []builder
 	alone     []loner // of each share
@@ -53,16 +48,10 @@ type Worker struct {
 	fetcher   model.Prefetcher[vector.Memory]
 	slots     tile.Slots
 	groups    []int // of each source, for the slots
-	laneOf    [tile.MaxColumns]uint8
 	lanes     []shareLanes
 	panes     panes
 	sums      []paneSums
-	draft     draft
-	cutCounts []counts // before each cut
-	codeSums  [model.Hour/leastTotalledPeriod + 2]uint64
 	stored    []float64
-	volumes   []*volume
-	laneSums  [tile.MaxColumns]int64
 }
 
 // pick is a source by its index, and the index of its share.
@@ -175,3 +164,6 @@ func (w *Worker) addHoleNow(share *Share, s *model.LevelSource, h model.Hole, n 
 func holesStandAlone(s *model.LevelSource, share *Share) bool {
 	return s.Hold == s.Period && share.Additive()
 }
+
+// Totalled tells whether files have totals for sources of a period.
+func Totalled(period int64) bool { return period >= 5000 && model.Hour%period == 0 }

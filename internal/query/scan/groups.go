@@ -80,11 +80,9 @@ func (s *scan) divide(idleCores int) (total time.Duration) {
 		shard, n := selected.Slice.Shard, time.Duration(len(selected.Sources))
 		dense := s.denseCost(selected)
 		cold := n*s.Cost(selected.Sources[0].Stream) + dense
-		if s.usesTotals(selected) && !s.WithinLives {
+		if s.usesTotals(selected) {
 			s.addTask(shard, inStoreOrder(selected.Sources), selected.Slice)
-			if total += s.totalsCost(selected) + dense; !s.hasTotals(selected) {
-				total += n * s.walkCost(selected.Sources[0].Stream)
-			}
+			total += s.totalsCost(selected) + dense
 			continue
 		}
 		byShard[shard] = append(byShard[shard], selected.Sources)

@@ -20,24 +20,21 @@ const (
 	finestPace = 10_000
 )
 
+// WarmReplicas is how many of a shard's replicas are asked while they can be, and so have its files in memory: its home,
+// and the one that stands in for that.
+const WarmReplicas = 2
+
 // MayUseTotals tells whether the question is one that a slice's totals answer.
 func (q *Question) MayUseTotals() bool {
-	return q.Level && q.Across == model.AcrossSum && q.Length() <= level.MaxTotalledRange
+	return q.Level && q.Across == model.AcrossSum
 }
 
 func (q *Question) usesTotals(s catalog.Selected) bool {
 	return q.MayUseTotals() && s.Whole && q.InOneGroup(s)
 }
 
-// hasTotals guesses whether a slice's totals are in the cache, by its first source and the middle of the range.
-func (s *scan) hasTotals(selected catalog.Selected) bool {
-	like := selected.Sources[0]
-	middle := (max(s.From, min(like.Start, s.To)) + s.To) / 2
-	return level.Cached(s.cache, selected.Slice.ID, like.Metric, like.Period, like.Hold, middle)
-}
-
 func (q *Question) slots(like *catalog.Stream) time.Duration {
-	return time.Duration(min(q.Length(), level.MaxTotalledRange) / max(like.Period, finestPace))
+	return time.Duration(min(q.Length(), 400*model.Day) / max(like.Period, finestPace))
 }
 
 func (q *Question) totalsCost(s catalog.Selected) time.Duration {

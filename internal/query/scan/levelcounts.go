@@ -4,25 +4,11 @@ import (
 	"slices"
 
 	"github.com/lacuna-archive/lacuna/internal/query/level"
-	"github.com/lacuna-archive/lacuna/model"
 )
 
-// countCohorts is countLevels for a snapshot whose sources have not been added to any share.
-func (w *worker) countCohorts(cohorts []*level.Cohort) error {
-	w.levels.BeginCounts(model.Span{})
-	return w.countLevels(cohorts)
-}
-
-// countLevels sets each source's stored readings and counts for a level question. The cohorts have their totals loaded.
-func (w *worker) countLevels(cohorts []*level.Cohort) error {
+// countLevels sets each source's stored readings and counts for a level question.
+func (w *worker) countLevels() error {
 	work := &w.levels
-	if !slices.ContainsFunc(work.Sources, untotalled) {
-		for _, c := range cohorts {
-			if err := work.Count(c, w.span); err != nil {
-				return err
-			}
-		}
-	}
 	if slices.ContainsFunc(work.Counts, func(n level.Count) bool { return !n.Known }) {
 		return w.countFromTimelines()
 	}

@@ -2,7 +2,6 @@ package scan
 
 import (
 	"context"
-	"errors"
 	"sync"
 	"unsafe"
 
@@ -35,9 +34,8 @@ type levelStretch struct {
 // maxSharedCells is the most cells, of all its groups, that a task adds to at a time.
 const maxSharedCells = 2 * subanswer.Stretch
 
-// openLevels takes a snapshot of sources with all that their levels in a range rest on, and, if totals
-// is set, all that their totals do. The caller must call close.
-func (w *worker) openLevels(shard view.Shard, sources []catalog.Source, span model.Span, totals bool, snapshot *inventory.Snapshot) error {
+// openLevels takes a snapshot of sources with all that their levels in a range rest on. The caller must call close.
+func (w *worker) openLevels(shard view.Shard, sources []catalog.Source, span model.Span, snapshot *inventory.Snapshot) error {
 	list, needed := buffers.Sized(w.levels.Sources, len(sources)), span
 	for i := 1; i < len(sources); i++ {
 		if sources[i].Stream != sources[i-1].Stream {
@@ -47,7 +45,7 @@ func (w *worker) openLevels(shard view.Shard, sources []catalog.Source, span mod
 	var around model.Span
 	for i := range sources {
 		in, s := &sources[i], &list[i]
-		s.ID, s.LevelSource, s.Digest = in.ID, view.Level(in), view.TimelineDigest(in)
+		s.LevelSource = view.Level(in)
 		if i > 0 && in.Stream == sources[i-1].Stream {
 			continue
 		}
@@ -55,9 +53,7 @@ func (w *worker) openLevels(shard view.Shard, sources []catalog.Source, span mod
 			return err
 		}
 		if i == 0 || s.Period != list[i-1].Period || s.Hold != list[i-1].Hold {
-			if around = s.Around(span); totals && level.Totalled(s.Period) {
-				around = s.TotalsSpan(span)
-			}
+			around = s.Around(span)
 		}
 		from := max(view.PausesFrom(in, around.From), snapshot.Horizon, model.Floor(in.Start, model.Day))
 		needed = model.Span{From: min(needed.From, from), To: max(needed.To, around.To)}
@@ -81,12 +77,7 @@ func (w *worker) openLevels(shard view.Shard, sources []catalog.Source, span mod
 
 // runLevels is run for a level question.
 func (s *scan) runLevels(ctx context.Context, t *task, w *worker) error {
-	totals := t.summarized != nil
-	err := w.openLevels(t.shard, t.sources, s.Span, totals, s.Inventory)
-	if totals && errors.Is(err, view.ErrExpired) { // the store has just dropped a day that only the totals rest on
-		totals, err = false, w.openLevels(t.shard, t.sources, s.Span, false, s.Inventory)
-	}
-	if err != nil {
+	if err := w.openLevels(t.shard, t.sources, s.Span, s.Inventory); err != nil {
 		return err
 	}
 	defer w.close()
@@ -99,12 +90,10 @@ func (s *scan) runLevels(ctx context.Context, t *task, w *worker) error {
 	s.cutHolds(work.Sources)
 	work.Grow, work.Budget.Memory, work.merger.Budget.Memory = s.Memory.TryGrow, s.Memory, s.Memory
 	defer func() { work.Grow, work.Reader, work.Budget.Memory, work.merger.Budget.Memory = nil, nil, nil, nil }()
-	var cohorts []*level.Cohort
-	switch work.BeginCounts(s.Span); {
-	case totals:
-		if cohorts, err = s.loadTotals(ctx, w, t.summarized); err == nil {
-			err = s.addTotals(ctx, w, t, cohorts)
-		}
+	work.BeginCounts(s.Span)
+	switch {
+	case len(t.groups) == 1:
+		err = s.addLevels(ctx, w, work.Add, t.groups, func(int) int { return 0 })
 	case len(t.groups) > 0:
 		err = s.addLevels(ctx, w, work.Add, t.groups, func(i int) int { return int(t.rows[i]) })
 	default:
@@ -113,7 +102,7 @@ func (s *scan) runLevels(ctx context.Context, t *task, w *worker) error {
 	if err != nil || s.CellsOnly {
 		return err
 	}
-	if err := w.countLevels(cohorts); err != nil {
+	if err := w.countLevels(); err != nil {
 		return err
 	}
 	s.writeReports(w)
@@ -149,39 +138,6 @@ func (s *scan) cutHolds(sources []level.Source) {
 	for i := 0; s.WithinLives && i < len(sources); i++ {
 		sources[i].Until = min(sources[i].Until, sources[i].Life.To)
 	}
-}
-
-func untotalled(s level.Source) bool { return !s.Totalled() }
-
-// loadTotals returns the cohorts of a slice whose sources the worker has open, with their totals.
-func (s *scan) loadTotals(ctx context.Context, w *worker, slice *catalog.Slice) ([]*level.Cohort, error) {
-	cohorts := w.levels.Cohorts(slice.ID)
-	for _, c := range cohorts {
-		if err := w.levels.Load(ctx, c, s.cache, s.Span); err != nil {
-			return nil, err
-		}
-	}
-	return cohorts, nil
-}
-
-// addTotals adds a whole slice to its group.
-func (s *scan) addTotals(ctx context.Context, w *worker, t *task, cohorts []*level.Cohort) error {
-	work := &w.levels
-	return s.eachStretch(w, t.groups, func(shares []level.Share) error {
-		for _, c := range cohorts {
-			if err := work.AddTotals(c, &shares[0]); err != nil {
-				return err
-			}
-		}
-		work.CountAmended(shares, func(int) int { return 0 })
-		return work.Add(ctx, shares, func(i int) int {
-			if work.Sources[i].Totalled() {
-				return -1
-			}
-			return 0
-		})
-
-	})
 }
 
 // addEachLevel makes a group of each of the worker's sources.

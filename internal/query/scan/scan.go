@@ -14,7 +14,6 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/memory"
 	"github.com/lacuna-archive/lacuna/internal/query/sched"
 	"github.com/lacuna-archive/lacuna/internal/query/subanswer"
-	"github.com/lacuna-archive/lacuna/internal/store/cache"
 	"github.com/lacuna-archive/lacuna/internal/view"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
@@ -58,19 +57,15 @@ func (in *Input) TrustedPauses() bool { return in.trustedPauses.Load() }
 // Scanner scans for one node. It is safe for concurrent use.
 type Scanner struct {
 	scheduler *sched.Scheduler
-	cache     *cache.Cache
 }
 
-// New returns a scanner that works on the given scheduler, and keeps totals in a cache.
-func New(scheduler *sched.Scheduler, c *cache.Cache) *Scanner {
-	return &Scanner{scheduler: scheduler, cache: c}
-}
+// New returns a scanner that works on the given scheduler.
+func New(scheduler *sched.Scheduler) *Scanner { return &Scanner{scheduler: scheduler} }
 
 // scan is one question in progress.
 type scan struct {
 	*Question
 	*Input
-	cache   *cache.Cache
 	groups  map[string]*group // by key
 	key     []byte
 	sorted  []catalog.Source // of the tasks that have no whole slice
@@ -102,7 +97,7 @@ const taskBytes = 8 << 10
 
 // Scan returns the replica's subanswer, in a buffer that package buffers has lent.
 func (sc *Scanner) Scan(ctx context.Context, q *Question, in *Input) ([]byte, error) {
-	s := &scan{Question: q, Input: in, cache: sc.cache, groups: map[string]*group{}}
+	s := &scan{Question: q, Input: in, groups: map[string]*group{}}
 	cost := s.divideTerms()
 	cost += s.divide(sc.scheduler.IdleCores())
 	defer sourceLists.Put(s.sorted)
