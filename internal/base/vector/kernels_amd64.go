@@ -6,7 +6,7 @@ import (
 	"golang.org/x/sys/cpu"
 )
 
-var accelerated = cpu.X86.HasAVX2 && cpu.X86.HasPOPCNT
+var accelerated = cpu.X86.HasAVX2 && cpu.X86.HasPOPCNT && cpu.X86.HasBMI2 && cpu.X86.HasFMA
 
 // In each kernel, n is a positive multiple of Block.
 

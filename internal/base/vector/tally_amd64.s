@@ -1,0 +1,459 @@
+#include "go_asm.h"
+#include "textflag.h"
+
+#define ROW (4*const_Lanes)
+
+// Shifting by these puts each of the lowest eight bits at the top of its lane.
+DATA  toTop<>+0(SB)/8, $0x0000001e0000001f
+DATA  toTop<>+8(SB)/8, $0x0000001c0000001d
+DATA  toTop<>+16(SB)/8, $0x0000001a0000001b
+DATA  toTop<>+24(SB)/8, $0x0000001800000019
+GLOBL toTop<>(SB), RODATA|NOPTR, $32
+
+DATA  counting<>+0(SB)/8, $0x0000000100000000
+DATA  counting<>+8(SB)/8, $0x0000000300000002
+GLOBL counting<>(SB), RODATA|NOPTR, $16
+
+// The two kernels for rows take 32 lanes at a time, with figures in Y0 to Y3 and counts in Y4 to Y7.
+#define BEGIN \
+	VPXOR        Y0, Y0, Y0; \
+	VPXOR        Y1, Y1, Y1; \
+	VPXOR        Y2, Y2, Y2; \
+	VPXOR        Y3, Y3, Y3; \
+	VMOVD        R8, X4;     \
+	VPBROADCASTD X4, Y4;     \
+	VMOVDQA      Y4, Y5;     \
+	VMOVDQA      Y4, Y6;     \
+	VMOVDQA      Y4, Y7;     \
+	VMOVD        DX, X12;    \
+	VPBROADCASTD X12, Y12;   \
+	MOVQ         SI, AX;     \
+	MOVQ         R8, CX
+
+#define COUNT(i, count) \
+	VMOVDQU  (32*i)(AX), Y8; \
+	VPCMPEQD Y14, Y8, Y9;    \
+	VPADDD   Y9, count, count
+
+#define SUM(i, figure, count) \
+	COUNT(i, count); \
+	VPADDD Y8, figure, figure
+
+#define PICK(i, figure, count) \
+	COUNT(i, count);     \
+	VPSIGND Y13, Y8, Y8; \
+	VPMAXUD Y8, figure, figure
+
+// KEEP clears what the next eight bits of Y12 do not want, and adds the counts to the tally.
+#define KEEP(i, figure, count) \
+	VPSLLVD toTop<>(SB), Y12, Y8;                \
+	VPSRLD  $8, Y12, Y12;                        \
+	VPSRAD  $31, Y8, Y8;                         \
+	VPAND   Y8, figure, figure;                  \
+	VPAND   Y8, count, count;                    \
+	VPADDD  (Tally_Count+32*i)(DI), count, Y8;   \
+	VMOVDQU Y8, (Tally_Count+32*i)(DI)
+
+#define KEEP_SUM(i, figure, count) \
+	KEEP(i, figure, count);         \
+	VPADDD  (32*i)(DI), figure, Y8; \
+	VMOVDQU Y8, (32*i)(DI)
+
+#define KEEP_PICK(i, figure, count) \
+	KEEP(i, figure, count); \
+	VMOVDQU (32*i)(DI), Y8; \
+	VPSIGND Y13, Y8, Y8;    \
+	VPMAXUD figure, Y8, Y8; \
+	VPSIGND Y13, Y8, Y8;    \
+	VMOVDQU Y8, (32*i)(DI)
+
+#define TAKE(at, y) \
+	VMOVDQU (at)(BX), Y8; \
+	VPSUBD  y, Y8, Y8;    \
+	VMOVDQU Y8, (at)(BX)
+
+#define TAKE_BOTH(i, figure, count) \
+	TAKE(32*i, figure); \
+	TAKE(Tally_Count+32*i, count)
+
+#define FOUR(step) \
+	step(0, Y0, Y4); \
+	step(1, Y1, Y5); \
+	step(2, Y2, Y6); \
+	step(3, Y3, Y7)
+
+// func sumRowsKernel(t, rest *Tally, rows *Row, n int, lanes uint64)
+TEXT ·sumRowsKernel(SB), NOSPLIT, $0-40
+	MOVQ  t+0(FP), DI
+	MOVQ  rest+8(FP), BX
+	MOVQ  rows+16(FP), SI
+	MOVQ  n+24(FP), R8
+	MOVQ  lanes+32(FP), DX
+	MOVQ  BX, R9
+	VPXOR Y14, Y14, Y14
+
+half:
+	TESTL DX, DX
+	JZ    next
+	BEGIN
+
+rows:
+	FOUR(SUM)
+	ADDQ  $ROW, AX
+	DECQ  CX
+	JNZ   rows
+	FOUR(KEEP_SUM)
+	TESTQ R9, R9
+	JZ    next
+	FOUR(TAKE_BOTH)
+
+next:
+	ADDQ $(ROW/2), SI
+	ADDQ $(ROW/2), DI
+	ADDQ $(ROW/2), BX
+	SHRQ $32, DX
+	JNZ  half
+	VZEROUPPER
+	RET
+
+// func pickRowsKernel(t *Tally, rows *Row, n int, lanes uint64, sign int32)
+TEXT ·pickRowsKernel(SB), NOSPLIT, $0-36
+	MOVQ         t+0(FP), DI
+	MOVQ         rows+8(FP), SI
+	MOVQ         n+16(FP), R8
+	MOVQ         lanes+24(FP), DX
+	VBROADCASTSS sign+32(FP), Y13
+	VPXOR        Y14, Y14, Y14
+
+half:
+	TESTL DX, DX
+	JZ    next
+	BEGIN
+
+rows:
+	FOUR(PICK)
+	ADDQ $ROW, AX
+	DECQ CX
+	JNZ  rows
+	FOUR(KEEP_PICK)
+
+next:
+	ADDQ $(ROW/2), SI
+	ADDQ $(ROW/2), DI
+	SHRQ $32, DX
+	JNZ  half
+	VZEROUPPER
+	RET
+
+// LIST prepares for the list at SI: R10 is at its numbers, and SI moves on to the next.
+#define LIST \
+	MOVBLZX      (SI), DX;                        \
+	LEAQ         1(SI), R10;                      \
+	IMUL3Q       $unpacker__size, DX, AX;         \
+	VMOVDQU      unpacker_bytes(R9)(AX*1), Y10;   \
+	VMOVDQU      unpacker_shifts(R9)(AX*1), Y11;  \
+	VPBROADCASTD unpacker_mask(R9)(AX*1), Y12;    \
+	MOVQ         DX, BX;                          \
+	SHRQ         $1, BX;                          \
+	MOVQ         DX, SI;                          \
+	IMULQ        R8, SI;                          \
+	ADDQ         R10, SI
+
+#define UNPACK \
+	VMOVDQU     (R10), X8;               \
+	VINSERTI128 $1, (R10)(BX*1), Y8, Y8; \
+	VPSHUFB     Y10, Y8, Y8;             \
+	VPSRLVD     Y11, Y8, Y8;             \
+	VPAND       Y12, Y8, Y8;             \
+	ADDQ        DX, R10
+
+#define ADD_BLOCK(i, y) \
+	UNPACK; \
+	VPADDD Y8, y, y
+
+#define PICK_BLOCK(i, y) \
+	UNPACK;              \
+	VPSIGND Y13, Y8, Y8; \
+	VPMAXUD Y8, y, y
+
+#define LOAD_SIGNED(i, y) \
+	VMOVDQU (32*i)(DI), y; \
+	VPSIGND Y13, y, y
+
+#define STORE_SIGNED(i, y) \
+	VPSIGND Y13, y, y; \
+	VPADDD  Y14, y, y; \
+	VMOVDQU y, (32*i)(DI)
+
+#define LOW(step) \
+	step(0, Y0); \
+	step(1, Y1); \
+	step(2, Y2); \
+	step(3, Y3)
+
+#define HIGH(step) \
+	step(4, Y4); \
+	step(5, Y5); \
+	step(6, Y6); \
+	step(7, Y7)
+
+// func joinListsKernel(dst *Row, lists *byte, n, blocks int, sign, bias int32, picks bool) int
+TEXT ·joinListsKernel(SB), NOSPLIT, $0-56
+	MOVQ         dst+0(FP), DI
+	MOVQ         lists+8(FP), SI
+	MOVQ         n+16(FP), CX
+	MOVQ         blocks+24(FP), R8
+	VBROADCASTSS sign+32(FP), Y13
+	VBROADCASTSS bias+36(FP), Y14
+	LEAQ         ·unpackers(SB), R9
+	LOW(LOAD_SIGNED)
+	HIGH(LOAD_SIGNED)
+	CMPB         picks+40(FP), $0
+	JNE          pick
+
+add:
+	DECQ CX
+	JL   done
+	LIST
+	LOW(ADD_BLOCK)
+	CMPQ R8, $4
+	JLE  add
+	HIGH(ADD_BLOCK)
+	JMP  add
+
+pick:
+	DECQ CX
+	JL   done
+	LIST
+	LOW(PICK_BLOCK)
+	CMPQ R8, $4
+	JLE  pick
+	HIGH(PICK_BLOCK)
+	JMP  pick
+
+done:
+	LOW(STORE_SIGNED)
+	HIGH(STORE_SIGNED)
+	SUBQ lists+8(FP), SI
+	MOVQ SI, ret+48(FP)
+	VZEROUPPER
+	RET
+
+// func squeezeKernel(r *Row, lanes uint64)
+TEXT ·squeezeKernel(SB), NOSPLIT, $0-16
+	MOVQ r+0(FP), SI
+	MOVQ lanes+8(FP), DX
+	MOVQ SI, DI
+	LEAQ ·setLanes(SB), R8
+
+loop:
+	MOVBLZX DX, AX
+	POPCNTL AX, BX
+	SHLL    $5, AX
+	VMOVDQU (R8)(AX*1), Y1
+	VPERMD  (SI), Y1, Y0
+	VMOVDQU Y0, (DI)
+	LEAQ    (DI)(BX*4), DI
+	ADDQ    $32, SI
+	SHRQ    $8, DX
+	JNZ     loop
+	VZEROUPPER
+	RET
+
+// func squeezeBitsKernel(set, lanes uint64) uint64
+TEXT ·squeezeBitsKernel(SB), NOSPLIT, $0-24
+	MOVQ  set+0(FP), AX
+	PEXTQ lanes+8(FP), AX, AX
+	MOVQ  AX, ret+16(FP)
+	RET
+
+#define ABOVE(i, y) \
+	VMOVDQU   (32*i)(SI), y; \
+	VPCMPGTD  Y8, y, y;      \
+	VMOVMSKPS y, AX;         \
+	SHLQ      $(8*i), AX;    \
+	ORQ       AX, DX
+
+// func aboveKernel(r *Row, limit int32) uint64
+TEXT ·aboveKernel(SB), NOSPLIT, $0-24
+	MOVQ         r+0(FP), SI
+	VBROADCASTSS limit+8(FP), Y8
+	XORL         DX, DX
+	LOW(ABOVE)
+	HIGH(ABOVE)
+	MOVQ         DX, ret+16(FP)
+	VZEROUPPER
+	RET
+
+// POURING has X12 count down the lanes that are left, for each of four.
+#define POURING \
+	VMOVD        CX, X12;                  \
+	VPBROADCASTD X12, X12;                 \
+	VPSUBD       counting<>(SB), X12, X12; \
+	VPCMPEQD     X11, X11, X11;            \
+	VPSLLD       $2, X11, X11;             \
+	VPXOR        Y10, Y10, Y10;            \
+	XORL         AX, AX
+
+// POUR adds four counts, and leaves them in Y0. X3 has the lanes that are wanted.
+#define POUR(at) \
+	VPCMPGTD  X10, X12, X3;         \
+	VPADDD    X11, X12, X12;        \
+	VPAND     at(SI)(AX*4), X3, X0; \
+	VCVTDQ2PD X0, Y0;               \
+	VADDPD    (DI)(AX*8), Y0, Y1;   \
+	VMOVUPD   Y1, (DI)(AX*8)
+
+// func pourCountsKernel(counts *float64, from *int32, n int)
+TEXT ·pourCountsKernel(SB), NOSPLIT, $0-24
+	MOVQ counts+0(FP), DI
+	MOVQ from+8(FP), SI
+	MOVQ n+16(FP), CX
+	POURING
+
+loop:
+	POUR(0)
+	ADDQ $4, AX
+	CMPQ AX, CX
+	JL   loop
+	VZEROUPPER
+	RET
+
+// func pourKernel(counts, values *float64, figures *int32, bases *float64, n int, factor, power float64, by Combiner)
+TEXT ·pourKernel(SB), NOSPLIT, $0-57
+	MOVQ         counts+0(FP), DI
+	MOVQ         values+8(FP), DX
+	MOVQ         figures+16(FP), SI
+	MOVQ         bases+24(FP), BX
+	MOVQ         n+32(FP), CX
+	VBROADCASTSD factor+40(FP), Y13
+	VBROADCASTSD power+48(FP), Y14
+	MOVBLZX      by+56(FP), R8
+	POURING
+	CMPL         R8, $const_Sum
+	JNE          picks
+
+sums:
+	POUR(Tally_Count)
+	VPAND       (SI)(AX*4), X3, X1
+	VCVTDQ2PD   X1, Y1
+	VFMADD231PD (BX)(AX*8), Y0, Y1
+	VFMADD213PD (DX)(AX*8), Y13, Y1
+	VMOVUPD     Y1, (DX)(AX*8)
+	ADDQ        $4, AX
+	CMPQ        AX, CX
+	JL          sums
+	VZEROUPPER
+	RET
+
+picks:
+	MOVQ $0x3ff0000000000000, R9
+	SUBQ power+48(FP), R9        // 0 if the power is 1
+
+pick:
+	POUR(Tally_Count)
+	VCMPPD    $4, Y10, Y0, Y0
+	VCVTDQ2PD (SI)(AX*4), Y1
+	VADDPD    (BX)(AX*8), Y1, Y1
+	VMULPD    Y13, Y1, Y1
+	TESTQ     R9, R9
+	JZ        whole
+	VDIVPD    Y14, Y1, Y1
+
+whole:
+	VMOVUPD (DX)(AX*8), Y2
+	VMAXPD  Y2, Y1, Y4
+	CMPL    R8, $const_Least
+	JNE     keep
+	VMINPD  Y2, Y1, Y4
+
+keep:
+	VBLENDVPD Y0, Y4, Y2, Y2
+	VMOVUPD   Y2, (DX)(AX*8)
+	ADDQ      $4, AX
+	CMPQ      AX, CX
+	JL        pick
+	VZEROUPPER
+	RET
+
+#define LOAD(i, y) VMOVDQU (32*i)(DI), y
+
+// FALL takes the changes and patches of a block of lanes from its heights, and stores those in the row before.
+#define FALL(i, heights) \
+	VPMOVSXBD (8*i)(R10), Y4;           \
+	VPADDD    (32*i)(BX)(AX*1), Y4, Y4; \
+	VPSUBD    Y4, heights, heights;     \
+	VMOVDQU   heights, (32*i-ROW)(DI)(AX*1)
+
+// func heightsBackKernel(last *Row, changes *byte, patches *int32, stride, rows, lanes int)
+TEXT ·heightsBackKernel(SB), NOSPLIT, $0-48
+	MOVQ last+0(FP), DI
+	MOVQ changes+8(FP), SI
+	MOVQ patches+16(FP), BX
+	MOVQ stride+24(FP), R8
+	MOVQ lanes+40(FP), DX
+
+half:
+	LOW(LOAD)
+	MOVQ SI, R10
+	MOVQ rows+32(FP), CX
+	XORQ AX, AX
+
+rows:
+	LOW(FALL)
+	SUBQ R8, R10
+	SUBQ $ROW, AX
+	DECQ CX
+	JNZ  rows
+	ADDQ $(ROW/2), DI
+	ADDQ $(ROW/2), BX
+	ADDQ $32, SI
+	SUBQ $32, DX
+	JG   half
+	VZEROUPPER
+	RET
+
+// CHANGES leaves, in sixteen words, the sum of the members' changes in the next row.
+#define CHANGES(y) \
+	VPMADDUBSW (SI), Y14, y;    \
+	VPMADDUBSW 32(SI), Y13, Y8; \
+	VPADDW     Y8, y, y;        \
+	ADDQ       DX, SI
+
+// WEAVE adds the halves of a, and those of b, and leaves them in turn in a.
+#define WEAVE(low, high, a, b) \
+	low    b, a, Y8; \
+	high   b, a, a;  \
+	VPADDW Y8, a, a
+
+// func addChangesKernel(sums *int64, changes *byte, stride, rows int, members *[Lanes]byte)
+TEXT ·addChangesKernel(SB), NOSPLIT, $0-40
+	MOVQ     sums+0(FP), DI
+	MOVQ     changes+8(FP), SI
+	MOVQ     stride+16(FP), DX
+	MOVQ     rows+24(FP), CX
+	MOVQ     members+32(FP), AX
+	VMOVDQU  (AX), Y14
+	VMOVDQU  32(AX), Y13
+	VPCMPEQW Y12, Y12, Y12
+	VPABSW   Y12, Y12
+
+loop:
+	CHANGES(Y0)
+	CHANGES(Y1)
+	CHANGES(Y2)
+	CHANGES(Y3)
+	WEAVE(VPUNPCKLDQ, VPUNPCKHDQ, Y0, Y1)
+	WEAVE(VPUNPCKLDQ, VPUNPCKHDQ, Y2, Y3)
+	WEAVE(VPUNPCKLQDQ, VPUNPCKHQDQ, Y0, Y2)
+	VPMADDWD     Y12, Y0, Y0
+	VEXTRACTI128 $1, Y0, X1
+	VPADDD       X1, X0, X0
+	VPMOVSXDQ    X0, Y0
+	VPADDQ       (DI), Y0, Y0
+	VMOVDQU      Y0, (DI)
+	ADDQ         $32, DI
+	SUBQ         $4, CX
+	JNZ          loop
+	VZEROUPPER
+	RET

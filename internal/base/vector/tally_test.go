@@ -1,0 +1,82 @@
+package vector
+
+import (
+	"math/bits"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"testing"
+)
+
+// expectTwins checks that the kernels and the portable loops make the same of random inputs.
+func expectTwins(t *testing.T, work func(*rand.Rand) []any) {
+	had := accelerated
+	defer func() { accelerated = had }()
+	for seed := range uint64(1000) {
+		accelerated = had
+		got := work(rand.New(rand.NewPCG(seed, 1)))
+		accelerated = false
+		for i, want := range work(rand.New(rand.NewPCG(seed, 1))) {
+			if !reflect.DeepEqual(got[i], want) {
+				t.Fatalf("seed %d, result %d: the kernels give %v, and the loops %v", seed, i, got[i], want)
+			}
+		}
+	}
+}
+
+func TestTalliesHaveTwins(t *testing.T) {
+	tile := new(Tile)
+	expectTwins(t, func(r *rand.Rand) []any {
+		rows, n := randomTile(t, r, tile)
+		by, lanes := Combiner(r.IntN(3)), r.Uint64()<<r.IntN(40)&(1<<n-1)
+		var sum, rest Tally
+		sum.AddRows(by, rows[1:], lanes, &rest)
+		sum.AddRows(by, rows[:1], r.Uint64(), nil)
+		var lists []byte
+		for i := range rows {
+			lists = AppendLanes(lists, rows[i][:n])
+		}
+		lists = slices.Grow(lists, Overrun)
+		left := len(sum.AddFigures(by, lists, 1+r.IntN(len(rows)), n)) + len(rest.AddCounts(lists, 1+r.IntN(len(rows)), n, 120))
+
+		s := Scaling{Factor: float64(1 + r.IntN(9)), Power: float64(1 + 99*r.IntN(2))}
+		var counts, values [Lanes + 3]float64
+		for i := range values {
+			s.Bases[i], values[i] = float64(r.IntN(2000)-1000), float64(r.IntN(2000)-1000)
+		}
+		first := r.IntN(n)
+		sum.Pour(by, counts[:1+r.IntN(n-first)], values[:], first, &s)
+		sum.Pour(by, counts[:1+r.IntN(n-first)], nil, first, &s)
+		above := SqueezeBits(Above(&rows[0], rows[0][first]), lanes)
+		Squeeze(&rows[0], lanes)
+		return []any{sum.Figure[:n], sum.Count[:n], rest.Figure[:n], rest.Count[:n], left, counts, values, above, rows[0][:bits.OnesCount64(lanes)]}
+	})
+}
+
+func TestTilesAreScannedBackwardsAndAcross(t *testing.T) {
+	eitherWay(t, func(t *testing.T, r *rand.Rand) {
+		tile := new(Tile)
+		for range 1000 {
+			rows, lanes := randomTile(t, r, tile)
+			var got [TileRows]Row
+			from := r.IntN(len(rows) - 1)
+			tile.HeightsBack(&got, from, &rows[len(rows)-1])
+			s := Sorting{Members: make([][Lanes]byte, 3)}
+			for lane := range lanes {
+				s.Of[lane] = uint8(r.IntN(3))
+				s.Members[s.Of[lane]][lane] = 1
+			}
+			s.Members = s.Members[:2]
+			var sums [3][1 + TileRows]int64
+			tile.AddChanges([][]int64{sums[0][:], sums[1][:], sums[2][:]}, 1, &s)
+			for i := 1; i < len(rows); i++ {
+				for lane := range lanes {
+					sums[s.Of[lane]][i] -= int64(rows[i][lane] - rows[i-1][lane])
+				}
+				if sums[0][i] != 0 || sums[1][i] != 0 || i > from && !slices.Equal(got[i-1][:lanes], rows[i][:lanes]) {
+					t.Fatalf("row %d is %v for %v, and its sums are off by %d and %d", i-1, got[i-1], rows[i], sums[0][i], sums[1][i])
+				}
+			}
+		}
+	})
+}
