@@ -103,3 +103,15 @@ var unpackers = func() (table [33]unpacker) {
 	}
 	return table
 }()
+
+// FindLists appends where each of n lists begins, which lie one after another and are each of one page.
+func FindLists(begins []int32, b []byte, n, lanes int) (_ []int32, ok bool) {
+	at, blocks := 0, padded(lanes)/Block
+	for range n {
+		if at >= len(b) || b[at] > widestPacked && b[at] != 32 {
+			return begins, false
+		}
+		begins, at = append(begins, int32(at)), at+1+int(b[at])*blocks
+	}
+	return begins, at <= len(b)
+}

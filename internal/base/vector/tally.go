@@ -145,10 +145,10 @@ func (t *Tally) Pour(by Combiner, counts, values []float64, first int, s *Scalin
 		lane := first + i
 		counts[i] += float64(t.Count[lane])
 		switch {
-		case values == nil || t.Count[lane] == 0:
+		case values == nil:
 		case by == Sum:
 			values[i] += (s.Bases[lane]*float64(t.Count[lane]) + float64(t.Figure[lane])) * s.Factor
-		default:
+		case t.Count[lane] != 0:
 			values[i] = by.Join(values[i], s.Value(lane, t.Figure[lane]))
 		}
 	}

@@ -35,3 +35,6 @@ func heightsBackKernel(last *Row, changes *byte, patches *int32, stride, rows, l
 
 //go:noescape
 func addChangesKernel(sums *int64, changes *byte, stride, rows int, members *[Lanes]byte)
+
+//go:noescape
+func laneValuesKernel(values *float64, heights *int32, base, unit, divisor float64) uint64

@@ -2,6 +2,7 @@
 #include "textflag.h"
 
 #define ROW (4*const_Lanes)
+#define ONE 0x3ff0000000000000
 
 // Shifting by these puts each of the lowest eight bits at the top of its lane.
 DATA  toTop<>+0(SB)/8, $0x0000001e0000001f
@@ -347,7 +348,7 @@ sums:
 	RET
 
 picks:
-	MOVQ $0x3ff0000000000000, R9
+	MOVQ $ONE, R9
 	SUBQ power+48(FP), R9        // 0 if the power is 1
 
 pick:
@@ -455,5 +456,45 @@ loop:
 	ADDQ         $32, DI
 	SUBQ         $4, CX
 	JNZ          loop
+	VZEROUPPER
+	RET
+
+// func laneValuesKernel(values *float64, heights *int32, base, unit, divisor float64) uint64
+TEXT ·laneValuesKernel(SB), NOSPLIT, $0-48
+	MOVQ         values+0(FP), DI
+	MOVQ         heights+8(FP), SI
+	VBROADCASTSD base+16(FP), Y12
+	VBROADCASTSD unit+24(FP), Y13
+	VBROADCASTSD divisor+32(FP), Y14
+	MOVQ         $ONE, R9
+	SUBQ         divisor+32(FP), R9
+	VPXOR        X11, X11, X11
+	XORL         DX, DX
+	MOVQ         $(const_TileRows/4), CX
+
+loop:
+	VMOVD       (SI), X0
+	VMOVD       (2*ROW)(SI), X1
+	VPINSRD     $1, ROW(SI), X0, X0
+	VPINSRD     $1, (3*ROW)(SI), X1, X1
+	VPUNPCKLQDQ X1, X0, X0
+	VPCMPGTD    X11, X0, X1
+	VMOVMSKPS   X1, AX
+	ORQ         AX, DX
+	RORQ        $4, DX
+	VCVTDQ2PD   X0, Y0
+	VFMADD213PD Y12, Y13, Y0
+	TESTQ       R9, R9
+	JZ          whole
+	VDIVPD      Y14, Y0, Y0
+
+whole:
+	VMOVUPD Y0, (DI)
+	ADDQ    $(4*ROW), SI
+	ADDQ    $32, DI
+	DECQ    CX
+	JNZ     loop
+	SHRQ    $(64-const_TileRows), DX
+	MOVQ    DX, ret+40(FP)
 	VZEROUPPER
 	RET

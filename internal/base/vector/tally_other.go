@@ -12,5 +12,6 @@ func pourCountsKernel(*float64, *int32, int)                        { panic("no 
 func pourKernel(*float64, *float64, *int32, *float64, int, float64, float64, Combiner) {
 	panic("no kernel")
 }
-func heightsBackKernel(*Row, *byte, *int32, int, int, int)   { panic("no kernel") }
-func addChangesKernel(*int64, *byte, int, int, *[Lanes]byte) { panic("no kernel") }
+func heightsBackKernel(*Row, *byte, *int32, int, int, int)                { panic("no kernel") }
+func addChangesKernel(*int64, *byte, int, int, *[Lanes]byte)              { panic("no kernel") }
+func laneValuesKernel(*float64, *int32, float64, float64, float64) uint64 { panic("no kernel") }

@@ -48,8 +48,12 @@ func TestTalliesHaveTwins(t *testing.T) {
 		sum.Pour(by, counts[:1+r.IntN(n-first)], values[:], first, &s)
 		sum.Pour(by, counts[:1+r.IntN(n-first)], nil, first, &s)
 		above := SqueezeBits(Above(&rows[0], rows[0][first]), lanes)
+		var whole [TileRows]Row
+		var own [TileRows]float64
+		copy(whole[:], rows)
+		present := LaneValues(&own, &whole, first, Scale{s.Bases[0], s.Factor, s.Power})
 		Squeeze(&rows[0], lanes)
-		return []any{sum.Figure[:n], sum.Count[:n], rest.Figure[:n], rest.Count[:n], left, counts, values, above, rows[0][:bits.OnesCount64(lanes)]}
+		return []any{sum.Figure[:n], sum.Count[:n], rest.Figure[:n], rest.Count[:n], left, counts, values, own, present, above, rows[0][:bits.OnesCount64(lanes)]}
 	})
 }
 

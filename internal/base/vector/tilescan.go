@@ -58,3 +58,15 @@ func (t *Tile) AddChanges(sums [][]int64, first int, s *Sorting) {
 		sums[s.Of[place&63]][first+min(int(place>>6), TileRows-1)] += int64(int32(binary.LittleEndian.Uint32(b[2:])))
 	}
 }
+
+// LaneValues sets the value that a lane's height stands for in each row, and returns the rows in which that is not 0.
+func LaneValues(values *[TileRows]float64, rows *[TileRows]Row, lane int, s Scale) (present uint64) {
+	if accelerated {
+		return laneValuesKernel(&values[0], &rows[0][lane], s.Base, s.Unit, s.Divisor)
+	}
+	for r := range rows {
+		values[r] = (s.Base + float64(rows[r][lane])*s.Unit) / s.Divisor
+		present |= uint64(max(min(rows[r][lane], 1), 0)) << r
+	}
+	return present
+}

@@ -20,6 +20,12 @@ const (
 	Last
 )
 
+// hasFigure tells whether the statistic is one that blocks have a figure for.
+func (s Stat) hasFigure() bool { return s != Count && s != Last }
+
+// combiners has how the heights are tallied for each statistic.
+var combiners = [Last + 1]vector.Combiner{Min: vector.Least, Max: vector.Greatest}
+
 // empty is, for each statistic, the value of a bucket with no reading.
 var empty = [...]float64{Min: math.Inf(1), Max: math.Inf(-1), Last: 0}
 
@@ -39,7 +45,7 @@ type Buckets struct {
 	// Value is the statistic; without a reading, +Inf for Min, -Inf for Max, and else 0. For Sum it is the units of Sums.
 	Value []float64
 	Sums  vector.Sums
-	Time  []int64 // for Last alone: the time of that reading
+	Time  []int64 // for Last alone: a time in the slot of that reading, and not after it
 
 	counts, values []float64 // with their margins
 	times          []int64

@@ -29,11 +29,6 @@ func addRuns(g *dayfile.Group, columns []int16, span model.Span, add func(column
 }
 
 // AddGroup adds each lane of a group to its column, unless that is -1.
-func (t *Table) AddGroup(g *dayfile.Group, columns []int16) error {
-	return addRuns(g, columns, t.span, t.AddRun)
-}
-
-// AddGroup adds each lane of a group to its column, unless that is -1.
 func (s *Slots) AddGroup(g *dayfile.Group, columns []int16) error {
 	return addRuns(g, columns, s.span, s.AddRun)
 }
@@ -43,17 +38,12 @@ func (s *Panes) AddGroup(g *dayfile.Group, columns []int16) error {
 	return addRuns(g, columns, s.Span(), s.AddRun)
 }
 
-// AddGroup adds each lane of a group to its column, unless that is -1.
-func (s *Series) AddGroup(g *dayfile.Group, columns []int16) error {
-	return addRuns(g, columns, s.span, s.AddRun)
-}
-
 // eachLink visits each reading of the lanes that have a share, with the slots of the day in which it stands in a total.
 func eachLink(g *dayfile.Group, shares []int16, visit func(share, from, to int, value float64)) error {
 	chains := make([][]model.Chain, len(shares))
 	err := g.Chains(func(lane int, own []model.Chain) { chains[lane] = append(chains[lane], own...) })
 	var runs, marks []model.Fact
-	slotOf := func(time int64) int { return int((time - g.Day()) / g.Entry().Period) }
+	slotOf := func(time int64) int { return int(time/g.Entry().Period - g.Day()/g.Entry().Period) }
 	for lane := 0; lane < len(shares) && err == nil; lane++ {
 		if shares[lane] < 0 {
 			continue
@@ -73,9 +63,7 @@ func eachLink(g *dayfile.Group, shares []int16, visit func(share, from, to int, 
 	return err
 }
 
-// AddChainAreas adds to before[share] what [dayfile.Group.AreasBefore] would give if the group had only the lanes of that
-// share. A lane's share may be -1, for none.
-func AddChainAreas(g *dayfile.Group, shares []int16, slots []int, before [][]exact.Sum) error {
+func addLinkAreas(g *dayfile.Group, shares []int16, slots []int, before [][]exact.Sum) error {
 	between := make([]exact.Sum, len(before)*len(slots))
 	err := eachLink(g, shares, func(share, from, to int, value float64) {
 		for i := sort.SearchInts(slots, from+1); i < len(slots) && from < to; i++ {
@@ -93,8 +81,7 @@ func AddChainAreas(g *dayfile.Group, shares []int16, slots []int, before [][]exa
 	return err
 }
 
-// AddChainLevels does for to[share] what [dayfile.Group.AddLevels] would if the group had only the lanes of that share.
-func AddChainLevels(g *dayfile.Group, shares []int16, firstSlot int, to []*vector.Sums) error {
+func addLinkLevels(g *dayfile.Group, shares []int16, firstSlot int, to []*vector.Sums) error {
 	return eachLink(g, shares, func(share, from, end int, value float64) {
 		if i, j := max(from-firstSlot, 0), min(end-firstSlot, len(to[share].Units)); i < j {
 			to[share].Raise(i, j, value)

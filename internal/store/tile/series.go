@@ -5,7 +5,10 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/lacuna-archive/lacuna/internal/base/vector"
+	"github.com/lacuna-archive/lacuna/internal/store/dayfile"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/model/exact"
 )
 
 // Series gathers, from pages and runs in any order, the readings of some sources, each by itself. A block's
@@ -14,6 +17,7 @@ type Series struct {
 	wholeRows
 	runs   [MaxColumns][]model.Fact
 	wanted Set
+	group  *groupSheet
 	// The runs lie in these, or in earlier ones that were too small.
 	values []float64
 	times  []int64
@@ -76,6 +80,90 @@ func (s *Series) keep(column int, f *model.Fact) {
 // AddPage adds the wanted lanes of a page. The columns must stay as they are until Finish.
 func (s *Series) AddPage(p *Page, blocks Blocks, columns *Columns) error {
 	return s.addPage(p, blocks, columns, columns.among(&s.wanted), s.addBlock)
+}
+
+// AddGroup adds each lane of a group to its column, unless that is -1.
+func (s *Series) AddGroup(g *dayfile.Group, columns []int16) error {
+	var own [dayfile.MaxLanes]int16
+	n := 0
+	for lane, column := range columns {
+		if own[lane] = -1; column >= 0 && s.wanted.Has(int(column)) {
+			own[lane], n = column, n+1
+		}
+	}
+	columns = own[:len(columns)]
+	if g.Entry().Kind != dayfile.Rows || n <= fewLanes {
+		return addRuns(g, columns, s.span, s.AddRun)
+	}
+	if s.group == nil {
+		s.group = new(groupSheet)
+	}
+	if err := s.group.open(g); err != nil {
+		return err
+	}
+	lanes, rows := lanesOf(columns), s.group.rowsIn(s.span)
+	if rows.from == rows.to {
+		return nil
+	}
+	s.group.wantRows([]stretch{rows}, &lanes)
+	err := s.group.fetch()
+	for page := range lanes.pages() {
+		if err == nil {
+			s.group.turn(page)
+			err = s.addSheet(s.group, &s.group.shape, lanes[page], pageOf(columns, page))
+		}
+	}
+	return err
+}
+
+// addSheet adds some lanes of a sheet that overlaps the span.
+func (s *Series) addSheet(from sheet, h *shape, lanes uint64, columns []int16) error {
+	var bases [Lanes]int64
+	var phase, unused row
+	from.scale(&bases, &unused)
+	jittering, wanted := from.times(&phase, &unused), h.rowsIn(s.span)
+	origin, _ := from.heights(wanted.from, stretch{0, wanted.to})
+	size := wanted.to - origin + tileRows
+	values := take(&s.values, size*bits.OnesCount64(lanes))
+	valuesOf := func(lane, r int) []float64 { return values[size*bits.OnesCount64(lanes&(1<<lane-1))+r-origin:] }
+
+	var since [Lanes]int // the row at which each lane's open run began
+	var open uint64
+	end := func(lane, to int) {
+		n := to - since[lane]
+		f := model.Fact{Time: h.timeOf(since[lane]) + int64(phase[lane]), Step: h.width, Values: valuesOf(lane, since[lane])[:n:n]}
+		if jittering>>lane&1 != 0 {
+			shiftTimes(&f, take(&s.times, n), from.offsets(lane)[since[lane]:])
+		}
+		s.keep(int(columns[lane]), &f)
+	}
+	for begin, n := origin, 0; begin < wanted.to; begin += n {
+		_, rows := from.heights(begin, stretch{0, wanted.to})
+		n = min(len(rows), wanted.to-begin)
+		for lane := range eachLane(lanes) {
+			scale := vector.Scale{Base: float64(bases[lane] * h.factor), Unit: float64(h.factor), Divisor: exact.Power(h.places)}
+			present := vector.LaneValues((*[tileRows]float64)(valuesOf(lane, begin)), (*[tileRows]row)(rows[:tileRows]), lane, scale)
+			for flips := (present ^ (present<<1 | open>>lane&1)) & (1<<n - 1); flips != 0; flips &= flips - 1 {
+				at := begin + bits.TrailingZeros64(flips)
+				if open ^= 1 << lane; open>>lane&1 == 0 {
+					end(lane, at)
+				}
+				since[lane] = at
+			}
+		}
+	}
+	for lane := range eachLane(open) {
+		end(lane, wanted.to)
+	}
+	return from.failure()
+}
+
+// shiftTimes moves each reading of an even run by an offset, and keeps their times in room.
+func shiftTimes(f *model.Fact, room []int64, offsets []int32) {
+	for i, offset := range offsets[:len(room)] {
+		room[i] = f.Time + int64(i)*f.Step + int64(offset)
+	}
+	f.Time, f.Times = room[0], room
 }
 
 // Finish adds what is left of the pages.

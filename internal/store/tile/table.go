@@ -24,6 +24,7 @@ type Table struct {
 	span    model.Span
 	sources int
 	sweep   *sweep
+	filler  *filler
 }
 
 // CutSlot is the slot in which an edge lies.

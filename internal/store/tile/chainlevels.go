@@ -1,0 +1,192 @@
+package tile
+
+import (
+	"cmp"
+
+	"github.com/lacuna-archive/lacuna/internal/base/buffers"
+	"github.com/lacuna-archive/lacuna/internal/base/vector"
+	"github.com/lacuna-archive/lacuna/internal/store/dayfile"
+	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/model/exact"
+)
+
+// class is the lanes of a share whose readings lie in one slot of their rows.
+type class struct {
+	share uint8
+	slot  int32
+}
+
+// AddChainLevels does for to[share] what [dayfile.Group.AddLevels] would if the group had only the lanes of that share.
+//
+// It decodes no row: the sum of a class moves by the changes of its lanes, and by a lane's base where that comes or goes.
+func AddChainLevels(g *dayfile.Group, shares []int16, firstSlot int, to []*vector.Sums) error {
+	if g.Entry().Kind != dayfile.Rows {
+		return addLinkLevels(g, shares, firstSlot, to)
+	}
+	w := chainWorks.Get().(*chainWork)
+	defer chainWorks.Put(w)
+	if err := w.open(g, shares); err != nil {
+		return err
+	}
+	if err := w.addRowLevels(firstSlot, to); err != nil || len(w.unsteady) == 0 {
+		return err
+	}
+	return addLinkLevels(g, w.unsteady, firstSlot, to)
+}
+
+func (w *chainWork) addRowLevels(firstSlot int, to []*vector.Sums) error {
+	s, n := &w.sheet, 0
+	for _, share := range w.present {
+		n = max(n, len(to[share].Units))
+	}
+	rows := s.rowsIn(model.Span{From: w.timeOfSlot(firstSlot + 1 - w.rowSlots), To: w.timeOfSlot(firstSlot + n)})
+	if n == 0 || rows.from == rows.to {
+		return nil
+	}
+	tile := s.head.TileOf(rows.from)
+	if !s.head.HasCheckpoint(tile) {
+		tile--
+	}
+	rows.from, _ = s.head.RowsOf(tile)
+	size, err := w.findSteps(rows)
+	if err != nil {
+		return err
+	}
+	origin := w.rowOrigin + rows.from*w.rowSlots - firstSlot
+	stepsOf := func(class int) []int64 { return w.steps[class*size:][:rows.to-rows.from] }
+	if w.rowSlots == 1 {
+		for i, c := range w.classes {
+			s.addRunning(to[w.present[c.share]], origin, stepsOf(i))
+		}
+		return nil
+	}
+	first := max(origin, 0)
+	n = min(n, origin+(rows.to+1-rows.from)*w.rowSlots) - first
+	w.clearSums(n + 1)
+	place := func(slot int) int { return min(max(slot-first, 0), n) }
+	for i, c := range w.classes {
+		sums := w.sumsOf(int(c.share))
+		slot, level := origin+int(c.slot), int64(0)
+		for _, step := range stepsOf(i) {
+			sums[place(slot)] += step
+			slot, level = slot+w.rowSlots, level+step
+		}
+		sums[place(slot)] -= level
+	}
+	err = w.eachOverhang(func(sums []int64, over stretch, integer int64) {
+		sums[place(over.from-firstSlot)] -= integer
+		sums[place(over.to-firstSlot)] += integer
+	})
+	for i, share := range w.present {
+		s.addRunning(to[share], first, w.sumsOf(i)[:n])
+	}
+	return err
+}
+
+// findSteps sets, for each class and each of some rows, by how much its sum differs from the row before. The first row
+// has a checkpoint, and its step is from 0. It returns how far apart the classes' steps lie.
+func (w *chainWork) findSteps(rows stretch) (size int, _ error) {
+	s := &w.sheet
+	var classOf [dayfile.MaxLanes]uint8
+	w.classes = w.classes[:0]
+	for page := range w.steady.pages() {
+		for lane := range eachLane(w.steady[page]) {
+			lane += page * Lanes
+			classOf[lane] = uint8(indexOf(&w.classes, class{w.shareOf[lane], w.slotOf[lane]}))
+		}
+	}
+	size = rows.to - rows.from + tileRows
+	w.steps = buffers.Sized(w.steps, (len(w.classes)+1)*size)
+	clear(w.steps[:len(w.classes)*size])
+
+	s.wanted = append(s.wanted, dayfile.ChainsRecord)
+	s.wantRows([]stretch{rows}, &w.steady)
+	err := s.fetch()
+	for page := range w.steady.pages() {
+		if err == nil {
+			s.turn(page)
+			w.sortLanes(classOf[page*Lanes:], size)
+			w.addChanges(rows)
+			err = cmp.Or(s.err, w.addBases(rows))
+		}
+	}
+	return size, err
+}
+
+// sortLanes sets the sorting of the sheet's lanes, and the list of steps for each of its classes.
+func (w *chainWork) sortLanes(classOf []uint8, size int) {
+	lanes, sorting := w.steady[w.sheet.index], &w.sorting
+	classes := make([]uint8, 0, Lanes)
+	sorting.Members, w.lists = sorting.Members[:0], w.lists[:0]
+	for lane := range eachLane(lanes) {
+		i := indexOf(&classes, classOf[lane])
+		if i == len(w.lists) {
+			sorting.Members, w.lists = append(sorting.Members, [Lanes]byte{}), append(w.lists, w.steps[int(classOf[lane])*size:][:size])
+		}
+		sorting.Members[i][lane], sorting.Of[lane] = 1, uint8(i)
+	}
+	for lane := range eachLane(^lanes) {
+		sorting.Of[lane] = uint8(len(w.lists))
+	}
+	w.lists = append(w.lists, w.steps[len(w.classes)*size:])
+}
+
+func (w *chainWork) addChanges(rows stretch) {
+	s := &w.sheet
+	first, last := s.head.TileOf(rows.from), s.head.TileOf(rows.to-1)
+	s.checkpoint(&s.room[0], first)
+	for lane, height := range &s.room[0] {
+		w.lists[w.sorting.Of[lane]][0] += int64(height)
+	}
+	for tile := first; tile <= last && s.check(s.group.Tile(&s.tile, s.index, tile)); tile++ {
+		r, _ := s.head.RowsOf(tile)
+		s.tile.AddChanges(w.lists, r-rows.from, &w.sorting)
+	}
+}
+
+func (w *chainWork) addBases(rows stretch) error {
+	s := &w.sheet
+	begins, firsts, lengths, err := s.group.ChainSlots()
+	if err != nil {
+		return err
+	}
+	s.scale(&w.bases, &w.greatest)
+	for lane := range eachLane(w.steady[s.index]) {
+		steps, base, own := w.lists[w.sorting.Of[lane]], w.bases[lane], begins[s.index*Lanes+lane:]
+		for i := own[0]; i < own[1]; i++ {
+			from := int(firsts[i]) - w.rowOrigin
+			to := from + int(lengths[i])
+			if w.rowSlots > 1 {
+				from, to = from/w.rowSlots, (to-1)/w.rowSlots+1
+			}
+			steps[min(max(from, rows.from), rows.to)-rows.from] += base
+			steps[min(max(to, rows.from), rows.to)-rows.from] -= base
+		}
+	}
+	return nil
+}
+
+// addRunning adds the running sums of some steps, which it changes, to the sums from some index on. That may be negative.
+func (s *shape) addRunning(to *vector.Sums, first int, steps []int64) {
+	var level, size int64
+	for i, step := range steps {
+		level += step
+		steps[i], size = level, size|(level^level>>63)
+	}
+	from, end := max(first, 0), min(first+len(steps), len(to.Units))
+	if from >= end {
+		return
+	}
+	levels := steps[from-first : end-first]
+	scale, ok := to.Room(float64(size+1)*float64(s.factor), s.places)
+	if !ok {
+		for i, level := range levels {
+			to.Add(from+i, exact.Decimal(level, s.places).Times(s.factor))
+		}
+		return
+	}
+	units, factor := to.Units[from:][:len(levels)], scale*float64(s.factor)
+	for i, level := range levels {
+		units[i] += float64(level) * factor
+	}
+}

@@ -1,0 +1,264 @@
+package tile
+
+import (
+	"cmp"
+	"math"
+	"math/bits"
+	"slices"
+	"sort"
+	"sync"
+
+	"github.com/lacuna-archive/lacuna/internal/base/buffers"
+	"github.com/lacuna-archive/lacuna/internal/base/vector"
+	"github.com/lacuna-archive/lacuna/internal/store/dayfile"
+	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/model/exact"
+)
+
+// This file gives the level of the chains of some of a group's lanes. In rows it takes each reading to stand for a
+// row's width, and then takes from the last of each chain all but its own slot. That holds for steady lanes, whose
+// readings all lie in the same slot of their rows. The others go reading by reading.
+
+// chainWork is the memory for one group.
+type chainWork struct {
+	sheet groupSheet
+	// A row has so many slots, and row 0 begins with some slot of the day.
+	rowSlots, rowOrigin int
+	// The steady lanes have a slot in the row, and a share, as an index of present.
+	steady   Set
+	slotOf   [dayfile.MaxLanes]int32
+	shareOf  [dayfile.MaxLanes]uint8
+	present  []int16
+	unsteady []int16 // the shares of the other lanes, or empty
+	// sums has some integers for each share that is present.
+	sums  []int64
+	width int
+
+	walk
+	edges []int64
+	table Table
+
+	classes []class
+	steps   []int64
+	sorting vector.Sorting
+	lists   [][]int64
+}
+
+var chainWorks = sync.Pool{New: func() any { return new(chainWork) }}
+
+// open sorts the lanes of a group.
+func (w *chainWork) open(g *dayfile.Group, shares []int16) error {
+	s := &w.sheet
+	if err := s.open(g); err != nil {
+		return err
+	}
+	w.rowSlots, w.rowOrigin = int(s.width/s.period), int((s.start-model.Floor(g.Day(), s.period))/s.period)
+	w.steady, w.present, w.unsteady = lanesOf(shares), w.present[:0], w.unsteady[:0]
+	clear(w.slotOf[:len(shares)])
+	for page := range w.steady.pages() {
+		if w.rowSlots > 1 {
+			w.findSlots(page, shares)
+		}
+	}
+	last := 0
+	for lane, share := range shares {
+		if share < 0 {
+			continue
+		}
+		if last >= len(w.present) || w.present[last] != share {
+			last = indexOf(&w.present, share)
+		}
+		w.shareOf[lane] = uint8(last)
+	}
+	return nil
+}
+
+// indexOf returns the place of an item in a list, to which it is added if need be.
+func indexOf[T comparable](list *[]T, item T) int {
+	i := slices.Index(*list, item)
+	if i < 0 {
+		i, *list = len(*list), append(*list, item)
+	}
+	return i
+}
+
+func (w *chainWork) findSlots(page int, shares []int16) {
+	period := int32(w.sheet.period)
+	w.sheet.turn(page)
+	w.sheet.times(&w.phase, &w.reach)
+	for i := range eachLane(w.steady[page]) {
+		lane := page*Lanes + i
+		if w.slotOf[lane] = w.phase[i] / period; w.phase[i]%period+w.reach[i] < period {
+			continue
+		}
+		for len(w.unsteady) < len(shares) {
+			w.unsteady = append(w.unsteady, -1)
+		}
+		w.steady.Flip(lane)
+		w.unsteady[lane] = shares[lane]
+	}
+}
+
+func (w *chainWork) clearSums(width int) {
+	w.sums, w.width = buffers.Sized(w.sums, len(w.present)*width), width
+	clear(w.sums)
+}
+
+func (w *chainWork) sumsOf(share int) []int64 { return w.sums[share*w.width:][:w.width] }
+
+// eachOverhang visits the slots of the day in which the last reading of a chain would stand, but does not.
+func (w *chainWork) eachOverhang(visit func(sums []int64, slots stretch, integer int64)) error {
+	if w.rowSlots == 1 {
+		return nil
+	}
+	s := &w.sheet
+	power, first := exact.Power(s.places), s.group.Day()/s.period
+	return s.group.Chains(func(lane int, chains []model.Chain) {
+		for i := 0; i < len(chains) && w.steady.Has(lane); i++ {
+			end := int(chains[i].To/s.period - first)
+			visit(w.sumsOf(int(w.shareOf[lane])), stretch{end, end + w.rowSlots - 1}, int64(math.RoundToEven(chains[i].Last*power))/s.factor)
+		}
+	})
+}
+
+// widestRow is the most slots in a row for which an area takes an edge at each.
+const widestRow = 32
+
+// AddChainAreas adds to before[share] what [dayfile.Group.AreasBefore] would give if the group had only the lanes of that
+// share. A lane's share may be -1, for none.
+func AddChainAreas(g *dayfile.Group, shares []int16, slots []int, before [][]exact.Sum) error {
+	w := chainWorks.Get().(*chainWork)
+	defer chainWorks.Put(w)
+	if err := w.open(g, shares); err != nil {
+		return err
+	}
+	inRows := g.Entry().Kind == dayfile.Rows
+	switch {
+	case len(w.present) == 0 || len(slots) == 0 || slots[len(slots)-1] == 0:
+		return nil
+	case w.rowSlots > widestRow || w.rowSlots > 1 && !inRows:
+		return addLinkAreas(g, shares, slots, before)
+	}
+	w.setEdges(slots)
+	if !inRows {
+		return w.addColumnAreas(shares, slots, before)
+	}
+	if err := w.addRowAreas(slots, before); err != nil || len(w.unsteady) == 0 {
+		return err
+	}
+	return addLinkAreas(g, w.unsteady, slots, before)
+}
+
+// The area before slot s is the sum of the readings before each of the slots from s back, as many as a row has.
+// setEdges makes an edge of each of those, after one that lies before all rows.
+func (w *chainWork) setEdges(slots []int) {
+	w.edges = append(w.edges[:0], min(w.sheet.start, w.timeOfSlot(0)))
+	next := 1
+	for _, slot := range slots {
+		for next = max(next, slot-w.rowSlots+1); next <= slot; next++ {
+			w.edges = append(w.edges, w.timeOfSlot(next))
+		}
+	}
+}
+
+func (w *chainWork) timeOfSlot(slot int) int64 {
+	return w.sheet.start + int64(slot-w.rowOrigin)*w.sheet.period
+}
+
+// addRowAreas keeps, for each share, the sum of each bucket, and then the overhang between each slot and the one before.
+func (w *chainWork) addRowAreas(slots []int, before [][]exact.Sum) error {
+	s, buckets := &w.sheet, len(w.edges)-1
+	if !w.begin(&s.shape, w.edges, Sum) {
+		return nil
+	}
+	w.clearSums(buckets + len(slots))
+	err := w.fetch(s, &w.steady)
+	for page := range w.steady.pages() {
+		if err == nil {
+			s.turn(page)
+			s.scale(&w.bases, &w.greatest)
+			w.take(s, w.steady[page])
+			err = w.run(w)
+		}
+	}
+	err = cmp.Or(err, w.eachOverhang(func(sums []int64, over stretch, integer int64) {
+		for i := sort.SearchInts(slots, over.from+1); i < len(slots) && over.from < over.to; i++ {
+			end := min(over.to, slots[i])
+			sums[buckets+i] += integer * int64(end-over.from)
+			over.from = end
+		}
+	}))
+	for i := 0; i < len(w.present) && err == nil; i++ {
+		w.addAreas(before[w.present[i]], slots, w.sumsOf(i)[:buckets], w.sumsOf(i)[buckets:])
+	}
+	return err
+}
+
+func (w *chainWork) split(int, uint64, uint64) {}
+
+func (w *chainWork) pour(bucket int, t *total, _ cut) {
+	if len(w.present) == 1 {
+		var sum int64
+		for lanes := w.wanted; lanes != 0; lanes &= lanes - 1 {
+			lane := bits.TrailingZeros64(lanes) % Lanes
+			sum += t.integer(lane, w.bases[lane])
+		}
+		w.sums[bucket] += sum
+		return
+	}
+	shares := (*[Lanes]uint8)(w.shareOf[w.sheet.index*Lanes:])
+	for lanes := w.wanted; lanes != 0; lanes &= lanes - 1 {
+		lane := bits.TrailingZeros64(lanes) % Lanes
+		w.sums[int(shares[lane])*w.width+bucket] += t.integer(lane, w.bases[lane])
+	}
+}
+
+func (w *chainWork) addAreas(before []exact.Sum, slots []int, buckets, overhangs []int64) {
+	for i := 1; i < len(buckets); i++ {
+		buckets[i] += buckets[i-1]
+	}
+	var overhang int64
+	edge := 0
+	for i, slot := range slots {
+		for slot > 0 && w.edges[edge] < w.timeOfSlot(slot) {
+			edge++
+		}
+		overhang += overhangs[i]
+		area := exact.Decimal(-overhang, w.places)
+		for _, sum := range buckets[max(edge-w.rowSlots, 0):edge] {
+			area = area.Add(exact.Decimal(sum, w.places))
+		}
+		if w.factor != 1 {
+			area = area.Times(w.factor)
+		}
+		before[i] = before[i].Add(area)
+	}
+}
+
+// addColumnAreas is for rows of one slot.
+func (w *chainWork) addColumnAreas(shares []int16, slots []int, before [][]exact.Sum) error {
+	const mostFigures = 1 << 18
+	t, columns, n := &w.table, make([]int16, len(shares)), 0
+	for lane, share := range shares {
+		if columns[lane] = -1; share >= 0 {
+			columns[lane], n = int16(n), n+1
+		}
+	}
+	if n*len(w.edges) > mostFigures {
+		return addLinkAreas(w.sheet.group, shares, slots, before)
+	}
+	t.Reset(n, w.edges, Sum, 0)
+	if err := t.AddGroup(w.sheet.group, columns); err != nil {
+		return err
+	}
+	for lane, share := range shares {
+		var area exact.Sum
+		for i, bucket := 0, 0; i < len(slots) && share >= 0; i++ {
+			for ; slots[i] > 0 && w.edges[bucket] < w.timeOfSlot(slots[i]); bucket++ {
+				area = area.Add(t.Sums.At(bucket*t.Stride + int(columns[lane])))
+			}
+			before[share][i] = before[share][i].Add(area)
+		}
+	}
+	return nil
+}

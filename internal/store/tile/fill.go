@@ -1,0 +1,204 @@
+package tile
+
+import (
+	"math/bits"
+
+	"github.com/lacuna-archive/lacuna/internal/base/vector"
+	"github.com/lacuna-archive/lacuna/internal/store/dayfile"
+	"github.com/lacuna-archive/lacuna/model/exact"
+)
+
+// filler is the sink that fills a table.
+type filler struct {
+	walk
+	table *Table
+	group groupSheet
+	columnRoom
+
+	// columns has each lane's. The wanted lanes are squeezed side by side, and then lie in strips.
+	columns []int16
+	strips  []strip
+	// scaling is of the squeezed lanes. For sums, it is only set if floats can add them.
+	scaling  vector.Scaling
+	inFloats bool
+}
+
+// strip is some squeezed lanes whose columns follow one another.
+type strip struct{ first, n, column int }
+
+// AddGroup adds each lane of a group to its column, unless that is -1. Last is quickest if the newest days come first.
+func (t *Table) AddGroup(g *dayfile.Group, columns []int16) error {
+	f := t.fill()
+	if g.Entry().Kind == dayfile.Loose {
+		return f.addLoose(g, columns)
+	}
+	s := &f.group
+	if err := s.open(g); err != nil {
+		return err
+	}
+	if g.Entry().Kind == dayfile.Columns {
+		return f.addColumns(columns)
+	}
+	if !f.begin(&s.shape, t.edges, t.Stat) {
+		return nil
+	}
+	lanes := lanesOf(columns)
+	if err := f.fetch(s, &lanes); err != nil {
+		return err
+	}
+	for page := range lanes.pages() {
+		s.turn(page)
+		if err := f.addSheet(s, lanes[page], pageOf(columns, page)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (t *Table) fill() *filler {
+	if t.filler == nil {
+		t.filler = new(filler)
+	}
+	t.filler.table = t
+	return t.filler
+}
+
+// fetch reads together what the walk needs of some lanes of a group.
+func (w *walk) fetch(s *groupSheet, lanes *Set) error {
+	const manyCuts = 4 // from which Last reads all tiles at once
+	if w.whole {
+		return nil
+	}
+	if w.figured {
+		s.wantFigures(w.stat, lanes)
+	}
+	rows := w.decoded
+	if w.stat == Last && len(w.cuts) >= manyCuts {
+		rows = []stretch{{max(w.cuts[0].row-w.blockRows, 0), min(w.cuts[len(w.cuts)-1].row+w.blockRows, w.rows)}}
+	}
+	s.wantRows(rows, lanes)
+	return s.fetch()
+}
+
+// addSheet adds some lanes of a sheet, of the shape with which the walk has begun.
+func (f *filler) addSheet(s sheet, lanes uint64, columns []int16) error {
+	f.take(s, lanes)
+	f.findStrips(columns)
+	if f.splits && f.width != f.table.Period {
+		f.mark(&f.table.Unslotted, lanes)
+	}
+	if f.stat != Count {
+		f.setScaling()
+	}
+	return f.run(f)
+}
+
+func (f *filler) findStrips(columns []int16) {
+	first, n := int(columns[bits.TrailingZeros64(f.wanted)]), bits.OnesCount64(f.wanted)
+	f.columns, f.strips = columns, f.strips[:0]
+	if int(columns[bits.Len64(f.wanted)-1]) == first+n-1 {
+		f.strips = append(f.strips, strip{0, n, first})
+		return
+	}
+	for i, next, lanes := 0, -1, f.wanted; lanes != 0; i, lanes = i+1, lanes&(lanes-1) {
+		column := int(columns[bits.TrailingZeros64(lanes)])
+		if column != next {
+			f.strips = append(f.strips, strip{i, 0, column})
+		}
+		f.strips[len(f.strips)-1].n++
+		next = column + 1
+	}
+}
+
+func (f *filler) setScaling() {
+	s := &f.scaling
+	f.sheet.scale(&f.bases, &f.greatest)
+	var largest int64
+	for i, lanes := 0, f.wanted; lanes != 0; i, lanes = i+1, lanes&(lanes-1) {
+		lane := bits.TrailingZeros64(lanes) % Lanes
+		base := f.bases[lane]
+		s.Bases[i%Lanes], largest = float64(base), max(largest, max(base, -base)+int64(f.greatest[lane]))
+	}
+	s.Factor, s.Power = float64(f.factor), exact.Power(f.places)
+	if f.stat == Sum {
+		var scale float64
+		scale, f.inFloats = f.table.Sums.Room(float64(largest)*s.Factor*float64(f.longest), f.places)
+		s.Factor *= scale
+	}
+}
+
+// mark adds the columns of some lanes to a set.
+func (f *filler) mark(set *Set, lanes uint64) {
+	if f.wanted&(f.wanted+1) != 0 {
+		lanes = vector.SqueezeBits(lanes, f.wanted)
+	}
+	for _, s := range f.strips {
+		set.add(s.column, lanes>>s.first&(1<<s.n-1))
+	}
+}
+
+func (f *filler) split(edge int, early, late uint64) {
+	if f.width == f.table.Period {
+		f.mark(&f.table.Cut[edge].Early, early)
+		f.mark(&f.table.Cut[edge].Late, late)
+	}
+}
+
+func (f *filler) pour(bucket int, t *total, end cut) {
+	at, values := bucket*f.table.Stride, f.table.Value
+	switch {
+	case f.stat == Count:
+		values = nil
+	case f.stat == Last:
+		f.pourLast(at, t, end)
+		values = nil
+	case f.stat == Sum && (t.carries || !f.inFloats):
+		f.pourLarge(at, t)
+		values = nil
+	}
+	if f.wanted&(f.wanted+1) != 0 {
+		vector.Squeeze(&t.Count, f.wanted)
+		vector.Squeeze(&t.Figure, f.wanted)
+	}
+	for _, s := range f.strips {
+		own := values[min(at+s.column, len(values)):]
+		t.Pour(combiners[f.stat], f.table.Count[at+s.column:][:s.n], own, s.first, &f.scaling)
+	}
+}
+
+// pourLarge adds sums lane by lane.
+func (f *filler) pourLarge(at int, t *total) {
+	for lane := range eachLane(f.wanted) {
+		i, n := at+int(f.columns[lane]), t.integer(lane, f.bases[lane])
+		if f.inFloats {
+			f.table.Value[i] += float64(n) * f.scaling.Factor
+		} else {
+			f.table.Sums.Add(i, exact.Decimal(n, f.places).Times(f.factor))
+		}
+	}
+}
+
+// pourLast finds the last readings of the lanes for which the table has no later ones.
+func (f *filler) pourLast(at int, t *total, end cut) {
+	times, values := f.table.Time[at:], f.table.Value[at:]
+	lanes, unsteady := vector.Above(&t.Count, 0)&f.wanted, f.unsteady()
+	if end.row == f.rows {
+		for lane := range eachLane(lanes) {
+			if times[f.columns[lane]] >= f.timeOf(f.rows) {
+				lanes &^= 1 << lane
+			}
+		}
+	}
+	f.lastBefore(end, lanes, func(r int, heights *row, lanes uint64) {
+		for begins := f.timeOf(r); lanes != 0; lanes &= lanes - 1 {
+			lane := bits.TrailingZeros64(lanes) % Lanes
+			time, column := begins+int64(f.phase[lane]), f.columns[lane]
+			if unsteady>>lane&1 != 0 {
+				time += int64(f.sheet.offsets(lane)[r])
+			}
+			if time >= times[column] {
+				times[column], values[column] = time, float64((f.bases[lane]+int64(heights[lane]))*f.factor)/f.scaling.Power
+			}
+		}
+	})
+}

@@ -1,0 +1,276 @@
+package tile
+
+import (
+	"cmp"
+	"iter"
+
+	"github.com/lacuna-archive/lacuna/internal/base/buffers"
+	"github.com/lacuna-archive/lacuna/internal/base/codec"
+	"github.com/lacuna-archive/lacuna/internal/base/vector"
+	"github.com/lacuna-archive/lacuna/internal/store/dayfile"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// shape is what some sheets have in common. Row r begins at start + r × width, which are whole periods.
+// A value is (base + height) × factor / 10^places.
+type shape struct {
+	start, width, period int64
+	rows, blockRows      int
+	places               int
+	factor               int64
+}
+
+func (s *shape) timeOf(row int) int64 { return s.start + int64(row)*s.width }
+
+// rowsIn returns the rows that overlap a span.
+func (s *shape) rowsIn(span model.Span) stretch {
+	in := span.Intersect(model.Span{From: s.start, To: s.timeOf(s.rows)})
+	if in.Empty() {
+		return stretch{}
+	}
+	return stretch{int((in.From - s.start) / s.width), int((in.To-1-s.start)/s.width) + 1}
+}
+
+// stretch is some rows or blocks, from one to before another.
+type stretch struct{ from, to int }
+
+// sheet is the heights of up to 64 lanes, in blocks of rows. The heights of a block add up within 31 bits.
+// After a failure, what its methods give means nothing.
+type sheet interface {
+	// scale gives each lane's base and greatest height.
+	scale(bases *[Lanes]int64, greatest *row)
+	// times tells that a reading lies from phase to phase + reach after the start of its row.
+	times(phase, reach *row) (jittering uint64)
+	// offsets returns how far after its phase a lane that jitters has its reading in each row.
+	offsets(lane int) []int32
+	// addAll adds all rows to an empty tally, and addBlocks some blocks to any.
+	addAll(t *total, stat Stat)
+	addBlocks(t *total, stat Stat, blocks stretch)
+	// heights returns some rows that include a wanted one, and the number of the first. Soon tells which others are
+	// worth decoding. They last until the next call.
+	heights(wanted int, soon stretch) (first int, _ []row)
+	failure() error
+}
+
+// groupSheet is a page of a group of rows.
+type groupSheet struct {
+	shape
+	group *dayfile.Group
+	head  *dayfile.Head
+	page  *dayfile.Page
+	index int
+	err   error
+
+	counts, figures blockLists
+	// decoded is the rows that room has, which are of one tile. That begins at row origin.
+	decoded stretch
+	origin  int
+	room    [vector.TileRows]row
+	tile    vector.Tile
+	wanted  []dayfile.Record
+	// jitter has the offsets of the lanes that are known.
+	jitter [Lanes][]int32
+	known  uint64
+}
+
+// blockLists is a record with a list for each block.
+type blockLists struct {
+	bytes  []byte
+	begins []int32 // empty until it is read
+}
+
+var figureOf = [...]dayfile.Figure{Sum: dayfile.Sums, Min: dayfile.Least, Max: dayfile.Greatest}
+
+// open turns to a group of rows or columns.
+func (s *groupSheet) open(g *dayfile.Group) error {
+	h, err := g.Head()
+	if err != nil {
+		return err
+	}
+	s.group, s.head, s.wanted = g, h, s.wanted[:0]
+	s.shape = shape{h.Start, h.Width, g.Entry().Period, h.Rows, h.BlockRows, h.Places, h.Factor}
+	return nil
+}
+
+// turn moves to a page.
+func (s *groupSheet) turn(page int) {
+	s.index, s.page, s.err, s.decoded, s.known = page, &s.head.Pages[page], nil, stretch{}, 0
+	s.counts.begins, s.figures.begins = s.counts.begins[:0], s.figures.begins[:0]
+}
+
+// wantFigures notes, for fetch, the records that addBlocks reads for the pages that have some lanes.
+func (s *groupSheet) wantFigures(stat Stat, lanes *Set) {
+	for f := dayfile.Sums; f <= dayfile.Least; f++ {
+		for page := range s.head.Pages {
+			if lanes[page] != 0 && (f == dayfile.Absent || stat.hasFigure() && f == figureOf[stat]) {
+				s.wanted = append(s.wanted, s.head.FigureRecord(f, page))
+			}
+		}
+	}
+}
+
+// wantRows is wantFigures for the heights of some rising stretches of rows.
+func (s *groupSheet) wantRows(rows []stretch, lanes *Set) {
+	h, begin := s.head, len(s.wanted)
+	for _, r := range rows {
+		first, last := h.TileOf(r.from), h.TileOf(r.to-1)
+		from, to := h.TileRecord(0, first), h.TileRecord(0, last)
+		if h.HasCheckpoint(first) {
+			from--
+		} else {
+			to = max(to, from+1)
+		}
+		for ; from <= to; from++ {
+			s.wanted = append(s.wanted, from)
+		}
+	}
+	ofFirst := s.wanted[begin:]
+	for page := range h.Pages {
+		shift := h.TileRecord(page, 0) - h.TileRecord(0, 0)
+		for i := 0; i < len(ofFirst) && lanes[page] != 0; i++ {
+			s.wanted = append(s.wanted, ofFirst[i]+shift)
+		}
+	}
+	s.wanted = append(s.wanted[:begin], s.wanted[begin+len(ofFirst):]...)
+}
+
+// fetch reads what is wanted.
+func (s *groupSheet) fetch() error { return s.group.Fetch(s.wanted) }
+
+func (s *groupSheet) failure() error { return s.err }
+
+// check notes an error, and tells whether all is well.
+func (s *groupSheet) check(err error) bool {
+	if err != nil {
+		s.err = cmp.Or(s.err, err)
+	}
+	return s.err == nil
+}
+
+func (s *groupSheet) unpack(dst *row, packed []byte) {
+	if _, ok := vector.ReadLanes(dst[:], packed, s.page.Lanes); !ok {
+		s.check(codec.ErrMalformed)
+	}
+}
+
+func (s *groupSheet) scale(bases *[Lanes]int64, greatest *row) {
+	s.page.Bases.Unpack(bases[:s.page.Lanes], 0)
+	s.unpack(greatest, s.page.Greatest)
+}
+
+func (s *groupSheet) times(phase, reach *row) uint64 {
+	s.unpack(phase, s.page.Phase)
+	s.unpack(reach, s.page.Reach)
+	return s.page.Jitters
+}
+
+func (s *groupSheet) offsets(lane int) []int32 {
+	if s.known>>lane&1 == 0 {
+		offsets, err := s.group.Offsets(s.index*Lanes + lane)
+		s.check(err)
+		s.jitter[lane], s.known = buffers.Sized(s.jitter[lane], s.rows), s.known|1<<lane
+		copy(s.jitter[lane], offsets)
+	}
+	return s.jitter[lane]
+}
+
+func (s *groupSheet) addAll(t *total, stat Stat) {
+	s.unpack(&t.Count, s.page.Readings)
+	switch stat {
+	case Min:
+		s.unpack(&t.Figure, s.page.Least)
+	case Max:
+		s.unpack(&t.Figure, s.page.Greatest)
+	case Sum:
+		if width := s.page.SumHigh[0]; width > 0 {
+			s.unpack(&t.Figure, s.page.SumHigh)
+			t.carry(1 << 24)
+		}
+		s.unpack(&t.Figure, s.page.SumLow)
+	}
+}
+
+func (s *groupSheet) addBlocks(t *total, stat Stat, blocks stretch) {
+	if s.load(&s.counts, dayfile.Absent) {
+		t.AddCounts(s.counts.from(blocks.from), blocks.to-blocks.from, s.page.Lanes, s.blockRows)
+	}
+	if stat.hasFigure() && s.load(&s.figures, figureOf[stat]) {
+		t.AddFigures(combiners[stat], s.figures.from(blocks.from), blocks.to-blocks.from, s.page.Lanes)
+	}
+}
+
+func (l *blockLists) from(block int) []byte { return l.bytes[l.begins[block]:] }
+
+// load reads a record of figures, if it has not yet, and tells whether all is well.
+func (s *groupSheet) load(l *blockLists, f dayfile.Figure) bool {
+	if len(l.begins) > 0 {
+		return s.err == nil
+	}
+	var err error
+	l.bytes, err = s.group.Figures(f, s.index)
+	s.check(err)
+	var ok bool
+	if l.begins, ok = vector.FindLists(l.begins, l.bytes, s.head.Blocks, s.page.Lanes); !ok {
+		s.check(codec.ErrMalformed)
+	}
+	return s.err == nil
+}
+
+func (s *groupSheet) checkpoint(dst *row, tile int) {
+	packed, err := s.group.Checkpoint(s.index, tile)
+	if s.check(err) {
+		s.unpack(dst, packed)
+	}
+}
+
+// heights decodes forwards from the tile before or from a checkpoint, or else backwards from the next checkpoint.
+func (s *groupSheet) heights(wanted int, soon stretch) (int, []row) {
+	if wanted >= s.decoded.from && wanted < s.decoded.to {
+		return s.decoded.from, s.room[s.decoded.from-s.origin : s.decoded.to-s.origin]
+	}
+	tile := s.head.TileOf(wanted)
+	first, n := s.head.RowsOf(tile)
+	from, to := 0, min(max(soon.to, wanted+1)-first, n)
+	var known row
+	switch {
+	case !s.check(s.group.Tile(&s.tile, s.index, tile)):
+	case s.decoded.to == first && first > 0:
+		s.tile.Heights(s.room[:to], &s.room[first-1-s.origin])
+	case s.head.HasCheckpoint(tile):
+		s.checkpoint(&known, tile)
+		s.tile.Heights(s.room[:to], &known)
+	default:
+		from, to = max(min(soon.from, wanted)-first, 0), n
+		s.checkpoint(&known, tile+1)
+		s.tile.HeightsBack(&s.room, from, &known)
+	}
+	s.origin, s.decoded = first, stretch{first + from, first + to}
+	return first + from, s.room[from:to]
+}
+
+// lanesOf returns the lanes of a group that have a column or share.
+func lanesOf(places []int16) (lanes Set) {
+	for page := range (len(places) + Lanes - 1) / Lanes {
+		var word uint64
+		for lane, place := range pageOf(places, page) {
+			word |= uint64(^uint16(place)>>15) << (lane % Lanes)
+		}
+		lanes[page] = word
+	}
+	return lanes
+}
+
+// pages yields those that have any lane of a set.
+func (s *Set) pages() iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for page, lanes := range s {
+			if lanes != 0 && !yield(page) {
+				return
+			}
+		}
+	}
+}
+
+func pageOf(places []int16, page int) []int16 {
+	return places[page*Lanes : min(len(places), (page+1)*Lanes)]
+}

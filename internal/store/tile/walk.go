@@ -1,0 +1,266 @@
+package tile
+
+import (
+	"math"
+
+	"github.com/lacuna-archive/lacuna/internal/base/vector"
+)
+
+// total is a tally whose sums may outgrow it.
+type total struct {
+	vector.Tally
+	// carried, if carries is set, has the rest of each sum.
+	carried [Lanes]int64
+	carries bool
+	used    bool
+}
+
+// carry empties the sums of the tally, each of which counts so many times.
+func (t *total) carry(times int64) {
+	for lane, sum := range &t.Figure {
+		t.carried[lane] += int64(sum) * times
+	}
+	t.Figure, t.carries = row{}, true
+}
+
+// integer returns the sum of a lane's bases and heights.
+func (t *total) integer(lane int, base int64) int64 {
+	return base*int64(t.Count[lane]) + int64(t.Figure[lane]) + t.carried[lane]
+}
+
+func (t *total) reset() {
+	if t.carries {
+		t.carried = [Lanes]int64{}
+	}
+	t.Tally, t.carries, t.used = vector.Tally{}, false, false
+}
+
+// sink takes what a walk finds.
+type sink interface {
+	// pour takes what the sheet has in a bucket, which ends at a cut. It may change the total.
+	pour(bucket int, t *total, end cut)
+	// split takes the lanes with a reading in an edge's row, before the edge and after it.
+	split(edge int, early, late uint64)
+}
+
+// walk follows a route through one sheet after another.
+type walk struct {
+	route
+	*shape
+	stat    Stat
+	buckets int
+
+	sheet  sheet
+	wanted uint64
+	// The sink sets the scale if it needs values. The times are set if the route splits rows, and for Last.
+	bases                  [Lanes]int64
+	greatest, phase, reach row
+	jittering              uint64
+
+	// open is the bucket in hand. It has the rows before some row, and of that one the lanes that are taken.
+	open, spare *total
+	totals      [2]total
+	probe       total
+	row         int
+	taken       uint64
+	// held is the heights that the sheet gave last, from some row on.
+	held     []row
+	heldFrom int
+}
+
+// begin prepares for sheets of a shape, and tells whether any of their rows lies in a bucket.
+func (w *walk) begin(s *shape, edges []int64, stat Stat) bool {
+	if w.open == nil {
+		w.open, w.spare = &w.totals[0], &w.totals[1]
+	}
+	w.shape, w.stat, w.buckets = s, stat, len(edges)-1
+	return w.plan(s, edges, combiners[stat] == vector.Sum)
+}
+
+// take turns to some lanes of a sheet.
+func (w *walk) take(s sheet, wanted uint64) {
+	w.sheet, w.wanted, w.held = s, wanted, nil
+	if w.open.used || w.spare.used { // by a walk that has panicked
+		w.totals = [2]total{}
+	}
+	w.jittering = 0
+	if w.splits || w.stat == Last {
+		w.jittering = s.times(&w.phase, &w.reach) & wanted
+	}
+	if w.splits {
+		w.findEarly()
+	}
+}
+
+// findEarly sets the early lanes of the cuts. It decodes a lane's jitter only if a cut lies within its reach.
+func (w *walk) findEarly() {
+	var known cut
+	for i := range w.cuts {
+		c := &w.cuts[i]
+		if c.offset != known.offset {
+			known = cut{offset: c.offset, early: w.wanted &^ vector.Above(&w.phase, c.offset-1)}
+		}
+		c.early = known.early
+	}
+	for lane := range eachLane(w.jittering) {
+		var offsets []int32
+		for i := range w.cuts {
+			c := &w.cuts[i]
+			ahead := c.offset - w.phase[lane]
+			if uint32(ahead-1) >= uint32(w.reach[lane]) {
+				continue
+			}
+			if offsets == nil {
+				offsets = w.sheet.offsets(lane)
+			}
+			if offsets[c.row] >= ahead {
+				c.early &^= 1 << lane
+			}
+		}
+	}
+}
+
+// run gives a sink all that the sheet has.
+func (w *walk) run(to sink) error {
+	if w.whole {
+		w.open.used = true
+		w.sheet.addAll(w.open, w.stat)
+	}
+	large := w.stat == Sum && !w.whole && vector.Above(&w.greatest, int32(math.MaxInt32/w.longest))&w.wanted != 0
+	c := 0
+	for i := range w.legs {
+		l := &w.legs[i]
+		for ; c < l.cuts.from; c++ {
+			w.close(to, w.open, c)
+		}
+		if c = l.cuts.to; l.cuts.from < c {
+			w.cross(to, l)
+		} else {
+			w.pass(l.blocks, large)
+		}
+		if large && w.open.used {
+			w.open.carry(1)
+		}
+	}
+	w.close(to, w.open, c)
+	return w.sheet.failure()
+}
+
+// close gives a sink the bucket that ends at a cut, or after the last, and empties its total.
+func (w *walk) close(to sink, t *total, c int) {
+	if !t.used {
+		return
+	}
+	if bucket := w.edge + c - 1; uint(bucket) < uint(w.buckets) {
+		end := cut{row: w.rows}
+		if c < len(w.cuts) {
+			end = w.cuts[c]
+		}
+		to.pour(bucket, t, end)
+	}
+	t.reset()
+}
+
+// pass adds whole blocks. If their sums are large, it carries between them.
+func (w *walk) pass(blocks stretch, large bool) {
+	w.open.used = true
+	for ; large && blocks.from < blocks.to-1; blocks.from++ {
+		w.sheet.addBlocks(w.open, w.stat, stretch{blocks.from, blocks.from + 1})
+		w.open.carry(1)
+	}
+	w.sheet.addBlocks(w.open, w.stat, blocks)
+}
+
+// cross goes through a block that has cuts.
+func (w *walk) cross(to sink, l *leg) {
+	w.row, w.taken = l.rows.from, 0
+	if l.rest == firstBucket {
+		w.open, w.spare, w.taken = w.spare, w.open, w.cuts[l.cuts.from].early
+	}
+	var rest *vector.Tally
+	if l.rest != neither {
+		w.spare.used, rest = true, &w.spare.Tally
+		w.sheet.addBlocks(w.spare, w.stat, l.blocks)
+	}
+	for i := l.cuts.from; i < l.cuts.to; i++ {
+		c := &w.cuts[i]
+		w.advance(c.row, l.rows, rest)
+		if c.offset > 0 {
+			own := w.heights(c.row, l.rows)[:1]
+			present := vector.Above(&own[0], 0) & w.wanted
+			to.split(w.edge+i, present&c.early, present&^c.early)
+			w.add(own, present&c.early&^w.taken, rest)
+			w.taken = c.early
+		}
+		w.close(to, w.open, i)
+	}
+	if l.rest == lastBucket {
+		w.open, w.spare = w.spare, w.open
+		return
+	}
+	w.advance(l.rows.to, l.rows, rest)
+	w.close(to, w.spare, l.cuts.from)
+}
+
+// advance adds all that is left before a row.
+func (w *walk) advance(end int, soon stretch, rest *vector.Tally) {
+	for w.row < end {
+		rows := w.heights(w.row, soon)
+		n := min(len(rows), end-w.row)
+		if w.taken != 0 {
+			n = 1
+		}
+		w.add(rows[:n], w.wanted&^w.taken, rest)
+		w.row, w.taken = w.row+n, 0
+	}
+}
+
+func (w *walk) add(rows []row, lanes uint64, rest *vector.Tally) {
+	if lanes != 0 {
+		w.open.used = true
+		w.open.AddRows(combiners[w.stat], rows, lanes, rest)
+	}
+}
+
+// heights returns those of a row, and perhaps of some that follow.
+func (w *walk) heights(r int, soon stretch) []row {
+	if uint(r-w.heldFrom) >= uint(len(w.held)) {
+		w.heldFrom, w.held = w.sheet.heights(r, soon)
+	}
+	return w.held[r-w.heldFrom:]
+}
+
+// lastBefore visits the rows in which some lanes have their last readings before a cut.
+func (w *walk) lastBefore(end cut, lanes uint64, visit func(r int, heights *row, lanes uint64)) {
+	for r, eligible := end.row, end.early; lanes != 0 && r >= 0; r, eligible = r-1, math.MaxUint64 {
+		if lanes&eligible == 0 {
+			continue
+		}
+		if end.row-r > tileRows && (r+1)%w.blockRows == 0 && w.presentIn(r/w.blockRows)&lanes == 0 {
+			r -= w.blockRows - 1
+			continue
+		}
+		heights := &w.heights(r, stretch{0, w.rows})[0]
+		if found := vector.Above(heights, 0) & lanes & eligible; found != 0 {
+			visit(r, heights, found)
+			lanes &^= found
+		}
+	}
+}
+
+// presentIn returns the lanes that have a reading in a block.
+func (w *walk) presentIn(block int) uint64 {
+	w.probe.Count = row{}
+	w.sheet.addBlocks(&w.probe, Count, stretch{block, block + 1})
+	return vector.Above(&w.probe.Count, 0)
+}
+
+// unsteady returns the lanes whose readings do not all lie in the same slot of their rows.
+func (w *walk) unsteady() (lanes uint64) {
+	for lane := range eachLane(w.jittering) {
+		if phase := int64(w.phase[lane]); phase%w.period+int64(w.reach[lane]) >= w.period {
+			lanes |= 1 << lane
+		}
+	}
+	return lanes
+}
