@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -73,12 +74,20 @@ func (b *benchFullCmd) Run(ctx context.Context, console *Console) error {
 
 type benchOverloadCmd struct {
 	RigFlags
-	Mix      bench.Mix     `default:"levels" enum:"levels,over" help:"Kind of question: ${enum} (default: ${default})."`
-	Capacity uint16        `help:"Questions a second that count as the archive's capacity, to give two programs one load (default: measured)."`
-	Duration time.Duration `default:"10s" group:"For a trial" help:"Length of each overload. Twice as long follows for recovery (default: ${default})."`
+	Mix      bench.Mix          `default:"levels" enum:"levels,over" help:"Kind of question: ${enum} (default: ${default})."`
+	Capacity uint16             `help:"Questions a second that count as the archive's capacity, to give two programs one load (default: measured)."`
+	Loads    []float64          `default:"2,5,10" help:"The overloads, as multiples of the capacity (default: ${default})."`
+	Clients  []bench.ClientKind `default:"go,released,plain" enum:"go,released,plain" help:"The kinds of client that ask, in equal parts (default: ${default})."`
+	Duration time.Duration      `default:"10s" group:"For a trial" help:"Length of each overload. Twice as long follows for recovery (default: ${default})."`
 }
 
 func (b *benchOverloadCmd) Validate() error {
+	if len(b.Clients) == 0 {
+		return errors.New("--clients must name a kind")
+	}
+	if slices.ContainsFunc(b.Loads, func(times float64) bool { return !(times >= 1 && times <= 100) }) {
+		return errors.New("each of --loads must be from 1 to 100")
+	}
 	if b.Duration < time.Second {
 		return errors.New("--duration must be at least 1s")
 	}
@@ -87,7 +96,7 @@ func (b *benchOverloadCmd) Validate() error {
 
 func (b *benchOverloadCmd) Run(ctx context.Context, console *Console) error {
 	defer collectSeldom()()
-	overload := bench.Overload{Rig: b.rig(console), Mix: b.Mix, Capacity: float64(b.Capacity), Duration: b.Duration, Seed: b.Questions}
+	overload := bench.Overload{Rig: b.rig(console), Mix: b.Mix, Capacity: float64(b.Capacity), Loads: b.Loads, Clients: b.Clients, Duration: b.Duration, Seed: b.Questions}
 	wrong, err := overload.Run(ctx, console.Out)
 	return errors.Join(err, wrongCount(wrong))
 }

@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // timeout is when a request counts as never answered.
@@ -22,6 +24,11 @@ func NewMeteredClient(cfg client.Config) (*client.Client, error) {
 
 // trace is what happened on the wire during one call.
 type trace struct {
+	// user, if set, is sent as Grafana would. With skim, an answer is read and dropped, since decoding all those of
+	// an overload would take more cores than making them.
+	user string
+	skim bool
+
 	lastByte atomic.Pointer[time.Time]
 	refusal  atomic.Int64 // the status of a 429 or 503, which the client may have retried
 	slowest  atomic.Int64 // the longest that one attempt has waited for a reply to begin
@@ -34,8 +41,8 @@ type traceKey struct{}
 // Measure makes one call of a metered client and returns when the last byte of
 // its reply came. A refusal is an error, even if the client then got through.
 func Measure(ctx context.Context, limit time.Duration, call func(context.Context) error) (time.Time, error) {
-	t, err := traced(ctx, limit, call)
-	if err != nil {
+	t := new(trace)
+	if err := t.follow(ctx, limit, call); err != nil {
 		return time.Time{}, err
 	}
 	if status := t.refusal.Load(); status != 0 {
@@ -44,22 +51,25 @@ func Measure(ctx context.Context, limit time.Duration, call func(context.Context
 	return *t.lastByte.Load(), nil
 }
 
-func traced(ctx context.Context, limit time.Duration, call func(context.Context) error) (*trace, error) {
-	t := new(trace)
+func (t *trace) follow(ctx context.Context, limit time.Duration, call func(context.Context) error) error {
 	ctx, cancel := context.WithTimeout(context.WithValue(ctx, traceKey{}, t), limit)
 	defer cancel()
-	return t, call(ctx)
+	return call(ctx)
 }
 
 type meter struct{ *http.Transport }
 
 func (m meter) RoundTrip(req *http.Request) (*http.Response, error) {
-	began := time.Now()
-	resp, err := m.Transport.RoundTrip(req)
 	t, found := req.Context().Value(traceKey{}).(*trace)
 	if !found {
-		return resp, err
+		return m.Transport.RoundTrip(req)
 	}
+	if t.user != "" {
+		req = req.Clone(req.Context())
+		req.Header.Set(wire.GrafanaUserHeader, t.user)
+	}
+	began := time.Now()
+	resp, err := m.Transport.RoundTrip(req)
 	t.slowest.Store(max(t.slowest.Load(), int64(time.Since(began))))
 	if err != nil {
 		return nil, err
@@ -68,6 +78,19 @@ func (m meter) RoundTrip(req *http.Request) (*http.Response, error) {
 		t.refusal.Store(int64(resp.StatusCode))
 	}
 	resp.Body = meteredBody{resp.Body, t}
+	if t.skim && resp.StatusCode == http.StatusOK {
+		return skimmed(resp)
+	}
+	return resp, nil
+}
+
+// skimmed reads an answer in JSON, and puts an empty one in its place.
+func skimmed(resp *http.Response) (*http.Response, error) {
+	defer resp.Body.Close()
+	if _, err := io.Copy(io.Discard, resp.Body); err != nil {
+		return nil, err
+	}
+	resp.Body, resp.ContentLength = io.NopCloser(strings.NewReader(`{"metric":"skimmed"}`)), -1
 	return resp, nil
 }
 

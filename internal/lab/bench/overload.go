@@ -3,6 +3,7 @@ package bench
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -15,12 +16,21 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/base/sleep"
+	"github.com/lacuna-archive/lacuna/internal/lab/sim"
 )
 
 const (
-	overloadClients  = 50
+	overloadClients = 48
+	// All questions come with one token from one address, as through Grafana, for so many users.
+	overloadUsers = 2000
+	// The greedy user asks for every site's week in so many loops.
+	greedyLoops = 256
+	// decodedEachStage is about how many answers of a stage are decoded and checked.
+	decodedEachStage = 500
 	overloadDuration = 10 * time.Second
 	// normalLoad is the share of the capacity that is asked before and after each overload.
 	normalLoad = 0.5
@@ -29,15 +39,19 @@ const (
 	promptShare = 90.0 // percent
 )
 
-var overloads = []float64{2, 5, 10}
+var wideClasses = []Class{WeekHourly, WeekOffset, Labels, Everything}
 
 // Overload asks several times as many questions as the archive can answer, and sees how soon it is normal again.
-// The clients are Go clients, which try again after a refusal until the question times out.
+// Live readings arrive throughout.
 type Overload struct {
 	Rig
 	Mix Mix
 	// Capacity is in questions a second. It is measured if it is zero.
 	Capacity float64
+	// Loads are the overloads, as multiples of that.
+	Loads []float64
+	// Clients are the kinds that ask, in equal parts.
+	Clients []ClientKind
 	// Duration is that of each overload. Twice as long follows for recovery.
 	Duration time.Duration
 	Seed     uint64
@@ -47,6 +61,9 @@ type Overload struct {
 type stage struct {
 	times    float64 // the capacity
 	from, to time.Duration
+	// greedy adds the greedy user, who got so many answers.
+	greedy        bool
+	greedyAnswers int
 	// Of the questions that were due in it: how many met a refusal, and the longest wait for one reply.
 	refused int
 	slowest time.Duration
@@ -58,10 +75,20 @@ type stage struct {
 }
 
 func (o *Overload) stages() []stage {
-	stages := []stage{{times: normalLoad, to: o.Duration}}
-	for _, times := range overloads {
-		at := stages[len(stages)-1].to
-		stages = append(stages, stage{times: times, from: at, to: at + o.Duration}, stage{times: normalLoad, from: at + o.Duration, to: at + 3*o.Duration})
+	var stages []stage
+	var at time.Duration
+	add := func(s stage, length time.Duration) {
+		s.from, s.to, at = at, at+length, at+length
+		stages = append(stages, s)
+	}
+	calm := stage{times: normalLoad}
+	add(calm, o.Duration/4) // in which the clients connect
+	add(calm, o.Duration)
+	add(stage{times: normalLoad, greedy: true}, o.Duration)
+	add(calm, o.Duration/4)
+	for _, times := range o.Loads {
+		add(stage{times: times}, o.Duration)
+		add(calm, 2*o.Duration)
 	}
 	return stages
 }
@@ -72,6 +99,9 @@ func (o *Overload) Run(ctx context.Context, out io.Writer) (wrong int, err error
 	var record *Record
 	err = o.with(ctx, []content{fiveMetrics}, func() error {
 		return o.withCopy(ctx, fiveMetrics, func(a *archive) (err error) {
+			if err := a.secure(ctx); err != nil {
+				return err
+			}
 			record, err = a.withCosting(ctx, o.Mix, o.Seed, func(k *costing) error { return o.ask(ctx, k, stages) })
 			return err
 		})
@@ -93,64 +123,129 @@ func (o *Overload) ask(ctx context.Context, k *costing, stages []stage) error {
 	for i := range k.record.Waits {
 		k.record.Waits[i].At = -time.Hour // before any stage, and still checked
 	}
-	clients := make([]*client.Client, overloadClients)
+	clients := make([]querier, overloadClients)
 	for i := range clients {
-		c, err := NewMeteredClient(k.config)
+		c, err := newQuerier(o.Clients[i%len(o.Clients)], k.config)
 		if err != nil {
 			return err
 		}
 		defer c.Close()
 		clients[i] = c
 	}
-	type planned struct {
-		drawn
-		due time.Duration
+	greedy, err := newQuerier(ReleasedClients, k.config)
+	if err != nil {
+		return err
 	}
+	defer greedy.Close()
 	plans := make([][]planned, len(stages))
 	for i, s := range stages {
-		for due := s.from; due < s.to; due += k.questions.pause(s.times * o.Capacity) {
-			plans[i] = append(plans[i], planned{k.drawOne(k.questions.nextClass()), due})
-		}
+		plans[i] = k.plan(s, s.times*o.Capacity, clients)
 	}
 	defer spareThreads()()
-	var asking sync.WaitGroup
-	begin, self := time.Now(), []int{os.Getpid()}
+	var asking errgroup.Group
+	begin, self, watched := time.Now(), []int{os.Getpid()}, watch(k.PIDs)
+	asking.Go(func() error { return k.writeLive(ctx, begin, stages[len(stages)-1].to) })
 	for i := range stages {
 		s := &stages[i]
 		fmt.Fprintf(o.Log.Notes, "asking %.0f questions a second\n", s.times*o.Capacity)
 		began, used, lost := time.Now(), CPUSeconds(self), k.peersLost()
+		if s.greedy {
+			asking.Go(func() error { k.askGreedily(ctx, greedy, s, begin.Add(s.to)); return nil })
+		}
 		for _, p := range plans[i] {
-			rng, c := k.questions.fork(), oneOf(k.questions, clients...)
 			if sleep.Until(ctx, begin.Add(p.due)) != nil {
 				break
 			}
-			asking.Go(func() { k.askPatiently(ctx, c, s, p.drawn, begin, p.due, rng) })
+			asking.Go(func() error { k.askPatiently(ctx, s, p, begin); return nil })
 		}
 		s.ownCores, s.lost = (CPUSeconds(self)-used)/time.Since(began).Seconds(), k.peersLost()-lost
 	}
-	asking.Wait()
-	return k.mend(ctx, k.record)
+	err = asking.Wait()
+	watched(k.record)
+	return errors.Join(err, k.mend(ctx, k.record))
+}
+
+// planned is a question that is drawn beforehand. Its answer is checked if rng is set.
+type planned struct {
+	drawn
+	due    time.Duration
+	user   string
+	client querier
+	rng    *rand.Rand
+}
+
+func (k *costing) plan(s stage, rate float64, clients []querier) (plans []planned) {
+	g := k.questions
+	for due := s.from; due < s.to; due += g.pause(rate) {
+		p := planned{drawn: k.drawOne(g.nextClass()), due: due, user: fmt.Sprint("user", g.between(1, overloadUsers)), client: oneOf(g, clients...)}
+		if g.rng.Float64()*rate*(s.to-s.from).Seconds() < decodedEachStage {
+			p.rng = g.fork()
+		}
+		plans = append(plans, p)
+	}
+	return plans
 }
 
 // askPatiently takes an answer that comes after a refusal for an answer.
-func (k *costing) askPatiently(ctx context.Context, c *client.Client, s *stage, d drawn, begin time.Time, due time.Duration, rng *rand.Rand) {
+func (k *costing) askPatiently(ctx context.Context, s *stage, p planned, begin time.Time) {
 	var answer *client.Answer
 	var took time.Duration
-	late := time.Since(begin) - due
-	t, err := traced(ctx, timeout, func(ctx context.Context) (err error) {
-		answer, err = c.Query(ctx, d.query)
+	t, late := &trace{user: p.user, skim: p.rng == nil}, time.Since(begin)-p.due
+	err := t.follow(ctx, timeout, func(ctx context.Context) (err error) {
+		answer, err = p.client.Query(ctx, p.query)
 		return err
 	})
 	if err == nil {
-		took = t.lastByte.Load().Sub(begin) - due
+		took = t.lastByte.Load().Sub(begin) - p.due
 	}
-	k.keep(d, answer, due, took, rng, err)
+	if !t.skim {
+		k.keep(p.drawn, answer, p.due, took, p.rng, err)
+	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
+	if t.skim {
+		k.record.add(p.class, p.due, took, p.user, err)
+	}
 	s.slowest, s.late = max(s.slowest, time.Duration(t.slowest.Load())), max(s.late, late)
 	if t.refusal.Load() != 0 {
 		s.refused++
 	}
+}
+
+func (k *costing) askGreedily(ctx context.Context, c querier, s *stage, until time.Time) {
+	var loops sync.WaitGroup
+	for range greedyLoops {
+		loops.Go(func() {
+			k.mu.Lock()
+			defer k.mu.Unlock()
+			for ctx.Err() == nil && time.Now().Before(until) {
+				t, d := &trace{user: "greedy", skim: true}, k.drawOne(WeekOffset)
+				k.mu.Unlock()
+				err := t.follow(ctx, time.Until(until), func(ctx context.Context) error {
+					_, err := c.Query(ctx, d.query)
+					return err
+				})
+				k.mu.Lock()
+				if err == nil {
+					s.greedyAnswers++
+				}
+			}
+		})
+	}
+	loops.Wait()
+}
+
+func (k *costing) writeLive(ctx context.Context, begin time.Time, length time.Duration) error {
+	return k.federation.Run(ctx, sim.Feed{From: begin, Until: begin.Add(length), Send: func(ctx context.Context, d sim.Delivery) error {
+		if d.Backlog {
+			return nil
+		}
+		end, err := Measure(ctx, timeout, func(ctx context.Context) error { return sim.ClientSink(k.client)(ctx, d.Write) })
+		k.mu.Lock()
+		defer k.mu.Unlock()
+		k.record.add(Saved, d.Due.Sub(begin), end.Sub(d.Due), d.Site.Name, err)
+		return nil
+	}})
 }
 
 // peersLost counts the lines in the nodes' logs that say so.
@@ -171,11 +266,16 @@ func (ws waits) within(limit time.Duration) float64 {
 	return 100 * float64(late) / float64(len(ws))
 }
 
+func (ws waits) failed() int {
+	answered, _ := slices.BinarySearch(ws, math.Inf(1))
+	return len(ws) - answered
+}
+
 // answerRate returns how many answers came each second in [from, to), whenever they were asked for.
 func (r *Record) answerRate(from, to time.Duration) float64 {
 	var n float64
 	for _, w := range r.Waits {
-		if end := w.At + w.Took; w.Failure == "" && end >= from && end < to {
+		if end := w.At + w.Took; w.Failure == "" && w.Class != Saved && end >= from && end < to {
 			n++
 		}
 	}
@@ -207,22 +307,30 @@ func (o *Overload) print(out io.Writer, r *Record, stages []stage) error {
 		departures = append(departures, "the benchmark could not send its questions in time")
 	}
 	var b strings.Builder
-	fmt.Fprintf(&b, "%sthe %s mix, in JSON; the benchmark has %d cores\n\n", o.title(departures), o.Mix, runtime.GOMAXPROCS(0))
+	fmt.Fprintf(&b, "%sthe %s mix, in JSON, from clients of the kinds %v; the benchmark has %d cores\n\n", o.title(departures), o.Mix, o.Clients, runtime.GOMAXPROCS(0))
 	table := tabwriter.NewWriter(&b, 0, 0, 2, ' ', tabwriter.AlignRight)
-	fmt.Fprintln(table, "load\toffered/s\tanswered/s\tsmall in 250 ms\tin 1 s\trefused\tfailed\tslowest reply s\tpeers lost\tnormal after s\town cores\tsent late s\t")
+	fmt.Fprintln(table, "load\toffered/s\tanswered/s\tsmall in 250 ms\tin 1 s\twide p99 ms\twrite p99 ms\trefused\tfailed\tslowest reply s\tpeers lost\tnormal after s\town cores\tsent late s\t")
 	card := scorecard{figures: []figure{{key: "capacity", about: "capacity, questions a second", value: o.Capacity}}}
 	var answersAtFive, slowestRecovery, lost float64
 	for i, s := range stages {
 		half := (s.from + s.to) / 2 // by when queues have filled, or emptied
 		all, small, answers := r.waits(s.from, s.to, questionClasses...), r.waits(half, s.to, Light), r.answerRate(half, s.to)
-		answered, _ := slices.BinarySearch(all, math.Inf(1))
-		recovery := ""
-		if s.times == normalLoad && i > 0 {
+		load, recovery, wide := fmt.Sprintf("%g×", s.times), "", r.waits(s.from, s.to, wideClasses...)
+		if s.greedy {
+			load = fmt.Sprintf("+%.0f/s greedy", float64(s.greedyAnswers)/(s.to-s.from).Seconds())
+			card.add(figure{key: "greedy_failed", about: "beside a greedy user, others' questions that fail", value: float64(all.failed()), none: true})
+			card.add(figure{
+				key: "greedy_p99", about: "their wide p99, over that without", bar: bar{goal: 2},
+				value: wide.quantile(0.99) / max(1, r.waits(stages[i-1].from, s.from, wideClasses...).quantile(0.99)),
+			})
+		}
+		if i > 0 && stages[i-1].times != normalLoad {
 			recovery, slowestRecovery = number(r.recovery(s)), max(slowestRecovery, r.recovery(s))
 		}
 		lost += float64(s.lost)
-		fmt.Fprintf(table, "%g×\t%.0f\t%.0f\t%.0f%%\t%.0f%%\t%d\t%d\t%.1f\t%d\t%s\t%.1f\t%.1f\t\n", s.times, float64(len(all))/(s.to-s.from).Seconds(), answers,
-			small.within(promptWait), small.within(time.Second), s.refused, len(all)-answered, s.slowest.Seconds(), s.lost, recovery, s.ownCores, s.late.Seconds())
+		fmt.Fprintf(table, "%s\t%.0f\t%.0f\t%.0f%%\t%.0f%%\t%.0f\t%.0f\t%d\t%d\t%.1f\t%d\t%s\t%.1f\t%.1f\t\n", load, float64(len(all))/(s.to-s.from).Seconds(), answers,
+			small.within(promptWait), small.within(time.Second), wide.quantile(0.99), r.waits(s.from, s.to, Saved).quantile(0.99),
+			s.refused, all.failed(), s.slowest.Seconds(), s.lost, recovery, s.ownCores, s.late.Seconds())
 		switch s.times {
 		case 5:
 			answersAtFive = answers
@@ -237,6 +345,8 @@ func (o *Overload) print(out io.Writer, r *Record, stages []stage) error {
 	}
 	card.add(figure{key: "recovery", about: "normal again after, s", value: slowestRecovery, bar: bar{goal: 3}})
 	card.add(figure{key: "peers_lost", about: "peers lost", value: lost, none: true})
+	card.add(figure{key: "writes_failed", about: "live writes that fail", value: float64(r.waits(0, math.MaxInt64, Saved).failed()), none: true})
+	card.add(figure{key: "memory", about: "a node's own memory, GiB", value: float64(r.NodeMemory) / (1 << 30)})
 	if err := card.report(out, b.String()+"\nall stages", r); err != nil {
 		return err
 	}

@@ -3,12 +3,14 @@ package localcluster
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"os"
 	"os/exec"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -25,7 +27,14 @@ type Node struct {
 	// Command is the command line that starts the node.
 	Command []string
 
-	life atomic.Pointer[life]
+	life      atomic.Pointer[life]
+	transport http.RoundTripper
+}
+
+// Secure has the node use a folder of credentials from its next start on. trust must accept those.
+func (n *Node) Secure(credentials string, trust *tls.Config) {
+	n.Command = append(n.Command, "--credentials", credentials)
+	n.URL, n.transport = "https"+strings.TrimPrefix(n.URL, "http"), &http.Transport{TLSClientConfig: trust}
 }
 
 // life is one run of a node's process.
@@ -128,7 +137,7 @@ func (n *Node) ready(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	resp, err := http.DefaultClient.Do(req)
+	resp, err := (&http.Client{Transport: n.transport}).Do(req)
 	if err != nil {
 		return err
 	}
