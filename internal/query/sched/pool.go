@@ -30,7 +30,7 @@ type pool struct {
 	pruned        time.Time
 	alarm         *time.Timer // goes off starvedAfter after it has fallen behind
 	turns         uint64      // counts the tasks that workers have begun
-	busy          int         // workers
+	busy          int         // tasks that have a core
 	closed        bool
 	workers       sync.WaitGroup
 }
@@ -156,10 +156,9 @@ func passedFor(rank time.Duration) time.Duration {
 // idle tells that every task has begun that somebody waits for.
 func (p *pool) idle() bool { return p.behindSince.Load() == nil }
 
-// mayBegin tells whether there is a task, and a core for it.
-func (p *pool) mayBegin() bool {
-	return len(p.queues) > 0 && p.busy < p.owner.cores+int(p.owner.reading.Load())
-}
+func (p *pool) hasCore() bool { return p.busy < p.owner.cores+int(p.owner.reading.Load()) }
+
+func (p *pool) mayBegin() bool { return len(p.queues) > 0 && p.hasCore() }
 
 func (p *pool) signal() {
 	if p.mayBegin() {

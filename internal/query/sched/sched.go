@@ -52,19 +52,16 @@ type Job struct {
 	// from then, and is never refused, since that would waste the earlier parts.
 	Since time.Time
 	Tasks int
-	// queued makes even a light job of one task wait for a worker.
-	queued bool
 	// certain makes it run even if the scheduler is closed meanwhile.
 	certain bool
 	// Run does one task. It is called from many goroutines at once.
 	Run func(task int) error
 }
 
-// Single returns a job of one task. Unless that is very short it waits for a worker, so that a crowd
-// of such jobs cannot take the cores from others.
+// Single returns a job of one task.
 func Single(client string, cost time.Duration, work func() error) Job {
 	run := func(int) error { return work() }
-	return Job{Client: client, Cost: cost, Tasks: 1, queued: cost > time.Millisecond, Run: run}
+	return Job{Client: client, Cost: cost, Tasks: 1, Run: run}
 }
 
 // Scheduler runs jobs. It is safe for concurrent use.
@@ -126,7 +123,7 @@ func (s *Scheduler) Run(ctx context.Context, j Job) error {
 		return nil
 	}
 	p := s.classify(&j)
-	if p == s.light && j.Tasks == 1 && !j.queued {
+	if p == s.light && j.Tasks == 1 && p.takeCore(&j) {
 		return p.runHere(&j)
 	}
 	return p.run(ctx, j)

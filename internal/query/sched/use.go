@@ -15,7 +15,19 @@ const (
 	greedyShare = 0.125
 )
 
-// runHere runs a job of one task in the caller's goroutine.
+// takeCore tells whether a job of one task may skip the queue, and then counts it as running. In an overload, work
+// must wait here and not in Go's own queue, where heartbeats and live writes would stand behind it.
+func (p *pool) takeCore(j *Job) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	free := j.Cost < taskOverhead || p.idle() && p.hasCore()
+	if free {
+		p.busy++
+	}
+	return free
+}
+
+// runHere runs that job in the caller's goroutine.
 func (p *pool) runHere(j *Job) error {
 	began := time.Now()
 	err := p.owner.runTask(j, 0)
@@ -23,6 +35,8 @@ func (p *pool) runHere(j *Job) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.charge(j, took)
+	p.busy--
+	p.signal()
 	return err
 }
 
