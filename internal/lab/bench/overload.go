@@ -2,6 +2,7 @@ package bench
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -55,6 +56,9 @@ type Overload struct {
 	// Duration is that of each overload. Twice as long follows for recovery.
 	Duration time.Duration
 	Seed     uint64
+
+	// smallShare is the part of the mix's processor time that questions about one site take.
+	smallShare float64
 }
 
 // stage is a stretch of one offered load.
@@ -67,9 +71,9 @@ type stage struct {
 	// Of the questions that were due in it: how many met a refusal, and the longest wait for one reply.
 	refused int
 	slowest time.Duration
-	// ownCores is what the benchmark used, and lost how often a node logged that it had lost a peer.
-	ownCores float64
-	lost     int
+	// cores is what the nodes used, ownCores what the benchmark did, and lost how often a node logged that it had lost a peer.
+	cores, ownCores float64
+	lost            int
 	// late is the most by which the benchmark sent a question after it was due.
 	late time.Duration
 }
@@ -117,9 +121,10 @@ func (o *Overload) ask(ctx context.Context, k *costing, stages []stage) error {
 	k.askers = 2 * nodeCores * o.Nodes
 	n := int(200 * o.Duration.Seconds())
 	k.ask(ctx, k.draw(n))
-	if o.Capacity == 0 {
-		o.Capacity = math.Ceil(k.ask(ctx, k.draw(n)).rate)
-	}
+	mix := k.ask(ctx, k.draw(n))
+	o.Capacity = cmp.Or(o.Capacity, math.Ceil(mix.rate))
+	ofOneSite := slices.DeleteFunc(k.draw(n), func(d drawn) bool { return slices.Contains(wideClasses, d.class) })
+	o.smallShare = k.ask(ctx, ofOneSite).cpu * float64(len(ofOneSite)) / (mix.cpu * float64(n))
 	for i := range k.record.Waits {
 		k.record.Waits[i].At = -time.Hour // before any stage, and still checked
 	}
@@ -149,6 +154,7 @@ func (o *Overload) ask(ctx context.Context, k *costing, stages []stage) error {
 		s := &stages[i]
 		fmt.Fprintf(o.Log.Notes, "asking %.0f questions a second\n", s.times*o.Capacity)
 		began, used, lost := time.Now(), CPUSeconds(self), k.peersLost()
+		nodesUsed := CPUSeconds(k.PIDs())
 		if s.greedy {
 			asking.Go(func() error { k.askGreedily(ctx, greedy, s, begin.Add(s.to)); return nil })
 		}
@@ -158,6 +164,7 @@ func (o *Overload) ask(ctx context.Context, k *costing, stages []stage) error {
 			}
 			asking.Go(func() error { k.askPatiently(ctx, s, p, begin); return nil })
 		}
+		s.cores = (CPUSeconds(k.PIDs()) - nodesUsed) / time.Since(began).Seconds()
 		s.ownCores, s.lost = (CPUSeconds(self)-used)/time.Since(began).Seconds(), k.peersLost()-lost
 	}
 	err = asking.Wait()
@@ -309,8 +316,9 @@ func (o *Overload) print(out io.Writer, r *Record, stages []stage) error {
 	var b strings.Builder
 	fmt.Fprintf(&b, "%sthe %s mix, in JSON, from clients of the kinds %v; the benchmark has %d cores\n\n", o.title(departures), o.Mix, o.Clients, runtime.GOMAXPROCS(0))
 	table := tabwriter.NewWriter(&b, 0, 0, 2, ' ', tabwriter.AlignRight)
-	fmt.Fprintln(table, "load\toffered/s\tanswered/s\tsmall in 250 ms\tin 1 s\twide p99 ms\twrite p99 ms\trefused\tfailed\tslowest reply s\tpeers lost\tnormal after s\town cores\tsent late s\t")
+	fmt.Fprintln(table, "load\toffered/s\tanswered/s\tsmall in 250 ms\tin 1 s\twide p99 ms\twrite p99 ms\trefused\tfailed\tslowest reply s\tpeers lost\tnormal after s\tcores\town cores\tsent late s\t")
 	card := scorecard{figures: []figure{{key: "capacity", about: "capacity, questions a second", value: o.Capacity}}}
+	card.add(figure{key: "small_share", about: "of its processor time, questions about one site take, %", value: 100 * o.smallShare})
 	var answersAtFive, slowestRecovery, lost float64
 	for i, s := range stages {
 		half := (s.from + s.to) / 2 // by when queues have filled, or emptied
@@ -328,9 +336,9 @@ func (o *Overload) print(out io.Writer, r *Record, stages []stage) error {
 			recovery, slowestRecovery = number(r.recovery(s)), max(slowestRecovery, r.recovery(s))
 		}
 		lost += float64(s.lost)
-		fmt.Fprintf(table, "%s\t%.0f\t%.0f\t%.0f%%\t%.0f%%\t%.0f\t%.0f\t%d\t%d\t%.1f\t%d\t%s\t%.1f\t%.1f\t\n", load, float64(len(all))/(s.to-s.from).Seconds(), answers,
+		fmt.Fprintf(table, "%s\t%.0f\t%.0f\t%.0f%%\t%.0f%%\t%.0f\t%.0f\t%d\t%d\t%.1f\t%d\t%s\t%.1f\t%.1f\t%.1f\t\n", load, float64(len(all))/(s.to-s.from).Seconds(), answers,
 			small.within(promptWait), small.within(time.Second), wide.quantile(0.99), r.waits(s.from, s.to, Saved).quantile(0.99),
-			s.refused, all.failed(), s.slowest.Seconds(), s.lost, recovery, s.ownCores, s.late.Seconds())
+			s.refused, all.failed(), s.slowest.Seconds(), s.lost, recovery, s.cores, s.ownCores, s.late.Seconds())
 		switch s.times {
 		case 5:
 			answersAtFive = answers
