@@ -14,6 +14,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/base/sleep"
 	"github.com/lacuna-archive/lacuna/internal/peer"
 	"github.com/lacuna-archive/lacuna/internal/placement"
+	"github.com/lacuna-archive/lacuna/internal/query/sched"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
@@ -347,7 +348,7 @@ func (o outcome) retried(again outcome) outcome {
 func (c *call) send(ctx context.Context, a *assignment) outcome {
 	payload := encode(&request{
 		Revision: c.plan.snapshot.Revision, Final: c.final, Background: c.background, Asker: c.asker,
-		Weight: float64(a.rank+c.reporting/rankedShares) / float64(max(1, a.cost)), Shards: a.shards,
+		Weight: float64(sched.Ranked(ctx, a.rank+c.reporting/rankedShares)) / float64(max(1, a.cost)), Shards: a.shards,
 	}, c.body(a.shards))
 	ask := c.service.Transport.Call
 	if a.oneOfMany { // the others show when it is late

@@ -174,7 +174,7 @@ func (e *Service) run(
 	if err := held.Grow(ctx, expected); err != nil {
 		return nil, err
 	}
-	turn.Since = time.Now()
+	turn.Rank, turn.Since = sched.Ranked(ctx, turn.Rank), time.Now()
 	call.body = func(shards []int) message {
 		body := &scanRequest{Question: *q, Metric: r.Metric, Match: r.Match, Sole: len(shards) == len(call.costs)}
 		body.Thinned, body.Ended, body.WithinLives = s.thinned, s.ended, r.WithinLives

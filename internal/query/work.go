@@ -19,6 +19,7 @@ func (e *Service) Run(ctx context.Context, job sched.Job) error {
 	if err := awaitSlot(ctx, max(job.Cost, job.Rank)); err != nil {
 		return err
 	}
+	job.Rank = sched.Ranked(ctx, job.Rank)
 	switch err := e.scheduler.Run(ctx, job); {
 	case errors.Is(err, sched.ErrBusy):
 		return overloaded()

@@ -176,3 +176,16 @@ func TestAWaitEndsWithItsRequestAndAFullQueueRefusesTheGreediest(t *testing.T) {
 		expectEmpty(t, &Scheduler{small: g, wide: g})
 	})
 }
+
+func TestAllWorkOfAWideRequestIsHeavy(t *testing.T) {
+	s := New(1)
+	defer s.Close()
+	for rank, want := range map[time.Duration]*pool{LightCost: s.light, LightCost + 1: s.heavy} {
+		ctx, ticket := s.Begin(t.Context(), "a")
+		err := Admit(ctx, rank)
+		ticket.Done()
+		if err != nil || s.classify(&Job{Rank: Ranked(ctx, 0)}) != want {
+			t.Errorf("after a slot for %v, a cheap job is in the other class: %v", rank, err)
+		}
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -11,6 +12,7 @@ import (
 type Ticket struct {
 	scheduler *Scheduler
 	user      string
+	wide      atomic.Bool
 
 	mu      sync.Mutex // is held while it waits
 	slot    *claim
@@ -36,6 +38,7 @@ func Admit(ctx context.Context, rank time.Duration) error {
 	needed, wide := t.scheduler.small, t.scheduler.wide
 	if rank > LightCost {
 		needed = wide
+		t.wide.Store(true)
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -50,6 +53,16 @@ func Admit(ctx context.Context, rank time.Duration) error {
 	t.slot, err = needed.enter(ctx, t.user)
 	t.refused = errors.Is(err, ErrBusy)
 	return err
+}
+
+// Ranked returns the rank for some work of the request that ctx carries. All work of a wide one is heavy, also if a replica
+// estimates it lower. In an overload it would otherwise take the cores from small ones.
+func Ranked(ctx context.Context, rank time.Duration) time.Duration {
+	t, _ := ctx.Value(ticketKey{}).(*Ticket)
+	if t == nil || !t.wide.Load() {
+		return rank
+	}
+	return max(rank, 2*LightCost)
 }
 
 // Done gives the slot back. What remains of the request needs none, and is not refused for want of one.
