@@ -112,6 +112,10 @@ func (t *Tile) Lane(dst []int32, before int32, lane int) {
 func (t *Tile) laneNibbles(changes []int32, lane uint) {
 	stride := padded(t.lanes) >> 3
 	masks, nibbles, steps := t.masks[:len(t.masks)+8], t.changes, t.steps
+	if accelerated {
+		oneLaneKernel(&changes[0], &masks[0], &nibbles[0], steps, stride, len(changes), int(lane), 2*len(nibbles)-1)
+		return
+	}
 	all, below, at := uint64(1)<<(8*stride)-1, uint64(1)<<lane-1, 0
 	for r := range changes {
 		mask := binary.LittleEndian.Uint64(masks[r*stride:]) & all

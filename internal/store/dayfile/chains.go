@@ -122,15 +122,23 @@ func (g *Group) readChains() error {
 	r, lanes := codec.Reader{B: b}, g.entry.Lanes()
 	n := readCounts(&r, c.begins[:lanes+1], 1, int64(lanes+8*len(b)))
 	c.spans = g.readSpans(&r, c.spans, n)
-	for lane := 0; lane < lanes && r.Err() == nil; lane++ {
-		for i, lengths := c.begins[lane]+1, c.spans[n:]; i < c.begins[lane+1]; i++ {
-			if c.spans[i] < c.spans[i-1]+lengths[i-1] {
-				r.Fail()
-			}
-		}
+	if r.Err() == nil && !inOrder(c.spans[:n], c.spans[n:], c.begins[1:lanes]) {
+		r.Fail()
 	}
 	c.read, c.lasts, c.filled, c.marked = r.Err() == nil, r.B, buffers.Sized(c.filled, n), [MaxLanes]bool{}
 	return g.failure(r.Err())
+}
+
+// inOrder tells whether a chain begins before the end of the last only where a lane begins.
+func inOrder(firsts, slots, begins []int64) bool {
+	var falls, end int64
+	for i, first := range firsts {
+		falls, end = falls-(first-end)>>63, first+slots[i]
+	}
+	for _, i := range begins {
+		falls += (firsts[i] - firsts[i-1] - slots[i-1]) >> 63
+	}
+	return falls == 0
 }
 
 // Chains gives the chains of each lane of rows or columns, in time order. They last until the next call.

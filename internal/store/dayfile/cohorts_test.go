@@ -199,6 +199,22 @@ func randomCohort(r *rand.Rand, metric uint32, day int64, readings int) (c cohor
 	return c
 }
 
+// twin returns another metric of the same machines, which is read at the same times.
+func (c *cohort) twin(r *rand.Rand, metric uint32) (other cohort) {
+	values := valueMaker(r)
+	for i, id := range c.ids {
+		id, facts := model.NewSourceID(metric, id.Machine()), slices.Clone(c.facts[i])
+		for j := range facts {
+			facts[j].Source, facts[j].Values = id, slices.Clone(facts[j].Values)
+		}
+		values(facts)
+		if r.IntN(8) > 0 {
+			other.add(id, c.declared[i], facts)
+		}
+	}
+	return other
+}
+
 // simulated returns some time of a simulated federation, with a cohort for each slice of a site.
 func simulated(t testing.TB, machines int, span model.Span, metrics ...sim.Metric) (cohorts []cohort, readings int) {
 	for i, metric := range metrics {

@@ -17,7 +17,7 @@ import (
 	"github.com/lacuna-archive/lacuna/model"
 )
 
-var seeds = flag.Int("seeds", 400, "how many random parts to try")
+var seeds = flag.Int("seeds", 200, "how many random parts to try")
 
 // checkPart compares a part with what was written, and audits it. It counts the sorts of group in seen.
 func checkPart(t *testing.T, r *rand.Rand, part []byte, day int64, cohorts []cohort, seen map[string]int) {
@@ -78,7 +78,8 @@ func checkLane(t *testing.T, r *rand.Rand, g *Group, lane int, want []model.Fact
 func tryRandomPart(t *testing.T, seed uint64, seen map[string]int) {
 	r := rand.New(rand.NewPCG(seed, 1))
 	day := pick(r, int64(0), someDay, someDay, model.MaxTime-400*model.Day)
-	cohorts := []cohort{randomCohort(r, 0, day, 500), randomCohort(r, pick(r, uint32(1), math.MaxUint32), day, 20_000)}
+	cohorts := []cohort{randomCohort(r, 0, day, 500), randomCohort(r, 1, day, 20_000)}
+	cohorts = append(cohorts, cohorts[1].twin(r, pick(r, uint32(2), math.MaxUint32)))
 	part := written(t, day, cohorts...)
 	checkPart(t, r, part, day, cohorts, seen)
 

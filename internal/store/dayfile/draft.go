@@ -17,7 +17,9 @@ type draft struct {
 	held heldLanes
 	// out has the bytes of the part that have not been passed on, and heads those of the metric's heads.
 	out, heads []byte
-	sealedTo   int // in out
+	sealedTo   int   // in out
+	written    int64 // before out
+	shared     map[sharedKey]extent
 
 	// These are of the group that is being made.
 	entry    Entry
@@ -38,12 +40,12 @@ type draft struct {
 	settling settling
 
 	// Any step may use these.
-	numbers, bytes []byte
-	ints           []int64
-	offsets        []int32
-	floats         []float64
-	sums           []exact.Sum
-	chains         []model.Chain
+	numbers, planes, bytes []byte
+	ints                   []int64
+	offsets                []int32
+	floats                 []float64
+	sums                   []exact.Sum
+	chains                 []model.Chain
 }
 
 // begin begins a group.
@@ -54,11 +56,19 @@ func (d *draft) begin(kind Kind, lanes []*lane) {
 	}
 	d.entry = Entry{Kind: kind, Period: lanes[0].period, Members: membersOf(d.bytes)}
 	d.head.setLanes(len(lanes))
-	d.lanes, d.ends, d.blocks, d.sealedTo, d.headFrom = append(d.lanes[:0], lanes...), d.ends[:0], d.blocks[:0], len(d.out), len(d.heads)
+	d.lanes, d.blocks = append(d.lanes[:0], lanes...), d.blocks[:0]
+	d.beginBody()
 	for r := Record(0); r < levelRecords && kind == Loose; r++ {
 		d.seal()
 	}
 }
+
+func (d *draft) beginBody() {
+	d.entry.body.size, d.ends, d.sealedTo, d.headFrom = 0, d.ends[:0], len(d.out), len(d.heads)
+}
+
+// position returns where in the part the next byte goes.
+func (d *draft) position() int64 { return d.written + int64(len(d.out)) }
 
 // seal ends a record of the body, which is absent if it has no bytes.
 func (d *draft) seal() {
@@ -155,51 +165,6 @@ func (d *draft) writeFigure(f Figure) {
 		}
 		d.seal()
 	}
-}
-
-// writeJitter finds each lane's phase and reach, and writes a record for each that has a reach.
-func (d *draft) writeJitter() {
-	for i, l := range d.lanes {
-		phase, even := l.evenPhase()
-		d.phase[i], d.reach[i] = int32(phase), 0
-		if !even {
-			d.phase[i], d.reach[i] = d.writeOffsets(l)
-		}
-	}
-}
-
-func (d *draft) writeOffsets(l *lane) (phase, reach int32) {
-	d.ints = l.appendTimes(d.ints[:0])
-	rest := d.ints
-	for _, s := range l.filled {
-		begins := d.head.Start + int64(s.From)*d.head.Width
-		for i := range rest[:s.To-s.From] {
-			rest[i], begins = rest[i]-begins, begins+d.head.Width
-		}
-		rest = rest[s.To-s.From:]
-	}
-	earliest, latest := vector.Bounds(d.ints)
-	if earliest == latest {
-		return int32(earliest), 0
-	}
-	first := l.filled[0].From
-	rows := l.filled[len(l.filled)-1].To - first
-	d.offsets, d.bytes, rest = buffers.Sized(d.offsets, rows), buffers.Sized(d.bytes, rows), d.ints
-	clear(d.offsets)
-	for _, s := range l.filled {
-		vector.Narrow(d.offsets[s.From-first:], rest[:s.To-s.From], 1, earliest)
-		rest = rest[s.To-s.From:]
-	}
-	d.out = appendUvarints(d.out, first, rows)
-	for left := latest - earliest; left > 0; left >>= 8 {
-		vector.Pack(d.bytes, d.offsets, 0, 8)
-		d.out = codec.AppendCoded(d.out, d.bytes)
-		for i := 0; i < rows && left>>8 > 0; i++ {
-			d.offsets[i] >>= 8
-		}
-	}
-	d.seal()
-	return int32(earliest), int32(latest - earliest)
 }
 
 // writeNumbers writes a record of numbers for each page.

@@ -22,6 +22,7 @@ type readingRoom struct {
 	heights         []int32
 	codes           []byte
 	chains          []model.Chain
+	sums            []exact.Sum
 	column          Column
 	tile            *vector.Tile
 }

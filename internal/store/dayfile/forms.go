@@ -2,7 +2,6 @@ package dayfile
 
 import (
 	"encoding/binary"
-	"math"
 
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
 	"github.com/lacuna-archive/lacuna/internal/base/vector"
@@ -57,79 +56,6 @@ func gcd(a, b int64) int64 {
 		a, b = b, a%b
 	}
 	return max(a, -a)
-}
-
-// The forms of some sums.
-const (
-	scaledSums = iota
-	anySums
-)
-
-// appendSums appends sums without rounding. Their number is not recorded.
-func appendSums(dst []byte, sums []exact.Sum) []byte {
-	var room [PageLanes]int64
-	if len(sums) > 1 && len(sums) <= len(room) {
-		if s, ok := scaleSums(room[:len(sums)], sums); ok {
-			return codec.AppendList(s.append(append(dst, scaledSums)), room[:len(sums)])
-		}
-	}
-	dst = append(dst, anySums)
-	for _, sum := range sums {
-		dst = sum.Append(dst)
-	}
-	return dst
-}
-
-// scaleSums turns up to a page of sums into integers of one scale, if they are short decimals.
-func scaleSums(ints []int64, sums []exact.Sum) (s scale, ok bool) {
-	var own [PageLanes]int
-	for i, sum := range sums {
-		digits, places, ok := sum.Decimal()
-		if !ok {
-			return s, false
-		}
-		ints[i], own[i], s.places = int64(digits), places, max(s.places, places)
-	}
-	for i := range ints {
-		digits := float64(ints[i]) * exact.Power(s.places-own[i])
-		if math.Abs(digits) >= mostDigits {
-			return s, false
-		}
-		ints[i], s.factor = int64(digits), gcd(s.factor, int64(digits))
-	}
-	s.factor = max(s.factor, 1)
-	for i := 0; i < len(ints) && s.factor > 1; i++ {
-		ints[i] /= s.factor
-	}
-	return s, true
-}
-
-// readSums fills dst with what appendSums wrote.
-func readSums(r *codec.Reader, dst []exact.Sum) {
-	var ints [PageLanes]int64
-	switch form := r.Byte(); {
-	case form == scaledSums && len(dst) <= len(ints):
-		s, list := readScale(r), r.List(len(dst))
-		list.Unpack(ints[:len(dst)], 0)
-		for i, n := range ints[:len(dst)] {
-			dst[i] = exact.Decimal(n*s.factor, s.places)
-		}
-	case form == anySums:
-		for i := range dst {
-			dst[i] = readSum(r)
-		}
-	default:
-		r.Fail()
-	}
-}
-
-func readSum(r *codec.Reader) exact.Sum {
-	sum, n := exact.Read(r.B)
-	if n == 0 {
-		r.Fail()
-	}
-	r.B = r.B[n:]
-	return sum
 }
 
 // readLanes passes over the packed numbers of one page, and returns them.

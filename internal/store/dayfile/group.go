@@ -240,33 +240,51 @@ func (g *Group) Bytes(r Record) ([]byte, error) {
 	return b[:len(b)-crcSize], nil
 }
 
-// Verify reads all the group's bytes afresh, and checks every checksum. Bytes that were returned before do not last.
-func (g *Group) Verify() error { return g.stream(func([]byte) {}) }
+// Verify reads all the group's bytes afresh, with those that it shares, and checks every checksum. Bytes that were returned
+// before do not last.
+func (g *Group) Verify() error { return g.stream(func([]byte) {}, func(uint32, jitterRecord) {}) }
 
-// stream is Verify, and hands over each record of the body with its checksum.
-func (g *Group) stream(visit func(record []byte)) error {
+// stream is Verify, and hands over each record of the body: a machine's jitter to one function, and the rest to another.
+func (g *Group) stream(visit func(record []byte), visitJitter func(uint32, jitterRecord)) error {
 	g.Open(g.file, g.entry)
 	g.headsOf = nil
 	h, err := g.Head()
 	if err != nil {
 		return err
 	}
-	for r := range h.records {
-		x, err := g.place(r)
-		if err == nil && x.size > 0 && g.find(x) == nil {
-			g.forget()
-			err = g.read(extent{x.at, max(x.size, min(g.entry.body.end()-x.at, streamed))})
-		}
-		if err == nil {
-			_, err = g.Bytes(r)
-		}
+	for r, lane := Record(0), 0; r < h.records; r++ {
+		b, err := g.nextBytes(r)
 		if err != nil {
 			return err
 		}
-		visit(g.find(x))
+		if r < h.jitter || r >= h.numbers {
+			visit(b)
+			continue
+		}
+		j, err := g.resolve(b)
+		if err != nil {
+			return err
+		}
+		for h.jitterRecord(lane+1) <= r {
+			lane++
+		}
+		visitJitter(g.entry.Members.Machine(lane), j)
 	}
 	if g.endOf(h.records-1) != g.entry.body.size {
 		return g.malformed()
 	}
 	return nil
+}
+
+// nextBytes is Bytes for a pass through all records. It reads ahead, and lets go of those before.
+func (g *Group) nextBytes(r Record) ([]byte, error) {
+	x, err := g.place(r)
+	if err == nil && x.size > 0 && g.find(x) == nil {
+		g.forget()
+		err = g.read(extent{x.at, max(x.size, min(g.entry.body.end()-x.at, streamed))})
+	}
+	if err != nil {
+		return nil, err
+	}
+	return g.Bytes(r)
 }

@@ -23,8 +23,9 @@ type Head struct {
 	Factor int64
 	Steps  vector.Steps
 
-	pages [MaxLanes / PageLanes]Page
-	ends  codec.List // in the body, of each record after the levelRecords
+	pages      [MaxLanes / PageLanes]Page
+	ends       codec.List // in the body, of each record after the levelRecords
+	beforeEnds []byte
 	// The first record of each sort, and the number of all.
 	figures, readings, jitter, numbers, records Record
 	pageRecords                                 int // a page's checkpoints and tiles
@@ -117,8 +118,14 @@ func (h *Head) parse(b []byte, e *Entry, day int64) error {
 		h.Pages[i].parse(&r, e.Kind)
 	}
 	h.layOut(e)
-	h.ends = r.List(int(h.records - levelRecords))
+	h.readEnds(&r, b)
 	return r.Err()
+}
+
+// readEnds reads the last part of some head.
+func (h *Head) readEnds(r *codec.Reader, head []byte) {
+	h.beforeEnds = head[:len(head)-len(r.B)]
+	h.ends = r.List(int(h.records - levelRecords))
 }
 
 func (p *Page) parse(r *codec.Reader, kind Kind) {

@@ -87,9 +87,9 @@ func (g *Group) parseLoose(b []byte) error {
 	l.blocks, l.sums = buffers.Sized(l.blocks, n), buffers.Sized(l.sums, n)
 	readSums(&r, l.sums)
 	g.room.extremes = r.Values(g.room.extremes[:0], 2*n)
-	h.readings, h.numbers = levelRecords, levelRecords+Record(n)
+	h.readings, h.jitter, h.numbers = levelRecords, levelRecords+Record(n), levelRecords+Record(n)
 	h.records = h.numbers + Record(len(h.Pages))
-	h.ends = r.List(int(h.records - levelRecords))
+	h.readEnds(&r, b)
 	for i, day := 0, g.file.day; i < n && r.Err() == nil; i++ {
 		first, last, count := times.At(i), times.At(n+i), readings.At(i)
 		if first < 0 || first > last || last >= model.Day || count < 1 || count > looseReadings {

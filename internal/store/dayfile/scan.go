@@ -3,10 +3,8 @@ package dayfile
 import (
 	"cmp"
 	"math"
-	"math/bits"
 	"sort"
 
-	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
 	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/model/exact"
@@ -45,45 +43,6 @@ func (g *Group) Tile(t *vector.Tile, page, tile int) error {
 		return g.malformed()
 	}
 	return nil
-}
-
-// jitter is the offsets that were decoded last.
-type jitter struct {
-	lane    int
-	offsets []int32
-	plane   []byte
-}
-
-// Offsets returns a lane's offset in each row. They last until the next call.
-func (g *Group) Offsets(lane int) ([]int32, error) {
-	j := &g.jitter
-	h, err := g.Head()
-	if err != nil || j.lane == lane {
-		return j.offsets, err
-	}
-	j.lane, j.offsets = -1, buffers.Sized(j.offsets, h.Rows)
-	clear(j.offsets)
-	reach := uint32(laneOf(h.Pages[lane/PageLanes].Reach, lane))
-	if reach == 0 {
-		return j.offsets, nil
-	}
-	b, err := g.Bytes(h.jitterRecord(lane))
-	if err != nil {
-		return nil, err
-	}
-	r := codec.Reader{B: b}
-	offsets := j.offsets[r.Int(h.Rows):]
-	offsets = offsets[:r.Int(len(offsets))]
-	for shift := 0; shift < bits.Len32(reach); shift += 8 {
-		for i, x := range codec.ReadCoded(&r, &j.plane, len(offsets))[:len(offsets)] {
-			offsets[i] |= int32(x) << (shift & 31)
-		}
-	}
-	if r.Err() != nil {
-		return nil, g.malformed()
-	}
-	j.lane = lane
-	return j.offsets, nil
 }
 
 // WholeDay stands for all blocks together.

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
 	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/model"
@@ -93,17 +94,16 @@ func (h *hourCodes) addTo(to *vector.Sums, at, from, n int, s scale) {
 	}
 }
 
-// areaWithin returns the area of columns from the beginning of an hour to that of one of its slots, or to its end.
-func (g *Group) areaWithin(record []byte, slot, hourSlots int) (exact.Sum, error) {
-	if slot == 0 || len(record) == 0 {
-		return exact.Sum{}, nil
+// areasWithin gives the areas of columns from the beginning of an hour to the ends of its slots, from some slot on.
+func (g *Group) areasWithin(dst []exact.Sum, hour, first int) error {
+	b, err := g.Bytes(levelRecords + Record(hour))
+	if err != nil || len(b) == 0 {
+		clear(dst)
+		return err
 	}
-	width := len(record) / hourSlots
-	area, n := exact.Read(record[(slot-1)*width:][:width])
-	if n == 0 || area.IsInf() {
-		return area, g.malformed()
-	}
-	return area, nil
+	r := codec.Reader{B: b}
+	readSomeSums(&r, dst, first, int(model.Hour/g.entry.Period))
+	return g.failure(r.Err())
 }
 
 // AreasBefore sets dst[i] to the area from midnight to the beginning of slots[i], for a group with totals. The slots rise,
@@ -151,15 +151,10 @@ func (g *Group) columnAreasBefore(dst []exact.Sum, slots []int, hourSlots int) e
 		if slot == hour*hourSlots {
 			continue
 		}
-		record, err := g.Bytes(levelRecords + Record(hour))
-		if err != nil {
+		if err := g.areasWithin(dst[i:i+1], hour, slot-hour*hourSlots-1); err != nil {
 			return err
 		}
-		area, err := g.areaWithin(record, slot-hour*hourSlots, hourSlots)
-		if err != nil {
-			return err
-		}
-		dst[i] = before.Add(area)
+		dst[i] = dst[i].Add(before)
 	}
 	return nil
 }
@@ -189,21 +184,14 @@ func (g *Group) AddLevels(to *vector.Sums, firstSlot int) error {
 
 // addColumnLevels is [hourCodes.addTo] for an hour of columns.
 func (g *Group) addColumnLevels(to *vector.Sums, at, from, n, hour int) error {
-	hourSlots := int(model.Hour / g.entry.Period)
-	record, err := g.Bytes(levelRecords + Record(hour))
-	if err != nil || len(record) == 0 {
+	g.room.sums = buffers.Sized(g.room.sums, 1+from+n)
+	before, first := g.room.sums, max(from, 1) // the area before each slot
+	before[0] = exact.Sum{}
+	if err := g.areasWithin(before[first:], hour, first-1); err != nil {
 		return err
 	}
-	var before exact.Sum
-	for i := range n + 1 {
-		area, err := g.areaWithin(record, from+i, hourSlots)
-		if err != nil {
-			return err
-		}
-		if i > 0 {
-			to.Add(at+i-1, area.Add(before.Neg()))
-		}
-		before = area
+	for i := range n {
+		to.Add(at+i, before[from+i+1].Add(before[from+i].Neg()))
 	}
 	return nil
 }

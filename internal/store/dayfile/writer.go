@@ -24,9 +24,9 @@ const (
 // Writer streams a part. It holds one group's readings, and one metric's heads. After an error it writes no more.
 type Writer struct {
 	*draft
-	to      io.Writer
-	err     error
-	written int64
+	to     io.Writer
+	err    error
+	taking taking
 
 	metric, listed uint32 // that which is being written, and the last in the index
 	bodies         int64  // where those of the metric begin
@@ -41,7 +41,7 @@ var drafts = sync.Pool{New: func() any { return new(draft) }}
 // NewWriter begins the part of the day that begins at some time.
 func NewWriter(to io.Writer, day int64) *Writer {
 	d := drafts.Get().(*draft)
-	d.day, d.out, d.heads = day, append(d.out[:0], Magic...), d.heads[:0]
+	d.day, d.out, d.heads, d.written, d.shared = day, append(d.out[:0], Magic...), d.heads[:0], 0, map[sharedKey]extent{}
 	return &Writer{draft: d, to: to, bodies: int64(len(Magic))}
 }
 
@@ -49,6 +49,7 @@ func NewWriter(to io.Writer, day int64) *Writer {
 // an item for each. Facts yields a source's runs in time order, and its marks and ends; it may reuse their memory after
 // each. A source without facts is left out.
 func (w *Writer) AddCohort(ids []model.SourceID, declared []Declared, facts func(i int) iter.Seq2[model.Fact, error]) error {
+	take := w.takeFact
 	for i := 0; i < len(ids) && w.err == nil; i++ {
 		if i > 0 && (ids[i] <= ids[i-1] || ids[i].Metric() != w.metric) {
 			return w.fail(fmt.Errorf("source %d is out of order in its cohort", ids[i]))
@@ -58,7 +59,10 @@ func (w *Writer) AddCohort(ids []model.SourceID, declared []Declared, facts func
 		if len(declared) > 0 {
 			l.declared = declared[i]
 		}
-		if w.fail(w.take(l, facts(i))) == nil && (i == len(ids)-1 || w.held.full()) {
+		w.taking = taking{lane: l, free: w.day}
+		facts(i)(take)
+		w.endLane()
+		if w.err == nil && (i == len(ids)-1 || w.held.full()) {
 			w.writeHeld()
 		}
 	}
@@ -71,56 +75,67 @@ func (w *Writer) fail(err error) error {
 	return w.err
 }
 
-// take gives a lane its facts. One with more readings than any beat allows becomes a group by itself, as they come.
-func (w *Writer) take(l *lane, facts iter.Seq2[model.Fact, error]) error {
-	var numberer codec.Numberer
-	alone, free := false, w.day
-	for f, err := range facts {
-		if err != nil {
-			return err
-		}
-		l.period = cmp.Or(l.period, f.Period)
-		if f.Kind != model.Run {
-			l.marks = append(l.marks, f)
-			continue
-		}
-		if f.Len() == 0 || f.Period != l.period || f.Time < free || f.Last() >= w.day+model.Day {
-			return fmt.Errorf("the run of source %d at %d is empty, out of order, outside the day or of another period", l.id, f.Time)
-		}
-		free = f.Last() + 1
-		for at := 0; at < f.Len() && w.err == nil; at += mostRows {
-			w.held.keep(l, &f, at, min(at+mostRows, f.Len()))
-			if len(l.values) <= mostRows {
-				continue
+// taking is a lane that is being given its facts.
+type taking struct {
+	*lane
+	free int64 // the end of the slot of its last reading
+	// A lane with more readings than any beat allows is a group by itself, and is written as they come.
+	alone    bool
+	numberer codec.Numberer
+}
+
+// takeFact gives the lane its next fact, and tells whether all is well.
+func (w *Writer) takeFact(f model.Fact, err error) bool {
+	l := &w.taking
+	l.period = cmp.Or(l.period, f.Period)
+	switch {
+	case w.fail(err) != nil:
+	case l.period < 1 || l.period > model.MaxTime:
+		w.err = fmt.Errorf("the period of source %d is out of range", l.id)
+	case f.Kind != model.Run:
+		l.marks = append(l.marks, f)
+	case f.Len() == 0 || f.Period != l.period || f.Time < l.free || f.Last() >= w.day+model.Day:
+		w.err = fmt.Errorf("the run of source %d at %d is empty, out of order, outside the day or of another period", l.id, f.Time)
+	default:
+		l.free = model.Floor(f.Last(), f.Period) + f.Period
+		for at := 0; at < f.Len(); at += mostRows {
+			w.held.keep(l.lane, &f, at, min(at+mostRows, f.Len()))
+			if len(l.values) > mostRows {
+				w.spill()
 			}
-			if !alone {
-				l.step = codec.UsualStep(l.runs, len(l.values), l.period)
-				alone, numberer, w.numbers = true, codec.NewNumberer(w.day, l.period, l.step), w.numbers[:0]
-				w.begin(Loose, []*lane{l})
-			}
-			w.spill(l, &numberer)
 		}
 	}
-	if alone {
-		w.spill(l, &numberer)
-		w.numbers = numberer.Finish(w.numbers, l.marks)
+	return w.err == nil
+}
+
+// spill writes out the readings that the lane has so far, in a group of its own.
+func (w *Writer) spill() {
+	l := &w.taking
+	if !l.alone {
+		l.step = codec.UsualStep(l.runs, len(l.values), l.period)
+		l.alone, l.numberer, w.numbers = true, codec.NewNumberer(w.day, l.period, l.step), w.numbers[:0]
+		w.begin(Loose, []*lane{l.lane})
+	}
+	w.writeBlocks(l.lane)
+	w.entry.Readings += int64(len(l.values))
+	w.numbers = l.numberer.Append(w.numbers, l.runs)
+	w.held.empty(l.lane)
+	w.flush(streamed)
+}
+
+// endLane follows the lane's last fact.
+func (w *Writer) endLane() {
+	l := &w.taking
+	if l.alone {
+		w.spill()
+		w.numbers = l.numberer.Finish(w.numbers, l.marks)
 		w.sealNumbers([]int64{l.step}, []int64{0})
 		w.writeLooseHead([]int64{int64(len(w.blocks))})
 		w.list(w.finish())
 	}
-	if alone || l.period == 0 {
+	if l.alone || len(l.runs)+len(l.marks) == 0 {
 		w.held.drop()
 	}
-	return nil
-}
-
-// spill writes out the readings that a lane by itself has so far.
-func (w *Writer) spill(l *lane, numberer *codec.Numberer) {
-	w.writeBlocks(l)
-	w.entry.Readings += int64(len(l.values))
-	w.numbers = numberer.Append(w.numbers, l.runs)
-	w.held.empty(l)
-	w.flush(streamed)
 }
 
 // writeHeld makes groups of the lanes that are held.
@@ -167,13 +182,16 @@ func (w *Writer) Copy(g *Group) error {
 		return w.fail(errors.New("a group of another day cannot be copied"))
 	}
 	w.turnTo(g.entry.Metric)
+	w.entry = *g.entry
+	w.beginBody()
 	err := g.stream(func(record []byte) {
 		w.out = append(w.out, record...)
+		w.seal()
 		w.flush(streamed)
-	})
+	}, w.sealJitter)
 	if w.fail(err) == nil {
-		w.heads = append(w.heads, g.heads.get(g.entry.head)...)
-		w.list(g.entry)
+		w.heads = append(w.heads, g.head.beforeEnds...)
+		w.list(w.finish())
 	}
 	return w.err
 }
@@ -210,12 +228,12 @@ func (w *Writer) endMetric() {
 	if w.groups == 0 {
 		return
 	}
-	bodies := w.written + int64(len(w.out)) - w.bodies
+	bodies := w.position() - w.bodies
 	w.out = append(w.out, w.heads...)
 	begin := len(w.out)
 	w.out = sealed(append(appendUvarints(w.out, w.groups), w.contents...), begin)
 	w.index = appendUvarints(w.index, int(w.metric-w.listed), int(bodies), len(w.heads), len(w.out)-begin)
-	w.metrics, w.listed, w.bodies = w.metrics+1, w.metric, w.written+int64(len(w.out))
+	w.metrics, w.listed, w.bodies = w.metrics+1, w.metric, w.position()
 	w.groups, w.contents, w.heads = 0, w.contents[:0], w.heads[:0]
 }
 
@@ -231,8 +249,9 @@ func (w *Writer) Close() (size int64, _ error) {
 	index := w.out[begin:]
 	w.out = le.AppendUint32(le.AppendUint32(w.out, uint32(len(index))), codec.Checksum(index))
 	w.flush(0)
+	size, err := w.written, w.err
+	w.shared = nil
 	drafts.Put(w.draft)
-	err := w.err
-	w.draft, w.err = nil, fs.ErrClosed
-	return w.written, err
+	*w = Writer{err: fs.ErrClosed}
+	return size, err
 }

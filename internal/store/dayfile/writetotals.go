@@ -23,9 +23,10 @@ type levels struct {
 	sums                    []exact.Sum
 	hourly                  [dayHours]Hour
 
-	slots   []int32   // of each reading, lane after lane
-	changes []float64 // of columns, slot after slot
-	places  []int32   // of the next change of each slot
+	slots []int32 // of each reading, lane after lane
+	// For columns, these have the terms of each slot of an hour, and how many they are.
+	terms  []float64
+	counts []int32
 }
 
 // writeLevels writes the records that need no head, and the totals of columns. It takes the span of all chains.
@@ -43,8 +44,8 @@ func (d *draft) writeLevels(span model.Span) {
 		d.writeHours()
 	}
 	d.seal()
-	// Within an hour, a part is seldom all that a day has, and its settled figures would be most of its bytes.
-	if e.HasTotals && span.Length() > model.Hour {
+	// With up to an hour for each lane, a part is seldom all that a day has, and its settled figures would be most of its bytes.
+	if e.HasTotals && e.Readings*d.head.Width > int64(len(d.lanes))*model.Hour {
 		d.settle()
 	}
 	d.seal()
@@ -93,14 +94,10 @@ func (d *draft) addUpRows() {
 	clear(changes)
 	for _, l := range d.lanes {
 		v.slots = d.appendSlots(v.slots[:0], l)
-		ints, slots, factor := l.ints, v.slots, l.factor
+		done := 0
 		for _, s := range l.filled {
-			n, standing := s.To-s.From, int64(0)
-			for i, slot := range slots[:n] {
-				changes[slot], standing = changes[slot]+(ints[i]-standing)*factor, ints[i]
-			}
-			changes[slots[n-1]+1] -= standing * factor
-			ints, slots = ints[n:], slots[n:]
+			addChanges(changes, v.slots[done:][:s.To-s.From], l.ints[done:], l.factor)
+			done += s.To - s.From
 		}
 	}
 	var level int64
@@ -114,51 +111,84 @@ func (d *draft) addUpRows() {
 	}
 }
 
-// addUpColumns sorts the values by their slots, so that a kernel can add those of each. Where a reading may stand for
-// several slots, it is added at its own, and taken off after its last.
+// addChanges adds how a chain changes the level in the slot of each of its readings, and after the last.
+// Inlined, its loop would run out of registers.
+//
+//go:noinline
+func addChanges(changes []int64, slots []int32, ints []int64, factor int64) {
+	var standing int64
+	for i, n := range ints[:len(slots)] {
+		changes[slots[i]] += n*factor - standing
+		standing = n * factor
+	}
+	changes[slots[len(slots)-1]+1] -= standing
+}
+
+// addUpColumns sorts the values by their slots, an hour at a time, so that a kernel can add those of each. Where a reading
+// may stand for several slots, it adds up changes instead: each reading then takes off the one before.
 func (d *draft) addUpColumns() {
 	v, stands := &d.levels, d.entry.Bridge > 1
-	n := v.hours * v.hourSlots
-	v.slots = v.slots[:0]
+	stride := 2*len(d.lanes) | 1
+	v.sums, v.terms = buffers.Sized(v.sums, v.hours*v.hourSlots+1), buffers.Sized(v.terms, v.hourSlots*stride)
+	v.slots, v.counts = v.slots[:0], buffers.Sized(v.counts, v.hourSlots)
+	clear(v.sums)
 	for _, l := range d.lanes {
 		v.slots = d.appendSlots(v.slots, l)
-	}
-	v.places, v.sums = buffers.Sized(v.places, n+2), buffers.Sized(v.sums, n)
-	clear(v.places)
-	d.eachTerm(stands, func(slot int32, _ float64) { v.places[slot+1]++ })
-	for i := range n + 1 {
-		v.places[i+1] += v.places[i]
-	}
-	v.changes = buffers.Sized(v.changes, int(v.places[n+1]))
-	d.eachTerm(stands, func(slot int32, term float64) {
-		v.changes[v.places[slot]] = term
-		v.places[slot]++
-	})
-	var begin int32
-	for slot, end := range v.places[:n] {
-		v.sums[slot], begin = exact.Total(v.changes[begin:end]), end
-		if stands && slot > 0 {
-			v.sums[slot] = v.sums[slot].Add(v.sums[slot-1])
+		if stands {
+			d.liftBetween(l.chains)
 		}
-		hour := &v.hourly[v.first+slot/v.hourSlots]
-		hour.Area = hour.Area.Add(v.sums[slot])
+	}
+	var done [MaxLanes]int
+	for hour := range v.hours {
+		first, slots := hour*v.hourSlots, v.slots
+		clear(v.counts)
+		for i, l := range d.lanes {
+			n := len(l.values)
+			if next := max(done[i], 1); stands {
+				v.deal(slots[next:n], l.values[next-1:], -1, first, stride)
+			}
+			done[i] += v.deal(slots[done[i]:n], l.values[done[i]:], 1, first, stride)
+			slots = slots[n:]
+		}
+		area := &v.hourly[v.first+hour].Area
+		for i, n := range v.counts {
+			level := exact.Total(v.terms[i*stride:][:n]).Add(v.sums[first+i])
+			if stands && first+i > 0 {
+				level = level.Add(v.sums[first+i-1])
+			}
+			v.sums[first+i], *area = level, area.Add(level)
+		}
 	}
 }
 
-func (d *draft) eachTerm(stands bool, visit func(slot int32, term float64)) {
-	slots := d.levels.slots
-	for _, l := range d.lanes {
-		for i, value := range l.values {
-			visit(slots[i], value)
-		}
-		for c, i := 0, 0; stands && c < len(l.filled); c, i = c+1, i+1 {
-			for last := i + l.filled[c].To - l.filled[c].From - 1; i < last; i++ {
-				visit(slots[i+1], -l.values[i])
-			}
-			visit(slots[i]+1, -l.values[i])
-		}
-		slots = slots[len(l.values):]
+// liftBetween adds the changes that take each chain's last value off from its end until the next chain.
+func (d *draft) liftBetween(chains []model.Chain) {
+	v := &d.levels
+	add := func(time int64, term float64) {
+		change := &v.sums[int((time-d.day)/d.entry.Period)-v.first*v.hourSlots]
+		*change = change.Add(exact.Of(term))
 	}
+	for i, c := range chains {
+		add(c.To, -c.Last)
+		if i > 0 {
+			add(c.From, chains[i-1].Last)
+		}
+	}
+}
+
+// deal makes values, times a sign, terms of their slots, as far as those lie in the hour with some first slot.
+// It returns how many it has taken.
+func (v *levels) deal(slots []int32, values []float64, sign float64, first, stride int) int {
+	terms, counts := v.terms, v.counts
+	for i, slot := range slots {
+		at := int(slot) - first
+		if at >= len(counts) {
+			return i
+		}
+		terms[at*stride+int(counts[at])] = sign * values[i]
+		counts[at]++
+	}
+	return len(slots)
 }
 
 // extremes returns the least and the greatest level of the chains, from one slot of the day to before another of the same hour.
@@ -225,17 +255,9 @@ func (d *draft) writeColumnTotals(hour int) {
 	if hour < 0 || hour >= v.hours {
 		return
 	}
-	var area exact.Sum
-	width := 0
-	d.bytes, d.ints = d.bytes[:0], append(d.ints[:0], 0)
-	for _, level := range v.sums[hour*v.hourSlots:][:v.hourSlots] {
-		begin := len(d.bytes)
-		area = area.Add(level)
-		d.bytes = area.Append(d.bytes)
-		d.ints, width = append(d.ints, int64(len(d.bytes))), max(width, len(d.bytes)-begin)
+	areas := v.sums[hour*v.hourSlots:][:v.hourSlots] // nothing needs the levels any more
+	for i := 1; i < len(areas); i++ {
+		areas[i] = areas[i].Add(areas[i-1])
 	}
-	for i := range v.hourSlots {
-		sum := d.bytes[d.ints[i]:d.ints[i+1]]
-		d.out = append(append(d.out, sum...), make([]byte, width-len(sum))...)
-	}
+	d.out = appendSums(d.out, areas)
 }

@@ -1,0 +1,5 @@
+//go:build !amd64
+
+package vector
+
+func oneLaneKernel(_ *int32, _, _ *byte, _ *Steps, _, _, _, _ int) { panic("no kernel") }
