@@ -1,5 +1,7 @@
 package model
 
+import "iter"
+
 // LevelSource is what a level question needs to know of a source, besides its facts.
 //
 // A source's level throughout a slot is its last reading in the window of one hold that ends with
@@ -74,18 +76,29 @@ func (s *LevelSource) Stretches(dst []Stretch, runs []Fact, holes []Hole, a *Ame
 	for i := range runs {
 		run := &runs[i]
 		holes = w.holesBefore(holes, run.Time)
-		for first, n := 0, run.Len(); first < n; {
-			from, end := Floor(run.At(first), s.Period), n
-			if run.Last() >= from+int64(n-first)*s.Period { // some slot is skipped
-				for end = first + 1; run.At(end) < from+int64(end-first+1)*s.Period; {
-					end++
-				}
-			}
-			w.readings(from, run.Values[first:end])
-			first = end
+		for from, values := range run.InSlots(s.Period) {
+			w.readings(from, values)
 		}
 	}
 	return w.finish(holes)
+}
+
+// InSlots yields the values of a run, as many at a time as lie in consecutive slots, and when those begin.
+func (f *Fact) InSlots(period int64) iter.Seq2[int64, []float64] {
+	return func(yield func(from int64, values []float64) bool) {
+		for first, n := 0, f.Len(); first < n; {
+			from, end := Floor(f.At(first), period), n
+			if f.Last() >= from+int64(n-first)*period { // some slot is skipped
+				for end = first + 1; f.At(end) < from+int64(end-first+1)*period; {
+					end++
+				}
+			}
+			if !yield(from, f.Values[first:end]) {
+				return
+			}
+			first = end
+		}
+	}
 }
 
 // sweep goes through a source's readings and holes in time order. Each leaves its mark on the slots

@@ -21,6 +21,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/internal/store"
 	"github.com/lacuna-archive/lacuna/internal/store/cache"
+	"github.com/lacuna-archive/lacuna/internal/store/dayfile"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -33,6 +34,9 @@ type testCluster struct {
 	stores []*store.Shard
 	cache  *cache.Cache // of the stores
 	log    lockedBuffer // of the services
+	format atomic.Int64 // of new parts
+	// scattered, if set, cuts each slice into so many cohorts.
+	scattered uint64
 
 	mu        sync.Mutex
 	revisions []*inventory.Snapshot
@@ -56,6 +60,7 @@ func newCluster(t testing.TB, nodes int) *testCluster {
 
 func newClusterOn(t testing.TB, nodes int, fs vfs.FS, dir string, files *cache.Cache) *testCluster {
 	c := &testCluster{t: t, cache: files, revisions: []*inventory.Snapshot{inventory.Empty()}, facts: map[model.SourceID][]model.Fact{}}
+	c.format.Store(3)
 	var founders []placement.Node
 	addresses := map[string]string{}
 	for i := range nodes {
@@ -76,7 +81,9 @@ func newClusterOn(t testing.TB, nodes int, fs vfs.FS, dir string, files *cache.C
 	founding := inventory.Found("test", founders, placement.NoHorizon)
 	founding.Cluster.Features = placement.NewestFeatures
 	for shard := range c.change(founding).Shards {
-		s, err := store.Open(fs, fmt.Sprint(dir, "/", shard), store.Options{Cache: c.cache})
+		s, err := store.Open(fs, fmt.Sprint(dir, "/", shard), store.Options{
+			Cache: c.cache, Declare: c.tell, Format: func() int { return int(c.format.Load()) },
+		})
 		must(t, err)
 		t.Cleanup(s.Close)
 		c.stores = append(c.stores, s)
@@ -86,6 +93,16 @@ func newClusterOn(t testing.TB, nodes int, fs vfs.FS, dir string, files *cache.C
 		n.Serve(n.runBarrier)
 	}
 	return c
+}
+
+// tell is [store.Options.Declare].
+func (c *testCluster) tell(ids []model.SourceID, dst []dayfile.Declared) {
+	snapshot := c.latest()
+	for i, id := range ids {
+		if m := snapshot.MachineByID(id.Machine()); m != nil {
+			dst[i].Cohort = uint64(m.Slice)<<8 + uint64(id)%max(c.scattered, 1)
+		}
+	}
 }
 
 func must(t testing.TB, err error) {

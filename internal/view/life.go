@@ -15,7 +15,7 @@ import (
 // no hidden fact.
 func (r *Reader) confine(i int, vouched int64) error {
 	f := &r.Sources[i]
-	f.Timeline = r.store.Timeline(i)
+	f.Timeline, f.hidden = r.store.Timeline(i), model.Span{}
 	if f.Timeline.Tail().From > f.life.To {
 		if err := r.hideLate(i, vouched); err != nil {
 			return err
@@ -48,7 +48,8 @@ func (r *Reader) hideLate(i int, vouched int64) error {
 		}
 		cut = max(cut, min(vouched, end))
 	}
-	r.store.Narrow(i, model.Span{To: end}, model.Span{From: end, To: f.Timeline.Tail().From})
+	f.hidden = model.Span{From: end, To: f.Timeline.Tail().From}
+	r.store.Narrow(i, model.Span{To: end}, f.hidden)
 	f.Timeline = new(f.Timeline.CutAt(cut, beyond))
 	return nil
 }
@@ -65,6 +66,7 @@ func (r *Reader) hideEarly(i int) error {
 	}
 	n, err := r.Count(i, early)
 	if n > 0 {
+		f.hidden = model.Span{From: early.From, To: max(early.To, f.hidden.To)}
 		r.store.Narrow(i, model.Span{From: f.life.From, To: model.Forever}, early)
 	}
 	return err

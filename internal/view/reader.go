@@ -26,6 +26,7 @@ type Facts struct {
 	Rules
 	// Timeline has the source's holes for all time. Unless the source is [Rules.Plain], [Facts.Holes] has more.
 	Timeline *model.Timeline
+	hidden   model.Span // covers the facts that it has outside its life
 }
 
 // Holes appends the holes that count in a window.
@@ -102,8 +103,8 @@ func (r *Reader) Fold(t *tile.Table, i, j int, edges []int64, stat tile.Stat) er
 // AddSlots adds the readings of a batch to slots that were reset for it.
 func (r *Reader) AddSlots(slots *tile.Slots, i, j int) error { return r.store.AddSlots(slots, i, j) }
 
-// AddPanes adds the readings of a batch to panes that were reset for it.
-func (r *Reader) AddPanes(panes *tile.Panes, i, j int) error { return r.store.AddPanes(panes, i, j) }
+// InPages tells whether any of the files has a format before the third.
+func (r *Reader) InPages() bool { return r.store.InPages() }
 
 // AddSeries adds the readings of a batch to series that were reset for it. That is far quicker than Runs for each.
 func (r *Reader) AddSeries(series *tile.Series, i, j int) error {

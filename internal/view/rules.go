@@ -10,6 +10,7 @@ import (
 // Rules says how the holes and readings of one source count.
 type Rules struct {
 	period     int64
+	stands     int64 // for how long a reading does, in a level
 	life       model.Span
 	amendments model.Amendments
 }
@@ -25,6 +26,7 @@ func RulesOf(s *catalog.Stream) (r Rules) {
 
 func (r *Rules) set(s *catalog.Stream) {
 	r.period, r.life, r.amendments = s.Period, model.Span{From: s.Start, To: s.End}, s.Amendments()
+	r.stands = max(s.Hold, s.Period)
 }
 
 // SlotLength returns the source's period.
@@ -33,11 +35,18 @@ func (r *Rules) SlotLength() int64 { return r.period }
 // Plain tells whether the source's timeline and readings count as they are.
 func (r *Rules) Plain() bool { return r.amendments.Interval <= r.period && r.AllStand() }
 
+// PlainIn is Plain for a window.
+func (r *Rules) PlainIn(window model.Span) bool {
+	return r.amendments.Interval <= r.period && r.AllStandIn(window)
+}
+
 // AllStand tells whether nothing is retracted. Only the counts of its holes may then differ from a plain source's.
 func (r *Rules) AllStand() bool { return len(r.amendments.Retracted) == 0 }
 
 // AllStandIn is AllStand for a window.
-func (r *Rules) AllStandIn(window model.Span) bool { return len(r.amendments.RetractedIn(window)) == 0 }
+func (r *Rules) AllStandIn(window model.Span) bool {
+	return r.AllStand() || len(r.amendments.RetractedIn(window)) == 0
+}
 
 // Standing returns the readings of some runs that give figures.
 func (r *Rules) Standing(runs []model.Fact) []model.Fact { return r.amendments.Standing(runs) }
@@ -74,4 +83,11 @@ func (r *Rules) Stretches(
 	dst []model.Stretch, s *model.LevelSource, runs []model.Fact, holes []model.Hole, window model.Span,
 ) []model.Stretch {
 	return s.Stretches(dst, runs, holes, &r.amendments, window)
+}
+
+// Between is [model.LevelSource.Between] for chains of standing readings.
+func (r *Rules) Between(
+	dst []model.Stretch, s *model.LevelSource, chains []model.Chain, holes []model.Hole, window model.Span,
+) []model.Stretch {
+	return s.Between(dst, chains, holes, &r.amendments, window)
 }

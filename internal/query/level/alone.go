@@ -195,41 +195,24 @@ func (l *loner) finish() {
 	l.begin()
 }
 
-// holeTimes is the milliseconds of a bucket in which a source is in a full gap, and in any other hole.
-type holeTimes struct{ full, other int64 }
-
-// reducePeaks sets the figures of a lone source whose readings stand for their own slots, given their extreme
-// in each pane, and the holes that the sieve has.
+// reducePeaks sets the figures of a lone source that is plain, once its sums are in the cells.
 func (w *Worker) reducePeaks(s *Source, share *Share, sums *paneSums) {
-	p, by := &w.panes, peakCombiner(share.Then)
-	w.holeTimes = zeroed(w.holeTimes, share.Buckets)
-	for _, i := range w.sieve.Touched {
-		w.holeTimes[i].full += w.sieve.Hidden[i].AtLeast * s.Period
-	}
-	for _, h := range w.sieve.Others {
-		for i, j := share.Overlapping(h.Span()); i < j; i++ {
-			if length := share.Bucket(i).Intersect(h.Span()).Length(); h.Full(s.Period) {
-				w.holeTimes[i].full += length
-			} else {
-				w.holeTimes[i].other += length
-			}
-		}
-	}
-	l := &w.alone[0]
+	p, by, l := &w.panes, peakCombiner(share.Then), &w.alone[0]
 	l.source, l.share = s, share
-	for i, holed := range w.holeTimes {
+	for i := range p.buckets {
 		b, peak := &p.buckets[i], by.Neutral()
 		for pane := b.first; pane <= b.last; pane++ {
 			peak = by.Join(peak, sums.peaks[pane])
 		}
-		stored := p.time(b, sums.stored[b.first], sums.stored[b.first+1], sums.stored[b.last], sums.stored[b.last+1])
-		begun := share.Bucket(i).Intersect(model.Span{From: s.Life.From, To: model.Forever})
-		off := begun.Length() - stored - holed.full - holed.other
+		_, stored := p.within(b, sums.standing)
+		_, full := p.within(b, sums.inGaps)
+		holed := share.Cells[i].Holed
+		off := share.Bucket(i).Intersect(model.Span{From: s.Life.From, To: model.Forever}).Length() - stored - holed
 		l.reducer.Reset(share.Then)
 		for _, part := range [...]struct {
 			*model.Stretch
 			length int64
-		}{{&storedSlots, stored}, {&fullGap, holed.full}, {&otherHole, holed.other}, {nil, off}} {
+		}{{&storedSlots, stored}, {&fullGap, full}, {&otherHole, holed - full}, {nil, off}} {
 			if part.length > 0 {
 				l.takeLevel(part.Stretch, peak, part.length)
 			}

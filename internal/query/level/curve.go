@@ -1,12 +1,11 @@
 // Package level works out the level of groups of sources from a store, for the questions that combine
 // sources at each instant and then reduce over time. The arithmetic is in package model.
 //
-// A source reaches a group's [Share] by one of three ways, which give the same result:
+// Sources of one period and kind are a cohort, which reaches its groups' [Share] by one of three ways. They give the same bits.
 //
-//   - totals.go: a whole slice is summed slot by slot once, and kept in the node's cache. cohort.go says which
-//     sources go together, load.go keeps their days current, and derive.go makes one.
-//   - area.go and slots.go: where a reading stands for its own slot alone, the store adds the readings up,
-//     between the buckets' edges or in each slot.
+//   - day.go: the levels of chains add up, however facts are cut into files. groups.go takes them from a file's totals,
+//     or else from its lanes, and counts.go counts their readings. What lies between chains follows from the holes.
+//   - fold.go: where a reading stands for its own slot alone, the store gives a figure for each source and pane.
 //   - walk.go and sweep.go: anything else is read reading by reading.
 //
 // If the question is additive, the share's cells are all there is to it. Otherwise the sources must meet
@@ -299,29 +298,21 @@ func (c *curve) join(o *curve) {
 	}
 }
 
-// putHoles adds the holes of a source whose hold is one period, which is the curve's too. Their bounds
-// then depend on no reading.
-func (c *curve) putHoles(s *Source, holes []model.Hole) {
-	// A curve with a step for each slot is at most a day long, so 32 bits do, in which a division is quicker.
-	whole, period := c.Whole(c.period), uint32(c.period)
-	for k := range holes {
-		h := &holes[k]
-		in := h.Span().Intersect(whole)
-		if in.Empty() {
-			continue
+// putHoles adds some holes of a plain source that are alike. They are in slots, and so is the curve's beginning.
+func (c *curve) putHoles(holes []model.Span, origin int64, st *model.Stretch, limits model.Limits) {
+	if len(holes) == 0 {
+		return
+	}
+	if c.across != model.AcrossSum {
+		for _, h := range holes {
+			c.put(int(max(h.From-origin, 0)), int(min(h.To-origin, int64(c.steps))), st, nil, limits)
 		}
-		i, j := int(uint32(in.From-whole.From)/period), int(uint32(in.To-whole.From)/period)
-		st := model.Stretch{Doubtful: true, Certain: h.Full(c.period)}
-		if c.across != model.AcrossSum {
-			c.put(i, j, &st, nil, s.Limits)
-			continue
-		}
-		low, high := st.Bounds(s.Limits)
-		if low != 0 {
-			c.column(lower).Raise(i, j, low)
-		}
-		if high != 0 {
-			c.column(upper).Raise(i, j, high)
+		return
+	}
+	low, high := st.Bounds(limits)
+	for k, limit := range [...]float64{low, high} {
+		for i := 0; i < len(holes) && limit != 0; i++ {
+			c.column(lower+column(k)).Raise(int(max(holes[i].From-origin, 0)), int(min(holes[i].To-origin, int64(c.steps))), limit)
 		}
 	}
 }

@@ -1,10 +1,9 @@
 package level
 
 import (
-	"slices"
+	"math/bits"
 
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
-	"github.com/lacuna-archive/lacuna/internal/store/tile"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/model/exact"
 )
@@ -12,178 +11,272 @@ import (
 // panes cuts the slots of one period wherever a bucket needs to tell them apart. A slot that an edge
 // lies inside is a pane of its own, so all the slots of a pane count alike in every bucket.
 type panes struct {
-	grid          model.Grid
-	period, reach int64
-	last          bool // each bucket's last slot is a pane of its own
+	grid   model.Grid
+	period int64
+	last   bool // each bucket's last slot is a pane of its own
 
-	cuts    []int64 // in slots; pane i is from cuts[i] to cuts[i+1]
+	cuts []int64 // in slots; pane i is from cuts[i] to cuts[i+1]
+	// times has the cuts and the edges, in milliseconds, and timeOf the place of each cut among them.
+	times  []int64
+	timeOf []int32
+
 	buckets []bucketPanes
-	edges   []tile.Edge // those that lie inside a slot, in time order
+	finder  finder // of the cuts
 }
-
-const levelColumns = upper + 1
 
 // bucketPanes is where a bucket lies among the panes.
 type bucketPanes struct {
-	// Its holes are counted from pane window on. Its own panes are from first to last.
-	window, first, last int32
-	// from and to are its edges, or -1 for one at a slot boundary.
-	from, to int32
+	first, last int32 // of the panes
+	from, to    int32 // of the times
 	// head and tail are the milliseconds of its first and its last slot that lie outside it.
 	head, tail int64
 }
 
 // reset cuts the panes, unless it has them already.
-func (p *panes) reset(row *model.LevelRow, period, reach int64) {
+func (p *panes) reset(row *model.LevelRow, period int64) {
 	last := row.Then == model.ThenLast
-	if p.grid == row.Grid && p.period == period && p.reach == reach && p.last == last {
+	if p.grid == row.Grid && p.period == period && p.last == last {
 		return
 	}
-	p.grid, p.period, p.reach, p.last = row.Grid, period, reach, last
-	p.cuts, p.edges, p.buckets = p.cuts[:0], p.edges[:0], buffers.Sized(p.buckets, row.Buckets)
-	back, inOrder := reach/period, row.Partitions() && reach == 0
-	cut := func(slot int64) {
-		if n := len(p.cuts); !inOrder || n == 0 || slot > p.cuts[n-1] {
-			p.cuts = append(p.cuts, slot)
+	p.grid, p.period, p.last = row.Grid, period, last
+	p.cuts, p.times, p.timeOf, p.buckets = p.cuts[:0], p.times[:0], p.timeOf[:0], buffers.Sized(p.buckets, row.Buckets)
+	for begun, ended := 0, 0; ended < row.Buckets; ended++ {
+		to := row.Bucket(ended).To
+		for ; begun < row.Buckets && row.Bucket(begun).From < to; begun++ {
+			b := &p.buckets[begun]
+			b.head = p.addEdge(row.Bucket(begun).From)
+			b.first, b.from = int32(len(p.cuts)-1), int32(len(p.times)-1)
+		}
+		if last {
+			p.addCut((to - 1) / period)
+		}
+		b := &p.buckets[ended]
+		offset := p.addEdge(to)
+		b.last, b.to, b.tail = int32(len(p.cuts)-1), int32(len(p.times)-1), period-offset
+		if offset == 0 {
+			b.last, b.tail = b.last-1, 0
 		}
 	}
-	for i := range p.buckets {
-		from, to := p.edgesOf(i)
-		cut(max(from.Slot-back, 0))
-		if cut(from.Slot); from.Offset > 0 {
-			cut(from.Slot + 1)
-			p.edges = append(p.edges, from)
-		}
-		if last && to.Offset == 0 {
-			cut(to.Slot - 1)
-		}
-		if cut(to.Slot); to.Offset > 0 {
-			cut(to.Slot + 1)
-			p.edges = append(p.edges, to)
-		}
+	p.addCut((p.times[len(p.times)-1] + period - 1) / period)
+	p.finder.reset(p.cuts, p.cuts[0], p.cuts[len(p.cuts)-1])
+}
+
+// addEdge adds a time that is no earlier than the last, and returns how far into its slot that lies.
+func (p *panes) addEdge(t int64) (offset int64) {
+	if p.addCut(t / p.period); t > p.times[len(p.times)-1] {
+		p.times = append(p.times, t)
 	}
-	if !inOrder {
-		slices.Sort(p.cuts)
-		slices.SortFunc(p.edges, func(a, b tile.Edge) int { return int((a.Slot-b.Slot)*period + a.Offset - b.Offset) })
+	return t % p.period
+}
+
+// addCut adds a cut, unless there is a later one. If the last slot has an edge, it ends that first.
+func (p *panes) addCut(slot int64) {
+	if n := len(p.cuts); n > 0 && slot <= p.cuts[n-1] {
+		return
+	} else if n > 0 && slot > p.cuts[n-1]+1 && int(p.timeOf[n-1]) < len(p.times)-1 {
+		p.addCut(p.cuts[n-1] + 1)
 	}
-	p.cuts, p.edges = slices.Compact(p.cuts), slices.Compact(p.edges)
-	var at bucketPanes // each index only rises from one bucket to the next
-	for i := range p.buckets {
-		from, to := p.edgesOf(i)
-		end := to.Slot + min(to.Offset, 1)
-		for p.cuts[at.window] < from.Slot-back {
-			at.window++
+	p.cuts, p.timeOf, p.times = append(p.cuts, slot), append(p.timeOf, int32(len(p.times))), append(p.times, slot*p.period)
+}
+
+func (p *panes) count() int { return len(p.cuts) - 1 }
+
+// span returns the time of all the panes.
+func (p *panes) span() model.Span { return model.Span{From: p.times[0], To: p.times[len(p.times)-1]} }
+
+// paneOf returns the pane of a slot, which must have one.
+func (p *panes) paneOf(slot int64) int { return p.finder.after(slot) - 1 }
+
+// finder searches some rising numbers. A table leads it to the right one, or nearly.
+type finder struct {
+	numbers []int64
+	hints   []int32
+	from    int64
+	shift   uint
+}
+
+// reset prepares for searches from one number to before another. The last of the numbers is at least that.
+func (f *finder) reset(numbers []int64, from, to int64) {
+	const hintsEach = 16
+	f.numbers, f.from = numbers, from
+	f.shift = uint(bits.Len64(uint64(to-from) / uint64(hintsEach*len(numbers))))
+	f.hints = buffers.Sized(f.hints, int((to-from-1)>>f.shift)+1)
+	filled := 0
+	for i, n := range numbers {
+		for end := min(int((n-from-1)>>f.shift)+1, len(f.hints)); filled < end; filled++ {
+			f.hints[filled] = int32(i)
 		}
-		for p.cuts[at.first] < from.Slot {
-			at.first++
-		}
-		for p.cuts[at.last+1] < end {
-			at.last++
-		}
-		b := &p.buckets[i]
-		*b = at
-		b.from, b.to = p.find(&at.from, from), p.find(&at.to, to)
-		b.head, b.tail = from.Offset, (period-to.Offset)%period
 	}
 }
 
-func (p *panes) edgesOf(bucket int) (from, to tile.Edge) {
-	b := p.grid.Bucket(bucket)
-	return tile.Edge{Slot: b.From / p.period, Offset: b.From % p.period},
-		tile.Edge{Slot: b.To / p.period, Offset: b.To % p.period}
+// after returns the index of the first number above n.
+func (f *finder) after(n int64) int {
+	i := int(f.hints[(n-f.from)>>(f.shift&63)])
+	for f.numbers[i] <= n {
+		i++
+	}
+	return i
 }
 
-// find moves an index on to an edge and returns it, or -1 if the edge is at a slot boundary.
-func (p *panes) find(index *int32, e tile.Edge) int32 {
-	if e.Offset == 0 {
-		return -1
+// slotCounts adds up spans of slots by pane. A span of any length takes a few writes. It is empty while it has none.
+type slotCounts []paneCount
+
+// paneCount has some slots of a pane, and how many more spans pass right through it than through the pane before.
+type paneCount struct{ slots, through int64 }
+
+// add adds some spans of slots that lie within the panes.
+func (c *slotCounts) add(p *panes, spans ...model.Span) {
+	if len(spans) == 0 {
+		return
+	} else if len(*c) == 0 {
+		*c = zeroed(*c, p.count())
 	}
-	for p.edges[*index] != e {
-		*index++
+	counts, f := *c, p.finder
+	for _, s := range spans {
+		next := f.after(s.From)
+		if s.To <= f.numbers[next] {
+			counts[next-1].slots += s.To - s.From
+			continue
+		}
+		last := f.after(s.To-1) - 1
+		counts[next-1].slots += f.numbers[next] - s.From
+		counts[last].slots += s.To - f.numbers[last]
+		counts[next].through++
+		counts[last].through--
 	}
-	return *index
 }
 
-// paneSums has, for some sources, the sum of each column of levels over the slots of each pane. An empty
-// column is all 0.
+// addTime is add for any whole slots, in milliseconds.
+func (c *slotCounts) addTime(p *panes, span model.Span) {
+	if in := span.Intersect(p.span()); !in.Empty() {
+		c.add(p, model.Span{From: in.From / p.period, To: in.To / p.period})
+	}
+}
+
+// take returns the counts with all the slots of each pane, until the next is added, and empties them.
+func (c *slotCounts) take(p *panes) []paneCount {
+	counts, through := *c, int64(0)
+	for i := range counts {
+		through += counts[i].through
+		counts[i].slots += through * (p.cuts[i+1] - p.cuts[i])
+	}
+	*c = counts[:0]
+	return counts
+}
+
+// paneSums is what some sources have in each pane. A slice that is empty is all 0.
 type paneSums struct {
-	columns [levelColumns][]exact.Sum
+	// columns has the sum of each column of levels over the pane's slots.
+	columns [upper + 1][]exact.Sum
 	// peaks has, in their place, the extreme of each pane for a source that is alone.
 	peaks []float64
-	// stored is the number of readings before each cut, from any beginning, and early those of each edge's
-	// slot that lie before it.
-	stored, early []int64
+	// stored has the readings since the time before, for each of the times and after the last. addTo adds those up.
+	stored []int64
+	// inGaps and inTails have the slots in full gaps and in tails, for the pane before each cut. addTo adds those up too.
+	inGaps, inTails []int64
+	// chained has the slots of chains, unless the sources are plain. Standing is room for adding those up.
+	chained  slotCounts
+	standing []int64
 }
 
 func (s *paneSums) reset(p *panes) {
 	for k := range s.columns {
 		s.columns[k] = s.columns[k][:0]
 	}
-	s.stored, s.early = zeroed(s.stored, len(p.cuts)), zeroed(s.early, len(p.edges))
+	s.stored, s.inGaps, s.inTails, s.chained = zeroed(s.stored, len(p.times)+1), s.inGaps[:0], s.inTails[:0], s.chained[:0]
 }
 
-func (s *paneSums) column(k column) []exact.Sum {
-	if len(s.columns[k]) == 0 {
-		s.columns[k] = zeroed(s.columns[k], len(s.stored)-1)
+// filled returns a slice, which it gives n zeros if it is empty.
+func filled[T any](s *[]T, n int) []T {
+	if len(*s) == 0 {
+		*s = zeroed(*s, n)
 	}
-	return s.columns[k]
+	return *s
 }
 
-func (s *paneSums) add(k column, pane int, sum exact.Sum) {
-	if sum != (exact.Sum{}) {
-		sums := s.column(k)
-		sums[pane] = sums[pane].Add(sum)
+func (s *paneSums) column(p *panes, k column) []exact.Sum { return filled(&s.columns[k], p.count()) }
+
+// grow adds to a sum.
+func grow(sum *exact.Sum, term exact.Sum) {
+	if !sum.Grow(&term) {
+		*sum = sum.Add(term)
+	}
+}
+
+func addUp(counts []int64) {
+	var total int64
+	for i, n := range counts {
+		total += n
+		counts[i] = total
 	}
 }
 
 // addArea adds to an area a column's levels in a bucket, each times the milliseconds for which it lasts.
 func (p *panes) addArea(area *exact.Sum, levels []exact.Sum, b *bucketPanes) {
-	add := func(level exact.Sum, length int64) {
-		if level != (exact.Sum{}) {
-			*area = area.Add(level.Times(length))
+	add := func(level *exact.Sum, length int64) {
+		if *level != (exact.Sum{}) {
+			grow(area, level.Times(length))
 		}
 	}
 	switch {
-	case len(levels) == 0:
 	case p.last:
-		add(levels[b.last], 1)
+		add(&levels[b.last], 1)
 	case b.first == b.last:
-		add(levels[b.first], p.period-b.head-b.tail)
+		add(&levels[b.first], p.period-b.head-b.tail)
 	default:
-		add(levels[b.first], p.period-b.head)
-		for _, level := range levels[b.first+1 : b.last] {
-			add(level, p.period)
+		add(&levels[b.first], p.period-b.head)
+		for i := b.first + 1; i < b.last; i++ {
+			add(&levels[i], p.period)
 		}
-		add(levels[b.last], p.period-b.tail)
+		add(&levels[b.last], p.period-b.tail)
 	}
 }
 
 // addTo adds sums to the cells of a row.
-func (p *panes) addTo(row *model.LevelRow, s *paneSums) {
-	additive := row.Additive()
+func (p *panes) addTo(row *model.LevelRow, s *paneSums, k kind) {
+	addUp(s.stored)
+	addUp(s.inGaps)
+	addUp(s.inTails)
+	standing := p.standing(row, s, k)
 	for i := range p.buckets {
 		b, c := &p.buckets[i], &row.Cells[i]
-		touched := s.stored[b.last+1] - s.stored[b.first]
-		c.Stored, c.Seen = c.Stored+touched, c.Seen || touched > 0
-		if b.from >= 0 {
-			c.Stored -= s.early[b.from]
+		inGaps, gapTime := p.within(b, s.inGaps)
+		inTails, tailTime := p.within(b, s.inTails)
+		touched := standing[b.last+1] - standing[b.first]
+		if k == unheld { // all their slots have been counted as a tail's
+			inTails -= touched
 		}
-		if b.to >= 0 {
-			c.Stored -= s.stored[b.last+1] - s.stored[b.last] - s.early[b.to]
+		c.Stored, c.Seen = c.Stored+s.stored[b.to]-s.stored[b.from], c.Seen || touched > 0
+		c.Missing, c.InTail, c.Holed = c.Missing+inGaps+inTails, c.InTail+inTails, c.Holed+gapTime+tailTime
+	}
+	for k, levels := range s.columns {
+		for i := 0; i < len(row.Areas) && len(levels) > 0; i++ {
+			a := &row.Areas[i]
+			p.addArea([...]*exact.Sum{&a.Exact, &a.Observed, &a.Lower, &a.Upper}[k], levels, &p.buckets[i])
 		}
-		if !additive {
-			continue
-		}
-		a := &row.Areas[i]
-		p.addArea(&a.Exact, s.columns[sure], b)
-		p.addArea(&a.Observed, s.columns[observed], b)
-		p.addArea(&a.Lower, s.columns[lower], b)
-		p.addArea(&a.Upper, s.columns[upper], b)
 	}
 }
 
-// time returns the milliseconds that a count has in a bucket, given its sums at both ends of the bucket's
-// first pane and of its last.
-func (p *panes) time(b *bucketPanes, first, second, last, end int64) int64 {
-	return (end-first)*p.period - (second-first)*b.head - (end-last)*b.tail
+// standing returns the slots of chains before each cut. For a count, which is a sum of ones, it also adds them to the levels.
+func (p *panes) standing(row *model.LevelRow, s *paneSums, k kind) []int64 {
+	s.standing = zeroed(s.standing, len(p.cuts))
+	for cut := 0; cut < len(p.cuts) && k == plain; cut++ {
+		s.standing[cut] = s.stored[p.timeOf[cut]]
+	}
+	for pane, n := range s.chained.take(p) {
+		s.standing[pane+1] = s.standing[pane] + n.slots
+	}
+	for pane := 0; pane < p.count() && row.Across == model.AcrossCount && row.Additive(); pane++ {
+		grow(&s.column(p, sure)[pane], exact.Decimal(s.standing[pane+1]-s.standing[pane], 0))
+	}
+	return s.standing
+}
+
+// within returns the slots that a count has in a bucket, and their milliseconds there, given its slots before each cut.
+func (p *panes) within(b *bucketPanes, before []int64) (slots, time int64) {
+	if len(before) == 0 {
+		return 0, 0
+	}
+	slots = before[b.last+1] - before[b.first]
+	return slots, slots*p.period - (before[b.first+1]-before[b.first])*b.head - (before[b.last+1]-before[b.last])*b.tail
 }

@@ -16,15 +16,9 @@ func (w *Worker) eachSwept(picks []pick, window model.Span, visit func(p pick, r
 		picks = picks[len(batch):]
 		first, like := batch[0].source, &w.Sources[batch[0].source]
 		whole, seen := window.Whole(like.Period), like.Around(window)
-		if seen.From = max(seen.From, w.Reader.Span().From); len(batch) > 1 {
-			var wanted tile.Set
-			for _, p := range batch {
-				wanted.Flip(p.source - first)
-			}
-			w.series.Reset(seen, wanted)
-			if err := w.Reader.AddSeries(&w.series, first, batch[len(batch)-1].source+1); err != nil {
-				return err
-			}
+		seen.From = max(seen.From, w.Reader.Span().From)
+		if err := w.decode(batch, seen); err != nil {
+			return err
 		}
 		for _, p := range batch {
 			var runs []model.Fact
@@ -40,6 +34,36 @@ func (w *Worker) eachSwept(picks []pick, window model.Span, visit func(p pick, r
 		}
 	}
 	return nil
+}
+
+// decode gives the series the readings of a batch in a span, unless it has only one source.
+func (w *Worker) decode(batch []pick, span model.Span) error {
+	if len(batch) == 1 {
+		return nil
+	}
+	var wanted tile.Set
+	for _, p := range batch {
+		wanted.Flip(p.source - batch[0].source)
+	}
+	w.series.Reset(span, wanted)
+	return w.Reader.AddSeries(&w.series, batch[0].source, batch[len(batch)-1].source+1)
+}
+
+// eachDecoded visits some sources with their readings in a span, in time order. A run may pass over a hole.
+func (w *Worker) eachDecoded(picks []pick, span model.Span, visit func(p pick, runs []model.Fact)) (err error) {
+	defer w.series.Forget()
+	for len(picks) > 0 && err == nil {
+		batch := w.batch(picks, span)
+		picks, err = picks[len(batch):], w.decode(batch, span)
+		for i := 0; i < len(batch) && err == nil; i++ {
+			runs := w.series.Runs(batch[i].source - batch[0].source)
+			if len(batch) == 1 || !apart(runs) {
+				runs, err = w.Reader.Runs(batch[i].source, span)
+			}
+			visit(batch[i], runs)
+		}
+	}
+	return err
 }
 
 // batch returns the first of some sources, and those after it that are best decoded together with it.
@@ -95,6 +119,14 @@ func (w *Worker) sweep(runs *[]model.Fact, source int, window model.Span) (err e
 // setStretches sets the worker's holes and stretches, given a source's runs in a span that a window rests on.
 func (w *Worker) setStretches(source int, runs []model.Fact, seen, window model.Span) {
 	s, holes := &w.Sources[source], w.holesOf(source, seen)
+	w.evenStanding(source, runs, holes)
+	w.stretches = s.Rules.Stretches(w.stretches[:0], &s.LevelSource, w.even.runs, holes, window)
+	clear(w.even.runs)
+}
+
+// evenStanding gives the evener those readings of some runs that count, cut at the source's holes.
+func (w *Worker) evenStanding(source int, runs []model.Fact, holes []model.Hole) {
+	s := &w.Sources[source]
 	w.even.reset(s)
 	for i, standing, next := 0, s.Standing(runs), holes; i < len(standing); i++ {
 		run := standing[i]
@@ -106,8 +138,6 @@ func (w *Worker) setStretches(source int, runs []model.Fact, seen, window model.
 		}
 		w.even.add(run)
 	}
-	w.stretches = s.Rules.Stretches(w.stretches[:0], &s.LevelSource, w.even.runs, holes, window)
-	clear(w.even.runs)
 }
 
 // maxFilled is the most slots from one reading to the next that are filled in.

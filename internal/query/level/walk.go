@@ -3,7 +3,6 @@ package level
 import (
 	"cmp"
 	"context"
-	"slices"
 
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/model"
@@ -16,25 +15,21 @@ const maxWindowReadings = 1 << 20
 // blocks at the usual period.
 const cachedSources, blockLength = 16, 6 * model.Hour
 
-// walk adds the picked sources reading by reading, a window of at most a day at a time. If the question is
-// not additive, it also adds the curves of those that the store sums.
+// walk adds the picked sources reading by reading, a window of at most a day at a time.
 func (w *Worker) walk(ctx context.Context, shares []Share) error {
-	span, curved := shares[0].Span, !shares[0].Additive() && !shares[0].reduced
-	if len(w.picked) == 0 && !curved {
+	if len(w.picked) == 0 {
 		return nil
 	}
+	took(ByWalk)
+	span, curved := shares[0].Span, !shares[0].Additive() && !shares[0].reduced
+	w.addHoles(shares, w.picked)
 	for _, p := range w.picked {
-		s := &w.Sources[p.source]
-		for _, h := range s.BySlot(w.holesOf(p.source, s.Around(span))) {
-			w.addHole(shares, p, h)
-		}
 		if share := &shares[p.share]; share.reduced {
-			w.alone[p.share].reset(s, share)
+			w.alone[p.share].reset(&w.Sources[p.source], share)
 		}
 	}
 	w.builders = buffers.Sized(w.builders, len(shares))
 	days := w.Reader.Days()
-	w.listed.Span = model.Span{}
 	for from := span.From; from < span.To; {
 		if err := cmp.Or(ctx.Err(), w.Budget.refusal); err != nil {
 			return err
@@ -49,8 +44,8 @@ func (w *Worker) walk(ctx context.Context, shares []Share) error {
 		err = w.eachSwept(w.picked, window, func(p pick, runs []model.Fact) {
 			w.addSwept(p, &shares[p.share], runs, window)
 		})
-		if _, stored := slices.BinarySearch(days, model.Floor(from, model.Day)); err == nil && curved {
-			err = w.finishCurves(shares, window, stored)
+		if err == nil && curved {
+			err = w.finishCurves(shares)
 		}
 		if err != nil {
 			return err
@@ -60,9 +55,8 @@ func (w *Worker) walk(ctx context.Context, shares []Share) error {
 	return nil
 }
 
-// finishCurves adds the builders' curves to the shares. Stored tells that the window's day has readings.
-func (w *Worker) finishCurves(shares []Share, window model.Span, stored bool) error {
-	err := w.addSummedCurves(window, stored)
+// finishCurves adds the builders' curves to the shares.
+func (w *Worker) finishCurves(shares []Share) (err error) {
 	for i := 0; i < len(shares) && err == nil; i++ {
 		err = w.Grow(shares[i].Walked.add(w.builders[i].finish()))
 	}
@@ -72,19 +66,14 @@ func (w *Worker) finishCurves(shares []Share, window model.Span, stored bool) er
 // window returns the beginning of a span: a day that has readings, or less if it has very many, or
 // else all the time up to the next such day.
 func (w *Worker) window(span model.Span, days []int64, curved bool) (model.Span, error) {
-	midnight := model.Floor(span.From, model.Day)
-	next, stored := slices.BinarySearch(days, midnight)
+	span, stored := nextWindow(span, days)
 	if !stored {
-		if next < len(days) {
-			span.To = min(span.To, days[next])
-		}
 		return span, nil
 	}
-	end := midnight + model.Day
 	if len(w.picked) > cachedSources && !curved {
-		end = model.Floor(span.From, blockLength) + blockLength
+		span.To = min(span.To, model.Floor(span.From, blockLength)+blockLength)
 	}
-	for span.To = min(span.To, end); ; span.To = span.From + span.Length()/2 {
+	for ; ; span.To = span.From + span.Length()/2 {
 		var readings int64
 		for _, p := range w.picked {
 			if span.Length()/w.Sources[p.source].Period > maxSlots {
@@ -107,8 +96,10 @@ func (w *Worker) addSwept(p pick, share *Share, runs []model.Fact, window model.
 	for i := range runs {
 		if run := &runs[i]; run.Time >= window.From && run.Last() < window.To {
 			share.AddRun(run)
+			w.Counts[p.source].Stored += int64(run.Len())
 		} else if within, ok := run.Within(window); ok {
 			share.AddRun(&within)
+			w.Counts[p.source].Stored += int64(within.Len())
 		}
 	}
 
@@ -126,8 +117,13 @@ func (w *Worker) addSwept(p pick, share *Share, runs []model.Fact, window model.
 				st.Values = st.Values[1:]
 			}
 		}
-		if added := st.Doubtful && holesStandAlone(&s.LevelSource, share); !added && !st.Empty() {
-			share.AddStretch(&s.LevelSource, &st, 1)
-		}
+		addStretch(share, s, &st)
+	}
+}
+
+// addStretch adds a stretch of a source to the cells, unless its hole has done that.
+func addStretch(share *Share, s *Source, st *model.Stretch) {
+	if added := st.Doubtful && holesStandAlone(&s.LevelSource, share); !added && !st.Empty() {
+		share.AddStretch(&s.LevelSource, st, 1)
 	}
 }

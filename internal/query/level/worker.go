@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/internal/store/tile"
 	"github.com/lacuna-archive/lacuna/internal/view"
@@ -13,7 +14,7 @@ import (
 // Source is a source in a snapshot.
 type Source struct {
 	model.LevelSource
-	// Facts are those of the worker's reader. A source with retracted time is always walked.
+	// Facts are those of the worker's reader.
 	*view.Facts
 }
 
@@ -26,32 +27,34 @@ type Worker struct {
 	Grow func(bytes int64) error
 	// Budget is for the percentiles of sources that are groups by themselves.
 	Budget Budget
-	// Counts has that of each source; see [Worker.BeginCounts].
-	Counts  []Count
-	counted model.Span
+	// Counts has, for each source that has been added, what it has and may lack in the span of its share. Without a hold,
+	// it may lack more.
+	Counts []model.Census
 
-	picked    []pick // sources to walk
-	summed    []pick // sources for the store to add up
-	alike     map[likeness]int64
-	holes     []model.Hole
+	cohorts  []cohort
+	picked   []pick // sources to walk
+	alike    map[likeness]int64
+	day      day
+	panes    panes
+	sums     []paneSums // of each share, like the next two
+	builders []builder
+	alone    []loner
+
+	holes           []model.Hole
+	list            model.HoleList
+	listed          listedHoles
+	classes         []class
+	classified      []pick
+	inGaps, inTails slotCounts // of a class
+	fetcher         model.Prefetcher[vector.Memory]
+
 	stretches []model.Stretch
-	builders  []builder
-	alone     []loner // of each share
-	holeTimes []holeTimes
-	series    tile.Series
-	grouped   tile.Panes
-	groupSums []tile.PaneSums
-	listed    listedHoles
 	even      evener
-	sieve     model.Sieve
-	table     tile.Table
-	fetcher   model.Prefetcher[vector.Memory]
+	series    tile.Series
 	slots     tile.Slots
-	groups    []int // of each source, for the slots
+	table     tile.Table
 	lanes     []shareLanes
-	panes     panes
-	sums      []paneSums
-	stored    []float64
+	folded    []float64 // the readings of each source
 }
 
 // pick is a source by its index, and the index of its share.
@@ -68,42 +71,20 @@ type likeness struct {
 // Add adds sources to shares that have the same buckets. shareOf gives the share of a source by its
 // index, or -1 to leave the source out.
 func (w *Worker) Add(ctx context.Context, shares []Share, shareOf func(source int) int) error {
-	w.picked, w.summed = w.picked[:0], w.summed[:0]
 	if w.alike == nil {
 		w.alike = map[likeness]int64{}
 	}
 	clear(w.alike)
-	var last likeness // neighbours mostly have the same life
-	var repeats int64
-	for i := range w.Sources {
-		p, s := pick{i, shareOf(i)}, &w.Sources[i]
-		if p.share < 0 {
-			continue
-		}
-		share := &shares[p.share]
-		share.Start = min(share.Start, s.Life.From)
-		if life := (likeness{share: p.share, source: s.within(share.Span)}); life == last || repeats == 0 {
-			last, repeats = life, repeats+1
-		} else {
-			w.alike[last], last, repeats = w.alike[last]+repeats, life, 1
-		}
-		if storeCanSum(s, share) && (len(w.summed) == 0 || w.Sources[w.summed[0].source].Period == s.Period) {
-			w.summed = append(w.summed, p)
-		} else {
-			w.picked = append(w.picked, p)
+	w.picked, w.Counts = w.picked[:0], buffers.Sized(w.Counts, len(w.Sources))
+	w.gather(shares, shareOf)
+	for i := range w.cohorts {
+		if c := &w.cohorts[i]; c.walked(&shares[0]) {
+			w.picked = append(w.picked, c.picks...)
+		} else if err := w.addCohort(ctx, shares, c); err != nil {
+			return err
 		}
 	}
-	if repeats == 0 {
-		return nil
-	}
-	w.alike[last] += repeats
-	if !w.worthSumming(&shares[0]) {
-		w.picked, w.summed = append(w.picked, w.summed...), w.summed[:0]
-		slices.SortFunc(w.picked, func(a, b pick) int { return a.source - b.source })
-	}
-	if err := w.addAreas(ctx, shares); err != nil {
-		return err
-	}
+	slices.SortFunc(w.picked, func(a, b pick) int { return a.source - b.source })
 	if err := w.walk(ctx, shares); err != nil {
 		return err
 	}
@@ -117,9 +98,53 @@ func (w *Worker) Add(ctx context.Context, shares []Share, shareOf func(source in
 	return nil
 }
 
-// within returns the source without what makes no difference to a span.
-func (s *Source) within(span model.Span) model.LevelSource {
-	like, around := s.LevelSource, s.Around(span)
+// gather sorts the sources into cohorts, and counts their lives.
+func (w *Worker) gather(shares []Share, shareOf func(source int) int) {
+	w.cohorts = w.cohorts[:0]
+	// Neighbours mostly have the same declaration, and the same life.
+	var last likeness
+	var repeats int64
+	var around model.Span
+	for i := range w.Sources {
+		p, s := pick{i, shareOf(i)}, &w.Sources[i]
+		if p.share < 0 {
+			continue
+		}
+		share := &shares[p.share]
+		share.Start = min(share.Start, s.Life.From)
+		if s.Period != last.source.Period || s.Hold != last.source.Hold {
+			around = s.Around(share.Span)
+		}
+		life := likeness{share: p.share, source: s.within(around)}
+		life.source.Limits = model.Limits{}
+		if repeats > 0 && (life.share != last.share || life.source != last.source) {
+			w.alike[last], repeats = w.alike[last]+repeats, 0
+		}
+		last, repeats = life, repeats+1
+		c := w.cohortOf(i, s.Period, s.kindIn(around))
+		c.picks, c.reach = append(c.picks, p), max(c.reach, s.Reach())
+	}
+	if repeats > 0 {
+		w.alike[last] += repeats
+	}
+}
+
+// cohortOf returns that of a source. The store reads a cohort all at once, so its sources lie near each other.
+func (w *Worker) cohortOf(source int, period int64, k kind) *cohort {
+	for i := len(w.cohorts) - 1; i >= 0 && source-w.cohorts[i].picks[0].source < tile.MaxColumns; i-- {
+		if c := &w.cohorts[i]; c.period == period && c.kind == k {
+			return c
+		}
+	}
+	w.cohorts = slices.Grow(w.cohorts, 1)[:len(w.cohorts)+1]
+	c := &w.cohorts[len(w.cohorts)-1]
+	*c = cohort{period: period, kind: k, picks: c.picks[:0]}
+	return c
+}
+
+// within returns the source without what makes no difference to a span, given the time around that.
+func (s *Source) within(around model.Span) model.LevelSource {
+	like := s.LevelSource
 	if like.Life.From < around.From {
 		like.Life.From, like.Blind = around.From, false
 	}
@@ -127,43 +152,16 @@ func (s *Source) within(span model.Span) model.LevelSource {
 	return like
 }
 
+// limitsIn returns the source's limits in a reduction. A count is a sum of ones.
+func (s *Source) limitsIn(across model.Across) model.Limits {
+	if across == model.AcrossCount {
+		return model.Limits{Min: 1, Max: 1}
+	}
+	return s.Limits
+}
+
 // Around returns the whole slots whose facts decide the source's level in a span.
 func (s *Source) Around(span model.Span) model.Span {
 	whole := span.Whole(s.Period)
 	return model.Span{From: max(whole.From-s.Reach(), 0), To: whole.To}
 }
-
-// shortHole is the most buckets that a hole may cover and not be worth sharing.
-const shortHole = 3
-
-// addHole adds a hole's counts to a share. For a source whose readings the store adds up, it also adds the bounds.
-func (w *Worker) addHole(shares []Share, p pick, h model.Hole) {
-	s, share := &w.Sources[p.source], &shares[p.share]
-	in := h.Span().Intersect(s.Around(share.Span))
-	if in.Length() <= shortHole*share.Step || !h.IsTail() && !h.Full(s.Period) {
-		w.addHoleNow(share, &s.LevelSource, h, 1)
-		return
-	}
-	like := model.Hole{From: in.From, To: in.To}
-	if !h.IsTail() {
-		like.Count = in.Length() / s.Period
-	}
-	w.alike[likeness{p.share, s.within(share.Span), like}]++
-}
-
-// addHoleNow adds a hole of n sources. If a reading stands for no more than its own slot, the hole's
-// bounds depend on nothing else, so an additive share gets them here, and not from a walk.
-func (w *Worker) addHoleNow(share *Share, s *model.LevelSource, h model.Hole, n int64) {
-	share.AddHole(s, &h, n)
-	if holesStandAlone(s, share) {
-		st := model.Stretch{Span: h.Span(), Doubtful: true, Certain: h.Full(s.Period)}
-		share.AddStretch(s, &st, n)
-	}
-}
-
-func holesStandAlone(s *model.LevelSource, share *Share) bool {
-	return s.Hold == s.Period && share.Additive()
-}
-
-// Totalled tells whether files have totals for sources of a period.
-func Totalled(period int64) bool { return period >= 5000 && model.Hour%period == 0 }

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/catalog"
-	"github.com/lacuna-archive/lacuna/internal/query/level"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -19,7 +18,7 @@ func (s *scan) denseCost(selected catalog.Selected) (cost time.Duration) {
 	for _, source := range selected.Sources {
 		switch {
 		case source.Stream == coarse:
-		case source.Period >= finestPace || level.Totalled(source.Period) || source.Hold == source.Period && s.LevelReduction().Additive():
+		case source.Period >= finestPace || hasTotals(source.Period) || source.Hold == source.Period && s.LevelReduction().Additive():
 			coarse = source.Stream
 		default:
 			fine = append(fine, source)

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/catalog"
-	"github.com/lacuna-archive/lacuna/internal/query/level"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -39,7 +38,7 @@ func (q *Question) slots(like *catalog.Stream) time.Duration {
 
 func (q *Question) totalsCost(s catalog.Selected) time.Duration {
 	like, n := s.Sources[0].Stream, time.Duration(len(s.Sources))
-	if !level.Totalled(like.Period) {
+	if !hasTotals(like.Period) {
 		return n * q.levelCost(like)
 	}
 	cost := n*sourceCost + time.Duration(q.Buckets)*totalBucketCost + q.days()*totalDayCost
@@ -73,3 +72,6 @@ func (q *Question) levelCost(like *catalog.Stream) time.Duration {
 	}
 	return cost
 }
+
+// hasTotals tells whether files have totals for sources of a period.
+func hasTotals(period int64) bool { return period >= 5000 && model.Hour%period == 0 }

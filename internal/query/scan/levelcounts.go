@@ -1,20 +1,26 @@
 package scan
 
-import (
-	"slices"
-
-	"github.com/lacuna-archive/lacuna/internal/query/level"
-)
+import "github.com/lacuna-archive/lacuna/internal/query/subanswer"
 
 // countLevels sets each source's stored readings and counts for a level question.
-func (w *worker) countLevels() error {
-	work := &w.levels
-	if slices.ContainsFunc(work.Counts, func(n level.Count) bool { return !n.Known }) {
-		return w.countFromTimelines()
+func (s *scan) countLevels(w *worker) error {
+	if s.Buckets > subanswer.Stretch || s.Cut(0, s.Buckets).Span != s.Span { // no share has had the whole range
+		if err := w.countFromTimelines(); err != nil {
+			return err
+		}
+	} else {
+		for i := range w.sources {
+			src, n := &w.sources[i], &w.levels.Counts[i]
+			src.stored, src.counts, src.counted = n.Stored, n.Counts, true
+		}
 	}
 	for i := range w.sources {
-		src, n := &w.sources[i], &work.Counts[i]
-		src.stored, src.counts, src.counted = n.Stored, n.Counts, true
+		if w.levels.Sources[i].Hold != 0 {
+			continue
+		}
+		if err := w.distrustPauses(i); err != nil {
+			return err
+		}
 	}
 	return nil
 }
@@ -24,13 +30,8 @@ func (w *worker) countFromTimelines() error {
 		return err
 	}
 	for i := range w.sources {
-		src, s := &w.sources[i], &w.levels.Sources[i]
-		switch window := s.Window(w.span); {
-		case s.Hold == 0:
-			if err := w.distrustPauses(i); err != nil {
-				return err
-			}
-		case s.Reach() > 0:
+		if src, s := &w.sources[i], &w.levels.Sources[i]; s.Reach() > 0 {
+			window := s.Window(w.span)
 			src.counts, src.counted = src.Timeline.Counts(s.Period, s.Life, window), true
 			src.counts.InTail += s.Unseen().Counts(s.Period, window).InTail
 		}

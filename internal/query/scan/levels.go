@@ -55,7 +55,7 @@ func (w *worker) openLevels(shard view.Shard, sources []catalog.Source, span mod
 		if i == 0 || s.Period != list[i-1].Period || s.Hold != list[i-1].Hold {
 			around = s.Around(span)
 		}
-		from := max(view.PausesFrom(in, around.From), snapshot.Horizon, model.Floor(in.Start, model.Day))
+		from := max(view.PausesFrom(in, around.From), snapshot.Horizon, min(model.Floor(in.Start, model.Day), around.From+s.Reach()))
 		needed = model.Span{From: min(needed.From, from), To: max(needed.To, around.To)}
 	}
 	if err := w.open(shard, sources, needed); err != nil {
@@ -90,7 +90,6 @@ func (s *scan) runLevels(ctx context.Context, t *task, w *worker) error {
 	s.cutHolds(work.Sources)
 	work.Grow, work.Budget.Memory, work.merger.Budget.Memory = s.Memory.TryGrow, s.Memory, s.Memory
 	defer func() { work.Grow, work.Reader, work.Budget.Memory, work.merger.Budget.Memory = nil, nil, nil, nil }()
-	work.BeginCounts(s.Span)
 	switch {
 	case len(t.groups) == 1:
 		err = s.addLevels(ctx, w, work.Add, t.groups, func(int) int { return 0 })
@@ -102,7 +101,7 @@ func (s *scan) runLevels(ctx context.Context, t *task, w *worker) error {
 	if err != nil || s.CellsOnly {
 		return err
 	}
-	if err := w.countLevels(); err != nil {
+	if err := s.countLevels(w); err != nil {
 		return err
 	}
 	s.writeReports(w)
@@ -177,7 +176,6 @@ func (s *scan) addLevels(ctx context.Context, w *worker, add adder, groups []*gr
 				}
 				return -1
 			}
-			w.levels.CountAmended(shares, shareOf)
 			return add(ctx, shares, shareOf)
 		})
 		if err != nil {

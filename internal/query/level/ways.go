@@ -1,0 +1,34 @@
+package level
+
+import "sync/atomic"
+
+// Way is one by which levels are worked out. All give the same bits.
+type Way uint8
+
+// The ways.
+const (
+	ByDays          Way = iota // a group's area in a whole day, from a file's contents
+	ByHours                    // in hours
+	ByTotals                   // between any slots
+	ByTotalsOfSlots            // its level in each slot
+	ByLanes                    // the areas of some of its lanes
+	ByLanesOfSlots             // their level in each slot
+	ByRuns                     // the head, and loose groups
+	ByChains                   // what lies between the chains of sources that are not plain
+	ByWalkedDays               // a source's day that nothing stored may stand for
+	ByFolds                    // a figure for each source and pane
+	ByPages                    // the level in each slot, from files of an older format
+	ByWalk                     // reading by reading
+	Ways
+)
+
+var taken [Ways]atomic.Bool
+
+func took(way Way) {
+	if !taken[way].Load() {
+		taken[way].Store(true)
+	}
+}
+
+// Taken tells whether any question has taken a way since the last call. It lets tests show that they reach them all.
+func Taken(way Way) bool { return taken[way].Swap(false) }
