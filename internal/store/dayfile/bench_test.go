@@ -1,12 +1,16 @@
 package dayfile
 
 import (
+	"bytes"
 	"flag"
 	"fmt"
 	"io"
 	"maps"
+	"math"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"testing"
 
@@ -44,6 +48,34 @@ func BenchmarkWrite(b *testing.B) {
 			benchmarkWrite(b, cohorts, readings)
 		})
 	}
+	scrapedCounters(b, benchmarkWrite)
+}
+
+// scrapedCounters is a day of counters as a relay stores them: every reading has a time of its own.
+func scrapedCounters(b *testing.B, run func(*testing.B, []cohort, int)) {
+	b.Run("counters", func(b *testing.B) {
+		r, readings := rand.New(rand.NewPCG(1, 2)), 0
+		var first cohort
+		for id := range model.SourceID(200) {
+			declared := Declared{Hold: 25_000, Limits: model.Limits{Max: math.Inf(1)}, Known: true}
+			first.add(id, declared, inDay(scraped(r, id, 5000, 15_000, 40, someDay, 5760, 3000), someDay))
+		}
+		var cohorts []cohort
+		for metric, rate := range []int64{0, 3, 1500, 100_000, 1 << 30} {
+			c := first.twin(r, uint32(metric))
+			for _, facts := range c.facts {
+				count := r.Int64N(1+rate) << 16
+				for _, f := range facts {
+					for i := range f.Values {
+						count, readings = count+rate-r.Int64N(1+rate/2), readings+1
+						f.Values[i] = float64(count)
+					}
+				}
+			}
+			cohorts = append(cohorts, c)
+		}
+		run(b, cohorts, readings)
+	})
 }
 
 // smallParts are what a flush writes of live readings, and of one machine that is late.
@@ -102,6 +134,7 @@ func BenchmarkBytes(b *testing.B) {
 		cohorts, readings := simulated(b, *machines, wholeDay, sim.Metrics...)
 		weigh(b, cohorts, readings)
 	})
+	scrapedCounters(b, weigh)
 	smallParts(b, weigh)
 }
 
@@ -193,4 +226,46 @@ func BenchmarkRead(b *testing.B) {
 			}
 		})
 	}
+}
+
+func BenchmarkAudit(b *testing.B) {
+	for _, metric := range benchMetrics {
+		b.Run(string(metric), func(b *testing.B) {
+			cohorts, readings := simulated(b, *machines/4, wholeDay, metric)
+			part := written(b, someDay, cohorts...)
+			for b.Loop() {
+				must(b, eachGroup(part, someDay, func(g *Group) error { return g.Audit(declaredOf(cohorts, g.entry)) }))
+			}
+			perUnit(b, readings, "ns/reading")
+		})
+	}
+}
+
+// BenchmarkContents reports the heap that the contents of many open parts keep.
+func BenchmarkContents(b *testing.B) {
+	cohorts, _ := simulated(b, *machines/4, wholeDay, sim.Metrics...)
+	part := bytes.NewReader(written(b, someDay, cohorts...))
+	live := func() float64 {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.GC() // which empties the pools
+		runtime.ReadMemStats(&stats)
+		return float64(stats.HeapAlloc)
+	}
+	var files []*File
+	before, groups := live(), 0
+	for b.Loop() {
+		f, err := Open(part, part.Size(), someDay)
+		must(b, err)
+		for _, metric := range f.Metrics() {
+			entries, err := f.Contents(metric)
+			must(b, err)
+			groups += len(entries)
+		}
+		files = append(files, f)
+	}
+	perUnit(b, groups, "ns/group")
+	b.ReportMetric((live()-before)/float64(groups), "bytes/group")
+	runtime.KeepAlive(files)
+	runtime.KeepAlive(cohorts)
 }

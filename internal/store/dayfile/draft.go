@@ -122,9 +122,9 @@ func (d *draft) placeRows() model.Span {
 		span = model.Span{From: min(span.From, l.span().From), To: max(span.To, l.span().To)}
 		d.entry.Bridge = max(d.entry.Bridge, l.bridge)
 	}
-	midnight := beat.RowOf(d.day)
-	first := midnight + model.Floor(beat.RowOf(span.From)-midnight, int64(blockRowsOf(beat.Width)))
-	h.Width, h.Start, h.Rows = beat.Width, beat.StartOf(first), int(beat.RowOf(span.To-1)-first)+1
+	last := beat.RowOf(span.To - 1)
+	first := firstRow(beat.RowOf(d.day), beat.RowOf(span.From), last, int64(blockRowsOf(beat.Width)))
+	h.Width, h.Start, h.Rows = beat.Width, beat.StartOf(first), int(last-first)+1
 	h.layOut(&d.entry)
 
 	d.begins, d.figures[Absent] = d.begins[:0], buffers.Sized(d.figures[Absent], h.Blocks*h.Lanes)
@@ -145,6 +145,16 @@ func (d *draft) placeRows() model.Span {
 		}
 	}
 	return span
+}
+
+// firstRow returns the row with which a group begins, given that of midnight and its first and last with a reading. Blocks
+// are counted from midnight, so that they are true hours. But a group that needs only one block has no empty rows before it.
+func firstRow(midnight, first, last, blockRows int64) int64 {
+	aligned := midnight + model.Floor(first-midnight, blockRows)
+	if last < max(aligned+blockRows, first+TileRows) {
+		return first
+	}
+	return aligned
 }
 
 // inBlock returns which of a lane's readings lie in a block.

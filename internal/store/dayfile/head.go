@@ -13,7 +13,7 @@ import (
 type Head struct {
 	Lanes int
 	Pages []Page
-	// Row r begins at Start + r × Width. Start is that of the first block with a reading, and Rows ends with the last reading.
+	// Row r begins at Start + r × Width. The first block has a reading, and so has the last row.
 	Start, Width    int64
 	Rows, BlockRows int
 	// Tiles begin afresh in each block, which has BlockTiles of them, but for the last.
