@@ -38,7 +38,7 @@ func AppendChains(dst []Chain, runs []Fact, width, lead int64) (_ []Chain, bridg
 			} else {
 				dst, rowEnd = append(dst, Chain{Span: Span{From: slot}}), Floor(t+lead, width)+width-lead
 			}
-			if rest := run.Len() - 1 - j; rest > 0 && run.Times == nil && run.Step == width {
+			if rest := run.inStep(j, slot, width); rest > 0 {
 				j, slot, rowEnd, longest = j+rest, slot+int64(rest)*width, rowEnd+int64(rest)*width, max(longest, width)
 			}
 			last := &dst[len(dst)-1]
@@ -46,6 +46,20 @@ func AppendChains(dst []Chain, runs []Fact, width, lead int64) (_ []Chain, bridg
 		}
 	}
 	return dst, longest / period
+}
+
+// inStep returns how many readings follow reading i of a run, which lies in some slot, each in the slot one row later.
+func (f *Fact) inStep(i int, slot, width int64) int {
+	if f.Times == nil && f.Step != width {
+		return 0
+	}
+	for n, t := range f.Times[min(i+1, len(f.Times)):] {
+		slot += width
+		if uint64(t-slot) >= uint64(f.Period) {
+			return n
+		}
+	}
+	return f.Len() - 1 - i
 }
 
 // Bridges tells whether the source's readings stand throughout chains with a bridge.

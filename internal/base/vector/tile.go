@@ -11,8 +11,8 @@ const TileRows = 60
 // The bytes of a tile's patches.
 const smallPatch, largePatch = 3, 6
 
-// denseTile stands in place of the bytes of a tile's nibbles, if it has a byte for each lane and row instead.
-const denseTile = 0xffff
+// These stand in place of the bytes of a tile's nibbles, if it has one byte for each lane and row instead, or two.
+const denseTile, wideTile = 0xffff, 0xfffe
 
 // Steps is the change from row to row that each nibble stands for. Any other change is a patch.
 type Steps [16]int8
@@ -20,6 +20,7 @@ type Steps [16]int8
 // Tile is some rows of one page, as changes from the row before. It reuses its memory.
 type Tile struct {
 	small, large, masks, changes []byte
+	words                        []byte // the changes of a wide tile, which are laid out with the patches
 	lanes, rows                  int
 	steps                        *Steps
 	dense                        bool
@@ -41,20 +42,24 @@ func (t *Tile) Read(b []byte, lanes, rows int, steps *Steps) (rest []byte, ok bo
 	le := binary.LittleEndian
 	n, small, large, masks := int(le.Uint16(b)), int(le.Uint16(b[2:])), int(le.Uint16(b[4:])), 0
 	t.dense = n == denseTile
+	words := 0
 	switch {
 	case t.dense:
 		n = rows * lanes
+	case n == wideTile:
+		n, words = 0, 2*rows*lanes
 	case 2*n > lanes*rows+1:
 		return nil, false
 	case n > 0:
 		masks = rows * (padded(lanes) >> 3)
 	}
-	if sizes+small+large+masks+n > len(b) || uint(small)%smallPatch != 0 || uint(large)%largePatch != 0 {
+	if sizes+small+large+words+masks+n > len(b) || uint(small)%smallPatch != 0 || uint(large)%largePatch != 0 {
 		return nil, false
 	}
 	_ = b[:len(b)+Overrun]
 	t.small, b = b[sizes:][:small], b[sizes+small:]
 	t.large, b = b[:large], b[large:]
+	t.words, b = b[:words], b[words:]
 	t.masks, t.changes, t.lanes, t.rows, t.steps = b[:masks], b[masks:][:n], lanes, rows, steps
 	return b[masks+n:], true
 }
@@ -88,6 +93,10 @@ func (t *Tile) Lane(dst []int32, before int32, lane int) {
 	case t.dense:
 		for r := range changes[:t.rows] {
 			changes[r] = int32(int8(t.changes[r*t.lanes+lane]))
+		}
+	case len(t.words) > 0:
+		for r := range changes[:t.rows] {
+			changes[r] = t.word(r, lane)
 		}
 	case len(t.masks) > 0:
 		t.laneNibbles(changes[:t.rows], uint(lane)%Lanes)
@@ -178,8 +187,19 @@ var spreads = func() (table [257][8]byte) {
 	return table
 }()
 
+func (t *Tile) word(row, lane int) int32 {
+	return int32(int16(binary.LittleEndian.Uint16(t.words[2*(row*t.lanes+lane):])))
+}
+
 // patch lays out the patches by row and lane, until unpatch.
 func (t *Tile) patch() {
+	if accelerated && len(t.words) > 0 {
+		layWordsKernel(&t.patches[0], &t.words[0], t.rows, t.lanes)
+	} else {
+		for i := range len(t.words) / 2 {
+			t.patches[i/t.lanes*Lanes+i%t.lanes] = t.word(i/t.lanes, i%t.lanes)
+		}
+	}
 	for b := t.small; len(b) > 0; b = b[smallPatch:] {
 		x := int32(binary.LittleEndian.Uint32(b[:4]))
 		t.patches[x&4095] = x << 8 >> 20
@@ -190,6 +210,9 @@ func (t *Tile) patch() {
 }
 
 func (t *Tile) unpatch() {
+	if len(t.words) > 0 {
+		clear(t.patches[:t.rows*Lanes])
+	}
 	for b := t.small; len(b) > 0; b = b[smallPatch:] {
 		t.patches[binary.LittleEndian.Uint16(b)&4095] = 0
 	}

@@ -38,11 +38,12 @@ func randomTile(t *testing.T, r *rand.Rand, tile *Tile) (rows []Row, lanes int) 
 	steps := &Steps{1, -1, 2, -2, 3, -3, 4, -4, 5, -5, 6, -6, 7, -7, 127, -128}
 	rows, lanes = make([]Row, 2+r.IntN(TileRows)), min(1+r.IntN(90), Lanes)
 	calm, top := 1+r.IntN(1<<r.IntN(12)), int32(2)<<r.IntN(24)
+	usual := [...]int32{10, 10, 1000, 40_000}[r.IntN(4)]
 	for lane := range Lanes {
 		height := r.Int32N(top)
 		for i := range rows {
 			if r.IntN(calm) == 0 {
-				height = [...]int32{0, r.Int32N(top), height + 127, height - 128, height + r.Int32N(21) - 10}[min(r.IntN(20), 4)]
+				height = [...]int32{0, r.Int32N(top), height + 127, height - 128, height + r.Int32N(2*usual+1) - usual}[min(r.IntN(20), 4)]
 			}
 			height = min(max(height, 0), top-1)
 			rows[i][lane] = height

@@ -49,6 +49,11 @@ func (t *Tile) AddChanges(sums [][]int64, first int, s *Sorting) {
 			}
 		}
 	}
+	for lane := 0; lane < t.lanes && len(t.words) > 0; lane++ {
+		for r, dst := 0, sums[s.Of[lane]][first:]; r < t.rows && int(s.Of[lane]) < len(s.Members); r++ {
+			dst[r] += int64(t.word(r, lane))
+		}
+	}
 	for b := t.small; len(b) > 0; b = b[smallPatch:] {
 		x := int32(binary.LittleEndian.Uint32(b[:4]))
 		sums[s.Of[x&63]][first+min(int(x>>6&63), TileRows-1)] += int64(x << 8 >> 20)

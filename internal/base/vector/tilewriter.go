@@ -77,53 +77,66 @@ func (w *TileWriter) Append(dst []byte, rows []Row, lanes int) []byte {
 	if n == 0 {
 		return dst
 	}
-	dense := w.suitsBytes(w.changes[:n], len(masks), lanes)
-	if dense {
-		Differences(w.changes[:], masks, rows, all)
-		n, nibbles = w.keepBytes(masks, lanes), denseTile
-	} else {
+	width := w.chooseWidth(w.changes[:n], len(masks), lanes)
+	switch width {
+	case 4:
 		n = w.keepNibbles(masks, all, smallPatch*n > len(masks)*padded(lanes)/8+n/2)
 		nibbles = (n + 1) / 2
+	case 8:
+		n, nibbles = w.keepAll(rows, lanes, width), denseTile
+	case 16:
+		n, nibbles = w.keepAll(rows, lanes, width), wideTile
 	}
 	for _, size := range [...]int{nibbles, len(w.small), len(w.large)} {
 		dst = binary.LittleEndian.AppendUint16(dst, uint16(size))
 	}
 	dst = append(append(dst, w.small...), w.large...)
-	for r := 0; r < len(masks) && nibbles > 0 && !dense; r++ {
+	for r := 0; r < len(masks) && nibbles > 0 && width == 4; r++ {
 		dst = binary.LittleEndian.AppendUint64(dst, masks[r])[:len(dst)+padded(lanes)/8]
 	}
-	size, width := nibbles, 4
-	if dense {
-		size, width = n, 8
-	}
+	size := (n*width + 7) / 8
 	dst = slices.Grow(dst, size)[:len(dst)+size]
 	Pack(dst[len(dst)-size:], w.changes[:n], 0, width)
 	return dst
 }
 
-// suitsBytes tells whether a dense tile is at most a seventh longer than one with masks. It is twice as quick to scan.
-func (w *TileWriter) suitsBytes(changes []int32, rows, lanes int) bool {
+// chooseWidth returns the bits of each of a tile's changes. It takes bytes if they are at most a seventh longer than
+// nibbles, since they are twice as quick to scan.
+func (w *TileWriter) chooseWidth(changes []int32, rows, lanes int) int {
 	dense, masks := rows*lanes*7/8, rows*padded(lanes)/8
 	if smallPatch*len(changes) < dense {
-		return false
+		return 4
 	}
-	uncommon := -Wider(changes, 8) // which are patches either way
+	patches, uncommon := Wider(changes, 8), 0
 	for _, change := range changes {
 		uncommon += int((w.nibbles[uint8(change)] - 1) >> 7)
 	}
-	return dense <= masks+(len(changes)-uncommon)/2+smallPatch*uncommon
+	uncommon = max(uncommon-patches, 0)
+	sparse := masks + (len(changes)-uncommon-patches)/2 + smallPatch*uncommon
+	switch {
+	case min(rows*lanes, sparse)+smallPatch*(patches+Wider(changes, 12))-largePatch*Wider(changes, 16) > 2*rows*lanes:
+		return 16
+	case dense <= sparse:
+		return 8
+	}
+	return 4
 }
 
-// keepBytes leaves a change that fits a byte for each lane and row, and returns their number.
-func (w *TileWriter) keepBytes(masks []uint64, lanes int) (n int) {
-	at := 0
+// keepAll leaves a change that fits some bits for each lane and row, and returns their number.
+func (w *TileWriter) keepAll(rows []Row, lanes, width int) (n int) {
+	at, masks := 0, w.masks[:len(rows)-1]
+	Differences(w.changes[:], masks, rows, 1<<lanes-1)
 	for _, mask := range masks {
 		n, at = n+copy(w.changes[n:], w.changes[at:at+lanes]), at+bits.OnesCount64(mask)
 	}
-	for i, left := 0, Wider(w.changes[:n], 8); left > 0; i++ {
-		if change := w.changes[i]; change != int32(int8(change)) {
-			w.patch(i/lanes, i%lanes, change)
-			w.changes[i], left = 0, left-1
+	half := int32(1) << (width - 1)
+	for r := range masks {
+		row := w.changes[r*lanes:][:lanes]
+		for lane, left := 0, Wider(row, width); left > 0; lane++ {
+			if change := row[lane]; change < -half || change >= half {
+				w.patch(r, lane, change)
+				row[lane], left = 0, left-1
+			}
 		}
 	}
 	return n

@@ -125,12 +125,15 @@ func (a *audit) lane(lane int) {
 	edge := chains[len(chains)-1]
 	edge.From, a.bridge = chains[0].From, max(a.bridge, bridge)
 	a.check("the edges", edge == a.edges[lane])
-	a.figures(&a.stored[0], lane%PageLanes, a.values)
+	var sum exact.Sum
 	cut := cutter{runs: a.runs}
 	for block := range h.Blocks {
 		from, to := cut.until(h.Start + int64((block+1)*h.BlockRows)*h.Width)
-		a.figures(&a.stored[1+block], lane%PageLanes, a.values[from:to])
+		own := exact.Total(a.values[from:to])
+		a.figures(&a.stored[1+block], lane%PageLanes, a.values[from:to], own)
+		sum = sum.Add(own)
 	}
+	a.figures(&a.stored[0], lane%PageLanes, a.values, sum)
 	if a.entry.HasTotals {
 		a.addChains()
 	}
@@ -157,9 +160,9 @@ func (c *cutter) until(time int64) (from, to int) {
 	return min(from, c.done), c.done
 }
 
-func describes(values []float64, readings int64, sum exact.Sum, least, greatest float64) bool {
+func describes(values []float64, readings int64, least, greatest float64) bool {
 	low, high := vector.Extremes(values)
-	return readings == int64(len(values)) && equal(sum, exact.Total(values)) && (readings == 0 || least == low && greatest == high)
+	return readings == int64(len(values)) && (readings == 0 || least == low && greatest == high)
 }
 
 func (a *audit) looseLane(lane int) {
@@ -167,12 +170,12 @@ func (a *audit) looseLane(lane int) {
 	for _, b := range a.loose.of(lane) {
 		cut.until(b.First)
 		from, to := cut.until(b.Last + 1)
-		a.check("a loose block's figures", describes(a.values[from:to], b.Readings, b.Sum, b.Least, b.Greatest))
+		a.check("a loose block's figures", describes(a.values[from:to], b.Readings, b.Least, b.Greatest) && equal(b.Sum, exact.Total(a.values[from:to])))
 	}
 }
 
-func (a *audit) figures(f *laneFigures, i int, values []float64) {
-	a.check("a lane's figures", describes(values, int64(f.readings[i]), f.sums[i], f.least[i], f.greatest[i]))
+func (a *audit) figures(f *laneFigures, i int, values []float64, sum exact.Sum) {
+	a.check("a lane's figures", describes(values, int64(f.readings[i]), f.least[i], f.greatest[i]) && equal(f.sums[i], sum))
 }
 
 // unpack reads the numbers of a page, and returns what follows them.

@@ -2,8 +2,10 @@ package dayfile
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
+	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/model/exact"
@@ -26,16 +28,32 @@ func (a *audit) addChains() {
 		}
 		if int(last-first) != run.Len()-1 {
 			a.standing = a.standing[:0]
-			for slot, j := first, 0; slot <= last; slot++ {
-				if j+1 < run.Len() && run.At(j+1) < day+(slot+1)*period {
-					j++
+			for j, value := range run.Values[:run.Len()-1] {
+				for until := min((run.At(j+1)-day)/period, last) - first; int64(len(a.standing)) < until; {
+					a.standing = append(a.standing, value)
 				}
-				a.standing = append(a.standing, run.Values[j])
 			}
+			a.standing = append(a.standing, run.Values[run.Len()-1])
 			standing = a.standing
 		}
-		a.level.AddEach(int(first), standing)
+		a.addLevels(int(first), standing)
 	}
+}
+
+// addLevels adds values to the slots from some on. Those of rows are short decimals, whose digits add up quickly.
+func (a *audit) addLevels(first int, values []float64) {
+	if a.entry.Kind != Rows {
+		a.level.AddEach(first, values)
+		return
+	}
+	if power := exact.Power(a.head.Places); power > 1 {
+		a.standing = buffers.Sized(a.standing, len(values))
+		for i, value := range values {
+			a.standing[i] = math.RoundToEven(value * power)
+		}
+		values = a.standing
+	}
+	a.level.AddUnits(first, values, a.head.Places)
 }
 
 // addBetween adds what lies outside a lane's chains, from the stretches of all its readings.

@@ -264,7 +264,7 @@ func BenchmarkContents(b *testing.B) {
 		}
 		files = append(files, f)
 	}
-	perUnit(b, groups, "ns/group")
+	perUnit(b, groups/b.N, "ns/group")
 	b.ReportMetric((live()-before)/float64(groups), "bytes/group")
 	runtime.KeepAlive(files)
 	runtime.KeepAlive(cohorts)

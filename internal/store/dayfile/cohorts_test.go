@@ -154,7 +154,7 @@ func valueMaker(r *rand.Rand) func([]model.Fact) {
 		return each(func() float64 { return pick(r, odd, odd, odd, 0) })
 	}
 	power, factor := pick(r, 1, 1, 100, 1e9), pick(r, int64(1), 1, 5, 4096)
-	level, reach, calm := pick(r, int64(0), -40, 1<<20, 1<<37), pick(r, int64(1), 9, 100, 3000), pick(r, 1, 5, 500)
+	level, reach, calm := pick(r, int64(0), -40, 1<<20, 1<<37), pick(r, int64(1), 9, 100, 3000, 35_000), pick(r, 1, 5, 500)
 	return each(func() float64 {
 		if r.IntN(calm) == 0 {
 			level += r.Int64N(2*reach+1) - reach

@@ -38,6 +38,7 @@ func everySort() (cohorts []cohort) {
 	add(20, 300_000, 600_000, 100_000, 20, func(i int) float64 { return float64(i + 1<<37) })
 	add(9, 600_000, 600_000, 0, 16, func(int) float64 { return r.NormFloat64() })
 	add(9, 600_000, 600_000, 0, 12, func(int) float64 { return pick(r, 1e-30, 1, math.Copysign(0, -1)) })
+	add(5, 60_000, 60_000, 0, 30, func(int) float64 { return float64(r.IntN(40_000)) })
 	add(5, 1, 7, 3, 30, func(i int) float64 { return float64(i) })
 	return cohorts
 }

@@ -13,8 +13,8 @@ import (
 const (
 	// mostInteger is more than any integer of rows, so that a day's area fits 64 bits.
 	mostInteger = 1 << 38
-	// smallPatchBits is those of the widest change that needs no large patch.
-	smallPatchBits = 12
+	// changeBits is those of the widest change that a tile can hold without a patch.
+	changeBits = 16
 )
 
 // rowsRoom is the memory in which rows are made.
@@ -102,14 +102,14 @@ func (d *draft) suits(l *lane, s scale) bool {
 	if max(-l.least, l.greatest)*by >= mostInteger || top >= int64(math.MaxInt32/blockRowsOf(l.beat.Width)) {
 		return false
 	}
-	if top < 1<<(smallPatchBits-1) {
+	if top < 1<<(changeBits-1) {
 		return true
 	}
 	d.offsets = buffers.Sized(d.offsets, len(l.ints)-1)
 	for i, next := range l.ints[1:] {
 		d.offsets[i] = int32((next - l.ints[i]) * by)
 	}
-	return vector.Wider(d.offsets, smallPatchBits) <= fewAmong(len(l.ints))
+	return vector.Wider(d.offsets, changeBits) <= fewAmong(len(l.ints))
 }
 
 func (l *lane) base() int64 { return l.least - 1 }

@@ -38,3 +38,26 @@ row:
 	DECQ    CX
 	JNZ     row
 	RET
+
+// func layWordsKernel(dst *int32, words *byte, rows, lanes int)
+TEXT ·layWordsKernel(SB), NOSPLIT, $0-32
+	MOVQ dst+0(FP), DI
+	MOVQ words+8(FP), SI
+	MOVQ rows+16(FP), CX
+	MOVQ lanes+24(FP), DX
+
+row:
+	XORQ AX, AX
+
+lanes:
+	VPMOVSXWD (SI)(AX*2), Y0
+	VMOVDQU   Y0, (DI)(AX*4)
+	ADDQ      $8, AX
+	CMPQ      AX, DX
+	JL        lanes
+	LEAQ      (SI)(DX*2), SI
+	ADDQ      $256, DI
+	DECQ      CX
+	JNZ       row
+	VZEROUPPER
+	RET
