@@ -26,6 +26,11 @@ func (s *server) write(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	s.giveReceipt(w)
+	if r.Header.Get(wire.BacklogHeader) != "" {
+		if millis := s.Ingest.Appoint().Milliseconds(); millis > 0 {
+			w.Header().Set(wire.BacklogAfterHeader, strconv.FormatInt(millis, 10))
+		}
+	}
 	if len(result.Refused) > 0 {
 		return writeJSON(w, http.StatusUnprocessableEntity, result)
 	}

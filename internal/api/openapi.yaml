@@ -59,6 +59,7 @@ paths:
       operationId: write
       summary: Save runs and marks, in any order and any number of times
       parameters:
+        - {name: Lacuna-Backlog, in: header, description: "With any value, asks when to send a backlog.", schema: {type: string}}
         - $ref: "#/components/parameters/receipt"
       requestBody:
         required: true
@@ -71,6 +72,7 @@ paths:
         "200":
           description: Every run and mark is saved on two of three replicas, now or earlier.
           headers:
+            Lacuna-Backlog-After: {$ref: "#/components/headers/BacklogAfter"}
             Lacuna-Receipt: {$ref: "#/components/headers/Receipt"}
           content:
             application/json:
@@ -78,6 +80,7 @@ paths:
         "422":
           description: The runs and marks that are named are refused, and all others are saved.
           headers:
+            Lacuna-Backlog-After: {$ref: "#/components/headers/BacklogAfter"}
             Lacuna-Receipt: {$ref: "#/components/headers/Receipt"}
           content:
             application/json:
@@ -536,6 +539,9 @@ components:
     Receipt:
       description: Keep the one with the highest revision, which is its second field, and send it back.
       schema: {type: string, maxLength: 200}
+    BacklogAfter:
+      description: The milliseconds to wait before sending a backlog, if the request has asked and there is a crowd.
+      schema: {type: integer}
   parameters:
     receipt:
       name: Lacuna-Receipt

@@ -276,9 +276,13 @@ func (a *admission) leave() {
 
 func (a *admission) busy() error {
 	a.service.metrics.pushedBack.WithLabelValues(a.lane.name).Inc()
-	return overloaded("this node has all the " + a.lane.name + " writes that it can queue")
+	refusal := overloaded("this node has all the " + a.lane.name + " writes that it can queue")
+	if a.lane == a.service.backlog {
+		refusal.RetryAfter = max(refusal.RetryAfter, a.service.Appoint())
+	}
+	return refusal
 }
 
-func overloaded(cause string) error {
+func overloaded(cause string) *wire.Error {
 	return wire.Overloadedf("%s: wait as Retry-After says, and send the request again", cause)
 }

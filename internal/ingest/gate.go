@@ -17,6 +17,8 @@ type gate struct {
 	window atomic.Int64 // cost of the requests that run at once
 	slots  int          // their number
 	least  int64        // room that any request takes, which bounds the number of all
+	// While over longest wait, if that is set, a site gets no more than its share of so many places.
+	longest int
 
 	mu       sync.Mutex
 	occupied int64
@@ -106,6 +108,9 @@ func (g *gate) enter(site string, size int64) *permit {
 }
 
 func (g *gate) fits(s *siteShare, size int64) bool {
+	if g.longest > 0 && len(g.waiting) > g.longest && s.permits > g.longest/len(g.sites) {
+		return false
+	}
 	after := g.occupied + size
 	return g.occupied == 0 || after <= g.room/2 ||
 		after <= g.room && (size <= g.room/64 || after <= g.room/8*7) && s.occupied < g.room/2/int64(len(g.sites)+1)

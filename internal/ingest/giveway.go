@@ -85,12 +85,13 @@ func (st *starvation) yielding() bool {
 	return time.Since(st.yielded) < probeEvery
 }
 
-// giveWay holds a wave of backlog back while this node, or one that holds its shards, is starved.
+// giveWay holds a wave of backlog back while a crowd waits to hand in live readings, or while this node, or one
+// that holds the wave's shards, is starved.
 func (s *Service) giveWay(ctx context.Context, wave []shardWrite) {
 	needs := func(node string) bool {
 		shards := s.inventory.Current().Shards
 		return node == s.transport.Name() ||
 			slices.ContainsFunc(wave, func(w shardWrite) bool { return slices.Contains(shards[w.shard].Holders(), node) })
 	}
-	priority.Yield(ctx, func() bool { return s.starvation.holds(needs) })
+	priority.Yield(ctx, func() bool { return s.appointments.crowd() || s.starvation.holds(needs) })
 }

@@ -58,6 +58,8 @@ type Config struct {
 	Registerer prometheus.Registerer
 	// Connections, if set, is how many the node keeps open. Backlog may wait on about half of them.
 	Connections int
+	// Arriving, if set, returns how many producers wait for their handshakes.
+	Arriving func() int
 	// Now replaces the wall clock.
 	Now func() time.Time
 }
@@ -70,6 +72,7 @@ type Service struct {
 	origin        *origin
 	live, backlog *lane
 	pacer         *pacer
+	appointments  appointments
 	disguises     disguises
 	starvation    starvation
 	metrics       *metrics
@@ -99,6 +102,11 @@ func New(cfg Config) *Service {
 			gate: newGate(room, cores*usualWindow, int(cores)*laneSlots),
 		},
 	}
+	s.appointments.cores, s.appointments.arriving = time.Duration(cores), s.live.gate.queued
+	if cfg.Arriving != nil {
+		s.appointments.arriving = func() int { return cfg.Arriving() + s.live.gate.queued() }
+	}
+	s.backlog.gate.longest = crowdedQueue
 	if cfg.Connections > 0 {
 		s.backlog.gate.least = 2 * room / int64(cfg.Connections)
 	}
@@ -123,8 +131,8 @@ func (s *Service) SetInventory(i Inventory) { s.inventory = i }
 // SetReplica lets this node be the origin for the shards that it serves.
 func (s *Service) SetReplica(r Replica) { s.origin.replica.Store(&r) }
 
-// Crowded reports whether so many writes wait for their turn that more senders would only wait too.
-func (s *Service) Crowded() bool { return s.live.gate.queued()+s.backlog.gate.queued() > crowdedQueue }
+// Crowded reports whether so many live writes wait for their turn that more senders would only wait too.
+func (s *Service) Crowded() bool { return s.live.gate.queued() > crowdedQueue }
 
 // Request is a write as it comes off the network.
 type Request struct {

@@ -12,8 +12,8 @@ import (
 const (
 	// liveAge is the age up to which a reading is live.
 	liveAge = 2 * time.Minute
-	// fewOld old readings cost less than the request that brings them, so they do not make it backlog.
-	fewOld = 256
+	// fewOld old readings do not make a request backlog.
+	fewOld = wire.FewReadings
 	// rememberedSites bounds what is kept about sites that have no request in hand.
 	rememberedSites = 1 << 14
 )

@@ -26,7 +26,7 @@ func (s *Service) steer() {
 			if s.backlog.gate.full() {
 				full = time.Now()
 			}
-			if !s.starvation.yielding() {
+			if !s.starvation.yielding() && !s.appointments.crowd() {
 				s.probe()
 			}
 		}

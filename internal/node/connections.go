@@ -100,6 +100,13 @@ func (cs *connections) count() int {
 	return cs.fresh.Len() + cs.queued.Len() + cs.idle.Len() + cs.active.Len()
 }
 
+// arriving returns how many producers wait for their handshakes.
+func (cs *connections) arriving() int {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	return cs.queued.Len()
+}
+
 // awaitRoom waits, while patience lasts, until a newcomer can come in without breaking a request. cs.mu is held,
 // except while it waits.
 func (cs *connections) awaitRoom() {

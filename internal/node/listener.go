@@ -27,7 +27,7 @@ const (
 	maxReassurances = 3
 	// maxWaitingHandshakes bounds each queue, at about 20 KB and a descriptor for each.
 	maxWaitingHandshakes = 16384
-	// crowdedPause lengthens a producer's turn while the node has writes enough from those that it let in.
+	// crowdedPause lengthens a producer's turn while the node has live writes enough from those that it let in.
 	crowdedPause = 4 * time.Millisecond
 	// handshakeTimeout bounds the rest of a handshake that has waited.
 	handshakeTimeout = 10 * time.Second
@@ -61,8 +61,8 @@ func listenTLS(l net.Listener, config *tls.Config, cores int, crowded, starved f
 			served: outcomes.WithLabelValues(name, "served"), shed: outcomes.WithLabelValues(name, "shed"),
 		}
 	}
-	// A producer's writes cost about three times its handshake, so this lets in what the node can serve.
-	askers, producers := newQueue("askers", cores), newQueue("producers", cores/4)
+	// A producer's live write costs about as much as its handshake, so this lets in what the node can serve.
+	askers, producers := newQueue("askers", cores), newQueue("producers", cores/2)
 
 	queued := config.Clone()
 	queued.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
@@ -223,7 +223,7 @@ func (q *handshakeQueue) decide(place *list.Element, granted bool) {
 	}
 }
 
-// crowded reports whether the node has more writes waiting than it can soon take.
+// crowded reports whether the node has more live writes waiting than it can soon take.
 func (n *Node) crowded() bool { return n.ingest.Crowded() }
 
 // starved reports whether the node's wide questions get less than their share of the cores.

@@ -38,7 +38,7 @@ func (p pipes) Accept() (net.Conn, error) {
 	return nil, net.ErrClosed
 }
 
-// slowListener has handshakes that take cost each, on four cores. It also returns a way to connect.
+// slowListener has handshakes that take cost each, on two cores. It also returns a way to connect.
 func slowListener(t *testing.T, cost time.Duration) (_ net.Listener, dial func() net.Conn) {
 	return starvedListener(t, cost, func() bool { return false })
 }
@@ -58,7 +58,7 @@ func starvedListener(t *testing.T, cost time.Duration, starved func() bool) (_ n
 	}}
 	raw := pipes{conns: make(chan net.Conn)}
 	t.Cleanup(func() { close(raw.conns) })
-	return listenTLS(raw, slow, 4, func() bool { return false }, starved, prometheus.NewRegistry()), func() net.Conn {
+	return listenTLS(raw, slow, 2, func() bool { return false }, starved, prometheus.NewRegistry()), func() net.Conn {
 		near, far := net.Pipe()
 		raw.conns <- far
 		return near

@@ -141,6 +141,7 @@ func (n *Node) assemble() (err error) {
 	n.reserve = vfs.NewReserve(&n.reads, filepath.Join(cfg.Dir, "reserve"))
 	n.ingest = ingest.New(ingest.Config{
 		Transport: n.transport, Cores: cfg.Cores, Account: n.account, Connections: cfg.maxConnections(), Now: cfg.Now, Registerer: n.registry,
+		Arriving: n.connections.arriving,
 	})
 	var firstAdmin func() *inventory.Token
 	if cfg.Credentials != nil {
