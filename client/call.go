@@ -45,6 +45,8 @@ type call struct {
 	paused time.Time
 	// refusals counts the attempts that living nodes have turned down, and turnedAway those of overloaded ones.
 	refusals, turnedAway int
+	// unreached says that the last attempt to fail got no connection.
+	unreached bool
 	// failure is what the call reports if it gives up.
 	failure error
 }
@@ -166,6 +168,8 @@ func (k *call) advance(ctx context.Context, now time.Time) (time.Duration, error
 	i, at := k.choose(now, flying)
 	due, price := i >= 0 && !at.After(now), k.price(now, flying)
 	switch {
+	case due && !flying && k.unreached && k.req.live.giveBack(now):
+		return 0, k.failure
 	case due && k.client.budget.pay(price, now):
 		if flying {
 			k.hedges++
@@ -253,6 +257,8 @@ func (k *call) note(i int, err error, now time.Time) bool {
 	}
 	backoff := min(firstBackoff<<min(a.failures, 10), lastBackoff)
 	a.failures++
+	op, ofNetwork := errors.AsType[*net.OpError](err)
+	k.unreached = ofNetwork && op.Op == "dial"
 
 	var refusal *Error
 	if !errors.As(err, &refusal) {
@@ -274,8 +280,7 @@ func (k *call) note(i int, err error, now time.Time) bool {
 		if !errors.As(k.failure, &refusal) {
 			k.failure = err
 		}
-		var op *net.OpError
-		return !k.req.once || (errors.As(err, &op) && op.Op == "dial")
+		return !k.req.once || k.unreached
 	}
 	if !HasCode(k.failure, CodeUnknownOutcome) { // which no later failure settles
 		k.failure = err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -28,7 +29,8 @@ const LiveFor = 90 * time.Second
 // Queue holds numbered facts until they are saved.
 type Queue interface {
 	// Take waits until the lane has facts, and lends a batch of them. It is not
-	// called again for that lane before the batch is done or returned.
+	// called again for that lane before the batch is done or returned. If ctx ends first,
+	// it returns an error, and may be called again.
 	Take(ctx context.Context, lane Lane) (Batch, error)
 }
 
@@ -38,9 +40,9 @@ type Batch struct {
 	// Done is called once every fact is saved or refused. It is not called if
 	// sending stops first.
 	Done func(WriteResult) error
-	// Return, if set, is called between tries at a live batch that has grown older than [LiveFor]. A node
-	// would queue it as backlog, and fresh facts would wait behind it. If there are such, the queue takes
-	// the batch back for the backlog lane, and reports true. Done is then not called.
+	// Return, if set, is called between tries at a live batch that has long been held up. If fresh facts wait
+	// behind it, the queue takes the batch back, and reports true. Done is then not called. Facts that
+	// have grown older than [LiveFor] belong in the backlog lane.
 	Return func() bool
 }
 
@@ -48,61 +50,202 @@ type Batch struct {
 // never gives a fact up. While a batch cannot be delivered, trouble, unless it is
 // nil, is told why now and then, perhaps from two goroutines at once.
 func (c *Client) Drain(ctx context.Context, q Queue, trouble func(error)) error {
-	// sendingLive is held while a live batch is on its way.
-	sendingLive := make(chan struct{}, 1)
+	d := &drain{client: c, queue: q, trouble: trouble, line: make(chan struct{}, 1), stopTaking: func() {}}
 	group, ctx := errgroup.WithContext(ctx)
-	for _, lane := range []Lane{Live, Backlog} {
-		group.Go(func() error { return c.drainLane(ctx, q, lane, sendingLive, trouble) })
-	}
+	group.Go(func() error { return d.sendLive(ctx) })
+	group.Go(func() error { return d.sendBacklog(ctx) })
 	return group.Wait()
 }
 
-// keepLineFor is how long the live lane keeps the line for the successor of a batch that it has returned.
-// A backlog that slipped in between would open a second connection as soon as the link is back.
-const keepLineFor = time.Second
+const (
+	// A live batch is held up once it has taken heldUpAfter.
+	heldUpAfter = time.Second
+	// One that has failed for renewAfter makes way for a newer one. So a single write brings a producer up
+	// to date when its link is back.
+	renewAfter = 10 * time.Second
+	// keepLineFor is how long the live lane keeps the line for the successor of a batch that was held up.
+	// A backlog that slipped in between would make that open a second connection.
+	keepLineFor = 100 * time.Millisecond
+)
 
-func (c *Client) drainLane(ctx context.Context, q Queue, lane Lane, sendingLive chan struct{}, trouble func(error)) error {
-	var done func()
+// drain is a Drain under way.
+type drain struct {
+	client  *Client
+	queue   Queue
+	trouble func(error)
+	// line is held while a live batch is on its way. A backlog waits for it, so as to follow on the same connection,
+	// but never holds it.
+	line chan struct{}
+
+	mu sync.Mutex
+	// backlogAt is the appointment that a node has given.
+	backlogAt time.Time
+	// stopTaking ends the backlog lane's wait for a batch.
+	stopTaking func()
+}
+
+// liveErrand is what a drain and the calls for one of its live batches tell each other.
+type liveErrand struct {
+	began time.Time
+	// From lateFrom on, the producer may well have a backlog, and asks when to send it.
+	lateFrom     time.Time
+	backlogAfter time.Duration
+	// takeBack is [Batch.Return], and returned says that it has.
+	takeBack func() bool
+	returned bool
+}
+
+// giveBack offers the batch back to its queue if it is time to, and reports whether that has taken it.
+func (e *liveErrand) giveBack(now time.Time) bool {
+	if e == nil || e.takeBack == nil || now.Sub(e.began) < renewAfter {
+		return false
+	}
+	e.returned = e.takeBack()
+	return e.returned
+}
+
+func (d *drain) takeLine(ctx context.Context) error {
+	select {
+	case d.line <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (d *drain) freeLine() { <-d.line }
+
+func (d *drain) sendLive(ctx context.Context) error {
 	var kept *time.Timer
+	// away says that no batch has been saved since the start, or since one was returned.
+	away, wasHeldUp := true, false
 	for {
-		batch, err := q.Take(ctx, lane)
+		batch, err := d.queue.Take(ctx, Live)
+		if err == nil && (kept == nil || !kept.Stop()) {
+			err = d.takeLine(ctx)
+		}
 		if err != nil {
 			return err
 		}
-		if kept == nil || !kept.Stop() {
-			done = takeLine(ctx, lane, sendingLive)
+		errand := &liveErrand{began: time.Now(), takeBack: batch.Return}
+		if !away {
+			errand.lateFrom = time.Now().Add(heldUpAfter)
 		}
-		if kept = nil; lane != Live {
-			batch.Return = nil
-		}
-		result, err := c.deliver(ctx, &batch, trouble)
-		if errors.Is(err, errReturned) {
-			kept = time.AfterFunc(keepLineFor, done)
-			continue
-		}
-		if done(); err != nil {
+		watch := time.AfterFunc(heldUpAfter, d.holdBacklog)
+		result, err := d.deliver(ctx, &batch.Write, errand)
+		heldUp := !watch.Stop()
+		if err != nil {
 			return err
 		}
-		if err := batch.Done(result); err != nil {
+		away = errand.returned
+		if away {
+			kept, wasHeldUp = time.AfterFunc(heldUpAfter, d.freeLine), false
+			continue
+		}
+		d.appoint(errand.backlogAfter)
+		if heldUp && !wasHeldUp { // only once, or on a thin link the backlog would never have a turn
+			err, kept = batch.Done(result), time.AfterFunc(keepLineFor, d.freeLine)
+		} else {
+			d.freeLine()
+			err, kept = batch.Done(result), nil
+		}
+		if err != nil {
+			return err
+		}
+		wasHeldUp = heldUp
+	}
+}
+
+// holdBacklog leaves a backlog in the queue while it grows, so that it goes in one piece.
+func (d *drain) holdBacklog() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.stopTaking()
+}
+
+// appoint notes an appointment, unless there is one to come.
+func (d *drain) appoint(after time.Duration) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if now := time.Now(); d.backlogAt.Before(now) {
+		d.backlogAt = now.Add(after)
+	}
+}
+
+func (d *drain) sendBacklog(ctx context.Context) error {
+	for {
+		if err := d.sendBacklogBatch(ctx); err != nil {
 			return err
 		}
 	}
 }
 
-var errReturned = errors.New("the queue took the batch back")
+// sendBacklogBatch sends one, unless a live batch is held up before the queue has lent it.
+func (d *drain) sendBacklogBatch(ctx context.Context) error {
+	taking, stop := context.WithCancel(ctx)
+	defer stop() // not sooner, since Done may use it
+	d.onHoldUp(stop)
+	batch, err := d.queue.Take(taking, Backlog)
+	d.onHoldUp(func() {})
+	if err != nil && taking.Err() != nil {
+		return d.awaitLine(ctx)
+	}
+	if err == nil {
+		err = d.awaitTurn(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	result, err := d.deliver(ctx, &batch.Write, nil)
+	if err != nil {
+		return err
+	}
+	return batch.Done(result)
+}
 
-// deliver writes a batch, however long that takes, unless its queue takes it back.
-func (c *Client) deliver(ctx context.Context, b *Batch, trouble func(error)) (WriteResult, error) {
+func (d *drain) onHoldUp(stopTaking func()) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.stopTaking = stopTaking
+}
+
+func (d *drain) awaitLine(ctx context.Context) error {
+	if d.takeLine(ctx) == nil {
+		d.freeLine()
+	}
+	return ctx.Err()
+}
+
+// awaitTurn waits for the live batch that is on its way, and for the appointment that it may bring.
+func (d *drain) awaitTurn(ctx context.Context) error {
+	err := d.awaitLine(ctx)
+	d.mu.Lock()
+	wait := time.Until(d.backlogAt)
+	d.mu.Unlock()
+	if err != nil || wait <= 0 {
+		return err
+	}
+	if err := sleep.For(ctx, wait); err != nil {
+		return err
+	}
+	return d.awaitLine(ctx)
+}
+
+// deliver makes a write, however long that takes, unless it is live and its queue takes it back.
+func (d *drain) deliver(ctx context.Context, w *Write, live *liveErrand) (WriteResult, error) {
 	for pause := firstBackoff; ; pause = min(2*pause, lastBackoff) {
-		result, err := c.Write(ctx, &b.Write)
+		result, err := d.client.write(ctx, w, live)
 		if err == nil {
 			return result, nil
 		}
 		if ctx.Err() != nil {
 			return result, ctx.Err()
 		}
-		if trouble != nil {
-			trouble(err)
+		if d.trouble != nil {
+			d.trouble(err)
+		}
+		if live != nil && live.returned {
+			return result, nil
 		}
 		wait := pause
 		if e := (*Error)(nil); errors.As(err, &e) {
@@ -111,8 +254,8 @@ func (c *Client) deliver(ctx context.Context, b *Batch, trouble func(error)) (Wr
 		if sleep.For(ctx, jitter(wait)) != nil {
 			return result, ctx.Err()
 		}
-		if b.Return != nil && hasOlder(&b.Write, time.Now().Add(-LiveFor)) && b.Return() {
-			return result, errReturned
+		if live.giveBack(time.Now()) {
+			return result, nil
 		}
 	}
 }

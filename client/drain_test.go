@@ -7,6 +7,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // stormy returns a rig whose node, once it is told to, gives 429 to every write that begins with an old fact.
@@ -79,5 +81,47 @@ func TestAReturnedBatchOpensNoSecondConnection(t *testing.T) {
 		}
 		r.node.set(func() { r.node.serve = saving(r.save) })
 		pass(t.Context(), time.Minute)
+	})
+}
+
+func TestAReturnIsOneLiveWriteAndThenOneBacklogWhenToldTo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, ProducerConfig{})
+		r.node.dead, r.node.serve = true, func(w http.ResponseWriter, req *http.Request) {
+			if req.Header.Get(wire.BacklogHeader) != "" {
+				w.Header().Set(wire.BacklogAfterHeader, "7000")
+			}
+			saving(r.save)(w, req)
+		}
+		for range 240 {
+			pass(t.Context(), 30*time.Second)
+			if err := r.Record(time.Now(), 1); err != nil {
+				t.Fatal(err)
+			}
+		}
+		pass(t.Context(), 5*time.Second)
+		r.node.set(func() { r.node.dead = false })
+		pass(t.Context(), 7*time.Second)
+		r.expect(t, "epoch 30: 239-240 at 7170")
+		pass(t.Context(), 3*time.Second)
+		r.expect(t, "epoch 30: 1-238 at 30")
+	})
+}
+
+func TestLiveWritesThatAreAlwaysSlowLeaveTheBacklogATurn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, ProducerConfig{})
+		r.node.dead, r.node.distance = true, 2*time.Second
+		quick := must(r.producer.Source("n1", "jobs", Second))
+		for i := range 200 {
+			pass(t.Context(), time.Second)
+			r.node.set(func() { r.node.dead = i < 150 })
+			if err := quick.Record(time.Now(), 1); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if stats := r.producer.Stats(); stats.Waiting > 5 {
+			t.Errorf("%+v", stats)
+		}
 	})
 }

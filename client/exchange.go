@@ -47,6 +47,8 @@ type request struct {
 	verdicts bool
 	// receipt is the client's, in a write or a declaration.
 	receipt Receipt
+	// live is set for a write from a queue's live lane.
+	live *liveErrand
 }
 
 // reply is a good reply: whole in body, or to be read from stream.
@@ -56,8 +58,9 @@ type reply struct {
 	body   *bytes.Buffer
 	stream io.ReadCloser
 	cancel context.CancelFunc
-	// receipt comes with an acknowledgement.
-	receipt Receipt
+	// receipt comes with an acknowledgement, and so may backlogAfter.
+	receipt      Receipt
+	backlogAfter time.Duration
 }
 
 var buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
@@ -120,6 +123,9 @@ func (c *Client) send(ctx context.Context, n *node, req *request) (*http.Respons
 	if req.receipt != "" {
 		r.Header.Set(wire.ReceiptHeader, string(req.receipt))
 	}
+	if req.live != nil && !time.Now().Before(req.live.lateFrom) {
+		r.Header.Set(wire.BacklogHeader, "1")
+	}
 	if req.accept != "" {
 		r.Header.Set("Accept", req.accept)
 	}
@@ -148,6 +154,9 @@ func (c *Client) exchange(ctx context.Context, n *node, req *request) (*reply, e
 	n.replied()
 	r := &reply{node: n, binary: strings.HasPrefix(resp.Header.Get("Content-Type"), MediaType)}
 	r.receipt = Receipt(resp.Header.Get(wire.ReceiptHeader))
+	if millis, err := strconv.ParseUint(resp.Header.Get(wire.BacklogAfterHeader), 10, 16); err == nil {
+		r.backlogAfter = time.Duration(millis) * time.Millisecond
+	}
 	good := resp.StatusCode/100 == 2
 	if good && req.stream {
 		r.stream = resp.Body

@@ -93,9 +93,12 @@ func (h *home) quiet(now time.Time) bool {
 
 // fewAndLive reports whether a write is one that a node saves at once, and cheaply.
 func fewAndLive(w *Write, now time.Time) bool {
-	const few = 256
-	// A node may hold back anything older.
-	return len(w.Runs)+len(w.Marks) <= few && w.Readings() <= few && !hasOlder(w, now.Add(-2*time.Minute))
+	first := &Write{Runs: w.Runs[:min(1, len(w.Runs))]}
+	if len(w.Runs) == 0 {
+		first.Marks = w.Marks[:min(1, len(w.Marks))]
+	}
+	// A node may hold back anything that begins older.
+	return max(len(w.Runs)+len(w.Marks), w.Readings()) <= wire.FewReadings && !hasOlder(first, now.Add(-2*time.Minute))
 }
 
 // link tells how far an attempt has got with its connection. The home's mutex guards it.
@@ -205,21 +208,6 @@ func (k *call) settle(i int, now time.Time) {
 	} else {
 		h.usual = min(took, h.usual*5/4+time.Millisecond)
 	}
-}
-
-// takeLine lets a backlog follow a live batch on the same connection, where it would otherwise open
-// a second. A live batch never waits for a backlog. Call done once the batch is delivered.
-func takeLine(ctx context.Context, lane Lane, sendingLive chan struct{}) (done func()) {
-	select {
-	case sendingLive <- struct{}{}:
-	case <-ctx.Done():
-		return func() {}
-	}
-	if lane == Live {
-		return func() { <-sendingLive }
-	}
-	<-sendingLive
-	return func() {}
 }
 
 // scatter returns a time from half of d to one and a half, so that producers do not move in step.

@@ -36,9 +36,6 @@ type outbox struct {
 	turns [2][]*Source
 	// loans counts the batches on their way, and delays the sources that wait to offer facts again.
 	loans, delays int
-	// stalled says that a live batch was taken back, and none has been delivered since. A backlog batch would only wait
-	// for the line, and keep readings from being dropped that are the oldest.
-	stalled bool
 	// sealed stops new facts.
 	sealed  bool
 	changed chan struct{}
@@ -102,7 +99,7 @@ func (o *outbox) addMark(s *Source, m Mark) {
 
 // lend takes the lane's next batch out of the sources, or returns nil.
 func (o *outbox) lend(lane Lane) *loan {
-	if len(o.turns[lane]) == 0 || lane == Backlog && o.stalled {
+	if len(o.turns[lane]) == 0 {
 		return nil
 	}
 	// An old fact in front would make a node queue the fresh ones as backlog.
@@ -144,7 +141,6 @@ func (o *outbox) lend(lane Lane) *loan {
 		}
 	}
 	if len(l.Runs)+len(l.Marks) == 0 {
-		o.stalled = false
 		o.notify()
 		return nil
 	}
@@ -174,7 +170,7 @@ func (o *outbox) repay(l *loan, saved, postponed int64) {
 	o.stats.Waiting -= settled
 	o.stats.Saved += saved
 	o.stats.Refused += settled - saved
-	o.loans, o.stalled = o.loans-1, false
+	o.loans--
 	o.notify()
 }
 
@@ -213,7 +209,7 @@ func (o *outbox) takeBack(l *loan) bool {
 		s.mark = cmp.Or(s.mark, &l.Marks[i])
 		o.enqueue(s, Backlog)
 	}
-	o.loans, o.stalled = o.loans-1, true
+	o.loans--
 	o.notify()
 	return true
 }

@@ -13,7 +13,11 @@ import (
 // names it as refused. After an error nothing is promised: send them again. A
 // write that is too large for one request is sent in several.
 func (c *Client) Write(ctx context.Context, w *Write) (WriteResult, error) {
-	result, err := c.writeWhole(ctx, w)
+	return c.write(ctx, w, nil)
+}
+
+func (c *Client) write(ctx context.Context, w *Write, live *liveErrand) (WriteResult, error) {
+	result, err := c.writeWhole(ctx, w, live)
 	var e *Error
 	if !errors.As(err, &e) || e.Status != http.StatusRequestEntityTooLarge {
 		return result, err
@@ -67,8 +71,8 @@ func (c *Client) writeHalves(ctx context.Context, w *Write) (WriteResult, error)
 	return WriteResult{Saved: int64(w.Readings())}, nil
 }
 
-func (c *Client) writeWhole(ctx context.Context, w *Write) (result WriteResult, err error) {
-	req := &request{method: http.MethodPost, target: "/v1/write", contentType: c.format, accept: c.format, paced: true, verdicts: true}
+func (c *Client) writeWhole(ctx context.Context, w *Write, live *liveErrand) (result WriteResult, err error) {
+	req := &request{method: http.MethodPost, target: "/v1/write", contentType: c.format, accept: c.format, paced: true, verdicts: true, live: live}
 	req.producing, req.prompt, req.receipt = true, fewAndLive(w, time.Now()), c.Receipt()
 	if c.format == MediaType {
 		req.body, err = w.AppendBinary(make([]byte, 0, 64+24*(len(w.Runs)+len(w.Marks))+w.Readings()/2))
@@ -83,6 +87,9 @@ func (c *Client) writeWhole(ctx context.Context, w *Write) (result WriteResult, 
 		return result, err
 	}
 	defer r.close()
+	if live != nil {
+		live.backlogAfter = r.backlogAfter
+	}
 	result.Saved = -1
 	if err := r.decodeJSON(&result); err != nil {
 		return WriteResult{}, err

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 const (
@@ -95,15 +96,18 @@ type lentEntry struct {
 }
 
 // lend takes the fresh entries of the newest bundles for the live lane, and leaves the rest to the
-// backlog lane, which goes from old to new.
+// backlog lane, which goes from old to new. If the rest are few, they follow the fresh ones in the same loan.
 func (s *Spool) lend(lane client.Lane) *loan {
 	bundles := s.choose(lane)
-	since := int64(math.MinInt64)
+	since, entries := int64(math.MinInt64), 0
 	if lane == client.Live {
 		since = liveSince(bundles, time.Now().UnixMilli())
 	}
+	for _, stored := range bundles {
+		entries += len(stored.entries)
+	}
 	l := &loan{write: client.Write{Archive: s.archive}, sent: s.presentOfArchive()}
-	var sent []lentEntry
+	var sent, following []lentEntry
 	for _, stored := range bundles {
 		var kept []entry
 		old := 0
@@ -114,6 +118,8 @@ func (s *Spool) lend(lane client.Lane) *loan {
 			case source.held(e):
 				s.noteEarly(source, e)
 				kept = append(kept, e)
+			case e.time < since && entries <= wire.FewReadings:
+				following = append(following, lentEntry{e, len(l.edits)})
 			case e.time < since:
 				kept, old = append(kept, asStored), old+1
 			default:
@@ -125,6 +131,7 @@ func (s *Spool) lend(lane client.Lane) *loan {
 		}
 	}
 	l.compose(s.sources, sent)
+	l.compose(s.sources, following)
 	return l
 }
 
@@ -142,7 +149,9 @@ func (s *Spool) choose(lane client.Lane) (chosen []bundle) {
 	live := s.position(s.liveFrom)
 	if lane == client.Live {
 		for i := len(s.bundles) - 1; i >= live && read < liveEntries; i-- {
-			add(s.bundles[i])
+			if id := s.bundles[i]; !s.lent[id] && !s.parked[id] {
+				add(id)
+			}
 		}
 		if s.liveFrom != s.nextID {
 			s.liveFrom = s.nextID
@@ -177,7 +186,7 @@ func liveSince(bundles []bundle, now int64) int64 {
 	return now - client.LiveFor.Milliseconds()
 }
 
-// cancelLoan leaves all that was lent to the backlog lane, if newer bundles wait for the live one.
+// cancelLoan gives all that was lent back to the live lane, if newer bundles wait for that too.
 func (s *Spool) cancelLoan(l *loan) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -186,6 +195,7 @@ func (s *Spool) cancelLoan(l *loan) bool {
 	}
 	for _, e := range l.edits {
 		s.takeBack(edit{e.bundle, e.entries})
+		s.liveFrom = min(s.liveFrom, e.id)
 	}
 	return true
 }

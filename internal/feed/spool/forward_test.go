@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 func taken(t *testing.T, s *Spool, lane client.Lane) client.Batch {
@@ -17,7 +18,7 @@ func taken(t *testing.T, s *Spool, lane client.Lane) client.Batch {
 }
 
 func TestTheLiveLaneTakesOnlyWhatANodeTakesAsLive(t *testing.T) {
-	const slots = 20
+	const slots = wire.FewReadings + 1
 	for _, oneBundle := range []bool{false, true} {
 		s, began := open(t, t.TempDir()), time.Now()
 		first := (began.UnixMilli()-origin)/30_000 - slots + 1
@@ -49,20 +50,29 @@ func TestTheLiveLaneTakesOnlyWhatANodeTakesAsLive(t *testing.T) {
 	}
 }
 
-func TestALiveBatchThatIsReturnedGoesAsBacklog(t *testing.T) {
-	s := open(t, t.TempDir())
-	if _, err := take(s, 3, 0); err != nil {
-		t.Fatal(err)
-	}
-	old := taken(t, s, client.Live)
-	if old.Return() {
-		t.Fatal("it was taken back, although nothing waits for the live lane")
-	}
-	if _, err := take(s, 3, 1); err != nil || !old.Return() {
-		t.Fatalf("it was not taken back: %v", err)
-	}
-	live, backlog := taken(t, s, client.Live), taken(t, s, client.Backlog)
-	if live.Readings() != 3 || live.Runs[0].Seq != 2 || backlog.Readings() != 3 || backlog.Runs[0].Seq != 1 {
-		t.Errorf("live has %+v, and backlog %+v", live.Runs, backlog.Runs)
+func TestALiveBatchThatIsReturnedGoesAsBacklogUnlessItIsSmall(t *testing.T) {
+	for _, sources := range []int{3, wire.FewReadings} {
+		s := open(t, t.TempDir())
+		if _, err := take(s, sources, 0); err != nil {
+			t.Fatal(err)
+		}
+		old := taken(t, s, client.Live)
+		if old.Return() {
+			t.Fatal("it was taken back, although nothing waits for the live lane")
+		}
+		if _, err := take(s, sources, 10); err != nil || !old.Return() {
+			t.Fatalf("it was not taken back: %v", err)
+		}
+		runs := taken(t, s, client.Live).Runs
+		if small := sources == 3; small != (len(runs) == 2*sources) {
+			t.Fatalf("of %d sources, live has %d runs", sources, len(runs))
+		} else if !small {
+			runs = append(runs, taken(t, s, client.Backlog).Runs...)
+		}
+		for i := range 2 * sources {
+			if run := runs[i]; len(run.Values) != 1 || (run.Times[0] > old.Runs[0].Times[0]) != (i < sources) {
+				t.Fatalf("of %d sources, run %d is %+v", sources, i, run)
+			}
+		}
 	}
 }

@@ -181,7 +181,9 @@ func (a *agent) Take(ctx context.Context, lane client.Lane) (client.Batch, error
 		for src := range a.f.sourcesOf(a.machine) {
 			b.Add(src, l.next, end)
 		}
-		if l.next, errand.Readings = end, b.Readings(); errand.Readings == 0 {
+		first := l.next
+		l.next, errand.Readings = end, b.Readings()
+		if errand.Readings == 0 {
 			continue
 		}
 		if a.Link.down(errand.Due) {
@@ -192,6 +194,13 @@ func (a *agent) Take(ctx context.Context, lane client.Lane) (client.Batch, error
 			l.errand, errand.Took, errand.Err = nil, time.Since(errand.Due), result.Err()
 			a.Observe(errand)
 			return nil
+		}, Return: func() bool {
+			next, _ := a.plan(lane, l.next)
+			if time.Now().Before(next.Due) || next.Due.After(a.Until) {
+				return false
+			}
+			l.next = first
+			return true
 		}}, nil
 	}
 }
