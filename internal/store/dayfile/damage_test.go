@@ -143,7 +143,7 @@ func TryMalformed(t *testing.T, use func(*Group) error) {
 		for i, x := range records {
 			record := part[x.at:x.end()]
 			sound := slices.Clone(record)
-			for at := 0; at < len(record)-crcSize; at += 1 + r.IntN(min(1+at/3, 16)) {
+			for at := 0; at < len(record)-crcSize; at += 1 + r.IntN(min(1+at/8, 16)) {
 				for j := at; j < at+pick(r, 1, 1, 1, 2, 9) && j < len(record); j++ {
 					record[j] = pick(r, 0, 255, 255, record[j]+1, record[j]^1<<r.IntN(8), byte(r.Int()))
 				}
@@ -164,7 +164,13 @@ func TestMalformedRecordsNeverPanic(t *testing.T) {
 		e := g.Entry()
 		errs := []error{g.Verify(), g.Audit(declaredOf(cohorts, e))}
 		for lane := 0; lane < e.Lanes(); lane += 4 {
-			_, _, err := g.Facts(nil, nil, lane, model.Span{From: someDay + 20*model.Hour + 50, To: someDay + 21*model.Hour + 77})
+			span := model.Span{From: someDay + 20*model.Hour + 50, To: someDay + 21*model.Hour + 77}
+			runs, _, err := g.Facts(nil, nil, lane, span)
+			for _, run := range runs {
+				if run.Time < span.From || run.Last() >= span.To || !slices.IsSorted(run.Times) {
+					t.Fatalf("a run is out of order, or outside its span: %v", run)
+				}
+			}
 			_, _, other := g.Extremes(lane)
 			errs = append(errs, err, other)
 		}

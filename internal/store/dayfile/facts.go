@@ -87,8 +87,10 @@ func (g *Group) appendBeaten(runs []model.Fact, lane int, span model.Span) ([]mo
 	to := min(int((span.To-1-h.Start)/h.Width)+1, filled[len(filled)-1].To)
 	before := readingsBefore(filled, from)
 	count := readingsBefore(filled, to) - before
+	page := &h.Pages[lane/PageLanes]
+	phase, reach := int64(uint32(laneOf(page.Phase, lane))), int64(uint32(laneOf(page.Reach, lane)))
 	switch {
-	case int64(readingsBefore(filled, h.Rows)) != g.numbers.Len():
+	case int64(readingsBefore(filled, h.Rows)) != g.numbers.Len() || phase+reach >= h.Width:
 		return nil, g.malformed()
 	case count <= 0:
 		return runs, nil
@@ -98,15 +100,14 @@ func (g *Group) appendBeaten(runs []model.Fact, lane int, span model.Span) ([]mo
 		err = g.decodeColumns(lane, Stretch{from, to}, count)
 	}
 	var offsets []int32
-	page := &h.Pages[lane/PageLanes]
-	if err == nil && laneOf(page.Reach, lane) != 0 {
+	if err == nil && reach != 0 {
 		offsets, err = g.Offsets(lane)
 		room.times = buffers.Sized(room.times, count)
 	}
 	if err != nil {
 		return nil, err
 	}
-	start, done := h.Start+int64(laneOf(page.Phase, lane)), 0
+	start, done := h.Start+phase, 0
 	for s := range within(filled, Stretch{from, to}) {
 		end := done + s.To - s.From
 		run := model.Fact{Source: g.entry.Source(lane), Period: g.entry.Period, Step: h.Width, Time: start + int64(s.From)*h.Width, Values: room.values[done:end]}

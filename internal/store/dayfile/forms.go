@@ -42,7 +42,13 @@ type scale struct {
 
 func (s scale) append(dst []byte) []byte { return appendUvarints(dst, int64(s.places), s.factor) }
 
-func readScale(r *codec.Reader) scale { return scale{r.Int(exact.MaxPlaces), int64(r.Int(mostDigits))} }
+func readScale(r *codec.Reader) scale {
+	s := scale{r.Int(exact.MaxPlaces), int64(r.Int(mostDigits))}
+	if s.factor == 0 {
+		r.Fail()
+	}
+	return s
+}
 
 func (s scale) sum(n int64) exact.Sum {
 	if s.factor == 1 {

@@ -104,7 +104,8 @@ func (h *Head) parse(b []byte, e *Entry, day int64) error {
 	r := codec.Reader{B: b}
 	h.setLanes(e.Lanes())
 	h.Width, h.Start, h.Rows = int64(r.Int(model.Day)), day+r.Varint(), r.Int(mostRows)
-	if h.Width < leastWidth || h.Width%e.Period != 0 || h.Rows == 0 || h.Start <= day-h.Width || h.Start >= day+model.Day-int64(h.Rows-1)*h.Width {
+	inDay := h.Rows > 0 && h.Start > day-h.Width && h.Start < day+model.Day-int64(h.Rows-1)*h.Width
+	if !inDay || h.Width < leastWidth || h.Width%e.Period != 0 || h.Start%e.Period != 0 {
 		return codec.ErrMalformed
 	}
 	if e.Kind == Rows {

@@ -85,12 +85,14 @@ func (g *Group) Offsets(lane int) ([]int32, error) {
 		return nil, cmp.Or(err, g.malformed())
 	}
 	r, offsets := codec.Reader{B: record.planes}, j.offsets[record.first:][:record.rows]
+	var beyond int32 // negative once an offset is beyond the reach
 	for shift := 0; shift < bits.Len32(reach); shift += 8 {
 		for i, x := range codec.ReadCoded(&r, &j.plane, len(offsets))[:len(offsets)] {
-			offsets[i] |= int32(x) << (shift & 31)
+			offset := offsets[i] | int32(x)<<(shift&31)
+			offsets[i], beyond = offset, beyond|offset|(int32(reach)-offset)
 		}
 	}
-	if r.Err() != nil {
+	if r.Err() != nil || beyond < 0 {
 		return nil, g.malformed()
 	}
 	j.lane = lane

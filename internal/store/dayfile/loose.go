@@ -120,7 +120,7 @@ func (g *Group) appendLoose(runs []model.Fact, lane int, span model.Span) ([]mod
 		r, at := codec.Reader{B: b}, len(room.values)
 		room.ints = r.Times(room.ints[:0], int(block.Readings))
 		room.values = r.Values(room.values, int(block.Readings))
-		if r.Err() != nil {
+		if r.Err() != nil || room.ints[0] != block.First || room.ints[block.Readings-1] != block.Last || !slices.IsSorted(room.ints) {
 			return nil, g.malformed()
 		}
 		from, _ := slices.BinarySearch(room.ints, span.From)
