@@ -64,45 +64,45 @@ type unread struct{}
 func (unread) Count(model.Span) (int64, error)       { return 0, errUnread }
 func (unread) Runs(model.Span) ([]model.Fact, error) { return nil, errUnread }
 
-// checkedPages is how many pages a checker keeps open.
-const checkedPages = 128
+// checkedCursors is how many cursors a checker keeps.
+const checkedCursors = 64
 
 // checker gives a check the stored readings of its reader's one source. A request that is sent
-// again may repeat thousands of facts from a few pages, so it keeps those open for the next check.
+// again may repeat thousands of facts from a few groups, so it keeps those open for the next check.
 // The pool lets go of them when no more come.
 type checker struct {
 	reader  *Reader
-	cursors map[pageID]*cursor
+	cursors map[checkedPlace]*cursor
 }
 
-type pageID struct {
-	part  *part
-	index int
+type checkedPlace struct {
+	part   *part
+	metric uint32
+	page   int // in older formats
 }
 
-var checkers = sync.Pool{New: func() any { return &checker{cursors: map[pageID]*cursor{}} }}
+var checkers = sync.Pool{New: func() any { return &checker{cursors: map[checkedPlace]*cursor{}} }}
 
 func (c *checker) Count(s model.Span) (int64, error)       { return c.reader.Count(0, s) }
 func (c *checker) Runs(s model.Span) ([]model.Fact, error) { return c.reader.runs(0, s, c.cursorOf) }
 
 func (c *checker) cursorOf(j int) *cursor {
-	p := c.reader.parts[j]
-	id := pageID{p, p.pageFor(c.reader.ids[0])}
-	if c.cursors[id] == nil {
-		spare := c.spare()
-		spare.reset(p, true)
-		c.cursors[id] = spare
+	p, id := c.reader.parts[j], c.reader.ids[0]
+	place := checkedPlace{p, id.Metric(), p.pageFor(id)}
+	if c.cursors[place] == nil {
+		c.makeRoom()
+		c.cursors[place] = new(newCursor(p, false))
 	}
-	return c.cursors[id]
+	return c.cursors[place]
 }
 
-// spare returns a new cursor or, if there are enough, takes away any one.
-func (c *checker) spare() *cursor {
-	if len(c.cursors) >= checkedPages {
-		for id, old := range c.cursors {
-			delete(c.cursors, id)
-			return old
+// makeRoom takes away any cursor, if there are enough.
+func (c *checker) makeRoom() {
+	for place, old := range c.cursors {
+		if len(c.cursors) < checkedCursors {
+			return
 		}
+		old.lanes.rest()
+		delete(c.cursors, place)
 	}
-	return new(cursor)
 }

@@ -13,6 +13,7 @@ type Chore struct {
 	reindexed int
 	prepare   func(goOn func() error) error
 	commit    func() error // runs under shard.work
+	tidy      func()       // if set, runs last, also under shard.work
 	err       error
 }
 
@@ -26,7 +27,7 @@ func (s *Shard) newChore(parts []*part) *Chore {
 }
 
 // NextChore begins to save the index, if a start would have to read over indexAfter bytes of directories without
-// that, or else to convert a day of format 1. It returns nil if neither is due. Call Prepare and then Finish.
+// that, or else to convert a day of an older format. It returns nil if neither is due. Call Prepare and then Finish.
 func (s *Shard) NextChore(indexAfter int64) *Chore {
 	s.work.Lock()
 	defer s.work.Unlock()
@@ -68,6 +69,9 @@ func (c *Chore) finish() error {
 	s.work.Lock()
 	defer s.work.Unlock()
 	defer release(c.parts)
+	if c.tidy != nil {
+		defer c.tidy()
+	}
 	if err := s.usable(); err != nil {
 		return err
 	}

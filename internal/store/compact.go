@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 
@@ -15,7 +16,7 @@ const (
 )
 
 // Compact merges some files of one day, if that is worth its cost, and tells whether it did. Call it until it
-// does not. It leaves files of format 1 to their conversion. Now is the time, in Unix milliseconds.
+// does not. It leaves files of older formats to their conversion. Now is the time, in Unix milliseconds.
 func (s *Shard) Compact(now int64) (bool, error) {
 	s.work.Lock()
 	defer s.work.Unlock()
@@ -23,7 +24,8 @@ func (s *Shard) Compact(now int64) (bool, error) {
 		return false, err
 	}
 	var best []*part
-	for parts := range byDay(slices.DeleteFunc(slices.Clone(s.parts), isOld)) {
+	format := s.format()
+	for parts := range byDay(slices.DeleteFunc(slices.Clone(s.parts), func(p *part) bool { return p.format < format })) {
 		if due := dueForMerge(parts, now); len(due) > max(1, len(best)) {
 			best = due
 		}
@@ -31,11 +33,11 @@ func (s *Shard) Compact(now int64) (bool, error) {
 	if best == nil {
 		return false, nil
 	}
-	content, err := merge(best, always)
+	ids, err := sourcesIn(best)
 	if err != nil {
 		return false, s.note(err)
 	}
-	err = s.commit(change{add: []draft{{best[0].day, content}}, remove: best})
+	err = s.commit(change{add: []draft{s.draft(contentOf(best, ids, always))}, remove: best})
 	return err == nil, err
 }
 
@@ -56,11 +58,15 @@ func byDay(parts []*part) iter.Seq[[]*part] {
 // dueForMerge returns the newest of one day's parts, as many as should become one.
 func dueForMerge(parts []*part, now int64) []*part {
 	first := len(parts) - 1
-	newest := parts[first]
-	if newest.seen == 0 {
-		newest.seen = now
+	for _, p := range parts {
+		p.seen = cmp.Or(p.seen, now)
 	}
-	if now-newest.seen >= quietTime {
+	oldest, newest := parts[0], parts[first]
+	// Most questions want yesterday, and stored figures serve them best from one part. So it becomes one with the first
+	// flush after its end, and again every quietTime while late readings come.
+	end := (newest.day + 1) * model.Day
+	isYesterday := end <= newest.seen && now < end+model.Day
+	if now-newest.seen >= quietTime || isYesterday && (oldest.seen < end || now-oldest.seen >= quietTime) {
 		return parts
 	}
 	newer := newest.size
@@ -71,41 +77,6 @@ func dueForMerge(parts []*part, now int64) []*part {
 		newer += parts[i].size
 	}
 	return parts[first:]
-}
-
-// merge joins parts of one day. A page that no other overlaps is copied without decoding.
-func merge(parts []*part, goOn func() error) ([]byte, error) {
-	w := newPartWriter(parts[0].day, sizeOf(parts))
-	var copied model.SourceID // every source below this
-	err := eachSource(parts, func(id model.SourceID, at []*cursor) error {
-		if err := goOn(); err != nil || id < copied {
-			return err
-		}
-		if c := at[0]; c.lane == 0 && c.part.format > 1 && !slices.ContainsFunc(parts, func(p *part) bool {
-			i := p.pageFor(id)
-			return p != c.part && i < len(p.pages) && p.pages[i].First <= c.part.pages[c.open].Last
-		}) {
-			copied = c.part.pages[c.open].Last + 1
-			return w.copyPage(c)
-		}
-		return w.addJoined(id, at, marksNeededBeside)
-	})
-	return w.finish(), err
-}
-
-// marksNeededBeside drops the marks that a source's other facts in the same file make pointless. Going by the
-// shard's timeline would drop more, for facts that a power cut can lose, and a merge must lose nothing.
-func marksNeededBeside(runs, marks []model.Fact) []model.Fact {
-	if len(marks) == 0 {
-		return marks
-	}
-	var t model.Timeline
-	for _, facts := range [][]model.Fact{runs, marks} {
-		for i := range facts {
-			t.Add(&facts[i], func(model.Fact, model.Span) {})
-		}
-	}
-	return neededMarks(marks, &t)
 }
 
 func (s *Shard) timeline(id model.SourceID) model.Timeline {

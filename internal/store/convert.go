@@ -1,165 +1,194 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
 	"slices"
-	"sync"
 
-	"github.com/lacuna-archive/lacuna/internal/base/codec"
-	"github.com/lacuna-archive/lacuna/internal/store/tile"
+	"github.com/lacuna-archive/lacuna/internal/store/dayfile"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
-// Files of format 1 are scanned cell by cell, until a chore has merged them into files of format 2. It commits
-// like any merge, so it is as safe under power loss and on a full disk.
+// errUnconvertible is a fault in this program, which must not cost the original.
+var errUnconvertible = errors.New("a converted file differs from its original, which stays; please report this")
 
-// page1 is an open page of format 1.
-type page1 struct{ codec.Page1 }
-
-func (g *page1) open(p *part, index int, _ bool) error { return g.Open(p, p.pages[index], p.base()) }
-func (g *page1) verify() ([]byte, error)               { return nil, g.Verify() }
-
-func isOld(p *part) bool { return p.format == 1 }
-
-// oldScan adds the wanted sources of a page of format 1 to a scanner.
-type oldScan struct {
-	page    codec.Page1
-	columns [tile.Lanes]int
-	span    model.Span
-	scanner
+// conversion writes a day's parts of older formats as one of the present format. It commits like any merge, so it is
+// as safe under power loss and on a full disk.
+type conversion struct {
+	shard    *Shard
+	old      []*part
+	file     newFile
+	result   *part
+	mismatch error
 }
 
-var oldScans = sync.Pool{New: func() any { return new(oldScan) }}
+// oldParts returns those that are yet to be converted.
+func (s *Shard) oldParts() []*part {
+	format := s.format()
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return slices.DeleteFunc(slices.Clone(s.parts), func(p *part) bool { return p.format >= format })
+}
 
-// scanOld scans a part of format 1.
-func scanOld(p *part, ids []model.SourceID, to scanner) error {
-	s := oldScans.Get().(*oldScan)
-	defer oldScans.Put(s)
-	table, _ := to.(*tile.Table)
-	if s.scanner, s.span = to, to.Span(); table != nil {
-		s.span = table.BeginOutlines()
+// OldBytes returns the size of the files that are yet to be converted.
+func (s *Shard) OldBytes() int64 { return sizeOf(s.oldParts()) }
+
+// HasOldFiles tells whether a day of the snapshot has format 1.
+func (r *Reader) HasOldFiles() bool {
+	return slices.ContainsFunc(r.parts, func(p *part) bool { return p.format == 1 })
+}
+
+// conversion returns the chore for the newest day that has older files, or nil. Questions want that day most.
+func (s *Shard) conversion() *Chore {
+	old := slices.DeleteFunc(s.oldParts(), func(p *part) bool { return p.unconvertible })
+	if len(old) == 0 {
+		return nil
 	}
-	for g := range p.pagesWith(ids) {
-		if err := s.page.Open(p, p.pages[g], p.base()); err != nil {
-			return err
+	old = old[slices.IndexFunc(old, func(p *part) bool { return p.day == old[len(old)-1].day }):]
+	if s.options.MayConvert != nil && !s.options.MayConvert(sizeOf(old)) {
+		return nil
+	}
+	c := s.newChore(old)
+	file, err := s.create(s.fs, old[0].day)
+	if err != nil {
+		c.prepare = func(func() error) error { return err }
+		return c
+	}
+	s.converting[file.fileName()] = true
+	v := &conversion{shard: s, old: old, file: file}
+	c.prepare, c.commit, c.tidy = v.prepare, v.commit, v.tidy
+	return c
+}
+
+func (v *conversion) prepare(goOn func() error) error {
+	ids, err := sourcesIn(v.old)
+	content := contentOf(v.old, ids, goOn)
+	if err == nil {
+		err = v.file.fill(v.shard.draft(content))
+	}
+	if err == nil {
+		err = v.file.file.Sync()
+	}
+	if err := errors.Join(err, v.file.file.Close()); err != nil {
+		return err
+	}
+	v.result, err = v.shard.openPart(v.file.partName)
+	if err = inResult(err); err == nil {
+		err = content.compare(v.result, goOn)
+	}
+	if errors.Is(err, errUnconvertible) {
+		v.mismatch, err = err, nil
+	}
+	return err
+}
+
+func (v *conversion) commit() error {
+	if !v.shard.holdsAll(v.old) {
+		return errOvertaken
+	}
+	if v.mismatch != nil {
+		for _, p := range v.old {
+			p.unconvertible = true
 		}
-		var wanted uint64
-		column, _ := slices.BinarySearch(ids, p.pages[g].First)
-		for ; column < len(ids) && ids[column] <= p.pages[g].Last; column++ {
-			if slot := s.page.Seek(ids[column]); slot < s.page.Len() && s.page.Source(slot) == ids[column] {
-				wanted, s.columns[slot] = wanted|1<<slot, column
+		return fmt.Errorf("%s: %w", v.old[0].path, v.mismatch)
+	}
+	delete(v.shard.converting, v.file.fileName())
+	return v.shard.commit(change{written: []*part{v.result}, remove: v.old})
+}
+
+// tidy removes the new file, unless a manifest may name it. The folder of a closed shard may be another's by now.
+func (v *conversion) tidy() {
+	s, name := v.shard, v.file.fileName()
+	if !s.converting[name] {
+		return
+	}
+	delete(s.converting, name)
+	if v.result != nil {
+		release([]*part{v.result})
+	}
+	if !errors.Is(s.usable(), ErrClosed) {
+		_ = s.fs.RemoveAll(v.file.path) // or else the next sweep does
+	}
+}
+
+func differsIn(id model.SourceID) error { return fmt.Errorf("%w (source %d)", errUnconvertible, id) }
+
+// inResult judges an error of reading the new file, which is no damage to the shard.
+func inResult(err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, ErrUnreadable):
+		return fmt.Errorf("reading back a new file: %s", err.Error())
+	}
+	return fmt.Errorf("%w: %s", errUnconvertible, err.Error())
+}
+
+// compare checks that the part which was written has the same facts, bit for bit, and the figures that follow from
+// them. Replicas compare only their holes, and all three would make the same mistake.
+func (c *content) compare(written *part, goOn func() error) error {
+	ids, err := sourcesIn([]*part{written})
+	if err != nil {
+		return inResult(err)
+	}
+	for _, id := range ids {
+		if _, found := slices.BinarySearch(c.ids, id); !found {
+			return differsIn(id)
+		}
+	}
+	result := walk([]*part{written})
+	for places := range c.cohorts() {
+		for _, i := range places {
+			if err := c.compareSource(i, result); err != nil {
+				return err
 			}
 		}
-		extremes := table != nil && (table.Stat == tile.Min || table.Stat == tile.Max)
-		if err := s.page.Scan(wanted, extremes, s); err != nil {
+		result.rest()
+	}
+	if written.groups == nil {
+		return nil
+	}
+	return eachGroup(written.groups, func(g *dayfile.Group) error { return cmp.Or(goOn(), c.audit(g)) },
+		func(err error) error { return cmp.Or(goOn(), inResult(err)) })
+}
+
+func (c *content) compareSource(i int, result cursors) error {
+	want, err := c.facts(i)
+	if err != nil {
+		return err
+	}
+	got, err := result.joined(c.ids[i])
+	if err != nil {
+		return inResult(err)
+	}
+	if (want.dense == nil) != (got.dense == nil) || !slices.EqualFunc(want.marks, got.marks, sameMark) {
+		return differsIn(c.ids[i])
+	}
+	for window := range want.windows(c.day) {
+		wantRuns, err := want.in(window)
+		if err != nil {
 			return err
+		}
+		gotRuns, err := got.in(window)
+		if err != nil {
+			return inResult(err)
+		}
+		if !sameReadings(wantRuns, gotRuns) {
+			return differsIn(c.ids[i])
 		}
 	}
 	return nil
 }
 
-// Span implements [codec.Scanner1].
-func (s *oldScan) Span() model.Span { return s.span }
-
-// EdgeAfter implements [codec.Scanner1]. Only a table has buckets, and no outline has an exact sum.
-func (s *oldScan) EdgeAfter(time int64) int64 {
-	if table, ok := s.scanner.(*tile.Table); ok && table.Stat != tile.Sum {
-		return table.EdgeAfter(time)
+func (c *content) audit(g *dayfile.Group) error {
+	declared := make([]dayfile.Declared, g.Entry().Lanes())
+	for lane := range declared {
+		i, _ := slices.BinarySearch(c.ids, g.Entry().Source(lane))
+		declared[lane] = c.declared[i]
 	}
-	return time
-}
-
-// AddOutlines implements [codec.Scanner1].
-func (s *oldScan) AddOutlines(from int64, outlines []codec.Outline) {
-	s.scanner.(*tile.Table).AddOutlines(from, outlines, &s.columns)
-}
-
-// AddCell implements [codec.Scanner1].
-func (s *oldScan) AddCell(slot int, f *model.Fact) { s.AddRun(s.columns[slot], f) }
-
-// errUnconvertible is a fault in this program, which must not cost the original.
-var errUnconvertible = errors.New("a converted file differs from its original, which stays; please report this")
-
-// conversion returns the chore for the newest day that has files of format 1, or nil. Questions want that day most.
-func (s *Shard) conversion() *Chore {
-	old := slices.DeleteFunc(slices.Clone(s.parts), func(p *part) bool { return !isOld(p) || p.unconvertible })
-	if len(old) == 0 {
-		return nil
-	}
-	old = old[slices.IndexFunc(old, func(p *part) bool { return p.day == old[len(old)-1].day }):]
-	c, converted := s.newChore(old), draft{day: old[0].day}
-	var mismatch error
-	c.prepare = func(goOn func() error) (err error) {
-		if converted.content, err = merge(old, goOn); err != nil {
-			return err
-		}
-		if err = compare(old, converted, goOn); errors.Is(err, errUnconvertible) {
-			mismatch, err = err, nil
-		}
-		return err
-	}
-	c.commit = func() error {
-		if !s.holdsAll(old) {
-			return errOvertaken
-		}
-		if mismatch != nil {
-			for _, p := range old {
-				p.unconvertible = true
-			}
-			return fmt.Errorf("%s: %w", old[0].path, mismatch)
-		}
-		return s.commit(change{add: []draft{converted}, remove: old})
-	}
-	return c
-}
-
-// OldBytes returns the size of the files that are yet to be converted.
-func (s *Shard) OldBytes() int64 {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	return sizeOf(slices.DeleteFunc(slices.Clone(s.parts), func(p *part) bool { return !isOld(p) }))
-}
-
-// HasOldFiles tells whether a day of the snapshot is yet to be converted.
-func (r *Reader) HasOldFiles() bool { return slices.ContainsFunc(r.parts, isOld) }
-
-// compare decodes the file that is to replace some others, and checks that it has the same facts, bit for
-// bit. Replicas compare only their holes, and all three would make the same mistake.
-func compare(old []*part, merged draft, goOn func() error) error {
-	parts := old
-	if merged.content != nil {
-		p, err := merged.open()
-		if err != nil {
-			return fmt.Errorf("%w: %s", errUnconvertible, err.Error())
-		}
-		parts = append(slices.Clip(old), p)
-	}
-	var runs, marks [2][]model.Fact
-	return eachSource(parts, func(id model.SourceID, at []*cursor) (err error) {
-		if err := goOn(); err != nil {
-			return err
-		}
-		runs[0], runs[1], marks[0], marks[1] = runs[0][:0], runs[1][:0], marks[0][:0], marks[1][:0]
-		for _, c := range at {
-			side := 1
-			if slices.Contains(old, c.part) {
-				side = 0
-			}
-			if runs[side], marks[side], err = c.facts(runs[side], marks[side], model.Always); err != nil && side == 0 {
-				return err
-			} else if err != nil {
-				return fmt.Errorf("%w: %s", errUnconvertible, err.Error())
-			}
-		}
-		sortByTime(runs[0])
-		if !sameReadings(runs[0], runs[1]) ||
-			!slices.EqualFunc(marksNeededBeside(runs[0], marks[0]), marks[1], sameMark) {
-			return fmt.Errorf("%w (source %d)", errUnconvertible, id)
-		}
-		return nil
-	})
+	return g.Audit(declared)
 }
 
 func sameMark(a, b model.Fact) bool {

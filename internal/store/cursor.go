@@ -2,137 +2,99 @@ package store
 
 import (
 	"math"
-	"sort"
-	"sync"
 
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
-	"github.com/lacuna-archive/lacuna/internal/store/tile"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
 // noSource is past every source.
 const noSource = model.SourceID(math.MaxUint64)
 
-// cursor finds sources in one part. It keeps one page open, so it is quickest when they rise.
+// laneReader reads a part's sources in one format. Its other methods are about the source that seek returned last.
+type laneReader interface {
+	// seek returns the first source at or after id, or noSource.
+	seek(id model.SourceID) (model.SourceID, error)
+	period() int64
+	extremes() (least, greatest float64, _ error)
+	number() (*codec.Numbering, error)
+	// runs appends, in time order, the runs that reach into a span, and may be longer.
+	runs(runs []model.Fact, span model.Span) ([]model.Fact, error)
+	// rest gives its memory back. It must seek before it is used again.
+	rest()
+}
+
+// cursor finds sources in one part. It keeps what it has read of their neighbours, so it is quickest when they rise.
 type cursor struct {
-	part *part
-	// cached tells that pages and blocks may come from the node's cache, and go there.
-	cached bool
-	page   page
-	open   int // the index of that page, or -1
-	lane   int
-	id     model.SourceID // in that lane, or noSource
-
-	old page1
-	new page2
-	// numbering is that of a lane, or of none with -1. A day may have millions of segments, so it is kept.
-	numbering codec.Numbering
-	numbered  int
-	// walking tells that the values of runs are needed only until the next source is read, and so share some memory.
-	walking bool
-	values  []float64
+	part  *part
+	id    model.SourceID // the one that it is at, or noSource
+	lanes laneReader
 }
 
-func (c *cursor) reset(p *part, cached bool) {
-	c.part, c.cached, c.open, c.id = p, cached, -1, noSource
-}
-
-// pageFor returns the index of the first page that ends at or after a source.
-func (p *part) pageFor(id model.SourceID) int {
-	return sort.Search(len(p.pages), func(i int) bool { return p.pages[i].Last >= id })
-}
-
-func (c *cursor) openPage(i int) error {
-	if c.open == i {
-		return nil
+// newCursor returns a cursor. If it is walking, the values of its runs last only until it is read again.
+func newCursor(p *part, walking bool) cursor {
+	if p.groups != nil {
+		return cursor{p, noSource, &groupReader{file: p.groups, walking: walking}}
 	}
-	c.open, c.numbered, c.page = -1, -1, &c.new
-	if c.part.format == 1 {
-		c.page = &c.old
-	}
-	if err := c.page.open(c.part, i, c.cached); err != nil {
-		return c.damage(err)
-	}
-	c.open = i
-	return nil
+	return cursor{p, noSource, &pageReader{part: p, walking: walking, open: -1}}
 }
 
 // seek moves to the first source at or after id.
-func (c *cursor) seek(id model.SourceID) error {
-	c.id = noSource
-	i := c.open
-	if i < 0 || id < c.part.pages[i].First || id > c.part.pages[i].Last {
-		if i = c.part.pageFor(id); i == len(c.part.pages) {
-			return nil
+func (c *cursor) seek(id model.SourceID) (err error) {
+	c.id, err = c.lanes.seek(id)
+	return c.part.damage(err)
+}
+
+func (c *cursor) number() (*codec.Numbering, error) {
+	n, err := c.lanes.number()
+	return n, c.part.damage(err)
+}
+
+func (c *cursor) runs(runs []model.Fact, span model.Span) ([]model.Fact, error) {
+	runs, err := c.lanes.runs(runs, span)
+	return runs, c.part.damage(err)
+}
+
+// cursors has one for each of some parts.
+type cursors []cursor
+
+func walk(parts []*part) cursors {
+	all := make(cursors, len(parts))
+	for i, p := range parts {
+		all[i] = newCursor(p, true)
+	}
+	return all
+}
+
+func (all cursors) rest() {
+	for i := range all {
+		if all[i].lanes != nil {
+			all[i].lanes.rest()
 		}
 	}
-	if err := c.openPage(i); err != nil {
-		return err
-	}
-	lane := c.page.Seek(id)
-	if lane == c.page.Len() {
-		return c.damage(codec.ErrMalformed)
-	}
-	c.moveTo(lane)
-	return nil
 }
 
-func (c *cursor) moveTo(lane int) { c.lane, c.id = lane, c.page.Source(lane) }
-
-func (c *cursor) damage(err error) error { return c.part.damage(err) }
-
-// number makes the numbering that of the current source.
-func (c *cursor) number() error {
-	if c.numbered == c.lane {
-		return nil
+// find appends the cursors that have a source.
+func (all cursors) find(at []*cursor, id model.SourceID) ([]*cursor, error) {
+	for i := range all {
+		if err := all[i].seek(id); err != nil {
+			return nil, err
+		}
+		if all[i].id == id {
+			at = append(at, &all[i])
+		}
 	}
-	c.numbered = -1
-	if err := c.page.Number(&c.numbering, c.lane); err != nil {
-		return c.damage(err)
-	}
-	c.numbered = c.lane
-	return nil
+	return at, nil
 }
 
-// runs appends, in time order, those of the current source's runs that reach into a span, and may be
-// longer. They share no memory with the page.
-func (c *cursor) runs(runs []model.Fact, span model.Span) ([]model.Fact, error) {
-	if err := c.number(); err != nil {
-		return nil, err
-	}
-	before, times, values, err := c.page.Readings(c.lane, span, c.values)
-	if err != nil {
-		return nil, c.damage(err)
-	}
-	if c.walking {
-		c.values = values
-	}
-	return c.numbering.AppendRuns(runs, before, times, values, span), nil
-}
-
-// facts appends the current source's runs around a span, and its marks and ends.
-func (c *cursor) facts(runs, marks []model.Fact, span model.Span) (_, _ []model.Fact, err error) {
-	runs, err = c.runs(runs, span)
-	return runs, append(marks, c.numbering.Marks...), err
-}
-
-var unfoldeds = sync.Pool{New: func() any { return new(tile.Unfolded) }}
-
-// eachSource calls visit for every source of some parts, in order, with the cursors that are at it. The values
-// that a cursor gives last until it is read again.
+// eachSource calls visit for every source of some parts, in order, with the walking cursors that are at it.
 func eachSource(parts []*part, visit func(id model.SourceID, at []*cursor) error) error {
-	cursors := make([]cursor, len(parts))
-	for i, p := range parts {
-		cursors[i].reset(p, false)
-		unfolded := unfoldeds.Get().(*tile.Unfolded)
-		defer unfoldeds.Put(unfolded)
-		cursors[i].new.readings.Unfolded, cursors[i].walking = unfolded, true
-	}
+	all := walk(parts)
+	defer all.rest()
 	var at []*cursor
 	for from := model.SourceID(0); ; {
 		id := noSource
-		for i := range cursors {
-			c := &cursors[i]
+		for i := range all {
+			c := &all[i]
 			if c.id < from || from == 0 {
 				if err := c.seek(from); err != nil {
 					return err
@@ -153,4 +115,13 @@ func eachSource(parts []*part, visit func(id model.SourceID, at []*cursor) error
 		}
 		from = id + 1
 	}
+}
+
+// sourcesIn returns, in order, the sources of some parts.
+func sourcesIn(parts []*part) (ids []model.SourceID, err error) {
+	err = eachSource(parts, func(id model.SourceID, _ []*cursor) error {
+		ids = append(ids, id)
+		return nil
+	})
+	return ids, err
 }

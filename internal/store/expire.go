@@ -3,7 +3,6 @@ package store
 import (
 	"cmp"
 	"errors"
-	"maps"
 	"slices"
 
 	"github.com/lacuna-archive/lacuna/internal/base/vfs"
@@ -74,7 +73,7 @@ func (s *Shard) expiry(horizon int64, mayForget MayForget, disk vfs.FS) *Chore {
 	var rest []draft
 	var saved savedIndex
 	c.prepare = func(goOn func() error) (err error) {
-		if old, rest, err = planExpiry(expired(c.parts, horizon), horizon, mayForget); err != nil || old == nil {
+		if old, rest, err = s.planExpiry(expired(c.parts, horizon), horizon, mayForget); err != nil || old == nil {
 			return err
 		}
 		index, err := buildIndex(savedIndex{}, c.parts[len(old):], goOn)
@@ -98,11 +97,11 @@ func (s *Shard) expiry(horizon int64, mayForget MayForget, disk vfs.FS) *Chore {
 }
 
 // planExpiry returns the expired parts, unless nothing in them can go, and the files that take their place.
-func planExpiry(old []*part, horizon int64, mayForget MayForget) ([]*part, []draft, error) {
+func (s *Shard) planExpiry(old []*part, horizon int64, mayForget MayForget) ([]*part, []draft, error) {
 	if len(old) == 0 || old[len(old)-1].day == floorDay {
 		return nil, nil, nil
 	}
-	r := remains{horizon: horizon, mayForget: mayForget, days: map[int64]*partWriter{}}
+	r := remains{horizon: horizon, mayForget: mayForget, days: map[int64][]model.SourceID{}}
 	switch err := eachSource(old, r.take); {
 	case errors.Is(err, errStillNeeded) || err == nil && !r.shrunk:
 		return nil, nil, nil
@@ -110,8 +109,14 @@ func planExpiry(old []*part, horizon int64, mayForget MayForget) ([]*part, []dra
 		return nil, nil, err
 	}
 	var drafts []draft
-	for _, day := range slices.Sorted(maps.Keys(r.days)) {
-		drafts = append(drafts, draft{day, r.days[day].finish()})
+	if ids := r.days[floorDay]; ids != nil {
+		facts := func(i int) (sourceDay, error) { return sourceDay{marks: r.floor[i]}, nil }
+		drafts = append(drafts, s.draft(&content{day: floorDay, ids: ids, facts: facts}))
+	}
+	for parts := range byDay(old) {
+		if ids := r.days[parts[0].day]; ids != nil && parts[0].day != floorDay {
+			drafts = append(drafts, s.draft(contentOf(parts, ids, always)))
+		}
 	}
 	return old, drafts, nil
 }
@@ -120,16 +125,10 @@ func planExpiry(old []*part, horizon int64, mayForget MayForget) ([]*part, []dra
 type remains struct {
 	horizon   int64
 	mayForget MayForget
-	days      map[int64]*partWriter
-	shrunk    bool // some facts of a day are gone
+	days      map[int64][]model.SourceID
+	floor     [][]model.Fact // the marks of each of the floor's sources
+	shrunk    bool           // some facts of a day are gone
 	anchors   anchors
-}
-
-func (r *remains) add(day int64, id model.SourceID, runs, marks []model.Fact) {
-	if r.days[day] == nil {
-		r.days[day] = newPartWriter(day, 0)
-	}
-	r.days[day].add(id, runs, marks)
 }
 
 // take adds what stays of one source, whose cursors are in the order of days.
@@ -152,11 +151,9 @@ func (r *remains) take(id model.SourceID, at []*cursor) error {
 	ended := a.ending.End() <= r.horizon
 	reaches := func(k model.Known) bool { return k.To > r.horizon }
 	for !ended && slices.ContainsFunc(a.known, reaches) && at[len(at)-1].part.day != floorDay {
-		first := slices.IndexFunc(at, func(c *cursor) bool { return c.part.day == at[len(at)-1].part.day })
-		if err := r.keep(id, at[first:]); err != nil {
-			return err
-		}
-		at = at[:first]
+		last := at[len(at)-1].part.day
+		r.days[last] = append(r.days[last], id)
+		at = at[:slices.IndexFunc(at, func(c *cursor) bool { return c.part.day == last })]
 		if err := a.read(at, src); err != nil {
 			return err
 		}
@@ -176,26 +173,13 @@ func (r *remains) take(id model.SourceID, at []*cursor) error {
 		marks = append(marks, endFact(id, a.period, a.ending))
 	}
 	if len(marks) > 0 {
-		r.add(floorDay, id, nil, marks)
+		r.days[floorDay], r.floor = append(r.days[floorDay], id), append(r.floor, marks)
 	}
 	return nil
 }
 
 func endFact(id model.SourceID, period int64, e model.Ending) model.Fact {
 	return model.Fact{Source: id, Kind: model.End, Period: period, Step: period, Seq: e.Seq, Time: e.Time()}
-}
-
-// keep adds all of a source's facts of one day.
-func (r *remains) keep(id model.SourceID, at []*cursor) (err error) {
-	var runs, marks []model.Fact
-	for _, c := range at {
-		if runs, marks, err = c.facts(runs, marks, model.Always); err != nil {
-			return err
-		}
-	}
-	sortByTime(runs)
-	r.add(at[0].part.day, id, runs, marks)
-	return nil
 }
 
 func markAt(id model.SourceID, period, epoch, through, count int64) model.Fact {

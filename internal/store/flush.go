@@ -7,7 +7,6 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/base/arena"
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
-	"github.com/lacuna-archive/lacuna/internal/base/invariant"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -41,60 +40,67 @@ func (s *Shard) Flush() error {
 	if len(heads) == 0 {
 		return nil
 	}
-	return s.commit(change{add: encodeHeads(heads), atomic: func() { s.dropFrozen(frozenBytes) }})
+	return s.commit(change{add: s.draftsOf(heads), atomic: func() { s.dropFrozen(frozenBytes) }})
 }
 
-// dayShare is one source's facts of one day, in time order.
-type dayShare struct {
-	head  *frozenHead
-	facts []*keptFact
+// dayShares is the facts that some sources have in one day, each one's in time order.
+type dayShares struct {
+	ids   []model.SourceID
+	facts [][]*keptFact
 }
 
-// encodeHeads writes one day after another, so that one writer's memory serves all, and stays in the processor's cache.
-func encodeHeads(heads []frozenHead) (drafts []draft) {
+// draftsOf returns a part for each day of some heads. They share their memory, so they are written one after another.
+func (s *Shard) draftsOf(heads []frozenHead) (drafts []draft) {
 	days := sharesByDay(heads)
-	var runs, marks []model.Fact
-	var values []float64
+	var u unpacker
 	for _, d := range slices.Sorted(maps.Keys(days)) {
-		w := newPartWriter(d, 0)
-		for _, share := range days[d] {
-			packed, plain := 0, 0
-			runs, marks = runs[:0], marks[:0]
-			for _, f := range share.facts {
-				if packed, plain = packed+f.packed.Len(), plain+f.fact.Len(); f.fact.Kind != model.Run {
-					marks = append(marks, f.fact)
-				}
-			}
-			if marks = neededMarks(marks, &share.head.timeline); packed+plain > denseReadings {
-				read := inHead(share.facts)
-				outline, err := read.outline(d)
-				invariant.Check(err == nil && w.addDense(share.head.id, outline, marks, read) == nil, "the head can be read")
-				continue
-			}
-			values = buffers.Sized(values, packed)
-			room := values
-			for _, f := range share.facts {
-				if f.fact.Kind == model.Run {
-					runs, room = append(runs, f.whole(room)), room[f.packed.Len():]
-				}
-			}
-			w.add(share.head.id, runs, marks)
-		}
-		drafts = append(drafts, draft{d, w.finish()})
+		shares := days[d]
+		facts := func(i int) (sourceDay, error) { return u.unpack(shares.facts[i]), nil }
+		drafts = append(drafts, s.draft(&content{day: d, ids: shares.ids, facts: facts}))
 	}
 	return drafts
 }
 
-// sharesByDay returns what each source has in each day, in the order of the sources.
-func sharesByDay(heads []frozenHead) map[int64][]dayShare {
+// unpacker is the memory in which one source's day of the head is unpacked.
+type unpacker struct {
+	runs, marks []model.Fact
+	values      []float64
+}
+
+func (u *unpacker) unpack(facts []*keptFact) sourceDay {
+	packed, plain := 0, 0
+	u.runs, u.marks = u.runs[:0], u.marks[:0]
+	for _, f := range facts {
+		packed, plain = packed+f.packed.Len(), plain+f.fact.Len()
+		if f.fact.Kind != model.Run {
+			u.marks = append(u.marks, f.fact)
+		}
+	}
+	if packed+plain > denseReadings {
+		return sourceDay{dense: inHead(facts), marks: u.marks}
+	}
+	u.values = buffers.Sized(u.values, packed)
+	room := u.values
+	for _, f := range facts {
+		if f.fact.Kind == model.Run {
+			u.runs, room = append(u.runs, f.whole(room)), room[f.packed.Len():]
+		}
+	}
+	return sourceDay{runs: u.runs, marks: u.marks}
+}
+
+// sharesByDay returns what each source has in each day, in the order of the sources, but for pointless marks.
+func sharesByDay(heads []frozenHead) map[int64]*dayShares {
 	slices.SortFunc(heads, func(a, b frozenHead) int { return cmp.Compare(a.id, b.id) })
-	days := map[int64][]dayShare{}
+	days := map[int64]*dayShares{}
 	var room arena.Of[*keptFact]
 	for h := range heads {
 		head := &heads[h]
-		facts := room.Take(len(head.facts))
-		for i := range facts {
-			facts[i] = &head.facts[i]
+		facts := room.Take(len(head.facts))[:0]
+		for i := range head.facts {
+			if f := &head.facts[i]; !isPointless(&f.fact, &head.timeline) {
+				facts = append(facts, f)
+			}
 		}
 		slices.SortFunc(facts, func(a, b *keptFact) int { return cmp.Compare(a.fact.Time, b.fact.Time) })
 		for from, to := 0, 0; from < len(facts); from = to {
@@ -102,16 +108,19 @@ func sharesByDay(heads []frozenHead) map[int64][]dayShare {
 			for to < len(facts) && day(facts[to].fact.Time) == d {
 				to++
 			}
-			days[d] = append(days[d], dayShare{head, facts[from:to]})
+			shares := days[d]
+			if shares == nil {
+				shares = new(dayShares)
+				days[d] = shares
+			}
+			shares.ids, shares.facts = append(shares.ids, head.id), append(shares.facts, facts[from:to])
 		}
 	}
 	return days
 }
 
-// neededMarks drops the marks that later facts have made pointless.
-func neededMarks(marks []model.Fact, t *model.Timeline) []model.Fact {
-	return slices.DeleteFunc(marks, func(m model.Fact) bool { return m.Kind == model.Mark && !t.Needs(&m) })
-}
+// isPointless tells whether a fact is a mark that says nothing beside the others of a timeline.
+func isPointless(f *model.Fact, t *model.Timeline) bool { return f.Kind == model.Mark && !t.Needs(f) }
 
 func (s *Shard) dropFrozen(bytes int64) {
 	s.headBytes -= bytes

@@ -8,6 +8,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/internal/store/cache"
+	"github.com/lacuna-archive/lacuna/internal/store/dayfile"
 	"github.com/lacuna-archive/lacuna/internal/store/tile"
 	"github.com/lacuna-archive/lacuna/model"
 )
@@ -21,13 +22,26 @@ func (r *Reader) Batch(i, upTo, most int) int {
 	if to >= upTo || len(r.parts) == 0 {
 		return min(to, upTo)
 	}
-	p := r.parts[0]
-	if g := p.pageFor(r.ids[to]); g < len(p.pages) {
-		if begin, _ := slices.BinarySearch(r.ids, p.pages[g].First); begin > i {
-			return min(begin, to)
-		}
+	if begin, _ := slices.BinarySearch(r.ids, r.parts[0].firstOfPage(r.ids[to])); begin > i {
+		return min(begin, to)
 	}
 	return to
+}
+
+// firstOfPage returns the first source of the page that has one. If there is none, it returns that one or a later.
+func (p *part) firstOfPage(id model.SourceID) model.SourceID {
+	if g := p.pageFor(id); g < len(p.pages) {
+		return p.pages[g].First
+	}
+	if p.groups != nil {
+		entries, _ := p.groups.Contents(id.Metric()) // the scan reports it
+		for k := range entries {
+			if lane, found := entries[k].Lane(id); found && entries[k].Kind != dayfile.Loose {
+				return entries[k].Source(lane - lane%dayfile.PageLanes)
+			}
+		}
+	}
+	return id
 }
 
 // Fold sets a table to the readings of a batch, the sources from i to j-1, in the buckets between edges.
@@ -54,6 +68,7 @@ type scanner interface {
 	// Cuts tells whether the directory of a page is not enough for some of its time.
 	Cuts(model.Span) bool
 	AddPage(*tile.Page, tile.Blocks, *tile.Columns) error
+	AddGroup(g *dayfile.Group, columns []int16) error
 	AddRun(column int, f *model.Fact)
 }
 
@@ -84,8 +99,8 @@ const (
 )
 
 func (r *Reader) scan(i, j int, to scanner) error {
-	if j-i > tile.MaxColumns {
-		return errWideBatch
+	if err := r.beginBatch(i, j); err != nil {
+		return err
 	}
 	r.unfinished++
 	span, ids := to.Span(), r.ids[i:j]
@@ -97,12 +112,12 @@ func (r *Reader) scan(i, j int, to scanner) error {
 	for _, p := range slices.Backward(r.parts[first:end]) {
 		var err error
 		switch day := (model.Span{From: p.base(), To: p.base() + model.Day}); {
-		case len(r.narrowings) > 0 && r.hides(i, j, day):
+		case p.format == 1 || len(r.narrowings) > 0 && r.hides(i, j, day):
 			err = r.scanShown(p, i, j, to)
-		case p.format != 1:
+		case p.format == 2:
 			r.addStops(p, ids, to.Cuts(day))
 		default:
-			err = scanOld(p, ids, to)
+			err = r.scanGroups(p, to)
 		}
 		if err != nil {
 			return r.shard.note(p.damage(err))
@@ -120,6 +135,15 @@ func (r *Reader) scan(i, j int, to scanner) error {
 	}
 	r.unfinished--
 	return nil
+}
+
+func (r *Reader) scanGroups(p *part, to scanner) error {
+	var room [4]Piece
+	pieces, err := r.batch.appendPieces(room[:0], p)
+	for k := 0; k < len(pieces) && err == nil; k++ {
+		err = r.Use(&pieces[k], func(g *dayfile.Group) error { return to.AddGroup(g, pieces[k].Columns) })
+	}
+	return err
 }
 
 func (r *Reader) addStops(p *part, ids []model.SourceID, cut bool) {

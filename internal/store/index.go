@@ -60,7 +60,7 @@ func (s *Shard) saveIndex(saved savedIndex) error {
 	s.serial++
 	name := indexName{s.serial, saved.covers, codec.Checksum(saved.content)}
 	path := filepath.Join(s.dir, name.fileName())
-	err := vfs.WriteAllSynced(s.fs, []vfs.Content{{Name: path, Data: saved.content}})
+	err := vfs.WriteSynced(s.fs, path, saved.content)
 	if err == nil {
 		err = s.commit(change{index: &name})
 	}

@@ -79,12 +79,16 @@ type anchors struct {
 func (a *anchors) read(at []*cursor, src *source) error {
 	a.ending, a.known, a.marks = model.Ending{}, a.known[:0], a.marks[:0]
 	for _, c := range at {
-		if err := c.number(); err != nil {
+		n, err := c.number()
+		if err != nil {
 			return err
 		}
-		a.known, a.marks = c.numbering.AppendKnown(a.known), append(a.marks, c.numbering.Marks...)
-		least, top := c.page.Extremes(c.lane)
-		a.period, src.least, src.top = c.page.Period(c.lane), min(src.least, least), max(src.top, top)
+		a.known, a.marks = n.AppendKnown(a.known), append(a.marks, n.Marks...)
+		least, top, err := c.lanes.extremes()
+		if err != nil {
+			return c.part.damage(err)
+		}
+		a.period, src.least, src.top = c.lanes.period(), min(src.least, least), max(src.top, top)
 	}
 	for i := range a.marks {
 		if m := &a.marks[i]; m.Kind != model.End {

@@ -16,14 +16,14 @@ import (
 const (
 	manifestFile  = "manifest"
 	manifestMagic = "LCNSHRD"
-	// formatVersion is that of new files. A manifest has it too, so that a program which knows only
-	// format 1 refuses the folder, and does not take the new files for damage.
-	formatVersion = 2
 	asideSuffix   = ".damaged"
 )
 
 // manifest says which files make up a shard. Replacing it is what commits a change.
 type manifest struct {
+	// version is the newest format of its parts, and at least 2. So an earlier program refuses the folder, and does
+	// not take the new files for damage.
+	version byte
 	horizon int64
 	parts   []partName
 	index   indexName
@@ -48,8 +48,8 @@ func readFiles(r *codec.Reader) (m manifest) {
 }
 
 func (m manifest) encode() []byte {
-	b := m.appendFiles(append([]byte(manifestMagic), formatVersion))
-	if m.index.serial != 0 {
+	b := m.appendFiles(append([]byte(manifestMagic), m.version))
+	if m.index.serial != 0 || m.version >= 3 {
 		for _, v := range [...]uint64{m.index.serial, m.index.covers, uint64(m.index.checksum)} {
 			b = binary.AppendUvarint(b, v)
 		}
@@ -64,21 +64,27 @@ func decodeManifest(path string, b []byte) (m manifest, err error) {
 		return m, damaged(path, "it fails its checksum")
 	}
 	r := codec.Reader{B: b[len(manifestMagic):n]}
-	if version := r.Byte(); version < 1 || version > formatVersion {
+	version := r.Byte()
+	if version < 1 || version > NewestFormat {
 		return m, fmt.Errorf("%s has format version %d, and this program reads up to version %d; run a newer Lacuna",
-			path, version, formatVersion)
+			path, version, NewestFormat)
 	}
-	if m = readFiles(&r); len(r.B) > 0 {
+	m = readFiles(&r)
+	m.version = version
+	if len(r.B) > 0 || version >= 3 {
 		m.index = indexName{r.Uvarint(), r.Uvarint(), uint32(r.Uvarint())}
 	}
-	if r.Err() != nil || len(r.B) > 0 {
+	switch {
+	case r.Err() != nil || len(r.B) > 0 && version < 3:
 		return manifest{}, damaged(path, "it is malformed")
+	case len(r.B) > 0:
+		return manifest{}, fmt.Errorf("%s has a section %d, which this program does not know; run a newer Lacuna", path, r.Uvarint())
 	}
 	return m, nil
 }
 
 func manifestOf(horizon int64, parts []*part) manifest {
-	m := manifest{horizon: horizon}
+	m := manifest{version: newestFormatOf(parts), horizon: horizon}
 	for _, p := range parts {
 		m.parts = append(m.parts, p.partName)
 	}
@@ -95,50 +101,11 @@ func (s *Shard) readManifest() (manifest, error) {
 	return decodeManifest(s.manifestPath(), b)
 }
 
-// draft is a file that is yet to be written.
-type draft struct {
-	day     int64
-	content []byte
-}
-
-// write makes new files durable, and opens them. They belong to the shard only after commit.
-func (s *Shard) write(disk vfs.FS, drafts []draft) (parts []*part, err error) {
-	var names []partName
-	var files []vfs.Content
-	defer func() {
-		if err != nil {
-			release(parts)
-			for _, f := range files {
-				_ = s.fs.RemoveAll(f.Name) // or else the next sweep does
-			}
-		}
-	}()
-	for _, d := range drafts {
-		if d.content == nil {
-			continue
-		}
-		s.serial++
-		name := partName{d.day, s.serial, int64(len(d.content))}
-		names = append(names, name)
-		files = append(files, vfs.Content{Name: filepath.Join(s.dir, name.fileName()), Data: d.content})
-	}
-	if err := vfs.WriteAllSynced(disk, files); err != nil {
-		return nil, err
-	}
-	for _, name := range names {
-		p, err := s.openPart(name)
-		if err != nil {
-			return parts, fmt.Errorf("reading back a new file: %s", err.Error())
-		}
-		parts = append(parts, p)
-	}
-	return parts, s.fs.SyncDir(s.dir)
-}
-
 // change is a change to the set of files.
 type change struct {
-	add    []draft
-	remove []*part
+	add     []draft
+	written []*part // are added too, and released if the change fails
+	remove  []*part
 	// reindex is set if the facts in the files change, and not only their arrangement. It is what
 	// is known of them already, which may be nothing.
 	reindex *savedIndex
@@ -153,8 +120,10 @@ func (s *Shard) commit(c change) error {
 	disk := cmp.Or(c.disk, s.fs)
 	added, err := s.write(disk, c.add)
 	if err != nil {
-		return err
+		release(c.written)
+		return s.note(err)
 	}
+	added = append(added, c.written...)
 	parts := slices.DeleteFunc(slices.Concat(s.parts, added), func(p *part) bool {
 		return slices.Contains(c.remove, p)
 	})
@@ -164,7 +133,8 @@ func (s *Shard) commit(c change) error {
 	m := manifestOf(s.keptFrom(), parts)
 	m.index = *cmp.Or(c.index, &s.index)
 	var index sourceIndex
-	if c.reindex != nil {
+	err = s.fs.SyncDir(s.dir)
+	if err == nil && c.reindex != nil {
 		m.index = indexName{}
 		index, err = buildIndex(*c.reindex, parts, always)
 	}
@@ -206,7 +176,7 @@ func (s *Shard) sweep() {
 	}
 	names, _ := s.fs.List(s.dir)
 	for _, name := range names {
-		if !named[name] && !strings.HasSuffix(name, asideSuffix) {
+		if !named[name] && !s.converting[name] && !strings.HasSuffix(name, asideSuffix) {
 			_ = s.fs.RemoveAll(filepath.Join(s.dir, name))
 		}
 	}

@@ -34,11 +34,11 @@ func (r *Reader) hides(i, j int, span model.Span) bool {
 	return slices.ContainsFunc(r.narrowings, func(o narrowing) bool { return i <= o.source && o.source < j && !o.Intersect(span).Empty() })
 }
 
-// scanShown adds what a part shows of the sources from i to j-1. It goes source by source, since a page is read whole.
+// scanShown adds what a part shows of the sources from i to j-1. It goes source by source.
 func (r *Reader) scanShown(p *part, i, j int, to scanner) error {
-	var c cursor
 	var runs []model.Fact
-	c.reset(p, true)
+	c := newCursor(p, false)
+	defer c.lanes.rest()
 	for column, id := range r.ids[i:j] {
 		err := c.seek(id)
 		if runs = runs[:0]; c.id == id {

@@ -15,5 +15,25 @@ type Options struct {
 	Format func() int
 	// Declare sets dst[i] to what the catalog says of ids[i]. It leaves alone those that it does not know.
 	Declare func(ids []model.SourceID, dst []dayfile.Declared)
-	Cache   *cache.Cache
+	// MayConvert tells whether the disk has room to convert files of so many bytes. Nil means yes.
+	MayConvert func(bytes int64) bool
+	Cache      *cache.Cache
+}
+
+// format returns that of new parts. A peer's part of format 3 proves that no node can go back, before the options may know.
+func (s *Shard) format() byte {
+	if s.options.Format != nil && s.options.Format() == NewestFormat {
+		return NewestFormat
+	}
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return newestFormatOf(s.parts)
+}
+
+func newestFormatOf(parts []*part) byte {
+	format := byte(2)
+	for _, p := range parts {
+		format = max(format, p.format)
+	}
+	return format
 }

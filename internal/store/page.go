@@ -15,8 +15,8 @@ import (
 // page reads the pages of one format, one after another.
 type page interface {
 	open(p *part, index int, cached bool) error
-	// verify reads the whole page from its file. In format 2 it returns the bytes, which are valid until its next use.
-	verify() ([]byte, error)
+	// verify reads the whole page from its file.
+	verify() error
 
 	Len() int
 	Source(lane int) model.SourceID
@@ -173,15 +173,15 @@ func (g *page2) Readings(lane int, span model.Span, room []float64) (before int6
 	return g.readings.Before, g.readings.Times, g.readings.Values, err
 }
 
-func (g *page2) verify() (content []byte, err error) {
+func (g *page2) verify() (err error) {
 	at := g.part.pages[g.index]
 	if g.buffer, err = g.read(g.buffer, 0, at.Size); err != nil {
-		return nil, err
+		return err
 	}
 	err = tile.VerifyDirectory(g.buffer[:at.Directory])
 	for i := 0; i < g.Blocks() && err == nil; i++ {
 		offset, size := g.Extent(i)
 		err = g.Verify(i, g.buffer[offset:offset+size])
 	}
-	return g.buffer, err
+	return err
 }

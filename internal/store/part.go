@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// A part begins with its magic and a byte of its format. Those of format 1 are read, and converted.
+	// A part begins with its magic and a byte of its format.
 	partMagic  = "LCNPART"
 	headerSize = len(partMagic) + 1
 	footerSize = 8
@@ -34,7 +34,7 @@ type partName struct {
 func (n partName) fileName() string { return fmt.Sprintf("%d-%d.part", n.day+1, n.serial) }
 func (n partName) base() int64      { return max(n.day, 0) * model.Day }
 
-// part is an open, immutable file: pages, then their index, which alone is held in memory.
+// part is an open, immutable file. Memory holds only where its groups or pages lie.
 type part struct {
 	partName
 	path   string
@@ -42,7 +42,7 @@ type part struct {
 	groups *dayfile.File    // in format 3
 	pages  []codec.Location // in older formats
 	format byte
-	// directoryBytes is the size of its pages' directories, which tells what indexing it costs.
+	// directoryBytes is about how much of it is read to index it.
 	directoryBytes int64
 	// cache, if not nil, keeps its pages and blocks under an id that no other file of this process has had.
 	cache *cache.Cache
@@ -87,6 +87,19 @@ func (p *part) readIndex() error {
 	if err != nil {
 		return err
 	}
+	p.format = magic[len(partMagic)]
+	switch {
+	case !bytes.HasPrefix(magic, []byte(partMagic)) || p.format < 1 || p.format > NewestFormat:
+		return damaged(p.path, "it does not begin as a part does")
+	case p.format < 3:
+		return p.readPageIndex()
+	}
+	p.groups, err = dayfile.Open(p, p.size, p.day*model.Day)
+	p.directoryBytes = p.size / 16
+	return p.damage(err)
+}
+
+func (p *part) readPageIndex() error {
 	footer, err := p.Read(nil, p.size-footerSize, footerSize)
 	if err != nil {
 		return err
@@ -96,8 +109,7 @@ func (p *part) readIndex() error {
 	if err != nil {
 		return err
 	}
-	if p.format = magic[len(partMagic)]; !bytes.HasPrefix(magic, []byte(partMagic)) || p.format < 1 || p.format > formatVersion ||
-		codec.Checksum(index) != binary.LittleEndian.Uint32(footer[4:]) {
+	if codec.Checksum(index) != binary.LittleEndian.Uint32(footer[4:]) {
 		return damaged(p.path, "the index fails its checksum")
 	}
 	r := codec.Reader{B: index}
@@ -112,7 +124,7 @@ func (p *part) readIndex() error {
 		g.Directory = int64(r.Int(int(g.Size)))
 		prev, p.directoryBytes = *g, p.directoryBytes+g.Directory
 	}
-	if r.Err() != nil || day != p.day {
+	if r.Err() != nil || day != p.day || prev.Offset+prev.Size != p.size-footerSize-size {
 		return damaged(p.path, "the index is not that of this file")
 	}
 	p.pages, p.held = pages, make([]atomic.Pointer[heldPage], len(pages))
@@ -127,10 +139,17 @@ func (p *part) Read(buf []byte, offset, size int64) ([]byte, error) {
 	if int64(cap(buf)) < size {
 		buf = make([]byte, size, size+size/4)
 	}
-	if n, err := p.file.ReadAt(buf[:size], offset); int64(n) < size {
-		return nil, readError(p.path, err)
+	_, err := p.ReadAt(buf[:size], offset)
+	return buf[:size], err
+}
+
+// ReadAt implements [io.ReaderAt]. Its errors tell damage from a failed read.
+func (p *part) ReadAt(b []byte, offset int64) (int, error) {
+	n, err := p.file.ReadAt(b, offset)
+	if n < len(b) {
+		return n, readError(p.path, err)
 	}
-	return buf[:size], nil
+	return n, nil
 }
 
 // damage takes an error of decoding the file for damage. One of reading it has been judged already.

@@ -38,7 +38,7 @@ type Pull struct {
 
 	files       []partName // still to fetch
 	content     []byte     // of the first of them, so far
-	fetched     []draft
+	fetched     []copied
 	done, total int64 // bytes of files
 
 	from, upTo model.SourceID // the range of the current askTails
@@ -122,7 +122,7 @@ func (p *Pull) Take(reply []byte) ([]model.Fact, error) {
 	case askBytes:
 		p.content, p.done = append(p.content, reply...), p.done+int64(len(reply))
 		if name := p.files[0]; int64(len(p.content)) >= name.size {
-			p.fetched = append(p.fetched, draft{name.day, p.content})
+			p.fetched = append(p.fetched, copied{name.day, p.content})
 		} else if len(reply) > 0 {
 			return nil, nil
 		} // else the giver has merged the file away, and its facts will come one by one
@@ -150,9 +150,9 @@ func (p *Pull) nextFile() error {
 	if size == 0 || p.kind == askBytes && size < installBytes {
 		return nil
 	}
-	drafts := p.fetched
+	fetched := p.fetched
 	p.fetched = nil
-	return p.shard.install(drafts)
+	return p.shard.install(fetched)
 }
 
 func (p *Pull) takeFacts(reply []byte) ([]model.Fact, error) {
@@ -200,19 +200,21 @@ func (s *Shard) lacks(day int64) bool {
 
 // install adds another replica's files, for the days of which this one still has none. Files of one
 // day from one replica never overlap, and reindexing takes any overlap out of the head.
-func (s *Shard) install(drafts []draft) error {
+func (s *Shard) install(files []copied) error {
 	s.work.Lock()
 	defer s.work.Unlock()
 	if err := s.usable(); err != nil {
 		return err
 	}
-	drafts = slices.DeleteFunc(drafts, func(d draft) bool {
-		return slices.ContainsFunc(s.parts, func(p *part) bool { return p.day == d.day })
-	})
-	for _, d := range drafts {
-		if err := d.verify(); err != nil {
+	var drafts []draft
+	for _, f := range files {
+		if slices.ContainsFunc(s.parts, func(p *part) bool { return p.day == f.day }) {
+			continue
+		}
+		if err := f.verify(); err != nil {
 			return errors.New("a file from a peer fails its checksums")
 		}
+		drafts = append(drafts, f.draft())
 	}
 	return s.commit(change{add: drafts, reindex: new(s.readIndex())})
 }

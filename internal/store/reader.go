@@ -22,7 +22,7 @@ type Reader struct {
 	ids     []model.SourceID
 	sources []*source
 	parts   []*part
-	cursors []cursor // for Runs, one for each part
+	cursors cursors // for Runs
 	stamps  stampView
 	scanned page2
 	stops   []stop
@@ -106,6 +106,7 @@ func (r *Reader) Close() {
 	r.shard.readers.Add(-1)
 	release(r.parts)
 	clear(r.sources)
+	r.cursors.rest()
 	clear(r.cursors)
 	r.forgetColumns()
 	r.batch.reset()
@@ -156,13 +157,17 @@ func (r *Reader) Days() (days []int64) {
 // Runs returns the readings of source i in a span, in time order. No run crosses midnight, and one
 // may follow on from the one before. They stay valid after Close, and must not be changed.
 func (r *Reader) Runs(i int, span model.Span) ([]model.Fact, error) {
+	return r.runs(i, span, r.cursorOf)
+}
+
+func (r *Reader) cursorOf(j int) *cursor {
 	if len(r.cursors) == 0 {
 		r.cursors = slices.Grow(r.cursors, len(r.parts))[:len(r.parts)]
-		for j, p := range r.parts {
-			r.cursors[j].reset(p, true)
-		}
 	}
-	return r.runs(i, span, func(j int) *cursor { return &r.cursors[j] })
+	if r.cursors[j].part == nil {
+		r.cursors[j] = newCursor(r.parts[j], false)
+	}
+	return &r.cursors[j]
 }
 
 // runs is Runs, given a cursor for each part by its index.
@@ -180,7 +185,7 @@ func (r *Reader) runs(i int, span model.Span, cursorOf func(int) *cursor) (runs 
 			runs, err = c.runs(runs, span)
 		}
 		if err != nil {
-			return nil, r.shard.note(c.damage(err))
+			return nil, r.shard.note(err)
 		}
 	}
 	r.unfinished--

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -10,7 +11,7 @@ import (
 	"github.com/lacuna-archive/lacuna/model"
 )
 
-// Salvage makes a damaged shard usable, with the pages that are still sound. It then lacks facts,
+// Salvage makes a damaged shard usable, with the groups or pages that are still sound. It then lacks facts,
 // and must not vote or answer until it has pulled them from its peers. Damaged files are set aside
 // until DropDamaged. It returns the days, counted from 1970, to which the loss is confined, which may
 // be none, or nil if it cannot tell. If a read fails, it changes nothing.
@@ -35,9 +36,12 @@ func (s *Shard) Salvage() (days []int64, err error) {
 	for _, p := range s.parts {
 		err := s.verify(p.partName)
 		if sound[p.fileName()] = err == nil; s.isLost(p, err) {
-			var rescued []byte
-			rescued, err = s.rescue(p)
-			c.add, c.remove = append(c.add, draft{p.day, rescued}), append(c.remove, p)
+			var rescued []model.SourceID
+			rescued, err = p.soundSources(func(err error) bool { return s.isLost(p, err) })
+			if len(rescued) > 0 {
+				c.add = append(c.add, s.draft(contentOf([]*part{p}, rescued, always)))
+			}
+			c.remove = append(c.remove, p)
 		}
 		if err != nil {
 			return nil, s.note(err)
@@ -48,7 +52,7 @@ func (s *Shard) Salvage() (days []int64, err error) {
 		return nil, err
 	}
 	for _, name := range names {
-		if path := filepath.Join(s.dir, name); strings.HasSuffix(name, ".part") && !sound[name] {
+		if path := filepath.Join(s.dir, name); strings.HasSuffix(name, ".part") && !sound[name] && !s.converting[name] {
 			if err := s.fs.Rename(path, path+asideSuffix); err != nil {
 				return nil, err
 			}
@@ -64,23 +68,6 @@ func (s *Shard) Salvage() (days []int64, err error) {
 		days = nil
 	}
 	return days, s.commit(c)
-}
-
-// rescue returns a part of the pages that are not lost.
-func (s *Shard) rescue(p *part) ([]byte, error) {
-	w := newPartWriter(p.day, p.size)
-	var c cursor
-	c.reset(p, false)
-	for i := range p.pages {
-		err := c.openPage(i)
-		if err == nil {
-			err = w.copyPage(&c)
-		}
-		if err != nil && !s.isLost(p, err) {
-			return nil, err
-		}
-	}
-	return w.finish(), nil
 }
 
 // setAside returns the names of the files that Salvage has set aside.
@@ -110,55 +97,39 @@ func (s *Shard) eachLacking(file string, visit func(model.Fact)) error {
 		return err
 	}
 	p.file = f
-	failure := unlessDamage(p.readIndex())
-	var c cursor
-	c.reset(p, false)
-	for i := range p.pages {
-		failure = errors.Join(failure, unlessDamage(s.eachLackingIn(&c, i, visit)))
+	if err := p.readIndex(); err != nil {
+		return errors.Join(unlessDamage(err), s.usable())
+	}
+	var failure error
+	ids, _ := p.soundSources(func(err error) bool {
+		failure = cmp.Or(failure, unlessDamage(err))
+		return true
+	})
+	from := walk([]*part{p})
+	defer from.rest()
+	for _, id := range ids {
+		failure = cmp.Or(failure, unlessDamage(s.eachNews(from, id, visit)))
 	}
 	return errors.Join(failure, s.usable())
 }
 
-func (s *Shard) eachLackingIn(c *cursor, page int, visit func(model.Fact)) error {
-	if err := c.openPage(page); err != nil {
+// eachNews visits those facts of a source in a part that say something new, and conflict with nothing.
+func (s *Shard) eachNews(from cursors, id model.SourceID, visit func(model.Fact)) (failure error) {
+	d, err := from.joined(id)
+	if err != nil {
 		return err
 	}
-	if _, err := c.page.verify(); err != nil {
-		return c.damage(err)
-	}
-	for lane := range c.page.Len() {
-		c.moveTo(lane)
-		if err := c.number(); err != nil {
-			return err
-		}
-		for window := range windowsOf(c.part.day, c.numbering.Len()) {
-			runs, err := atCursors([]*cursor{c})(window)
-			if err == nil {
-				err = s.eachNews(c.id, runs, visit)
-			}
-			if err != nil {
-				return err
-			}
-		}
-		if err := s.eachNews(c.id, c.numbering.Marks, visit); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// eachNews visits those facts of a source that say something new, and conflict with nothing.
-func (s *Shard) eachNews(id model.SourceID, facts []model.Fact, visit func(model.Fact)) error {
-	for _, f := range facts {
+	err = d.eachFact(from[0].part.day, func(f *model.Fact) bool {
 		f.Source = id
-		news, err := s.Check(&f)
+		news, err := s.Check(f)
 		if _, conflict := errors.AsType[*model.Conflict](err); err != nil && !conflict {
-			return err
+			failure = err
 		} else if news && !conflict {
-			visit(f)
+			visit(*f)
 		}
-	}
-	return nil
+		return failure == nil
+	})
+	return cmp.Or(err, failure)
 }
 
 func unlessDamage(err error) error {

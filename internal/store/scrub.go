@@ -2,7 +2,11 @@ package store
 
 import (
 	"bytes"
+	"io"
 	"slices"
+
+	"github.com/lacuna-archive/lacuna/internal/store/dayfile"
+	"github.com/lacuna-archive/lacuna/model"
 )
 
 // Scrub reads every file afresh and verifies it. After each it calls pace, which may wait, or stop
@@ -44,30 +48,67 @@ func (s *Shard) verify(name partName) error {
 	return p.verify()
 }
 
-func (p *part) verify() (err error) {
-	var c cursor
-	c.reset(p, false)
-	for i := 0; i < len(p.pages) && err == nil; i++ {
-		if err = c.openPage(i); err == nil {
-			_, err = c.page.verify()
+func (p *part) verify() error {
+	_, err := p.soundSources(func(error) bool { return false })
+	return err
+}
+
+// soundSources verifies a part, and returns, in order, the sources of the groups or pages that are sound. It stops at
+// an error that does not mean that one is lost.
+func (p *part) soundSources(isLoss func(error) bool) (ids []model.SourceID, _ error) {
+	failed := func(err error) error {
+		if isLoss(p.damage(err)) {
+			return nil
+		}
+		return p.damage(err)
+	}
+	if p.groups != nil {
+		err := eachGroup(p.groups, func(g *dayfile.Group) error {
+			err := g.Verify()
+			if err == nil {
+				ids = appendSources(ids, g.Entry())
+			}
+			return err
+		}, failed)
+		slices.Sort(ids)
+		return ids, err
+	}
+	r := pageReader{part: p, walking: true, open: -1}
+	defer r.rest()
+	for i := range p.pages {
+		err := r.openPage(i)
+		if err == nil {
+			err = r.page.verify()
+		}
+		for lane := 0; err == nil && lane < r.page.Len(); lane++ {
+			ids = append(ids, r.page.Source(lane))
+		}
+		if err != nil && failed(err) != nil {
+			return nil, p.damage(err)
 		}
 	}
-	return c.damage(err)
+	return ids, nil
 }
 
-// open returns the draft as a part, without a file.
-func (d draft) open() (*part, error) {
-	p := &part{partName: partName{day: d.day, size: int64(len(d.content))}, file: memoryFile{bytes.NewReader(d.content)}}
-	return p, p.readIndex()
+// copied is a part that has come from a peer.
+type copied struct {
+	day     int64
+	content []byte
 }
 
-// verify checks a file that has come from a peer.
-func (d draft) verify() error {
-	p, err := d.open()
-	if err != nil {
+func (c copied) verify() error {
+	p := &part{partName: partName{day: c.day, size: int64(len(c.content))}, file: memoryFile{bytes.NewReader(c.content)}}
+	if err := p.readIndex(); err != nil {
 		return err
 	}
 	return p.verify()
+}
+
+func (c copied) draft() draft {
+	return draft{c.day, func(to io.Writer) error {
+		_, err := to.Write(c.content)
+		return err
+	}}
 }
 
 type memoryFile struct{ *bytes.Reader }

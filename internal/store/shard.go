@@ -40,7 +40,8 @@ type Shard struct {
 	serial       uint64     // of the newest file
 	savedHorizon int64
 	index        indexName
-	reindexed    int // how often the facts in the files have changed other than by a flush
+	converting   map[string]bool // the files that chores are writing
+	reindexed    int             // how often the facts in the files have changed other than by a flush
 
 	mu      sync.RWMutex
 	sources sourceIndex
@@ -73,7 +74,7 @@ func Open(fs vfs.FS, dir string, o Options) (*Shard, error) {
 }
 
 func newShard(fs vfs.FS, dir string, o Options) *Shard {
-	s := &Shard{fs: fs, dir: dir, options: o, headDays: map[int64]bool{}, givenUp: map[string]bool{}}
+	s := &Shard{fs: fs, dir: dir, options: o, headDays: map[int64]bool{}, givenUp: map[string]bool{}, converting: map[string]bool{}}
 	s.stamps.reset()
 	s.relist()
 	return s

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io"
 	"path/filepath"
-	"slices"
 )
 
 // FS is a file system. A file's bytes are durable after File.Sync. Its creation, renaming or
@@ -62,47 +61,18 @@ func ReadFile(fs FS, name string) ([]byte, error) {
 
 // WriteSynced writes a file and syncs its content. Its name is durable only after SyncDir.
 func WriteSynced(fs FS, name string, data []byte) error {
-	return writeGroup(fs, []Content{{name, data}})
-}
-
-// Content is a file that is yet to be written.
-type Content struct {
-	Name string
-	Data []byte
-}
-
-// syncGroup is how many files are synced together. A disk serves many syncs in the time of one.
-const syncGroup = 64
-
-// WriteAllSynced is WriteSynced for many files.
-func WriteAllSynced(fs FS, contents []Content) error {
-	for group := range slices.Chunk(contents, syncGroup) {
-		if err := writeGroup(fs, group); err != nil {
-			return err
-		}
+	f, err := fs.Create(name)
+	if err != nil {
+		return err
 	}
-	return nil
+	if _, err = f.Write(data); err == nil {
+		err = fs.SyncAll([]File{f})
+	}
+	return errors.Join(err, f.Close())
 }
 
-func writeGroup(fs FS, contents []Content) (err error) {
-	var files []File
-	defer func() {
-		for _, f := range files {
-			err = errors.Join(err, f.Close())
-		}
-	}()
-	for _, c := range contents {
-		f, err := fs.Create(c.Name)
-		if err != nil {
-			return err
-		}
-		files = append(files, f)
-		if _, err := f.Write(c.Data); err != nil {
-			return err
-		}
-	}
-	return fs.SyncAll(files)
-}
+// SyncGroup is how many files are best synced together. A disk serves many syncs in the time of one.
+const SyncGroup = 64
 
 // WriteFile replaces a file durably. After a crash it has its old content or its new one.
 func WriteFile(fs FS, name string, data []byte) error {
