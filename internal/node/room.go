@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -15,8 +16,13 @@ const (
 	leastRoomShare = 50
 )
 
+func leastRoom(stored int64) int64 { return leastReserve + stored/leastRoomShare }
+
 // room follows the free space of the node's disk. It is safe for concurrent use.
 type room struct {
+	// lacked is by how many bytes the disk was too full for the last day that was to be converted.
+	lacked atomic.Int64
+
 	mu sync.Mutex
 	// hourly has the free bytes of the last 25 hours. Data comes all day and leaves at midnight, so only
 	// the same hour of two days shows a trend.
@@ -38,7 +44,7 @@ func (r *room) note(now time.Time, free, stored int64) {
 	}
 	const remedy = "make room, add nodes, or shorten the retention"
 	switch {
-	case free < leastReserve+stored/leastRoomShare:
+	case free < leastRoom(stored):
 		r.warning = errors.New("the disk is nearly full; " + remedy)
 	case free < warnDays*daily:
 		r.warning = fmt.Errorf("the disk will be full within %d days at the last day's rate; %s", free/daily+1, remedy)

@@ -23,7 +23,6 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/replica/engine"
 	"github.com/lacuna-archive/lacuna/internal/replica/protocol"
 	"github.com/lacuna-archive/lacuna/internal/store"
-	"github.com/lacuna-archive/lacuna/internal/store/cache"
 )
 
 type (
@@ -60,7 +59,7 @@ type Config struct {
 	Dir       string
 	FS        vfs.FS       // nil means the operating system's
 	Reads     *vfs.Watched // if set, lies under FS
-	Cache     *cache.Cache // for the stores; may be nil
+	Store     store.Options
 	Transport *peer.Transport
 	Inventory Inventory
 	// Witness is needed if any placement is Witnessed.
@@ -156,7 +155,7 @@ func open(cfg Config, tuning engine.Tuning) (*Set, error) {
 		Name:      cfg.Name,
 		FS:        cmp.Or(cfg.FS, vfs.OS),
 		Reads:     cfg.Reads,
-		Cache:     cfg.Cache,
+		Store:     cfg.Store,
 		Dir:       cfg.Dir,
 		Founding:  cfg.Founding,
 		TrustDisk: cfg.TrustDisk,

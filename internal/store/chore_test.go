@@ -21,10 +21,12 @@ func goOn() error { return nil }
 
 func openOn(t *testing.T, fs vfs.FS) *replica {
 	t.Helper()
-	s, err := store.Open(fs, "shard", store.Options{})
+	r := &replica{t: t}
+	var err error
+	r.Shard, err = store.Open(fs, "shard", r.options())
 	must(t, err)
-	must(t, s.Damage())
-	return &replica{Shard: s, t: t}
+	must(t, r.Damage())
+	return r
 }
 
 func filesNamed(fs *memfs.FS, text string) []string {

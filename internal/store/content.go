@@ -2,10 +2,12 @@ package store
 
 import (
 	"cmp"
+	"errors"
 	"io"
 	"iter"
 	"slices"
 
+	"github.com/lacuna-archive/lacuna/internal/base/codec"
 	"github.com/lacuna-archive/lacuna/internal/store/dayfile"
 	"github.com/lacuna-archive/lacuna/model"
 )
@@ -144,10 +146,11 @@ func copyGroups(w *dayfile.Writer, p *part, entries []*dayfile.Entry) error {
 	defer openGroups.Put(g)
 	for _, e := range entries {
 		g.Open(p.groups, e)
-		if err := g.Verify(); err != nil {
-			return p.damage(err)
+		err := w.Copy(&g.Group)
+		if errors.Is(err, codec.ErrChecksum) || errors.Is(err, codec.ErrMalformed) {
+			err = p.damage(err)
 		}
-		if err := w.Copy(&g.Group); err != nil {
+		if err != nil {
 			return err
 		}
 	}

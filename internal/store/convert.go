@@ -35,6 +35,9 @@ func (s *Shard) oldParts() []*part {
 // OldBytes returns the size of the files that are yet to be converted.
 func (s *Shard) OldBytes() int64 { return sizeOf(s.oldParts()) }
 
+// Growth returns about how much larger files of so many bytes become by their conversion.
+func Growth(oldBytes int64) int64 { return oldBytes / 3 }
+
 // HasOldFiles tells whether a day of the snapshot has format 1.
 func (r *Reader) HasOldFiles() bool {
 	return slices.ContainsFunc(r.parts, func(p *part) bool { return p.format == 1 })

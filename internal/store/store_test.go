@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"cmp"
 	"errors"
 	"math"
 	"math/rand/v2"
@@ -15,6 +16,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/base/vfs"
 	"github.com/lacuna-archive/lacuna/internal/store"
 	"github.com/lacuna-archive/lacuna/internal/store/cache"
+	"github.com/lacuna-archive/lacuna/internal/store/dayfile"
 	"github.com/lacuna-archive/lacuna/internal/store/tile"
 	"github.com/lacuna-archive/lacuna/model"
 )
@@ -50,7 +52,9 @@ type replica struct {
 	t     testing.TB
 	dir   string
 	cache *cache.Cache
-	facts []model.Fact
+	// format is that of new parts, if it is not the newest.
+	format int
+	facts  []model.Fact
 	// mayRefuse lets each read of verify report damage. One that does not must still be right.
 	mayRefuse bool
 }
@@ -62,9 +66,23 @@ func newReplica(t testing.TB) *replica {
 	return r
 }
 
+// options puts machines in cohorts of uneven sizes, which alternate.
+func (r *replica) options() store.Options {
+	return store.Options{
+		Cache:  r.cache,
+		Format: func() int { return cmp.Or(r.format, store.NewestFormat) },
+		Declare: func(ids []model.SourceID, dst []dayfile.Declared) {
+			for i, id := range ids {
+				cohort := uint64(id.Machine() % 7 / 5)
+				dst[i] = dayfile.Declared{Cohort: cohort, Limits: model.Limits{Min: math.Inf(-1), Max: math.Inf(1)}, Known: true}
+			}
+		},
+	}
+}
+
 func (r *replica) open() {
 	var err error
-	r.Shard, err = store.Open(unsynced{vfs.OS}, r.dir, store.Options{Cache: r.cache})
+	r.Shard, err = store.Open(unsynced{vfs.OS}, r.dir, r.options())
 	must(r.t, err)
 }
 
@@ -272,7 +290,12 @@ func eachSeed(t *testing.T, n uint64, test func(*testing.T, *rand.Rand)) {
 func TestAnyOrderAndAnyFlushesGiveTheSameAnswers(t *testing.T) {
 	eachSeed(t, 40, func(t *testing.T, rng *rand.Rand) {
 		r := newReplica(t)
-		r.feed(rng, facttest.Scatter(rng, histories(rng, []int{6, 6, 6, 140}[rng.IntN(4)])))
+		facts := facttest.Scatter(rng, histories(rng, []int{6, 6, 6, 140}[rng.IntN(4)]))
+		older := len(facts) * rng.IntN(3) / 2
+		r.format = 2
+		r.feed(rng, facts[:older])
+		r.format = 3
+		r.feed(rng, facts[older:])
 		r.verify(rng, origin)
 	})
 }

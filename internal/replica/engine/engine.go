@@ -25,7 +25,6 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/replica/protocol"
 	"github.com/lacuna-archive/lacuna/internal/replica/wal"
 	"github.com/lacuna-archive/lacuna/internal/store"
-	"github.com/lacuna-archive/lacuna/internal/store/cache"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -34,7 +33,7 @@ type Config struct {
 	Name                string
 	FS                  vfs.FS
 	Reads               *vfs.Watched // if set, lies under FS
-	Cache               *cache.Cache // for the stores; may be nil
+	Store               store.Options
 	Dir                 string
 	Founding, TrustDisk bool
 	Marker              *marker.Marker // nil proves nothing

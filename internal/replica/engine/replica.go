@@ -54,7 +54,7 @@ type replica struct {
 
 // openReplica opens a shard. Trusted says that the operator has vouched for this copy of it.
 func (e *Engine) openReplica(shard int, trusted bool) (*replica, error) {
-	st, err := store.Open(e.cfg.FS, e.shardDir(shard), store.Options{Cache: e.cfg.Cache})
+	st, err := store.Open(e.cfg.FS, e.shardDir(shard), e.cfg.Store)
 	if err != nil {
 		return nil, fmt.Errorf("opening shard %d: %w", shard, err)
 	}

@@ -1,0 +1,64 @@
+package node
+
+import (
+	"fmt"
+	"math"
+
+	"github.com/lacuna-archive/lacuna/internal/store"
+	"github.com/lacuna-archive/lacuna/internal/store/dayfile"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+func (n *Node) storeOptions() store.Options {
+	return store.Options{Format: n.format, Declare: n.declare, MayConvert: n.mayConvert, Cache: n.cache}
+}
+
+func (n *Node) format() int { return 2 }
+
+func (n *Node) declare(ids []model.SourceID, dst []dayfile.Declared) {
+	catalog := n.keeper.Current()
+	for i, id := range ids {
+		m := catalog.MachineByID(id.Machine())
+		if m == nil {
+			continue
+		}
+		dst[i].Cohort = 1 + uint64(m.Slice)
+		if s, declared := m.Source(id.Metric()); declared {
+			dst[i].Limits, _ = s.Limits(math.Inf(1), math.Inf(-1))
+			dst[i].Hold, dst[i].Known = s.Hold, true
+		}
+	}
+}
+
+// roomToConvert returns how many bytes conversion may take, which may be negative, and how many it has yet to read.
+// It leaves twice the room at which the disk is called nearly full, since readings come first.
+func (n *Node) roomToConvert() (room, unconverted int64) {
+	var stored int64
+	for _, s := range n.shardStatus() {
+		stored, unconverted = stored+s.Bytes, unconverted+s.OldBytes
+	}
+	free, err := n.freeBytes()
+	if err != nil {
+		return math.MaxInt64, unconverted
+	}
+	return free - 2*leastRoom(stored), unconverted
+}
+
+// mayConvert wants room for a new file of twice the size, beside the old ones.
+func (n *Node) mayConvert(bytes int64) bool {
+	room, _ := n.roomToConvert()
+	n.room.lacked.Store(max(2*bytes-room, 0))
+	return room >= 2*bytes
+}
+
+func (n *Node) conversionTrouble() error {
+	room, unconverted := n.roomToConvert()
+	lacked := max(store.Growth(unconverted)-room, n.room.lacked.Load())
+	if unconverted == 0 || lacked == 0 {
+		return nil
+	}
+	// A figure that changed with each write would be logged again each time.
+	unit := math.Pow(10, math.Floor(math.Log10(max(float64(lacked), 1e6))))
+	return fmt.Errorf("converting the files of an earlier version needs about %.0f MB more room on the disk; "+
+		"make room, add nodes, or shorten the retention", math.Ceil(float64(lacked)/unit)*unit/1e6)
+}
