@@ -131,8 +131,8 @@ func TestAStartReadsNoPageThatTheIndexCovers(t *testing.T) {
 		}
 		return nil
 	})
-	// The header, the footer, and the list of pages.
-	if openOn(t, fs); reads[".part"] != 3*len(filesNamed(fs, ".part")) {
+	// The format, the header, the footer, and the index.
+	if openOn(t, fs); reads[".part"] != 4*len(filesNamed(fs, ".part")) {
 		t.Errorf("it made these reads: %v", reads)
 	}
 }

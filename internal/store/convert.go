@@ -38,11 +38,6 @@ func (s *Shard) OldBytes() int64 { return sizeOf(s.oldParts()) }
 // Growth returns about how much larger files of so many bytes become by their conversion.
 func Growth(oldBytes int64) int64 { return oldBytes / 3 }
 
-// HasOldFiles tells whether a day of the snapshot has format 1.
-func (r *Reader) HasOldFiles() bool {
-	return slices.ContainsFunc(r.parts, func(p *part) bool { return p.format == 1 })
-}
-
 // conversion returns the chore for the newest day that has older files, or nil. Questions want that day most.
 func (s *Shard) conversion() *Chore {
 	old := slices.DeleteFunc(s.oldParts(), func(p *part) bool { return p.unconvertible })

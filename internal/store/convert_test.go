@@ -73,7 +73,7 @@ func TestFormatOneIsScannedOnAnyGrid(t *testing.T) {
 		source, edges := rng.IntN(len(all)), grid.Edges()
 		var table tile.Table
 		must(t, reader.Fold(&table, source, source+1, edges, tile.Stat(i%5)))
-		r.verifyBuckets(&table, 0, grid, all[source])
+		r.verifyBuckets(&table, 0, reader.Timeline(source).Period(), grid, all[source])
 		r.verifyCuts(&table, 0, edges, all[source])
 	}
 }

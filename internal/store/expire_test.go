@@ -50,8 +50,12 @@ func TestALongPeriodKeepsOnlyItsOwnReadingFromExpiring(t *testing.T) {
 			fresh := newReplica(t)
 			fresh.pull(r)
 			fresh.verify(rng, horizon)
-			if _, bytes := r.Usage(); bytes > kept*1440*8+5000 {
-				t.Fatalf("%d days take %d bytes", kept, bytes)
+			alone := openOn(t, memfs.New())
+			alone.Apply([]model.Fact{busy.Slice(int(days-kept)*1440, busy.Len())})
+			must(t, alone.Flush())
+			_, needed := alone.Usage()
+			if _, bytes := r.Usage(); bytes > needed+4000 {
+				t.Fatalf("%d days take %d bytes, of which the busy source needs %d", kept, bytes, needed)
 			}
 		}
 	})

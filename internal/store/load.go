@@ -106,10 +106,9 @@ func (s *Shard) adopt(index sourceIndex) {
 	s.sources, s.dirty, s.headBytes = index, nil, 0
 	clear(s.headDays)
 	s.relist()
-	s.stamps.reset()
 	for _, id := range head {
 		for f := range old.Find(id).head() {
-			s.apply([]model.Fact{f.whole(make([]float64, f.packed.Len()))}, s.stamps.loaded)
+			s.apply([]model.Fact{f.whole(make([]float64, f.packed.Len()))})
 		}
 	}
 }

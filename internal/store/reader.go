@@ -7,7 +7,6 @@ import (
 	"sync"
 
 	"github.com/lacuna-archive/lacuna/internal/base/vector"
-	"github.com/lacuna-archive/lacuna/internal/store/cache"
 	"github.com/lacuna-archive/lacuna/internal/store/dayfile"
 	"github.com/lacuna-archive/lacuna/internal/store/tile"
 	"github.com/lacuna-archive/lacuna/model"
@@ -23,7 +22,6 @@ type Reader struct {
 	sources []*source
 	parts   []*part
 	cursors cursors // for Runs
-	stamps  stampView
 	scanned page2
 	stops   []stop
 	batch   batch
@@ -85,9 +83,6 @@ func (r *Reader) capture(s *Shard, ids []model.SourceID, span model.Span) error 
 		r.sources = append(r.sources, src)
 	}
 	s.readers.Add(1)
-	if len(ids) > 0 {
-		r.stamps.copyFrom(&s.stamps, ids[0].Metric(), span)
-	}
 	from, to := overlapping(s.parts, span)
 	r.shard, r.horizon, r.parts = s, s.horizon, s.parts[from:to]
 	retain(r.parts)
@@ -116,9 +111,6 @@ func (r *Reader) Close() {
 	}
 }
 
-// SpareCache makes the reader's scans add no page to the cache.
-func (r *Reader) SpareCache() { r.scanned.spared = map[cache.Key]*heldPage{} }
-
 // Timeline returns the holes of source i, for all time.
 func (r *Reader) Timeline(i int) *model.Timeline { return &r.sources[i].timeline }
 
@@ -126,13 +118,6 @@ func (r *Reader) Timeline(i int) *model.Timeline { return &r.sources[i].timeline
 func (r *Reader) Extremes(i int) (least, greatest float64) {
 	return r.sources[i].least, r.sources[i].top
 }
-
-// Stamp returns a number for the hour that holds t. If two snapshots of a shard give the same
-// number, they agree on that hour's readings and counts, for every source of the first source's metric.
-func (r *Reader) Stamp(t int64) uint64 { return r.LatestStamp(model.Span{From: t, To: t + 1}) }
-
-// LatestStamp is Stamp for all the hours that overlap a span. Stamps only rise.
-func (r *Reader) LatestStamp(span model.Span) uint64 { return r.stamps.latestIn(span) }
 
 // Span returns the span that was asked for.
 func (r *Reader) Span() model.Span { return r.span }
@@ -147,8 +132,14 @@ func (r *Reader) Days() (days []int64) {
 	for _, p := range r.parts {
 		add(p.day)
 	}
-	for i := range r.sources {
-		r.sources[i].eachRun(r.span, func(f *model.Fact) { add(day(f.Time)) })
+	var head daySet
+	for _, src := range r.sources {
+		head.join(src.headDays)
+	}
+	for d := max(day(r.span.From), int64(head.first)); d <= min(day(r.span.To-1), int64(head.last)); d++ {
+		if head.mayHave(d) {
+			add(d)
+		}
 	}
 	slices.Sort(days)
 	return slices.Compact(days)

@@ -53,7 +53,6 @@ type Shard struct {
 	headDays  map[int64]bool
 	parts     []*part // by day, then age; replaced, never changed
 	horizon   int64
-	stamps    stamps
 	failure   error // damage, the failed read that keeps it unopened, or ErrClosed
 	// unreadable is a read that has failed, until Reread finds that it works. givenUp holds the files that
 	// count as damaged although no read of them has shown it.
@@ -75,7 +74,6 @@ func Open(fs vfs.FS, dir string, o Options) (*Shard, error) {
 
 func newShard(fs vfs.FS, dir string, o Options) *Shard {
 	s := &Shard{fs: fs, dir: dir, options: o, headDays: map[int64]bool{}, givenUp: map[string]bool{}, converting: map[string]bool{}}
-	s.stamps.reset()
 	s.relist()
 	return s
 }
@@ -124,27 +122,26 @@ func (s *Shard) note(err error) error {
 func (s *Shard) Apply(facts []model.Fact) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	stamp := newStamp()
 	for len(facts) > 0 {
 		n := 1
 		for n < len(facts) && facts[n].Source == facts[0].Source {
 			n++
 		}
-		s.apply(facts[:n], stamp)
+		s.apply(facts[:n])
 		facts = facts[n:]
 	}
 }
 
 // apply takes in facts of one source.
-func (s *Shard) apply(facts []model.Fact, stamp uint64) {
+func (s *Shard) apply(facts []model.Fact) {
 	f := &facts[0]
 	src := s.toChange(f.Source)
-	if changed, ok := src.timeline.Continue(f); ok {
-		s.take(src, f, changed, stamp)
+	if _, ok := src.timeline.Continue(f); ok {
+		s.take(src, f)
 		facts = facts[1:]
 	}
 	if len(facts) > 0 {
-		src.timeline.AddAll(facts, func(part model.Fact, changed model.Span) { s.take(src, &part, changed, stamp) })
+		src.timeline.AddAll(facts, func(part model.Fact, _ model.Span) { s.take(src, &part) })
 	}
 }
 
@@ -166,15 +163,10 @@ func (s *Shard) toChange(id model.SourceID) *source {
 }
 
 // take adds to the head a fact that is all new.
-func (s *Shard) take(src *source, f *model.Fact, changed model.Span, stamp uint64) {
+func (s *Shard) take(src *source, f *model.Fact) {
 	if !src.dirty {
 		src.dirty, s.dirty = true, append(s.dirty, src.id)
 	}
-	if !changed.Empty() {
-		changed.To++ // a hole that went on in the next slot now begins there
-	}
-	src.stamp = stamp
-	s.stamps.touch(f.Source.Metric(), changed, stamp)
 	if f.Len() <= 1 {
 		s.keep(src, f)
 		return
@@ -225,12 +217,6 @@ func (s *Shard) Extremes(ids []model.SourceID, visit func(i int, least, greatest
 			visit(i, src.least, src.top)
 		}
 	}
-}
-
-// HasReadings tells whether a source has a stored value.
-func (s *Shard) HasReadings(id model.SourceID) (has bool) {
-	s.Extremes([]model.SourceID{id}, func(int, float64, float64) { has = true })
-	return has
 }
 
 // Sources returns, in order, every source of which the shard knows anything.

@@ -17,7 +17,6 @@ const (
 // source is what memory holds of one source. Its slices only grow, so a copy is a snapshot.
 // Each fact of the head lies within one day.
 type source struct {
-	stamp      uint64 // of its last change since the shard was loaded
 	dirty      bool
 	least, top float64 // of every stored value
 	headDays   daySet  // of the facts in the head

@@ -221,7 +221,7 @@ func (r *replica) verifyFold(rng *rand.Rand, reader *store.Reader, grid facttest
 			continue
 		}
 		for k := range to - i {
-			r.verifyBuckets(&got, k, grid, all[i+k])
+			r.verifyBuckets(&got, k, reader.Timeline(i+k).Period(), grid, all[i+k])
 			r.verifyCuts(&got, k, edges, all[i+k])
 		}
 	}
@@ -243,7 +243,7 @@ func (r *replica) verifyCuts(got *tile.Table, source int, edges []int64, reading
 	}
 }
 
-func (r *replica) verifyBuckets(got *tile.Table, source int, grid facttest.Grid, readings []facttest.Reading) {
+func (r *replica) verifyBuckets(got *tile.Table, source int, period int64, grid facttest.Grid, readings []facttest.Reading) {
 	values := make([][]float64, grid.Len())
 	last := make([]int64, grid.Len())
 	for _, x := range readings {
@@ -272,7 +272,10 @@ func (r *replica) verifyBuckets(got *tile.Table, source int, grid facttest.Grid,
 		if got.Stat == tile.Sum {
 			want = facttest.BucketValue(model.OverSum, v).Float()
 		}
-		if figure := got.Figure(i).Float(); figure != want || got.Stat == tile.Last && got.Time[i] != last[b] {
+		if got.Stat == tile.Last && (got.Time[i] > last[b] || got.Time[i] < model.Floor(last[b], period)) {
+			r.t.Fatalf("the last reading in bucket %d of %v is at %d, not in the slot of %d", b, grid, last[b], got.Time[i])
+		}
+		if figure := got.Figure(i).Float(); figure != want {
 			r.t.Fatalf("statistic %d in bucket %d of %v is %v, want %v", got.Stat, b, grid, figure, want)
 		}
 	}
@@ -444,39 +447,6 @@ func TestDamageIsFoundNeverServedAndRepaired(t *testing.T) {
 		r.pull(peer)
 		r.verify(rng, origin)
 		must(t, r.Scrub(func(int) error { return nil }))
-	})
-}
-
-func TestStampsChangeWhereverCountsDo(t *testing.T) {
-	eachSeed(t, 10, func(t *testing.T, rng *rand.Rand) {
-		const period = 700_000
-		r, start := newReplica(t), model.Ceil(origin, period)
-		type state struct {
-			stamp  uint64
-			stored int64
-			counts model.Counts
-		}
-		var hours [days * 24]state
-		kept := 0
-		for _, f := range facttest.Scatter(rng, facttest.History(rng, 1, period, start, days*model.Day/period, 9)) {
-			r.Apply([]model.Fact{f})
-			reader, err := r.Read([]model.SourceID{1}, model.Span{From: origin, To: origin + days*model.Day})
-			must(t, err)
-			for i, old := range hours {
-				hour := model.Span{From: origin + int64(i)*model.Hour, To: origin + int64(i+1)*model.Hour}
-				stored, _ := reader.Count(0, hour)
-				hours[i] = state{reader.Stamp(hour.From), stored, reader.Timeline(0).Counts(period, model.Span{From: start, To: model.Forever}, hour)}
-				if hours[i].stamp == old.stamp {
-					if kept++; hours[i] != old {
-						t.Fatalf("hour %d went from %+v to %+v", i, old, hours[i])
-					}
-				}
-			}
-			reader.Close()
-		}
-		if kept == 0 {
-			t.Fatal("every fact changed every stamp")
-		}
 	})
 }
 

@@ -185,11 +185,6 @@ type View struct {
 	life    uint64
 }
 
-// HasReadings tells whether a source has a stored value. The barrier does not vouch for that.
-func (v View) HasReadings(id model.SourceID) bool {
-	return v.Err == nil && v.replica.store.HasReadings(id)
-}
-
 // Extremes is [store.Shard.Extremes], over at least the facts acknowledged before the barrier began.
 func (v View) Extremes(ids []model.SourceID, visit func(i int, least, greatest float64)) {
 	if v.Err == nil {
