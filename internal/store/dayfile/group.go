@@ -109,12 +109,12 @@ func (g *Group) Head() (*Head, error) {
 	return &g.head, nil
 }
 
-// readHead reads a head alone. But if the last one was of the same file and metric, it reads those that follow too.
+// readHead reads a head alone. But if it comes soon after the last one, it reads those that follow too.
 func (g *Group) readHead() ([]byte, error) {
 	x, s := g.entry.head, g.file.section(g.entry.Metric)
 	if g.headsOf != s || !g.heads.has(x) {
 		size := x.size
-		if g.headsOf == s {
+		if gap := x.at - g.heads.at - int64(len(g.heads.bytes)); g.headsOf == s && x.at > g.heads.at && gap <= bridgedGap {
 			size = max(size, min(s.heads.end()-x.at, headsTogether))
 		}
 		g.heads, g.headsOf = piece{x.at, buffers.Sized(g.heads.bytes, int(size)+vector.Overrun)[:size]}, s

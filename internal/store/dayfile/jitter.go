@@ -43,24 +43,30 @@ func (g *Group) resolve(record []byte) (jitterRecord, error) {
 	if j.shared.end() > g.entry.body.at {
 		return j, g.malformed()
 	}
-	g.jitter.shared = buffers.Sized(g.jitter.shared, int(j.shared.size))
-	if err := g.file.readAt(g.jitter.shared, j.shared.at); err != nil {
-		return j, g.failure(err)
-	}
-	b, err := unsealed(g.jitter.shared)
+	b, err := g.readJitter(j.shared)
 	if err != nil {
-		return j, g.failure(err)
+		return j, err
 	}
 	shared, err := parseJitter(b)
 	j.planes = shared.planes
 	return j, g.failure(err)
 }
 
+// readJitter reads a record without keeping it, since a group may have one for each lane.
+func (g *Group) readJitter(x extent) ([]byte, error) {
+	g.jitter.record = buffers.Sized(g.jitter.record, int(x.size))
+	if err := g.file.readAt(g.jitter.record, x.at); err != nil {
+		return nil, g.failure(err)
+	}
+	b, err := unsealed(g.jitter.record)
+	return b, g.failure(err)
+}
+
 // jitter is the offsets that were decoded last.
 type jitter struct {
 	lane          int
 	offsets       []int32
-	plane, shared []byte
+	plane, record []byte
 }
 
 // Offsets returns a lane's offset in each row. They last until the next call.
@@ -76,7 +82,11 @@ func (g *Group) Offsets(lane int) ([]int32, error) {
 	if reach == 0 {
 		return j.offsets, nil
 	}
-	b, err := g.Bytes(h.jitterRecord(lane))
+	x, err := g.place(h.jitterRecord(lane))
+	if err != nil {
+		return nil, err
+	}
+	b, err := g.readJitter(x)
 	if err != nil {
 		return nil, err
 	}
