@@ -22,9 +22,6 @@ type groupReader struct {
 type openGroup struct {
 	dayfile.Group
 	page int
-	// numbering is that of a lane, or of none with -1. A day may have millions of segments, so it is kept.
-	numbering codec.Numbering
-	numbered  int
 }
 
 var openGroups = sync.Pool{New: func() any { return new(openGroup) }}
@@ -67,7 +64,7 @@ func (r *groupReader) group() *openGroup {
 	r.close(func(e *dayfile.Entry) bool { return e == r.entry || id < e.Source(0) || id > e.Source(e.Lanes()-1) })
 	g := openGroups.Get().(*openGroup)
 	g.Open(r.file, r.entry)
-	g.page, g.numbered, r.open = page, -1, append(r.open, g)
+	g.page, r.open = page, append(r.open, g)
 	return g
 }
 
@@ -89,21 +86,11 @@ func (r *groupReader) extremes() (least, greatest float64, _ error) {
 	return r.group().Extremes(r.lane)
 }
 
-func (r *groupReader) number() (*codec.Numbering, error) {
-	g := r.group()
-	if g.numbered != r.lane {
-		g.numbered = -1
-		if err := g.Number(&g.numbering, r.lane); err != nil {
-			return nil, err
-		}
-		g.numbered = r.lane
-	}
-	return &g.numbering, nil
-}
+func (r *groupReader) number() (*codec.Numbering, error) { return r.group().Numbering(r.lane) }
 
 func (r *groupReader) runs(runs []model.Fact, span model.Span) ([]model.Fact, error) {
 	g := r.group()
-	runs, _, err := g.Facts(runs, nil, r.lane, span)
+	runs, err := g.Runs(runs, r.lane, span)
 	if !r.walking {
 		g.Disown()
 	}

@@ -54,6 +54,9 @@ func (e *Entry) Lane(id model.SourceID) (lane int, found bool) {
 // Body returns where the group's records lie in its file.
 func (e *Entry) Body() (offset, size int64) { return e.body.at, e.body.size }
 
+// Levels returns where the records that need no head lie in the file.
+func (e *Entry) Levels() (offset, size int64) { return e.body.at, int64(e.ends[TotalsRecord]) }
+
 // Members is the rising machines of a group's lanes. Equal lists share their memory, and compare equal with ==,
 // whatever their metric or file.
 type Members struct{ words unique.Handle[string] }

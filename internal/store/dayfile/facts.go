@@ -3,6 +3,7 @@ package dayfile
 import (
 	"iter"
 	"slices"
+	"sort"
 
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
@@ -13,7 +14,7 @@ import (
 
 // readingRoom is the memory in which a group is decoded.
 type readingRoom struct {
-	// Facts hands these out.
+	// Runs hands these out.
 	values []float64
 	times  []int64
 
@@ -34,11 +35,22 @@ func (r *readingRoom) someTile() *vector.Tile {
 	return r.tile
 }
 
-// Disown leaves the values and times that Facts has returned to the caller.
+// Disown leaves the values and times that Runs has returned to the caller.
 func (g *Group) Disown() { g.room.values, g.room.times = nil, nil }
 
-// Number reads how a lane's readings are numbered, and its marks and ends.
-func (g *Group) Number(n *codec.Numbering, lane int) error {
+// Numbering returns how a lane's readings are numbered, and its marks and ends. It lasts until another lane's is needed.
+func (g *Group) Numbering(lane int) (*codec.Numbering, error) {
+	if g.numbered != lane { // a day may have millions of segments
+		g.numbered, g.before = -1, g.before[:0]
+		if err := g.readNumbers(lane); err != nil {
+			return nil, err
+		}
+		g.numbered = lane
+	}
+	return &g.numbers, nil
+}
+
+func (g *Group) readNumbers(lane int) error {
 	b, err := g.record(func(h *Head) Record { return h.numbers + Record(lane/PageLanes) })
 	if err != nil {
 		return err
@@ -55,25 +67,42 @@ func (g *Group) Number(n *codec.Numbering, lane int) error {
 	r := codec.Reader{B: b}
 	steps, begins := r.List(page.Lanes), r.List(page.Lanes)
 	r.Bytes(int(begins.At(lane % PageLanes)))
-	return g.failure(n.Read(&r, g.entry.Source(lane), g.file.day, g.entry.Period, steps.At(lane%PageLanes), count))
+	return g.failure(g.numbers.Read(&r, g.entry.Source(lane), g.file.day, g.entry.Period, steps.At(lane%PageLanes), count))
 }
 
-// Facts appends a lane's readings in a span, in time order, and all its marks and ends.
-// The values and times last until the next call, or for good after Disown.
-func (g *Group) Facts(runs, marks []model.Fact, lane int, span model.Span) (_, _ []model.Fact, _ error) {
-	err := g.Number(&g.numbers, lane)
+// Runs appends a lane's readings in a span, in time order. The values and times last until the next call, or for good
+// after Disown.
+func (g *Group) Runs(runs []model.Fact, lane int, span model.Span) ([]model.Fact, error) {
+	_, err := g.Numbering(lane)
 	span = span.Intersect(model.Span{From: g.file.day, To: g.file.day + model.Day})
 	switch {
 	case err != nil || span.Empty():
+		return runs, err
 	case g.entry.Kind == Loose:
-		runs, err = g.appendLoose(runs, lane, span)
-	default:
-		runs, err = g.appendBeaten(runs, lane, span)
+		return g.appendLoose(runs, lane, span)
 	}
+	return g.appendBeaten(runs, lane, span)
+}
+
+// Facts is Runs, and also appends all the lane's marks and ends.
+func (g *Group) Facts(runs, marks []model.Fact, lane int, span model.Span) (_, _ []model.Fact, _ error) {
+	runs, err := g.Runs(runs, lane, span)
 	if err != nil {
 		return nil, nil, err
 	}
 	return runs, append(marks, g.numbers.Marks...), nil
+}
+
+// passOver leaves out the stretches of the numbered lane that end by some row. It returns the readings before that row.
+func (g *Group) passOver(filled []Stretch, row int) (rest []Stretch, before int) {
+	if len(g.before) == 0 {
+		g.before = append(g.before, 0)
+		for i, s := range filled {
+			g.before = append(g.before, g.before[i]+s.To-s.From)
+		}
+	}
+	i := sort.Search(len(filled), func(i int) bool { return filled[i].To > row })
+	return filled[i:], g.before[i] + readingsBefore(filled[i:], row)
 }
 
 // appendBeaten appends a run for each of a lane's chains in a span.
@@ -85,12 +114,12 @@ func (g *Group) appendBeaten(runs []model.Fact, lane int, span model.Span) ([]mo
 	}
 	from := max(int((span.From-h.Start)/h.Width), filled[0].From)
 	to := min(int((span.To-1-h.Start)/h.Width)+1, filled[len(filled)-1].To)
-	before := readingsBefore(filled, from)
-	count := readingsBefore(filled, to) - before
+	filled, before := g.passOver(filled, from)
+	count := readingsBefore(filled, to) - readingsBefore(filled, from)
 	page := &h.Pages[lane/PageLanes]
 	phase, reach := int64(uint32(laneOf(page.Phase, lane))), int64(uint32(laneOf(page.Reach, lane)))
 	switch {
-	case int64(readingsBefore(filled, h.Rows)) != g.numbers.Len() || phase+reach >= h.Width:
+	case int64(g.before[len(g.before)-1]) != g.numbers.Len() || phase+reach >= h.Width:
 		return nil, g.malformed()
 	case count <= 0:
 		return runs, nil

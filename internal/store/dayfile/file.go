@@ -105,6 +105,15 @@ func (f *File) section(metric uint32) *section {
 	return nil
 }
 
+// Heads returns where a metric's heads and contents lie in the file.
+func (f *File) Heads(metric uint32) (offset, size int64) {
+	s := f.section(metric)
+	if s == nil {
+		return 0, 0
+	}
+	return s.heads.at, s.heads.size + s.contents.size
+}
+
 // Contents returns a metric's groups, in the order of the file. It reads them once, and then keeps them.
 func (f *File) Contents(metric uint32) ([]Entry, error) {
 	s := f.section(metric)

@@ -46,11 +46,15 @@ type Group struct {
 	pieces  []piece
 	checked []uint64 // a bit for each record
 
-	chains  chainLists
-	loose   looseLanes
-	jitter  jitter
-	numbers codec.Numbering
-	room    readingRoom
+	chains chainLists
+	loose  looseLanes
+	jitter jitter
+	room   readingRoom
+
+	// These are of one lane, or of none with -1. Before is empty, or has the readings before each chain and the end.
+	numbered int
+	numbers  codec.Numbering
+	before   []int
 }
 
 // piece is some bytes of a file, from an offset on.
@@ -64,7 +68,7 @@ func (p *piece) get(x extent) []byte { return p.bytes[x.at-p.at:][:x.size] }
 
 // Open turns to a group of a file. It reads nothing yet.
 func (g *Group) Open(f *File, e *Entry) {
-	g.file, g.entry, g.hasHead, g.jitter.lane = f, e, false, -1
+	g.file, g.entry, g.hasHead, g.jitter.lane, g.numbered = f, e, false, -1, -1
 	g.forget()
 }
 

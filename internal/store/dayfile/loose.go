@@ -17,7 +17,7 @@ const (
 	looseKept = 4 << 20
 )
 
-// LooseBlock describes up to 4,096 readings of a loose lane. Facts reads only the blocks that its span touches.
+// LooseBlock describes up to 4,096 readings of a loose lane. Runs reads only the blocks that its span touches.
 type LooseBlock struct {
 	First, Last, Readings int64
 	Sum                   exact.Sum
