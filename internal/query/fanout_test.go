@@ -70,7 +70,7 @@ func TestJitterDoesNotSpendTheHedgesThatAStuckNodeNeeds(t *testing.T) {
 func TestAStartingNodeIsAskedOnlyIfNoOtherCanBe(t *testing.T) {
 	cluster, r := sixInThreeZones()
 	asked := func() (nodes []string) {
-		for _, a := range route(r, cluster, 0, len(cluster.Shards), 5*time.Millisecond, 0) {
+		for _, a := range route(r, cluster, 0, len(cluster.Shards), 5*time.Millisecond) {
 			r.finished(a, false)
 			nodes = append(nodes, a.node)
 		}

@@ -12,31 +12,28 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/base/gauge"
 	"github.com/lacuna-archive/lacuna/internal/placement"
-	"github.com/lacuna-archive/lacuna/internal/query/scan"
 	"github.com/lacuna-archive/lacuna/internal/query/sched"
 )
 
 // What choosing a node costs, in the same coin as the work that it has in hand.
 const (
-	// remoteCost makes a small query stay on the node that was asked.
-	remoteCost = 500 * time.Microsecond
+	// remoteCost makes a small question stay on the node that was asked, until each of its cores has some in hand.
+	remoteCost = 3 * time.Millisecond
 	// chance is the most that is added at random, to break ties.
 	chance = 300 * time.Microsecond
 	// gatheredCost is how much work a node that is asked anyway gets before another is involved. Its cores share
 	// that, while each further node costs half a millisecond of messages, barriers and waking.
-	gatheredCost = 4 * time.Millisecond
-	// How many times a shard's cost its summaries or totals, and its cached pages, are worth waiting for.
-	summaryBonus, pageBonus = 25, 8
-	// Each node's cache has room only for the shards to which it is home. So a question that costs more
-	// than tinyQuestion waits for a home at least homePatience, and if it is not small, travels homeReach
-	// further to it than to the nearest replica.
-	tinyQuestion            = 500 * time.Microsecond
+	gatheredCost = 6 * time.Millisecond
+	// coverBonus speaks for a node once for each of a question's shards that it holds, if any replica will do.
+	coverBonus = 300 * time.Microsecond
+	// Each node's file cache has room only for the shards to which it is home. So a question that costs more
+	// than tinyQuestion waits for a home homeBonus times the shard's cost, and at least homePatience. If it is not small,
+	// it travels homeReach further to it than to the nearest replica.
+	tinyQuestion            = 200 * time.Microsecond
+	homeBonus               = 8
 	homePatience, homeReach = 50 * time.Millisecond, 40 * time.Millisecond
-	// coldCost is added for the replica that keeps no summaries or totals of a shard. Making them takes twenty
-	// times as long as using them, so sending it work to relieve a busy cluster would overload it.
-	coldCost = time.Second
 	// smallQuestion is the cost up to which the number of nodes matters more than an even spread.
-	smallQuestion = 3 * gatheredCost
+	smallQuestion = 2 * gatheredCost
 	// heavyWeight divides the heavy work in hand for a light request, which runs ahead of it.
 	heavyWeight = 20
 	// A node that is too far comes after all near ones, then one that is starting or shunned, and last one that misses heartbeats.
@@ -147,41 +144,38 @@ type assignment struct {
 // assign spreads shards over the replicas that have not been tried, the costliest first, each to
 // the node that would finish soonest. It also returns the shards that have no replica left, and the
 // nodes that it found shunned.
+//
+// A small question whose files are cached by all replicas ignores the homes, and takes as few nodes as it can.
 func (r *router) assign(
-	cluster *placement.Cluster, shards []int, costs map[int]time.Duration, homeBonus time.Duration, tried []string,
+	cluster *placement.Cluster, shards []int, costs map[int]time.Duration, cachedByAll bool, tried []string,
 ) (chosen []*assignment, left []int, shunned []string) {
 	shards = slices.Clone(shards)
 	slices.SortFunc(shards, func(a, b int) int { return cmp.Or(cmp.Compare(costs[b], costs[a]), a-b) })
 	v := r.survey(costs, tried)
-	whole, patience := v.whole, time.Duration(0)
-	if whole > tinyQuestion {
-		homeBonus, patience = max(homeBonus, pageBonus), homePatience
-	}
+	whole := v.whole
 	var homes map[int]string
-	if homeBonus > 0 {
+	if whole <= tinyQuestion || cachedByAll && whole <= smallQuestion {
+		v.favourWideHolders(cluster, shards)
+	} else {
 		homes = v.homes(cluster, shards, costs)
 	}
-	// Both warm replicas keep the summaries. A small question takes either, and so needs fewer nodes.
-	eitherWarm := homeBonus == summaryBonus && whole <= smallQuestion
 	now := time.Now()
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, shard := range shards {
 		var best *candidate
 		var soonest time.Duration
-		for i, c := range v.replicas(&cluster.Shards[shard]) {
+		for _, c := range v.replicas(&cluster.Shards[shard]) {
 			if c.candidate == nil {
 				continue
 			}
 			if !c.weighed {
 				c.weighed, c.ahead = true, r.ahead(c.node, whole <= sched.LightCost)
-				c.wait = c.ahead + r.reluctance(c.node, now)
+				c.wait += c.ahead + r.reluctance(c.node, now)
 			}
 			wait := c.wait + c.handicap
-			if c.node == homes[shard] || i < scan.WarmReplicas && eitherWarm {
-				wait -= max(min(homeBonus*costs[shard], farCost/2), patience, c.ahead/2) // long queues differ by chance
-			} else if homeBonus == summaryBonus && i >= scan.WarmReplicas && patience > 0 {
-				wait += coldCost
+			if c.node == homes[shard] {
+				wait -= max(min(homeBonus*costs[shard], farCost/2), homePatience, c.ahead/2) // long queues differ by chance
 			}
 			if best == nil || wait < soonest {
 				best, soonest = c.candidate, wait

@@ -11,7 +11,6 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/base/gauge"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/placement"
-	"github.com/lacuna-archive/lacuna/internal/query/scan"
 	"github.com/lacuna-archive/lacuna/internal/query/sched"
 )
 
@@ -35,7 +34,7 @@ func TestOnlySmallPartsAreGatheredAndAlwaysOnTheSameWarmReplicas(t *testing.T) {
 		cluster, costs := scattered(cost)
 		homes := r.survey(costs, nil).homes(cluster, slices.Collect(maps.Keys(costs)), costs)
 		for shard := range costs {
-			if seat := cluster.Shards[shard].SeatOf(homes[shard]); seat < 0 || seat >= scan.WarmReplicas || homes[shard] == "n1" {
+			if seat := cluster.Shards[shard].SeatOf(homes[shard]); seat < 0 || seat >= warmReplicas || homes[shard] == "n1" {
 				t.Errorf("shard %d leans to %q", shard, homes[shard])
 			}
 		}
@@ -71,7 +70,7 @@ func TestNoShardLeansToANodeThatFallsSilentMeanwhile(t *testing.T) {
 func TestALargeQuestionInALargeClusterAsksFewNodesAndStaysHeavy(t *testing.T) {
 	cluster, costs := scattered(2 * time.Millisecond)
 	r := newRouter("n0", func(string) bool { return true }, new(gauge.Gauge))
-	chosen, left, _ := r.assign(cluster, slices.Collect(maps.Keys(costs)), costs, 0, nil)
+	chosen, left, _ := r.assign(cluster, slices.Collect(maps.Keys(costs)), costs, false, nil)
 	if len(left) > 0 || len(chosen) > len(cluster.Nodes)*3/4 {
 		t.Errorf("%d nodes are asked, and %d shards left", len(chosen), len(left))
 	}
@@ -82,25 +81,35 @@ func TestALargeQuestionInALargeClusterAsksFewNodesAndStaysHeavy(t *testing.T) {
 	}
 }
 
-func TestASmallQuestionAsksFewNodesAndOnlyWarmOnes(t *testing.T) {
-	cluster, r := &placement.Cluster{Shards: foundedOn(6)}, newRouter("n1", func(string) bool { return true }, new(gauge.Gauge))
+func TestASmallQuestionAsksFewNodesUnlessOnlyTheHomesHaveItsFiles(t *testing.T) {
 	const rounds = 200
-	asked := 0
-	for range rounds {
-		shards, costs := rand.Perm(len(cluster.Shards))[:13], map[int]time.Duration{}
-		for _, shard := range shards {
-			costs[shard] = 400 * time.Microsecond
-		}
-		chosen, _, _ := r.assign(cluster, shards, costs, summaryBonus, nil)
-		for _, a := range chosen {
-			if slices.ContainsFunc(a.shards, func(s int) bool { return cluster.Shards[s].SeatOf(a.node) >= scan.WarmReplicas }) {
-				t.Fatalf("%s is asked for %v, and does not keep all of them warm", a.node, a.shards)
+	for _, c := range []struct {
+		nodes       int
+		cachedByAll bool
+		most        float64
+	}{{3, true, 1}, {6, true, 3.5}, {6, false, 6}} {
+		cluster, r := &placement.Cluster{Shards: foundedOn(c.nodes)}, newRouter("n1", func(string) bool { return true }, new(gauge.Gauge))
+		asked := 0
+		for range rounds {
+			shards, costs := rand.Perm(len(cluster.Shards))[:13], map[int]time.Duration{}
+			for _, shard := range shards {
+				costs[shard] = 400 * time.Microsecond
 			}
-			r.finished(a, false)
+			chosen, _, _ := r.assign(cluster, shards, costs, c.cachedByAll, nil)
+			for _, a := range chosen {
+				if !c.cachedByAll && slices.ContainsFunc(a.shards, func(s int) bool { return cluster.Shards[s].SeatOf(a.node) != 0 }) {
+					t.Fatalf("%s is asked for %v, and is not home to all of them", a.node, a.shards)
+				}
+				if c.nodes == placement.Replicas && a.node != r.self {
+					t.Fatalf("%s is asked, although the question's own node has every shard", a.node)
+				}
+				r.finished(a, false)
+			}
+			asked += len(chosen)
 		}
-		asked += len(chosen)
-	}
-	if t.Log(asked); asked > 4.5*rounds { // their homes are on 5.5 nodes
-		t.Errorf("%.1f nodes are asked for 13 shards", float64(asked)/rounds)
+		mean := float64(asked) / rounds
+		if t.Log(c, mean); mean > c.most {
+			t.Errorf("%.1f of %d nodes are asked for 13 shards", mean, c.nodes)
+		}
 	}
 }

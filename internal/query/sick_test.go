@@ -31,12 +31,12 @@ func sixInThreeZones() (*placement.Cluster, *router) {
 }
 
 // route assigns a question with one cost on each of some shards.
-func route(r *router, cluster *placement.Cluster, from, to int, cost, bonus time.Duration) []*assignment {
+func route(r *router, cluster *placement.Cluster, from, to int, cost time.Duration) []*assignment {
 	costs := map[int]time.Duration{}
 	for shard := from; shard < to; shard++ {
 		costs[shard] = cost
 	}
-	chosen, _, _ := r.assign(cluster, slices.Collect(maps.Keys(costs)), costs, bonus, nil)
+	chosen, _, _ := r.assign(cluster, slices.Collect(maps.Keys(costs)), costs, false, nil)
 	return chosen
 }
 
@@ -44,16 +44,15 @@ func TestASoundClusterAsksEachShardsHome(t *testing.T) {
 	const ms = time.Millisecond
 	cluster, r := sixInThreeZones()
 	all := len(cluster.Shards)
-	route(r, cluster, 3, 4, 30*ms, 0) // stays in hand
+	route(r, cluster, 3, 4, 30*ms) // stays in hand
 	for _, q := range []struct {
-		shards      int
-		cost, bonus time.Duration
+		shards int
+		cost   time.Duration
 	}{
-		{1, ms, 0}, {1, time.Second, 0}, {3, ms, pageBonus},
-		{all, ms / 20, 0}, {all, ms, summaryBonus}, {all, 50 * ms, 0},
+		{1, ms}, {1, time.Second}, {3, ms}, {all, ms / 20}, {all, ms}, {all, 50 * ms},
 	} {
 		for from := 0; from+q.shards <= all; from++ {
-			for _, a := range route(r, cluster, from, from+q.shards, q.cost, q.bonus) {
+			for _, a := range route(r, cluster, from, from+q.shards, q.cost) {
 				r.finished(a, false)
 				away := func(shard int) bool { return cluster.Shards[shard].SeatOf(a.node) != 0 }
 				if slices.ContainsFunc(a.shards, away) {
@@ -70,13 +69,13 @@ func TestSmallQuestionsStayInTheirCentreAndWideOnesOutOfTheFarOne(t *testing.T) 
 		r.gauge.Pinged(fmt.Sprint("n", i), trip*time.Millisecond)
 	}
 	for shard := range cluster.Shards {
-		a := route(r, cluster, shard, shard+1, 5*time.Millisecond, summaryBonus)[0]
+		a := route(r, cluster, shard, shard+1, 5*time.Millisecond)[0]
 		if r.finished(a, false); a.distance > 0 {
 			t.Errorf("a small question goes to %s", a.node)
 		}
 	}
 	var asked []string
-	for _, a := range route(r, cluster, 0, len(cluster.Shards), 5*time.Millisecond, 0) {
+	for _, a := range route(r, cluster, 0, len(cluster.Shards), 5*time.Millisecond) {
 		asked = append(asked, a.node)
 	}
 	if slices.Sort(asked); !slices.Equal(asked, []string{"n0", "n1", "n2", "n3"}) {
@@ -93,7 +92,7 @@ func TestHedgesAddLittleToAnOverload(t *testing.T) {
 		var asked, hedged time.Duration
 		for i := range 20000 {
 			shard := i % len(cluster.Shards)
-			l := nodeRequest{assignment: route(r, cluster, shard, shard+1, cost, 0)[0], hedge: make(chan struct{})}
+			l := nodeRequest{assignment: route(r, cluster, shard, shard+1, cost)[0], hedge: make(chan struct{})}
 			if l.watch(r, progress{took: time.Minute, half: true}, checkEvery); l.hedged {
 				hedged += cost
 				r.refund(l.assignment)

@@ -8,7 +8,6 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/base/gauge"
 	"github.com/lacuna-archive/lacuna/internal/placement"
-	"github.com/lacuna-archive/lacuna/internal/query/scan"
 )
 
 // survey is the state of the nodes as one question finds it. It looks at each node once.
@@ -96,10 +95,24 @@ func (v *survey) replicas(shard *placement.Shard) (all [placement.Replicas]repli
 	return all
 }
 
-// warm returns the replicas that keep a shard's summaries and have no handicap, its home first.
+// favourWideHolders puts first the nodes that can answer for most of some shards.
+func (v *survey) favourWideHolders(cluster *placement.Cluster, shards []int) {
+	for _, shard := range shards {
+		for _, r := range v.replicas(&cluster.Shards[shard]) {
+			if r.candidate != nil {
+				r.wait -= coverBonus
+			}
+		}
+	}
+}
+
+// warmReplicas is how many of a shard's replicas may come to cache its files: its home, and the one that stands in for that.
+const warmReplicas = 2
+
+// warm returns those of them that have no handicap, the home first.
 func (v *survey) warm(shard *placement.Shard) (nodes []string) {
 	all := v.replicas(shard)
-	for _, r := range all[:scan.WarmReplicas] {
+	for _, r := range all[:warmReplicas] {
 		if r.candidate != nil && r.handicap == 0 {
 			nodes = append(nodes, r.node)
 		}
