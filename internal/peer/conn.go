@@ -2,6 +2,7 @@ package peer
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,6 +26,10 @@ const (
 	bufferSize  = 64 << 10
 	// writeBufferSize lets a piece and its header leave in one system call.
 	writeBufferSize = pieceSize + 8<<10
+	// A frame of up to ownBytes is written by its sender, if none has been for quietFor. Waking the connection's
+	// writer costs more than the write, but frames that come faster than that gain more from leaving together.
+	ownBytes = 32 << 10
+	quietFor = 100 * time.Microsecond
 )
 
 var errCongested = errors.New("too much is waiting for it already")
@@ -39,7 +44,13 @@ type conn struct {
 	wake  chan struct{}
 	life  atomic.Pointer[string] // of the process that answered, once this side has dialed
 
+	// Only who has the turn to write uses these.
+	out   *bufio.Writer
+	spill *spillConn
+
 	mu      sync.Mutex
+	writing bool       // the turn is taken: by a sender, or by writeLoop, which also has it at first
+	wrote   time.Time  // when it was last given back
 	whole   []outgoing // to be written in one piece each, in order
 	large   []outgoing // to be split
 	queued  int
@@ -63,7 +74,7 @@ func (o *outgoing) written() {
 
 func newConn(ctx context.Context, t *Transport, node string) *conn {
 	c := &conn{
-		t: t, node: node, wake: make(chan struct{}, 1),
+		t: t, node: node, wake: make(chan struct{}, 1), writing: true,
 		waiting: map[uint64]chan frame{}, running: map[uint64]context.CancelFunc{},
 	}
 	c.ctx, c.close = context.WithCancelCause(ctx)
@@ -74,7 +85,9 @@ func newConn(ctx context.Context, t *Transport, node string) *conn {
 func (c *conn) run(socket net.Conn) {
 	var tasks sync.WaitGroup
 	context.AfterFunc(c.ctx, func() { socket.Close() })
-	tasks.Go(func() { c.close(c.writeLoop(bufio.NewWriterSize(socket, writeBufferSize))) })
+	c.out, c.spill = bufio.NewWriterSize(socket, writeBufferSize), beneath(socket)
+	c.spill.begin()
+	tasks.Go(func() { c.close(c.writeLoop()) })
 	c.close(c.readLoop(&frameReader{r: bufio.NewReaderSize(socket, bufferSize), limit: MaxPayload}, &tasks))
 	tasks.Wait()
 }
@@ -89,6 +102,13 @@ func (c *conn) enqueueOutgoing(f outgoing) bool {
 		c.mu.Unlock()
 		return false
 	}
+	idle := !c.writing
+	c.writing = true
+	if idle && len(f.payload) <= ownBytes && time.Since(c.wrote) >= quietFor {
+		c.mu.Unlock()
+		c.writeOwn(f)
+		return true
+	}
 	c.queued += frameCost + len(f.payload)
 	// Messages keep their order, and a cancellation must not overtake its call.
 	if len(f.payload) > pieceSize && f.kind != kindMessage || f.kind == kindCancel && len(c.large) > 0 {
@@ -97,18 +117,37 @@ func (c *conn) enqueueOutgoing(f outgoing) bool {
 		c.whole = append(c.whole, f)
 	}
 	c.mu.Unlock()
-	signal(c.wake)
+	if idle {
+		signal(c.wake)
+	}
 	return true
 }
 
+// writeOwn writes a frame without waiting, and passes the turn to writeLoop if anything is left to do.
+func (c *conn) writeOwn(f outgoing) {
+	writePiece(c.out, f.frame, 0, len(f.payload))
+	f.written()
+	sent := c.out.Flush() == nil && !c.spill.pending()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if sent && len(c.whole)+len(c.large) == 0 {
+		c.writing, c.wrote = false, time.Now()
+	} else {
+		signal(c.wake)
+	}
+}
+
 // writeLoop alternates between all waiting whole frames and one piece of a large one.
-func (c *conn) writeLoop(w *bufio.Writer) error {
+func (c *conn) writeLoop() error {
 	var (
 		batch         []outgoing
 		large         outgoing
 		offset, freed int
 	)
 	for {
+		if err := cmp.Or(c.out.Flush(), c.spill.drain()); err != nil {
+			return err
+		}
 		c.mu.Lock()
 		c.queued -= freed
 		batch, c.whole = c.whole, batch[:0]
@@ -121,10 +160,14 @@ func (c *conn) writeLoop(w *bufio.Writer) error {
 		if len(c.large) > 0 {
 			large = c.large[0]
 		}
+		idle := len(batch) == 0 && large.kind == 0
+		if idle {
+			c.writing, c.wrote = false, time.Now()
+		}
 		c.mu.Unlock()
 
 		freed = 0
-		if len(batch) == 0 && large.kind == 0 {
+		if idle {
 			select {
 			case <-c.wake:
 				continue
@@ -133,18 +176,15 @@ func (c *conn) writeLoop(w *bufio.Writer) error {
 			}
 		}
 		for _, f := range batch {
-			writePiece(w, f.frame, 0, len(f.payload))
+			writePiece(c.out, f.frame, 0, len(f.payload))
 			f.written()
 			freed += frameCost + len(f.payload)
 		}
 		clear(batch)
 		if large.kind != 0 {
 			end := min(offset+pieceSize, len(large.payload))
-			writePiece(w, large.frame, offset, end)
+			writePiece(c.out, large.frame, offset, end)
 			offset = end
-		}
-		if err := w.Flush(); err != nil {
-			return err
 		}
 	}
 }

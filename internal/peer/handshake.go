@@ -108,9 +108,9 @@ func (t *Transport) dial(ctx context.Context, node, address, purpose string) (_ 
 		return nil, theirs, err
 	}
 	keep := context.AfterFunc(ctx, func() { raw.Close() })
-	socket := raw
+	var socket net.Conn = &spillConn{Conn: raw}
 	if t.cfg.TLS != nil {
-		socket = t.whileTrusted(tls.Client(raw, t.cfg.TLS))
+		socket = t.whileTrusted(tls.Client(socket, t.cfg.TLS))
 	}
 	if err = limitRetransmission(raw); err == nil {
 		theirs, err = t.greet(socket, t.hello(node, purpose))
@@ -201,9 +201,9 @@ func (t *Transport) acceptLoop() {
 func (t *Transport) serve(raw net.Conn) {
 	keep := context.AfterFunc(t.ctx, func() { raw.Close() })
 	defer keep()
-	socket := raw
+	var socket net.Conn = &spillConn{Conn: raw}
 	if t.cfg.TLS != nil {
-		socket = t.whileTrusted(tls.Server(raw, t.cfg.TLS))
+		socket = t.whileTrusted(tls.Server(socket, t.cfg.TLS))
 	}
 	theirs, err := t.welcome(socket)
 	if err == nil {

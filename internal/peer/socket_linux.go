@@ -28,19 +28,27 @@ func limitRetransmission(c net.Conn) error {
 
 // retransmissions returns how many segments the kernel has sent again on a connection, or zero if it does not tell.
 func retransmissions(c net.Conn) (n uint32) {
-	switch c := c.(type) {
-	case *trusted:
-		return retransmissions(c.Conn)
-	case interface{ NetConn() net.Conn }:
-		return retransmissions(c.NetConn())
-	case *net.TCPConn:
-		if raw, err := c.SyscallConn(); err == nil {
-			_ = raw.Control(func(fd uintptr) { // this fails only once the connection is closed
-				if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-					n = info.Total_retrans
-				}
-			})
+	withDescriptor(beneath(c).Conn, func(fd int) {
+		if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			n = info.Total_retrans
 		}
-	}
+	})
 	return n
+}
+
+// writeAtOnce writes what the kernel takes without a wait. An error is left for the next write to find.
+func writeAtOnce(c net.Conn, b []byte) (n int) {
+	withDescriptor(c, func(fd int) { n, _ = unix.Write(fd, b) })
+	return max(n, 0)
+}
+
+// withDescriptor calls use if the connection is an open socket.
+func withDescriptor(c net.Conn, use func(fd int)) {
+	socket, ok := c.(*net.TCPConn)
+	if !ok {
+		return
+	}
+	if raw, err := socket.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { use(int(fd)) })
+	}
 }

@@ -9,3 +9,6 @@ func limitRetransmission(net.Conn) error { return nil }
 
 // retransmissions is known only on Linux.
 func retransmissions(net.Conn) uint32 { return 0 }
+
+// writeAtOnce leaves all to a write that may wait.
+func writeAtOnce(net.Conn, []byte) int { return 0 }
