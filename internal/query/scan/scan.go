@@ -105,16 +105,26 @@ func (sc *Scanner) Scan(ctx context.Context, q *Question, in *Input) ([]byte, er
 	return sc.runTasks(ctx, s, &out, len(s.tasks), cost, func(i int, w *worker) error { return s.run(ctx, &s.tasks[i], w) })
 }
 
+// turnLength is for how long a core goes on to a scan's next task before the scheduler has its say.
+const turnLength = 2 * time.Millisecond
+
 // runTasks runs so many tasks, and joins what they write.
+//
+// Waking a core costs as much as a small task, so a light scan asks for only as many turns as it should fill. If those
+// do not suffice, as when they wait for the disk, each task that is left gets a turn of its own.
 func (sc *Scanner) runTasks(
 	ctx context.Context, s *scan, out *reply, tasks int, cost time.Duration, run func(int, *worker) error,
 ) ([]byte, error) {
 	if err := s.Memory.TryGrow(int64(tasks) * taskBytes); err != nil {
 		return nil, err
 	}
-	job := sched.Job{Client: s.Asker, Cost: cost, Rank: time.Duration(s.Weight * float64(cost)), Tasks: tasks}
-	job.Run = func(i int) error {
-		return workers.With(func(w *worker) error {
+	var begun atomic.Int64
+	takeTurn := func(w *worker) error {
+		for start := time.Now(); ctx.Err() == nil; {
+			i := int(begun.Add(1)) - 1
+			if i >= tasks {
+				break
+			}
 			w.out = w.out[:0]
 			if err := run(i, w); err != nil {
 				return err
@@ -123,11 +133,21 @@ func (sc *Scanner) runTasks(
 				return err
 			}
 			out.add(w.out)
-			return nil
-		})
+			if cap(w.out) > maxPooled || time.Since(start) > turnLength { // the reply keeps so large a buffer
+				break
+			}
+		}
+		return ctx.Err()
 	}
-	if err := sc.scheduler.Run(ctx, job); err != nil {
-		return nil, err
+	job := sched.Job{Client: s.Asker, Cost: cost, Rank: time.Duration(s.Weight * float64(cost)), Tasks: tasks}
+	job.Run = func(int) error { return workers.With(takeTurn) }
+	if max(job.Cost, job.Rank) <= sched.LightCost {
+		job.Tasks = min(tasks, int(cost/turnLength)+1)
+	}
+	for ; job.Tasks > 0; job.Tasks = tasks - int(begun.Load()) {
+		if err := sc.scheduler.Run(ctx, job); err != nil {
+			return nil, err
+		}
 	}
 	return out.join(), nil
 }
