@@ -120,9 +120,9 @@ func (j *judge) mayHaveLostParts(s *series, t int64) bool {
 }
 
 // untilAllHaveBegun lasts while a series could still begin that puts a scrape in doubt. The parts of a sum that waits
-// can be stored after a mend, and those of one that was retracted cannot.
+// can be stored after a mend, and those of one that was retracted cannot. Later scrapes wait too, to stay in order.
 func (j *judge) untilAllHaveBegun(s *scrape) *obstacle {
-	if !j.mayBeShared(s.time) || j.now < j.enrolment.made {
+	if !j.mayBeShared(min(s.time, j.doubtsUntil()-1)) || j.now < j.enrolment.made {
 		return nil
 	}
 	return j.until(min(j.doubtsUntil(), j.now) + j.longestWait())
