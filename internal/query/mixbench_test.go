@@ -40,8 +40,8 @@ type headline struct {
 	ticks int // how many times a machine has sent its live readings
 }
 
-// newHeadline has -days of running_jobs and a week of the other metrics. The last minutes are in no file
-// yet, and one site in ten has been silent for two hours.
+// newHeadline has -days of running_jobs and a week of the other metrics. Today is in a few parts, its last
+// minutes are in no file yet, and one site in ten has been silent for two hours.
 func newHeadline(b *testing.B) *headline {
 	dir := fmt.Sprint(cmp.Or(*benchDir, b.TempDir()), "/mix-", *benchMachines, "-", *benchDays)
 	shared := cache.New(16<<30, nil)
@@ -63,8 +63,12 @@ func newHeadline(b *testing.B) *headline {
 		loading.Go(func() error {
 			files, _ := h.stores[shard].Usage()
 			flushed := h.now - 10*minute
-			for day := start; day < flushed && files == 0; day += model.Day {
-				h.feed(slices, model.Span{From: day, To: min(day+model.Day, flushed)})
+			for part := (model.Span{To: start}); part.To < flushed && files == 0; {
+				part = model.Span{From: part.To, To: part.To + model.Day}
+				if part.To > flushed {
+					part.To = min(flushed, part.From+max((flushed-part.From)*3/4, model.Hour))
+				}
+				h.feed(slices, part)
 				if err := h.stores[shard].Flush(); err != nil {
 					return err
 				}
