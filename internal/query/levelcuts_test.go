@@ -190,7 +190,9 @@ func TestLevelsAreTheSameHoweverFactsAreCutIntoFiles(t *testing.T) {
 					if wire.HasCode(err, wire.CodeExpired) && r.From < c.latest().Horizon+2*model.Day {
 						continue
 					}
-					must(t, err)
+					if err != nil {
+						t.Fatalf("%s, %+v: %v\n%s", name, r, err, &c.log)
+					}
 					got.Inventory = answers[i].Inventory
 					if d := difference(got, answers[i]); d != "" {
 						t.Fatalf("%s, %+v: %s", name, r, d)

@@ -124,8 +124,8 @@ func (c *Cover) counts(column int) bool {
 
 // share makes g a piece, with the share of each lane.
 func (c *Cover) share(g *Group, p *store.Piece) {
-	if len(g.Columns) == 0 || &g.Columns[0] != &p.Columns[0] || g.without != c.Walked {
-		g.Columns, g.Shares, g.without, g.any, g.same = p.Columns, buffers.Sized(g.Shares, len(p.Columns)), c.Walked, false, true
+	if was := g.piece.Entry; was == nil || was.Members != p.Entry.Members || was.Metric != p.Entry.Metric || g.without != c.Walked {
+		g.Shares, g.without, g.any, g.same = buffers.Sized(g.Shares, len(p.Columns)), c.Walked, false, true
 		for lane, column := range p.Columns {
 			g.Shares[lane] = -1
 			if c.counts(int(column)) {
@@ -134,7 +134,7 @@ func (c *Cover) share(g *Group, p *store.Piece) {
 			g.same = g.same && g.Shares[lane] == g.Shares[0]
 		}
 	}
-	g.piece, g.Totalled = *p, g.same && p.Entry.HasTotals
+	g.piece, g.Columns, g.Totalled = *p, p.Columns, g.same && p.Entry.HasTotals
 }
 
 // Use opens a group for read, which must not use the reader.
