@@ -10,7 +10,7 @@ import (
 )
 
 func (n *Node) storeOptions() store.Options {
-	return store.Options{Format: n.format, Declare: n.declare, MayConvert: n.mayConvert, Cache: n.cache}
+	return store.Options{Format: n.format, Declare: n.declare, MayConvert: n.mayConvert}
 }
 
 func (n *Node) format() int { return 2 }

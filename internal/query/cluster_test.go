@@ -82,7 +82,7 @@ func newClusterOn(t testing.TB, nodes int, fs vfs.FS, dir string, files *cache.C
 	founding.Cluster.Features = placement.NewestFeatures
 	for shard := range c.change(founding).Shards {
 		s, err := store.Open(fs, fmt.Sprint(dir, "/", shard), store.Options{
-			Cache: c.cache, Declare: c.tell, Format: func() int { return int(c.format.Load()) },
+			Declare: c.tell, Format: func() int { return int(c.format.Load()) },
 		})
 		must(t, err)
 		t.Cleanup(s.Close)

@@ -6,7 +6,6 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/base/facttest"
 	"github.com/lacuna-archive/lacuna/internal/lab/sim"
-	"github.com/lacuna-archive/lacuna/internal/store/cache"
 	"github.com/lacuna-archive/lacuna/internal/store/tile"
 	"github.com/lacuna-archive/lacuna/model"
 )
@@ -55,7 +54,6 @@ func simulated(b *testing.B, metric sim.Metric, days int64) (sources [][]model.F
 func loaded(b *testing.B, sources [][]model.Fact) *replica {
 	r := newReplica(b)
 	r.Close()
-	r.cache = cache.New(8<<30, nil)
 	r.open()
 	for _, facts := range sources {
 		r.Apply(facts)
@@ -140,29 +138,4 @@ func BenchmarkOpen(b *testing.B) {
 		r.open()
 	}
 	perUnit(b, len(sources)*90, "ns/source-day")
-}
-
-// BenchmarkCold scans a week by the hour with no cache, so that every block is read, checked and cut into tiles.
-func BenchmarkCold(b *testing.B) {
-	for _, metric := range sim.Metrics {
-		sources, readings := simulated(b, metric, 7)
-		r := loaded(b, sources)
-		r.Close()
-		r.cache = nil
-		r.open()
-		ids, grid := r.Sources(), facttest.Grid{From: origin + 1_234_567, To: origin + 7*model.Day, Step: model.Hour}
-		b.Run(string(metric), func(b *testing.B) {
-			var table tile.Table
-			for b.Loop() {
-				reader, err := r.Read(ids, grid.Span())
-				must(b, err)
-				for i, to := 0, 0; i < len(ids); i = to {
-					to = reader.Batch(i, len(ids), 128)
-					must(b, reader.Fold(&table, i, to, grid.Edges(), tile.Sum))
-				}
-				reader.Close()
-			}
-			perUnit(b, readings, "ns/reading")
-		})
-	}
 }

@@ -3,11 +3,9 @@ package store
 import (
 	"fmt"
 	"iter"
-	"math/rand/v2"
 	"slices"
 
 	"github.com/lacuna-archive/lacuna/internal/base/vector"
-	"github.com/lacuna-archive/lacuna/internal/store/cache"
 	"github.com/lacuna-archive/lacuna/internal/store/dayfile"
 	"github.com/lacuna-archive/lacuna/internal/store/tile"
 	"github.com/lacuna-archive/lacuna/model"
@@ -65,73 +63,40 @@ func (r *Reader) AddSlots(slots *tile.Slots, i, j int) error { return r.scan(i, 
 // scanner is what the readings of a batch are added to, in any order.
 type scanner interface {
 	Span() model.Span
-	// Cuts tells whether the directory of a page is not enough for some of its time.
-	Cuts(model.Span) bool
-	AddPage(*tile.Page, tile.Blocks, *tile.Columns) error
+	AddPage(p *tile.Page, blocks tile.Blocks, columns []int16) error
 	AddGroup(g *dayfile.Group, columns []int16) error
 	AddRun(column int, f *model.Fact)
 }
-
-// deferrer is a scanner that may go on using a page's columns until Finish.
-type deferrer interface{ Finish() }
-
-func finish(to scanner) {
-	if d, defers := to.(deferrer); defers {
-		d.Finish()
-	}
-}
-
-// stop is a page that a scan is to visit.
-type stop struct {
-	part *part
-	held *heldPage // if it is in memory
-	// page is its index in the part, and nth how many of the part's stops come before it.
-	page, nth int32
-	cut       bool // its directory is not enough
-}
-
-const (
-	// pagesAhead is by how many stops a page is asked from memory early.
-	pagesAhead = 6
-	// A scan of more than shortScan parts tells the cache of only one use in rareUse. Looking a page up takes as
-	// long as scanning it does, and what small questions need should stay in the cache first.
-	shortScan, rareUse = 4, 16
-)
 
 func (r *Reader) scan(i, j int, to scanner) error {
 	if err := r.beginBatch(i, j); err != nil {
 		return err
 	}
 	r.unfinished++
-	span, ids := to.Span(), r.ids[i:j]
+	span := to.Span()
 	first, end := overlapping(r.parts, span)
 	for _, src := range r.sources[i:j] {
 		vector.PrefetchAt(src)
 	}
-	r.stops = r.stops[:0]
+	for _, src := range r.sources[i:j] {
+		src.prefetchHead(span)
+	}
+	for column := range j - i {
+		r.sources[i+column].eachRun(span, func(f *model.Fact) { r.addShown(i+column, column, f, to) })
+	}
 	for _, p := range slices.Backward(r.parts[first:end]) {
 		var err error
 		switch day := (model.Span{From: p.base(), To: p.base() + model.Day}); {
 		case p.format == 1 || len(r.narrowings) > 0 && r.hides(i, j, day):
 			err = r.scanShown(p, i, j, to)
 		case p.format == 2:
-			r.addStops(p, ids, to.Cuts(day))
+			err = r.scanPages(p, to)
 		default:
 			err = r.scanGroups(p, to)
 		}
 		if err != nil {
 			return r.shard.note(p.damage(err))
 		}
-	}
-	defer clear(r.stops)
-	for _, src := range r.sources[i:j] {
-		src.prefetchHead(span)
-	}
-	if err := r.visitStops(ids, to, end-first <= shortScan); err != nil {
-		return r.shard.note(err)
-	}
-	for column := range ids {
-		r.sources[i+column].eachRun(span, func(f *model.Fact) { r.addShown(i+column, column, f, to) })
 	}
 	r.unfinished--
 	return nil
@@ -146,53 +111,23 @@ func (r *Reader) scanGroups(p *part, to scanner) error {
 	return err
 }
 
-func (r *Reader) addStops(p *part, ids []model.SourceID, cut bool) {
-	var nth int32
-	for g := range p.pagesWith(ids) {
-		r.stops, nth = append(r.stops, stop{p, p.held[g].Load(), int32(g), nth, cut}), nth+1
-	}
-}
-
-func (r *Reader) visitStops(ids []model.SourceID, to scanner, short bool) error {
-	r.forgetColumns()
-	r.scanned.waited = false
-	unseen, fetched, ahead := 0, 0, false
-	for k := range r.stops {
-		for ; fetched < min(k+1+pagesAhead, len(r.stops)); fetched++ {
-			r.stops[fetched].held.prefetch(r.stops[fetched].cut)
+func (r *Reader) scanPages(p *part, to scanner) error {
+	for g := range p.pagesWith(r.batch.ids) {
+		if err := r.scanned.open(p, g); err != nil {
+			return err
 		}
-		if r.scanned.waited && !ahead {
-			readAhead(r.stops[k:])
-			ahead = true
-		}
-		s := &r.stops[k]
-		if s.held != nil && !short && rand.Uint32()%rareUse != 0 {
-			r.scanned.take(s.part, int(s.page), s.held)
-			unseen++
-		} else if err := r.scanned.open(s.part, int(s.page), true); err != nil {
-			return s.part.damage(err)
-		}
-		page, columns := &r.scanned.Page, &r.columns[int(s.nth)%len(r.columns)]
-		if !columns.Suit(page) {
-			if k > int(s.nth) || int(s.nth) >= len(r.columns) { // else they are not in use yet
-				finish(to)
+		columns := make([]int16, r.scanned.Len())
+		for lane := range columns {
+			column, found := slices.BinarySearch(r.batch.ids, r.scanned.Source(lane))
+			if columns[lane] = -1; found {
+				columns[lane] = int16(column)
 			}
-			columns.Match(page, ids)
 		}
-		if err := to.AddPage(page, &r.scanned, columns); err != nil {
-			return s.part.damage(err)
+		if err := to.AddPage(r.scanned.Page, &r.scanned, columns); err != nil {
+			return err
 		}
-	}
-	if finish(to); unseen > 0 {
-		r.shard.options.Cache.CountHits(cache.Page, unseen)
 	}
 	return nil
-}
-
-func (r *Reader) forgetColumns() {
-	for i := range r.columns {
-		r.columns[i].Forget()
-	}
 }
 
 // pagesWith yields each page that spans any of some rising sources.
@@ -202,20 +137,6 @@ func (p *part) pagesWith(ids []model.SourceID) iter.Seq[int] {
 			if i, _ := slices.BinarySearch(ids, p.pages[g].First); ids[i] <= p.pages[g].Last && !yield(g) {
 				return
 			}
-		}
-	}
-}
-
-// readAhead asks the disk for what a scan will read at some stops. A scan of many days makes many small
-// reads, and a disk serves those together in little more than the time of one.
-func readAhead(stops []stop) {
-	for _, s := range stops {
-		switch p, at := s.part, s.part.pages[s.page]; {
-		case s.held != nil:
-		case s.cut:
-			p.file.Expect(at.Offset, at.Size)
-		default:
-			p.file.Expect(at.Offset, at.Directory)
 		}
 	}
 }

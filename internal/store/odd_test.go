@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"github.com/lacuna-archive/lacuna/internal/base/facttest"
-	"github.com/lacuna-archive/lacuna/internal/store/cache"
 	"github.com/lacuna-archive/lacuna/internal/store/tile"
 	"github.com/lacuna-archive/lacuna/model"
 )
@@ -38,7 +37,6 @@ func oddShard(t *testing.T, rng *rand.Rand, period int64) (r *replica, span mode
 	}
 	r = newReplica(t)
 	r.Close()
-	r.cache = cache.New(1<<(16+rng.IntN(10)), nil)
 	r.open()
 	if rng.IntN(2) == 0 {
 		r.feed(rng, facttest.Scatter(rng, facts))

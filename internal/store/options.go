@@ -1,7 +1,6 @@
 package store
 
 import (
-	"github.com/lacuna-archive/lacuna/internal/store/cache"
 	"github.com/lacuna-archive/lacuna/internal/store/dayfile"
 	"github.com/lacuna-archive/lacuna/model"
 )
@@ -17,7 +16,6 @@ type Options struct {
 	Declare func(ids []model.SourceID, dst []dayfile.Declared)
 	// MayConvert tells whether the disk has room to convert files of so many bytes. Nil means yes.
 	MayConvert func(bytes int64) bool
-	Cache      *cache.Cache
 }
 
 // format returns that of new parts. A peer's part of format 3 proves that no node can go back, before the options may know.

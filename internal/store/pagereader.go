@@ -27,8 +27,8 @@ type pageReader struct {
 // page1 is an open page of format 1.
 type page1 struct{ codec.Page1 }
 
-func (g *page1) open(p *part, index int, _ bool) error { return g.Open(p, p.pages[index], p.base()) }
-func (g *page1) verify() error                         { return g.Verify() }
+func (g *page1) open(p *part, index int) error { return g.Open(p, p.pages[index], p.base()) }
+func (g *page1) verify() error                 { return g.Verify() }
 
 var unfoldeds = sync.Pool{New: func() any { return new(tile.Unfolded) }}
 
@@ -51,7 +51,7 @@ func (r *pageReader) openPage(i int) error {
 		r.page = new(page2)
 	}
 	r.open, r.numbered = -1, -1
-	if err := r.page.open(r.part, i, !r.walking); err != nil {
+	if err := r.page.open(r.part, i); err != nil {
 		return err
 	}
 	r.open = i

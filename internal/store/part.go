@@ -10,7 +10,6 @@ import (
 	"sync/atomic"
 
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
-	"github.com/lacuna-archive/lacuna/internal/store/cache"
 	"github.com/lacuna-archive/lacuna/internal/store/dayfile"
 	"github.com/lacuna-archive/lacuna/model"
 )
@@ -44,18 +43,11 @@ type part struct {
 	format byte
 	// directoryBytes is about how much of it is read to index it.
 	directoryBytes int64
-	// cache, if not nil, keeps its pages and blocks under an id that no other file of this process has had.
-	cache *cache.Cache
-	id    uint64
-	// held has each page while the cache does, so that a long scan need not look them up.
-	held []atomic.Pointer[heldPage]
-	refs atomic.Int32
-	seen int64 // when Compact first saw it
+	refs           atomic.Int32
+	seen           int64 // when Compact first saw it
 	// unconvertible says that its conversion came out wrong, and is not to be tried again.
 	unconvertible bool
 }
-
-var lastPart atomic.Uint64
 
 type partFile interface {
 	io.ReaderAt
@@ -69,7 +61,7 @@ func damaged(path, format string, args ...any) error {
 
 // openPart returns a part with one reference.
 func (s *Shard) openPart(name partName) (*part, error) {
-	p := &part{partName: name, path: filepath.Join(s.dir, name.fileName()), cache: s.options.Cache, id: lastPart.Add(1)}
+	p := &part{partName: name, path: filepath.Join(s.dir, name.fileName())}
 	var err error
 	if p.file, err = s.fs.Open(p.path); err != nil {
 		return nil, readError(p.path, err)
@@ -127,7 +119,7 @@ func (p *part) readPageIndex() error {
 	if r.Err() != nil || day != p.day || prev.Offset+prev.Size != p.size-footerSize-size {
 		return damaged(p.path, "the index is not that of this file")
 	}
-	p.pages, p.held = pages, make([]atomic.Pointer[heldPage], len(pages))
+	p.pages = pages
 	return nil
 }
 
@@ -177,7 +169,6 @@ func release(parts []*part) {
 	for _, p := range parts {
 		if p.refs.Add(-1) == 0 {
 			_ = p.file.Close() // it was only read
-			p.uncache()
 		}
 	}
 }

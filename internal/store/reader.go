@@ -8,27 +8,23 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/internal/store/dayfile"
-	"github.com/lacuna-archive/lacuna/internal/store/tile"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
 // Reader is a snapshot of some sources. Its methods take the index of a source, are quickest when
 // indexes rise, and see readings only within the span that was asked for. It is for one goroutine.
 type Reader struct {
-	shard   *Shard
-	horizon int64
-	span    model.Span
-	ids     []model.SourceID
-	sources []*source
-	parts   []*part
-	cursors cursors // for Runs
-	scanned page2
-	stops   []stop
-	batch   batch
-	group   dayfile.Group
-	opened  *dayfile.Entry // in group
-	// columns are for the pages of a batch, which most days share. A sparse selection has many.
-	columns    [32]tile.Columns
+	shard      *Shard
+	horizon    int64
+	span       model.Span
+	ids        []model.SourceID
+	sources    []*source
+	parts      []*part
+	cursors    cursors // for Runs
+	scanned    page2
+	batch      batch
+	group      dayfile.Group
+	opened     *dayfile.Entry // in group
 	counted    counts
 	narrowings []narrowing
 	// unfinished counts the reads that have begun and not succeeded. They leave the reader's memory in any state.
@@ -103,9 +99,8 @@ func (r *Reader) Close() {
 	clear(r.sources)
 	r.cursors.rest()
 	clear(r.cursors)
-	r.forgetColumns()
 	r.batch.reset()
-	r.shard, r.parts, r.scanned, r.opened = nil, nil, page2{}, nil
+	r.shard, r.parts, r.scanned, r.opened = nil, nil, page2{buffer: r.scanned.buffer}, nil
 	if r.unfinished == 0 {
 		readers.Put(r)
 	}

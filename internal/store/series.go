@@ -7,7 +7,3 @@ import (
 // AddSeries adds the readings of the sources from i to j-1, at most [tile.MaxColumns], to series that were
 // reset for them. For more than a few sources of a page, that is far quicker than Runs.
 func (r *Reader) AddSeries(series *tile.Series, i, j int) error { return r.scan(i, j, series) }
-
-// AddPanes adds the readings of the sources from i to j-1, at most [tile.MaxColumns], to panes that were reset for
-// them.
-func (r *Reader) AddPanes(panes *tile.Panes, i, j int) error { return r.scan(i, j, panes) }

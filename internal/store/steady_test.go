@@ -24,7 +24,7 @@ func TestValuesThatNeverChangeAreAddedSlotBySlot(t *testing.T) {
 		reader, err := r.Read(r.Sources(), span)
 		must(t, err)
 		var slots tile.Slots
-		slots.Reset(span, period, make([]int, sources), 1)
+		slots.ResetSums(span, period, make([]int, sources), 1)
 		must(t, reader.AddSlots(&slots, 0, sources))
 		reader.Close()
 		want := slices.Concat([]float64{sources / 2}, slices.Repeat([]float64{sources}, rows-1),

@@ -15,7 +15,6 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/base/facttest"
 	"github.com/lacuna-archive/lacuna/internal/base/vfs"
 	"github.com/lacuna-archive/lacuna/internal/store"
-	"github.com/lacuna-archive/lacuna/internal/store/cache"
 	"github.com/lacuna-archive/lacuna/internal/store/dayfile"
 	"github.com/lacuna-archive/lacuna/internal/store/tile"
 	"github.com/lacuna-archive/lacuna/model"
@@ -49,9 +48,8 @@ func (u unsynced) Create(name string) (vfs.File, error) {
 // replica is a shard, with every fact that it was given.
 type replica struct {
 	*store.Shard
-	t     testing.TB
-	dir   string
-	cache *cache.Cache
+	t   testing.TB
+	dir string
 	// format is that of new parts, if it is not the newest.
 	format int
 	facts  []model.Fact
@@ -69,7 +67,6 @@ func newReplica(t testing.TB) *replica {
 // options puts machines in cohorts of uneven sizes, which alternate.
 func (r *replica) options() store.Options {
 	return store.Options{
-		Cache:  r.cache,
 		Format: func() int { return cmp.Or(r.format, store.NewestFormat) },
 		Declare: func(ids []model.SourceID, dst []dayfile.Declared) {
 			for i, id := range ids {

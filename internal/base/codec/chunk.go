@@ -147,26 +147,6 @@ func (c *chunk) values(out []float64, room *chunkRoom, s scale) int64 {
 	return steps[len(steps)-1]
 }
 
-// front returns the sum of the chunk's first n integers, and the last of those.
-func (c *chunk) front(n int, room *chunkRoom) (sum, last int64) {
-	if c.dense {
-		unpack(room.ints[:n], c.b, c.at, c.width, c.ref)
-		for _, last = range room.ints[:n] {
-			sum += last
-		}
-		return sum, last
-	}
-	sum, last = int64(n)*c.ref, c.ref
-	at, width, mask := c.at, c.width, lowBits(c.width)
-	for half := 0; half < len(c.changed) && n > 0; half, n = half+1, n-64 {
-		for m := c.changed[half] & (1<<uint(n) - 1); m != 0; m, at = m&(m-1), at+width {
-			change := unzigzag(bitsAt(c.b, at)&mask + 1)
-			sum, last = sum+change*int64(n-bits.TrailingZeros64(m)), last+change
-		}
-	}
-	return sum, last
-}
-
 // appendInts packs integers below [vector.MaxInt] in size: the first, then, if there are more, their chunks.
 func appendInts(dst []byte, v []int64) []byte {
 	prev := v[0]

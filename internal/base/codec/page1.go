@@ -95,12 +95,8 @@ type Page1 struct {
 	numbers    []byte
 	hasNumbers bool
 	times      []int64
-	values     []float64
 	extremes   []byte
 	room       chunkRoom
-	run        model.Fact
-	sources    [pageSources]source1
-	outlines   [pageSources]Outline
 }
 
 // tile1 is a parsed tile, or with no cells one that is not parsed yet.

@@ -2,7 +2,6 @@ package codec
 
 import (
 	"slices"
-	"sort"
 )
 
 // The ways in which a cell's times can follow from its first.
@@ -37,33 +36,6 @@ func (c *clock) parse(b []byte, at uint, start int64) uint {
 		c.offsets.read(&r, c.n)
 	}
 	return uint(len(b) - len(r.B))
-}
-
-// at returns the time of reading i.
-func (c *clock) at(i int) int64 {
-	t := c.first + int64(i)*c.step
-	if c.kind == timesLoose {
-		return t + c.offsets.at(uint(i))
-	}
-	for at := 0; c.kind == timesBroken && at < len(c.breaks) && i >= int(c.breaks[at]); {
-		i -= int(c.breaks[at])
-		var shift uint64
-		shift, at = uvarint(c.breaks, at+1)
-		t += unzigzag(shift)
-	}
-	return t
-}
-
-// before returns how many of the readings lie before a time.
-func (c *clock) before(time int64) int {
-	n := int(min(max(time-c.first+c.step-1, 0)/c.step, int64(c.n)))
-	if c.kind == timesEven || c.n == 0 {
-		return n
-	}
-	if (n == 0 || c.at(n-1) < time) && (n == c.n || c.at(n) >= time) {
-		return n // as it mostly is with jitter
-	}
-	return sort.Search(c.n, func(i int) bool { return c.at(i) >= time })
 }
 
 func (c *clock) appendAll(dst []int64) []int64 {

@@ -32,6 +32,9 @@ var empty = [...]float64{Min: math.Inf(1), Max: math.Inf(-1), Last: 0}
 // MaxColumns is the most sources in a table.
 const MaxColumns = 4 * Lanes
 
+// fewLanes is the most that are quicker one by one.
+const fewLanes = 4
+
 // margin is the room before and after a table, into which the kernels may add nothing.
 const margin = Lanes
 

@@ -21,6 +21,7 @@ type filler struct {
 	// scaling is of the squeezed lanes. For sums, it is only set if floats can add them.
 	scaling  vector.Scaling
 	inFloats bool
+	slotted  bool // the rows are the table's slots
 }
 
 // strip is some squeezed lanes whose columns follow one another.
@@ -55,6 +56,38 @@ func (t *Table) AddGroup(g *dayfile.Group, columns []int16) error {
 	return nil
 }
 
+// AddPage is AddGroup for format 2.
+func (t *Table) AddPage(p *Page, blocks Blocks, columns []int16) error {
+	f := t.fill()
+	return p.eachBlock(blocks, lanesOf(columns)[0], t.span, func(b *block, lanes uint64) error {
+		if b.loose != nil {
+			b.eachRun(t.addLooseLanes(b.head, lanes, columns), columns, t.AddRun)
+			return b.err
+		}
+		for lane := range eachLane(lanes) {
+			if b.width != t.Period || b.start%b.width != 0 { // an edge may cut a slot and no row
+				t.Unslotted.add(int(columns[lane]), 1)
+			}
+		}
+		if !f.begin(&b.shape, t.edges, t.Stat) {
+			return nil
+		}
+		return f.addSheet(b, lanes, columns)
+	})
+}
+
+// addLooseLanes adds lanes of a loose block from its directory, which has no exact sums. It returns those that are left.
+func (t *Table) addLooseLanes(h *head, lanes uint64, columns []int16) uint64 {
+	for lane := range eachLane(lanes) {
+		l := &h.loose[h.rank(lane)]
+		figures := dayfile.LooseBlock{First: h.first, Last: h.last, Readings: int64(l.count), Least: l.least, Greatest: l.greatest}
+		if t.Stat != Sum && t.addLooseBlock(int(columns[lane]), &figures) {
+			lanes &^= 1 << lane
+		}
+	}
+	return lanes
+}
+
 func (t *Table) fill() *filler {
 	if t.filler == nil {
 		t.filler = new(filler)
@@ -84,7 +117,8 @@ func (w *walk) fetch(s *groupSheet, lanes *Set) error {
 func (f *filler) addSheet(s sheet, lanes uint64, columns []int16) error {
 	f.take(s, lanes)
 	f.findStrips(columns)
-	if f.splits && f.width != f.table.Period {
+	f.slotted = f.width == f.table.Period && f.start%f.width == 0
+	if f.splits && !f.slotted {
 		f.mark(&f.table.Unslotted, lanes)
 	}
 	if f.stat != Count {
@@ -138,7 +172,7 @@ func (f *filler) mark(set *Set, lanes uint64) {
 }
 
 func (f *filler) split(edge int, early, late uint64) {
-	if f.width == f.table.Period {
+	if f.slotted {
 		f.mark(&f.table.Cut[edge].Early, early)
 		f.mark(&f.table.Cut[edge].Late, late)
 	}
@@ -197,7 +231,7 @@ func (f *filler) pourLast(at int, t *total, end cut) {
 				time += int64(f.sheet.offsets(lane)[r])
 			}
 			if time >= times[column] {
-				times[column], values[column] = time, float64((f.bases[lane]+int64(heights[lane]))*f.factor)/f.scaling.Power
+				times[column], values[column] = time, f.value(f.bases[lane], heights[lane])
 			}
 		}
 	})

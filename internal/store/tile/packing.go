@@ -51,13 +51,6 @@ func listOf(numbers []int32) (l list) {
 	return l
 }
 
-// keepList appends a list for memory, where its form is kept apart.
-func keepList(data []byte, numbers *row) ([]byte, list) {
-	l := listOf(numbers[:])
-	l.at = uint32(len(data))
-	return appendPacked(data, numbers[:], l.bias, l.width), l
-}
-
 // appendList appends a list for a file: its bias, its width and its numbers.
 func appendList(dst []byte, numbers []int32) []byte {
 	l := listOf(numbers)

@@ -1,13 +1,3 @@
-// Package tile is the pages of storage format 2, and the scan over them.
-//
-// A page is one day of up to 64 sources of a metric, each in a lane. Its readings lie in blocks, of
-// about six hours at a period of 30 s. In a block of rows, time is cut into rows that have at most one
-// reading in each lane, and each row is kept as its changes from the one before. A scan then moves
-// through all 64 lanes at once. Readings that fit no rows, such as floats that are no short decimals, lie
-// in loose blocks, lane by lane.
-//
-// In a file a block is Huffman-coded. In memory it is cut into tiles of 60 rows, each with a checkpoint,
-// so that a bucket's edge costs one tile whatever the length of the buckets. docs/storage.md has the bytes.
 package tile
 
 import (
@@ -15,25 +5,24 @@ import (
 	"math"
 	"math/bits"
 	"slices"
-	"unique"
-	"unsafe"
 
-	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
 	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/model"
-	"github.com/lacuna-archive/lacuna/model/exact"
 )
+
+// A page of format 2 is one day of up to 64 sources of a metric, each in a lane. Its readings lie in blocks, of
+// about six hours at a period of 30 s. In a block of rows, each row is kept as its changes from the one before, in a
+// Huffman code. Readings that fit no rows lie in loose blocks, lane by lane. docs/storage.md has the bytes.
 
 const (
 	// Lanes is the most sources in a page.
-	Lanes     = 64
-	tileRows  = 60
+	Lanes     = vector.Lanes
+	tileRows  = vector.TileRows
 	blockRows = 12 * tileRows
 	// A height is a reading's integer less its lane's base, from 1 to maxHeight, or 0 for no reading. So the
-	// heights of a block add up within 31 bits, and a height has room for its row's number above it.
-	maxHeight  = math.MaxInt32 / blockRows
-	heightBits = 22
+	// heights of a block add up within 31 bits.
+	maxHeight = math.MaxInt32 / blockRows
 	// looseReadings is the most that a lane has in a loose block.
 	looseReadings = 1024
 )
@@ -46,14 +35,8 @@ const (
 
 // Page is a page's directory: all but its blocks. It never changes.
 type Page struct {
-	// What every scan looks at comes first, and in one piece of memory.
-	sources unique.Handle[string] // the same for pages that have the same sources
-	data    []byte
-	blocks  []head
-	// whole, unless it has no lanes, is all the blocks as if they were one. Its lists are in wholeData.
-	whole     head
-	wholeData []byte
-	headRoom  [usualBlocks]head
+	data   []byte
+	blocks []head
 
 	first                    model.SourceID
 	day                      int64
@@ -62,12 +45,6 @@ type Page struct {
 	numbers                  []byte
 }
 
-// usualBlocks is how many a day has at a period of 30 s.
-const usualBlocks = 4
-
-// byteBases are the bases of every block whose values are small whole numbers.
-var byteBases = (*[Lanes]float64)(slices.Repeat([]float64{-1}, Lanes))
-
 // head is what the directory says of a block.
 type head struct {
 	lanes       uint64
@@ -75,16 +52,10 @@ type head struct {
 	at, size    int64 // in the page
 	checksum    uint32
 
-	// Of a block of rows. Row i begins at start + i × width.
-	rows         int
-	start, width int64
-	scale
+	// Of a block of rows. Its lanes may have any periods, so that of the shape is 1.
+	shape
+	bases                       codec.List
 	count, sum, least, greatest list
-	largeBases                  bool // their sum may be rounded
-	// A value is a whole number of units of so many decimal places. Without their signs, no value has more than
-	// largest, and all of a lane's no more than total.
-	places         int
-	largest, total float64
 
 	loose []looseLane // for each of its lanes, if it has no rows
 }
@@ -110,9 +81,8 @@ func (p *Page) Open(directory []byte, at codec.Location, day int64) error {
 			r.Fail()
 		}
 	}
-	p.sources = unique.Make(string(p.data[:size-len(r.B)]))
 	p.periods, p.steps, p.numbered = r.List(p.Len()), r.List(p.Len()), r.List(p.Len())
-	p.blocks = buffers.Sized(p.headRoom[:0], r.Int(len(r.B)/16))
+	p.blocks = make([]head, r.Int(len(r.B)/16))
 	next := at.Directory
 	for i := range p.blocks {
 		p.readHead(&r, i, size)
@@ -121,48 +91,7 @@ func (p *Page) Open(directory []byte, at codec.Location, day int64) error {
 	if p.numbers = r.B; r.Err() != nil || p.Len() == 0 || p.first != at.First || p.Source(p.Len()-1) != at.Last || next != at.Size {
 		return codec.ErrMalformed
 	}
-	p.joinBlocks()
 	return nil
-}
-
-// joinBlocks sets whole, if there are several blocks that are alike. Most of a long range's days lie within one bucket.
-func (p *Page) joinBlocks() {
-	if len(p.blocks) < 2 {
-		return
-	}
-	whole := p.blocks[0]
-	whole.total = 0
-	var count, sum, least, greatest, next row
-	for i := range p.blocks {
-		h := &p.blocks[i]
-		if h.loose != nil || h.scale != whole.scale || h.width != whole.width || (h.start-whole.start)%h.width != 0 {
-			return
-		}
-		for _, list := range [...]struct {
-			from *list
-			to   *row
-		}{{&h.count, &count}, {&h.sum, &sum}} {
-			list.from.widen(&next, p.data)
-			for lane := range eachLane(h.lanes) {
-				if list.to[lane] += next[lane]; list.to[lane] < 0 || next[lane] < 0 {
-					return
-				}
-			}
-		}
-		for lane := range eachLane(h.lanes) {
-			if height := h.least.get(p.data, lane); least[lane] == 0 || height < least[lane] {
-				least[lane] = height
-			}
-			greatest[lane] = max(greatest[lane], h.greatest.get(p.data, lane))
-		}
-		whole.total += h.total
-		whole.lanes, whole.first, whole.last = whole.lanes|h.lanes, min(whole.first, h.first), max(whole.last, h.last)
-	}
-	p.wholeData, whole.count = keepList(make([]byte, 0, 6*Lanes+overread), &count)
-	p.wholeData, whole.sum = keepList(p.wholeData, &sum)
-	p.wholeData, whole.least = keepList(p.wholeData, &least)
-	p.wholeData, whole.greatest = keepList(p.wholeData, &greatest)
-	p.whole, p.wholeData = whole, append(p.wholeData, make([]byte, overread)...)
 }
 
 // VerifyDirectory checks a directory's checksum.
@@ -196,54 +125,13 @@ func (p *Page) readHead(r *codec.Reader, i, size int) {
 	}
 	h.width, h.start, h.rows = int64(r.Int(model.Day)), p.day+r.Varint(), r.Int(blockRows)
 	h.places = r.Int(codec.MaxPlaces)
-	h.power, h.factor, h.base = exact.Power(h.places), float64(r.Uvarint()), new([Lanes]float64)
+	h.factor, h.blockRows, h.period = int64(r.Int(1<<53)), h.rows, 1
 	if h.start > h.first || h.start < p.day-tileRows*model.Day || h.last >= h.start+int64(h.rows)*h.width {
 		r.Fail()
 	}
-	bases := r.List(p.Len())
-	for lane := range p.Len() {
-		h.base[lane] = float64(bases.At(lane))
-		h.largeBases = h.largeBases || math.Abs(h.base[lane]) >= 1<<53/Lanes
-	}
-	if slices.Equal(h.base[:p.Len()], byteBases[:p.Len()]) {
-		h.base = byteBases
-	} else if i > 0 && p.blocks[i-1].base != nil && *p.blocks[i-1].base == *h.base {
-		h.base = p.blocks[i-1].base
-	}
+	h.bases = r.List(p.Len())
 	h.count, h.sum = readList(r, p.Len(), size), readList(r, p.Len(), size)
 	h.least, h.greatest = readList(r, p.Len(), size), readList(r, p.Len(), size)
-	if r.Err() != nil {
-		return
-	}
-	for lane := range eachLane(h.lanes) {
-		h.largest = max(h.largest, (math.Abs(h.base[lane])+float64(h.greatest.get(p.data, lane)))*h.factor)
-	}
-	h.total = h.largest * float64(h.rows)
-}
-
-// Bytes returns the memory that the directory holds.
-func (p *Page) Bytes() int {
-	n := int(unsafe.Sizeof(*p)) + cap(p.data) + cap(p.wholeData) + 4*cap(p.machines)
-	if len(p.blocks) > usualBlocks {
-		n += int(unsafe.Sizeof(head{})) * cap(p.blocks)
-	}
-	for i := range p.blocks {
-		h := &p.blocks[i]
-		if n += int(unsafe.Sizeof(looseLane{})) * cap(h.loose); h.base != nil && h.base != byteBases &&
-			(i == 0 || h.base != p.blocks[i-1].base) {
-			n += int(unsafe.Sizeof(*h.base))
-		}
-	}
-	return n
-}
-
-// Prefetch asks for what a scan looks at first, which is more if it cuts the page's day.
-func (p *Page) Prefetch(cut bool) {
-	size := unsafe.Offsetof(p.headRoom)
-	if cut {
-		size = unsafe.Offsetof(p.first)
-	}
-	vector.Prefetch(unsafe.Slice((*byte)(unsafe.Pointer(p)), size))
 }
 
 // Len returns the number of sources.
@@ -293,7 +181,8 @@ func (p *Page) Extremes(lane int) (least, greatest float64) {
 		case h.loose != nil:
 			least, greatest = min(least, h.loose[h.rank(lane)].least), max(greatest, h.loose[h.rank(lane)].greatest)
 		default:
-			least, greatest = min(least, h.value(lane, h.least.get(p.data, lane), 1)), max(greatest, h.value(lane, h.greatest.get(p.data, lane), 1))
+			base := h.bases.At(lane)
+			least, greatest = min(least, h.value(base, h.least.get(p.data, lane))), max(greatest, h.value(base, h.greatest.get(p.data, lane)))
 		}
 	}
 	return least, greatest

@@ -33,11 +33,6 @@ func (s *Slots) AddGroup(g *dayfile.Group, columns []int16) error {
 	return addRuns(g, columns, s.span, s.AddRun)
 }
 
-// AddGroup adds each lane of a group to its column, unless that is -1.
-func (s *Panes) AddGroup(g *dayfile.Group, columns []int16) error {
-	return addRuns(g, columns, s.Span(), s.AddRun)
-}
-
 // eachLink visits each reading of the lanes that have a share, with the slots of the day in which it stands in a total.
 func eachLink(g *dayfile.Group, shares []int16, visit func(share, from, to int, value float64)) error {
 	chains := make([][]model.Chain, len(shares))

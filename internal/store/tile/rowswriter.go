@@ -55,7 +55,7 @@ func (w *Writer) addRows(lanes uint64, b codec.Beat) (taken uint64) {
 	d.chooseBases(taken)
 	jittered := d.fill(w, taken, start, b.Width, rows)
 	begin := len(w.body)
-	w.body = d.appendChanges(w.body, &head{lanes: taken, rows: rows})
+	w.body = d.appendChanges(w.body, &head{lanes: taken, shape: shape{rows: rows}})
 	w.body = append(binary.AppendUvarint(codec.AppendList(w.body, d.phases), jittered), d.reaches...)
 	w.body = codec.AppendCoded(w.body, d.offsets)
 

@@ -14,7 +14,7 @@ import (
 // Series gathers, from pages and runs in any order, the readings of some sources, each by itself. A block's
 // rows are decoded once for all of them. It reuses its memory.
 type Series struct {
-	wholeRows
+	span   model.Span
 	runs   [MaxColumns][]model.Fact
 	wanted Set
 	group  *groupSheet
@@ -26,9 +26,11 @@ type Series struct {
 // Reset prepares for the readings of some columns in a span.
 func (s *Series) Reset(span model.Span, wanted Set) {
 	s.Forget()
-	s.reset(span)
-	s.wanted, s.values, s.times = wanted, s.values[:0], s.times[:0]
+	s.span, s.wanted, s.values, s.times = span, wanted, s.values[:0], s.times[:0]
 }
+
+// Span returns the time that is wanted.
+func (s *Series) Span() model.Span { return s.span }
 
 // Forget lets go of the store's memory.
 func (s *Series) Forget() {
@@ -77,9 +79,15 @@ func (s *Series) keep(column int, f *model.Fact) {
 	}
 }
 
-// AddPage adds the wanted lanes of a page. The columns must stay as they are until Finish.
-func (s *Series) AddPage(p *Page, blocks Blocks, columns *Columns) error {
-	return s.addPage(p, blocks, columns, columns.among(&s.wanted), s.addBlock)
+// AddPage is AddGroup for format 2.
+func (s *Series) AddPage(p *Page, blocks Blocks, columns []int16) error {
+	return p.eachBlock(blocks, s.wanted.among(columns), s.span, func(b *block, lanes uint64) error {
+		if b.loose == nil {
+			return s.addSheet(b, &b.shape, lanes, columns)
+		}
+		b.eachRun(lanes, columns, s.AddRun)
+		return b.err
+	})
 }
 
 // AddGroup adds each lane of a group to its column, unless that is -1.
@@ -166,9 +174,6 @@ func shiftTimes(f *model.Fact, room []int64, offsets []int32) {
 	f.Time, f.Times = room[0], room
 }
 
-// Finish adds what is left of the pages.
-func (s *Series) Finish() { s.run(len(s.queue), s.addBlock) }
-
 // take returns room for n more in a buffer. It leaves a full one to its users.
 func take[T any](buffer *[]T, n int) []T {
 	if cap(*buffer)-len(*buffer) < n {
@@ -177,54 +182,4 @@ func take[T any](buffer *[]T, n int) []T {
 	at := len(*buffer)
 	*buffer = (*buffer)[:at+n]
 	return (*buffer)[at : at+n : at+n]
-}
-
-func (s *Series) addBlock(q *queued) {
-	if q.head.loose != nil {
-		q.eachLoose(s.keep)
-		return
-	}
-	c, lanes, columns, first, last := s.cursor, q.lanes&q.head.lanes, q.columns, q.first, q.last
-	origin, size := first*tileRows, (last+1-first)*tileRows
-	values := take(&s.values, size*bits.OnesCount64(lanes))
-	var since [Lanes]int // the row at which each lane's open run began
-	var open uint64
-	end := func(lane, to int) {
-		own := values[size*bits.OnesCount64(lanes&(1<<lane-1)):]
-		s.addRun(int(columns.of[lane]), lane, since[lane], own[since[lane]-origin:to-origin:to-origin])
-	}
-	for tile := first; tile <= last; tile++ {
-		begin, rows := tile*tileRows, c.rowsOf(tile)
-		s.fetchAhead(q, tile)
-		c.decode(&c.block.tiles[tile], rows)
-		own := values[begin-origin:]
-		for rest := lanes; rest != 0; rest, own = rest&(rest-1), own[min(size, len(own)):] {
-			lane := bits.TrailingZeros64(rest) % Lanes
-			present := laneValues((*[tileRows]float64)(own), (*[tileRows]row)(c.rows[1:]), lane, &c.head.scale)
-			for flips := (present ^ (present<<1 | open>>lane&1)) & (1<<rows - 1); flips != 0; flips &= flips - 1 {
-				at := begin + bits.TrailingZeros64(flips)
-				if open ^= 1 << lane; open>>lane&1 == 0 {
-					end(lane, at)
-				}
-				since[lane] = at
-			}
-		}
-	}
-	for lane := range eachLane(open) {
-		end(lane, last*tileRows+c.rowsOf(last))
-	}
-}
-
-// addRun adds the values that a lane of the cursor's block has from some row on.
-func (s *Series) addRun(column, lane, row int, values []float64) {
-	h, b := s.head, s.block
-	f := model.Fact{Time: h.start + int64(row)*h.width + int64(b.phases[lane]), Step: h.width, Values: values}
-	if jitter := b.jitterOf(lane); jitter != nil {
-		f.Times = take(&s.times, len(values))
-		for i := range f.Times {
-			f.Times[i] = f.Time + int64(i)*h.width + int64(b.offset(jitter, row+i))
-		}
-		f.Time = f.Times[0]
-	}
-	s.keep(column, &f)
 }

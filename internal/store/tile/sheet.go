@@ -1,14 +1,19 @@
+// Package tile scans the store's files, and gathers what they have in tables of buckets, in slots or in series.
+// It also reads and writes the pages of format 2; package dayfile does that for format 3.
+//
+// Most readings lie in rows: time is cut into rows that have at most one reading of each source, and 64 sources lie side
+// by side, each in a lane. A scan moves through all lanes at once. It sees either format as a sheet of heights.
 package tile
 
 import (
 	"cmp"
-	"iter"
 
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
 	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/internal/store/dayfile"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/model/exact"
 )
 
 // shape is what some sheets have in common. Row r begins at start + r × width, which are whole periods.
@@ -21,6 +26,10 @@ type shape struct {
 }
 
 func (s *shape) timeOf(row int) int64 { return s.start + int64(row)*s.width }
+
+func (s *shape) value(base int64, height int32) float64 {
+	return float64((base+int64(height))*s.factor) / exact.Power(s.places)
+}
 
 // rowsIn returns the rows that overlap a span.
 func (s *shape) rowsIn(span model.Span) stretch {
@@ -258,17 +267,6 @@ func lanesOf(places []int16) (lanes Set) {
 		lanes[page] = word
 	}
 	return lanes
-}
-
-// pages yields those that have any lane of a set.
-func (s *Set) pages() iter.Seq[int] {
-	return func(yield func(int) bool) {
-		for page, lanes := range s {
-			if lanes != 0 && !yield(page) {
-				return
-			}
-		}
-	}
 }
 
 func pageOf(places []int16, page int) []int16 {

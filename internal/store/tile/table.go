@@ -23,7 +23,6 @@ type Table struct {
 	edges   []int64
 	span    model.Span
 	sources int
-	sweep   *sweep
 	filler  *filler
 }
 
@@ -40,9 +39,7 @@ type CutSlot struct {
 func (t *Table) Reset(sources int, edges []int64, stat Stat, period int64) {
 	t.edges, t.sources, t.span = edges, sources, model.Span{From: edges[0], To: edges[len(edges)-1]}
 	t.Buckets.Reset(sources, len(edges)-1, stat)
-	if t.Period, t.Unslotted = 0, (Set{}); t.sweep != nil {
-		t.sweep.forget()
-	}
+	t.Period, t.Unslotted = 0, Set{}
 	if period <= 0 || model.Day%period != 0 || t.span.From < 0 || t.span.To > math.MaxInt64-model.Day {
 		return
 	}
@@ -64,12 +61,6 @@ func (t *Table) Stored(stored *[MaxColumns]float64) {
 
 // Span returns the time of all the buckets, and of the slots that their edges cut.
 func (t *Table) Span() model.Span { return t.span }
-
-// Cuts tells whether an edge lies inside a span.
-func (t *Table) Cuts(s model.Span) bool {
-	next := t.bucketOf(s.From) + 1
-	return next < len(t.edges) && t.edges[next] < s.To
-}
 
 // bucketOf returns the bucket that has a time: -1 before the first, and their number after the last.
 func (t *Table) bucketOf(time int64) int {

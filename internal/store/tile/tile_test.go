@@ -13,7 +13,6 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/base/facttest"
 	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/model"
-	"github.com/lacuna-archive/lacuna/model/exact"
 )
 
 const day = 20_000 * model.Day
@@ -59,9 +58,16 @@ type opened struct {
 	bytes []byte
 }
 
-func (o opened) Block(i int) (*Block, error) {
+func (o opened) Block(i int) ([]byte, error) {
 	offset, size := o.Extent(i)
-	return o.Load(i, o.bytes[offset:offset+size])
+	return o.bytes[offset : offset+size], nil
+}
+
+func columnsOf(p *Page, ids []model.SourceID) (columns []int16) {
+	for lane := range p.Len() {
+		columns = append(columns, int16(slices.Index(ids, p.Source(lane))))
+	}
+	return columns
 }
 
 // use reads a page in every way, and returns all that it found.
@@ -79,7 +85,6 @@ func (s *sample) use(bytes []byte, rng *rand.Rand) (found []any, err error) {
 		}
 		found = append(found, facttest.Readings(numbering.AppendRuns(nil, r.Before, r.Times, r.Values, model.Always), model.Always))
 	}
-	var columns Columns
 	var table Table
 	for stat := Count; stat <= Last; stat++ {
 		ids := s.ids
@@ -88,13 +93,12 @@ func (s *sample) use(bytes []byte, rng *rand.Rand) (found []any, err error) {
 				return id != ids[0] && rng.IntN(3) == 0
 			})
 		}
-		columns.Match(p, ids)
+		columns := columnsOf(p, ids)
 		grid := facttest.Grid{From: s.span.From + rng.Int64N(40*s.period), To: s.span.To, Step: s.period/2 + rng.Int64N(s.period<<rng.IntN(11))}
 		table.Reset(len(ids), grid.Edges(), stat, s.period)
-		if err := table.AddPage(p, blocks, &columns); err != nil {
+		if err := table.AddPage(p, blocks, columns); err != nil {
 			return nil, err
 		}
-		table.Finish()
 		n := grid.Len() * table.Stride
 		found = append(found,
 			fmt.Sprint(table.Count[:n], table.Value[:min(int(stat), 1)*n], table.Time[:int(stat/Last)*n], table.Cut))
@@ -102,71 +106,25 @@ func (s *sample) use(bytes []byte, rng *rand.Rand) (found []any, err error) {
 			found = append(found, fmt.Sprint(floats(&table.Sums)))
 		}
 	}
-	columns.Match(p, s.ids)
+	columns := columnsOf(p, s.ids)
 	series, err := s.series(p, blocks, s.span, Set{rng.Uint64()})
 	if found = append(found, fmt.Sprint(series)); err != nil {
 		return nil, err
 	}
-	panes, sums := s.randomPanes(rng)
-	if err = panes.AddPage(p, blocks, &columns); err != nil {
-		return nil, err
-	}
-	panes.Finish()
-	for _, group := range sums {
-		found = append(found, fmt.Sprint(group.Stored, group.Early, panes.Stored))
-		for _, sum := range group.Sums {
-			found = append(found, sum.Float())
-		}
-	}
 	var slots Slots
-	slots.Reset(s.span, s.period, make([]int, len(s.ids)), 1)
-	err = slots.AddPage(p, blocks, &columns)
-	slots.Finish()
-	return append(found, fmt.Sprint(floats(&slots.Sums[0]), slots.Flips)), err
+	slots.ResetSums(s.span, s.period, make([]int, len(s.ids)), 1)
+	err = slots.AddPage(p, blocks, columns)
+	return append(found, fmt.Sprint(floats(&slots.Sums[0]))), err
 }
 
 func floats(s *vector.Sums) []float64 { return s.Floats(make([]float64, len(s.Units))) }
 
-// randomPanes returns panes that are reset for some buckets, and for two groups of some of the sources.
-func (s *sample) randomPanes(rng *rand.Rand) (*Panes, []PaneSums) {
-	unit := []int64{1, s.period}[rng.IntN(2)]
-	grid := facttest.Grid{
-		From: s.span.From + model.Floor(rng.Int64N(90*s.period), unit),
-		To:   s.span.To - model.Floor(rng.Int64N(9*s.period), unit),
-		Step: model.Ceil(s.period/3+rng.Int64N(s.period<<rng.IntN(12)), unit),
-	}
-	if rng.IntN(3) == 0 { // whole blocks lie in one pane
-		grid.From, grid.Step = s.span.From-s.period-unit, 1000*s.period
-	}
-	var cuts []int64
-	var edges []Edge
-	for _, time := range grid.Edges() {
-		if cuts = append(cuts, time/s.period, model.Ceil(time, s.period)/s.period); time%s.period > 0 {
-			edges = append(edges, Edge{time / s.period, time % s.period})
-		}
-	}
-	slices.Sort(cuts)
-	cuts = slices.Compact(cuts)
-	groups, sums, summed := make([]int, len(s.ids)), make([]PaneSums, 2), min(rng.IntN(4), 1)
-	for i := range groups {
-		groups[i] = rng.IntN(3) - 1
-	}
-	for i := range sums {
-		sums[i] = PaneSums{make([]exact.Sum, summed*(len(cuts)-1)), make([]int64, len(cuts)), make([]int64, len(edges))}
-	}
-	panes := new(Panes)
-	panes.Reset(model.Span{From: grid.From, To: grid.To}, s.period, cuts, edges, groups, sums)
-	return panes, sums
-}
-
 // series returns the readings of some columns in a span.
 func (s *sample) series(p *Page, blocks Blocks, span model.Span, wanted Set) (found [][]facttest.Reading, _ error) {
-	var columns Columns
 	var series Series
-	columns.Match(p, s.ids)
+	columns := columnsOf(p, s.ids)
 	series.Reset(span, wanted)
-	err := series.AddPage(p, blocks, &columns)
-	series.Finish()
+	err := series.AddPage(p, blocks, columns)
 	for column := range s.ids {
 		found = append(found, facttest.Readings(series.Runs(column), model.Always))
 	}
@@ -238,84 +196,33 @@ func TestSeriesHaveTheWantedReadings(t *testing.T) {
 	}
 }
 
-func TestPanesAddUpTheReadings(t *testing.T) {
-	suited := 0
-	for seed := range uint64(60) {
-		s := newSample(rand.New(rand.NewPCG(seed, 5)))
-		p, _ := openPage(slices.Clone(s.bytes[:s.at.Directory]), s.at, day)
-		var columns Columns
-		columns.Match(p, s.ids)
-		panes, got := s.randomPanes(rand.New(rand.NewPCG(seed, 6)))
-		if err := panes.AddPage(p, opened{p, s.bytes}, &columns); err != nil {
-			t.Fatal(err)
-		}
-		if panes.Finish(); panes.Unsuited {
-			continue
-		}
-		suited++
-		_, want := s.randomPanes(rand.New(rand.NewPCG(seed, 6)))
-
-		for column, group := range panes.groups {
-			if group < 0 {
-				continue
-			}
-			if n := len(facttest.Readings(s.runs[column], panes.span)); panes.Stored[column] != int64(n) {
-				t.Fatalf("seed %d: column %d has %d readings, want %d", seed, column, panes.Stored[column], n)
-			}
-			for _, r := range facttest.Readings(s.runs[column], panes.Span()) {
-				slot, v := r.Time/s.period, math.Float64frombits(r.Bits)
-				cut := panes.cutAfter(slot)
-				if want[group].Stored[cut]++; panes.summed {
-					want[group].Sums[cut-1] = want[group].Sums[cut-1].Add(exact.Of(v))
-				}
-				for e := panes.edgeFrom(slot); e < len(panes.edges) && panes.edges[e].Slot == slot; e++ {
-					if r.Time%s.period < panes.edges[e].Offset {
-						want[group].Early[e]++
-					}
-				}
+func TestPagesFillTablesAsTheirRunsDo(t *testing.T) {
+	var got, want Table
+	eachCohort(t, func(t *testing.T, r *rand.Rand, c *cohort) {
+		w := Writer{Day: midnight}
+		var sources []int
+		c.runs = c.runs[:min(len(c.runs), Lanes)]
+		for i, runs := range c.runs {
+			if len(runs) > 0 && w.Add(runs[0].Source, runs, nil) {
+				sources = append(sources, i)
 			}
 		}
-		for g := range got {
-			if !slices.Equal(got[g].Stored, want[g].Stored) || !slices.Equal(got[g].Early, want[g].Early) {
-				t.Fatalf("seed %d: got %v, want %v", seed, got[g], want[g])
-			}
-			for i, sum := range got[g].Sums {
-				if sum.Add(want[g].Sums[i].Neg()).Sign() != 0 {
-					t.Fatalf("seed %d, pane %d: got %v, want %v", seed, i, sum, want[g].Sums[i])
-				}
-			}
+		if sources == nil {
+			return
 		}
-	}
-	if suited < 20 {
-		t.Errorf("only %d pages were suited", suited)
-	}
-}
-
-// The wider the heights, the fewer rows a kernel can add up in its words.
-func TestKernelsAddUpTheWidestHeightsOfEachSize(t *testing.T) {
-	for size := leastBits; size <= mostBits+1; size++ {
-		rng, w := rand.New(rand.NewPCG(uint64(size), 5)), Writer{Day: day}
-		s := &sample{period: 30_000, span: model.Span{From: day, To: day + 200*30_000}}
-		for id := range model.SourceID(20) {
-			run := model.Fact{Source: id, Period: s.period, Step: s.period, Epoch: day,
-				Seq: 1, Time: day + int64(id), Values: []float64{0}}
-			for range 199 {
-				run.Values = append(run.Values, float64(1<<size-2-rng.IntN(2)))
-			}
-			s.ids = append(s.ids, id)
-			w.Add(id, []model.Fact{run}, nil)
+		bytes, at := w.Finish(nil)
+		p, err := openPage(slices.Clone(bytes[:at.Directory]), at, midnight)
+		expectNil(t, err)
+		for i := range 15 {
+			columns, n := c.columns(r)
+			edges := c.edges(r)
+			got.Reset(n, edges, Stat(i%5), c.period)
+			want.Reset(n, edges, Stat(i%5), c.period)
+			expectNil(t, got.AddPage(p, opened{p, bytes}, placesOf(sources, columns)))
+			c.eachRun(columns, want.AddRun)
+			expectSameTables(t, &got, &want, c.period)
 		}
-		s.bytes, s.at = w.Finish(nil)
-		for seed := range uint64(8) {
-			var found [2][]any
-			for i := range eachKernelSet {
-				found[i], _ = s.use(s.bytes, rand.New(rand.NewPCG(seed, 2)))
-			}
-			if len(found[0]) == 0 || !slices.Equal(found[0][len(s.ids):], found[1][len(s.ids):]) {
-				t.Fatalf("%d bits, seed %d: the kernels and the portable loops disagree", size, seed)
-			}
-		}
-	}
+	})
 }
 
 func TestSlotsAddUpTheReadings(t *testing.T) {
@@ -328,29 +235,24 @@ func TestSlotsAddUpTheReadings(t *testing.T) {
 			groups[i] = rng.IntN(3) - 1
 		}
 		p, _ := openPage(slices.Clone(s.bytes[:s.at.Directory]), s.at, day)
-		var columns Columns
 		var got, want Slots
-		columns.Match(p, s.ids)
+		columns := columnsOf(p, s.ids)
 		for _, slots := range []*Slots{&got, &want} {
-			slots.Reset(span, s.period, groups, 2)
+			slots.ResetSums(span, s.period, groups, 2)
 		}
-		if err := got.AddPage(p, opened{p, s.bytes}, &columns); err != nil {
+		if err := got.AddPage(p, opened{p, s.bytes}, columns); err != nil {
 			t.Fatal(err)
 		}
-		got.Finish()
 		for column, runs := range s.runs {
 			for _, r := range facttest.Readings(runs, span) {
 				v := math.Float64frombits(r.Bits)
 				want.AddRun(column, &model.Fact{Time: r.Time, Step: 1, Values: []float64{v}})
 
 			}
-			if got.Earliest[column] > want.Earliest[column] || got.Latest[column] < want.Latest[column] {
-				t.Fatalf("seed %d: column %d has readings outside its phases", seed, column)
-			}
 		}
 		for slot := range want.Sums[0].Units {
 			for g := range 2 {
-				if got.Flips[slot] != want.Flips[slot] || got.Sums[g].At(slot).Add(want.Sums[g].At(slot).Neg()).Sign() != 0 {
+				if got.Sums[g].At(slot).Add(want.Sums[g].At(slot).Neg()).Sign() != 0 {
 					t.Fatalf("seed %d, slot %d: got %v, want %v", seed, slot, got.Sums[g].At(slot), want.Sums[g].At(slot))
 				}
 			}
