@@ -54,6 +54,9 @@ func (f *federation) operate(args ...string) string {
 		if tries == 4 {
 			f.fail(breaks("the operator's "+args[0]+" succeeds", "lacuna %s: %v", strings.Join(args, " "), err))
 		}
+		if strings.Contains(err.Error(), "producers have written past terms that the archive lacks. Start a new cluster") {
+			f.startOver(err.Error())
+		}
 		f.healNodes()
 		for _, found := range inTimeOfReset.FindAllStringSubmatch(err.Error(), -1) {
 			args = append(args, f.judgeReadings(found[1])...)

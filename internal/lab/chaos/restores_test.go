@@ -59,6 +59,17 @@ func (f *federation) loseCluster() {
 	f.found()
 }
 
+// startOver follows a restore's refusal of some machines. Their spools have kept readings under an earlier term than the
+// backup gives that time, and may not send those again.
+func (f *federation) startOver(refusal string) {
+	for _, m := range f.machines {
+		if strings.Contains(refusal, "\n  "+m.name+": ") && len(m.changes) > 0 {
+			m.excuse(lost, "it was saved under another term", model.Span{From: m.changes[len(m.changes)-1].From, To: now() + 1})
+		}
+	}
+	f.loseCluster()
+}
+
 // rollBack reboots every node on the last copy of its disk. Later backups are lost too.
 func (f *federation) rollBack() {
 	b := f.snapshot
