@@ -60,7 +60,8 @@ type audit struct {
 	chains [MaxLanes][]model.Chain
 	stored []laneFigures // of a page, for the whole day and then for each block
 
-	runs, marks      []model.Fact
+	runs             []model.Fact
+	known            []model.Known
 	values, standing []float64
 	readings, bridge int64
 	hourly           [dayHours]int64
@@ -97,22 +98,46 @@ func (a *audit) readChains() {
 	a.ok(a.Chains(func(lane int, chains []model.Chain) { a.chains[lane] = chains }))
 }
 
-func (a *audit) lane(lane int) {
+// read reads a lane's facts in a span, which is later than its last.
+func (a *audit) read(lane int, span model.Span) bool {
 	var err error
-	a.runs, a.marks, err = a.Facts(a.runs[:0], a.marks[:0], lane, model.Always)
-	if !a.ok(err) {
-		return
-	}
+	a.runs, err = a.Runs(a.runs[:0], lane, span)
 	a.values = a.values[:0]
 	for i := range a.runs {
 		a.values = append(a.values, a.runs[i].Values...)
 	}
-	a.readings += int64(len(a.values))
-	a.check("the numbers", slices.Equal(a.numbers.AppendKnown(nil), appendKnown(nil, a.runs)))
-	if a.entry.Kind == Loose {
-		a.looseLane(lane)
+	a.readings, a.known = a.readings+int64(len(a.values)), appendKnown(a.known, a.runs)
+	return a.ok(err)
+}
+
+// appendKnown adds runs to some stretches of consecutively numbered readings.
+func appendKnown(known []model.Known, runs []model.Fact) []model.Known {
+	for i := range runs {
+		k, last := runs[i].Known(), len(known)-1
+		if last >= 0 && k.Epoch == known[last].Epoch && k.Before == known[last].Before+known[last].Count {
+			known[last].To, known[last].Count = k.To, known[last].Count+k.Count
+		} else {
+			known = append(known, k)
+		}
+	}
+	return known
+}
+
+func (a *audit) lane(lane int) {
+	numbers, err := a.Numbering(lane)
+	if !a.ok(err) {
 		return
 	}
+	a.known = a.known[:0]
+	if a.entry.Kind == Loose {
+		a.looseLane(lane)
+	} else if a.read(lane, model.Always) {
+		a.beatenLane(lane)
+	}
+	a.check("the numbers", slices.Equal(numbers.AppendKnown(nil), a.known))
+}
+
+func (a *audit) beatenLane(lane int) {
 	h := &a.head
 	chains, bridge := model.AppendChains(nil, a.runs, h.Width, (h.Width-h.Start%h.Width)%h.Width)
 	a.check("the chains", slices.Equal(chains, a.chains[lane]))
@@ -165,12 +190,12 @@ func describes(values []float64, readings int64, least, greatest float64) bool {
 	return readings == int64(len(values)) && (readings == 0 || least == low && greatest == high)
 }
 
+// looseLane takes a block at a time, since a lane may have too many readings to hold.
 func (a *audit) looseLane(lane int) {
-	cut := cutter{runs: a.runs}
 	for _, b := range a.loose.of(lane) {
-		cut.until(b.First)
-		from, to := cut.until(b.Last + 1)
-		a.check("a loose block's figures", describes(a.values[from:to], b.Readings, b.Least, b.Greatest) && equal(b.Sum, exact.Total(a.values[from:to])))
+		if a.read(lane, model.Span{From: b.First, To: b.Last + 1}) {
+			a.check("a loose block's figures", describes(a.values, b.Readings, b.Least, b.Greatest) && equal(b.Sum, exact.Total(a.values)))
+		}
 	}
 }
 

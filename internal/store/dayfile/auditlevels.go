@@ -65,7 +65,7 @@ func (a *audit) addBetween(source model.LevelSource, chains []model.Chain, span 
 			a.slots[(span.To-day)/source.Period].change(&each, -1)
 		}
 	}
-	a.check("each other", s.findHoles(a.runs, a.marks, span) == nil)
+	a.check("each other", s.findHoles(a.runs, a.numbers.Marks, span) == nil)
 	a.check("the holds", source.Bridges(a.entry.Bridge))
 	if a.err != nil {
 		return

@@ -58,20 +58,6 @@ func (d *Declared) source(period int64) model.LevelSource {
 	return model.LevelSource{Period: period, Hold: d.Hold, Life: model.Always, Until: model.Forever, Limits: d.Limits}
 }
 
-// appendKnown appends the stretches of consecutively numbered readings.
-func appendKnown(known []model.Known, runs []model.Fact) []model.Known {
-	for i := range runs {
-		k := runs[i].Known()
-		if i > 0 && k.Epoch == runs[i-1].Epoch && runs[i].Seq == runs[i-1].Seq+int64(runs[i-1].Len()) {
-			last := &known[len(known)-1]
-			last.To, last.Count = k.To, last.Count+k.Count
-		} else {
-			known = append(known, k)
-		}
-	}
-	return known
-}
-
 // findHoles sets the holes that a lane's own facts leave in a span. It fails if those are in conflict.
 func (s *settling) findHoles(runs, marks []model.Fact, span model.Span) error {
 	s.known = appendKnown(s.known[:0], runs)

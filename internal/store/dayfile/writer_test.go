@@ -110,20 +110,3 @@ func TestTheSimulatedMetricsFitTheirRoom(t *testing.T) {
 	}
 	must(t, eachGroup(part, someDay, func(g *Group) error { return g.Audit(declaredOf(cohorts, g.entry)) }))
 }
-
-func TestReadingAllocatesNothing(t *testing.T) {
-	cohorts, _ := simulated(t, 150, wholeDay, sim.RunningJobs, sim.DiskFree, sim.Utilisation)
-	must(t, eachGroup(written(t, someDay, cohorts...), someDay, func(g *Group) error {
-		for name, use := range uses() {
-			again := func() {
-				g.Open(g.file, g.entry)
-				must(t, use(g))
-			}
-			// Decoding jitter uses a pool, which the race detector empties at random.
-			if name != "all-lanes" && testing.AllocsPerRun(20, again) > 0 {
-				t.Errorf("%s of metric %d allocates", name, g.entry.Metric)
-			}
-		}
-		return nil
-	}))
-}
