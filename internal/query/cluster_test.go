@@ -101,9 +101,6 @@ func (c *testCluster) tell(ids []model.SourceID, dst []dayfile.Declared) {
 	for i, id := range ids {
 		if m := snapshot.MachineByID(id.Machine()); m != nil {
 			dst[i].Cohort = uint64(m.Slice)<<8 + uint64(id)%max(c.scattered, 1)
-			if s, ok := m.Source(id.Metric()); ok {
-				dst[i].Hold, dst[i].Limits, dst[i].Known = s.Hold, model.Limits{Min: s.Min, Max: s.Max}, true
-			}
 		}
 	}
 }

@@ -1,8 +1,6 @@
 package level
 
 import (
-	"cmp"
-
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/internal/store/dayfile"
@@ -23,8 +21,6 @@ type groupRoom struct {
 	stops     []int
 	firstPane int
 
-	settled [24]dayfile.Settled
-	edges   []model.Chain
 	counter counter
 	hours   [24]dayfile.Hour
 	areas   [][]exact.Sum // of each share, before each stop
@@ -74,7 +70,7 @@ func (d *day) addGroup(g *view.Group, file *dayfile.Group) error {
 		return d.keepChains(g, file)
 	}
 	for _, step := range [...]func(*day, *view.Group, *dayfile.Group) error{
-		(*day).fetch, (*day).trySettled, (*day).addLevels, (*day).addStanding, (*day).countPanes, (*day).countLanes, (*day).keepChains,
+		(*day).fetch, (*day).addLevels, (*day).addStanding, (*day).countPanes, (*day).countLanes, (*day).keepChains,
 	} {
 		if err := step(d, g, file); err != nil {
 			return err
@@ -90,7 +86,7 @@ func (d *day) fetch(g *view.Group, file *dayfile.Group) error {
 	}
 	wanted, hourly := make([]dayfile.Record, 0, 3), d.onHours && len(d.inside) > 0
 	if hourly {
-		wanted = append(wanted, dayfile.HoursRecord, dayfile.SettledRecord, dayfile.EdgesRecord)
+		wanted = append(wanted, dayfile.HoursRecord)
 	}
 	if !d.onHours || d.kind != plain || d.lacksCounts() {
 		wanted = append(wanted, dayfile.ChainsRecord)
@@ -272,28 +268,4 @@ func (d *day) keepChains(g *view.Group, file *dayfile.Group) error {
 			d.chains[g.Columns[lane]] = append(d.chains[g.Columns[lane]], chains...)
 		}
 	})
-}
-
-// trySettled does the least that a reader of settled figures must, to be timed beside addPlainHoles. It reads them, and finds
-// the holes at each lane's edges. It adds nothing to any cell, and counts nothing for the reports.
-func (d *day) trySettled(g *view.Group, file *dayfile.Group) (err error) {
-	if !g.Totalled || !file.Entry().IsSettled {
-		return nil
-	}
-	file.Entry().Day(&d.settled[0])
-	closed := d.settled[0].InHoles == d.settled[0].InFullGaps
-	if len(d.inside) > 0 {
-		err = cmp.Or(file.Fetch([]dayfile.Record{dayfile.SettledRecord, dayfile.EdgesRecord}), file.SettledSums(&d.settled))
-	}
-	if err != nil || closed {
-		return err
-	}
-	d.edges, err = file.Edges(d.edges[:0])
-	for lane, edge := range d.edges {
-		if edge.Length() < model.Day {
-			d.holesOf(d.first+int(g.Columns[lane]), model.Span{From: d.midnight, To: edge.From})
-			d.holesOf(d.first+int(g.Columns[lane]), model.Span{From: edge.To, To: d.midnight + model.Day})
-		}
-	}
-	return err
 }

@@ -88,9 +88,6 @@ func (s *scan) runLevels(ctx context.Context, t *task, w *worker) error {
 	}
 	work := &w.levels
 	s.cutHolds(work.Sources)
-	if err := w.takeCensus(); err != nil { // what reports would need beside settled figures
-		return err
-	}
 	work.Grow, work.Budget.Memory, work.merger.Budget.Memory = s.Memory.TryGrow, s.Memory, s.Memory
 	defer func() { work.Grow, work.Reader, work.Budget.Memory, work.merger.Budget.Memory = nil, nil, nil, nil }()
 	switch {
