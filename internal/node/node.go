@@ -65,6 +65,7 @@ type Node struct {
 	proof    proof
 
 	member, stopping atomic.Bool
+	hasReadAhead     atomic.Bool
 	load             atomic.Int64 // in percent of its cores
 	// ctx ends when the node stops; its cause is the failure, if there was one.
 	ctx   context.Context
@@ -218,6 +219,7 @@ func (n *Node) run() error {
 	follow.update(n.keeper.Current())
 	n.replica.Store(r)
 	n.spawn(n.holdRoom)
+	n.tasks.Go(func() { n.readAhead(r) })
 	n.ingest.SetReplica(r)
 	n.queries.Serve(barrier(r))
 	n.spawn(func() error { return n.prove(r) })

@@ -86,7 +86,7 @@ func (p *proof) run(ctx context.Context) {
 // prove keeps the node's proof current.
 func (n *Node) prove(r *replica.Set) error {
 	n.proof.barrier, n.proof.lossy = r.Barrier, func() bool {
-		n.transport.SayReady(n.awaited() == nil)
+		n.transport.SayReady(n.awaited() == nil && n.hasReadAhead.Load())
 		return n.transport.Lossy()
 	}
 	n.proof.serving = func() (shards []int) {

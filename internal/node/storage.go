@@ -1,9 +1,13 @@
 package node
 
 import (
+	"context"
 	"fmt"
 	"math"
+	"time"
 
+	"github.com/lacuna-archive/lacuna/internal/placement"
+	"github.com/lacuna-archive/lacuna/internal/replica"
 	"github.com/lacuna-archive/lacuna/internal/store"
 	"github.com/lacuna-archive/lacuna/internal/store/dayfile"
 	"github.com/lacuna-archive/lacuna/model"
@@ -13,7 +17,12 @@ func (n *Node) storeOptions() store.Options {
 	return store.Options{Format: n.format, Declare: n.declare, MayConvert: n.mayConvert}
 }
 
-func (n *Node) format() int { return 2 }
+func (n *Node) format() int {
+	if n.keeper.Current().Features < placement.ToldFeatures {
+		return 2
+	}
+	return 3
+}
 
 func (n *Node) declare(ids []model.SourceID, dst []dayfile.Declared) {
 	catalog := n.keeper.Current()
@@ -27,6 +36,20 @@ func (n *Node) declare(ids []model.SourceID, dst []dayfile.Declared) {
 			dst[i].Limits, _ = s.Limits(math.Inf(1), math.Inf(-1))
 			dst[i].Hold, dst[i].Known = s.Hold, true
 		}
+	}
+}
+
+// readAheadFor is the longest that a node leaves its shards' questions to the others, while it fills the file cache.
+const readAheadFor = 30 * time.Second
+
+// readAhead runs at a start. Meanwhile the node votes and saves, but is asked only what no ready replica can answer.
+func (n *Node) readAhead(r *replica.Set) {
+	ctx, cancel := context.WithTimeout(n.ctx, readAheadFor)
+	defer cancel()
+	context.AfterFunc(ctx, func() { n.hasReadAhead.Store(true) })
+	began := time.Now()
+	if bytes := r.ReadAhead(ctx, n.cfg.Memory/2); bytes > 0 {
+		n.log.Info("read ahead", "bytes", bytes, "took", time.Since(began).Round(time.Millisecond))
 	}
 }
 

@@ -19,10 +19,21 @@ func (f osFile) ReadCached(b []byte, offset int64) (filled, waits bool) {
 	return filled, waits
 }
 
+// Expect goes in pieces, since Linux heeds no more at once than its disk's read-ahead, which is mostly this.
 func (f osFile) Expect(offset, size int64) {
+	const piece = 128 << 10
+	for end := offset + size; offset < end; offset += piece {
+		f.advise(offset, min(piece, end-offset), unix.FADV_WILLNEED)
+	}
+}
+
+// readExactly stops the system from reading more than it is asked for, which tripled what scans read.
+func (f osFile) readExactly() { f.advise(0, 0, unix.FADV_RANDOM) }
+
+// advise gives a hint. The read that follows reports any trouble.
+func (f osFile) advise(offset, size int64, advice int) {
 	if conn, err := f.SyscallConn(); err == nil {
-		// It is only a hint: the read that follows reports any trouble.
-		_ = conn.Control(func(fd uintptr) { _ = unix.Fadvise(int(fd), offset, size, unix.FADV_WILLNEED) })
+		_ = conn.Control(func(fd uintptr) { _ = unix.Fadvise(int(fd), offset, size, advice) })
 	}
 }
 

@@ -4,4 +4,6 @@ package vfs
 
 func (osFile) Expect(_, _ int64) {}
 
+func (osFile) readExactly() {}
+
 func (osFile) ReadCached([]byte, int64) (filled, waits bool) { return false, false }

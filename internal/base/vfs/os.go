@@ -45,6 +45,7 @@ func openFile(name string, flag int) (File, error) {
 	if err != nil {
 		return nil, err
 	}
+	osFile{f}.readExactly()
 	return osFile{f}, nil
 }
 

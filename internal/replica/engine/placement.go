@@ -20,6 +20,7 @@ func (e *Engine) SetPlacement(placements []protocol.Placement) {
 	}
 	e.mu.Unlock()
 	e.placing.kick()
+	e.chores.wanted.Store(true) // the format may have changed with it
 }
 
 func (e *Engine) wants(p protocol.Placement) bool {
