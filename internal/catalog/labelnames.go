@@ -4,6 +4,8 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/prometheus/prometheus/model/labels"
+
 	"github.com/lacuna-archive/lacuna/internal/base/spelling"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -21,6 +23,30 @@ func (s *Catalog) LabelNames(at func(site string) bool) []string {
 		}
 	}
 	return slices.Sorted(maps.Keys(names))
+}
+
+// Misspelt returns the first of some matchers that wants a site or a label's value which no machine has, and the nearest
+// that one has. It returns nil if there is none.
+func (s *Catalog) Misspelt(matchers Matchers) (_ *Matcher, nearest string) {
+	for _, m := range matchers {
+		if m.Type != labels.MatchEqual || m.Value == "" {
+			continue
+		}
+		values := map[string]bool{}
+		for _, slice := range s.slices {
+			if m.Name == SiteLabel {
+				values[slice.Site] = true
+			}
+			slice.indexOnce.Do(slice.buildIndex)
+			for i := range slice.index[m.Name] {
+				values[slice.index[m.Name][i].value] = true
+			}
+		}
+		if delete(values, ""); len(values) > 0 && !values[m.Value] {
+			return m, spelling.Nearest(m.Value, slices.Sorted(maps.Keys(values)))
+		}
+	}
+	return nil, ""
 }
 
 // CheckLabels refuses a label that is not among the known ones, and names the nearest that is. To a

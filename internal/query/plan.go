@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"net/http"
 	"unsafe"
@@ -260,7 +261,7 @@ func (e *Service) plan(
 		case p.sources > 0:
 			return p, nil
 		case refreshed:
-			return nil, noMatch(ctx, s, snapshot)
+			return nil, noMatch(ctx, s, matchers, snapshot)
 		}
 		if err := e.refresh(ctx); err != nil {
 			return nil, err
@@ -275,7 +276,7 @@ func (e *Service) decided(ctx context.Context, metric string, matchers catalog.M
 	return e.Inventory.Decided(ctx, metric, matchers, to)
 }
 
-func noMatch(ctx context.Context, s wire.Selection, snapshot *inventory.Snapshot) error {
+func noMatch(ctx context.Context, s wire.Selection, matchers catalog.Matchers, snapshot *inventory.Snapshot) error {
 	if _, limited := SitesOf(ctx); limited { // which metrics other sites have is their affair
 		return wire.Errorf(http.StatusNotFound, wire.CodeNoMatch,
 			"no source of %.100q at the token's sites matches %.200q: check both against /v1/machines",
@@ -289,8 +290,11 @@ func noMatch(ctx context.Context, s wire.Selection, snapshot *inventory.Snapshot
 		return wire.Errorf(http.StatusNotFound, wire.CodeNoMatch,
 			"no machine declares the metric %.100q, or any other: start an agent, or import a file", s.Metric)
 	}
-	return wire.Errorf(http.StatusNotFound, wire.CodeNoMatch,
-		"no source of %.100q matches %.200q: check the labels against /v1/machines", s.Metric, s.Match)
+	mend := "check the labels against /v1/machines"
+	if m, nearest := snapshot.Misspelt(matchers); m != nil {
+		mend = fmt.Sprintf("the nearest %s is %q", m.Name, nearest)
+	}
+	return wire.Errorf(http.StatusNotFound, wire.CodeNoMatch, "no source of %.100q matches %.200q: %s", s.Metric, s.Match, mend)
 }
 
 // representatives returns one machine of each group among some sources, by the group's key.

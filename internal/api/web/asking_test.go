@@ -82,6 +82,14 @@ func explainsEmptyAnswers(b *tab, page string) {
 	b.shows("#heat-note", "no data")
 	b.counts(".plot, .error:not([hidden])", 0)
 
+	b.open(page + "&from=1927-01&to=1927-02")
+	b.shows("#answer .error", "ends before 1970")
+	b.open(page + "&match=" + url.QueryEscape(`site="berne"`))
+	b.shows("#answer .error", `the nearest site is "bern"`)
+	b.open(page + "&by=site+machine")
+	b.shows("#charts", "n1.bern")
+	b.until(`(f => { f.value = ""; return !f.form.checkValidity() })(document.querySelector("[name=metric]"))`)
+
 	b.open(page + "&metric=jobs,cpus+fre")
 	b.shows("#answer .error", `the nearest is "cpus, free"`)
 	b.click("#answer .error button")
@@ -107,6 +115,7 @@ func sourcesFollowTheQuestion(b *tab, page string) {
 	b.counts(".plot svg", 1)
 	b.click("#more-charts")
 	b.counts(".plot svg", 2)
+	b.until(`document.activeElement === document.querySelector(".plot")`)
 	b.open(evaluate[string](b, "location.href"))
 	b.until(`location.search.includes("groups=25") && document.querySelectorAll(".plot svg").length === 2`)
 }

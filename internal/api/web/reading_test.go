@@ -133,4 +133,11 @@ func readsByTouch(b *tab, page string) {
 	b.counts("[aria-busy=true]", 0) // or the list arrives under the next tap, and moves the shards away
 	b.tap("#shards i:nth-child(3)", 0.5, 0.5)
 	b.shows("#tip", "shard 2")
+
+	const inView = `(top => top > -1 && top < innerHeight)(document.querySelector(%q).getBoundingClientRect().top)`
+	b.until(`(scrollTo(0, 0), document.querySelector("#heat-sites button").click(), true)`)
+	b.until(fmt.Sprintf(inView, "#sources-title"))
+	b.counts("[aria-busy=true]", 0)
+	b.tap("#chart-site", 0.5, 0.5)
+	b.until(fmt.Sprintf(inView, "#verdict"))
 }

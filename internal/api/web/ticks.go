@@ -2,12 +2,14 @@ package web
 
 import (
 	"math"
+	"slices"
 	"strconv"
 	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/go-analyze/charts/chartdraw"
 
+	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
@@ -30,40 +32,59 @@ var timeSteps = []time.Duration{
 
 // timeAxis spans [from, to] with no more than most intervals between ticks, at round times of a zone.
 func timeAxis(from, to int64, most int, zone *time.Location) *axis {
-	least := (to-from)/int64(most) + 1
-	step := (least/day.Milliseconds() + 1) * day.Milliseconds()
-	for _, s := range timeSteps {
-		if s.Milliseconds() >= least {
-			step = s.Milliseconds()
-			break
-		}
-	}
 	a := &axis{ContinuousRange: chartdraw.ContinuousRange{Min: float64(from), Max: float64(to)}}
-	// Ticks step through what the zone's clocks show, written as if in UTC, so that they stay round when those change.
-	_, offset := time.UnixMilli(from).In(zone).Zone()
-	for wall := (from + 1000*int64(offset)) / step * step; ; wall += step {
-		t := wire.Reached(time.UnixMilli(wall).UTC(), zone)
-		if t > to {
-			break
-		}
-		if t < from || len(a.ticks) > 0 && float64(t) <= a.ticks[len(a.ticks)-1].Value {
-			continue
-		}
-		layout := "15:04"
-		switch {
-		case step >= 30*day.Milliseconds():
-			layout = time.DateOnly
-		case wall%day.Milliseconds() == 0:
-			layout = "2 Jan"
-		case step < time.Minute.Milliseconds():
-			layout = time.TimeOnly
-		}
-		a.ticks = append(a.ticks, chartdraw.Tick{Value: float64(t), Label: time.UnixMilli(t).In(zone).Format(layout)})
+	least := (to-from)/int64(most) + 1
+	if i := slices.IndexFunc(timeSteps, func(s time.Duration) bool { return s.Milliseconds() >= least }); i >= 0 {
+		a.ticks = clockTicks(from, to, timeSteps[i].Milliseconds(), zone)
+	} else {
+		a.ticks = monthTicks(from, to, int(least/(31*day.Milliseconds()))+1, zone)
 	}
 	if len(a.ticks) == 0 {
 		a.ticks = []chartdraw.Tick{{Value: float64(from), Label: time.UnixMilli(from).In(zone).Format("15:04:05.000")}}
 	}
 	return a
+}
+
+// clockTicks marks each time at which a zone's clocks show or skip a multiple of a step, also if they show it twice.
+func clockTicks(from, to, step int64, zone *time.Location) (ticks []chartdraw.Tick) {
+	wallAt := func(t int64) int64 {
+		_, offset := time.UnixMilli(t).In(zone).Zone()
+		return t + 1000*int64(offset)
+	}
+	for t := from; t <= to; {
+		local, wall := time.UnixMilli(t).In(zone), wallAt(t)
+		begins := func(unit int64) bool { return wall%unit == 0 || model.Floor(wall, unit) > wallAt(t-1) }
+		layout := "15:04"
+		if begins(day.Milliseconds()) {
+			layout = "2 Jan"
+		} else if step < time.Minute.Milliseconds() {
+			layout = time.TimeOnly
+		}
+		if begins(step) {
+			ticks = append(ticks, chartdraw.Tick{Value: float64(t), Label: local.Format(layout)})
+		}
+		next := t + model.Floor(wall, step) + step - wall
+		if _, change := local.ZoneBounds(); change.After(local) {
+			next = min(next, change.UnixMilli())
+		}
+		t = next
+	}
+	return ticks
+}
+
+// monthTicks marks the beginnings of months that are at least so many apart.
+func monthTicks(from, to int64, months int, zone *time.Location) (ticks []chartdraw.Tick) {
+	for 12%months != 0 && months%12 != 0 {
+		months++
+	}
+	year := time.UnixMilli(from).In(zone).Year()
+	for first := time.Date(year, time.January, 1, 0, 0, 0, 0, time.UTC); ; first = first.AddDate(0, months, 0) {
+		if t := wire.Reached(first, zone); t > to {
+			return ticks
+		} else if t >= from {
+			ticks = append(ticks, chartdraw.Tick{Value: float64(t), Label: first.Format("Jan 2006")})
+		}
+	}
 }
 
 // valueAxis spans zero and [lo, hi], with room to spare, in about the given number of intervals.

@@ -75,6 +75,12 @@ export function metricsOf(view) {
 }
 
 /**
+ * Gives the labels that a view groups by, as the API takes them. Commas or spaces part them.
+ * @param {View} view
+ */
+export const groupingOf = (view) => view.by.match(/[^\s,]+/g)?.join(",") ?? "";
+
+/**
  * Writes a metric's name as the Metric field reads it.
  * @param {string} name
  */

@@ -88,7 +88,11 @@ async function load(signal) {
   more.textContent = charts.areLeastComplete
     ? `These are the ${charts.shown} least complete of ${format.count(all)} groups. Show more`
     : `These are ${charts.shown} of ${format.count(all)} groups. Others have become less complete. Show more`;
-  more.onclick = () => go({ groups: String(charts.shown + moreCharts) }, "replaceState");
+  more.onclick = () => {
+    // The new charts come before this button, so the next Tab must start from the last old one.
+    find("#charts > :last-child .plot", HTMLElement).focus({ preventScroll: true });
+    go({ groups: String(charts.shown + moreCharts) }, "replaceState");
+  };
   csv.disabled = !outcome.csv;
   csv.onclick = () => outcome.csv && download(outcome.csv());
   charts.show();

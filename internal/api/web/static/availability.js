@@ -1,6 +1,6 @@
 // The availability report: how each group's time was spent, and which machines have long been silent.
 
-import { metricsOf } from "./address.js";
+import { groupingOf, metricsOf } from "./address.js";
 import * as api from "./api.js";
 import { availabilityCsv } from "./csv.js";
 import { h, span } from "./dom.js";
@@ -76,7 +76,7 @@ function tablesOf(report, question) {
  */
 export async function askAvailability(view, signal) {
   const { match, silent_for } = view;
-  const [[metric, ...others], by] = [metricsOf(view), view.by.replaceAll(" ", "")];
+  const [[metric, ...others], by] = [metricsOf(view), groupingOf(view)];
   const { from, to, notes } = pastRange(view);
   await api.checkLabels(match, by, signal);
   const report = await api.availability({ metric, match, by, from, to, silent_for }, signal);

@@ -1,6 +1,6 @@
 // The questions that are answered as expressions are: PromQL, and the state now.
 
-import { currentView, metricsOf } from "./address.js";
+import { currentView, groupingOf, metricsOf } from "./address.js";
 import * as api from "./api.js";
 import { evaluationsCsv } from "./csv.js";
 import { h } from "./dom.js";
@@ -83,7 +83,7 @@ function present(evaluations, titles) {
  */
 export async function askNow(view, signal) {
   const { match, across } = view;
-  const [metrics, by] = [metricsOf(view), view.by.replaceAll(" ", "")];
+  const [metrics, by] = [metricsOf(view), groupingOf(view)];
   await api.checkLabels(match, by, signal);
   const evaluations = await Promise.all(
     metrics.map((metric) => api.present({ metric, match, by, across, estimate: view.estimate && "true" }, signal)),

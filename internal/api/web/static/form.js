@@ -33,6 +33,7 @@ export function fillForm(view) {
       isChoice(field) ? { checked: field.type === "radio" ? value === field.value : value !== "" } : { value },
     );
   }
+  find("[name=metric]", HTMLInputElement).required = view.ask !== "expression";
   then.placeholder = view.over ? "" : "avg";
   fitFields();
   const kind = view.ask === "expression" ? `expression-${view.when}` : view.ask;

@@ -10,8 +10,7 @@ import { hasCode } from "./problem.js";
 import { pastRange, respell } from "./range.js";
 import { Reader } from "./reader.js";
 import { followOnlySite } from "./sources.js";
-import { bucketAt, day, edgesOf, floor, hour, roundStep, timelineOf } from "./time.js";
-import { wallTime } from "./zone.js";
+import { bucketAt, day, edgesOf, floorInZone, hour, roundStep, timelineOf } from "./time.js";
 
 /** @import { Series } from "./types.js" */
 
@@ -54,7 +53,7 @@ async function ask(view, signal) {
     by: "site",
     // A level is also incomplete for a hole within a hold before it, so the map asks as the verdict does.
     over: view.over && "count",
-    from: from - (wallTime(from) - floor(wallTime(from), hour)),
+    from: floorInZone(from, hour),
     to,
     step,
     tz: view.tz,
@@ -93,7 +92,10 @@ async function load(signal) {
     sites,
     rows.map(({ labels }, row) =>
       Object.assign(
-        link(labels.site, () => openSite(row)),
+        link(labels.site, () => {
+          openSite(row);
+          find("#sources", HTMLElement).scrollIntoView({ block: "nearest" });
+        }),
         { tabIndex: -1 },
       ),
     ),

@@ -1,6 +1,6 @@
 // The question about a range: one or more metrics, by group and bucket.
 
-import { metricsOf, narrow } from "./address.js";
+import { groupingOf, metricsOf, narrow } from "./address.js";
 import * as api from "./api.js";
 import { answersCsv } from "./csv.js";
 import * as format from "./format.js";
@@ -93,7 +93,7 @@ const isEmpty = (a) =>
  */
 export async function askHistory(view, signal) {
   const { match, then, over, across, tz } = view;
-  const [metrics, by] = [metricsOf(view), view.by.replaceAll(" ", "")];
+  const [metrics, by] = [metricsOf(view), groupingOf(view)];
   // What only improves an answer must not keep a partial one from being shown.
   const optional = (/** @type {unknown} */ error) =>
     view.partial && hasCode(error, "unavailable") ? 0 : Promise.reject(error);

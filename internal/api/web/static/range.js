@@ -3,7 +3,7 @@
 import * as api from "./api.js";
 import * as format from "./format.js";
 import { hasCode, Problem } from "./problem.js";
-import { floor, grain, isCalendar, parseDuration, parseTime, roundStep } from "./time.js";
+import { floor, floorInZone, grain, isCalendar, parseDuration, parseTime, roundStep } from "./time.js";
 
 /** Without a step, a range gets at most this many buckets. */
 const autoBuckets = 180;
@@ -30,6 +30,7 @@ export function pastRange(range) {
     );
   }
   if (from >= to) throw new Error(`the range ${spell(range)} is empty; From must be before To`);
+  if (to <= 0) throw new Error(`the range ${spell(range)} ends before 1970, where the archive's time begins`);
   const notes = to > latest ? [`"${range.to}" is in the future, so the range ends now, at ${present}.`] : [];
   return { from: Math.max(from, 0), to: Math.min(to, latest), latest, notes };
 }
@@ -45,8 +46,8 @@ export function buckets(view, period) {
   if (isCalendar(step, view.tz)) return { from, to, step, notes };
   const ms = parseDuration(step);
   const round = grain(to - from, ms);
-  if (view.from.startsWith("now")) from = floor(from, round);
-  if (view.to.startsWith("now")) to = Math.min(floor(to + round - 1, round), latest);
+  if (view.from.startsWith("now")) from = Math.max(0, floorInZone(from, round));
+  if (view.to.startsWith("now")) to = Math.min(floorInZone(to + round - 1, round), latest);
   if ((to - from) / ms > mostBuckets) {
     throw new Error(`a chart has at most ${format.count(mostBuckets)} buckets; choose a longer step, or none`);
   }

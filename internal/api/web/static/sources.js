@@ -45,6 +45,12 @@ export function followOnlySite(site) {
 /** @param {"sources" | "holes"} what */
 const wanted = (what) => Number(currentView()[what]) || pageSize;
 
+/** @param {Partial<import("./address.js").View>} question */
+function showChart(question) {
+  go({ ask: "history", ...question });
+  find("#verdict", HTMLElement).scrollIntoView({ block: "nearest" });
+}
+
 /**
  * Makes the button that lists more sources or holes, if there are more.
  * @param {"sources" | "holes"} what
@@ -105,7 +111,7 @@ function holeList(report) {
   );
   const { machine } = report;
   const chart = link("Chart this machine", () =>
-    go({ ask: "history", match: narrow("", "machine", machine), by: "machine", machine, ...rangeOf(currentView()) }),
+    showChart({ match: narrow("", "machine", machine), by: "machine", machine, ...rangeOf(currentView()) }),
   );
   return h(
     "tr",
@@ -163,7 +169,7 @@ async function load(signal) {
   const range = rangeOf(view);
   const match = narrow(view.match, "site", site);
   chartSite.hidden = !view.site;
-  chartSite.onclick = () => go({ ask: "history", match, by: "site", site, machine: view.machine, ...range });
+  chartSite.onclick = () => showChart({ match, by: "site", site, machine: view.machine, ...range });
   title.textContent = site ? `Sources of ${site}` : "Sources";
   const cell = JSON.stringify([selectionOf(view), site, range]);
   if (cell !== shownCell) list.replaceChildren();

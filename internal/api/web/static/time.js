@@ -1,6 +1,6 @@
 // Durations, ranges and buckets.
 
-import { dayStart, instantsOf } from "./zone.js";
+import { dayStart, instantsOf, wallTime } from "./zone.js";
 
 /** @import { Answer, Timeline } from "./types.js" */
 
@@ -59,6 +59,13 @@ export function parseTime(text, now) {
  */
 export const floor = (ms, step) => Math.floor(ms / step) * step;
 
+/**
+ * Is floor by the clocks of the view's zone.
+ * @param {number} ms
+ * @param {number} step
+ */
+export const floorInZone = (ms, step) => ms - (wallTime(ms) - floor(wallTime(ms), step));
+
 const roundSteps = "1s 2s 5s 10s 15s 30s 1m 2m 5m 10m 15m 30m 1h 2h 3h 6h 12h 1d 2d 7d".split(" ");
 
 /**
@@ -71,13 +78,13 @@ export function roundStep(least) {
 
 /**
  * Chooses the round duration to which the relative ends of a range move outward, so that buckets
- * stay put between refreshes: the step if that adds at most a fiftieth, and never over a day, which
+ * stay put between refreshes: the step if that adds at most a 24th, and never over a day, which
  * is how much more than its retention an archive keeps.
  * @param {number} length of the range
  * @param {number} step
  */
 export function grain(length, step) {
-  const most = Math.min(length / 50, day);
+  const most = Math.min(length / 24, day);
   return step <= most ? step : (roundSteps.map(parseDuration).findLast((ms) => ms <= most) ?? 1);
 }
 
