@@ -32,7 +32,6 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/peer"
 	"github.com/lacuna-archive/lacuna/internal/query"
 	"github.com/lacuna-archive/lacuna/internal/replica"
-	"github.com/lacuna-archive/lacuna/internal/store/cache"
 )
 
 // drainTimeout is how long a stopping node waits for the requests in progress.
@@ -49,7 +48,6 @@ type Node struct {
 	room     room
 
 	account     *memory.Account
-	cache       *cache.Cache
 	connections *connections
 
 	transport *peer.Transport
@@ -86,7 +84,7 @@ func Start(cfg Config) (_ *Node, err error) {
 	if err != nil {
 		return nil, errors.Join(err, n.lock.Unlock())
 	}
-	n.account, n.cache = memory.NewAccount(cfg.requestMemory()), cfg.newCache(n.registry)
+	n.account = memory.NewAccount(cfg.requestMemory())
 	n.connections = limitConnections(clients, cfg.maxConnections(), n.account)
 	clients = n.connections
 	links := peer.Config{Name: cfg.Name, Listener: peers, Dial: cfg.Dial, Logger: n.log, AwaitScreen: true}
@@ -164,7 +162,7 @@ func (n *Node) assemble() (err error) {
 	n.ingest.SetInventory(n.keeper)
 	n.queries = query.New(query.Config{
 		Transport: n.transport, Inventory: n.keeper, Cores: cfg.Cores, Account: n.account, Logger: n.log, Registerer: n.registry,
-		Cache: n.cache, Asked: n.ingest.NoteQuestion, Now: n.keeper.Now,
+		Asked: n.ingest.NoteQuestion, Now: n.keeper.Now,
 	})
 	n.reads.Waiting = n.queries.DiskWait
 	n.queries.OnStarved(n.ingest.NoteStarved)

@@ -9,10 +9,8 @@ import (
 	"runtime/metrics"
 
 	"github.com/lacuna-archive/lacuna/internal/base/vfs"
-	"github.com/lacuna-archive/lacuna/internal/store/cache"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
-	"github.com/prometheus/client_golang/prometheus"
 )
 
 // Resources is what a node may count on.
@@ -21,29 +19,11 @@ type Resources struct {
 	Memory int64 // in bytes
 	// Descriptors is the limit on open files and connections. Zero means that of the process.
 	Descriptors int64
-	// alone tells that the node has the process to itself, so that the whole heap is its own.
-	alone bool
 }
 
 // requestMemory returns what requests may hold together. The heap may double between collections,
-// and the rest is for unflushed readings, caches and connections.
+// and the rest is for unflushed readings, timelines and connections.
 func (r Resources) requestMemory() int64 { return r.Memory / 3 }
-
-// cacheMemory returns the size of the node's cache, given the live memory of everything else. The cache takes
-// what that leaves of two thirds of the memory, and the last third is for garbage.
-func (r Resources) cacheMemory(others int64) int64 {
-	return min(max(r.Memory/3*2-others, r.Memory/8), r.Memory/16*9)
-}
-
-// newCache returns the node's cache. If the node has its process to itself, the cache is sized again after each
-// collection, so that it gives way to requests and backlogs, and otherwise has their memory.
-func (r Resources) newCache(registry prometheus.Registerer) *cache.Cache {
-	c := cache.New(r.cacheMemory(r.Memory*5/12), registry)
-	if r.alone {
-		afterEachCollection(func(live int64) { c.Resize(r.cacheMemory(live - c.Used())) })
-	}
-	return c
-}
 
 // maxConnections returns how many connections clients may keep open. Of the descriptors, a quarter is
 // for day files, and an eighth for the log, the peers and files that are being written.
@@ -57,7 +37,7 @@ func (r Resources) maxConnections() int {
 // TuneProcess sets up the Go runtime of a process that runs one node. It respects
 // the variables GOMAXPROCS, GOMEMLIMIT and GOGC, and a container's limits.
 func TuneProcess() (Resources, error) {
-	r := Resources{Cores: runtime.GOMAXPROCS(0), alone: true}
+	r := Resources{Cores: runtime.GOMAXPROCS(0)}
 	// Go polls the network, and starts a goroutine that has become ready, promptly only if it has a
 	// thread to spare. With spare threads the operating system does the choosing, and it prefers
 	// everything else to heavy queries. So from here on, GOMAXPROCS is not the number of cores.

@@ -17,7 +17,6 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/base/vfs"
 	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/lab/sim"
-	"github.com/lacuna-archive/lacuna/internal/store/cache"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -33,7 +32,7 @@ var (
 // simulated returns three services over files that hold a simulated history.
 func simulated(b *testing.B) *testCluster {
 	dir := fmt.Sprint(cmp.Or(*benchDir, b.TempDir()), "/", *benchMetric, "-", *benchMachines, "-", *benchDays)
-	c, stream := newClusterOn(b, 3, vfs.OS, dir, cache.New(16<<30, nil)), sim.Stream{Metric: sim.Metric(*benchMetric), Start: start}
+	c, stream := newClusterOn(b, 3, vfs.OS, dir), sim.Stream{Metric: sim.Metric(*benchMetric), Start: start}
 	f, err := sim.New(sim.Config{Seed: 1, Machines: *benchMachines, Streams: []sim.Stream{stream}})
 	must(b, err)
 	var machines []wire.Machine

@@ -20,7 +20,6 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/peer"
 	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/internal/store"
-	"github.com/lacuna-archive/lacuna/internal/store/cache"
 	"github.com/lacuna-archive/lacuna/internal/store/dayfile"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
@@ -32,7 +31,6 @@ type testCluster struct {
 	t      testing.TB
 	nodes  []*testNode
 	stores []*store.Shard
-	cache  *cache.Cache // of the stores
 	log    lockedBuffer // of the services
 	format atomic.Int64 // of new parts
 	// scattered, if set, cuts each slice into so many cohorts.
@@ -55,11 +53,11 @@ type testNode struct {
 }
 
 func newCluster(t testing.TB, nodes int) *testCluster {
-	return newClusterOn(t, nodes, memfs.New(), "/data", cache.New(64<<20, nil))
+	return newClusterOn(t, nodes, memfs.New(), "/data")
 }
 
-func newClusterOn(t testing.TB, nodes int, fs vfs.FS, dir string, files *cache.Cache) *testCluster {
-	c := &testCluster{t: t, cache: files, revisions: []*inventory.Snapshot{inventory.Empty()}, facts: map[model.SourceID][]model.Fact{}}
+func newClusterOn(t testing.TB, nodes int, fs vfs.FS, dir string) *testCluster {
+	c := &testCluster{t: t, revisions: []*inventory.Snapshot{inventory.Empty()}, facts: map[model.SourceID][]model.Fact{}}
 	c.format.Store(3)
 	var founders []placement.Node
 	addresses := map[string]string{}

@@ -59,7 +59,7 @@ func TestATaskWithMoreSourcesThanTheStoreFoldsAtOnce(t *testing.T) {
 // The failing read is the last of its question, which by then has sorted the source's holes into buckets.
 func TestAFailedReadLeavesNothingForLaterQuestions(t *testing.T) {
 	fs := memfs.New()
-	c := newClusterOn(t, 3, fs, "/data", nil)
+	c := newClusterOn(t, 3, fs, "/data")
 	c.declare(machine("a", "ayr", minute, 0, 9), machine("b", "troon", minute, 0, 9))
 	c.save(c.run("a", 1, 90, 1), c.run("b", 1, 150, 2))
 	c.flush()

@@ -21,7 +21,6 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/lab/bench"
 	"github.com/lacuna-archive/lacuna/internal/lab/sim"
-	"github.com/lacuna-archive/lacuna/internal/store/cache"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -32,7 +31,7 @@ var (
 	mixProfiles  = flag.String("profiles", "", "a folder for a processor profile of each part of BenchmarkMix")
 )
 
-// headline is the simulated federation of the headline run, on six nodes that share their stores and cache.
+// headline is the simulated federation of the headline run, on six nodes that share their stores.
 type headline struct {
 	*testCluster
 	*sim.Federation
@@ -44,8 +43,7 @@ type headline struct {
 // minutes are in no file yet, and one site in ten has been silent for two hours.
 func newHeadline(b *testing.B) *headline {
 	dir := fmt.Sprint(cmp.Or(*benchDir, b.TempDir()), "/mix-", *benchMachines, "-", *benchDays)
-	shared := cache.New(16<<30, nil)
-	h := &headline{testCluster: newClusterOn(b, 6, vfs.OS, dir, shared)}
+	h := &headline{testCluster: newClusterOn(b, 6, vfs.OS, dir)}
 	h.now = start + *benchDays*model.Day - 5*model.Hour + 1_234_567
 	streams := sim.AllStreams(max(start, h.now-8*model.Day))
 	streams[0].Start = start
@@ -185,7 +183,7 @@ func (h *headline) warmUp(b *testing.B) (spent float64) {
 // -benchtime 1x, and say -args -machines 40000 -days 90 -dir DIR.
 func BenchmarkMix(b *testing.B) {
 	h := newHeadline(b)
-	b.Logf("warming took %.0f ms, and the cache holds %d MB", h.warmUp(b), h.cache.Used()>>20)
+	b.Logf("warming took %.0f ms", h.warmUp(b))
 	parts, inClass, mean := map[string][]wire.Query{}, map[string]int{}, 0.0
 	for class, q := range bench.DrawClasses(h.Federation, bench.Mix(*mixKind), 1, h.now, *mixQuestions) {
 		name := string(class) + "/" + strings.NewReplacer("min", "peak", "max", "peak").Replace(q.Then)

@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"github.com/lacuna-archive/lacuna/internal/base/vfs"
-	"github.com/lacuna-archive/lacuna/internal/store/cache"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -27,7 +26,7 @@ const oddMachines, oddDays = 1024, 8
 // load returns a cluster with the data of so many machines at a time, at four sites.
 func (d oddData) load(b *testing.B) *testCluster {
 	const interval, length = 30 * second, oddDays * model.Day
-	c, rng := newClusterOn(b, 3, vfs.OS, b.TempDir(), cache.New(4<<30, nil)), rand.New(rand.NewPCG(1, 1))
+	c, rng := newClusterOn(b, 3, vfs.OS, b.TempDir()), rand.New(rand.NewPCG(1, 1))
 	var machines []wire.Machine
 	for from := int64(0); from < length; from += d.life {
 		for i := range oddMachines {

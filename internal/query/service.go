@@ -25,7 +25,6 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/query/render"
 	"github.com/lacuna-archive/lacuna/internal/query/scan"
 	"github.com/lacuna-archive/lacuna/internal/query/sched"
-	"github.com/lacuna-archive/lacuna/internal/store/cache"
 	"github.com/lacuna-archive/lacuna/internal/view"
 )
 
@@ -80,9 +79,7 @@ type Config struct {
 	Cores int
 	// Account is the node's memory for requests.
 	// Default: one of 2 GiB.
-	Account *memory.Account
-	// Cache is no longer used.
-	Cache      *cache.Cache
+	Account    *memory.Account
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 }

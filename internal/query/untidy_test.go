@@ -12,7 +12,6 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/base/vfs"
 	"github.com/lacuna-archive/lacuna/internal/base/vfs/memfs"
 	"github.com/lacuna-archive/lacuna/internal/query/gist"
-	"github.com/lacuna-archive/lacuna/internal/store/cache"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -94,7 +93,7 @@ func TestUntidyAnswersMatchTheSlowTwinAndOnlyNarrow(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			rng, fs, intervals := rand.New(rand.NewPCG(seed, 28)), memfs.New(), seed%2 == 1
-			c := newClusterOn(t, 3, fs, "/data", pick(rng, nil, cache.New(1<<20, nil), cache.New(64<<20, nil)))
+			c := newClusterOn(t, 3, fs, "/data")
 			facts := c.untidyFederation(rng, length, intervals)
 			requests := []Request{hours(24), levelHours(24, "")}
 			for range 12 {
