@@ -6,7 +6,6 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
-	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
@@ -18,16 +17,15 @@ var OS FS = newOS(DescriptorLimit() / 4)
 // osFS keeps a bounded number of files open for reading, since an archive of many years has more
 // files than a process may have descriptors. The others are parked.
 type osFS struct {
-	room atomic.Int64 // for more open files
+	most int
 
-	mu     sync.Mutex
-	parked map[string][]*parkedFile // by clean name
+	mu       sync.Mutex
+	named    map[string][]*readFile // by clean name, but for those that are pinned
+	parkable []*readFile            // those of them with a descriptor
 }
 
 func newOS(openFiles int64) *osFS {
-	fs := &osFS{parked: map[string][]*parkedFile{}}
-	fs.room.Store(openFiles)
-	return fs
+	return &osFS{most: int(max(openFiles, 1)), named: map[string][]*readFile{}}
 }
 
 // DescriptorLimit returns how many files and connections the process may have open. [OS] keeps up to
@@ -40,54 +38,23 @@ func DescriptorLimit() int64 {
 
 type osFile struct{ *os.File }
 
-func openFile(name string, flag int) (File, error) {
-	f, err := os.OpenFile(name, flag, 0o600)
+func (*osFS) Create(name string) (File, error) {
+	f, err := os.OpenFile(name, os.O_RDWR|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return nil, err
 	}
-	osFile{f}.readExactly()
 	return osFile{f}, nil
 }
 
-func (*osFS) Create(name string) (File, error) {
-	return openFile(name, os.O_RDWR|os.O_CREATE|os.O_TRUNC)
-}
-
-func (fs *osFS) Open(name string) (File, error) {
-	f, err := openFile(name, os.O_RDONLY)
-	if err != nil {
-		return nil, err
-	}
-	if fs.room.Add(-1) >= 0 {
-		return &countedFile{File: f, fs: fs}, nil
-	}
-	fs.room.Add(1)
-	return fs.park(name, f)
-}
-
-// countedFile gives its room back when it is closed.
-type countedFile struct {
-	File
-	fs *osFS
-}
-
-func (f *countedFile) Close() error {
-	err := f.File.Close()
-	if !errors.Is(err, os.ErrClosed) {
-		f.fs.room.Add(1)
-	}
-	return err
-}
-
 func (fs *osFS) Rename(from, to string) error {
-	if err := errors.Join(fs.unpark(from), fs.unpark(to)); err != nil {
+	if err := errors.Join(fs.pin(from), fs.pin(to)); err != nil {
 		return err
 	}
 	return os.Rename(from, to)
 }
 
 func (fs *osFS) RemoveAll(name string) error {
-	if err := fs.unpark(name); err != nil {
+	if err := fs.pin(name); err != nil {
 		return err
 	}
 	return os.RemoveAll(name)

@@ -3,134 +3,178 @@ package vfs
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
+	"sync/atomic"
 	"syscall"
 )
 
 // ErrNoDescriptor is wrapped by the error of a read that says nothing about the file.
 var ErrNoDescriptor = errors.New("the process has too many open files; raise its limit (ulimit -n)")
 
-// parkedFile is open for reading, but holds a descriptor only during each use, or once its name
-// is about to go.
-type parkedFile struct {
+// readFile is open for reading. When others need its descriptor it is parked, and its next use opens it again. Once
+// its name is about to go it keeps a descriptor for good.
+type readFile struct {
 	fs   *osFS
 	name string
-
-	mu     sync.RWMutex
-	held   File
+	held atomic.Pointer[os.File]
+	// These change under fs.mu, as held does.
+	place  int // in fs.parkable, or -1
 	closed bool
 }
 
-// park closes a file that was just opened, and returns one that stands for it.
-func (fs *osFS) park(name string, opened File) (File, error) {
-	if err := opened.Close(); err != nil {
+func (fs *osFS) Open(name string) (File, error) {
+	f := &readFile{fs: fs, name: filepath.Clean(name), place: -1}
+	fs.mu.Lock()
+	fs.named[f.name] = append(fs.named[f.name], f)
+	fs.mu.Unlock()
+	if _, err := f.unpark(); err != nil {
+		_ = f.Close() // it holds nothing
 		return nil, err
 	}
-	f := &parkedFile{fs: fs, name: filepath.Clean(name)}
-	fs.mu.Lock()
-	defer fs.mu.Unlock()
-	fs.parked[f.name] = append(fs.parked[f.name], f)
 	return f, nil
 }
 
-// unpark gives descriptors to the parked files of a name, or under it, so that they outlive it.
-func (fs *osFS) unpark(name string) error {
-	name = filepath.Clean(name)
+func openForReading(name string) (*os.File, error) {
+	file, err := os.Open(name)
+	if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) {
+		return nil, fmt.Errorf("%s: %w", name, ErrNoDescriptor)
+	} else if err == nil {
+		osFile{file}.readExactly()
+	}
+	return file, err
+}
+
+// unpark gives the file a descriptor. If there are too many, it parks another file at random. So those in steady use
+// mostly have one, and a scan of more files than there is room for still finds most of them open.
+func (f *readFile) unpark() (*os.File, error) {
+	file, err := openForReading(f.name)
+	spare, fs := file, f.fs
+	defer func() { _ = spare.Close() }() // it was only read, and may be nil
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
-	if len(fs.parked) == 0 {
-		return nil
+	switch held := f.held.Load(); {
+	case f.closed:
+		return nil, os.ErrClosed
+	case held != nil: // and the name may be another file's by now
+		return held, nil
+	case err != nil:
+		return nil, err
 	}
+	spare = nil
+	if len(fs.parkable) >= fs.most {
+		spare = fs.parkable[rand.IntN(len(fs.parkable))].park()
+	}
+	f.place, fs.parkable = len(fs.parkable), append(fs.parkable, f)
+	f.held.Store(file)
+	return file, nil
+}
+
+// park takes the descriptor away, which may be nil. The caller holds fs.mu.
+func (f *readFile) park() *os.File {
+	f.unlist()
+	return f.held.Swap(nil)
+}
+
+// unlist takes the file off those that may be parked. The caller holds fs.mu.
+func (f *readFile) unlist() {
+	if f.place < 0 {
+		return
+	}
+	list := f.fs.parkable
+	last := list[len(list)-1]
+	list[f.place], last.place = last, f.place
+	f.fs.parkable, f.place = list[:len(list)-1], -1
+}
+
+// pin gives descriptors for good to the files of a name, or under it, so that they outlive it.
+func (fs *osFS) pin(name string) error {
+	name = filepath.Clean(name)
+	info, err := os.Stat(name)
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
 	names := []string{name}
-	if info, err := os.Stat(name); err == nil && info.IsDir() {
-		for other := range fs.parked {
+	if err == nil && info.IsDir() {
+		for other := range fs.named {
 			if strings.HasPrefix(other, name+string(filepath.Separator)) {
 				names = append(names, other)
 			}
 		}
 	}
 	for _, name := range names {
-		for _, f := range fs.parked[name] {
-			if err := f.hold(); err != nil && !errors.Is(err, os.ErrNotExist) {
+		for _, f := range fs.named[name] {
+			f.unlist()
+			if f.held.Load() != nil {
+				continue
+			}
+			file, err := openForReading(name)
+			if err != nil && !errors.Is(err, os.ErrNotExist) {
+				return err
+			}
+			f.held.Store(file)
+		}
+		delete(fs.named, name)
+	}
+	return nil
+}
+
+// use calls do, and again if the file was parked before that began.
+func (f *readFile) use(do func(osFile) error) (err error) {
+	for {
+		file := f.held.Load()
+		if file == nil {
+			if file, err = f.unpark(); err != nil {
 				return err
 			}
 		}
-		delete(fs.parked, name)
+		if err := do(osFile{file}); err == nil || f.held.Load() == file || errors.As(err, new(syscall.Errno)) {
+			return err
+		}
 	}
-	return nil
 }
 
-func (f *parkedFile) hold() (err error) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if f.held == nil {
-		f.held, err = openFile(f.name, os.O_RDONLY)
-	}
-	return err
-}
-
-func (f *parkedFile) use(do func(File) error) error {
-	f.mu.RLock()
-	defer f.mu.RUnlock()
-	switch {
-	case f.closed:
-		return os.ErrClosed
-	case f.held != nil:
-		return do(f.held)
-	}
-	opened, err := openFile(f.name, os.O_RDONLY)
-	if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) {
-		return fmt.Errorf("%s: %w", f.name, ErrNoDescriptor)
-	} else if err != nil {
-		return err
-	}
-	defer opened.Close()
-	return do(opened)
-}
-
-func (f *parkedFile) ReadAt(b []byte, offset int64) (n int, err error) {
-	err = f.use(func(o File) error { n, err = o.ReadAt(b, offset); return err })
+func (f *readFile) ReadAt(b []byte, offset int64) (n int, err error) {
+	err = f.use(func(o osFile) error { n, err = o.ReadAt(b, offset); return err })
 	return n, err
 }
 
-func (f *parkedFile) ReadCached(b []byte, offset int64) (filled, waits bool) {
-	_ = f.use(func(o File) error { filled, waits = o.ReadCached(b, offset); return nil }) // ReadAt reports any trouble
+func (f *readFile) ReadCached(b []byte, offset int64) (filled, waits bool) {
+	_ = f.use(func(o osFile) error { filled, waits = o.ReadCached(b, offset); return nil }) // ReadAt reports any trouble
 	return filled, waits
 }
 
-func (f *parkedFile) Expect(offset, size int64) {
-	_ = f.use(func(o File) error { o.Expect(offset, size); return nil }) // the read that follows reports any trouble
+func (f *readFile) Expect(offset, size int64) {
+	_ = f.use(func(o osFile) error { o.Expect(offset, size); return nil }) // the read that follows reports any trouble
 }
 
-func (f *parkedFile) Size() (size int64, err error) {
-	err = f.use(func(o File) error { size, err = o.Size(); return err })
+func (f *readFile) Size() (size int64, err error) {
+	err = f.use(func(o osFile) error { size, err = o.Size(); return err })
 	return size, err
 }
 
-func (f *parkedFile) Sync() error { return f.use(File.Sync) }
+func (f *readFile) Sync() error { return f.use(osFile.Sync) }
 
-func (f *parkedFile) Write([]byte) (int, error) {
+func (f *readFile) Write([]byte) (int, error) {
 	return 0, &os.PathError{Op: "write", Path: f.name, Err: syscall.EBADF}
 }
 
-func (f *parkedFile) Close() error {
-	f.fs.mu.Lock()
-	if others := slices.DeleteFunc(f.fs.parked[f.name], func(o *parkedFile) bool { return o == f }); len(others) > 0 {
-		f.fs.parked[f.name] = others
-	} else {
-		delete(f.fs.parked, f.name)
-	}
-	f.fs.mu.Unlock()
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if f.closed = true; f.held != nil {
-		return f.held.Close()
-	}
-	return nil
-}
+func (*readFile) Pad(int64) {} // it is open only for reading
 
-func (*parkedFile) Pad(int64) {} // it is open only for reading
+func (f *readFile) Close() error {
+	f.fs.mu.Lock()
+	if others := slices.DeleteFunc(f.fs.named[f.name], func(o *readFile) bool { return o == f }); len(others) > 0 {
+		f.fs.named[f.name] = others
+	} else {
+		delete(f.fs.named, f.name)
+	}
+	f.closed = true
+	file := f.park()
+	f.fs.mu.Unlock()
+	if file == nil {
+		return nil
+	}
+	return file.Close()
+}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
 )
 
@@ -26,8 +27,8 @@ func TestParkedFilesOutliveTheirNames(t *testing.T) {
 		files[i], err = fs.Open(path(i))
 		must(t, err)
 	}
-	if len(fs.parked) != 5 {
-		t.Fatalf("%d files are parked, want 5", len(fs.parked))
+	if n := descriptorsOf(files); n != 1 {
+		t.Fatalf("%d files have a descriptor, want 1", n)
 	}
 	for step, change := range []func() error{
 		files[1].Sync,
@@ -49,7 +50,48 @@ func TestParkedFilesOutliveTheirNames(t *testing.T) {
 			t.Errorf("a closed file gives %v", err)
 		}
 	}
-	if fs.room.Load() != 1 || len(fs.parked) != 0 {
-		t.Errorf("room for %d, and %d parked", fs.room.Load(), len(fs.parked))
+	if descriptorsOf(files)+len(fs.parkable)+len(fs.named) != 0 {
+		t.Errorf("%d descriptors stay, %d files to park, and %d names", descriptorsOf(files), len(fs.parkable), len(fs.named))
+	}
+}
+
+func descriptorsOf(files []File) (n int) {
+	for _, f := range files {
+		if f.(*readFile).held.Load() != nil {
+			n++
+		}
+	}
+	return n
+}
+
+func TestFilesAreReadRightWhileOthersParkAndReplaceThem(t *testing.T) {
+	fs, dir := newOS(2), t.TempDir()
+	path := func(i int) string { return filepath.Join(dir, fmt.Sprint(i)) }
+	files := make([]File, 200)
+	for i := range files {
+		must(t, os.WriteFile(path(i), []byte{byte(i)}, 0o600))
+		var err error
+		files[i], err = fs.Open(path(i))
+		must(t, err)
+		defer files[i].Close()
+	}
+	var readers sync.WaitGroup
+	for range 4 {
+		readers.Go(func() {
+			for n := range 100 * len(files) {
+				var b [1]byte
+				if _, err := files[n%len(files)].ReadAt(b[:], 0); err != nil || int(b[0]) != n%len(files) {
+					t.Errorf("file %d reads as %v, %v", n%len(files), b, err)
+					return
+				}
+			}
+		})
+	}
+	for i := 0; i < len(files)/2; i += 2 {
+		must(t, fs.Rename(path(i), path(i+1)))
+	}
+	readers.Wait()
+	if n := descriptorsOf(files[len(files)/2:]); n > 2 {
+		t.Errorf("%d files have a descriptor, and there is room for 2", n)
 	}
 }
