@@ -196,6 +196,9 @@ func (a *Amendments) Standing(runs []Fact) []Fact {
 // reading, however many holes touch it, and a retracted slot is a tail's even within a gap. Otherwise
 // `missing` would grow when a late reading splits a hole, or fills a retracted one.
 func (a *Amendments) Counts(holes []Hole, period int64, window Span) (total Counts) {
+	if len(holes) == 1 && len(a.Retracted) == 0 && !holes[0].IsTail() && holes[0].Span().Intersect(window) == holes[0].Span() {
+		return holes[0].Counts(period, window) // the usual case, which no interval changes
+	}
 	holes = touching(holes, window)
 	for _, h := range holes {
 		total.Add(h.Counts(period, window))

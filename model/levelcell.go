@@ -125,8 +125,8 @@ func (r *LevelRow) untrusted(i int, slots int64) {
 	r.Cells[i].InTail += slots
 }
 
-// AddHole adds the counts of a hole that n sources have alike.
-func (r *LevelRow) AddHole(s *LevelSource, h *Hole, n int64) {
+// AddHoled adds the time of a hole that n sources have alike.
+func (r *LevelRow) AddHoled(s *LevelSource, h *Hole, n int64) {
 	for i, j := r.Overlapping(h.Span()); i < j; i++ {
 		in := r.Bucket(i).Intersect(h.Span())
 		r.Cells[i].Holed += n * in.Length()
@@ -134,12 +134,9 @@ func (r *LevelRow) AddHole(s *LevelSource, h *Hole, n int64) {
 			r.Cells[i].InTail -= n * SlotsOf(in, s.Period).Touch
 		}
 	}
-	if s.Hold != 0 {
-		r.AddMissing(s, h, n)
-	}
 }
 
-// AddMissing is AddHole for sources with a hold, without the hole's part in coverage.
+// AddMissing adds what such a hole hides, for sources with a hold.
 func (r *LevelRow) AddMissing(s *LevelSource, h *Hole, n int64) {
 	for i, j := r.Overlapping(Span{h.From, min(h.To, r.To) + s.Reach()}); i < j; i++ {
 		c := h.Counts(s.Period, s.Window(r.Bucket(i)))

@@ -165,7 +165,7 @@ func TestLevelsAreTheSameHoweverFactsAreCutIntoFiles(t *testing.T) {
 	}
 	t.Cleanup(func() {
 		for way := range level.Ways {
-			if !level.Taken(way) {
+			if !level.Taken(way) && way != level.ByListingAgain {
 				t.Errorf("no question took way %d", way)
 			}
 		}
@@ -214,4 +214,39 @@ func (c *testCluster) steadyQuestions(rng *rand.Rand, facts []model.Fact) (reque
 		requests, answers = append(requests, r), append(answers, tw.answer(r))
 	}
 	return requests, answers
+}
+
+func TestLevelsOfMoreHolesThanAreKeptAtATime(t *testing.T) {
+	const machines, days, period = 8, 12, 20 * second
+	for _, hold := range []int64{1, 2} {
+		c := newCluster(t, 3)
+		for i := range machines {
+			name := fmt.Sprint("m", i)
+			c.declare(held(name, "ayr", period, hold, 0, 20))
+			var facts []model.Fact
+			for seq := int64(1); seq <= days*model.Day/period+1; seq += 2 {
+				facts = append(facts, c.run(name, seq, seq, float64(seq*period/model.Day)))
+			}
+			c.stores[c.source(name).Machine.Shard].Apply(facts)
+		}
+		c.flush()
+		for then, readingsDecide := range map[string]bool{"p50": true, "p51": false} {
+			r := levelHours(24*days, then)
+			r.Step, r.Detail = wire.Day, wire.DetailSummary
+			level.Taken(level.ByListingAgain)
+			got := c.nodes[0].answer(t, r, JSON).Series[0]
+			for day, upper := range got.Upper {
+				want := [2]float64{float64(machines * day), machines * 20}
+				if readingsDecide {
+					want = [2]float64{want[0] * float64(hold-1), want[0]}
+				}
+				if [2]float64{got.Observed[day], upper} != want {
+					t.Errorf("hold %d, %s of day %d: got %v up to %v, want %v", hold, then, day, got.Observed[day], upper, want)
+				}
+			}
+			if !level.Taken(level.ByListingAgain) {
+				t.Error("all the holes were kept")
+			}
+		}
+	}
 }

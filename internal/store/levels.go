@@ -3,6 +3,8 @@ package store
 import (
 	"slices"
 
+	"github.com/lacuna-archive/lacuna/internal/base/vector"
+	"github.com/lacuna-archive/lacuna/internal/store/tile"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -11,8 +13,16 @@ func (r *Reader) InPages() bool {
 	return slices.ContainsFunc(r.parts, func(p *part) bool { return p.groups == nil })
 }
 
-// EachHeadRun visits, in no order, those runs of source i that reach into a span and are in no file yet. They may be cut
-// to the span, and last only until visit returns. It pays no heed to [Reader.Narrow].
-func (r *Reader) EachHeadRun(i int, span model.Span, visit func(*model.Fact)) {
-	r.sources[i].eachRun(span, visit)
+// EachHeadRun visits, in no order, the runs that reach into a span and are in no file yet, for some columns of the batch
+// from source i on. They may be cut to the span, and last only until visit returns. It pays no heed to [Reader.Narrow].
+func (r *Reader) EachHeadRun(i int, columns *tile.Set, span model.Span, visit func(column int, run *model.Fact)) {
+	for column := range columns.All {
+		vector.PrefetchAt(r.sources[i+column])
+	}
+	for column := range columns.All {
+		r.sources[i+column].prefetchHead(span)
+	}
+	for column := range columns.All {
+		r.sources[i+column].eachRun(span, func(run *model.Fact) { visit(column, run) })
+	}
 }

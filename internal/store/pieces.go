@@ -92,11 +92,6 @@ func (r *Reader) Use(p *Piece, read func(*dayfile.Group) error) error {
 	return nil
 }
 
-// HeadRuns returns the readings of source i in a span that are in no file yet, as Runs does.
-func (r *Reader) HeadRuns(i int, span model.Span) []model.Fact {
-	return r.withHead(nil, i, r.shown(i, span))
-}
-
 // batch finds some of a reader's sources in groups. Most days have the same members, which it matches only once.
 type batch struct {
 	from, to int

@@ -145,9 +145,7 @@ func (c *Cover) Use(g *Group, read func(*dayfile.Group) error) error {
 // EachRun visits, in no order, the day's runs that reach into a span: those of the head and of loose groups. All their
 // readings count. They last only until visit returns.
 func (c *Cover) EachRun(span model.Span, visit func(column int, run *model.Fact)) error {
-	for column := range c.inHead.All {
-		c.reader.store.EachHeadRun(c.first+column, span, func(run *model.Fact) { visit(column, run) })
-	}
+	c.reader.store.EachHeadRun(c.first, &c.inHead, span, visit)
 	for _, g := range c.loose {
 		if err := c.Use(g, func(file *dayfile.Group) error { return g.eachRun(file, span, visit) }); err != nil {
 			return err

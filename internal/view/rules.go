@@ -73,11 +73,6 @@ func (r *Rules) BySlot(holes []model.Hole) []model.Hole {
 	return r.amendments.SplitFull(holes, r.period)
 }
 
-// AbsentBySlot is Absent for holes as BySlot gives them, as if the source were plain.
-func (r *Rules) AbsentBySlot(holes []model.Hole, window model.Span) model.Counts {
-	return new(model.Amendments).Counts(holes, r.period, window)
-}
-
 // Stretches is [model.LevelSource.Stretches] for standing runs.
 func (r *Rules) Stretches(
 	dst []model.Stretch, s *model.LevelSource, runs []model.Fact, holes []model.Hole, window model.Span,

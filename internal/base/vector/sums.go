@@ -203,6 +203,10 @@ func (s *Sums) AddAll(i int, values []float64) {
 
 // AddEach adds a reading to each sum from some index on.
 func (s *Sums) AddEach(first int, values []float64) {
+	if len(values) >= Block && s.Plain() {
+		taken := s.addScaled(first, values)
+		first, values = first+taken, values[taken:]
+	}
 	for i, v := range values {
 		if !s.Plain() && v != math.Trunc(v) { // most likely no short decimal either
 			s.addRest(first+i, exact.Of(v))

@@ -310,9 +310,10 @@ func (c *curve) putHoles(holes []model.Span, origin int64, st *model.Stretch, li
 		return
 	}
 	low, high := st.Bounds(limits)
-	for k, limit := range [...]float64{low, high} {
-		for i := 0; i < len(holes) && limit != 0; i++ {
-			c.column(lower+column(k)).Raise(int(max(holes[i].From-origin, 0)), int(min(holes[i].To-origin, int64(c.steps))), limit)
-		}
+	if low != 0 {
+		c.column(lower).RaiseSpans(holes, origin, low)
+	}
+	if high != 0 {
+		c.column(upper).RaiseSpans(holes, origin, high)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
+	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/internal/store/tile"
 	"github.com/lacuna-archive/lacuna/internal/view"
 	"github.com/lacuna-archive/lacuna/model"
@@ -21,7 +22,8 @@ type day struct {
 	// Span is the day's part of the panes. Seen also has the time before them from which a reading may still stand.
 	model.Span
 	seen   model.Span
-	stored bool // if not, the span may be of many days
+	slots  model.Span // the span, counted in slots
+	stored bool       // if not, the span may be of many days
 
 	// A column is a source, counted from the cohort's first.
 	first   int
@@ -31,6 +33,10 @@ type day struct {
 	chains [tile.MaxColumns][]model.Chain
 	// uncounted covers what the counts of all the sources still lack, at either end.
 	uncounted [2]model.Span
+
+	// unfiled has, for each share of an additive question, the levels that no group has. They lie in some of the day's slots.
+	unfiled      []vector.Sums
+	unfiledSlots model.Span
 
 	decoded []pick
 	groupRoom
@@ -42,18 +48,24 @@ func (d *day) begin(w *Worker, shares []Share, c *cohort) {
 	for column := range d.shareOf {
 		d.shareOf[column], d.chains[column] = -1, d.chains[column][:0]
 	}
-	d.uncounted = [2]model.Span{{From: model.Forever}, {From: model.Forever}}
+	d.uncounted = [2]model.Span{nowhere, nowhere}
 	for _, p := range c.picks {
 		d.shareOf[p.source-d.first] = int16(p.share)
 		for side, own := range &w.Counts[p.source].Uncounted {
-			if all := &d.uncounted[side]; !own.Empty() {
-				all.From, all.To = min(all.From, own.From), max(all.To, own.To)
+			if !own.Empty() {
+				widen(&d.uncounted[side], own)
 			}
 		}
 	}
 	d.cover.Begin(w.Reader, d.first, d.shareOf)
-	w.builders, w.listed.to = buffers.Sized(w.builders, len(shares)), 0
+	w.builders, d.unfiled = buffers.Sized(w.builders, len(shares)), buffers.Sized(d.unfiled, len(shares))
+	d.unfiledSlots = nowhere
 }
+
+// nowhere is a span that widen may begin with.
+var nowhere = model.Span{From: model.Forever}
+
+func widen(s *model.Span, to model.Span) { s.From, s.To = min(s.From, to.From), max(s.To, to.To) }
 
 func (d *day) end() {
 	d.cover.End()
@@ -61,6 +73,7 @@ func (d *day) end() {
 }
 
 func (d *day) add() error {
+	d.slots = model.Span{From: d.From / d.period, To: d.To / d.period}
 	for i := 0; i < len(d.shares) && d.curved; i++ {
 		d.builders[i].reset(d.shares[i].Across, d.Span)
 	}
@@ -91,6 +104,7 @@ func (d *day) addReadings() error {
 	if err := d.addGroups(); err != nil {
 		return err
 	}
+	defer d.addUnfiled()
 	if err := d.cover.EachRun(d.seen, d.addRun); err != nil {
 		return err
 	}
@@ -170,25 +184,55 @@ func (d *day) addSlots(column int, from int64, values []float64) {
 	} else if from < d.From {
 		from, values = d.From, values[(d.From-from)/d.period:]
 	}
-	switch p, slot := &d.panes, from/d.period; {
+	slots := model.Span{From: from / d.period}
+	slots.To = slots.From + int64(len(values))
+	at := int(slots.From - d.slots.From)
+	switch p := &d.panes; {
 	case d.curved:
-		at := int((from - d.From) / d.period)
 		d.builders[share].slots(d.period).put(at, at+len(values), &storedSlots, values, model.Limits{})
-	case d.shares[0].Across == model.AcrossSum:
+	case d.shares[0].Across == model.AcrossCount:
+	case d.slots.Length()*int64(len(d.shares)) <= slotsPerSource*int64(len(d.picks)):
+		sums := &d.unfiled[share]
+		if len(sums.Units) == 0 {
+			sums.Reset(zeroed(sums.Units, int(d.slots.Length())))
+		}
+		if sums.Plain() {
+			sums.AddEach(at, values)
+			widen(&d.unfiledSlots, slots)
+			break
+		}
+		fallthrough
+	default:
 		sums := d.sums[share].column(p, sure)
-		for pane := p.paneOf(slot); len(values) > 0; pane++ {
-			n := min(int64(len(values)), p.cuts[pane+1]-slot)
+		for pane := p.paneOf(slots.From); len(values) > 0; pane++ {
+			n := min(slots.To, p.cuts[pane+1]) - slots.From
 			grow(&sums[pane], exact.Total(values[:n]))
-			slot, values = slot+n, values[n:]
+			slots.From, values = slots.From+n, values[n:]
 		}
 	}
+}
+
+// slotsPerSource is how many slots are worth clearing for each source, so that their runs are added up side by side.
+const slotsPerSource = 512
+
+// addUnfiled moves those levels to the panes.
+func (d *day) addUnfiled() {
+	p, slots := &d.panes, d.unfiledSlots
+	for share := 0; share < len(d.unfiled) && !slots.Empty(); share++ {
+		levels := &d.unfiled[share]
+		for slot := slots.From; slot < slots.To && len(levels.Units) > 0; slot++ {
+			grow(&d.sums[share].column(p, sure)[p.paneOf(slot)], levels.At(int(slot-d.slots.From)))
+		}
+		levels.Reset(levels.Units[:0])
+	}
+	d.unfiledSlots = nowhere
 }
 
 // addBetween adds what lies outside the day's chains, and keeps the last of each source.
 func (d *day) addBetween() {
 	if !d.Empty() {
 		took(ByChains)
-		d.listHoles(d.cohort, d.Span)
+		d.listHoles()
 	}
 	for i, p := range d.picks {
 		chains := d.chains[p.source-d.first]
@@ -215,7 +259,7 @@ func (d *day) addAround(p pick, chains []model.Chain, holes []model.Hole) {
 		d.builders[p.share].addSource(s, d.stretches, d.stored)
 	}
 	for k := range d.stretches {
-		addStretch(share, s, &d.stretches[k])
+		d.addStretch(share, p.source, &d.stretches[k])
 	}
 }
 
@@ -229,14 +273,13 @@ func (d *day) putHoles() {
 		}
 		return
 	}
-	d.listHoles(d.cohort, d.Span)
-	slots := model.Span{From: d.From / d.period, To: d.To / d.period}
+	d.listHoles()
 	for i, p := range d.picks {
 		c, limits := d.builders[p.share].slots(d.period), d.Sources[p.source].Limits
-		c.putHoles(d.listed.full(i, slots), slots.From, &fullGap, limits)
+		c.putHoles(d.listed.full(i, d.slots), d.slots.From, &fullGap, limits)
 		for _, h := range d.listed.others(i, d.Span) {
 			st := model.Stretch{Doubtful: true, Certain: h.Full(d.period)}
-			c.putHoles([]model.Span{{From: h.From / d.period, To: h.To / d.period}}, slots.From, &st, limits)
+			c.putHoles([]model.Span{{From: h.From / d.period, To: h.To / d.period}}, d.slots.From, &st, limits)
 		}
 	}
 }

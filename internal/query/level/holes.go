@@ -50,15 +50,15 @@ func (w *Worker) classify(picks []pick, r model.LevelReduction) []pick {
 // addPlainHoles adds the holes of a cohort of plain sources to the sums, and begins each one's count.
 func (w *Worker) addPlainHoles(shares []Share, picks []pick) {
 	picks = w.classify(picks, shares[0].LevelReduction)
-	span, list, classes := shares[0].Span, &w.list, w.classes
+	span, classes := shares[0].Span, w.classes
+	w.listed.begin(len(w.Sources), !shares[0].Additive())
 	w.inGaps, w.inTails = w.inGaps[:0], w.inTails[:0]
 	for i, p := range picks {
 		if i%tile.Lanes == 0 {
 			w.prefetch(picks[i:min(i+tile.Lanes, len(picks))], span)
 		}
 		s := &w.Sources[p.source]
-		list.Reset()
-		s.Timeline.List(list, &w.Counts[p.source], s.Period, s.Life, span)
+		list := w.listed.addPlain(p.source, s, &w.Counts[p.source], span)
 		w.inGaps.add(&w.panes, list.Full...)
 		for k := range list.Others {
 			switch h := &list.Others[k]; {
@@ -67,7 +67,7 @@ func (w *Worker) addPlainHoles(shares []Share, picks []pick) {
 			case h.Full(s.Period):
 				w.inGaps.addTime(&w.panes, h.Span())
 			default:
-				w.addHoleNow(&shares[p.share], &s.LevelSource, *h, 1)
+				w.addHoleNow(&shares[p.share], &s.LevelSource, *h, 1, true)
 			}
 		}
 		if c, sums := &classes[0], &w.sums[p.share]; c.end == i+1 {
@@ -110,6 +110,7 @@ func (w *Worker) addHoled(sums *paneSums, slots *[]int64, counts []paneCount, ki
 
 // addHoles adds the counts of any sources' holes to their shares, and begins each one's count.
 func (w *Worker) addHoles(shares []Share, picks []pick) {
+	w.listed.begin(len(w.Sources), true)
 	for some := range slices.Chunk(picks, tile.Lanes) {
 		w.prefetch(some, shares[0].Span)
 		for _, p := range some {
@@ -120,23 +121,36 @@ func (w *Worker) addHoles(shares []Share, picks []pick) {
 
 func (w *Worker) addHolesOf(shares []Share, p pick) {
 	s, share := &w.Sources[p.source], &shares[p.share]
-	holes, window := w.holesOf(p.source, s.Around(share.Span)), s.Window(share.Span)
+	holes, window := w.listed.add(p.source, s, share.Span).Others, s.Window(share.Span)
 	n := &w.Counts[p.source]
 	*n = model.Census{Counts: s.Absent(holes, window), Uncounted: [2]model.Span{share.Span}}
 	n.InTail += s.Unseen().Counts(s.Period, window).InTail
-	added := s.BySlot(holes)
-	for _, h := range added {
-		w.addHole(shares, p, h)
+	// An interval or a retraction changes what the holes hide together, but no figure.
+	together := s.Hold != 0 && !s.PlainIn(window)
+	if s.Hold == 0 { // each slot in doubt will count as a tail's, but for those of full gaps
+		n.Counts = model.Counts{Gaps: n.Gaps, Tails: n.Tails}
 	}
-	if s.Hold == 0 || s.Plain() {
+	for _, h := range s.BySlot(holes) {
+		w.addHole(shares, p, h, !together)
+		if s.Hold == 0 && h.Full(s.Period) {
+			c := h.Counts(s.Period, window)
+			n.Add(model.Counts{InGaps: c.InGaps, AtLeast: c.AtLeast, InTail: -c.InGaps})
+		}
+	}
+	if !together {
 		return
 	}
-	// An interval or a retraction changes what the holes hide together, but no figure.
+	first, end := 0, 0
 	share.EachTouched(holes, s.Reach(), func(bucket int, _ *model.Hole) {
 		window, c := s.Window(share.Bucket(bucket)), &share.Cells[bucket]
-		bySlot, amended := s.AbsentBySlot(added, window), s.Absent(holes, window)
-		c.Missing += amended.Missing() - bySlot.Missing()
-		c.InTail += amended.InTail - bySlot.InTail
+		for end < len(holes) && holes[end].From < window.To {
+			end++
+		}
+		for first < end && holes[first].To <= window.From {
+			first++
+		}
+		absent := s.Absent(holes[first:end], window)
+		c.Missing, c.InTail = c.Missing+absent.Missing(), c.InTail+absent.InTail
 	})
 }
 
@@ -149,25 +163,28 @@ func (w *Worker) holesOf(source int, window model.Span) []model.Hole {
 // shortHole is the most buckets that a hole may cover and not be worth sharing.
 const shortHole = 3
 
-// addHole adds a hole's counts to a share.
-func (w *Worker) addHole(shares []Share, p pick, h model.Hole) {
+// addHole adds a hole's counts to a share. What it hides is among those only if it is to count by itself.
+func (w *Worker) addHole(shares []Share, p pick, h model.Hole, byItself bool) {
 	s, share := &w.Sources[p.source], &shares[p.share]
-	in := h.Span().Intersect(s.Around(share.Span))
-	if in.Length() <= shortHole*share.Step || !h.IsTail() && !h.Full(s.Period) {
-		w.addHoleNow(share, &s.LevelSource, h, 1)
+	if h.Span().Intersect(share.Span).Length() <= shortHole*share.Step || !h.IsTail() && !h.Full(s.Period) {
+		w.addHoleNow(share, &s.LevelSource, h, 1, byItself)
 		return
 	}
+	in := h.Span().Intersect(s.Around(share.Span))
 	like := model.Hole{From: in.From, To: in.To}
 	if !h.IsTail() {
 		like.Count = in.Length() / s.Period
 	}
-	w.alike[likeness{p.share, s.within(s.Around(share.Span)), like}]++
+	w.alike[likeness{p.share, s.within(s.Around(share.Span)), like, byItself}]++
 }
 
 // addHoleNow adds a hole of n sources. If a reading stands for no more than its own slot, the hole's
 // bounds depend on nothing else, so an additive share gets them here, and not with the readings.
-func (w *Worker) addHoleNow(share *Share, s *model.LevelSource, h model.Hole, n int64) {
-	share.AddHole(s, &h, n)
+func (w *Worker) addHoleNow(share *Share, s *model.LevelSource, h model.Hole, n int64, byItself bool) {
+	share.AddHoled(s, &h, n)
+	if byItself && s.Hold != 0 {
+		share.AddMissing(s, &h, n)
+	}
 	if holesStandAlone(s, share) {
 		st := model.Stretch{Span: h.Span(), Doubtful: true, Certain: h.Full(s.Period)}
 		share.AddStretch(s, &st, n)
@@ -176,61 +193,4 @@ func (w *Worker) addHoleNow(share *Share, s *model.LevelSource, h model.Hole, n 
 
 func holesStandAlone(s *model.LevelSource, share *Share) bool {
 	return s.Hold == s.Period && share.Additive()
-}
-
-// listedHoles has the holes of a cohort for several days in a row. Finding a source's first takes
-// longer than to list a week of them.
-type listedHoles struct {
-	model.HoleList
-	to   int64
-	left []model.HoleList // of each source, those that no day has passed
-}
-
-// listedDays is how many days are listed at a time.
-const listedDays = 9
-
-// listHoles lists those of a cohort from a window on, unless it has them. Only plain sources get any Full gaps.
-func (w *Worker) listHoles(c *cohort, window model.Span) {
-	l := &w.listed
-	if window.To <= l.to {
-		return
-	}
-	window.To = min(max(window.To, window.From+listedDays*model.Day), w.panes.span().To)
-	l.Reset()
-	l.to, l.left = window.To, l.left[:0]
-	for _, p := range c.picks {
-		s, full, others := &w.Sources[p.source], len(l.Full), len(l.Others)
-		if c.kind == plain {
-			s.Timeline.List(&l.HoleList, new(model.Census), s.Period, s.Life, window)
-		} else {
-			l.Others = s.Holes(l.Others, s.Around(window))
-		}
-		l.left = append(l.left, model.HoleList{Full: l.Full[full:], Others: l.Others[others:]})
-	}
-}
-
-// others returns those of source i that touch a window. Windows begin and end in order.
-func (l *listedHoles) others(i int, window model.Span) []model.Hole {
-	holes, n := l.left[i].Others, 0
-	for len(holes) > 0 && holes[0].To <= window.From {
-		holes = holes[1:]
-	}
-	for n < len(holes) && holes[n].From < window.To {
-		n++
-	}
-	l.left[i].Others = holes
-	return holes[:n]
-}
-
-// full is others for the full gaps, and a window of slots.
-func (l *listedHoles) full(i int, slots model.Span) []model.Span {
-	gaps, n := l.left[i].Full, 0
-	for len(gaps) > 0 && gaps[0].To <= slots.From {
-		gaps = gaps[1:]
-	}
-	for n < len(gaps) && gaps[n].From < slots.To {
-		n++
-	}
-	l.left[i].Full = gaps[max(n-1, 0):]
-	return gaps[:n]
 }

@@ -8,12 +8,12 @@ func (d *day) addPages() error {
 	for column, share := range d.shareOf {
 		groups[column] = int(share)
 	}
-	d.slots.ResetSums(d.Span, d.period, groups, len(d.shares))
-	if err := d.Reader.AddSlots(&d.slots, d.first, d.first+len(groups)); err != nil {
+	d.pages.ResetSums(d.Span, d.period, groups, len(d.shares))
+	if err := d.Reader.AddSlots(&d.pages, d.first, d.first+len(groups)); err != nil {
 		return err
 	}
 	for i := range d.builders {
-		sums := &d.slots.Sums[i]
+		sums := &d.pages.Sums[i]
 		d.builders[i].slots(d.period).column(sure).AddSums(0, sums, 0, len(sums.Units))
 	}
 	return nil

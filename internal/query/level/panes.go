@@ -112,6 +112,7 @@ func (f *finder) reset(numbers []int64, from, to int64) {
 // after returns the index of the first number above n.
 func (f *finder) after(n int64) int {
 	i := int(f.hints[(n-f.from)>>(f.shift&63)])
+	i += int(uint64(f.numbers[i]-n-1) >> 63) // the usual step, without a branch
 	for f.numbers[i] <= n {
 		i++
 	}

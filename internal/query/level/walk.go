@@ -117,12 +117,16 @@ func (w *Worker) addSwept(p pick, share *Share, runs []model.Fact, window model.
 				st.Values = st.Values[1:]
 			}
 		}
-		addStretch(share, s, &st)
+		w.addStretch(share, p.source, &st)
 	}
 }
 
 // addStretch adds a stretch of a source to the cells, unless its hole has done that.
-func addStretch(share *Share, s *Source, st *model.Stretch) {
+func (w *Worker) addStretch(share *Share, source int, st *model.Stretch) {
+	s := &w.Sources[source]
+	if s.Hold == 0 && st.Doubtful {
+		w.Counts[source].InTail += st.Length() / s.Period
+	}
 	if added := st.Doubtful && holesStandAlone(&s.LevelSource, share); !added && !st.Empty() {
 		share.AddStretch(&s.LevelSource, st, 1)
 	}

@@ -16,6 +16,7 @@ const (
 	ByRuns                     // the head, and loose groups
 	ByChains                   // what lies between the chains of sources that are not plain
 	ByWalkedDays               // a source's day that nothing stored may stand for
+	ByListingAgain             // holes that are too many to keep
 	ByFolds                    // a figure for each source and pane
 	ByPages                    // the level in each slot, from files of an older format
 	ByWalk                     // reading by reading

@@ -27,8 +27,7 @@ type Worker struct {
 	Grow func(bytes int64) error
 	// Budget is for the percentiles of sources that are groups by themselves.
 	Budget Budget
-	// Counts has, for each source that has been added, what it has and may lack in the span of its share. Without a hold,
-	// it may lack more.
+	// Counts has, for each source that has been added, what it has and may lack in the span of its share.
 	Counts []model.Census
 
 	cohorts  []cohort
@@ -41,7 +40,6 @@ type Worker struct {
 	alone    []loner
 
 	holes           []model.Hole
-	list            model.HoleList
 	listed          listedHoles
 	classes         []class
 	classified      []pick
@@ -51,7 +49,7 @@ type Worker struct {
 	stretches []model.Stretch
 	even      evener
 	series    tile.Series
-	slots     tile.Slots
+	pages     tile.Slots
 	table     tile.Table
 	lanes     []shareLanes
 	folded    []float64 // the readings of each source
@@ -63,9 +61,10 @@ type pick struct{ source, share int }
 // likeness is a life, or a long hole, that many sources of a share may have in common, as when a site
 // is cut off. They are counted, and added to the buckets once.
 type likeness struct {
-	share  int
-	source model.LevelSource
-	hole   model.Hole // zero for a life
+	share    int
+	source   model.LevelSource
+	hole     model.Hole // zero for a life
+	byItself bool       // see [Worker.addHole]
 }
 
 // Add adds sources to shares that have the same buckets. shareOf gives the share of a source by its
@@ -92,7 +91,7 @@ func (w *Worker) Add(ctx context.Context, shares []Share, shareOf func(source in
 		if l.hole == (model.Hole{}) {
 			shares[l.share].AddLife(&l.source, n)
 		} else {
-			w.addHoleNow(&shares[l.share], &l.source, l.hole, n)
+			w.addHoleNow(&shares[l.share], &l.source, l.hole, n, l.byItself)
 		}
 	}
 	return nil

@@ -134,23 +134,10 @@ func (f *folder) addAmended(index, column int, row uint8, b *tile.Buckets) error
 func (s *scan) recountAmended(w *worker) {
 	for i := range w.sources {
 		src := &w.sources[i]
-		if src.Plain() {
+		if s.Level || src.Plain() {
 			continue
 		}
-		window := s.Span
-		var unseen int64
-		if s.Level {
-			level := &w.levels.Sources[i]
-			window = level.Window(window)
-			unseen = level.Unseen().Counts(src.Period, window).InTail
-		}
-		w.holes = src.Holes(w.holes[:0], window)
-		counts := src.Absent(w.holes, window)
-		if s.Level && src.Hold == 0 { // every slot without a standing reading is counted already
-			w.count(src).Tails = counts.Tails
-			continue
-		}
-		counts.InTail += unseen
-		src.counts, src.counted = counts, true
+		w.holes = src.Holes(w.holes[:0], s.Span)
+		src.counts, src.counted = src.Absent(w.holes, s.Span), true
 	}
 }

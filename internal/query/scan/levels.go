@@ -101,7 +101,7 @@ func (s *scan) runLevels(ctx context.Context, t *task, w *worker) error {
 	if err != nil || s.CellsOnly {
 		return err
 	}
-	if err := s.countLevels(w); err != nil {
+	if err := s.countLevels(ctx, w); err != nil {
 		return err
 	}
 	s.writeReports(w)
