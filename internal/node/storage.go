@@ -9,12 +9,11 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/internal/replica"
 	"github.com/lacuna-archive/lacuna/internal/store"
-	"github.com/lacuna-archive/lacuna/internal/store/dayfile"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
 func (n *Node) storeOptions() store.Options {
-	return store.Options{Format: n.format, Declare: n.declare, MayConvert: n.mayConvert}
+	return store.Options{Format: n.format, Cohorts: n.cohorts, MayConvert: n.mayConvert}
 }
 
 func (n *Node) format() int {
@@ -24,17 +23,11 @@ func (n *Node) format() int {
 	return 3
 }
 
-func (n *Node) declare(ids []model.SourceID, dst []dayfile.Declared) {
+func (n *Node) cohorts(ids []model.SourceID, dst []uint64) {
 	catalog := n.keeper.Current()
 	for i, id := range ids {
-		m := catalog.MachineByID(id.Machine())
-		if m == nil {
-			continue
-		}
-		dst[i].Cohort = 1 + uint64(m.Slice)
-		if s, declared := m.Source(id.Metric()); declared {
-			dst[i].Limits, _ = s.Limits(math.Inf(1), math.Inf(-1))
-			dst[i].Hold, dst[i].Known = s.Hold, true
+		if m := catalog.MachineByID(id.Machine()); m != nil {
+			dst[i] = 1 + uint64(m.Slice)
 		}
 	}
 }

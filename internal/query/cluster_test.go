@@ -20,7 +20,6 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/peer"
 	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/internal/store"
-	"github.com/lacuna-archive/lacuna/internal/store/dayfile"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -80,7 +79,7 @@ func newClusterOn(t testing.TB, nodes int, fs vfs.FS, dir string) *testCluster {
 	founding.Cluster.Features = placement.NewestFeatures
 	for shard := range c.change(founding).Shards {
 		s, err := store.Open(fs, fmt.Sprint(dir, "/", shard), store.Options{
-			Declare: c.tell, Format: func() int { return int(c.format.Load()) },
+			Cohorts: c.tell, Format: func() int { return int(c.format.Load()) },
 		})
 		must(t, err)
 		t.Cleanup(s.Close)
@@ -93,12 +92,12 @@ func newClusterOn(t testing.TB, nodes int, fs vfs.FS, dir string) *testCluster {
 	return c
 }
 
-// tell is [store.Options.Declare].
-func (c *testCluster) tell(ids []model.SourceID, dst []dayfile.Declared) {
+// tell is [store.Options.Cohorts].
+func (c *testCluster) tell(ids []model.SourceID, dst []uint64) {
 	snapshot := c.latest()
 	for i, id := range ids {
 		if m := snapshot.MachineByID(id.Machine()); m != nil {
-			dst[i].Cohort = uint64(m.Slice)<<8 + uint64(id)%max(c.scattered, 1)
+			dst[i] = uint64(m.Slice)<<8 + uint64(id)%max(c.scattered, 1)
 		}
 	}
 }

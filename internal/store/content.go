@@ -20,8 +20,8 @@ type content struct {
 	facts func(i int) (sourceDay, error)
 	// from reads the parts that they come from, if any.
 	from cursors
-	// declared is set for each source when the part is written.
-	declared []dayfile.Declared
+	// cohortOf is set for each source when the part is written.
+	cohortOf []uint64
 }
 
 // contentOf returns all that some parts of one day have of some sources. It gives up when goOn fails.
@@ -39,12 +39,12 @@ func contentOf(parts []*part, ids []model.SourceID, goOn func() error) *content 
 func (s *Shard) draft(c *content) draft {
 	return draft{c.day, func(to io.Writer) error {
 		defer c.from.rest()
-		c.declared = make([]dayfile.Declared, len(c.ids))
+		c.cohortOf = make([]uint64, len(c.ids))
 		if s.format() < NewestFormat {
 			return c.writePages(to)
 		}
-		if s.options.Declare != nil {
-			s.options.Declare(c.ids, c.declared)
+		if s.options.Cohorts != nil {
+			s.options.Cohorts(c.ids, c.cohortOf)
 		}
 		return c.writeGroups(to)
 	}}
@@ -53,7 +53,7 @@ func (s *Shard) draft(c *content) draft {
 // cohorts yields the places of each metric's sources in each cohort. The cursors rest after each.
 func (c *content) cohorts() iter.Seq[[]int] {
 	compare := func(i, j int) int {
-		return cmp.Or(cmp.Compare(c.ids[i].Metric(), c.ids[j].Metric()), cmp.Compare(c.declared[i].Cohort, c.declared[j].Cohort))
+		return cmp.Or(cmp.Compare(c.ids[i].Metric(), c.ids[j].Metric()), cmp.Compare(c.cohortOf[i], c.cohortOf[j]))
 	}
 	return func(yield func([]int) bool) {
 		order := make([]int, len(c.ids))
@@ -76,17 +76,16 @@ func (c *content) cohorts() iter.Seq[[]int] {
 func (c *content) writeGroups(to io.Writer) error {
 	w := dayfile.NewWriter(to, c.day*model.Day)
 	var ids []model.SourceID
-	var declared []dayfile.Declared
 	for places := range c.cohorts() {
-		ids, declared = ids[:0], declared[:0]
+		ids = ids[:0]
 		for _, i := range places {
-			ids, declared = append(ids, c.ids[i]), append(declared, c.declared[i])
+			ids = append(ids, c.ids[i])
 		}
 		var err error
 		if p, entries := c.groupsOf(ids); entries != nil {
 			err = copyGroups(w, p, entries)
 		} else {
-			err = w.AddCohort(ids, declared, func(k int) iter.Seq2[model.Fact, error] { return c.factsOf(places[k]) })
+			err = w.AddCohort(ids, func(k int) iter.Seq2[model.Fact, error] { return c.factsOf(places[k]) })
 		}
 		if err != nil {
 			return err

@@ -148,7 +148,7 @@ func (c *content) compare(written *part, goOn func() error) error {
 	if written.groups == nil {
 		return nil
 	}
-	return eachGroup(written.groups, func(g *dayfile.Group) error { return cmp.Or(goOn(), c.audit(g)) },
+	return eachGroup(written.groups, func(g *dayfile.Group) error { return cmp.Or(goOn(), g.Audit()) },
 		func(err error) error { return cmp.Or(goOn(), inResult(err)) })
 }
 
@@ -178,15 +178,6 @@ func (c *content) compareSource(i int, result cursors) error {
 		}
 	}
 	return nil
-}
-
-func (c *content) audit(g *dayfile.Group) error {
-	declared := make([]dayfile.Declared, g.Entry().Lanes())
-	for lane := range declared {
-		i, _ := slices.BinarySearch(c.ids, g.Entry().Source(lane))
-		declared[lane] = c.declared[i]
-	}
-	return g.Audit(declared)
 }
 
 func sameMark(a, b model.Fact) bool {

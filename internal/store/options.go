@@ -1,9 +1,6 @@
 package store
 
-import (
-	"github.com/lacuna-archive/lacuna/internal/store/dayfile"
-	"github.com/lacuna-archive/lacuna/model"
-)
+import "github.com/lacuna-archive/lacuna/model"
 
 // NewestFormat is the latest format of parts that this program writes.
 const NewestFormat = 3
@@ -12,8 +9,8 @@ const NewestFormat = 3
 type Options struct {
 	// Format returns that of new parts: 2 while any node may go back to a program that reads no later one.
 	Format func() int
-	// Declare sets dst[i] to what the catalog says of ids[i]. It leaves alone those that it does not know.
-	Declare func(ids []model.SourceID, dst []dayfile.Declared)
+	// Cohorts sets dst[i] to a number that ids[i] shares with the sources that are asked for together with it, if it knows one.
+	Cohorts func(ids []model.SourceID, dst []uint64)
 	// MayConvert tells whether the disk has room to convert files of so many bytes. Nil means yes.
 	MayConvert func(bytes int64) bool
 }

@@ -15,7 +15,6 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/base/facttest"
 	"github.com/lacuna-archive/lacuna/internal/base/vfs"
 	"github.com/lacuna-archive/lacuna/internal/store"
-	"github.com/lacuna-archive/lacuna/internal/store/dayfile"
 	"github.com/lacuna-archive/lacuna/internal/store/tile"
 	"github.com/lacuna-archive/lacuna/model"
 )
@@ -68,10 +67,9 @@ func newReplica(t testing.TB) *replica {
 func (r *replica) options() store.Options {
 	return store.Options{
 		Format: func() int { return cmp.Or(r.format, store.NewestFormat) },
-		Declare: func(ids []model.SourceID, dst []dayfile.Declared) {
+		Cohorts: func(ids []model.SourceID, dst []uint64) {
 			for i, id := range ids {
-				cohort := uint64(id.Machine() % 7 / 5)
-				dst[i] = dayfile.Declared{Cohort: cohort, Limits: model.Limits{Min: math.Inf(-1), Max: math.Inf(1)}, Known: true}
+				dst[i] = uint64(id.Machine() % 7 / 5)
 			}
 		},
 	}

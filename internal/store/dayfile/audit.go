@@ -13,27 +13,19 @@ import (
 )
 
 // Audit works out every stored figure of the group again from its facts, in other ways than the writer does, and fails
-// with [codec.ErrMalformed] if any differs. Declared has an item for each lane. The settled figures are audited only if
-// their digest is that of those declarations, since otherwise they serve no question.
-func (g *Group) Audit(declared []Declared) error {
+// with [codec.ErrMalformed] if any differs.
+func (g *Group) Audit() error {
 	h, err := g.Head()
 	if err != nil {
 		return err
 	}
 	a := audit{Group: g}
 	e := g.entry
-	var digest uint64
-	for lane := 0; lane < h.Lanes && len(declared) == h.Lanes; lane++ {
-		digest += Digest(e.Source(lane), declared[lane].Hold, declared[lane].Limits)
-	}
-	if e.IsSettled && digest == e.Digest && len(declared) == h.Lanes {
-		a.declared = declared
-	}
 	if e.Kind != Loose {
-		a.readChains()
+		a.present = make([]laneSet, h.Rows+1)
+		a.ok(a.Chains(func(lane int, chains []model.Chain) { a.chains[lane] = chains }))
 	}
 	if e.HasTotals {
-		a.slots = make([]Settled, model.Day/e.Period+1)
 		a.level.Reset(make([]float64, model.Day/e.Period))
 	}
 	for lane := 0; lane < h.Lanes && a.err == nil; lane++ {
@@ -44,8 +36,8 @@ func (g *Group) Audit(declared []Declared) error {
 	if e.HasTotals && a.err == nil {
 		a.totals()
 	}
-	if a.declared != nil && a.err == nil {
-		a.settled()
+	if e.Kind != Loose && a.err == nil {
+		a.presence()
 	}
 	return a.err
 }
@@ -53,10 +45,8 @@ func (g *Group) Audit(declared []Declared) error {
 // audit is what the facts of a group have given so far, and what is stored.
 type audit struct {
 	*Group
-	err      error
-	declared []Declared // if the settled figures are audited
+	err error
 
-	edges  []model.Chain
 	chains [MaxLanes][]model.Chain
 	stored []laneFigures // of a page, for the whole day and then for each block
 
@@ -66,8 +56,7 @@ type audit struct {
 	readings, bridge int64
 	hourly           [dayHours]int64
 	level            vector.Sums
-	slots            []Settled // how each differs from the one before, in what is added between chains
-	settling         settling
+	present          []laneSet // in each row, and after the last
 }
 
 // laneFigures is what a page has for a block.
@@ -90,13 +79,6 @@ func (a *audit) check(what string, right bool) {
 }
 
 func equal(a, b exact.Sum) bool { return a == b || !a.Less(b) && !b.Less(a) }
-
-func (a *audit) readChains() {
-	var err error
-	a.edges, err = a.Edges(nil)
-	a.ok(err)
-	a.ok(a.Chains(func(lane int, chains []model.Chain) { a.chains[lane] = chains }))
-}
 
 // read reads a lane's facts in a span, which is later than its last.
 func (a *audit) read(lane int, span model.Span) bool {
@@ -147,9 +129,8 @@ func (a *audit) beatenLane(lane int) {
 	if a.err != nil {
 		return
 	}
-	edge := chains[len(chains)-1]
-	edge.From, a.bridge = chains[0].From, max(a.bridge, bridge)
-	a.check("the edges", edge == a.edges[lane])
+	a.bridge = max(a.bridge, bridge)
+	a.addPresence(lane)
 	var sum exact.Sum
 	cut := cutter{runs: a.runs}
 	for block := range h.Blocks {
@@ -161,9 +142,6 @@ func (a *audit) beatenLane(lane int) {
 	a.figures(&a.stored[0], lane%PageLanes, a.values, sum)
 	if a.entry.HasTotals {
 		a.addChains()
-	}
-	if a.declared != nil {
-		a.addBetween(a.declared[lane].source(a.entry.Period), chains, edge.Span)
 	}
 }
 

@@ -3,7 +3,7 @@ package dayfile
 import (
 	"cmp"
 	"math"
-	"slices"
+	"math/bits"
 
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/base/vector"
@@ -56,34 +56,47 @@ func (a *audit) addLevels(first int, values []float64) {
 	a.level.AddUnits(first, values, a.head.Places)
 }
 
-// addBetween adds what lies outside a lane's chains, from the stretches of all its readings.
-func (a *audit) addBetween(source model.LevelSource, chains []model.Chain, span model.Span) {
-	day, s := a.Day(), &a.settling
-	add := func(span model.Span, each addition) {
-		if !span.Empty() {
-			a.slots[(span.From-day)/source.Period].change(&each, 1)
-			a.slots[(span.To-day)/source.Period].change(&each, -1)
+type laneSet = [MaxLanes / 64]uint64
+
+// addPresence notes the rows of a lane's readings.
+func (a *audit) addPresence(lane int) {
+	for i := range a.runs {
+		rows := a.present[(a.runs[i].Time-a.head.Start)/a.head.Width:][:a.runs[i].Len()]
+		for r := range rows {
+			rows[r][lane/64] |= 1 << (lane % 64)
 		}
 	}
-	a.check("each other", s.findHoles(a.runs, a.numbers.Marks, span) == nil)
-	a.check("the holds", source.Bridges(a.entry.Bridge))
+}
+
+func (a *audit) presence() {
+	p, err := a.Presence()
+	a.check("the rows of the presence", !a.ok(err) || p.Grid == a.head.Grid)
 	if a.err != nil {
 		return
 	}
-	add(model.Span{From: day, To: span.From}, tailAddition(source.Limits))
-	add(model.Span{From: span.To, To: day + model.Day}, tailAddition(source.Limits))
-	for i := range s.holes {
-		add(s.holes[i].Span().Intersect(span), holeAddition(s.holes[i].Full(source.Period)))
+	var earliest, latest [MaxLanes]int32
+	p.Phases(&earliest, &latest)
+	for lane := range a.head.Lanes {
+		page := &a.head.Pages[lane/PageLanes]
+		a.check("the phases", earliest[lane] == laneOf(page.Phase, lane) && latest[lane]-earliest[lane] == laneOf(page.Reach, lane))
 	}
-	s.stretches = source.Stretches(s.stretches[:0], a.runs, s.holes, new(model.Amendments), span)
-	for i := range s.stretches {
-		st := &s.stretches[i]
-		for chains[0].To <= st.From {
-			chains = chains[1:]
+	var readings int64
+	var now laneSet
+	for k := range p.Chunks {
+		before, present, flips := p.Chunk(k)
+		a.check("a chunk of the presence", before == readings && present == now)
+		for r, want := range a.present[k*ChunkRows : min((k+1)*ChunkRows, len(a.present))] {
+			for ; len(flips) > 0 && int(le.Uint16(flips)/flipRow) == r; flips = flips[2:] {
+				word, bit := &now[flips[0]/64], flips[0]%64
+				*word ^= 1 << bit
+				a.check("a flip", *word>>bit&1 == uint64(flips[1]&1))
+			}
+			a.check("the flips", now == want)
+			for _, word := range want {
+				readings += int64(bits.OnesCount64(word))
+			}
 		}
-		if st.From < chains[0].From {
-			add(st.Span, additionOf(st, source.Limits))
-		}
+		a.check("the number of flips", len(flips) == 0)
 	}
 }
 
@@ -110,35 +123,4 @@ func (a *audit) totals() {
 		a.check("the hours", hour.Readings == a.hourly[i] && equal(hour.Area, area))
 	}
 	a.check("the day's area", equal(areas[n], before) && equal(a.entry.Area(), before))
-}
-
-func (a *audit) settled() {
-	var stored, want [dayHours]Settled
-	if !a.ok(a.Settled(&stored)) {
-		return
-	}
-	var now Settled
-	hourSlots := len(a.level.Units) / dayHours
-	for slot := range a.level.Units {
-		for i := range now.Added {
-			now.Added[i] = now.Added[i].Add(a.slots[slot].Added[i])
-		}
-		for i, count := range now.counts() {
-			*count += *a.slots[slot].counts()[i]
-		}
-		level := a.level.At(slot)
-		want[slot/hourSlots].pass(&now, 1, level, level, slot%hourSlots == 0)
-	}
-	for i := range want {
-		a.check("the settled hours", stored[i].equal(&want[i]))
-	}
-	day := dayOf(&want)
-	a.entry.Day(&now)
-	a.check("the settled day", now.equal(&day))
-}
-
-func (s *Settled) equal(o *Settled) bool {
-	sums, others := s.sums(), o.sums()
-	return slices.EqualFunc(sums[:], others[:], func(a, b *exact.Sum) bool { return equal(*a, *b) }) &&
-		s.NoLower == o.NoLower && s.NoUpper == o.NoUpper && s.InHoles == o.InHoles && s.InFullGaps == o.InFullGaps
 }

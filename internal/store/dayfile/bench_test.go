@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -57,8 +56,7 @@ func scrapedCounters(b *testing.B, run func(*testing.B, []cohort, int)) {
 		r, readings := rand.New(rand.NewPCG(1, 2)), 0
 		var first cohort
 		for id := range model.SourceID(200) {
-			declared := Declared{Hold: 25_000, Limits: model.Limits{Max: math.Inf(1)}, Known: true}
-			first.add(id, declared, inDay(scraped(r, id, 5000, 15_000, 40, someDay, 5760, 3000), someDay))
+			first.add(id, inDay(scraped(r, id, 5000, 15_000, 40, someDay, 5760, 3000), someDay))
 		}
 		var cohorts []cohort
 		for metric, rate := range []int64{0, 3, 1500, 100_000, 1 << 30} {
@@ -110,8 +108,8 @@ func weigh(b *testing.B, cohorts []cohort, readings int) {
 		h, err := g.Head()
 		must(b, err)
 		sizes["heads"] += g.entry.head.size
-		begins := []Record{HoursRecord, SettledRecord, EdgesRecord, ChainsRecord, TotalsRecord, h.figures, h.readings, h.jitter, h.numbers, h.records}
-		for i, name := range []string{"hours", "settled", "edges", "chains", "totals", "figures", "readings", "jitter", "numbers"} {
+		begins := []Record{HoursRecord, PresenceRecord, TotalsRecord, ChainsRecord, h.figures, h.readings, h.jitter, h.numbers, h.records}
+		for i, name := range []string{"hours", "presence", "totals", "chains", "figures", "readings", "jitter", "numbers"} {
 			if g.entry.Kind != Loose {
 				sizes[name] += g.endOf(begins[i+1]-1) - g.endOf(begins[i]-1)
 			}
@@ -153,11 +151,9 @@ func (f *countedFile) ReadAt(b []byte, at int64) (int, error) {
 func uses() map[string]func(*Group) error {
 	var (
 		hours      [dayHours]Hour
-		settled    [dayHours]Settled
 		areas      [dayHours]exact.Sum
 		slots      [dayHours]int
 		levels     vector.Sums
-		edges      []model.Chain
 		runs, none []model.Fact
 	)
 	for i := range slots {
@@ -169,14 +165,12 @@ func uses() map[string]func(*Group) error {
 		return err
 	}
 	return map[string]func(*Group) error{
-		"head":    func(g *Group) error { _, err := g.Head(); return err },
-		"hours":   func(g *Group) error { return g.Hours(&hours) },
-		"settled": func(g *Group) error { return g.Settled(&settled) },
-		"day":     func(g *Group) error { g.Entry().Day(&settled[0]); return nil },
-		"edges":   func(g *Group) (err error) { edges, err = g.Edges(edges[:0]); return err },
-		"slots":   func(g *Group) error { _, _, _, err := g.ChainSlots(); return err },
-		"chains":  func(g *Group) error { return g.Chains(func(int, []model.Chain) {}) },
-		"areas":   func(g *Group) error { return g.AreasBefore(areas[:], slots[:]) },
+		"head":     func(g *Group) error { _, err := g.Head(); return err },
+		"hours":    func(g *Group) error { return g.Hours(&hours) },
+		"presence": func(g *Group) error { _, err := g.Presence(); return err },
+		"slots":    func(g *Group) error { _, _, _, err := g.ChainSlots(); return err },
+		"chains":   func(g *Group) error { return g.Chains(func(int, []model.Chain) {}) },
+		"areas":    func(g *Group) error { return g.AreasBefore(areas[:], slots[:]) },
 		"levels": func(g *Group) error {
 			clear(levels.Units)
 			levels.Reset(levels.Units)
@@ -234,7 +228,7 @@ func BenchmarkAudit(b *testing.B) {
 			cohorts, readings := simulated(b, *machines/4, wholeDay, metric)
 			part := written(b, someDay, cohorts...)
 			for b.Loop() {
-				must(b, eachGroup(part, someDay, func(g *Group) error { return g.Audit(declaredOf(cohorts, g.entry)) }))
+				must(b, eachGroup(part, someDay, func(g *Group) error { return g.Audit() }))
 			}
 			perUnit(b, readings, "ns/reading")
 		})

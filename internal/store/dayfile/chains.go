@@ -1,8 +1,6 @@
 package dayfile
 
 import (
-	"slices"
-
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
 	"github.com/lacuna-archive/lacuna/model"
@@ -22,32 +20,23 @@ type chainLists struct {
 // firstSlot returns the beginning of the slot in which a day begins. Slots of the day are counted from it.
 func firstSlot(day, period int64) int64 { return model.Floor(day, period) }
 
-// appendChains appends some chains of a day. Their number is not recorded.
-func (d *draft) appendChains(dst []byte, chains []model.Chain) []byte {
-	n, period := len(chains), d.entry.Period
-	d.ints, d.floats = buffers.Sized(d.ints, 2*n), buffers.Sized(d.floats, n)
-	origin := firstSlot(d.day, period)
-	for i, c := range chains {
-		d.ints[i], d.ints[n+i], d.floats[i] = (c.From-origin)/period, c.Length()/period, c.Last
-	}
-	return codec.AppendValues(codec.AppendList(codec.AppendList(dst, d.ints[:n]), d.ints[n:]), d.floats)
-}
-
-// writeChains writes the records of edges and of chains.
 func (d *draft) writeChains() {
-	d.chains = d.chains[:0]
-	for _, l := range d.lanes {
-		d.chains = append(d.chains, model.Chain{Span: l.span(), Last: l.values[len(l.values)-1]})
-	}
-	d.out = d.appendChains(d.out, d.chains)
-	d.seal()
-
 	var counts [MaxLanes]int64
-	d.chains = d.chains[:0]
+	n, period := 0, d.entry.Period
 	for i, l := range d.lanes {
-		d.chains, counts[i] = append(d.chains, l.chains...), int64(len(l.chains))
+		n, counts[i] = n+len(l.chains), int64(len(l.chains))
 	}
-	d.out = d.appendChains(codec.AppendList(d.out, counts[:len(d.lanes)]), d.chains)
+	d.ints, d.floats = buffers.Sized(d.ints, 2*n), d.floats[:0]
+	firsts, slots, origin := d.ints[:0], d.ints[n:n], firstSlot(d.day, period)
+	for _, l := range d.lanes {
+		for _, c := range l.chains {
+			firsts, slots, d.floats = append(firsts, (c.From-origin)/period), append(slots, c.Length()/period), append(d.floats, c.Last)
+		}
+	}
+	for _, list := range [...][]int64{counts[:len(d.lanes)], firsts, slots} {
+		d.out = codec.AppendList(d.out, list)
+	}
+	d.out = codec.AppendValues(d.out, d.floats)
 	d.seal()
 }
 
@@ -66,34 +55,6 @@ func (g *Group) readSpans(r *codec.Reader, room []int64, n int) []int64 {
 		r.Fail()
 	}
 	return room
-}
-
-// readLasts reads the last values of the chains that have some spans, and appends those chains.
-func (g *Group) readLasts(dst []model.Chain, r *codec.Reader, spans []int64) ([]model.Chain, error) {
-	n, period := len(spans)/2, g.entry.Period
-	g.room.lasts = r.Values(g.room.lasts[:0], n)
-	if r.Err() != nil {
-		return dst, g.malformed()
-	}
-	origin := firstSlot(g.file.day, period)
-	dst = slices.Grow(dst, n)[:len(dst)+n]
-	for i, last := range g.room.lasts {
-		c := &dst[len(dst)-n+i]
-		c.From = origin + spans[i]*period
-		c.To, c.Last = c.From+spans[n+i]*period, last
-	}
-	return dst, nil
-}
-
-// Edges appends, for each lane of rows or columns, the slots from its first reading to its last, and its last value.
-func (g *Group) Edges(dst []model.Chain) ([]model.Chain, error) {
-	b, err := g.Bytes(EdgesRecord)
-	if err != nil {
-		return dst, err
-	}
-	r := codec.Reader{B: b}
-	g.room.ints = g.readSpans(&r, g.room.ints, g.entry.Lanes())
-	return g.readLasts(dst, &r, g.room.ints)
 }
 
 // readCounts reads a list of counts, and sets each of begins to the sum of those before. That is at most some limit.
@@ -143,14 +104,25 @@ func inOrder(firsts, slots, begins []int64) bool {
 
 // Chains gives the chains of each lane of rows or columns, in time order. They last until the next call.
 func (g *Group) Chains(visit func(lane int, chains []model.Chain)) error {
-	c, err := &g.chains, g.readChains()
-	if err == nil {
-		g.room.chains, err = g.readLasts(g.room.chains[:0], &codec.Reader{B: c.lasts}, c.spans)
+	begins, firsts, slots, err := g.ChainSlots()
+	if err != nil {
+		return err
 	}
-	for lane := 0; err == nil && lane < g.entry.Lanes(); lane++ {
-		visit(lane, slices.Clip(g.room.chains[c.begins[lane]:c.begins[lane+1]]))
+	r, room, period := codec.Reader{B: g.chains.lasts}, &g.room, g.entry.Period
+	room.lasts, room.chains = r.Values(room.lasts[:0], len(firsts)), buffers.Sized(room.chains, len(firsts))
+	if r.Err() != nil {
+		return g.malformed()
 	}
-	return err
+	origin := firstSlot(g.file.day, period)
+	for i, last := range room.lasts {
+		c := &room.chains[i]
+		c.From = origin + firsts[i]*period
+		c.To, c.Last = c.From+slots[i]*period, last
+	}
+	for lane, end := range begins[1:] {
+		visit(lane, room.chains[begins[lane]:end:end])
+	}
+	return nil
 }
 
 // ChainSlots is Chains without the values. Those of a lane are from begins[lane] to before begins[lane+1]. Each has a

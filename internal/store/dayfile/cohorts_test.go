@@ -19,13 +19,12 @@ const someDay = 20_000 * model.Day
 
 // cohort is sources of one metric, with the facts of each.
 type cohort struct {
-	ids      []model.SourceID
-	declared []Declared
-	facts    [][]model.Fact
+	ids   []model.SourceID
+	facts [][]model.Fact
 }
 
-func (c *cohort) add(id model.SourceID, declared Declared, facts []model.Fact) {
-	c.ids, c.declared, c.facts = append(c.ids, id), append(c.declared, declared), append(c.facts, facts)
+func (c *cohort) add(id model.SourceID, facts []model.Fact) {
+	c.ids, c.facts = append(c.ids, id), append(c.facts, facts)
 }
 
 func (c *cohort) each(i int) iter.Seq2[model.Fact, error] {
@@ -49,7 +48,7 @@ func writeTo(t testing.TB, to io.Writer, day int64, cohorts []cohort) int64 {
 	w := NewWriter(to, day)
 	for i := range cohorts {
 		c := &cohorts[i]
-		must(t, w.AddCohort(c.ids, c.declared, c.each))
+		must(t, w.AddCohort(c.ids, c.each))
 	}
 	size, err := w.Close()
 	must(t, err)
@@ -174,7 +173,7 @@ func randomCohort(r *rand.Rand, metric uint32, day int64, readings int) (c cohor
 	lanes = min(lanes, 1+readings/8)
 	n := min(1+r.IntN(readings/lanes), int(model.Day/interval)+2)
 	start := max(day-2*interval+pick(r, 0, r.Int64N(model.Day), model.Day-int64(n/2)*interval), 0)
-	hold, values, calm := pick(r, 0, period, 2*interval, 2*interval, 10*interval), valueMaker(r), pick(r, 3, 40, 40, 3000)
+	values, calm := valueMaker(r), pick(r, 3, 40, 40, 3000)
 	machine, strays := pick(r, 0, 1000, uint32(math.MaxUint32-3*lanes)), pick(r, 4, 50, math.MaxInt)
 	for range lanes {
 		machine += pick(r, uint32(1), 1, 1, 3)
@@ -190,11 +189,7 @@ func randomCohort(r *rand.Rand, metric uint32, day int64, readings int) (c cohor
 		if r.IntN(strays) == 0 {
 			history = append(history, model.Fact{Source: id, Kind: model.End, Period: period, Step: period, Seq: 1, Time: model.Floor(day+model.Day-1, period)})
 		}
-		limits := model.Limits{Min: pick(r, 0, 0, 2, -0.1, math.Inf(-1)), Max: pick(r, 64, 64, math.Pi, 1e15)}
-		if r.IntN(strays) == 0 {
-			limits.Max = math.Inf(1)
-		}
-		c.add(id, Declared{Hold: hold, Limits: limits, Known: true}, inDay(history, day))
+		c.add(id, inDay(history, day))
 	}
 	return c
 }
@@ -209,7 +204,7 @@ func (c *cohort) twin(r *rand.Rand, metric uint32) (other cohort) {
 		}
 		values(facts)
 		if r.IntN(8) > 0 {
-			other.add(id, c.declared[i], facts)
+			other.add(id, facts)
 		}
 	}
 	return other
@@ -237,11 +232,10 @@ func simulated(t testing.TB, machines int, span model.Span, metrics ...sim.Metri
 }
 
 func (c *cohort) addSimulated(id model.SourceID, src sim.Source, span model.Span) (readings int) {
-	period, declared := sim.Period, Declared{Hold: sim.Period, Known: true}
+	period := sim.Period
 	if src.Metric == sim.RelayedJobs {
-		period, declared.Hold = 5000, 45_000
+		period = 5000
 	}
-	declared.Limits.Min, declared.Limits.Max = src.Limits()
 	var facts []model.Fact
 	for _, s := range src.AppendSpans(nil, span.From/sim.Period, span.To/sim.Period) {
 		run := model.Fact{Source: id, Period: period, Step: sim.Period, Epoch: s.Epoch, Seq: s.Seq, Time: src.Time(s.Slot)}
@@ -253,6 +247,6 @@ func (c *cohort) addSimulated(id model.SourceID, src sim.Source, span model.Span
 			facts, readings = append(facts, run), readings+run.Len()
 		}
 	}
-	c.add(id, declared, facts)
+	c.add(id, facts)
 	return readings
 }

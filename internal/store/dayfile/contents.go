@@ -9,11 +9,8 @@ import (
 	"github.com/lacuna-archive/lacuna/model/exact"
 )
 
-// An entry's flags.
-const (
-	flagTotals = 1 << iota
-	flagSettled
-)
+// flagTotals is the only one of an entry's flags.
+const flagTotals = 1
 
 // membersOf takes four bytes for each machine.
 func membersOf(words []byte) Members { return Members{unique.Make(string(words))} }
@@ -52,28 +49,21 @@ func (e *Entry) append(dst []byte) []byte {
 	if e.HasTotals {
 		flags |= flagTotals
 	}
-	if e.IsSettled {
-		flags |= flagSettled
-	}
 	dst = appendUvarints(append(dst, byte(e.Kind), flags), e.Period, e.Bridge, e.Readings, e.body.size, e.head.size)
 	dst = e.Members.append(dst)
 	for i := 0; i < len(e.ends) && e.Kind != Loose; i++ {
 		dst = appendUvarints(dst, int(e.ends[i]))
 	}
-	if e.IsSettled {
-		dst = le.AppendUint64(dst, e.Digest)
-	}
 	if e.HasTotals {
-		dst = codec.AppendSized(dst, e.day)
+		dst = e.area.Append(dst)
 	}
 	return dst
 }
 
-// read reads all but the entry's metric and its places in the file. It keeps some of the reader's bytes.
+// read reads all but the entry's metric and its places in the file.
 func (e *Entry) read(r *codec.Reader) {
 	e.Kind = Kind(r.Int(int(Loose)))
-	flags := r.Int(flagTotals | flagSettled)
-	e.HasTotals, e.IsSettled = flags&flagTotals != 0, flags&flagSettled != 0
+	e.HasTotals = r.Int(flagTotals) == flagTotals
 	for _, n := range [...]*int64{&e.Period, &e.Bridge, &e.Readings, &e.body.size, &e.head.size} {
 		*n = int64(r.Int(model.MaxTime))
 	}
@@ -81,35 +71,13 @@ func (e *Entry) read(r *codec.Reader) {
 	for i := 0; i < len(e.ends) && e.Kind != Loose; i++ {
 		e.ends[i] = uint32(r.Int(math.MaxUint32))
 	}
-	if e.IsSettled {
-		e.Digest = r.Uint64()
-	}
 	if e.HasTotals {
-		e.day = r.Sized()
+		e.area = readSum(r)
 	}
-	if !e.sound() {
+	if e.Period == 0 || e.HasTotals && (e.Kind == Loose || !suitsTotals(e.Period)) {
 		r.Fail()
 	}
 }
 
-func (e *Entry) sound() bool {
-	if !e.HasTotals {
-		return e.Period > 0 && !e.IsSettled
-	}
-	r := codec.Reader{B: e.day}
-	readSum(&r)
-	if e.IsSettled {
-		new(Settled).read(&r)
-	}
-	return r.Err() == nil && e.Kind != Loose && suitsTotals(e.Period)
-}
-
 // Area returns the area of the group's chains in the day, if it has totals.
-func (e *Entry) Area() exact.Sum { return readSum(&codec.Reader{B: e.day}) }
-
-// Day gives the settled figures of the whole day, if the group is settled.
-func (e *Entry) Day(dst *Settled) {
-	r := codec.Reader{B: e.day}
-	readSum(&r)
-	dst.read(&r)
-}
+func (e *Entry) Area() exact.Sum { return e.area }

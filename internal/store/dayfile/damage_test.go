@@ -27,8 +27,7 @@ func everySort() (cohorts []cohort) {
 					f.Values[i] = value(i)
 				}
 			}
-			limits := model.Limits{Min: -1, Max: pick(r, 100, 0.5, 100, math.Inf(1))}
-			c.add(id, Declared{Hold: 2 * interval, Limits: limits, Known: true}, inDay(history, someDay))
+			c.add(id, inDay(history, someDay))
 		}
 		cohorts = append(cohorts, c)
 	}
@@ -41,18 +40,6 @@ func everySort() (cohorts []cohort) {
 	add(5, 60_000, 60_000, 0, 30, func(int) float64 { return float64(r.IntN(40_000)) })
 	add(5, 1, 7, 3, 30, func(i int) float64 { return float64(i) })
 	return cohorts
-}
-
-// declaredOf returns what some cohorts declare of a group's lanes.
-func declaredOf(cohorts []cohort, e *Entry) (declared []Declared) {
-	for _, c := range cohorts {
-		for i, id := range c.ids {
-			if _, found := e.Lane(id); found {
-				declared = append(declared, c.declared[i])
-			}
-		}
-	}
-	return declared
 }
 
 // bounds returns where the records of a part begin and end, apart from its index. Each belongs to a group, or to a metric.
@@ -114,16 +101,15 @@ func TestVerifyingFindsAnyFlippedByte(t *testing.T) {
 // An audit reads each record as questions do, so none of those ways may pass over a wrong checksum.
 func TestEveryReadChecksItsRecord(t *testing.T) {
 	t.Parallel()
-	cohorts := everySort()
-	part := written(t, someDay, cohorts...)
+	part := written(t, someDay, everySort()...)
 	records, owners := bounds(t, part)
 	var g Group
 	for i, x := range records {
 		for _, at := range []int64{x.at, x.at + x.size/2, x.end() - 1} {
 			part[at] ^= 4
 			err := onGroup(&g, part, owners[i], func(g *Group) error {
-				_ = g.Audit(declaredOf(cohorts, g.entry)) // a second try must fail too
-				return g.Audit(declaredOf(cohorts, g.entry))
+				_ = g.Audit() // a second try must fail too
+				return g.Audit()
 			})
 			if !errors.Is(err, codec.ErrChecksum) {
 				t.Fatalf("damage to byte %d gives %v", at, err)
@@ -159,10 +145,9 @@ func TryMalformed(t *testing.T, use func(*Group) error) {
 
 func TestMalformedRecordsNeverPanic(t *testing.T) {
 	t.Parallel()
-	cohorts := everySort()
 	TryMalformed(t, func(g *Group) error {
 		e := g.Entry()
-		errs := []error{g.Verify(), g.Audit(declaredOf(cohorts, e))}
+		errs := []error{g.Verify(), g.Audit()}
 		for lane := 0; lane < e.Lanes(); lane += 4 {
 			span := model.Span{From: someDay + 20*model.Hour + 50, To: someDay + 21*model.Hour + 77}
 			runs, _, err := g.Facts(nil, nil, lane, span)
@@ -181,13 +166,12 @@ func TestMalformedRecordsNeverPanic(t *testing.T) {
 // Each change here leaves a group readable, with its facts as they were, but with some figure wrong.
 func TestAnAuditFindsAWrongFigure(t *testing.T) {
 	t.Parallel()
-	cohorts := everySort()
-	part := written(t, someDay, cohorts...)
+	part := written(t, someDay, everySort()...)
 	must(t, eachGroup(slices.Clone(part), someDay, func(g *Group) error {
 		h, err := g.Head()
 		must(t, err)
-		derived := []Record{HoursRecord, SettledRecord, EdgesRecord}
-		for r := TotalsRecord; r < h.readings; r++ {
+		derived := []Record{HoursRecord, PresenceRecord, TotalsRecord}
+		for r := levelRecords; r < h.readings; r++ {
 			derived = append(derived, r)
 		}
 		if g.entry.Kind == Rows {
@@ -201,7 +185,7 @@ func TestAnAuditFindsAWrongFigure(t *testing.T) {
 				for range 2 {
 					record[at] ^= 1
 					sealed(record[:len(record)-crcSize], 0)
-					err = onGroup(new(Group), part, g.entry, func(g *Group) error { return g.Audit(declaredOf(cohorts, g.entry)) })
+					err = onGroup(new(Group), part, g.entry, func(g *Group) error { return g.Audit() })
 					found = found || err != nil && strings.Contains(err.Error(), "do not agree")
 				}
 				must(t, err)
@@ -240,8 +224,7 @@ func (f *failing) ReadAt(b []byte, at int64) (int, error) {
 
 func TestARefusedReadIsNoDamageAndMayBeTriedAgain(t *testing.T) {
 	t.Parallel()
-	cohorts := everySort()
-	part := written(t, someDay, cohorts...)
+	part := written(t, someDay, everySort()...)
 	for passed, refused := 0, true; refused; passed++ {
 		disk := &failing{bytes.NewReader(part), passed}
 		refused = false
@@ -260,7 +243,7 @@ func TestARefusedReadIsNoDamageAndMayBeTriedAgain(t *testing.T) {
 			twice(func() (err error) { entries, err = f.Contents(metric); return err })
 			for i := range entries {
 				g.Open(f, &entries[i])
-				twice(func() error { return g.Audit(declaredOf(cohorts, g.entry)) })
+				twice(func() error { return g.Audit() })
 			}
 		}
 		if refused != (disk.left < 0) {

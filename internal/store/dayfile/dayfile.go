@@ -4,9 +4,6 @@ package dayfile
 
 import (
 	"encoding/binary"
-	"math"
-
-	"github.com/zeebo/xxh3"
 
 	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/model"
@@ -36,33 +33,8 @@ const (
 
 var le = binary.LittleEndian
 
-// Declared is what the catalog says of a source.
-type Declared struct {
-	Cohort uint64
-	Hold   int64
-	Limits model.Limits
-	Known  bool // if not, the group is not settled
-}
-
-// Digest returns a lane's term of [Entry.Digest], which is the wrapping sum of those of all lanes.
-func Digest(id model.SourceID, hold int64, limits model.Limits) uint64 {
-	var b [32]byte
-	for i, word := range [...]uint64{uint64(id), uint64(hold), math.Float64bits(limits.Min), math.Float64bits(limits.Max)} {
-		le.PutUint64(b[8*i:], word)
-	}
-	return xxh3.Hash(b[:])
-}
-
 // Hour is what a group's chains have in an hour. An area is value × slots.
 type Hour struct {
 	Readings int64
 	Area     exact.Sum
-}
-
-// Settled is what rests on declarations in an hour or a day. The arrays are for observed, lower and upper.
-type Settled struct {
-	// Added is the areas between chains, without infinite limits. Least and Greatest are of the whole level.
-	Added, Least, Greatest [3]exact.Sum
-	// These count slots of single lanes.
-	NoLower, NoUpper, InHoles, InFullGaps int64
 }

@@ -21,28 +21,26 @@ var seeds = flag.Int("seeds", 200, "how many random parts to try")
 
 // checkPart compares a part with what was written, and audits it. It counts the sorts of group in seen.
 func checkPart(t *testing.T, r *rand.Rand, part []byte, day int64, cohorts []cohort, seen map[string]int) {
-	facts, declared := map[model.SourceID][]model.Fact{}, map[model.SourceID]Declared{}
+	facts := map[model.SourceID][]model.Fact{}
 	for _, c := range cohorts {
 		for i, id := range c.ids {
 			if len(c.facts[i]) > 0 {
-				facts[id], declared[id] = c.facts[i], c.declared[i]
+				facts[id] = c.facts[i]
 			}
 		}
 	}
 	must(t, eachGroup(part, day, func(g *Group) error {
 		e := g.Entry()
-		var own []Declared
 		for lane := range e.Lanes() {
 			id := e.Source(lane)
 			if found, ok := e.Lane(id); !ok || found != lane || facts[id] == nil {
 				t.Fatalf("lane %d has source %d, which was not written or is out of place", lane, id)
 			}
 			checkLane(t, r, g, lane, facts[id])
-			own = append(own, declared[id])
 			delete(facts, id)
 		}
-		seen[fmt.Sprint("kind ", e.Kind, " totals ", e.HasTotals, " settled ", e.IsSettled, " bridged ", e.Bridge > 1)]++
-		return cmp.Or(g.Audit(own), g.Verify())
+		seen[fmt.Sprint("kind ", e.Kind, " totals ", e.HasTotals, " bridged ", e.Bridge > 1)]++
+		return cmp.Or(g.Audit(), g.Verify())
 	}))
 	if len(facts) > 0 {
 		t.Fatalf("%d sources are lost", len(facts))
@@ -98,7 +96,7 @@ func TestRandomPartsComeBack(t *testing.T) {
 	for seed := 0; seed < *seeds && !t.Failed(); seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { tryRandomPart(t, uint64(seed), seen) })
 	}
-	if len(seen) != 13 {
+	if len(seen) != 9 {
 		t.Fatalf("some sort of group never came up: %v", seen)
 	}
 }
@@ -115,7 +113,7 @@ func TestALaneTooLongForAnyBeatIsStreamed(t *testing.T) {
 		id := model.NewSourceID(3, uint32(machine))
 		history := scraped(r, id, 1, 20, int64(machine), someDay, n, pick(r, 30, 4*mostRows))
 		facttest.Walk(r, history, 8)
-		c.add(id, Declared{}, history)
+		c.add(id, history)
 	}
 	seen := map[string]int{}
 	checkPart(t, r, written(t, someDay, c), someDay, []cohort{c}, seen)

@@ -32,20 +32,19 @@ type draft struct {
 	// phase and reach have a number for each lane. Those of figures lie by block, then by lane.
 	phase, reach [MaxLanes]int32
 	figures      [figureCount][]int32
+	planes       []byte // of the lanes' jitter
 	// begins has, for each lane and then for each block and the end, how many readings come before.
 	begins []int32
 
-	rows     rowsRoom
-	levels   levels
-	settling settling
+	rows   rowsRoom
+	levels levels
 
 	// Any step may use these.
-	numbers, planes, bytes []byte
-	ints                   []int64
-	offsets                []int32
-	floats                 []float64
-	sums                   []exact.Sum
-	chains                 []model.Chain
+	numbers, bytes []byte
+	ints           []int64
+	offsets        []int32
+	floats         []float64
+	sums           []exact.Sum
 }
 
 // begin begins a group.
@@ -100,6 +99,7 @@ func (d *draft) write(kind Kind, lanes []*lane) *Entry {
 		return d.finish()
 	}
 	span := d.placeRows()
+	d.findJitter()
 	d.writeLevels(span)
 	if kind == Rows {
 		d.writeRows()
@@ -199,7 +199,7 @@ func (d *draft) sealNumbers(steps, begins []int64) {
 // writeHead writes the head of rows or columns, up to the places of the records.
 func (d *draft) writeHead() {
 	h := &d.head
-	d.heads = appendUvarints(binary.AppendVarint(appendUvarints(d.heads, h.Width), h.Start-d.day), h.Rows)
+	d.heads = h.append(d.heads, d.day)
 	if d.entry.Kind == Rows {
 		d.heads = d.scale.append(d.heads)
 		for _, step := range h.Steps {

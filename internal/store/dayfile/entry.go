@@ -5,6 +5,7 @@ import (
 	"unique"
 
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/model/exact"
 )
 
 // Kind tells how a group keeps its readings.
@@ -21,15 +22,13 @@ const (
 type Entry struct {
 	Members                  Members
 	Period, Bridge, Readings int64 // the bridge is in slots
-	// Digest is that of the declarations on which the settled figures rest; see [Digest].
-	Digest               uint64
-	Metric               uint32
-	Kind                 Kind
-	HasTotals, IsSettled bool
+	Metric                   uint32
+	Kind                     Kind
+	HasTotals                bool
 
 	body, head extent
 	ends       [levelRecords]uint32 // in the body, of the records that need no head
-	day        []byte               // the day's area and settled figures, as the file has them
+	area       exact.Sum
 }
 
 // extent is some bytes of a file.
@@ -55,7 +54,7 @@ func (e *Entry) Lane(id model.SourceID) (lane int, found bool) {
 func (e *Entry) Body() (offset, size int64) { return e.body.at, e.body.size }
 
 // Levels returns where the records that need no head lie in the file.
-func (e *Entry) Levels() (offset, size int64) { return e.body.at, int64(e.ends[TotalsRecord]) }
+func (e *Entry) Levels() (offset, size int64) { return e.body.at, int64(e.ends[levelRecords-1]) }
 
 // Members is the rising machines of a group's lanes. Equal lists share their memory, and compare equal with ==,
 // whatever their metric or file.

@@ -25,6 +25,7 @@ type readingRoom struct {
 	chains          []model.Chain
 	sums            []exact.Sum
 	column          Column
+	presence        Presence
 	tile            *vector.Tile
 }
 

@@ -149,23 +149,18 @@ func (s *section) parse(record []byte, metric uint32) ([]Entry, error) {
 	}
 	r := codec.Reader{B: b}
 	entries := make([]Entry, r.Int(len(b)))
-	body, head, kept := s.bodies.at, s.heads.at, 0
+	body, head := s.bodies.at, s.heads.at
 	for i := range entries {
 		e := &entries[i]
 		e.read(&r)
 		e.Metric, e.body.at, e.head.at = metric, body, head
-		body, head, kept = e.body.end(), e.head.end(), kept+len(e.day)
+		body, head = e.body.end(), e.head.end()
 		if body > s.bodies.end() || head > s.heads.end() {
 			r.Fail()
 		}
 	}
 	if body != s.bodies.end() || head != s.heads.end() || len(r.B) > 0 {
 		r.Fail()
-	}
-	days := make([]byte, 0, kept) // so that the rest of the record need not stay
-	for i := range entries {
-		days = append(days, entries[i].day...)
-		entries[i].day = days[len(days)-len(entries[i].day):]
 	}
 	return entries, r.Err()
 }

@@ -64,7 +64,7 @@ func gcd(a, b int64) int64 {
 	return max(a, -a)
 }
 
-// readLanes passes over the packed numbers of one page, and returns them.
+// readLanes passes over the packed numbers of some lanes, and returns them.
 func readLanes(r *codec.Reader, lanes int) []byte {
 	rest, ok := vector.ReadLanes(nil, r.B, lanes)
 	if !ok {

@@ -14,10 +14,9 @@ type Record int32
 // These records can be found without the head. In a loose group they are empty.
 const (
 	HoursRecord Record = iota
-	SettledRecord
-	EdgesRecord
-	ChainsRecord
+	PresenceRecord
 	TotalsRecord
+	ChainsRecord
 	levelRecords
 )
 

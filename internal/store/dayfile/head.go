@@ -1,6 +1,7 @@
 package dayfile
 
 import (
+	"encoding/binary"
 	"math/bits"
 
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
@@ -13,9 +14,8 @@ import (
 type Head struct {
 	Lanes int
 	Pages []Page
-	// Row r begins at Start + r × Width. The first block has a reading, and so has the last row.
-	Start, Width    int64
-	Rows, BlockRows int
+	Grid
+	BlockRows int
 	// Tiles begin afresh in each block, which has BlockTiles of them, but for the last.
 	Blocks, Tiles, BlockTiles int
 	// In rows, a value is (base + height) × Factor / 10^Places.
@@ -29,6 +29,24 @@ type Head struct {
 	// The first record of each sort, and the number of all.
 	figures, readings, jitter, numbers, records Record
 	pageRecords                                 int // a page's checkpoints and tiles
+}
+
+// Grid is a group's rows. Row r begins at Start + r × Width. The first block has a reading, and so has the last row.
+type Grid struct {
+	Start, Width int64
+	Rows         int
+}
+
+func (g *Grid) append(dst []byte, day int64) []byte {
+	return appendUvarints(binary.AppendVarint(appendUvarints(dst, g.Width), g.Start-day), g.Rows)
+}
+
+func (g *Grid) read(r *codec.Reader, day, period int64) {
+	g.Width, g.Start, g.Rows = int64(r.Int(model.Day)), day+r.Varint(), r.Int(mostRows)
+	inDay := g.Rows > 0 && g.Start > day-g.Width && g.Start < day+model.Day-int64(g.Rows-1)*g.Width
+	if !inDay || g.Width < leastWidth || g.Width%period != 0 || g.Start%period != 0 {
+		r.Fail()
+	}
 }
 
 // Page is what a head has for up to 64 lanes. Its bytes are for [vector.ReadLanes], which will accept them.
@@ -103,9 +121,8 @@ func (h *Head) layOut(e *Entry) {
 func (h *Head) parse(b []byte, e *Entry, day int64) error {
 	r := codec.Reader{B: b}
 	h.setLanes(e.Lanes())
-	h.Width, h.Start, h.Rows = int64(r.Int(model.Day)), day+r.Varint(), r.Int(mostRows)
-	inDay := h.Rows > 0 && h.Start > day-h.Width && h.Start < day+model.Day-int64(h.Rows-1)*h.Width
-	if !inDay || h.Width < leastWidth || h.Width%e.Period != 0 || h.Start%e.Period != 0 {
+	h.read(&r, day, e.Period)
+	if r.Err() != nil {
 		return codec.ErrMalformed
 	}
 	if e.Kind == Rows {

@@ -109,18 +109,19 @@ func (g *Group) Offsets(lane int) ([]int32, error) {
 	return j.offsets, nil
 }
 
-// writeJitter finds each lane's phase and reach, and writes a record for each that has a reach.
-func (d *draft) writeJitter() {
+// findJitter finds each lane's phase and reach, and the record of each that has a reach.
+func (d *draft) findJitter() {
+	d.planes = d.planes[:0]
 	for i, l := range d.lanes {
 		phase, even := l.evenPhase()
 		d.phase[i], d.reach[i] = int32(phase), 0
 		if !even {
-			d.phase[i], d.reach[i] = d.writeOffsets(l)
+			d.phase[i], d.reach[i] = d.findOffsets(l)
 		}
 	}
 }
 
-func (d *draft) writeOffsets(l *lane) (phase, reach int32) {
+func (d *draft) findOffsets(l *lane) (phase, reach int32) {
 	d.ints = l.appendTimes(d.ints[:0])
 	rest := d.ints
 	for _, s := range l.filled {
@@ -142,7 +143,7 @@ func (d *draft) writeOffsets(l *lane) (phase, reach int32) {
 		vector.Narrow(d.offsets[s.From-first:], rest[:s.To-s.From], 1, earliest)
 		rest = rest[s.To-s.From:]
 	}
-	d.planes = d.planes[:0]
+	begin := len(d.planes)
 	for left := latest - earliest; left > 0; left >>= 8 {
 		vector.Pack(d.bytes, d.offsets, 0, 8)
 		d.planes = codec.AppendCoded(d.planes, d.bytes)
@@ -150,8 +151,16 @@ func (d *draft) writeOffsets(l *lane) (phase, reach int32) {
 			d.offsets[i] >>= 8
 		}
 	}
-	d.sealJitter(l.id.Machine(), jitterRecord{first: first, rows: rows, planes: d.planes})
+	l.jitter = jitterRecord{first: first, rows: rows, planes: d.planes[begin:]}
 	return int32(earliest), int32(latest - earliest)
+}
+
+func (d *draft) writeJitter() {
+	for i, l := range d.lanes {
+		if d.reach[i] > 0 {
+			d.sealJitter(l.id.Machine(), l.jitter)
+		}
+	}
 }
 
 // sharedKey tells planes apart. Only those of one machine are shared, so they always lie in an earlier group.

@@ -11,7 +11,6 @@ import (
 // lane is a source on its way into a group.
 type lane struct {
 	id           model.SourceID
-	declared     Declared
 	period, step int64
 	runs, marks  []model.Fact
 	values       []float64 // those of all its runs
@@ -20,6 +19,7 @@ type lane struct {
 	chains []model.Chain
 	bridge int64
 	filled []Stretch // the rows of its chains, in its group
+	jitter jitterRecord
 
 	// If it suitsRows, each of ints times factor is an integer of the group's scale, from least to greatest.
 	suitsRows       bool
@@ -76,7 +76,7 @@ func (h *heldLanes) reset() {
 	for i := range h.lanes[:h.n] {
 		l := &h.lanes[i]
 		clear(l.runs)
-		l.values, l.ints = nil, nil
+		l.values, l.ints, l.jitter.planes = nil, nil, nil
 		if max(cap(l.runs), cap(l.marks), cap(l.chains)) > fewRuns {
 			*l = lane{}
 		}

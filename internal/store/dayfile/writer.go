@@ -45,21 +45,16 @@ func NewWriter(to io.Writer, day int64) *Writer {
 	return &Writer{draft: d, to: to, bodies: int64(len(Magic))}
 }
 
-// AddCohort takes any number of rising sources of one metric, which is no lower than the last. Declared is empty, or has
-// an item for each. Facts yields a source's runs in time order, and its marks and ends; it may reuse their memory after
-// each. A source without facts is left out.
-func (w *Writer) AddCohort(ids []model.SourceID, declared []Declared, facts func(i int) iter.Seq2[model.Fact, error]) error {
+// AddCohort takes any number of rising sources of one metric, which is no lower than the last. Facts yields a source's runs
+// in time order, and its marks and ends; it may reuse their memory after each. A source without facts is left out.
+func (w *Writer) AddCohort(ids []model.SourceID, facts func(i int) iter.Seq2[model.Fact, error]) error {
 	take := w.takeFact
 	for i := 0; i < len(ids) && w.err == nil; i++ {
 		if i > 0 && (ids[i] <= ids[i-1] || ids[i].Metric() != w.metric) {
 			return w.fail(fmt.Errorf("source %d is out of order in its cohort", ids[i]))
 		}
 		w.turnTo(ids[i].Metric())
-		l := w.held.add(ids[i])
-		if len(declared) > 0 {
-			l.declared = declared[i]
-		}
-		w.taking = taking{lane: l, free: w.day}
+		w.taking = taking{lane: w.held.add(ids[i]), free: w.day}
 		facts(i)(take)
 		w.endLane()
 		if w.err == nil && (i == len(ids)-1 || w.held.full()) {

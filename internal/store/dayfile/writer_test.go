@@ -18,7 +18,7 @@ func TestAWriterRefusesWhatItCannotKeep(t *testing.T) {
 	}
 	of := func(ids []model.SourceID, facts ...model.Fact) (c cohort) {
 		for _, id := range ids {
-			c.add(id, Declared{}, facts)
+			c.add(id, facts)
 		}
 		return c
 	}
@@ -36,8 +36,8 @@ func TestAWriterRefusesWhatItCannotKeep(t *testing.T) {
 		"a source twice":    of(append(one, one...), sound),
 	} {
 		w, first := NewWriter(io.Discard, someDay), of([]model.SourceID{1 << 32}, sound)
-		must(t, w.AddCohort(first.ids, nil, first.each))
-		refusal := w.AddCohort(c.ids, c.declared, c.each)
+		must(t, w.AddCohort(first.ids, first.each))
+		refusal := w.AddCohort(c.ids, c.each)
 		if _, err := w.Close(); refusal == nil || !errors.Is(err, refusal) {
 			t.Errorf("%s gives %v, and closing then %v", name, refusal, err)
 		}
@@ -50,7 +50,7 @@ func TestAWriterReportsWhatFails(t *testing.T) {
 		disk := &failing{left: passed}
 		w := NewWriter(disk, someDay)
 		for _, c := range cohorts {
-			_ = w.AddCohort(c.ids, c.declared, c.each)
+			_ = w.AddCohort(c.ids, c.each)
 		}
 		if _, err := w.Close(); errors.Is(err, errRefused) != (disk.left < 0) {
 			t.Fatalf("after %d writes, closing gives %v", passed, err)
@@ -60,7 +60,7 @@ func TestAWriterReportsWhatFails(t *testing.T) {
 		}
 	}
 	w := NewWriter(io.Discard, someDay)
-	err := w.AddCohort(cohorts[0].ids, nil, func(int) iter.Seq2[model.Fact, error] {
+	err := w.AddCohort(cohorts[0].ids, func(int) iter.Seq2[model.Fact, error] {
 		return func(yield func(model.Fact, error) bool) { yield(model.Fact{}, errRefused) }
 	})
 	if _, closing := w.Close(); !errors.Is(err, errRefused) || !errors.Is(closing, errRefused) {
@@ -70,7 +70,7 @@ func TestAWriterReportsWhatFails(t *testing.T) {
 
 func TestTheFloorPartKeepsMarksOfAnyTime(t *testing.T) {
 	var c cohort
-	c.add(7, Declared{}, []model.Fact{
+	c.add(7, []model.Fact{
 		{Source: 7, Kind: model.Mark, Period: 30_000, Step: 30_000, Epoch: 60_000, Seq: 12, Time: someDay},
 		{Source: 7, Kind: model.End, Period: 30_000, Step: 30_000, Seq: 1, Time: someDay + model.Day},
 	})
@@ -81,7 +81,7 @@ func TestMetricsShareTheirJitterAndACopyTakesItAlong(t *testing.T) {
 	r := rand.New(rand.NewPCG(1, 2))
 	var first cohort
 	for id := range model.SourceID(20) {
-		first.add(id, Declared{}, inDay(scraped(r, id, 30_000, 30_000, 200, someDay, 2880, 500), someDay))
+		first.add(id, inDay(scraped(r, id, 30_000, 30_000, 200, someDay, 2880, 500), someDay))
 	}
 	second := first.twin(r, 1)
 	both, alone := written(t, someDay, first, second), written(t, someDay, second)
@@ -108,5 +108,5 @@ func TestTheSimulatedMetricsFitTheirRoom(t *testing.T) {
 	if each := float64(len(part)) / float64(readings); each > 0.60 {
 		t.Errorf("a reading takes %.3f bytes", each)
 	}
-	must(t, eachGroup(part, someDay, func(g *Group) error { return g.Audit(declaredOf(cohorts, g.entry)) }))
+	must(t, eachGroup(part, someDay, func(g *Group) error { return g.Audit() }))
 }

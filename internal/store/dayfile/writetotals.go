@@ -44,16 +44,12 @@ func (d *draft) writeLevels(span model.Span) {
 		d.writeHours()
 	}
 	d.seal()
-	// With up to an hour for each lane, a part is seldom all that a day has, and its settled figures would be most of its bytes.
-	if e.HasTotals && e.Readings*d.head.Width > int64(len(d.lanes))*model.Hour {
-		d.settle()
-	}
-	d.seal()
-	d.writeChains()
+	d.writePresence()
 	if e.HasTotals && e.Kind == Rows {
 		d.writeRowTotals()
 	}
 	d.seal()
+	d.writeChains()
 	for hour := 0; hour < dayHours && e.HasTotals && e.Kind == Columns; hour++ {
 		d.writeColumnTotals(hour - v.first)
 		d.seal()
@@ -92,7 +88,11 @@ func (d *draft) addUpRows() {
 	v.ints = buffers.Sized(v.ints, v.hours*v.hourSlots+1)
 	changes := v.ints
 	clear(changes)
-	for _, l := range d.lanes {
+	for i, l := range d.lanes {
+		if period := int32(d.entry.Period); d.phase[i]%period+d.reach[i] < period {
+			d.addSteady(changes, l)
+			continue
+		}
 		v.slots = d.appendSlots(v.slots[:0], l)
 		done := 0
 		for _, s := range l.filled {
@@ -109,6 +109,31 @@ func (d *draft) addUpRows() {
 		}
 		v.hourly[v.first+hour].Area = d.scale.sum(area)
 	}
+}
+
+// addSteady does the work of appendSlots and addChanges for a lane whose readings all lie in the same slot of their rows.
+func (d *draft) addSteady(changes []int64, l *lane) {
+	v, rest, step := &d.levels, l.ints, int(d.head.Width/d.entry.Period)
+	for i, s := range l.filled {
+		slot, n := int((l.chains[i].From-d.day)/d.entry.Period), s.To-s.From
+		addSteadyChanges(changes[slot-v.first*v.hourSlots:], step, rest[:n], l.factor)
+		rest = rest[n:]
+		for hour := slot / v.hourSlots; n > 0; hour++ {
+			inHour := min(n, ceilDiv((hour+1)*v.hourSlots-slot, step))
+			v.hourly[hour].Readings += int64(inHour)
+			slot, n = slot+inHour*step, n-inHour
+		}
+	}
+}
+
+//go:noinline
+func addSteadyChanges(changes []int64, step int, ints []int64, factor int64) {
+	slot, standing := 0, int64(0)
+	for _, n := range ints {
+		changes[slot] += n*factor - standing
+		slot, standing = slot+step, n*factor
+	}
+	changes[slot-step+1] -= standing
 }
 
 // addChanges adds how a chain changes the level in the slot of each of its readings, and after the last.
@@ -191,24 +216,6 @@ func (v *levels) deal(slots []int32, values []float64, sign float64, first, stri
 	return len(slots)
 }
 
-// extremes returns the least and the greatest level of the chains, from one slot of the day to before another of the same hour.
-func (d *draft) extremes(from, to int) (least, greatest exact.Sum) {
-	v := &d.levels
-	from, to = from-v.first*v.hourSlots, to-v.first*v.hourSlots
-	switch {
-	case from < 0 || to > v.hours*v.hourSlots:
-		return least, greatest
-	case d.entry.Kind == Rows:
-		low, high := vector.Bounds(v.ints[from:to])
-		return d.scale.sum(low), d.scale.sum(high)
-	}
-	least, greatest = v.sums[from], v.sums[from]
-	for _, level := range v.sums[from+1 : to] {
-		least, greatest = exact.Min(least, level), exact.Max(greatest, level)
-	}
-	return least, greatest
-}
-
 func (d *draft) writeHours() {
 	var readings [dayHours]int64
 	var areas [dayHours]exact.Sum
@@ -216,7 +223,7 @@ func (d *draft) writeHours() {
 	for i, hour := range &d.levels.hourly {
 		readings[i], areas[i], day = hour.Readings, hour.Area, day.Add(hour.Area)
 	}
-	d.out, d.entry.day = appendSums(codec.AppendList(d.out, readings[:]), areas[:]), day.Append(nil)
+	d.out, d.entry.area = appendSums(codec.AppendList(d.out, readings[:]), areas[:]), day
 }
 
 func (d *draft) writeRowTotals() {

@@ -103,7 +103,7 @@ func (c *cohort) parts(t testing.TB, r *rand.Rand) iter.Seq2[*dayfile.Group, []i
 	for p := range dealt {
 		var b bytes.Buffer
 		w := dayfile.NewWriter(&b, midnight)
-		expectNil(t, w.AddCohort(ids, make([]dayfile.Declared, len(ids)), func(i int) iter.Seq2[model.Fact, error] {
+		expectNil(t, w.AddCohort(ids, func(i int) iter.Seq2[model.Fact, error] {
 			return func(yield func(model.Fact, error) bool) {
 				for runs := dealt[p][i]; len(runs) > 0 && yield(runs[0], nil); {
 					runs = runs[1:]
