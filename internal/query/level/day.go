@@ -234,7 +234,7 @@ func (d *day) addBetween() {
 		took(ByChains)
 		d.listHoles()
 	}
-	for i, p := range d.picks {
+	for _, p := range d.picks {
 		chains := d.chains[p.source-d.first]
 		for k := 1; k < len(chains); k++ {
 			if chains[k].From < chains[k-1].From {
@@ -242,7 +242,7 @@ func (d *day) addBetween() {
 			}
 		}
 		if !d.Empty() {
-			d.addAround(p, chains, d.listed.others(i, model.Span{From: d.From - d.Sources[p.source].Reach(), To: d.To}))
+			d.addAround(p, chains, d.listed.others(p.source, model.Span{From: d.From - d.Sources[p.source].Reach(), To: d.To}))
 		}
 		d.chains[p.source-d.first] = append(chains[:0], chains[max(len(chains)-1, 0):]...)
 	}
@@ -274,10 +274,10 @@ func (d *day) putHoles() {
 		return
 	}
 	d.listHoles()
-	for i, p := range d.picks {
+	for _, p := range d.picks {
 		c, limits := d.builders[p.share].slots(d.period), d.Sources[p.source].Limits
-		c.putHoles(d.listed.full(i, d.slots), d.slots.From, &fullGap, limits)
-		for _, h := range d.listed.others(i, d.Span) {
+		c.putHoles(d.listed.full(p.source, d.slots), d.slots.From, &fullGap, limits)
+		for _, h := range d.listed.others(p.source, d.Span) {
 			st := model.Stretch{Doubtful: true, Certain: h.Full(d.period)}
 			c.putHoles([]model.Span{{From: h.From / d.period, To: h.To / d.period}}, d.slots.From, &st, limits)
 		}
