@@ -48,6 +48,7 @@ class Client:
 
     `tz` is the zone of times without an offset, of calendar steps, and of the times in frames. A node gets
     `timeout` seconds to reply, and a call goes from node to node for `patience` seconds before it raises LacunaError.
+    `user` names whom a service asks for: the users of one token divide its share of a busy archive.
     """
 
     def __init__(
@@ -59,6 +60,7 @@ class Client:
         tz: str | None = None,
         timeout: float = 60,
         patience: float = 10,
+        user: str = "",
     ) -> None:
         if url is None:
             url = os.environ.get("LACUNA_URL") or "http://127.0.0.1:7700"
@@ -68,7 +70,8 @@ class Client:
                 raise ValueError("LACUNA_TOKEN and LACUNA_TOKEN_FILE are both set: unset one, or pass token")
             token = Path(file).read_text(encoding="utf-8-sig") if file else os.environ.get("LACUNA_TOKEN", "")
         urls = url.split(",") if isinstance(url, str) else url
-        self._connection = Connection(urls, token.strip(), ca or os.environ.get("LACUNA_CA") or None, timeout, patience)
+        ca = ca or os.environ.get("LACUNA_CA") or None
+        self._connection = Connection(urls, token.strip(), ca, timeout, patience, user)
         self._tz = tz
 
     def query(

@@ -5,18 +5,21 @@ import http.client
 import ipaddress
 import itertools
 import json
+import math
 import random
 import ssl
 import time
 from collections.abc import Mapping, Sequence
 from typing import Any
-from urllib.parse import SplitResult, urlencode, urlsplit
+from urllib.parse import SplitResult, quote, urlencode, urlsplit
 
 Document = dict[str, Any]
 
 # A node that takes no connection in this many seconds is passed over.
 _CONNECT_TIMEOUT = 3.0
 _TEMPORARY = (429, 502, 503, 504)
+# These replies come in pieces, and the timeout is for each.
+_STREAMS = ("/v1/readings", "/v1/machines")
 
 
 class LacunaError(Exception):
@@ -58,7 +61,9 @@ def _refusal(status: int, body: bytes) -> LacunaError:
 class Connection:
     """Takes each request from node to node until one answers. It follows no redirect, which could leak the token."""
 
-    def __init__(self, urls: Sequence[str], token: str, ca: str | None, timeout: float, patience: float) -> None:
+    def __init__(
+        self, urls: Sequence[str], token: str, ca: str | None, timeout: float, patience: float, user: str
+    ) -> None:
         if not urls:
             raise ValueError("no node is named: give an address such as http://127.0.0.1:7700")
         if not all(" " < c <= "~" for c in token):
@@ -72,6 +77,8 @@ class Connection:
         self._headers = {"Accept-Encoding": "gzip", "Content-Type": "application/x-www-form-urlencoded"}
         if token:
             self._headers["Authorization"] = f"Bearer {token}"
+        if user:
+            self._headers["Lacuna-User"] = quote(user)
 
     def ask(self, method: str, path: str, parameters: Mapping[str, str]) -> Document:
         """Returns the reply to a request that changes nothing, and so may be repeated."""
@@ -95,6 +102,9 @@ class Connection:
                 failure = _refusal(status, body)
                 if status not in _TEMPORARY:
                     raise failure
+                if status == 429:  # the others are as busy, so the next is asked only after a pause
+                    self._nodes = [*(other for other in self._nodes if other != node), node]
+                    break
             pause = min(2**attempt, 8) * random.uniform(1, 1.25)  # the archive's Retry-After is a second
             if untrusted == len(self._nodes) or time.monotonic() + pause > deadline:
                 break
@@ -107,14 +117,17 @@ class Connection:
             link = http.client.HTTPSConnection(node.netloc, timeout=_CONNECT_TIMEOUT, context=self._tls)
         else:
             link = http.client.HTTPConnection(node.netloc, timeout=_CONNECT_TIMEOUT)
+        headers = dict(self._headers)
+        if self._timeout and path not in _STREAMS:
+            headers["Lacuna-Timeout"] = str(math.ceil(self._timeout * 1000))
         try:
             link.connect()
             link.sock.settimeout(self._timeout)
             target = node.path.rstrip("/") + path
             if method == "GET":
-                link.request(method, f"{target}?{form}", headers=self._headers)
+                link.request(method, f"{target}?{form}", headers=headers)
             else:
-                link.request(method, target, form, self._headers)
+                link.request(method, target, form, headers)
             reply = link.getresponse()
             body = reply.read()  # raises if the reply breaks off, so a part never passes for the whole
             return reply.status, gzip.decompress(body) if reply.getheader("Content-Encoding") == "gzip" else body

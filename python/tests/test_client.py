@@ -1,5 +1,6 @@
 """Runs against the cluster that TestPythonClient in e2e starts and fills. LACUNA_URL names a dead node too."""
 
+import http.client
 import math
 import os
 import ssl
@@ -28,6 +29,26 @@ class ClientTest(unittest.TestCase):
         with mock.patch.object(ssl.SSLContext, "set_alpn_protocols") as named:
             Client()
         named.assert_called_once_with(["http/1.1"])
+
+    def test_a_question_tells_its_user_and_its_timeout(self) -> None:
+        sending = http.client.HTTPSConnection
+        with mock.patch.object(sending, "putheader", autospec=True, side_effect=sending.putheader) as put:
+            Client(user="Åsa", timeout=30).query("jobs", START, END)
+        sent = {call.args[1]: call.args[2] for call in put.call_args_list}
+        self.assertEqual((sent["Lacuna-User"], sent["Lacuna-Timeout"]), ("%C3%85sa", "30000"))
+
+    def test_an_overloaded_archive_is_asked_again_only_after_a_pause(self) -> None:
+        refusal = (429, b'{"error": {"code": "overloaded", "message": "busy"}}')
+        with (
+            mock.patch("lacuna._connection.Connection._exchange", return_value=refusal) as exchange,
+            mock.patch("time.sleep") as sleep,
+            mock.patch("time.monotonic", return_value=0),
+            self.assertRaisesRegex(LacunaError, "overloaded"),
+        ):
+            Client(patience=3).machines()
+        self.assertEqual(sleep.call_count, 2)
+        self.assertEqual(exchange.call_count, 3)
+        self.assertEqual(len({call.args[0] for call in exchange.call_args_list}), 3)
 
     def test_only_a_complete_cell_has_a_value(self) -> None:
         frame = self.archive.query("jobs", START, END, step=timedelta(hours=1), by="site")
