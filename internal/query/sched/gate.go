@@ -28,16 +28,16 @@ type gate struct {
 	// idle tells that no task waits for the workers of this class.
 	idle func() bool
 
-	mu            sync.Mutex
-	waiting       []*claim // in order of arrival
-	working       []*claim
-	lapsed        int
-	all           party
-	askers, users parties
-	admitted      fading
-	refused       int
-	reviews       int // counts from 1
-	reviewing     bool
+	mu             sync.Mutex
+	waiting        []*claim // in order of arrival
+	working        []*claim
+	lapsed         int
+	all            party
+	askers, users  parties
+	admitted       fading
+	letIn, refused int
+	reviews        int // counts from 1
+	reviewing      bool
 }
 
 // claim is a request's place at a gate.
@@ -87,7 +87,7 @@ func (g *gate) enter(ctx context.Context, user string) (*claim, error) {
 	c := &claim{gate: g, verdict: make(chan error, 1)}
 	g.mu.Lock()
 	c.asker, c.user, c.since = g.askers.join(asker.Of(user)), g.users.join(user), time.Now()
-	if g.hasRoomFor(c) { // and so for none that waits
+	if g.hasRoomFor(c) {
 		g.admit(c)
 	} else {
 		g.enqueue(c)
@@ -106,21 +106,24 @@ func (g *gate) enter(ctx context.Context, user string) (*claim, error) {
 	return c, nil
 }
 
-// hasRoomFor keeps half as many slots again for users who have none, and as many for such askers. So nobody waits for the end of
-// another's long questions, and no number of users takes what is kept for other askers.
+// hasRoomFor keeps as many slots again for users who have less than half of their asker's, and half as many more for askers who
+// have less than half of all. So nobody waits for the end of another's long questions, and no number of users takes what is
+// kept for other askers.
 func (g *gate) hasRoomFor(c *claim) bool {
+	taken := len(g.working)
 	switch {
-	case c.asker.working == 0:
-		return len(g.working) < 2*g.slots
-	case c.user.working == 0:
-		return len(g.working) < g.slots+g.slots/2
+	case 2*c.asker.working < taken:
+		return taken < 2*g.slots+g.slots/2
+	case 2*c.user.working < c.asker.working:
+		return taken < 2*g.slots
 	}
-	return len(g.working) < g.slots
+	return taken < g.slots
 }
 
 func (g *gate) admit(c *claim) {
 	c.since = time.Now()
 	g.working, g.admitted = append(g.working, c), g.admitted.plus(1, c.since)
+	g.letIn++
 	c.asker.working++
 	c.user.working++
 	c.verdict <- nil

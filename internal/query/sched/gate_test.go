@@ -95,6 +95,14 @@ func TestAnOverloadOfFewSlowQuestionsKeepsNoneWaitingForSevenSeconds(t *testing.
 	}
 }
 
+func TestACostlyQuestionThatIsLetInDuringAnOverloadHasHalfTheCore(t *testing.T) {
+	costly := &load{user: by(manyUsers(-1)), cost: time.Second, count: 1}
+	offer(t, costly, &load{user: manyUsers, cost: usual, from: time.Millisecond, every: usual / 5, count: 2500})
+	if len(costly.answered) != 1 || costly.answered[0] > 2*time.Second+moment {
+		t.Errorf("it took %v", costly.answered)
+	}
+}
+
 func TestBurstsAndStallsAreQueued(t *testing.T) {
 	busy := func() *load { return &load{user: by("a"), cost: usual, every: usual * 100 / 85, count: 1000} }
 	for name, loads := range map[string][]*load{

@@ -37,20 +37,22 @@ type pool struct {
 
 // queue holds one asker's jobs, the most urgent first.
 type queue struct {
-	asker      string
-	background bool
-	served     time.Duration
-	jobs       []*job
+	asker       string
+	background  bool
+	oldestsTurn bool
+	served      time.Duration
+	jobs        []*job
 }
 
 type job struct {
 	Job
-	queue         *queue
-	came, due     time.Time
-	next, running int
-	err           error
-	done          chan struct{}
-	rescuer       *time.Timer
+	queue *queue
+	// It counts as having come at ranked, and lets later jobs pass until it is due.
+	came, ranked, due time.Time
+	next, running     int
+	err               error
+	done              chan struct{}
+	rescuer           *time.Timer
 }
 
 // newPool starts the workers. Each calls prepare first.
@@ -123,9 +125,10 @@ func (p *pool) add(j *job) error {
 		p.queues = append(p.queues, j.queue)
 	}
 	now := time.Now()
-	// It also lets later jobs pass for as long as its user has lately had all cores.
+	// A user goes back by as long as it has lately had all cores.
 	used := time.Duration(p.users[j.Client].at(now)) / time.Duration(p.owner.cores)
-	j.due = j.came.Add(passedFor(j.Rank) + used)
+	j.ranked = j.came.Add(used)
+	j.due = j.ranked.Add(p.passedFor(j.Rank))
 	at, _ := slices.BinarySearchFunc(j.queue.jobs, j, func(a, b *job) int { return a.due.Compare(b.due) })
 	// The slots of many nodes may all be spent on a few replicas.
 	if j.Since.IsZero() && at > burst && now.Sub(j.queue.jobs[burst].came) > lately {
@@ -145,12 +148,27 @@ func (p *pool) add(j *job) error {
 	return nil
 }
 
+// moment is a wait that a user begins to notice.
+const moment = 250 * time.Millisecond
+
+// next returns the job that is due first. But once the oldest has waited a moment, it has every other turn, or in an overload
+// it would be passed until its asker gave up.
+func (q *queue) next() *job {
+	q.oldestsTurn = !q.oldestsTurn
+	if q.oldestsTurn {
+		oldest := slices.MinFunc(q.jobs, func(a, b *job) int { return a.ranked.Compare(b.ranked) })
+		if time.Since(oldest.ranked) > moment {
+			return oldest
+		}
+	}
+	return q.jobs[0]
+}
+
 // passedFor returns for how long a job lets later ones pass. Among jobs that take moments, little patience gives the shortest
 // longest wait. One that takes seconds must give way to those throughout.
-func passedFor(rank time.Duration) time.Duration {
-	const moment = 100 * time.Millisecond
-	rank = min(rank, time.Minute)
-	return rank * (2 + rank/moment)
+func (p *pool) passedFor(rank time.Duration) time.Duration {
+	rank = min(rank, time.Hour)
+	return rank * (2 + rank/moment/time.Duration(p.owner.cores))
 }
 
 // idle tells that every task has begun that somebody waits for.
@@ -239,7 +257,7 @@ func (p *pool) serve() {
 		}
 		p.turns++
 		p.busy++
-		p.step(p.leastServed().jobs[0])
+		p.step(p.leastServed().next())
 		p.busy--
 	}
 }

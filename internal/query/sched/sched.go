@@ -22,8 +22,8 @@ import (
 // above it: such questions are most of a busy node's work, and every message waits behind light workers.
 const LightCost = 15 * time.Millisecond
 
-// Slots for each core. A small request spends most of its time on messages, while two wide ones keep a core busy.
-const smallSlots, wideSlots = 32, 2
+// One user's slots for each core. A small request spends most of its time on messages, while two wide ones keep a core busy.
+const smallSlots, wideSlots = 24, 2
 
 // waitingEachCore bounds the requests that wait for either kind of slot. Each holds about 100 KB with its connection.
 const waitingEachCore = 2048
@@ -80,7 +80,7 @@ func New(cores int) *Scheduler {
 	s := &Scheduler{Logger: slog.Default(), cores: cores}
 	s.light, s.heavy = newPool(s, func() {}), newPool(s, priority.Lower)
 	s.small = newGate(smallSlots*cores, waitingEachCore*cores, s.light.idle)
-	s.wide = newGate(wideSlots*(cores+1), waitingEachCore*cores, s.heavy.idle)
+	s.wide = newGate(wideSlots*max(cores, 2), waitingEachCore*cores, s.heavy.idle)
 	return s
 }
 
