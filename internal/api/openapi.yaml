@@ -41,6 +41,8 @@ paths:
       summary: List machines; a token with sites sees only theirs
       parameters:
         - $ref: "#/components/parameters/match"
+        - $ref: "#/components/parameters/timeout"
+        - $ref: "#/components/parameters/user"
       responses:
         "200":
           description: An entry for each matching term, sorted by name and term.
@@ -93,6 +95,8 @@ paths:
       parameters:
         - $ref: "#/components/parameters/match"
         - {name: by, in: query, schema: {type: string}}
+        - $ref: "#/components/parameters/timeout"
+        - $ref: "#/components/parameters/user"
       responses: &labelsResponses
         "200":
           description: The names, sorted, with site and machine.
@@ -151,6 +155,8 @@ paths:
           in: query
           description: Leave out, and name, the groups that need an unreachable shard, instead of replying 503.
           schema: {type: boolean, default: false}
+        - $ref: "#/components/parameters/timeout"
+        - $ref: "#/components/parameters/user"
       responses: &queryResponses
         "200":
           description: The answer, of at most 10 million cells.
@@ -175,6 +181,8 @@ paths:
         - $ref: "#/components/parameters/to"
         - $ref: "#/components/parameters/tz"
         - $ref: "#/components/parameters/match"
+        - $ref: "#/components/parameters/timeout"
+        - $ref: "#/components/parameters/user"
       responses: &readingsResponses
         "200":
           description: One streamed document. If a failure cuts it short, the connection is broken.
@@ -204,6 +212,8 @@ paths:
           in: query
           description: How long a source must have been silent to be listed.
           schema: {type: string, default: 1d}
+        - $ref: "#/components/parameters/timeout"
+        - $ref: "#/components/parameters/user"
       responses: &availabilityResponses
         "200":
           description: The report. Its range ends now at the latest.
@@ -237,6 +247,8 @@ paths:
           in: query
           description: Add an estimate from each silent source's last known value. For levels at one instant.
           schema: {type: boolean}
+        - $ref: "#/components/parameters/timeout"
+        - $ref: "#/components/parameters/user"
       responses: &evaluationResponses
         "200":
           description: The series that are, or may be, in the result.
@@ -259,6 +271,8 @@ paths:
         - {name: by, in: query, description: Comma-separated labels to group by., schema: {type: string}}
         - {name: across, in: query, schema: {type: string, enum: [sum, count, min, max, avg], default: sum}}
         - *estimate
+        - $ref: "#/components/parameters/timeout"
+        - $ref: "#/components/parameters/user"
       responses: *evaluationResponses
     post:
       operationId: nowByForm
@@ -543,6 +557,16 @@ components:
       description: The milliseconds to wait before sending a backlog, if the request has asked and there is a crowd.
       schema: {type: integer}
   parameters:
+    timeout:
+      name: Lacuna-Timeout
+      in: header
+      description: The milliseconds after which the node gives the request up.
+      schema: {type: integer, minimum: 1}
+    user:
+      name: Lacuna-User
+      in: header
+      description: Whom a service asks for. The users of one token at one address divide its share. X-Grafana-User does the same.
+      schema: {type: string}
     receipt:
       name: Lacuna-Receipt
       in: header
