@@ -9,5 +9,5 @@ func TestTheWholeHeadlineAndAnOverloadShareOneLoad(t *testing.T) {
 		`(?s)n2 is killed at \d+ s and starts cold.*A TRIAL.*\nfull trial=1 nodes=3 bytes=\d\S* levels_cpu=\S+ .*levels_cold=\S+ `+
 			`levels_offered=40 .*levels_light=\S+ .*levels_memory=0\.\d+ .*levels_relayed_cpu=.*levels_floats_p99=\d.* wrong=0\n$`)
 	expectOutput(t, "bench overload --capacity 10 --duration 1s"+flags,
-		`(?s)^60 machines for 1 days on 3 nodes.* 10× .*checked \d{3} answers.*\noverload trial=1 nodes=3 capacity=10 prompt5=.* recovery=\S+ .* wrong=0\n$`)
+		`(?s)^60 machines for 1 days on 3 nodes.* 10× .*checked \d{3} answers.*\noverload trial=1 nodes=3 capacity=10 .* greedy_p99=\S+ prompt5=.* recovery=\S+ .* wrong=0\n$`)
 }

@@ -121,6 +121,7 @@ func New(cfg Config) *Service {
 		}),
 	}
 	e.scheduler.Logger = cfg.Logger
+	e.scheduler.LimitWaiting(int(cfg.Account.Limit() / accountEachWaiting))
 	e.router.starting = cfg.Transport.Starting
 	if cfg.Registerer != nil {
 		cfg.Registerer.MustRegister(prometheus.CollectorFunc(e.scheduler.Collect))

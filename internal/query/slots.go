@@ -13,10 +13,16 @@ import (
 // fewMachines is the most that a question about several sites selects before it has a wide slot.
 const fewMachines = 1024
 
+// accountEachWaiting keeps waiting requests, of 32 KiB each, from holding the memory that those with a slot need.
+const accountEachWaiting = 256 << 10
+
 // Begin returns the context for a request that must have a slot before it works; see [sched.Admit].
 func (e *Service) Begin(ctx context.Context, user string) (context.Context, *sched.Ticket) {
 	return e.scheduler.Begin(ctx, user)
 }
+
+// Full tells whether more small questions are here than the node can answer.
+func (e *Service) Full() bool { return e.scheduler.Full() }
 
 // Starved tells whether wide questions are waiting for this node's cores.
 func (e *Service) Starved() bool { return e.scheduler.Starved() }

@@ -143,6 +143,14 @@ func (a *archive) secure(ctx context.Context) error {
 		n.Secure(dir, trust)
 	}
 	a.config.URLs, a.config.TLS, a.config.Token = a.URLs(), trust, strings.TrimSpace(string(token))
-	_, err := a.Restart(ctx, a.Nodes...)
+	if _, err := a.Restart(ctx, a.Nodes...); err != nil {
+		return err
+	}
+	c, err := client.New(a.config)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	_, err = c.Cluster(ctx) // which waits until the nodes know the token
 	return err
 }

@@ -84,6 +84,18 @@ func New(cores int) *Scheduler {
 	return s
 }
 
+// LimitWaiting lets at most so many requests wait for either kind of slot. It must be called before the first.
+func (s *Scheduler) LimitWaiting(requests int) {
+	s.small.mostWaiting, s.wide.mostWaiting = min(s.small.mostWaiting, requests), min(s.wide.mostWaiting, requests)
+}
+
+// Full tells whether even small requests are waiting for slots.
+func (s *Scheduler) Full() bool {
+	s.small.mu.Lock()
+	defer s.small.mu.Unlock()
+	return len(s.small.waiting) > 0
+}
+
 // DiskWait says that a read begins to wait for the disk, or with -1 that it has ended. One more task may run meanwhile.
 func (s *Scheduler) DiskWait(change int) {
 	s.reading.Add(int32(change))
