@@ -17,8 +17,6 @@ type Piece struct {
 	// Has is the set of those columns, and Wanted their number.
 	Has    tile.Set
 	Wanted int
-	// Alone tells that no other part, nor the head, has a fact of those columns in the day.
-	Alone bool
 
 	part *part
 }
@@ -47,21 +45,8 @@ func (r *Reader) Pieces(i, j int, midnight int64) (pieces []Piece, inHead, inOld
 			}
 		}
 	}
-	markAlone(pieces, inHead, inOld)
 	b.pieces = pieces
 	return pieces, inHead, inOld, nil
-}
-
-func markAlone(pieces []Piece, inHead, inOld tile.Set) {
-	for w := range inHead {
-		once, twice := inHead[w]|inOld[w], uint64(0)
-		for k := range pieces {
-			once, twice = once|pieces[k].Has[w], twice|once&pieces[k].Has[w]
-		}
-		for k := 0; twice != 0 && k < len(pieces); k++ {
-			pieces[k].Alone = pieces[k].Alone && pieces[k].Has[w]&twice == 0
-		}
-	}
 }
 
 // addSpanned adds the columns of the sources that a page of an older format spans.
@@ -153,7 +138,7 @@ func (b *batch) appendPieces(pieces []Piece, p *part) ([]Piece, error) {
 				continue
 			}
 			if m := b.match(e); m.wanted > 0 {
-				pieces = append(pieces, Piece{e, m.columns, m.has, m.wanted, true, p})
+				pieces = append(pieces, Piece{e, m.columns, m.has, m.wanted, p})
 			}
 		}
 		rest = rest[n:]

@@ -35,13 +35,19 @@ type Cover struct {
 type Group struct {
 	// Columns and Shares have those of each lane. A lane whose share is -1 does not count.
 	Columns, Shares []int16
-	// Totalled tells that the group's totals serve: all its lanes count, in one share.
-	Totalled bool
+	Members         []Member
+	// Whole tells that all its lanes count, in one share. If it has totals, they then serve.
+	Whole, Totalled bool
 
 	piece store.Piece
 	// The shares leave out some columns. Most days have the same lanes, and leave out none.
-	without   tile.Set
-	any, same bool
+	without tile.Set
+}
+
+// Member is the lanes that a group has of one share.
+type Member struct {
+	Lanes tile.Set
+	Share int16
 }
 
 // Begin turns to the batch from source first on. Shares has each column's group in the answer, or -1 to leave it out.
@@ -64,7 +70,7 @@ func (c *Cover) Begin(r *Reader, first int, shares []int16) {
 // End lets go of the reader and its files.
 func (c *Cover) End() {
 	for i := range c.room {
-		c.room[i] = Group{Shares: c.room[i].Shares}
+		c.room[i] = Group{Shares: c.room[i].Shares, Members: c.room[i].Members}
 	}
 	c.reader, c.room = nil, c.room[:0]
 }
@@ -88,7 +94,7 @@ func (c *Cover) Turn(midnight int64) error {
 		g := &c.room[i]
 		c.share(g, &pieces[i])
 		switch entry := g.piece.Entry; {
-		case !g.any || entry.Readings == 0:
+		case len(g.Members) == 0 || entry.Readings == 0:
 		case entry.Kind == dayfile.Loose:
 			c.loose = append(c.loose, g)
 		default:
@@ -125,16 +131,28 @@ func (c *Cover) counts(column int) bool {
 // share makes g a piece, with the share of each lane.
 func (c *Cover) share(g *Group, p *store.Piece) {
 	if was := g.piece.Entry; was == nil || was.Members != p.Entry.Members || was.Metric != p.Entry.Metric || g.without != c.Walked {
-		g.Shares, g.without, g.any, g.same = buffers.Sized(g.Shares, len(p.Columns)), c.Walked, false, true
+		g.Shares, g.Members, g.without = buffers.Sized(g.Shares, len(p.Columns)), g.Members[:0], c.Walked
 		for lane, column := range p.Columns {
 			g.Shares[lane] = -1
 			if c.counts(int(column)) {
-				g.Shares[lane], g.any = c.shares[column], true
+				g.add(lane, c.shares[column])
 			}
-			g.same = g.same && g.Shares[lane] == g.Shares[0]
 		}
+		g.Whole = len(g.Members) == 1 && !slices.Contains(g.Shares, -1)
 	}
-	g.piece, g.Columns, g.Totalled = *p, p.Columns, g.same && p.Entry.HasTotals
+	g.piece, g.Columns, g.Totalled = *p, p.Columns, g.Whole && p.Entry.HasTotals
+}
+
+func (g *Group) add(lane int, share int16) {
+	k := len(g.Members) - 1
+	for k >= 0 && g.Members[k].Share != share {
+		k--
+	}
+	if k < 0 {
+		k, g.Members = len(g.Members), append(g.Members, Member{Share: share})
+	}
+	g.Shares[lane] = share
+	g.Members[k].Lanes.Flip(lane)
 }
 
 // Use opens a group for read, which must not use the reader.

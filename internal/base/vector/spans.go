@@ -3,21 +3,23 @@ package vector
 import (
 	"math"
 
-	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/model/exact"
 )
 
-// RaiseSpans is Raise for some spans that are apart. They are counted from an origin, and may reach past both ends.
-func (s *Sums) RaiseSpans(spans []model.Span, origin int64, v float64) {
+// Span is the indexes from one to before another.
+type Span struct{ From, To int32 }
+
+// RaiseSpans is Raise for some spans, of which at most so many overlap.
+func (s *Sums) RaiseSpans(spans []Span, overlapping int, v float64) {
 	units, ok := v, math.IsInf(v, 0)
 	if !ok {
 		units, ok = exact.Digits(v, exact.Power(s.places))
-		ok = ok && s.hasRoom(math.Abs(units))
+		ok = ok && s.hasRoom(math.Abs(units)*float64(overlapping))
 	}
 	// Most spans are short. Adding a whole block to each, of which some are zeros, spares a branch that nothing predicts.
 	masked := [2 * Block]float64{units, units, units, units, units, units, units, units}
 	for _, span := range spans {
-		i, j := int(max(span.From-origin, 0)), int(min(span.To-origin, int64(len(s.Units))))
+		i, j := int(span.From), int(span.To)
 		switch {
 		case !ok:
 			s.Raise(i, j, v)

@@ -1,6 +1,8 @@
 package level
 
 import (
+	"cmp"
+	"encoding/binary"
 	"math/bits"
 	"slices"
 
@@ -8,225 +10,239 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/internal/store/dayfile"
 	"github.com/lacuna-archive/lacuna/internal/store/tile"
+	"github.com/lacuna-archive/lacuna/internal/view"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
-// counter counts the readings of a group between any times, and reads none of them. Chains tell which rows have one, and
-// a lane's phase where in the row it lies. Only a time within a lane's jitter needs more. It reuses its memory.
+// counter counts the readings of a group between any times, and reads none of them. Its presence tells which rows have one,
+// and a lane's phase where in the row that lies. Only a time within a lane's jitter needs more. It reuses its memory.
 type counter struct {
+	*dayfile.Presence
 	file *dayfile.Group
-	head *dayfile.Head // once it is needed
-	// Row r begins at start + r × width. If every slot of a chain has a reading, the day's slots stand in for the rows.
-	start, width, rows int64
-	// The chains of a lane are from begins[lane] to before begins[lane+1]. Each has a first row, and so many rows.
-	begins, firsts, lengths []int64
-	// A lane's readings lie so far into their rows.
+	// A lane's readings lie so far into their rows. Those that are surely, and maybe, before some offset.
 	earliest, latest [dayfile.MaxLanes]int32
+	surely, maybe    tile.Set
+	offset           int32 // 0 until the phases are read
 
-	room    []int64
-	stops   []int64 // the row of each time
-	finder  finder
-	members []member
-	// By each stop, the lanes that have come or gone since the stop before. For each member, the rows of those that
-	// have gone less the rows of those that have come.
-	flips  []tile.Set
-	passed []int64
+	// The cursor has passed all flips before the rest of a chunk. The readings of a share before a row are then the row
+	// times its present lanes, and its sum. Each share is kept one place on, after the lanes that have none.
+	chunk   int
+	rest    []byte
+	present tile.Set
+	sums    []int64
+	counted []int64 // of each share, by the last time
+
 	doubts []doubt
+	lanes  [dayfile.MaxLanes]laneCount
 }
 
-// member is the lanes that a group has of one share.
-type member struct {
-	lanes  tile.Set
-	share  int16
-	before int64 // its readings, by the last time
-}
+// place is a time among a group's rows.
+type place struct{ row, offset int32 }
 
 // doubt is a reading that may lie on either side of a time.
-type doubt struct{ lane, time int }
+type doubt struct {
+	lane, time int
+	place
+}
+
+// flip is a lane that comes or goes.
+type flip uint16
+
+func (f flip) lane() uint8 { return uint8(f) }
+func (f flip) row() int32  { return int32(f >> 9) }
+func (f flip) sign() int32 { return int32(f>>7&2) - 1 } // 1 if it comes
 
 func (c *counter) open(file *dayfile.Group) (err error) {
-	period := file.Entry().Period
-	c.file, c.head, c.start, c.width, c.rows = file, nil, file.Day(), period, model.Day/period
-	c.begins, c.firsts, c.lengths, err = file.ChainSlots()
-	if err != nil || file.Entry().Bridge <= 1 {
-		return err
-	}
-	if err := c.readHead(); err != nil {
-		return err
-	}
-	c.width = c.head.Width
-	c.start -= ((c.start-c.head.Start)%c.width + c.width) % c.width
-	c.rows = model.Day/c.width + 2
-	n, lead := len(c.firsts), file.Day()-c.start
-	c.room = buffers.Sized(c.room, 2*n)
-	for i, slot := range c.firsts {
-		first := (lead + slot*period) / c.width
-		c.room[i], c.room[n+i] = first, (lead+(slot+c.lengths[i]-1)*period)/c.width+1-first
-	}
-	c.firsts, c.lengths = c.room[:n], c.room[n:]
-	return nil
+	c.file, c.offset = file, 0
+	c.Presence, err = file.Presence()
+	return err
 }
 
-func (c *counter) readHead() (err error) {
-	if c.head != nil {
-		return nil
-	}
-	if c.head, err = c.file.Head(); err != nil {
-		return err
-	}
-	for i := range c.head.Pages {
-		page := &c.head.Pages[i]
-		vector.ReadLanes(c.earliest[i*dayfile.PageLanes:], page.Phase, page.Lanes)
-		vector.ReadLanes(c.latest[i*dayfile.PageLanes:], page.Reach, page.Lanes)
-	}
-	for lane, phase := range c.earliest[:c.head.Lanes] {
-		c.latest[lane] += phase
-	}
-	return nil
+func (c *counter) end() int64 { return c.Start + int64(c.Rows)*c.Width }
+
+func (c *counter) placeOf(t int64) place {
+	// Rows span a few days at most, so 32 bits do, in which a division is quicker.
+	since, width := uint32(min(max(t, c.Start), c.end())-c.Start), uint32(c.Width)
+	return place{int32(since / width), int32(since % width)}
 }
 
-// offsetOf returns how far into the group's own row a time lies, which is in a chain.
-func (c *counter) offsetOf(t int64) int32 { return int32((t - c.head.Start) % c.head.Width) }
-
-// isEarly tells whether the reading that a lane has in the row of a time lies before that time.
-func (c *counter) isEarly(lane int, t int64) (bool, error) {
-	if err := c.readHead(); err != nil {
-		return false, err
+// compare sets the lanes whose readings lie before an offset, which is not 0.
+func (c *counter) compare(offset int32) {
+	if c.offset == 0 {
+		c.Phases(&c.earliest, &c.latest)
 	}
-	offset := c.offsetOf(t)
-	if offset <= c.earliest[lane] || offset > c.latest[lane] {
-		return offset > c.latest[lane], nil
+	lanes := (c.file.Entry().Lanes() + vector.Block - 1) &^ (vector.Block - 1)
+	vector.Below(c.surely[:], c.latest[:lanes], offset)
+	vector.Below(c.maybe[:], c.earliest[:lanes], offset)
+	c.offset = offset
+}
+
+// early returns 1 if the reading that a lane has in the row of a place lies before that, and otherwise 0.
+func (c *counter) early(lane int, at place) (int64, error) {
+	if at.offset == 0 {
+		return 0, nil
+	} else if c.offset == 0 {
+		c.compare(at.offset)
+	}
+	if uint32(at.offset-c.earliest[lane]-1) >= uint32(c.latest[lane]-c.earliest[lane]) {
+		return int64(uint32(c.latest[lane]-at.offset) >> 31), nil
 	}
 	jitter, err := c.file.Offsets(lane)
-	row := (t - c.head.Start) / c.head.Width
-	return err == nil && uint64(row) < uint64(len(jitter)) && c.earliest[lane]+jitter[row] < offset, err
+	return int64(index(err == nil && int(at.row) < len(jitter) && c.earliest[lane]+jitter[at.row] < at.offset)), err
 }
 
-// within returns the number of a lane's readings in a span of the day.
-func (c *counter) within(lane int, span model.Span) (int64, error) {
-	from, err := c.before(lane, span.From)
-	if err != nil {
-		return 0, err
+// addTo adds the readings of a group to those of their shares. The times are the panes', from some index on.
+func (c *counter) addTo(sums []paneSums, g *view.Group, first int, times []int64) error {
+	passed, _ := slices.BinarySearch(times, c.Start+1)
+	inside, _ := slices.BinarySearch(times, c.end())
+	first, times = first+passed, times[passed:max(inside, passed)]
+	c.chunk, c.rest, c.present, c.doubts = -1, nil, tile.Set{}, c.doubts[:0]
+	c.sums, c.counted = buffers.Sized(c.sums, len(sums)+1), buffers.Sized(c.counted, len(sums))
+	for _, m := range g.Members {
+		c.sums[m.Share+1], c.counted[m.Share] = 0, 0
 	}
-	to, err := c.before(lane, span.To)
-	return to - from, err
-}
-
-func (c *counter) before(lane int, t int64) (n int64, _ error) {
-	row := (t - c.start) / c.width
-	for i := c.begins[lane]; i < c.begins[lane+1] && c.firsts[i] <= row; i++ {
-		n += min(row-c.firsts[i], c.lengths[i])
-		if row-c.firsts[i] < c.lengths[i] && t > c.start+row*c.width {
-			early, err := c.isEarly(lane, t)
-			return n + int64(index(early)), err
+	for i := range len(times) + 1 {
+		at := place{row: int32(c.Rows)}
+		if i < len(times) {
+			at = c.placeOf(times[i])
+		}
+		c.seek(g, at.row)
+		var early tile.Set
+		if at.offset > 0 {
+			c.findEarly(&early, at, first+i)
+		}
+		for k := range g.Members {
+			m := &g.Members[k]
+			before := c.sums[m.Share+1] + int64(at.row)*countBoth(&c.present, &m.Lanes) + countBoth(&early, &m.Lanes)
+			sums[m.Share].stored[first+i] += before - c.counted[m.Share]
+			c.counted[m.Share] = before
 		}
 	}
-	return n, nil
+	return c.settle(sums, g.Shares)
 }
 
-// addTo adds each lane's readings to those of its share. The times are those of the panes from some index on that lie inside
-// the day.
-func (c *counter) addTo(sums []paneSums, shares []int16, first int, times []int64) error {
-	c.stops = buffers.Sized(c.stops, len(times)+1)
-	for i, t := range times {
-		c.stops[i] = int64(uint32(t-c.start) / uint32(c.width))
-	}
-	c.stops[len(times)] = c.rows
-	c.passChains(shares)
-	var present, surely, maybe tile.Set
-	var compared int32 // the offset that surely and maybe are for
-	c.doubts = c.doubts[:0]
-	for i, row := range c.stops {
-		flips := &c.flips[i]
-		present = tile.Set{present[0] ^ flips[0], present[1] ^ flips[1], present[2] ^ flips[2], present[3] ^ flips[3]}
-		inside := i < len(times) && times[i] > c.start+row*c.width && present[0]|present[1]|present[2]|present[3] != 0
-		if inside {
-			if err := c.readHead(); err != nil {
-				return err
-			}
-			if offset := c.offsetOf(times[i]); offset != compared {
-				vector.Below(surely[:], c.latest[:len(shares)], offset)
-				vector.Below(maybe[:], c.earliest[:len(shares)], offset)
-				compared = offset
-			}
-			for k := range present {
-				for lanes := present[k] & maybe[k] &^ surely[k]; lanes != 0; lanes &= lanes - 1 {
-					c.doubts = append(c.doubts, doubt{k*tile.Lanes + bits.TrailingZeros64(lanes), i})
-				}
-			}
-		}
-		for k := range c.members {
-			m, passed := &c.members[k], c.passed[k*len(c.stops):]
-			if i > 0 {
-				passed[i] += passed[i-1]
-			}
-			before := passed[i] + row*countCommon(&present, &m.lanes, &m.lanes)
-			if inside {
-				before += countCommon(&present, &m.lanes, &surely)
-			}
-			sums[m.share].stored[first+i] += before - m.before
-			m.before = before
-		}
-	}
-	return c.settle(sums, shares, first, times)
-}
-
-// passChains sets the members, and what changes from each stop to the next.
-func (c *counter) passChains(shares []int16) {
-	c.finder.reset(c.stops, -1, c.rows)
-	c.flips, c.members, c.passed = zeroed(c.flips, len(c.stops)), c.members[:0], c.passed[:0]
-	f, flips, k := c.finder, c.flips, -1
-	for lane, share := range shares {
-		if share < 0 {
+// seek passes the flips up to those of a row. If one share has all lanes, it skips whole chunks.
+func (c *counter) seek(g *view.Group, row int32) {
+	for chunk := int(row) / dayfile.ChunkRows; c.chunk < chunk; {
+		if !g.Whole {
+			c.pass(g.Shares, row)
+			c.chunk++
+			_, _, c.rest = c.Chunk(c.chunk)
 			continue
 		}
-		if k < 0 || c.members[k].share != share {
-			k = c.memberOf(share)
-		}
-		word, bit, passed := uint8(lane)/tile.Lanes, uint64(1)<<(uint(lane)%tile.Lanes), c.passed[k*len(flips):][:len(flips)]
-		c.members[k].lanes[word] |= bit
-		lengths := c.lengths[c.begins[lane]:c.begins[lane+1]]
-		for i, from := range c.firsts[c.begins[lane]:][:len(lengths)] {
-			to := from + lengths[i]
-			comes, goes := f.after(from-1), f.after(to-1)
-			flips[comes][word] ^= bit
-			flips[goes][word] ^= bit
-			passed[comes] -= from
-			passed[goes] += to
-		}
+		var before int64
+		before, c.present, c.rest = c.Chunk(chunk)
+		c.chunk, c.sums[g.Shares[0]+1] = chunk, before-int64(chunk*dayfile.ChunkRows)*countBoth(&c.present, &c.present)
 	}
+	c.pass(g.Shares, row)
 }
 
-func (c *counter) memberOf(share int16) int {
-	for k := range c.members {
-		if c.members[k].share == share {
-			return k
+// pass is seek within a chunk.
+func (c *counter) pass(shares []int16, row int32) {
+	rest, origin := c.rest, int32(c.chunk*dayfile.ChunkRows)
+	for ; len(rest) >= 2; rest = rest[2:] {
+		f := flip(binary.LittleEndian.Uint16(rest))
+		if origin+f.row() > row || int(f.lane()) >= len(shares) {
+			break
+		}
+		c.present[f.lane()/tile.Lanes] ^= 1 << (f.lane() % tile.Lanes)
+		c.sums[shares[f.lane()]+1] -= int64(f.sign() * (origin + f.row()))
+	}
+	c.rest = rest
+}
+
+// findEarly sets the present lanes whose readings surely lie before a time, and notes those in doubt.
+func (c *counter) findEarly(early *tile.Set, at place, time int) {
+	if at.offset != c.offset {
+		c.compare(at.offset)
+	}
+	for k, present := range &c.present {
+		early[k] = present & c.surely[k]
+		for lanes := present & c.maybe[k] &^ early[k]; lanes != 0; lanes &= lanes - 1 {
+			c.doubts = append(c.doubts, doubt{k*tile.Lanes + bits.TrailingZeros64(lanes), time, at})
 		}
 	}
-	c.members, c.passed = append(c.members, member{share: share}), append(c.passed, make([]int64, len(c.stops))...)
-	return len(c.members) - 1
 }
 
 // settle moves the readings in doubt that lie before their times. It decodes each lane's jitter once.
-func (c *counter) settle(sums []paneSums, shares []int16, first int, times []int64) error {
+func (c *counter) settle(sums []paneSums, shares []int16) error {
 	slices.SortFunc(c.doubts, func(a, b doubt) int { return a.lane - b.lane })
 	for _, d := range c.doubts {
 		if shares[d.lane] < 0 {
 			continue
 		}
-		early, err := c.isEarly(d.lane, times[d.time])
+		early, err := c.early(d.lane, d.place)
 		if err != nil {
 			return err
-		} else if early {
-			stored := sums[shares[d.lane]].stored[first+d.time:]
-			stored[0], stored[1] = stored[0]+1, stored[1]-1
+		}
+		stored := sums[shares[d.lane]].stored[d.time:]
+		stored[0], stored[1] = stored[0]+early, stored[1]-early
+	}
+	return nil
+}
+
+// countBoth returns how many lanes are in both of two sets.
+func countBoth(a, b *tile.Set) int64 {
+	return int64(bits.OnesCount64(a[0]&b[0]) + bits.OnesCount64(a[1]&b[1]) + bits.OnesCount64(a[2]&b[2]) + bits.OnesCount64(a[3]&b[3]))
+}
+
+// laneCount counts a lane's readings between two places.
+type laneCount struct {
+	from, to place
+	// It has so many readings in the rows from the one to before the other, and 0 or 1 in the row of each.
+	between, atFrom, atTo int32
+}
+
+// flip takes in that the lane comes or goes in a row.
+func (l *laneCount) flip(row, sign int32) {
+	l.between += sign * (l.to.row - min(max(row, l.from.row), l.to.row))
+	l.atFrom += sign &^ ((l.from.row - row) >> 31)
+	l.atTo += sign &^ ((l.to.row - row) >> 31)
+}
+
+// complete adds to the count of each column what it leaves uncounted at one end, all of which lies within a span.
+func (c *counter) complete(counts []model.Census, side int, g *view.Group, within model.Span) error {
+	var last model.Span
+	var from, to place
+	first, end := int(c.placeOf(within.From).row)/dayfile.ChunkRows, int(c.placeOf(within.To).row)/dayfile.ChunkRows+1
+	_, c.present, _ = c.Chunk(first)
+	for lane, share := range g.Shares {
+		if share < 0 {
+			continue
+		}
+		if span := counts[g.Columns[lane]].Uncounted[side]; span != last { // most are alike
+			last, from, to = span, c.placeOf(span.From), c.placeOf(max(span.To, span.From))
+		}
+		present := int32(c.present[lane/tile.Lanes] >> (lane % tile.Lanes) & 1)
+		l := &c.lanes[lane]
+		l.from, l.to, l.between, l.atFrom, l.atTo = from, to, present*(to.row-from.row), present, present
+	}
+	for chunk := first; chunk < end; chunk++ {
+		for _, _, rest := c.Chunk(chunk); len(rest) >= 2; rest = rest[2:] {
+			f := flip(binary.LittleEndian.Uint16(rest))
+			c.lanes[f.lane()].flip(int32(chunk*dayfile.ChunkRows)+f.row(), f.sign())
+		}
+	}
+	for lane, share := range g.Shares {
+		l := &c.lanes[lane]
+		if share < 0 || l.from == l.to {
+			continue
+		}
+		n := &counts[g.Columns[lane]].Stored
+		*n += int64(l.between)
+		if err := cmp.Or(c.addEarly(n, -l.atFrom, lane, l.from), c.addEarly(n, l.atTo, lane, l.to)); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-// countCommon returns how many lanes are in all of three sets.
-func countCommon(a, b, c *tile.Set) int64 {
-	return int64(bits.OnesCount64(a[0]&b[0]&c[0]) + bits.OnesCount64(a[1]&b[1]&c[1]) +
-		bits.OnesCount64(a[2]&b[2]&c[2]) + bits.OnesCount64(a[3]&b[3]&c[3]))
+// addEarly adds something to a count, if a lane's reading lies before a place in its row.
+func (c *counter) addEarly(n *int64, by int32, lane int, at place) error {
+	if by == 0 || at.offset == 0 {
+		return nil
+	}
+	early, err := c.early(lane, at)
+	*n += int64(by) * early
+	return err
 }

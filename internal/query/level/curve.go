@@ -298,22 +298,19 @@ func (c *curve) join(o *curve) {
 	}
 }
 
-// putHoles adds some holes of a plain source that are alike. They are in slots, and so is the curve's beginning.
-func (c *curve) putHoles(holes []model.Span, origin int64, st *model.Stretch, limits model.Limits) {
-	if len(holes) == 0 {
-		return
-	}
+// putHoles adds some holes that are alike, of so many plain sources.
+func (c *curve) putHoles(holes []vector.Span, sources int, st *model.Stretch, limits model.Limits) {
 	if c.across != model.AcrossSum {
 		for _, h := range holes {
-			c.put(int(max(h.From-origin, 0)), int(min(h.To-origin, int64(c.steps))), st, nil, limits)
+			c.put(int(h.From), int(h.To), st, nil, limits)
 		}
 		return
 	}
 	low, high := st.Bounds(limits)
 	if low != 0 {
-		c.column(lower).RaiseSpans(holes, origin, low)
+		c.column(lower).RaiseSpans(holes, sources, low)
 	}
 	if high != 0 {
-		c.column(upper).RaiseSpans(holes, origin, high)
+		c.column(upper).RaiseSpans(holes, sources, high)
 	}
 }

@@ -69,7 +69,7 @@ func widen(s *model.Span, to model.Span) { s.From, s.To = min(s.From, to.From), 
 
 func (d *day) end() {
 	d.cover.End()
-	d.shares, d.counter.file, d.counter.head = nil, nil, nil
+	d.shares, d.counter.file, d.counter.Presence = nil, nil, nil
 }
 
 func (d *day) add() error {
@@ -274,12 +274,18 @@ func (d *day) putHoles() {
 		return
 	}
 	d.listHoles()
+	for k, gaps := range d.listed.gaps.of(d.slots) {
+		c := &d.classes[k]
+		d.builders[c.share].slots(d.period).putHoles(gaps, c.sources, &fullGap, c.limits)
+	}
 	for _, p := range d.picks {
-		c, limits := d.builders[p.share].slots(d.period), d.Sources[p.source].Limits
-		c.putHoles(d.listed.full(p.source, d.slots), d.slots.From, &fullGap, limits)
+		if d.listed.next[p.source] >= d.To {
+			continue
+		}
 		for _, h := range d.listed.others(p.source, d.Span) {
-			st := model.Stretch{Doubtful: true, Certain: h.Full(d.period)}
-			c.putHoles([]model.Span{{From: h.From / d.period, To: h.To / d.period}}, d.slots.From, &st, limits)
+			in, st := h.Span().Intersect(d.Span), model.Stretch{Doubtful: true, Certain: h.Full(d.period)}
+			slots := vector.Span{From: int32((in.From - d.From) / d.period), To: int32((in.To - d.From) / d.period)}
+			d.builders[p.share].slots(d.period).putHoles([]vector.Span{slots}, 1, &st, d.Sources[p.source].Limits)
 		}
 	}
 }

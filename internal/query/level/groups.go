@@ -79,25 +79,26 @@ func (d *day) addGroup(g *view.Group, file *dayfile.Group) error {
 	return nil
 }
 
-// fetch reads together all that is needed of a group whose totals serve.
+// fetch reads together all that is needed of a group, apart from its lanes.
 func (d *day) fetch(g *view.Group, file *dayfile.Group) error {
-	if !g.Totalled {
-		return nil
+	hourly, counted := g.Totalled && d.onHours && len(d.inside) > 0, !g.Totalled || !d.onHours || d.lacks(0) || d.lacks(1)
+	wanted := make([]dayfile.Record, 0, 4)
+	for r, needed := range [...]bool{
+		dayfile.HoursRecord: hourly, dayfile.PresenceRecord: counted,
+		dayfile.TotalsRecord: g.Totalled && (!d.onHours || d.curved), dayfile.ChainsRecord: d.kind != plain,
+	} {
+		if needed {
+			wanted = append(wanted, dayfile.Record(r))
+		}
 	}
-	wanted, hourly := make([]dayfile.Record, 0, 3), d.onHours && len(d.inside) > 0
-	if hourly {
-		wanted = append(wanted, dayfile.HoursRecord)
+	err := file.Fetch(wanted)
+	if err == nil && hourly {
+		err = file.Hours(&d.hours)
 	}
-	if !d.onHours || d.kind != plain || d.lacksCounts() {
-		wanted = append(wanted, dayfile.ChainsRecord)
+	if err == nil && counted {
+		err = d.counter.open(file)
 	}
-	if !d.onHours || d.curved {
-		wanted = append(wanted, dayfile.TotalsRecord)
-	}
-	if err := file.Fetch(wanted); err != nil || !hourly {
-		return err
-	}
-	return file.Hours(&d.hours)
+	return err
 }
 
 // addLevels adds the levels of a group's chains to the curves, or else their areas to the panes.
@@ -222,40 +223,22 @@ func (d *day) countPanes(g *view.Group, file *dayfile.Group) error {
 			stored[passed] += d.hours[hour].Readings
 		}
 	default:
-		if err := d.counter.open(file); err != nil {
-			return err
-		}
-		return d.counter.addTo(d.sums, g.Shares, d.firstTime, d.inside)
+		return d.counter.addTo(d.sums, g, d.firstTime, d.inside)
 	}
 	return nil
 }
 
-// lacksCounts tells whether the day may have readings that the count of some source lacks.
-func (d *day) lacksCounts() bool {
-	return !d.uncounted[0].Intersect(d.Span).Empty() || !d.uncounted[1].Intersect(d.Span).Empty()
-}
+// lacks tells whether the day may have readings that the count of some source lacks at one end.
+func (d *day) lacks(side int) bool { return !d.uncounted[side].Intersect(d.Span).Empty() }
 
 // countLanes adds to each source's count what it lacks of a group.
-func (d *day) countLanes(g *view.Group, file *dayfile.Group) error {
-	if !d.lacksCounts() {
-		return nil
-	}
-	if err := d.counter.open(file); err != nil {
-		return err
-	}
-	for lane, share := range g.Shares {
-		for side := 0; side < 2 && share >= 0; side++ {
-			n := &d.Counts[d.first+int(g.Columns[lane])]
-			if span := n.Uncounted[side].Intersect(d.Span); !span.Empty() {
-				more, err := d.counter.within(lane, span)
-				if err != nil {
-					return err
-				}
-				n.Stored += more
-			}
+func (d *day) countLanes(g *view.Group, _ *dayfile.Group) (err error) {
+	for side, span := range &d.uncounted {
+		if err == nil && d.lacks(side) && span.From < d.counter.end() && span.To > d.counter.Start {
+			err = d.counter.complete(d.Counts[d.first:], side, g, span)
 		}
 	}
-	return nil
+	return err
 }
 
 // keepChains gathers those of a group, unless its sources are plain.

@@ -11,20 +11,18 @@ import (
 
 // class is the sources of a share that have the same limits. Their holes are counted together, and multiplied once.
 type class struct {
-	share  int
-	limits model.Limits
-	end    int // of its sources, among all in the order of their classes
+	share   int
+	limits  model.Limits
+	sources int
+	end     int // of its sources, among all in the order of their classes
 }
 
 // classify returns some sources in the order of their classes, which it sets.
-func (w *Worker) classify(picks []pick, r model.LevelReduction) []pick {
+func (w *Worker) classify(picks []pick, across model.Across) []pick {
 	var of [tile.MaxColumns]uint8
 	classes, k := w.classes[:0], 0
 	for i, p := range picks {
-		var limits model.Limits
-		if r.Additive() {
-			limits = w.Sources[p.source].limitsIn(r.Across)
-		}
+		limits := w.Sources[p.source].limitsIn(across)
 		if k == len(classes) || classes[k].share != p.share || classes[k].limits != limits {
 			for k = 0; k < len(classes) && (classes[k].share != p.share || classes[k].limits != limits); {
 				k++
@@ -34,10 +32,10 @@ func (w *Worker) classify(picks []pick, r model.LevelReduction) []pick {
 			classes = append(classes, class{share: p.share, limits: limits})
 		}
 		of[i] = uint8(k)
-		classes[k].end++
+		classes[k].sources++
 	}
 	for k, begin := 0, 0; k < len(classes); k++ {
-		classes[k].end, begin = begin, begin+classes[k].end
+		classes[k].end, begin = begin, begin+classes[k].sources
 	}
 	w.classes, w.classified = classes, buffers.Sized(w.classified, len(picks))
 	for i, p := range picks {
@@ -49,16 +47,20 @@ func (w *Worker) classify(picks []pick, r model.LevelReduction) []pick {
 
 // addPlainHoles adds the holes of a cohort of plain sources to the sums, and begins each one's count.
 func (w *Worker) addPlainHoles(shares []Share, picks []pick) {
-	picks = w.classify(picks, shares[0].LevelReduction)
+	picks = w.classify(picks, shares[0].Across)
 	span, classes := shares[0].Span, w.classes
-	w.listed.begin(len(w.Sources), !shares[0].Additive())
+	curved := !shares[0].Additive() && !shares[0].reduced
+	w.listed.begin(len(w.Sources), curved && span.Length() < mostListedDays*model.Day)
+	if w.listed.to > 0 {
+		w.listed.gaps.reset(w.panes.span(), w.panes.period)
+	}
 	w.inGaps, w.inTails = w.inGaps[:0], w.inTails[:0]
 	for i, p := range picks {
 		if i%tile.Lanes == 0 {
 			w.prefetch(picks[i:min(i+tile.Lanes, len(picks))], span)
 		}
 		s := &w.Sources[p.source]
-		list := w.listed.addPlain(p.source, s, &w.Counts[p.source], span)
+		list := w.listed.addPlain(p.source, len(w.classes)-len(classes), s, &w.Counts[p.source], span)
 		w.inGaps.add(&w.panes, list.Full...)
 		for k := range list.Others {
 			switch h := &list.Others[k]; {
@@ -71,8 +73,12 @@ func (w *Worker) addPlainHoles(shares []Share, picks []pick) {
 			}
 		}
 		if c, sums := &classes[0], &w.sums[p.share]; c.end == i+1 {
-			w.addHoled(sums, &sums.inGaps, w.inGaps.take(&w.panes), &fullGap, c.limits)
-			w.addHoled(sums, &sums.inTails, w.inTails.take(&w.panes), &otherHole, c.limits)
+			limits := c.limits
+			if !shares[0].Additive() {
+				limits = model.Limits{}
+			}
+			w.addHoled(sums, &sums.inGaps, w.inGaps.take(&w.panes), &fullGap, limits)
+			w.addHoled(sums, &sums.inTails, w.inTails.take(&w.panes), &otherHole, limits)
 			classes = classes[1:]
 		}
 	}
@@ -121,7 +127,7 @@ func (w *Worker) addHoles(shares []Share, picks []pick) {
 
 func (w *Worker) addHolesOf(shares []Share, p pick) {
 	s, share := &w.Sources[p.source], &shares[p.share]
-	holes, window := w.listed.add(p.source, s, share.Span).Others, s.Window(share.Span)
+	holes, window := w.listed.add(p.source, s, share.Span), s.Window(share.Span)
 	n := &w.Counts[p.source]
 	*n = model.Census{Counts: s.Absent(holes, window), Uncounted: [2]model.Span{share.Span}}
 	n.InTail += s.Unseen().Counts(s.Period, window).InTail

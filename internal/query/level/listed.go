@@ -1,58 +1,96 @@
 package level
 
 import (
+	"cmp"
+	"iter"
 	"slices"
 
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
+	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/internal/store/tile"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
 // listedHoles has the holes of a cohort, for one day after another. They are listed just once, unless they are very many.
 type listedHoles struct {
-	all  model.HoleList
-	to   int64            // the time up to which it has them all
-	left []model.HoleList // of each source, those that no day has passed
-	// seen is how many have been listed since the beginning.
+	all model.HoleList
+	to  int64 // the time up to which it has them all
+	// gaps has nearly all holes of plain sources. Left has each source's others that no day has passed, and next is
+	// when the first of those begins.
+	gaps gapsByDay
+	left [][]model.Hole
+	next []int64
+	// seen is how many the whole range has.
 	seen int64
 }
 
-// mostListed is about the most holes that are kept at a time.
-const mostListed = 1 << 17
+// About so many holes are kept at a time, of at most so many days.
+const mostListed, mostListedDays = 1 << 17, 512
 
 // begin prepares for the holes of the whole range. If keep is not set, it has only those of one source at a time.
 func (l *listedHoles) begin(sources int, keep bool) {
 	l.all.Reset()
-	l.to, l.left, l.seen = model.Forever*int64(index(keep)), buffers.Sized(l.left, sources), 0
+	l.to, l.seen = model.Forever*int64(index(keep)), 0
+	l.left, l.next = zeroed(l.left, sources), buffers.Sized(l.next, sources)
 }
 
 // add lists the holes of source i that count for a span.
-func (l *listedHoles) add(i int, s *Source, span model.Span) *model.HoleList {
-	full, others := l.makeRoom()
+func (l *listedHoles) add(i int, s *Source, span model.Span) []model.Hole {
+	first := l.makeRoom()
 	l.all.Others = s.Holes(l.all.Others, s.Around(span))
-	return l.since(i, full, others)
+	l.keep(i, first)
+	return l.left[i]
 }
 
-// addPlain is add for a plain source, which also gives its census.
-func (l *listedHoles) addPlain(i int, s *Source, c *model.Census, span model.Span) *model.HoleList {
-	full, others := l.makeRoom()
+// addPlain is add for a plain source of some class, which also gives its census. The list lasts until the next call.
+func (l *listedHoles) addPlain(i, class int, s *Source, c *model.Census, span model.Span) model.HoleList {
+	first := l.makeRoom()
 	s.Timeline.List(&l.all, c, s.Period, s.Life, span)
-	return l.since(i, full, others)
-}
-
-func (l *listedHoles) makeRoom() (full, others int) {
-	if l.to == 0 || l.to == model.Forever && l.seen > mostListed {
-		l.all.Reset()
-		l.to = 0
+	own := model.HoleList{Full: l.all.Full, Others: l.all.Others[first:]}
+	l.seen += int64(len(own.Full))
+	if l.to > 0 {
+		if overnight := l.gaps.add(class, own.Full); len(overnight) > 0 {
+			first = len(l.all.Others)
+			l.all.Others = append(append(l.all.Others, own.Others...), overnight...)
+			slices.SortFunc(l.all.Others[first:], func(a, b model.Hole) int { return cmp.Compare(a.From, b.From) })
+		}
 	}
-	return len(l.all.Full), len(l.all.Others)
+	l.keep(i, first)
+	return own
 }
 
-func (l *listedHoles) since(i, full, others int) *model.HoleList {
-	own := &l.left[i]
-	own.Full, own.Others = l.all.Full[full:], l.all.Others[others:]
-	l.seen += int64(len(own.Full) + len(own.Others))
-	return own
+// makeRoom returns where the next source's other holes will begin.
+func (l *listedHoles) makeRoom() int {
+	if l.to == 0 || l.to == model.Forever && l.seen > mostListed {
+		l.all.Others, l.to = l.all.Others[:0], 0
+	}
+	l.all.Full = l.all.Full[:0]
+	return len(l.all.Others)
+}
+
+func (l *listedHoles) keep(i, first int) {
+	l.seen += int64(len(l.all.Others) - first)
+	l.leave(i, l.all.Others[first:])
+}
+
+func (l *listedHoles) leave(i int, holes []model.Hole) {
+	l.left[i], l.next[i] = holes, model.Forever
+	if len(holes) > 0 {
+		l.next[i] = holes[0].From
+	}
+}
+
+// others returns those of source i that touch a window. Windows begin and end in order.
+func (l *listedHoles) others(i int, window model.Span) []model.Hole {
+	holes, n := l.left[i], 0
+	for len(holes) > 0 && holes[0].To <= window.From {
+		holes = holes[1:]
+	}
+	for n < len(holes) && holes[n].From < window.To {
+		n++
+	}
+	l.leave(i, holes)
+	return holes[:n]
 }
 
 // listHoles lists those of a cohort for the day and some that follow, unless it has them.
@@ -62,45 +100,97 @@ func (d *day) listHoles() {
 		return
 	}
 	took(ByListingAgain)
-	seen := l.seen
-	window := model.Span{From: d.From, To: min(d.To+model.Floor(all.Length()/(seen/mostListed+1), model.Day), all.To)}
+	seen, picks, class := l.seen, d.picks, 0
+	days := min(all.Length()/model.Day/(seen/mostListed+1), mostListedDays)
+	window := model.Span{From: d.From, To: min(d.To+days*model.Day, all.To)}
 	l.all.Reset()
 	l.to = window.To
-	for some := range slices.Chunk(d.picks, tile.Lanes) {
-		d.prefetch(some, window)
-		for _, p := range some {
-			if d.kind == plain {
-				l.addPlain(p.source, &d.Sources[p.source], new(model.Census), window)
-			} else {
-				l.add(p.source, &d.Sources[p.source], window)
-			}
+	if d.kind == plain {
+		picks = d.classified
+		l.gaps.reset(window, d.period)
+	}
+	for i, p := range picks {
+		if i%tile.Lanes == 0 {
+			d.prefetch(picks[i:min(i+tile.Lanes, len(picks))], window)
 		}
+		if d.kind != plain {
+			l.add(p.source, &d.Sources[p.source], window)
+			continue
+		}
+		class += index(i == d.classes[class].end)
+		l.addPlain(p.source, class, &d.Sources[p.source], new(model.Census), window)
 	}
 	l.seen = seen
 }
 
-// others returns those of source i that touch a window. Windows begin and end in order.
-func (l *listedHoles) others(i int, window model.Span) []model.Hole {
-	holes, n := l.left[i].Others, 0
-	for len(holes) > 0 && holes[0].To <= window.From {
-		holes = holes[1:]
-	}
-	for n < len(holes) && holes[n].From < window.To {
-		n++
-	}
-	l.left[i].Others = holes
-	return holes[:n]
+// gapsByDay sorts full gaps by their days, so that a day's lie side by side. They come class by class.
+type gapsByDay struct {
+	period, daySlots int64
+	origin           int64 // the first day's first slot
+	days             []dayGaps
+	class            int // of the last gaps
+	overnight        []model.Hole
 }
 
-// full is others for the full gaps, and a window of slots.
-func (l *listedHoles) full(i int, slots model.Span) []model.Span {
-	gaps, n := l.left[i].Full, 0
-	for len(gaps) > 0 && gaps[0].To <= slots.From {
-		gaps = gaps[1:]
+type dayGaps struct {
+	gaps []vector.Span // counted from midnight
+	ends []int32       // of those of each class before the last
+}
+
+func (g *gapsByDay) reset(span model.Span, period int64) {
+	span = span.Whole(model.Day)
+	g.period, g.daySlots, g.origin, g.class = period, model.Day/period, span.From/period, 0
+	g.days = buffers.Sized(g.days, int(span.Length()/model.Day))
+	for i := range g.days {
+		d := &g.days[i]
+		if cap(d.gaps) > mostListed/16 { // or each day would keep the most memory that it ever needed
+			d.gaps = nil
+		}
+		d.gaps, d.ends = d.gaps[:0], d.ends[:0]
 	}
-	for n < len(gaps) && gaps[n].From < slots.To {
-		n++
+}
+
+// add adds some gaps. It returns those that pass a midnight, until the next call.
+func (g *gapsByDay) add(class int, gaps []model.Span) []model.Hole {
+	g.endClasses(class)
+	g.overnight = g.overnight[:0]
+	days, daySlots, perDay := g.days, g.daySlots, 1/float64(g.daySlots)
+	for _, gap := range gaps {
+		day := int64((float64(gap.From-g.origin) + 0.5) * perDay)
+		if midnight := g.origin + day*daySlots; gap.To-midnight <= daySlots {
+			d := &days[day]
+			d.gaps = append(d.gaps, vector.Span{From: int32(gap.From - midnight), To: int32(gap.To - midnight)})
+		} else {
+			g.overnight = append(g.overnight, model.Hole{From: gap.From * g.period, To: gap.To * g.period, Count: gap.Length()})
+		}
 	}
-	l.left[i].Full = gaps[max(n-1, 0):]
-	return gaps[:n]
+	return g.overnight
+}
+
+// endClasses ends those before one.
+func (g *gapsByDay) endClasses(class int) {
+	for ; g.class < class; g.class++ {
+		for i := range g.days {
+			d := &g.days[i]
+			d.ends = append(d.ends, int32(len(d.gaps)))
+		}
+	}
+}
+
+// of yields, just once, each class that has gaps in a day. They are then counted from the first of some slots that have them all.
+func (g *gapsByDay) of(slots model.Span) iter.Seq2[int, []vector.Span] {
+	return func(yield func(int, []vector.Span) bool) {
+		d, skipped := &g.days[(slots.From-g.origin)/g.daySlots], int32((slots.From-g.origin)%g.daySlots)
+		for i := 0; i < len(d.gaps) && skipped > 0; i++ {
+			d.gaps[i].From, d.gaps[i].To = d.gaps[i].From-skipped, d.gaps[i].To-skipped
+		}
+		d.ends = append(d.ends, int32(len(d.gaps)))
+		var begin int32
+		for class, end := range d.ends {
+			if begin < end && !yield(class, d.gaps[begin:end]) {
+				return
+			}
+			begin = end
+		}
+	}
 }

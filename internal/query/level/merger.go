@@ -13,10 +13,11 @@ type Merger struct {
 	// Budget is for percentiles.
 	Budget Budget
 
-	share   *Share
-	tracks  []Track
-	builder builder
-	curve   *curve
+	share    *Share
+	tracks   []Track
+	builder  builder
+	curve    *curve
+	borrowed bool // the curve is a track's
 	// sums has the observed, lower and upper level of each step, if the curve is a plain sum. Those that
 	// are equal throughout share their memory.
 	sums [3][]float64
@@ -33,20 +34,29 @@ type Merger struct {
 func (m *Merger) reset(s *Share) { m.share, m.tracks = s, s.allTracks() }
 
 func (m *Merger) close() {
-	if m.curve != nil {
+	m.releaseCurve()
+	m.share, m.tracks = nil, nil
+}
+
+func (m *Merger) releaseCurve() {
+	if m.curve != nil && !m.borrowed {
 		m.curve.release()
 	}
-	m.share, m.tracks, m.curve = nil, nil, nil
+	m.curve, m.sums[0], m.borrowed = nil, nil, false
 }
 
 // seek makes the curve one that has a time.
 func (m *Merger) seek(t int64) {
-	if m.curve != nil {
-		if m.curve.From <= t && t < m.curve.To {
+	if m.curve != nil && m.curve.From <= t && t < m.curve.To {
+		return
+	}
+	m.releaseCurve()
+	if len(m.tracks) == 1 && len(m.share.tracks) == 0 {
+		own := &m.share.Walked.curves
+		if piece := own.pieces[own.pieceAt(t)]; piece.From == t && piece.To <= m.share.To {
+			m.curve, m.borrowed = piece, true
 			return
 		}
-		m.curve.release()
-		m.curve = nil
 	}
 	span := model.Span{From: t, To: m.share.To}
 	for _, track := range m.tracks {
@@ -56,7 +66,7 @@ func (m *Merger) seek(t int64) {
 	for _, track := range m.tracks {
 		track.addTo(&m.builder)
 	}
-	m.curve, m.sums[0] = m.builder.finish(), nil
+	m.curve = m.builder.finish()
 }
 
 // sum returns the three levels of a curve that is a sum, each rounded once.
