@@ -8,7 +8,7 @@ import (
 type Tally struct {
 	Figure Row // their sum, which may wrap, or their least or greatest, which is 0 for none
 	Count  Row
-	_      [4]int32 // for kernels to read
+	_      [16]int32 // for kernels to read
 }
 
 // sign returns what heights are multiplied by, so that the one to keep is the greatest without a sign.
@@ -29,6 +29,12 @@ func (by Combiner) joinHeights(a, b int32) int32 {
 // AddRows adds some lanes of one or more rows. For Sum, it takes the same from rest, unless that is nil.
 func (t *Tally) AddRows(by Combiner, rows []Row, lanes uint64, rest *Tally) {
 	switch {
+	case accelerated && hasWide && by == Sum:
+		wideSumRowsKernel(t, rest, &rows[0], len(rows), lanes)
+		return
+	case accelerated && hasWide:
+		widePickRowsKernel(t, &rows[0], len(rows), lanes, by == Least)
+		return
 	case accelerated && by == Sum:
 		sumRowsKernel(t, rest, &rows[0], len(rows), lanes)
 		return

@@ -10,15 +10,17 @@ import (
 
 // expectTwins checks that the kernels and the portable loops make the same of random inputs.
 func expectTwins(t *testing.T, work func(*rand.Rand) []any) {
-	had := accelerated
-	defer func() { accelerated = had }()
 	for seed := range uint64(1000) {
-		accelerated = had
-		got := work(rand.New(rand.NewPCG(seed, 1)))
-		accelerated = false
-		for i, want := range work(rand.New(rand.NewPCG(seed, 1))) {
-			if !reflect.DeepEqual(got[i], want) {
-				t.Fatalf("seed %d, result %d: the kernels give %v, and the loops %v", seed, i, got[i], want)
+		var want []any
+		for way := range eachWay {
+			got := work(rand.New(rand.NewPCG(seed, 1)))
+			if way == 0 {
+				want = got
+			}
+			for i := range got {
+				if !reflect.DeepEqual(got[i], want[i]) {
+					t.Fatalf("seed %d, result %d: kernels %d give %v, and the loops %v", seed, i, way, got[i], want[i])
+				}
 			}
 		}
 	}
@@ -83,4 +85,33 @@ func TestTilesAreScannedBackwardsAndAcross(t *testing.T) {
 			}
 		}
 	})
+}
+
+// BenchmarkRows decodes and tallies a tile in which a quarter of the heights change, by each set of kernels.
+func BenchmarkRows(b *testing.B) {
+	r, steps, rows := rand.New(rand.NewPCG(1, 1)), &Steps{1, -1, 2, -2}, make([]Row, 1+TileRows)
+	for i := range TileRows * Lanes {
+		rows[1+i/Lanes][i%Lanes] = rows[i/Lanes][i%Lanes] + int32(steps[r.IntN(16)])
+	}
+	var w TileWriter
+	w.Reset(steps)
+	room := new(struct {
+		heights [TileRows]Row
+		tally   Tally
+		tile    Tile
+	})
+	room.tile.Read(slices.Grow(w.Append(nil, rows, Lanes), Overrun), Lanes, TileRows, steps)
+	for way := range eachWay {
+		name := [...]string{"go", "avx2", "avx512"}[way]
+		b.Run(name+"/decode", func(b *testing.B) {
+			for b.Loop() {
+				room.tile.Heights(room.heights[:], &rows[0])
+			}
+		})
+		b.Run(name+"/tally", func(b *testing.B) {
+			for b.Loop() {
+				room.tally.AddRows(Sum, room.heights[:], 1<<Lanes-1, nil)
+			}
+		})
+	}
 }

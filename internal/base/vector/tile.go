@@ -17,16 +17,17 @@ const denseTile, wideTile = 0xffff, 0xfffe
 // Steps is the change from row to row that each nibble stands for. Any other change is a patch.
 type Steps [16]int8
 
-// Tile is some rows of one page, as changes from the row before. It reuses its memory.
+// Tile is some rows of one page, as changes from the row before. It reuses its memory, and is quickest at
+// the beginning of a cache line.
 type Tile struct {
+	patches      [Lanes * Lanes]int32 // all 0 between calls
+	wide, spread [TileRows*Lanes + Overrun]byte
+
 	small, large, masks, changes []byte
 	words                        []byte // the changes of a wide tile, which are laid out with the patches
 	lanes, rows                  int
 	steps                        *Steps
 	dense                        bool
-
-	patches      [Lanes * Lanes]int32 // all 0 between calls
-	wide, spread [TileRows*Lanes + Overrun]byte
 }
 
 // Read takes the tile of a page from some bytes, which have the capacity of [Overrun], and returns what follows.
@@ -70,8 +71,13 @@ func (t *Tile) Heights(dst []Row, before *Row) {
 	if dst = dst[:min(len(dst), t.rows)]; len(dst) == 0 {
 		return
 	}
-	changes, stride := t.expand(0, len(dst))
 	t.patch()
+	defer t.unpatch()
+	if accelerated && hasWide {
+		wideHeightsKernel(t, &dst[0], before, len(dst), false)
+		return
+	}
+	changes, stride := t.expand(0, len(dst))
 	if accelerated {
 		heightsKernel(&dst[0], before, &changes[0], &t.patches[0], stride, len(dst), t.lanes)
 	} else {
@@ -83,7 +89,6 @@ func (t *Tile) Heights(dst []Row, before *Row) {
 			}
 		}
 	}
-	t.unpatch()
 }
 
 // Lane is Heights for one lane. It finds the lane's change among those of each row, without laying out the others.

@@ -6,11 +6,20 @@ import (
 	"testing"
 )
 
-// eitherWay runs a test with the kernels, if the processor has them, and with the portable loops.
+// eachWay runs a loop with the portable code, and then with each set of kernels that the processor has.
+func eachWay(yield func(int) bool) {
+	had, hadWide := accelerated, hasWide
+	defer func() { accelerated, hasWide = had, hadWide }()
+	for i := range 3 {
+		accelerated, hasWide = had && i > 0, hadWide && i > 1
+		if !yield(i) {
+			return
+		}
+	}
+}
+
 func eitherWay(t *testing.T, test func(*testing.T, *rand.Rand)) {
-	had := accelerated
-	defer func() { accelerated = had }()
-	for _, accelerated = range []bool{had, false} {
+	for range eachWay {
 		test(t, rand.New(rand.NewPCG(1, 2)))
 	}
 }

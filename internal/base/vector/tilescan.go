@@ -11,8 +11,13 @@ func (t *Tile) HeightsBack(dst *[TileRows]Row, from int, last *Row) {
 	if from >= end {
 		return
 	}
-	changes, stride := t.expand(from+1, t.rows)
 	t.patch()
+	defer t.unpatch()
+	if accelerated && hasWide {
+		wideHeightsKernel(t, &dst[end-1], last, len(dst[from:end]), true)
+		return
+	}
+	changes, stride := t.expand(from+1, t.rows)
 	if accelerated {
 		heightsBackKernel(&dst[end], &changes[end*stride], &t.patches[end*Lanes], stride, len(dst[from:end]), t.lanes)
 	} else {
@@ -22,7 +27,6 @@ func (t *Tile) HeightsBack(dst *[TileRows]Row, from int, last *Row) {
 			}
 		}
 	}
-	t.unpatch()
 }
 
 // Sorting puts the lanes of a page in classes.

@@ -10,9 +10,9 @@ import (
 
 // filler is the sink that fills a table.
 type filler struct {
+	group groupSheet
 	walk
 	table *Table
-	group groupSheet
 	columnRoom
 
 	// columns has each lane's. The wanted lanes are squeezed side by side, and then lie in strips.

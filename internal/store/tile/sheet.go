@@ -61,8 +61,11 @@ type sheet interface {
 	failure() error
 }
 
-// groupSheet is a page of a group of rows.
+// groupSheet is a page of a group of rows. It comes first in what holds it, so that its rows fill whole cache lines.
 type groupSheet struct {
+	room [tileRows]row
+	tile vector.Tile
+
 	shape
 	group *dayfile.Group
 	head  *dayfile.Head
@@ -74,8 +77,6 @@ type groupSheet struct {
 	// decoded is the rows that room has, which are of one tile. That begins at row origin.
 	decoded stretch
 	origin  int
-	room    [vector.TileRows]row
-	tile    vector.Tile
 	wanted  []dayfile.Record
 	// jitter has the offsets of the lanes that are known.
 	jitter [Lanes][]int32

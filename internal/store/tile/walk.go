@@ -59,7 +59,6 @@ type walk struct {
 
 	// open is the bucket in hand. It has the rows before some row, and of that one the lanes that are taken.
 	open, spare *total
-	totals      [2]total
 	probe       total
 	row         int
 	taken       uint64
@@ -71,7 +70,7 @@ type walk struct {
 // begin prepares for sheets of a shape, and tells whether any of their rows lies in a bucket.
 func (w *walk) begin(s *shape, edges []int64, stat Stat) bool {
 	if w.open == nil {
-		w.open, w.spare = &w.totals[0], &w.totals[1]
+		w.open, w.spare = new(total), new(total)
 	}
 	w.shape, w.stat, w.buckets = s, stat, len(edges)-1
 	return w.plan(s, edges, combiners[stat] == vector.Sum)
@@ -81,7 +80,7 @@ func (w *walk) begin(s *shape, edges []int64, stat Stat) bool {
 func (w *walk) take(s sheet, wanted uint64) {
 	w.sheet, w.wanted, w.held = s, wanted, nil
 	if w.open.used || w.spare.used { // by a walk that has panicked
-		w.totals = [2]total{}
+		*w.open, *w.spare = total{}, total{}
 	}
 	w.jittering = 0
 	if w.splits || w.stat == Last {
