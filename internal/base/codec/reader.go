@@ -6,17 +6,11 @@ package codec
 import (
 	"encoding/binary"
 	"errors"
-	"hash/crc32"
 	"math/bits"
 )
 
 // ErrMalformed reports bytes that no encoder wrote.
 var ErrMalformed = errors.New("malformed binary data")
-
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
-
-// Checksum returns the CRC-32C of b.
-func Checksum(b []byte) uint32 { return crc32.Checksum(b, castagnoli) }
 
 // Reader takes numbers from the front of B. After a failure it gives zeros, and Err reports it.
 type Reader struct {
