@@ -39,7 +39,7 @@ func sumCodesKernel(codes *byte, n, width int) uint64
 func prefetchKernel(p unsafe.Pointer, bytes int)
 
 //go:noescape
-func gatherKernel(room, figures, counts *[64]float64, lanes uint64, power float64) (count float64)
+func digestKernel(d *Digest, figures, counts *[64]float64, lanes uint64, power float64)
 
 //go:noescape
 func cutKernel(v *float64, n int, coarse, fine float64) (high, low float64, left uint64)

@@ -1,3 +1,4 @@
+#include "go_asm.h"
 #include "textflag.h"
 
 // SPREAD sets each quarter of a register to a constant.
@@ -266,45 +267,79 @@ loop:
 	JB         loop
 	RET
 
-// func gatherKernel(room, figures, counts *[64]float64, lanes uint64, power float64) (count float64)
-TEXT ·gatherKernel(SB), NOSPLIT, $0-48
-	MOVQ         room+0(FP), DI
+// FOUR takes the next four lanes: their figures to Y0, their counts to Y1, and those that are not wanted to Y2.
+#define FOUR \
+	MOVL    R10, AX;          \
+	SHRQ    $4, R10;          \
+	ANDL    $15, AX;          \
+	SHLL    $5, AX;           \
+	VMOVUPD (R11)(AX*1), Y2;  \
+	VMOVUPD (SI)(CX*8), Y0;   \
+	VANDNPD (DX)(CX*8), Y2, Y1
+
+// NOTE takes four figures, and in Y0 what they leave. Those that are not wanted become NaN, which no extreme takes.
+#define NOTE(figures, loop) \
+	VADDPD  Y1, Y8, Y8;                \
+	VANDNPD Y0, Y2, Y0;                \
+	VORPD   Y0, Y12, Y12;              \
+	VANDNPD figures, Y2, Y0;           \
+	VMOVUPD Y0, Digest_room(DI)(CX*8); \
+	VADDPD  Y0, Y9, Y9;                \
+	VORPD   figures, Y2, Y0;           \
+	VMINPD  Y10, Y0, Y10;              \
+	VMAXPD  Y11, Y0, Y11;              \
+	ADDQ    $4, CX;                    \
+	CMPQ    CX, BX;                    \
+	JB      loop
+
+#define RESULT(op, x, y, field) \
+	FOLD(op, x, y); \
+	VMOVSD x, field(DI)
+
+// func digestKernel(d *Digest, figures, counts *[64]float64, lanes uint64, power float64)
+TEXT ·digestKernel(SB), NOSPLIT, $0-40
+	MOVQ         d+0(FP), DI
 	MOVQ         figures+8(FP), SI
 	MOVQ         counts+16(FP), DX
 	MOVQ         lanes+24(FP), R10
-	MOVQ         power+32(FP), R12
 	VBROADCASTSD power+32(FP), Y14
-	LEAQ         ·keepLanes(SB), R11
-	LEAQ         ·squeeze(SB), R8
-	VPXOR        Y1, Y1, Y1
-	BSFQ         R10, CX             // begin at the first four that have a lane
-	ANDQ         $60, CX
+	LEAQ         ·dropLanes(SB), R11
+	MOVQ         Digest_from(DI), CX
+	MOVQ         Digest_to(DI), BX
 	SHRQ         CX, R10
+	VPXOR        Y8, Y8, Y8
+	VPXOR        Y9, Y9, Y9
+	VPXOR        Y12, Y12, Y12
+	VPCMPEQQ     Y11, Y11, Y11
+	VPSLLQ       $52, Y11, Y11       // -Inf
+	VPSRLQ       $1, Y11, Y10
+	VPAND        Y11, Y10, Y10       // +Inf
+	CMPQ         power+32(FP), $0
+	JEQ          plain
 
-loop:
-	MOVL    R10, AX
-	ANDL    $15, AX
-	POPCNTL AX, BX
-	SHLL    $5, AX
-	VMOVUPD (SI)(CX*8), Y2
-	VMOVUPD (DX)(CX*8), Y3
-	VANDPD  (R11)(AX*1), Y3, Y4
-	VADDPD  Y4, Y1, Y1
-	TESTQ   R12, R12
-	JZ      store
-	VMULPD  Y14, Y3, Y3
-	VDIVPD  Y3, Y2, Y2
+divided:
+	FOUR
+	VMULPD      Y14, Y1, Y4
+	VDIVPD      Y4, Y0, Y3
+	VFMSUB231PD Y4, Y3, Y0
+	NOTE(Y3, divided)
+	JMP         done
 
-store:
-	VMOVDQU (R8)(AX*1), Y3
-	VPERMD  Y2, Y3, Y2
-	VMOVUPD Y2, (DI)
-	LEAQ    (DI)(BX*8), DI
-	ADDQ    $4, CX
-	SHRQ    $4, R10
-	JNZ     loop
-	FOLD(VADDPD, X1, Y1)
-	VMOVSD  X1, count+40(FP)
+plain:
+	FOUR
+	VMOVAPD  Y0, Y3
+	VROUNDPD $3, Y0, Y4
+	VSUBPD   Y4, Y0, Y0
+	NOTE(Y3, plain)
+
+done:
+	RESULT(VADDPD, X8, Y8, Digest_Count)
+	RESULT(VADDPD, X9, Y9, Digest_sum)
+	RESULT(VMINPD, X10, Y10, Digest_Least)
+	RESULT(VMAXPD, X11, Y11, Digest_Greatest)
+	VPSLLQ $1, Y12, Y12
+	VPTEST Y12, Y12
+	SETNE  Digest_Inexact(DI)
 	VZEROUPPER
 	RET
 

@@ -185,6 +185,14 @@ func (s *Sums) Add(i int, term exact.Sum) {
 	s.addRest(i, term)
 }
 
+// AddProduct adds n × factor units of some place to sum i.
+func (s *Sums) AddProduct(i int, n, factor int64, places int) {
+	units := float64(n) * float64(factor)
+	if places != s.places || math.Abs(units) > maxUnits || !s.addUnits(i, units) {
+		s.Add(i, exact.Decimal(n, places).Times(factor))
+	}
+}
+
 // AddAll adds some readings to sum i.
 func (s *Sums) AddAll(i int, values []float64) {
 	const many = 16 // from which the kernel is quicker

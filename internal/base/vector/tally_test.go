@@ -1,11 +1,15 @@
 package vector
 
 import (
+	"math"
 	"math/bits"
 	"math/rand/v2"
 	"reflect"
 	"slices"
 	"testing"
+
+	"github.com/lacuna-archive/lacuna/model/exact"
+	"github.com/lacuna-archive/lacuna/model/exact/exacttest"
 )
 
 // expectTwins checks that the kernels and the portable loops make the same of random inputs.
@@ -56,6 +60,38 @@ func TestTalliesHaveTwins(t *testing.T) {
 		present := LaneValues(&own, &whole, first, Scale{s.Bases[0], s.Factor, s.Power})
 		Squeeze(&rows[0], lanes)
 		return []any{sum.Figure[:n], sum.Count[:n], rest.Figure[:n], rest.Count[:n], left, counts, values, own, present, above, rows[0][:bits.OnesCount64(lanes)]}
+	})
+}
+
+func TestDigestsAreExact(t *testing.T) {
+	eitherWay(t, func(t *testing.T, r *rand.Rand) {
+		var d Digest
+		for range 1000 {
+			kind, power := exacttest.Kinds[r.IntN(len(exacttest.Kinds))], float64(r.IntN(3))
+			figures, lanes := (*[Lanes]float64)(kind.Some(r, Lanes)), (r.Uint64()>>r.IntN(Lanes)|1)<<r.IntN(20)
+			var counts [Lanes]float64
+			var binary, readings exact.Sum
+			want := Digest{Least: math.Inf(1), Greatest: math.Inf(-1)}
+			for lane, figure := range figures {
+				if lanes>>lane&1 == 0 {
+					continue
+				}
+				counts[lane] = float64(1 + r.IntN(2+lane/50))
+				inexact := figure != math.Floor(figure)
+				if power != 0 {
+					figure /= counts[lane] * power
+					inexact = math.FMA(figure, counts[lane]*power, -figures[lane]) != 0
+				}
+				want.Count, want.Inexact = want.Count+counts[lane], want.Inexact || inexact
+				want.Least, want.Greatest = min(want.Least, figure), max(want.Greatest, figure)
+				binary, readings = binary.Add(exact.Binary(figure)), readings.Add(exact.Of(figure))
+			}
+			d.Take(figures, &counts, lanes, power)
+			if d.Count != want.Count || d.Inexact != want.Inexact || d.Least != want.Least || d.Greatest != want.Greatest ||
+				d.Binary().Add(binary.Neg()).Sign() != 0 || power == 0 && d.Readings().Add(readings.Neg()).Sign() != 0 {
+				t.Fatalf("%s: got %+v, want %+v", kind.Name, d, want)
+			}
+		}
 	})
 }
 

@@ -2,7 +2,6 @@ package vector
 
 import (
 	"math"
-	"math/bits"
 	"slices"
 
 	"github.com/lacuna-archive/lacuna/model/exact"
@@ -11,29 +10,13 @@ import (
 // fewLanes is the most that are quicker one by one.
 const fewLanes = 2
 
-// Gather returns the figures of some lanes side by side, in room, and the sum of their counts. Unless power is 0,
-// each is divided by its count times that.
-func Gather(room, figures, counts *[64]float64, lanes uint64, power float64) (gathered []float64, count float64) {
-	if accelerated && bits.OnesCount64(lanes) > fewLanes {
-		return room[:bits.OnesCount64(lanes)], gatherKernel(room, figures, counts, lanes, power)
-	}
-	n := 0
-	for ; lanes != 0; lanes, n = lanes&(lanes-1), n+1 {
-		i := bits.TrailingZeros64(lanes) % 64
-		if room[n%64], count = figures[i], count+counts[i]; power != 0 {
-			room[n%64] /= counts[i] * power
-		}
-	}
-	return room[:n], count
-}
-
-// keepLanes has, for each mask of four lanes, all ones in those that are set.
+// dropLanes has, for each mask of four lanes, all ones in those that are not set.
 //
 //nolint:unused // the assembly reads it
-var keepLanes = func() (table [16][4]int64) {
+var dropLanes = func() (table [16][4]int64) {
 	for m := range table {
 		for i := range 4 {
-			table[m][i] = -int64(m >> i & 1)
+			table[m][i] = int64(m>>i&1) - 1
 		}
 	}
 	return table
@@ -62,7 +45,8 @@ func TotalBinary(figures []float64) (total exact.Sum) {
 	for len(figures) > 0 {
 		some := figures[:min(len(figures), cutTogether)]
 		figures = figures[len(some):]
-		if high, low, ok := cut(some); ok {
+		least, greatest := Extremes(some)
+		if high, low, ok := cut(some, least, greatest); ok {
 			total = total.Add(exact.Binary(high)).Add(exact.Binary(low))
 			continue
 		}
@@ -80,12 +64,11 @@ const cutTogether = 64
 
 // cut cuts figures at two binary places, which the largest one sets, and adds up the parts. Floats add those without
 // rounding. It fails if a figure has digits below both places.
-func cut(figures []float64) (high, low float64, ok bool) {
+func cut(figures []float64, least, greatest float64) (high, low float64, ok bool) {
 	if len(figures) <= 2 {
 		return 0, 0, false
 	}
-	least, greatest := Extremes(figures)
-	exponent := math.Float64bits(max(-least, greatest)) << 1 >> 53
+	exponent := max(math.Float64bits(least)<<1, math.Float64bits(greatest)<<1) >> 53
 	if exponent < 100 || exponent > 2000 {
 		return 0, 0, least == 0 && greatest == 0 && !slices.ContainsFunc(figures, math.IsNaN)
 	}

@@ -25,11 +25,6 @@ func TestKernelsAgreeWithThePortableLoops(t *testing.T) {
 			Raise(raised, 0.1)
 			Add(sum, v, raised)
 			AddCodes(decoded, codes, 1<<rng.IntN(3), Scale{-7, 4096, math.Pow10(rng.IntN(3))})
-			var figures, counts [64]float64
-			for i := range figures {
-				figures[i], counts[i] = rng.NormFloat64(), float64(rng.IntN(4))
-			}
-			gathered, stored := Gather(new([64]float64), &figures, &counts, rng.Uint64()>>rng.IntN(64)<<rng.IntN(9), float64(100*rng.IntN(2)))
 			Divide(raised, raised, 100)
 			least, greatest := Extremes(v)
 			by, joined, below7 := Combiner(rng.IntN(3)), slices.Clone(v), make([]uint64, 2)
@@ -45,7 +40,7 @@ func TestKernelsAgreeWithThePortableLoops(t *testing.T) {
 			packed := AppendCodes([]byte{1}, whole, 100, -24, 3, 1<<rng.IntN(3))
 			beyond := AppendBeyond([]float64{1}, v, float64(rng.IntN(9)), float64(2*rng.IntN(2)-1))
 			count, below, above := Split(v, float64(rng.IntN(9)))
-			return fmt.Sprint(gathered, stored, sum, raised, decoded, least, greatest, count, below, above,
+			return fmt.Sprint(sum, raised, decoded, least, greatest, count, below, above,
 				joined, below7, union, isWhole, string(packed), beyond,
 				SumCodes(codes[1:1+4*rng.IntN(50)], 1<<rng.IntN(3)))
 		}

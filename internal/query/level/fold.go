@@ -75,24 +75,24 @@ func (w *Worker) gatherLanes(batch []pick) {
 // addFolded adds the table, which has the readings after each of n times from some index on, to their shares' sums.
 func (w *Worker) addFolded(first, n int, by vector.Combiner) {
 	p, table := &w.panes, &w.table
-	var room [tile.Lanes]float64
+	var digest vector.Digest
 	for i := range n {
 		pane := p.paneOf(p.times[first+i] / p.period)
 		for _, l := range w.lanes {
 			counts, values := table.At(i, l.column)
-			figures, count := vector.Gather(&room, values, counts, l.lanes, 0)
+			digest.Take(values, counts, l.lanes, 0)
 			sums := &w.sums[l.share]
 			switch {
 			case by != vector.Sum:
-				sums.peaks[pane] = by.Join(sums.peaks[pane], by.Of(figures))
+				sums.peaks[pane] = by.Join(sums.peaks[pane], by.Join(digest.Least, digest.Greatest))
 			case table.Stat == tile.Sum && table.Sums.Plain():
-				grow(&sums.column(p, sure)[pane], vector.TotalUnits(figures, table.Sums.Places()))
+				grow(&sums.column(p, sure)[pane], digest.Units(table.Sums.Places()))
 			case table.Stat == tile.Sum:
 				for lanes := l.lanes; lanes != 0; lanes &= lanes - 1 {
 					grow(&sums.column(p, sure)[pane], table.Sums.At(i*table.Stride+l.column+bits.TrailingZeros64(lanes)))
 				}
 			}
-			sums.stored[first+i+1] += int64(count)
+			sums.stored[first+i+1] += int64(digest.Count)
 		}
 	}
 }

@@ -28,8 +28,9 @@ type bucketLanes struct {
 	// are no such numbers.
 	least, greatest [tile.Lanes]float64
 	odd             uint64
-	// figures has room for what some lanes are observed to have, and for their bounds.
-	figures [3][tile.Lanes]float64
+	// seen has room for some lanes side by side. All counts the missing readings too.
+	seen   struct{ observed, stored, lower, upper, all [tile.Lanes]float64 }
+	digest vector.Digest
 
 	// holed has the regular lanes that have a reading missing.
 	holed uint64
@@ -111,7 +112,7 @@ func (b *bucketLanes) cut(from, to *tile.CutSlot, word int, regular uint64) {
 	b.holed = three | two&^(b.before&b.after) | one&^(b.before|b.after)
 }
 
-func bit(lanes uint64, lane int) int64 { return int64(lanes >> (lane % tile.Lanes) & 1) }
+func bit(lanes uint64, lane int) int64 { return int64(lanes >> (uint(lane) % tile.Lanes) & 1) }
 
 func (b *bucketLanes) missing(lane int) int64 {
 	return int64(b.touch-b.counts[lane]) - bit(b.before, lane) - bit(b.after, lane)
@@ -165,26 +166,16 @@ func (b *bucketLanes) atLeast(lane int) int64 {
 
 // addComplete is addEach in floats, for lanes that have readings and none missing.
 func (b *bucketLanes) addComplete(c *model.Cell, across model.Across, lanes uint64) {
-	power := 0.0
-	if b.over == model.OverAvg {
-		power = b.power
-	}
-	figures, stored := vector.Gather(&b.figures[0], b.values, b.counts, lanes, power)
-	b.noteNegative(c, figures)
-	figure, sources := b.combine(across, figures), int32(len(figures))
+	d := &b.digest
+	figure, sources := b.combine(across, b.values, b.counts, lanes), int32(bits.OnesCount64(lanes))
 	if b.over == model.OverAvg {
 		across.AddMeans(c, &figure, sources, model.Means{
-			Rounded: c.Rounded || b.anyMeanRounds(lanes),
-			Inexact: (across.Picks() || c.Complete+sources == 1) && b.isInexactMean(lanes, figures[0]),
+			Rounded:  d.Inexact,
+			Inexact:  (across.Picks() || c.Complete+sources == 1) && b.isInexactMean(lanes, b.picked(across)),
+			Negative: model.SizeOf(-d.Least),
 		})
 	}
-	across.AddComplete(c, figure, int64(stored), sources)
-}
-
-func (b *bucketLanes) noteNegative(c *model.Cell, means []float64) {
-	if b.over == model.OverAvg {
-		c.Negative = max(c.Negative, model.SizeOf(-vector.Least.Of(means)))
-	}
+	across.AddComplete(c, figure, int64(d.Count), sources)
 }
 
 // isInexactMean tells whether some lane's mean is rounded to a figure, and is not what that counts as.
@@ -192,55 +183,59 @@ func (b *bucketLanes) isInexactMean(lanes uint64, figure float64) bool {
 	digits, power := exact.Ratio(figure)
 	for ; lanes != 0 && figure != 0; lanes &= lanes - 1 {
 		lane := bits.TrailingZeros64(lanes) % tile.Lanes
+		if b.digest.Figure(lane) != figure {
+			continue
+		}
 		sum, n := b.values[lane], b.counts[lane]*b.power
-		if product := digits * n; sum/n == figure && (product != sum*power || math.FMA(digits, n, -product) != math.FMA(sum, power, -product)) {
+		if product := digits * n; product != sum*power || math.FMA(digits, n, -product) != math.FMA(sum, power, -product) {
 			return true
 		}
 	}
 	return false
 }
 
-func (b *bucketLanes) anyMeanRounds(lanes uint64) bool {
-	for ; lanes != 0; lanes &= lanes - 1 {
-		lane := bits.TrailingZeros64(lanes) % tile.Lanes
-		if sum, n := b.values[lane], b.counts[lane]*b.power; math.FMA(sum/n, n, -sum) != 0 {
-			return true
-		}
+// combine joins the figures of some lanes, and leaves their digest. Counts matter for means alone.
+func (b *bucketLanes) combine(across model.Across, values, counts *[tile.Lanes]float64, lanes uint64) exact.Sum {
+	d, power := &b.digest, 0.0
+	if b.over == model.OverAvg {
+		power = b.power
 	}
-	return false
+	d.Take(values, counts, lanes, power)
+	switch units := b.over == model.OverSum || b.over == model.OverCount; {
+	case power != 0 && across.Picks():
+		return exact.Binary(b.picked(across))
+	case power != 0:
+		return d.Binary()
+	case units && across.Picks():
+		return vector.SumOfUnits(b.picked(across), b.places)
+	case units:
+		return d.Units(b.places)
+	case across.Picks():
+		return exact.Of(b.picked(across))
+	}
+	return d.Readings()
 }
 
-// combine joins some lanes' figures. One that it picks becomes the first.
-func (b *bucketLanes) combine(across model.Across, figures []float64) exact.Sum {
-	switch across {
-	case model.AcrossMin:
-		figures = append(figures[:0], vector.Least.Of(figures))
-	case model.AcrossMax:
-		figures = append(figures[:0], vector.Greatest.Of(figures))
+// picked returns the least or the greatest of the figures that were combined last.
+func (b *bucketLanes) picked(across model.Across) float64 {
+	if across == model.AcrossMin {
+		return b.digest.Least
 	}
-	switch b.over {
-	case model.OverAvg:
-		return vector.TotalBinary(figures)
-	case model.OverSum, model.OverCount:
-		return vector.TotalUnits(figures, b.places)
-	}
-	return exact.Total(figures)
+	return b.digest.Greatest
 }
 
 // addSeen is addEach in floats, for lanes that have readings both stored and missing. It follows [model.Over.Bounds].
 func (b *bucketLanes) addSeen(c *model.Cell, across model.Across, lanes uint64) {
-	var stored, missing int64
 	n := 0
 	for ; lanes != 0; lanes, n = lanes&(lanes-1), n+1 {
-		lane := bits.TrailingZeros64(lanes) % tile.Lanes
-		count, most, v, low, high := b.counts[lane], b.missing(lane), b.values[lane], b.least[lane], b.greatest[lane]
+		lane, i := bits.TrailingZeros64(lanes)%tile.Lanes, uint(n)%tile.Lanes
+		all := b.touch - float64(bit(b.before, lane)+bit(b.after, lane))
+		count, v, low, high := b.counts[lane], b.values[lane], b.least[lane], b.greatest[lane]
 		switch {
 		case b.over == model.OverAvg:
-			m := float64(most)
-			all := (count + m) * b.power
-			v, low, high = v/(count*b.power), (v+m*low)/all, (v+m*high)/all
+			low, high = v+(all-count)*low, v+(all-count)*high
 		case b.over == model.OverSum || b.over == model.OverCount:
-			atMin, atMax := model.Limits{Min: low, Max: high}.Widest(b.atLeast(lane), most)
+			atMin, atMax := model.Limits{Min: low, Max: high}.Widest(b.atLeast(lane), int64(all-count))
 			low, high = v+float64(atMin)*low, v+float64(atMax)*high
 		case b.over == model.OverMin:
 			high = v
@@ -249,12 +244,17 @@ func (b *bucketLanes) addSeen(c *model.Cell, across model.Across, lanes uint64) 
 		case !b.openEnd(lane):
 			low, high = v, v
 		}
-		b.figures[0][n], b.figures[1][n], b.figures[2][n] = v, low, high
-		stored, missing = stored+int64(count), missing+most
+		s := &b.seen
+		s.observed[i], s.stored[i], s.lower[i], s.upper[i], s.all[i] = v, count, low, high, all
 	}
-	b.noteNegative(c, b.figures[0][:n])
-	observed, lower, upper := b.combine(across, b.figures[0][:n]), b.combine(across, b.figures[1][:n]), b.combine(across, b.figures[2][:n])
-	across.AddSeen(c, stored, missing, observed, lower, upper, int32(n))
+	s, lanes := &b.seen, uint64(1)<<n-1
+	observed := b.combine(across, &s.observed, &s.stored, lanes)
+	stored := int64(b.digest.Count)
+	if b.over == model.OverAvg {
+		c.Negative = max(c.Negative, model.SizeOf(-b.digest.Least))
+	}
+	lower, upper := b.combine(across, &s.lower, &s.all, lanes), b.combine(across, &s.upper, &s.all, lanes)
+	across.AddSeen(c, stored, int64(b.digest.Count)-stored, observed, lower, upper, int32(n))
 }
 
 func (b *bucketLanes) blankCell(r model.Reduction, lanes uint64) *model.Cell {

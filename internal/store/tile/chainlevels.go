@@ -7,7 +7,6 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/internal/store/dayfile"
 	"github.com/lacuna-archive/lacuna/model"
-	"github.com/lacuna-archive/lacuna/model/exact"
 )
 
 // class is the lanes of a share whose readings lie in one slot of their rows.
@@ -181,7 +180,7 @@ func (s *shape) addRunning(to *vector.Sums, first int, steps []int64) {
 	scale, ok := to.Room(float64(size+1)*float64(s.factor), s.places)
 	if !ok {
 		for i, level := range levels {
-			to.Add(from+i, exact.Decimal(level, s.places).Times(s.factor))
+			to.AddProduct(from+i, level, s.factor, s.places)
 		}
 		return
 	}

@@ -207,7 +207,7 @@ func (f *filler) pourLarge(at int, t *total) {
 		if f.inFloats {
 			f.table.Value[i] += float64(n) * f.scaling.Factor
 		} else {
-			f.table.Sums.Add(i, exact.Decimal(n, f.places).Times(f.factor))
+			f.table.Sums.AddProduct(i, n, f.factor, f.places)
 		}
 	}
 }

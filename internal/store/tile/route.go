@@ -43,17 +43,23 @@ const (
 func (r *route) plan(s *shape, edges []int64, subtracts bool) bool {
 	r.edge, _ = slices.BinarySearch(edges, s.start+1)
 	r.cuts, r.legs, r.decoded, r.splits, r.figured = r.cuts[:0], r.legs[:0], r.decoded[:0], false, false
-	r.longest = 0
+	r.longest = 1
 	var last int
 	for e, end := r.edge, s.timeOf(s.rows); e < len(edges) && edges[e] < end; e++ {
 		since := edges[e] - s.start
 		c := cut{row: int(since / s.width), offset: int32(since % s.width)}
 		r.cuts, r.splits = append(r.cuts, c), r.splits || c.offset != 0
-		r.longest, last = max(r.longest, c.row+1-last), c.row
+		if e > 0 {
+			r.longest = max(r.longest, c.row+1-last)
+		}
+		last = c.row
 	}
-	r.longest = max(r.longest, s.rows-last)
 	opens, closes := r.edge == 0, r.edge+len(r.cuts) == len(edges)
-	if r.whole = len(r.cuts) == 0; r.whole {
+	if !closes {
+		r.longest = max(r.longest, s.rows-last)
+	}
+	r.whole = len(r.cuts) == 0
+	if r.whole {
 		return !opens && !closes
 	}
 	next := 0 // block
