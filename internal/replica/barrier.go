@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 )
 
 var (
@@ -21,6 +22,7 @@ func (set *Set) Barrier(ctx context.Context, shards []int) []View {
 	if left == 0 {
 		return views
 	}
+	defer set.timeWait(barrierWait, time.Now())
 	if !set.enter(func() {
 		set.engine.Barrier(shards, func(i int, view View) {
 			mu.Lock()

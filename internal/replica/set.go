@@ -116,7 +116,7 @@ func tuning(cores int) engine.Tuning {
 		HeadBytes:        256 << 20,
 		CheckpointEvery:  600 * second,
 		HousekeepEvery:   60 * second,
-		CopyBytesPerTick: 128 << 20 / int64(second),
+		CopyBytesPerTick: mostGiving / int64(second),
 		IndexBytes:       64 << 10,
 		// Half the cores: questions about unconverted days cost ten times as much, so that should end soon.
 		ChoresAtOnce: cores / 2,
@@ -133,6 +133,7 @@ type Set struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 	syncing sync.Map // of the nodes whose inventory is being fetched
+	pace    givingPace
 
 	// Calls from outside hold open for reading while they enter the engine, so that none starts
 	// work once Close waits for it.
@@ -232,9 +233,12 @@ func (set *Set) syncInventory(node string) {
 func (set *Set) keepTime() {
 	ticker := time.NewTicker(tick)
 	defer ticker.Stop()
-	for {
+	for n := 0; ; n++ {
 		select {
 		case <-ticker.C:
+			if n%paceEvery == 0 {
+				set.engine.PaceGiving(set.pace.step(set.engine.Counters.GivenFileBytes.Load()) / int64(second))
+			}
 			set.engine.Tick(set.cfg.Now().UnixMilli())
 		case <-set.ctx.Done():
 			return

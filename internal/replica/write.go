@@ -38,6 +38,9 @@ type ShardFacts struct {
 //
 // The facts may be read after Write returns, so they must never be changed or reused.
 func (set *Set) Write(ctx context.Context, lane peer.Lane, writes []ShardFacts) (verdicts [][]error, revision uint64) {
+	if lane == peer.Live {
+		defer set.timeWait(liveWriteWait, time.Now())
+	}
 	verdicts = make([][]error, len(writes))
 	var batches []batch
 	for i, w := range writes {

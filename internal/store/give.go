@@ -34,7 +34,7 @@ func (s *Shard) GiveGuarded(request []byte, mayForget MayForget) ([]byte, error)
 	if kind == askFiles {
 		return manifestOf(r.horizon, r.parts).appendFiles(nil), nil
 	}
-	name, offset := partName{in.Varint(), in.Uvarint(), int64(in.Uvarint())}, int64(in.Uvarint())
+	name, offset := readPiece(&in)
 	if kind != askBytes || in.Err() != nil || offset < 0 || offset >= name.size {
 		return nil, codec.ErrMalformed
 	}
@@ -49,6 +49,20 @@ func (s *Shard) GiveGuarded(request []byte, mayForget MayForget) ([]byte, error)
 	}
 	piece, err := r.parts[i].Read(nil, offset, min(pullBytes, name.size-offset))
 	return piece, s.note(err)
+}
+
+func readPiece(in *codec.Reader) (_ partName, offset int64) {
+	return partName{in.Varint(), in.Uvarint(), int64(in.Uvarint())}, int64(in.Uvarint())
+}
+
+// FileBytesAsked returns how much of a whole file a request asks for, or 0 if it is of another kind.
+func FileBytesAsked(request []byte) int64 {
+	in := codec.Reader{B: request}
+	if in.Byte() != askBytes {
+		return 0
+	}
+	name, offset := readPiece(&in)
+	return max(0, min(pullBytes, name.size-offset))
 }
 
 // wants is what a request says of one source.

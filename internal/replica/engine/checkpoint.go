@@ -213,7 +213,7 @@ func (e *Engine) housekeep() {
 			}
 		}
 		more := false
-		if err == nil && serving {
+		if err == nil && serving && e.mayMerge() {
 			more, err = r.store.Compact(e.clock.Load())
 		}
 		if err != nil && !errors.Is(err, store.ErrClosed) {

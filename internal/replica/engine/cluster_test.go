@@ -88,7 +88,7 @@ func (c *cluster) start(t testing.TB, name string) *Engine {
 	e, err := Open(Config{
 		Name: name, FS: memfs.New(), Founding: true, Random: c.Uint64, Logger: slog.New(slog.DiscardHandler),
 		Go: func(job func()) { c.after(0, job) }, Revision: func() uint64 { return 0 },
-		Busy: func() bool { return c.busy },
+		Busy: func() bool { return c.busy }, Healthy: func(string) bool { return true },
 		Send: func(to string, _ bool, frame []byte) {
 			if c.frames++; to != c.deaf {
 				delay := trip / 2

@@ -82,7 +82,7 @@ type Tuning struct {
 
 // Counters only grow.
 type Counters struct {
-	Dropped, Salvages, Syncs, SyncFailures, Checkpoints, PulledBytes atomic.Int64
+	Dropped, Salvages, Syncs, SyncFailures, Checkpoints, PulledBytes, GivenFileBytes atomic.Int64
 }
 
 // Engine is safe for concurrent use.
@@ -104,21 +104,23 @@ type Engine struct {
 	flushes, gives, takes                                 pool
 	chores                                                chores
 
-	synced               atomic.Uint64
-	syncBegan            atomic.Int64 // one more than the tick at which the running sync began, or 0
-	readsEnded           atomic.Int64 // the last tick at which no read was long under way
-	nextSync             int64        // the tick at which a failed sync is tried again
-	logError, flushError atomic.Pointer[error]
-	logDamaged           atomic.Bool // until a checkpoint has replaced the damaged segments
-	noteFailed           bool        // so that a run of failures is logged once; belongs to noteLength
-	inCheckpoint         atomic.Bool
-	nextCheckpoint       atomic.Int64
-	logSize, logGrew     int64        // the log's size at the last tick, and the tick at which it last changed
-	carried              atomic.Int64 // how much of that size the last checkpoint has logged for unopened stores
-	headBytes            atomic.Int64
-	clock, horizon       atomic.Int64 // Unix milliseconds
-	copyBudget, copying  atomic.Int64
-	replies              sync.Map // node → lastReply
+	synced                     atomic.Uint64
+	syncBegan                  atomic.Int64 // one more than the tick at which the running sync began, or 0
+	readsEnded                 atomic.Int64 // the last tick at which no read was long under way
+	nextSync                   int64        // the tick at which a failed sync is tried again
+	logError, flushError       atomic.Pointer[error]
+	logDamaged                 atomic.Bool // until a checkpoint has replaced the damaged segments
+	noteFailed                 bool        // so that a run of failures is logged once; belongs to noteLength
+	inCheckpoint               atomic.Bool
+	nextCheckpoint             atomic.Int64
+	logSize, logGrew           int64        // the log's size at the last tick, and the tick at which it last changed
+	carried                    atomic.Int64 // how much of that size the last checkpoint has logged for unopened stores
+	headBytes                  atomic.Int64
+	clock, horizon             atomic.Int64 // Unix milliseconds
+	copyBudget, copying        atomic.Int64
+	giving                     giving
+	catchUpUntil, yieldedSince atomic.Int64 // ticks
+	replies                    sync.Map     // node → lastReply
 
 	mu         sync.Mutex
 	placements []protocol.Placement
@@ -299,6 +301,8 @@ func (e *Engine) Tick(clock int64) {
 	if now%e.cfg.HousekeepEvery == 0 {
 		e.housekeeping.kick()
 	}
+	e.releaseGifts(1)
+	e.resumeMerges()
 	e.chores.begin()
 	if e.checkpointDue() && !e.inCheckpoint.Swap(true) {
 		e.checkpointing.kick()

@@ -36,6 +36,7 @@ func newTrio(t testing.TB) *trio {
 		e, err := Open(Config{
 			Name: name, FS: memfs.New(), Founding: true, Go: spawn, Random: random.Uint64,
 			Revision: func() uint64 { return 0 }, Logger: slog.New(slog.DiscardHandler),
+			Healthy: func(string) bool { return true },
 			Send: func(to string, _ bool, frame []byte) {
 				if name == "b" && to == "a" {
 					c.heard = append(c.heard, frame)

@@ -3,6 +3,7 @@ package engine
 import (
 	"encoding/binary"
 	"errors"
+	"math/bits"
 	"slices"
 
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
@@ -14,8 +15,8 @@ import (
 const (
 	// anyLife lets a pull take from a replica in any state: what a store holds is always true.
 	anyLife = 0
-	// maxCopying is how many shards of a node fetch whole files at once.
-	maxCopying = 4
+	// maxCopying is how many shards of a node fetch whole files at once. Some wait for a peer while others install.
+	maxCopying = 8
 	// maxGives is how many requests of peers wait to be answered. Further ones are sent again.
 	maxGives = 1024
 	// pullTries is how often a request is sent before its pull fails.
@@ -40,6 +41,7 @@ type pull struct {
 	tries     int
 	wantsSlot bool // it fetches whole files
 	hasSlot   bool
+	outdated  bool // its request asks for what the other peer may have given since
 }
 
 type pullState int
@@ -70,7 +72,7 @@ func (r *replica) Pull(node string, life uint64, done func(error)) {
 
 // step applies a reply, if there is one, and makes the next request.
 func (r *replica) step(p *pull, reply []byte) {
-	p.state = pullWorking
+	p.state, p.outdated = pullWorking, false
 	var request []byte
 	r.background(&r.engine.takes, func() error {
 		if reply != nil {
@@ -107,6 +109,14 @@ func (r *replica) ask(p *pull) {
 	if e.copyBudget.Load() <= 0 || e.headsFull() || r.closed.Load() {
 		return
 	}
+	if r.comesSecond(p) {
+		p.outdated = true
+		return
+	}
+	if p.outdated {
+		r.step(p, nil)
+		return
+	}
 	if p.wantsSlot && !p.hasSlot {
 		if slices.ContainsFunc(r.pulls, func(o *pull) bool { return o.hasSlot }) {
 			return // the other peer's files are coming, and these would repeat them
@@ -121,6 +131,17 @@ func (r *replica) ask(p *pull) {
 		p.asked = e.now.Load()
 	}
 	e.send(p.node, true, r.shard, itemPullRequest, p.request.append)
+}
+
+// comesSecond tells whether a pull waits for the other peer's, after which it will find next to nothing. Each peer comes
+// first for half of the shards, and only while it answers promptly.
+func (r *replica) comesSecond(p *pull) bool {
+	lowerFirst := bits.OnesCount(uint(r.shard))%2 == 0
+	return !p.hasSlot && slices.ContainsFunc(r.pulls, func(o *pull) bool {
+		prompt := o.state != pullAsked || r.engine.now.Load()-o.asked < int64(r.engine.cfg.Silence)
+		ahead := o.state != pullHeld || o.node < p.node == lowerFirst
+		return o.node != p.node && ahead && prompt && r.engine.cfg.Healthy(o.node)
+	})
 }
 
 func (r *replica) freeSlot(p *pull) {
@@ -165,8 +186,11 @@ func (r *replica) tickPulls() {
 func (r *replica) deliverPull(from string, kind int, item pullItem) {
 	e := r.engine
 	if kind == itemPullRequest {
-		if e.gives.waiting() < maxGives {
-			e.gives.add(func() { r.give(from, item) })
+		give := func() { r.give(from, item) }
+		if bytes := store.FileBytesAsked(item.data); bytes > 0 {
+			e.givePaced(bytes, give)
+		} else if e.gives.waiting() < maxGives {
+			e.gives.add(give)
 		}
 		return
 	}
@@ -178,6 +202,7 @@ func (r *replica) deliverPull(from string, kind int, item pullItem) {
 			r.endPull(r.pulls[i], errPull)
 		default:
 			e.noteReply(r.pulls[i])
+			e.noteCatchUp(item.data)
 			e.copyBudget.Add(-int64(len(item.data)))
 			e.Counters.PulledBytes.Add(int64(len(item.data)))
 			r.step(r.pulls[i], append([]byte{}, item.data...))
@@ -192,6 +217,7 @@ func (r *replica) give(to string, request pullItem) {
 	if err != nil || request.life != anyLife && request.life != r.life.Load() {
 		kind, reply = itemPullRefusal, nil
 	}
+	r.engine.noteCatchUp(reply)
 	r.engine.send(to, true, r.shard, kind, pullItem{id: request.id, data: reply}.append)
 	r.engine.flushOutboxes()
 }
