@@ -28,19 +28,23 @@ func (s *Shard) Flush() error {
 	if err := s.usable(); err != nil {
 		return err
 	}
+	heads, frozenBytes := s.freezeHeads()
+	if len(heads) == 0 {
+		return nil
+	}
+	return s.commit(change{add: s.draftsOf(heads), atomic: func() { s.dropFrozen(frozenBytes) }})
+}
+
+func (s *Shard) freezeHeads() (_ []frozenHead, bytes int64) {
 	s.mu.Lock()
+	defer s.mu.Unlock()
 	heads := make([]frozenHead, len(s.dirty))
 	for i, id := range s.dirty {
 		src := s.toChange(id)
 		src.freeze()
 		heads[i] = frozenHead{src.id, src.timeline, src.frozen.facts}
 	}
-	frozenBytes := s.headBytes
-	s.mu.Unlock()
-	if len(heads) == 0 {
-		return nil
-	}
-	return s.commit(change{add: s.draftsOf(heads), atomic: func() { s.dropFrozen(frozenBytes) }})
+	return heads, s.headBytes
 }
 
 // dayShares is the facts that some sources have in one day, each one's in time order.

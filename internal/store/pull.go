@@ -2,7 +2,6 @@ package store
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -26,7 +25,7 @@ const (
 )
 
 // Pull fetches what another replica of the shard holds and this one lacks, at a cost that follows the
-// difference. Days of which this replica has nothing come as whole files. For the rest, confirmed
+// difference. Days of which this replica has little come as whole files. For the rest, confirmed
 // facts never conflict, so holes alone say what is missing, and no value is compared.
 //
 // Send Request to the other replica's Give, pass the reply to Take, apply the facts that it returns,
@@ -36,8 +35,9 @@ type Pull struct {
 	shard *Shard
 	kind  byte
 
-	files       []partName // still to fetch
-	content     []byte     // of the first of them, so far
+	dayBytes    map[int64]int64 // in the giver's files
+	files       []partName      // still to fetch
+	content     []byte          // of the first of them, so far
 	fetched     []copied
 	done, total int64 // bytes of files
 
@@ -113,13 +113,20 @@ func (p *Pull) Take(reply []byte) ([]model.Fact, error) {
 			return nil, codec.ErrMalformed
 		}
 		p.shard.raiseHorizon(m.horizon)
+		p.dayBytes = map[int64]int64{}
 		for _, name := range m.parts {
-			if p.shard.lacks(name.day) {
+			p.dayBytes[name.day] += name.size
+		}
+		for _, name := range m.parts {
+			if p.wants(name.day) {
 				p.files, p.total = append(p.files, name), p.total+name.size
 			}
 		}
 		return nil, p.nextFile()
 	case askBytes:
+		if p.content == nil {
+			p.content = make([]byte, 0, min(max(p.files[0].size, 0), installBytes))
+		}
 		p.content, p.done = append(p.content, reply...), p.done+int64(len(reply))
 		if name := p.files[0]; int64(len(p.content)) >= name.size {
 			p.fetched = append(p.fetched, copied{name.day, p.content})
@@ -135,9 +142,11 @@ func (p *Pull) Take(reply []byte) ([]model.Fact, error) {
 	return p.takeFacts(reply)
 }
 
+func (p *Pull) wants(day int64) bool { return p.shard.wantsFiles(day, p.dayBytes[day]) }
+
 // nextFile runs between days. It installs what has come, if that is enough or all.
 func (p *Pull) nextFile() error {
-	for len(p.files) > 0 && !p.shard.lacks(p.files[0].day) {
+	for len(p.files) > 0 && !p.wants(p.files[0].day) {
 		p.files, p.done = p.files[1:], p.done+p.files[0].size
 	}
 	if p.kind = askBytes; len(p.files) == 0 {
@@ -188,33 +197,4 @@ func (p *Pull) takeFacts(reply []byte) ([]model.Fact, error) {
 		p.kind = askTails
 	}
 	return facts, nil
-}
-
-// lacks tells whether a day is kept, and the shard has nothing of it.
-func (s *Shard) lacks(day int64) bool {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	from, to := overlapping(s.parts, model.Span{From: day * model.Day, To: (day + 1) * model.Day})
-	return day*model.Day >= s.horizon && from == to && !s.headDays[day]
-}
-
-// install adds another replica's files, for the days of which this one still has none. Files of one
-// day from one replica never overlap, and reindexing takes any overlap out of the head.
-func (s *Shard) install(files []copied) error {
-	s.work.Lock()
-	defer s.work.Unlock()
-	if err := s.usable(); err != nil {
-		return err
-	}
-	var drafts []draft
-	for _, f := range files {
-		if slices.ContainsFunc(s.parts, func(p *part) bool { return p.day == f.day }) {
-			continue
-		}
-		if err := f.verify(); err != nil {
-			return errors.New("a file from a peer fails its checksums")
-		}
-		drafts = append(drafts, f.draft())
-	}
-	return s.commit(change{add: drafts, reindex: new(s.readIndex())})
 }

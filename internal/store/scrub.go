@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"io"
+	"math"
 	"slices"
 
 	"github.com/lacuna-archive/lacuna/internal/store/dayfile"
@@ -96,12 +97,13 @@ type copied struct {
 	content []byte
 }
 
-func (c copied) verify() error {
-	p := &part{partName: partName{day: c.day, size: int64(len(c.content))}, file: memoryFile{bytes.NewReader(c.content)}}
+// open returns it as a part in memory, verified. No index covers its serial.
+func (c copied) open() (*part, error) {
+	p := &part{partName: partName{day: c.day, serial: math.MaxUint64, size: int64(len(c.content))}, file: memoryFile{bytes.NewReader(c.content)}}
 	if err := p.readIndex(); err != nil {
-		return err
+		return nil, err
 	}
-	return p.verify()
+	return p, p.verify()
 }
 
 func (c copied) draft() draft {

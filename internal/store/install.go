@@ -1,0 +1,96 @@
+package store
+
+import (
+	"errors"
+
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// A reading costs a hundred times less in a whole file than as a fact. A replica that catches up takes live facts
+// meanwhile, so it never has nothing of today. A peer's files therefore also take the place of a few of its own.
+
+const (
+	// They do so if they are outweighs times as large, and larger by leastGain bytes, which pay for a new index.
+	outweighs = 4
+	leastGain = 256 << 10
+)
+
+// wantsFiles tells whether a day is kept, and is better fetched as a peer's files of so many bytes than fact by fact.
+func (s *Shard) wantsFiles(day, bytes int64) bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	own := outweighs * sizeOf(partsOf(s.parts, day))
+	if s.headDays[day] {
+		own += s.headBytes / outweighs // a reading takes over twenty times as much there
+	}
+	return day*model.Day >= s.horizon && (own == 0 || bytes > own+leastGain)
+}
+
+func partsOf(parts []*part, day int64) []*part {
+	from, to := overlapping(parts, model.Span{From: day * model.Day, To: (day + 1) * model.Day})
+	return parts[from:to]
+}
+
+// install adds another replica's files, which are in the order of their days. Those of one day never overlap. What they
+// repeat is taken out of this replica's files here, and out of the head by reindexing.
+func (s *Shard) install(files []copied) error {
+	theirs := make([]*part, len(files))
+	for i, f := range files {
+		var err error
+		if theirs[i], err = f.open(); err != nil {
+			return errBadCopy
+		}
+	}
+	s.work.Lock()
+	defer s.work.Unlock()
+	if err := s.usable(); err != nil {
+		return err
+	}
+	c := change{reindex: new(s.readIndex())}
+	for _, f := range files {
+		c.add = append(c.add, f.draft())
+	}
+	for parts := range byDay(theirs) {
+		if own := partsOf(s.parts, parts[0].day); len(own) > 0 {
+			rest, err := s.without(own, parts)
+			if err != nil {
+				return err
+			}
+			c.add, c.remove = append(c.add, rest...), append(c.remove, own...)
+		}
+	}
+	return s.commit(c)
+}
+
+var errBadCopy = errors.New("a file from a peer fails its checks")
+
+// without drafts the facts of some parts that others lack.
+func (s *Shard) without(own, others []*part) ([]draft, error) {
+	index, err := buildIndex(savedIndex{}, others, always)
+	if err != nil {
+		return nil, errBadCopy
+	}
+	sieve := newShard(s.fs, s.dir, s.options)
+	sieve.adopt(index)
+	ids, err := sourcesIn(own)
+	if err != nil {
+		return nil, s.note(err)
+	}
+	from := walk(own)
+	defer from.rest()
+	for _, id := range ids {
+		d, err := from.joined(id)
+		if err == nil {
+			err = d.eachFact(own[0].day, func(f *model.Fact) bool {
+				f.Source = id
+				sieve.Apply([]model.Fact{*f})
+				return true
+			})
+		}
+		if err != nil {
+			return nil, s.note(err)
+		}
+	}
+	heads, _ := sieve.freezeHeads()
+	return s.draftsOf(heads), nil
+}
