@@ -30,6 +30,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/inventory/keeper"
 	"github.com/lacuna-archive/lacuna/internal/memory"
 	"github.com/lacuna-archive/lacuna/internal/peer"
+	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/internal/query"
 	"github.com/lacuna-archive/lacuna/internal/replica"
 )
@@ -209,6 +210,7 @@ func (n *Node) run() error {
 		Cores: n.cfg.Cores, Founding: n.keeper.Founding(), TrustDisk: n.keeper.TrustsDisk(), MayForget: n.mayForget,
 		FS: n.reserve, Reads: &n.reads, Store: n.storeOptions(), Logger: n.log, Registerer: n.registry, Witness: witness{n.keeper},
 		Backlog: n.queries.Backlog, Now: n.cfg.Now, CheckpointEvery: n.cfg.TidyEvery, Marker: n.keeper.Marker(),
+		Upgraded: func() bool { return n.keeper.Current().Features >= placement.ToldFeatures },
 	})
 	if err != nil {
 		return err

@@ -68,6 +68,8 @@ type Config struct {
 	Cores int
 	// Backlog, if set, returns for how long the queries in hand will keep all of them busy.
 	Backlog func() time.Duration
+	// Upgraded, if set, tells whether the third set of features is on.
+	Upgraded func() bool
 	// Founding says that this disk was empty when the cluster formed, and has been kept since.
 	Founding bool
 	// TrustDisk is the operator's word that the disk is current. It lets each shard's first start
@@ -169,6 +171,7 @@ func open(cfg Config, tuning engine.Tuning) (*Set, error) {
 		Quicker:   cfg.Transport.Quicker,
 		Gone:      cfg.Transport.Gone,
 		Busy:      func() bool { return cfg.Backlog != nil && cfg.Backlog() >= tick },
+		Upgraded:  cfg.Upgraded,
 		Revision:  cfg.Inventory.Durable,
 		Witness:   witness{set},
 		Random:    rand.Uint64,

@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"maps"
 	"path/filepath"
@@ -105,4 +106,15 @@ func (s *Shard) reload(giveUp bool) error {
 	s.horizon, s.savedHorizon = next.horizon, next.savedHorizon
 	s.adopt(next.sources)
 	return nil
+}
+
+// UnreadableDay returns the day of the file that keeps the shard unopened, unless others are known to do so too.
+func (s *Shard) UnreadableDay() (day int64, ok bool) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if s.unreadable == nil || len(s.givenUp) > 0 {
+		return 0, false
+	}
+	_, err := fmt.Sscanf(filepath.Base(s.unreadable.path), "%d-", &day)
+	return day - 1, err == nil && day-1 != floorDay
 }

@@ -51,6 +51,8 @@ type Config struct {
 	Gone func(node string) bool
 	// Busy, if set, hints that the cores have queries in hand for a whole tick, so that none idles if others wait.
 	Busy func() bool
+	// Upgraded, if set, tells whether the third set of features is on.
+	Upgraded func() bool
 	// Revision returns the durable revision of the node's inventory.
 	Revision func() uint64
 	// Witness is that inventory, for placements that are Witnessed. It may call back on any goroutine.

@@ -112,7 +112,7 @@ func (r *replica) deliver(from string, m *protocol.Message, size int) {
 	event := func() {
 		load.Add(-cost)
 		if r.waiting != nil {
-			r.waiting.hear(from, m, r.now)
+			r.hearUnopened(from, m)
 		} else {
 			r.core.Receive(from, m)
 		}

@@ -197,6 +197,8 @@ func (r *replica) deliverPull(from string, kind int, item pullItem) {
 	r.mail.run(func() {
 		i := slices.IndexFunc(r.pulls, func(p *pull) bool { return p.state == pullAsked && p.request.id == item.id })
 		switch {
+		case r.waiting != nil && kind == itemPullRefusal:
+			r.hearTrade(from, item.data)
 		case i < 0:
 		case kind == itemPullRefusal:
 			r.endPull(r.pulls[i], errPull)

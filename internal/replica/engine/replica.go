@@ -67,7 +67,7 @@ func (e *Engine) openReplica(shard int, trusted bool) (*replica, error) {
 		cell:   e.cfg.Marker.Shard(shard),
 	}
 	if r.mail.engine = e; st.Unopened() {
-		r.waiting = &waiting{served: map[string]int{}}
+		r.waiting = &waiting{served: map[string]int{}, trades: map[string]bool{}}
 	}
 	r.core = protocol.New(protocol.Config{
 		Node: e.cfg.Name, Founding: e.cfg.Founding && !e.old, TrustDisk: trusted, Proved: r.isProved(),

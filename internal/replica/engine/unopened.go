@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"github.com/lacuna-archive/lacuna/internal/replica/protocol"
@@ -9,30 +10,61 @@ import (
 // A replica whose store could not be opened takes no seat, so its peers find it absent and go on. It tries again,
 // and gives a file up only while it hears both of them serve, since they then hold all that was saved. A starting peer
 // may be on an old disk that nobody can tell, and the file is then the last copy of some facts.
+//
+// A peer whose disk is proved will do as well if it cannot read a file of another day. Those two tell each other so, in
+// refusals that answer no request, and then repair each other as after damage.
 
-// unopenedPatiences is how many times the Patience they must have been heard. No two replicas can both give up.
+// unopenedPatiences is how many times the Patience they must have been heard.
 const unopenedPatiences = 2
 
 // waiting is the state of such a replica.
 type waiting struct {
 	placement  protocol.Placement
-	served     map[string]int // the tick at which each node was last heard to serve
-	spareSince int            // the tick since which both peers have, and no file was given up
+	served     map[string]int  // the tick at which each node was last heard to serve, or do as well
+	trades     map[string]bool // the nodes that have named another day
+	spareSince int             // the tick since which both peers have, and no file was given up
 	// confirmed are log records of the store's head, which cannot be flushed. Each checkpoint logs them again.
 	confirmed [][]byte
 }
 
-func (w *waiting) hear(from string, m *protocol.Message, now int) {
-	if m.SenderServes() {
-		w.served[from] = now
+func (r *replica) hearUnopened(from string, m *protocol.Message) {
+	day, ok := r.dayToTrade()
+	if m.SenderServes() || ok && r.waiting.trades[from] && m.SenderCanTrade(day) {
+		r.waiting.served[from] = r.now
 	} else {
-		delete(w.served, from)
+		delete(r.waiting.served, from)
+	}
+}
+
+// dayToTrade returns the one day that a proved replica cannot read.
+func (r *replica) dayToTrade() (day int64, ok bool) {
+	day, ok = r.store.UnreadableDay()
+	return day, ok && r.keptProof.Load() && r.engine.cfg.Upgraded != nil && r.engine.cfg.Upgraded()
+}
+
+func (r *replica) offerTrade() {
+	day, ok := r.dayToTrade()
+	for _, s := range r.waiting.placement.Seats {
+		if ok && s.Node != "" && s.Node != r.engine.cfg.Name {
+			r.engine.send(s.Node, false, r.shard, itemPullRefusal, pullItem{data: binary.AppendVarint(nil, day)}.append)
+		}
+	}
+}
+
+func (r *replica) hearTrade(from string, offer []byte) {
+	own, ok := r.dayToTrade()
+	theirs, size := binary.Varint(offer)
+	if ok && size > 0 && protocol.CanTrade(own, theirs) {
+		r.waiting.served[from], r.waiting.trades[from] = r.now, true
 	}
 }
 
 // reopen takes the place of a replica's tick.
 func (r *replica) reopen() {
 	w, state, cfg := r.waiting, &r.rereading, &r.engine.cfg
+	if r.now%cfg.Status == 0 {
+		r.offerTrade()
+	}
 	if slices.ContainsFunc(w.placement.Seats[:], func(s protocol.Seat) bool {
 		heard, ever := w.served[s.Node]
 		return s.Node != cfg.Name && (!ever || r.now-heard > cfg.Silence)

@@ -10,6 +10,16 @@ import (
 // SenderServes tells whether the sender votes and answers.
 func (m *Message) SenderServes() bool { return m.mode == serving && m.flags&flagStalled == 0 }
 
+// SenderCanTrade tells whether the sender rebuilds, and it and a replica that has lost a day can repair each other.
+func (m *Message) SenderCanTrade(day int64) bool {
+	return m.lost != 0 && m.lost.canRebuild(lossOfDays([]int64{day}))
+}
+
+// CanTrade tells whether two replicas that have each lost a day can repair each other.
+func CanTrade(day, other int64) bool {
+	return lossOfDays([]int64{day}).canRebuild(lossOfDays([]int64{other}))
+}
+
 // ConfirmedRecords returns log records that give the store the same facts as some others do. They name batches of
 // a life of their own, and no votes, so they may stand anywhere in a log.
 func ConfirmedRecords(records [][]byte, life uint64) (confirmed [][]byte, _ error) {

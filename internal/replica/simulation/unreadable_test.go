@@ -220,3 +220,27 @@ func TestReplicasThatStartWithoutFilesOfDifferentDaysRepairEachOther(t *testing.
 		b.start()
 	})
 }
+
+func TestTwoProvedReplicasGiveUpUnreadableFilesOnlyOfDifferentDays(t *testing.T) {
+	for name, days := range map[string][2]int{"different": {1, 2}, "same": {1, 1}} {
+		t.Run(name, func(t *testing.T) {
+			story(t, never, func(w *world, a, b, c *node) {
+				w.saveInFiles(a, b, c)
+				w.pass(10 * w.tuning.HousekeepEvery) // for merges
+				w.anyMayBeHurt = true
+				for i, n := range []*node{a, b} {
+					n.startUnreadable(slices.Sorted(slices.Values(n.dayFiles()))[days[i]])
+				}
+				w.pass(20 * w.tuning.Patience)
+				trade := w.hasMarkers && days[0] != days[1]
+				if a.engine.Unopened() == trade || b.engine.Unopened() == trade {
+					w.failf("A is unopened: %v, and B: %v", a.engine.Unopened(), b.engine.Unopened())
+				}
+				if trade {
+					w.mustServe()
+				}
+				a.unreadable, b.unreadable = nil, nil
+			})
+		})
+	}
+}
