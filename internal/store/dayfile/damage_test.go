@@ -38,8 +38,19 @@ func everySort() (cohorts []cohort) {
 	add(9, 600_000, 600_000, 0, 16, func(int) float64 { return r.NormFloat64() })
 	add(9, 600_000, 600_000, 0, 12, func(int) float64 { return pick(r, 1e-30, 1, math.Copysign(0, -1)) })
 	add(5, 60_000, 60_000, 0, 30, func(int) float64 { return float64(r.IntN(40_000)) })
+	add(2, 60_000, 60_000, 0, 90, func(i int) float64 { return float64(i) / 4 })
 	add(5, 1, 7, 3, 30, func(i int) float64 { return float64(i) })
-	return cohorts
+
+	var still cohort // whose readings jitter across the edges of plain rows, and never change
+	for machine := range uint32(4) {
+		run := model.Fact{Source: model.NewSourceID(99, machine), Period: 5000, Step: 5000, Seq: 1, Values: make([]float64, 70)}
+		for i := range int64(run.Len()) {
+			run.Times = append(run.Times, someDay+20*model.Hour+30_000*i+i%3-1)
+		}
+		run.Time = run.Times[0]
+		still.add(run.Source, []model.Fact{run})
+	}
+	return append(cohorts, still)
 }
 
 // bounds returns where the records of a part begin and end, apart from its index. Each belongs to a group, or to a metric.

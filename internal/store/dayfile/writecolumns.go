@@ -44,7 +44,9 @@ func (d *draft) writeColumns() {
 // appendColumnFigure appends one figure of each lane of a page in a block, with the size of them all.
 func (d *draft) appendColumnFigure(dst []byte, f Figure, page, block int) []byte {
 	var sums [PageLanes]exact.Sum
-	var extremes [PageLanes]float64
+	d.floats = buffers.Sized(d.floats, PageLanes)
+	extremes := d.floats
+	extremes[0] = 0
 	lanes, first := d.page(page), page*PageLanes
 	for i, l := range lanes {
 		switch from, to := d.inBlock(first+i, block); {

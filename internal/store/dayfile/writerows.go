@@ -116,7 +116,7 @@ func (l *lane) base() int64 { return l.least - 1 }
 
 // chooseSteps finds the commonest changes that fit a byte, from a sample.
 func (d *draft) chooseSteps() {
-	const sample = 1 << 14
+	const sample = 1 << 13
 	var often [256]int
 	stride := int(d.entry.Readings/sample) | 1
 	for i, l := range d.lanes {
