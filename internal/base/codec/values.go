@@ -78,8 +78,8 @@ func ToInts(ints []int64, values []float64) (places int, factor int64) {
 
 // takeFactor divides the integers by their greatest common divisor, and returns it.
 func takeFactor(ints []int64) int64 {
-	var g, prev, union int64
-	for i, v := range ints {
+	var g, prev int64
+	for _, v := range ints {
 		if v == prev {
 			continue
 		}
@@ -90,14 +90,7 @@ func takeFactor(ints []int64) int64 {
 			return 1
 		}
 		if g&(g-1) == 0 { // as for sizes in bytes. Only the lowest bit of the others can matter now
-			for _, v := range ints[i:] {
-				union |= v
-			}
-			shift := bits.TrailingZeros64(uint64(union | g))
-			for i := 0; i < len(ints) && shift > 0; i++ {
-				ints[i] >>= shift & 63
-			}
-			return 1 << shift
+			return takeTwos(ints)
 		}
 	}
 	if g == 0 {
@@ -107,6 +100,26 @@ func takeFactor(ints []int64) int64 {
 		ints[i] = int64(float64(v) / float64(g)) // exact, and quicker than dividing integers
 	}
 	return g
+}
+
+// takeTwos divides integers, which are not all 0, by the greatest power of two that they share, and returns it.
+func takeTwos(ints []int64) int64 {
+	var union int64
+	rest := ints
+	for ; len(rest) >= 4; rest = rest[4:] {
+		union |= rest[0] | rest[1] | rest[2] | rest[3]
+	}
+	for _, v := range rest {
+		union |= v
+	}
+	shift := bits.TrailingZeros64(uint64(union)) & 63
+	for ; len(ints) >= 4; ints = ints[4:] {
+		ints[0], ints[1], ints[2], ints[3] = ints[0]>>shift, ints[1]>>shift, ints[2]>>shift, ints[3]>>shift
+	}
+	for i := range ints {
+		ints[i] >>= shift
+	}
+	return 1 << shift
 }
 
 // Extremes widens least and top to cover some finite values.

@@ -108,8 +108,8 @@ func weigh(b *testing.B, cohorts []cohort, readings int) {
 		h, err := g.Head()
 		must(b, err)
 		sizes["heads"] += g.entry.head.size
-		begins := []Record{HoursRecord, PresenceRecord, TotalsRecord, ChainsRecord, h.figures, h.readings, h.jitter, h.numbers, h.records}
-		for i, name := range []string{"hours", "presence", "totals", "chains", "figures", "readings", "jitter", "numbers"} {
+		begins := []Record{HoursRecord, PresenceRecord, TotalsRecord, ChainsRecord, levelRecords, h.figures, h.readings, h.jitter, h.numbers, h.records}
+		for i, name := range []string{"hours", "presence", "totals", "chains", "totals", "figures", "readings", "jitter", "numbers"} {
 			if g.entry.Kind != Loose {
 				sizes[name] += g.endOf(begins[i+1]-1) - g.endOf(begins[i]-1)
 			}

@@ -38,7 +38,7 @@ func (d *draft) scaleLanes(lanes []*lane) (suited int) {
 			l.least, l.greatest = vector.Bounds(l.ints)
 			free = free[len(l.ints):]
 		}
-		if d.suits(l, scale{l.places, l.factor}) {
+		if l.suits(scale{l.places, l.factor}) {
 			needing[l.places], suited, most = needing[l.places]+1, suited+1, max(most, l.places)
 		} else {
 			l.places = exact.MaxPlaces + 1
@@ -70,7 +70,7 @@ func (d *draft) tryPlaces(lanes []*lane, places int) (suited int) {
 	}
 	d.scale = scale{places, max(factor, 1)}
 	for _, l := range lanes {
-		l.suitsRows = l.shortWith(places) && (l.multiplier(d.scale) <= 1 || d.suits(l, d.scale))
+		l.suitsRows = l.shortWith(places) && (l.multiplier(d.scale) <= 1 || l.suits(d.scale))
 		if l.suitsRows {
 			suited++
 		}
@@ -93,7 +93,7 @@ func (l *lane) multiplier(s scale) int64 {
 }
 
 // suits tells whether a lane can lie in rows of some scale.
-func (d *draft) suits(l *lane, s scale) bool {
+func (l *lane) suits(s scale) bool {
 	if !l.shortWith(s.places) {
 		return false
 	}
@@ -102,14 +102,15 @@ func (d *draft) suits(l *lane, s scale) bool {
 	if max(-l.least, l.greatest)*by >= mostInteger || top >= int64(math.MaxInt32/blockRowsOf(l.beat.Width)) {
 		return false
 	}
-	if top < 1<<(changeBits-1) {
-		return true
+	// Patches hold any change, so an estimate of their number will do.
+	const half = 1 << (changeBits - 1)
+	patches, stride := 0, len(l.ints)/256|1
+	for i := 1; i < len(l.ints) && top >= half; i += stride {
+		if change := (l.ints[i] - l.ints[i-1]) * by; change < -half || change >= half {
+			patches += stride
+		}
 	}
-	d.offsets = buffers.Sized(d.offsets, len(l.ints)-1)
-	for i, next := range l.ints[1:] {
-		d.offsets[i] = int32((next - l.ints[i]) * by)
-	}
-	return vector.Wider(d.offsets, changeBits) <= fewAmong(len(l.ints))
+	return patches <= fewAmong(len(l.ints))
 }
 
 func (l *lane) base() int64 { return l.least - 1 }
