@@ -118,7 +118,7 @@ func TestAllCallsOfAProducerStayAwayAfterAHangUp(t *testing.T) {
 			t.Errorf("dialled %d times at once", n)
 		}
 		calls.Wait()
-		if n := askedInAll(nodes); n > 20 || time.Since(began) > 85*time.Second {
+		if n := askedInAll(nodes); n > 20 || time.Since(began) > 110*time.Second {
 			t.Errorf("dialled %d times in %v", n, time.Since(began))
 		}
 		began = time.Now()

@@ -34,7 +34,7 @@ const (
 	// slow at every node, and a hedge would only add a handshake.
 	crowdedArrival = 300 * time.Millisecond
 	// After a node has hung up on its handshake, a producer dials none for about firstAbsence. That doubles twice.
-	firstAbsence = 4 * time.Second
+	firstAbsence = 8 * time.Second
 )
 
 // home keeps a quiet producer on one connection to one node. A federation has tens of thousands of
@@ -174,7 +174,7 @@ func (k *call) watchQuietly(i int, now time.Time) (overdue bool, look time.Durat
 		return false, limit - waited
 	}
 	probeFrom := probePause
-	if limit > 0 || arriving {
+	if limit > 0 || arriving || l.working {
 		probeFrom = min(crowdWait, k.client.silenceLimit()-time.Second)
 	}
 	if l.connecting || waited < probeFrom {

@@ -278,7 +278,7 @@ func (a *admission) busy() error {
 	a.service.metrics.pushedBack.WithLabelValues(a.lane.name).Inc()
 	refusal := overloaded("this node has all the " + a.lane.name + " writes that it can queue")
 	if a.lane == a.service.backlog {
-		refusal.RetryAfter = max(refusal.RetryAfter, a.service.Appoint())
+		refusal.RetryAfter = max(refusal.RetryAfter, a.service.appointments.book(time.Now(), refusedTakes))
 	}
 	return refusal
 }

@@ -16,22 +16,22 @@ import (
 func TestAppointmentsFollowTheLiveReadingsAndEachOther(t *testing.T) {
 	arriving, now := 0, time.Now()
 	a := appointments{cores: 4, arriving: func() int { return arriving }}
-	if delay := a.book(now); delay != 0 {
+	if delay := a.book(now, backlogTakes); delay != 0 {
 		t.Errorf("one who is alone waits %v", delay)
 	}
 	arriving = 8000
-	first, last := a.book(now), time.Duration(0)
+	first, last := a.book(now, backlogTakes), time.Duration(0)
 	for range arriving {
-		last = a.book(now)
+		last = a.book(now, backlogTakes)
 	}
 	if first != 2000*arrivalTakes || last != first+2000*backlogTakes {
 		t.Errorf("a crowd is to come from %v to %v", first, last)
 	}
 	for range 1_000_000 {
-		last = a.book(now)
+		last = a.book(now, backlogTakes)
 	}
 	arriving = 0
-	if after := a.book(now.Add(longestDelay + time.Second)); last != longestDelay || after != 0 {
+	if after := a.book(now.Add(longestDelay+time.Second), backlogTakes); last != longestDelay || after != 0 {
 		t.Errorf("the last of a flood waits %v, and one who comes after it %v", last, after)
 	}
 }

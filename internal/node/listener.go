@@ -23,8 +23,8 @@ const (
 	// nodes, and usually needs this connection no more.
 	staleAfter = 2 * time.Second
 	// maxReassurances is how often a producer that understands it is told instead to wait on. After
-	// that, 14 s in all, it does better to try a node that has worked off its crowd sooner.
-	maxReassurances = 3
+	// that, 30 s in all, it does better to try a node that has worked off its crowd sooner.
+	maxReassurances = 7
 	// maxWaitingHandshakes bounds each queue, at about 20 KB and a descriptor for each.
 	maxWaitingHandshakes = 16384
 	// crowdedPause lengthens a producer's turn while the node has live writes enough from those that it let in.
