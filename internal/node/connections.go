@@ -129,12 +129,12 @@ func oldest(state *list.List) *clientConn { return state.Front().Value.(*clientC
 // needless returns a connection on which no request is to be expected, if there is one.
 func (cs *connections) needless(now time.Time) *clientConn {
 	switch {
-	case cs.fresh.Len() > 0 && now.Sub(oldest(&cs.fresh).since) > firstRequestAfter:
-		return oldest(&cs.fresh)
 	case cs.idle.Len() > 0 && now.Sub(oldest(&cs.idle).since) > abandonedAfter:
 		return oldest(&cs.idle)
-	case cs.queued.Len() > 0:
+	case cs.queued.Len() > 0: // it can be told to stay away, while a silent one would dial again at once
 		return oldest(&cs.queued)
+	case cs.fresh.Len() > 0 && now.Sub(oldest(&cs.fresh).since) > firstRequestAfter:
+		return oldest(&cs.fresh)
 	}
 	return nil
 }
