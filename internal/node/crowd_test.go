@@ -52,6 +52,9 @@ func TestACrowdOfProducersPushesOutNoAskersHandshake(t *testing.T) {
 		if alert, ok := errors.AsType[*net.OpError](<-ended[2]); !ok || alert.Op != "remote error" {
 			t.Error("the producer was not told that the node lives")
 		}
+		for all.queued.Len() > 0 {
+			oldest(&all.queued).moveTo(nil)
+		}
 		if all.leastNeeded(time.Now().Add(firstRequestAfter+time.Second)) != oldest(&all.fresh) {
 			t.Error("an asker that stays silent is spared")
 		}
