@@ -8,10 +8,14 @@ import (
 	"os/signal"
 	"syscall"
 
+	"github.com/lacuna-archive/lacuna/internal/base/priority"
 	"github.com/lacuna-archive/lacuna/internal/cli"
 )
 
 func main() {
+	if len(os.Args) > 1 && os.Args[1] == "serve" {
+		priority.CoarsenTimers()
+	}
 	// The first signal asks for a clean stop; a second one ends the program at once.
 	ctx, restore := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, restore)
