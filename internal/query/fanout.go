@@ -161,6 +161,9 @@ type nodeRequest struct {
 	outcome        outcome
 	// answered says that its own node gave the outcome, and outrun that a hedge did.
 	answered, outrun bool
+	// follow sees the request to its end. It is called once, by whoever gets true from claim.
+	follow func()
+	claim  func() bool
 
 	// Only the goroutine that watches the requests uses these.
 	ended, hedged bool
@@ -183,10 +186,7 @@ func (c *call) ask(ctx context.Context, cluster *placement.Cluster, shards []int
 	for i, a := range chosen {
 		l := &requests[i]
 		*l = nodeRequest{assignment: a, hedge: make(chan struct{}), abandon: make(chan struct{})}
-		go func() {
-			l.outcome = c.askNode(ctx, cluster, l, append(slices.Clip(tried), a.node))
-			ended <- l
-		}()
+		c.start(ctx, cluster, l, tried, ended)
 	}
 	began, tick := time.Now(), time.NewTicker(checkEvery)
 	defer tick.Stop()
@@ -219,7 +219,11 @@ func (c *call) ask(ctx context.Context, cluster *placement.Cluster, shards []int
 			p := progress{took: now.Sub(began), half: done >= len(requests)/2 && !c.background, usual: usual}
 			p.busy = c.service.scheduler.IdleCores() == 0
 			for i := range requests {
-				requests[i].watch(router, p, interval)
+				l := &requests[i]
+				l.watch(router, p, interval)
+				if l.hedged && l.claim() {
+					go l.follow()
+				}
 			}
 			// In an overload thousands of calls wait, and looking at each so often would take a tenth of the cores.
 			if now.Sub(began) > 20*interval && interval < rarestCheck {
@@ -288,15 +292,33 @@ func (l *nodeRequest) watch(router *router, p progress, tick time.Duration) {
 	}
 }
 
-// askNode gets a request answered: by its node, or else by the other replicas. If the node is slow or
+// start sends a request, and passes it to ended once it has an outcome. One goroutine does both, unless the request
+// is hedged or given up first: a share on this node cannot return while its disk hangs.
+func (c *call) start(ctx context.Context, cluster *placement.Cluster, l *nodeRequest, tried []string, ended chan<- *nodeRequest) {
+	race, endRace := context.WithCancel(ctx)
+	first := make(chan outcome, 1)
+	l.follow = func() {
+		l.outcome = c.await(ctx, race, endRace, cluster, l, first, append(slices.Clip(tried), l.node))
+		endRace()
+		ended <- l
+	}
+	l.claim = context.AfterFunc(ctx, l.follow)
+	go func() {
+		growStack(false)
+		first <- c.send(race, l.assignment)
+		if l.claim() {
+			l.follow()
+		}
+	}()
+}
+
+// await gets a request answered: by its node, or else by the other replicas. If the node is slow or
 // falls silent, they race it.
-func (c *call) askNode(ctx context.Context, cluster *placement.Cluster, l *nodeRequest, tried []string) outcome {
+func (c *call) await(
+	ctx, race context.Context, endRace func(), cluster *placement.Cluster, l *nodeRequest, first <-chan outcome, tried []string,
+) outcome {
 	refused := false
 	defer func() { c.service.router.finished(l.assignment, refused) }()
-	race, cancel := context.WithCancel(ctx)
-	defer cancel()
-	first := make(chan outcome, 1)
-	go func() { first <- c.send(race, l.assignment) }()
 	var (
 		hedge   chan outcome
 		second  *outcome      // a hedge that fell short
@@ -318,7 +340,7 @@ func (c *call) askNode(ctx context.Context, cluster *placement.Cluster, l *nodeR
 			case all && hedge != nil:
 				return o.retried(<-hedge)
 			}
-			cancel()
+			endRace()
 			return o.retried(c.ask(ctx, cluster, o.failed, tried))
 		case <-slow:
 			c.service.hedges.Inc()

@@ -10,7 +10,7 @@ import (
 
 // Sizes between these are pooled. They are rounded up to four classes in each doubling.
 const (
-	leastBits, mostBits = 11, 23
+	leastBits, mostBits = 6, 23
 	classBits           = 2
 )
 
