@@ -108,12 +108,30 @@ func (t *Text) WriteTo(w io.Writer) (written int64, err error) {
 		written += int64(n)
 		return err == nil
 	}
-	if t.whole != nil {
+	switch pieces := len(t.cuts) - 1; {
+	case t.whole != nil:
 		write(*t.whole)
-	} else {
-		t.answer.Start.InOrder(len(t.cuts)-1, t.appendPiece)(write)
+	case pieces <= mostInTurn:
+		t.inTurn(write)
+	default:
+		t.answer.Start.InOrder(pieces, t.appendPiece)(write)
 	}
 	return written, err
+}
+
+// mostInTurn is the most pieces that one goroutine makes and sends in turn. That needs no hand-over, and each is sent from
+// the core's own cache. Only a longer text is worth several cores, and must wait for its asker's share of them.
+const mostInTurn = 32
+
+func (t *Text) inTurn(yield func([]byte) bool) {
+	buffer := pieceBuffers.Get().(*[]byte)
+	defer recycle(buffer)
+	for i := range len(t.cuts) - 1 {
+		*buffer = t.appendPiece((*buffer)[:0], i)
+		if !yield(*buffer) {
+			return
+		}
+	}
 }
 
 // scratch is the memory for making a piece.
