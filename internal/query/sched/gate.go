@@ -87,7 +87,7 @@ func (g *gate) enter(ctx context.Context, user string) (*claim, error) {
 	c := &claim{gate: g, verdict: make(chan error, 1)}
 	g.mu.Lock()
 	c.asker, c.user, c.since = g.askers.join(asker.Of(user)), g.users.join(user), time.Now()
-	if g.hasRoomFor(c) {
+	if g.room().fits(c) {
 		g.admit(c)
 	} else {
 		g.enqueue(c)
@@ -106,18 +106,28 @@ func (g *gate) enter(ctx context.Context, user string) (*claim, error) {
 	return c, nil
 }
 
-// hasRoomFor keeps as many slots again for users who have less than half of their asker's, and half as many more for askers who
-// have less than half of all. So nobody waits for the end of another's long questions, and no number of users takes what is
-// kept for other askers.
-func (g *gate) hasRoomFor(c *claim) bool {
-	taken := len(g.working)
-	switch {
-	case 2*c.asker.working < taken:
-		return taken < 2*g.slots+g.slots/2
-	case 2*c.user.working < c.asker.working:
-		return taken < 2*g.slots
+// room is how the slots are taken: in all, and by the asker and the user who have most.
+type room struct{ slots, taken, byAsker, byUser int }
+
+func (g *gate) room() room {
+	r := room{slots: g.slots, taken: len(g.working)}
+	for _, c := range g.working {
+		r.byAsker, r.byUser = max(r.byAsker, c.asker.working), max(r.byUser, c.user.working)
 	}
-	return taken < g.slots
+	return r
+}
+
+// fits finds as many slots again beside a user who has half of them, and half as many more beside such an asker. So nobody
+// waits for the end of another's long questions, and no number of users takes what is kept for other askers.
+func (r room) fits(c *claim) bool {
+	beside := func(most int, own *party) bool { return 2*most >= r.slots && most > 2*own.working }
+	switch {
+	case beside(r.byAsker, c.asker):
+		return r.taken < 2*r.slots+r.slots/2
+	case beside(r.byUser, c.user):
+		return r.taken < 2*r.slots
+	}
+	return r.taken < r.slots
 }
 
 func (g *gate) admit(c *claim) {
@@ -192,8 +202,9 @@ func remove(claims *[]*claim, c *claim) bool {
 func (g *gate) fill() {
 	for {
 		var next *claim
+		room := g.room()
 		for _, c := range g.waiting {
-			if g.hasRoomFor(c) && (next == nil || c.passes(next)) {
+			if room.fits(c) && (next == nil || c.passes(next)) {
 				next = c
 			}
 		}

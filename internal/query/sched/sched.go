@@ -22,7 +22,7 @@ import (
 // above it: such questions are most of a busy node's work, and every message waits behind light workers.
 const LightCost = 15 * time.Millisecond
 
-// One user's slots for each core. A small request spends most of its time on messages, while two wide ones keep a core busy.
+// Slots for each core. A small request spends most of its time on messages, while two wide ones keep a core busy.
 const smallSlots, wideSlots = 24, 2
 
 // waitingEachCore bounds the requests that wait for either kind of slot. Each holds about 100 KB with its connection.
