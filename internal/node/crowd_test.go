@@ -26,7 +26,7 @@ func TestACrowdOfProducersPushesOutNoAskersHandshake(t *testing.T) {
 		held := make(chan struct{})
 		defer close(held)
 		config := &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { <-held; return nil, net.ErrClosed }}
-		l := listenTLS(all, config, 2, never, never, prometheus.NewRegistry())
+		l := listenTLS(all, config, 2, never, never, never, prometheus.NewRegistry())
 		var ended [limit + 1]chan error
 		for i := range ended {
 			near, far := net.Pipe()

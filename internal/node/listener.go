@@ -27,7 +27,7 @@ const (
 	maxReassurances = 7
 	// maxWaitingHandshakes bounds each queue, at about 20 KB and a descriptor for each.
 	maxWaitingHandshakes = 16384
-	// crowdedPause lengthens a producer's turn while the node has live writes enough from those that it let in.
+	// crowdedPause lengthens a turn while the node has live writes or questions enough from those that it let in.
 	crowdedPause = 4 * time.Millisecond
 	// handshakeTimeout bounds the rest of a handshake that has waited.
 	handshakeTimeout = 10 * time.Second
@@ -49,7 +49,8 @@ var errHandshakeShed = errors.New("too many TLS handshakes are waiting")
 //
 // The handshake is the cheapest place for a producer to wait, so they come in slowly while crowded is true,
 // and yield while starved is.
-func listenTLS(l net.Listener, config *tls.Config, cores int, crowded, starved func() bool,
+// Askers come in slowly while full is true: their handshakes would take the cores from answers.
+func listenTLS(l net.Listener, config *tls.Config, cores int, crowded, starved, full func() bool,
 	registerer prometheus.Registerer) net.Listener {
 	outcomes := promauto.With(registerer).NewCounterVec(prometheus.CounterOpts{
 		Name: "lacuna_tls_handshakes_total",
@@ -77,6 +78,8 @@ func listenTLS(l net.Listener, config *tls.Config, cores int, crowded, starved f
 			if priority.Yield(hello.Context(), starved); crowded() {
 				time.Sleep(crowdedPause)
 			}
+		} else if full() {
+			time.Sleep(crowdedPause)
 		}
 		if config.GetConfigForClient == nil {
 			return nil, nil
@@ -228,3 +231,6 @@ func (n *Node) crowded() bool { return n.ingest.Crowded() }
 
 // starved reports whether the node's wide questions get less than their share of the cores.
 func (n *Node) starved() bool { return n.queries.Starved() }
+
+// hasQuestionsEnough reports whether the node has more questions than it can answer, small ones too.
+func (n *Node) hasQuestionsEnough() bool { return n.queries.Full() }

@@ -91,7 +91,7 @@ func Start(cfg Config) (_ *Node, err error) {
 	links := peer.Config{Name: cfg.Name, Listener: peers, Dial: cfg.Dial, Logger: n.log, AwaitScreen: true}
 	if cfg.Credentials != nil {
 		links.TLS, links.DroppedCAs = cfg.Credentials.PeerTLS(), cfg.Credentials.DroppedCAs
-		clients = listenTLS(clients, cfg.Credentials.ServerTLS(), cfg.Cores, n.crowded, n.starved, n.registry)
+		clients = listenTLS(clients, cfg.Credentials.ServerTLS(), cfg.Cores, n.crowded, n.starved, n.hasQuestionsEnough, n.registry)
 	}
 	n.transport = peer.New(links)
 	if err := n.assemble(); err != nil {
