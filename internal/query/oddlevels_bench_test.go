@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"math"
@@ -31,6 +32,10 @@ func (d oddData) load(b *testing.B) *testCluster {
 	for from := int64(0); from < length; from += d.life {
 		for i := range oddMachines {
 			m := held(fmt.Sprint("m", from/d.life, ".", i), fmt.Sprint("s", i%4), d.period, d.hold/d.period, 0, 1000)
+			if stream := m.Streams["load"]; d.period < interval {
+				stream.Interval = wire.Duration(interval)
+				m.Streams["load"] = stream
+			}
 			if m.Labels = map[string]string{"os": pick(rng, "a", "a", "b")}; d.life < length {
 				m.Start, m.End = new(start+from), new(start+from+d.life)
 			}
@@ -64,6 +69,7 @@ func (d oddData) load(b *testing.B) *testCluster {
 func BenchmarkOddLevels(b *testing.B) {
 	const always = oddDays * model.Day
 	for _, data := range []oddData{
+		{"plain", 30 * second, 30 * second, 1, 0, always},
 		{"floats", 30 * second, 30 * second, math.Pi, 0, always},
 		{"relayed", 5 * second, 45 * second, 1, 20, always},
 		{"no-hold", 30 * second, 0, 1, 0, always},
@@ -77,6 +83,18 @@ func BenchmarkOddLevels(b *testing.B) {
 			}{
 				{"avg", wire.Query{Then: "avg"}},
 				{"max", wire.Query{Then: "max"}},
+				{"p95", wire.Query{Then: "p95"}},
+				{"last", wire.Query{Then: "last"}},
+				{"count", wire.Query{Across: "count"}},
+				{"count-max", wire.Query{Across: "count", Then: "max"}},
+				{"across-avg", wire.Query{Across: "avg"}},
+				{"across-avg-max", wire.Query{Across: "avg", Then: "max"}},
+				{"fine-avg", wire.Query{Step: 61 * wire.Second}},
+				{"fine-max", wire.Query{Then: "max", Step: 61 * wire.Second}},
+				{"one", wire.Query{Match: `{machine="m0.7"}`, Step: 601 * wire.Second}},
+				{"machine-avg", wire.Query{By: []string{"machine"}, Step: wire.Day}},
+				{"machine-hours", wire.Query{By: []string{"machine"}}},
+				{"machine-max", wire.Query{Then: "max", By: []string{"machine"}, Step: wire.Day}},
 				{"cut-avg", wire.Query{Then: "avg", Match: `{os="a"}`}},
 				{"cut-max", wire.Query{Then: "max", Match: `{os="a"}`}},
 				{"across-max", wire.Query{Then: "p50", Across: "max"}},
@@ -85,7 +103,7 @@ func BenchmarkOddLevels(b *testing.B) {
 				ask := func() {
 					r := Request{Query: q.Query}
 					asked++
-					r.Metric, r.Step = "load", max(r.Step, 3601*wire.Second)
+					r.Metric, r.Step = "load", cmp.Or(r.Step, 3601*wire.Second)
 					r.From = start + model.Hour + asked*7919%model.Hour
 					r.To = r.From + 7*model.Day
 					result, err := c.nodes[0].Query(b.Context(), r, JSON)
