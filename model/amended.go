@@ -271,15 +271,3 @@ func (a *Amendments) unknownIntervals(dst []Span, holes []Hole, interval int64, 
 	}
 	return dst
 }
-
-// EachTouched visits, in order, the buckets that some holes touch or lie within reach before. It gives
-// the last of those holes too.
-func (g *Grid) EachTouched(holes []Hole, reach int64, visit func(bucket int, last *Hole)) {
-	next := 0
-	for i := range holes {
-		from, to := g.Overlapping(Span{holes[i].From, min(holes[i].To, g.To) + reach})
-		for next = max(next, from); next < to && (i+1 == len(holes) || holes[i+1].From >= g.Bucket(next).To); next++ {
-			visit(next, &holes[i])
-		}
-	}
-}

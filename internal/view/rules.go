@@ -32,6 +32,9 @@ func (r *Rules) set(s *catalog.Stream) {
 // SlotLength returns the source's period.
 func (r *Rules) SlotLength() int64 { return r.period }
 
+// Interval returns the source's interval, or 0.
+func (r *Rules) Interval() int64 { return r.amendments.Interval }
+
 // Plain tells whether the source's timeline and readings count as they are.
 func (r *Rules) Plain() bool { return r.amendments.Interval <= r.period && r.AllStand() }
 

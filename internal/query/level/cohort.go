@@ -47,8 +47,11 @@ const (
 
 // byDays tells whether a cohort's levels can be put together from those of chains, a day at a time.
 func (c *cohort) byDays(share *Share) bool {
-	return !share.reduced && !share.Across.Picks() && model.Day%c.period == 0 && model.Day/c.period <= maxSlots
+	return !share.reduced && !share.Across.Picks() && Daily(c.period)
 }
+
+// Daily tells whether a day is whole slots of a period, and not too many for a curve.
+func Daily(period int64) bool { return model.Day%period == 0 && model.Day/period <= maxSlots }
 
 // foldable tells whether a cohort's cells follow from a figure for each source and pane.
 func (c *cohort) foldable(share *Share) bool {

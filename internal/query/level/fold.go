@@ -79,22 +79,35 @@ func (w *Worker) addFolded(first, n int, by vector.Combiner) {
 	for i := range n {
 		pane := p.paneOf(p.times[first+i] / p.period)
 		for _, l := range w.lanes {
+			sums := &w.sums[l.share]
+			if l.lanes&(l.lanes-1) == 0 || table.Stat == tile.Sum && !table.Sums.Plain() {
+				sums.stored[first+i+1] += w.addEachFolded(sums, pane, i*table.Stride+l.column, l.lanes, by)
+				continue
+			}
 			counts, values := table.At(i, l.column)
 			digest.Take(values, counts, l.lanes, 0)
-			sums := &w.sums[l.share]
-			switch {
-			case by != vector.Sum:
-				sums.peaks[pane] = by.Join(sums.peaks[pane], by.Join(digest.Least, digest.Greatest))
-			case table.Stat == tile.Sum && table.Sums.Plain():
+			if table.Stat == tile.Sum {
 				grow(&sums.column(p, sure)[pane], digest.Units(table.Sums.Places()))
-			case table.Stat == tile.Sum:
-				for lanes := l.lanes; lanes != 0; lanes &= lanes - 1 {
-					grow(&sums.column(p, sure)[pane], table.Sums.At(i*table.Stride+l.column+bits.TrailingZeros64(lanes)))
-				}
 			}
 			sums.stored[first+i+1] += int64(digest.Count)
 		}
 	}
+}
+
+// addEachFolded adds some lanes of the table, from an index on, one by one. It returns the number of their readings.
+func (w *Worker) addEachFolded(sums *paneSums, pane, first int, lanes uint64, by vector.Combiner) (stored int64) {
+	for table := &w.table; lanes != 0; lanes &= lanes - 1 {
+		at := first + bits.TrailingZeros64(lanes)
+		stored += int64(table.Count[at])
+		switch {
+		case table.Count[at] == 0:
+		case by != vector.Sum:
+			sums.peaks[pane] = by.Join(sums.peaks[pane], table.Value[at])
+		case table.Stat == tile.Sum:
+			grow(&sums.column(&w.panes, sure)[pane], table.Sums.At(at))
+		}
+	}
+	return stored
 }
 
 // countFolded adds to the counts of a batch its readings in a span, from the table, which has those between some times.

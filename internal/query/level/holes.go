@@ -143,21 +143,45 @@ func (w *Worker) addHolesOf(shares []Share, p pick) {
 			n.Add(model.Counts{InGaps: c.InGaps, AtLeast: c.AtLeast, InTail: -c.InGaps})
 		}
 	}
-	if !together {
-		return
+	if together {
+		w.addHidden(share, p, holes)
 	}
-	first, end := 0, 0
-	share.EachTouched(holes, s.Reach(), func(bucket int, _ *model.Hole) {
-		window, c := s.Window(share.Bucket(bucket)), &share.Cells[bucket]
-		for end < len(holes) && holes[end].From < window.To {
-			end++
+}
+
+// addHidden adds what all of a source's holes hide together in each bucket.
+func (w *Worker) addHidden(share *Share, p pick, holes []model.Hole) {
+	s := &w.Sources[p.source]
+	for bucket, end := 0, 0; len(holes) > 0; holes, end = holes[1:], max(end-1, 0) {
+		h := &holes[0]
+		from, to := share.Overlapping(model.Span{From: h.From, To: min(h.To, share.To) + s.Reach()})
+		for bucket = max(bucket, from); bucket < to; bucket++ {
+			window, c := s.Window(share.Bucket(bucket)), &share.Cells[bucket]
+			if to-bucket > shortHole && h.IsTail() && h.To >= share.To && h.From+s.Reach() <= share.Bucket(bucket).From && s.AllStand() {
+				w.silent[silence{p.share, bucket, s.Period, s.Hold, s.Interval()}]++
+				return
+			}
+			for end < len(holes) && holes[end].From < window.To {
+				end++
+			}
+			absent := s.Absent(holes[:end], window)
+			c.Missing, c.InTail = c.Missing+absent.Missing(), c.InTail+absent.InTail
 		}
-		for first < end && holes[first].To <= window.From {
-			first++
-		}
-		absent := s.Absent(holes[first:end], window)
-		c.Missing, c.InTail = c.Missing+absent.Missing(), c.InTail+absent.InTail
-	})
+	}
+}
+
+// silence is a tail that is all that some sources of a share have, from some bucket on.
+type silence struct {
+	share, bucket          int
+	period, hold, interval int64
+}
+
+func (s silence) addTo(share *Share, sources int64) {
+	each := max(s.interval, s.period)
+	for i := s.bucket; i < share.Buckets; i++ {
+		b, c := share.Bucket(i), &share.Cells[i]
+		n := sources * model.SlotsOf(model.Span{From: max(b.From-s.hold+s.period, 0), To: b.To}, each).Touch
+		c.Missing, c.InTail = c.Missing+n, c.InTail+n
+	}
 }
 
 // holesOf returns the holes that count for a source in a window, in memory that the next call reuses.
@@ -181,7 +205,7 @@ func (w *Worker) addHole(shares []Share, p pick, h model.Hole, byItself bool) {
 	if !h.IsTail() {
 		like.Count = in.Length() / s.Period
 	}
-	w.alike[likeness{p.share, s.within(s.Around(share.Span)), like, byItself}]++
+	w.alike[likeness{share: p.share, source: s.within(s.Around(share.Span)), hole: like, byItself: byItself}]++
 }
 
 // addHoleNow adds a hole of n sources. If a reading stands for no more than its own slot, the hole's

@@ -127,7 +127,19 @@ func (w *Worker) addStretch(share *Share, source int, st *model.Stretch) {
 	if s.Hold == 0 && st.Doubtful {
 		w.Counts[source].InTail += st.Length() / s.Period
 	}
-	if added := st.Doubtful && holesStandAlone(&s.LevelSource, share); !added && !st.Empty() {
+	switch stored := st.Held || st.Values != nil; {
+	case st.Empty() || !stored && (!share.Additive() || holesStandAlone(&s.LevelSource, share)):
+	case !stored && st.Length() > shortHole*share.Step:
+		w.unknown[unknown{share, st.Span, s.Limits, st.Certain}]++
+	default:
 		share.AddStretch(&s.LevelSource, st, 1)
 	}
+}
+
+// unknown is a long stretch without a stored level, which many sources of a share may have alike.
+type unknown struct {
+	share *Share
+	model.Span
+	limits  model.Limits
+	certain bool
 }

@@ -32,6 +32,8 @@ type Worker struct {
 
 	cohorts  []cohort
 	picked   []pick // sources to walk
+	silent   map[silence]int64
+	unknown  map[unknown]int64
 	alike    map[likeness]int64
 	day      day
 	panes    panes
@@ -71,9 +73,11 @@ type likeness struct {
 // index, or -1 to leave the source out.
 func (w *Worker) Add(ctx context.Context, shares []Share, shareOf func(source int) int) error {
 	if w.alike == nil {
-		w.alike = map[likeness]int64{}
+		w.alike, w.silent, w.unknown = map[likeness]int64{}, map[silence]int64{}, map[unknown]int64{}
 	}
 	clear(w.alike)
+	clear(w.silent)
+	clear(w.unknown)
 	w.picked, w.Counts = w.picked[:0], buffers.Sized(w.Counts, len(w.Sources))
 	w.gather(shares, shareOf)
 	for i := range w.cohorts {
@@ -87,6 +91,18 @@ func (w *Worker) Add(ctx context.Context, shares []Share, shareOf func(source in
 	if err := w.walk(ctx, shares); err != nil {
 		return err
 	}
+	w.addAlike(shares)
+	return nil
+}
+
+// addAlike adds, just once, what many sources have in common.
+func (w *Worker) addAlike(shares []Share) {
+	for s, n := range w.silent {
+		s.addTo(&shares[s.share], n)
+	}
+	for u, n := range w.unknown {
+		u.share.AddStretch(&model.LevelSource{Limits: u.limits}, &model.Stretch{Span: u.Span, Doubtful: true, Certain: u.certain}, n)
+	}
 	for l, n := range w.alike {
 		if l.hole == (model.Hole{}) {
 			shares[l.share].AddLife(&l.source, n)
@@ -94,7 +110,6 @@ func (w *Worker) Add(ctx context.Context, shares []Share, shareOf func(source in
 			w.addHoleNow(&shares[l.share], &l.source, l.hole, n, l.byItself)
 		}
 	}
-	return nil
 }
 
 // gather sorts the sources into cohorts, and counts their lives.

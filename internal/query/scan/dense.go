@@ -18,7 +18,7 @@ func (s *scan) denseCost(selected catalog.Selected) (cost time.Duration) {
 	for _, source := range selected.Sources {
 		switch {
 		case source.Stream == coarse:
-		case source.Period >= finestPace || hasTotals(source.Period) || source.Hold == source.Period && s.LevelReduction().Additive():
+		case source.Period >= finestPace || !s.walks(source.Stream):
 			coarse = source.Stream
 		default:
 			fine = append(fine, source)
@@ -38,7 +38,7 @@ func (s *scan) denseCost(selected catalog.Selected) (cost time.Duration) {
 		known := s.Intersect(model.Span{From: source.Start, To: tail.From})
 		readings := float64(max(known.Length(), 0)) * float64(tail.Before) / float64(max(tail.From-tail.Epoch, 1))
 		assumed := max(s.slots(source.Stream), 1)
-		cost += time.Duration(float64(s.walkCost(source.Stream)) * max(min(readings, 1e12)/float64(assumed)-1, 0))
+		cost += time.Duration(float64(assumed*readingCost) * max(min(readings, 1e12)/float64(assumed)-1, 0))
 	}
 	return cost
 }

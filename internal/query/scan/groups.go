@@ -45,8 +45,6 @@ type task struct {
 	// if each source is one of its own.
 	groups []*group
 	rows   []uint8
-	// summarized is the slice, if the task has all its sources and a level question can use its totals.
-	summarized *catalog.Slice
 	// machines is set if several sources are terms of one machine. It numbers each source's; see terms.go.
 	machines []uint8
 }
@@ -81,7 +79,7 @@ func (s *scan) divide(idleCores int) (total time.Duration) {
 		dense := s.denseCost(selected)
 		cold := n*s.Cost(selected.Sources[0].Stream) + dense
 		if s.usesTotals(selected) {
-			s.addTask(shard, inStoreOrder(selected.Sources), selected.Slice)
+			s.addTask(shard, inStoreOrder(selected.Sources), s.wantsWhole(selected))
 			total += s.totalsCost(selected) + dense
 			continue
 		}
@@ -106,7 +104,7 @@ func (s *scan) addTasks(shard int, lists [][]catalog.Source, size int) {
 		sources := slices.Clip(s.sorted[first:])
 		slices.SortFunc(sources, byID)
 		for some := range slices.Chunk(sources, size) {
-			s.addTask(shard, some, nil)
+			s.addTask(shard, some, false)
 		}
 	}
 }
@@ -141,9 +139,9 @@ func (s *scan) holdsGroupOf(m *catalog.Machine) bool {
 }
 
 // addTask gives a row to each group among some sources, and adds a task for them.
-func (s *scan) addTask(shard int, sources []catalog.Source, summarized *catalog.Slice) {
-	t := task{shard: s.Shards[shard], sources: sources, summarized: summarized}
-	if summarized != nil {
+func (s *scan) addTask(shard int, sources []catalog.Source, inOneGroup bool) {
+	t := task{shard: s.Shards[shard], sources: sources}
+	if inOneGroup {
 		sources = sources[:1]
 	}
 	if !s.ByMachine() {
