@@ -333,6 +333,9 @@ func (c *call) await(
 				l.answered = o.fatal == nil
 				return o
 			}
+			if ctx.Err() != nil { // which is why it failed
+				return outcome{fatal: ctx.Err()}
+			}
 			refused = true
 			switch all := len(o.failed) == len(l.shards); {
 			case all && second != nil:
