@@ -92,7 +92,7 @@ func (d *draft) finish() *Entry {
 func (d *draft) write(kind Kind, lanes []*lane) *Entry {
 	d.begin(kind, lanes)
 	for _, l := range lanes {
-		d.entry.Readings += int64(len(l.values))
+		d.entry.Readings += int64(l.readings)
 	}
 	if kind == Loose {
 		d.writeLoose()
@@ -160,7 +160,7 @@ func firstRow(midnight, first, last, blockRows int64) int64 {
 // inBlock returns which of a lane's readings lie in a block.
 func (d *draft) inBlock(lane, block int) (from, to int32) {
 	if block == WholeDay {
-		return 0, int32(len(d.lanes[lane].values))
+		return 0, int32(d.lanes[lane].readings)
 	}
 	begins := d.begins[lane*(d.head.Blocks+1)+block:]
 	return begins[0], begins[1]
@@ -211,7 +211,7 @@ func (d *draft) writeHead() {
 		var jitters uint64
 		lanes, first := d.page(page), page*PageLanes
 		for i, l := range lanes {
-			readings[i], jitters = int32(len(l.values)), jitters|uint64(min(d.reach[first+i], 1))<<i
+			readings[i], jitters = int32(l.readings), jitters|uint64(min(d.reach[first+i], 1))<<i
 		}
 		d.heads = binary.AppendUvarint(d.heads, jitters)
 		for _, numbers := range [...][]int32{readings[:], d.phase[first:], d.reach[first:]} {

@@ -130,23 +130,31 @@ func (w *Writer) endLane() {
 	}
 	if l.alone || len(l.runs)+len(l.marks) == 0 {
 		w.held.drop()
+	} else {
+		w.held.finish(l.lane)
 	}
 }
 
 // writeHeld makes groups of the lanes that are held.
 func (w *Writer) writeHeld() {
 	var room [3][MaxLanes]*lane
-	for left := w.held.chooseBeats(room[0][:0]); len(left) > 0; {
+	for left := w.held.appendAll(room[0][:0]); len(left) > 0; {
 		first, alike := left[0], room[1][:0]
 		alike, left = split(alike, left, func(l *lane) bool { return l.period == first.period && l.beat == first.beat })
 		if first.beat.Width == 0 {
 			w.list(w.write(Loose, alike))
 			continue
 		}
-		if len(alike) >= leastInRows && w.scaleLanes(alike) >= leastInRows {
+		if len(alike) >= leastInRows && w.chooseScale(alike) >= leastInRows {
 			rows := room[2][:0]
 			rows, alike = split(rows, alike, func(l *lane) bool { return l.suitsRows })
+			for _, l := range rows {
+				l.rescale(w.scale)
+			}
 			w.list(w.write(Rows, rows))
+		}
+		for _, l := range alike {
+			w.held.restore(l)
 		}
 		if len(alike) > 0 {
 			w.list(w.write(Columns, alike))

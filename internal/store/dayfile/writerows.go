@@ -19,29 +19,19 @@ const (
 
 // rowsRoom is the memory in which rows are made.
 type rowsRoom struct {
-	ints    []int64
 	columns []int32 // a page's heights, lane by lane
 	rows    [1 + TileRows]vector.Row
 	tiles   vector.TileWriter
 }
 
-// scaleLanes turns the values of some lanes of one beat into integers of one scale, and returns how many lanes then
-// suit rows. The scale has as many decimal places as all but an eighth of them need, or more if all then suit.
-func (d *draft) scaleLanes(lanes []*lane) (suited int) {
+// chooseScale sets the scale for some lanes of one beat, marks those that then suit rows, and counts them.
+// It has as many decimal places as all but an eighth of them need, or more if all then suit.
+func (d *draft) chooseScale(lanes []*lane) (suited int) {
 	var needing [exact.MaxPlaces + 1]int
-	d.rows.ints = buffers.Sized(d.rows.ints, len(d.held.values))
-	free, most := d.rows.ints, 0
+	most := 0
 	for _, l := range lanes {
-		l.ints = free[:len(l.values)]
-		l.places, l.factor = codec.ToInts(l.ints, l.values)
-		if l.places <= exact.MaxPlaces {
-			l.least, l.greatest = vector.Bounds(l.ints)
-			free = free[len(l.ints):]
-		}
-		if l.suits(scale{l.places, l.factor}) {
+		if l.heights != nil {
 			needing[l.places], suited, most = needing[l.places]+1, suited+1, max(most, l.places)
-		} else {
-			l.places = exact.MaxPlaces + 1
 		}
 	}
 	if all := suited; d.tryPlaces(lanes, most) < all {
@@ -50,12 +40,6 @@ func (d *draft) scaleLanes(lanes []*lane) (suited int) {
 			places--
 		}
 		suited = d.tryPlaces(lanes, places)
-	}
-	for _, l := range lanes {
-		if l.suitsRows {
-			l.factor = l.multiplier(d.scale)
-			l.least, l.greatest = l.least*l.factor, l.greatest*l.factor
-		}
 	}
 	return suited
 }
@@ -80,7 +64,7 @@ func (d *draft) tryPlaces(lanes []*lane, places int) (suited int) {
 
 // shortWith tells whether the lane's values are short decimals with some places.
 func (l *lane) shortWith(places int) bool {
-	return l.places <= places && places <= exact.MaxPlaces &&
+	return l.heights != nil && l.places <= places &&
 		float64(max(-l.least, l.greatest))*float64(l.factor)*exact.Power(places-l.places) < mostDigits
 }
 
@@ -104,13 +88,22 @@ func (l *lane) suits(s scale) bool {
 	}
 	// Patches hold any change, so an estimate of their number will do.
 	const half = 1 << (changeBits - 1)
-	patches, stride := 0, len(l.ints)/256|1
-	for i := 1; i < len(l.ints) && top >= half; i += stride {
-		if change := (l.ints[i] - l.ints[i-1]) * by; change < -half || change >= half {
+	patches, stride := 0, l.readings/256|1
+	for i := 1; i < l.readings && top >= half; i += stride {
+		if change := int64(l.heights[i]-l.heights[i-1]) * by; change < -half || change >= half {
 			patches += stride
 		}
 	}
-	return patches <= fewAmong(len(l.ints))
+	return patches <= fewAmong(l.readings)
+}
+
+// rescale gives the lane's heights a scale that suits it.
+func (l *lane) rescale(s scale) {
+	by := l.multiplier(s)
+	for i := 0; i < l.readings && by > 1; i++ {
+		l.heights[i] = int32(int64(l.heights[i]-1)*by) + 1
+	}
+	l.scale, l.least, l.greatest = s, l.least*by, l.greatest*by
 }
 
 func (l *lane) base() int64 { return l.least - 1 }
@@ -121,8 +114,8 @@ func (d *draft) chooseSteps() {
 	var often [256]int
 	stride := int(d.entry.Readings/sample) | 1
 	for i, l := range d.lanes {
-		for j := 1 + i%stride; j < len(l.ints); j += stride {
-			if change := (l.ints[j] - l.ints[j-1]) * l.factor; change == int64(int8(change)) {
+		for j := 1 + i%stride; j < l.readings; j += stride {
+			if change := l.heights[j] - l.heights[j-1]; change == int32(int8(change)) {
 				often[uint8(change)]++
 			}
 		}
@@ -141,14 +134,11 @@ func (d *draft) writeRows() {
 		d.figures[f] = buffers.Sized(d.figures[f], h.Blocks*h.Lanes)
 		clear(d.figures[f])
 	}
-	d.offsets = buffers.Sized(d.offsets, h.BlockRows)
 	for i, l := range d.lanes {
 		for block := range h.Blocks {
 			if from, to := d.inBlock(i, block); from < to {
 				at := block*h.Lanes + i
-				least, greatest := vector.Bounds(l.ints[from:to])
-				d.figures[Sums][at] = vector.Narrow(d.offsets, l.ints[from:to], l.factor, l.base())
-				d.figures[Least][at], d.figures[Greatest][at] = int32(least*l.factor-l.base()), int32(greatest*l.factor-l.base())
+				d.figures[Least][at], d.figures[Greatest][at], d.figures[Sums][at] = vector.Describe(l.heights[from:to])
 			}
 		}
 	}
@@ -167,15 +157,16 @@ func (d *draft) writeTiles(lanes []*lane) {
 	h, room := &d.head, &d.rows
 	stride := (h.Rows+4+15)&^15 | 16 // an odd number of cache lines, so that the lanes do not push each other out
 	room.columns = buffers.Sized(room.columns, ceilDiv(len(lanes), vector.Block)*vector.Block*stride)
-	clear(room.columns)
+	clear(room.columns[len(lanes)*stride:])
 	clear(room.rows[:])
 	for i, l := range lanes {
-		rest := l.ints
+		column, rest, done := room.columns[i*stride:][:stride], l.heights, 0
 		for _, s := range l.filled {
-			vector.Narrow(room.columns[i*stride+s.From:], rest[:s.To-s.From], l.factor, l.base())
-			rest = rest[s.To-s.From:]
+			clear(column[done:s.From])
+			rest, done = rest[copy(column[s.From:s.To], rest):], s.To
 		}
-		room.rows[0][i] = room.columns[i*stride]
+		clear(column[done:])
+		room.rows[0][i] = column[0]
 	}
 	for tile := 0; ; tile++ {
 		if h.HasCheckpoint(tile) {

@@ -23,7 +23,9 @@ type levels struct {
 	sums                    []exact.Sum
 	hourly                  [dayHours]Hour
 
-	slots []int32 // of each reading, lane after lane
+	// steady has, for each slot of a row and then for each row and one more, the sum of the lanes that always read in that slot.
+	steady []int64
+	slots  []int32 // of each reading, lane after lane
 	// For columns, these have the terms of each slot of an hour, and how many they are.
 	terms  []float64
 	counts []int32
@@ -60,7 +62,7 @@ func (d *draft) writeLevels(span model.Span) {
 func (d *draft) appendSlots(dst []int32, l *lane) []int32 {
 	v, period, at := &d.levels, d.entry.Period, len(dst)
 	origin := d.day + int64(v.first)*model.Hour
-	dst = slices.Grow(dst, len(l.values))[:at+len(l.values)]
+	dst = slices.Grow(dst, l.readings)[:at+l.readings]
 	for i := range l.runs {
 		f := &l.runs[i]
 		slots := dst[at:][:f.Len()]
@@ -76,7 +78,7 @@ func (d *draft) appendSlots(dst []int32, l *lane) []int32 {
 		}
 		at += len(slots)
 	}
-	for hour, rest := 0, dst[at-len(l.values):]; len(rest) > 0; hour++ {
+	for hour, rest := 0, dst[at-l.readings:]; len(rest) > 0; hour++ {
 		n, _ := slices.BinarySearch(rest[:min(len(rest), v.hourSlots)], int32((hour+1)*v.hourSlots))
 		v.hourly[v.first+hour].Readings, rest = v.hourly[v.first+hour].Readings+int64(n), rest[n:]
 	}
@@ -85,19 +87,32 @@ func (d *draft) appendSlots(dst []int32, l *lane) []int32 {
 
 func (d *draft) addUpRows() {
 	v := &d.levels
-	v.ints = buffers.Sized(v.ints, v.hours*v.hourSlots+1)
+	h, period := &d.head, int32(d.entry.Period)
+	rowSlots := int(h.Width / d.entry.Period)
+	v.ints, v.steady = buffers.Sized(v.ints, v.hours*v.hourSlots+rowSlots), buffers.Sized(v.steady, rowSlots*(h.Rows+1))
+	clear(v.ints)
+	clear(v.steady)
 	changes := v.ints
-	clear(changes)
 	for i, l := range d.lanes {
-		if period := int32(d.entry.Period); d.phase[i]%period+d.reach[i] < period {
-			d.addSteady(changes, l)
+		if d.phase[i]%period+d.reach[i] < period {
+			d.addSteady(v.steady[int(d.phase[i]/period)*(h.Rows+1):], changes, l)
 			continue
 		}
 		v.slots = d.appendSlots(v.slots[:0], l)
 		done := 0
 		for _, s := range l.filled {
-			addChanges(changes, v.slots[done:][:s.To-s.From], l.ints[done:], l.factor)
+			addChanges(changes, v.slots[done:][:s.To-s.From], l.heights[done:], l.base())
 			done += s.To - s.From
+		}
+	}
+	origin := int((h.Start-d.day)/d.entry.Period) - v.first*v.hourSlots
+	for slot := range rowSlots {
+		var standing int64
+		for row, sum := range v.steady[slot*(h.Rows+1):][:h.Rows+1] {
+			if sum != standing { // other rows may lie outside the hours
+				changes[origin+slot+row*rowSlots] += sum - standing
+			}
+			standing = sum
 		}
 	}
 	var level int64
@@ -111,12 +126,16 @@ func (d *draft) addUpRows() {
 	}
 }
 
-// addSteady does the work of appendSlots and addChanges for a lane whose readings all lie in the same slot of their rows.
-func (d *draft) addSteady(changes []int64, l *lane) {
-	v, rest, step := &d.levels, l.ints, int(d.head.Width/d.entry.Period)
+// addSteady adds a lane whose readings all lie in the same slot of their rows to the sums of such lanes, and counts them
+// in their hours. Those sums stand for a row's width, so it adds changes that cut each chain's last reading short.
+func (d *draft) addSteady(sums, changes []int64, l *lane) {
+	v, rest, step := &d.levels, l.heights, int(d.head.Width/d.entry.Period)
 	for i, s := range l.filled {
 		slot, n := int((l.chains[i].From-d.day)/d.entry.Period), s.To-s.From
-		addSteadyChanges(changes[slot-v.first*v.hourSlots:], step, rest[:n], l.factor)
+		vector.AddWidened(sums[s.From:], rest[:n], l.base())
+		fromLast, last := changes[slot+(n-1)*step-v.first*v.hourSlots:], l.base()+int64(rest[n-1])
+		fromLast[1] -= last
+		fromLast[step] += last
 		rest = rest[n:]
 		for hour := slot / v.hourSlots; n > 0; hour++ {
 			inHour := min(n, ceilDiv((hour+1)*v.hourSlots-slot, step))
@@ -126,25 +145,15 @@ func (d *draft) addSteady(changes []int64, l *lane) {
 	}
 }
 
-//go:noinline
-func addSteadyChanges(changes []int64, step int, ints []int64, factor int64) {
-	slot, standing := 0, int64(0)
-	for _, n := range ints {
-		changes[slot] += n*factor - standing
-		slot, standing = slot+step, n*factor
-	}
-	changes[slot-step+1] -= standing
-}
-
 // addChanges adds how a chain changes the level in the slot of each of its readings, and after the last.
 // Inlined, its loop would run out of registers.
 //
 //go:noinline
-func addChanges(changes []int64, slots []int32, ints []int64, factor int64) {
+func addChanges(changes []int64, slots []int32, heights []int32, base int64) {
 	var standing int64
-	for i, n := range ints[:len(slots)] {
-		changes[slots[i]] += n*factor - standing
-		standing = n * factor
+	for i, height := range heights[:len(slots)] {
+		changes[slots[i]] += base + int64(height) - standing
+		standing = base + int64(height)
 	}
 	changes[slots[len(slots)-1]+1] -= standing
 }
@@ -168,7 +177,7 @@ func (d *draft) addUpColumns() {
 		first, slots := hour*v.hourSlots, v.slots
 		clear(v.counts)
 		for i, l := range d.lanes {
-			n := len(l.values)
+			n := l.readings
 			if next := max(done[i], 1); stands {
 				v.deal(slots[next:n], l.values[next-1:], -1, first, stride)
 			}
