@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/base/waittest"
 	"github.com/lacuna-archive/lacuna/internal/lab/localcluster"
 )
 
@@ -89,8 +90,13 @@ func TestEveryReleasesFoldersAndSpoolsOpenWhole(t *testing.T) {
 		must(t, err)
 		t.Cleanup(func() { must(t, cluster.Stop()) })
 		must(t, cluster.WaitReady(t.Context()))
-		c := (&upgrade{Cluster: cluster, t: t}).client()
-		r.check(t, c)
+		u := &upgrade{Cluster: cluster, t: t}
+		c := u.client()
+		waittest.Eventually(t, "all parts have format 3", func() bool {
+			converted := slices.Equal(u.formats(), []byte{3})
+			r.check(t, c)
+			return converted || t.Failed()
+		})
 
 		self, err := os.Executable()
 		must(t, err)

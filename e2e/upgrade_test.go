@@ -15,6 +15,7 @@ import (
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/base/waittest"
 	"github.com/lacuna-archive/lacuna/internal/lab/localcluster"
+	"github.com/lacuna-archive/lacuna/internal/store/dayfile"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -54,9 +55,16 @@ func TestAnUpgradeFromAnEarlierProgram(t *testing.T) {
 		feed()
 		must(t, u.WaitReady(t.Context()))
 		u.carryOn()
+		if formats := u.formats(); step.node < 2 && slices.Contains(formats, 3) {
+			t.Fatalf("while a node may go back, the files have the formats %v", formats)
+		}
 	}
 	waittest.Eventually(t, "the features are switched on", u.switchedOn)
 	feed()
+	waittest.Eventually(t, "all parts have format 3", func() bool {
+		u.carryOn()
+		return slices.Equal(u.formats(), []byte{3})
+	})
 	u.finish()
 	fed.awaitSaved(u.client(), began, want)
 
@@ -210,6 +218,22 @@ func (u *upgrade) finish() {
 	}
 	u.run("check", "verify", u.record)
 	u.before.check(u.t, "after the upgrade", u.contents())
+}
+
+// formats returns, in order, those that the nodes' parts have.
+func (u *upgrade) formats() (formats []byte) {
+	for _, n := range u.Nodes {
+		paths, err := filepath.Glob(filepath.Join(n.Dir, "replica/shards/*/*.part"))
+		must(u.t, err)
+		for _, path := range paths {
+			const at = len(dayfile.Magic) - 1
+			if content, _ := os.ReadFile(path); len(content) > at { // it may be gone, or just begun
+				formats = append(formats, content[at])
+			}
+		}
+	}
+	slices.Sort(formats)
+	return slices.Compact(formats)
 }
 
 func (u *upgrade) switchedOn() bool {

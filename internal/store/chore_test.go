@@ -195,7 +195,16 @@ func (r *replica) doChores() error {
 }
 
 func TestAConversionSurvivesAPowerCutAtEveryStepAndAFullDisk(t *testing.T) {
-	sample, rng := formatOneDisk(t), rand.New(rand.NewPCG(1, 1))
+	for _, format := range []string{"format-1", "format-2"} {
+		t.Run(format, func(t *testing.T) {
+			t.Parallel()
+			convertThroughFaults(t, sampleDisk(t, "testdata/"+format))
+		})
+	}
+}
+
+func convertThroughFaults(t *testing.T, sample *memfs.FS) {
+	rng := rand.New(rand.NewPCG(1, 1))
 	readings, holes := openOn(t, sample).everything()
 	check := func(when string, r *replica, fs *memfs.FS) {
 		for _, stage := range []string{"straight after", "after finishing"} {
@@ -206,7 +215,7 @@ func TestAConversionSurvivesAPowerCutAtEveryStepAndAFullDisk(t *testing.T) {
 			must(t, r.doChores())
 		}
 		if files, _ := r.Usage(); r.OldBytes() != 0 || len(fs.Files("shard")) != files+2 {
-			t.Fatalf("%s, %d bytes stay in format 1, and the folder has %v", when, r.OldBytes(), fs.Files("shard"))
+			t.Fatalf("%s, %d bytes stay unconverted, and the folder has %v", when, r.OldBytes(), fs.Files("shard"))
 		}
 	}
 	errPower := errors.New("the power is off")

@@ -109,6 +109,9 @@ func (c *Cluster) Join() int {
 // Config returns the settings with which node i starts, which may be changed.
 func (c *Cluster) Config(i int) *node.Config { return &c.members[i].cfg }
 
+// Node returns a node, or nil if it is stopped.
+func (c *Cluster) Node(i int) *node.Node { return c.members[i].node }
+
 // Start starts node i, which must be stopped, without waiting for it to be ready.
 func (c *Cluster) Start(i int) {
 	c.t.Helper()

@@ -15,6 +15,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/base/vfs/memfs"
 	"github.com/lacuna-archive/lacuna/internal/replica/engine"
 	"github.com/lacuna-archive/lacuna/internal/replica/protocol"
+	"github.com/lacuna-archive/lacuna/internal/store"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -77,6 +78,14 @@ func (n *node) fault(op memfs.Op, name string) error {
 	return nil
 }
 
+// format follows the switch, which the nodes learn of one after another.
+func (n *node) format() int {
+	if n.now < n.switchedOn+int(n.name[0]-'A')*30*tick {
+		return 2
+	}
+	return 3
+}
+
 func (n *node) start() {
 	if n.engine != nil {
 		return
@@ -86,6 +95,7 @@ func (n *node) start() {
 	n.fs.SetFault(n.fault)
 	n.takeMarker()
 	e, err := engine.Open(engine.Config{
+		Store:   store.Options{Format: n.format},
 		Healthy: func(string) bool { return true },
 		Name:    n.name, FS: n.fs, Dir: "data", Founding: n.founding, TrustDisk: n.trust, Tuning: n.tuning,
 		Marker: n.marker, Go: n.spawn, Witness: n, Random: n.Uint64, Logger: slog.New(listener{node: n}),

@@ -1,6 +1,8 @@
 package simulation
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -8,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/lacuna-archive/lacuna/internal/base/vfs"
+	"github.com/lacuna-archive/lacuna/internal/store/dayfile"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -52,6 +55,7 @@ func runUpgrade(t *testing.T, seed uint64, story io.Writer) (*world, error) {
 	w.tuning.ChoreRest = pick(w, 0.0, 20, 100) // so that the conversion may last through the storm
 	w.tuning.ChoresAtOnce = pick(w, 1, 2)
 	w.tuning.HousekeepEvery = pick(w, 10, 100)
+	w.switchedOn = (int(seed*37%500) - 200) * tick // before the first start, or in the storm
 	w.loadFormatOne(t)
 	horizon := int64(100 * model.Day)
 	w.every(3*tick, func() {
@@ -82,14 +86,26 @@ func runUpgrade(t *testing.T, seed uint64, story io.Writer) (*world, error) {
 				if left := n.status(0).OldBytes; left > 0 {
 					return fmt.Errorf("%s has %d bytes left", n.name, left)
 				}
-				return nil
+				return n.olderPart()
 			})
 			w.insist("the last query fails", func() *error { return n.query(0, true) })
 		}
 	})
 }
 
-// Files of format 1 are converted beside late data, merges, expiry, pulls, moves and every fault.
+// olderPart names any part on the disk that is not of format 3.
+func (n *node) olderPart() error {
+	disk := n.fs.Clone()
+	for _, name := range disk.Files("data/shards") {
+		content, err := vfs.ReadFile(disk, name)
+		if filepath.Ext(name) == ".part" && !bytes.HasPrefix(content, []byte(dayfile.Magic)) {
+			return errors.Join(fmt.Errorf("%s has the older part %s", n.name, name), err)
+		}
+	}
+	return nil
+}
+
+// Files of format 1 are converted, at once or by way of format 2, beside late data, merges, expiry, pulls, moves and every fault.
 func TestConversionUnderSeededFaults(t *testing.T) {
 	t.Parallel()
 	if *only != 0 {

@@ -27,7 +27,9 @@ type world struct {
 	seen   map[string]int
 
 	tuning engine.Tuning
-	nodes  []*node
+	// switchedOn is when the first node learns that it may write format 3.
+	switchedOn int
+	nodes      []*node
 	// history holds the placements of each revision of the inventory.
 	history [][]protocol.Placement
 
@@ -75,6 +77,7 @@ func (w *world) chance(p float64) bool { return p > 0 && w.Float64() < p }
 func newWorld(seed uint64, nodes, shards int, story io.Writer) *world {
 	w := &world{Rand: rand.New(rand.NewPCG(seed, 0)), story: story, seen: map[string]int{}, links: map[[2]*node]link{}}
 	w.witness.confirmed = map[int][protocol.Seats]protocol.Pardon{}
+	w.switchedOn = [...]int{-1 << 30, -1 << 30, -1 << 30, int(seed%300) * tick, 1 << 30}[seed%5]
 	w.tuning = engine.Tuning{
 		Timing: protocol.Timing{Resend: 3, Status: 5, Silence: 20, Patience: 60, FenceOut: pick(w, 40, 80, 1<<30)},
 		Limits: protocol.Limits{
