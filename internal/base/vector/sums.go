@@ -154,7 +154,9 @@ func (s *Sums) addRest(i int, term exact.Sum) {
 	if s.Plain() {
 		s.rest = append(s.rest, make([]exact.Sum, len(s.Units))...)
 	}
-	s.rest[i] = s.rest[i].Add(term)
+	if !s.rest[i].Grow(&term) {
+		s.rest[i] = s.rest[i].Add(term)
+	}
 }
 
 // addUnits adds to one of the Units, if that leaves it in reach.
@@ -250,6 +252,17 @@ func (s *Sums) RaiseUnits(i, j int, units float64, places int) {
 		Raise(s.Units[i:j], units*scale)
 	} else {
 		s.raiseRest(i, j, SumOfUnits(units, places))
+	}
+}
+
+// RaiseSum is Raise for any sum.
+func (s *Sums) RaiseSum(i, j int, term exact.Sum) {
+	if !s.Plain() {
+		s.raiseRest(i, j, term)
+	} else if digits, places, ok := term.Decimal(); ok {
+		s.RaiseUnits(i, j, digits, places)
+	} else {
+		s.raiseRest(i, j, term)
 	}
 }
 

@@ -242,7 +242,7 @@ func (b *block) addAll(t *total, stat Stat) {
 	}
 }
 
-// addBlocks is only called to subtract from, since a walk that takes the one block whole takes all rows.
+// addBlocks is only called for sums and counts, since a walk that takes the one block whole takes all rows.
 func (b *block) addBlocks(t *total, _ Stat, _ stretch) {
 	var own total
 	b.addAll(&own, Sum)

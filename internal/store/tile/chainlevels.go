@@ -2,11 +2,13 @@ package tile
 
 import (
 	"cmp"
+	"math"
 
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/internal/store/dayfile"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/model/exact"
 )
 
 // class is the lanes of a share whose readings lie in one slot of their rows.
@@ -16,29 +18,104 @@ type class struct {
 }
 
 // AddChainLevels does for to[share] what [dayfile.Group.AddLevels] would if the group had only the lanes of that share.
-//
-// It decodes no row: the sum of a class moves by the changes of its lanes, and by a lane's base where that comes or goes.
 func AddChainLevels(g *dayfile.Group, shares []int16, firstSlot int, to []*vector.Sums) error {
-	if g.Entry().Kind != dayfile.Rows {
-		return addLinkLevels(g, shares, firstSlot, to)
-	}
 	w := chainWorks.Get().(*chainWork)
 	defer chainWorks.Put(w)
 	if err := w.open(g, shares); err != nil {
 		return err
 	}
-	if err := w.addRowLevels(firstSlot, to); err != nil || len(w.unsteady) == 0 {
+	w.findClasses()
+	add := w.addRowLevels
+	if g.Entry().Kind == dayfile.Columns {
+		add = w.addColumnLevels
+	}
+	if err := add(firstSlot, to); err != nil || len(w.unsteady) == 0 {
 		return err
 	}
 	return addLinkLevels(g, w.unsteady, firstSlot, to)
 }
 
-func (w *chainWork) addRowLevels(firstSlot int, to []*vector.Sums) error {
-	s, n := &w.sheet, 0
+func (w *chainWork) findClasses() {
+	w.classes = w.classes[:0]
+	for lane := range w.steady.All {
+		w.classOf[lane] = uint8(indexOf(&w.classes, class{w.shareOf[lane], w.slotOf[lane]}))
+	}
+}
+
+// rowsFor returns the most slots that a share wants, and the rows whose readings may stand in those.
+func (w *chainWork) rowsFor(firstSlot int, to []*vector.Sums) (n int, rows stretch) {
 	for _, share := range w.present {
 		n = max(n, len(to[share].Units))
 	}
-	rows := s.rowsIn(model.Span{From: w.timeOfSlot(firstSlot + 1 - w.rowSlots), To: w.timeOfSlot(firstSlot + n)})
+	return n, w.sheet.rowsIn(model.Span{From: w.timeOfSlot(firstSlot + 1 - w.rowSlots), To: w.timeOfSlot(firstSlot + n)})
+}
+
+// addColumnLevels turns each block of a class into rows, since vectors add many floats at once.
+func (w *chainWork) addColumnLevels(firstSlot int, to []*vector.Sums) error {
+	s := &w.sheet
+	_, rows := w.rowsFor(firstSlot, to)
+	if rows.from == rows.to {
+		return nil
+	}
+	s.wantValues([]stretch{rows}, &w.steady)
+	err := s.fetch()
+	for i, c := range w.classes {
+		var lanes []int
+		for lane := range w.steady.All {
+			if int(w.classOf[lane]) == i {
+				lanes = append(lanes, lane)
+			}
+		}
+		for block := rows.from / s.blockRows; block*s.blockRows < rows.to && err == nil; block++ {
+			err = w.addBlockLevels(to[w.present[c.share]], w.rowOrigin+int(c.slot)-firstSlot, block, lanes)
+		}
+	}
+	return cmp.Or(err, w.eachOverhang(func(share int, over stretch, value float64) {
+		sums := to[w.present[share]]
+		if i, j := max(over.from-firstSlot, 0), min(over.to-firstSlot, len(sums.Units)); i < j {
+			sums.Raise(i, j, -value)
+		}
+	}))
+}
+
+// addBlockLevels adds some lanes of a block of columns. Their readings of row 0 would begin to stand at some index.
+func (w *chainWork) addBlockLevels(to *vector.Sums, origin, block int, lanes []int) error {
+	s, c := &w.sheet, &w.column
+	first, width := block*s.blockRows, (len(lanes)+3)&^3|4 // so that rows do not share few cache sets
+	direct := w.rowSlots == 1 && len(lanes) <= fewLanes
+	w.turned = w.turned[:0]
+	if !direct {
+		w.turned = buffers.Sized(w.turned, min(s.blockRows, s.rows-first)*width)
+		clear(w.turned)
+	}
+	for i, lane := range lanes {
+		if err := s.group.Column(c, lane, block); err != nil {
+			return err
+		}
+		values := c.Values
+		for _, filled := range c.Filled {
+			if from, end := max(origin+filled.From, 0), min(origin+filled.To, len(to.Units)); direct && from < end {
+				to.AddEach(from, values[from-origin-filled.From:][:end-from])
+			}
+			for r := filled.From; r < filled.To && !direct; r++ {
+				w.turned[(r-first)*width+i] = values[r-filled.From]
+			}
+			values = values[filled.To-filled.From:]
+		}
+	}
+	for rest, at := w.turned, origin+first*w.rowSlots; len(rest) > 0; rest, at = rest[width:], at+w.rowSlots {
+		if from, end := max(at, 0), min(at+w.rowSlots, len(to.Units)); from < end {
+			to.RaiseSum(from, end, exact.Total(rest[:width]))
+		}
+	}
+	return nil
+}
+
+// addRowLevels decodes no row: the sum of a class moves by the changes of its lanes, and by a lane's base where that
+// comes or goes.
+func (w *chainWork) addRowLevels(firstSlot int, to []*vector.Sums) error {
+	s := &w.sheet
+	n, rows := w.rowsFor(firstSlot, to)
 	if n == 0 || rows.from == rows.to {
 		return nil
 	}
@@ -72,7 +149,8 @@ func (w *chainWork) addRowLevels(firstSlot int, to []*vector.Sums) error {
 		}
 		sums[place(slot)] -= level
 	}
-	err = w.eachOverhang(func(sums []int64, over stretch, integer int64) {
+	err = w.eachOverhang(func(share int, over stretch, value float64) {
+		sums, integer := w.sumsOf(share), int64(math.RoundToEven(value*exact.Power(s.places)))/s.factor
 		sums[place(over.from-firstSlot)] -= integer
 		sums[place(over.to-firstSlot)] += integer
 	})
@@ -86,14 +164,6 @@ func (w *chainWork) addRowLevels(firstSlot int, to []*vector.Sums) error {
 // has a checkpoint, and its step is from 0. It returns how far apart the classes' steps lie.
 func (w *chainWork) findSteps(rows stretch) (size int, _ error) {
 	s := &w.sheet
-	var classOf [dayfile.MaxLanes]uint8
-	w.classes = w.classes[:0]
-	for page := range w.steady.pages() {
-		for lane := range eachLane(w.steady[page]) {
-			lane += page * Lanes
-			classOf[lane] = uint8(indexOf(&w.classes, class{w.shareOf[lane], w.slotOf[lane]}))
-		}
-	}
 	size = rows.to - rows.from + tileRows
 	w.steps = buffers.Sized(w.steps, (len(w.classes)+1)*size)
 	clear(w.steps[:len(w.classes)*size])
@@ -104,7 +174,7 @@ func (w *chainWork) findSteps(rows stretch) (size int, _ error) {
 	for page := range w.steady.pages() {
 		if err == nil {
 			s.turn(page)
-			w.sortLanes(classOf[page*Lanes:], size)
+			w.sortLanes(w.classOf[page*Lanes:], size)
 			w.addChanges(rows)
 			err = cmp.Or(s.err, w.addBases(rows))
 		}

@@ -2,7 +2,6 @@ package tile
 
 import (
 	"cmp"
-	"math"
 	"math/bits"
 	"slices"
 	"sort"
@@ -15,7 +14,7 @@ import (
 	"github.com/lacuna-archive/lacuna/model/exact"
 )
 
-// This file gives the level of the chains of some of a group's lanes. In rows it takes each reading to stand for a
+// This file gives the level of the chains of some of a group's lanes. It takes each reading to stand for a
 // row's width, and then takes from the last of each chain all but its own slot. That holds for steady lanes, whose
 // readings all lie in the same slot of their rows. The others go reading by reading.
 
@@ -30,8 +29,9 @@ type chainWork struct {
 	shareOf  [dayfile.MaxLanes]uint8
 	present  []int16
 	unsteady []int16 // the shares of the other lanes, or empty
-	// sums has some integers for each share that is present.
+	// sums has some integers for each share that is present, and areas as many exact sums.
 	sums  []int64
+	areas []exact.Sum
 	width int
 
 	walk
@@ -42,6 +42,9 @@ type chainWork struct {
 	steps   []int64
 	sorting vector.Sorting
 	lists   [][]int64
+	classOf [dayfile.MaxLanes]uint8
+	column  dayfile.Column
+	turned  []float64
 }
 
 var chainWorks = sync.Pool{New: func() any { return new(chainWork) }}
@@ -107,22 +110,22 @@ func (w *chainWork) clearSums(width int) {
 func (w *chainWork) sumsOf(share int) []int64 { return w.sums[share*w.width:][:w.width] }
 
 // eachOverhang visits the slots of the day in which the last reading of a chain would stand, but does not.
-func (w *chainWork) eachOverhang(visit func(sums []int64, slots stretch, integer int64)) error {
+func (w *chainWork) eachOverhang(visit func(share int, slots stretch, value float64)) error {
 	if w.rowSlots == 1 {
 		return nil
 	}
 	s := &w.sheet
-	power, first := exact.Power(s.places), s.group.Day()/s.period
+	first := s.group.Day() / s.period
 	return s.group.Chains(func(lane int, chains []model.Chain) {
 		for i := 0; i < len(chains) && w.steady.Has(lane); i++ {
 			end := int(chains[i].To/s.period - first)
-			visit(w.sumsOf(int(w.shareOf[lane])), stretch{end, end + w.rowSlots - 1}, int64(math.RoundToEven(chains[i].Last*power))/s.factor)
+			visit(int(w.shareOf[lane]), stretch{end, end + w.rowSlots - 1}, chains[i].Last)
 		}
 	})
 }
 
 // widestRow is the most slots in a row for which an area takes an edge at each.
-const widestRow = 32
+const widestRow = 64
 
 // AddChainAreas adds to before[share] what [dayfile.Group.AreasBefore] would give if the group had only the lanes of that
 // share. A lane's share may be -1, for none.
@@ -132,25 +135,20 @@ func AddChainAreas(g *dayfile.Group, shares []int16, slots []int, before [][]exa
 	if err := w.open(g, shares); err != nil {
 		return err
 	}
-	inRows := g.Entry().Kind == dayfile.Rows
 	switch {
 	case len(w.present) == 0 || len(slots) == 0 || slots[len(slots)-1] == 0:
 		return nil
-	case w.rowSlots > widestRow || w.rowSlots > 1 && !inRows:
+	case w.rowSlots > widestRow:
 		return addLinkAreas(g, shares, slots, before)
 	}
-	w.setEdges(slots)
-	if !inRows {
-		return w.addColumnAreas(shares, slots, before)
-	}
-	if err := w.addRowAreas(slots, before); err != nil || len(w.unsteady) == 0 {
+	if err := w.addSteadyAreas(slots, before); err != nil || len(w.unsteady) == 0 {
 		return err
 	}
 	return addLinkAreas(g, w.unsteady, slots, before)
 }
 
-// The area before slot s is the sum of the readings before each of the slots from s back, as many as a row has.
-// setEdges makes an edge of each of those, after one that lies before all rows.
+// setEdges makes an edge of each slot, and of those before it, as many as a row has. The readings before each of these add
+// up to the area before that slot. The first edge lies before all rows.
 func (w *chainWork) setEdges(slots []int) {
 	w.edges = append(w.edges[:0], min(w.sheet.start, w.timeOfSlot(0)))
 	next := 1
@@ -165,13 +163,34 @@ func (w *chainWork) timeOfSlot(slot int) int64 {
 	return w.sheet.start + int64(slot-w.rowOrigin)*w.sheet.period
 }
 
-// addRowAreas keeps, for each share, the sum of each bucket, and then the overhang between each slot and the one before.
-func (w *chainWork) addRowAreas(slots []int, before [][]exact.Sum) error {
-	s, buckets := &w.sheet, len(w.edges)-1
+// addSteadyAreas keeps, for each share, the sum of each bucket, and then the overhang between each slot and the one before.
+func (w *chainWork) addSteadyAreas(slots []int, before [][]exact.Sum) error {
+	w.setEdges(slots)
+	buckets, sum := len(w.edges)-1, w.sumRows
+	if w.sheet.group.Entry().Kind == dayfile.Columns {
+		sum = w.sumColumns
+	}
+	w.clearSums(buckets + len(slots))
+	w.areas = buffers.Sized(w.areas, len(w.sums))
+	clear(w.areas)
+	err := cmp.Or(sum(), w.eachOverhang(func(share int, over stretch, value float64) {
+		for i := sort.SearchInts(slots, over.from+1); i < len(slots) && over.from < over.to; i++ {
+			area, end := &w.areas[share*w.width+buckets+i], min(over.to, slots[i])
+			*area, over.from = area.Add(exact.Of(-value).Times(int64(end-over.from))), end
+		}
+	}))
+	for i := 0; i < len(w.present) && err == nil; i++ {
+		own := w.areas[i*w.width:]
+		w.addAreas(before[w.present[i]], slots, own[:buckets], own[buckets:])
+	}
+	return err
+}
+
+func (w *chainWork) sumRows() error {
+	s := &w.sheet
 	if !w.begin(&s.shape, w.edges, Sum) {
 		return nil
 	}
-	w.clearSums(buckets + len(slots))
 	err := w.fetch(s, &w.steady)
 	for page := range w.steady.pages() {
 		if err == nil {
@@ -181,15 +200,10 @@ func (w *chainWork) addRowAreas(slots []int, before [][]exact.Sum) error {
 			err = w.run(w)
 		}
 	}
-	err = cmp.Or(err, w.eachOverhang(func(sums []int64, over stretch, integer int64) {
-		for i := sort.SearchInts(slots, over.from+1); i < len(slots) && over.from < over.to; i++ {
-			end := min(over.to, slots[i])
-			sums[buckets+i] += integer * int64(end-over.from)
-			over.from = end
+	for i, sum := range w.sums {
+		if sum != 0 {
+			w.areas[i] = exact.Decimal(sum, s.places).Times(s.factor)
 		}
-	}))
-	for i := 0; i < len(w.present) && err == nil; i++ {
-		w.addAreas(before[w.present[i]], slots, w.sumsOf(i)[:buckets], w.sumsOf(i)[buckets:])
 	}
 	return err
 }
@@ -213,51 +227,52 @@ func (w *chainWork) pour(bucket int, t *total, _ cut) {
 	}
 }
 
-func (w *chainWork) addAreas(before []exact.Sum, slots []int, buckets, overhangs []int64) {
+func (w *chainWork) addAreas(before []exact.Sum, slots []int, buckets, overhangs []exact.Sum) {
 	for i := 1; i < len(buckets); i++ {
-		buckets[i] += buckets[i-1]
+		grow(&buckets[i], &buckets[i-1])
 	}
-	var overhang int64
 	edge := 0
 	for i, slot := range slots {
 		for slot > 0 && w.edges[edge] < w.timeOfSlot(slot) {
 			edge++
 		}
-		overhang += overhangs[i]
-		area := exact.Decimal(-overhang, w.places)
-		for _, sum := range buckets[max(edge-w.rowSlots, 0):edge] {
-			area = area.Add(exact.Decimal(sum, w.places))
+		if w.rowSlots > 1 && i > 0 {
+			grow(&overhangs[i], &overhangs[i-1])
 		}
-		if w.factor != 1 {
-			area = area.Times(w.factor)
+		grow(&before[i], &overhangs[i])
+		for j := max(edge-w.rowSlots, 0); j < edge; j++ {
+			grow(&before[i], &buckets[j])
 		}
-		before[i] = before[i].Add(area)
 	}
 }
 
-// addColumnAreas is for rows of one slot.
-func (w *chainWork) addColumnAreas(shares []int16, slots []int, before [][]exact.Sum) error {
-	const mostFigures = 1 << 18
-	t, columns, n := &w.table, make([]int16, len(shares)), 0
-	for lane, share := range shares {
-		if columns[lane] = -1; share >= 0 {
-			columns[lane], n = int16(n), n+1
+func grow(sum, by *exact.Sum) {
+	if !sum.Grow(by) {
+		*sum = sum.Add(*by)
+	}
+}
+
+// sumColumns goes through a table, for some buckets at a time.
+func (w *chainWork) sumColumns() error {
+	const mostFigures = 1 << 16
+	t, columns := &w.table, make([]int16, w.sheet.head.Lanes)
+	var shares []uint8
+	for lane := range columns {
+		if columns[lane] = -1; w.steady.Has(lane) {
+			columns[lane], shares = int16(len(shares)), append(shares, w.shareOf[lane])
 		}
 	}
-	if n*len(w.edges) > mostFigures {
-		return addLinkAreas(w.sheet.group, shares, slots, before)
-	}
-	t.Reset(n, w.edges, Sum, 0)
-	if err := t.AddGroup(w.sheet.group, columns); err != nil {
-		return err
-	}
-	for lane, share := range shares {
-		var area exact.Sum
-		for i, bucket := 0, 0; i < len(slots) && share >= 0; i++ {
-			for ; slots[i] > 0 && w.edges[bucket] < w.timeOfSlot(slots[i]); bucket++ {
-				area = area.Add(t.Sums.At(bucket*t.Stride + int(columns[lane])))
+	for first := 0; first+1 < len(w.edges) && len(shares) > 0; first += len(t.edges) - 1 {
+		t.Reset(len(shares), w.edges[first:min(first+mostFigures/len(shares), len(w.edges))], Sum, 0)
+		if err := t.AddGroup(w.sheet.group, columns); err != nil {
+			return err
+		}
+		for bucket := range len(t.edges) - 1 {
+			for column, share := range shares {
+				if at := bucket*t.Stride + column; t.Count[at] > 0 {
+					grow(&w.areas[int(share)*w.width+first+bucket], new(t.Sums.At(at)))
+				}
 			}
-			before[share][i] = before[share][i].Add(area)
 		}
 	}
 	return nil

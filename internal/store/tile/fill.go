@@ -216,14 +216,15 @@ func (f *filler) pourLarge(at int, t *total) {
 func (f *filler) pourLast(at int, t *total, end cut) {
 	times, values := f.table.Time[at:], f.table.Value[at:]
 	lanes, unsteady := vector.Above(&t.Count, 0)&f.wanted, f.unsteady()
-	if end.row == f.rows {
-		for lane := range eachLane(lanes) {
-			if times[f.columns[lane]] >= f.timeOf(f.rows) {
+	unknown := func(r int, lanes uint64) uint64 {
+		for left, after := lanes, f.timeOf(r); left != 0; left &= left - 1 {
+			if lane := bits.TrailingZeros64(left); times[f.columns[lane]] >= after {
 				lanes &^= 1 << lane
 			}
 		}
+		return lanes
 	}
-	f.lastBefore(end, lanes, func(r int, heights *row, lanes uint64) {
+	f.lastBefore(end, lanes, unknown, func(r int, heights *row, lanes uint64) {
 		for begins := f.timeOf(r); lanes != 0; lanes &= lanes - 1 {
 			lane := bits.TrailingZeros64(lanes) % Lanes
 			time, column := begins+int64(f.phase[lane]), f.columns[lane]

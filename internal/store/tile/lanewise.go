@@ -27,6 +27,13 @@ func (f *filler) addColumns(columns []int16) error {
 		return nil
 	}
 	lanes := lanesOf(columns)
+	if f.figured {
+		s.wantFigures(f.stat, &lanes)
+	}
+	s.wantValues(f.decoded, &lanes)
+	if err := s.fetch(); err != nil {
+		return err
+	}
 	for page := range lanes.pages() {
 		s.turn(page)
 		f.phase = row{} // any will do, unless the walk sets it
@@ -34,8 +41,6 @@ func (f *filler) addColumns(columns []int16) error {
 		f.columns = pageOf(columns, page)
 		if f.whole {
 			f.addFigures(stretch{0, s.head.Blocks}, f.addFigure(dayfile.WholeDay, f.wanted))
-		} else {
-			f.fetchColumns()
 		}
 		for _, l := range slices.Backward(f.legs) {
 			if l.cuts.from < l.cuts.to {
@@ -49,21 +54,6 @@ func (f *filler) addColumns(columns []int16) error {
 		}
 	}
 	return nil
-}
-
-// fetchColumns reads together the blocks of the page that have cuts.
-func (f *filler) fetchColumns() {
-	s := &f.group
-	s.wanted = s.wanted[:0]
-	last := dayfile.Record(-1)
-	for lane := range eachLane(f.wanted) {
-		first := s.head.ValuesRecord(s.index*Lanes+lane, 0)
-		for i := 0; i < len(f.decoded) && first != last; i++ {
-			s.wanted = append(s.wanted, s.head.ValuesRecord(s.index*Lanes+lane, f.decoded[i].from/f.blockRows))
-		}
-		last = first
-	}
-	s.check(s.fetch())
 }
 
 func (f *filler) addFigures(blocks stretch, lanes uint64) {

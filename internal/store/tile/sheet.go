@@ -144,6 +144,20 @@ func (s *groupSheet) wantRows(rows []stretch, lanes *Set) {
 	s.wanted = append(s.wanted[:begin], s.wanted[begin+len(ofFirst):]...)
 }
 
+// wantValues is wantRows for a group of columns.
+func (s *groupSheet) wantValues(rows []stretch, lanes *Set) {
+	last := dayfile.Record(-1)
+	for lane := range lanes.All {
+		first := s.head.ValuesRecord(lane, 0)
+		for i := 0; i < len(rows) && first != last; i++ {
+			for block := rows[i].from / s.blockRows; block*s.blockRows < rows[i].to; block++ {
+				s.wanted = append(s.wanted, s.head.ValuesRecord(lane, block))
+			}
+		}
+		last = first
+	}
+}
+
 // fetch reads what is wanted.
 func (s *groupSheet) fetch() error { return s.group.Fetch(s.wanted) }
 

@@ -229,14 +229,19 @@ func (w *walk) heights(r int, soon stretch) []row {
 	return w.held[r-w.heldFrom:]
 }
 
-// lastBefore visits the rows in which some lanes have their last readings before a cut.
-func (w *walk) lastBefore(end cut, lanes uint64, visit func(r int, heights *row, lanes uint64)) {
+// lastBefore visits the rows in which some lanes have their last readings before a cut. Before it decodes more, it asks
+// which lanes are still worth a search before some row.
+func (w *walk) lastBefore(end cut, lanes uint64, worth func(r int, lanes uint64) uint64, visit func(r int, heights *row, lanes uint64)) {
 	for r, eligible := end.row, end.early; lanes != 0 && r >= 0; r, eligible = r-1, math.MaxUint64 {
+		fresh := lanes&eligible != 0 && uint(r-w.heldFrom) >= uint(len(w.held))
+		if fresh {
+			lanes = worth(r+1, lanes)
+		}
 		if lanes&eligible == 0 {
 			continue
 		}
-		if end.row-r > tileRows && (r+1)%w.blockRows == 0 && w.presentIn(r/w.blockRows)&lanes == 0 {
-			r -= w.blockRows - 1
+		if fresh && (w.figured || end.row-r > tileRows) && w.presentIn(r/w.blockRows)&lanes == 0 {
+			r -= r % w.blockRows
 			continue
 		}
 		heights := &w.heights(r, stretch{0, w.rows})[0]
