@@ -65,7 +65,7 @@ func (d oddData) load(b *testing.B) *testCluster {
 	return c
 }
 
-// BenchmarkOddLevels reports the processor time of level questions about a week of such sources.
+// BenchmarkOddLevels reports the processor time of level questions about a week of such sources, and of some over questions.
 func BenchmarkOddLevels(b *testing.B) {
 	const always = oddDays * model.Day
 	for _, data := range []oddData{
@@ -99,6 +99,16 @@ func BenchmarkOddLevels(b *testing.B) {
 				{"cut-max", wire.Query{Then: "max", Match: `{os="a"}`}},
 				{"across-max", wire.Query{Then: "p50", Across: "max"}},
 				{"machine-p95", wire.Query{Then: "p95", By: []string{"machine"}, Step: 7 * wire.Day}},
+				{"over-avg", wire.Query{Over: "avg"}},
+				{"over-sum-max", wire.Query{Over: "sum", Across: "max"}},
+				{"over-avg-min", wire.Query{Over: "avg", Across: "min"}},
+				{"over-count", wire.Query{Over: "count", Across: "count"}},
+				{"over-max", wire.Query{Over: "max", Across: "avg"}},
+				{"over-last", wire.Query{Over: "last"}},
+				{"over-fine", wire.Query{Over: "avg", Step: 61 * wire.Second}},
+				{"over-fine-last", wire.Query{Over: "last", Step: 61 * wire.Second}},
+				{"over-one", wire.Query{Over: "avg", Match: `{machine="m0.7"}`, Step: 601 * wire.Second}},
+				{"over-machine", wire.Query{Over: "avg", By: []string{"machine"}}},
 			} {
 				ask := func() {
 					r := Request{Query: q.Query}

@@ -84,7 +84,7 @@ func (r *Reader) scan(i, j int, to scanner) error {
 	for column := range j - i {
 		r.sources[i+column].eachRun(span, func(f *model.Fact) { r.addShown(i+column, column, f, to) })
 	}
-	for _, p := range slices.Backward(r.parts[first:end]) {
+	for p := range inScanOrder(r.parts[first:end]) {
 		var err error
 		switch day := (model.Span{From: p.base(), To: p.base() + model.Day}); {
 		case p.format == 1 || len(r.narrowings) > 0 && r.hides(i, j, day):
@@ -100,6 +100,26 @@ func (r *Reader) scan(i, j int, to scanner) error {
 	}
 	r.unfinished--
 	return nil
+}
+
+// inScanOrder yields the newest day first, and of each day its first part and then the newest. So a search for last
+// readings seldom has to look into a part of late ones.
+func inScanOrder(parts []*part) iter.Seq[*part] {
+	return func(yield func(*part) bool) {
+		for end := len(parts); end > 0; {
+			first := end - 1
+			for first > 0 && parts[first-1].day == parts[first].day {
+				first--
+			}
+			more := yield(parts[first])
+			for end--; more && end > first; end-- {
+				more = yield(parts[end])
+			}
+			if !more {
+				return
+			}
+		}
+	}
 }
 
 func (r *Reader) scanGroups(p *part, to scanner) error {

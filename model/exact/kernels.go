@@ -35,8 +35,8 @@ func Total(values []float64) (total Sum) {
 	for len(values) > 0 {
 		var p parts
 		n := min(len(values), partsTogether)
-		if whole := n &^ 3; accelerated && whole > 0 && partsKernel(&p, &values[0], whole) {
-			total, values = total.Add(p.sum()), values[whole:]
+		if accelerated && n > 1 && partsKernel(&p, &values[0], n) {
+			total, values = total.Add(p.sum()), values[n:]
 		} else {
 			total, values = total.Add(totalOneByOne(values[:n])), values[n:]
 		}

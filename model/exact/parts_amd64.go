@@ -4,7 +4,7 @@ import "golang.org/x/sys/cpu"
 
 var accelerated = cpu.X86.HasAVX2
 
-// partsKernel adds up the parts of n readings, where n is a multiple of 4 up to [partsTogether]. It fails if one is tiny
+// partsKernel adds up the parts of n readings, where n is from 1 to [partsTogether]. It fails if one is tiny
 // or large.
 //
 //go:noescape

@@ -27,6 +27,12 @@ FOUR(tenth, 0x3fb999999999999a)
 FOUR(bias, 1023)
 FOUR(lastExponent, 51)
 
+// Three words of ones, and then zeros, give the mask for the last readings.
+DATA  tails<>+0(SB)/8, $-1
+DATA  tails<>+8(SB)/8, $-1
+DATA  tails<>+16(SB)/8, $-1
+GLOBL tails<>(SB), RODATA|NOPTR, $48
+
 // Y8 to Y11 have the sums of the parts, and Y12 the lanes that have failed.
 //
 // func partsKernel(sum *parts, values *float64, n int) (ok bool)
@@ -45,7 +51,20 @@ TEXT ·partsKernel(SB), NOSPLIT, $0-25
 	VPXOR Y12, Y12, Y12
 
 loop:
+	CMPQ       CX, $4
+	JAE        four
+	LEAQ       tails<>+24(SB), AX
+	SHLQ       $3, CX
+	SUBQ       CX, AX
+	XORL       CX, CX
+	VMOVDQU    (AX), Y1
+	VMASKMOVPD (SI), Y1, Y0
+	JMP        loaded
+
+four:
 	VMOVUPD (SI), Y0
+
+loaded:
 	VANDPD  Y13, Y0, Y1
 	VCMPPD  $5, largest<>(SB), Y1, Y2 // not below
 	VORPD   Y2, Y12, Y12
@@ -92,7 +111,7 @@ loop:
 
 	ADDQ $32, SI
 	SUBQ $4, CX
-	JNZ  loop
+	JG   loop
 
 	TOTAL(X8, Y8, 0(DI))
 	TOTAL(X9, Y9, 8(DI))

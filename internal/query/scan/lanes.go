@@ -133,6 +133,9 @@ func (b *bucketLanes) addTo(c *model.Cell, r model.Reduction, lanes uint64) {
 	if complete := seen &^ holed; b.inFloats && complete != 0 {
 		b.addComplete(c, r.Across, complete)
 		left &^= complete
+	} else if b.over == model.OverAvg && !r.Across.Picks() && bits.OnesCount64(complete) > fewLanes {
+		b.addExactMeans(c, r.Across, complete)
+		left &^= complete
 	}
 	if some := seen & holed &^ b.odd; b.inFloats && some != 0 {
 		b.addSeen(c, r.Across, some)
@@ -175,6 +178,21 @@ func (b *bucketLanes) addComplete(c *model.Cell, across model.Across, lanes uint
 			Negative: model.SizeOf(-d.Least),
 		})
 	}
+	across.AddComplete(c, figure, int64(d.Count), sources)
+}
+
+// addExactMeans is addComplete for several means, which are added up, of sums that floats cannot hold.
+func (b *bucketLanes) addExactMeans(c *model.Cell, across model.Across, lanes uint64) {
+	var sides exact.Side
+	d, means, sources := &b.digest, &b.seen.observed, int32(bits.OnesCount64(lanes))
+	for left := lanes; left != 0; left &= left - 1 {
+		lane := bits.TrailingZeros64(left) % tile.Lanes
+		mean, side := b.table.Sums.At(b.at + lane).Over(int64(b.counts[lane]))
+		means[lane], sides = mean, sides|side
+	}
+	d.Take(means, b.counts, lanes, 0)
+	figure := d.Binary()
+	across.AddMeans(c, &figure, sources, model.Means{Rounded: sides != 0, Negative: model.SizeOf(-d.Least)})
 	across.AddComplete(c, figure, int64(d.Count), sources)
 }
 

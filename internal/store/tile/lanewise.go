@@ -27,10 +27,15 @@ func (f *filler) addColumns(columns []int16) error {
 		return nil
 	}
 	lanes := lanesOf(columns)
+	if len(f.decoded) > 0 {
+		s.wanted = append(s.wanted, dayfile.ChainsRecord)
+	}
 	if f.figured {
 		s.wantFigures(f.stat, &lanes)
 	}
-	s.wantValues(f.decoded, &lanes)
+	if f.stat != Count {
+		s.wantValues(f.decoded, &lanes)
+	}
 	if err := s.fetch(); err != nil {
 		return err
 	}
@@ -73,6 +78,9 @@ func (f *filler) addFigure(block int, lanes uint64) (left uint64) {
 		rows = stretch{block * s.blockRows, (block + 1) * s.blockRows}
 		lanes &= f.presentIn(block)
 	}
+	if lanes == 0 {
+		return 0
+	}
 	switch f.stat {
 	case Sum:
 		s.check(s.group.ColumnSums(&f.sums, s.index, block))
@@ -102,9 +110,12 @@ func (t *Table) addWhole(at, n int, extreme float64, sum *exact.Sum) {
 // addReadings adds some lanes of a block as runs. It leaves out jitter that makes no difference.
 func (f *filler) addReadings(block int, lanes uint64) {
 	s, c := &f.group, &f.column
-	jittering := s.known | f.unsteady()
+	jittering, read := s.known|f.unsteady(), (*dayfile.Group).Column
+	if f.stat == Count {
+		read = (*dayfile.Group).Filled
+	}
 	for lane := range eachLane(lanes) {
-		if !s.check(s.group.Column(c, s.index*Lanes+lane, block)) {
+		if !s.check(read(s.group, c, s.index*Lanes+lane, block)) {
 			return
 		}
 		values := c.Values
