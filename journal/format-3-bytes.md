@@ -45,6 +45,8 @@ So the encoder is slower, above all where it adds floats exactly, once by lane a
 | format 2, from the file | 702 | 889 | 641 | 2,480 |
 | format 3, from the file, in three reads | 29 | 44 | 31 | 39 |
 
+At a calmer time the first row was 37, 49, 39 and 18, and the last about 23 to 33. So floats can be slower than they were from the cache.
+
 Opening a group reads nothing, and reading its records allocates nothing, unless a sum is tiny or huge. A head takes 0.4 µs, since neighbours come in one read. The hours, the presence, 24 areas, a day's levels or the chains take one read each, and 1.3 to 5 µs.
 An audit takes 11 to 14 ns a reading, 28 for relayed ones and 40 for floats.
 
@@ -58,11 +60,11 @@ An audit takes 11 to 14 ns a reading, 28 for relayed ones and 40 for floats.
 | A machine's metrics share their jitter | Jitter was 0.04 bytes with a twentieth of the machines jittering, so 0.8 where all do, as behind a relay | 0.582 → 0.552 | A second read. Damage to one record fails up to a group of each metric |
 | Totals are each hour's least level and a code for each slot, in place of changes and patches | The kernels for codes were there already, and nothing need be added up from the hour's start | no patches | 0.021 bytes in all |
 | Each tile chooses its form | Ten live rows of a dense group took 60 | | |
-| Tiles may have two bytes for each change | A counter that rose by about a thousand took a patch for every reading: 3.2 bytes | about 2.4 | Their totals by class are scalar |
+| Tiles may have two bytes for each change | A counter that rose by about a thousand took a patch for every reading: 3.2 bytes | about 2.5 | Their totals by class are scalar |
 | A group of one block begins at its first reading | A flush had masks for the empty rows since the full hour | ten minutes: 2.83 → 2.34 | |
 | Fewer than four lanes are columns | A tile has a byte of mask for each row, however few its lanes | | |
 | Sums that fit 24 bytes keep the bytes that differ, at one width | Parsing varints was over half of a day's levels of floats | 138 → 60 µs, and their totals 0.152 → 0.116 bytes | |
-| A kernel takes one lane from a tile | That was a third of a raw day | 37 → 23 µs | It needs BMI2 |
+| A kernel takes one lane from a tile | That was a third of a raw day | 33 → 23 µs | It needs BMI2 |
 | The writer turns a lane into heights as soon as it has it | It passed six times over 8 bytes of each reading, and a group's 12 MB fit no cache | 9.5 → 8.1 s for the five metrics | |
 | A record of presence | Counting stored readings from heads and chains was a quarter of the wide level questions | one read, and no pass over the chains | 0.009 bytes; ten minutes 2.34 → 2.65, though edges went |
 

@@ -121,3 +121,26 @@ func TestALaneTooLongForAnyBeatIsStreamed(t *testing.T) {
 		t.Fatalf("the groups are %v", seen)
 	}
 }
+
+func TestWholeDaysOfSecondsAreCutIntoGroups(t *testing.T) {
+	t.Parallel()
+	r := rand.New(rand.NewPCG(1, 2))
+	var c cohort
+	for id := range model.SourceID(36) {
+		history := scraped(r, id, 1000, 1000, int64(id%2*300), someDay, mostRows, 9000)
+		for _, f := range history {
+			for i := range f.Values {
+				f.Values[i] = float64(i/100%2*(math.MaxInt32/3600-9) + r.IntN(7)) // up to the highest height
+			}
+		}
+		c.add(id, inDay(history, someDay))
+	}
+	part := written(t, someDay, c)
+	checkPart(t, r, part, someDay, []cohort{c}, map[string]int{})
+	must(t, eachGroup(part, someDay, func(g *Group) error {
+		if e := g.Entry(); e.Kind != Rows || e.Readings > mostReadings || e.Lanes() == len(c.ids) {
+			t.Errorf("a group of kind %d has %d lanes and %d readings", e.Kind, e.Lanes(), e.Readings)
+		}
+		return nil
+	}))
+}
