@@ -49,7 +49,7 @@ func TuneProcess() (Resources, error) {
 	}
 	r.preferHugePages()
 	if os.Getenv("GOGC") == "" {
-		keepHeadroom(min(r.Memory/32, 256<<20))
+		r.paceCollections()
 	}
 	return r, nil
 }
@@ -65,12 +65,18 @@ func leastOf(container, machine memlimit.Provider) memlimit.Provider {
 	}
 }
 
-// keepHeadroom lets the heap grow by at least so many bytes between collections.
-// By default it may only double, so a small heap is collected all the time while
-// writes pour in.
-func keepHeadroom(headroom int64) {
-	const leastHeap = 4 << 20 // the runtime treats a smaller heap as this large
-	afterEachCollection(func(live int64) { debug.SetGCPercent(int(100 + 100*headroom/max(live, leastHeap))) })
+// heapGoal returns the size at which a heap is collected next. A small one may more than double, or it would be collected
+// all the time while writes pour in. Beyond a quarter of the memory it grows by half, since the file cache needs the rest.
+func (r Resources) heapGoal(live int64) int64 {
+	roomy := 2*live + min(r.Memory/32, 256<<20)
+	return max(min(roomy, r.Memory/4), live+live/2)
+}
+
+func (r Resources) paceCollections() {
+	afterEachCollection(func(live int64) {
+		live = max(live, 4<<20) // the runtime treats a smaller heap as this large
+		debug.SetGCPercent(int(100*r.heapGoal(live)/live - 100))
+	})
 }
 
 // afterEachCollection calls a function with the bytes of the live heap, now and for as long as the process runs.

@@ -12,7 +12,7 @@ import (
 // The setting for an empty heap would let a large one grow sixty-fold.
 func TestHeadroomFollowsTheHeap(t *testing.T) {
 	const headroom, heap = 256 << 20, 512 << 20
-	keepHeadroom(headroom)
+	Resources{Memory: 8 << 30}.paceCollections()
 	held := make([]byte, heap)
 	goal := []metrics.Sample{{Name: "/gc/heap/goal:bytes"}}
 	for deadline := time.Now().Add(10 * time.Second); ; {
@@ -27,6 +27,14 @@ func TestHeadroomFollowsTheHeap(t *testing.T) {
 		}
 	}
 	runtime.KeepAlive(held)
+}
+
+func TestALargeHeapLeavesTheFileCacheItsRoom(t *testing.T) {
+	for live, want := range map[int64]int64{400: 1000, 1000: 1600, 2000: 3000} {
+		if got := (Resources{Memory: 6400 << 20}).heapGoal(live<<20) >> 20; got != want {
+			t.Errorf("with %d MiB live, the next collection is at %d MiB, want %d", live, got, want)
+		}
+	}
 }
 
 func TestAContainersLimitCountsOnlyBelowTheMachinesMemory(t *testing.T) {
