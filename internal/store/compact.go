@@ -13,6 +13,9 @@ const (
 	mergeRatio = 4
 	// A day to which nothing has come for this long becomes one file, however small the newer ones are.
 	quietTime = model.Hour
+	// Each further part costs a question nearly as much as the first. So a finished day does not wait that long the first
+	// time, but only until no backlog has come for any such day in this time.
+	calmTime = 45_000
 )
 
 // Compact merges some files of one day, if that is worth its cost, and tells whether it did. Call it until it
@@ -23,10 +26,15 @@ func (s *Shard) Compact(now int64) (bool, error) {
 	if err := s.usable(); err != nil {
 		return false, err
 	}
+	calm := true
+	for _, p := range s.parts {
+		p.seen = cmp.Or(p.seen, now)
+		calm = calm && (now-p.seen >= calmTime || p.seen < p.end() || p.whole)
+	}
 	var best []*part
 	format := s.format()
 	for parts := range byDay(slices.DeleteFunc(slices.Clone(s.parts), func(p *part) bool { return p.format < format })) {
-		if due := dueForMerge(parts, now); len(due) > max(1, len(best)) {
+		if due := dueForMerge(parts, now, calm); len(due) > max(1, len(best)) {
 			best = due
 		}
 	}
@@ -38,6 +46,10 @@ func (s *Shard) Compact(now int64) (bool, error) {
 		return false, s.note(err)
 	}
 	err = s.commit(change{add: []draft{s.draft(contentOf(best, ids, always))}, remove: best})
+	from, to := overlapping(s.parts, model.Span{From: best[0].base(), To: best[0].end()})
+	if to-from == 1 {
+		s.parts[from].whole = best[len(best)-1].seen >= best[0].end()
+	}
 	return err == nil, err
 }
 
@@ -56,17 +68,12 @@ func byDay(parts []*part) iter.Seq[[]*part] {
 }
 
 // dueForMerge returns the newest of one day's parts, as many as should become one.
-func dueForMerge(parts []*part, now int64) []*part {
+func dueForMerge(parts []*part, now int64, calm bool) []*part {
 	first := len(parts) - 1
-	for _, p := range parts {
-		p.seen = cmp.Or(p.seen, now)
-	}
 	oldest, newest := parts[0], parts[first]
-	// Most questions want yesterday, and stored figures serve them best from one part. So it becomes one with the first
-	// flush after its end, and again every quietTime while late readings come.
-	end := (newest.day + 1) * model.Day
-	isYesterday := end <= newest.seen && now < end+model.Day
-	if now-newest.seen >= quietTime || isYesterday && (oldest.seen < end || now-oldest.seen >= quietTime) {
+	// Most questions want yesterday, which is therefore merged every quietTime even while late readings keep coming.
+	again := now < newest.end()+model.Day && now-oldest.seen >= quietTime
+	if now-newest.seen >= quietTime || newest.seen >= newest.end() && (calm && !oldest.whole || again) {
 		return parts
 	}
 	newer := newest.size

@@ -125,28 +125,32 @@ func TestEveryByteOfAPartIsGuardedAndCostsAtMostWhatItDescribes(t *testing.T) {
 	}
 }
 
-func TestYesterdayBecomesOnePartSoonAndThenHourly(t *testing.T) {
-	const minute, end = model.Hour / 60, origin + model.Day
+func TestAFinishedDayBecomesOnePartSoonAndThenAtMostHourly(t *testing.T) {
 	r := openOn(t, memfs.New())
 	for machine := range uint32(200) {
 		r.add(hours(machine, 0, 0, 23))
 	}
+	const late, quiet = true, false
 	for i, step := range []struct {
-		now   int64
-		files int
+		minute int64 // after the day's end
+		late   bool
+		files  int
 	}{
-		{end - 15*minute, 1}, {end - 5*minute, 2}, {end + 5*minute, 1}, {end + 15*minute, 2}, {end + 55*minute, 2},
-		{end + 65*minute, 1}, {end + model.Day, 2}, {end + model.Day + 55*minute, 2}, {end + model.Day + 110*minute, 2},
+		{-15, late, 1}, {-5, late, 2}, {1, quiet, 2}, {5, late, 2}, {6, quiet, 1},
+		{15, late, 2}, {16, quiet, 2}, {55, late, 2}, {67, late, 1},
+		{1440, late, 2}, {1441, quiet, 2}, {1495, late, 2}, {1550, late, 2}, {1610, quiet, 1},
 	} {
-		r.add(hours(uint32(i), 0, 23, hourly))
+		if step.late {
+			r.add(hours(uint32(i), 0, 23, hourly))
+		}
 		must(t, r.Flush())
 		for more := true; more; {
 			var err error
-			more, err = r.Compact(step.now)
+			more, err = r.Compact(origin + model.Day + step.minute*60_000)
 			must(t, err)
 		}
 		if files, _ := r.Usage(); files != step.files {
-			t.Errorf("%d minutes after its end, the day has %d files, want %d", (step.now-end)/minute, files, step.files)
+			t.Errorf("%d minutes after its end, the day has %d files, want %d", step.minute, files, step.files)
 		}
 	}
 	r.verify(rand.New(rand.NewPCG(1, 1)), origin)

@@ -32,6 +32,7 @@ type partName struct {
 
 func (n partName) fileName() string { return fmt.Sprintf("%d-%d.part", n.day+1, n.serial) }
 func (n partName) base() int64      { return max(n.day, 0) * model.Day }
+func (n partName) end() int64       { return (n.day + 1) * model.Day }
 
 // part is an open, immutable file. Memory holds only where its groups or pages lie.
 type part struct {
@@ -45,6 +46,8 @@ type part struct {
 	directoryBytes int64
 	refs           atomic.Int32
 	seen           int64 // when Compact first saw it
+	// whole says that this process has merged it from all of a finished day.
+	whole bool
 	// unconvertible says that its conversion came out wrong, and is not to be tried again.
 	unconvertible bool
 }

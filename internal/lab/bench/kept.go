@@ -1,14 +1,21 @@
 package bench
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
+	"strings"
+	"time"
 
 	"github.com/zeebo/xxh3"
+
+	"github.com/lacuna-archive/lacuna/internal/base/sleep"
+	"github.com/lacuna-archive/lacuna/internal/lab/sim"
 )
 
 // kept is the folder of a stopped cluster that is loaded once. Runs use copies, so each finds the same archive,
@@ -47,6 +54,36 @@ func (k kept) seal(size Size) error {
 		return err
 	}
 	return os.WriteFile(k.notePath(), text, 0o644)
+}
+
+// awaitMerges waits until each past day is one part, as in an archive that has grown by itself, or until nodes stop
+// merging. Those of earlier programs begin only after an hour.
+func (k kept) awaitMerges(ctx context.Context) error {
+	const patience = 150 * time.Second
+	for fewest, fell := math.MaxInt, time.Now(); time.Since(fell) < patience; {
+		paths, err := fs.Glob(os.DirFS(string(k)), "*/replica/shards/*/*.part")
+		if err != nil {
+			return err
+		}
+		days, extra := map[string]bool{}, 0
+		today := fmt.Sprint(time.Now().UnixMilli()/sim.Day + 1)
+		for _, path := range paths {
+			day := path[:strings.LastIndexByte(path, '-')]
+			if days[day] && filepath.Base(day) != today {
+				extra++
+			}
+			days[day] = true
+		}
+		if extra == 0 {
+			break
+		} else if extra < fewest {
+			fewest, fell = extra, time.Now()
+		}
+		if err := sleep.For(ctx, time.Second); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // fingerprint changes when any file is written.

@@ -224,6 +224,10 @@ func (r *Rig) load(ctx context.Context, c content) error {
 		return err
 	}
 	_, err = l.Populate(ctx, c.federation(r.Size), beforePartition(), 15*time.Minute, r.Log)
+	if err == nil && r.Days > 3 { // a shorter trial is not worth the wait
+		fmt.Fprintln(r.Log.Notes, "waiting for the nodes to merge their days")
+		err = r.kept(c).awaitMerges(ctx)
+	}
 	if err := errors.Join(err, l.Stop()); err != nil {
 		return err
 	}
