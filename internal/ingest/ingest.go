@@ -113,6 +113,7 @@ func New(cfg Config) *Service {
 	for _, l := range []*lane{s.live, s.backlog} {
 		l.joiner.usual = &l.usual
 		l.joiner.send = func(jobs []*job) { s.dispatchJobs(context.Background(), opSave, l, s.inventory.Current, jobs) }
+		l.joiner.beat.send = l.joiner.send
 	}
 	cfg.Transport.Handle(methodExtents, s.tellExtents)
 	cfg.Transport.Handle(methodSearch, s.tellSearch)

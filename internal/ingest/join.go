@@ -26,13 +26,15 @@ const (
 // replicas and syncs. Those then follow time, and not the number of agents.
 //
 // While few writes are on their way, each goes at once. Otherwise they gather until those are done and
-// no more are coming, or until the wait is over. Each keeps its own shard writes, so it has its own batch in the
-// replica, its own verdicts, and its own failure.
+// no more are coming, or until the wait is over. Each keeps its own shard writes, so it has its own
+// verdicts, and its own failure.
 type joiner struct {
 	// send dispatches some jobs, and finishes each.
 	send func([]*job)
 	// usual is the lane's moving average of origins' time to reply.
 	usual *atomic.Int64
+	// beat takes the writes of a crowd instead.
+	beat beat
 
 	mu        sync.Mutex
 	underWay  int
@@ -45,25 +47,35 @@ type joiner struct {
 // save returns when the writes have their verdicts, and tells when they were sent off.
 func (j *joiner) save(ctx context.Context, writes []shardWrite) (sent time.Time, err error) {
 	done := make(chan error, 1)
-	own := &job{writes: writes, finish: func(err error) {
-		j.finished()
-		done <- err
-	}}
-	j.mu.Lock()
-	if j.last = time.Now(); len(j.gathering) == 0 {
-		j.first = j.last
+	own := &job{writes: writes, finish: func(err error) { done <- err }}
+	if ctx.Value(unhurriedKey{}) == nil || !j.beat.takes(own) {
+		j.gather(own)
 	}
-	if j.gathering = append(j.gathering, own); len(j.gathering) == 1 && j.underWay < aloneUpTo {
-		j.release()
-	} else if len(j.gathering) == 1 {
-		j.review()
-	}
-	j.mu.Unlock()
 	select {
 	case err := <-done:
 		return own.sent, err
 	case <-ctx.Done(): // the others go on, and so does this one: nothing was promised
 		return time.Time{}, shardUnavailable(writes[0].shard, "the sender has left")
+	}
+}
+
+func (j *joiner) gather(own *job) {
+	finish := own.finish
+	own.finish = func(err error) {
+		j.finished()
+		finish(err)
+	}
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.last, j.gathering = time.Now(), append(j.gathering, own)
+	if len(j.gathering) > 1 {
+		return
+	}
+	j.first = j.last
+	if j.underWay < aloneUpTo {
+		j.release()
+	} else {
+		j.review()
 	}
 }
 

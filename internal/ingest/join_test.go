@@ -118,3 +118,37 @@ func TestJoinedWritesHaveTheirOwnFates(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyACrowdOfUnhurriedWritesWaitsForTheBeat(t *testing.T) {
+	for _, c := range []struct {
+		unhurried      bool
+		every, longest time.Duration
+		most           int64
+	}{
+		{true, time.Millisecond, beatEvery, 60},
+		{true, beatEvery, 0, 50},
+		{false, time.Millisecond, 0, 1000},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var dispatches atomic.Int64
+			var writers sync.WaitGroup
+			j, ctx := timedJoiner(0, &dispatches), t.Context()
+			j.beat.send = j.send
+			if c.unhurried {
+				ctx = Unhurried(ctx)
+			}
+			for end := time.Now().Add(time.Second); time.Now().Before(end); time.Sleep(c.every) {
+				writers.Go(func() {
+					began := time.Now()
+					if _, err := j.save(ctx, []shardWrite{{}}); err != nil || time.Since(began) > c.longest {
+						t.Errorf("%+v: took %v: %v", c, time.Since(began), err)
+					}
+				})
+			}
+			writers.Wait()
+			if dispatches.Load() > c.most {
+				t.Errorf("%+v: %d dispatches", c, dispatches.Load())
+			}
+		})
+	}
+}

@@ -16,6 +16,7 @@ import (
 	"github.com/lacuna-archive/lacuna/wire"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/time/rate"
 )
 
 const (
@@ -29,6 +30,8 @@ const (
 	maxWaitingHandshakes = 16384
 	// crowdedPause lengthens a turn while the node has live writes or questions enough from those that it let in.
 	crowdedPause = 4 * time.Millisecond
+	// A producer that makes up to fewWrites a second is in no hurry.
+	fewWrites = 2
 	// handshakeTimeout bounds the rest of a handshake that has waited.
 	handshakeTimeout = 10 * time.Second
 )
@@ -96,7 +99,7 @@ func (l queuedListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &queuedConn{Conn: conn}, nil
+	return &queuedConn{Conn: conn, writes: rate.NewLimiter(fewWrites, fewWrites)}, nil
 }
 
 // queuedConn holds a turn from its ClientHello to its first reply, which is the key exchange and the
@@ -105,6 +108,8 @@ type queuedConn struct {
 	net.Conn
 	// patient says that the client has named wire.ProducerProtocol.
 	patient bool
+	// writes runs dry if the client makes many.
+	writes  *rate.Limiter
 	holding atomic.Pointer[handshakeQueue]
 }
 

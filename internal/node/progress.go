@@ -8,6 +8,8 @@ import (
 	"net/http"
 	"sync"
 	"time"
+
+	"github.com/lacuna-archive/lacuna/internal/ingest"
 )
 
 // workingAfter is how long a producer's write may take before the node says that it is working on it.
@@ -19,6 +21,7 @@ type connKey struct{}
 // tellProgress has a server send "102 Processing" for a slow write. Without it, producers take a busy
 // node for a frozen one, and the handshakes of their hedges turn an overload into a collapse. It is sent
 // only where the handshake has shown the Go client at the other end, as proxies take it for the reply.
+// It also marks the writes of such a client as unhurried, while it makes few.
 func tellProgress(server *http.Server) {
 	handler, connContext := server.Handler, server.ConnContext
 	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
@@ -32,6 +35,9 @@ func tellProgress(server *http.Server) {
 		if !secure || r.URL.Path != "/v1/write" || !conn.NetConn().(*queuedConn).patient {
 			handler.ServeHTTP(w, r)
 			return
+		}
+		if conn.NetConn().(*queuedConn).writes.Allow() {
+			r = r.WithContext(ingest.Unhurried(r.Context()))
 		}
 		p := &progress{ResponseWriter: w}
 		defer p.end()
