@@ -104,7 +104,8 @@ func (*osFS) SyncAll(files []File) error {
 	return syncs.Wait()
 }
 
-var zeros [64 << 10]byte
+// zeros is one page. Linux caches a larger write in one piece, and counts all of that as written at each later sync.
+var zeros [4 << 10]byte
 
 // Pad stops at any trouble, which the next write meets.
 func (f osFile) Pad(size int64) {
