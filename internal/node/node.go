@@ -207,7 +207,7 @@ func (n *Node) run() error {
 	n.spawn(n.settle)
 	r, err := n.openReplicas(replica.Config{
 		Name: n.cfg.Name, Dir: n.replicaDir(), Transport: n.transport, Inventory: n.keeper,
-		Cores: n.cfg.Cores, Founding: n.keeper.Founding(), TrustDisk: n.keeper.TrustsDisk(), MayForget: n.mayForget,
+		Cores: n.cfg.Cores, Memory: n.cfg.Memory, Founding: n.keeper.Founding(), TrustDisk: n.keeper.TrustsDisk(), MayForget: n.mayForget,
 		FS: n.reserve, Reads: &n.reads, Store: n.storeOptions(), Logger: n.log, Registerer: n.registry, Witness: witness{n.keeper},
 		Backlog: n.queries.Backlog, Now: n.cfg.Now, CheckpointEvery: n.cfg.TidyEvery, Marker: n.keeper.Marker(),
 		Upgraded: func() bool { return n.keeper.Current().Features >= placement.ToldFeatures },

@@ -64,8 +64,9 @@ type Config struct {
 	Inventory Inventory
 	// Witness is needed if any placement is Witnessed.
 	Witness Witness
-	// Cores is how many cores the node has.
-	Cores int
+	// Cores is how many cores the node has, and Memory how many bytes it may use.
+	Cores  int
+	Memory int64
 	// Backlog, if set, returns for how long the queries in hand will keep all of them busy.
 	Backlog func() time.Duration
 	// Upgraded, if set, tells whether the third set of features is on.
@@ -144,7 +145,15 @@ type Set struct {
 }
 
 // Open restores the replicas in cfg.Dir. They start once SetPlacement has been called.
-func Open(cfg Config) (*Set, error) { return open(cfg, tuning(cfg.Cores)) }
+func Open(cfg Config) (*Set, error) {
+	t := tuning(cfg.Cores)
+	if cfg.Memory > 0 {
+		// The heads may hold twice this, and garbage doubles that again. A start reads the whole log.
+		t.HeadBytes = min(max(cfg.Memory/32, 32<<20), 1<<30)
+		t.LogBytes = min(t.HeadBytes/2, 256<<20)
+	}
+	return open(cfg, t)
+}
 
 func open(cfg Config, tuning engine.Tuning) (*Set, error) {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))

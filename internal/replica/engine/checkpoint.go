@@ -79,7 +79,7 @@ func (e *Engine) checkpointDue() bool {
 	if e.flushError.Load() != nil {
 		return e.now.Load() >= e.nextCheckpoint.Load()
 	}
-	idle := e.now.Load()-e.logGrew >= int64(e.cfg.Patience) && e.logSize >= e.cfg.LogBytes/128
+	idle := e.now.Load()-e.logGrew >= int64(e.cfg.Patience) && e.backlogBytes.Load() >= e.cfg.LogBytes/128
 	return idle && e.headBytes.Load() > 0 || e.logDamaged.Load() || e.logSize >= e.cfg.LogBytes ||
 		e.headBytes.Load() >= e.cfg.HeadBytes ||
 		e.now.Load() >= e.nextCheckpoint.Load() && e.headBytes.Load() > 0
@@ -95,6 +95,7 @@ func (e *Engine) checkpoint() {
 		return
 	}
 	e.carried.Store(0)
+	e.backlogBytes.Store(0)
 	replicas := e.all()
 	var mu sync.Mutex
 	var failure error

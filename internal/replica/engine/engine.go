@@ -68,7 +68,7 @@ type Tuning struct {
 	protocol.Timing
 	protocol.Limits
 	// A checkpoint begins when the log has grown by LogBytes, the stores' heads hold HeadBytes, or
-	// CheckpointEvery has passed, or once a sizeable log has stopped growing. At twice HeadBytes backlog is refused.
+	// CheckpointEvery has passed, or once the log has stopped growing after a sizeable backlog. At twice HeadBytes backlog is refused.
 	LogBytes, HeadBytes int64
 	CheckpointEvery     int
 	HousekeepEvery      int
@@ -117,6 +117,7 @@ type Engine struct {
 	nextCheckpoint             atomic.Int64
 	logSize, logGrew           int64        // the log's size at the last tick, and the tick at which it last changed
 	carried                    atomic.Int64 // how much of that size the last checkpoint has logged for unopened stores
+	backlogBytes               atomic.Int64 // that have come since the last checkpoint
 	headBytes                  atomic.Int64
 	clock, horizon             atomic.Int64 // Unix milliseconds
 	copyBudget, copying        atomic.Int64

@@ -47,6 +47,9 @@ func (m *mailbox) queue(bulk bool, event func()) {
 
 // share is queue for an event that works through so many bytes of facts. If those are few, it is left to the crew.
 func (m *mailbox) share(bulk bool, bytes int, event func()) {
+	if bulk {
+		m.engine.backlogBytes.Add(int64(bytes))
+	}
 	if bytes > briefBytes {
 		m.queue(bulk, event)
 		return
