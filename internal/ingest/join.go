@@ -26,8 +26,8 @@ const (
 // replicas and syncs. Those then follow time, and not the number of agents.
 //
 // While few writes are on their way, each goes at once. Otherwise they gather until those are done and
-// no more are coming, or until the wait is over. Each keeps its own shard writes, so it has its own
-// verdicts, and its own failure.
+// no more are coming, or until the wait is over. Each keeps its own shard writes, so it has its own batch in the
+// replica, its own verdicts, and its own failure.
 type joiner struct {
 	// send dispatches some jobs, and finishes each.
 	send func([]*job)

@@ -106,7 +106,7 @@ func (o *origin) local(ctx context.Context, op operation, lane peer.Lane, writes
 		o.brake.await(r, forwardedBytes(writes))
 	}
 	outcomes := make([]outcome, len(writes))
-	all, revision := writeJoined(ctx, r, lane, writes)
+	all, revision := r.Write(ctx, lane, writes)
 	for i, verdicts := range all {
 		outcomes[i] = judge(writes[i].Shard, verdicts)
 		outcomes[i].revision = revision
