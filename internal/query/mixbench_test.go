@@ -28,6 +28,7 @@ import (
 var (
 	mixQuestions = flag.Int("questions", 2000, "questions of the mix that BenchmarkMix draws")
 	mixKind      = flag.String("mix", "levels", "the mix of BenchmarkMix: levels or over")
+	mixLate      = flag.Bool("late", false, "give each day of BenchmarkMix a second part, with one run in 50")
 	mixProfiles  = flag.String("profiles", "", "a folder for a processor profile of each part of BenchmarkMix")
 )
 
@@ -66,15 +67,17 @@ func newHeadline(b *testing.B) *headline {
 				if part.To > flushed {
 					part.To = min(flushed, part.From+max((flushed-part.From)*3/4, model.Hour))
 				}
-				h.feed(slices, part)
-				if err := h.stores[shard].Flush(); err != nil {
+				late := h.feed(slices, part)
+				err := h.stores[shard].Flush()
+				h.stores[shard].Apply(late)
+				if err := cmp.Or(err, h.stores[shard].Flush()); err != nil {
 					return err
 				}
 			}
 			if files > 0 && len(slices) > 0 && !holds(h.stores[shard].Sources(), slices[0]) {
 				return fmt.Errorf("the machines in %s are placed otherwise than now: delete it", dir)
 			}
-			h.feed(slices, model.Span{From: flushed, To: h.now})
+			h.stores[shard].Apply(h.feed(slices, model.Span{From: flushed, To: h.now}))
 			return nil
 		})
 	}
@@ -87,18 +90,26 @@ func holds(sources []model.SourceID, slice *catalog.Slice) bool {
 	return slices.ContainsFunc(sources, func(id model.SourceID) bool { return id.Machine() == slice.Machines[0].ID })
 }
 
-// feed saves what the machines of some slices send in a span.
-func (h *headline) feed(all []*catalog.Slice, span model.Span) {
+// feed saves what the machines of some slices send in a span, and returns what is to come late.
+func (h *headline) feed(all []*catalog.Slice, span model.Span) (late []model.Fact) {
 	var batch sim.Batch
 	for _, slice := range all {
 		for _, stream := range h.Streams {
 			metric, _ := h.latest().MetricID(string(stream.Metric))
 			for _, s := range slice.Sources(metric) {
 				batch.Reset()
-				h.stores[slice.Shard].Apply(h.appendFacts(nil, &batch, s, stream, span))
+				h.stores[slice.Shard].Apply(slices.DeleteFunc(h.appendFacts(nil, &batch, s, stream, span), func(f model.Fact) bool {
+					isLate := *mixLate && f.Seq%50 == 0
+					if isLate {
+						f.Times, f.Values = slices.Clone(f.Times), slices.Clone(f.Values)
+						late = append(late, f)
+					}
+					return isLate
+				}))
 			}
 		}
 	}
+	return late
 }
 
 // appendFacts appends what a source sends in a span. The facts use the batch's memory.
