@@ -2,7 +2,6 @@ package model
 
 import (
 	"encoding/binary"
-	"slices"
 )
 
 // HoleList has holes in the form that is quickest to add up.
@@ -11,6 +10,38 @@ type HoleList struct {
 	Full []Span
 	// Others has the other holes, as [Timeline.Holes] gives them.
 	Others []Hole
+	// Bins, unless it is nil, takes most full gaps in place of Full.
+	Bins *Bins
+}
+
+// Bins adds up the gaps that lie within one bin, straight from their packed form.
+type Bins struct {
+	// Slot s is in cell (s - Origin) >> Shift. Of has the bin that all of each cell lies in, or else a negative number.
+	Origin int64
+	Shift  uint
+	Of     []int32
+	// Slots has those of each bin.
+	Slots []int64
+}
+
+// add is [listing.plainGaps] up to a slot, but stops also at a gap that lies in no one bin.
+func (b *Bins) add(packed []byte, end, limit int64) (n int, hidden, passed int64) {
+	of, slots, shift := b.Of, b.Slots, b.Shift%64
+	end, limit = end-b.Origin, limit-b.Origin
+	for ; n+4 <= len(packed); n += 4 {
+		word := int64(binary.LittleEndian.Uint32(packed[n : n+4]))
+		from, length := end+word>>lengthBits, word&(1<<lengthBits-1)
+		if word == 0 || from+length > limit {
+			break
+		}
+		bin := of[from>>shift]
+		if bin != of[(from+length-1)>>shift] || uint(bin) >= uint(len(slots)) {
+			break
+		}
+		slots[bin] += length
+		end, hidden = from+length, hidden+length
+	}
+	return n / 4, hidden, end + b.Origin
 }
 
 // Reset empties the list.
@@ -28,14 +59,14 @@ func (t *Timeline) List(l *HoleList, c *Census, period int64, life, window Span)
 	w.inner.From = min(Ceil(window.From, period), window.To)
 	w.inner.To = max(Floor(window.To, period), w.inner.From)
 	w.counted = w.inner
-	full, others := len(l.Full), len(l.Others)
+	others := len(l.Others)
 	if t.closed != nil {
 		w.tree(t.closed)
 	}
 	w.reach(new(t.Tail()))
 	l.Others = t.withTail(l.Others, others, life, window)
 
-	c.InGaps, c.AtLeast, c.Gaps = w.hidden, w.hidden, int64(len(l.Full)-full)
+	c.InGaps, c.AtLeast, c.Gaps = w.hidden, w.hidden, w.gaps
 	for i := range l.Others[others:] {
 		c.Add(l.Others[others+i].Counts(period, window))
 	}
@@ -54,7 +85,7 @@ type listing struct {
 	window, inner, counted Span
 	at, drift              int64 // the end of the last hole, and the drift there
 	stored                 int64 // readings, times the period
-	hidden                 int64 // in Full
+	gaps, hidden           int64 // those that are not among the Others, and their slots
 }
 
 func (w *listing) tree(n *holeTree) {
@@ -112,33 +143,38 @@ func (w *listing) reach(next *Hole) {
 func (w *listing) holes(h *Hole, b []byte) (rest []byte) {
 	end := h.To / w.period
 	if h.From >= w.inner.From && h.To <= w.inner.To && h.Full(w.period) {
-		w.Full, w.hidden = append(w.Full, Span{end - h.Count, end}), w.hidden+h.Count
+		w.Full, w.gaps, w.hidden = append(w.Full, Span{end - h.Count, end}), w.gaps+1, w.hidden+h.Count
 	} else if h.From < min(h.To, w.window.To) {
 		w.Others = append(w.Others, *h)
 	}
-	w.Full = slices.Grow(w.Full, len(b)/4)
-	room := w.Full[len(w.Full):][:len(b)/4]
-	n, hidden := unpackGaps(room, b, end, w.inner.To/w.period)
+	n, hidden, passed := w.plainGaps(b, end)
 	if n > 0 {
-		last := room[n-1]
-		h.Before, h.Count = h.Before+h.Count+last.From-end, last.Length()
-		h.From, h.To = last.From*w.period, last.To*w.period
-		w.Full, w.hidden = w.Full[:len(w.Full)+n], w.hidden+hidden
-		w.stored += (last.To - end - hidden) * w.period
+		count := int64(binary.LittleEndian.Uint32(b[4*n-4:]) & (1<<lengthBits - 1))
+		h.Before, h.Count = h.Before+h.Count+passed-count-end, count
+		h.From, h.To = (passed-count)*w.period, passed*w.period
+		w.gaps, w.hidden, w.stored = w.gaps+int64(n), w.hidden+hidden, w.stored+(passed-end-hidden)*w.period
 	}
 	return b[4*n:]
 }
 
-// unpackGaps gives the slots of the plain gaps that follow one slot, and end by another. It returns their number and length.
-func unpackGaps(room []Span, b []byte, end, limit int64) (n int, hidden int64) {
-	for i := range room {
-		word := int64(binary.LittleEndian.Uint32(b[4*i : 4*i+4]))
-		length := word & (1<<lengthBits - 1)
-		end += word>>lengthBits + length
-		if word == 0 || end > limit {
-			return i, hidden
+// plainGaps lists those that follow a slot, and lie in the window. It returns their number, their length, and where the last ends.
+func (w *listing) plainGaps(b []byte, end int64) (n int, hidden, passed int64) {
+	full, limit := w.Full, w.inner.To/w.period
+	for ; ; n++ {
+		if w.Bins != nil {
+			binned, slots, passed := w.Bins.add(b[4*n:], end, limit)
+			n, hidden, end = n+binned, hidden+slots, passed
 		}
-		room[i], hidden = Span{end - length, end}, hidden+length
+		if 4*n+4 > len(b) {
+			break
+		}
+		word := int64(binary.LittleEndian.Uint32(b[4*n : 4*n+4]))
+		from, length := end+word>>lengthBits, word&(1<<lengthBits-1)
+		if word == 0 || from+length > limit {
+			break
+		}
+		full, hidden, end = append(full, Span{from, from + length}), hidden+length, from+length
 	}
-	return len(room), hidden
+	w.Full = full
+	return n, hidden, end
 }

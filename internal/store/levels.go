@@ -26,3 +26,15 @@ func (r *Reader) EachHeadRun(i int, columns *tile.Set, span model.Span, visit fu
 		r.sources[i+column].eachRun(span, func(run *model.Fact) { visit(column, run) })
 	}
 }
+
+// PrefetchContents asks memory for the groups that all parts have of the metric of source i. Finding them takes a few
+// steps that each wait for memory, and part after part those waits overlap.
+func (r *Reader) PrefetchContents(i int) {
+	const most = 8 // a part with more groups takes longer to search than to find
+	for _, p := range r.parts {
+		if p.groups != nil {
+			entries, _ := p.groups.Contents(r.ids[i].Metric()) // Pieces will meet the error too
+			vector.Prefetch(entries[:min(len(entries), most)])
+		}
+	}
+}

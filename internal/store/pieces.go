@@ -134,7 +134,7 @@ func (b *batch) appendPieces(pieces []Piece, p *part) ([]Piece, error) {
 		first, last := rest[0].Machine(), rest[n-1].Machine()
 		for k := range entries {
 			e := &entries[k]
-			if e.Members.Machine(0) > last || e.Members.Machine(e.Lanes()-1) < first {
+			if e.First > last || e.Last < first {
 				continue
 			}
 			if m := b.match(e); m.wanted > 0 {

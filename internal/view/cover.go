@@ -53,6 +53,7 @@ type Member struct {
 // Begin turns to the batch from source first on. Shares has each column's group in the answer, or -1 to leave it out.
 func (c *Cover) Begin(r *Reader, first int, shares []int16) {
 	c.End()
+	r.store.PrefetchContents(first)
 	c.reader, c.first, c.shares, c.wanted, c.corrected, c.shortest = r, first, shares, tile.Set{}, c.corrected[:0], model.Forever
 	for column, share := range shares {
 		if share < 0 {

@@ -16,19 +16,20 @@ func (s *Sums) RaiseSpans(spans []Span, overlapping int, v float64) {
 		units, ok = exact.Digits(v, exact.Power(s.places))
 		ok = ok && s.hasRoom(math.Abs(units)*float64(overlapping))
 	}
-	// Most spans are short. Adding a whole block to each, of which some are zeros, spares a branch that nothing predicts.
-	masked := [2 * Block]float64{units, units, units, units, units, units, units, units}
-	for _, span := range spans {
-		i, j := int(span.From), int(span.To)
+	var masked [32]float64
+	for i := range len(masked) / 2 {
+		masked[i] = units
+	}
+	for k := 0; k < len(spans); k++ {
+		if ok && accelerated {
+			k += spansKernel(&s.Units[0], len(s.Units), &spans[k], len(spans)-k, &masked)
+		}
 		switch {
-		case !ok:
-			s.Raise(i, j, v)
-		case j-i <= Block && i+Block <= len(s.Units):
-			d, m := (*[Block]float64)(s.Units[i:]), (*[Block]float64)(masked[Block-(j-i):])
-			d[0], d[1], d[2], d[3] = d[0]+m[0], d[1]+m[1], d[2]+m[2], d[3]+m[3]
-			d[4], d[5], d[6], d[7] = d[4]+m[4], d[5]+m[5], d[6]+m[6], d[7]+m[7]
+		case k == len(spans):
+		case ok:
+			Raise(s.Units[spans[k].From:spans[k].To], units)
 		default:
-			Raise(s.Units[i:j], units)
+			s.Raise(int(spans[k].From), int(spans[k].To), v)
 		}
 	}
 }

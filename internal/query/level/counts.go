@@ -121,34 +121,49 @@ func (c *counter) addTo(sums []paneSums, g *view.Group, first int, times []int64
 	return c.settle(sums, g.Shares)
 }
 
-// seek passes the flips up to those of a row. If one share has all lanes, it skips whole chunks.
+// seek passes the flips up to those of a row.
 func (c *counter) seek(g *view.Group, row int32) {
-	for chunk := int(row) / dayfile.ChunkRows; c.chunk < chunk; {
-		if !g.Whole {
-			c.pass(g.Shares, row)
-			c.chunk++
-			_, _, c.rest = c.Chunk(c.chunk)
-			continue
-		}
-		var before int64
-		before, c.present, c.rest = c.Chunk(chunk)
-		c.chunk, c.sums[g.Shares[0]+1] = chunk, before-int64(chunk*dayfile.ChunkRows)*countBoth(&c.present, &c.present)
+	if g.Whole {
+		c.skip(&c.sums[g.Shares[0]+1], row)
+		return
 	}
-	c.pass(g.Shares, row)
+	for c.pass(g.Shares, row); c.chunk < int(row)/dayfile.ChunkRows; c.pass(g.Shares, row) {
+		c.chunk++
+		_, _, c.rest = c.Chunk(c.chunk)
+	}
 }
 
 // pass is seek within a chunk.
 func (c *counter) pass(shares []int16, row int32) {
-	rest, origin := c.rest, int32(c.chunk*dayfile.ChunkRows)
-	for ; len(rest) >= 2; rest = rest[2:] {
-		f := flip(binary.LittleEndian.Uint16(rest))
+	i, rest, sums, origin := 0, c.rest, c.sums, int32(c.chunk*dayfile.ChunkRows)
+	for ; i+1 < len(rest); i += 2 {
+		f := flip(rest[i]) | flip(rest[i+1])<<8
 		if origin+f.row() > row || int(f.lane()) >= len(shares) {
 			break
 		}
 		c.present[f.lane()/tile.Lanes] ^= 1 << (f.lane() % tile.Lanes)
-		c.sums[shares[f.lane()]+1] -= int64(f.sign() * (origin + f.row()))
+		sums[shares[f.lane()]+1] -= int64(f.sign() * (origin + f.row()))
 	}
-	c.rest = rest
+	c.rest = rest[i:]
+}
+
+// skip is seek for one share that has all lanes. It passes only the flips of the row's own chunk.
+func (c *counter) skip(sum *int64, row int32) {
+	origin := row - row%dayfile.ChunkRows
+	if chunk := int(row) / dayfile.ChunkRows; chunk > c.chunk {
+		*sum, c.present, c.rest = c.Chunk(chunk)
+		c.chunk, *sum = chunk, *sum-int64(origin)*countBoth(&c.present, &c.present)
+	}
+	i, rest, come := 0, c.rest, int32(0)
+	for ; i+1 < len(rest); i += 2 {
+		f := flip(rest[i]) | flip(rest[i+1])<<8
+		if origin+f.row() > row {
+			break
+		}
+		c.present[f.lane()/tile.Lanes] ^= 1 << (f.lane() % tile.Lanes)
+		come += f.sign() * (origin + f.row())
+	}
+	c.rest, *sum = rest[i:], *sum-int64(come)
 }
 
 // findEarly sets the present lanes whose readings surely lie before a time, and notes those in doubt.

@@ -85,7 +85,7 @@ func (d *day) fetch(g *view.Group, file *dayfile.Group) error {
 	wanted := make([]dayfile.Record, 0, 4)
 	for r, needed := range [...]bool{
 		dayfile.HoursRecord: hourly, dayfile.PresenceRecord: counted,
-		dayfile.TotalsRecord: g.Totalled && (!d.onHours || d.curved), dayfile.ChainsRecord: d.kind != plain,
+		dayfile.TotalsRecord: g.Totalled && (!d.onHours || d.curved), dayfile.ChainsRecord: d.kind != plain || !file.Entry().HasTotals,
 	} {
 		if needed {
 			wanted = append(wanted, dayfile.Record(r))

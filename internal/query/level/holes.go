@@ -45,6 +45,9 @@ func (w *Worker) classify(picks []pick, across model.Across) []pick {
 	return w.classified
 }
 
+// binnedSlots is the fewest slots of a bucket with which most gaps lie in one pane.
+const binnedSlots = 24
+
 // addPlainHoles adds the holes of a cohort of plain sources to the sums, and begins each one's count.
 func (w *Worker) addPlainHoles(shares []Share, picks []pick) {
 	picks = w.classify(picks, shares[0].Across)
@@ -54,12 +57,20 @@ func (w *Worker) addPlainHoles(shares []Share, picks []pick) {
 	if w.listed.to > 0 {
 		w.listed.gaps.reset(w.panes.span(), w.panes.period)
 	}
-	w.inGaps, w.inTails = w.inGaps[:0], w.inTails[:0]
+	w.inGaps.empty()
+	w.inTails.empty()
+	if !curved && shares[0].Step >= binnedSlots*w.panes.period {
+		w.listed.all.Bins = &w.panes.cells
+	}
 	for i, p := range picks {
 		if i%tile.Lanes == 0 {
 			w.prefetch(picks[i:min(i+tile.Lanes, len(picks))], span)
 		}
 		s := &w.Sources[p.source]
+		if w.listed.all.Bins != nil {
+			w.inGaps.fill(&w.panes)
+			w.panes.cells.Slots = w.inGaps.slots
+		}
 		list := w.listed.addPlain(p.source, len(w.classes)-len(classes), s, &w.Counts[p.source], span)
 		w.inGaps.add(&w.panes, list.Full...)
 		for k := range list.Others {
@@ -92,13 +103,13 @@ func (w *Worker) prefetch(picks []pick, span model.Span) {
 }
 
 // addHoled adds the slots that a class has in one kind of hole to those of that kind, and to the bounds.
-func (w *Worker) addHoled(sums *paneSums, slots *[]int64, counts []paneCount, kind *model.Stretch, limits model.Limits) {
+func (w *Worker) addHoled(sums *paneSums, slots *[]int64, counts []int64, kind *model.Stretch, limits model.Limits) {
 	if len(counts) == 0 {
 		return
 	}
 	all := filled(slots, len(counts)+1)[1:]
-	for pane := range counts {
-		all[pane] += counts[pane].slots
+	for pane, n := range counts {
+		all[pane] += n
 	}
 	low, high := kind.Bounds(limits)
 	for k, limit := range [...]float64{lower: low, upper: high} {
@@ -106,8 +117,8 @@ func (w *Worker) addHoled(sums *paneSums, slots *[]int64, counts []paneCount, ki
 			continue
 		}
 		each, bounds := exact.Of(limit), sums.column(&w.panes, column(k))
-		for pane := range counts {
-			if n := counts[pane].slots; n > 0 {
+		for pane, n := range counts {
+			if n > 0 {
 				grow(&bounds[pane], each.Times(n))
 			}
 		}

@@ -30,7 +30,7 @@ const mostListed, mostListedDays = 1 << 17, 512
 // begin prepares for the holes of the whole range. If keep is not set, it has only those of one source at a time.
 func (l *listedHoles) begin(sources int, keep bool) {
 	l.all.Reset()
-	l.to, l.seen = model.Forever*int64(index(keep)), 0
+	l.to, l.seen, l.all.Bins = model.Forever*int64(index(keep)), 0, nil
 	l.left, l.next = zeroed(l.left, sources), buffers.Sized(l.next, sources)
 }
 

@@ -21,7 +21,7 @@ type panes struct {
 	timeOf []int32
 
 	buckets []bucketPanes
-	finder  finder // of the cuts
+	cells   model.Bins // its bins are the panes. A cell with several has the complement of its first
 }
 
 // bucketPanes is where a bucket lies among the panes.
@@ -58,7 +58,7 @@ func (p *panes) reset(row *model.LevelRow, period int64) {
 		}
 	}
 	p.addCut((p.times[len(p.times)-1] + period - 1) / period)
-	p.finder.reset(p.cuts, p.cuts[0], p.cuts[len(p.cuts)-1])
+	p.findCells()
 }
 
 // addEdge adds a time that is no earlier than the last, and returns how far into its slot that lies.
@@ -84,66 +84,63 @@ func (p *panes) count() int { return len(p.cuts) - 1 }
 // span returns the time of all the panes.
 func (p *panes) span() model.Span { return model.Span{From: p.times[0], To: p.times[len(p.times)-1]} }
 
-// paneOf returns the pane of a slot, which must have one.
-func (p *panes) paneOf(slot int64) int { return p.finder.after(slot) - 1 }
-
-// finder searches some rising numbers. A table leads it to the right one, or nearly.
-type finder struct {
-	numbers []int64
-	hints   []int32
-	from    int64
-	shift   uint
-}
-
-// reset prepares for searches from one number to before another. The last of the numbers is at least that.
-func (f *finder) reset(numbers []int64, from, to int64) {
-	const hintsEach = 16
-	f.numbers, f.from = numbers, from
-	f.shift = uint(bits.Len64(uint64(to-from) / uint64(hintsEach*len(numbers))))
-	f.hints = buffers.Sized(f.hints, int((to-from-1)>>f.shift)+1)
+func (p *panes) findCells() {
+	const cellsInBucket, most = 32, 1 << 14
+	c, slots := &p.cells, p.cuts[p.count()]-p.cuts[0]
+	c.Origin, c.Shift = p.cuts[0], uint(bits.Len64(uint64(slots)/uint64(min(2*cellsInBucket*len(p.buckets), most+len(p.cuts)))))
+	c.Of = buffers.Sized(c.Of, int((slots-1)>>c.Shift)+1)
 	filled := 0
-	for i, n := range numbers {
-		for end := min(int((n-from-1)>>f.shift)+1, len(f.hints)); filled < end; filled++ {
-			f.hints[filled] = int32(i)
+	for pane, cut := range p.cuts[1:] {
+		end := int((cut - c.Origin) >> c.Shift)
+		for ; filled < end; filled++ {
+			c.Of[filled] = int32(pane)
+		}
+		if filled == end && int64(end)<<c.Shift < cut-c.Origin {
+			c.Of[filled], filled = ^int32(pane), filled+1
 		}
 	}
 }
 
-// after returns the index of the first number above n.
-func (f *finder) after(n int64) int {
-	i := int(f.hints[(n-f.from)>>(f.shift&63)])
-	i += int(uint64(f.numbers[i]-n-1) >> 63) // the usual step, without a branch
-	for f.numbers[i] <= n {
-		i++
+// paneOf returns the pane of a slot, which must have one.
+func (p *panes) paneOf(slot int64) int {
+	pane := int(p.cells.Of[(slot-p.cells.Origin)>>(p.cells.Shift%64)])
+	if pane < 0 {
+		for pane = ^pane; p.cuts[pane+1] <= slot; {
+			pane++
+		}
 	}
-	return i
+	return pane
 }
 
 // slotCounts adds up spans of slots by pane. A span of any length takes a few writes. It is empty while it has none.
-type slotCounts []paneCount
+type slotCounts struct {
+	// Each pane has some of its slots, and how many more spans pass right through it than through the pane before.
+	slots, through []int64
+}
 
-// paneCount has some slots of a pane, and how many more spans pass right through it than through the pane before.
-type paneCount struct{ slots, through int64 }
+func (c *slotCounts) empty() { c.slots = c.slots[:0] }
+
+func (c *slotCounts) fill(p *panes) {
+	if len(c.slots) == 0 {
+		c.slots, c.through = zeroed(c.slots, p.count()), zeroed(c.through, p.count())
+	}
+}
 
 // add adds some spans of slots that lie within the panes.
 func (c *slotCounts) add(p *panes, spans ...model.Span) {
-	if len(spans) == 0 {
-		return
-	} else if len(*c) == 0 {
-		*c = zeroed(*c, p.count())
+	if len(spans) > 0 {
+		c.fill(p)
 	}
-	counts, f := *c, p.finder
 	for _, s := range spans {
-		next := f.after(s.From)
-		if s.To <= f.numbers[next] {
-			counts[next-1].slots += s.To - s.From
+		first, last := p.paneOf(s.From), p.paneOf(s.To-1)
+		if first == last {
+			c.slots[first] += s.To - s.From
 			continue
 		}
-		last := f.after(s.To-1) - 1
-		counts[next-1].slots += f.numbers[next] - s.From
-		counts[last].slots += s.To - f.numbers[last]
-		counts[next].through++
-		counts[last].through--
+		c.slots[first] += p.cuts[first+1] - s.From
+		c.slots[last] += s.To - p.cuts[last]
+		c.through[first+1]++
+		c.through[last]--
 	}
 }
 
@@ -154,15 +151,15 @@ func (c *slotCounts) addTime(p *panes, span model.Span) {
 	}
 }
 
-// take returns the counts with all the slots of each pane, until the next is added, and empties them.
-func (c *slotCounts) take(p *panes) []paneCount {
-	counts, through := *c, int64(0)
-	for i := range counts {
-		through += counts[i].through
-		counts[i].slots += through * (p.cuts[i+1] - p.cuts[i])
+// take returns the slots of each pane, until the next is added, and empties the counts.
+func (c *slotCounts) take(p *panes) []int64 {
+	slots, through := c.slots, int64(0)
+	for i := range slots {
+		through += c.through[i]
+		slots[i] += through * (p.cuts[i+1] - p.cuts[i])
 	}
-	*c = counts[:0]
-	return counts
+	c.empty()
+	return slots
 }
 
 // paneSums is what some sources have in each pane. A slice that is empty is all 0.
@@ -184,7 +181,8 @@ func (s *paneSums) reset(p *panes) {
 	for k := range s.columns {
 		s.columns[k] = s.columns[k][:0]
 	}
-	s.stored, s.inGaps, s.inTails, s.chained = zeroed(s.stored, len(p.times)+1), s.inGaps[:0], s.inTails[:0], s.chained[:0]
+	s.stored, s.inGaps, s.inTails = zeroed(s.stored, len(p.times)+1), s.inGaps[:0], s.inTails[:0]
+	s.chained.empty()
 }
 
 // filled returns a slice, which it gives n zeros if it is empty.
@@ -198,11 +196,7 @@ func filled[T any](s *[]T, n int) []T {
 func (s *paneSums) column(p *panes, k column) []exact.Sum { return filled(&s.columns[k], p.count()) }
 
 // grow adds to a sum.
-func grow(sum *exact.Sum, term exact.Sum) {
-	if !sum.Grow(&term) {
-		*sum = sum.Add(term)
-	}
-}
+func grow(sum *exact.Sum, term exact.Sum) { *sum = sum.Add(term) }
 
 func addUp(counts []int64) {
 	var total int64
@@ -214,22 +208,17 @@ func addUp(counts []int64) {
 
 // addArea adds to an area a column's levels in a bucket, each times the milliseconds for which it lasts.
 func (p *panes) addArea(area *exact.Sum, levels []exact.Sum, b *bucketPanes) {
-	add := func(level *exact.Sum, length int64) {
-		if *level != (exact.Sum{}) {
-			grow(area, level.Times(length))
-		}
+	if p.last {
+		grow(area, levels[b.last])
+		return
 	}
-	switch {
-	case p.last:
-		add(&levels[b.last], 1)
-	case b.first == b.last:
-		add(&levels[b.first], p.period-b.head-b.tail)
-	default:
-		add(&levels[b.first], p.period-b.head)
-		for i := b.first + 1; i < b.last; i++ {
-			add(&levels[i], p.period)
+	for i, length := b.first, p.period-b.head; i <= b.last; i, length = i+1, p.period {
+		if i == b.last {
+			length -= b.tail
 		}
-		add(&levels[b.last], p.period-b.tail)
+		if levels[i] != (exact.Sum{}) {
+			*area = area.Add(levels[i].Times(length))
+		}
 	}
 }
 
@@ -265,7 +254,7 @@ func (p *panes) standing(row *model.LevelRow, s *paneSums, k kind) []int64 {
 		s.standing[cut] = s.stored[p.timeOf[cut]]
 	}
 	for pane, n := range s.chained.take(p) {
-		s.standing[pane+1] = s.standing[pane] + n.slots
+		s.standing[pane+1] = s.standing[pane] + n
 	}
 	for pane := 0; pane < p.count() && row.Across == model.AcrossCount && row.Additive(); pane++ {
 		grow(&s.column(p, sure)[pane], exact.Decimal(s.standing[pane+1]-s.standing[pane], 0))

@@ -68,6 +68,9 @@ func (e *Entry) read(r *codec.Reader) {
 		*n = int64(r.Int(model.MaxTime))
 	}
 	e.Members = readMembers(r)
+	if r.Err() == nil {
+		e.First, e.Last = e.Members.Machine(0), e.Members.Machine(e.Lanes()-1)
+	}
 	for i := 0; i < len(e.ends) && e.Kind != Loose; i++ {
 		e.ends[i] = uint32(r.Int(math.MaxUint32))
 	}

@@ -21,7 +21,8 @@ const (
 // Entry is a group in the contents. It never changes.
 type Entry struct {
 	Members                  Members
-	Period, Bridge, Readings int64 // the bridge is in slots
+	First, Last              uint32 // of the members
+	Period, Bridge, Readings int64  // the bridge is in slots
 	Metric                   uint32
 	Kind                     Kind
 	HasTotals                bool
