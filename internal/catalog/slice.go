@@ -160,12 +160,13 @@ func (s *Slice) metricSources(metric uint32) *metricSources {
 	}
 }
 
-// shareStreams gives neighbours that declare the same one stream. A wide question reads each, and would
+// shareStreams gives sources that declare the same one stream. A wide question reads each, and would
 // otherwise wait for memory once for every machine.
 func shareStreams(sources []Source) {
-	for i := 1; i < len(sources); i++ {
-		if *sources[i].Stream == *sources[i-1].Stream {
-			sources[i].Stream = sources[i-1].Stream
-		}
+	known := map[Stream]*Stream{}
+	for i := range sources {
+		s := &sources[i]
+		s.Stream = cmp.Or(known[*s.Stream], s.Stream)
+		known[*s.Stream] = s.Stream
 	}
 }

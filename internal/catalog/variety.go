@@ -10,20 +10,51 @@ import (
 // Where the slice's index can tell, it looks at no others, each of which would be several waits for memory.
 func (s *Selected) Variety(labels []string) iter.Seq[*Machine] {
 	return func(yield func(*Machine) bool) {
-		sources, alike := s.Sources, s.Slice.partition(labels)
-		switch {
-		case len(alike) == 1:
-			sources = sources[:min(len(sources), 1)]
-		case alike != nil && len(sources) == len(s.Slice.Machines):
+		switch alike := s.Slice.partition(labels); {
+		case len(alike) == 1 && len(s.Sources) > 0:
+			yield(s.Sources[0].Machine)
+		case alike != nil && len(s.Sources) == len(s.Slice.Machines):
 			for i := range alike {
 				if !yield(s.Slice.Machines[alike[i].first()]) {
 					return
 				}
 			}
-			return
+		default:
+			for i, like := range s.Likes(labels) {
+				if like == i && !yield(s.Sources[i].Machine) {
+					return
+				}
+			}
 		}
-		for i := range sources {
-			if !yield(sources[i].Machine) {
+	}
+}
+
+// Likes yields for each source, in order, an earlier one whose machine agrees with its own in some labels, or else
+// itself. Both are indexes. It looks at no machine, and so may miss a likeness.
+func (s *Selected) Likes(labels []string) iter.Seq2[int, int] {
+	return func(yield func(source, like int) bool) {
+		var setOf [SliceSize]uint8
+		alike := s.Slice.partition(labels)
+		for set := range alike {
+			for i, word := range alike[set] {
+				for ; word != 0; word &= word - 1 {
+					setOf[64*i+bits.TrailingZeros64(word)] = uint8(set)
+				}
+			}
+		}
+		var seen members
+		var first [SliceSize]uint8
+		place := 0
+		for i := range s.Sources {
+			for s.Slice.Machines[place] != s.Sources[i].Machine {
+				place++
+			}
+			set := int(setOf[place])
+			if alike == nil || !seen.has(set) {
+				seen.add(set)
+				first[set] = uint8(i)
+			}
+			if !yield(i, int(first[set])) {
 				return
 			}
 		}

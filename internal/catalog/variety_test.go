@@ -42,6 +42,11 @@ func TestVarietyHasEachCombinationOfTheSelectedAndNoOther(t *testing.T) {
 				for m := range selected.Variety(by) {
 					got[key(m)], looks = true, looks+1
 				}
+				for i, like := range selected.Likes(by) {
+					if like > i || key(selected.Sources[i].Machine) != key(selected.Sources[like].Machine) {
+						t.Fatalf("%s by %v: source %d is said to be like %d", match, by, i, like)
+					}
+				}
 				if !maps.Equal(got, want) || match == "" && len(want) <= 6 && looks > len(want) {
 					t.Fatalf("%s by %v: got %v in %d looks, want %v", match, by, got, looks, want)
 				}

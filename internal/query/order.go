@@ -2,6 +2,7 @@ package query
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
 	"strings"
 	"sync"
@@ -91,33 +92,30 @@ func byName[T any](sorted []T, o *machineOrder, snapshot *inventory.Snapshot, it
 	return sorted
 }
 
-var slotLists buffers.Of[uint32]
+var (
+	slotLists buffers.Of[uint32]
+	placeSets buffers.Of[uint64]
+)
 
 // byPlace is byName, unless some machine has no place.
 func byPlace[T any](sorted []T, known *ranking, items []T, machine func(*T) uint32) (_ []T, ok bool) {
-	if len(items) <= len(known.sorted)/128 {
-		keys := make([]uint64, len(items)) // a place, and below it the item's index
-		for i := range items {
-			keys[i] = uint64(known.place(machine(&items[i])))<<32 | uint64(i)
-		}
-		slices.Sort(keys)
-		for _, key := range keys {
-			sorted = append(sorted, items[uint32(key)])
-		}
-		return sorted, len(keys) == 0 || keys[0]>>32 > 0
-	}
-	slots := buffers.Sized(slotLists.Get(len(known.sorted)+1), len(known.sorted)+1) // an item's index plus one
+	places := len(known.sorted) + 1
+	// A bit tells that a place is taken, and then its slot has the item's index.
+	slots, taken := slotLists.Get(places)[:places], placeSets.Get(places/64 + 1)[:places/64+1]
 	defer slotLists.Put(slots)
-	clear(slots)
+	defer placeSets.Put(taken)
+	clear(taken)
 	for i := range items {
-		slots[known.place(machine(&items[i]))] = uint32(i) + 1
+		place := known.place(machine(&items[i]))
+		slots[place] = uint32(i)
+		taken[place/64] |= 1 << (place % 64)
 	}
-	for _, slot := range slots {
-		if slot > 0 {
-			sorted = append(sorted, items[slot-1])
+	for i, word := range taken {
+		for ; word != 0; word &= word - 1 {
+			sorted = append(sorted, items[slots[64*i+bits.TrailingZeros64(word)]])
 		}
 	}
-	return sorted, slots[0] == 0
+	return sorted, taken[0]&1 == 0
 }
 
 // byComparison is byName for machines that have no places.

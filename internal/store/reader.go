@@ -76,6 +76,7 @@ func (r *Reader) capture(s *Shard, ids []model.SourceID, span model.Span) error 
 			src = newSource(id)
 		}
 		vector.PrefetchAt(&src.least)
+		vector.PrefetchAt(&src.timeline)
 		r.sources = append(r.sources, src)
 	}
 	s.readers.Add(1)

@@ -2,10 +2,10 @@ package scan
 
 import (
 	"slices"
+	"sort"
 	"sync"
 	"time"
 
-	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/query/sched"
 	"github.com/lacuna-archive/lacuna/internal/view"
@@ -34,7 +34,9 @@ type group struct {
 
 	mu        sync.Mutex
 	stretches []stretch
-	levels    []levelStretch
+
+	levelsMade sync.Once
+	levels     []levelStretch
 }
 
 // task is some sources of one shard, in store order.
@@ -64,14 +66,12 @@ func taskSize(sources int, each time.Duration, idleCores int) int {
 	return min(max(int(target/each)/pageSources, 1)*pageSources, maxTaskSources)
 }
 
-var sourceLists buffers.Of[catalog.Source]
-
 // divide sorts the sources into groups, and cuts them into tasks. It returns their expected cost.
 func (s *scan) divide(idleCores int) (total time.Duration) {
 	var scanned int
 	var scanning time.Duration
-	byShard := map[int][][]catalog.Source{}
-	for _, selected := range s.Selected {
+	byShard := map[int][]*catalog.Selected{}
+	for i, selected := range s.Selected {
 		if len(selected.Sources) == 0 {
 			continue
 		}
@@ -79,34 +79,86 @@ func (s *scan) divide(idleCores int) (total time.Duration) {
 		dense := s.denseCost(selected)
 		cold := n*s.Cost(selected.Sources[0].Stream) + dense
 		if s.usesTotals(selected) {
-			s.addTask(shard, inStoreOrder(selected.Sources), s.wantsWhole(selected))
+			s.addSlice(shard, &s.Selected[i])
 			total += s.totalsCost(selected) + dense
 			continue
 		}
-		byShard[shard] = append(byShard[shard], selected.Sources)
+		byShard[shard] = append(byShard[shard], &s.Selected[i])
 		scanned, scanning = scanned+len(selected.Sources), scanning+cold
 	}
-	s.sorted = sourceLists.Get(scanned)
 	for shard, lists := range byShard {
 		s.addTasks(shard, lists, taskSize(scanned, scanning/time.Duration(scanned), idleCores))
 	}
 	return total + scanning + time.Duration(len(s.groups))*s.GroupCost()
 }
 
+// addSlice adds one task for the sources of a slice.
+func (s *scan) addSlice(shard int, selected *catalog.Selected) {
+	if !s.wantsWhole(*selected) {
+		s.addTogether(shard, []*catalog.Selected{selected}, len(selected.Sources))
+		return
+	}
+	s.addTask(shard, inStoreOrder(selected.Sources), []*group{s.groupOf(selected.Sources[0].Machine)})
+}
+
 // addTasks cuts the sources of a shard's slices into tasks of at most some size. Files keep a slice's sources side by
 // side, so a task has several slices only if it reads them all at once.
-func (s *scan) addTasks(shard int, lists [][]catalog.Source, size int) {
-	for together := min(size, batchSize(s.Buckets)); len(lists) > 0; {
-		first := len(s.sorted)
-		for len(lists) > 0 && (len(s.sorted) == first || len(s.sorted)-first+len(lists[0]) <= together) {
-			s.sorted, lists = append(s.sorted, lists[0]...), lists[1:]
+func (s *scan) addTasks(shard int, selected []*catalog.Selected, size int) {
+	for together := min(size, batchSize(s.Buckets)); len(selected) > 0; {
+		n := 1
+		for sources := len(selected[0].Sources); n < len(selected) && sources+len(selected[n].Sources) <= together; n++ {
+			sources += len(selected[n].Sources)
 		}
-		sources := slices.Clip(s.sorted[first:])
-		slices.SortFunc(sources, byID)
-		for some := range slices.Chunk(sources, size) {
-			s.addTask(shard, some, false)
-		}
+		s.addTogether(shard, selected[:n], size)
+		selected = selected[n:]
 	}
+}
+
+// addTogether puts the sources of some slices in store order, and adds tasks of at most some size for them.
+func (s *scan) addTogether(shard int, selected []*catalog.Selected, size int) {
+	all := grouped{selected[0].Sources, s.appendGroups(s.ofSources[:0], selected[0])}
+	for _, more := range selected[1:] {
+		all = grouped{slices.Concat(all.sources, more.Sources), s.appendGroups(all.groups, more)}
+	}
+	s.ofSources = all.groups
+	if !slices.IsSortedFunc(all.sources, byID) {
+		all.sources = slices.Clone(all.sources)
+		sort.Sort(all)
+	}
+	for first := 0; first < len(all.sources); first += size {
+		end := min(first+size, len(all.sources))
+		s.addTask(shard, all.sources[first:end], all.groups[first:end])
+	}
+}
+
+// grouped is sources and the group of each. It sorts into store order.
+type grouped struct {
+	sources []catalog.Source
+	groups  []*group
+}
+
+func (g grouped) Len() int           { return len(g.sources) }
+func (g grouped) Less(i, j int) bool { return g.sources[i].ID < g.sources[j].ID }
+func (g grouped) Swap(i, j int) {
+	g.sources[i], g.sources[j] = g.sources[j], g.sources[i]
+	g.groups[i], g.groups[j] = g.groups[j], g.groups[i]
+}
+
+// appendGroups appends the group of each source, or nil if each is one of its own. A look at every machine would wait
+// for memory several times.
+func (s *scan) appendGroups(groups []*group, selected *catalog.Selected) []*group {
+	first := len(groups)
+	groups = append(groups, make([]*group, len(selected.Sources))...)
+	if s.ByMachine() {
+		return groups
+	}
+	for i, like := range selected.Likes(s.By) {
+		if like == i {
+			groups[first+i] = s.groupOf(selected.Sources[i].Machine)
+		}
+		groups[first+i] = groups[first+like]
+	}
+	return groups
 }
 
 func (s *scan) groupOf(m *catalog.Machine) *group {
@@ -138,26 +190,17 @@ func (s *scan) holdsGroupOf(m *catalog.Machine) bool {
 		!slices.ContainsFunc(s.Inventory.SiteSlices(m.Site), func(slice *catalog.Slice) bool { return s.Shards[slice.Shard] == nil })
 }
 
-// addTask gives a row to each group among some sources, and adds a task for them.
-func (s *scan) addTask(shard int, sources []catalog.Source, inOneGroup bool) {
+// addTask adds a task for some sources, and gives a row to each of their groups. Those are of each source, or one for all.
+func (s *scan) addTask(shard int, sources []catalog.Source, groups []*group) {
 	t := task{shard: s.Shards[shard], sources: sources}
-	if inOneGroup {
-		sources = sources[:1]
-	}
 	if !s.ByMachine() {
-		t.rows = make([]uint8, len(sources))
+		t.rows = make([]uint8, len(groups))
 	}
-	bySlice := s.BySliceAlone()
 	for i := range t.rows {
-		if bySlice && i > 0 && sources[i].Machine.Slice == sources[i-1].Machine.Slice {
-			t.rows[i] = t.rows[i-1]
-			continue
-		}
-		g := s.groupOf(sources[i].Machine)
-		row := slices.Index(t.groups, g)
+		row := slices.Index(t.groups, groups[i])
 		if row < 0 {
-			row, t.groups = len(t.groups), append(t.groups, g)
-			g.tasks++
+			row, t.groups = len(t.groups), append(t.groups, groups[i])
+			groups[i].tasks++
 		}
 		t.rows[i] = uint8(row)
 	}

@@ -3,10 +3,8 @@ package scan
 import (
 	"context"
 	"sync"
-	"unsafe"
 
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
-	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/query/level"
@@ -37,11 +35,6 @@ const maxSharedCells = 2 * subanswer.Stretch
 // openLevels takes a snapshot of sources with all that their levels in a range rest on. The caller must call close.
 func (w *worker) openLevels(shard view.Shard, sources []catalog.Source, span model.Span, snapshot *inventory.Snapshot) error {
 	list, needed := buffers.Sized(w.levels.Sources, len(sources)), span
-	for i := 1; i < len(sources); i++ {
-		if sources[i].Stream != sources[i-1].Stream {
-			vector.Prefetch(unsafe.Slice(sources[i].Stream, 1))
-		}
-	}
 	var around model.Span
 	for i := range sources {
 		in, s := &sources[i], &list[i]
@@ -207,11 +200,7 @@ func (s *scan) eachStretch(w *worker, groups []*group, add func([]level.Share) e
 }
 
 func (s *scan) levelStretch(g *group, first int) *levelStretch {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if g.levels == nil {
-		g.levels = make([]levelStretch, (s.Buckets-1)/subanswer.Stretch+1)
-	}
+	g.levelsMade.Do(func() { g.levels = make([]levelStretch, (s.Buckets-1)/subanswer.Stretch+1) })
 	return &g.levels[first/subanswer.Stretch]
 }
 

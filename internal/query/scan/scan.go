@@ -66,13 +66,13 @@ func New(scheduler *sched.Scheduler) *Scanner { return &Scanner{scheduler: sched
 type scan struct {
 	*Question
 	*Input
-	groups  map[string]*group // by key
-	key     []byte
-	sorted  []catalog.Source // of the tasks that have no whole slice
-	tasks   []task
-	holes   atomic.Int64 // counted so far
-	sources atomic.Int64 // likewise
-	bytes   atomic.Int64 // written so far
+	groups    map[string]*group // by key
+	key       []byte
+	ofSources []*group // is reused while tasks are made
+	tasks     []task
+	holes     atomic.Int64 // counted so far
+	sources   atomic.Int64 // likewise
+	bytes     atomic.Int64 // written so far
 }
 
 // worker is the memory of a running task.
@@ -100,7 +100,6 @@ func (sc *Scanner) Scan(ctx context.Context, q *Question, in *Input) ([]byte, er
 	s := &scan{Question: q, Input: in, groups: map[string]*group{}}
 	cost := s.divideTerms()
 	cost += s.divide(sc.scheduler.IdleCores())
-	defer sourceLists.Put(s.sorted)
 	out := reply{prefix: in.Prefix, expected: s.expectedBytes()}
 	return sc.runTasks(ctx, s, &out, len(s.tasks), cost, func(i int, w *worker) error { return s.run(ctx, &s.tasks[i], w) })
 }
@@ -162,7 +161,9 @@ func (s *scan) account(written int) error {
 
 func (s *scan) run(ctx context.Context, t *task, w *worker) error {
 	for i := range t.sources {
-		vector.PrefetchAt(t.sources[i].Stream)
+		if i == 0 || t.sources[i].Stream != t.sources[i-1].Stream {
+			vector.PrefetchAt(t.sources[i].Stream)
+		}
 	}
 	if s.Level {
 		return s.runLevels(ctx, t, w)
