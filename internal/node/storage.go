@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/placement"
@@ -32,16 +33,24 @@ func (n *Node) cohorts(ids []model.SourceID, dst []uint64) {
 	}
 }
 
-// readAheadFor is the longest that a node leaves its shards' questions to the others, while it fills the file cache.
-const readAheadFor = 30 * time.Second
+// A node leaves its shards' questions to the others for at most standAside, and fills the file cache for at most readAheadFor.
+const standAside, readAheadFor = 10 * time.Second, time.Minute
 
 // readAhead runs at a start. Meanwhile the node votes and saves, but is asked only what no ready replica can answer.
 func (n *Node) readAhead(r *replica.Set) {
+	defer n.hasReadAhead.Store(true)
+	defer time.AfterFunc(standAside, func() { n.hasReadAhead.Store(true) }).Stop()
 	ctx, cancel := context.WithTimeout(n.ctx, readAheadFor)
 	defer cancel()
-	context.AfterFunc(ctx, func() { n.hasReadAhead.Store(true) })
+	var bySeat [placement.Replicas][]*store.Shard
+	for _, shard := range n.keeper.Current().Shards {
+		if s, seat := r.Store(shard.ID), shard.SeatOf(n.cfg.Name); s != nil && seat >= 0 {
+			bySeat[seat] = append(bySeat[seat], s)
+		}
+	}
 	began := time.Now()
-	if bytes := r.ReadAhead(ctx, n.cfg.Memory/2); bytes > 0 {
+	bytes := store.ReadAhead(ctx, bySeat[0], slices.Concat(bySeat[1:]...), n.keeper.Now().UnixMilli(), n.cfg.Memory/8*7)
+	if bytes > 0 {
 		n.log.Info("read ahead", "bytes", bytes, "took", time.Since(began).Round(time.Millisecond))
 	}
 }

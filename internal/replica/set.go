@@ -272,11 +272,6 @@ func (set *Set) scrub() {
 	}
 }
 
-// ReadAhead is [store.ReadAhead] for all the node's shards.
-func (set *Set) ReadAhead(ctx context.Context, most int64) (bytes int64) {
-	return store.ReadAhead(ctx, set.engine.Stores(), set.cfg.Now().UnixMilli(), most)
-}
-
 // SetPlacement says where every shard of the cluster is. In the background, the node then opens
 // the shards that name it, and deletes those that do not.
 func (set *Set) SetPlacement(placements []Placement) {

@@ -218,23 +218,28 @@ func TestReadingAheadTakesRecentDaysWholeAndKeepsToItsRoom(t *testing.T) {
 	for _, day := range []int64{0, 100, 192, 193, 200} {
 		r.fill(day+1, 0, hourly)
 	}
-	shares := func(ctx context.Context, most int64) (got string) {
+	shares := func(ctx context.Context, homes int, most int64) (got string) {
 		disk := expecting{fs, new(sync.Map)}
-		store.ReadAhead(ctx, []*store.Shard{openOn(t, disk).Shard}, origin+201*model.Day, most)
+		shards := []*store.Shard{openOn(t, disk).Shard}
+		store.ReadAhead(ctx, shards[:homes], shards[homes:], origin+201*model.Day, most)
 		for _, name := range filesNamed(fs, ".part") {
 			content, err := vfs.ReadFile(fs, name)
 			must(t, err)
 			bytes, _ := disk.bytes.Load(name)
-			got += cmp.Or(map[int64]string{0: "none ", int64(len(content)): "all "}[*bytes.(*int64)], "some ")
+			got += cmp.Or(map[int64]string{0: "none ", int64(len(content)): "all "}[min(*bytes.(*int64), int64(len(content)))], "some ")
 		}
 		return got
+	}
+	_, size := r.Usage()
+	if got := shares(t.Context(), 1, size*39/100); strings.Count(got, "all") != 1 {
+		t.Errorf("with room for under two days it read %q", got)
 	}
 	ended, end := context.WithCancel(t.Context())
 	end()
 	for got, want := range map[*string]string{
-		new(shares(t.Context(), 1<<30)): "none none some all all ",
-		new(shares(t.Context(), 1)):     "none none none none none ",
-		new(shares(ended, 1<<30)):       "none none none none none ",
+		new(shares(t.Context(), 1, 1<<30)): "none none all all all ",
+		new(shares(t.Context(), 0, 1<<30)): "none none some all all ",
+		new(shares(ended, 1, 1<<30)):       "none none none none none ",
 	} {
 		if *got != want {
 			t.Errorf("of its days it read %q, want %q", *got, want)

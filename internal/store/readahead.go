@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/lacuna-archive/lacuna/internal/store/dayfile"
+	"github.com/lacuna-archive/lacuna/model"
 )
 
 const (
@@ -18,40 +18,47 @@ const (
 	partsAhead, bytesAhead = 4, 1 << 20
 )
 
-// ReadAhead brings into the file cache what questions want most of some shards: their last days whole, and the heads
-// and totals of earlier ones. It goes from the newest day back, until it has met so many bytes or ctx ends. What is in
-// the cache already costs next to nothing. It leaves any trouble for the questions and the scrub to find.
-func ReadAhead(ctx context.Context, shards []*Shard, now, most int64) (bytes int64) {
-	var parts []*part
-	for _, s := range shards {
-		s.mu.RLock()
-		retain(s.parts)
-		parts = append(parts, s.parts...)
-		s.mu.RUnlock()
-	}
-	defer release(parts)
-	slices.SortStableFunc(parts, func(a, b *part) int { return cmp.Compare(b.day, a.day) })
+// ReadAhead fills the file cache with what questions want most, until it has met so many bytes or ctx ends. Any replica
+// is asked about the last days, and a shard's home about all. What is in the cache already costs next to nothing.
+// It leaves any trouble for the questions and the scrub to find.
+func ReadAhead(ctx context.Context, homes, others []*Shard, now, most int64) (bytes int64) {
+	recent := partsBetween(slices.Concat(homes, others), day(now)-wholeDays, day(now))
+	atHome := partsBetween(homes, day(now)-figureDays, day(now)-wholeDays)
+	away := partsBetween(others, day(now)-figureDays, day(now)-wholeDays)
+	defer release(slices.Concat(recent, atHome, away))
 	var met atomic.Int64
+	goOn := func(bytes int64) bool { return ctx.Err() == nil && met.Add(bytes) <= most }
 	var readers errgroup.Group
 	readers.SetLimit(partsAhead)
-	for _, p := range parts {
-		age := day(now) - p.day
-		if age >= figureDays {
-			break
+	read := func(parts []*part, want func(*aheadReader)) {
+		for _, p := range parts {
+			readers.Go(func() error {
+				r := aheadReader{part: p, goOn: goOn}
+				want(&r)
+				r.wait()
+				return nil
+			})
 		}
-		readers.Go(func() error {
-			r := aheadReader{part: p, goOn: func(bytes int64) bool { return ctx.Err() == nil && met.Add(bytes) <= most }}
-			if age < wholeDays {
-				r.want(0, p.size)
-			} else if p.groups != nil {
-				r.wantFigures(p.groups)
-			}
-			r.wait()
-			return nil
-		})
 	}
+	read(recent, (*aheadReader).wantAll)
+	read(atHome, (*aheadReader).wantFigures)
+	read(atHome, (*aheadReader).wantAll)
+	read(away, (*aheadReader).wantFigures)
 	_ = readers.Wait() // they return no error
 	return min(met.Load(), most)
+}
+
+// partsBetween retains and returns the parts after one day and up to another, the newest day first.
+func partsBetween(shards []*Shard, after, last int64) (parts []*part) {
+	for _, s := range shards {
+		s.mu.RLock()
+		from, to := overlapping(s.parts, model.Span{From: (after + 1) * model.Day, To: (last + 1) * model.Day})
+		retain(s.parts[from:to])
+		parts = append(parts, s.parts[from:to]...)
+		s.mu.RUnlock()
+	}
+	slices.SortStableFunc(parts, func(a, b *part) int { return cmp.Compare(b.day, a.day) })
+	return parts
 }
 
 // aheadReader asks the disk for several pieces of a part at a time.
@@ -82,7 +89,13 @@ func (r *aheadReader) wait() {
 	r.awaited = 0
 }
 
-func (r *aheadReader) wantFigures(file *dayfile.File) {
+func (r *aheadReader) wantAll() { r.want(0, r.part.size) }
+
+func (r *aheadReader) wantFigures() {
+	file := r.part.groups
+	if file == nil {
+		return
+	}
 	for _, metric := range file.Metrics() {
 		r.want(file.Heads(metric))
 	}
