@@ -1,6 +1,7 @@
 package node
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -32,5 +33,22 @@ func TestADiskWarnsAWeekAheadAndNotForTheDailyRiseAndFall(t *testing.T) {
 	}
 	if hour, text := firstWarning(24*hourly, 0, 90*24*hourly); hour != 0 || !strings.Contains(text, "nearly full") {
 		t.Errorf("a disk that lasts a day says %q in hour %d", text, hour)
+	}
+}
+
+func TestConversionLeavesRoomForReadingsAndSaysWhatItLacks(t *testing.T) {
+	const mb, day = 1_000_000, 10
+	for _, c := range []struct {
+		free, unconverted int64
+		may               bool
+		says              string
+	}{
+		{5000, 10_000, true, "<nil>"}, {1000, 10_000, true, "about 3000 MB"}, {410, day, false, "about 20 MB"}, {410, 0, false, "<nil>"},
+	} {
+		var r room
+		u := diskUse{free: c.free * mb, stored: 10_000 * mb, unconverted: c.unconverted * mb}
+		if may, says := r.mayConvert(u, day*mb), fmt.Sprint(r.conversionTrouble(u)); may != c.may || !strings.Contains(says, c.says) {
+			t.Errorf("%+v: it may convert: %v, and says %s", c, may, says)
+		}
 	}
 }

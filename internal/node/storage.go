@@ -14,7 +14,8 @@ import (
 )
 
 func (n *Node) storeOptions() store.Options {
-	return store.Options{Format: n.format, Cohorts: n.cohorts, MayConvert: n.mayConvert}
+	mayConvert := func(bytes int64) bool { return n.room.mayConvert(n.diskUse(), bytes) }
+	return store.Options{Format: n.format, Cohorts: n.cohorts, MayConvert: mayConvert}
 }
 
 func (n *Node) format() int {
@@ -55,31 +56,33 @@ func (n *Node) readAhead(r *replica.Set) {
 	}
 }
 
-// roomToConvert returns how many bytes conversion may take, which may be negative, and how many it has yet to read.
-// It leaves twice the room at which the disk is called nearly full, since readings come first.
-func (n *Node) roomToConvert() (room, unconverted int64) {
-	var stored int64
+// diskUse is the bytes that are free on the node's disk, that its shards hold, and that are yet to be converted.
+type diskUse struct{ free, stored, unconverted int64 }
+
+func (n *Node) diskUse() (u diskUse) {
 	for _, s := range n.shardStatus() {
-		stored, unconverted = stored+s.Bytes, unconverted+s.OldBytes
+		u.stored, u.unconverted = u.stored+s.Bytes, u.unconverted+s.OldBytes
 	}
-	free, err := n.freeBytes()
-	if err != nil {
-		return math.MaxInt64, unconverted
+	var err error
+	if u.free, err = n.freeBytes(); err != nil {
+		u.free = math.MaxInt64 // a full disk then shows in a failed write
 	}
-	return free - 2*leastRoom(stored), unconverted
+	return u
 }
+
+// spare returns what conversion may take, which may be negative. It leaves twice the room at which the disk is called
+// nearly full, since readings come first.
+func (u diskUse) spare() int64 { return u.free - 2*leastRoom(u.stored) }
 
 // mayConvert wants room for a new file of twice the size, beside the old ones.
-func (n *Node) mayConvert(bytes int64) bool {
-	room, _ := n.roomToConvert()
-	n.room.lacked.Store(max(2*bytes-room, 0))
-	return room >= 2*bytes
+func (r *room) mayConvert(u diskUse, bytes int64) bool {
+	r.lacked.Store(max(2*bytes-u.spare(), 0))
+	return u.spare() >= 2*bytes
 }
 
-func (n *Node) conversionTrouble() error {
-	room, unconverted := n.roomToConvert()
-	lacked := max(store.Growth(unconverted)-room, n.room.lacked.Load())
-	if unconverted == 0 || lacked == 0 {
+func (r *room) conversionTrouble(u diskUse) error {
+	lacked := max(store.Growth(u.unconverted)-u.spare(), r.lacked.Load())
+	if u.unconverted == 0 || lacked == 0 {
 		return nil
 	}
 	// A figure that changed with each write would be logged again each time.

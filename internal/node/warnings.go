@@ -11,7 +11,7 @@ import (
 
 // warnings returns what will stop this node unless an operator acts.
 func (n *Node) warnings() (found []string) {
-	troubles := []error{n.room.trouble(), n.conversionTrouble()}
+	troubles := []error{n.room.trouble(), n.room.conversionTrouble(n.diskUse())}
 	if r := n.replica.Load(); r != nil {
 		troubles = append(troubles, withRemedy(r.Unreadable()))
 		if r.ReadsHang() {

@@ -335,3 +335,17 @@ func TestAConversionGoesOnBesideFlushesMergesSalvageAndPulls(t *testing.T) {
 		}
 	})
 }
+
+func TestAConversionWaitsForRoom(t *testing.T) {
+	room := false
+	s, err := store.Open(sampleDisk(t, "testdata/format-2"), "shard",
+		store.Options{Format: func() int { return 3 }, MayConvert: func(int64) bool { return room }})
+	must(t, err)
+	r := &replica{Shard: s, t: t}
+	for _, room = range []bool{false, true} {
+		_, size := r.Usage()
+		if must(t, r.doChores()); r.OldBytes() != map[bool]int64{false: size, true: 0}[room] {
+			t.Errorf("with room %v, %d of %d bytes are left", room, r.OldBytes(), size)
+		}
+	}
+}

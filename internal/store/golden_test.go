@@ -1,13 +1,17 @@
 package store_test
 
 import (
+	"encoding/binary"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
+	"github.com/lacuna-archive/lacuna/internal/base/codec"
 	"github.com/lacuna-archive/lacuna/internal/base/goldentest"
 	"github.com/lacuna-archive/lacuna/internal/base/vfs"
 	"github.com/lacuna-archive/lacuna/internal/base/vfs/memfs"
+	"github.com/lacuna-archive/lacuna/internal/store"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -47,14 +51,30 @@ func TestAPullKeepsItsBytes(t *testing.T) {
 	goldentest.Compare(t, "pull", "2", fmt.Appendf(talk, "%x\n%x\n", reply, p.Request()))
 }
 
-// The sample of format 2 is that of format 1, as the program that introduced format 2 converted it. Never replace it.
-func TestFormatTwoOpensWhole(t *testing.T) {
+// The later samples are that of format 1, as the program that introduced each format converted it. Never replace one.
+func TestLaterFormatsOpenWhole(t *testing.T) {
 	wantReadings, wantHoles := openOn(t, formatOneDisk(t)).everything()
-	fs := sampleDisk(t, "testdata/format-2")
-	r := openOn(t, fs)
-	if readings, holes := r.everything(); !slices.Equal(readings, wantReadings) || !slices.Equal(holes, wantHoles) {
-		t.Error("the readings or the holes differ")
+	for _, format := range []string{"format-2", "format-3"} {
+		fs := sampleDisk(t, "testdata/"+format)
+		r := openOn(t, fs)
+		if readings, holes := r.everything(); !slices.Equal(readings, wantReadings) || !slices.Equal(holes, wantHoles) {
+			t.Errorf("in %s, the readings or the holes differ", format)
+		}
+		must(t, r.Scrub(func(int) error { return nil }))
+		checkIndex(t, fs)
 	}
-	must(t, r.Scrub(func(int) error { return nil }))
-	checkIndex(t, fs)
+}
+
+func TestAManifestOfVersionThreeKeepsItsBytesAndRefusesUnknownSections(t *testing.T) {
+	fs := sampleDisk(t, "testdata/format-3")
+	_, err := openOn(t, fs).Salvage() // which writes it anew
+	must(t, err)
+	content, err := vfs.ReadFile(fs, "shard/manifest")
+	must(t, err)
+	goldentest.Compare(t, "manifest", "3", content)
+	content = append(content[:len(content)-4], 1, 0)
+	must(t, vfs.WriteFile(fs, "shard/manifest", binary.LittleEndian.AppendUint32(content, codec.Checksum(content))))
+	if _, err := store.Open(fs, "shard", store.Options{}); err == nil || !strings.Contains(err.Error(), "run a newer Lacuna") {
+		t.Errorf("an unknown section gave %v", err)
+	}
 }
