@@ -305,7 +305,7 @@ func (k *call) note(i int, err error, now time.Time) bool {
 func (k *call) turnAway(pause time.Duration, now time.Time) {
 	k.turnedAway++
 	if k.quiet && !k.req.prompt && k.turnedAway > 1 {
-		pause = max(pause, scatter(lastBackoff<<min(k.turnedAway-1, mostDoublings)))
+		pause = max(pause, scatter(lastBackoff<<min(k.turnedAway-2, mostDoublings)))
 	}
 	if k.req.paced || k.quiet {
 		k.paused = now.Add(pause)

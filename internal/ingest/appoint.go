@@ -8,11 +8,13 @@ import (
 const (
 	// What a core is reckoned to need for a producer's handshake and live write, and for a small backlog. These err
 	// on the short side: one who comes too early only gets another appointment.
-	arrivalTakes, backlogTakes = time.Millisecond, 500 * time.Microsecond
+	arrivalTakes, backlogTakes = time.Millisecond, 700 * time.Microsecond
 	// A refusal shows that the reckoning was too short, and its appointment takes refusedTakes.
-	refusedTakes = 4 * backlogTakes
+	refusedTakes = 3 * backlogTakes
 	// No appointment lies beyond longestDelay, which leaves a client with 30 s of patience another try.
 	longestDelay = 15 * time.Second
+	// longestQueue, for each core, is how many backlogs may wait at the node.
+	longestQueue = 512
 	// fewArrivals, for each core, are worked off before backlog could be in their way.
 	fewArrivals = 8
 )

@@ -63,7 +63,7 @@ func TestBacklogGivesWayToACrowdAndIsToldWhenToReturn(t *testing.T) {
 		if err := write(liveTime); err != nil || time.Since(began) > 0 || s.Crowded() {
 			t.Errorf("a live write took %v: %v; handshakes are slowed: %v", time.Since(began), err, s.Crowded())
 		}
-		if len(outcomes) < backlogs-laneSlots-crowdedQueue-1 {
+		if len(outcomes) < backlogs-laneSlots-longestQueue-1 {
 			t.Errorf("only %d were sent home", len(outcomes))
 		}
 		for range len(outcomes) {

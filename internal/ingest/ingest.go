@@ -106,7 +106,7 @@ func New(cfg Config) *Service {
 	if cfg.Arriving != nil {
 		s.appointments.arriving = func() int { return cfg.Arriving() + s.live.gate.queued() }
 	}
-	s.backlog.gate.longest = crowdedQueue
+	s.backlog.gate.longest = cfg.Cores * longestQueue
 	if cfg.Connections > 0 {
 		s.backlog.gate.least = 2 * room / int64(cfg.Connections)
 	}
