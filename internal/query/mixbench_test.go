@@ -29,6 +29,8 @@ var (
 	mixQuestions = flag.Int("questions", 2000, "questions of the mix that BenchmarkMix draws")
 	mixKind      = flag.String("mix", "levels", "the mix of BenchmarkMix: levels or over")
 	mixLate      = flag.Bool("late", false, "give each day of BenchmarkMix a second part, with one run in 50")
+	mixFormat    = flag.Int64("format", 3, "the format of BenchmarkMix's files; needs a -dir of its own")
+	mixUnflushed = flag.Int64("unflushed", 10, "the minutes that BenchmarkMix has in no file; needs a -dir of its own")
 	mixProfiles  = flag.String("profiles", "", "a folder for a processor profile of each part of BenchmarkMix")
 )
 
@@ -45,6 +47,7 @@ type headline struct {
 func newHeadline(b *testing.B) *headline {
 	dir := fmt.Sprint(cmp.Or(*benchDir, b.TempDir()), "/mix-", *benchMachines, "-", *benchDays)
 	h := &headline{testCluster: newClusterOn(b, 6, vfs.OS, dir)}
+	h.format.Store(*mixFormat)
 	h.now = start + *benchDays*model.Day - 5*model.Hour + 1_234_567
 	streams := sim.AllStreams(max(start, h.now-8*model.Day))
 	streams[0].Start = start
@@ -61,7 +64,7 @@ func newHeadline(b *testing.B) *headline {
 	for shard, slices := range h.latest().ShardSlices() {
 		loading.Go(func() error {
 			files, _ := h.stores[shard].Usage()
-			flushed := h.now - 10*minute
+			flushed := h.now - *mixUnflushed*minute
 			for part := (model.Span{To: start}); part.To < flushed && files == 0; {
 				part = model.Span{From: part.To, To: part.To + model.Day}
 				if part.To > flushed {

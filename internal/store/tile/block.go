@@ -172,11 +172,14 @@ func (b *block) readMasks(r *codec.Reader, before *[blockRows/tileRows + 1]int) 
 		to = from
 	}
 	b.packed, b.masks = append(b.packed, make([]byte, 8)...), buffers.Sized(b.masks, 8*b.rows)
-	for i := range b.rows {
-		mask := binary.LittleEndian.Uint64(b.packed[i*(to-from):])<<(8*from)&b.lanes | always
-		binary.LittleEndian.PutUint64(b.masks[8*i:], mask)
-		changes += bits.OnesCount64(mask)
-		before[i/tileRows+1] = changes
+	packed, masks, lanes, shift := b.packed, b.masks, b.lanes, uint(8*from)%Lanes
+	for tile := 1; len(masks) > 0; tile++ {
+		for range min(len(masks)/8, tileRows) {
+			mask := binary.LittleEndian.Uint64(packed)<<shift&lanes | always
+			binary.LittleEndian.PutUint64(masks, mask)
+			packed, masks, changes = packed[to-from:], masks[8:], changes+bits.OnesCount64(mask)
+		}
+		before[tile] = changes
 	}
 	return changes
 }
