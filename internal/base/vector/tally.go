@@ -90,6 +90,17 @@ func (t *Tally) AddCounts(lists []byte, n, lanes, rows int) (rest []byte) {
 	return lists
 }
 
+// RaiseLanes adds to some lanes of a row.
+func RaiseLanes(r *Row, lanes uint64, by int32) {
+	if accelerated {
+		raiseLanesKernel(r, lanes, by)
+		return
+	}
+	for ; lanes != 0; lanes &= lanes - 1 {
+		r[bits.TrailingZeros64(lanes)] += by
+	}
+}
+
 // Squeeze moves some lanes of a row side by side to its beginning.
 func Squeeze(r *Row, lanes uint64) {
 	if accelerated {

@@ -38,3 +38,6 @@ func addChangesKernel(sums *int64, changes *byte, stride, rows int, members *[La
 
 //go:noescape
 func laneValuesKernel(values *float64, heights *int32, base, unit, divisor float64) uint64
+
+//go:noescape
+func raiseLanesKernel(r *Row, lanes uint64, by int32)

@@ -498,3 +498,21 @@ whole:
 	MOVQ    DX, ret+40(FP)
 	VZEROUPPER
 	RET
+
+#define RAISE(i, y) \
+	VPBROADCASTB (i)(SI), y;        \
+	VPSLLVD      toTop<>(SB), y, y; \
+	VPSRAD       $31, y, y;         \
+	VPAND        Y8, y, y;          \
+	VPADDD       (32*i)(DI), y, y;  \
+	VMOVDQU      y, (32*i)(DI)
+
+// func raiseLanesKernel(r *Row, lanes uint64, by int32)
+TEXT ·raiseLanesKernel(SB), NOSPLIT, $0-20
+	MOVQ         r+0(FP), DI
+	LEAQ         lanes+8(FP), SI
+	VBROADCASTSS by+16(FP), Y8
+	LOW(RAISE)
+	HIGH(RAISE)
+	VZEROUPPER
+	RET

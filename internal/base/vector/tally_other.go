@@ -15,3 +15,4 @@ func pourKernel(*float64, *float64, *int32, *float64, int, float64, float64, Com
 func heightsBackKernel(*Row, *byte, *int32, int, int, int)                { panic("no kernel") }
 func addChangesKernel(*int64, *byte, int, int, *[Lanes]byte)              { panic("no kernel") }
 func laneValuesKernel(*float64, *int32, float64, float64, float64) uint64 { panic("no kernel") }
+func raiseLanesKernel(*Row, uint64, int32)                                { panic("no kernel") }

@@ -51,6 +51,7 @@ func TestTalliesHaveTwins(t *testing.T) {
 			s.Bases[i], values[i] = float64(r.IntN(2000)-1000), float64(r.IntN(2000)-1000)
 		}
 		first := r.IntN(n)
+		RaiseLanes(&rest.Count, r.Uint64(), r.Int32N(1000))
 		sum.Pour(by, counts[:1+r.IntN(n-first)], values[:], first, &s)
 		sum.Pour(by, counts[:1+r.IntN(n-first)], nil, first, &s)
 		above := SqueezeBits(Above(&rows[0], rows[0][first]), lanes)

@@ -260,3 +260,128 @@ TEXT ·widePickRowsKernel(SB), NOSPLIT, $0-33
 	EACH(KEEP_LEAST)
 	VZEROUPPER
 	RET
+
+// EIGHT takes the next eight lanes: their figures to Z0, their counts to Z1, and those that are wanted to K1.
+#define EIGHT \
+	KMOVB     R10, K1;            \
+	SHRQ      $8, R10;            \
+	VMOVUPD.Z (SI)(CX*8), K1, Z0; \
+	VMOVUPD.Z (DX)(CX*8), K1, Z1
+
+// NOTE takes eight figures, and in Z0 what they leave.
+#define NOTE(figures, loop) \
+	VADDPD  Z1, Z8, Z8;                     \
+	VORPD   Z0, Z12, Z12;                   \
+	VMOVUPD figures, Digest_room(DI)(CX*8); \
+	VADDPD  figures, Z9, Z9;                \
+	VMINPD  figures, Z10, K1, Z10;          \
+	VMAXPD  figures, Z11, K1, Z11;          \
+	ADDQ    $8, CX;                         \
+	CMPQ    CX, BX;                         \
+	JB      loop
+
+// BOTH joins the lanes of each of two registers, and stores the two results.
+#define BOTH(op, a, b, first, second) \
+	VUNPCKLPD     b, a, Z0;      \
+	VUNPCKHPD     b, a, Z1;      \
+	op            Z1, Z0, Z0;    \
+	VEXTRACTF64X4 $1, Z0, Y1;    \
+	op            Y1, Y0, Y0;    \
+	VEXTRACTF128  $1, Y0, X1;    \
+	op            X1, X0, X0;    \
+	VMOVLPD       X0, first(DI); \
+	VMOVHPD       X0, second(DI)
+
+// func wideDigestKernel(d *Digest, figures, counts *[64]float64, lanes uint64, power float64)
+TEXT ·wideDigestKernel(SB), NOSPLIT, $0-40
+	MOVQ         d+0(FP), DI
+	MOVQ         figures+8(FP), SI
+	MOVQ         counts+16(FP), DX
+	MOVQ         lanes+24(FP), R10
+	VBROADCASTSD power+32(FP), Z14
+	MOVQ         Digest_from(DI), CX
+	MOVQ         Digest_to(DI), BX
+	SHRQ         CX, R10
+	VPXOR        Y8, Y8, Y8
+	VPXOR        Y9, Y9, Y9
+	VPXOR        Y12, Y12, Y12
+	MOVQ         $0x7ff0000000000000, AX
+	VPBROADCASTQ AX, Z10
+	VPSLLQ       $11, Z10, Z13           // the sign
+	VORPD        Z13, Z10, Z11
+	CMPQ         power+32(FP), $0
+	JEQ          plain
+
+divided:
+	EIGHT
+	VMULPD      Z14, Z1, Z4
+	VDIVPD.Z    Z4, Z0, K1, Z3
+	VFMSUB231PD Z4, Z3, Z0
+	NOTE(Z3, divided)
+	JMP         noted
+
+plain:
+	EIGHT
+	VMOVAPD     Z0, Z3
+	VRNDSCALEPD $3, Z0, Z4
+	VSUBPD      Z4, Z0, Z0
+	NOTE(Z3, plain)
+
+noted:
+	BOTH(VADDPD, Z8, Z9, Digest_Count, Digest_sum)
+	VXORPD    Z13, Z10, Z10
+	BOTH(VMAXPD, Z10, Z11, Digest_Least, Digest_Greatest)
+	VXORPD    X13, X0, X1
+	VMOVLPD   X1, Digest_Least(DI)
+	VANDNPD   Z12, Z13, Z12
+	VPTESTMQ  Z12, Z12, K1
+	KORTESTB  K1, K1
+	SETNE     Digest_Inexact(DI)
+	CMPQ      power+32(FP), $0
+	JEQ       done
+
+	// The shift leaves the largest quotient below 2^FixedBits.
+	VPERMILPD    $1, X0, X1
+	VMAXSD       X1, X0, X0
+	VMOVQ        X0, AX
+	SHLQ         $1, AX
+	SHRQ         $53, AX
+	MOVQ         $(1022+const_fixedBits), CX
+	SUBQ         AX, CX
+	JL           done
+	MOVQ         $const_mostShift, AX
+	CMPQ         CX, AX
+	CMOVQGT      AX, CX
+	MOVQ         CX, Digest_shift(DI)
+	ADDQ         $1023, CX
+	SHLQ         $52, CX
+	VPBROADCASTQ CX, Z10
+	MOVQ         $((1023+const_fixedBits)<<52), AX
+	VPBROADCASTQ AX, Z11
+	VPXOR        Y8, Y8, Y8
+	VPXOR        Y9, Y9, Y9
+	VPXOR        Y12, Y12, Y12
+	MOVQ         Digest_from(DI), CX
+
+cut:
+	VMULPD     Digest_room(DI)(CX*8), Z10, Z0
+	VCVTTPD2QQ Z0, Z1
+	VPADDQ     Z1, Z8, Z8
+	VREDUCEPD  $3, Z0, Z0
+	VMULPD     Z11, Z0, Z0
+	VCVTTPD2QQ Z0, Z1
+	VPADDQ     Z1, Z9, Z9
+	VREDUCEPD  $3, Z0, Z0
+	VORPD      Z0, Z12, Z12
+	ADDQ       $8, CX
+	CMPQ       CX, BX
+	JB         cut
+	BOTH(VPADDQ, Z8, Z9, Digest_high, Digest_low)
+	VANDNPD    Z12, Z13, Z12
+	VPTESTMQ   Z12, Z12, K1
+	KORTESTB   K1, K1
+	SETEQ      Digest_isCut(DI)
+
+done:
+	VZEROUPPER
+	RET

@@ -50,6 +50,9 @@ func batchSize(buckets int) int { return max(blockFigures/buckets/tile.Lanes, 1)
 
 // fold adds the sources from some index on, each to the row of cells that rows names for it.
 func (f *folder) fold(g model.Grid, first int, rows []uint8, r model.Reduction, cells []model.Cell) error {
+	if r.Across == model.AcrossCount { // no value makes a difference, so none is read
+		r.Over = model.OverCount
+	}
 	f.Reduction, f.target, f.buckets = r, cells, g.Buckets
 	blocks := (g.Buckets*min(len(rows), tile.Lanes)-1)/blockFigures + 1
 	size := (g.Buckets-1)/blocks + 1

@@ -5,7 +5,6 @@ import (
 	"math"
 	"sort"
 
-	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
 	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/model/exact"
@@ -101,8 +100,8 @@ type Column struct {
 // Stretch is the rows from one to before another.
 type Stretch struct{ From, To int }
 
-// Filled is Column without a look at the values, of which only the number is right.
-func (g *Group) Filled(c *Column, lane, block int) error {
+// Column decodes a block of a lane of columns.
+func (g *Group) Column(c *Column, lane, block int) error {
 	h, err := g.Head()
 	if err != nil {
 		return err
@@ -117,21 +116,12 @@ func (g *Group) Filled(c *Column, lane, block int) error {
 		s := Stretch{max(filled[i].From, from), min(filled[i].To, to)}
 		c.Filled, n = append(c.Filled, s), n+s.To-s.From
 	}
-	c.Values = buffers.Sized(c.Values, n)
-	return nil
-}
-
-// Column decodes a block of a lane of columns.
-func (g *Group) Column(c *Column, lane, block int) error {
-	if err := g.Filled(c, lane, block); err != nil || len(c.Values) == 0 {
-		return err
-	}
 	b, err := g.Bytes(g.head.ValuesRecord(lane, block))
 	if err != nil {
 		return err
 	}
 	r := codec.Reader{B: nthSized(b, lane%columnsTogether)}
-	c.Values = r.Values(c.Values[:0], len(c.Values))
+	c.Values = r.Values(c.Values[:0], n)
 	return g.failure(r.Err())
 }
 

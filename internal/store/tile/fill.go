@@ -14,14 +14,23 @@ type filler struct {
 	walk
 	table *Table
 	columnRoom
+	counter counter
 
-	// columns has each lane's. The wanted lanes are squeezed side by side, and then lie in strips.
-	columns []int16
-	strips  []strip
+	// placing is that of the sheet in hand.
+	*placing
+	placings [len(Set{})]placing
 	// scaling is of the squeezed lanes. For sums, it is only set if floats can add them.
 	scaling  vector.Scaling
 	inFloats bool
 	slotted  bool // the rows are the table's slots
+}
+
+// placing says where the lanes of a sheet belong in a table. The wanted ones are squeezed side by side, and then lie in strips.
+type placing struct {
+	columns []int16
+	// squeezed has the wanted lanes, unless they lie side by side already.
+	squeezed uint64
+	strips   []strip
 }
 
 // strip is some squeezed lanes whose columns follow one another.
@@ -37,11 +46,13 @@ func (t *Table) AddGroup(g *dayfile.Group, columns []int16) error {
 	if err := s.open(g); err != nil {
 		return err
 	}
-	if g.Entry().Kind == dayfile.Columns {
-		return f.addColumns(columns)
-	}
-	if !f.begin(&s.shape, t.edges, t.Stat) {
+	switch {
+	case !f.begin(&s.shape, t.edges, t.Stat):
 		return nil
+	case t.Stat == Count && len(f.decoded) > 0:
+		return f.addCounts(columns)
+	case g.Entry().Kind == dayfile.Columns:
+		return f.addColumns(columns)
 	}
 	lanes := lanesOf(columns)
 	if err := f.fetch(s, &lanes); err != nil {
@@ -116,15 +127,24 @@ func (w *walk) fetch(s *groupSheet, lanes *Set) error {
 // addSheet adds some lanes of a sheet, of the shape with which the walk has begun.
 func (f *filler) addSheet(s sheet, lanes uint64, columns []int16) error {
 	f.take(s, lanes)
-	f.findStrips(columns)
-	f.slotted = f.width == f.table.Period && f.start%f.width == 0
-	if f.splits && !f.slotted {
-		f.mark(&f.table.Unslotted, lanes)
-	}
+	f.place(&f.placings[0], columns)
 	if f.stat != Count {
 		f.setScaling()
 	}
 	return f.run(f)
+}
+
+// place sets a placing for the wanted lanes, and takes it in hand.
+func (f *filler) place(p *placing, columns []int16) {
+	f.placing, p.squeezed = p, 0
+	if f.wanted&(f.wanted+1) != 0 {
+		p.squeezed = f.wanted
+	}
+	f.findStrips(columns)
+	f.slotted = f.width == f.table.Period && f.start%f.width == 0
+	if f.splits && !f.slotted {
+		f.mark(&f.table.Unslotted, f.wanted)
+	}
 }
 
 func (f *filler) findStrips(columns []int16) {
@@ -163,8 +183,8 @@ func (f *filler) setScaling() {
 
 // mark adds the columns of some lanes to a set.
 func (f *filler) mark(set *Set, lanes uint64) {
-	if f.wanted&(f.wanted+1) != 0 {
-		lanes = vector.SqueezeBits(lanes, f.wanted)
+	if f.squeezed != 0 {
+		lanes = vector.SqueezeBits(lanes, f.squeezed)
 	}
 	for _, s := range f.strips {
 		set.add(s.column, lanes>>s.first&(1<<s.n-1))
@@ -190,9 +210,9 @@ func (f *filler) pour(bucket int, t *total, end cut) {
 		f.pourLarge(at, t)
 		values = nil
 	}
-	if f.wanted&(f.wanted+1) != 0 {
-		vector.Squeeze(&t.Count, f.wanted)
-		vector.Squeeze(&t.Figure, f.wanted)
+	if f.squeezed != 0 {
+		vector.Squeeze(&t.Count, f.squeezed)
+		vector.Squeeze(&t.Figure, f.squeezed)
 	}
 	for _, s := range f.strips {
 		own := values[min(at+s.column, len(values)):]
@@ -225,14 +245,15 @@ func (f *filler) pourLast(at int, t *total, end cut) {
 		return lanes
 	}
 	f.lastBefore(end, lanes, unknown, func(r int, heights *row, lanes uint64) {
+		times, values, columns, factor, power := times, values, f.columns, f.factor, f.scaling.Power
 		for begins := f.timeOf(r); lanes != 0; lanes &= lanes - 1 {
 			lane := bits.TrailingZeros64(lanes) % Lanes
-			time, column := begins+int64(f.phase[lane]), f.columns[lane]
+			time, column := begins+int64(f.phase[lane]), columns[lane]
 			if unsteady>>lane&1 != 0 {
 				time += int64(f.sheet.offsets(lane)[r])
 			}
 			if time >= times[column] {
-				times[column], values[column] = time, f.value(f.bases[lane], heights[lane])
+				times[column], values[column] = time, float64((f.bases[lane]+int64(heights[lane]))*factor)/power
 			}
 		}
 	})

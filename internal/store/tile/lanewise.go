@@ -23,9 +23,6 @@ type columnRoom struct {
 // addColumns adds the open group of columns.
 func (f *filler) addColumns(columns []int16) error {
 	s := &f.group
-	if !f.begin(&s.shape, f.table.edges, f.table.Stat) {
-		return nil
-	}
 	lanes := lanesOf(columns)
 	if len(f.decoded) > 0 {
 		s.wanted = append(s.wanted, dayfile.ChainsRecord)
@@ -33,9 +30,7 @@ func (f *filler) addColumns(columns []int16) error {
 	if f.figured {
 		s.wantFigures(f.stat, &lanes)
 	}
-	if f.stat != Count {
-		s.wantValues(f.decoded, &lanes)
-	}
+	s.wantValues(f.decoded, &lanes)
 	if err := s.fetch(); err != nil {
 		return err
 	}
@@ -43,6 +38,7 @@ func (f *filler) addColumns(columns []int16) error {
 		s.turn(page)
 		f.phase = row{} // any will do, unless the walk sets it
 		f.take(s, lanes[page])
+		f.placing = &f.placings[0]
 		f.columns = pageOf(columns, page)
 		if f.whole {
 			f.addFigures(stretch{0, s.head.Blocks}, f.addFigure(dayfile.WholeDay, f.wanted))
@@ -110,12 +106,9 @@ func (t *Table) addWhole(at, n int, extreme float64, sum *exact.Sum) {
 // addReadings adds some lanes of a block as runs. It leaves out jitter that makes no difference.
 func (f *filler) addReadings(block int, lanes uint64) {
 	s, c := &f.group, &f.column
-	jittering, read := s.known|f.unsteady(), (*dayfile.Group).Column
-	if f.stat == Count {
-		read = (*dayfile.Group).Filled
-	}
+	jittering := s.known | f.unsteady()
 	for lane := range eachLane(lanes) {
-		if !s.check(read(s.group, c, s.index*Lanes+lane, block)) {
+		if !s.check(s.group.Column(c, s.index*Lanes+lane, block)) {
 			return
 		}
 		values := c.Values
