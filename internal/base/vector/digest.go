@@ -17,25 +17,14 @@ type Digest struct {
 
 	sum      float64 // rounded, in any order
 	from, to int
-	// If it isCut, these are their sum for [exact.Fixed].
-	isCut     bool
-	high, low int64
-	shift     int
 }
-
-//nolint:unused // the assembly reads them
-const fixedBits, mostShift = exact.FixedBits, exact.MostShift
 
 // Take digests one or more lanes. Unless power is 0, each figure is divided by its count times that.
 func (d *Digest) Take(figures, counts *[Lanes]float64, lanes uint64, power float64) {
-	d.from, d.to, d.isCut = bits.TrailingZeros64(lanes), bits.Len64(lanes), false
+	d.from, d.to = bits.TrailingZeros64(lanes), bits.Len64(lanes)
 	if accelerated && d.to-d.from > fewLanes {
 		d.from, d.to = d.from&^(Block-1), padded(d.to)
-		if hasWide {
-			wideDigestKernel(d, figures, counts, lanes, power)
-		} else {
-			digestKernel(d, figures, counts, lanes, power)
-		}
+		digestKernel(d, figures, counts, lanes, power)
 		return
 	}
 	clear(d.room[d.from:d.to])
@@ -81,9 +70,6 @@ func (d *Digest) Readings() exact.Sum {
 
 // Binary returns the sum of the figures, each as [exact.Binary] counts it.
 func (d *Digest) Binary() exact.Sum {
-	if d.isCut {
-		return exact.Fixed(d.high, d.low, d.shift)
-	}
 	if high, low, ok := cut(d.room[d.from:d.to], d.Least, d.Greatest); ok {
 		return exact.Binary(high).Add(exact.Binary(low))
 	}

@@ -17,8 +17,3 @@ func wideSumRowsKernel(t, rest *Tally, rows *Row, n int, lanes uint64)
 
 //go:noescape
 func widePickRowsKernel(t *Tally, rows *Row, n int, lanes uint64, least bool)
-
-// wideDigestKernel also cuts quotients, as [cut] does, but into integers.
-//
-//go:noescape
-func wideDigestKernel(d *Digest, figures, counts *[64]float64, lanes uint64, power float64)

@@ -4,7 +4,6 @@ package vector
 
 var hasWide = false
 
-func wideHeightsKernel(*Tile, *Row, *Row, int, bool)                        { panic("no kernel") }
-func wideSumRowsKernel(*Tally, *Tally, *Row, int, uint64)                   { panic("no kernel") }
-func widePickRowsKernel(*Tally, *Row, int, uint64, bool)                    { panic("no kernel") }
-func wideDigestKernel(*Digest, *[64]float64, *[64]float64, uint64, float64) { panic("no kernel") }
+func wideHeightsKernel(*Tile, *Row, *Row, int, bool)      { panic("no kernel") }
+func wideSumRowsKernel(*Tally, *Tally, *Row, int, uint64) { panic("no kernel") }
+func widePickRowsKernel(*Tally, *Row, int, uint64, bool)  { panic("no kernel") }
