@@ -11,6 +11,8 @@ const (
 	// A client may save up savedRetries. It earns one a second, and retryShare of one with each good reply.
 	savedRetries = 10
 	retryShare   = 0.2
+	// Calls that leave a silent node may borrow so many more, since in an overload those that were refused take all that is saved.
+	borrowedRetries = 100
 	// After idleAfter without a new call, each good reply earns a whole one, so that a burst of calls is worked off.
 	idleAfter = 2 * time.Second
 	// A quiet producer pays quietPrice for a retry, as there may be tens of thousands of them. Its call may
@@ -62,13 +64,20 @@ func (b *budget) earn(now time.Time) {
 }
 
 // pay reports whether a retry may be made. A negative price gives back what was paid.
-func (b *budget) pay(price float64, now time.Time) bool {
+func (b *budget) pay(price float64, now time.Time) bool { return b.spend(price, savedRetries, now) }
+
+// borrow is pay for a call that leaves a silent node.
+func (b *budget) borrow(price float64, now time.Time) bool {
+	return b.spend(price, savedRetries+borrowedRetries, now)
+}
+
+func (b *budget) spend(price, limit float64, now time.Time) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if now.After(b.counted) {
 		b.spent, b.counted = max(0, b.spent-now.Sub(b.counted).Seconds()), now
 	}
-	if b.spent+price > savedRetries {
+	if price > 0 && b.spent+price > limit {
 		return false
 	}
 	b.spent = max(0, b.spent+price)

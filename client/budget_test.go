@@ -88,6 +88,24 @@ func TestAnEmptyBudgetKeepsNoCallAtALostNode(t *testing.T) {
 	}
 }
 
+func TestRefusedCallsKeepNoOtherAtAFrozenNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, nodes := fakeCluster(t, Config{}, 3, answering)
+		nodes[0].frozen = true
+		c.budget.pay(savedRetries, time.Now())
+		c.budget.noteOverload(time.Now())
+		var calls sync.WaitGroup
+		for range 60 {
+			calls.Go(func() {
+				if took, err := ask(t, c); err != nil || took > 200*time.Millisecond {
+					t.Errorf("a question took %v: %v", took, err)
+				}
+			})
+		}
+		calls.Wait()
+	})
+}
+
 func TestAProducerSeldomAsksAnArchiveThatCannotSave(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, nodes := fakeCluster(t, Config{Patience: time.Hour}, 6, refusing(503, CodeUnavailable, "1"))
