@@ -10,6 +10,8 @@ type HoleList struct {
 	Full []Span
 	// Others has the other holes, as [Timeline.Holes] gives them.
 	Others []Hole
+	// Pausing has the stretches between holes that may have a pause.
+	Pausing []Span
 	// Bins, unless it is nil, takes most full gaps in place of Full.
 	Bins *Bins
 }
@@ -45,7 +47,7 @@ func (b *Bins) add(packed []byte, end, limit int64) (n int, hidden, passed int64
 }
 
 // Reset empties the list.
-func (l *HoleList) Reset() { l.Full, l.Others = l.Full[:0], l.Others[:0] }
+func (l *HoleList) Reset() { l.Full, l.Others, l.Pausing = l.Full[:0], l.Others[:0], l.Pausing[:0] }
 
 // List appends the holes that touch a window, and sets c to its census. What that leaves uncounted reaches from the
 // window's ends to slot boundaries.
@@ -55,7 +57,7 @@ func (t *Timeline) List(l *HoleList, c *Census, period int64, life, window Span)
 	if window.Empty() {
 		return
 	}
-	w := listing{HoleList: l, window: window, period: period}
+	w := listing{HoleList: l, window: window, period: period, doubtedTo: t.doubtedTo}
 	w.inner.From = min(Ceil(window.From, period), window.To)
 	w.inner.To = max(Floor(window.To, period), w.inner.From)
 	w.counted = w.inner
@@ -80,7 +82,7 @@ func (t *Timeline) List(l *HoleList, c *Census, period int64, life, window Span)
 // listing goes through a timeline's holes, and the stretches between them.
 type listing struct {
 	*HoleList
-	period int64
+	period, doubtedTo int64
 	// Inner is the window's whole slots, and counted those of them whose readings follow from their numbers.
 	window, inner, counted Span
 	at, drift              int64 // the end of the last hole, and the drift there
@@ -118,15 +120,18 @@ func (w *listing) leaf(b []byte) {
 // reach counts the readings between the last hole and the next.
 func (w *listing) reach(next *Hole) {
 	between := Span{w.at, next.From}
-	in := between.Intersect(w.inner)
-	if in.Empty() {
+	if between.Intersect(w.window).Empty() {
 		return
 	}
 	readings := next.Before * w.period
 	if w.at > next.Epoch {
 		readings -= w.at - w.drift
 	}
-	switch {
+	if readings != between.Length() || next.To == w.doubtedTo {
+		w.Pausing = append(w.Pausing, between.Intersect(w.window).Whole(w.period))
+	}
+	switch in := between.Intersect(w.inner); {
+	case in.Empty():
 	case readings == between.Length():
 		w.stored += in.Length()
 	case readings == 0 || in == between:

@@ -19,10 +19,13 @@ const steadyLength = 4 * model.Day
 // pace is how the machines of a site are declared, and how often they take a reading. Hold and step are in periods.
 type pace struct{ period, hold, step int64 }
 
+// One site is like an agent's, and one like a relay's. The third has no hold, a hold of days, slots that fit no hour, or rare readings.
+var thirdPaces = [4]pace{{10 * minute, 0, 1}, {10 * minute, 200, 1}, {16 * minute, 1, 1}, {5 * minute, 0, 2}}
+
 // steadyFederation declares sites whose machines are mostly alike, so that files have large groups of them. It returns
 // their facts, of which the hidden ones lie after their sources' ends.
-func (c *testCluster) steadyFederation(rng *rand.Rand) (facts, hidden []model.Fact) {
-	paces := []pace{{10 * minute, 1, 1}, {5 * minute, 5, 3}, pick(rng, pace{10 * minute, 0, 1}, pace{10 * minute, 200, 1}, pace{16 * minute, 1, 1})}
+func (c *testCluster) steadyFederation(rng *rand.Rand, third pace) (facts, hidden []model.Fact) {
+	paces := []pace{{10 * minute, 1, 1}, {5 * minute, 5, 3}, third}
 	rng.Shuffle(len(paces), func(i, j int) { paces[i], paces[j] = paces[j], paces[i] })
 	paceOf, unitOf := map[string]pace{}, map[string]float64{}
 	for k, site := range []string{"big", "a", "c"} {
@@ -177,7 +180,7 @@ func TestLevelsAreTheSameHoweverFactsAreCutIntoFiles(t *testing.T) {
 			var answers []*wire.Answer
 			for name, cut := range levelCuts {
 				c, rng := newCluster(t, 3), rand.New(rand.NewPCG(seed, 31))
-				facts, hidden := c.steadyFederation(rng)
+				facts, hidden := c.steadyFederation(rng, thirdPaces[seed%4])
 				for _, f := range hidden {
 					c.stores[c.latest().MachineByID(f.Source.Machine()).Shard].Apply([]model.Fact{f})
 				}
@@ -218,11 +221,11 @@ func (c *testCluster) steadyQuestions(rng *rand.Rand, facts []model.Fact) (reque
 
 func TestLevelsOfMoreHolesThanAreKeptAtATime(t *testing.T) {
 	const machines, days, period = 8, 12, 20 * second
-	for _, hold := range []int64{1, 2} {
+	for _, hold := range []int64{0, 1, 2} {
 		c := newCluster(t, 3)
 		for i := range machines {
 			name := fmt.Sprint("m", i)
-			c.declare(held(name, "ayr", period, hold, 0, 20))
+			c.declare(held(name, "ayr", period, hold, 0, float64(19+i%2*2)))
 			var facts []model.Fact
 			for seq := int64(1); seq <= days*model.Day/period+1; seq += 2 {
 				facts = append(facts, c.run(name, seq, seq, float64(seq*period/model.Day)))
@@ -238,7 +241,7 @@ func TestLevelsOfMoreHolesThanAreKeptAtATime(t *testing.T) {
 			for day, upper := range got.Upper {
 				want := [2]float64{float64(machines * day), machines * 20}
 				if readingsDecide {
-					want = [2]float64{want[0] * float64(hold-1), want[0]}
+					want = [2]float64{want[0] * float64(hold/2), want[0]}
 				}
 				if [2]float64{got.Observed[day], upper} != want {
 					t.Errorf("hold %d, %s of day %d: got %v up to %v, want %v", hold, then, day, got.Observed[day], upper, want)

@@ -22,15 +22,20 @@ type kind uint8
 const (
 	// A plain source's readings all count, and each stands for its own slot. So its holes alone tell what lies between them.
 	plain kind = iota
-	// Any other needs its chains as well.
+	// An unheld source would be plain, but has no hold. Its pauses then count as tails, and only its chains tell where they are.
+	unheld
+	// A held source needs all its chains and holes together.
 	held
-	unheld // without a hold
+	// An odd one has no hold, and retracted time. It is walked.
+	odd
 )
 
 func (s *Source) kindIn(span model.Span) kind {
 	switch {
-	case s.Hold == 0:
+	case s.Hold == 0 && s.AllStandIn(span):
 		return unheld
+	case s.Hold == 0:
+		return odd
 	case s.Hold == s.Period && s.PlainIn(span):
 		return plain
 	}
@@ -63,7 +68,7 @@ func (c *cohort) walked(share *Share) bool {
 	if len(c.picks) <= fewSources && (share.Step < manySlots*c.period || !share.Additive() && !share.reduced) {
 		return true
 	}
-	return !c.byDays(share) && !c.foldable(share)
+	return c.kind == odd || !c.byDays(share) && !c.foldable(share)
 }
 
 // addCohort adds a cohort that is not walked.
@@ -74,8 +79,8 @@ func (w *Worker) addCohort(ctx context.Context, shares []Share, c *cohort) (err 
 	for i := range w.sums {
 		w.sums[i].reset(&w.panes)
 	}
-	if c.kind == plain {
-		w.addPlainHoles(shares, c.picks)
+	if c.kind != held {
+		w.addPlainHoles(shares, c)
 	} else {
 		w.addHoles(shares, c.picks)
 	}

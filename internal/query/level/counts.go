@@ -77,11 +77,9 @@ func (c *counter) compare(offset int32) {
 	c.offset = offset
 }
 
-// early returns 1 if the reading that a lane has in the row of a place lies before that, and otherwise 0.
+// early returns 1 if the reading that a lane has in the row of a place lies before that, and otherwise 0. Its offset is not 0.
 func (c *counter) early(lane int, at place) (int64, error) {
-	if at.offset == 0 {
-		return 0, nil
-	} else if c.offset == 0 {
+	if c.offset == 0 {
 		c.compare(at.offset)
 	}
 	if uint32(at.offset-c.earliest[lane]-1) >= uint32(c.latest[lane]-c.earliest[lane]) {

@@ -3,6 +3,7 @@ package level
 import (
 	"cmp"
 	"slices"
+	"sort"
 
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/base/vector"
@@ -82,10 +83,12 @@ func (d *day) add() error {
 			return err
 		}
 	}
-	switch {
-	case d.kind != plain:
+	if d.kind == unheld {
+		d.addPauses()
+	}
+	if d.kind == held {
 		d.addBetween()
-	case d.curved:
+	} else if d.curved {
 		d.putHoles()
 	}
 	if !d.curved || d.Empty() {
@@ -235,12 +238,7 @@ func (d *day) addBetween() {
 		d.listHoles()
 	}
 	for _, p := range d.picks {
-		chains := d.chains[p.source-d.first]
-		for k := 1; k < len(chains); k++ {
-			if chains[k].From < chains[k-1].From {
-				slices.SortFunc(chains, func(a, b model.Chain) int { return cmp.Compare(a.From, b.From) })
-			}
-		}
+		chains := inOrder(d.chains[p.source-d.first])
 		if !d.Empty() {
 			d.addAround(p, chains, d.listed.others(p.source, model.Span{From: d.From - d.Sources[p.source].Reach(), To: d.To}))
 		}
@@ -248,22 +246,59 @@ func (d *day) addBetween() {
 	}
 }
 
+// inOrder sorts chains that have come from several places.
+func inOrder(chains []model.Chain) []model.Chain {
+	for k := 1; k < len(chains); k++ {
+		if chains[k].From < chains[k-1].From {
+			slices.SortFunc(chains, func(a, b model.Chain) int { return cmp.Compare(a.From, b.From) })
+		}
+	}
+	return chains
+}
+
+// addPauses adds those of unheld sources.
+func (d *day) addPauses() {
+	d.listHoles()
+	for _, p := range d.picks {
+		chains := inOrder(d.chains[p.source-d.first])
+		d.chains[p.source-d.first], d.stretches = chains[:0], d.stretches[:0]
+		if d.listed.next[p.source] >= d.To {
+			continue
+		}
+		s := &d.Sources[p.source]
+		for _, h := range d.listed.others(p.source, d.Span) {
+			if h.Count != pausing {
+				continue
+			}
+			took(ByPauses)
+			n := sort.Search(len(chains), func(k int) bool { return chains[k].From >= h.To })
+			d.stretches, chains = s.Rules.Between(d.stretches, &s.LevelSource, chains[:n], nil, h.Span().Intersect(d.Span)), chains[n:]
+		}
+		d.addStretches(p, d.curved && d.stored)
+	}
+}
+
 // addAround adds what lies outside some chains of a source.
 func (d *day) addAround(p pick, chains []model.Chain, holes []model.Hole) {
-	s, share := &d.Sources[p.source], &d.shares[p.share]
+	s := &d.Sources[p.source]
 	for k := range chains {
 		d.sums[p.share].chained.addTime(&d.panes, chains[k].Intersect(d.Span))
 	}
 	d.stretches = s.Rules.Between(d.stretches[:0], &s.LevelSource, chains, holes, d.Span)
-	if d.curved {
-		d.builders[p.share].addSource(s, d.stretches, d.stored)
+	d.addStretches(p, d.curved)
+}
+
+// addStretches adds the worker's, which are a source's, to the cells and perhaps to the curve.
+func (d *day) addStretches(p pick, toCurve bool) {
+	if toCurve {
+		d.builders[p.share].addSource(&d.Sources[p.source], d.stretches, d.stored)
 	}
 	for k := range d.stretches {
-		d.addStretch(share, p.source, &d.stretches[k])
+		d.addStretch(&d.shares[p.share], p.source, &d.stretches[k])
 	}
 }
 
-// putHoles adds the holes of plain sources to the curves.
+// putHoles adds the holes of plain or unheld sources to the curves. Where nothing is stored, that has their pauses too.
 func (d *day) putHoles() {
 	if !d.stored {
 		for _, p := range d.picks {
@@ -283,6 +318,9 @@ func (d *day) putHoles() {
 			continue
 		}
 		for _, h := range d.listed.others(p.source, d.Span) {
+			if h.Count == pausing {
+				continue
+			}
 			in, st := h.Span().Intersect(d.Span), model.Stretch{Doubtful: true, Certain: h.Full(d.period)}
 			slots := vector.Span{From: int32((in.From - d.From) / d.period), To: int32((in.To - d.From) / d.period)}
 			d.builders[p.share].slots(d.period).putHoles([]vector.Span{slots}, 1, &st, d.Sources[p.source].Limits)

@@ -48,15 +48,13 @@ func (w *Worker) classify(picks []pick, across model.Across) []pick {
 // binnedSlots is the fewest slots of a bucket with which most gaps lie in one pane.
 const binnedSlots = 24
 
-// addPlainHoles adds the holes of a cohort of plain sources to the sums, and begins each one's count.
-func (w *Worker) addPlainHoles(shares []Share, picks []pick) {
-	picks = w.classify(picks, shares[0].Across)
+// addPlainHoles adds the holes of a cohort that is plain or unheld to the sums, and begins each one's count.
+func (w *Worker) addPlainHoles(shares []Share, c *cohort) {
+	picks := w.classify(c.picks, shares[0].Across)
 	span, classes := shares[0].Span, w.classes
 	curved := !shares[0].Additive() && !shares[0].reduced
-	w.listed.begin(len(w.Sources), curved && span.Length() < mostListedDays*model.Day)
-	if w.listed.to > 0 {
-		w.listed.gaps.reset(w.panes.span(), w.panes.period)
-	}
+	w.listed.begin(len(w.Sources), (curved || c.kind == unheld) && span.Length() < mostListedDays*model.Day)
+	w.listed.gaps.reset(w.panes.span(), c.period, curved && w.listed.to > 0)
 	w.inGaps.empty()
 	w.inTails.empty()
 	if !curved && shares[0].Step >= binnedSlots*w.panes.period {
@@ -72,25 +70,36 @@ func (w *Worker) addPlainHoles(shares []Share, picks []pick) {
 			w.panes.cells.Slots = w.inGaps.slots
 		}
 		list := w.listed.addPlain(p.source, len(w.classes)-len(classes), s, &w.Counts[p.source], span)
-		w.inGaps.add(&w.panes, list.Full...)
-		for k := range list.Others {
-			switch h := &list.Others[k]; {
-			case h.IsTail():
-				w.inTails.addTime(&w.panes, h.Span())
-			case h.Full(s.Period):
-				w.inGaps.addTime(&w.panes, h.Span())
-			default:
-				w.addHoleNow(&shares[p.share], &s.LevelSource, *h, 1, true)
-			}
-		}
-		if c, sums := &classes[0], &w.sums[p.share]; c.end == i+1 {
-			limits := c.limits
+		w.addList(&shares[p.share], p.source, &list)
+		if classes[0].end == i+1 {
+			sums, limits := &w.sums[p.share], classes[0].limits
 			if !shares[0].Additive() {
 				limits = model.Limits{}
 			}
 			w.addHoled(sums, &sums.inGaps, w.inGaps.take(&w.panes), &fullGap, limits)
 			w.addHoled(sums, &sums.inTails, w.inTails.take(&w.panes), &otherHole, limits)
 			classes = classes[1:]
+		}
+	}
+	w.listed.all.Bins = nil
+}
+
+// addList adds the holes of one such source to those of its class.
+func (w *Worker) addList(share *Share, source int, list *model.HoleList) {
+	s := &w.Sources[source]
+	w.inGaps.add(&w.panes, list.Full...)
+	for k := range list.Others {
+		switch h := &list.Others[k]; {
+		case h.IsTail():
+			w.inTails.addTime(&w.panes, h.Span())
+		case h.Full(s.Period):
+			w.inGaps.addTime(&w.panes, h.Span())
+		case s.Hold == 0: // the gap counts as a tail
+			hidden, tail := h.Counts(s.Period, share.Span), model.Hole{From: h.From, To: h.To}.Counts(s.Period, share.Span)
+			w.Counts[source].Add(model.Counts{InGaps: -hidden.InGaps, AtLeast: -hidden.AtLeast, InTail: tail.InTail})
+			w.inTails.addTime(&w.panes, h.Span())
+		default:
+			w.addHoleNow(share, &s.LevelSource, *h, 1, true)
 		}
 	}
 }

@@ -42,18 +42,23 @@ func (l *listedHoles) add(i int, s *Source, span model.Span) []model.Hole {
 	return l.left[i]
 }
 
-// addPlain is add for a plain source of some class, which also gives its census. The list lasts until the next call.
+// pausing is the Count of what is no hole, but a stretch between two in which an unheld source may pause.
+const pausing = -1
+
+// addPlain is add for a plain or unheld source of some class, which also gives its census. The list lasts until the next call.
 func (l *listedHoles) addPlain(i, class int, s *Source, c *model.Census, span model.Span) model.HoleList {
 	first := l.makeRoom()
 	s.Timeline.List(&l.all, c, s.Period, s.Life, span)
 	own := model.HoleList{Full: l.all.Full, Others: l.all.Others[first:]}
 	l.seen += int64(len(own.Full))
-	if l.to > 0 {
-		if overnight := l.gaps.add(class, own.Full); len(overnight) > 0 {
-			first = len(l.all.Others)
-			l.all.Others = append(append(l.all.Others, own.Others...), overnight...)
-			slices.SortFunc(l.all.Others[first:], func(a, b model.Hole) int { return cmp.Compare(a.From, b.From) })
-		}
+	more := l.gaps.add(class, own.Full)
+	for k := 0; k < len(l.all.Pausing) && s.Hold == 0; k++ {
+		more = append(more, model.Hole{From: l.all.Pausing[k].From, To: l.all.Pausing[k].To, Count: pausing})
+	}
+	if len(more) > 0 {
+		first = len(l.all.Others)
+		l.all.Others = append(append(l.all.Others, own.Others...), more...)
+		slices.SortFunc(l.all.Others[first:], func(a, b model.Hole) int { return cmp.Compare(a.From, b.From) })
 	}
 	l.keep(i, first)
 	return own
@@ -62,9 +67,9 @@ func (l *listedHoles) addPlain(i, class int, s *Source, c *model.Census, span mo
 // makeRoom returns where the next source's other holes will begin.
 func (l *listedHoles) makeRoom() int {
 	if l.to == 0 || l.to == model.Forever && l.seen > mostListed {
-		l.all.Others, l.to = l.all.Others[:0], 0
+		l.all.Others, l.gaps.days, l.to = l.all.Others[:0], l.gaps.days[:0], 0
 	}
-	l.all.Full = l.all.Full[:0]
+	l.all.Full, l.all.Pausing = l.all.Full[:0], l.all.Pausing[:0]
 	return len(l.all.Others)
 }
 
@@ -103,17 +108,20 @@ func (d *day) listHoles() {
 	seen, picks, class := l.seen, d.picks, 0
 	days := min(all.Length()/model.Day/(seen/mostListed+1), mostListedDays)
 	window := model.Span{From: d.From, To: min(d.To+days*model.Day, all.To)}
+	if !d.stored {
+		window = d.Span
+	}
 	l.all.Reset()
 	l.to = window.To
-	if d.kind == plain {
+	if d.kind != held {
 		picks = d.classified
-		l.gaps.reset(window, d.period)
+		l.gaps.reset(window, d.period, d.curved && d.stored)
 	}
 	for i, p := range picks {
 		if i%tile.Lanes == 0 {
 			d.prefetch(picks[i:min(i+tile.Lanes, len(picks))], window)
 		}
-		if d.kind != plain {
+		if d.kind == held {
 			l.add(p.source, &d.Sources[p.source], window)
 			continue
 		}
@@ -137,10 +145,11 @@ type dayGaps struct {
 	ends []int32       // of those of each class before the last
 }
 
-func (g *gapsByDay) reset(span model.Span, period int64) {
+// reset prepares for the gaps of a span. Unless they are wanted, it takes none.
+func (g *gapsByDay) reset(span model.Span, period int64, wanted bool) {
 	span = span.Whole(model.Day)
 	g.period, g.daySlots, g.origin, g.class = period, model.Day/period, span.From/period, 0
-	g.days = buffers.Sized(g.days, int(span.Length()/model.Day))
+	g.days = buffers.Sized(g.days, int(span.Length()/model.Day)*index(wanted))
 	for i := range g.days {
 		d := &g.days[i]
 		if cap(d.gaps) > mostListed/16 { // or each day would keep the most memory that it ever needed
@@ -152,8 +161,11 @@ func (g *gapsByDay) reset(span model.Span, period int64) {
 
 // add adds some gaps. It returns those that pass a midnight, until the next call.
 func (g *gapsByDay) add(class int, gaps []model.Span) []model.Hole {
-	g.endClasses(class)
 	g.overnight = g.overnight[:0]
+	if len(g.days) == 0 {
+		return g.overnight
+	}
+	g.endClasses(class)
 	days, daySlots, perDay := g.days, g.daySlots, 1/float64(g.daySlots)
 	for _, gap := range gaps {
 		day := int64((float64(gap.From-g.origin) + 0.5) * perDay)

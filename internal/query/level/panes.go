@@ -172,7 +172,7 @@ type paneSums struct {
 	stored []int64
 	// inGaps and inTails have the slots in full gaps and in tails, for the pane before each cut. addTo adds those up too.
 	inGaps, inTails []int64
-	// chained has the slots of chains, unless the sources are plain. Standing is room for adding those up.
+	// chained has the slots of chains, if the sources are held. Standing is room for adding those up.
 	chained  slotCounts
 	standing []int64
 }
@@ -234,7 +234,7 @@ func (p *panes) addTo(row *model.LevelRow, s *paneSums, k kind) {
 		inTails, tailTime := p.within(b, s.inTails)
 		touched := standing[b.last+1] - standing[b.first]
 		if k == unheld { // all their slots have been counted as a tail's
-			inTails -= touched
+			inTails = -touched - inGaps
 		}
 		c.Stored, c.Seen = c.Stored+s.stored[b.to]-s.stored[b.from], c.Seen || touched > 0
 		c.Missing, c.InTail, c.Holed = c.Missing+inGaps+inTails, c.InTail+inTails, c.Holed+gapTime+tailTime
@@ -250,7 +250,7 @@ func (p *panes) addTo(row *model.LevelRow, s *paneSums, k kind) {
 // standing returns the slots of chains before each cut. For a count, which is a sum of ones, it also adds them to the levels.
 func (p *panes) standing(row *model.LevelRow, s *paneSums, k kind) []int64 {
 	s.standing = zeroed(s.standing, len(p.cuts))
-	for cut := 0; cut < len(p.cuts) && k == plain; cut++ {
+	for cut := 0; cut < len(p.cuts) && k != held; cut++ {
 		s.standing[cut] = s.stored[p.timeOf[cut]]
 	}
 	for pane, n := range s.chained.take(p) {

@@ -14,7 +14,8 @@ const (
 	ByLanes                    // the areas of some of its lanes
 	ByLanesOfSlots             // their level in each slot
 	ByRuns                     // the head, and loose groups
-	ByChains                   // what lies between the chains of sources that are not plain
+	ByChains                   // what lies between the chains of held sources
+	ByPauses                   // of unheld sources
 	ByWalkedDays               // a source's day that nothing stored may stand for
 	ByListingAgain             // holes that are too many to keep
 	ByFolds                    // a figure for each source and pane
