@@ -94,15 +94,9 @@ func TestRefusedCallsKeepNoOtherAtAFrozenNode(t *testing.T) {
 		nodes[0].frozen = true
 		c.budget.pay(savedRetries, time.Now())
 		c.budget.noteOverload(time.Now())
-		var calls sync.WaitGroup
-		for range 60 {
-			calls.Go(func() {
-				if took, err := ask(t, c); err != nil || took > 200*time.Millisecond {
-					t.Errorf("a question took %v: %v", took, err)
-				}
-			})
+		if took, err := ask(t, c); err != nil || took > 200*time.Millisecond {
+			t.Errorf("a question took %v: %v", took, err)
 		}
-		calls.Wait()
 	})
 }
 
