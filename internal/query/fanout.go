@@ -52,8 +52,6 @@ type call struct {
 	costs map[int]time.Duration
 	// reporting is that of writing the answer's reports. It counts towards the rank of every share.
 	reporting time.Duration
-	// cachedByAll tells that every replica, and not only the home, may keep what it reads in its file cache.
-	cachedByAll bool
 	// body returns the request for some of the shards.
 	body func(shards []int) message
 	// intake is for replies whose size cannot be foreseen.
@@ -176,7 +174,7 @@ func (c *call) ask(ctx context.Context, cluster *placement.Cluster, shards []int
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	router := c.service.router
-	chosen, left, shunned := router.assign(cluster, shards, c.costs, c.cachedByAll, tried)
+	chosen, left, shunned := router.assign(cluster, shards, c.costs, c.plan.cachedByAll, tried)
 	if all.failed = left; len(tried) == 0 && len(chosen) > 0 {
 		for _, trial := range c.startTrials(cluster, shunned, chosen) {
 			defer func(began time.Time) { trial.Compare(time.Since(began)) }(time.Now())

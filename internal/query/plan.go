@@ -98,6 +98,8 @@ type plan struct {
 	sources  int
 	// undeclared has the groups in which machines may match that are not declared.
 	undeclared []wire.Group
+	// cachedByAll tells that the range lies in the last sharedDays.
+	cachedByAll bool
 	// final tells replicas to answer even if they know a newer inventory.
 	final bool
 	// used tells that a pass has been made on it, which would have sent back a stale plan.
@@ -107,6 +109,9 @@ type plan struct {
 	// again plans the selection on the present inventory.
 	again func() (*plan, error)
 }
+
+// sharedDays is how many days' files every replica of a shard may keep in its file cache, and not only its home.
+const sharedDays = 3
 
 // mostBehind is how many revisions a plan may be old when a pass over the replicas begins. They keep several times as many.
 const mostBehind = 64
@@ -247,6 +252,7 @@ func (e *Service) plan(
 			return nil, err
 		}
 		p := &plan{snapshot: snapshot, selected: snapshot.Select(s.Metric, narrowed)}
+		p.cachedByAll = s.From >= e.Now().UnixMilli()-sharedDays*model.Day
 		for _, selected := range p.selected {
 			p.sources += len(selected.Sources)
 		}

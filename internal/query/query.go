@@ -13,7 +13,6 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/query/scan"
 	"github.com/lacuna-archive/lacuna/internal/query/sched"
 	"github.com/lacuna-archive/lacuna/internal/query/subanswer"
-	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
@@ -153,7 +152,6 @@ func (e *Service) run(
 		return nil, err
 	}
 	call := e.newCall(p, r.Asker, methodScan)
-	call.cachedByAll = e.cachedByAll(q, s.selected)
 	var whole time.Duration
 	for _, selected := range s.selected {
 		cost := q.SliceCost(selected)
@@ -239,16 +237,6 @@ func (e *Service) run(
 		answer.Lent, answer.Start = got.lent, func(work func()) { e.scheduler.Go(turn, work) }
 	}
 	return answer, err
-}
-
-// sharedDays is how many days' files every replica may keep in its file cache. That is a thirtieth of a usual archive,
-// and the totals of all days are a twentieth.
-const sharedDays = 3
-
-func (e *Service) cachedByAll(q *scan.Question, selected []catalog.Selected) bool {
-	readsTiles := func(s catalog.Selected) bool { return !s.Whole || !q.InOneGroup(s) }
-	return q.From >= e.Now().UnixMilli()-sharedDays*model.Day ||
-		q.Level && q.Across == model.AcrossSum && !slices.ContainsFunc(selected, readsTiles)
 }
 
 func internalError(err error) error {

@@ -26,10 +26,9 @@ const (
 	gatheredCost = 6 * time.Millisecond
 	// coverBonus speaks for a node once for each of a question's shards that it holds, if any replica will do.
 	coverBonus = 300 * time.Microsecond
-	// Each node's file cache has room only for the shards to which it is home. So a question that costs more
-	// than tinyQuestion waits for a home homeBonus times the shard's cost, and at least homePatience. If it is not small,
-	// it travels homeReach further to it than to the nearest replica.
-	tinyQuestion            = 200 * time.Microsecond
+	// Each node's file cache has room only for the shards to which it is home. So a question waits for a home
+	// homeBonus times the shard's cost, and at least homePatience. If it is not small, it travels homeReach further to it
+	// than to the nearest replica.
 	homeBonus               = 8
 	homePatience, homeReach = 50 * time.Millisecond, 40 * time.Millisecond
 	// smallQuestion is the cost up to which the number of nodes matters more than an even spread.
@@ -154,7 +153,7 @@ func (r *router) assign(
 	v := r.survey(costs, tried)
 	whole := v.whole
 	var homes map[int]string
-	if whole <= tinyQuestion || cachedByAll && whole <= smallQuestion {
+	if cachedByAll && whole <= smallQuestion {
 		v.favourWideHolders(cluster, shards)
 	} else {
 		homes = v.homes(cluster, shards, costs)
