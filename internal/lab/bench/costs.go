@@ -114,6 +114,8 @@ type startCosts struct {
 	mix, small float64
 	// restarted and cold are that of the first questions, with the file cache and without, over that of later ones.
 	restarted, cold float64
+	// byClass is that of a later question of each other class.
+	byClass map[Class]float64
 }
 
 // settling is how many sets of questions lie between the first and a later one.
@@ -135,8 +137,14 @@ func (k *costing) afterStarts(ctx context.Context, n int) (startCosts, error) {
 	firstB := k.ask(ctx, b)
 	k.ask(ctx, k.draw(settling*n))
 	laterA := k.ask(ctx, a)
+	byClass := map[Class]float64{}
+	for _, c := range classes {
+		if c.share > 0 && c.class != Light {
+			byClass[c.class] = k.ask(ctx, k.drawOf(1+2*n*c.share/100, func() Class { return c.class })).cpu
+		}
+	}
 	return startCosts{
-		mix: (laterA.cpu + laterB.cpu) / 2, small: small.cpu,
+		mix: (laterA.cpu + laterB.cpu) / 2, small: small.cpu, byClass: byClass,
 		restarted: firstB.cpu / laterB.cpu, cold: firstA.cpu / laterA.cpu,
 	}, ctx.Err()
 }

@@ -141,6 +141,11 @@ func (f *Full) measureCosts(ctx context.Context, out io.Writer, a *archive, mix 
 	_, scale := f.scales()
 	f.add(mix, figure{key: "cpu", about: "processor time of a question of the mix, ms", value: costs.mix, bar: cpuBars[mix].times(scale)})
 	f.add(mix, figure{key: "small_cpu", about: "a small question's", value: costs.small, bar: smallBar.times(scale)})
+	for _, c := range classes {
+		if cpu, asked := costs.byClass[c.class]; asked {
+			f.add(mix, figure{key: string(c.class) + "_cpu", about: "that of " + c.about, value: cpu})
+		}
+	}
 	f.add(mix, figure{key: "restarted", about: "the first questions against later ones, with the file cache", value: costs.restarted, bar: restartedBar})
 	f.add(mix, figure{key: "cold", about: "the same without", value: costs.cold, bar: coldBar})
 	return f.card.report(out, fmt.Sprintf("the %s mix after two starts", mix), record)
