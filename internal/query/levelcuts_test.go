@@ -135,6 +135,9 @@ func steadyRequest(rng *rand.Rand) Request {
 	}
 	if rng.IntN(2) == 0 {
 		r.By, r.Then = pick(rng, nil, []string{"site"}), pick(rng, r.Then, "avg")
+	} else if rng.IntN(4) == 0 {
+		r.By, r.Then = []string{"machine"}, pick(rng, "p95", "p80", "p50", "p5")
+		r.Step, r.Window = pick(rng, 0, wire.Day, 17*wire.Hour+7), 0
 	}
 	return r
 }
@@ -212,9 +215,19 @@ func (c *testCluster) steadyQuestions(rng *rand.Rand, facts []model.Fact) (reque
 		c.facts[f.Source] = append(c.facts[f.Source], f)
 	}
 	defer clear(c.facts)
-	for tw := c.twin(); len(requests) < 40; {
-		r := steadyRequest(rng)
-		requests, answers = append(requests, r), append(answers, tw.answer(r))
+	for _, step := range []wire.Duration{wire.Day, wire.Hour, 7 * wire.Hour / 3} {
+		for _, then := range []string{"avg", "max"} {
+			r := levelHours(steadyLength/model.Hour, then)
+			r.Step, r.By = step, []string{"site"}
+			requests = append(requests, r)
+		}
+	}
+	for range 40 {
+		requests = append(requests, steadyRequest(rng))
+	}
+	tw := c.twin()
+	for _, r := range requests {
+		answers = append(answers, tw.answer(r))
 	}
 	return requests, answers
 }

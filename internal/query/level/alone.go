@@ -195,30 +195,46 @@ func (l *loner) finish() {
 	l.begin()
 }
 
-// reducePeaks sets the figures of a lone source that is plain, once its sums are in the cells.
-func (w *Worker) reducePeaks(s *Source, share *Share, sums *paneSums) {
-	p, by, l := &w.panes, peakCombiner(share.Then), &w.alone[0]
-	l.source, l.share = s, share
-	for i := range p.buckets {
-		b, peak := &p.buckets[i], by.Neutral()
-		for pane := b.first; pane <= b.last; pane++ {
-			peak = by.Join(peak, sums.peaks[pane])
-		}
-		_, stored := p.within(b, sums.standing)
-		_, full := p.within(b, sums.inGaps)
-		holed := share.Cells[i].Holed
-		off := share.Bucket(i).Intersect(model.Span{From: s.Life.From, To: model.Forever}).Length() - stored - holed
-		l.reducer.Reset(share.Then)
-		for _, part := range [...]struct {
-			*model.Stretch
-			length int64
-		}{{&storedSlots, stored}, {&fullGap, full}, {&otherHole, holed - full}, {nil, off}} {
-			if part.length > 0 {
-				l.takeLevel(part.Stretch, peak, part.length)
+// reduceFolded sets the figures of plain sources that are alone, once their sums are in the cells.
+func (w *Worker) reduceFolded(ctx context.Context, shares []Share, c *cohort) error {
+	for _, p := range c.picks {
+		w.alone[p.share].reset(&w.Sources[p.source], &shares[p.share])
+	}
+	for i := range w.panes.buckets {
+		if shares[0].sifts() {
+			b := shares[0].Bucket(i)
+			if err := w.sift(ctx, c, model.Span{From: model.Ceil(b.From, c.period), To: model.Floor(b.To, c.period)}); err != nil {
+				return err
 			}
 		}
-		share.Cells[i].Figures = l.reducer.Figures()
+		for _, p := range c.picks {
+			w.alone[p.share].takePanes(&w.panes, &w.sums[p.share])
+		}
 	}
+	return nil
+}
+
+// takePanes finishes a bucket. If the share sifts, the readings of its whole slots have been taken already.
+func (l *loner) takePanes(p *panes, sums *paneSums) {
+	b, bucket := &p.buckets[l.bucket], l.share.Bucket(l.bucket)
+	take := func(st *model.Stretch, value float64, length int64) {
+		if length > 0 {
+			l.takeLevel(st, value, length)
+		}
+	}
+	for pane := b.first; pane <= b.last; pane++ {
+		outside := b.head*int64(index(pane == b.first)) + b.tail*int64(index(pane == b.last))
+		if outside > 0 || !l.share.sifts() {
+			take(&storedSlots, sums.peaks[pane], (sums.standing[pane+1]-sums.standing[pane])*(p.period-outside))
+		}
+	}
+	_, stored := p.within(b, sums.standing)
+	_, full := p.within(b, sums.inGaps)
+	holed := l.share.Cells[l.bucket].Holed
+	take(&fullGap, 0, full)
+	take(&otherHole, 0, holed-full)
+	take(nil, 0, bucket.Intersect(model.Span{From: l.source.Life.From, To: model.Forever}).Length()-stored-holed)
+	l.finish()
 }
 
 // The kinds of stretch of a source whose readings stand for their own slots.

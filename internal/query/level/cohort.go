@@ -60,7 +60,8 @@ func Daily(period int64) bool { return model.Day%period == 0 && model.Day/period
 
 // foldable tells whether a cohort's cells follow from a figure for each source and pane.
 func (c *cohort) foldable(share *Share) bool {
-	return c.kind == plain && (share.Additive() || share.reduced && (share.Then == model.ThenMin || share.Then == model.ThenMax))
+	sifted := share.Then.Percent() > 0 && share.Width >= siftedLength && Daily(c.period)
+	return c.kind == plain && (share.Additive() || share.reduced && (sifted || share.Then == model.ThenMin || share.Then == model.ThenMax))
 }
 
 // walked tells whether a cohort must be read reading by reading, or is quicker so.
@@ -99,9 +100,8 @@ func (w *Worker) addCohort(ctx context.Context, shares []Share, c *cohort) (err 
 	for i := range shares {
 		w.panes.addTo(&shares[i].LevelRow, &w.sums[i], c.kind)
 	}
-	for i := 0; i < len(c.picks) && share.reduced; i++ {
-		p := c.picks[i]
-		w.reducePeaks(&w.Sources[p.source], &shares[p.share], &w.sums[p.share])
+	if share.reduced {
+		return w.reduceFolded(ctx, shares, c)
 	}
 	return nil
 }

@@ -15,6 +15,7 @@ type levels struct {
 	slots     []float64
 	// So many slots were left out, and count as the bound. Sign is 1 if they lay at or below it, and else -1.
 	dropped     int64
+	bounded     bool
 	bound, sign float64
 	limit       int // of the slots, before more are left out
 	budget      *Budget
@@ -87,7 +88,7 @@ func (l *levels) add(values []float64, period int64) {
 			return
 		}
 	}
-	if l.dropped == 0 {
+	if !l.bounded {
 		l.slots = append(l.slots, values...)
 	} else {
 		l.sift(l.slots, values)
@@ -109,8 +110,38 @@ func (l *levels) prune() {
 	if l.limit = max(4*needed, leastPruned); len(l.slots) < l.limit {
 		return
 	}
+	l.moveBound(needed, 2*needed)
+	l.sift(l.slots[:0], l.slots)
+}
+
+// addHint notes a level that some slots all reach, before any is added.
+func (l *levels) addHint(level float64) {
+	if len(l.slots) < cap(l.slots) || l.grow(2*len(l.slots)+1) {
+		l.slots = append(l.slots, level)
+	}
+}
+
+// takeHints sets a first bound, if enough slots reach one. Each hint stands for so many.
+func (l *levels) takeHints(slots, period int64) {
+	if needed := int((neededSlots(l.p, l.length, period) + slots - 1) / slots); needed <= len(l.slots) {
+		l.moveBound(needed, needed)
+	}
+	l.slots, l.period = l.slots[:0], period
+}
+
+// drops leaves some slots out if their furthest level is not beyond the bound, and tells whether it has.
+func (l *levels) drops(furthest float64, slots int64) bool {
+	if slots > 0 && (!l.bounded || furthest*l.sign > l.bound*l.sign) {
+		return false
+	}
+	l.dropped += slots
+	return true
+}
+
+// moveBound sets it to a level that has at least some of the slots at or beyond it, and if it can at most some more.
+func (l *levels) moveBound(needed, most int) {
 	low, high := vector.Extremes(l.slots)
-	for pass, beyond := 0, len(l.slots); low < high && beyond > 2*needed; pass++ {
+	for pass, beyond := 0, len(l.slots); low < high && beyond > most; pass++ {
 		count, below, above := vector.Split(l.slots, between(low, high, pass))
 		switch higher := len(l.slots) - count; {
 		case l.sign > 0 && higher >= needed:
@@ -123,10 +154,10 @@ func (l *levels) prune() {
 			low = above
 		}
 	}
-	if l.bound = low; l.sign < 0 {
+	l.bound, l.bounded = low, true
+	if l.sign < 0 {
 		l.bound = high
 	}
-	l.sift(l.slots[:0], l.slots)
 }
 
 // percentile returns the percentile of the slots and some other levels, or NaN if there are none. Open levels

@@ -19,6 +19,7 @@ const (
 	ByWalkedDays               // a source's day that nothing stored may stand for
 	ByListingAgain             // holes that are too many to keep
 	ByFolds                    // a figure for each source and pane
+	BySifting                  // a percentile of a lone source, from few of its readings
 	ByPages                    // the level in each slot, from files of an older format
 	ByWalk                     // reading by reading
 	Ways

@@ -48,6 +48,7 @@ type Worker struct {
 	inGaps, inTails slotCounts // of a class
 	fetcher         model.Prefetcher[vector.Memory]
 
+	sifted    []pick
 	stretches []model.Stretch
 	even      evener
 	series    tile.Series

@@ -67,6 +67,8 @@ func (q *Question) holesCost(like *catalog.Stream) time.Duration {
 func (q *Question) levelCost(like *catalog.Stream) time.Duration {
 	cost := q.holesCost(like) + q.days()*laneDayCost
 	switch {
+	case q.ByMachine() && q.Then.Percent() > 0 && q.Width >= model.Day && like.Hold == like.Period: // most readings are ruled out
+		cost += q.slots(like) * readingCost / 2
 	case q.walks(like):
 		cost += q.slots(like) * readingCost
 	case q.ByMachine() || q.LevelReduction().Additive():
