@@ -121,6 +121,12 @@ type startCosts struct {
 // settling is how many sets of questions lie between the first and a later one.
 const settling = 3
 
+// settle asks those sets, and lets the work of a start end, so that it counts against the first questions alone.
+func (k *costing) settle(ctx context.Context, n int) error {
+	k.ask(ctx, k.draw(settling*n))
+	return waitQuiet(ctx, time.Minute, k.PIDs())
+}
+
 // afterStarts measures a cluster that has just started with empty file caches, and restarts it once.
 //
 // A few wide questions are most of any set's cost, so two sets do not compare. Each of two sets therefore comes first in
@@ -128,14 +134,18 @@ const settling = 3
 func (k *costing) afterStarts(ctx context.Context, n int) (startCosts, error) {
 	a, b := k.draw(n), k.draw(n)
 	firstA := k.ask(ctx, a)
-	k.ask(ctx, k.draw(settling*n))
+	if err := k.settle(ctx, n); err != nil {
+		return startCosts{}, err
+	}
 	laterB := k.ask(ctx, b)
 	small := k.ask(ctx, k.drawOf(4*n, func() Class { return Light }))
 	if _, err := k.Restart(ctx, k.Nodes...); err != nil {
 		return startCosts{}, err
 	}
 	firstB := k.ask(ctx, b)
-	k.ask(ctx, k.draw(settling*n))
+	if err := k.settle(ctx, n); err != nil {
+		return startCosts{}, err
+	}
 	laterA := k.ask(ctx, a)
 	byClass := map[Class]float64{}
 	for _, c := range classes {
