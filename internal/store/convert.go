@@ -25,11 +25,16 @@ type conversion struct {
 }
 
 // oldParts returns those that are yet to be converted.
-func (s *Shard) oldParts() []*part {
+func (s *Shard) oldParts() (old []*part) {
 	format := s.format()
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return slices.DeleteFunc(slices.Clone(s.parts), func(p *part) bool { return p.format >= format })
+	for _, p := range s.parts {
+		if p.format < format {
+			old = append(old, p)
+		}
+	}
+	return old
 }
 
 // OldBytes returns the size of the files that are yet to be converted.

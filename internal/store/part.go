@@ -45,7 +45,8 @@ type part struct {
 	// directoryBytes is about how much of it is read to index it.
 	directoryBytes int64
 	refs           atomic.Int32
-	seen           int64 // when Compact first saw it
+	seen           int64         // when Compact first saw it
+	waits          atomic.Uint32 // counts the reads that went to the disk
 	// whole says that this process has merged it from all of a finished day.
 	whole bool
 	// unconvertible says that its conversion came out wrong, and is not to be tried again.
@@ -55,6 +56,7 @@ type part struct {
 type partFile interface {
 	io.ReaderAt
 	io.Closer
+	ReadCached(b []byte, offset int64) (filled, waits bool)
 	Expect(offset, size int64)
 }
 
@@ -140,6 +142,13 @@ func (p *part) Read(buf []byte, offset, size int64) ([]byte, error) {
 
 // ReadAt implements [io.ReaderAt]. Its errors tell damage from a failed read.
 func (p *part) ReadAt(b []byte, offset int64) (int, error) {
+	filled, waits := p.file.ReadCached(b, offset)
+	if filled {
+		return len(b), nil
+	}
+	if waits {
+		p.waits.Add(1)
+	}
 	n, err := p.file.ReadAt(b, offset)
 	if n < len(b) {
 		return n, readError(p.path, err)

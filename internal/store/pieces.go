@@ -69,12 +69,45 @@ func (r *Reader) Use(p *Piece, read func(*dayfile.Group) error) error {
 		r.opened = p.Entry
 		r.group.Open(p.part.groups, p.Entry)
 	}
+	waits := p.part.waits.Load()
 	if err := read(&r.group); err != nil {
 		r.opened = nil
 		return r.shard.note(p.part.damage(err))
 	}
+	if p.part.waits.Load() != waits {
+		r.expectAlike(p.part.day)
+	}
 	r.unfinished--
 	return nil
+}
+
+// daysAhead is how many days a scan asks of the disk at once.
+const daysAhead = 16
+
+// expectAlike follows a use that has waited for the disk. If that of the day beside it did too, it asks for the same
+// of the next days in that direction. A disk serves many small reads together in little more than the time of one.
+func (r *Reader) expectAlike(day int64) {
+	b := &r.batch
+	step := day - b.waitedFor
+	b.waitedFor = day
+	if step*step != 1 || b.expected.From <= day*model.Day && day*model.Day < b.expected.To {
+		return
+	}
+	near, far := day+step, day+daysAhead*step
+	b.expected = model.Span{From: min(near, far) * model.Day, To: (max(near, far) + 1) * model.Day}
+	from, to := overlapping(r.parts, b.expected)
+	var pieces []Piece
+	for _, p := range r.parts[from:to] {
+		if p.groups == nil {
+			continue
+		}
+		pieces, _ = r.batch.appendPieces(pieces[:0], p) // the scan reports it
+		for k := range pieces {
+			if pieces[k].Entry.Kind == r.opened.Kind {
+				r.group.Alike(pieces[k].Entry, p.file.Expect)
+			}
+		}
+	}
 }
 
 // batch finds some of a reader's sources in groups. Most days have the same members, which it matches only once.
@@ -82,9 +115,12 @@ type batch struct {
 	from, to int
 	ids      []model.SourceID
 	headDays daySet
-	matches  map[lanesOf]match
-	columns  []int16 // of all the matches
-	pieces   []Piece
+	// waitedFor is the last day whose use has waited for the disk, and expected the days that were last asked of it.
+	waitedFor int64
+	expected  model.Span
+	matches   map[lanesOf]match
+	columns   []int16 // of all the matches
+	pieces    []Piece
 }
 
 type lanesOf struct {

@@ -117,3 +117,5 @@ type memoryFile struct{ *bytes.Reader }
 
 func (memoryFile) Close() error      { return nil }
 func (memoryFile) Expect(_, _ int64) {}
+
+func (memoryFile) ReadCached([]byte, int64) (filled, waits bool) { return false, false }
