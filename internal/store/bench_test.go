@@ -5,7 +5,9 @@ import (
 	"testing"
 
 	"github.com/lacuna-archive/lacuna/internal/base/facttest"
+	"github.com/lacuna-archive/lacuna/internal/base/vfs/memfs"
 	"github.com/lacuna-archive/lacuna/internal/lab/sim"
+	"github.com/lacuna-archive/lacuna/internal/store"
 	"github.com/lacuna-archive/lacuna/internal/store/tile"
 	"github.com/lacuna-archive/lacuna/model"
 )
@@ -138,4 +140,34 @@ func BenchmarkOpen(b *testing.B) {
 		r.open()
 	}
 	perUnit(b, len(sources)*90, "ns/source-day")
+}
+
+// BenchmarkPieces finds the groups of one slice after another, in each of 90 days.
+func BenchmarkPieces(b *testing.B) {
+	const slice, machines, days = 130, 1040, 90
+	s, err := store.Open(memfs.New(), "shard", store.Options{
+		Format: func() int { return 3 },
+		Cohorts: func(ids []model.SourceID, dst []uint64) {
+			for i, id := range ids {
+				dst[i] = uint64(id.Machine() / slice)
+			}
+		},
+	})
+	must(b, err)
+	for i := range int64(machines * days) {
+		s.Apply([]model.Fact{hours(uint32(i%machines), i/machines, 0, hourly)})
+	}
+	must(b, s.Flush())
+	ids := s.Sources()
+	for b.Loop() {
+		for some := range slices.Chunk(ids, slice) {
+			reader, err := s.Read(some, model.Always)
+			for day := int64(0); day < days && err == nil; day++ {
+				_, _, _, err = reader.Pieces(0, slice, origin+day*model.Day)
+			}
+			must(b, err)
+			reader.Close()
+		}
+	}
+	perUnit(b, machines/slice*days, "ns/slice-day")
 }

@@ -349,3 +349,39 @@ func TestAConversionWaitsForRoom(t *testing.T) {
 		}
 	}
 }
+
+// cold is a disk of which nothing is ever in the file cache.
+type cold struct{ vfs.FS }
+
+type coldFile struct{ vfs.File }
+
+func (c cold) Open(name string) (vfs.File, error) {
+	f, err := c.FS.Open(name)
+	return coldFile{f}, err
+}
+
+func (coldFile) ReadCached([]byte, int64) (filled, waits bool) { return false, true }
+
+func TestOnlyAScanThatKeepsWaitingAsksForItsNextDaysTogether(t *testing.T) {
+	const scanned = 40
+	fs := memfs.New()
+	r := openOn(t, fs)
+	for day := range int64(scanned + 5) {
+		r.fill(day, 0, hourly)
+	}
+	// A cold scan waits for its first two days, and then for one in 17.
+	for under, want := range map[vfs.FS]int{fs: 0, cold{fs}: scanned - 4} {
+		disk, edges := expecting{under, new(sync.Map)}, []int64{origin, origin + scanned*model.Day}
+		reader, err := openOn(t, disk).Read(r.Sources(), model.Span{From: edges[0], To: edges[1]})
+		must(t, err)
+		must(t, reader.Fold(new(tile.Table), 0, 14, edges, tile.Sum))
+		reader.Close()
+		expected := 0
+		for _, bytes := range disk.bytes.Range {
+			expected += int(min(*bytes.(*int64), 1))
+		}
+		if expected != want {
+			t.Errorf("%d days were asked for ahead, want %d", expected, want)
+		}
+	}
+}

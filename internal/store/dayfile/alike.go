@@ -1,19 +1,15 @@
 package dayfile
 
-// Alike visits about those bytes of another group that have been read of this one: its head, and one stretch of its body.
+// Alike visits about those bytes of another group that have been read of this one.
 func (g *Group) Alike(other *Entry, visit func(offset, size int64)) {
 	if g.hasHead {
 		visit(other.head.at, other.head.size)
 	}
 	body := g.entry.body
-	from, to := body.size, int64(0)
+	scaled := func(bytes int64) int64 { return int64(float64(bytes) * float64(other.body.size) / float64(body.size)) }
 	for _, p := range g.pieces {
-		if at := p.at - body.at; 0 <= at && at < body.size {
-			from, to = min(from, at), max(to, at+int64(len(p.bytes)))
+		if body.at <= p.at && p.at < body.end() {
+			visit(other.body.at+scaled(p.at-body.at), scaled(int64(len(p.bytes))))
 		}
-	}
-	if from < to {
-		scale := float64(other.body.size) / float64(body.size)
-		visit(other.body.at+int64(float64(from)*scale), int64(float64(to-from)*scale))
 	}
 }
