@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"hash/maphash"
 	"net"
 	"net/http"
 
@@ -25,6 +26,9 @@ func asker(r *http.Request) string {
 func (s *server) asking(serve endpoint, w *responseWriter, r *http.Request) error {
 	ctx, ticket := s.Queries.Begin(r.Context(), asker(r))
 	defer ticket.Done()
+	if r.ContentLength == 0 { // so the address is the whole question
+		ticket.Question = maphash.Comparable(hostSeed, [2]string{asker(r), r.RequestURI})
+	}
 	w.replying = ticket.Done
 	if value := r.Header.Get(wire.TimeoutHeader); value != "" {
 		timeout, err := wire.ParseTimeout(value)

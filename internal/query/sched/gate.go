@@ -19,6 +19,8 @@ const (
 	lapseAfter, mostLapsed = time.Second, 8
 	// reviewEvery is how often both are looked for, while any request waits.
 	reviewEvery = 50 * time.Millisecond
+	// mostRemembered bounds the refused questions that a gate knows again.
+	mostRemembered = 1 << 17
 )
 
 // gate lets a few requests of one class work at a time. The others wait before anything is spent on them.
@@ -34,6 +36,7 @@ type gate struct {
 	lapsed         int
 	all            party
 	askers, users  parties
+	turnedAway     map[uint64]bool // questions, since the queue was last empty
 	admitted       fading
 	letIn, refused int
 	reviews        int // counts from 1
@@ -48,6 +51,9 @@ type claim struct {
 	since   time.Time
 	verdict chan error
 	lapsed  bool
+	// again says that its question has been refused here.
+	question uint64
+	again    bool
 }
 
 // party is a user, an asker or everybody, while any of its requests is at a gate.
@@ -76,17 +82,18 @@ func (ps parties) leave(p *party) {
 }
 
 func newGate(slots, mostWaiting int, idle func() bool) *gate {
-	return &gate{slots: slots, mostWaiting: mostWaiting, idle: idle, reviews: 1, askers: parties{}, users: parties{}}
+	return &gate{slots: slots, mostWaiting: mostWaiting, idle: idle, reviews: 1, turnedAway: map[uint64]bool{}, askers: parties{}, users: parties{}}
 }
 
 // enter waits for a slot.
-func (g *gate) enter(ctx context.Context, user string) (*claim, error) {
+func (g *gate) enter(ctx context.Context, user string, question uint64) (*claim, error) {
 	if ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
-	c := &claim{gate: g, verdict: make(chan error, 1)}
+	c := &claim{gate: g, question: question, verdict: make(chan error, 1)}
 	g.mu.Lock()
 	c.asker, c.user, c.since = g.askers.join(asker.Of(user)), g.users.join(user), time.Now()
+	c.again = g.turnedAway[question]
 	if g.room().fits(c) {
 		g.admit(c)
 	} else {
@@ -156,6 +163,10 @@ func (g *gate) enqueue(c *claim) {
 
 func (g *gate) refuse(c *claim) {
 	g.refused++
+	if len(g.turnedAway) >= mostRemembered {
+		clear(g.turnedAway)
+	}
+	g.turnedAway[c.question] = c.question != 0
 	c.verdict <- ErrBusy
 }
 
@@ -198,7 +209,8 @@ func remove(claims *[]*claim, c *claim) bool {
 }
 
 // fill gives out the free slots. The asker who has fewest goes first, and of its users the one who has fewest. Among equals
-// that is the oldest request, but in a flood the newest, which can still be answered promptly.
+// that is the oldest request, but in a flood the newest, which can still be answered promptly. Questions that were refused
+// before then go last, or their new tries would keep others out long after the load has fallen.
 func (g *gate) fill() {
 	for {
 		var next *claim
@@ -218,7 +230,7 @@ func (g *gate) fill() {
 
 func (c *claim) passes(older *claim) bool {
 	more := cmp.Or(c.asker.working-older.asker.working, c.user.working-older.user.working)
-	return more < 0 || more == 0 && older.flooder() != nil
+	return more < 0 || more == 0 && older.flooder() != nil && (older.again || !c.again)
 }
 
 func (g *gate) review() {
@@ -243,5 +255,7 @@ func (g *gate) review() {
 	g.reviewing = len(g.waiting) > 0
 	if g.reviewing {
 		time.AfterFunc(reviewEvery, g.review)
+	} else {
+		clear(g.turnedAway)
 	}
 }

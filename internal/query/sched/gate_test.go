@@ -17,7 +17,7 @@ import (
 type load struct {
 	user              func(i int) string
 	from, every, cost time.Duration
-	count             int
+	count, retries    int
 
 	mu                sync.Mutex
 	answered, refused []time.Duration // the waits, in the order in which they ended
@@ -37,7 +37,9 @@ func offer(t *testing.T, loads ...*load) {
 			for i := range l.count {
 				asking.Go(func() {
 					time.Sleep(l.from + time.Duration(i)*l.every)
-					l.ask(t, s, l.user(i))
+					for try := 0; !l.ask(t, s, i) && try < l.retries; {
+						try++
+					}
 				})
 			}
 		}
@@ -54,10 +56,12 @@ func expectEmpty(t *testing.T, s *Scheduler) {
 	}
 }
 
-func (l *load) ask(t *testing.T, s *Scheduler, user string) {
+func (l *load) ask(t *testing.T, s *Scheduler, i int) (answered bool) {
 	const task = 10 * time.Millisecond
+	user := l.user(i)
 	ctx, ticket := s.Begin(t.Context(), user)
 	defer ticket.Done()
+	ticket.Question = uint64(l.from) + uint64(i) + 1
 	began, waits := time.Now(), &l.answered
 	err := errors.Join(Admit(ctx, 0), Admit(ctx, l.cost))
 	if errors.Is(err, ErrBusy) {
@@ -68,6 +72,7 @@ func (l *load) ask(t *testing.T, s *Scheduler, user string) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	*waits = append(*waits, time.Since(began))
+	return err == nil
 }
 
 const usual = 20 * time.Millisecond
@@ -100,6 +105,14 @@ func TestACostlyQuestionThatIsLetInDuringAnOverloadHasHalfTheCore(t *testing.T) 
 	offer(t, costly, &load{user: manyUsers, cost: usual, from: time.Millisecond, every: usual / 5, count: 2500})
 	if len(costly.answered) != 1 || costly.answered[0] > 2*time.Second+moment {
 		t.Errorf("it took %v", costly.answered)
+	}
+}
+
+func TestNewTriesOfAPastOverloadKeepNoNewQuestionOut(t *testing.T) {
+	after := &load{user: by("a"), cost: usual, from: 4 * time.Second, every: 2 * usual, count: 100}
+	offer(t, after, &load{user: by("a"), cost: usual, every: usual / 5, count: 1000, retries: 10})
+	if len(after.refused) > 0 {
+		t.Errorf("%d were refused", len(after.refused))
 	}
 }
 
@@ -174,7 +187,7 @@ func TestAWaitEndsWithItsRequestAndAFullQueueRefusesTheGreediest(t *testing.T) {
 				want = ErrBusy
 			}
 			asking.Go(func() {
-				if _, err := g.enter(ctx, user); !errors.Is(err, want) {
+				if _, err := g.enter(ctx, user, 0); !errors.Is(err, want) {
 					t.Errorf("%s got %v", user, err)
 				}
 			})

@@ -37,8 +37,10 @@ type pool struct {
 
 // queue holds one asker's jobs, the most urgent first.
 type queue struct {
-	asker       string
-	background  bool
+	asker      string
+	background bool
+	// fresh counts each user's jobs that are no later parts of a request.
+	fresh       map[string]int
 	oldestsTurn bool
 	served      time.Duration
 	jobs        []*job
@@ -47,12 +49,12 @@ type queue struct {
 type job struct {
 	Job
 	queue *queue
-	// It counts as having come at ranked, and lets later jobs pass until it is due.
-	came, ranked, due time.Time
-	next, running     int
-	err               error
-	done              chan struct{}
-	rescuer           *time.Timer
+	// It lets later jobs pass until it is due.
+	came, due     time.Time
+	next, running int
+	err           error
+	done          chan struct{}
+	rescuer       *time.Timer
 }
 
 // newPool starts the workers. Each calls prepare first.
@@ -118,24 +120,23 @@ func (p *pool) add(j *job) error {
 	if j.queue = p.queueOf(&j.Job); j.queue == nil {
 		// Idle time earns no credit. Level with the least served is not enough for that: in a stream of
 		// newcomers that is always another newcomer, and whoever has had one task would never get a second.
-		j.queue = &queue{asker: asker.Of(j.Client), background: j.Background, served: p.fair}
+		j.queue = &queue{asker: asker.Of(j.Client), background: j.Background, served: p.fair, fresh: map[string]int{}}
 		if least := p.leastServed(); least != nil && !least.background {
 			j.queue.served = max(p.fair, least.served)
 		}
 		p.queues = append(p.queues, j.queue)
 	}
 	now := time.Now()
-	// A user goes back by as long as it has lately had all cores.
-	used := time.Duration(p.users[j.Client].at(now)) / time.Duration(p.owner.cores)
-	j.ranked = j.came.Add(used)
-	j.due = j.ranked.Add(p.passedFor(j.Rank))
+	j.due = j.came.Add(p.passedFor(j.Rank))
 	at, _ := slices.BinarySearchFunc(j.queue.jobs, j, func(a, b *job) int { return a.due.Compare(b.due) })
 	// The slots of many nodes may all be spent on a few replicas.
 	if j.Since.IsZero() && at > burst && now.Sub(j.queue.jobs[burst].came) > lately {
 		return ErrBusy
 	}
 	j.queue.jobs = slices.Insert(j.queue.jobs, at, j)
-	if !j.Since.IsZero() {
+	if j.Since.IsZero() {
+		j.queue.fresh[j.Client]++
+	} else {
 		p.rescue(j)
 	}
 	if !j.Background && p.idle() {
@@ -156,8 +157,8 @@ const moment = 250 * time.Millisecond
 func (q *queue) next() *job {
 	q.oldestsTurn = !q.oldestsTurn
 	if q.oldestsTurn {
-		oldest := slices.MinFunc(q.jobs, func(a, b *job) int { return a.ranked.Compare(b.ranked) })
-		if time.Since(oldest.ranked) > moment {
+		oldest := slices.MinFunc(q.jobs, func(a, b *job) int { return a.came.Compare(b.came) })
+		if time.Since(oldest.came) > moment {
 			return oldest
 		}
 	}
@@ -239,6 +240,12 @@ func (p *pool) dequeue(j *job) {
 		j.rescuer.Stop()
 	}
 	q := j.queue
+	if j.Since.IsZero() {
+		q.fresh[j.Client]--
+	}
+	if q.fresh[j.Client] == 0 {
+		delete(q.fresh, j.Client)
+	}
 	if q.jobs = slices.DeleteFunc(q.jobs, func(o *job) bool { return o == j }); len(q.jobs) == 0 {
 		p.queues = slices.DeleteFunc(p.queues, func(o *queue) bool { return o == q })
 		if !slices.ContainsFunc(p.queues, func(o *queue) bool { return !o.background }) {
@@ -257,7 +264,7 @@ func (p *pool) serve() {
 		}
 		p.turns++
 		p.busy++
-		p.step(p.leastServed().next())
+		p.step(p.modestFirst(p.leastServed().next()))
 		p.busy--
 	}
 }

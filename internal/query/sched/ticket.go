@@ -10,6 +10,9 @@ import (
 
 // Ticket is one request's claim to a slot on the node that it was put to. It is safe for concurrent use.
 type Ticket struct {
+	// Question, if set before the ticket is used, is the same for each try of one question.
+	Question uint64
+
 	scheduler *Scheduler
 	user      string
 	wide      atomic.Bool
@@ -50,7 +53,7 @@ func Admit(ctx context.Context, rank time.Duration) error {
 	}
 	t.slot.leave()
 	var err error
-	t.slot, err = needed.enter(ctx, t.user)
+	t.slot, err = needed.enter(ctx, t.user, t.Question)
 	t.refused = errors.Is(err, ErrBusy)
 	return err
 }

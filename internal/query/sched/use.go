@@ -55,6 +55,17 @@ func (p *pool) charge(j *Job, took time.Duration) {
 	}
 }
 
+// modestFirst returns the job whose turn it is, unless a user of the same asker has far fewer jobs waiting, and has lately had less.
+func (p *pool) modestFirst(next *job) *job {
+	q, now := next.queue, time.Now()
+	for _, j := range q.jobs {
+		if j.Client != next.Client && q.fresh[next.Client] > 2*q.fresh[j.Client]+1 && p.users[j.Client].at(now) < p.users[next.Client].at(now) {
+			next = j
+		}
+	}
+	return next
+}
+
 // greedy tells whether a user has lately had over greedyShare of the cores, and whether all users of its asker have.
 func (p *pool) greedy(user string) (alone, all bool) {
 	now, much := time.Now(), greedyShare*float64(p.owner.cores)*float64(lately)
