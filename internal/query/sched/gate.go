@@ -113,14 +113,11 @@ func (g *gate) enter(ctx context.Context, user string, question uint64) (*claim,
 	return c, nil
 }
 
-// room is how many slots are open to anyone, and how many are taken: in all, and by the asker and the user who have most.
-type room struct{ slots, open, taken, byAsker, byUser int }
+// room is how the slots are taken: in all, and by the asker and the user who have most.
+type room struct{ slots, taken, byAsker, byUser int }
 
 func (g *gate) room() room {
-	r := room{slots: g.slots, open: g.slots, taken: len(g.working)}
-	if len(g.waiting) > g.slots && !g.idle() {
-		r.open /= 2 // the others are for requests that wait for messages, and would now only make each take longer
-	}
+	r := room{slots: g.slots, taken: len(g.working)}
 	for _, c := range g.working {
 		r.byAsker, r.byUser = max(r.byAsker, c.asker.working), max(r.byUser, c.user.working)
 	}
@@ -130,14 +127,14 @@ func (g *gate) room() room {
 // fits finds as many slots again beside a user who has half of them, and half as many more beside such an asker. So nobody
 // waits for the end of another's long questions, and no number of users takes what is kept for other askers.
 func (r room) fits(c *claim) bool {
-	beside := func(most int, own *party) bool { return 2*most >= max(r.open, 4) && most > 2*own.working }
+	beside := func(most int, own *party) bool { return 2*most >= r.slots && most > 2*own.working }
 	switch {
 	case beside(r.byAsker, c.asker):
 		return r.taken < 2*r.slots+r.slots/2
 	case beside(r.byUser, c.user):
 		return r.taken < 2*r.slots
 	}
-	return r.taken < r.open
+	return r.taken < r.slots
 }
 
 func (g *gate) admit(c *claim) {
