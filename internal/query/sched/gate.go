@@ -26,7 +26,7 @@ const (
 // gate lets a few requests of one class work at a time. The others wait before anything is spent on them.
 // journal/admission.md has the reasons.
 type gate struct {
-	slots, mostWaiting, early int
+	slots, mostWaiting int
 	// idle tells that no task waits for the workers of this class.
 	idle func() bool
 
@@ -244,11 +244,9 @@ func (g *gate) review() {
 		g.vacate(g.working[0])
 	}
 	g.findFloods(now)
-	early := g.early
 	g.waiting = slices.DeleteFunc(g.waiting, func(c *claim) bool {
-		late := c.flooder() != nil && (now.Sub(c.since) >= patience || early > 0 && now.Sub(c.since) >= reviewEvery)
+		late := c.flooder() != nil && now.Sub(c.since) >= patience
 		if late {
-			early--
 			g.refuse(c)
 		}
 		return late

@@ -80,7 +80,6 @@ func New(cores int) *Scheduler {
 	s := &Scheduler{Logger: slog.Default(), cores: cores}
 	s.light, s.heavy = newPool(s, func() {}), newPool(s, priority.Lower)
 	s.small = newGate(smallSlots*cores, waitingEachCore*cores, s.light.idle)
-	s.small.early = 200 * cores
 	s.wide = newGate(wideSlots*max(cores, 2), waitingEachCore*cores, s.heavy.idle)
 	return s
 }
