@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 	"sync/atomic"
+	"weak"
 
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
 )
@@ -26,6 +27,8 @@ type File struct {
 type section struct {
 	bodies, heads, contents extent
 	entries                 atomic.Pointer[[]Entry]
+	// shared has all the heads, from when a scan has read them until the next collection of garbage.
+	shared atomic.Pointer[weak.Pointer[piece]]
 }
 
 // Open reads the index of the part of the day that begins at some time.

@@ -2,6 +2,7 @@ package dayfile
 
 import (
 	"fmt"
+	"weak"
 
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
@@ -93,12 +94,40 @@ func (g *Group) failure(err error) error {
 
 func (g *Group) malformed() error { return g.failure(codec.ErrMalformed) }
 
+// SharedHead is Head for scans. The tasks of a wide question each want one head of the same files, and a read costs far more
+// than its bytes. So the first reads all of the metric's, and the others use those if they are still there.
+func (g *Group) SharedHead() (*Head, error) {
+	s := g.file.section(g.entry.Metric)
+	if g.hasHead || s.heads.size > headsTogether {
+		return g.Head()
+	}
+	var heads *piece
+	if shared := s.shared.Load(); shared != nil {
+		heads = shared.Value()
+	}
+	if heads == nil {
+		heads = &piece{s.heads.at, make([]byte, s.heads.size, s.heads.size+vector.Overrun)}
+		if g.file.readAt(heads.bytes, heads.at) != nil {
+			return g.Head() // which may not need the bytes that failed
+		}
+		s.shared.Store(new(weak.Make(heads)))
+	}
+	h, err := g.takeHead(unsealed(heads.get(g.entry.head)))
+	if err != nil {
+		s.shared.Store(nil)
+	}
+	return h, err
+}
+
 // Head returns the group's head, which lasts until the next Open.
 func (g *Group) Head() (*Head, error) {
 	if g.hasHead {
 		return &g.head, nil
 	}
-	b, err := g.readHead()
+	return g.takeHead(g.readHead())
+}
+
+func (g *Group) takeHead(b []byte, err error) (*Head, error) {
 	if err == nil && g.entry.Kind == Loose {
 		err = g.parseLoose(b)
 	} else if err == nil {

@@ -93,7 +93,7 @@ var figureOf = [...]dayfile.Figure{Sum: dayfile.Sums, Min: dayfile.Least, Max: d
 
 // open turns to a group of rows or columns.
 func (s *groupSheet) open(g *dayfile.Group) error {
-	h, err := g.Head()
+	h, err := g.SharedHead()
 	if err != nil {
 		return err
 	}
