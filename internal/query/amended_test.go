@@ -108,7 +108,7 @@ func (c *testCluster) amend(rng *rand.Rand, length, periods int64) {
 	}
 }
 
-// The same questions are asked after each amendment, so that totals and summaries have to notice it.
+// The same questions are asked after each amendment.
 func TestAnswersAboutAmendedSourcesMatchTheSlowTwin(t *testing.T) {
 	const length = model.Day
 	for seed := range *levelSeeds / 2 {

@@ -1,5 +1,6 @@
 // Package vector has loops over slices of numbers, in AVX2 where the processor has it. Each kernel
 // takes whole blocks, and the portable loop beside it takes the rest, or all on other processors.
+// The hottest loops over rows also have kernels in AVX-512.
 // The results are the same bit for bit. No input may be NaN.
 package vector
 

@@ -124,8 +124,12 @@ func (w *chainWork) eachOverhang(visit func(share int, slots stretch, value floa
 	})
 }
 
-// widestRow is the most slots in a row for which an area takes an edge at each.
-const widestRow = 64
+const (
+	// widestRow is the most slots in a row for which an area takes an edge at each.
+	widestRow = 64
+	// mostAreas bounds the memory for those edges, over all shares.
+	mostAreas = 1 << 19
+)
 
 // AddChainAreas adds to before[share] what [dayfile.Group.AreasBefore] would give if the group had only the lanes of that
 // share. A lane's share may be -1, for none.
@@ -138,7 +142,7 @@ func AddChainAreas(g *dayfile.Group, shares []int16, slots []int, before [][]exa
 	switch {
 	case len(w.present) == 0 || len(slots) == 0 || slots[len(slots)-1] == 0:
 		return nil
-	case w.rowSlots > widestRow:
+	case w.rowSlots > widestRow || (w.rowSlots-1)*len(slots)*len(w.present) > mostAreas:
 		return addLinkAreas(g, shares, slots, before)
 	}
 	if err := w.addSteadyAreas(slots, before); err != nil || len(w.unsteady) == 0 {
