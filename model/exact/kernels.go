@@ -84,3 +84,20 @@ func TotalUsual(figures []float64) (_ Sum, ok bool) {
 	over, under := bits.Mul64(low, fives[MaxPlaces]<<MaxPlaces)
 	return total.plus(Sum{low: under, middle: over}), shifts < 64
 }
+
+// These are for [Fixed].
+const (
+	FixedBits = 56
+	MostShift = unitShift - FixedBits
+)
+
+// Fixed returns (high + low / 2^FixedBits) / 2^shift, for a shift from 0 to MostShift.
+func Fixed(high, low int64, shift int) Sum {
+	return inFives(high).shiftedUp(FixedBits).plus(inFives(low)).shiftedUp(MostShift - shift)
+}
+
+// inFives returns n / 2^unitShift.
+func inFives(n int64) Sum {
+	middle, low := bits.Mul64(uint64(n), fives[MaxPlaces])
+	return Sum{low: low, middle: middle - fives[MaxPlaces]&uint64(n>>63), high: uint64(n >> 63)}
+}

@@ -1,7 +1,5 @@
 package exact
 
-import "math/bits"
-
 // parts is a whole number and a fraction: in units of the last decimal place, of 2^-partBits, and of the square of that.
 // Each is a whole number, so vectors of floats add them without rounding. A quarter of all unrounded floats happen to be
 // short decimals, so the kernel works out both kinds of fraction for each reading, and keeps the one that counts.
@@ -24,10 +22,6 @@ var mostPowers = func() (table [len(mostPlaces)]float64) {
 }()
 
 func (p *parts) sum() Sum {
-	inFives := func(n int64) Sum {
-		middle, low := bits.Mul64(uint64(n), fives[MaxPlaces])
-		return Sum{low: low, middle: middle - fives[MaxPlaces]&uint64(n>>63), high: uint64(n >> 63)}
-	}
 	decimal := Decimal(int64(p.whole), 0).plus(Decimal(int64(p.decimals), MaxPlaces))
 	return decimal.plus(inFives(int64(p.high)).shiftedUp(partBits)).plus(inFives(int64(p.low)))
 }

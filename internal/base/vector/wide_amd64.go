@@ -4,7 +4,7 @@ import "golang.org/x/sys/cpu"
 
 // hasWide tells whether the loops over the rows of tiles may use AVX-512, which spreads a row's changes in one
 // instruction. journal/in-place.md has what that gains.
-var hasWide = cpu.X86.HasAVX512BW && cpu.X86.HasAVX512VBMI2 && cpu.X86.HasAVX512VPOPCNTDQ
+var hasWide = cpu.X86.HasAVX512BW && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512VBMI2 && cpu.X86.HasAVX512VPOPCNTDQ
 
 // wideHeightsKernel sets so many rows of a tile whose patches are laid out, beginning with first. Known is the row before
 // that or, if it goes back, the tile's last.
@@ -17,3 +17,8 @@ func wideSumRowsKernel(t, rest *Tally, rows *Row, n int, lanes uint64)
 
 //go:noescape
 func widePickRowsKernel(t *Tally, rows *Row, n int, lanes uint64, least bool)
+
+// meansKernel cuts each figure into the whole part of it times coarse, and of what that leaves times fine.
+//
+//go:noescape
+func meansKernel(m *Means, coarse, fine float64)

@@ -28,9 +28,11 @@ type bucketLanes struct {
 	// are no such numbers.
 	least, greatest [tile.Lanes]float64
 	odd             uint64
+	unlimited       [2]uint64 // the lanes whose least, and whose greatest, is infinite
 	// seen has room for some lanes side by side. All counts the missing readings too.
 	seen   struct{ observed, stored, lower, upper, all [tile.Lanes]float64 }
 	digest vector.Digest
+	means  vector.Means
 
 	// holed has the regular lanes that have a reading missing.
 	holed uint64
@@ -62,6 +64,7 @@ type blank struct {
 // begin prepares for the buckets of some sources, which are at most so wide.
 func (b *bucketLanes) begin(table *tile.Buckets, sources []source, over model.Over, period, width int64) {
 	b.table, b.sources, b.over, b.period, b.made, b.odd = table, sources, over, period, 0, 0
+	b.unlimited = [2]uint64{}
 	if b.inFloats, b.places = true, 0; over.Sums() {
 		b.places = table.Sums.Places()
 		b.inFloats = table.Sums.Plain() && float64(width+2)*math.Ldexp(exact.Power(b.places), -b.places) < 1<<53
@@ -76,7 +79,13 @@ func (b *bucketLanes) begin(table *tile.Buckets, sources []source, over model.Ov
 		return units
 	}
 	for lane := range sources {
-		switch l := sources[lane].limits; {
+		l := sources[lane].limits
+		for side, limit := range [...]float64{-l.Min, l.Max} {
+			if limit > math.MaxFloat64 {
+				b.unlimited[side] |= 1 << lane
+			}
+		}
+		switch {
 		case over == model.OverCount:
 			b.least[lane], b.greatest[lane] = 1, 1
 		case over.Sums():
@@ -130,6 +139,9 @@ const fewLanes = 2
 func (b *bucketLanes) addTo(c *model.Cell, r model.Reduction, lanes uint64) {
 	holed, seen := b.holed&lanes, vector.NotZero(b.counts)&lanes
 	left := holed | seen
+	if some := seen &^ (holed & b.odd); b.inFloats && b.over == model.OverAvg && !r.Across.Picks() && b.addMeans(c, r.Across, some) {
+		seen, left = seen&^some, left&^some
+	}
 	if complete := seen &^ holed; b.inFloats && complete != 0 {
 		b.addComplete(c, r.Across, complete)
 		left &^= complete
@@ -141,7 +153,7 @@ func (b *bucketLanes) addTo(c *model.Cell, r model.Reduction, lanes uint64) {
 		b.addSeen(c, r.Across, some)
 		left &^= some
 	}
-	if some := holed &^ (seen | b.before | b.after); bits.OnesCount64(some) > fewLanes {
+	if some := left &^ (seen | b.before | b.after); bits.OnesCount64(some) > fewLanes {
 		r.Across.Join(c, b.blankCell(r, some))
 		left &^= some
 	}
@@ -165,6 +177,36 @@ func (b *bucketLanes) addEach(c *model.Cell, r model.Reduction, lanes uint64) {
 
 func (b *bucketLanes) atLeast(lane int) int64 {
 	return max(b.missing(lane)-bit(b.emptyFirst, lane)-bit(b.emptyLast, lane), 0)
+}
+
+// addMeans is addComplete and addSeen at once, for means that are added up. It tells whether it has added them.
+func (b *bucketLanes) addMeans(c *model.Cell, across model.Across, lanes uint64) bool {
+	m, holed := &b.means, lanes&b.holed
+	complete := int32(bits.OnesCount64(lanes &^ holed))
+	if complete < 2 { // an only mean is looked at more closely
+		return false
+	}
+	m.Sums, m.Counts, m.Least, m.Greatest, m.Power, m.Slots = b.values, b.counts, &b.least, &b.greatest, b.power, b.touch
+	m.Complete, m.Holed, m.Before, m.After = lanes&^holed, holed, b.before, b.after
+	m.Bounded[0], m.Bounded[1] = holed&^b.unlimited[0], holed&^b.unlimited[1]
+	if !m.Take() {
+		return false
+	}
+	figure := m.Total(vector.CompleteMeans)
+	across.AddMeans(c, &figure, complete, model.Means{Rounded: m.Rounded, Negative: model.SizeOf(m.Negative)})
+	across.AddComplete(c, figure, int64(m.Stored), complete)
+	if holed == 0 {
+		return true
+	}
+	lower, upper := m.Total(vector.LowerMeans), m.Total(vector.UpperMeans)
+	if m.Bounded[0] != holed {
+		lower = exact.Binary(math.Inf(-1))
+	}
+	if m.Bounded[1] != holed {
+		upper = exact.Binary(math.Inf(1))
+	}
+	across.AddSeen(c, 0, int64(m.Missing), m.Total(vector.HoledMeans), lower, upper, int32(bits.OnesCount64(holed)))
+	return true
 }
 
 // addComplete is addEach in floats, for lanes that have readings and none missing.

@@ -16,13 +16,13 @@ import (
 func TestLanesAddUpAsSourcesDo(t *testing.T) {
 	const period = 10
 	rng := rand.New(rand.NewPCG(1, 2))
-	for range 2000 {
+	var b bucketLanes
+	for range 20_000 {
 		r := model.Reduction{Over: facttest.Overs[rng.IntN(len(facttest.Overs))],
 			Across: facttest.Acrosses[rng.IntN(len(facttest.Acrosses))]}
 		sources := make([]source, tile.Lanes)
 		from := tile.CutSlot{Slot: 5, Offset: rng.Int32N(2)}
 		to := tile.CutSlot{Slot: 6 + rng.Int64N(5), Offset: rng.Int32N(2)}
-		var b bucketLanes
 		var table tile.Buckets
 		table.Reset(tile.Lanes, 1, stats[r.Over])
 		kind := exacttest.Kinds[rng.IntN(len(exacttest.Kinds))]
