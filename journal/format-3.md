@@ -110,10 +110,8 @@ Tag 1 is for month files, and 2 for the horizons of single streams. The version 
 
 ## When a stored figure may serve
 
-Only `view` decides this, for each source and day. A source is **walked**, reading by reading as today, if in that day or within its hold before it:
-
-- it has retracted, doubted or waiting time, or facts outside its life; or
-- a group that has it has a bridge longer than its hold, or has loose readings of it.
+Only `view` decides this, for each source and day. A source's day is **walked**, reading by reading, if it has retracted or doubted time, facts outside its life, or a group whose bridge is longer than its hold.
+The head and loose groups are added run by run, and so cost no other reading its place in the totals.
 
 | figure | serves if | otherwise |
 |---|---|---|
@@ -209,25 +207,7 @@ func (r *Reader) HeadRuns(i int, span model.Span) []model.Fact
 func (r *Reader) Use(p *Piece, read func(*dayfile.Group) error) error
 ```
 
-```go
-package view
-
-// Cover says where the levels of a batch come from in one day. Every reading is in exactly one place.
-type Cover struct {
-	Settled, Totalled []Whole  // groups that one share wants whole
-	Cut               []Cut    // other groups, with the share of each lane, or -1
-	Head, Walked      tile.Set // columns with runs in the head; columns that no stored figure may serve
-}
-
-// Cover applies the table above. Shares has each column's group in the answer.
-func (r *Reader) Cover(c *Cover, i, j int, midnight int64, shares []int16, levels []model.LevelSource) error
-
-// Between gives what lies outside the chains of each column that is not walked. It leaves out what settled groups have.
-func (r *Reader) Between(c *Cover, window model.Span, visit func(column int, stretches []model.Stretch)) error
-```
-
-`Whole` and `Cut` wrap a piece, with the methods of its group that a level needs, so `query` still imports nothing of `store` itself. `Between` looks back for a source's last chain as far as its hold reaches, over several days if need be.
-A source with facts in an older format is walked in that day, or goes through `AddPanes` as it does today when totals are absent.
+For levels, `view.Cover` applies the table above to a batch, one day at a time. [Levels from the files](levels-from-files.md) tells what was built, and why it has no settled figures.
 
 ## Conversion and upgrade
 

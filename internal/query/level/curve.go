@@ -6,6 +6,7 @@
 //   - day.go: the levels of chains add up, however facts are cut into files. groups.go takes them from a file's totals,
 //     or else from its lanes, and counts.go counts their readings. What lies between chains follows from the holes.
 //   - fold.go: where a reading stands for its own slot alone, the store gives a figure for each source and pane.
+//     For a percentile, sift.go adds the few readings that can matter.
 //   - walk.go and sweep.go: anything else is read reading by reading.
 //
 // If the question is additive, the share's cells are all there is to it. Otherwise the sources must meet

@@ -1,6 +1,7 @@
 package scan
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 	"sync"
@@ -88,6 +89,9 @@ func (s *scan) divide(idleCores int) (total time.Duration) {
 	}
 	for shard, lists := range byShard {
 		s.addTasks(shard, lists, taskSize(scanned, scanning/time.Duration(scanned), idleCores))
+	}
+	if s.Level && !s.LevelReduction().Additive() && !s.ByMachine() { // a group holds its curves until its last task has ended
+		slices.SortStableFunc(s.tasks, func(a, b task) int { return cmp.Compare(a.groups[0].member.ID, b.groups[0].member.ID) })
 	}
 	return total + scanning + time.Duration(len(s.groups))*s.GroupCost()
 }
