@@ -33,7 +33,8 @@ go test ./internal/query -run - -bench Mix -benchtime 1x -args -mix over -machin
 | format 2 without a cache | 6.0 | 47 | 1,251 | 1,364 | 142 | 3,508 | 221 |
 
 **That misses the 33 ms that the headline needs, and does not beat the prototype.** The files were in tmpfs, whose small pages cost about 8% in look-ups, and the prototype's were on a disk.
-Three real nodes with 10,000 machines and 90 days took 12.8 and 13.2 ms. That size still has 300 sites, so it costs far more than a quarter.
+Three real nodes with 10,000 machines and 90 days took 13.8 and 17.6 ms before heads were shared, then 12.8 and 13.2. A last run gave 22.3, though its classes add up to 12.7; the cause was not found.
+That size still has 300 sites, so it costs far more than a quarter.
 
 On format 2 the level mix took 379 ms. With 24 cores that is about 90 `over` or 55 level questions a second during an upgrade. Huffman codes are a third of it.
 
