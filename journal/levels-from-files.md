@@ -73,7 +73,7 @@ That is twice what the headline allows at this width, if it is scaled by the mac
 
 A day with one edge needs only an hour of its presence and totals. Smaller records would spare most of those bytes, at the price of more checksums.
 
-Beside the last release with warm caches, for a week of 1,024 machines:
+The last release, with warm caches, answers about all 90 days four times as fast. Beside it, for a week of 1,024 machines:
 
 | data | slower | quicker |
 |---|---|---|
@@ -88,7 +88,7 @@ Beside the last release with warm caches, for a week of 1,024 machines:
 - I blamed that on stores that later loads must wait for. Splitting the loop in two changed nothing: 2.4 ns against 2.8.
 - Halving the loop's instructions gained little too. Waits for memory seem to matter more, but this host has no counters to show it.
 - Asking for huge pages for the heap gave 8.3 and 8.8 ms, against 9.0 and 8.5. The kernel refused to collapse them at once, so that proves little.
-- Real nodes first took 15 to 17 ms. Every day still had its late part, since the quiet time before a merge began anew at each start.
+- Real nodes first took 15 to 17 ms. Every day still had its late part, since the quiet time before a merge began anew at each start. I blamed that, but with one part a day they still took 14.7.
 
 ## How it is checked
 
