@@ -1,0 +1,53 @@
+package peer
+
+import (
+	"bytes"
+	"crypto/rand"
+	"io"
+	"net"
+	"slices"
+	"testing"
+)
+
+func TestWritesToAFullSocketDoNotWaitAndKeepTheirOrder(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	near, err := net.Dial("tcp", listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer near.Close()
+	far, err := listener.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer far.Close()
+
+	sent, s := make([]byte, 48<<20), &spillConn{Conn: near}
+	rand.Read(sent)
+	write := func(b []byte) {
+		for piece := range slices.Chunk(b, 30_001) {
+			if n, err := s.Write(piece); n != len(piece) || err != nil {
+				t.Fatalf("wrote %d bytes: %v", n, err)
+			}
+		}
+	}
+	s.begin()
+	write(sent[:len(sent)/2])
+	if !s.pending() {
+		t.Fatal("nothing is left to drain, although nothing was read")
+	}
+	drained := make(chan error, 1)
+	go func() { drained <- s.drain() }()
+	write(sent[len(sent)/2:])
+	got := make([]byte, len(sent))
+	if _, err := io.ReadFull(far, got); err != nil || !bytes.Equal(got, sent) {
+		t.Errorf("other bytes arrived: %v", err)
+	}
+	if err := <-drained; err != nil || s.pending() {
+		t.Errorf("not all was drained: %v", err)
+	}
+}
