@@ -217,10 +217,10 @@ For levels, `view.Cover` applies the table above to a batch, one day at a time. 
 3. **After the switch,** flushes write format 3. The chore that converts format 1 today takes every older part of a day, the newest day first, and writes one part. Merges leave older parts to it, so no page is copied between formats.
 4. **Before the commit,** it reads the new file back, compares every fact with the old bit for bit, and runs `Audit`. Repair compares no values, so nothing later would find a mistake. On a difference the old files stay, with a warning.
 5. It commits only if its parts are all still there, as now. The facts do not change, so the saved index stays true. A power cut leaves a file that the manifest does not name.
-6. The folder grows by three tenths. On a full disk the chore waits, takes nothing from the reserve, and `lacuna status` says how much room it needs.
+6. The folder grows by a fifth to a third. Before the disk is nearly full the chore waits, takes nothing from the reserve, and `lacuna status` says how much room it needs.
 7. The features go on only once every member has the new program, so any peer can read a pulled part. Parts of an older format that come by a pull are converted like the others.
 
-Writing took 11 ns a reading for `running_jobs`. With reading and comparing, a node's 26 billion readings should take about 15 minutes of one core.
+[The store's entry](format-3-store.md) has what conversion costs.
 
 ## The proof
 
