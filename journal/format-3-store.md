@@ -56,6 +56,8 @@ The first 500 questions against later ones, for 1,100 machines. Each is one run.
 | and home shards whole | 1.02 | 1.42 |
 | the same, asked while all nodes still read ahead | 1.60 | 1.36 |
 
+With 10,000 machines and 4 GiB a node, one run of levels gave 1.26, and 1.03 with the file cache. Like the first three rows, it began once the nodes had had time to read ahead.
+
 ### Long scans
 
 What does not fit is still read by the question. When two neighbouring days have both waited for the disk, the scan asks for about the same bytes of the next 16.
