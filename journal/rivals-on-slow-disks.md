@@ -35,3 +35,6 @@ has 10 s. A fact that an End has defeated is also withdrawn, so it may wait out 
 
 This was found by reading, and not run. The pause holds up all of a replica's withdrawals, also once the lower seat has died. A stall of 1.25 s in the middle of one
 gives the full 10 s, in which an unrelated pair of rivals can get 503. The pause should end when the lower seat is no longer a voter, and a stall should not pass for a slow disk.
+
+It now holds only while the lower seat can vote, and never for a fact that the store contradicts. In all other cases that seat ends the contest by its own withdrawal, so the pause's length
+no longer matters, and a stall need not be told from a slow disk. Taking the lesser of two timings would have cost slow disks one more collision. The 20 syncs stay, with [a script](../e2e/known/scripts/cluster/rivals-on-slow-disks-time-out.py).

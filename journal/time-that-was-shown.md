@@ -49,3 +49,21 @@ A write is now timed by counting ticks, which a frozen process misses. After a t
 
 The right mend is for a restarted node to drop the long part of its lease once it hears a peer that ran through its crash. A first sketch could take a peer for such a witness after
 a crash of all nodes with clocks that are behind, which is the very case that leases are for. It needs a proof of having run, such as the peer's having heard this node's earlier life.
+
+## The mend
+
+Each node already keeps the least lease that a peer has told it, and now tells that peer. If it is less than the lease on which the peer started, the teller has heard an earlier life, and so ran through the crash.
+The peer then keeps only that much, or what the teller has shown. After a crash of all nodes nobody has heard less, so the lease stands, and [that stop](../e2e/known/scripts/cluster/crash-of-all-on-slow-disk-delays-declarations.py) stays.
+A freeze gives a ticker one tick, so a write counts as slow only from two.
+
+## Ten minutes with all nodes off
+
+Live writes then got 503 for 16 s, since a jump ahead waits 15 s for clocks to be set at a boot.
+
+| option | verdict |
+|---|---|
+| take a write whose time agrees with the clocks | A producer that booted with the same wrong clock would block its source |
+| ask the kernel whether its clock is synchronised | A service's filter of system calls may forbid `adjtimex`. Not built |
+| **record the steady time less the machine's uptime** | Chosen. If that still fits the clocks, the machine saw the time pass. One such node is enough, and expiry waits as before |
+
+After every machine has rebooted, the 15 s remain.
