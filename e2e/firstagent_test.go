@@ -31,8 +31,11 @@ func TestTheFirstAgentsPauseStaysUnknown(t *testing.T) {
 		metrics               []string
 		hold                  client.Duration
 		json, present, paused bool
+		// apart has each mark sent by itself, as an import may.
+		apart bool
 	}{
 		"agent":          {metrics: agents},
+		"import":         {metrics: agents, apart: true, paused: true},
 		"json":           {metrics: agents, json: true, paused: true},
 		"stated-hold":    {metrics: agents, hold: client.Minute, paused: true},
 		"present-client": {metrics: agents, present: true, paused: true},
@@ -67,6 +70,9 @@ func TestTheFirstAgentsPauseStaysUnknown(t *testing.T) {
 			must(t, err)
 			must(t, write(&before).Err())
 			must(t, write(&noPause).Err())
+			for ; c.apart && len(offer.Marks) > 1; offer.Marks = offer.Marks[1:] {
+				must(t, write(&client.Write{Marks: offer.Marks[:1]}).Err())
+			}
 			for _, refusal := range write(&offer).Refused {
 				if refusal.Code != client.CodeInvalid || !strings.Contains(refusal.Message, "upgrade the agent") {
 					t.Fatalf("got %+v", refusal)

@@ -31,18 +31,30 @@ func (r *resolver) checkOldAgent(source catalog.Source) {
 func mayOfferPause(w *wire.Write, req Request) bool {
 	return req.Binary && req.EarlierClient && len(w.Runs) == 0 && w.Archive == "" && !slices.ContainsFunc(w.Marks, func(m wire.Mark) bool {
 		read := slices.Contains(agentMetrics[:], m.Metric) || m.Metric == "running_jobs" || m.Metric == "queue_length"
-		return !read || m.Epoch == 0 || m.Belief != wire.Belief{}
+		return !read || m.Machine != w.Marks[0].Machine || m.Epoch == 0 || m.Belief != wire.Belief{}
 	})
 }
 
 // takesOfferedPause refuses a mark of such a write if it could have an agent's machine count as off.
 func (r *resolver) takesOfferedPause(i int, source catalog.Source, f *model.Fact) bool {
 	skipsNoSlot := f.Epoch >= source.Start && f.Seq >= (f.Time-f.Epoch)/source.Period
-	if source.Hold == 0 || skipsNoSlot || !slices.ContainsFunc(r.snapshot.Terms(source.Machine.Name), r.hasAgentMetrics) {
+	isHistory := f.Time <= source.FirstEpoch // which that agent never sends
+	if source.Hold == 0 || skipsNoSlot || isHistory || r.isUnlikeAgents(source) ||
+		!slices.ContainsFunc(r.snapshot.Terms(source.Machine.Name), r.hasAgentMetrics) {
 		return true
 	}
 	return r.refuse(i, wire.CodeInvalid, `the mark is like those of the first version's agent, which claims a pause whenever it is stopped, `+
 		`so the time before it stays unknown: upgrade the agent or program, or give "hold" in the mark`)
+}
+
+// isUnlikeAgents tells whether the write has only a source's own metric, as an import's has, where the first agent's could not.
+// That pauses all streams of one period together, and saves no reading once a later agent has fed the machine.
+func (r *resolver) isUnlikeAgents(source catalog.Source) bool {
+	pausesWithIt := func(metric string) bool {
+		other, has := source.Machine.Source(r.metricID(metric))
+		return has && other.Metric != source.Metric && other.Period == source.Period
+	}
+	return r.offersOneMetric && (source.Machine.HasAgent() || slices.ContainsFunc(agentMetrics[:], pausesWithIt))
 }
 
 func (r *resolver) hasAgentMetrics(m *catalog.Machine) bool {

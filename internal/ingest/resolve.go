@@ -108,8 +108,8 @@ type resolver struct {
 	resetting string
 	// belief is that of the fact at hand.
 	belief wire.Belief
-	// offersPause is what [mayOfferPause] says of the write.
-	offersPause bool
+	// offersPause is what [mayOfferPause] says of the write, and offersOneMetric that all those marks have the same metric.
+	offersPause, offersOneMetric bool
 	// unstatedAgentMetrics has the last machine that got a fact without a hold, for each of the [agentMetrics].
 	unstatedAgentMetrics [len(agentMetrics)]*catalog.Machine
 
@@ -127,6 +127,7 @@ type metricID struct {
 func (s *Service) resolveOn(snapshot *inventory.Snapshot, w *wire.Write, req Request) *resolvedWrite {
 	r := resolver{resolvedWrite: &resolvedWrite{write: w, request: req, snapshot: snapshot}, resetting: snapshot.Resetting()}
 	r.offersPause = mayOfferPause(w, req)
+	r.offersOneMetric = r.offersPause && !slices.ContainsFunc(w.Marks, func(m wire.Mark) bool { return m.Metric != w.Marks[0].Metric })
 	r.now, r.latest = s.inventory.Present()
 	machines := make([]*catalog.Machine, len(w.Runs)+len(w.Marks))
 	names := finder{successors: &s.successors, snapshot: snapshot}
