@@ -39,6 +39,7 @@ func TestQuestionsAboutWhatASumHasLostAreRefused(t *testing.T) {
 	admin := g.settings.Token
 	for match, refusal := range map[string]string{
 		`{account!="atlas"}`: "as=NEW", `{account="atlas"}`: "as=NEW", `{job="slurm"}`: "--pass-label job", `{model="H100"}`: "model",
+		`{account=~".*"}`: "", `{account=~".*",job="slurm"}`: "--pass-label job", `{account=~".+"}`: "as=NEW",
 		`{rack="7"}`: "", `{site="ayr"}`: "", `{site="troon",account!="atlas"}`: "", `{rack="7",account!="atlas"}`: "",
 	} {
 		for _, path := range []string{"/v1/query", "/v1/readings", "/v1/availability"} {

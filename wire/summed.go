@@ -20,6 +20,9 @@ type Summed struct {
 // AnyLabel stands for labels that nobody has recorded.
 const AnyLabel = "*"
 
+// LooksRelayed tells whether a stream has an interval such as a relay declares. It may then be a sum, unless its list says otherwise.
+func LooksRelayed(period, interval int64) bool { return period < interval && interval <= 10*period }
+
 // MaxSummed is the most labels that a stream may have summed away.
 const MaxSummed = 256
 

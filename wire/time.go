@@ -8,6 +8,8 @@ type Times struct {
 	Horizon int64 `json:"horizon,omitempty"`
 	// Archive is the archive's id. One that was founded anew has another, also if it holds a backup of the first.
 	Archive string `json:"archive,omitempty"`
+	// Features is the set of features that is on. Nodes that know no more than the second do not say.
+	Features int `json:"features,omitzero"`
 }
 
 const (

@@ -323,6 +323,7 @@ paths:
                   now: {$ref: "#/components/schemas/Time"}
                   horizon: {$ref: "#/components/schemas/Time"}
                   archive: {type: string, description: The id of the archive.}
+                  features: {type: integer, description: The set of features that is on.}
         default: {$ref: "#/components/responses/Error"}
   /v1/nodes:
     get:

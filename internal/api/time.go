@@ -15,6 +15,7 @@ func (s *server) tellTime(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	times := wire.Times{Now: now, Horizon: max(s.Keeper.Current().Horizon, 0), Archive: s.Keeper.Current().ID}
+	current := s.Keeper.Current()
+	times := wire.Times{Now: now, Horizon: max(current.Horizon, 0), Archive: current.ID, Features: int(current.Features)}
 	return writeJSON(w, http.StatusOK, times)
 }

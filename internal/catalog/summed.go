@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/prometheus/prometheus/model/labels"
+
 	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -69,7 +71,7 @@ func (s Summed) isSum() bool { return s != "" && s != noSum }
 
 // mayBeSum tells whether the stream is one, or has an interval such as a relay declares. An earlier relay called nothing a sum.
 func (s *Stream) mayBeSum() bool {
-	return s.Summed.isSum() || s.Summed == "" && s.hasInterval() && s.Interval <= 10*s.Period
+	return s.Summed.isSum() || s.Summed == "" && wire.LooksRelayed(s.Period, s.Interval)
 }
 
 // hides tells whether a question about the source cannot use a label. No machine with its metric has the foreign ones.
@@ -152,6 +154,9 @@ func (s *Catalog) CheckSummed(metric string, matchers Matchers, use Use, narrow 
 	if s.cluster.Features < placement.ToldFeatures { // nobody could declare what a refusal asks for
 		return nil
 	}
+	if slices.ContainsFunc(matchers, takesAnyValue) {
+		matchers = slices.DeleteFunc(slices.Clone(matchers), takesAnyValue)
+	}
 	all := cmp.Or(s.summed[s.metricIDs[metric]], new(wire.Summed))
 	foreign, err := s.foreignLabels(metric, matchers, use.Labels, narrow)
 	if err != nil || len(all.Labels)+len(foreign) == 0 {
@@ -204,6 +209,9 @@ func (s *Catalog) CheckSummed(metric string, matchers Matchers, use Use, narrow 
 	}
 	return nil
 }
+
+// takesAnyValue tells whether a matcher is what dashboards write for "all". Every part of a sum passes that.
+func takesAnyValue(m *Matcher) bool { return m.Type == labels.MatchRegexp && m.Value == ".*" }
 
 // foreignLabels returns those of a question that no machine with the metric has, among the machines that its asker may see.
 func (s *Catalog) foreignLabels(metric string, matchers Matchers, labels []string, narrow func(Matchers) (Matchers, error)) (map[string]bool, error) {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -147,6 +148,9 @@ func (j *job) declare(ctx context.Context) error {
 		// Only rows that show all of a source may give it an interval, as with a hold. Any may shorten it.
 		if stream.Hold != 0 || s.hasRows && s.stream != nil && s.stream.Interval != 0 {
 			stream.Interval = client.Duration(max(model.Floor(s.fastest, s.period), s.period))
+		}
+		if s.stream == nil && wire.LooksRelayed(s.period, int64(stream.Interval)) && j.features >= placement.ToldFeatures {
+			stream.Summed = &client.Summed{Complete: true}
 		}
 		s.retracted = model.Union(s.retracted, wire.MaxRetracted)
 		for _, span := range s.retracted {

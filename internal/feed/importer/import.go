@@ -10,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"strings"
 	"time"
 
@@ -17,6 +18,8 @@ import (
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/feed/naming"
+	"github.com/lacuna-archive/lacuna/internal/placement"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // Values of [Options.OnConflict] and [Options.ShortRows].
@@ -117,6 +120,8 @@ type job struct {
 	input   *input
 	sources []*source
 	horizon int64
+	// features is the set of them that the archive has on.
+	features placement.Features
 	// began is a time before the files were read.
 	began int64
 }
@@ -127,7 +132,12 @@ func Import(ctx context.Context, archive *client.Client, o Options) (*Summary, e
 	if err != nil {
 		return nil, err
 	}
+	var times wire.Times
+	if err := archive.Call(ctx, http.MethodGet, "/v1/time", nil, nil, &times); err != nil {
+		return nil, err
+	}
 	j := &job{Options: o, archive: archive, rows: newSorter(rowsInMemory), horizon: cluster.Horizon, began: time.Now().UnixMilli()}
+	j.features = placement.Features(times.Features)
 	defer j.rows.close()
 	for _, stage := range []func(context.Context) error{j.read, j.survey, j.lookUp, j.check} {
 		if err := stage(ctx); err != nil {

@@ -456,6 +456,20 @@ func TestBehindAProxyThatLimitsRequests(t *testing.T) {
 	}
 }
 
+func TestRowsAtARelaysPaceAreNotTakenForSums(t *testing.T) {
+	archive := nodetest.Start(t, 3).Client()
+	file := tempFile(t, fmt.Sprintf("time,host,value\n%d,n,1\n%d,n,2\n", begin, begin+10_000))
+	_, err := Import(t.Context(), archive, Options{
+		Files: []string{file}, Metric: "load", Site: "ayr", MachineColumns: []string{"host"}, Zone: time.UTC, Progress: noProgress, Interval: 10_000,
+	})
+	if err == nil {
+		_, err = archive.Query(t.Context(), client.Query{Metric: "load", By: []string{"instance"}, From: begin, To: begin + 10_000})
+	}
+	if err != nil {
+		t.Error(err)
+	}
+}
+
 func TestRowsBeyondRetention(t *testing.T) {
 	archive := nodetest.Start(t, 3, func(cfg *node.Config) { cfg.Retention = 10 * 24 * time.Hour }).Client()
 	waittest.Eventually(t, "a horizon",

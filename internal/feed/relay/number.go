@@ -74,6 +74,7 @@ func (r *request) spoolDelivery(d *delivery) (wake int64) {
 		f.pace, source.Pace = cadence.Follower{}, 0
 	}
 	source.Interval = hold
+	f.declarePlain()
 	f.open()
 	f.standForTargets()
 	f.doubtSamplesAhead()

@@ -181,7 +181,7 @@ func (r *Relay) resume(machine string, source *spool.Source) {
 	for _, member := range m.former.members {
 		r.targets.resume(k, member.target)
 	}
-	if len(m.former.scrapes)+len(m.strays) > 0 || k.rule.Sum && m.former.exists {
+	if len(m.former.scrapes)+len(m.strays) > 0 || m.former.exists {
 		r.alarms.Store(k, alarm{interval: cadence.IntervalOf(int64(source.Interval))})
 	}
 }

@@ -335,6 +335,15 @@ var storiesOfSums = map[string]func(*site){
 			return m.End != nil && fmt.Sprint(m.Streams["load"].Summed) == "&{[* instance] [] false}"
 		})
 	},
+	"a plain series is not taken for one, also if it was declared before": func(s *site) {
+		stream := client.Stream{Period: 5000, Interval: 30_000, Hold: 45_000}
+		s.change(client.Machine{Name: s.t.Name(), Site: "ayr", Start: s.at(0), Streams: map[string]client.Stream{"load": stream}})
+		s.send(s.series(0, "55"))
+		s.expectHole("55?")
+		match := fmt.Sprintf(`{machine=%q,unheard_of!="x"}`, s.t.Name())
+		_, err := s.cluster.Client().Query(s.t.Context(), client.Query{Metric: "load", Match: match, From: *s.at(0), To: *s.at(2)})
+		s.must(err)
+	},
 	"aligned scrapes are one, whichever comes first, also in a retry": func(s *site) {
 		s.listen(sumRule)
 		s.send(later(2, ofJob("gpu", s.series(0, "333"))))

@@ -34,6 +34,17 @@ func (j *judge) declareParts(s *scrape) {
 	}
 }
 
+// declarePlain spares a series that is no sum the refusals of one that may be. An earlier release may have fed it a sum, though.
+func (f *feed) declarePlain() {
+	switch {
+	case f.rule.Sum:
+	case slices.ContainsFunc(f.former.members, func(m formerMember) bool { return m.series != 0 }):
+		f.tx.Sum(f.source, &wire.Summed{Labels: []string{wire.AnyLabel}})
+	default:
+		f.tx.Plain(f.source)
+	}
+}
+
 func (f *feed) declareSummed(summed *wire.Summed) {
 	f.tx.Sum(f.source, summed)
 	for _, name := range summed.Mixed {

@@ -17,6 +17,8 @@ type declarer struct {
 	copies  []Source
 	limits  map[string]Limits
 	expired int64
+	// tellsPlain is a copy of [Spool.takesPlain].
+	tellsPlain bool
 	// now is the archive's time, and skew how far that is ahead of this machine's clock.
 	now, skew int64
 	// known holds the terms of the site's machines, or at least of those of the copies.
@@ -50,7 +52,7 @@ func (s *Spool) declare(ctx context.Context, archive *client.Client, sources []S
 	}
 	s.mu.Lock()
 	s.enterArchive()
-	d := &declarer{Spool: s, archive: archive, limits: s.cfg.Limits, expired: s.horizon, taken: map[string]bool{}}
+	d := &declarer{Spool: s, archive: archive, limits: s.cfg.Limits, expired: s.horizon, tellsPlain: s.takesPlain, taken: map[string]bool{}}
 	s.mu.Unlock()
 	d.skew, d.tried, d.foreign = now-time.Now().UnixMilli(), map[string]bool{}, map[string]bool{}
 	d.holding, d.applied, d.retracted = map[uint64]bool{}, map[uint64]flags{}, map[name][]client.Span{}

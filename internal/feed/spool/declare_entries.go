@@ -122,7 +122,7 @@ func (d *declarer) newStream(source *Source) client.Stream {
 	limits, start := d.limits[source.Metric], d.firstSlot(source)
 	hold := holdFor(source.Interval, source.Period)
 	stream := client.Stream{Period: source.Period, Hold: hold, Min: limits.Min, Max: limits.Max, Start: &start}
-	stream.Interval, stream.Summed = intervalFor(source.Pace, source.Period), source.summed
+	stream.Interval, stream.Summed = intervalFor(source.Pace, source.Period), cmp.Or(source.summed, d.noSum(source))
 	if source.unheld && source.term <= 1 {
 		stream.Hold = 0
 	}
@@ -137,6 +137,9 @@ func (d *declarer) amendments(source *Source, lives []life) map[int]client.Strea
 	byTerm, stranded := map[int]client.Stream{}, d.strandings(source, lives)
 	for i := range lives {
 		stream := source.widening(lives, i)
+		if lives[i].Summed == nil && lives[i].of.Site == d.cfg.Site { // the token may be for this site alone
+			stream.Summed = cmp.Or(stream.Summed, d.noSum(source))
+		}
 		if stream.Waiting = stranded[lives[i].term]; i == 0 {
 			early := d.reachBack(source, lives)
 			stream.History, stream.Waiting = early.History, cmp.Or(early.Waiting, stream.Waiting)

@@ -70,6 +70,8 @@ type Source struct {
 	startIsGuess bool
 	// summed has the labels that its readings have summed away, or is nil. It is only replaced.
 	summed *client.Summed
+	// plain says that they are those of one series. It is not stored.
+	plain bool
 	// mayLackParts comes from an earlier release; see [Spool.settleParts].
 	mayLackParts []model.Span
 	// premature is to be retracted, should the archive's clock agree with this machine's.

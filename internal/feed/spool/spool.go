@@ -116,7 +116,9 @@ type Spool struct {
 	// archive is the id of the archive in which the sources are declared, and answering that of the one which last
 	// told its time. Only the goroutine that settles changes the first.
 	archive, answering string
-	awaiting           awaiting
+	// takesPlain says that the archive can be told that a stream is no sum.
+	takesPlain bool
+	awaiting   awaiting
 	// state is stored as storedState.
 	state       state
 	storedState []byte

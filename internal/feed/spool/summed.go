@@ -3,6 +3,7 @@ package spool
 import (
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
+	"github.com/lacuna-archive/lacuna/internal/placement"
 )
 
 // Sum adds to the labels that a source has summed away. Its readings wait until its stream says so.
@@ -15,6 +16,36 @@ func (tx *Tx) Sum(s *Source, labels *client.Summed) {
 		s.quickened = true
 		tx.spool.redeclare(s)
 	}
+}
+
+// Plain says that a source's readings are no sums. Its stream is told so once the archive allows, but nothing waits for that.
+func (tx *Tx) Plain(s *Source) {
+	if !s.plain && s.Start != 0 {
+		tx.spool.redeclare(s)
+	}
+	s.plain = true
+}
+
+// noteFeatures has the plain sources declared again when they can first be called so.
+func (s *Spool) noteFeatures(features int) {
+	took := s.takesPlain
+	s.takesPlain = placement.Features(features) >= placement.ToldFeatures
+	if took || !s.takesPlain {
+		return
+	}
+	for _, source := range s.byName {
+		if source.plain && source.Start != 0 {
+			s.redeclare(source)
+		}
+	}
+}
+
+// noSum returns the list of a source that is known to be no sum, if the archive takes that, or else nil.
+func (d *declarer) noSum(s *Source) *client.Summed {
+	if !s.plain || s.summed != nil || !d.tellsPlain {
+		return nil
+	}
+	return &client.Summed{Complete: true}
 }
 
 // unsummed returns what a source has summed away, if one of its lives does not say all that.
