@@ -189,7 +189,7 @@ func (g *Engine) Evaluate(ctx context.Context, r Request) (*Result, error) {
 // another program, it starts again.
 func (e *evaluation) evaluate() (*Result, error) {
 	for {
-		version := e.Inventory.Current().Version
+		before := e.Inventory.Current()
 		p, err := e.compile(boundHoles)
 		if err != nil {
 			return nil, err
@@ -200,7 +200,8 @@ func (e *evaluation) evaluate() (*Result, error) {
 			e.overflowed = true
 		case errors.Is(err, errManyNames):
 			e.manyNames = true
-		case err != nil || e.Inventory.Current().Version == version:
+		case wire.HasCode(err, wire.CodeExpired) && e.Inventory.Current().Revision != before.Revision: // more steps may be left out now
+		case err != nil || e.Inventory.Current().Version == before.Version:
 			return result, err
 		default:
 			if newer, err := e.compile(boundHoles); err != nil || slices.Equal(newer.assumed, p.assumed) {
