@@ -63,7 +63,7 @@ func Ratio(v float64) (digits, power float64) {
 func Plus(a, b float64) (float64, Side) {
 	sum := a + b
 	switch {
-	case a == 0 || b == 0 || sum == 0 || sum-sum != 0:
+	case isWhole(a) && isWhole(b) || a == 0 || b == 0 || sum == 0 || sum-sum != 0:
 		return sum, 0
 	case IsBinary(a) && IsBinary(b) && IsBinary(sum):
 		ofB := sum - a
@@ -76,7 +76,7 @@ func Plus(a, b float64) (float64, Side) {
 func Product(a, b float64) (_ float64, exact bool) {
 	v := a * b
 	switch {
-	case a == 0 || b == 0 || v-v != 0 || math.Abs(a) == 1 || math.Abs(b) == 1:
+	case isWhole(a) && isWhole(b) && isWhole(v) || a == 0 || b == 0 || v-v != 0 || math.Abs(a) == 1 || math.Abs(b) == 1:
 		return v, true
 	case math.Abs(v) < 0x1p-900: // the rest would underflow
 		return v, false
@@ -97,17 +97,30 @@ func Quotient(a, b float64) (_ float64, exact bool) {
 	if a == 0 || v-v != 0 || math.IsInf(b, 0) {
 		return v, true
 	}
+	if isWhole(a) && isWhole(b) {
+		return v, isQuotient(v, a, b)
+	}
 	if x, p, ok := shortest(a); ok {
 		if y, q, ok := shortest(b); ok {
 			x, y = x*tens[max(q-p, 0)], y*tens[max(p-q, 0)]
 			if max(math.Abs(x), math.Abs(y)) < 1<<53 {
-				v = x / y
+				return x / y, isQuotient(x/y, x, y)
 			}
 		}
 	}
 	back, exact := Product(v, b)
 	return v, exact && back == a
 }
+
+// isQuotient tells whether v counts as just x / y, for whole numbers. Two products are equal if their rests are too.
+func isQuotient(v, x, y float64) bool {
+	digits, power := Ratio(v)
+	product := digits * y
+	return product == x*power && math.FMA(digits, y, -product) == math.FMA(x, power, -product)
+}
+
+// isWhole tells whether a value is a short decimal without places.
+func isWhole(v float64) bool { return math.Abs(v) < maxDigits && float64(int64(v)) == v }
 
 // shortest is short with the fewest places.
 func shortest(v float64) (digits float64, places int, ok bool) {

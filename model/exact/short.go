@@ -45,11 +45,14 @@ func short(v float64) (digits int64, places int, ok bool) {
 // Places returns the fewest places of a value's short decimal, and whether it has one.
 func Places(v float64) (places int, ok bool) {
 	digits, places, ok := short(v)
-	for ; ok && places > 0 && digits%10 == 0; places-- {
-		digits /= 10
-	}
 	if !ok {
 		return 0, false
+	}
+	for ; places >= 4 && digits%10_000 == 0; places -= 4 {
+		digits /= 10_000
+	}
+	for ; places > 0 && digits%10 == 0; places-- {
+		digits /= 10
 	}
 	return places, true
 }

@@ -10,8 +10,56 @@ import (
 // This file has arithmetic that knows what it loses. A bound counts as a reading does: as its short decimal if it has one.
 // So 0.1 + 0.2 is 0.3 and 8 / 10 is 0.8, with nothing lost.
 
-func times(a, b Point) Point { return Operator(product).carrying(a, b) }
-func over(a, b Point) Point  { return Operator(quotient).carrying(a, b) }
+func times(a, b Point) Point {
+	if a.isPlain() && b.isPlain() {
+		return a.Needing(b).near(exact.Product(a.Lower, b.Lower))
+	}
+	if r, ok := slightlyOff(a, b, exact.Product); ok {
+		return r
+	}
+	return Operator(product).carrying(a, b)
+}
+
+func over(a, b Point) Point {
+	if a.isPlain() && b.isPlain() {
+		return a.Needing(b).near(exact.Quotient(a.Lower, b.Lower))
+	}
+	if r, ok := slightlyOff(a, b, exact.Quotient); ok {
+		return r
+	}
+	return Operator(quotient).carrying(a, b)
+}
+
+// isPlain tells whether a point is one number that has lost nothing, as most are.
+func (p Point) isPlain() bool {
+	return math.Float64bits(p.Lower) == math.Float64bits(p.Upper) && !p.MayBeNaN && p.lost == 0
+}
+
+// near returns the point with one value, which has lost its last digits unless it is exact.
+func (p Point) near(v float64, isExact bool) Point {
+	p = p.At(v)
+	switch {
+	case isExact:
+		return p
+	case isOrdinary(v):
+		return p.losingBothWays(math.Abs(v) * fewRoundings)
+	}
+	return p.losing(lastDigits(v))
+}
+
+// isOrdinary tells whether a figure is so far from 0 and from infinity that its last digits are too.
+func isOrdinary(v float64) bool { return math.Abs(v) > 0x1p-900 && math.Abs(v) < 0x1p900 }
+
+// slightlyOff is a product or quotient of known figures that have lost little, and alike on both sides. The shares that they have lost add up.
+func slightlyOff(a, b Point, f func(x, y float64) (float64, bool)) (_ Point, ok bool) {
+	const little = 0x1p-20
+	if a.Lower != a.Upper || b.Lower != b.Upper || a.MayBeNaN || b.MayBeNaN || !a.lost.isEven() || !b.lost.isEven() {
+		return Point{}, false
+	}
+	v, _ := f(a.Lower, b.Lower)
+	share := a.lostBelow()/math.Abs(a.Lower) + b.lostBelow()/math.Abs(b.Lower) + fewRoundings
+	return a.Needing(b).At(v).losingBothWays(math.Abs(v) * share * (1 + 4*little)), share < little && isOrdinary(v)
+}
 
 func product(a, b Point) Point  { return Mul(a, b).scaled(a, b, exact.Product) }
 func quotient(a, b Point) Point { return Div(a, b).scaled(a, b, exact.Quotient) }
@@ -26,6 +74,10 @@ func (op Operator) carrying(a, b Point) Point {
 
 // plus is [Add] for points that may have lost something, or lose something by it.
 func plus(a, b Point) Point {
+	if a.isPlain() && b.isPlain() {
+		v, side := exact.Plus(a.Lower, b.Lower)
+		return a.Needing(b).At(v).Rounded(model.Rounding(side))
+	}
 	r := Add(a, b)
 	var below, above exact.Side
 	if finite(r.Lower) {
@@ -37,9 +89,20 @@ func plus(a, b Point) Point {
 		r.Upper, above = exact.Plus(a.Upper, b.Upper)
 	}
 	if a.lost|b.lost != 0 {
-		r = r.losing(addUp(a.lostBelow(), b.lostBelow()), addUp(a.lostAbove(), b.lostAbove()))
+		r = r.losing(
+			fromDecimal(r.Lower, addUp(fromDecimal(a.Lower, a.lostBelow()), fromDecimal(b.Lower, b.lostBelow()))),
+			fromDecimal(r.Upper, addUp(fromDecimal(a.Upper, a.lostAbove()), fromDecimal(b.Upper, b.lostAbove()))),
+		)
 	}
 	return r.Rounded(model.Rounding(below&exact.Below | above&exact.Above))
+}
+
+// fromDecimal makes a loss that is measured from a bound's float64 hold from its short decimal too, or the other way round.
+func fromDecimal(bound, lost float64) float64 {
+	if lost == 0 || exact.IsBinary(bound) {
+		return lost
+	}
+	return addUp(lost, math.Abs(bound)*0x1p-53)
 }
 
 func minus(a, b Point) Point { return plus(a, Neg(b)) }
@@ -54,8 +117,7 @@ func (p Point) scaled(a, b Point, f func(x, y float64) (float64, bool)) Point {
 		return v, below, above
 	}
 	if a.Known() && b.Known() {
-		v, below, above := corner(a.Lower, b.Lower)
-		return p.At(v).losing(below, above)
+		return p.near(f(a.Lower, b.Lower))
 	}
 	lower, upper, least, most := inf, -inf, inf, -inf
 	for _, x := range [2]float64{a.Lower, a.Upper} {

@@ -260,7 +260,8 @@ func BenchmarkArithmetic(b *testing.B) {
 	caller := NewCaller()
 	w := Window{To: 300_000, Samples: []promql.FPoint{{T: 100_000}, {T: 250_000}}}
 	all := map[string]Operator{"plus": plus, "times": Operators["*"], "over": Operators["/"],
-		"sum": func(p, q Point) Point { return sum([]Point{p, q, p, q, p, q, p, q}) },
+		"percent": func(p, q Point) Point { return times(over(p, q), Exactly(100)) },
+		"sum":     func(p, q Point) Point { return sum([]Point{p, q, p, q, p, q, p, q}) },
 		"rate": func(p, q Point) Point {
 			w.Samples[0].F, w.Samples[1].F = p.Lower, q.Lower
 			return caller.Call(rate, &w, Exactly(0))

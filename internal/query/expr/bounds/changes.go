@@ -22,8 +22,8 @@ func (w *Window) ownRounding(f WindowFunction, r, parameter Point) Point {
 	case "stddev_over_time", "stdvar_over_time":
 		return r.spread(f.name == "stdvar_over_time", w.eachSample)
 	case "delta", "increase", "rate":
-		if known {
-			return r.corrected(w.stretched(f))
+		if known { // but too large for [Window.plainChange]
+			return r.approximate(false)
 		}
 	case "idelta", "irate":
 		if r.Known() && finite(r.Lower) && len(w.Samples) > 1 && (known || r.Lower != 0) {
@@ -50,6 +50,16 @@ func (p Point) corrected(by Point) Point {
 		return p.approximate(false)
 	}
 	return p.At(by.Lower).losing(by.lostBelow(), by.lostAbove())
+}
+
+// plainChange is [Window.stretched], if that applies and gives a number.
+func (w *Window) plainChange(f WindowFunction) (_ Point, ok bool) {
+	if f.name != "rate" && f.name != "increase" && f.name != "delta" || len(w.Doubts) > 0 || len(w.Samples) < 2 {
+		return Point{}, false
+	}
+	r := w.stretched(f)
+	r.Missing = w.Missing
+	return r, r.Known() && finite(r.Lower)
 }
 
 // stretched is delta, increase or rate for a window without doubts. It divides last, so that a short result is exact.

@@ -34,7 +34,7 @@ func pack(v, room float64) loss {
 	if bits < uint64(toZero-tiniest) {
 		return tiniest + loss(bits)
 	}
-	half := loss((bits-1)>>droppedBits + 1)
+	half := leadingBits(v)
 	if v <= room && unpack(half, room) > room {
 		return toZero
 	}
@@ -58,6 +58,18 @@ func (p Point) losing(below, above float64) Point {
 	p.lost = pack(below, p.Lower)<<16 | pack(above, -p.Upper)
 	return p
 }
+
+// losingBothWays is losing for a normal float64 that is far less than the point's size.
+func (p Point) losingBothWays(v float64) Point {
+	half := leadingBits(v)
+	p.lost = half<<16 | half
+	return p
+}
+
+func leadingBits(v float64) loss { return loss((math.Float64bits(v)-1)>>droppedBits + 1) }
+
+// isEven tells whether both halves are the same leading bits.
+func (l loss) isEven() bool { return l>>16 == l&0xffff && l&0xffff < tiniest }
 
 // HasLost reports whether rounding may have moved the point's bounds.
 func (p Point) HasLost() bool { return p.lost != 0 }

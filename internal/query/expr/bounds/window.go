@@ -130,7 +130,11 @@ func (c *Caller) prometheus(name string, w *Window, parameter float64) (float64,
 // Call returns a function of a window. The parameter is the share of quantile_over_time, or how many
 // seconds after the window predict_linear looks. For other functions it is exactly 0.
 func (c *Caller) Call(f WindowFunction, w *Window, parameter Point) Point {
-	switch r := w.ownRounding(f, c.call(f, w, parameter), parameter); {
+	r, done := w.plainChange(f)
+	if !done {
+		r = w.ownRounding(f, c.call(f, w, parameter), parameter)
+	}
+	switch {
 	case f.carry != nil:
 		return f.carry(r, w.Points)
 	case f.fewest > 1:
