@@ -47,7 +47,9 @@ func (f *federation) operate(args ...string) string {
 			args = append(args, mends[i])
 			continue
 		}
-		if strings.Contains(err.Error(), "no hold in the backup, but a hold in the archive") && named("--trust-pauses") && len(f.histories) > 0 {
+		refused := func(m *machine) bool { return strings.Contains(err.Error(), " of "+m.name+": it has pauses") }
+		onlyHistories := len(f.histories) > 0 && !slices.ContainsFunc(f.machines, refused)
+		if strings.Contains(err.Error(), "no hold in the backup, but a hold in the archive") && named("--trust-pauses") && onlyHistories {
 			args = append(args, "--trust-pauses") // a history's pauses are true
 			continue
 		}
