@@ -23,6 +23,9 @@ const AnyLabel = "*"
 // LooksRelayed tells whether a stream has an interval such as a relay declares. It may then be a sum, unless its list says otherwise.
 func LooksRelayed(period, interval int64) bool { return period < interval && interval <= 10*period }
 
+// SummedFeatures is the least [Times.Features] with which an archive takes a [Summed].
+const SummedFeatures = 3
+
 // MaxSummed is the most labels that a stream may have summed away.
 const MaxSummed = 256
 

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
-	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -149,7 +148,7 @@ func (j *job) declare(ctx context.Context) error {
 		if stream.Hold != 0 || s.hasRows && s.stream != nil && s.stream.Interval != 0 {
 			stream.Interval = client.Duration(max(model.Floor(s.fastest, s.period), s.period))
 		}
-		if s.stream == nil && wire.LooksRelayed(s.period, int64(stream.Interval)) && j.features >= placement.ToldFeatures {
+		if s.stream == nil && wire.LooksRelayed(s.period, int64(stream.Interval)) && j.features >= wire.SummedFeatures {
 			stream.Summed = &client.Summed{Complete: true}
 		}
 		s.retracted = model.Union(s.retracted, wire.MaxRetracted)

@@ -18,7 +18,6 @@ import (
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/feed/naming"
-	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
@@ -121,7 +120,7 @@ type job struct {
 	sources []*source
 	horizon int64
 	// features is the set of them that the archive has on.
-	features placement.Features
+	features int
 	// began is a time before the files were read.
 	began int64
 }
@@ -137,7 +136,7 @@ func Import(ctx context.Context, archive *client.Client, o Options) (*Summary, e
 		return nil, err
 	}
 	j := &job{Options: o, archive: archive, rows: newSorter(rowsInMemory), horizon: cluster.Horizon, began: time.Now().UnixMilli()}
-	j.features = placement.Features(times.Features)
+	j.features = times.Features
 	defer j.rows.close()
 	for _, stage := range []func(context.Context) error{j.read, j.survey, j.lookUp, j.check} {
 		if err := stage(ctx); err != nil {

@@ -3,7 +3,7 @@ package spool
 import (
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
-	"github.com/lacuna-archive/lacuna/internal/placement"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // Sum adds to the labels that a source has summed away. Its readings wait until its stream says so.
@@ -29,7 +29,7 @@ func (tx *Tx) Plain(s *Source) {
 // noteFeatures has the plain sources declared again when they can first be called so.
 func (s *Spool) noteFeatures(features int) {
 	took := s.takesPlain
-	s.takesPlain = placement.Features(features) >= placement.ToldFeatures
+	s.takesPlain = features >= wire.SummedFeatures
 	if took || !s.takesPlain {
 		return
 	}
