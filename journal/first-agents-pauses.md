@@ -26,8 +26,7 @@ after   8????8888???88???88???8888
 ```
 
 **What it costs.** An earlier Go program can send the very same bytes. Its mark is then refused with the mend, and the time stays a tail until its next reading. `Producer`, the agent, the relay and
-`restore` state their holds. The third version's `import` does not: on such a machine it stops with that message if a closing mark falls into a write of its own. Sparing lone marks would mend
-that, but the agent also offers one alone, as when its streams have different periods.
+`restore` state their holds. The third version's `import` does not, and [a test](testing-known-losses.md) saw it stop. So the rule was narrowed.
 
 **What it does not cover.** An agent whose `--period` is longer than a hold that was declared by hand breaks that declaration, as any producer would. One whose streams were ended so long ago that no kept
 term has all three is not recognised.
