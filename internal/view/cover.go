@@ -45,10 +45,7 @@ type Group struct {
 }
 
 // Member is the lanes that a group has of one share.
-type Member struct {
-	Lanes tile.Set
-	Share int16
-}
+type Member = tile.Member
 
 // Begin turns to the batch from source first on. Shares has each column's group in the answer, or -1 to leave it out.
 func (c *Cover) Begin(r *Reader, first int, shares []int16) {

@@ -69,6 +69,9 @@ func (d *day) addGroup(g *view.Group, file *dayfile.Group) error {
 	if d.Empty() {
 		return d.keepChains(g, file)
 	}
+	if d.sumsLanes(g, file) {
+		return d.addSummed(g, file)
+	}
 	for _, step := range [...]func(*day, *view.Group, *dayfile.Group) error{
 		(*day).fetch, (*day).addLevels, (*day).addStanding, (*day).countPanes, (*day).countLanes, (*day).keepChains,
 	} {

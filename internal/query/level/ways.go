@@ -12,6 +12,7 @@ const (
 	ByTotals                   // between any slots
 	ByTotalsOfSlots            // its level in each slot
 	ByLanes                    // the areas of some of its lanes
+	BySumsOfLanes              // the same, and their counts, where a row is one slot
 	ByLanesOfSlots             // their level in each slot
 	ByRuns                     // the head, and loose groups
 	ByChains                   // what lies between the chains of held sources

@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
+	"github.com/lacuna-archive/lacuna/internal/base/codec"
 	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/internal/store/dayfile"
 	"github.com/lacuna-archive/lacuna/model"
@@ -168,7 +169,7 @@ func (w *chainWork) findSteps(rows stretch) (size int, _ error) {
 	w.steps = buffers.Sized(w.steps, (len(w.classes)+1)*size)
 	clear(w.steps[:len(w.classes)*size])
 
-	s.wanted = append(s.wanted, dayfile.ChainsRecord)
+	s.wanted = append(s.wanted, dayfile.PresenceRecord)
 	s.wantRows([]stretch{rows}, &w.steady)
 	err := s.fetch()
 	for page := range w.steady.pages() {
@@ -176,10 +177,14 @@ func (w *chainWork) findSteps(rows stretch) (size int, _ error) {
 			s.turn(page)
 			w.sortLanes(w.classOf[page*Lanes:], size)
 			w.addChanges(rows)
-			err = cmp.Or(s.err, w.addBases(rows))
+			s.page.Bases.Unpack(w.allBases[page*Lanes:][:s.page.Lanes], 0)
+			err = s.err
 		}
 	}
-	return size, err
+	if err != nil {
+		return 0, err
+	}
+	return size, w.addBases(rows, size)
 }
 
 // sortLanes sets the sorting of the sheet's lanes, and the list of steps for each of its classes.
@@ -213,23 +218,26 @@ func (w *chainWork) addChanges(rows stretch) {
 	}
 }
 
-func (w *chainWork) addBases(rows stretch) error {
-	s := &w.sheet
-	begins, firsts, lengths, err := s.group.ChainSlots()
+func (w *chainWork) addBases(rows stretch, size int) error {
+	presence, err := w.sheet.group.Presence()
 	if err != nil {
 		return err
+	} else if presence.Grid != w.sheet.head.Grid {
+		return codec.ErrMalformed
 	}
-	s.scale(&w.bases, &w.greatest)
-	for lane := range eachLane(w.steady[s.index]) {
-		steps, base, own := w.lists[w.sorting.Of[lane]], w.bases[lane], begins[s.index*Lanes+lane:]
-		for i := own[0]; i < own[1]; i++ {
-			from := int(firsts[i]) - w.rowOrigin
-			to := from + int(lengths[i])
-			if w.rowSlots > 1 {
-				from, to = from/w.rowSlots, (to-1)/w.rowSlots+1
-			}
-			steps[min(max(from, rows.from), rows.to)-rows.from] += base
-			steps[min(max(to, rows.from), rows.to)-rows.from] -= base
+	steps, first := w.steps, rows.from/dayfile.ChunkRows
+	_, present, _ := presence.Chunk(first)
+	for page := range present {
+		for lane := range eachLane(present[page] & w.steady[page]) {
+			steps[int(w.classOf[page*Lanes+lane])*size] += w.allBases[page*Lanes+lane]
+		}
+	}
+	for chunk := first; chunk*dayfile.ChunkRows < rows.to; chunk++ {
+		origin := chunk*dayfile.ChunkRows - rows.from
+		for _, _, flips := presence.Chunk(chunk); len(flips) >= 2; flips = flips[2:] {
+			lane, row, sign := flips[0], int(flips[1]>>1), int64(flips[1]&1)*2-1
+			wanted := int64(w.steady[lane/Lanes] >> (lane % Lanes) & 1)
+			steps[int(wanted)*int(w.classOf[lane])*size+min(max(origin+row, 0), size-1)] += wanted * sign * w.allBases[lane]
 		}
 	}
 	return nil
@@ -237,25 +245,18 @@ func (w *chainWork) addBases(rows stretch) error {
 
 // addRunning adds the running sums of some steps, which it changes, to the sums from some index on. That may be negative.
 func (s *shape) addRunning(to *vector.Sums, first int, steps []int64) {
-	var level, size int64
-	for i, step := range steps {
-		level += step
-		steps[i], size = level, size|(level^level>>63)
-	}
+	size := vector.AddUp(steps)
 	from, end := max(first, 0), min(first+len(steps), len(to.Units))
 	if from >= end {
 		return
 	}
 	levels := steps[from-first : end-first]
-	scale, ok := to.Room(float64(size+1)*float64(s.factor), s.places)
+	scale, ok := to.Room(float64(size)*float64(s.factor), s.places)
 	if !ok {
 		for i, level := range levels {
 			to.AddProduct(from+i, level, s.factor, s.places)
 		}
 		return
 	}
-	units, factor := to.Units[from:][:len(levels)], scale*float64(s.factor)
-	for i, level := range levels {
-		units[i] += float64(level) * factor
-	}
+	vector.AddMultiples(to.Units[from:], levels, scale*float64(s.factor))
 }

@@ -2,7 +2,6 @@ package tile
 
 import (
 	"cmp"
-	"math/bits"
 	"slices"
 	"sort"
 	"sync"
@@ -34,17 +33,18 @@ type chainWork struct {
 	areas []exact.Sum
 	width int
 
-	walk
-	edges []int64
-	table Table
+	phase, reach row
+	edges        []int64
+	table        Table
 
-	classes []class
-	steps   []int64
-	sorting vector.Sorting
-	lists   [][]int64
-	classOf [dayfile.MaxLanes]uint8
-	column  dayfile.Column
-	turned  []float64
+	classes  []class
+	steps    []int64
+	sorting  vector.Sorting
+	lists    [][]int64
+	classOf  [dayfile.MaxLanes]uint8
+	allBases [dayfile.MaxLanes]int64
+	column   dayfile.Column
+	turned   []float64
 }
 
 var chainWorks = sync.Pool{New: func() any { return new(chainWork) }}
@@ -174,8 +174,8 @@ func (w *chainWork) addSteadyAreas(slots []int, before [][]exact.Sum) error {
 	if w.sheet.group.Entry().Kind == dayfile.Columns {
 		sum = w.sumColumns
 	}
-	w.clearSums(buckets + len(slots))
-	w.areas = buffers.Sized(w.areas, len(w.sums))
+	w.width = buckets + len(slots)
+	w.areas = buffers.Sized(w.areas, len(w.present)*w.width)
 	clear(w.areas)
 	err := cmp.Or(sum(), w.eachOverhang(func(share int, over stretch, value float64) {
 		for i := sort.SearchInts(slots, over.from+1); i < len(slots) && over.from < over.to; i++ {
@@ -191,44 +191,17 @@ func (w *chainWork) addSteadyAreas(slots []int, before [][]exact.Sum) error {
 }
 
 func (w *chainWork) sumRows() error {
-	s := &w.sheet
-	if !w.begin(&s.shape, w.edges, Sum) {
-		return nil
+	members := make([]Member, len(w.present))
+	for lane := range w.steady.All {
+		members[w.shareOf[lane]].Lanes.Flip(lane)
 	}
-	err := w.fetch(s, &w.steady)
-	for page := range w.steady.pages() {
-		if err == nil {
-			s.turn(page)
-			s.scale(&w.bases, &w.greatest)
-			w.take(s, w.steady[page])
-			err = w.run(w)
+	return SumMembers(w.sheet.group, members, w.edges, func(sums *MemberSums) {
+		for i := range members {
+			for bucket := range sums.buckets {
+				_, w.areas[i*w.width+bucket] = sums.At(i, bucket)
+			}
 		}
-	}
-	for i, sum := range w.sums {
-		if sum != 0 {
-			w.areas[i] = exact.Decimal(sum, s.places).Times(s.factor)
-		}
-	}
-	return err
-}
-
-func (w *chainWork) split(int, uint64, uint64) {}
-
-func (w *chainWork) pour(bucket int, t *total, _ cut) {
-	if len(w.present) == 1 {
-		var sum int64
-		for lanes := w.wanted; lanes != 0; lanes &= lanes - 1 {
-			lane := bits.TrailingZeros64(lanes) % Lanes
-			sum += t.integer(lane, w.bases[lane])
-		}
-		w.sums[bucket] += sum
-		return
-	}
-	shares := (*[Lanes]uint8)(w.shareOf[w.sheet.index*Lanes:])
-	for lanes := w.wanted; lanes != 0; lanes &= lanes - 1 {
-		lane := bits.TrailingZeros64(lanes) % Lanes
-		w.sums[int(shares[lane])*w.width+bucket] += t.integer(lane, w.bases[lane])
-	}
+	})
 }
 
 func (w *chainWork) addAreas(before []exact.Sum, slots []int, buckets, overhangs []exact.Sum) {

@@ -1,0 +1,102 @@
+package vector
+
+import (
+	"encoding/binary"
+	"math/bits"
+)
+
+// Sorting puts the lanes of a page in classes.
+type Sorting struct {
+	// Members has, for each class, 1 in its lanes and 0 in all others.
+	Members [][Lanes]byte
+	// Of has each lane's class, or their number if it has none.
+	Of [Lanes]uint8
+}
+
+// AddChanges adds, for each class and row, the changes of the class's lanes to sums[class][first+row]. There must be one
+// more list of sums, for the lanes without a class, which means nothing. Each has room for [TileRows] from first on.
+func (t *Tile) AddChanges(sums [][]int64, first int, s *Sorting) {
+	t.addSmallChanges(sums, first, s)
+	for lane := 0; lane < t.lanes && len(t.words) > 0; lane++ {
+		for r, dst := 0, sums[s.Of[lane]][first:]; r < t.rows && int(s.Of[lane]) < len(s.Members); r++ {
+			dst[r] += int64(t.word(r, lane))
+		}
+	}
+	for b := t.small; len(b) > 0; b = b[smallPatch:] {
+		x := int32(binary.LittleEndian.Uint32(b[:4]))
+		sums[s.Of[x&63]][first+min(int(x>>6&63), TileRows-1)] += int64(x << 8 >> 20)
+	}
+	for b := t.large; len(b) > 0; b = b[largePatch:] {
+		place := binary.LittleEndian.Uint16(b)
+		sums[s.Of[place&63]][first+min(int(place>>6), TileRows-1)] += int64(int32(binary.LittleEndian.Uint32(b[2:])))
+	}
+}
+
+// addSmallChanges is AddChanges without words and patches.
+func (t *Tile) addSmallChanges(sums [][]int64, first int, s *Sorting) {
+	if !t.dense && len(t.masks) == 0 {
+		return
+	}
+	if accelerated && hasWide {
+		changes, stride := &t.changes[0], t.lanes
+		if !t.dense {
+			wideSpreadKernel(t)
+			changes, stride = &t.spread[0], Lanes
+		}
+		for class := range s.Members {
+			wideAddChangesKernel(&sums[class][first:][:t.rows][0], changes, stride, t.rows, &s.Members[class])
+		}
+		return
+	}
+	changes, stride := t.expand(0, t.rows)
+	for class := range s.Members {
+		dst, members, r := sums[class][first:][:t.rows], &s.Members[class], 0
+		if accelerated && t.rows >= 4 {
+			r = t.rows &^ 3
+			addChangesKernel(&dst[0], &changes[0], stride, r, members)
+		}
+		for ; r < t.rows; r++ {
+			for lane, member := range members[:t.lanes] {
+				dst[r] += int64(member) * int64(int8(changes[r*stride+lane]))
+			}
+		}
+	}
+}
+
+// Total returns the number of readings in some lanes, and the sum of their heights and bases.
+func (t *Tally) Total(lanes uint64, bases *[Lanes]int64) (readings, sum int64) {
+	if accelerated && hasWide {
+		return totalKernel(t, lanes, bases)
+	}
+	for ; lanes != 0; lanes &= lanes - 1 {
+		lane := bits.TrailingZeros64(lanes) % Lanes
+		n := int64(t.Count[lane])
+		readings, sum = readings+n, sum+n*bases[lane]+int64(t.Figure[lane])
+	}
+	return readings, sum
+}
+
+// AddUp replaces each step by the sum up to it, and returns a size that no sum exceeds, whatever its sign.
+func AddUp(steps []int64) (size int64) {
+	if accelerated && hasWide && len(steps) > 0 {
+		return addUpKernel(&steps[0], len(steps)) + 1
+	}
+	var level int64
+	for i, step := range steps {
+		level += step
+		steps[i], size = level, size|(level^level>>63)
+	}
+	return size + 1
+}
+
+// AddMultiples adds each of v times a factor to its counterpart in dst. Nothing may round.
+func AddMultiples(dst []float64, v []int64, factor float64) {
+	dst = dst[:len(v)]
+	if accelerated && hasWide && len(v) > 0 {
+		addMultiplesKernel(&dst[0], &v[0], len(v), factor)
+		return
+	}
+	for i, n := range v {
+		dst[i] += float64(n) * factor
+	}
+}
