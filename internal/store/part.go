@@ -7,9 +7,11 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"runtime"
 	"sync/atomic"
 
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
+	"github.com/lacuna-archive/lacuna/internal/base/vfs"
 	"github.com/lacuna-archive/lacuna/internal/store/dayfile"
 	"github.com/lacuna-archive/lacuna/model"
 )
@@ -150,6 +152,11 @@ func (p *part) ReadAt(b []byte, offset int64) (int, error) {
 		p.waits.Add(1)
 	}
 	n, err := p.file.ReadAt(b, offset)
+	// A question makes thousands of reads, so a passing want of descriptors would fail every one.
+	for tries := 1; tries < 3 && errors.Is(err, vfs.ErrNoDescriptor); tries++ {
+		runtime.Gosched()
+		n, err = p.file.ReadAt(b, offset)
+	}
 	if n < len(b) {
 		return n, readError(p.path, err)
 	}
