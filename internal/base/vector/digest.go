@@ -70,8 +70,10 @@ func (d *Digest) Readings() exact.Sum {
 
 // Binary returns the sum of the figures, each as [exact.Binary] counts it.
 func (d *Digest) Binary() exact.Sum {
-	if high, low, ok := cut(d.room[d.from:d.to], d.Least, d.Greatest); ok {
-		return exact.Binary(high).Add(exact.Binary(low))
+	exponent := fixedExponent(d.Least, d.Greatest)
+	high, low, whole := cutAt(d.room[d.from:d.to], exponent)
+	if sum, ok := fixed(high, low, exponent); ok && whole {
+		return sum
 	}
 	return TotalBinary(d.room[d.from:d.to])
 }

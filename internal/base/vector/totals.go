@@ -68,12 +68,24 @@ func cut(figures []float64, least, greatest float64) (high, low float64, ok bool
 	if len(figures) <= 2 {
 		return 0, 0, false
 	}
-	exponent := max(math.Float64bits(least)<<1, math.Float64bits(greatest)<<1) >> 53
+	exponent := largestExponent(least, greatest)
 	if exponent < 100 || exponent > 2000 {
 		return 0, 0, least == 0 && greatest == 0 && !slices.ContainsFunc(figures, math.IsNaN)
 	}
+	return cutAt(figures, exponent)
+}
+
+func largestExponent(least, greatest float64) uint64 {
+	return max(math.Float64bits(least)<<1, math.Float64bits(greatest)<<1) >> 53
+}
+
+// A cut leaves cutRoom bits above the largest figure, and its two places are cutBits apart.
+const cutRoom, cutBits = 7, 46
+
+// cutAt is cut for figures whose exponents are at most some.
+func cutAt(figures []float64, exponent uint64) (high, low float64, ok bool) {
 	// Adding one of these, and taking it away again, rounds to its last digit.
-	coarse, fine := math.Float64frombits((exponent+7)<<52|1<<51), math.Float64frombits((exponent+7-46)<<52|1<<51)
+	coarse, fine := math.Float64frombits((exponent+cutRoom)<<52|1<<51), math.Float64frombits((exponent+cutRoom-cutBits)<<52|1<<51)
 	var left uint64
 	i := blocks(len(figures))
 	if i > 0 {

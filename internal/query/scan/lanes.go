@@ -29,10 +29,10 @@ type bucketLanes struct {
 	least, greatest [tile.Lanes]float64
 	odd             uint64
 	unlimited       [2]uint64 // the lanes whose least, and whose greatest, is infinite
-	// seen has room for some lanes side by side. All counts the missing readings too.
-	seen   struct{ observed, stored, lower, upper, all [tile.Lanes]float64 }
-	digest vector.Digest
-	means  vector.Means
+	exactMeans      [tile.Lanes]float64
+	seen            vector.Holed
+	digest          vector.Digest
+	means           vector.Means
 
 	// holed has the regular lanes that have a reading missing.
 	holed uint64
@@ -93,6 +93,7 @@ func (b *bucketLanes) begin(table *tile.Buckets, sources []source, over model.Ov
 		default:
 			b.least[lane], b.greatest[lane] = l.Min, l.Max
 		}
+		b.seen.Limits[lane][vector.Lower], b.seen.Limits[lane][vector.Upper] = b.least[lane], b.greatest[lane]
 	}
 }
 
@@ -127,9 +128,15 @@ func (b *bucketLanes) missing(lane int) int64 {
 	return int64(b.touch-b.counts[lane]) - bit(b.before, lane) - bit(b.after, lane)
 }
 
-// openEnd tells whether a slot without a reading follows a lane's last one.
-func (b *bucketLanes) openEnd(lane int) bool {
-	return b.over == model.OverLast && b.times[lane] < b.lastSlot-bit(b.after, lane)*b.period
+// openEnds returns those of some lanes whose last reading a slot without one follows.
+func (b *bucketLanes) openEnds(lanes uint64) (open uint64) {
+	for ; lanes != 0 && b.over == model.OverLast; lanes &= lanes - 1 {
+		lane := bits.TrailingZeros64(lanes) % tile.Lanes
+		if b.times[lane] < b.lastSlot-bit(b.after, lane)*b.period {
+			open |= lanes & -lanes
+		}
+	}
+	return open
 }
 
 // fewLanes is the most that are quicker one by one.
@@ -169,7 +176,7 @@ func (b *bucketLanes) addEach(c *model.Cell, r model.Reduction, lanes uint64) {
 			bucket.Value = b.table.Figure(b.at + lane)
 		}
 		if bit(b.holed, lane) != 0 {
-			bucket.Missing, bucket.AtLeast, bucket.OpenEnd = b.missing(lane), b.atLeast(lane), b.openEnd(lane)
+			bucket.Missing, bucket.AtLeast, bucket.OpenEnd = b.missing(lane), b.atLeast(lane), b.openEnds(1<<lane) != 0
 		}
 		r.Add(c, &bucket, b.sources[lane].limits)
 	}
@@ -226,7 +233,7 @@ func (b *bucketLanes) addComplete(c *model.Cell, across model.Across, lanes uint
 // addExactMeans is addComplete for several means, which are added up, of sums that floats cannot hold.
 func (b *bucketLanes) addExactMeans(c *model.Cell, across model.Across, lanes uint64) {
 	var sides exact.Side
-	d, means, sources := &b.digest, &b.seen.observed, int32(bits.OnesCount64(lanes))
+	d, means, sources := &b.digest, &b.exactMeans, int32(bits.OnesCount64(lanes))
 	for left := lanes; left != 0; left &= left - 1 {
 		lane := bits.TrailingZeros64(left) % tile.Lanes
 		mean, side := b.table.Sums.At(b.at + lane).Over(int64(b.counts[lane]))
@@ -286,35 +293,49 @@ func (b *bucketLanes) picked(across model.Across) float64 {
 
 // addSeen is addEach in floats, for lanes that have readings both stored and missing. It follows [model.Over.Bounds].
 func (b *bucketLanes) addSeen(c *model.Cell, across model.Across, lanes uint64) {
-	n := 0
-	for ; lanes != 0; lanes, n = lanes&(lanes-1), n+1 {
-		lane, i := bits.TrailingZeros64(lanes)%tile.Lanes, uint(n)%tile.Lanes
-		all := b.touch - float64(bit(b.before, lane)+bit(b.after, lane))
-		count, v, low, high := b.counts[lane], b.values[lane], b.least[lane], b.greatest[lane]
-		switch {
-		case b.over == model.OverAvg:
-			low, high = v+(all-count)*low, v+(all-count)*high
-		case b.over == model.OverSum || b.over == model.OverCount:
-			atMin, atMax := model.Limits{Min: low, Max: high}.Widest(b.atLeast(lane), int64(all-count))
-			low, high = v+float64(atMin)*low, v+float64(atMax)*high
-		case b.over == model.OverMin:
-			high = v
-		case b.over == model.OverMax:
-			low = v
-		case !b.openEnd(lane):
-			low, high = v, v
-		}
-		s := &b.seen
-		s.observed[i], s.stored[i], s.lower[i], s.upper[i], s.all[i] = v, count, low, high, all
+	s, by := &b.seen, vector.OfPick
+	s.Values, s.Counts, s.Power, s.Slots, s.Outside[0], s.Outside[1] = b.values, b.counts, b.power, b.touch, b.before, b.after
+	switch b.over {
+	case model.OverAvg:
+		by = vector.OfMean
+	case model.OverSum, model.OverCount:
+		by, s.Doubtful[0], s.Doubtful[1] = vector.OfSum, b.emptyFirst, b.emptyLast
+	case model.OverMin:
+		s.AtLimit = [2]uint64{lanes, 0}
+	case model.OverMax:
+		s.AtLimit = [2]uint64{0, lanes}
+	default:
+		open := b.openEnds(lanes)
+		s.AtLimit = [2]uint64{open, open}
 	}
-	s, lanes := &b.seen, uint64(1)<<n-1
-	observed := b.combine(across, &s.observed, &s.stored, lanes)
-	stored := int64(b.digest.Count)
-	if b.over == model.OverAvg {
-		c.Negative = max(c.Negative, model.SizeOf(-b.digest.Least))
+	s.Take(lanes, by)
+	if by == vector.OfMean {
+		c.Negative = max(c.Negative, model.SizeOf(-s.Least[vector.Observed]))
 	}
-	lower, upper := b.combine(across, &s.lower, &s.all, lanes), b.combine(across, &s.upper, &s.all, lanes)
-	across.AddSeen(c, stored, int64(b.digest.Count)-stored, observed, lower, upper, int32(n))
+	across.AddSeen(c, int64(s.Stored), int64(s.All-s.Stored), b.combineSeen(across, by, vector.Observed),
+		b.combineSeen(across, by, vector.Lower), b.combineSeen(across, by, vector.Upper), int32(bits.OnesCount64(lanes)))
+}
+
+// combineSeen joins one figure of the lanes that were seen last.
+func (b *bucketLanes) combineSeen(across model.Across, by vector.Bounding, which int) exact.Sum {
+	s := &b.seen
+	picked := s.Greatest[which]
+	if across == model.AcrossMin {
+		picked = s.Least[which]
+	}
+	switch picks := across.Picks(); {
+	case by == vector.OfMean && picks:
+		return exact.Binary(picked)
+	case by == vector.OfMean:
+		return s.Binary(which)
+	case by == vector.OfSum && picks:
+		return vector.SumOfUnits(picked, b.places)
+	case by == vector.OfSum:
+		return s.Units(which, b.places)
+	case picks:
+		return exact.Of(picked)
+	}
+	return s.Readings(which)
 }
 
 func (b *bucketLanes) blankCell(r model.Reduction, lanes uint64) *model.Cell {
