@@ -20,7 +20,7 @@ Each comparison is three runs of 4 s. Profiles are from `perf`, with the kernel.
 | Timer slack, of 250 µs | 1.76, 1.79, 1.76; 1.62, 1.62, 1.62 | |
 | the same with 1 ms. We took 500 µs | 1.77, 1.63, 1.64; 1.46, 1.48, 1.50 | The mix 8.0, 8.6, 7.7; 7.2, 7.3, 6.7. Idle: 0.23 cores; 0.16. Nothing at saturation |
 | Small questions ignore the homes | 2.25, 2.27, 2.19; 2.13, 2.18, 2.02 | Narrowed later; see below. On six nodes, 13 shards need 2.9 nodes in place of 4.2 |
-| The sender writes a small frame itself | nothing that shows | One machine: 0.97, 0.91, 0.83; 0.88, 0.81, 0.81. In one run, a live write 2.47; 2.28, and 1,000 readings of backlog 0.23; 0.28. That backlog lasted only 0.2 s |
+| The sender writes a small frame itself | nothing that shows | One machine: 0.97, 0.91, 0.83; 0.88, 0.81, 0.81. In one run, a live write 2.47; 2.28. **Loading 491 million readings costs about 2% more:** 36.7, 27.4, 30.9 s; 38.4, 27.9, 31.1 |
 | A light scan wakes only the cores that it can fill | 1.66, 1.99, 2.16; 1.62, 1.98, 2.18 | A twentieth fewer thread switches |
 | One goroutine for a request, a stack that grows once, and short lists reused | 1.65, 1.90, 1.87; 1.67, 1.82, 1.80 | 46 µs of moving stacks and 35 KB of garbage are gone |
 | One goroutine makes and sends an answer of up to 12 MB | nothing | The mix 15.0, 16.6, 14.6; 14.7, 16.3, 14.0. **On idle nodes a weekly answer waits 13 ms in place of 11** |
