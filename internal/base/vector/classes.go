@@ -37,7 +37,7 @@ func (t *Tile) addSmallChanges(sums [][]int64, first int, s *Sorting) {
 	if !t.dense && len(t.masks) == 0 {
 		return
 	}
-	if accelerated && hasWide {
+	if accelerated && hasWide && t.rows%4 == 0 {
 		changes, stride := &t.changes[0], t.lanes
 		if !t.dense {
 			wideSpreadKernel(t)

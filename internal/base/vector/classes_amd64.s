@@ -48,13 +48,9 @@ rows:
 	VZEROUPPER
 	RET
 
-// ROW leaves 16 parts of the next row's sum in a register. Lanes outside the class are not read.
-#define ROW(z) \
-	VMOVDQU8.Z (SI), K1, z; \
-	VPMADDUBSW z, Z15, z;   \
-	ADDQ       DX, SI;      \
-	CMPQ       SI, R8;      \
-	CMOVQHI    R8, SI;      \
+// ROW leaves 16 parts of a row's sum in a register.
+#define ROW(at, z) \
+	VPMADDUBSW at, Z15, z; \
 	VPMADDWD   Z14, z, z
 
 // PAIR halves the parts of two registers, and leaves all in the first.
@@ -64,7 +60,13 @@ rows:
 
 // FOUR leaves a part of each of four rows in each quarter of a register.
 #define FOUR(z) \
-	ROW(z); ROW(Z5); ROW(Z6); ROW(Z7); \
+	ROW((SI), z);           \
+	ROW((SI)(DX*1), Z5);    \
+	ROW((SI)(DX*2), Z6);    \
+	ROW((SI)(BX*1), Z7);    \
+	LEAQ    (SI)(DX*4), SI; \
+	CMPQ    SI, R8;         \
+	CMOVQHI R8, SI;         \
 	PAIR(z, Z5); PAIR(Z6, Z7); PAIR(z, Z6)
 
 // QUARTERS is PAIR for whole quarters.
@@ -88,14 +90,14 @@ TEXT ·wideAddChangesKernel(SB), NOSPLIT, $0-40
 	MOVQ         rows+24(FP), R8
 	MOVQ         members+32(FP), AX
 	VMOVDQU8     (AX), Z15
-	VPTESTMB     Z15, Z15, K1
+	LEAQ         (DX)(DX*2), BX
 	MOVL         $1, AX
 	VPBROADCASTW AX, Z14
 	MOVQ         $-1, R9
 	BZHIQ        R8, R9, R9          // a bit for each row that is left
-	DECQ         R8
+	SUBQ         $4, R8
 	IMULQ        DX, R8
-	ADDQ         SI, R8              // the last row, which stands in for any later one
+	ADDQ         SI, R8              // the last four rows, which stand in for any later ones
 
 loop:
 	FOUR(Z0)
@@ -150,7 +152,7 @@ loop:
 	RET
 
 // EIGHTS repeats a step for CX numbers. AX is the offset, and K1 has those that are left.
-#define EIGHTS(step) \
+#define EIGHTS(step, loop, whole) \
 	XORL   AX, AX;     \
 	KXNORB K1, K1, K1; \
 loop:                  \
@@ -165,18 +167,21 @@ whole:                 \
 	SUBQ   $8, CX;     \
 	JG     loop
 
-// ADD_UP has the sum so far in Z1, zeros in Z3, and sevens in Z4.
+// RUNNING turns the steps in Z0 into sums. It has the sum so far in Z1, zeros in Z3, and sevens in Z4.
+#define RUNNING(add) \
+	VALIGNQ $7, Z3, Z0, Z5; \
+	add     Z5, Z0, Z0;     \
+	VALIGNQ $6, Z3, Z0, Z5; \
+	add     Z5, Z0, Z0;     \
+	VALIGNQ $4, Z3, Z0, Z5; \
+	add     Z5, Z0, Z0;     \
+	VPERMQ  Z0, Z4, Z5;     \
+	add     Z1, Z0, Z0;     \
+	add     Z5, Z1, Z1
+
 #define ADD_UP \
 	VMOVDQU64.Z (DI)(AX*1), K1, Z0; \
-	VALIGNQ     $7, Z3, Z0, Z5;     \
-	VPADDQ      Z5, Z0, Z0;         \
-	VALIGNQ     $6, Z3, Z0, Z5;     \
-	VPADDQ      Z5, Z0, Z0;         \
-	VALIGNQ     $4, Z3, Z0, Z5;     \
-	VPADDQ      Z5, Z0, Z0;         \
-	VPERMQ      Z0, Z4, Z5;         \
-	VPADDQ      Z1, Z0, Z0;         \
-	VPADDQ      Z5, Z1, Z1;         \
+	RUNNING(VPADDQ);                \
 	VMOVDQU64   Z0, K1, (DI)(AX*1); \
 	VPSRAQ      $63, Z0, Z5;        \
 	VPTERNLOGQ  $0xf6, Z5, Z0, Z2   // Z2 | Z0 ^ Z5
@@ -190,7 +195,7 @@ TEXT ·addUpKernel(SB), NOSPLIT, $0-24
 	VPXOR        Y3, Y3, Y3
 	MOVL         $7, AX
 	VPBROADCASTQ AX, Z4
-	EIGHTS(ADD_UP)
+	EIGHTS(ADD_UP, loop, whole)
 	ACROSS(VPOR, Z2, Y2, X2)
 	VMOVQ        X2, bits+16(FP)
 	VZEROUPPER
@@ -207,6 +212,217 @@ TEXT ·addMultiplesKernel(SB), NOSPLIT, $0-32
 	MOVQ         v+8(FP), SI
 	MOVQ         n+16(FP), CX
 	VBROADCASTSD factor+24(FP), Z1
-	EIGHTS(ADD_MULTIPLES)
+	EIGHTS(ADD_MULTIPLES, loop, whole)
+	VZEROUPPER
+	RET
+
+#define CLIMB \
+	VMOVUPD.Z   (SI)(AX*1), K1, Z0; \
+	VMOVUPD     Z3, K1, (SI)(AX*1); \
+	RUNNING(VADDPD);                \
+	VCMPPD      $4, Z3, Z0, K2;     \
+	VMOVUPD.Z   (DI)(AX*1), K1, Z5; \
+	VFMADD231PD Z0, Z2, K2, Z5;     \
+	VMOVUPD     Z5, K1, (DI)(AX*1)
+
+// func climbKernel(dst, steps *float64, n int, factor float64)
+TEXT ·climbKernel(SB), NOSPLIT, $0-32
+	MOVQ         dst+0(FP), DI
+	MOVQ         steps+8(FP), SI
+	MOVQ         n+16(FP), CX
+	VBROADCASTSD factor+24(FP), Z2
+	VPXOR        Y1, Y1, Y1
+	VPXOR        Y3, Y3, Y3
+	MOVL         $7, AX
+	VPBROADCASTQ AX, Z4
+	EIGHTS(CLIMB, loop, whole)
+	VZEROUPPER
+	RET
+
+#define ADD_CODES(load, width) \
+	load        (SI), K1, Z0;           \
+	ADDQ        $(8*width), SI;         \
+	VPANDQ      Z3, Z0, Z0;             \
+	VCVTQQ2PD   Z0, Z0;                 \
+	VFMADD213PD Z1, Z2, Z0;             \
+	VADDPD      (DI)(AX*1), Z0, K1, Z0; \
+	VMOVUPD     Z0, K1, (DI)(AX*1)
+
+#define ADD_BYTES ADD_CODES(VPMOVZXBQ.Z, 1)
+#define ADD_WORDS ADD_CODES(VPMOVZXWQ.Z, 2)
+#define ADD_LONGS ADD_CODES(VPMOVZXDQ.Z, 4)
+
+// func wideCodesKernel(dst *float64, codes *byte, n, width int, base, unit float64)
+TEXT ·wideCodesKernel(SB), NOSPLIT, $0-48
+	MOVQ         dst+0(FP), DI
+	MOVQ         codes+8(FP), SI
+	MOVQ         n+16(FP), CX
+	VBROADCASTSD base+32(FP), Z1
+	VBROADCASTSD unit+40(FP), Z2
+	MOVL         $0x7fffffff, AX
+	VPBROADCASTQ AX, Z3
+	CMPQ         width+24(FP), $2
+	JA           four
+	JEQ          two
+	EIGHTS(ADD_BYTES, bytes, wholeBytes)
+	VZEROUPPER
+	RET
+
+two:
+	EIGHTS(ADD_WORDS, words, wholeWords)
+	VZEROUPPER
+	RET
+
+four:
+	EIGHTS(ADD_LONGS, longs, wholeLongs)
+	VZEROUPPER
+	RET
+
+// func withinKernel(dst, spans *Span, cursors *int32, n int, from, to int32) (appended int)
+//
+// It copies eight spans of a list, and keeps as many as begin in the window.
+TEXT ·withinKernel(SB), NOSPLIT, $0-48
+	MOVQ         dst+0(FP), DI
+	MOVQ         spans+8(FP), SI
+	MOVQ         cursors+16(FP), BX
+	MOVQ         n+24(FP), CX
+	MOVL         from+32(FP), AX
+	VPBROADCASTD AX, Z1
+	MOVL         to+36(FP), AX
+	VPBROADCASTD AX, Z2
+	XORL         R8, R8
+
+list:
+	MOVL (BX), R9
+
+eight:
+	VMOVDQU32 (SI)(R9*8), Z0
+	VPCMPD    $5, Z2, Z0, K1  // at or after the window's end
+	VPCMPD    $6, Z2, Z0, K2  // after it
+	VPMINSD   Z2, Z0, Z0
+	VPMAXSD   Z1, Z0, Z0
+	VPSUBD    Z1, Z0, Z0
+	VMOVDQU32 Z0, (DI)(R8*8)
+	KMOVW     K1, AX
+	KMOVW     K2, DX
+	ANDL      $0x5555, AX
+	ORL       $0x10000, AX
+	ORL       $0x10000, DX
+	TZCNTL    AX, AX
+	TZCNTL    DX, DX
+	SHRL      $1, AX
+	SHRL      $1, DX
+	ADDQ      AX, R8
+	ADDQ      DX, R9
+	CMPL      DX, $8
+	JEQ       eight
+	MOVL      R9, (BX)
+	ADDQ      $4, BX
+	DECQ      CX
+	JNZ       list
+	MOVQ      R8, appended+40(FP)
+	VZEROUPPER
+	RET
+
+// LEFT sets K1 to those of eight numbers from an index on that lie before an end.
+#define LEFT(index, end) \
+	MOVQ    end, DX;     \
+	SUBQ    index, DX;   \
+	CMPQ    DX, R11;     \
+	CMOVQHI R11, DX;     \
+	BZHIL   DX, R11, DX; \
+	KMOVB   DX, K1
+
+#define MOST_COMPARED 64
+
+// func reachedKernel(levels *float64, n, lanes int, l *Lasting, time int64, sign float64) (level float64, ok bool)
+TEXT ·reachedKernel(SB), 0, $3904-57
+	MOVQ         levels+0(FP), SI
+	MOVQ         n+8(FP), CX
+	MOVQ         lanes+16(FP), R8
+	VBROADCASTSD sign+40(FP), Z15
+	MOVL         $255, R11
+	MOVQ         $0xfff0000000000000, AX
+	VPBROADCASTQ AX, Z14                 // -Inf
+	VMOVAPD      Z14, Z2                 // the level that all lanes reach
+	CMPQ         R8, CX
+	JA           sift
+	MOVQ         $0x7ff0000000000000, AX
+	VPBROADCASTQ AX, Z2
+	XORL         BX, BX
+
+lanes:
+	VMOVAPD Z14, Z1
+	MOVQ    BX, AX
+
+peaks:
+	LEFT(AX, CX)
+	VMULPD.Z     (SI)(AX*8), Z15, K1, Z0
+	VMAXPD       Z0, Z1, K1, Z1
+	ADDQ         R8, AX
+	CMPQ         AX, CX
+	JB           peaks
+	VMINPD       Z1, Z2, Z2
+	ADDQ         $8, BX
+	CMPQ         BX, R8
+	JB           lanes
+	ACROSS(VMINPD, Z2, Y2, X2)
+	VBROADCASTSD X2, Z2
+
+sift:
+	MOVQ SP, DI
+	XORL AX, AX
+	XORL R9, R9 // how many lie above
+
+above:
+	LEFT(AX, CX)
+	VMULPD.Z    (SI)(AX*8), Z15, K1, Z0
+	VCMPPD      $14, Z2, Z0, K1, K2
+	VCOMPRESSPD Z0, K2, Z0
+	VMOVUPD     Z0, (DI)(R9*8)
+	KMOVB       K2, DX
+	POPCNTL     DX, DX
+	ADDQ        DX, R9
+	ADDQ        $8, AX
+	CMPQ        AX, CX
+	JB          above
+	CMPQ        R9, $MOST_COMPARED
+	SETLS       ok+56(FP)
+	JA          done
+	TESTQ       R9, R9
+	JZ          done
+	MOVQ        l+24(FP), R8
+	VMULPD.BCST (SI), Z15, Z8
+	VMULPD.BCST -8(SI)(CX*8), Z15, Z9
+	VPBROADCASTQ Lasting_Period(R8), Z10
+	VPBROADCASTQ time+32(FP), Z11
+	XORL        AX, AX
+
+ranks:
+	VMOVUPD (DI)(AX*8), Z0
+	VPXOR   Y1, Y1, Y1     // the time at or above each
+	XORL    BX, BX
+
+others:
+	VCMPPD.BCST $2, (DI)(BX*8), Z0, K2
+	VPADDQ      Z10, Z1, K2, Z1
+	INCQ        BX
+	CMPQ        BX, R9
+	JB          others
+	VCMPPD      $2, Z8, Z0, K2
+	VPSUBQ.BCST Lasting_FirstLacks(R8), Z1, K2, Z1
+	VCMPPD      $2, Z9, Z0, K2
+	VPSUBQ.BCST Lasting_LastLacks(R8), Z1, K2, Z1
+	LEFT(AX, R9)
+	VPCMPQ      $5, Z11, Z1, K1, K2
+	VMAXPD      Z0, Z2, K2, Z2
+	ADDQ        $8, AX
+	CMPQ        AX, R9
+	JB          ranks
+	ACROSS(VMAXPD, Z2, Y2, X2)
+
+done:
+	VMULSD X15, X2, X2
+	VMOVSD X2, level+48(FP)
 	VZEROUPPER
 	RET

@@ -1,6 +1,7 @@
 package vector
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -46,4 +47,89 @@ func TestStepsAddUp(t *testing.T) {
 			}
 		}
 	})
+}
+
+// randomLists returns rising lists of spans before some end, and where each begins.
+func randomLists(r *rand.Rand, end int32) (spans []Span, begins []int32) {
+	for range 1 + r.IntN(20) {
+		begins = append(begins, int32(len(spans)))
+		for at, scale := r.Int32N(end), int32(2)<<r.IntN(9); at < end; at += r.Int32N(scale) {
+			spans = append(spans, Span{at, min(at+1+r.Int32N(scale), end)})
+			at = spans[len(spans)-1].To
+		}
+		spans = append(spans, EndOfSpans)
+	}
+	return slices.Grow(spans, Block), begins
+}
+
+func TestSpansAreRaisedWindowByWindow(t *testing.T) {
+	eitherWay(t, func(t *testing.T, r *rand.Rand) {
+		const end = 1000
+		limits, zeros := []float64{1, 48, -7, 0.5, 1e15, math.Pi, math.Inf(1)}, make([]float64, end+1)
+		for range 300 {
+			spans, cursors := randomLists(r, end)
+			by := [2]float64{limits[r.IntN(len(limits))], limits[r.IntN(len(limits))]}
+			classes := [2][]int32{cursors[:len(cursors)/2], cursors[len(cursors)/2:]}
+			want := Sums{Units: make([]float64, end)}
+			for k, class := range classes {
+				for _, i := range class {
+					for ; spans[i] != EndOfSpans; i++ {
+						want.Raise(int(spans[i].From), int(spans[i].To), by[k])
+					}
+				}
+			}
+			for window := (Span{}); window.To < end; {
+				window = Span{window.To, min(window.To+1+r.Int32N(400), end)}
+				var all []Raising
+				for k, class := range classes {
+					all = append(all, Raising{AppendWithin(make([]Span, 0, cap(spans)), spans, class, window), len(class), by[k]})
+				}
+				got := Sums{Units: make([]float64, window.To-window.From)}
+				got.RaiseAll(all, zeros)
+				for i := range got.Units {
+					if a, b := got.At(i).Float(), want.At(int(window.From)+i).Float(); a != b {
+						t.Fatalf("raised by %v, sum %d of %v is %v for %v", by, i, window, a, b)
+					}
+				}
+			}
+		}
+	})
+}
+
+func TestReachedAgreesWithTryingEachLevel(t *testing.T) {
+	r, answered := rand.New(rand.NewPCG(1, 2)), 0
+	for range 3000 {
+		levels, sign := make([]float64, 1+r.IntN(1+r.IntN(mostRanked+40))), float64(2*r.IntN(2)-1)
+		distinct := 2 << r.IntN(10)
+		for i := range levels {
+			levels[i] = [...]float64{math.Inf(1), math.Inf(-1), float64(r.IntN(distinct) - 5)}[min(r.IntN(distinct+1), 2)]
+		}
+		l := Lasting{10, r.Int64N(5), r.Int64N(5)}
+		lengths := slices.Repeat([]int64{l.Period}, len(levels))
+		lengths[0] -= l.FirstLacks
+		lengths[len(levels)-1] -= l.LastLacks
+		time, want := 1+r.Int64N(1+r.Int64N(int64(len(levels))*l.Period-l.FirstLacks-l.LastLacks)), math.Inf(-1)
+		got, ok := Reached(levels, l, time, sign)
+		if !ok {
+			continue
+		}
+		answered++
+		for _, level := range levels {
+			var lasts int64
+			for i, other := range levels {
+				if other*sign >= level*sign {
+					lasts += lengths[i]
+				}
+			}
+			if lasts >= time {
+				want = max(want, level*sign)
+			}
+		}
+		if got != want*sign {
+			t.Fatalf("got %v for %v, which %v reach for %d with %+v", got, want*sign, levels, time, l)
+		}
+	}
+	if hasWide && answered < 1000 {
+		t.Fatalf("only %d were answered", answered)
+	}
 }

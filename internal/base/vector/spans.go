@@ -58,3 +58,81 @@ func (s *Sums) addScaled(first int, values []float64) (taken int) {
 	}
 	return taken
 }
+
+// Raising is what [Sums.RaiseSpans] takes.
+type Raising struct {
+	Spans       []Span
+	Overlapping int
+	By          float64
+}
+
+// sumsPerSpan is how many sums a pass of the kernel goes through in the time that raising one span takes.
+const sumsPerSpan = 32
+
+// RaiseAll is RaiseSpans for each of some. If the spans are many, it notes only where they begin and end, and adds that up
+// in one pass. Zeros has one more than the sums, and is all 0 again afterwards.
+func (s *Sums) RaiseAll(all []Raising, zeros []float64) {
+	factor, ok := s.roomForSteps(all)
+	for _, r := range all {
+		if !ok {
+			s.RaiseSpans(r.Spans, r.Overlapping, r.By)
+			continue
+		}
+		step, _ := s.stepOf(r.By, factor)
+		for _, span := range r.Spans {
+			zeros[span.From] += step
+			zeros[span.To] -= step
+		}
+	}
+	if ok {
+		zeros[len(s.Units)] = 0
+		climbKernel(&s.Units[0], &zeros[0], len(s.Units), factor)
+	}
+}
+
+// roomForSteps tells whether that pass is quicker, and exact. Its steps are units, or else numbers of one infinite factor.
+func (s *Sums) roomForSteps(all []Raising) (factor float64, ok bool) {
+	factor = 1
+	if len(all) > 0 && math.IsInf(all[0].By, 0) {
+		factor = all[0].By
+	}
+	spans, size := 0, 0.0
+	for _, r := range all {
+		step, ok := s.stepOf(r.By, factor)
+		if !ok {
+			return 0, false
+		}
+		spans, size = spans+len(r.Spans), size+math.Abs(step)*float64(r.Overlapping)
+	}
+	return factor, accelerated && hasWide && spans*sumsPerSpan > len(s.Units) && (factor != 1 || s.hasRoom(size))
+}
+
+func (s *Sums) stepOf(v, factor float64) (step float64, ok bool) {
+	if factor != 1 || math.IsInf(v, 0) {
+		return 1, v == factor
+	}
+	return exact.Digits(v, exact.Power(s.places))
+}
+
+// EndOfSpans follows each list for [AppendWithin].
+var EndOfSpans = Span{math.MaxInt32, math.MaxInt32}
+
+// AppendWithin appends the parts of some spans that lie in a window, counted from its beginning. They are in rising lists, and
+// each cursor is at the first of its list that ends after the window begins. It is moved on for a window that follows this one.
+// The spans need capacity for a [Block] more, and dst for as many as they have.
+func AppendWithin(dst, spans []Span, cursors []int32, window Span) []Span {
+	if accelerated && hasWide && len(cursors) > 0 {
+		room := len(spans) + Block
+		return dst[:len(dst)+withinKernel(&dst[:room][len(dst)], &spans[:room][0], &cursors[0], len(cursors), window.From, window.To)]
+	}
+	for k, i := range cursors {
+		for ; spans[i].From < window.To; i++ {
+			dst = append(dst, Span{max(spans[i].From-window.From, 0), min(spans[i].To, window.To) - window.From})
+			if spans[i].To > window.To {
+				break
+			}
+		}
+		cursors[k] = i
+	}
+	return dst
+}

@@ -2,6 +2,7 @@ package vector
 
 import (
 	"math"
+	"slices"
 	"unsafe"
 
 	"github.com/lacuna-archive/lacuna/model/exact"
@@ -43,6 +44,18 @@ func (s *Sums) Load(units []float64, places int) {
 func (s *Sums) Set(o *Sums) {
 	s.Reset(append(s.Units[:0], o.Units...))
 	s.places, s.reach, s.rest = o.places, o.reach, append(s.rest, o.rest...)
+}
+
+// SetSum makes the column the sum of two others, in its own memory.
+func (s *Sums) SetSum(a, b *Sums) {
+	if !a.Plain() || !b.Plain() || a.places != b.places && b.reach > 0 || a.reach+b.reach > maxUnits {
+		s.Set(a)
+		s.AddSums(0, b, 0, len(b.Units))
+		return
+	}
+	s.Reset(slices.Grow(s.Units[:0], len(a.Units))[:len(a.Units)])
+	s.places, s.reach = a.places, a.reach+b.reach
+	Add(s.Units, a.Units, b.Units)
 }
 
 // Places returns the decimal place of a unit.

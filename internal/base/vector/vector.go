@@ -104,6 +104,10 @@ func Code(codes []byte, width, i int) uint32 {
 // AddCodes adds to each of dst the number that its code stands for.
 func AddCodes(dst []float64, codes []byte, width int, s Scale) {
 	codes = codes[:len(dst)*width]
+	if accelerated && hasWide && s.Divisor == 1 && len(dst) > 0 {
+		wideCodesKernel(&dst[0], &codes[0], len(dst), width, s.Base, s.Unit)
+		return
+	}
 	i := blocks(len(dst))
 	if i > 0 {
 		addCodesKernel(&dst[0], &codes[0], i, width, s.Base, s.Unit, s.Divisor)

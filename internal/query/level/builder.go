@@ -17,10 +17,12 @@ type builder struct {
 	even   []*curve // one for each period
 	// uneven is merged in pairs of like size, so that no step is copied more than log n times.
 	uneven []*curve
+	// borrowed is the bytes of a curve that is on the account already.
+	borrowed int64
 }
 
 func (b *builder) reset(across model.Across, span model.Span) {
-	b.Span, b.across, b.even, b.uneven = span, across, b.even[:0], b.uneven[:0]
+	b.Span, b.across, b.even, b.uneven, b.borrowed = span, across, b.even[:0], b.uneven[:0], 0
 }
 
 // slots returns the curve that has a step for each slot of a period.

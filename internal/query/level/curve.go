@@ -60,8 +60,8 @@ type curve struct {
 	steps  int
 	// If period is not 0, the steps are the slots that overlap the span. Otherwise starts has the
 	// beginning of each.
-	period int64
-	starts []int64
+	period, firstSlot int64
+	starts            []int64
 
 	// A column is empty while no source has a share in it. One that picks an extreme has floats for its units.
 	columns [curveColumns]vector.Sums
@@ -74,7 +74,7 @@ func newCurve(across model.Across, span model.Span, period int64) *curve {
 	c := curves.Get().(*curve)
 	c.Span, c.across, c.period = span, across, period
 	if c.steps, c.starts = 1, append(c.starts[:0], span.From); period > 0 {
-		c.steps = int(model.SlotsOf(span, period).Touch)
+		c.firstSlot, c.steps = span.From/period, int(model.SlotsOf(span, period).Touch)
 	}
 	for k := range c.columns {
 		c.columns[k].Reset(c.columns[k].Units[:0])
@@ -152,7 +152,7 @@ func (c *curve) start(i int) int64 {
 	case i == c.steps:
 		return c.To
 	case c.period > 0:
-		return (c.From/c.period + int64(i)) * c.period
+		return (c.firstSlot + int64(i)) * c.period
 	}
 	return c.starts[i]
 }
@@ -160,7 +160,7 @@ func (c *curve) start(i int) int64 {
 // stepAt returns the step that has a time of the span.
 func (c *curve) stepAt(t int64) int {
 	if c.period > 0 {
-		return int(t/c.period - c.From/c.period)
+		return int(t/c.period - c.firstSlot)
 	}
 	i, _ := slices.BinarySearch(c.starts, t+1)
 	return i - 1

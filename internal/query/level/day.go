@@ -77,6 +77,7 @@ func (d *day) add() error {
 	d.slots = model.Span{From: d.From / d.period, To: d.To / d.period}
 	for i := 0; i < len(d.shares) && d.curved; i++ {
 		d.builders[i].reset(d.shares[i].Across, d.Span)
+		d.shares[i].Walked.lend(&d.builders[i], d.period)
 	}
 	if d.stored {
 		if err := d.addReadings(); err != nil {
@@ -309,10 +310,7 @@ func (d *day) putHoles() {
 		return
 	}
 	d.listHoles()
-	for k, gaps := range d.listed.gaps.of(d.slots) {
-		c := &d.classes[k]
-		d.builders[c.share].slots(d.period).putHoles(gaps, c.sources, &fullGap, c.limits)
-	}
+	d.putGaps()
 	for _, p := range d.picks {
 		if d.listed.next[p.source] >= d.To {
 			continue

@@ -13,7 +13,7 @@ func FuzzReceive(f *testing.F) {
 		for then := range model.ThenLast + 1 {
 			share := emptyShare(model.LevelReduction{Across: across, Then: then})
 			if share.Start = 0; !share.Additive() {
-				share.Walked.add(someCurve(across, 1))
+				share.Walked.add(someCurve(across, 1), 0)
 			}
 			f.Add(uint8(across), uint8(then), false, share.Append(nil, new(Merger), math.MaxInt64))
 			f.Add(uint8(across), uint8(then), true, share.AppendRounded(nil, new(Merger), math.MaxInt64))

@@ -45,7 +45,7 @@ func TestAShareKeepsItsBytes(t *testing.T) {
 	goldentest.Compare(t, "share", "4", share.Append(nil, new(Merger), math.MaxInt64))
 
 	share = emptyShare(model.LevelReduction{Across: model.AcrossAvg})
-	share.Walked.add(someCurve(model.AcrossAvg, 1))
+	share.Walked.add(someCurve(model.AcrossAvg, 1), 0)
 	goldentest.Compare(t, "curve", "2", share.Append(nil, new(Merger), math.MaxInt64))
 }
 

@@ -2,11 +2,9 @@ package level
 
 import (
 	"cmp"
-	"iter"
 	"slices"
 
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
-	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/internal/store/tile"
 	"github.com/lacuna-archive/lacuna/model"
 )
@@ -51,7 +49,8 @@ func (l *listedHoles) addPlain(i, class int, s *Source, c *model.Census, span mo
 	s.Timeline.List(&l.all, c, s.Period, s.Life, span)
 	own := model.HoleList{Full: l.all.Full, Others: l.all.Others[first:]}
 	l.seen += int64(len(own.Full))
-	more := l.gaps.add(class, own.Full)
+	l.gaps.add(class, own.Full)
+	var more []model.Hole
 	for k := 0; k < len(l.all.Pausing) && s.Hold == 0; k++ {
 		more = append(more, model.Hole{From: l.all.Pausing[k].From, To: l.all.Pausing[k].To, Count: pausing})
 	}
@@ -67,7 +66,7 @@ func (l *listedHoles) addPlain(i, class int, s *Source, c *model.Census, span mo
 // makeRoom returns where the next source's other holes will begin.
 func (l *listedHoles) makeRoom() int {
 	if l.to == 0 || l.to == model.Forever && l.seen > mostListed {
-		l.all.Others, l.gaps.days, l.to = l.all.Others[:0], l.gaps.days[:0], 0
+		l.all.Others, l.gaps.wanted, l.to = l.all.Others[:0], false, 0
 	}
 	l.all.Full, l.all.Pausing = l.all.Full[:0], l.all.Pausing[:0]
 	return len(l.all.Others)
@@ -129,80 +128,4 @@ func (d *day) listHoles() {
 		l.addPlain(p.source, class, &d.Sources[p.source], new(model.Census), window)
 	}
 	l.seen = seen
-}
-
-// gapsByDay sorts full gaps by their days, so that a day's lie side by side. They come class by class.
-type gapsByDay struct {
-	period, daySlots int64
-	origin           int64 // the first day's first slot
-	days             []dayGaps
-	class            int // of the last gaps
-	overnight        []model.Hole
-}
-
-type dayGaps struct {
-	gaps []vector.Span // counted from midnight
-	ends []int32       // of those of each class before the last
-}
-
-// reset prepares for the gaps of a span. Unless they are wanted, it takes none.
-func (g *gapsByDay) reset(span model.Span, period int64, wanted bool) {
-	span = span.Whole(model.Day)
-	g.period, g.daySlots, g.origin, g.class = period, model.Day/period, span.From/period, 0
-	g.days = buffers.Sized(g.days, int(span.Length()/model.Day)*index(wanted))
-	for i := range g.days {
-		d := &g.days[i]
-		if cap(d.gaps) > mostListed/16 { // or each day would keep the most memory that it ever needed
-			d.gaps = nil
-		}
-		d.gaps, d.ends = d.gaps[:0], d.ends[:0]
-	}
-}
-
-// add adds some gaps. It returns those that pass a midnight, until the next call.
-func (g *gapsByDay) add(class int, gaps []model.Span) []model.Hole {
-	g.overnight = g.overnight[:0]
-	if len(g.days) == 0 {
-		return g.overnight
-	}
-	g.endClasses(class)
-	days, daySlots, perDay := g.days, g.daySlots, 1/float64(g.daySlots)
-	for _, gap := range gaps {
-		day := int64((float64(gap.From-g.origin) + 0.5) * perDay)
-		if midnight := g.origin + day*daySlots; gap.To-midnight <= daySlots {
-			d := &days[day]
-			d.gaps = append(d.gaps, vector.Span{From: int32(gap.From - midnight), To: int32(gap.To - midnight)})
-		} else {
-			g.overnight = append(g.overnight, model.Hole{From: gap.From * g.period, To: gap.To * g.period, Count: gap.Length()})
-		}
-	}
-	return g.overnight
-}
-
-// endClasses ends those before one.
-func (g *gapsByDay) endClasses(class int) {
-	for ; g.class < class; g.class++ {
-		for i := range g.days {
-			d := &g.days[i]
-			d.ends = append(d.ends, int32(len(d.gaps)))
-		}
-	}
-}
-
-// of yields, just once, each class that has gaps in a day. They are then counted from the first of some slots that have them all.
-func (g *gapsByDay) of(slots model.Span) iter.Seq2[int, []vector.Span] {
-	return func(yield func(int, []vector.Span) bool) {
-		d, skipped := &g.days[(slots.From-g.origin)/g.daySlots], int32((slots.From-g.origin)%g.daySlots)
-		for i := 0; i < len(d.gaps) && skipped > 0; i++ {
-			d.gaps[i].From, d.gaps[i].To = d.gaps[i].From-skipped, d.gaps[i].To-skipped
-		}
-		d.ends = append(d.ends, int32(len(d.gaps)))
-		var begin int32
-		for class, end := range d.ends {
-			if begin < end && !yield(class, d.gaps[begin:end]) {
-				return
-			}
-			begin = end
-		}
-	}
 }

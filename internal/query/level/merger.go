@@ -78,8 +78,7 @@ func (m *Merger) sum() *[3][]float64 {
 	var undoubted []float64
 	for i, k := range [...]column{observed, lower, upper} {
 		if room := &m.room[i]; c.has(k) {
-			room.Set(c.column(sure))
-			room.AddSums(0, &c.columns[k], 0, c.steps)
+			room.SetSum(c.column(sure), &c.columns[k])
 			m.sums[i] = room.Floats(room.Units)
 			continue
 		}
@@ -117,6 +116,9 @@ func (m *Merger) reduce(span model.Span) model.Figures {
 		span.From = span.To - 1
 	}
 	if then.Percent() > 0 && m.share.Across.Adds() {
+		if f, ok := m.percentileOfFew(span); ok {
+			return f
+		}
 		if f, ok := m.percentileOfSum(span); ok {
 			return f
 		}
@@ -188,6 +190,38 @@ func (m *Merger) extremesOfSum(i, j int) model.Figures {
 	f := model.Figures{Observed: extremes[0], Lower: extremes[1], Upper: extremes[2]}
 	m.noteSums(f, i, j)
 	return f
+}
+
+// percentileOfFew is percentileOfSum for a short bucket that lies in one curve.
+func (m *Merger) percentileOfFew(span model.Span) (_ model.Figures, ok bool) {
+	m.seek(span.From)
+	c := m.curve
+	if span.To > c.To || c.period == 0 {
+		return model.Figures{}, false
+	}
+	i, j := m.stepsOf(span)
+	lasting := vector.Lasting{
+		Period: c.period, FirstLacks: span.From - (c.firstSlot+int64(i))*c.period, LastLacks: (c.firstSlot+int64(j))*c.period - span.To,
+	}
+	// The percentile is at or above so much of the time, and at or below all the rest and an instant more.
+	p := m.share.Then.Percent()
+	time, sign := (p*span.Length()+99)/100, -1.0
+	if p > 50 {
+		time, sign = span.Length()-time+1, 1
+	}
+	var results [3]float64
+	sums := m.sum()
+	for k, values := range sums {
+		if k > 0 && &values[0] == &sums[0][0] {
+			results[k] = results[0]
+			continue
+		}
+		results[k], ok = vector.Reached(values[i:j], lasting, time, sign)
+		if !ok {
+			break
+		}
+	}
+	return model.Figures{Observed: results[0], Lower: results[1], Upper: results[2]}, ok
 }
 
 // percentileOfSum is reduce for a sum whose steps are the slots of one period, as nearly all are.

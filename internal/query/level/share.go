@@ -37,10 +37,22 @@ func (w *Walked) Release() (bytes int64) {
 	return bytes
 }
 
-func (w *Walked) add(c *curve) (grown int64) {
+// lend gives an empty builder the curve so far, if that has the same span and a period. Adding to it spares a second one.
+func (w *Walked) lend(b *builder, period int64) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	grown = w.curves.add(c)
+	t := &w.curves
+	if i := t.pieceAt(b.From); i < len(t.pieces) && t.pieces[i].Span == b.Span && t.pieces[i].period == period {
+		b.even, b.borrowed = append(b.even, t.pieces[i]), t.pieces[i].bytes()
+		t.pieces = slices.Delete(t.pieces, i, i+1)
+	}
+}
+
+// add adds a curve, of which some bytes were lent.
+func (w *Walked) add(c *curve, lent int64) (grown int64) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	grown = max(w.curves.add(c)-lent, 0)
 	w.bytes += grown
 	return grown
 }

@@ -71,11 +71,9 @@ func (c *curve) shortBelow() float64 {
 
 // noteSums notes how some figures of a sum were rounded, in those of the steps from i to j-1 that have them.
 func (m *Merger) noteSums(f model.Figures, i, j int) {
-	if max(math.Abs(f.Lower), math.Abs(f.Upper)) < m.curve.shortBelow() {
-		return
-	}
-	// One step that is rounded settles a side, and an infinite bound has none.
-	below, above := !math.IsInf(f.Lower, 0), !math.IsInf(f.Upper, 0)
+	// One step that is rounded settles a side. A short or an infinite bound has none.
+	short := m.curve.shortBelow()
+	below, above := math.Abs(f.Lower) >= short && !math.IsInf(f.Lower, 0), math.Abs(f.Upper) >= short && !math.IsInf(f.Upper, 0)
 	for sums := m.sum(); i < j && (below || above); i++ {
 		var sides model.Rounding
 		if below && sums[1][i] == f.Lower {

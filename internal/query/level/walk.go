@@ -58,7 +58,7 @@ func (w *Worker) walk(ctx context.Context, shares []Share) error {
 // finishCurves adds the builders' curves to the shares.
 func (w *Worker) finishCurves(shares []Share) (err error) {
 	for i := 0; i < len(shares) && err == nil; i++ {
-		err = w.Grow(shares[i].Walked.add(w.builders[i].finish()))
+		err = w.Grow(shares[i].Walked.add(w.builders[i].finish(), w.builders[i].borrowed))
 	}
 	return err
 }
