@@ -2,4 +2,4 @@
 
 package vector
 
-func holedKernel(*Holed, uint64, Bounding) {}
+func holedKernel(*Holed, uint64, Bounding) { panic("no kernel") }

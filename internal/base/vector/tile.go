@@ -21,6 +21,7 @@ type Steps [16]int8
 // the beginning of a cache line.
 type Tile struct {
 	patches      [Lanes * Lanes]int32 // all 0 between calls
+	narrow       [Lanes * Lanes]uint16
 	wide, spread [TileRows*Lanes + Overrun]byte
 
 	small, large, masks, changes []byte

@@ -63,8 +63,9 @@ type sheet interface {
 
 // groupSheet is a page of a group of rows. It comes first in what holds it, so that its rows fill whole cache lines.
 type groupSheet struct {
-	room [tileRows]row
-	tile vector.Tile
+	room   [tileRows]row
+	narrow [tileRows]vector.NarrowRow
+	tile   vector.Tile
 
 	shape
 	group *dayfile.Group
@@ -74,7 +75,7 @@ type groupSheet struct {
 	err   error
 
 	counts, figures blockLists
-	// decoded is the rows that room has, which are of one tile. That begins at row origin.
+	// decoded is the rows that room has, or else narrow: a page uses only one. They are of one tile, which begins at row origin.
 	decoded stretch
 	origin  int
 	wanted  []dayfile.Record
@@ -247,29 +248,55 @@ func (s *groupSheet) checkpoint(dst *row, tile int) {
 	}
 }
 
-// heights decodes forwards from the tile before or from a checkpoint, or else backwards from the next checkpoint.
+// placeCheckpoint puts that of a tile in some place among the rows.
+func (s *groupSheet) placeCheckpoint(place, tile int, narrow bool) {
+	s.checkpoint(&s.room[place], tile)
+	if narrow {
+		vector.ToNarrow(&s.narrow[place], &s.room[place])
+	}
+}
+
 func (s *groupSheet) heights(wanted int, soon stretch) (int, []row) {
+	s.decode(wanted, soon, false)
+	return s.decoded.from, s.room[s.decoded.from-s.origin : s.decoded.to-s.origin]
+}
+
+// narrowHeights is heights for lanes whose greatest allows that.
+func (s *groupSheet) narrowHeights(wanted int, soon stretch) (int, []vector.NarrowRow) {
+	s.decode(wanted, soon, true)
+	return s.decoded.from, s.narrow[s.decoded.from-s.origin : s.decoded.to-s.origin]
+}
+
+// decode goes forwards from the tile before or from a checkpoint, or else backwards from the next checkpoint.
+func (s *groupSheet) decode(wanted int, soon stretch, narrow bool) {
 	if wanted >= s.decoded.from && wanted < s.decoded.to {
-		return s.decoded.from, s.room[s.decoded.from-s.origin : s.decoded.to-s.origin]
+		return
 	}
 	tile := s.head.TileOf(wanted)
 	first, n := s.head.RowsOf(tile)
 	from, to := 0, min(max(soon.to, wanted+1)-first, n)
-	var known row
+	known, back := tileRows-1, false // the place of the row from which to go
+	switch {
+	case s.decoded.to == first && first > 0:
+		known = first - 1 - s.origin
+	case s.head.HasCheckpoint(tile):
+		s.placeCheckpoint(known, tile, narrow)
+	default:
+		from, to, back = max(min(soon.from, wanted)-first, 0), n, true
+		s.placeCheckpoint(known, tile+1, narrow)
+	}
 	switch {
 	case !s.check(s.group.Tile(&s.tile, s.index, tile)):
-	case s.decoded.to == first && first > 0:
-		s.tile.Heights(s.room[:to], &s.room[first-1-s.origin])
-	case s.head.HasCheckpoint(tile):
-		s.checkpoint(&known, tile)
-		s.tile.Heights(s.room[:to], &known)
+	case narrow && back:
+		s.tile.NarrowHeightsBack(&s.narrow, from, &s.narrow[known])
+	case narrow:
+		s.tile.NarrowHeights(s.narrow[:to], &s.narrow[known])
+	case back:
+		s.tile.HeightsBack(&s.room, from, &s.room[known])
 	default:
-		from, to = max(min(soon.from, wanted)-first, 0), n
-		s.checkpoint(&known, tile+1)
-		s.tile.HeightsBack(&s.room, from, &known)
+		s.tile.Heights(s.room[:to], &s.room[known])
 	}
 	s.origin, s.decoded = first, stretch{first + from, first + to}
-	return first + from, s.room[from:to]
 }
 
 // lanesOf returns the lanes of a group that have a column or share.

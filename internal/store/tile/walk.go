@@ -62,9 +62,12 @@ type walk struct {
 	probe       total
 	row         int
 	taken       uint64
-	// held is the heights that the sheet gave last, from some row on.
-	held     []row
-	heldFrom int
+	// held is the rows that the sheet gave last. They are narrow if narrowSheet is set, and else wide.
+	held        stretch
+	wide        []row
+	narrow      []vector.NarrowRow
+	narrowSheet *groupSheet
+	widened     row
 }
 
 // begin prepares for sheets of a shape, and tells whether any of their rows lies in a bucket.
@@ -78,7 +81,7 @@ func (w *walk) begin(s *shape, edges []int64, stat Stat) bool {
 
 // take turns to some lanes of a sheet.
 func (w *walk) take(s sheet, wanted uint64) {
-	w.sheet, w.wanted, w.held = s, wanted, nil
+	w.sheet, w.wanted, w.held, w.narrowSheet = s, wanted, stretch{}, nil
 	if w.open.used || w.spare.used { // by a walk that has panicked
 		*w.open, *w.spare = total{}, total{}
 	}
@@ -126,6 +129,9 @@ func (w *walk) run(to sink) error {
 		w.sheet.addAll(w.open, w.stat)
 	}
 	large := w.stat == Sum && !w.whole && vector.Above(&w.greatest, int32(math.MaxInt32/w.longest))&w.wanted != 0
+	if len(w.decoded) > 0 && w.stat != Count && vector.Above(&w.greatest, vector.MaxNarrow)&w.wanted == 0 {
+		w.narrowSheet, _ = w.sheet.(*groupSheet)
+	}
 	c := 0
 	for i := range w.legs {
 		l := &w.legs[i]
@@ -183,13 +189,10 @@ func (w *walk) cross(to sink, l *leg) {
 	}
 	for i := l.cuts.from; i < l.cuts.to; i++ {
 		c := &w.cuts[i]
-		w.advance(c.row, l.rows, rest)
+		w.advance(*c, l.rows, rest)
 		if c.offset > 0 {
-			own := w.heights(c.row, l.rows)[:1]
-			present := vector.Above(&own[0], 0) & w.wanted
+			present := w.present(c.row) & w.wanted
 			to.split(w.edge+i, present&c.early, present&^c.early)
-			w.add(own, present&c.early&^w.taken, rest)
-			w.taken = c.early
 		}
 		w.close(to, w.open, i)
 	}
@@ -197,43 +200,88 @@ func (w *walk) cross(to sink, l *leg) {
 		w.open, w.spare = w.spare, w.open
 		return
 	}
-	w.advance(l.rows.to, l.rows, rest)
+	w.advance(cut{row: l.rows.to}, l.rows, rest)
 	w.close(to, w.spare, l.cuts.from)
 }
 
-// advance adds all that is left before a row.
-func (w *walk) advance(end int, soon stretch, rest *vector.Tally) {
-	for w.row < end {
-		rows := w.heights(w.row, soon)
-		n := min(len(rows), end-w.row)
-		if w.taken != 0 {
-			n = 1
+// advance adds all that is left before a cut. If that lies inside a row, the row is then held.
+func (w *walk) advance(c cut, soon stretch, rest *vector.Tally) {
+	for end := c.row + int(min(c.offset, 1)); w.row < end; {
+		w.hold(w.row, soon)
+		rows, last := stretch{w.row, min(w.held.to, end)}, w.wanted
+		if rows.to > c.row {
+			last = c.early
 		}
-		w.add(rows[:n], w.wanted&^w.taken, rest)
-		w.row, w.taken = w.row+n, 0
+		w.add(rows, w.wanted&^w.taken, last, rest)
+		w.row, w.taken = rows.to, 0
+	}
+	w.row, w.taken = c.row, c.early
+}
+
+// add adds some held rows, but only some lanes of the first, and some of the last.
+func (w *walk) add(rows stretch, first, last uint64, rest *vector.Tally) {
+	from, to, by := rows.from-w.held.from, rows.to-w.held.from, combiners[w.stat]
+	if to-from == 1 && first&last == 0 {
+		return
+	}
+	switch w.open.used = true; {
+	case w.narrowSheet != nil:
+		w.open.AddNarrow(by, w.narrow[from:to], first, last, rest)
+		return
+	case to-from == 1:
+		w.open.AddRows(by, w.wide[from:to], first&last, rest)
+		return
+	}
+	if first != w.wanted {
+		w.open.AddRows(by, w.wide[from:][:1], first, rest)
+		from++
+	}
+	if last != w.wanted {
+		to--
+		w.open.AddRows(by, w.wide[to:][:1], last, rest)
+	}
+	if from < to {
+		w.open.AddRows(by, w.wide[from:to], w.wanted, rest)
 	}
 }
 
-func (w *walk) add(rows []row, lanes uint64, rest *vector.Tally) {
-	if lanes != 0 {
-		w.open.used = true
-		w.open.AddRows(combiners[w.stat], rows, lanes, rest)
+func (w *walk) holds(r int) bool { return r >= w.held.from && r < w.held.to }
+
+// hold gets a row from the sheet, and perhaps some around it.
+func (w *walk) hold(r int, soon stretch) {
+	switch {
+	case w.holds(r):
+	case w.narrowSheet != nil:
+		w.held.from, w.narrow = w.narrowSheet.narrowHeights(r, soon)
+		w.held.to = w.held.from + len(w.narrow)
+	default:
+		w.held.from, w.wide = w.sheet.heights(r, soon)
+		w.held.to = w.held.from + len(w.wide)
 	}
 }
 
-// heights returns those of a row, and perhaps of some that follow.
-func (w *walk) heights(r int, soon stretch) []row {
-	if uint(r-w.heldFrom) >= uint(len(w.held)) {
-		w.heldFrom, w.held = w.sheet.heights(r, soon)
+// present returns the lanes that have a reading in a held row.
+func (w *walk) present(r int) uint64 {
+	if w.narrowSheet != nil {
+		return vector.NarrowPresent(&w.narrow[r-w.held.from])
 	}
-	return w.held[r-w.heldFrom:]
+	return vector.Above(&w.wide[r-w.held.from], 0)
+}
+
+// heights returns those of a held row.
+func (w *walk) heights(r int) *row {
+	if w.narrowSheet != nil {
+		vector.FromNarrow(&w.widened, &w.narrow[r-w.held.from])
+		return &w.widened
+	}
+	return &w.wide[r-w.held.from]
 }
 
 // lastBefore visits the rows in which some lanes have their last readings before a cut. Before it decodes more, it asks
 // which lanes are still worth a search before some row.
 func (w *walk) lastBefore(end cut, lanes uint64, worth func(r int, lanes uint64) uint64, visit func(r int, heights *row, lanes uint64)) {
 	for r, eligible := end.row, end.early; lanes != 0 && r >= 0; r, eligible = r-1, math.MaxUint64 {
-		fresh := lanes&eligible != 0 && uint(r-w.heldFrom) >= uint(len(w.held))
+		fresh := lanes&eligible != 0 && !w.holds(r)
 		if fresh {
 			lanes = worth(r+1, lanes)
 		}
@@ -244,9 +292,9 @@ func (w *walk) lastBefore(end cut, lanes uint64, worth func(r int, lanes uint64)
 			r -= r % w.blockRows
 			continue
 		}
-		heights := &w.heights(r, stretch{0, w.rows})[0]
-		if found := vector.Above(heights, 0) & lanes & eligible; found != 0 {
-			visit(r, heights, found)
+		w.hold(r, stretch{0, w.rows})
+		if found := w.present(r) & lanes & eligible; found != 0 {
+			visit(r, w.heights(r), found)
 			lanes &^= found
 		}
 	}
