@@ -95,7 +95,9 @@ func (c *testCluster) amend(rng *rand.Rand, length, periods int64) {
 	for _, m := range c.latest().SelectMachines(nil) {
 		in := wire.Machine{Name: m.Name, Term: m.Term()}
 		if s, _ := m.Source(1); rng.IntN(3) == 0 {
-			in.Streams = map[string]wire.Stream{"load": {Interval: wire.Duration(periods * s.Period)}}
+			// With an interval, it could otherwise be a relay's sum, which refuses a label that no machine has.
+			noSum := &wire.Summed{Complete: true}
+			in.Streams = map[string]wire.Stream{"load": {Interval: wire.Duration(periods * s.Period), Summed: noSum}}
 		}
 		if from := start + rng.Int64N(length); rng.IntN(5) == 0 {
 			to := from + pick[int64](rng, 1, 1, 3*model.Hour)
