@@ -1,12 +1,15 @@
 package store_test
 
 import (
+	"errors"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/lacuna-archive/lacuna/internal/base/facttest"
+	"github.com/lacuna-archive/lacuna/internal/base/vfs/memfs"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -50,5 +53,66 @@ func TestADayComesAsFilesAlthoughTheTakerHasSomeOfIt(t *testing.T) {
 		}
 		taker.open()
 		taker.verify(rng, origin)
+	})
+}
+
+// takeFiles pulls until the first error, and drops the facts that come one by one.
+func (r *replica) takeFiles(from *replica) error {
+	for p := r.NewPull(); p.Request() != nil; {
+		reply, err := from.Give(p.Request())
+		must(r.t, err)
+		if _, err := p.Take(reply); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// The giver has the ballast and half of the other facts, so the taker's files are the last copy of some.
+func TestATakersOwnFactsSurviveAPowerCutAtEveryStepOfTakingFiles(t *testing.T) {
+	eachSeed(t, 2, func(t *testing.T, rng *rand.Rand) {
+		truth, before := histories(rng, 4), memfs.New()
+		own, theirs := facttest.Scatter(rng, truth), facttest.Scatter(rng, truth)
+		own = own[:len(own)/3]
+		giver, taker := openOn(t, memfs.New()), openOn(t, before)
+		giver.Apply(append(theirs[:len(theirs)/2], ballast(rng)))
+		must(t, giver.Flush())
+		for facts := range slices.Chunk(own, len(own)/2+1) {
+			must(t, taker.doChores())
+			taker.Apply(facts)
+			must(t, taker.Flush())
+		}
+		whole := openOn(t, before.Clone())
+		whole.pull(giver)
+		errPower := errors.New("the power is off")
+		for fuse, left := 0, -1; left < 0; fuse++ {
+			fs := before.Clone()
+			r := openOn(t, fs)
+			left = fuse
+			fs.SetFault(func(op memfs.Op, _ string) error {
+				if op != memfs.OpRead {
+					if left--; left < 0 {
+						return errPower
+					}
+				}
+				return nil
+			})
+			isGone := func(name string) bool { return len(filesNamed(fs, name)) == 0 }
+			err := r.takeFiles(giver)
+			if left >= 0 && (err != nil || !slices.ContainsFunc(filesNamed(before, ".part"), isGone)) {
+				t.Fatalf("with the power on, none of the taker's files was replaced: %v", err)
+			}
+			fs = fs.PowerCut(rng)
+			checkIndex(t, fs)
+			r = openOn(t, fs)
+			for i := range own {
+				if news, err := r.Check(&own[i]); news || err != nil {
+					t.Fatalf("with the power cut at step %d, fact %d is lost: %v", fuse, i, err)
+				}
+			}
+			if r.pull(giver); r.Digest() != whole.Digest() {
+				t.Fatalf("with the power cut at step %d, the next pull is not whole", fuse)
+			}
+		}
 	})
 }
