@@ -30,3 +30,6 @@ func reachedKernel(levels *float64, n, lanes int, l *Lasting, time int64, sign f
 
 //go:noescape
 func wideCodesKernel(dst *float64, codes *byte, n, width int, base, unit float64)
+
+//go:noescape
+func wideSplitKernel(v *float64, n int, pivot float64) (count int, below, above float64)

@@ -426,3 +426,50 @@ done:
 	VMOVSD X2, level+48(FP)
 	VZEROUPPER
 	RET
+
+#define SPLIT(at, below, above) \
+	VMOVUPD at(SI), Z8;             \
+	VCMPPD  $2, Z0, Z8, K1;         \
+	KNOTB   K1, K2;                 \
+	KMOVB   K1, AX;                 \
+	POPCNTL AX, AX;                 \
+	ADDQ    AX, BX;                 \
+	VMAXPD  Z8, below, K1, below;   \
+	VMINPD  Z8, above, K2, above
+
+// func wideSplitKernel(v *float64, n int, pivot float64) (count int, below, above float64)
+TEXT ·wideSplitKernel(SB), NOSPLIT, $0-48
+	MOVQ         v+0(FP), SI
+	MOVQ         n+8(FP), CX
+	VBROADCASTSD pivot+16(FP), Z0
+	MOVQ         $0xfff0000000000000, AX
+	VPBROADCASTQ AX, Z1
+	VPBROADCASTQ AX, Z3
+	BTRQ         $63, AX
+	VPBROADCASTQ AX, Z2
+	VPBROADCASTQ AX, Z4
+	XORL         BX, BX
+	TESTQ        $8, CX
+	JZ           loop
+	SPLIT(0, Z1, Z2)
+	ADDQ         $64, SI
+	SUBQ         $8, CX
+	JZ           done
+
+loop:
+	SPLIT(0, Z1, Z2)
+	SPLIT(64, Z3, Z4)
+	ADDQ $128, SI
+	SUBQ $16, CX
+	JNZ  loop
+
+done:
+	VMAXPD Z3, Z1, Z1
+	VMINPD Z4, Z2, Z2
+	ACROSS(VMAXPD, Z1, Y1, X1)
+	ACROSS(VMINPD, Z2, Y2, X2)
+	MOVQ   BX, count+24(FP)
+	VMOVSD X1, below+32(FP)
+	VMOVSD X2, above+40(FP)
+	VZEROUPPER
+	RET

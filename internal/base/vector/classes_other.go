@@ -12,3 +12,5 @@ func withinKernel(*Span, *Span, *int32, int, int32, int32) int    { panic("no ke
 func wideCodesKernel(*float64, *byte, int, int, float64, float64) { panic("no kernel") }
 
 func reachedKernel(*float64, int, int, *Lasting, int64, float64) (float64, bool) { panic("no kernel") }
+
+func wideSplitKernel(*float64, int, float64) (_ int, _, _ float64) { panic("no kernel") }

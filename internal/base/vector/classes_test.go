@@ -133,3 +133,37 @@ func TestReachedAgreesWithTryingEachLevel(t *testing.T) {
 		t.Fatalf("only %d were answered", answered)
 	}
 }
+
+// BenchmarkSpans puts the gaps of 128 sources into the curves of 30 days, by each set of kernels.
+func BenchmarkSpans(b *testing.B) {
+	const day, days = 2880, 30
+	r := rand.New(rand.NewPCG(1, 1))
+	var spans []Span
+	var begins, cursors []int32
+	for range 128 {
+		begins = append(begins, int32(len(spans)))
+		for at := r.Int32N(800); at < day*days; at += 9 + int32(800*r.ExpFloat64()) {
+			spans = append(spans, Span{at, at + 1 + r.Int32N(8)})
+		}
+		spans = slices.Grow(append(spans, EndOfSpans), Block)
+	}
+	sums, zeros, today := Sums{Units: make([]float64, day)}, make([]float64, day+1), make([]Span, 0, cap(spans))
+	for way := range eachWay {
+		name := [...]string{"go", "avx2", "avx512"}[way]
+		b.Run(name+"/gather", func(b *testing.B) {
+			for b.Loop() {
+				cursors = append(cursors[:0], begins...)
+				for i := range int32(days) {
+					today = AppendWithin(today[:0], spans, cursors, Span{i * day, (i + 1) * day})
+				}
+			}
+		})
+		b.Run(name+"/raise", func(b *testing.B) {
+			for b.Loop() {
+				for range days {
+					sums.RaiseAll([]Raising{{today, len(begins), 1}}, zeros)
+				}
+			}
+		})
+	}
+}

@@ -73,7 +73,9 @@ func Extremes(v []float64) (least, greatest float64) {
 func Split(v []float64, pivot float64) (count int, below, above float64) {
 	below, above = math.Inf(-1), math.Inf(1)
 	i := blocks(len(v))
-	if i > 0 {
+	if i > 0 && hasWide {
+		count, below, above = wideSplitKernel(&v[0], i, pivot)
+	} else if i > 0 {
 		count, below, above = splitKernel(&v[0], i, pivot)
 	}
 	for _, x := range v[i:] {

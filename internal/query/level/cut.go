@@ -10,13 +10,18 @@ import (
 // Where no totals serve, and a row is one slot, the area of some lanes is the sum of their readings. The pass that
 // finds it also counts them, so the group's presence is not read.
 
-// sumsLanes tells whether that holds for a group. If its head cannot be read, the other way reports that.
+// sumsLanes tells whether that holds for a group.
 func (d *day) sumsLanes(g *view.Group, file *dayfile.Group) bool {
-	if g.Totalled || d.curved || d.shares[0].Across == model.AcrossCount || file.Entry().Kind != dayfile.Rows {
+	return !g.Totalled && !d.curved && d.shares[0].Across != model.AcrossCount && hasSlotRows(file)
+}
+
+// hasSlotRows tells whether a group is rows of one slot each. If its head cannot be read, another way reports that.
+func hasSlotRows(file *dayfile.Group) bool {
+	if file.Entry().Kind != dayfile.Rows {
 		return false
 	}
 	head, err := file.SharedHead()
-	return err == nil && head.Width == d.period
+	return err == nil && head.Width == file.Entry().Period
 }
 
 // addSummed is addGroup for such a group.

@@ -3,8 +3,11 @@ package level
 import (
 	"cmp"
 	"context"
+	"slices"
 
+	"github.com/lacuna-archive/lacuna/internal/store/dayfile"
 	"github.com/lacuna-archive/lacuna/internal/store/tile"
+	"github.com/lacuna-archive/lacuna/internal/view"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -40,7 +43,79 @@ func (w *Worker) sift(ctx context.Context, c *cohort, span model.Span) error {
 	for _, p := range c.picks {
 		w.alone[p.share].stored.takeHints(slots, c.period)
 	}
-	return w.eachFolded(ctx, c, span, model.Ceil(blockLength, hour), far, func(block model.Span, first int) error {
+	return w.siftDays(ctx, c, span, far)
+}
+
+func (w *Worker) siftDays(ctx context.Context, c *cohort, span model.Span, far tile.Stat) error {
+	first := c.picks[0].source
+	shares := slices.Repeat([]int16{-1}, c.picks[len(c.picks)-1].source+1-first)
+	for _, p := range c.picks {
+		shares[p.source-first] = int16(p.share)
+	}
+	cover := &w.day.cover
+	cover.Begin(w.Reader, first, shares)
+	defer cover.End()
+	for _, midnight := range w.Reader.Days() {
+		day := span.Intersect(model.Span{From: midnight, To: midnight + model.Day})
+		if day.Empty() {
+			continue
+		}
+		err := cmp.Or(cover.Turn(midnight), ctx.Err(), w.Budget.refusal)
+		if err == nil && inSlots(cover) {
+			err = sieve{w.alone, c.period}.addDay(cover, shares, day, far)
+		} else if err == nil {
+			err = w.siftBlocks(ctx, c, day, far)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// inSlots tells whether all of a day's readings are among the runs, or in rows of one slot.
+func inSlots(cover *view.Cover) bool {
+	all := cover.Walked == tile.Set{}
+	for i := 0; i < len(cover.Groups) && all; i++ {
+		all = false
+		// The other way reports a failure.
+		_ = cover.Use(cover.Groups[i], func(file *dayfile.Group) error {
+			all = hasSlotRows(file)
+			return nil
+		})
+	}
+	return all
+}
+
+// sieve is the [tile.Sieve] of some loners.
+type sieve struct {
+	alone  []loner
+	period int64
+}
+
+func (s sieve) Drops(share int16, furthest float64, readings int64) bool {
+	return s.alone[share].stored.drops(furthest, readings)
+}
+
+func (s sieve) Take(share int16, values []float64) { s.alone[share].stored.add(values, s.period) }
+
+func (s sieve) addDay(cover *view.Cover, shares []int16, day model.Span, far tile.Stat) error {
+	for _, g := range cover.Groups {
+		took(BySiftingRows)
+		if err := cover.Use(g, func(file *dayfile.Group) error { return tile.Sift(file, g.Shares, day, far, s) }); err != nil {
+			return err
+		}
+	}
+	return cover.EachRun(day, func(column int, run *model.Fact) {
+		if within, ok := run.Within(day); ok {
+			s.Take(shares[column], within.Values)
+		}
+	})
+}
+
+// siftBlocks sifts any other day, some hours at a time.
+func (w *Worker) siftBlocks(ctx context.Context, c *cohort, day model.Span, far tile.Stat) error {
+	return w.eachFolded(ctx, c, day, model.Ceil(blockLength, c.period), far, func(block model.Span, first int) error {
 		w.sifted = w.sifted[:0]
 		for _, p := range c.picks {
 			if at := first + p.source; !w.alone[p.share].stored.drops(w.table.Value[at], int64(w.table.Count[at])) {

@@ -21,6 +21,7 @@ const (
 	ByListingAgain             // holes that are too many to keep
 	ByFolds                    // a figure for each source and pane
 	BySifting                  // a percentile of a lone source, from few of its readings
+	BySiftingRows              // the same, hour by hour and without their times
 	ByPages                    // the level in each slot, from files of an older format
 	ByWalk                     // reading by reading
 	Ways
