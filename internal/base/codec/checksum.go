@@ -9,5 +9,8 @@ func Checksum(b []byte) uint32 {
 	if folds && len(b) > 0 {
 		return checksumKernel(&b[0], len(b))
 	}
+	if interleaves && len(b) > 0 {
+		return thirdsKernel(&b[0], len(b))
+	}
 	return crc32.Checksum(b, castagnoli)
 }

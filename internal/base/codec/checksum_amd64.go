@@ -1,6 +1,10 @@
 package codec
 
-import "golang.org/x/sys/cpu"
+import (
+	"hash/crc32"
+
+	"golang.org/x/sys/cpu"
+)
 
 // folds tells whether the processor multiplies 64 bytes at once without carries. A scan checks a million small records
 // a second, and package crc32 has no such kernel for this polynomial.
@@ -8,3 +12,24 @@ var folds = cpu.X86.HasAVX512F && cpu.X86.HasAVX512VPCLMULQDQ && cpu.X86.HasSSE4
 
 //go:noescape
 func checksumKernel(b *byte, n int) uint32
+
+// interleaves tells whether the processor can check three thirds of a record side by side. Package crc32 does so only for
+// multiples of 504 bytes, and then waits for each word of the rest.
+var interleaves = cpu.X86.HasPCLMULQDQ && cpu.X86.HasSSE42
+
+// longestThird is the most words in a third.
+const longestThird = 128
+
+// wordsOn has, at i, what moves a remainder i + 1 words on.
+//
+//nolint:unused // the assembly reads it
+var wordsOn = func() (table [2 * longestThird]uint32) {
+	table[0] = 1
+	for i := range table[1:] {
+		table[i+1] = ^crc32.Update(^table[i], castagnoli, make([]byte, 8))
+	}
+	return table
+}()
+
+//go:noescape
+func thirdsKernel(b *byte, n int) uint32

@@ -1,3 +1,4 @@
+#include "go_asm.h"
 #include "textflag.h"
 
 // Multiplying the halves of 16 bytes by these moves their remainder 64 bytes on.
@@ -11,6 +12,24 @@ GLOBL onwards<>(SB), RODATA|NOPTR, $16
 	VPEXTRQ       $1, X1, DX; \
 	CRC32Q        BX, AX;     \
 	CRC32Q        DX, AX
+
+// REST goes on from the remainder in AX, through CX bytes at SI, and leaves the checksum there.
+#define REST \
+words:                   \
+	CMPQ   CX, $8;         \
+	JB     bytes;          \
+	CRC32Q (SI), AX;       \
+	ADDQ   $8, SI;         \
+	SUBQ   $8, CX;         \
+	JMP    words;          \
+bytes:                   \
+	DECQ   CX;             \
+	JL     done;           \
+	CRC32B (SI), AX;       \
+	INCQ   SI;             \
+	JMP    bytes;          \
+done:                    \
+	NOTL   AX
 
 // func checksumKernel(b *byte, n int) uint32
 TEXT ·checksumKernel(SB), NOSPLIT, $0-20
@@ -40,22 +59,54 @@ fold:
 	QUARTER(3)
 	VZEROUPPER
 
-words:
-	CMPQ   CX, $8
-	JB     bytes
-	CRC32Q (SI), AX
-	ADDQ   $8, SI
-	SUBQ   $8, CX
-	JMP    words
+	REST
+	MOVL AX, ret+16(FP)
+	RET
 
-bytes:
-	DECQ   CX
-	JL     done
-	CRC32B (SI), AX
-	INCQ   SI
-	JMP    bytes
+// func thirdsKernel(b *byte, n int) uint32
+TEXT ·thirdsKernel(SB), NOSPLIT, $0-20
+	MOVQ b+0(FP), SI
+	MOVQ n+8(FP), CX
+	MOVL $-1, AX
+	LEAQ ·wordsOn(SB), R8
 
-done:
-	NOTL AX
+	// DX has the words of a third, and DI its bytes.
+thirds:
+	CMPQ    CX, $96
+	JB      words
+	MOVQ    $(24*const_longestThird), DX
+	CMPQ    CX, DX
+	CMOVQLT CX, DX
+	IMULQ   $(65536/24+1), DX
+	SHRQ    $16, DX
+	LEAQ    (DX*8), DI
+	LEAQ    (SI)(DI*1), R10
+	XORL    BX, BX
+	XORL    R9, R9
+
+three:
+	CRC32Q    (SI), AX
+	CRC32Q    (SI)(DI*1), BX
+	CRC32Q    (SI)(DI*2), R9
+	ADDQ      $8, SI
+	CMPQ      SI, R10
+	JB        three
+	MOVQ      AX, X0
+	MOVQ      BX, X1
+	MOVSS     -4(R8)(DX*8), X2
+	MOVSS     -4(R8)(DX*4), X3
+	PCLMULQDQ $0, X2, X0
+	PCLMULQDQ $0, X3, X1
+	PXOR      X1, X0
+	MOVQ      X0, BX
+	XORL      AX, AX
+	CRC32Q    BX, AX
+	XORL      R9, AX
+	LEAQ      (SI)(DI*2), SI
+	LEAQ      (DI)(DI*2), DI
+	SUBQ      DI, CX
+	JMP       thirds
+
+	REST
 	MOVL AX, ret+16(FP)
 	RET

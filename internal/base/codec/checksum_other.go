@@ -2,6 +2,7 @@
 
 package codec
 
-const folds = false
+const folds, interleaves = false, false
 
 func checksumKernel(*byte, int) uint32 { panic("no kernel") }
+func thirdsKernel(*byte, int) uint32   { panic("no kernel") }

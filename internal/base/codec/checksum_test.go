@@ -14,6 +14,9 @@ func TestChecksumIsThatOfTheStandardLibrary(t *testing.T) {
 		if some := b[n%61:][:n]; Checksum(some) != crc32.Checksum(some, castagnoli) {
 			t.Fatalf("the checksums of %d bytes differ", n)
 		}
+		if some := b[n%61:]; interleaves && thirdsKernel(&some[0], n) != crc32.Checksum(some[:n], castagnoli) {
+			t.Fatalf("the checksums of %d bytes differ, in thirds", n)
+		}
 	}
 }
 
