@@ -61,7 +61,13 @@ func (a Across) combine(x exact.Sum, nx int32, y exact.Sum, ny int32) exact.Sum 
 
 // into is combine in place.
 func (a Across) into(x *exact.Sum, nx int32, y *exact.Sum, ny int32) {
-	if ny > 0 && (nx == 0 || a.Picks() || !x.Grow(y)) {
+	if ny == 0 {
+		return
+	}
+	if nx == 0 { // adding to 0 is quicker than a copy, which stalls on the fresh stores of y
+		*x = exact.Sum{}
+	}
+	if nx > 0 && a.Picks() || !x.Grow(y) {
 		*x = a.combine(*x, nx, *y, ny)
 	}
 }

@@ -41,3 +41,6 @@ func laneValuesKernel(values *float64, heights *int32, base, unit, divisor float
 
 //go:noescape
 func raiseLanesKernel(r *Row, lanes uint64, by int32)
+
+//go:noescape
+func latestKernel(times *int64, values *float64, l *Latest, s *Scaling, first int, lanes uint64)

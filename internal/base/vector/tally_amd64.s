@@ -516,3 +516,41 @@ TEXT ·raiseLanesKernel(SB), NOSPLIT, $0-20
 	HIGH(RAISE)
 	VZEROUPPER
 	RET
+
+// func latestKernel(times *int64, values *float64, l *Latest, s *Scaling, first int, lanes uint64)
+TEXT ·latestKernel(SB), NOSPLIT, $0-48
+	MOVQ         times+0(FP), DI
+	MOVQ         values+8(FP), DX
+	MOVQ         l+16(FP), SI
+	MOVQ         s+24(FP), BX
+	MOVQ         first+32(FP), CX
+	MOVQ         lanes+40(FP), R8
+	LEAQ         ·dropLanes(SB), R9
+	VPBROADCASTQ Latest_Begins(SI), Y12
+	VBROADCASTSD Scaling_Factor(BX), Y13
+	VBROADCASTSD Scaling_Power(BX), Y14
+
+loop:
+	MOVL      R8, AX
+	ANDL      $15, AX
+	SHLL      $5, AX
+	VPMOVSXDQ Latest_Phases(SI)(CX*4), Y0
+	VPADDQ    Y12, Y0, Y0
+	VMOVDQU   (DI), Y1
+	VPCMPGTQ  Y0, Y1, Y2
+	VPOR      (R9)(AX*1), Y2, Y2              // the lanes that stay
+	VBLENDVPD Y2, Y1, Y0, Y0
+	VMOVDQU   Y0, (DI)
+	VCVTDQ2PD Latest_Heights(SI)(CX*4), Y0
+	VADDPD    Scaling_Bases(BX)(CX*8), Y0, Y0
+	VMULPD    Y13, Y0, Y0
+	VDIVPD    Y14, Y0, Y0
+	VBLENDVPD Y2, (DX), Y0, Y0
+	VMOVUPD   Y0, (DX)
+	ADDQ      $32, DI
+	ADDQ      $32, DX
+	ADDQ      $4, CX
+	SHRQ      $4, R8
+	JNZ       loop
+	VZEROUPPER
+	RET

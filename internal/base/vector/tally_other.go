@@ -16,3 +16,4 @@ func heightsBackKernel(*Row, *byte, *int32, int, int, int)                { pani
 func addChangesKernel(*int64, *byte, int, int, *[Lanes]byte)              { panic("no kernel") }
 func laneValuesKernel(*float64, *int32, float64, float64, float64) uint64 { panic("no kernel") }
 func raiseLanesKernel(*Row, uint64, int32)                                { panic("no kernel") }
+func latestKernel(*int64, *float64, *Latest, *Scaling, int, uint64)       { panic("no kernel") }

@@ -23,6 +23,9 @@ type filler struct {
 	scaling  vector.Scaling
 	inFloats bool
 	slotted  bool // the rows are the table's slots
+	// For Last: the squeezed phases, and the lanes that are unsteady.
+	latest    vector.Latest
+	wandering uint64
 }
 
 // placing says where the lanes of a sheet belong in a table. The wanted ones are squeezed side by side, and then lie in strips.
@@ -110,6 +113,7 @@ func (t *Table) fill() *filler {
 // fetch reads together what the walk needs of some lanes of a group.
 func (w *walk) fetch(s *groupSheet, lanes *Set) error {
 	const manyCuts = 4 // from which Last reads all tiles at once
+	s.unforeseen = w.stat == Last && len(w.cuts) < manyCuts
 	if w.whole {
 		return nil
 	}
@@ -117,7 +121,7 @@ func (w *walk) fetch(s *groupSheet, lanes *Set) error {
 		s.wantFigures(w.stat, lanes)
 	}
 	rows := w.decoded
-	if w.stat == Last && len(w.cuts) >= manyCuts {
+	if w.stat == Last && !s.unforeseen {
 		rows = []stretch{{max(w.cuts[0].row-w.blockRows, 0), min(w.cuts[len(w.cuts)-1].row+w.blockRows, w.rows)}}
 	}
 	s.wantRows(rows, lanes)
@@ -130,6 +134,10 @@ func (f *filler) addSheet(s sheet, lanes uint64, columns []int16) error {
 	f.place(&f.placings[0], columns)
 	if f.stat != Count {
 		f.setScaling()
+	}
+	if f.stat == Last {
+		f.latest.Phases, f.wandering = f.phase, f.unsteady()
+		vector.Squeeze(&f.latest.Phases, f.wanted)
 	}
 	return f.run(f)
 }
@@ -234,27 +242,41 @@ func (f *filler) pourLarge(at int, t *total) {
 
 // pourLast finds the last readings of the lanes for which the table has no later ones.
 func (f *filler) pourLast(at int, t *total, end cut) {
-	times, values := f.table.Time[at:], f.table.Value[at:]
-	lanes, unsteady := vector.Above(&t.Count, 0)&f.wanted, f.unsteady()
-	unknown := func(r int, lanes uint64) uint64 {
-		for left, after := lanes, f.timeOf(r); left != 0; left &= left - 1 {
-			if lane := bits.TrailingZeros64(left); times[f.columns[lane]] >= after {
-				lanes &^= 1 << lane
-			}
+	times := f.table.Time[at:]
+	unknown := func(r int, lanes uint64) uint64 { // the rows that one lane needs serve the others too
+		for after := f.timeOf(r); lanes != 0 && times[f.columns[bits.TrailingZeros64(lanes)]] >= after; {
+			lanes &= lanes - 1
 		}
 		return lanes
 	}
-	f.lastBefore(end, lanes, unknown, func(r int, heights *row, lanes uint64) {
-		times, values, columns, factor, power := times, values, f.columns, f.factor, f.scaling.Power
+	f.lastBefore(end, vector.Above(&t.Count, 0)&f.wanted, unknown, func(r int, heights *row, lanes uint64) {
+		if steady := lanes &^ f.wandering; bits.OnesCount64(steady) > 2*fewLanes {
+			f.pourRow(at, r, heights, steady)
+			lanes &^= steady
+		}
 		for begins := f.timeOf(r); lanes != 0; lanes &= lanes - 1 {
 			lane := bits.TrailingZeros64(lanes) % Lanes
-			time, column := begins+int64(f.phase[lane]), columns[lane]
-			if unsteady>>lane&1 != 0 {
+			time, column := begins+int64(f.phase[lane]), int(f.columns[lane])
+			if f.wandering>>lane&1 != 0 {
 				time += int64(f.sheet.offsets(lane)[r])
 			}
 			if time >= times[column] {
-				times[column], values[column] = time, float64((f.bases[lane]+int64(heights[lane]))*factor)/power
+				times[column], f.table.Value[at+column] = time, f.value(f.bases[lane], heights[lane])
 			}
 		}
 	})
+}
+
+// pourRow keeps those of some steady lanes' readings in a row that are the latest so far.
+func (f *filler) pourRow(at, r int, heights *row, lanes uint64) {
+	l := &f.latest
+	l.Heights = *heights
+	l.Begins, l.Lanes = f.timeOf(r), lanes
+	if f.squeezed != 0 {
+		vector.Squeeze(&l.Heights, f.squeezed)
+		l.Lanes = vector.SqueezeBits(lanes, f.squeezed)
+	}
+	for _, s := range f.strips {
+		l.Pour(f.table.Time[at+s.column:][:s.n], f.table.Value[at+s.column:], s.first, &f.scaling)
+	}
 }

@@ -292,7 +292,11 @@ func (w *walk) lastBefore(end cut, lanes uint64, worth func(r int, lanes uint64)
 			r -= r % w.blockRows
 			continue
 		}
-		w.hold(r, stretch{0, w.rows})
+		soon := stretch{0, w.rows}
+		if r == end.row-1 { // which is often all that is needed, and may be a checkpoint
+			soon.from = r
+		}
+		w.hold(r, soon)
 		if found := w.present(r) & lanes & eligible; found != 0 {
 			visit(r, w.heights(r), found)
 			lanes &^= found
