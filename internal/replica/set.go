@@ -69,6 +69,8 @@ type Config struct {
 	Memory int64
 	// Backlog, if set, returns for how long the queries in hand will keep all of them busy.
 	Backlog func() time.Duration
+	// Starved, if set, hints that questions are waiting for cores.
+	Starved func() bool
 	// Upgraded, if set, tells whether the third set of features is on.
 	Upgraded func() bool
 	// Founding says that this disk was empty when the cluster formed, and has been kept since.
@@ -92,8 +94,9 @@ const (
 	tick   = 20 * time.Millisecond
 	second = int(time.Second / tick)
 
-	// The scrub reads every file at this pace, and then rests.
+	// The scrub reads every file at this pace, and then rests. It is scrubYield times slower while questions wait for cores.
 	scrubBytesPerSecond = 16 << 20
+	scrubYield          = 10
 	scrubRest           = time.Minute
 	scrubEvery          = 24 * time.Hour
 )
@@ -179,6 +182,7 @@ func open(cfg Config, tuning engine.Tuning) (*Set, error) {
 		Healthy:   cfg.Transport.Healthy,
 		Quicker:   cfg.Transport.Quicker,
 		Gone:      cfg.Transport.Gone,
+		Starved:   cfg.Starved,
 		Busy:      func() bool { return cfg.Backlog != nil && cfg.Backlog() >= tick },
 		Upgraded:  cfg.Upgraded,
 		Revision:  cfg.Inventory.Durable,
@@ -265,7 +269,11 @@ func (set *Set) scrub() {
 		began := time.Now()
 		for _, st := range set.engine.Stores() {
 			_ = st.Scrub(func(bytes int) error {
-				return sleep.For(set.ctx, time.Duration(bytes)*time.Second/scrubBytesPerSecond)
+				pause := time.Duration(bytes) * time.Second / scrubBytesPerSecond
+				if set.cfg.Starved != nil && set.cfg.Starved() {
+					pause *= scrubYield
+				}
+				return sleep.For(set.ctx, pause)
 			})
 		}
 		rest = min(scrubRest+100*time.Since(began), scrubEvery)

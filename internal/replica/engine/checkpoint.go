@@ -194,7 +194,7 @@ func (e *Engine) countHeads() {
 // housekeep expires and compacts the stores, one step each, and goes on while there is more to do.
 // It deletes what was set aside as damaged once the replicas are whole again.
 func (e *Engine) housekeep() {
-	whole := e.Ready() == nil
+	whole, merged := e.Ready() == nil, true
 	for _, r := range e.all() {
 		r.store.Recall(e.horizon.Load(), e.clock.Load()) // also while it starts, or its peers would take it over
 		// A start must write, so on a full disk it ends only once days have been deleted.
@@ -214,14 +214,22 @@ func (e *Engine) housekeep() {
 			}
 		}
 		more := false
-		if err == nil && serving && e.mayMerge() {
+		switch {
+		case err != nil || !serving:
+		case e.mayMerge():
 			more, err = r.store.Compact(e.clock.Load())
+			merged = merged && !more
+		default:
+			merged = false
 		}
 		if err != nil && !errors.Is(err, store.ErrClosed) {
 			r.logger.Warn("housekeeping failed, and will be tried again", "error", err)
 		} else if more {
 			e.housekeeping.kick()
 		}
+	}
+	if merged {
+		e.yielding.since.Store(0)
 	}
 	e.chores.wanted.Store(true)
 	if whole && e.log.Damage() != nil {

@@ -45,6 +45,9 @@ func (c *chores) run() {
 	e.cfg.Go(func() {
 		err := chore.Finish()
 		rest := int64(e.cfg.ChoreRest * float64(e.now.Load()-began))
+		if e.questionsWait() {
+			rest += starvedRest * (e.now.Load() - began)
+		}
 		if err != nil && !errors.Is(err, store.ErrClosed) {
 			r.logger.Warn("saving the index or converting a day failed, and will be tried again", "error", err)
 			rest = int64(e.cfg.HousekeepEvery)

@@ -51,6 +51,8 @@ type Config struct {
 	Gone func(node string) bool
 	// Busy, if set, hints that the cores have queries in hand for a whole tick, so that none idles if others wait.
 	Busy func() bool
+	// Starved, if set, hints that questions are waiting for cores.
+	Starved func() bool
 	// Upgraded, if set, tells whether the third set of features is on.
 	Upgraded func() bool
 	// Revision returns the durable revision of the node's inventory.
@@ -106,24 +108,24 @@ type Engine struct {
 	flushes, gives, takes                                 pool
 	chores                                                chores
 
-	synced                     atomic.Uint64
-	syncBegan                  atomic.Int64 // one more than the tick at which the running sync began, or 0
-	readsEnded                 atomic.Int64 // the last tick at which no read was long under way
-	nextSync                   int64        // the tick at which a failed sync is tried again
-	logError, flushError       atomic.Pointer[error]
-	logDamaged                 atomic.Bool // until a checkpoint has replaced the damaged segments
-	noteFailed                 bool        // so that a run of failures is logged once; belongs to noteLength
-	inCheckpoint               atomic.Bool
-	nextCheckpoint             atomic.Int64
-	logSize, logGrew           int64        // the log's size at the last tick, and the tick at which it last changed
-	carried                    atomic.Int64 // how much of that size the last checkpoint has logged for unopened stores
-	backlogBytes               atomic.Int64 // that have come since the last checkpoint
-	headBytes                  atomic.Int64
-	clock, horizon             atomic.Int64 // Unix milliseconds
-	copyBudget, copying        atomic.Int64
-	giving                     giving
-	catchUpUntil, yieldedSince atomic.Int64 // ticks
-	replies                    sync.Map     // node → lastReply
+	synced               atomic.Uint64
+	syncBegan            atomic.Int64 // one more than the tick at which the running sync began, or 0
+	readsEnded           atomic.Int64 // the last tick at which no read was long under way
+	nextSync             int64        // the tick at which a failed sync is tried again
+	logError, flushError atomic.Pointer[error]
+	logDamaged           atomic.Bool // until a checkpoint has replaced the damaged segments
+	noteFailed           bool        // so that a run of failures is logged once; belongs to noteLength
+	inCheckpoint         atomic.Bool
+	nextCheckpoint       atomic.Int64
+	logSize, logGrew     int64        // the log's size at the last tick, and the tick at which it last changed
+	carried              atomic.Int64 // how much of that size the last checkpoint has logged for unopened stores
+	backlogBytes         atomic.Int64 // that have come since the last checkpoint
+	headBytes            atomic.Int64
+	clock, horizon       atomic.Int64 // Unix milliseconds
+	copyBudget, copying  atomic.Int64
+	giving               giving
+	yielding             yielding
+	replies              sync.Map // node → lastReply
 
 	mu         sync.Mutex
 	placements []protocol.Placement
@@ -305,7 +307,7 @@ func (e *Engine) Tick(clock int64) {
 		e.housekeeping.kick()
 	}
 	e.releaseGifts(1)
-	e.resumeMerges()
+	e.paceMerges()
 	e.chores.begin()
 	if e.checkpointDue() && !e.inCheckpoint.Swap(true) {
 		e.checkpointing.kick()

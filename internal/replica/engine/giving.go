@@ -56,27 +56,6 @@ const catchUpBytes = 16 << 10
 
 func (e *Engine) noteCatchUp(reply []byte) {
 	if len(reply) >= catchUpBytes {
-		e.catchUpUntil.Store(e.now.Load() + int64(e.cfg.Silence))
-	}
-}
-
-// yieldsToCatchUp tells whether merges wait, since this node or a peer is catching up. They do so for one HousekeepEvery at most.
-func (e *Engine) yieldsToCatchUp() bool {
-	now, since := e.now.Load(), e.yieldedSince.Load()
-	return now < e.catchUpUntil.Load() && (since == 0 || now-since < int64(e.cfg.HousekeepEvery))
-}
-
-// mayMerge notes a refusal, so that resumeMerges makes up for it.
-func (e *Engine) mayMerge() bool {
-	if e.yieldsToCatchUp() {
-		e.yieldedSince.CompareAndSwap(0, e.now.Load())
-		return false
-	}
-	return true
-}
-
-func (e *Engine) resumeMerges() {
-	if e.now.Load() >= e.catchUpUntil.Load() && e.yieldedSince.Swap(0) != 0 {
-		e.housekeeping.kick()
+		e.yielding.catchUp.Store(e.now.Load() + int64(e.cfg.Silence))
 	}
 }
