@@ -11,12 +11,17 @@ import (
 func (f osFile) ReadCached(b []byte, offset int64) (filled, waits bool) {
 	if conn, err := f.SyscallConn(); err == nil {
 		// ReadAt reports any trouble.
-		_ = conn.Control(func(fd uintptr) {
-			n, err := unix.Preadv2(int(fd), [][]byte{b}, offset, unix.RWF_NOWAIT)
-			filled, waits = n == len(b), err == nil && n < len(b) || errors.Is(err, unix.EAGAIN)
-		})
+		_ = conn.Control(func(fd uintptr) { filled, waits = readCached(fd, b, offset) })
 	}
 	return filled, waits
+}
+
+func readCached(fd uintptr, b []byte, offset int64) (filled, waits bool) {
+	if offset < 0 { // which would mean the descriptor's own position
+		return false, false
+	}
+	n, err := unix.Preadv2(int(fd), [][]byte{b}, offset, unix.RWF_NOWAIT)
+	return n == len(b), err == nil && n < len(b) || errors.Is(err, unix.EAGAIN)
 }
 
 // Expect goes in pieces, since Linux heeds no more at once than its disk's read-ahead, which is mostly this.

@@ -7,3 +7,5 @@ func (osFile) Expect(_, _ int64) {}
 func (osFile) readExactly() {}
 
 func (osFile) ReadCached([]byte, int64) (filled, waits bool) { return false, false }
+
+func readCached(uintptr, []byte, int64) (filled, waits bool) { return false, false }

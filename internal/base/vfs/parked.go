@@ -21,6 +21,7 @@ type readFile struct {
 	fs   *osFS
 	name string
 	held atomic.Pointer[os.File]
+	fd   atomic.Uintptr // of held, and set before it
 	// These change under fs.mu, as held does.
 	place  int // in fs.parkable, or -1
 	closed bool
@@ -69,8 +70,14 @@ func (f *readFile) unpark() (*os.File, error) {
 		spare = fs.parkable[rand.IntN(len(fs.parkable))].park()
 	}
 	f.place, fs.parkable = len(fs.parkable), append(fs.parkable, f)
-	f.held.Store(file)
+	f.hold(file)
 	return file, nil
+}
+
+// hold gives a parked file a descriptor, which may be nil. The caller holds fs.mu.
+func (f *readFile) hold(file *os.File) {
+	f.fd.Store(file.Fd())
+	f.held.Store(file)
 }
 
 // park takes the descriptor away, which may be nil. The caller holds fs.mu.
@@ -114,7 +121,7 @@ func (fs *osFS) pin(name string) error {
 			if err != nil && !errors.Is(err, os.ErrNotExist) {
 				return err
 			}
-			f.held.Store(file)
+			f.hold(file)
 		}
 		delete(fs.named, name)
 	}
@@ -141,7 +148,15 @@ func (f *readFile) ReadAt(b []byte, offset int64) (n int, err error) {
 	return n, err
 }
 
+// ReadCached does not keep the descriptor from being closed, which would write to memory that all cores share. A file is parked
+// before that, so if it is still held after the read, the bytes are its own. A read at an offset does no harm to any other.
 func (f *readFile) ReadCached(b []byte, offset int64) (filled, waits bool) {
+	if file := f.held.Load(); file != nil {
+		filled, waits = readCached(f.fd.Load(), b, offset)
+		if f.held.Load() == file {
+			return filled, waits
+		}
+	}
 	_ = f.use(func(o osFile) error { filled, waits = o.ReadCached(b, offset); return nil }) // ReadAt reports any trouble
 	return filled, waits
 }

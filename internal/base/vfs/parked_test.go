@@ -84,6 +84,13 @@ func TestFilesAreReadRightWhileOthersParkAndReplaceThem(t *testing.T) {
 					t.Errorf("file %d reads as %v, %v", n%len(files), b, err)
 					return
 				}
+				for range 20 {
+					filled, _ := files[n%len(files)].ReadCached(b[:], 0)
+					if filled && int(b[0]) != n%len(files) {
+						t.Errorf("file %d reads as %v from the cache", n%len(files), b)
+						return
+					}
+				}
 			}
 		})
 	}
