@@ -17,14 +17,11 @@ type Digest struct {
 
 	sum      float64 // rounded, in any order
 	from, to int
-	// inParts tells that sum and low are what [cutAt] gives at finestFixed, if the figures suit that.
-	inParts bool
-	low     float64
 }
 
 // Take digests one or more lanes. Unless power is 0, each figure is divided by its count times that.
 func (d *Digest) Take(figures, counts *[Lanes]float64, lanes uint64, power float64) {
-	d.from, d.to, d.inParts = bits.TrailingZeros64(lanes), bits.Len64(lanes), false
+	d.from, d.to = bits.TrailingZeros64(lanes), bits.Len64(lanes)
 	if accelerated && d.to-d.from > fewLanes {
 		d.from, d.to = d.from&^(Block-1), padded(d.to)
 		digestKernel(d, figures, counts, lanes, power)
@@ -74,10 +71,7 @@ func (d *Digest) Readings() exact.Sum {
 // Binary returns the sum of the figures, each as [exact.Binary] counts it.
 func (d *Digest) Binary() exact.Sum {
 	exponent := fixedExponent(d.Least, d.Greatest)
-	high, low, whole := d.sum, d.low, true
-	if !d.inParts || exponent != finestFixed {
-		high, low, whole = cutAt(d.room[d.from:d.to], exponent)
-	}
+	high, low, whole := cutAt(d.room[d.from:d.to], exponent)
 	if sum, ok := fixed(high, low, exponent); ok && whole {
 		return sum
 	}

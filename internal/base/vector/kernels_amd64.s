@@ -278,37 +278,19 @@ loop:
 	VANDNPD (DX)(CX*8), Y2, Y1
 
 // NOTE takes four figures, and in Y0 what they leave. Those that are not wanted become NaN, which no extreme takes.
-#define NOTE(figures, add, loop) \
+#define NOTE(figures, loop) \
 	VADDPD  Y1, Y8, Y8;                \
 	VANDNPD Y0, Y2, Y0;                \
 	VORPD   Y0, Y12, Y12;              \
 	VANDNPD figures, Y2, Y0;           \
 	VMOVUPD Y0, Digest_room(DI)(CX*8); \
-	add;                               \
+	VADDPD  Y0, Y9, Y9;                \
 	VORPD   figures, Y2, Y0;           \
 	VMINPD  Y10, Y0, Y10;              \
 	VMAXPD  Y11, Y0, Y11;              \
 	ADDQ    $4, CX;                    \
 	CMPQ    CX, BX;                    \
 	JB      loop
-
-#define ROUNDED VADDPD Y0, Y9, Y9
-
-// IN_PARTS is cutAt, with its two constants in Y7 and Y13.
-#define IN_PARTS \
-	VADDPD Y7, Y0, Y4;  \
-	VSUBPD Y7, Y4, Y4;  \
-	VADDPD Y4, Y9, Y9;  \
-	VSUBPD Y4, Y0, Y0;  \
-	VADDPD Y0, Y5, Y5;  \
-	VADDPD Y13, Y0, Y4; \
-	VSUBPD Y13, Y4, Y4; \
-	VXORPD Y4, Y0, Y0;  \
-	VORPD  Y0, Y6, Y6
-
-DATA  finestCuts<>+0(SB)/8, $((2*(const_finestFixed+const_cutRoom)+1)<<51)
-DATA  finestCuts<>+8(SB)/8, $((2*(const_finestFixed+const_cutRoom-const_cutBits)+1)<<51)
-GLOBL finestCuts<>(SB), RODATA|NOPTR, $16
 
 #define RESULT(op, x, y, field) \
 	FOLD(op, x, y); \
@@ -334,21 +316,13 @@ TEXT ·digestKernel(SB), NOSPLIT, $0-40
 	VPAND        Y11, Y10, Y10       // +Inf
 	CMPQ         power+32(FP), $0
 	JEQ          plain
-	VBROADCASTSD finestCuts<>(SB), Y7
-	VBROADCASTSD finestCuts<>+8(SB), Y13
-	VPXOR        Y5, Y5, Y5
-	VPXOR        Y6, Y6, Y6
 
 divided:
 	FOUR
 	VMULPD      Y14, Y1, Y4
 	VDIVPD      Y4, Y0, Y3
 	VFMSUB231PD Y4, Y3, Y0
-	NOTE(Y3, IN_PARTS, divided)
-	RESULT(VADDPD, X5, Y5, Digest_low)
-	VPSLLQ      $1, Y6, Y6
-	VPTEST      Y6, Y6
-	SETEQ       Digest_inParts(DI)
+	NOTE(Y3, divided)
 	JMP         done
 
 plain:
@@ -356,7 +330,7 @@ plain:
 	VMOVAPD  Y0, Y3
 	VROUNDPD $3, Y0, Y4
 	VSUBPD   Y4, Y0, Y0
-	NOTE(Y3, ROUNDED, plain)
+	NOTE(Y3, plain)
 
 done:
 	RESULT(VADDPD, X8, Y8, Digest_Count)
