@@ -334,6 +334,25 @@ TEXT ·pourKernel(SB), NOSPLIT, $0-57
 	CMPL         R8, $const_Sum
 	JNE          picks
 
+	// Only the last four lanes need a mask.
+	LEAQ -4(CX), R9
+	JMP  more
+
+full:
+	VPADDD      X11, X12, X12
+	VCVTDQ2PD   Tally_Count(SI)(AX*4), Y0
+	VADDPD      (DI)(AX*8), Y0, Y1
+	VMOVUPD     Y1, (DI)(AX*8)
+	VCVTDQ2PD   (SI)(AX*4), Y1
+	VFMADD231PD (BX)(AX*8), Y0, Y1
+	VFMADD213PD (DX)(AX*8), Y13, Y1
+	VMOVUPD     Y1, (DX)(AX*8)
+	ADDQ        $4, AX
+
+more:
+	CMPQ AX, R9
+	JL   full
+
 sums:
 	POUR(Tally_Count)
 	VPAND       (SI)(AX*4), X3, X1

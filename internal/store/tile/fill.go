@@ -112,8 +112,7 @@ func (t *Table) fill() *filler {
 
 // fetch reads together what the walk needs of some lanes of a group.
 func (w *walk) fetch(s *groupSheet, lanes *Set) error {
-	const manyCuts = 4 // from which Last reads all tiles at once
-	s.unforeseen = w.stat == Last && len(w.cuts) < manyCuts
+	s.unforeseen = w.stat == Last
 	if w.whole {
 		return nil
 	}
@@ -121,8 +120,8 @@ func (w *walk) fetch(s *groupSheet, lanes *Set) error {
 		s.wantFigures(w.stat, lanes)
 	}
 	rows := w.decoded
-	if w.stat == Last && !s.unforeseen {
-		rows = []stretch{{max(w.cuts[0].row-w.blockRows, 0), min(w.cuts[len(w.cuts)-1].row+w.blockRows, w.rows)}}
+	if w.stat == Last {
+		rows = w.withRowsBeforeCuts()
 	}
 	s.wantRows(rows, lanes)
 	return s.fetch()

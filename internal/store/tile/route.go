@@ -8,8 +8,8 @@ type route struct {
 	cuts []cut
 	edge int
 	legs []leg
-	// decoded has the rows of the legs.
-	decoded []stretch
+	// decoded has the rows of the legs. Searched is room for withRowsBeforeCuts.
+	decoded, searched []stretch
 	// longest is the most rows that a bucket has any part of.
 	longest int
 	// whole tells that all rows lie in one bucket, splits that some cut lies inside a row, and figured that some leg
@@ -85,6 +85,22 @@ func (r *route) plan(s *shape, edges []int64, subtracts bool) bool {
 		r.passBlocks(stretch{next, (s.rows-1)/s.blockRows + 1}, len(r.cuts))
 	}
 	return true
+}
+
+// withRowsBeforeCuts returns the rows of the legs, and each row before a cut, by their beginnings.
+func (r *route) withRowsBeforeCuts() []stretch {
+	r.searched = append(r.searched[:0], r.decoded...)
+	decoded := r.decoded
+	for i, c := range r.cuts {
+		for len(decoded) > 0 && decoded[0].to < c.row {
+			decoded = decoded[1:]
+		}
+		if r.edge+i > 0 && c.row > 0 && (len(decoded) == 0 || decoded[0].from >= c.row) {
+			r.searched = append(r.searched, stretch{c.row - 1, c.row})
+		}
+	}
+	slices.SortFunc(r.searched, func(a, b stretch) int { return a.from - b.from })
+	return r.searched
 }
 
 // passBlocks adds a leg for some whole blocks before a cut, if there are any.

@@ -311,8 +311,14 @@ func (s *groupSheet) decode(wanted int, soon stretch, narrow bool) {
 func lanesOf(places []int16) (lanes Set) {
 	for page := range (len(places) + Lanes - 1) / Lanes {
 		var word uint64
-		for lane, place := range pageOf(places, page) {
-			word |= uint64(^uint16(place)>>15) << (lane % Lanes)
+		own := pageOf(places, page)
+		for ; len(own)%4 != 0; own = own[:len(own)-1] {
+			word = word<<1 | uint64(^uint16(own[len(own)-1])>>15)
+		}
+		for ; len(own) >= 4; own = own[:len(own)-4] { // the product gathers four signs
+			p := (*[4]int16)(own[len(own)-4:])
+			four := uint64(uint16(p[0])) | uint64(uint16(p[1]))<<16 | uint64(uint16(p[2]))<<32 | uint64(uint16(p[3]))<<48
+			word = word<<4 | ^four&0x8000_8000_8000_8000*(1<<45|1<<30|1<<15|1)>>60
 		}
 		lanes[page] = word
 	}
