@@ -3,6 +3,7 @@ package vector
 import (
 	"encoding/binary"
 	"math/bits"
+	"slices"
 )
 
 // Sorting puts the lanes of a page in classes.
@@ -99,4 +100,18 @@ func AddMultiples(dst []float64, v []int64, factor float64) {
 	for i, n := range v {
 		dst[i] += float64(n) * factor
 	}
+}
+
+// AppendOfLanes appends those of some little-endian pairs of bytes whose first is in a set of lanes.
+func AppendOfLanes(dst []uint16, pairs []byte, lanes *[4]uint64) []uint16 {
+	if n := len(pairs) / 2; accelerated && hasWide && n > 0 {
+		dst = slices.Grow(dst, n+32)
+		return dst[:len(dst)+ofLanesKernel(&dst[:cap(dst)][len(dst)], &pairs[0], n, lanes)]
+	}
+	for ; len(pairs) >= 2; pairs = pairs[2:] {
+		if lanes[pairs[0]/Lanes]>>(pairs[0]%Lanes)&1 != 0 {
+			dst = append(dst, binary.LittleEndian.Uint16(pairs))
+		}
+	}
+	return dst
 }

@@ -33,3 +33,9 @@ func wideCodesKernel(dst *float64, codes *byte, n, width int, base, unit float64
 
 //go:noescape
 func wideSplitKernel(v *float64, n int, pivot float64) (count int, below, above float64)
+
+//go:noescape
+func wideBeyondKernel(dst, v *float64, n int, bound, sign float64) (kept int)
+
+//go:noescape
+func ofLanesKernel(dst *uint16, pairs *byte, n int, lanes *[4]uint64) (kept int)

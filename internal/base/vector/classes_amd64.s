@@ -473,3 +473,65 @@ done:
 	VMOVSD X2, above+40(FP)
 	VZEROUPPER
 	RET
+
+// func ofLanesKernel(dst *uint16, pairs *byte, n int, lanes *[4]uint64) (kept int)
+TEXT ·ofLanesKernel(SB), NOSPLIT, $0-40
+	MOVQ            dst+0(FP), DI
+	MOVQ            pairs+8(FP), SI
+	MOVQ            n+16(FP), CX
+	MOVQ            lanes+24(FP), AX
+	VBROADCASTI64X4 (AX), Z1         // twice, so that the fifth bit of an index does not count
+	MOVL            $15, AX
+	VPBROADCASTW    AX, Z2
+	VPSRLW          $3, Z2, Z3       // ones
+	KXNORD          K1, K1, K1
+	XORL            BX, BX
+
+loop:
+	CMPQ  CX, $32
+	JAE   whole
+	MOVL  $-1, AX
+	BZHIL CX, AX, AX
+	KMOVD AX, K1
+
+whole:
+	VMOVDQU16.Z   (SI), K1, Z0
+	VPSRLW        $4, Z0, Z4
+	VPERMW        Z1, Z4, Z4
+	VPANDD        Z2, Z0, Z5
+	VPSRLVW       Z5, Z4, Z4
+	VPTESTMW      Z3, Z4, K1, K2
+	VPCOMPRESSW.Z Z0, K2, Z0
+	VMOVDQU16     Z0, (DI)(BX*2)
+	KMOVD         K2, AX
+	POPCNTL       AX, AX
+	ADDQ          AX, BX
+	ADDQ          $64, SI
+	SUBQ          $32, CX
+	JG            loop
+	MOVQ          BX, kept+32(FP)
+	VZEROUPPER
+	RET
+
+#define BEYOND \
+	VMOVUPD.Z     (SI)(AX*1), K1, Z0;  \
+	VMULPD        Z2, Z0, Z3;          \
+	VCMPPD        $14, Z1, Z3, K1, K2; \
+	VCOMPRESSPD.Z Z0, K2, Z0;          \
+	VMOVUPD       Z0, (DI)(BX*8);      \
+	KMOVB         K2, DX;              \
+	POPCNTL       DX, DX;              \
+	ADDQ          DX, BX
+
+// func wideBeyondKernel(dst, v *float64, n int, bound, sign float64) (kept int)
+TEXT ·wideBeyondKernel(SB), NOSPLIT, $0-48
+	MOVQ         dst+0(FP), DI
+	MOVQ         v+8(FP), SI
+	MOVQ         n+16(FP), CX
+	VBROADCASTSD bound+24(FP), Z1
+	VBROADCASTSD sign+32(FP), Z2
+	XORL         BX, BX
+	EIGHTS(BEYOND, loop, whole)
+	MOVQ         BX, kept+40(FP)
+	VZEROUPPER
+	RET

@@ -167,3 +167,22 @@ func BenchmarkSpans(b *testing.B) {
 		})
 	}
 }
+
+func TestPairsOfLanes(t *testing.T) {
+	eitherWay(t, func(t *testing.T, r *rand.Rand) {
+		for n := range 200 {
+			lanes, want := [4]uint64{r.Uint64(), r.Uint64(), r.Uint64(), r.Uint64()}, []uint16{7}
+			var pairs []byte
+			for range n {
+				lane, rest := r.IntN(256), r.IntN(256)
+				pairs = append(pairs, byte(lane), byte(rest))
+				if lanes[lane/Lanes]&(1<<(lane%Lanes)) != 0 {
+					want = append(want, uint16(rest<<8|lane))
+				}
+			}
+			if got := AppendOfLanes([]uint16{7}, pairs, &lanes); !slices.Equal(got, want) {
+				t.Fatalf("got %v for %v", got, want)
+			}
+		}
+	})
+}

@@ -65,7 +65,9 @@ func Below(set []uint64, values []int32, limit int32) {
 func AppendBeyond(dst, values []float64, bound, sign float64) []float64 {
 	n, i := len(dst), blocks(len(values))
 	dst = slices.Grow(dst, len(values))[:n+len(values)]
-	if i > 0 {
+	if i > 0 && hasWide {
+		n += wideBeyondKernel(&dst[n], &values[0], i, bound*sign, sign)
+	} else if i > 0 {
 		n += beyondKernel(&dst[n], &values[0], i, bound*sign, sign)
 	}
 	for _, v := range values[i:] {

@@ -82,13 +82,22 @@ func newCurve(across model.Across, span model.Span, period int64) *curve {
 	return c
 }
 
-// maxPooledSteps is the length of the longest curve whose memory is kept for later questions.
-const maxPooledSteps = 1 << 17
+// units lends the memory of columns by their size. A curve keeps only that of up to keptSteps, and starts of up to maxPooledSteps.
+var units buffers.Of[float64]
+
+const keptSteps, maxPooledSteps = 64, 1 << 17
 
 func (c *curve) release() {
-	if c.steps <= maxPooledSteps {
-		curves.Put(c)
+	if c.steps > maxPooledSteps {
+		return
 	}
+	for k := range c.columns {
+		if sums := &c.columns[k]; cap(sums.Units) > keptSteps {
+			units.Put(sums.Units)
+			sums.Reset(nil)
+		}
+	}
+	curves.Put(c)
 }
 
 // fitted gives up the memory that the curve has from longer ones, and returns the bytes that it then holds.
@@ -114,12 +123,20 @@ func (c *curve) has(k column) bool { return len(c.columns[k].Units) > 0 }
 func (c *curve) column(k column) *vector.Sums {
 	sums := &c.columns[k]
 	if !c.has(k) {
-		sums.Reset(zeroed(sums.Units, c.steps))
+		c.zero(k)
 		if v := k.combiner(c.across).Neutral(); v != 0 {
 			vector.Raise(sums.Units, v)
 		}
 	}
 	return sums
+}
+
+func (c *curve) zero(k column) {
+	room := c.columns[k].Units
+	if c.steps > keptSteps && c.steps <= maxPooledSteps {
+		room = units.Get(c.steps)
+	}
+	c.columns[k].Reset(zeroed(room, c.steps))
 }
 
 // unit returns step i of a column of counts or extremes.

@@ -18,6 +18,7 @@ type Merger struct {
 	builder  builder
 	curve    *curve
 	borrowed bool // the curve is a track's
+	reducing bool // so the curve may reach beyond the share
 	// sums has the observed, lower and upper level of each step, if the curve is a plain sum. Those that
 	// are equal throughout share their memory.
 	sums [3][]float64
@@ -35,7 +36,7 @@ func (m *Merger) reset(s *Share) { m.share, m.tracks = s, s.allTracks() }
 
 func (m *Merger) close() {
 	m.releaseCurve()
-	m.share, m.tracks = nil, nil
+	m.share, m.tracks, m.reducing = nil, nil, false
 }
 
 func (m *Merger) releaseCurve() {
@@ -53,7 +54,7 @@ func (m *Merger) seek(t int64) {
 	m.releaseCurve()
 	if len(m.tracks) == 1 && len(m.share.tracks) == 0 {
 		own := &m.share.Walked.curves
-		if piece := own.pieces[own.pieceAt(t)]; piece.From == t && piece.To <= m.share.To {
+		if piece := own.pieces[own.pieceAt(t)]; m.reducing || piece.From == t && piece.To <= m.share.To {
 			m.curve, m.borrowed = piece, true
 			return
 		}

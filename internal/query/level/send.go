@@ -1,7 +1,9 @@
 package level
 
 import (
+	"cmp"
 	"encoding/binary"
+	"slices"
 	"sort"
 
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
@@ -44,7 +46,7 @@ func readSum(r *codec.Reader) exact.Sum {
 	return sum
 }
 
-// columnReader reads the steps from one to another into a column that is still 0 there. Flags are the curve's.
+// columnReader adds the steps from one to another to a column, which is of sums or still 0 there. Flags are the curve's.
 type columnReader func(r *codec.Reader, c *curve, k column, from, to int, flags uint64)
 
 func readColumn(r *codec.Reader, c *curve, k column, from, to int, _ uint64) {
@@ -94,11 +96,16 @@ func (s *Share) readCells(r *codec.Reader, readArea func() model.Area) {
 	}
 }
 
+const longestStride = 4 << 20
+
 func (s *Share) appendCurves(b []byte, m *Merger, limit int64, appendCurve func([]byte, *curve) []byte) []byte {
 	m.reset(s)
 	defer m.close()
 	for at := s.From; !s.Additive() && at < s.To && int64(len(b)) <= limit; at = m.curve.To {
 		m.seek(at)
+		if cap(b)-len(b) < 8*m.curve.steps { // in long strides, since append would copy five times as much
+			b = slices.Grow(b, min(len(b), longestStride))
+		}
 		b = appendCurve(b, m.curve)
 	}
 	return b
@@ -188,6 +195,10 @@ func (t *received) end(at int64) int64 { return t.pieceAt(at).To }
 
 func (t *received) addTo(b *builder) {
 	p := t.pieceAt(b.From)
+	if b.across.Adds() && p.Span == b.Span && p.period > 0 && p.has%(1<<curveColumns) < 1<<complete {
+		t.damage = cmp.Or(t.damage, p.unpack(b.slots(p.period), t.read))
+		return
+	}
 	if t.open == nil || t.open.Span != p.Span {
 		if t.open != nil {
 			t.open.release()
@@ -201,6 +212,7 @@ func (t *received) addTo(b *builder) {
 	b.add(t.open)
 }
 
+// unpack adds to a curve with the same span and period, which is empty or has only sums.
 func (p *packedCurve) unpack(c *curve, read columnReader) error {
 	r := codec.Reader{B: p.data}
 	c.steps = p.steps
@@ -215,7 +227,9 @@ func (p *packedCurve) unpack(c *curve, read columnReader) error {
 		if p.has>>k&1 == 0 || r.Err() != nil {
 			continue
 		}
-		c.columns[k].Reset(zeroed(c.columns[k].Units, c.steps))
+		if !c.has(k) {
+			c.zero(k)
+		}
 		for from := 0; from < c.steps && r.Err() == nil; from += packedSteps {
 			read(&r, c, k, from, min(from+packedSteps, c.steps), p.has)
 		}

@@ -108,6 +108,7 @@ func (s *Share) Finish(m *Merger) error {
 	}
 	m.reset(s)
 	defer m.close()
+	m.reducing = true
 	s.LevelRow.Finish(s.Start, m.figures)
 	s.allowForSlack()
 	large, refusal := m.Budget.end()

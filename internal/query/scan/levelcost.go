@@ -11,7 +11,7 @@ import (
 // Rough processor times of level questions. BenchmarkQuestions prints them beside the real ones.
 const (
 	readingCost   = 3 * time.Nanosecond    // decoding and adding one reading
-	rowCost       = 24 * time.Nanosecond   // summing a row of a page
+	rowCost       = 14 * time.Nanosecond   // summing a row of a page
 	laneDayCost   = 100 * time.Nanosecond  // reading a source's day, where no totals serve
 	chainsDayCost = 1200 * time.Nanosecond // what lies between a source's chains in a day
 	// A slice's totals for one bucket, for a day that has an edge, and for one slot of a peak.

@@ -225,19 +225,20 @@ func (w *chainWork) addBases(rows stretch, size int) error {
 	} else if presence.Grid != w.sheet.head.Grid {
 		return codec.ErrMalformed
 	}
-	steps, first := w.steps, rows.from/dayfile.ChunkRows
+	first := rows.from / dayfile.ChunkRows
 	_, present, _ := presence.Chunk(first)
 	for page := range present {
 		for lane := range eachLane(present[page] & w.steady[page]) {
-			steps[int(w.classOf[page*Lanes+lane])*size] += w.allBases[page*Lanes+lane]
+			w.steps[int(w.classOf[page*Lanes+lane])*size] += w.allBases[page*Lanes+lane]
 		}
 	}
 	for chunk := first; chunk*dayfile.ChunkRows < rows.to; chunk++ {
-		origin := chunk*dayfile.ChunkRows - rows.from
-		for _, _, flips := presence.Chunk(chunk); len(flips) >= 2; flips = flips[2:] {
-			lane, row, sign := flips[0], int(flips[1]>>1), int64(flips[1]&1)*2-1
-			wanted := int64(w.steady[lane/Lanes] >> (lane % Lanes) & 1)
-			steps[int(wanted)*int(w.classOf[lane])*size+min(max(origin+row, 0), size-1)] += wanted * sign * w.allBases[lane]
+		_, _, flips := presence.Chunk(chunk)
+		w.flips = vector.AppendOfLanes(w.flips[:0], flips, (*[4]uint64)(&w.steady))
+		steps, origin := w.steps, chunk*dayfile.ChunkRows-rows.from
+		for _, flip := range w.flips {
+			lane, row, sign := uint8(flip), int(flip>>9), int64(flip>>7&2)-1
+			steps[int(w.classOf[lane])*size+min(max(origin+row, 0), size-1)] += sign * w.allBases[lane]
 		}
 	}
 	return nil

@@ -42,6 +42,7 @@ type chainWork struct {
 	sorting  vector.Sorting
 	lists    [][]int64
 	classOf  [dayfile.MaxLanes]uint8
+	flips    []uint16
 	allBases [dayfile.MaxLanes]int64
 	column   dayfile.Column
 	turned   []float64
