@@ -48,7 +48,7 @@ type Worker struct {
 	inGaps, inTails slotCounts // of a class
 	fetcher         model.Prefetcher[vector.Memory]
 
-	edges     []int64
+	cutRoom
 	sifted    []pick
 	stretches []model.Stretch
 	even      evener
