@@ -48,7 +48,7 @@ type Worker struct {
 	inGaps, inTails slotCounts // of a class
 	fetcher         model.Prefetcher[vector.Memory]
 
-	cutRoom
+	edges     []int64
 	sifted    []pick
 	stretches []model.Stretch
 	even      evener

@@ -25,17 +25,6 @@ func AddChainLevels(g *dayfile.Group, shares []int16, firstSlot int, to []*vecto
 	if err := w.open(g, shares); err != nil {
 		return err
 	}
-	w.rest = -1
-	if w.rowSlots == 1 && g.Entry().Kind == dayfile.Rows && g.Entry().HasTotals {
-		w.rest, _ = RestOfTotals(shares)
-	}
-	if w.rest >= 0 {
-		w.others = AppendOthers(w.others[:0], shares, w.rest)
-		if err := cmp.Or(w.open(g, w.others), g.AddLevels(to[w.rest], firstSlot)); err != nil {
-			return err
-		}
-		indexOf(&w.present, w.rest)
-	}
 	w.findClasses()
 	add := w.addRowLevels
 	if g.Entry().Kind == dayfile.Columns {
@@ -144,13 +133,7 @@ func (w *chainWork) addRowLevels(firstSlot int, to []*vector.Sums) error {
 	stepsOf := func(class int) []int64 { return w.steps[class*size:][:rows.to-rows.from] }
 	if w.rowSlots == 1 {
 		for i, c := range w.classes {
-			size := vector.AddUp(stepsOf(i))
-			if share := w.present[c.share]; share != w.rest {
-				s.addLevels(to[share], origin, stepsOf(i), size, 1)
-			}
-			if w.rest >= 0 {
-				s.addLevels(to[w.rest], origin, stepsOf(i), size, -1)
-			}
+			s.addRunning(to[w.present[c.share]], origin, stepsOf(i))
 		}
 		return nil
 	}
@@ -261,23 +244,20 @@ func (w *chainWork) addBases(rows stretch, size int) error {
 	return nil
 }
 
-// addRunning is addLevels for the running sums of some steps, which it changes.
+// addRunning adds the running sums of some steps, which it changes, to the sums from some index on. That may be negative.
 func (s *shape) addRunning(to *vector.Sums, first int, steps []int64) {
-	s.addLevels(to, first, steps, vector.AddUp(steps), 1)
-}
-
-// addLevels adds some levels of at most some size, times a sign, to the sums from some index on. That may be negative.
-func (s *shape) addLevels(to *vector.Sums, first int, levels []int64, size, sign int64) {
-	from, end := max(first, 0), min(first+len(levels), len(to.Units))
+	size := vector.AddUp(steps)
+	from, end := max(first, 0), min(first+len(steps), len(to.Units))
 	if from >= end {
 		return
 	}
-	levels = levels[from-first : end-first]
-	if scale, ok := to.Room(float64(size)*float64(s.factor), s.places); ok {
-		vector.AddMultiples(to.Units[from:], levels, scale*float64(sign*s.factor))
+	levels := steps[from-first : end-first]
+	scale, ok := to.Room(float64(size)*float64(s.factor), s.places)
+	if !ok {
+		for i, level := range levels {
+			to.AddProduct(from+i, level, s.factor, s.places)
+		}
 		return
 	}
-	for i, level := range levels {
-		to.AddProduct(from+i, sign*level, s.factor, s.places)
-	}
+	vector.AddMultiples(to.Units[from:], levels, scale*float64(s.factor))
 }

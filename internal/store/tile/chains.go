@@ -37,10 +37,6 @@ type chainWork struct {
 	edges        []int64
 	table        Table
 
-	// rest, unless it is -1, is the share that gets the totals less the others.
-	rest   int16
-	others []int16
-
 	classes  []class
 	steps    []int64
 	sorting  vector.Sorting

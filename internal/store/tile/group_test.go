@@ -275,8 +275,8 @@ func TestChainsOfSomeLanesAreThoseOfTheirReadings(t *testing.T) {
 		for g, sources := range c.parts(t, r) {
 			for i := 0; i < 3 && g.Entry().Kind != dayfile.Loose; i++ {
 				of, choices := make([]int16, len(sources)), oneOf(r, []int16{1}, []int16{-1, 2}, []int16{-1, 0, 1, 2})
-				for alike := range slices.Chunk(of, oneOf(r, 1, 1, 40, 70)) {
-					copy(alike, slices.Repeat([]int16{oneOf(r, choices...)}, len(alike)))
+				for lane := range of {
+					of[lane] = oneOf(r, choices...)
 				}
 				var slots []int
 				edges := c.edges(r)
