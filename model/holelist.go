@@ -13,37 +13,15 @@ type HoleList struct {
 	// Pausing has the stretches between holes that may have a pause.
 	Pausing []Span
 	// Bins, unless it is nil, takes most full gaps in place of Full.
-	Bins *Bins
+	Bins Bins
 }
 
-// Bins adds up the gaps that lie within one bin, straight from their packed form.
-type Bins struct {
-	// Slot s is in cell (s - Origin) >> Shift. Of has the bin that all of each cell lies in, or else a negative number.
-	Origin int64
-	Shift  uint
-	Of     []int32
-	// Slots has those of each bin.
-	Slots []int64
-}
-
-// add is [listing.plainGaps] up to a slot, but stops also at a gap that lies in no one bin.
-func (b *Bins) add(packed []byte, end, limit int64) (n int, hidden, passed int64) {
-	of, slots, shift := b.Of, b.Slots, b.Shift%64
-	end, limit = end-b.Origin, limit-b.Origin
-	for ; n+4 <= len(packed); n += 4 {
-		word := int64(binary.LittleEndian.Uint32(packed[n : n+4]))
-		from, length := end+word>>lengthBits, word&(1<<lengthBits-1)
-		if word == 0 || from+length > limit {
-			break
-		}
-		bin := of[from>>shift]
-		if bin != of[(from+length-1)>>shift] || uint(bin) >= uint(len(slots)) {
-			break
-		}
-		slots[bin] += length
-		end, hidden = from+length, hidden+length
-	}
-	return n / 4, hidden, end + b.Origin
+// Bins adds up plain gaps straight from their packed form. Each call goes through those that some bytes begin with.
+type Bins interface {
+	// Add takes those that follow a slot and end by a later one. It returns their number, their length, and where the last ends.
+	Add(packed []byte, end, limit int64) (n int, hidden, passed int64)
+	// Skip passes those that end within so many slots. It returns their number, and after how many slots the last ends.
+	Skip(packed []byte, room int64) (n int, slots int64)
 }
 
 // Reset empties the list.
@@ -108,13 +86,25 @@ func (w *listing) leaf(b []byte) {
 	for len(b) >= 4 && w.at < w.window.To {
 		b = h.unpackNext(b, w.period)
 		if h.To <= w.window.From {
-			b = skipHoles(b, w.period, w.window.From, new(holeSums), &h)
+			b = w.skip(&h, b)
 		} else {
 			w.reach(&h)
 			b = w.holes(&h, b)
 		}
 		w.at, w.drift = h.To, h.driftAtTo(w.period)
 	}
+}
+
+// skip passes holes that are packed after h, and end before the window. It sets h to the last of them, and returns the rest.
+func (w *listing) skip(h *Hole, b []byte) (rest []byte) {
+	if w.Bins == nil {
+		return skipHoles(b, w.period, w.window.From, new(holeSums), h)
+	}
+	n, slots := w.Bins.Skip(b, (w.window.From-h.To)/w.period)
+	if n > 0 {
+		h.pass(slots, lengthOfLast(b[:4*n]), w.period)
+	}
+	return b[4*n:]
 }
 
 // reach counts the readings between the last hole and the next.
@@ -154,9 +144,7 @@ func (w *listing) holes(h *Hole, b []byte) (rest []byte) {
 	}
 	n, hidden, passed := w.plainGaps(b, end)
 	if n > 0 {
-		count := int64(binary.LittleEndian.Uint32(b[4*n-4:]) & (1<<lengthBits - 1))
-		h.Before, h.Count = h.Before+h.Count+passed-count-end, count
-		h.From, h.To = (passed-count)*w.period, passed*w.period
+		h.pass(passed-end, lengthOfLast(b[:4*n]), w.period)
 		w.gaps, w.hidden, w.stored = w.gaps+int64(n), w.hidden+hidden, w.stored+(passed-end-hidden)*w.period
 	}
 	return b[4*n:]
@@ -165,14 +153,10 @@ func (w *listing) holes(h *Hole, b []byte) (rest []byte) {
 // plainGaps lists those that follow a slot, and lie in the window. It returns their number, their length, and where the last ends.
 func (w *listing) plainGaps(b []byte, end int64) (n int, hidden, passed int64) {
 	full, limit := w.Full, w.inner.To/w.period
-	for ; ; n++ {
-		if w.Bins != nil {
-			binned, slots, passed := w.Bins.add(b[4*n:], end, limit)
-			n, hidden, end = n+binned, hidden+slots, passed
-		}
-		if 4*n+4 > len(b) {
-			break
-		}
+	if w.Bins != nil && end < limit {
+		return w.Bins.Add(b, end, limit)
+	}
+	for ; 4*n+4 <= len(b); n++ {
 		word := int64(binary.LittleEndian.Uint32(b[4*n : 4*n+4]))
 		from, length := end+word>>lengthBits, word&(1<<lengthBits-1)
 		if word == 0 || from+length > limit {

@@ -1,6 +1,9 @@
 package model
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"math/bits"
+)
 
 // A plain gap fills its slots and follows an unbroken run. It is packed in one four-byte word: the
 // slots before it, above lengthBits for the slots in it. Any other hole is a zero word and five varints.
@@ -74,9 +77,7 @@ func skipHoles(b []byte, period, t int64, sums *holeSums, last *Hole) (rest []by
 		}
 		if slots > 0 {
 			sums.inGaps, sums.gaps = sums.inGaps+hidden, sums.gaps+int32((size-len(b))/4)
-			last.Before, last.Count = last.Before+last.Count+slots-count, count
-			last.To += slots * period
-			last.From = last.To - count*period
+			last.pass(slots, count, period)
 		}
 		if len(b) < 4 || binary.LittleEndian.Uint32(b) != 0 {
 			break
@@ -90,6 +91,18 @@ func skipHoles(b []byte, period, t int64, sums *holeSums, last *Hole) (rest []by
 		*last, b = h, after
 	}
 	return b
+}
+
+// pass turns a hole into the last of the plain gaps after it, which ends so many slots later and hides count of them.
+func (h *Hole) pass(slots, count, period int64) {
+	h.Before, h.Count = h.Before+h.Count+slots-count, count
+	h.To += slots * period
+	h.From = h.To - count*period
+}
+
+// lengthOfLast returns that of the last of some plain gaps.
+func lengthOfLast(b []byte) int64 {
+	return int64(binary.LittleEndian.Uint32(b[len(b)-4:]) & (1<<lengthBits - 1))
 }
 
 // unpackNext turns a hole into the one that is packed after it, and returns the rest.
@@ -107,19 +120,30 @@ func (h *Hole) unpackNext(b []byte, period int64) (rest []byte) {
 	return rest
 }
 
-// varints reads what [binary.AppendVarint] wrote. Every leaf begins with five, so they are read without a call.
+// varints reads what [binary.AppendVarint] wrote. Every leaf begins with five, whose lengths nothing predicts, so each
+// is read as one word.
 func varints(b []byte, v *[5]int64) (rest []byte) {
-	var zigzag uint64
-	var read, shift uint
-	for i, c := range b {
-		zigzag, shift = zigzag|uint64(c&0x7f)<<(shift%64), shift+7
-		if c >= 0x80 {
+	const continues = 0x8080808080808080
+	at := 0
+	for i := range v {
+		word := uint64(continues)
+		if at+8 <= len(b) {
+			word = binary.LittleEndian.Uint64(b[at : at+8])
+		}
+		ends := ^word & continues
+		if ends == 0 {
+			value, n := binary.Varint(b[at:])
+			if n <= 0 {
+				return nil
+			}
+			v[i], at = value, at+n
 			continue
 		}
-		v[read], zigzag, shift = int64(zigzag>>1)^-int64(zigzag&1), 0, 0
-		if read++; read == uint(len(v)) {
-			return b[i+1:]
-		}
+		word &= ends ^ (ends - 1)
+		word = word&0x007f007f007f007f | word&0x7f007f007f007f00>>1
+		word = word&0x00003fff00003fff | word&0x3fff00003fff0000>>2
+		word = word&0x000000000fffffff | word&0x0fffffff00000000>>4
+		v[i], at = int64(word>>1)^-int64(word&1), at+bits.TrailingZeros64(ends)>>3+1
 	}
-	return nil
+	return b[at:]
 }

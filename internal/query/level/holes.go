@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
+	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/internal/store/tile"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/model/exact"
@@ -45,9 +46,6 @@ func (w *Worker) classify(picks []pick, across model.Across) []pick {
 	return w.classified
 }
 
-// binnedSlots is the fewest slots of a bucket with which most gaps lie in one pane.
-const binnedSlots = 24
-
 // addPlainHoles adds the holes of a cohort that is plain or unheld to the sums, and begins each one's count.
 func (w *Worker) addPlainHoles(shares []Share, c *cohort) {
 	picks := w.classify(c.picks, shares[0].Across)
@@ -57,21 +55,19 @@ func (w *Worker) addPlainHoles(shares []Share, c *cohort) {
 	w.listed.gaps.reset(w.panes.span(), c.period, curved && w.listed.to > 0)
 	w.inGaps.empty()
 	w.inTails.empty()
-	if !curved && shares[0].Step >= binnedSlots*w.panes.period {
-		w.listed.all.Bins = &w.panes.cells
+	w.bins.begin(&w.panes, &w.inGaps)
+	if !curved && w.panes.span().Length() < min(mostBinnedSlots*c.period, vector.LongestBins) {
+		w.listed.all.Bins = &w.bins
 	}
 	for i, p := range picks {
 		if i%tile.Lanes == 0 {
 			w.prefetch(picks[i:min(i+tile.Lanes, len(picks))], span)
 		}
 		s := &w.Sources[p.source]
-		if w.listed.all.Bins != nil {
-			w.inGaps.fill(&w.panes)
-			w.panes.cells.Slots = w.inGaps.slots
-		}
 		list := w.listed.addPlain(p.source, len(w.classes)-len(classes), s, &w.Counts[p.source], span)
 		w.addList(&shares[p.share], p.source, &list)
 		if classes[0].end == i+1 {
+			w.bins.finish()
 			sums, limits := &w.sums[p.share], classes[0].limits
 			if !shares[0].Additive() {
 				limits = model.Limits{}

@@ -21,7 +21,15 @@ type panes struct {
 	timeOf []int32
 
 	buckets []bucketPanes
-	cells   model.Bins // its bins are the panes. A cell with several has the complement of its first
+	cells   paneCells
+}
+
+// paneCells finds the panes of slots without a search.
+type paneCells struct {
+	// Slot s, counted from the first cut, is in cell s >> shift. Of has the pane of each cell or, if it has several, the
+	// complement of its first.
+	shift uint
+	of    []int32
 }
 
 // bucketPanes is where a bucket lies among the panes.
@@ -87,23 +95,23 @@ func (p *panes) span() model.Span { return model.Span{From: p.times[0], To: p.ti
 func (p *panes) findCells() {
 	const cellsInBucket, most = 32, 1 << 14
 	c, slots := &p.cells, p.cuts[p.count()]-p.cuts[0]
-	c.Origin, c.Shift = p.cuts[0], uint(bits.Len64(uint64(slots)/uint64(min(2*cellsInBucket*len(p.buckets), most+len(p.cuts)))))
-	c.Of = buffers.Sized(c.Of, int((slots-1)>>c.Shift)+1)
+	c.shift = uint(bits.Len64(uint64(slots) / uint64(min(2*cellsInBucket*len(p.buckets), most+len(p.cuts)))))
+	c.of = buffers.Sized(c.of, int((slots-1)>>c.shift)+1)
 	filled := 0
 	for pane, cut := range p.cuts[1:] {
-		end := int((cut - c.Origin) >> c.Shift)
+		end := int((cut - p.cuts[0]) >> c.shift)
 		for ; filled < end; filled++ {
-			c.Of[filled] = int32(pane)
+			c.of[filled] = int32(pane)
 		}
-		if filled == end && int64(end)<<c.Shift < cut-c.Origin {
-			c.Of[filled], filled = ^int32(pane), filled+1
+		if filled == end && int64(end)<<c.shift < cut-p.cuts[0] {
+			c.of[filled], filled = ^int32(pane), filled+1
 		}
 	}
 }
 
 // paneOf returns the pane of a slot, which must have one.
 func (p *panes) paneOf(slot int64) int {
-	pane := int(p.cells.Of[(slot-p.cells.Origin)>>(p.cells.Shift%64)])
+	pane := int(p.cells.of[(slot-p.cuts[0])>>(p.cells.shift%64)])
 	if pane < 0 {
 		for pane = ^pane; p.cuts[pane+1] <= slot; {
 			pane++
@@ -128,19 +136,23 @@ func (c *slotCounts) fill(p *panes) {
 
 // add adds some spans of slots that lie within the panes.
 func (c *slotCounts) add(p *panes, spans ...model.Span) {
-	if len(spans) > 0 {
+	// All their panes are found first, since a load may wait until the address of every earlier store is known.
+	var found [32]struct{ first, last int32 }
+	for len(spans) > 0 {
 		c.fill(p)
-	}
-	for _, s := range spans {
-		first, last := p.paneOf(s.From), p.paneOf(s.To-1)
-		if first == last {
-			c.slots[first] += s.To - s.From
-			continue
+		some := spans[:min(len(spans), len(found))]
+		for i, s := range some {
+			found[i].first, found[i].last = int32(p.paneOf(s.From)), int32(p.paneOf(s.To-1))
 		}
-		c.slots[first] += p.cuts[first+1] - s.From
-		c.slots[last] += s.To - p.cuts[last]
-		c.through[first+1]++
-		c.through[last]--
+		slots, through, cuts := c.slots, c.through, p.cuts
+		for i, s := range some { // it passes through its first pane, less what lies before it
+			first, last := found[i].first, found[i].last
+			slots[first] -= s.From - cuts[first]
+			slots[last] += s.To - cuts[last]
+			through[first]++
+			through[last]--
+		}
+		spans = spans[len(some):]
 	}
 }
 

@@ -46,6 +46,7 @@ type Worker struct {
 	classes         []class
 	classified      []pick
 	inGaps, inTails slotCounts // of a class
+	bins            gapBins
 	fetcher         model.Prefetcher[vector.Memory]
 
 	edges     []int64
