@@ -1,9 +1,6 @@
 package model
 
-import (
-	"encoding/binary"
-	"math/bits"
-)
+import "encoding/binary"
 
 // A plain gap fills its slots and follows an unbroken run. It is packed in one four-byte word: the
 // slots before it, above lengthBits for the slots in it. Any other hole is a zero word and five varints.
@@ -120,30 +117,19 @@ func (h *Hole) unpackNext(b []byte, period int64) (rest []byte) {
 	return rest
 }
 
-// varints reads what [binary.AppendVarint] wrote. Every leaf begins with five, whose lengths nothing predicts, so each
-// is read as one word.
+// varints reads what [binary.AppendVarint] wrote. Every leaf begins with five, so they are read without a call.
 func varints(b []byte, v *[5]int64) (rest []byte) {
-	const continues = 0x8080808080808080
-	at := 0
-	for i := range v {
-		word := uint64(continues)
-		if at+8 <= len(b) {
-			word = binary.LittleEndian.Uint64(b[at : at+8])
-		}
-		ends := ^word & continues
-		if ends == 0 {
-			value, n := binary.Varint(b[at:])
-			if n <= 0 {
-				return nil
-			}
-			v[i], at = value, at+n
+	var zigzag uint64
+	var read, shift uint
+	for i, c := range b {
+		zigzag, shift = zigzag|uint64(c&0x7f)<<(shift%64), shift+7
+		if c >= 0x80 {
 			continue
 		}
-		word &= ends ^ (ends - 1)
-		word = word&0x007f007f007f007f | word&0x7f007f007f007f00>>1
-		word = word&0x00003fff00003fff | word&0x3fff00003fff0000>>2
-		word = word&0x000000000fffffff | word&0x0fffffff00000000>>4
-		v[i], at = int64(word>>1)^-int64(word&1), at+bits.TrailingZeros64(ends)>>3+1
+		v[read], zigzag, shift = int64(zigzag>>1)^-int64(zigzag&1), 0, 0
+		if read++; read == uint(len(v)) {
+			return b[i+1:]
+		}
 	}
-	return b[at:]
+	return nil
 }

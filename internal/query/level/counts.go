@@ -152,29 +152,17 @@ func (c *counter) skip(sum *int64, row int32) {
 		*sum, c.present, c.rest = c.Chunk(chunk)
 		c.chunk, *sum = chunk, *sum-int64(origin)*countBoth(&c.present, &c.present)
 	}
-	// The set stays in registers: a store to one of its words would hold up the next flip's load.
 	i, rest, come := 0, c.rest, int32(0)
-	p0, p1, p2, p3 := c.present[0], c.present[1], c.present[2], c.present[3]
 	for ; i+1 < len(rest); i += 2 {
 		f := flip(rest[i]) | flip(rest[i+1])<<8
 		if origin+f.row() > row {
 			break
 		}
-		only := &onlyLane[f.lane()]
-		p0, p1, p2, p3 = p0^only[0], p1^only[1], p2^only[2], p3^only[3]
+		c.present[f.lane()/tile.Lanes] ^= 1 << (f.lane() % tile.Lanes)
 		come += f.sign() * (origin + f.row())
 	}
-	c.present[0], c.present[1], c.present[2], c.present[3] = p0, p1, p2, p3
 	c.rest, *sum = rest[i:], *sum-int64(come)
 }
-
-// onlyLane has the set of each single lane.
-var onlyLane = func() (sets [dayfile.MaxLanes]tile.Set) {
-	for lane := range sets {
-		sets[lane].Flip(lane)
-	}
-	return sets
-}()
 
 // findEarly sets the present lanes whose readings surely lie before a time, and notes those in doubt.
 func (c *counter) findEarly(early *tile.Set, at place, time int) {

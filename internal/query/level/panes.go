@@ -136,23 +136,19 @@ func (c *slotCounts) fill(p *panes) {
 
 // add adds some spans of slots that lie within the panes.
 func (c *slotCounts) add(p *panes, spans ...model.Span) {
-	// All their panes are found first, since a load may wait until the address of every earlier store is known.
-	var found [32]struct{ first, last int32 }
-	for len(spans) > 0 {
+	if len(spans) > 0 {
 		c.fill(p)
-		some := spans[:min(len(spans), len(found))]
-		for i, s := range some {
-			found[i].first, found[i].last = int32(p.paneOf(s.From)), int32(p.paneOf(s.To-1))
+	}
+	for _, s := range spans {
+		first, last := p.paneOf(s.From), p.paneOf(s.To-1)
+		if first == last {
+			c.slots[first] += s.To - s.From
+			continue
 		}
-		slots, through, cuts := c.slots, c.through, p.cuts
-		for i, s := range some { // it passes through its first pane, less what lies before it
-			first, last := found[i].first, found[i].last
-			slots[first] -= s.From - cuts[first]
-			slots[last] += s.To - cuts[last]
-			through[first]++
-			through[last]--
-		}
-		spans = spans[len(some):]
+		c.slots[first] += p.cuts[first+1] - s.From
+		c.slots[last] += s.To - p.cuts[last]
+		c.through[first+1]++
+		c.through[last]--
 	}
 }
 
