@@ -74,7 +74,7 @@ func Plus(a, b float64) (float64, Side) {
 
 // Product returns a × b to within four roundings, and whether it counts as just that.
 func Product(a, b float64) (_ float64, exact bool) {
-	v := a * b
+	v := float64(a * b) // or else arm64 fuses v-v, which then is the product's rest
 	switch {
 	case isWhole(a) && isWhole(b) && isWhole(v) || a == 0 || b == 0 || v-v != 0 || math.Abs(a) == 1 || math.Abs(b) == 1:
 		return v, true

@@ -200,7 +200,7 @@ func variance(points []Point) Point {
 			n++
 			off := p.Lower - mean
 			mean += off / n
-			squares += off * (p.Lower - mean)
+			squares += float64(off * (p.Lower - mean))
 		}
 	}
 	all, lower := hull(points), squares/float64(len(points))
@@ -276,11 +276,11 @@ func quantileOf(share float64, n int, sorted func(int) float64) float64 {
 	case share < 0 || share > 1:
 		return math.Copysign(inf, share)
 	}
-	below, weight := math.Modf(share * float64(n-1))
+	below, weight := math.Modf(float64(share * float64(n-1)))
 	if weight == 0 {
 		return sorted(int(below))
 	}
-	return sorted(int(below))*(1-weight) + sorted(int(below)+1)*weight
+	return float64(sorted(int(below))*(1-weight)) + float64(sorted(int(below)+1)*weight)
 }
 
 // Scalar is PromQL's scalar: the one point, or NaN if there are none or several.

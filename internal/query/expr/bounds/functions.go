@@ -77,7 +77,7 @@ func calendar[N ~int](field func(time.Time) N, least, most float64) func(Point) 
 // Round is PromQL's round: to the nearest multiple, with ties going up.
 func Round(p, multiple Point) Point {
 	inverse := 1 / multiple.Lower
-	round := func(v float64) float64 { return math.Floor(v*inverse+0.5) / inverse }
+	round := func(v float64) float64 { return math.Floor(float64(v*inverse)+0.5) / inverse }
 	p = p.Needing(multiple)
 	if !multiple.Known() || !p.Known() && (inverse == 0 || math.IsInf(inverse, 0) || inverse != inverse) {
 		return p.unknown()

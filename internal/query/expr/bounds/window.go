@@ -275,7 +275,7 @@ func (w *doubtful) steps(name string, each float64) Point {
 	if w.all.MayBeNaN {
 		known, each = 0, inf // NaN between two samples hides a reset
 	}
-	return w.all.within(known, min(known+each*max(w.doubted, 1), float64(w.count())+w.doubted-1), false)
+	return w.all.within(known, min(known+float64(each*max(w.doubted, 1)), float64(w.count())+w.doubted-1), false)
 }
 
 // extrapolation bounds the factor by which Prometheus stretches a change from the first sample to the last.
@@ -304,7 +304,7 @@ func (w *doubtful) increase() Point {
 			known -= w.Samples[i-1].F
 		}
 	}
-	return Mul(w.all.within(known, known+w.doubted*w.all.Upper, w.all.Upper == inf), w.extrapolation())
+	return Mul(w.all.within(known, known+float64(w.doubted*w.all.Upper), w.all.Upper == inf), w.extrapolation())
 }
 
 // latest is a function of the last two samples. It is exact if no doubt can be one of them.
@@ -341,12 +341,13 @@ func (w *doubtful) regression() (slope, atEnd Point) {
 		spread += math.Pow(seconds(s.T-w.To)-meanTime, 2)
 	}
 	for _, d := range w.Doubts {
-		a, b := end+known*seconds(d.First-w.To), end+known*seconds(d.Last-w.To)
+		a, b := end+float64(known*seconds(d.First-w.To)), end+float64(known*seconds(d.Last-w.To))
 		residual := max(d.Upper-min(a, b), max(a, b)-d.Lower)
-		residuals, squares = residuals+float64(d.Count)*residual, squares+float64(d.Count)*residual*residual
+		all := float64(float64(d.Count) * residual)
+		residuals, squares = residuals+all, squares+float64(all*residual)
 	}
 	tilt := min(math.Sqrt(squares/spread), residuals*length/spread)
-	shift := residuals/n + tilt*length
+	shift := residuals/n + float64(tilt*length)
 	return w.all.within(known-tilt, known+tilt, false), w.all.within(end-shift, end+shift, false)
 }
 
