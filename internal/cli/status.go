@@ -101,7 +101,7 @@ func writeConversion(out io.Writer, cluster *client.Cluster) {
 		}
 	}
 	if len(left) > 0 {
-		fmt.Fprintf(out, "Files of an earlier version slow questions until they are converted, and then take up to a third more room. Left: %s.\n",
+		fmt.Fprintf(out, "Files of an earlier version slow questions until they are converted, and then take more room. Left: %s.\n",
 			strings.Join(left, ", "))
 	}
 }
