@@ -148,6 +148,7 @@ func BenchmarkSpans(b *testing.B) {
 		spans = slices.Grow(append(spans, EndOfSpans), Block)
 	}
 	sums, zeros, today := Sums{Units: make([]float64, day)}, make([]float64, day+1), make([]Span, 0, cap(spans))
+	today = AppendWithin(today, spans, slices.Clone(begins), Span{0, day})
 	for way := range eachWay {
 		name := [...]string{"go", "avx2", "avx512"}[way]
 		b.Run(name+"/gather", func(b *testing.B) {

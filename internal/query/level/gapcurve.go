@@ -17,6 +17,8 @@ type gapsByDay struct {
 	all     []vector.Span
 	cursors []int32
 	begins  []int // of each class's cursors
+	// The list of the source in hand begins at open, and has taken so many of its gaps that were not binned.
+	open, taken int
 
 	// today has the gaps of a day, and ends those of each class's.
 	today    []vector.Span
@@ -27,25 +29,51 @@ type gapsByDay struct {
 
 // reset prepares for the gaps of a span. Unless they are wanted, it takes none.
 func (g *gapsByDay) reset(span model.Span, period int64, wanted bool) {
-	g.wanted, g.origin, g.passed = wanted, span.From/period, 0
+	g.wanted, g.origin, g.passed, g.open, g.taken = wanted, span.From/period, 0, 0, 0
 	g.all, g.cursors, g.begins = g.all[:0], g.cursors[:0], g.begins[:0]
 }
 
-// add adds the gaps of a source.
-func (g *gapsByDay) add(class int, gaps []model.Span) {
-	if !g.wanted || len(gaps) == 0 {
+// catchUp adds those of a source's listed gaps that it has not yet taken.
+func (g *gapsByDay) catchUp(listed []model.Span) {
+	for _, gap := range listed[g.taken:] {
+		g.all = append(g.all, vector.Span{From: int32(gap.From - g.origin), To: int32(gap.To - g.origin)})
+	}
+	g.taken = len(listed)
+}
+
+// endSource ends the list of a source, given all its gaps that were not binned.
+func (g *gapsByDay) endSource(class int, listed []model.Span) {
+	if !g.wanted {
+		return
+	}
+	g.catchUp(listed)
+	if g.open == len(g.all) {
 		return
 	}
 	for len(g.begins) <= class {
 		g.begins = append(g.begins, len(g.cursors))
 	}
-	first, origin := len(g.all), g.origin
-	g.cursors, g.all = append(g.cursors, int32(first)), slices.Grow(g.all, len(gaps)+1+vector.Block)[:first+len(gaps)]
-	own := g.all[first:][:len(gaps)]
-	for i, gap := range gaps {
-		own[i] = vector.Span{From: int32(gap.From - origin), To: int32(gap.To - origin)}
+	g.cursors, g.all = append(g.cursors, int32(g.open)), slices.Grow(append(g.all, vector.EndOfSpans), vector.Block)
+	g.open, g.taken = len(g.all), 0
+}
+
+// curveBins is bins that keep each gap for the curves too.
+type curveBins struct {
+	*gapBins
+	listed *listedHoles
+}
+
+func (b *curveBins) Add(packed []byte, end, limit int64) (n int, hidden, passed int64) {
+	if b.n+vector.GapsAtOnce > binnedAtOnce { // so that the new ones stay
+		b.flush()
 	}
-	g.all = append(g.all, vector.EndOfSpans)
+	n, hidden, passed = b.gapBins.Add(packed, end, limit)
+	b.listed.seen += int64(n)
+	if g := &b.listed.gaps; g.wanted {
+		g.catchUp(b.listed.all.Full)
+		g.all = append(g.all, b.gaps[b.n-n:b.n]...)
+	}
+	return n, hidden, passed
 }
 
 // turn gathers the gaps in some slots, which are later than the last. They are then counted from the first of those.

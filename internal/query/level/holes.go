@@ -56,8 +56,11 @@ func (w *Worker) addPlainHoles(shares []Share, c *cohort) {
 	w.inGaps.empty()
 	w.inTails.empty()
 	w.bins.begin(&w.panes, &w.inGaps)
-	if !curved && w.panes.span().Length() < min(mostBinnedSlots*c.period, vector.LongestBins) {
+	if w.panes.span().Length() < min(mostBinnedSlots*c.period, vector.LongestBins) {
 		w.listed.all.Bins = &w.bins
+		if curved {
+			w.listed.all.Bins = &curveBins{&w.bins, &w.listed}
+		}
 	}
 	for i, p := range picks {
 		if i%tile.Lanes == 0 {

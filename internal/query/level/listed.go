@@ -49,7 +49,7 @@ func (l *listedHoles) addPlain(i, class int, s *Source, c *model.Census, span mo
 	s.Timeline.List(&l.all, c, s.Period, s.Life, span)
 	own := model.HoleList{Full: l.all.Full, Others: l.all.Others[first:]}
 	l.seen += int64(len(own.Full))
-	l.gaps.add(class, own.Full)
+	l.gaps.endSource(class, own.Full)
 	var more []model.Hole
 	for k := 0; k < len(l.all.Pausing) && s.Hold == 0; k++ {
 		more = append(more, model.Hole{From: l.all.Pausing[k].From, To: l.all.Pausing[k].To, Count: pausing})
