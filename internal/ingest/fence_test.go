@@ -110,6 +110,8 @@ func writeThrough(t *testing.T, old, fresh *inventory.Snapshot, local bool, w *w
 	if err != nil {
 		t.Fatal(err)
 	}
+	mu.Lock()
+	defer mu.Unlock()
 	got.inventory = missing.fresh
 	return got
 }

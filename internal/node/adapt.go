@@ -99,11 +99,13 @@ func barrier(r *replica.Set) query.Barrier {
 
 // heldSources tells the inventory what the replicas have, before they are opened.
 func (n *Node) heldSources() ([]model.SourceID, error) {
+	n.assembly.Wait()
 	return replica.HeldSources(n.reserve, n.replicaDir(), n.keeper.Marker(), n.cfg.Cores, n.log)
 }
 
 // isOldCopy tells the inventory, before the replicas are opened, whether they are from an earlier time.
 func (n *Node) isOldCopy() bool {
+	n.assembly.Wait()
 	return replica.IsOldCopy(n.reserve, n.replicaDir(), n.keeper.Marker())
 }
 

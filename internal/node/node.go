@@ -40,6 +40,9 @@ const drainTimeout = 20 * time.Second
 
 // Node is a running archive node.
 type Node struct {
+	// assembly lasts until all parts are in place. The keeper calls back before then.
+	assembly sync.WaitGroup
+
 	cfg      Config
 	log      *slog.Logger
 	registry *prometheus.Registry
@@ -147,6 +150,8 @@ func (n *Node) assemble() (err error) {
 	if cfg.Credentials != nil {
 		firstAdmin = cfg.Credentials.FirstAdmin
 	}
+	n.assembly.Add(1)
+	defer n.assembly.Done()
 	n.keeper, err = keeper.Open(keeper.Config{
 		Name: cfg.Name, Zone: cfg.Zone, Addr: cfg.PeerListen, Dir: filepath.Join(cfg.Dir, "inventory"),
 		CellLabel: cfg.CellLabel, ReplicaDir: n.replicaDir(), Standing: n.standing, Full: n.isFull,

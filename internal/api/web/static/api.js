@@ -18,7 +18,8 @@ export const now = () => Date.now() - clockError;
  */
 async function request(path, init = {}) {
   const headers = new Headers(init.headers);
-  if (token()) headers.set("Authorization", `Bearer ${token()}`);
+  const shown = token();
+  if (shown) headers.set("Authorization", `Bearer ${shown}`);
   const sent = Date.now();
   const response = await fetch(path, { ...init, headers, cache: "no-store" }).catch((cause) => {
     throw new Error("this node does not answer; it may be down, and any other node serves the same page", { cause });
@@ -26,7 +27,7 @@ async function request(path, init = {}) {
   const stamped = Date.parse(response.headers.get("Date") ?? "");
   if (stamped) clockError = stamped < sent - 2000 || stamped > Date.now() + 2000 ? Date.now() - stamped : 0;
   if (response.ok) return response.json();
-  if (response.status === 401) askForToken();
+  if (response.status === 401 && shown === token()) askForToken();
   const body = await response.json().catch(() => null);
   const message = body?.error?.message ?? body?.error ?? `the node answered ${response.status} ${response.statusText}`;
   throw new Problem(message, body?.error?.code ?? body?.errorType ?? "");

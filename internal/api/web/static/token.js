@@ -13,7 +13,8 @@ let dismissed = false;
 export const token = () => sessionStorage.getItem(key);
 
 export function askForToken() {
-  if (!dismissed && !dialog.open) dialog.showModal();
+  // A choice that is still there has yet to take effect.
+  if (!dismissed && !dialog.open && !dialog.returnValue) dialog.showModal();
 }
 
 find("#token-open", HTMLButtonElement).onclick = () => dialog.showModal();
