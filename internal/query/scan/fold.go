@@ -2,7 +2,6 @@ package scan
 
 import (
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
-	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/internal/store/tile"
 	"github.com/lacuna-archive/lacuna/model"
 )
@@ -118,10 +117,6 @@ func (f *folder) addColumns(b *tile.Buckets, column, first int, rows []uint8) er
 	l.begin(b, sources, f.Over, f.table.Period, f.grid.Width)
 	regular := ^uint64(0) >> (tile.Lanes - len(rows))
 	for i, holed := range f.holed {
-		if next := (i+1)*b.Stride + column; b.Stride > tile.Lanes+8 && i+1 < len(f.holed) {
-			vector.Prefetch(b.Count[next:][:len(rows)])
-			vector.Prefetch(b.Value[next:][:len(rows)])
-		}
 		l.moveTo(i*b.Stride + column)
 		if regular, l.holed = regular^f.irregular[i], 0; regular != 0 {
 			from, to := f.panes.edgesOf(i)
