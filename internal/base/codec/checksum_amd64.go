@@ -18,6 +18,8 @@ func checksumKernel(b *byte, n int) uint32
 var interleaves = cpu.X86.HasPCLMULQDQ && cpu.X86.HasSSE42
 
 // longestThird is the most words in a third.
+//
+//nolint:unused // the assembly reads it
 const longestThird = 128
 
 // wordsOn has, at i, what moves a remainder i + 1 words on.
