@@ -104,6 +104,8 @@ func steadyHistory(rng *rand.Rand, s catalog.Source, slots int64, unit float64) 
 		case event == 2: // a pause
 		case event < 7 && n < 20:
 			taken += n
+		case event == 7: // a restart that misses no slot, so one chain has readings of two epochs
+			facts, epoch, taken = append(facts, f), at+n*step, 0
 		default:
 			facts, taken = append(facts, f), taken+n
 		}

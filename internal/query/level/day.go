@@ -273,7 +273,8 @@ func (d *day) addPauses() {
 			}
 			took(ByPauses)
 			n := sort.Search(len(chains), func(k int) bool { return chains[k].From >= h.To })
-			d.stretches, chains = s.Rules.Between(d.stretches, &s.LevelSource, chains[:n], nil, h.Span().Intersect(d.Span)), chains[n:]
+			d.stretches = s.Rules.Between(d.stretches, &s.LevelSource, chains[:n], nil, h.Span().Intersect(d.Span))
+			chains = chains[max(n-1, 0):] // the last may go on into the next epoch
 		}
 		d.addStretches(p, d.curved && d.stored)
 	}
