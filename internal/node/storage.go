@@ -39,8 +39,8 @@ const standAside, readAheadFor = 10 * time.Second, time.Minute
 
 // readAhead runs at a start. Meanwhile the node votes and saves, but is asked only what no ready replica can answer.
 func (n *Node) readAhead(r *replica.Set) {
-	defer n.hasReadAhead.Store(true)
-	defer time.AfterFunc(standAside, func() { n.hasReadAhead.Store(true) }).Stop()
+	ready := func() { n.hasReadAhead.Store(true) }
+	defer time.AfterFunc(standAside, ready).Stop()
 	ctx, cancel := context.WithTimeout(n.ctx, readAheadFor)
 	defer cancel()
 	var bySeat [placement.Replicas][]*store.Shard
@@ -50,7 +50,7 @@ func (n *Node) readAhead(r *replica.Set) {
 		}
 	}
 	began := time.Now()
-	bytes := store.ReadAhead(ctx, bySeat[0], slices.Concat(bySeat[1:]...), n.keeper.Now().UnixMilli(), n.cfg.Memory/8*7)
+	bytes := store.ReadAhead(ctx, bySeat[0], slices.Concat(bySeat[1:]...), n.keeper.Now().UnixMilli(), n.cfg.Memory/8*7, ready)
 	if bytes > 0 {
 		n.log.Info("read ahead", "bytes", bytes, "took", time.Since(began).Round(time.Millisecond))
 	}

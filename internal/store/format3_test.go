@@ -221,7 +221,7 @@ func TestReadingAheadTakesRecentDaysWholeAndKeepsToItsRoom(t *testing.T) {
 	shares := func(ctx context.Context, homes int, most int64) (got string) {
 		disk := expecting{fs, new(sync.Map)}
 		shards := []*store.Shard{openOn(t, disk).Shard}
-		store.ReadAhead(ctx, shards[:homes], shards[homes:], origin+201*model.Day, most)
+		store.ReadAhead(ctx, shards[:homes], shards[homes:], origin+201*model.Day, most, func() {})
 		for _, name := range filesNamed(fs, ".part") {
 			content, err := vfs.ReadFile(fs, name)
 			must(t, err)

@@ -60,6 +60,7 @@ type partFile interface {
 	io.Closer
 	ReadCached(b []byte, offset int64) (filled, waits bool)
 	Expect(offset, size int64)
+	Load(goOn func(bytes int64) bool)
 }
 
 func damaged(path, format string, args ...any) error {

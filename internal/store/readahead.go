@@ -14,14 +14,16 @@ import (
 const (
 	// Most questions are about the last week, and nearly all about the last three months.
 	wholeDays, figureDays = 8, 100
+	// figuresShare is about how many times larger a part is than its heads and totals.
+	figuresShare = 6
 	// So many parts are read at once, and so many bytes of each. More would hold up the syncs of the log.
 	partsAhead, bytesAhead = 4, 1 << 20
 )
 
 // ReadAhead fills the file cache with what questions want most, until it has met so many bytes or ctx ends. Any replica
 // is asked about the last days, and a shard's home about all. What is in the cache already costs next to nothing.
-// It leaves any trouble for the questions and the scrub to find.
-func ReadAhead(ctx context.Context, homes, others []*Shard, now, most int64) (bytes int64) {
+// It calls ready when only what a stand-in needs is left. It leaves any trouble for the questions and the scrub to find.
+func ReadAhead(ctx context.Context, homes, others []*Shard, now, most int64, ready func()) (bytes int64) {
 	recent := partsBetween(slices.Concat(homes, others), day(now)-wholeDays, day(now))
 	atHome := partsBetween(homes, day(now)-figureDays, day(now)-wholeDays)
 	away := partsBetween(others, day(now)-figureDays, day(now)-wholeDays)
@@ -41,11 +43,25 @@ func ReadAhead(ctx context.Context, homes, others []*Shard, now, most int64) (by
 		}
 	}
 	read(recent, (*aheadReader).wantAll)
-	read(atHome, (*aheadReader).wantFigures)
-	read(atHome, (*aheadReader).wantAll)
+	whole := fitWhole(atHome, most-sizeOf(recent))
+	read(atHome[:whole], (*aheadReader).wantAll)
+	read(atHome[whole:], (*aheadReader).wantFigures)
+	ready()
 	read(away, (*aheadReader).wantFigures)
 	_ = readers.Wait() // they return no error
 	return min(met.Load(), most)
+}
+
+// fitWhole returns how many of the first parts fit into some room whole, beside the figures of the others.
+func fitWhole(parts []*part, room int64) int {
+	room -= sizeOf(parts) / figuresShare
+	for i, p := range parts {
+		room -= p.size - p.size/figuresShare
+		if room < 0 {
+			return i
+		}
+	}
+	return len(parts)
 }
 
 // partsBetween retains and returns the parts after one day and up to another, the newest day first.
@@ -89,7 +105,16 @@ func (r *aheadReader) wait() {
 	r.awaited = 0
 }
 
-func (r *aheadReader) wantAll() { r.want(0, r.part.size) }
+// wantAll loads a part that is cold, and only fills the gaps of any other. The byte that tells them apart lies shortly before
+// the index, since a page that is cached alone splits up the pieces around it.
+func (r *aheadReader) wantAll() {
+	const beforeEnd = 16 << 10
+	if _, cold := r.part.file.ReadCached(make([]byte, 1), max(r.part.size-beforeEnd, 0)); cold {
+		r.part.file.Load(r.goOn)
+	} else {
+		r.want(0, r.part.size)
+	}
+}
 
 func (r *aheadReader) wantFigures() {
 	file := r.part.groups

@@ -115,7 +115,8 @@ func (c copied) draft() draft {
 
 type memoryFile struct{ *bytes.Reader }
 
-func (memoryFile) Close() error      { return nil }
-func (memoryFile) Expect(_, _ int64) {}
+func (memoryFile) Close() error          { return nil }
+func (memoryFile) Expect(_, _ int64)     {}
+func (memoryFile) Load(func(int64) bool) {}
 
 func (memoryFile) ReadCached([]byte, int64) (filled, waits bool) { return false, false }

@@ -32,8 +32,12 @@ func (f osFile) Expect(offset, size int64) {
 	}
 }
 
-// readExactly stops the system from reading more than it is asked for, which tripled what scans read.
-func (f osFile) readExactly() { f.advise(0, 0, unix.FADV_RANDOM) }
+// readExactly stops the system from reading more than it is asked for, which tripled what scans read, and from looking
+// at the time of the last access at each read. Both are only hints.
+func (f osFile) readExactly() {
+	f.advise(0, 0, unix.FADV_RANDOM)
+	_, _ = unix.FcntlInt(f.Fd(), unix.F_SETFL, unix.O_NOATIME)
+}
 
 // advise gives a hint. The read that follows reports any trouble.
 func (f osFile) advise(offset, size int64, advice int) {

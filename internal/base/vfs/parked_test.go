@@ -102,3 +102,23 @@ func TestFilesAreReadRightWhileOthersParkAndReplaceThem(t *testing.T) {
 		t.Errorf("%d files have a descriptor, and there is room for 2", n)
 	}
 }
+
+func TestLoadingTellsOfEveryByteAndCanBeEnded(t *testing.T) {
+	const size = 300_001
+	fs, name := &Watched{FS: newOS(1)}, filepath.Join(t.TempDir(), "f")
+	must(t, os.WriteFile(name, make([]byte, size), 0o600))
+	f, err := fs.Open(name)
+	must(t, err)
+	defer f.Close()
+	var all, some int64
+	f.Load(func(n int64) bool { all += n; return fs.Advance() })
+	f.Load(func(n int64) bool { some += n; return some == 0 })
+	if all != size || some == 0 || some > size/2 {
+		t.Errorf("it loaded %d of %d bytes, and %d when it was ended", all, size, some)
+	}
+	for range 2 {
+		if !fs.Advance() {
+			t.Fatal("a read seems to be under way")
+		}
+	}
+}

@@ -38,6 +38,9 @@ type File interface {
 	ReadCached(b []byte, offset int64) (filled, waits bool)
 	// Expect hints that some bytes will soon be read. It does not wait for them.
 	Expect(offset, size int64)
+	// Load brings the file into the system's cache, and waits for that. It tells goOn of each few bytes, and ends if that
+	// says no, or at any trouble.
+	Load(goOn func(bytes int64) bool)
 	// Pad may put zeros after all that has been written, for later writes to replace. Those then sync sooner,
 	// since the file does not grow. Any that are not replaced stay at its end.
 	Pad(size int64)

@@ -56,3 +56,14 @@ func (f watchedFile) ReadAt(p []byte, offset int64) (int, error) {
 	}
 	return f.File.ReadAt(p, offset)
 }
+
+// Load counts as many reads.
+func (f watchedFile) Load(goOn func(int64) bool) {
+	running := f.watch.begin()
+	f.File.Load(func(bytes int64) bool {
+		running.Add(-1)
+		running = f.watch.begin()
+		return goOn(bytes)
+	})
+	running.Add(-1)
+}

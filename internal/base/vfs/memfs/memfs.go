@@ -304,6 +304,8 @@ func (*file) ReadCached([]byte, int64) (filled, waits bool) { return false, fals
 
 func (*file) Expect(_, _ int64) {}
 
+func (*file) Load(func(int64) bool) {}
+
 func (f *file) Pad(int64) {
 	f.fs.mu.Lock()
 	defer f.fs.mu.Unlock()
