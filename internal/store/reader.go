@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"unsafe"
 
 	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/internal/store/dayfile"
@@ -16,6 +17,7 @@ import (
 type Reader struct {
 	shard      *Shard
 	horizon    int64
+	lastDay    int64 // of the shard's parts
 	span       model.Span
 	ids        []model.SourceID
 	sources    []*source
@@ -75,14 +77,17 @@ func (r *Reader) capture(s *Shard, ids []model.SourceID, span model.Span) error 
 		if src == nil {
 			src = newSource(id)
 		}
-		vector.PrefetchAt(&src.least)
-		vector.PrefetchAt(&src.timeline)
+		// To take a field's address, Go would test the pointer by reading from it, and so wait for each source in turn.
+		vector.Memory{}.Prefetch(unsafe.Pointer(src), int(unsafe.Offsetof(src.open)))
 		r.sources = append(r.sources, src)
 	}
 	s.readers.Add(1)
 	from, to := overlapping(s.parts, span)
 	r.shard, r.horizon, r.parts = s, s.horizon, s.parts[from:to]
 	retain(r.parts)
+	if to > from {
+		r.lastDay = s.parts[len(s.parts)-1].day
+	}
 	return nil
 }
 
