@@ -88,4 +88,4 @@ A heap that always doubles would take the file cache's room just when a backlog 
 - Contents stay in memory once read, also beyond 100 days.
 - The scrub reads through the file cache, and may push out what was read ahead and not yet used.
 - A node reads ahead only at its start, not when it takes over a dead peer's questions.
-- Merges run at normal priority, on one core, and hold up their shard's flush.
+- Merges run at normal priority, on one core, and hold up their shard's flush. They have since come to [give way to questions](reading-in-a-storm.md).

@@ -69,9 +69,6 @@ func (r *Reader) Use(p *Piece, read func(*dayfile.Group) error) error {
 		r.opened = p.Entry
 		r.group.Open(p.part.groups, p.Entry)
 	}
-	if p.part.day > r.lastDay-wholeDays {
-		r.group.Share()
-	}
 	waits := p.part.waits.Load()
 	if err := read(&r.group); err != nil {
 		r.opened = nil

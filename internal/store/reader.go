@@ -17,7 +17,6 @@ import (
 type Reader struct {
 	shard      *Shard
 	horizon    int64
-	lastDay    int64 // of the shard's parts
 	span       model.Span
 	ids        []model.SourceID
 	sources    []*source
@@ -85,9 +84,6 @@ func (r *Reader) capture(s *Shard, ids []model.SourceID, span model.Span) error 
 	from, to := overlapping(s.parts, span)
 	r.shard, r.horizon, r.parts = s, s.horizon, s.parts[from:to]
 	retain(r.parts)
-	if to > from {
-		r.lastDay = s.parts[len(s.parts)-1].day
-	}
 	return nil
 }
 

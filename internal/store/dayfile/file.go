@@ -29,7 +29,6 @@ type section struct {
 	entries                 atomic.Pointer[[]Entry]
 	// shared has all the heads, from when a scan has read them until the next collection of garbage.
 	shared atomic.Pointer[weak.Pointer[piece]]
-	levels atomic.Pointer[weak.Pointer[sharedLevels]]
 }
 
 // Open reads the index of the part of the day that begins at some time.

@@ -33,9 +33,8 @@ const (
 // Group reads one group at a time. It reuses its memory, and is for one goroutine. Its zero value is ready.
 // All bytes that it returns last until the next Open, and have the capacity of [vector.Overrun].
 type Group struct {
-	file   *File
-	entry  *Entry
-	shares bool
+	file  *File
+	entry *Entry
 
 	head    Head
 	hasHead bool
@@ -70,7 +69,6 @@ func (p *piece) get(x extent) []byte { return p.bytes[x.at-p.at:][:x.size] }
 // Open turns to a group of a file. It reads nothing yet.
 func (g *Group) Open(f *File, e *Entry) {
 	g.file, g.entry, g.hasHead, g.jitter.lane, g.numbered = f, e, false, -1, -1
-	g.shares = false
 	g.forget()
 }
 
@@ -213,13 +211,6 @@ func (g *Group) read(x extent) error {
 
 // Fetch reads some rising records, and neighbours among them together. It only spares the reads of other methods.
 func (g *Group) Fetch(wanted []Record) error {
-	if g.shares && len(wanted) > 0 && wanted[len(wanted)-1] < levelRecords {
-		return g.fetchShared(wanted)
-	}
-	return g.fetch(wanted)
-}
-
-func (g *Group) fetch(wanted []Record) error {
 	var joined extent
 	for _, r := range wanted {
 		x, err := g.place(r)
