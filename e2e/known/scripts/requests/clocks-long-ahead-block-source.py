@@ -1,4 +1,4 @@
-"""All nodes restart with clocks a day ahead, which stay so for over 30 s, and a producer with the same clock sends one reading.
+"""All nodes reboot with clocks a day ahead, which stay so for over 30 s, and a producer with the same clock sends one reading.
 Then the clocks are set right. Right: the machine's true readings are saved without an operator. CONTROL=1 leaves the clocks alone.
 Each node's clock is moved in its own vDSO, so this needs Linux on x86-64."""
 from lib import *
@@ -6,7 +6,7 @@ from lib import *
 c = Cluster()
 start = history(c)
 time.sleep(1)
-restart(c, 0 if CONTROL else 86400)
+restart(c, 0 if CONTROL else 86400, reboot=True)
 wrong = now() // 1000 * 1000 + DAY
 taken = until(lambda: c.call(0, "/v1/write", {"runs": [run("m1", 3001, wrong, 1)]})[0] == 200, 3 if CONTROL else 36, 0.2)
 restart(c, 0)
