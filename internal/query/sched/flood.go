@@ -5,8 +5,9 @@ import (
 	"time"
 )
 
-// burst is how many requests may come together, as a dashboard's do, and then wait for as long as it takes.
-const burst = 64
+// So many requests may come together, as a dashboard's do, and then wait for as long as it takes: a burst within
+// [lately], or a volley within a [moment].
+const burst, volley = 64, 256
 
 // flooder returns the party whose flood a request is part of, or nil.
 func (c *claim) flooder() *party {
@@ -40,8 +41,11 @@ func (g *gate) findFloods(now time.Time) {
 }
 
 func beyondBurst(waiting []*claim) int {
-	together, _ := slices.BinarySearchFunc(waiting, waiting[0].since.Add(lately), func(c *claim, t time.Time) int { return c.since.Compare(t) })
-	return len(waiting) - min(together, burst)
+	within := func(d time.Duration) int {
+		n, _ := slices.BinarySearchFunc(waiting, waiting[0].since.Add(d), func(c *claim, t time.Time) int { return c.since.Compare(t) })
+		return n
+	}
+	return len(waiting) - max(min(within(lately), burst), min(within(moment), volley))
 }
 
 // blame returns the user who has made most of some requests, else such an asker, else everybody. One's flood is no reason

@@ -121,6 +121,7 @@ func TestBurstsAndStallsAreQueued(t *testing.T) {
 	for name, loads := range map[string][]*load{
 		"a huge question":            {{user: by("a"), cost: time.Minute, count: 1}},
 		"a dashboard of slow panels": {{user: by("a"), cost: time.Second, every: 40 * time.Millisecond, count: 50}},
+		"a large one, sent at once":  {{user: by("a"), cost: 5 * usual, every: time.Millisecond, count: 200}},
 		"that beside another user": {
 			{user: by(manyUsers(-1)), cost: time.Second, count: 50}, {user: manyUsers, cost: usual, every: 10 * usual, count: 200},
 		},
