@@ -21,6 +21,8 @@ const (
 	reviewEvery = 50 * time.Millisecond
 	// mostRemembered bounds the refused questions that a gate knows again.
 	mostRemembered = 1 << 17
+	// Their new tries go last for lastFor. Those that outlast it, such as a backup's, would otherwise never have a turn in a flood.
+	lastFor = 15 * time.Second
 )
 
 // gate lets a few requests of one class work at a time. The others wait before anything is spent on them.
@@ -36,7 +38,7 @@ type gate struct {
 	lapsed         int
 	all            party
 	askers, users  parties
-	turnedAway     map[uint64]bool // questions, since the queue was last empty
+	turnedAway     map[uint64]time.Time // when each question first was, since the queue was last empty
 	admitted       fading
 	letIn, refused int
 	reviews        int // counts from 1
@@ -51,7 +53,7 @@ type claim struct {
 	since   time.Time
 	verdict chan error
 	lapsed  bool
-	// again says that its question has been refused here.
+	// again says that its question has lately been refused here.
 	question uint64
 	again    bool
 }
@@ -82,7 +84,7 @@ func (ps parties) leave(p *party) {
 }
 
 func newGate(slots, mostWaiting int, idle func() bool) *gate {
-	return &gate{slots: slots, mostWaiting: mostWaiting, idle: idle, reviews: 1, turnedAway: map[uint64]bool{}, askers: parties{}, users: parties{}}
+	return &gate{slots: slots, mostWaiting: mostWaiting, idle: idle, reviews: 1, turnedAway: map[uint64]time.Time{}, askers: parties{}, users: parties{}}
 }
 
 // enter waits for a slot.
@@ -93,7 +95,7 @@ func (g *gate) enter(ctx context.Context, user string, question uint64) (*claim,
 	c := &claim{gate: g, question: question, verdict: make(chan error, 1)}
 	g.mu.Lock()
 	c.asker, c.user, c.since = g.askers.join(asker.Of(user)), g.users.join(user), time.Now()
-	c.again = g.turnedAway[question]
+	c.again = c.since.Sub(g.turnedAway[question]) < lastFor
 	if g.room().fits(c) {
 		g.admit(c)
 	} else {
@@ -166,7 +168,9 @@ func (g *gate) refuse(c *claim) {
 	if len(g.turnedAway) >= mostRemembered {
 		clear(g.turnedAway)
 	}
-	g.turnedAway[c.question] = c.question != 0
+	if c.question != 0 && g.turnedAway[c.question].IsZero() {
+		g.turnedAway[c.question] = time.Now()
+	}
 	c.verdict <- ErrBusy
 }
 

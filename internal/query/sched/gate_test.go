@@ -18,6 +18,8 @@ type load struct {
 	user              func(i int) string
 	from, every, cost time.Duration
 	count, retries    int
+	// Each new try waits so much longer than the last. Otherwise it keeps step with the node on this exact clock.
+	backoff time.Duration
 
 	mu                sync.Mutex
 	answered, refused []time.Duration // the waits, in the order in which they ended
@@ -39,6 +41,7 @@ func offer(t *testing.T, loads ...*load) {
 					time.Sleep(l.from + time.Duration(i)*l.every)
 					for try := 0; !l.ask(t, s, i) && try < l.retries; {
 						try++
+						time.Sleep(time.Duration(try) * l.backoff)
 					}
 				})
 			}
@@ -113,6 +116,15 @@ func TestNewTriesOfAPastOverloadKeepNoNewQuestionOut(t *testing.T) {
 	offer(t, after, &load{user: by("a"), cost: usual, every: usual / 5, count: 1000, retries: 10})
 	if len(after.refused) > 0 {
 		t.Errorf("%d were refused", len(after.refused))
+	}
+}
+
+func TestPatientQuestionsAreAnsweredInAFloodThatLasts(t *testing.T) {
+	const length = 40 * time.Second
+	patient := &load{user: by("a"), cost: usual, from: 5 * time.Second, every: 101 * time.Millisecond, count: 10, retries: 30, backoff: time.Millisecond}
+	offer(t, patient, &load{user: by("a"), cost: usual, every: usual * 3 / 7, count: int(length / usual * 7 / 3)})
+	if len(patient.answered) != patient.count || len(patient.refused) == 0 {
+		t.Errorf("%d were answered, after %d refusals", len(patient.answered), len(patient.refused))
 	}
 }
 
