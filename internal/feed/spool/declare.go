@@ -13,6 +13,7 @@ import (
 // declarer brings the archive's inventory into line with copies of some sources.
 type declarer struct {
 	*Spool
+	planned time.Time // when its terms were
 	archive *client.Client
 	copies  []Source
 	limits  map[string]Limits
@@ -168,11 +169,16 @@ func (d *declarer) adopt(source *Source) {
 		if applied.period != source.applied.period || applied.interval != source.applied.interval {
 			source.askAgain, source.restraint = time.Now().Add(source.restraint), 2*source.restraint+retryAfter
 		}
-		source.applied, source.wantsTerm = applied, false
+		// Labels that have changed since the term was planned need another.
+		source.applied, source.wantsTerm = applied, source.touched.After(d.planned) && d.runsNow(source) && d.flagsFor(source, 0, 0).own != applied.own
 	} else if d.tried[source.Machine] && (source.wantsTerm || d.holding[source.id]) {
 		source.wantsTerm, source.askAgain = true, time.Now().Add(retryAfter)
 	}
 	machine, _ := d.latest(source.Machine)
+	// The labels with which it was declared are applied. They must not be taken for a change after one by hand.
+	if source.applied.own == "" && maps.Equal(machine.Labels, d.relabel(machine.Labels, "", source)) {
+		source.applied.own = d.flagsFor(source, 0, 0).own
+	}
 	lives := livesOf(d.known[source.Machine], source.Metric)
 	if len(lives) == 0 && d.isDueAfterEnd(source) {
 		source.refused, source.first, source.dueSince, source.retry = false, 0, 0, time.Now().Add(retryAfter)

@@ -92,6 +92,7 @@ func (d *declarer) planTerms() ([]*ask, error) {
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	d.planned = time.Now()
 	families := d.families(func(machine string) bool { return inUse[machine] != nil })
 	returns, err := d.firstAfterEnd(families)
 	var asks []*ask
