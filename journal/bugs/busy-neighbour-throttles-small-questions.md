@@ -15,3 +15,5 @@ It is measured only then, since the cores that yielding leaves idle would look l
 
 **Cost.** On cores that are shared that much, wide questions have no share, as in f8b9c46. On quiet cores their median beside another's small questions was 0.39 s, against 0.36 s before.
 In a run that other programs disturbed it was 1.8 s, and 1 of 33 timed out.
+
+**Later.** [Slots](../admission.md) removed this rule and its test. Small questions stay unharmed, but [backlog slows again](../promises-checked-on-format-3.md).
