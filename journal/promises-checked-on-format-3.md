@@ -12,7 +12,7 @@ A node flushes only when it stops, and every few minutes. So seven of the eight 
 |---|---|---|---|
 | "Put gaps into curves as steps…" | 81,951 | 1,550,869 | 12 of 13 held. One answer was wrong |
 | "Record what the snapshot's prefetch gains" | 87,746 | 1,491,502 | 12 of 13 held. No answer was wrong; the recorder blamed a node falsely |
-| "Keep a label that is set by hand…" | 7,990 | 170,758 | one run of five nodes, after the mends below. It held |
+| "Keep a label that is set by hand…" | 22,483 | 371,640 | two runs only, after the mends below: five nodes, and the upgrade with the corrected recorder. Both held |
 
 **The wrong answer** counted one machine as 1 to 2 in a complete cell, and had 111 too many missing. The source had no hold, and had begun a new epoch without missing a slot.
 Decoded rows then give one chain across both epochs, which the search for pauses dropped with the first. It needs several such sources in one shard, so a replay of the one machine showed nothing.
