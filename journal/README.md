@@ -12,7 +12,7 @@ Most bugs that were left after that were guesses. [What ending them took](being-
 | being told | [one list of corrections, and the catalog](corrections.md); [one view of facts](view.md); [relayed sums and twins](told-sums.md); [clones](stand-ins.md); [old disks](old-disks.md); [facts that are kept](kept-facts.md); [lost terms](lost-terms-wait.md); [resets in backups](resets-in-backups.md); [waiting for a restore](waiting-for-a-restore.md); [time that was shown](time-that-was-shown.md); [shortened holds](shortened-holds.md); [imports](imports-by-proof.md); [exact sums](exact-sums.md); [a subquery's resolution](default-resolution.md); [the first agent's pauses](first-agents-pauses.md); [identical copies](identical-copies.md); [sums that nobody told of](untold-sums.md); [rounding and comparisons](rulings-and-rounding.md); [lost terms that others have overtaken](overtaken-terms.md) |
 | testing that | [the seeded world](seeded-world.md); [that world and day files](world-and-day-files.md); [holds, time and imports](checking-holds-time-and-imports.md); [exact sums](exact-sums-checked.md); [restores](restores-tested.md); [old disks](old-disks-tested.md); [spools](testing-spools.md); [the relay](sums-tested.md); [the testers' own mends](mends-reviewed.md); [the last known losses](testing-known-losses.md) |
 | decided, and yet to be built | [how to store series](series-storage.md) |
-| format 3 | [the design](format-3.md); [its bytes](format-3-bytes.md); [the store](format-3-store.md); [scanning in place](in-place.md); [levels](levels-from-files.md); [all but the scan](serving-questions.md); [means of whole slices](whole-slices.md); [cut slices and peaks](cut-slices-and-peaks.md); [`over` without AVX-512](over-without-avx-512.md); [reading in a storm](reading-in-a-storm.md); [checked](format-3-checked.md); [the headline without caches](headline-in-place.md) |
+| format 3 | [the design](format-3.md); [its bytes](format-3-bytes.md); [the store](format-3-store.md); [scanning in place](in-place.md); [levels](levels-from-files.md); [all but the scan](serving-questions.md); [means of whole slices](whole-slices.md); [cut slices and peaks](cut-slices-and-peaks.md); [`over` without AVX-512](over-without-avx-512.md); [reading in a storm](reading-in-a-storm.md); [checked](format-3-checked.md); [the promises, checked on it](promises-checked-on-format-3.md); [the headline without caches](headline-in-place.md) |
 | storms | [slots ahead of the plan](admission.md); [clients that calm down](calm-clients.md); [live readings first](live-first.md); [a quiet day](quiet-day.md); [the slowest moments of a fault](slowest-moments.md); [catching up](catching-up.md); [two unreadable replicas](two-unreadable-replicas.md) |
 | goals | [the main job](main-job.md); [the baseline](baseline.md); [the first version, as measured](first-version.md); [the second](second-version.md); [six machines, old beside new](six-machines.md); [full size, and 980 hosts](full-size.md); [how it is measured](measuring.md); [the whole headline in one command](whole-headline.md); [an asker that keeps up](asking-fast.md); [how the promises are checked](fault-tests.md); [the promises on separate machines](promises-checked.md); [whole nodes under seeded faults](whole-nodes.md); [the manual's procedures as tests](procedures-as-tests.md); [all checks on two cores](ci.md) |
 | the model | [anchors, holes and bounds](model.md); [numbering data that has no numbers](unnumbered-data.md); [which series feeds a source](relay-series.md) |

@@ -3,18 +3,18 @@
 `lacuna bench full` on three nodes with 20,000 machines for 90 days, which is the full load for each node. Each has four cores and 8 GiB, on an otherwise idle virtual machine.
 **Each column is one run, on a machine of its own,** so they did not alternate. 4ed53717's is the median of [three earlier ones](whole-headline.md): two archives of this size do not fit one disk.
 
-| | must | 4ed53717 | 151f6347 | fded5aa6 |
-|---|---|---|---|---|
-| level mix, processor ms | 10.5 | 86.6 | 52.6 | 19.8 |
-| `over` mix | 16.5 | 66.1 | 37.5 | 28.5 |
-| a small question: levels; `over` | 1 | 7.5; 9.6 | 1.95; 3.7 | 1.7; 3.2 |
-| first questions without the file cache, times | 1.8 | 2.3; 2.0 | 2.2; 2.8 | 1.5; 1.9 |
-| a node's own memory, GiB | 3 | 6.4 | 1.9 | 1.8 |
-| bytes a reading | 0.60 | 0.465 | 0.579 | 0.564 |
-| failures in the level storm, at 560 a second | 0 | 16,044 | 5,728 | 4,505 |
-| in the `over` storm, at 320 | 0 | not run | 1,159 | 0 |
+| | must | 4ed53717 | 151f6347 | fded5aa6 | 9a79f746 |
+|---|---|---|---|---|---|
+| level mix, processor ms | 10.5 | 86.6 | 52.6 | 19.8 | 17.6 |
+| `over` mix | 16.5 | 66.1 | 37.5 | 28.5 | 23.5 |
+| a small question: levels; `over` | 1 | 7.5; 9.6 | 1.95; 3.7 | 1.7; 3.2 | 1.9; 2.5 |
+| first questions without the file cache, times | 1.8 | 2.3; 2.0 | 2.2; 2.8 | 1.5; 1.9 | 1.5; 2.5 |
+| a node's own memory, GiB | 3 | 6.4 | 1.9 | 1.8 | 1.75 |
+| bytes a reading | 0.60 | 0.465 | 0.579 | 0.564 | 0.562 |
+| failures in the level storm, at 560 a second | 0 | 16,044 | 5,728 | 4,505 | not run; 0 at 400 |
+| in the `over` storm, at 320 | 0 | not run | 1,159 | 0 | 0 |
 
-No answer was wrong in any.
+No answer was wrong in any. The last ran on a Zen 3, which has no AVX-512. Its level classes below took 3.9, 64, 83, 66 and 216 ms, and those of `over` 6.8, 87, 171, 30 and 190.
 
 ## What the first run showed
 
