@@ -1,6 +1,7 @@
 package raftgroup
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -45,17 +46,29 @@ func TestALeaderThatHeardOfItsSuccessorAppendsNothing(t *testing.T) {
 
 func TestHeartbeatsDoNotWaitForAFollowersDisk(t *testing.T) {
 	t.Parallel()
-	ctx := t.Context()
 	c := newTrio(t)
-	reign := c.lead()
-	follower := c.follower(reign).running.Load()
-	waittest.Within(t, 10*time.Second, "it follows", func() bool { return follower.CurrentTerm() == reign.term })
-	// Nobody reads this transport's messages, as while the main loop waits for the disk.
-	busy := &transport{group: reign.group, incoming: make(chan raft.RPC), stopped: ctx.Done()}
-	busy.raft.Store(follower.Raft)
-	replies := make(chan raft.RPCResponse, 1)
-	busy.heartbeat(raft.RPC{Command: &raft.AppendEntriesRequest{Term: reign.term}, RespChan: replies})
-	if reply := (<-replies).Response.(*raft.AppendEntriesResponse); !reply.Success || reply.Term != reign.term {
-		t.Errorf("got %+v", reply)
+	for {
+		reign := c.lead()
+		follower := c.follower(reign).running.Load()
+		follows := func() bool { return follower.State() == raft.Follower && follower.CurrentTerm() == reign.term }
+		waittest.Within(t, 10*time.Second, "it follows", func() bool { return follows() || follower.CurrentTerm() > reign.term })
+		// Nobody reads this transport's messages, as while the main loop waits for the disk.
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		busy := &transport{group: reign.group, incoming: make(chan raft.RPC), stopped: ctx.Done()}
+		busy.raft.Store(follower.Raft)
+		replies := make(chan raft.RPCResponse, 1)
+		busy.heartbeat(raft.RPC{Command: &raft.AppendEntriesRequest{Term: reign.term}, RespChan: replies})
+		waited := ctx.Err() != nil
+		cancel()
+		if follower.CurrentTerm() > reign.term { // after an election, that heartbeat rightly waits
+			continue
+		}
+		if waited {
+			t.Fatal("the heartbeat waited for the main loop")
+		}
+		if reply := (<-replies).Response.(*raft.AppendEntriesResponse); !reply.Success || reply.Term != reign.term {
+			t.Errorf("got %+v", reply)
+		}
+		return
 	}
 }
