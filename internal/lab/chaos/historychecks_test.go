@@ -122,11 +122,19 @@ func (f *federation) askHistory(ctx context.Context, h *history, node *client.Cl
 	}
 	question := fmt.Sprintf("%s match=%s from=%s step=%v", describe(q), q.Match, time.UnixMilli(q.From).UTC().Format(time.RFC3339Nano), q.Step)
 	groups := map[string][]*lane{}
+	var matched, kept int64
 	for _, l := range h.lanes {
 		if l.third == "1" || q.Match == fmt.Sprintf("{site=%q}", h.site) {
 			name := map[string]string{"site": h.site, "third": l.third, "machine": l.name}[q.By[0]]
 			groups[name] = append(groups[name], l)
+			if matched++; l.life.To > f.horizon() {
+				kept++
+			}
 		}
+	}
+	// A source that ended by the horizon expires, and the facts are then not the same.
+	if count := a.SourceCount; kept <= count && count < matched {
+		question += fmt.Sprintf(" without %d expired sources", matched-count)
 	}
 	a.Inventory = 0
 	text, err := json.Marshal(a)
