@@ -39,6 +39,10 @@ type (
 	Machine        = wire.Machine
 	Stream         = wire.Stream
 	Summed         = wire.Summed
+	Target         = wire.Target
+	Rule           = wire.Rule
+	Scrapes        = wire.Scrapes
+	Sample         = wire.Sample
 	SiteSpool      = wire.SiteSpool
 	Span           = wire.Span
 	Declared       = wire.Declared
@@ -73,6 +77,8 @@ const (
 	CodeFuture        = wire.CodeFuture
 	CodeExpired       = wire.CodeExpired
 	CodeOutdated      = wire.CodeOutdated
+	CodeQuota         = wire.CodeQuota
+	TargetPrefix      = wire.TargetPrefix
 	CodeTooLarge      = wire.CodeTooLarge
 	CodeOverloaded    = wire.CodeOverloaded
 	CodeUnavailable   = wire.CodeUnavailable

@@ -9,6 +9,8 @@ import (
 	"fmt"
 	"math"
 	"slices"
+
+	"github.com/lacuna-archive/lacuna/model/scrape"
 )
 
 // SourceID names one metric of one machine. IDs sort by metric, then by machine.
@@ -47,10 +49,15 @@ type Fact struct {
 	Step   int64 // between the readings of a run that has no Times; always positive
 	Times  []int64
 	Values []float64
+	// Scrapes has one for each reading of a target, and is nil for any other source. Values are then their digests.
+	Scrapes []scrape.Scrape
 }
 
 // Len returns the number of readings.
 func (f *Fact) Len() int { return len(f.Values) }
+
+// Weight returns how many plain readings take as much memory as its own.
+func (f *Fact) Weight() int { return len(f.Values) + scrape.Weight(f.Scrapes) }
 
 // At returns the time of reading i.
 func (f *Fact) At(i int) int64 {
@@ -88,6 +95,9 @@ func (f *Fact) Slice(i, j int) Fact {
 	s.Seq, s.Time, s.Values = f.Seq+int64(i), f.At(i), f.Values[i:j:j]
 	if f.Times != nil {
 		s.Times = f.Times[i:j:j]
+	}
+	if f.Scrapes != nil {
+		s.Scrapes = f.Scrapes[i:j:j]
 	}
 	return s
 }

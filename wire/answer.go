@@ -182,5 +182,7 @@ type StoredRun struct {
 	Epoch  int64     `json:"epoch"`
 	Seq    int64     `json:"seq"`
 	Times  []int64   `json:"times"`
-	Values []float64 `json:"values"`
+	Values []float64 `json:"values,omitzero"`
+	// Scrapes takes the place of Values for a target.
+	Scrapes Scrapes `json:"scrapes,omitzero"`
 }

@@ -39,7 +39,7 @@ func AppendSourceReadings(b []byte, s *SourceReadings) []byte {
 			n := min(room, len(run.Values))
 			b = binary.AppendVarint(appendNumbers(b, int64(n), run.Epoch-epoch), run.Seq-seq)
 			b = codec.AppendValues(codec.AppendTimes(b, run.Times[:n]), run.Values[:n])
-			run = StoredRun{run.Epoch, run.Seq + int64(n), run.Times[n:], run.Values[n:]}
+			run = StoredRun{Epoch: run.Epoch, Seq: run.Seq + int64(n), Times: run.Times[n:], Values: run.Values[n:]}
 			room, epoch, seq = room-n, run.Epoch, run.Seq
 		}
 	}

@@ -187,9 +187,9 @@ func sampleReadings(long int) *Readings {
 		run.Times, run.Values = append(run.Times, t0+int64(i*10+i%3)), append(run.Values, float64(i%7))
 	}
 	return &Readings{Metric: "jobs", From: t0, To: MaxTime, Inventory: 3, Counts: Counts{Stored: 5, Missing: 1}, Sources: []SourceReadings{
-		{sampleReport("a"), []StoredRun{{t0, 1, []int64{t0, t0 + 7}, []float64{0.1, 2}}, run}},
+		{sampleReport("a"), []StoredRun{{Epoch: t0, Seq: 1, Times: []int64{t0, t0 + 7}, Values: []float64{0.1, 2}}, run}},
 		{withoutHoles("b"), []StoredRun{}},
-		{withoutHoles("c"), []StoredRun{{t0, 7, []int64{t0}, []float64{3}}}},
+		{withoutHoles("c"), []StoredRun{{Epoch: t0, Seq: 7, Times: []int64{t0}, Values: []float64{3}}}},
 	}}
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/base/arena"
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
+	"github.com/lacuna-archive/lacuna/model/scrape"
 )
 
 // Limits of one binary write. [Client.Write] splits a larger one.
@@ -15,18 +16,19 @@ const (
 )
 
 // One of these begins a binary write. Its last byte is the version: the second is for a write with
-// beliefs, and the third for one that is sent again. docs/client.md has the layout.
-const writeMagic, beliefsMagic, againMagic = "LcW\x01", "LcW\x02", "LcW\x03"
+// beliefs, the third for one that is sent again, and the fourth for one with scrapes. docs/client.md has the layout.
+const writeMagic, beliefsMagic, againMagic, scrapesMagic = "LcW\x01", "LcW\x02", "LcW\x03", "LcW\x04"
 
 // Flags of a fact. What is not flagged is as in the fact before.
 const (
 	newMachine = 1 << iota
 	newEpoch
 	newStep
-	// hasTimes and manyValues are for runs alone.
+	// hasTimes, manyValues and hasScrapes are for runs alone.
 	hasTimes
 	manyValues
 	newBelief
+	hasScrapes
 )
 
 // previous is the state that both directions carry from one fact to the next.
@@ -45,16 +47,19 @@ const maxMetrics = 32
 // AppendBinary appends the binary form of w. Times that are evenly spaced come
 // back as Time and Step. A malformed run is encoded as it is, to be refused by name.
 func (w *Write) AppendBinary(b []byte) ([]byte, error) {
-	values, times := 0, 0
+	values, times, weight := 0, 0, 0
 	for i := range w.Runs {
 		values += len(w.Runs[i].Values)
 		times += len(w.Runs[i].Times)
+		weight += scrape.Weight(w.Runs[i].Scrapes)
 	}
-	h := writeHeader{runs: uint64(len(w.Runs)), marks: uint64(len(w.Marks)), values: uint64(values), times: uint64(times)}
+	h := writeHeader{runs: uint64(len(w.Runs)), marks: uint64(len(w.Marks)), values: uint64(values), times: uint64(times), weight: uint64(weight)}
 	if err := h.check(); err != nil {
 		return b, err
 	}
 	switch {
+	case weight > 0:
+		b = appendNumbers(appendString(append(b, scrapesMagic...), w.Archive), w.FirstSent, bit(w.NoQuota), int64(weight))
 	case w.FirstSent != 0:
 		b = appendNumbers(appendString(append(b, againMagic...), w.Archive), w.FirstSent)
 	case w.hasBeliefs():
@@ -68,7 +73,7 @@ func (w *Write) AppendBinary(b []byte) ([]byte, error) {
 	for i := range w.Runs {
 		r := &w.Runs[i]
 		time, step, times := r.Time, r.Step, r.Times
-		if time == 0 && step == 0 && len(times) == len(r.Values) && evenlySpaced(times) {
+		if time == 0 && step == 0 && len(times) == r.Len() && evenlySpaced(times) {
 			if time = times[0]; len(times) > 1 {
 				step = Duration(times[1] - time)
 			}
@@ -81,6 +86,9 @@ func (w *Write) AppendBinary(b []byte) ([]byte, error) {
 		if len(r.Values) != 1 {
 			flags |= manyValues
 		}
+		if len(r.Scrapes) > 0 {
+			flags |= hasScrapes
+		}
 		b = p.append(b, flags, r.Machine, r.Metric, r.Epoch, r.Seq, time, step, r.Belief)
 		if flags&hasTimes != 0 {
 			b = codec.AppendTimes(binary.AppendUvarint(b, uint64(len(times))), times)
@@ -89,6 +97,9 @@ func (w *Write) AppendBinary(b []byte) ([]byte, error) {
 			b = binary.AppendUvarint(b, uint64(len(r.Values)))
 		}
 		b = codec.AppendValues(b, r.Values)
+		if flags&hasScrapes != 0 {
+			b = scrape.Append(binary.AppendUvarint(b, uint64(len(r.Scrapes))), r.Scrapes)
+		}
 	}
 	for _, m := range w.Marks {
 		b = p.append(b, 0, m.Machine, m.Metric, m.Epoch, m.Seq, m.Through, p.step, m.Belief)
@@ -96,15 +107,20 @@ func (w *Write) AppendBinary(b []byte) ([]byte, error) {
 	return b, nil
 }
 
-// writeHeader holds the totals of a write. times is the most that its runs list.
+// writeHeader holds the totals of a write. times is the most that its runs list, and weight the [scrape.Weight] of their scrapes.
 type writeHeader struct {
 	archive                    []byte
 	firstSent                  int64
 	runs, marks, values, times uint64
+	weight                     uint64
+	noQuota                    bool
 }
 
+// readings counts scrapes by their weight.
+func (h writeHeader) readings() uint64 { return max(h.values, h.times, h.weight, h.values+h.weight) }
+
 func (h writeHeader) check() error {
-	if readings := max(h.values, h.times); h.runs > MaxWriteFacts || h.marks > MaxWriteFacts-h.runs || readings > MaxWriteReadings {
+	if readings := h.readings(); h.runs > MaxWriteFacts || h.marks > MaxWriteFacts-h.runs || readings > MaxWriteReadings {
 		return TooLargef(
 			"the write has %d runs, %d marks and %d readings, limit %d runs and marks and %d readings: send it in parts",
 			h.runs, h.marks, readings, MaxWriteFacts, MaxWriteReadings)
@@ -119,8 +135,10 @@ func readWriteHeader(r *codec.Reader) (h writeHeader, _ error) {
 		h.archive = r.Sized()
 	case againMagic:
 		h.archive, h.firstSent = r.Sized(), int64(r.Uvarint())
+	case scrapesMagic:
+		h.archive, h.firstSent, h.noQuota, h.weight = r.Sized(), int64(r.Uvarint()), r.Uvarint() != 0, r.Uvarint()
 	default:
-		return h, Invalidf("the body is not a binary write of version 1 to 3: send JSON as application/json, or use a matching client")
+		return h, Invalidf("the body is not a binary write of version 1 to 4: send JSON as application/json, or use a matching client")
 	}
 	h.runs, h.marks, h.values, h.times = r.Uvarint(), r.Uvarint(), r.Uvarint(), r.Uvarint()
 	return h, h.check()
@@ -143,7 +161,7 @@ func PeekWrite(b []byte) (WriteHead, bool) {
 	if err != nil {
 		return WriteHead{}, false
 	}
-	head := WriteHead{Facts: int(h.runs + h.marks), Readings: int(max(h.values, h.times))}
+	head := WriteHead{Facts: int(h.runs + h.marks), Readings: int(h.readings())}
 	if head.Facts > 0 {
 		var p previous
 		flags, metric := p.read(r)
@@ -268,6 +286,7 @@ func (d *WriteDecoder) Decode(b []byte) (*Write, error) {
 		w.Archive = string(h.archive)
 	}
 	w.FirstSent, w.Runs, w.Marks = h.firstSent, slices.Grow(w.Runs[:0], int(runs)), w.Marks[:0]
+	w.NoQuota = h.noQuota
 	d.values, d.times = slices.Grow(d.values[:0], int(values)), d.times[:0]
 
 	var p previous
@@ -286,6 +305,14 @@ func (d *WriteDecoder) Decode(b []byte) (*Write, error) {
 		}
 		d.values = r.Values(d.values, n)
 		run.Values = slices.Clip(d.values[at:])
+		if flags&hasScrapes != 0 {
+			run.Scrapes = r.Scrapes(r.Int(int(h.weight)))
+			weight := uint64(scrape.Weight(run.Scrapes))
+			if weight > h.weight {
+				return nil, errDamagedWrite()
+			}
+			h.weight -= weight
+		}
 	}
 	for ; marks > 0 && r.Err() == nil; marks-- {
 		_, metric := p.read(r)

@@ -126,6 +126,8 @@ type Stream struct {
 	GivenUp *int64 `json:"given_up,omitempty"`
 	// Summed says that its readings are sums. Any token may add to it, and it carries over into a new term.
 	Summed *Summed `json:"summed,omitempty"`
+	// Target says that its readings are scrapes. Its name must then begin with [TargetPrefix].
+	Target *Target `json:"target,omitempty"`
 }
 
 // UnmarshalJSONFrom refuses a length of zero, which would pass for one that was left out.

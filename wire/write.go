@@ -12,9 +12,11 @@ type Write struct {
 	Archive string `json:"archive,omitempty"`
 	// FirstSent is for facts that were saved before, and are sent again: a time by the archive's clock, no later than
 	// any of them was first sent. Those that a reset has dropped since then are refused as [CodeDropped].
-	FirstSent int64  `json:"first_sent,omitzero"`
-	Runs      []Run  `json:"runs,omitempty"`
-	Marks     []Mark `json:"marks,omitempty"`
+	FirstSent int64 `json:"first_sent,omitzero"`
+	// NoQuota takes scrapes whatever the quotas of series, as a restore must. It counts only from an administrator.
+	NoQuota bool   `json:"no_quota,omitzero"`
+	Runs    []Run  `json:"runs,omitempty"`
+	Marks   []Mark `json:"marks,omitempty"`
 }
 
 // CodeOutdated is the code of a [Refusal] for a [Belief], or a [Write.Archive], that does not hold. The producer
@@ -56,9 +58,14 @@ type Run struct {
 	// Step is the time between readings. Zero means the source's period.
 	Step   Duration  `json:"step,omitempty"`
 	Times  []int64   `json:"times,omitempty"`
-	Values []float64 `json:"values"`
+	Values []float64 `json:"values,omitzero"`
+	// Scrapes takes the place of Values if Metric names a target.
+	Scrapes Scrapes `json:"scrapes,omitzero"`
 	Belief
 }
+
+// Len returns the number of its readings. A scrape is one.
+func (r *Run) Len() int { return max(len(r.Values), len(r.Scrapes)) }
 
 // Mark says that, before the slot boundary Through, an epoch took exactly Seq readings.
 type Mark struct {
@@ -75,7 +82,7 @@ type Mark struct {
 func (w *Write) Readings() int {
 	n := 0
 	for i := range w.Runs {
-		n += len(w.Runs[i].Values)
+		n += w.Runs[i].Len()
 	}
 	return n
 }

@@ -43,6 +43,7 @@ type Catalog struct {
 	waiting       *Waiting                // nil if nobody has waited for a restore
 	spools        map[string]string       // the first of each site; see spools.go
 	summed        map[uint32]*wire.Summed // by metric; see [Catalog.noteSummed]
+	hasTargets    bool                    // or has had some
 	naming        uint64
 }
 

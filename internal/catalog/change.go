@@ -73,6 +73,7 @@ func (s *Catalog) Apply(c *Change) *Catalog {
 	next.ancestors = append(slices.Clip(s.ancestors), c.Ancestors...)
 	next.firstDeclared = max(s.firstDeclared, c.FirstDeclared)
 	next.putSpools(c.Spools)
+	next.hasTargets = s.hasTargets || slices.ContainsFunc(c.Machines, hasTarget)
 	next.noteSummed(c.Machines)
 	next.putMetrics(c.Metrics, c.DroppedMetrics)
 	next.spare = s.spare.with(c.Spare)

@@ -77,7 +77,7 @@ func (d *Draft) declareMachine(old []*Machine, in *wire.Machine, backdate bool) 
 		return nil, err
 	}
 	e.applyCorrections()
-	if err := e.decidePauses(at); err != nil {
+	if err := firstError(e.decidePauses(at), e.keepApart()); err != nil {
 		return nil, err
 	}
 	if len(e.terms) == len(old) && slices.EqualFunc(e.terms, old, sameTerm) { // a take-back that gives all back leaves no record
@@ -183,6 +183,9 @@ func (e *entry) declareStream(at int, metric string, newTerm bool) *wire.Error {
 		return err
 	}
 	if err := e.declareSummed(s, in.Summed); err != nil {
+		return err
+	}
+	if err := e.declareTarget(s, metric, in, !exists); err != nil {
 		return err
 	}
 	s.Min, s.Max = lo, hi

@@ -220,7 +220,7 @@ func (d *Draft) Intent() *Intent {
 				intent.Metrics = append(intent.Metrics, d.metricName(s.Metric))
 				ids[s.Metric] = uint32(len(intent.Metrics))
 			}
-			announced.Streams = append(announced.Streams, Stream{Metric: ids[s.Metric], Start: from})
+			announced.Streams = append(announced.Streams, Stream{Metric: ids[s.Metric], Start: from, Target: s.Target})
 		}
 		if len(announced.Streams) > 0 {
 			intent.Machines = append(intent.Machines, announced)

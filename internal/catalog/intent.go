@@ -25,7 +25,13 @@ func (s *Catalog) Undecided(metric string, matchers Matchers, to int64) bool {
 		return false
 	}
 	id := uint32(slices.Index(s.intent.Metrics, metric) + 1)
+	targets := newTargetFilter(metric, matchers)
 	return slices.ContainsFunc(s.intent.Machines, func(m *Machine) bool {
+		for i := range m.Streams {
+			if in := &m.Streams[i]; in.Target != nil && in.Start < to && targets.passes(Source{Machine: m, Stream: in}) {
+				return true
+			}
+		}
 		source, ok := m.Source(id)
 		return ok && source.Start < to && matchers.Match(m)
 	})

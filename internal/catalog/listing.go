@@ -58,7 +58,7 @@ func (s *Catalog) Describe(m *Machine) wire.Machine {
 		if in.RequiresHold() && s.cluster.Features >= placement.ToldFeatures {
 			stream.RequireHold = new(true)
 		}
-		stream.Summed = in.Summed.unpack()
+		stream.Summed, stream.Target = in.Summed.unpack(), in.Target.describe()
 		if in.GivenUp != 0 {
 			stream.GivenUp = new(in.GivenUp)
 		}

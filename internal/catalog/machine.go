@@ -78,7 +78,8 @@ type Stream struct {
 	Corrected *Corrected // mostly nil
 	GivenUp   int64      // the producer will send nothing more from before this time; mostly 0
 
-	Summed Summed // mostly empty
+	Summed Summed  // mostly empty
+	Target *Target // nil unless its readings are scrapes
 
 	Vouched int64 // the [Extent.Kept] of the reset that ended it: no pause before this rests on a fact beyond End; mostly 0
 }

@@ -130,7 +130,7 @@ func (e *entry) mergeMachine(entries []wire.Machine, identities []string) error 
 	for at := range e.terms {
 		e.edit(at).Identities = all
 	}
-	return nil
+	return e.keepApart()
 }
 
 // termIndex returns where the term with some number is, or would go. A restore may leave numbers out.
@@ -238,6 +238,11 @@ func (e *entry) mergeStream(at int, metric string) *wire.Error {
 			m.setOrigin(&s, *start)
 		}
 		s.Carried = at == 0 && s.FirstEpoch < m.Seam(s.Period)
+		if in.Target != nil {
+			if err := e.declareTarget(&s, metric, in, true); err != nil {
+				return err
+			}
+		}
 		m.Streams = append(m.Streams, s)
 	}
 	origin := cmp.Or(in.History, start)
@@ -248,6 +253,9 @@ func (e *entry) mergeStream(at int, metric string) *wire.Error {
 	rest := in
 	rest.Start, rest.History, rest.End, rest.Waiting = nil, nil, nil, nil
 	rest.Min, rest.Max = new(wire.Float(min(lo, source.Min))), new(wire.Float(max(hi, source.Max)))
+	if source.Target != nil {
+		rest.Min, rest.Max, rest.Target = nil, nil, source.Target.withWidest(in.Target)
+	}
 	if in.Interval <= in.Period { // a listing says so of a term that has lost its interval
 		rest.Interval = min(in.Interval, wire.Duration(source.Interval))
 	}

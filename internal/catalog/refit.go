@@ -218,7 +218,7 @@ func (r *Refit) follow(terms []*Machine, step *wire.Declaration, read map[model.
 		if s.Start < since && !slices.ContainsFunc(step.Machines, func(in wire.Machine) bool { return in.Streams[metric].Period != 0 }) {
 			last.Streams[metric] = wire.Stream{
 				Period: wire.Duration(s.Period), Hold: wire.Duration(s.Hold), Min: finite(s.Min), Max: finite(s.Max), Start: new(s.FirstEpoch),
-				Summed: s.Summed.unpack(),
+				Summed: s.Summed.unpack(), Target: s.Target.describe(),
 			}
 		}
 		s.Stranded = 0

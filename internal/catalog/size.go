@@ -29,7 +29,7 @@ var (
 	WriteQuota = Quota{All: 1 << 30, Site: 256 << 20, Metrics: maxMetrics / 10 * 9}
 )
 
-const streamBytes = 176
+const streamBytes = 192
 
 // StreamsWithin returns for how many streams each node has room in so many bytes. A replica keeps about a kilobyte for a
 // source that is written to, beside the inventory's share.
@@ -43,7 +43,7 @@ func (m *Machine) size() int64 {
 	const machineBytes, labelBytes, spanBytes, correctionBytes = 288, 64, 16, 72
 	n := machineBytes + len(m.Name) + len(m.Site) + len(m.Identities) + streamBytes*len(m.Streams)
 	for i := range m.Streams {
-		n += spanBytes*m.Streams[i].Corrected.spans() + len(m.Streams[i].Summed)
+		n += spanBytes*m.Streams[i].Corrected.spans() + len(m.Streams[i].Summed) + m.Streams[i].Target.size()
 	}
 	for _, c := range m.Corrections {
 		n += correctionBytes + len(c.Metric)

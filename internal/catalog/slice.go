@@ -30,6 +30,8 @@ type Slice struct {
 	index       map[string][]posting
 	metricsOnce sync.Once
 	metrics     []uint32
+	targetsOnce sync.Once
+	targets     []Source
 	byMetric    atomic.Pointer[[]*metricSources] // in the order of metrics
 }
 

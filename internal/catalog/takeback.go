@@ -115,7 +115,7 @@ func (e *entry) stamp(old []*Machine) error {
 
 // sameStream tells whether two streams say the same.
 func sameStream(a, b Stream) bool {
-	same := a.outliers() == b.outliers() && a.Corrected.equals(b.Corrected)
-	a.Outliers, a.Corrected = b.Outliers, b.Corrected
+	same := a.outliers() == b.outliers() && a.Corrected.equals(b.Corrected) && a.Target.equals(b.Target)
+	a.Outliers, a.Corrected, a.Target = b.Outliers, b.Corrected, b.Target
 	return same && a == b
 }

@@ -213,7 +213,7 @@ func carryOver(before *Stream, in wire.Stream) (Stream, *wire.Error) {
 	if s.Min > s.Max {
 		return s, wire.Invalidf("min %v is above max %v; give both", wire.Float(s.Min), wire.Float(s.Max))
 	}
-	s.Corrected, s.Told = nil, false
+	s.Corrected, s.Told, s.Target = nil, false, s.Target.inNewTerm(in.Target)
 	hold := cmp.Or(int64(in.Hold), before.Hold)
 	if in.NoHold {
 		hold = 0

@@ -66,24 +66,34 @@ func validateMachine(m *wire.Machine) error {
 		return err
 	}
 	for name, value := range m.Labels {
-		switch {
-		case name == SiteLabel || name == MachineLabel || strings.HasPrefix(name, "__"):
-			return fmt.Errorf("the label name %.60q is reserved; choose another", name)
-		case !labelName.MatchString(name):
-			return fmt.Errorf(
-				"%.60q is no label name; use up to %d letters, digits and _, not starting with a digit",
-				name,
-				wire.MaxNameBytes,
-			)
+		if name == SiteLabel || name == MachineLabel {
+			return errReserved(name)
 		}
-		if err := wire.CheckText("the value", value, maxValueBytes); err != nil {
-			return fmt.Errorf("label %s: %w", name, err)
+		if err := validateLabel(name, value); err != nil {
+			return err
 		}
 	}
 	for metric, s := range m.Streams {
-		if err := firstError(wire.CheckName("the metric's name", metric), validateStream(s), validateSummed(s.Summed)); err != nil {
+		if err := firstError(wire.CheckName("the metric's name", metric), validateStream(s), validateSummed(s.Summed), validateTarget(metric, s)); err != nil {
 			return fmt.Errorf("stream %.60q: %w", metric, err)
 		}
+	}
+	return nil
+}
+
+func errReserved(label string) error {
+	return fmt.Errorf("the label name %.60q is reserved; choose another", label)
+}
+
+func validateLabel(name, value string) error {
+	switch {
+	case strings.HasPrefix(name, "__"):
+		return errReserved(name)
+	case !labelName.MatchString(name):
+		return fmt.Errorf("%.60q is no label name; use up to %d letters, digits and _, not starting with a digit", name, wire.MaxNameBytes)
+	}
+	if err := wire.CheckText("the value", value, maxValueBytes); err != nil {
+		return fmt.Errorf("label %s: %w", name, err)
 	}
 	return nil
 }

@@ -34,7 +34,7 @@ func (r *resolver) file(i int, source catalog.Source, f *model.Fact) {
 		}
 		r.foreign[source.ID] = true
 	}
-	if !r.stands(i, source, f) {
+	if !r.stands(i, source, f) || !r.takesScrapes(i, source, f) {
 		return
 	}
 	meant := int64(r.belief.Hold)

@@ -74,6 +74,7 @@ type Service struct {
 	pacer         *pacer
 	appointments  appointments
 	disguises     disguises
+	inspector     *inspector
 	starvation    starvation
 	metrics       *metrics
 	successors    successors
@@ -89,6 +90,7 @@ func New(cfg Config) *Service {
 	}
 	s := &Service{
 		now:       cfg.Now,
+		inspector: newInspector(),
 		disguises: newDisguises(),
 		transport: cfg.Transport,
 		gauge:     cfg.Transport.Gauge(),
@@ -145,6 +147,8 @@ type Request struct {
 	Binary bool
 	// EarlierClient says that the sender has not shown itself to be later than the first version.
 	EarlierClient bool
+	// Admin says that the sender is an administrator.
+	Admin bool
 	// MayWrite tells whether the sender may write for a site.
 	MayWrite func(site string) bool
 }
@@ -156,6 +160,9 @@ func (s *Service) Write(ctx context.Context, req Request) (wire.WriteResult, err
 	defer a.finish()
 	w, err := a.admit(ctx, req)
 	if err != nil {
+		return wire.WriteResult{}, err
+	}
+	if err := checkUnpackedSize(w); err != nil {
 		return wire.WriteResult{}, err
 	}
 	for {
@@ -186,6 +193,9 @@ func (s *Service) Write(ctx context.Context, req Request) (wire.WriteResult, err
 func (s *Service) saveFenced(ctx context.Context, l *lane, b *resolvedWrite) (misfiled bool, _ error) {
 	if len(b.undoubted) > 0 {
 		return true, s.doubtFirst(ctx, b)
+	}
+	if len(b.breaches) > 0 {
+		return true, s.declareBreaches(ctx, b)
 	}
 	if bytes := b.dayBytes(); bytes > 0 {
 		if err := memory.TryGrow(ctx, bytes); err != nil {

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/lacuna-archive/lacuna/internal/base/arena"
@@ -16,8 +17,8 @@ import (
 
 // The fields of the objects in a JSON write.
 var (
-	writeFields = []string{"runs", "marks", "archive", "first_sent"}
-	runFields   = []string{"machine", "metric", "seq", "values", "time", "times", "step", "epoch", "term", "hold"}
+	writeFields = []string{"runs", "marks", "archive", "first_sent", "no_quota"}
+	runFields   = []string{"machine", "metric", "seq", "values", "time", "times", "step", "epoch", "term", "hold", "scrapes"}
 	markFields  = []string{"machine", "metric", "seq", "through", "epoch", "term", "hold"}
 )
 
@@ -63,6 +64,8 @@ func (d *jsonDecoder) document() error {
 			return d.list(d.run)
 		case "marks":
 			return d.list(d.mark)
+		case "no_quota":
+			return json.UnmarshalDecode(d.in, &d.write.NoQuota)
 		}
 		v, err := d.in.ReadValue()
 		if err != nil {
@@ -102,6 +105,8 @@ func (d *jsonDecoder) run() error {
 			r.Seq, err = parseInteger(v)
 		case "values":
 			r.Values, err = parseArray(v, &d.values, parseValue)
+		case "scrapes":
+			err = r.Scrapes.UnmarshalJSON(v)
 		case "time":
 			r.Time, err = parseInteger(v)
 		case "times":
@@ -120,6 +125,9 @@ func (d *jsonDecoder) run() error {
 	}
 	if given>>requiredFields&0b11 == 0 {
 		return errors.New(`the run has neither "time" nor "times": give one of them, in Unix milliseconds`)
+	}
+	if r.Scrapes != nil {
+		given |= 1 << slices.Index(runFields, "values")
 	}
 	return require(runFields, given)
 }

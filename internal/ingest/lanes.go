@@ -41,7 +41,7 @@ func (c *census) beginsOld(liveSince int64) bool { return c.time != 0 && c.time 
 
 func censusOf(w *wire.Write, liveSince int64) (c census) {
 	for i := range w.Runs {
-		c.add(firstTime(&w.Runs[i]), liveSince, len(w.Runs[i].Values))
+		c.add(firstTime(&w.Runs[i]), liveSince, w.Runs[i].Len())
 	}
 	for i := range w.Marks {
 		c.add(w.Marks[i].Through, liveSince, 1)

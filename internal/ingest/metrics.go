@@ -32,7 +32,7 @@ func newMetrics(r prometheus.Registerer, lanes ...*lane) *metrics {
 		}),
 	}
 	// Counters that begin at zero let an alert see their first increase.
-	for _, code := range []string{wire.CodeUnknownSource, wire.CodeInvalid, wire.CodeConflict, wire.CodeFuture, wire.CodeExpired, wire.CodeForbidden} {
+	for _, code := range []string{wire.CodeUnknownSource, wire.CodeInvalid, wire.CodeConflict, wire.CodeFuture, wire.CodeExpired, wire.CodeForbidden, wire.CodeQuota} {
 		m.refused.WithLabelValues(code)
 	}
 	for _, l := range lanes {

@@ -62,7 +62,7 @@ func newOrigin(t *peer.Transport, account *memory.Account) *origin {
 func forwardedBytes(writes []replica.ShardFacts) (bytes int64) {
 	for _, p := range writes {
 		for i := range p.Facts {
-			bytes += factBytes*(1+moreDays(&p.Facts[i])) + int64(len(p.Facts[i].Values))*readingBytes
+			bytes += factBytes*(1+moreDays(&p.Facts[i])) + int64(p.Facts[i].Weight())*readingBytes
 		}
 	}
 	return bytes

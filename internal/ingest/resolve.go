@@ -11,6 +11,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/model/scrape"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
@@ -36,6 +37,8 @@ type resolvedWrite struct {
 	putOff error
 	// undoubted has the time that must be doubted before facts without a hold are saved, by machine and metric.
 	undoubted map[string]map[string][]wire.Span
+	// breaches has the limits that must be noted as broken before its scrapes are saved, by target and metric.
+	breaches map[model.SourceID]map[string]scrape.Breach
 	// doubtful says that a newer inventory, or a fresh look at the clocks, might take a refused fact.
 	doubtful bool
 	// ahead says that a fact was refused for its time, and untimely that wrong clocks may be to blame.
@@ -105,6 +108,7 @@ type resolver struct {
 	now, latest int64
 
 	split     splitter
+	inspector *inspector
 	resetting string
 	// belief is that of the fact at hand.
 	belief wire.Belief
@@ -125,7 +129,7 @@ type metricID struct {
 }
 
 func (s *Service) resolveOn(snapshot *inventory.Snapshot, w *wire.Write, req Request) *resolvedWrite {
-	r := resolver{resolvedWrite: &resolvedWrite{write: w, request: req, snapshot: snapshot}, resetting: snapshot.Resetting()}
+	r := resolver{resolvedWrite: &resolvedWrite{write: w, request: req, snapshot: snapshot}, inspector: s.inspector, resetting: snapshot.Resetting()}
 	r.offersPause = mayOfferPause(w, req)
 	r.offersOneMetric = r.offersPause && !slices.ContainsFunc(w.Marks, func(m wire.Mark) bool { return m.Metric != w.Marks[0].Metric })
 	r.now, r.latest = s.inventory.Present()
@@ -164,11 +168,13 @@ func (s *Service) resolveOn(snapshot *inventory.Snapshot, w *wire.Write, req Req
 
 // run turns run i of the write into a fact without a source, and tells whether it has a valid form.
 func (r *resolver) run(i int, run *wire.Run, f *model.Fact) bool {
-	f.Kind, f.Epoch, f.Seq, f.Time, f.Step, f.Values = model.Run, run.Epoch, run.Seq, firstTime(
-		run,
-	), int64(
-		run.Step,
-	), run.Values
+	f.Kind, f.Epoch, f.Seq, f.Time, f.Step, f.Values = model.Run, run.Epoch, run.Seq, firstTime(run), int64(run.Step), run.Values
+	if len(run.Scrapes) > 0 {
+		if len(run.Values) > 0 {
+			return r.refuse(i, wire.CodeInvalid, "the run has values, and also scrapes: give scrapes for a target, and otherwise values")
+		}
+		f.Values, f.Scrapes = scrape.Digests(run.Scrapes), run.Scrapes
+	}
 	if len(run.Times) > 0 {
 		if f.Times = run.Times; run.Time != 0 || run.Step != 0 {
 			return r.refuse(
@@ -354,7 +360,7 @@ func (b *resolvedWrite) result() wire.WriteResult {
 		named := wire.Refusal{Code: r.code, Message: r.message, Hold: wire.Duration(r.hold), Since: r.since}
 		if runs := b.write.Runs; r.index < len(runs) {
 			named.Run = new(r.index)
-			result.Saved -= int64(len(runs[r.index].Values))
+			result.Saved -= int64(runs[r.index].Len())
 		} else {
 			named.Mark = new(r.index - len(runs))
 		}

@@ -72,7 +72,7 @@ func cut(writes []shardWrite, limit int64) []shardWrite {
 		for i := range writes {
 			p, n, cost := &writes[i], 0, int64(0)
 			for ; n < len(p.facts) && cost < limit; n++ {
-				cost += factCost*(1+moreDays(&p.facts[n])) + int64(p.facts[n].Len())
+				cost += factCost*(1+moreDays(&p.facts[n])) + int64(p.facts[n].Weight())
 			}
 			pieces = append(pieces, shardWrite{shard: p.shard, facts: p.facts[:n], index: p.index[:n], cost: cost})
 			p.facts, p.index = p.facts[n:], p.index[n:]

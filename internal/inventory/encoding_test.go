@@ -53,6 +53,9 @@ func filled[T any]() *T {
 
 func fullChange() *Change {
 	c := filled[Change]()
+	for i := range c.Ending {
+		c.Ending[i].Scrapes = nil // an end has no readings
+	}
 	for _, m := range slices.Concat(c.Machines, c.Intent.Machines) {
 		for _, s := range m.Streams {
 			s.Corrected.Unfounded = s.Corrected.Unfounded[:1] // there is never more

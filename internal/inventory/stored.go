@@ -59,7 +59,7 @@ func storeChange(c *Change) *storedRecord {
 		Waiting:   optional(c.Waiting, storeWaiting),
 		Spools:    each(c.Spools, func(s wire.SiteSpool) storedSpool { return storedSpool(s) }),
 		Restored:  each(c.Restored, storeWireSpan),
-		Ending:    each(c.Ending, func(f model.Fact) storedFact { return storedFact(f) }),
+		Ending:    each(c.Ending, storeFact),
 		Tokens:    each(c.Tokens, func(t Token) storedToken { return storedToken(t) }),
 		Slices:    each(c.Slices, func(s catalog.SlicePlan) storedSlice { return storedSlice(s) }),
 		Spare:     each(c.Spare, func(s catalog.SpareIDs) storedSpare { return storedSpare(s) }),
@@ -77,7 +77,7 @@ func (p *storedRecord) load() (_ *Change, err error) {
 	c := &Change{
 		Revision: s.Revision, Whole: s.Whole, Parent: s.Parent, DroppedTokens: s.DroppedTokens,
 		Cluster:   optional(s.Cluster, storedCluster.load),
-		Ending:    each(s.Ending, func(f storedFact) model.Fact { return model.Fact(f) }),
+		Ending:    each(s.Ending, storedFact.load),
 		Tokens:    each(s.Tokens, func(t storedToken) Token { return Token(t) }),
 		Branches:  each(s.Branches, func(b storedBranch) Branch { return Branch(b) }),
 		Decisions: each(s.Decisions, func(d storedDecision) Decision { return Decision(d) }),
@@ -130,6 +130,14 @@ type storedFact struct {
 	Period, Epoch, Seq, Time, Step int64
 	Times                          []int64
 	Values                         []float64
+}
+
+func storeFact(f model.Fact) storedFact {
+	return storedFact{Source: f.Source, Kind: f.Kind, Period: f.Period, Epoch: f.Epoch, Seq: f.Seq, Time: f.Time, Step: f.Step, Times: f.Times, Values: f.Values}
+}
+
+func (f storedFact) load() model.Fact {
+	return model.Fact{Source: f.Source, Kind: f.Kind, Period: f.Period, Epoch: f.Epoch, Seq: f.Seq, Time: f.Time, Step: f.Step, Times: f.Times, Values: f.Values}
 }
 
 type storedToken struct {

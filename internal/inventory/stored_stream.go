@@ -3,6 +3,7 @@ package inventory
 import (
 	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/model/scrape"
 )
 
 type storedStream struct {
@@ -22,6 +23,37 @@ type storedStream struct {
 	Losses                   *storedSpans
 	Vouched                  int64
 	Summed                   string
+	Target                   *storedTarget
+}
+
+type storedTarget struct {
+	Labels  []storedLabel
+	Profile string
+	Aside   bool
+	Quota   int
+	LeftOut []string
+	Broken  []storedBreach
+}
+
+type storedBreach struct {
+	Metric string
+	Limits scrape.Breach
+}
+
+func storeTarget(t catalog.Target) storedTarget {
+	return storedTarget{
+		Labels:  each(t.Labels, func(l catalog.Label) storedLabel { return storedLabel(l) }),
+		Profile: string(t.Profile), Aside: t.Aside, Quota: t.Quota, LeftOut: t.LeftOut,
+		Broken: each(t.Broken, func(b catalog.Breach) storedBreach { return storedBreach(b) }),
+	}
+}
+
+func (t storedTarget) load() catalog.Target {
+	return catalog.Target{
+		Labels:  each(t.Labels, func(l storedLabel) catalog.Label { return catalog.Label(l) }),
+		Profile: catalog.Profile(t.Profile).Shared(), Aside: t.Aside, Quota: t.Quota, LeftOut: t.LeftOut,
+		Broken: each(t.Broken, func(b storedBreach) catalog.Breach { return catalog.Breach(b) }),
+	}
 }
 
 type storedSpans struct{ Spans []storedSpan }
@@ -40,6 +72,7 @@ func storeStream(s catalog.Stream) storedStream {
 		Start: s.Start, FirstEpoch: s.FirstEpoch, End: s.End, Age: s.Age, Resumes: s.Resumes,
 		Waiting: s.Waiting, Stranded: s.Stranded, GivenUp: s.GivenUp, Vouched: s.Vouched, Min: s.Min, Max: s.Max,
 		Summed:   string(s.Summed),
+		Target:   optional(s.Target, storeTarget),
 		Outliers: optional(s.Outliers, func(o catalog.Outliers) storedOutliers { return storedOutliers(o) }),
 	}
 	if c := s.Corrected; c != nil {
@@ -76,6 +109,7 @@ func (s storedStream) load() catalog.Stream {
 		Waiting: s.Waiting, Stranded: s.Stranded, GivenUp: s.GivenUp, Vouched: s.Vouched, Min: s.Min, Max: s.Max,
 		Outliers:  optional(s.Outliers, func(o storedOutliers) catalog.Outliers { return catalog.Outliers(o) }),
 		Summed:    catalog.Summed(s.Summed),
+		Target:    optional(s.Target, storedTarget.load),
 		Corrected: s.corrected(),
 	}
 }

@@ -6,14 +6,16 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/model/scrape"
 )
 
 // A fact's first byte holds its kind in the low two bits, and these flags.
 const (
-	factPeriod = 4 << iota // the period differs from the previous fact's
-	factStep               // the step differs from the period
-	factTimes              // each reading has its own time
-	factSingle             // there is exactly one reading
+	factPeriod  = 4 << iota // the period differs from the previous fact's
+	factStep                // the step differs from the period
+	factTimes               // each reading has its own time
+	factSingle              // there is exactly one reading
+	factScrapes             // the readings are scrapes, which follow their digests
 )
 
 // AppendFacts encodes valid facts. Each is written as its difference from the one before.
@@ -53,6 +55,10 @@ func AppendFacts(dst []byte, facts []model.Fact) []byte {
 			dst = binary.AppendVarint(dst, f.Time-prev.Time)
 		}
 		dst = AppendValues(dst, f.Values)
+		if f.Scrapes != nil {
+			dst[flags] |= factScrapes
+			dst = scrape.Append(dst, f.Scrapes)
+		}
 		prev = f
 	}
 	return dst
@@ -60,6 +66,16 @@ func AppendFacts(dst []byte, facts []model.Fact) []byte {
 
 // Facts reads what AppendFacts wrote.
 func (r *Reader) Facts() []model.Fact { return new(FactBuffer).read(r) }
+
+// Scrapes reads what [scrape.Append] wrote, into memory of its own.
+func (r *Reader) Scrapes(n int) []scrape.Scrape {
+	scrapes, rest, err := scrape.Read(r.B, n)
+	r.B = rest
+	if err != nil {
+		r.Fail()
+	}
+	return scrapes
+}
 
 // FactBuffer decodes facts into memory that it reuses. The zero value is ready.
 type FactBuffer struct {
@@ -111,7 +127,7 @@ func (d *FactBuffer) read(r *Reader) []model.Fact {
 			n = r.Int(total - len(values))
 		}
 		f.Source, f.Kind, f.Period, f.Epoch, f.Seq = model.NewSourceID(metric, machine), model.Kind(flags&3), period, epoch, seq
-		f.Step, f.Times, f.Values = period, nil, nil
+		f.Step, f.Times, f.Values, f.Scrapes = period, nil, nil, nil
 		if flags&factStep != 0 {
 			f.Step = r.Varint()
 		}
@@ -128,6 +144,9 @@ func (d *FactBuffer) read(r *Reader) []model.Fact {
 		}
 		if f.Time = time; n > 0 {
 			f.Values = slices.Clip(values[first:])
+		}
+		if flags&factScrapes != 0 {
+			f.Scrapes = r.Scrapes(n)
 		}
 	}
 	d.facts, d.values, d.times = facts, values, times

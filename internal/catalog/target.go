@@ -1,0 +1,132 @@
+package catalog
+
+import (
+	"cmp"
+	"encoding/json"
+	"reflect"
+	"slices"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/lacuna-archive/lacuna/model/scrape"
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+// Target is what makes a stream's readings scrapes. In all else such a stream is like any other. See [wire.Target].
+type Target struct {
+	Labels  []Label // sorted by name
+	Profile Profile
+	Aside   bool
+	Quota   int      // 0 for the default
+	LeftOut []string // sorted
+	Broken  []Breach // sorted by metric
+}
+
+// Breach is the broken limits of a metric, or of every metric if that is empty.
+type Breach struct {
+	Metric string
+	Limits scrape.Breach
+}
+
+// Profile is the rules of a target, in JSON.
+type Profile string
+
+type compiledProfile struct {
+	text Profile
+	*scrape.Profile
+}
+
+var profiles, _ = lru.New[Profile, compiledProfile](1024) // it fails only for a size below one
+
+func newProfile(rules []wire.Rule) (Profile, error) {
+	text, err := json.Marshal(rules)
+	if err != nil {
+		return "", err
+	}
+	compiled, err := Profile(text).compile()
+	return compiled.text, err
+}
+
+func (p Profile) compile() (compiledProfile, error) {
+	if known, ok := profiles.Get(p); ok {
+		return known, nil
+	}
+	var rules []wire.Rule
+	if err := json.Unmarshal([]byte(p), &rules); err != nil {
+		return compiledProfile{text: p}, err
+	}
+	compiled, err := scrape.NewProfile(rules)
+	if err == nil {
+		profiles.Add(p, compiledProfile{p, compiled})
+	}
+	return compiledProfile{p, compiled}, err
+}
+
+// Shared returns an equal profile, in the memory that others have for it.
+func (p Profile) Shared() Profile {
+	compiled, _ := p.compile()
+	return compiled.text
+}
+
+// Compiled is for a profile that has been declared, and so is valid.
+func (p Profile) Compiled() *scrape.Profile {
+	compiled, _ := p.compile()
+	return compiled.Profile
+}
+
+// Limits returns those of a metric that still hold, and whether the target answers for the metric.
+func (t *Target) Limits(metric string) (scrape.Limits, bool) {
+	declared, allowed := t.Profile.Compiled().Limits(metric)
+	return declared.Without(t.Breach(metric)), allowed && t.answersFor(metric)
+}
+
+// answersFor tells whether questions count its series of a metric that its profile allows.
+func (t *Target) answersFor(metric string) bool {
+	return !t.Aside && !slices.Contains(t.LeftOut, metric)
+}
+
+// Breach returns the broken limits of a metric.
+func (t *Target) Breach(metric string) (all scrape.Breach) {
+	for _, b := range t.Broken {
+		if b.Metric == "" || b.Metric == metric {
+			all |= b.Limits
+		}
+	}
+	return all
+}
+
+// MostSamples returns its quota for one scrape.
+func (t *Target) MostSamples() int { return cmp.Or(t.Quota, wire.DefaultQuota) }
+
+func (t *Target) equals(other *Target) bool { return t == other || reflect.DeepEqual(t, other) }
+
+func (t *Target) size() int {
+	if t == nil {
+		return 0
+	}
+	const targetBytes, itemBytes = 256, 48
+	n := targetBytes + len(t.Profile) + (itemBytes+wire.MaxNameBytes)*(len(t.LeftOut)+len(t.Broken))
+	for _, l := range t.Labels {
+		n += itemBytes + len(l.Name) + len(l.Value)
+	}
+	return n
+}
+
+func (t *Target) describe() *wire.Target {
+	if t == nil {
+		return nil
+	}
+	out := &wire.Target{
+		Labels: map[string]string{}, Profile: t.Profile.Compiled().Rules(), Aside: t.Aside, Quota: t.Quota, LeftOut: t.LeftOut,
+	}
+	for _, l := range t.Labels {
+		out.Labels[l.Name] = l.Value
+	}
+	if len(t.Broken) > 0 {
+		out.Broken = map[string][]string{}
+	}
+	for _, b := range t.Broken {
+		out.Broken[b.Metric] = b.Limits.Names()
+	}
+	return out
+}

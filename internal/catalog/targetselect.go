@@ -1,0 +1,144 @@
+package catalog
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/model/scrape"
+)
+
+// Targets returns the slice's targets, sorted by machine and term. A machine may have several.
+func (s *Slice) Targets() []Source {
+	s.targetsOnce.Do(func() {
+		for _, m := range s.Machines {
+			for i := range m.Streams {
+				if stream := &m.Streams[i]; stream.Target != nil {
+					s.targets = append(s.targets, Source{ID: model.NewSourceID(stream.Metric, m.ID), Machine: m, Stream: stream})
+				}
+			}
+		}
+	})
+	return s.targets
+}
+
+// Fixed returns the labels that all series of a target have, sorted by name: the site, the machine, the machine's labels
+// and its own.
+func (s Source) Fixed() []Label {
+	fixed := append(make([]Label, 0, 2+len(s.Machine.Labels)+len(s.Target.Labels)), s.Machine.Labels...)
+	fixed = withLabel(withLabel(fixed, Label{MachineLabel, s.Machine.Name}), Label{SiteLabel, s.Machine.Site})
+	for _, l := range s.Target.Labels {
+		fixed = withLabel(fixed, l)
+	}
+	return fixed
+}
+
+// FixedLabel returns the value of one of [Source.Fixed], or "" if the label is open.
+func (s Source) FixedLabel(name string) string {
+	if strings.HasPrefix(name, exported) {
+		return fixedIn(s.Fixed(), name)
+	}
+	return cmp.Or(s.Machine.Label(name), fixedIn(s.Target.Labels, name))
+}
+
+func fixedIn(labels []Label, name string) string {
+	if i := slices.IndexFunc(labels, func(l Label) bool { return l.Name == name }); i >= 0 {
+		return labels[i].Value
+	}
+	return ""
+}
+
+// SeriesLabels returns, in the memory of dst, all the labels of a series whose target has some fixed ones.
+func SeriesLabels(dst, fixed []Label, series scrape.Series) []Label {
+	dst = append(dst[:0], fixed...)
+	for name, value := range series.Labels() {
+		dst = withLabel(dst, Label{name, value})
+	}
+	return dst
+}
+
+const exported = "exported_"
+
+// withLabel adds a label to sorted ones. It is renamed for as long as it disagrees with one of them.
+func withLabel(sorted []Label, l Label) []Label {
+	for ; ; l.Name = exported + l.Name {
+		at, taken := slices.BinarySearchFunc(sorted, l.Name, func(l Label, name string) int { return strings.Compare(l.Name, name) })
+		if !taken {
+			return slices.Insert(sorted, at, l)
+		}
+		if sorted[at].Value == l.Value {
+			return sorted
+		}
+	}
+}
+
+// SelectTargets returns the targets that answer for a metric, unless a fixed label fails a matcher. They are in order of
+// slice id, and Whole is never set. The matchers must not be narrowed.
+func (s *Catalog) SelectTargets(metric string, matchers Matchers) (found []Selected) {
+	if !s.hasTargets {
+		return nil
+	}
+	f := newTargetFilter(metric, matchers)
+	s.match(f.always, func(slice *Slice, _ members) {
+		if selected := f.apply(slice); len(selected.Sources) > 0 {
+			found = append(found, selected)
+		}
+	})
+	return found
+}
+
+// SelectTargetsIn is SelectTargets within the slice with that id.
+func (s *Catalog) SelectTargetsIn(slice uint32, metric string, matchers Matchers) Selected {
+	return newTargetFilter(metric, matchers).apply(s.slices[slice])
+}
+
+// MayHaveTargets is false only if no machine has one.
+func (s *Catalog) MayHaveTargets() bool { return s.hasTargets }
+
+func hasTarget(m *Machine) bool {
+	for i := range m.Streams {
+		if m.Streams[i].Target != nil {
+			return true
+		}
+	}
+	return false
+}
+
+type targetFilter struct {
+	metric string
+	tests  filter
+	always Matchers // those of the labels that every target fixes
+	allows map[Profile]bool
+}
+
+func newTargetFilter(metric string, matchers Matchers) *targetFilter {
+	always := slices.DeleteFunc(slices.Clone(matchers), func(m *Matcher) bool { return m.Name != SiteLabel && m.Name != MachineLabel })
+	return &targetFilter{metric, newFilter(matchers), always, map[Profile]bool{}}
+}
+
+func (f *targetFilter) apply(slice *Slice) Selected {
+	selected := Selected{Slice: slice}
+	for _, target := range slice.Targets() {
+		if f.passes(target) {
+			selected.Sources = append(selected.Sources, target)
+			selected.Terms = selected.Terms || target.Machine.Term() > 1 || target.Resumes != 0
+		}
+	}
+	selected.ends = endsOf(selected.Sources)
+	return selected
+}
+
+func (f *targetFilter) passes(s Source) bool {
+	for i := range f.tests {
+		if value := s.FixedLabel(f.tests[i].Name); value != "" && !f.tests[i].passes(value) {
+			return false
+		}
+	}
+	allows, known := f.allows[s.Target.Profile]
+	if !known {
+		_, allows = s.Target.Profile.Compiled().Limits(f.metric)
+		f.allows[s.Target.Profile] = allows
+	}
+	return allows && s.Target.answersFor(f.metric)
+}
