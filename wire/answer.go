@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/model/scrape"
 )
 
 // Counts says how much of a range is stored, and how much may be absent.
@@ -53,6 +54,8 @@ type Answer struct {
 	Unavailable []Group `json:"unavailable,omitempty"`
 	// Sites are those that the asker's token is limited to, if it is. The answer is about no others.
 	Sites []string `json:"sites,omitempty"`
+	// Warnings name the labels of the question that no target and no stored series has. They may be misspelt.
+	Warnings []string `json:"warnings,omitempty"`
 }
 
 // Bucket returns the range of bucket i.
@@ -69,7 +72,7 @@ func (a *Answer) Bucket(i int) (from, to int64) {
 func (a *Answer) MayLack(s *Series) bool {
 	return slices.ContainsFunc(a.Unavailable, func(g Group) bool {
 		for name, value := range g.Labels {
-			if own, grouped := s.Labels[name]; grouped && own != value {
+			if own, grouped := s.Labels[name]; grouped && own != value && (!s.Unseen || own != Unseen) {
 				return false
 			}
 		}
@@ -98,9 +101,16 @@ type Group struct {
 	Labels map[string]string `json:"labels"`
 }
 
+// Unseen is the value of each label that an unseen [Series] leaves open. So a program that does not know of such series
+// cannot take one for the group in which those labels are empty.
+const Unseen = scrape.UnseenLabel
+
 // Series holds one group's cells, a column for each figure and a row for each bucket.
 type Series struct {
 	Labels map[string]string `json:"labels"`
+	// Unseen marks a series that stands for the groups which are not listed, and which a hole of some targets may hide.
+	// Its figures hold for each of them.
+	Unseen bool `json:"unseen,omitzero"`
 	// Observed is the result on the stored readings alone; NaN if there are none.
 	Observed Floats `json:"observed"`
 	// Lower and Upper contain the true value; NaN if nothing is stored or missing.
@@ -120,6 +130,8 @@ type Report struct {
 	Machine string `json:"machine"`
 	// Term is the machine's term, from 2 on. Each term's stream is a source of its own.
 	Term int `json:"term,omitzero"`
+	// Target is the name of a source that is one, such as target/node. Its readings are scrapes.
+	Target string `json:"target,omitempty"`
 	Counts
 	GapCount  int64 `json:"gap_count"`
 	TailCount int64 `json:"tail_count"`

@@ -16,9 +16,11 @@ import (
 // they are listed. No record refers to another, so they can be written in any pieces.
 //
 // Version 2 is for an answer about a level. It has Then in the place of Over, and coverage in its cells.
+// Version 3 is [AnswerNotes], followed by an answer of version 1 or 2.
 const (
 	answerMagic = "LcA\x01"
 	levelMagic  = "LcA\x02"
+	notesMagic  = "LcA\x03"
 )
 
 // The flags of a report.
@@ -33,7 +35,7 @@ var errDamagedAnswer = errors.New("the binary answer is damaged or of another ve
 
 // AppendBinary appends the binary form of a.
 func (a *Answer) AppendBinary(b []byte) ([]byte, error) {
-	b = AppendAnswerHead(b, a, len(a.Series), len(a.Sources))
+	b = AppendAnswerHead(a.notes().Append(b), a, len(a.Series), len(a.Sources))
 	for i := range a.Series {
 		b = AppendSeries(b, &a.Series[i])
 	}
@@ -145,6 +147,7 @@ func bit(set bool) int64 {
 // UnmarshalBinary reads a whole answer. It keeps nothing of b.
 func (a *Answer) UnmarshalBinary(b []byte) error {
 	d := &recordDecoder{Reader: codec.Reader{B: b}}
+	notes := d.notes()
 	magic := string(d.Bytes(len(answerMagic)))
 	if magic != answerMagic && magic != levelMagic {
 		return errDamagedAnswer
@@ -170,7 +173,7 @@ func (a *Answer) UnmarshalBinary(b []byte) error {
 			d.holes(&a.Sources[i])
 		}
 	}
-	if d.Err() != nil || len(d.B) > 0 {
+	if d.Err() != nil || len(d.B) > 0 || !notes.addTo(a) {
 		*a = Answer{}
 		return errDamagedAnswer
 	}

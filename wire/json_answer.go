@@ -53,6 +53,8 @@ func (d *answerDecoder) answerField(a *Answer) {
 		d.decode(&a.Edges)
 	case "sites":
 		d.decode(&a.Sites)
+	case "warnings":
+		d.decode(&a.Warnings)
 	case "then":
 		a.Then = d.string()
 	case "over":
@@ -108,6 +110,8 @@ func (d *answerDecoder) series() (s Series) {
 		switch string(d.name()) {
 		case "labels":
 			s.Labels = d.labels()
+		case "unseen":
+			s.Unseen = d.boolean()
 		case "observed":
 			s.Observed = figures()
 		case "lower":
@@ -171,6 +175,8 @@ func (d *answerDecoder) report(r *Report) {
 			d.ifNext(`,"tail_count":`, &r.TailCount)
 		case "term":
 			r.Term = int(d.integer())
+		case "target":
+			r.Target = d.string()
 		case "gap_count":
 			r.GapCount = d.integer()
 		case "tail_count":

@@ -909,6 +909,7 @@ components:
             series: {type: array, items: {$ref: "#/components/schemas/Series"}}
             source_count: {$ref: "#/components/schemas/Count"}
             holes_listed: {type: boolean}
+            warnings: {type: array, items: {type: string}, description: Labels of the question that no target or stored series has.}
             sources: {type: array, items: {$ref: "#/components/schemas/Report"}}
             unavailable:
               type: array
@@ -922,6 +923,11 @@ components:
       required: [labels, observed, lower, upper, stored, missing, in_tail]
       properties:
         labels: {$ref: "#/components/schemas/Labels"}
+        unseen:
+          type: boolean
+          description: >-
+            The series stands for each group that is not listed, and that a hole of some targets may hide. The labels that
+            those targets leave open have the value `__unseen__`.
         observed: {$ref: "#/components/schemas/Figures"}
         lower: {$ref: "#/components/schemas/Figures"}
         upper: {$ref: "#/components/schemas/Figures"}
@@ -964,6 +970,7 @@ components:
           properties:
             machine: {type: string}
             term: {type: integer, description: "The machine's term, from 2 on. Each term's stream is a source of its own."}
+            target: {type: string, description: "The name of a source that is a target. Its counts are of scrapes."}
             gap_count: {$ref: "#/components/schemas/Count"}
             tail_count: {$ref: "#/components/schemas/Count"}
             limits_broken: {type: boolean}

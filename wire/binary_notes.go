@@ -1,0 +1,81 @@
+package wire
+
+import (
+	"bytes"
+	"math"
+	"slices"
+)
+
+// AnswerNotes is what an answer about series has beyond one about streams.
+type AnswerNotes struct {
+	Warnings []string
+	// Unseen has the index of each unseen series, in order.
+	Unseen []int
+	// Targets is empty, or has that of each report.
+	Targets []string
+}
+
+func (a *Answer) notes() *AnswerNotes {
+	n := &AnswerNotes{Warnings: a.Warnings}
+	for i := range a.Series {
+		if a.Series[i].Unseen {
+			n.Unseen = append(n.Unseen, i)
+		}
+	}
+	if slices.ContainsFunc(a.Sources, func(r Report) bool { return r.Target != "" }) {
+		for i := range a.Sources {
+			n.Targets = append(n.Targets, a.Sources[i].Target)
+		}
+	}
+	return n
+}
+
+// Append appends the notes, if there are any. They come before [AppendAnswerHead].
+func (n *AnswerNotes) Append(b []byte) []byte {
+	if len(n.Warnings)+len(n.Unseen)+len(n.Targets) == 0 {
+		return b
+	}
+	b = append(b, notesMagic...)
+	for _, list := range [][]string{n.Warnings, n.Targets} {
+		b = appendNumbers(b, int64(len(list)))
+		for _, text := range list {
+			b = appendString(b, text)
+		}
+	}
+	b = appendNumbers(b, int64(len(n.Unseen)))
+	for _, i := range n.Unseen {
+		b = appendNumbers(b, int64(i))
+	}
+	return b
+}
+
+func (d *recordDecoder) notes() (n AnswerNotes) {
+	if !bytes.HasPrefix(d.B, []byte(notesMagic)) {
+		return n
+	}
+	d.Bytes(len(notesMagic))
+	for _, list := range []*[]string{&n.Warnings, &n.Targets} {
+		for range d.length(1) {
+			*list = append(*list, d.string())
+		}
+	}
+	for range d.length(1) {
+		n.Unseen = append(n.Unseen, d.Int(math.MaxInt32))
+	}
+	return n
+}
+
+// addTo tells whether the notes fit the answer.
+func (n *AnswerNotes) addTo(a *Answer) bool {
+	if len(n.Targets) > len(a.Sources) || slices.ContainsFunc(n.Unseen, func(i int) bool { return i >= len(a.Series) }) {
+		return false
+	}
+	a.Warnings = n.Warnings
+	for _, i := range n.Unseen {
+		a.Series[i].Unseen = true
+	}
+	for i, target := range n.Targets {
+		a.Sources[i].Target = target
+	}
+	return true
+}
