@@ -176,6 +176,9 @@ func (d *declarer) adopt(source *Source) {
 	}
 	machine, _ := d.latest(source.Machine)
 	// The labels with which it was declared are applied. They must not be taken for a change after one by hand.
+	if _, planned := d.applied[source.id]; !planned {
+		source.applied.own = d.appliedOwn(source)
+	}
 	if source.applied.own == "" && maps.Equal(machine.Labels, d.relabel(machine.Labels, "", source)) {
 		source.applied.own = d.flagsFor(source, 0, 0).own
 	}

@@ -45,6 +45,45 @@ func (s *Spool) labelsOf(source *Source) map[string]string {
 	return labels
 }
 
+// ownFlag returns a machine's own labels as [flags] holds them.
+func ownFlag(labels map[string]string) string {
+	if len(labels) == 0 {
+		return ""
+	}
+	return string(appendLabels(nil, labels))
+}
+
+// appliedOwn returns the own labels that were last applied, with those that a request has brought about whose outcome
+// the source has not adopted. Its reply may have been lost, and a label may have been set by hand since.
+func (d *declarer) appliedOwn(source *Source) string {
+	term := d.askedTerm(source)
+	if term == nil {
+		return source.applied.own
+	}
+	own, wanted := map[string]string{}, d.labelsOf(source)
+	maps.Copy(own, readLabels(&codec.Reader{B: []byte(source.applied.own)}))
+	maps.DeleteFunc(own, func(name, _ string) bool { return term.Labels[name] == wanted[name] })
+	for name, value := range source.Labels {
+		if term.Labels[name] == value {
+			own[name] = value
+		}
+	}
+	return ownFlag(own)
+}
+
+// askedTerm returns the term that came of such a request, if there is one.
+func (d *declarer) askedTerm(source *Source) *client.Machine {
+	terms := d.known[source.Machine]
+	for i := range terms {
+		_, hasStream := terms[i].Streams[source.Metric]
+		declared := hasStream && source.term == 0 && source.startIsGuess
+		if declared || source.heldFrom != 0 && terms[i].Since != nil && *terms[i].Since >= source.heldFrom {
+			return &terms[i]
+		}
+	}
+	return nil
+}
+
 // relabel returns a machine's listed labels after a change of its own ones, from those last applied. Nobody at the
 // site has asked for that change, so it leaves every other label as it is, such as one that was set by hand.
 func (s *Spool) relabel(listed map[string]string, applied string, source *Source) map[string]string {
@@ -74,10 +113,7 @@ func figure(limit *client.Float, sign int) float64 {
 // flagsFor returns the present flags of a source, given the period and the interval that the caller wants.
 func (s *Spool) flagsFor(source *Source, period, interval client.Duration) flags {
 	limits := s.cfg.Limits[source.Metric]
-	f := flags{s.cfg.Site, s.labels, period, interval, figure(limits.Min, -1), figure(limits.Max, +1), ""}
-	if len(source.Labels) > 0 {
-		f.own = string(appendLabels(nil, source.Labels))
-	}
+	f := flags{s.cfg.Site, s.labels, period, interval, figure(limits.Min, -1), figure(limits.Max, +1), ownFlag(source.Labels)}
 	if s.measured[source.Metric] {
 		f.max = math.Inf(1)
 	}

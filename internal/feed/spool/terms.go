@@ -168,11 +168,17 @@ func (d *declarer) planTerm(latest *client.Machine, inUse *Source, family []Sour
 	newest := slices.MaxFunc(family, func(a, b Source) int {
 		return cmp.Or(a.touched.Compare(b.touched), cmp.Compare(a.Next, b.Next))
 	})
-	labels := latest.Labels
+	labels, own := latest.Labels, ""
 	for i := range family {
 		source := &family[i]
 		source.Labels = newest.Labels
+		source.applied.own = d.appliedOwn(source)
+		own = cmp.Or(own, source.applied.own)
+	}
+	for i := range family {
+		source := &family[i]
 		old, pace := source.applied, source.Pace
+		old.own = cmp.Or(old.own, own) // the labels are the machine's, so a new metric brings no change of them
 		now := d.flagsFor(source, old.period, old.interval)
 		switch {
 		case source.wantedPeriod != 0:
