@@ -17,7 +17,9 @@ Unfiltered Prometheus and vmagent need nothing. Telegraf and filtered senders ne
 Each exporter with a part needs that scrape's own count, since a count can be lost with the samples. Another target that passes the selector must be one that the sender counts.
 The relay used to forget soon how many samples had come from an exporter that had never had a count. It now keeps that as it does for any other, since a first backlog's counts may come last.
 
-The scrapes that an upgrade cuts, up to an interval and 6 s after the earlier relay's last sample, still go without a count. That relay took samples without counting them.
+The scrapes that an upgrade cuts, up to an interval and 6 s after the earlier relay's last sample, can never meet a count, since that relay took samples without counting them.
+At first they were stored without one, which is the first option above. They now wait for `--whole-before`, which costs a hole of two or three scrapes in each sum until then.
+A count that is met does not free them: another target's `up` and count may have gone to the earlier relay.
 
 The seeded world's senders now count. That ended its excuse for a lost spool's backlog, and the `--whole-before` that its operator gave.
 

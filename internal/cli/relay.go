@@ -28,7 +28,7 @@ type relayCmd struct {
 	MachineLabel string          `default:"instance" help:"The label that names the machine. A port is left off."`
 	ReplicaLabel []string        `placeholder:"NAME" help:"Labels that tell apart senders which scrape the same targets, or none (default: replica,*_replica,__replica__,replica_id, where the target's up has them too)."`
 	WholeAfter   client.Duration `placeholder:"DURATION" help:"Say that the sender loses no part of a scrape, and delivers all within this time. Sums need this if the sender filters series, or does not count them."`
-	WholeBefore  time.Time       `placeholder:"TIME" help:"Say that no other spool has taken parts of the scrapes before this time, such as 2026-03-01T12:00:00Z."`
+	WholeBefore  time.Time       `placeholder:"TIME" help:"Say that no part of the scrapes before this time was lost with another spool, or around an upgrade. An example is 2026-03-01T12:00:00Z."`
 	PassLabel    []string        `placeholder:"NAME" help:"Labels of the series that become those of their machines, such as gpu,rack."`
 	Listen       string          `default:"127.0.0.1:7690" help:"Where to listen. Beyond loopback, it takes --secret-file, --tls-cert and --tls-key."`
 	SecretFile   string          `placeholder:"FILE" help:"File with the bearer token that senders must present."`

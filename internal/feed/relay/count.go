@@ -275,6 +275,15 @@ func (j *judge) objectionOfCount(w *series, s *scrape, isLatest bool) *obstacle 
 
 func (j *judge) needsCount(s *scrape) bool { return j.WholeAfter == 0 && s.time > j.book.uncounted }
 
+// objectionOfUpgrade is that to a scrape of which an earlier release may have taken samples, ups or counts.
+// It kept no record of those, so only the operator can say that none was lost.
+func (j *judge) objectionOfUpgrade(s *scrape) *obstacle {
+	if j.WholeAfter != 0 || s.time > j.book.uncounted || s.time < j.WholeBefore {
+		return nil
+	}
+	return &obstacle{kind: upgraded, series: s.parts[0].series}
+}
+
 // objectionOfNoCount is that of an exporter whose samples nobody has counted. A series whose first samples were lost
 // would pass for one that began later.
 func (j *judge) objectionOfNoCount(s *scrape) *obstacle {

@@ -60,10 +60,20 @@ func (j *judge) reason(o *obstacle) (why, mend string) {
 			cmp.Or(proved, "none") + ". If it tells twin senders apart, say so", "--replica-label " + all
 	case spoolLost:
 		return "these scrapes began before this spool was made, copied or damaged, so a spool that is lost may have taken some of their parts. " +
-			"If none did, say so", "--whole-before " + time.UnixMilli(j.doubtsUntil()+999).UTC().Format(time.RFC3339)
+			"If none did, say so", wholeBefore(j.doubtsUntil())
+	case upgraded:
+		return "these scrapes came around the relay's upgrade, and the earlier relay did not count their samples. " +
+			"If the sender lost none then, say so", wholeBefore(j.lastUncounted() + 1)
 	}
 	return "a series lacks its sample of a scrape", ""
 }
+
+func wholeBefore(t int64) string {
+	return "--whole-before " + time.UnixMilli(t+999).UTC().Format(time.RFC3339)
+}
+
+// lastUncounted returns a time that serves all the machines of a sender, each of which it scrapes once in an interval.
+func (j *judge) lastUncounted() int64 { return j.book.uncounted + j.longestWait() }
 
 func (j *judge) lapsing() string {
 	if j.rule.EndsAfter != 0 {

@@ -49,7 +49,7 @@ type Config struct {
 	ReplicaLabels []string
 	// WholeAfter, if set, says that senders deliver a scrape's samples within that time of each other, whatever its count says.
 	WholeAfter client.Duration
-	// WholeBefore says that no other spool has taken parts of the scrapes before this time.
+	// WholeBefore says that no part of the scrapes before this time was lost with another spool, or around an upgrade.
 	WholeBefore int64
 	// PassLabels name the labels of series that become those of their machines.
 	PassLabels []string

@@ -51,9 +51,13 @@ func (l *logged) Write(p []byte) (int, error) {
 
 // listen restarts the relay with a rule and the default flags, and returns what gives the last mend in its log.
 func (s *site) listen(rule string) (mend func() string) {
+	s.spool.Site = fmt.Sprintf("%x", hashOf("", s.t.Name()))
+	return s.restartWithLog(rule)
+}
+
+func (s *site) restartWithLog(rule string) (mend func() string) {
 	log := new(logged)
 	s.flags = func(cfg *Config) { cfg.Log = slog.New(slog.NewTextHandler(log, nil)) }
-	s.spool.Site = fmt.Sprintf("%x", hashOf("", s.t.Name()))
 	s.restart(rule)
 	return func() string {
 		s.t.Helper()
@@ -293,7 +297,7 @@ var storiesOfSums = map[string]func(*site){
 			s.t.Errorf("got %s", got)
 		}
 	},
-	"a sum of an earlier release goes on, with the parts that waited, and says what it sums away": func(s *site) {
+	"a sum of an earlier release goes on, keeps the scrapes that nobody counted until told, and says what it sums away": func(s *site) {
 		s.wholeAfter = 0
 		s.declare(client.Stream{Period: 5000, Hold: 45_000})
 		at := func(slot int64) int64 { return *s.at(slot) + 4000 }
@@ -308,10 +312,14 @@ var storiesOfSums = map[string]func(*site){
 			source := tx.SourceBeyondLimit(s.t.Name(), "load", 5000)
 			source.Memo, source.Interval = c.b, 45_000
 		}))
-		s.restart(sumRule)
-		s.expectHole("8??")
-		s.send(s.series(1, "22", b), s.series(2, "5", a), s.up(1, "11"), named(countName, s.series(1, "22")))
-		s.expectHole("877?")
+		s.restartWithLog(sumRule)
+		s.expectHole("???")
+		s.send(s.series(1, "222", b), s.series(2, "55", a), s.up(1, "111"), named(countName, s.series(1, "222")))
+		s.expectHole("???7?")
+		mend := s.restartWithLog(sumRule)
+		s.expectHole("???7?")
+		s.follow(mend(), "--whole-before")
+		s.expectHole("8777?")
 		listing, err := s.cluster.Client().Machines(s.t.Context(), client.MatchMachines(s.t.Name()))
 		if s.must(err); fmt.Sprint(listing.Machines[0].Streams["load"].Summed) != "&{[* disk instance] [disk] false}" {
 			s.t.Errorf("got %+v", listing.Machines)

@@ -26,6 +26,7 @@ const (
 	countLacking
 	twinsUntold
 	spoolLost
+	upgraded
 )
 
 // obstacle is why a scrape has no sum.
@@ -107,7 +108,8 @@ func (j *judge) obstacleTo(s *scrape) *obstacle {
 	if s.time-j.beginning(s.sender) < j.interval { // each target has had its turn only after an interval
 		found = j.untilNextScrape(s)
 	}
-	return cmp.Or(found, j.objectionOfSuccessors(s), j.objectionOfLostSpool(s), j.objectionOfCut(s), j.objectionOfNoCount(s), j.untilAllHaveBegun(s))
+	return cmp.Or(found, j.objectionOfSuccessors(s), j.objectionOfLostSpool(s), j.objectionOfCut(s),
+		j.objectionOfUpgrade(s), j.objectionOfNoCount(s), j.untilAllHaveBegun(s))
 }
 
 // beginning returns the time of the first that the book has of a sender.
