@@ -28,5 +28,7 @@ after   8????8888???88???88???8888
 **What it costs.** An earlier Go program can send the very same bytes. Its mark is then refused with the mend, and the time stays a tail until its next reading. `Producer`, the agent, the relay and
 `restore` state their holds. The third version's `import` does not, and [a test](testing-known-losses.md) saw it stop. So the rule was narrowed.
 
-**What it does not cover.** An agent whose `--period` is longer than a hold that was declared by hand breaks that declaration, as any producer would. One whose streams were ended so long ago that no kept
+**What it does not cover.** An agent whose `--period` is longer than a hold that was declared by hand breaks that declaration, as any producer would. The real one, at 2 s under a hold of 1 s, gave a complete 4 for 8.
+It offers no pause then, and its runs are those of any Go program whose machine is off in between. Refusing or doubting those would end the pauses that the manual promises them. See `step-beyond-hold-passes-for-pause.py`.
+One whose streams were ended so long ago that no kept
 term has all three is not recognised.

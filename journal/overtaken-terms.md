@@ -56,3 +56,4 @@ The spool knows only its latest term. If the backup lacks earlier ones too, thei
 If the change can only be repeated from now on, the checksum tells whether the new labels are the lost ones. If they are not, the time before stays unknown to such questions.
 
 Between a vouch and the upgraded spool's first word, the archive has the same bytes whether or not labels were set after the backup. That is so for any spool, and is just what the vouch asserts.
+Its question now names sites and labels too. Waiting for every agent's word would never end beside one dead machine. See `early-vouch-lacks-labels.py`.

@@ -66,7 +66,8 @@ func (c *machinesVouchCmd) Run(ctx context.Context, console *Console) error {
 		return nil
 	case !c.Yes:
 		return usageError(errors.New("nothing is changed yet. Answers will take the declared machines " +
-			"for all that ran then, and all that is not retracted for true. This cannot be undone: add --yes to go ahead"))
+			"for all that ran then, with the sites and labels that they had, and all that is not retracted for true. " +
+			"An agent or relay that has not connected since the restore may know better. This cannot be undone: add --yes to go ahead"))
 	}
 	if _, err := archive.Declare(ctx, d); err != nil {
 		return err
