@@ -69,5 +69,9 @@ func (a Across) roundingOfMeans(c *Cell, f Figures) Rounding {
 	if c.Missing > 0 {
 		slack += 4 * SizeOf(f.Observed).lastDigit()
 	}
-	return f.MaybeRounded() | roundedTwice | Rounding(SizeOf(2*slack))<<slackShift
+	r := f.MaybeRounded()
+	if c.Rounded { // a tiny mean may have become 0
+		r = RoundedOnce
+	}
+	return r | roundedTwice | Rounding(SizeOf(2*slack))<<slackShift
 }

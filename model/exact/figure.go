@@ -1,6 +1,9 @@
 package exact
 
-import "math"
+import (
+	"math"
+	"math/big"
+)
 
 // A float64 stands for what [Of] makes of it. This file tells whether a result is just what its float64 stands for.
 
@@ -72,58 +75,90 @@ func Plus(a, b float64) (float64, Side) {
 	return Of(a).Add(Of(b)).Figure(1)
 }
 
-// Product returns a × b to within four roundings, and whether it counts as just that.
-func Product(a, b float64) (_ float64, exact bool) {
+// Product is [Plus] for a × b.
+func Product(a, b float64) (float64, Side) {
 	v := float64(a * b) // or else arm64 fuses v-v, which then is the product's rest
-	switch {
-	case isWhole(a) && isWhole(b) && isWhole(v) || a == 0 || b == 0 || v-v != 0 || math.Abs(a) == 1 || math.Abs(b) == 1:
-		return v, true
-	case math.Abs(v) < 0x1p-900: // the rest would underflow
-		return v, false
-	case math.FMA(a, b, -v) == 0 && IsBinary(a) && IsBinary(b):
-		return v, IsBinary(v)
+	if isWhole(a) && isWhole(b) && isWhole(v) || a == 0 || b == 0 || v-v != 0 || math.Abs(a) == 1 || math.Abs(b) == 1 {
+		return v, 0
 	}
-	if x, p, ok := shortest(a); ok {
-		if y, q, ok := shortest(b); ok && p+q <= MaxPlaces && math.Abs(x*y) < maxDigits {
-			return x * y / tens[p+q], true
-		}
+	x, y := countedAs(a), countedAs(b)
+	z, side, known := settle(v, math.FMA(a, b, -v)+(float64(a*y.rest)+float64(b*x.rest)), x, y)
+	if known || z.isProductOf(x, y) {
+		return z.float, side
 	}
-	return v, false
+	return nearest(new(big.Rat).Mul(fraction(a), fraction(b)))
 }
 
-// Quotient is [Product] for a / b.
-func Quotient(a, b float64) (_ float64, exact bool) {
+// Quotient is [Plus] for a / b.
+func Quotient(a, b float64) (float64, Side) {
 	v := a / b
-	if a == 0 || v-v != 0 || math.IsInf(b, 0) {
-		return v, true
+	if a == 0 || v-v != 0 || math.IsInf(b, 0) || math.Abs(a) == math.Abs(b) {
+		return v, 0
 	}
-	if isWhole(a) && isWhole(b) {
-		return v, isQuotient(v, a, b)
+	x, y := countedAs(a), countedAs(b)
+	z, side, known := settle(v, (math.FMA(-v, b, a)+(x.rest-float64(v*y.rest)))/b, x, y)
+	if known && isOrdinary(a) || x.isProductOf(y, z) {
+		return z.float, side
 	}
-	if x, p, ok := shortest(a); ok {
-		if y, q, ok := shortest(b); ok {
-			x, y = x*tens[max(q-p, 0)], y*tens[max(p-q, 0)]
-			if max(math.Abs(x), math.Abs(y)) < 1<<53 {
-				return x / y, isQuotient(x/y, x, y)
-			}
-		}
-	}
-	back, exact := Product(v, b)
-	return v, exact && back == a
+	return nearest(new(big.Rat).Quo(fraction(a), fraction(b)))
 }
 
-// isQuotient tells whether v counts as just x / y, for whole numbers. Two products are equal if their rests are too.
-func isQuotient(v, x, y float64) bool {
+// counted is what a value counts as: its float64 and a rest. Unless places is negative, that is a short decimal.
+type counted struct {
+	float, rest float64
+	digits      int64
+	places      int
+}
+
+func countedAs(v float64) counted {
+	switch digits, places, ok := short(v); {
+	case !ok:
+		return counted{float: v, places: -1}
+	case places == 0:
+		return counted{float: v, digits: digits}
+	default:
+		return counted{v, math.FMA(-v, tens[places], float64(digits)) / tens[places], digits, places}
+	}
+}
+
+// isProductOf tells whether short decimals that differ by no more than 2⁻¹⁰⁰ of themselves are equal. Their lowest bits show that.
+func (z counted) isProductOf(x, y counted) bool {
+	product, digits := x.digits*y.digits, z.digits
+	for range z.places - x.places - y.places {
+		product *= 10
+	}
+	for range x.places + y.places - z.places {
+		digits *= 10
+	}
+	return product == digits && min(x.places, y.places, z.places) >= 0
+}
+
+// settle rounds a product or quotient of x and y, which is v + rest to within 2⁻¹⁰² of itself. That mostly tells its side.
+func settle(v, rest float64, x, y counted) (_ counted, _ Side, known bool) {
+	z := countedAs(v + rest)
+	off := rest - (z.float - v) - z.rest
+	if math.Abs(off) > math.Abs(v)*0x1p-101 || x.rest == 0 && y.rest == 0 && z.rest == 0 {
+		return z, sideOf(off), isOrdinary(v)
+	}
+	return z, 0, false
+}
+
+// isOrdinary tells whether a value is so far from 0 and from infinity that its last digits are too.
+func isOrdinary(v float64) bool { return math.Abs(v) > 0x1p-800 && math.Abs(v) < 0x1p800 }
+
+func fraction(v float64) *big.Rat {
 	digits, power := Ratio(v)
-	product := digits * y
-	return product == x*power && math.FMA(digits, y, -product) == math.FMA(x, power, -product)
+	r := new(big.Rat).SetFloat64(digits)
+	return r.Quo(r, new(big.Rat).SetFloat64(power))
+}
+
+func nearest(r *big.Rat) (float64, Side) {
+	f, _ := r.Float64()
+	if math.IsInf(f, 0) {
+		return f, 0
+	}
+	return f, sideOf(float64(r.Cmp(fraction(f))))
 }
 
 // isWhole tells whether a value is a short decimal without places.
 func isWhole(v float64) bool { return math.Abs(v) < maxDigits && float64(int64(v)) == v }
-
-// shortest is short with the fewest places.
-func shortest(v float64) (digits float64, places int, ok bool) {
-	places, ok = Places(v)
-	return math.RoundToEven(v * tens[places]), places, ok
-}

@@ -104,7 +104,7 @@ func (m *Merger) stepsOf(span model.Span) (i, j int) {
 func (m *Merger) figures(c *model.LevelCell, span model.Span) model.Figures {
 	m.rounds, m.sides = m.share.Across.Sums() && m.share.Then.Percent() > 0 && c.Missing > 0, sides{}
 	f := m.reduce(span)
-	f.Rounding |= m.sides.of(f)
+	f.Rounding |= m.sides.of(f, m.share.Then)
 	if m.rounds {
 		f.Rounding |= f.MaybeRounded()
 	}
@@ -168,7 +168,7 @@ func (m *Merger) addStep(i int, length int64) {
 		level, open := c.level(i)
 		f := level.Round()
 		m.reducer.Add(f, open, length)
-		m.sides.add(f)
+		m.sides.add(f, open)
 	}
 }
 

@@ -8,8 +8,8 @@ import (
 )
 
 // sides tells whether a figure that is the level of some instant was rounded. It has the range of the lower bounds that
-// truly lie below their float64, and that of the upper bounds that lie above.
-type sides struct{ below, above extent }
+// truly lie below their float64, and that of the upper bounds that lie above. Of sure levels it has the others' too.
+type sides struct{ below, above, notBelow, notAbove extent }
 
 type extent struct {
 	any             bool
@@ -25,20 +25,25 @@ func (e *extent) add(v float64) {
 
 func (e *extent) has(v float64) bool { return e.any && e.least <= v && v <= e.greatest }
 
-func (s *sides) add(f model.Figures) {
+// add takes the level of a step, which may have none if it is open.
+func (s *sides) add(f model.Figures, open bool) {
 	if f.Rounding&model.RoundedBelow != 0 {
 		s.below.add(f.Lower)
+	} else if !open {
+		s.notBelow.add(f.Lower)
 	}
 	if f.Rounding&model.RoundedAbove != 0 {
 		s.above.add(f.Upper)
+	} else if !open {
+		s.notAbove.add(f.Upper)
 	}
 }
 
-func (s *sides) of(f model.Figures) (r model.Rounding) {
-	if s.below.has(f.Lower) {
+func (s *sides) of(f model.Figures, then model.Then) (r model.Rounding) {
+	if s.below.has(f.Lower) && (then != model.ThenMax || !s.notBelow.has(f.Lower)) {
 		r |= model.RoundedBelow
 	}
-	if s.above.has(f.Upper) {
+	if s.above.has(f.Upper) && (then != model.ThenMin || !s.notAbove.has(f.Upper)) {
 		r |= model.RoundedAbove
 	}
 	return r
@@ -71,21 +76,22 @@ func (c *curve) shortBelow() float64 {
 
 // noteSums notes how some figures of a sum were rounded, in those of the steps from i to j-1 that have them.
 func (m *Merger) noteSums(f model.Figures, i, j int) {
-	// One step that is rounded settles a side. A short or an infinite bound has none.
 	short := m.curve.shortBelow()
-	below, above := math.Abs(f.Lower) >= short && !math.IsInf(f.Lower, 0), math.Abs(f.Upper) >= short && !math.IsInf(f.Upper, 0)
-	for sums := m.sum(); i < j && (below || above); i++ {
-		var sides model.Rounding
-		if below && sums[1][i] == f.Lower {
-			sides |= model.RoundedBelow
+	// The lower bound of a peak is rounded only if all those steps are, and so is the upper one of a floor.
+	rounded := func(bound float64, levels []float64, side model.Rounding, all bool) (r model.Rounding) {
+		for k := i; k < j && math.Abs(bound) >= short && !math.IsInf(bound, 0); k++ {
+			if levels[k] != bound {
+				continue
+			}
+			r = side & m.curve.roundedSum(k).Rounding
+			if (r != 0) != all {
+				break
+			}
 		}
-		if above && sums[2][i] == f.Upper {
-			sides |= model.RoundedAbove
-		}
-		if sides != 0 {
-			f.Rounding = sides & m.curve.roundedSum(i).Rounding
-			below, above = below && f.Rounding&model.RoundedBelow == 0, above && f.Rounding&model.RoundedAbove == 0
-			m.sides.add(f)
-		}
+		return r
 	}
+	sums, then := m.sum(), m.share.Then
+	f.Rounding = rounded(f.Lower, sums[1], model.RoundedBelow, then == model.ThenMax) |
+		rounded(f.Upper, sums[2], model.RoundedAbove, then == model.ThenMin)
+	m.sides.add(f, false)
 }

@@ -14,8 +14,8 @@ type Aggregation func(points []Point) Point
 
 // Aggregations holds those of PromQL that take no parameter, by name.
 var Aggregations = map[string]Aggregation{
-	"sum": carrier(carrySum).around(sum), "avg": carrier(carryMean).around(avg), "count": count,
-	"min": carrier(carryPick).around(least), "max": carrier(carryPick).around(greatest), "group": group,
+	"sum": Aggregation(sum).carrying(), "avg": Aggregation(avg).carrying(), "count": count,
+	"min": Aggregation(least).carrying(), "max": Aggregation(greatest).carrying(), "group": group,
 	"stdvar": carrier(carryVariance).around(spreading(variance, true)), "stddev": carrier(carryDeviation).around(spreading(deviation, false)),
 }
 
@@ -116,16 +116,16 @@ func mean(points []Point) Point {
 	if total.onlyNaN() || !slices.ContainsFunc(points, func(p Point) bool { return p.Presence == Possible }) {
 		return Div(total, Exactly(float64(len(points)))).roundedOnce(points, len(points))
 	}
-	lower := leastMean(points, func(p Point) float64 { return p.Lower })
-	upper := -leastMean(points, func(p Point) float64 { return -p.Upper })
-	if lower > upper {
+	lower, below := leastMean(points, func(p Point) float64 { return p.Lower })
+	negated, above := leastMean(points, func(p Point) float64 { return -p.Upper })
+	if lower > -negated {
 		return total.unknown()
 	}
-	return total.within(lower, upper, total.MayBeNaN).Rounded(model.Figures{Lower: lower, Upper: upper}.MaybeRounded())
+	return total.within(lower, -negated, total.MayBeNaN).Rounded(model.Rounding(below&exact.Below | above.Opposite()&exact.Above))
 }
 
 // leastMean takes in the possible points, least first, for as long as they lower the mean.
-func leastMean(points []Point, value func(Point) float64) float64 {
+func leastMean(points []Point, value func(Point) float64) (float64, exact.Side) {
 	certain, possible := splitValues(points, value)
 	var total exact.Sum
 	var infinite float64 // the sum of those terms
@@ -141,16 +141,21 @@ func leastMean(points []Point, value func(Point) float64) float64 {
 		f, _ := total.Over(max(n, 1))
 		return f + infinite
 	}
+	lowers := func(v float64) bool {
+		m := mean()
+		return v < m || v == m && finite(v) && exact.Of(v).Times(n).Less(total)
+	}
 	for _, v := range certain {
 		add(v)
 	}
 	for _, v := range possible {
-		if n > 0 && !(v < mean()) {
+		if n > 0 && !lowers(v) {
 			break
 		}
 		add(v)
 	}
-	return mean()
+	_, side := total.Figure(max(n, 1))
+	return mean(), side
 }
 
 // splitValues returns one value of each point, for the certain ones and, sorted, for the others. NaN counts as −∞.
@@ -221,7 +226,29 @@ func variance(points []Point) Point {
 
 // Quantile is PromQL's, which interpolates between neighbours and sorts NaN first.
 func Quantile(share Point, points []Point) Point {
-	return carryQuantile(quantile(share, points).interpolated(share, boundsOf(points)), points)
+	return quantile(share, points).interpolated(share, points)
+}
+
+// interpolated gives a quantile of some points what it loses by itself, and what they have lost.
+func (p Point) interpolated(share Point, points []Point) Point {
+	wide := Aggregation(func(points []Point) Point {
+		negated := func(p Point) float64 {
+			if p.onlyNaN() {
+				return inf
+			}
+			return -p.Upper
+		}
+		return Point{
+			Lower: leastQuantile(share.widest().Lower, points, func(p Point) float64 { return p.Lower }, quantileBelow),
+			Upper: -leastQuantile(minus(Exactly(1), share).widest().Lower, points, negated, quantileBelow),
+		}
+	}).ofWidest(points)
+	for _, bound := range [...]*float64{&p.Lower, &p.Upper} {
+		if finite(*bound) && (*bound < wide.Lower || *bound > wide.Upper) {
+			*bound = min(max(*bound, wide.Lower), wide.Upper)
+		}
+	}
+	return p.reaching(wide)
 }
 
 func quantile(share Point, points []Point) Point {
@@ -237,18 +264,18 @@ func quantile(share Point, points []Point) Point {
 	if all.MayBeNaN || share.MayBeNaN {
 		return all.unknown()
 	}
-	lower := leastQuantile(share.Lower, points, func(p Point) float64 { return p.Lower })
-	upper := -leastQuantile(1-share.Upper, points, func(p Point) float64 { return -p.Upper })
+	lower := leastQuantile(share.Lower, points, func(p Point) float64 { return p.Lower }, quantileOf)
+	upper := -leastQuantile(1-share.Upper, points, func(p Point) float64 { return -p.Upper }, quantileOf)
 	return all.within(min(lower, upper), max(lower, upper), all.Lower == -inf && all.Upper == inf)
 }
 
 // leastQuantile tries each number of possible points, since for any number the least ones give the least quantile.
-func leastQuantile(share float64, points []Point, value func(Point) float64) float64 {
+func leastQuantile(share float64, points []Point, value func(Point) float64, of func(float64, int, func(int) float64) float64) float64 {
 	certain, possible := splitValues(points, value)
 	sortAround(certain, share, len(possible))
 	lower := inf
 	for j := max(0, 1-len(certain)); j <= len(possible); j++ {
-		lower = min(lower, quantileOf(share, len(certain)+j, func(i int) float64 {
+		lower = min(lower, of(share, len(certain)+j, func(i int) float64 {
 			return nth(certain, possible[:j], i)
 		}))
 	}
@@ -283,8 +310,26 @@ func quantileOf(share float64, n int, sorted func(int) float64) float64 {
 	return float64(sorted(int(below))*(1-weight)) + float64(sorted(int(below)+1)*weight)
 }
 
+// quantileBelow is quantileOf, rounded down.
+func quantileBelow(share float64, n int, sorted func(int) float64) float64 {
+	if !(share >= 0 && share <= 1) {
+		return quantileOf(share, n, sorted)
+	}
+	rank := times(Exactly(share), Exactly(float64(n-1))).widest().Lower
+	below := math.Floor(rank)
+	least := sorted(int(below))
+	if rank == below || least == -inf {
+		return least
+	}
+	weight := Exactly(minus(Exactly(rank), Exactly(below)).widest().Lower)
+	between := plus(times(Exactly(least), minus(Exactly(1), weight)), times(Exactly(sorted(int(below)+1)), weight))
+	return max(least, between.widest().Lower)
+}
+
 // Scalar is PromQL's scalar: the one point, or NaN if there are none or several.
-func Scalar(points []Point) Point {
+func Scalar(points []Point) Point { return carryBy(scalar)(scalar(points), points) }
+
+func scalar(points []Point) Point {
 	r, n := hull(points), count(points)
 	switch {
 	case n.Lower > 1 || n.Upper == 0:
@@ -296,5 +341,5 @@ func Scalar(points []Point) Point {
 		r.MayBeNaN = true
 	}
 	r.Presence = Certain
-	return carryPick(r, points)
+	return r
 }

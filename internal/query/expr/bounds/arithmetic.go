@@ -9,13 +9,16 @@ import (
 
 // This file has arithmetic that knows what it loses. A bound counts as a reading does: as its short decimal if it has one.
 // So 0.1 + 0.2 is 0.3 and 8 / 10 is 0.8, with nothing lost.
+//
+// It loses as little as it can: the widest bounds of a result are those of its operands, combined and rounded outwards.
+// So they only narrow while the operands' do, and a ruling lasts.
 
 func times(a, b Point) Point {
 	if a.isPlain() && b.isPlain() {
 		return a.Needing(b).near(exact.Product(a.Lower, b.Lower))
 	}
-	if r, ok := slightlyOff(a, b, exact.Product); ok {
-		return r
+	if a.isSlightlyOff() && b.isSlightlyOff() {
+		return endToEnd(a, b, exact.Product, b.Lower > 0, a.Lower > 0)
 	}
 	return Operator(product).carrying(a, b)
 }
@@ -24,8 +27,8 @@ func over(a, b Point) Point {
 	if a.isPlain() && b.isPlain() {
 		return a.Needing(b).near(exact.Quotient(a.Lower, b.Lower))
 	}
-	if r, ok := slightlyOff(a, b, exact.Quotient); ok {
-		return r
+	if a.isSlightlyOff() && b.isSlightlyOff() {
+		return endToEnd(a, b, exact.Quotient, b.Lower > 0, a.Lower < 0)
 	}
 	return Operator(quotient).carrying(a, b)
 }
@@ -35,30 +38,43 @@ func (p Point) isPlain() bool {
 	return math.Float64bits(p.Lower) == math.Float64bits(p.Upper) && !p.MayBeNaN && p.lost == 0
 }
 
-// near returns the point with one value, which has lost its last digits unless it is exact.
-func (p Point) near(v float64, isExact bool) Point {
-	p = p.At(v)
-	switch {
-	case isExact:
-		return p
-	case isOrdinary(v):
-		return p.losingBothWays(math.Abs(v) * fewRoundings)
-	}
-	return p.losing(lastDigits(v))
+// near returns the point with one value, beside which the true one lies.
+func (p Point) near(v float64, side exact.Side) Point { return p.At(v).Rounded(model.Rounding(side)) }
+
+// isSlightlyOff tells whether a point is one number whose sign is sure, and that no operator can make infinite.
+func (p Point) isSlightlyOff() bool {
+	size := math.Abs(p.Lower)
+	return p.Lower == p.Upper && !p.MayBeNaN && size < 0x1p500 && size > 0x1p-500 && p.lostBelow()+p.lostAbove() < size/2
 }
 
-// isOrdinary tells whether a figure is so far from 0 and from infinity that its last digits are too.
-func isOrdinary(v float64) bool { return math.Abs(v) > 0x1p-900 && math.Abs(v) < 0x1p900 }
-
-// slightlyOff is a product or quotient of known figures that have lost little, and alike on both sides. The shares that they have lost add up.
-func slightlyOff(a, b Point, f func(x, y float64) (float64, bool)) (_ Point, ok bool) {
-	const little = 0x1p-20
-	if a.Lower != a.Upper || b.Lower != b.Upper || a.MayBeNaN || b.MayBeNaN || !a.lost.isEven() || !b.lost.isEven() {
-		return Point{}, false
+// endToEnd is a short way to [Operator.carrying] for such points, given whether the result rises with each.
+func endToEnd(a, b Point, f func(x, y float64) (float64, exact.Side), withA, withB bool) Point {
+	a0, a1 := a.ends(withA)
+	b0, b1 := b.ends(withB)
+	v, side := f(a.Lower, b.Lower)
+	least, below, most, above := v, side, v, side
+	if a0 != a.Lower || b0 != b.Lower {
+		least, below = f(a0, b0)
 	}
-	v, _ := f(a.Lower, b.Lower)
-	share := a.lostBelow()/math.Abs(a.Lower) + b.lostBelow()/math.Abs(b.Lower) + fewRoundings
-	return a.Needing(b).At(v).losingBothWays(math.Abs(v) * share * (1 + 4*little)), share < little && isOrdinary(v)
+	if a1 != a.Lower || b1 != b.Lower {
+		most, above = f(a1, b1)
+	}
+	if below == exact.Below {
+		least = math.Nextafter(least, -inf)
+	}
+	if above == exact.Above {
+		most = math.Nextafter(most, inf)
+	}
+	return a.Needing(b).At(v).losing(addUp(v, -least), addUp(most, -v))
+}
+
+// ends returns the widest bounds of a finite point, in rising order or not.
+func (p Point) ends(rising bool) (first, last float64) {
+	first, last = -addUp(-p.Lower, p.lostBelow()), addUp(p.Upper, p.lostAbove())
+	if rising {
+		return first, last
+	}
+	return last, first
 }
 
 func product(a, b Point) Point  { return Mul(a, b).scaled(a, b, exact.Product) }
@@ -75,9 +91,15 @@ func (op Operator) carrying(a, b Point) Point {
 // plus is [Add] for points that may have lost something, or lose something by it.
 func plus(a, b Point) Point {
 	if a.isPlain() && b.isPlain() {
-		v, side := exact.Plus(a.Lower, b.Lower)
-		return a.Needing(b).At(v).Rounded(model.Rounding(side))
+		return a.Needing(b).near(exact.Plus(a.Lower, b.Lower))
 	}
+	if a.isSlightlyOff() && b.isSlightlyOff() {
+		return endToEnd(a, b, exact.Plus, true, true)
+	}
+	return Operator(addition).carrying(a, b)
+}
+
+func addition(a, b Point) Point {
 	r := Add(a, b)
 	var below, above exact.Side
 	if finite(r.Lower) {
@@ -88,48 +110,34 @@ func plus(a, b Point) Point {
 	} else if finite(r.Upper) {
 		r.Upper, above = exact.Plus(a.Upper, b.Upper)
 	}
-	if a.lost|b.lost != 0 {
-		r = r.losing(
-			fromDecimal(r.Lower, addUp(fromDecimal(a.Lower, a.lostBelow()), fromDecimal(b.Lower, b.lostBelow()))),
-			fromDecimal(r.Upper, addUp(fromDecimal(a.Upper, a.lostAbove()), fromDecimal(b.Upper, b.lostAbove()))),
-		)
-	}
 	return r.Rounded(model.Rounding(below&exact.Below | above&exact.Above))
-}
-
-// fromDecimal makes a loss that is measured from a bound's float64 hold from its short decimal too, or the other way round.
-func fromDecimal(bound, lost float64) float64 {
-	if lost == 0 || exact.IsBinary(bound) {
-		return lost
-	}
-	return addUp(lost, math.Abs(bound)*0x1p-53)
 }
 
 func minus(a, b Point) Point { return plus(a, Neg(b)) }
 
 // scaled corrects the finite bounds of the plain product or quotient of a and b.
-func (p Point) scaled(a, b Point, f func(x, y float64) (float64, bool)) Point {
-	corner := func(x, y float64) (v, below, above float64) {
-		v, isExact := f(x, y)
-		if !isExact {
-			below, above = lastDigits(v)
-		}
-		return v, below, above
-	}
+func (p Point) scaled(a, b Point, f func(x, y float64) (float64, exact.Side)) Point {
 	if a.Known() && b.Known() {
 		return p.near(f(a.Lower, b.Lower))
 	}
-	lower, upper, least, most := inf, -inf, inf, -inf
-	for _, x := range [2]float64{a.Lower, a.Upper} {
-		for i, y := range [2]float64{b.Lower, b.Upper} {
-			if i > 0 && b.Known() {
+	lower, upper := inf, -inf
+	var below, above exact.Side
+	for i, x := range [2]float64{a.Lower, a.Upper} {
+		for j, y := range [2]float64{b.Lower, b.Upper} {
+			if i > 0 && a.Known() || j > 0 && b.Known() {
 				break
 			}
-			v, below, above := corner(x, y)
+			v, side := f(x, y)
 			if v != v {
 				v = math.Copysign(0, x) * math.Copysign(1, y)
 			}
-			lower, upper, least, most = min(lower, v), max(upper, v), min(least, v-below), max(most, v+above)
+			if v < lower || v == lower && side == exact.Below {
+				below = side
+			}
+			if v > upper || v == upper && side == exact.Above {
+				above = side
+			}
+			lower, upper = min(lower, v), max(upper, v)
 		}
 	}
 	if finite(p.Lower) {
@@ -138,7 +146,7 @@ func (p Point) scaled(a, b Point, f func(x, y float64) (float64, bool)) Point {
 	if finite(p.Upper) {
 		p.Upper = upper
 	}
-	return p.losing(p.Lower-least, most-p.Upper)
+	return p.Rounded(model.Rounding(below&exact.Below | above&exact.Above))
 }
 
 // fewRoundings is the share of itself by which several roundings can move a figure.
@@ -296,11 +304,26 @@ func smooth(f, near function) function {
 		if a.lost|b.lost == 0 && a.isRound() && b.isRound() {
 			return r.approximate(true)
 		}
+		of := f
 		if a.Known() && b.Known() {
-			return r.reaching(near(a.widest().binary(), b.widest().binary(), c).approximate(false))
+			of = near
 		}
-		return r.reaching(f(a.widest().binary(), b.widest().binary(), c).approximate(false))
+		wide := of(a.widest().binary(), b.widest().binary(), c).approximate(false).widest()
+		if math.Ceil(wide.Lower*1024) <= wide.Upper*1024 { // wider operands may have given that round figure as exact
+			round := f(a.roundedOutwards(), b.roundedOutwards(), c).approximate(true).widest()
+			wide.Lower, wide.Upper = max(wide.Lower, round.Lower), min(wide.Upper, round.Upper)
+		}
+		return r.reaching(wide)
 	}
+}
+
+// roundedOutwards returns the point with the nearest multiples of 1/1024 that allow for all that it has lost.
+func (p Point) roundedOutwards() Point {
+	p = p.widest()
+	if p.magnitude() < 0x1p50 {
+		p.Lower, p.Upper = math.Floor(p.Lower*1024)/1024, math.Ceil(p.Upper*1024)/1024
+	}
+	return p
 }
 
 // atEnds is for a function whose bounds are far apart for any operand that is not known. If it is nearly the same at the ends

@@ -14,7 +14,7 @@ func countsAs(v float64) *big.Rat {
 	return new(big.Rat).Quo(new(big.Rat).SetFloat64(digits), new(big.Rat).SetFloat64(power))
 }
 
-// A reading arrives at one of its limits, or between them, and goes through a few operations.
+// A reading arrives at one of its limits, beside one or between them, and goes through a few operations.
 func TestChainsOfArithmeticHoldTheTruthAndOnlyNarrow(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	draw := func() float64 {
@@ -23,7 +23,12 @@ func TestChainsOfArithmeticHoldTheTruthAndOnlyNarrow(t *testing.T) {
 	truths := map[string]func(z, a, b *big.Rat) *big.Rat{"+": (*big.Rat).Add, "-": (*big.Rat).Sub, "*": (*big.Rat).Mul, "/": (*big.Rat).Quo}
 	for range 50_000 {
 		x, y, z := draw(), draw(), draw()
-		before, after, truth := Exactly(x).within(min(x, y, z), max(x, y, z), false), Exactly(x), countsAs(x)
+		before := Exactly(x).within(min(x, y, z), max(x, y, z), false)
+		beside := random.IntN(3)
+		for range beside {
+			x = math.Nextafter(x, y)
+		}
+		after, truth, cancelled := Exactly(x), countsAs(x), false
 		for range 4 {
 			name, by := []string{"+", "-", "*", "/"}[random.IntN(4)], draw()
 			before, after = Operators[name](before, Exactly(by)), Operators[name](after, Exactly(by))
@@ -33,6 +38,12 @@ func TestChainsOfArithmeticHoldTheTruthAndOnlyNarrow(t *testing.T) {
 			}
 			if was, is := before.Outer(), after.Outer(); is.Lower < was.Lower || is.Upper > was.Upper {
 				t.Fatalf("after %s %v, %+v has become %+v", name, by, was, is)
+			}
+			cancelled = cancelled || beside > 0 && after.lostBelow()+after.lostAbove() > math.Abs(after.Lower)*0x1p-48
+			for op, bound := range map[string]float64{">=": before.Lower, "<=": before.Upper} {
+				if c := Comparisons[op]; c.Passes(before, Exactly(bound)) > c.Passes(after, Exactly(bound)) && !cancelled {
+					t.Fatalf("after %s %v, %+v is no longer certainly %s %v", name, by, after, op, bound)
+				}
 			}
 		}
 	}

@@ -18,7 +18,10 @@ func (w *Window) ownRounding(f WindowFunction, r, parameter Point) Point {
 	case "changes", "resets":
 		return w.doubtSteps(f, r)
 	case "quantile_over_time":
-		return r.interpolated(parameter, w.each)
+		if len(w.Points) > 0 {
+			return r.interpolated(parameter, w.Points)
+		}
+		return r.interpolated(parameter, new(w.doubtful(f)).points())
 	case "stddev_over_time", "stdvar_over_time":
 		return r.spread(f.name == "stdvar_over_time", w.eachSample)
 	case "delta", "increase", "rate":
@@ -30,14 +33,14 @@ func (w *Window) ownRounding(f WindowFunction, r, parameter Point) Point {
 			return r.corrected(w.lastChange(f))
 		}
 	}
-	if f.fewest < 2 {
+	if f.fewest < 2 || f.subtracts {
 		return r
 	}
 	all := extentOf(w.each)
 	if all.least == all.greatest && len(w.Doubts) == 0 {
 		return r
 	}
-	lost := w.perChange(f.name, all.size()*fewRoundings, parameter)
+	lost := w.perChange(f.name, all.size()*fewRoundings+math.SmallestNonzeroFloat64, parameter)
 	if all.round && f.Gist != 0 {
 		lost = 0
 	}
@@ -68,6 +71,8 @@ func (w *Window) stretched(f WindowFunction) Point {
 	change := minus(Exactly(last.F), Exactly(first.F))
 	if f.Gist == gist.Counter {
 		change = plus(change, w.beforeResets())
+	} else {
+		change = carryBy(changeOf)(change, w.Points)
 	}
 	if change.Lower == 0 && change.lost == 0 {
 		return change
@@ -165,16 +170,6 @@ func (w *Window) each(yield func(float64)) {
 // figures yields those from which a result was computed.
 type figures func(yield func(float64))
 
-func boundsOf(points []Point) figures {
-	return func(yield func(float64)) {
-		for i := range points {
-			if yield(points[i].Lower); !points[i].Known() {
-				yield(points[i].Upper)
-			}
-		}
-	}
-}
-
 func valuesOf(points []Point) figures {
 	return func(yield func(float64)) {
 		for i := range points {
@@ -202,33 +197,6 @@ func extentOf(each figures) extent {
 }
 
 func (e extent) size() float64 { return max(-e.least, e.greatest, 0) }
-
-// interpolated gives a quantile what it loses between the two figures beside it.
-func (p Point) interpolated(share Point, each figures) Point {
-	lost := func(bound float64) float64 {
-		before, after, same := -inf, inf, 0
-		each(func(v float64) {
-			switch {
-			case v < bound:
-				before = max(before, v)
-			case v > bound:
-				after = min(after, v)
-			case v == bound:
-				same++
-			}
-		})
-		if same > 0 || !finite(bound) || share.isRound() && isRound(before) && isRound(after) && isRound(bound) {
-			return 0
-		}
-		beside := extentOf(func(yield func(float64)) { yield(before); yield(after) })
-		return (beside.size() + max(beside.greatest-beside.least, 0)*extentOf(each).count) * fewRoundings
-	}
-	below := lost(p.Lower)
-	if p.Known() {
-		return p.losingMore(below, below)
-	}
-	return p.losingMore(below, lost(p.Upper))
-}
 
 // spread gives a variance, or else a deviation, what it loses by the running mean of the exact values.
 func (p Point) spread(squared bool, each figures) Point {

@@ -122,7 +122,7 @@ func (p Point) Unless(q Point) Point {
 }
 
 // Either returns a point that is p or q, and is there if one of them is.
-func Either(p, q Point) Point { return carryPick(either(p, q), []Point{p, q}) }
+func Either(p, q Point) Point { return Operator(either).carrying(p, q) }
 
 func either(p, q Point) Point {
 	switch {

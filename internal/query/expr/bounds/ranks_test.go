@@ -25,7 +25,7 @@ func TestAQuantileOfManyIsThatOfAWholeSort(t *testing.T) {
 			all := slices.Sorted(slices.Values(slices.Concat(certain, possible[:j])))
 			want = min(want, quantileOf(share, len(all), func(i int) float64 { return all[i] }))
 		}
-		if got := leastQuantile(share, points, func(p Point) float64 { return p.Lower }); got != want {
+		if got := leastQuantile(share, points, func(p Point) float64 { return p.Lower }, quantileOf); got != want {
 			t.Fatalf("the least quantile %v of %v and possibly %v is %v, not %v", share, certain, possible, want, got)
 		}
 	}

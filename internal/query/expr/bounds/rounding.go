@@ -3,6 +3,7 @@ package bounds
 import (
 	"math"
 	"slices"
+	"sync"
 
 	"github.com/lacuna-archive/lacuna/model"
 )
@@ -59,17 +60,7 @@ func (p Point) losing(below, above float64) Point {
 	return p
 }
 
-// losingBothWays is losing for a normal float64 that is far less than the point's size.
-func (p Point) losingBothWays(v float64) Point {
-	half := leadingBits(v)
-	p.lost = half<<16 | half
-	return p
-}
-
 func leadingBits(v float64) loss { return loss((math.Float64bits(v)-1)>>droppedBits + 1) }
-
-// isEven tells whether both halves are the same leading bits.
-func (l loss) isEven() bool { return l>>16 == l&0xffff && l&0xffff < tiniest }
 
 // HasLost reports whether rounding may have moved the point's bounds.
 func (p Point) HasLost() bool { return p.lost != 0 }
@@ -155,7 +146,12 @@ func (p Point) confined(least, most float64) Point {
 }
 
 // widest returns the point with bounds that allow for all that was lost.
-func (p Point) widest() Point { return p.moved(p.lostBelow(), p.lostAbove()) }
+func (p Point) widest() Point {
+	if p.lost == 0 {
+		return p
+	}
+	return p.moved(p.lostBelow(), p.lostAbove())
+}
 
 func (p Point) moved(below, above float64) Point {
 	if p.lost = 0; p.onlyNaN() {
@@ -194,56 +190,58 @@ func (carry carrier) around(reduce Aggregation) Aggregation {
 	return func(points []Point) Point { return carry(reduce(points), points) }
 }
 
-// losses sums up what some points have lost. most is what one may lack where it cancels with
-// another. Of bounds that are far apart, that goes by the smaller: the other point's is then as large as the greater.
-type losses struct{ below, above, most, certain float64 }
+// carryBy is for a reduction that tells what it loses itself, and whose bounds narrow with those of its points.
+func carryBy(reduce Aggregation) carrier {
+	return func(r Point, points []Point) Point {
+		if !slices.ContainsFunc(points, Point.HasLost) {
+			return r
+		}
+		return r.reaching(reduce.ofWidest(points))
+	}
+}
 
-func lossesOf(points []Point) (all losses) {
+func (reduce Aggregation) carrying() Aggregation { return carryBy(reduce).around(reduce) }
+
+var widened = sync.Pool{New: func() any { return new([]Point) }}
+
+// ofWidest reduces those of some points that may be there, with bounds that allow for all that they have lost.
+func (reduce Aggregation) ofWidest(points []Point) Point {
+	room := widened.Get().(*[]Point)
+	defer widened.Put(room)
+	*room = (*room)[:0]
+	for _, p := range points {
+		if p.Presence != Absent {
+			*room = append(*room, p.widest())
+		}
+	}
+	if len(*room) == 0 {
+		return Point{}
+	}
+	return reduce(*room)
+}
+
+// mostLost returns what one of some points may lack where it cancels with another. Of bounds that are far apart,
+// that goes by the smaller: the other point's is then as large as the greater.
+func mostLost(points []Point) (most float64) {
 	for i := range points {
-		p := &points[i]
-		if p.Presence == Certain {
-			all.certain++
-		}
-		if p.Presence == Absent || p.lost == 0 {
-			continue
-		}
-		below, above := p.lostBelow(), p.lostAbove()
-		all.below, all.above = all.below+below, all.above+above
-		if p.Known() || p.isInfinite() {
-			all.most = max(all.most, below, above)
-		} else {
-			all.most = max(all.most, min(below, above))
+		switch p := &points[i]; {
+		case p.Presence == Absent || p.lost == 0:
+		case p.Known() || p.isInfinite():
+			most = max(most, p.lostBelow(), p.lostAbove())
+		default:
+			most = max(most, min(p.lostBelow(), p.lostAbove()))
 		}
 	}
-	return all
-}
-
-func carrySum(r Point, points []Point) Point {
-	all := lossesOf(points)
-	for i := 0; i < len(points) && all.below+all.above > 0; i++ {
-		if p := &points[i]; p.Presence == Possible { // then 0 may stand in for a bound
-			all.below -= min(max(p.Lower, 0), p.lostBelow())
-			all.above -= min(max(-p.Upper, 0), p.lostAbove())
-		}
-	}
-	return r.losingMore(all.below, all.above)
-}
-
-func carryMean(r Point, points []Point) Point {
-	all := lossesOf(points)
-	if all.certain == 0 {
-		return carryPick(r, points).losingMore(r.lostBelow(), r.lostAbove())
-	}
-	return r.losingMore(all.below/all.certain, all.above/all.certain)
+	return most
 }
 
 func carryDeviation(r Point, points []Point) Point {
-	most := lossesOf(points).most
+	most := mostLost(points)
 	return r.losingAboveZero(r.lostBelow()+most, r.lostAbove()+most)
 }
 
 func carryVariance(r Point, points []Point) Point {
-	most := lossesOf(points).most
+	most := mostLost(points)
 	lost := most * (most + 2*math.Sqrt(r.Upper))
 	return r.losingAboveZero(r.lostBelow()+lost, r.lostAbove()+lost)
 }
@@ -253,64 +251,13 @@ func (p Point) losingAboveZero(below, above float64) Point {
 	return p.losing(min(below, p.Lower), above)
 }
 
-// carryPick is for a result whose bounds are those of some of the points. Only a point that reaches there can move one.
-func carryPick(r Point, points []Point) Point {
-	var below, above float64
-	for i := range points {
-		p := &points[i]
-		if p.Presence == Absent || p.lost == 0 {
-			continue
-		}
-		if reach := p.lostBelow() - distance(p.Lower, r.Lower); reach > below {
-			below = reach
-		}
-		if reach := p.lostAbove() - distance(p.Upper, r.Upper); reach > above {
-			above = reach
-		}
-	}
-	return r.losing(below, above)
-}
-
-func distance(a, b float64) float64 {
-	if a == b {
-		return 0
-	}
-	return math.Abs(a - b)
-}
-
-// carryQuantile is carryPick for a result that may lie between two points.
-func carryQuantile(r Point, points []Point) Point {
-	if !slices.ContainsFunc(points, Point.HasLost) {
-		return r
-	}
-	picked := carryPick(r, points)
-	below := lostAround(r.Lower, points, func(p *Point) (float64, float64) { return p.Lower, p.lostBelow() })
-	above := lostAround(r.Upper, points, func(p *Point) (float64, float64) { return p.Upper, p.lostAbove() })
-	return r.losingMore(max(picked.lostBelow(), below), max(picked.lostAbove(), above))
-}
-
-// lostAround returns the most that one bound has lost in the two points whose bound is next to a figure.
-func lostAround(figure float64, points []Point, bound func(*Point) (v, lost float64)) float64 {
-	before, after, lostBefore, lostAfter := -inf, inf, 0.0, 0.0
-	for i := range points {
-		v, lost := bound(&points[i])
-		if points[i].Presence != Absent && v <= figure && v > before {
-			before, lostBefore = v, lost
-		}
-		if points[i].Presence != Absent && v >= figure && v < after {
-			after, lostAfter = v, lost
-		}
-	}
-	return max(lostBefore, lostAfter)
-}
-
 // carryChange is for the change between points of a window. A reset that rounding has made up adds a whole value to it.
 func (w *Window) carryChange(name string, r, ahead Point) Point {
-	all := lossesOf(w.Points)
-	if all.most == 0 {
+	most := mostLost(w.Points)
+	if most == 0 {
 		return r
 	}
-	r = r.losingChange(name, w.perChange(name, all.most, ahead))
+	r = r.losingChange(name, w.perChange(name, most, ahead))
 	if madeUp, _ := w.stepsInDoubt(Comparison{less: true}); madeUp > 0 && countsUp(name) && r.Lower > 0 {
 		return r.within(0, r.Upper, r.MayBeNaN).losing(0, r.lostAbove())
 	}

@@ -47,7 +47,9 @@ type WindowFunction struct {
 	Gist gist.Kind
 	// adds tells that the function is a sum or a mean, which is rounded once.
 	adds bool
-	// carry passes on what the points have lost. Counts have none, and nor do the functions of two points or more.
+	// subtracts tells that the function is a difference, which knows what it loses.
+	subtracts bool
+	// carry, if not nil, passes on what the points have lost.
 	carry carrier
 }
 
@@ -70,23 +72,21 @@ func WindowFunctionNamed(name string) (WindowFunction, bool) {
 }
 
 var windowFunctions = map[string]WindowFunction{
-	"sum_over_time": unordered(sum, carrySum).adding(), "avg_over_time": unordered(avg, carryMean).adding(),
+	"sum_over_time": unordered(sum, carryBy(sum)).adding(), "avg_over_time": unordered(avg, carryBy(avg)).adding(),
 	"count_over_time": unordered(count, nil), "present_over_time": unordered(group, nil),
-	"min_over_time": unordered(least, carryPick), "max_over_time": unordered(greatest, carryPick),
+	"min_over_time": unordered(least, carryBy(least)), "max_over_time": unordered(greatest, carryBy(greatest)),
 	"stddev_over_time": unordered(deviation, carryDeviation), "stdvar_over_time": unordered(variance, carryVariance),
-	"quantile_over_time": {
-		fewest: 1, bound: func(w *doubtful) Point { return quantile(w.parameter, w.points()) }, carry: carryQuantile,
-	},
+	"quantile_over_time": {fewest: 1, bound: func(w *doubtful) Point { return quantile(w.parameter, w.points()) }},
 
-	"first_over_time": {fewest: 1, bound: (*doubtful).first, carry: carryPick},
-	"last_over_time":  {fewest: 1, bound: (*doubtful).last, carry: carryPick},
+	"first_over_time": {fewest: 1, bound: (*doubtful).first, carry: carryBy(firstOf)},
+	"last_over_time":  {fewest: 1, bound: (*doubtful).last, carry: carryBy(lastOf)},
 	"changes":         {fewest: 1, bound: func(w *doubtful) Point { return w.steps("changes", 2) }, Gist: gist.Changes},
 	"resets":          {fewest: 1, bound: func(w *doubtful) Point { return w.steps("resets", 1) }, Gist: gist.Resets},
 
-	"delta":    {fewest: 2, bound: (*doubtful).delta, Gist: gist.Ends},
+	"delta":    {fewest: 2, bound: (*doubtful).delta, Gist: gist.Ends, subtracts: true},
 	"increase": {fewest: 2, bound: (*doubtful).increase, Gist: gist.Counter},
 	"rate":     {fewest: 2, bound: (*doubtful).rate, Gist: gist.Counter},
-	"idelta":   {fewest: 2, bound: (*doubtful).instantDelta, Gist: gist.LastTwo},
+	"idelta":   {fewest: 2, bound: (*doubtful).instantDelta, Gist: gist.LastTwo, subtracts: true, carry: carryBy(lastChangeOf)},
 	"irate":    {fewest: 2, bound: (*doubtful).instantRate, Gist: gist.LastTwo},
 
 	"deriv":          {fewest: 2, bound: func(w *doubtful) Point { slope, _ := w.regression(); return slope }},
@@ -137,7 +137,7 @@ func (c *Caller) Call(f WindowFunction, w *Window, parameter Point) Point {
 	switch {
 	case f.carry != nil:
 		return f.carry(r, w.Points)
-	case f.fewest > 1:
+	case f.fewest > 1 && !f.subtracts:
 		return w.carryChange(f.name, r, parameter)
 	default:
 		return r
@@ -157,17 +157,10 @@ func (c *Caller) call(f WindowFunction, w *Window, parameter Point) Point {
 		}
 		return r
 	}
-	d := doubtful{Window: w, parameter: parameter}
-	d.known = func(name string) (float64, bool) { return c.prometheus(name, w, 0) }
-	for _, s := range w.Samples {
-		d.all = either(d.all, Exactly(s.F))
-	}
-	if f.Gist != gist.Ends && w.gist.Count > 0 {
-		d.all = either(d.all, either(Exactly(w.gist.Least), Exactly(w.gist.Greatest)))
-	}
+	d := w.doubtful(f)
+	d.parameter, d.known = parameter, func(name string) (float64, bool) { return c.prometheus(name, w, 0) }
 	certain := w.count()
 	for _, doubt := range w.Doubts {
-		d.all, d.doubted = either(d.all, doubt.Point), d.doubted+float64(doubt.Count)
 		if doubt.Presence == Certain {
 			certain++
 		}
@@ -179,6 +172,20 @@ func (c *Caller) call(f WindowFunction, w *Window, parameter Point) Point {
 	r := f.bound(&d)
 	r.Presence, r.Missing = presence, missing
 	return r
+}
+
+func (w *Window) doubtful(f WindowFunction) doubtful {
+	d := doubtful{Window: w}
+	for _, s := range w.Samples {
+		d.all = either(d.all, Exactly(s.F))
+	}
+	if f.Gist != gist.Ends && w.gist.Count > 0 {
+		d.all = either(d.all, either(Exactly(w.gist.Least), Exactly(w.gist.Greatest)))
+	}
+	for _, doubt := range w.Doubts {
+		d.all, d.doubted = either(d.all, doubt.Point), d.doubted+float64(doubt.Count)
+	}
+	return d
 }
 
 // roundedOnce corrects what Prometheus makes of the sum or the mean of a window's samples.
@@ -266,6 +273,30 @@ func (w *doubtful) last() (r Point) {
 	return r
 }
 
+// firstOf and lastOf are first and last for a subquery's points.
+func firstOf(points []Point) (r Point) {
+	for i := 0; i < len(points) && r.Presence != Certain; i++ {
+		r = either(r, points[i])
+	}
+	return r
+}
+
+func lastOf(points []Point) (r Point) {
+	for i := len(points) - 1; i >= 0 && r.Presence != Certain; i-- {
+		r = either(r, points[i])
+	}
+	return r
+}
+
+func changeOf(points []Point) Point { return minus(lastOf(points), firstOf(points)) }
+
+func lastChangeOf(points []Point) Point {
+	if n := len(points) - 1; n > 0 && points[n].Presence == Certain {
+		return minus(points[n], lastOf(points[:n]))
+	}
+	return minus(lastOf(points), hull(points))
+}
+
 // steps bounds a count of steps between neighbours, to which each further sample adds at most so many.
 func (w *doubtful) steps(name string, each float64) Point {
 	known := w.gist.Steps
@@ -285,10 +316,12 @@ func (w *doubtful) extrapolation() Point {
 	if n := len(w.Samples); n > 1 {
 		most = min(most, float64(w.To-w.From)/float64(w.Samples[n-1].T-w.Samples[0].T))
 	}
-	return Exactly(1).within(1, most, false)
+	return Exactly(1).within(1, most, false).approximate(true)
 }
 
-func (w *doubtful) delta() Point { return Mul(Sub(w.last(), w.first()), w.extrapolation()) }
+func (w *doubtful) delta() Point {
+	return times(carryBy(changeOf)(minus(w.last(), w.first()), w.Points), w.extrapolation())
+}
 
 func (w *doubtful) rate() Point { return Div(w.increase(), Exactly(seconds(w.To-w.From))) }
 
@@ -316,7 +349,7 @@ func (w *doubtful) latest(name string, otherwise Point) Point {
 	return Exactly(known)
 }
 
-func (w *doubtful) instantDelta() Point { return w.latest("idelta", Sub(w.last(), w.all)) }
+func (w *doubtful) instantDelta() Point { return w.latest("idelta", minus(w.last(), w.all)) }
 
 // instantRate allows two samples a millisecond apart.
 func (w *doubtful) instantRate() Point {
