@@ -9,7 +9,6 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
-	"runtime"
 	"slices"
 	"sync"
 	"testing"
@@ -51,7 +50,6 @@ func TestRetriesAddLittleToAnOverloadOrAfterIt(t *testing.T) {
 }
 
 func TestABurstThatWasRefusedIsWorkedOff(t *testing.T) {
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // on more cores, so many virtual timers crash Go 1.26's race detector
 	synctest.Test(t, func(t *testing.T) {
 		c, nodes := fakeCluster(t, Config{}, 3, refusing(429, CodeOverloaded, "1"))
 		time.AfterFunc(time.Second, func() { serveAll(nodes, answering) })
