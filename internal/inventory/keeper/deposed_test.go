@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/lacuna-archive/lacuna/internal/base/waittest"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/model"
 )
@@ -47,28 +48,32 @@ func endOfTheFirstMachine(seq int64) []model.Fact {
 
 func TestADeposedLeaderLiftsNoEndOfItsSuccessor(t *testing.T) {
 	t.Parallel()
-	var lifted atomic.Int32
-	l := loneLeader(t, nil, func(_ context.Context, _ *inventory.Snapshot, ends []model.Fact) ([]error, error) {
-		lifted.Add(int32(len(ends)))
-		return make([]error, len(ends)), nil
+	waittest.InVirtualTime(t, func(t *testing.T) {
+		var lifted atomic.Int32
+		l := loneLeader(t, nil, func(_ context.Context, _ *inventory.Snapshot, ends []model.Fact) ([]error, error) {
+			lifted.Add(int32(len(ends)))
+			return make([]error, len(ends)), nil
+		})
+		hearOfSuccessor(t, l, endOfTheFirstMachine(100))
+		if done := l.lift(); done || lifted.Load() != 0 {
+			t.Errorf("it lifted %d ends, and is done: %v", lifted.Load(), done)
+		}
 	})
-	hearOfSuccessor(t, l, endOfTheFirstMachine(100))
-	if done := l.lift(); done || lifted.Load() != 0 {
-		t.Errorf("it lifted %d ends, and is done: %v", lifted.Load(), done)
-	}
 }
 
 func TestALeaderThatIsDeposedWhileItLiftsGivesUp(t *testing.T) {
 	t.Parallel()
-	var l *leader
-	var lifted []model.Fact
-	own := endOfTheFirstMachine(2)
-	l = loneLeader(t, own, func(_ context.Context, _ *inventory.Snapshot, ends []model.Fact) ([]error, error) {
-		lifted = ends
-		hearOfSuccessor(t, l, nil)
-		return make([]error, len(ends)), nil
+	waittest.InVirtualTime(t, func(t *testing.T) {
+		var l *leader
+		var lifted []model.Fact
+		own := endOfTheFirstMachine(2)
+		l = loneLeader(t, own, func(_ context.Context, _ *inventory.Snapshot, ends []model.Fact) ([]error, error) {
+			lifted = ends
+			hearOfSuccessor(t, l, nil)
+			return make([]error, len(ends)), nil
+		})
+		if l.lift() || len(lifted) != 1 || lifted[0].Seq != 3 {
+			t.Errorf("it lifted %v, or claims to have struck them off", lifted)
+		}
 	})
-	if l.lift() || len(lifted) != 1 || lifted[0].Seq != 3 {
-		t.Errorf("it lifted %v, or claims to have struck them off", lifted)
-	}
 }

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/lacuna-archive/lacuna/internal/base/waittest"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/model"
 )
@@ -33,11 +34,13 @@ func (c *cluster) loseChange(change func(bystander *testNode) error) *testNode {
 
 func TestANodeDropsALostChangeThatTouchedNoMachine(t *testing.T) {
 	t.Parallel()
-	c := formed(t, 4, nil)
-	n := c.loseChange(func(n *testNode) error {
-		return n.AddToken(t.Context(), inventory.Token{Name: randomID(), Hash: [32]byte{1}, Role: inventory.Admin})
+	waittest.InVirtualTime(t, func(t *testing.T) {
+		c := formed(t, 4, nil)
+		n := c.loseChange(func(n *testNode) error {
+			return n.AddToken(t.Context(), inventory.Token{Name: randomID(), Hash: [32]byte{1}, Role: inventory.Admin})
+		})
+		c.await("it has the voters' history", func() bool { return n.Current().Machine("other") != nil })
 	})
-	c.await("it has the voters' history", func() bool { return n.Current().Machine("other") != nil })
 }
 
 func TestANodeDropsALostDeclarationUnlessItHasItsReadings(t *testing.T) {
@@ -45,29 +48,31 @@ func TestANodeDropsALostDeclarationUnlessItHasItsReadings(t *testing.T) {
 	for _, held := range []string{"a", "lost"} {
 		t.Run(held, func(t *testing.T) {
 			t.Parallel()
-			var source atomic.Uint64
-			var asked atomic.Bool
-			c := formed(t, 4, func(cfg *Config) {
-				cfg.HeldSources = func() ([]model.SourceID, error) {
-					asked.Store(true)
-					return []model.SourceID{model.SourceID(source.Load())}, nil
+			waittest.InVirtualTime(t, func(t *testing.T) {
+				var source atomic.Uint64
+				var asked atomic.Bool
+				c := formed(t, 4, func(cfg *Config) {
+					cfg.HeldSources = func() ([]model.SourceID, error) {
+						asked.Store(true)
+						return []model.SourceID{model.SourceID(source.Load())}, nil
+					}
+				})
+				n := c.loseChange(func(n *testNode) error {
+					_, err := n.Declare(t.Context(), declaration("lost"))
+					if s, ok := n.Current().Source(held, "load"); ok {
+						source.Store(uint64(s.ID))
+					}
+					return err
+				})
+				if held == "a" {
+					c.await("it has the voters' history", func() bool { return n.Current().Machine("other") != nil })
+					return
+				}
+				c.await("it has looked at its replicas", asked.Load)
+				if n.leaveDeadBranch(); n.Current().Machine("lost") == nil {
+					t.Error("it dropped a machine whose readings would pass for another's")
 				}
 			})
-			n := c.loseChange(func(n *testNode) error {
-				_, err := n.Declare(t.Context(), declaration("lost"))
-				if s, ok := n.Current().Source(held, "load"); ok {
-					source.Store(uint64(s.ID))
-				}
-				return err
-			})
-			if held == "a" {
-				c.await("it has the voters' history", func() bool { return n.Current().Machine("other") != nil })
-				return
-			}
-			c.await("it has looked at its replicas", asked.Load)
-			if n.leaveDeadBranch(); n.Current().Machine("lost") == nil {
-				t.Error("it dropped a machine whose readings would pass for another's")
-			}
 		})
 	}
 }

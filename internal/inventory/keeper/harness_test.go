@@ -15,17 +15,21 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/base/waittest"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/inventory/steady"
+	"github.com/lacuna-archive/lacuna/internal/lab/memnet"
 	"github.com/lacuna-archive/lacuna/internal/peer"
 	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
-// cluster is keepers in one process, on real sockets and disks. Their replicas are make-believe:
-// each serves every seat that it is given, and has copied every shard that it learns.
+// cluster is keepers in one process, on real disks and a network in memory, so that tests can run in virtual time.
+// Their replicas are make-believe: each serves every seat that it is given, and has copied every shard that it learns.
 type cluster struct {
 	t        testing.TB
 	dir      string
+	network  *memnet.Network
+	booted   time.Time
 	founders map[string]string
 	adjust   func(*Config)
 	dialed   func(address string) // if set, hears of every dial
@@ -43,7 +47,10 @@ type testNode struct {
 }
 
 func newCluster(t testing.TB, founders int) *cluster {
-	c := &cluster{t: t, dir: t.TempDir(), founders: map[string]string{}, nodes: map[string]*testNode{}, frozen: map[string]chan struct{}{}}
+	c := &cluster{
+		t: t, dir: t.TempDir(), network: memnet.New(200 * time.Microsecond), booted: time.Now().Add(-time.Hour),
+		founders: map[string]string{}, nodes: map[string]*testNode{}, frozen: map[string]chan struct{}{},
+	}
 	for i := range founders {
 		c.founders[fmt.Sprint("n", i+1)] = fmt.Sprintf("n%d:1", i+1)
 	}
@@ -94,7 +101,8 @@ func (c *cluster) start(name string) *testNode {
 }
 
 func (c *cluster) open(name, dir string) (*testNode, error) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	process := c.network.Start(name)
+	listener, err := process.Listen(randomID())
 	if err != nil {
 		return nil, err
 	}
@@ -108,7 +116,7 @@ func (c *cluster) open(name, dir string) (*testNode, error) {
 		if target == nil || target.cfg.Addr != address {
 			return nil, errors.New("it is not running")
 		}
-		conn, err := new(net.Dialer).DialContext(ctx, "tcp", target.addr)
+		conn, err := process.Dial(ctx, target.addr)
 		if err != nil {
 			return nil, err
 		}
@@ -120,6 +128,7 @@ func (c *cluster) open(name, dir string) (*testNode, error) {
 	cfg := Config{
 		Name: name, Addr: name + ":1", Dir: dir, Peers: c.founders, Transport: n.transport, Logger: log,
 		CheckEnds: allSaved, SaveEnds: allSaved, Shards: func() map[int]placement.ShardReport { return c.reports(name) },
+		machineUptime: func() steady.Micros { return steady.Of(time.Since(c.booted).Truncate(time.Second)) },
 	}
 	if c.adjust != nil {
 		c.adjust(&cfg)

@@ -26,6 +26,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/inventory/ledger"
 	"github.com/lacuna-archive/lacuna/internal/inventory/raftgroup"
+	"github.com/lacuna-archive/lacuna/internal/inventory/steady"
 	"github.com/lacuna-archive/lacuna/internal/memory"
 	"github.com/lacuna-archive/lacuna/internal/peer"
 	"github.com/lacuna-archive/lacuna/internal/placement"
@@ -104,8 +105,9 @@ type Config struct {
 	// Reserve, if set, lets Raft write on a full disk.
 	Reserve *vfs.Reserve
 
-	lostAfter time.Duration // replaces defaultLostAfter
-	features  featureRange  // replaces this program's
+	lostAfter     time.Duration        // replaces defaultLostAfter
+	features      featureRange         // replaces this program's
+	machineUptime func() steady.Micros // replaces the system's
 }
 
 // Keeper is a node's inventory service. It is safe for concurrent use.
@@ -211,6 +213,9 @@ func (cfg *Config) complete() error {
 	}
 	if cfg.Logger == nil {
 		cfg.Logger = slog.New(slog.DiscardHandler)
+	}
+	if cfg.machineUptime == nil {
+		cfg.machineUptime = machineUptime
 	}
 	if cfg.Now == nil {
 		cfg.Now = time.Now

@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/lacuna-archive/lacuna/internal/base/waittest"
 	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
@@ -11,41 +12,43 @@ import (
 
 func TestAnUpgradeDoubtsThePausesAfterAnExpiredTermUntilItIsTold(t *testing.T) {
 	t.Parallel()
-	c := formed(t, 3, func(cfg *Config) { cfg.features = featureRange{placement.OldestFeatures, placement.CheckedFeatures} })
-	now := c.node("n1").now()
-	_, err := c.node("n1").Declare(t.Context(), wire.Declaration{Backdate: true, Machines: []wire.Machine{{
-		Name: "m", Term: 2, Site: "ayr", Start: new(now - 9*model.Day), Since: new(now - model.Day),
-		Streams: map[string]wire.Stream{"jobs": {Period: wire.Minute, Hold: wire.Minute}},
-	}}})
-	if err != nil {
-		t.Fatal(err)
-	}
-	c.adjust = nil
-	for _, name := range c.running() {
-		c.kill(name)
-		c.start(name)
-		c.awaitReady(name)
-	}
-	n := c.node("n2")
-	c.await("the upgrade has ended", func() bool { return n.Current().Features == placement.ToldFeatures })
-	state := func() (doubts, warns bool) {
-		s, err := n.Refresh(t.Context())
+	waittest.InVirtualTime(t, func(t *testing.T) {
+		c := formed(t, 3, func(cfg *Config) { cfg.features = featureRange{placement.OldestFeatures, placement.CheckedFeatures} })
+		now := c.node("n1").now()
+		_, err := c.node("n1").Declare(t.Context(), wire.Declaration{Backdate: true, Machines: []wire.Machine{{
+			Name: "m", Term: 2, Site: "ayr", Start: new(now - 9*model.Day), Since: new(now - model.Day),
+			Streams: map[string]wire.Stream{"jobs": {Period: wire.Minute, Hold: wire.Minute}},
+		}}})
 		if err != nil {
 			t.Fatal(err)
 		}
-		stream := s.Machine("m").Streams[0]
-		return stream.Doubts(model.Span{From: stream.Start, To: now + model.Day}),
-			strings.Contains(strings.Join(n.Warnings(), "\n"), "lacuna upgrade --trust-pauses")
-	}
-	if doubts, warns := state(); !doubts || !warns {
-		t.Fatalf("before a word: doubts %v, warns %v", doubts, warns)
-	}
-	for _, word := range []wire.Pauses{wire.TrustPauses, wire.TrustPauses, wire.DoubtPauses} { // only the first counts
-		if err := n.EndUpgrade(t.Context(), word); err != nil {
-			t.Fatal(err)
+		c.adjust = nil
+		for _, name := range c.running() {
+			c.kill(name)
+			c.start(name)
+			c.awaitReady(name)
 		}
-		if doubts, warns := state(); doubts || warns {
-			t.Errorf("after %q: doubts %v, warns %v", word, doubts, warns)
+		n := c.node("n2")
+		c.await("the upgrade has ended", func() bool { return n.Current().Features == placement.ToldFeatures })
+		state := func() (doubts, warns bool) {
+			s, err := n.Refresh(t.Context())
+			if err != nil {
+				t.Fatal(err)
+			}
+			stream := s.Machine("m").Streams[0]
+			return stream.Doubts(model.Span{From: stream.Start, To: now + model.Day}),
+				strings.Contains(strings.Join(n.Warnings(), "\n"), "lacuna upgrade --trust-pauses")
 		}
-	}
+		if doubts, warns := state(); !doubts || !warns {
+			t.Fatalf("before a word: doubts %v, warns %v", doubts, warns)
+		}
+		for _, word := range []wire.Pauses{wire.TrustPauses, wire.TrustPauses, wire.DoubtPauses} { // only the first counts
+			if err := n.EndUpgrade(t.Context(), word); err != nil {
+				t.Fatal(err)
+			}
+			if doubts, warns := state(); doubts || warns {
+				t.Errorf("after %q: doubts %v, warns %v", word, doubts, warns)
+			}
+		}
+	})
 }

@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 
 	"github.com/lacuna-archive/lacuna/internal/base/marker"
+	"github.com/lacuna-archive/lacuna/internal/base/sleep"
 	"github.com/lacuna-archive/lacuna/internal/base/vfs"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 )
@@ -43,7 +44,7 @@ type Ledger struct {
 
 	mu sync.Mutex // orders changes to state
 
-	fileMu  sync.Mutex
+	fileMu  sleep.Mutex
 	file    *file
 	cell    *marker.Cell          // nil until NoteIn
 	failure atomic.Pointer[error] // why the file has fallen behind, and is left to Tidy

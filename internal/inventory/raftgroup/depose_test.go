@@ -4,29 +4,32 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lacuna-archive/lacuna/internal/base/waittest"
 	"github.com/lacuna-archive/lacuna/internal/placement"
 )
 
 func TestALostLeaderIsReplacedWithoutTheLibrarysTimers(t *testing.T) {
 	t.Parallel()
-	c := newTrio(t)
-	reign := c.lead()
-	change := reign.group.cfg.Ledger.Current().Next()
-	change.Cluster = reign.group.cfg.Ledger.Current().Clone()
-	change.Cluster.Features, change.Metrics = placement.ToldFeatures, []string{"before"}
-	c.must(reign.Commit(change))
-	c.awaitMetrics("before")
-	for _, g := range c.groups {
-		r := g.running.Load()
-		config := r.ReloadableConfig()
-		config.HeartbeatTimeout, config.ElectionTimeout = time.Hour, time.Hour
-		if g != reign.group {
-			c.must(r.ReloadConfig(config))
+	waittest.InVirtualTime(t, func(t *testing.T) {
+		c := newTrio(t)
+		reign := c.lead()
+		change := reign.group.cfg.Ledger.Current().Next()
+		change.Cluster = reign.group.cfg.Ledger.Current().Clone()
+		change.Cluster.Features, change.Metrics = placement.ToldFeatures, []string{"before"}
+		c.must(reign.Commit(change))
+		c.awaitMetrics("before")
+		for _, g := range c.groups {
+			r := g.running.Load()
+			config := r.ReloadableConfig()
+			config.HeartbeatTimeout, config.ElectionTimeout = time.Hour, time.Hour
+			if g != reign.group {
+				c.must(r.ReloadConfig(config))
+			}
 		}
-	}
-	c.stop(reign.group.name)
-	c.commit(c.lead(), "after")
-	c.awaitMetrics("before", "after")
+		c.stop(reign.group.name)
+		c.commit(c.lead(), "after")
+		c.awaitMetrics("before", "after")
+	})
 }
 
 func TestOnlyTheBestOfAMajorityStandsEarly(t *testing.T) {

@@ -21,6 +21,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/inventory/ledger"
+	"github.com/lacuna-archive/lacuna/internal/lab/memnet"
 	"github.com/lacuna-archive/lacuna/internal/peer"
 	"github.com/lacuna-archive/lacuna/internal/placement"
 )
@@ -29,13 +30,14 @@ import (
 type trio struct {
 	t         *testing.T
 	dir       string
+	network   *memnet.Network
 	addresses sync.Map
 	groups    map[string]*Group
 	disks     map[string]*memfs.FS // of the ledgers
 }
 
 func newTrio(t *testing.T) *trio {
-	c := &trio{t: t, dir: t.TempDir(), groups: map[string]*Group{}, disks: map[string]*memfs.FS{}}
+	c := &trio{t: t, dir: t.TempDir(), network: memnet.New(200 * time.Microsecond), groups: map[string]*Group{}, disks: map[string]*memfs.FS{}}
 	t.Cleanup(func() {
 		for name := range c.groups {
 			c.stop(name)
@@ -57,12 +59,13 @@ func (c *trio) must(err error) {
 func (c *trio) open(names ...string) {
 	log := slog.New(slog.DiscardHandler)
 	for _, name := range names {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		process := c.network.Start(name)
+		listener, err := process.Listen(name)
 		c.must(err)
 		c.addresses.Store(name, listener.Addr().String())
 		transport := peer.New(peer.Config{Name: name, Listener: listener, Dial: func(ctx context.Context, to, _ string) (net.Conn, error) {
 			if address, ok := c.addresses.Load(to); ok {
-				return new(net.Dialer).DialContext(ctx, "tcp", address.(string))
+				return process.Dial(ctx, address.(string))
 			}
 			return nil, errors.New("it is not running")
 		}})
@@ -122,48 +125,50 @@ func (c *trio) awaitMetrics(want ...string) {
 
 func TestVoterWithAnOldDiskElectsNobodyWhoLacksItsEntries(t *testing.T) {
 	t.Parallel()
-	c := newTrio(t)
-	c.commit(c.lead(), "first")
-	c.awaitMetrics("first")
-	c.stop("b")
-	disk, backup := filepath.Join(c.dir, "b"), filepath.Join(c.dir, "backup")
-	c.must(os.CopyFS(backup, os.DirFS(disk)))
-	c.open("b")
-	c.start("b")
-	c.stop("c")
-	c.commit(c.lead(), "on a and b alone")
-	c.stop("a", "b")
-	c.must(errors.Join(os.RemoveAll(disk), os.Rename(backup, disk)))
+	waittest.InVirtualTime(t, func(t *testing.T) {
+		c := newTrio(t)
+		c.commit(c.lead(), "first")
+		c.awaitMetrics("first")
+		c.stop("b")
+		disk, backup := filepath.Join(c.dir, "b"), filepath.Join(c.dir, "backup")
+		c.must(os.CopyFS(backup, os.DirFS(disk)))
+		c.open("b")
+		c.start("b")
+		c.stop("c")
+		c.commit(c.lead(), "on a and b alone")
+		c.stop("a", "b")
+		c.must(errors.Join(os.RemoveAll(disk), os.Rename(backup, disk)))
 
-	// b learns its floor from a, which then takes no part. c started earlier, on its own.
-	c.open("c")
-	c.groups["c"].cfg.TrustDisk = true
-	c.start("c")
-	c.open("a", "b")
-	c.start("b")
-	var campaigns atomic.Int32
-	for _, name := range []string{"b", "c"} {
-		c.groups[name].running.Load().RegisterObserver(raft.NewObserver(nil, false, func(o *raft.Observation) bool {
-			if o.Data == raft.Leader {
-				t.Errorf("%s was elected without a committed entry", name)
-			}
-			return false
-		}))
-	}
-	// Each failed campaign of c reaches a's port, where nobody votes.
-	streams := c.groups["a"].cfg.Transport.Streams()
-	go func() {
-		for conn, err := streams.Accept(); err == nil; conn, err = streams.Accept() {
-			campaigns.Add(1)
-			conn.Close()
+		// b learns its floor from a, which then takes no part. c started earlier, on its own.
+		c.open("c")
+		c.groups["c"].cfg.TrustDisk = true
+		c.start("c")
+		c.open("a", "b")
+		c.start("b")
+		var campaigns atomic.Int32
+		for _, name := range []string{"b", "c"} {
+			c.groups[name].running.Load().RegisterObserver(raft.NewObserver(nil, false, func(o *raft.Observation) bool {
+				if o.Data == raft.Leader {
+					t.Errorf("%s was elected without a committed entry", name)
+				}
+				return false
+			}))
 		}
-	}()
-	c.await("there have been several campaigns", func() bool { return campaigns.Load() >= 4 || t.Failed() })
-	c.must(streams.Close())
-	c.stop("b", "c")
-	c.open("b", "c")
-	c.start("a", "b", "c")
-	c.awaitMetrics("first", "on a and b alone")
+		// Each failed campaign of c reaches a's port, where nobody votes.
+		streams := c.groups["a"].cfg.Transport.Streams()
+		go func() {
+			for conn, err := streams.Accept(); err == nil; conn, err = streams.Accept() {
+				campaigns.Add(1)
+				conn.Close()
+			}
+		}()
+		c.await("there have been several campaigns", func() bool { return campaigns.Load() >= 4 || t.Failed() })
+		c.must(streams.Close())
+		c.stop("b", "c")
+		c.open("b", "c")
+		c.start("a", "b", "c")
+		c.awaitMetrics("first", "on a and b alone")
+	})
 }
 
 func TestFloorForbidsASecondVoteInATerm(t *testing.T) {
@@ -183,64 +188,70 @@ func TestFloorForbidsASecondVoteInATerm(t *testing.T) {
 
 func TestEmptyVoterIsFilledFromASnapshot(t *testing.T) {
 	t.Parallel()
-	c := newTrio(t)
-	reign := c.lead()
-	c.commit(reign, "one")
-	c.commit(reign, "two")
-	config := reign.raft.ReloadableConfig()
-	config.TrailingLogs = 0
-	c.must(errors.Join(reign.raft.ReloadConfig(config), reign.raft.Snapshot().Error()))
-	victim := map[string]string{"a": "b", "b": "c", "c": "a"}[reign.group.name]
-	c.stop(victim)
-	c.must(os.RemoveAll(filepath.Join(c.dir, victim)))
-	c.open(victim)
-	c.start(victim)
-	if term := c.groups[victim].running.Load().CurrentTerm(); term < reign.term {
-		t.Errorf("it began in term %d, behind %d", term, reign.term)
-	}
-	c.commit(c.lead(), "three")
-	c.awaitMetrics("one", "two", "three")
-	c.stop("a", "b", "c")
-	c.open("a", "b", "c")
-	c.start("a", "b", "c")
-	c.awaitMetrics("one", "two", "three")
+	waittest.InVirtualTime(t, func(t *testing.T) {
+		c := newTrio(t)
+		reign := c.lead()
+		c.commit(reign, "one")
+		c.commit(reign, "two")
+		config := reign.raft.ReloadableConfig()
+		config.TrailingLogs = 0
+		c.must(errors.Join(reign.raft.ReloadConfig(config), reign.raft.Snapshot().Error()))
+		victim := map[string]string{"a": "b", "b": "c", "c": "a"}[reign.group.name]
+		c.stop(victim)
+		c.must(os.RemoveAll(filepath.Join(c.dir, victim)))
+		c.open(victim)
+		c.start(victim)
+		if term := c.groups[victim].running.Load().CurrentTerm(); term < reign.term {
+			t.Errorf("it began in term %d, behind %d", term, reign.term)
+		}
+		c.commit(c.lead(), "three")
+		c.awaitMetrics("one", "two", "three")
+		c.stop("a", "b", "c")
+		c.open("a", "b", "c")
+		c.start("a", "b", "c")
+		c.awaitMetrics("one", "two", "three")
+	})
 }
 
 func TestChangePlannedInAnEarlierTermIsVoid(t *testing.T) {
 	t.Parallel()
-	c := newTrio(t)
-	reign := c.lead()
-	stale := &Reign{group: reign.group, raft: reign.raft, term: reign.term - 1}
-	if err := stale.Commit(&inventory.Change{Revision: 2, Change: catalog.Change{Metrics: []string{"stale"}}}); err == nil {
-		t.Error("it was committed")
-	}
-	c.commit(reign, "fresh")
-	c.awaitMetrics("fresh")
+	waittest.InVirtualTime(t, func(t *testing.T) {
+		c := newTrio(t)
+		reign := c.lead()
+		stale := &Reign{group: reign.group, raft: reign.raft, term: reign.term - 1}
+		if err := stale.Commit(&inventory.Change{Revision: 2, Change: catalog.Change{Metrics: []string{"stale"}}}); err == nil {
+			t.Error("it was committed")
+		}
+		c.commit(reign, "fresh")
+		c.awaitMetrics("fresh")
+	})
 }
 
 func TestLeaderWhoseDiskHangsGivesUpTheLead(t *testing.T) {
 	t.Parallel()
-	c := newTrio(t)
-	reign := c.lead()
-	c.commit(reign, "before")
-	c.awaitMetrics("before")
-	hung := make(chan struct{})
-	release := sync.OnceFunc(func() { close(hung) })
-	defer release()
-	c.disks[reign.group.name].SetFault(func(memfs.Op, string) error { <-hung; return nil })
+	waittest.InVirtualTime(t, func(t *testing.T) {
+		c := newTrio(t)
+		reign := c.lead()
+		c.commit(reign, "before")
+		c.awaitMetrics("before")
+		hung := make(chan struct{})
+		release := sync.OnceFunc(func() { close(hung) })
+		defer release()
+		c.disks[reign.group.name].SetFault(func(memfs.Op, string) error { <-hung; return nil })
 
-	change := reign.group.cfg.Ledger.Current().Next()
-	change.Metrics = []string{"during"}
-	if err := reign.Commit(change); !errors.Is(err, errStalled) || reign.Lasts() {
-		t.Fatalf("the reign goes on: %v", err)
-	}
-	next := c.lead()
-	if next.group == reign.group {
-		t.Fatal("the same node leads")
-	}
-	c.commit(next, "after")
-	release()
-	c.awaitMetrics("before", "during", "after")
+		change := reign.group.cfg.Ledger.Current().Next()
+		change.Metrics = []string{"during"}
+		if err := reign.Commit(change); !errors.Is(err, errStalled) || reign.Lasts() {
+			t.Fatalf("the reign goes on: %v", err)
+		}
+		next := c.lead()
+		if next.group == reign.group {
+			t.Fatal("the same node leads")
+		}
+		c.commit(next, "after")
+		release()
+		c.awaitMetrics("before", "during", "after")
+	})
 }
 
 func TestSlowDiskGetsMoreTimeForItsNextWrite(t *testing.T) {
@@ -258,15 +269,17 @@ func TestSlowDiskGetsMoreTimeForItsNextWrite(t *testing.T) {
 
 func TestNothingHangsAtShutdown(t *testing.T) {
 	t.Parallel()
-	c := newTrio(t)
-	reign := c.lead()
-	if _, err := reign.group.running.Load().transport.AppendEntriesPipeline("b", "b"); !errors.Is(err, raft.ErrPipelineReplicationNotSupported) {
-		t.Errorf("pipelining, which can deadlock, is on: %v", err)
-	}
-	c.stop("a", "b", "c")
-	for range 20 { // each has an even chance of entering a queue that nobody reads
-		if reign.Verify() {
-			t.Fatal("a stopped node leads")
+	waittest.InVirtualTime(t, func(t *testing.T) {
+		c := newTrio(t)
+		reign := c.lead()
+		if _, err := reign.group.running.Load().transport.AppendEntriesPipeline("b", "b"); !errors.Is(err, raft.ErrPipelineReplicationNotSupported) {
+			t.Errorf("pipelining, which can deadlock, is on: %v", err)
 		}
-	}
+		c.stop("a", "b", "c")
+		for range 20 { // each has an even chance of entering a queue that nobody reads
+			if reign.Verify() {
+				t.Fatal("a stopped node leads")
+			}
+		}
+	})
 }

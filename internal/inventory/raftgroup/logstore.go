@@ -10,13 +10,13 @@ import (
 	"math"
 	"os"
 	"path/filepath"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/hashicorp/raft"
 
 	"github.com/lacuna-archive/lacuna/internal/base/marker"
+	"github.com/lacuna-archive/lacuna/internal/base/sleep"
 	"github.com/lacuna-archive/lacuna/internal/base/vfs"
 )
 
@@ -40,7 +40,7 @@ type logStore struct {
 	reserve  *vfs.Reserve
 	failure  atomic.Pointer[error] // of the last write
 
-	writing sync.Mutex
+	writing sleep.Mutex
 	cell    *marker.Cell // nil until noteIn
 	closed  bool
 	file    logFile // nil before the first write, and from a break until the file has been written afresh

@@ -3,6 +3,8 @@ package raftgroup
 import (
 	"testing"
 	"time"
+
+	"github.com/lacuna-archive/lacuna/internal/base/waittest"
 )
 
 func TestOnlySlownessThatLastsLengthensTheTimeout(t *testing.T) {
@@ -41,15 +43,17 @@ func (f slowFile) write(c logChange) error {
 
 func TestElectionsEndOnSlowDisks(t *testing.T) {
 	t.Parallel()
-	c := newTrio(t)
-	reign := c.lead()
-	c.commit(reign, "one")
-	c.awaitMetrics("one")
-	for _, g := range c.groups {
-		g.stores.log.writing.Lock()
-		g.stores.log.file = slowFile{g.stores.log.file}
-		g.stores.log.writing.Unlock()
-	}
-	c.stop(reign.group.name)
-	c.lead()
+	waittest.InVirtualTime(t, func(t *testing.T) {
+		c := newTrio(t)
+		reign := c.lead()
+		c.commit(reign, "one")
+		c.awaitMetrics("one")
+		for _, g := range c.groups {
+			g.stores.log.writing.Lock()
+			g.stores.log.file = slowFile{g.stores.log.file}
+			g.stores.log.writing.Unlock()
+		}
+		c.stop(reign.group.name)
+		c.lead()
+	})
 }

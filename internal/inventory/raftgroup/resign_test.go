@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/lacuna-archive/lacuna/internal/base/waittest"
 )
 
 // resigned returns a trio in which the leader has dropped a stopped node, and the other voter has resigned and stopped.
@@ -49,86 +51,96 @@ func (c *trio) openAsTwo(leader, giver string, names ...string) {
 
 func TestADroppedNodeVotesAgainBesideOneThatResigned(t *testing.T) {
 	t.Parallel()
-	c, _, giver, third := resigned(t)
-	c.open(third)
-	c.start(third)
-	c.commit(c.lead(), "without the giver")
-	c.open(giver)
-	c.start(giver)
-	c.awaitMetrics("first", "without the giver")
-	c.await("the mark is gone", func() bool {
-		value, _ := c.groups[giver].stores.log.Get(resignedKey)
-		return len(value) == 0
+	waittest.InVirtualTime(t, func(t *testing.T) {
+		c, _, giver, third := resigned(t)
+		c.open(third)
+		c.start(third)
+		c.commit(c.lead(), "without the giver")
+		c.open(giver)
+		c.start(giver)
+		c.awaitMetrics("first", "without the giver")
+		c.await("the mark is gone", func() bool {
+			value, _ := c.groups[giver].stores.log.Get(resignedKey)
+			return len(value) == 0
+		})
 	})
 }
 
 func TestALeaderThatMayHaveUsedAResignationWaitsForTheThirdNode(t *testing.T) {
 	t.Parallel()
-	c, leader, giver, third := resigned(t)
-	disk, backup := filepath.Join(c.dir, leader), filepath.Join(c.dir, "backup")
-	c.must(os.CopyFS(backup, os.DirFS(disk)))
-	c.open(third)
-	c.start(third)
-	c.commit(c.lead(), "without the giver")
-	c.stop(leader, third)
-	c.must(errors.Join(os.RemoveAll(disk), os.Rename(backup, disk)))
+	waittest.InVirtualTime(t, func(t *testing.T) {
+		c, leader, giver, third := resigned(t)
+		disk, backup := filepath.Join(c.dir, leader), filepath.Join(c.dir, "backup")
+		c.must(os.CopyFS(backup, os.DirFS(disk)))
+		c.open(third)
+		c.start(third)
+		c.commit(c.lead(), "without the giver")
+		c.stop(leader, third)
+		c.must(errors.Join(os.RemoveAll(disk), os.Rename(backup, disk)))
 
-	c.openAsTwo(leader, giver, leader, giver)
-	c.start(giver)
-	started := make(chan error, 1)
-	go func() { started <- c.groups[leader].Start(t.Context()) }()
-	c.await("the old disk waits for the third node", func() bool {
-		return len(started) > 0 || strings.Contains(c.groups[leader].Waiting(), "hear from "+third+" before")
+		c.openAsTwo(leader, giver, leader, giver)
+		c.start(giver)
+		started := make(chan error, 1)
+		go func() { started <- c.groups[leader].Start(t.Context()) }()
+		c.await("the old disk waits for the third node", func() bool {
+			return len(started) > 0 || strings.Contains(c.groups[leader].Waiting(), "hear from "+third+" before")
+		})
+		if len(started) > 0 {
+			t.Fatal("an old disk takes part without hearing from the node that has its entries")
+		}
+		c.open(third)
+		c.must(<-started)
+		// Only the third node may stand, and the logs of the others say that it has no vote.
+		c.start(third)
+		c.await("the third node leads", func() bool { return c.groups[third].Leader() == third })
 	})
-	if len(started) > 0 {
-		t.Fatal("an old disk takes part without hearing from the node that has its entries")
-	}
-	c.open(third)
-	c.must(<-started)
-	// Only the third node may stand, and the logs of the others say that it has no vote.
-	c.start(third)
-	c.await("the third node leads", func() bool { return c.groups[third].Leader() == third })
 }
 
 func TestTwoVotersStoppedInTurnNeedNoThird(t *testing.T) {
 	t.Parallel()
-	c, leader, giver, _ := resigned(t)
-	c.stop(leader)
-	c.openAsTwo(leader, giver, leader, giver)
-	c.start(leader, giver)
-	if mark := c.groups[giver].stores.mark(); mark != nil {
-		t.Errorf("the mark %v is still there", mark)
-	}
+	waittest.InVirtualTime(t, func(t *testing.T) {
+		c, leader, giver, _ := resigned(t)
+		c.stop(leader)
+		c.openAsTwo(leader, giver, leader, giver)
+		c.start(leader, giver)
+		if mark := c.groups[giver].stores.mark(); mark != nil {
+			t.Errorf("the mark %v is still there", mark)
+		}
+	})
 }
 
 func TestAResignationEndsWhenItsGiverStartsAgain(t *testing.T) {
 	t.Parallel()
-	c, leader, giver, _ := resigned(t)
-	c.must(os.RemoveAll(filepath.Join(c.dir, giver)))
-	c.open(giver)
-	c.await("the leader has given it up", func() bool {
-		c.groups[giver].ask(t.Context(), []string{leader}, map[string]position{})
-		return !c.groups[leader].holds()
+	waittest.InVirtualTime(t, func(t *testing.T) {
+		c, leader, giver, _ := resigned(t)
+		c.must(os.RemoveAll(filepath.Join(c.dir, giver)))
+		c.open(giver)
+		c.await("the leader has given it up", func() bool {
+			c.groups[giver].ask(t.Context(), []string{leader}, map[string]position{})
+			return !c.groups[leader].holds()
+		})
 	})
 }
 
 func TestAResignationFromAnEarlierLifeIsRefused(t *testing.T) {
 	t.Parallel()
-	c, leader, giver, third := resigned(t)
-	c.openAsTwo(leader, giver, giver)
-	c.start(giver)
-	var earlier position
-	var g *Group
-	c.await("there is an offer", func() bool {
-		g = c.lead().group
-		giver = strings.NewReplacer(g.name, "", third, "").Replace("abc")
-		earlier = g.resignations.answer(giver, g.position, true)
-		return earlier.Offer != 0
+	waittest.InVirtualTime(t, func(t *testing.T) {
+		c, leader, giver, third := resigned(t)
+		c.openAsTwo(leader, giver, giver)
+		c.start(giver)
+		var earlier position
+		var g *Group
+		c.await("there is an offer", func() bool {
+			g = c.lead().group
+			giver = strings.NewReplacer(g.name, "", third, "").Replace("abc")
+			earlier = g.resignations.answer(giver, g.position, true)
+			return earlier.Offer != 0
+		})
+		g.resignations.answer(giver, g.position, true)
+		mark, err := json.Marshal(resignation{earlier.Offer, earlier.Term, giver, third})
+		c.must(err)
+		if _, err := g.takeResignation(t.Context(), giver, mark); !errors.Is(err, errNotOffered) || g.holds() {
+			t.Errorf("got %v", err)
+		}
 	})
-	g.resignations.answer(giver, g.position, true)
-	mark, err := json.Marshal(resignation{earlier.Offer, earlier.Term, giver, third})
-	c.must(err)
-	if _, err := g.takeResignation(t.Context(), giver, mark); !errors.Is(err, errNotOffered) || g.holds() {
-		t.Errorf("got %v", err)
-	}
 }
