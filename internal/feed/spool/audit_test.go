@@ -402,6 +402,7 @@ func TestASpoolSendsAgainWhatAnArchiveHasLost(t *testing.T) {
 
 // forgetful is the link to an archive that may lose what it acknowledges, without any sign.
 type forgetful struct {
+	next  http.RoundTripper
 	loses atomic.Bool
 	// askedFrom is the beginning of the last question about readings, and receipt that of the last write.
 	askedFrom, receipt atomic.Value
@@ -416,7 +417,7 @@ func (f *forgetful) RoundTrip(r *http.Request) (*http.Response, error) {
 			return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader(`{"saved": 1}`))}, nil
 		}
 	}
-	return http.DefaultTransport.RoundTrip(r)
+	return cmp.Or(f.next, http.DefaultTransport).RoundTrip(r)
 }
 
 func (f *forgetful) client(s site) *client.Client {
@@ -454,23 +455,26 @@ func TestARoutineAuditAsksAboutLittleAndFindsWhatWasLost(t *testing.T) {
 
 func TestWhatAResetHasDroppedIsNotSentAgain(t *testing.T) {
 	t.Parallel()
-	s, link := newSite(t), new(forgetful)
-	r := &recovery{site: s, origin: model.Floor(time.Now().UnixMilli(), period) - 8*period}
-	r.Forwarder = feedtest.Forward(t, config(t.TempDir(), false), link.client(s))
-	r.saves(0)
-	link.loses.Store(true)
-	r.saves(1)
-	link.loses.Store(false)
-	r.saves(2)
-	ahead := (time.Now().UnixMilli()-r.origin)/period + 18 // near enough to be kept
-	r.saves(ahead, ahead+200)
-	r.must(s.archive.ResetMachine(t.Context(), "n1"))
-	if time.Now().UnixMilli() >= *r.at(ahead) {
-		t.Skip("the reading was no longer ahead at the reset")
-	}
-	waittest.Eventually(t, "its time to pass", func() bool { return time.Now().UnixMilli() > *r.at(ahead + 1) })
-	waittest.Eventually(t, "the audit", r.Audit())
-	r.await("xxx" + strings.Repeat(" ", int(ahead)))
+	waittest.InVirtualTime(t, func(t *testing.T) {
+		cluster := nodetest.StartInMemory(t, 3)
+		s, link := site{T: t, cluster: cluster, archive: cluster.Client()}, &forgetful{next: cluster.Transport}
+		r := &recovery{site: s, origin: model.Floor(time.Now().UnixMilli(), period) - 8*period}
+		r.Forwarder = feedtest.Forward(t, config(t.TempDir(), false), link.client(s))
+		r.saves(0)
+		link.loses.Store(true)
+		r.saves(1)
+		link.loses.Store(false)
+		r.saves(2)
+		ahead := (time.Now().UnixMilli()-r.origin)/period + 18 // near enough to be kept
+		r.saves(ahead, ahead+200)
+		r.must(s.archive.ResetMachine(t.Context(), "n1"))
+		if time.Now().UnixMilli() >= *r.at(ahead) {
+			t.Fatal("the reading was no longer ahead at the reset")
+		}
+		waittest.Eventually(t, "its time to pass", func() bool { return time.Now().UnixMilli() > *r.at(ahead + 1) })
+		waittest.Eventually(t, "the audit", r.Audit())
+		r.await("xxx" + strings.Repeat(" ", int(ahead)))
+	})
 }
 
 func TestASpoolKeepsItsReceipt(t *testing.T) {

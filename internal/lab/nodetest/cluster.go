@@ -5,10 +5,13 @@ package nodetest
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
 	"log/slog"
+	"net"
+	"net/http"
 	"os"
 	"path/filepath"
 	"sync"
@@ -18,6 +21,7 @@ import (
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/api/auth"
 	"github.com/lacuna-archive/lacuna/internal/base/marker"
+	"github.com/lacuna-archive/lacuna/internal/lab/memnet"
 	"github.com/lacuna-archive/lacuna/internal/node"
 )
 
@@ -27,6 +31,9 @@ const readyTimeout = time.Minute
 // Cluster is a set of nodes that the test's cleanup stops. Its methods fail the
 // test if they go wrong, so call them from the test's goroutine.
 type Cluster struct {
+	// Transport leads clients to a cluster in memory. It is nil on loopback.
+	Transport http.RoundTripper
+
 	t       testing.TB
 	options []Option
 	network *network
@@ -63,7 +70,29 @@ func Secured(t testing.TB) (Option, client.Config) {
 // ready. If the test fails, the nodes' logs are printed.
 func Start(t testing.TB, nodes int, options ...Option) *Cluster {
 	t.Helper()
-	c := &Cluster{t: t, options: options, network: newNetwork()}
+	listen := func() (net.Listener, error) { return net.Listen("tcp", "127.0.0.1:0") }
+	return start(t, sockets{listen, new(net.Dialer).DialContext}, nodes, options)
+}
+
+// StartInMemory is [Start] on a network in memory, for a test in virtual time. Only [Cluster.Client] and
+// [Cluster.Transport] reach its nodes.
+func StartInMemory(t testing.TB, nodes int, options ...Option) *Cluster {
+	t.Helper()
+	process, port := memnet.New(200*time.Microsecond).Start("host"), 0
+	listen := func() (net.Listener, error) {
+		port++
+		return process.Listen(fmt.Sprint("127.0.0.1:", port))
+	}
+	dial := func(ctx context.Context, _, address string) (net.Conn, error) { return process.Dial(ctx, address) }
+	t.Cleanup(process.Kill)
+	c := start(t, sockets{listen, dial}, nodes, options)
+	c.Transport = &http.Transport{DialContext: dial}
+	return c
+}
+
+func start(t testing.TB, s sockets, nodes int, options []Option) *Cluster {
+	t.Helper()
+	c := &Cluster{t: t, options: options, network: newNetwork(s)}
 	peers := map[string]string{}
 	for range nodes {
 		m := c.newMember(func(cfg *node.Config) { cfg.Peers = peers })
@@ -207,7 +236,7 @@ func (c *Cluster) Client(nodes ...int) *client.Client {
 	if len(urls) == 0 {
 		urls = c.URLs()
 	}
-	cl, err := client.New(client.Config{URLs: urls})
+	cl, err := client.New(client.Config{URLs: urls, Transport: c.Transport})
 	if err != nil {
 		c.t.Fatal(err)
 	}

@@ -11,12 +11,23 @@ import (
 // network keeps a cluster's ports while their nodes are stopped, so that no
 // other test can take them, and silences links on request.
 type network struct {
+	sockets sockets
+
 	mu    sync.Mutex
 	ports map[string]*port
 	cuts  map[[2]string]bool
 }
 
-func newNetwork() *network { return &network{ports: map[string]*port{}, cuts: map[[2]string]bool{}} }
+func newNetwork(s sockets) *network {
+	return &network{sockets: s, ports: map[string]*port{}, cuts: map[[2]string]bool{}}
+}
+
+// sockets are the system's, or those of a network in memory.
+type sockets struct {
+	// listen takes a free address.
+	listen func() (net.Listener, error)
+	dial   func(ctx context.Context, network, address string) (net.Conn, error)
+}
 
 // port passes connections to its current listener, and closes them while there is none.
 type port struct {
@@ -25,7 +36,7 @@ type port struct {
 }
 
 func (n *network) reserve(t testing.TB) string {
-	socket, err := net.Listen("tcp", "127.0.0.1:0")
+	socket, err := n.sockets.listen()
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -111,7 +122,7 @@ func (n *network) isCut(link [2]string) bool {
 
 func (n *network) dialer(from string) func(ctx context.Context, to, address string) (net.Conn, error) {
 	return func(ctx context.Context, to, address string) (net.Conn, error) {
-		conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+		conn, err := n.sockets.dial(ctx, "tcp", address)
 		if err != nil {
 			return nil, err
 		}
