@@ -26,8 +26,11 @@ The stand-in and the name are one machine, so the name's slots are retracted fir
 So only the slots of the readings that are sent are, and only once the stand-in is admitted. Stand-ins are declared in batches, and a plain `admit` takes them all. At first it needed a matcher, which left them out of `status`. With 200 machines, a write token,
 the relay killed once and a node killed, all 6,000 waiting readings arrived, and newer ones were saved before the mend.
 
-What it costs: a total with both names stays incomplete in that time. Each reading gets an epoch of its own, so pauses between them are tails. Saved readings that the restore lost are not sent again to a stand-in.
+What it costs: a total with both names stays incomplete in that time. Each reading gets an epoch of its own, so pauses between them are tails.
 The stand-ins have a record of their own, since the spool's state is encoded at every commit.
+
+At first, kept readings were not sent again to a stand-in, and what a stand-in had acknowledged was not kept. So the first restore lost the term's saved readings, and a second the rest.
+Now both are kept under the lost term's checksum, and an audit asks for the stand-in's holes too. It retracts a slot under the name in one round, and sends the reading in the next.
 
 ## One rule for refusals
 
@@ -40,6 +43,9 @@ A refused reading is dropped only if nobody could have it saved.
 | `invalid`, sent alone | was dropped whatever the reason, also if the listing had changed since it was last seen. Now it waits, and the machine is listed again |
 | `invalid`, after the stream's own end | dropped. The end is an administrator's order, and never moves. A term backdated to it is possible only while no other stream has a later fact. Keeping an unwanted stream would crowd out the kept facts, and a stand-in would bring back a sensor that was switched off for being wrong |
 | a double that an administrator has retired | dropped, by that order: they are copies |
+
+That end was once taken too far. If a later term had brought the stream back, and a restore lost that term, its readings lay after the end again, and were dropped unless the term could be given back as it was.
+Now the time between two terms waits for an admission whatever ended before it, and a lost term that revived a stream gets a stand-in like one with other labels.
 
 ## Labels of which only a checksum is left
 

@@ -74,7 +74,8 @@ func (s *Spool) auditKept(ctx context.Context, archive *client.Client) error {
 		default:
 			plan.since, plan.steps, plan.from, again = time.Now(), routineSteps*spread, next, urgentSteps
 		}
-		if err == nil && a.now != 0 && len(s.lostTerms) == 0 { // so facts outlast a loss of the link, and a wait for a restore or a term
+		// So facts outlast a loss of the link, and a wait for a restore or an administrator.
+		if err == nil && a.now != 0 && len(s.lostTerms) == 0 && !s.awaitsDisplaced() {
 			s.trimKept(time.UnixMilli(min(a.now, time.Now().UnixMilli())).Add(-keepFor))
 		}
 		s.mu.Unlock()
@@ -86,15 +87,23 @@ func (s *Spool) auditKept(ctx context.Context, archive *client.Client) error {
 type audit struct {
 	*declarer
 	each func(visit func(value []byte) error) error
-	// id is the archive's, and lacks has the sources with holes by their ids.
+	// id is the archive's, and lacks has the destinations with holes.
 	id    string
-	lacks map[uint64]*lack
+	lacks map[destination]*lack
+	// diverted has copies of the sources that have stand-ins.
+	diverted map[uint64]*Source
 	// found says that the archive has lacked something, which calls for another look.
 	found bool
 	saved int64
 }
 
-// lack is the holes of a source, and how it is declared now.
+// destination is where facts of a source go: to a stand-in, or if that is nil, to its own name.
+type destination struct {
+	source  uint64
+	standIn *displacement
+}
+
+// lack is the holes of a destination, and how it is declared now.
 type lack struct {
 	name
 	term  int
@@ -119,7 +128,8 @@ func (s *Spool) beginAudit(archive *client.Client) (_ *audit, next recordlog.Pla
 	}
 	plan.urgent = false
 	return &audit{
-		declarer: &declarer{Spool: s, archive: archive}, each: s.kept.From(plan.from), lacks: map[uint64]*lack{},
+		declarer: &declarer{Spool: s, archive: archive}, each: s.kept.From(plan.from),
+		lacks: map[destination]*lack{}, diverted: map[uint64]*Source{},
 	}, s.kept.Last()
 }
 
@@ -196,23 +206,26 @@ func (a *audit) findHoles(ctx context.Context, ids []uint64, reaches map[uint64]
 	if err := a.list(ctx); err != nil {
 		return err
 	}
-	byMetric := map[string]map[string]*Source{}
+	byMetric := map[string]map[string]destination{}
 	for _, source := range a.declaredAsBefore(reaches) {
 		if byMetric[source.Metric] == nil {
-			byMetric[source.Metric] = map[string]*Source{}
+			byMetric[source.Metric] = map[string]destination{}
 		}
-		byMetric[source.Metric][source.Machine] = source
+		byMetric[source.Metric][source.Machine] = destination{source: source.id}
+		for _, p := range a.admittedOf(source) {
+			byMetric[source.Metric][p.Name] = destination{source.id, p}
+		}
 	}
 	for metric, sources := range byMetric {
 		for names := range inLookUps(slices.Sorted(maps.Keys(sources))) {
 			selection := client.Selection{Metric: metric, Match: client.MatchMachines(names...), From: model.Forever}
 			for _, name := range names {
-				r := reaches[sources[name].id]
+				r := reaches[sources[name].source]
 				selection.From, selection.To = min(selection.From, max(r.From, a.expired)), max(selection.To, r.To)
 			}
 			_, err := a.archive.StreamReadings(ctx, selection, func(held *client.SourceReadings) error {
-				if source := sources[held.Machine]; source != nil {
-					a.addHoles(source, &held.Report)
+				if to, asked := sources[held.Machine]; asked {
+					a.addHoles(to, name{held.Machine, metric}, &held.Report)
 				}
 				return nil
 			})
@@ -222,6 +235,17 @@ func (a *audit) findHoles(ctx context.Context, ids []uint64, reaches map[uint64]
 		}
 	}
 	return nil
+}
+
+// admittedOf notes a source's stand-ins, and returns those that take readings. An admission calls for another audit.
+func (a *audit) admittedOf(source *Source) []*displacement {
+	if len(source.displaced) == 0 {
+		return nil
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.diverted[source.id] = new(*source)
+	return slices.DeleteFunc(slices.Clone(source.displaced), func(p *displacement) bool { return !p.admitted })
 }
 
 // declaredAsBefore returns the copies of which the listing lacks nothing. A fact could make time complete that was retracted, so the
@@ -263,7 +287,7 @@ func (a *audit) declaredAsBefore(reaches map[uint64]reach) (ready []*Source) {
 	return ready
 }
 
-func (a *audit) addHoles(source *Source, report *client.Report) {
+func (a *audit) addHoles(to destination, of name, report *client.Report) {
 	var holes []hole
 	for _, gap := range report.Gaps {
 		holes = append(holes, hole{Span: model.Span{From: gap.From, To: gap.To}})
@@ -276,12 +300,18 @@ func (a *audit) addHoles(source *Source, report *client.Report) {
 	if len(holes) == 0 {
 		return
 	}
-	l := a.lacks[source.id]
+	l := a.lacks[to]
 	if l == nil {
-		latest, _ := a.latest(source.Machine)
-		lives := livesOf(a.known[source.Machine], source.Metric)
-		l = &lack{name: name{source.Machine, source.Metric}, term: latest.Term, terms: termHolds(lives, source.Metric), origin: originOf(lives)}
-		a.lacks[source.id] = l
+		terms := a.known[of.machine]
+		if to.standIn != nil {
+			terms = []client.Machine{{Start: to.standIn.Start, Streams: to.standIn.Streams}}
+		}
+		lives := livesOf(terms, of.metric)
+		l = &lack{name: of, term: terms[len(terms)-1].Term, terms: termHolds(lives, of.metric), origin: originOf(lives)}
+		if to.standIn != nil {
+			l.terms[0].checksum = to.standIn.checksum(of.metric)
+		}
+		a.lacks[to] = l
 	}
 	l.holes = append(l.holes, holes...)
 	slices.SortFunc(l.holes, func(x, y hole) int { return cmp.Compare(x.From, y.From) })
@@ -297,15 +327,45 @@ func (l *lack) isFilledBy(f *keptFact) bool {
 	return term.checksum == f.filed && f.last() >= max(term.seam, l.origin) && (!f.isMark() || f.epoch >= l.origin)
 }
 
+func (a *audit) destinationOf(f *keptFact) destination {
+	if source := a.diverted[f.source]; source != nil {
+		return destination{f.source, source.displacedAt(f.last())}
+	}
+	return destination{source: f.source}
+}
+
+// readies tells whether a fact is to be sent now, and renumbers one that goes to a stand-in.
+func (a *audit) readies(f *keptFact) bool {
+	to := a.destinationOf(f)
+	if a.lacks[to] == nil || f.time < a.expired || !a.lacks[to].isFilledBy(f) {
+		return false
+	}
+	if to.standIn == nil {
+		return true
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	source := a.sources[f.source]
+	if source == nil || !a.divert(source, to.standIn, &f.entry) {
+		return false
+	}
+	a.found, f.hold = true, source.belief(f.entry).Hold
+	return to.standIn.admitted && len(source.retracted) == 0 // or else the machine could count twice
+}
+
 // fill sends the kept facts that lie in holes.
 func (a *audit) fill(ctx context.Context) error {
 	var batch []acknowledged
 	size := 0
 	err := a.each(func(value []byte) error {
 		write, err := decodeAcknowledged(value)
-		write.facts = slices.Clone(slices.DeleteFunc(write.facts, func(f keptFact) bool {
-			return a.lacks[f.source] == nil || f.time < a.expired || !a.lacks[f.source].isFilledBy(&f)
-		}))
+		all := write.facts
+		write.facts = nil
+		for i := range all {
+			if a.readies(&all[i]) {
+				write.facts = append(write.facts, all[i])
+			}
+		}
 		if len(write.facts) > 0 {
 			batch, size = append(batch, write), size+len(write.facts)
 		}
@@ -359,14 +419,14 @@ func (a *audit) compose(batch []acknowledged) client.Write {
 	var origins []int64
 	var last *keptFact // of the last run
 	for i := range facts {
-		f, l := &facts[i], a.lacks[facts[i].source]
+		f, l := &facts[i], a.lacks[a.destinationOf(&facts[i])]
 		belief := client.Belief{Term: l.term, Hold: f.hold}
 		if f.isMark() {
 			write.Marks = append(write.Marks,
 				client.Mark{Machine: l.machine, Metric: l.metric, Epoch: f.epoch, Seq: f.seq, Through: f.time, Belief: belief})
 			continue
 		}
-		joins := last != nil && last.source == f.source && last.hold == f.hold && last.filed == f.filed
+		joins := last != nil && a.destinationOf(last) == a.destinationOf(f) && last.hold == f.hold && last.filed == f.filed
 		if !joins || !write.Runs[len(write.Runs)-1].Extend(f.epoch, f.seq, f.time, f.value) {
 			run := client.Run{Machine: l.machine, Metric: l.metric, Belief: belief}
 			run.Extend(f.epoch, f.seq, f.time, f.value)

@@ -42,6 +42,14 @@ func (p *displacement) span(metric string) model.Span {
 	return model.Span{From: *stream.Start, To: model.Ceil(*p.End, int64(stream.Period))}
 }
 
+// checksum is that of the lost term's life; see [life.checksum].
+func (p *displacement) checksum(metric string) uint32 {
+	lost := client.Machine{Name: p.Labels[StandsForLabel], Site: p.Site, Labels: maps.Clone(p.Labels)}
+	delete(lost.Labels, StandsForLabel)
+	delete(lost.Labels, LostTermLabel)
+	return (&life{Stream: p.Streams[metric], of: &lost}).checksum(metric)
+}
+
 // displacedAt returns the stand-in that takes a source's readings of time t, if any does.
 func (s *Source) displacedAt(t int64) *displacement {
 	for _, p := range s.displaced {
@@ -62,6 +70,18 @@ func fits(m, other *client.Machine) bool {
 	return m.Site == other.Site && maps.Equal(m.Labels, other.Labels)
 }
 
+// revives tells whether a term has a stream that some other terms had ended before it, and have not brought back.
+func revives(m *client.Machine, others []client.Machine) bool {
+	for metric := range m.Streams {
+		if lives := livesOf(others, metric); len(lives) > 0 {
+			if last := lives[len(lives)-1]; last.End != nil && timeOf(last.of).From < *m.Since && *last.End <= model.Ceil(*m.Since, int64(last.Period)) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 func timeOf(m *client.Machine) model.Span {
 	return model.Span{From: *cmp.Or(m.Since, new(int64)), To: *cmp.Or(m.End, new(int64(model.Forever)))}
 }
@@ -76,9 +96,10 @@ func (d *declarer) overtaken(was, listed []client.Machine) (parts []client.Machi
 		})
 	}
 	for i := range was {
-		if was[i].Since == nil || among(listed, &was[i]) {
+		if was[i].Since == nil {
 			continue
 		}
+		isLost := !among(listed, &was[i])
 		for k := range listed {
 			other, taken := &listed[k], timeOf(&listed[k])
 			switch {
@@ -92,7 +113,10 @@ func (d *declarer) overtaken(was, listed []client.Machine) (parts []client.Machi
 			}
 			taken = taken.Intersect(timeOf(&was[i]))
 			taken.From = max(taken.From, d.expired)
-			if part := was[i]; !taken.Empty() && taken.From <= d.now && taken.To != model.Forever && !fits(&part, other) {
+			if taken.Empty() || taken.From > d.now || taken.To == model.Forever {
+				continue
+			}
+			if part := was[i]; isLost && !fits(&part, other) || revives(&part, listed[:k+1]) {
 				part.Since, part.End = &taken.From, &taken.To
 				parts = append(parts, part)
 			}
@@ -224,6 +248,16 @@ func (s *Spool) doubtDisplaced() {
 	}
 }
 
+// awaitsDisplaced tells whether any stand-in is not known to be admitted.
+func (s *Spool) awaitsDisplaced() bool {
+	for _, all := range s.displaced {
+		if slices.ContainsFunc(all, func(p *displacement) bool { return !p.admitted && *p.End > s.horizon }) {
+			return true
+		}
+	}
+	return false
+}
+
 // settleDisplaced declares the stand-ins that are not known to be admitted, and frees the readings of those that are.
 func (s *Spool) settleDisplaced(ctx context.Context, archive *client.Client) error {
 	due := map[string]client.Machine{}
@@ -277,6 +311,7 @@ func (d *declarer) offerDisplaced(ctx context.Context, due map[string]client.Mac
 		for _, p := range d.displaced[m.Labels[StandsForLabel]] {
 			if p.Name == name && maps.EqualFunc(p.Retracted, m.Retracted, slices.Equal) {
 				p.admitted = true
+				d.doubtArchive() // it may lack kept readings
 				d.resweep()
 			}
 		}

@@ -15,8 +15,10 @@ func (r *recovery) relabel(term int, slot int64, gpu string) {
 }
 
 // fedByAnother has another producer save a reading of n1.
-func (r *recovery) fedByAnother(slot int64) {
-	run := client.Run{Machine: "n1", Metric: "jobs", Belief: client.Belief{Hold: period}}
+func (r *recovery) fedByAnother(slot int64) { r.feed("jobs", slot) }
+
+func (r *recovery) feed(metric string, slot int64) {
+	run := client.Run{Machine: "n1", Metric: metric, Belief: client.Belief{Hold: period}}
 	run.Extend(*r.at(slot), 1, *r.at(slot), 7)
 	result, err := r.archive.Write(r.Context(), &client.Write{Runs: []client.Run{run}})
 	r.must(err)
@@ -35,7 +37,10 @@ func (r *recovery) admitDisplaced(n int) {
 		for i := 0; err == nil && i < len(listing.Machines); i++ {
 			m := listing.Machines[i]
 			if from := m.Streams["jobs"].Waiting; from != nil && m.End != nil && *m.End > *from {
-				entries = append(entries, client.Machine{Name: m.Name, Streams: map[string]client.Stream{"jobs": {History: from}}})
+				for metric := range m.Streams {
+					m.Streams[metric] = client.Stream{History: from}
+				}
+				entries = append(entries, client.Machine{Name: m.Name, Streams: m.Streams})
 			}
 		}
 		return len(entries) == n
@@ -82,7 +87,7 @@ func TestUnsavedReadingsOutlastATermThatCannotBeGivenBack(t *testing.T) {
 				r.admitDisplaced(2)
 				r.expectUnder("a100", 3, 1, 0)
 				r.expectUnder("l4", 4, 1, 0)
-				r.expectUnder("a100", 2, 0, 1)
+				r.expectUnder("a100", 2, 1, 0)
 				r.expectUnder("", 3, 0, 1)
 				r.expectUnder("", 4, 0, 1)
 				r.Drained()

@@ -50,10 +50,15 @@ func (l *life) checksum(metric string) uint32 {
 }
 
 func (a *acknowledged) add(source *Source, e entry) {
-	if e.time <= a.sent+keptAhead.Milliseconds() && source.displacedAt(e.last()) == nil {
-		e.source, a.step = source.id, min(cmp.Or(a.step, source.step()), source.step())
-		a.facts = append(a.facts, keptFact{e, termAt(source.holds, e.last()).checksum})
+	if e.time > a.sent+keptAhead.Milliseconds() {
+		return
 	}
+	e.source, a.step = source.id, min(cmp.Or(a.step, source.step()), source.step())
+	filed := termAt(source.holds, e.last()).checksum
+	if p := source.displacedAt(e.last()); p != nil {
+		filed = p.checksum(source.Metric)
+	}
+	a.facts = append(a.facts, keptFact{e, filed})
 }
 
 func (a *acknowledged) addRun(source *Source, run *client.Run) {

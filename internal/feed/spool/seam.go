@@ -24,6 +24,8 @@ type life struct {
 	of        *client.Machine
 	term      int
 	seam, end int64
+	// after is how far back an admission may take it.
+	after int64
 }
 
 // livesOf returns a metric's stream in each term that has it.
@@ -38,6 +40,12 @@ func livesOf(terms []client.Machine, metric string) (lives []life) {
 			if m.End != nil {
 				l.end = model.Ceil(*m.End, int64(stream.Period))
 			}
+			if n := len(lives); n > 0 {
+				l.after = lives[n-1].end
+				if lives[n-1].End != nil && terms[i-1].End != nil {
+					l.after = model.Ceil(*terms[i-1].End, int64(lives[n-1].Period))
+				}
+			}
 			lives = append(lives, l)
 		}
 	}
@@ -50,20 +58,15 @@ func originOf(lives []life) int64 {
 	return max(model.Floor(*cmp.Or(stream.History, stream.Start), int64(lives[0].Period)), 1)
 }
 
-// betweenTerms returns the stretches for which a term may yet be begun, or moved back. What comes after a
-// stream's own end is not among them: that stream is not wanted.
+// betweenTerms returns the stretches for which a term may yet be begun, or moved back. A stream that has an end of its own begins none.
 func betweenTerms(lives []life) (spans []span) {
-	var from int64
-	for _, l := range lives {
-		if from < l.seam {
-			spans = append(spans, span{from, l.seam})
+	for i, l := range lives {
+		if l.after < l.seam {
+			spans = append(spans, span{l.after, l.seam})
 		}
-		if from = l.end; l.End != nil {
-			from = model.Forever
+		if i == len(lives)-1 && l.End == nil && l.end != model.Forever {
+			spans = append(spans, span{l.end, model.Forever})
 		}
-	}
-	if from != model.Forever {
-		spans = append(spans, span{from, model.Forever})
 	}
 	return spans
 }
@@ -76,7 +79,7 @@ func afterOwnEnds(lives []life) (spans []span) {
 		}
 		until := int64(model.Forever)
 		if i+1 < len(lives) {
-			until = lives[i+1].seam
+			until = lives[i+1].after
 		}
 		spans = append(spans, span{*l.End, until})
 	}
