@@ -99,7 +99,7 @@ func firstSlot(reader *view.Reader, span model.Span) (_ int64, found bool, _ err
 		if part.Empty() {
 			continue
 		}
-		runs, err := reader.Runs(0, part)
+		runs, err := reader.BareRuns(0, part)
 		if err != nil {
 			return 0, false, err
 		} else if len(runs) > 0 {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
 	"github.com/lacuna-archive/lacuna/internal/store/dayfile"
+	"github.com/lacuna-archive/lacuna/internal/store/series"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -20,6 +21,8 @@ type content struct {
 	facts func(i int) (sourceDay, error)
 	// from reads the parts that they come from, if any.
 	from cursors
+	// heads has the scrapes of each source, if they come from the head.
+	heads []*series.Head
 	// cohortOf is set for each source when the part is written.
 	cohortOf []uint64
 }
@@ -40,7 +43,7 @@ func (s *Shard) draft(c *content) draft {
 	return draft{c.day, func(to io.Writer) error {
 		defer c.from.rest()
 		c.cohortOf = make([]uint64, len(c.ids))
-		if s.format() < NewestFormat {
+		if s.format() < NewestFormat && !c.hasScrapes() { // a scrape, too, proves that no node can go back
 			return c.writePages(to)
 		}
 		if s.options.Cohorts != nil {
@@ -91,6 +94,7 @@ func (c *content) writeGroups(to io.Writer) error {
 			return err
 		}
 	}
+	w.AddAnnex(func() (dayfile.Annex, error) { return c.writeScrapes(to) })
 	_, err := w.Close()
 	return err
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/base/arena"
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
+	"github.com/lacuna-archive/lacuna/internal/store/series"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -15,6 +16,7 @@ type frozenHead struct {
 	id       model.SourceID
 	timeline model.Timeline
 	facts    []keptFact
+	scrapes  *series.Head
 }
 
 // Flush makes every fact that was applied before the call durable, in one new file for each day
@@ -32,7 +34,7 @@ func (s *Shard) Flush() error {
 	if len(heads) == 0 {
 		return nil
 	}
-	return s.commit(change{add: s.draftsOf(heads), atomic: func() { s.dropFrozen(frozenBytes) }})
+	return s.commit(change{add: s.draftsOf(heads), atomic: func() { s.dropFrozen(heads, frozenBytes) }})
 }
 
 func (s *Shard) freezeHeads() (_ []frozenHead, bytes int64) {
@@ -42,15 +44,20 @@ func (s *Shard) freezeHeads() (_ []frozenHead, bytes int64) {
 	for i, id := range s.dirty {
 		src := s.toChange(id)
 		src.freeze()
-		heads[i] = frozenHead{src.id, src.timeline, src.frozen.facts}
+		heads[i] = frozenHead{src.id, src.timeline, src.frozen.facts, src.scrapes}
+	}
+	names := s.dictionary.Swap(new(series.Dictionary))
+	if len(heads) > 0 {
+		s.headBytes += names.Bytes()
 	}
 	return heads, s.headBytes
 }
 
 // dayShares is the facts that some sources have in one day, each one's in time order.
 type dayShares struct {
-	ids   []model.SourceID
-	facts [][]*keptFact
+	ids     []model.SourceID
+	facts   [][]*keptFact
+	scrapes []*series.Head
 }
 
 // draftsOf returns a part for each day of some heads. They share their memory, so they are written one after another.
@@ -60,7 +67,7 @@ func (s *Shard) draftsOf(heads []frozenHead) (drafts []draft) {
 	for _, d := range slices.Sorted(maps.Keys(days)) {
 		shares := days[d]
 		facts := func(i int) (sourceDay, error) { return u.unpack(shares.facts[i]), nil }
-		drafts = append(drafts, s.draft(&content{day: d, ids: shares.ids, facts: facts}))
+		drafts = append(drafts, s.draft(&content{day: d, ids: shares.ids, facts: facts, heads: shares.scrapes}))
 	}
 	return drafts
 }
@@ -118,6 +125,7 @@ func sharesByDay(heads []frozenHead) map[int64]*dayShares {
 				days[d] = shares
 			}
 			shares.ids, shares.facts = append(shares.ids, head.id), append(shares.facts, facts[from:to])
+			shares.scrapes = append(shares.scrapes, head.scrapes)
 		}
 	}
 	return days
@@ -126,7 +134,13 @@ func sharesByDay(heads []frozenHead) map[int64]*dayShares {
 // isPointless tells whether a fact is a mark that says nothing beside the others of a timeline.
 func isPointless(f *model.Fact, t *model.Timeline) bool { return f.Kind == model.Mark && !t.Needs(f) }
 
-func (s *Shard) dropFrozen(bytes int64) {
+func (s *Shard) dropFrozen(heads []frozenHead, bytes int64) {
+	for i := range heads {
+		if h := &heads[i]; h.scrapes != nil {
+			src := s.toChange(h.id)
+			src.scrapes = src.scrapes.After(h.scrapes)
+		}
+	}
 	s.headBytes -= bytes
 	clear(s.headDays)
 	s.dirty = slices.DeleteFunc(s.dirty, func(id model.SourceID) bool {

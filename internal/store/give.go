@@ -142,7 +142,7 @@ type gift struct {
 }
 
 func (g *gift) add(f model.Fact) {
-	g.facts, g.room = append(g.facts, f), g.room-f.Len()-giveFactCost
+	g.facts, g.room = append(g.facts, f), g.room-f.Weight()-giveFactCost
 }
 
 // addNeeded adds the least and the greatest reading of a source before a horizon, if they may not be
@@ -178,6 +178,10 @@ func (g *gift) eachStretch(i int, span model.Span, visit func(runs []model.Fact)
 	for span = span.Intersect(model.Span{To: t.Tail().From}); !span.Empty(); {
 		span.From = max(span.From, skipHole(t, span.From))
 		week := span.Intersect(model.Span{To: span.From + min(7*model.Day, giveReadings*min(t.Period(), model.Day))})
+		week, err := g.reader.Shorten(i, week, giveReadings/4)
+		if err != nil {
+			return err
+		}
 		runs, err := g.reader.Runs(i, week)
 		if err != nil || !visit(runs) {
 			return err

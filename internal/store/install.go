@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 
 	"github.com/lacuna-archive/lacuna/model"
@@ -78,19 +79,28 @@ func (s *Shard) without(own, others []*part) ([]draft, error) {
 	}
 	from := walk(own)
 	defer from.rest()
+	var whole wholeFacts
 	for _, id := range ids {
-		d, err := from.joined(id)
-		if err == nil {
-			err = d.eachFact(own[0].day, func(f *model.Fact) bool {
-				f.Source = id
-				sieve.Apply([]model.Fact{*f})
-				return true
-			})
-		}
-		if err != nil {
+		if err := sieve.sift(from, &whole, id); err != nil {
 			return nil, s.note(err)
 		}
 	}
 	heads, _ := sieve.freezeHeads()
 	return s.draftsOf(heads), nil
+}
+
+// sift applies the facts of a source in some parts of one day. It reads only those samples that the shard lacks.
+func (s *Shard) sift(from cursors, whole *wholeFacts, id model.SourceID) (failure error) {
+	d, err := from.joined(id)
+	if err != nil {
+		return err
+	}
+	apply := func(f model.Fact) { s.Apply([]model.Fact{f}) }
+	err = d.eachFact(from[0].part.day, func(f *model.Fact) bool {
+		f.Source = id
+		t := s.timeline(id)
+		t.Add(f, func(news model.Fact, _ model.Span) { failure = cmp.Or(failure, whole.each(from, &news, apply)) })
+		return failure == nil
+	})
+	return cmp.Or(err, failure)
 }

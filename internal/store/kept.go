@@ -17,10 +17,11 @@ type keptFact struct {
 	packed codec.Packed
 }
 
-// keep returns a copy of a fact that shares no memory with it.
+// keep returns a copy of a fact that shares no memory with it, and has no scrapes.
 func keep(f *model.Fact) keptFact {
 	k := keptFact{fact: *f, last: f.Last()}
-	if k.fact.Values, k.fact.Times = nil, slices.Clone(f.Times); f.Len() > shortRun {
+	k.fact.Values, k.fact.Scrapes, k.fact.Times = nil, nil, slices.Clone(f.Times)
+	if f.Len() > shortRun {
 		k.packed = codec.Pack(f.Values)
 	}
 	if k.packed.Len() == 0 {

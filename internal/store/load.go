@@ -107,8 +107,12 @@ func (s *Shard) adopt(index sourceIndex) {
 	clear(s.headDays)
 	s.relist()
 	for _, id := range head {
-		for f := range old.Find(id).head() {
-			s.apply([]model.Fact{f.whole(make([]float64, f.packed.Len()))})
+		src := old.Find(id)
+		restore := src.scrapes.Restorer()
+		for k := range src.head() {
+			f := k.whole(make([]float64, k.packed.Len()))
+			restore(&f)
+			s.apply([]model.Fact{f})
 		}
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
 	"github.com/lacuna-archive/lacuna/internal/base/vfs"
 	"github.com/lacuna-archive/lacuna/internal/store/dayfile"
+	"github.com/lacuna-archive/lacuna/internal/store/series"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -42,6 +43,7 @@ type part struct {
 	path   string
 	file   partFile
 	groups *dayfile.File    // in format 3
+	annex  *series.File     // if it has scrapes
 	pages  []codec.Location // in older formats
 	format byte
 	// directoryBytes is about how much of it is read to index it.
@@ -96,6 +98,10 @@ func (p *part) readIndex() error {
 	}
 	p.groups, err = dayfile.Open(p, p.size, p.day*model.Day)
 	p.directoryBytes = p.size / 16
+	if err == nil && p.groups.Annex().Size > 0 {
+		p.annex = series.Open(p, p.groups.Annex(), p.damage)
+		p.directoryBytes -= p.groups.Annex().Size / 16
+	}
 	return p.damage(err)
 }
 

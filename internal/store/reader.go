@@ -9,6 +9,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/internal/store/dayfile"
+	"github.com/lacuna-archive/lacuna/internal/store/series"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -28,6 +29,8 @@ type Reader struct {
 	opened     *dayfile.Entry // in group
 	counted    counts
 	narrowings []narrowing
+	annexes    []*series.File
+	scrapes    *series.Scrapes // once it is needed
 	// unfinished counts the reads that have begun and not succeeded. They leave the reader's memory in any state.
 	unfinished int
 }
@@ -102,6 +105,7 @@ func (r *Reader) Close() {
 	r.cursors.rest()
 	clear(r.cursors)
 	r.batch.reset()
+	r.closeScrapes()
 	r.shard, r.parts, r.scanned, r.opened = nil, nil, page2{buffer: r.scanned.buffer}, nil
 	if r.unfinished == 0 {
 		readers.Put(r)
@@ -142,9 +146,8 @@ func (r *Reader) Days() (days []int64) {
 	return slices.Compact(days)
 }
 
-// Runs returns the readings of source i in a span, in time order. No run crosses midnight, and one
-// may follow on from the one before. They stay valid after Close, and must not be changed.
-func (r *Reader) Runs(i int, span model.Span) ([]model.Fact, error) {
+// BareRuns is Runs without scrapes: the readings of a target are just their digests, and cost what any others do.
+func (r *Reader) BareRuns(i int, span model.Span) ([]model.Fact, error) {
 	return r.runs(i, span, r.cursorOf)
 }
 
@@ -158,7 +161,7 @@ func (r *Reader) cursorOf(j int) *cursor {
 	return &r.cursors[j]
 }
 
-// runs is Runs, given a cursor for each part by its index.
+// runs is BareRuns, given a cursor for each part by its index.
 func (r *Reader) runs(i int, span model.Span, cursorOf func(int) *cursor) (runs []model.Fact, _ error) {
 	if span = r.shown(i, span); span.Empty() {
 		return nil, nil

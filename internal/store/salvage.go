@@ -105,16 +105,17 @@ func (s *Shard) eachLacking(file string, visit func(model.Fact)) error {
 		failure = cmp.Or(failure, unlessDamage(err))
 		return true
 	})
+	var whole wholeFacts
 	from := walk([]*part{p})
 	defer from.rest()
 	for _, id := range ids {
-		failure = cmp.Or(failure, unlessDamage(s.eachNews(from, id, visit)))
+		failure = cmp.Or(failure, unlessDamage(s.eachNews(from, &whole, id, visit)))
 	}
 	return errors.Join(failure, s.usable())
 }
 
 // eachNews visits those facts of a source in a part that say something new, and conflict with nothing.
-func (s *Shard) eachNews(from cursors, id model.SourceID, visit func(model.Fact)) (failure error) {
+func (s *Shard) eachNews(from cursors, whole *wholeFacts, id model.SourceID, visit func(model.Fact)) (failure error) {
 	d, err := from.joined(id)
 	if err != nil {
 		return err
@@ -125,7 +126,7 @@ func (s *Shard) eachNews(from cursors, id model.SourceID, visit func(model.Fact)
 		if _, conflict := errors.AsType[*model.Conflict](err); err != nil && !conflict {
 			failure = err
 		} else if news && !conflict {
-			visit(*f)
+			failure = whole.each(from, f, visit)
 		}
 		return failure == nil
 	})

@@ -72,6 +72,9 @@ func (p *part) soundSources(isLoss func(error) bool) (ids []model.SourceID, _ er
 			return err
 		}, failed)
 		slices.Sort(ids)
+		if err == nil && p.annex != nil {
+			return p.annex.Sound(ids, failed)
+		}
 		return ids, err
 	}
 	r := pageReader{part: p, walking: true, open: -1}

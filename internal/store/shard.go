@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 
 	"github.com/lacuna-archive/lacuna/internal/base/vfs"
+	"github.com/lacuna-archive/lacuna/internal/store/series"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -42,6 +43,8 @@ type Shard struct {
 	index        indexName
 	converting   map[string]bool // the files that chores are writing
 	reindexed    int             // how often the facts in the files have changed other than by a flush
+
+	dictionary atomic.Pointer[series.Dictionary] // of the scrapes that have come since the last flush began
 
 	mu      sync.RWMutex
 	sources sourceIndex
@@ -74,6 +77,7 @@ func Open(fs vfs.FS, dir string, o Options) (*Shard, error) {
 
 func newShard(fs vfs.FS, dir string, o Options) *Shard {
 	s := &Shard{fs: fs, dir: dir, options: o, headDays: map[int64]bool{}, givenUp: map[string]bool{}, converting: map[string]bool{}}
+	s.dictionary.Store(new(series.Dictionary))
 	s.relist()
 	return s
 }
@@ -117,9 +121,10 @@ func (s *Shard) note(err error) error {
 	return err
 }
 
-// Apply takes in confirmed facts, and shows them all at once. It copies what it keeps, and ignores
-// what it holds already.
+// Apply takes in confirmed facts, and shows them all at once. It copies what it keeps, but for scrapes, and
+// ignores what it holds already.
 func (s *Shard) Apply(facts []model.Fact) {
+	facts = s.learn(facts)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for len(facts) > 0 {
@@ -167,6 +172,9 @@ func (s *Shard) take(src *source, f *model.Fact) {
 	if !src.dirty {
 		src.dirty, s.dirty = true, append(s.dirty, src.id)
 	}
+	if len(f.Scrapes) > 0 {
+		s.takeScrapes(src, f)
+	}
 	if f.Len() <= 1 {
 		s.keep(src, f)
 		return
@@ -196,7 +204,7 @@ func day(t int64) int64 { return t / model.Day }
 func (s *Shard) HeadBytes() int64 {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return s.headBytes
+	return s.headBytes + s.dictionary.Load().Bytes()
 }
 
 // Usage returns the number of the shard's files and their size.

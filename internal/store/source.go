@@ -6,6 +6,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
 	"github.com/lacuna-archive/lacuna/internal/base/vector"
+	"github.com/lacuna-archive/lacuna/internal/store/series"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -25,6 +26,7 @@ type source struct {
 	id         model.SourceID
 	frozen     pile // being written to files
 	closed     pile
+	scrapes    *series.Head // the samples of a target's readings in the head
 }
 
 func newSource(id model.SourceID) *source {

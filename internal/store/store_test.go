@@ -15,6 +15,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/base/facttest"
 	"github.com/lacuna-archive/lacuna/internal/base/vfs"
 	"github.com/lacuna-archive/lacuna/internal/store"
+	"github.com/lacuna-archive/lacuna/internal/store/series"
 	"github.com/lacuna-archive/lacuna/internal/store/tile"
 	"github.com/lacuna-archive/lacuna/model"
 )
@@ -167,6 +168,9 @@ func (r *replica) verify(rng *rand.Rand, from int64) {
 		r.t.Fatalf("%d sources, want %d", len(ids), len(bySource))
 	}
 	var all [][]facttest.Reading
+	var samples series.Samples
+	metric := facttest.Metrics[rng.IntN(len(facttest.Metrics))]
+	samples.Reset(metric)
 	for i, id := range ids {
 		facts := bySource[id]
 		life := model.Span{From: model.Ceil(origin, facts[0].Period), To: model.Forever}
@@ -183,6 +187,7 @@ func (r *replica) verify(rng *rand.Rand, from int64) {
 		if n, err := reader.Count(i, span); !r.refused(err) && n != int64(len(readings)) {
 			r.t.Fatalf("source %d: counted %d (%v), want %d", id, n, err, len(readings))
 		}
+		r.verifyScrapes(rng, reader, i, facts, &samples, metric)
 		all = append(all, readings)
 	}
 	for try := range 15 {
@@ -294,6 +299,7 @@ func TestAnyOrderAndAnyFlushesGiveTheSameAnswers(t *testing.T) {
 		r.feed(rng, facts[:older])
 		r.format = 3
 		r.feed(rng, facts[older:])
+		r.feed(rng, facttest.Scatter(rng, targets(rng, []int{3, 3, 3, 3, 3, 110}[rng.IntN(6)])))
 		r.verify(rng, origin)
 	})
 }
@@ -301,7 +307,7 @@ func TestAnyOrderAndAnyFlushesGiveTheSameAnswers(t *testing.T) {
 func TestLiveReadingsJoinInTheHead(t *testing.T) {
 	eachSeed(t, 10, func(t *testing.T, rng *rand.Rand) {
 		var single []model.Fact
-		for _, f := range histories(rng, 4) {
+		for _, f := range mixed(rng, 4) {
 			for i := 0; i < f.Len(); i += 2 {
 				single = append(single, f.Slice(i, min(i+2, f.Len())))
 			}
@@ -329,7 +335,7 @@ func TestAReadingThatDiffersFromAStoredOneConflicts(t *testing.T) {
 
 func TestPullMakesTheUnion(t *testing.T) {
 	eachSeed(t, 30, func(t *testing.T, rng *rand.Rand) {
-		truth := histories(rng, 8)
+		truth := append(targets(rng, 4), histories(rng, 8)...)
 		a, b, empty := newReplica(t), newReplica(t), newReplica(t)
 		a.feed(rng, facttest.Scatter(rng, truth))
 		b.feed(rng, facttest.Scatter(rng, truth[:rng.IntN(len(truth))]))
@@ -363,7 +369,7 @@ func TestPullTakesManyPages(t *testing.T) {
 func TestExpiryChangesNothingThatIsKept(t *testing.T) {
 	eachSeed(t, 30, func(t *testing.T, rng *rand.Rand) {
 		r, fresh := newReplica(t), newReplica(t)
-		r.feed(rng, facttest.Scatter(rng, histories(rng, 8)))
+		r.feed(rng, facttest.Scatter(rng, mixed(rng, 8)))
 		must(t, r.Flush())
 		_, before := r.Usage()
 		for _, horizon := range []int64{origin + model.Day, origin + 3*model.Day} {
@@ -386,7 +392,7 @@ func TestExpiryChangesNothingThatIsKept(t *testing.T) {
 func TestExpiredDaysStayUntilTheyMayBeForgotten(t *testing.T) {
 	eachSeed(t, 3, func(t *testing.T, rng *rand.Rand) {
 		r := newReplica(t)
-		r.feed(rng, facttest.Scatter(rng, histories(rng, 8)))
+		r.feed(rng, facttest.Scatter(rng, mixed(rng, 8)))
 		must(t, r.Flush())
 		_, before := r.Usage()
 		const horizon = origin + 3*model.Day
@@ -410,7 +416,7 @@ func TestExpiredDaysStayUntilTheyMayBeForgotten(t *testing.T) {
 func TestDamageIsFoundNeverServedAndRepaired(t *testing.T) {
 	eachSeed(t, 60, func(t *testing.T, rng *rand.Rand) {
 		r, peer := newReplica(t), newReplica(t)
-		r.feed(rng, facttest.Scatter(rng, histories(rng, 5)))
+		r.feed(rng, facttest.Scatter(rng, mixed(rng, 5)))
 		must(t, r.Flush())
 		peer.pull(r)
 		paths, _ := filepath.Glob(filepath.Join(r.dir, "*"))
@@ -448,7 +454,7 @@ func TestDamageIsFoundNeverServedAndRepaired(t *testing.T) {
 func FuzzPull(f *testing.F) {
 	rng := rand.New(rand.NewPCG(1, 1))
 	giver := newReplica(f)
-	giver.feed(rng, facttest.Scatter(rng, histories(rng, 3)))
+	giver.feed(rng, facttest.Scatter(rng, mixed(rng, 3)))
 	p := newReplica(f).NewPull()
 	for range 12 {
 		if request := p.Request(); request != nil {

@@ -89,7 +89,7 @@ func readTo(r *store.Reader, i int, span model.Span) (int64, error) {
 		return model.Ceil(span.To, period), err
 	}
 	for _, day := range slices.Backward(r.Days()) {
-		runs, err := r.Runs(i, span.Intersect(model.Span{From: day, To: day + model.Day}))
+		runs, err := r.BareRuns(i, span.Intersect(model.Span{From: day, To: day + model.Day}))
 		if err != nil {
 			return 0, err
 		} else if len(runs) > 0 {

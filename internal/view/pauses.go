@@ -135,7 +135,7 @@ func (r *Reader) passReadings(d *model.PauseDoubter, i int, holes []model.Hole, 
 		d.Readings(slots)
 	} else if err == nil && n > 0 {
 		var runs []model.Fact
-		runs, err = r.Runs(i, slots)
+		runs, err = r.BareRuns(i, slots)
 		holes = d.Add(f.Standing(runs), holes, slots.To)
 	}
 	return holes, err

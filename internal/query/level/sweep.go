@@ -58,7 +58,7 @@ func (w *Worker) eachDecoded(picks []pick, span model.Span, visit func(p pick, r
 		for i := 0; i < len(batch) && err == nil; i++ {
 			runs := w.series.Runs(batch[i].source - batch[0].source)
 			if len(batch) == 1 || !apart(runs) {
-				runs, err = w.Reader.Runs(batch[i].source, span)
+				runs, err = w.Reader.BareRuns(batch[i].source, span)
 			}
 			visit(batch[i], runs)
 		}
@@ -104,7 +104,7 @@ func (w *Worker) sweep(runs *[]model.Fact, source int, window model.Span) (err e
 	around, seen := s.Around(window), window
 	for stride := min(s.Reach(), 16*s.Period); ; stride *= 16 {
 		seen.From = max(window.From-stride, around.From, w.Reader.Span().From)
-		if *runs, err = w.Reader.Runs(source, seen); err != nil {
+		if *runs, err = w.Reader.BareRuns(source, seen); err != nil {
 			return err
 		}
 		standing := s.Standing(*runs)

@@ -104,7 +104,7 @@ func (c *batchCheck) fact(i int) (news bool, err error) {
 }
 
 // Weight returns roughly the bytes of memory that a fact takes while it is voted on.
-func Weight(f *model.Fact) int { return 160 + 8*(len(f.Values)+len(f.Times)) }
+func Weight(f *model.Fact) int { return 160 + 8*(f.Weight()+len(f.Times)) }
 
 // weigh loads a batch with its decoded facts, unless it is loaded.
 func (r *Replica) weigh(b *batch, facts []model.Fact) {

@@ -21,6 +21,7 @@ const (
 type oracle struct {
 	sources [][]*source // by shard
 	retires bool        // the clients also try retirements, and lift them
+	targets bool        // the last source of each shard is one
 	askFrom int64       // earlier days may expire
 }
 
@@ -174,6 +175,7 @@ var errNoReply = errors.New("no reply")
 // write sends facts. Its result turns nil if each of them gets a final verdict.
 func (n *node) write(shard int, facts []model.Fact) *error {
 	result := new(errNoReply)
+	facts = n.withScrapes(facts)
 	n.later(0, func() {
 		for _, f := range facts {
 			if s := n.source(f.Source); f.Kind == model.End && f.Ending().Supersedes(s.ending) {
@@ -288,6 +290,7 @@ func (n *node) checkAnswer(s *source, got answer, owed []atom, final bool) error
 	var shown []atom
 	holds := map[atom]bool{}
 	for _, run := range runs {
+		n.checkScrapes(&run)
 		for _, a := range atoms(run) {
 			if s.sent[a] == nil || len(shown) > 0 && a.time <= shown[len(shown)-1].time {
 				n.failf("%s showed %v of source %d, which is invented or repeated", n.name, a, s.id.Machine())

@@ -38,6 +38,7 @@ func runSeed(seed uint64, story io.Writer) (*world, error) {
 	w := newWorld(seed, 3+int(seed%3), 1+int(seed/3%2), story)
 	return w, try(func() {
 		w.retires, w.seesCrashes, w.hasMarkers = seed%5 == 0, seed%7 < 3, seed%11 > 2
+		w.targets = seed%13 < 4
 		w.setWitnessed(len(w.nodes) > protocol.Seats)
 		w.storm(400)
 		w.heal()

@@ -12,7 +12,7 @@ import (
 // Kind tells how a group keeps its readings.
 type Kind uint8
 
-// The kinds. The next number is kept for series.
+// The kinds.
 const (
 	Rows    Kind = iota // small integers on a beat, in tiles
 	Columns             // any values on a beat, lane by lane

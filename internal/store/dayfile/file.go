@@ -21,6 +21,7 @@ type File struct {
 	size, day int64
 	metrics   []uint32
 	sections  []section
+	annex     Annex
 }
 
 // section is what a file has of one metric.
@@ -90,8 +91,9 @@ func (f *File) parseIndex(index []byte, end int64) error {
 			at = x.end()
 		}
 	}
-	series := r.Uvarint()
-	if day != f.day || at != end || series != 0 || len(r.B) > 0 {
+	size := int64(r.Int(int(end - at)))
+	f.annex = Annex{at, size, slices.Clone(r.B)}
+	if day != f.day || at+size != end || size == 0 && len(r.B) > 0 {
 		r.Fail()
 	}
 	return r.Err()

@@ -34,6 +34,7 @@ type Writer struct {
 	contents       []byte
 	metrics        int
 	index          []byte
+	annex          Annex
 }
 
 var drafts = sync.Pool{New: func() any { return new(draft) }}
@@ -246,9 +247,9 @@ func (w *Writer) Close() (size int64, _ error) {
 		return 0, w.err
 	}
 	w.endMetric()
-	const series = 0
 	begin := len(w.out)
-	w.out = append(append(appendUvarints(binary.AppendVarint(w.out, w.day), w.metrics), w.index...), series)
+	w.out = append(appendUvarints(binary.AppendVarint(w.out, w.day), w.metrics), w.index...)
+	w.out = append(appendUvarints(w.out, w.annex.Size), w.annex.Contents...)
 	index := w.out[begin:]
 	w.out = le.AppendUint32(le.AppendUint32(w.out, uint32(len(index))), codec.Checksum(index))
 	w.flush(0)

@@ -1,0 +1,26 @@
+package codec_test
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/lacuna-archive/lacuna/internal/base/codec"
+	"github.com/lacuna-archive/lacuna/internal/base/facttest"
+)
+
+func TestSamplesComeBackBitForBit(t *testing.T) {
+	rng := rand.New(rand.NewPCG(1, 1))
+	for range 5000 {
+		var values []float64
+		for e, n := facttest.NewExporter(rng, 1), rng.IntN(1<<rng.IntN(10)); n > 0; n-- {
+			values = append(values, e.Scrape().Values...)
+		}
+		r := codec.Reader{B: codec.AppendSamples(nil, values)}
+		got := r.Samples(nil, len(values))
+		if r.Err() != nil || len(r.B) > 0 || !slices.EqualFunc(got, values, func(a, b float64) bool { return math.Float64bits(a) == math.Float64bits(b) }) {
+			t.Fatalf("%v came back as\n%v (%v)", values, got, r.Err())
+		}
+	}
+}

@@ -1,0 +1,167 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/lacuna-archive/lacuna/internal/store/series"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// A target is a source whose values are the digests of its scrapes. Package series has their samples, always in the
+// same place as the digests: in the head, or in the annex of the same part.
+
+// stored returns where the scrapes of source i in a span may be. It lasts until the next call.
+func (r *Reader) stored(i int, span model.Span) series.Stored {
+	r.annexes = r.annexes[:0]
+	if span.Empty() {
+		return series.Stored{}
+	}
+	from, to := overlapping(r.parts, span)
+	for _, p := range r.parts[from:to] {
+		if p.annex != nil {
+			r.annexes = append(r.annexes, p.annex)
+		}
+	}
+	return series.Stored{ID: r.ids[i], Files: r.annexes, Head: r.sources[i].scrapes}
+}
+
+// Samples opens s, as [series.Samples.Open] does, for source i in a span. It may be read until the reader is closed.
+func (r *Reader) Samples(s *series.Samples, i int, span model.Span, want func(name int32) bool) error {
+	span = r.shown(i, span).Intersect(r.span)
+	s.Watcher = watcher{r.shard}
+	return s.Open(r.stored(i, span), span, want)
+}
+
+type watcher struct{ shard *Shard }
+
+func (w watcher) Failed(err error) { _ = w.shard.note(err) }
+
+var scrapeReaders = sync.Pool{New: func() any { return new(series.Scrapes) }}
+
+// openScrapes turns r.scrapes to source i in a span, and tells whether it has any.
+func (r *Reader) openScrapes(i int, span model.Span) (bool, error) {
+	span = r.shown(i, span)
+	stored := r.stored(i, span)
+	if len(stored.Files) == 0 && stored.Head == nil {
+		return false, nil
+	}
+	if r.scrapes == nil {
+		r.scrapes = scrapeReaders.Get().(*series.Scrapes)
+	}
+	err := r.scrapes.Open(stored, span)
+	return err == nil && len(r.scrapes.Times()) > 0, r.shard.note(err)
+}
+
+func (r *Reader) closeScrapes() {
+	clear(r.annexes[:cap(r.annexes)])
+	if r.scrapes != nil {
+		r.scrapes.Close()
+		scrapeReaders.Put(r.scrapes)
+		r.scrapes = nil
+	}
+}
+
+// AddMetrics adds to a set those of which source i has a sample in a span. It reads no values, and passes over the
+// metrics that the set has.
+func (r *Reader) AddMetrics(metrics map[string]bool, i int, span model.Span) error {
+	found, err := r.openScrapes(i, span.Intersect(r.span))
+	if !found {
+		return err
+	}
+	return r.shard.note(r.scrapes.AddMetrics(metrics))
+}
+
+// Shorten ends a span early, if the scrapes of source i in it may have more than so many samples. It leaves at least one.
+func (r *Reader) Shorten(i int, span model.Span, samples int) (model.Span, error) {
+	found, err := r.openScrapes(i, span)
+	if found {
+		if n, times := r.scrapes.Fitting(samples), r.scrapes.Times(); n < len(times) {
+			span.To = times[n]
+		}
+	}
+	return span, err
+}
+
+// Runs returns the readings of source i in a span, in time order, and for a target with their scrapes. No run crosses
+// midnight, and one may follow on from the one before. They stay valid after Close, and must not be changed.
+func (r *Reader) Runs(i int, span model.Span) ([]model.Fact, error) {
+	runs, err := r.BareRuns(i, span)
+	if len(runs) == 0 {
+		return nil, err
+	}
+	found, err := r.openScrapes(i, span)
+	if found {
+		err = r.shard.note(attach(runs, r.scrapes))
+	}
+	if err != nil {
+		return nil, err
+	}
+	return runs, nil
+}
+
+// errMismatch is a fault in this program, since the checksums hold.
+var errMismatch = errors.New("a stored scrape does not match its digest; please report this")
+
+// attach gives runs their scrapes, which are all those that are open.
+func attach(runs []model.Fact, open *series.Scrapes) error {
+	scrapes, err := open.Whole()
+	if err != nil {
+		return err
+	}
+	for i := range runs {
+		f := &runs[i]
+		for j, digest := range f.Values {
+			if j >= len(scrapes) || scrapes[j].Digest() != digest {
+				return fmt.Errorf("%w (source %d, time %d)", errMismatch, f.Source, f.At(j))
+			}
+		}
+		f.Scrapes, scrapes = slices.Clip(scrapes[:f.Len()]), scrapes[f.Len():]
+	}
+	return nil
+}
+
+// wholeFacts gives the facts that walking cursors yield their scrapes.
+type wholeFacts struct{ scrapes series.Scrapes }
+
+// each visits a fact, or else its pieces, if its scrapes are too many to read at once.
+func (w *wholeFacts) each(from cursors, f *model.Fact, visit func(model.Fact)) error {
+	stored := series.Stored{ID: f.Source, Files: from.annexes()}
+	if f.Kind != model.Run || len(stored.Files) == 0 {
+		visit(*f)
+		return nil
+	}
+	open := func(run *model.Fact) error {
+		return w.scrapes.Open(stored, model.Span{From: run.Time, To: run.Last() + 1})
+	}
+	if err := open(f); err != nil {
+		return err
+	}
+	if len(w.scrapes.Times()) == 0 {
+		visit(*f)
+		return nil
+	}
+	for at, n := 0, w.scrapes.Fitting(denseReadings); at < f.Len(); at += n {
+		piece := []model.Fact{f.Slice(at, min(at+n, f.Len()))}
+		err := open(&piece[0])
+		if err == nil {
+			err = attach(piece, &w.scrapes)
+		}
+		if err != nil {
+			return err
+		}
+		visit(piece[0])
+	}
+	return nil
+}
+
+func (all cursors) annexes() (files []*series.File) {
+	for _, c := range all {
+		if c.part.annex != nil {
+			files = append(files, c.part.annex)
+		}
+	}
+	return files
+}

@@ -1,0 +1,126 @@
+package series
+
+import (
+	"sort"
+
+	"github.com/lacuna-archive/lacuna/internal/base/codec"
+)
+
+// The lists of a band's directory. The first have a number for each member, and the others for each metric.
+const (
+	scrapeCounts = iota
+	widestScrapes
+	laneCounts
+	timeEnds
+	prefixEnds
+	tableBegins
+	tableEnds
+	directoryLists
+)
+
+// cursor reads one band, a metric at a time. It keeps what it has read of a target's neighbours.
+type cursor struct {
+	*band
+	used int // the turn in which it was last needed
+
+	lists    [directoryLists]codec.List
+	metrics  int
+	prefixes []byte
+
+	// These are of the metric to which it has turned.
+	numbered                      int // the generation of the numbering, or 0
+	hasMetric                     bool
+	valuesAt, figuresAt           int64
+	headsAt, tableAt              int64
+	headEnds                      codec.List
+	names                         bandNames
+	ofDirectory, ofTable, ofTimes window
+	ofHeads, ofValues, ofFigures  window
+}
+
+func (c *cursor) open(b *band) error {
+	c.band, c.numbered = b, 0
+	for _, w := range [...]*window{&c.ofDirectory, &c.ofTable, &c.ofTimes, &c.ofHeads, &c.ofValues, &c.ofFigures} {
+		w.bytes = w.bytes[:0]
+	}
+	bytes, err := c.ofDirectory.read(b, extent{b.size - b.directory, b.directory}, 0)
+	if err != nil {
+		return err
+	}
+	r := codec.Reader{B: bytes}
+	c.metrics = r.Int(len(bytes))
+	for i := range c.lists {
+		if i < prefixEnds {
+			c.lists[i] = r.List(len(b.members))
+		} else {
+			c.lists[i] = r.List(c.metrics)
+		}
+	}
+	c.prefixes = r.B
+	return b.fail(r.Err())
+}
+
+// extentOf returns where thing i lies, given the ends of things that follow each other.
+func extentOf(ends *codec.List, i int) (x extent) {
+	if i > 0 {
+		x.at = ends.At(i - 1)
+	}
+	x.size = ends.At(i) - x.at
+	return x
+}
+
+// prefix returns that of a metric of the band.
+func (c *cursor) prefix(metric int) []byte {
+	x := extentOf(&c.lists[prefixEnds], metric)
+	if x.at < 0 || x.size < 0 || x.size > int64(len(c.prefixes))-x.at {
+		return nil
+	}
+	return c.prefixes[x.at:x.end()]
+}
+
+// times returns those of all a member's scrapes, in the memory of dst.
+func (c *cursor) times(dst []int64, member int) ([]int64, error) {
+	ends := &c.lists[timeEnds]
+	bytes, err := c.ofTimes.read(c.band, extentOf(ends, member), ends.At(len(c.members)-1))
+	if err != nil {
+		return nil, err
+	}
+	r := codec.Reader{B: bytes}
+	dst = readTimes(&r, dst, int(c.lists[scrapeCounts].At(member)))
+	return dst, c.fail(r.Err())
+}
+
+// turnTo reads the table of a metric, if the band has it.
+func (c *cursor) turnTo(prefix string) error {
+	m := sort.Search(c.metrics, func(m int) bool { return string(c.prefix(m)) >= prefix })
+	c.hasMetric = m < c.metrics && string(c.prefix(m)) == prefix
+	if !c.hasMetric {
+		return nil
+	}
+	c.valuesAt, c.tableAt = c.lists[timeEnds].At(len(c.members)-1), c.lists[tableBegins].At(m)
+	if m > 0 {
+		c.valuesAt = c.lists[tableEnds].At(m - 1)
+	}
+	bytes, err := c.ofTable.read(c.band, extent{c.tableAt, c.lists[tableEnds].At(m) - c.tableAt}, c.size)
+	if err != nil {
+		return err
+	}
+	r := codec.Reader{B: bytes}
+	figures := int64(r.Int(int(c.size)))
+	c.headEnds = r.List(len(c.members))
+	c.headsAt = c.tableAt - c.headEnds.At(len(c.members)-1)
+	c.figuresAt = c.headsAt - figures
+	if !c.names.read(r.B) {
+		r.Fail()
+	}
+	return c.fail(r.Err())
+}
+
+// head returns what the band says of a member's lanes in the metric. It is empty if there are none.
+func (c *cursor) head(member int) ([]byte, error) {
+	if !c.hasMetric {
+		return nil, nil
+	}
+	x := extentOf(&c.headEnds, member)
+	return c.ofHeads.read(c.band, extent{c.headsAt + x.at, x.size}, c.tableAt)
+}

@@ -1,0 +1,112 @@
+package series
+
+import (
+	"encoding/binary"
+
+	"github.com/lacuna-archive/lacuna/internal/base/codec"
+)
+
+// A lane's entry begins with the change of its name, above these flags.
+const (
+	lanePartial = 1 << iota // some scrapes lack it
+	laneVaries              // it has bytes of values
+	laneFigured             // it has bytes of figures too
+	laneFlags   = iota
+)
+
+// entry is what the head of a target's metric says of a lane.
+type entry struct {
+	nameChange      int
+	present         []Stretch
+	value           float64
+	values, figures int // their sizes
+}
+
+// append takes the number of the target's scrapes.
+func (e *entry) append(dst []byte, scrapes int) []byte {
+	code := int64(e.nameChange) << laneFlags
+	for flag, set := range [laneFlags]bool{e.present[0].Len() < scrapes, e.values > 0, e.figures > 0} {
+		if set {
+			code |= 1 << flag
+		}
+	}
+	dst = binary.AppendVarint(dst, code)
+	if code&lanePartial != 0 {
+		dst = appendUvarints(dst, len(e.present))
+		end := 0
+		for _, s := range e.present {
+			dst, end = appendUvarints(dst, s.From-end, s.Len()-1), s.To
+		}
+	}
+	switch {
+	case e.values == 0:
+		return codec.AppendValues(dst, []float64{e.value})
+	case e.figures == 0:
+		return appendUvarints(dst, e.values)
+	}
+	return appendUvarints(dst, e.values, e.figures)
+}
+
+// gatherBand adds the strands of a piece that is in a file.
+func (s *Samples) gatherBand(i int, want func(name int32) bool) error {
+	p := &s.target.pieces[i]
+	c := p.cursor
+	if c.numbered != s.generation {
+		if err := c.turnTo(s.names.prefix); err != nil {
+			return err
+		}
+		c.numbered = s.generation
+	}
+	head, err := c.head(p.member)
+	if len(head) == 0 {
+		return err
+	}
+	r, st := codec.Reader{B: head}, strand{piece: int32(i)}
+	st.values.at = c.valuesAt + int64(r.Int(int(c.size)))
+	st.figures.at = c.figuresAt + int64(r.Int(int(c.size)))
+	for place := 0; len(r.B) > 0; {
+		code, first := r.Varint(), len(s.stretches)
+		place += int(code >> laneFlags)
+		shown := s.readPresence(&r, code&lanePartial != 0, p)
+		st.present, st.values, st.figures = s.stretches[first:], extent{at: st.values.end()}, extent{at: st.figures.end()}
+		if code&laneVaries != 0 {
+			st.values.size = int64(r.Int(int(c.size)))
+		} else {
+			s.values = append(r.Values(s.values[:0], 1), 0)
+			st.value = s.values[0]
+		}
+		if code&laneFigured != 0 {
+			st.figures.size = int64(r.Int(int(c.size)))
+		}
+		if r.Err() != nil || place < 0 || place >= len(c.names.labels) {
+			return c.fail(codec.ErrMalformed)
+		}
+		if shown {
+			if name := c.names.number(place, &s.names); want == nil || want(name) {
+				s.addStrand(name, &st)
+				continue
+			}
+		}
+		s.stretches = s.stretches[:first]
+	}
+	return c.fail(r.Err())
+}
+
+// readPresence adds a lane's stretches, and tells whether any is in the span.
+func (s *Samples) readPresence(r *codec.Reader, partial bool, p *piece) (shown bool) {
+	scrapes := len(p.times)
+	if !partial {
+		s.stretches = append(s.stretches, Stretch{0, scrapes})
+		return true
+	}
+	var own Stretch
+	for range r.Int(len(r.B)) {
+		own.From = own.To + r.Int(scrapes)
+		own.To = own.From + 1 + r.Int(scrapes)
+		s.stretches, shown = append(s.stretches, own), shown || own.Intersect(p.shown).Len() > 0
+	}
+	if own.To > scrapes {
+		r.Fail()
+	}
+	return shown
+}

@@ -1,0 +1,122 @@
+package series
+
+import (
+	"slices"
+	"sort"
+
+	"github.com/lacuna-archive/lacuna/internal/base/codec"
+)
+
+// reading is how far a piece in a file has read one of its strands. That has a chunk for each hour with a sample.
+type reading struct {
+	strand  int32
+	chunks  []Stretch // of the strand's samples
+	bytes   [][]byte  // of the chunks, once they are needed
+	decoded int       // the chunk that values has, or -1
+	values  []float64
+	figures storedFigures
+}
+
+// enter turns the piece to a strand.
+func (p *piece) enter(k int32, st *strand) *reading {
+	r := &p.reading
+	if r.strand != k {
+		r.strand, r.chunks, r.bytes, r.decoded = k, chunksOf(r.chunks, st.present, p.hours), r.bytes[:0], -1
+		r.figures.read = 0
+	}
+	return r
+}
+
+// chunksOf cuts the samples of a lane by hours, in the memory of dst. It leaves out hours without any.
+func chunksOf(dst, present, hours []Stretch) []Stretch {
+	dst = dst[:0]
+	samples, open := 0, 0 // the chunks from open on are of the first of hours
+	for _, s := range present {
+		for s.Len() > 0 {
+			for hours[0].To <= s.From {
+				hours, open = hours[1:], len(dst)
+			}
+			n := min(s.To, hours[0].To) - s.From
+			dst = extend(dst, open, Stretch{samples, samples + n})
+			samples, s.From = samples+n, s.From+n
+		}
+	}
+	return dst
+}
+
+// Values appends the samples that one of the Lanes has in some of the scrapes.
+func (s *Samples) Values(dst []float64, lane int, scrapes Stretch) (_ []float64, err error) {
+	cuts := s.Lanes[lane].cuts
+	if cuts[0].To <= scrapes.From {
+		cuts = cuts[sort.Search(len(cuts), func(i int) bool { return cuts[i].To > scrapes.From }):]
+	}
+	for len(cuts) > 0 && cuts[0].From < scrapes.To && scrapes.Len() > 0 && err == nil {
+		first, last := cuts[0], cuts[0]
+		for cuts = cuts[1:]; len(cuts) > 0 && cuts[0].strand == first.strand && cuts[0].From < scrapes.To; cuts = cuts[1:] {
+			last = cuts[0]
+		}
+		from, to := max(scrapes.From-first.From, 0), min(scrapes.To, last.To)-last.From
+		dst, err = s.appendSamples(dst, first.strand, Stretch{int(first.before) + from, int(last.before) + to})
+	}
+	return dst, s.note(err)
+}
+
+// isFixed tells whether a strand is known to have one value throughout.
+func (s *Samples) isFixed(st *strand) bool {
+	return st.values.size == 0 && s.target.pieces[st.piece].cursor != nil
+}
+
+// appendSamples appends some of those of a strand.
+func (s *Samples) appendSamples(dst []float64, k int32, wanted Stretch) ([]float64, error) {
+	st := &s.strands[k]
+	p := &s.target.pieces[st.piece]
+	switch {
+	case p.cursor == nil:
+		return append(dst, s.head.samples(int(st.values.at), s.target.rows)[wanted.From:wanted.To]...), nil
+	case s.isFixed(st):
+		dst = slices.Grow(dst, wanted.Len())[:len(dst)+wanted.Len()]
+		for i, v := len(dst)-wanted.Len(), st.value; i < len(dst); i++ {
+			dst[i] = v
+		}
+		return dst, nil
+	}
+	c, r := p.cursor, p.enter(k, st)
+	var in codec.Reader
+	if len(r.bytes) == 0 {
+		var err error
+		if in.B, err = c.ofValues.read(c.band, st.values, c.figuresAt); err != nil {
+			return dst, err
+		}
+		for range len(r.chunks) - 1 {
+			r.bytes = append(r.bytes, in.Sized())
+		}
+		r.bytes = append(r.bytes, in.B)
+	}
+	for i, chunk := range r.chunks {
+		in.B = r.bytes[i]
+		switch both := chunk.Intersect(wanted); {
+		case both == chunk:
+			dst = in.Samples(dst, chunk.Len())
+		case both.Len() > 0:
+			if r.decoded != i {
+				r.values, r.decoded = in.Samples(r.values[:0], chunk.Len()), i
+			}
+			if in.Err() == nil {
+				dst = append(dst, r.values[both.From-chunk.From:both.To-chunk.From]...)
+			}
+		}
+	}
+	if in.Err() != nil {
+		r.strand = -1
+	}
+	return dst, c.fail(in.Err())
+}
+
+// appendChunks appends the values of a lane, in the spare memory of room.
+func appendChunks(dst []byte, room *[]byte, values []float64, chunks []Stretch) []byte {
+	for _, c := range chunks[:len(chunks)-1] {
+		*room = codec.AppendSamples((*room)[:0], values[c.From:c.To])
+		dst = codec.AppendSized(dst, *room)
+	}
+	return codec.AppendSamples(dst, values[chunks[len(chunks)-1].From:])
+}

@@ -1,0 +1,31 @@
+package view
+
+import (
+	"github.com/lacuna-archive/lacuna/internal/store/series"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// Samples is what one target after another has of a metric.
+type Samples = series.Samples
+
+// Samples opens s, which has been reset for a metric, for target i in a span: all its scrapes, and those of its series
+// that want accepts, or all if that is nil. It reads no values. They may be read from s until the reader is closed.
+func (r *Reader) Samples(s *Samples, i int, span model.Span, want func(name int32) bool) error {
+	return r.store.Samples(s, i, span, want)
+}
+
+// AddMetrics adds to a set those of which target i has a sample in a span. It reads no values, and passes over the
+// metrics that the set has.
+func (r *Reader) AddMetrics(metrics map[string]bool, i int, span model.Span) error {
+	return r.store.AddMetrics(metrics, i, span)
+}
+
+// BareRuns is Runs without scrapes: the readings of a target are just their digests, and cost what any others do.
+func (r *Reader) BareRuns(i int, span model.Span) ([]model.Fact, error) {
+	return r.store.BareRuns(i, span)
+}
+
+// Shorten ends a span early, if the scrapes of source i in it may have more than so many samples. It leaves at least one.
+func (r *Reader) Shorten(i int, span model.Span, samples int) (model.Span, error) {
+	return r.store.Shorten(i, span, samples)
+}
