@@ -35,6 +35,27 @@ func (r *Reader) Samples(s *series.Samples, i int, span model.Span, want func(na
 	return s.Open(r.stored(i, span), span, want)
 }
 
+// Totals is [series.Samples.AddTotals] for the sources from i on, which have some classes. They are at most
+// tile.MaxColumns.
+func (r *Reader) Totals(s *series.Samples, i int, classes []int32, span model.Span, to series.Destination) error {
+	if len(classes) == 0 || span.Empty() {
+		return nil
+	}
+	j := i + len(classes)
+	if err := r.beginBatch(i, j); err != nil {
+		return err
+	}
+	batch := series.Batch{IDs: r.ids[i:j], Classes: classes, Files: r.stored(i, span).Files}
+	if r.batch.headDays.mayHave(day(span.From)) {
+		batch.Head = func(k int) *series.Head { return r.sources[i+k].scrapes }
+	}
+	if r.hides(i, j, span) {
+		batch.Shown = func(id model.SourceID) model.Span { return r.shown(i+slices.Index(batch.IDs, id), span) }
+	}
+	s.Watcher = watcher{r.shard}
+	return s.AddTotals(&batch, span, to)
+}
+
 type watcher struct{ shard *Shard }
 
 func (w watcher) Failed(err error) { _ = w.shard.note(err) }

@@ -31,7 +31,7 @@ type cursor struct {
 	numbered                      int // the generation of the numbering, or 0
 	hasMetric                     bool
 	valuesAt, figuresAt           int64
-	headsAt, tableAt              int64
+	headsAt, totalsAt, tableAt    int64
 	headEnds                      codec.List
 	names                         bandNames
 	ofDirectory, ofTable, ofTimes window
@@ -107,8 +107,9 @@ func (c *cursor) turnTo(prefix string) error {
 	}
 	r := codec.Reader{B: bytes}
 	figures := int64(r.Int(int(c.size)))
+	c.totalsAt = c.tableAt - int64(r.Int(int(c.size)))
 	c.headEnds = r.List(len(c.members))
-	c.headsAt = c.tableAt - c.headEnds.At(len(c.members)-1)
+	c.headsAt = c.totalsAt - c.headEnds.At(len(c.members)-1)
 	c.figuresAt = c.headsAt - figures
 	if !c.names.read(r.B) {
 		r.Fail()
@@ -122,5 +123,10 @@ func (c *cursor) head(member int) ([]byte, error) {
 		return nil, nil
 	}
 	x := extentOf(&c.headEnds, member)
-	return c.ofHeads.read(c.band, extent{c.headsAt + x.at, x.size}, c.tableAt)
+	return c.ofHeads.read(c.band, extent{c.headsAt + x.at, x.size}, c.totalsAt)
+}
+
+// totals returns those of the metric, or nothing if it has none.
+func (c *cursor) totals() ([]byte, error) {
+	return c.ofHeads.read(c.band, extent{c.totalsAt, c.tableAt - c.totalsAt}, 0)
 }

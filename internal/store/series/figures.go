@@ -26,10 +26,8 @@ const (
 // Figure is what a lane has in an hour. Stats that were not asked for may be anything.
 type Figure struct {
 	Hour int // its place in [Samples.Hours]
-	// Count is the number of finite samples, and Unknown that of the others.
-	Count, Unknown int
-	// Sum, Least and Greatest are of the finite ones: 0, +Inf and -Inf if there is none.
-	Sum             exact.Sum
+	Total
+	// Least and Greatest are of the finite samples: +Inf and -Inf if there is none.
 	Least, Greatest float64
 	// Last is its last sample, finite or not.
 	Last float64
@@ -64,6 +62,7 @@ func allKnown(values []float64) bool {
 // has them.
 func (s *Samples) Figures(dst []Figure, lane int, stats Stats) ([]Figure, error) {
 	cuts, hour, chunk := s.Lanes[lane].cuts, 0, 0
+	fixed, each := 0.0, exact.Sum{}
 	for at := 0; len(cuts) > 0; {
 		first := cuts[0]
 		at = max(at, first.From)
@@ -85,7 +84,10 @@ func (s *Samples) Figures(dst []Figure, lane int, stats Stats) ([]Figure, error)
 			chunk, err = s.stored(f, first.strand, int(first.before)+at-first.From, chunk, stats)
 			err = s.note(err)
 		case entire && s.isFixed(st) && scrape.IsKnown(st.value):
-			f.Sum, f.Least, f.Greatest, f.Last = exact.Of(st.value).Times(int64(f.Count)), st.value, st.value, st.value
+			if st.value != fixed {
+				fixed, each = st.value, exact.Of(st.value)
+			}
+			f.Sum, f.Least, f.Greatest, f.Last = each.Times(int64(f.Count)), st.value, st.value, st.value
 		default:
 			s.values, err = s.Values(s.values[:0], lane, scrapes)
 			if err == nil {
@@ -102,7 +104,7 @@ func (s *Samples) Figures(dst []Figure, lane int, stats Stats) ([]Figure, error)
 
 // stored sets the figure of the chunk that begins with some sample of a strand. It takes a guess at that chunk, and
 // returns the next.
-func (s *Samples) stored(f *Figure, k int32, sample, chunk int, stats Stats) (next int, _ error) {
+func (s *Samples) stored(f *Figure, k int32, sample, at int, stats Stats) (next int, _ error) {
 	st := &s.strands[k]
 	p := &s.target.pieces[st.piece]
 	c, r := p.cursor, p.enter(k, st)
@@ -116,22 +118,22 @@ func (s *Samples) stored(f *Figure, k int32, sample, chunk int, stats Stats) (ne
 			return 0, c.fail(err)
 		}
 	}
-	if chunk >= len(r.chunks) || r.chunks[chunk].From != sample {
-		chunk = slices.IndexFunc(r.chunks, func(c Stretch) bool { return c.From == sample })
+	if at >= len(r.chunks) || r.chunks[at].From != sample {
+		at = slices.IndexFunc(r.chunks, func(c chunk) bool { return c.From == sample })
 	}
 	if stats&Sum != 0 {
-		f.Sum = all.sums[chunk]
+		f.Sum = all.sums[at]
 	}
 	if stats&Last != 0 {
-		f.Last = all.values[0][chunk]
+		f.Last = all.values[0][at]
 	}
 	if stats&Greatest != 0 {
-		f.Greatest = all.values[1][chunk]
+		f.Greatest = all.values[1][at]
 	}
 	if stats&Least != 0 {
-		f.Least = all.values[2][chunk]
+		f.Least = all.values[2][at]
 	}
-	return chunk + 1, nil
+	return at + 1, nil
 }
 
 // storedFigures is those of each chunk of a strand whose samples are all finite.
@@ -141,27 +143,16 @@ type storedFigures struct {
 	values [3][]float64 // of the stats after the sum
 }
 
-// A lane has figures if it has so many samples in all, and for each chunk.
-const leastFigured, leastFiguredInChunk = 48, 10
-
-// set works them out, and tells whether they are worth their bytes.
-func (all *storedFigures) set(values []float64, chunks []Stretch) bool {
-	if len(values) < max(leastFigured, leastFiguredInChunk*len(chunks)) || !allKnown(values) {
-		return false
-	}
-	all.sums = buffers.Sized(all.sums, len(chunks))
+// append appends some figures, in the spare memory of room.
+func (all *storedFigures) append(dst []byte, room *[]byte, figures []Figure) []byte {
+	all.sums = buffers.Sized(all.sums, len(figures))
 	for i := range all.values {
-		all.values[i] = buffers.Sized(all.values[i], len(chunks))
+		all.values[i] = buffers.Sized(all.values[i], len(figures))
 	}
-	for i, c := range chunks {
-		var f Figure
-		f.set(values[c.From:c.To], allStats)
+	for i := range figures {
+		f := &figures[i]
 		all.sums[i], all.values[0][i], all.values[1][i], all.values[2][i] = f.Sum, f.Last, f.Greatest, f.Least
 	}
-	return true
-}
-
-func (all *storedFigures) append(dst []byte, room *[]byte) []byte {
 	*room = dayfile.AppendSums((*room)[:0], all.sums)
 	dst = codec.AppendSized(dst, *room)
 	for _, values := range all.values {

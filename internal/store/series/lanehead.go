@@ -47,15 +47,23 @@ func (e *entry) append(dst []byte, scrapes int) []byte {
 	return appendUvarints(dst, e.values, e.figures)
 }
 
-// gatherBand adds the strands of a piece that is in a file.
-func (s *Samples) gatherBand(i int, want func(name int32) bool) error {
-	p := &s.target.pieces[i]
-	c := p.cursor
+// turn makes a cursor read the metric, unless it does.
+func (s *Samples) turn(c *cursor) error {
 	if c.numbered != s.generation {
 		if err := c.turnTo(s.names.prefix); err != nil {
 			return err
 		}
 		c.numbered = s.generation
+	}
+	return nil
+}
+
+// gatherBand adds the strands of a piece that is in a file.
+func (s *Samples) gatherBand(i int, want func(name int32) bool) error {
+	p := &s.target.pieces[i]
+	c := p.cursor
+	if err := s.turn(c); err != nil {
+		return err
 	}
 	head, err := c.head(p.member)
 	if len(head) == 0 {

@@ -34,6 +34,8 @@ type Samples struct {
 	cuts      []cut
 	head      transposed
 	values    []float64
+	figures   []Figure
+	classes   []int32
 }
 
 // Lane is one series of a target.

@@ -10,9 +10,9 @@ import (
 // reading is how far a piece in a file has read one of its strands. That has a chunk for each hour with a sample.
 type reading struct {
 	strand  int32
-	chunks  []Stretch // of the strand's samples
-	bytes   [][]byte  // of the chunks, once they are needed
-	decoded int       // the chunk that values has, or -1
+	chunks  []chunk
+	bytes   [][]byte // of the chunks, once they are needed
+	decoded int      // the chunk that values has, or -1
 	values  []float64
 	figures storedFigures
 }
@@ -27,18 +27,27 @@ func (p *piece) enter(k int32, st *strand) *reading {
 	return r
 }
 
+// chunk is the samples that a lane has in an hour, by their places among all its samples.
+type chunk struct {
+	Stretch
+	hour int
+}
+
 // chunksOf cuts the samples of a lane by hours, in the memory of dst. It leaves out hours without any.
-func chunksOf(dst, present, hours []Stretch) []Stretch {
+func chunksOf(dst []chunk, present, hours []Stretch) []chunk {
 	dst = dst[:0]
-	samples, open := 0, 0 // the chunks from open on are of the first of hours
+	samples, hour := 0, 0
 	for _, s := range present {
 		for s.Len() > 0 {
-			for hours[0].To <= s.From {
-				hours, open = hours[1:], len(dst)
+			for hours[hour].To <= s.From {
+				hour++
 			}
-			n := min(s.To, hours[0].To) - s.From
-			dst = extend(dst, open, Stretch{samples, samples + n})
+			if len(dst) == 0 || dst[len(dst)-1].hour != hour {
+				dst = append(dst, chunk{Stretch{From: samples}, hour})
+			}
+			n := min(s.To, hours[hour].To) - s.From
 			samples, s.From = samples+n, s.From+n
+			dst[len(dst)-1].To = samples
 		}
 	}
 	return dst
@@ -95,7 +104,7 @@ func (s *Samples) appendSamples(dst []float64, k int32, wanted Stretch) ([]float
 	for i, chunk := range r.chunks {
 		in.B = r.bytes[i]
 		switch both := chunk.Intersect(wanted); {
-		case both == chunk:
+		case both == chunk.Stretch:
 			dst = in.Samples(dst, chunk.Len())
 		case both.Len() > 0:
 			if r.decoded != i {
@@ -113,7 +122,7 @@ func (s *Samples) appendSamples(dst []float64, k int32, wanted Stretch) ([]float
 }
 
 // appendChunks appends the values of a lane, in the spare memory of room.
-func appendChunks(dst []byte, room *[]byte, values []float64, chunks []Stretch) []byte {
+func appendChunks(dst []byte, room *[]byte, values []float64, chunks []chunk) []byte {
 	for _, c := range chunks[:len(chunks)-1] {
 		*room = codec.AppendSamples((*room)[:0], values[c.From:c.To])
 		dst = codec.AppendSized(dst, *room)

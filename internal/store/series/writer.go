@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
 	"github.com/lacuna-archive/lacuna/internal/store/dayfile"
 	"github.com/lacuna-archive/lacuna/model"
@@ -13,9 +14,16 @@ import (
 
 // A band ends once it has so many targets, or about so many lanes or scrapes.
 const (
-	mostMembers = 64
-	mostLanes   = 1 << 17
+	mostMembers = 256
+	mostLanes   = 1 << 16
 	mostScrapes = 1 << 20
+)
+
+const (
+	// A lane has figures if it has so many samples in all, and for each chunk.
+	leastFigured, leastFiguredInChunk = 48, 10
+	// A band's metric has totals if it has so many lanes for each series, and at most so many series.
+	leastSharing, mostTotalled = 3, 8192
 )
 
 // Writer streams the annex of a part. It holds the times of one band, its names, heads and figures of one metric, and
@@ -39,10 +47,12 @@ type Writer struct {
 	headEnds              []int64
 	placeOf               []int32 // for each name of the samples: one more than its place in names
 	places                int32
+	totalling             bool
+	totals                []Day // for each of the names
 
 	// These are of a lane.
 	values      []float64
-	chunks      []Stretch
+	chunks      []chunk
 	hourly      storedFigures
 	bytes, room []byte
 }
@@ -159,17 +169,21 @@ func (w *Writer) writeMetric(prefix string) error {
 	s.turnTo(prefix)
 	w.valuesAt, w.figures, w.heads, w.names = w.out.size, w.figures[:0], w.heads[:0], w.names[:0]
 	w.headEnds, w.placeOf, w.places = w.headEnds[:0], w.placeOf[:0], 0
+	w.totals, w.totalling = w.totals[:0], len(w.targets) >= leastSharing
+	lanes := 0
 	for i := range w.targets {
 		if err := cmp.Or(s.gather(&w.targets[i], nil), w.writeLanes()); err != nil {
 			return err
 		}
 		w.lists[laneCounts][i] += int64(len(s.Lanes))
-		w.headEnds = append(w.headEnds, int64(len(w.heads)))
+		w.headEnds, lanes = append(w.headEnds, int64(len(w.heads))), lanes+len(s.Lanes)
 	}
 	if len(w.heads) > 0 { // or else only other members of their former bands have it
 		w.out.write(w.figures)
-		w.note(tableBegins, w.out.write(w.heads).end())
-		w.bytes = appendNames(codec.AppendList(appendUvarints(w.bytes[:0], len(w.figures)), w.headEnds), w.names)
+		w.out.write(w.heads)
+		totals := w.writeTotals(lanes)
+		w.note(tableBegins, w.out.size)
+		w.bytes = appendNames(codec.AppendList(appendUvarints(w.bytes[:0], int64(len(w.figures)), totals), w.headEnds), w.names)
 		w.note(tableEnds, w.out.write(w.bytes).end())
 		w.prefixes = append(w.prefixes, prefix...)
 		w.note(prefixEnds, int64(len(w.prefixes)))
@@ -186,7 +200,7 @@ func (w *Writer) writeLanes() error {
 	for i := range s.Lanes {
 		place := w.place(s.Lanes[i].Name)
 		e := entry{nameChange: place - before, present: s.Lanes[i].Present}
-		if err := w.writeValues(i, &e); err != nil {
+		if err := w.writeValues(i, place, &e); err != nil {
 			return err
 		}
 		w.heads, before = e.append(w.heads, len(s.Times)), place
@@ -201,32 +215,81 @@ func (w *Writer) place(name int32) int {
 		labels := w.samples.names.labels(name)
 		w.places++
 		w.names, w.placeOf[name] = append(appendUvarints(w.names, len(labels)), labels...), w.places
+		w.totalling = w.totalling && w.places <= mostTotalled
+		if w.totalling {
+			w.totals = append(w.totals, Day{})
+		}
 	}
 	return int(w.placeOf[name] - 1)
 }
 
-func (w *Writer) writeValues(lane int, e *entry) (err error) {
+// writeValues also gathers the lane's figures, and adds them to the totals of its series.
+func (w *Writer) writeValues(lane, place int, e *entry) error {
+	s := &w.samples
+	varies, err := w.readValues(lane, &e.value)
+	switch {
+	case err != nil:
+		return err
+	case varies:
+		w.writeVarying(e)
+	case w.totalling:
+		s.figures, err = s.Figures(s.figures[:0], lane, Sum)
+	}
+	if w.totalling {
+		s.addFigures(&w.totals[place], s.figures)
+	}
+	return err
+}
+
+// readValues reads those of a lane if they vary, and otherwise sets its one value.
+func (w *Writer) readValues(lane int, value *float64) (varies bool, err error) {
 	s := &w.samples
 	l := &s.Lanes[lane]
-	e.value = s.strands[l.last].value
-	differs := func(v float64) bool { return math.Float64bits(v) != math.Float64bits(e.value) }
-	if !slices.ContainsFunc(l.cuts, func(c cut) bool { st := &s.strands[c.strand]; return !s.isFixed(st) || differs(st.value) }) {
-		return nil
+	bits := math.Float64bits(s.strands[l.last].value)
+	differs := func(v float64) bool { return math.Float64bits(v) != bits }
+	for k := l.last; k >= 0; k = s.strands[k].previous {
+		varies = varies || !s.isFixed(&s.strands[k]) || differs(s.strands[k].value)
 	}
-	if w.values, err = s.Values(w.values[:0], lane, Stretch{0, len(s.Times)}); err != nil {
-		return err
+	if varies {
+		w.values, err = s.Values(w.values[:0], lane, Stretch{0, len(s.Times)})
+		if err != nil {
+			return false, err
+		}
+		bits = math.Float64bits(w.values[0])
+		varies = slices.ContainsFunc(w.values, differs)
 	}
-	e.value = w.values[0]
-	if !slices.ContainsFunc(w.values, differs) {
-		return nil
-	}
-	w.chunks = chunksOf(w.chunks, l.Present, s.Hours)
+	*value = math.Float64frombits(bits)
+	return varies, nil
+}
+
+func (w *Writer) writeVarying(e *entry) {
+	s, stats := &w.samples, Sum
+	w.chunks = chunksOf(w.chunks, e.present, s.Hours)
 	w.bytes = appendChunks(w.bytes[:0], &w.room, w.values, w.chunks)
 	e.values = int(w.out.write(w.bytes).size)
-	if w.hourly.set(w.values, w.chunks) {
-		before := len(w.figures)
-		w.figures = w.hourly.append(w.figures, &w.room)
+	if len(w.values) >= max(leastFigured, leastFiguredInChunk*len(w.chunks)) && allKnown(w.values) {
+		stats = allStats
+	} else if !w.totalling {
+		return
+	}
+	s.figures = buffers.Sized(s.figures, len(w.chunks))
+	for i, c := range w.chunks {
+		s.figures[i].Hour = c.hour
+		s.figures[i].set(w.values[c.From:c.To], stats)
+	}
+	if before := len(w.figures); stats == allStats {
+		w.figures = w.hourly.append(w.figures, &w.room, s.figures)
 		e.figures = len(w.figures) - before
 	}
-	return nil
+}
+
+// writeTotals writes those of the metric, if its targets share enough of their series, and returns their size.
+func (w *Writer) writeTotals(lanes int) int64 {
+	begin := w.out.size
+	for i := 0; i < len(w.totals) && w.totalling && lanes >= leastSharing*len(w.totals); i++ {
+		w.room = w.totals[i].append(w.room[:0])
+		w.bytes = codec.AppendSized(w.bytes[:0], w.room)
+		w.out.write(w.bytes)
+	}
+	return w.out.size - begin
 }
