@@ -84,7 +84,7 @@ func (r *Reader) scan(i, j int, to scanner) error {
 	for column := range j - i {
 		r.sources[i+column].eachRun(span, func(f *model.Fact) { r.addShown(i+column, column, f, to) })
 	}
-	for p := range inScanOrder(r.parts[first:end]) {
+	for k, p := range inScanOrder(r.parts[first:end]) {
 		var err error
 		switch day := (model.Span{From: p.base(), To: p.base() + model.Day}); {
 		case p.format == 1 || len(r.narrowings) > 0 && r.hides(i, j, day):
@@ -92,7 +92,7 @@ func (r *Reader) scan(i, j int, to scanner) error {
 		case p.format == 2:
 			err = r.scanPages(p, to)
 		default:
-			err = r.scanGroups(p, to)
+			err = r.scanGroups(first+k, to)
 		}
 		if err != nil {
 			return r.shard.note(p.damage(err))
@@ -104,16 +104,16 @@ func (r *Reader) scan(i, j int, to scanner) error {
 
 // inScanOrder yields the newest day first, and of each day its first part and then the newest. So a search for last
 // readings seldom has to look into a part of late ones.
-func inScanOrder(parts []*part) iter.Seq[*part] {
-	return func(yield func(*part) bool) {
+func inScanOrder(parts []*part) iter.Seq2[int, *part] {
+	return func(yield func(int, *part) bool) {
 		for end := len(parts); end > 0; {
 			first := end - 1
 			for first > 0 && parts[first-1].day == parts[first].day {
 				first--
 			}
-			more := yield(parts[first])
+			more := yield(first, parts[first])
 			for end--; more && end > first; end-- {
-				more = yield(parts[end])
+				more = yield(end, parts[end])
 			}
 			if !more {
 				return
@@ -122,9 +122,9 @@ func inScanOrder(parts []*part) iter.Seq[*part] {
 	}
 }
 
-func (r *Reader) scanGroups(p *part, to scanner) error {
+func (r *Reader) scanGroups(place int, to scanner) error {
 	var room [4]Piece
-	pieces, err := r.batch.appendPieces(room[:0], p)
+	pieces, err := r.batch.appendPieces(room[:0], r.parts[place], place)
 	for k := 0; k < len(pieces) && err == nil; k++ {
 		err = r.Use(&pieces[k], func(g *dayfile.Group) error { return to.AddGroup(g, pieces[k].Columns) })
 	}

@@ -18,7 +18,8 @@ type Piece struct {
 	Has    tile.Set
 	Wanted int
 
-	part *part
+	part  *part
+	place int // of that among the reader's
 }
 
 // Pieces returns the groups that have facts of a batch, the sources from i to j-1, in a day. The list lasts until the next
@@ -31,10 +32,10 @@ func (r *Reader) Pieces(i, j int, midnight int64) (pieces []Piece, inHead, inOld
 	b := &r.batch
 	pieces = b.pieces[:0]
 	from, to := overlapping(r.parts, model.Span{From: midnight, To: midnight + model.Day})
-	for _, p := range r.parts[from:to] {
+	for k, p := range r.parts[from:to] {
 		if p.groups == nil {
 			p.addSpanned(&inOld, b.ids)
-		} else if pieces, err = b.appendPieces(pieces, p); err != nil {
+		} else if pieces, err = b.appendPieces(pieces, p, from+k); err != nil {
 			return nil, inHead, inOld, r.shard.note(p.damage(err))
 		}
 	}
@@ -67,6 +68,7 @@ func (r *Reader) Use(p *Piece, read func(*dayfile.Group) error) error {
 	r.unfinished++
 	if r.opened != p.Entry {
 		r.opened = p.Entry
+		r.prefetchNext(p)
 		r.group.Open(p.part.groups, p.Entry)
 	}
 	waits := p.part.waits.Load()
@@ -77,6 +79,7 @@ func (r *Reader) Use(p *Piece, read func(*dayfile.Group) error) error {
 	if p.part.waits.Load() != waits {
 		r.expectAlike(p.part.day)
 	}
+	r.batch.began = r.group.Beginnings()
 	r.unfinished--
 	return nil
 }
@@ -101,7 +104,7 @@ func (r *Reader) expectAlike(day int64) {
 		if p.groups == nil {
 			continue
 		}
-		pieces, _ = r.batch.appendPieces(pieces[:0], p) // the scan reports it
+		pieces, _ = r.batch.appendPieces(pieces[:0], p, 0) // the scan reports it
 		for k := range pieces {
 			if pieces[k].Entry.Kind == r.opened.Kind {
 				r.group.Alike(pieces[k].Entry, p.file.Expect)
@@ -121,6 +124,7 @@ type batch struct {
 	matches   map[lanesOf]match
 	columns   []int16 // of all the matches
 	pieces    []Piece
+	stride
 }
 
 type lanesOf struct {
@@ -157,7 +161,7 @@ func (b *batch) reset() {
 }
 
 // appendPieces appends the groups of a part that have any of the batch.
-func (b *batch) appendPieces(pieces []Piece, p *part) ([]Piece, error) {
+func (b *batch) appendPieces(pieces []Piece, p *part, place int) ([]Piece, error) {
 	for rest := b.ids; len(rest) > 0; {
 		metric, n := rest[0].Metric(), len(rest)
 		if rest[n-1].Metric() != metric {
@@ -174,7 +178,7 @@ func (b *batch) appendPieces(pieces []Piece, p *part) ([]Piece, error) {
 				continue
 			}
 			if m := b.match(e); m.wanted > 0 {
-				pieces = append(pieces, Piece{e, m.columns, m.has, m.wanted, p})
+				pieces = append(pieces, Piece{e, m.columns, m.has, m.wanted, p, place})
 			}
 		}
 		rest = rest[n:]

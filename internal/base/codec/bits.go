@@ -120,6 +120,15 @@ func (r *Reader) List(n int) (l List) {
 // At returns number i.
 func (l *List) At(i int) int64 { return l.at(uint(i)) }
 
+// Pair returns the numbers i and i + 1.
+func (l *List) Pair(i int) (first, second int64) {
+	if 2*l.width > maxWidth {
+		return l.At(i), l.At(i + 1)
+	}
+	both := bitsAt(l.b, uint(i)*l.width)
+	return l.least + int64(both&l.mask), l.least + int64(both>>(l.width%64)&l.mask)
+}
+
 // Unpack sets dst to the numbers from some index on.
 func (l *List) Unpack(dst []int64, from int) {
 	unpack(dst, l.b, uint(from)*l.width, l.width, l.least)

@@ -33,5 +33,20 @@ var wordsOn = func() (table [2 * longestThird]uint32) {
 	return table
 }()
 
+// beforeZeros has, at i, the remainder that i zero bytes turn into all ones.
+//
+//nolint:unused // the assembly reads it
+var beforeZeros = func() (table [8]uint32) {
+	remainder := ^uint32(0)
+	for i := range table {
+		table[i] = remainder
+		for range 8 {
+			top := remainder >> 31
+			remainder = (remainder^top*crc32.Castagnoli)<<1 | top
+		}
+	}
+	return table
+}()
+
 //go:noescape
 func thirdsKernel(b *byte, n int) uint32

@@ -70,10 +70,27 @@ TEXT ·thirdsKernel(SB), NOSPLIT, $0-20
 	MOVL $-1, AX
 	LEAQ ·wordsOn(SB), R8
 
+	CMPQ CX, $32
+	JB   words
+
+	// The first bytes go behind zeros, from the remainder that those zeros turn into all ones. So no branch depends on
+	// their number, nor on that of the words that do not make thirds.
+	MOVQ   CX, R9
+	NEGL   CX
+	ANDL   $7, CX
+	LEAQ   ·beforeZeros(SB), DX
+	MOVL   (DX)(CX*4), AX
+	MOVQ   (SI), BX
+	SUBQ   CX, SI
+	LEAQ   -8(R9)(CX*1), R9
+	SHLL   $3, CX
+	SHLQ   CX, BX
+	CRC32Q BX, AX
+	ADDQ   $8, SI
+	MOVQ   R9, CX
+
 	// DX has the words of a third, and DI its bytes.
 thirds:
-	CMPQ    CX, $96
-	JB      words
 	MOVQ    $(24*const_longestThird), DX
 	CMPQ    CX, DX
 	CMOVQLT CX, DX
@@ -105,7 +122,18 @@ three:
 	LEAQ      (SI)(DI*2), SI
 	LEAQ      (DI)(DI*2), DI
 	SUBQ      DI, CX
-	JMP       thirds
+	CMPQ      CX, $24
+	JAE       thirds
+
+	MOVL    AX, BX
+	CRC32Q  -16(SI)(CX*1), BX
+	CMPQ    CX, $16
+	CMOVLCC BX, AX
+	MOVL    AX, BX
+	CRC32Q  -8(SI)(CX*1), BX
+	CMPQ    CX, $8
+	CMOVLCC BX, AX
+	JMP     done
 
 	REST
 	MOVL AX, ret+16(FP)

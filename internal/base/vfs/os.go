@@ -17,7 +17,8 @@ var OS FS = newOS(DescriptorLimit() / 4)
 // osFS keeps a bounded number of files open for reading, since an archive of many years has more
 // files than a process may have descriptors. The others are parked.
 type osFS struct {
-	most int
+	most   int
+	mapped mappings
 
 	mu       sync.Mutex
 	named    map[string][]*readFile // by clean name, but for those that are pinned
@@ -25,7 +26,7 @@ type osFS struct {
 }
 
 func newOS(openFiles int64) *osFS {
-	return &osFS{most: int(max(openFiles, 1)), named: map[string][]*readFile{}}
+	return &osFS{most: int(max(openFiles, 1)), named: map[string][]*readFile{}, mapped: mappings{files: map[*readFile]bool{}}}
 }
 
 // DescriptorLimit returns how many files and connections the process may have open. [OS] keeps up to

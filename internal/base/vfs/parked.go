@@ -25,6 +25,9 @@ type readFile struct {
 	// These change under fs.mu, as held does.
 	place  int // in fs.parkable, or -1
 	closed bool
+	// These change under fs.mapped.mu.
+	unmappable bool
+	mapping    atomic.Pointer[Mapping]
 }
 
 func (fs *osFS) Open(name string) (File, error) {
@@ -148,9 +151,19 @@ func (f *readFile) ReadAt(b []byte, offset int64) (n int, err error) {
 	return n, err
 }
 
-// ReadCached does not keep the descriptor from being closed, which would write to memory that all cores share. A file is parked
-// before that, so if it is still held after the read, the bytes are its own. A read at an offset does no harm to any other.
 func (f *readFile) ReadCached(b []byte, offset int64) (filled, waits bool) {
+	filled, waits = f.askCache(b, offset)
+	if m := f.mapping.Load(); filled && m != nil {
+		m.touch(offset, int64(len(b)), true)
+	} else if waits {
+		f.fs.mapped.noteBrought(int64(len(b)))
+	}
+	return filled, waits
+}
+
+// askCache does not keep the descriptor from being closed, which would write to memory that all cores share. A file is parked
+// before that, so if it is still held after the read, the bytes are its own. A read at an offset does no harm to any other.
+func (f *readFile) askCache(b []byte, offset int64) (filled, waits bool) {
 	if file := f.held.Load(); file != nil {
 		filled, waits = readCached(f.fd.Load(), b, offset)
 		if f.held.Load() == file {
@@ -162,6 +175,7 @@ func (f *readFile) ReadCached(b []byte, offset int64) (filled, waits bool) {
 }
 
 func (f *readFile) Expect(offset, size int64) {
+	f.fs.mapped.noteBrought(size)
 	_ = f.use(func(o osFile) error { o.Expect(offset, size); return nil }) // the read that follows reports any trouble
 }
 
@@ -181,6 +195,7 @@ func (f *readFile) Write([]byte) (int, error) {
 func (*readFile) Pad(int64) {} // it is open only for reading
 
 func (f *readFile) Close() error {
+	f.fs.mapped.remove(f)
 	f.fs.mu.Lock()
 	if others := slices.DeleteFunc(f.fs.named[f.name], func(o *readFile) bool { return o == f }); len(others) > 0 {
 		f.fs.named[f.name] = others

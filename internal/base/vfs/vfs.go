@@ -36,6 +36,8 @@ type File interface {
 	Size() (int64, error)
 	// ReadCached fills b if it can without waiting for the disk. Otherwise it tells whether ReadAt is known to have to wait.
 	ReadCached(b []byte, offset int64) (filled, waits bool)
+	// Mapping returns one of a file that no longer changes, or nil.
+	Mapping() *Mapping
 	// Expect hints that some bytes will soon be read. It does not wait for them.
 	Expect(offset, size int64)
 	// Load brings the file into the system's cache, and waits for that. It tells goOn of each few bytes, and ends if that

@@ -20,7 +20,7 @@ func hasSlotRows(file *dayfile.Group) bool {
 	if file.Entry().Kind != dayfile.Rows {
 		return false
 	}
-	head, err := file.SharedHead()
+	head, err := file.Head()
 	return err == nil && head.Width == file.Entry().Period
 }
 

@@ -87,7 +87,7 @@ func (d *day) fetch(g *view.Group, file *dayfile.Group) error {
 	hourly, counted := g.Totalled && d.onHours && len(d.inside) > 0, !g.Totalled || !d.onHours || d.lacks(0) || d.lacks(1)
 	wanted := make([]dayfile.Record, 0, 4)
 	for r, needed := range [...]bool{
-		dayfile.HoursRecord: hourly && !file.KeepsHours(), dayfile.PresenceRecord: counted,
+		dayfile.HoursRecord: hourly, dayfile.PresenceRecord: counted,
 		dayfile.TotalsRecord: g.Totalled && (!d.onHours || d.curved), dayfile.ChainsRecord: d.kind != plain || !file.Entry().HasTotals,
 	} {
 		if needed {

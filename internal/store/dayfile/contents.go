@@ -2,7 +2,6 @@ package dayfile
 
 import (
 	"math"
-	"sync/atomic"
 	"unique"
 
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
@@ -63,7 +62,6 @@ func (e *Entry) append(dst []byte) []byte {
 
 // read reads all but the entry's metric and its places in the file.
 func (e *Entry) read(r *codec.Reader) {
-	e.hours = new(atomic.Pointer[[]byte])
 	e.Kind = Kind(r.Int(int(Loose)))
 	e.HasTotals = r.Int(flagTotals) == flagTotals
 	for _, n := range [...]*int64{&e.Period, &e.Bridge, &e.Readings, &e.body.size, &e.head.size} {

@@ -2,7 +2,6 @@ package dayfile
 
 import (
 	"sort"
-	"sync/atomic"
 	"unique"
 
 	"github.com/lacuna-archive/lacuna/model"
@@ -31,7 +30,6 @@ type Entry struct {
 	body, head extent
 	ends       [levelRecords]uint32 // in the body, of the records that need no head
 	area       exact.Sum
-	hours      *atomic.Pointer[[]byte] // that record, once it has been read and checked
 }
 
 // extent is some bytes of a file.

@@ -7,9 +7,9 @@ import (
 	"math"
 	"slices"
 	"sync/atomic"
-	"weak"
 
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
+	"github.com/lacuna-archive/lacuna/internal/base/vfs"
 )
 
 // trailerSize is that of the index's size and checksum.
@@ -18,6 +18,7 @@ const trailerSize = 8
 // File is an open part. It is safe for many goroutines.
 type File struct {
 	from      io.ReaderAt
+	mapped    atomic.Pointer[vfs.Mapping]
 	size, day int64
 	metrics   []uint32
 	sections  []section
@@ -28,8 +29,6 @@ type File struct {
 type section struct {
 	bodies, heads, contents extent
 	entries                 atomic.Pointer[[]Entry]
-	// shared has all the heads, from when a scan has read them until the next collection of garbage.
-	shared atomic.Pointer[weak.Pointer[piece]]
 }
 
 // Open reads the index of the part of the day that begins at some time.

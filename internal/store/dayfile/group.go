@@ -2,11 +2,11 @@ package dayfile
 
 import (
 	"fmt"
-	"weak"
 
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
 	"github.com/lacuna-archive/lacuna/internal/base/vector"
+	"github.com/lacuna-archive/lacuna/internal/base/vfs"
 )
 
 // Record numbers the records of a body, in the order of the file.
@@ -33,8 +33,9 @@ const (
 // Group reads one group at a time. It reuses its memory, and is for one goroutine. Its zero value is ready.
 // All bytes that it returns last until the next Open, and have the capacity of [vector.Overrun].
 type Group struct {
-	file  *File
-	entry *Entry
+	file    *File
+	entry   *Entry
+	mapping *vfs.Mapping
 
 	head    Head
 	hasHead bool
@@ -45,6 +46,7 @@ type Group struct {
 	arena   []byte
 	pieces  []piece
 	checked []uint64 // a bit for each record
+	passage
 
 	chains chainLists
 	loose  looseLanes
@@ -69,6 +71,7 @@ func (p *piece) get(x extent) []byte { return p.bytes[x.at-p.at:][:x.size] }
 // Open turns to a group of a file. It reads nothing yet.
 func (g *Group) Open(f *File, e *Entry) {
 	g.file, g.entry, g.hasHead, g.jitter.lane, g.numbered = f, e, false, -1, -1
+	g.mapping, g.coming = f.mapping(), g.coming[:0]
 	g.forget()
 }
 
@@ -93,31 +96,6 @@ func (g *Group) failure(err error) error {
 }
 
 func (g *Group) malformed() error { return g.failure(codec.ErrMalformed) }
-
-// SharedHead is Head for scans. The tasks of a wide question each want one head of the same files, and a read costs far more
-// than its bytes. So the first reads all of the metric's, and the others use those if they are still there.
-func (g *Group) SharedHead() (*Head, error) {
-	s := g.file.section(g.entry.Metric)
-	if g.hasHead || s.heads.size > headsTogether {
-		return g.Head()
-	}
-	var heads *piece
-	if shared := s.shared.Load(); shared != nil {
-		heads = shared.Value()
-	}
-	if heads == nil {
-		heads = &piece{s.heads.at, make([]byte, s.heads.size, s.heads.size+vector.Overrun)}
-		if g.file.readAt(heads.bytes, heads.at) != nil {
-			return g.Head() // which may not need the bytes that failed
-		}
-		s.shared.Store(new(weak.Make(heads)))
-	}
-	h, err := g.takeHead(unsealed(heads.get(g.entry.head)))
-	if err != nil {
-		s.shared.Store(nil)
-	}
-	return h, err
-}
 
 // Head returns the group's head, which lasts until the next Open.
 func (g *Group) Head() (*Head, error) {
@@ -150,7 +128,7 @@ func (g *Group) readHead() ([]byte, error) {
 			size = max(size, min(s.heads.end()-x.at, headsTogether))
 		}
 		g.heads, g.headsOf = piece{x.at, buffers.Sized(g.heads.bytes, int(size)+vector.Overrun)[:size]}, s
-		if err := g.file.readAt(g.heads.bytes, x.at); err != nil {
+		if err := g.readAt(g.heads.bytes, x.at); err != nil {
 			return nil, err
 		}
 	}
@@ -164,7 +142,12 @@ func (g *Group) place(r Record) (extent, error) {
 			return extent{}, err
 		}
 	}
-	from, to := g.endOf(r-1), g.endOf(r)
+	var from, to int64
+	if r > levelRecords {
+		from, to = g.head.ends.Pair(int(r - levelRecords - 1))
+	} else {
+		from, to = g.endOf(r-1), g.endOf(r)
+	}
 	if from < 0 || from > to || to > g.entry.body.size || r >= levelRecords && r >= g.head.records {
 		return extent{}, g.malformed()
 	}
@@ -202,15 +185,15 @@ func (g *Group) read(x extent) error {
 		g.arena = make([]byte, 0, max(2*cap(g.arena), size+vector.Overrun))
 	}
 	b := g.arena[len(g.arena):][:size]
-	if err := g.file.readAt(b, x.at); err != nil {
+	if err := g.readAt(b, x.at); err != nil {
 		return g.failure(err)
 	}
 	g.arena, g.pieces = g.arena[:len(g.arena)+size], append(g.pieces, piece{x.at, b})
 	return nil
 }
 
-// Fetch reads some rising records, and neighbours among them together. It only spares the reads of other methods.
-func (g *Group) Fetch(wanted []Record) error {
+// readTogether reads some rising records, and neighbours among them together.
+func (g *Group) readTogether(wanted []Record) error {
 	var joined extent
 	for _, r := range wanted {
 		x, err := g.place(r)

@@ -29,6 +29,8 @@ type Head struct {
 	// The first record of each sort, and the number of all.
 	figures, readings, jitter, numbers, records Record
 	pageRecords                                 int // a page's checkpoints and tiles
+	// even tells that a block is whole pairs of tiles, as most are, which spares divisions.
+	even bool
 }
 
 // Grid is a group's rows. Row r begins at Start + r × Width. The first block has a reading, and so has the last row.
@@ -101,6 +103,7 @@ func (h *Head) setLanes(lanes int) {
 // layOut works out the blocks, tiles and records from the pages, the width and the rows.
 func (h *Head) layOut(e *Entry) {
 	h.BlockRows = blockRowsOf(h.Width)
+	h.even = h.BlockRows%(2*TileRows) == 0
 	h.Blocks, h.BlockTiles = ceilDiv(h.Rows, h.BlockRows), ceilDiv(h.BlockRows, TileRows)
 	h.Tiles = h.TileOf(h.Rows-1) + 1
 	h.pageRecords = h.tileInPage(h.Tiles-1) + 2
@@ -161,19 +164,35 @@ func (p *Page) parse(r *codec.Reader, kind Kind) {
 
 // RowsOf returns a tile's first row, and their number.
 func (h *Head) RowsOf(tile int) (first, rows int) {
+	if h.even {
+		return tile * TileRows, min(TileRows, h.Rows-tile*TileRows)
+	}
 	block, within := tile/h.BlockTiles, tile%h.BlockTiles*TileRows
 	first = block*h.BlockRows + within
 	return first, min(TileRows, h.BlockRows-within, h.Rows-first)
 }
 
 // TileOf returns the tile that has a row.
-func (h *Head) TileOf(row int) int { return row/h.BlockRows*h.BlockTiles + row%h.BlockRows/TileRows }
+func (h *Head) TileOf(row int) int {
+	if h.even {
+		return row / TileRows
+	}
+	return row/h.BlockRows*h.BlockTiles + row%h.BlockRows/TileRows
+}
 
 // HasCheckpoint holds for tiles 0, 2, 4 and so on of each block, and for Tiles, which stands for the end.
-func (h *Head) HasCheckpoint(tile int) bool { return tile%h.BlockTiles%2 == 0 || tile == h.Tiles }
+func (h *Head) HasCheckpoint(tile int) bool {
+	if h.even {
+		return tile&1 == 0 || tile == h.Tiles
+	}
+	return tile%h.BlockTiles%2 == 0 || tile == h.Tiles
+}
 
 // tileInPage returns how many of a page's checkpoints and tiles lie before a tile.
 func (h *Head) tileInPage(tile int) int {
+	if h.even {
+		return tile + tile>>1 + 1
+	}
 	return tile + tile/h.BlockTiles*ceilDiv(h.BlockTiles, 2) + tile%h.BlockTiles/2 + 1
 }
 

@@ -55,7 +55,7 @@ func (g *Group) resolve(record []byte) (jitterRecord, error) {
 // readJitter reads a record without keeping it, since a group may have one for each lane.
 func (g *Group) readJitter(x extent) ([]byte, error) {
 	g.jitter.record = buffers.Sized(g.jitter.record, int(x.size))
-	if err := g.file.readAt(g.jitter.record, x.at); err != nil {
+	if err := g.readAt(g.jitter.record, x.at); err != nil {
 		return nil, g.failure(err)
 	}
 	b, err := unsealed(g.jitter.record)

@@ -27,14 +27,14 @@ func (g *Group) Figures(f Figure, page int) ([]byte, error) {
 }
 
 // Checkpoint returns the heights of the row before a tile, for [vector.ReadLanes]. For tile 0 they are those of row 0,
-// whose changes are 0.
+// whose changes are 0. They last until the next call. The head must have been read.
 func (g *Group) Checkpoint(page, tile int) ([]byte, error) {
-	return g.record(func(h *Head) Record { return h.CheckpointRecord(page, tile) })
+	return g.passing(g.head.CheckpointRecord(page, tile), &g.checkpoint)
 }
 
-// Tile reads a tile of a page.
+// Tile reads a tile of a page, which lasts until the next call. The head must have been read.
 func (g *Group) Tile(t *vector.Tile, page, tile int) error {
-	b, err := g.record(func(h *Head) Record { return h.TileRecord(page, tile) })
+	b, err := g.passing(g.head.TileRecord(page, tile), &g.tile)
 	if err != nil {
 		return err
 	}

@@ -14,7 +14,7 @@ import (
 
 // Hours gives what the chains of a group with totals have in each hour.
 func (g *Group) Hours(dst *[dayHours]Hour) error {
-	b, err := g.hourBytes()
+	b, err := g.Bytes(HoursRecord)
 	if err != nil {
 		return err
 	}
@@ -27,24 +27,6 @@ func (g *Group) Hours(dst *[dayHours]Hour) error {
 	}
 	return g.failure(r.Err())
 }
-
-// mostKeptHours is the longest record of hours that stays in memory.
-const mostKeptHours = 512
-
-// hourBytes returns the record of hours. Reading it costs many times what using it does, so the entry keeps it.
-func (g *Group) hourBytes() ([]byte, error) {
-	if kept := g.entry.hours.Load(); kept != nil {
-		return *kept, nil
-	}
-	b, err := g.Bytes(HoursRecord)
-	if err == nil && len(b) <= mostKeptHours {
-		g.entry.hours.Store(new(append(make([]byte, 0, len(b)+vector.Overrun), b...)))
-	}
-	return b, err
-}
-
-// KeepsHours tells whether [Group.Hours] needs nothing from the file.
-func (g *Group) KeepsHours() bool { return g.entry.hours.Load() != nil }
 
 // rowTotals is the record of the totals of rows.
 type rowTotals struct {

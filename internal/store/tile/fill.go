@@ -112,7 +112,6 @@ func (t *Table) fill() *filler {
 
 // fetch reads together what the walk needs of some lanes of a group.
 func (w *walk) fetch(s *groupSheet, lanes *Set) error {
-	s.unforeseen = w.stat == Last
 	if w.whole {
 		return nil
 	}

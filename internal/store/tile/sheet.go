@@ -79,8 +79,6 @@ type groupSheet struct {
 	decoded stretch
 	origin  int
 	wanted  []dayfile.Record
-	// unforeseen tells that rows may be decoded which were not fetched.
-	unforeseen bool
 	// jitter has the offsets of the lanes that are known.
 	jitter [Lanes][]int32
 	known  uint64
@@ -96,11 +94,11 @@ var figureOf = [...]dayfile.Figure{Sum: dayfile.Sums, Min: dayfile.Least, Max: d
 
 // open turns to a group of rows or columns.
 func (s *groupSheet) open(g *dayfile.Group) error {
-	h, err := g.SharedHead()
+	h, err := g.Head()
 	if err != nil {
 		return err
 	}
-	s.group, s.head, s.wanted, s.unforeseen = g, h, s.wanted[:0], false
+	s.group, s.head, s.wanted = g, h, s.wanted[:0]
 	s.shape = shape{h.Start, h.Width, g.Entry().Period, h.Rows, h.BlockRows, h.Places, h.Factor}
 	return nil
 }
@@ -285,10 +283,6 @@ func (s *groupSheet) decode(wanted int, soon stretch, narrow bool) {
 		s.placeCheckpoint(known, tile, narrow)
 	default:
 		from, to, back = max(min(soon.from, wanted)-first, 0), n, true
-		if s.unforeseen { // one read brings the tile and the checkpoint
-			record := s.head.TileRecord(s.index, tile)
-			s.check(s.group.Fetch([]dayfile.Record{record, record + 1}))
-		}
 		known = n - 1
 		s.placeCheckpoint(known, tile+1, narrow)
 	}

@@ -302,6 +302,8 @@ func (m *FS) SyncAll(files []vfs.File) error {
 
 func (*file) ReadCached([]byte, int64) (filled, waits bool) { return false, false }
 
+func (*file) Mapping() *vfs.Mapping { return nil }
+
 func (*file) Expect(_, _ int64) {}
 
 func (*file) Load(func(int64) bool) {}

@@ -1,0 +1,132 @@
+package dayfile
+
+import (
+	"slices"
+
+	"github.com/lacuna-archive/lacuna/internal/base/buffers"
+	"github.com/lacuna-archive/lacuna/internal/base/vector"
+	"github.com/lacuna-archive/lacuna/internal/base/vfs"
+)
+
+// From a mapped file, a read costs only the wait for memory. So a scan takes each tile when it needs it, into the same few bytes, and
+// has asked for it a little earlier.
+
+// mapped is a reader that has a [vfs.Mapping].
+type mapped interface{ Mapping() *vfs.Mapping }
+
+// mapping may return nil.
+func (f *File) mapping() *vfs.Mapping {
+	if m := f.mapped.Load(); m.Lasts() {
+		return m
+	}
+	from, ok := f.from.(mapped)
+	if !ok {
+		return nil
+	}
+	m := from.Mapping()
+	f.mapped.Store(m)
+	return m
+}
+
+// readAt fills b from the file.
+func (g *Group) readAt(b []byte, offset int64) error {
+	if g.mapping.Fill(b, offset) {
+		return nil
+	}
+	return g.file.readAt(b, offset)
+}
+
+// passage is the checkpoints and tiles that a scan has said it will pass.
+type passage struct {
+	coming []Record
+	asked  int // how many of them memory has been asked for
+
+	checkpoint, tile []byte
+}
+
+// recordsAhead is how many of those are asked for before their turn.
+const recordsAhead = 3
+
+// Fetch says that some rising records will be wanted. It only spares the reads of other methods.
+func (g *Group) Fetch(wanted []Record) error {
+	n := len(wanted)
+	if g.mapping != nil && g.hasHead && g.entry.Kind == Rows {
+		n, _ = slices.BinarySearch(wanted, g.head.readings)
+	}
+	if n < len(wanted) {
+		g.coming, g.asked = append(g.coming[:0], wanted[n:]...), 0
+		for range recordsAhead {
+			g.askNext()
+		}
+	}
+	return g.readTogether(wanted[:n])
+}
+
+func (g *Group) askNext() {
+	if g.asked < len(g.coming) {
+		r := g.coming[g.asked]
+		from, to := g.head.ends.Pair(int(r - levelRecords - 1))
+		vector.Prefetch(g.mapping.Place(g.entry.body.at+from, to-from))
+		g.asked++
+	}
+}
+
+// passing is Bytes for a checkpoint or a tile, which it may leave in some room.
+func (g *Group) passing(r Record, room *[]byte) ([]byte, error) {
+	x, err := g.place(r)
+	if err != nil {
+		return nil, err
+	}
+	if g.asked < len(g.coming) && r >= g.coming[g.asked-recordsAhead] {
+		g.askNext()
+	}
+	if x.size == 0 || g.find(x) != nil {
+		return g.Bytes(r)
+	}
+	*room = buffers.Sized(*room, int(x.size)+vector.Overrun)
+	if b := (*room)[:x.size]; g.mapping.Fill(b, x.at) {
+		b, err := unsealed(b)
+		return b, g.failure(err)
+	}
+	if at, found := slices.BinarySearch(g.coming, r); found {
+		rest := g.coming[max(at-1, 0):] // a checkpoint may have its turn before the tile that it ends
+		g.coming = g.coming[:0]
+		if err := g.readTogether(rest); err != nil {
+			return nil, err
+		}
+	}
+	return g.Bytes(r)
+}
+
+// Beginnings is what is read first of a group: its head, and a bit for each record that needs none.
+type Beginnings struct {
+	head    bool
+	records uint8
+}
+
+// Beginnings returns those that have been read since Open.
+func (g *Group) Beginnings() (b Beginnings) {
+	if len(g.checked) > 0 {
+		b.records = uint8(g.checked[0])
+	}
+	b.head = g.hasHead
+	return b
+}
+
+// Prefetch asks memory for the beginnings of one of the file's groups.
+func (f *File) Prefetch(e *Entry, b Beginnings) {
+	const most = 1 << 10 // after which the processor goes on by itself
+	if b == (Beginnings{}) {
+		return
+	}
+	m, from := f.mapping(), int64(0)
+	if b.head {
+		vector.Prefetch(m.Place(e.head.at, min(e.head.size, 2*most)))
+	}
+	for r, end := range e.ends {
+		if b.records>>r&1 != 0 {
+			vector.Prefetch(m.Place(e.body.at+from, min(int64(end)-from, most)))
+		}
+		from = int64(end)
+	}
+}

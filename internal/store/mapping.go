@@ -1,0 +1,40 @@
+package store
+
+import (
+	"github.com/lacuna-archive/lacuna/internal/base/vfs"
+	"github.com/lacuna-archive/lacuna/internal/store/dayfile"
+)
+
+// Mapping is for package dayfile.
+func (p *part) Mapping() *vfs.Mapping {
+	if file, onDisk := p.file.(vfs.File); onDisk {
+		return file.Mapping()
+	}
+	return nil
+}
+
+// stride is how a batch has gone through the parts so far.
+type stride struct {
+	// place is that of the last part among the reader's, and began what its use has read.
+	place int
+	began dayfile.Beginnings
+}
+
+// prefetchNext asks memory for the group that is likely to follow a piece: that with its members in the next part in the same direction.
+func (r *Reader) prefetchNext(p *Piece) {
+	s := &r.batch.stride
+	step := p.place - s.place
+	s.place = p.place
+	next := p.place + step
+	if step*step != 1 || next < 0 || next >= len(r.parts) || r.parts[next].groups == nil {
+		return
+	}
+	file := r.parts[next].groups
+	entries, _ := file.Contents(p.Entry.Metric) // the scan reports it
+	for k := range entries {
+		if entries[k].First == p.Entry.First {
+			file.Prefetch(&entries[k], s.began)
+			return
+		}
+	}
+}
