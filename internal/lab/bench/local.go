@@ -7,6 +7,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"github.com/shirou/gopsutil/v4/process"
 
 	"github.com/lacuna-archive/lacuna/client"
@@ -147,7 +148,8 @@ func (u *usage) sample(pids []int) (seconds float64) {
 			u.seconds[pid] = times.User + times.System
 		}
 		if info, err := p.MemoryInfo(); err == nil {
-			memory, u.fullest = memory+info.RSS, max(u.fullest, info.RSS)
+			own := info.RSS - min(mappedBytes(pid), info.RSS)
+			memory, u.fullest = memory+own, max(u.fullest, own)
 		}
 	}
 	for _, used := range u.seconds {
@@ -155,6 +157,13 @@ func (u *usage) sample(pids []int) (seconds float64) {
 	}
 	u.memory = max(u.memory, memory)
 	return seconds
+}
+
+// mappedBytes returns how much of a process's resident memory is the file cache's. Only Linux tells.
+func mappedBytes(pid int) uint64 {
+	p, _ := procfs.NewProc(pid)
+	status, _ := p.NewStatus()
+	return status.RssFile + status.RssShmem
 }
 
 // CPUSeconds returns the processor time that some processes have used.
