@@ -6,6 +6,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/lacuna-archive/lacuna/model/scrape"
 )
 
 const (
@@ -22,6 +24,7 @@ const (
 type reading struct {
 	epoch, seq, time int64
 	value            float64
+	scrape           *scrape.Scrape // in place of the value
 	// hold is the one under which it was numbered.
 	hold Duration
 }
@@ -30,7 +33,9 @@ type reading struct {
 // live lane takes a source's newest readings, and the backlog lane the others,
 // oldest first. The producer's mutex guards it.
 type outbox struct {
+	// limit is the room for readings, of which those that wait use some.
 	limit int
+	used  int64
 	stats ProducerStats
 	// turns holds, by lane, the sources that may have something to send.
 	turns [2][]*Source
@@ -45,6 +50,8 @@ type outbox struct {
 type loan struct {
 	Write
 	runSources, markSources []*Source
+	// postponed is the weight of the readings that have gone back to their sources.
+	postponed int64
 }
 
 // changes returns a channel that is closed at the next change.
@@ -81,12 +88,14 @@ func (o *outbox) addReading(s *Source, r reading) (dropped bool) {
 	if len(s.postponed) > 0 {
 		oldest = &s.postponed
 	}
-	if dropped = o.stats.Waiting >= int64(o.limit) && len(*oldest) > 0; dropped {
-		*oldest = (*oldest)[1:]
+	for freed := int64(0); o.used+r.weight() > int64(o.limit) && freed < r.weight() && len(*oldest) > 0; dropped = true {
+		weight := (*oldest)[0].weight()
+		*oldest, o.used, freed = (*oldest)[1:], o.used-weight, freed+weight
 		o.stats.Dropped++
-	} else {
-		o.stats.Waiting++
+		o.stats.Waiting--
 	}
+	o.stats.Waiting++
+	o.used += r.weight()
 	s.waiting = append(s.waiting, r)
 	o.enqueue(s, Live)
 	return dropped
@@ -133,7 +142,9 @@ func (o *outbox) lend(lane Lane) *loan {
 			}
 		}
 		l.addRuns(s, taken)
-		readings += len(taken)
+		for i := range taken {
+			readings += int(taken[i].weight())
+		}
 		if len(s.waiting) > left {
 			o.enqueue(s, Backlog)
 		} else if left == 0 && (lane == Backlog || cap(s.waiting) > liveDepth) {
@@ -167,6 +178,7 @@ func (s *Source) markedSince(t int64) bool { return s.mark != nil && s.mark.Thro
 // repay closes a loan, of whose readings some were saved, some postponed, and the others refused.
 func (o *outbox) repay(l *loan, saved, postponed int64) {
 	settled := int64(l.Readings()) - postponed
+	o.used -= l.weight() - l.postponed
 	o.stats.Waiting -= settled
 	o.stats.Saved += saved
 	o.stats.Refused += settled - saved
@@ -183,12 +195,16 @@ func (o *outbox) postpone(l *loan, r Refusal) int64 {
 	}
 	s, run := l.runSources[*r.Run], l.Runs[*r.Run]
 	s.postponed = appendRun(s.postponed, run)
-	return int64(len(run.Values))
+	l.postponed += weightOfRun(&run)
+	return int64(run.Len())
 }
 
 func appendRun(readings []reading, run Run) []reading {
 	for i, value := range run.Values {
-		readings = append(readings, reading{run.Epoch, run.Seq + int64(i), run.Times[i], value, run.Hold})
+		readings = append(readings, reading{run.Epoch, run.Seq + int64(i), run.Times[i], value, nil, run.Hold})
+	}
+	for i := range run.Scrapes {
+		readings = append(readings, reading{run.Epoch, run.Seq + int64(i), run.Times[i], 0, &run.Scrapes[i], run.Hold})
 	}
 	return readings
 }
@@ -230,12 +246,21 @@ func (l *loan) addMark(s *Source) {
 
 // addRuns adds readings as runs, one for each stretch of consecutive numbers.
 func (l *loan) addRuns(s *Source, readings []reading) {
+	first := len(l.Runs)
 	for i, r := range readings {
-		if i == 0 || r.hold != readings[i-1].hold || s.goesApart(r.time) ||
+		if i == 0 || r.hold != readings[i-1].hold || (r.scrape == nil) != (readings[i-1].scrape == nil) || s.goesApart(r.time) ||
 			!l.Runs[len(l.Runs)-1].Extend(r.epoch, r.seq, r.time, r.value) {
 			run := Run{Machine: s.machine, Metric: s.metric, Belief: Belief{Hold: r.hold}}
 			run.Extend(r.epoch, r.seq, r.time, r.value)
 			l.Runs, l.runSources = append(l.Runs, run), append(l.runSources, s)
+		}
+		if run := &l.Runs[len(l.Runs)-1]; r.scrape != nil {
+			run.Scrapes = append(run.Scrapes, *r.scrape)
+		}
+	}
+	for i := first; i < len(l.Runs); i++ {
+		if l.Runs[i].Scrapes != nil {
+			l.Runs[i].Values = nil
 		}
 	}
 }
@@ -247,6 +272,6 @@ func (l *loan) subject(r Refusal) (s *Source, epoch, t int64, what string) {
 		return l.markSources[*r.Mark], mark.Epoch, mark.Through, "a mark"
 	}
 	run := l.Runs[*r.Run]
-	what = fmt.Sprintf("readings %d to %d", run.Seq, run.Seq+int64(len(run.Values))-1)
+	what = fmt.Sprintf("readings %d to %d", run.Seq, run.Seq+int64(run.Len())-1)
 	return l.runSources[*r.Run], run.Epoch, run.Times[0], what
 }

@@ -14,7 +14,7 @@ var ErrClosed = errors.New("the producer is closed")
 
 // ProducerConfig sets a producer's limit and its reports. The zero value is usable.
 type ProducerConfig struct {
-	// Buffer is how many readings may wait, at 40 bytes each; zero means a million.
+	// Buffer is how many readings may wait, at 48 bytes each; zero means a million. A scrape's samples each count as one.
 	// Beyond it, a source drops its oldest for each new one, and they show as a gap.
 	Buffer int
 	// Trouble, if set, is told of each refusal, and of why delivery is held up.
@@ -166,7 +166,7 @@ func (p *Producer) settle(l *loan, result WriteResult) {
 		}
 		err := fmt.Errorf("%s of %s on %s: %w", what, source.metric, source.machine, Errorf(422, r.Code, "%s", r.Message))
 		p.mu.Lock()
-		if now := p.now(); r.Code == CodeFuture && !source.isMistimed(t, now) {
+		if now := p.now(); r.Code == CodeQuota || r.Code == CodeFuture && !source.isMistimed(t, now) {
 			postponed, holdUp = postponed+p.postpone(l, r), err
 			p.delay(source)
 		} else {
@@ -190,7 +190,7 @@ func (p *Producer) settle(l *loan, result WriteResult) {
 	p.repay(l, result.Saved, postponed)
 }
 
-// futureDelay is how long facts that were refused as future wait, before they are sent again.
+// futureDelay is how long facts that were refused as future, or for a quota, wait, before they are sent again.
 const futureDelay = 5 * time.Second
 
 func (p *Producer) delay(s *Source) {

@@ -27,7 +27,11 @@ func (c *Client) Readings(ctx context.Context, s Selection) (*Readings, error) {
 			for i, run := range source.Runs {
 				source.Runs[i].Times, source.Runs[i].Values = slices.Clone(run.Times), slices.Clone(run.Values)
 			}
-			sources = append(sources, *source)
+			if last := len(sources) - 1; last >= 0 && sources[last].SameSource(&source.Report) {
+				sources[last].Runs = joinScrapes(sources[last].Runs, source.Runs)
+			} else {
+				sources = append(sources, *source)
+			}
 			return nil
 		})
 		if err == nil {
@@ -39,8 +43,20 @@ func (c *Client) Readings(ctx context.Context, s Selection) (*Readings, error) {
 	}
 }
 
+// joinScrapes appends a target's later runs, and rejoins one that the stream cut in two.
+func joinScrapes(runs, later []StoredRun) []StoredRun {
+	if len(runs) > 0 && len(later) > 0 {
+		if last := &runs[len(runs)-1]; last.Epoch == later[0].Epoch && last.Seq+int64(len(last.Times)) == later[0].Seq {
+			last.Times, last.Scrapes = append(last.Times, later[0].Times...), append(last.Scrapes, later[0].Scrapes...)
+			later = later[1:]
+		}
+	}
+	return append(runs, later...)
+}
+
 // StreamReadings calls each for every source of a selection, in the order of their
 // machines, and returns the totals. A source is valid only during its call.
+// One with scrapes may go on in further calls, whose reports only name it.
 func (c *Client) StreamReadings(ctx context.Context, s Selection, each func(*SourceReadings) error) (*Readings, error) {
 	r, err := c.do(ctx, &request{method: http.MethodGet, target: withParams("/v1/readings", s.Values()), accept: c.format, stream: true})
 	if err != nil {

@@ -27,7 +27,7 @@ func (c *Client) write(ctx context.Context, w *Write, live *liveErrand) (WriteRe
 		if len(w.Runs) == 0 {
 			return result, err
 		}
-		if run := &w.Runs[0]; len(run.Values) > 1 && (len(run.Times) == len(run.Values) || run.Step != 0) {
+		if run := &w.Runs[0]; run.Len() > 1 && (len(run.Times) == run.Len() || run.Step != 0) {
 			return c.writeHalves(ctx, w)
 		}
 		return WriteResult{Refused: []Refusal{{Run: new(0), Code: CodeTooLarge, Message: e.Message}}}, nil
@@ -35,10 +35,10 @@ func (c *Client) write(ctx context.Context, w *Write, live *liveErrand) (WriteRe
 
 	runs := min(facts/2, len(w.Runs))
 	marks := facts/2 - runs
-	if result, err = c.Write(ctx, &Write{Archive: w.Archive, FirstSent: w.FirstSent, Runs: w.Runs[:runs], Marks: w.Marks[:marks]}); err != nil {
+	if result, err = c.Write(ctx, &Write{Archive: w.Archive, FirstSent: w.FirstSent, NoQuota: w.NoQuota, Runs: w.Runs[:runs], Marks: w.Marks[:marks]}); err != nil {
 		return WriteResult{}, err
 	}
-	rest, err := c.Write(ctx, &Write{Archive: w.Archive, FirstSent: w.FirstSent, Runs: w.Runs[runs:], Marks: w.Marks[marks:]})
+	rest, err := c.Write(ctx, &Write{Archive: w.Archive, FirstSent: w.FirstSent, NoQuota: w.NoQuota, Runs: w.Runs[runs:], Marks: w.Marks[marks:]})
 	if err != nil {
 		return WriteResult{}, err
 	}
@@ -54,8 +54,13 @@ func (c *Client) write(ctx context.Context, w *Write, live *liveErrand) (WriteRe
 
 // writeHalves sends a write of one run as two. If either half is refused, the run is, though the other may be saved.
 func (c *Client) writeHalves(ctx context.Context, w *Write) (WriteResult, error) {
-	first, second, half := w.Runs[0], w.Runs[0], len(w.Runs[0].Values)/2
-	first.Values, second.Values, second.Seq = first.Values[:half], second.Values[half:], second.Seq+int64(half)
+	first, second, half := w.Runs[0], w.Runs[0], w.Runs[0].Len()/2
+	second.Seq += int64(half)
+	if len(first.Values) > half {
+		first.Values, second.Values = first.Values[:half], second.Values[half:]
+	} else {
+		first.Scrapes, second.Scrapes = first.Scrapes[:half], second.Scrapes[half:]
+	}
 	if len(first.Times) > half {
 		first.Times, second.Times = first.Times[:half], second.Times[half:]
 	} else {
@@ -107,7 +112,7 @@ func accountsFor(r WriteResult, w *Write) bool {
 	for _, refusal := range r.Refused {
 		switch run, mark := refusal.Run, refusal.Mark; {
 		case run != nil && *run >= 0 && *run < len(w.Runs):
-			readings += int64(len(w.Runs[*run].Values))
+			readings += int64(w.Runs[*run].Len())
 		case run != nil || mark == nil || *mark < 0 || *mark >= len(w.Marks):
 			return false
 		}

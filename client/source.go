@@ -11,6 +11,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/base/sleep"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/model/scrape"
 )
 
 var errDropped = errors.New("the buffer was full, so the oldest readings were dropped and will show as a gap: " +
@@ -217,6 +218,11 @@ func (s *Source) arrive(t int64, now instant) {
 }
 
 func (s *Source) take(t int64, value float64, now instant) error {
+	return s.takeScrape(t, value, nil, now)
+}
+
+// takeScrape takes a scrape, or else a value.
+func (s *Source) takeScrape(t int64, value float64, taken *scrape.Scrape, now instant) error {
 	if !math.IsNaN(value) && !math.IsInf(value, 0) { // otherwise the counter refuses it
 		s.arrive(t, now)
 	}
@@ -225,7 +231,7 @@ func (s *Source) take(t int64, value float64, now instant) error {
 		return err
 	}
 	s.retryHold(now)
-	if dropped := s.producer.addReading(s, reading{run.Epoch, run.Seq, t, value, s.meantHold()}); dropped && s.producer.lost == nil {
+	if dropped := s.producer.addReading(s, reading{run.Epoch, run.Seq, t, value, taken, s.meantHold()}); dropped && s.producer.lost == nil {
 		s.producer.lost = errDropped
 	}
 	return nil

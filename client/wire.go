@@ -78,6 +78,7 @@ const (
 	CodeExpired       = wire.CodeExpired
 	CodeOutdated      = wire.CodeOutdated
 	CodeQuota         = wire.CodeQuota
+	DefaultQuota      = wire.DefaultQuota
 	TargetPrefix      = wire.TargetPrefix
 	CodeTooLarge      = wire.CodeTooLarge
 	CodeOverloaded    = wire.CodeOverloaded

@@ -146,6 +146,11 @@ type Report struct {
 	Tails []Tail `json:"tails,omitzero"`
 }
 
+// SameSource tells whether two reports of one answer are about the same source.
+func (r *Report) SameSource(other *Report) bool {
+	return r.Machine == other.Machine && r.Term == other.Term
+}
+
 // Gap is readings First to Last of an epoch: they were taken in [From, To) and are not stored.
 type Gap struct {
 	Epoch int64 `json:"epoch"`
@@ -195,6 +200,6 @@ type StoredRun struct {
 	Seq    int64     `json:"seq"`
 	Times  []int64   `json:"times"`
 	Values []float64 `json:"values,omitzero"`
-	// Scrapes takes the place of Values for a target.
+	// Scrapes takes the place of Values if samples were asked for. A target's Values are its scrapes' digests.
 	Scrapes Scrapes `json:"scrapes,omitzero"`
 }

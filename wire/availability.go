@@ -22,7 +22,7 @@ type AvailabilityQuery struct {
 }
 
 // Selection returns the sources and the range that q is about.
-func (q AvailabilityQuery) Selection() Selection { return Selection{q.Metric, q.From, q.To, q.Match} }
+func (q AvailabilityQuery) Selection() Selection { return Selection{Metric: q.Metric, From: q.From, To: q.To, Match: q.Match} }
 
 // Values returns q as the parameters of /v1/availability.
 func (q AvailabilityQuery) Values() url.Values {

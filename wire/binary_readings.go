@@ -8,14 +8,16 @@ import (
 	"slices"
 
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
+	"github.com/lacuna-archive/lacuna/model/scrape"
 )
 
 // A binary stream of readings is records, each a kind, a 32-bit length and a body.
 // The totals come last, so that a stream that breaks off cannot pass for a whole one.
 const (
-	sourceRecord = 'S'
-	endRecord    = 'E'
-	recordHead   = 5
+	sourceRecord  = 'S'
+	scrapesRecord = 'T'
+	endRecord     = 'E'
+	recordHead    = 5
 	// recordReadings is the most readings in one record.
 	recordReadings = 1 << 20
 )
@@ -27,6 +29,14 @@ var errDamagedReadings = errors.New("the binary readings are damaged or of anoth
 func AppendSourceReadings(b []byte, s *SourceReadings) []byte {
 	at := len(b)
 	b = beginSource(b, &s.Report)
+	if len(s.Runs) > 0 && s.Runs[0].Scrapes != nil {
+		b[at] = scrapesRecord
+		for _, run := range s.Runs {
+			b = appendNumbers(b, int64(len(run.Times)), run.Epoch, run.Seq)
+			b = scrape.Append(codec.AppendTimes(b, run.Times), run.Scrapes)
+		}
+		return endRecordAt(b, at)
+	}
 	room := recordReadings
 	var epoch, seq int64
 	for _, run := range s.Runs {
@@ -67,7 +77,7 @@ func endRecordAt(b []byte, at int) []byte {
 }
 
 // DecodeReadings reads a binary stream of readings, calls each once for every
-// source, and returns the totals. The source is valid only during the call.
+// source, and returns the totals. The source is valid only during the call. Records of scrapes are not joined.
 func DecodeReadings(stream io.Reader, each func(*SourceReadings) error) (*Readings, error) {
 	var (
 		body   bytes.Buffer
@@ -92,7 +102,7 @@ func DecodeReadings(stream io.Reader, each func(*SourceReadings) error) (*Readin
 		var report Report
 		var totals *Readings
 		switch head[0] {
-		case sourceRecord:
+		case sourceRecord, scrapesRecord:
 			d.report(&report)
 			d.holes(&report)
 		case endRecord:
@@ -106,7 +116,7 @@ func DecodeReadings(stream io.Reader, each func(*SourceReadings) error) (*Readin
 		if d.Err() != nil {
 			return nil, errDamagedReadings
 		}
-		if source != nil && (totals != nil || report.Machine != source.Machine || report.Term != source.Term) {
+		if source != nil && (totals != nil || head[0] == scrapesRecord || !source.SameSource(&report)) {
 			if err := each(source); err != nil {
 				return nil, err
 			}
@@ -119,9 +129,24 @@ func DecodeReadings(stream io.Reader, each func(*SourceReadings) error) (*Readin
 			source = &SourceReadings{Report: report, Runs: []StoredRun{}}
 			runs.times, runs.values = runs.times[:0], runs.values[:0]
 		}
-		if runs.read(d, source); d.Err() != nil {
+		if head[0] == scrapesRecord {
+			readScrapes(d, source)
+		} else {
+			runs.read(d, source)
+		}
+		if d.Err() != nil {
 			return nil, errDamagedReadings
 		}
+	}
+}
+
+func readScrapes(d *recordDecoder, s *SourceReadings) {
+	for len(d.B) > 0 && d.Err() == nil {
+		n := d.Int(len(d.B))
+		if n == 0 {
+			d.Fail()
+		}
+		s.Runs = append(s.Runs, StoredRun{Epoch: d.number(), Seq: d.number(), Times: d.Times(nil, n), Scrapes: d.Scrapes(n)})
 	}
 }
 

@@ -28,6 +28,8 @@ type Selection struct {
 	From, To int64
 	// Match holds Prometheus label matchers, such as {site="ayr",gpu=~"a.*"}.
 	Match string
+	// Scrapes asks for the samples of the target that Metric names.
+	Scrapes bool
 }
 
 // Query asks for figures with bounds. Fields left empty take their defaults.
@@ -59,7 +61,9 @@ type Query struct {
 }
 
 // Selection returns the sources and the range that q is about.
-func (q Query) Selection() Selection { return Selection{q.Metric, q.From, q.To, q.Match} }
+func (q Query) Selection() Selection {
+	return Selection{Metric: q.Metric, From: q.From, To: q.To, Match: q.Match}
+}
 
 // Values returns s as the parameters of /v1/readings.
 func (s Selection) Values() url.Values {
@@ -69,6 +73,9 @@ func (s Selection) Values() url.Values {
 		"to":     {strconv.FormatInt(s.To, 10)},
 	}
 	setUnlessEmpty(v, "match", s.Match)
+	if s.Scrapes {
+		v.Set("scrapes", "true")
+	}
 	return v
 }
 
@@ -115,10 +122,18 @@ func CheckParameters(v url.Values, known ...string) error {
 
 // ParseSelection reads the parameters of /v1/readings. Its errors are of type *[Error].
 func ParseSelection(v url.Values, now time.Time) (Selection, error) {
-	if err := CheckParameters(v, "metric", "from", "to", "tz", "match"); err != nil {
+	if err := CheckParameters(v, "metric", "from", "to", "tz", "match", "scrapes"); err != nil {
 		return Selection{}, err
 	}
-	return parseSelection(v, now)
+	s, err := parseSelection(v, now)
+	if err != nil {
+		return s, err
+	}
+	s.Scrapes, err = strconv.ParseBool(cmp.Or(v.Get("scrapes"), "false"))
+	if err != nil || s.Scrapes && !IsTarget(s.Metric) {
+		return s, Invalidf("scrapes is true or false, and goes with the name of a target, as in metric=%snode", TargetPrefix)
+	}
+	return s, nil
 }
 
 func parseSelection(v url.Values, now time.Time) (s Selection, err error) {

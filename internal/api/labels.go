@@ -2,6 +2,7 @@ package api
 
 import (
 	"net/http"
+	"slices"
 	"strings"
 
 	"github.com/lacuna-archive/lacuna/internal/catalog"
@@ -9,13 +10,13 @@ import (
 )
 
 // listLabels lists the labels that machines have. Given the match and by of a question, it refuses
-// a label there that none has. The commands and the page ask it first, to catch typing mistakes.
+// a label there that none has, unless its metric has series, which may have any. The commands and the page ask it first, to catch typing mistakes.
 func (s *server) listLabels(w http.ResponseWriter, r *http.Request) error {
 	v, err := formParameters(w, r)
 	if err != nil {
 		return err
 	}
-	if err := wire.CheckParameters(v, "match", "by"); err != nil {
+	if err := wire.CheckParameters(v, "metric", "match", "by"); err != nil {
 		return err
 	}
 	held := s.Account.Open(r.Context(), asker(r))
@@ -31,11 +32,20 @@ func (s *server) listLabels(w http.ResponseWriter, r *http.Request) error {
 	for _, m := range matchers {
 		used = append(used, m.Name)
 	}
+	if s.hasSeries(r, v.Get("metric")) {
+		used = nil
+	}
 	known, err := s.knownLabels(r, used)
 	if err != nil {
 		return err
 	}
 	return writeJSON(w, http.StatusOK, map[string][]string{"labels": known})
+}
+
+func (s *server) hasSeries(r *http.Request, metric string) bool {
+	return metric != "" && slices.ContainsFunc(s.Keeper.Current().SelectTargets(metric, nil), func(in catalog.Selected) bool {
+		return callerOf(r).CanRead(in.Slice.Site)
+	})
 }
 
 // knownLabels returns the labels of the machines that a caller may see, if those include the ones that it uses.

@@ -70,7 +70,7 @@ func (c *availabilityCmd) Run(ctx context.Context, console *Console) error {
 	}
 	q.SilentFor = c.SilentFor
 
-	archive, err := c.askerAbout(ctx, q.Match, q.By...)
+	archive, err := c.askerAbout(ctx, q.Metric, q.Match, q.By...)
 	if err != nil {
 		return err
 	}

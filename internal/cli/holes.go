@@ -19,7 +19,7 @@ func (c *holesCmd) Run(ctx context.Context, console *Console) error {
 	if err != nil {
 		return err
 	}
-	archive, err := c.askerAbout(ctx, s.Match)
+	archive, err := c.askerAbout(ctx, s.Metric, s.Match)
 	if err != nil {
 		return err
 	}

@@ -11,8 +11,8 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/catalog"
 )
 
-// checkLabels refuses a label in match or by that no machine has.
-func checkLabels(ctx context.Context, archive *client.Client, match string, by ...string) error {
+// checkLabels refuses a label in match or by that no machine has, unless the metric has series, which may have any.
+func checkLabels(ctx context.Context, archive *client.Client, metric, match string, by ...string) error {
 	// Only the names are sent, since a list of machines can be too long for an address.
 	matchers, err := catalog.ParseMatchers(match)
 	if err != nil {
@@ -22,11 +22,11 @@ func checkLabels(ctx context.Context, archive *client.Client, match string, by .
 	for _, m := range matchers {
 		names = append(names, m.Name)
 	}
-	if len(names) == 0 {
+	if !slices.ContainsFunc(names, func(name string) bool { return name != catalog.SiteLabel && name != catalog.MachineLabel }) {
 		return nil
 	}
 	slices.Sort(names)
-	params := url.Values{"by": {strings.Join(slices.Compact(names), ",")}}
+	params := url.Values{"metric": {metric}, "by": {strings.Join(slices.Compact(names), ",")}}
 	err = archive.Call(ctx, http.MethodGet, "/v1/labels", params, nil, new(struct{}))
 	if client.HasCode(err, client.CodeInvalid) {
 		return usageError(err)
@@ -35,12 +35,12 @@ func checkLabels(ctx context.Context, archive *client.Client, match string, by .
 }
 
 // askerAbout returns a client for a question whose labels it has checked.
-func (c *Connection) askerAbout(ctx context.Context, match string, by ...string) (*client.Client, error) {
+func (c *Connection) askerAbout(ctx context.Context, metric, match string, by ...string) (*client.Client, error) {
 	archive, err := c.asker()
 	if err != nil {
 		return nil, err
 	}
-	if err := checkLabels(ctx, archive, match, by...); err != nil {
+	if err := checkLabels(ctx, archive, metric, match, by...); err != nil {
 		archive.Close()
 		return nil, err
 	}
@@ -49,7 +49,7 @@ func (c *Connection) askerAbout(ctx context.Context, match string, by ...string)
 
 // listMachines lists the machines that a person's matchers select.
 func listMachines(ctx context.Context, archive *client.Client, match string) (*client.Listing, error) {
-	if err := checkLabels(ctx, archive, match); err != nil {
+	if err := checkLabels(ctx, archive, "", match); err != nil {
 		return nil, err
 	}
 	return archive.Machines(ctx, match)

@@ -149,7 +149,7 @@ func admissions(machines []client.Machine) []client.Machine {
 					break
 				}
 				admitted[k].Streams[metric] = client.Stream{
-					Period: stream.Period, Hold: stream.Hold, Interval: stream.Interval, Min: stream.Min, Max: stream.Max,
+					Period: stream.Period, Hold: stream.Hold, Interval: stream.Interval, Min: stream.Min, Max: stream.Max, Target: stream.Target,
 				}
 				from = max(from, *machines[k].End)
 			}

@@ -43,7 +43,7 @@ func (c *queryCmd) Run(ctx context.Context, console *Console) error {
 		q.Detail = client.DetailSummary
 	}
 
-	archive, err := c.askerAbout(ctx, q.Match, q.By...)
+	archive, err := c.askerAbout(ctx, q.Metric, q.Match, q.By...)
 	if err != nil {
 		return err
 	}

@@ -27,7 +27,7 @@ func (c *readingsCmd) Run(ctx context.Context, console *Console) error {
 	if err != nil {
 		return err
 	}
-	archive, err := c.askerAbout(ctx, s.Match)
+	archive, err := c.askerAbout(ctx, s.Metric, s.Match)
 	if err != nil {
 		return err
 	}

@@ -27,12 +27,25 @@ type readingsRequest struct {
 	Cost    time.Duration
 }
 
-// anchoredRequest also asks for each [pageEntry.seamAnchor].
-type anchoredRequest struct{ *readingsRequest }
+// specialRequest asks for more than a readingsRequest, with which it begins.
+type specialRequest struct {
+	*readingsRequest
+	wants wish
+}
 
-func (r anchoredRequest) code(c *coder) {
+type wish int
+
+const (
+	// wantsAnchors asks for each [pageEntry.seamAnchor].
+	wantsAnchors wish = 1 + iota
+	wantsScrapes
+)
+
+func (w *wish) code(c *coder) { codeNumber(c, w) }
+
+func (r specialRequest) code(c *coder) {
 	r.readingsRequest.code(c)
-	codeNumber(c, new(1))
+	r.wants.code(c)
 }
 
 type pageSource struct {
@@ -128,7 +141,11 @@ func pageBytes(entries map[model.SourceID]*pageEntry) (bytes int64) {
 func (e *Service) servePage(ctx context.Context, from string, payload []byte) ([]byte, error) {
 	var r request
 	var body readingsRequest
-	anchored, err := decode(payload, &r, &body)
+	var wants wish
+	rest, err := decode(payload, &r, &body)
+	if err == nil && len(rest) > 0 {
+		_, err = decode(rest, &wants)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -146,7 +163,7 @@ func (e *Service) servePage(ctx context.Context, from string, payload []byte) ([
 	job := sched.Job{Client: r.Asker, Cost: body.Cost, Background: r.Background, Tasks: len(r.Shards)}
 	job.Run = func(i int) (err error) {
 		if shard := shards[r.Shards[i]]; shard != nil && pieces[1+i] == nil {
-			pieces[1+i], err = readPage(e.Inventory.Current(), shard, body.Sources[i], body.Span, len(anchored) > 0)
+			pieces[1+i], err = readPage(e.Inventory.Current(), shard, body.Sources[i], body.Span, wants)
 		}
 		return err
 	}
@@ -157,7 +174,7 @@ func (e *Service) servePage(ctx context.Context, from string, payload []byte) ([
 }
 
 func readPage(
-	snapshot *inventory.Snapshot, shard view.Shard, sources []pageSource, span model.Span, anchored bool,
+	snapshot *inventory.Snapshot, shard view.Shard, sources []pageSource, span model.Span, wants wish,
 ) (b []byte, err error) {
 	slices.SortFunc(sources, func(a, b pageSource) int { return cmp.Compare(a.ID, b.ID) })
 	reader, outlines := new(view.Reader), make([]view.Outline, len(sources))
@@ -173,15 +190,14 @@ func readPage(
 		if p.stored, err = reader.Count(i, span); err != nil {
 			return nil, err
 		}
-		if p.until = span.To; p.stored > pageReadings {
-			if p.until, err = pageEnd(reader, i, span); err != nil {
-				return nil, err
-			}
+		read := p.readRuns
+		if wants == wantsScrapes {
+			read = p.readScrapes
 		}
-		if p.runs, err = reader.Runs(i, model.Span{From: span.From, To: p.until}); err != nil {
+		if err := read(reader, i, span); err != nil {
 			return nil, err
 		}
-		if p.describe(reader, i, span); anchored {
+		if p.describe(reader, i, span); wants == wantsAnchors {
 			p.addSeamAnchor(reader.Timeline(i), s.Start)
 		}
 		b = p.append(b, s.ID)
@@ -189,12 +205,45 @@ func readPage(
 	return b, nil
 }
 
-// pageEnd returns the time before which a source has a page's worth of readings in a span.
-func pageEnd(reader *view.Reader, source int, span model.Span) (until int64, err error) {
-	length := sort.Search(int(span.To-span.From), func(length int) bool {
-		n, failure := reader.Count(source, model.Span{From: span.From, To: span.From + int64(length)})
-		err = cmp.Or(err, failure)
-		return n >= pageReadings
-	})
-	return span.From + int64(length), err
+func (p *pageEntry) readRuns(reader *view.Reader, i int, span model.Span) (err error) {
+	if err := p.endAfter(pageReadings, reader, i, span); err != nil {
+		return err
+	}
+	p.runs, err = reader.Digests(i, model.Span{From: span.From, To: p.until})
+	return err
+}
+
+// readScrapes reads in growing steps, since it cannot tell their size before.
+func (p *pageEntry) readScrapes(reader *view.Reader, i int, span model.Span) error {
+	p.runs, p.until = nil, span.From
+	room := min(p.stored*usualSamples, pageReadings/2)
+	for n := int64(16); room >= 0 && p.until < span.To; n *= 4 {
+		from := p.until
+		if err := p.endAfter(n, reader, i, span); err != nil {
+			return err
+		}
+		runs, err := reader.Runs(i, model.Span{From: from, To: p.until})
+		if err != nil {
+			return err
+		}
+		for _, run := range runs {
+			run.Times, run.Values, run.Scrapes = slices.Clone(run.Times), slices.Clone(run.Values), slices.Clone(run.Scrapes)
+			p.runs, room = append(p.runs, run), room-int64(run.Weight())
+		}
+	}
+	return nil
+}
+
+// endAfter sets until to the time before which a source has so many readings in a span, or else to the span's end.
+func (p *pageEntry) endAfter(readings int64, reader *view.Reader, source int, span model.Span) (err error) {
+	length := int(span.To - span.From)
+	if p.stored > readings {
+		length = sort.Search(length, func(length int) bool {
+			n, failure := reader.Count(source, model.Span{From: span.From, To: span.From + int64(length)})
+			err = cmp.Or(err, failure)
+			return n >= readings
+		})
+	}
+	p.until = span.From + int64(length)
+	return err
 }

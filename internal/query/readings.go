@@ -25,6 +25,9 @@ const (
 	// A stream with more slots than bulkSlots, such as a backup's, is background work.
 	bulkSlots = 1 << 17
 
+	// usualSamples is how many a scrape is taken to have, until it is read.
+	usualSamples = 1024
+
 	readingBytes = 24
 	readingCost  = 10 * time.Nanosecond
 )
@@ -77,6 +80,7 @@ func (e *Service) readings(ctx context.Context, s wire.Selection, like *readings
 		}
 		stream := *like
 		stream.Service, stream.plan, stream.span = e, p, model.Span{From: s.From, To: s.To}
+		stream.scrapes = s.Scrapes
 		stream.spelledOut = spelledOuts.Get().(*spelledOut)
 		defer spelledOuts.Put(stream.spelledOut)
 		err := stream.run(ctx)
@@ -162,6 +166,8 @@ type readingsStream struct {
 	span  model.Span
 	each  func(*wire.SourceReadings) error
 	plain bool
+	// scrapes asks for the samples of targets, and not their digests.
+	scrapes bool
 	// A stream that is not awaited is bulk if it is long.
 	awaited, bulk bool
 
@@ -182,7 +188,11 @@ var spelledOuts = sync.Pool{New: func() any { return new(spelledOut) }}
 // slots returns the most readings that one page can hold of a source.
 func (r *readingsStream) slots(s *catalog.Source, now int64) int64 {
 	life := r.span.Intersect(model.Span{From: s.Start, To: min(s.End, now+model.Hour)})
-	return min(max(0, life.To-life.From)/s.Period+1, pageReadings)
+	slots := min(max(0, life.To-life.From)/s.Period+1, pageReadings)
+	if r.scrapes {
+		return min(slots*usualSamples, pageReadings)
+	}
+	return slots
 }
 
 // pages cuts the sources, in order, into pages. It also returns the sum of their slots.
@@ -287,8 +297,11 @@ func (r *readingsStream) fetch(
 			body.Sources = append(body.Sources, wanted[shard])
 			body.Cost += call.costs[shard]
 		}
-		if ctx.Value(backup{}) != nil {
-			return anchoredRequest{body}
+		switch {
+		case r.scrapes:
+			return specialRequest{body, wantsScrapes}
+		case ctx.Value(backup{}) != nil:
+			return specialRequest{body, wantsAnchors}
 		}
 		return body
 	}
@@ -401,6 +414,9 @@ func (r *readingsStream) setRuns(runs []model.Fact) {
 		}
 		values = append(values, f.Values...)
 		out[len(out)-1].Times, out[len(out)-1].Values = times[start:], values[start:]
+		if run := &out[len(out)-1]; r.scrapes && f.Scrapes != nil {
+			run.Values, run.Scrapes = nil, append(run.Scrapes, f.Scrapes...)
+		}
 	}
 	r.out.Runs, r.times, r.values = out, times, values
 }

@@ -122,7 +122,7 @@ class Client:
     ) -> pd.DataFrame:
         """Returns each group's level at the newest instant whose readings were all due."""
         by = _names(by)
-        self._check_labels(match, by)
+        self._check_labels(match, by, metric)
         parameters = {"metric": metric, "match": match, "by": by, "across": across, "estimate": estimate}
         return _frames.points(self._ask("GET", "/v1/now", parameters), self._tz)
 
@@ -169,14 +169,14 @@ class Client:
         by: Sequence[str] = (),
         **more: object,
     ) -> Document:
-        self._check_labels(match, by)
+        self._check_labels(match, by, metric)
         selection = {"metric": metric, "from": start, "to": end, "tz": self._tz, "match": match, "by": by or None}
         return self._ask("POST", path, {**selection, **more})
 
-    def _check_labels(self, match: Match | None, by: Sequence[str]) -> None:
+    def _check_labels(self, match: Match | None, by: Sequence[str], metric: str | None = None) -> None:
         """Refuses a label that no machine has. It would count as empty, so a typing mistake would group them all."""
         if match or set(by) - {"site", "machine"}:
-            self._ask("POST", "/v1/labels", {"match": match, "by": list(by)})
+            self._ask("POST", "/v1/labels", {"metric": metric, "match": match, "by": list(by)})
 
     def _ask(self, method: str, path: str, parameters: Mapping[str, object]) -> Document:
         spelled = {name: _spell(value) for name, value in parameters.items() if value is not None}

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -168,7 +169,7 @@ func (w *writer) copy(
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	return putOff, ctx.Err()
+	return putOff, cmp.Or(w.copyScrapes(ctx, sources, putOff), ctx.Err())
 }
 
 func (w *writer) add(got fetched) error {
@@ -200,28 +201,40 @@ func batchSize(names []string) int {
 	return n
 }
 
-// fetch returns a selection as packed frames. It outlasts the death of a node, and
-// the expiry of a day or of the machines themselves. It leaves out the terms and the past that were
-// declared after the listing.
+// fetch returns a selection as packed frames. It leaves out the terms and the past that were declared after the listing.
 func fetch(
 	ctx context.Context, c *client.Client, s client.Selection, listed map[sourceName]life,
 ) (got fetched, err error) {
-	for range attempts {
+	err = persist(ctx, c, &s, func() (err error) {
 		got, err = fetchOnce(ctx, c, s, listed)
+		return err
+	})
+	return got, err
+}
+
+// persist calls read, which reads a selection, until that outlasts the death of a node, and the expiry of a day or of the
+// machines themselves. A read may move the selection's beginning on, and then counts as no attempt.
+func persist(ctx context.Context, c *client.Client, s *client.Selection, read func() error) (err error) {
+	for left := attempts; left > 0; left-- {
+		from := s.From
+		err = read()
+		if s.From > from {
+			left = attempts
+		}
 		switch {
 		case client.HasCode(err, client.CodeNoMatch):
-			return fetched{}, nil
+			return nil
 		case client.HasCode(err, client.CodeExpired):
 			cluster, err := c.CurrentCluster(ctx)
 			if err != nil {
-				return fetched{}, err
+				return err
 			}
-			s.From = cluster.Horizon
+			s.From = max(s.From, cluster.Horizon)
 		case !errors.Is(err, client.ErrBrokenOff):
-			return got, err
+			return err
 		}
 	}
-	return fetched{}, err
+	return err
 }
 
 // frameBytes closes a frame of readings.

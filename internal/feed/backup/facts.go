@@ -25,6 +25,7 @@ type life struct {
 	term        int
 	since, seam int64
 	min, max    *client.Float
+	isTarget    bool
 }
 
 func lifeOf(m *client.Machine, s client.Stream) (life, bool) {
@@ -32,7 +33,7 @@ func lifeOf(m *client.Machine, s client.Stream) (life, bool) {
 	if s.Period <= 0 || begin == nil {
 		return life{}, false
 	}
-	l := life{period: int64(s.Period), hold: int64(s.Hold), end: model.Forever, min: s.Min, max: s.Max}
+	l := life{period: int64(s.Period), hold: int64(s.Hold), end: model.Forever, min: s.Min, max: s.Max, isTarget: s.Target != nil}
 	l.origin = model.Floor(*begin, l.period)
 	l.begin = l.origin
 	if l.term = m.Term; m.Since != nil {

@@ -19,7 +19,7 @@ import (
 
 const (
 	magic = "LACUNABK"
-	// Format 2 is the same less corrections. Format 1 also lacks Header.Covered and Archives, frames of ends, holds and terms.
+	// Format 2 is the same less corrections and targets. Format 1 also lacks Header.Covered and Archives, frames of ends, holds and terms.
 	version = 3
 )
 
@@ -28,6 +28,7 @@ const (
 	headerFrame   = 'H'
 	machinesFrame = 'M'
 	readingsFrame = 'R'
+	scrapesFrame  = 'S'
 	endsFrame     = 'N' // more frames of readings may follow
 	endFrame      = 'E'
 )

@@ -16,6 +16,7 @@ import (
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/model/scrape"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
@@ -101,6 +102,8 @@ type restorer struct {
 	saved   int64
 	// reach has the time up to which each source's facts are restored.
 	reach map[sourceName]int64
+	// awaited has the runs of each target, in time order, which frames of scrapes are to fill.
+	awaited map[sourceName][]awaitedRun
 	// dropped counts the readings that no [sieve] has passed.
 	dropped int64
 	// latestHorizon is horizon, until a day expires during the restore.
@@ -142,7 +145,7 @@ func (o Options) Restore(ctx context.Context, c *client.Client, in io.Reader, pr
 		Options: o, client: c, header: &file.header, firstSent: 1,
 		joinedTerms: map[string]int{}, lives: map[sourceName]life{}, names: map[termName]string{}, taken: map[string]bool{},
 		reported: map[Renamed]bool{}, vanished: map[string]int64{}, unheld: map[sourceName]bool{},
-		unaware: map[sourceName][]client.Span{}, reach: map[sourceName]int64{},
+		unaware: map[sourceName][]client.Span{}, reach: map[sourceName]int64{}, awaited: map[sourceName][]awaitedRun{},
 		listed: map[string]terms{}, known: map[string]bool{}, apart: map[string]bool{}, unplanned: map[termName]bool{},
 		done: func(n int64) {
 			sources += n
@@ -197,7 +200,9 @@ func (r *restorer) restoreFile(ctx context.Context, file *fileReader) error {
 	for err == nil && next.kind != 0 {
 		switch next.kind {
 		case readingsFrame:
-			next, err = r.restoreFrames(ctx, file, next)
+			next, err = r.restoreFrames(ctx, file, next, r.restorePass)
+		case scrapesFrame:
+			next, err = r.restoreFrames(ctx, file, next, r.restoreScrapes)
 		case endsFrame:
 			if err = r.declareEnds(ctx, next.packed); err == nil {
 				next, err = nextFrame(file)
@@ -221,13 +226,13 @@ func readMachines(file *fileReader) (machines []client.Machine, next frame, err 
 	return machines, next, err
 }
 
-// restoreFrames restores frames of readings from some first one on, and returns the frame after them.
-func (r *restorer) restoreFrames(ctx context.Context, file *fileReader, next frame) (_ frame, err error) {
+// restoreFrames restores the frames of one kind from some first one on, and returns the frame after them.
+func (r *restorer) restoreFrames(ctx context.Context, file *fileReader, next frame, try passFunc) (_ frame, err error) {
 	group, running := errgroup.WithContext(ctx)
 	group.SetLimit(workers)
-	for ; err == nil && running.Err() == nil && next.kind == readingsFrame; next, err = nextFrame(file) {
+	for kind := next.kind; err == nil && running.Err() == nil && next.kind == kind; next, err = nextFrame(file) {
 		packed := next.packed
-		group.Go(func() error { return r.restoreFrame(running, packed) })
+		group.Go(func() error { return r.restoreFrame(running, packed, try) })
 	}
 	return next, cmp.Or(group.Wait(), err, ctx.Err())
 }
@@ -240,12 +245,12 @@ func unpackReadings(packed []byte) (metric string, from int64, stream []byte, er
 	return metric, from, subject.B, err
 }
 
-// restoreFrame restores a frame of readings. If a day expires meanwhile, it begins again from the next, since a run that
+// restoreFrame restores a frame. If a day expires meanwhile, it begins again from the next, since a run that
 // reaches into expired time is refused whole, and other marks are needed at the edge.
-func (r *restorer) restoreFrame(ctx context.Context, packed []byte) error {
+func (r *restorer) restoreFrame(ctx context.Context, packed []byte, try passFunc) error {
 	for {
 		p := pass{horizon: r.latestHorizon.Load()}
-		err := r.restorePass(ctx, packed, &p)
+		err := try(ctx, packed, &p)
 		if client.HasCode(err, client.CodeExpired) {
 			err = cmp.Or(r.checkHorizon(ctx, &p), err)
 		}
@@ -263,8 +268,10 @@ func (r *restorer) restoreFrame(ctx context.Context, packed []byte) error {
 	}
 }
 
-// pass is one attempt at a frame of readings: the horizon by which it goes, and what it has done.
+// pass is one attempt at a frame: the horizon by which it goes, and what it has done.
 type pass struct{ horizon, sources, saved, dropped int64 }
+
+type passFunc func(ctx context.Context, packed []byte, p *pass) error
 
 var errDayExpired = errors.New("a day has expired during the restore")
 
@@ -346,12 +353,16 @@ func (r *restorer) restorePass(ctx context.Context, packed []byte, p *pass) erro
 		r.reach[name] = max(r.reach[name], reach)
 		r.mu.Unlock()
 		r.noteDoubts(doubted, name)
+		planned := len(w.runs)
 		if sieve.passesAll() {
 			w.add(metric, &s, l, from)
 		} else {
 			var all facts
 			all.add(metric, &s, l, from)
 			p.dropped += w.addSifted(&all, sieve)
+		}
+		if l.isTarget {
+			r.await(name, &w, planned)
 		}
 		if readings += s.Stored; readings < writeReadings && len(w.runs)+len(w.pauses) < writeFacts {
 			return nil
@@ -399,9 +410,9 @@ func (r *restorer) send(ctx context.Context, w *facts, attempt *pass) error {
 	for runs, pauses := w.runs, w.pauses; len(runs)+len(pauses) > 0; {
 		n := 0
 		for readings := 0; n < min(len(runs), writeFacts) && readings < 2*writeReadings; n++ {
-			readings += len(runs[n].Values)
+			readings += len(runs[n].Values) + scrape.Weight(runs[n].Scrapes)
 		}
-		request := &client.Write{FirstSent: r.firstSent, Runs: runs[:n]}
+		request := &client.Write{FirstSent: r.firstSent, NoQuota: len(runs) > 0 && runs[0].Scrapes != nil, Runs: runs[:n]}
 		for _, p := range pauses[:min(len(pauses), writeFacts)] {
 			request.Marks = append(request.Marks, p.Mark)
 		}

@@ -1,6 +1,7 @@
 package render
 
 import (
+	"bytes"
 	"io"
 	"strconv"
 
@@ -30,9 +31,13 @@ func (w *ReadingsWriter) Source(s *wire.SourceReadings) error {
 	}
 	if w.Format == Binary {
 		w.buf = wire.AppendSourceReadings(w.buf, s)
-	} else {
-		w.appendJSON(s)
+	} else if err := w.appendJSON(s); err != nil {
+		return err
 	}
+	return w.flush()
+}
+
+func (w *ReadingsWriter) flush() error {
 	if len(w.buf) < flushAt {
 		return nil
 	}
@@ -43,7 +48,7 @@ func (w *ReadingsWriter) Source(s *wire.SourceReadings) error {
 	return err
 }
 
-func (w *ReadingsWriter) appendJSON(s *wire.SourceReadings) {
+func (w *ReadingsWriter) appendJSON(s *wire.SourceReadings) error {
 	b := w.buf
 	if s.Machine != w.machine || s.Term != w.term {
 		if w.machine == "" {
@@ -59,10 +64,49 @@ func (w *ReadingsWriter) appendJSON(s *wire.SourceReadings) {
 		b = appendInt(b, `{"epoch":`, run.Epoch)
 		b = appendInt(b, `,"seq":`, run.Seq)
 		b = closeList(digits.AppendInts(append(b, `,"times":[`...), run.Times))
-		b = closeList(digits.AppendFigures(append(b, `,"values":[`...), run.Values))
-		b = append(b, "},"...)
+		if run.Scrapes == nil {
+			b = digits.AppendFigures(append(b, `,"values":[`...), run.Values)
+		} else {
+			w.buf = append(b, `,"scrapes":[`...)
+			if err := w.writeScrapes(run.Scrapes); err != nil {
+				return err
+			}
+			b = w.buf
+		}
+		b = append(closeList(b), "},"...)
 	}
 	w.buf = b
+	return nil
+}
+
+// writeScrapes spells a list's labels once, however many scrapes have it.
+func (w *ReadingsWriter) writeScrapes(scrapes wire.Scrapes) error {
+	var openings [][]byte
+	for i, s := range scrapes {
+		if i == 0 || s.List.Hash() != scrapes[i-1].List.Hash() {
+			series, err := s.List.Series()
+			if err != nil {
+				return err
+			}
+			openings = openings[:0]
+			for _, one := range series {
+				b := append(appendString([]byte(`{"metric":`), one.Metric()), `,"labels":{`...)
+				for name, value := range one.Labels() {
+					b = append(appendString(append(appendString(b, name), ':'), value), ',')
+				}
+				openings = append(openings, append(bytes.TrimSuffix(b, []byte(",")), `},"value":`...))
+			}
+		}
+		b := append(w.buf, '[')
+		for j, v := range s.Values {
+			b = append(wire.AppendFloat(append(b, openings[j]...), v), "},"...)
+		}
+		w.buf = append(closeList(b), ',')
+		if err := w.flush(); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // End writes the totals, after at least one source.

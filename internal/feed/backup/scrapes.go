@@ -1,0 +1,134 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/model/scrape"
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+// A target's history may not fit in memory. So its frame of readings has only its holes and its scrapes' digests, and the
+// scrapes follow in frames of their own. A restore plans the target's runs from the first, and fills them from the others.
+
+// frameWeight closes a frame of scrapes.
+const frameWeight = 2 * writeReadings
+
+// copyScrapes writes those of the targets among some sources.
+func (w *writer) copyScrapes(ctx context.Context, sources map[sourceName]life, putOff map[sourceName]bool) error {
+	group, running := errgroup.WithContext(ctx)
+	group.SetLimit(workers)
+	for name, l := range sources {
+		if !l.isTarget || putOff[name] || running.Err() != nil {
+			continue
+		}
+		group.Go(func() error {
+			if err := w.copyTarget(running, name, l); err != nil {
+				return fmt.Errorf("reading %s of %s: %w", name.metric, name.machine, err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// copyTarget goes on where a stream broke off. A frame is a binary write, whose runs name the backup's term.
+func (w *writer) copyTarget(ctx context.Context, name sourceName, l life) error {
+	var frame client.Write
+	weight := 0
+	closeFrame := func() error {
+		contents, err := frame.AppendBinary(nil)
+		if err != nil || weight == 0 {
+			return err
+		}
+		frame.Runs, weight = nil, 0
+		packed := packer.EncodeAll(contents, nil)
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		return w.file.write(scrapesFrame, packed)
+	}
+	s := client.Selection{
+		Metric: name.metric, Match: client.MatchMachines(name.machine), Scrapes: true,
+		From: max(w.horizon, l.begin), To: min(l.end, client.MaxTime-1),
+	}
+	err := persist(ctx, w.client, &s, func() error {
+		if s.From >= s.To {
+			return nil
+		}
+		_, err := w.client.StreamReadings(ctx, s, func(source *client.SourceReadings) error {
+			if termOf(source) != name.term {
+				return nil
+			}
+			for _, run := range source.Runs {
+				frame.Runs = append(frame.Runs, client.Run{
+					Machine: name.machine, Metric: name.metric, Belief: client.Belief{Term: name.term},
+					Epoch: run.Epoch, Seq: run.Seq, Times: run.Times, Scrapes: run.Scrapes,
+				})
+				weight, s.From = weight+scrape.Weight(run.Scrapes), run.Times[len(run.Times)-1]+1
+			}
+			if weight < frameWeight {
+				return nil
+			}
+			return closeFrame()
+		})
+		return err
+	})
+	return cmp.Or(err, closeFrame())
+}
+
+// awaitedRun is scrapes that a restore is to write, from the time first to the time last.
+type awaitedRun struct {
+	machine            string // the archive's name
+	epoch, first, last int64
+}
+
+// await takes a target's runs out of the facts that are about to be written, from some index on.
+func (r *restorer) await(name sourceName, w *facts, from int) {
+	var runs []awaitedRun
+	for _, run := range w.runs[from:] {
+		runs = append(runs, awaitedRun{run.Machine, run.Epoch, run.Times[0], run.Times[len(run.Times)-1]})
+	}
+	w.runs = w.runs[:from]
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.awaited[name] = runs
+}
+
+// restoreScrapes is one pass over a frame of scrapes. It leaves out those that were saved after their target's holes were read.
+func (r *restorer) restoreScrapes(ctx context.Context, packed []byte, p *pass) error {
+	contents, err := unpack(packed)
+	if err != nil {
+		return err
+	}
+	frame, err := new(client.WriteDecoder).Decode(contents)
+	if err != nil {
+		return errors.New("the backup's scrapes are damaged: use another copy")
+	}
+	var w facts
+	for _, run := range frame.Runs {
+		awaited := r.awaited[sourceName{run.Machine, run.Metric, run.Term}]
+		times := run.Times
+		for i := len(times); i < len(run.Scrapes); i++ {
+			times = append(times, run.Time+int64(i)*int64(run.Step))
+		}
+		next, _ := slices.BinarySearchFunc(awaited, times[0], func(a awaitedRun, t int64) int { return cmp.Compare(a.last, t) })
+		for ; next < len(awaited) && awaited[next].first <= times[len(times)-1]; next++ {
+			a := awaited[next]
+			i, _ := slices.BinarySearch(times, max(a.first, p.horizon))
+			j, _ := slices.BinarySearch(times, a.last+1)
+			if i < j && a.epoch == run.Epoch {
+				w.runs = append(w.runs, client.Run{
+					Belief: wire.AnyHold, Machine: a.machine, Metric: run.Metric,
+					Epoch: run.Epoch, Seq: run.Seq + int64(i), Times: times[i:j], Scrapes: run.Scrapes[i:j],
+				})
+			}
+		}
+	}
+	return r.send(ctx, &w, p)
+}
