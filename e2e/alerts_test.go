@@ -14,7 +14,7 @@ import (
 
 const alertRules = "../deploy/alerts.yml"
 
-func scrape(t *testing.T) []byte {
+func readMetrics(t *testing.T) []byte {
 	secured, admin := nodetest.Secured(t) // only a node with TLS has all the metrics
 	req, err := http.NewRequest(http.MethodGet, nodetest.Start(t, 3, secured).URL(0)+"/metrics", nil)
 	must(t, err)
@@ -28,7 +28,7 @@ func scrape(t *testing.T) []byte {
 }
 
 func TestAlertsAndTheManualNameMetricsThatExist(t *testing.T) {
-	metrics := scrape(t)
+	metrics := readMetrics(t)
 	for _, file := range []string{alertRules, "../docs/operations.md"} {
 		text, err := os.ReadFile(file)
 		must(t, err)
@@ -45,7 +45,7 @@ func TestPromtoolAcceptsTheRulesAndTheMetrics(t *testing.T) {
 		t.Skip("promtool is not installed")
 	}
 	lint := exec.Command("promtool", "check", "metrics")
-	lint.Stdin = bytes.NewReader(scrape(t))
+	lint.Stdin = bytes.NewReader(readMetrics(t))
 	for _, cmd := range []*exec.Cmd{lint, exec.Command("promtool", "check", "rules", alertRules)} {
 		if out, err := cmd.CombinedOutput(); err != nil {
 			t.Errorf("%v: %v\n%s", cmd.Args, err, out)
@@ -57,7 +57,7 @@ func TestDamageFoundAtAStartFiresItsAlertForAnHour(t *testing.T) {
 	if _, err := exec.LookPath("promtool"); err != nil {
 		t.Skip("promtool is not installed")
 	}
-	if !bytes.Contains(scrape(t), []byte("\nprocess_start_time_seconds ")) {
+	if !bytes.Contains(readMetrics(t), []byte("\nprocess_start_time_seconds ")) {
 		t.Error("a node does not export its start time")
 	}
 	if out, err := exec.Command("promtool", "test", "rules", "testdata/alerts.yml").CombinedOutput(); err != nil {

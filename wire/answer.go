@@ -148,7 +148,7 @@ type Report struct {
 
 // SameSource tells whether two reports of one answer are about the same source.
 func (r *Report) SameSource(other *Report) bool {
-	return r.Machine == other.Machine && r.Term == other.Term
+	return r.Machine == other.Machine && r.Term == other.Term && r.Target == other.Target
 }
 
 // Gap is readings First to Last of an epoch: they were taken in [From, To) and are not stored.

@@ -22,7 +22,9 @@ type AvailabilityQuery struct {
 }
 
 // Selection returns the sources and the range that q is about.
-func (q AvailabilityQuery) Selection() Selection { return Selection{Metric: q.Metric, From: q.From, To: q.To, Match: q.Match} }
+func (q AvailabilityQuery) Selection() Selection {
+	return Selection{Metric: q.Metric, From: q.From, To: q.To, Match: q.Match}
+}
 
 // Values returns q as the parameters of /v1/availability.
 func (q AvailabilityQuery) Values() url.Values {

@@ -32,14 +32,18 @@ func (s *server) listLabels(w http.ResponseWriter, r *http.Request) error {
 	for _, m := range matchers {
 		used = append(used, m.Name)
 	}
-	if s.hasSeries(r, v.Get("metric")) {
+	series := s.hasSeries(r, v.Get("metric"))
+	if series {
 		used = nil
 	}
 	known, err := s.knownLabels(r, used)
 	if err != nil {
 		return err
 	}
-	return writeJSON(w, http.StatusOK, map[string][]string{"labels": known})
+	return writeJSON(w, http.StatusOK, struct {
+		Labels []string `json:"labels"`
+		Series bool     `json:"series,omitzero"`
+	}{known, series})
 }
 
 func (s *server) hasSeries(r *http.Request, metric string) bool {

@@ -93,6 +93,7 @@ paths:
       operationId: listLabels
       summary: List the labels that machines have; 400 if match or by names another
       parameters:
+        - {name: metric, in: query, description: "If it has series, any label passes.", schema: {type: string}}
         - $ref: "#/components/parameters/match"
         - {name: by, in: query, schema: {type: string}}
         - $ref: "#/components/parameters/timeout"
@@ -107,6 +108,7 @@ paths:
                 required: [labels]
                 properties:
                   labels: {type: array, items: {type: string}}
+                  series: {type: boolean, description: Some target may give the metric.}
         default: {$ref: "#/components/responses/Error"}
     post:
       operationId: listLabelsByForm
@@ -176,6 +178,7 @@ paths:
       operationId: readings
       summary: The stored readings of every matched source, with its holes
       parameters:
+        - {name: scrapes, in: query, description: "With a target's name as the metric, gives its scrapes in place of their digests.", schema: {type: boolean}}
         - $ref: "#/components/parameters/metric"
         - $ref: "#/components/parameters/from"
         - $ref: "#/components/parameters/to"
@@ -803,6 +806,44 @@ components:
                   labels: {type: array, items: {type: string}, description: "The labels of those series, with * for unknown ones. A question may use one only if the machine has it too."}
                   mixed: {type: array, items: {type: string}, description: Those in which the parts of one sum have differed. No question may use them.}
                   complete: {type: boolean, description: "There have been no other labels. With none at all, the stream is no sum."}
+              target: {$ref: "#/components/schemas/Target"}
+    Target:
+      type: object
+      additionalProperties: false
+      description: Says that the stream's readings are scrapes. Its name must begin with `target/`.
+      properties:
+        labels: {type: object, additionalProperties: {type: string}, description: They are fixed for all its series in a term.}
+        profile:
+          type: array
+          description: The metrics that it may give. Where rules overlap, the narrowest limits count.
+          items:
+            type: object
+            additionalProperties: false
+            properties:
+              metric: {type: string}
+              pattern: {type: string, description: "In place of `metric`, a regular expression for whole names."}
+              except: {type: string, description: A pattern for names that the rule leaves out.}
+              min: {type: number}
+              max: {type: number}
+              total_max: {type: number, description: The most that a metric's samples add up to in one scrape.}
+              max_series: {type: integer}
+        aside: {type: boolean, description: No question counts it.}
+        quota: {type: integer, description: The most samples in a scrape. It needs `backdate`.}
+        left_out: {type: array, items: {type: string}, description: Metrics for which a stream of the machine answers.}
+        broken: {type: object, additionalProperties: {type: array, items: {type: string}}, description: "By metric, the limits that a scrape has broken in this term."}
+    Scrapes:
+      type: array
+      description: For a target, in place of `values`. Each scrape is a list of samples.
+      items:
+        type: array
+        items:
+          type: object
+          additionalProperties: false
+          required: [metric, value]
+          properties:
+            metric: {type: string}
+            labels: {type: object, additionalProperties: {type: string}}
+            value: {$ref: "#/components/schemas/Figure"}
     Wait:
       type: object
       additionalProperties: false
@@ -816,13 +857,14 @@ components:
       properties:
         archive: {type: string, description: "The id from `/v1/time`. Another archive refuses every fact as `outdated`."}
         first_sent: {type: integer, description: "For facts that are sent again, a time no later than they were first sent. Those that a reset has dropped since are refused as `dropped`."}
+        no_quota: {type: boolean, description: "From an administrator, takes scrapes whatever the quotas of series."}
         runs:
           type: array
           items:
             type: object
             description: Consecutively numbered readings from `seq`, with either `times`, or `time` and `step`.
             additionalProperties: false
-            required: [machine, metric, seq, values]
+            required: [machine, metric, seq]
             properties:
               machine: {type: string}
               metric: {type: string}
@@ -832,6 +874,7 @@ components:
               step: {$ref: "#/components/schemas/Duration"}
               times: {type: array, items: {$ref: "#/components/schemas/Time"}}
               values: {type: array, minItems: 1, items: {type: number, format: double}}
+              scrapes: {$ref: "#/components/schemas/Scrapes"}
               term: {type: integer, description: "The machine's latest term. With another, the fact is `outdated`."}
               hold: {$ref: "#/components/schemas/Duration"}
         marks:
@@ -863,7 +906,7 @@ components:
             properties:
               run: {type: integer}
               mark: {type: integer}
-              code: {type: string, enum: [unknown_source, invalid, conflict, future, expired, forbidden, outdated, dropped]}
+              code: {type: string, enum: [unknown_source, invalid, conflict, future, expired, forbidden, outdated, dropped, quota]}
               hold: {$ref: "#/components/schemas/Duration"}
               since: {$ref: "#/components/schemas/Time"}
               message: {type: string}
@@ -1017,12 +1060,13 @@ components:
                         type: array
                         items:
                           type: object
-                          required: [epoch, seq, times, values]
+                          required: [epoch, seq, times]
                           properties:
                             epoch: {$ref: "#/components/schemas/Time"}
                             seq: {$ref: "#/components/schemas/Count"}
                             times: {type: array, items: {$ref: "#/components/schemas/Time"}}
                             values: {type: array, items: {type: number, format: double}}
+                            scrapes: {$ref: "#/components/schemas/Scrapes"}
     Availability:
       type: object
       required: [metric, from, to, inventory, complete, total, groups, silent_for, silent]

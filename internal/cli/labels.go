@@ -34,6 +34,15 @@ func checkLabels(ctx context.Context, archive *client.Client, metric, match stri
 	return err
 }
 
+// hasSeries tells whether a selection's readings may be samples of series.
+func hasSeries(ctx context.Context, archive *client.Client, s client.Selection) (bool, error) {
+	var reply struct {
+		Series bool `json:"series"`
+	}
+	err := archive.Call(ctx, http.MethodGet, "/v1/labels", url.Values{"metric": {s.Metric}}, nil, &reply)
+	return s.Scrapes || reply.Series, err
+}
+
 // askerAbout returns a client for a question whose labels it has checked.
 func (c *Connection) askerAbout(ctx context.Context, metric, match string, by ...string) (*client.Client, error) {
 	archive, err := c.asker()

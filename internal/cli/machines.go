@@ -112,12 +112,16 @@ func latestTerms(entries []client.Machine) (latest []client.Machine) {
 	return latest
 }
 
-// sourceText names a report's source: the machine, and from 2 on its term.
+// sourceText names a report's source: the machine, any target, and from 2 on its term.
 func sourceText(r *client.Report) string {
-	if r.Term == 0 {
-		return r.Machine
+	name := r.Machine
+	if r.Target != "" {
+		name += " " + r.Target
 	}
-	return fmt.Sprintf("%s (term %d)", r.Machine, r.Term)
+	if r.Term == 0 {
+		return name
+	}
+	return fmt.Sprintf("%s (term %d)", name, r.Term)
 }
 
 func metricsOf(m *client.Machine) []string { return slices.Sorted(maps.Keys(m.Streams)) }

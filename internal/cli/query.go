@@ -68,6 +68,7 @@ func (c *queryCmd) Run(ctx context.Context, console *Console) error {
 	} else {
 		writeLackingHolds(console.Out, "\n", answer.Sources)
 	}
+	writeSeriesNotes(console.Err, answer)
 	writeSites(console.Err, answer.Sites)
 	return c.conclude(answer.Complete)
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // worstShown is how many sources the table reports on.
@@ -121,6 +122,15 @@ func writeLackingHolds(out io.Writer, lead string, reports []client.Report) {
 		fmt.Fprintf(out, "%sNO HOLD on %s, such as %s: the time between readings counts as unknown. "+
 			"An administrator can give holds with lacuna machines hold; --over avg asks without them.\n",
 			lead, plural(len(lacking), "source"), printable(lacking[0].Machine))
+	}
+}
+
+func writeSeriesNotes(out io.Writer, a *client.Answer) {
+	if slices.ContainsFunc(a.Series, func(s client.Series) bool { return s.Unseen }) {
+		fmt.Fprintf(out, "%s stands for each value of its label that only a missing scrape can have.\n", wire.Unseen)
+	}
+	for _, warning := range a.Warnings {
+		fmt.Fprintln(out, "WARNING:", printable(warning))
 	}
 }
 

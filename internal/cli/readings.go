@@ -2,12 +2,15 @@ package cli
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 type readingsCmd struct {
@@ -18,7 +21,8 @@ type readingsCmd struct {
 
 // readingsPrinter prints a stream of readings, a source at a time.
 type readingsPrinter interface {
-	source(*client.SourceReadings) error
+	// source is told whether it goes on with the one before.
+	source(s *client.SourceReadings, goesOn bool) error
 	end(totals *client.Readings, sources int64) error
 }
 
@@ -27,6 +31,7 @@ func (c *readingsCmd) Run(ctx context.Context, console *Console) error {
 	if err != nil {
 		return err
 	}
+	s.Scrapes = wire.IsTarget(s.Metric)
 	archive, err := c.askerAbout(ctx, s.Metric, s.Match)
 	if err != nil {
 		return err
@@ -38,14 +43,26 @@ func (c *readingsCmd) Run(ctx context.Context, console *Console) error {
 	case formatJSON:
 		printer = &readingsJSON{out: bufio.NewWriter(console.Out)}
 	case formatCSV:
-		printer = readingsCSV{newSheet(console.Out, formatCSV, "machine", "epoch", "seq", "time", "value"), console.Err}
+		withSeries, err := hasSeries(ctx, archive, s)
+		if err != nil {
+			return err
+		}
+		columns := []string{"machine", "epoch", "seq", "time", "value"}
+		if withSeries {
+			columns = append(columns, "target", "series")
+		}
+		printer = readingsCSV{newSheet(console.Out, formatCSV, columns...), console.Err, withSeries}
 	default:
 		printer = readingsTable{console.Out}
 	}
 	var sources int64
+	var last client.Report
 	totals, err := archive.StreamReadings(ctx, s, func(source *client.SourceReadings) error {
-		sources++
-		return printer.source(source)
+		if last.SameSource(&source.Report) {
+			return printer.source(source, true)
+		}
+		sources, last = sources+1, source.Report
+		return printer.source(source, false)
 	})
 	if err == nil {
 		err = printer.end(totals, sources)
@@ -60,7 +77,7 @@ func (c *readingsCmd) Run(ctx context.Context, console *Console) error {
 // readingsTable prints a table for each source, with its holes among its readings.
 type readingsTable struct{ out io.Writer }
 
-func (p readingsTable) source(source *client.SourceReadings) error {
+func (p readingsTable) source(source *client.SourceReadings, goesOn bool) error {
 	s := newSheet(p.out, "", "machine", "time", "number", "value")
 	machine, holes := s.text(sourceText(&source.Report)), holesOf(&source.Report)
 	holesBefore := func(t int64) {
@@ -75,14 +92,15 @@ func (p readingsTable) source(source *client.SourceReadings) error {
 			}
 		}
 	}
-	for _, run := range source.Runs {
-		for i, t := range run.Times {
-			holesBefore(t)
-			s.row(machine, clock(t), itoa(run.Seq+int64(i)), client.Float(run.Values[i]).String())
-		}
+	err := eachValue(source, func(run *client.StoredRun, i int, series string, value client.Float) {
+		holesBefore(run.Times[i])
+		s.row(machine, clock(run.Times[i]), itoa(run.Seq+int64(i)), strings.TrimSpace(value.String()+" "+printable(series)))
+	})
+	if err != nil {
+		return err
 	}
 	holesBefore(client.MaxTime)
-	if len(source.Runs)+len(source.Gaps)+len(source.Tails) == 0 {
+	if !goesOn && len(source.Runs)+len(source.Gaps)+len(source.Tails) == 0 {
 		s.row(machine, "-", "-", "no reading was taken")
 	}
 	s.row()
@@ -97,18 +115,39 @@ func (p readingsTable) end(totals *client.Readings, sources int64) error {
 // readingsCSV prints the readings alone, and notes elsewhere if they are not all.
 type readingsCSV struct {
 	*sheet
-	notes io.Writer
+	notes      io.Writer
+	withSeries bool
 }
 
-func (p readingsCSV) source(source *client.SourceReadings) error {
+func (p readingsCSV) source(source *client.SourceReadings, _ bool) error {
 	machine := p.text(source.Machine)
+	err := eachValue(source, func(run *client.StoredRun, i int, series string, value client.Float) {
+		row := []string{machine, itoa(run.Epoch), itoa(run.Seq + int64(i)), itoa(run.Times[i]), value.String()}
+		if p.withSeries {
+			row = append(row, p.text(source.Target), p.text(series))
+		}
+		p.row(row...)
+	})
+	return cmp.Or(err, p.flush())
+}
+
+// eachValue visits each reading of a source, or each sample of its scrapes.
+func eachValue(source *client.SourceReadings, visit func(run *client.StoredRun, i int, series string, value client.Float)) error {
 	for _, run := range source.Runs {
-		epoch := itoa(run.Epoch)
-		for i, t := range run.Times {
-			p.row(machine, epoch, itoa(run.Seq+int64(i)), itoa(t), client.Float(run.Values[i]).String())
+		for i, v := range run.Values {
+			visit(&run, i, "", client.Float(v))
+		}
+		for i, s := range run.Scrapes {
+			samples, err := s.Samples()
+			if err != nil {
+				return err
+			}
+			for _, sample := range samples {
+				visit(&run, i, sample.Series.String(), client.Float(sample.Value))
+			}
 		}
 	}
-	return p.flush()
+	return nil
 }
 
 func (p readingsCSV) end(totals *client.Readings, sources int64) error {
@@ -122,16 +161,32 @@ func (p readingsCSV) end(totals *client.Readings, sources int64) error {
 type readingsJSON struct {
 	out   *bufio.Writer
 	begun bool
+	comma string // before the next run
 }
 
-func (p *readingsJSON) source(source *client.SourceReadings) error {
-	if p.begun {
-		fmt.Fprint(p.out, ",")
-	} else {
-		fmt.Fprint(p.out, `{"sources":[`)
+// source leaves the list of runs open.
+func (p *readingsJSON) source(source *client.SourceReadings, goesOn bool) error {
+	if !goesOn {
+		report, err := json.Marshal(source.Report)
+		if err != nil {
+			return err
+		}
+		lead := `{"sources":[`
+		if p.begun {
+			lead = "]}\n,"
+		}
+		fmt.Fprintf(p.out, `%s%s,"runs":[`, lead, report[:len(report)-1])
+		p.begun, p.comma = true, ""
 	}
-	p.begun = true
-	return writeJSON(p.out, source)
+	for _, run := range source.Runs {
+		text, err := json.Marshal(run)
+		if err != nil {
+			return err
+		}
+		fmt.Fprintf(p.out, "%s%s", p.comma, text)
+		p.comma = ","
+	}
+	return p.out.Flush()
 }
 
 func (p *readingsJSON) end(totals *client.Readings, _ int64) error {
@@ -144,6 +199,8 @@ func (p *readingsJSON) end(totals *client.Readings, _ int64) error {
 	}
 	if !p.begun {
 		fmt.Fprint(p.out, `{"sources":[`)
+	} else {
+		fmt.Fprintln(p.out, "]}")
 	}
 	fmt.Fprintf(p.out, "],%s\n", rest[1:])
 	return p.out.Flush()

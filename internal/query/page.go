@@ -209,7 +209,7 @@ func (p *pageEntry) readRuns(reader *view.Reader, i int, span model.Span) (err e
 	if err := p.endAfter(pageReadings, reader, i, span); err != nil {
 		return err
 	}
-	p.runs, err = reader.Digests(i, model.Span{From: span.From, To: p.until})
+	p.runs, err = reader.Runs(i, model.Span{From: span.From, To: p.until})
 	return err
 }
 

@@ -130,7 +130,8 @@ class Client:
         self, metric: str, start: Time = "now-1h", end: Time = "now", *, match: Match | None = None
     ) -> pd.DataFrame:
         """Returns the stored readings. `attrs["complete"]` tells whether they are all that were taken."""
-        return _frames.readings(self._select("/v1/readings", metric, start, end, match), self._tz)
+        scrapes = metric.startswith("target/") or None
+        return _frames.readings(self._select("/v1/readings", metric, start, end, match, scrapes=scrapes), self._tz)
 
     def holes(
         self, metric: str, start: Time = "now-1h", end: Time = "now", *, match: Match | None = None

@@ -1,6 +1,7 @@
 """The API's documents as frames, with a row for each cell."""
 
 import re
+import warnings
 from collections.abc import Iterable, Mapping, Sequence
 from itertools import chain
 from typing import Any
@@ -72,6 +73,10 @@ def cells(answer: Document, by: Sequence[str], tz: str | None) -> pd.DataFrame:
     }
     if "then" in answer:
         columns["coverage"] = _floats(_joined(series, "coverage"))
+    if any(s.get("unseen") for s in series):
+        columns["unseen"] = pd.Series([s.get("unseen", False) for s in series for _ in edges[1:]], dtype="bool")
+    for warning in answer.get("warnings", []):
+        warnings.warn(warning, stacklevel=3)
     return _frame(columns, answer, [s["labels"] for s in series], by, len(edges) - 1)
 
 
@@ -93,32 +98,50 @@ def points(evaluation: Document, tz: str | None, certain: bool = False) -> pd.Da
     return frame[presence == "certain" if certain else presence != "absent"].reset_index(drop=True)
 
 
+def _flattened(run: Document) -> Document:
+    """Gives a run of scrapes a time, a value and labels for each sample."""
+    if "scrapes" not in run:
+        return run
+    samples = list(chain.from_iterable(run["scrapes"]))
+    return {
+        "times": [time for time, scrape in zip(run["times"], run["scrapes"]) for _ in scrape],
+        "values": [sample["value"] for sample in samples],
+        "labels": [{"__name__": sample["metric"], **sample["labels"]} for sample in samples],
+    }
+
+
 def readings(document: Document, tz: str | None) -> pd.DataFrame:
-    machines: list[str] = []
-    complete: list[bool] = []
+    owners: list[Document] = []
     runs: list[Document] = []
     for source in document["sources"]:
-        count = sum(len(run["values"]) for run in source["runs"])
-        machines += [source["machine"]] * count
-        complete += [source["missing"] == 0] * count
-        runs += source["runs"]
+        own = [_flattened(run) for run in source["runs"]]
+        owners += [source] * sum(len(run["values"]) for run in own)
+        runs += own
     columns = {
-        "machine": pd.Series(machines, dtype="object"),
+        **_naming(owners),
         "time": _times(_joined(runs, "times"), tz),
         "value": _floats(_joined(runs, "values")),
-        "source_complete": pd.Series(complete, dtype="bool"),
+        "source_complete": pd.Series([source["missing"] == 0 for source in owners], dtype="bool"),
     }
-    return _frame(columns, document)
+    if not any("labels" in run for run in runs):
+        return _frame(columns, document)
+    labels = list(chain.from_iterable(run.get("labels", [{}] * len(run["values"])) for run in runs))
+    return _frame(columns, document, labels, sorted(set(chain.from_iterable(labels))))
+
+
+def _naming(sources: Sequence[Document]) -> dict[str, pd.Series]:
+    names = ("machine", "target") if any("target" in source for source in sources) else ("machine",)
+    return {name: pd.Series([source.get(name, "") for source in sources], dtype="object") for name in names}
 
 
 def holes(answer: Document, tz: str | None) -> pd.DataFrame:
     rows = [
-        (source["machine"], hole)
+        (source, hole)
         for source in answer["sources"]
         for hole in sorted(source.get("gaps", []) + source.get("tails", []), key=lambda h: int(h["from"]))
     ]
     columns = {
-        "machine": pd.Series([machine for machine, _ in rows], dtype="object"),
+        **_naming([source for source, _ in rows]),
         "hole": pd.Series(["gap" if "first" in h else "tail" for _, h in rows], dtype="object"),
         "start": _times((h["from"] for _, h in rows), tz),
         "end": _times((h.get("to") for _, h in rows), tz),

@@ -68,13 +68,17 @@ export const present = (parameters, signal) => request(`v1/now?${encode(paramete
 export const availability = (parameters, signal) => request(`v1/availability?${encode(parameters)}`, { signal });
 
 /**
- * Fails if a question names a label that no machine has.
+ * Fails if a question names a label that no machine has, unless its metric has series.
+ * @param {string[]} metrics
  * @param {string} match
  * @param {string} by
  * @param {AbortSignal} signal
  */
-export async function checkLabels(match, by, signal) {
-  if (match || by) await request(`v1/labels?${new URLSearchParams({ match, by })}`, { signal });
+export async function checkLabels(metrics, match, by, signal) {
+  if (!match && !by) return;
+  await Promise.all(
+    metrics.map((metric) => request(`v1/labels?${new URLSearchParams({ metric, match, by })}`, { signal })),
+  );
 }
 
 /**

@@ -78,7 +78,7 @@ export async function askAvailability(view, signal) {
   const { match, silent_for } = view;
   const [[metric, ...others], by] = [metricsOf(view), groupingOf(view)];
   const { from, to, notes } = pastRange(view);
-  await api.checkLabels(match, by, signal);
+  await api.checkLabels([metric], match, by, signal);
   const report = await api.availability({ metric, match, by, from, to, silent_for }, signal);
   if (others.length > 0) notes.push(`A report is about one metric, and this one is about ${metric}.`);
   notes.push(...format.confinement(report.sites));

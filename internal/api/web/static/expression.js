@@ -84,7 +84,7 @@ function present(evaluations, titles) {
 export async function askNow(view, signal) {
   const { match, across } = view;
   const [metrics, by] = [metricsOf(view), groupingOf(view)];
-  await api.checkLabels(match, by, signal);
+  await api.checkLabels(metrics, match, by, signal);
   const evaluations = await Promise.all(
     metrics.map((metric) => api.present({ metric, match, by, across, estimate: view.estimate && "true" }, signal)),
   );

@@ -104,7 +104,7 @@ export function range(from, to) {
 export function group(labels, only = "all machines") {
   return (
     Object.entries(labels)
-      .map(([name, value]) => value || `no ${name}`)
+      .map(([name, value]) => (value === "__unseen__" ? `any unseen ${name}` : value || `no ${name}`))
       .join(" · ") || only
   );
 }

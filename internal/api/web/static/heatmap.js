@@ -46,7 +46,7 @@ async function ask(view, signal) {
   // The last day is always kept, so a live map may reach back that far.
   const from = Math.min(range.from, view.to === "now" ? to - day + hour : Infinity);
   const step = roundStep(Math.max(hour, (to - from) / mostColumns));
-  await api.checkLabels(view.match, "", signal);
+  await api.checkLabels(metricsOf(view), view.match, "", signal);
   const question = {
     metric: metricsOf(view)[0],
     match: view.match,

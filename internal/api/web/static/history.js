@@ -99,7 +99,7 @@ export async function askHistory(view, signal) {
     view.partial && hasCode(error, "unavailable") ? 0 : Promise.reject(error);
   const periods = view.step ? [] : await Promise.all(metrics.map((metric) => periodOf(metric, signal).catch(optional)));
   const { notes, ...range } = buckets(view, Math.max(0, ...periods));
-  await api.checkLabels(match, by, signal).catch(optional);
+  await api.checkLabels(metrics, match, by, signal).catch(optional);
   const question = { match, by, then, over, across, ...range, tz, detail: "summary", partial: view.partial && "true" };
   const answers = await Promise.all(metrics.map((metric) => api.query({ ...question, metric }, signal)));
   if (answers.every(isEmpty)) {
@@ -122,7 +122,7 @@ export async function askHistory(view, signal) {
   const edges = edgesOf(timeline);
   return {
     ...summarise(answers, nameOf),
-    notes: [...notes, ...format.confinement(first.sites)],
+    notes: [...notes, ...answers.flatMap((a) => a.warnings ?? []), ...format.confinement(first.sites)],
     lacksHolds: lacksHolds.includes(true),
     asked:
       `${format.range(first.from, first.to)}, ` +

@@ -125,7 +125,7 @@ function holeList(report) {
  * @param {string} open the machine whose holes are listed
  */
 function sourceList(answer, open) {
-  const ranked = (answer.sources ?? []).map((r) => ({ r, key: `${r.machine} ${r.term}`, rank: r.missing }));
+  const ranked = (answer.sources ?? []).map((r) => ({ r, key: `${r.machine} ${r.term} ${r.target}`, rank: r.missing }));
   const rows = order
     .arrange(ranked, shownCell)
     .filter(({ r }, i) => i < wanted("sources") || r.machine === open)
@@ -135,6 +135,7 @@ function sourceList(answer, open) {
         "span",
         { className: "name" },
         link(r.machine, () => go({ machine: isOpen ? "" : r.machine }), key),
+        r.target ? ` ${r.target}` : "",
         r.term ? ` (term ${r.term})` : "",
         r.limits_broken ? " (outside its limits)" : "",
       );
@@ -179,7 +180,7 @@ async function load(signal) {
   try {
     await api.checkClocks(view.tz, signal);
     const { from, to } = pastRange(range);
-    await api.checkLabels(view.match, "", signal);
+    await api.checkLabels(metricsOf(view), view.match, "", signal);
     // A level, as in the charts, is also incomplete for a hole that lies within a hold before the range.
     const answer = await api.query(
       { metric: metricsOf(view)[0], match, from, to, over: view.over && "count", detail: "holes" },

@@ -26,6 +26,7 @@ export interface Counts {
 export interface Report extends Counts {
   machine: string;
   term?: number;
+  target?: string;
   limits_broken?: boolean;
   gaps?: { first: number; last: number; from: number; to: number }[];
   tails?: { from: number; to?: number }[];
@@ -48,6 +49,7 @@ export interface Answer extends Counts {
   series: Series[];
   source_count: number;
   sources?: Report[];
+  warnings?: string[];
   unavailable?: { labels: Record<string, string> }[];
 }
 
