@@ -27,10 +27,11 @@ func (c *Client) Readings(ctx context.Context, s Selection) (*Readings, error) {
 			for i, run := range source.Runs {
 				source.Runs[i].Times, source.Runs[i].Values = slices.Clone(run.Times), slices.Clone(run.Values)
 			}
-			if last := len(sources) - 1; last >= 0 && sources[last].SameSource(&source.Report) {
-				sources[last].Runs = joinScrapes(sources[last].Runs, source.Runs)
-			} else {
-				sources = append(sources, *source)
+			if len(sources) == 0 || !sources[len(sources)-1].SameSource(&source.Report) {
+				sources = append(sources, SourceReadings{Report: source.Report, Runs: make([]StoredRun, 0, len(source.Runs))})
+			}
+			for _, run := range source.Runs {
+				addRun(&sources[len(sources)-1], run)
 			}
 			return nil
 		})
@@ -43,15 +44,15 @@ func (c *Client) Readings(ctx context.Context, s Selection) (*Readings, error) {
 	}
 }
 
-// joinScrapes appends a target's later runs, and rejoins one that the stream cut in two.
-func joinScrapes(runs, later []StoredRun) []StoredRun {
-	if len(runs) > 0 && len(later) > 0 {
-		if last := &runs[len(runs)-1]; last.Epoch == later[0].Epoch && last.Seq+int64(len(last.Times)) == later[0].Seq {
-			last.Times, last.Scrapes = append(last.Times, later[0].Times...), append(last.Scrapes, later[0].Scrapes...)
-			later = later[1:]
+// addRun rejoins a run of scrapes that the stream has cut.
+func addRun(s *SourceReadings, run StoredRun) {
+	if len(s.Runs) > 0 && run.Scrapes != nil {
+		if last := &s.Runs[len(s.Runs)-1]; last.Epoch == run.Epoch && last.Seq+int64(len(last.Times)) == run.Seq {
+			last.Times, last.Scrapes = append(last.Times, run.Times...), append(last.Scrapes, run.Scrapes...)
+			return
 		}
 	}
-	return append(runs, later...)
+	s.Runs = append(s.Runs, run)
 }
 
 // StreamReadings calls each for every source of a selection, in the order of their

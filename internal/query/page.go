@@ -206,44 +206,31 @@ func readPage(
 }
 
 func (p *pageEntry) readRuns(reader *view.Reader, i int, span model.Span) (err error) {
-	if err := p.endAfter(pageReadings, reader, i, span); err != nil {
-		return err
+	if p.stored > pageReadings {
+		span.To, err = pageEnd(reader, i, span)
 	}
-	p.runs, err = reader.Runs(i, model.Span{From: span.From, To: p.until})
+	if err == nil {
+		p.until = span.To
+		p.runs, err = reader.BareRuns(i, span)
+	}
 	return err
 }
 
-// readScrapes reads in growing steps, since it cannot tell their size before.
 func (p *pageEntry) readScrapes(reader *view.Reader, i int, span model.Span) error {
-	p.runs, p.until = nil, span.From
-	room := min(p.stored*usualSamples, pageReadings/2)
-	for n := int64(16); room >= 0 && p.until < span.To; n *= 4 {
-		from := p.until
-		if err := p.endAfter(n, reader, i, span); err != nil {
-			return err
-		}
-		runs, err := reader.Runs(i, model.Span{From: from, To: p.until})
-		if err != nil {
-			return err
-		}
-		for _, run := range runs {
-			run.Times, run.Values, run.Scrapes = slices.Clone(run.Times), slices.Clone(run.Values), slices.Clone(run.Scrapes)
-			p.runs, room = append(p.runs, run), room-int64(run.Weight())
-		}
+	span, err := reader.Shorten(i, span, int(min(max(p.stored, 64)*usualSamples, pageReadings)))
+	if err == nil {
+		p.until = span.To
+		p.runs, err = reader.Runs(i, span)
 	}
-	return nil
+	return err
 }
 
-// endAfter sets until to the time before which a source has so many readings in a span, or else to the span's end.
-func (p *pageEntry) endAfter(readings int64, reader *view.Reader, source int, span model.Span) (err error) {
-	length := int(span.To - span.From)
-	if p.stored > readings {
-		length = sort.Search(length, func(length int) bool {
-			n, failure := reader.Count(source, model.Span{From: span.From, To: span.From + int64(length)})
-			err = cmp.Or(err, failure)
-			return n >= readings
-		})
-	}
-	p.until = span.From + int64(length)
-	return err
+// pageEnd returns the time before which a source has a page's worth of readings in a span.
+func pageEnd(reader *view.Reader, source int, span model.Span) (until int64, err error) {
+	length := sort.Search(int(span.To-span.From), func(length int) bool {
+		n, failure := reader.Count(source, model.Span{From: span.From, To: span.From + int64(length)})
+		err = cmp.Or(err, failure)
+		return n >= pageReadings
+	})
+	return span.From + int64(length), err
 }
