@@ -1,6 +1,8 @@
 package model
 
 import (
+	"math"
+
 	"github.com/lacuna-archive/lacuna/model/exact"
 )
 
@@ -139,7 +141,7 @@ func (a Across) addOptional(c *Cell, least, greatest exact.Sum, n int32) {
 		c.Least = AcrossMin.combine(c.Least, c.Optional, least, n)
 		c.Greatest = AcrossMax.combine(c.Greatest, c.Optional, greatest, n)
 	}
-	c.Optional += n
+	c.Optional = min(c.Optional+n, Countless)
 }
 
 // Merge adds the sources of each cell in from to its counterpart in cells. It returns by how much the memory of their
@@ -208,6 +210,8 @@ func (a Across) Unrounded(c *Cell) (u Unrounded) {
 	atLower, atUpper := certain, certain // sources
 	switch {
 	case c.Optional == 0:
+	case a == AcrossCount && c.Optional == Countless:
+		return Unrounded{u.Observed, exact.Fraction{Sum: whole(int64(certain)), Per: 1}, exact.Fraction{Sum: exact.Of(math.Inf(1)), Per: 1}}
 	case a == AcrossCount:
 		return Unrounded{u.Observed, exact.Fraction{Sum: whole(int64(certain)), Per: 1}, a.figure(upper, certain+c.Optional)}
 	case a == AcrossSum:
@@ -220,14 +224,22 @@ func (a Across) Unrounded(c *Cell) (u Unrounded) {
 		upper = exact.Max(upper, c.Greatest)
 	default: // the mean is most extreme with none of the optional sources, or with all
 		if c.Least.Times(int64(certain)).Less(lower) {
-			lower, atLower = lower.Add(c.Least.Times(int64(c.Optional))), certain+c.Optional
+			lower, atLower = c.withOptional(lower, certain, c.Least)
 		}
 		if upper.Less(c.Greatest.Times(int64(certain))) {
-			upper, atUpper = upper.Add(c.Greatest.Times(int64(c.Optional))), certain+c.Optional
+			upper, atUpper = c.withOptional(upper, certain, c.Greatest)
 		}
 	}
 	u.Lower, u.Upper = a.figure(lower, atLower), a.figure(upper, atUpper)
 	return u
+}
+
+// withOptional adds all optional sources, each at a bound, to the total of n others. Countless ones outweigh those.
+func (c *Cell) withOptional(total exact.Sum, n int32, bound exact.Sum) (exact.Sum, int32) {
+	if c.Optional == Countless {
+		return bound, 1
+	}
+	return total.Add(bound.Times(int64(c.Optional))), n + c.Optional
 }
 
 // figure returns the result of some sources, given their combined figures.

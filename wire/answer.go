@@ -108,9 +108,6 @@ const Unseen = scrape.UnseenLabel
 // Series holds one group's cells, a column for each figure and a row for each bucket.
 type Series struct {
 	Labels map[string]string `json:"labels"`
-	// Unseen marks a series that stands for the groups which are not listed, and which a hole of some targets may hide.
-	// Its figures hold for each of them.
-	Unseen bool `json:"unseen,omitzero"`
 	// Observed is the result on the stored readings alone; NaN if there are none.
 	Observed Floats `json:"observed"`
 	// Lower and Upper contain the true value; NaN if nothing is stored or missing.
@@ -123,6 +120,9 @@ type Series struct {
 	Coverage Floats `json:"coverage,omitzero"`
 	// Rounding is for expressions, within a node. No answer has it.
 	Rounding []model.Rounding `json:"-"`
+	// Unseen marks a series that stands for the groups which are not listed, and which a hole of some targets may hide.
+	// Its figures hold for each of them.
+	Unseen bool `json:"unseen,omitzero"`
 }
 
 // Report says what one source lacks in a range.
@@ -130,8 +130,6 @@ type Report struct {
 	Machine string `json:"machine"`
 	// Term is the machine's term, from 2 on. Each term's stream is a source of its own.
 	Term int `json:"term,omitzero"`
-	// Target is the name of a source that is one, such as target/node. Its readings are scrapes.
-	Target string `json:"target,omitempty"`
 	Counts
 	GapCount  int64 `json:"gap_count"`
 	TailCount int64 `json:"tail_count"`
@@ -144,6 +142,8 @@ type Report struct {
 	// They are nil unless the holes are listed.
 	Gaps  []Gap  `json:"gaps,omitzero"`
 	Tails []Tail `json:"tails,omitzero"`
+	// Target is the name of a source that is one, such as target/node. Its readings are scrapes.
+	Target string `json:"target,omitempty"`
 }
 
 // SameSource tells whether two reports of one answer are about the same source.

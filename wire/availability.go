@@ -119,7 +119,9 @@ type Narrowing struct {
 // SilentSource is a source of which nothing is known from Since on.
 type SilentSource struct {
 	Machine string `json:"machine"`
-	Site    string `json:"site"`
+	// Target is that of a [Report].
+	Target string `json:"target,omitempty"`
+	Site   string `json:"site"`
 	// Labels are those of its group.
 	Labels map[string]string `json:"labels"`
 	Since  int64             `json:"since"`

@@ -48,6 +48,7 @@ func (s *server) query(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	request := query.Request{Query: q, Asker: asker(r), Plain: firstVersion(r)}
+	request.NoNotes = !strings.Contains(r.Header.Get("Accept"), wire.ToldListings)
 	// The binary encoding has no room for edges or sites, so those answers are JSON.
 	if q.Calendar != "" {
 		return s.queryByCalendar(w, r, q)

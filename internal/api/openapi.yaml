@@ -1099,6 +1099,7 @@ components:
                 required: [machine, site, labels, since]
                 properties:
                   machine: {type: string}
+                  target: {type: string}
                   site: {type: string}
                   labels: {$ref: "#/components/schemas/Labels"}
                   since: {$ref: "#/components/schemas/Time"}

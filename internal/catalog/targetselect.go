@@ -36,7 +36,7 @@ func (s Source) Fixed() []Label {
 
 // FixedLabel returns the value of one of [Source.Fixed], or "" if the label is open.
 func (s Source) FixedLabel(name string) string {
-	if strings.HasPrefix(name, exported) {
+	if strings.HasPrefix(name, Exported) {
 		return fixedIn(s.Fixed(), name)
 	}
 	return cmp.Or(s.Machine.Label(name), fixedIn(s.Target.Labels, name))
@@ -58,11 +58,12 @@ func SeriesLabels(dst, fixed []Label, series scrape.Series) []Label {
 	return dst
 }
 
-const exported = "exported_"
+// Exported comes before the name of a label that disagrees with an earlier one.
+const Exported = "exported_"
 
 // withLabel adds a label to sorted ones. It is renamed for as long as it disagrees with one of them.
 func withLabel(sorted []Label, l Label) []Label {
-	for ; ; l.Name = exported + l.Name {
+	for ; ; l.Name = Exported + l.Name {
 		at, taken := slices.BinarySearchFunc(sorted, l.Name, func(l Label, name string) int { return strings.Compare(l.Name, name) })
 		if !taken {
 			return slices.Insert(sorted, at, l)

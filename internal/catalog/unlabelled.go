@@ -30,8 +30,14 @@ func (s *Catalog) Unlabelled(metric string, matchers Matchers, by []string, span
 		excludes := func(t *Matcher) bool {
 			return t.Name == SiteLabel && !t.Matches(m.Site) || t.Name == MachineLabel && !t.Matches(m.Label(wire.StandsFor))
 		}
-		source, has := m.Source(s.metricIDs[metric])
-		if has && max(source.Start, span.From) < min(source.End, span.To) && !slices.ContainsFunc(matchers, excludes) {
+		counts := func(in Stream) bool {
+			has := in.Metric == s.metricIDs[metric]
+			if !has && in.Target != nil {
+				_, has = in.Target.Limits(metric)
+			}
+			return has && max(in.Start, span.From) < min(in.End, span.To)
+		}
+		if slices.ContainsFunc(m.Streams, counts) && !slices.ContainsFunc(matchers, excludes) {
 			found = append(found, m)
 		}
 	}

@@ -9,7 +9,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/memory"
-	"github.com/lacuna-archive/lacuna/internal/query/scan"
+	"github.com/lacuna-archive/lacuna/internal/query/targets"
 	"github.com/lacuna-archive/lacuna/internal/view"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
@@ -33,7 +33,7 @@ func (e *Service) Availability(
 		return nil, wire.Invalidf("the range lies in the future: a report is about the past")
 	}
 	q.SilentFor = cmp.Or(q.SilentFor, wire.DefaultSilentFor)
-	err := e.withPlan(groupingBy(ctx, q.By), asker, q.Selection(), func(p *plan) (err error) {
+	err := e.withPlan(takingTargets(groupingBy(ctx, q.By)), asker, q.Selection(), func(p *plan) (err error) {
 		a := &availability{Service: e, AvailabilityQuery: q, asker: asker, plan: p}
 		report, err = a.report(ctx, now)
 		return err
@@ -47,8 +47,8 @@ type availability struct {
 	wire.AvailabilityQuery
 	asker string
 	plan  *plan
-	// groups has the times of each group, by [scan.Question.AppendKey], and sources each source with its group's.
-	groups  map[string]*serviceTimes
+	// groups has the times of each group, and sources each source with its group's.
+	groups  map[targets.Key]*serviceTimes
 	sources map[termName]servedSource
 }
 
@@ -56,11 +56,23 @@ type availability struct {
 type termName struct {
 	machine string
 	term    int
+	target  string
 }
+
+func nameIn(r *wire.Report) termName { return termName{r.Machine, r.Term, r.Target} }
 
 type servedSource struct {
 	*catalog.Source
 	group *serviceTimes
+	// target is its name, if it counts for the series that it may have.
+	target string
+}
+
+func (s servedSource) label(name string) string {
+	if s.target != "" {
+		return s.FixedLabel(name)
+	}
+	return s.Machine.Label(name)
 }
 
 // servedBytes is the memory for a source and, at worst, a group of its own.
@@ -93,7 +105,7 @@ func (a *availability) timeIn(from, to int64) float64 {
 }
 
 func (a *availability) report(ctx context.Context, now int64) (*wire.Availability, error) {
-	request := Request{Asker: a.asker, OmitEnded: true, WithinLives: true, Query: wire.Query{
+	request := Request{Asker: a.asker, OmitEnded: true, WithinLives: true, Scrapes: true, Query: wire.Query{
 		Metric: a.Metric, From: a.From, To: a.To, Match: a.Match, By: a.By, Then: "integral", Across: "count",
 	}}
 	answer, err := a.answerOn(ctx, request, a.plan)
@@ -116,12 +128,12 @@ func (a *availability) report(ctx context.Context, now int64) (*wire.Availabilit
 		return nil, err
 	}
 	slices.SortFunc(report.Silent, func(a, b wire.SilentSource) int {
-		return cmp.Or(cmp.Compare(a.Since, b.Since), strings.Compare(a.Machine, b.Machine))
+		return cmp.Or(cmp.Compare(a.Since, b.Since), strings.Compare(a.Machine, b.Machine), strings.Compare(a.Target, b.Target))
 	})
 	var total serviceTimes
 	for i := range answer.Series {
 		series := &answer.Series[i]
-		g := a.groups[a.keyOf(series.Labels)]
+		g := a.groups[targets.NewKey(a.By, func(name string) string { return series.Labels[name] })]
 		if g.sources == 0 {
 			continue
 		}
@@ -135,35 +147,31 @@ func (a *availability) report(ctx context.Context, now int64) (*wire.Availabilit
 	return report, nil
 }
 
-// keyOf returns the key of the group that has some labels.
-func (a *availability) keyOf(labels map[string]string) string {
-	m := catalog.Machine{Name: labels[catalog.MachineLabel], Site: labels[catalog.SiteLabel]}
-	for name, value := range labels {
-		m.Labels = append(m.Labels, catalog.Label{Name: name, Value: value})
-	}
-	return string((&scan.Question{By: a.By}).AppendKey(nil, &m))
-}
-
 // addLives sorts the sources into groups, and adds up their time in service.
 func (a *availability) addLives() {
-	a.groups, a.sources = map[string]*serviceTimes{}, make(map[termName]servedSource, a.plan.sources)
-	grouping := scan.Question{By: a.By}
-	var key []byte
+	a.groups, a.sources = map[targets.Key]*serviceTimes{}, make(map[termName]servedSource, a.plan.sources)
 	for _, selected := range a.plan.selected {
 		for i := range selected.Sources {
-			s := &selected.Sources[i]
-			key = grouping.AppendKey(key[:0], s.Machine)
-			g := a.groups[string(key)]
-			if g == nil {
-				g = &serviceTimes{start: s.Start}
-				a.groups[string(key)] = g
-			}
-			g.start = min(g.start, s.Start)
-			a.sources[termName{s.Machine.Name, s.Machine.ReportedTerm()}] = servedSource{s, g}
-			if life := a.timeIn(s.Start, s.End); life > 0 {
-				g.sources, g.life = g.sources+1, g.life+life
-			}
+			a.addLife(servedSource{Source: &selected.Sources[i]})
 		}
+	}
+	for _, selected := range a.plan.targets {
+		for i, s := range selected.Sources {
+			a.addLife(servedSource{Source: &selected.Sources[i], target: a.plan.snapshot.MetricName(s.Metric)})
+		}
+	}
+}
+
+func (a *availability) addLife(s servedSource) {
+	key := targets.NewKey(a.By, s.label)
+	if a.groups[key] == nil {
+		a.groups[key] = &serviceTimes{start: s.Start}
+	}
+	g := a.groups[key]
+	s.group, g.start = g, min(g.start, s.Start)
+	a.sources[termName{s.Machine.Name, s.Machine.ReportedTerm(), s.target}] = s
+	if life := a.timeIn(s.Start, s.End); life > 0 {
+		g.sources, g.life = g.sources+1, g.life+life
 	}
 }
 
@@ -172,7 +180,7 @@ func (a *availability) addLives() {
 func (a *availability) addSlots(reports []wire.Report) {
 	for i := range reports {
 		r := &reports[i]
-		s := a.sources[termName{r.Machine, r.Term}]
+		s := a.sources[nameIn(r)]
 		if !view.CountsAreSlots(s.Source) {
 			s.group.mixed = true
 			continue

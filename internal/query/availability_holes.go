@@ -16,7 +16,7 @@ const listedAtOnce = 1000
 
 // holesRequest returns the cheapest request that lists every hole of some sources in a span.
 func (a *availability) holesRequest(match string, span model.Span) Request {
-	return Request{Asker: a.asker, Query: wire.Query{
+	return Request{Asker: a.asker, Scrapes: true, Query: wire.Query{
 		Metric: a.Metric, From: span.From, To: span.To, Match: match, Over: "count", Detail: wire.DetailHoles,
 	}}
 }
@@ -26,7 +26,7 @@ func (a *availability) holesRequest(match string, span model.Span) Request {
 func (a *availability) addGivenUp(ctx context.Context, reports []wire.Report) error {
 	var names []string
 	for i := range reports {
-		s := a.sources[termName{reports[i].Machine, reports[i].Term}]
+		s := a.sources[nameIn(&reports[i])]
 		losses := view.LossesOf(a.plan.snapshot, s.Source)
 		s.group.givenUp += float64(losses.Retracted(a.span()))
 		if losses.MayBeGivenUp(a.span()) {
@@ -40,7 +40,7 @@ func (a *availability) addGivenUp(ctx context.Context, reports []wire.Report) er
 		}
 		for i := range answer.Sources {
 			r := &answer.Sources[i]
-			if s, matched := a.sources[termName{r.Machine, r.Term}]; matched {
+			if s, matched := a.sources[nameIn(r)]; matched {
 				s.group.givenUp += a.holesGivenUp(s, r)
 			}
 		}

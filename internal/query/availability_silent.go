@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"math"
@@ -8,7 +9,6 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/memory"
-	"github.com/lacuna-archive/lacuna/internal/query/render"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -20,9 +20,23 @@ func (a *availability) findSilent(ctx context.Context, now int64) ([]wire.Silent
 	if err != nil {
 		return nil, err
 	}
-	metric, _ := a.plan.snapshot.MetricID(a.Metric)
+	byTarget, silent := map[string][]wire.Report{}, []wire.SilentSource{}
+	for _, r := range answer.Sources {
+		byTarget[r.Target] = append(byTarget[r.Target], r)
+	}
+	for _, target := range slices.Sorted(maps.Keys(byTarget)) {
+		if silent, err = a.appendSilent(ctx, silent, byTarget[target], now); err != nil {
+			return nil, err
+		}
+	}
+	return silent, nil
+}
+
+// appendSilent is findSilent for the reports of the present on streams, or on targets of one name.
+func (a *availability) appendSilent(ctx context.Context, silent []wire.SilentSource, reports []wire.Report, now int64) ([]wire.SilentSource, error) {
+	metric, _ := a.plan.snapshot.MetricID(cmp.Or(reports[0].Target, a.Metric))
 	own := a.newSilences(metric)
-	own.note(answer.Sources, now)
+	own.note(reports, now)
 	if err := own.follow(ctx); err != nil {
 		return nil, err
 	}
@@ -31,13 +45,16 @@ func (a *availability) findSilent(ctx context.Context, now int64) ([]wire.Silent
 	if err != nil {
 		return nil, err
 	}
-	silent := []wire.SilentSource{}
-	for _, r := range answer.Sources {
-		s := a.sources[termName{r.Machine, r.Term}]
+	for _, r := range reports {
+		s := a.sources[nameIn(&r)]
 		if since, isSilent := own.since[r.Machine]; isSilent && runs(s.Source, now) {
 			s.group.silent++
+			labels := make(map[string]string, len(a.By))
+			for _, name := range a.By {
+				labels[name] = s.label(name)
+			}
 			silent = append(silent, wire.SilentSource{
-				Machine: r.Machine, Site: s.Machine.Site, Labels: render.Labels(a.By, s.Machine),
+				Machine: r.Machine, Target: r.Target, Site: s.Machine.Site, Labels: labels,
 				Since: since, Narrowing: a.addNarrowing(s, lastHeard[r.Machine]),
 			})
 		}
@@ -96,7 +113,7 @@ func (a *availability) lastHeard(ctx context.Context, own *silences, now int64) 
 // and would then be off.
 func (a *availability) addNarrowing(of servedSource, end int64) (own wire.Narrowing) {
 	for _, m := range a.plan.snapshot.Terms(of.Machine.Name) {
-		s, matched := a.sources[termName{m.Name, m.ReportedTerm()}]
+		s, matched := a.sources[termName{m.Name, m.ReportedTerm(), of.target}]
 		if !matched || end >= s.End {
 			continue
 		}
@@ -105,7 +122,7 @@ func (a *availability) addNarrowing(of servedSource, end int64) (own wire.Narrow
 			continue
 		}
 		share := silence / a.timeIn(s.group.start, model.Forever)
-		limits, _ := s.Limits(math.Inf(1), math.Inf(-1))
+		limits := s.totalLimits(a.Metric)
 		add := func(to *wire.Narrowing) {
 			to.LowerRises += wire.Float(share * max(0, -limits.Min))
 			to.UpperFalls += wire.Float(share * max(0, limits.Max))
@@ -115,6 +132,18 @@ func (a *availability) addNarrowing(of servedSource, end int64) (own wire.Narrow
 		}
 	}
 	return own
+}
+
+// totalLimits returns those of the source's part in a total of a metric. A target has none in one of its own name.
+func (s servedSource) totalLimits(metric string) (limits model.Limits) {
+	if s.Target == nil {
+		limits, _ = s.Limits(math.Inf(1), math.Inf(-1))
+	} else if s.target != "" {
+		declared, _ := s.Target.Limits(metric)
+		hidden := model.AcrossSum.Hidden(declared)
+		limits = model.Limits{Min: hidden.Least.Float(), Max: hidden.Greatest.Float()}
+	}
+	return limits
 }
 
 // silences follows the last tails of one metric back over seams, which cut a silence into a tail for each term.
@@ -170,7 +199,7 @@ func (s *silences) follow(ctx context.Context) error {
 			} else if err != nil {
 				return err
 			}
-			s.note(answer.Sources, at)
+			s.note(slices.DeleteFunc(answer.Sources, func(r wire.Report) bool { return r.Target != "" }), at)
 			memory.Shrink(ctx, AnswerBytes(answer))
 		}
 	}

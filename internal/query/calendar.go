@@ -86,14 +86,20 @@ func (e *Service) joinPieces(
 	if err != nil {
 		return nil, err
 	}
-	for i := range answer.Series {
-		answer.Series[i] = wire.Series{Labels: answer.Series[i].Labels}
+	if err := p.scope.checkLimits(q, len(answer.Series)); err != nil {
+		return nil, err
+	}
+	for i, s := range answer.Series {
+		answer.Series[i] = wire.Series{Labels: s.Labels, Unseen: s.Unseen}
 	}
 	for _, request := range pieces {
 		request.CellsOnly, request.Detail = true, wire.DetailSummary
 		piece, err := e.answerOn(ctx, request, p)
 		if err != nil {
 			return nil, err
+		}
+		if len(p.targets) > 0 {
+			alignGroups(answer, piece, r.By)
 		}
 		if err := appendPiece(answer, piece); err != nil {
 			return nil, err

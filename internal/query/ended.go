@@ -43,7 +43,11 @@ func (p *plan) scopeOf(q *scan.Question, omitEnded bool) (_ *scope, groups int, 
 		return p.scope, p.scope.groups(q), nil
 	}
 	reports := !q.CellsOnly && q.Detail != wire.DetailSummary
-	s := &scope{selected: p.selected, sources: p.sources, ended: catalog.Ended{By: q.From, Broken: !reports}}
+	s := &scope{selected: p.selected, sources: p.sources - p.targetCount(), ended: catalog.Ended{By: q.From, Broken: !reports}}
+	if len(p.targets) > 0 { // only the replicas can count the groups of those
+		all := scope{sources: p.sources}
+		return s, s.groups(q), all.checkLimits(q, s.groups(q))
+	}
 	count := 0
 	for i := range s.selected {
 		count += s.ended.Count(&s.selected[i])

@@ -33,7 +33,7 @@ func tolerating(ctx context.Context, t tolerance) context.Context {
 
 // context marks the context of a request that takes a partial answer.
 func (r *Request) context(ctx context.Context) context.Context {
-	ctx = groupingBy(ctx, r.By)
+	ctx = takingTargets(groupingBy(ctx, r.By))
 	if r.Partial {
 		return tolerating(ctx, markDoubt)
 	}

@@ -35,6 +35,10 @@ type Request struct {
 	OmitEnded bool
 	// WithinLives is that of [scan.Input].
 	WithinLives bool
+	// Scrapes has each target count as one source, whose readings are its scrapes. It is only for counting them.
+	Scrapes bool
+	// NoNotes leaves [wire.AnswerNotes] out of the binary encoding.
+	NoNotes bool
 	// Plain asks for the first version of the binary encoding, which has no then, coverage or hold_unknown.
 	Plain bool
 }
@@ -95,6 +99,9 @@ func (r *Request) question() (*scan.Question, error) {
 type plan struct {
 	snapshot *inventory.Snapshot
 	selected []catalog.Selected
+	// targets has those that match, if the asker takes them. They count among the sources.
+	targets  []catalog.Selected
+	matchers catalog.Matchers // for their series
 	sources  int
 	// undeclared has the groups in which machines may match that are not declared.
 	undeclared []wire.Group
@@ -215,9 +222,11 @@ func inventoryError(ctx context.Context, err error) error {
 
 // bytes returns the memory of the plan's own lists of sources. Whole slices lend it theirs.
 func (p *plan) bytes() (n int64) {
-	for _, s := range p.selected {
-		if !s.Whole {
-			n += int64(len(s.Sources)) * sourceBytes
+	for _, list := range [...][]catalog.Selected{p.selected, p.targets} {
+		for _, s := range list {
+			if !s.Whole {
+				n += int64(len(s.Sources)) * sourceBytes
+			}
 		}
 	}
 	return n
@@ -256,6 +265,9 @@ func (e *Service) plan(
 		for _, selected := range p.selected {
 			p.sources += len(selected.Sources)
 		}
+		if err := e.addTargets(ctx, asker, p, s.Metric, matchers); err != nil {
+			return nil, err
+		}
 		switch refusal := cmp.Or(e.checkSummed(ctx, asker, s, matchers, snapshot), p.checkKnown(ctx, s, matchers)); {
 		case refusal != nil && refreshed:
 			return nil, refusal
@@ -288,7 +300,7 @@ func noMatch(ctx context.Context, s wire.Selection, matchers catalog.Matchers, s
 			"no source of %.100q at the token's sites matches %.200q: check both against /v1/machines",
 			s.Metric, s.Match)
 	}
-	if _, declared := snapshot.MetricID(s.Metric); !declared {
+	if _, declared := snapshot.MetricID(s.Metric); !declared && len(snapshot.SelectTargets(s.Metric, nil)) == 0 {
 		if nearest := spelling.Nearest(s.Metric, snapshot.Metrics()); nearest != "" {
 			return wire.Errorf(http.StatusNotFound, wire.CodeNoMatch,
 				"no machine declares the metric %.255q: the nearest is %q", s.Metric, nearest)

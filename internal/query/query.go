@@ -13,6 +13,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/query/scan"
 	"github.com/lacuna-archive/lacuna/internal/query/sched"
 	"github.com/lacuna-archive/lacuna/internal/query/subanswer"
+	"github.com/lacuna-archive/lacuna/internal/query/targets"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
@@ -140,26 +141,34 @@ func (e *Service) run(
 	if err := e.renew(ctx, p); err != nil {
 		return nil, err
 	}
+	if err := p.checkIsMetric(r.Metric); err != nil && !r.Scrapes {
+		return nil, err
+	}
 	s, groups, err := p.scopeOf(q, r.OmitEnded)
 	if err != nil {
 		return nil, err
 	}
-	q.Sources = min(q.Sources, int64(s.sources))
+	sources := s.sources + p.targetCount()
+	q.Sources = min(q.Sources, int64(sources))
 	cells := int64(groups) * int64(q.Buckets)
-	expected := queryBytes + cells*cellBytes + int64(s.sources)*reportBytes
+	expected := queryBytes + cells*cellBytes + int64(sources)*reportBytes
 	// This node may also be the replica that scans, which holds the cells twice.
 	if err := e.Account.Check(expected + 2*cells*cellBytes); err != nil {
 		return nil, err
 	}
 	call := e.newCall(p, r.Asker, methodScan)
 	var whole time.Duration
+	var about *targets.Question
+	if len(p.targets) > 0 {
+		about, whole = call.askTargets(r, q)
+	}
 	for _, selected := range s.selected {
 		cost := q.SliceCost(selected)
 		call.costs[selected.Slice.Shard] += cost
 		whole += cost
 	}
 	if !q.CellsOnly && q.Detail != wire.DetailSummary {
-		call.reporting = time.Duration(s.sources) * render.ReportCost
+		call.reporting = time.Duration(sources) * render.ReportCost
 	}
 	turn := sched.Job{Client: r.Asker, Rank: (whole + call.reporting) / rankedShares}
 	if err := awaitSlot(ctx, turn.Rank); err != nil {
@@ -177,14 +186,14 @@ func (e *Service) run(
 				body.Slices = append(body.Slices, selected.Slice.ID)
 			}
 		}
-		return body
+		return p.withTargets(body, about, shards)
 	}
 
 	call.intake = &intake{account: e.Account, held: held, lobby: &e.lobby, expected: expected}
 	defer call.intake.leaveLobby()
 	got := call.run(ctx)
 	reserved := call.intake.close()
-	if err := got.failure(r.Partial && s.sources > 0); err != nil { // with no group, none can be named
+	if err := got.failure(r.Partial && sources > 0); err != nil { // with no group, none can be named
 		return nil, err
 	}
 	// If no shard answered, no barrier has vouched for the plan, which may lack groups.
@@ -197,15 +206,8 @@ func (e *Service) run(
 		}
 	}
 	m := &merger{Service: e, Question: q, snapshot: p.snapshot, turn: turn}
-	m.received.Groups = make([]subanswer.Group, 0, groups)
-	if q.Detail != wire.DetailSummary {
-		m.received.Reports = subanswer.ReportLists.Get(s.sources)
-	}
 	received := int64(0)
 	for _, reply := range got.replies {
-		if err := m.received.Decode(reply); err != nil {
-			return nil, internalError(err)
-		}
 		received += int64(len(reply))
 	}
 	if !q.ByMachine() {
@@ -215,11 +217,6 @@ func (e *Service) run(
 		return nil, err
 	}
 	call.intake.leaveLobby()
-	if len(got.failed) > 0 {
-		m.unavailable = representatives(q, slices.DeleteFunc(slices.Clone(s.selected), func(s catalog.Selected) bool {
-			return !slices.Contains(got.failed, s.Slice.Shard)
-		}))
-	}
 	head := wire.Answer{
 		Metric: r.Metric, From: r.From, To: r.To, Step: wire.Duration(q.Step),
 		Across:    q.Across.String(),
@@ -231,12 +228,37 @@ func (e *Service) run(
 	} else if !r.Plain {
 		head.Then = q.Then.String()
 	}
-	answer, err := m.merge(ctx, head, r.Plain)
+	var answer *render.Answer
+	if about != nil {
+		answer = &render.Answer{Head: head, By: q.By, Buckets: q.Buckets, Plain: r.Plain, NoNotes: r.NoNotes}
+		err = m.mergeTargets(ctx, p, about, &got, held, answer)
+	} else if err = m.receive(s, groups, &got); err == nil {
+		answer, err = m.merge(ctx, head, r.Plain)
+	}
 	if err == nil {
 		turn.Cost = render.PieceCost
 		answer.Lent, answer.Start = got.lent, func(work func()) { e.scheduler.Go(turn, work) }
 	}
 	return answer, err
+}
+
+// receive decodes the subanswers of a scope with so many groups.
+func (m *merger) receive(s *scope, groups int, got *outcome) error {
+	m.received.Groups = make([]subanswer.Group, 0, groups)
+	if m.Detail != wire.DetailSummary {
+		m.received.Reports = subanswer.ReportLists.Get(s.sources)
+	}
+	for _, reply := range got.replies {
+		if err := m.received.Decode(reply); err != nil {
+			return internalError(err)
+		}
+	}
+	if len(got.failed) > 0 {
+		m.unavailable = representatives(m.Question, slices.DeleteFunc(slices.Clone(s.selected), func(s catalog.Selected) bool {
+			return !slices.Contains(got.failed, s.Slice.Shard)
+		}))
+	}
+	return nil
 }
 
 func internalError(err error) error {

@@ -128,6 +128,7 @@ func New(cfg Config) *Service {
 	}
 	e.scanner = scan.New(e.scheduler)
 	cfg.Transport.HandleLent(methodScan, e.guarded(e.serveScan))
+	cfg.Transport.HandleLent(methodTargets, e.guarded(e.serveTargets))
 	cfg.Transport.Handle(methodReadings, e.guarded(e.servePage))
 	cfg.Transport.HandleLent(methodRecount, e.guarded(e.serveRecount))
 	cfg.Transport.HandleLent(methodWhole, e.guarded(e.serveWhole))

@@ -170,7 +170,7 @@ func (g *Engine) begin(ctx context.Context, r Request) *evaluation {
 	if r.Settling == LeaveOut && g.Later != nil {
 		now = g.Later
 	}
-	return &evaluation{Engine: g, Request: r, ctx: ctx, now: now().UnixMilli(), shared: map[sharedKey]vector{}}
+	return &evaluation{Engine: g, Request: r, ctx: query.RefusingTargets(ctx), now: now().UnixMilli(), shared: map[sharedKey]vector{}}
 }
 
 // Evaluate answers a request whose expression is a scalar or an instant vector. Errors are of type

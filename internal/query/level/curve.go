@@ -232,7 +232,7 @@ func (c *curve) put(i, j int, st *model.Stretch, values []float64, limits model.
 
 // level returns the group's level in a step, unless that is a sum, and whether it may have none.
 func (c *curve) level(i int) (_ model.Unrounded, open bool) {
-	cell := model.Cell{Complete: int32(c.unit(complete, i)), Certain: int32(c.unit(certain, i)), Optional: int32(c.unit(optional, i))}
+	cell := model.Cell{Complete: int32(c.unit(complete, i)), Certain: int32(c.unit(certain, i)), Optional: int32(min(c.unit(optional, i), model.Countless))}
 	if cell.Exact, cell.Missing = c.at(sure, i), int64(cell.Certain+cell.Optional); cell.Missing > 0 {
 		cell.Seen, cell.Observed, cell.Lower, cell.Upper = int32(c.unit(seen, i)), c.at(observed, i), c.at(lower, i), c.at(upper, i)
 	}

@@ -91,6 +91,9 @@ func appendHead(b []byte, a *wire.Answer) []byte {
 	if a.Sites != nil {
 		b = appendMarshaled(append(b, `,"sites":`...), a.Sites)
 	}
+	if a.Warnings != nil {
+		b = appendMarshaled(append(b, `,"warnings":`...), a.Warnings)
+	}
 	b = appendInt(b, `,"source_count":`, a.SourceCount)
 	b = strconv.AppendBool(append(b, `,"holes_listed":`...), a.HolesListed)
 	return append(b, `,"series":[`...)
@@ -174,6 +177,9 @@ func appendReport(b []byte, r *wire.Report) []byte {
 	b = appendString(append(b, `{"machine":`...), r.Machine)
 	if r.Term != 0 {
 		b = appendInt(b, `,"term":`, int64(r.Term))
+	}
+	if r.Target != "" {
+		b = appendString(append(b, `,"target":`...), r.Target)
 	}
 	if uint64(r.Missing|r.AtLeast|r.InGaps|r.InTail|r.GapCount|r.TailCount) < digits.Small {
 		b = appendFewAbsent(b, r)

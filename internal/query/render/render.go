@@ -6,6 +6,7 @@ package render
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/catalog"
@@ -41,6 +42,9 @@ type Answer struct {
 	Buckets  int
 	// Plain leaves out what the first version of the binary encoding has no room for.
 	Plain bool
+	// Notes are those of an answer about series. NoNotes leaves them out of the binary encoding.
+	Notes   wire.AnswerNotes
+	NoNotes bool
 	// Lent has the buffers that the subanswers lie in.
 	Lent [][]byte
 	// Start has the pieces of a long text made.
@@ -91,9 +95,19 @@ func (a *Answer) EachStretch(i int, s *wire.Series, visit func(first int)) error
 	return nil
 }
 
-// readReport sets all of r but its holes, and returns those encoded.
-func (a *Answer) readReport(r *wire.Report, from subanswer.Report) (holes []byte) {
-	holes = a.ReadReport(r, from)
+// Unseen tells whether series i is an unseen one.
+func (a *Answer) Unseen(i int) bool {
+	_, found := slices.BinarySearch(a.Notes.Unseen, i)
+	return found
+}
+
+// readReport sets r to report i but for its holes, and returns those encoded.
+func (a *Answer) readReport(r *wire.Report, i int) (holes []byte) {
+	from := a.Reports[i]
+	holes, r.Target = a.ReadReport(r, from), ""
+	if len(a.Notes.Targets) > 0 {
+		r.Target = a.Notes.Targets[i]
+	}
 	if r.Machine, r.Term = a.Machines.Name(from.Machine); a.Plain {
 		r.Term, r.HoldUnknown = 0, false
 	}
@@ -115,9 +129,9 @@ func (a *Answer) Figures() (*wire.Answer, error) {
 	if err := errors.Join(errs...); err != nil {
 		return nil, err
 	}
-	for i, from := range a.Reports {
+	for i := range a.Reports {
 		r := &answer.Sources[i]
-		if holes := a.readReport(r, from); answer.HolesListed {
+		if holes := a.readReport(r, i); answer.HolesListed {
 			if err := wire.ReadHoles(r, holes); err != nil {
 				return nil, err
 			}
@@ -136,7 +150,7 @@ func (a *Answer) readSeries(series []wire.Series, first int) error {
 	for i := range len(series) * a.stretches() {
 		g, s := &a.Groups[first*a.stretches()+i], &series[i/a.stretches()]
 		if g.First == 0 {
-			s.Labels = Labels(a.By, a.Machines.MachineByID(g.Machine))
+			s.Labels, s.Unseen = Labels(a.By, a.Machines.MachineByID(g.Machine)), a.Unseen(first+i/a.stretches())
 			s.Observed, s.Lower, s.Upper = cut(&floats, a.Buckets), cut(&floats, a.Buckets), cut(&floats, a.Buckets)
 			s.Stored, s.Missing, s.InTail = cut(&counts, a.Buckets), cut(&counts, a.Buckets), cut(&counts, a.Buckets)
 			if level {

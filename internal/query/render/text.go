@@ -155,6 +155,9 @@ func (t *Text) appendPiece(b []byte, piece int) []byte {
 	case t.format == JSON:
 		b = appendHead(b, &a.Head)
 	default:
+		if !a.NoNotes {
+			b = a.Notes.Append(b)
+		}
 		b = wire.AppendAnswerHead(b, &a.Head, a.SeriesCount(), len(a.Reports))
 	}
 	var err error
@@ -199,6 +202,9 @@ func (t *Text) appendSeries(b []byte, s *scratch, item int) ([]byte, error) {
 			b = append(b, ',')
 		}
 		b = appendLabels(b, a.By, a.Machines.MachineByID(g.Machine))
+		if a.Unseen(series) {
+			b = append(b, `,"unseen":true`...)
+		}
 	}
 	from, to := 0, a.columns()
 	if passes > 1 {
@@ -216,8 +222,8 @@ func (t *Text) appendReports(b []byte, s *scratch, first, n int) ([]byte, error)
 	a := t.answer
 	a.Preload(a.Reports[first:][:n])
 	var seen byte
-	for i, from := range a.Reports[first:][:n] {
-		s.holes[i] = a.readReport(&s.reports[i], from)
+	for i := range n {
+		s.holes[i] = a.readReport(&s.reports[i], first+i)
 	}
 	for i := range n {
 		seen += s.reports[i].Machine[0]

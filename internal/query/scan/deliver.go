@@ -90,7 +90,7 @@ func (s *scan) growBy(held *int64, bytes int64) error {
 
 func (s *scan) writeStretch(w *worker, g *group, first int, cells []model.Cell) {
 	switch {
-	case g.whole && len(cells) == s.Buckets:
+	case g.whole && !s.unfinished && len(cells) == s.Buckets:
 		w.out = subanswer.AppendSeries(w.out, g.member.ID, func(b []byte) []byte {
 			return w.series.AppendCells(b, s.Reduction, cells, s.TellsRounding(s.Inventory))
 		})

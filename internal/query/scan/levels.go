@@ -68,9 +68,9 @@ func (w *worker) openLevels(shard view.Shard, sources []catalog.Source, span mod
 	return nil
 }
 
-// runLevels is run for a level question.
-func (s *scan) runLevels(ctx context.Context, t *task, w *worker) error {
-	if err := w.openLevels(t.shard, t.sources, s.Span, s.Inventory); err != nil {
+// withLevels calls use while the worker has some sources open for a level question.
+func (s *scan) withLevels(ctx context.Context, shard view.Shard, sources []catalog.Source, w *worker, use func() error) error {
+	if err := w.openLevels(shard, sources, s.Span, s.Inventory); err != nil {
 		return err
 	}
 	defer w.close()
@@ -83,6 +83,12 @@ func (s *scan) runLevels(ctx context.Context, t *task, w *worker) error {
 	s.cutHolds(work.Sources)
 	work.Grow, work.Budget.Memory, work.merger.Budget.Memory = s.Memory.TryGrow, s.Memory, s.Memory
 	defer func() { work.Grow, work.Reader, work.Budget.Memory, work.merger.Budget.Memory = nil, nil, nil, nil }()
+	return use()
+}
+
+// runLevels is run for a level question, whose sources are open.
+func (s *scan) runLevels(ctx context.Context, t *task, w *worker) (err error) {
+	work := &w.levels
 	switch {
 	case len(t.groups) == 1:
 		err = s.addLevels(ctx, w, work.Add, t.groups, func(int) int { return 0 })
@@ -139,7 +145,7 @@ func (s *scan) addEachLevel(ctx context.Context, w *worker) error {
 		most, add := pageSources, w.levels.Add
 		if !s.LevelReduction().Additive() {
 			most, add = min(most, level.AloneTogether(&s.Grid, s.Then, &w.levels.Sources[first])), w.levels.AddAlone
-			if most == 0 || s.Buckets > subanswer.Stretch { // a source's whole level is held until its group is written
+			if most == 0 || s.unfinished || s.Buckets > subanswer.Stretch { // a source's whole level is held until its group is written
 				most, add = 1, w.levels.Add
 			}
 		}
@@ -217,7 +223,7 @@ func (s *scan) deliverShare(w *worker, g *group, first int, share *level.Share) 
 		defer s.Memory.Shrink(st.bytes)
 	}
 	defer func() { s.Memory.Shrink(st.walked.Release()) }()
-	if !g.whole || share.Buckets < s.Buckets {
+	if !g.whole || s.unfinished || share.Buckets < s.Buckets {
 		appendShare := share.Append
 		if !Exact(s.Inventory) {
 			appendShare = share.AppendRounded

@@ -36,6 +36,8 @@ type Input struct {
 	// Selected is all that matches on those shards. Sole tells that nothing matches elsewhere.
 	Selected []catalog.Selected
 	Sole     bool
+	// Targets is the same for [Scanner.ScanTargets].
+	Targets []catalog.Selected
 	// WithinLives lets no hold run past its source's end.
 	WithinLives bool
 
@@ -49,6 +51,8 @@ type Input struct {
 	MaxBytes int64
 
 	trustedPauses atomic.Bool
+	// unfinished has every group written as a share, since targets may add to it.
+	unfinished bool
 }
 
 // TrustedPauses tells whether a finished scan has trusted any pause under a shortened hold.
@@ -166,7 +170,7 @@ func (s *scan) run(ctx context.Context, t *task, w *worker) error {
 		}
 	}
 	if s.Level {
-		return s.runLevels(ctx, t, w)
+		return s.withLevels(ctx, t.shard, t.sources, w, func() error { return s.runLevels(ctx, t, w) })
 	}
 	if err := w.open(t.shard, t.sources, s.Span); err != nil {
 		return err

@@ -106,6 +106,19 @@ func (s *Set) skipReports(r *codec.Reader) {
 	r.Fail()
 }
 
+// AppendReports appends the records of the set's totals and reports.
+func (s *Set) AppendReports(b []byte) []byte {
+	for _, r := range s.Reports {
+		record := s.subanswers[r.subanswer][r.at:]
+		size := headSize + r.HoleBytes
+		if binary.LittleEndian.Uint32(record[4:])&flagWide != 0 {
+			size += halvesSize
+		}
+		b = append(append(b, tagReport), record[:size]...)
+	}
+	return AppendTotals(b, s.Totals)
+}
+
 // Preload brings some reports into the processor's cache. In the order of names they lie all over the subanswers,
 // and here the waits for them overlap.
 func (s *Set) Preload(reports []Report) {

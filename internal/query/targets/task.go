@@ -1,0 +1,100 @@
+package targets
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/lacuna-archive/lacuna/internal/catalog"
+	"github.com/lacuna-archive/lacuna/internal/query/subanswer"
+)
+
+// Task is some targets of one shard.
+type Task struct {
+	Shard int
+	// Sources are in the order of their ids.
+	Sources []catalog.Source
+	entries []*entry // of their keys
+	// targets has the sources that reduce as one, each in time order. Those of a block follow each other.
+	targets [][]int
+}
+
+// liveCells is about how many cells a task has unpacked, for its targets' keys and again for their groups.
+const liveCells = subanswer.Stretch
+
+// member is a source on its way to a task.
+type member struct {
+	catalog.Source
+	entry *entry
+	first *catalog.Source // of the terms that it reduces with
+}
+
+// Divide cuts the targets that a replica has into tasks of about some size. Whole tells whether it has all the
+// sources that share the fixed labels of a machine.
+func (t *Table) Divide(selected []catalog.Selected, size int, whole func(*catalog.Machine) bool) (tasks []Task, _ error) {
+	byShard, err := t.members(selected, whole)
+	size = min(size, max(liveCells/t.Buckets, 1))
+	for shard, members := range byShard {
+		slices.SortFunc(members, func(a, b member) int { return cmp.Compare(a.first.ID, b.first.ID) })
+		for len(members) > 0 {
+			n := min(size, len(members))
+			for n < len(members) && members[n].first == members[n-1].first {
+				n++
+			}
+			tasks, members = append(tasks, newTask(shard, members[:n])), members[n:]
+		}
+	}
+	return tasks, err
+}
+
+func (t *Table) members(selected []catalog.Selected, whole func(*catalog.Machine) bool) (_ map[int][]member, err error) {
+	type name struct {
+		machine string
+		metric  uint32
+		block   *Block
+	}
+	byShard, firsts := map[int][]member{}, map[name]*catalog.Source{}
+	var key []byte
+	var e *entry
+	for _, in := range selected {
+		members := slices.Grow(byShard[in.Slice.Shard], len(in.Sources))
+		for i, s := range in.Sources {
+			if key = t.appendKeyOf(key[:0], s); e == nil || string(key) != string(e.key) {
+				b, isNew := t.Block(Key(key))
+				b.Whole = b.Whole || isNew && whole(s.Machine)
+				if e, err = t.entry(b, Key(key)); err != nil {
+					return nil, err
+				}
+			}
+			m := member{s, e, &in.Sources[i]}
+			if n := (name{s.Machine.Name, s.Metric, e.block}); in.Terms && !t.Level {
+				firsts[n] = cmp.Or(firsts[n], m.first)
+				m.first = firsts[n]
+			}
+			members = append(members, m)
+			e.block.awaited.Add(int64(t.stretches()))
+		}
+		byShard[in.Slice.Shard] = members
+	}
+	return byShard, nil
+}
+
+func newTask(shard int, members []member) Task {
+	slices.SortFunc(members, func(a, b member) int { return cmp.Compare(a.ID, b.ID) })
+	task := Task{Shard: shard, Sources: make([]catalog.Source, len(members)), entries: make([]*entry, len(members))}
+	order := make([]int, len(members))
+	for i, m := range members {
+		task.Sources[i], task.entries[i], order[i] = m.Source, m.entry, i
+	}
+	slices.SortFunc(order, func(i, j int) int {
+		a, b := &members[i], &members[j]
+		return cmp.Or(a.entry.block.number-b.entry.block.number, cmp.Compare(a.first.ID, b.first.ID), cmp.Compare(a.Start, b.Start))
+	})
+	for len(order) > 0 {
+		n := 1
+		for n < len(order) && members[order[n]].first == members[order[0]].first {
+			n++
+		}
+		task.targets, order = append(task.targets, order[:n]), order[n:]
+	}
+	return task
+}

@@ -1,0 +1,185 @@
+package targets
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"slices"
+
+	"github.com/lacuna-archive/lacuna/internal/query/level"
+	"github.com/lacuna-archive/lacuna/internal/query/subanswer"
+)
+
+// A replica's reply is records in any order. Each has a tag, a key, a number and some data.
+const (
+	tagRow     = iota + 1 // a packed row of the stretch with that number
+	tagListed             // a stretch of a finished series; they follow each other
+	tagUnseen             // the same for an unseen one
+	tagReports            // a subanswer's reports and totals, of the sources whose metric has that id
+	tagLabel              // the name of a label that some series has, in place of the key
+)
+
+func appendRecord(b []byte, tag byte, k Key, number int, write func([]byte) []byte) []byte {
+	b = append(binary.AppendUvarint(append(b, tag), uint64(len(k))), k...)
+	b = append(binary.AppendUvarint(b, uint64(number)), 0, 0, 0, 0)
+	start := len(b)
+	b = write(b)
+	binary.LittleEndian.PutUint32(b[start-4:], uint32(len(b)-start))
+	return b
+}
+
+// AppendReports appends the records of a subanswer that write appends. Any reports are of sources with one metric.
+func AppendReports(b []byte, metric uint32, write func([]byte) []byte) []byte {
+	return appendRecord(b, tagReports, "", int(metric), write)
+}
+
+// Writer turns rows into records. It reuses its memory.
+type Writer struct {
+	merger  level.Merger
+	columns subanswer.ColumnWriter
+	// shared has, for each stretch, the sum of the rows of some open keys. Most groups of a block fit the same ones.
+	shared       []row
+	open, fitted []*entry
+}
+
+// mostFinished is the most cells that a replica's task finishes. The node that was asked has several cores for more.
+const mostFinished = 1 << 18
+
+// writeBlock appends a block that has all this node's rows.
+func (w *Writer) writeBlock(ctx context.Context, out []byte, t *Table, b *Block) ([]byte, error) {
+	defer t.clear(b)
+	if b.Whole && len(b.entries.Of)*t.Buckets <= mostFinished {
+		keys, unseen, err := t.groups(b)
+		if err != nil {
+			return nil, err
+		}
+		return w.writeGroups(ctx, out, t, b, keys, unseen)
+	}
+	for k, e := range b.entries.Of {
+		for stretch := 0; stretch < t.stretches() && len(e.parts) > 0; stretch++ {
+			r, err := t.take(stretch, e)
+			if err = cmp.Or(err, ctx.Err()); err != nil {
+				return nil, err
+			}
+			out = appendRecord(out, tagRow, k, stretch, func(b []byte) []byte { return r.append(b, w) })
+			t.release(r)
+		}
+	}
+	return out, nil
+}
+
+func (t *Table) clear(b *Block) {
+	for _, e := range b.entries.Of {
+		for _, p := range e.parts {
+			if p.row != nil {
+				t.release(p.row)
+			}
+		}
+		e.parts = nil
+	}
+	b.entries = Keys[*entry]{}
+}
+
+func (t *Table) release(r row) {
+	if bytes := r.release(); bytes > 0 {
+		t.Memory.Shrink(bytes)
+	}
+}
+
+// take returns the sum of an entry's rows. It uses up the one that is not packed, if there is one.
+func (t *Table) take(stretch int, e *entry) (row, error) {
+	for i, p := range e.parts {
+		if p.row != nil && p.stretch == stretch {
+			e.parts[i].row = nil
+			return p.row, e.addTo(p.row, stretch)
+		}
+	}
+	r := t.newRow(t.stretch(stretch))
+	return r, e.addTo(r, stretch)
+}
+
+func (e *entry) addTo(r row, stretch int) (err error) {
+	for _, p := range e.parts {
+		switch {
+		case p.stretch != stretch:
+		case p.row != nil:
+			r.include(p.row)
+		case p.data != nil:
+			err = cmp.Or(err, r.receive(p.data))
+		}
+	}
+	return err
+}
+
+// writeGroups appends the series of some groups of a whole block, of which so many at the end are unseen.
+func (w *Writer) writeGroups(ctx context.Context, out []byte, t *Table, b *Block, keys []Key, unseen int) (_ []byte, err error) {
+	w.merger.Budget.Memory = t.Memory
+	defer w.forget(t)
+	for i := 0; i < len(keys) && err == nil; i++ {
+		out, err = w.writeGroup(out, t, b, keys[i], i >= len(keys)-unseen)
+		err = cmp.Or(err, ctx.Err())
+	}
+	w.merger.Budget.Memory = nil
+	return out, err
+}
+
+func (w *Writer) writeGroup(out []byte, t *Table, b *Block, k Key, unseen bool) ([]byte, error) {
+	own, tag := new(entry), byte(tagUnseen)
+	w.fitted = w.fitted[:0]
+	for fitted, e := range b.entries.FittedBy(k) {
+		if fitted == k && !unseen {
+			own, tag = e, tagListed
+		} else {
+			w.fitted = append(w.fitted, e)
+		}
+	}
+	if err := w.share(t); err != nil {
+		return nil, err
+	}
+	before, wanted := len(out), !unseen || t.CellsOnly
+	for stretch := range t.stretches() {
+		r, err := t.take(stretch, own)
+		if err != nil {
+			return nil, err
+		}
+		if len(w.shared) > 0 {
+			r.include(w.shared[stretch])
+		}
+		wanted = wanted || r.lacks()
+		out = appendRecord(out, tag, k, stretch, func(b []byte) []byte {
+			b, err = r.finish(b, w, t.CellsOnly)
+			return b
+		})
+		if t.release(r); err != nil {
+			return nil, err
+		}
+	}
+	if !wanted {
+		return out[:before], nil
+	}
+	return out, nil
+}
+
+// share makes the shared rows those of the fitted entries.
+func (w *Writer) share(t *Table) (err error) {
+	if slices.Equal(w.open, w.fitted) {
+		return nil
+	}
+	fitted := slices.Clone(w.fitted)
+	w.forget(t)
+	w.open = fitted
+	for stretch := range t.stretches() {
+		w.shared = append(w.shared, t.newRow(t.stretch(stretch)))
+		for _, e := range w.open {
+			err = cmp.Or(err, e.addTo(w.shared[stretch], stretch))
+		}
+	}
+	return err
+}
+
+func (w *Writer) forget(t *Table) {
+	for _, r := range w.shared {
+		t.release(r)
+	}
+	w.shared, w.open, w.fitted = nil, nil, nil
+}

@@ -1,0 +1,159 @@
+package query
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/lacuna-archive/lacuna/internal/catalog"
+	"github.com/lacuna-archive/lacuna/internal/memory"
+	"github.com/lacuna-archive/lacuna/internal/query/render"
+	"github.com/lacuna-archive/lacuna/internal/query/subanswer"
+	"github.com/lacuna-archive/lacuna/internal/query/targets"
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+// targetMerger is a merger for the replies to [methodTargets].
+type targetMerger struct {
+	*merger
+	plan *plan
+	rows targets.Merger
+}
+
+func (m *merger) mergeTargets(
+	ctx context.Context, p *plan, about *targets.Question, got *outcome, held *memory.Reservation, answer *render.Answer,
+) (err error) {
+	t := &targetMerger{merger: m, plan: p, rows: targets.Merger{Table: targets.NewTable(about, held)}}
+	for _, reply := range got.replies {
+		err = cmp.Or(err, t.rows.Receive(reply))
+	}
+	t.noteUnavailable(&answer.Head, got.failed)
+	err = cmp.Or(err, t.addReports(answer))
+	if err == nil {
+		err = t.addSeries(ctx, answer)
+	}
+	if !m.CellsOnly && !about.Scrapes && len(got.failed) == 0 {
+		answer.Head.Warnings = t.warnings(ctx)
+	}
+	answer.Notes.Warnings = answer.Head.Warnings
+	if isFailure(err) && !errors.Is(err, errUnlisted) {
+		return internalError(err)
+	}
+	return err
+}
+
+func (t *targetMerger) noteUnavailable(head *wire.Answer, failed []int) {
+	for _, selected := range slices.Concat(t.plan.selected, t.plan.targets) {
+		for i := 0; i < len(selected.Sources) && slices.Contains(failed, selected.Slice.Shard); i++ {
+			t.rows.Unavailable.Put(t.rows.KeyOf(selected.Sources[i]), struct{}{})
+		}
+	}
+	for _, key := range slices.SortedFunc(maps.Keys(t.rows.Unavailable.Of), targets.Key.Compare) {
+		fixed := map[string]string{}
+		for i, value := range key.Values() {
+			if value != targets.Open {
+				fixed[t.By[i]] = value
+			}
+		}
+		head.Unavailable = append(head.Unavailable, wire.Group{Labels: fixed})
+	}
+}
+
+// addReports gives the answer its totals, and its reports in the order of machines, terms and targets.
+func (t *targetMerger) addReports(a *render.Answer) error {
+	a.Set = t.rows.Set
+	if len(a.Head.Unavailable) == 0 && !t.CellsOnly {
+		a.Head.Counts, a.Head.Complete = render.Counts(a.Stored, a.Counts), a.Missing() == 0
+	}
+	a.Head.HolesListed = t.Lists(a.Gaps + a.Tails)
+	type report struct {
+		subanswer.Report
+		machine namedMachine
+		target  string
+	}
+	reports := make([]report, 0, len(a.Reports))
+	for i, r := range a.Reports {
+		machine := t.snapshot.MachineByID(r.Machine)
+		source, target := catalog.Source{Machine: machine, Stream: new(catalog.Stream)}, ""
+		if metric := t.rows.Metrics[i]; metric != 0 {
+			source, _ = machine.Source(metric)
+			target = t.snapshot.MetricName(metric)
+		}
+		switch {
+		case len(a.Head.Unavailable) > 0 && t.rows.Lacks(t.rows.KeyOf(source)):
+		case a.Head.HolesListed && r.HoleBytes == 0:
+			return errUnlisted
+		default:
+			reports = append(reports, report{r, named(machine), target})
+		}
+	}
+	slices.SortFunc(reports, func(a, b report) int {
+		if a.Machine != b.Machine {
+			return compareNames(a.machine, b.machine)
+		}
+		return strings.Compare(a.target, b.target)
+	})
+	a.Reports, a.Notes.Targets = subanswer.ReportLists.Get(len(reports)), make([]string, len(reports))
+	for i, r := range reports {
+		a.Reports, a.Notes.Targets[i] = append(a.Reports, r.Report), r.target
+	}
+	return nil
+}
+
+func (t *targetMerger) addSeries(ctx context.Context, a *render.Answer) error {
+	series, err := t.rows.Series(ctx, t.turn, t.Run)
+	for i, s := range series {
+		if s.Unseen {
+			a.Notes.Unseen = append(a.Notes.Unseen, i)
+		}
+		for k, columns := range s.Stretches {
+			a.Groups = append(a.Groups, subanswer.Group{Machine: uint32(i), First: uint32(k * subanswer.Stretch), Whole: true, Data: columns})
+		}
+	}
+	a.Machines = seriesDirectory{t.order.directory(t.snapshot), t.By, series}
+	return err
+}
+
+// seriesDirectory has a machine stand for each series, by its index, with just its labels.
+type seriesDirectory struct {
+	*directory
+	by     []string
+	series []targets.Series
+}
+
+func (d seriesDirectory) MachineByID(index uint32) *catalog.Machine {
+	m := new(catalog.Machine)
+	for i, value := range d.series[index].Values() {
+		if value == targets.Open {
+			value = wire.Unseen
+		}
+		switch name := d.by[i]; name {
+		case catalog.MachineLabel:
+			m.Name = value
+		case catalog.SiteLabel:
+			m.Site = value
+		default:
+			m.Labels = append(m.Labels, catalog.Label{Name: name, Value: value})
+		}
+	}
+	return m
+}
+
+// warnings names the labels of the question that nothing has.
+func (t *targetMerger) warnings(ctx context.Context) (warnings []string) {
+	sites, limited := SitesOf(ctx)
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(t.rows.Labels()))) {
+		fixes := func(s catalog.Source) bool { return s.FixedLabel(name) != "" }
+		if !slices.Contains(t.rows.Labelled, name) &&
+			!slices.ContainsFunc(t.plan.targets, func(s catalog.Selected) bool { return slices.ContainsFunc(s.Sources, fixes) }) &&
+			!slices.Contains(t.snapshot.LabelNames(func(site string) bool { return !limited || slices.Contains(sites, site) }), name) {
+			warnings = append(warnings, fmt.Sprintf("no machine, no matched target and no series that they have stored in the range "+
+				"has the label %.100q: check its spelling", name))
+		}
+	}
+	return warnings
+}
