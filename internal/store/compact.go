@@ -11,6 +11,8 @@ import (
 const (
 	// Newer files are merged into an older one once they hold a 1/mergeRatio of its size.
 	mergeRatio = 4
+	// Samples are so many that they are written again only for annexRatio times their size.
+	annexRatio = 2
 	// A day to which nothing has come for this long becomes one file, however small the newer ones are.
 	quietTime = model.Hour
 	// Each further part costs a question nearly as much as the first. So a finished day does not wait that long the first
@@ -78,12 +80,21 @@ func dueForMerge(parts []*part, now int64, calm bool) []*part {
 	}
 	newer := newest.size
 	for i := first - 1; i >= 0; i-- {
-		if newer*mergeRatio >= parts[i].size {
+		if newer >= parts[i].worthMerging() {
 			first = i
 		}
 		newer += parts[i].size
 	}
 	return parts[first:]
+}
+
+// worthMerging returns the size of newer files for which the part is written again.
+func (p *part) worthMerging() int64 {
+	bytes := (p.size + mergeRatio - 1) / mergeRatio
+	if p.annex != nil {
+		return max(bytes, annexRatio*p.groups.Annex().Size)
+	}
+	return bytes
 }
 
 func (s *Shard) timeline(id model.SourceID) model.Timeline {
