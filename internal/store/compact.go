@@ -23,10 +23,21 @@ const (
 // Compact merges some files of one day, if that is worth its cost, and tells whether it did. Call it until it
 // does not. It leaves files of older formats to their conversion. Now is the time, in Unix milliseconds.
 func (s *Shard) Compact(now int64) (bool, error) {
+	c, err := s.nextMerge(now)
+	if c == nil {
+		return false, err
+	}
+	c.Prepare(s.usable)
+	err = c.Finish()
+	return err == nil, err
+}
+
+// nextMerge returns a chore, since a day of samples may take a minute, for which no flush should wait.
+func (s *Shard) nextMerge(now int64) (*Chore, error) {
 	s.work.Lock()
 	defer s.work.Unlock()
 	if err := s.usable(); err != nil {
-		return false, err
+		return nil, err
 	}
 	calm := true
 	for _, p := range s.parts {
@@ -41,18 +52,29 @@ func (s *Shard) Compact(now int64) (bool, error) {
 		}
 	}
 	if best == nil {
-		return false, nil
+		return nil, nil
 	}
-	ids, err := sourcesIn(best)
-	if err != nil {
-		return false, s.note(err)
+	return s.merging(best), nil
+}
+
+func (s *Shard) merging(parts []*part) *Chore {
+	v, c := s.beginRewrite(parts)
+	if v == nil {
+		return c
 	}
-	err = s.commit(change{add: []draft{s.draft(contentOf(best, ids, always))}, remove: best})
-	from, to := overlapping(s.parts, model.Span{From: best[0].base(), To: best[0].end()})
-	if to-from == 1 {
-		s.parts[from].whole = best[len(best)-1].seen >= best[0].end()
+	whole := len(parts) == len(partsOf(s.parts, parts[0].day)) && parts[len(parts)-1].seen >= parts[0].end()
+	c.commit = v.replace
+	c.prepare = func(goOn func() error) error {
+		_, err := v.write(goOn)
+		if err == nil {
+			v.result, err = s.openNew(v.partName)
+		}
+		if err == nil {
+			v.result.whole = whole
+		}
+		return err
 	}
-	return err == nil, err
+	return c
 }
 
 // byDay yields the parts of each day.

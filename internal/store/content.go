@@ -21,6 +21,8 @@ type content struct {
 	facts func(i int) (sourceDay, error)
 	// from reads the parts that they come from, if any.
 	from cursors
+	// goOn, if set, tells whether they are still wanted.
+	goOn func() error
 	// heads has the scrapes of each source, if they come from the head.
 	heads []*series.Head
 	// cohortOf is set for each source when the part is written.
@@ -30,7 +32,7 @@ type content struct {
 // contentOf returns all that some parts of one day have of some sources. It gives up when goOn fails.
 func contentOf(parts []*part, ids []model.SourceID, goOn func() error) *content {
 	from := walk(parts)
-	return &content{day: parts[0].day, ids: ids, from: from, facts: func(i int) (sourceDay, error) {
+	return &content{day: parts[0].day, ids: ids, from: from, goOn: goOn, facts: func(i int) (sourceDay, error) {
 		if err := goOn(); err != nil {
 			return sourceDay{}, err
 		}

@@ -17,10 +17,7 @@ var errUnconvertible = errors.New("a converted file differs from its original, w
 // conversion writes a day's parts of older formats as one of the present format. It commits like any merge, so it is
 // as safe under power loss and on a full disk.
 type conversion struct {
-	shard    *Shard
-	old      []*part
-	file     newFile
-	result   *part
+	*rewrite
 	mismatch error
 }
 
@@ -53,31 +50,20 @@ func (s *Shard) conversion() *Chore {
 	if s.options.MayConvert != nil && !s.options.MayConvert(sizeOf(old)) {
 		return nil
 	}
-	c := s.newChore(old)
-	file, err := s.create(s.fs, old[0].day)
-	if err != nil {
-		c.prepare = func(func() error) error { return err }
-		return c
+	rewrite, c := s.beginRewrite(old)
+	if rewrite != nil {
+		v := &conversion{rewrite: rewrite}
+		c.prepare, c.commit = v.prepare, v.commit
 	}
-	s.converting[file.fileName()] = true
-	v := &conversion{shard: s, old: old, file: file}
-	c.prepare, c.commit, c.tidy = v.prepare, v.commit, v.tidy
 	return c
 }
 
 func (v *conversion) prepare(goOn func() error) error {
-	ids, err := sourcesIn(v.old)
-	content := contentOf(v.old, ids, goOn)
-	if err == nil {
-		err = v.file.fill(v.shard.draft(content))
-	}
-	if err == nil {
-		err = v.file.file.Sync()
-	}
-	if err := errors.Join(err, v.file.file.Close()); err != nil {
+	content, err := v.write(goOn)
+	if err != nil {
 		return err
 	}
-	v.result, err = v.shard.openPart(v.file.partName)
+	v.result, err = v.shard.openPart(v.partName)
 	if err = inResult(err); err == nil {
 		err = content.compare(v.result, goOn)
 	}
@@ -88,32 +74,13 @@ func (v *conversion) prepare(goOn func() error) error {
 }
 
 func (v *conversion) commit() error {
-	if !v.shard.holdsAll(v.old) {
-		return errOvertaken
+	if v.mismatch == nil || !v.shard.holdsAll(v.old) {
+		return v.replace()
 	}
-	if v.mismatch != nil {
-		for _, p := range v.old {
-			p.unconvertible = true
-		}
-		return fmt.Errorf("%s: %w", v.old[0].path, v.mismatch)
+	for _, p := range v.old {
+		p.unconvertible = true
 	}
-	delete(v.shard.converting, v.file.fileName())
-	return v.shard.commit(change{written: []*part{v.result}, remove: v.old})
-}
-
-// tidy removes the new file, unless a manifest may name it. The folder of a closed shard may be another's by now.
-func (v *conversion) tidy() {
-	s, name := v.shard, v.file.fileName()
-	if !s.converting[name] {
-		return
-	}
-	delete(s.converting, name)
-	if v.result != nil {
-		release([]*part{v.result})
-	}
-	if !errors.Is(s.usable(), ErrClosed) {
-		_ = s.fs.RemoveAll(v.file.path) // or else the next sweep does
-	}
+	return fmt.Errorf("%s: %w", v.old[0].path, v.mismatch)
 }
 
 func differsIn(id model.SourceID) error { return fmt.Errorf("%w (source %d)", errUnconvertible, id) }

@@ -69,13 +69,22 @@ func (s *Shard) write(disk vfs.FS, drafts []draft) (parts []*part, err error) {
 		}
 	}
 	for _, f := range made {
-		p, err := s.openPart(f.partName)
+		p, err := s.openNew(f.partName)
 		if err != nil {
-			return parts, fmt.Errorf("reading back a new file: %s", err.Error())
+			return parts, err
 		}
 		parts = append(parts, p)
 	}
 	return parts, nil
+}
+
+// openNew opens a part that does not belong to the shard yet, so that its trouble is not the shard's.
+func (s *Shard) openNew(name partName) (*part, error) {
+	p, err := s.openPart(name)
+	if err != nil {
+		return nil, fmt.Errorf("reading back a new file: %s", err.Error())
+	}
+	return p, nil
 }
 
 // writeTogether appends the files that it has begun, also if it fails.

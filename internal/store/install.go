@@ -34,13 +34,15 @@ func partsOf(parts []*part, day int64) []*part {
 
 // install adds another replica's files, which are in the order of their days. Those of one day never overlap. What they
 // repeat is taken out of this replica's files here, and out of the head by reindexing.
-func (s *Shard) install(files []copied) error {
-	theirs := make([]*part, len(files))
-	for i, f := range files {
-		var err error
-		if theirs[i], err = f.open(); err != nil {
+func (s *Shard) install(files []*copied) error {
+	var theirs []*part
+	defer func() { release(theirs) }()
+	for _, f := range files {
+		p, err := f.open()
+		if err != nil {
 			return errBadCopy
 		}
+		theirs = append(theirs, p)
 	}
 	s.work.Lock()
 	defer s.work.Unlock()
@@ -48,18 +50,23 @@ func (s *Shard) install(files []copied) error {
 		return err
 	}
 	c := change{reindex: new(s.readIndex())}
-	for _, f := range files {
-		c.add = append(c.add, f.draft())
-	}
+	var rests []draft
 	for parts := range byDay(theirs) {
 		if own := partsOf(s.parts, parts[0].day); len(own) > 0 {
 			rest, err := s.without(own, parts)
 			if err != nil {
 				return err
 			}
-			c.add, c.remove = append(c.add, rest...), append(c.remove, own...)
+			rests, c.remove = append(rests, rest...), append(c.remove, own...)
 		}
 	}
+	for _, f := range files {
+		if err := f.addTo(&c); err != nil {
+			release(c.written)
+			return err
+		}
+	}
+	c.add = append(c.add, rests...)
 	return s.commit(c)
 }
 

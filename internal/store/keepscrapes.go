@@ -34,7 +34,7 @@ func (c *content) writeScrapes(to io.Writer) (dayfile.Annex, error) {
 	if !c.hasScrapes() {
 		return dayfile.Annex{}, nil
 	}
-	w, files := series.NewWriter(to, c.day*model.Day), c.from.annexes()
+	w, files := series.NewWriter(to, c.day*model.Day, c.goOn), c.from.annexes()
 	var cohort []series.Stored
 	for places := range c.cohorts() {
 		cohort = cohort[:0]

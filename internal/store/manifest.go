@@ -176,7 +176,7 @@ func (s *Shard) sweep() {
 	}
 	names, _ := s.fs.List(s.dir)
 	for _, name := range names {
-		if !named[name] && !s.converting[name] && !strings.HasSuffix(name, asideSuffix) {
+		if !named[name] && !s.writing[name] && !strings.HasSuffix(name, asideSuffix) {
 			_ = s.fs.RemoveAll(filepath.Join(s.dir, name))
 		}
 	}

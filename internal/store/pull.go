@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
 	"github.com/lacuna-archive/lacuna/model"
@@ -32,14 +33,16 @@ const (
 // and repeat. When Request returns nil, this shard holds all that the other held at its first Give.
 // A request may be sent again if its reply is lost. The giver keeps no state.
 type Pull struct {
-	shard *Shard
-	kind  byte
+	mu     sync.Mutex // lets Close run beside Take
+	shard  *Shard
+	kind   byte
+	closed bool
 
 	dayBytes    map[int64]int64 // in the giver's files
 	files       []partName      // still to fetch
-	content     []byte          // of the first of them, so far
-	fetched     []copied
-	done, total int64 // bytes of files
+	offset      int64           // how much of the first of them has come
+	fetched     []*copied       // the last is that one, if any of it has
+	done, total int64           // bytes of files
 
 	from, upTo model.SourceID // the range of the current askTails
 	walked     bool           // askTails has covered every source
@@ -61,7 +64,7 @@ func (p *Pull) Request() []byte {
 		return nil
 	case askBytes:
 		b = binary.AppendUvarint(binary.AppendVarint(b, p.files[0].day), p.files[0].serial)
-		return binary.AppendUvarint(binary.AppendUvarint(b, uint64(p.files[0].size)), uint64(len(p.content)))
+		return binary.AppendUvarint(binary.AppendUvarint(b, uint64(p.files[0].size)), uint64(p.offset))
 	case askTails:
 		ids := p.shard.sourcesFrom(p.from)
 		if p.upTo = noSource; len(ids) > pullSources {
@@ -102,6 +105,11 @@ func (p *Pull) describe(b []byte, ids []model.SourceID) ([]byte, int) {
 // Take handles the reply to the last request. It installs whole files itself, durably. The caller
 // must apply the facts that it returns before the next Request.
 func (p *Pull) Take(reply []byte) ([]model.Fact, error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.closed {
+		return nil, ErrClosed
+	}
 	if err := p.shard.usable(); err != nil {
 		return nil, err
 	}
@@ -124,22 +132,42 @@ func (p *Pull) Take(reply []byte) ([]model.Fact, error) {
 		}
 		return nil, p.nextFile()
 	case askBytes:
-		if p.content == nil {
-			p.content = make([]byte, 0, min(max(p.files[0].size, 0), installBytes))
-		}
-		p.content, p.done = append(p.content, reply...), p.done+int64(len(reply))
-		if name := p.files[0]; int64(len(p.content)) >= name.size {
-			p.fetched = append(p.fetched, copied{name.day, p.content})
-		} else if len(reply) > 0 {
-			return nil, nil
-		} // else the giver has merged the file away, and its facts will come one by one
-		day := p.files[0].day
-		if p.files, p.content = p.files[1:], nil; len(p.files) > 0 && p.files[0].day == day {
-			return nil, nil
-		}
-		return nil, p.nextFile()
+		return nil, p.takePiece(reply)
 	}
 	return p.takeFacts(reply)
+}
+
+func (p *Pull) takePiece(piece []byte) error {
+	name := p.files[0]
+	if p.offset == 0 {
+		c, err := p.shard.newCopy(name)
+		if err != nil {
+			return err
+		}
+		p.fetched = append(p.fetched, c)
+	}
+	last := len(p.fetched) - 1
+	p.offset, p.done = p.offset+int64(len(piece)), p.done+int64(len(piece))
+	if err := p.fetched[last].add(piece, name.size); err != nil || p.offset < name.size && len(piece) > 0 {
+		return err
+	}
+	if p.offset < name.size { // the giver has merged the file away, and its facts will come one by one
+		p.shard.discard(p.fetched[last:])
+		p.fetched = p.fetched[:last]
+	}
+	p.files, p.offset = p.files[1:], 0
+	if len(p.files) > 0 && p.files[0].day == name.day {
+		return nil
+	}
+	return p.nextFile()
+}
+
+// Close removes the files of a pull that has failed, or is given up.
+func (p *Pull) Close() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.shard.discard(p.fetched)
+	p.fetched, p.closed = nil, true
 }
 
 func (p *Pull) wants(day int64) bool { return p.shard.wantsFiles(day, p.dayBytes[day]) }
@@ -152,15 +180,16 @@ func (p *Pull) nextFile() error {
 	if p.kind = askBytes; len(p.files) == 0 {
 		p.kind = askTails
 	}
-	size := 0
+	var size int64
 	for _, d := range p.fetched {
-		size += len(d.content)
+		size += d.size
 	}
 	if size == 0 || p.kind == askBytes && size < installBytes {
 		return nil
 	}
 	fetched := p.fetched
 	p.fetched = nil
+	defer p.shard.discard(fetched)
 	return p.shard.install(fetched)
 }
 

@@ -52,7 +52,7 @@ func (s *Shard) Salvage() (days []int64, err error) {
 		return nil, err
 	}
 	for _, name := range names {
-		if path := filepath.Join(s.dir, name); strings.HasSuffix(name, ".part") && !sound[name] && !s.converting[name] {
+		if path := filepath.Join(s.dir, name); strings.HasSuffix(name, ".part") && !sound[name] && !s.writing[name] {
 			if err := s.fs.Rename(path, path+asideSuffix); err != nil {
 				return nil, err
 			}

@@ -1,9 +1,6 @@
 package store
 
 import (
-	"bytes"
-	"io"
-	"math"
 	"slices"
 
 	"github.com/lacuna-archive/lacuna/internal/store/dayfile"
@@ -93,33 +90,3 @@ func (p *part) soundSources(isLoss func(error) bool) (ids []model.SourceID, _ er
 	}
 	return ids, nil
 }
-
-// copied is a part that has come from a peer.
-type copied struct {
-	day     int64
-	content []byte
-}
-
-// open returns it as a part in memory, verified. No index covers its serial.
-func (c copied) open() (*part, error) {
-	p := &part{partName: partName{day: c.day, serial: math.MaxUint64, size: int64(len(c.content))}, file: memoryFile{bytes.NewReader(c.content)}}
-	if err := p.readIndex(); err != nil {
-		return nil, err
-	}
-	return p, p.verify()
-}
-
-func (c copied) draft() draft {
-	return draft{c.day, func(to io.Writer) error {
-		_, err := to.Write(c.content)
-		return err
-	}}
-}
-
-type memoryFile struct{ *bytes.Reader }
-
-func (memoryFile) Close() error          { return nil }
-func (memoryFile) Expect(_, _ int64)     {}
-func (memoryFile) Load(func(int64) bool) {}
-
-func (memoryFile) ReadCached([]byte, int64) (filled, waits bool) { return false, false }

@@ -41,7 +41,7 @@ type Shard struct {
 	serial       uint64     // of the newest file
 	savedHorizon int64
 	index        indexName
-	converting   map[string]bool // the files that chores are writing
+	writing      map[string]bool // the pending files
 	reindexed    int             // how often the facts in the files have changed other than by a flush
 
 	dictionary atomic.Pointer[series.Dictionary] // of the scrapes that have come since the last flush began
@@ -76,7 +76,7 @@ func Open(fs vfs.FS, dir string, o Options) (*Shard, error) {
 }
 
 func newShard(fs vfs.FS, dir string, o Options) *Shard {
-	s := &Shard{fs: fs, dir: dir, options: o, headDays: map[int64]bool{}, givenUp: map[string]bool{}, converting: map[string]bool{}}
+	s := &Shard{fs: fs, dir: dir, options: o, headDays: map[int64]bool{}, givenUp: map[string]bool{}, writing: map[string]bool{}}
 	s.dictionary.Store(new(series.Dictionary))
 	s.relist()
 	return s

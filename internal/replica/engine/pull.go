@@ -156,6 +156,9 @@ func (r *replica) endPull(p *pull, err error) {
 	r.freeSlot(p)
 	if i := slices.Index(r.pulls, p); i >= 0 {
 		r.pulls = slices.Delete(r.pulls, i, i+1)
+		if p.wantsSlot && err != nil {
+			r.engine.takes.add(p.store.Close)
+		}
 		p.done(err)
 	}
 }

@@ -23,7 +23,7 @@ const (
 	// A lane has figures if it has so many samples in all, and for each chunk.
 	leastFigured, leastFiguredInChunk = 48, 10
 	// A band's metric has totals if it has so many lanes for each series, and at most so many series.
-	leastSharing, mostTotalled = 3, 8192
+	leastSharing, mostTotalled = 3, 4096
 )
 
 // Writer streams the annex of a part. It holds the times of one band, its names, heads and figures of one metric, and
@@ -33,6 +33,7 @@ type Writer struct {
 	day     model.Span
 	annex   dayfile.Annex
 	samples Samples
+	goOn    func() error
 
 	// These are of the band.
 	members      []model.SourceID
@@ -48,7 +49,7 @@ type Writer struct {
 	placeOf               []int32 // for each name of the samples: one more than its place in names
 	places                int32
 	totalling             bool
-	totals                []Day // for each of the names
+	totals                []*Day // for each of the names
 
 	// These are of a lane.
 	values      []float64
@@ -57,9 +58,9 @@ type Writer struct {
 	bytes, room []byte
 }
 
-// NewWriter begins the annex of the day that begins at some time.
-func NewWriter(to io.Writer, day int64) *Writer {
-	return &Writer{out: sheetWriter{to: to}, day: model.Span{From: day, To: day + model.Day}}
+// NewWriter begins the annex of the day that begins at some time. It gives up when goOn fails, unless that is nil.
+func NewWriter(to io.Writer, day int64, goOn func() error) *Writer {
+	return &Writer{out: sheetWriter{to: to}, day: model.Span{From: day, To: day + model.Day}, goOn: goOn}
 }
 
 // Annex returns what has been written.
@@ -165,6 +166,9 @@ func (w *Writer) endBand() error {
 func (w *Writer) note(list int, n int64) { w.lists[list] = append(w.lists[list], n) }
 
 func (w *Writer) writeMetric(prefix string) error {
+	if w.goOn != nil {
+		w.out.err = cmp.Or(w.out.err, w.goOn())
+	}
 	s := &w.samples
 	s.turnTo(prefix)
 	w.valuesAt, w.figures, w.heads, w.names = w.out.size, w.figures[:0], w.heads[:0], w.names[:0]
@@ -194,6 +198,7 @@ func (w *Writer) writeMetric(prefix string) error {
 // writeLanes writes those that have been gathered.
 func (w *Writer) writeLanes() error {
 	s, before := &w.samples, 0
+	w.totalling = w.totalling && len(s.Lanes) <= mostTotalled
 	if len(s.Lanes) > 0 {
 		w.heads = appendUvarints(w.heads, w.out.size-w.valuesAt, int64(len(w.figures)))
 	}
@@ -217,10 +222,18 @@ func (w *Writer) place(name int32) int {
 		w.names, w.placeOf[name] = append(appendUvarints(w.names, len(labels)), labels...), w.places
 		w.totalling = w.totalling && w.places <= mostTotalled
 		if w.totalling {
-			w.totals = append(w.totals, Day{})
+			w.addTotal()
 		}
 	}
 	return int(w.placeOf[name] - 1)
+}
+
+func (w *Writer) addTotal() {
+	if day := grow(&w.totals); *day == nil {
+		*day = new(Day)
+	} else {
+		**day = Day{}
+	}
 }
 
 // writeValues also gathers the lane's figures, and adds them to the totals of its series.
@@ -236,7 +249,7 @@ func (w *Writer) writeValues(lane, place int, e *entry) error {
 		s.figures, err = s.Figures(s.figures[:0], lane, Sum)
 	}
 	if w.totalling {
-		s.addFigures(&w.totals[place], s.figures)
+		s.addFigures(w.totals[place], s.figures)
 	}
 	return err
 }
