@@ -22,12 +22,15 @@ const (
 
 // Compact merges some files of one day, if that is worth its cost, and tells whether it did. Call it until it
 // does not. It leaves files of older formats to their conversion. Now is the time, in Unix milliseconds.
-func (s *Shard) Compact(now int64) (bool, error) {
+func (s *Shard) Compact(now int64) (bool, error) { return s.CompactWhile(now, always) }
+
+// CompactWhile is Compact, but gives up when goOn fails.
+func (s *Shard) CompactWhile(now int64, goOn func() error) (bool, error) {
 	c, err := s.nextMerge(now)
 	if c == nil {
 		return false, err
 	}
-	c.Prepare(s.usable)
+	c.Prepare(func() error { return cmp.Or(goOn(), s.usable()) })
 	err = c.Finish()
 	return err == nil, err
 }
@@ -112,11 +115,7 @@ func dueForMerge(parts []*part, now int64, calm bool) []*part {
 
 // worthMerging returns the size of newer files for which the part is written again.
 func (p *part) worthMerging() int64 {
-	bytes := (p.size + mergeRatio - 1) / mergeRatio
-	if p.annex != nil {
-		return max(bytes, annexRatio*p.groups.Annex().Size)
-	}
-	return bytes
+	return max((p.size+mergeRatio-1)/mergeRatio, annexRatio*(p.size-p.plainSize()))
 }
 
 func (s *Shard) timeline(id model.SourceID) model.Timeline {

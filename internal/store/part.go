@@ -97,11 +97,10 @@ func (p *part) readIndex() error {
 		return p.readPageIndex()
 	}
 	p.groups, err = dayfile.Open(p, p.size, p.day*model.Day)
-	p.directoryBytes = p.size / 16
 	if err == nil && p.groups.Annex().Size > 0 {
 		p.annex = series.Open(p, p.groups.Annex(), p.damage)
-		p.directoryBytes -= p.groups.Annex().Size / 16
 	}
+	p.directoryBytes = p.plainSize() / 16
 	return p.damage(err)
 }
 

@@ -43,7 +43,7 @@ func ReadAhead(ctx context.Context, homes, others []*Shard, now, most int64, rea
 		}
 	}
 	read(recent, (*aheadReader).wantAll)
-	whole := fitWhole(atHome, most-sizeOf(recent))
+	whole := fitWhole(atHome, most-plainSizeOf(recent))
 	read(atHome[:whole], (*aheadReader).wantAll)
 	read(atHome[whole:], (*aheadReader).wantFigures)
 	ready()
@@ -54,14 +54,29 @@ func ReadAhead(ctx context.Context, homes, others []*Shard, now, most int64, rea
 
 // fitWhole returns how many of the first parts fit into some room whole, beside the figures of the others.
 func fitWhole(parts []*part, room int64) int {
-	room -= sizeOf(parts) / figuresShare
+	room -= plainSizeOf(parts) / figuresShare
 	for i, p := range parts {
-		room -= p.size - p.size/figuresShare
+		room -= p.plainSize() - p.plainSize()/figuresShare
 		if room < 0 {
 			return i
 		}
 	}
 	return len(parts)
+}
+
+// plainSize leaves out the samples of targets, which are not read ahead: few of their metrics are ever asked for.
+func (p *part) plainSize() int64 {
+	if p.annex == nil {
+		return p.size
+	}
+	return p.size - p.groups.Annex().Size
+}
+
+func plainSizeOf(parts []*part) (bytes int64) {
+	for _, p := range parts {
+		bytes += p.plainSize()
+	}
+	return bytes
 }
 
 // partsBetween retains and returns the parts after one day and up to another, the newest day first.
@@ -109,10 +124,11 @@ func (r *aheadReader) wait() {
 // the index, since a page that is cached alone splits up the pieces around it.
 func (r *aheadReader) wantAll() {
 	const beforeEnd = 16 << 10
-	if _, cold := r.part.file.ReadCached(make([]byte, 1), max(r.part.size-beforeEnd, 0)); cold {
+	_, cold := r.part.file.ReadCached(make([]byte, 1), max(r.part.size-beforeEnd, 0))
+	if cold && r.part.annex == nil {
 		r.part.file.Load(r.goOn)
 	} else {
-		r.want(0, r.part.size)
+		r.want(0, r.part.plainSize())
 	}
 }
 

@@ -217,7 +217,7 @@ func (e *Engine) housekeep() {
 		switch {
 		case err != nil || !serving:
 		case e.mayMerge():
-			more, err = r.store.Compact(e.clock.Load())
+			more, err = r.store.CompactWhile(e.clock.Load(), e.chores.goOn)
 			merged = merged && !more
 		default:
 			merged = false
