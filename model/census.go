@@ -37,33 +37,49 @@ type position struct {
 
 // seek sets a zero position to that of a time.
 func (t *Timeline) seek(p *position, time int64) {
-	n := t.closed
-	if n == nil {
-		p.next = t.Tail()
-		return
-	}
-	var later *holeTree
-	for n.children != nil {
-		i := n.childAt(time)
-		for j := len(n.children) - 1; j > i; j-- {
-			later = &n.children[j]
-			p.passed.subtract(later.holeSums)
+	var n *holeTree
+	var later forest
+	for f := t.closed; len(f) > 0; f = n.children {
+		i := f.at(time)
+		for j := len(f) - 1; j > i; j-- {
+			later = f[j:]
+			p.passed.subtract(f[j].holeSums)
 		}
-		n = &n.children[i]
+		n = &f[i]
 	}
-	p.passed.subtract(n.holeSums)
-	switch rest := skipHoles(n.packed, t.period, time, &p.passed, &p.last); {
-	case len(rest) > 0:
-		p.next = p.last
-		p.next.unpackNext(rest, t.period)
+	switch {
+	case n != nil && n.seek(p, time, t.period):
 	case later != nil:
-		for later.children != nil {
-			later = &later.children[0]
-		}
-		p.next.unpackNext(later.packed, t.period)
+		p.next = later.after(-1, t.period)
 	default:
 		p.next = t.Tail()
 	}
+}
+
+// seek goes on in a leaf, and tells whether that has the next hole.
+func (n *holeTree) seek(p *position, time, period int64) bool {
+	if n.Gaps == nil {
+		p.passed.subtract(n.holeSums)
+		rest := skipHoles(n.packed, period, time, &p.passed, &p.last)
+		if len(rest) > 0 {
+			p.next = p.last
+			p.next.unpackNext(rest, period)
+		}
+		return len(rest) > 0
+	}
+	i := n.passed(time, period)
+	p.passed.subtract(holeSums{inGaps: n.cut(i, len(n.Gaps)).Hidden(), gaps: int32(len(n.Gaps) - i)})
+	if i > 0 {
+		p.last = n.gap(i-1, period)
+	}
+	if i < len(n.Gaps) {
+		p.next = n.gap(i, period)
+	}
+	return i < len(n.Gaps)
+}
+
+func (s *holeSums) counts() Counts {
+	return Counts{InGaps: s.inGaps, AtLeast: s.inGaps, InTail: s.inTail, Gaps: int64(s.gaps), Tails: int64(s.tails)}
 }
 
 // between returns what the holes may hide in a window, given the positions of its two ends.
@@ -74,7 +90,7 @@ func between(from, to *position, period int64, life, window Span) Counts {
 		whole.subtract(cut.sums(period))
 		c.Add(cut.Counts(period, window))
 	}
-	c.Add(Counts{InGaps: whole.inGaps, AtLeast: whole.inGaps, InTail: whole.inTail, Gaps: int64(whole.gaps), Tails: int64(whole.tails)})
+	c.Add(whole.counts())
 	if first := &from.next; first.From < life.From && !first.IsTail() {
 		gap := first.Counts(period, window)
 		c.Add(Counts{InGaps: -gap.InGaps, AtLeast: -gap.AtLeast, Gaps: -gap.Gaps})
@@ -83,26 +99,63 @@ func between(from, to *position, period int64, life, window Span) Counts {
 	return c
 }
 
-// Counts returns what the holes may hide in a window, at a cost that does not grow with their number.
+// Counts returns what the holes may hide in a window, at a cost that hardly grows with their number.
 func (t *Timeline) Counts(period int64, life, window Span) Counts {
-	if window = window.Intersect(life); window.Empty() {
+	w := counting{period: period, start: life.From, window: window.Intersect(life)}
+	if w.window.Empty() {
 		return Counts{}
 	}
-	var from, to position
-	t.seekNext(&from, window.From)
-	if from.next.To > window.To { // as for most short windows
-		return between(&from, &from, period, life, window)
+	w.forest(t.closed)
+	if t.from < w.window.To {
+		w.hole(t.Tail())
 	}
-	t.seekNext(&to, window.To)
-	return between(&from, &to, period, life, window)
+	w.Add(w.whole.counts())
+	return w.Counts
 }
 
-// seekNext is seek for a caller that needs no last hole. Most windows end after it, and then no leaf is read.
-func (t *Timeline) seekNext(p *position, time int64) {
-	if t.closed != nil && t.closed.to <= time {
-		p.next = t.Tail()
-	} else {
-		t.seek(p, time)
+// counting adds up the holes in a window of a source's life.
+type counting struct {
+	period, start int64
+	window        Span
+	whole         holeSums
+	Counts        // of the others
+}
+
+func (w *counting) hole(h Hole) { w.Add(h.inLife(w.start).Counts(w.period, w.window)) }
+
+func (w *counting) forest(f forest) {
+	f = f.endingAfter(w.window.From)
+	for k := 0; k < len(f) && f[k].from < w.window.To; k++ {
+		switch n := &f[k]; {
+		case n.from >= w.window.From && n.to <= w.window.To:
+			w.whole.add(n.holeSums)
+		case n.children != nil:
+			w.forest(n.children)
+		case n.Gaps == nil:
+			w.packed(n.packed)
+		default:
+			w.train(n)
+		}
+	}
+}
+
+func (w *counting) train(n *holeTree) {
+	first, i, j, end := n.touching(w.window, w.period)
+	w.whole.inGaps, w.whole.gaps = w.whole.inGaps+n.cut(i, j).Hidden(), w.whole.gaps+int32(j-i)
+	if first < i {
+		w.hole(n.gap(first, w.period))
+	}
+	if j < end {
+		w.hole(n.gap(j, w.period))
+	}
+}
+
+func (w *counting) packed(b []byte) {
+	var h Hole
+	for b = skipHoles(b, w.period, w.window.From, new(holeSums), &h); len(b) > 0 && h.To < w.window.To; {
+		b = h.unpackNext(b, w.period)
+		w.hole(h)
+		b = skipHoles(b, w.period, w.window.To, &w.whole, &h)
 	}
 }
 

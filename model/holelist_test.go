@@ -36,11 +36,13 @@ func TestAListHasEveryHoleAndCountsTheReadings(t *testing.T) {
 			if before+c.Stored+after != stored || c.Counts != kept.Counts(period, life, w) {
 				t.Fatalf("seed %d: the census of %v is %+v, with %d and %d uncounted; want %d stored", seed, w, c, before, after, stored)
 			}
-			counted, all, full = counted+c.Stored, all+stored, full+int64(len(list.Full))
 			got := list.Others
-			for _, slots := range list.Full {
-				got = append(got, model.Hole{From: slots.From * period, To: slots.To * period, Count: slots.Length()})
+			for _, train := range list.Trains {
+				for _, g := range train.Gaps {
+					got = append(got, model.Hole{From: (train.Slot + g.From()) * period, To: (train.Slot + g.To()) * period, Count: g.Length()})
+				}
 			}
+			counted, all, full = counted+c.Stored, all+stored, full+int64(len(got)-len(list.Others))
 			slices.SortFunc(got, func(a, b model.Hole) int { return cmp.Compare(a.From, b.From) })
 			want := kept.Holes(nil, life, w)
 			if !slices.EqualFunc(got, want, func(a, b model.Hole) bool { return a.Span() == b.Span() && a.Count == b.Count }) {

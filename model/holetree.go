@@ -12,16 +12,20 @@ const (
 )
 
 // holeTree is an immutable B-tree of holes. A change copies one path, so it costs the same wherever
-// it lands, and old roots stay valid. Children lie side by side, so a search touches little memory.
+// it lands, and old roots stay valid. A node has children, or is a train, or has any holes packed.
 type holeTree struct {
 	from, to int64 // of the first and the last hole
+	Train
+	epoch int64 // of a train
 	regularity
 	holeSums
-	digest   uint64
-	firstTo  int64 // where the first child ends
+	children forest
 	packed   []byte
-	children []holeTree
+	digest   uint64
 }
+
+// forest is trees of one height, in time order. They lie side by side, so a search touches little memory.
+type forest []holeTree
 
 func (h Hole) digest() uint64 {
 	sum := uint64(0x9e3779b97f4a7c15)
@@ -44,8 +48,8 @@ func newLeaf(holes []Hole, period int64) holeTree {
 	return n
 }
 
-func newBranch(children []holeTree) holeTree {
-	n := holeTree{from: children[0].from, to: children[len(children)-1].to, firstTo: children[0].to, children: children}
+func newBranch(children forest) holeTree {
+	n := holeTree{from: children[0].from, to: children.end(), children: children}
 	n.regularity = children[0].regularity
 	for i := range children {
 		c := &children[i]
@@ -59,7 +63,7 @@ func newBranch(children []holeTree) holeTree {
 // share returns the size of the next node, when n items remain to be spread evenly over nodes of at most limit.
 func share(n, limit int) int { return n / ((n + limit - 1) / limit) }
 
-func appendBranches(dst, nodes []holeTree) []holeTree {
+func appendBranches(dst, nodes forest) forest {
 	for len(nodes) > 0 {
 		n := share(len(nodes), fanout)
 		dst, nodes = append(dst, newBranch(slices.Clone(nodes[:n]))), nodes[n:]
@@ -67,98 +71,181 @@ func appendBranches(dst, nodes []holeTree) []holeTree {
 	return dst
 }
 
-// replace returns a tree that has other holes in place of the leaf of h, which must be the first
-// hole with its end. If h is the endless tail, they go at the end.
-func (n *holeTree) replace(h Hole, with []Hole, period int64) *holeTree {
-	if n == nil {
-		n = &holeTree{}
-	}
-	nodes := n.splice(make([]holeTree, 0, 1), h, with, period)
-	for len(nodes) > 1 {
-		nodes = appendBranches(nil, nodes)
-	}
-	if len(nodes) == 0 {
-		return nil
-	}
-	return &nodes[0]
-}
-
-// splice appends the nodes that take the place of n.
-func (n *holeTree) splice(dst []holeTree, h Hole, with []Hole, period int64) []holeTree {
-	if n.children != nil {
-		i := min(len(n.children)-len(n.endingAfter(h.To-1)), len(n.children)-1)
-		children := append(make([]holeTree, 0, len(n.children)), n.children[:i]...)
-		children = append(n.children[i].splice(children, h, with, period), n.children[i+1:]...)
-		if len(children) > 0 && len(children) <= fanout {
-			return append(dst, newBranch(children))
+// appendLeaves appends those of some holes. A tree that grows at its end keeps its leaves full.
+func appendLeaves(dst forest, holes []Hole, period int64, atEnd bool) forest {
+	size := func(n, limit int) int {
+		if atEnd {
+			return min(n, limit)
 		}
-		return appendBranches(dst, children)
+		return share(n, limit)
 	}
-	holes := with
-	if h.To == Forever && len(n.packed) > 0 {
-		var room [leafHoles + 3]Hole
-		holes = append(UnpackHoles(room[:0], n.packed, period, -1, Forever), with...)
-	}
-	for len(holes) > 0 {
-		size := share(len(holes), leafHoles)
-		if h.To == Forever {
-			size = min(len(holes), leafHoles) // a tree that grows at its end keeps its leaves full
+	pack := func(n int) {
+		for n > 0 {
+			k := size(n, leafHoles)
+			dst, holes, n = append(dst, newLeaf(holes[:k], period)), holes[k:], n-k
 		}
-		dst, holes = append(dst, newLeaf(holes[:size], period)), holes[size:]
 	}
+	for i := 0; i < len(holes); {
+		if !holes[i].Full(period) {
+			i++
+			continue
+		}
+		train := newTrain(&holes[i], period)
+		n := train.fitting(holes[i:min(i+2*mostGaps, len(holes))], period)
+		if n < fewestGaps && (!atEnd || i+n < len(holes)) {
+			i += max(n, 1)
+			continue
+		}
+		pack(i)
+		n = size(n, mostGaps)
+		dst, holes, i = append(dst, train.with(0, 0, holes[:n], period)), holes[n:], 0
+	}
+	pack(len(holes))
 	return dst
 }
 
-// childAt returns the index of the last child that begins no later than t, or else of the first.
-func (n *holeTree) childAt(t int64) int {
-	i := len(n.children) - 1
-	for i > 0 && n.children[i].from > t {
-		i--
+// end returns that of the last hole, or -1.
+func (f forest) end() int64 {
+	if len(f) == 0 {
+		return -1
 	}
-	return i
+	return f[len(f)-1].to
 }
 
-// endingAfter returns the children that end after t.
-func (n *holeTree) endingAfter(t int64) []holeTree {
-	i := len(n.children)
-	for i > 0 && n.children[i-1].to > t {
+// beside appends the holes that are kept together with h, which must be the first hole with its end.
+func (f forest) beside(dst []Hole, h Hole, period int64) []Hole {
+	n := f.leafAfter(h.To - 1)
+	if n.Gaps == nil {
+		return n.stretch(dst, -1, Forever, period)
+	}
+	i, j := n.together(h, period)
+	return n.appendGaps(dst, i, j, period)
+}
+
+func (n *holeTree) together(h Hole, period int64) (i, j int) {
+	i = n.passed(h.From, period) / gapsTogether * gapsTogether
+	return i, min(i+gapsTogether, len(n.Gaps))
+}
+
+// replace returns a forest that has other holes in place of those beside h. If h is the endless tail, they go at the end.
+func (f forest) replace(h Hole, with []Hole, period int64) forest {
+	for f = f.splice(h, with, period); len(f) > fanout; {
+		f = appendBranches(nil, f)
+	}
+	return f
+}
+
+// splice is replace, but keeps the height.
+func (f forest) splice(h Hole, with []Hole, period int64) forest {
+	var room [3]holeTree
+	nodes, end := room[:0], min(len(f)-len(f.endingAfter(h.To-1))+1, len(f))
+	kept := end - 1
+	switch {
+	case len(f) > 0 && f[kept].children != nil:
+		if children := f[kept].children.splice(h, with, period); len(children) > 0 && len(children) <= fanout {
+			nodes = append(nodes, newBranch(children))
+		} else {
+			nodes = appendBranches(nodes, children)
+		}
+	case h.To == Forever:
+		kept, nodes = f.extend(nodes, with, period)
+	case f[kept].Gaps != nil:
+		nodes = f[kept].spliceTrain(nodes, h, with, period)
+	default:
+		nodes = appendLeaves(nodes, with, period, false)
+	}
+	return slices.Concat(f[:kept], nodes, f[end:])
+}
+
+// extend appends the leaves that have some further holes, and take the place of all but so many.
+func (f forest) extend(dst forest, with []Hole, period int64) (kept int, _ forest) {
+	if kept = len(f); kept > 0 && f[kept-1].Gaps != nil {
+		switch n := &f[kept-1]; {
+		case len(n.Gaps)+len(with) <= mostGaps && n.fitting(with, period) == len(with):
+			return kept - 1, append(dst, n.with(len(n.Gaps), len(n.Gaps), with, period))
+		case len(n.Gaps) < fewestGaps:
+			kept--
+		}
+	}
+	if kept > 0 && f[kept-1].Gaps == nil {
+		kept--
+	}
+	if kept < len(f) {
+		var room [leafHoles + fewestGaps + 3]Hole
+		with = append(f[kept:].stretch(room[:0], -1, Forever, period), with...)
+	}
+	return kept, appendLeaves(dst, with, period, true)
+}
+
+func (n *holeTree) spliceTrain(dst forest, h Hole, with []Hole, period int64) forest {
+	i, j := n.together(h, period)
+	if left := len(n.Gaps) - (j - i) + len(with); left > 0 && left <= mostGaps && n.fitting(with, period) == len(with) {
+		return append(dst, n.with(i, j, with, period))
+	}
+	holes := append(n.appendGaps(make([]Hole, 0, len(n.Gaps)+len(with)), 0, i, period), with...)
+	return appendLeaves(dst, n.appendGaps(holes, j, len(n.Gaps), period), period, false)
+}
+
+// at returns the index of the last tree that begins no later than t, or else of the first.
+func (f forest) at(t int64) int {
+	i := len(f) - 1
+	for i > 0 && f[i].from > t {
 		i--
 	}
-	return n.children[i:]
+	return max(i, 0)
+}
+
+// endingAfter returns the trees that end after t.
+func (f forest) endingAfter(t int64) forest {
+	i := len(f)
+	for i > 0 && f[i-1].to > t {
+		i--
+	}
+	return f[i:]
 }
 
 // leafAfter returns the first leaf that ends after t. There must be one.
-func (n *holeTree) leafAfter(t int64) *holeTree {
+func (f forest) leafAfter(t int64) *holeTree {
+	n := &f.endingAfter(t)[0]
 	for n.children != nil {
-		n = &n.endingAfter(t)[0]
+		n = &n.children.endingAfter(t)[0]
 	}
 	return n
 }
 
 // after returns the first hole that ends after t. There must be one.
-func (n *holeTree) after(t, period int64) (h Hole) {
-	for rest := h.unpackNext(n.leafAfter(t).packed, period); h.To <= t; {
+func (f forest) after(t, period int64) (h Hole) {
+	n := f.leafAfter(t)
+	if n.Gaps != nil {
+		return n.gap(n.passed(t, period), period)
+	}
+	for rest := h.unpackNext(n.packed, period); h.To <= t; {
 		rest = h.unpackNext(rest, period)
 	}
 	return h
 }
 
 // stretch appends the holes that end after from and begin no later than to.
+func (f forest) stretch(dst []Hole, from, to, period int64) []Hole {
+	f = f.endingAfter(from)
+	for i := 0; i < len(f) && f[i].from <= to; i++ {
+		dst = f[i].stretch(dst, from, to, period)
+	}
+	return dst
+}
+
 func (n *holeTree) stretch(dst []Hole, from, to, period int64) []Hole {
-	if n == nil || n.to <= from || n.from > to {
-		return dst
+	if n.Gaps == nil {
+		return UnpackHoles(n.children.stretch(dst, from, to, period), n.packed, period, from, to)
 	}
-	children := n.endingAfter(from)
-	for i := 0; i < len(children) && children[i].from <= to; i++ {
-		dst = children[i].stretch(dst, from, to, period)
-	}
-	return UnpackHoles(dst, n.packed, period, from, to)
+	first, _, _, end := n.touching(Span{from, min(to, n.to) + 1}, period)
+	return n.appendGaps(dst, first, max(end, first), period)
 }
 
 // collect appends the holes that touch a window.
-func (n *holeTree) collect(dst []Hole, w Span, period int64) []Hole {
+func (f forest) collect(dst []Hole, w Span, period int64) []Hole {
 	first := len(dst)
-	dst = n.stretch(dst, w.From, w.To-1, period)
+	dst = f.stretch(dst, w.From, w.To-1, period)
 	for i := first; i < len(dst); i++ {
 		if dst[i].From == dst[i].To { // an empty tail, which is rare
 			return dst[:i+len(slices.DeleteFunc(dst[i:], func(h Hole) bool { return h.From == h.To }))]
@@ -168,18 +255,28 @@ func (n *holeTree) collect(dst []Hole, w Span, period int64) []Hole {
 }
 
 // digestTo sums the digests of the holes that end no later than t.
-func (n *holeTree) digestTo(t, period int64) (sum uint64) {
-	if n == nil || n.from > t {
-		return 0
+func (f forest) digestTo(t, period int64) (sum uint64) {
+	for i := 0; i < len(f) && f[i].from <= t; i++ {
+		switch n := &f[i]; {
+		case n.to <= t:
+			sum += n.digest
+		case n.children != nil:
+			sum += n.children.digestTo(t, period)
+		default:
+			sum += n.digest - n.digestAfter(t, period)
+		}
 	}
-	if n.to <= t {
-		return n.digest
+	return sum
+}
+
+// digestAfter sums those of a leaf's other holes.
+func (n *holeTree) digestAfter(t, period int64) (sum uint64) {
+	var room [leafHoles]Hole
+	for _, h := range UnpackHoles(room[:0], n.packed, period, t, Forever) {
+		sum += h.digest()
 	}
-	for i := range n.children {
-		sum += n.children[i].digestTo(t, period)
-	}
-	for _, h := range UnpackHoles(nil, n.packed, period, -1, t) {
-		if h.To <= t {
+	for i := n.passed(t, period); i < len(n.Gaps); i += len(room) {
+		for _, h := range n.appendGaps(room[:0], i, min(i+len(room), len(n.Gaps)), period) {
 			sum += h.digest()
 		}
 	}

@@ -97,11 +97,6 @@ func (h *Hole) pass(slots, count, period int64) {
 	h.From = h.To - count*period
 }
 
-// lengthOfLast returns that of the last of some plain gaps.
-func lengthOfLast(b []byte) int64 {
-	return int64(binary.LittleEndian.Uint32(b[len(b)-4:]) & (1<<lengthBits - 1))
-}
-
 // unpackNext turns a hole into the one that is packed after it, and returns the rest.
 func (h *Hole) unpackNext(b []byte, period int64) (rest []byte) {
 	if w := int64(binary.LittleEndian.Uint32(b)); w != 0 {

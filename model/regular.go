@@ -51,18 +51,17 @@ func (w *driftWalk) anchor(at, drift int64) {
 	w.at, w.drift = at, drift
 }
 
-func (w *driftWalk) tree(n *holeTree) {
-	switch {
-	case w.at >= w.window.To:
-	case n.since <= max(n.from, w.window.From) || n.to <= w.window.From:
-		w.anchor(n.since, n.drift)
-		w.anchor(n.to, n.drift)
-	case n.children != nil:
-		for i := n.childAt(w.window.From); i < len(n.children); i++ {
-			w.tree(&n.children[i])
+func (w *driftWalk) forest(f forest) {
+	for i := f.at(w.window.From); i < len(f) && w.at < w.window.To; i++ {
+		switch n := &f[i]; {
+		case n.since <= max(n.from, w.window.From) || n.to <= w.window.From:
+			w.anchor(n.since, n.drift)
+			w.anchor(n.to, n.drift)
+		case n.children != nil:
+			w.forest(n.children)
+		default:
+			w.leaf(n.packed)
 		}
-	default:
-		w.leaf(n.packed)
 	}
 }
 
@@ -86,13 +85,13 @@ func (w *driftWalk) leaf(b []byte) {
 // They may overlap, and cover more. Life is the source's start and end.
 func (t *Timeline) Irregular(dst []Span, life, window Span) []Span {
 	alive := window.Intersect(life)
-	if alive.Empty() || t.closed == nil {
+	if alive.Empty() || len(t.closed) == 0 {
 		return append(dst, window)
 	}
 	first := len(dst)
 	w := driftWalk{window: alive, period: t.period, at: alive.From, drift: -Forever, least: Forever}
 	w.spans = append(dst, Span{window.From, alive.From})
-	w.tree(t.closed)
+	w.forest(t.closed)
 	w.anchor(t.from, t.from-t.before*t.period)
 	if w.least < life.From { // a gap that began in an earlier term counts as a tail
 		if h := t.After(life.From); h.From < life.From {

@@ -13,7 +13,7 @@ import (
 // The zero Timeline knows nothing. A copy is a snapshot: later changes do not show in it.
 type Timeline struct {
 	period int64
-	closed *holeTree // every hole but the last
+	closed forest // every hole but the last
 	// The last hole, an endless tail. The epoch is held plus one, so that zero means none.
 	epoch1, from, before int64
 	ending               Ending
@@ -144,7 +144,7 @@ func (t *Timeline) beside(dst []Hole, h Hole) []Hole {
 	if h.To == Forever {
 		return append(dst, h)
 	}
-	return UnpackHoles(dst, t.closed.leafAfter(h.To-1).packed, t.period, -1, Forever)
+	return t.closed.beside(dst, h, t.period)
 }
 
 // replace puts other holes in place of all that are kept together with h.
@@ -162,7 +162,7 @@ func (t *Timeline) replace(h Hole, with []Hole) {
 
 // After returns the first hole that ends after a time.
 func (t *Timeline) After(time int64) Hole {
-	if t.closed == nil || time >= t.closed.to {
+	if len(t.closed) == 0 || time >= t.closed.end() {
 		return t.Tail()
 	}
 	return t.closed.after(time, t.period)

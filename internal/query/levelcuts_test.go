@@ -236,14 +236,19 @@ func (c *testCluster) steadyQuestions(rng *rand.Rand, facts []model.Fact) (reque
 
 func TestLevelsOfMoreHolesThanAreKeptAtATime(t *testing.T) {
 	const machines, days, period = 8, 12, 20 * second
-	for _, hold := range []int64{0, 1, 2} {
-		c := newCluster(t, 3)
+	for round := range int64(6) {
+		c, hold, inTrains := newCluster(t, 3), round/2, round%2 == 0
 		for i := range machines {
 			name := fmt.Sprint("m", i)
 			c.declare(held(name, "ayr", period, hold, 0, float64(19+i%2*2)))
 			var facts []model.Fact
 			for seq := int64(1); seq <= days*model.Day/period+1; seq += 2 {
-				facts = append(facts, c.run(name, seq, seq, float64(seq*period/model.Day)))
+				f := c.run(name, seq, seq, float64(seq*period/model.Day))
+				if !inTrains && seq > 1 { // every tenth gap begins an epoch
+					f.Seq = (seq-3)%20 + 2
+					f.Epoch = model.Floor(f.Time, period) - (f.Seq-1)*period
+				}
+				facts = append(facts, f)
 			}
 			c.stores[c.source(name).Machine.Shard].Apply(facts)
 		}
@@ -262,8 +267,8 @@ func TestLevelsOfMoreHolesThanAreKeptAtATime(t *testing.T) {
 					t.Errorf("hold %d, %s of day %d: got %v up to %v, want %v", hold, then, day, got.Observed[day], upper, want)
 				}
 			}
-			if !level.Taken(level.ByListingAgain) {
-				t.Error("all the holes were kept")
+			if again := level.Taken(level.ByListingAgain); again != (hold == 2 || !inTrains) {
+				t.Errorf("hold %d, in trains: %t, listed again: %t", hold, inTrains, again)
 			}
 		}
 	}

@@ -17,14 +17,6 @@ func addUpKernel(steps *int64, n int) (bits int64)
 //go:noescape
 func addMultiplesKernel(dst *float64, v *int64, n int, factor float64)
 
-// climbKernel adds to dst the running sums of some steps, times a factor unless they are 0. It clears the steps.
-//
-//go:noescape
-func climbKernel(dst, steps *float64, n int, factor float64)
-
-//go:noescape
-func withinKernel(dst, spans *Span, cursors *int32, n int, from, to int32) (appended int)
-
 //go:noescape
 func reachedKernel(levels *float64, n, lanes int, l *Lasting, time int64, sign float64) (level float64, ok bool)
 

@@ -216,29 +216,6 @@ TEXT ·addMultiplesKernel(SB), NOSPLIT, $0-32
 	VZEROUPPER
 	RET
 
-#define CLIMB \
-	VMOVUPD.Z   (SI)(AX*1), K1, Z0; \
-	VMOVUPD     Z3, K1, (SI)(AX*1); \
-	RUNNING(VADDPD);                \
-	VCMPPD      $4, Z3, Z0, K2;     \
-	VMOVUPD.Z   (DI)(AX*1), K1, Z5; \
-	VFMADD231PD Z0, Z2, K2, Z5;     \
-	VMOVUPD     Z5, K1, (DI)(AX*1)
-
-// func climbKernel(dst, steps *float64, n int, factor float64)
-TEXT ·climbKernel(SB), NOSPLIT, $0-32
-	MOVQ         dst+0(FP), DI
-	MOVQ         steps+8(FP), SI
-	MOVQ         n+16(FP), CX
-	VBROADCASTSD factor+24(FP), Z2
-	VPXOR        Y1, Y1, Y1
-	VPXOR        Y3, Y3, Y3
-	MOVL         $7, AX
-	VPBROADCASTQ AX, Z4
-	EIGHTS(CLIMB, loop, whole)
-	VZEROUPPER
-	RET
-
 #define ADD_CODES(load, width) \
 	load        (SI), K1, Z0;           \
 	ADDQ        $(8*width), SI;         \
@@ -275,52 +252,6 @@ two:
 
 four:
 	EIGHTS(ADD_LONGS, longs, wholeLongs)
-	VZEROUPPER
-	RET
-
-// func withinKernel(dst, spans *Span, cursors *int32, n int, from, to int32) (appended int)
-//
-// It copies eight spans of a list, and keeps as many as begin in the window.
-TEXT ·withinKernel(SB), NOSPLIT, $0-48
-	MOVQ         dst+0(FP), DI
-	MOVQ         spans+8(FP), SI
-	MOVQ         cursors+16(FP), BX
-	MOVQ         n+24(FP), CX
-	MOVL         from+32(FP), AX
-	VPBROADCASTD AX, Z1
-	MOVL         to+36(FP), AX
-	VPBROADCASTD AX, Z2
-	XORL         R8, R8
-
-list:
-	MOVL (BX), R9
-
-eight:
-	VMOVDQU32 (SI)(R9*8), Z0
-	VPCMPD    $5, Z2, Z0, K1  // at or after the window's end
-	VPCMPD    $6, Z2, Z0, K2  // after it
-	VPMINSD   Z2, Z0, Z0
-	VPMAXSD   Z1, Z0, Z0
-	VPSUBD    Z1, Z0, Z0
-	VMOVDQU32 Z0, (DI)(R8*8)
-	KMOVW     K1, AX
-	KMOVW     K2, DX
-	ANDL      $0x5555, AX
-	ORL       $0x10000, AX
-	ORL       $0x10000, DX
-	TZCNTL    AX, AX
-	TZCNTL    DX, DX
-	SHRL      $1, AX
-	SHRL      $1, DX
-	ADDQ      AX, R8
-	ADDQ      DX, R9
-	CMPL      DX, $8
-	JEQ       eight
-	MOVL      R9, (BX)
-	ADDQ      $4, BX
-	DECQ      CX
-	JNZ       list
-	MOVQ      R8, appended+40(FP)
 	VZEROUPPER
 	RET
 

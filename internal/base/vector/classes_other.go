@@ -2,13 +2,12 @@
 
 package vector
 
-func wideSpreadKernel(*Tile)                                      { panic("no kernel") }
-func wideAddChangesKernel(*int64, *byte, int, int, *[Lanes]byte)  { panic("no kernel") }
-func totalKernel(*Tally, uint64, *[Lanes]int64) (_, _ int64)      { panic("no kernel") }
-func addUpKernel(*int64, int) int64                               { panic("no kernel") }
-func addMultiplesKernel(*float64, *int64, int, float64)           { panic("no kernel") }
-func climbKernel(*float64, *float64, int, float64)                { panic("no kernel") }
-func withinKernel(*Span, *Span, *int32, int, int32, int32) int    { panic("no kernel") }
+func wideSpreadKernel(*Tile)                                     { panic("no kernel") }
+func wideAddChangesKernel(*int64, *byte, int, int, *[Lanes]byte) { panic("no kernel") }
+func totalKernel(*Tally, uint64, *[Lanes]int64) (_, _ int64)     { panic("no kernel") }
+func addUpKernel(*int64, int) int64                              { panic("no kernel") }
+func addMultiplesKernel(*float64, *int64, int, float64)          { panic("no kernel") }
+
 func wideCodesKernel(*float64, *byte, int, int, float64, float64) { panic("no kernel") }
 
 func reachedKernel(*float64, int, int, *Lasting, int64, float64) (float64, bool) { panic("no kernel") }

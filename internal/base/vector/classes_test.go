@@ -49,53 +49,6 @@ func TestStepsAddUp(t *testing.T) {
 	})
 }
 
-// randomLists returns rising lists of spans before some end, and where each begins.
-func randomLists(r *rand.Rand, end int32) (spans []Span, begins []int32) {
-	for range 1 + r.IntN(20) {
-		begins = append(begins, int32(len(spans)))
-		for at, scale := r.Int32N(end), int32(2)<<r.IntN(9); at < end; at += r.Int32N(scale) {
-			spans = append(spans, Span{at, min(at+1+r.Int32N(scale), end)})
-			at = spans[len(spans)-1].To
-		}
-		spans = append(spans, EndOfSpans)
-	}
-	return slices.Grow(spans, Block), begins
-}
-
-func TestSpansAreRaisedWindowByWindow(t *testing.T) {
-	eitherWay(t, func(t *testing.T, r *rand.Rand) {
-		const end = 1000
-		limits, zeros := []float64{1, 48, -7, 0.5, 1e15, math.Pi, math.Inf(1)}, make([]float64, end+1)
-		for range 300 {
-			spans, cursors := randomLists(r, end)
-			by := [2]float64{limits[r.IntN(len(limits))], limits[r.IntN(len(limits))]}
-			classes := [2][]int32{cursors[:len(cursors)/2], cursors[len(cursors)/2:]}
-			want := Sums{Units: make([]float64, end)}
-			for k, class := range classes {
-				for _, i := range class {
-					for ; spans[i] != EndOfSpans; i++ {
-						want.Raise(int(spans[i].From), int(spans[i].To), by[k])
-					}
-				}
-			}
-			for window := (Span{}); window.To < end; {
-				window = Span{window.To, min(window.To+1+r.Int32N(400), end)}
-				var all []Raising
-				for k, class := range classes {
-					all = append(all, Raising{AppendWithin(make([]Span, 0, cap(spans)), spans, class, window), len(class), by[k]})
-				}
-				got := Sums{Units: make([]float64, window.To-window.From)}
-				got.RaiseAll(all, zeros)
-				for i := range got.Units {
-					if a, b := got.At(i).Float(), want.At(int(window.From)+i).Float(); a != b {
-						t.Fatalf("raised by %v, sum %d of %v is %v for %v", by, i, window, a, b)
-					}
-				}
-			}
-		}
-	})
-}
-
 func TestReachedAgreesWithTryingEachLevel(t *testing.T) {
 	r, answered := rand.New(rand.NewPCG(1, 2)), 0
 	for range 3000 {
@@ -131,41 +84,6 @@ func TestReachedAgreesWithTryingEachLevel(t *testing.T) {
 	}
 	if hasWide && answered < 1000 {
 		t.Fatalf("only %d were answered", answered)
-	}
-}
-
-// BenchmarkSpans puts the gaps of 128 sources into the curves of 30 days, by each set of kernels.
-func BenchmarkSpans(b *testing.B) {
-	const day, days = 2880, 30
-	r := rand.New(rand.NewPCG(1, 1))
-	var spans []Span
-	var begins, cursors []int32
-	for range 128 {
-		begins = append(begins, int32(len(spans)))
-		for at := r.Int32N(800); at < day*days; at += 9 + int32(800*r.ExpFloat64()) {
-			spans = append(spans, Span{at, at + 1 + r.Int32N(8)})
-		}
-		spans = slices.Grow(append(spans, EndOfSpans), Block)
-	}
-	sums, zeros, today := Sums{Units: make([]float64, day)}, make([]float64, day+1), make([]Span, 0, cap(spans))
-	today = AppendWithin(today, spans, slices.Clone(begins), Span{0, day})
-	for way := range eachWay {
-		name := [...]string{"go", "avx2", "avx512"}[way]
-		b.Run(name+"/gather", func(b *testing.B) {
-			for b.Loop() {
-				cursors = append(cursors[:0], begins...)
-				for i := range int32(days) {
-					today = AppendWithin(today[:0], spans, cursors, Span{i * day, (i + 1) * day})
-				}
-			}
-		})
-		b.Run(name+"/raise", func(b *testing.B) {
-			for b.Loop() {
-				for range days {
-					sums.RaiseAll([]Raising{{today, len(begins), 1}}, zeros)
-				}
-			}
-		})
 	}
 }
 

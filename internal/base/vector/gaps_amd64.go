@@ -1,12 +1,13 @@
 package vector
 
-// gapsKernel has no branch, since nothing predicts where the gaps end.
-//
-//go:noescape
-func gapsKernel(dst *[GapsAtOnce]Span, packed *byte, words int, end, limit int32) (n int, length int32)
+import "github.com/lacuna-archive/lacuna/model"
 
-// binsKernel sets a term for each of n spans, and zeros up to a multiple of eight. A span that lies in no one bin has a
-// term of 0, and a bit in the result. The bins of its ends are each end times scale, plus first or last.
+// withinKernel takes eight gaps of a train at once, since nothing predicts how many lie in the window.
 //
 //go:noescape
-func binsKernel(terms *[64]term, spans *Span, n int, scale, first, last float64) (left uint64)
+func withinKernel(dst *Span, trains *model.Train, n int, from, length int64) (appended int)
+
+// climbKernel takes a multiple of four, and returns the last sum.
+//
+//go:noescape
+func climbKernel(dst, steps *float64, n int, factor float64) (sum float64)

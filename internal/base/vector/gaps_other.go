@@ -2,5 +2,7 @@
 
 package vector
 
-func gapsKernel(*[GapsAtOnce]Span, *byte, int, int32, int32) (int, int32) { panic("no kernel") }
-func binsKernel(*[64]term, *Span, int, float64, float64, float64) uint64  { panic("no kernel") }
+import "github.com/lacuna-archive/lacuna/model"
+
+func withinKernel(*Span, *model.Train, int, int64, int64) int { panic("no kernel") }
+func climbKernel(*float64, *float64, int, float64) float64    { panic("no kernel") }

@@ -85,8 +85,7 @@ func (s *Sums) RaiseAll(all []Raising, zeros []float64) {
 		}
 	}
 	if ok {
-		zeros[len(s.Units)] = 0
-		climbKernel(&s.Units[0], &zeros[0], len(s.Units), factor)
+		climb(s.Units, zeros, factor)
 	}
 }
 
@@ -104,7 +103,7 @@ func (s *Sums) roomForSteps(all []Raising) (factor float64, ok bool) {
 		}
 		spans, size = spans+len(r.Spans), size+math.Abs(step)*float64(r.Overlapping)
 	}
-	return factor, accelerated && hasWide && spans*sumsPerSpan > len(s.Units) && (factor != 1 || s.hasRoom(size))
+	return factor, accelerated && spans*sumsPerSpan > len(s.Units) && (factor != 1 || s.hasRoom(size))
 }
 
 func (s *Sums) stepOf(v, factor float64) (step float64, ok bool) {
@@ -112,27 +111,4 @@ func (s *Sums) stepOf(v, factor float64) (step float64, ok bool) {
 		return 1, v == factor
 	}
 	return exact.Digits(v, exact.Power(s.places))
-}
-
-// EndOfSpans follows each list for [AppendWithin].
-var EndOfSpans = Span{math.MaxInt32, math.MaxInt32}
-
-// AppendWithin appends the parts of some spans that lie in a window, counted from its beginning. They are in rising lists, and
-// each cursor is at the first of its list that ends after the window begins. It is moved on for a window that follows this one.
-// The spans need capacity for a [Block] more, and dst for as many as they have.
-func AppendWithin(dst, spans []Span, cursors []int32, window Span) []Span {
-	if accelerated && hasWide && len(cursors) > 0 {
-		room := len(spans) + Block
-		return dst[:len(dst)+withinKernel(&dst[:room][len(dst)], &spans[:room][0], &cursors[0], len(cursors), window.From, window.To)]
-	}
-	for k, i := range cursors {
-		for ; spans[i].From < window.To; i++ {
-			dst = append(dst, Span{max(spans[i].From-window.From, 0), min(spans[i].To, window.To) - window.From})
-			if spans[i].To > window.To {
-				break
-			}
-		}
-		cursors[k] = i
-	}
-	return dst
 }

@@ -1,83 +1,98 @@
 package level
 
 import (
-	"github.com/lacuna-archive/lacuna/internal/base/buffers"
-	"github.com/lacuna-archive/lacuna/internal/base/vector"
+	"math/bits"
+
 	"github.com/lacuna-archive/lacuna/model"
 )
 
-// gapBins is the [model.Bins] of some panes. It unpacks the gaps of many sources before it counts any, so that the
-// loop which does that is long.
+// gapBins counts the slots that gaps have in each pane, with no search for those that cross an edge. The slots before an
+// edge are its distances from all earlier beginnings of gaps, less those from all earlier ends. So each beginning and
+// each end is only added to the bin of the next edge.
 type gapBins struct {
-	panes  *panes
-	counts *slotCounts
-	within []int64 // the slots of gaps that lie in one bucket, and so in the pane of its whole slots
-	others []model.Span
-	n      int
-	gaps   [binnedAtOnce + vector.GapsAtOnce]vector.Span // in slots, from the panes' first
+	// The bin of a slot, counted from the panes' first, is (slot × scale + offset) >> shift.
+	scale, offset uint64
+	shift         uint
+	// bins has the sum of the beginnings less that of the ends, above openBits for their number less that of the ends.
+	bins []int64
 }
 
-// binnedAtOnce gaps stay in a core's first cache. Panes of mostBinnedSlots are too long for 32 bits.
-const binnedAtOnce, mostBinnedSlots = 512, 1 << 30
+const openBits = 16
 
-// binnedSlots is the fewest slots of a bucket with which most gaps lie in one.
-const binnedSlots = 24
-
-func (b *gapBins) begin(p *panes, counts *slotCounts) {
-	b.panes, b.counts, b.n, b.within = p, counts, 0, b.within[:0]
-}
-
-func (b *gapBins) Skip(packed []byte, room int64) (n int, slots int64) {
-	n, _, end := b.unpack(packed, 0, int32(min(room, mostBinnedSlots-1)))
-	return n, int64(end)
-}
-
-func (b *gapBins) Add(packed []byte, end, limit int64) (n int, hidden, passed int64) {
-	origin := b.panes.cuts[0]
-	n, length, last := b.unpack(packed, int32(end-origin), int32(limit-origin))
-	if b.n += n; b.n > binnedAtOnce {
-		b.flush()
+// fit prepares for some panes, and tells whether it can serve them: if they have no other cuts, and 64 bits find each bin.
+func (b *gapBins) fit(p *panes) bool {
+	step, slots := uint64(p.grid.Step), uint64(p.cuts[p.count()]-p.cuts[0])
+	b.shift = uint(63 - bits.Len(uint(len(p.buckets)+1)))
+	if !p.grid.Partitions() || p.last || p.grid.Step < p.period || slots+1 >= min(1<<b.shift/step, 1<<32) {
+		return false
 	}
-	return n, int64(length), origin + int64(last)
+	inSteps := func(time int64) uint64 { // rounded up, but by so little that all slots together gain under a millisecond
+		quotient, _ := bits.Div64(uint64(time)>>(64-b.shift), uint64(time)<<b.shift, step)
+		return quotient + 1
+	}
+	b.scale, b.offset = inSteps(p.period), inSteps(p.grid.Step-1-p.buckets[0].head)
+	return true
 }
 
-func (b *gapBins) unpack(packed []byte, end, limit int32) (n int, length, last int32) {
-	dst := (*[vector.GapsAtOnce]vector.Span)(b.gaps[b.n:])
-	if n, length = vector.UnpackGaps(dst, packed, end, limit); n > 0 {
-		end = dst[n-1].To
-	}
-	return n, length, end
-}
-
-// flush counts the gaps that have been unpacked.
-func (b *gapBins) flush() {
-	p, gaps := b.panes, b.gaps[:b.n]
-	if p.grid.Partitions() && !p.last && p.grid.Step >= binnedSlots*p.period {
-		buckets := vector.Bins{Unit: p.period, Begin: p.grid.From - p.times[0], Width: p.grid.Step}
-		gaps = buckets.AddLengths(filled(&b.within, len(p.buckets)), gaps)
-	}
-	others, origin := buffers.Sized(b.others, len(gaps)), p.cuts[0]
-	for i, gap := range gaps {
-		others[i].From, others[i].To = origin+int64(gap.From), origin+int64(gap.To)
-	}
-	b.counts.add(p, others...)
-	b.n, b.others = 0, others
-}
-
-// finish leaves all the gaps in the counts.
-func (b *gapBins) finish() {
-	if b.n > 0 {
-		b.flush()
-	}
-	if len(b.within) == 0 {
+// add adds the gaps of some trains, which lie within the buckets, to some counts.
+func (b *gapBins) add(counts *slotCounts, p *panes, trains []model.Train) {
+	const bucketsPerGap = 4 // a pass through more takes longer than a search for each gap's panes
+	if countGaps(trains)*bucketsPerGap < len(p.buckets) || !b.fit(p) {
+		for _, t := range trains {
+			for _, g := range t.Gaps {
+				counts.add(p, model.Span{From: t.Slot + g.From(), To: t.Slot + g.To()})
+			}
+		}
 		return
 	}
-	b.counts.fill(b.panes)
-	slots, buckets := b.counts.slots, b.panes.buckets
-	for i, n := range b.within {
-		if n > 0 {
-			slots[int(buckets[i].first)+index(buckets[i].head > 0)] += n
+	b.bins = zeroed(b.bins, len(p.buckets)+1)
+	for _, t := range trains {
+		b.addTrain(t.Gaps, t.Slot-p.cuts[0])
+	}
+	counts.fill(p)
+	b.pour(counts.slots, p)
+}
+
+func countGaps(trains []model.Train) (n int) {
+	for i := range trains {
+		n += len(trains[i].Gaps)
+	}
+	return n
+}
+
+func (b *gapBins) addTrain(gaps []model.Gap, slot int64) {
+	bins, scale, offset, shift, term := b.bins, b.scale, b.offset+uint64(slot)*b.scale, b.shift%64, slot<<openBits+1
+	for _, g := range gaps {
+		from, to := g.From(), g.To()
+		first, last := (uint64(from)*scale+offset)>>shift, (uint64(to)*scale+offset)>>shift
+		if first == last { // as for most. A second write would wait for the first.
+			bins[first] -= g.Length() << openBits
+			continue
+		}
+		bins[first] += from<<openBits + term
+		bins[last] -= to<<openBits + term
+	}
+}
+
+// pour adds the slots of each pane.
+func (b *gapBins) pour(slots []int64, p *panes) {
+	var sum, poured int64
+	for i, bin := range b.bins {
+		last := &p.buckets[len(p.buckets)-1]
+		pane, inside := int(last.last)+index(last.tail == 0), false // that the edge's slot begins
+		if i < len(p.buckets) {
+			pane, inside = int(p.buckets[i].first), p.buckets[i].head > 0
+		}
+		sum += bin
+		open := sum & (1<<openBits - 1)
+		before := open*(p.cuts[pane]-p.cuts[0]) - sum>>openBits
+		if i > 0 {
+			slots[max(pane-1, 0)] += before - poured
+		}
+		poured = before
+		if inside {
+			slots[pane] += open
+			poured += open
 		}
 	}
-	b.within = b.within[:0]
 }

@@ -16,6 +16,9 @@ type class struct {
 	limits  model.Limits
 	sources int
 	end     int // of its sources, among all in the order of their classes
+	// Its trains among the cohort's, and their gaps in a day.
+	firstTrain, endTrain int
+	today                []vector.Span
 }
 
 // classify returns some sources in the order of their classes, which it sets.
@@ -49,46 +52,37 @@ func (w *Worker) classify(picks []pick, across model.Across) []pick {
 // addPlainHoles adds the holes of a cohort that is plain or unheld to the sums, and begins each one's count.
 func (w *Worker) addPlainHoles(shares []Share, c *cohort) {
 	picks := w.classify(c.picks, shares[0].Across)
-	span, classes := shares[0].Span, w.classes
+	span, classes, all := shares[0].Span, w.classes, &w.listed.all
 	curved := !shares[0].Additive() && !shares[0].reduced
 	w.listed.begin(len(w.Sources), (curved || c.kind == unheld) && span.Length() < mostListedDays*model.Day)
-	w.listed.gaps.reset(w.panes.span(), c.period, curved && w.listed.to > 0)
 	w.inGaps.empty()
 	w.inTails.empty()
-	w.bins.begin(&w.panes, &w.inGaps)
-	if w.panes.span().Length() < min(mostBinnedSlots*c.period, vector.LongestBins) {
-		w.listed.all.Bins = &w.bins
-		if curved {
-			w.listed.all.Bins = &curveBins{&w.bins, &w.listed}
-		}
-	}
+	firstTrain := 0
 	for i, p := range picks {
 		if i%tile.Lanes == 0 {
 			w.prefetch(picks[i:min(i+tile.Lanes, len(picks))], span)
 		}
-		s := &w.Sources[p.source]
-		list := w.listed.addPlain(p.source, len(w.classes)-len(classes), s, &w.Counts[p.source], span)
-		w.addList(&shares[p.share], p.source, &list)
-		if classes[0].end == i+1 {
-			w.bins.finish()
-			sums, limits := &w.sums[p.share], classes[0].limits
+		w.addOthers(&shares[p.share], p.source, w.listed.addPlain(p.source, &w.Sources[p.source], &w.Counts[p.source], span))
+		if class := &classes[0]; class.end == i+1 {
+			class.firstTrain, class.endTrain = firstTrain, len(all.Trains)
+			w.bins.add(&w.inGaps, &w.panes, all.Trains[firstTrain:])
+			sums, limits := &w.sums[p.share], class.limits
 			if !shares[0].Additive() {
 				limits = model.Limits{}
 			}
 			w.addHoled(sums, &sums.inGaps, w.inGaps.take(&w.panes), &fullGap, limits)
 			w.addHoled(sums, &sums.inTails, w.inTails.take(&w.panes), &otherHole, limits)
-			classes = classes[1:]
+			classes, firstTrain = classes[1:], class.endTrain
 		}
 	}
-	w.listed.all.Bins = nil
+	w.gaps.trains, w.gaps.passed = append(w.gaps.trains[:0], all.Trains...), w.panes.cuts[0]
 }
 
-// addList adds the holes of one such source to those of its class.
-func (w *Worker) addList(share *Share, source int, list *model.HoleList) {
+// addOthers adds the holes that one such source has in no train to those of its class.
+func (w *Worker) addOthers(share *Share, source int, holes []model.Hole) {
 	s := &w.Sources[source]
-	w.inGaps.add(&w.panes, list.Full...)
-	for k := range list.Others {
-		switch h := &list.Others[k]; {
+	for k := range holes {
+		switch h := &holes[k]; {
 		case h.IsTail():
 			w.inTails.addTime(&w.panes, h.Span())
 		case h.Full(s.Period):

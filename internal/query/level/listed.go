@@ -13,9 +13,7 @@ import (
 type listedHoles struct {
 	all model.HoleList
 	to  int64 // the time up to which it has them all
-	// gaps has nearly all holes of plain sources. Left has each source's others that no day has passed, and next is
-	// when the first of those begins.
-	gaps gapsByDay
+	// left has each source's holes that lie in no train, and that no day has passed. Next is when the first of those begins.
 	left [][]model.Hole
 	next []int64
 	// seen is how many the whole range has.
@@ -28,7 +26,7 @@ const mostListed, mostListedDays = 1 << 17, 512
 // begin prepares for the holes of the whole range. If keep is not set, it has only those of one source at a time.
 func (l *listedHoles) begin(sources int, keep bool) {
 	l.all.Reset()
-	l.to, l.seen, l.all.Bins = model.Forever*int64(index(keep)), 0, nil
+	l.to, l.seen = model.Forever*int64(index(keep)), 0
 	l.left, l.next = zeroed(l.left, sources), buffers.Sized(l.next, sources)
 }
 
@@ -43,20 +41,18 @@ func (l *listedHoles) add(i int, s *Source, span model.Span) []model.Hole {
 // pausing is the Count of what is no hole, but a stretch between two in which an unheld source may pause.
 const pausing = -1
 
-// addPlain is add for a plain or unheld source of some class, which also gives its census. The list lasts until the next call.
-func (l *listedHoles) addPlain(i, class int, s *Source, c *model.Census, span model.Span) model.HoleList {
+// addPlain is add for a plain or unheld source, which also gives its census. It returns the holes in no train, which last until the next call.
+func (l *listedHoles) addPlain(i int, s *Source, c *model.Census, span model.Span) []model.Hole {
 	first := l.makeRoom()
 	s.Timeline.List(&l.all, c, s.Period, s.Life, span)
-	own := model.HoleList{Full: l.all.Full, Others: l.all.Others[first:]}
-	l.seen += int64(len(own.Full))
-	l.gaps.endSource(class, own.Full)
+	own := l.all.Others[first:]
 	var more []model.Hole
 	for k := 0; k < len(l.all.Pausing) && s.Hold == 0; k++ {
 		more = append(more, model.Hole{From: l.all.Pausing[k].From, To: l.all.Pausing[k].To, Count: pausing})
 	}
 	if len(more) > 0 {
 		first = len(l.all.Others)
-		l.all.Others = append(append(l.all.Others, own.Others...), more...)
+		l.all.Others = append(append(l.all.Others, own...), more...)
 		slices.SortFunc(l.all.Others[first:], func(a, b model.Hole) int { return cmp.Compare(a.From, b.From) })
 	}
 	l.keep(i, first)
@@ -66,9 +62,9 @@ func (l *listedHoles) addPlain(i, class int, s *Source, c *model.Census, span mo
 // makeRoom returns where the next source's other holes will begin.
 func (l *listedHoles) makeRoom() int {
 	if l.to == 0 || l.to == model.Forever && l.seen > mostListed {
-		l.all.Others, l.gaps.wanted, l.to = l.all.Others[:0], false, 0
+		l.all.Others, l.to = l.all.Others[:0], 0
 	}
-	l.all.Full, l.all.Pausing = l.all.Full[:0], l.all.Pausing[:0]
+	l.all.Pausing = l.all.Pausing[:0]
 	return len(l.all.Others)
 }
 
@@ -104,7 +100,7 @@ func (d *day) listHoles() {
 		return
 	}
 	took(ByListingAgain)
-	seen, picks, class := l.seen, d.picks, 0
+	seen, picks := l.seen, d.picks
 	days := min(all.Length()/model.Day/(seen/mostListed+1), mostListedDays)
 	window := model.Span{From: d.From, To: min(d.To+days*model.Day, all.To)}
 	if !d.stored {
@@ -112,10 +108,6 @@ func (d *day) listHoles() {
 	}
 	l.all.Reset()
 	l.to = window.To
-	if d.kind != held {
-		picks = d.classified
-		l.gaps.reset(window, d.period, d.curved && d.stored)
-	}
 	for i, p := range picks {
 		if i%tile.Lanes == 0 {
 			d.prefetch(picks[i:min(i+tile.Lanes, len(picks))], window)
@@ -124,8 +116,7 @@ func (d *day) listHoles() {
 			l.add(p.source, &d.Sources[p.source], window)
 			continue
 		}
-		class += index(i == d.classes[class].end)
-		l.addPlain(p.source, class, &d.Sources[p.source], new(model.Census), window)
+		l.addPlain(p.source, &d.Sources[p.source], new(model.Census), window)
 	}
 	l.seen = seen
 }

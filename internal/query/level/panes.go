@@ -134,22 +134,18 @@ func (c *slotCounts) fill(p *panes) {
 	}
 }
 
-// add adds some spans of slots that lie within the panes.
-func (c *slotCounts) add(p *panes, spans ...model.Span) {
-	if len(spans) > 0 {
-		c.fill(p)
+// add adds a span of slots that lies within the panes.
+func (c *slotCounts) add(p *panes, s model.Span) {
+	c.fill(p)
+	first, last := p.paneOf(s.From), p.paneOf(s.To-1)
+	if first == last {
+		c.slots[first] += s.To - s.From
+		return
 	}
-	for _, s := range spans {
-		first, last := p.paneOf(s.From), p.paneOf(s.To-1)
-		if first == last {
-			c.slots[first] += s.To - s.From
-			continue
-		}
-		c.slots[first] += p.cuts[first+1] - s.From
-		c.slots[last] += s.To - p.cuts[last]
-		c.through[first+1]++
-		c.through[last]--
-	}
+	c.slots[first] += p.cuts[first+1] - s.From
+	c.slots[last] += s.To - p.cuts[last]
+	c.through[first+1]++
+	c.through[last]--
 }
 
 // addTime is add for any whole slots, in milliseconds.

@@ -47,6 +47,7 @@ type Worker struct {
 	classified      []pick
 	inGaps, inTails slotCounts // of a class
 	bins            gapBins
+	gaps            gapsByDay
 	fetcher         model.Prefetcher[vector.Memory]
 
 	edges     []int64
