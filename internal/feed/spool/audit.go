@@ -87,6 +87,8 @@ func (s *Spool) auditKept(ctx context.Context, archive *client.Client) error {
 type audit struct {
 	*declarer
 	each func(visit func(value []byte) error) error
+	// whole says that it covers all the kept facts.
+	whole bool
 	// id is the archive's, and lacks has the destinations with holes.
 	id    string
 	lacks map[destination]*lack
@@ -128,7 +130,7 @@ func (s *Spool) beginAudit(archive *client.Client) (_ *audit, next recordlog.Pla
 	}
 	plan.urgent = false
 	return &audit{
-		declarer: &declarer{Spool: s, archive: archive}, each: s.kept.From(plan.from),
+		declarer: &declarer{Spool: s, archive: archive}, each: s.kept.From(plan.from), whole: plan.from == 0,
 		lacks: map[destination]*lack{}, diverted: map[uint64]*Source{},
 	}, s.kept.Last()
 }
@@ -178,8 +180,8 @@ type reach struct {
 }
 
 func (a *audit) reaches() (map[uint64]reach, error) {
-	all := map[uint64]reach{}
-	return all, a.each(func(value []byte) error {
+	all, keptAt := map[uint64]reach{}, map[uint64]int64{}
+	err := a.each(func(value []byte) error {
 		write, err := decodeAcknowledged(value)
 		for _, f := range write.facts {
 			r := all[f.source]
@@ -187,10 +189,19 @@ func (a *audit) reaches() (map[uint64]reach, error) {
 			if !f.isMark() {
 				r.firstReading = earliest(r.firstReading, f.time)
 			}
+			if f.scrape != nil {
+				keptAt[f.scrape.key] = max(keptAt[f.scrape.key], write.sent)
+			}
 			all[f.source] = r
 		}
 		return err
 	})
+	if err == nil && a.whole {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		a.learnKeptLists(keptAt)
+	}
+	return all, err
 }
 
 // findHoles adds the lacks of some sources.
@@ -362,12 +373,15 @@ func (a *audit) fill(ctx context.Context) error {
 		all := write.facts
 		write.facts = nil
 		for i := range all {
-			if a.readies(&all[i]) {
+			if a.readies(&all[i]) && a.findList(&all[i]) {
 				write.facts = append(write.facts, all[i])
 			}
 		}
 		if len(write.facts) > 0 {
-			batch, size = append(batch, write), size+len(write.facts)
+			batch = append(batch, write)
+		}
+		for _, f := range write.facts {
+			size += f.weight()
 		}
 		if err == nil && size >= backlogEntries {
 			err = a.send(ctx, batch)
@@ -379,6 +393,17 @@ func (a *audit) fill(ctx context.Context) error {
 		return err
 	}
 	return a.send(ctx, batch)
+}
+
+// findList tells whether a fact has all that it needs to be sent.
+func (a *audit) findList(f *keptFact) bool {
+	if f.scrape == nil {
+		return true
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	f.scrape.values = slices.Clone(f.scrape.values) // or its whole file would stay in memory
+	return a.sources[f.source] != nil && a.readList(a.sources[f.source], f.scrape) == nil
 }
 
 // send writes the facts of some earlier writes as one. A reset drops only what was sent before it, so if it refuses any, they go in halves.
@@ -427,9 +452,9 @@ func (a *audit) compose(batch []acknowledged) client.Write {
 			continue
 		}
 		joins := last != nil && a.destinationOf(last) == a.destinationOf(f) && last.hold == f.hold && last.filed == f.filed
-		if !joins || !write.Runs[len(write.Runs)-1].Extend(f.epoch, f.seq, f.time, f.value) {
+		if !joins || !extend(&write.Runs[len(write.Runs)-1], f.entry) {
 			run := client.Run{Machine: l.machine, Metric: l.metric, Belief: belief}
-			run.Extend(f.epoch, f.seq, f.time, f.value)
+			extend(&run, f.entry)
 			write.Runs, origins = append(write.Runs, run), append(origins, l.origin)
 		}
 		last = f

@@ -16,12 +16,15 @@ type termHold struct {
 	hold client.Duration
 	// checksum is that of the term; see [life.checksum].
 	checksum uint32
+	// target is the listed one, if the stream is one, and shape is its [shapeOf].
+	target *client.Target
+	shape  uint64
 }
 
 func termHolds(lives []life, metric string) []termHold {
 	holds := make([]termHold, len(lives))
 	for i := range lives {
-		holds[i] = termHold{lives[i].seam, lives[i].Hold, lives[i].checksum(metric)}
+		holds[i] = termHold{lives[i].seam, lives[i].Hold, lives[i].checksum(metric), lives[i].Target, shapeOf(lives[i].Target)}
 	}
 	return holds
 }
@@ -80,6 +83,7 @@ func (s *Source) sendApart(e *entry) *Source {
 func (s *Source) adoptHolds(lives []life) {
 	meant := s.meantHold(s.Next - 1)
 	s.holds = termHolds(lives, s.Metric)
+	s.adoptQuota(lives)
 	if hold := s.HoldAt(s.Next - 1); hold != 0 && hold < meant && s.Next > s.Epoch {
 		s.Broken, s.shifts, s.claims = true, slices.Concat(s.shifts, s.claims), nil
 	}

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// bundleEntries is the most entries in a bundle, which is the unit of sending and of dropping.
+	// bundleEntries is about the greatest weight of a bundle, which is the unit of sending and of dropping.
 	bundleEntries = 2000
 	// bundleOverhead is roughly what the log and its index add to each bundle.
 	bundleOverhead = 32
@@ -47,6 +47,9 @@ func (s *Spool) read(id uint64) (bundle, error) {
 // count adds each entry to its source's number of waiting ones, or takes it away.
 func (s *Spool) count(entries []entry, sign int) {
 	for _, e := range entries {
+		if e.scrape != nil {
+			s.countList(e.scrape.key, sign)
+		}
 		if source := s.sources[e.source]; source != nil {
 			if e.isInquiry() {
 				source.inquiring += sign
@@ -54,7 +57,7 @@ func (s *Spool) count(entries []entry, sign int) {
 				source.resent += sign
 			}
 			if source.waiting += sign; source.waiting == 0 {
-				source.voids, source.early, source.stranded = nil, 0, nil
+				source.voids, source.early, source.stranded, source.overQuota = nil, 0, nil, nil
 				s.noteDrained(source)
 			}
 		}
@@ -64,8 +67,12 @@ func (s *Spool) count(entries []entry, sign int) {
 // add stores new entries with their sources.
 func (s *Spool) add(sources []*Source, entries []entry) error {
 	var edits []edit
-	for part := range slices.Chunk(entries, bundleEntries) {
-		edits = append(edits, edit{bundle{id: s.nextID + uint64(len(edits))}, part})
+	for len(entries) > 0 {
+		n := 0
+		for weight := 0; n < len(entries) && weight < bundleEntries; n++ {
+			weight += entries[n].weight()
+		}
+		edits, entries = append(edits, edit{bundle{id: s.nextID + uint64(len(edits))}, entries[:n:n]}), entries[n:]
 	}
 	if err := s.commit(sources, edits); err != nil {
 		return err
@@ -163,7 +170,7 @@ func (s *Spool) commit(sources []*Source, edits []edit) error {
 	for _, source := range slices.AppendSeq(slices.Clip(sources), maps.Keys(s.unsaved)) {
 		changes, s.latest = append(changes, sourceChange(source)), max(s.latest, source.Next)
 	}
-	changes = append(changes, s.noted...)
+	changes = append(append(changes, s.noted...), s.newLists(edits)...)
 	var added int64
 	for _, e := range edits {
 		change := recordlog.Change{Key: bundleKey(e.id)}

@@ -60,6 +60,7 @@ func (s *Spool) declare(ctx context.Context, archive *client.Client, sources []S
 	d.now, d.refused, d.ran, d.dueSince = now, map[string]bool{}, map[uint64][]model.Span{}, map[uint64]int64{}
 	// To declare a machine whose readings have all expired would bring it back from retirement.
 	d.copies = slices.DeleteFunc(sources, func(source Source) bool { return source.reach() <= d.expired })
+	d.postponeTargets()
 	if len(d.copies) == 0 {
 		return nil
 	}
@@ -134,7 +135,7 @@ func (s *Spool) declare(ctx context.Context, archive *client.Client, sources []S
 // noteGuesses saves which sources are about to be declared from a guess. After a restart or a lost reply, the
 // listing could not tell those from sources that an administrator has declared, whose start must stand.
 func (d *declarer) noteGuesses() {
-	isGuess := func(source *Source) bool { return !d.cfg.OwnMachine && !source.double }
+	isGuess := func(source *Source) bool { return (!d.cfg.OwnMachine || source.isAside()) && !source.double }
 	var changed []Source
 	for i := range d.copies {
 		source := &d.copies[i]
@@ -169,6 +170,12 @@ func (d *declarer) adopt(source *Source) {
 		if applied.period != source.applied.period || applied.interval != source.applied.interval {
 			source.askAgain, source.restraint = time.Now().Add(source.restraint), 2*source.restraint+retryAfter
 		}
+		if source.target != nil && source.isMisdeclared() { // so can two spools, or a label that keeps changing
+			if time.Since(source.askAgain) > max(source.restraint, time.Hour) {
+				source.restraint = 0
+			}
+			source.askAgain, source.restraint = time.Now().Add(source.restraint), 2*source.restraint+time.Second
+		}
 		// Labels that have changed since the term was planned need another.
 		source.applied, source.wantsTerm = applied, source.touched.After(d.planned) && d.runsNow(source) && d.flagsFor(source, 0, 0).own != applied.own
 	} else if d.tried[source.Machine] && (source.wantsTerm || d.holding[source.id]) {
@@ -183,6 +190,7 @@ func (d *declarer) adopt(source *Source) {
 		source.applied.own = d.flagsFor(source, 0, 0).own
 	}
 	lives := livesOf(d.known[source.Machine], source.Metric)
+	source.ceded = source.cededIn(d.known[source.Machine])
 	if len(lives) == 0 && d.isDueAfterEnd(source) {
 		source.refused, source.first, source.dueSince, source.retry = false, 0, 0, time.Now().Add(retryAfter)
 		return

@@ -20,6 +20,8 @@ func (d *declarer) lacking() []client.Machine {
 			for term, stream := range d.amendments(source, lives) {
 				wanted.of(source.Machine, term).Streams[source.Metric] = stream
 			}
+		} else if source.awaitsHandover() {
+			continue
 		} else if !d.isDueAfterEnd(source) {
 			stream := d.newStream(source)
 			term := cmp.Or(d.termBeforePlans(source), latest.Term)
@@ -34,6 +36,9 @@ func (d *declarer) lacking() []client.Machine {
 		if len(source.retracted) > 0 {
 			addRetracted(wanted.of(source.Machine, latest.Term), source)
 		}
+	}
+	for _, entry := range wanted {
+		d.leaveOutStreams(entry)
 	}
 	return wanted.inOrder()
 }
@@ -121,7 +126,7 @@ func (d *declarer) firstSlot(source *Source) int64 {
 func (d *declarer) newStream(source *Source) client.Stream {
 	limits, start := d.limits[source.Metric], d.firstSlot(source)
 	hold := holdFor(source.Interval, source.Period)
-	stream := client.Stream{Period: source.Period, Hold: hold, Min: limits.Min, Max: limits.Max, Start: &start}
+	stream := client.Stream{Period: source.Period, Hold: hold, Min: limits.Min, Max: limits.Max, Start: &start, Target: source.target.declaration()}
 	stream.Interval, stream.Summed = intervalFor(source.Pace, source.Period), cmp.Or(source.summed, d.noSum(source))
 	if source.unheld && source.term <= 1 {
 		stream.Hold = 0
@@ -157,7 +162,7 @@ func (s *Source) widening(lives []life, i int) client.Stream {
 	stream := client.Stream{Min: s.least.widened(s, l, l.Min, -1), Max: s.most.widened(s, l, l.Max, +1), Summed: s.unsummed(l)}
 	// A term that ends within moments may be giving way to one for the new pace.
 	if i == len(lives)-1 || l.end > time.Now().Add(mostLead).UnixMilli() {
-		stream.Interval = s.shorterInterval(l)
+		stream.Interval, stream.Target = s.shorterInterval(l), s.widerProfile(l.Target)
 	}
 	return stream
 }

@@ -15,7 +15,15 @@ import (
 
 // list learns which machines of the copies are declared. A machine is the spool's if it is at its site,
 // or if the spool has fed it at the site of one of its terms.
-func (d *declarer) list(ctx context.Context) (err error) {
+func (d *declarer) list(ctx context.Context) error {
+	err := d.listOwn(ctx)
+	for i := range d.copies {
+		d.copies[i].ceded = d.copies[i].cededIn(d.known[d.copies[i].Machine])
+	}
+	return err
+}
+
+func (d *declarer) listOwn(ctx context.Context) (err error) {
 	if d.known, err = d.lookUpCopies(ctx); err != nil {
 		return err
 	}

@@ -63,7 +63,7 @@ func (s *Source) displacedAt(t int64) *displacement {
 // fits tells whether the readings of a term would count alike in another, and have room there.
 func fits(m, other *client.Machine) bool {
 	for metric, s := range m.Streams {
-		if other.Streams[metric].Period > s.Period {
+		if o, has := other.Streams[metric]; has && (o.Period > s.Period || shapeOf(o.Target) != shapeOf(s.Target)) {
 			return false
 		}
 	}

@@ -64,7 +64,7 @@ func (s *Spool) watch(ctx context.Context, archive *client.Client) error {
 		s.mu.Lock()
 		s.standInsSeen = false
 		for _, source := range s.sources {
-			if source.early != 0 || source.undecided || len(source.stranded) > 0 {
+			if source.early != 0 || source.undecided || len(source.stranded)+len(source.overQuota) > 0 {
 				s.redeclare(source)
 			}
 			if s.isUndecidable(source) {
@@ -81,6 +81,7 @@ func (s *Spool) watch(ctx context.Context, archive *client.Client) error {
 		if _, err := s.askTime(ctx, archive); err == nil { // the senders report a link that is down
 			askedAt = time.Now()
 			s.forgetExpired()
+			s.retryOverQuota()
 		}
 	}
 	return ctx.Err()

@@ -24,6 +24,8 @@ type flags struct {
 	min, max         float64
 	// own is the machine's own labels, as [appendLabels] writes them; empty if it has none.
 	own string
+	// target is a checksum of the source's, and 0 for a plain stream.
+	target uint64
 }
 
 func labelSum(labels map[string]string) uint64 {
@@ -113,7 +115,7 @@ func figure(limit *client.Float, sign int) float64 {
 // flagsFor returns the present flags of a source, given the period and the interval that the caller wants.
 func (s *Spool) flagsFor(source *Source, period, interval client.Duration) flags {
 	limits := s.cfg.Limits[source.Metric]
-	f := flags{s.cfg.Site, s.labels, period, interval, figure(limits.Min, -1), figure(limits.Max, +1), ownFlag(source.Labels)}
+	f := flags{s.cfg.Site, s.labels, period, interval, figure(limits.Min, -1), figure(limits.Max, +1), ownFlag(source.Labels), source.target.sum()}
 	if s.measured[source.Metric] {
 		f.max = math.Inf(1)
 	}
@@ -124,11 +126,11 @@ func (s *Spool) flagsFor(source *Source, period, interval client.Duration) flags
 func (s *Spool) noteFlags(source *Source) {
 	now := s.flagsFor(source, source.wantedPeriod, source.Interval)
 	if known := &source.applied; known.period == 0 {
-		known.period, known.interval, known.min, known.max = now.period, now.interval, now.min, now.max
+		known.period, known.interval, known.min, known.max, known.target = now.period, now.interval, now.min, now.max, now.target
 	}
 	// A term is from now on. It is of no use to a machine of which a relay gets only old samples.
 	lacksHold := source.Start != 0 && source.Hold == 0 && len(source.coming) == 0
-	if (now != source.applied || lacksHold) && !source.wantsTerm && s.runsNow(source) {
+	if (now != source.applied || lacksHold || source.isMisdeclared()) && !source.wantsTerm && s.runsNow(source) {
 		source.wantsTerm, s.unsettled[source] = true, true
 	}
 }

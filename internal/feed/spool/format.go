@@ -23,6 +23,7 @@ const (
 	kindBundle
 	kindState
 	kindListing
+	kindList
 )
 
 var (
@@ -93,7 +94,7 @@ func encodeSource(s *Source) []byte {
 	bits |= flag(s.dueSince != 0)<<12 | flag(s.stranger)<<13 | flag(s.left != 0)<<14
 	bits |= flag(len(s.mayLackParts) > 0)<<15 | flag(len(s.premature.spans) > 0)<<16 | flag(s.summed != nil)<<20
 	bits |= flag(len(s.ran) > 0)<<6 | flag(s.least != limit{} || s.most != limit{})<<7 | flag(s.siteUnknown)<<8
-	bits |= flag(s.recalled.labels != 0)<<10 | flag(s.recalled.born != 0)<<11
+	bits |= flag(s.recalled.labels != 0)<<10 | flag(s.recalled.born != 0)<<11 | flag(s.target != nil)<<17
 	b = appendInts(b, bits, int64(s.term), s.recalled.since, s.periodFrom, s.misnumbered.from, s.misnumbered.until)
 	if s.recalled.labels != 0 {
 		b = appendInts(b, int64(s.recalled.labels))
@@ -136,6 +137,9 @@ func encodeSource(s *Source) []byte {
 	}
 	if s.left != 0 {
 		b = appendInts(b, s.left)
+	}
+	if s.target != nil {
+		b = appendInts(appendTexts(b, s.target.text), int64(f.target))
 	}
 	return b
 }
@@ -200,7 +204,7 @@ func decodeSource(id uint64, value []byte) (*Source, error) {
 	}
 	s.applied = flags{
 		string(r.Sized()), uint64(r.Varint()), client.Duration(r.Varint()), client.Duration(r.Varint()),
-		intFloat(r.Varint()), intFloat(r.Varint()), "",
+		intFloat(r.Varint()), intFloat(r.Varint()), "", 0,
 	}
 	bits := r.Varint()
 	s.double, s.startIsGuess, s.unheld = bits&1 != 0, bits&2 != 0, bits&4 != 0
@@ -248,7 +252,10 @@ func decodeSource(id uint64, value []byte) (*Source, error) {
 	if bits&(1<<14) != 0 {
 		s.left = r.Varint()
 	}
-	if r.Err() != nil || len(r.B) > 0 || bits&^(511|31<<10|3<<15) != 0 {
+	if bits&(1<<17) != 0 {
+		s.target, s.applied.target = readTarget(r), uint64(r.Varint())
+	}
+	if r.Err() != nil || len(r.B) > 0 || bits&^(511|31<<10|7<<15) != 0 {
 		return nil, errMalformed
 	}
 	return s, nil
@@ -265,7 +272,8 @@ func encodeBundle(entries []entry) []byte {
 		}
 	}
 	// The holds follow, if there are any: for each stretch of entries that share one, the hold and their number.
-	if !slices.ContainsFunc(entries, func(e entry) bool { return e.hold != 0 }) {
+	// Then come the scrapes.
+	if !slices.ContainsFunc(entries, func(e entry) bool { return e.hold != 0 || e.scrape != nil }) {
 		return b
 	}
 	for i, n := 0, 0; i < len(entries); i += n {
@@ -274,7 +282,7 @@ func encodeBundle(entries []entry) []byte {
 		}
 		b = binary.AppendUvarint(appendInts(b, int64(entries[i].hold)), uint64(n))
 	}
-	return b
+	return appendScrapes(b, entries)
 }
 
 func decodeBundle(value []byte) ([]entry, error) {
@@ -298,6 +306,7 @@ func decodeBundle(value []byte) ([]entry, error) {
 			rest[0].hold, rest = hold, rest[1:]
 		}
 	}
+	readScrapes(r, entries)
 	if r.Err() != nil || len(r.B) > 0 {
 		return nil, errMalformed
 	}

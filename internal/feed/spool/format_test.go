@@ -17,7 +17,7 @@ var (
 		Broken:  true, Memo: []byte{1, 2}, Interval: 45_000, Hold: 60_000, id: 3, local: "n1", site: "ayr", first: 30_000,
 		claims: []anchor{{60_000, 3, 300_000}}, shifts: []anchor{{60_000, 1, 90_000}},
 		voids: []void{{5, span{120_000, 150_000}}}, ahead: span{930_000, 960_000}, disputed: 600_000, successor: 4,
-		double: true, applied: flags{"troon", 1 << 63, 10_000, 15_000, -1.5, math.Inf(1), ""}, term: 3, recalled: recalled{since: 119_000},
+		double: true, applied: flags{"troon", 1 << 63, 10_000, 15_000, -1.5, math.Inf(1), "", 0}, term: 3, recalled: recalled{since: 119_000},
 		periodFrom: 120_000, misnumbered: span{120_000, 180_000}, startIsGuess: true,
 		unheld: true, spare: spare{"n1@ayr-x7k2qd", true, span{600_000, 630_000}},
 		Pace: 20_000, retracted: []model.Span{{From: 60_000, To: 90_000}},

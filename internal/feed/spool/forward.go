@@ -3,6 +3,7 @@ package spool
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math"
 	"slices"
 	"time"
@@ -10,11 +11,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/feed/spool/recordlog"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
 const (
-	// A loan is cut off once it has this many entries.
+	// A loan is cut off once its entries have this weight.
 	liveEntries    = 20_000
 	backlogEntries = 200_000
 	// retryAfter is how long to wait before offering again what the archive turned down for now.
@@ -104,7 +106,7 @@ func (s *Spool) lend(lane client.Lane) *loan {
 		since = liveSince(bundles, time.Now().UnixMilli())
 	}
 	for _, stored := range bundles {
-		entries += len(stored.entries)
+		entries += weigh(stored.entries)
 	}
 	l := &loan{write: client.Write{Archive: s.archive}, sent: s.presentOfArchive()}
 	var sent, following []lentEntry
@@ -113,11 +115,10 @@ func (s *Spool) lend(lane client.Lane) *loan {
 		old := 0
 		for _, asStored := range stored.entries {
 			e := asStored
-			switch source := s.route(stored.id, &e); {
-			case source == nil:
-			case source.held(e):
-				s.noteEarly(source, e)
-				kept = append(kept, e)
+			var sends bool
+			kept, sends = s.sift(kept, s.route(stored.id, &e), &e)
+			switch {
+			case !sends:
 			case e.time < since && entries <= wire.FewReadings:
 				following = append(following, lentEntry{e, len(l.edits)})
 			case e.time < since:
@@ -135,6 +136,31 @@ func (s *Spool) lend(lane client.Lane) *loan {
 	return l
 }
 
+// sift tells whether an entry that was routed to a source can be sent. If not, it adds what stays in its place to kept.
+func (s *Spool) sift(kept []entry, source *Source, e *entry) (_ []entry, sends bool) {
+	switch {
+	case source == nil:
+		return kept, false
+	case source.isCeded(*e):
+		return append(kept, s.setEntryAside(source, *e)...), false
+	case source.held(*e):
+		s.noteEarly(source, *e)
+		return append(kept, *e), false
+	}
+	switch err := s.readList(source, e.scrape); {
+	case errors.Is(err, recordlog.ErrDamaged):
+		s.dropped++
+		return kept, false
+	case err != nil:
+		s.linkTrouble(err)
+		s.postpone(source, client.CodeUnavailable)
+		return append(kept, *e), false
+	case source.misfits(*e):
+		return append(kept, s.refit(source, *e)...), false
+	}
+	return kept, true
+}
+
 // choose reads the bundles of a lane's next loan, and moves the lane on.
 func (s *Spool) choose(lane client.Lane) (chosen []bundle) {
 	read := 0
@@ -144,7 +170,7 @@ func (s *Spool) choose(lane client.Lane) (chosen []bundle) {
 			s.linkTrouble(err) // a later sweep tries again
 			return
 		}
-		chosen, read = append(chosen, stored), read+len(stored.entries)+1
+		chosen, read = append(chosen, stored), read+weigh(stored.entries)+1
 	}
 	live := s.position(s.liveFrom)
 	if lane == client.Live {
@@ -256,7 +282,7 @@ func (l *loan) compose(sources map[uint64]*Source, sent []lentEntry) {
 				run.Machine = p.Name
 			}
 			for n = 0; n < len(sent) && (n == 0 || sent[n].joins(sent[0].entry) && source.belief(sent[n].entry) == run.Belief); n++ {
-				if e := source.shifted(sent[n].entry); !run.Extend(e.epoch, e.seq, e.time, e.value) {
+				if !extend(&run, source.shifted(sent[n].entry)) {
 					break
 				}
 			}

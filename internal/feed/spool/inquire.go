@@ -127,7 +127,7 @@ func (s *Spool) lendInquiries() (edits []edit, bySource map[uint64]*inquiries) {
 			s.linkTrouble(err)
 			continue
 		}
-		edits, read = append(edits, edit{bundle: stored}), read+len(stored.entries)
+		edits, read = append(edits, edit{bundle: stored}), read+weigh(stored.entries)
 		s.lent[id], s.inquiring[id] = true, time.Now()
 		for _, e := range stored.entries {
 			source := s.sources[e.source]
@@ -224,8 +224,9 @@ func (q *inquiries) find(terms []client.SourceReadings) {
 func (s *Spool) settleInquiries(edits []edit, bySource map[uint64]*inquiries) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	wrong, changed := map[*Source][]int64{}, map[*Source]bool{}
+	wrong, changed, answered := map[*Source][]int64{}, map[*Source]bool{}, map[uint64]bool{}
 	for i := range edits {
+		var aside []entry
 		edits[i].kept = slices.DeleteFunc(slices.Clone(edits[i].entries), func(e entry) bool {
 			q, source := bySource[e.source], s.sources[e.source]
 			if !e.isInquiry() || q == nil || source == nil {
@@ -233,8 +234,9 @@ func (s *Spool) settleInquiries(edits []edit, bySource map[uint64]*inquiries) bo
 			}
 			found := q.findings[e.time]
 			switch {
-			case found == isRetracted, found == isStored && !e.contradicts(q.values[e.time]):
+			case found == isStored && !e.contradicts(q.values[e.time]):
 				return true
+			case found == isRetracted:
 			case found == wronglyComplete, found == isStored:
 				wrong[source] = append(wrong[source], e.time)
 			case found == inHole && q.final:
@@ -242,12 +244,19 @@ func (s *Spool) settleInquiries(edits []edit, bySource map[uint64]*inquiries) bo
 			default:
 				return false
 			}
-			changed[source], s.dropped = true, s.dropped+1
+			changed[source] = true
+			if e.scrape != nil && s.readList(source, e.scrape) == nil {
+				aside = append(aside, s.setEntryAside(source, e)...)
+			} else if found != isRetracted {
+				s.dropped++
+			}
 			return true
 		})
+		answered[edits[i].id] = len(edits[i].kept) < len(edits[i].entries)
+		edits[i].kept = append(edits[i].kept, aside...)
 		s.takeBack(edits[i])
 	}
-	edits = slices.DeleteFunc(edits, func(e edit) bool { return len(e.kept) == len(e.entries) })
+	edits = slices.DeleteFunc(edits, func(e edit) bool { return !answered[e.id] })
 	if len(edits) > 0 {
 		s.retractSlots(wrong)
 		s.shrink(slices.Collect(maps.Keys(changed)), edits)

@@ -46,6 +46,9 @@ type acknowledged struct {
 func (l *life) checksum(metric string) uint32 {
 	sum := fnv.New32a()
 	fmt.Fprintf(sum, "%q %q %q %d %d %d", l.of.Name, metric, l.of.Site, labelSum(l.of.Labels), l.Period, l.Hold)
+	if l.Target != nil {
+		fmt.Fprint(sum, " ", shapeOf(l.Target))
+	}
 	return sum.Sum32()
 }
 
@@ -61,9 +64,9 @@ func (a *acknowledged) add(source *Source, e entry) {
 	a.facts = append(a.facts, keptFact{e, filed})
 }
 
-func (a *acknowledged) addRun(source *Source, run *client.Run) {
-	for i, t := range run.Times {
-		a.add(source, entry{epoch: run.Epoch, seq: run.Seq + int64(i), time: t, value: run.Values[i], hold: run.Hold})
+func (a *acknowledged) addRun(source *Source, run *client.Run, entries []lentEntry) {
+	for i, e := range entries {
+		a.add(source, entry{epoch: run.Epoch, seq: run.Seq + int64(i), time: e.time, value: e.value, hold: run.Hold, scrape: e.scrape})
 	}
 }
 
@@ -116,6 +119,11 @@ func (s *Spool) keep(a *acknowledged) {
 		return
 	}
 	s.audits.step = min(s.audits.step, a.step)
+	for _, f := range a.facts {
+		if f.scrape != nil && s.lists[f.scrape.key] != nil {
+			s.lists[f.scrape.key].keptAt = max(s.presentOfArchive(), 1)
+		}
+	}
 	err := s.kept.Append(a.encode(), time.UnixMilli(a.sent), s.cfg.Limit/8)
 	if isDiskFull(err) { // the newest are worth most
 		err = errors.Join(err, s.kept.Trim(s.kept.Size()/2, time.Time{}))
@@ -129,7 +137,11 @@ func isDiskFull(err error) bool {
 
 // trimKept leaves the trail only the room that unsaved facts do not need.
 func (s *Spool) trimKept(before time.Time) {
-	s.keptTrouble(s.kept.Trim(s.cfg.Limit-s.size, before))
+	size := s.kept.Size()
+	s.keptTrouble(s.kept.Trim(s.cfg.Limit-s.size-s.keptLists, before))
+	if s.listsMayBeIdle || s.kept.Size() < size {
+		s.dropIdleLists()
+	}
 }
 
 func (s *Spool) keptTrouble(err error) {
@@ -147,6 +159,7 @@ func (s *Spool) commitToLog(changes []recordlog.Change) error {
 		return err
 	}
 	s.keptTrouble(errors.Join(err, s.kept.Trim(-1, time.Time{})))
+	s.listsMayBeIdle = true
 	s.log.NoteRoom()
 	return s.log.Commit(changes)
 }

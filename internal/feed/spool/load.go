@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/lacuna-archive/lacuna/internal/feed/spool/recordlog"
+	"github.com/lacuna-archive/lacuna/model"
 )
 
 // load reads the folder into memory.
@@ -15,7 +16,7 @@ func (s *Spool) load() error {
 	if err := s.upgrade(); err != nil {
 		return err
 	}
-	found := contents{sources: map[uint64]*Source{}, bundles: map[uint64]bool{}, notes: map[uint64]bool{}}
+	found := contents{sources: map[uint64]*Source{}, bundles: map[uint64]bool{}, notes: map[uint64]bool{}, lists: map[uint64]bool{}}
 	log, damaged, err := recordlog.Open(s.cfg.Dir, found.replay)
 	if err != nil {
 		return err
@@ -40,6 +41,10 @@ func (s *Spool) load() error {
 	s.noteUnknownArchive()
 	if err := s.saveLostTerms(); err != nil { // the next listing tells whether any are still lost
 		s.linkTrouble(err)
+	}
+	for key := range found.lists {
+		s.noteList(key, model.Forever)
+		s.listsMayBeIdle = true
 	}
 	s.bundles, s.liveFrom = slices.Sorted(maps.Keys(found.bundles)), s.nextID
 	for _, id := range s.bundles {
@@ -138,6 +143,7 @@ type contents struct {
 	sources map[uint64]*Source
 	bundles map[uint64]bool
 	notes   map[uint64]bool
+	lists   map[uint64]bool
 	stamp   []byte
 	state   state
 	// These lie beyond every id in any record, since damage may bring a deleted one back.
@@ -153,6 +159,8 @@ func (c *contents) replay(change recordlog.Change) {
 	case kindState:
 		err = c.state.decode(change.Value)
 	case kindListing: // it is read when it is needed
+	case kindList:
+		c.lists[change.ID] = true
 	case kindSource:
 		c.nextSource = max(c.nextSource, change.ID+1)
 		if delete(c.sources, change.ID); change.Value != nil {

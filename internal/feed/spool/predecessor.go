@@ -197,7 +197,7 @@ func (d *declarer) describeStandIn(of *client.Machine, from int64) client.Machin
 		if s.End == nil || *s.End > from {
 			m.Streams[metric] = client.Stream{
 				Period: s.Period, Hold: s.Hold, Interval: s.Interval, Min: s.Min, Max: s.Max, Start: &from,
-				Summed: s.Summed,
+				Summed: s.Summed, Target: bare(s.Target),
 			}
 		}
 	}

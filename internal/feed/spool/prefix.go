@@ -20,7 +20,7 @@ func (s *Spool) savePrefixes(ctx context.Context, l *loan, result client.WriteRe
 		run, entries := l.write.Runs[*refusal.Run], l.runs[*refusal.Run]
 		first := func(n int) client.Write {
 			part := run
-			part.Times, part.Values = run.Times[:n], run.Values[:n]
+			part.Times, part.Values, part.Scrapes = run.Times[:n], run.Values[:min(n, len(run.Values))], run.Scrapes[:min(n, len(run.Scrapes))]
 			return client.Write{Archive: l.write.Archive, Runs: []client.Run{part}}
 		}
 		// Mostly the very first conflicts, so that is tried before the halves.

@@ -81,15 +81,22 @@ func (s *Spool) noteOrphan(e entry) {
 	if e.isMark() || e.time < s.horizon {
 		return
 	}
+	ran := model.Span{From: e.time, To: e.time + 1}
 	for metric := range s.cfg.Limits {
-		s.noteUnnamed(metric, 5*client.Second, model.Span{From: e.time, To: e.time + 1})
+		s.noteUnnamed(metric, nil, 5*client.Second, ran)
+	}
+	if e.scrape != nil && s.readList(new(Source), e.scrape) == nil {
+		s.noteUnnamed("", e.scrape.list.target, 5*client.Second, ran)
 	}
 }
 
 // noteUnnamed has the machine [Config.Unnamed] stand for another in some time.
-func (s *Spool) noteUnnamed(metric string, period client.Duration, ran model.Span) {
-	if s.cfg.Unnamed == "" {
+func (s *Spool) noteUnnamed(metric string, target *Target, period client.Duration, ran model.Span) {
+	if s.cfg.Unnamed == "" || target != nil && target.Aside {
 		return
+	}
+	if target != nil {
+		metric, target = target.Anonymous()
 	}
 	s.warnUnnamed.Do(func() {
 		s.cfg.Log.Error("some readings belong to no machine that can be declared, so totals are incomplete "+
@@ -99,6 +106,7 @@ func (s *Spool) noteUnnamed(metric string, period client.Duration, ran model.Spa
 	if source == nil {
 		source = s.newSource(s.cfg.Unnamed, metric, period)
 	}
+	source.target = target
 	source.Restart(ran.To)
 	source.first = earliest(source.first, source.Tick(ran.From))
 	s.noteRan(source, model.Span{From: source.Tick(ran.From), To: ran.To})
@@ -112,8 +120,8 @@ func (s *Source) firstRan(within model.Span) (first int64) {
 		spans = append(spans, model.Span{From: s.early, To: s.early + 1})
 	}
 	for _, ran := range spans {
-		if ran = ran.Intersect(within); !ran.Empty() {
-			first = earliest(first, ran.From)
+		for _, part := range without(ran.Intersect(within), slices.Clip(s.ceded)) {
+			first = earliest(first, part.From)
 		}
 	}
 	return first
@@ -122,7 +130,7 @@ func (s *Source) firstRan(within model.Span) (first int64) {
 // firstOwed is firstRan for a source's start, which must also cover the time from which readings were due.
 func (s *Source) firstOwed(within model.Span) int64 {
 	first := s.firstRan(within)
-	if due := s.slotAt(s.dueSince).Intersect(within); s.dueSince != 0 && !due.Empty() {
+	if due := s.slotAt(s.dueSince).Intersect(within); s.dueSince != 0 && len(without(due, slices.Clip(s.ceded))) > 0 {
 		return earliest(first, due.From)
 	}
 	return first
@@ -191,5 +199,5 @@ func (d *declarer) standIn(source *Source) {
 	}
 	ran := model.Span{From: max(d.firstSlot(source), source.stoodIn), To: source.Next - int64(source.Period) + 1}
 	ran.From, source.stoodIn = min(ran.From, ran.To-1), source.Next
-	d.noteUnnamed(source.Metric, source.Period, ran)
+	d.noteUnnamed(source.Metric, source.target, source.Period, ran)
 }

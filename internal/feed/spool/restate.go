@@ -331,6 +331,12 @@ func (d *declarer) declarationOf(listed *client.Machine, isFirst bool) client.Ma
 		s.Start, s.History, s.Waiting, s.GivenUp = kept(cmp.Or(s.History, s.Start, listed.Start)), nil, kept(s.Waiting), nil
 		s.Min, s.Max = new(client.Float(figure(s.Min, -1))), new(client.Float(figure(s.Max, +1)))
 		s.NoHold, s.Interval = s.Hold == 0 && !isFirst, cmp.Or(s.Interval, s.Period)
+		if listed := s.Target; listed != nil {
+			s.Target = bare(listed)
+			if isFirst { // a later term finds them itself
+				s.Target.LeftOut = listed.LeftOut
+			}
+		}
 		m.Streams[metric] = s
 	}
 	return m

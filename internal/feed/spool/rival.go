@@ -31,7 +31,12 @@ const (
 )
 
 // step returns about how long it is from one of the source's readings to the next.
-func (s *Source) step() time.Duration { return max(s.Interval, s.Period).Std() }
+func (s *Source) step() time.Duration {
+	if s.isAside() {
+		return longestStep
+	}
+	return max(s.Interval, s.Period).Std()
+}
 
 // isLive tells whether the source still takes readings, without which no dispute can be decided.
 func (s *Source) isLive() bool {
@@ -134,7 +139,7 @@ func (s *Spool) giveWay(loser *Source) (changed []*Source) {
 		successor := &Source{
 			Counter: client.Counter{Machine: renamed, Metric: old.Metric, Period: old.Period, Next: old.Next},
 			Broken:  true, Interval: old.Interval, id: s.nextSource, local: old.local, site: old.site, first: old.Tick(from),
-			double: double, applied: old.applied, Pace: old.Pace, Labels: old.Labels,
+			double: double, applied: old.applied, Pace: old.Pace, Labels: old.Labels, target: old.target,
 		}
 		if old.spare.name == renamed { // the name may have been declared from a later reading than the first
 			old.spare, successor.startIsGuess = spare{}, !double

@@ -178,7 +178,8 @@ func (s *Spool) change(copies []Source, alter func(*Source)) {
 		}
 		freed = freed || source.Start != old.Start || source.undecided != old.undecided ||
 			source.heldFrom != old.heldFrom || !slices.Equal(source.between, old.between) ||
-			source.quickened != old.quickened || source.refused != old.refused
+			source.quickened != old.quickened || source.refused != old.refused ||
+			len(source.overQuota) != len(old.overQuota) || !slices.Equal(source.ceded, old.ceded)
 	}
 	if err := s.commit(nil, nil); err != nil {
 		s.linkTrouble(errors.Join(err, s.breakStamp()))

@@ -72,6 +72,8 @@ type Source struct {
 	summed *client.Summed
 	// plain says that they are those of one series. It is not stored.
 	plain bool
+	// target is set if its readings are scrapes.
+	target *Target
 	// mayLackParts comes from an earlier release; see [Spool.settleParts].
 	mayLackParts []model.Span
 	// premature is to be retracted, should the archive's clock agree with this machine's.
@@ -146,6 +148,13 @@ type Source struct {
 	stranded []model.Span
 	// unwanted is the time after an administrator has ended the stream.
 	unwanted []span
+	// ceded is the time in which a target answers for its metric; see handover.go.
+	ceded []model.Span
+	// list is the last that was used. overQuota has the keys of those whose scrapes wait for another quota than it has.
+	list          *list
+	overQuota     map[uint64]bool
+	quota         int
+	warnedOfQuota time.Time
 	// displaced is that of its machine; see [Spool.displaced].
 	displaced []*displacement
 	// confirmAt is the earliest time at which to compare ran with the listing again.
@@ -193,6 +202,8 @@ type entry struct {
 	ownEpoch int64
 	// hold is how long a reading was meant to stand when the entry was numbered; zero if that was not recorded.
 	hold client.Duration
+	// scrape is set for a reading of a target, and for an inquiry about one.
+	scrape *packed
 }
 
 // attempt is a way to send a reading. After a refusal, it is sent the next way.
@@ -250,6 +261,9 @@ func (s *Source) waits(e entry) bool {
 
 // awaitsAdministrator tells whether an entry would wait for ever, if nobody stepped in.
 func (s *Source) awaitsAdministrator(e entry) bool {
+	if e.scrape != nil && s.overQuota[e.scrape.key] {
+		return true
+	}
 	if p := s.displacedAt(e.last()); p != nil {
 		return !p.admitted
 	}

@@ -39,7 +39,7 @@ func (s *Spool) reserveSpare(disputed *Source, t int64) (changed []*Source) {
 	}
 	for _, source := range s.byName {
 		from, old := source.Tick(t), source.spare
-		if source.local != disputed.local || old.name == name && old.from <= from {
+		if source.local != disputed.local || source.isAside() || source.awaitsHandover() || old.name == name && old.from <= from {
 			continue
 		}
 		source.spare, source.spareDeclared = spare{name, double, span{from, from}}, false
@@ -152,7 +152,7 @@ func (d *declarer) describeSpare(family []Source, known []client.Machine) (machi
 	for i := range family {
 		source := &family[i]
 		stream := d.newStream(&Source{
-			Counter: source.Counter, Interval: source.Interval, first: source.spare.from, double: source.spare.double,
+			Counter: source.Counter, Interval: source.Interval, first: source.spare.from, double: source.spare.double, target: source.target,
 		})
 		if len(livesOf(known, source.Metric)) > 0 {
 			stream = client.Stream{History: stream.Start, Waiting: stream.Waiting}
@@ -161,5 +161,6 @@ func (d *declarer) describeSpare(family []Source, known []client.Machine) (machi
 		ends.Streams[source.Metric] = client.Stream{End: &source.spare.until}
 		*ends.End = max(*ends.End, source.spare.until)
 	}
+	d.leaveOutStreams(&machine)
 	return machine, ends
 }

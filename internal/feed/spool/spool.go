@@ -117,8 +117,8 @@ type Spool struct {
 	// told its time. Only the goroutine that settles changes the first.
 	archive, answering string
 	// takesPlain says that the archive can be told that a stream is no sum.
-	takesPlain bool
-	awaiting   awaiting
+	takesPlain, takesTargets bool
+	awaiting                 awaiting
 	// state is stored as storedState.
 	state       state
 	storedState []byte
@@ -138,6 +138,11 @@ type Spool struct {
 	// noted has the notes of the running transaction, and foundNotes the ids of those that the spool was opened with.
 	noted      []recordlog.Change
 	foundNotes map[uint64]bool
+
+	// lists has each stored list by its key, and keptLists is the size of those that no waiting scrape has.
+	lists          map[uint64]*listUse
+	keptLists      int64
+	listsMayBeIdle bool
 
 	// bundles holds the ids of the stored bundles, which only grow.
 	bundles []uint64
@@ -165,6 +170,7 @@ type Spool struct {
 	warnFull, warnRefused, warnDropped, warnLink, warnEarly, warnDamage, warnClock, warnRival, warnTerm rate.Sometimes
 
 	warnRetracted, warnUnnamed, warnStandIn, warnKept, warnAudit, warnOffset, noteOffset, warnDisplaced rate.Sometimes
+	warnFeatures, warnAside                                                                             rate.Sometimes
 }
 
 type name struct{ machine, metric string }
@@ -184,13 +190,14 @@ func Open(cfg Config) (*Spool, error) {
 		inquiring: map[uint64]time.Time{}, newInquiry: make(chan struct{}, 1), unadmitted: map[uint64]bool{},
 		unsaved: map[*Source]bool{}, feeders: map[string]string{}, opened: time.Now(),
 		unsavedListings: map[recordlog.Key][]byte{},
+		lists:           map[uint64]*listUse{},
 		lostTerms:       map[string][]client.Machine{},
 		displaced:       map[string][]*displacement{},
 		audits:          audits{step: longestStep, since: time.Now(), steps: urgentSteps * rand.Float64()},
 	}
 	for _, warn := range []*rate.Sometimes{
 		&s.warnFull, &s.warnRefused, &s.warnDropped, &s.warnLink, &s.warnDamage, &s.warnClock, &s.warnRival, &s.warnTerm,
-		&s.warnRetracted, &s.warnUnnamed, &s.warnDisplaced,
+		&s.warnRetracted, &s.warnUnnamed, &s.warnDisplaced, &s.warnFeatures, &s.warnAside,
 	} {
 		warn.Interval = time.Minute
 	}

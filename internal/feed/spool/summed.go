@@ -29,7 +29,7 @@ func (tx *Tx) Plain(s *Source) {
 // noteFeatures has the plain sources declared again when they can first be called so.
 func (s *Spool) noteFeatures(features int) {
 	took := s.takesPlain
-	s.takesPlain = features >= wire.SummedFeatures
+	s.takesPlain, s.takesTargets = features >= wire.SummedFeatures, features >= wire.TargetFeatures
 	if took || !s.takesPlain {
 		return
 	}

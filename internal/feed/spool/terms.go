@@ -15,7 +15,7 @@ import (
 )
 
 // The spool asks for a new term of a machine when its flags have changed, when a stream lacks a hold,
-// and when a retired machine runs again.
+// when a target is not listed as it is scraped, for a handover, and when a retired machine runs again.
 //
 //  1. It chooses a since that lies after all that it has numbered, and holds back what it takes from then
 //     on. One such fact in the old term would have the new one refused.
@@ -36,6 +36,7 @@ type ask struct {
 	wanted []flags
 	// returned is the slot of a retired machine's first reading after its end, or 0.
 	returned int64
+	handover
 }
 
 // beginTerms asks for the terms that the machines of the copies need, and tells whether it has asked.
@@ -83,7 +84,7 @@ func (d *declarer) planTerms() ([]*ask, error) {
 		switch {
 		case !known || source.double || source.successor != 0 || time.Now().Before(source.askAgain):
 		case source.wantsTerm || lacksHold || latest.End != nil && source.Next > *latest.End || d.runsAgain(source),
-			d.ranAfterEnd(source) != 0:
+			d.ranAfterEnd(source) != 0, d.takesOver(source), d.needsTermFor(source):
 			inUse[source.Machine], d.tried[source.Machine] = source, true
 		}
 	}
@@ -204,7 +205,9 @@ func (d *declarer) planTerm(latest *client.Machine, inUse *Source, family []Sour
 			labels = d.relabel(labels, old.own, source)
 		}
 		if listed, has := latest.Streams[source.Metric]; has && listed.End == nil && now.period != 0 {
-			if change := changedStream(listed, old, now); change != (client.Stream{}) {
+			change := changedStream(listed, old, now)
+			change.Target = source.changedTarget(listed.Target, old, now)
+			if change != (client.Stream{}) {
 				if change.Hold != 0 {
 					change.Interval = intervalFor(pace, cmp.Or(change.Period, listed.Period))
 				}
@@ -215,6 +218,7 @@ func (d *declarer) planTerm(latest *client.Machine, inUse *Source, family []Sour
 	if !maps.Equal(labels, latest.Labels) {
 		a.entry.Labels = labels
 	}
+	d.planHandover(latest, a)
 	return a
 }
 
@@ -237,12 +241,15 @@ func (d *declarer) holdBack(asks []*ask) {
 		// The archive would round it like this. The sources must know their seams before they reach them.
 		common := int64(1)
 		for metric, stream := range a.entry.Streams {
-			if stream.Period != 0 {
+			if stream.Period != 0 && latest.Streams[metric].Period != 0 {
 				common = commonMultiple(
 					commonMultiple(common, int64(stream.Period)),
 					int64(latest.Streams[metric].Period),
 				)
 			}
+		}
+		if len(a.ending)+len(a.beginning) > 0 {
+			since = model.Ceil(since, a.commonSeam(&latest, common))
 		}
 		a.entry.Since = &since
 		for _, source := range sources {
@@ -274,7 +281,7 @@ func (d *declarer) submitTerms(
 	}
 	declaration := client.Declaration{Backdate: backdate}
 	for _, a := range asks {
-		declaration.Machines = append(declaration.Machines, a.entry)
+		declaration.Machines = append(declaration.Machines, a.entries()...)
 	}
 	err := d.tell(ctx, d.archive, declaration)
 	refused, isRefused := lastingRefusal(err)

@@ -124,14 +124,19 @@ func (tx *Tx) SourceBeyondLimit(machine, metric string, period client.Duration) 
 	if source == nil {
 		source = s.newSource(machine, metric, period)
 	}
-	if _, ok := tx.before[source]; !ok {
-		tx.before[source] = *source
-	}
+	tx.touch(source)
 	if source.touched, source.wantedPeriod = tx.began, period; source.Start == 0 {
 		s.unsettled[source] = true
 	}
 	s.arrive(source, source.firstSlotAfter(tx.began))
 	return source
+}
+
+// touch has a source stored with the transaction, or put back if that fails.
+func (tx *Tx) touch(source *Source) {
+	if _, ok := tx.before[source]; !ok {
+		tx.before[source] = *source
+	}
 }
 
 func (s *Spool) newSource(machine, metric string, period client.Duration) *Source {

@@ -51,7 +51,7 @@ func (s *Spool) endLoan(l *loan, result client.WriteResult) {
 	// A NaN is unequal to itself, so entries are compared by where and how they are to be sent.
 	s.shrink(changed, slices.DeleteFunc(l.edits, func(e edit) bool {
 		return len(e.kept) > 0 && slices.EqualFunc(e.entries, e.kept, func(a, b entry) bool {
-			return a.source == b.source && a.time == b.time && a.attempt == b.attempt
+			return a.source == b.source && a.time == b.time && a.attempt == b.attempt && a.scrape == b.scrape
 		})
 	}))
 }
@@ -61,7 +61,7 @@ func (s *Spool) savedOf(l *loan) *acknowledged {
 	saved := &acknowledged{sent: l.sent}
 	for i, entries := range l.runs {
 		if entries != nil && s.sources[entries[0].source] != nil {
-			saved.addRun(s.sources[entries[0].source], &l.write.Runs[i])
+			saved.addRun(s.sources[entries[0].source], &l.write.Runs[i], entries)
 		}
 	}
 	for i, entries := range l.marks {
@@ -82,7 +82,7 @@ func (s *Spool) takeBack(e edit) {
 	held := 0
 	for _, kept := range e.kept {
 		switch source := s.sources[kept.source]; {
-		case source != nil && !source.handsOver(kept) && !source.isVoid(e.id, kept) && source.held(kept):
+		case source != nil && !source.handsOver(kept) && !source.isVoid(e.id, kept) && !source.isCeded(kept) && source.held(kept):
 			held++
 		case source == nil || source.due():
 			// The sweep may have passed the bundle while it was lent, and its entries been freed since.
@@ -144,6 +144,16 @@ func (s *Spool) handleRefusal(
 	fate, warn := "they stay in the spool", &s.warnRefused
 	first := entries[0].entry
 	isFinal, epoch := final(refusal.Code, first.time), first.time
+	switch {
+	case refusal.Code == client.CodeQuota && first.scrape != nil:
+		l.keep(entries)
+		s.holdOverQuota(source, first, refusal)
+		return nil
+	case refusal.Code == client.CodeConflict && source.isAside():
+		source.moveOn(entries)
+		l.keep(entries)
+		return []*Source{source}
+	}
 	if p := source.displacedAt(first.last()); p != nil {
 		if first.attempt == inRun || !source.isBeyondMending(refusal.Code, first) {
 			l.keep(entries)
@@ -179,7 +189,9 @@ func (s *Spool) handleRefusal(
 		case e.attempt == alone && refusal.Code == client.CodeConflict && !s.cfg.OwnMachine &&
 			e.time > source.TwinUntil:
 			fate = "the archive is asked whether it has them already"
-			*kept = append(*kept, source.inquiryAboutValue(e.time, e.value))
+			asked := source.inquiryAboutValue(e.time, e.value)
+			asked.scrape = e.scrape
+			*kept = append(*kept, asked)
 		case e.attempt == alone && !source.isBeyondMending(refusal.Code, e.entry):
 			e.attempt, isFinal = inOwnEpoch, false
 			*kept = append(*kept, e.entry)

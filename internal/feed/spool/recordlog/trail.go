@@ -22,6 +22,8 @@ type Trail struct {
 	// begun is when this process began the last file, which it never does with one that it found.
 	begun time.Time
 	last  Place
+	// trimmedTo is the time of the newest value that this process has deleted.
+	trimmedTo time.Time
 }
 
 type trailFile struct {
@@ -66,6 +68,9 @@ func (t *Trail) Size() int64 { return t.size }
 // Last returns a place no later than that of the newest value.
 func (t *Trail) Last() Place { return t.last }
 
+// TrimmedTo returns a time before which no value is left, if they were added in order.
+func (t *Trail) TrimmedTo() time.Time { return t.trimmedTo }
+
 // Append adds a value of some time, which becomes that of its file. It begins another file if the last has reached a size.
 func (t *Trail) Append(value []byte, at time.Time, fileSize int64) error {
 	if n := len(t.files); n == 0 || time.Since(t.begun) >= longestFile || t.files[n-1].size >= min(fileSize, segmentSize) {
@@ -96,7 +101,7 @@ func (t *Trail) Trim(size int64, before time.Time) error {
 		if err := os.Remove(t.path(t.files[0].number)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
-		t.files, t.size = t.files[1:], t.size-t.files[0].size
+		t.files, t.size, t.trimmedTo = t.files[1:], t.size-t.files[0].size, t.files[0].written
 	}
 	return nil
 }

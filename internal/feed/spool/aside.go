@@ -1,0 +1,127 @@
+package spool
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/model/scrape"
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+// Samples that cannot count are not dropped. They go, with all their labels, to a target that no question matches.
+// Each of its readings has an epoch of its own, so they may come in any order.
+
+const (
+	// AsideSuffix ends the name of such a target.
+	AsideSuffix = "/aside"
+	// asideAtOnce is so many samples as always fit one scrape.
+	asideAtOnce = scrape.MaxListBytes / (scrape.MaxSeriesBytes + 1)
+)
+
+var asideTarget = newTarget(&client.Target{Profile: []client.Rule{{Pattern: ".+"}}, Aside: true})
+
+func (s *Source) isAside() bool { return s.target != nil && s.target.Aside }
+
+// SetAside keeps samples of a source at time t for /v1/readings alone. Those that lack some labels get them.
+func (tx *Tx) SetAside(s *Source, t int64, labels map[string]string, samples []scrape.Sample) {
+	if len(samples) > 0 {
+		tx.touch(tx.spool.asideOf(s))
+		tx.entries = append(tx.entries, tx.spool.setAside(s, t, labels, samples)...)
+	}
+}
+
+func (s *Spool) asideOf(source *Source) *Source {
+	metric := client.TargetPrefix + strings.TrimPrefix(source.Metric, client.TargetPrefix)
+	metric = strings.ToValidUTF8(metric[:min(len(metric), wire.MaxNameBytes-len(AsideSuffix))], "") + AsideSuffix
+	aside := s.byName[name{source.local, metric}]
+	if aside == nil {
+		aside = s.newSource(source.local, metric, client.Millisecond)
+		aside.target = asideTarget
+	}
+	aside.Labels = source.Labels
+	return aside
+}
+
+func (s *Spool) setAside(source *Source, t int64, labels map[string]string, samples []scrape.Sample) (entries []entry) {
+	if len(samples) == 0 {
+		return nil
+	}
+	aside := s.asideOf(source)
+	s.warnAside.Do(func() {
+		s.cfg.Log.Warn("some samples cannot count, and are kept for lacuna readings alone",
+			"machine", source.Machine, "under", aside.Metric, "at", time.UnixMilli(t).UTC())
+	})
+	aside.first = earliest(aside.first, t)
+	for rest := withLabels(samples, labels); len(rest) > 0; t++ {
+		var part scrape.Scrape
+		part, rest = firstScrape(rest)
+		entries = append(entries, entry{
+			source: aside.id, epoch: t, seq: 1, time: t, value: part.Digest(), attempt: inOwnEpoch, ownEpoch: t,
+			scrape: aside.pack(asideTarget, part),
+		})
+	}
+	aside.Restart(t)
+	s.unsaved[aside], s.unsettled[aside] = true, true
+	return entries
+}
+
+// withLabels gives each sample those that it lacks, if it has room for them.
+func withLabels(samples []scrape.Sample, labels map[string]string) []scrape.Sample {
+	samples = slices.Clone(samples)
+	for i, sample := range samples {
+		merged, all := map[string]string{}, []scrape.Label{}
+		maps.Copy(merged, labels)
+		maps.Insert(merged, sample.Series.Labels())
+		for name, value := range merged {
+			all = append(all, scrape.Label{Name: name, Value: value})
+		}
+		if series, err := scrape.NewSeries(sample.Series.Metric(), all...); err == nil {
+			samples[i].Series = series
+		}
+	}
+	return samples
+}
+
+// firstScrape makes one of as many samples as it can take, and returns the others.
+func firstScrape(samples []scrape.Sample) (_ scrape.Scrape, rest []scrape.Sample) {
+	var part []scrape.Sample
+	has := map[scrape.Series]bool{}
+	for i, sample := range samples {
+		if len(part) == asideAtOnce {
+			rest = append(rest, samples[i:]...)
+			break
+		}
+		if has[sample.Series] {
+			rest = append(rest, sample)
+		} else {
+			part, has[sample.Series] = append(part, sample), true
+		}
+	}
+	first, _ := scrape.New(part...) // they differ, and are few enough
+	return first, rest
+}
+
+// setEntryAside returns the entries that take the place of one, whose list has been read.
+func (s *Spool) setEntryAside(source *Source, e entry) []entry {
+	if e.scrape != nil {
+		return s.setAside(source, e.time, e.scrape.list.target.Labels, e.scrape.samples())
+	}
+	if e.isMark() || e.isInquiry() {
+		return nil
+	}
+	series, _ := scrape.NewSeries(source.Metric) // a stream's name is that of a metric
+	return s.setAside(source, e.time, nil, []scrape.Sample{{Series: series, Value: e.value}})
+}
+
+// moveOn gives the entries that have met others of their time the next millisecond.
+func (s *Source) moveOn(entries []lentEntry) {
+	for i := range entries {
+		e := &entries[i]
+		e.time++
+		e.epoch, e.ownEpoch = e.time, e.time
+		s.Restart(e.time + 1)
+	}
+}

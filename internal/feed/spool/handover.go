@@ -1,0 +1,162 @@
+package spool
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// A machine's metric counts either from a stream or from its targets. It goes from one to the other at a seam:
+//
+//	a stream is dropped, and a target allows its metric    the stream ends, and a term begins
+//	a stream is wanted, for which a target has answered    it begins with a term; its earlier readings are set aside
+
+// handover is the streams that end or begin with a term.
+type handover struct{ ending, beginning []string }
+
+// answers tells whether a listed target, which may be nil, is what counts for a metric.
+func answers(t *client.Target, metric string) bool {
+	return t != nil && !t.Aside && !slices.Contains(t.LeftOut, metric) && allowedBy(t)(metric)
+}
+
+// cededIn returns the time from when a target answers for a plain source's metric until its stream does.
+func (s *Source) cededIn(terms []client.Machine) (ceded []model.Span) {
+	open := false
+	for i := 0; i < len(terms) && s.target == nil; i++ {
+		own, has := terms[i].Streams[s.Metric]
+		since := *cmp.Or(terms[i].Since, new(int64))
+		if has && open {
+			ceded[len(ceded)-1].To, open = model.Ceil(since, int64(own.Period)), false
+		}
+		if open || has && own.End == nil {
+			continue
+		}
+		for _, other := range terms[i].Streams {
+			open = open || answers(other.Target, s.Metric)
+		}
+		if open {
+			ceded = append(ceded, model.Span{From: *cmp.Or(own.End, &since), To: model.Forever})
+		}
+	}
+	return ceded
+}
+
+// awaitsHandover tells whether a plain source can count only in a new term.
+func (s *Source) awaitsHandover() bool {
+	return len(s.ceded) > 0 && s.ceded[len(s.ceded)-1].To == model.Forever
+}
+
+// isCeded tells whether an entry lies where a target answers for its metric, for good.
+func (s *Source) isCeded(e entry) bool {
+	return s.Start != 0 && s.heldFrom == 0 &&
+		slices.ContainsFunc(s.ceded, func(in model.Span) bool { return in.From <= e.last() && e.last() < in.To })
+}
+
+func (s *Source) hasEnded() bool {
+	return len(s.unwanted) > 0 && s.unwanted[len(s.unwanted)-1].until == model.Forever
+}
+
+// takesOver tells whether a plain source is to begin with a term.
+func (d *declarer) takesOver(source *Source) bool {
+	ceded := source.cededIn(d.known[source.Machine])
+	return len(ceded) > 0 && ceded[len(ceded)-1].To == model.Forever &&
+		(d.runsNow(source) || source.local == d.cfg.Unnamed && source.isUnconfirmed())
+}
+
+// isDropped tells whether the spool has fed a plain stream, which its caller no longer has.
+func (d *declarer) isDropped(source *Source) bool {
+	_, wanted := d.limits[source.Metric]
+	return source.target == nil && source.wantedPeriod == 0 && !wanted
+}
+
+// needsTermFor tells whether a target that is in use differs from the listed one, or leaves out a metric that it should not.
+func (d *declarer) needsTermFor(source *Source) bool {
+	latest, _ := d.latest(source.Machine)
+	listed := latest.Streams[source.Metric]
+	if source.target == nil || listed.Target == nil || listed.End != nil || !d.runsNow(source) {
+		return false
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return shapeOf(listed.Target) != source.target.shape || slices.ContainsFunc(listed.Target.LeftOut, func(metric string) bool {
+		stream := d.byName[name{source.local, metric}]
+		return stream != nil && d.isDropped(stream) && latest.Streams[metric].End == nil
+	})
+}
+
+// planHandover adds the streams that end or begin to an ask.
+func (d *declarer) planHandover(latest *client.Machine, a *ask) {
+	for i := range a.family {
+		source := &a.family[i]
+		listed, has := latest.Streams[source.Metric]
+		allows := func(other Source) bool {
+			return other.target != nil && other.wantedPeriod != 0 && answers(&other.target.Target, source.Metric) &&
+				latest.Streams[other.Metric].Target != nil && latest.Streams[other.Metric].End == nil
+		}
+		switch {
+		case has && listed.End == nil && d.isDropped(source) && a.returned == 0 && slices.ContainsFunc(a.family, allows):
+			a.ending = append(a.ending, source.Metric)
+		case d.takesOver(source):
+			stream := d.newStream(source)
+			stream.Start, stream.Waiting = nil, nil
+			a.entry.Streams[source.Metric], a.beginning = stream, append(a.beginning, source.Metric)
+		}
+	}
+}
+
+// commonSeam returns a multiple of a period, at which the streams of a handover and the targets all have a slot boundary.
+func (a *ask) commonSeam(latest *client.Machine, common int64) int64 {
+	for metric, stream := range latest.Streams {
+		if stream.Target != nil || slices.Contains(a.ending, metric) {
+			common = commonMultiple(common, int64(stream.Period))
+		}
+	}
+	for _, metric := range a.beginning {
+		common = commonMultiple(common, int64(a.entry.Streams[metric].Period))
+	}
+	return common
+}
+
+// entries returns those that make an ask, which has its since.
+func (a *ask) entries() []client.Machine {
+	next, since := a.entry, *a.entry.Since
+	retracted := map[string][]client.Span{}
+	for _, metric := range a.beginning {
+		// It cannot see what the target held, so the machine would seem off until its first reading.
+		if stream := next.Streams[metric]; stream.Hold > stream.Period {
+			seam := model.Ceil(since, int64(stream.Period))
+			retracted[metric], next.Retracted = []client.Span{{From: seam, To: seam + int64(stream.Period)}}, retracted
+		}
+	}
+	if len(a.ending) == 0 {
+		return []client.Machine{next}
+	}
+	last := client.Machine{Name: next.Name, Term: next.Term - 1, Streams: map[string]client.Stream{}}
+	for _, metric := range a.ending {
+		last.Streams[metric] = client.Stream{End: &since}
+	}
+	return []client.Machine{last, next}
+}
+
+// leaveOutStreams has the new targets of an entry leave out the metrics of its machine's streams, even if those begin later.
+func (d *declarer) leaveOutStreams(entry *client.Machine) {
+	for _, stream := range entry.Streams {
+		if stream.Target == nil || stream.Period == 0 {
+			continue
+		}
+		others := maps.Clone(entry.Streams)
+		for _, term := range d.known[entry.Name] {
+			if term.Term == entry.Term {
+				maps.Copy(others, term.Streams)
+			}
+		}
+		for metric, other := range others {
+			if other.Target == nil && other.End == nil && answers(stream.Target, metric) {
+				stream.Target.LeftOut = append(stream.Target.LeftOut, metric)
+			}
+		}
+	}
+}
