@@ -10,6 +10,8 @@ import (
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/feed/agent"
+	"github.com/lacuna-archive/lacuna/internal/feed/exporter"
+	"github.com/lacuna-archive/lacuna/internal/feed/selection"
 	"github.com/lacuna-archive/lacuna/internal/feed/spool"
 )
 
@@ -51,6 +53,18 @@ func (c *agentCmd) Run(ctx context.Context, console *Console) (err error) {
 			return fmt.Errorf("%w: name the machine with --machine", err)
 		}
 	}
+	series, err := selection.ParseAll(c.Series)
+	if err != nil {
+		return err
+	}
+	if len(series) > 0 && len(c.Scrape) == 0 {
+		return errors.New("--series: say which exporter has them, with --scrape NAME=URL")
+	}
+	adviser := selection.NewAdviser(series)
+	exporters, err := exporter.All(c.Scrape, c.Machine, func(string) string { return c.Machine }, series, adviser)
+	if err != nil {
+		return err
+	}
 	machine := console.Machine
 	if machine == nil {
 		presence, err := agent.ShowPresence(c.Site, c.Machine)
@@ -89,7 +103,7 @@ func (c *agentCmd) Run(ctx context.Context, console *Console) (err error) {
 		log.Info("taking readings", "machine", c.Machine, "site", c.Site, "period", c.Period, "metrics", metrics)
 		a := &agent.Agent{
 			Machine: c.Machine, Period: c.Period, Collectors: collectors, Host: machine.Host, Spool: readings, Log: log,
-			TrustShutdowns: c.TrustShutdowns,
+			TrustShutdowns: c.TrustShutdowns, Exporters: exporters, Adviser: adviser,
 		}
 		a.Run(ctx)
 		return nil

@@ -9,6 +9,7 @@ import (
 	"maps"
 	"net"
 	"net/http"
+	"os"
 	"strings"
 	"sync"
 	"time"
@@ -16,15 +17,17 @@ import (
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/base/localuser"
 	"github.com/lacuna-archive/lacuna/internal/base/reread"
+	"github.com/lacuna-archive/lacuna/internal/feed/exporter"
 	"github.com/lacuna-archive/lacuna/internal/feed/relay"
+	"github.com/lacuna-archive/lacuna/internal/feed/selection"
 	"github.com/lacuna-archive/lacuna/internal/feed/spool"
 )
 
 type relayCmd struct {
 	Spooling
 	Naming
-	Metric       []string        `required:"" sep:"none" placeholder:"SERIES[,as=NAME][,min=X][,max=X][,ends_after=DURATION]" help:"What to pass on (NAME, NAME{MATCHERS} or sum(NAME{MATCHERS})), its name in the archive, its limits, and after how long a silent series has left its sum. May be repeated."`
-	Interval     client.Duration `required:"" placeholder:"DURATION" help:"The sender's scrape interval. A longer silence is unknown."`
+	Metric       []string        `sep:"none" placeholder:"SERIES[,as=NAME][,min=X][,max=X][,ends_after=DURATION]" help:"What to pass on (NAME, NAME{MATCHERS} or sum(NAME{MATCHERS})), its name in the archive, its limits, and after how long a silent series has left its sum. May be repeated."`
+	Interval     client.Duration `required:"" placeholder:"DURATION" help:"The scrape interval, the sender's and the relay's own. A longer silence is unknown."`
 	MachineLabel string          `default:"instance" help:"The label that names the machine. A port is left off."`
 	ReplicaLabel []string        `placeholder:"NAME" help:"Labels that tell apart senders which scrape the same targets, or none (default: replica,*_replica,__replica__,replica_id, where the target's up has them too)."`
 	WholeAfter   client.Duration `placeholder:"DURATION" help:"Say that the sender loses no part of a scrape, and delivers all within this time. Sums need this if the sender filters series, or does not count them."`
@@ -52,6 +55,9 @@ func (c *relayCmd) Run(ctx context.Context, console *Console) error {
 		return err
 	}
 	cfg.Names, c.names, cfg.WholeAfter, cfg.WholeBefore = names, &names, c.WholeAfter, c.WholeBefore.UnixMilli()
+	if err := c.selectSeries(&cfg); err != nil {
+		return err
+	}
 	labels := map[string]string{}
 	for _, name := range c.PassLabel {
 		labels[name] = "any"
@@ -113,6 +119,21 @@ func (c *relayCmd) Run(ctx context.Context, console *Console) error {
 			return server.Close() // senders repeat a request that gets no answer
 		}
 	})
+}
+
+func (c *relayCmd) selectSeries(cfg *relay.Config) (err error) {
+	if len(c.Metric)+len(c.Series) == 0 {
+		return errors.New("say what to store, with --series or --metric")
+	}
+	cfg.Series, err = selection.ParseAll(c.Series)
+	if err != nil {
+		return err
+	}
+	host, _ := os.Hostname() // without one, a loopback address is refused
+	machineOf := func(instance string) string { name, _ := cfg.Names.Name(instance); return name }
+	cfg.Adviser = selection.NewAdviser(cfg.Series)
+	cfg.Exporters, err = exporter.All(c.Scrape, host, machineOf, cfg.Series, cfg.Adviser)
+	return err
 }
 
 func (c *relayCmd) listen(console *Console) (listener net.Listener, scheme string, err error) {

@@ -202,7 +202,7 @@ func (a *Agent) Stop() {
 	now := a.Host.Now()
 	// If the spool cannot be written, that time stays unknown.
 	_ = a.Spool.Update(func(tx *spool.Tx) {
-		for _, collector := range a.Collectors {
+		for _, collector := range a.streams() {
 			source, err := tx.Source(a.Machine, collector.Metric, a.Period)
 			if err != nil {
 				continue

@@ -15,6 +15,8 @@ import (
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/base/sleep"
+	"github.com/lacuna-archive/lacuna/internal/feed/exporter"
+	"github.com/lacuna-archive/lacuna/internal/feed/selection"
 	"github.com/lacuna-archive/lacuna/internal/feed/spool"
 	"github.com/lacuna-archive/lacuna/model"
 )
@@ -24,9 +26,14 @@ type Agent struct {
 	Machine    string
 	Period     client.Duration
 	Collectors []Collector
+	Exporters  []*exporter.Exporter
 	Host       Host
 	Spool      *spool.Spool
 	Log        *slog.Logger
+	// Adviser, if set, has its advice logged.
+	Adviser *selection.Adviser
+	// Relayed is set if the spool is a relay's, and prepares each source. No reading is then dropped to make room.
+	Relayed func(*spool.Source)
 	// TrustShutdowns makes a suspension, and the time from a shutdown to the next boot, a pause, so that answers about
 	// it are complete. It is off, because a machine that was rolled back to there looks just the same. Turn it on for
 	// machines that never are, nor run from another disk. See journal/true-pauses.md.
@@ -34,6 +41,8 @@ type Agent struct {
 
 	// states holds what the agent remembers of each collector.
 	states []state
+	// down tells which exporters failed last time.
+	down []bool
 	// waiting is set while the clock is behind the last reading.
 	waiting bool
 	// hold is the shortest that the archive has for its sources, or zero.
@@ -80,8 +89,8 @@ func (a *Agent) glance() time.Duration { return min(time.Second, a.pace().Std()/
 // only an administrator could declare them from that reading on.
 func (a *Agent) Announce(t int64) {
 	// If the spool cannot be written, the first tick says so.
-	_ = a.Spool.Update(func(tx *spool.Tx) {
-		for _, collector := range a.Collectors {
+	_ = a.store(func(tx *spool.Tx) {
+		for _, collector := range a.streams() {
 			if source, err := a.source(tx, collector); err == nil && (source.Epoch == 0 || source.Moved()) {
 				tx.Restart(source, t)
 			}
@@ -93,22 +102,34 @@ func (a *Agent) Announce(t int64) {
 // Tick takes the readings scheduled for time t, and makes them durable.
 func (a *Agent) Tick(ctx context.Context, t int64) {
 	now := a.Host.Now()
+	awaitScrapes := a.beginScrapes(ctx)
 	values := a.collect(ctx)
+	scrapes, scrapedAt := awaitScrapes(), a.scrapeTime(t, now.Wall)
 	if ctx.Err() != nil {
 		return
 	}
 	if a.Host.Now().Up-now.Up > int64(a.Period) { // frozen or suspended meanwhile: they may be of a later time
 		a.Log.Warn("a tick took longer than the period: its readings will show as a gap")
 		values = slices.Repeat([]float64{math.NaN()}, len(values))
+		clear(scrapes)
+	}
+	take := func(tx *spool.Tx, i int, source *spool.Source) error {
+		switch {
+		case i < len(values):
+			return tx.Take(source, t, values[i])
+		case scrapes[i-len(values)] == nil:
+			return tx.Take(source, t, math.NaN())
+		}
+		return tx.TakeScrape(source, scrapedAt, *scrapes[i-len(values)])
 	}
 	var behind int64
 	var failed error
-	err := a.Spool.Update(func(tx *spool.Tx) {
+	err := a.store(func(tx *spool.Tx) {
 		a.learnHold(tx, t) // if it has shortened since the last tick, readings were due meanwhile
-		for i, collector := range a.Collectors {
+		for i, collector := range a.streams() {
 			source, err := a.source(tx, collector)
 			if err == nil && a.resume(tx, source, t, now) {
-				err = tx.Take(source, t, values[i])
+				err = take(tx, i, source)
 			} else if err == nil {
 				behind = max(behind, source.Next-t-int64(source.Period-min(a.Period, source.Period)))
 			}
@@ -125,10 +146,17 @@ func (a *Agent) Tick(ctx context.Context, t int64) {
 	a.waiting = behind > int64(a.Period)
 }
 
+func (a *Agent) store(take func(*spool.Tx)) error {
+	if a.Relayed != nil {
+		return a.Spool.Offer(take)
+	}
+	return a.Spool.Update(take)
+}
+
 // learnHold finds the shortest hold at time t, and at the tick after it.
 func (a *Agent) learnHold(tx *spool.Tx, t int64) {
 	a.hold = 0
-	for _, collector := range a.Collectors {
+	for _, collector := range a.streams() {
 		source, err := a.source(tx, collector)
 		if err != nil {
 			continue
@@ -147,7 +175,13 @@ func (a *Agent) source(tx *spool.Tx, collector Collector) (*spool.Source, error)
 	if err != nil {
 		return nil, err
 	}
-	source.Interval = a.Period
+	source.Interval, source.Pace = a.Period, 0
+	if collector.target != nil {
+		tx.Define(source, collector.target)
+	}
+	if a.Relayed != nil {
+		a.Relayed(source)
+	}
 	if collector.Capacity != nil && collector.Capacity() != nil {
 		tx.Widen(collector.Metric, *collector.Capacity())
 	}

@@ -33,6 +33,8 @@ type Collector struct {
 	Read   func(context.Context) (float64, error)
 	// Capacity, if set, returns the most that the last reading could have been, or nil before the first.
 	Capacity func() *client.Float
+
+	target *spool.Target
 }
 
 // upTo returns the limits of a metric that cannot be negative.

@@ -29,7 +29,9 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/base/localuser"
 	"github.com/lacuna-archive/lacuna/internal/base/sleep"
 	"github.com/lacuna-archive/lacuna/internal/feed/cadence"
+	"github.com/lacuna-archive/lacuna/internal/feed/exporter"
 	"github.com/lacuna-archive/lacuna/internal/feed/naming"
+	"github.com/lacuna-archive/lacuna/internal/feed/selection"
 	"github.com/lacuna-archive/lacuna/internal/feed/spool"
 )
 
@@ -37,6 +39,10 @@ import (
 type Config struct {
 	// Rules choose the series to pass on. Others are ignored.
 	Rules []Rule
+	// Series chooses those that keep their labels, from senders and from Exporters. Adviser is for the same selectors.
+	Series    selection.Set
+	Exporters []*exporter.Exporter
+	Adviser   *selection.Adviser
 	// MachineLabel names the label that tells the machine.
 	MachineLabel string
 	// Names says what has been told of the names that it gives.
@@ -115,6 +121,7 @@ func New(cfg Config) *Relay {
 	if cfg.Now == nil {
 		cfg.Now = time.Now
 	}
+	cfg.Adviser = cmp.Or(cfg.Adviser, selection.NewAdviser(cfg.Series))
 	cfg.Unnamed = cmp.Or(cfg.Unnamed, "unnamed")
 	r := &Relay{Config: cfg, rulesByName: map[string][]*Rule{}, turns: make(chan struct{}, maxRequests)}
 	r.labels, r.books, r.origins = map[string]*machineLabels{}, map[key]*book{}, map[originKey]*origin{}
@@ -193,6 +200,9 @@ func (r *Relay) Run(ctx context.Context) {
 	if len(r.sums) > 0 {
 		background.Go(func() { r.keepEnrolled(ctx) })
 	}
+	for _, e := range r.Exporters {
+		background.Go(func() { r.keepScraping(ctx, e) })
+	}
 	for sleep.For(ctx, time.Second) == nil {
 		r.tick()
 	}
@@ -224,6 +234,7 @@ func (r *Relay) tick() {
 		}
 	}
 	r.watch.warn(r.Log, now, int64(r.Interval))
+	r.Adviser.Log(r.Log, r.Now(), r.Interval.Std())
 }
 
 // warn logs a message, but at most one of a kind in a minute.

@@ -12,10 +12,11 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/feed/selection"
 	"github.com/lacuna-archive/lacuna/internal/feed/spool"
 )
 
-const nameLabel = "__name__"
+const nameLabel = selection.NameLabel
 
 // Rule says which of the sender's series feed one metric of the archive.
 type Rule struct {
@@ -34,17 +35,12 @@ type Rule struct {
 // ,max=X and ,ends_after=DURATION.
 func ParseRule(spec string) (Rule, error) {
 	var r Rule
-	// The options begin at the first comma after the selector, which may have commas of its own.
-	end := strings.LastIndexAny(spec, "})") + 1
-	rest, options, hasOptions := strings.Cut(spec[end:], ",")
-	if err := r.parseSelection(spec[:end] + rest); err != nil {
+	selector, options := selection.Split(spec)
+	if err := r.parseSelection(selector); err != nil {
 		return r, err
 	}
 	r.As = r.Name
-	if !hasOptions {
-		return r, nil
-	}
-	for option := range strings.SplitSeq(options, ",") {
+	for _, option := range options {
 		key, text, _ := strings.Cut(strings.TrimSpace(option), "=")
 		number, err := strconv.ParseFloat(text, 64)
 		switch {
@@ -68,8 +64,8 @@ func ParseRule(spec string) (Rule, error) {
 
 func (r *Rule) parseSelection(text string) error {
 	const remedy = `give NAME, NAME{label="value"} or sum(NAME{label="value"}), and make anything else a recording rule`
-	// A plain name may have dots and dashes, which PromQL would want quoted.
-	if r.Name = strings.TrimSpace(text); !strings.ContainsAny(r.Name, `{}()[]"'=~*+ `) {
+	r.Name = strings.TrimSpace(text)
+	if selection.IsPlainName(r.Name) {
 		return nil
 	}
 	expr, err := parser.NewParser(parser.Options{}).ParseExpr(text)
@@ -105,12 +101,7 @@ func (r *Rule) matches(series labelSet) bool {
 }
 
 // mayMatch tells whether the rule could match a series of a target, which has more labels than that.
-func (r *Rule) mayMatch(target labelSet) bool {
-	return !slices.ContainsFunc(r.Matchers, func(m *labels.Matcher) bool {
-		value := target.get(m.Name)
-		return value != "" && m.Name != nameLabel && !m.Matches(value)
-	})
-}
+func (r *Rule) mayMatch(target labelSet) bool { return selection.MayMatch(r.Matchers, target.get) }
 
 // flag returns the flag that gives a sum's rule, as a shell takes it. Its quotes are those that a log leaves as they are.
 func (r *Rule) flag() string {

@@ -138,6 +138,9 @@ func (s *Spool) beginAudit(archive *client.Client) (_ *audit, next recordlog.Pla
 func (a *audit) run(ctx context.Context) error {
 	a.mu.Lock()
 	empty := a.kept.Size() == 0
+	if empty {
+		a.learnKeptLists(nil)
+	}
 	a.mu.Unlock()
 	if empty {
 		return nil

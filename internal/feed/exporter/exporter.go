@@ -1,0 +1,169 @@
+// Package exporter scrapes Prometheus exporters, for the agent and the relay.
+package exporter
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/internal/feed/selection"
+	"github.com/lacuna-archive/lacuna/internal/feed/spool"
+	"github.com/lacuna-archive/lacuna/model/scrape"
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+const (
+	// maxBody limits what an exporter sends, once that is unpacked.
+	maxBody = 128 << 20
+	// accepted has the formats in the order in which Prometheus 3 prefers them, since some names depend on the format.
+	accepted = "application/openmetrics-text;version=1.0.0;escaping=allow-utf-8;q=0.6,application/openmetrics-text;version=0.0.1;q=0.5," +
+		"text/plain;version=1.0.0;escaping=allow-utf-8;q=0.4,text/plain;version=0.0.4;q=0.3,*/*;q=0.2"
+)
+
+// direct uses no proxy: one in the environment is meant for the archive.
+var direct = &http.Client{Transport: &http.Transport{IdleConnTimeout: 5 * time.Minute, ForceAttemptHTTP2: true}}
+
+// Address is one --scrape.
+type Address struct {
+	URL           *url.URL
+	Job, Instance string
+}
+
+// ParseAddress reads NAME=URL. In the instance, a loopback host has the name of this machine.
+func ParseAddress(spec, machine string) (Address, error) {
+	job, text, _ := strings.Cut(spec, "=")
+	u, err := url.Parse(text)
+	if err != nil || u.Scheme != "http" && u.Scheme != "https" || u.Hostname() == "" { // the text may have a password
+		return Address{}, errors.New("--scrape: give NAME=URL, such as node=http://127.0.0.1:9100/metrics")
+	}
+	host := u.Hostname()
+	if ip := net.ParseIP(host); strings.EqualFold(host, "localhost") || ip.IsLoopback() || ip.IsUnspecified() {
+		host = machine
+	}
+	u.Path = cmp.Or(u.Path, "/metrics")
+	a := Address{u, job, net.JoinHostPort(host, cmp.Or(u.Port(), map[string]string{"http": "80", "https": "443"}[u.Scheme]))}
+	if err := errors.Join(wire.CheckName("its name", job), wire.CheckName("its host", host)); err != nil {
+		return a, fmt.Errorf("--scrape %v: %w", a, err)
+	}
+	return a, nil
+}
+
+// String leaves out any password.
+func (a Address) String() string { return a.Job + "=" + a.URL.Redacted() }
+
+// Labels returns those of its targets.
+func (a Address) Labels() map[string]string {
+	return map[string]string{"job": a.Job, "instance": a.Instance}
+}
+
+// Target is a source that an exporter feeds.
+type Target struct {
+	Name string
+	*spool.Target
+	// report is empty for the one that has the exporter's own series.
+	report string
+}
+
+// Exporter is scraped by one goroutine at a time.
+type Exporter struct {
+	Address
+	Machine string
+	Targets []Target
+
+	set     selection.Set
+	adviser *selection.Adviser
+	builder scrape.Builder
+	// known has each series by its text, which is empty if it is not selected. advised is the list last shown to the adviser.
+	known   map[string]scrape.Series
+	advised scrape.List
+}
+
+// All returns the exporters of the flags --scrape, on a machine of some name. machineOf names that of an instance.
+func All(specs []string, host string, machineOf func(instance string) string, set selection.Set, adviser *selection.Adviser) ([]*Exporter, error) {
+	var all []*Exporter
+	names, labelled := map[[2]string]bool{}, map[[2]string]bool{}
+	for _, spec := range specs {
+		address, err := ParseAddress(spec, host)
+		if err != nil {
+			return nil, err
+		}
+		e := &Exporter{Address: address, Machine: machineOf(address.Instance), set: set.For(address.Labels()), adviser: adviser, advised: "none"}
+		name := selection.TargetName(e.Job, func(name string) bool { return names[[2]string{e.Machine, name}] })
+		e.addTargets(name)
+		switch {
+		case labelled[[2]string{e.Job, e.Instance}]:
+			return nil, fmt.Errorf("--scrape %v: an earlier one has the same name, host and port: give each its own name", address)
+		case len(e.Targets) == 0:
+			return nil, fmt.Errorf("--scrape %v: no --series selects anything of it: add --series '{job=%q}', or a narrower one", address, e.Job)
+		}
+		names[[2]string{e.Machine, name}], labelled[[2]string{e.Job, e.Instance}] = true, true
+		all = append(all, e)
+	}
+	return all, nil
+}
+
+func (e *Exporter) addTargets(name string) {
+	if profile := e.set.Profile(e.Labels()); len(profile) > 0 {
+		e.Targets = append(e.Targets, Target{name, spool.NewTarget(e.Labels(), profile), ""})
+	}
+	for _, report := range []string{selection.Up, selection.Duration, selection.Scraped} {
+		if profile := e.set.ReportProfile(report, e.Labels()); len(profile) > 0 {
+			e.Targets = append(e.Targets, Target{selection.ReportName(name, report), spool.NewTarget(e.Labels(), profile), report})
+		}
+	}
+}
+
+// Scrape returns a scrape for each of the targets. If it fails, that of the exporter's own series is nil.
+func (e *Exporter) Scrape(ctx context.Context) ([]*scrape.Scrape, error) {
+	began := time.Now()
+	var own *scrape.Scrape
+	reported := map[string]float64{}
+	body, format, err := e.fetch(ctx)
+	if err == nil {
+		own, reported[selection.Scraped], err = e.parse(body, format)
+	}
+	if err == nil {
+		reported[selection.Up] = 1
+	}
+	reported[selection.Duration] = float64(time.Since(began).Microseconds()) / 1e6
+	scrapes := make([]*scrape.Scrape, len(e.Targets))
+	for i, target := range e.Targets {
+		scrapes[i] = own
+		if target.report != "" {
+			scrapes[i] = new(selection.Report(target.report, reported[target.report]))
+		}
+	}
+	return scrapes, err
+}
+
+func (e *Exporter) fetch(ctx context.Context) (body []byte, format string, _ error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, e.URL.String(), nil)
+	if err != nil {
+		return nil, "", err
+	}
+	request.Header.Set("Accept", accepted)
+	request.Header.Set("User-Agent", "Lacuna")
+	if deadline, ok := ctx.Deadline(); ok {
+		request.Header.Set("X-Prometheus-Scrape-Timeout-Seconds", fmt.Sprintf("%.3f", time.Until(deadline).Seconds()))
+	}
+	reply, err := direct.Do(request)
+	if err != nil {
+		return nil, "", err
+	}
+	defer reply.Body.Close()
+	if reply.StatusCode != http.StatusOK {
+		return nil, "", fmt.Errorf("it answers %s", reply.Status)
+	}
+	body, err = io.ReadAll(io.LimitReader(reply.Body, maxBody+1))
+	if len(body) > maxBody {
+		return nil, "", fmt.Errorf("it sends over %d MiB: turn some of its collectors off", maxBody>>20)
+	}
+	return body, reply.Header.Get("Content-Type"), err
+}
