@@ -156,6 +156,10 @@ func (m *Machine) differs(declared *int64, known int64, round func(t, period int
 func (e *entry) declareStream(at int, metric string, newTerm bool) *wire.Error {
 	m, id, in := e.edit(at), e.metricID(metric), e.in.Streams[metric]
 	source, exists := m.Source(id)
+	if !e.backdate && changesNoAnswer(source.Stream, in) {
+		e.backdate = true
+		defer func() { e.backdate = false }()
+	}
 	planned := !exists && e.runsUntilPlannedEnd(at, id, in)
 	if !exists {
 		if err := e.addStream(at, id, in, newTerm); err != nil {

@@ -86,6 +86,17 @@ func (e *entry) declareTarget(s *Stream, name string, stream wire.Stream, isNew 
 	return nil
 }
 
+// changesNoAnswer tells whether a stream, which is nil if it is new, is a target set aside whose quota stays. Any token may backdate that.
+func changesNoAnswer(s *Stream, in wire.Stream) bool {
+	if in.Target != nil && in.Target.Quota != 0 {
+		return false
+	}
+	if s == nil {
+		return in.Target != nil && in.Target.Aside
+	}
+	return s.Target != nil && s.Target.Aside
+}
+
 // inNewTerm returns what carries over of a target, with the labels and the profile of a valid declaration.
 func (t *Target) inNewTerm(in *wire.Target) *Target {
 	if t == nil {
@@ -163,13 +174,17 @@ func (e *entry) keepTargetApart(at, i int) error {
 		return had && m.Term() == e.terms[at].Term()
 	})
 	for other := max(at-1, 0); other < min(at+2, len(e.terms)); other++ {
-		for _, s := range e.terms[other].Streams {
+		for k, s := range e.terms[other].Streams {
 			both := s.counts().Intersect(target.counts())
 			if s.Target != nil || both.Empty() {
 				continue
 			}
 			metric := e.metricName(s.Metric)
 			if _, answers := target.Target.Limits(metric); !answers {
+				continue
+			}
+			if other < at && s.End <= target.Start && target.Start == e.terms[at].Seam(target.Period) { // it hands over at the seam
+				e.edit(other).Streams[k].Resumes = target.Start
 				continue
 			}
 			if other != at || !begins || s.Start >= target.Start+max(s.Period, target.Period) || s.Ended && s.End < target.End {

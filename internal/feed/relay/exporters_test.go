@@ -25,8 +25,8 @@ var worlds = flag.Uint64("worlds", 48, "how many random worlds of exporters are 
 // A world has so many scrapes, of which the last are calm. A sender has so many shards.
 const worldLength, calmScrapes, shards = 50, 8, 3
 
-// exporter is a target in one scrape.
-type exporter struct {
+// endpoint is a target in one scrape.
+type endpoint struct {
 	// parts has the value of each of its series. One that is idle has none.
 	parts map[int]float64
 	down  bool
@@ -39,7 +39,7 @@ type world struct {
 	*site
 	random *rand.Rand
 	// scrapes has the exporters in each. The first givers have parts, and the others are idle.
-	scrapes [][]exporter
+	scrapes [][]endpoint
 	givers  int
 	// silent has the scrapes before which the senders are restarted, so that what ends gets no marker.
 	silent map[int]bool
@@ -68,7 +68,7 @@ func newWorld(s *site, random *rand.Rand) *world {
 	w.passesUp, w.lagging, w.rough = random.IntN(5) > 0, random.IntN(4) == 0, random.IntN(2) == 0
 	w.passesCount, w.sharesInstance = w.passesUp && random.IntN(2) == 0, w.passesUp && random.IntN(2) == 0
 	w.slowIdlers = w.rough && random.IntN(2) == 0
-	all := make([]exporter, w.givers+random.IntN(3))
+	all := make([]endpoint, w.givers+random.IntN(3))
 	for i := range all {
 		if all[i].down = w.passesUp && random.IntN(3) == 0; i < w.givers {
 			all[i].parts = map[int]float64{0: 1}
@@ -91,7 +91,7 @@ func newWorld(s *site, random *rand.Rand) *world {
 }
 
 // next returns the exporters of a scrape, given those of the one before.
-func (w *world) next(before []exporter, n int) []exporter {
+func (w *world) next(before []endpoint, n int) []endpoint {
 	all, calm := slices.Clone(before), n >= worldLength-calmScrapes
 	happens := func(oneIn int) bool { return n > 0 && !calm && w.random.IntN(oneIn) == 0 }
 	reload := happens(10)
@@ -133,7 +133,7 @@ func (w *world) truth(n int) (sum float64, scraped bool) {
 			sum += part
 		}
 	}
-	return sum, !slices.ContainsFunc(w.scrapes[n][:w.givers], func(e exporter) bool { return e.down })
+	return sum, !slices.ContainsFunc(w.scrapes[n][:w.givers], func(e endpoint) bool { return e.down })
 }
 
 func (w *world) timeOf(n int) int64 { return w.origin + int64(n)*interval + 4000 }

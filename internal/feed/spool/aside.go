@@ -68,6 +68,22 @@ func (s *Spool) setAside(source *Source, t int64, labels map[string]string, samp
 	return entries
 }
 
+// addAside declares such a target in each term from its first reading on that lacks it, and tells whether any does.
+func (d *declarer) addAside(wanted entries, source *Source) (added bool) {
+	terms, stream := d.known[source.Machine], d.newStream(source)
+	stream.History = new(max(source.first, d.expired))
+	if len(livesOf(terms, source.Metric)) > 0 {
+		stream.Start = nil
+	}
+	for i := range terms {
+		if _, has := terms[i].Streams[source.Metric]; !has && timeOf(&terms[i]).To > *stream.History {
+			wanted.of(source.Machine, terms[i].Term).Streams[source.Metric] = stream
+			stream.Start, added = nil, true
+		}
+	}
+	return added
+}
+
 // withLabels gives each sample those that it lacks, if it has room for them.
 func withLabels(samples []scrape.Sample, labels map[string]string) []scrape.Sample {
 	samples = slices.Clone(samples)

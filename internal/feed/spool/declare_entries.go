@@ -16,6 +16,9 @@ func (d *declarer) lacking() []client.Machine {
 	for i := range d.copies {
 		source := &d.copies[i]
 		latest, known := d.latest(source.Machine)
+		if source.isAside() && d.addAside(wanted, source) {
+			continue
+		}
 		if lives := livesOf(d.known[source.Machine], source.Metric); len(lives) > 0 {
 			for term, stream := range d.amendments(source, lives) {
 				wanted.of(source.Machine, term).Streams[source.Metric] = stream
@@ -189,7 +192,7 @@ func (s *Source) shorterInterval(l *life) client.Duration {
 // addsNoStream tells whether an entry is other than one that adds a stream to an open term at this site.
 func (d *declarer) addsNoStream(entry client.Machine) bool {
 	latest, _ := d.latest(entry.Name)
-	isNew := func(s client.Stream) bool { return s.Period != 0 }
+	isNew := func(s client.Stream) bool { return s.Period != 0 && (s.Target == nil || !s.Target.Aside) }
 	return latest.Site != d.cfg.Site || latest.End != nil ||
 		!slices.ContainsFunc(slices.Collect(maps.Values(entry.Streams)), isNew)
 }
