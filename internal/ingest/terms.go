@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"slices"
 	"cmp"
 	"fmt"
 
@@ -11,13 +12,18 @@ import (
 // routeByTerm gives a fact to the term in which it lies, and a mark through a seam to the earlier term.
 // A run over a seam becomes one run for each term. It tells whether any term has the metric.
 func (r *resolver) routeByTerm(i int, latest *catalog.Machine, metric uint32, f *model.Fact) (found bool) {
-	for _, m := range r.snapshot.Terms(latest.Name) {
+	terms := r.snapshot.Terms(latest.Name)
+	has := func(m *catalog.Machine) bool { _, ok := m.Source(metric); return ok }
+	for at, m := range terms {
 		source, ok := m.Source(metric)
 		if !ok {
 			continue
 		}
 		found = true
 		seam := source.Until()
+		if source.Ended && !slices.ContainsFunc(terms[at+1:], has) { // a target has taken over, and no source would refuse the rest
+			seam = model.Forever
+		}
 		if f.Time > seam || f.Time == seam && f.Kind == model.Run {
 			continue
 		}

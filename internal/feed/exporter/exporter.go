@@ -76,6 +76,7 @@ type Exporter struct {
 	Address
 	Machine string
 	Targets []Target
+	Client  *http.Client
 
 	set     selection.Set
 	adviser *selection.Adviser
@@ -94,7 +95,8 @@ func All(specs []string, host string, machineOf func(instance string) string, se
 		if err != nil {
 			return nil, err
 		}
-		e := &Exporter{Address: address, Machine: machineOf(address.Instance), set: set.For(address.Labels()), adviser: adviser, advised: "none"}
+		e := &Exporter{Address: address, Machine: machineOf(address.Instance), Client: direct}
+		e.set, e.adviser, e.advised = set.For(address.Labels()), adviser, "none"
 		name := selection.TargetName(e.Job, func(name string) bool { return names[[2]string{e.Machine, name}] })
 		e.addTargets(name)
 		switch {
@@ -153,7 +155,7 @@ func (e *Exporter) fetch(ctx context.Context) (body []byte, format string, _ err
 	if deadline, ok := ctx.Deadline(); ok {
 		request.Header.Set("X-Prometheus-Scrape-Timeout-Seconds", fmt.Sprintf("%.3f", time.Until(deadline).Seconds()))
 	}
-	reply, err := direct.Do(request)
+	reply, err := e.Client.Do(request)
 	if err != nil {
 		return nil, "", err
 	}

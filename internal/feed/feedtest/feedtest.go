@@ -30,6 +30,8 @@ func Kill(cmd *exec.Cmd) {
 
 // Link is the way from a producer to an archive.
 type Link struct {
+	// Via, if set, takes the place of the network.
+	Via  http.RoundTripper
 	Down atomic.Bool
 	// DropsDeclaration takes the link down once the archive has accepted a declaration, whose reply is lost.
 	DropsDeclaration atomic.Bool
@@ -50,7 +52,7 @@ func (l *Link) RoundTrip(r *http.Request) (*http.Response, error) {
 		r = r.Clone(r.Context())
 		r.URL.Host = *host
 	}
-	reply, err := http.DefaultTransport.RoundTrip(r)
+	reply, err := cmp.Or(l.Via, http.DefaultTransport).RoundTrip(r)
 	if err == nil && reply.StatusCode == http.StatusConflict && r.URL.Path == "/v1/machines" {
 		body, _ := io.ReadAll(reply.Body)
 		if bytes.Contains(body, []byte(`"`+client.CodeConflict+`"`)) {

@@ -1,0 +1,348 @@
+package agent_test
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"regexp"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/base/waittest"
+	"github.com/lacuna-archive/lacuna/internal/feed/agent"
+	"github.com/lacuna-archive/lacuna/internal/feed/backup"
+	"github.com/lacuna-archive/lacuna/internal/feed/exporter"
+	"github.com/lacuna-archive/lacuna/internal/feed/feedtest"
+	"github.com/lacuna-archive/lacuna/internal/feed/selection"
+	"github.com/lacuna-archive/lacuna/internal/feed/spool"
+	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
+	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+const scrapePeriod = 4000
+
+type transport func(*http.Request) (*http.Response, error)
+
+func (f transport) RoundTrip(r *http.Request) (*http.Response, error) { return f(r) }
+
+// scraper is an agent with one exporter, and a write token, in virtual time.
+type scraper struct {
+	*testing.T
+	feedtest.Secured
+	agent.Linux
+	spool  *feedtest.Forwarder
+	agent  *agent.Agent
+	dir    string
+	url    string
+	origin int64
+	// page is what the exporter sends. It fails if that is empty.
+	page string
+	// times has that of each tick.
+	times []int64
+}
+
+func (s *scraper) Now() agent.Moment {
+	now := time.Now().UnixMilli()
+	return agent.Moment{Wall: now, Boot: "1", Up: now, Awake: now}
+}
+
+func (s *scraper) must(err error) {
+	s.Helper()
+	if err != nil {
+		s.Fatal(err)
+	}
+}
+
+// start starts the agent anew, with some selectors. The word "stream" stands for a collector of jobs.
+func (s *scraper) start(specs ...string) {
+	if s.spool != nil {
+		s.spool.Stop()
+	}
+	cfg := spool.Config{Dir: s.dir, OwnMachine: true, Kernel: "1", Limits: map[string]spool.Limits{}}
+	s.agent = &agent.Agent{Machine: "n1", Period: scrapePeriod, Host: s, Log: feedtest.Log(s)}
+	if specs[0] == "stream" {
+		specs, cfg.Limits["jobs"] = specs[1:], spool.Limits{}
+		s.agent.Collectors = []agent.Collector{{Metric: "jobs", Read: func(context.Context) (float64, error) { return 7, nil }}}
+	}
+	set, err := selection.ParseAll(specs)
+	s.must(err)
+	s.agent.Exporters, err = exporter.All([]string{"node=" + s.url}, "n1", func(string) string { return "n1" }, set, selection.NewAdviser(set))
+	s.must(err)
+	s.agent.Exporters[0].Client = &http.Client{Transport: transport(func(*http.Request) (*http.Response, error) {
+		reply := httptest.NewRecorder()
+		if s.page == "" {
+			reply.WriteHeader(http.StatusInternalServerError)
+		}
+		fmt.Fprintln(reply, s.page)
+		return reply.Result(), nil
+	})}
+	s.spool = feedtest.Forward(s, cfg, s.Writer)
+	s.agent.Spool = s.spool.Spool
+	s.agent.Announce(s.nextTick())
+}
+
+func (s *scraper) nextTick() int64 {
+	return model.Floor(time.Now().UnixMilli(), scrapePeriod) + scrapePeriod + 100
+}
+
+// scrape ticks once for each page.
+func (s *scraper) scrape(pages ...string) {
+	for _, s.page = range pages {
+		t := s.nextTick()
+		time.Sleep(time.Until(time.UnixMilli(t)))
+		s.agent.Tick(s.Context(), t)
+		s.times = append(s.times, t)
+	}
+	time.Sleep(time.Second)
+}
+
+// stored returns what a target has of each tick, or "-".
+func (s *scraper) stored(target string) (texts []string) {
+	held := feedtest.Scrapes(s, s.Admin, "n1", target, s.origin, s.origin+model.Hour)
+	for _, t := range s.times {
+		text, has := held[t]
+		if !has {
+			text = "-"
+		}
+		texts = append(texts, fmt.Sprintf("%.100s", text))
+	}
+	return texts
+}
+
+// expect waits until a target has just some scrapes.
+func (s *scraper) expect(target string, want ...string) {
+	s.Helper()
+	for range 150 {
+		if slices.Equal(s.stored(target), want) {
+			return
+		}
+		time.Sleep(time.Second)
+	}
+	s.Fatalf("%s has\n%q, want\n%q", target, s.stored(target), want)
+}
+
+func (s *scraper) terms() []client.Machine {
+	listing, err := s.Admin.Machines(s.Context(), client.MatchMachines("n1"))
+	s.must(err)
+	return listing.Machines
+}
+
+// holes returns how many readings a source may lack, from one tick to another.
+func (s *scraper) holes(metric string, from, to int) (missing int64) {
+	held, err := s.Admin.Readings(s.Context(), client.Selection{Metric: metric, From: s.times[from], To: s.times[to] + 1})
+	s.must(err)
+	for _, source := range held.Sources {
+		missing += source.Missing
+	}
+	return missing
+}
+
+var scrapeStories = map[string]func(*scraper){
+	"a failed scrape is a gap, and an up of 0": func(s *scraper) {
+		s.start("jobs", "up")
+		s.scrape("jobs{account=\"cms\"} 1\nother 5", "", "jobs{account=\"cms\"} 1\njobs 2 3 4", "other 5")
+		s.expect("target/node", `jobs{account="cms"} 1`, "-", "-", "")
+		s.expect("target/node/up", "up{} 1", "up{} 0", "up{} 0", "up{} 1")
+		if got := s.holes("target/node", 0, 3); got != 2 {
+			s.Errorf("%d are missing", got)
+		}
+	},
+	"scrapes outlast a cut link and a restart": func(s *scraper) {
+		s.start("jobs")
+		s.scrape("jobs 1")
+		s.Link.Down.Store(true)
+		s.scrape("jobs 2", `jobs{a="b"} NaN`, "jobs 0.1")
+		s.start("jobs")
+		s.scrape("jobs 5")
+		s.Link.Down.Store(false)
+		s.expect("target/node", "jobs{} 1", "jobs{} 2", `jobs{a="b"} NaN`, "jobs{} 0.1", "jobs{} 5")
+		s.spool.Drained()
+		if len(s.terms()) != 1 || s.holes("target/node", 0, 4) != 0 {
+			s.Errorf("got %+v", s.terms())
+		}
+	},
+	"before the term of a wider profile, the old metrics count and the new are set aside": func(s *scraper) {
+		s.start("jobs")
+		s.scrape("jobs 1\nload 1")
+		s.Link.Down.Store(true)
+		s.start("load", "jobs")
+		s.scrape("jobs 2\nload 2")
+		s.Link.Down.Store(false)
+		s.spool.Drained()
+		time.Sleep(4 * time.Second)
+		s.scrape("jobs 3\nload 3")
+		s.expect("target/node", "jobs{} 1", "jobs{} 2", "jobs{} 3; load{} 3")
+		s.expect("target/node/aside", "-", `load{instance="n1:9100",job="node"} 2`, "-")
+	},
+	"before the term of a narrower profile, a scrape is a hole": func(s *scraper) {
+		s.start("jobs", "load")
+		s.scrape("jobs 1\nload 1")
+		s.Link.Down.Store(true)
+		s.start("jobs")
+		s.scrape("jobs 2\nload 2")
+		s.Link.Down.Store(false)
+		s.spool.Drained()
+		time.Sleep(4 * time.Second)
+		s.scrape("jobs 3\nload 3")
+		s.expect("target/node", "jobs{} 1; load{} 1", "-", "jobs{} 3")
+		s.expect("target/node/aside", "-", `jobs{instance="n1:9100",job="node"} 2`, "-")
+		if s.holes("target/node", 1, 1) == 0 {
+			s.Error("load counts as absent")
+		}
+	},
+	"other labels and narrower limits begin a term, and wider limits do not": func(s *scraper) {
+		s.start("jobs,max=5")
+		s.scrape("jobs 1")
+		s.start("jobs,max=9")
+		s.scrape("jobs 2")
+		s.start("jobs,max=4")
+		s.scrape("jobs 3")
+		s.url = "http://localhost:9200"
+		s.start("jobs,max=4")
+		s.scrape("jobs 4")
+		s.expect("target/node", "jobs{} 1", "jobs{} 2", "jobs{} 3", "jobs{} 4")
+		var got []string
+		for _, term := range s.terms() {
+			target := term.Streams["target/node"].Target
+			got = append(got, fmt.Sprint(target.Labels["instance"], " ", *target.Profile[0].Max))
+		}
+		if !slices.Equal(got, []string{"n1:9100 9", "n1:9100 4", "n1:9200 4"}) || s.holes("target/node", 0, 3) != 0 {
+			s.Errorf("got %q, and %d are missing", got, s.holes("target/node", 0, 3))
+		}
+	},
+	"a metric goes from a stream to a target and back": func(s *scraper) {
+		for _, specs := range [][]string{{"stream", "load"}, {"load", "jobs"}, {"stream", "load", "jobs"}, {"load", "jobs"}, {"stream", "load"}} {
+			s.start(specs...)
+			s.scrape("jobs 7", "jobs 7")
+		}
+		s.spool.Drained()
+		var got []string
+		for _, term := range s.terms() {
+			stream, has := term.Streams["jobs"]
+			got = append(got, fmt.Sprint(has, stream.End != nil, term.Streams["target/node"].Target.LeftOut))
+		}
+		want := []string{"true true []", "false false []", "true true [jobs]", "false false []", "true false []"}
+		if !slices.Equal(got, want) || s.holes("jobs", 0, 9)+s.holes("target/node", 0, 9) != 0 {
+			s.Errorf("got %q, with %d and %d missing", got, s.holes("jobs", 0, 9), s.holes("target/node", 0, 9))
+		}
+	},
+	"a reading after its stream has handed over is refused": func(s *scraper) {
+		s.start("stream", "jobs")
+		s.scrape("jobs 7")
+		s.start("jobs")
+		s.scrape("jobs 7", "jobs 7")
+		late := client.Run{Machine: "n1", Metric: "jobs", Epoch: s.times[2], Seq: 1, Time: s.times[2], Values: []float64{1}}
+		if result, err := s.Admin.Write(s.Context(), &client.Write{Runs: []client.Run{late}}); err != nil || result.Saved != 0 {
+			s.Errorf("got %+v, %v", result, err)
+		}
+	},
+	"a stream's readings are set aside while a target still answers": func(s *scraper) {
+		s.start("jobs")
+		s.scrape("jobs 1")
+		s.Link.Down.Store(true)
+		s.start("stream", "jobs")
+		s.scrape("jobs 2")
+		s.Link.Down.Store(false)
+		s.spool.Drained()
+		time.Sleep(4 * time.Second)
+		s.scrape("jobs 3")
+		s.expect("target/node", "jobs{} 1", "jobs{} 2", "jobs{} 3")
+		s.expect("target/jobs/aside", "-", "jobs{} 7", "-")
+		if terms := s.terms(); len(terms) != 2 || terms[1].Streams["jobs"].Waiting != nil || s.holes("jobs", 2, 2) != 0 {
+			s.Errorf("got %+v", terms)
+		}
+	},
+	"a flood waits for its quota, and holds up nothing": func(s *scraper) {
+		var flood strings.Builder
+		for i := range wire.DefaultQuota + 1 {
+			fmt.Fprintf(&flood, "jobs{id=\"%0100d\"} 1\n", i)
+		}
+		s.start("jobs")
+		s.scrape("jobs 1")
+		s.Link.Down.Store(true)
+		s.scrape("jobs 2", flood.String(), "jobs 4")
+		s.Link.Down.Store(false)
+		s.expect("target/node", "jobs{} 1", "jobs{} 2", "-", "jobs{} 4")
+		_, err := s.Admin.Declare(s.Context(), client.Declaration{Backdate: true, Machines: []client.Machine{
+			{Name: "n1", Streams: map[string]client.Stream{"target/node": {Target: &client.Target{Quota: 2 * wire.DefaultQuota}}}},
+		}})
+		s.must(err)
+		s.expect("target/node", "jobs{} 1", "jobs{} 2", flood.String()[:100], "jobs{} 4")
+	},
+	"scrapes wait for an archive that has no targets, and streams do not": func(s *scraper) {
+		var upgraded atomic.Bool
+		via := s.Link.Via
+		s.Link.Via = transport(func(r *http.Request) (*http.Response, error) {
+			reply, err := via.RoundTrip(r)
+			if err == nil && r.URL.Path == "/v1/time" && !upgraded.Load() {
+				body, _ := io.ReadAll(reply.Body)
+				err = reply.Body.Close()
+				reply.Body = io.NopCloser(bytes.NewReader(regexp.MustCompile(`"features":\d`).ReplaceAll(body, []byte(`"features":2`))))
+			}
+			return reply, err
+		})
+		s.start("stream", "load")
+		s.scrape("load 1", "load 2", "load 3")
+		if streams := slices.Collect(maps.Keys(s.terms()[0].Streams)); len(streams) != 1 || s.holes("jobs", 0, 2) != 0 {
+			s.Errorf("got %q", streams)
+		}
+		upgraded.Store(true)
+		time.Sleep(10 * time.Second)
+		if s.holes("target/node", 0, 2) != 3 {
+			s.Error("their time is no tail")
+		}
+		_, err := s.Admin.Declare(s.Context(), client.Declaration{Backdate: true, Machines: []client.Machine{
+			{Name: "n1", Streams: map[string]client.Stream{"target/node": {History: s.terms()[0].Streams["target/node"].Waiting}}},
+		}})
+		s.must(err)
+		s.expect("target/node", "load{} 1", "load{} 2", "load{} 3")
+	},
+	"a restored archive gets a lost term and its scrapes again": func(s *scraper) {
+		lost, next := nodetest.StartInMemory(s, 3), nodetest.StartInMemory(s, 3)
+		var present atomic.Pointer[nodetest.Cluster]
+		present.Store(lost)
+		s.Link.Via = transport(func(r *http.Request) (*http.Response, error) { return present.Load().Transport.RoundTrip(r) })
+		s.Admin, s.Writer = lost.Client(), s.Link.Client(s, lost.URLs())
+		s.start("jobs")
+		s.scrape("jobs 1")
+		s.spool.Drained()
+		var file bytes.Buffer
+		_, err := backup.Write(s.Context(), s.Admin, &file, func(_, _ int64) {})
+		s.must(err)
+		s.scrape(`jobs{a="b"} 2`)
+		s.start("jobs", "load")
+		s.scrape("jobs 3\nload 3")
+		s.spool.Drained()
+		s.Admin = next.Client()
+		_, err = backup.Restore(s.Context(), s.Admin, &file, func(_, _ int64) {})
+		s.must(err)
+		present.Store(next)
+		s.start("jobs", "load")
+		s.scrape("load 4")
+		s.expect("target/node", "jobs{} 1", `jobs{a="b"} 2`, "jobs{} 3; load{} 3", "load{} 4")
+	},
+}
+
+func TestScrapes(t *testing.T) {
+	t.Parallel()
+	for name, story := range scrapeStories {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			waittest.InVirtualTime(t, func(t *testing.T) {
+				s := &scraper{T: t, Secured: feedtest.StartSecured(t), dir: t.TempDir(), url: "http://127.0.0.1:9100/metrics"}
+				time.Sleep(time.Until(time.UnixMilli(s.nextTick())))
+				s.origin = time.Now().UnixMilli()
+				story(s)
+			})
+		})
+	}
+}

@@ -1,0 +1,44 @@
+package feedtest
+
+import (
+	"net/http"
+	"testing"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
+)
+
+// Secured is an archive with tokens, for a test in virtual time.
+type Secured struct {
+	// Writer has a write token for the site "ayr", and uses the Link.
+	Admin, Writer *client.Client
+	Link          *Link
+}
+
+// StartSecured starts one in memory.
+func StartSecured(t testing.TB) Secured {
+	t.Helper()
+	option, cfg := nodetest.Secured(t)
+	cluster := nodetest.StartInMemory(t, 3, option)
+	transport := cluster.Transport.(*http.Transport).Clone()
+	transport.TLSClientConfig = cfg.TLS
+	cfg.URLs, cfg.Transport = cluster.URLs(), transport
+	s := Secured{Admin: newClient(t, cfg), Link: &Link{Via: transport}}
+	token, err := s.Admin.CreateToken(t.Context(), client.Token{Name: "ayr", Role: "write", Sites: []string{"ayr"}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	cfg.Token, cfg.Transport, cfg.Patience = token, s.Link, -1
+	s.Writer = newClient(t, cfg)
+	return s
+}
+
+func newClient(t testing.TB, cfg client.Config) *client.Client {
+	t.Helper()
+	c, err := client.New(cfg)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(c.Close)
+	return c
+}
