@@ -41,7 +41,8 @@ func (e *Exporter) parse(body []byte, format string) (_ *scrape.Scrape, scraped 
 	}
 	if built.List != e.advised {
 		e.advised = built.List
-		e.adviser.Saw(e.Labels(), samples)
+		series, _ := built.List.Series() // it has just been packed
+		e.adviser.Saw(e.Labels(), series)
 	}
 	return &built, float64(count), nil
 }

@@ -127,7 +127,9 @@ func (f *feed) meetInside(s sample) {
 	}
 	// A sum has the time of whichever part comes first, which may be another in a retry.
 	if reach := one(f.rule.Sum) * f.together(); f.mayHaveBeenTaken(s, reach) {
-		if !math.IsNaN(s.value) { // which is no reading, and contradicts none
+		if s.scrape != nil {
+			f.tx.InquireAbout(f.source, s.time, *s.scrape)
+		} else if !math.IsNaN(s.value) { // which is no reading, and contradicts none
 			f.tx.Inquire(f.source, s.time, reach, s.value)
 		}
 		f.count(old)

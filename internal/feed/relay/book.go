@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/prometheus/prompb"
 
+	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/feed/cadence"
 	"github.com/lacuna-archive/lacuna/model"
 )
@@ -218,12 +219,14 @@ func (f *feed) recordUnusable(s *series) {
 }
 
 // endsAfter returns how long a series must be silent to have ended.
-func (f *feed) endsAfter() int64 {
-	if f.rule.EndsAfter == 0 {
+func endsAfter(given client.Duration, interval int64) int64 {
+	if given == 0 {
 		return model.Forever
 	}
-	return max(int64(f.rule.EndsAfter), cadence.Hold(f.interval))
+	return max(int64(given), cadence.Hold(interval))
 }
+
+func (f *feed) endsAfter() int64 { return endsAfter(f.rule.EndsAfter, f.interval) }
 
 // forgetHistory drops the runs that are long past, and the series that have only such. It keeps all on which a waiting
 // sample may depend, each silent series that no stored sample has gone beyond, and those which show that a target that is down has a part.

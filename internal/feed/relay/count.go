@@ -8,12 +8,14 @@ import (
 
 	"github.com/prometheus/prometheus/prompb"
 	"github.com/zeebo/xxh3"
+
+	"github.com/lacuna-archive/lacuna/internal/feed/selection"
 )
 
 // A sender may say how many samples a scrape had. The relay counts those that have come, whether it wants them or not.
 // Until they are as many, the scrape has no sum. Once they are, a series that it lacks is certainly absent.
 
-const countName = "scrape_samples_post_metric_relabeling"
+const countName = selection.Count
 
 // verdict is what the count of a target's scrape shows.
 type verdict int
@@ -234,7 +236,7 @@ func (r *request) forgetCounts(o *origin) {
 }
 
 // readCounts gives a scrape the verdicts of its targets. It keeps them, since it may wait for longer than a count is kept.
-func (j *judge) readCounts(s *scrape) {
+func (j *judge) readCounts(s *addition) {
 	for _, target := range j.targets {
 		if target.sender != s.sender || !j.isCounted(target, s.time) {
 			continue
@@ -259,7 +261,7 @@ func (c *count) hasClaimOf(target *series) bool {
 }
 
 // objectionOfCount is that of a target which was up when it was last heard of. isLatest says that this was no later than the scrape.
-func (j *judge) objectionOfCount(w *series, s *scrape, isLatest bool) *obstacle {
+func (j *judge) objectionOfCount(w *series, s *addition, isLatest bool) *obstacle {
 	switch {
 	case !j.needsCount(s):
 	case s.verdicts[w] == short:
@@ -273,11 +275,11 @@ func (j *judge) objectionOfCount(w *series, s *scrape, isLatest bool) *obstacle 
 	return nil
 }
 
-func (j *judge) needsCount(s *scrape) bool { return j.WholeAfter == 0 && s.time > j.book.uncounted }
+func (j *judge) needsCount(s *addition) bool { return j.WholeAfter == 0 && s.time > j.book.uncounted }
 
 // objectionOfUpgrade is that to a scrape of which an earlier release may have taken samples, ups or counts.
 // It kept no record of those, so only the operator can say that none was lost.
-func (j *judge) objectionOfUpgrade(s *scrape) *obstacle {
+func (j *judge) objectionOfUpgrade(s *addition) *obstacle {
 	if j.WholeAfter != 0 || s.time > j.book.uncounted || s.time < j.WholeBefore {
 		return nil
 	}
@@ -286,7 +288,7 @@ func (j *judge) objectionOfUpgrade(s *scrape) *obstacle {
 
 // objectionOfNoCount is that of an exporter whose samples nobody has counted. A series whose first samples were lost
 // would pass for one that began later.
-func (j *judge) objectionOfNoCount(s *scrape) *obstacle {
+func (j *judge) objectionOfNoCount(s *addition) *obstacle {
 	if !j.needsCount(s) {
 		return nil
 	}

@@ -68,29 +68,28 @@ func isVersion2(req *http.Request) bool {
 	return strings.Contains(req.Header.Get("Content-Type"), protoV2)
 }
 
-// unpack returns the protobuf message in a request, and its decoder.
-func unpack(w http.ResponseWriter, req *http.Request) (body []byte, decode decoder, status int, err error) {
+// unpack returns the protobuf message in a request, and the body as it came.
+func unpack(w http.ResponseWriter, req *http.Request) (body []byte, came packet, status int, err error) {
 	// Senders of later versions, and of other encodings, fall back when they get 415.
 	kind, params, _ := mime.ParseMediaType(req.Header.Get("Content-Type"))
-	decode = decoders[params["proto"]]
-	if kind != "application/x-protobuf" || decode == nil || req.Header.Get("Content-Encoding") != "snappy" {
-		return nil, nil, http.StatusUnsupportedMediaType,
+	if kind != "application/x-protobuf" || decoders[params["proto"]] == nil || req.Header.Get("Content-Encoding") != "snappy" {
+		return nil, came, http.StatusUnsupportedMediaType,
 			errors.New("send remote write 1.0 or 2.0, with Content-Type: application/x-protobuf and Content-Encoding: snappy")
 	}
 	tooLarge := fmt.Errorf("the request is over %d MiB: lower max_samples_per_send", maxBody>>20)
 	packed, err := io.ReadAll(steady{http.MaxBytesReader(w, req.Body, maxBody), w, time.Now().Add(uploadLimit)})
 	if limit := (*http.MaxBytesError)(nil); errors.As(err, &limit) {
-		return nil, nil, http.StatusRequestEntityTooLarge, tooLarge
+		return nil, came, http.StatusRequestEntityTooLarge, tooLarge
 	} else if err != nil {
-		return nil, nil, http.StatusServiceUnavailable, fmt.Errorf("reading the request: %w", err)
+		return nil, came, http.StatusServiceUnavailable, fmt.Errorf("reading the request: %w", err)
 	}
 	if size, err := snappy.DecodedLen(packed); err == nil && size > maxBody {
-		return nil, nil, http.StatusRequestEntityTooLarge, tooLarge
+		return nil, came, http.StatusRequestEntityTooLarge, tooLarge
 	}
 	if body, err = snappy.Decode(nil, packed); err != nil {
-		return nil, nil, http.StatusBadRequest, fmt.Errorf("the body is not in Snappy's block format: %w", err)
+		return nil, came, http.StatusBadRequest, fmt.Errorf("the body is not in Snappy's block format: %w", err)
 	}
-	return body, decode, 0, nil
+	return body, packet{params["proto"], string(packed)}, 0, nil
 }
 
 const (

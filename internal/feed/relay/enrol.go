@@ -121,7 +121,7 @@ func (j *judge) mayHaveLostParts(s *series, t int64) bool {
 
 // untilAllHaveBegun lasts while a series could still begin that puts a scrape in doubt. The parts of a sum that waits
 // can be stored after a mend, and those of one that was retracted cannot. Later scrapes wait too, to stay in order.
-func (j *judge) untilAllHaveBegun(s *scrape) *obstacle {
+func (j *judge) untilAllHaveBegun(s *addition) *obstacle {
 	if !j.mayBeShared(min(s.time, j.doubtsUntil()-1)) || j.now < j.enrolment.made {
 		return nil
 	}
@@ -130,7 +130,7 @@ func (j *judge) untilAllHaveBegun(s *scrape) *obstacle {
 
 // objectionOfLostSpool is that to a scrape from before the spool was made. Another may have taken all of some series,
 // which only a count can rule out.
-func (j *judge) objectionOfLostSpool(s *scrape) *obstacle {
+func (j *judge) objectionOfLostSpool(s *addition) *obstacle {
 	if s.time >= j.enrolment.made || !j.mayBeShared(s.time) {
 		return nil
 	}

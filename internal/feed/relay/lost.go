@@ -46,6 +46,7 @@ func (f *feed) lose(s sample, format string, args ...any) {
 	f.refuse(format, append([]any{f.rule.Name, f.machine}, args...)...)
 	f.tx.Ran(f.source, instant(s.time))
 	f.miss(s.time)
+	f.keepAside(s)
 }
 
 // missFailedScrapes keeps two samples of a series from being joined over a scrape that their sender says has failed.

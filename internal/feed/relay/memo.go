@@ -156,6 +156,15 @@ func (c *coder) texts(fields ...*string) {
 
 func (c *coder) span(s *model.Span) { c.ints(&s.From, &s.To) }
 
+// history codes its times as steps from t.
+func (c *coder) history(t int64, h *history) {
+	codeList(c, (*[]run)(h), func(r *run) {
+		c.after(&t, &r.first)
+		c.after(&t, &r.last)
+		c.ints((*int64)(&r.state))
+	})
+}
+
 func (c *coder) flags(fields ...*bool) {
 	for _, field := range fields {
 		n := one(*field)

@@ -40,7 +40,8 @@ func (j *judge) reason(o *obstacle) (why, mend string) {
 		}
 		return "a target with a part in the sum is down", ""
 	case seriesSilent:
-		return "a series has fallen silent, and nothing says that it has ended. If it has, say when silence means that", j.lapsing()
+		why, _ = j.reasonFor(o.kind)
+		return why, j.lapsing()
 	case ownTimes:
 		narrower := *j.rule
 		if m := distinction(o.series, []*series{o.other}, true); m != nil {
@@ -48,22 +49,31 @@ func (j *judge) reason(o *obstacle) (why, mend string) {
 			mend = narrower.flag()
 		}
 		return "the series of a sum have different times. Align their scrapes, or leave one out, and give it a --metric of its own", mend
+	case twinsUntold:
+		proved, all := j.replicaNames(o.series, o.other)
+		return "series differ in a label that their up does not have. If it is the exporter's, give --replica-label " +
+			cmp.Or(proved, "none") + ". If it tells twin senders apart, say so", "--replica-label " + all
+	case upgraded:
+		return "these scrapes came around the relay's upgrade, and the earlier relay did not count their samples. " +
+			"If the sender lost none then, say so", wholeBefore(j.lastUncounted() + 1)
+	}
+	return j.reasonFor(o.kind)
+}
+
+// reasonFor explains the obstacles that sums and scrapes share.
+func (r *Relay) reasonFor(kind obstacleKind) (why, mend string) {
+	switch kind {
+	case seriesSilent:
+		return "a series has fallen silent, and nothing says that it has ended. If it has, say when silence means that", ""
 	case countShort:
 		return "fewer samples of a scrape have come than its " + countName + " says. If the sender leaves some out " +
 			"(write_relabel_configs, honor_labels, or samples with their own times), say how soon it delivers the rest", "--whole-after 6s"
 	case countLacking:
 		return "a scrape has come without its up or its " + countName + ", so it may lack a series. Have the sender pass on " +
 			"all series of the target. Or, if it loses no part of a scrape, say how soon it delivers all", "--whole-after 6s"
-	case twinsUntold:
-		proved, all := j.replicaNames(o.series, o.other)
-		return "series differ in a label that their up does not have. If it is the exporter's, give --replica-label " +
-			cmp.Or(proved, "none") + ". If it tells twin senders apart, say so", "--replica-label " + all
 	case spoolLost:
 		return "these scrapes began before this spool was made, copied or damaged, so a spool that is lost may have taken some of their parts. " +
-			"If none did, say so", wholeBefore(j.doubtsUntil())
-	case upgraded:
-		return "these scrapes came around the relay's upgrade, and the earlier relay did not count their samples. " +
-			"If the sender lost none then, say so", wholeBefore(j.lastUncounted() + 1)
+			"If none did, say so", wholeBefore(r.doubtsUntil())
 	}
 	return "a series lacks its sample of a scrape", ""
 }

@@ -139,16 +139,20 @@ func (r *request) keepCopies() {
 			r.origins[k] = o
 		}
 	}
-	r.waitingSamples.Set(float64(r.load.samples))
+	r.waitingSamples.Set(float64(r.load.samples + r.stuckSamples))
 }
 
 // loadNotes reads the spool's notes. All that waits is judged again, since the flags may be others.
 func (r *Relay) loadNotes() error {
-	now, books := r.Now().UnixMilli(), map[name]*book{}
+	now, books, gathered := r.Now().UnixMilli(), map[name]*book{}, stored{}
 	err := r.Spool.EachNote(func(stored []byte) error {
 		var n note
 		if !n.decode(stored) {
 			return errors.New("the spool has a note that this release cannot read: run the release that wrote it")
+		}
+		if n.kind >= parcelNote {
+			gathered.add(&n)
+			return nil
 		}
 		if books[n.name] == nil && n.kind != originNote && n.kind != enrolmentNote {
 			books[n.name] = &book{}
@@ -180,7 +184,7 @@ func (r *Relay) loadNotes() error {
 		r.resumeBook(key{name.machine, rule}, b, now)
 	}
 	r.waitingSamples.Set(float64(r.load.samples))
-	return nil
+	return r.resumeGatherings(gathered, now)
 }
 
 func (r *Relay) resumeBook(k key, b *book, now int64) {
@@ -223,6 +227,11 @@ const (
 	pageNote
 	originNote
 	enrolmentNote
+	// See parcels.go for these.
+	parcelNote
+	gatheringNote
+	instanceNote
+	knownNote
 )
 
 // name names a source in the spool.
@@ -245,6 +254,7 @@ type note struct {
 	instance  int64
 	origin    origin
 	enrolment enrolment
+	gathered  gatheredNote
 }
 
 func (n *note) encode() []byte {
@@ -275,12 +285,7 @@ func (n *note) code(c *coder) {
 		c.flags(&s.isTarget, &s.founder)
 		c.texts(&s.address)
 		codeList(c, (*[]prompb.Label)(&s.labels), func(l *prompb.Label) { c.texts(&l.Name, &l.Value) })
-		var t int64
-		codeList(c, (*[]run)(&s.history), func(r *run) {
-			c.after(&t, &r.first)
-			c.after(&t, &r.last)
-			c.ints((*int64)(&r.state))
-		})
+		c.history(0, &s.history)
 	case pageNote:
 		var t, arrived int64
 		codeList(c, &n.entries, func(e *entry) {
@@ -310,6 +315,8 @@ func (n *note) code(c *coder) {
 		c.texts(&e.id)
 		c.ints(&e.made)
 		c.flags(&e.answered, &e.first)
+	case parcelNote, gatheringNote, instanceNote, knownNote:
+		n.gathered.code(c, n.kind)
 	default:
 		c.failed = true
 	}

@@ -74,7 +74,7 @@ func (r *request) spoolDelivery(d *delivery) (wake int64) {
 		f.pace, source.Pace = cadence.Follower{}, 0
 	}
 	source.Interval = hold
-	f.declarePlain()
+	f.declareKind()
 	f.open()
 	f.standForTargets()
 	f.doubtSamplesAhead()
@@ -89,6 +89,7 @@ func (r *request) spoolDelivery(d *delivery) (wake int64) {
 	default:
 		f.choose(d.samples)
 	}
+	f.takeRemnants()
 	wake = f.wakeAt(r.interval)
 	if f.book != nil {
 		f.forgetHistory()

@@ -4,6 +4,8 @@
 // (choice.go) or the sum of several (sum.go), and numbers its samples in whatever order they come
 // (number.go). Samples that cannot be judged yet wait in the source's book (book.go). The reply waits until all
 // of that is durable. A sample that cannot be stored leaves a hole (lost.go), and its reason goes to the log.
+//
+// Series that keep their labels are put together into scrapes (gather.go), each of which is numbered as one sample.
 package relay
 
 import (
@@ -92,6 +94,8 @@ type Relay struct {
 	siblings    siblings
 	watch       watch
 	labels      map[string]*machineLabels
+	// scraped has the job and the instance of each of the Exporters.
+	scraped map[[2]string]bool
 	// warnings holds a [rate.Sometimes] for each kind of warning.
 	warnings sync.Map
 	// alarms holds an [alarm] for each source that has something to do once some time has passed.
@@ -109,6 +113,14 @@ type Relay struct {
 	origins   map[originKey]*origin
 	load      load
 	enrolment enrolment
+	instances map[instanceKey]*instance
+	// outlets are by machine.
+	outlets map[string][]*outlet
+	// stamp numbers the looks at gatherings.
+	stamp int64
+	// spentNotes are removed with the next transaction.
+	spentNotes                                     []uint64
+	nextParcel, parcelBytes, stuckSamples, sweptAt int64
 	// forgotAt is when idle books were last looked for. Only Run uses it.
 	forgotAt int64
 }
@@ -125,12 +137,17 @@ func New(cfg Config) *Relay {
 	cfg.Unnamed = cmp.Or(cfg.Unnamed, "unnamed")
 	r := &Relay{Config: cfg, rulesByName: map[string][]*Rule{}, turns: make(chan struct{}, maxRequests)}
 	r.labels, r.books, r.origins = map[string]*machineLabels{}, map[key]*book{}, map[originKey]*origin{}
+	r.instances, r.outlets, r.scraped = map[instanceKey]*instance{}, map[string][]*outlet{}, map[[2]string]bool{}
+	for _, e := range cfg.Exporters {
+		r.scraped[[2]string{e.Job, e.Instance}] = true
+		r.addOutlet(e.Machine, e.Targets[0].Name, e.Labels())
+	}
 	r.watch = watch{unmatched: map[*Rule]bool{}, names: map[string]bool{}, began: cfg.Now().UnixMilli()}
 	r.outcomes = prometheus.NewCounterVec(prometheus.CounterOpts{
 		Name: "lacuna_relay_samples_total", Help: "Samples received, by what became of them.",
 	}, []string{"outcome"})
 	r.waitingSamples = prometheus.NewGauge(prometheus.GaugeOpts{
-		Name: "lacuna_relay_waiting_samples", Help: "Samples that wait for the rest of their sum, or for a flag that the log names.",
+		Name: "lacuna_relay_waiting_samples", Help: "Samples that wait for the rest of their sum or scrape, or for a flag that the log names.",
 	})
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(
@@ -180,6 +197,7 @@ func (r *Relay) ruleAs(metric string) *Rule {
 
 // resume takes up a source of the spool, with the strays that it holds.
 func (r *Relay) resume(machine string, source *spool.Source) {
+	r.resumeOutlet(machine, source)
 	k, m := key{machine, r.ruleAs(source.Metric)}, loadMemo(source)
 	if k.rule == nil || machine == r.Unnamed {
 		return
@@ -197,7 +215,7 @@ func (r *Relay) resume(machine string, source *spool.Source) {
 func (r *Relay) Run(ctx context.Context) {
 	var background sync.WaitGroup
 	defer background.Wait()
-	if len(r.sums) > 0 {
+	if len(r.sums) > 0 || len(r.Series) > 0 && r.WholeAfter != 0 {
 		background.Go(func() { r.keepEnrolled(ctx) })
 	}
 	for _, e := range r.Exporters {
@@ -218,7 +236,7 @@ func (r *Relay) tick() {
 			byInterval[a.interval] = append(byInterval[a.interval], &delivery{key: source.(key)})
 		}
 	}
-	var requests []*request
+	requests := r.dueGatherings(now)
 	for interval, all := range byInterval {
 		for deliveries := range slices.Chunk(all, sourcesAtOnce) {
 			requests = append(requests, &request{Relay: r, now: now, interval: interval, deliveries: deliveries})
@@ -230,7 +248,7 @@ func (r *Relay) tick() {
 	requests = append(requests, &request{Relay: r, now: now, makesRoom: true})
 	for _, req := range requests {
 		if err := req.store(); err != nil {
-			r.warn("spool", "sums wait, because the spool takes nothing", "error", err)
+			r.warn("spool", "sums and scrapes wait, because the spool takes nothing", "error", err)
 		}
 	}
 	r.watch.warn(r.Log, now, int64(r.Interval))
@@ -296,13 +314,13 @@ func (r *Relay) receive(w http.ResponseWriter, req *http.Request) (status int, e
 	if err != nil {
 		return http.StatusBadRequest, err
 	}
-	body, decode, status, err := unpack(w, req)
+	body, came, status, err := unpack(w, req)
 	if err != nil {
 		return status, err
 	}
 	sender, _, _ := net.SplitHostPort(req.RemoteAddr)
-	in := &request{Relay: r, now: r.Now().UnixMilli(), interval: int64(interval), sender: sender}
-	if err := in.read(body, decode); err != nil {
+	in := &request{Relay: r, now: r.Now().UnixMilli(), interval: int64(interval), sender: sender, packet: came}
+	if err := in.read(body, decoders[came.proto]); err != nil {
 		return http.StatusBadRequest, fmt.Errorf("the body is not a remote write request: %w", err)
 	}
 	if err := in.awaitEnrolment(req.Context()); err != nil {
@@ -323,7 +341,7 @@ func (r *Relay) receive(w http.ResponseWriter, req *http.Request) (status int, e
 	}
 	// Version 2.0 wants an error for any refused sample. In version 1.0 that would say that none was written. Telegraf
 	// sends a batch again for ever after an error, and holds up all that is behind it, so it gets none.
-	usable := slices.ContainsFunc(in.deliveries, func(d *delivery) bool { return len(d.samples) > 0 })
+	usable := in.counts[selectedSeries] > 0 || slices.ContainsFunc(in.deliveries, func(d *delivery) bool { return len(d.samples) > 0 })
 	if err := in.failure(); err != nil && (!usable || isVersion2(req)) && !strings.HasPrefix(req.UserAgent(), "Telegraf") {
 		return http.StatusBadRequest, err
 	}
@@ -348,6 +366,9 @@ func (r *request) store() error {
 		}
 		r.addProofs()
 		r.addCounts()
+		r.gather()
+		r.assembleDue()
+		r.saveGatherings()
 		asked := r.interval
 		for _, d := range r.deliveries {
 			// The up of another job may come with another interval. Only its own samples change that of a source.
@@ -361,10 +382,14 @@ func (r *request) store() error {
 		r.applyOtherSightings()
 		r.saveCopies()
 	})
-	if err != nil && len(r.deliveries)+len(r.proofs)+len(r.counted) > 0 {
+	for i := len(r.undo) - 1; i >= 0 && err != nil; i-- {
+		r.undo[i]()
+	}
+	if err != nil && len(r.deliveries)+len(r.proofs)+len(r.counted)+len(r.incoming)+len(r.due) > 0 {
 		return err
 	} else if err == nil {
 		r.keepCopies()
+		r.keepGatherings()
 	}
 	for k, a := range alarms {
 		if r.alarms.Delete(k); a.at != 0 {

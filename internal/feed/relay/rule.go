@@ -29,6 +29,9 @@ type Rule struct {
 	// EndsAfter, if set, says that a series or a target which has been silent for so long has ended.
 	EndsAfter client.Duration
 	Limits    spool.Limits
+
+	// target is set in a rule that stands for one, whose readings are scrapes.
+	target *spool.Target
 }
 
 // ParseRule reads NAME, NAME{MATCHERS} or sum(NAME{MATCHERS}), followed by any of ,as=NAME ,min=X

@@ -10,6 +10,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/feed/spool"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/model/scrape"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
@@ -27,6 +28,8 @@ type sample struct {
 	series, replica int64
 	// target is a hash of the labels that name what was scraped. It is not stored.
 	target int64
+	// scrape is set for a reading of a target, whose value is its digest. It is not stored either.
+	scrape *scrape.Scrape
 }
 
 // instant returns the span of one millisecond.
@@ -45,6 +48,8 @@ type delivery struct {
 	reports []report
 	// arrivals are the series that it was taken from, and for a sum the ups that pass its selector.
 	arrivals []arrival
+	// remnants are for a target.
+	remnants []remnant
 	// recounted has the times of scrapes whose counts have a new verdict.
 	recounted []int64
 	// ran is time in which the machine ran, though it has no sample to show for that.
@@ -89,7 +94,8 @@ const (
 	// earliestTime, in 1973, is later than any time in seconds.
 	earliestTime = 100_000_000_000
 	// futureSlack is how far ahead of its clock the archive takes a reading.
-	futureSlack = 10 * time.Minute
+	futureSlack  = 10 * time.Minute
+	unusableTime = "%s of %s has the time %d: send Unix milliseconds, at most %v ahead of the relay's clock"
 )
 
 // request is one remote write request on its way into the spool.
@@ -108,6 +114,18 @@ type request struct {
 	proofs  []identity
 	counted map[int64][]counted
 
+	// packet is its body, and incoming the series that may belong to selected scrapes.
+	packet    packet
+	incoming  []incoming
+	interests map[instanceKey]interest
+	// wasOpen is set if it is a parcel that is read again.
+	wasOpen func(instanceKey, int64) bool
+	// due has the gatherings to look at, which then stay open or close. changed has the instances to store.
+	due, staying, closing []*gathering
+	changed               []*instance
+	parcel                *parcel
+	// undo puts back what its transaction has changed of those, if that fails.
+	undo []func()
 	// During its transaction, it has copies of the books and origins that it changes. A nil one is removed.
 	tx         *spool.Tx
 	newBooks   map[key]*book
@@ -136,7 +154,7 @@ func (r *request) deliveryFor(k key) *delivery {
 
 // read sorts the samples of the relayed metrics into deliveries.
 func (r *request) read(message []byte, decode decoder) error {
-	r.bySource = map[key]*delivery{}
+	r.bySource, r.interests = map[key]*delivery{}, map[instanceKey]interest{}
 	var reports []report
 	var ups []arrival
 	err := decode(message, func(s *sent) {
@@ -151,6 +169,7 @@ func (r *request) read(message []byte, decode decoder) error {
 			}
 		}
 		r.countIn(name, s)
+		r.bring(name, s, wanted)
 		if wanted {
 			r.unwritten.samples += unwritten
 			r.unwritten.histograms += len(s.histograms)
@@ -282,8 +301,7 @@ func (r *request) take(s *sent, rule *Rule) (refused int) {
 			d.samples, a.samples = append(d.samples, one), append(a.samples, given)
 			continue
 		}
-		r.reject(1, "%s of %s has the time %d: send Unix milliseconds, at most %v ahead of the relay's clock",
-			rule.Name, machine, given.Timestamp, futureSlack)
+		r.reject(1, unusableTime, rule.Name, machine, given.Timestamp, futureSlack)
 		a.unusable = a.unusable || isReal(given)
 	}
 	r.taken = append(r.taken, takenSeries{a.instance, a.others, d, from, len(d.samples)})

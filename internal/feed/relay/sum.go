@@ -15,8 +15,8 @@ import (
 // settling is longer than Prometheus keeps a batch that is not full.
 const settling = 6 * time.Second
 
-// scrape is the samples that one sender has given for one time.
-type scrape struct {
+// addition is the samples that one sender has given for one time.
+type addition struct {
 	time, sender int64
 	// arrived is when the last part came, by the relay's clock.
 	arrived int64
@@ -35,7 +35,7 @@ type part struct {
 	entry
 }
 
-func (s *scrape) has(p *series) bool {
+func (s *addition) has(p *series) bool {
 	_, found := slices.BinarySearchFunc(s.parts, p, func(a part, p *series) int { return bySeries(a.series, p) })
 	return found
 }
@@ -45,7 +45,7 @@ func bySeries(a, b *series) int {
 	return cmp.Or(cmp.Compare(a.series, b.series), cmp.Compare(a.number, b.number))
 }
 
-func (s *scrape) sample() sample {
+func (s *addition) sample() sample {
 	sum := sample{time: s.time, replica: s.parts[0].replica}
 	for _, p := range s.parts {
 		sum.value += p.value
@@ -133,7 +133,7 @@ func (j *judge) release(entries []entry) (left []waiting) {
 }
 
 // gather sorts entries into scrapes, by time. It also returns those that the selector leaves out.
-func (j *judge) gather(entries []entry) (scrapes []*scrape, excluded []entry) {
+func (j *judge) gather(entries []entry) (scrapes []*addition, excluded []entry) {
 	var all []part
 	var orphaned []int64
 	for _, e := range entries {
@@ -147,10 +147,10 @@ func (j *judge) gather(entries []entry) (scrapes []*scrape, excluded []entry) {
 		}
 	}
 	slices.SortStableFunc(all, func(a, b part) int { return cmp.Or(cmp.Compare(a.sender, b.sender), cmp.Compare(a.time, b.time)) })
-	var s *scrape
+	var s *addition
 	for _, p := range all {
 		if s == nil || p.sender != s.sender || p.time-s.time > j.together() {
-			s = &scrape{time: p.time, sender: p.sender, verdicts: map[*series]verdict{}}
+			s = &addition{time: p.time, sender: p.sender, verdicts: map[*series]verdict{}}
 			scrapes = append(scrapes, s)
 		}
 		if p.isTarget {
@@ -159,7 +159,7 @@ func (j *judge) gather(entries []entry) (scrapes []*scrape, excluded []entry) {
 			s.parts, s.arrived = append(s.parts, p), max(s.arrived, p.arrived)
 		}
 	}
-	scrapes = slices.DeleteFunc(scrapes, func(s *scrape) bool {
+	scrapes = slices.DeleteFunc(scrapes, func(s *addition) bool {
 		return len(s.parts) == 0 || slices.ContainsFunc(orphaned, func(t int64) bool { return distance(t, s.time) <= j.together() })
 	})
 	for _, s := range scrapes {
@@ -170,7 +170,7 @@ func (j *judge) gather(entries []entry) (scrapes []*scrape, excluded []entry) {
 			}
 		}
 	}
-	slices.SortStableFunc(scrapes, func(a, b *scrape) int { return cmp.Compare(a.time, b.time) })
+	slices.SortStableFunc(scrapes, func(a, b *addition) int { return cmp.Compare(a.time, b.time) })
 	return scrapes, excluded
 }
 

@@ -23,7 +23,7 @@ func (j *judge) declareLabels(all []news) {
 }
 
 // declareParts declares the labels of a sum that is about to be stored.
-func (j *judge) declareParts(s *scrape) {
+func (j *judge) declareParts(s *addition) {
 	parts := make([]*series, len(s.parts))
 	for i, p := range s.parts {
 		parts[i] = p.series
@@ -34,9 +34,11 @@ func (j *judge) declareParts(s *scrape) {
 	}
 }
 
-// declarePlain spares a series that is no sum the refusals of one that may be. An earlier release may have fed it a sum, though.
-func (f *feed) declarePlain() {
+// declareKind defines a target, and spares a series that is no sum the refusals of one that may be. An earlier release may have fed it a sum, though.
+func (f *feed) declareKind() {
 	switch {
+	case f.rule.target != nil:
+		f.tx.Define(f.source, f.rule.target)
 	case f.rule.Sum:
 	case slices.ContainsFunc(f.former.members, func(m formerMember) bool { return m.series != 0 }):
 		f.tx.Sum(f.source, &wire.Summed{Labels: []string{wire.AnyLabel}})

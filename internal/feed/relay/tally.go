@@ -21,9 +21,12 @@ const (
 	// summed samples are kept for a sum, which is counted too when it is taken or refused.
 	summed
 	refused
+	// selectedSeries samples are taken for a scrape. Those that cannot count are counted again as aside.
+	selectedSeries
+	aside
 )
 
-var outcomeNames = [...]string{"taken", "ignored", "stale", "old", "spare", "summed", "refused"}
+var outcomeNames = [...]string{"taken", "ignored", "stale", "old", "spare", "summed", "refused", "selected", "aside"}
 
 // tally counts the outcomes of a request.
 type tally struct {

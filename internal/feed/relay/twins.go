@@ -182,7 +182,7 @@ func (f *feed) screen() []sample {
 			} else if o := j.obstacleToSample(s, e); o != nil {
 				left = append(left, waiting{e, o.wake, o.mend})
 			} else {
-				passed = append(passed, sample{e.time, e.value, s.series, s.replica, cmp.Or(targets[s.series], s.instance)})
+				passed = append(passed, sample{e.time, e.value, s.series, s.replica, cmp.Or(targets[s.series], s.instance), nil})
 			}
 		}
 		return left
@@ -208,7 +208,7 @@ func (j *judge) obstacleToSample(s *series, e entry) *obstacle {
 	if o == nil {
 		// Were it stored before a second value could show, it would have to be retracted.
 		if s.unproved != 0 && s.history[0].first > e.time-j.interval && len(j.stretches) == 0 {
-			return cmp.Or(j.until(e.arrived+j.settling()), j.untilNextScrape(&scrape{time: e.time, arrived: e.arrived}))
+			return cmp.Or(j.until(e.arrived+j.settling()), j.untilNextScrape(&addition{time: e.time, arrived: e.arrived}))
 		}
 		if s.unproved != 0 && len(j.stretches) == 0 {
 			return j.until(j.book.opened + j.settling())

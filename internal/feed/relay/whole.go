@@ -73,13 +73,15 @@ func (f *feed) newJudge() *judge {
 }
 
 // markerSlack is how long after its scrape a marker may be dated. vmagent stamps them by its clock.
-func (f *feed) markerSlack() int64 { return f.interval / 8 }
+func markerSlack(interval int64) int64 { return interval / 8 }
+
+func (f *feed) markerSlack() int64 { return markerSlack(f.interval) }
 
 // nearlyInterval is less than any step from one scrape of a target to its next.
 func (f *feed) nearlyInterval() int64 { return f.pace.Pace(f.interval) * 9 / 10 }
 
 // obstacleTo returns why a scrape has no sum, or nil if it is whole.
-func (j *judge) obstacleTo(s *scrape) *obstacle {
+func (j *judge) obstacleTo(s *addition) *obstacle {
 	if o := j.until(s.arrived + j.settling()); o != nil {
 		return o
 	}
@@ -131,7 +133,7 @@ func (j *judge) until(wake int64) *obstacle {
 }
 
 // untilNextScrape lasts until a scrape's sender has gone an interval beyond it, or has had the time to.
-func (j *judge) untilNextScrape(s *scrape) *obstacle {
+func (j *judge) untilNextScrape(s *addition) *obstacle {
 	if j.newestOf[s.sender] >= s.time+j.nearlyInterval() {
 		return nil
 	}
@@ -139,7 +141,7 @@ func (j *judge) untilNextScrape(s *scrape) *obstacle {
 }
 
 // witnesses returns the views of one series by which a scrape is judged.
-func (j *judge) witnesses(views []*series, s *scrape) []*series {
+func (j *judge) witnesses(views []*series, s *addition) []*series {
 	if slices.ContainsFunc(views, s.has) {
 		return nil
 	}
@@ -154,7 +156,7 @@ func (j *judge) witnesses(views []*series, s *scrape) []*series {
 
 // speaksFor tells whether the sender of a scrape has a twin's target too, and so would have told of its series. Senders
 // that differ only in their address may be one, whose requests take several ways, unless it has given the target up.
-func (j *judge) speaksFor(s *scrape, target *series) bool {
+func (j *judge) speaksFor(s *addition, target *series) bool {
 	return target != nil && slices.ContainsFunc(j.targets, func(own *series) bool {
 		if own.sender != s.sender || own.series != target.series {
 			return false
@@ -164,7 +166,7 @@ func (j *judge) speaksFor(s *scrape, target *series) bool {
 	})
 }
 
-func (j *judge) objectionOfTarget(w *series, s *scrape) *obstacle {
+func (j *judge) objectionOfTarget(w *series, s *addition) *obstacle {
 	at, next := w.history.around(s.time + j.together())
 	switch {
 	case at != nil && at.state == down && at.last >= s.time-j.together():
@@ -183,7 +185,7 @@ func (j *judge) objectionOfTarget(w *series, s *scrape) *obstacle {
 	return nil
 }
 
-func (j *judge) objectionOfSeries(w *series, s *scrape) *obstacle {
+func (j *judge) objectionOfSeries(w *series, s *addition) *obstacle {
 	at, next := w.history.around(s.time + j.together())
 	if at != nil && at.state == present && at.last >= s.time-j.together() {
 		return j.missing(w, at, s)
@@ -225,7 +227,7 @@ func (j *judge) objectionOfSeries(w *series, s *scrape) *obstacle {
 }
 
 // missing is the objection of a series that has samples around a scrape, and none in it.
-func (j *judge) missing(w *series, at *run, s *scrape) *obstacle {
+func (j *judge) missing(w *series, at *run, s *addition) *obstacle {
 	past := (s.time - at.first) % j.pace.Pace(j.interval)
 	if w.sender == s.sender && min(past, j.pace.Pace(j.interval)-past) > j.together() {
 		return &obstacle{kind: ownTimes, series: w, other: s.parts[0].series}
@@ -235,7 +237,7 @@ func (j *judge) missing(w *series, at *run, s *scrape) *obstacle {
 
 // objectionOfSilence is that of a series of which nothing is known since some time, unless the rule says that it has ended.
 // Silence counts only for as long as the scrape's own sender has gone on.
-func (j *judge) objectionOfSilence(w *series, s *scrape, since int64, kind obstacleKind) *obstacle {
+func (j *judge) objectionOfSilence(w *series, s *addition, since int64, kind obstacleKind) *obstacle {
 	back := w.history.nextAlive(since)
 	switch {
 	case back != 0 && back-since <= j.endsAfter() && kind == seriesSilent:
@@ -263,7 +265,7 @@ func (j *judge) reachBack(w *series, first int64, ofKnownExporter bool) int64 {
 
 // objectionOfSuccessors keeps a target from counting twice that was relabelled between the times of one aligned scrape.
 // If only new series have some time, those of each earlier time must go on.
-func (j *judge) objectionOfSuccessors(s *scrape) *obstacle {
+func (j *judge) objectionOfSuccessors(s *addition) *obstacle {
 	if !slices.ContainsFunc(s.parts, func(p part) bool { return p.time != s.time }) {
 		return nil
 	}

@@ -35,13 +35,13 @@ func NewAdviser(set Set) *Adviser {
 }
 
 // Saw takes in the series of a whole scrape.
-func (a *Adviser) Saw(target map[string]string, samples []scrape.Sample) {
+func (a *Adviser) Saw(target map[string]string, series []scrape.Series) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for _, s := range a.set.For(target) {
 		job := target["job"]
 		a.gives[s][job] = a.gives[s][job] || slices.ContainsFunc(reports, func(report string) bool { return s.Selects(reportSeries(report), target) }) ||
-			slices.ContainsFunc(samples, func(one scrape.Sample) bool { return s.Selects(one.Series, target) })
+			slices.ContainsFunc(series, func(one scrape.Series) bool { return s.Selects(one, target) })
 	}
 }
 

@@ -36,7 +36,7 @@ func TestAdvice(t *testing.T) {
 	a := NewAdviser(set)
 	jobs, _ := scrape.NewSeries("slurm_jobs")
 	a.Saw(node, nil)
-	a.Saw(map[string]string{"job": "slurm"}, []scrape.Sample{{Series: jobs}})
+	a.Saw(map[string]string{"job": "slurm"}, []scrape.Series{jobs})
 	if got := a.Advice(); len(got) != 2 || !strings.Contains(got[0], "add job=`slurm`") || !strings.Contains(got[1], "slurm_jobz") {
 		t.Errorf("got %q", got)
 	}

@@ -29,6 +29,8 @@ type Selector struct {
 	// EndsAfter, if set, says that a series which a sender has been silent on for so long has ended.
 	EndsAfter wire.Duration
 
+	// as is the name under which its series are stored, if that is not their own.
+	as            string
 	names, others []*labels.Matcher
 }
 

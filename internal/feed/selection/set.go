@@ -60,6 +60,34 @@ func (set Set) Selects(series scrape.Series, target map[string]string) bool {
 	return slices.ContainsFunc(set, func(s *Selector) bool { return s.Selects(series, target) })
 }
 
+// Names returns the metrics as which a series of a target is stored: none, if it is not selected.
+func (set Set) Names(series scrape.Series, target map[string]string) (names []string) {
+	for _, s := range set {
+		if name := cmp.Or(s.as, series.Metric()); !slices.Contains(names, name) && s.Selects(series, target) {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// EndsAfter returns the longest of the selectors that pass a series, or zero.
+func (set Set) EndsAfter(series scrape.Series, target map[string]string) (longest wire.Duration) {
+	for _, s := range set {
+		if s.EndsAfter > longest && s.Selects(series, target) {
+			longest = s.EndsAfter
+		}
+	}
+	return longest
+}
+
+// LongestEndsAfter returns that of any selector, in milliseconds.
+func (set Set) LongestEndsAfter() (longest int64) {
+	for _, s := range set {
+		longest = max(longest, int64(s.EndsAfter))
+	}
+	return longest
+}
+
 // For returns the selectors that a target's labels do not rule out.
 func (set Set) For(target map[string]string) (some Set) {
 	for _, s := range set {

@@ -1,6 +1,7 @@
 package spool
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -25,12 +26,11 @@ var asideTarget = newTarget(&client.Target{Profile: []client.Rule{{Pattern: ".+"
 
 func (s *Source) isAside() bool { return s.target != nil && s.target.Aside }
 
-// SetAside keeps samples of a source at time t for /v1/readings alone. Those that lack some labels get them.
-func (tx *Tx) SetAside(s *Source, t int64, labels map[string]string, samples []scrape.Sample) {
-	if len(samples) > 0 {
-		tx.touch(tx.spool.asideOf(s))
-		tx.entries = append(tx.entries, tx.spool.setAside(s, t, labels, samples)...)
-	}
+// SetAside keeps some samples of a source, which need not exist, for /v1/readings alone. Those that lack some labels get them.
+func (tx *Tx) SetAside(machine, metric string, t int64, labels map[string]string, samples []scrape.Sample) {
+	source := cmp.Or(tx.spool.byName[name{machine, metric}], &Source{Counter: client.Counter{Machine: machine, Metric: metric}, local: machine})
+	tx.touch(tx.spool.asideOf(source))
+	tx.entries = append(tx.entries, tx.spool.setAside(source, t, labels, samples)...)
 }
 
 func (s *Spool) asideOf(source *Source) *Source {

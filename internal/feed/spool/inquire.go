@@ -11,6 +11,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/model/scrape"
 )
 
 // A relayed sample for which the archive has no room is mostly a retry. If it is new, its time is wrongly complete.
@@ -32,6 +33,12 @@ func (tx *Tx) Inquire(s *Source, t, reach int64, value float64) {
 		e.seq += reach
 	}
 	tx.entries = append(tx.entries, e)
+}
+
+// InquireAbout is Inquire for samples of a target, which may be only some of a stored scrape's. Any others are set aside.
+func (tx *Tx) InquireAbout(s *Source, t int64, samples scrape.Scrape) {
+	tx.Inquire(s, t, 0, samples.Digest())
+	tx.attach(s, samples)
 }
 
 // An inquiry's number says what it asks about. What it has over aboutValue is its reach.
@@ -76,6 +83,8 @@ type inquiries struct {
 	values map[int64]float64
 	// reach is how far from an inquiry's time its reading may be.
 	reach int64
+	// contained has the samples that turned out to be part of a stored scrape.
+	contained map[*packed]bool
 }
 
 // inquire answers the inquiries, until ctx ends. It asks ever more rarely about those that have to wait.
@@ -83,7 +92,8 @@ func (s *Spool) inquire(ctx context.Context, archive *client.Client) error {
 	const leastPause = 100 * time.Millisecond
 	for pause := leastPause; ; {
 		edits, bySource := s.lendInquiries()
-		if err := askAbout(ctx, archive, bySource); err != nil && ctx.Err() == nil {
+		err := errors.Join(askAbout(ctx, archive, bySource), s.askAboutSamples(ctx, archive, edits, bySource))
+		if err != nil && ctx.Err() == nil {
 			s.linkTrouble(err)
 		}
 		if pause = min(2*pause, time.Minute); s.settleInquiries(edits, bySource) {
@@ -136,7 +146,7 @@ func (s *Spool) lendInquiries() (edits []edit, bySource map[uint64]*inquiries) {
 			}
 			if bySource[e.source] == nil {
 				final := source.waiting == source.inquiring
-				bySource[e.source] = &inquiries{source.Machine, source.Metric, final, map[int64]finding{}, map[int64]float64{}, 0}
+				bySource[e.source] = &inquiries{source.Machine, source.Metric, final, map[int64]finding{}, map[int64]float64{}, 0, map[*packed]bool{}}
 			}
 			q := bySource[e.source]
 			q.findings[e.time], q.reach = notAsked, max(q.reach, e.seq-aboutValue)
@@ -187,6 +197,58 @@ func askAboutMetric(ctx context.Context, archive *client.Client, some []*inquiri
 	return nil
 }
 
+// askAboutSamples compares the samples of inquiries with the stored scrapes whose digests they do not have.
+func (s *Spool) askAboutSamples(ctx context.Context, archive *client.Client, edits []edit, bySource map[uint64]*inquiries) (err error) {
+	for i := range edits {
+		for _, e := range edits[i].entries {
+			q := bySource[e.source]
+			if e.scrape == nil || !e.isInquiry() || q == nil || q.findings[e.time] != isStored || !e.contradicts(q.values[e.time]) {
+				continue
+			}
+			if err == nil {
+				q.contained[e.scrape], err = s.isContained(ctx, archive, q, e)
+			}
+			if err != nil {
+				q.findings[e.time] = notAsked
+			}
+		}
+	}
+	return err
+}
+
+// isContained tells whether the stored scrape has all those samples of an inquiry that its term allows.
+func (s *Spool) isContained(ctx context.Context, archive *client.Client, q *inquiries, e entry) (bool, error) {
+	held, err := archive.Readings(ctx,
+		client.Selection{Metric: q.metric, Match: client.MatchMachines(q.machine), From: e.time, To: e.time + 1, Scrapes: true})
+	if err != nil {
+		return false, err
+	}
+	stored := map[scrape.Series]float64{}
+	for i := range held.Sources {
+		for _, run := range held.Sources[i].Runs {
+			samples, err := run.Scrapes[0].Samples()
+			if err != nil {
+				return false, err
+			}
+			for _, sample := range samples {
+				stored[sample.Series] = sample.Value
+			}
+		}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	source := s.sources[e.source]
+	if source == nil || s.readList(source, e.scrape) != nil {
+		return false, nil
+	}
+	declared, _ := source.declaredAt(e.time)
+	allowed, _ := partition(e.scrape.samples(), allowedBy(cmp.Or(declared, &source.target.Target)))
+	return !slices.ContainsFunc(allowed, func(sample scrape.Sample) bool {
+		value, has := stored[sample.Series]
+		return !has || cmp.Compare(value, sample.Value) != 0
+	}), nil
+}
+
 // find fills in the findings from what the archive holds in each of the machine's terms.
 func (q *inquiries) find(terms []client.SourceReadings) {
 	times := slices.Sorted(maps.Keys(q.findings))
@@ -234,7 +296,7 @@ func (s *Spool) settleInquiries(edits []edit, bySource map[uint64]*inquiries) bo
 			}
 			found := q.findings[e.time]
 			switch {
-			case found == isStored && !e.contradicts(q.values[e.time]):
+			case found == isStored && (!e.contradicts(q.values[e.time]) || q.contained[e.scrape]):
 				return true
 			case found == isRetracted:
 			case found == wronglyComplete, found == isStored:

@@ -30,6 +30,13 @@ func (tx *Tx) Note(id uint64) []byte {
 	return value
 }
 
+// Note is [Tx.Note] outside a transaction.
+func (s *Spool) Note(id uint64) ([]byte, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.note(id)
+}
+
 func (s *Spool) note(id uint64) ([]byte, error) {
 	value, err := s.log.Get(noteKey(id))
 	if errors.Is(err, recordlog.ErrDamaged) {

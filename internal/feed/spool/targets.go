@@ -180,7 +180,7 @@ func (s *Spool) refit(source *Source, e entry) []entry {
 	unselected := func(rule client.Rule) bool {
 		return !slices.ContainsFunc(taken.Profile, func(r client.Rule) bool {
 			return r.Metric == rule.Metric && r.Pattern == rule.Pattern && r.Except == rule.Except
-		}) && (rule.Metric == "" || !allowedBy(&taken.Target)(rule.Metric))
+		}) && (rule.Metric == "" || !taken.Allows()(rule.Metric))
 	}
 	if !maps.Equal(declared.Labels, taken.Labels) || slices.ContainsFunc(declared.Profile, unselected) {
 		s.noteDropped(source, e)
@@ -206,7 +206,9 @@ func partition(samples []scrape.Sample, allows func(metric string) bool) (allowe
 
 var profiles, _ = lru.New[uint64, *scrape.Profile](256) // it fails only for a size below one
 
-// allowedBy returns the test of whether a target's profile allows a metric.
+// Allows returns the test of whether its profile allows a metric.
+func (t *Target) Allows() func(metric string) bool { return allowedBy(&t.Target) }
+
 func allowedBy(t *client.Target) func(metric string) bool {
 	shape := shapeOf(&client.Target{Profile: t.Profile})
 	profile, known := profiles.Get(shape)

@@ -1,0 +1,264 @@
+package relay
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/prompb"
+
+	"github.com/lacuna-archive/lacuna/internal/feed/cadence"
+	"github.com/lacuna-archive/lacuna/internal/feed/selection"
+	"github.com/lacuna-archive/lacuna/internal/feed/spool"
+	"github.com/lacuna-archive/lacuna/model/scrape"
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+// view is a target as one sender has it: an up.
+type view struct {
+	// own is the labels of that but the job and the instance. implied says that there is no up, and own only names the
+	// machine and the sender.
+	own     []scrape.Label
+	implied bool
+	// It has been scraped from first to last without a silence. closed has the latest times that are done with, and is only replaced.
+	first, last int64
+	closed      []int64
+
+	// The rest follows from the flags. labels are the target's, and identity is a text for them.
+	machine, identity string
+	labels            map[string]string
+	replica           int64
+	// target is nil if only reports are selected.
+	target  *spool.Target
+	reports map[string]*reportTarget
+	outlet  *outlet
+	rule    *Rule
+	layout  *layout
+	// wholeAt is the time of its latest whole scrape.
+	wholeAt int64
+}
+
+// reportTarget is the target of one of a view's reports, or nil if that is not selected.
+type reportTarget struct {
+	target *spool.Target
+	rule   *Rule
+	list   scrape.List
+}
+
+// outlet is a target of the archive. The views that feed it are twins, or follow each other as its labels change.
+type outlet struct {
+	name, job, instance string
+	// identity is that of the views which feed it now, and last the time of their latest scrape.
+	identity string
+	last     int64
+}
+
+const (
+	// maxTargetLabels is the archive's limit. Any further labels stay on the series.
+	maxTargetLabels = 64
+	// maxClosed is how many scrapes of a view are known to be done with.
+	maxClosed = 16
+)
+
+func labelsOf(series scrape.Series) (labels []scrape.Label) {
+	for name, value := range series.Labels() {
+		labels = append(labels, scrape.Label{Name: name, Value: value})
+	}
+	return labels
+}
+
+func identityOf(labels map[string]string) string { return fmt.Sprintf("%q", labels) }
+
+// viewOf returns the view of an instance that has some labels. The first up ends those that were implied.
+func (r *Relay) viewOf(of *instance, own []scrape.Label, implied bool) *view {
+	for _, v := range of.views {
+		if v.implied == implied && slices.Equal(v.own, own) {
+			return v
+		}
+	}
+	v := &view{own: own, implied: implied}
+	r.resolveView(of, v)
+	of.views = append(slices.DeleteFunc(of.views, func(other *view) bool { return other.implied && !implied }), v)
+	of.generation++
+	return v
+}
+
+func (r *Relay) resolveView(of *instance, v *view) {
+	all := labelSet{{Name: "job", Value: of.job}, {Name: "instance", Value: of.instance}}
+	for _, l := range v.own {
+		all = append(all, prompb.Label{Name: l.Name, Value: l.Value})
+	}
+	v.labels, v.replica, v.reports = map[string]string{}, r.identifyAt(of.address, all).replica, map[string]*reportTarget{}
+	for _, l := range all {
+		isValid := model.LegacyValidation.IsValidLabelName(l.Name) && !strings.HasPrefix(l.Name, "__") && len(l.Name) <= wire.MaxNameBytes &&
+			l.Value != "" && wire.CheckText("its value", l.Value, maxLabelBytes) == nil
+		if isValid && !r.isReplicaLabel(l.Name) && len(v.labels) < maxTargetLabels {
+			v.labels[l.Name] = l.Value
+		}
+	}
+	v.identity, v.machine = identityOf(v.labels), r.Unnamed
+	host, _ := r.Names.Name(of.instance) // for an exporter whose series alone have the machine's label
+	for _, name := range []string{host, r.machineIn(all)} {
+		if wire.CheckName("machine", name) == nil {
+			v.machine = name
+		}
+	}
+	if profile := r.Series.Profile(v.labels); len(profile) > 0 {
+		v.target = spool.NewTarget(v.labels, profile)
+	}
+}
+
+func (v *view) saw(t, interval int64) {
+	if t > v.last+cadence.Hold(interval) || v.first-cadence.Hold(interval) <= t && t < v.first {
+		v.first = t
+	}
+	v.last = max(v.last, t)
+}
+
+func (r *Relay) reportOf(v *view, metric string) *reportTarget {
+	if v.reports[metric] == nil {
+		v.reports[metric] = &reportTarget{}
+		if profile := r.Series.ReportProfile(metric, v.labels); len(profile) > 0 {
+			v.reports[metric].target = spool.NewTarget(v.labels, profile)
+		}
+	}
+	return v.reports[metric]
+}
+
+// strip returns a series under some name, without the labels that its target or its sender has put on it.
+func (r *Relay) strip(of *instance, v *view, metric string, own []scrape.Label) (scrape.Series, error) {
+	all := append(own, scrape.Label{Name: "job", Value: of.job}, scrape.Label{Name: "instance", Value: of.instance})
+	return scrape.NewSeries(metric, slices.DeleteFunc(all, func(l scrape.Label) bool {
+		return v.labels[l.Name] == l.Value || slices.Contains(v.own, l) && r.isReplicaLabel(l.Name)
+	})...)
+}
+
+// attribute returns the view of a member, or nil: of those whose labels it all has, the one with the most. An exporter's own
+// label takes the place of its sender's. That looks like a twin's series whose up is late, so it counts only once settled.
+func (r *request) attribute(of *instance, m *member, settled bool) *view {
+	if m.generation == of.generation && m.view != nil {
+		return m.view
+	}
+	m.view = nil
+	switch {
+	case len(of.views) > 0 && !of.views[0].implied:
+		m.view = of.bestView(m, false)
+		if m.view == nil && settled {
+			m.view = of.bestView(m, true)
+		}
+	case len(m.names) > 0 && settled && r.now-of.born >= r.interval+r.settling(): // an up has had its time
+		m.view = r.viewOf(of, slices.DeleteFunc(labelsOf(m.series), func(l scrape.Label) bool {
+			return l.Name != r.MachineLabel && (r.ReplicaLabels == nil || !r.isReplicaLabel(l.Name))
+		}), true)
+	}
+	m.generation = of.generation
+	return m.view
+}
+
+func (of *instance) bestView(m *member, loosely bool) (found *view) {
+	most := -1
+	for _, v := range of.views {
+		agreeing, fits := 0, true
+		for _, l := range v.own {
+			value := m.series.Label(l.Name)
+			agreeing, fits = agreeing+int(one(value == l.Value)), fits && (value == l.Value || loosely && value != "")
+		}
+		switch {
+		case fits && agreeing > most:
+			found, most = v, agreeing
+		case fits && agreeing == most:
+			found = nil
+		}
+	}
+	return found
+}
+
+func (v *view) isPlaced() bool { return v.outlet != nil && v.outlet.identity == v.identity }
+
+// place tells whether a view's scrape of time t has an outlet. One with new labels may follow another of its job and
+// instance, or stand beside it. So it waits until that has gone on, or has been silent for a hold.
+func (r *request) place(of *instance, v *view, t int64) bool {
+	if v.machine == r.Unnamed {
+		return false
+	}
+	if !v.isPlaced() {
+		v.outlet, v.rule = r.findOutlet(of, v, t), nil
+		clear(v.reports)
+	}
+	if v.outlet == nil {
+		return false
+	}
+	v.outlet.last = max(v.outlet.last, t)
+	if v.rule == nil && v.target != nil {
+		v.rule = targetRule(v.outlet.name, v.target)
+	}
+	return true
+}
+
+func (r *request) findOutlet(of *instance, v *view, t int64) *outlet {
+	outlets, waits := r.outlets[v.machine], false
+	if at := slices.IndexFunc(outlets, func(o *outlet) bool { return o.identity == v.identity }); at >= 0 {
+		return outlets[at]
+	}
+	for _, o := range outlets {
+		if o.job != of.job || o.instance != of.instance || of.isBeside(v, o) {
+			continue
+		}
+		if t > o.last && v.last-o.last > cadence.Hold(r.interval) {
+			o.identity = v.identity
+			return o
+		}
+		waits = true
+	}
+	if waits {
+		return nil
+	}
+	name := selection.TargetName(of.job, func(name string) bool { return r.outletNamed(v.machine, name) != nil })
+	return r.addOutlet(v.machine, name, v.labels)
+}
+
+// isBeside tells whether an outlet's labels have been scraped since a view began. Twins change theirs at different times, so
+// the view's own sender decides, if it has had them.
+func (of *instance) isBeside(v *view, o *outlet) bool {
+	for _, former := range of.views {
+		if former.identity == o.identity && former.replica == v.replica {
+			return former.last >= v.first && v.last >= former.first
+		}
+	}
+	return o.last >= v.first
+}
+
+func (r *Relay) outletNamed(machine, name string) *outlet {
+	if at := slices.IndexFunc(r.outlets[machine], func(o *outlet) bool { return o.name == name }); at >= 0 {
+		return r.outlets[machine][at]
+	}
+	return nil
+}
+
+// addOutlet returns the outlet of a source, which may be that of one of its reports.
+func (r *Relay) addOutlet(machine, source string, labels map[string]string) *outlet {
+	job, _, _ := strings.Cut(strings.TrimPrefix(source, wire.TargetPrefix), "/")
+	o := r.outletNamed(machine, wire.TargetPrefix+job)
+	if o == nil {
+		o = &outlet{name: wire.TargetPrefix + job, job: labels["job"], instance: labels["instance"], identity: identityOf(labels)}
+		r.outlets[machine] = append(r.outlets[machine], o)
+	}
+	return o
+}
+
+// resumeOutlet takes up a target of the spool. Of an outlet's sources, the latest has its labels.
+func (r *Relay) resumeOutlet(machine string, source *spool.Source) {
+	target := source.Target()
+	if target == nil || target.Aside || machine == r.Unnamed {
+		return
+	}
+	o := r.addOutlet(machine, source.Metric, target.Labels)
+	if last := loadMemo(source).newest; last > o.last && !r.scraped[[2]string{o.job, o.instance}] {
+		o.job, o.instance, o.identity, o.last = target.Labels["job"], target.Labels["instance"], identityOf(target.Labels), last
+	}
+}
+
+func targetRule(name string, target *spool.Target) *Rule {
+	return &Rule{Name: name, As: name, target: target}
+}
