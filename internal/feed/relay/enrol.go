@@ -50,6 +50,9 @@ func (r *Relay) prepareEnrolment(hasSources bool) {
 	}
 }
 
+// enrols tells whether it matters that a spool is the site's first. A scrape's count shows by itself that no other took a part.
+func (r *Relay) enrols() bool { return len(r.sums) > 0 || len(r.Series) > 0 && r.WholeAfter != 0 }
+
 // keepEnrolled has the archive keep the spool on record, until ctx ends.
 func (r *Relay) keepEnrolled(ctx context.Context) {
 	for pause := time.Duration(0); sleep.For(ctx, pause) == nil; {

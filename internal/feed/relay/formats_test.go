@@ -19,8 +19,8 @@ func TestMemoFormats(t *testing.T) {
 		stretches: []stretch{{1, 2, 3, 4, 5, 6, 7, true}}, period: 8, newest: 9, newestReplica: 10,
 		pace: cadence.Follower{Last: 11, Repeats: 12, Steady: 13},
 		choice: choice{
-			owner: 14, since: 15, until: 16, contested: true, held: []sample{{17, 18.5, 19, 20, 0}}, alone: 21, candidateHeard: 22,
-			strays: []sample{{1, 2, 3, 4, 0}}, strayArrived: 23, markers: []sample{{5, 6, 7, 8, 0}},
+			owner: 14, since: 15, until: 16, contested: true, held: []sample{{17, 18.5, 19, 20, 0, nil}}, alone: 21, candidateHeard: 22,
+			strays: []sample{{1, 2, 3, 4, 0, nil}}, strayArrived: 23, markers: []sample{{5, 6, 7, 8, 0, nil}},
 		},
 		former: formerSum{
 			exists:  true,

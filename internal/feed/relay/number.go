@@ -311,7 +311,11 @@ func (f *feed) extend(this *stretch, s sample) {
 		f.tx.Ran(f.source, instant(s.time))
 	} else {
 		this.seq, this.next = this.seq+1, slot+f.period
-		f.tx.Put(f.source, this.epoch, this.seq, s.time, s.value)
+		if s.scrape != nil {
+			f.tx.PutScrape(f.source, this.epoch, this.seq, s.time, *s.scrape)
+		} else {
+			f.tx.Put(f.source, this.epoch, this.seq, s.time, s.value)
+		}
 	}
 	this.last, this.replica, this.touched = s.time, s.replica, f.now
 	if f.twinWasAhead(s) {

@@ -215,7 +215,7 @@ func (r *Relay) resume(machine string, source *spool.Source) {
 func (r *Relay) Run(ctx context.Context) {
 	var background sync.WaitGroup
 	defer background.Wait()
-	if len(r.sums) > 0 || len(r.Series) > 0 && r.WholeAfter != 0 {
+	if r.enrols() {
 		background.Go(func() { r.keepEnrolled(ctx) })
 	}
 	for _, e := range r.Exporters {

@@ -66,7 +66,7 @@ func (s *site) start() {
 		s.flags(&cfg)
 	}
 	s.handler = New(cfg)
-	if len(s.handler.sums) > 0 && !s.handler.enrolment.answered && !s.link.Down.Load() {
+	if s.handler.enrols() && !s.handler.enrolment.answered && !s.link.Down.Load() {
 		waittest.Eventually(s.t, "the spool's record", func() bool { return s.handler.enrol(s.t.Context()) == nil })
 	}
 }

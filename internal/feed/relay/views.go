@@ -1,11 +1,11 @@
 package relay
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 
 	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/prompb"
 
 	"github.com/lacuna-archive/lacuna/internal/feed/cadence"
@@ -68,7 +68,7 @@ func labelsOf(series scrape.Series) (labels []scrape.Label) {
 	return labels
 }
 
-func identityOf(labels map[string]string) string { return fmt.Sprintf("%q", labels) }
+func identityOf(target map[string]string) string { return labels.FromMap(target).String() }
 
 // viewOf returns the view of an instance that has some labels. The first up ends those that were implied.
 func (r *Relay) viewOf(of *instance, own []scrape.Label, implied bool) *view {

@@ -332,7 +332,7 @@ func (d *declarer) declarationOf(listed *client.Machine, isFirst bool) client.Ma
 		s.Min, s.Max = new(client.Float(figure(s.Min, -1))), new(client.Float(figure(s.Max, +1)))
 		s.NoHold, s.Interval = s.Hold == 0 && !isFirst, cmp.Or(s.Interval, s.Period)
 		if listed := s.Target; listed != nil {
-			s.Target = bare(listed)
+			s.Min, s.Max, s.Target = nil, nil, bare(listed)
 			if isFirst { // a later term finds them itself
 				s.Target.LeftOut = listed.LeftOut
 			}
