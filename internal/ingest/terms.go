@@ -1,9 +1,9 @@
 package ingest
 
 import (
-	"slices"
 	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/model"
