@@ -8,15 +8,16 @@ import (
 // wholeBits is the float whose low bits, once a whole number below 2^32 is added to it, are that number.
 const wholeBits = 1 << 52
 
-// Short returns those of some lanes whose counts fall short of a total by at least one, two and three. No count
-// in those lanes is above the total.
-func Short(counts *[64]float64, total float64, lanes uint64) (one, two, three uint64) {
+// Short returns those of some lanes whose counts fall short of a total by at least one, two and three, which means nothing for a count
+// above the total. It also returns those whose counts are not 0.
+func Short(counts *[64]float64, total float64, lanes uint64) (one, two, three, some uint64) {
 	if accelerated && total <= math.MaxInt32 && bits.OnesCount64(lanes) > fewLanes {
-		one, two, three = shortKernel(counts, wholeBits+total)
-		return one & lanes, two & lanes, three & lanes
+		one, two, three, some = shortKernel(counts, wholeBits+total, lanes)
+		return one & lanes, two & lanes, three & lanes, some & lanes
 	}
 	for ; lanes != 0; lanes &= lanes - 1 {
-		switch lane, short := lanes&-lanes, total-counts[bits.TrailingZeros64(lanes)%64]; {
+		lane, count := lanes&-lanes, counts[bits.TrailingZeros64(lanes)%64]
+		switch short := total - count; {
 		case short > 2:
 			three |= lane
 			fallthrough
@@ -26,19 +27,9 @@ func Short(counts *[64]float64, total float64, lanes uint64) (one, two, three ui
 		case short > 0:
 			one |= lane
 		}
-	}
-	return one, two, three
-}
-
-// NotZero returns the lanes whose counts are not 0.
-func NotZero(counts *[64]float64) (lanes uint64) {
-	if accelerated {
-		return notZeroKernel(counts)
-	}
-	for lane, n := range counts {
-		if n != 0 {
-			lanes |= 1 << lane
+		if count != 0 {
+			some |= lane
 		}
 	}
-	return lanes
+	return one, two, three, some
 }

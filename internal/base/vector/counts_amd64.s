@@ -40,32 +40,31 @@ GLOBL pairs<>(SB), RODATA|NOPTR, $16
 	VPSUBB   Y8, Y7, Y7
 
 #define SHORT(at, v) VSUBPD (at)(SI), Y15, v
-#define NOT_ZERO(at, v) VCMPPD $4, (at)(SI), Y15, v
 
-// func shortKernel(counts *[64]float64, total float64) (one, two, three uint64)
-TEXT ·shortKernel(SB), NOSPLIT, $0-40
+// UPPER brings down the half of each count that has its exponent.
+#define UPPER(at, v) VPSHUFD $0xb1, (at)(SI), v
+
+// func shortKernel(counts *[64]float64, total float64, lanes uint64) (one, two, three, some uint64)
+TEXT ·shortKernel(SB), NOSPLIT, $0-56
 	MOVQ           counts+0(FP), SI
 	VBROADCASTSD   total+8(FP), Y15
 	VBROADCASTI128 pairs<>(SB), Y14
 	BYTES(SHORT, 0, Y5)
+	BYTES(UPPER, 0, Y9)
+	MOVQ           lanes+16(FP), AX
+	SHRQ           $32, AX
+	JZ             compare
 	BYTES(SHORT, 256, Y6)
-	VPXOR          Y7, Y7, Y7
-	VPCMPEQB       Y8, Y8, Y8
-	ABOVE(one+16(FP))
-	ABOVE(two+24(FP))
-	ABOVE(three+32(FP))
-	VZEROUPPER
-	RET
+	BYTES(UPPER, 256, Y10)
 
-// func notZeroKernel(counts *[64]float64) uint64
-TEXT ·notZeroKernel(SB), NOSPLIT, $0-16
-	MOVQ           counts+0(FP), SI
-	VPXOR          Y15, Y15, Y15
-	VBROADCASTI128 pairs<>(SB), Y14
-	BYTES(NOT_ZERO, 0, Y5)
-	BYTES(NOT_ZERO, 256, Y6)
-	VMOVDQA        Y5, Y1
-	VMOVDQA        Y6, Y2
-	BITS(ret+8(FP))
+compare:
+	VPXOR    Y7, Y7, Y7
+	VPCMPEQB Y8, Y8, Y8
+	VPCMPGTB Y7, Y9, Y1
+	VPCMPGTB Y7, Y10, Y2
+	BITS(some+48(FP))
+	ABOVE(one+24(FP))
+	ABOVE(two+32(FP))
+	ABOVE(three+40(FP))
 	VZEROUPPER
 	RET

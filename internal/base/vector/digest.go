@@ -77,3 +77,24 @@ func (d *Digest) Binary() exact.Sum {
 	}
 	return TotalBinary(d.room[d.from:d.to])
 }
+
+// Between these exponents of a float64, the parts that [cutAt] adds up are those of [exact.Fixed].
+const (
+	coarsestFixed = 1023 + 52 - cutRoom
+	finestFixed   = coarsestFixed - exact.MostShift
+)
+
+// fixedExponent returns the exponent at which to cut figures with some extremes.
+func fixedExponent(least, greatest float64) uint64 {
+	return max(largestExponent(least, greatest), finestFixed)
+}
+
+// fixed returns the sum of what [cutAt] gives. It fails if the exponent is too large.
+func fixed(high, low float64, exponent uint64) (_ exact.Sum, ok bool) {
+	if exponent > coarsestFixed {
+		return exact.Sum{}, false
+	}
+	shift := coarsestFixed - exponent
+	scale := math.Float64frombits((1023 + shift) << 52)
+	return exact.Fixed(int64(high*scale), int64(low*scale*(1<<exact.FixedBits)), int(shift)), true
+}

@@ -45,7 +45,4 @@ func digestKernel(d *Digest, figures, counts *[64]float64, lanes uint64, power f
 func cutKernel(v *float64, n int, coarse, fine float64) (high, low float64, left uint64)
 
 //go:noescape
-func shortKernel(counts *[64]float64, total float64) (one, two, three uint64)
-
-//go:noescape
-func notZeroKernel(counts *[64]float64) uint64
+func shortKernel(counts *[64]float64, total float64, lanes uint64) (one, two, three, some uint64)

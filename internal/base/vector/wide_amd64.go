@@ -17,8 +17,3 @@ func wideSumRowsKernel(t, rest *Tally, rows *Row, n int, lanes uint64)
 
 //go:noescape
 func widePickRowsKernel(t *Tally, rows *Row, n int, lanes uint64, least bool)
-
-// meansKernel cuts each figure into the whole part of it times coarse, and of what that leaves times fine.
-//
-//go:noescape
-func meansKernel(m *Means, coarse, fine float64)

@@ -7,4 +7,3 @@ var hasWide = false
 func wideHeightsKernel(*Tile, *Row, *Row, int, bool)      { panic("no kernel") }
 func wideSumRowsKernel(*Tally, *Tally, *Row, int, uint64) { panic("no kernel") }
 func widePickRowsKernel(*Tally, *Row, int, uint64, bool)  { panic("no kernel") }
-func meansKernel(*Means, float64, float64)                { panic("no kernel") }

@@ -118,9 +118,11 @@ func (f *folder) addColumns(b *tile.Buckets, column, first int, rows []uint8) er
 	regular := ^uint64(0) >> (tile.Lanes - len(rows))
 	for i, holed := range f.holed {
 		l.moveTo(i*b.Stride + column)
-		if regular, l.holed = regular^f.irregular[i], 0; regular != 0 {
-			from, to := f.panes.edgesOf(i)
+		regular ^= f.irregular[i]
+		if from, to := f.panes.edgesOf(i); regular != 0 {
 			l.cut(&f.table.Cut[from], &f.table.Cut[to], column/tile.Lanes, regular)
+		} else { // the table may have no cuts
+			l.cut(&uncut, &uncut, 0, 0)
 		}
 		for _, m := range f.members {
 			l.addTo(f.cell(m.row, i), f.Reduction, m.sources&^holed)
@@ -129,6 +131,8 @@ func (f *folder) addColumns(b *tile.Buckets, column, first int, rows []uint8) er
 	l.sources = nil
 	return nil
 }
+
+var uncut tile.CutSlot
 
 func (f *folder) enrol(lane int, row uint8) {
 	for i := len(f.members) - 1; i >= 0; i-- {

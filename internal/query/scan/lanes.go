@@ -24,18 +24,15 @@ type bucketLanes struct {
 	inFloats bool
 	places   int
 	power    float64
-	// least and greatest are the limits, in those units, or ones where readings are counted. Odd has the lanes whose limits
-	// are no such numbers.
-	least, greatest [tile.Lanes]float64
-	odd             uint64
-	unlimited       [2]uint64 // the lanes whose least, and whose greatest, is infinite
-	exactMeans      [tile.Lanes]float64
-	seen            vector.Holed
-	digest          vector.Digest
-	means           vector.Means
+	// odd has the lanes whose limits are no such numbers.
+	odd        uint64
+	exactMeans [tile.Lanes]float64
+	by         vector.Bounding
+	sums       vector.Bucket
+	digest     vector.Digest
 
-	// holed has the regular lanes that have a reading missing.
-	holed uint64
+	// seen has the lanes with a reading, and holed the regular ones that have a reading missing.
+	seen, holed uint64
 	// before and after have the lanes with a reading in a slot that the bucket touches, but outside the bucket.
 	before, after uint64
 	// emptyFirst and emptyLast have those with no reading in a slot that the bucket's first or last edge cuts.
@@ -64,7 +61,6 @@ type blank struct {
 // begin prepares for the buckets of some sources, which are at most so wide.
 func (b *bucketLanes) begin(table *tile.Buckets, sources []source, over model.Over, period, width int64) {
 	b.table, b.sources, b.over, b.period, b.made, b.odd = table, sources, over, period, 0, 0
-	b.unlimited = [2]uint64{}
 	if b.inFloats, b.places = true, 0; over.Sums() {
 		b.places = table.Sums.Places()
 		b.inFloats = table.Sums.Plain() && float64(width+2)*math.Ldexp(exact.Power(b.places), -b.places) < 1<<53
@@ -79,22 +75,23 @@ func (b *bucketLanes) begin(table *tile.Buckets, sources []source, over model.Ov
 		return units
 	}
 	for lane := range sources {
-		l := sources[lane].limits
-		for side, limit := range [...]float64{-l.Min, l.Max} {
-			if limit > math.MaxFloat64 {
-				b.unlimited[side] |= 1 << lane
-			}
-		}
+		l, own := sources[lane].limits, &b.sums.Limits[lane]
 		switch {
 		case over == model.OverCount:
-			b.least[lane], b.greatest[lane] = 1, 1
+			own[vector.Lower], own[vector.Upper] = 1, 1
 		case over.Sums():
-			b.least[lane], b.greatest[lane] = inUnits(lane, l.Min), inUnits(lane, l.Max)
+			own[vector.Lower], own[vector.Upper] = inUnits(lane, l.Min), inUnits(lane, l.Max)
 		default:
-			b.least[lane], b.greatest[lane] = l.Min, l.Max
+			own[vector.Lower], own[vector.Upper] = l.Min, l.Max
 		}
-		b.seen.Limits[lane][vector.Lower], b.seen.Limits[lane][vector.Upper] = b.least[lane], b.greatest[lane]
 	}
+	b.by = boundings[over]
+	b.sums.Begin(b.by, b.places)
+}
+
+var boundings = [...]vector.Bounding{
+	model.OverAvg: vector.OfMean, model.OverSum: vector.OfSum, model.OverCount: vector.OfSum,
+	model.OverMin: vector.OfPick, model.OverMax: vector.OfPick, model.OverLast: vector.OfPick,
 }
 
 // moveTo takes the bucket whose first lane has some index in the table.
@@ -118,8 +115,8 @@ func (b *bucketLanes) cut(from, to *tile.CutSlot, word int, regular uint64) {
 		b.emptyLast, end = ^(to.Early[word] | to.Late[word]), end+1
 	}
 	b.touch, b.lastSlot = float64(end-first), (end-1)*b.period
-	one, two, three := vector.Short(b.counts, b.touch, regular)
-	b.holed = three | two&^(b.before&b.after) | one&^(b.before|b.after)
+	one, two, three, seen := vector.Short(b.counts, b.touch, ^uint64(0)>>(uint(-len(b.sources))%tile.Lanes))
+	b.seen, b.holed = seen, regular&(three|two&^(b.before&b.after)|one&^(b.before|b.after))
 }
 
 func bit(lanes uint64, lane int) int64 { return int64(lanes >> (uint(lane) % tile.Lanes) & 1) }
@@ -144,21 +141,17 @@ const fewLanes = 2
 
 // addTo adds some lanes to a cell. Those that are not regular have no reading missing.
 func (b *bucketLanes) addTo(c *model.Cell, r model.Reduction, lanes uint64) {
-	holed, seen := b.holed&lanes, vector.NotZero(b.counts)&lanes
-	left := holed | seen
-	if some := seen &^ (holed & b.odd); b.inFloats && b.over == model.OverAvg && !r.Across.Picks() && b.addMeans(c, r.Across, some) {
-		seen, left = seen&^some, left&^some
-	}
-	if complete := seen &^ holed; b.inFloats && complete != 0 {
-		b.addComplete(c, r.Across, complete)
-		left &^= complete
+	holed, seen := b.holed&lanes, b.seen&lanes
+	left, complete := holed|seen, seen&^holed
+	if some := seen & holed &^ b.odd; b.inFloats && complete|some != 0 {
+		b.addInFloats(c, r.Across, complete, some)
+		left &^= complete | some
 	} else if b.over == model.OverAvg && !r.Across.Picks() && bits.OnesCount64(complete) > fewLanes {
 		b.addExactMeans(c, r.Across, complete)
 		left &^= complete
 	}
-	if some := seen & holed &^ b.odd; b.inFloats && some != 0 {
-		b.addSeen(c, r.Across, some)
-		left &^= some
+	if left == 0 {
+		return
 	}
 	if some := left &^ (seen | b.before | b.after); bits.OnesCount64(some) > fewLanes {
 		r.Across.Join(c, b.blankCell(r, some))
@@ -186,34 +179,72 @@ func (b *bucketLanes) atLeast(lane int) int64 {
 	return max(b.missing(lane)-bit(b.emptyFirst, lane)-bit(b.emptyLast, lane), 0)
 }
 
-// addMeans is addComplete and addSeen at once, for means that are added up. It tells whether it has added them.
-func (b *bucketLanes) addMeans(c *model.Cell, across model.Across, lanes uint64) bool {
-	m, holed := &b.means, lanes&b.holed
-	complete := int32(bits.OnesCount64(lanes &^ holed))
-	if complete < 2 { // an only mean is looked at more closely
-		return false
+// addInFloats is addEach for lanes that have readings, and none or some missing. It follows [model.Over.Bounds].
+func (b *bucketLanes) addInFloats(c *model.Cell, across model.Across, complete, holed uint64) {
+	s := &b.sums
+	s.Values, s.Counts, s.Slots = b.values, b.counts, b.touch
+	s.Outside[0], s.Outside[1], s.Doubtful[0], s.Doubtful[1] = b.before, b.after, b.emptyFirst, b.emptyLast
+	switch b.over {
+	case model.OverMin:
+		s.AtLimit[0], s.AtLimit[1] = holed, 0
+	case model.OverMax:
+		s.AtLimit[0], s.AtLimit[1] = 0, holed
+	case model.OverLast:
+		open := b.openEnds(holed)
+		s.AtLimit[0], s.AtLimit[1] = open, open
 	}
-	m.Sums, m.Counts, m.Least, m.Greatest, m.Power, m.Slots = b.values, b.counts, &b.least, &b.greatest, b.power, b.touch
-	m.Complete, m.Holed, m.Before, m.After = lanes&^holed, holed, b.before, b.after
-	m.Bounded[0], m.Bounded[1] = holed&^b.unlimited[0], holed&^b.unlimited[1]
-	if !m.Take() {
-		return false
+	added := complete
+	if across.Picks() || b.by == vector.OfMean && complete&(complete-1) == 0 { // an only mean is looked at more closely
+		added = 0
 	}
-	figure := m.Total(vector.CompleteMeans)
-	across.AddMeans(c, &figure, complete, model.Means{Rounded: m.Rounded, Negative: model.SizeOf(m.Negative)})
-	across.AddComplete(c, figure, int64(m.Stored), complete)
-	if holed == 0 {
-		return true
+	if s.Take(added, holed) {
+		if b.by == vector.OfMean {
+			c.Rounded, c.Inexact, c.Negative = c.Rounded || s.Rounded, false, max(c.Negative, model.SizeOf(-s.Least[vector.Complete]))
+		}
+		s.AddTo(&c.Exact, vector.Complete)
+		c.Stored, c.Complete = c.Stored+int64(s.Readings[vector.Complete]), c.Complete+int32(bits.OnesCount64(complete))
+	} else if complete != 0 {
+		b.addComplete(c, across, complete)
+		if added != 0 {
+			s.Suit(&b.digest)
+		}
 	}
-	lower, upper := m.Total(vector.LowerMeans), m.Total(vector.UpperMeans)
-	if m.Bounded[0] != holed {
-		lower = exact.Binary(math.Inf(-1))
+	if holed != 0 {
+		b.addHoled(c, across, int32(bits.OnesCount64(holed)))
 	}
-	if m.Bounded[1] != holed {
-		upper = exact.Binary(math.Inf(1))
+}
+
+// addHoled adds the lanes with missing readings that were taken last.
+func (b *bucketLanes) addHoled(c *model.Cell, across model.Across, sources int32) {
+	s := &b.sums
+	stored := int64(s.Readings[vector.Observed])
+	missing := int64(s.Readings[vector.Lower]) - stored
+	if b.by == vector.OfMean {
+		c.Negative = max(c.Negative, model.SizeOf(-s.Least[vector.Observed]))
 	}
-	across.AddSeen(c, 0, int64(m.Missing), m.Total(vector.HoledMeans), lower, upper, int32(bits.OnesCount64(holed)))
-	return true
+	if across.Picks() {
+		picked := &s.Greatest
+		if across == model.AcrossMin {
+			picked = &s.Least
+		}
+		across.AddSeen(c, stored, missing, b.exactly(picked[vector.Observed]), b.exactly(picked[vector.Lower]), b.exactly(picked[vector.Upper]), sources)
+		return
+	}
+	s.AddTo(&c.Observed, vector.Observed)
+	s.AddTo(&c.Lower, vector.Lower)
+	s.AddTo(&c.Upper, vector.Upper)
+	c.Stored, c.Missing, c.Seen, c.Certain = c.Stored+stored, c.Missing+missing, c.Seen+sources, c.Certain+sources
+}
+
+// exactly returns what one lane's figure counts as.
+func (b *bucketLanes) exactly(figure float64) exact.Sum {
+	switch b.by {
+	case vector.OfMean:
+		return exact.Binary(figure)
+	case vector.OfSum:
+		return vector.SumOfUnits(figure, b.places)
+	}
+	return exact.Of(figure)
 }
 
 // addComplete is addEach in floats, for lanes that have readings and none missing.
@@ -268,17 +299,13 @@ func (b *bucketLanes) combine(across model.Across, values, counts *[tile.Lanes]f
 		power = b.power
 	}
 	d.Take(values, counts, lanes, power)
-	switch units := b.over == model.OverSum || b.over == model.OverCount; {
-	case power != 0 && across.Picks():
-		return exact.Binary(b.picked(across))
-	case power != 0:
-		return d.Binary()
-	case units && across.Picks():
-		return vector.SumOfUnits(b.picked(across), b.places)
-	case units:
-		return d.Units(b.places)
+	switch {
 	case across.Picks():
-		return exact.Of(b.picked(across))
+		return b.exactly(b.picked(across))
+	case b.by == vector.OfMean:
+		return d.Binary()
+	case b.by == vector.OfSum:
+		return d.Units(b.places)
 	}
 	return d.Readings()
 }
@@ -289,53 +316,6 @@ func (b *bucketLanes) picked(across model.Across) float64 {
 		return b.digest.Least
 	}
 	return b.digest.Greatest
-}
-
-// addSeen is addEach in floats, for lanes that have readings both stored and missing. It follows [model.Over.Bounds].
-func (b *bucketLanes) addSeen(c *model.Cell, across model.Across, lanes uint64) {
-	s, by := &b.seen, vector.OfPick
-	s.Values, s.Counts, s.Power, s.Slots, s.Outside[0], s.Outside[1] = b.values, b.counts, b.power, b.touch, b.before, b.after
-	switch b.over {
-	case model.OverAvg:
-		by = vector.OfMean
-	case model.OverSum, model.OverCount:
-		by, s.Doubtful[0], s.Doubtful[1] = vector.OfSum, b.emptyFirst, b.emptyLast
-	case model.OverMin:
-		s.AtLimit = [2]uint64{lanes, 0}
-	case model.OverMax:
-		s.AtLimit = [2]uint64{0, lanes}
-	default:
-		open := b.openEnds(lanes)
-		s.AtLimit = [2]uint64{open, open}
-	}
-	s.Take(lanes, by)
-	if by == vector.OfMean {
-		c.Negative = max(c.Negative, model.SizeOf(-s.Least[vector.Observed]))
-	}
-	across.AddSeen(c, int64(s.Stored), int64(s.All-s.Stored), b.combineSeen(across, by, vector.Observed),
-		b.combineSeen(across, by, vector.Lower), b.combineSeen(across, by, vector.Upper), int32(bits.OnesCount64(lanes)))
-}
-
-// combineSeen joins one figure of the lanes that were seen last.
-func (b *bucketLanes) combineSeen(across model.Across, by vector.Bounding, which int) exact.Sum {
-	s := &b.seen
-	picked := s.Greatest[which]
-	if across == model.AcrossMin {
-		picked = s.Least[which]
-	}
-	switch picks := across.Picks(); {
-	case by == vector.OfMean && picks:
-		return exact.Binary(picked)
-	case by == vector.OfMean:
-		return s.Binary(which)
-	case by == vector.OfSum && picks:
-		return vector.SumOfUnits(picked, b.places)
-	case by == vector.OfSum:
-		return s.Units(which, b.places)
-	case picks:
-		return exact.Of(picked)
-	}
-	return s.Readings(which)
 }
 
 func (b *bucketLanes) blankCell(r model.Reduction, lanes uint64) *model.Cell {

@@ -1,0 +1,199 @@
+package vector
+
+import (
+	"math"
+	"math/bits"
+
+	"github.com/lacuna-archive/lacuna/model/exact"
+)
+
+// The figures of a [Bucket]: three of the lanes that have readings both stored and missing, and one of the complete lanes.
+const (
+	Observed = iota
+	Lower
+	Upper
+	Complete
+)
+
+// quad has something for each figure, and fills a vector.
+type quad = [4]float64
+
+// Bounding is how a lane's bounds follow from its value and its limits.
+type Bounding uint8
+
+const (
+	// OfMean adds each missing reading at a limit, and divides.
+	OfMean Bounding = iota
+	// OfSum adds as many missing readings at a limit as widen the bounds.
+	OfSum
+	// OfPick takes the value or a limit.
+	OfPick
+)
+
+// Bucket adds up the figures of some lanes in a bucket, without rounding. Lanes with missing readings are scattered, so it takes those
+// one at a time, with a lane's three figures in one vector. It reuses its memory.
+type Bucket struct {
+	room [Lanes]quad
+	// Limits has each lane's, as its Lower and Upper.
+	Limits [Lanes]quad
+	by     Bounding
+	places int
+	power  float64
+
+	Values, Counts *[Lanes]float64
+	// A lane would have Slots readings, less one for each set of Outside that has it. One of those that it lacks may not
+	// exist for each set of Doubtful.
+	Slots             float64
+	Outside, Doubtful [2]uint64
+	// AtLimit has, for OfPick, the lanes whose lower bound is their limit, and those whose upper bound is.
+	AtLimit [2]uint64
+
+	// The rest are results. Readings has those that each figure rests on, so for a bound also the missing ones.
+	// Of the complete lanes only the Least is known, and only if that is a negative mean.
+	Readings, Least, Greatest quad
+	// Rounded tells that the mean of some complete lane is.
+	Rounded bool
+	holed   uint64
+
+	// Adding coarse to a term leaves its first digits in the bits, and adding fine to the rest leaves the next. High and low
+	// are the sums of those. A figure is unfit if some term reaches the most, or has further digits. The next bucket is then cut to suit it.
+	// Picked terms are first multiplied by the powers of so many places.
+	coarse, fine, most, powers quad
+	scales                     [4]int // shifts for means, and otherwise places
+	high, low                  [4]int64
+	unfit                      uint8
+}
+
+// Begin prepares for some buckets. Unless they are picked, values and limits are whole numbers of units of some decimal place, and
+// nothing but a division may round.
+func (h *Bucket) Begin(by Bounding, places int) {
+	if by != h.by || by == OfSum || h.power == 0 {
+		h.by = by
+		for which := range h.scales {
+			h.setScale(which, places)
+		}
+	}
+	h.places, h.power = places, exact.Power(places)
+}
+
+func (h *Bucket) setScale(which, scale int) {
+	unit, power := 1.0, 1.0 // of high
+	switch h.by {
+	case OfMean:
+		unit = math.Ldexp(exact.FinestDigit, exact.LowDigits+scale)
+	case OfPick:
+		power = exact.Power(scale)
+	}
+	h.scales[which], h.powers[which], h.most[which] = scale, power, unit*(1<<(exact.LowDigits-1))/power
+	h.coarse[which], h.fine[which] = unit*(3<<exact.LowDigits), unit*3
+}
+
+// suit sets the scale of a figure for some terms, unless none would do.
+func (h *Bucket) suit(which int, terms []float64) {
+	scale := 0
+	for _, term := range terms {
+		var own int
+		var ok bool
+		switch h.by {
+		case OfMean:
+			_, own = math.Frexp(term / exact.FinestDigit / (1 << (2*exact.LowDigits - 3)))
+			ok = own <= exact.MostDigitsShift
+		case OfPick:
+			own, ok = exact.Places(term)
+		}
+		if !ok {
+			return
+		}
+		scale = max(scale, own)
+	}
+	h.setScale(which, scale)
+}
+
+// Take adds up some lanes of each kind, all of which have readings. It may fail for the complete ones.
+func (h *Bucket) Take(complete, holed uint64) (hasComplete bool) {
+	if h.holed = holed; accelerated {
+		bucketKernel(h, complete, holed)
+	} else {
+		h.takeEach(holed)
+	}
+	return h.unfit>>Complete == 0
+}
+
+func (h *Bucket) takeEach(lanes uint64) {
+	h.Readings, h.unfit = quad{}, math.MaxUint8
+	for i := 0; lanes != 0; i, lanes = i+1, lanes&(lanes-1) {
+		h.room[i] = h.figures(bits.TrailingZeros64(lanes), h.by)
+	}
+	for which := 0; which < Complete && h.holed != 0; which++ {
+		var room [Lanes]float64
+		h.Least[which], h.Greatest[which] = Extremes(h.terms(&room, which))
+	}
+}
+
+func (h *Bucket) figures(lane int, by Bounding) quad {
+	among := func(sets [2]uint64) float64 { return float64(sets[0]>>lane&1 + sets[1]>>lane&1) }
+	v, count, all, low, high := h.Values[lane], h.Counts[lane], h.Slots-among(h.Outside), h.Limits[lane][Lower], h.Limits[lane][Upper]
+	h.Readings[Observed] += count
+	h.Readings[Lower] += all
+	h.Readings[Upper] += all
+	choose := func(first bool, a, b float64) float64 {
+		if first {
+			return a
+		}
+		return b
+	}
+	switch most := all - count; by {
+	case OfMean:
+		return quad{v / (count * h.power), (v + most*low) / (all * h.power), (v + most*high) / (all * h.power)}
+	case OfSum:
+		fewest := max(most-among(h.Doubtful), 0)
+		return quad{v, v + choose(low < 0, most, fewest)*low, v + choose(high > 0, most, fewest)*high}
+	default:
+		return quad{v, choose(h.AtLimit[0]>>lane&1 != 0, low, v), choose(h.AtLimit[1]>>lane&1 != 0, high, v)}
+	}
+}
+
+func (h *Bucket) terms(room *[Lanes]float64, which int) []float64 {
+	terms := room[:bits.OnesCount64(h.holed)]
+	for i := range terms {
+		terms[i] = h.room[i][which]
+	}
+	return terms
+}
+
+// AddTo adds a figure to a sum. Each mean counts as [exact.Binary] has it, and each other term as [exact.Of] has.
+func (h *Bucket) AddTo(sum *exact.Sum, which int) {
+	which &= 3
+	switch {
+	case h.unfit>>which&1 != 0:
+		*sum = sum.Add(h.unfitTotal(which))
+	case h.by == OfMean:
+		sum.AddDigits(h.high[which], h.low[which], h.scales[which])
+	default:
+		sum.AddDecimal(h.high[which], h.scales[which])
+	}
+}
+
+func (h *Bucket) unfitTotal(which int) exact.Sum {
+	if h.Least[which] < -math.MaxFloat64 {
+		return exact.Binary(h.Least[which])
+	} else if h.Greatest[which] > math.MaxFloat64 {
+		return exact.Binary(h.Greatest[which])
+	}
+	terms := h.terms(new([Lanes]float64), which)
+	h.suit(which, terms)
+	switch h.by {
+	case OfMean:
+		return TotalBinary(terms)
+	case OfSum:
+		return TotalUnits(terms, h.places)
+	}
+	return exact.Total(terms)
+}
+
+// Suit follows a failure for the complete lanes, with their digest.
+func (h *Bucket) Suit(d *Digest) {
+	if accelerated {
+		h.suit(Complete, d.room[d.from:d.to])
+	}
+}

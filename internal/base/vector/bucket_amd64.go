@@ -1,0 +1,4 @@
+package vector
+
+//go:noescape
+func bucketKernel(h *Bucket, complete, holed uint64)

@@ -1,5 +1,0 @@
-//go:build !amd64
-
-package vector
-
-func holedKernel(*Holed, uint64, Bounding) { panic("no kernel") }
