@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"io/fs"
+	"os"
 
 	"golang.org/x/sys/unix"
 )
@@ -30,6 +31,16 @@ func (f osFile) Expect(offset, size int64) {
 	for end := offset + size; offset < end; offset += piece {
 		f.advise(offset, min(piece, end-offset), unix.FADV_WILLNEED)
 	}
+}
+
+// loadWhole has Linux cache up to a huge page in one piece. That costs at most half of what single pages do, and makes later reads
+// cheaper. The fault happens in a system call, so it holds up no other goroutine. It fails before Linux 5.14.
+func loadWhole(file *os.File, offset, size int64) bool {
+	b, err := unix.Mmap(int(file.Fd()), offset, int(size), unix.PROT_READ, unix.MAP_SHARED)
+	if err != nil {
+		return false
+	}
+	return cmp.Or(unix.Madvise(b, unix.MADV_HUGEPAGE), unix.Madvise(b, unix.MADV_POPULATE_READ), unix.Munmap(b)) == nil
 }
 
 // readExactly stops the system from reading more than it is asked for, which tripled what scans read, and from looking

@@ -2,6 +2,10 @@
 
 package vfs
 
+import "os"
+
+func loadWhole(*os.File, int64, int64) bool { return false }
+
 func (osFile) Expect(_, _ int64) {}
 
 func (osFile) readExactly() {}

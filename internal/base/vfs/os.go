@@ -118,19 +118,25 @@ func (f osFile) Pad(size int64) {
 
 func (f osFile) Load(goOn func(int64) bool) { load(f.Name(), goOn) }
 
-// load reads a file in order, through a descriptor of its own. Linux then caches it in ever larger pieces, the sooner the smaller
-// the first reads are. Later reads cost half as much from those as from the single pages that a hint brings.
+// load brings a file into the cache, through a descriptor of its own.
 func load(name string, goOn func(int64) bool) {
 	file, err := os.Open(name)
 	if err != nil {
 		return
 	}
 	defer file.Close()
-	b := make([]byte, 64<<10)
-	for n, done := 0, 0; err == nil && goOn(int64(n)); done += n {
-		n, err = file.Read(b[:min(max(done/4, len(zeros)), len(b))])
+	size, err := osFile{file}.Size()
+	b := make([]byte, 1)
+	for at := int64(0); at < size && err == nil && goOn(min(size-at, hugePage)); at += hugePage {
+		end := min(at+hugePage, size)
+		if !loadWhole(file, at, end-at) {
+			osFile{file}.Expect(at, end-at)
+			_, err = file.ReadAt(b, end-1)
+		}
 	}
 }
+
+const hugePage = 2 << 20
 
 func (f osFile) Size() (int64, error) {
 	info, err := f.Stat()
