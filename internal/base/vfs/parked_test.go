@@ -104,7 +104,7 @@ func TestFilesAreReadRightWhileOthersParkAndReplaceThem(t *testing.T) {
 }
 
 func TestLoadingTellsOfEveryByteAndCanBeEnded(t *testing.T) {
-	const size = 300_001
+	const size = 2*hugePage + 300_001
 	fs, name := &Watched{FS: newOS(1)}, filepath.Join(t.TempDir(), "f")
 	must(t, os.WriteFile(name, make([]byte, size), 0o600))
 	f, err := fs.Open(name)
