@@ -55,16 +55,23 @@ func (a *Area) inDoubt() bool {
 	return a.Upper != exact.Sum{} || a.Lower != exact.Sum{} || a.Observed != exact.Sum{}
 }
 
-// over returns the figures of the area divided by n.
-func (a *Area) over(n int64) Figures {
-	sure := over(a.Exact, n)
-	with := func(more exact.Sum) rounded {
-		if more == (exact.Sum{}) {
+// over returns the figures of the area divided by n, with their rounding or without.
+func (a *Area) over(n int64, bare bool) Figures {
+	divide := over
+	if bare {
+		divide = func(sum exact.Sum, n int64) rounded {
+			value, _ := sum.Over(n)
+			return rounded{value: value}
+		}
+	}
+	sure := divide(a.Exact, n)
+	with := func(more *exact.Sum) rounded {
+		if *more == (exact.Sum{}) {
 			return sure
 		}
-		return over(a.Exact.Add(more), n)
+		return divide(a.Exact.Add(*more), n)
 	}
-	return figuresOf(with(a.Observed).value, with(a.Lower), with(a.Upper))
+	return figuresOf(with(&a.Observed).value, with(&a.Lower), with(&a.Upper))
 }
 
 // Add adds the counts of another cell's sources.
@@ -90,6 +97,8 @@ type LevelRow struct {
 	Cells []LevelCell
 	// Areas has that of each cell, if the question is additive.
 	Areas []Area
+	// Bare tells that nobody will ask for the [Rounding] of the figures, which takes as long as they do.
+	Bare bool
 }
 
 // Weight returns how much a level counts in an additive cell, if it lasts for so many of the bucket's
@@ -207,7 +216,7 @@ func (r *LevelRow) Finish(start int64, reduce func(*LevelCell, Span) Figures) {
 		case !r.Additive():
 			c.Figures = reduce(c, span)
 		default:
-			c.Figures = r.Areas[i].over(r.Then.Divisor(span.Length()))
+			c.Figures = r.Areas[i].over(r.Then.Divisor(span.Length()), r.Bare)
 		}
 		if c.Figures = c.final(); c.Missing > 0 && !c.Seen {
 			c.Observed = math.NaN()

@@ -58,6 +58,9 @@ func TestSumsEqualTheirTwin(t *testing.T) {
 		}
 		mustEqual(t, got, want, 1)
 		mustEqual(t, got.Times(times), new(big.Rat).Mul(want, big.NewRat(times, 1)), over)
+		grown := got
+		grown.GrowTimes(&got, times)
+		mustEqual(t, grown, new(big.Rat).Add(want, new(big.Rat).Mul(want, big.NewRat(times, 1))), over)
 		if less := exacttest.Rat(values[0]).Cmp(want) < 0; exact.Of(values[0]).Less(got) != less {
 			t.Fatalf("%v < %v is not %v", values[0], got.Float(), less)
 		}

@@ -101,6 +101,18 @@ func (s *Sum) Grow(o *Sum) bool {
 	return true
 }
 
+// GrowTimes adds o × n to a sum in place, for n that is not negative. It is quickest for sums of short decimals.
+func (s *Sum) GrowTimes(o *Sum, n int64) {
+	over, middle := bits.Mul64(o.middle, uint64(n))
+	top, high := bits.Mul64(o.high, uint64(n))
+	if o.wide != nil || o.low|top|(o.high|high|over|s.high)>>61 != 0 {
+		*s = s.Add(o.Times(n))
+		return
+	}
+	middle, carry := bits.Add64(s.middle, middle, 0)
+	s.middle, s.high = middle, s.high+high+over+carry
+}
+
 // plus adds the words alone.
 func (s Sum) plus(o Sum) Sum {
 	low, carry := bits.Add64(s.low, o.low, 0)

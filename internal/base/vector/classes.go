@@ -108,6 +108,10 @@ func AppendOfLanes(dst []uint16, pairs []byte, lanes *[4]uint64) []uint16 {
 		dst = slices.Grow(dst, n+32)
 		return dst[:len(dst)+ofLanesKernel(&dst[:cap(dst)][len(dst)], &pairs[0], n, lanes)]
 	}
+	if n := len(pairs) / 2 &^ (flipsAtOnce - 1); accelerated && n > 0 {
+		dst = slices.Grow(dst, n)
+		dst, pairs = dst[:len(dst)+fewOfLanesKernel(&dst[:cap(dst)][len(dst)], &pairs[0], n, lanes)], pairs[2*n:]
+	}
 	for ; len(pairs) >= 2; pairs = pairs[2:] {
 		if lanes[pairs[0]/Lanes]>>(pairs[0]%Lanes)&1 != 0 {
 			dst = append(dst, binary.LittleEndian.Uint16(pairs))

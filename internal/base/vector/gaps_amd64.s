@@ -1,3 +1,4 @@
+#include "go_asm.h"
 #include "textflag.h"
 
 DATA eightPlaces<>+0(SB)/8, $0x0706050403020100
@@ -18,6 +19,13 @@ TEXT ·withinKernel(SB), NOSPLIT, $0-48
 	MOVL         $(1<<30), R10
 
 train:
+	CMPQ         CX, $8
+	JLE          last
+	MOVQ         (8*32+8)(BX), AX
+	PREFETCHT0   (AX)
+	PREFETCHT0   64(AX)
+
+last:
 	MOVQ         (BX), AX
 	MOVQ         8(BX), SI
 	MOVQ         16(BX), R9
@@ -102,5 +110,88 @@ four:
 	CMPQ       AX, CX
 	JB         four
 	VMOVSD     X1, sum+32(FP)
+	VZEROUPPER
+	RET
+
+// func termsKernel(b *GapBins, gaps *model.Gap, n int, slot int64)
+TEXT ·termsKernel(SB), NOSPLIT, $0-32
+	MOVQ         b+0(FP), DI
+	MOVQ         gaps+8(FP), SI
+	MOVQ         n+16(FP), CX
+	VMOVQ        slot+24(FP), X0
+	VPBROADCASTD X0, Y0
+	VPMOVZXBD    eightPlaces<>(SB), Y2
+	VPCMPEQD     Y3, Y3, Y3
+	VPSLLD       $31, Y3, Y4
+	VPSRLD       $20, Y3, Y3
+	VBROADCASTSS (GapBins_near+nearBins_scale)(DI), Y10
+	VBROADCASTSS (GapBins_near+nearBins_low)(DI), Y11
+	VBROADCASTSS (GapBins_near+nearBins_high)(DI), Y12
+	MOVQ         GapBins_waiting(DI), AX
+	LEAQ         (DI)(AX*4), DI
+
+eight:
+	VMOVD        CX, X5
+	VPBROADCASTD X5, Y5
+	VPCMPGTD     Y2, Y5, Y5
+	VPMASKMOVD   (SI), Y5, Y6
+	VPAND        Y3, Y6, Y8
+	VPSRLD       $12, Y6, Y6
+	VPADDD       Y0, Y6, Y6
+	VPADDD       Y6, Y8, Y7
+	VMOVDQU      Y6, GapBins_firsts(DI)
+	VMOVDQU      Y7, GapBins_afters(DI)
+	VCVTDQ2PS    Y6, Y6
+	VCVTDQ2PS    Y7, Y7
+	VFMADD213PS  Y11, Y10, Y6
+	VFMADD213PS  Y12, Y10, Y7
+	VCVTTPS2DQ   Y6, Y6
+	VCVTTPS2DQ   Y7, Y7
+	VPCMPEQD     Y6, Y7, Y7
+	VPSLLD       $const_openBits, Y8, Y8
+	VPOR         Y6, Y8, Y8
+	VBLENDVPS    Y7, Y8, Y4, Y8
+	VMOVDQU      Y8, GapBins_terms(DI)
+	ADDQ         $32, SI
+	ADDQ         $32, DI
+	SUBQ         $8, CX
+	JGT          eight
+	VZEROUPPER
+	RET
+
+// TWO adds the two terms in a register.
+#define TWO(terms) \
+	MOVWLZX terms, AX;          \
+	MOVL    terms, DX;          \
+	ANDL    $0x0fff0000, DX;    \
+	SUBQ    DX, (DI)(AX*8);     \
+	SHRQ    $32, terms;         \
+	MOVWLZX terms, AX;          \
+	ANDL    $0x0fff0000, terms; \
+	SUBQ    terms, (DI)(AX*8)
+
+// func binsKernel(bins *Edge, terms *uint32, n int, unsure *uint64)
+TEXT ·binsKernel(SB), NOSPLIT, $0-32
+	MOVQ bins+0(FP), DI
+	MOVQ terms+8(FP), SI
+	MOVQ n+16(FP), CX
+	MOVQ unsure+24(FP), BX
+
+eight:
+	VMOVDQU   (SI), Y0
+	MOVQ      (SI), R8
+	MOVQ      8(SI), R9
+	MOVQ      16(SI), R10
+	MOVQ      24(SI), R11
+	TWO(R8)
+	TWO(R9)
+	TWO(R10)
+	TWO(R11)
+	VMOVMSKPS Y0, AX
+	MOVB      AX, (BX)
+	INCQ      BX
+	ADDQ      $32, SI
+	SUBQ      $8, CX
+	JGT       eight
 	VZEROUPPER
 	RET

@@ -3,6 +3,7 @@ package vector
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/lacuna-archive/lacuna/model"
@@ -49,6 +50,46 @@ func TestGapsAreRaisedWindowByWindow(t *testing.T) {
 					}
 				}
 			}
+		}
+	})
+}
+
+func TestBinsCountTheSlotsOfGapsBeforeEachEdge(t *testing.T) {
+	eitherWay(t, func(t *testing.T, r *rand.Rand) {
+		var b GapBins
+		served := 0
+		for range 600 {
+			period, edges := []int64{1, 7, 30_000, 65_535}[r.IntN(4)], 2+r.Int64N(1<<r.IntN(10))
+			beside := func() int64 { return []int64{0, 0, 1, period - 1, r.Int64N(period)}[r.IntN(5)] % period }
+			first, step := beside(), (1+r.Int64N(1<<r.IntN(24)))*period+beside()
+			slotOf := func(edge int64) int64 { return (first + edge*step) / period }
+			if !b.Reset(int(edges), slotOf(edges-1)+1, period, first, step) {
+				continue
+			}
+			served++
+			var all []model.Span
+			for range r.IntN(40) {
+				from := slotOf(r.Int64N(edges)) + r.Int64N(9) - 5 + r.Int64N(2)*r.Int64N(step)/period
+				gap, n := model.NewGap(r.Int64N(1<<20), 1+r.Int64N(1<<r.IntN(12))), r.IntN(60)
+				if from*period >= first && from+gap.Length() <= slotOf(edges-1) {
+					b.Add(slices.Repeat([]model.Gap{gap}, n), from-gap.From())
+					all = append(all, slices.Repeat([]model.Span{{From: from, To: from + gap.Length()}}, n)...)
+				}
+			}
+			for i, edge := range b.Finish() {
+				var before, open int64
+				slot := slotOf(int64(i))
+				for _, gap := range all {
+					before += gap.Intersect(model.Span{To: slot}).Length()
+					open += gap.Intersect(model.Span{From: slot, To: slot + 1}).Length()
+				}
+				if edge.Before(slot) != before || edge.Open() != open {
+					t.Fatalf("edge %d has %d and %d, want %d and %d", i, edge.Before(slot), edge.Open(), before, open)
+				}
+			}
+		}
+		if served < 400 {
+			t.Errorf("only %d were served", served)
 		}
 	})
 }

@@ -1,7 +1,6 @@
 package level
 
 import (
-	"cmp"
 	"encoding/binary"
 	"math/bits"
 	"slices"
@@ -33,6 +32,7 @@ type counter struct {
 	counted []int64 // of each share, by the last time
 
 	doubts []doubt
+	picked []uint16
 	lanes  [dayfile.MaxLanes]laneCount
 }
 
@@ -95,6 +95,10 @@ func (c *counter) addTo(sums []paneSums, g *view.Group, first int, times []int64
 	inside, _ := slices.BinarySearch(times, c.end())
 	first, times = first+passed, times[passed:max(inside, passed)]
 	c.chunk, c.rest, c.present, c.doubts = -1, nil, tile.Set{}, c.doubts[:0]
+	if g.Whole {
+		c.addAll(sums[g.Shares[0]].stored, first, times)
+		return c.settle(sums, g.Shares)
+	}
 	c.sums, c.counted = buffers.Sized(c.sums, len(sums)+1), buffers.Sized(c.counted, len(sums))
 	for _, m := range g.Members {
 		c.sums[m.Share+1], c.counted[m.Share] = 0, 0
@@ -121,10 +125,6 @@ func (c *counter) addTo(sums []paneSums, g *view.Group, first int, times []int64
 
 // seek passes the flips up to those of a row.
 func (c *counter) seek(g *view.Group, row int32) {
-	if g.Whole {
-		c.skip(&c.sums[g.Shares[0]+1], row)
-		return
-	}
 	for c.pass(g.Shares, row); c.chunk < int(row)/dayfile.ChunkRows; c.pass(g.Shares, row) {
 		c.chunk++
 		_, _, c.rest = c.Chunk(c.chunk)
@@ -145,23 +145,44 @@ func (c *counter) pass(shares []int16, row int32) {
 	c.rest = rest[i:]
 }
 
-// skip is seek for one share that has all lanes. It passes only the flips of the row's own chunk.
-func (c *counter) skip(sum *int64, row int32) {
-	origin := row - row%dayfile.ChunkRows
-	if chunk := int(row) / dayfile.ChunkRows; chunk > c.chunk {
-		*sum, c.present, c.rest = c.Chunk(chunk)
-		c.chunk, *sum = chunk, *sum-int64(origin)*countBoth(&c.present, &c.present)
+// addAll is addTo for one share that has all lanes. It adds up only the flips of each time's own chunk.
+func (c *counter) addAll(stored []int64, first int, times []int64) {
+	var counted, beforeChunk, present int64
+	for i, t := range times {
+		at := c.placeOf(t)
+		if chunk := int(at.row) / dayfile.ChunkRows; chunk > c.chunk {
+			beforeChunk, c.present, c.rest = c.Chunk(chunk)
+			c.chunk, present = chunk, countBoth(&c.present, &c.present)
+		}
+		if at.offset > 0 && at.offset != c.offset {
+			c.compare(at.offset)
+		}
+		row := int(at.row) % dayfile.ChunkRows
+		flipped := vector.AddFlips(c.rest, row, (*[4]uint64)(&c.surely))
+		before := beforeChunk + int64(row)*(present+int64(flipped.All)) - int64(flipped.Rows)
+		if at.offset > 0 {
+			before += countBoth(&c.present, &c.surely) + int64(flipped.Chosen)
+			if c.surely != c.maybe {
+				c.noteDoubts(new(c.presentIn(at.row)), at, first+i)
+			}
+		}
+		stored[first+i] += before - counted
+		counted = before
 	}
-	i, rest, come := 0, c.rest, int32(0)
-	for ; i+1 < len(rest); i += 2 {
-		f := flip(rest[i]) | flip(rest[i+1])<<8
-		if origin+f.row() > row {
+	stored[first+len(times)] += c.file.Entry().Readings - counted
+}
+
+// presentIn returns the lanes that have a reading in a row.
+func (c *counter) presentIn(row int32) tile.Set {
+	_, present, rest := c.Chunk(int(row) / dayfile.ChunkRows)
+	for ; len(rest) >= 2; rest = rest[2:] {
+		f := flip(binary.LittleEndian.Uint16(rest))
+		if f.row() > row%dayfile.ChunkRows {
 			break
 		}
-		c.present[f.lane()/tile.Lanes] ^= 1 << (f.lane() % tile.Lanes)
-		come += f.sign() * (origin + f.row())
+		present[f.lane()/tile.Lanes] ^= 1 << (f.lane() % tile.Lanes)
 	}
-	c.rest, *sum = rest[i:], *sum-int64(come)
+	return present
 }
 
 // findEarly sets the present lanes whose readings surely lie before a time, and notes those in doubt.
@@ -171,7 +192,13 @@ func (c *counter) findEarly(early *tile.Set, at place, time int) {
 	}
 	for k, present := range &c.present {
 		early[k] = present & c.surely[k]
-		for lanes := present & c.maybe[k] &^ early[k]; lanes != 0; lanes &= lanes - 1 {
+	}
+	c.noteDoubts(&c.present, at, time)
+}
+
+func (c *counter) noteDoubts(present *tile.Set, at place, time int) {
+	for k := range present {
+		for lanes := present[k] & c.maybe[k] &^ c.surely[k]; lanes != 0; lanes &= lanes - 1 {
 			c.doubts = append(c.doubts, doubt{k*tile.Lanes + bits.TrailingZeros64(lanes), time, at})
 		}
 	}
@@ -213,49 +240,73 @@ func (l *laneCount) flip(row, sign int32) {
 	l.atTo += sign &^ ((l.to.row - row) >> 31)
 }
 
-// complete adds to the count of each column what it leaves uncounted at one end, all of which lies within a span.
-func (c *counter) complete(counts []model.Census, side int, g *view.Group, within model.Span) error {
+// complete adds to the count of each column what it leaves uncounted at one end. For most that lies within one row.
+func (c *counter) complete(counts []model.Census, side int, g *view.Group) error {
 	var last model.Span
 	var from, to place
-	first, end := int(c.placeOf(within.From).row)/dayfile.ChunkRows, int(c.placeOf(within.To).row)/dayfile.ChunkRows+1
-	_, c.present, _ = c.Chunk(first)
+	var present, long tile.Set
+	rows := nowhere // of the long ones
 	for lane, share := range g.Shares {
 		if share < 0 {
 			continue
 		}
-		if span := counts[g.Columns[lane]].Uncounted[side]; span != last { // most are alike
+		n := &counts[g.Columns[lane]]
+		if span := n.Uncounted[side]; span != last { // most are alike
 			last, from, to = span, c.placeOf(span.From), c.placeOf(max(span.To, span.From))
+			if from != to {
+				present = c.presentIn(from.row)
+			}
 		}
-		present := int32(c.present[lane/tile.Lanes] >> (lane % tile.Lanes) & 1)
-		l := &c.lanes[lane]
-		l.from, l.to, l.between, l.atFrom, l.atTo = from, to, present*(to.row-from.row), present, present
+		switch {
+		case from == to:
+		case to.row-from.row > int32(index(to.offset == 0)):
+			long.Flip(lane)
+			c.lanes[lane].from, c.lanes[lane].to = from, to
+			widen(&rows, model.Span{From: int64(from.row), To: int64(to.row) + 1})
+		case present.Has(lane):
+			if err := c.addCount(&n.Stored, lane, &laneCount{from: from, to: to, between: to.row - from.row, atFrom: 1, atTo: 1}); err != nil {
+				return err
+			}
+		}
 	}
-	for chunk := first; chunk < end; chunk++ {
-		for _, _, rest := c.Chunk(chunk); len(rest) >= 2; rest = rest[2:] {
-			f := flip(binary.LittleEndian.Uint16(rest))
-			c.lanes[f.lane()].flip(int32(chunk*dayfile.ChunkRows)+f.row(), f.sign())
-		}
+	if !rows.Empty() {
+		c.follow(&long, rows)
 	}
-	for lane, share := range g.Shares {
-		l := &c.lanes[lane]
-		if share < 0 || l.from == l.to {
-			continue
-		}
-		n := &counts[g.Columns[lane]].Stored
-		*n += int64(l.between)
-		if err := cmp.Or(c.addEarly(n, -l.atFrom, lane, l.from), c.addEarly(n, l.atTo, lane, l.to)); err != nil {
+	for lane := range long.All {
+		if err := c.addCount(&counts[g.Columns[lane]].Stored, lane, &c.lanes[lane]); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// addEarly adds something to a count, if a lane's reading lies before a place in its row.
-func (c *counter) addEarly(n *int64, by int32, lane int, at place) error {
-	if by == 0 || at.offset == 0 {
-		return nil
+// follow counts some lanes, whose places lie in some rows.
+func (c *counter) follow(lanes *tile.Set, rows model.Span) {
+	first := int(rows.From) / dayfile.ChunkRows
+	_, c.present, _ = c.Chunk(first)
+	for lane := range lanes.All {
+		l, present := &c.lanes[lane], int32(index(c.present.Has(lane)))
+		l.between, l.atFrom, l.atTo = present*(l.to.row-l.from.row), present, present
 	}
-	early, err := c.early(lane, at)
-	*n += int64(by) * early
+	for chunk := first; chunk*dayfile.ChunkRows < int(rows.To); chunk++ {
+		_, _, flips := c.Chunk(chunk)
+		c.picked = vector.AppendOfLanes(c.picked[:0], flips, (*[4]uint64)(lanes))
+		for _, picked := range c.picked {
+			f := flip(picked)
+			c.lanes[f.lane()].flip(int32(chunk*dayfile.ChunkRows)+f.row(), f.sign())
+		}
+	}
+}
+
+// addCount adds that of a lane to a number.
+func (c *counter) addCount(n *int64, lane int, l *laneCount) (err error) {
+	var before, within int64
+	if l.atFrom != 0 && l.from.offset != 0 {
+		before, err = c.early(lane, l.from)
+	}
+	if l.atTo != 0 && l.to.offset != 0 && err == nil {
+		within, err = c.early(lane, l.to)
+	}
+	*n += int64(l.between) - before + within
 	return err
 }

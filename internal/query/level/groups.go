@@ -238,7 +238,7 @@ func (d *day) lacks(side int) bool { return !d.uncounted[side].Intersect(d.Span)
 func (d *day) countLanes(g *view.Group, _ *dayfile.Group) (err error) {
 	for side, span := range &d.uncounted {
 		if err == nil && d.lacks(side) && span.From < d.counter.end() && span.To > d.counter.Start {
-			err = d.counter.complete(d.Counts[d.first:], side, g, span)
+			err = d.counter.complete(d.Counts[d.first:], side, g)
 		}
 	}
 	return err

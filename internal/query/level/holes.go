@@ -65,7 +65,7 @@ func (w *Worker) addPlainHoles(shares []Share, c *cohort) {
 		w.addOthers(&shares[p.share], p.source, w.listed.addPlain(p.source, &w.Sources[p.source], &w.Counts[p.source], span))
 		if class := &classes[0]; class.end == i+1 {
 			class.firstTrain, class.endTrain = firstTrain, len(all.Trains)
-			w.bins.add(&w.inGaps, &w.panes, all.Trains[firstTrain:])
+			w.addTrains(all.Trains[firstTrain:])
 			sums, limits := &w.sums[p.share], class.limits
 			if !shares[0].Additive() {
 				limits = model.Limits{}
@@ -121,7 +121,7 @@ func (w *Worker) addHoled(sums *paneSums, slots *[]int64, counts []int64, kind *
 		each, bounds := exact.Of(limit), sums.column(&w.panes, column(k))
 		for pane, n := range counts {
 			if n > 0 {
-				grow(&bounds[pane], each.Times(n))
+				bounds[pane].GrowTimes(&each, n)
 			}
 		}
 	}

@@ -220,9 +220,7 @@ func (p *panes) addArea(area *exact.Sum, levels []exact.Sum, b *bucketPanes) {
 		if i == b.last {
 			length -= b.tail
 		}
-		if levels[i] != (exact.Sum{}) {
-			*area = area.Add(levels[i].Times(length))
-		}
+		area.GrowTimes(&levels[i], length)
 	}
 }
 

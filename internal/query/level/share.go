@@ -60,7 +60,7 @@ func (w *Walked) add(c *curve, lent int64) (grown int64) {
 // Reset empties the share for some buckets. It keeps its memory.
 func (s *Share) Reset(grid model.Grid, r model.LevelReduction, walked *Walked) {
 	s.Forget()
-	s.Grid, s.LevelReduction, s.Cells = grid, r, zeroed(s.Cells, grid.Buckets)
+	s.Grid, s.LevelReduction, s.Cells, s.Bare = grid, r, zeroed(s.Cells, grid.Buckets), false
 	s.Start, s.Walked, s.reduced, s.slack, s.Areas = model.Forever, walked, false, nil, s.Areas[:0]
 	if r.Additive() {
 		s.Areas = zeroed(s.Areas, grid.Buckets)

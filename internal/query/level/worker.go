@@ -46,7 +46,7 @@ type Worker struct {
 	classes         []class
 	classified      []pick
 	inGaps, inTails slotCounts // of a class
-	bins            gapBins
+	bins            vector.GapBins
 	gaps            gapsByDay
 	fetcher         model.Prefetcher[vector.Memory]
 

@@ -237,6 +237,7 @@ func (s *scan) deliverShare(w *worker, g *group, first int, share *level.Share) 
 		}
 		return nil
 	}
+	share.Bare = !s.TellsRounding(s.Inventory)
 	if err := share.Finish(&w.levels.merger); err != nil {
 		return err
 	}
