@@ -35,25 +35,21 @@ func (r *Reader) Samples(s *series.Samples, i int, span model.Span, want func(na
 	return s.Open(r.stored(i, span), span, want)
 }
 
-// Totals is [series.Samples.AddTotals] for the sources from i on, which have some classes. They are at most
-// tile.MaxColumns.
-func (r *Reader) Totals(s *series.Samples, i int, classes []int32, span model.Span, to series.Destination) error {
-	if len(classes) == 0 || span.Empty() {
-		return nil
-	}
+// Levels is [series.Samples.AddLevels] for the sources from i on, which have some classes, and are at most
+// tile.MaxColumns. It also gives up if any has hidden scrapes in that day.
+func (r *Reader) Levels(
+	s *series.Samples, i int, classes []int32, span model.Span, period, hold int64, to series.Destination,
+) (ok bool, _ error) {
 	j := i + len(classes)
-	if err := r.beginBatch(i, j); err != nil {
-		return err
+	if err := r.beginBatch(i, j); err != nil || r.hides(i, j, span.Whole(model.Day)) {
+		return false, err
 	}
-	batch := series.Batch{IDs: r.ids[i:j], Classes: classes, Files: r.stored(i, span).Files}
+	batch := series.Batch{IDs: r.ids[i:j], Classes: classes, Files: r.stored(i, span).Files, Span: span, Period: period, Hold: hold, To: to}
 	if r.batch.headDays.mayHave(day(span.From)) {
 		batch.Head = func(k int) *series.Head { return r.sources[i+k].scrapes }
 	}
-	if r.hides(i, j, span) {
-		batch.Shown = func(id model.SourceID) model.Span { return r.shown(i+slices.Index(batch.IDs, id), span) }
-	}
 	s.Watcher = watcher{r.shard}
-	return s.AddTotals(&batch, span, to)
+	return s.AddLevels(&batch)
 }
 
 type watcher struct{ shard *Shard }

@@ -159,7 +159,7 @@ func benchReading(b *testing.B, r *replica, metric string) {
 	var s series.Samples
 	var values []float64
 	var figures []series.Figure
-	var total series.Day
+	level := newLevel(2880)
 	day, hour := model.Span{From: origin, To: origin + model.Day}, model.Span{From: origin + 9*model.Hour, To: origin + 10*model.Hour}
 	run := func(name string, ids []model.SourceID, span model.Span, read func(*store.Reader, int) error) {
 		b.Run(name, func(b *testing.B) {
@@ -193,10 +193,10 @@ func benchReading(b *testing.B, r *replica, metric string) {
 	run("samples", all, day, samples)
 	run("figures", all, day, lanes(func(lane int) (err error) { figures, err = s.Figures(figures[:0], lane, series.Sum); return err }))
 	classes := make([]int32, len(all))
-	run("totals", all, day, func(reader *store.Reader, i int) error {
-		if i > 0 {
-			return nil
+	run("levels", all, day, func(reader *store.Reader, i int) (err error) {
+		if i == 0 {
+			_, err = reader.Levels(&s, 0, classes, day, 30_000, 60_000, func(_, _ int32) *series.Level { return level })
 		}
-		return reader.Totals(&s, 0, classes, day, func(_, _ int32) *series.Day { return &total })
+		return err
 	})
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/base/facttest"
 	"github.com/lacuna-archive/lacuna/internal/store"
 	"github.com/lacuna-archive/lacuna/internal/store/series"
-	"github.com/lacuna-archive/lacuna/internal/store/tile"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/model/exact"
 	"github.com/lacuna-archive/lacuna/model/scrape"
@@ -161,52 +160,4 @@ func figuresOf(times []int64, lane []sample) (figures []series.Figure) {
 		}
 	}
 	return figures
-}
-
-// verifyTotals adds up some hours of each day, in few classes or many.
-func (r *replica) verifyTotals(rng *rand.Rand, reader *store.Reader, facts map[model.SourceID][]model.Fact, s *series.Samples, metric string) {
-	type key struct {
-		class  int32
-		series scrape.Series
-	}
-	ids := r.Sources()
-	for _, midnight := range reader.Days() {
-		span := model.Span{From: midnight + rng.Int64N(2)*model.Hour, To: midnight + model.Day - rng.Int64N(2)*model.Hour}
-		first, kinds := rng.IntN(len(ids))*rng.IntN(2), 1+2*rng.Int32N(2)
-		classes := make([]int32, min(len(ids)-first, tile.MaxColumns))
-		days := map[key]*series.Day{}
-		dayOf := func(class int32, name scrape.Series) *series.Day {
-			if name.Metric() == metric && len(name)%7 != 0 && class >= 0 && days[key{class, name}] == nil {
-				days[key{class, name}] = new(series.Day)
-			}
-			return days[key{class, name}]
-		}
-		for k := range classes {
-			classes[k] = 1 - rng.Int32N(kinds)
-			times, lanes := scrapedIn(facts[ids[first+k]], span).lanes()
-			for name, lane := range lanes {
-				if day := dayOf(classes[k], name); day != nil {
-					subtract(day, times, lane)
-				}
-			}
-		}
-		if r.refused(reader.Totals(s, first, classes, span, func(class, name int32) *series.Day { return dayOf(class, s.Series(name)) })) {
-			continue
-		}
-		for k, day := range days {
-			if h := slices.IndexFunc(day[:], func(t series.Total) bool { return t.Count|t.Unknown|t.Sum.Sign() != 0 }); h >= 0 {
-				r.t.Fatalf("hour %d of %v in %v is off by %v", h, k, span, day[h])
-			}
-		}
-	}
-}
-
-func subtract(day *series.Day, times []int64, lane []sample) {
-	for _, x := range lane {
-		if t := &day[times[x.place]%model.Day/model.Hour]; scrape.IsKnown(x.value) {
-			t.Count, t.Sum = t.Count-1, t.Sum.Add(exact.Of(-x.value))
-		} else {
-			t.Unknown--
-		}
-	}
 }

@@ -190,7 +190,6 @@ func (r *replica) verify(rng *rand.Rand, from int64) {
 		r.verifyScrapes(rng, reader, i, facts, &samples, metric)
 		all = append(all, readings)
 	}
-	r.verifyTotals(rng, reader, bySource, &samples, metric)
 	for try := range 15 {
 		grid := facttest.Grid{From: from + rng.Int64N(model.Day), Step: 20_000<<rng.IntN(15) + rng.Int64N(999)}
 		if rng.IntN(3) == 0 {

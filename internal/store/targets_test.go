@@ -244,30 +244,22 @@ func TestAFlushNeedNotWaitForAMerge(t *testing.T) {
 	r.verify(seeded(), origin)
 }
 
-func TestHiddenScrapesGiveNoSamplesNorTotals(t *testing.T) {
-	r, runs := openOn(t, memfs.New()), minutes(5, 9, 200)
-	for i := range runs {
-		runs[i].Scrapes, runs[i].Values = runs[0].Scrapes, runs[0].Values // so that the band has totals
-	}
+func TestHiddenScrapesGiveNoSamplesNorLevels(t *testing.T) {
+	r, runs := openOn(t, memfs.New()), minutes(1, 9, 200)
 	r.save(sliced(runs, 0, 150)...)
 	r.add(sliced(runs, 150, 200)...)
 	reader, err := r.Read(r.Sources(), model.Always)
 	must(t, err)
 	defer reader.Close()
-	rng, shown := seeded(), map[model.SourceID][]model.Fact{}
-	for _, f := range runs {
-		shown[f.Source] = []model.Fact{f}
-	}
-	for try := range 40 {
-		if try == 20 {
-			reader.Narrow(2, model.Span{To: origin + 100*minute}, model.Span{From: origin + 100*minute, To: model.Forever})
-			shown[runs[2].Source] = sliced(runs[2:3], 0, 100)
-		}
-		var s series.Samples
-		metric := facttest.Metrics[try%len(facttest.Metrics)]
+	reader.Narrow(0, model.Span{To: origin + 100*minute}, model.Span{From: origin + 100*minute, To: model.Forever})
+	var s series.Samples
+	for _, metric := range facttest.Metrics {
 		s.Reset(metric)
-		r.verifyScrapes(rng, reader, 2, shown[runs[2].Source], &s, metric)
-		r.verifyTotals(rng, reader, shown, &s, metric)
+		r.verifyScrapes(seeded(), reader, 0, sliced(runs, 0, 100), &s, metric)
+	}
+	ok, err := reader.Levels(&s, 0, []int32{0}, model.Span{From: origin, To: origin + model.Day}, minute, minute, nil)
+	if ok || err != nil {
+		t.Errorf("the levels gave %v, %v", ok, err)
 	}
 }
 
@@ -309,15 +301,9 @@ var writeSample = flag.Bool("write-scrapes", false, "write the sample with scrap
 func TestTheSampleWithScrapesOpensWhole(t *testing.T) {
 	const folder, factsFile = "testdata/scrapes", "testdata/scrapes.facts"
 	if *writeSample {
-		runs := minutes(2, 40, 130)
-		for machine := range uint32(3) { // they share their series, so their band has totals
-			f := minutes(1, 3, 70)[0]
-			f.Source, f.Times = model.NewSourceID(3, machine), []int64{origin}
-			for i := 1; i < f.Len(); i++ {
-				f.Times = append(f.Times, origin+int64(i*minute+i*i%7))
-			}
-			runs = append(runs, f)
-		}
+		runs := minutes(2, 30, 130)
+		runs[0].Source, runs[1].Source = model.NewSourceID(3, 0), model.NewSourceID(3, 1)
+		runs = append(alike(seeded(), 9, minute, 1), runs...)
 		s, err := store.Open(vfs.OS, folder+"/shard", store.Options{})
 		must(t, err)
 		s.Apply(runs)
@@ -331,4 +317,7 @@ func TestTheSampleWithScrapesOpensWhole(t *testing.T) {
 	for seed := range uint64(12) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { r.t = t; r.verify(rand.New(rand.NewPCG(seed, 1)), origin) })
 	}
+	c := levelCheck{t: t, span: model.Span{From: origin, To: origin + model.Hour}, period: minute, hold: 2 * minute, unwanted: "z",
+		levels: map[levelKey]*series.Level{}}
+	c.run(r, []int32{9: -1, 10: -1}, r.facts)
 }

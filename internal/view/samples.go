@@ -14,11 +14,11 @@ func (r *Reader) Samples(s *Samples, i int, span model.Span, want func(name int3
 	return r.store.Samples(s, i, span, want)
 }
 
-// Totals adds up the samples of s's metric that a batch has in a span, which is whole hours of one day. The batch is the
-// targets from i on. Each has a class, which it shares with those that need not be told from it, or -1 to leave it out.
-// That is far quicker than Samples for each, if most of a slice's targets have one class.
-func (r *Reader) Totals(s *Samples, i int, classes []int32, span model.Span, to series.Destination) error {
-	return r.store.Totals(s, i, classes, span, to)
+// Levels adds up, slot by slot, the samples of s's metric that the targets from i on have in a span: see
+// [series.Samples.AddLevels] and [series.Batch]. That is far quicker than Samples for each, if the targets of a slice
+// have one class. It also gives up if one of them has scrapes outside its life in that day.
+func (r *Reader) Levels(s *Samples, i int, classes []int32, span model.Span, period, hold int64, to series.Destination) (ok bool, _ error) {
+	return r.store.Levels(s, i, classes, span, period, hold, to)
 }
 
 // AddMetrics adds to a set those of which target i has a sample in a span. It reads no values, and passes over the

@@ -4,11 +4,13 @@ import (
 	"sort"
 
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
+	"github.com/lacuna-archive/lacuna/model"
 )
 
 // The lists of a band's directory. The first have a number for each member, and the others for each metric.
 const (
 	scrapeCounts = iota
+	periods
 	widestScrapes
 	laneCounts
 	timeEnds
@@ -26,12 +28,13 @@ type cursor struct {
 	lists    [directoryLists]codec.List
 	metrics  int
 	prefixes []byte
+	chained  chained
 
 	// These are of the metric to which it has turned.
 	numbered                      int // the generation of the numbering, or 0
 	hasMetric                     bool
 	valuesAt, figuresAt           int64
-	headsAt, totalsAt, tableAt    int64
+	headsAt, levelsAt, tableAt    int64
 	headEnds                      codec.List
 	names                         bandNames
 	ofDirectory, ofTable, ofTimes window
@@ -49,6 +52,7 @@ func (c *cursor) open(b *band) error {
 	}
 	r := codec.Reader{B: bytes}
 	c.metrics = r.Int(len(bytes))
+	c.chained = chained{int64(r.Int(int(b.size))), r.Int(model.Day), Stretch{r.Int(model.Day), r.Int(model.Day)}}
 	for i := range c.lists {
 		if i < prefixEnds {
 			c.lists[i] = r.List(len(b.members))
@@ -97,7 +101,7 @@ func (c *cursor) turnTo(prefix string) error {
 	if !c.hasMetric {
 		return nil
 	}
-	c.valuesAt, c.tableAt = c.lists[timeEnds].At(len(c.members)-1), c.lists[tableBegins].At(m)
+	c.valuesAt, c.tableAt = c.chainsAt()+c.chained.size, c.lists[tableBegins].At(m)
 	if m > 0 {
 		c.valuesAt = c.lists[tableEnds].At(m - 1)
 	}
@@ -107,9 +111,9 @@ func (c *cursor) turnTo(prefix string) error {
 	}
 	r := codec.Reader{B: bytes}
 	figures := int64(r.Int(int(c.size)))
-	c.totalsAt = c.tableAt - int64(r.Int(int(c.size)))
+	c.levelsAt = c.tableAt - int64(r.Int(int(c.size)))
 	c.headEnds = r.List(len(c.members))
-	c.headsAt = c.totalsAt - c.headEnds.At(len(c.members)-1)
+	c.headsAt = c.levelsAt - c.headEnds.At(len(c.members)-1)
 	c.figuresAt = c.headsAt - figures
 	if !c.names.read(r.B) {
 		r.Fail()
@@ -123,10 +127,16 @@ func (c *cursor) head(member int) ([]byte, error) {
 		return nil, nil
 	}
 	x := extentOf(&c.headEnds, member)
-	return c.ofHeads.read(c.band, extent{c.headsAt + x.at, x.size}, c.totalsAt)
+	return c.ofHeads.read(c.band, extent{c.headsAt + x.at, x.size}, c.levelsAt)
 }
 
-// totals returns those of the metric, or nothing if it has none.
-func (c *cursor) totals() ([]byte, error) {
-	return c.ofHeads.read(c.band, extent{c.totalsAt, c.tableAt - c.totalsAt}, 0)
+func (c *cursor) chainsAt() int64 { return c.lists[timeEnds].At(len(c.members) - 1) }
+
+func (c *cursor) chains() ([]byte, error) {
+	return c.ofTimes.read(c.band, extent{c.chainsAt(), c.chained.size}, 0)
+}
+
+// levels returns those of the metric, or nothing if it has none.
+func (c *cursor) levels() ([]byte, error) {
+	return c.ofHeads.read(c.band, extent{c.levelsAt, c.tableAt - c.levelsAt}, 0)
 }

@@ -14,7 +14,7 @@ import (
 // The store's tests compare all that this package gives with the facts.
 
 func written(t *testing.T, rng *rand.Rand, targets, series, scrapes int) ([]byte, dayfile.Annex) {
-	run := facttest.NewExporter(rng, series).Fill([]model.Fact{{Step: 60_000, Values: make([]float64, scrapes)}})[0]
+	run := facttest.NewExporter(rng, series).Fill([]model.Fact{{Period: 60_000, Step: 60_000, Values: make([]float64, scrapes)}})[0]
 	var cohort []Stored
 	for id := range model.SourceID(targets) {
 		head, _ := (*Head)(nil).With(new(Dictionary), &run)
@@ -33,16 +33,16 @@ func asItIs(err error) error { return err }
 // A peer's file is checked by its checksums alone.
 func TestNoBytesUnderSoundChecksumsCrashAReader(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 1))
-	file, annex := written(t, rng, 3, 12, 70)
+	file, annex := written(t, rng, 8, 7, 64)
 	var plain []byte
 	for sheet := range slices.Chunk(file, sheetSize) {
 		plain = append(plain, sheet[:len(sheet)-crcSize]...)
 	}
 	refused := 0
-	for at := range 2 * len(plain) {
+	for at := range plain {
 		var wrong bytes.Buffer
 		changed, w := slices.Clone(plain), sheetWriter{to: &wrong}
-		changed[at/2] += byte(1 + rng.IntN(255))
+		changed[at] += byte(1 + rng.IntN(255))
 		w.write(changed)
 		w.seal()
 		files := []*File{Open(bytes.NewReader(wrong.Bytes()), annex, asItIs)}
@@ -60,8 +60,13 @@ func readAll(files []*File) (err error) {
 	day := model.Span{To: model.Day}
 	for i := 0; i < 2*len(facttest.Metrics) && err == nil; i++ {
 		s.Reset(facttest.Metrics[i/2])
-		batch := Batch{IDs: []model.SourceID{0, 1, 2}, Classes: []int32{0, 0, int32(i % 2)}, Files: files}
-		err = s.AddTotals(&batch, day, func(_, _ int32) *Day { return new(Day) })
+		batch := Batch{IDs: []model.SourceID{0, 1, 2, 3, 4, 5, 6, 7}, Classes: []int32{7: int32(i % 2)}, Files: files,
+			Span: model.Span{To: model.Hour}, Period: 60_000, Hold: 120_000}
+		var level Level
+		level.Sum.Reset(make([]float64, 60))
+		level.Count.Reset(make([]float64, 60))
+		batch.To = func(_, _ int32) *Level { return &level }
+		_, err = s.AddLevels(&batch)
 	}
 	var whole Scrapes
 	if err == nil {

@@ -26,8 +26,10 @@ const (
 // Figure is what a lane has in an hour. Stats that were not asked for may be anything.
 type Figure struct {
 	Hour int // its place in [Samples.Hours]
-	Total
-	// Least and Greatest are of the finite samples: +Inf and -Inf if there is none.
+	// Count is the number of finite samples, and Unknown that of the others.
+	Count, Unknown int
+	// Sum, Least and Greatest are of the finite ones: 0, +Inf and -Inf if there is none.
+	Sum             exact.Sum
 	Least, Greatest float64
 	// Last is its last sample, finite or not.
 	Last float64
@@ -143,14 +145,15 @@ type storedFigures struct {
 	values [3][]float64 // of the stats after the sum
 }
 
-// append appends some figures, in the spare memory of room.
-func (all *storedFigures) append(dst []byte, room *[]byte, figures []Figure) []byte {
-	all.sums = buffers.Sized(all.sums, len(figures))
+// append appends those of some chunks, in the spare memory of room.
+func (all *storedFigures) append(dst []byte, room *[]byte, values []float64, chunks []chunk) []byte {
+	all.sums = buffers.Sized(all.sums, len(chunks))
 	for i := range all.values {
-		all.values[i] = buffers.Sized(all.values[i], len(figures))
+		all.values[i] = buffers.Sized(all.values[i], len(chunks))
 	}
-	for i := range figures {
-		f := &figures[i]
+	for i, c := range chunks {
+		var f Figure
+		f.set(values[c.From:c.To], allStats)
 		all.sums[i], all.values[0][i], all.values[1][i], all.values[2][i] = f.Sum, f.Last, f.Greatest, f.Least
 	}
 	*room = dayfile.AppendSums((*room)[:0], all.sums)

@@ -12,7 +12,10 @@ import (
 
 // Head is the scrapes of one target that are in no file yet, in the order in which they came. It never changes, and
 // nil is empty. Only the newest may be added to.
-type Head struct{ rows []row }
+type Head struct {
+	rows   []row
+	period int64
+}
 
 // row is a scrape, as its differences from an earlier one with the same list. Most series seldom change.
 type row struct {
@@ -50,7 +53,7 @@ func (h *Head) With(d *Dictionary, run *model.Fact) (_ *Head, bytes int) {
 		// A sample counts as at least a byte, since it takes eight while it is read.
 		rows, bytes = append(rows, r), bytes+rowBytes+max(8*cmp.Or(len(r.words), len(r.base)), len(r.base))
 	}
-	return &Head{rows}, bytes
+	return &Head{rows, run.Period}, bytes
 }
 
 // restOn keeps only the row's differences from another base, unless they are too many.
@@ -106,7 +109,7 @@ func (h *Head) After(earlier *Head) *Head {
 	if h.Len() == earlier.Len() {
 		return nil
 	}
-	return &Head{slices.Clone(h.rows[earlier.Len():])}
+	return &Head{slices.Clone(h.rows[earlier.Len():]), h.period}
 }
 
 // Restorer returns a function that gives the runs that were added their scrapes back.

@@ -18,6 +18,10 @@ type Samples struct {
 	// Lanes is the wanted series that have a sample among them, in the order of series.
 	Lanes []Lane
 
+	// Chains and Ends are set by [Samples.AddLevels].
+	Chains []Chain
+	Ends   []End
+
 	// Watcher, if set, is told of each error.
 	Watcher interface{ Failed(error) }
 
@@ -34,8 +38,7 @@ type Samples struct {
 	cuts      []cut
 	head      transposed
 	values    []float64
-	figures   []Figure
-	classes   []int32
+	leveller  leveller
 }
 
 // Lane is one series of a target.

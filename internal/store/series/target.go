@@ -10,6 +10,7 @@ import (
 
 // target is the scrapes that a target has in a span, wherever they are kept.
 type target struct {
+	period int64
 	times  []int64
 	hours  []Stretch
 	pieces []piece
@@ -99,6 +100,7 @@ func (t *target) open(from Stored, span model.Span, cursors *cursors) error {
 	t.rows = from.Head.within(t.rows, span)
 	if len(t.rows) > 0 {
 		p := t.addPiece()
+		t.period = from.Head.period
 		p.cursor, p.times, p.shown = nil, p.times[:0], Stretch{0, len(t.rows)}
 		for _, r := range t.rows {
 			p.times = append(p.times, r.time)
@@ -121,7 +123,7 @@ func (t *target) addBand(b *band, member int, span model.Span, cursors *cursors)
 		return err
 	}
 	p := t.addPiece()
-	p.cursor, p.member = c, member
+	p.cursor, p.member, t.period = c, member, max(c.lists[periods].At(member), 1)
 	p.times, err = c.times(p.times, member)
 	p.shown.From, _ = slices.BinarySearch(p.times, span.From)
 	p.shown.To, _ = slices.BinarySearch(p.times, span.To)

@@ -1,6 +1,7 @@
 package series
 
 import (
+	"math"
 	"slices"
 	"sort"
 
@@ -68,6 +69,28 @@ func (s *Samples) Values(dst []float64, lane int, scrapes Stretch) (_ []float64,
 		dst, err = s.appendSamples(dst, first.strand, Stretch{int(first.before) + from, int(last.before) + to})
 	}
 	return dst, s.note(err)
+}
+
+// brief returns all the samples of a lane, or just one if they are all the same, in the memory of dst.
+func (s *Samples) brief(dst []float64, lane int) ([]float64, error) {
+	last := s.Lanes[lane].last
+	value, varies := s.strands[last].value, false
+	differs := func(v float64) bool { return math.Float64bits(v) != math.Float64bits(value) }
+	for k := last; k >= 0; k = s.strands[k].previous {
+		varies = varies || !s.isFixed(&s.strands[k]) || differs(s.strands[k].value)
+	}
+	if !varies {
+		return append(dst, value), nil
+	}
+	dst, err := s.Values(dst, lane, Stretch{0, len(s.Times)})
+	if err != nil {
+		return nil, err
+	}
+	value = dst[0]
+	if slices.ContainsFunc(dst, differs) {
+		return dst, nil
+	}
+	return dst[:1], nil
 }
 
 // isFixed tells whether a strand is known to have one value throughout.

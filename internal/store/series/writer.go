@@ -3,10 +3,7 @@ package series
 import (
 	"cmp"
 	"io"
-	"math"
-	"slices"
 
-	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
 	"github.com/lacuna-archive/lacuna/internal/store/dayfile"
 	"github.com/lacuna-archive/lacuna/model"
@@ -15,18 +12,14 @@ import (
 // A band ends once it has so many targets, or about so many lanes or scrapes.
 const (
 	mostMembers = 256
-	mostLanes   = 1 << 16
+	mostLanes   = 1 << 17
 	mostScrapes = 1 << 20
 )
 
-const (
-	// A lane has figures if it has so many samples in all, and for each chunk.
-	leastFigured, leastFiguredInChunk = 48, 10
-	// A band's metric has totals if it has so many lanes for each series, and at most so many series.
-	leastSharing, mostTotalled = 3, 4096
-)
+// A lane has figures if it has so many samples in all, and for each chunk.
+const leastFigured, leastFiguredInChunk = 48, 10
 
-// Writer streams the annex of a part. It holds the times of one band, its names, heads and figures of one metric, and
+// Writer streams the annex of a part. It holds the times of one band, its names, heads, figures and levels of one metric, and
 // the values of one lane. It must not be used after an error.
 type Writer struct {
 	out     sheetWriter
@@ -41,6 +34,7 @@ type Writer struct {
 	lanes, times int
 	lists        [directoryLists][]int64
 	prefixes     []byte
+	levels       levelWriter
 
 	// These are of its metric.
 	valuesAt              int64
@@ -48,8 +42,6 @@ type Writer struct {
 	headEnds              []int64
 	placeOf               []int32 // for each name of the samples: one more than its place in names
 	places                int32
-	totalling             bool
-	totals                []*Day // for each of the names
 
 	// These are of a lane.
 	values      []float64
@@ -146,14 +138,18 @@ func (w *Writer) endBand() error {
 		w.note(timeEnds, w.out.write(w.bytes).end())
 		w.note(scrapeCounts, int64(len(t.times)))
 		w.note(widestScrapes, int64(widest))
+		w.note(periods, t.period)
 		w.note(laneCounts, 0)
 	}
+	w.bytes = w.levels.begin(w.bytes[:0], w.targets)
+	w.out.write(w.bytes)
 	for _, prefix := range metrics.sorted() {
 		if err := w.writeMetric(prefix); err != nil {
 			return err
 		}
 	}
-	w.bytes = appendUvarints(w.bytes[:0], len(w.lists[prefixEnds]))
+	c := &w.levels.chained
+	w.bytes = appendUvarints(w.bytes[:0], len(w.lists[prefixEnds]), int(c.size), c.bridge, c.slots.From, c.slots.To)
 	for _, list := range w.lists {
 		w.bytes = codec.AppendList(w.bytes, list)
 	}
@@ -173,21 +169,20 @@ func (w *Writer) writeMetric(prefix string) error {
 	s.turnTo(prefix)
 	w.valuesAt, w.figures, w.heads, w.names = w.out.size, w.figures[:0], w.heads[:0], w.names[:0]
 	w.headEnds, w.placeOf, w.places = w.headEnds[:0], w.placeOf[:0], 0
-	w.totals, w.totalling = w.totals[:0], len(w.targets) >= leastSharing
-	lanes := 0
+	w.levels.turnTo(prefix)
 	for i := range w.targets {
-		if err := cmp.Or(s.gather(&w.targets[i], nil), w.writeLanes()); err != nil {
+		if err := cmp.Or(s.gather(&w.targets[i], nil), w.writeLanes(i)); err != nil {
 			return err
 		}
-		w.lists[laneCounts][i] += int64(len(s.Lanes))
-		w.headEnds, lanes = append(w.headEnds, int64(len(w.heads))), lanes+len(s.Lanes)
+		w.headEnds = append(w.headEnds, int64(len(w.heads)))
 	}
 	if len(w.heads) > 0 { // or else only other members of their former bands have it
 		w.out.write(w.figures)
 		w.out.write(w.heads)
-		totals := w.writeTotals(lanes)
+		w.bytes = w.levels.append(w.bytes[:0], &w.room, int(w.places))
+		levels := w.out.write(w.bytes).size
 		w.note(tableBegins, w.out.size)
-		w.bytes = appendNames(codec.AppendList(appendUvarints(w.bytes[:0], int64(len(w.figures)), totals), w.headEnds), w.names)
+		w.bytes = appendNames(codec.AppendList(appendUvarints(w.bytes[:0], int64(len(w.figures)), levels), w.headEnds), w.names)
 		w.note(tableEnds, w.out.write(w.bytes).end())
 		w.prefixes = append(w.prefixes, prefix...)
 		w.note(prefixEnds, int64(len(w.prefixes)))
@@ -196,18 +191,24 @@ func (w *Writer) writeMetric(prefix string) error {
 }
 
 // writeLanes writes those that have been gathered.
-func (w *Writer) writeLanes() error {
+func (w *Writer) writeLanes(member int) error {
 	s, before := &w.samples, 0
-	w.totalling = w.totalling && len(s.Lanes) <= mostTotalled
 	if len(s.Lanes) > 0 {
 		w.heads = appendUvarints(w.heads, w.out.size-w.valuesAt, int64(len(w.figures)))
 	}
 	for i := range s.Lanes {
 		place := w.place(s.Lanes[i].Name)
+		w.lists[laneCounts][member] += int64(s.Series(s.Lanes[i].Name).Counts())
 		e := entry{nameChange: place - before, present: s.Lanes[i].Present}
-		if err := w.writeValues(i, place, &e); err != nil {
+		var err error
+		if w.values, err = s.brief(w.values[:0], i); err != nil {
 			return err
 		}
+		e.value = w.values[0]
+		if len(w.values) > 1 {
+			w.writeVarying(&e)
+		}
+		w.levels.add(member, place, e.present, w.values)
 		w.heads, before = e.append(w.heads, len(s.Times)), place
 	}
 	return nil
@@ -220,89 +221,18 @@ func (w *Writer) place(name int32) int {
 		labels := w.samples.names.labels(name)
 		w.places++
 		w.names, w.placeOf[name] = append(appendUvarints(w.names, len(labels)), labels...), w.places
-		w.totalling = w.totalling && w.places <= mostTotalled
-		if w.totalling {
-			w.addTotal()
-		}
 	}
 	return int(w.placeOf[name] - 1)
 }
 
-func (w *Writer) addTotal() {
-	if day := grow(&w.totals); *day == nil {
-		*day = new(Day)
-	} else {
-		**day = Day{}
-	}
-}
-
-// writeValues also gathers the lane's figures, and adds them to the totals of its series.
-func (w *Writer) writeValues(lane, place int, e *entry) error {
-	s := &w.samples
-	varies, err := w.readValues(lane, &e.value)
-	switch {
-	case err != nil:
-		return err
-	case varies:
-		w.writeVarying(e)
-	case w.totalling:
-		s.figures, err = s.Figures(s.figures[:0], lane, Sum)
-	}
-	if w.totalling {
-		s.addFigures(w.totals[place], s.figures)
-	}
-	return err
-}
-
-// readValues reads those of a lane if they vary, and otherwise sets its one value.
-func (w *Writer) readValues(lane int, value *float64) (varies bool, err error) {
-	s := &w.samples
-	l := &s.Lanes[lane]
-	bits := math.Float64bits(s.strands[l.last].value)
-	differs := func(v float64) bool { return math.Float64bits(v) != bits }
-	for k := l.last; k >= 0; k = s.strands[k].previous {
-		varies = varies || !s.isFixed(&s.strands[k]) || differs(s.strands[k].value)
-	}
-	if varies {
-		w.values, err = s.Values(w.values[:0], lane, Stretch{0, len(s.Times)})
-		if err != nil {
-			return false, err
-		}
-		bits = math.Float64bits(w.values[0])
-		varies = slices.ContainsFunc(w.values, differs)
-	}
-	*value = math.Float64frombits(bits)
-	return varies, nil
-}
-
+// writeVarying writes the values of a lane, and gathers its figures.
 func (w *Writer) writeVarying(e *entry) {
-	s, stats := &w.samples, Sum
-	w.chunks = chunksOf(w.chunks, e.present, s.Hours)
+	w.chunks = chunksOf(w.chunks, e.present, w.samples.Hours)
 	w.bytes = appendChunks(w.bytes[:0], &w.room, w.values, w.chunks)
 	e.values = int(w.out.write(w.bytes).size)
 	if len(w.values) >= max(leastFigured, leastFiguredInChunk*len(w.chunks)) && allKnown(w.values) {
-		stats = allStats
-	} else if !w.totalling {
-		return
-	}
-	s.figures = buffers.Sized(s.figures, len(w.chunks))
-	for i, c := range w.chunks {
-		s.figures[i].Hour = c.hour
-		s.figures[i].set(w.values[c.From:c.To], stats)
-	}
-	if before := len(w.figures); stats == allStats {
-		w.figures = w.hourly.append(w.figures, &w.room, s.figures)
+		before := len(w.figures)
+		w.figures = w.hourly.append(w.figures, &w.room, w.values, w.chunks)
 		e.figures = len(w.figures) - before
 	}
-}
-
-// writeTotals writes those of the metric, if its targets share enough of their series, and returns their size.
-func (w *Writer) writeTotals(lanes int) int64 {
-	begin := w.out.size
-	for i := 0; i < len(w.totals) && w.totalling && lanes >= leastSharing*len(w.totals); i++ {
-		w.room = w.totals[i].append(w.room[:0])
-		w.bytes = codec.AppendSized(w.bytes[:0], w.room)
-		w.out.write(w.bytes)
-	}
-	return w.out.size - begin
 }
