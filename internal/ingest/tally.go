@@ -49,7 +49,7 @@ func (t *tally) admit(source catalog.Source, day int64, series []scrape.Series) 
 	}
 	var fresh []scrape.Series
 	for _, s := range series {
-		if xxh3.HashString(string(s))%oneIn == 0 {
+		if xxh3.HashString(string(s))%oneIn < uint64(s.Counts()) {
 			fresh = append(fresh, s)
 		}
 	}
