@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/base/waittest"
-	"github.com/lacuna-archive/lacuna/internal/lab/ports"
 )
 
 // lossyPeer is the far end of a link.
@@ -75,16 +74,18 @@ func TestNoNodeIsBlamedWhenAllLinksLosePackets(t *testing.T) {
 }
 
 func TestAnEchoTellsWhetherThePeerIsSound(t *testing.T) {
-	a, b := pair(t)
-	b.SetPeers(map[string]string{a.cfg.Name: addressOf(a)})
-	l := (*a.links.Load())[b.cfg.Name]
-	for _, ready := range []bool{true, false} {
-		for began := time.Now(); l.sound.Load() != ready; time.Sleep(time.Millisecond) {
-			if b.SayReady(ready); time.Since(began) > time.Minute {
-				t.Fatalf("no echo says %v", ready)
+	inMemory(t, func(t *testing.T, nw network) {
+		a, b := nw.pair(t)
+		b.SetPeers(map[string]string{a.cfg.Name: addressOf(a)})
+		l := (*a.links.Load())[b.cfg.Name]
+		for _, ready := range []bool{true, false} {
+			for began := time.Now(); l.sound.Load() != ready; time.Sleep(time.Millisecond) {
+				if b.SayReady(ready); time.Since(began) > time.Minute {
+					t.Fatalf("no echo says %v", ready)
+				}
 			}
 		}
-	}
+	})
 }
 
 func TestAResentHeartbeatLeavesNoNodeAloneOnALossyNetwork(t *testing.T) {
@@ -108,18 +109,15 @@ func TestAResentHeartbeatLeavesNoNodeAloneOnALossyNetwork(t *testing.T) {
 }
 
 func TestEachProcessOfAPeerIsStartingUntilItHasBeenReady(t *testing.T) {
-	reserved, err := ports.Reserve(1)
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { reserved.Close() })
-	a := start(t, Config{Name: "a"}, "127.0.0.1:0")
-	a.SetPeers(map[string]string{"b": reserved.Address(0)})
-	for range 2 {
-		b := start(t, Config{Name: "b"}, reserved.Address(0))
-		b.SetPeers(map[string]string{"a": addressOf(a)})
-		waittest.Within(t, time.Minute, "it is starting", func() bool { return a.Healthy("b") && a.Starting("b") && b.Starting("b") })
-		waittest.Within(t, time.Minute, "it has started", func() bool { b.SayReady(true); return !a.Starting("b") && !b.Starting("b") })
-		b.Close()
-	}
+	inMemory(t, func(t *testing.T, nw network) {
+		a := nw.start(t, Config{Name: "a"})
+		a.SetPeers(map[string]string{"b": "b:1"})
+		for range 2 {
+			b := nw.startAt(t, Config{Name: "b"}, "b:1")
+			b.SetPeers(map[string]string{"a": addressOf(a)})
+			waittest.Within(t, time.Minute, "it is starting", func() bool { return a.Healthy("b") && a.Starting("b") && b.Starting("b") })
+			waittest.Within(t, time.Minute, "it has started", func() bool { b.SayReady(true); return !a.Starting("b") && !b.Starting("b") })
+			b.Close()
+		}
+	})
 }
