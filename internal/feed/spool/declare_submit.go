@@ -70,7 +70,7 @@ func (d *declarer) tryAnotherName(ctx context.Context, machine client.Machine) (
 	machine.Labels, machine.Term = d.declaredLabels(source, machine.Name), 0
 	ours, err := d.lookUp(ctx, refused)
 	if terms := ours[refused]; err != nil || machine.Site == "" || machine.Name == refused ||
-		len(terms) > 0 && terms[len(terms)-1].End == nil {
+		len(terms) > 0 && !d.knewEndOf(terms[len(terms)-1]) {
 		return false, err
 	}
 	declared, err := d.lookUp(ctx, machine.Name)
@@ -86,6 +86,14 @@ func (d *declarer) tryAnotherName(ctx context.Context, machine client.Machine) (
 	d.cfg.Log.Warn("another site has a machine of this name, so this one takes another",
 		"machine", local, "now", machine.Name)
 	return true, nil
+}
+
+// knewEndOf tells whether a term was listed as ended when the declaration was made. If a restore has brought it since,
+// the next declaration asks for the machine's return.
+func (d *declarer) knewEndOf(term client.Machine) bool {
+	return term.End != nil && slices.ContainsFunc(d.known[term.Name], func(listed client.Machine) bool {
+		return listed.Term == term.Term && listed.End != nil
+	})
 }
 
 // startingNow says in the same declaration that the earlier readings wait, so that no answer is complete without them.
