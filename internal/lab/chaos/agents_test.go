@@ -219,7 +219,7 @@ func (f *federation) replaceSpool(p *feeder, copied string) {
 			}
 			for _, e := range m.sources[0].excuses {
 				if e.reason == reviving {
-					m.excuse(unclear, forgotten, e.Span)
+					m.forgetReturn(e.From, p, m.source(jobs).shown)
 				}
 			}
 		}

@@ -9,8 +9,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"testing/synctest"
 
+	"github.com/lacuna-archive/lacuna/internal/base/waittest"
 	"github.com/lacuna-archive/lacuna/internal/lab/check/judge"
 	"github.com/lacuna-archive/lacuna/internal/lab/check/record"
 )
@@ -35,7 +35,7 @@ func runSeed(t *testing.T, seed uint64) {
 	fmt.Printf("replay: go test ./internal/lab/chaos -run TestSeeds -count 5 -seeds 1 -seed %d -episodes %d -without '%s'\n",
 		seed, *episodes, *without)
 	w := newWorld(seed, t.TempDir())
-	inVirtualTime(t, func() { w.run(*episodes) })
+	waittest.InVirtualTime(t, func(*testing.T) { w.run(*episodes) })
 	report := strings.Join(w.failures, "\n")
 	if events, err := record.Read(bytes.NewReader(w.record.Bytes())); err != nil {
 		report += "\n" + err.Error()
@@ -47,21 +47,6 @@ func runSeed(t *testing.T, seed uint64) {
 	if report != "" {
 		t.Errorf("%s\nevidence: %s", report, w.keepEvidence(seed))
 	}
-}
-
-// inVirtualTime runs f in a bubble. Raft never resolves the futures that its queues hold at shutdown,
-// so goroutines that wait for them outlive f. Synctest reports that by a panic, which is no failure here.
-func inVirtualTime(t *testing.T, f func()) {
-	finished := false
-	defer func() {
-		if p := recover(); p != nil && !finished {
-			panic(p)
-		}
-	}()
-	synctest.Test(t, func(*testing.T) {
-		f()
-		finished = true
-	})
 }
 
 // keepEvidence saves the logs and the record in a folder that outlives the test.

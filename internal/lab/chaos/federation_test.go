@@ -277,7 +277,7 @@ func (f *federation) healAll() {
 		f.operate("machines", "vouch", "--yes")
 	}
 	f.base, f.restored, f.rolledBack = nil, nil, false
-	f.eventually(within, func(ctx context.Context) error {
+	exact := func(ctx context.Context) error {
 		f.doubtPauses()
 		err := f.checkExact(ctx, until)
 		if err != nil && f.correcting {
@@ -285,15 +285,16 @@ func (f *federation) healAll() {
 			f.operate("machines", "admit", "--yes")
 		}
 		return err
-	})
+	}
+	f.eventually(within, exact)
+	if f.endRevivals() {
+		f.eventually(within, exact)
+	}
 	for _, m := range f.machines {
 		m.known = true
 		m.endExcuse(learning, now()+step)
 		m.endExcuse(forgotten, now())
 		m.endExcuse(lostTerm, now())
-		for _, s := range m.sources {
-			s.dropExcuses(reviving)
-		}
 		for i, change := range m.changes {
 			if change.To == model.MaxTime {
 				m.changes[i].To = max(now(), m.planned)

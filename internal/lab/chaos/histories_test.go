@@ -25,8 +25,8 @@ type history struct {
 	lanes    []*lane
 
 	questions []client.Query
-	// answers has the first to each question since the facts or the declarations last changed, as plain JSON values.
-	answers map[string]any
+	// answers has the first to each question since the facts or the declarations last changed.
+	answers map[string]*client.Answer
 }
 
 // pace is how a producer reads. Each reading comes up to jitter later than it is due.
@@ -77,7 +77,7 @@ const historyReadings = 24_000
 
 // beginHistory declares a site. Some of its machines start late, end early, lack a limit, or have no hold yet.
 func (f *federation) beginHistory(site string, size int, p pace, kind string, daysAgo int) {
-	h := &history{pace: p, site: site, midnight: midnight.UnixMilli() - int64(daysAgo)*model.Day, answers: map[string]any{}}
+	h := &history{pace: p, site: site, midnight: midnight.UnixMilli() - int64(daysAgo)*model.Day, answers: map[string]*client.Answer{}}
 	length := min(max(historyReadings/int64(size)*p.every, 2*model.Hour), 2*model.Day)
 	h.span.From = model.Floor(h.midnight-length/4-f.random.Int64N(length/2), p.every)
 	h.span.To = model.Floor(min(h.span.From+length, dawn), p.every)

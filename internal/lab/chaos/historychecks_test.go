@@ -122,27 +122,15 @@ func (f *federation) askHistory(ctx context.Context, h *history, node *client.Cl
 	}
 	question := fmt.Sprintf("%s match=%s from=%s step=%v", describe(q), q.Match, time.UnixMilli(q.From).UTC().Format(time.RFC3339Nano), q.Step)
 	groups := map[string][]*lane{}
-	var matched, kept int64
 	for _, l := range h.lanes {
 		if l.third == "1" || q.Match == fmt.Sprintf("{site=%q}", h.site) {
 			name := map[string]string{"site": h.site, "third": l.third, "machine": l.name}[q.By[0]]
 			groups[name] = append(groups[name], l)
-			if matched++; l.life.To > f.horizon() {
-				kept++
-			}
 		}
 	}
-	// A source that ended by the horizon expires, and the facts are then not the same.
-	if count := a.SourceCount; kept <= count && count < matched {
-		question += fmt.Sprintf(" without %d expired sources", matched-count)
-	}
 	a.Inventory = 0
-	text, err := json.Marshal(a)
-	f.must(err)
-	var plain any
-	f.must(json.Unmarshal(text, &plain))
 	if first, asked := h.answers[question]; asked {
-		if d := difference("", first, plain); d != "" {
+		if d := difference("", f.surviving(*first, a, q.By[0], groups), f.surviving(*a, first, q.By[0], groups)); d != "" {
 			return breaks("the same facts give the same bits", "in %s, %s", question, d)
 		}
 		return nil
@@ -165,9 +153,39 @@ func (f *federation) askHistory(ctx context.Context, h *history, node *client.Cl
 		}
 	}
 	if !f.upgrading { // before that, sums are rounded on their way
-		h.answers[question] = plain
+		h.answers[question] = a
 	}
 	return nil
+}
+
+// surviving returns an answer as a plain JSON value. If the other answer counts fewer sources, and that many have
+// expired, it leaves out those sources' own series and reports.
+func (f *federation) surviving(a client.Answer, other *client.Answer, by string, groups map[string][]*lane) (plain any) {
+	expired, living := map[string]bool{}, map[string]bool{} // by machine, and by group
+	for name, group := range groups {
+		for _, l := range group {
+			if l.life.To <= f.horizon() {
+				expired[l.name] = true
+			} else {
+				living[name] = true
+			}
+		}
+	}
+	if gone := a.SourceCount - other.SourceCount; 0 < gone && gone <= int64(len(expired)) {
+		a.SourceCount = other.SourceCount
+		a.Series = slices.DeleteFunc(slices.Clone(a.Series), func(s client.Series) bool {
+			same := func(o client.Series) bool { return maps.Equal(o.Labels, s.Labels) }
+			return !living[s.Labels[by]] && !slices.ContainsFunc(other.Series, same)
+		})
+		a.Sources = slices.DeleteFunc(slices.Clone(a.Sources), func(r client.Report) bool {
+			same := func(o client.Report) bool { return o.Machine == r.Machine }
+			return expired[r.Machine] && !slices.ContainsFunc(other.Sources, same)
+		})
+	}
+	text, err := json.Marshal(a)
+	f.must(err)
+	f.must(json.Unmarshal(text, &plain))
+	return plain
 }
 
 // nearly allows for the harness's own rounding, also where values cancel.

@@ -45,6 +45,27 @@ func (f *federation) revive(m *machine) {
 	f.correcting, f.changed[m] = true, true
 }
 
+// endRevivals demands that the archive knows of every return, and tells whether any was in doubt.
+func (f *federation) endRevivals() (ended bool) {
+	for _, m := range f.machines {
+		for _, s := range m.sources {
+			before := len(s.excuses)
+			s.dropExcuses(reviving)
+			ended = ended || len(s.excuses) < before
+		}
+	}
+	return ended
+}
+
+// forgetReturn excuses a return that only a lost spool knew of, until the next spool took over. An archive that has
+// shown a later reading knows of it.
+func (m *machine) forgetReturn(back int64, p *feeder, shown map[int64]bool) {
+	known := slices.ContainsFunc(m.source(jobs).takenSoFar(), func(t int64) bool { return t >= back && shown[t] })
+	if p.spoolMade > back && !known {
+		m.excuse(unclear, forgotten, model.Span{From: back, To: p.handedOver() + step})
+	}
+}
+
 // returnedWithoutReading tells whether a machine is back, and has taken no reading since. Its term need not begin before it does.
 func (m *machine) returnedWithoutReading() (back int64, _ bool) {
 	if len(m.off) == 0 {

@@ -59,12 +59,19 @@ func (f *federation) loseCluster() {
 	f.found()
 }
 
-// startOver follows a restore's refusal of some machines. Their spools have kept readings under an earlier term than the
-// backup gives that time, and may not send those again.
+// startOver follows a restore's refusal of some machines. In a term that only the newest backup has, their spools have
+// saved readings under the term before, and may not send those again.
 func (f *federation) startOver(refusal string) {
+	newest := f.backups[len(f.backups)-1]
 	for _, m := range f.machines {
-		if strings.Contains(refusal, "\n  "+m.name+": ") && len(m.changes) > 0 {
-			m.excuse(lost, "it was saved under another term", model.Span{From: m.changes[len(m.changes)-1].From, To: now() + 1})
+		i := slices.IndexFunc(m.changes, func(change model.Span) bool {
+			return change.From <= newest.began && slices.ContainsFunc(f.restored, func(b *backup) bool { return b.began <= change.To })
+		})
+		if i < 0 || f.isTooLate(newest) || !strings.Contains(refusal, "\n  "+m.name+": ") {
+			continue
+		}
+		for _, s := range m.sources {
+			s.loseUnshown("it was saved under another term", newest.shown[s], model.Span{From: m.changes[i].From, To: now() + 1})
 		}
 	}
 	f.loseCluster()
@@ -119,9 +126,7 @@ func (f *federation) fallBack(b *backup) {
 			if off.From >= b.began-step || off.To >= b.began-3*step && off.To < now()+step {
 				m.excuse(vague, "its retirement or return is lost", *off)
 				m.excuse(unclear, reviving, from(min(off.To, now())))
-				if f.feeder(m.name).spoolMade > off.To {
-					m.excuse(unclear, forgotten, from(off.To))
-				}
+				m.forgetReturn(off.To, f.feeder(m.name), b.shown[m.source(jobs)])
 			}
 		}
 	}

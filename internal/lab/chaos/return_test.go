@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/base/waittest"
 	"github.com/lacuna-archive/lacuna/internal/lab/memnet"
 )
 
@@ -41,7 +42,7 @@ func TestShardsComeBackByThemselves(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(1, t.TempDir())
-			inVirtualTime(t, func() {
+			waittest.InVirtualTime(t, func(*testing.T) {
 				w.network, w.log.written = memnet.New(time.Millisecond), make(chan struct{})
 				w.found(c.nodes)
 				defer w.close()
