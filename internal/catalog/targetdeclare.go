@@ -52,7 +52,7 @@ func validateTarget(name string, s wire.Stream) error {
 func (e *entry) declareTarget(s *Stream, name string, stream wire.Stream, isNew bool) *wire.Error {
 	in := stream.Target
 	switch {
-	case in == nil && s.Target == nil && !(isNew && wire.IsTarget(name)):
+	case in == nil && s.Target == nil && (!isNew || !wire.IsTarget(name)):
 		return nil
 	case s.Target == nil && !isNew:
 		return conflictf("it is no target, and cannot become one; choose another name")
