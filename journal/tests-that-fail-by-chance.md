@@ -1,0 +1,51 @@
+# Tests that failed by chance
+
+One run of the checks failed twice under the race detector: the client's tests crashed, and a keeper's leader lost its lead.
+
+## The crash
+
+In Go 1.26.8, `runtime/time.go` runs every timer of a `testing/synctest` bubble in one context of the detector. A timer that is
+already due fires on the thread that sets or reads it, so two threads can use that context at once. A bubble with 100 goroutines that
+each run `<-time.After(0)` 1,000 times crashed in 20 runs of 20, with SIGSEGV or `ThreadSanitizer: CHECK failed`.
+The client's own crash did not come again in about 25 runs on busy cores, so that it is this one is inferred: it came at
+about the time of two tests that run 1,000 calls, each with a timer, in a bubble.
+
+| option | outcome |
+|---|---|
+| one core for the test that had crashed | the first guess. It left a hundred other bubbles open to the crash |
+| one core for every bubble | ends the crash, but nothing runs in parallel, and each new test must remember it |
+| no due timers in our code | libraries have them too, and so has any ticker that is read late |
+| **build with each processor's context, as real timers have (`.ci/race`)** | 0 crashes in 20, and a planted race is still reported |
+
+A plain `go test -race` can still crash. Delete `.ci/race` once the small test above passes without it.
+
+## The lost lead
+
+The product was right: a leader that took a declaration and lost its lead gives `unknown_outcome`. But nearly every test of the keeper
+takes it that nobody is deposed by chance, and two had already been loosened for it. Now the tests of the keeper, its Raft group and the
+transport run in virtual time on `memnet`, where a busy machine runs out no lease, and those two are strict again. Two locks that are held
+across a disk write became `sleep.Mutex`, since virtual time stands still while anyone waits for a `sync.Mutex`.
+
+| stress, under the race detector unless noted | failures |
+|---|---|
+| the other ten raced packages, three copies each on 8 shared cores, twice | none |
+| eight of them likewise, frozen again and again for up to 1.5 s | none |
+| five of them, three copies on 2 cores, frozen for up to 4 s | two tests of the transport, in one run |
+| the transport in virtual time, frozen for up to 3 s, 20 runs | none |
+| the keeper 20 times and its group 100 times, in virtual time, without the detector | none |
+| the scripts, two copies of 32 at a time, on 8 cores beside the seeded world | 16 clusters were not ready after a minute |
+| two copies of 8 at a time, beside lighter work | none, in about 60 s |
+
+So the checks run about one script for five cores. The scripts still use real time, and can still be starved.
+
+## What narrower excuses found
+
+The seeded world excused all of a machine's time from a forgotten return to the next healing. Now the excuse ends where the next spool
+begins. 72 lists that combine a return, a cut link, a lost spool and a lost cluster then showed a bug: if a restore brought the retired machine
+between its agent's listing and declaration, the agent took the conflict for another site's machine and went on as `NAME@SITE`.
+
+Ten of those lists fail with the old excuses too. In each, an agent with a new spool declares a machine that the backup has as once retired.
+The restore renames the earlier one, or asks for `--one-machine`, as the manual says, and the world's operator expects neither.
+
+The excuse for starting over is narrower but still needed. A spool saves readings in a cluster that lacks a term. If that cluster is given
+up for one that has the term, the spool does not send them again, and they are a hole.
