@@ -91,17 +91,19 @@ func between(from, to *position, period int64, life, window Span) Counts {
 		c.Add(cut.Counts(period, window))
 	}
 	c.Add(whole.counts())
-	if first := &from.next; first.From < life.From && !first.IsTail() {
+	if first := from.next; first.From < life.From && !first.IsTail() {
 		gap := first.Counts(period, window)
 		c.Add(Counts{InGaps: -gap.InGaps, AtLeast: -gap.AtLeast, Gaps: -gap.Gaps})
-		c.Add(first.inLife(life.From).Counts(period, window))
+		first.startAt(life.From)
+		c.addHole(&first, period, window)
 	}
 	return c
 }
 
 // Counts returns what the holes may hide in a window, at a cost that hardly grows with their number.
 func (t *Timeline) Counts(period int64, life, window Span) Counts {
-	w := counting{period: period, start: life.From, window: window.Intersect(life)}
+	var w counting
+	w.period, w.start, w.window = period, life.From, window.Intersect(life)
 	if w.window.Empty() {
 		return Counts{}
 	}
@@ -121,7 +123,10 @@ type counting struct {
 	Counts        // of the others
 }
 
-func (w *counting) hole(h Hole) { w.Add(h.inLife(w.start).Counts(w.period, w.window)) }
+func (w *counting) hole(h Hole) {
+	h.startAt(w.start)
+	w.addHole(&h, w.period, w.window)
+}
 
 func (w *counting) forest(f forest) {
 	f = f.endingAfter(w.window.From)

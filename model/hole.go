@@ -15,33 +15,37 @@ type Hole struct {
 // IsTail tells whether the number of readings in the hole is unknown.
 func (h Hole) IsTail() bool { return h.Count == 0 }
 
-// inLife returns the hole as a source that starts at some time knows it. Only a source's first hole can
+// startAt makes the hole as a source that starts at some time knows it. Only a source's first hole can
 // begin earlier: it has no epoch, or is a gap from the beginning of an epoch in an earlier term. The
 // source cannot tell how many of those readings that term took, so from its start on it is a tail.
-func (h Hole) inLife(start int64) Hole {
-	if h.From >= start && h.Epoch != NoEpoch {
-		return h
+func (h *Hole) startAt(start int64) {
+	if h.From < start || h.Epoch == NoEpoch {
+		*h = Hole{Epoch: start, From: start, To: h.To}
 	}
-	return Hole{Epoch: start, From: start, To: h.To}
 }
 
 // Span returns the hole's range.
 func (h Hole) Span() Span { return Span{h.From, h.To} }
 
 // Counts returns what the hole may hide in a window, which must end before Forever.
-func (h Hole) Counts(period int64, window Span) Counts {
-	w := window.Intersect(h.Span())
-	if w.Empty() {
-		return Counts{}
+func (h Hole) Counts(period int64, window Span) (c Counts) {
+	c.addHole(&h, period, window)
+	return c
+}
+
+// addHole adds that.
+func (c *Counts) addHole(h *Hole, period int64, window Span) {
+	all := Span{h.From, h.To}
+	switch w := window.Intersect(all); {
+	case w.Empty():
+	case h.Count == 0:
+		c.InTail, c.Tails = c.InTail+SlotsOf(w, period).Touch, c.Tails+1
+	case w == all:
+		c.InGaps, c.AtLeast, c.Gaps = c.InGaps+h.Count, c.AtLeast+h.Count, c.Gaps+1
+	default:
+		atLeast, missing := h.Hide(all.Length()/period, SlotsOf(w, period))
+		c.InGaps, c.AtLeast, c.Gaps = c.InGaps+missing, c.AtLeast+atLeast, c.Gaps+1
 	}
-	if w == h.Span() && !h.IsTail() {
-		return Counts{InGaps: h.Count, AtLeast: h.Count, Gaps: 1}
-	}
-	atLeast, missing := h.Hide((h.To-h.From)/period, SlotsOf(w, period))
-	if h.IsTail() {
-		return Counts{InTail: missing, Tails: 1}
-	}
-	return Counts{InGaps: missing, AtLeast: atLeast, Gaps: 1}
 }
 
 // Slots says how many slots overlap a window, and how many lie wholly in it.

@@ -21,10 +21,11 @@ func (t *Timeline) List(l *HoleList, c *Census, period int64, life, window Span)
 	if window.Empty() {
 		return
 	}
-	w := listing{HoleList: l, window: window, period: period, doubtedTo: t.doubtedTo}
-	w.inner.From = min(Ceil(window.From, period), window.To)
-	w.inner.To = max(Floor(window.To, period), w.inner.From)
-	w.counted = w.inner
+	var w listing // filled field by field: copying a literal stalls on its fresh stores
+	w.HoleList, w.window, w.period, w.doubtedTo = l, window, period, t.doubtedTo
+	from := min(Ceil(window.From, period), window.To)
+	inner := Span{from, max(Floor(window.To, period), from)}
+	w.inner, w.counted = inner, inner
 	others := len(l.Others)
 	w.forest(t.closed)
 	w.reach(t.epoch1-1, t.from, t.from-t.before*period, false)
@@ -32,13 +33,13 @@ func (t *Timeline) List(l *HoleList, c *Census, period int64, life, window Span)
 
 	c.InGaps, c.AtLeast, c.Gaps = w.hidden, w.hidden, w.gaps
 	for i := range l.Others[others:] {
-		c.Add(l.Others[others+i].Counts(period, window))
+		c.addHole(&l.Others[others+i], period, window)
 	}
 	if window.From < t.doubtedTo {
 		c.Uncounted[0] = window
 		return
 	}
-	c.Stored, c.Uncounted = w.stored/period, [2]Span{{window.From, w.counted.From}, {w.counted.To, window.To}}
+	c.Stored, c.Uncounted[0], c.Uncounted[1] = w.stored/period, Span{window.From, w.counted.From}, Span{w.counted.To, window.To}
 }
 
 // listing goes through a timeline's holes, and the stretches between them.

@@ -202,10 +202,12 @@ func (t *Timeline) Holes(dst []Hole, life, window Span) []Hole {
 // index on, and cuts the tails to the source's life.
 func (t *Timeline) withTail(dst []Hole, first int, life, window Span) []Hole {
 	if t.from < window.To {
-		dst = append(dst, t.Tail())
+		dst = append(dst, Hole{})
+		h := &dst[len(dst)-1]
+		h.Epoch, h.From, h.To, h.Before = t.epoch1-1, t.from, Forever, t.before
 	}
 	if len(dst) > first {
-		dst[first] = dst[first].inLife(life.From)
+		dst[first].startAt(life.From)
 		last := &dst[len(dst)-1]
 		last.To = min(last.To, life.To)
 	}

@@ -111,12 +111,18 @@ func (w *Worker) addDays(ctx context.Context, shares []Share, c *cohort) error {
 	d, all := &w.day, w.panes.span()
 	d.begin(w, shares, c)
 	defer d.end()
-	days := w.Reader.Days()
+	days, early := w.Reader.Days(), d.curved && shares[0].Early != nil && len(w.cohorts) == 1
+	if early {
+		defer shares[0].Early.close()
+	}
 	for from := min(max(all.From-c.reach, w.Reader.Span().From), all.From); from < all.To; from = d.seen.To {
 		d.seen, d.stored = nextWindow(model.Span{From: from, To: all.To}, days)
 		d.Span = d.seen.Intersect(all)
 		if err := cmp.Or(d.add(), ctx.Err()); err != nil {
 			return err
+		}
+		if early && !d.Empty() {
+			shares[0].reduceEarly(d.To)
 		}
 	}
 	return nil

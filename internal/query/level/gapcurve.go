@@ -13,24 +13,49 @@ type gapsByDay struct {
 	// trains has the gaps that no day has passed, class by class.
 	trains []model.Train
 	passed int64 // the slot at which the last day ended
+	sorted int64 // and that before which no later train begins
+	gaps   int   // at first
 
 	today    []vector.Span
 	raisings []vector.Raising
 	zeros    []float64
 }
 
+func (g *gapsByDay) begin(trains []model.Train, slot int64) {
+	g.trains, g.passed, g.sorted, g.gaps = append(g.trains[:0], trains...), slot, slot, countGaps(trains)
+}
+
 // turn gives each class its gaps in some slots, which are later than the last. They are counted from the first of those.
 func (g *gapsByDay) turn(classes []class, slots model.Span) {
+	const sortedDays = 8
 	for i := 0; i < len(g.trains) && g.passed < slots.From; i++ {
 		t := &g.trains[i]
 		t.Gaps = t.Gaps[t.Passed(slots.From, 0):]
 	}
-	most := min(countGaps(g.trains), classes[len(classes)-1].end*int(slots.Length()))
+	if slots.To > g.sorted {
+		g.sorted = slots.From + sortedDays*slots.Length()
+		for k := range classes {
+			g.sort(&classes[k])
+		}
+	}
+	most := min(g.gaps, classes[len(classes)-1].end*int(slots.Length()))
 	g.passed, g.today = slots.To, slices.Grow(g.today[:0], most+vector.Block)
 	for k := range classes {
 		c, first := &classes[k], len(g.today)
-		g.today = vector.AppendWithin(g.today, g.trains[c.firstTrain:c.endTrain], slots)
+		g.today = vector.AppendWithin(g.today, g.trains[c.firstTrain:c.laterTrain], slots)
 		c.today = g.today[first:]
+	}
+}
+
+// sort leaves out a class's trains that have ended, and takes in those that will have begun.
+func (g *gapsByDay) sort(c *class) {
+	for i, t := c.firstTrain, g.trains; i < c.endTrain; i++ {
+		if i < c.laterTrain && len(t[i].Gaps) == 0 {
+			t[i], c.firstTrain = t[c.firstTrain], c.firstTrain+1
+		} else if i >= c.laterTrain && t[i].Slot < g.sorted {
+			t[i], t[c.laterTrain] = t[c.laterTrain], t[i]
+			c.laterTrain++
+		}
 	}
 }
 

@@ -17,8 +17,8 @@ type class struct {
 	sources int
 	end     int // of its sources, among all in the order of their classes
 	// Its trains among the cohort's, and their gaps in a day.
-	firstTrain, endTrain int
-	today                []vector.Span
+	firstTrain, laterTrain, endTrain int
+	today                            []vector.Span
 }
 
 // classify returns some sources in the order of their classes, which it sets.
@@ -64,7 +64,7 @@ func (w *Worker) addPlainHoles(shares []Share, c *cohort) {
 		}
 		w.addOthers(&shares[p.share], p.source, w.listed.addPlain(p.source, &w.Sources[p.source], &w.Counts[p.source], span))
 		if class := &classes[0]; class.end == i+1 {
-			class.firstTrain, class.endTrain = firstTrain, len(all.Trains)
+			class.firstTrain, class.laterTrain, class.endTrain = firstTrain, firstTrain, len(all.Trains)
 			w.addTrains(all.Trains[firstTrain:])
 			sums, limits := &w.sums[p.share], class.limits
 			if !shares[0].Additive() {
@@ -75,7 +75,9 @@ func (w *Worker) addPlainHoles(shares []Share, c *cohort) {
 			classes, firstTrain = classes[1:], class.endTrain
 		}
 	}
-	w.gaps.trains, w.gaps.passed = append(w.gaps.trains[:0], all.Trains...), w.panes.cuts[0]
+	if curved {
+		w.gaps.begin(all.Trains, w.panes.cuts[0])
+	}
 }
 
 // addOthers adds the holes that one such source has in no train to those of its class.

@@ -16,6 +16,10 @@ type Share struct {
 	// Walked takes the sources that are read reading by reading, if the question is not additive.
 	// The shares of a group's tasks have one in common.
 	Walked *Walked
+	// Early, unless it is nil, is the merger that will finish a bare share, to which just one call adds. It may then reduce
+	// each bucket while its curves are still in a core's cache. Done is how many it has.
+	Early  *Merger
+	done   int
 	tracks []Track
 	// reduced tells that the cells have their figures already, though the question is not additive.
 	reduced bool
@@ -75,7 +79,7 @@ func (s *Share) Bytes() int64 {
 // Forget lets go of the tracks, so that a share that waits to be used again holds only its own memory.
 func (s *Share) Forget() {
 	clear(s.tracks)
-	s.Walked, s.tracks = nil, s.tracks[:0]
+	s.Walked, s.tracks, s.Early, s.done = nil, s.tracks[:0], nil, 0
 }
 
 // Add adds the sources of another share, which has the same buckets and the same Walked. It returns by how much
@@ -100,16 +104,38 @@ func (s *Share) allTracks() []Track {
 	return append(slices.Clip(s.tracks), &s.Walked.curves)
 }
 
+// reduceEarly reduces the buckets that end by a time, up to which the curves are whole. It frees those that no other needs.
+func (s *Share) reduceEarly(to int64) {
+	m := s.Early
+	m.reset(s)
+	for m.reducing = true; s.done < s.Buckets && s.Bucket(s.done).To <= to; s.done++ {
+		if span := s.Bucket(s.done).Intersect(model.Span{From: s.Start, To: model.Forever}); !span.Empty() {
+			s.Cells[s.done].Figures = m.figures(&s.Cells[s.done], span)
+		}
+	}
+	for t := &s.Walked.curves; s.done < s.Buckets && len(t.pieces) > 0 && t.pieces[0].To <= s.Bucket(s.done).From; t.pieces = t.pieces[1:] {
+		if t.pieces[0] == m.curve {
+			m.releaseCurve()
+		}
+		t.pieces[0].release()
+	}
+}
+
 // Finish turns the cells of a share that has the whole group into the result.
 func (s *Share) Finish(m *Merger) error {
 	if s.reduced {
-		s.LevelRow.Finish(s.Start, func(c *model.LevelCell, _ model.Span) model.Figures { return c.Figures })
+		s.LevelRow.Finish(s.Start, func(i int, _ model.Span) model.Figures { return s.Cells[i].Figures })
 		return nil
 	}
 	m.reset(s)
 	defer m.close()
 	m.reducing = true
-	s.LevelRow.Finish(s.Start, m.figures)
+	s.LevelRow.Finish(s.Start, func(i int, span model.Span) model.Figures {
+		if i < s.done {
+			return s.Cells[i].Figures
+		}
+		return m.figures(&s.Cells[i], span)
+	})
 	s.allowForSlack()
 	large, refusal := m.Budget.end()
 	if large {

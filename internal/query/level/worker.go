@@ -120,7 +120,8 @@ func (w *Worker) addAlike(shares []Share) {
 func (w *Worker) gather(shares []Share, shareOf func(source int) int) {
 	w.cohorts = w.cohorts[:0]
 	// Neighbours mostly have the same declaration, and the same life.
-	var last likeness
+	var last *Source
+	var life likeness
 	var repeats int64
 	var around model.Span
 	for i := range w.Sources {
@@ -128,23 +129,27 @@ func (w *Worker) gather(shares []Share, shareOf func(source int) int) {
 		if p.share < 0 {
 			continue
 		}
-		share := &shares[p.share]
-		share.Start = min(share.Start, s.Life.From)
-		if s.Period != last.source.Period || s.Hold != last.source.Hold {
-			around = s.Around(share.Span)
+		if last == nil || p.share != life.share || !s.livesLike(last) {
+			if repeats > 0 {
+				w.alike[life] += repeats
+			}
+			share := &shares[p.share]
+			share.Start, around, last, repeats = min(share.Start, s.Life.From), s.Around(share.Span), s, 0
+			life = likeness{share: p.share, source: s.within(around)}
+			life.source.Limits = model.Limits{}
 		}
-		life := likeness{share: p.share, source: s.within(around)}
-		life.source.Limits = model.Limits{}
-		if repeats > 0 && (life.share != last.share || life.source != last.source) {
-			w.alike[last], repeats = w.alike[last]+repeats, 0
-		}
-		last, repeats = life, repeats+1
+		repeats++
 		c := w.cohortOf(i, s.Period, s.kindIn(around))
 		c.picks, c.reach = append(c.picks, p), max(c.reach, s.Reach())
 	}
 	if repeats > 0 {
-		w.alike[last] += repeats
+		w.alike[life] += repeats
 	}
+}
+
+// livesLike tells whether two sources differ in nothing but their limits and their facts.
+func (s *Source) livesLike(o *Source) bool {
+	return s.Period == o.Period && s.Hold == o.Hold && s.Life == o.Life && s.Until == o.Until && s.Blind == o.Blind
 }
 
 // cohortOf returns that of a source. The store reads a cohort all at once, so its sources lie near each other.

@@ -21,7 +21,8 @@ func (s *scan) countLevels(ctx context.Context, w *worker) error {
 	}
 	for i := range w.sources {
 		src, n := &w.sources[i], &work.Counts[i]
-		src.stored, src.counts, src.counted = n.Stored, n.Counts, true
+		src.counts = n.Counts
+		src.stored, src.counted = n.Stored, true
 	}
 	return nil
 }

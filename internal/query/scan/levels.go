@@ -36,12 +36,15 @@ const maxSharedCells = 2 * subanswer.Stretch
 func (w *worker) openLevels(shard view.Shard, sources []catalog.Source, span model.Span, snapshot *inventory.Snapshot) error {
 	list, needed := buffers.Sized(w.levels.Sources, len(sources)), span
 	var around model.Span
+	var like model.LevelSource
 	for i := range sources {
 		in, s := &sources[i], &list[i]
-		s.LevelSource = view.Level(in)
 		if i > 0 && in.Stream == sources[i-1].Stream {
+			s.LevelSource = like
 			continue
 		}
+		like = view.Level(in)
+		s.LevelSource = like
 		if err := checkHeld(span.From, in, snapshot); err != nil {
 			return err
 		}
@@ -55,14 +58,16 @@ func (w *worker) openLevels(shard view.Shard, sources []catalog.Source, span mod
 		return err
 	}
 	for i := range list {
-		s, limits := &list[i], w.sources[i].limits
+		s := &list[i]
+		s.Facts, s.Limits = w.sources[i].Facts, w.sources[i].limits
+		if s.Reach() == 0 {
+			continue
+		}
 		var err error
 		if s.Blind, err = w.reader.Blind(i, &sources[i], s.Around(span), snapshot); err != nil {
 			w.close()
 			return err
 		}
-		s.Facts = w.sources[i].Facts
-		s.Limits = limits
 	}
 	w.span, w.levels.Reader, w.levels.Sources = span, &w.reader, list
 	return nil
@@ -193,6 +198,9 @@ func (s *scan) eachStretch(w *worker, groups []*group, add func([]level.Share) e
 		for i, g := range groups {
 			work.shares[i].Reset(grid, s.LevelReduction(), &s.levelStretch(g, first).walked)
 		}
+		if len(groups) == 1 && groups[0].tasks == 1 && s.finishes(groups[0], &grid) && !s.TellsRounding(s.Inventory) {
+			work.shares[0].Early = &work.merger
+		}
 		if err := add(work.shares); err != nil {
 			return err
 		}
@@ -210,6 +218,11 @@ func (s *scan) levelStretch(g *group, first int) *levelStretch {
 	return &g.levels[first/subanswer.Stretch]
 }
 
+// finishes tells whether some buckets of a group get their figures here, and not at the asked node.
+func (s *scan) finishes(g *group, grid *model.Grid) bool {
+	return g.whole && !s.unfinished && grid.Buckets == s.Buckets
+}
+
 // deliverShare adds a task's share to its group's, and writes that out if it was the last.
 func (s *scan) deliverShare(w *worker, g *group, first int, share *level.Share) (err error) {
 	defer share.Forget()
@@ -223,7 +236,7 @@ func (s *scan) deliverShare(w *worker, g *group, first int, share *level.Share) 
 		defer s.Memory.Shrink(st.bytes)
 	}
 	defer func() { s.Memory.Shrink(st.walked.Release()) }()
-	if !g.whole || s.unfinished || share.Buckets < s.Buckets {
+	if !s.finishes(g, &share.Grid) {
 		appendShare := share.Append
 		if !Exact(s.Inventory) {
 			appendShare = share.AppendRounded
