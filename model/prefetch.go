@@ -43,29 +43,22 @@ func (p *Prefetcher[M]) FetchIrregular(w Span) {
 
 // descend fetches the insides of the nodes in a window that are wanted.
 func (p *Prefetcher[M]) descend(w Span, wanted func(n *holeTree) bool) {
-	for len(p.next) > 0 {
-		p.step(w, wanted)
-	}
-}
-
-// Step goes one level down in fetching every hole in a window.
-func (p *Prefetcher[M]) Step(w Span) { p.step(w, func(*holeTree) bool { return true }) }
-
-func (p *Prefetcher[M]) step(w Span, wanted func(n *holeTree) bool) {
 	const off = 8 // by which most guesses miss
-	p.level, p.next = p.next, p.level[:0]
-	for _, f := range p.level {
-		for i := len(f) - 1; i >= 0 && f[i].to > w.From; i-- {
-			switch n := &f[i]; {
-			case n.from >= w.To || !wanted(n):
-			case n.Gaps != nil:
-				prefetch[M](n.Gaps[max(n.guess(w.From)-off, 0):min(n.guess(w.To)+off, len(n.Gaps))])
-			case n.children != nil:
-				p.add(n.children)
-			default:
-				prefetch[M](n.packed)
+	for len(p.next) > 0 {
+		p.level, p.next = p.next, p.level[:0]
+		for _, f := range p.level {
+			for i := len(f) - 1; i >= 0 && f[i].to > w.From; i-- {
+				switch n := &f[i]; {
+				case n.from >= w.To || !wanted(n):
+				case n.Gaps != nil:
+					prefetch[M](n.Gaps[max(n.guess(w.From)-off, 0):min(n.guess(w.To)+off, len(n.Gaps))])
+				case n.children != nil:
+					p.add(n.children)
+				default:
+					prefetch[M](n.packed)
+				}
 			}
 		}
+		clear(p.level)
 	}
-	clear(p.level)
 }

@@ -57,13 +57,10 @@ func (w *Worker) addPlainHoles(shares []Share, c *cohort) {
 	w.listed.begin(len(w.Sources), (curved || c.kind == unheld) && span.Length() < mostListedDays*model.Day)
 	w.inGaps.empty()
 	w.inTails.empty()
-	firstTrain, asked := 0, 0
+	firstTrain := 0
 	for i, p := range picks {
-		for ; i%2 == 0 && asked < i+6; asked += 2 {
-			w.fetcher.Step(span)
-			for _, p := range picks[min(asked, len(picks)):min(asked+2, len(picks))] {
-				w.fetcher.Add(w.Sources[p.source].Timeline)
-			}
+		if i%tile.Lanes == 0 {
+			w.prefetch(picks[i:min(i+tile.Lanes, len(picks))], span)
 		}
 		w.addOthers(&shares[p.share], p.source, w.listed.addPlain(p.source, &w.Sources[p.source], &w.Counts[p.source], span))
 		if class := &classes[0]; class.end == i+1 {
