@@ -107,13 +107,14 @@ func (w *Worker) addCohort(ctx context.Context, shares []Share, c *cohort) (err 
 }
 
 // addDays adds a cohort's readings, and what lies between them, a day at a time. Days without readings go together.
-func (w *Worker) addDays(ctx context.Context, shares []Share, c *cohort) error {
+func (w *Worker) addDays(ctx context.Context, shares []Share, c *cohort) (err error) {
 	d, all := &w.day, w.panes.span()
 	d.begin(w, shares, c)
 	defer d.end()
 	days, early := w.Reader.Days(), d.curved && shares[0].Early != nil && len(w.cohorts) == 1
 	if early {
 		defer shares[0].Early.close()
+		defer func() { err = cmp.Or(err, shares[0].Early.endBudget()) }()
 	}
 	for from := min(max(all.From-c.reach, w.Reader.Span().From), all.From); from < all.To; from = d.seen.To {
 		d.seen, d.stored = nextWindow(model.Span{From: from, To: all.To}, days)

@@ -39,6 +39,15 @@ func (m *Merger) close() {
 	m.share, m.tracks, m.reducing = nil, nil, false
 }
 
+// endBudget gives back the memory of percentiles, and returns its refusal if there was one.
+func (m *Merger) endBudget() error {
+	large, refusal := m.Budget.end()
+	if large {
+		m.levels, m.reducer = [3]levels{}, model.Reducer{}
+	}
+	return refusal
+}
+
 func (m *Merger) releaseCurve() {
 	if m.curve != nil && !m.borrowed {
 		m.curve.release()

@@ -106,6 +106,7 @@ func (s *Share) allTracks() []Track {
 
 // reduceEarly reduces the buckets that end by a time, up to which the curves are whole. It frees those that no other needs.
 func (s *Share) reduceEarly(to int64) {
+	took(ByReducingEarly)
 	m := s.Early
 	m.reset(s)
 	for m.reducing = true; s.done < s.Buckets && s.Bucket(s.done).To <= to; s.done++ {
@@ -137,12 +138,8 @@ func (s *Share) Finish(m *Merger) error {
 		return m.figures(&s.Cells[i], span)
 	})
 	s.allowForSlack()
-	large, refusal := m.Budget.end()
-	if large {
-		m.levels, m.reducer = [3]levels{}, model.Reducer{}
-	}
-	if refusal != nil {
-		return refusal
+	if err := m.endBudget(); err != nil {
+		return err
 	}
 	for _, t := range s.tracks {
 		if r, ok := t.(*received); ok && r.damage != nil {

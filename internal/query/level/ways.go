@@ -19,6 +19,7 @@ const (
 	ByPauses                   // of unheld sources
 	ByWalkedDays               // a source's day that nothing stored may stand for
 	ByListingAgain             // holes that are too many to keep
+	ByReducingEarly            // a group of one task, day by day
 	ByFolds                    // a figure for each source and pane
 	BySifting                  // a percentile of a lone source, from few of its readings
 	BySiftingRows              // the same, hour by hour and without their times
