@@ -13,7 +13,10 @@ import (
 type Sheet struct {
 	Share
 	walked Walked
-	curve  *curve
+	// curve is the one that is being added to. If it is among the walked ones, it had so many bytes.
+	curve   *curve
+	bytes   int64
+	weights []int64
 }
 
 // Reset empties the sheet for some buckets.
@@ -45,7 +48,7 @@ func (s *Sheet) AddCounts(o *Share) {
 // Begin prepares for a level in a span that changes at most at n slot boundaries, which are in order.
 func (s *Sheet) Begin(span model.Span, period int64, n int, changes iter.Seq[int64]) {
 	switch {
-	case s.Additive():
+	case s.Additive() || s.resume(span, period):
 	case span.Length()/period <= min(maxSlots, int64(n)*slotsPerStep):
 		s.curve = newCurve(s.Across, span, period)
 	default:
@@ -59,12 +62,33 @@ func (s *Sheet) Begin(span model.Span, period int64, n int, changes iter.Seq[int
 	}
 }
 
+// BeginSlots is Begin for a level that may change in any slot.
+func (s *Sheet) BeginSlots(span model.Span, period int64) {
+	if !s.Additive() && !s.resume(span, period) {
+		s.curve = newCurve(s.Across, span, period)
+	}
+}
+
+// resume goes on with the curve that has the slots of a span, if there is one.
+func (s *Sheet) resume(span model.Span, period int64) bool {
+	t := &s.walked.curves
+	if i := t.pieceAt(span.From); i < len(t.pieces) && t.pieces[i].Span == span && t.pieces[i].period == period {
+		s.curve, s.bytes = t.pieces[i], t.pieces[i].bytes()
+	}
+	return s.curve != nil
+}
+
 // End returns by how much the sheet's memory has grown.
 func (s *Sheet) End() (grown int64) {
-	if s.Additive() {
-		return 0
+	switch {
+	case s.Additive():
+	case s.bytes == 0:
+		grown = s.walked.add(s.curve, 0)
+	default:
+		grown = max(s.curve.bytes()-s.bytes, 0)
+		s.walked.bytes += grown
 	}
-	grown, s.curve = s.walked.add(s.curve, 0), nil
+	s.curve, s.bytes = nil, 0
 	return grown
 }
 
@@ -96,55 +120,123 @@ func (s *Sheet) AddLevels(from, each int64, levels []float64) {
 	}
 }
 
-// AddDoubt adds a cell of sources that are in doubt throughout a span.
-func (s *Sheet) AddDoubt(span model.Span, cell *model.Cell) {
-	var sums model.Unrounded
-	if s.Across.Adds() {
-		sums = s.Across.Unrounded(cell)
-	}
-	if s.Additive() {
-		s.addAreas(span, &sums)
-		return
-	}
-	c := s.curve
-	i, j := c.stepsOf(span)
-	put := func(k column, sources int32, figure exact.Sum) {
-		switch by := k.combiner(c.across); {
-		case sources == 0:
-		case by != vector.Sum:
-			by.All(c.column(k).Units[i:j], figure.Float())
-		case figure.IsInf():
-			c.column(k).Raise(i, j, figure.Float())
-		case figure != exact.Sum{}:
-			c.column(k).RaiseSum(i, j, figure)
+// AddHeld adds levels that are in no doubt throughout a span.
+func (s *Sheet) AddHeld(span model.Span, levels []float64) {
+	for _, level := range levels {
+		st := model.Stretch{Span: span, Value: level, Held: true}
+		if s.Additive() {
+			s.AddStretch(new(model.LevelSource), &st, 1)
+		} else {
+			i, j := s.curve.stepsOf(span)
+			s.curve.put(i, j, &st, nil, model.Limits{})
 		}
-	}
-	if s.Across.Adds() {
-		put(observed, 1, sums.Observed.Sum)
-		put(lower, 1, sums.Lower.Sum)
-		put(upper, 1, sums.Upper.Sum)
-		return
-	}
-	put(observed, cell.Seen, cell.Observed)
-	put(lower, cell.Certain, cell.Lower)
-	put(upper, cell.Certain, cell.Upper)
-	put(least, cell.Optional, cell.Least)
-	put(greatest, cell.Optional, cell.Greatest)
-	for k, n := range [...]int32{seen: cell.Seen, certain: cell.Certain, optional: cell.Optional} {
-		put(column(k), n, exact.Decimal(int64(n), 0))
 	}
 }
 
-func (s *Sheet) addAreas(span model.Span, sums *model.Unrounded) {
-	var area model.Area
-	var weight int64
+// AddSlots adds levels that are in no doubt, given their sum and their number in each slot that overlaps a span. It takes
+// the place of Begin and End.
+func (s *Sheet) AddSlots(span model.Span, period int64, sums, counts *vector.Sums) (grown int64) {
+	if s.Across == model.AcrossCount {
+		sums = counts
+	}
+	if s.Additive() {
+		s.addSlotAreas(span, period, sums)
+		return 0
+	}
+	s.BeginSlots(span, period)
+	s.curve.column(sure).AddSums(0, sums, 0, s.curve.steps)
+	if !s.Across.Adds() {
+		s.curve.column(complete).AddSums(0, counts, 0, s.curve.steps)
+	}
+	return s.End()
+}
+
+func (s *Sheet) addSlotAreas(span model.Span, period int64, sums *vector.Sums) {
+	origin, addable := model.Floor(span.From, period), sums.Addable(len(sums.Units))
 	for i, j := s.Overlapping(span); i < j; i++ {
 		bucket := s.Bucket(i)
 		in := bucket.Intersect(span)
-		if w := s.Weight(in.Length(), in.To == bucket.To); w != weight {
-			weight, area = w, model.Area{Observed: sums.Observed.Sum.Times(w), Lower: sums.Lower.Sum.Times(w), Upper: sums.Upper.Sum.Times(w)}
+		first, last := (in.From-origin)/period, (in.To-1-origin)/period
+		area := sums.At(int(last)).Times(s.Weight(in.To-max(in.From, origin+last*period), in.To == bucket.To))
+		if first < last && s.Then != model.ThenLast {
+			grow(&area, sums.At(int(first)).Times(origin+(first+1)*period-in.From))
+			grow(&area, totalOf(sums, int(first+1), int(last), addable).Times(period))
 		}
-		s.Areas[i].Add(&area)
+		grow(&s.Areas[i].Exact, area)
+	}
+}
+
+// totalOf adds up the sums from i to j-1.
+func totalOf(sums *vector.Sums, i, j int, addable bool) (total exact.Sum) {
+	for ; i < j && !addable; i++ {
+		grow(&total, sums.At(i))
+	}
+	var units int64
+	for _, n := range sums.Units[i:j] {
+		units += int64(n)
+	}
+	return total.Add(exact.Decimal(units, sums.Places()))
+}
+
+// AddDoubts adds, for each of some spans, a cell of sources that are in doubt throughout it.
+func (s *Sheet) AddDoubts(cell *model.Cell, spans ...model.Span) {
+	if s.Across.Adds() {
+		sums := s.Across.Unrounded(cell)
+		if s.Additive() {
+			s.addAreas(spans, &sums)
+			return
+		}
+		s.raise(observed, 1, sums.Observed.Sum, spans)
+		s.raise(lower, 1, sums.Lower.Sum, spans)
+		s.raise(upper, 1, sums.Upper.Sum, spans)
+		return
+	}
+	s.raise(observed, cell.Seen, cell.Observed, spans)
+	s.raise(lower, cell.Certain, cell.Lower, spans)
+	s.raise(upper, cell.Certain, cell.Upper, spans)
+	s.raise(least, cell.Optional, cell.Least, spans)
+	s.raise(greatest, cell.Optional, cell.Greatest, spans)
+	for k, n := range [...]int32{seen: cell.Seen, certain: cell.Certain, optional: cell.Optional} {
+		s.raise(column(k), n, exact.Decimal(int64(n), 0), spans)
+	}
+}
+
+// raise joins the figure of some sources with a column, in some spans.
+func (s *Sheet) raise(k column, sources int32, figure exact.Sum, spans []model.Span) {
+	c, by := s.curve, k.combiner(s.Across)
+	if sources == 0 || by == vector.Sum && figure == (exact.Sum{}) {
+		return
+	}
+	v, side := figure.Figure(1)
+	for _, span := range spans {
+		switch i, j := c.stepsOf(span); {
+		case by != vector.Sum:
+			by.All(c.column(k).Units[i:j], v)
+		case side == 0:
+			c.column(k).Raise(i, j, v)
+		default:
+			c.column(k).RaiseSum(i, j, figure)
+		}
+	}
+}
+
+func (s *Sheet) addAreas(spans []model.Span, sums *model.Unrounded) {
+	all := spans[0]
+	for _, span := range spans {
+		all = model.Span{From: min(all.From, span.From), To: max(all.To, span.To)}
+	}
+	first, end := s.Overlapping(all)
+	s.weights = zeroed(s.weights, max(end-first, 0))
+	for _, span := range spans {
+		for i, j := s.Overlapping(span); i < j; i++ {
+			bucket := s.Bucket(i)
+			s.weights[i-first] += s.Weight(bucket.Intersect(span).Length(), span.To >= bucket.To)
+		}
+	}
+	for i, w := range s.weights {
+		if w > 0 {
+			s.Areas[first+i].Add(&model.Area{Observed: sums.Observed.Sum.Times(w), Lower: sums.Lower.Sum.Times(w), Upper: sums.Upper.Sum.Times(w)})
+		}
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/lacuna-archive/lacuna/internal/catalog"
+	"github.com/lacuna-archive/lacuna/internal/store/series"
 	"github.com/lacuna-archive/lacuna/internal/view"
 )
 
@@ -17,6 +18,7 @@ type group struct {
 	target, pass int
 	lanes        []int // in the open window
 	unknown      []unknownScrape
+	level        *series.Level // while totals are read
 }
 
 // unmatched stands for the series that fail a matcher.
@@ -48,12 +50,26 @@ func (g *grouper) reset(q *Question, samples *view.Samples) {
 	g.renames = slices.ContainsFunc(g.labels, func(name string) bool { return strings.HasPrefix(name, catalog.Exported) })
 }
 
-// turnTo prepares for the series of a source.
-func (g *grouper) turnTo(s catalog.Source) {
-	g.source, g.fixed, g.other = s, appendKey(g.other[:0], g.labels, s.FixedLabel), g.fixed
-	if g.renames || string(g.fixed) != string(g.other) {
+// turnTo prepares for the series of a source, and tells whether they are grouped as those of the one before.
+func (g *grouper) turnTo(s catalog.Source) (alike bool) {
+	if s == g.source {
+		return true
+	}
+	g.source, g.fixed, g.other = s, g.appendKeyOf(g.other[:0], s), g.fixed
+	for _, m := range g.Matchers { // a fixed label has passed
+		g.fixed = append(g.fixed, byte(min(len(s.FixedLabel(m.Name)), 1)))
+	}
+	alike = !g.renames && string(g.fixed) == string(g.other)
+	if !alike {
 		clear(g.byName)
 	}
+	return alike
+}
+
+// treatsAlike tells whether a series would be in one group for all of some sources with one key, and turns to them.
+func (g *grouper) treatsAlike(sources []catalog.Source) bool {
+	g.turnTo(sources[0])
+	return len(g.Matchers) == 0 && !g.renames || !slices.ContainsFunc(sources, func(s catalog.Source) bool { return !g.turnTo(s) })
 }
 
 func (g *grouper) beginTarget(atOnce int) {
@@ -70,22 +86,27 @@ func (g *grouper) wants(name int32) bool {
 	if g.Scrapes {
 		return false
 	}
+	found := g.of(name)
+	return found != unmatched && (g.pass == 0 || found.pass == g.pass)
+}
+
+// of returns the group of a series.
+func (g *grouper) of(name int32) *group {
 	for len(g.byName) <= int(name) {
 		g.byName = append(g.byName, nil)
 	}
 	if g.byName[name] == nil {
 		g.byName[name] = g.groupOf(name)
 	}
-	found := g.byName[name]
-	return found != unmatched && (g.pass == 0 || found.pass == g.pass)
+	return g.byName[name]
 }
 
 func (g *grouper) groupOf(name int32) *group {
-	series := g.samples.Series(name)
-	value := func(name string) string { return cmp.Or(g.source.FixedLabel(name), series.Label(name)) }
+	scraped := g.samples.Series(name)
+	value := func(name string) string { return cmp.Or(g.source.FixedLabel(name), scraped.Label(name)) }
 	if g.renames {
 		all := catalog.Machine{Name: g.source.Machine.Name, Site: g.source.Machine.Site}
-		all.Labels = catalog.SeriesLabels(nil, g.source.Fixed(), series)
+		all.Labels = catalog.SeriesLabels(nil, g.source.Fixed(), scraped)
 		value = all.Label
 	}
 	for i, name := range g.labels {

@@ -16,10 +16,13 @@ import (
 type levelWork struct {
 	shares    []level.Share
 	stretches []model.Stretch
-	// In the open window, the scrapes of stands give the level, and a hole could affect the doubted spans.
-	stands  []stand
-	doubted []model.Span
-	cuts    cuts
+	// windows cut the stretch, and doubts has those of each.
+	windows []model.Span
+	doubts  []doubts
+	totals  totalsWork
+	// The rest is for the open window.
+	stands []stand
+	cuts   cuts
 	// odd has the places of the scrapes whose samples in a group must be seen together, and together those samples.
 	odd, unknown []int
 	together     [][]float64
@@ -70,7 +73,12 @@ func (w *Worker) countLevels() error {
 			r.AddCounts(&shares[i])
 		}
 	}
-	w.levels.shares = shares
+	l := &w.levels
+	l.shares, l.windows = shares, slices.AppendSeq(l.windows[:0], level.Windows(w.grid.Span, w.reader.Days()))
+	l.doubts = buffers.Sized(l.doubts, len(l.windows))
+	for i := range l.doubts {
+		l.doubts[i] = doubts{spans: l.doubts[i].spans[:0]}
+	}
 	return err
 }
 
@@ -80,9 +88,13 @@ func (w *Worker) passLevel(terms []int) error {
 	if w.Scrapes {
 		return nil
 	}
-	w.names.turnTo(w.task.Sources[source])
-	for span := range level.Windows(w.grid.Intersect(model.Span{From: s.Life.From, To: min(s.Until, w.task.Sources[source].HeldTo())}), w.reader.Days()) {
-		if err := w.addLevels(source, span); err != nil {
+	life := model.Span{From: s.Life.From, To: min(s.Until, w.task.Sources[source].HeldTo())}
+	for window := range w.levels.windows {
+		span := w.unserved(source, window).Intersect(life)
+		if span.Empty() {
+			continue
+		}
+		if err := w.addLevels(source, window, span); err != nil {
 			return err
 		}
 	}
@@ -90,7 +102,7 @@ func (w *Worker) passLevel(terms []int) error {
 	return nil
 }
 
-func (w *Worker) addLevels(source int, span model.Span) error {
+func (w *Worker) addLevels(source, window int, span model.Span) error {
 	s, l := &w.counter.Sources[source], &w.levels
 	seen := s.Around(span)
 	seen.From = max(seen.From, w.reader.Span().From)
@@ -101,28 +113,23 @@ func (w *Worker) addLevels(source int, span model.Span) error {
 	w.holes = s.Holes(w.holes[:0], seen)
 	l.stretches = s.Rules.Stretches(l.stretches[:0], &s.LevelSource, w.window.standing(s.Facts, w.holes), w.holes, span.Whole(s.Period))
 	l.findStands()
-	if w.names.pass == 0 && len(l.doubted) > 0 {
-		err = w.addHidden(source, span)
+	if w.names.pass == 0 {
+		err = w.noteDoubts(source, window, span)
 	}
 	if l.cuts.reset(); len(groups) > 0 && w.levelReduction().Additive() {
 		w.cutStands(span)
 	}
 	for i := 0; i < len(groups) && err == nil; i++ {
-		err = cmp.Or(w.addGroupLevel(source, span, groups[i]), w.window.takeFailure())
+		err = cmp.Or(w.addGroupLevel(source, l.windows[window], span, groups[i]), w.window.takeFailure())
 	}
 	return err
 }
 
-// findStands sets the stands and the doubted spans from the stretches.
+// findStands sets the stands from the stretches.
 func (l *levelWork) findStands() {
-	l.stands, l.doubted = l.stands[:0], l.doubted[:0]
+	l.stands = l.stands[:0]
 	for i := range l.stretches {
 		st := &l.stretches[i]
-		if n := len(l.doubted) - 1; st.Doubtful && n >= 0 && l.doubted[n].To == st.From {
-			l.doubted[n].To = st.To
-		} else if st.Doubtful {
-			l.doubted = append(l.doubted, st.Span)
-		}
 		switch held := (stand{one(int(st.Value)), st.From, st.Length(), st.Doubtful}); {
 		case st.Values != nil:
 			l.addStand(stand{scrapes: scrapesOf(st.Values), begins: st.From, each: st.Length() / int64(len(st.Values))})
@@ -165,21 +172,6 @@ func (l *levelWork) changes() (n int, _ iter.Seq[int64]) {
 	}
 }
 
-// addHidden adds what the holes of a target may hide in a span to the row of its key.
-func (w *Worker) addHidden(source int, span model.Span) error {
-	r, doubted := w.row(w.task.entries[source]).(*levelRow), w.levels.doubted
-	r.Begin(span, w.task.Sources[source].Period, 2*len(doubted), func(yield func(int64) bool) {
-		for i := 0; i < len(doubted) && yield(doubted[i].From) && yield(doubted[i].To); {
-			i++
-		}
-	})
-	hidden := w.Across.Hidden(w.limits[source])
-	for _, in := range doubted {
-		r.AddDoubt(in.Intersect(span), &hidden)
-	}
-	return w.grow(r.End())
-}
-
 func (w *Worker) grow(bytes int64) error {
 	if bytes == 0 {
 		return nil
@@ -211,7 +203,7 @@ func (w *Worker) cutStands(span model.Span) {
 }
 
 // addGroupLevel adds the lanes of a group in the open window to its row.
-func (w *Worker) addGroupLevel(source int, span model.Span, g *group) error {
+func (w *Worker) addGroupLevel(source int, window, span model.Span, g *group) error {
 	l, win := &w.levels, &w.window
 	var r *levelRow
 	l.unknown = l.unknown[:0]
@@ -222,7 +214,7 @@ func (w *Worker) addGroupLevel(source int, span model.Span, g *group) error {
 		} else if r == nil {
 			r = w.row(g.entry).(*levelRow)
 			n, changes := l.changes()
-			r.Begin(span, w.task.Sources[source].Period, n, changes)
+			r.Begin(window, w.task.Sources[source].Period, n, changes)
 		}
 		if l.unknown = win.appendUnknown(l.unknown); r.Additive() {
 			w.addAreas(r)
@@ -282,7 +274,7 @@ func (w *Worker) addOdd(source int, span model.Span, g *group, r *levelRow) {
 			if s.doubtful {
 				bounds = w.Across.Held
 			}
-			r.AddDoubt(used, new(bounds(l.together[i], w.limits[source])))
+			r.AddDoubts(new(bounds(l.together[i], w.limits[source])), used)
 			if _, unknown := slices.BinarySearch(l.unknown, l.odd[i]); unknown {
 				w.names.noteUnknown(g, unknownScrape{w.window.Times[l.odd[i]], used})
 			}

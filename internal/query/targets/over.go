@@ -53,7 +53,6 @@ func (w *Worker) passOver(terms []int) error {
 		w.addAbsences()
 	}
 	for _, source := range terms {
-		w.names.turnTo(w.task.Sources[source])
 		for span := range level.Windows(w.grid.Intersect(w.life(source)), w.reader.Days()) {
 			if err := w.addOver(source, span); err != nil {
 				return err

@@ -16,6 +16,8 @@ type Task struct {
 	entries []*entry // of their keys
 	// targets has the sources that reduce as one, each in time order. Those of a block follow each other.
 	targets [][]int
+	// alike tells that they have one key, period and hold, and that totals may serve for them.
+	alike bool
 }
 
 // liveCells is about how many cells a task has unpacked, for its targets' keys and again for their groups.
@@ -24,6 +26,7 @@ const liveCells = subanswer.Stretch
 // member is a source on its way to a task.
 type member struct {
 	catalog.Source
+	slice uint32
 	entry *entry
 	first *catalog.Source // of the terms that it reduces with
 }
@@ -34,6 +37,7 @@ func (t *Table) Divide(selected []catalog.Selected, size int, whole func(*catalo
 	byShard, err := t.members(selected, whole)
 	size = min(size, max(liveCells/t.Buckets, 1))
 	for shard, members := range byShard {
+		tasks, members = t.appendAlike(tasks, shard, members)
 		slices.SortFunc(members, func(a, b member) int { return cmp.Compare(a.first.ID, b.first.ID) })
 		for len(members) > 0 {
 			n := min(size, len(members))
@@ -44,6 +48,40 @@ func (t *Table) Divide(selected []catalog.Selected, size int, whole func(*catalo
 		}
 	}
 	return tasks, err
+}
+
+// appendAlike appends a task for each set of targets that totals may serve for, and returns the other members.
+func (t *Table) appendAlike(tasks []Task, shard int, members []member) (_ []Task, rest []member) {
+	type likeness struct {
+		slice, name  uint32
+		period, hold int64
+		entry        *entry
+	}
+	of := func(m *member) likeness { return likeness{m.slice, m.ID.Metric(), m.Period, m.Hold, m.entry} }
+	sets := map[likeness][]member{}
+	for n := 1; len(members) > 0; members, n = members[n:], 1 {
+		like := of(&members[0])
+		for n < len(members) && of(&members[n]) == like {
+			n++
+		}
+		switch {
+		case !t.mayTotal(members[0].Stream):
+			rest = append(rest, members[:n]...)
+		case sets[like] == nil:
+			sets[like] = members[:n:n]
+		default:
+			sets[like] = append(sets[like], members[:n]...)
+		}
+	}
+	for _, set := range sets {
+		if len(set) < leastTotalled {
+			rest = append(rest, set...)
+			continue
+		}
+		tasks = append(tasks, newTask(shard, set))
+		tasks[len(tasks)-1].alike = true
+	}
+	return tasks, rest
 }
 
 func (t *Table) members(selected []catalog.Selected, whole func(*catalog.Machine) bool) (_ map[int][]member, err error) {
@@ -65,7 +103,7 @@ func (t *Table) members(selected []catalog.Selected, whole func(*catalog.Machine
 					return nil, err
 				}
 			}
-			m := member{s, e, &in.Sources[i]}
+			m := member{s, in.Slice.ID, e, &in.Sources[i]}
 			if n := (name{s.Machine.Name, s.Metric, e.block}); in.Terms && !t.Level {
 				firsts[n] = cmp.Or(firsts[n], m.first)
 				m.first = firsts[n]

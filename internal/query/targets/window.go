@@ -29,7 +29,9 @@ type window struct {
 	hours   []laneHour
 	// values has the lane's sample at the place of each scrape that has one, in the hours that are decoded.
 	values, packed []float64
-	failure        error
+	// anyUnknown tells that one of them is not finite.
+	anyUnknown bool
+	failure    error
 }
 
 type laneHour struct {
@@ -62,7 +64,7 @@ func scrapesOf(places []float64) scrapes {
 
 // turnTo turns to a lane. Figured says whether to read its figures, with some stats.
 func (w *window) turnTo(lane int, figured bool, stats series.Stats) {
-	w.lane, w.present = lane, w.Lanes[lane].Present
+	w.lane, w.present, w.anyUnknown = lane, w.Lanes[lane].Present, false
 	w.hours, w.values = zeroed(w.hours, len(w.Hours)), buffers.Sized(w.values, len(w.Times))
 	if figured {
 		var err error
@@ -140,9 +142,19 @@ func (w *window) decode(hour int) {
 		return
 	}
 	rest := w.packed
+	w.anyUnknown = w.anyUnknown || leadingKnown(rest) < len(rest)
 	for _, present := range within(w.present, w.Hours[hour]) {
 		rest = rest[copy(w.values[present.From:present.To], rest):]
 	}
+}
+
+func leadingKnown(values []float64) int {
+	for i, v := range values {
+		if !scrape.IsKnown(v) {
+			return i
+		}
+	}
+	return len(values)
 }
 
 // known is samples for those that are finite.
@@ -150,8 +162,9 @@ func (w *window) known(in scrapes) iter.Seq2[int, []float64] {
 	return func(yield func(int, []float64) bool) {
 		for first, values := range w.samples(in) {
 			for from, to := 0, 0; from < len(values); from = to + 1 {
-				for to = from; to < len(values) && scrape.IsKnown(values[to]); {
-					to++
+				to = len(values)
+				if w.anyUnknown {
+					to = from + leadingKnown(values[from:])
 				}
 				if from < to && !yield(first+from, values[from:to]) {
 					return
@@ -168,8 +181,8 @@ func (w *window) appendUnknown(places []int) []int {
 			continue
 		}
 		for first, values := range w.samples(w.Hours[hour]) {
-			for i, v := range values {
-				if !scrape.IsKnown(v) {
+			for i := 0; i < len(values) && w.anyUnknown; i++ {
+				if !scrape.IsKnown(values[i]) {
 					places = append(places, first+i)
 				}
 			}

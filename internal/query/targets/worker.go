@@ -76,12 +76,16 @@ func (w *Worker) begin() {
 
 func (w *Worker) end() {
 	w.window.Reset("")
+	w.levels.totals.forget()
 	w.job, w.live, w.names = job{}, nil, grouper{}
 }
 
 func (w *Worker) addStretch() error {
 	if w.Level {
 		if err := w.countLevels(); err != nil {
+			return err
+		}
+		if err := w.addTotals(); err != nil {
 			return err
 		}
 	}
@@ -115,10 +119,8 @@ func (w *Worker) addTarget(terms []int) error {
 	}
 	atOnce := int(max(liveCells/rowSize, 1))
 	for w.names.beginTarget(atOnce); w.names.nextPass(); {
-		if len(w.live) > atOnce+len(w.task.Sources) {
-			if err := w.pack(func(*entry) bool { return true }); err != nil {
-				return err
-			}
+		if err := w.makeRoom(atOnce); err != nil {
+			return err
 		}
 		if err := pass(terms); err != nil {
 			return err
@@ -127,8 +129,17 @@ func (w *Worker) addTarget(terms []int) error {
 	return nil
 }
 
+// makeRoom packs the live rows, if they are those of over so many groups.
+func (w *Worker) makeRoom(groups int) error {
+	if len(w.live) <= groups+min(len(w.task.Sources), liveCells/w.grid.Buckets) {
+		return nil
+	}
+	return w.pack(func(*entry) bool { return true })
+}
+
 // open opens the window for a span of a source, and returns its lanes by the groups of this pass.
 func (w *Worker) open(source int, span model.Span) ([]*group, error) {
+	w.names.turnTo(w.task.Sources[source])
 	if err := cmp.Or(w.ctx.Err(), w.reader.Samples(&w.window.Samples, source, span, w.names.wants)); err != nil {
 		return nil, err
 	}
@@ -166,7 +177,8 @@ func (w *Worker) pack(which func(*entry) bool) error {
 
 // deliver ends the work on so many sources of a block. Whoever is last writes it.
 func (w *Worker) deliver(b *Block, sources int) (err error) {
-	if b.awaited.Load() > int64(sources) {
+	err = w.addAllHidden()
+	if err == nil && b.awaited.Load() > int64(sources) {
 		err = w.pack(func(e *entry) bool { return e.block == b })
 	}
 	if err != nil || b.awaited.Add(-int64(sources)) > 0 {
