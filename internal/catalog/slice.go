@@ -33,6 +33,8 @@ type Slice struct {
 	targetsOnce sync.Once
 	targets     []Source
 	byMetric    atomic.Pointer[[]*metricSources] // in the order of metrics
+
+	targetsByMetric atomic.Pointer[[]metricTargets] // the newest first
 }
 
 // members is a set of indexes into Slice.Machines.

@@ -119,23 +119,64 @@ func newTargetFilter(metric string, matchers Matchers) *targetFilter {
 }
 
 func (f *targetFilter) apply(slice *Slice) Selected {
+	all := f.answering(slice)
+	if !slices.ContainsFunc(f.tests, func(t test) bool { return t.Name != SiteLabel || !t.Matches(slice.Site) }) {
+		return all
+	}
+	return selectTargets(slice, all.Sources, f.matches)
+}
+
+func selectTargets(slice *Slice, among []Source, passes func(Source) bool) Selected {
 	selected := Selected{Slice: slice}
-	for _, target := range slice.Targets() {
-		if f.passes(target) {
+	for _, target := range among {
+		if passes(target) {
 			selected.Sources = append(selected.Sources, target)
 			selected.Terms = selected.Terms || target.Machine.Term() > 1 || target.Resumes != 0
 		}
+	}
+	if len(selected.Sources) == len(among) {
+		selected.Sources = among
 	}
 	selected.ends = endsOf(selected.Sources)
 	return selected
 }
 
-func (f *targetFilter) passes(s Source) bool {
+// metricTargets is those of a slice that answer for a metric.
+type metricTargets struct {
+	metric string
+	Selected
+}
+
+// keptMetrics is for how many a slice remembers them. A pattern allows any number.
+const keptMetrics = 16
+
+func (f *targetFilter) answering(slice *Slice) Selected {
+	if len(slice.Targets()) == 0 || len(f.metric) > scrape.MaxNameBytes {
+		return Selected{Slice: slice}
+	}
+	known := *cmp.Or(slice.targetsByMetric.Load(), new([]metricTargets))
+	for i := range known {
+		if known[i].metric == f.metric {
+			return known[i].Selected
+		}
+	}
+	found := metricTargets{strings.Clone(f.metric), selectTargets(slice, slice.Targets(), f.answers)}
+	slice.targetsByMetric.Store(new(append([]metricTargets{found}, known[:min(len(known), keptMetrics-1)]...)))
+	return found.Selected
+}
+
+func (f *targetFilter) passes(s Source) bool { return f.matches(s) && f.answers(s) }
+
+func (f *targetFilter) matches(s Source) bool {
 	for i := range f.tests {
 		if value := s.FixedLabel(f.tests[i].Name); value != "" && !f.tests[i].passes(value) {
 			return false
 		}
 	}
+	return true
+}
+
+func (f *targetFilter) answers(s Source) bool {
 	allows, known := f.allows[s.Target.Profile]
 	if !known {
 		_, allows = s.Target.Profile.Compiled().Limits(f.metric)

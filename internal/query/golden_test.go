@@ -27,6 +27,11 @@ func TestMessagesKeepTheirBytes(t *testing.T) {
 	goldentest.Compare(t, "messages", "1", sample)
 }
 
+func TestARequestForTargetsKeepsItsBytes(t *testing.T) {
+	request := &targetsRequest{*goldentest.Full[scanRequest](), []uint32{3, 300}, "\xff\xfe\xff", true}
+	goldentest.Compare(t, "targets-request", "1", append([]byte(methodTargets), encode(request)...))
+}
+
 func TestGistsKeepTheirBytes(t *testing.T) {
 	request, want := goldentest.Full[gistsRequest](), goldentest.Full[gist.Gist]()
 	request.Windows.Kind = gist.Counter

@@ -32,7 +32,14 @@ func (s *Sheet) Release() int64 {
 
 // Include adds the sources of another sheet, which must then stay as it is.
 func (s *Sheet) Include(o *Sheet) {
-	if s.Add(&o.Share); len(o.walked.curves.pieces) > 0 {
+	s.AddCounts(&o.Share)
+	for i := range s.Areas {
+		if area := &o.Areas[i]; *area != (model.Area{}) {
+			s.Areas[i].Add(area)
+		}
+	}
+	s.tracks = append(s.tracks, o.tracks...)
+	if len(o.walked.curves.pieces) > 0 {
 		s.tracks = append(s.tracks, &o.walked.curves)
 	}
 }
