@@ -251,6 +251,49 @@ func (c *testCluster) seriesFederation(rng *rand.Rand, length int64) (all []taki
 	return all
 }
 
+// crowdedFederation is seriesFederation for one site whose targets are so many and so alike that totals serve for them.
+func (c *testCluster) crowdedFederation(rng *rand.Rand, length int64, kind uint64) (all []takings) {
+	for i := range 12 {
+		s := targetStream(5*minute, 1+2*int64(kind%3), pick(rng, upTo100, wire.Rule{Min: new(-1.0), Max: new(9.5), MaxSeries: 6}), nil)
+		if kind%3 == 2 {
+			s.Period, s.Hold, s.Interval = wire.Minute, 6*wire.Minute, 4*wire.Minute
+		}
+		m := wire.Machine{Name: fmt.Sprint("m", i), Site: "ayr", Start: new(evening + pick[int64](rng, 0, 0, 50)*minute), Streams: map[string]wire.Stream{slurm: s}}
+		if c.declare(m); i == 0 {
+			c.declare(wire.Machine{Name: m.Name, Term: 2, Since: new(evening + 100*minute)})
+		}
+		scrapes := randomScrapes(rng, &c.latest().Terms(m.Name)[0].Streams[0], evening+length)
+		if i > 1 || kind < 3 {
+			scrapes = resolved(scrapes)
+		} else {
+			scrapes[3].samples = []scrape.Sample{job(math.NaN(), "account", "b")}
+		}
+		all = append(all, c.takingsOf(m.Name, slurm, scrapes)...)
+	}
+	if kind%2 == 1 {
+		from := evening + pick[int64](rng, 60, 115, 120)*minute
+		c.declareAt(evening+length, wire.Machine{Name: "m5", Retracted: map[string][]wire.Span{slurm: {{From: from, To: from + 5*minute}}}})
+	}
+	return all
+}
+
+func (c *testCluster) declareAt(now int64, machines ...wire.Machine) {
+	draft := c.latest().Draft(now)
+	must(c.t, draft.Declare(&wire.Declaration{Backdate: true, Machines: machines}))
+	c.change(c.latest().With(draft.Change()))
+}
+
+// unretracted returns what counts as observed.
+func unretracted(stored []takings) (all []takings) {
+	for _, h := range stored {
+		h.taken = slices.DeleteFunc(slices.Clone(h.taken), func(t taken) bool {
+			return slices.ContainsFunc(h.Amendments().Retracted, func(r model.Span) bool { return r.From <= t.time && t.time < r.To })
+		})
+		all = append(all, h)
+	}
+	return all
+}
+
 func randomScrapes(rng *rand.Rand, s *catalog.Stream, end int64) (all []taken) {
 	labels := [][]string{{}, {"account", "a"}, {"account", "a", "queue", "short"}, {"account", "b", "queue", "long"}, {"account", "c", "site", "ayr"}}
 	present, restless, offset := rng.IntN(32), pick(rng, 3, 60, 1000), rng.Int64N(s.Period)
@@ -282,7 +325,7 @@ func randomSeriesQuestions(rng *rand.Rand, length int64) []Request {
 	all[0].Over, all[0].Then, all[0].Across = "", "avg", "sum"
 	for i := range all {
 		r := &all[i]
-		r.From, r.Step = evening+pick[int64](rng, 0, 0, 15)*instant, pick(rng, 0, wire.Hour, wire.Hour, 450*wire.Second)
+		r.From, r.Step = evening+pick[int64](rng, 0, 0, 15, 133, 240, 243)*instant, pick(rng, 0, wire.Hour, wire.Hour, 450*wire.Second)
 		if rng.IntN(6) == 0 {
 			r.Step, r.Window = 20*wire.Minute, pick(rng, 90*wire.Minute, 5*wire.Minute)
 		}
@@ -295,11 +338,16 @@ func randomSeriesQuestions(rng *rand.Rand, length int64) []Request {
 
 func TestSeriesBesideStreamsHoldTheTruthAndGiveTheSameBitsByEveryWay(t *testing.T) {
 	const length = 4 * model.Hour
-	for seed := range uint64(max(4, 10**worldSlots)) {
+	for seed := range uint64(max(9, 30**worldSlots)) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			rng, c := rand.New(rand.NewPCG(seed, 44)), newCluster(t, 6)
-			all := c.seriesFederation(rng, length)
+			var all []takings
+			if seed%3 == 0 {
+				all = c.seriesFederation(rng, length)
+			} else {
+				all = c.crowdedFederation(rng, length, (seed-seed/3)%6)
+			}
 			stored, late := slices.Clone(all), slices.Clone(all)
 			for i := range stored {
 				stored[i].taken, all[i].taken = nil, resolved(all[i].taken)
@@ -316,7 +364,7 @@ func TestSeriesBesideStreamsHoldTheTruthAndGiveTheSameBitsByEveryWay(t *testing.
 					}
 					must(t, err)
 					groups := new(byKey(a, r.By))
-					fault := judge(groups, truthOf(r, all), excludes) + judge(groups, truthOf(r, stored), misobserves)
+					fault := judge(groups, truthOf(r, all), excludes) + judge(groups, truthOf(r, unretracted(stored)), misobserves)
 					if before[i] != nil {
 						fault += judgeNarrowing(before[i], groups, true)
 					}

@@ -127,9 +127,7 @@ func (u *universe) build(c *testCluster, states []*knowledge, end int64) {
 		}
 	}
 	if c.declare(machines...); changes != nil {
-		draft := c.latest().Draft(end)
-		must(c.t, draft.Declare(&wire.Declaration{Backdate: true, Machines: changes}))
-		c.change(c.latest().With(draft.Change()))
+		c.declareAt(end, changes...)
 	}
 	for _, k := range states {
 		terms := c.takingsOf(k.name, slurm, k.stored)
@@ -208,8 +206,7 @@ func (u *universe) check(c *testCluster, states []*knowledge, r Request) {
 				c.t.Fatalf("%v\nwith %s, %s: %s", r.Values(), k.spelt, then, fault)
 			}
 		}
-		stored := slices.DeleteFunc(slices.Clone(k.stored), func(t taken) bool { return u.retracted && (t.time-start)/minute == 1 })
-		expect(judge(groups[k], truthOf(r, c.takingsOf("m0", slurm, stored)), misobserves), "as stored")
+		expect(judge(groups[k], truthOf(r, unretracted(c.takingsOf("m0", slurm, k.stored))), misobserves), "as stored")
 		for _, world := range k.worlds {
 			if truths[world] == nil {
 				truths[world] = truthOf(r, c.takingsOf("m0", slurm, u.taken(world)))
