@@ -268,11 +268,11 @@ func (c *testCluster) crowdedFederation(rng *rand.Rand, length int64, kind uint6
 		} else {
 			scrapes[3].samples = []scrape.Sample{job(math.NaN(), "account", "b")}
 		}
+		if i == 5 && kind%2 == 1 {
+			from := evening + pick[int64](rng, 60, 115, 120)*minute
+			c.declareAt(evening+length, wire.Machine{Name: "m5", Retracted: map[string][]wire.Span{slurm: {{From: from, To: from + 5*minute}}}})
+		}
 		all = append(all, c.takingsOf(m.Name, slurm, scrapes)...)
-	}
-	if kind%2 == 1 {
-		from := evening + pick[int64](rng, 60, 115, 120)*minute
-		c.declareAt(evening+length, wire.Machine{Name: "m5", Retracted: map[string][]wire.Span{slurm: {{From: from, To: from + 5*minute}}}})
 	}
 	return all
 }
@@ -294,12 +294,18 @@ func unretracted(stored []takings) (all []takings) {
 	return all
 }
 
+// between is the value of a scrape that lies between two usual ones, and comes last. The store's chains pass over it.
+const between = 9
+
 func randomScrapes(rng *rand.Rand, s *catalog.Stream, end int64) (all []taken) {
 	labels := [][]string{{}, {"account", "a"}, {"account", "a", "queue", "short"}, {"account", "b", "queue", "long"}, {"account", "c", "site", "ayr"}}
 	present, restless, offset := rng.IntN(32), pick(rng, 3, 60, 1000), rng.Int64N(s.Period)
 	for at := s.Start; at < end; at += max(s.Period, s.Interval) {
 		if rng.IntN(3*restless) == 0 {
 			at += s.Period * rng.Int64N(9)
+		}
+		if s.Interval > 2*s.Period && len(all) > 0 && rng.IntN(20) == 0 {
+			all = append(all, taken{all[len(all)-1].time + s.Period, int64(len(all) + 1), []scrape.Sample{job(between, "account", "a")}})
 		}
 		if rng.IntN(restless) == 0 {
 			present = rng.IntN(32)
@@ -366,7 +372,7 @@ func TestSeriesBesideStreamsHoldTheTruthAndGiveTheSameBitsByEveryWay(t *testing.
 					groups := new(byKey(a, r.By))
 					fault := judge(groups, truthOf(r, all), excludes) + judge(groups, truthOf(r, unretracted(stored)), misobserves)
 					if before[i] != nil {
-						fault += judgeNarrowing(before[i], groups, true)
+						fault += judgeNarrowing(before[i], groups, all[0].Interval <= 2*all[0].Period)
 					}
 					if before[i], texts = groups, append(texts, c.nodes[0].text(t, r)); fault != "" {
 						t.Fatalf("%v, window %d: %.600s", r.Values(), r.Window, fault)
@@ -411,6 +417,9 @@ func (c *testCluster) deliver(rng *rand.Rand, share float64, stored, late []taki
 		late[i].taken = slices.DeleteFunc(slices.Clone(late[i].taken), func(t taken) bool {
 			if rng.IntN(12) == 0 {
 				comes = rng.Float64() < share
+			}
+			if share < 1 && len(t.samples) == 1 && t.samples[0].Value == between {
+				return false
 			}
 			if comes {
 				stored[i].taken = append(stored[i].taken, t)
