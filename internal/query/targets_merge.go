@@ -72,28 +72,27 @@ func (t *targetMerger) addReports(a *render.Answer) error {
 	a.Head.HolesListed = t.Lists(a.Gaps + a.Tails)
 	type report struct {
 		subanswer.Report
-		machine namedMachine
-		target  string
+		place  uint32
+		target string
 	}
-	reports := make([]report, 0, len(a.Reports))
+	reports, known := make([]report, 0, len(a.Reports)), t.order.ranking(t.snapshot)
+	if slices.ContainsFunc(a.Reports, func(r subanswer.Report) bool { return known.place(r.Machine) == 0 }) {
+		known = t.order.learn(t.snapshot)
+	}
 	for i, r := range a.Reports {
-		machine := t.snapshot.MachineByID(r.Machine)
-		source, target := catalog.Source{Machine: machine, Stream: new(catalog.Stream)}, ""
-		if metric := t.rows.Metrics[i]; metric != 0 {
-			source, _ = machine.Source(metric)
-			target = t.snapshot.MetricName(metric)
-		}
-		switch {
-		case len(a.Head.Unavailable) > 0 && t.rows.Lacks(t.rows.KeyOf(source)):
+		switch metric := t.rows.Metrics[i]; {
+		case len(a.Head.Unavailable) > 0 && t.leavesOut(r.Machine, metric):
 		case a.Head.HolesListed && r.HoleBytes == 0:
 			return errUnlisted
+		case metric == 0:
+			reports = append(reports, report{r, known.place(r.Machine), ""})
 		default:
-			reports = append(reports, report{r, named(machine), target})
+			reports = append(reports, report{r, known.place(r.Machine), t.snapshot.MetricName(metric)})
 		}
 	}
 	slices.SortFunc(reports, func(a, b report) int {
 		if a.Machine != b.Machine {
-			return compareNames(a.machine, b.machine)
+			return cmp.Compare(a.place, b.place)
 		}
 		return strings.Compare(a.target, b.target)
 	})
@@ -102,6 +101,15 @@ func (t *targetMerger) addReports(a *render.Answer) error {
 		a.Reports, a.Notes.Targets[i] = append(a.Reports, r.Report), r.target
 	}
 	return nil
+}
+
+// leavesOut tells whether a partial answer has no group of a machine's target, or with metric 0 of its stream.
+func (t *targetMerger) leavesOut(machine, metric uint32) bool {
+	m := t.snapshot.MachineByID(machine)
+	if target, is := m.Source(metric); is {
+		return t.rows.Lacks(t.rows.KeyOf(target))
+	}
+	return t.rows.Lacks(targets.NewKey(t.By, m.Label))
 }
 
 func (t *targetMerger) addSeries(ctx context.Context, a *render.Answer) error {

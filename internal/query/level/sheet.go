@@ -14,9 +14,8 @@ type Sheet struct {
 	Share
 	walked Walked
 	// curve is the one that is being added to. If it is among the walked ones, it had so many bytes.
-	curve   *curve
-	bytes   int64
-	weights []int64
+	curve *curve
+	bytes int64
 }
 
 // Reset empties the sheet for some buckets.
@@ -228,21 +227,11 @@ func (s *Sheet) raise(k column, sources int32, figure exact.Sum, spans []model.S
 }
 
 func (s *Sheet) addAreas(spans []model.Span, sums *model.Unrounded) {
-	all := spans[0]
-	for _, span := range spans {
-		all = model.Span{From: min(all.From, span.From), To: max(all.To, span.To)}
-	}
-	first, end := s.Overlapping(all)
-	s.weights = zeroed(s.weights, max(end-first, 0))
 	for _, span := range spans {
 		for i, j := s.Overlapping(span); i < j; i++ {
 			bucket := s.Bucket(i)
-			s.weights[i-first] += s.Weight(bucket.Intersect(span).Length(), span.To >= bucket.To)
-		}
-	}
-	for i, w := range s.weights {
-		if w > 0 {
-			s.Areas[first+i].Add(&model.Area{Observed: sums.Observed.Sum.Times(w), Lower: sums.Lower.Sum.Times(w), Upper: sums.Upper.Sum.Times(w)})
+			w := s.Weight(bucket.Intersect(span).Length(), span.To >= bucket.To)
+			s.Areas[i].Add(&model.Area{Observed: sums.Observed.Sum.Times(w), Lower: sums.Lower.Sum.Times(w), Upper: sums.Upper.Sum.Times(w)})
 		}
 	}
 }

@@ -48,38 +48,18 @@ func (q *Question) levelReduction() model.LevelReduction {
 	return model.LevelReduction{Across: q.Across, Then: q.Then}
 }
 
-// countLevels gives the rows of the task's targets their counts, which are those of any source.
-func (w *Worker) countLevels() error {
-	counting := model.LevelReduction{Across: model.AcrossCount}
-	if w.Scrapes {
-		counting = w.levelReduction()
-	}
-	var entries []*entry
-	shareOf := make([]int, len(w.task.entries))
-	for i, e := range w.task.entries {
-		if shareOf[i] = slices.Index(entries, e); shareOf[i] < 0 {
-			shareOf[i], entries = len(entries), append(entries, e)
-		}
-	}
-	shares := buffers.Sized(w.levels.shares, len(entries))
-	for i := range shares {
-		shares[i].Reset(w.grid, counting, nil)
-	}
-	err := w.counter.Add(w.ctx, shares, func(i int) int { return shareOf[i] })
-	for i, e := range entries {
-		if r := w.row(e).(*levelRow); w.Scrapes {
-			r.Add(&shares[i])
-		} else {
-			r.AddCounts(&shares[i])
-		}
-	}
+// beginLevels adds all that needs no look at a single target.
+func (w *Worker) beginLevels() error {
 	l := &w.levels
-	l.shares, l.windows = shares, slices.AppendSeq(l.windows[:0], level.Windows(w.grid.Span, w.reader.Days()))
+	l.windows = slices.AppendSeq(l.windows[:0], level.Windows(w.grid.Span, w.reader.Days()))
 	l.doubts = buffers.Sized(l.doubts, len(l.windows))
 	for i := range l.doubts {
 		l.doubts[i] = doubts{spans: l.doubts[i].spans[:0]}
 	}
-	return err
+	if err := w.countLevels(); err != nil {
+		return err
+	}
+	return w.addTotals()
 }
 
 // passLevel adds the groups of one pass over a target.

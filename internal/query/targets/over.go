@@ -171,10 +171,16 @@ func (w *Worker) addOver(source int, span model.Span) error {
 // byBucket yields those of some scrapes that lie in each bucket.
 func (w *Worker) byBucket(all scrapes) func(yield func(int, scrapes) bool) {
 	return func(yield func(int, scrapes) bool) {
-		times, in := w.window.Times[:all.To], scrapes{From: all.From, To: all.From}
+		times, hours, in := w.window.Times[:all.To], w.window.Hours, scrapes{From: all.From, To: all.From}
 		for i, j := w.grid.Overlapping(model.Span{From: times[all.From], To: times[all.To-1] + 1}); i < j; i++ {
 			bucket, n := w.grid.Bucket(i), in.Len()
 			in.From = firstFrom(times, bucket.From, in.From, in.To)
+			for len(hours) > 1 && times[min(hours[0].To, all.To-1)] < bucket.To {
+				hours = hours[1:]
+			}
+			if bucket.To%model.Hour == 0 {
+				n = hours[0].To - in.From
+			}
 			in.To = firstFrom(times, bucket.To, in.From, in.From+n)
 			if in.Len() > 0 && !yield(i, in) {
 				return

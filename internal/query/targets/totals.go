@@ -242,7 +242,7 @@ func (w *Worker) levelRowOf(g *group) (_ *levelRow, err error) {
 // addBetween adds what a source has outside its chains, in a span of a window.
 func (w *Worker) addBetween(source, window int, span model.Span, chains []series.Chain) error {
 	l, t, s := &w.levels, &w.levels.totals, &w.counter.Sources[source]
-	if span.Empty() {
+	if span.Empty() || s.Reach() == 0 && w.levelReduction().Additive() {
 		return nil
 	}
 	last := &t.last[source]

@@ -82,10 +82,7 @@ func (w *Worker) end() {
 
 func (w *Worker) addStretch() error {
 	if w.Level {
-		if err := w.countLevels(); err != nil {
-			return err
-		}
-		if err := w.addTotals(); err != nil {
+		if err := w.beginLevels(); err != nil {
 			return err
 		}
 	}

@@ -136,7 +136,7 @@ func (w *Writer) writeGroup(out []byte, t *Table, b *Block, k Key, unseen bool) 
 	if err := w.share(t); err != nil {
 		return nil, err
 	}
-	before, wanted := len(out), !unseen || t.CellsOnly
+	before, wanted := len(out), !unseen || t.CellsOnly || t.Width < t.Step // a hole between buckets may hide a group too
 	for stretch := range t.stretches() {
 		r, err := t.take(stretch, own)
 		if err != nil {
