@@ -87,6 +87,8 @@ A group's sources are of one **cohort**, which is a hint from the catalog: the s
 
 ### Series
 
+This was the plan. [What was built](series-files.md) differs.
+
 The room that is left for them is the kind 3, and the last byte of the index, which is the number of metrics of series. Today's program refuses both. Each such metric will have
 its sized name there, the sizes of its bodies, heads and contents, and that of its names. They lie after the plain metrics.
 

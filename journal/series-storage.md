@@ -91,6 +91,8 @@ The list costs 28 ns and 5.4 bytes a sample, which leaves the log smaller than t
 
 ## What to build
 
+[Another entry](series-files.md) has what was built, and its figures.
+
 | part | design | |
 |---|---|---|
 | the fact | A run of the target's source, with a scrape for each reading. A scrape is its samples' names, sorted, joined and compressed with zstd, and their values. A value is a zigzag varint of digits × 16 + places, or 15 and its eight bytes. It needs no other scrape | measured, but for the sorting |
