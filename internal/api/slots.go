@@ -18,7 +18,11 @@ const maxUser = 128
 func asker(r *http.Request) string {
 	host, _, _ := net.SplitHostPort(r.RemoteAddr)
 	user := cmp.Or(r.Header.Get(wire.UserHeader), r.Header.Get(wire.GrafanaUserHeader))
-	return askers.For(callerOf(r).Name()+"@"+host, user[:min(len(user), maxUser)])
+	user = user[:min(len(user), maxUser)]
+	if r.Pattern == "/v1/readings" || r.Pattern == "/v1/machines" { // a backup must outlast a flood of its own token's questions
+		user += " copying"
+	}
+	return askers.For(callerOf(r).Name()+"@"+host, user)
 }
 
 // asking serves a request that needs a slot, and may have a deadline. It queues for the slot when it first has work to do, by when

@@ -13,6 +13,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/query/scan"
+	"github.com/lacuna-archive/lacuna/internal/query/sched"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -158,6 +159,7 @@ func (e *staleError) Error() string { return "the inventory may have changed" }
 // one, so whatever is newer still may be ignored.
 func (e *Service) withPlan(ctx context.Context, asker string, s wire.Selection, run func(*plan) error) error {
 	e.Asked()
+	sched.SetBrief(ctx, s.To-s.From <= briefRange)
 	held := e.Account.Open(ctx, asker)
 	defer held.Release()
 	matchers, err := e.ParseMatchers(ctx, asker, s.Match, held)

@@ -8,10 +8,14 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/query/sched"
+	"github.com/lacuna-archive/lacuna/model"
 )
 
 // fewMachines is the most that a question about several sites selects before it has a wide slot.
 const fewMachines = 1024
+
+// briefRange is the longest of a brief question; see [sched.SetBrief].
+const briefRange = 8 * model.Day
 
 // accountEachWaiting keeps waiting requests, of 32 KiB each, from holding the memory that those with a slot need.
 const accountEachWaiting = 256 << 10

@@ -30,7 +30,7 @@ func (e *Service) Run(ctx context.Context, job sched.Job) error {
 	}
 }
 
-// backgroundWait is how long a page of a bulk read gives way to all other work. It then takes its
+// backgroundWait is how long bulk reads give way to other work that leaves no break. They then take their
 // asker's share, so that a backup ends even if questions never do.
 const backgroundWait = time.Second
 
@@ -39,7 +39,7 @@ func (e *Service) runPage(ctx context.Context, job sched.Job) error {
 	if !job.Background {
 		return e.scheduler.Run(ctx, job)
 	}
-	limited, cancel := context.WithTimeout(ctx, backgroundWait)
+	limited, cancel := context.WithTimeout(ctx, backgroundWait-e.scheduler.Behind())
 	defer cancel()
 	if err := e.scheduler.Run(limited, job); !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
 		return err

@@ -143,7 +143,12 @@ func (sc *Scanner) runTasks(
 		return ctx.Err()
 	}
 	job := sched.Job{Client: s.Asker, Cost: cost, Rank: time.Duration(s.Weight * float64(cost)), Tasks: tasks}
-	job.Run = func(int) error { return workers.With(takeTurn) }
+	job.Run = func(int) error {
+		if err := workers.With(takeTurn); err != nil || int(begun.Load()) < tasks {
+			return err
+		}
+		return sched.ErrEnough
+	}
 	if max(job.Cost, job.Rank) <= sched.LightCost {
 		job.Tasks = min(tasks, int(cost/turnLength)+1)
 	}

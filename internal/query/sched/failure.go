@@ -1,6 +1,7 @@
 package sched
 
 import (
+	"errors"
 	"fmt"
 	"runtime/debug"
 	"sync"
@@ -16,6 +17,14 @@ func (s *Scheduler) Guard(work func() error) (err error) {
 		}
 	}()
 	return work()
+}
+
+// failure returns what a task's result means for its job.
+func failure(err error) error {
+	if errors.Is(err, ErrEnough) {
+		return nil
+	}
+	return err
 }
 
 // Rooms lends tasks memory to work in. Its zero value is ready, and it is safe for concurrent use.

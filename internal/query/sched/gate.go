@@ -56,6 +56,7 @@ type claim struct {
 	// again says that its question has lately been refused here.
 	question uint64
 	again    bool
+	brief    bool
 }
 
 // party is a user, an asker or everybody, while any of its requests is at a gate.
@@ -88,11 +89,11 @@ func newGate(slots, mostWaiting int, idle func() bool) *gate {
 }
 
 // enter waits for a slot.
-func (g *gate) enter(ctx context.Context, user string, question uint64) (*claim, error) {
+func (g *gate) enter(ctx context.Context, user string, question uint64, brief bool) (*claim, error) {
 	if ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
-	c := &claim{gate: g, question: question, verdict: make(chan error, 1)}
+	c := &claim{gate: g, question: question, brief: brief, verdict: make(chan error, 1)}
 	g.mu.Lock()
 	c.asker, c.user, c.since = g.askers.join(asker.Of(user)), g.users.join(user), time.Now()
 	c.again = c.since.Sub(g.turnedAway[question]) < lastFor
@@ -115,19 +116,23 @@ func (g *gate) enter(ctx context.Context, user string, question uint64) (*claim,
 	return c, nil
 }
 
-// room is how the slots are taken: in all, and by the asker and the user who have most.
-type room struct{ slots, taken, byAsker, byUser int }
+// room is how the slots are taken: in all, by brief questions, and by the asker and the user who have most.
+type room struct{ slots, taken, brief, byAsker, byUser int }
 
 func (g *gate) room() room {
 	r := room{slots: g.slots, taken: len(g.working)}
 	for _, c := range g.working {
 		r.byAsker, r.byUser = max(r.byAsker, c.asker.working), max(r.byUser, c.user.working)
+		if c.brief {
+			r.brief++
+		}
 	}
 	return r
 }
 
 // fits finds as many slots again beside a user who has half of them, and half as many more beside such an asker. So nobody
 // waits for the end of another's long questions, and no number of users takes what is kept for other askers.
+// Brief questions have half the slots, whatever the others hold.
 func (r room) fits(c *claim) bool {
 	beside := func(most int, own *party) bool { return 2*most >= r.slots && most > 2*own.working }
 	switch {
@@ -136,7 +141,7 @@ func (r room) fits(c *claim) bool {
 	case beside(r.byUser, c.user):
 		return r.taken < 2*r.slots
 	}
-	return r.taken < r.slots
+	return r.taken < r.slots || c.brief && 2*r.brief < r.slots && r.taken < 2*r.slots
 }
 
 func (g *gate) admit(c *claim) {

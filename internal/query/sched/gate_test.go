@@ -18,6 +18,7 @@ type load struct {
 	user              func(i int) string
 	from, every, cost time.Duration
 	count, retries    int
+	brief             bool
 	// Each new try waits so much longer than the last. Otherwise it keeps step with the node on this exact clock.
 	backoff time.Duration
 
@@ -65,6 +66,7 @@ func (l *load) ask(t *testing.T, s *Scheduler, i int) (answered bool) {
 	ctx, ticket := s.Begin(t.Context(), user)
 	defer ticket.Done()
 	ticket.Question = uint64(l.from) + uint64(i) + 1
+	SetBrief(ctx, l.brief)
 	began, waits := time.Now(), &l.answered
 	err := errors.Join(Admit(ctx, 0), Admit(ctx, l.cost))
 	if errors.Is(err, ErrBusy) {
@@ -200,7 +202,7 @@ func TestAWaitEndsWithItsRequestAndAFullQueueRefusesTheGreediest(t *testing.T) {
 				want = ErrBusy
 			}
 			asking.Go(func() {
-				if _, err := g.enter(ctx, user, 0); !errors.Is(err, want) {
+				if _, err := g.enter(ctx, user, 0, false); !errors.Is(err, want) {
 					t.Errorf("%s got %v", user, err)
 				}
 			})
@@ -221,5 +223,18 @@ func TestAllWorkOfAWideRequestIsHeavy(t *testing.T) {
 		if err != nil || s.classify(&Job{Rank: Ranked(ctx, 0)}) != want {
 			t.Errorf("after a slot for %v, a cheap job is in the other class: %v", rank, err)
 		}
+	}
+}
+
+func TestBriefQuestionsPassLongOnesAndStarveNone(t *testing.T) {
+	brief := &load{user: by("a"), brief: true, cost: usual, from: time.Millisecond, every: 5 * usual, count: 40}
+	offer(t, brief, &load{user: by("a"), cost: 10 * usual, count: 20})
+	if longest := slices.Max(brief.answered); longest > time.Second {
+		t.Errorf("behind four seconds of long questions, a brief one took %v", longest)
+	}
+	long := &load{user: by("a"), cost: 5 * usual, from: time.Millisecond, every: time.Second, count: 10}
+	offer(t, long, &load{user: by("a"), brief: true, cost: usual, every: usual * 10 / 9, count: 500})
+	if longest := slices.Max(long.answered); longest > time.Second || len(long.refused) > 0 {
+		t.Errorf("among brief questions, a long one took %v, and %d were refused", longest, len(long.refused))
 	}
 }

@@ -25,12 +25,12 @@ type pool struct {
 	queues []*queue // one for each asker with a task that has not begun
 	// fair is how much an asker would have been served that had always had work.
 	fair time.Duration
-	// The time that the tasks of each user, and of each asker, have lately taken.
+	// The time that the tasks of each user, of each asker and of all have lately taken.
 	users, askers map[string]fading
+	all           fading
 	pruned        time.Time
-	alarm         *time.Timer // goes off starvedAfter after it has fallen behind
-	turns         uint64      // counts the tasks that workers have begun
-	busy          int         // tasks that have a core
+	turns         uint64 // counts the tasks that workers have begun
+	busy          int    // tasks that have a core
 	closed        bool
 	workers       sync.WaitGroup
 }
@@ -140,10 +140,10 @@ func (p *pool) add(j *job) error {
 		p.rescue(j)
 	}
 	if !j.Background && p.idle() {
-		p.behindSince.Store(&now)
-		if p.alarm != nil {
-			p.alarm.Reset(starvedAfter)
+		if p == p.owner.heavy {
+			p.owner.beginWatch()
 		}
+		p.behindSince.Store(&now)
 	}
 	p.signal()
 	return nil
@@ -151,6 +151,16 @@ func (p *pool) add(j *job) error {
 
 // moment is a wait that a user begins to notice.
 const moment = 250 * time.Millisecond
+
+// next returns the job whose turn it is. A core that is free only while reads wait goes to the job with the fewest tasks
+// under way. One that waits for the disk would otherwise take every worker, and those with cached files wait beside idle cores.
+func (p *pool) next() *job {
+	q := p.leastServed()
+	if p.busy >= p.owner.cores && p.owner.reading.Load() > 0 {
+		return p.modestFirst(slices.MinFunc(q.jobs, func(a, b *job) int { return a.running - b.running }))
+	}
+	return p.modestFirst(q.next())
+}
 
 // next returns the job that is due first. But once the oldest has waited a moment, it has every other turn, or in an overload
 // it would be passed until its asker gave up.
@@ -174,6 +184,14 @@ func (p *pool) passedFor(rank time.Duration) time.Duration {
 
 // idle tells that every task has begun that somebody waits for.
 func (p *pool) idle() bool { return p.behindSince.Load() == nil }
+
+// behind returns for how long it has not been idle.
+func (p *pool) behind() time.Duration {
+	if since := p.behindSince.Load(); since != nil {
+		return time.Since(*since)
+	}
+	return 0
+}
 
 func (p *pool) hasCore() bool { return p.busy < p.owner.cores+int(p.owner.reading.Load()) }
 
@@ -224,7 +242,7 @@ func (p *pool) leastServed() (least *queue) {
 // stop lets no further task of j begin.
 func (p *pool) stop(j *job, err error) {
 	if j.err == nil {
-		j.err = err
+		j.err = failure(err)
 	}
 	if j.next < j.Tasks {
 		j.next = j.Tasks
@@ -263,8 +281,9 @@ func (p *pool) serve() {
 			continue
 		}
 		p.turns++
+		j := p.next()
 		p.busy++
-		p.step(p.modestFirst(p.leastServed().next()))
+		p.step(j)
 		p.busy--
 	}
 }

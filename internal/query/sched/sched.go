@@ -22,6 +22,10 @@ import (
 // above it: such questions are most of a busy node's work, and every message waits behind light workers.
 const LightCost = 15 * time.Millisecond
 
+// handOverCost is about what it takes to wake a heavy worker, and be woken by it. A step of a wide request that is
+// cheaper is done at once. It would also have to wait out the whole queue again.
+const handOverCost = 200 * time.Microsecond
+
 // Slots for each core. A small request spends most of its time on messages, while two wide ones keep a core busy.
 const smallSlots, wideSlots = 24, 2
 
@@ -33,6 +37,8 @@ var (
 	ErrBusy = errors.New("too much work is waiting")
 	// ErrClosed is the result of a job that a closed Scheduler did not finish.
 	ErrClosed = errors.New("the node is shutting down")
+	// ErrEnough, from a task, says that the job is done without the tasks that have not begun.
+	ErrEnough = errors.New("no further task is needed")
 	// ErrPanicked is in the result of a job of which a task panicked.
 	ErrPanicked = errors.New("the node met a bug, which its log describes")
 )
@@ -71,6 +77,7 @@ type Scheduler struct {
 	cores        int
 	light, heavy *pool
 	small, wide  *gate
+	watch        watch
 	// reading counts the reads that wait for the disk.
 	reading atomic.Int32
 }
@@ -78,6 +85,7 @@ type Scheduler struct {
 // New starts a scheduler that keeps up to the given number of cores busy.
 func New(cores int) *Scheduler {
 	s := &Scheduler{Logger: slog.Default(), cores: cores}
+	s.watch.processClock, s.watch.tell = priority.ProcessClock, func() {}
 	s.light, s.heavy = newPool(s, func() {}), newPool(s, priority.Lower)
 	s.small = newGate(smallSlots*cores, waitingEachCore*cores, s.light.idle)
 	s.wide = newGate(wideSlots*max(cores, 2), waitingEachCore*cores, s.heavy.idle)
@@ -123,6 +131,9 @@ func (s *Scheduler) Backlog() time.Duration {
 	return work / time.Duration(s.cores)
 }
 
+// Behind returns for how long some heavy task has always been waiting, so that no background job could begin.
+func (s *Scheduler) Behind() time.Duration { return s.heavy.behind() }
+
 // IdleCores returns how many cores have no task at this moment, or only one in the background.
 func (s *Scheduler) IdleCores() int {
 	return max(s.cores-int(s.light.running.Load()+s.heavy.running.Load()), 0)
@@ -133,6 +144,9 @@ func (s *Scheduler) IdleCores() int {
 func (s *Scheduler) Run(ctx context.Context, j Job) error {
 	if j.Tasks == 0 {
 		return nil
+	}
+	if j.Rank > LightCost && j.Tasks == 1 && j.Cost > 0 && j.Cost < handOverCost && !j.Background {
+		return failure(s.runTask(&j, 0))
 	}
 	p := s.classify(&j)
 	if p == s.light && j.Tasks == 1 && p.takeCore(&j) {

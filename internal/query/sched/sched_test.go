@@ -236,6 +236,7 @@ func TestStarvationIsToldWhileHeavyTasksWait(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := New(1)
 		defer s.Close()
+		s.watch.processClock = func() (time.Duration, bool) { return 0, false }
 		var told atomic.Int32
 		s.OnStarved(func() { told.Add(1) })
 		for _, c := range []struct {
@@ -248,4 +249,59 @@ func TestStarvationIsToldWhileHeavyTasksWait(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestAJobThatWaitsForTheDiskLeavesTheCoresToLaterOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const read = 20 * time.Millisecond
+		s := New(2)
+		defer s.Close()
+		go func() {
+			_ = s.Run(t.Context(), Job{Cost: 2 * LightCost, Tasks: 400, Run: func(int) error {
+				s.DiskWait(1)
+				defer s.DiskWait(-1)
+				time.Sleep(read)
+				return nil
+			}})
+		}()
+		s.DiskWait(2 * workersEachCore) // real reads do not all end in one instant
+		time.Sleep(time.Millisecond)
+		began := time.Now()
+		err := s.Run(t.Context(), Job{Cost: 2 * LightCost, Tasks: 20, Run: func(int) error { time.Sleep(time.Millisecond); return nil }})
+		if took := time.Since(began); err != nil || took > 2*read {
+			t.Errorf("it took %v: %v", took, err)
+		}
+	})
+}
+
+func TestAWideRequestQueuesOnlyForWhatIsWorthAWorker(t *testing.T) {
+	for cost, queues := range map[time.Duration]bool{0: true, time.Microsecond: false, time.Millisecond: true} {
+		synctest.Test(t, func(t *testing.T) {
+			s := New(1)
+			defer s.Close()
+			go func() { _ = s.Run(t.Context(), taking("a", time.Minute)) }()
+			synctest.Wait()
+			began := time.Now()
+			err := s.Run(t.Context(), Job{Client: "a", Cost: cost, Rank: time.Second, Tasks: 1, Run: func(int) error { return nil }})
+			if err != nil || time.Since(began) > 0 != queues {
+				t.Errorf("a step of %v waited %v: %v", cost, time.Since(began), err)
+			}
+		})
+	}
+}
+
+func TestAJobThatHasHadEnoughEndsButHidesNoFailure(t *testing.T) {
+	for _, want := range []error{nil, errors.New("a damaged file")} {
+		synctest.Test(t, func(t *testing.T) {
+			s := New(2)
+			defer s.Close()
+			err := s.Run(t.Context(), Job{Cost: time.Second, Tasks: 9, Run: func(task int) error {
+				time.Sleep(time.Duration(task+1) * time.Millisecond)
+				return []error{ErrEnough, want}[task]
+			}})
+			if !errors.Is(err, want) {
+				t.Errorf("got %v, want %v", err, want)
+			}
+		})
+	}
 }

@@ -13,9 +13,9 @@ type Ticket struct {
 	// Question, if set before the ticket is used, is the same for each try of one question.
 	Question uint64
 
-	scheduler *Scheduler
-	user      string
-	wide      atomic.Bool
+	scheduler   *Scheduler
+	user        string
+	wide, brief atomic.Bool
 
 	mu      sync.Mutex // is held while it waits
 	slot    *claim
@@ -53,9 +53,17 @@ func Admit(ctx context.Context, rank time.Duration) error {
 	}
 	t.slot.leave()
 	var err error
-	t.slot, err = needed.enter(ctx, t.user, t.Question)
+	t.slot, err = needed.enter(ctx, t.user, t.Question, t.brief.Load())
 	t.refused = errors.Is(err, ErrBusy)
 	return err
+}
+
+// SetBrief says whether the request that ctx carries is about a short range. It then need not wait for the slots of those
+// about long ones, which take longer and more often wait for the disk.
+func SetBrief(ctx context.Context, brief bool) {
+	if t, _ := ctx.Value(ticketKey{}).(*Ticket); t != nil {
+		t.brief.Store(brief)
+	}
 }
 
 // Ranked returns the rank for some work of the request that ctx carries. All work of a wide one is heavy, also if a replica

@@ -37,7 +37,7 @@ func (p *pool) runHere(j *Job) error {
 	p.charge(j, took)
 	p.busy--
 	p.signal()
-	return err
+	return failure(err)
 }
 
 // charge notes what a task took. The caller holds the lock.
@@ -47,6 +47,7 @@ func (p *pool) charge(j *Job, took time.Duration) {
 	}
 	now, own, used := time.Now(), asker.Of(j.Client), float64(took+taskOverhead)
 	p.users[j.Client], p.askers[own] = p.users[j.Client].plus(used, now), p.askers[own].plus(used, now)
+	p.all = p.all.plus(used, now)
 	if now.Sub(p.pruned) > lately {
 		p.pruned = now
 		gone := func(_ string, f fading) bool { return now.Sub(f.as) > 3*lately }
@@ -68,10 +69,21 @@ func (p *pool) modestFirst(next *job) *job {
 
 // greedy tells whether a user has lately had over greedyShare of the cores, and whether all users of its asker have.
 func (p *pool) greedy(user string) (alone, all bool) {
-	now, much := time.Now(), greedyShare*float64(p.owner.cores)*float64(lately)
+	now := time.Now()
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.users[user].at(now) > much, p.askers[asker.Of(user)].at(now) > much
+	return p.isMuch(p.users[user], now), p.isMuch(p.askers[asker.Of(user)], now)
+}
+
+// muchUsed tells whether all users together have.
+func (p *pool) muchUsed() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.isMuch(p.all, time.Now())
+}
+
+func (p *pool) isMuch(used fading, now time.Time) bool {
+	return used.at(now) > greedyShare*float64(p.owner.cores)*float64(lately)
 }
 
 // hasOthers tells whether a job of another asker is waiting, or, if fellows count, one of any other user.
