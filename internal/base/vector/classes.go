@@ -33,6 +33,9 @@ func (t *Tile) AddChanges(sums [][]int64, first int, s *Sorting) {
 	}
 }
 
+// Picking a class's changes out of a row costs as much as spreading them over pickingLanes lanes.
+const pickingLanes = 20
+
 // addSmallChanges is AddChanges without words and patches.
 func (t *Tile) addSmallChanges(sums [][]int64, first int, s *Sorting) {
 	if !t.dense && len(t.masks) == 0 {
@@ -46,6 +49,13 @@ func (t *Tile) addSmallChanges(sums [][]int64, first int, s *Sorting) {
 		}
 		for class := range s.Members {
 			wideAddChangesKernel(&sums[class][first:][:t.rows][0], changes, stride, t.rows, &s.Members[class])
+		}
+		return
+	}
+	if accelerated && !t.dense && t.rows%4 == 0 && pickingLanes*len(s.Members) < padded(t.lanes) {
+		widenKernel(&t.wide[0], &t.changes[0], (*[16]int8)(t.steps), len(t.changes))
+		for class := range s.Members {
+			addSparseKernel(&sums[class][first:][:t.rows][0], &t.wide[0], &t.masks[0], padded(t.lanes)/8, t.rows, &s.Members[class])
 		}
 		return
 	}
@@ -64,15 +74,25 @@ func (t *Tile) addSmallChanges(sums [][]int64, first int, s *Sorting) {
 	}
 }
 
+// Bases has that of each lane.
+type Bases struct{ lower, upper Row }
+
+// Set sets the first ones.
+func (b *Bases) Set(bases []int64) {
+	for lane, base := range bases {
+		b.lower[lane%Lanes], b.upper[lane%Lanes] = int32(base), int32(base>>32)
+	}
+}
+
 // Total returns the number of readings in some lanes, and the sum of their heights and bases.
-func (t *Tally) Total(lanes uint64, bases *[Lanes]int64) (readings, sum int64) {
-	if accelerated && hasWide {
+func (t *Tally) Total(lanes uint64, bases *Bases) (readings, sum int64) {
+	if accelerated && 4*bits.OnesCount64(lanes) > bits.Len64(lanes) {
 		return totalKernel(t, lanes, bases)
 	}
 	for ; lanes != 0; lanes &= lanes - 1 {
 		lane := bits.TrailingZeros64(lanes) % Lanes
 		n := int64(t.Count[lane])
-		readings, sum = readings+n, sum+n*bases[lane]+int64(t.Figure[lane])
+		readings, sum = readings+n, sum+n*(int64(bases.upper[lane])<<32+int64(uint32(bases.lower[lane])))+int64(t.Figure[lane])
 	}
 	return readings, sum
 }

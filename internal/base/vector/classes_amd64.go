@@ -1,5 +1,13 @@
 package vector
 
+//go:noescape
+func totalKernel(t *Tally, lanes uint64, bases *Bases) (readings, sum int64)
+
+// addSparseKernel is addChangesKernel for changes that are not spread out. Its stride is that of their masks.
+//
+//go:noescape
+func addSparseKernel(sums *int64, changes, masks *byte, stride, rows int, members *[Lanes]byte)
+
 // These need AVX-512.
 
 //go:noescape
@@ -7,9 +15,6 @@ func wideSpreadKernel(t *Tile)
 
 //go:noescape
 func wideAddChangesKernel(dst *int64, changes *byte, stride, rows int, members *[Lanes]byte)
-
-//go:noescape
-func totalKernel(t *Tally, lanes uint64, bases *[Lanes]int64) (readings, sum int64)
 
 //go:noescape
 func addUpKernel(steps *int64, n int) (bits int64)

@@ -124,33 +124,6 @@ loop:
 	VPSHUFD       $0x4e, x, X7; \
 	join          X7, x, x
 
-// func totalKernel(t *Tally, lanes uint64, bases *[64]int64) (readings, sum int64)
-TEXT ·totalKernel(SB), NOSPLIT, $0-40
-	MOVQ  t+0(FP), SI
-	MOVQ  lanes+8(FP), AX
-	MOVQ  bases+16(FP), BX
-	VPXOR Y0, Y0, Y0
-	VPXOR Y1, Y1, Y1
-
-loop:
-	KMOVB     AX, K1
-	VPMOVSXDQ Tally_Count(SI), Z2
-	VPMOVSXDQ Tally_Figure(SI), Z3
-	VPADDQ    Z2, Z0, K1, Z0
-	VPMULLQ   (BX), Z2, Z2
-	VPADDQ    Z3, Z2, Z2
-	VPADDQ    Z2, Z1, K1, Z1
-	ADDQ      $32, SI
-	ADDQ      $64, BX
-	SHRQ      $8, AX
-	JNZ       loop
-	ACROSS(VPADDQ, Z0, Y0, X0)
-	ACROSS(VPADDQ, Z1, Y1, X1)
-	VMOVQ     X0, readings+24(FP)
-	VMOVQ     X1, sum+32(FP)
-	VZEROUPPER
-	RET
-
 // EIGHTS repeats a step for CX numbers. AX is the offset, and K1 has those that are left.
 #define EIGHTS(step, loop, whole) \
 	XORL   AX, AX;     \

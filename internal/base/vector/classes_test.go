@@ -20,7 +20,9 @@ func TestTotalsOfLanes(t *testing.T) {
 					readings, sum = readings+n, sum+n*bases[lane]+int64(tally.Figure[lane])
 				}
 			}
-			if n, got := tally.Total(lanes, &bases); n != readings || got != sum {
+			var split Bases
+			split.Set(bases[:])
+			if n, got := tally.Total(lanes, &split); n != readings || got != sum {
 				t.Fatalf("%d readings add up to %d, for %d and %d", n, got, readings, sum)
 			}
 		}

@@ -95,7 +95,10 @@ func (t *Tile) layNarrow(from, to int) (stride int) {
 			t.narrow[i] = uint16(int8(changes[i]))
 		}
 	}
-	for b := t.small; len(b) >= smallPatch; b = b[smallPatch:] {
+	if accelerated && len(t.small) > 0 {
+		patchNarrowKernel(&t.narrow[0], &t.small[0], len(t.small), stride)
+	}
+	for b := t.small; !accelerated && len(b) >= smallPatch; b = b[smallPatch:] {
 		x := int(int32(binary.LittleEndian.Uint32(b[:4])) << 8)
 		t.narrow[(x>>14&63*stride+x>>8&63)&4095] += uint16(x >> 20)
 	}

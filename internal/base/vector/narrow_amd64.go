@@ -32,3 +32,11 @@ func narrowSumKernel(t, rest *Tally, rows *NarrowRow, n int, first, last uint64)
 
 //go:noescape
 func narrowPickKernel(t *Tally, sign int, rows *NarrowRow, n int, first, last uint64)
+
+// sweepKernel takes a stride in bytes, which is negative to go back.
+//
+//go:noescape
+func sweepKernel(s *Sweep, t, rest *Tally, changes *uint16, stride, rows int, first, last uint64) uint64
+
+//go:noescape
+func patchNarrowKernel(changes *uint16, small *byte, size, stride int)

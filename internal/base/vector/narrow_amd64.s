@@ -334,3 +334,205 @@ TEXT ·narrowPickKernel(SB), NOSPLIT, $0-48
 	TALLIES(KEEP_PICKS)
 	VZEROUPPER
 	RET
+
+// A sweep has, for each quarter, its heights, its figures, and the sums of its upper bytes. Y12 and Y13 count the readings
+// in bytes, in the order in which two quarters are packed.
+#define SWEPT(step) \
+	step(0, Y0, Y4, Y8);  \
+	step(1, Y1, Y5, Y9);  \
+	step(2, Y2, Y6, Y10); \
+	step(3, Y3, Y7, Y11)
+
+DATA  oneBytes<>+0(SB)/8, $0x0101010101010101
+DATA  oneBytes<>+8(SB)/8, $0x0101010101010101
+DATA  oneBytes<>+16(SB)/8, $0x0101010101010101
+DATA  oneBytes<>+24(SB)/8, $0x0101010101010101
+GLOBL oneBytes<>(SB), RODATA|NOPTR, $32
+
+#define COUNT_TWO(a, b, count) \
+	VPACKSSWB b, a, Y14;                \
+	VPMINUB   oneBytes<>(SB), Y14, Y14; \
+	VPADDB    Y14, count, count
+
+// Each of these takes some heights, and may use a register that can be theirs.
+#define TAKE_LOW(heights, figure, upper, spare) VPADDW heights, figure, figure
+#define TAKE_PICK(heights, figure, upper, spare) VPMAXUW heights, figure, figure
+
+#define TAKE_HIGH(heights, figure, upper, spare) \
+	VPADDW heights, figure, figure; \
+	VPSRLW $8, heights, spare;      \
+	VPADDW spare, upper, upper
+
+#define MASKED(set, i, heights, y) \
+	VPBROADCASTW (set+2*i)(DX), y;    \
+	VPAND        eachBit<>(SB), y, y; \
+	VPCMPEQW     eachBit<>(SB), y, y; \
+	VPAND        heights, y, y
+
+// TAKE_SOME takes the lanes of the set that lies so far after DX.
+#define TAKE_SOME(take, set) \
+	MASKED(set, 0, Y0, Y14);  \
+	take(Y14, Y4, Y8, Y15);   \
+	MASKED(set, 1, Y1, Y15);  \
+	COUNT_TWO(Y14, Y15, Y12); \
+	take(Y15, Y5, Y9, Y15);   \
+	MASKED(set, 2, Y2, Y14);  \
+	take(Y14, Y6, Y10, Y15);  \
+	MASKED(set, 3, Y3, Y15);  \
+	COUNT_TWO(Y14, Y15, Y13); \
+	take(Y15, Y7, Y11, Y15)
+
+#define STEP(move) \
+	move (SI), Y0, Y0;   \
+	move 32(SI), Y1, Y1; \
+	move 64(SI), Y2, Y2; \
+	move 96(SI), Y3, Y3; \
+	ADDQ R8, SI
+
+#define PASS(take, move, loop, enter) \
+loop:                       \
+	COUNT_TWO(Y0, Y1, Y12); \
+	COUNT_TWO(Y2, Y3, Y13); \
+	take(Y0, Y4, Y8, Y15);  \
+	take(Y1, Y5, Y9, Y15);  \
+	take(Y2, Y6, Y10, Y15); \
+	take(Y3, Y7, Y11, Y15); \
+enter:                      \
+	STEP(move);             \
+	DECQ CX;                \
+	JNZ  loop
+
+// SWEEP takes CX steps. It subtracts the changes if R9 is negative.
+#define SWEEP(take, moves, rising, rise, falling, fall, ends) \
+	CMPQ  (DX), $0;                    \
+	JEQ   moves;                       \
+	TAKE_SOME(take, 0);                \
+moves:                                 \
+	TESTQ CX, CX;                      \
+	JZ    swept;                       \
+	TESTQ R9, R9;                      \
+	JS    fall;                        \
+	JMP   rise;                        \
+	PASS(take, VPADDW, rising, rise);  \
+	JMP   ends;                        \
+	PASS(take, VPSUBW, falling, fall); \
+ends:                                  \
+	TAKE_SOME(take, 8);                \
+	JMP   swept
+
+#define ENTER(i, heights, figure, upper) \
+	VMOVDQU (32*i)(AX), heights;    \
+	VPXOR   figure, figure, figure; \
+	VPXOR   upper, upper, upper
+
+// NEGATE is for Least, which has no upper bytes.
+#define NEGATE(i, heights, figure, upper) \
+	VPSUBW heights, upper, heights; \
+	VPSUBW figure, upper, figure
+
+#define LEAVE(i, heights, figure, upper) \
+	VMOVDQU  heights, (32*i)(AX); \
+	VPCMPEQW Y14, heights, heights
+
+#define GIVE_SWEPT(i, count, figure, upper) GIVE_SUMS(i, figure, count, upper)
+#define MOVE_SWEPT(i, count, figure, upper) MOVE_SUMS(i, figure, count, upper)
+#define PICK_SWEPT(i, count, figure, upper) \
+	HALVES(figure, Y12);     \
+	CHOOSE(64*i, Y12);       \
+	CHOOSE(64*i+32, figure); \
+	KEEP_COUNTS(GIVE, i, count)
+
+// func sweepKernel(s *Sweep, t, rest *Tally, changes *uint16, stride, rows int, first, last uint64) uint64
+TEXT ·sweepKernel(SB), NOSPLIT, $0-72
+	MOVQ    s+0(FP), AX
+	MOVQ    changes+24(FP), SI
+	MOVQ    stride+32(FP), R8
+	MOVQ    rows+40(FP), CX
+	LEAQ    first+48(FP), DX
+	MOVQ    R8, R9
+	MOVBLZX Sweep_By(AX), R10
+	SWEPT(ENTER)
+	VPXOR   Y12, Y12, Y12
+	VPXOR   Y13, Y13, Y13
+	CMPL    R10, $const_Least
+	JA      picks
+	JEQ     least
+	CMPB    Sweep_Low(AX), $0
+	JEQ     high
+	SWEEP(TAKE_LOW, moves1, rising1, rise1, falling1, fall1, ends1)
+
+high:
+	SWEEP(TAKE_HIGH, moves2, rising2, rise2, falling2, fall2, ends2)
+
+least:
+	SWEPT(NEGATE)
+	NOTQ R9
+
+picks:
+	SWEEP(TAKE_PICK, moves3, rising3, rise3, falling3, fall3, ends3)
+
+swept:
+	MOVL $1, R11
+	CMPL R10, $const_Least
+	JNE  leave
+	SWEPT(NEGATE)
+	NEGL R11
+
+leave:
+	VPXOR      Y14, Y14, Y14
+	SWEPT(LEAVE)
+	SIGNS(Y0, Y1, AX)
+	SIGNS(Y2, Y3, BX)
+	SHLQ       $32, BX
+	ORQ        BX, AX
+	NOTQ       AX
+	MOVQ       AX, ret+64(FP)
+	VPUNPCKLBW Y14, Y12, Y0
+	VPUNPCKHBW Y14, Y12, Y1
+	VPUNPCKLBW Y14, Y13, Y2
+	VPUNPCKHBW Y14, Y13, Y3
+	MOVQ       t+8(FP), DI
+	MOVQ       rest+16(FP), BX
+	CMPL       R10, $const_Sum
+	JNE        picked
+	TESTQ      BX, BX
+	JNZ        move
+	SWEPT(GIVE_SWEPT)
+	VZEROUPPER
+	RET
+
+move:
+	SWEPT(MOVE_SWEPT)
+	VZEROUPPER
+	RET
+
+picked:
+	VMOVD        R11, X9
+	VPBROADCASTD X9, Y9
+	SWEPT(PICK_SWEPT)
+	VZEROUPPER
+	RET
+
+// func patchNarrowKernel(changes *uint16, small *byte, size, stride int)
+TEXT ·patchNarrowKernel(SB), NOSPLIT, $0-32
+	MOVQ changes+0(FP), DI
+	MOVQ small+8(FP), SI
+	MOVQ size+16(FP), CX
+	MOVQ stride+24(FP), R8
+	SUBL $const_Lanes, R8
+	ADDQ SI, CX
+
+loop:
+	MOVWLZX (SI), AX
+	MOVWLSX 1(SI), DX
+	ANDL    $4095, AX
+	MOVL    AX, BX
+	SHRL    $6, BX
+	IMULL   R8, BX
+	ADDL    BX, AX
+	SARL    $4, DX
+	ADDW    DX, (DI)(AX*2)
+	ADDQ    $const_smallPatch, SI
+	CMPQ    SI, CX
+	JB      loop
+	RET

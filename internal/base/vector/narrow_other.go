@@ -11,3 +11,9 @@ func narrowRiseKernel(*NarrowRow, *NarrowRow, *uint16, int, int)      { panic("n
 func narrowFallKernel(*NarrowRow, *uint16, int, int)                  { panic("no kernel") }
 func narrowSumKernel(*Tally, *Tally, *NarrowRow, int, uint64, uint64) { panic("no kernel") }
 func narrowPickKernel(*Tally, int, *NarrowRow, int, uint64, uint64)   { panic("no kernel") }
+
+func patchNarrowKernel(*uint16, *byte, int, int) { panic("no kernel") }
+
+func sweepKernel(*Sweep, *Tally, *Tally, *uint16, int, int, uint64, uint64) uint64 {
+	panic("no kernel")
+}

@@ -27,6 +27,7 @@ type Tile struct {
 	small, large, masks, changes []byte
 	words                        []byte // the changes of a wide tile, which are laid out with the patches
 	lanes, rows                  int
+	stride                       int // of narrow, after Lay
 	steps                        *Steps
 	dense                        bool
 }

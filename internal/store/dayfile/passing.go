@@ -1,6 +1,7 @@
 package dayfile
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
@@ -66,9 +67,46 @@ func (g *Group) askNext() {
 	if g.asked < len(g.coming) {
 		r := g.coming[g.asked]
 		from, to := g.head.ends.Pair(int(r - levelRecords - 1))
-		vector.Prefetch(g.mapping.Place(g.entry.body.at+from, to-from))
 		g.asked++
+		if g.asked < len(g.coming) && g.coming[g.asked] == r+1 {
+			to, g.asked = g.endOf(r+1), g.asked+1
+		}
+		vector.Prefetch(g.mapping.Place(g.entry.body.at+from, to-from))
 	}
+}
+
+// reach asks for the records that come soon after one.
+func (g *Group) reach(r Record) {
+	for g.asked < len(g.coming) && r >= g.coming[g.asked-recordsAhead] {
+		g.askNext()
+	}
+}
+
+// TileAndCheckpoint is Tile, and Checkpoint for one at either end of it.
+func (g *Group) TileAndCheckpoint(t *vector.Tile, page, tile, checkpoint int) ([]byte, error) {
+	second := g.head.TileRecord(page, tile) + Record(checkpoint-tile)
+	from, middle := g.head.ends.Pair(int(second - levelRecords - 2))
+	to := g.endOf(second)
+	if x := (extent{g.entry.body.at + from, to - from}); from >= 0 && from < middle && middle < to && to <= g.entry.body.size && g.find(x) == nil {
+		g.tile = buffers.Sized(g.tile, int(x.size)+vector.Overrun)
+		if g.mapping.Fill(g.tile[:x.size], x.at) {
+			g.reach(second)
+			heights, changes := g.tile[:middle-from], g.tile[middle-from:x.size]
+			if checkpoint > tile {
+				heights, changes = changes, heights
+			}
+			heights, err := unsealed(heights)
+			changes, other := unsealed(changes)
+			if err != nil || other != nil {
+				return nil, g.failure(cmp.Or(err, other))
+			}
+			return heights, g.readTile(t, changes, page, tile)
+		}
+	}
+	if err := g.Tile(t, page, tile); err != nil {
+		return nil, err
+	}
+	return g.Checkpoint(page, checkpoint)
 }
 
 // passing is Bytes for a checkpoint or a tile, which it may leave in some room.
@@ -77,9 +115,7 @@ func (g *Group) passing(r Record, room *[]byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if g.asked < len(g.coming) && r >= g.coming[g.asked-recordsAhead] {
-		g.askNext()
-	}
+	g.reach(r)
 	if x.size == 0 || g.find(x) != nil {
 		return g.Bytes(r)
 	}

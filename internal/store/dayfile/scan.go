@@ -38,6 +38,10 @@ func (g *Group) Tile(t *vector.Tile, page, tile int) error {
 	if err != nil {
 		return err
 	}
+	return g.readTile(t, b, page, tile)
+}
+
+func (g *Group) readTile(t *vector.Tile, b []byte, page, tile int) error {
 	_, rows := g.head.RowsOf(tile)
 	if _, ok := t.Read(b, g.head.Pages[page].Lanes, rows, &g.head.Steps); !ok {
 		return g.malformed()

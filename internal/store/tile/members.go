@@ -1,9 +1,11 @@
 package tile
 
 import (
+	"math"
 	"sync"
 
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
+	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/internal/store/dayfile"
 	"github.com/lacuna-archive/lacuna/model/exact"
 )
@@ -18,6 +20,7 @@ type Member struct {
 type MemberSums struct {
 	sheet groupSheet
 	walk
+	halves  vector.Bases
 	members []Member
 	cells   []memberCell
 }
@@ -48,6 +51,7 @@ func SumMembers(g *dayfile.Group, members []Member, edges []int64, use func(*Mem
 	for page := range lanes.pages() {
 		s.turn(page)
 		s.scale(&m.bases, &m.greatest)
+		m.halves.Set(m.bases[:s.page.Lanes])
 		m.take(s, lanes[page])
 		if err := m.run(m); err != nil {
 			return err
@@ -60,10 +64,10 @@ func SumMembers(g *dayfile.Group, members []Member, edges []int64, use func(*Mem
 // At returns what a member has in a bucket.
 func (m *MemberSums) At(member, bucket int) (readings int64, sum exact.Sum) {
 	c := m.cells[member*m.buckets+bucket]
-	if sum = exact.Decimal(c.sum, m.places); m.factor != 1 {
-		sum = sum.Times(m.factor)
+	if math.Abs(float64(c.sum))*float64(m.factor) < 1<<62 {
+		return c.readings, exact.Decimal(c.sum*m.factor, m.places)
 	}
-	return c.readings, sum
+	return c.readings, exact.Decimal(c.sum, m.places).Times(m.factor)
 }
 
 func (m *MemberSums) split(int, uint64, uint64) {}
@@ -75,7 +79,7 @@ func (m *MemberSums) pour(bucket int, t *total, _ cut) {
 			continue
 		}
 		c := &m.cells[i*m.buckets+bucket]
-		readings, sum := t.Total(lanes, &m.bases)
+		readings, sum := t.Total(lanes, &m.halves)
 		c.readings, c.sum = c.readings+readings, c.sum+sum
 		if t.carries {
 			for lane := range eachLane(lanes) {

@@ -66,6 +66,7 @@ type groupSheet struct {
 	room   [tileRows]row
 	narrow [tileRows]vector.NarrowRow
 	tile   vector.Tile
+	sweep  vector.Sweep
 
 	shape
 	group *dayfile.Group

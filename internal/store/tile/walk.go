@@ -129,8 +129,11 @@ func (w *walk) run(to sink) error {
 		w.sheet.addAll(w.open, w.stat)
 	}
 	large := w.stat == Sum && !w.whole && vector.Above(&w.greatest, int32(math.MaxInt32/w.longest))&w.wanted != 0
-	if len(w.decoded) > 0 && w.stat != Count && vector.Above(&w.greatest, vector.MaxNarrow)&w.wanted == 0 {
-		w.narrowSheet, _ = w.sheet.(*groupSheet)
+	if s, inGroup := w.sheet.(*groupSheet); inGroup && (len(w.decoded) > 0 && w.stat != Count || w.stat == Last) {
+		s.sweep.By, s.sweep.Low = combiners[w.stat], vector.Above(&w.greatest, vector.MaxLow)&w.wanted == 0
+		if s.sweep.Low || vector.Above(&w.greatest, vector.MaxNarrow)&w.wanted == 0 {
+			w.narrowSheet = s
+		}
 	}
 	c := 0
 	for i := range w.legs {
@@ -178,30 +181,55 @@ func (w *walk) pass(blocks stretch, large bool) {
 
 // cross goes through a block that has cuts.
 func (w *walk) cross(to sink, l *leg) {
+	if w.narrowSheet != nil && w.stat != Last && w.sweep(to, l) {
+		return
+	}
 	w.row, w.taken = l.rows.from, 0
 	if l.rest == firstBucket {
-		w.open, w.spare, w.taken = w.spare, w.open, w.cuts[l.cuts.from].early
+		w.taken = w.cuts[l.cuts.from].early
 	}
-	var rest *vector.Tally
-	if l.rest != neither {
-		w.spare.used, rest = true, &w.spare.Tally
-		w.sheet.addBlocks(w.spare, w.stat, l.blocks)
-	}
+	rest := w.setAside(l)
 	for i := l.cuts.from; i < l.cuts.to; i++ {
 		c := &w.cuts[i]
 		w.advance(*c, l.rows, rest)
 		if c.offset > 0 {
-			present := w.present(c.row) & w.wanted
-			to.split(w.edge+i, present&c.early, present&^c.early)
+			w.splitAt(to, i, w.present(c.row))
 		}
 		w.close(to, w.open, i)
 	}
+	if l.rest != lastBucket {
+		w.advance(cut{row: l.rows.to}, l.rows, rest)
+	}
+	w.takeBack(to, l)
+}
+
+// setAside makes the spare total that of a leg's rest, if it has one, and returns its tally.
+func (w *walk) setAside(l *leg) *vector.Tally {
+	if l.rest == neither {
+		return nil
+	}
+	if l.rest == firstBucket {
+		w.open, w.spare = w.spare, w.open
+	}
+	w.spare.used = true
+	w.sheet.addBlocks(w.spare, w.stat, l.blocks)
+	return &w.spare.Tally
+}
+
+// takeBack closes that bucket after the leg, or takes it in hand.
+func (w *walk) takeBack(to sink, l *leg) {
 	if l.rest == lastBucket {
 		w.open, w.spare = w.spare, w.open
-		return
+	} else {
+		w.close(to, w.spare, l.cuts.from)
 	}
-	w.advance(cut{row: l.rows.to}, l.rows, rest)
-	w.close(to, w.spare, l.cuts.from)
+}
+
+// splitAt tells a sink of the lanes that have a reading in the row of a cut, if that lies inside it.
+func (w *walk) splitAt(to sink, i int, present uint64) {
+	if c := &w.cuts[i]; c.offset > 0 {
+		to.split(w.edge+i, present&c.early, present&w.wanted&^c.early)
+	}
 }
 
 // advance adds all that is left before a cut. If that lies inside a row, the row is then held.
