@@ -53,12 +53,12 @@ func (c *agentCmd) Run(ctx context.Context, console *Console) (err error) {
 			return fmt.Errorf("%w: name the machine with --machine", err)
 		}
 	}
-	series, err := selection.ParseAll(c.Series)
+	series, err := c.selectors()
 	if err != nil {
 		return err
 	}
 	if len(series) > 0 && len(c.Scrape) == 0 {
-		return errors.New("--series: say which exporter has them, with --scrape NAME=URL")
+		return errors.New("say which exporter has the selected series, with --scrape NAME=URL")
 	}
 	adviser := selection.NewAdviser(series)
 	exporters, err := exporter.All(c.Scrape, c.Machine, func(string) string { return c.Machine }, series, adviser)

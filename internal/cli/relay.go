@@ -11,8 +11,9 @@ import (
 	"net/http"
 	"os"
 	"strings"
-	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/base/localuser"
@@ -38,13 +39,32 @@ type relayCmd struct {
 	AllowUser    []string        `placeholder:"USER" help:"Without a secret, the users who may send besides this one and root, such as prometheus; or all."`
 	TLSCert      string          `name:"tls-cert" and:"tls" placeholder:"FILE" help:"The relay's certificate, in PEM."`
 	TLSKey       string          `name:"tls-key" and:"tls" placeholder:"FILE" help:"The certificate's key, in PEM."`
+	ConfigFile   string          `name:"config" placeholder:"FILE" help:"A YAML file with further flags, such as interval: 30s. It is read again when it changes."`
+	DryRun       bool            `help:"Store nothing, and list what would be stored or refused, and why."`
+	DryRunListen string          `placeholder:"ADDRESS" help:"Where a dry run takes remote write, which it drops (default: 127.0.0.1:7691, unless there is a --scrape)."`
+
+	cfg    relay.Config
+	limits map[string]spool.Limits
 }
 
 // shortestSecret keeps a secret from being guessed.
 const shortestSecret = 16
 
-func (c *relayCmd) Run(ctx context.Context, console *Console) error {
+func (c *relayCmd) Run(ctx context.Context, console *Console, reread rereadFlags) error {
 	log := slog.New(slog.NewTextHandler(console.Err, nil))
+	switch err := c.configure(log); {
+	case err != nil:
+		return err
+	case c.DryRun:
+		return c.dryRun(ctx, console)
+	case c.ConfigFile != "":
+		return c.keepServing(ctx, console, reread, log)
+	}
+	return c.serve(ctx, console)
+}
+
+// configure checks the flags, and makes the relay's settings of them.
+func (c *relayCmd) configure(log *slog.Logger) error {
 	cfg := relay.Config{MachineLabel: c.MachineLabel, ReplicaLabels: c.ReplicaLabel, Interval: c.Interval, Log: log}
 	cfg.Unnamed, cfg.PassLabels = c.unnamed(), c.PassLabel
 	if c.WholeAfter < 0 {
@@ -92,33 +112,41 @@ func (c *relayCmd) Run(ctx context.Context, console *Console) error {
 	if cfg.Guests, err = localuser.GuestsOf(dir, c.AllowUser); err != nil {
 		return err
 	}
+	c.cfg, c.limits = cfg, limits
+	return nil
+}
+
+// serve runs a relay that has been configured, until ctx ends.
+func (c *relayCmd) serve(ctx context.Context, console *Console) error {
 	listener, scheme, err := c.listen(console)
 	if err != nil {
 		return err
 	}
 	defer listener.Close()
-	return c.spoolWhile(ctx, "relay", limits, log, func(ctx context.Context, readings *spool.Spool) error {
+	return c.spoolWhile(ctx, "relay", c.limits, c.cfg.Log, func(ctx context.Context, readings *spool.Spool) error {
+		cfg := c.cfg
 		cfg.Spool = readings
 		handler := relay.New(cfg)
-		var background sync.WaitGroup
-		defer background.Wait()
-		ctx, stop := context.WithCancel(ctx)
-		defer stop()
-		background.Go(func() { handler.Run(ctx) })
-		server := &http.Server{
-			Handler: handler, ConnContext: localuser.WithCaller, ErrorLog: slog.NewLogLogger(log.Handler(), slog.LevelWarn),
-			ReadHeaderTimeout: 10 * time.Second, ReadTimeout: time.Minute, IdleTimeout: 10 * time.Minute,
-		}
-		log.Info("taking remote write", "url", scheme+"://"+listener.Addr().String()+relay.WritePath)
-		failed := make(chan error, 1)
-		go func() { failed <- server.Serve(listener) }()
-		select {
-		case err := <-failed:
-			return err
-		case <-ctx.Done():
-			return server.Close() // senders repeat a request that gets no answer
-		}
+		return c.answer(ctx, listener, scheme, handler, handler.Run)
 	})
+}
+
+// answer takes requests for as long as run lasts.
+func (c *relayCmd) answer(ctx context.Context, listener net.Listener, scheme string, handler *relay.Relay, run func(context.Context)) error {
+	defer handler.Close()
+	server := &http.Server{
+		Handler: handler, ConnContext: localuser.WithCaller, ErrorLog: slog.NewLogLogger(c.cfg.Log.Handler(), slog.LevelWarn),
+		ReadHeaderTimeout: 10 * time.Second, ReadTimeout: time.Minute, IdleTimeout: 10 * time.Minute,
+	}
+	c.cfg.Log.Info("taking remote write", "url", scheme+"://"+listener.Addr().String()+relay.WritePath)
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return server.Serve(listener) })
+	run(ctx)
+	closing := server.Close() // senders repeat a request that gets no answer
+	if err := group.Wait(); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return closing
 }
 
 func (c *relayCmd) selectSeries(cfg *relay.Config) (err error) {
@@ -133,7 +161,8 @@ func (c *relayCmd) selectSeries(cfg *relay.Config) (err error) {
 	machineOf := func(instance string) string { name, _ := cfg.Names.Name(instance); return name }
 	cfg.Adviser = selection.NewAdviser(cfg.Series)
 	cfg.Exporters, err = exporter.All(c.Scrape, host, machineOf, cfg.Series, cfg.Adviser)
-	return err
+	cfg.Series = append(cfg.Series, relay.Parts(cfg.Rules)...)
+	return errors.Join(err, cfg.Series.Check())
 }
 
 func (c *relayCmd) listen(console *Console) (listener net.Listener, scheme string, err error) {

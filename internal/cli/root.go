@@ -44,7 +44,7 @@ type root struct {
 
 	// Feeding it.
 	Agent  agentCmd  `cmd:"" help:"Publish this machine's readings, through a spool on disk."`
-	Relay  relayCmd  `cmd:"" help:"Take Prometheus remote write at a site, and pass it on."`
+	Relay  relayCmd  `cmd:"" help:"Scrape a site's exporters or take its Prometheus remote write, and pass that on."`
 	Import importCmd `cmd:"" help:"Load history from CSV files."`
 
 	// Testing it.
@@ -82,28 +82,14 @@ type exitError struct {
 // Main runs the command that args name, and returns the exit code. Ending ctx
 // asks the command to stop cleanly.
 func Main(ctx context.Context, args []string, console *Console) int {
-	helped := false
-	parser := kong.Must(&root{},
-		kong.Name("lacuna"),
-		kong.Description("A replicated monitoring archive that says what it is missing."),
-		kong.Writers(console.Out, console.Err),
-		kong.Exit(func(int) { helped = true }),
-		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
-		kong.BindTo(ctx, (*context.Context)(nil)),
-		kong.Bind(console),
-		pairsMapper,
-	)
 	if len(args) == 0 {
 		args = []string{"--help"}
 	} else if args[0] == "--version" {
 		args = []string{"version"}
 	}
-	command, err := parser.Parse(args)
-	if helped {
+	command, err := parseFlags(ctx, &root{}, args, console)
+	if command == nil && err == nil {
 		return 0
-	}
-	if err == nil {
-		err = cmp.Or(checkRepeats(command), checkEmpty(command), chooseToken(command))
 	}
 	if err != nil {
 		fmt.Fprintf(console.Err, "lacuna: %s (see --help)\n", printableLines(err.Error()))
@@ -121,4 +107,35 @@ func Main(ctx context.Context, args []string, console *Console) int {
 		return exitFailed
 	}
 	return 0
+}
+
+// parseFlags fills in the command that args name. It returns none if it has printed help instead.
+func parseFlags(ctx context.Context, commands *root, args []string, console *Console) (*kong.Context, error) {
+	helped := false
+	parser := kong.Must(commands,
+		kong.Name("lacuna"),
+		kong.Description("A replicated monitoring archive that says what it is missing."),
+		kong.Writers(console.Out, console.Err),
+		kong.Exit(func(int) { helped = true }),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
+		kong.BindTo(ctx, (*context.Context)(nil)),
+		kong.Bind(console, rereadFlags(func() (*root, error) {
+			again := &root{}
+			_, err := parseFlags(ctx, again, args, console)
+			return again, err
+		})),
+		pairsMapper,
+	)
+	all, err := withConfigFile(args)
+	if err != nil {
+		return nil, err
+	}
+	command, err := parser.Parse(all)
+	if helped {
+		return nil, nil
+	}
+	if err == nil {
+		err = cmp.Or(checkRepeats(command), checkEmpty(command), chooseToken(command))
+	}
+	return command, err
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/feed/naming"
+	"github.com/lacuna-archive/lacuna/internal/feed/selection"
 	"github.com/lacuna-archive/lacuna/internal/feed/spool"
 )
 
@@ -24,6 +25,7 @@ type Spooling struct {
 	Label     map[string]string `placeholder:"NAME=VALUE" help:"A label for each machine that is declared. May be repeated."`
 	Scrape    []string          `sep:"none" placeholder:"NAME=URL" help:"A Prometheus exporter to scrape, such as node=http://127.0.0.1:9100/metrics. NAME is its job. May be repeated."`
 	Series    []string          `sep:"none" placeholder:"SELECTOR[,min=X][,max=X][,total_max=X][,max_series=N]" help:"Series to store with their labels, such as {__name__=~\"node_.*\"}, and the limits of each metric: on a sample, on their sum in a scrape, and on their number. May be repeated."`
+	Preset    []string          `sep:"none" placeholder:"NAME[{MATCHERS}]" help:"The --series that suit an exporter: node_exporter or slurm. May be repeated."`
 	Spool     string            `type:"path" placeholder:"DIR" help:"Folder for unsent readings (default: under $STATE_DIRECTORY, or else ~/.local/state/lacuna)."`
 	SpoolSize string            `default:"1GiB" help:"The most to keep unsent. Beyond it, an agent's oldest readings become a gap, and a relay refuses samples."`
 
@@ -43,6 +45,14 @@ func checkNames(site, machine string, labels map[string]string, limits map[strin
 		streams[metric] = client.Stream{Period: client.Second, Min: l.Min, Max: l.Max}
 	}
 	return catalog.Validate(&client.Declaration{Machines: []client.Machine{{Name: machine, Site: site, Labels: labels, Streams: streams}}})
+}
+
+func (f *Spooling) selectors() (selection.Set, error) {
+	specs, err := selection.Expand(f.Preset)
+	if err != nil {
+		return nil, err
+	}
+	return selection.ParseAll(append(specs, f.Series...))
 }
 
 // spoolWhile opens the spool, and forwards what produce puts into it until either of them ends.

@@ -77,6 +77,12 @@ func (a *Agent) Run(ctx context.Context) {
 	}
 }
 
+// BetweenTicks returns the next time by which every agent of some period has finished a tick, and none has begun the next.
+func BetweenTicks(now time.Time, period client.Duration) time.Time {
+	done := int64(period) * 4 / 5
+	return time.UnixMilli(model.Ceil(now.UnixMilli()-done, int64(period)) + done)
+}
+
 // pace returns the time between readings. That is the period, unless a declared hold is shorter, as it
 // is until the seam when the period grows: the machine would seem off once that had run out.
 func (a *Agent) pace() client.Duration { return min(a.Period, cmp.Or(a.hold, a.Period)) }

@@ -77,6 +77,8 @@ type Exporter struct {
 	Machine string
 	Targets []Target
 	Client  *http.Client
+	// LeftOut, if set, is told the metric of each new series that is not selected.
+	LeftOut func(metric string)
 
 	set     selection.Set
 	adviser *selection.Adviser

@@ -93,6 +93,9 @@ func (e *Exporter) selectSeries(parser textparse.Parser) (scrape.Series, error) 
 	}
 	series, err := scrape.NewSeries(metric, own...)
 	if series != "" && !e.set.Selects(series, target) {
+		if e.LeftOut != nil {
+			e.LeftOut(metric)
+		}
 		return "", nil
 	}
 	return series, err

@@ -372,6 +372,9 @@ func (a *assembly) layOut(v *view, samples []gathered) (err error) {
 	all, l, allows := make([]placed, 0, len(samples)), &layout{}, v.target.Allows()
 	for _, s := range samples {
 		for _, metric := range s.names {
+			if a.isStreamElsewhere(v, s.member, metric) {
+				continue
+			}
 			series, err := a.strip(a.of, v, metric, labelsOf(s.series))
 			if err != nil {
 				return err
@@ -395,6 +398,18 @@ func (a *assembly) layOut(v *view, samples []gathered) (err error) {
 		a.Adviser.Saw(v.labels, series)
 	}
 	return err
+}
+
+// isStreamElsewhere tells whether a series counts for a metric already, as a stream of another machine than its target's.
+// The archive keeps only those of one machine apart.
+func (r *Relay) isStreamElsewhere(v *view, m *member, metric string) bool {
+	given := m.series.Label(r.MachineLabel)
+	if given == "" {
+		return false
+	}
+	machine, _ := r.Names.Name(given)
+	rule := r.ruleAs(metric)
+	return machine != v.machine && rule != nil && selection.Renaming(rule.Name, metric, rule.Matchers, 0).Selects(m.series, v.labels)
 }
 
 // remnant is samples of a scrape that is not whole. late says that the scrape was done with when they came.

@@ -21,6 +21,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -98,6 +99,9 @@ type Relay struct {
 	scraped map[[2]string]bool
 	// warnings holds a [rate.Sometimes] for each kind of warning.
 	warnings sync.Map
+	// notice, if set, gets every warning in place of the log.
+	notice   func(message string, args ...any)
+	wasAsked atomic.Bool
 	// alarms holds an [alarm] for each source that has something to do once some time has passed.
 	alarms sync.Map
 	// enrolled is closed once the spool may take the parts of sums.
@@ -226,6 +230,13 @@ func (r *Relay) Run(ctx context.Context) {
 	}
 }
 
+// Close waits for the requests under way, and lets no other begin. The spool may then be closed.
+func (r *Relay) Close() {
+	for range maxRequests {
+		r.turns <- struct{}{}
+	}
+}
+
 // tick looks at the sources whose time has come, and warns of rules that match nothing.
 func (r *Relay) tick() {
 	now := r.Now().UnixMilli()
@@ -257,6 +268,10 @@ func (r *Relay) tick() {
 
 // warn logs a message, but at most one of a kind in a minute.
 func (r *Relay) warn(kind, message string, args ...any) {
+	if r.notice != nil {
+		r.notice(message, args...)
+		return
+	}
 	limit, _ := r.warnings.LoadOrStore(kind, &rate.Sometimes{Interval: time.Minute})
 	limit.(*rate.Sometimes).Do(func() { r.Log.Warn(message, args...) })
 }
@@ -300,6 +315,7 @@ func (r *Relay) write(w http.ResponseWriter, req *http.Request) {
 		http.Error(w, "the request was given up before its turn: send it again", http.StatusServiceUnavailable)
 		return
 	}
+	r.wasAsked.Store(true)
 	w.Header().Set("X-Prometheus-Remote-Write-Version", "0.1.0")
 	if status, err := r.receive(w, req); err != nil {
 		r.warn(strconv.Itoa(status), "a request was refused", "from", req.RemoteAddr, "status", status, "error", err)

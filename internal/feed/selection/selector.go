@@ -61,6 +61,12 @@ func Parse(spec string) (*Selector, error) {
 	return s, err
 }
 
+// Renaming returns a selector for one metric, whose series are stored under another name.
+func Renaming(metric, as string, matchers []*labels.Matcher, endsAfter wire.Duration) *Selector {
+	names := []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, NameLabel, metric)}
+	return &Selector{Text: metric, Rule: scrape.Rule{Metric: as}, EndsAfter: endsAfter, as: as, names: names, others: matchers}
+}
+
 func (s *Selector) parseOption(option string) (ok bool) {
 	key, text, _ := strings.Cut(option, "=")
 	var err error

@@ -47,12 +47,17 @@ func ParseAll(specs []string) (Set, error) {
 		}
 		set = append(set, s)
 	}
+	return set, set.Check()
+}
+
+// Check refuses selectors that are too many for one profile.
+func (set Set) Check() error {
 	if rules := set.Profile(nil); len(rules) > 0 {
 		if _, err := scrape.NewProfile(rules); err != nil {
-			return nil, fmt.Errorf("--series: %w", err)
+			return fmt.Errorf("--series: %w", err)
 		}
 	}
-	return set, nil
+	return nil
 }
 
 // Selects tells whether any selector passes a series of a target.
