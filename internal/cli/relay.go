@@ -75,9 +75,6 @@ func (c *relayCmd) configure(log *slog.Logger) error {
 		return err
 	}
 	cfg.Names, c.names, cfg.WholeAfter, cfg.WholeBefore = names, &names, c.WholeAfter, c.WholeBefore.UnixMilli()
-	if err := c.selectSeries(&cfg); err != nil {
-		return err
-	}
 	labels := map[string]string{}
 	for _, name := range c.PassLabel {
 		labels[name] = "any"
@@ -95,7 +92,7 @@ func (c *relayCmd) configure(log *slog.Logger) error {
 		}
 		cfg.Rules, limits[rule.As] = append(cfg.Rules, rule), rule.Limits
 	}
-	if err := errors.Join(relay.CheckInterval(c.Interval), checkNames(c.Site, "any", labels, limits)); err != nil {
+	if err := errors.Join(relay.CheckInterval(c.Interval), c.selectSeries(&cfg), checkNames(c.Site, "any", labels, limits)); err != nil {
 		return err
 	}
 	if c.SecretFile != "" {
@@ -150,10 +147,10 @@ func (c *relayCmd) answer(ctx context.Context, listener net.Listener, scheme str
 }
 
 func (c *relayCmd) selectSeries(cfg *relay.Config) (err error) {
-	if len(c.Metric)+len(c.Series) == 0 {
-		return errors.New("say what to store, with --series or --metric")
+	if len(c.Metric)+len(c.Series)+len(c.Preset) == 0 {
+		return errors.New("say what to store, with --series, --preset or --metric")
 	}
-	cfg.Series, err = selection.ParseAll(c.Series)
+	cfg.Series, err = c.selectors()
 	if err != nil {
 		return err
 	}

@@ -152,6 +152,9 @@ func (r *request) bring(name string, s *sent, relayed bool) {
 		in.series, _ = scrape.NewSeries(strings.ToValidUTF8(name, "?"), own...) // it has its fault
 	}
 	in.samples = slices.Concat(s.samples, s.histograms)
+	if r.incoming == nil {
+		r.incoming = make([]incoming, 0, min(len(r.packet.body)/8, usualRequest))
+	}
 	r.incoming = append(r.incoming, in)
 }
 
@@ -273,6 +276,8 @@ func (r *request) gathering(of *instance, t int64) *gathering {
 const (
 	// A member is forgotten after a silence of keepMember, unless scrapes still wait for it. So is a view.
 	keepMember = 10 * time.Minute
+	// usualRequest is how many series Prometheus sends at once.
+	usualRequest = 2000
 	// gatheringsAtOnce is how many one transaction looks at when their time has come.
 	gatheringsAtOnce = 256
 )

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"log/slog"
 	"maps"
 	"slices"
 	"strings"
@@ -36,6 +37,7 @@ const (
 
 // NewTrial needs a new spool.
 func NewTrial(cfg Config) *Trial {
+	cfg.Log = slog.New(slog.DiscardHandler)
 	t := &Trial{Relay: New(cfg), rows: map[name]string{}, lists: map[string]map[string]bool{}}
 	t.enrolment.answered, t.enrolment.first = true, true
 	close(t.enrolled)
