@@ -42,6 +42,8 @@ type cursors struct {
 	open  map[*band]*cursor
 	spare []*cursor
 	turn  int
+	// mapped lets them read through the files' mappings, which pays only for what is read again and again.
+	mapped bool
 }
 
 // keptCursors is how many bands stay open that the last turn has not needed.
@@ -74,7 +76,7 @@ func (all *cursors) of(b *band) (*cursor, error) {
 		} else {
 			c = new(cursor)
 		}
-		if err := c.open(b); err != nil {
+		if err := c.open(b, all.mapped); err != nil {
 			return nil, err
 		}
 		if all.open == nil {
@@ -176,6 +178,13 @@ func (t *target) join() {
 func (t *target) findHours() {
 	t.hours = hoursOf(t.hours, t.times)
 	t.entire = buffers.Sized(t.entire, len(t.hours))
+	if len(t.pieces) == 1 && len(t.times) == len(t.pieces[0].times) {
+		t.pieces[0].hours = append(t.pieces[0].hours[:0], t.hours...)
+		for hour := range t.entire {
+			t.entire[hour] = true
+		}
+		return
+	}
 	clear(t.entire)
 	for i := range t.pieces {
 		p, hour := &t.pieces[i], 0

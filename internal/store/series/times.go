@@ -40,12 +40,22 @@ func readTimes(r *codec.Reader, dst []int64, n int) []int64 {
 			break
 		}
 		dst = slices.Grow(dst, repeats)[:len(dst)+repeats]
-		for i := len(dst) - repeats; i < len(dst); i++ {
-			time += step
-			dst[i] = time
-		}
+		time = stepThrough(dst[len(dst)-repeats:], time, step)
 	}
 	return dst
+}
+
+// stepThrough fills dst with the times that follow one, and returns the last.
+func stepThrough(dst []int64, time, step int64) int64 {
+	for i := 0; i < len(dst)-3; i, time = i+4, time+4*step {
+		four := (*[4]int64)(dst[i : i+4])
+		four[0], four[1], four[2], four[3] = time+step, time+2*step, time+3*step, time+4*step
+	}
+	for i := len(dst) &^ 3; i < len(dst); i++ {
+		time += step
+		dst[i] = time
+	}
+	return time
 }
 
 // hoursOf cuts rising times at each full hour, in the memory of dst.
