@@ -96,4 +96,5 @@ Levels take 27 µs, and serve offsets, peaks and long holds too. They add 1% to 
 
 - Values such as 123.45600000000002 take eight bytes whenever they change. That is only 0.025 bytes a sample of the recording, so they have no form of their own.
 - The scrub checks every byte's checksum, but no digests: that would decode every sample, at 60 ns each.
-- The annex is read by calls, and not through the file's mapping.
+- The annex is read by calls. The commit "Read samples through the mappings, and fill in even times faster" tried the mappings, and gained nothing beyond the noise, here or in whole questions by account.
+  Its other half stays: hourly figures of 256 lone series went from 0.88 to 0.94 ms down to 0.48 to 0.63.

@@ -4,7 +4,6 @@ import (
 	"sort"
 
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
-	"github.com/lacuna-archive/lacuna/internal/base/vfs"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -42,14 +41,10 @@ type cursor struct {
 	ofHeads, ofValues, ofFigures  window
 }
 
-func (c *cursor) open(b *band, mapped bool) error {
-	var mapping *vfs.Mapping
-	if from, ok := b.file.from.(interface{ Mapping() *vfs.Mapping }); ok && mapped {
-		mapping = from.Mapping()
-	}
+func (c *cursor) open(b *band) error {
 	c.band, c.numbered = b, 0
 	for _, w := range [...]*window{&c.ofDirectory, &c.ofTable, &c.ofTimes, &c.ofHeads, &c.ofValues, &c.ofFigures} {
-		w.bytes, w.mapping = w.bytes[:0], mapping
+		w.bytes = w.bytes[:0]
 	}
 	bytes, err := c.ofDirectory.read(b, extent{b.size - b.directory, b.directory}, 0)
 	if err != nil {

@@ -42,8 +42,6 @@ type cursors struct {
 	open  map[*band]*cursor
 	spare []*cursor
 	turn  int
-	// mapped lets them read through the files' mappings, which pays only for what is read again and again.
-	mapped bool
 }
 
 // keptCursors is how many bands stay open that the last turn has not needed.
@@ -76,7 +74,7 @@ func (all *cursors) of(b *band) (*cursor, error) {
 		} else {
 			c = new(cursor)
 		}
-		if err := c.open(b, all.mapped); err != nil {
+		if err := c.open(b); err != nil {
 			return nil, err
 		}
 		if all.open == nil {
