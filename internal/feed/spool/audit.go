@@ -331,14 +331,26 @@ func (a *audit) addHoles(to destination, of name, report *client.Report) {
 	slices.SortFunc(l.holes, func(x, y hole) int { return cmp.Compare(x.From, y.From) })
 }
 
-// isFilledBy tells whether a fact would make a hole smaller, and be filed as it was before.
+// isFilledBy tells whether a fact would make a hole smaller, and the archive has the term under which it was filed.
+// A later term may have taken its time since, as when a newer backup is restored. If that has other slots, a reading gets
+// an epoch of its own.
 func (l *lack) isFilledBy(f *keptFact) bool {
 	at := sort.Search(len(l.holes), func(i int) bool { return l.holes[i].From > f.last() }) - 1
 	if at < 0 || f.last() >= l.holes[at].To || f.isMark() && f.time == l.holes[at].To && !l.holes[at].isTail {
 		return false
 	}
 	term := termAt(l.terms, f.last())
-	return term.checksum == f.filed && f.last() >= max(term.seam, l.origin) && (!f.isMark() || f.epoch >= l.origin)
+	if term.checksum != f.filed {
+		own := slices.IndexFunc(l.terms, func(t termHold) bool { return t.checksum == f.filed && t.seam == f.seam })
+		if own < 0 {
+			return false
+		}
+		if l.terms[own].period != term.period || l.terms[own].hold != term.hold {
+			f.epoch, f.seq, f.hold = f.time, 1, term.hold
+			return !f.isMark() && f.time >= max(term.seam, l.origin)
+		}
+	}
+	return f.last() >= max(term.seam, l.origin) && (!f.isMark() || f.epoch >= l.origin)
 }
 
 func (a *audit) destinationOf(f *keptFact) destination {

@@ -12,8 +12,8 @@ import (
 
 // termHold is a stream's hold from a seam on, or zero if it has none there.
 type termHold struct {
-	seam int64
-	hold client.Duration
+	seam         int64
+	period, hold client.Duration
 	// checksum is that of the term; see [life.checksum].
 	checksum uint32
 	// target is the listed one, if the stream is one, and shape is its [shapeOf].
@@ -24,7 +24,7 @@ type termHold struct {
 func termHolds(lives []life, metric string) []termHold {
 	holds := make([]termHold, len(lives))
 	for i := range lives {
-		holds[i] = termHold{lives[i].seam, lives[i].Hold, lives[i].checksum(metric), lives[i].Target, shapeOf(lives[i].Target)}
+		holds[i] = termHold{lives[i].seam, lives[i].Period, lives[i].Hold, lives[i].checksum(metric), lives[i].Target, shapeOf(lives[i].Target)}
 	}
 	return holds
 }

@@ -97,7 +97,7 @@ func TestGoldenStateAndKeptFacts(t *testing.T) {
 	}
 	goldentest.Compare(t, "listing", "4", encodeListing([]client.Machine{machine}))
 	filed := livesOf([]client.Machine{machine}, "load")[0].checksum("load")
-	saved := acknowledged{sent: 900_000, facts: []keptFact{{sampleEntries[0], filed}}}
+	saved := acknowledged{sent: 900_000, facts: []keptFact{{sampleEntries[0], filed, 60_000}}}
 	if got, err := decodeAcknowledged(goldentest.Compare(t, "kept", "4", saved.encode())); err != nil || !reflect.DeepEqual(got, saved) {
 		t.Errorf("the kept facts read as %+v, %v", got, err)
 	}

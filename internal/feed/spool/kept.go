@@ -31,6 +31,8 @@ type keptFact struct {
 	entry
 	// filed is the checksum of the name, term and hold under which it was; see [life.checksum].
 	filed uint32
+	// seam is when that term began.
+	seam int64
 }
 
 // acknowledged is the facts that one write has had saved.
@@ -57,11 +59,11 @@ func (a *acknowledged) add(source *Source, e entry) {
 		return
 	}
 	e.source, a.step = source.id, min(cmp.Or(a.step, source.step()), source.step())
-	filed := termAt(source.holds, e.last()).checksum
+	term := termAt(source.holds, e.last())
 	if p := source.displacedAt(e.last()); p != nil {
-		filed = p.checksum(source.Metric)
+		term.checksum = p.checksum(source.Metric)
 	}
-	a.facts = append(a.facts, keptFact{e, filed})
+	a.facts = append(a.facts, keptFact{e, term.checksum, term.seam})
 }
 
 func (a *acknowledged) addRun(source *Source, run *client.Run, entries []lentEntry) {
@@ -74,15 +76,16 @@ func (a *acknowledged) addMark(source *Source, mark *client.Mark) {
 	a.add(source, entry{epoch: mark.Epoch, seq: mark.Seq, time: mark.Through, value: math.NaN(), hold: mark.Hold})
 }
 
-// encode returns the time, the facts as a bundle, and four bytes for each.
+// encode returns the time, the facts as a bundle, and for each its checksum, and its seam less the one before.
 func (a *acknowledged) encode() []byte {
 	entries := make([]entry, len(a.facts))
 	for i := range a.facts {
 		entries[i] = a.facts[i].entry
 	}
 	b := codec.AppendSized(appendInts(nil, a.sent), encodeBundle(entries))
-	for i := range a.facts {
-		b = binary.LittleEndian.AppendUint32(b, a.facts[i].filed)
+	var seam int64
+	for _, f := range a.facts {
+		b, seam = binary.AppendVarint(binary.LittleEndian.AppendUint32(b, f.filed), f.seam-seam), f.seam
 	}
 	return b
 }
@@ -91,12 +94,17 @@ func decodeAcknowledged(value []byte) (a acknowledged, _ error) {
 	r := &codec.Reader{B: value}
 	a.sent = r.Varint()
 	entries, err := decodeBundle(r.Sized())
-	if err != nil || len(r.B) != 4*len(entries) {
+	if err != nil {
 		return a, errMalformed
 	}
 	a.facts = make([]keptFact, len(entries))
+	var seam int64
 	for i, e := range entries {
-		a.facts[i] = keptFact{e, binary.LittleEndian.Uint32(r.B[4*i:])}
+		a.facts[i] = keptFact{e, r.Uint32(), seam + r.Varint()}
+		seam = a.facts[i].seam
+	}
+	if r.Err() != nil || len(r.B) > 0 {
+		return acknowledged{}, errMalformed
 	}
 	return a, nil
 }

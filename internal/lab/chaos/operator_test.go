@@ -57,7 +57,7 @@ func (f *federation) operate(args ...string) string {
 			f.fail(breaks("the operator's "+args[0]+" succeeds", "lacuna %s: %v", strings.Join(args, " "), err))
 		}
 		if strings.Contains(err.Error(), "producers have written past terms that the archive lacks. Start a new cluster") {
-			f.startOver(err.Error())
+			f.loseCluster()
 		}
 		f.healNodes()
 		for _, found := range inTimeOfReset.FindAllStringSubmatch(err.Error(), -1) {

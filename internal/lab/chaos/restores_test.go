@@ -59,24 +59,6 @@ func (f *federation) loseCluster() {
 	f.found()
 }
 
-// startOver follows a restore's refusal of some machines. In a term that only the newest backup has, their spools have
-// saved readings under the term before, and may not send those again.
-func (f *federation) startOver(refusal string) {
-	newest := f.backups[len(f.backups)-1]
-	for _, m := range f.machines {
-		i := slices.IndexFunc(m.changes, func(change model.Span) bool {
-			return change.From <= newest.began && slices.ContainsFunc(f.restored, func(b *backup) bool { return b.began <= change.To })
-		})
-		if i < 0 || f.isTooLate(newest) || !strings.Contains(refusal, "\n  "+m.name+": ") {
-			continue
-		}
-		for _, s := range m.sources {
-			s.loseUnshown("it was saved under another term", newest.shown[s], model.Span{From: m.changes[i].From, To: now() + 1})
-		}
-	}
-	f.loseCluster()
-}
-
 // rollBack reboots every node on the last copy of its disk. Later backups are lost too.
 func (f *federation) rollBack() {
 	b := f.snapshot
