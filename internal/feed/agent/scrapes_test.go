@@ -11,6 +11,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -67,7 +68,7 @@ func (s *scraper) start(specs ...string) {
 	if s.spool != nil {
 		s.spool.Stop()
 	}
-	cfg := spool.Config{Dir: s.dir, OwnMachine: true, Kernel: "1", Limits: map[string]spool.Limits{}}
+	cfg := spool.Config{Dir: s.dir, OwnMachine: true, Kernel: s.dir, Limits: map[string]spool.Limits{}}
 	s.agent = &agent.Agent{Machine: "n1", Period: scrapePeriod, Host: s, Log: feedtest.Log(s)}
 	if specs[0] == "stream" {
 		specs, cfg.Limits["jobs"] = specs[1:], spool.Limits{}
@@ -305,6 +306,21 @@ var scrapeStories = map[string]func(*scraper){
 		}})
 		s.must(err)
 		s.expect("target/node", "load{} 1", "load{} 2", "load{} 3")
+	},
+	"a clone is a stand-in's tail, and then takes another name with its target": func(s *scraper) {
+		s.start("jobs")
+		s.scrape("jobs 1")
+		clone := &scraper{T: s.T, Secured: s.Secured, dir: s.TempDir(), url: s.url}
+		clone.start("jobs")
+		var both sync.WaitGroup
+		both.Go(func() { clone.scrape(slices.Repeat([]string{"jobs 2"}, 9)...) })
+		s.scrape(slices.Repeat([]string{"jobs 1"}, 9)...)
+		both.Wait()
+		answer, err := s.Admin.Query(s.Context(), client.Query{Metric: "jobs", From: s.times[1], To: s.times[9], Step: scrapePeriod})
+		s.must(err)
+		if c := answer.Series[0]; slices.Max(c.Lower) > 3 || slices.Min(c.Upper) < 3 || c.Observed[7] != 3 {
+			s.Errorf("got %+v", c)
+		}
 	},
 	"a restored archive gets a lost term and its scrapes again": func(s *scraper) {
 		lost, next := nodetest.StartInMemory(s, 3), nodetest.StartInMemory(s, 3)

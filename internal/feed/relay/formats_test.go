@@ -12,6 +12,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/feed/cadence"
 	"github.com/lacuna-archive/lacuna/internal/feed/spool"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/model/scrape"
 )
 
 func TestMemoFormats(t *testing.T) {
@@ -79,6 +80,13 @@ func TestNoteFormats(t *testing.T) {
 			counts: []count{{4, 5, []share{{replica: 6, doubtful: []uint64{7}, n: 8, batches: []int64{11}}}, []claim{{9, 10, -1, true}}}},
 		}},
 		"enrolment": {kind: enrolmentNote, enrolment: enrolment{"id", 1, true, true}},
+		"parcel":    {kind: parcelNote, gathered: gatheredNote{key: instanceKey{address: "::1"}, number: 1, time: 2, interval: 3, packet: packet{protoV2, "body"}}},
+		"gathering": {kind: gatheringNote, gathered: gatheredNote{key: instanceKey{"::1", "node", "n1:9100", "n1"}, number: 1, time: 2}},
+		"instance": {kind: instanceNote, gathered: gatheredNote{time: 1, views: []view{
+			{own: []scrape.Label{{Name: "rack", Value: "7"}}, implied: true, first: 2, last: 3, closed: []int64{4, 3}, gathers: true},
+		}}},
+		"known":     {kind: knownNote, gathered: gatheredNote{time: 1, known: []knownSeries{{"list", []history{{{5, 6, present}, {7, 7, ended}}}}}}},
+		"selectors": {kind: selectorsNote, gathered: gatheredNote{number: -1, time: 2}},
 	} {
 		stored := goldentest.Compare(t, sample+"-note", "1", want.encode())
 		var got note

@@ -25,6 +25,8 @@ func (k instanceKey) labels() map[string]string {
 	return map[string]string{"job": k.job, "instance": k.instance}
 }
 
+func (k instanceKey) anywhere() instanceKey { return instanceKey{"", k.job, k.instance, k.machine} }
+
 // instance is all that is known of an exporter's series and recent scrapes.
 type instance struct {
 	instanceKey
@@ -179,6 +181,7 @@ func (r *request) gather() {
 func (r *Relay) instance(k instanceKey, now int64) *instance {
 	if r.instances[k] == nil {
 		r.instances[k] = &instance{instanceKey: k, members: map[scrape.Series]*member{}, generation: 1, born: now, heard: now}
+		r.namesakes[k.anywhere()] = append(r.namesakes[k.anywhere()], r.instances[k])
 	}
 	return r.instances[k]
 }
@@ -324,12 +327,16 @@ func (r *Relay) sweep(of *instance, now int64) {
 	maps.DeleteFunc(of.members, func(_ scrape.Series, m *member) bool { return m.heard < before && !m.history.goesOn() })
 	of.views = slices.DeleteFunc(of.views, func(v *view) bool {
 		// It shows that its successor is none other, for as long as a twin still has its labels.
-		gone := v.last < min(of.newest-patience, before) && (!v.isPlaced() || v.outlet.last < of.newest-patience)
+		gone := v.last != 0 && v.last < min(of.newest-patience, before) && (!v.isPlaced() || v.outlet.last < of.newest-patience)
 		of.generation += int32(one(gone))
 		return gone
 	})
 	if len(of.open) == 0 && of.heard < now-max(one(len(of.members) > 0)*keepIdle.Milliseconds(), patienceAt(int64(r.Interval), longMemory)) {
 		delete(r.instances, of.instanceKey)
+		r.namesakes[of.anywhere()] = slices.DeleteFunc(r.namesakes[of.anywhere()], func(other *instance) bool { return other == of })
+		if len(r.namesakes[of.anywhere()]) == 0 {
+			delete(r.namesakes, of.anywhere())
+		}
 		r.spentNotes = append(r.spentNotes, of.noteID(instanceNote, 0), of.noteID(knownNote, 0))
 	}
 }

@@ -67,6 +67,8 @@ func (a *assembly) lackOf(v *view, samples []gathered) *lack {
 		return &lack{kind: countLacking}
 	case a.mayBeShared(a.time) && a.enrolment.answered:
 		return &lack{kind: spoolLost}
+	case a.time-v.first <= a.settling() && a.WholeBefore <= a.time && a.time < a.reselectedUntil():
+		return &lack{kind: reselected}
 	case a.mayBeShared(a.time), opening && a.of.newest < a.time+interval*9/10 && a.now < a.arrived+a.settling()+interval:
 		return &lack{}
 	}
@@ -85,6 +87,25 @@ func (a *assembly) lackOf(v *view, samples []gathered) *lack {
 				return &lack{partMissing, m}
 			}
 			return &lack{seriesSilent, m}
+		}
+	}
+	return a.lackElsewhere(v)
+}
+
+// reselectedUntil returns the time after which no relay with other selectors can have taken part of a scrape.
+func (r *Relay) reselectedUntil() int64 { return r.selectors.time + ordinarySkew.Milliseconds() }
+
+// lackElsewhere looks for a series that has come only from another address. A sender's requests may take several ways.
+func (a *assembly) lackElsewhere(v *view) *lack {
+	for _, other := range a.namesakes[a.of.anywhere()] {
+		if other == a.of {
+			continue
+		}
+		for series, m := range other.members {
+			if at, _ := m.history.around(a.time); at != nil && at.state == present && at.last >= a.time && a.of.members[series] == nil &&
+				a.of.bestView(m, false) == v {
+				return &lack{partMissing, m}
+			}
 		}
 	}
 	return nil
@@ -113,6 +134,9 @@ func (a *assembly) explainLack(v *view, l *lack) {
 		args = append(args, "series", l.of.series)
 	}
 	switch {
+	case l.kind == reselected:
+		why = "a target's first scrape came as the selectors changed, so part of it may have been ignored. If the sender was stopped then, say so"
+		mend = wholeBefore(a.reselectedUntil())
 	case l.kind == ownTimes:
 		why = "the series of a target have different times. Have the sender stamp them alike (honor_timestamps: false), or leave some out"
 	case l.kind == seriesSilent && a.Series.EndsAfter(l.of.series, a.of.labels()) != 0:

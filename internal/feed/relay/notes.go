@@ -143,7 +143,7 @@ func (r *request) keepCopies() {
 }
 
 // loadNotes reads the spool's notes. All that waits is judged again, since the flags may be others.
-func (r *Relay) loadNotes() error {
+func (r *Relay) loadNotes(hasSources bool) error {
 	now, books, gathered := r.Now().UnixMilli(), map[name]*book{}, stored{}
 	err := r.Spool.EachNote(func(stored []byte) error {
 		var n note
@@ -184,6 +184,7 @@ func (r *Relay) loadNotes() error {
 		r.resumeBook(key{name.machine, rule}, b, now)
 	}
 	r.waitingSamples.Set(float64(r.load.samples))
+	r.resumeSelectors(gathered[selectorsNote], now, hasSources || len(gathered) > 0 || r.enrolment.id != "")
 	return r.resumeGatherings(gathered, now)
 }
 
@@ -232,6 +233,7 @@ const (
 	gatheringNote
 	instanceNote
 	knownNote
+	selectorsNote
 )
 
 // name names a source in the spool.
@@ -315,7 +317,7 @@ func (n *note) code(c *coder) {
 		c.texts(&e.id)
 		c.ints(&e.made)
 		c.flags(&e.answered, &e.first)
-	case parcelNote, gatheringNote, instanceNote, knownNote:
+	case parcelNote, gatheringNote, instanceNote, knownNote, selectorsNote:
 		n.gathered.code(c, n.kind)
 	default:
 		c.failed = true

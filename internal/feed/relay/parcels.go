@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/klauspost/compress/snappy"
+	"github.com/zeebo/xxh3"
 
 	"github.com/lacuna-archive/lacuna/model/scrape"
 )
@@ -16,6 +17,7 @@ import (
 //
 //	of each open gathering    its first parcel. Samples of any other were done with
 //	of each instance          its views, and under --whole-after the histories of its series
+//	of the selectors          their hash, and since when the relay has had them
 
 // parcel is a stored request.
 type parcel struct {
@@ -53,7 +55,7 @@ func (n *gatheredNote) code(c *coder, kind noteKind) {
 	case instanceNote:
 		codeList(c, &n.views, func(v *view) {
 			codeList(c, &v.own, func(l *scrape.Label) { c.texts(&l.Name, &l.Value) })
-			c.flags(&v.implied)
+			c.flags(&v.implied, &v.gathers)
 			c.ints(&v.first, &v.last)
 			t := v.first
 			codeList(c, &v.closed, func(closed *int64) { c.after(&t, closed) })
@@ -80,6 +82,9 @@ func (r *request) saveGathered(kind noteKind, id uint64, n gatheredNote) {
 func (r *request) saveGatherings() {
 	for _, id := range r.spentNotes {
 		r.tx.SetNote(id, nil)
+	}
+	if r.selectorsChanged {
+		r.saveGathered(selectorsNote, noteID(selectorsNote, name{}, 0), r.selectors)
 	}
 	for _, g := range r.closing {
 		if len(g.parcels) > 0 {
@@ -138,7 +143,7 @@ func (r *request) saveInstance(of *instance) {
 
 // keepGatherings brings memory into line with a transaction that is durable.
 func (r *request) keepGatherings() {
-	r.spentNotes = nil
+	r.spentNotes, r.selectorsChanged = nil, false
 	for _, g := range r.closing {
 		g.closed = true
 		g.of.open = slices.DeleteFunc(g.of.open, func(other *gathering) bool { return other == g })
@@ -189,6 +194,16 @@ type stored map[noteKind][]gatheredNote
 func (s stored) add(n *note) {
 	n.gathered.packet = packet{}
 	s[n.kind] = append(s[n.kind], n.gathered)
+}
+
+// resumeSelectors notes when they have changed, if the spool has been in use. An earlier relay may have ignored part of a scrape then.
+func (r *Relay) resumeSelectors(stored []gatheredNote, now int64, used bool) {
+	if len(stored) > 0 {
+		r.selectors = stored[0]
+	}
+	if hash := int64(xxh3.HashString(r.Series.String())) * one(len(r.Series) > 0); hash != r.selectors.number {
+		r.selectors, r.selectorsChanged = gatheredNote{number: hash, time: now * one(used)}, true
+	}
 }
 
 // resumeGatherings takes up the scrapes that were not done with. Without any selector, they wait for a relay that has one.

@@ -118,6 +118,11 @@ type Relay struct {
 	load      load
 	enrolment enrolment
 	instances map[instanceKey]*instance
+	// namesakes has the instances at all addresses, by a key without one.
+	namesakes map[instanceKey][]*instance
+	// selectors says since when they have been the same. It is stored with the next transaction if selectorsChanged is set.
+	selectors        gatheredNote
+	selectorsChanged bool
 	// outlets are by machine.
 	outlets map[string][]*outlet
 	// stamp numbers the looks at gatherings.
@@ -142,6 +147,7 @@ func New(cfg Config) *Relay {
 	r := &Relay{Config: cfg, rulesByName: map[string][]*Rule{}, turns: make(chan struct{}, maxRequests)}
 	r.labels, r.books, r.origins = map[string]*machineLabels{}, map[key]*book{}, map[originKey]*origin{}
 	r.instances, r.outlets, r.scraped = map[instanceKey]*instance{}, map[string][]*outlet{}, map[[2]string]bool{}
+	r.namesakes = map[instanceKey][]*instance{}
 	for _, e := range cfg.Exporters {
 		r.scraped[[2]string{e.Job, e.Instance}] = true
 		r.addOutlet(e.Machine, e.Targets[0].Name, e.Labels())
@@ -181,7 +187,7 @@ func New(cfg Config) *Relay {
 	if cfg.Spool != nil {
 		hasSources := false
 		cfg.Spool.Each(func(machine string, source *spool.Source) { hasSources = true; r.resume(machine, source) })
-		r.unreadable = r.loadNotes()
+		r.unreadable = r.loadNotes(hasSources)
 		r.prepareEnrolment(hasSources)
 	}
 	mux := http.NewServeMux()

@@ -12,9 +12,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/klauspost/compress/snappy"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/prompb"
+	writev2 "github.com/prometheus/prometheus/prompb/io/prometheus/write/v2"
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/lacuna-archive/lacuna/client"
@@ -41,6 +43,11 @@ func (s selector) with(specs ...string) {
 		cfg.Series, cfg.Unnamed = set, "unnamed@"+s.machine
 		cfg.Now = func() time.Time { return time.UnixMilli(s.at(20)).Add(s.ahead) }
 	}
+	s.restart(s.rule)
+}
+
+func (s selector) trustDelivery() {
+	s.wholeAfter = 6 * client.Second
 	s.restart(s.rule)
 }
 
@@ -71,6 +78,18 @@ func (s selector) samples(t int64, target string, lines ...string) (all []prompb
 // scrape is samples, followed by an up and a count.
 func (s selector) scrape(t int64, target string, lines ...string) []prompb.TimeSeries {
 	return s.samples(t, target, append(slices.Clip(lines), "up 1", fmt.Sprint(countName, " ", len(lines)))...)
+}
+
+func inVersion2(ts prompb.TimeSeries) *http.Request {
+	symbols := writev2.NewSymbolTable()
+	series := writev2.TimeSeries{Samples: []writev2.Sample{{Timestamp: ts.Samples[0].Timestamp, Value: ts.Samples[0].Value}}}
+	for _, l := range ts.Labels {
+		series.LabelsRefs = append(series.LabelsRefs, symbols.Symbolize(l.Name), symbols.Symbolize(l.Value))
+	}
+	body, _ := (&writev2.Request{Symbols: symbols.Symbols(), Timeseries: []writev2.TimeSeries{series}}).Marshal()
+	request := rawRequest(snappy.Encode(nil, body))
+	request.Header.Set("Content-Type", "application/x-protobuf;proto="+protoV2)
+	return request
 }
 
 func (s selector) stored(target string, slots int) []string {
@@ -147,7 +166,7 @@ var storiesOfScrapes = map[string]func(selector){
 	},
 	"a restart with another selector takes all of a scrape that had begun": func(s selector) {
 		all := s.scrape(s.at(0), "", "load 1", "jobs 2")
-		s.send(all[0])
+		expectReply(s.t, s.handler, inVersion2(all[0]), http.StatusNoContent, "")
 		s.with("jobs", "load")
 		s.send(all[1:]...)
 		s.expect("target/node", "jobs{} 2; load{} 1")
@@ -176,15 +195,13 @@ var storiesOfScrapes = map[string]func(selector){
 		s.send(slices.Concat(s.scrape(s.at(0), "", "other 1", "jobs 1")[1:], s.scrape(s.at(1), "", "other 1", "jobs 2")[1:])...)
 		s.wait(time.Minute)
 		s.expect("target/node", "-", "-")
-		s.wholeAfter = 6 * client.Second
-		s.restart("")
+		s.trustDelivery()
 		s.wait(time.Minute)
 		s.expect("target/node", "jobs{} 1", "jobs{} 2")
 		s.expectComplete(0, 1)
 	},
 	"without a count, a known series needs a sample, a marker or its ends_after": func(s selector) {
-		s.wholeAfter = 6 * client.Second
-		s.with("jobs")
+		s.trustDelivery()
 		for slot, lines := range [][]string{{`jobs{a="1"} 1`, `jobs{a="2"} 1`}, {`jobs{a="1"} stale`, `jobs{a="2"} 2`}, {}, {`jobs{a="2"} 4`}, {}, {}, {}} {
 			s.send(s.samples(s.at(slot), "", append(lines, "up 1")...)...)
 			s.wait(time.Minute)
@@ -192,13 +209,12 @@ var storiesOfScrapes = map[string]func(selector){
 		}
 		s.wait(time.Minute)
 		s.expect("target/node", `jobs{a="1"} 1; jobs{a="2"} 1`, `jobs{a="2"} 2`, "-", `jobs{a="2"} 4`, "-", "-", "-")
-		s.with("jobs,ends_after=70s")
+		s.with("jobs,ends_after=70s", "up")
 		s.wait(time.Minute)
 		s.expect("target/node", `jobs{a="1"} 1; jobs{a="2"} 1`, `jobs{a="2"} 2`, "-", `jobs{a="2"} 4`, "", "", "")
 	},
 	"a late sample retracts its scrape, and a retry does not": func(s selector) {
-		s.wholeAfter = 6 * client.Second
-		s.with("jobs")
+		s.trustDelivery()
 		for slot := range 3 {
 			s.send(s.samples(s.at(slot), "", "jobs 1", `jobs{a="1"} 2`, "up 1")...)
 		}
@@ -210,8 +226,7 @@ var storiesOfScrapes = map[string]func(selector){
 		s.expectComplete(0, 1)
 	},
 	"a spool that is not the site's first may lack part of its first scrapes": func(s selector) {
-		s.wholeAfter = 6 * client.Second
-		s.with("jobs")
+		s.trustDelivery()
 		s.send(s.samples(s.at(0), "", `jobs{a="1"} 1`)...)
 		s.dir = s.t.TempDir()
 		s.restart("")
@@ -220,9 +235,27 @@ var storiesOfScrapes = map[string]func(selector){
 		s.awaitHole("target/node", 0)
 		s.expect("target/node", "-")
 	},
+	"nor may a scrape pass for whole that began under other selectors": func(s selector) {
+		s.with("up")
+		s.trustDelivery()
+		s.send(slices.Concat(s.samples(s.at(0), "", "up 1"), s.samples(s.at(1), "", `jobs{a="1"} 1`))...)
+		s.with("up", "jobs")
+		s.send(slices.Concat(s.samples(s.at(1), "", "jobs 1", "up 1"), s.samples(s.at(2), "", `jobs{a="1"} 2`, "jobs 2", "up 1"))...)
+		s.wait(time.Minute)
+		s.expect("target/node", "-", "-", `jobs{} 2; jobs{a="1"} 2`)
+	},
+	"nor one whose requests come from two addresses": func(s selector) {
+		s.trustDelivery()
+		other := post(s.samples(s.at(0), "", `jobs{a="1"} 1`)...)
+		other.RemoteAddr = "192.0.2.2:1234"
+		expectReply(s.t, s.handler, other, http.StatusNoContent, "")
+		s.send(s.samples(s.at(0), "", "jobs 1", "up 1")...)
+		s.wait(time.Minute)
+		s.awaitHole("target/node", 0)
+		s.expect("target/node", "-")
+	},
 	"a sender without up has a target for each machine": func(s selector) {
-		s.wholeAfter = 6 * client.Second
-		s.with("jobs")
+		s.trustDelivery()
 		s.send(slices.Concat(s.samples(s.at(0), "", `jobs{a="1"} 1`, "other 1"), s.samples(s.at(1), "", `jobs{a="1"} 2`))...)
 		s.wait(time.Minute)
 		s.expect("target/node", `jobs{a="1"} 1`, `jobs{a="1"} 2`)

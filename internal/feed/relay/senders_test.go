@@ -106,7 +106,7 @@ func testSender(t *testing.T, config, command string) {
 			done <- cli.Main(ctx, []string{
 				"relay", "--url", cluster.URL(0), "--site", "ayr", "--spool", filepath.Join(dir, "spool"), "--listen", reserved.Address(0),
 				"--interval", "500ms", "--metric", "scrapes,as=jobs,min=0,max=1000", "--secret-file", filepath.Join(dir, "secret"),
-				"--metric", "sum(part)",
+				"--metric", "sum(part)", "--series", "scrapes", "--series", "up",
 				"--tls-cert", filepath.Join(dir, "relay.crt"), "--tls-key", filepath.Join(dir, "relay.key"),
 			}, &cli.Console{Out: t.Output(), Err: t.Output()})
 		}()
@@ -176,6 +176,15 @@ func testSender(t *testing.T, config, command string) {
 		}
 		for n, at := range times {
 			if sums[at] != float64(n+100) {
+				return false
+			}
+		}
+		return true
+	})
+	waittest.Eventually(t, "the series of every good scrape", func() bool {
+		stored := feedtest.Scrapes(t, archive, "127.0.0.1", "target/test", began, time.Now().UnixMilli())
+		for n, at := range times {
+			if stored[at] != fmt.Sprintf(`part_parts{of="%d"} 100; part_parts{of="all"} %d; scrapes{} %[2]d`, n/4, n) {
 				return false
 			}
 		}

@@ -24,6 +24,8 @@ type view struct {
 	// It has been scraped from first to last without a silence. closed has the latest times that are done with, and is only replaced.
 	first, last int64
 	closed      []int64
+	// gathers says that its series were gathered, and not only its reports.
+	gathers bool
 
 	// The rest follows from the flags. labels are the target's, and identity is a text for them.
 	machine, identity string
@@ -107,6 +109,10 @@ func (r *Relay) resolveView(of *instance, v *view) {
 	if profile := r.Series.Profile(v.labels); len(profile) > 0 {
 		v.target = spool.NewTarget(v.labels, profile)
 	}
+	if v.target != nil && !v.gathers { // its series begin anew
+		v.first, v.last = 0, 0
+	}
+	v.gathers = v.target != nil
 }
 
 func (v *view) saw(t, interval int64) {

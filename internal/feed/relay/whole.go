@@ -27,6 +27,7 @@ const (
 	twinsUntold
 	spoolLost
 	upgraded
+	reselected
 )
 
 // obstacle is why a scrape has no sum.

@@ -60,6 +60,15 @@ func (set Set) Check() error {
 	return nil
 }
 
+// String is the same for sets that select the same series in the same way.
+func (set Set) String() string {
+	var lines []string
+	for _, s := range set {
+		lines = append(lines, fmt.Sprint(s.names, s.others))
+	}
+	return strings.Join(slices.Sorted(slices.Values(lines)), "\n")
+}
+
 // Selects tells whether any selector passes a series of a target.
 func (set Set) Selects(series scrape.Series, target map[string]string) bool {
 	return slices.ContainsFunc(set, func(s *Selector) bool { return s.Selects(series, target) })

@@ -170,7 +170,7 @@ func (d *declarer) adopt(source *Source) {
 		if applied.period != source.applied.period || applied.interval != source.applied.interval {
 			source.askAgain, source.restraint = time.Now().Add(source.restraint), 2*source.restraint+retryAfter
 		}
-		if source.target != nil && source.isMisdeclared() { // so can two spools, or a label that keeps changing
+		if latest, _ := d.latest(source.Machine); source.target != nil && source.isMisdeclared() && latest.Term != source.term { // so can two spools, or a label that keeps changing
 			if time.Since(source.askAgain) > max(source.restraint, time.Hour) {
 				source.restraint = 0
 			}

@@ -87,6 +87,22 @@ func (d *declarer) needsTermFor(source *Source) bool {
 	})
 }
 
+// mayAbandon tells whether a target's new profile would give up a metric that a stream may be about to take over. Until a
+// whole scrape has come under the present flags, a relay does not know whether this machine has that stream.
+func (d *declarer) mayAbandon(source *Source, latest *client.Machine) bool {
+	if d.cfg.OwnMachine || source.scrapedAt > d.opened.Add(source.step()/2).UnixMilli() {
+		return false
+	}
+	for metric := range d.limits {
+		stream := d.byName[name{source.local, metric}]
+		isLeft := answers(latest.Streams[source.Metric].Target, metric) && !answers(&source.target.Target, metric)
+		if isLeft && (stream == nil || !d.runsNow(stream)) {
+			return true
+		}
+	}
+	return false
+}
+
 // planHandover adds the streams that end or begin to an ask.
 func (d *declarer) planHandover(latest *client.Machine, a *ask) {
 	for i := range a.family {

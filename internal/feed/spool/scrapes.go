@@ -59,7 +59,8 @@ func (tx *Tx) PutScrape(s *Source, epoch, seq, t int64, taken scrape.Scrape) {
 }
 
 func (tx *Tx) attach(s *Source, taken scrape.Scrape) {
-	tx.entries[len(tx.entries)-1].scrape = s.pack(s.target, taken)
+	e := &tx.entries[len(tx.entries)-1]
+	e.scrape, s.scrapedAt = s.pack(s.target, taken), max(s.scrapedAt, e.time)
 }
 
 func (s *Source) pack(target *Target, taken scrape.Scrape) *packed {

@@ -150,6 +150,8 @@ type Source struct {
 	unwanted []span
 	// ceded is the time in which a target answers for its metric; see handover.go.
 	ceded []model.Span
+	// scrapedAt is the time of the latest scrape that this process has numbered.
+	scrapedAt int64
 	// list is the last that was used. overQuota has the keys of those whose scrapes wait for another quota than it has.
 	list          *list
 	overQuota     map[uint64]bool

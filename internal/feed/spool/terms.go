@@ -207,6 +207,9 @@ func (d *declarer) planTerm(latest *client.Machine, inUse *Source, family []Sour
 		if listed, has := latest.Streams[source.Metric]; has && listed.End == nil && now.period != 0 {
 			change := changedStream(listed, old, now)
 			change.Target = source.changedTarget(listed.Target, old, now)
+			if change.Target != nil && d.mayAbandon(source, latest) {
+				change.Target, a.wanted[i].target = nil, old.target
+			}
 			if change != (client.Stream{}) {
 				if change.Hold != 0 {
 					change.Interval = intervalFor(pace, cmp.Or(change.Period, listed.Period))
