@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/lacuna-archive/lacuna/internal/memory"
@@ -58,7 +59,7 @@ func (s *server) evaluate(w http.ResponseWriter, r *http.Request, x wire.Express
 		return err
 	}
 	if used := labelsIn(parsed); len(used) > 0 {
-		if _, err := s.knownLabels(r, used); err != nil {
+		if _, err := s.knownLabels(r, used); err != nil && !s.selectsSeries(r, parsed) {
 			return err
 		}
 	}
@@ -97,6 +98,14 @@ func (s *server) evaluate(w http.ResponseWriter, r *http.Request, x wire.Express
 		return err
 	}
 	return text.send(w)
+}
+
+// selectsSeries tells whether an expression has a metric that targets may give, with any labels.
+func (s *server) selectsSeries(r *http.Request, parsed parser.Expr) bool {
+	return slices.ContainsFunc(parser.ExtractSelectors(parsed), func(matchers []*labels.Matcher) bool {
+		targets, _ := s.Queries.Targets(r.Context(), asker(r), s.Keeper.Current(), expr.NewSelector(matchers).Names, nil)
+		return len(targets) > 0
+	})
 }
 
 // labelsIn returns the machines' labels that an expression selects, groups or matches by. It returns none if the

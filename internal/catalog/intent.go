@@ -30,6 +30,8 @@ func (s *Catalog) Undecided(metric string, matchers Matchers, to int64) bool {
 		for i := range m.Streams {
 			if in := &m.Streams[i]; in.Target != nil && in.Start < to && targets.passes(Source{Machine: m, Stream: in}) {
 				return true
+			} else if in.Target == nil && in.Start < to && metric == AnyMetric && matchers.Match(m) {
+				return true
 			}
 		}
 		source, ok := m.Source(id)

@@ -76,11 +76,14 @@ func withLabel(sorted []Label, l Label) []Label {
 
 // SelectTargets returns the targets that answer for a metric, unless a fixed label fails a matcher. They are in order of
 // slice id, and Whole is never set. The matchers must not be narrowed.
-func (s *Catalog) SelectTargets(metric string, matchers Matchers) (found []Selected) {
+func (s *Catalog) SelectTargets(metric string, matchers Matchers) []Selected {
+	return s.selectTargets(newTargetFilter(metric, matchers))
+}
+
+func (s *Catalog) selectTargets(f *targetFilter) (found []Selected) {
 	if !s.hasTargets {
 		return nil
 	}
-	f := newTargetFilter(metric, matchers)
 	s.match(f.always, func(slice *Slice, _ members) {
 		if selected := f.apply(slice); len(selected.Sources) > 0 {
 			found = append(found, selected)
@@ -111,11 +114,13 @@ type targetFilter struct {
 	tests  filter
 	always Matchers // those of the labels that every target fixes
 	allows map[Profile]bool
+	// candidates, unless it is nil, narrows [AnyMetric].
+	candidates func(Profile) Candidates
 }
 
 func newTargetFilter(metric string, matchers Matchers) *targetFilter {
 	always := slices.DeleteFunc(slices.Clone(matchers), func(m *Matcher) bool { return m.Name != SiteLabel && m.Name != MachineLabel })
-	return &targetFilter{metric, newFilter(matchers), always, map[Profile]bool{}}
+	return &targetFilter{metric, newFilter(matchers), always, map[Profile]bool{}, nil}
 }
 
 func (f *targetFilter) apply(slice *Slice) Selected {
@@ -177,6 +182,9 @@ func (f *targetFilter) matches(s Source) bool {
 }
 
 func (f *targetFilter) answers(s Source) bool {
+	if f.metric == AnyMetric {
+		return f.answersForAny(s.Target)
+	}
 	allows, known := f.allows[s.Target.Profile]
 	if !known {
 		_, allows = s.Target.Profile.Compiled().Limits(f.metric)

@@ -31,7 +31,7 @@ func (s *Catalog) Unlabelled(metric string, matchers Matchers, by []string, span
 			return t.Name == SiteLabel && !t.Matches(m.Site) || t.Name == MachineLabel && !t.Matches(m.Label(wire.StandsFor))
 		}
 		counts := func(in Stream) bool {
-			has := in.Metric == s.metricIDs[metric]
+			has := in.Metric == s.metricIDs[metric] || metric == AnyMetric
 			if !has && in.Target != nil {
 				_, has = in.Target.Limits(metric)
 			}

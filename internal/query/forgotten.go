@@ -23,6 +23,8 @@ const (
 	// copyDoubt gives readings as they are stored, as incomplete. A backup needs those, and so does an operator who is
 	// to vouch for a restore.
 	copyDoubt
+	// listDoubt gives the labels of whichever series are stored.
+	listDoubt
 )
 
 type toleranceKey struct{}
@@ -65,7 +67,7 @@ func (p *plan) checkKnown(ctx context.Context, s wire.Selection, matchers catalo
 	switch {
 	case t == copyDoubt:
 		return checkCopy(s, matchers, p.snapshot)
-	case t == markDoubt && p.sources > 0:
+	case t == markDoubt && p.sources > 0, t == listDoubt:
 		return nil
 	case len(waits) > 0:
 		return wire.Errorf(http.StatusUnprocessableEntity, wire.CodeExpired,

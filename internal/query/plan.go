@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"slices"
 	"unsafe"
 
 	"github.com/lacuna-archive/lacuna/internal/base/spelling"
@@ -262,7 +263,7 @@ func (e *Service) plan(
 		if err != nil {
 			return nil, err
 		}
-		p := &plan{snapshot: snapshot, selected: snapshot.Select(s.Metric, narrowed)}
+		p := &plan{snapshot: snapshot, selected: selectStreams(ctx, s, snapshot, narrowed)}
 		p.cachedByAll = s.From >= e.Now().UnixMilli()-sharedDays*model.Day
 		for _, selected := range p.selected {
 			p.sources += len(selected.Sources)
@@ -297,6 +298,10 @@ func (e *Service) decided(ctx context.Context, metric string, matchers catalog.M
 }
 
 func noMatch(ctx context.Context, s wire.Selection, matchers catalog.Matchers, snapshot *inventory.Snapshot) error {
+	if names, several := ctx.Value(metricsKey{}).(catalog.Matchers); several {
+		return wire.Errorf(http.StatusNotFound, wire.CodeNoMatch,
+			"no source matches %.300s: check the names and labels against /v1/machines", slices.Concat(names, matchers))
+	}
 	if _, limited := SitesOf(ctx); limited { // which metrics other sites have is their affair
 		return wire.Errorf(http.StatusNotFound, wire.CodeNoMatch,
 			"no source of %.100q at the token's sites matches %.200q: check both against /v1/machines",

@@ -197,7 +197,7 @@ func (e *Service) scanWith(
 		return nil, overloaded() // here the scan counts on top of the answer, and on another replica it may fit
 	}
 	if err == nil && in.TrustedPauses() {
-		stale, err := e.checkDoubts(ctx, from, r, slices.Concat(selected, in.Targets), body.Question.Span)
+		stale, err := e.checkDoubts(ctx, from, r, slices.Concat(selected, in.Selected, in.Targets), body.Question.Span)
 		if err != nil {
 			return nil, err
 		} else if stale != nil {

@@ -132,6 +132,7 @@ func New(cfg Config) *Service {
 	cfg.Transport.Handle(methodReadings, e.guarded(e.servePage))
 	cfg.Transport.HandleLent(methodRecount, e.guarded(e.serveRecount))
 	cfg.Transport.HandleLent(methodWhole, e.guarded(e.serveWhole))
+	cfg.Transport.HandleLent(methodPoints, e.guarded(e.servePoints))
 	cfg.Transport.HandleLent(methodGists, e.guarded(e.serveGists))
 	return e
 }

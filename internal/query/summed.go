@@ -18,7 +18,14 @@ func groupingBy(ctx context.Context, labels []string) context.Context {
 // checkSummed refuses a question that selects or groups by a label which a sum among its sources has lost.
 func (e *Service) checkSummed(ctx context.Context, asker string, s wire.Selection, matchers catalog.Matchers, snapshot *inventory.Snapshot) error {
 	by, _ := ctx.Value(groupingKey{}).([]string)
-	return snapshot.CheckSummed(s.Metric, matchers, catalog.Use{Labels: by, From: s.From}, func(m catalog.Matchers) (catalog.Matchers, error) {
-		return e.Narrow(ctx, asker, snapshot, m, nil)
-	})
+	narrow := func(m catalog.Matchers) (catalog.Matchers, error) { return e.Narrow(ctx, asker, snapshot, m, nil) }
+	if ctx.Value(toleranceKey{}) == listDoubt {
+		return nil
+	}
+	for _, metric := range metricsOf(ctx, s, snapshot) {
+		if err := snapshot.CheckSummed(metric, matchers, catalog.Use{Labels: by, From: s.From}, narrow); err != nil {
+			return err
+		}
+	}
+	return nil
 }

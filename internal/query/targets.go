@@ -3,7 +3,6 @@ package query
 import (
 	"cmp"
 	"context"
-	"net/http"
 	"slices"
 	"time"
 
@@ -18,60 +17,27 @@ import (
 
 const methodTargets = "query.targets"
 
-// targetUse is what a plan does about the targets that match. With none, as for readings, it has only streams.
-type targetUse int
+type takesTargetsKey struct{}
 
-const (
-	takeTargets targetUse = iota + 1
-	refuseTargets
-)
-
-type targetUseKey struct{}
-
+// takingTargets returns a context whose plans have the targets that match. Others have only streams.
 func takingTargets(ctx context.Context) context.Context {
-	if ctx.Value(targetUseKey{}) != nil {
-		return ctx
-	}
-	return context.WithValue(ctx, targetUseKey{}, takeTargets)
-}
-
-// RefusingTargets returns a context whose questions fail if they match a target, for a caller that knows only streams.
-func RefusingTargets(ctx context.Context) context.Context {
-	return context.WithValue(ctx, targetUseKey{}, refuseTargets)
+	return context.WithValue(ctx, takesTargetsKey{}, true)
 }
 
 // matchCost is the rough processor time for testing a machine's targets with costly matchers.
 const matchCost = 2 * time.Microsecond
 
 // addTargets adds those that match to a plan.
-func (e *Service) addTargets(ctx context.Context, asker string, p *plan, metric string, matchers catalog.Matchers) error {
-	if !p.snapshot.MayHaveTargets() || ctx.Value(targetUseKey{}) == nil {
+func (e *Service) addTargets(ctx context.Context, asker string, p *plan, metric string, matchers catalog.Matchers) (err error) {
+	if !p.snapshot.MayHaveTargets() || ctx.Value(takesTargetsKey{}) == nil || wire.IsTarget(metric) {
 		return nil
 	}
-	refuses := ctx.Value(targetUseKey{}) == refuseTargets
-	if wire.IsTarget(metric) && refuses {
-		return p.checkIsMetric(metric)
-	} else if wire.IsTarget(metric) {
-		return nil
+	names, several := ctx.Value(metricsKey{}).(catalog.Matchers)
+	if !several {
+		names = Named(metric)
 	}
-	visible, err := limitToSites(ctx, matchers)
-	if err != nil {
-		return err
-	}
-	find := func() error {
-		p.targets = p.snapshot.SelectTargets(metric, visible)
-		return nil
-	}
-	if visible.Costly() {
-		err = e.Run(ctx, sched.Single(asker, time.Duration(p.snapshot.MostMatched(visible))*matchCost, find))
-	} else {
-		err = find()
-	}
+	p.targets, err = e.Targets(ctx, asker, p.snapshot, names, matchers)
 	p.sources, p.matchers = p.sources+p.targetCount(), matchers
-	if refuses && len(p.targets) > 0 {
-		return wire.Errorf(http.StatusUnprocessableEntity, wire.CodeInvalid,
-			"targets may have series of %.100q, and expressions cannot read those yet: ask /v1/query", metric)
-	}
 	return err
 }
 

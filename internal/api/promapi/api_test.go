@@ -37,7 +37,6 @@ func TestEndpoints(t *testing.T) {
 		for expr, name := range map[string]string{
 			`"text"`: "string", `timestamp(load)`: "function timestamp",
 			`count_values("v", load)`: "aggregation count_values", `histogram_sum(load)`: "function histogram_sum",
-			`{site="ayr"}`: "exactly one metric", `{__name__=~"lo.*"}`: "exactly one metric",
 			`sum without (__lacuna__) (load)`: "without __lacuna__",
 		} {
 			status, body := a.post(t, "query", "query="+url.QueryEscape(expr))

@@ -77,7 +77,7 @@ func (s *server) eachSelected(
 		return err
 	}
 	visitMetric := func(i int) error {
-		if !expr.MatchAll(by.Names, metrics[i]) {
+		if !by.Names.Pass(metrics[i]) {
 			return nil
 		}
 		return visit(metrics[i], func(yield func(*catalog.Source) bool) {

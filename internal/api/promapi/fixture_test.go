@@ -34,9 +34,15 @@ type source struct {
 	// If the machine's labels change, whole is all its history, and has tells whether it has these labels at a time.
 	whole *source
 	has   func(t int64) bool
+	// A series of a target has these in place of a machine.
+	set   labels.Labels
+	level []promql.FPoint
 }
 
 func (s *source) labels() labels.Labels {
+	if !s.set.IsEmpty() {
+		return s.set
+	}
 	b := labels.NewBuilder(labels.FromMap(s.machine.Labels))
 	return b.Set("__name__", "load").Set("site", s.machine.Site).Set("machine", s.machine.Name).Labels()
 }
@@ -44,6 +50,9 @@ func (s *source) labels() labels.Labels {
 // levels returns the history as Prometheus must have it for a bare selector to give the source's level:
 // a sample at the beginning of each slot, which is a stale marker if the source is off.
 func (s *source) levels() (samples []promql.FPoint) {
+	if s.level != nil {
+		return s.level
+	}
 	if s.whole != nil {
 		samples = s.whole.levels()
 		for i := range samples {

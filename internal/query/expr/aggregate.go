@@ -29,6 +29,9 @@ func (c *compiler) aggregation(e *parser.AggregateExpr, s scope) node {
 		return c.fail(unsupported("the aggregation "+name,
 			"a missing reading could bring any label; count a filter instead"))
 	}
+	if n := c.tallied(e, s); n != nil {
+		return n
+	}
 	c.prune(e.Expr, by)
 	operand, scalars := c.node(e.Expr, s.reduced()), c.scalars(parameters, s)
 	return func(at Instants) (vector, error) {
@@ -40,17 +43,23 @@ func (c *compiler) aggregation(e *parser.AggregateExpr, s scope) node {
 		if err != nil {
 			return nil, err
 		}
-		groups, _ := by.split(v)
-		v, err = c.reduce(groups, at.Count, func(step int, points []bounds.Point) bounds.Point {
-			if len(points) == 0 {
-				return bounds.Point{}
-			}
-			return reduce(points, scalarsAt(step))
-		})
-		for i := range v {
-			v[i].Labels = by.labels(groups[i][0].Labels)
+		g, err := c.gather(v, by)
+		if err != nil {
+			return nil, err
 		}
-		return v, err
+		if v, err = c.newVector(len(g.heads), at.Count); err != nil {
+			return nil, err
+		}
+		for i, head := range g.heads {
+			v[i].Labels, v[i].unseen = head.Labels, head.unseen
+		}
+		return v, c.eachColumn(g.groups, at.Count, func(group, step int, column []bounds.Point) {
+			if g.hasOwn(group, column) {
+				atStep := bounds.Aggregation(func(points []bounds.Point) bounds.Point { return reduce(points, scalarsAt(step)) })
+				points, crowds := g.groups[group].present(step, column)
+				v[group].Points[step] = atStep.Among(name, points, crowds)
+			}
+		})
 	}
 }
 
@@ -62,22 +71,34 @@ func (c *compiler) top(e *parser.AggregateExpr, by grouping, s scope) node {
 		if slices.ContainsFunc(k[0].Points, func(p bounds.Point) bool { return math.IsNaN(p.Lower) }) {
 			return nil, unanswerable("the k of %s is NaN: give a whole number", e.Op)
 		}
-		groups, _ := by.split(v)
-		err := c.eachColumn(groups, steps, func(g, step int, column []bounds.Point) {
-			group := groups[g]
-			c.rank(judge, descending, k[0].Points[step], column, step, func(i, j int) int {
-				return labels.Compare(group[i].Labels, group[j].Labels)
-			})
-			for i := range column {
-				p := &group[i].Points[step]
+		all, err := c.gather(v, by)
+		if err != nil {
+			return nil, err
+		}
+		groups := all.groups
+		err = c.eachColumn(groups, steps, func(g, step int, column []bounds.Point) {
+			c.rank(judge, descending, k[0].Points[step], column, step, groups[g])
+			for i := range all.own[g] {
+				p := &groups[g][i].Points[step]
 				p.Presence, p.Missing = column[i].Presence, column[i].Missing
 			}
 		})
 		for i := range groups {
-			groups[i] = groups[i].withoutAbsent().sorted(descending, judge)
+			groups[i] = groups[i][:all.own[i]].withoutAbsent().sorted(descending, judge)
 		}
 		return slices.Concat(groups...), err
 	})
+}
+
+// tie orders two series of equal value. An unseen one may have labels that come before any.
+func (v vector) tie(i, j int) int {
+	switch a, b := v[i].isUnseen(), v[j].isUnseen(); {
+	case a && !b:
+		return -1
+	case b && !a:
+		return 1
+	}
+	return cmp.Or(labels.Compare(v[i].Labels, v[j].Labels), i-j)
 }
 
 // sorted orders the series of one instant by the bound that is guaranteed, or else that of a judge. NaN comes last.

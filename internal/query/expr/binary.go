@@ -107,6 +107,16 @@ func (m matching) combine(left, right vector, steps int) (vector, error) {
 	if m.Card == parser.CardOneToMany {
 		many, one, op = right, left, func(a, b bounds.Point, step int) bounds.Point { return m.op(b, a, step) }
 	}
+	listedMany, hiddenMany := many.parted()
+	listedOne, hiddenOne := one.parted()
+	v, err := m.joinListed(listedMany, listedOne, op, steps)
+	if err != nil || len(hiddenMany)+len(hiddenOne) == 0 {
+		return v, err
+	}
+	return m.joinUnseen(v, many, one, op, steps)
+}
+
+func (m matching) joinListed(many, one vector, op stepOperator, steps int) (vector, error) {
 	by := newGrouping(m.MatchingLabels, !m.On)
 	groups, index := by.split(one)
 	if err := checkOneSide(groups, many, steps); err != nil {
@@ -194,19 +204,36 @@ func (c *compiler) setOperator(e *parser.BinaryExpr, s scope) node {
 // depend applies op to each point of v, and to one that is there if any matching series of another vector is.
 func (e *evaluation) depend(v, on vector, by grouping, steps int, op bounds.Operator) error {
 	groups, index := by.split(on)
-	there, err := e.reduce(append(groups, nil), steps, func(_ int, points []bounds.Point) bounds.Point {
-		return bounds.Any(points)
+	there, err := e.reduce(groups, steps, func(_ int, points []bounds.Point, crowds []bounds.Crowd) bounds.Point {
+		return bounds.Aggregation(bounds.Any).Among("", points, crowds)
 	})
 	if err != nil {
 		return err
 	}
-	return e.each(len(v), steps, func(i int) {
-		group, found := index[string(by.key(nil, v[i].Labels))]
-		if !found {
-			group = len(groups)
+	met := make([][]int, len(v))
+	if v.hasUnseen() || on.hasUnseen() {
+		if met, err = e.meeting(v, by.heads(groups), by.set()); err != nil {
+			return err
 		}
+	}
+	each, err := visitsOf(met, steps)
+	if err != nil {
+		return err
+	}
+	return e.each(len(v), each, func(i int) {
+		own, found := index[string(by.keyOf(nil, v[i]))]
+		found = found && (!v[i].isUnseen() || v[i].open().And(by.set()).IsEmpty())
 		for step, p := range v[i].Points {
-			v[i].Points[step] = op(p, there[group].Points[step])
+			var match bounds.Point
+			if found {
+				match = there[own].Points[step]
+			}
+			for _, j := range met[i] { // these only may match
+				if q := there[j].Points[step]; q.Presence != bounds.Absent && !(found && j == own) {
+					match.Presence, match.Missing = max(match.Presence, bounds.Possible), match.Missing+q.Missing
+				}
+			}
+			v[i].Points[step] = op(p, match)
 		}
 	})
 }
@@ -215,10 +242,15 @@ func (e *evaluation) depend(v, on vector, by grouping, steps int, op bounds.Oper
 // unless another series on the left matches it. So `x > 5 or vector(0)` is never only possible.
 func (e *evaluation) union(left, right vector, by grouping, steps int) (vector, error) {
 	groups, index := by.split(left)
+	rivals, err := e.meeting(right, by.heads(groups), by.set())
+	if err != nil {
+		return nil, err
+	}
 	var alone, others vector
-	for _, s := range right {
+	for k, s := range right {
 		i, found := index[string(by.key(nil, s.Labels))]
-		if !found || len(groups[i]) > 1 || !labels.Equal(groups[i][0].Labels, s.Labels) {
+		if !found || len(groups[i]) > 1 || s.isUnseen() || groups[i][0].isUnseen() || len(rivals[k]) > 0 ||
+			!labels.Equal(groups[i][0].Labels, s.Labels) {
 			others = append(others, s)
 			continue
 		}

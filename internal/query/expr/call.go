@@ -40,7 +40,7 @@ func (c *compiler) call(e *parser.Call, s scope) node {
 		return c.pointwise(c.node(e.Args[0], s), c.scalars(e.Args[1:], s), withUpToTwo(name, f))
 	}
 	if _, ok := bounds.WindowFunctionNamed(name); ok {
-		return c.windowed(name, e.Args, s)
+		return c.windowed(name, e.Args, s, nil)
 	}
 	switch name {
 	case "time":
@@ -59,11 +59,13 @@ func (c *compiler) call(e *parser.Call, s scope) node {
 		return c.absent(Unwrap(e.Args[0]), s.reduced())
 	case "label_replace", "label_join":
 		return c.relabel(e, s)
+	case "histogram_quantile":
+		return c.histogramQuantile(e, s)
 	case "timestamp":
 		return c.fail(unsupported("the function timestamp",
 			`a level has none; to find silent sources, write count_over_time(load{__lacuna__="missing"}[5m]) > 0`))
 	}
-	return c.fail(unsupported("the function "+name, "it is for histograms or other kinds of data that are not stored"))
+	return c.fail(unsupported("the function "+name, "it is for native histograms or other kinds of data that are not stored"))
 }
 
 // whole is the node of a function that makes one series of all its operand's, even if there are none.
@@ -73,7 +75,9 @@ func (c *compiler) whole(operand node, set labels.Labels, f bounds.Aggregation) 
 		if err != nil {
 			return nil, err
 		}
-		v, err = c.reduce([]vector{v}, at.Count, func(_ int, points []bounds.Point) bounds.Point { return f(points) })
+		v, err = c.reduce([]vector{v}, at.Count, func(_ int, points []bounds.Point, crowds []bounds.Crowd) bounds.Point {
+			return f.Among("", points, crowds)
+		})
 		if err == nil {
 			v[0].Labels = set
 		}

@@ -94,6 +94,7 @@ func (e *evaluation) newCompiler() *compiler {
 func (c *compiler) selector(matchers []*labels.Matcher) *compiledSelector {
 	if c.selectors[matchers[0]] == nil {
 		s := NewSelector(matchers)
+		c.findTargets(&s)
 		c.selectors[matchers[0]] = &compiledSelector{Selector: s}
 		if len(s.variants) > 0 && len(s.chosenVariants()) == 0 {
 			c.fail(wire.Invalidf(`the matchers on %s choose nothing: write %[1]s="lower", "upper", "missing", `+
@@ -115,7 +116,8 @@ func (e *evaluation) compile(holes holeRule) (*program, error) {
 	if c.root = c.node(e.Expr, whole); c.moodOf(e.Expr, whole) == certainly {
 		c.root = c.root.then(c.certainOnly)
 	}
-	c.direct = c.pushDown(Unwrap(e.Expr)) != nil && len(c.assumed) == 0
+	all := c.pushDown(Unwrap(e.Expr))
+	c.direct = all != nil && all.isNative() && len(c.assumed) == 0
 	return &c.program, c.err
 }
 
@@ -161,6 +163,9 @@ func (c *compiler) node(e parser.Expr, s scope) node {
 		}
 		if e.Type() == parser.ValueTypeVector {
 			v = v.withoutAbsent()
+		}
+		if err := c.ruleOut(v); err != nil {
+			return nil, err
 		}
 		return v, c.hold(before + c.sharedBytes() + v.bytes())
 	}

@@ -1,13 +1,14 @@
 // Package expr evaluates PromQL with bounds.
 //
 // An expression is compiled to a tree. Each leaf is the largest part that one native question can answer,
-// so that it has the speed of the scan; rates and the like get gists from the replicas, and the other
-// functions of a window stream its readings. The operators above work on whole series of [bounds.Point]. What
+// so that it has the speed of the scan; the replicas also evaluate the functions of a window, and the
+// selectors of series. The operators above work on whole series of [bounds.Point]. What
 // the work will take is estimated from the inventory before any is done, and a long range is evaluated a stretch
 // at a time. journal/bounded-expressions.md has the reasons.
 package expr
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,6 +25,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/query"
 	"github.com/lacuna-archive/lacuna/internal/query/expr/bounds"
 	"github.com/lacuna-archive/lacuna/internal/query/gist"
+	"github.com/lacuna-archive/lacuna/internal/query/points"
 	"github.com/lacuna-archive/lacuna/internal/query/render"
 	"github.com/lacuna-archive/lacuna/internal/query/sched"
 	"github.com/lacuna-archive/lacuna/wire"
@@ -39,7 +41,9 @@ type Archive interface {
 	Gists(
 		ctx context.Context, asker string, s wire.Selection, w gist.Windows, use func([]query.SourceGists) error,
 	) error
-	// Narrow and Run work in the asker's share of the cores.
+	Points(ctx context.Context, asker string, q *points.Question, use func([]points.Row) error) error
+	// Targets, Narrow and Run work in the asker's share of the cores.
+	Targets(ctx context.Context, asker string, s *inventory.Snapshot, names, matchers catalog.Matchers) ([]catalog.Selected, error)
 	Narrow(
 		ctx context.Context, asker string, s *inventory.Snapshot, m catalog.Matchers, in []uint32,
 	) (catalog.Matchers, error)
@@ -107,6 +111,8 @@ type Request struct {
 type Series struct {
 	Labels labels.Labels
 	Points []bounds.Point
+	// unseen is nil for a listed series. In a result, a label takes its place.
+	unseen *unseen
 }
 
 // Exact reports whether no missing reading can change any point.
@@ -142,6 +148,14 @@ type Result struct {
 	Estimates []float64
 	// ruled tells that a late reading could change what was judged by one bound.
 	ruled bool
+	// ordered tells that the expression has put the series in order.
+	ordered bool
+}
+
+func (r *Result) sort() {
+	if !r.ordered {
+		slices.SortFunc(r.Series, func(a, b Series) int { return labels.Compare(a.Labels, b.Labels) })
+	}
 }
 
 // Exact reports whether no missing reading can change any point, or which points there are.
@@ -161,8 +175,12 @@ type evaluation struct {
 	// evaluated begins at the index stretch.
 	ruled   []atomic.Bool
 	stretch int
+	// hidden has the unseen series of the result, by the first step of their stretch.
+	hidden map[int]vector
 	// overflowed tells that an attempt ended with errOverflow, and manyNames that one did with errManyNames.
 	overflowed, manyNames bool
+	// found tells, by the name of each selector with series, whether it has found any.
+	found map[string]bool
 }
 
 func (g *Engine) begin(ctx context.Context, r Request) *evaluation {
@@ -170,7 +188,7 @@ func (g *Engine) begin(ctx context.Context, r Request) *evaluation {
 	if r.Settling == LeaveOut && g.Later != nil {
 		now = g.Later
 	}
-	return &evaluation{Engine: g, Request: r, ctx: query.RefusingTargets(ctx), now: now().UnixMilli(), shared: map[sharedKey]vector{}}
+	return &evaluation{Engine: g, Request: r, ctx: ctx, now: now().UnixMilli(), shared: map[sharedKey]vector{}, found: map[string]bool{}}
 }
 
 // Evaluate answers a request whose expression is a scalar or an instant vector. Errors are of type
@@ -201,11 +219,11 @@ func (e *evaluation) evaluate() (*Result, error) {
 		case errors.Is(err, errManyNames):
 			e.manyNames = true
 		case wire.HasCode(err, wire.CodeExpired) && e.Inventory.Current().Revision != before.Revision: // more steps may be left out now
-		case err != nil || e.Inventory.Current().Version == before.Version:
+		case e.Inventory.Current().Version == before.Version || e.ctx.Err() != nil:
 			return result, err
 		default:
-			if newer, err := e.compile(boundHoles); err != nil || slices.Equal(newer.assumed, p.assumed) {
-				return result, err
+			if newer, refusal := e.compile(boundHoles); refusal != nil || slices.Equal(newer.assumed, p.assumed) {
+				return result, cmp.Or(err, refusal)
 			}
 		}
 		e.Notes = Notes{}
@@ -232,9 +250,9 @@ func (e *evaluation) answer(p *program) (_ *Result, err error) {
 	if result.ruled = e.ruledOnDoubt(0, result.At.Count); result.ruled {
 		e.Warn("readings are missing, and could change which series pass where one bound was judged")
 	}
-	if !p.ordered || e.At.Count > 1 {
-		slices.SortFunc(result.Series, func(a, b Series) int { return labels.Compare(a.Labels, b.Labels) })
-	}
+	result.ordered = p.ordered && e.At.Count == 1
+	result.sort()
+	e.warnOfNothing()
 	if !result.Exact() {
 		err = e.warnOfHolds(p)
 	}
@@ -270,6 +288,6 @@ func (e *evaluation) excuseNoMatch(p *plan, err error) error {
 		return err
 	}
 	e.Warn("no declared source matches the selector of %.100q, so its empty result says nothing about completeness",
-		p.Metric())
+		p.name())
 	return nil
 }

@@ -2,8 +2,10 @@ package expr
 
 import (
 	"math"
+	"slices"
 
 	"github.com/lacuna-archive/lacuna/internal/query/expr/bounds"
+	"github.com/lacuna-archive/lacuna/internal/query/points"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
@@ -19,6 +21,9 @@ func (e *evaluation) estimates(guessing *program, result *Result) ([]float64, er
 		if guessed, err = e.runAt(guessing, result.At); err != nil {
 			return nil, err
 		}
+		if err := e.listAlso(result, guessed); err != nil {
+			return nil, err
+		}
 	}
 	groups, index := everyLabel.split(guessed)
 	estimates := make([]float64, len(result.Series))
@@ -29,6 +34,34 @@ func (e *evaluation) estimates(guessing *program, result *Result) ([]float64, er
 		}
 	}
 	return estimates, nil
+}
+
+// guessSeries is guess for a plan with series. A target in doubt has those of its last stored scrape.
+func (e *evaluation) guessSeries(p *plan, at int64, levels vector) (vector, error) {
+	if levels.exact() {
+		return levels, nil
+	}
+	last := *p
+	last.observed, last.repeats = true, true
+	last.window = max(1, min(int64(estimateLookback), at+1-e.oldest(p, at+1)))
+	known, err := e.ofReplicas(&last, points.LastScrape, Instant(at), nil)
+	if err != nil {
+		return nil, err
+	}
+	listed, hidden := levels.parted()
+	met, err := e.meeting(known, hidden, everyLabel.set())
+	groups, index := everyLabel.split(listed)
+	guessed := slices.DeleteFunc(slices.Clone(listed), func(s Series) bool { return !s.Exact() })
+	exact, carried := len(guessed), map[string]bool{}
+	for i := range met {
+		key := string(everyLabel.key(nil, known[i].Labels))
+		if group, found := index[key]; !carried[key] && (found && !groups[group].exact() || !found && len(met[i]) > 0) {
+			guessed, carried[key] = append(guessed, known[i]), true
+		}
+	}
+	e.inform("the estimate is a guess, and no bound. Uncertain sources of %.100q have the %d series that they last had in %s",
+		p.name(), len(guessed)-exact, estimateLookback)
+	return guessed, err
 }
 
 // guess replaces the uncertain levels of a bare selector, at one instant, by the sources' last stored readings.

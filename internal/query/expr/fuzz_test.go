@@ -10,6 +10,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/query"
 	"github.com/lacuna-archive/lacuna/internal/query/gist"
+	"github.com/lacuna-archive/lacuna/internal/query/points"
 	"github.com/lacuna-archive/lacuna/internal/query/render"
 	"github.com/lacuna-archive/lacuna/internal/query/sched"
 	"github.com/lacuna-archive/lacuna/wire"
@@ -48,6 +49,15 @@ func (a emptyArchive) Gists(
 ) error {
 	_, err := a.Readings(ctx, asker, s, nil)
 	return err
+}
+
+func (a emptyArchive) Points(ctx context.Context, asker string, q *points.Question, _ func([]points.Row) error) error {
+	_, err := a.Readings(ctx, asker, wire.Selection{Metric: q.Metrics.String(), Match: q.Matchers.String(), From: q.Range().From, To: q.To}, nil)
+	return err
+}
+
+func (emptyArchive) Targets(context.Context, string, *inventory.Snapshot, catalog.Matchers, catalog.Matchers) ([]catalog.Selected, error) {
+	return nil, nil
 }
 
 func (emptyArchive) Narrow(

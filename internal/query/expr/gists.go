@@ -96,7 +96,8 @@ type gistReader struct {
 
 // points returns the function of each window of a series, given its terms in order.
 func (d *gistReader) points(terms []query.SourceGists) ([]bounds.Point, error) {
-	d.history.holes, d.history.terms, d.terms = d.history.holes[:0], d.history.terms[:0], d.terms[:0]
+	d.history.Reset()
+	d.terms = d.terms[:0]
 	for i := range terms {
 		t := &terms[i]
 		if d.history.addHoles(t.Holes, t.Source.Stream, t.LimitsBroken, d.wanted.To); len(t.Gists) > 0 {
@@ -110,7 +111,7 @@ func (d *gistReader) points(terms []query.SourceGists) ([]bounds.Point, error) {
 			d.wanted.Read(&d.terms[j], i, &part)
 			d.wanted.Join(&whole, &part)
 		}
-		d.history.cutHoles(&d.window, d.ends.At(i)-d.length, d.ends.At(i))
+		d.history.CutHoles(&d.window, d.ends.At(i)-d.length, d.ends.At(i))
 		d.window.SetGist(&whole)
 		points[i] = d.call(d.caller, &d.window, i)
 	}

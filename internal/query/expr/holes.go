@@ -5,43 +5,29 @@ import (
 	"math"
 	"slices"
 
+	"github.com/prometheus/prometheus/model/labels"
+
 	"github.com/lacuna-archive/lacuna/internal/catalog"
-	"github.com/lacuna-archive/lacuna/internal/query/expr/bounds"
+	"github.com/lacuna-archive/lacuna/internal/query/points"
 	"github.com/lacuna-archive/lacuna/internal/view"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
-// termHoles is the holes of one source, of which there is at least one.
-type termHoles struct {
-	view.Rules
-	holes []model.Hole
+// history is that of a series of streams.
+type history struct {
+	points.History
+	labels  labels.Labels
+	missing int64
 }
 
-func (t *termHoles) end() int64 { return t.holes[len(t.holes)-1].To }
-
-// addHoles adds those of a source, as far as they lie before end. Each absent reading may have any value within the
-// stream's limits, unless those are broken. The stream may be nil.
+// addHoles adds those of a source, whose limits may be broken. The stream may be nil.
 func (h *history) addHoles(holes []model.Hole, stream *catalog.Stream, broken bool, end int64) {
-	if len(holes) == 0 {
-		return
-	}
-	reading := bounds.Point{Lower: math.Inf(-1), Upper: math.Inf(1), Missing: 1}
-	reading.Presence = bounds.Possible
+	limits := model.Limits{Min: math.Inf(-1), Max: math.Inf(1)}
 	if stream != nil && !broken {
-		reading.Lower, reading.Upper = stream.Min, stream.Max
+		limits = model.Limits{Min: stream.Min, Max: stream.Max}
 	}
-	term := termHoles{view.RulesOf(stream), holes}
-	h.terms = append(h.terms, term)
-	for _, whole := range holes {
-		for part, tail := range term.Parts(whole, model.Span{To: end}) {
-			doubt := bounds.Doubt{Point: reading, First: part.From, Last: part.To - 1, Count: int(whole.Count)}
-			if tail {
-				doubt.Count = math.MaxInt
-			}
-			h.holes = append(h.holes, hole{doubt, term.SlotLength()})
-		}
-	}
+	h.AddHoles(holes, view.RulesOf(stream), limits, end)
 }
 
 // holesOf returns those that a report lists, in time order.

@@ -134,14 +134,23 @@ func (e *evaluation) filterOperator(f filter) stepOperator {
 }
 
 // rank lowers the presence of a group's points at one instant to that of being in a top-k. It overwrites their values.
-func (e *evaluation) rank(j judge, descending bool, k bounds.Point, column []bounds.Point, step int, tie func(i, j int) int) {
+func (e *evaluation) rank(j judge, descending bool, k bounds.Point, column []bounds.Point, step int, group vector) {
+	var most []float64
+	if group.hasUnseen() {
+		most = slices.Repeat([]float64{1}, len(group))
+		for i, s := range group {
+			if s.isUnseen() {
+				most[i] = s.unseen.most[step]
+			}
+		}
+	}
 	top := func(points []bounds.Point, see func(bounds.Point) bounds.Point) {
 		for i := range points {
 			if points[i] = see(points[i]); !descending {
 				points[i] = bounds.Neg(points[i])
 			}
 		}
-		bounds.Top(k, points, tie)
+		bounds.TopAmong(k, points, most, group.tie)
 	}
 	for i := range column {
 		column[i] = column[i].Outer()
@@ -186,6 +195,7 @@ func (c *compiler) moodOf(e parser.Expr, s scope) (m mood) {
 	case *parser.SubqueryExpr:
 		s.inner = true
 	case *parser.Call:
+		s.inner = s.inner || e.Func.Name == "histogram_quantile"
 		if e.Func.Name == "absent" || e.Func.Name == "absent_over_time" {
 			if m := c.moodOf(e.Args[0], s.reduced()); m != 0 {
 				return m.negated()

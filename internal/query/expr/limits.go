@@ -31,6 +31,9 @@ const (
 	maxScanned = 20_000_000_000
 )
 
+// MaxSeries is the most that the replicas may give for one selector.
+const MaxSeries = 1_000_000
+
 const defaultStretchPoints = 4_000_000
 
 func errPoints(points float64) error {
@@ -85,7 +88,11 @@ func (e *evaluation) selection(s Selector) ([]catalog.Selected, error) {
 	if err != nil {
 		return nil, err
 	}
-	return snapshot.Select(s.Metric(), machines), nil
+	all, err := e.Archive.Targets(e.ctx, e.Asker, snapshot, s.Names, s.Machines)
+	for _, metric := range snapshot.StreamMetrics(s.Names) {
+		all = append(all, snapshot.Select(metric, machines)...)
+	}
+	return all, err
 }
 
 // spacing returns the least time that a source takes for each reading.
@@ -176,12 +183,36 @@ func (p *program) cost(whole Instants) (c cost) {
 	return c
 }
 
+// countManySeries asks the replicas how many series each leaf has, if they may be too many for one stretch. Only they know.
+func (e *evaluation) countManySeries(p *program, whole Instants) error {
+	const manyEach = 256 // series of a target
+	for _, l := range p.leaves {
+		if l.plan == nil || len(l.plan.targets) == 0 {
+			continue
+		}
+		at, _ := l.scope.when(whole)
+		isFew := l.plan.across != "" && !l.plan.without && !slices.Contains(l.plan.grouping, catalog.MachineLabel)
+		if isFew || l.survey.sources*manyEach*float64(at.Count) <= float64(cmp.Or(e.StretchPoints, defaultStretchPoints)) {
+			continue
+		}
+		n, err := e.countSeries(l.plan, l.span(whole))
+		if err != nil {
+			return err
+		}
+		l.survey.series = max(l.survey.series, n)
+	}
+	return nil
+}
+
 // stretchLength returns how many instants to evaluate at once, or the limit that a program is past.
 func (e *evaluation) stretchLength(p *program, at Instants) (int, error) {
 	if p.direct {
 		return at.Count, nil // the native question has limits of its own
 	}
 	if err := e.eachSurvey(p, func(*leaf) {}); err != nil {
+		return 0, err
+	}
+	if err := e.countManySeries(p, at); err != nil {
 		return 0, err
 	}
 	length, points := at.Count, p.cost(at).points
@@ -220,6 +251,8 @@ func (e *evaluation) run(p *program, at Instants) (all vector, _ error) {
 		return nil, err
 	}
 	before, index := e.held, map[string]int{}
+	hidden := map[int]vector{} // the unseen series of each stretch, by its first step
+	var hiddenBytes int64
 	e.ruled = make([]atomic.Bool, at.Count)
 	for first := 0; first < at.Count; first += length {
 		e.stretch = first
@@ -228,22 +261,37 @@ func (e *evaluation) run(p *program, at Instants) (all vector, _ error) {
 		if err != nil {
 			return nil, err
 		}
+		_, hidden[first] = v.parted()
 		if length == at.Count {
-			return v, e.hold(before + v.bytes())
+			all = v
+			break
 		}
+		hiddenBytes += hidden[first].bytes()
 		for _, s := range v {
-			key := string(s.Labels.Bytes(nil))
+			key := string(everyLabel.keyOf(nil, s))
 			if _, found := index[key]; !found {
 				if err := e.reserve(len(all), 1, at.Count); err != nil {
 					return nil, err
 				}
-				index[key], all = len(all), append(all, Series{s.Labels, make([]bounds.Point, at.Count)})
+				index[key], all = len(all), append(all, Series{s.Labels, make([]bounds.Point, at.Count), opening(s.open(), nil)})
 			}
 			copy(all[index[key]].Points[first:], s.Points)
 		}
-		if err := e.hold(before + all.bytes()); err != nil {
+		if err := e.hold(before + all.bytes() + hiddenBytes); err != nil {
 			return nil, err
 		}
 	}
-	return all, nil
+	listed, _ := all.parted()
+	for first, some := range hidden {
+		if err := e.lend(listed, some, first); err != nil {
+			return nil, err
+		}
+	}
+	if p.holes == boundHoles {
+		e.hidden = hidden
+	}
+	if all, err = all.shown(); err != nil {
+		return nil, err
+	}
+	return all, e.hold(before + all.bytes() + hiddenBytes)
 }

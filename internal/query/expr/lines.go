@@ -128,6 +128,9 @@ func (e *evaluation) observe(result *Result) error {
 	if err != nil {
 		return err
 	}
+	if err := e.listAlso(result, stored); err != nil {
+		return err
+	}
 	groups, index := everyLabel.split(stored)
 	for _, s := range slices.DeleteFunc(slices.Clone(result.Series), Series.Exact) {
 		group, found := index[string(everyLabel.key(nil, s.Labels))]

@@ -57,10 +57,11 @@ func (c *compiler) pushDown(e parser.Expr) *plan {
 	if _, bare := e.(*parser.VectorSelector); c.holes == guessHoles && !bare {
 		return nil // each source is estimated by itself
 	}
-	if p := c.planOf(e, c.Lookback); p != nil && (!p.scaledInside || !c.overflowed) && (!p.without || !c.manyNames) {
-		return p
+	p := c.planOf(e, c.Lookback)
+	if p == nil || p.scaledInside && c.overflowed || p.without && c.manyNames || !p.isNative() && p.function() == "" {
+		return nil
 	}
-	return nil
+	return p
 }
 
 // planOf takes a bare selector for each source's level or, with a lookback, its last reading in that.
@@ -89,7 +90,7 @@ func (c *compiler) planOf(e parser.Expr, lookback int64) *plan {
 		}
 		by, ok := Unwrap(number).(*parser.NumberLiteral)
 		if ok && by.Val > 0 && !math.IsInf(by.Val, 0) && (e.Op == parser.MUL || e.Op == parser.DIV) {
-			if p := c.planOf(series, lookback); p != nil {
+			if p := c.planOf(series, lookback); p != nil && p.Metric() != "" { // else names tell its series apart
 				p.scales = append(p.scales, scale{e.Op, by.Val})
 				return p
 			}
@@ -124,7 +125,7 @@ func (c *compiler) planCall(call *parser.Call) *plan {
 		if then == "" || last.Step != 0 || last.StepExpr != nil {
 			return nil
 		}
-		if p := c.planOf(last.Expr, 0); p != nil && p.isBare() && !p.pinned {
+		if p := c.planOf(last.Expr, 0); p != nil && p.isBare() && !p.pinned && p.isNative() {
 			inner := p.offset
 			p.then, p.window = then, c.length(last.Range.Milliseconds(), last.RangeExpr)
 			p.shift = c.subqueryShift(last)
@@ -157,8 +158,8 @@ func (c *compiler) planSelector(e *parser.VectorSelector, window int64) *plan {
 		c.fail(unsupported("an anchored or smoothed selector",
 			"it would carry values across holes; leave the modifier out"))
 	}
-	if p.Metric() == "" {
-		c.fail(unsupported("a selector that does not name exactly one metric", `write it as load{site="ayr"}`))
+	if p.Metric() == "" && !c.canAskPoints() {
+		c.fail(unsupported("during an upgrade, a selector that does not name exactly one metric", `write it as load{site="ayr"}`))
 	}
 	return p
 }
@@ -214,6 +215,11 @@ func (p *plan) addsUp() bool {
 	return adds || p.across == "avg" || p.then == "avg"
 }
 
+// isTotalThroughTime reports whether the plan reduces a sum or a count in a subquery, which is 0 while no source is on.
+func (p *plan) isTotalThroughTime() bool {
+	return p.then != "" && !p.isBare() && (p.across == "sum" || p.across == "count")
+}
+
 func (p *plan) isRangeSelector() bool { return p.over == "" && p.then == "" }
 
 // perMachine reports whether each source makes a series of its own with all its labels, less any
@@ -230,6 +236,6 @@ func (p *plan) keepsName() bool {
 
 // question names the plan's native question, apart from its instants.
 func (p *plan) question() string {
-	return fmt.Sprintf("%q %s %d %s/%s/%s %q %t %t %t %q", p.Metric(), p.Machines, p.window, p.over, p.then, p.across,
-		strings.Join(p.grouping, "\x00"), p.without, p.keepsName(), p.pruned, p.needed)
+	return fmt.Sprintf("%q %s %d %s/%s/%s %q %t %t %v", p.Names, p.Machines, p.window, p.over, p.then, p.across,
+		strings.Join(p.grouping, "\x00"), p.without, p.keepsName(), p.pruning)
 }

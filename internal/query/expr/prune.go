@@ -14,12 +14,15 @@ import (
 type pruning struct {
 	pruned bool
 	needed []string // in order
+	// repeats tells that series may have the same labels, even if they keep all. Equal series of two targets then both count.
+	repeats bool
 }
 
 // prune notes the labels that an aggregation needs of its operand, as far down as operators take each point by itself.
 func (c *compiler) prune(operand parser.Expr, by grouping) {
+	how := pruning{true, by.names, true}
 	if by.without || c.holes == guessHoles || slices.Contains(by.names, NameLabel) {
-		return
+		how = pruning{repeats: true}
 	}
 	for sampled := false; operand != nil; operand = soleOperand(operand) {
 		operand = Unwrap(operand)
@@ -30,7 +33,7 @@ func (c *compiler) prune(operand parser.Expr, by grouping) {
 			}
 			sampled = true
 		}
-		c.prunings[operand] = pruning{true, by.names}
+		c.prunings[operand] = how
 	}
 }
 

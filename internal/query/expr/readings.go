@@ -87,16 +87,16 @@ func (r *reader) add(source *wire.SourceReadings) error {
 		r.current.missing += source.Missing
 		r.current.addHoles(holesOf(&source.Report), r.streamOf(machine), source.LimitsBroken, r.span.To)
 		r.sieve = view.SieveOf(&source.Report)
-		r.current.samples = slices.Grow(r.current.samples, int(source.Stored))
+		r.current.Samples = slices.Grow(r.current.Samples, int(source.Stored))
 	}
 	for _, run := range source.Runs {
-		samples := r.current.samples
+		samples := r.current.Samples
 		for i, t := range run.Times {
 			if r.sieve.Stands(t) {
 				samples = append(samples, promql.FPoint{T: t, F: run.Values[i]})
 			}
 		}
-		r.current.samples = samples
+		r.current.Samples = samples
 	}
 	return nil
 }
@@ -112,7 +112,8 @@ func (r *reader) seriesOf(set labels.Labels) *history {
 	if n := len(r.spare); n > 0 {
 		h, r.spare = r.spare[n-1], r.spare[:n-1]
 	}
-	*h = history{labels: set, samples: h.samples[:0], holes: h.holes[:0], terms: h.terms[:0]}
+	h.Reset()
+	h.labels, h.missing = set, 0
 	r.batch = append(r.batch, h)
 	return h
 }
@@ -137,7 +138,7 @@ func (e *evaluation) ofReadings(p *plan, w *windows) (v vector, _ error) {
 		v = append(v, make(vector, len(batch))...)
 		added, share := v[len(v)-len(batch):], float64(p.window)/float64(r.span.To-r.span.From)
 		err := e.each(len(batch), w.visits(int(min(share, 1)*float64(r.inBatch))/len(batch)), func(i int) {
-			added[i] = Series{batch[i].labels, w.of(e.ctx, batch[i])}
+			added[i] = Series{Labels: batch[i].labels, Points: w.of(e.ctx, &batch[i].History)}
 		})
 		return cmp.Or(err, e.ctx.Err())
 	})
@@ -154,22 +155,39 @@ type Stored struct {
 
 // Readings evaluates a request whose expression is a range selector, at its first instant. It returns the series
 // in order, and when their window ends.
-func (g *Engine) Readings(ctx context.Context, request Request) (all []Stored, end int64, _ Notes, _ error) {
+func (g *Engine) Readings(ctx context.Context, request Request) (_ []Stored, end int64, _ Notes, _ error) {
+	selector := Unwrap(request.Expr).(*parser.MatrixSelector)
 	c := g.begin(ctx, request).newCompiler()
-	p := c.planRange(Unwrap(request.Expr).(*parser.MatrixSelector))
+	p := c.planRange(selector)
 	if c.err != nil {
 		return nil, 0, Notes{}, c.err
 	}
-	r, ends := &reader{evaluation: c.evaluation, plan: p, limit: maxListed}, p.of(request.At)
-	if err := r.read(ends, func(batch []*history) error {
-		for _, h := range batch {
-			all, h.samples = append(all, Stored{h.labels, h.samples, h.missing}), nil
-		}
-		r.paid = 0 // the readings are kept, so the next batch needs memory of its own
-		return c.hold(c.held + int64(len(batch))*seriesBytes)
-	}); err != nil {
+	var all []Stored
+	var err error
+	ends := p.of(request.At)
+	if !p.hasSeries() {
+		all, err = c.storedStreams(p, ends)
+		c.findTargets(&p.Selector) // the question has brought the inventory up to date
+	}
+	if p.hasSeries() {
+		c.Notes = Notes{}
+		all, err = c.storedSeries(p, ends)
+	}
+	if err := cmp.Or(err, c.err); err != nil {
 		return nil, 0, Notes{}, c.explain(err)
 	}
-	slices.SortFunc(all, func(a, b Stored) int { return labels.Compare(a.Labels, b.Labels) })
+	slices.SortStableFunc(all, func(a, b Stored) int { return labels.Compare(a.Labels, b.Labels) })
 	return all, ends.First, c.Notes, nil
+}
+
+func (e *evaluation) storedStreams(p *plan, ends Instants) (all []Stored, _ error) {
+	r := &reader{evaluation: e, plan: p, limit: maxListed}
+	err := r.read(ends, func(batch []*history) error {
+		for _, h := range batch {
+			all, h.Samples = append(all, Stored{h.labels, h.Samples, h.missing}), nil
+		}
+		r.paid = 0 // the readings are kept, so the next batch needs memory of its own
+		return e.hold(e.held + int64(len(batch))*seriesBytes)
+	})
+	return all, err
 }

@@ -2,6 +2,7 @@ package expr
 
 import (
 	"regexp"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -10,6 +11,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/memory"
+	"github.com/lacuna-archive/lacuna/internal/query/points"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
@@ -31,13 +33,15 @@ func (c *compiler) relabel(e *parser.Call, s scope) node {
 		return c.fail(wire.Invalidf("%s cannot set the label %.60q: choose another name, in UTF-8",
 			e.Func.Name, target))
 	}
-	value, cost := joining(texts[1], texts[2:]), len(texts)
+	value, cost, sources := joining(texts[1], texts[2:]), len(texts), texts[2:]
+	keeps := func(labels.Labels) bool { return false } // the label as it is
 	if e.Func.Name == "label_replace" {
 		pattern, err := c.pattern(texts[3])
 		if err != nil {
 			return c.fail(err)
 		}
 		value, cost = replacing(target, texts[1], texts[2], pattern), len(texts[3])
+		sources, keeps = texts[2:3], func(set labels.Labels) bool { return !pattern.MatchString(set.Get(texts[2])) }
 	}
 	return c.node(e.Args[0], s).then(func(v vector) (vector, error) {
 		if err := c.hold(c.held + int64(len(v))*2*maxLabelBytes); err != nil {
@@ -49,6 +53,13 @@ func (c *compiler) relabel(e *parser.Call, s scope) node {
 				if len(text) > maxLabelBytes {
 					return wire.TooLargef("%s makes a label of %d bytes, limit %d",
 						e.Func.Name, len(text), maxLabelBytes)
+				}
+				if u := v[i].unseen; u != nil && slices.ContainsFunc(sources, u.open.Has) {
+					text, v[i].unseen = "", opening(u.open.Or(points.Only(target)), u.most)
+				} else if u != nil && keeps(v[i].Labels) {
+					v[i].unseen = opening(u.open, u.most)
+				} else if u != nil {
+					v[i].unseen = opening(u.open.Without(target), u.most)
 				}
 				v[i].Labels = labels.NewBuilder(v[i].Labels).Set(target, text).Labels()
 			}

@@ -34,7 +34,9 @@ func (c *compiler) scanned(p *plan, s scope) node {
 		} else {
 			v, err = c.scan(p, ends)
 		}
-		if err == nil && c.holes == guessHoles {
+		if err == nil && c.holes == guessHoles && p.hasSeries() {
+			v, err = c.guessSeries(p, ends.First, v)
+		} else if err == nil && c.holes == guessHoles {
 			err = c.guess(p, ends.First, v)
 		}
 		if err == nil && p.scaledInside && v.overflows() {
@@ -90,6 +92,9 @@ func (e *evaluation) scanOnce(p *plan, key sharedKey) (_ vector, err error) {
 
 // scan answers a plan for the windows that end at some instants.
 func (e *evaluation) scan(p *plan, ends Instants) (vector, error) {
+	if !p.isNative() {
+		return e.ofReplicas(p, p.function(), ends, nil)
+	}
 	p, asked, err := e.keepAfter1970(p, ends.distinct())
 	if err != nil || asked.Count == 0 {
 		return nil, e.excuseNoMatch(p, err)
@@ -98,9 +103,11 @@ func (e *evaluation) scan(p *plan, ends Instants) (vector, error) {
 	read := e.readGroups
 	if p.across == "" {
 		read = e.readSources
+	} else if p.hasSeries() {
+		read = e.readSeriesGroups
 	}
 	err = e.ask(p, asked, func(request query.Request) (err error) {
-		v, err = read(p, request, filler{p, ends, ends.Count - asked.Count, p.addsUp()})
+		v, err = read(p, request, filler{p, ends, ends.Count - asked.Count, p.addsUp(), nil})
 		return err
 	})
 	return v, e.excuseNoMatch(p, err)
@@ -112,6 +119,8 @@ type filler struct {
 	ends    Instants
 	skipped int
 	rounds  bool
+	// counts, unless it is nil, has the number of series in each cell.
+	counts *wire.Series
 }
 
 // fill sets the points of some cells, of which the first has a given index.
@@ -147,7 +156,7 @@ func (e *evaluation) readGroups(p *plan, request query.Request, f filler) (vecto
 	return v, e.inRuns(len(v), f.ends.Count+2*labelPoints, func(from, to int) error {
 		var builder labels.ScratchBuilder
 		for i := from; i < to; i++ {
-			v[i] = Series{p.labels(&builder, snapshot, answer.Series[i].Labels), make([]bounds.Point, f.ends.Count)}
+			v[i] = Series{Labels: p.labels(&builder, snapshot, answer.Series[i].Labels), Points: make([]bounds.Point, f.ends.Count)}
 			f.fill(v[i].Points, &answer.Series[i], 0)
 		}
 		return nil
@@ -165,7 +174,7 @@ func (e *evaluation) readSources(p *plan, request query.Request, f filler) (v ve
 			var builder labels.ScratchBuilder
 			var cells wire.Series
 			for i := from; i < to && err == nil; i++ {
-				v[i] = Series{p.labelsOf(&builder, answer.Member(i), nil), make([]bounds.Point, f.ends.Count)}
+				v[i] = Series{Labels: p.labelsOf(&builder, answer.Member(i), nil), Points: make([]bounds.Point, f.ends.Count)}
 				err = answer.EachStretch(i, &cells, func(first int) { f.fill(v[i].Points, &cells, first) })
 			}
 			return err
@@ -176,7 +185,7 @@ func (e *evaluation) readSources(p *plan, request query.Request, f filler) (v ve
 
 // point returns what a cell says.
 func (f filler) point(cells *wire.Series, i int) bounds.Point {
-	switch p := f.figuresOf(cells, i); {
+	switch p := f.presence(f.figuresOf(cells, i), cells, i); {
 	case !f.rounds:
 		return p
 	case len(cells.Rounding) == 0: // the nodes still exchange rounded sums
@@ -204,7 +213,7 @@ func (p *plan) figuresOf(cells *wire.Series, i int) bounds.Point {
 	switch {
 	case math.IsNaN(point.Lower):
 		return bounds.Point{}
-	case !math.IsNaN(observed) || p.then != "" && !p.isBare() && (p.across == "sum" || p.across == "count"):
+	case !math.IsNaN(observed) || p.isTotalThroughTime():
 		point.Presence = bounds.Certain
 	default:
 		point.Presence = bounds.Possible

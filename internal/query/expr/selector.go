@@ -1,17 +1,19 @@
 package expr
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/lacuna-archive/lacuna/internal/catalog"
+	"github.com/lacuna-archive/lacuna/internal/query/points"
 )
 
 // The labels that are no machine's.
 const (
-	NameLabel = "__name__"
+	NameLabel = points.NameLabel
 	// VariantLabel marks a companion series. Its values are the variants other than Plain.
 	VariantLabel = "__lacuna__"
 )
@@ -36,6 +38,8 @@ func (v Variant) IsBound() bool { return v == Lower || v == Upper }
 type Selector struct {
 	Names, Machines catalog.Matchers
 	variants        catalog.Matchers
+	// targets are those that may have its series, once it is compiled.
+	targets []catalog.Selected
 }
 
 // NewSelector takes matchers that [Parse] has checked.
@@ -65,6 +69,9 @@ func (s Selector) Metric() string {
 	return s.Names[0].Value
 }
 
+// name returns its metric, or else its matchers for those.
+func (s Selector) name() string { return cmp.Or(s.Metric(), s.Names.String()) }
+
 // Variants returns those that an expression chooses, by its first selector with a matcher on [VariantLabel].
 // What is not in the result's unit must be asked for, since a threshold would be applied to it too.
 func Variants(e parser.Expr) []Variant { return variantsOf(e, NewSelector) }
@@ -88,12 +95,7 @@ func (s Selector) chosenVariants() []Variant {
 	if s.variants[0].Type == labels.MatchEqual {
 		choices = append(choices, Certain, Possible)
 	}
-	return slices.DeleteFunc(choices, func(v Variant) bool { return !MatchAll(s.variants, string(v)) })
-}
-
-// MatchAll reports whether a value passes every matcher.
-func MatchAll(matchers catalog.Matchers, value string) bool {
-	return !slices.ContainsFunc(matchers, func(m *catalog.Matcher) bool { return !m.Matches(value) })
+	return slices.DeleteFunc(choices, func(v Variant) bool { return !s.variants.Pass(string(v)) })
 }
 
 // EachLabel calls visit for every label of a machine that is not empty, site and machine included.

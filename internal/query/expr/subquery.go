@@ -1,12 +1,14 @@
 package expr
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/lacuna-archive/lacuna/internal/query/expr/bounds"
+	"github.com/lacuna-archive/lacuna/internal/query/points"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
@@ -27,7 +29,7 @@ func (c *compiler) subquery(e *parser.SubqueryExpr, moved shift, length int64, s
 	asked, _ := above(c.At)
 	c.assumed = append(c.assumed, fmt.Sprint(paces.samplings(unshifted.of(asked))))
 	c.leaves = append(c.leaves, &leaf{scope: s})
-	operand, pruned := c.node(e.Expr, s), c.prunings[e].pruned
+	operand, pruned := c.node(e.Expr, s), c.prunings[e].repeats
 	return func(w *windows) (all vector, _ error) {
 		samplings, changes := paces.samplings(unshifted.of(w.at))
 		if changes > maxChanges {
@@ -59,7 +61,7 @@ func (e *evaluation) extend(all vector, rows map[string][]int, pieces vector, fi
 	used, had := map[string]int{}, len(all)
 	at := make([]int, len(pieces))
 	for i, piece := range pieces {
-		key := string(piece.Labels.Bytes(nil))
+		key := string(everyLabel.keyOf(nil, piece))
 		if used[key] == len(rows[key]) {
 			rows[key], all = append(rows[key], len(all)), append(all, Series{Labels: piece.Labels})
 		}
@@ -72,6 +74,12 @@ func (e *evaluation) extend(all vector, rows map[string][]int, pieces vector, fi
 	for i, piece := range pieces {
 		if at[i] >= had {
 			all[at[i]].Points = make([]bounds.Point, steps)
+		}
+		if piece.isUnseen() {
+			if at[i] >= had {
+				all[at[i]].unseen = opening(piece.unseen.open, make([]float64, steps))
+			}
+			copy(all[at[i]].unseen.most[first:], piece.unseen.most)
 		}
 		copy(all[at[i]].Points[first:], piece.Points)
 	}
@@ -86,15 +94,18 @@ func (e *evaluation) sample(operand node, w *windows, resolution int64) (vector,
 	}
 	v, err := operand(inside)
 	if err == nil {
-		err = e.reserve(0, len(v), w.ends.Count)
+		err = cmp.Or(e.reserve(0, len(v), w.ends.Count), e.throughTime(v))
 	}
 	if err != nil {
 		return nil, err
 	}
 	return v, e.inRuns(len(v), inside.Count+w.visits(int(w.length/resolution)), func(from, to int) error {
-		var h history
+		var h points.History
 		for i := from; i < to; i++ {
-			h.fromPoints(v[i].Points, inside)
+			if v[i].isUnseen() {
+				v[i].unseen = v[i].unseen.inWindows(v[i].Points, inside, w)
+			}
+			h.FromPoints(v[i].Points, inside.First, inside.Step)
 			if v[i].Points = w.of(e.ctx, &h); v[i].Points == nil {
 				return e.ctx.Err()
 			}

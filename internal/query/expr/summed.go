@@ -22,7 +22,9 @@ func (c *compiler) checkSummed() {
 			// The question that the selector becomes is checked for its own range.
 			if use := useOf(path); len(use.Labels)+len(use.Merged) > 0 || use.Counter != "" {
 				s := c.selector(e.LabelMatchers)
-				c.fail(snapshot.CheckSummed(s.Metric(), s.Machines, use, narrow))
+				for _, metric := range snapshot.StreamMetrics(s.Names) {
+					c.fail(snapshot.CheckSummed(metric, s.Machines, use, narrow))
+				}
 			}
 		}
 		return nil

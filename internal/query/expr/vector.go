@@ -33,6 +33,9 @@ func (v vector) exact() bool {
 func (v vector) bytes() (n int64) {
 	for i := range v {
 		n += max(seriesBytes, int64(v[i].Labels.ByteSize())) + pointBytes*int64(len(v[i].Points))
+		if u := v[i].unseen; u != nil {
+			n += 8*int64(len(u.most)) + seriesBytes*int64(1+len(u.besides))
+		}
 	}
 	return n
 }
@@ -141,7 +144,7 @@ func (g grouping) split(v vector) (groups []vector, index map[string]int) {
 	index = map[string]int{}
 	var key []byte
 	for _, s := range v {
-		key = g.key(key, s.Labels)
+		key = g.keyOf(key, s)
 		i, found := index[string(key)]
 		if !found {
 			i, groups = len(groups), append(groups, nil)
@@ -162,6 +165,9 @@ func (v vector) merged() (vector, error) {
 	v = v[:len(groups)]
 	for i, group := range groups {
 		v[i] = group[0]
+		if len(group) > 1 && v[i].isUnseen() {
+			v[i].unseen = &unseen{open: v[i].unseen.open, most: mostOf(group)}
+		}
 		for _, other := range group[1:] {
 			for step, p := range other.Points {
 				into := &v[i].Points[step]
@@ -188,6 +194,9 @@ func (v vector) withoutNames() (vector, error) {
 	})
 	for i := range v {
 		v[i].Labels = dropName(v[i].Labels)
+		if u := v[i].unseen; u != nil && u.open.Has(NameLabel) {
+			v[i].unseen, mixed = opening(u.open.Without(NameLabel), u.most), true
+		}
 	}
 	if mixed {
 		return v.merged()
@@ -229,15 +238,29 @@ func (e *evaluation) eachColumn(groups []vector, steps int, work columnWork) err
 
 // reduce makes one series without labels of each group, from the points that are not absent.
 func (e *evaluation) reduce(
-	groups []vector, steps int, f func(step int, points []bounds.Point) bounds.Point,
+	groups []vector, steps int, f func(step int, points []bounds.Point, crowds []bounds.Crowd) bounds.Point,
 ) (vector, error) {
 	v, err := e.newVector(len(groups), steps)
 	if err != nil {
 		return nil, err
 	}
 	return v, e.eachColumn(groups, steps, func(group, step int, column []bounds.Point) {
-		v[group].Points[step] = f(step, slices.DeleteFunc(column, func(p bounds.Point) bool {
-			return p.Presence == bounds.Absent
-		}))
+		points, crowds := groups[group].present(step, column)
+		v[group].Points[step] = f(step, points, crowds)
 	})
+}
+
+// present returns the listed points of a column that are not absent, in its memory, and the unseen ones.
+func (v vector) present(step int, column []bounds.Point) (listed []bounds.Point, crowds []bounds.Crowd) {
+	listed = slices.Clip(column)[:0]
+	for i, p := range column {
+		switch {
+		case p.Presence == bounds.Absent:
+		case v[i].isUnseen():
+			crowds = append(crowds, v[i].crowd(step))
+		default:
+			listed = append(listed, p)
+		}
+	}
+	return listed, crowds
 }

@@ -17,7 +17,10 @@ type rank struct {
 //
 // A point certainly is among them if, at its least, fewer than k others can be ahead of it. It possibly is
 // if, at its greatest, fewer than k must be.
-func Top(k Point, points []Point, tie func(i, j int) int) {
+func Top(k Point, points []Point, tie func(i, j int) int) { TopAmong(k, points, nil, tie) }
+
+// TopAmong is Top for points that each stand for up to so many series. With nil, each is one.
+func TopAmong(k Point, points []Point, each []float64, tie func(i, j int) int) {
 	order := func(a, b rank) int {
 		if by := cmp.Compare(b.value, a.value); by != 0 || a.point == b.point {
 			return by
@@ -43,6 +46,9 @@ func Top(k Point, points []Point, tie func(i, j int) int) {
 		}
 	}
 	rival, rivalled := canLead.last()
+	if each != nil {
+		rival, rivalled = nthAmong(math.Floor(max(k.Lower, 0))+1, points, each, order)
+	}
 	bar, barred := mustLead.last()
 	for i := range points {
 		switch p := &points[i]; {
@@ -53,6 +59,25 @@ func Top(k Point, points []Point, tie func(i, j int) int) {
 			p.Presence, p.Missing = Possible, missing
 		}
 	}
+}
+
+// nthAmong returns the nth rank that some points can have, if they stand for so many series.
+func nthAmong(n float64, points []Point, each []float64, order func(a, b rank) int) (rank, bool) {
+	var ranks []rank
+	for i, p := range points {
+		if p.Presence != Absent {
+			ranks = append(ranks, rank{p.Upper, i})
+		}
+	}
+	slices.SortFunc(ranks, order)
+	ahead := 0.0
+	for _, r := range ranks {
+		ahead += each[r.point]
+		if ahead >= n {
+			return r, true
+		}
+	}
+	return rank{}, false
 }
 
 // leaders finds the nth rank of many, while holding few.

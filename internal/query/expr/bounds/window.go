@@ -72,9 +72,11 @@ func WindowFunctionNamed(name string) (WindowFunction, bool) {
 }
 
 var windowFunctions = map[string]WindowFunction{
-	"sum_over_time": unordered(sum, carryBy(sum)).adding(), "avg_over_time": unordered(avg, carryBy(avg)).adding(),
-	"count_over_time": unordered(count, nil), "present_over_time": unordered(group, nil),
-	"min_over_time": unordered(least, carryBy(least)), "max_over_time": unordered(greatest, carryBy(greatest)),
+	"sum_over_time":     {fewest: 1, bound: (*doubtful).total, carry: carryBy(sum), adds: true},
+	"avg_over_time":     unordered(avg, carryBy(avg)).adding(),
+	"count_over_time":   {fewest: 1, bound: (*doubtful).number},
+	"present_over_time": unordered(group, nil),
+	"min_over_time":     unordered(least, carryBy(least)), "max_over_time": unordered(greatest, carryBy(greatest)),
 	"stddev_over_time": unordered(deviation, carryDeviation), "stdvar_over_time": unordered(variance, carryVariance),
 	"quantile_over_time": {fewest: 1, bound: func(w *doubtful) Point { return quantile(w.parameter, w.points()) }},
 
@@ -159,13 +161,7 @@ func (c *Caller) call(f WindowFunction, w *Window, parameter Point) Point {
 	}
 	d := w.doubtful(f)
 	d.parameter, d.known = parameter, func(name string) (float64, bool) { return c.prometheus(name, w, 0) }
-	certain := w.count()
-	for _, doubt := range w.Doubts {
-		if doubt.Presence == Certain {
-			certain++
-		}
-	}
-	presence := presenceOf(w.count()+int(d.doubted) >= f.fewest, certain >= f.fewest)
+	presence := presenceOf(w.count()+int(d.doubted) >= f.fewest, w.certain() >= f.fewest)
 	if presence == Absent {
 		return Point{}
 	}
@@ -218,8 +214,7 @@ func (f WindowFunction) adding() WindowFunction {
 // mostSpelled bounds the memory for a hole's slots, which are very many if its source's period is fine.
 const mostSpelled = 1 << 10
 
-// points lists the samples, in no order. Only readings have doubts of several samples, and their sum and
-// count are native questions. For the other functions, two points that may be anything stand for a long hole's window.
+// points lists the samples, in no order. Two points that may be anything stand for a long hole's window.
 func (w *doubtful) points() []Point {
 	if w.doubted > float64(len(w.Doubts)+4*len(w.Samples)+mostSpelled) {
 		return []Point{w.all, w.all}
@@ -234,6 +229,37 @@ func (w *doubtful) points() []Point {
 		}
 	}
 	return points
+}
+
+// total is sum_over_time, in which each doubt is one term.
+func (w *doubtful) total() Point {
+	points := make([]Point, 0, len(w.Samples)+len(w.Doubts))
+	for _, s := range w.Samples {
+		points = append(points, Exactly(s.F))
+	}
+	for _, d := range w.Doubts {
+		if d.Count > 1 {
+			d.Point = Crowd{d.Point, float64(d.Count)}.total().widest()
+		}
+		points = append(points, d.Point)
+	}
+	return sum(points)
+}
+
+// number is count_over_time.
+func (w *doubtful) number() Point {
+	return w.all.within(float64(w.certain()), float64(w.count())+w.doubted, false)
+}
+
+// certain counts the samples that are certainly there.
+func (w *Window) certain() int {
+	n := w.count()
+	for _, doubt := range w.Doubts {
+		if doubt.Presence == Certain {
+			n++
+		}
+	}
+	return n
 }
 
 // first may be any sample up to the first that is certainly there.

@@ -1,0 +1,135 @@
+package bounds
+
+import (
+	"encoding/binary"
+	"math"
+
+	"github.com/lacuna-archive/lacuna/internal/base/codec"
+	"github.com/lacuna-archive/lacuna/model/exact"
+)
+
+// This file has the bytes in which points and tallies travel between nodes.
+
+// The first byte of a point has its presence, and says which fields follow the lower bound.
+const (
+	presenceBits = 3
+	mayBeNaNBit  = 2 << iota
+	upperBit
+	missingBit
+	lostBit
+)
+
+// Append appends the point.
+func (p Point) Append(b []byte) []byte {
+	head := len(b)
+	b = append(b, byte(p.Presence))
+	if p.Presence == Absent {
+		return b
+	}
+	b = AppendFloat(b, p.Lower)
+	if p.MayBeNaN {
+		b[head] |= mayBeNaNBit
+	}
+	if math.Float64bits(p.Lower) != math.Float64bits(p.Upper) {
+		b[head] |= upperBit
+		b = AppendFloat(b, p.Upper)
+	}
+	if p.Missing != 0 {
+		b[head] |= missingBit
+		b = binary.AppendUvarint(b, uint64(p.Missing))
+	}
+	if p.lost != 0 {
+		b[head] |= lostBit
+		b = binary.LittleEndian.AppendUint32(b, uint32(p.lost))
+	}
+	return b
+}
+
+// ReadPoint undoes [Point.Append].
+func ReadPoint(r *codec.Reader) (p Point) {
+	head := r.Byte()
+	if head == 0 {
+		return p
+	}
+	p.Presence, p.MayBeNaN, p.Lower = Presence(head&presenceBits), head&mayBeNaNBit != 0, ReadFloat(r)
+	p.Upper = p.Lower
+	if head&upperBit != 0 {
+		p.Upper = ReadFloat(r)
+	}
+	if head&missingBit != 0 {
+		p.Missing = int64(r.Uvarint())
+	}
+	if head&lostBit != 0 {
+		p.lost = loss(r.Uint32())
+	}
+	return p
+}
+
+// AppendFloat appends the bits of a number.
+func AppendFloat(b []byte, v float64) []byte {
+	return binary.LittleEndian.AppendUint64(b, math.Float64bits(v))
+}
+
+// ReadFloat undoes [AppendFloat].
+func ReadFloat(r *codec.Reader) float64 { return math.Float64frombits(r.Uint64()) }
+
+// The first byte of a tally says which parts it has.
+const (
+	hasSum = 1 << iota
+	hasLoss
+	hasRest
+)
+
+// Append appends the tally.
+func (t *Tally) Append(b []byte) []byte {
+	head := len(b)
+	b = append(b, 0)
+	if t.count > 0 {
+		b[head] |= hasSum
+		b = t.sum.Append(binary.AppendUvarint(b, uint64(t.count)))
+	}
+	if t.lossy > 0 {
+		b[head] |= hasLoss
+		b = AppendFloat(binary.AppendUvarint(b, uint64(t.lossy)), t.lost)
+	}
+	if u := t.rest; u != nil {
+		b[head] |= hasRest
+		b = binary.AppendUvarint(u.any.Append(u.possible.append(u.certain.append(b))), uint64(u.missing))
+		b = u.above.Append(u.below.Append(b))
+	}
+	return b
+}
+
+// ReadTally undoes [Tally.Append].
+func ReadTally(r *codec.Reader) (t Tally) {
+	head := r.Byte()
+	if head&hasSum != 0 {
+		t.count, t.sum = int32(r.Uvarint()), readSum(r)
+	}
+	if head&hasLoss != 0 {
+		t.lossy, t.lost = int32(r.Uvarint()), ReadFloat(r)
+	}
+	if head&hasRest != 0 {
+		t.rest = &unsure{readTerms(r), readTerms(r), ReadPoint(r), int64(r.Uvarint()), readSum(r), readSum(r)}
+	}
+	return t
+}
+
+func (t *terms) append(b []byte) []byte {
+	shape := t.shape
+	shape.Presence = Certain
+	return AppendFloat(shape.Append(t.upper.Append(t.lower.Append(b))), t.count)
+}
+
+func readTerms(r *codec.Reader) terms {
+	return terms{readSum(r), readSum(r), ReadPoint(r), ReadFloat(r)}
+}
+
+func readSum(r *codec.Reader) exact.Sum {
+	sum, length := exact.Read(r.B)
+	if length == 0 {
+		r.Fail()
+	}
+	r.Bytes(length)
+	return sum
+}

@@ -1,0 +1,59 @@
+package expr
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"strconv"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"github.com/lacuna-archive/lacuna/internal/query/expr/bounds"
+)
+
+// histogramQuantile is for classic histograms, whose buckets are series.
+func (c *compiler) histogramQuantile(e *parser.Call, s scope) node {
+	by := grouping{names: []string{labels.BucketLabel}, without: true}
+	return both(c.node(e.Args[0], s.reduced()), c.node(e.Args[1], s.reduced()), func(share, v vector, steps int) (vector, error) {
+		all := len(v)
+		v = slices.DeleteFunc(v, func(s Series) bool { return math.IsNaN(edgeOf(s)) && !s.open().Has(labels.BucketLabel) })
+		if len(v) < all {
+			c.Warn("histogram_quantile leaves out series whose label le is absent or no number: keep it, as in sum by (le)")
+		}
+		g, err := c.gather(v, by)
+		if err := cmp.Or(err, c.reserve(0, len(g.heads), steps)); err != nil {
+			return nil, err
+		}
+		edges := make([][]float64, len(g.groups))
+		for i, group := range g.groups {
+			g.heads[i].Points = make([]bounds.Point, steps)
+			for _, s := range group {
+				edges[i] = append(edges[i], edgeOf(s))
+			}
+		}
+		return g.heads, c.eachColumn(g.groups, steps, func(group, step int, column []bounds.Point) {
+			if !g.hasOwn(group, column) {
+				return
+			}
+			buckets := make([]bounds.Bucket, 0, len(column))
+			for i, p := range column {
+				if p.Presence != bounds.Absent && !g.groups[group][i].isUnseen() {
+					buckets = append(buckets, bounds.Bucket{Edge: edges[group][i], Count: p})
+				}
+			}
+			slices.SortStableFunc(buckets, func(a, b bounds.Bucket) int { return cmp.Compare(a.Edge, b.Edge) })
+			_, crowds := g.groups[group].present(step, column)
+			g.heads[group].Points[step] = bounds.HistogramQuantile(share[0].Points[step], buckets, crowds)
+		})
+	}).then(vector.withoutNames)
+}
+
+// edgeOf returns that of a bucket, or NaN.
+func edgeOf(s Series) float64 {
+	edge, err := strconv.ParseFloat(s.Labels.Get(labels.BucketLabel), 64)
+	if err != nil {
+		return math.NaN()
+	}
+	return edge
+}

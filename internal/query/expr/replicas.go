@@ -1,0 +1,283 @@
+package expr
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"github.com/lacuna-archive/lacuna/internal/catalog"
+	"github.com/lacuna-archive/lacuna/internal/placement"
+	"github.com/lacuna-archive/lacuna/internal/query/expr/bounds"
+	"github.com/lacuna-archive/lacuna/internal/query/points"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// This file has the leaves that the replicas evaluate series by series, through package points.
+
+// canAskPoints tells whether every node knows such questions.
+func (e *evaluation) canAskPoints() bool {
+	return e.Inventory.Current().Features >= placement.ToldFeatures
+}
+
+// findTargets gives a selector those that may have its series.
+func (c *compiler) findTargets(s *Selector) {
+	var err error
+	s.targets, err = c.Archive.Targets(c.ctx, c.Asker, c.Inventory.Current(), s.Names, s.Machines)
+	c.fail(err)
+	if len(s.targets) > 0 {
+		c.assumed = append(c.assumed, fmt.Sprint(s.Names, s.Machines, s.hasTargetTerms()))
+	}
+}
+
+// hasSeries tells whether a selector may choose more than one series of a machine.
+func (s Selector) hasSeries() bool { return len(s.targets) > 0 || s.Metric() == "" }
+
+func (s Selector) hasTargetTerms() bool {
+	return slices.ContainsFunc(s.targets, func(in catalog.Selected) bool { return in.Terms })
+}
+
+// isNative tells whether /v1/query could answer the plan. That needs the labels that tell series apart by name, and would
+// reduce a target's terms together whatever their labels.
+func (p *plan) isNative() bool {
+	return !p.hasSeries() || p.Metric() != "" && p.across != "" && !p.without && (p.over == "" || !p.hasTargetTerms())
+}
+
+// function returns what a plan that is not native asks of each series, or "" if the replicas cannot give that.
+func (p *plan) function() string {
+	switch {
+	case p.across != "" && !bounds.Tallies(p.across):
+		return ""
+	case p.isBare():
+		return points.Level
+	case p.over != "":
+		return p.over + "_over_time"
+	}
+	return ""
+}
+
+// tallied returns the node of an aggregation of a function of a range selector, if the replicas can add that up.
+func (c *compiler) tallied(e *parser.AggregateExpr, s scope) node {
+	call, isCall := Unwrap(e.Expr).(*parser.Call)
+	if !isCall || !bounds.Tallies(e.Op.String()) || !c.canAskPoints() || slices.Contains(e.Grouping, NameLabel) {
+		return nil
+	}
+	i := slices.IndexFunc(call.Args, func(e parser.Expr) bool { return !isScalar(e) })
+	if _, windowed := bounds.WindowFunctionNamed(call.Func.Name); !windowed || call.Func.Name == "present_over_time" {
+		return nil
+	}
+	selector, isSelector := Unwrap(call.Args[i]).(*parser.MatrixSelector)
+	if !isSelector {
+		return nil
+	}
+	// Streams have the scan for some functions. Their means are tighter where each machine's limits are at hand.
+	if !c.planRange(selector).hasSeries() && (overs[call.Func.Name] != "" || e.Op == parser.AVG) {
+		return nil
+	}
+	return c.windowed(call.Func.Name, call.Args, s, e)
+}
+
+// keptLabels returns those that the series of a plan have, given whether its function keeps the metric's name.
+func (p *plan) keptLabels(named bool) points.Names {
+	kept := everyLabel.set()
+	if p.across != "" {
+		kept = newGrouping(p.grouping, p.without).set()
+	} else if p.pruned && !p.hasSeries() {
+		kept = points.Only(p.needed...)
+	}
+	if !named {
+		return kept.Without(NameLabel)
+	}
+	return kept
+}
+
+// pointsQuestion asks for a function of the windows that end at some instants, which are distinct.
+func (p *plan) pointsQuestion(function string, ends Instants) *points.Question {
+	from, to := p.span(ends)
+	named := slices.Contains([]string{points.Level, points.LastScrape, points.Samples, "first_over_time", "last_over_time"}, function)
+	return &points.Question{
+		Grid:    model.Grid{Span: model.Span{From: from, To: to}, Step: ends.Step, Width: p.window, Buckets: ends.Count},
+		Metrics: p.Names, Matchers: p.Machines, Function: function, Observed: p.observed,
+		By: p.keptLabels(named && len(p.scales) == 0), Tally: p.across != "", MaxRows: min(maxPoints/int64(ends.Count), MaxSeries),
+	}
+}
+
+// ofReplicas answers a plan for the windows that end at some instants. The parameter may be nil.
+func (e *evaluation) ofReplicas(p *plan, function string, ends Instants, parameter []bounds.Point) (v vector, _ error) {
+	q := p.pointsQuestion(function, ends.distinct())
+	if q.To <= 0 { // nothing was taken before 1970
+		return nil, nil
+	}
+	differsFrom := func(q bounds.Point) bool {
+		return slices.ContainsFunc(parameter, func(p bounds.Point) bool { return p != q && !(math.IsNaN(p.Lower) && math.IsNaN(q.Lower)) })
+	}
+	if differsFrom(bounds.Exactly(0)) {
+		q.Parameter = parameter[:q.Buckets]
+		if ends.Step == 0 && differsFrom(parameter[0]) { // one window, but not one result
+			q.Parameter, q.Step, q.Buckets = parameter[:ends.Count], 0, ends.Count
+		}
+	}
+	err := e.Archive.Points(e.ctx, e.Asker, q, func(rows []points.Row) (err error) {
+		if v, err = e.headsOf(rows, ends.Count); err != nil {
+			return err
+		}
+		if q.Tally {
+			return e.readTallies(v, rows, p.across, q.Buckets)
+		}
+		return e.readPoints(v, rows, q.Buckets)
+	})
+	if err != nil {
+		return nil, e.excuseNoMatch(p, err)
+	}
+	for _, s := range v {
+		for i := q.Buckets; i < ends.Count; i++ { // under @, all windows are one
+			s.Points[i] = s.Points[0]
+			if s.isUnseen() {
+				s.unseen.most[i] = s.unseen.most[0]
+			}
+		}
+	}
+	e.noteFound(p, v)
+	if q.Tally || p.repeats || !p.hasSeries() {
+		return v, nil
+	}
+	return v.merged()
+}
+
+// noteFound notes whether a plan with series has found any.
+func (e *evaluation) noteFound(p *plan, v vector) {
+	if p.hasSeries() {
+		e.found[p.name()] = e.found[p.name()] || len(v) > 0
+	}
+}
+
+// warnOfNothing names the selectors that have found nothing. A profile may allow any name, so they may be misspelt.
+func (e *evaluation) warnOfNothing() {
+	for _, name := range slices.Sorted(maps.Keys(e.found)) {
+		if e.MustMatch && !e.found[name] {
+			e.Warn("no series of %.100q matches in the range: check the spelling of its name and labels", name)
+		}
+	}
+}
+
+// headsOf returns a series for each row, whose points are absent.
+func (e *evaluation) headsOf(rows []points.Row, steps int) (vector, error) {
+	var text int64
+	for _, row := range rows {
+		text += row.KeyBytes()
+	}
+	if err := e.hold(e.held + text); err != nil {
+		return nil, err
+	}
+	v, err := e.newVector(len(rows), steps)
+	if err != nil {
+		return nil, err
+	}
+	return v, e.inRuns(len(v), labelPoints, func(from, to int) error {
+		var builder labels.ScratchBuilder
+		for i := from; i < to; i++ {
+			var open points.Names
+			v[i].Labels, open = rows[i].Labels(&builder)
+			if !open.IsEmpty() {
+				v[i].unseen = opening(open, make([]float64, steps))
+			}
+		}
+		return nil
+	})
+}
+
+func (e *evaluation) readPoints(v vector, rows []points.Row, steps int) error {
+	return e.inRuns(len(v), steps, func(from, to int) (err error) {
+		for i := from; i < to && err == nil; i++ {
+			var most []float64
+			if v[i].isUnseen() {
+				most = v[i].unseen.most
+			}
+			err = rows[i].Points(v[i].Points[:steps], most)
+		}
+		return err
+	})
+}
+
+// tallyPoints is how many points take an operator as long as one tally.
+const tallyPoints = 16
+
+func (e *evaluation) readTallies(v vector, rows []points.Row, aggregation string, steps int) error {
+	guests, err := e.guests(v)
+	each, refusal := visitsOf(guests, steps)
+	if err := cmp.Or(err, refusal); err != nil {
+		return err
+	}
+	return e.inRuns(len(v), each*tallyPoints, func(from, to int) (err error) {
+		tallies, own := make([]bounds.Tally, steps), make([]bool, steps)
+		for i := from; i < to && err == nil; i++ {
+			clear(tallies)
+			err = rows[i].AddTo(tallies)
+			for step := range tallies {
+				own[step] = !tallies[step].IsEmpty()
+				if v[i].isUnseen() {
+					v[i].unseen.most[step] = tallies[step].Finish("count").Upper
+				}
+			}
+			for _, j := range guests[i] {
+				err = cmp.Or(err, rows[j].AddTo(tallies))
+			}
+			for step := range tallies {
+				if own[step] {
+					v[i].Points[step] = tallies[step].Finish(aggregation)
+				}
+			}
+		}
+		return err
+	})
+}
+
+// storedSeries is [Engine.Readings] for a plan with series.
+func (e *evaluation) storedSeries(p *plan, ends Instants) (all []Stored, _ error) {
+	q := p.pointsQuestion(points.Samples, Instant(ends.First))
+	if q.To <= 0 {
+		return nil, nil
+	}
+	err := e.Archive.Points(e.ctx, e.Asker, q, func(rows []points.Row) error {
+		var total int64
+		for _, row := range rows {
+			total += int64(row.SampleCount())
+		}
+		if total > points.MaxSamples {
+			return points.ErrManySamples
+		}
+		heads, err := e.headsOf(rows, 1)
+		err = cmp.Or(err, e.hold(e.held+total*sampleBytes))
+		for i := 0; i < len(rows) && err == nil; i++ {
+			s := Stored{Labels: heads[i].Labels}
+			if heads[i].isUnseen() {
+				s.Labels = markedUnseen(s.Labels)
+			}
+			s.Readings, s.Missing, err = rows[i].Samples()
+			all = append(all, s)
+		}
+		return err
+	})
+	return all, e.excuseNoMatch(p, err)
+}
+
+// countSeries returns how many the targets of a plan have in a span.
+func (e *evaluation) countSeries(p *plan, span model.Span) (n float64, _ error) {
+	span.From = max(span.From, e.Inventory.Current().Horizon, 0)
+	if span.Empty() {
+		return 0, nil
+	}
+	q := &points.Question{
+		Grid:    model.Grid{Span: span, Step: span.Length(), Width: span.Length(), Buckets: 1},
+		Metrics: p.Names, Matchers: p.Machines, Function: points.Labels, By: p.keptLabels(true), MaxRows: MaxSeries,
+	}
+	err := e.Archive.Points(e.ctx, e.Asker, q, func(rows []points.Row) error {
+		n = float64(len(rows))
+		return nil
+	})
+	return n, err
+}

@@ -1,0 +1,409 @@
+package expr
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/lacuna-archive/lacuna/internal/query/expr/bounds"
+	"github.com/lacuna-archive/lacuna/internal/query/points"
+	"github.com/lacuna-archive/lacuna/model/scrape"
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+// At each instant, a vector is its listed series and any further ones that its unseen series stand for. So a listed series
+// has no point where only a hole may hide one, and an aggregation counts that hole once. Where a series is seen through
+// time, in a result or a subquery, it gets those points back: see [evaluation.lend].
+
+// unseen makes a series stand for many, which holes may hide. They have its labels, and any values for the open ones.
+// Its points are never certain.
+type unseen struct {
+	open points.Names
+	// most says, for each instant, how many they can be.
+	most []float64
+	// besides has the instants at which none of them has the labels of a listed series, by that one's [unseen.key].
+	// It is nil until [evaluation.ruleOut] has seen the series with its present labels.
+	besides map[string][]bool
+}
+
+// opening returns that of so many series with some open labels. With none it is nil, since there can be only one.
+func opening(open points.Names, most []float64) *unseen {
+	if open.IsEmpty() {
+		return nil
+	}
+	return &unseen{open: open, most: most}
+}
+
+func (u *unseen) key(set labels.Labels) string {
+	if u.open.Has(NameLabel) {
+		return string(set.Bytes(nil))
+	}
+	return string(set.BytesWithoutLabels(nil, NameLabel))
+}
+
+func (s Series) isUnseen() bool { return s.unseen != nil }
+
+func (v vector) hasUnseen() bool { return slices.ContainsFunc(v, Series.isUnseen) }
+
+// parted returns the listed series and the unseen ones.
+func (v vector) parted() (listed, hidden vector) {
+	if !v.hasUnseen() {
+		return v, nil
+	}
+	for _, s := range v {
+		if s.isUnseen() {
+			hidden = append(hidden, s)
+		} else {
+			listed = append(listed, s)
+		}
+	}
+	return listed, hidden
+}
+
+func (s Series) open() points.Names {
+	if s.unseen == nil {
+		return points.Names{}
+	}
+	return s.unseen.open
+}
+
+func (s Series) crowd(step int) bounds.Crowd {
+	return bounds.Crowd{Point: s.Points[step], Most: s.unseen.most[step]}
+}
+
+func (g grouping) set() points.Names { return points.Names{Listed: g.names, AllBut: g.without} }
+
+// keyOf is key for a series that may be unseen. Its open labels tell its group apart too.
+func (g grouping) keyOf(buffer []byte, s Series) []byte {
+	key := g.key(buffer, s.Labels)
+	if s.unseen == nil {
+		return key
+	}
+	if open := s.unseen.open.And(g.set()); !open.IsEmpty() {
+		return fmt.Appendf(key, "\x00%t%q", open.AllBut, open.Listed)
+	}
+	return key
+}
+
+// head returns a series without points that has the labels of a group.
+func (g grouping) head(group vector) Series {
+	head := Series{Labels: g.labels(group[0].Labels)}
+	if group[0].isUnseen() {
+		head.unseen = opening(group[0].unseen.open.And(g.set()), nil)
+	}
+	if head.isUnseen() {
+		head.unseen.most = mostOf(group)
+	}
+	return head
+}
+
+func (g grouping) heads(groups []vector) vector {
+	heads := make(vector, len(groups))
+	for i, group := range groups {
+		heads[i] = g.head(group)
+	}
+	return heads
+}
+
+// mostOf returns how many series some unseen ones stand for together.
+func mostOf(hidden vector) []float64 {
+	most := make([]float64, len(hidden[0].Points))
+	for _, s := range hidden {
+		for step, p := range s.Points {
+			if p.Presence != bounds.Absent {
+				most[step] += s.unseen.most[step]
+			}
+		}
+	}
+	return most
+}
+
+// meets tells whether two series may agree in some labels.
+func meets(a, b Series, in points.Names) bool {
+	allows := func(a, b Series) bool {
+		all, open := true, b.open()
+		a.Labels.Range(func(l labels.Label) {
+			all = all && (!in.Has(l.Name) || open.Has(l.Name) || b.Labels.Get(l.Name) == l.Value)
+		})
+		return all
+	}
+	return allows(a, b) && allows(b, a)
+}
+
+// maxMeetings is how many pairs of series an operator may compare for their open labels.
+const maxMeetings = 10_000_000
+
+// meeting returns, for each series of a vector, the indexes of those of another that may agree with it in some labels.
+// It leaves out the pairs of which both are listed.
+func (e *evaluation) meeting(v, others vector, in points.Names) ([][]int, error) {
+	met := make([][]int, len(v))
+	if !v.hasUnseen() && !others.hasUnseen() {
+		return met, nil
+	}
+	fixed, last := in, points.Names{}
+	for _, s := range slices.Concat(v, others) {
+		if open := s.open(); s.isUnseen() && (open.AllBut != last.AllBut || !slices.Equal(open.Listed, last.Listed)) {
+			fixed, last = fixed.And(open.Others()), open
+		}
+	}
+	by, all, hidden := grouping{fixed.Listed, fixed.AllBut}, map[string][]int{}, map[string][]int{}
+	for j, s := range others {
+		key := string(by.key(nil, s.Labels))
+		all[key] = append(all[key], j)
+		if s.isUnseen() {
+			hidden[key] = append(hidden[key], j)
+		}
+	}
+	var key []byte
+	pairs := 0
+	for i, s := range v {
+		key = by.key(key, s.Labels)
+		met[i] = hidden[string(key)]
+		if s.isUnseen() {
+			met[i] = all[string(key)]
+		}
+		pairs += len(met[i])
+	}
+	if pairs > maxMeetings {
+		return nil, wire.TooLargef("series that holes may hide could match others in %d ways, limit %d: "+
+			"match or group on machine or site too, or select fewer sources", pairs, maxMeetings)
+	}
+	const pairBytes = 80 // for its index, and what callers keep of it
+	if err := e.hold(e.held + int64(pairs)*pairBytes); err != nil {
+		return nil, err
+	}
+	return met, e.each(len(v), labelPoints*(1+pairs/max(len(v), 1)), func(i int) {
+		met[i] = slices.DeleteFunc(slices.Clone(met[i]), func(j int) bool { return !meets(v[i], others[j], in) })
+	})
+}
+
+// guests returns, for each head of a group, the other groups whose unseen series may belong to it.
+func (e *evaluation) guests(heads vector) ([][]int, error) {
+	var hidden vector
+	var places []int
+	for i, head := range heads {
+		if head.isUnseen() {
+			hidden, places = append(hidden, head), append(places, i)
+		}
+	}
+	met, err := e.meeting(heads, hidden, everyLabel.set())
+	for i := range met {
+		for k, j := range met[i] {
+			met[i][k] = places[j]
+		}
+		met[i] = slices.DeleteFunc(met[i], func(j int) bool { return j == i })
+	}
+	return met, err
+}
+
+// gathering is the groups of a vector. Each has its own series first, and then the unseen ones that may belong to it.
+type gathering struct {
+	heads  vector
+	groups []vector
+	own    []int
+}
+
+func (e *evaluation) gather(v vector, by grouping) (g gathering, _ error) {
+	g.groups, _ = by.split(v)
+	g.heads, g.own = by.heads(g.groups), make([]int, len(g.groups))
+	copies := make([]vector, len(g.groups)) // since a group's own points may be overwritten
+	for i, group := range g.groups {
+		g.own[i] = len(group)
+		if !g.heads[i].isUnseen() {
+			continue
+		}
+		if err := e.reserve(0, len(group), len(group[0].Points)); err != nil {
+			return g, err
+		}
+		for _, s := range group {
+			s.Points = slices.Clone(s.Points)
+			copies[i] = append(copies[i], s)
+		}
+	}
+	guests, err := e.guests(g.heads)
+	var added int64
+	for i := range guests {
+		for _, j := range guests[i] {
+			added += int64(len(copies[j]))
+		}
+	}
+	if err != nil || added == 0 {
+		return g, err
+	}
+	if err := cmp.Or(checkGuests(added*int64(len(v[0].Points))), e.hold(e.held+added*seriesBytes/2)); err != nil {
+		return g, err
+	}
+	for i := range guests {
+		for _, j := range guests[i] {
+			g.groups[i] = append(g.groups[i], copies[j]...)
+		}
+	}
+	return g, nil
+}
+
+// visitsOf returns how many points a series and those that it has met have, on average.
+func visitsOf(met [][]int, steps int) (int, error) {
+	pairs := 0
+	for i := range met {
+		pairs += len(met[i])
+	}
+	return steps * (1 + pairs/max(len(met), 1)), checkGuests(int64(pairs) * int64(steps))
+}
+
+// checkGuests refuses to add so many unseen points to groups.
+func checkGuests(points int64) error {
+	if points > maxVisits/10 {
+		return wire.TooLargef("series that holes may hide would add %d points to others, limit %d: "+
+			"match or group on machine or site too, select fewer sources, or lengthen the step", points, maxVisits/10)
+	}
+	return nil
+}
+
+// hasOwn tells whether a group has a point of its own in a column. Otherwise it is among the unseen groups.
+func (g gathering) hasOwn(group int, column []bounds.Point) bool {
+	return slices.ContainsFunc(column[:g.own[group]], func(p bounds.Point) bool { return p.Presence != bounds.Absent })
+}
+
+// ruleOut notes, for unseen series with new labels, where a listed one that fits them is certain. They cannot be that one,
+// so if a filter then drops it, it stays dropped.
+func (e *evaluation) ruleOut(v vector) error {
+	isNew := func(s Series) bool { return s.isUnseen() && s.unseen.besides == nil }
+	if !slices.ContainsFunc(v, isNew) {
+		return nil
+	}
+	listed, hidden := v.parted()
+	hidden = slices.DeleteFunc(hidden, func(s Series) bool { return !isNew(s) })
+	for _, s := range hidden {
+		s.unseen.besides = map[string][]bool{}
+	}
+	met, err := e.meeting(listed, hidden, everyLabel.set())
+	for i := range met {
+		if len(met[i]) == 0 {
+			continue
+		}
+		certain := make([]bool, len(listed[i].Points))
+		for step, p := range listed[i].Points {
+			certain[step] = p.Presence == bounds.Certain
+		}
+		for _, j := range met[i] {
+			hidden[j].unseen.besides[hidden[j].unseen.key(listed[i].Labels)] = certain
+		}
+	}
+	return err
+}
+
+// lend lets each series of a vector be any of some unseen ones that it fits, where it is not certain. Those begin at its
+// step first.
+func (e *evaluation) lend(v, hidden vector, first int) error {
+	if len(hidden) == 0 {
+		return nil
+	}
+	met, err := e.meeting(v, hidden, everyLabel.set())
+	each, refusal := visitsOf(met, len(hidden[0].Points))
+	if err := cmp.Or(err, refusal); err != nil {
+		return err
+	}
+	return e.each(len(v), each, func(i int) {
+		for _, j := range met[i] {
+			u := hidden[j].unseen
+			var ruledOut []bool
+			if !v[i].isUnseen() {
+				ruledOut = u.besides[u.key(v[i].Labels)]
+			}
+			for step, p := range hidden[j].Points {
+				if ruledOut == nil || !ruledOut[step] {
+					orElse(&v[i].Points[first+step], p)
+				}
+			}
+		}
+	})
+}
+
+// orElse lets a point be another that has the same labels, unless it is certain. Both at once would be an error.
+func orElse(into *bounds.Point, p bounds.Point) {
+	switch {
+	case p.Presence == bounds.Absent:
+	case into.Presence == bounds.Absent:
+		*into = p
+	case into.Presence == bounds.Possible:
+		missing := max(into.Missing, p.Missing)
+		*into = bounds.Either(*into, p)
+		into.Missing = missing
+	}
+}
+
+// throughTime prepares the series of a subquery for windows. One series may fit other unseen ones at other instants.
+func (e *evaluation) throughTime(v vector) error {
+	_, hidden := v.parted()
+	for i := range hidden {
+		if err := e.reserve(0, 1, len(hidden[i].Points)); err != nil {
+			return err
+		}
+		hidden[i].Points = slices.Clone(hidden[i].Points)
+	}
+	return e.lend(v, hidden, 0)
+}
+
+// inWindows returns what the series stands for in some windows, given its points.
+func (u *unseen) inWindows(inside []bounds.Point, at Instants, w *windows) *unseen {
+	most := make([]float64, w.ends.Count)
+	for i := range most {
+		for step := at.upTo(w.ends.At(i) - w.length); step < at.upTo(w.ends.At(i)); step++ {
+			if inside[step].Presence != bounds.Absent {
+				most[i] += u.most[step]
+			}
+		}
+	}
+	return opening(u.open, most)
+}
+
+// listAlso adds to a result those series of another evaluation that are among its unseen ones.
+func (e *evaluation) listAlso(result *Result, others vector) error {
+	_, index := everyLabel.split(result.Series)
+	var more vector
+	steps := 0
+	for first, hidden := range e.hidden {
+		if len(hidden) > 0 {
+			steps = max(steps, result.At.Count, first+len(hidden[0].Points))
+		}
+	}
+	for _, s := range others {
+		if _, listed := index[string(everyLabel.key(nil, s.Labels))]; listed || steps == 0 {
+			continue
+		}
+		if err := e.reserve(len(result.Series)+len(more), 1, steps); err != nil {
+			return err
+		}
+		more = append(more, Series{Labels: s.Labels, Points: make([]bounds.Point, steps)})
+	}
+	for first, hidden := range e.hidden {
+		if err := e.lend(more, hidden, first); err != nil {
+			return err
+		}
+	}
+	for i := range more {
+		more[i].Points = more[i].Points[:result.At.Count]
+	}
+	result.Series = append(result.Series, more.withoutAbsent()...)
+	result.sort()
+	return nil
+}
+
+// shown gives the unseen series of a result their label, and joins those that then look alike.
+func (v vector) shown() (vector, error) {
+	if !v.hasUnseen() {
+		return v, nil
+	}
+	for i, s := range v {
+		if s.isUnseen() {
+			v[i] = Series{Labels: markedUnseen(s.Labels), Points: s.Points}
+		}
+	}
+	return v.merged()
+}
+
+func markedUnseen(set labels.Labels) labels.Labels {
+	return labels.NewBuilder(set).Set(scrape.UnseenLabel, "true").Labels()
+}

@@ -1,0 +1,246 @@
+package query
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/lacuna-archive/lacuna/internal/catalog"
+	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/memory"
+	"github.com/lacuna-archive/lacuna/internal/query/expr/bounds"
+	"github.com/lacuna-archive/lacuna/internal/query/points"
+	"github.com/lacuna-archive/lacuna/internal/query/scan"
+	"github.com/lacuna-archive/lacuna/internal/query/sched"
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+// This file plans and serves the questions of package points. Only a cluster with placement.ToldFeatures may be asked them.
+
+const methodPoints = "query.points"
+
+type metricsKey struct{}
+
+// metricsOf returns the metrics of the streams that a selection takes. Only [Service.Points] may take several.
+func metricsOf(ctx context.Context, s wire.Selection, snapshot *inventory.Snapshot) []string {
+	if names, several := ctx.Value(metricsKey{}).(catalog.Matchers); several {
+		return snapshot.StreamMetrics(names)
+	}
+	return []string{s.Metric}
+}
+
+func selectStreams(ctx context.Context, s wire.Selection, snapshot *inventory.Snapshot, matchers catalog.Matchers) (all []catalog.Selected) {
+	if s.Metric != catalog.AnyMetric {
+		return snapshot.Select(s.Metric, matchers)
+	}
+	for _, metric := range metricsOf(ctx, s, snapshot) {
+		all = append(all, snapshot.Select(metric, matchers)...)
+	}
+	return all
+}
+
+// Targets returns those that the asker may see, and that may have series which pass some matchers on names and on labels.
+func (e *Service) Targets(
+	ctx context.Context, asker string, snapshot *inventory.Snapshot, names, matchers catalog.Matchers,
+) (found []catalog.Selected, _ error) {
+	if !snapshot.MayHaveTargets() {
+		return nil, nil
+	}
+	visible, err := limitToSites(ctx, matchers)
+	if err != nil {
+		return nil, err
+	}
+	find := func() error {
+		found = snapshot.SelectTargetsNamed(names, visible)
+		return nil
+	}
+	if visible.Costly() || names.Costly() {
+		err = e.Run(ctx, sched.Single(asker, time.Duration(snapshot.MostMatched(visible))*matchCost, find))
+	} else {
+		err = find()
+	}
+	return found, err
+}
+
+// Named returns the matchers for one metric.
+func Named(metric string) catalog.Matchers {
+	return catalog.Matchers{{Type: labels.MatchEqual, Name: points.NameLabel, Value: metric}}
+}
+
+// Points calls use with the rows of a question. They are valid until it returns.
+func (e *Service) Points(ctx context.Context, asker string, q *points.Question, use func([]points.Row) error) error {
+	s, planning := wire.Selection{Match: q.Matchers.String(), From: q.Range().From, To: q.To}, takingTargets(ctx)
+	if err := checkRange(s); err != nil {
+		return err
+	}
+	if len(q.Metrics) == 1 && q.Metrics[0].Type == labels.MatchEqual && q.Metrics[0].Value != catalog.AnyMetric {
+		s.Metric = q.Metrics[0].Value
+	} else {
+		planning = context.WithValue(planning, metricsKey{}, q.Metrics)
+	}
+	if q.Lists() { // which calls nothing complete
+		planning = tolerating(planning, listDoubt)
+	} else if !q.By.AllBut {
+		planning = groupingBy(planning, q.By.Without(points.NameLabel).Listed)
+	} else {
+		planning = groupingBy(planning, []string{catalog.MachineLabel})
+	}
+	held := e.Account.Open(ctx, asker)
+	defer held.Release()
+	var got outcome
+	defer func() { putAll(got.lent) }()
+	err := e.withPlan(planning, asker, s, func(p *plan) (err error) {
+		held.Release()
+		putAll(got.lent)
+		got, err = e.gatherPoints(ctx, asker, q, p, held)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	rows, err := q.Rows(got.replies, held.TryGrow)
+	if isFailure(err) {
+		return internalError(err)
+	} else if err != nil {
+		return err
+	}
+	return use(rows)
+}
+
+func (e *Service) gatherPoints(ctx context.Context, asker string, q *points.Question, p *plan, held *memory.Reservation) (outcome, error) {
+	if q.Lists() { // the inventory lists the streams
+		p.selected = nil
+	}
+	call := e.newCall(p, asker, methodPoints)
+	for _, selected := range p.selected {
+		if err := p.checkIsMetric(p.snapshot.MetricName(selected.Sources[0].Metric)); err != nil {
+			return outcome{}, err
+		}
+	}
+	for _, selected := range slices.Concat(p.selected, p.targets) {
+		call.costs[selected.Slice.Shard] += q.Cost(selected.Sources)
+	}
+	if len(call.costs) == 0 {
+		return outcome{}, nil
+	}
+	call.body = func(shards []int) message { return newPointsRequest(q, p, shards) }
+	if err := call.awaitSlot(ctx); err != nil {
+		return outcome{}, err
+	}
+	if err := held.Grow(ctx, queryBytes); err != nil {
+		return outcome{}, err
+	}
+	call.intake = &intake{account: e.Account, held: held, lobby: &e.lobby, expected: queryBytes}
+	defer call.intake.leaveLobby()
+	got := call.run(ctx)
+	unpaid := queryBytes - call.intake.close()
+	if err := got.failure(false); err != nil {
+		return got, err
+	}
+	for _, reply := range got.replies {
+		unpaid += int64(len(reply))
+	}
+	return got, held.Grow(ctx, unpaid)
+}
+
+// pointsRequest asks for the streams and the targets of some slices.
+type pointsRequest struct {
+	// Question travels without its matchers, which are in Names and Match.
+	Question     points.Question
+	Names, Match string
+	Streams      []sliceMetric
+	TargetSlices []uint32
+}
+
+type sliceMetric struct{ Slice, Metric uint32 }
+
+func newPointsRequest(q *points.Question, p *plan, shards []int) *pointsRequest {
+	body := &pointsRequest{Question: *q, Names: spellNames(q.Metrics), Match: q.Matchers.String()}
+	for _, selected := range p.selected {
+		if slices.Contains(shards, selected.Slice.Shard) {
+			body.Streams = append(body.Streams, sliceMetric{selected.Slice.ID, selected.Sources[0].Metric})
+		}
+	}
+	for _, selected := range p.targets {
+		if slices.Contains(shards, selected.Slice.Shard) {
+			body.TargetSlices = append(body.TargetSlices, selected.Slice.ID)
+		}
+	}
+	return body
+}
+
+// spellNames gives matchers on names a label that a match may have.
+func spellNames(names catalog.Matchers) string {
+	spelt := make(catalog.Matchers, len(names))
+	for i, m := range names {
+		spelt[i] = &catalog.Matcher{Type: m.Type, Name: "metric", Value: m.Value}
+	}
+	return spelt.String()
+}
+
+func (r *pointsRequest) code(c *coder) {
+	q := &r.Question
+	codeNumbers(c, &q.From, &q.To, &q.Step, &q.Width, &q.MaxRows)
+	codeNumber(c, &q.Buckets)
+	c.flags(&q.Observed, &q.Tally, &q.By.AllBut)
+	codeList(c, &q.By.Listed, (*coder).text)
+	codeList(c, &q.Parameter, func(c *coder, p *bounds.Point) {
+		if c.out != nil {
+			c.out = p.Append(c.out)
+		} else {
+			*p = bounds.ReadPoint(&c.in)
+		}
+	})
+	c.text(&q.Function)
+	c.text(&r.Names)
+	c.text(&r.Match)
+	codeList(c, &r.Streams, func(c *coder, s *sliceMetric) { codeNumbers(c, &s.Slice, &s.Metric) })
+	codeList(c, &r.TargetSlices, codeNumber)
+}
+
+func (e *Service) servePoints(ctx context.Context, from string, payload []byte) ([]byte, error) {
+	var r request
+	var body pointsRequest
+	if _, err := decode(payload, &r, &body); err != nil {
+		return nil, err
+	}
+	q := &body.Question
+	var nothing scanRequest // the sources are selected below
+	nothing.Question.Span = q.Range()
+	return e.scanWith(ctx, from, &r, &nothing, func(ctx context.Context, _ *scan.Question, in *scan.Input) ([]byte, error) {
+		var errs [2]error
+		q.Metrics, errs[0] = e.ParseMatchers(ctx, r.Asker, body.Names, in.Memory)
+		q.Matchers, errs[1] = e.ParseMatchers(ctx, r.Asker, body.Match, in.Memory)
+		if err := cmp.Or(errs[:]...); err != nil {
+			return nil, err
+		}
+		if err := e.selectForPoints(ctx, r.Asker, &body, in); err != nil {
+			return nil, err
+		}
+		return e.scanner.ScanPoints(ctx, q, in)
+	})
+}
+
+// selectForPoints gives the input the sources of a request.
+func (e *Service) selectForPoints(ctx context.Context, asker string, body *pointsRequest, in *scan.Input) error {
+	q := &body.Question
+	cost := time.Duration(len(body.Streams)+len(body.TargetSlices)) * matchCost
+	return e.Run(ctx, sched.Single(asker, cost, func() (err error) {
+		for _, s := range body.Streams {
+			in.Selected = append(in.Selected, in.Inventory.SelectIn(s.Slice, in.Inventory.MetricName(s.Metric), q.Matchers))
+			if ctx.Err() != nil {
+				return ctx.Err()
+			}
+		}
+		unwanted := func(s catalog.Selected) bool {
+			err = cmp.Or(err, in.Memory.TryGrow(4*sourceBytes*int64(len(s.Sources))))
+			return len(s.Sources) == 0 || in.Shards[s.Slice.Shard] == nil
+		}
+		in.Selected = slices.DeleteFunc(in.Selected, unwanted)
+		in.Targets = slices.DeleteFunc(in.Inventory.SelectTargetsNamedIn(body.TargetSlices, q.Metrics, q.Matchers), unwanted)
+		return err
+	}))
+}

@@ -1,0 +1,67 @@
+package points
+
+import (
+	"slices"
+
+	"github.com/lacuna-archive/lacuna/internal/catalog"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// list adds the labels of a chain's series of a metric, a day at a time and the latest first.
+func (w *Worker) list(chain []int, metric string) error {
+	if metric == catalog.AnyMetric {
+		return nil
+	}
+	for _, source := range chain {
+		for _, day := range slices.Backward(w.Reader.Days()) {
+			if w.hasAllOf(metric) {
+				return nil
+			}
+			if err := w.listDay(source, metric, w.Range().Intersect(model.Span{From: day, To: day + model.Day})); err != nil {
+				return err
+			}
+		}
+	}
+	return w.ctx.Err()
+}
+
+// hasAllOf tells whether the target's series of a metric would all make one row, which the job has already.
+func (w *Worker) hasAllOf(metric string) bool {
+	w.labels = withLabel(append(w.labels[:0], w.targets.fixed...), NameLabel, metric)
+	if w.By.AllBut || slices.ContainsFunc(w.By.Listed, func(name string) bool { return valueOf(w.labels, name) == "" }) {
+		return false
+	}
+	w.key = appendKey(w.key[:0], w.labels, w.By, Names{})
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.keys[string(w.key)]
+}
+
+func (w *Worker) listDay(source int, metric string, span model.Span) error {
+	if s := w.Sources[source]; span.Intersect(model.Span{From: s.Start, To: s.End}).Empty() {
+		return nil
+	}
+	err := w.open(0, source, metric, span)
+	for t := w.targets.terms[0]; err == nil && t.head() != ""; t.next++ {
+		w.setKey(t.head())
+		if w.Function == Labels {
+			err = w.writeOnce()
+			continue
+		}
+		for i := 0; i < len(w.labels) && err == nil; i++ {
+			if name := w.labels[i].Name; !w.named[name] {
+				w.named[name], w.key = true, appendText(appendText(w.key[:0], name), name)
+				err = w.writeOnce()
+			}
+		}
+	}
+	return err
+}
+
+func (w *Worker) writeOnce() error {
+	isNew, err := w.meet(w.key)
+	if err != nil || !isNew {
+		return err
+	}
+	return w.write(w.key, nil)
+}

@@ -1,0 +1,53 @@
+// Package points evaluates a selector of PromQL on the replicas, so that samples do not travel. It gives each series' level
+// or a function of its windows, and may add those up by groups. The arithmetic is in package bounds.
+//
+// A target's series has a point only where one of its stored samples counts. All else that a hole may hide is one unseen
+// row, whether those series are known from other times or not. See journal/series-expressions.md.
+package points
+
+import (
+	"github.com/lacuna-archive/lacuna/internal/catalog"
+	"github.com/lacuna-archive/lacuna/internal/query/expr/bounds"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// What a question may ask of each series, besides a [bounds.WindowFunction].
+const (
+	// Level is that in each bucket, which must be one millisecond.
+	Level = "level"
+	// LastScrape is its sample in the target's last stored scrape in each bucket.
+	LastScrape = "last scrape"
+	// Samples are those in the one bucket.
+	Samples = "samples"
+	// Labels asks only which series of targets have a sample. With a grouping, it asks which groups do.
+	Labels = "labels"
+	// LabelNames is Labels with a row for each name of a label.
+	LabelNames = "label names"
+)
+
+// NameLabel has the name of a series' metric.
+const NameLabel = "__name__"
+
+// Question asks for something of each series in each bucket.
+type Question struct {
+	model.Grid
+	// Metrics test the name of a series' metric, and Matchers its labels.
+	Metrics, Matchers catalog.Matchers
+	Function          string
+	// Parameter has that of the function for each bucket. Without it, that is 0.
+	Parameter []bounds.Point
+	// Observed goes by the known samples alone, as if nothing were missing.
+	Observed bool
+	// By are the labels that rows keep.
+	By Names
+	// Tally adds up the rows that agree in those.
+	Tally bool
+	// MaxRows is the most that the answer may have.
+	MaxRows int64
+}
+
+// Lists tells whether the question needs no values.
+func (q *Question) Lists() bool { return q.Function == Labels || q.Function == LabelNames }
+
+// Range returns the time that it reads. Nothing was taken before 1970.
+func (q *Question) Range() model.Span { return model.Span{From: max(q.From, 0), To: q.To} }

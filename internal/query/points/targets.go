@@ -1,0 +1,268 @@
+package points
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/lacuna-archive/lacuna/internal/catalog"
+	"github.com/lacuna-archive/lacuna/internal/store/series"
+	"github.com/lacuna-archive/lacuna/internal/view"
+	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/model/scrape"
+)
+
+// targetWork is a worker's memory for targets.
+type targetWork struct {
+	terms []*term // for each source of the chain, and spare ones
+	fixed []catalog.Label
+	// These are the samples of the series in hand.
+	times  []int64
+	values []float64
+}
+
+// term is what one source has of a metric.
+type term struct {
+	view.Samples
+	metric string
+	next   int // lane
+	// names counts those that the samples have met since their reset, and bytes is their memory.
+	names int32
+	bytes int64
+}
+
+func (t *term) reset(metric string) {
+	t.Reset(metric)
+	t.metric, t.names, t.bytes = metric, 0, 0
+}
+
+func (w *Worker) addTargets() error {
+	defer func() {
+		for _, t := range w.targets.terms {
+			t.reset("")
+		}
+	}()
+	candidates := catalog.CandidatesOf(w.Metrics)
+	for _, chain := range chains(w.Sources) {
+		w.targets.fixed = w.Sources[chain[0]].Fixed()
+		if err := w.addTarget(chain, candidates); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// addTarget adds each metric of a chain. Those that are not named have one unseen row together.
+func (w *Worker) addTarget(chain []int, candidates func(catalog.Profile) catalog.Candidates) error {
+	named, stored := map[string]bool{}, map[string]bool{}
+	var open []int
+	for _, i := range chain {
+		c := candidates(w.Sources[i].Target.Profile)
+		for _, metric := range c.Named {
+			named[metric], stored[metric] = true, true
+		}
+		if !c.Others {
+			continue
+		}
+		open = append(open, i)
+		if err := w.Reader.AddMetrics(stored, i, w.spanOf(i)); err != nil {
+			return err
+		}
+	}
+	for _, metric := range slices.Sorted(maps.Keys(stored)) {
+		if !w.Metrics.Pass(metric) {
+			continue
+		}
+		limits := func(t *catalog.Target) (scrape.Limits, bool) { return t.Limits(metric) }
+		if err := w.addMetric(chain, metric, limits, named[metric]); err != nil {
+			return err
+		}
+	}
+	return w.addMetric(open, catalog.AnyMetric, func(*catalog.Target) (scrape.Limits, bool) { return scrape.Unlimited, true }, true)
+}
+
+// addMetric adds the series of a metric, from the terms that answer for it, and perhaps its unseen row.
+func (w *Worker) addMetric(terms []int, metric string, limitsOf func(*catalog.Target) (scrape.Limits, bool), unseen bool) error {
+	var chain []int
+	var limits []scrape.Limits
+	for _, i := range terms {
+		if l, answers := limitsOf(w.Sources[i].Target); answers {
+			chain, limits = append(chain, i), append(limits, l)
+		}
+	}
+	if len(chain) == 0 {
+		return nil
+	}
+	if w.Lists() {
+		return w.list(chain, metric)
+	}
+	err := w.turnTo(chain)
+	copy(w.limits, limits)
+	for k := 0; k < len(chain) && err == nil; k++ {
+		err = w.open(k, chain[k], metric, w.spanOf(chain[k]))
+		before := len(w.times)
+		w.times, _ = w.standing(k, append(w.times, w.targets.terms[k].Times...), nil, before)
+	}
+	if err != nil {
+		return err
+	}
+	w.prepare()
+	for next := w.nextSeries(); next != "" && err == nil; next = w.nextSeries() {
+		err = w.addLanes(next)
+	}
+	if err != nil || !unseen || w.Observed {
+		return err
+	}
+	return w.addUnseen(metric)
+}
+
+// laneBytes is about what a series takes in the store's reader, beside its text.
+const laneBytes = 320
+
+// open has term k find the series of a source that match.
+func (w *Worker) open(k, source int, metric string, span model.Span) (failure error) {
+	if k == len(w.targets.terms) {
+		w.targets.terms = append(w.targets.terms, new(term))
+		w.targets.terms[k].reset(metric)
+	}
+	const keptNames = 1 << 14
+	t := w.targets.terms[k]
+	if t.metric != metric || t.names > keptNames {
+		w.laneBytes -= t.bytes
+		t.reset(metric)
+	}
+	t.next = 0
+	tests := slices.DeleteFunc(slices.Clone(w.Matchers), func(m *catalog.Matcher) bool { return valueOf(w.targets.fixed, m.Name) != "" })
+	var met time.Duration
+	err := w.Reader.Samples(&t.Samples, source, span, func(name int32) bool {
+		met++
+		if name >= t.names && failure == nil {
+			size := laneBytes + int64(len(t.Series(name)))
+			t.names, t.bytes, w.laneBytes = name+1, t.bytes+size, w.laneBytes+size
+			failure = cmp.Or(w.ctx.Err(), w.pay(&w.paidLanes, w.laneBytes))
+		}
+		return failure == nil && w.passes(t.Series(name), tests)
+	})
+	return cmp.Or(err, failure, w.spend(seriesCost+met*windowCost+time.Duration(len(t.Times))*sampleCost))
+}
+
+// passes tests the labels of a series that are not fixed.
+func (w *Worker) passes(s scrape.Series, tests catalog.Matchers) bool {
+	if len(tests) > 0 {
+		w.labels = catalog.SeriesLabels(w.labels, w.targets.fixed, s)
+	}
+	return !slices.ContainsFunc(tests, func(m *catalog.Matcher) bool { return !m.Matches(valueOf(w.labels, m.Name)) })
+}
+
+func valueOf(all []catalog.Label, name string) string {
+	for _, l := range all {
+		if l.Name == name {
+			return l.Value
+		}
+	}
+	return ""
+}
+
+// standing drops the samples of term k that are retracted, from some index on. The values may be nil.
+func (w *Worker) standing(k int, times []int64, values []float64, n int) ([]int64, []float64) {
+	facts := &w.Reader.Sources[w.chain[k]]
+	if facts.AllStandIn(w.Reader.Span()) {
+		return times, values
+	}
+	for i := n; i < len(times); i++ {
+		if !facts.AllStandIn(model.Span{From: times[i], To: times[i] + 1}) {
+			continue
+		}
+		times[n] = times[i]
+		if values != nil {
+			values[n] = values[i]
+		}
+		n++
+	}
+	return times[:n], values[:min(n, len(values))]
+}
+
+// head returns the series of the next lane, or "".
+func (t *term) head() scrape.Series {
+	if t.next == len(t.Lanes) {
+		return ""
+	}
+	return t.Series(t.Lanes[t.next].Name)
+}
+
+// nextSeries returns the first that any term has left, or "".
+func (w *Worker) nextSeries() (first scrape.Series) {
+	for _, t := range w.targets.terms[:len(w.chain)] {
+		if head := t.head(); head != "" && (first == "" || head < first) {
+			first = head
+		}
+	}
+	return first
+}
+
+// addLanes adds a series from the terms whose next it is.
+func (w *Worker) addLanes(s scrape.Series) (err error) {
+	times, values := w.targets.times[:0], w.targets.values[:0]
+	for k, t := range w.targets.terms[:len(w.chain)] {
+		if t.head() != s {
+			continue
+		}
+		before := len(values)
+		values, err = t.Values(values, t.next, series.Stretch{To: len(t.Times)})
+		if err != nil {
+			return err
+		}
+		for _, present := range t.Lanes[t.next].Present {
+			times = append(times, t.Times[present.From:present.To]...)
+		}
+		times, values = w.standing(k, times, values, before)
+		t.next++
+	}
+	w.targets.times, w.targets.values = times, values
+	w.setKey(s)
+	return w.addSeries(times, values)
+}
+
+func (w *Worker) setKey(s scrape.Series) {
+	w.labels = withLabel(catalog.SeriesLabels(w.labels, w.targets.fixed, s), NameLabel, s.Metric())
+	w.key = appendKey(w.key[:0], w.labels, w.By, Names{})
+}
+
+// addUnseen adds the row for what the chain's holes may hide. A matcher for one value fixes its label too.
+func (w *Worker) addUnseen(metric string) (err error) {
+	var crowd hidden
+	switch w.Function {
+	case Samples:
+		w.setUnseenKey(metric)
+		return w.writeSamples(nil, nil)
+	case Level:
+		crowd = w.setUnseenLevels()
+	default:
+		crowd, err = w.setUnseenWindows()
+	}
+	if err != nil {
+		return err
+	}
+	w.setUnseenKey(metric)
+	return w.addPoints(crowd)
+}
+
+func (w *Worker) setUnseenKey(metric string) {
+	w.labels = append(w.labels[:0], w.targets.fixed...)
+	if metric != catalog.AnyMetric {
+		w.labels = withLabel(w.labels, NameLabel, metric)
+	}
+	for _, m := range w.Matchers {
+		if m.Type == labels.MatchEqual {
+			w.labels = withLabel(w.labels, m.Name, m.Value)
+		}
+	}
+	open := Names{AllBut: true}
+	for _, l := range w.labels {
+		open.Listed = append(open.Listed, l.Name)
+	}
+	w.key = appendKey(w.key[:0], w.labels, w.By, open.And(w.By))
+}

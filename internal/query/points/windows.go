@@ -1,0 +1,134 @@
+package points
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/prometheus/prometheus/promql"
+
+	"github.com/lacuna-archive/lacuna/internal/base/buffers"
+	"github.com/lacuna-archive/lacuna/internal/query/expr/bounds"
+	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/model/scrape"
+)
+
+// windowWork is a worker's memory for the functions of a window.
+type windowWork struct {
+	function bounds.WindowFunction
+	caller   *bounds.Caller
+	holes    [][]model.Hole // of each source of the chain
+	history  History
+	window   bounds.Window
+	most     []float64
+}
+
+func (f *windowWork) begin(function string) {
+	f.function, _ = bounds.WindowFunctionNamed(function)
+	if f.caller == nil {
+		f.caller = bounds.NewCaller()
+	}
+}
+
+func (w *Worker) findHoles() {
+	f := &w.windows
+	f.holes = buffers.Sized(f.holes, len(w.chain))
+	for k, source := range w.chain {
+		f.holes[k] = f.holes[k][:0]
+		if !w.Observed {
+			f.holes[k] = w.Reader.Sources[source].Holes(f.holes[k], w.Range())
+		}
+	}
+}
+
+// setHistory sets that of a series of the chain.
+func (w *Worker) setHistory(times []int64, values []float64) {
+	h := &w.windows.history
+	h.Reset()
+	for k, source := range w.chain {
+		h.AddHoles(w.windows.holes[k], w.Reader.Sources[source].Rules, model.SampleLimits(w.limits[k]), w.To)
+	}
+	absent := len(h.holes)
+	for i, t := range times {
+		if scrape.IsKnown(values[i]) {
+			h.Samples = append(h.Samples, promql.FPoint{T: t, F: values[i]})
+		} else if !w.Observed {
+			h.holes = append(h.holes, hole{bounds.Doubt{Point: unknown(w.limits[w.termAt(t)], bounds.Certain, 1), First: t, Last: t, Count: 1}, 1})
+		}
+	}
+	if len(h.holes) > absent {
+		slices.SortFunc(h.holes, func(a, b hole) int { return cmp.Compare(a.First, b.First) })
+	}
+}
+
+// setWindows sets the worker's points to the function of each window of a series.
+func (w *Worker) setWindows(times []int64, values []float64) error {
+	w.setHistory(times, values)
+	isStored := func(d bounds.Doubt) bool { return d.Presence == bounds.Certain }
+	for i := range w.points {
+		window := w.cut(i)
+		w.points[i] = bounds.Point{}
+		if len(window.Samples) > 0 || !w.isTarget() || slices.ContainsFunc(window.Doubts, isStored) { // else it is among the unseen
+			w.points[i] = w.call(i)
+		}
+		if err := w.spendOn(window); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// setUnseenWindows sets the worker's points to those of series that have samples only in a target's holes.
+func (w *Worker) setUnseenWindows() (hidden, error) {
+	f, each := &w.windows, 0.0
+	for _, l := range w.limits {
+		each = max(each, l.MaxSeries)
+	}
+	w.setHistory(nil, nil)
+	f.most = buffers.Sized(f.most, w.Buckets)
+	clear(w.points)
+	for i := 0; i < w.Buckets && len(f.history.holes) > 0; i++ {
+		f.most[i] = 0
+		for _, d := range w.cut(i).Doubts {
+			f.most[i] += float64(d.Count) * each
+		}
+		if f.most[i] == 0 {
+			continue
+		}
+		w.points[i] = w.call(i)
+		if err := w.spendOn(&f.window); err != nil {
+			return nil, err
+		}
+	}
+	return func(step int) (most, total float64) { return f.most[step], math.Inf(1) }, nil
+}
+
+func (w *Worker) cut(step int) *bounds.Window {
+	bucket := w.Bucket(step)
+	w.windows.history.Cut(&w.windows.window, bucket.From-1, bucket.To-1)
+	return &w.windows.window
+}
+
+// call returns the function of the window that was last cut.
+func (w *Worker) call(step int) bounds.Point {
+	parameter := bounds.Exactly(0)
+	if len(w.Parameter) > 0 {
+		parameter = w.Parameter[step]
+	}
+	return w.windows.caller.Call(w.windows.function, &w.windows.window, parameter)
+}
+
+// windowCost is the rough processor time for a function of a window, beside that for its samples.
+const windowCost = 100 * time.Nanosecond
+
+// spendOn notes the work on a window. The job hears of it a millisecond at a time.
+func (w *Worker) spendOn(window *bounds.Window) error {
+	w.unspent += windowCost + time.Duration(len(window.Samples)+8*len(window.Doubts))*sampleCost
+	if w.unspent < time.Millisecond {
+		return nil
+	}
+	work := w.unspent
+	w.unspent = 0
+	return cmp.Or(w.ctx.Err(), w.spend(work))
+}

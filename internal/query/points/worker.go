@@ -1,0 +1,244 @@
+package points
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/internal/base/buffers"
+	"github.com/lacuna-archive/lacuna/internal/base/codec"
+	"github.com/lacuna-archive/lacuna/internal/catalog"
+	"github.com/lacuna-archive/lacuna/internal/query/expr/bounds"
+	"github.com/lacuna-archive/lacuna/internal/query/level"
+	"github.com/lacuna-archive/lacuna/internal/view"
+	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/model/scrape"
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+// Worker runs tasks. It reuses its memory.
+type Worker struct {
+	turn
+	targets targetWork
+	streams streamWork
+	levels  levelWork
+	windows windowWork
+
+	// chain has the sources in hand, and limits those of each for the metric in hand.
+	chain  []int
+	limits []scrape.Limits
+	// times are those of the chain's readings that stand.
+	times []int64
+
+	labels    []catalog.Label
+	points    []bounds.Point
+	key, data []byte
+}
+
+// turn is what a worker has in hand for one task.
+type turn struct {
+	*Job
+	Input
+	ctx   context.Context
+	sheet *sheet
+	named map[string]bool // the names of labels that it has listed
+	out   []byte
+	// paid is the memory that is on the account for out, and paidSamples that for the longest series.
+	paid, paidSamples int64
+	// laneBytes is the memory for the names of series, and paidLanes what is on the account for it.
+	laneBytes, paidLanes int64
+	unspent              time.Duration
+}
+
+// Input is the sources of a task, open for reading.
+type Input struct {
+	Sources []catalog.Source
+	Reader  *view.Reader
+	// Levels has the same sources, in a question for their [Level].
+	Levels     []level.Source
+	MetricName func(uint32) string
+}
+
+// Run appends the rows that a task completes.
+func (w *Worker) Run(ctx context.Context, out []byte, j *Job, in Input) ([]byte, error) {
+	w.turn = turn{Job: j, Input: in, ctx: ctx, sheet: j.takeSheet(), named: map[string]bool{}, out: out}
+	defer func() {
+		j.memory.Shrink(w.paid + w.paidSamples)
+		w.turn = turn{}
+	}()
+	w.windows.begin(j.Function)
+	add := w.addStreams
+	if in.Sources[0].Target != nil {
+		add = w.addTargets
+	}
+	if err := add(); err != nil {
+		return nil, err
+	}
+	err := w.writeSheets(j.finish(w.sheet))
+	return w.out, err
+}
+
+// IsSmall tells whether the worker's memory is worth keeping for later questions.
+func (w *Worker) IsSmall() bool {
+	return cap(w.times)+cap(w.points) <= 1<<17 && len(w.targets.terms) <= 16
+}
+
+func (w *Worker) write(key, data []byte) error {
+	w.out = codec.AppendSized(codec.AppendSized(w.out, key), data)
+	return w.pay(&w.paid, int64(len(w.out)))
+}
+
+// pay has at least so many bytes on the account for something, until the task ends.
+func (w *Worker) pay(paid *int64, bytes int64) error {
+	if bytes <= *paid {
+		return nil
+	}
+	more := max(bytes-*paid, *paid/2)
+	err := w.memory.TryGrow(more)
+	if err == nil {
+		*paid += more
+	}
+	return err
+}
+
+// sampleBytes is for a sample in all the forms that a worker has of it.
+const sampleBytes = 80
+
+// turnTo takes a chain in hand, if there is memory for its readings.
+func (w *Worker) turnTo(chain []int) error {
+	w.chain, w.times, w.limits = chain, w.times[:0], buffers.Sized(w.limits, len(chain))
+	const few = 1 << 16 // which are not worth counting
+	var all int64
+	for _, i := range chain {
+		n, err := w.spanOf(i).Length()/w.Sources[i].Period+1, w.ctx.Err()
+		if n > few && err == nil {
+			n, err = w.Reader.Count(i, w.spanOf(i))
+		}
+		if err != nil {
+			return err
+		}
+		all += n
+	}
+	return w.pay(&w.paidSamples, (all+int64(w.Buckets))*sampleBytes)
+}
+
+// spanOf returns the time whose facts count for a source.
+func (w *Worker) spanOf(source int) model.Span {
+	if w.Function == Level {
+		return w.Levels[source].Around(w.Range()).Intersect(w.Reader.Span())
+	}
+	return w.Range()
+}
+
+// prepare finds what all series of the chain have in common, once its times are set.
+func (w *Worker) prepare() {
+	w.points = buffers.Sized(w.points, w.Buckets)
+	switch w.Function {
+	case Level:
+		w.findStands()
+	case LastScrape:
+		w.findLastScrapes()
+	default:
+		w.findHoles()
+	}
+}
+
+// termAt returns the index in the chain of the source that has a reading at some time.
+func (w *Worker) termAt(time int64) (k int) {
+	for k+1 < len(w.chain) && w.Sources[w.chain[k]].End <= time {
+		k++
+	}
+	return k
+}
+
+func (w *Worker) isTarget() bool { return w.Sources[0].Target != nil }
+
+// unknown returns the point of a sample that is not finite, or that may be absent.
+func unknown(l scrape.Limits, presence bounds.Presence, missing int64) bounds.Point {
+	each := model.SampleLimits(l)
+	return bounds.Point{Lower: each.Min, Upper: each.Max, Missing: missing, Flags: bounds.Flags{Presence: presence}}
+}
+
+// addSeries adds the series with the worker's key, given its samples that stand.
+func (w *Worker) addSeries(times []int64, values []float64) error {
+	if err := cmp.Or(w.ctx.Err(), w.spend(time.Duration(len(times))*sampleCost+time.Duration(w.Buckets)*pointCost)); err != nil {
+		return err
+	}
+	var err error
+	switch w.Function {
+	case Samples:
+		return w.writeSamples(times, values)
+	case Level, LastScrape:
+		w.setLevels(times, values)
+	default:
+		err = w.setWindows(times, values)
+	}
+	if err != nil {
+		return err
+	}
+	return w.addPoints(nil)
+}
+
+// hidden says how many series an unseen point stands for, and the most that they add up to.
+type hidden func(step int) (most, total float64)
+
+// addPoints adds the worker's points to the row of its key. They are unseen unless crowd is nil.
+func (w *Worker) addPoints(crowd hidden) error {
+	switch {
+	case !slices.ContainsFunc(w.points, func(p bounds.Point) bool { return p.Presence != bounds.Absent }):
+		return nil
+	case w.Tally:
+		return w.tallyPoints(crowd)
+	}
+	w.data = w.data[:0]
+	for i, p := range w.points {
+		w.data = p.Append(w.data)
+		if crowd != nil && p.Presence != bounds.Absent {
+			most, _ := crowd(i)
+			w.data = bounds.AppendFloat(w.data, most)
+		}
+	}
+	return w.writeRow()
+}
+
+func (w *Worker) tallyPoints(crowd hidden) error {
+	row, err := w.tallies()
+	for i := range row {
+		switch p := w.points[i]; {
+		case p.Presence == bounds.Absent:
+		case crowd == nil:
+			row[i].Add(p)
+		default:
+			most, total := crowd(i)
+			row[i].AddCrowd(bounds.Crowd{Point: p, Most: most}, total)
+		}
+	}
+	return err
+}
+
+func (w *Worker) writeRow() error { return cmp.Or(w.checkRows(w.rows.Add(1)), w.write(w.key, w.data)) }
+
+func (w *Worker) writeSamples(times []int64, values []float64) error {
+	w.setHistory(times, values)
+	window := &w.windows.window
+	w.windows.history.CutHoles(window, w.From-1, w.To-1)
+	if len(times) == 0 && window.Missing == 0 {
+		return nil
+	}
+	w.data = binary.AppendUvarint(w.data[:0], uint64(window.Missing))
+	for i, t := range times {
+		w.data = bounds.AppendFloat(binary.LittleEndian.AppendUint64(w.data, uint64(t)), values[i])
+	}
+	if w.listed.Add(int64(len(times))) > MaxSamples {
+		return ErrManySamples
+	}
+	return w.writeRow()
+}
+
+// MaxSamples is the most that a question for [Samples] may give.
+const MaxSamples = 2_000_000
+
+// ErrManySamples refuses more.
+var ErrManySamples = wire.TooLargef("the range selector covers over %d samples: narrow it, or stream them from /v1/readings", MaxSamples)
