@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"io/fs"
-	"os"
 
 	"golang.org/x/sys/unix"
 )
@@ -33,15 +32,11 @@ func (f osFile) Expect(offset, size int64) {
 	}
 }
 
-// loadWhole has Linux cache up to a huge page in one piece. That costs at most half of what single pages do, and makes later reads
-// cheaper. The fault happens in a system call, so it holds up no other goroutine. It fails before Linux 5.14.
-func loadWhole(file *os.File, offset, size int64) bool {
-	b, err := unix.Mmap(int(file.Fd()), offset, int(size), unix.PROT_READ, unix.MAP_SHARED)
-	if err != nil {
-		return false
-	}
-	return cmp.Or(unix.Madvise(b, unix.MADV_HUGEPAGE), unix.Madvise(b, unix.MADV_POPULATE_READ), unix.Munmap(b)) == nil
-}
+// populate brings some of a mapping into the cache, in huge pages. Those cost at most half of what single ones do, and make later reads
+// cheaper. The faults happen in a system call, so they hold up no other goroutine. It fails before Linux 5.14.
+func populate(b []byte) bool { return unix.Madvise(b, unix.MADV_POPULATE_READ) == nil }
+
+func preferHugePages(b []byte) { _ = unix.Madvise(b, unix.MADV_HUGEPAGE) } // which is only a hint
 
 // readExactly stops the system from reading more than it is asked for, which tripled what scans read, and from looking
 // at the time of the last access at each read. Both are only hints.

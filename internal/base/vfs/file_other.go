@@ -2,9 +2,9 @@
 
 package vfs
 
-import "os"
+func populate([]byte) bool { return false }
 
-func loadWhole(*os.File, int64, int64) bool { return false }
+func preferHugePages([]byte) {}
 
 func (osFile) Expect(_, _ int64) {}
 

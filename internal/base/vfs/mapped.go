@@ -14,7 +14,7 @@ import (
 // for as long as the disk takes. See journal/mapped-files.md.
 
 const (
-	pageSize = 4 << 10
+	pageSize, hugePage = 4 << 10, 2 << 20
 	// A page is trusted in the age in which it was last read, and in the next. An age ends after some time, or once the disk has
 	// brought so many bytes, which push others out of the cache.
 	ageLength = 20 * time.Second
@@ -37,7 +37,7 @@ type mappings struct {
 	timer *time.Timer // which runs while there are any
 }
 
-// Mapping gives again what [File.ReadCached] has given lately. A nil one gives nothing. It is safe for many goroutines.
+// Mapping gives again what [File.ReadCached] or [File.Load] has met lately. A nil one gives nothing. It is safe for many goroutines.
 type Mapping struct {
 	bytes []byte
 	age   *atomic.Uint32
@@ -123,6 +123,21 @@ func (f *readFile) Mapping() *Mapping {
 }
 
 func (osFile) Mapping() *Mapping { return nil }
+
+func (f *readFile) Load(goOn func(int64) bool) {
+	m := f.Mapping()
+	size, err := f.Size()
+	preferHugePages(m.Place(0, size))
+	for at := int64(0); at < size && err == nil && goOn(min(size-at, hugePage)); at += hugePage {
+		n := min(size-at, hugePage)
+		if b := m.Place(at, n); b != nil && m.Lasts() && populate(b) {
+			m.touch(at, n, true)
+			continue
+		}
+		f.Expect(at, n)
+		_, err = f.ReadAt(make([]byte, 1), at+n-1)
+	}
+}
 
 // add maps a file. If that fails, the mapping is empty.
 func (all *mappings) add(f *readFile, o osFile) {

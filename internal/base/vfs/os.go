@@ -116,27 +116,7 @@ func (f osFile) Pad(size int64) {
 	}
 }
 
-func (f osFile) Load(goOn func(int64) bool) { load(f.Name(), goOn) }
-
-// load brings a file into the cache, through a descriptor of its own.
-func load(name string, goOn func(int64) bool) {
-	file, err := os.Open(name)
-	if err != nil {
-		return
-	}
-	defer file.Close()
-	size, err := osFile{file}.Size()
-	b := make([]byte, 1)
-	for at := int64(0); at < size && err == nil && goOn(min(size-at, hugePage)); at += hugePage {
-		end := min(at+hugePage, size)
-		if !loadWhole(file, at, end-at) {
-			osFile{file}.Expect(at, end-at)
-			_, err = file.ReadAt(b, end-1)
-		}
-	}
-}
-
-const hugePage = 2 << 20
+func (osFile) Load(func(int64) bool) {} // it has just been written
 
 func (f osFile) Size() (int64, error) {
 	info, err := f.Stat()

@@ -179,8 +179,6 @@ func (f *readFile) Expect(offset, size int64) {
 	_ = f.use(func(o osFile) error { o.Expect(offset, size); return nil }) // the read that follows reports any trouble
 }
 
-func (f *readFile) Load(goOn func(int64) bool) { load(f.name, goOn) }
-
 func (f *readFile) Size() (size int64, err error) {
 	err = f.use(func(o osFile) error { size, err = o.Size(); return err })
 	return size, err

@@ -57,4 +57,6 @@ func (h hangingDay) ReadAt(p []byte, offset int64) (int, error) {
 	return h.File.ReadAt(p, offset)
 }
 
+func (hangingDay) Mapping() *vfs.Mapping { return nil }
+
 func (hangingDay) ReadCached([]byte, int64) (filled, waits bool) { return false, true }
