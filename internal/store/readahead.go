@@ -120,7 +120,17 @@ func (r *aheadReader) wait() {
 	r.awaited = 0
 }
 
-func (r *aheadReader) wantAll() { r.part.file.Load(r.goOn) }
+// wantAll loads a part that is cold, and only fills the gaps of any other. The byte that tells them apart lies shortly before
+// the index, since a page that is cached alone splits up the pieces around it.
+func (r *aheadReader) wantAll() {
+	const beforeEnd = 16 << 10
+	_, cold := r.part.file.ReadCached(make([]byte, 1), max(r.part.size-beforeEnd, 0))
+	if cold && r.part.annex == nil {
+		r.part.file.Load(r.goOn)
+	} else {
+		r.want(0, r.part.plainSize())
+	}
+}
 
 func (r *aheadReader) wantFigures() {
 	file := r.part.groups
