@@ -58,7 +58,6 @@ func (t *Table) AddGroup(g *dayfile.Group, columns []int16) error {
 		return f.addColumns(columns)
 	}
 	lanes := lanesOf(columns)
-	f.chained = t.Stat == Last && len(f.cuts) >= cutsForChains && f.width == t.Period && f.period == t.Period
 	if err := f.fetch(s, &lanes); err != nil {
 		return err
 	}
@@ -67,9 +66,6 @@ func (t *Table) AddGroup(g *dayfile.Group, columns []int16) error {
 		if err := f.addSheet(s, lanes[page], pageOf(columns, page)); err != nil {
 			return err
 		}
-	}
-	if f.chained {
-		return f.addChainEnds(columns)
 	}
 	return nil
 }
@@ -239,5 +235,46 @@ func (f *filler) pourLarge(at int, t *total) {
 		} else {
 			f.table.Sums.AddProduct(i, n, f.factor, f.places)
 		}
+	}
+}
+
+// pourLast finds the last readings of the lanes for which the table has no later ones.
+func (f *filler) pourLast(at int, t *total, end cut) {
+	times := f.table.Time[at:]
+	unknown := func(r int, lanes uint64) uint64 { // the rows that one lane needs serve the others too
+		for after := f.timeOf(r); lanes != 0 && times[f.columns[bits.TrailingZeros64(lanes)]] >= after; {
+			lanes &= lanes - 1
+		}
+		return lanes
+	}
+	f.lastBefore(end, vector.Above(&t.Count, 0)&f.wanted, unknown, func(r int, heights *row, lanes uint64) {
+		if steady := lanes &^ f.wandering; bits.OnesCount64(steady) > 2*fewLanes {
+			f.pourRow(at, r, heights, steady)
+			lanes &^= steady
+		}
+		for begins := f.timeOf(r); lanes != 0; lanes &= lanes - 1 {
+			lane := bits.TrailingZeros64(lanes) % Lanes
+			time, column := begins+int64(f.phase[lane]), int(f.columns[lane])
+			if f.wandering>>lane&1 != 0 {
+				time += int64(f.sheet.offsets(lane)[r])
+			}
+			if time >= times[column] {
+				times[column], f.table.Value[at+column] = time, f.value(f.bases[lane], heights[lane])
+			}
+		}
+	})
+}
+
+// pourRow keeps those of some steady lanes' readings in a row that are the latest so far.
+func (f *filler) pourRow(at, r int, heights *row, lanes uint64) {
+	l := &f.latest
+	l.Heights = *heights
+	l.Begins, l.Lanes = f.timeOf(r), lanes
+	if f.squeezed != 0 {
+		vector.Squeeze(&l.Heights, f.squeezed)
+		l.Lanes = vector.SqueezeBits(lanes, f.squeezed)
+	}
+	for _, s := range f.strips {
+		l.Pour(f.table.Time[at+s.column:][:s.n], f.table.Value[at+s.column:], s.first, &f.scaling)
 	}
 }

@@ -131,9 +131,6 @@ func (s *groupSheet) wantRows(rows []stretch, lanes *Set) {
 			from--
 		} else {
 			to = max(to, from+1)
-			if origin, n := h.RowsOf(first); r.from == origin+n-1 { // the checkpoint is that row
-				from++
-			}
 		}
 		for ; from <= to; from++ {
 			s.wanted = append(s.wanted, from)

@@ -49,8 +49,6 @@ type walk struct {
 	*shape
 	stat    Stat
 	buckets int
-	// chained tells that Last need not search further back than the row before a cut.
-	chained bool
 
 	sheet  sheet
 	wanted uint64
@@ -77,7 +75,7 @@ func (w *walk) begin(s *shape, edges []int64, stat Stat) bool {
 	if w.open == nil {
 		w.open, w.spare = new(total), new(total)
 	}
-	w.shape, w.stat, w.buckets, w.chained = s, stat, len(edges)-1, false
+	w.shape, w.stat, w.buckets = s, stat, len(edges)-1
 	return w.plan(s, edges, combiners[stat] == vector.Sum)
 }
 
@@ -313,7 +311,7 @@ func (w *walk) heights(r int) *row {
 // lastBefore visits the rows in which some lanes have their last readings before a cut. Before it decodes more, it asks
 // which lanes are still worth a search before some row.
 func (w *walk) lastBefore(end cut, lanes uint64, worth func(r int, lanes uint64) uint64, visit func(r int, heights *row, lanes uint64)) {
-	for r, eligible := end.row, end.early; lanes != 0 && r >= 0 && (!w.chained || r >= end.row-1); r, eligible = r-1, math.MaxUint64 {
+	for r, eligible := end.row, end.early; lanes != 0 && r >= 0; r, eligible = r-1, math.MaxUint64 {
 		fresh := lanes&eligible != 0 && !w.holds(r)
 		if fresh {
 			lanes = worth(r+1, lanes)
@@ -321,7 +319,7 @@ func (w *walk) lastBefore(end cut, lanes uint64, worth func(r int, lanes uint64)
 		if lanes&eligible == 0 {
 			continue
 		}
-		if fresh && !w.chained && (w.figured || end.row-r > tileRows) && w.presentIn(r/w.blockRows)&lanes == 0 {
+		if fresh && (w.figured || end.row-r > tileRows) && w.presentIn(r/w.blockRows)&lanes == 0 {
 			r -= r % w.blockRows
 			continue
 		}
