@@ -91,13 +91,13 @@ func appendLeaves(dst forest, holes []Hole, period int64, atEnd bool) forest {
 			continue
 		}
 		train := newTrain(&holes[i], period)
-		n := train.fitting(holes[i:min(i+2*mostGaps, len(holes))], period)
+		n := train.fitting(holes[i:min(i+2*MostGaps, len(holes))], period)
 		if n < fewestGaps && (!atEnd || i+n < len(holes)) {
 			i += max(n, 1)
 			continue
 		}
 		pack(i)
-		n = size(n, mostGaps)
+		n = size(n, MostGaps)
 		dst, holes, i = append(dst, train.with(0, 0, holes[:n], period)), holes[n:], 0
 	}
 	pack(len(holes))
@@ -161,7 +161,7 @@ func (f forest) splice(h Hole, with []Hole, period int64) forest {
 func (f forest) extend(dst forest, with []Hole, period int64) (kept int, _ forest) {
 	if kept = len(f); kept > 0 && f[kept-1].Gaps != nil {
 		switch n := &f[kept-1]; {
-		case len(n.Gaps)+len(with) <= mostGaps && n.fitting(with, period) == len(with):
+		case len(n.Gaps)+len(with) <= MostGaps && n.fitting(with, period) == len(with):
 			return kept - 1, append(dst, n.with(len(n.Gaps), len(n.Gaps), with, period))
 		case len(n.Gaps) < fewestGaps:
 			kept--
@@ -179,7 +179,7 @@ func (f forest) extend(dst forest, with []Hole, period int64) (kept int, _ fores
 
 func (n *holeTree) spliceTrain(dst forest, h Hole, with []Hole, period int64) forest {
 	i, j := n.together(h, period)
-	if left := len(n.Gaps) - (j - i) + len(with); left > 0 && left <= mostGaps && n.fitting(with, period) == len(with) {
+	if left := len(n.Gaps) - (j - i) + len(with); left > 0 && left <= MostGaps && n.fitting(with, period) == len(with) {
 		return append(dst, n.with(i, j, with, period))
 	}
 	holes := append(n.appendGaps(make([]Hole, 0, len(n.Gaps)+len(with)), 0, i, period), with...)

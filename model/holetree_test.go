@@ -55,7 +55,7 @@ func TestATreeOfTrainsIsAPlainListOfHoles(t *testing.T) {
 			}
 		}
 	}
-	if longest != mostGaps || tallest < 2 {
+	if longest != MostGaps || tallest < 2 {
 		t.Errorf("the longest train had %d gaps, and the tallest tree %d levels", longest, tallest)
 	}
 }

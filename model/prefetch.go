@@ -33,32 +33,53 @@ func (p *Prefetcher[M]) add(f forest) {
 
 // Fetch fetches what Counts looks at for a window or, with all, every hole in it. It forgets the timelines.
 func (p *Prefetcher[M]) Fetch(w Span, all bool) {
-	p.descend(w, func(n *holeTree) bool { return all || n.from < w.From || n.to > w.To })
+	p.descend(w, func(f forest, i int) {
+		if n := &f[i]; all || n.from < w.From || n.to > w.To {
+			p.inside(n, w)
+		}
+	})
 }
 
-// FetchIrregular fetches what Irregular looks at for a window. It forgets the timelines.
+// FetchIrregular fetches what Irregular looks at for a window, and the gaps beside what it finds. It forgets the timelines.
 func (p *Prefetcher[M]) FetchIrregular(w Span) {
-	p.descend(w, func(n *holeTree) bool { return n.since > max(n.from, w.From) })
+	p.descend(w, func(f forest, i int) {
+		n := &f[i]
+		if n.since > max(n.from, w.From) {
+			p.inside(n, w)
+		}
+		if n.Gaps != nil && n.from > w.From {
+			p.inside(n, Span{n.from, n.from})
+		}
+		if n.Gaps != nil && n.to < w.To && i < len(f)-1 {
+			p.inside(n, Span{n.to, n.to})
+		}
+	})
 }
 
-// descend fetches the insides of the nodes in a window that are wanted.
-func (p *Prefetcher[M]) descend(w Span, wanted func(n *holeTree) bool) {
-	const off = 8 // by which most guesses miss
+// descend visits the trees in a window, level by level.
+func (p *Prefetcher[M]) descend(w Span, visit func(f forest, i int)) {
 	for len(p.next) > 0 {
 		p.level, p.next = p.next, p.level[:0]
 		for _, f := range p.level {
 			for i := len(f) - 1; i >= 0 && f[i].to > w.From; i-- {
-				switch n := &f[i]; {
-				case n.from >= w.To || !wanted(n):
-				case n.Gaps != nil:
-					prefetch[M](n.Gaps[max(n.guess(w.From)-off, 0):min(n.guess(w.To)+off, len(n.Gaps))])
-				case n.children != nil:
-					p.add(n.children)
-				default:
-					prefetch[M](n.packed)
+				if f[i].from < w.To {
+					visit(f, i)
 				}
 			}
 		}
 		clear(p.level)
+	}
+}
+
+// inside fetches what a node has of a span.
+func (p *Prefetcher[M]) inside(n *holeTree, s Span) {
+	const off = 8 // by which most guesses miss
+	switch {
+	case n.Gaps != nil:
+		prefetch[M](n.Gaps[max(n.guess(s.From)-off, 0):min(n.guess(s.To)+off, len(n.Gaps))])
+	case n.children != nil:
+		p.add(n.children)
+	default:
+		prefetch[M](n.packed)
 	}
 }

@@ -22,9 +22,11 @@ type Train struct {
 	Gaps []Gap
 }
 
-// A train has at most mostGaps, since a change copies it. One of under fewestGaps is not worth a leaf, unless it may still grow.
-// A change unpacks gapsTogether.
-const fewestGaps, mostGaps, gapsTogether = 12, 256, 8
+// MostGaps limits a train, since a change copies it.
+const MostGaps = 256
+
+// A train of under fewestGaps is not worth a leaf, unless it may still grow. A change unpacks gapsTogether.
+const fewestGaps, gapsTogether = 12, 8
 
 // Hidden returns the slots of all the gaps.
 func (t Train) Hidden() (slots int64) {
@@ -58,8 +60,6 @@ func (t *Train) Passed(slot int64, guess int) int {
 	}
 	return min(i, len(gaps))
 }
-
-// This is about the leaves that are trains.
 
 // newTrain returns an empty one that begins with a hole's slot.
 func newTrain(first *Hole, period int64) holeTree {

@@ -14,7 +14,6 @@ type gapsByDay struct {
 	trains []model.Train
 	passed int64 // the slot at which the last day ended
 	sorted int64 // and that before which no later train begins
-	gaps   int   // at first
 
 	today    []vector.Span
 	raisings []vector.Raising
@@ -22,12 +21,12 @@ type gapsByDay struct {
 }
 
 func (g *gapsByDay) begin(trains []model.Train, slot int64) {
-	g.trains, g.passed, g.sorted, g.gaps = append(g.trains[:0], trains...), slot, slot, countGaps(trains)
+	g.trains, g.passed, g.sorted = append(g.trains[:0], trains...), slot, slot
 }
 
 // turn gives each class its gaps in some slots, which are later than the last. They are counted from the first of those.
 func (g *gapsByDay) turn(classes []class, slots model.Span) {
-	const sortedDays = 8
+	const sortedDays, trainsAtOnce = 8, 32
 	for i := 0; i < len(g.trains) && g.passed < slots.From; i++ {
 		t := &g.trains[i]
 		t.Gaps = t.Gaps[t.Passed(slots.From, 0):]
@@ -38,11 +37,12 @@ func (g *gapsByDay) turn(classes []class, slots model.Span) {
 			g.sort(&classes[k])
 		}
 	}
-	most := min(g.gaps, classes[len(classes)-1].end*int(slots.Length()))
-	g.passed, g.today = slots.To, slices.Grow(g.today[:0], most+vector.Block)
+	g.passed, g.today = slots.To, g.today[:0]
 	for k := range classes {
 		c, first := &classes[k], len(g.today)
-		g.today = vector.AppendWithin(g.today, g.trains[c.firstTrain:c.laterTrain], slots)
+		for some := range slices.Chunk(g.trains[c.firstTrain:c.laterTrain], trainsAtOnce) {
+			g.today = vector.AppendWithin(slices.Grow(g.today, len(some)*model.MostGaps+vector.Block), some, slots)
+		}
 		c.today = g.today[first:]
 	}
 }
