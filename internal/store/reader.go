@@ -125,6 +125,7 @@ func (r *Reader) Span() model.Span { return r.span }
 
 // Days returns, in order, the midnight of each day of the span in which the sources may have readings.
 func (r *Reader) Days() (days []int64) {
+	days = make([]int64, 0, len(r.parts)+1)
 	add := func(d int64) {
 		if len(days) == 0 || days[len(days)-1] != d*model.Day {
 			days = append(days, d*model.Day)
