@@ -16,6 +16,7 @@ import (
 const (
 	sourceRecord  = 'S'
 	scrapesRecord = 'T'
+	targetRecord  = 'N'
 	endRecord     = 'E'
 	recordHead    = 5
 	// recordReadings is the most readings in one record.
@@ -27,6 +28,9 @@ var errDamagedReadings = errors.New("the binary readings are damaged or of anoth
 // AppendSourceReadings appends one source of a binary stream of readings. A source
 // may go on in further records that hold only its machine, its term and more runs.
 func AppendSourceReadings(b []byte, s *SourceReadings) []byte {
+	if s.Target != "" {
+		b = endRecordAt(appendString(append(b, targetRecord, 0, 0, 0, 0), s.Target), len(b))
+	}
 	at := len(b)
 	b = beginSource(b, &s.Report)
 	if len(s.Runs) > 0 && s.Runs[0].Scrapes != nil {
@@ -84,6 +88,7 @@ func DecodeReadings(stream io.Reader, each func(*SourceReadings) error) (*Readin
 		head   [recordHead]byte
 		source *SourceReadings
 		runs   runDecoder
+		target string // of the next record
 	)
 	for {
 		body.Reset()
@@ -102,7 +107,13 @@ func DecodeReadings(stream io.Reader, each func(*SourceReadings) error) (*Readin
 		var report Report
 		var totals *Readings
 		switch head[0] {
+		case targetRecord:
+			target = d.string()
+			if d.Err() == nil {
+				continue
+			}
 		case sourceRecord, scrapesRecord:
+			report.Target, target = target, ""
 			d.report(&report)
 			d.holes(&report)
 		case endRecord:

@@ -14,6 +14,11 @@ func (ms Matchers) Pass(value string) bool {
 	return !slices.ContainsFunc(ms, func(m *Matcher) bool { return !m.Matches(value) })
 }
 
+// MatchLabels tells whether a series with some labels passes every matcher.
+func (ms Matchers) MatchLabels(all []Label) bool {
+	return !slices.ContainsFunc(ms, func(m *Matcher) bool { return !m.Matches(fixedIn(all, m.Name)) })
+}
+
 // listed returns in order all the values that pass every matcher, if one of them is a list.
 func (ms Matchers) listed() (values []string, isList bool) {
 	for _, m := range ms {

@@ -58,6 +58,9 @@ func (e *Service) Gists(
 	var all []SourceGists
 	err := e.withPlan(ctx, asker, s, func(p *plan) (err error) {
 		held.Release()
+		if err := p.checkIsMetric(s.Metric); err != nil {
+			return err
+		}
 		all, err = g.gather(ctx, p)
 		all = byName(nil, &e.order, p.snapshot, all, func(d *SourceGists) uint32 { return d.Source.ID.Machine() })
 		return err

@@ -30,7 +30,8 @@ type readingsRequest struct {
 // specialRequest asks for more than a readingsRequest, with which it begins.
 type specialRequest struct {
 	*readingsRequest
-	wants wish
+	wants  wish
+	series *seriesRequest
 }
 
 type wish int
@@ -39,6 +40,7 @@ const (
 	// wantsAnchors asks for each [pageEntry.seamAnchor].
 	wantsAnchors wish = 1 + iota
 	wantsScrapes
+	wantsSeries
 )
 
 func (w *wish) code(c *coder) { codeNumber(c, w) }
@@ -46,6 +48,9 @@ func (w *wish) code(c *coder) { codeNumber(c, w) }
 func (r specialRequest) code(c *coder) {
 	r.readingsRequest.code(c)
 	r.wants.code(c)
+	if r.wants == wantsSeries {
+		r.series.code(c)
+	}
 }
 
 type pageSource struct {
@@ -144,7 +149,11 @@ func (e *Service) servePage(ctx context.Context, from string, payload []byte) ([
 	var wants wish
 	rest, err := decode(payload, &r, &body)
 	if err == nil && len(rest) > 0 {
-		_, err = decode(rest, &wants)
+		rest, err = decode(rest, &wants)
+	}
+	var series seriesPage
+	if err == nil && wants == wantsSeries {
+		_, err = decode(rest, &series)
 	}
 	if err != nil {
 		return nil, err
@@ -158,12 +167,18 @@ func (e *Service) servePage(ctx context.Context, from string, payload []byte) ([
 	if err := held.TryGrow(int64(body.Cost/readingCost) * readingBytes); err != nil {
 		return nil, err
 	}
+	if wants == wantsSeries {
+		series.held = held
+		if series.matchers, err = e.ParseMatchers(ctx, r.Asker, series.Match, held); err != nil {
+			return nil, err
+		}
+	}
 	pieces := make([][]byte, 1+len(r.Shards))
 	pieces[0] = encode(&v)
 	job := sched.Job{Client: r.Asker, Cost: body.Cost, Background: r.Background, Tasks: len(r.Shards)}
 	job.Run = func(i int) (err error) {
 		if shard := shards[r.Shards[i]]; shard != nil && pieces[1+i] == nil {
-			pieces[1+i], err = readPage(e.Inventory.Current(), shard, body.Sources[i], body.Span, wants)
+			pieces[1+i], err = readPage(e.Inventory.Current(), shard, body.Sources[i], body.Span, wants, &series)
 		}
 		return err
 	}
@@ -174,7 +189,7 @@ func (e *Service) servePage(ctx context.Context, from string, payload []byte) ([
 }
 
 func readPage(
-	snapshot *inventory.Snapshot, shard view.Shard, sources []pageSource, span model.Span, wants wish,
+	snapshot *inventory.Snapshot, shard view.Shard, sources []pageSource, span model.Span, wants wish, series *seriesPage,
 ) (b []byte, err error) {
 	slices.SortFunc(sources, func(a, b pageSource) int { return cmp.Compare(a.ID, b.ID) })
 	reader, outlines := new(view.Reader), make([]view.Outline, len(sources))
@@ -190,11 +205,15 @@ func readPage(
 		if p.stored, err = reader.Count(i, span); err != nil {
 			return nil, err
 		}
-		read := p.readRuns
-		if wants == wantsScrapes {
-			read = p.readScrapes
+		switch wants {
+		case wantsScrapes:
+			err = p.readScrapes(reader, i, span)
+		case wantsSeries:
+			err = series.read(&p, s.ID, reader, i, span)
+		default:
+			err = p.readRuns(reader, i, span)
 		}
-		if err := read(reader, i, span); err != nil {
+		if err != nil {
 			return nil, err
 		}
 		if p.describe(reader, i, span); wants == wantsAnchors {

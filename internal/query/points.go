@@ -33,6 +33,9 @@ func metricsOf(ctx context.Context, s wire.Selection, snapshot *inventory.Snapsh
 }
 
 func selectStreams(ctx context.Context, s wire.Selection, snapshot *inventory.Snapshot, matchers catalog.Matchers) (all []catalog.Selected) {
+	if ctx.Value(toleranceKey{}) == listDoubt { // the inventory lists those
+		return nil
+	}
 	if s.Metric != catalog.AnyMetric {
 		return snapshot.Select(s.Metric, matchers)
 	}
@@ -111,9 +114,6 @@ func (e *Service) Points(ctx context.Context, asker string, q *points.Question, 
 }
 
 func (e *Service) gatherPoints(ctx context.Context, asker string, q *points.Question, p *plan, held *memory.Reservation) (outcome, error) {
-	if q.Lists() { // the inventory lists the streams
-		p.selected = nil
-	}
 	call := e.newCall(p, asker, methodPoints)
 	for _, selected := range p.selected {
 		if err := p.checkIsMetric(p.snapshot.MetricName(selected.Sources[0].Metric)); err != nil {

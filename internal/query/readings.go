@@ -47,7 +47,7 @@ func (e *Service) WritePlainReadings(ctx context.Context, asker string, s wire.S
 func (e *Service) writeReadings(
 	ctx context.Context, asker string, s wire.Selection, out *render.ReadingsWriter, plain bool,
 ) error {
-	totals, err := e.readings(tolerating(ctx, copyDoubt), s, &readingsStream{asker: asker, plain: plain, each: out.Source})
+	totals, err := e.readings(takingTargets(tolerating(ctx, copyDoubt)), s, &readingsStream{asker: asker, plain: plain, each: out.Source})
 	if err != nil {
 		return err
 	}
@@ -70,7 +70,11 @@ func (e *Service) readings(ctx context.Context, s wire.Selection, like *readings
 	}
 	totals := &wire.Readings{Metric: s.Metric, From: s.From, To: s.To}
 	err := e.withPlan(ctx, like.asker, s, func(p *plan) error {
-		if err := cmp.Or(checkOldBackup(ctx, p), checkUntoldBackup(ctx, p)); err != nil {
+		leftOut, err := p.settleTargets(ctx, s.Metric, like.plain)
+		if err := cmp.Or(err, checkOldBackup(ctx, p), checkUntoldBackup(ctx, p)); err != nil {
+			return err
+		}
+		if err := p.checkIsMetric(s.Metric); err != nil && like.awaited {
 			return err
 		}
 		if like.plain {
@@ -80,12 +84,12 @@ func (e *Service) readings(ctx context.Context, s wire.Selection, like *readings
 		}
 		stream := *like
 		stream.Service, stream.plan, stream.span = e, p, model.Span{From: s.From, To: s.To}
-		stream.scrapes = s.Scrapes
+		stream.selection = s
 		stream.spelledOut = spelledOuts.Get().(*spelledOut)
 		defer spelledOuts.Put(stream.spelledOut)
-		err := stream.run(ctx)
+		err = stream.run(ctx)
 		totals.Inventory, totals.Counts = p.snapshot.Version, render.Counts(stream.stored, stream.counts)
-		totals.Complete = totals.Missing == 0 && len(p.undeclared) == 0
+		totals.Complete = totals.Missing == 0 && len(p.undeclared) == 0 && !leftOut
 		return err
 	})
 	if err != nil {
@@ -161,13 +165,12 @@ func checkPlain(p *plan, s wire.Selection) error {
 // readingsStream fetches sources a page at a time, so that its memory does not grow with the answer.
 type readingsStream struct {
 	*Service
-	plan  *plan
-	asker string
-	span  model.Span
-	each  func(*wire.SourceReadings) error
-	plain bool
-	// scrapes asks for the samples of targets, and not their digests.
-	scrapes bool
+	plan      *plan
+	asker     string
+	span      model.Span
+	each      func(*wire.SourceReadings) error
+	plain     bool
+	selection wire.Selection
 	// A stream that is not awaited is bulk if it is long.
 	awaited, bulk bool
 
@@ -189,10 +192,17 @@ var spelledOuts = sync.Pool{New: func() any { return new(spelledOut) }}
 func (r *readingsStream) slots(s *catalog.Source, now int64) int64 {
 	life := r.span.Intersect(model.Span{From: s.Start, To: min(s.End, now+model.Hour)})
 	slots := min(max(0, life.To-life.From)/s.Period+1, pageReadings)
-	if r.scrapes {
+	if r.selection.Scrapes {
 		return min(slots*usualSamples, pageReadings)
+	} else if r.givesSeries(s) {
+		return min(slots*usualMatched, pageReadings)
 	}
 	return slots
+}
+
+// givesSeries tells whether a source is a target that answers for the metric.
+func (r *readingsStream) givesSeries(s *catalog.Source) bool {
+	return len(r.plan.targets) > 0 && s.Target != nil
 }
 
 // pages cuts the sources, in order, into pages. It also returns the sum of their slots.
@@ -205,6 +215,7 @@ func (r *readingsStream) pages() (pages [][]*catalog.Source, total int64) {
 	}
 	sources := byName(nil, &r.order, r.plan.snapshot, all,
 		func(s **catalog.Source) uint32 { return (*s).ID.Machine() })
+	sources = r.plan.addTargetsTo(sources)
 	now, first, inPage := time.Now().UnixMilli(), 0, int64(0)
 	for i, s := range sources {
 		slots := r.slots(s, now)
@@ -298,10 +309,12 @@ func (r *readingsStream) fetch(
 			body.Cost += call.costs[shard]
 		}
 		switch {
-		case r.scrapes:
-			return specialRequest{body, wantsScrapes}
+		case len(r.plan.targets) > 0:
+			return specialRequest{body, wantsSeries, newSeriesRequest(r.selection, sources)}
+		case r.selection.Scrapes:
+			return specialRequest{body, wantsScrapes, nil}
 		case ctx.Value(backup{}) != nil:
-			return specialRequest{body, wantsAnchors}
+			return specialRequest{body, wantsAnchors, nil}
 		}
 		return body
 	}
@@ -344,6 +357,9 @@ func (r *readingsStream) report(sources []*catalog.Source, entries map[model.Sou
 			holes = append(holes, own...)
 		}
 		_, broken := s.Limits(entry.least, entry.greatest)
+		if r.givesSeries(s) {
+			report.Target, broken = r.plan.snapshot.MetricName(s.Metric), s.Target.Breach(r.selection.Metric) != 0
+		}
 		report.LimitsBroken = report.LimitsBroken || broken
 	}
 	r.stored += stored
@@ -361,7 +377,7 @@ func (r *readingsStream) write(ctx context.Context, s *catalog.Source, first *pa
 	for entry := first; ; {
 		r.setRuns(outside(entry.runs, first.holes))
 		err := r.each(&r.out)
-		r.out.Report = wire.Report{Machine: r.out.Machine, Term: r.out.Term}
+		r.out.Report = wire.Report{Machine: r.out.Machine, Term: r.out.Term, Target: r.out.Target}
 		if err != nil || entry.until >= r.span.To {
 			return err
 		}
@@ -414,7 +430,7 @@ func (r *readingsStream) setRuns(runs []model.Fact) {
 		}
 		values = append(values, f.Values...)
 		out[len(out)-1].Times, out[len(out)-1].Values = times[start:], values[start:]
-		if run := &out[len(out)-1]; r.scrapes && f.Scrapes != nil {
+		if run := &out[len(out)-1]; (r.selection.Scrapes || len(r.plan.targets) > 0) && f.Scrapes != nil {
 			run.Values, run.Scrapes = nil, append(run.Scrapes, f.Scrapes...)
 		}
 	}

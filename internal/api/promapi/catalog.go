@@ -1,6 +1,7 @@
 package promapi
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"iter"
@@ -19,6 +20,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/memory"
 	"github.com/lacuna-archive/lacuna/internal/query/expr"
+	"github.com/lacuna-archive/lacuna/internal/query/points"
 	"github.com/lacuna-archive/lacuna/internal/query/sched"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
@@ -40,11 +42,28 @@ const sourceCost = 200 * time.Nanosecond
 // visitor takes the sources of one metric. It runs on many cores at once, and must not wait.
 type visitor func(metric string, sources iter.Seq[*catalog.Source]) error
 
-// eachDeclared visits the sources that match any of the request's selectors (all, if it has none)
-// and were in service between its start and end. A source that matches twice is visited twice.
-//
-// A source that was never heard from is listed too: it is a hole, not an absence.
-func (s *server) eachDeclared(r *http.Request, visit visitor) error {
+// selection is the sources of one selector that were in service at some time from during.From to during.To, both included.
+// A source that was never heard from is among them: it is a hole, not an absence.
+type selection struct {
+	expr.Selector
+	snapshot *inventory.Snapshot
+	during   model.Span
+}
+
+func (in selection) inService(all []catalog.Selected) iter.Seq[*catalog.Source] {
+	return func(yield func(*catalog.Source) bool) {
+		for _, selected := range all {
+			for j := range selected.Sources {
+				if source := &selected.Sources[j]; source.Start <= in.during.To && in.during.From < source.End && !yield(source) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// eachSelection visits that of each of the request's selectors, or of all sources if it has none.
+func (s *server) eachSelection(r *http.Request, visit func(selection) error) error {
 	f := &form{Values: r.Form}
 	start, end := f.time("start", math.MinInt64), f.time("end", math.MaxInt64)
 	if f.err != nil {
@@ -56,42 +75,52 @@ func (s *server) eachDeclared(r *http.Request, visit visitor) error {
 	}
 	snapshot, err := s.Inventory.Refresh(r.Context())
 	for i := 0; i < len(selectors) && err == nil; i++ {
-		err = s.eachSelected(r, snapshot, selectors[i], model.Span{From: start, To: end}, visit)
+		err = visit(selection{selectors[i], snapshot, model.Span{From: start, To: end}})
 	}
 	return err
 }
 
-// eachSelected visits the sources of one selector that were in service at some time from during.From to
-// during.To, both included. Each metric is a task in the asker's share of the cores.
-func (s *server) eachSelected(
-	r *http.Request, snapshot *inventory.Snapshot, by expr.Selector, during model.Span, visit visitor,
-) error {
-	metrics := snapshot.Metrics()
-	if only := by.Metric(); only != "" {
+// eachDeclared visits the streams and the targets of each selection. Targets come without a metric.
+func (s *server) eachDeclared(r *http.Request, visit visitor) error {
+	return s.eachSelection(r, func(in selection) error {
+		targets, err := s.Archive.Targets(r.Context(), s.asker(r), in.snapshot, in.Names, in.Machines)
+		if err := cmp.Or(err, visit("", in.inService(targets))); err != nil {
+			return err
+		}
+		return s.eachStream(r, in, visit)
+	})
+}
+
+// eachSeries visits the streams of each selection, and lists the series of its targets.
+func (s *server) eachSeries(r *http.Request, stored listing, visit visitor) error {
+	return s.eachSelection(r, func(in selection) error {
+		if err := s.listStored(r, in, stored); err != nil {
+			return err
+		}
+		return s.eachStream(r, in, visit)
+	})
+}
+
+// eachStream visits those of a selection. Each metric is a task in the asker's share of the cores.
+func (s *server) eachStream(r *http.Request, in selection, visit visitor) error {
+	metrics := in.snapshot.Metrics()
+	if only := in.Metric(); only != "" {
 		metrics = []string{only}
 	}
 	// Most machines have few of the metrics, if there are many.
-	cost := sourceCost * time.Duration(snapshot.MostMatched(by.Machines)*min(len(metrics), 32)+len(metrics))
-	machines, err := s.Archive.Narrow(r.Context(), s.asker(r), snapshot, by.Machines, nil)
+	cost := sourceCost * time.Duration(in.snapshot.MostMatched(in.Machines)*min(len(metrics), 32)+len(metrics))
+	machines, err := s.Archive.Narrow(r.Context(), s.asker(r), in.snapshot, in.Machines, nil)
 	if err != nil {
 		return err
 	}
-	visitMetric := func(i int) error {
-		if !by.Names.Pass(metrics[i]) {
+	job := sched.Single(s.asker(r), cost, nil)
+	job.Tasks, job.Run = len(metrics), func(i int) error {
+		if !in.Names.Pass(metrics[i]) {
 			return nil
 		}
-		return visit(metrics[i], func(yield func(*catalog.Source) bool) {
-			for _, selected := range snapshot.Select(metrics[i], machines) {
-				for j := range selected.Sources {
-					if source := &selected.Sources[j]; source.Start <= during.To && during.From < source.End && !yield(source) {
-						return
-					}
-				}
-			}
-		})
+		isTarget := func(s catalog.Selected) bool { return s.Sources[0].Target != nil && in.Metric() == "" }
+		return visit(metrics[i], in.inService(slices.DeleteFunc(slices.Clone(in.snapshot.Select(metrics[i], machines)), isTarget)))
 	}
-	job := sched.Single(s.asker(r), cost, nil)
-	job.Tasks, job.Run = len(metrics), visitMetric
 	return s.Archive.Run(r.Context(), job)
 }
 
@@ -123,15 +152,19 @@ func parseSelectors(ctx context.Context, texts []string) ([]expr.Selector, error
 	return selectors, nil
 }
 
-// distinct answers with the strings that pick finds in the matching sources.
-func (s *server) distinct(r *http.Request, pick func(found map[string]bool, metric string, m *catalog.Machine)) (reply, error) {
+// distinct answers with the strings that pick finds in the matching streams, and the values that targets list.
+func (s *server) distinct(
+	r *http.Request, stored listing, pick func(found map[string]bool, metric string, m *catalog.Machine),
+) (reply, error) {
 	limit, err := limitOf(r)
 	if err != nil {
 		return reply{}, err
 	}
 	var mu sync.Mutex
 	found := map[string]bool{}
-	err = s.eachDeclared(r, func(metric string, sources iter.Seq[*catalog.Source]) error {
+	var answer reply
+	stored.answer, stored.add = &answer, func(set labels.Labels) { set.Range(func(l labels.Label) { found[l.Value] = true }) }
+	err = s.eachSeries(r, stored, func(metric string, sources iter.Seq[*catalog.Source]) error {
 		some := map[string]bool{}
 		for source := range sources {
 			pick(some, metric, source.Machine)
@@ -145,13 +178,12 @@ func (s *server) distinct(r *http.Request, pick func(found map[string]bool, metr
 	delete(found, "")
 	sorted := slices.AppendSeq([]string{}, maps.Keys(found))
 	slices.Sort(sorted)
-	var answer reply
 	answer.data = plain{truncate(sorted, limit, &answer)}
 	return answer, err
 }
 
 func (s *server) labelNames(r *http.Request) (reply, error) {
-	return s.distinct(r, func(found map[string]bool, _ string, m *catalog.Machine) {
+	return s.distinct(r, listing{function: points.LabelNames, by: points.Names{AllBut: true}}, func(found map[string]bool, _ string, m *catalog.Machine) {
 		found[expr.NameLabel], found[expr.VariantLabel] = true, true
 		expr.EachLabel(m, func(name, _ string) { found[name] = true })
 	})
@@ -168,7 +200,7 @@ func (s *server) labelValues(r *http.Request) (reply, error) {
 	case holdLabel:
 		return s.holds(r)
 	}
-	return s.distinct(r, func(found map[string]bool, metric string, m *catalog.Machine) {
+	return s.distinct(r, listing{function: points.Labels, by: points.Only(name)}, func(found map[string]bool, metric string, m *catalog.Machine) {
 		if name == expr.NameLabel {
 			found[metric] = true
 		} else {
@@ -225,7 +257,9 @@ func (s *server) series(r *http.Request) (reply, error) {
 	}
 	var mu sync.Mutex
 	found := firstSeries{limit: limit}
-	err = s.eachDeclared(r, func(metric string, sources iter.Seq[*catalog.Source]) error {
+	var answer reply
+	stored := listing{points.Labels, points.Names{AllBut: true}, func(set labels.Labels) { found.add(set) }, &answer}
+	err = s.eachSeries(r, stored, func(metric string, sources iter.Seq[*catalog.Source]) error {
 		some := firstSeries{limit: limit}
 		var b labels.ScratchBuilder
 		var reserved int64
@@ -257,7 +291,6 @@ func (s *server) series(r *http.Request) (reply, error) {
 		found.settle()
 		return nil
 	}))
-	var answer reply
 	answer.data = labelSets(truncate(found.sets, limit, &answer))
 	return answer, err
 }
@@ -323,26 +356,39 @@ func (s *server) metadata(r *http.Request) (reply, error) {
 		by.Names = catalog.Matchers{{Type: labels.MatchEqual, Name: expr.NameLabel, Value: only}}
 	}
 	var mu sync.Mutex
-	described := map[string][]description{}
-	always := model.Span{From: math.MinInt64, To: math.MaxInt64}
-	err = s.eachSelected(r, snapshot, by, always, func(metric string, sources iter.Seq[*catalog.Source]) error {
-		var count int
-		var period wire.Duration
+	var answer reply
+	byMetric, in := map[string]declarers{}, selection{by, snapshot, model.Span{From: math.MinInt64, To: math.MaxInt64}}
+	err = s.eachStream(r, in, func(metric string, sources iter.Seq[*catalog.Source]) error {
+		var d declarers
 		for source := range sources {
-			count, period = count+1, max(period, wire.Duration(source.Period))
+			d.streams, d.period = d.streams+1, max(d.period, source.Period)
 		}
-		if count == 0 {
-			return nil
-		}
-		help := fmt.Sprintf("Declared by %d machines, with periods of up to %s.", count, period)
 		mu.Lock()
 		defer mu.Unlock()
-		described[metric] = []description{{Type: "gauge", Help: help, Period: period}}
-		return memory.TryGrow(r.Context(), 4*seriesBytes)
+		if d.streams > 0 {
+			byMetric[metric] = d
+		}
+		return nil
 	})
-	metrics := snapshot.Metrics()
-	for i := len(metrics) - 1; limit > 0 && len(described) > limit; i-- {
-		delete(described, metrics[i])
+	if err := cmp.Or(err, s.addTargets(r, in, byMetric, &answer)); err != nil {
+		return reply{}, err
 	}
-	return reply{data: plain{described}}, err
+	described := map[string][]description{}
+	for _, metric := range slices.Sorted(maps.Keys(byMetric)) {
+		if limit == 0 || len(described) < limit {
+			described[metric] = []description{byMetric[metric].description()}
+		}
+	}
+	answer.data = plain{described}
+	return answer, memory.TryGrow(r.Context(), int64(len(described))*4*seriesBytes)
+}
+
+// description has no type for series, since scrapes do not keep that.
+func (d declarers) description() description {
+	period := wire.Duration(d.period)
+	if d.targets == 0 {
+		return description{Type: "gauge", Help: fmt.Sprintf("Declared by %d machines, with periods of up to %s.", d.streams, period), Period: period}
+	}
+	help := fmt.Sprintf("Declared by %d machines and allowed by %d targets, with periods of up to %s.", d.streams, d.targets, period)
+	return description{Type: "unknown", Help: help, Period: period}
 }

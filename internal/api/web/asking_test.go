@@ -48,6 +48,7 @@ func TestPageInUse(t *testing.T) {
 	run("answers what was asked", func(b *tab, _ string) { answersWhatWasAsked(b, cluster.URL(0)) })
 	run("a frozen node", func(b *tab, _ string) { noticesAFrozenNode(b, cluster.URL(0)) })
 	run("levels", showsLevels)
+	run("series", showsSeries)
 	run("expressions", chartsExpressions)
 	run("the present", tellsThePresent)
 	run("availability", reportsAvailability)

@@ -30,6 +30,8 @@ type program struct {
 	ordered bool
 	// direct tells that the whole expression is one native question.
 	direct bool
+	// isLeaf tells that it is one question of any kind.
+	isLeaf bool
 	// atEdge tells that some part is pinned to start() or end().
 	atEdge bool
 	// assumed is what the inventory had a say in. Two programs of one expression that agree in it are the same.
@@ -117,6 +119,7 @@ func (e *evaluation) compile(holes holeRule) (*program, error) {
 		c.root = c.root.then(c.certainOnly)
 	}
 	all := c.pushDown(Unwrap(e.Expr))
+	c.isLeaf = all != nil
 	c.direct = all != nil && all.isNative() && len(c.assumed) == 0
 	return &c.program, c.err
 }

@@ -199,6 +199,9 @@ func (e *evaluation) countManySeries(p *program, whole Instants) error {
 		if err != nil {
 			return err
 		}
+		if p.isLeaf && n*float64(at.Count) > maxPoints {
+			return errPoints(n * float64(at.Count))
+		}
 		l.survey.series = max(l.survey.series, n)
 	}
 	return nil

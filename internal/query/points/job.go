@@ -49,7 +49,7 @@ func (q *Question) Cost(sources []catalog.Source) time.Duration {
 	s := sources[0]
 	slots := min(q.Range().Length(), 400*model.Day) / max(s.Period, s.Interval, int64(wire.Second))
 	if q.Lists() {
-		slots /= 16
+		slots = min(slots/16, 512)
 	}
 	cost := seriesCost + time.Duration(slots)*sampleCost + time.Duration(q.Buckets)*pointCost
 	if s.Target != nil {

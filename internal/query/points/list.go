@@ -25,6 +25,26 @@ func (w *Worker) list(chain []int, metric string) error {
 	return w.ctx.Err()
 }
 
+// listsMetrics tells whether the question is for the names of metrics alone.
+func (w *Worker) listsMetrics() bool {
+	return w.Function == Labels && !w.By.AllBut && slices.Equal(w.By.Listed, []string{NameLabel})
+}
+
+// hasMetricsOf tells whether such a question has all those of a chain already. Most targets have the same.
+func (w *Worker) hasMetricsOf(chain []int) bool {
+	known := len(w.named)
+	if !w.listsMetrics() || known == 0 {
+		return false
+	}
+	for _, i := range chain {
+		if err := w.Reader.AddMetrics(w.named, i, w.Range()); err != nil || len(w.named) > known {
+			clear(w.named) // the long way finds which are new, or meets the error again
+			return false
+		}
+	}
+	return true
+}
+
 // hasAllOf tells whether the target's series of a metric would all make one row, which the job has already.
 func (w *Worker) hasAllOf(metric string) bool {
 	w.labels = withLabel(append(w.labels[:0], w.targets.fixed...), NameLabel, metric)
@@ -34,7 +54,11 @@ func (w *Worker) hasAllOf(metric string) bool {
 	w.key = appendKey(w.key[:0], w.labels, w.By, Names{})
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.keys[string(w.key)]
+	has := w.keys[string(w.key)]
+	if has && w.listsMetrics() {
+		w.named[metric] = true
+	}
+	return has
 }
 
 func (w *Worker) listDay(source int, metric string, span model.Span) error {

@@ -47,6 +47,9 @@ func (w *Worker) addTargets() error {
 	}()
 	candidates := catalog.CandidatesOf(w.Metrics)
 	for _, chain := range chains(w.Sources) {
+		if w.hasMetricsOf(chain) {
+			continue
+		}
 		w.targets.fixed = w.Sources[chain[0]].Fixed()
 		if err := w.addTarget(chain, candidates); err != nil {
 			return err
@@ -73,7 +76,7 @@ func (w *Worker) addTarget(chain []int, candidates func(catalog.Profile) catalog
 		}
 	}
 	for _, metric := range slices.Sorted(maps.Keys(stored)) {
-		if !w.Metrics.Pass(metric) {
+		if w.Lists() && w.hasAllOf(metric) || !w.Metrics.Pass(metric) {
 			continue
 		}
 		limits := func(t *catalog.Target) (scrape.Limits, bool) { return t.Limits(metric) }
@@ -154,7 +157,7 @@ func (w *Worker) passes(s scrape.Series, tests catalog.Matchers) bool {
 	if len(tests) > 0 {
 		w.labels = catalog.SeriesLabels(w.labels, w.targets.fixed, s)
 	}
-	return !slices.ContainsFunc(tests, func(m *catalog.Matcher) bool { return !m.Matches(valueOf(w.labels, m.Name)) })
+	return tests.MatchLabels(w.labels)
 }
 
 func valueOf(all []catalog.Label, name string) string {

@@ -19,9 +19,8 @@ type ReadingsWriter struct {
 	W      io.Writer
 	Format Format
 
-	buf     []byte
-	machine string // of the source whose list of runs is open
-	term    int
+	buf  []byte
+	open wire.Report // names the source whose list of runs is open
 }
 
 // Source writes a source, or more runs of the source that was written last.
@@ -50,14 +49,14 @@ func (w *ReadingsWriter) flush() error {
 
 func (w *ReadingsWriter) appendJSON(s *wire.SourceReadings) error {
 	b := w.buf
-	if s.Machine != w.machine || s.Term != w.term {
-		if w.machine == "" {
+	if !s.SameSource(&w.open) {
+		if w.open.Machine == "" {
 			b = append(b, `{"sources":[`...)
 		} else {
 			b = append(closeList(b), "},"...)
 		}
 		b = append(appendHoles(appendReport(b, &s.Report), &s.Report), `,"runs":[`...)
-		w.machine, w.term = s.Machine, s.Term
+		w.open = s.Report
 	}
 	for i := range s.Runs {
 		run := &s.Runs[i]

@@ -1,0 +1,38 @@
+package web_test
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
+	"github.com/lacuna-archive/lacuna/model/scrape"
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+func showsSeries(b *tab, _ string) {
+	t := b.t
+	cluster, start := nodetest.Start(t, 3), time.Now().Truncate(time.Hour).Add(-2*time.Hour).UnixMilli()
+	target := wire.Stream{Period: 10 * wire.Minute, Hold: 10 * wire.Minute, Target: &wire.Target{
+		Profile: []scrape.Rule{{Pattern: "slurm_.*", Min: new(0.0), TotalMax: new(100.0)}},
+	}}
+	_, errDeclare := cluster.Client().Declare(t.Context(), wire.Declaration{Backdate: true, Machines: []wire.Machine{
+		{Name: "head", Site: "ayr", Start: &start, Streams: map[string]wire.Stream{"target/slurm": target}},
+	}})
+	series, errSeries := scrape.NewSeries("slurm_jobs", scrape.Label{Name: "account", Value: "atlas"})
+	one, errScrape := scrape.New(scrape.Sample{Series: series, Value: 60})
+	_, errWrite := cluster.Client().Write(t.Context(), &wire.Write{Runs: []wire.Run{
+		{Machine: "head", Metric: "target/slurm", Seq: 1, Time: start, Scrapes: wire.Scrapes{one, one, one, one}},
+	}})
+	if err := cmp.Or(errDeclare, errSeries, errScrape, errWrite); err != nil {
+		t.Fatal(err)
+	}
+	b.open(fmt.Sprintf("%s/?metric=slurm_jobs&by=account&from=%d&to=%d", cluster.URL(0), start, start+3_600_000))
+	b.shows("#totals", "4 readings stored, up to 2 missing")
+	b.until(`[...document.querySelectorAll("#metrics option")].map(o => o.value).join() === "slurm_jobs"`)
+	b.counts(".plot svg", 2)
+	b.shows("#charts", "atlas")
+	b.shows("figure .note", "2 of 6 buckets incomplete") // no step is shorter than the period
+	b.shows("#heat-sites button", "ayr")
+	b.shows("#source-list", "target/slurm")
+}
