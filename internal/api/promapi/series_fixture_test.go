@@ -174,12 +174,16 @@ func (x *exporter) sources() []*source {
 	}
 	for slot := begin.UnixMilli(); slot < begin.Add(2*time.Hour).UnixMilli(); slot += period {
 		n, _ := slices.BinarySearch(times, slot+period)
+		from := slot
+		if n > 0 { // a scrape counts from its own time
+			from = max(slot, times[n-1])
+		}
 		for _, one := range bySeries {
 			level := math.Float64frombits(value.StaleNaN)
 			if i, has := slices.BinarySearch(one.times, times[max(n-1, 0)]); n > 0 && has && times[n-1] >= slot+period-int64(stream.Hold) {
 				level = one.values[i]
 			}
-			one.level = append(one.level, promql.FPoint{T: slot, F: level})
+			one.level = append(one.level, promql.FPoint{T: from, F: level})
 		}
 	}
 	return slices.SortedFunc(maps.Values(bySeries), func(a, b *source) int { return labels.Compare(a.set, b.set) })

@@ -136,6 +136,8 @@ func TestAHoleCountsOnceAndMayHideAnySeries(t *testing.T) {
 		"/observed/api/v1/query?query=sum(max_over_time(jobs[9m])*2)" + at: `"200"]}]`,
 		"/observed/api/v1/query?query=count(delta(jobs[9m]))" + at:         `"1"]}]`,
 		`/api/v1/query?query=jobs{account="cms"}[9m]` + at:                 `,"30"]]}]`,
+		"/api/v1/query?lookback_delta=5m&query=sum(jobs)" + at:             `"__lacuna__":"upper"`,
+		"/api/v1/query?lookback_delta=5m&query=sum(jobs offset 2m)" + at:   `"70"]}]`,
 		"/v1/now?metric=jobs&by=account":                                   `"__unseen__":"true"`,
 	})
 

@@ -120,6 +120,7 @@ func (e *evaluation) takeSurvey(p *plan, selection []catalog.Selected, span mode
 	oldest := e.oldest(p, span.To)
 	s := &survey{due: e.now + 1, kept: oldest}
 	var seen catalog.Stream
+	var slotBefore int64 // which gives the level until a scrape
 	for _, selected := range selection {
 		for i := range selected.Sources {
 			source := &selected.Sources[i]
@@ -141,6 +142,9 @@ func (e *evaluation) takeSurvey(p *plan, selection []catalog.Selected, span mode
 			if p.then != "" {
 				s.kept = max(s.kept, source.LevelKeptFrom(oldest))
 			}
+			if source.Target != nil && p.isBare() {
+				slotBefore = max(slotBefore, source.Period)
+			}
 		}
 		if !p.without && len(p.grouping) > 0 {
 			for range selected.Variety(p.grouping) {
@@ -151,6 +155,7 @@ func (e *evaluation) takeSurvey(p *plan, selection []catalog.Selected, span mode
 	if p.across == "" || p.without || slices.Contains(p.grouping, catalog.MachineLabel) {
 		s.series = s.sources
 	}
+	s.kept += slotBefore
 	s.series = max(1, min(s.series, s.sources))
 	return s
 }

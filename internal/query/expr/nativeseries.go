@@ -27,10 +27,7 @@ func (e *evaluation) readSeriesGroups(p *plan, request query.Request, f filler) 
 	key := func(cells *wire.Series) string { return fmt.Sprintf("%t%q", cells.Unseen, cells.Labels) }
 	countsOf := map[string]*wire.Series{}
 	if p.then != "" && !p.isAlwaysThere() && slices.ContainsFunc(answer.Series, hasZeroOrHole) {
-		request.Across = "count"
-		if !p.isBare() {
-			request.Then = "max"
-		}
+		request.Across, request.Then = "count", "max"
 		counts, err := e.Archive.Answer(e.ctx, request)
 		if err != nil {
 			return nil, err

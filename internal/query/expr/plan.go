@@ -32,6 +32,8 @@ type plan struct {
 	scaledInside bool
 	// observed asks for the result on the stored readings alone, as if it were exact.
 	observed bool
+	// looksBack tells that the plan is of a bare selector with a lookback.
+	looksBack bool
 	pruning
 }
 
@@ -72,7 +74,7 @@ func (c *compiler) planOf(e parser.Expr, lookback int64) *plan {
 		if lookback == 0 {
 			p.then = "last"
 		} else {
-			p.over = "last"
+			p.over, p.looksBack = "last", true
 		}
 		return p
 	case *parser.Call:
@@ -125,7 +127,7 @@ func (c *compiler) planCall(call *parser.Call) *plan {
 		if then == "" || last.Step != 0 || last.StepExpr != nil {
 			return nil
 		}
-		if p := c.planOf(last.Expr, 0); p != nil && p.isBare() && !p.pinned && p.isNative() {
+		if p := c.planOf(last.Expr, 0); p != nil && p.isBare() && !p.pinned && (!p.hasSeries() || p.namesGroups()) {
 			inner := p.offset
 			p.then, p.window = then, c.length(last.Range.Milliseconds(), last.RangeExpr)
 			p.shift = c.subqueryShift(last)

@@ -41,11 +41,13 @@ func (s Selector) hasTargetTerms() bool {
 	return slices.ContainsFunc(s.targets, func(in catalog.Selected) bool { return in.Terms })
 }
 
-// isNative tells whether /v1/query could answer the plan. That needs the labels that tell series apart by name, and would
-// reduce a target's terms together whatever their labels.
+// isNative tells whether /v1/query could answer the plan. That needs the labels that tell series apart by name. It would
+// reduce a target's terms together whatever their labels, and let a scrape count from the beginning of its slot.
 func (p *plan) isNative() bool {
-	return !p.hasSeries() || p.Metric() != "" && p.across != "" && !p.without && (p.over == "" || !p.hasTargetTerms())
+	return !p.hasSeries() || p.namesGroups() && !p.isBare() && !p.looksBack && (p.over == "" || !p.hasTargetTerms())
 }
+
+func (p *plan) namesGroups() bool { return p.Metric() != "" && p.across != "" && !p.without }
 
 // function returns what a plan that is not native asks of each series, or "" if the replicas cannot give that.
 func (p *plan) function() string {
@@ -54,6 +56,8 @@ func (p *plan) function() string {
 		return ""
 	case p.isBare():
 		return points.Level
+	case p.looksBack:
+		return points.LastScrape
 	case p.over != "":
 		return p.over + "_over_time"
 	}

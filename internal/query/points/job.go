@@ -20,6 +20,8 @@ type Job struct {
 	*Question
 	Tasks []Task
 	Cost  time.Duration
+	// Reads is the time for which their sources must be open.
+	Reads model.Span
 
 	memory             level.Memory
 	rows, listed, work atomic.Int64
@@ -60,7 +62,7 @@ func (q *Question) Cost(sources []catalog.Source) time.Duration {
 
 // NewJob cuts the sources that a replica has into tasks. The memory grows by what they hold.
 func NewJob(q *Question, selected []catalog.Selected, memory level.Memory) *Job {
-	j, span := &Job{Question: q, memory: memory, keys: map[string]bool{}}, q.Range()
+	j, span := &Job{Question: q, Reads: q.Range(), memory: memory, keys: map[string]bool{}}, q.Range()
 	type kind struct {
 		shard  int
 		metric uint32 // of streams
@@ -75,6 +77,9 @@ func NewJob(q *Question, selected []catalog.Selected, memory level.Memory) *Job 
 		for _, s := range in.Sources {
 			if s.Start < span.To && s.HeldTo() > span.From {
 				sources = append(sources, s)
+			}
+			if s.Target != nil && q.Function == Level { // see [Worker.standAt]
+				j.Reads.From = min(j.Reads.From, max(span.From-s.Period, 0))
 			}
 		}
 		byKind[k] = sources

@@ -38,22 +38,47 @@ func (w *Worker) findStands() {
 		s := &w.Levels[source]
 		n, _ := slices.BinarySearch(times, s.Life.To)
 		l.holes = s.Holes(l.holes[:0], w.spanOf(source))
-		l.stretches = s.Rules.Stretches(l.stretches[:0], &s.LevelSource, l.runsAt(times[:n]), l.holes, w.Range().Whole(s.Period))
+		l.stretches = s.Rules.Stretches(l.stretches[:0], &s.LevelSource, l.runsAt(times[:n]), l.holes, w.Reads.Whole(s.Period))
 		times = times[n:]
-		for _, st := range l.stretches {
-			for i, end := w.Overlapping(st.Span); i < end; i++ {
-				stands[i] = stand{time: int64(st.Value), term: k, held: st.Held, doubtful: st.Doubtful && !w.Observed, certain: st.Certain}
-				if st.Values != nil {
-					stands[i].time, stands[i].held = int64(st.Values[(w.Bucket(i).From-st.From)/s.Period]), true
-				}
-				if stands[i].doubtful {
-					window := s.Window(w.Bucket(i))
-					l.holes = s.Holes(l.holes[:0], window)
-					stands[i].missing = max(s.Absent(l.holes, window).Missing(), 1)
-				}
+		for j := range l.stretches {
+			for i, end := w.Overlapping(l.stretches[j].Span); i < end; i++ {
+				stands[i] = w.standAt(k, j, w.Bucket(i).From)
 			}
 		}
 	}
+}
+
+// standAt returns that of term k at an instant in its stretch j. As in Prometheus, a scrape counts from its own time, so until
+// then the slot before gives the level. A later term has none before its first.
+func (w *Worker) standAt(k, j int, instant int64) stand {
+	all, source := w.levels.stretches, &w.Sources[w.chain[k]]
+	own := w.standInSlot(k, &all[j], instant)
+	if own.time <= instant || source.Target == nil {
+		return own
+	}
+	switch before := model.Floor(instant, source.Period) - 1; {
+	case before >= all[j].From:
+		return w.standInSlot(k, &all[j], before)
+	case j > 0 && before < all[j-1].To:
+		return w.standInSlot(k, &all[j-1], before)
+	case before < source.Start && source.Machine.Term() > 1:
+		return own
+	}
+	return stand{}
+}
+
+func (w *Worker) standInSlot(k int, st *model.Stretch, instant int64) stand {
+	l, s := &w.levels, &w.Levels[w.chain[k]]
+	if st.Values != nil {
+		return stand{time: int64(st.Values[(instant-st.From)/s.Period]), term: k, held: true}
+	}
+	found := stand{time: int64(st.Value), term: k, held: st.Held, doubtful: st.Doubtful && !w.Observed, certain: st.Certain}
+	if found.doubtful {
+		window := s.Window(model.Span{From: instant, To: instant + 1})
+		l.holes = s.Holes(l.holes[:0], window)
+		found.missing = max(s.Absent(l.holes, window).Missing(), 1)
+	}
+	return found
 }
 
 // runsAt returns runs that pass over none of the holes. The value of each reading is its time.
@@ -74,13 +99,37 @@ func (l *levelWork) runsAt(times []int64) []model.Fact {
 	return l.runs
 }
 
+// findLastScrapes lets the last reading of each bucket stand, unless a hole follows it there.
 func (w *Worker) findLastScrapes() {
-	stands := w.clearStands()
+	l, stands := &w.levels, w.clearStands()
 	for i := range stands {
-		if n, _ := slices.BinarySearch(w.times, w.Bucket(i).To); n > 0 && w.times[n-1] >= w.Bucket(i).From {
-			stands[i] = stand{time: w.times[n-1], term: w.termAt(w.times[n-1]), held: true}
+		s, after := &stands[i], w.Bucket(i).Intersect(w.Reads)
+		if n, _ := slices.BinarySearch(w.times, after.To); n > 0 && w.times[n-1] >= after.From {
+			after.From = w.times[n-1]
+			*s = stand{time: after.From, term: w.termAt(after.From), held: true, certain: true}
+		}
+		for k := 0; k < len(w.chain) && !w.Observed; k++ {
+			facts := &w.Reader.Sources[w.chain[k]]
+			l.holes = facts.Holes(l.holes[:0], after)
+			if len(l.holes) > 0 {
+				s.term, s.doubtful, s.missing = anyTerm, true, s.missing+max(facts.Absent(l.holes, after).Missing(), 1)
+			}
 		}
 	}
+}
+
+// anyTerm stands for all those of the chain.
+const anyTerm = -1
+
+func (w *Worker) limitsOf(term int) scrape.Limits {
+	if term != anyTerm {
+		return w.limits[term]
+	}
+	all := w.limits[0]
+	for _, l := range w.limits[1:] {
+		all = scrape.Limits{Min: min(all.Min, l.Min), Max: max(all.Max, l.Max), TotalMax: max(all.TotalMax, l.TotalMax), MaxSeries: max(all.MaxSeries, l.MaxSeries)}
+	}
+	return all
 }
 
 // setLevels sets the worker's points to the levels of a series.
@@ -94,14 +143,14 @@ func (w *Worker) setLevels(times []int64, values []float64) {
 		switch {
 		case s.doubtful && w.isTarget(): // it is among the unseen
 		case s.doubtful && s.certain:
-			w.points[i] = unknown(w.limits[s.term], bounds.Certain, s.missing)
+			w.points[i] = unknown(w.limitsOf(s.term), bounds.Certain, s.missing)
 		case s.doubtful:
-			w.points[i] = unknown(w.limits[s.term], bounds.Possible, s.missing)
+			w.points[i] = unknown(w.limitsOf(s.term), bounds.Possible, s.missing)
 		case !s.held || at == len(times) || times[at] != s.time:
 		case scrape.IsKnown(values[at]):
 			w.points[i] = bounds.Exactly(values[at])
 		case !w.Observed:
-			w.points[i] = unknown(w.limits[s.term], bounds.Certain, 1)
+			w.points[i] = unknown(w.limitsOf(s.term), bounds.Certain, 1)
 		}
 	}
 }
@@ -111,11 +160,11 @@ func (w *Worker) setUnseenLevels() hidden {
 	clear(w.points)
 	for i, s := range w.levels.stands {
 		if s.doubtful {
-			w.points[i] = unknown(w.limits[s.term], bounds.Possible, s.missing)
+			w.points[i] = unknown(w.limitsOf(s.term), bounds.Possible, s.missing)
 		}
 	}
 	return func(step int) (most, total float64) {
-		l := w.limits[w.levels.stands[step].term]
+		l := w.limitsOf(w.levels.stands[step].term)
 		return l.MaxSeries, l.TotalMax
 	}
 }

@@ -15,7 +15,7 @@ import (
 const (
 	// Level is that in each bucket, which must be one millisecond.
 	Level = "level"
-	// LastScrape is its sample in the target's last stored scrape in each bucket.
+	// LastScrape is its sample in the target's last scrape in each bucket.
 	LastScrape = "last scrape"
 	// Samples are those in the one bucket.
 	Samples = "samples"

@@ -241,7 +241,7 @@ func (w *Worker) addUnseen(metric string) (err error) {
 	case Samples:
 		w.setUnseenKey(metric)
 		return w.writeSamples(nil, nil)
-	case Level:
+	case Level, LastScrape:
 		crowd = w.setUnseenLevels()
 	default:
 		crowd, err = w.setUnseenWindows()

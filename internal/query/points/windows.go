@@ -81,10 +81,7 @@ func (w *Worker) setWindows(times []int64, values []float64) error {
 
 // setUnseenWindows sets the worker's points to those of series that have samples only in a target's holes.
 func (w *Worker) setUnseenWindows() (hidden, error) {
-	f, each := &w.windows, 0.0
-	for _, l := range w.limits {
-		each = max(each, l.MaxSeries)
-	}
+	f, each := &w.windows, w.limitsOf(anyTerm).MaxSeries
 	w.setHistory(nil, nil)
 	f.most = buffers.Sized(f.most, w.Buckets)
 	clear(w.points)

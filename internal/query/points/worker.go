@@ -127,7 +127,7 @@ func (w *Worker) turnTo(chain []int) error {
 // spanOf returns the time whose facts count for a source.
 func (w *Worker) spanOf(source int) model.Span {
 	if w.Function == Level {
-		return w.Levels[source].Around(w.Range()).Intersect(w.Reader.Span())
+		return w.Levels[source].Around(w.Reads).Intersect(w.Reader.Span())
 	}
 	return w.Range()
 }

@@ -13,8 +13,8 @@ var pointWorkers = sched.Rooms[points.Worker]{Keep: (*points.Worker).IsSmall}
 
 // ScanPoints returns the rows of the input's streams and targets, in a buffer that package buffers has lent.
 func (sc *Scanner) ScanPoints(ctx context.Context, q *points.Question, in *Input) ([]byte, error) {
-	s := &scan{Question: &Question{Grid: model.Grid{Span: q.Range()}}, Input: in}
 	job := points.NewJob(q, slices.Concat(in.Selected, in.Targets), in.Memory)
+	s := &scan{Question: &Question{Grid: model.Grid{Span: job.Reads}}, Input: in}
 	return sc.runTasks(ctx, s, &reply{prefix: in.Prefix}, len(job.Tasks), job.Cost, func(i int, w *worker) error {
 		task := &job.Tasks[i]
 		run := func() error {
