@@ -3,12 +3,14 @@ package tile
 import (
 	"bytes"
 	"flag"
+	"io"
 	"iter"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
 	"github.com/lacuna-archive/lacuna/internal/base/vector"
+	"github.com/lacuna-archive/lacuna/internal/base/vfs/vfstest"
 	"github.com/lacuna-archive/lacuna/internal/store/dayfile"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/model/exact"
@@ -112,7 +114,11 @@ func (c *cohort) parts(t testing.TB, r *rand.Rand) iter.Seq2[*dayfile.Group, []i
 		}))
 		size, err := w.Close()
 		expectNil(t, err)
-		file, err := dayfile.Open(bytes.NewReader(b.Bytes()), size, midnight)
+		var from io.ReaderAt = bytes.NewReader(b.Bytes())
+		if size%2 == 0 {
+			from, _ = vfstest.Mapped(t, b.Bytes())
+		}
+		file, err := dayfile.Open(from, size, midnight)
 		expectNil(t, err)
 		files = append(files, file)
 	}
