@@ -29,7 +29,7 @@ func jittery(atOnce bool) (facts []model.Fact) {
 	return facts
 }
 
-// Groups share records of jitter, and scans share the heads that they have read.
+// Groups share records of jitter.
 func TestDamageToSharedBytesJustAfterAScanIsNeverServed(t *testing.T) {
 	t.Parallel()
 	rng, sound := rand.New(rand.NewPCG(1, 1)), memfs.New()
