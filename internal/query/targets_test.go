@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/catalog"
+	"github.com/lacuna-archive/lacuna/internal/memory"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/model/scrape"
 	"github.com/lacuna-archive/lacuna/wire"
@@ -171,6 +172,27 @@ func TestQuestionsOnSeriesThatAreRefused(t *testing.T) {
 	}
 	if a := c.nodes[0].answer(t, jobsByMinute(10, "id"), Binary); len(a.Series) != 5001 || a.Series[4999].Observed[0] != 1 {
 		t.Errorf("got %d series", len(a.Series))
+	}
+}
+
+func TestSeriesThatComeAndGoCountAgainstTheAccount(t *testing.T) {
+	c := newCluster(t, 3)
+	c.declareTarget("a", "ayr", wire.Rule{}, nil)
+	for n := range int64(8) {
+		var samples []scrape.Sample
+		for i := range 2000 {
+			samples = append(samples, job(1, "id", fmt.Sprintf("%d-%01000d", n, i)))
+		}
+		c.scrape("a", n+1, samples...)
+	}
+	for _, n := range c.nodes {
+		n.Account = memory.NewAccount(16 << 20)
+	}
+	if a := c.nodes[0].answer(t, jobsByMinute(1), Binary); a.Series[0].Observed[0] != 2000 {
+		t.Errorf("got %+v", a.Series)
+	}
+	if _, err := c.nodes[0].Answer(t.Context(), jobsByMinute(8)); !wire.HasCode(err, wire.CodeTooLarge) {
+		t.Errorf("16 MB of names give %v", err)
 	}
 }
 

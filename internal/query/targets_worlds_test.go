@@ -64,7 +64,7 @@ func (u *universe) taken(world string) (all []taken) {
 func (u *universe) mayBe(written, real string) bool {
 	for slot := range len(written) {
 		resolves := written[slot] == unknownSample && real[slot] >= unknownSample-2
-		if real[slot] == unknownSample || real[slot] != written[slot] && !resolves && !(u.retracted && slot == 1) {
+		if real[slot] == unknownSample || real[slot] != written[slot] && !resolves && (!u.retracted || slot != 1) {
 			return false
 		}
 	}

@@ -42,6 +42,8 @@ type grouper struct {
 
 	target, pass, met, atOnce int
 	open, withUnknown         []*group
+	// bytes is the memory for all names so far, and unknowns counts the unknown scrapes of all groups.
+	bytes, unknowns int64
 }
 
 func (g *grouper) reset(q *Question, samples *view.Samples) {
@@ -93,7 +95,8 @@ func (g *grouper) wants(name int32) bool {
 // of returns the group of a series.
 func (g *grouper) of(name int32) *group {
 	for len(g.byName) <= int(name) {
-		g.byName = append(g.byName, nil)
+		const nameBytes = 96
+		g.byName, g.bytes = append(g.byName, nil), g.bytes+nameBytes+int64(len(g.samples.Series(int32(len(g.byName)))))
 	}
 	if g.byName[name] == nil {
 		g.byName[name] = g.groupOf(name)
@@ -117,7 +120,7 @@ func (g *grouper) groupOf(name int32) *group {
 	}
 	key := NewKey(g.By, value)
 	if g.byKey[key] == nil {
-		g.byKey[key] = &group{key: key}
+		g.byKey[key], g.bytes = &group{key: key}, g.bytes+keyBytes
 	}
 	return g.byKey[key]
 }
@@ -156,11 +159,11 @@ func (g *grouper) noteUnknown(of *group, u unknownScrape) {
 		of.unknown[n-1].used.To = u.used.To
 		return
 	}
-	of.unknown = append(of.unknown, u)
+	of.unknown, g.unknowns = append(of.unknown, u), g.unknowns+1
 }
 
 func (g *grouper) takeUnknown() (groups []*group) {
-	groups, g.withUnknown = g.withUnknown, nil
+	groups, g.withUnknown, g.unknowns = g.withUnknown, nil, 0
 	return groups
 }
 

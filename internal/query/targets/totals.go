@@ -81,7 +81,7 @@ func (w *Worker) addTotals() error {
 		return err
 	}
 	for window := 0; window < len(w.levels.windows) && !t.crowded; window++ {
-		if err := cmp.Or(w.ctx.Err(), w.serve(window)); err != nil {
+		if err := cmp.Or(w.ctx.Err(), w.serve(window), w.claim()); err != nil {
 			return err
 		}
 	}

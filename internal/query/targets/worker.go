@@ -40,6 +40,7 @@ type job struct {
 	// counter has the same sources, in a level question.
 	counter *level.Worker
 	out     []byte
+	claimed int64 // for the series that it has met
 
 	stretchIndex int
 	grid         model.Grid // of that stretch
@@ -75,6 +76,8 @@ func (w *Worker) begin() {
 }
 
 func (w *Worker) end() {
+	w.Memory.Shrink(w.claimed)
+	w.over.unfinished = nil
 	w.window.Reset("")
 	w.levels.totals.forget()
 	w.job, w.live, w.names = job{}, nil, grouper{}
@@ -140,7 +143,22 @@ func (w *Worker) open(source int, span model.Span) ([]*group, error) {
 	if err := cmp.Or(w.ctx.Err(), w.reader.Samples(&w.window.Samples, source, span, w.names.wants)); err != nil {
 		return nil, err
 	}
-	return w.names.sortLanes(w.Table, w.task.entries[source].block)
+	groups, err := w.names.sortLanes(w.Table, w.task.entries[source].block)
+	return groups, cmp.Or(err, w.claim())
+}
+
+// claim puts on the account what grows with the number of series, which may come and go by the million.
+func (w *Worker) claim() error {
+	const tallyBytes, unknownBytes, free = 160, 48, 1 << 20
+	more := w.names.bytes + int64(len(w.over.unfinished))*tallyBytes + w.names.unknowns*unknownBytes - w.claimed
+	if more < free {
+		return nil
+	}
+	err := w.Memory.TryGrow(more)
+	if err == nil {
+		w.claimed += more
+	}
+	return err
 }
 
 // row returns the one that the worker adds to for a key.

@@ -37,8 +37,9 @@ func AppendReports(b []byte, metric uint32, write func([]byte) []byte) []byte {
 type Writer struct {
 	merger  level.Merger
 	columns subanswer.ColumnWriter
-	// shared has, for each stretch, the sum of the rows of some open keys. Most groups of a block fit the same ones.
-	shared       []row
+	// shared is the sum of the rows that some open keys have in a stretch. Most groups of a block fit the same ones.
+	shared       row
+	stretch      int
 	open, fitted []*entry
 }
 
@@ -119,7 +120,6 @@ func (w *Writer) writeGroups(ctx context.Context, out []byte, t *Table, b *Block
 		out, err = w.writeGroup(out, t, b, keys[i], i >= len(keys)-unseen)
 		err = cmp.Or(err, ctx.Err())
 	}
-	w.merger.Budget.Memory = nil
 	return out, err
 }
 
@@ -133,17 +133,15 @@ func (w *Writer) writeGroup(out []byte, t *Table, b *Block, k Key, unseen bool) 
 			w.fitted = append(w.fitted, e)
 		}
 	}
-	if err := w.share(t); err != nil {
-		return nil, err
-	}
 	before, wanted := len(out), !unseen || t.CellsOnly || t.Width < t.Step // a hole between buckets may hide a group too
 	for stretch := range t.stretches() {
 		r, err := t.take(stretch, own)
+		if err == nil && len(w.fitted) > 0 {
+			err = w.share(t, stretch)
+			r.include(w.shared)
+		}
 		if err != nil {
 			return nil, err
-		}
-		if len(w.shared) > 0 {
-			r.include(w.shared[stretch])
 		}
 		wanted = wanted || r.lacks()
 		out = appendRecord(out, tag, k, stretch, func(b []byte) []byte {
@@ -160,26 +158,24 @@ func (w *Writer) writeGroup(out []byte, t *Table, b *Block, k Key, unseen bool) 
 	return out, nil
 }
 
-// share makes the shared rows those of the fitted entries.
-func (w *Writer) share(t *Table) (err error) {
-	if slices.Equal(w.open, w.fitted) {
+// share makes the shared row that of the fitted entries.
+func (w *Writer) share(t *Table, stretch int) (err error) {
+	if stretch == w.stretch && slices.Equal(w.open, w.fitted) {
 		return nil
 	}
-	fitted := slices.Clone(w.fitted)
-	w.forget(t)
-	w.open = fitted
-	for stretch := range t.stretches() {
-		w.shared = append(w.shared, t.newRow(t.stretch(stretch)))
-		for _, e := range w.open {
-			err = cmp.Or(err, e.addTo(w.shared[stretch], stretch))
-		}
+	if w.shared != nil {
+		t.release(w.shared)
+	}
+	w.shared, w.stretch, w.open = t.newRow(t.stretch(stretch)), stretch, slices.Clone(w.fitted)
+	for _, e := range w.open {
+		err = cmp.Or(err, e.addTo(w.shared, stretch))
 	}
 	return err
 }
 
 func (w *Writer) forget(t *Table) {
-	for _, r := range w.shared {
-		t.release(r)
+	if w.shared != nil {
+		t.release(w.shared)
 	}
-	w.shared, w.open, w.fitted = nil, nil, nil
+	w.shared, w.open, w.fitted, w.merger.Budget.Memory = nil, nil, nil, nil
 }
