@@ -61,6 +61,7 @@ func (c *testCluster) compare(b *testing.B, by []string, site string) {
 		{"peak", 0, week, wire.Query{Step: wire.Hour, By: by, Then: "max"}},
 		{"over-avg", 0, week, wire.Query{Step: wire.Hour, By: by, Over: "avg"}},
 		{"over-max", 0, week, wire.Query{Step: wire.Hour, By: by, Over: "max"}},
+		{"over-offset", odd, week, wire.Query{Step: wire.Hour, By: by, Over: "avg"}},
 		{"panel", odd, model.Day, wire.Query{Step: 83 * wire.Second, By: by, Match: match}},
 	} {
 		for _, metric := range []string{"jobs", "load"} {
