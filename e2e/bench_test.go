@@ -93,3 +93,9 @@ func TestPeersAgreeOnCompleteCells(t *testing.T) {
 	expectOutput(t, "bench peers --port 0 --machines 5 --live-for 200ms --mix-for 200ms --metrics load"+flags,
 		fmt.Sprintf(`(?s)questions/s( +\d\S*){%d}\n.*figures that agree +-( +\d{5}){%d}\n`, 1+peers, peers))
 }
+
+// Lacuna's answers are also checked against the simulator's truth.
+func TestPeersAgreeOnSeries(t *testing.T) {
+	t.Parallel()
+	expectOutput(t, "bench peers --port 0 --machines 2 --sites 1 --wide 5 --promql", `(?s)by account and site.*figures that agree +- +\d{5}`)
+}

@@ -27,6 +27,8 @@ type benchPeersCmd struct {
 	LoadOnly        bool          `xor:"only" help:"Measure only the backlog and the bytes."`
 	LiveOnly        bool          `xor:"only" help:"Measure only the live readings."`
 	Expressions     bool          `xor:"only" help:"Measure only PromQL expressions over the whole federation, of running_jobs and free_cpus."`
+	Wide            int           `xor:"only" placeholder:"SERIES" help:"Measure series with labels: so many on each machine, and a batch system's at each site."`
+	Sites           int           `help:"Number of sites (default: one for every 133 machines)."`
 	LiveFor         time.Duration `default:"10s" help:"How long live readings are timed, after half as long to warm up (default: ${default})."`
 	MixFor          time.Duration `default:"20s" help:"How long the mix of questions is asked (default: ${default})."`
 	CPUs            bench.CPUs    `name:"cpus" placeholder:"0-7" help:"Confine each store to these CPUs, and this program to the others."`
@@ -37,6 +39,9 @@ type benchPeersCmd struct {
 }
 
 func (b *benchPeersCmd) stores() ([]peers.Peer, error) {
+	if b.Wide != 0 && (b.ClickHouse != "" || b.DuckDB != "" || len(b.Metrics) > 1) {
+		return nil, errors.New("--wide has metrics of its own, and needs peers that take remote write; leave out --metrics, --clickhouse and --duckdb")
+	}
 	stores := []peers.Peer{peers.Lacuna(b.Program, peers.Binary)}
 	if b.JSON {
 		stores = append(stores, peers.Lacuna(b.Program, peers.JSON))
@@ -79,7 +84,7 @@ func (b *benchPeersCmd) Run(ctx context.Context, console *Console) (differences 
 	}
 	start := time.Now().UnixMilli()/sim.Day*sim.Day - peers.History - sim.Day
 	if b.Expressions {
-		config := sim.Config{Seed: b.Seed, Machines: b.Machines}
+		config := sim.Config{Seed: b.Seed, Machines: b.Machines, Sites: b.Sites}
 		for _, metric := range peers.ExpressionMetrics {
 			config.Streams = append(config.Streams, sim.Stream{Metric: metric, Start: start})
 		}
@@ -93,14 +98,18 @@ func (b *benchPeersCmd) Run(ctx context.Context, console *Console) (differences 
 	}
 	for _, metric := range b.Metrics {
 		f, err := sim.New(sim.Config{
-			Seed: b.Seed, Machines: b.Machines, NoHolds: b.NoHolds,
+			Seed: b.Seed, Machines: b.Machines, Sites: b.Sites, NoHolds: b.NoHolds,
 			Streams: []sim.Stream{{Metric: metric, Start: start}},
 		})
+		var wide *sim.Wide
+		if err == nil && b.Wide != 0 {
+			wide, err = sim.NewWide(f, b.Wide)
+		}
 		if err != nil {
 			return err
 		}
 		table, err := peers.Comparison{
-			Federation: f, Peers: stores, CPUs: b.CPUs, Dir: b.Data, Port: int(b.Port), Log: benchLog(console),
+			Federation: f, Wide: wide, Peers: stores, CPUs: b.CPUs, Dir: b.Data, Port: int(b.Port), Log: benchLog(console),
 			LoadOnly: b.LoadOnly, LiveOnly: b.LiveOnly, LiveFor: b.LiveFor, MixFor: b.MixFor,
 		}.Run(ctx)
 		if err != nil {

@@ -2,6 +2,7 @@ package query
 
 import (
 	"cmp"
+	"context"
 	"flag"
 	"fmt"
 	"io"
@@ -20,7 +21,7 @@ import (
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
-// Both benchmarks keep the same figures twice: as series of jobs, and as streams of load.
+// The first two benchmarks keep the same figures twice: as series of jobs, and as streams of load.
 
 var benchHold = flag.Int64("hold", 1, "periods in a hold, in the benchmarks on series")
 
@@ -45,8 +46,8 @@ func (c *testCluster) fill(facts func(m *catalog.Machine, day int64) []model.Fac
 	must(c.t, loading.Wait())
 }
 
-// compare times some questions on series and on streams.
-func (c *testCluster) compare(b *testing.B, by []string, site string) {
+// compare times some questions on each metric.
+func (c *testCluster) compare(b *testing.B, by []string, site string, metrics ...string) {
 	const odd, week = 1_234_567, 7 * model.Day
 	match := `{site="` + site + `"}`
 	for _, bench := range []struct {
@@ -63,8 +64,9 @@ func (c *testCluster) compare(b *testing.B, by []string, site string) {
 		{"over-max", 0, week, wire.Query{Step: wire.Hour, By: by, Over: "max"}},
 		{"over-offset", odd, week, wire.Query{Step: wire.Hour, By: by, Over: "avg"}},
 		{"panel", odd, model.Day, wire.Query{Step: 83 * wire.Second, By: by, Match: match}},
+		{"over-panel", odd, model.Day, wire.Query{Step: 83 * wire.Second, By: by, Match: match, Over: "avg"}},
 	} {
-		for _, metric := range []string{"jobs", "load"} {
+		for _, metric := range metrics {
 			b.Run(bench.name+"/"+metric, func(b *testing.B) {
 				r := Request{Query: bench.Query}
 				r.Metric, r.To = metric, start+*benchDays*model.Day-model.Hour-bench.offset
@@ -125,7 +127,7 @@ func BenchmarkLoneSeries(b *testing.B) {
 		}
 		return facts
 	})
-	c.compare(b, []string{"site"}, "site000")
+	c.compare(b, []string{"site"}, "site000", "jobs", "load")
 }
 
 // BenchmarkAccounts has 300 targets with 60 accounts each, of which about 12 run jobs at a time. One scrape in 500 and one
@@ -186,5 +188,35 @@ func BenchmarkAccounts(b *testing.B) {
 		}
 		return facts
 	})
-	c.compare(b, []string{"account", "site"}, "site0")
+	c.compare(b, []string{"account", "site"}, "site0", "jobs", "load")
+}
+
+// BenchmarkWide has the simulator's exporters at 300 sites, with a relay's fine period.
+func BenchmarkWide(b *testing.B) {
+	c := newClusterOn(b, 3, vfs.OS, fmt.Sprint(cmp.Or(*benchDir, b.TempDir()), "/wide-", *benchMachines, "-", *benchDays))
+	f, err := sim.New(sim.Config{Seed: 1, Machines: *benchMachines, Sites: 300, Streams: sim.AllStreams(start)})
+	must(b, err)
+	wide, err := sim.NewWide(f, 1)
+	must(b, err)
+	c.declare(wide.Declarations()...)
+	targets := map[string][]*sim.Target{}
+	for _, t := range wide.Targets {
+		targets[t.Name] = append(targets[t.Name], t)
+	}
+	c.fill(func(m *catalog.Machine, day int64) (facts []model.Fact) {
+		own := sim.Wide{Federation: f, Targets: targets[m.Name]}
+		_, _ = own.Load(b.Context(), sim.History{From: day, To: day + model.Day, Writers: 1}, func(_ context.Context, w *wire.Write) error {
+			for _, r := range w.Runs {
+				target, _ := c.latest().Source(m.Name, r.Metric)
+				facts = append(facts, model.Fact{
+					Source: target.ID, Period: target.Period, Step: target.Period, Epoch: cmp.Or(r.Epoch, target.Start), Seq: r.Seq,
+					Time: sim.ReadingTime(&r, 0), Times: r.Times, Values: scrape.Digests(r.Scrapes), Scrapes: r.Scrapes,
+				})
+			}
+			return nil
+		})
+		return facts
+	})
+	c.compare(b, []string{"account", "site"}, "site000", sim.AccountJobs)
+	c.compare(b, []string{"site"}, "site000", sim.NodeLoad)
 }

@@ -24,6 +24,8 @@ const (
 type Comparison struct {
 	// Federation has one stream, which began more than History ago.
 	Federation *sim.Federation
+	// Wide, if set, has the series that are loaded and asked about in its place. No live readings are then timed.
+	Wide *sim.Wide
 	// Peers begins with the one whose answers the others must agree with.
 	Peers []Peer
 	CPUs  bench.CPUs
@@ -44,9 +46,10 @@ type Comparison struct {
 type result struct {
 	name             string
 	waits            map[row][]time.Duration
-	mix              float64 // questions a second
-	backlog          float64 // million readings a second
-	backlogCPU       float64 // microseconds a reading
+	costs            map[row]float64 // mean milliseconds of processor time
+	mix              float64         // questions a second
+	backlog          float64         // million readings a second
+	backlogCPU       float64         // microseconds a reading
 	live             liveFigures
 	bytes            float64 // a reading, in one replica
 	agreed, differed int
@@ -55,8 +58,11 @@ type result struct {
 
 // Run measures each store in turn.
 func (c Comparison) Run(ctx context.Context) (*Table, error) {
-	table := &Table{title: fmt.Sprintf("%d days of %s; %s; %d CPUs",
-		History/sim.Day, c.Federation.Streams[0].Metric, c.Federation.Signature(), c.CPUs.Count())}
+	what := string(c.Federation.Streams[0].Metric)
+	if c.Wide != nil {
+		what = "series"
+	}
+	table := &Table{title: fmt.Sprintf("%d days of %s; %s; %d CPUs", History/sim.Day, what, c.Federation.Signature(), c.CPUs.Count())}
 	reference := map[question]cells{}
 	for _, peer := range c.Peers {
 		r, err := c.measure(ctx, peer, reference)
@@ -70,13 +76,13 @@ func (c Comparison) Run(ctx context.Context) (*Table, error) {
 
 // measure loads and asks a store, stops it to weigh its files, and starts it again for live readings.
 func (c Comparison) measure(ctx context.Context, peer Peer, reference map[question]cells) (result, error) {
-	f, r := c.Federation, result{name: peer.Name, waits: map[row][]time.Duration{}}
+	f, r := c.Federation, result{name: peer.Name, waits: map[row][]time.Duration{}, costs: map[row]float64{}}
 	home, err := os.MkdirTemp(c.Dir, "lacuna-peer-")
 	if err != nil {
 		return r, err
 	}
 	defer os.RemoveAll(home)
-	s := setting{f: f, metric: string(f.Streams[0].Metric), dir: filepath.Join(home, "data"), cpus: c.CPUs, port: c.Port}
+	s := setting{f: f, wide: c.Wide, metric: string(f.Streams[0].Metric), dir: filepath.Join(home, "data"), cpus: c.CPUs, port: c.Port}
 	if s.address, err = freeAddress(c.Port); err != nil {
 		return r, err
 	}
@@ -84,7 +90,7 @@ func (c Comparison) measure(ctx context.Context, peer Peer, reference map[questi
 		return r, err
 	}
 	if !c.LiveOnly {
-		if err := c.measureHistory(ctx, peer, s, &r, reference); err != nil || c.LoadOnly {
+		if err := c.measureHistory(ctx, peer, s, &r, reference); err != nil || c.LoadOnly || c.Wide != nil {
 			return r, err
 		}
 	}
@@ -97,12 +103,15 @@ func (c Comparison) measure(ctx context.Context, peer Peer, reference map[questi
 }
 
 func (c Comparison) measureHistory(ctx context.Context, peer Peer, s setting, r *result, reference map[question]cells) error {
-	f := c.Federation
+	f, load := c.Federation, c.Federation.Load
+	if c.Wide != nil {
+		load = c.Wide.Load
+	}
 	var sent sim.Sent
 	err := peer.with(ctx, s, func(st store) (err error) {
 		used := bench.CPUSeconds(st.processes())
 		history := sim.History{From: f.Start, To: f.Start + History, Window: peer.window, Progress: c.Log.Bar}
-		if sent, err = f.Load(ctx, history, st.write); err != nil {
+		if sent, err = load(ctx, history, st.write); err != nil {
 			return err
 		}
 		r.backlog, r.backlogCPU = sent.Rate(), 1e6*(bench.CPUSeconds(st.processes())-used)/float64(sent.Readings)
@@ -110,7 +119,7 @@ func (c Comparison) measureHistory(ctx context.Context, peer Peer, s setting, r 
 		if err := st.settle(ctx); err != nil || c.LoadOnly {
 			return err
 		}
-		if err := c.askAll(ctx, st, r, reference); err != nil {
+		if err := c.askAll(ctx, st, r, reference); err != nil || c.Wide != nil {
 			return err
 		}
 		r.mix, err = c.measureMix(ctx, st)
@@ -125,9 +134,15 @@ func (c Comparison) measureHistory(ctx context.Context, peer Peer, s setting, r 
 }
 
 func (c Comparison) askAll(ctx context.Context, st store, r *result, reference map[question]cells) error {
+	rows, draw := rows, c.question
+	if c.Wide != nil {
+		rows, draw = wideRows, c.wideQuestion
+	}
 	for _, row := range rows {
+		used := bench.CPUSeconds(st.processes())
+		var replies []reply
 		for i := range askings {
-			q, began := c.question(row, i), time.Now()
+			q, began := draw(row, i), time.Now()
 			reply, err := st.ask(ctx, q)
 			if errors.Is(err, errNoSuchThing) {
 				break
@@ -136,12 +151,15 @@ func (c Comparison) askAll(ctx context.Context, st store, r *result, reference m
 				return fmt.Errorf("%s: %w", row, err)
 			}
 			wait := reply.end.Sub(began)
-			r.waits[row] = append(r.waits[row], wait)
-			if err := r.compare(q, reply, reference); err != nil {
-				return fmt.Errorf("%s: %w", row, err)
-			}
+			r.waits[row], replies = append(r.waits[row], wait), append(replies, reply)
 			if wait > slowAsking {
 				break
+			}
+		}
+		r.costs[row] = 1000 * (bench.CPUSeconds(st.processes()) - used) / float64(max(len(replies), 1))
+		for i, reply := range replies {
+			if err := r.compare(draw(row, i), reply, reference); err != nil {
+				return fmt.Errorf("%s: %w", row, err)
 			}
 		}
 	}

@@ -1,8 +1,10 @@
 package peers
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -50,6 +52,9 @@ type lacuna struct {
 }
 
 func (l *lacuna) declare(ctx context.Context) error {
+	if l.wide != nil {
+		return l.wide.Declare(ctx, l.client)
+	}
 	if err := l.f.Declare(ctx, l.client, l.f.AllSites); err != nil || !l.live {
 		return err
 	}
@@ -83,14 +88,14 @@ func (l *lacuna) close() error {
 }
 
 func (l *lacuna) ask(ctx context.Context, ask question) (reply, error) {
-	if l.way == PromQL {
+	if l.way == PromQL || ask.promQL != "" {
 		if ask.row == held { // it would give bounds on the readings taken, not the number stored
 			return reply{}, errNoSuchThing
 		}
 		return l.api().ask(ctx, l.metric, ask)
 	}
 	q := ask.native()
-	switch q.Metric = l.metric; {
+	switch q.Metric = cmp.Or(ask.metric, l.metric); {
 	case ask.row == rawDay:
 		return l.readings(ctx, q.Selection())
 	case ask.row == weekLevel && l.f.NoHolds:
@@ -101,7 +106,18 @@ func (l *lacuna) ask(ctx context.Context, ask question) (reply, error) {
 		answer, err = l.client.Query(ctx, q)
 		return err
 	})
-	return reply{end, func() (cells, error) { return l.cells(ask, q, answer), nil }}, err
+	return reply{end, func() (cells, error) { return l.cells(ask, q, answer), l.verify(ask, q, answer) }}, err
+}
+
+// verify checks an answer about series against the simulator's truth.
+func (l *lacuna) verify(ask question, q client.Query, a *client.Answer) error {
+	switch {
+	case l.wide == nil:
+		return nil
+	case ask.machine != nil:
+		return l.wide.Verify(q, []*sim.Site{ask.machine.Site}, a)
+	}
+	return l.wide.Verify(q, l.f.AllSites, a)
 }
 
 // cells returns the figures on which any store that holds the same readings must agree.
@@ -119,9 +135,10 @@ func (l *lacuna) cells(ask question, q client.Query, a *client.Answer) cells {
 		return found
 	}
 	for _, s := range a.Series {
+		name := sim.GroupName(q.By, func(name string) string { return s.Labels[name] })
 		for b, observed := range s.Observed {
-			switch name := s.Labels[q.By[0]]; {
-			case s.Stored[b] == 0:
+			switch {
+			case s.Stored[b] == 0 || math.IsNaN(observed) || ask.over == "" && observed == 0 && l.wide != nil:
 			case ask.row == held:
 				found[cell{name, 0}] = observed
 			case s.Missing[b] == 0:

@@ -37,6 +37,7 @@ func (p Peer) with(ctx context.Context, s setting, use func(store) error) error 
 // setting is where and on what a store runs.
 type setting struct {
 	f       *sim.Federation
+	wide    *sim.Wide // its exporters, if they take the place of its streams
 	metric  string
 	dir     string
 	cpus    bench.CPUs
@@ -59,7 +60,7 @@ type store interface {
 
 var errNoSuchThing = errors.New("no such thing")
 
-// cell names one figure of an answer. For most rows it is a site and the
+// cell names one figure of an answer. For most rows it is a group and the
 // start of a bucket; for held, a machine and 0; for gaps, a machine and the time of
 // the reading after the gap; for rawDay, a machine and a reading's time.
 type cell struct {

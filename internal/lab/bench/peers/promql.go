@@ -1,6 +1,7 @@
 package peers
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"net/url"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/klauspost/compress/snappy"
@@ -55,6 +57,9 @@ type promQL struct {
 }
 
 func (p *promQL) write(ctx context.Context, w *client.Write) error {
+	if p.wide != nil {
+		return p.writeScrapes(ctx, w)
+	}
 	request := prompb.WriteRequest{Timeseries: make([]prompb.TimeSeries, 0, len(w.Runs))}
 	samples := make([]prompb.Sample, 0, w.Readings())
 	for i := range w.Runs {
@@ -68,6 +73,10 @@ func (p *promQL) write(ctx context.Context, w *client.Write) error {
 		series := &request.Timeseries[len(request.Timeseries)-1]
 		series.Samples = samples[len(samples)-len(run.Values)-len(series.Samples):]
 	}
+	return p.send(ctx, &request)
+}
+
+func (p *promQL) send(ctx context.Context, request *prompb.WriteRequest) error {
 	encoded, err := request.Marshal()
 	if err != nil {
 		return err
@@ -123,15 +132,17 @@ type promAPI struct {
 // PromQL's windows are closed on the right, so each is evaluated a millisecond before its end.
 func (p promAPI) ask(ctx context.Context, metric string, q question) (reply, error) {
 	at := func(end int64) string { return prom.Time(end - 1).String() }
-	selector, step := metric+q.match, client.Duration(q.step).String()
+	selector, step := cmp.Or(q.metric, metric)+q.match, client.Duration(q.step).String()
 	path, params := "/api/v1/query_range", url.Values{"start": {at(q.from + q.step)}, "end": {at(q.to)}, "step": {step}}
 	switch {
-	case q.row == weeklyReports || q.row == gaps || q.row == weekLevel && !p.levels:
+	case q.promQL != "":
+		params.Set("query", q.promQL)
+	case q.row == weeklyReports || q.row == gaps || q.over == "" && !p.levels:
 		return reply{}, errNoSuchThing
 	case q.row == rawDay:
 		path, params = "/api/v1/query", url.Values{"time": {at(q.to)}}
 		params.Set("query", fmt.Sprintf("%s[%s]", selector, client.Duration(q.to-q.from)))
-	case q.row == weekLevel:
+	case q.over == "":
 		params.Set("query", fmt.Sprintf("avg_over_time(%s by (%s) (%s)[%s:])", q.across, q.by, selector, step))
 	default:
 		params.Set("query", fmt.Sprintf("%s by (%s) (%s_over_time(%s[%s]))", q.across, q.by, q.over, selector, step))
@@ -145,13 +156,13 @@ func (p promAPI) ask(ctx context.Context, metric string, q question) (reply, err
 
 // promCells takes Lacuna's bounds too, since those of a complete cell are its value.
 func promCells(q question, body []byte) (cells, error) {
+	if q.promQL != "" { // stores differ in how they take a rate to the edges of its window
+		return cells{}, nil
+	}
 	var doc struct {
 		Data struct {
 			Result []struct {
-				Metric struct {
-					Site, Machine string
-					Part          string `json:"__lacuna__"`
-				}
+				Metric map[string]string
 				Values []prom.SamplePair
 			}
 		}
@@ -161,16 +172,17 @@ func promCells(q question, body []byte) (cells, error) {
 	}
 	found := cells{}
 	for _, series := range doc.Data.Result {
-		if series.Metric.Part == "missing" { // a count, which a --program of the first version adds unasked
+		if series.Metric["__lacuna__"] == "missing" { // a count, which a --program of the first version adds unasked
 			continue
 		}
+		group := sim.GroupName(strings.Split(q.by, ","), func(name string) string { return series.Metric[name] })
 		for _, point := range series.Values {
-			c := cell{series.Metric.Site, int64(point.Timestamp) + 1 - q.step}
+			c := cell{group, int64(point.Timestamp) + 1 - q.step}
 			switch q.row {
 			case rawDay:
-				c = cell{series.Metric.Machine, int64(point.Timestamp)}
+				c = cell{series.Metric["machine"], int64(point.Timestamp)}
 			case held:
-				c = cell{series.Metric.Machine, 0}
+				c = cell{group, 0}
 			}
 			found[c] = float64(point.Value)
 		}

@@ -42,7 +42,9 @@ type question struct {
 	row                     row
 	from, to, step          int64
 	match, by, over, across string
-	// machine is the one that rawDay selects, or one of the site that siteDay does.
+	// metric, if set, takes the place of the comparison's, and promQL that of the metric and its reduction.
+	metric, promQL string
+	// machine is the one that rawDay selects, or one of the site that a match does.
 	machine *sim.Machine
 }
 

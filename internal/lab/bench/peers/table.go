@@ -34,6 +34,10 @@ func (t *Table) Print(out io.Writer) error {
 	for _, row := range rows {
 		line(string(row), func(r result) string { return spellWaits(r.waits[row]) })
 	}
+	for _, row := range wideRows {
+		line(string(row), func(r result) string { return spellWaits(r.waits[row]) })
+		line("  its processor time", func(r result) string { return spell("%.0f", r.costs[row]) })
+	}
 	line(string(mixed), func(r result) string { return spell("%.1f", r.mix) })
 	line("backlog, million/s", func(r result) string { return spell("%.1f", r.backlog) })
 	line("backlog, µs of CPU each", func(r result) string { return spell("%.3f", r.backlogCPU) })
