@@ -175,11 +175,11 @@ func (q *queue) next() *job {
 	return q.jobs[0]
 }
 
-// passedFor returns for how long a job lets later ones pass. Among jobs that take moments, little patience gives the shortest
-// longest wait. One that takes seconds must give way to those throughout.
+// passedFor returns for how long a job lets later ones pass. Among jobs that take moments, a little patience keeps
+// waits in proportion. One that takes seconds must give way to those throughout.
 func (p *pool) passedFor(rank time.Duration) time.Duration {
 	rank = min(rank, time.Hour)
-	return rank * (2 + rank/moment/time.Duration(p.owner.cores))
+	return rank * (4 + rank/moment/time.Duration(p.owner.cores))
 }
 
 // idle tells that every task has begun that somebody waits for.
