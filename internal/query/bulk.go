@@ -9,6 +9,8 @@ import (
 const (
 	// askedFor is how long after its share of a question a node expects more.
 	askedFor = 2 * time.Second
+	// longestRest is more than a page's work. One that took longer has waited, and so has rested already.
+	longestRest = 50 * time.Millisecond
 	// mostTurnWait keeps a page that hangs at a slow replica from stopping all other bulk reads.
 	mostTurnWait = 5 * time.Second
 )
@@ -38,5 +40,5 @@ func (p *bulkPace) await(ctx context.Context) (done func()) {
 		return func() {}
 	}
 	began := time.Now()
-	return func() { time.AfterFunc(min(time.Since(began), backgroundWait), func() { <-p.turn }) }
+	return func() { time.AfterFunc(min(time.Since(began), longestRest), func() { <-p.turn }) }
 }
