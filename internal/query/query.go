@@ -141,7 +141,7 @@ func (e *Service) run(
 	if err := e.renew(ctx, p); err != nil {
 		return nil, err
 	}
-	if err := p.checkIsMetric(r.Metric); err != nil && !r.Scrapes {
+	if err := p.checkIsMetric(r.Metric); err != nil && !r.Scrapes && r.Over != "count" { // a count reads no digest
 		return nil, err
 	}
 	s, groups, err := p.scopeOf(q, r.OmitEnded)

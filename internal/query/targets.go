@@ -53,7 +53,7 @@ func (p *plan) checkIsMetric(name string) error {
 	isTarget := func(s catalog.Source) bool { return s.Target != nil }
 	if wire.IsTarget(name) && slices.ContainsFunc(p.selected, func(s catalog.Selected) bool { return slices.ContainsFunc(s.Sources, isTarget) }) {
 		return wire.Invalidf("%.100q is a target, and has no values of its own: name one of its metrics, "+
-			"or ask /v1/availability or /v1/readings about the target", name)
+			"count its scrapes with over=count, or ask /v1/availability or /v1/readings about the target", name)
 	}
 	return nil
 }
