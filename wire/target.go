@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"maps"
+	"slices"
 	"strings"
 
 	"github.com/lacuna-archive/lacuna/model/scrape"
@@ -34,6 +36,15 @@ type Target struct {
 	// Broken has, by metric, the limits that a scrape has broken. They are infinite for the rest of the term. The
 	// empty name stands for every metric. The archive sets it, and a declaration can only add to it.
 	Broken map[string][]string `json:"broken,omitempty"`
+}
+
+// SelectsAs tells whether two listed targets have the same labels, and allow the same metrics. Only then does a scrape mean
+// the same in both. Either may be nil.
+func (t *Target) SelectsAs(other *Target) bool {
+	if t == nil || other == nil {
+		return t == other
+	}
+	return maps.Equal(t.Labels, other.Labels) && slices.EqualFunc(t.Profile, other.Profile, func(a, b Rule) bool { return a.AllowsAs(b) })
 }
 
 // Quotas of series.

@@ -254,6 +254,9 @@ func (e *entry) mergeStream(at int, metric string) *wire.Error {
 	rest.Start, rest.History, rest.End, rest.Waiting = nil, nil, nil, nil
 	rest.Min, rest.Max = new(wire.Float(min(lo, source.Min))), new(wire.Float(max(hi, source.Max)))
 	if source.Target != nil {
+		if err := checkLeftOut(source.Stream, in.Target, start); err != nil {
+			return err
+		}
 		rest.Min, rest.Max, rest.Target = nil, nil, source.Target.withWidest(in.Target)
 	}
 	if in.Interval <= in.Period { // a listing says so of a term that has lost its interval

@@ -215,7 +215,8 @@ func (r *Refit) follow(terms []*Machine, step *wire.Declaration, read map[model.
 	for i := range first.Streams {
 		s := &first.Streams[i]
 		metric := r.base.MetricName(s.Metric)
-		if s.Start < since && !slices.ContainsFunc(step.Machines, func(in wire.Machine) bool { return in.Streams[metric].Period != 0 }) {
+		isKnown := slices.ContainsFunc(step.Machines, func(in wire.Machine) bool { return in.Streams[metric].Period != 0 })
+		if s.Start < since && !isKnown && !HasTargetFor(last, metric) {
 			last.Streams[metric] = wire.Stream{
 				Period: wire.Duration(s.Period), Hold: wire.Duration(s.Hold), Min: finite(s.Min), Max: finite(s.Max), Start: new(s.FirstEpoch),
 				Summed: s.Summed.unpack(), Target: s.Target.describe(),

@@ -122,6 +122,29 @@ func (t *Target) withWidest(in *wire.Target) *wire.Target {
 	return &widest
 }
 
+// HasTargetFor tells whether a target of a listed term answers for a metric to the end.
+func HasTargetFor(in *wire.Machine, metric string) bool {
+	for _, s := range in.Streams {
+		if s.Target == nil || s.Target.Profile == nil || s.End != nil {
+			continue
+		}
+		t := (&Target{Aside: s.Target.Aside}).inNewTerm(s.Target)
+		if _, answers := t.Limits(metric); answers && !slices.Contains(s.Target.LeftOut, metric) {
+			return true
+		}
+	}
+	return false
+}
+
+// checkLeftOut refuses to join a target with a backup's that was declared apart from it, if only one leaves a metric out.
+// The other's series of that would be gone from a time for which no stream answers.
+func checkLeftOut(s *Stream, in *wire.Target, start *int64) *wire.Error {
+	if in == nil || start == nil || *start == s.FirstEpoch || slices.Equal(s.Target.LeftOut, slices.Sorted(slices.Values(in.LeftOut))) {
+		return nil
+	}
+	return conflictf("it leaves out %.200q, and in the backup %.200q", s.Target.LeftOut, in.LeftOut)
+}
+
 func withBreaches(known []Breach, more map[string][]string) (all []Breach) {
 	byMetric := map[string]scrape.Breach{}
 	for metric, names := range more {
@@ -183,7 +206,7 @@ func (e *entry) keepTargetApart(at, i int) error {
 			if _, answers := target.Target.Limits(metric); !answers {
 				continue
 			}
-			if other < at && s.End <= target.Start && target.Start == e.terms[at].Seam(target.Period) { // it hands over at the seam
+			if other < at && s.End <= target.Start && target.Start <= e.terms[at].Seam(target.Period) { // it hands over at the seam
 				e.edit(other).Streams[k].Resumes = target.Start
 				continue
 			}

@@ -145,7 +145,7 @@ func admissions(machines []client.Machine) []client.Machine {
 			}
 			from := *stream.Waiting
 			for k := i - 1; k >= 0 && machines[k].Name == m.Name && *cmp.Or(machines[k].End, &from) > *stream.Waiting; k-- {
-				if _, has := machines[k].Streams[metric]; has {
+				if _, has := machines[k].Streams[metric]; has || catalog.HasTargetFor(&machines[k], metric) {
 					break
 				}
 				admitted[k].Streams[metric] = client.Stream{

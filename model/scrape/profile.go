@@ -208,11 +208,12 @@ func (p *Profile) Limits(metric string) (Limits, bool) {
 // Widens tells whether it has the rules of another profile, with limits that are no narrower.
 func (p *Profile) Widens(old *Profile) bool {
 	return slices.EqualFunc(p.rules, old.rules, func(r, was Rule) bool {
-		return r.allowsAs(was) && was.limits().narrowedBy(r.limits()) == was.limits()
+		return r.AllowsAs(was) && was.limits().narrowedBy(r.limits()) == was.limits()
 	})
 }
 
-func (r *Rule) allowsAs(other Rule) bool {
+// AllowsAs tells whether two rules differ at most in their limits.
+func (r *Rule) AllowsAs(other Rule) bool {
 	return r.Metric == other.Metric && r.Pattern == other.Pattern && r.Except == other.Except
 }
 
@@ -221,7 +222,7 @@ func Widest(rules, other []Rule) []Rule {
 	rules = slices.Clone(rules)
 	for i := range min(len(rules), len(other)) {
 		r, o := &rules[i], other[i]
-		if !r.allowsAs(o) {
+		if !r.AllowsAs(o) {
 			continue
 		}
 		own, theirs := r.limits(), o.limits()

@@ -258,7 +258,7 @@ func fetchOnce(
 		if !ok {
 			return nil
 		}
-		source.Tails = slices.DeleteFunc(source.Tails, client.Tail.Retracted) // a listing has those
+		dropRetracted(source, l)
 		if hasEnded(source, l) {
 			got.ended = append(got.ended, name)
 			return nil

@@ -21,11 +21,13 @@ type life struct {
 	begin, end int64
 	// origin is the earliest epoch that it may have. In a later term that is before begin.
 	origin int64
+	// admitted is the time before which readings wait, if any do.
+	admitted int64
 	// term counts from 1. Since and seam are 0 in that one.
 	term        int
 	since, seam int64
 	min, max    *client.Float
-	isTarget    bool
+	target      *client.Target
 }
 
 func lifeOf(m *client.Machine, s client.Stream) (life, bool) {
@@ -33,7 +35,7 @@ func lifeOf(m *client.Machine, s client.Stream) (life, bool) {
 	if s.Period <= 0 || begin == nil {
 		return life{}, false
 	}
-	l := life{period: int64(s.Period), hold: int64(s.Hold), end: model.Forever, min: s.Min, max: s.Max, isTarget: s.Target != nil}
+	l := life{period: int64(s.Period), hold: int64(s.Hold), end: model.Forever, min: s.Min, max: s.Max, target: s.Target}
 	l.origin = model.Floor(*begin, l.period)
 	l.begin = l.origin
 	if l.term = m.Term; m.Since != nil {
@@ -64,6 +66,7 @@ func sourceLives(machines []client.Machine, withWaiting bool) map[sourceName]lif
 			if withWaiting && stream.Waiting != nil && l.period > 0 &&
 				(!seen[anyTerm] || *stream.Waiting >= *cmp.Or(stream.History, stream.Start, m.Start)) {
 				from := model.Floor(*stream.Waiting, l.period)
+				l.admitted = l.begin
 				l.begin, l.origin, l.seam = min(l.begin, from), min(l.origin, from), min(l.seam, from)
 			}
 			lives[sourceName{m.Name, metric, m.Term}] = l

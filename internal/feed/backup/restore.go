@@ -361,8 +361,8 @@ func (r *restorer) restorePass(ctx context.Context, packed []byte, p *pass) erro
 			all.add(metric, &s, l, from)
 			p.dropped += w.addSifted(&all, sieve)
 		}
-		if l.isTarget {
-			r.await(name, &w, planned)
+		if l.target != nil {
+			r.await(s.Machine, name, &w, planned)
 		}
 		if readings += s.Stored; readings < writeReadings && len(w.runs)+len(w.pauses) < writeFacts {
 			return nil

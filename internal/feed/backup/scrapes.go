@@ -25,7 +25,7 @@ func (w *writer) copyScrapes(ctx context.Context, sources map[sourceName]life, p
 	group, running := errgroup.WithContext(ctx)
 	group.SetLimit(workers)
 	for name, l := range sources {
-		if !l.isTarget || putOff[name] || running.Err() != nil {
+		if l.target == nil || putOff[name] || running.Err() != nil {
 			continue
 		}
 		group.Go(func() error {
@@ -89,15 +89,39 @@ type awaitedRun struct {
 }
 
 // await takes a target's runs out of the facts that are about to be written, from some index on.
-func (r *restorer) await(name sourceName, w *facts, from int) {
+func (r *restorer) await(machine string, name sourceName, w *facts, from int) {
 	var runs []awaitedRun
 	for _, run := range w.runs[from:] {
 		runs = append(runs, awaitedRun{run.Machine, run.Epoch, run.Times[0], run.Times[len(run.Times)-1]})
+	}
+	for _, m := range r.target.machines[machine] {
+		later, ok := lifeOf(&m, m.Streams[name.metric])
+		if !ok || later.begin >= later.end || sinceOf(&m) <= r.lives[name].since || later.target.SelectsAs(r.lives[name].target) {
+			continue
+		}
+		if outside := cutOut(runs, later.begin, later.end); !slices.Equal(outside, runs) {
+			runs = outside
+			r.refused.note(fmt.Errorf("%s of %s: %w", name.metric, machine, errSelectedOtherwise))
+		}
 	}
 	w.runs = w.runs[:from]
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.awaited[name] = runs
+}
+
+// There they would say that series are absent which were only not selected.
+var errSelectedOtherwise = errors.New("some scrapes lie in a later term of the archive, which has other labels or another profile, " +
+	"so they are left out: restore into an empty archive")
+
+// cutOut returns the parts of some runs that lie outside a time.
+func cutOut(runs []awaitedRun, from, to int64) (outside []awaitedRun) {
+	for _, run := range runs {
+		before, after := run, run
+		before.last, after.first = min(run.last, from-1), max(run.first, to)
+		outside = append(outside, before, after)
+	}
+	return slices.DeleteFunc(outside, func(run awaitedRun) bool { return run.first > run.last })
 }
 
 // restoreScrapes is one pass over a frame of scrapes. It leaves out those that were saved after their target's holes were read.

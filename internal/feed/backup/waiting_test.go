@@ -73,3 +73,18 @@ func TestTimeBetweenTermsThatABackupSaysNothingOfStaysOpen(t *testing.T) {
 		t.Errorf("the time that waits is complete: %+v", a.Series)
 	}
 }
+
+func TestAGapInWaitingTimeStaysOpen(t *testing.T) {
+	t.Parallel()
+	old := newStory(t)
+	old.run("n1", 0, 1)
+	old.declare(client.Machine{Name: "n1", End: new(day(1))})
+	old.declare(client.Machine{Name: "n1", Term: 2, Since: new(day(2)), Streams: map[string]client.Stream{"jobs": {Waiting: new(day(1))}}})
+	write(t, old.Client, client.Write{Marks: []client.Mark{{Machine: "n1", Metric: "jobs", Epoch: day(1), Seq: 25, Through: day(3)}}})
+	old.write("n1", 3, 3, 4)
+	fresh := newStory(t).restore(backUp(t, old.Client))
+	for n, want := range []string{"8..8 of 24", "0..64 of 0", "0..64 of 0", "8..8 of 24"} {
+		old.expect("", n, want)
+		fresh.expect("", n, want)
+	}
+}
