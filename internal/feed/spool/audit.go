@@ -410,7 +410,7 @@ func (a *audit) fill(ctx context.Context) error {
 	return a.send(ctx, batch)
 }
 
-// findList tells whether a fact has all that it needs to be sent.
+// findList tells whether a fact has all that it needs to be sent. A scrape that no longer fits its term is set aside.
 func (a *audit) findList(f *keptFact) bool {
 	if f.scrape == nil {
 		return true
@@ -418,7 +418,18 @@ func (a *audit) findList(f *keptFact) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	f.scrape.values = slices.Clone(f.scrape.values) // or its whole file would stay in memory
-	return a.sources[f.source] != nil && a.readList(a.sources[f.source], f.scrape) == nil
+	source := a.sources[f.source]
+	if source == nil || a.readList(source, f.scrape) != nil {
+		return false
+	}
+	taken := f.scrape.list.target
+	if termAt(a.lacks[a.destinationOf(f)].terms, f.time).shape == taken.shape {
+		return true
+	}
+	// In the term that has taken its time, it would say that series are absent which were only not selected.
+	err := a.update(func(tx *Tx) { tx.SetAside(source.local, source.Metric, f.time, taken.Labels, f.scrape.samples()) })
+	a.found = a.found || err != nil
+	return false
 }
 
 // send writes the facts of some earlier writes as one. A reset drops only what was sent before it, so if it refuses any, they go in halves.

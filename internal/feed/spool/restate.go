@@ -87,8 +87,9 @@ func continues(listed, remembered []client.Machine) bool {
 // loss is what the listing of a machine had, and has no more.
 type loss struct {
 	terms []client.Machine
-	// end is that of the last term that is still listed.
+	// end is that of the last term that is still listed, and ended has the streams which stop there or before.
 	end       *int64
+	ended     map[string]client.Stream
 	retracted map[string][]model.Span
 	// overtaken says that other terms are listed in the time of lost ones.
 	overtaken bool
@@ -106,7 +107,7 @@ func (d *declarer) lostOf(machine string) (l loss) {
 	for i := range was {
 		m := &was[i]
 		if known && timeOf(m).From <= timeOf(&latest).From && latest.End == nil {
-			l.end = m.End
+			l.end, l.ended = m.End, endedStreams(m, &latest)
 		}
 		if m.Term > latest.Term && timeOf(m).To > d.expired && (!known || timeOf(m).From > timeOf(&latest).From) {
 			l.terms = append(l.terms, *m)
@@ -125,6 +126,17 @@ func (d *declarer) lostOf(machine string) (l loss) {
 		l.retracted = nil
 	}
 	return l
+}
+
+// endedStreams returns the ends that a term's streams had, and have no more.
+func endedStreams(was, listed *client.Machine) map[string]client.Stream {
+	ended := map[string]client.Stream{}
+	for metric, s := range listed.Streams {
+		if end := was.Streams[metric].End; s.End == nil && end != nil {
+			ended[metric] = client.Stream{End: end}
+		}
+	}
+	return ended
 }
 
 // undoneOf returns the time of a metric that need not be retracted again: it is listed as retracted, or has been taken back since an earlier listing.
@@ -178,24 +190,14 @@ func (d *declarer) restate(ctx context.Context) error {
 			d.retractUnderName(source, spans...)
 			d.unsaved[source] = true
 		}
-		// The archive does not count the machine in the lost terms. Should they be refused, it must be told that it ran.
-		if latest, known := d.latest(source.Machine); len(l.terms) > 0 && (!known || latest.End != nil) {
-			since := max(*cmp.Or(l.terms[0].Since, l.terms[0].Start), source.first, d.expired)
-			if since < source.Next {
-				d.noteRan(source, source.slotAt(model.Ceil(since, int64(source.Period))))
-				d.unsaved[source] = true
-			}
-		}
 	}
-	for i := range d.copies {
-		if source := d.sources[d.copies[i].id]; source != nil {
-			d.copies[i].retracted, d.copies[i].ran = source.retracted, source.ran
-		}
-	}
+	d.noteRanInLost(losses)
 	d.mu.Unlock()
+	refusals := map[string]loss{}
 	for _, machine := range slices.Sorted(maps.Keys(losses)) {
 		err := d.restateTerms(ctx, machine, losses[machine])
 		if _, refused := lastingRefusal(err); refused {
+			refusals[machine] = losses[machine]
 			d.warnTerm.Do(func() {
 				d.cfg.Log.Error("the archive has lost a term of a machine, and refuses to have it again: repeat the change with "+
 					"lacuna machines change", "machine", machine, "error", err)
@@ -209,6 +211,7 @@ func (d *declarer) restate(ctx context.Context) error {
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	d.noteRanInLost(refusals) // their last terms may have been ended for nothing
 	settled := func(machine string) bool {
 		_, waits := d.awaited[machine]
 		return !losses[machine].isEmpty() && !waits
@@ -220,6 +223,26 @@ func (d *declarer) restate(ctx context.Context) error {
 	return nil
 }
 
+// noteRanInLost is for the machines that the archive does not count in their lost terms. Should those be refused, it must be
+// told that they ran.
+func (d *declarer) noteRanInLost(losses map[string]loss) {
+	for _, source := range d.sources {
+		l := losses[source.Machine]
+		if latest, known := d.latest(source.Machine); len(l.terms) > 0 && (!known || latest.End != nil) {
+			since := max(*cmp.Or(l.terms[0].Since, l.terms[0].Start), source.first, d.expired)
+			if since < source.Next {
+				d.noteRan(source, source.slotAt(model.Ceil(since, int64(source.Period))))
+				d.unsaved[source] = true
+			}
+		}
+	}
+	for i := range d.copies {
+		if source := d.sources[d.copies[i].id]; source != nil {
+			d.copies[i].retracted, d.copies[i].ran = source.retracted, source.ran
+		}
+	}
+}
+
 func (d *declarer) restateTerms(ctx context.Context, machine string, l loss) error {
 	if len(l.terms) == 0 {
 		return nil
@@ -229,6 +252,9 @@ func (d *declarer) restateTerms(ctx context.Context, machine string, l loss) err
 	}
 	latest, known := d.latest(machine)
 	var exact []client.Machine
+	if len(l.ended) > 0 { // or they would carry over
+		exact = append(exact, client.Machine{Name: machine, Term: latest.Term, Streams: l.ended})
+	}
 	if l.end != nil && *l.end < *l.terms[0].Since {
 		exact = append(exact, client.Machine{Name: machine, Term: latest.Term, End: l.end})
 	}
@@ -262,7 +288,8 @@ func (d *declarer) restateTerms(ctx context.Context, machine string, l loss) err
 func (d *declarer) beginAnew(ctx context.Context, machine string, l loss) error {
 	latest, known := d.latest(machine)
 	if known && l.end != nil && *l.end <= d.now {
-		err := d.tell(ctx, d.archive, client.Declaration{Machines: []client.Machine{{Name: machine, Term: latest.Term, End: l.end}}})
+		last := client.Machine{Name: machine, Term: latest.Term, End: l.end, Streams: l.ended}
+		err := d.tell(ctx, d.archive, client.Declaration{Machines: []client.Machine{last}})
 		if _, refused := lastingRefusal(err); err != nil && !refused { // somebody else may have fed it since
 			return err
 		}
