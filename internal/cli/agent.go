@@ -1,10 +1,12 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
+	"net/http"
 	"os"
 	"path/filepath"
 
@@ -42,6 +44,8 @@ type Machine struct {
 	// Collectors are those that need no flag, and Command makes the others.
 	Collectors []agent.Collector
 	Command    func(metric, command string, most *client.Float) agent.Collector
+	// Exporters, if set, takes the place of the network on the way to them.
+	Exporters *http.Client
 }
 
 func (c *agentCmd) Run(ctx context.Context, console *Console) (err error) {
@@ -80,6 +84,9 @@ func (c *agentCmd) Run(ctx context.Context, console *Console) (err error) {
 		if machine.Collectors, err = c.system(ctx); err != nil {
 			return err
 		}
+	}
+	for _, e := range exporters {
+		e.Client = cmp.Or(machine.Exporters, e.Client)
 	}
 	collectors := machine.Collectors
 	if c.RunningJobs != "" {
