@@ -2,7 +2,6 @@ package relay
 
 import (
 	"cmp"
-	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -328,88 +327,6 @@ func (a *assembly) selected(v *view, samples []gathered) (selected []scrape.Samp
 		}
 	}
 	return selected
-}
-
-// layout is the list of a view's latest scrape, and the member at each place.
-type layout struct {
-	list    scrape.List
-	members []*member
-	// selected is how many members it has.
-	selected int
-}
-
-// storeScrape delivers a whole scrape, and tells whether it could.
-func (a *assembly) storeScrape(v *view, samples []gathered) bool {
-	selected, fits := 0, v.layout != nil
-	for _, s := range samples {
-		if s.flawed {
-			return false
-		}
-		if len(s.names) > 0 {
-			selected, fits = selected+1, fits && s.layout == v.layout
-		}
-	}
-	if !fits || selected != v.layout.selected {
-		if err := a.layOut(v, samples); err != nil {
-			a.warn("layout", "a scrape cannot be stored, and is a hole", "machine", v.machine, "target", v.outlet.name, "error", err)
-			return false
-		}
-	}
-	whole := scrape.Scrape{List: v.layout.list, Values: make([]float64, len(v.layout.members))}
-	for i, m := range v.layout.members {
-		whole.Values[i] = m.value
-	}
-	a.deliver(v, v.rule, sample{value: whole.Digest(), scrape: &whole})
-	v.wholeAt = max(v.wholeAt, a.time)
-	return true
-}
-
-func (a *assembly) layOut(v *view, samples []gathered) (err error) {
-	type placed struct {
-		series scrape.Series
-		*member
-	}
-	all, l, allows := make([]placed, 0, len(samples)), &layout{}, v.target.Allows()
-	for _, s := range samples {
-		for _, metric := range s.names {
-			if a.isStreamElsewhere(v, s.member, metric) {
-				continue
-			}
-			series, err := a.strip(a.of, v, metric, labelsOf(s.series))
-			if err != nil {
-				return err
-			}
-			if (len(all) == 0 || all[len(all)-1].series.Metric() != metric) && !allows(metric) {
-				return fmt.Errorf("%v is selected by a label in which it differs from its target: select it by its name", series)
-			}
-			all = append(all, placed{series, s.member})
-		}
-		s.layout, l.selected = l, l.selected+min(len(s.names), 1)
-	}
-	slices.SortFunc(all, func(a, b placed) int { return cmp.Compare(a.series, b.series) })
-	series := make([]scrape.Series, len(all))
-	l.members = make([]*member, len(all))
-	for i, p := range all {
-		series[i], l.members[i] = p.series, p.member
-	}
-	l.list, err = scrape.NewList(series)
-	if err == nil {
-		v.layout = l
-		a.Adviser.Saw(v.labels, series)
-	}
-	return err
-}
-
-// isStreamElsewhere tells whether a series counts for a metric already, as a stream of another machine than its target's.
-// The archive keeps only those of one machine apart.
-func (r *Relay) isStreamElsewhere(v *view, m *member, metric string) bool {
-	given := m.series.Label(r.MachineLabel)
-	if given == "" {
-		return false
-	}
-	machine, _ := r.Names.Name(given)
-	rule := r.ruleAs(metric)
-	return machine != v.machine && rule != nil && selection.Renaming(rule.Name, metric, rule.Matchers, 0).Selects(m.series, v.labels)
 }
 
 // remnant is samples of a scrape that is not whole. late says that the scrape was done with when they came.
