@@ -148,7 +148,7 @@ func (d *declarer) postponeTargets() {
 				d.resweep()
 			}
 			d.warnFeatures.Do(func() {
-				d.cfg.Log.Error("scrapes wait in the spool until the archive takes them: upgrade its nodes, and run lacuna upgrade")
+				d.cfg.Log.Error("scrapes wait in the spool until the archive takes them: upgrade all its nodes")
 			})
 		}
 		return copied.target != nil
