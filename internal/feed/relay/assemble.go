@@ -161,7 +161,7 @@ func (a *assembly) storeReports() {
 			continue
 		}
 		if of.rule == nil {
-			of.rule = targetRule(selection.ReportName(r.outlet.name, r.metric), of.target)
+			of.rule = r.ruleFor(selection.ReportName(r.outlet.name, r.metric), of.target)
 		}
 		a.deliver(r.view, of.rule, sample{value: taken.Digest(), scrape: &taken})
 	}
@@ -341,7 +341,7 @@ func (f *feed) takeRemnants() {
 		switch {
 		case !f.isAmongOwn(r.sample) && f.isSpare(r.sample):
 		case r.late:
-			f.tx.InquireAbout(f.source, r.time, *r.scrape)
+			f.tx.InquireAbout(f.source, r.time, f.rule.target, *r.scrape)
 		default:
 			f.keepAside(r.sample)
 		}

@@ -128,7 +128,7 @@ func (f *feed) meetInside(s sample) {
 	// A sum has the time of whichever part comes first, which may be another in a retry.
 	if reach := one(f.rule.Sum) * f.together(); f.mayHaveBeenTaken(s, reach) {
 		if s.scrape != nil {
-			f.tx.InquireAbout(f.source, s.time, *s.scrape)
+			f.tx.InquireAbout(f.source, s.time, f.rule.target, *s.scrape)
 		} else if !math.IsNaN(s.value) { // which is no reading, and contradicts none
 			f.tx.Inquire(f.source, s.time, reach, s.value)
 		}

@@ -32,6 +32,8 @@ type instance struct {
 	instanceKey
 	members map[scrape.Series]*member
 	views   []*view
+	// superseded has the latest identities that others have followed.
+	superseded []string
 	// generation changes with the set of views.
 	generation int32
 	// open is by time.

@@ -109,4 +109,3 @@ func (r *Relay) isStreamElsewhere(v *view, m *member, metric string) bool {
 	rule := r.ruleAs(metric)
 	return machine != v.machine && rule != nil && selection.Renaming(rule.Name, metric, rule.Matchers, 0).Selects(m.series, v.labels)
 }
-

@@ -312,7 +312,7 @@ func (f *feed) extend(this *stretch, s sample) {
 	} else {
 		this.seq, this.next = this.seq+1, slot+f.period
 		if s.scrape != nil {
-			f.tx.PutScrape(f.source, this.epoch, this.seq, s.time, *s.scrape)
+			f.tx.PutScrape(f.source, this.epoch, this.seq, s.time, f.rule.target, *s.scrape)
 		} else {
 			f.tx.Put(f.source, this.epoch, this.seq, s.time, s.value)
 		}

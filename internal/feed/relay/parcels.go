@@ -36,6 +36,7 @@ type gatheredNote struct {
 	number, time, interval int64
 	packet                 packet
 	views                  []view
+	superseded             []string
 	known                  []knownSeries
 }
 
@@ -53,6 +54,7 @@ func (n *gatheredNote) code(c *coder, kind noteKind) {
 		c.ints(&n.interval)
 		c.texts(&n.packet.proto, &n.packet.body)
 	case instanceNote:
+		codeList(c, &n.superseded, func(identity *string) { c.texts(identity) })
 		codeList(c, &n.views, func(v *view) {
 			codeList(c, &v.own, func(l *scrape.Label) { c.texts(&l.Name, &l.Value) })
 			c.flags(&v.implied, &v.gathers)
@@ -117,7 +119,7 @@ func (r *request) saveGatherings() {
 }
 
 func (r *request) saveInstance(of *instance) {
-	n := gatheredNote{key: of.instanceKey, time: of.closedTo}
+	n := gatheredNote{key: of.instanceKey, time: of.closedTo, superseded: of.superseded}
 	for _, v := range of.views {
 		n.views = append(n.views, *v)
 	}
@@ -213,7 +215,7 @@ func (r *Relay) resumeGatherings(s stored, now int64) error {
 	}
 	for _, n := range s[instanceNote] {
 		of := r.instance(n.key, now)
-		of.closedTo, of.newest, of.heard, of.born = n.time, n.time, min(n.time, now), 0
+		of.closedTo, of.newest, of.heard, of.born, of.superseded = n.time, n.time, min(n.time, now), 0, n.superseded
 		for _, v := range n.views {
 			r.resolveView(of, &v)
 			of.views = append(of.views, &v)

@@ -33,6 +33,8 @@ type Rule struct {
 
 	// target is set in a rule that stands for one, whose readings are scrapes.
 	target *spool.Target
+	// view, if set, is what feeds that.
+	view *view
 }
 
 // ParseRule reads NAME, NAME{MATCHERS} or sum(NAME{MATCHERS}), followed by any of ,as=NAME ,min=X

@@ -302,6 +302,17 @@ var storiesOfScrapes = map[string]func(selector){
 			s.t.Errorf("got %s", got)
 		}
 	},
+	"a twin that comes back with the old labels is no second target": func(s selector) {
+		s.send(s.scrape(s.at(0), `rack="a",replica="1"`, "jobs 0")...)
+		s.Drained()
+		s.send(slices.Concat(s.scrape(s.at(2), `rack="b",replica="1"`, "jobs 2"), s.scrape(s.at(3), `rack="b",replica="1"`, "jobs 3"))...)
+		s.restart("")
+		for slot := range 4 {
+			s.send(s.scrape(s.at(slot)+1000, `rack="a",replica="2"`, fmt.Sprint("jobs ", slot))...)
+		}
+		s.expect("target/node", "jobs{} 0", "jobs{} 1", "-", "-")
+		s.expect("target/node-2", "-", "-", "-", "-")
+	},
 	"a recording rule's series is not taken to be absent": func(s selector) {
 		for slot := range 4 {
 			s.send(slices.Concat(s.scrape(s.at(slot), "", "other 1"), s.samples(s.at(slot)+7000, "", "jobs 5"))...)

@@ -37,6 +37,7 @@ func (j *judge) declareParts(s *addition) {
 // declareKind defines a target, and spares a series that is no sum the refusals of one that may be. An earlier release may have fed it a sum, though.
 func (f *feed) declareKind() {
 	switch {
+	case f.rule.view != nil && !f.rule.view.isPlaced() && f.source.Target() != nil: // its labels are of the past
 	case f.rule.target != nil:
 		f.tx.Define(f.source, f.rule.target)
 	case f.rule.Sum:

@@ -60,7 +60,8 @@ const (
 	// maxTargetLabels is the archive's limit. Any further labels stay on the series.
 	maxTargetLabels = 64
 	// maxClosed is how many scrapes of a view are known to be done with.
-	maxClosed = 16
+	maxClosed     = 16
+	maxSuperseded = 4
 )
 
 func labelsOf(series scrape.Series) (labels []scrape.Label) {
@@ -189,17 +190,27 @@ func (r *request) place(of *instance, v *view, t int64) bool {
 		return false
 	}
 	if !v.isPlaced() {
-		v.outlet, v.rule = r.findOutlet(of, v, t), nil
-		clear(v.reports)
+		o := r.findOutlet(of, v, t)
+		if o == nil {
+			return false
+		}
+		r.giveOutlet(v, o)
 	}
-	if v.outlet == nil {
-		return false
-	}
-	v.outlet.last = max(v.outlet.last, t)
-	if v.rule == nil && v.target != nil {
-		v.rule = targetRule(v.outlet.name, v.target)
+	if v.isPlaced() {
+		v.outlet.last = max(v.outlet.last, t)
 	}
 	return true
+}
+
+func (r *request) giveOutlet(v *view, o *outlet) {
+	if v.outlet != o {
+		v.outlet, v.rule = o, v.ruleFor(o.name, v.target)
+		clear(v.reports)
+	}
+	// Its series get the new labels in the same term as its reports.
+	if v.target != nil && r.tx.Interval(v.machine, o.name) != 0 {
+		r.deliveryFor(key{v.machine, v.rule})
+	}
 }
 
 func (r *request) findOutlet(of *instance, v *view, t int64) *outlet {
@@ -208,11 +219,14 @@ func (r *request) findOutlet(of *instance, v *view, t int64) *outlet {
 		return outlets[at]
 	}
 	for _, o := range outlets {
-		if o.job != of.job || o.instance != of.instance || of.isBeside(v, o) {
+		switch {
+		case o.job != of.job || o.instance != of.instance || r.isBeside(of, v, o):
 			continue
-		}
-		if t > o.last && v.last-o.last > cadence.Hold(r.interval) {
-			o.identity = v.identity
+		case t > o.last && v.last-o.last > cadence.Hold(r.interval):
+			of.superseded = append(of.superseded[max(len(of.superseded)+1-maxSuperseded, 0):], o.identity)
+			o.identity, r.changed = v.identity, append(r.changed, of)
+			return o
+		case r.isSuperseded(of, v) && t < r.firstOf(of, o.identity): // it is late, and belongs to an earlier term
 			return o
 		}
 		waits = true
@@ -226,13 +240,32 @@ func (r *request) findOutlet(of *instance, v *view, t int64) *outlet {
 
 // isBeside tells whether an outlet's labels have been scraped since a view began. Twins change theirs at different times, so
 // the view's own sender decides, if it has had them.
-func (of *instance) isBeside(v *view, o *outlet) bool {
-	for _, former := range of.views {
-		if former.identity == o.identity && former.replica == v.replica {
-			return former.last >= v.first && v.last >= former.first
+func (r *Relay) isBeside(of *instance, v *view, o *outlet) bool {
+	for _, other := range of.views {
+		if other.identity == o.identity && other.replica == v.replica {
+			return other.last >= v.first && v.last >= other.first
 		}
 	}
-	return o.last >= v.first
+	return o.last >= v.first && !r.isSuperseded(of, v)
+}
+
+// isSuperseded tells whether some sender has gone from a view's labels to others.
+func (r *Relay) isSuperseded(of *instance, v *view) bool {
+	return slices.ContainsFunc(r.namesakes[of.anywhere()], func(other *instance) bool { return slices.Contains(other.superseded, v.identity) })
+}
+
+// firstOf returns since when any sender has scraped an exporter under some identity, or zero.
+func (r *Relay) firstOf(of *instance, identity string) (first int64) {
+	for _, other := range r.namesakes[of.anywhere()] {
+		for _, v := range other.views {
+			first = earlier(first, v.first*one(v.identity == identity))
+		}
+	}
+	return first
+}
+
+func (v *view) ruleFor(name string, target *spool.Target) *Rule {
+	return &Rule{Name: name, As: name, target: target, view: v}
 }
 
 func (r *Relay) outletNamed(machine, name string) *outlet {

@@ -37,6 +37,9 @@ func (s *Spool) noteEarly(source *Source, e entry) {
 	}
 	source.early = from
 	s.redeclare(source)
+	if source.isAside() { // any token may move its start back
+		return
+	}
 	s.warnEarly.Do(func() {
 		s.cfg.Log.Warn("readings from before the source's start wait in the spool: "+
 			"an administrator has them saved with lacuna machines admit", "machine", source.Machine, "metric", source.Metric)

@@ -36,9 +36,9 @@ func (tx *Tx) Inquire(s *Source, t, reach int64, value float64) {
 }
 
 // InquireAbout is Inquire for samples of a target, which may be only some of a stored scrape's. Any others are set aside.
-func (tx *Tx) InquireAbout(s *Source, t int64, samples scrape.Scrape) {
+func (tx *Tx) InquireAbout(s *Source, t int64, of *Target, samples scrape.Scrape) {
 	tx.Inquire(s, t, 0, samples.Digest())
-	tx.attach(s, samples)
+	tx.attach(s, of, samples)
 }
 
 // An inquiry's number says what it asks about. What it has over aboutValue is its reach.

@@ -47,20 +47,20 @@ func listKey(id uint64) recordlog.Key { return recordlog.Key{Kind: kindList, ID:
 func (tx *Tx) TakeScrape(s *Source, t int64, taken scrape.Scrape) error {
 	err := tx.Take(s, t, taken.Digest())
 	if err == nil {
-		tx.attach(s, taken)
+		tx.attach(s, s.target, taken)
 	}
 	return err
 }
 
-// PutScrape is [Tx.Put] for a target.
-func (tx *Tx) PutScrape(s *Source, epoch, seq, t int64, taken scrape.Scrape) {
+// PutScrape is [Tx.Put] for a target, as that was when the scrape was taken.
+func (tx *Tx) PutScrape(s *Source, epoch, seq, t int64, of *Target, taken scrape.Scrape) {
 	tx.Put(s, epoch, seq, t, taken.Digest())
-	tx.attach(s, taken)
+	tx.attach(s, of, taken)
 }
 
-func (tx *Tx) attach(s *Source, taken scrape.Scrape) {
+func (tx *Tx) attach(s *Source, of *Target, taken scrape.Scrape) {
 	e := &tx.entries[len(tx.entries)-1]
-	e.scrape, s.scrapedAt = s.pack(s.target, taken), max(s.scrapedAt, e.time)
+	e.scrape, s.scrapedAt = s.pack(of, taken), max(s.scrapedAt, e.time)
 }
 
 func (s *Source) pack(target *Target, taken scrape.Scrape) *packed {
