@@ -24,6 +24,7 @@ const (
 	anyHistory = "p1|p1|p2"
 	anyAgent   = "a1|a2|a3"
 	anyFeeder  = "a1|a2|a3|r1|r1"
+	anyTarget  = "a1|a2|a3|e1|e1"
 	anyMachine = "a1|a2|a3|e1|f1|f3"
 )
 
@@ -54,6 +55,12 @@ var actions = []action{
 		}
 	}},
 	{"rest-twin", 2, "a|b|none", func(f *federation, a []string) { f.feeder("r1").restTwin(a[0]) }},
+	{"series", 2, anyFeeder + " narrow|narrow|wide|pattern|both|queue|queue", func(f *federation, a []string) { f.reselect(f.feeder(a[0]), a[1]) }},
+	{"mood", 4, anyTarget + " fails|fails|empty|nan|nan|inf|above|above|below|many|flood 10s|30s", func(f *federation, a []string) {
+		if m := f.byName[a[0]]; m != nil && m.source(slots).hasBegun() {
+			f.setMood(m, a[1], duration(a[2]))
+		}
+	}},
 	{"retire", 1, anyAgent, onMachine(func(f *federation, m *machine, _ []string) { f.retire(m) })},
 	{"clone", 1, anyAgent + " spool|none", onMachine(func(f *federation, m *machine, a []string) { f.clone(m, a[0] == "spool") })},
 	{"fleet", 0, "4|4|4|300", byOperator(func(f *federation, a []string) { f.startFleet(number(a[0])) })},
@@ -102,11 +109,16 @@ var actions = []action{
 	{"require-hold", 1, "f1|f3", onMachine(func(f *federation, m *machine, _ []string) { f.change(m, "hold", "5s", "--require-hold") })},
 	{"plan", 1, anyMachine + " 30s|2m", onMachine(func(f *federation, m *machine, a []string) { f.plan(m, duration(a[0])) })},
 	{"retract", 2, anyMachine + " 20s|40s|2m 10s|30s", onMachine(func(f *federation, m *machine, a []string) {
-		f.retract(m, duration(a[0]), duration(a[1]))
+		f.retract(m.source(jobs), duration(a[0]), duration(a[1]))
 	})},
-	{"take-back", 2, anyMachine, onMachine(func(f *federation, m *machine, _ []string) { f.takeBack(m) })},
-	{"write-ahead", 2, anyMachine + " 3m|9m", onMachine(func(f *federation, m *machine, a []string) { f.writeAhead(m, duration(a[0])) })},
+	{"take-back", 2, anyMachine, onMachine(func(f *federation, m *machine, _ []string) { f.takeBack(m.source(jobs)) })},
+	{"write-ahead", 2, anyMachine + " 3m|9m", onMachine(func(f *federation, m *machine, a []string) { f.writeAhead(m.source(jobs), duration(a[0])) })},
 	{"reset", 2, anyMachine, onMachine(func(f *federation, m *machine, _ []string) { f.reset(m) })},
+	{"retract-scrapes", 1, anyTarget + " 20s|40s|2m 10s|30s", onTarget(func(f *federation, s *source, a []string) {
+		f.retract(s, duration(a[0]), duration(a[1]))
+	})},
+	{"take-back-scrapes", 1, anyTarget, onTarget(func(f *federation, s *source, _ []string) { f.takeBack(s) })},
+	{"scrape-ahead", 1, anyTarget + " 3m|9m", onTarget(func(f *federation, s *source, a []string) { f.writeAhead(s, duration(a[0])) })},
 	{"import", 2, "0|1|2|3|4|5", byOperator(func(f *federation, a []string) { f.importPiece(number(a[0])) })},
 
 	{"backup", 4, "", byOperator(func(f *federation, _ []string) {
@@ -152,7 +164,10 @@ func (f *federation) perform(line string) {
 		f.found()
 	}
 	if words[0] == "questions" || f.questions == nil {
-		f.questions = f.drawQuestions()
+		f.questions, f.expressions = f.drawQuestions(), nil
+		for _, i := range f.random.Perm(len(expressions))[:5] {
+			f.expressions = append(f.expressions, expressions[i])
+		}
 	}
 	if f.upgrading && !suitsOldCluster(words) {
 		f.finishUpgrade()
@@ -163,7 +178,7 @@ func (f *federation) perform(line string) {
 }
 
 // besideUpgrade names the actions whose promises need no new feature. Any other first finishes the upgrade.
-var besideUpgrade = strings.Fields(`old-cluster questions wait upgrade start stop link unlink fleet import exporter twins
+var besideUpgrade = strings.Fields(`old-cluster questions wait upgrade start stop link unlink fleet import exporter twins series mood
 	crash kill restart copy-disk lose-disk fill-disk isolate cut freeze mend move trip damage
 	checkpoint merge checkpoint-every expire history fill redeclare break-limit`)
 
@@ -228,6 +243,15 @@ func onMachine(do func(*federation, *machine, []string)) func(*federation, []str
 	return byOperator(func(f *federation, args []string) {
 		if m := f.byName[args[0]]; m != nil && m.known && m.clone == nil && m.runsAt(now()+2*step) && !m.source(jobs).excused(unclear, stepOf(now())) {
 			do(f, m, args[1:])
+		}
+	})
+}
+
+// onTarget is for those on a target that it knows.
+func onTarget(do func(*federation, *source, []string)) func(*federation, []string) {
+	return onMachine(func(f *federation, m *machine, args []string) {
+		if s := m.source(slots); s.hasBegun() && s.isClear(stepOf(now())) {
+			do(f, s, args)
 		}
 	})
 }

@@ -3,6 +3,7 @@ package chaos
 import (
 	"context"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -21,6 +22,8 @@ type feeder struct {
 	machines          []*machine
 	// flags holds those that actions change.
 	flags map[string]string
+	// selection names its --series among selections, if it has any.
+	selection string
 	// prepare completes the command for one start.
 	prepare func(*cli.Console, *memnet.Process) (args []string)
 	// handedOver is the time of the newest reading that may have reached the spool.
@@ -29,6 +32,8 @@ type feeder struct {
 	kill func()
 	// spoolMade is when the spool was, and cutAt when the link went down, if it is down.
 	spoolMade, cutAt int64
+	// replaced is set from the loss of a spool until the next healing.
+	replaced bool
 	// copied is the folder of an earlier copy of the spool, if one was made.
 	copied string
 	// booted is when an agent's machine did.
@@ -73,6 +78,7 @@ func (f *federation) start(p *feeder) {
 			m.excuse(unclear, "the machine starts", model.Span{From: now(), To: now() + 2*step})
 		}
 	}
+	f.beginTargets(p)
 	process := f.network.Start(p.name)
 	log := &life{log: &f.log}
 	console := &cli.Console{Out: log, Err: prefixed{log, p.name}, Transport: f.transport(process)}
@@ -127,7 +133,7 @@ func (f *federation) whileStopped(p *feeder, change func()) {
 
 // install gives an agent its machine, and the name by which it calls that.
 func (f *federation) install(p *feeder, name string) {
-	m := f.newMachine(p.name, p.site, 100, jobs, queue)
+	m := f.newMachine(p.name, p.site, 100, jobs, queue, slots)
 	p.machines, p.booted, p.handedOver = []*machine{m}, now()-model.Hour, now
 	if p.flags["period"] == "" {
 		p.flags["period"] = "10s"
@@ -136,15 +142,15 @@ func (f *federation) install(p *feeder, name string) {
 		host := kernel{id: fmt.Sprint(p.name, p.booted), booted: p.booted}
 		console.Machine = &cli.Machine{
 			Host: host, Kernel: host.id, Hardware: []string{p.name}, HasTwin: func() bool { return false },
+			Exporters: &http.Client{Transport: m.source(slots)},
 			Command: func(metric, command string, most *client.Float) agent.Collector {
 				collector := agent.Command(metric, command, most)
 				collector.Read = func(context.Context) (float64, error) { return m.source(metric).take(now()), nil }
 				return collector
 			},
 		}
-		return []string{
-			"agent", "--machine", name, "--running-jobs=true", "--max-running-jobs=64", "--queue-length=true", "--max-queue-length=64",
-		}
+		return append([]string{"agent", "--machine", name, "--running-jobs=true", "--max-running-jobs=64"},
+			p.seriesFlags("--queue-length=true", "--max-queue-length=64")...)
 	}
 }
 
@@ -208,7 +214,7 @@ func (f *federation) replaceSpool(p *feeder, copied string) {
 		if f.must(os.RemoveAll(p.spool)); copied != "" {
 			f.must(os.CopyFS(p.spool, os.DirFS(copied)))
 		}
-		p.spoolMade, f.correcting = now(), true
+		p.spoolMade, p.replaced, f.correcting = now(), true, true
 		for _, m := range p.machines {
 			m.excuse(vague, "a new epoch begins", model.Span{From: p.handedOver(), To: p.handedOver() + step})
 			for _, s := range m.sources {
@@ -217,6 +223,7 @@ func (f *federation) replaceSpool(p *feeder, copied string) {
 			if m.rack, f.changed[m] = anyRack, true; !m.known || f.base != nil && !f.base.known[m] {
 				m.excuse(unclear, forgotten, from(m.life.From))
 			}
+			m.source(slots).forgetStart(p)
 			for _, e := range m.sources[0].excuses {
 				if e.reason == reviving {
 					m.forgetReturn(e.From, p, m.source(jobs).shown)

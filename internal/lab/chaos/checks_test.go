@@ -12,8 +12,12 @@ import (
 	"strings"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
+
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/model"
+	scrapes "github.com/lacuna-archive/lacuna/model/scrape"
 )
 
 // broken is a promise that the archive has not kept. Shrinking keeps to the same promise.
@@ -44,11 +48,18 @@ func (f *federation) drawQuestions() []client.Query {
 		{Metric: jobs, From: recent, Step: client.Duration(step), By: []string{"site"}, Then: "avg", Across: "sum"},
 		{Metric: jobs, From: dawn, Step: client.Hour, By: []string{"site"}, Then: "avg", Across: "sum"},
 		{Metric: queue, From: recent, Step: client.Duration(step), By: []string{"machine"}, Then: "max", Across: "sum"},
+		{Metric: slots, From: recent, Step: client.Duration(step), By: []string{"site", "account"}, Then: "avg", Across: "sum"},
+		{Metric: slots, From: dawn, Step: client.Hour, By: []string{"account"}, Then: "avg", Across: "sum"},
 	}
-	for range 5 {
+	for i := range 10 {
 		q := client.Query{
 			Metric: oneOf(f.world, jobs, jobs, queue), From: recent, Step: oneOf[client.Duration](f.world, 10, 30, 60, 600, 3600) * client.Second,
 			By: oneOf(f.world, nil, []string{"site"}, []string{"site"}, []string{"machine"}, []string{"rack"}),
+		}
+		if i >= 5 {
+			q.Metric, q.Match = slots, oneOf(f.world, "", "", `{account=~"atlas|guest.*"}`, `{partition!="long"}`, `{site="ayr",account="cms"}`)
+			q.By = append(q.By, oneOf(f.world, nil, []string{"account"}, []string{"account", "partition"}, []string{"exported_site"})...)
+			q.Step = min(q.Step, oneOf(f.world, client.Minute, client.Hour))
 		}
 		if q.Step >= client.Minute {
 			q.From = dawn
@@ -63,8 +74,14 @@ func (f *federation) drawQuestions() []client.Query {
 	return questions
 }
 
+// usefulQuestions leaves out those on series while there are none.
+func (f *federation) usefulQuestions() []client.Query {
+	metrics := f.metrics()
+	return slices.DeleteFunc(slices.Clone(f.questions), func(q client.Query) bool { return !slices.Contains(metrics, q.Metric) })
+}
+
 func describe(q client.Query) string {
-	return fmt.Sprintf("%s by=%v across=%s then=%s over=%s", q.Metric, q.By, q.Across, q.Then, q.Over)
+	return fmt.Sprintf("%s%s by=%v across=%s then=%s over=%s", q.Metric, q.Match, q.By, q.Across, q.Then, q.Over)
 }
 
 // look asks one node one question, and now and then for readings. A refusal is no fault until all is healed.
@@ -75,13 +92,18 @@ func (f *federation) look() {
 	ctx, cancel := context.WithTimeout(context.Background(), 2*time.Second)
 	defer cancel()
 	node := f.nodes[f.detail.IntN(len(f.nodes))]
-	q := f.questions[f.detail.IntN(len(f.questions))]
+	questions, metrics := f.usefulQuestions(), f.metrics()
+	q := questions[f.detail.IntN(len(questions))]
 	if q.Step == client.Duration(step) && f.detail.IntN(3) == 0 { // the present may be answered while the past is refused
 		q.From = model.Floor(now(), step) - step
 	}
 	_, err := f.ask(ctx, node, q, now())
 	if err == nil && f.detail.IntN(4) == 0 {
-		_, err = f.read(ctx, node, []string{jobs, queue}[f.detail.IntN(2)], `{site!="big"}`)
+		_, err = f.read(ctx, node, metrics[f.detail.IntN(len(metrics))], `{site!="big"}`)
+	}
+	if texts := f.usefulExpressions(); err == nil && len(texts) > 0 && f.detail.IntN(3) == 0 {
+		end := model.Floor(now(), step)
+		_, err = f.evaluate(ctx, node, expression(texts[f.detail.IntN(len(texts))], model.Span{From: end - 12*step, To: end}))
 	}
 	if errors.As(err, new(broken)) {
 		f.fail(err)
@@ -122,39 +144,111 @@ func (f *federation) ask(ctx context.Context, node *client.Client, q client.Quer
 		return nil, err
 	}
 	groups := f.groupsOf(q)
-	for _, series := range a.Series {
-		name := strings.Join(slices.Collect(maps.Values(series.Labels)), "")
-		for i := range series.Stored {
-			begin := q.From + int64(i)*int64(q.Step)
-			key := cellKey{describe(q), name, model.Span{From: begin, To: min(begin+int64(q.Step), q.To)}}
-			c := cellOf(&series, i)
-			c.inventory = a.Inventory
-			if err := cmp.Or(f.checkTruth(q, groups[name], key.bucket, c), f.checkProgress(key, c)); err != nil {
-				return nil, fmt.Errorf("%w, in %s, group %q, %s", err, key.question, name, spell(key.bucket))
-			}
+	for i := range a.Series {
+		series := &a.Series[i]
+		name := groupName(q, func(label string) string { return series.Labels[label] })
+		if err := f.checkSeries(q, a.Inventory, series, name, groups[name]); err != nil {
+			return nil, err
 		}
 		delete(groups, name)
 	}
 	for name, group := range groups {
-		if slices.ContainsFunc(group, func(s *source) bool {
-			return s.machine.known && !s.excused(unclear, model.Span{From: q.To - step, To: q.To})
-		}) {
-			return nil, breaks("every group is answered", "%s lacks %q", describe(q), name)
+		if unseen := unseenFor(a, group[0]); unseen != nil {
+			err = f.checkSeries(q, a.Inventory, unseen, name, group)
+		} else if slices.ContainsFunc(group, func(s strand) bool { return s.mustBeListed(q) }) {
+			err = breaks("every group is answered", "%s lacks %q", describe(q), name)
+		}
+		if err != nil {
+			return nil, err
 		}
 	}
 	return a, nil
 }
 
+func (f *federation) checkSeries(q client.Query, inventory uint64, series *client.Series, name string, group []strand) error {
+	for i := range series.Stored {
+		begin := q.From + int64(i)*int64(q.Step)
+		key := cellKey{describe(q), name, model.Span{From: begin, To: min(begin+int64(q.Step), q.To)}}
+		c := cellOf(series, i)
+		c.inventory = inventory
+		if err := cmp.Or(f.checkTruth(q, group, key.bucket, c), f.checkProgress(key, c)); err != nil {
+			return fmt.Errorf("%w, in %s, group %q (unseen: %v), %s", err, key.question, name, series.Unseen, spell(key.bucket))
+		}
+	}
+	return nil
+}
+
+// unseenFor returns the unseen series with the most labels that a strand fits, if any.
+func unseenFor(a *client.Answer, s strand) (best *client.Series) {
+	most := -1
+	for i := range a.Series {
+		if n, fits := fitsUnseen(a.Series[i].Labels, s.label); a.Series[i].Unseen && fits && n > most {
+			best, most = &a.Series[i], n
+		}
+	}
+	return best
+}
+
+// fitsUnseen tells whether some labels agree with those that an unseen series fixes, and how many those are.
+func fitsUnseen(unseen map[string]string, label func(string) string) (fixed int, fits bool) {
+	for name, value := range unseen {
+		switch {
+		case name == scrapes.UnseenLabel || value == scrapes.UnseenLabel:
+		case label(name) != value:
+			return 0, false
+		default:
+			fixed++
+		}
+	}
+	return fixed, true
+}
+
+// mustBeListed tells whether an answer is wrong to have no series for it.
+func (s strand) mustBeListed(q client.Query) bool {
+	if s.metric != slots {
+		return s.machine.known && !s.excused(unclear, stepOf(q.To-1))
+	}
+	for t := max(q.From, s.start()); t < q.To; t += step {
+		if s.isClear(stepOf(t)) && len(s.appendAt(nil, t)) > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+func groupName(q client.Query, label func(string) string) string {
+	var values []string
+	for _, name := range q.By {
+		values = append(values, label(name))
+	}
+	return strings.Join(values, "/")
+}
+
+// strands returns those of a metric that pass some matchers.
+func (f *federation) strands(metric string, matchers []*labels.Matcher) (all []strand) {
+	for _, m := range f.machines {
+		if s := m.source(metric); s != nil {
+			all = append(all, s.strands()...)
+		}
+	}
+	return slices.DeleteFunc(all, func(s strand) bool {
+		return slices.ContainsFunc(matchers, func(m *labels.Matcher) bool { return m.Name != "__name__" && !m.Matches(s.label(m.Name)) })
+	})
+}
+
+var promQL = parser.NewParser(parser.Options{})
+
 // groupsOf returns no groups for a question whose truth depends on terms, or on how many readings were taken.
-func (f *federation) groupsOf(q client.Query) map[string][]*source {
-	groups := map[string][]*source{}
-	by := strings.Join(q.By, "")
-	if by == "rack" || q.Over == "sum" || q.Over == "avg" {
+func (f *federation) groupsOf(q client.Query) map[string][]strand {
+	groups := map[string][]strand{}
+	if slices.Contains(q.By, "rack") || q.Over == "sum" || q.Over == "avg" {
 		return groups
 	}
-	for _, m := range f.machines {
-		if s := m.source(q.Metric); s != nil && (by != "machine" || m.clone == nil) {
-			name := map[string]string{"site": m.site, "machine": m.name}[by]
+	matchers, err := promQL.ParseMetricSelector(q.Metric + q.Match)
+	f.must(err)
+	for _, s := range f.strands(q.Metric, matchers) {
+		if !slices.Contains(q.By, "machine") || s.machine.clone == nil {
+			name := groupName(q, s.label)
 			groups[name] = append(groups[name], s)
 		}
 	}
@@ -163,9 +257,16 @@ func (f *federation) groupsOf(q client.Query) map[string][]*source {
 
 func near(a, b float64) bool { return a == b || math.Abs(a-b) <= 1e-9*math.Abs(b) }
 
-func (f *federation) checkTruth(q client.Query, group []*source, bucket model.Span, c cell) error {
+func (f *federation) checkTruth(q client.Query, group []strand, bucket model.Span, c cell) error {
 	truth, clear := truthOf(q, group, bucket)
-	if len(group) == 0 || !clear || math.IsNaN(truth) {
+	switch {
+	case len(group) == 0 || !clear:
+		return nil
+	case c.missing > 0 && slices.ContainsFunc(group, func(s strand) bool { return s.hidesBreach(bucket) }):
+		return nil
+	case math.IsNaN(truth) && q.Metric == slots && !math.IsNaN(c.observed) && c.observed != 0 && c.missing == 0:
+		return breaks("complete means equal", "there was no such series, and the cell is %+v", c)
+	case math.IsNaN(truth):
 		return nil
 	}
 	f.checked++
@@ -207,29 +308,43 @@ func (f *federation) corrected() { clear(f.cells) }
 
 // held is what the archive has of a source, under all its names and in all its terms.
 type held struct {
-	times []int64
-	holes []model.Span
+	times   []int64
+	holes   []model.Span
+	scrapes []storedScrape
+}
+
+// readings returns all that the archive has of some sources.
+func readings(ctx context.Context, node *client.Client, s client.Selection) ([]client.SourceReadings, error) {
+	s.From, s.To = dawn, now()+model.Hour
+	all, err := node.Readings(ctx, s)
+	if client.HasCode(err, client.CodeNoMatch) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	return all.Sources, nil
 }
 
 // read checks that each reading was taken and is stored once, and that none has gone which was shown before.
 func (f *federation) read(ctx context.Context, node *client.Client, metric, match string) (map[*source]*held, error) {
-	all, err := node.Readings(ctx, client.Selection{Metric: metric, Match: match, From: dawn, To: now() + model.Hour})
-	if client.HasCode(err, client.CodeNoMatch) {
-		all, err = &client.Readings{}, nil
-	}
+	all, err := readings(ctx, node, client.Selection{Metric: stream(metric), Match: match, Scrapes: metric == slots})
 	if err != nil {
 		return nil, err
 	}
 	found := map[*source]*held{}
 	for _, m := range f.machines {
-		if s := m.source(metric); s != nil && (match == "" || m.site != "big") {
+		if s := m.source(metric); s != nil && s.hasBegun() && (match == "" || m.site != "big") {
 			found[s] = &held{}
 		}
 	}
-	for _, r := range all.Sources {
+	for _, r := range all {
 		s := f.sourceOf(r.Machine, metric)
 		if s == nil {
 			return nil, breaks("no reading is made up", "there is no machine %s", r.Machine)
+		}
+		if !s.hasBegun() || r.Target != "" && metric != slots { // the parts of a sum, or a queue that is read with its scrapes
+			continue
 		}
 		if err := f.gather(found[s], s, &r); err != nil {
 			return nil, err
@@ -268,13 +383,27 @@ func (f *federation) gather(h *held, s *source, r *client.SourceReadings) error 
 		for i, t := range run.Times {
 			at := model.Span{From: t, To: t + 1}
 			_, wasTaken := slices.BinarySearch(taken, t)
-			switch value := run.Values[i]; {
-			case wasTaken && value == s.valueAt(t):
+			var value any
+			var isOwn, isOfClone, isFalse bool
+			if clone := cmp.Or(s.machine.clone, s.machine).source(s.metric); s.metric == slots {
+				value, isFalse = run.Scrapes[i].Values[:min(12, len(run.Scrapes[i].Values))], run.Scrapes[i].Digest() == falseScrape().Digest()
+				var metrics []string
+				if metrics, isOwn = s.gave(t, run.Scrapes[i]); isOwn && wasTaken {
+					h.scrapes = append(h.scrapes, storedScrape{r.Machine, r.Term, t, metrics})
+				} else {
+					_, isOfClone = clone.gave(t, run.Scrapes[i]) // or a relay's, from before it had slots
+				}
+			} else {
+				value, isFalse = run.Values[i], run.Values[i] == falseValue
+				isOwn, isOfClone = value == s.valueAt(t), clone != s && value == clone.valueAt(t)
+			}
+			switch {
+			case wasTaken && isOwn:
 				h.times = append(h.times, t)
-			case s.machine.clone != nil && value == s.machine.clone.source(s.metric).valueAt(t):
-			case value == falseValue && f.isMistaken(s):
+			case isOfClone:
+			case isFalse && f.isMistaken(s):
 			case slices.ContainsFunc(retracted, func(span model.Span) bool { return touch(span, at) }):
-			case value == falseValue:
+			case isFalse:
 				return breaks("a reset stands", "%s of %s has the dropped reading of %s", s.metric, r.Machine, clock(t))
 			default:
 				return breaks("no reading is made up", "%s of %s has %v at %s, when the truth was %v (taken then: %v)",
@@ -289,6 +418,18 @@ const exactlyTheLost = "exactly the lost readings are missing"
 
 // checkExact demands every reading and a complete level, in all time up to a moment that has no excuse.
 func (f *federation) checkExact(ctx context.Context, until int64) error {
+	found := map[*source]*held{}
+	for _, metric := range f.metrics() { // before the listing, which must have their terms
+		some, err := f.read(ctx, f.admin, metric, "")
+		if err != nil {
+			return err
+		}
+		maps.Copy(found, some)
+	}
+	aside, err := f.readAside(ctx)
+	if err != nil {
+		return err
+	}
 	listing, err := f.admin.Machines(ctx, "")
 	if client.HasCode(err, client.CodeNoMatch) {
 		listing, err = &client.Listing{}, nil
@@ -312,16 +453,16 @@ func (f *federation) checkExact(ctx context.Context, until int64) error {
 			return breaks("a change stands", "%s is in rack %q, and was put in %q", m.name, rack, m.rack)
 		}
 	}
-	for _, metric := range []string{jobs, queue} {
-		found, err := f.read(ctx, f.admin, metric, "")
-		if err != nil {
+	for s, h := range found {
+		elsewhere := aside[s]
+		if target := s.machine.source(slots); s.metric == queue && s.machine.cedesQueue {
+			elsewhere = slices.Concat(elsewhere, aside[target], found[target].timesWith(queue))
+		}
+		if err := cmp.Or(s.checkProfiles(h, terms), s.checkWhole(h, elsewhere, terms[s.machine.name], until)); err != nil {
 			return err
 		}
-		for s, h := range found {
-			if err := s.checkWhole(h, terms[s.machine.name], until); err != nil {
-				return err
-			}
-		}
+	}
+	for _, metric := range f.metrics() {
 		if err := f.checkLevels(ctx, metric, found, until); err != nil {
 			return err
 		}
@@ -342,13 +483,14 @@ func (m *machine) excuseSeams(terms []client.Machine) {
 	}
 }
 
-func (s *source) checkWhole(h *held, terms []client.Machine, until int64) error {
+// checkWhole takes the times at which the archive has its readings in another source.
+func (s *source) checkWhole(h *held, elsewhere []int64, terms []client.Machine, until int64) error {
 	for _, t := range s.takenSoFar() {
 		// A producer keeps one reading in a slot.
 		period := int64(1)
 		for _, term := range terms {
 			if term.Since == nil || *term.Since <= t {
-				period = max(1, int64(term.Streams[s.metric].Period))
+				period = max(1, int64(term.Streams[stream(s.metric)].Period))
 			}
 		}
 		if s.excused(vague, stepOf(t)) { // it may not know of a shorter period yet
@@ -356,13 +498,14 @@ func (s *source) checkWhole(h *held, terms []client.Machine, until int64) error 
 		}
 		i, _ := slices.BinarySearch(h.times, model.Floor(t, period))
 		stored := i < len(h.times) && h.times[i] < model.Floor(t, period)+period
+		stored = stored || slices.ContainsFunc(elsewhere, func(at int64) bool { return stepOf(at) == stepOf(t) })
 		if t < until && !stored && !s.excused(lost, stepOf(t)) {
 			return breaks(exactlyTheLost, "%v lacks the reading of %s; its holes are %v", s, clock(t), spellAll(h.holes))
 		}
 	}
 	for _, hole := range h.holes {
 		// A hole may begin where the slot of the last reading ends, which is within that reading's step.
-		for t := model.Ceil(max(hole.From, dawn), step); t < min(hole.To, until); t += step {
+		for t := model.Ceil(max(hole.From, dawn, s.begun.Load()), step); t < min(hole.To, until); t += step {
 			if !s.excused(vague, stepOf(t)) {
 				return breaks(exactlyTheLost, "%v has a hole from %s, and nothing was lost at %s", s, spell(hole), clock(t))
 			}
@@ -395,7 +538,9 @@ func (f *federation) checkLevels(ctx context.Context, metric string, found map[*
 		s := f.sourceOf(series.Labels["machine"], metric)
 		for i, missing := range series.Missing {
 			t := q.From + int64(i)*step
-			if missing > 0 && !s.excused(vague, model.Span{From: t - longestHold, To: t + 2*step}) {
+			around := model.Span{From: t - longestHold, To: t + 2*step}
+			ceded := metric == queue && s.machine.cedesQueue && s.machine.source(slots).excused(vague, around)
+			if missing > 0 && !s.excused(vague, around) && !s.hasUnknown(around) && !ceded {
 				return breaks(exactlyTheLost, "the level of %s of %s is incomplete at %s; its holes are %v",
 					metric, series.Labels["machine"], clock(t), spellAll(found[s].holes))
 			}
@@ -407,13 +552,20 @@ func (f *federation) checkLevels(ctx context.Context, metric string, found map[*
 // allAnswers returns, as plain JSON values, what a node says of the time up to a moment.
 func (f *federation) allAnswers(ctx context.Context, node *client.Client, until int64) (plain map[string]any, err error) {
 	answers := map[string]any{}
-	for _, q := range f.questions {
+	for _, q := range f.usefulQuestions() {
 		a, err := f.ask(ctx, node, q, until)
 		if err != nil {
 			return nil, err
 		}
 		a.Inventory = 0
 		answers[describe(q)+" step="+q.Step.String()] = a
+	}
+	for _, text := range f.usefulExpressions() {
+		// All its instants have settled, so none is left out of the first answer alone.
+		answers[text], err = f.evaluate(ctx, node, expression(text, model.Span{From: midnight.Add(-5 * time.Minute).UnixMilli(), To: until - 6*step}))
+		if err != nil {
+			return nil, err
+		}
 	}
 	text, err := json.Marshal(answers)
 	f.must(err)

@@ -35,6 +35,22 @@ var plots = []string{
 	expiry,
 }
 
+// seriesPlots are drawn only by the seeds that have series.
+var seriesPlots = []string{
+	"mood wait",
+	"mood wait checkpoint mood wait checkpoint merge",
+	"unlink mood wait checkpoint link wait checkpoint merge",
+	"series wait series",
+	"unlink series wait link",
+	"copy-spool series wait old-spool",
+	"backup mood wait series wait restore",
+	"backup mood wait series wait backup" + disaster,
+	"retract-scrapes backup take-back-scrapes backup" + disaster,
+	"scrape-ahead backup reset backup" + disaster,
+}
+
+var seriesActions = strings.Fields("series mood retract-scrapes take-back-scrapes scrape-ahead")
+
 // upgradePlots meet the conversion of day files, which begins once the last node is upgraded.
 var upgradePlots = []string{
 	"fill checkpoint", "fill", "redeclare", "trip", "trip", "restart", "crash mend", "kill mend", "lose-disk", "copy-disk", "fill-disk",
@@ -47,10 +63,12 @@ type drawing struct {
 	list
 	running []string
 	last    string
+	// hasSeries is set if most feeders start with some.
+	hasSeries bool
 }
 
 func drawList(seed uint64) list {
-	d := &drawing{Rand: rand.New(rand.NewPCG(seed, 5))}
+	d := &drawing{Rand: rand.New(rand.NewPCG(seed, 5)), hasSeries: seed%2 == 0}
 	old := d.IntN(4) == 0
 	if old {
 		d.add("old-cluster")
@@ -92,6 +110,9 @@ func drawList(seed uint64) list {
 	for _, plot := range plots {
 		deck = append(deck, slices.Repeat([]string{plot}, 2*d.IntN(2))...)
 	}
+	for i := 0; i < len(seriesPlots) && d.hasSeries; i++ {
+		deck = append(deck, slices.Repeat(seriesPlots[i:i+1], 5*d.IntN(2))...)
+	}
 	if d.IntN(8) == 0 { // it takes long to heal
 		deck = append(deck, slices.Repeat([]string{"copy-disks wait start label wait roll-back wait"}, 4)...)
 	}
@@ -132,6 +153,9 @@ func (d *drawing) addUpgrade() {
 var feederOf = map[byte]string{'e': "r1", 'f': "fleet"}
 
 func (d *drawing) add(name string) {
+	if slices.Contains(seriesActions, name) && !d.hasSeries {
+		return
+	}
 	words := []string{name}
 	for i, arg := range strings.Fields(actionNamed(name).args) {
 		choices := strings.Split(arg, "|")
@@ -145,6 +169,10 @@ func (d *drawing) add(name string) {
 	}
 	if len(words) > 1 && len(words[1]) == 2 && strings.Contains("aefnr", words[1][:1]) {
 		d.last = words[1]
+	}
+	if name == "start" && d.hasSeries && !slices.Contains(d.running, words[1]) && d.IntN(4) > 0 {
+		choices := strings.Split(strings.Fields(actionNamed("series").args)[1], "|")
+		d.list = append(d.list, "series "+words[1]+" "+choices[d.IntN(len(choices))])
 	}
 	if name == "start" || name == "fleet" || name == "history" {
 		d.running = append(d.running, words...)

@@ -57,6 +57,8 @@ type federation struct {
 	deeds    []deed
 	paces    []paceChange
 	mistakes []*mistake
+	// healed is when the last healing ended.
+	healed int64
 	// changed holds the machines that have got another label since the last healing.
 	changed map[*machine]bool
 	// restored lists the backups that have been loaded since the last healing.
@@ -64,8 +66,9 @@ type federation struct {
 	// snapshot is the last copy of all disks. base is all that is left of a cluster, from its loss until the healing.
 	snapshot, base *backup
 
-	questions []client.Query
-	cells     map[cellKey]cell
+	questions   []client.Query
+	expressions []string
+	cells       map[cellKey]cell
 	// correcting is set while producers may correct the past by themselves, as a new one does that had no link.
 	correcting bool
 	// checked counts the cells that were held against the truth.
@@ -217,7 +220,7 @@ func (f *federation) wait(d time.Duration) {
 func (f *federation) readAll() {
 	ctx, cancel := context.WithTimeout(context.Background(), 2*time.Second)
 	defer cancel()
-	for _, metric := range []string{jobs, queue} {
+	for _, metric := range f.metrics() {
 		if _, err := f.read(ctx, f.admin, metric, ""); errors.As(err, new(broken)) {
 			f.fail(err)
 		}
@@ -263,6 +266,9 @@ func (f *federation) healAll() {
 			f.setExporter(e, false)
 		}
 	}
+	for _, s := range f.targets() {
+		s.endMoods()
+	}
 	within := settleWithin
 	if f.base != nil {
 		if f.recover(); f.base.file == "" {
@@ -280,6 +286,9 @@ func (f *federation) healAll() {
 	exact := func(ctx context.Context) error {
 		f.doubtPauses()
 		err := f.checkExact(ctx, until)
+		if err != nil {
+			f.raiseQuotas()
+		}
 		if err != nil && f.correcting {
 			f.applyLostTerms()
 			f.operate("machines", "admit", "--yes")
@@ -287,12 +296,16 @@ func (f *federation) healAll() {
 		return err
 	}
 	f.eventually(within, exact)
+	if f.correcting && f.credentials != "" { // also those readings that had an excuse
+		f.operate("machines", "admit", "--yes")
+	}
 	if f.endRevivals() {
 		f.eventually(within, exact)
 	}
 	for _, m := range f.machines {
 		m.known = true
 		m.endExcuse(learning, now()+step)
+		m.endExcuse(reselected, now()+step)
 		m.endExcuse(forgotten, now())
 		m.endExcuse(lostTerm, now())
 		for i, change := range m.changes {
@@ -301,6 +314,10 @@ func (f *federation) healAll() {
 			}
 		}
 	}
+	for _, p := range f.feeders {
+		p.replaced = false
+	}
+	f.healed = now()
 	if clear(f.changed); f.correcting {
 		f.correcting = false
 		f.corrected()

@@ -18,7 +18,7 @@ func (p *feeder) isOff() bool { return p.machines != nil && !p.machines[0].runsA
 // retire switches an agent's machine off, and the operator ends it.
 func (f *federation) retire(m *machine) {
 	p := f.feeder(m.name)
-	if p.kill == nil || m.planned > now() || f.isMistaken(m.source(jobs)) || f.changed[m] || m.source(jobs).excused(vague, stepOf(now())) {
+	if p.kill == nil || m.planned > now() || f.isMistaken(m.sources...) || f.changed[m] || m.source(jobs).excused(vague, stepOf(now())) {
 		return
 	}
 	f.stop(p)
@@ -45,12 +45,13 @@ func (f *federation) revive(m *machine) {
 	f.correcting, f.changed[m] = true, true
 }
 
-// endRevivals demands that the archive knows of every return, and tells whether any was in doubt.
+// endRevivals demands that the archive knows of every return and target, and tells whether any was in doubt.
 func (f *federation) endRevivals() (ended bool) {
 	for _, m := range f.machines {
 		for _, s := range m.sources {
 			before := len(s.excuses)
 			s.dropExcuses(reviving)
+			s.dropExcuses(undeclared)
 			ended = ended || len(s.excuses) < before
 		}
 	}
@@ -81,11 +82,11 @@ const cloned = "two machines have one name"
 // Once that has had time to reach the archive, the site's totals must allow for both.
 func (f *federation) clone(m *machine, withSpool bool) {
 	original := f.feeder(m.name)
-	if original.kill == nil || len(f.backups) > 0 || f.snapshot != nil || f.isMistaken(m.source(jobs)) || len(m.off) > 0 {
+	if original.kill == nil || len(f.backups) > 0 || f.snapshot != nil || f.isMistaken(m.sources...) || len(m.off) > 0 {
 		return
 	}
 	f.healNodes()
-	p := &feeder{name: "c" + m.name, site: m.site, spool: f.newFolder(), flags: maps.Clone(original.flags)}
+	p := &feeder{name: "c" + m.name, site: m.site, spool: f.newFolder(), flags: maps.Clone(original.flags), selection: original.selection}
 	if withSpool {
 		f.whileStopped(original, func() { f.must(os.CopyFS(p.spool, os.DirFS(original.spool))) })
 	}

@@ -34,6 +34,9 @@ func (f *federation) command(patience time.Duration, args ...string) (string, er
 	return out.String(), nil
 }
 
+// overtaken matches the refusals of a backup that should have come first, after which the operator starts over.
+var overtaken = regexp.MustCompile(`producers have written past terms that the archive lacks|its readings lie in the way of a term of the backup`)
+
 // operate runs a command until it succeeds. If it fails beside the nodes' faults, the operator ends those first.
 func (f *federation) operate(args ...string) string {
 	patience := 8 * time.Second
@@ -56,13 +59,14 @@ func (f *federation) operate(args ...string) string {
 		if tries == 4 {
 			f.fail(breaks("the operator's "+args[0]+" succeeds", "lacuna %s: %v", strings.Join(args, " "), err))
 		}
-		if strings.Contains(err.Error(), "producers have written past terms that the archive lacks. Start a new cluster") {
+		if overtaken.MatchString(err.Error()) {
 			f.loseCluster()
 		}
 		f.healNodes()
 		for _, found := range inTimeOfReset.FindAllStringSubmatch(err.Error(), -1) {
 			args = append(args, f.judgeReadings(found[1])...)
 		}
+		args = append(args, f.judgeClashes(err.Error())...)
 		time.Sleep(3 * time.Second)
 		patience = healWithin
 	}
@@ -112,7 +116,7 @@ func (f *federation) change(m *machine, flag, value string, more ...string) {
 	args = append(args, more...)
 	m.changes = append(m.changes, model.Span{From: now(), To: model.MaxTime})
 	do := func() {
-		if f.isMistaken(m.source(jobs)) { // no term can end before its facts do
+		if f.isMistaken(m.sources...) { // no term can end before its facts do
 			f.reset(m)
 		}
 		f.operate(args...)
@@ -148,7 +152,7 @@ func (f *federation) doubtPauses() {
 
 // plan declares a term that begins later.
 func (f *federation) plan(m *machine, lead time.Duration) {
-	if m.planned > now() || f.isMistaken(m.source(jobs)) {
+	if m.planned > now() || f.isMistaken(m.sources...) {
 		return
 	}
 	since := model.Floor(now()+lead.Milliseconds(), step)
@@ -158,24 +162,24 @@ func (f *federation) plan(m *machine, lead time.Duration) {
 
 const retractedByOperator = "the operator has retracted it"
 
-func (f *federation) retract(m *machine, ago, length time.Duration) {
+func (f *federation) retract(s *source, ago, length time.Duration) {
 	begin := model.Floor(now()-ago.Milliseconds(), step)
-	span := model.Span{From: max(begin, m.life.From+3*step), To: min(begin+length.Milliseconds(), model.Floor(now(), step))}
-	if span.Empty() || m.source(jobs).excused(unclear, span) {
+	span := model.Span{From: max(begin, s.start()+3*step), To: min(begin+length.Milliseconds(), model.Floor(now(), step))}
+	if span.Empty() || s.excused(unclear, span) {
 		return
 	}
-	m.source(jobs).excuse(vague, retractedByOperator, span)
+	s.excuse(vague, retractedByOperator, span)
 	f.record(func() {
 		f.apply(client.Declaration{Machines: []client.Machine{{
-			Name: m.name, Retracted: map[string][]client.Span{jobs: {{From: span.From, To: span.To}}},
+			Name: s.machine.name, Retracted: map[string][]client.Span{stream(s.metric): {{From: span.From, To: span.To}}},
 		}}})
 	})
 }
 
-func (f *federation) takeBack(m *machine) {
-	m.source(jobs).dropExcuses(retractedByOperator)
+func (f *federation) takeBack(s *source) {
+	s.dropExcuses(retractedByOperator)
 	f.record(func() {
-		f.apply(client.Declaration{Machines: []client.Machine{{Name: m.name, TakeBack: []string{jobs}}}})
+		f.apply(client.Declaration{Machines: []client.Machine{{Name: s.machine.name, TakeBack: []string{stream(s.metric)}}}})
 	})
 }
 
@@ -199,8 +203,8 @@ func (f *federation) resetAll() {
 	}
 }
 
-func (f *federation) isMistaken(s *source) bool {
-	return slices.ContainsFunc(f.mistakes, func(m *mistake) bool { return m.source == s && m.stands })
+func (f *federation) isMistaken(some ...*source) bool {
+	return slices.ContainsFunc(f.mistakes, func(m *mistake) bool { return slices.Contains(some, m.source) && m.stands })
 }
 
 func (m *mistake) setStanding(stands bool) {
@@ -212,19 +216,22 @@ func (m *mistake) setStanding(stands bool) {
 }
 
 // writeAhead writes false readings in an epoch of their own.
-func (f *federation) writeAhead(m *machine, lead time.Duration) {
-	s := m.source(jobs)
-	if f.isMistaken(s) {
+func (f *federation) writeAhead(s *source, lead time.Duration) {
+	if f.isMistaken(s.machine.sources...) {
 		return
 	}
 	f.healNodes()
 	at := model.Floor(now()+lead.Milliseconds(), step)
 	ctx, cancel := context.WithTimeout(context.Background(), healWithin)
 	defer cancel()
-	result, err := f.admin.Write(ctx, &client.Write{Runs: []client.Run{{
-		Machine: m.name, Metric: jobs, Epoch: at, Seq: 1, Time: at, Step: client.Duration(step), Values: []float64{falseValue, falseValue},
-		Belief: client.Belief{Hold: client.Duration(step / 2)},
-	}}})
+	run := client.Run{
+		Machine: s.machine.name, Metric: stream(s.metric), Epoch: at, Seq: 1, Time: at, Step: client.Duration(step),
+		Values: []float64{falseValue, falseValue}, Belief: client.Belief{Hold: client.Duration(step / 2)},
+	}
+	if s.metric == slots {
+		run.Values, run.Scrapes = nil, client.Scrapes{falseScrape(), falseScrape()}
+	}
+	result, err := f.admin.Write(ctx, &client.Write{Runs: []client.Run{run}})
 	if err = errors.Join(err, result.Err()); err != nil {
 		f.fail(breaks("a sound write is saved", "%v", err))
 	}

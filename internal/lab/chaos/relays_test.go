@@ -3,6 +3,8 @@ package chaos
 import (
 	"bytes"
 	"context"
+	"fmt"
+	"maps"
 	"math"
 	"net/http"
 	"slices"
@@ -24,7 +26,7 @@ import (
 const relayAddress = "127.0.0.1:7690"
 
 // exporter is a target that Prometheus scrapes. Each machine has two, and its jobs are the sum of their parts. The one
-// of the job "node" has its queue too.
+// of the job "node" has its queue and its slots too.
 type exporter struct {
 	machine, job string
 	down         atomic.Bool
@@ -50,15 +52,17 @@ func (e *exporter) excuse(m *machine) {
 		m.endExcuse(reason, now()+step)
 		return
 	}
-	if m.source(jobs).excuse(lost, reason, from(now())); e.job == "node" {
-		m.source(queue).excuse(lost, reason, from(now()))
+	if e.job == "node" {
+		m.excuse(lost, reason, from(now()))
+	} else {
+		m.source(jobs).excuse(lost, reason, from(now()))
 	}
 }
 
 // beginScraping gives a relay its machines, and a Prometheus or two that scrape them to the end of the run.
 func (f *federation) beginScraping(p *feeder) {
 	for _, name := range []string{"e1", "e2"} {
-		m := f.newMachine(name, p.site, 4, jobs, queue)
+		m := f.newMachine(name, p.site, 4, jobs, queue, slots)
 		p.machines = append(p.machines, m)
 		f.exporter(name, "node").excuse(m)
 		f.exporter(name, "gpu").excuse(m)
@@ -80,10 +84,9 @@ func (f *federation) beginScraping(p *feeder) {
 	p.handedOver = func() int64 { return max(p.senders[0].newest.Load(), p.senders[len(p.senders)-1].newest.Load()) }
 	p.prepare = func(console *cli.Console, process *memnet.Process) []string {
 		console.Listen = process.Listen
-		return []string{
-			"relay", "--listen", relayAddress, "--interval=10s",
-			"--metric", "sum(jobs" + p.selector + "),as=" + jobs + ",min=0,max=64", "--metric", "queue,as=" + queue + ",min=0,max=64",
-		}
+		return append([]string{
+			"relay", "--listen", relayAddress, "--interval=10s", "--metric", "sum(jobs" + p.selector + "),as=" + jobs + ",min=0,max=64",
+		}, p.seriesFlags("--metric", queue+",min=0,max=64")...)
 	}
 }
 
@@ -124,7 +127,7 @@ func (p *feeder) restTwin(replica string) {
 	}
 }
 
-// prometheus sends each scrape of a target as one request, in order, until the relay takes it.
+// prometheus sends each scrape of a target in order, until the relay takes it. One with slots takes two requests.
 type prometheus struct {
 	f        *federation
 	replica  string
@@ -140,13 +143,24 @@ type target struct {
 	*exporter
 	of      *machine
 	replica string
-	// series names those of the last scrape, which get stale markers if the next fails.
-	series []string
+	// series has those of the last scrape, which get stale markers if the next lacks them.
+	series map[string]client.Sample
 }
 
 type scrape struct {
 	time   int64
 	series []prompb.TimeSeries
+	// pause is how long its sender then takes over the next request.
+	pause time.Duration
+}
+
+// halves cuts it so that its up and its count come first or last, in turn.
+func (s scrape) halves() []scrape {
+	if s.time/step%2 == 0 {
+		slices.Reverse(s.series)
+	}
+	half := len(s.series) / 2
+	return []scrape{{s.time, s.series[:half], 700 * time.Millisecond}, {s.time, s.series[half:], 0}}
 }
 
 func (p *prometheus) scrapeAll(ctx context.Context) {
@@ -157,47 +171,70 @@ func (p *prometheus) scrapeAll(ctx context.Context) {
 		}
 		for _, t := range p.targets {
 			if !p.rests.Load() && (t.job != deadJob || t.down.Load()) {
-				p.requests <- t.scrape(at)
+				for _, part := range t.scrape(at) {
+					p.requests <- part
+				}
 			}
 		}
 	}
 }
 
-func (t *target) scrape(at int64) scrape {
-	s := scrape{time: at}
-	add := func(name string, v float64) {
-		s.series = append(s.series, prompb.TimeSeries{
-			// No other machine has the job of its second exporter.
-			Labels: []prompb.Label{
-				{Name: "__name__", Value: name}, {Name: "instance", Value: t.machine + ":9100"},
-				{Name: "job", Value: map[string]string{"node": "node", "gpu": "gpu-" + t.machine, deadJob: deadJob}[t.job]},
-			},
-			Samples: []prompb.Sample{{Timestamp: at, Value: v}},
-		})
-		if last := &s.series[len(s.series)-1]; t.replica != "" {
-			last.Labels = append(last.Labels, prompb.Label{Name: "replica", Value: t.replica})
-		}
-	}
-	total := t.of.source(jobs).valueAt(at)
+// nodePart is how many of a machine's jobs its first exporter has.
+func (s *source) nodePart(t int64) float64 { return s.valueAt(t) - math.Ceil(s.valueAt(t)/2) }
+
+// samples returns those of one scrape, or none if it fails.
+func (t *target) samples(at int64) []client.Sample {
+	all, own := t.of.source(jobs), t.of.source(slots)
 	switch {
-	case t.down.Load():
-		for _, name := range t.series {
-			add(name, math.Float64frombits(value.StaleNaN))
-		}
-		t.series = nil
-		add("up", 0)
-		return s
-	case t.job == "node":
-		t.series = []string{"jobs", "queue"}
-		add("jobs", t.of.source(jobs).take(at)-math.Ceil(total/2))
-		add("queue", t.of.source(queue).take(at))
-	default:
-		t.series = []string{"jobs"}
-		add("jobs", math.Ceil(total/2))
+	case t.down.Load() || t.job == "node" && own.moodAt(at) == "fails":
+		return nil
+	case t.job != "node":
+		return []client.Sample{{Metric: "jobs", Value: client.Float(all.valueAt(at) - all.nodePart(at))}}
 	}
-	add("up", 1)
-	add("scrape_samples_post_metric_relabeling", float64(len(t.series)))
-	return s
+	all.take(at)
+	samples := []client.Sample{{Metric: queue, Value: client.Float(t.of.source(queue).take(at))}}
+	if own.hasBegun() {
+		own.take(at)
+		samples = own.exposed(at)
+	}
+	return append(samples, client.Sample{Metric: "jobs", Value: client.Float(all.nodePart(at))})
+}
+
+// scrape returns the requests of one.
+func (t *target) scrape(at int64) []scrape {
+	s := scrape{time: at}
+	// No other machine has the job of its second exporter.
+	job := map[string]string{"node": "node", "gpu": "gpu-" + t.machine, deadJob: deadJob}[t.job]
+	add := func(name string, own map[string]string, v float64) {
+		labels := []prompb.Label{{Name: "__name__", Value: name}, {Name: "instance", Value: t.machine + ":9100"}, {Name: "job", Value: job}}
+		if t.replica != "" {
+			labels = append(labels, prompb.Label{Name: "replica", Value: t.replica})
+		}
+		for name, value := range own {
+			labels = append(labels, prompb.Label{Name: name, Value: value})
+		}
+		slices.SortFunc(labels, func(a, b prompb.Label) int { return strings.Compare(a.Name, b.Name) })
+		s.series = append(s.series, prompb.TimeSeries{Labels: labels, Samples: []prompb.Sample{{Timestamp: at, Value: v}}})
+	}
+	samples, gone := t.samples(at), t.series
+	t.series = map[string]client.Sample{}
+	for _, sample := range samples {
+		add(sample.Metric, sample.Labels, float64(sample.Value))
+		key := fmt.Sprint(sample.Metric, sample.Labels)
+		t.series[key] = sample
+		delete(gone, key)
+	}
+	for _, key := range slices.Sorted(maps.Keys(gone)) {
+		add(gone[key].Metric, gone[key].Labels, math.Float64frombits(value.StaleNaN))
+	}
+	add("up", nil, min(1, float64(len(samples))))
+	if len(samples) > 0 {
+		add("scrape_samples_post_metric_relabeling", nil, float64(len(samples)))
+	}
+	if t.job == "node" && t.of.source(slots).hasBegun() {
+		return s.halves()
+	}
+	return []scrape{s}
 }
 
 func (p *prometheus) sendAll(ctx context.Context, transport http.RoundTripper) {
@@ -209,6 +246,7 @@ func (p *prometheus) sendAll(ctx context.Context, transport http.RoundTripper) {
 			p.newest.Store(s.time)
 			for !p.send(ctx, transport, s) && sleep.For(ctx, time.Second) == nil {
 			}
+			_ = sleep.For(ctx, s.pause) // the loop sees the end
 		}
 	}
 }

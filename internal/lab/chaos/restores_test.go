@@ -18,11 +18,13 @@ type backup struct {
 	began int64
 	shown map[*source]map[int64]bool
 	known map[*machine]bool
+	// healed is when the last healing before it ended.
+	healed int64
 }
 
 func (f *federation) newBackup() *backup {
 	f.readAll()
-	b := &backup{began: now(), shown: map[*source]map[int64]bool{}, known: map[*machine]bool{}}
+	b := &backup{began: now(), healed: f.healed, shown: map[*source]map[int64]bool{}, known: map[*machine]bool{}}
 	for _, m := range f.machines {
 		b.known[m] = m.known
 		for _, s := range m.sources {
@@ -98,6 +100,11 @@ func (f *federation) fallBack(b *backup) {
 			if !b.known[m] && p.spoolMade > m.life.From+step {
 				m.excuse(unclear, forgotten, from(m.life.From))
 			}
+			m.excuseReselections(b.healed - 2*step)
+			if s := m.source(slots); s.begun.Load() > b.healed-step {
+				s.doubtStart()
+				s.forgetStart(p)
+			}
 		}
 	}
 	for _, m := range f.machines {
@@ -172,6 +179,20 @@ func (f *federation) judgeReadings(name string) []string {
 	return []string{"--keep-readings", name}
 }
 
+// judgeClashes returns the flags for the machines that a restore has found otherwise. Only a spool that knows nothing of the
+// lost cluster can have declared them again.
+func (f *federation) judgeClashes(refusal string) (flags []string) {
+	for _, p := range f.feeders {
+		for _, m := range p.machines {
+			clashes := strings.Contains(refusal, "add --one-machine NAME") && strings.Contains(refusal, "\n  "+m.name+": ")
+			if clashes && p.replaced {
+				flags = append(flags, "--one-machine", m.name)
+			}
+		}
+	}
+	return flags
+}
+
 func (f *federation) regain(b *backup) {
 	for s, shown := range b.shown {
 		maps.Copy(s.shown, shown)
@@ -198,13 +219,19 @@ func (f *federation) awaitProducers() {
 	f.eventually(settleWithin, func(ctx context.Context) error {
 		f.healNodes()
 		f.endWaits()
-		found, err := f.read(ctx, f.admin, queue, "")
-		for s, h := range found {
-			if s.machine.runsAt(now()) && (len(h.times) == 0 || slices.Max(h.times) < since) {
-				return breaks(exactlyTheLost, "%v has had no reading since the restore", s)
+		for _, metric := range []string{queue, slots} {
+			found, err := f.read(ctx, f.admin, metric, "")
+			if err != nil {
+				return err
+			}
+			for s, h := range found {
+				isFed := s.machine.runsAt(now()) && (metric == slots || !s.machine.cedesQueue)
+				if isFed && (len(h.times) == 0 || slices.Max(h.times) < since) {
+					return breaks(exactlyTheLost, "%v has had no reading since the restore", s)
+				}
 			}
 		}
-		return err
+		return nil
 	})
 }
 

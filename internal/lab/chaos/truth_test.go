@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
@@ -50,18 +51,26 @@ type machine struct {
 	rack string
 	// planned is when the last term begins that was declared ahead of its time.
 	planned int64
+	// reselections lists when its target's metrics changed. cedesQueue is set once that has answered for its queue.
+	reselections []reselection
+	cedesQueue   bool
 }
 
-// source is one metric of a machine, in all its terms.
+// source is a stream or the target of a machine, in all its terms.
 type source struct {
 	machine *machine
 	metric  string
 	seed    uint64
 	// parts is how many values it can take between two whole numbers.
 	parts uint64
+	// begun is when a target was first scraped, or MaxTime.
+	begun atomic.Int64
+	// genuine has the metrics of the stored scrapes that have been found true.
+	genuine map[scrapeKey][]string
 
 	mu    sync.Mutex
 	taken []int64
+	moods []mood
 	// shown holds the readings that the archive has returned, and so must keep.
 	shown   map[int64]bool
 	excuses []*excuse
@@ -91,7 +100,12 @@ func (f *federation) newMachine(name, site string, parts uint64, metrics ...stri
 	for _, metric := range metrics {
 		seed := fnv.New64a()
 		_, _ = seed.Write([]byte(name + metric)) // cannot fail
-		m.sources = append(m.sources, &source{machine: m, metric: metric, seed: seed.Sum64(), parts: parts, shown: map[int64]bool{}})
+		s := &source{machine: m, metric: metric, seed: seed.Sum64(), parts: parts, shown: map[int64]bool{}}
+		if metric == slots {
+			s.genuine = map[scrapeKey][]string{}
+			s.begun.Store(model.MaxTime)
+		}
+		m.sources = append(m.sources, s)
 	}
 	f.machines, f.byName[name] = append(f.machines, m), m
 	return m
@@ -118,6 +132,62 @@ func (m *machine) runsAt(t int64) bool {
 }
 
 func (s *source) String() string { return s.metric + " of " + s.machine.name }
+
+// stream returns the archive's name for the sources of a metric.
+func stream(metric string) string {
+	if metric == slots {
+		return nodeTarget
+	}
+	return metric
+}
+
+func (s *source) hasBegun() bool { return s.begun.Load() < model.MaxTime }
+
+func (s *source) start() int64 { return max(s.machine.life.From, s.begun.Load()) }
+
+// isClear tells whether some time has one truth, of which the archive must know.
+func (s *source) isClear(span model.Span) bool {
+	return !s.excused(unclear, span) && (s.machine.known || !touch(s.machine.life, span))
+}
+
+// strand is a stream, or one series that a target may give.
+type strand struct {
+	*source
+	series int
+}
+
+func (s *source) strands() (all []strand) {
+	if s.metric != slots {
+		return []strand{{source: s}}
+	}
+	for i := 0; i < len(slotLabels) && s.hasBegun(); i++ {
+		all = append(all, strand{s, i})
+	}
+	return all
+}
+
+func (s strand) label(name string) string {
+	switch {
+	case name == "site":
+		return s.machine.site
+	case name == "machine":
+		return s.machine.name
+	case s.metric == slots:
+		return slotLabels[s.series][strings.TrimPrefix(name, "exported_")]
+	}
+	return ""
+}
+
+// appendAt adds its true value, if it has one at that time.
+func (s strand) appendAt(values []float64, t int64) []float64 {
+	switch {
+	case t < s.start() || !s.machine.runsAt(t):
+		return values
+	case s.metric != slots:
+		return append(values, s.valueAt(t))
+	}
+	return slices.DeleteFunc(append(values, s.slotsAt(t)[s.series]), math.IsNaN)
+}
 
 func (s *source) valueAt(t int64) float64 {
 	drawn := rand.NewPCG(s.seed, uint64(t/step)).Uint64()
@@ -169,10 +239,15 @@ func (s *source) dropExcuses(reason string) {
 	s.excuses = slices.DeleteFunc(s.excuses, func(e *excuse) bool { return e.reason == reason })
 }
 
-// loseUnshown excuses the readings of a span that some archive has not shown. One of two twins' is enough.
+// isAmong tells whether a reading is among those shown. One of two twins' is enough.
+func isAmong(shown map[int64]bool, t int64) bool {
+	return shown[t] || shown[t-twinLag] || shown[t+twinLag]
+}
+
+// loseUnshown excuses the readings of a span that some archive has not shown.
 func (s *source) loseUnshown(reason string, shown map[int64]bool, span model.Span) {
 	for _, t := range s.takenSoFar() {
-		if span.From <= t && t < span.To && !shown[t] && !shown[t-twinLag] && !shown[t+twinLag] {
+		if span.From <= t && t < span.To && !isAmong(shown, t) {
 			s.excuse(lost, reason, stepOf(t))
 		}
 	}
@@ -182,26 +257,29 @@ func (s *source) excused(least leeway, span model.Span) bool {
 	return slices.ContainsFunc(s.excuses, func(e *excuse) bool { return e.leeway >= least && touch(e.Span, span) })
 }
 
+func (s *source) excusedAs(reason string, span model.Span) bool {
+	return slices.ContainsFunc(s.excuses, func(e *excuse) bool { return e.reason == reason && touch(e.Span, span) })
+}
+
 // truthOf works out a cell. It is NaN if there is no result, and not clear if there is more than one.
-func truthOf(q client.Query, group []*source, bucket model.Span) (truth float64, clear bool) {
+func truthOf(q client.Query, group []strand, bucket model.Span) (truth float64, clear bool) {
 	earliest := int64(model.MaxTime)
 	for _, s := range group {
-		if s.excused(unclear, bucket) || !s.machine.known && touch(s.machine.life, bucket) {
+		if !s.isClear(bucket) {
 			return 0, false
 		}
-		earliest = min(earliest, s.machine.life.From)
+		earliest = min(earliest, s.start())
 	}
 	var figures []float64
 	if q.Over != "" {
 		for _, s := range group {
 			var values []float64
-			if s.machine.clone != nil { // a bucket may have its readings under two names
+			// A bucket may have its readings under two names, or as a stream and as a series.
+			if s.machine.clone != nil || s.metric == queue && s.machine.cedesQueue && s.excusedAs(reselected, bucket) {
 				return 0, false
 			}
 			for t := max(bucket.From, s.machine.life.From); t < bucket.To; t += step {
-				if s.machine.runsAt(t) {
-					values = append(values, s.valueAt(t))
-				}
+				values = s.appendAt(values, t)
 			}
 			if len(values) > 0 {
 				figures = append(figures, reduce(q.Over, values))
@@ -212,9 +290,7 @@ func truthOf(q client.Query, group []*source, bucket model.Span) (truth float64,
 	for t := max(bucket.From, earliest); t < bucket.To; t += step {
 		var values []float64
 		for _, s := range group {
-			if s.machine.runsAt(t) {
-				values = append(values, s.valueAt(t))
-			}
+			values = s.appendAt(values, t)
 		}
 		if len(values) > 0 {
 			figures = append(figures, reduce(q.Across, values))

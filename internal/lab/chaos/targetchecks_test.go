@@ -1,0 +1,146 @@
+package chaos
+
+import (
+	"context"
+	"math"
+	"slices"
+	"sync"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/feed/spool"
+	"github.com/lacuna-archive/lacuna/model"
+	scrapes "github.com/lacuna-archive/lacuna/model/scrape"
+)
+
+// isShown tells whether the archive has shown all that was taken in a step, and that is something.
+func (s *source) isShown(t int64) bool {
+	taken := slices.DeleteFunc(s.takenSoFar(), func(at int64) bool { return stepOf(at) != stepOf(t) })
+	return len(taken) > 0 && !slices.ContainsFunc(taken, func(at int64) bool { return !isAmong(s.shown, at) })
+}
+
+// hidesBreach tells whether a hole in some time may hide a scrape beyond its limits, for which no bound can allow.
+func (s *source) hidesBreach(span model.Span) bool {
+	for _, m := range s.moods {
+		for t := max(m.From, span.From); t < min(m.To, span.To) && breaksLimit(m.kind); t += step {
+			if !s.isShown(t) || s.excused(vague, stepOf(t)) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// hasUnknown tells whether a scrape in some time may have a value that is not finite.
+func (s *source) hasUnknown(span model.Span) bool {
+	return slices.ContainsFunc(s.moods, func(m mood) bool { return (m.kind == "nan" || m.kind == "inf") && touch(m.Span, span) })
+}
+
+// falseScrape is that of a wrong clock.
+var falseScrape = sync.OnceValue(func() scrapes.Scrape {
+	s, _ := client.NewScrape(client.Sample{Metric: slots, Labels: slotLabels[0], Value: 0.125}) // it is valid
+	return s
+})
+
+type scrapeKey struct {
+	time   int64
+	digest float64
+}
+
+// gave tells whether a scrape has, of each of its metrics, just what the exporter gave. It returns those metrics.
+func (s *source) gave(t int64, stored scrapes.Scrape) (metrics []string, ok bool) {
+	key := scrapeKey{t, stored.Digest()}
+	if metrics, ok = s.genuine[key]; ok {
+		return metrics, true
+	}
+	series, err := stored.List.Series()
+	if err != nil {
+		return nil, false
+	}
+	for _, family := range scrapes.Families(series) {
+		metrics = append(metrics, family.Metric)
+	}
+	given := append(s.exposed(t), client.Sample{Metric: jobs + "_parts", Value: client.Float(s.machine.source(jobs).nodePart(t))})
+	wanted, err := client.NewScrape(slices.DeleteFunc(given, func(s client.Sample) bool { return !slices.Contains(metrics, s.Metric) })...)
+	ok = err == nil && wanted.Digest() == key.digest
+	if ok {
+		s.genuine[key] = metrics
+	}
+	return metrics, ok
+}
+
+// storedScrape is one that an exporter has given, and where the archive has it.
+type storedScrape struct {
+	name    string
+	term    int
+	time    int64
+	metrics []string
+}
+
+// timesWith returns those of the scrapes that have a metric.
+func (h *held) timesWith(metric string) (times []int64) {
+	for _, stored := range h.scrapes {
+		if slices.Contains(stored.metrics, metric) {
+			times = append(times, stored.time)
+		}
+	}
+	return times
+}
+
+// checkProfiles holds each stored scrape against what is listed of its term.
+func (s *source) checkProfiles(h *held, terms map[string][]client.Machine) error {
+	for _, stored := range h.scrapes {
+		i := slices.IndexFunc(terms[stored.name], func(m client.Machine) bool { return max(m.Term, 1) == max(stored.term, 1) })
+		if err := s.checkProfile(stored, terms[stored.name][i].Streams[nodeTarget].Target); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *source) checkProfile(stored storedScrape, target *client.Target) error {
+	profile, err := scrapes.NewProfile(target.Profile)
+	if err != nil {
+		return err
+	}
+	var count, total, least, most float64
+	for _, sample := range s.exposed(stored.time) {
+		if _, allowed := profile.Limits(sample.Metric); allowed != slices.Contains(stored.metrics, sample.Metric) {
+			return breaks("a scrape is whole", "that of %s at %s has %v, in a term with the profile %+v",
+				stored.name, clock(stored.time), stored.metrics, target.Profile)
+		}
+		if v := float64(sample.Value); sample.Metric == slots && !math.IsNaN(v) && !math.IsInf(v, 0) {
+			count, total, least, most = count+1, total+v, min(least, v), max(most, v)
+		}
+	}
+	limits, _ := profile.Limits(slots)
+	for name, broken := range map[string]bool{
+		"min": least < limits.Min, "max": most > limits.Max, "total_max": total > limits.TotalMax, "max_series": count > limits.MaxSeries,
+	} {
+		if broken && !slices.Contains(target.Broken[slots], name) {
+			return breaks("a broken limit stays broken", "the scrape of %s at %s breaks %s, and its term lists %v",
+				stored.name, clock(stored.time), name, target.Broken)
+		}
+	}
+	if slices.Contains(stored.metrics, debris) && target.Quota == 0 {
+		return breaks("a flood waits for its quota", "%s has that of %s", stored.name, clock(stored.time))
+	}
+	return nil
+}
+
+// readAside returns the times of the samples of each source that count in no question.
+func (f *federation) readAside(ctx context.Context) (map[*source][]int64, error) {
+	times := map[*source][]int64{}
+	for metric, name := range map[string]string{slots: nodeTarget, queue: client.TargetPrefix + queue} {
+		all, err := readings(ctx, f.admin, client.Selection{Metric: name + spool.AsideSuffix})
+		if err != nil {
+			return nil, err
+		}
+		for _, r := range all {
+			for _, run := range r.Runs {
+				s := f.sourceOf(r.Machine, metric)
+				times[s] = append(times[s], run.Times...)
+			}
+		}
+	}
+	return times, nil
+}

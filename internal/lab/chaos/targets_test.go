@@ -1,0 +1,273 @@
+package chaos
+
+import (
+	"fmt"
+	"io"
+	"math"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+const (
+	// slots is the metric whose series come and go. It also names the source that is its machine's nodeTarget.
+	slots      = "slots"
+	nodeTarget = client.TargetPrefix + "node"
+	// debris is the metric of a flood.
+	debris = "debris"
+	// Sound scrapes often reach these limits.
+	mostSlots, slotsInAll, slotsAtOnce = 60, 100, 5
+)
+
+// slotLabels has those of every series. The guests, which come after the first four, take turns by the minute.
+var slotLabels = []map[string]string{
+	{"account": "atlas", "partition": "long"}, {"account": "atlas", "partition": "short"},
+	{"account": "cms", "partition": "long"}, {"account": "lhcb"},
+	{"account": "guest0", "partition": "short"}, {"account": "guest1", "partition": "short"}, {"account": "guest2", "partition": "long"},
+	{"account": "guest3", "partition": "test"}, {"account": "guest4", "partition": "short", "site": "elsewhere"},
+}
+
+// mood is how an exporter misbehaves for some steps.
+type mood struct {
+	model.Span
+	kind string
+}
+
+func breaksLimit(kind string) bool { return kind == "above" || kind == "below" || kind == "many" }
+
+func (s *source) moodAt(t int64) string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if i := slices.IndexFunc(s.moods, func(m mood) bool { return touch(m.Span, stepOf(t)) }); i >= 0 {
+		return s.moods[i].kind
+	}
+	return ""
+}
+
+// setMood begins one with the next step. A flood lasts for only that.
+func (f *federation) setMood(m *machine, kind string, length time.Duration) {
+	s, span := m.source(slots), stepOf(now()+step)
+	if kind != "flood" {
+		span.To = span.From + length.Milliseconds()
+	}
+	switch {
+	case kind == "fails" && m.site == sites["r1"]:
+		m.excuse(lost, "the scrape fails", span)
+	case kind == "fails":
+		s.excuse(lost, "the scrape fails", span)
+	}
+	f.correcting = f.correcting || breaksLimit(kind)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.moods = append(s.moods, mood{span, kind})
+}
+
+func (s *source) endMoods() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for i := range s.moods {
+		s.moods[i].To = min(s.moods[i].To, stepOf(now()).To)
+	}
+	s.moods = slices.DeleteFunc(s.moods, mood.Empty)
+}
+
+// slotsAt returns the true value of each of slotLabels, or NaN for one that is absent.
+func (s *source) slotsAt(t int64) []float64 {
+	const regular = slotsAtOnce - 1
+	kind, guest := s.moodAt(t), regular+int(t/step/6)%(len(slotLabels)-regular)
+	var present []int
+	for i := range slotLabels {
+		stays := rand.NewPCG(s.seed+uint64(i), uint64(t/step/int64(1+i%regular))).Uint64()%3 > 0
+		if stays && (i < regular || i == guest) && kind != "empty" || kind == "many" {
+			present = append(present, i)
+		}
+	}
+	values, random := slices.Repeat([]float64{math.NaN()}, len(slotLabels)), rand.New(rand.NewPCG(s.seed, uint64(t/step)))
+	for _, i := range present {
+		most := min(mostSlots, slotsInAll/len(present))
+		values[i] = float64(min(max(random.IntN(200*most)-25*most, 0), 100*most)) / 100
+	}
+	if beyond, breaks := map[string]float64{"above": 5 * slotsInAll, "below": -7}[kind]; breaks {
+		values[0] = beyond
+	}
+	return values
+}
+
+// exposed returns what a machine's exporter gives at some time. That has the machine's queue too.
+func (s *source) exposed(t int64) []client.Sample {
+	kind := s.moodAt(t)
+	var samples []client.Sample
+	for i, v := range s.slotsAt(t) {
+		if !math.IsNaN(v) {
+			samples = append(samples, client.Sample{Metric: slots, Labels: slotLabels[i], Value: client.Float(v)})
+		}
+	}
+	if unknown, hides := map[string]float64{"nan": math.NaN(), "inf": math.Inf(1)}[kind]; hides && len(samples) > 0 {
+		samples[int(t/step)%len(samples)].Value = client.Float(unknown)
+	}
+	for i := 0; kind == "flood" && i <= client.DefaultQuota; i++ {
+		samples = append(samples, client.Sample{Metric: debris, Labels: map[string]string{"id": fmt.Sprint(i)}, Value: client.Float(i % 7)})
+	}
+	return append(samples,
+		client.Sample{Metric: "slots_info", Labels: map[string]string{"version": fmt.Sprint(t / step / 12)}, Value: 1},
+		client.Sample{Metric: queue, Value: client.Float(s.machine.source(queue).valueAt(t))})
+}
+
+// RoundTrip is the exporter that an agent scrapes.
+func (s *source) RoundTrip(*http.Request) (*http.Response, error) {
+	if s.moodAt(now()) == "fails" {
+		return nil, io.ErrUnexpectedEOF
+	}
+	s.take(now())
+	var text strings.Builder
+	for _, sample := range s.exposed(now()) {
+		text.WriteString(sample.Metric + "{")
+		for name, value := range sample.Labels {
+			fmt.Fprintf(&text, "%s=%q,", name, value)
+		}
+		fmt.Fprintln(&text, "}", float64(sample.Value))
+	}
+	return &http.Response{
+		StatusCode: http.StatusOK, Header: http.Header{"Content-Type": {"text/plain; version=0.0.4"}},
+		Body: io.NopCloser(strings.NewReader(text.String())),
+	}, nil
+}
+
+var (
+	narrowSlots = fmt.Sprintf(`slots{job="node"},min=0,max=%d,total_max=%d,max_series=%d`, mostSlots, slotsInAll, slotsAtOnce)
+	// selections are the values of --series, beside that of floods. With "queue", the series take the place of that stream.
+	selections = map[string][]string{
+		"narrow":  {narrowSlots},
+		"wide":    {`slots{job="node"},min=0,total_max=1000`},
+		"pattern": {narrowSlots, `{__name__=~"slots.*",job="node"}`},
+		"both":    {narrowSlots, queue + `{job="node"},min=0,max=64,max_series=1`},
+		"queue":   {narrowSlots, queue + `{job="node"},min=0,max=64,max_series=1`},
+	}
+)
+
+// seriesFlags returns those of its selection, and the given ones for as long as its queue is a stream.
+func (p *feeder) seriesFlags(ofQueue ...string) (flags []string) {
+	for _, selector := range selections[p.selection] {
+		flags = append(flags, "--series", selector)
+	}
+	if p.selection != "" {
+		flags = append(flags, "--series", debris+`{job="node"}`)
+	}
+	if p.selection != "" && p.isAgent() {
+		flags = append(flags, "--scrape", "node=http://127.0.0.1:9100")
+	}
+	if p.selection == "queue" {
+		return flags
+	}
+	return append(flags, ofQueue...)
+}
+
+const (
+	undeclared = "the archive may not know of the target"
+	reselected = "its term may have another selection"
+)
+
+// reselect restarts it with another selection.
+func (f *federation) reselect(p *feeder, selection string) {
+	before := p.selection
+	if before == selection || p.machines != nil && (p.kill == nil || p.machines[0].clone != nil) {
+		return
+	}
+	f.stop(p)
+	p.selection = selection
+	onlyLimits := slices.Contains([]string{"narrow wide", "wide narrow"}, before+" "+selection)
+	for _, m := range p.machines {
+		m.changes, f.correcting = append(m.changes, from(now())), true
+		if !onlyLimits {
+			m.reselections = append(m.reselections, reselection{p.handedOver(), before == "queue" || selection == "queue"})
+			m.excuseReselections(p.handedOver())
+		}
+	}
+	if p.machines != nil {
+		f.start(p)
+	}
+}
+
+// reselection is a change of what a machine's target may give.
+type reselection struct {
+	at        int64
+	handsOver bool
+}
+
+// excuseReselections allows, from some time on, for readings that come before their term. They must be set aside.
+func (m *machine) excuseReselections(since int64) {
+	for _, r := range m.reselections {
+		if r.at >= since {
+			m.source(slots).excuse(vague, reselected, from(r.at))
+		}
+		if r.at >= since && r.handsOver {
+			m.source(queue).excuse(vague, reselected, from(r.at))
+		}
+	}
+}
+
+// beginTargets notes which sources a start brings to life.
+func (f *federation) beginTargets(p *feeder) {
+	for _, m := range p.machines {
+		m.cedesQueue = m.cedesQueue || p.selection == "queue"
+		s := m.source(slots)
+		if p.selection == "" || s.hasBegun() {
+			continue
+		}
+		s.begun.Store(model.Floor(now(), step))
+		s.excuse(unclear, "the target starts", model.Span{From: now(), To: now() + 2*step})
+		s.doubtStart()
+	}
+}
+
+// doubtStart lets the archive lack a target that has begun after its machine, until the next healing. A relay has had it for
+// the parts of its sum, so the new series count only from their term on.
+func (s *source) doubtStart() {
+	switch begun := s.begun.Load(); {
+	case !s.hasBegun() || len(s.machine.reselections) == 0:
+	case s.machine.site == sites["r1"]:
+		s.excuse(unclear, forgotten, from(min(begun, s.machine.reselections[0].at)))
+	default:
+		s.excuse(unclear, undeclared, from(begun))
+	}
+}
+
+// forgetStart excuses a target of which only a lost spool knew.
+func (s *source) forgetStart(p *feeder) {
+	if p.spoolMade >= s.begun.Load() && s.excusedAs(undeclared, model.Always) {
+		s.excuse(unclear, forgotten, from(s.begun.Load()))
+	}
+}
+
+// targets returns those that have begun.
+func (f *federation) targets() (all []*source) {
+	for _, m := range f.machines {
+		if s := m.source(slots); s != nil && s.hasBegun() {
+			all = append(all, s)
+		}
+	}
+	return all
+}
+
+// metrics returns those that are worth asking about.
+func (f *federation) metrics() []string {
+	if len(f.targets()) == 0 {
+		return []string{jobs, queue}
+	}
+	return []string{jobs, queue, slots}
+}
+
+// raiseQuotas lets in the floods that wait, as their refusals say to. It may be too early for that.
+func (f *federation) raiseQuotas() {
+	for _, s := range f.targets() {
+		if slices.ContainsFunc(s.moods, func(m mood) bool { return m.kind == "flood" && !s.isShown(m.From) }) {
+			_, _ = f.command(healWithin, "machines", "quota", "--match", fmt.Sprintf(`{machine=~"%s(@.*)?"}`, s.machine.name),
+				"--target=node", "--samples=30000")
+		}
+	}
+}
