@@ -108,13 +108,13 @@ type stream struct {
 
 func (s stream) put(out []byte, c code) stream {
 	pending, end := s.bits|uint64(c.bits)<<(s.at%8), s.at+uint(c.n)
-	binary.LittleEndian.PutUint64(out[s.at/8:][:8], pending)
+	binary.LittleEndian.PutUint64(out[s.at/8:s.at/8+8:s.at/8+8], pending)
 	return stream{end, pending >> ((s.at%8 + uint(c.n)) & 56)}
 }
 
 const ones = 0x0101010101010101
 
-func word(text []byte, at int) uint64 { return binary.LittleEndian.Uint64(text[at:]) }
+func word(text []byte, at int) uint64 { return binary.LittleEndian.Uint64(text[at : at+8 : at+8]) }
 
 func (w *Writer) compress(text []byte) {
 	s, out, at := w.stream, w.out, 0
