@@ -35,6 +35,13 @@ func (r *Reader) Samples(s *series.Samples, i int, span model.Span, want func(na
 	return s.Open(r.stored(i, span), span, want)
 }
 
+// FoldSamples is [series.Samples.Fold] for source i.
+func (r *Reader) FoldSamples(s *series.Samples, i int, g *model.Grid, stat series.Stats, want func(name int32) bool) (*series.Folded, error) {
+	span := r.shown(i, g.Span).Intersect(r.span)
+	s.Watcher = watcher{r.shard}
+	return s.Fold(r.stored(i, span), span, g, stat, want)
+}
+
 // Levels is [series.Samples.AddLevels] for the sources from i on, which have some classes, and are at most
 // tile.MaxColumns. It also gives up if any has hidden scrapes in that day.
 func (r *Reader) Levels(

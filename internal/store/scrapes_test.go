@@ -101,6 +101,11 @@ func (r *replica) verifyScrapes(rng *rand.Rand, reader *store.Reader, i int, fac
 		if len(times) == 0 {
 			return
 		}
+		grid, stat := gridOver(rng, span, times), series.Stats(1<<rng.IntN(5)>>1)
+		folded, err := reader.FoldSamples(s, i, &grid, stat, func(name int32) bool { return wanted(s.Series(name)) })
+		if !r.refused(err) && folded != nil {
+			r.verifyFolded(s, folded, &grid, stat, times, lanes)
+		}
 		span.From = times[rng.IntN(len(times))] + rng.Int64N(2)
 		span.To = min(span.To, span.From+rng.Int64N(model.Hour<<rng.IntN(6)))
 	}
@@ -129,6 +134,7 @@ func (r *replica) verifyLanes(rng *rand.Rand, s *series.Samples, times []int64, 
 		if !slices.Equal(s.Lanes[lane].Present, present) || !r.refused(err) && !slices.EqualFunc(got, values, sameBits) {
 			r.t.Fatalf("%v is in %v, with %v in %v; want %v and %v", names[lane], s.Lanes[lane].Present, got, some, present, values)
 		}
+		r.verifyRunning(s, lane, some, values)
 		figures, err := s.Figures(nil, lane, series.Sum|series.Least|series.Greatest|series.Last)
 		if want := figuresOf(times, want); !r.refused(err) && !slices.EqualFunc(figures, want, sameFigure) {
 			r.t.Fatalf("%v has the figures\n%v, want\n%v", names[lane], figures, want)

@@ -14,6 +14,14 @@ func (r *Reader) Samples(s *Samples, i int, span model.Span, want func(name int3
 	return r.store.Samples(s, i, span, want)
 }
 
+// FoldSamples reduces the series that Samples would open, in each bucket: see [series.Samples.Fold].
+func (r *Reader) FoldSamples(s *Samples, i int, g *model.Grid, stat series.Stats, want func(name int32) bool) (*series.Folded, error) {
+	if !r.Sources[i].AllStandIn(g.Span) { // the store knows of no retraction
+		return nil, nil
+	}
+	return r.store.FoldSamples(s, i, g, stat, want)
+}
+
 // Levels adds up, slot by slot, the samples of s's metric that the targets from i on have in a span: see
 // [series.Samples.AddLevels] and [series.Batch]. That is far quicker than Samples for each, if the targets of a slice
 // have one class. It also gives up if one of them has scrapes outside its life in that day.

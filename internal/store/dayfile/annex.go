@@ -33,3 +33,16 @@ func AppendSums(dst []byte, sums []exact.Sum) []byte { return appendSums(dst, su
 
 // ReadSums fills dst with what AppendSums wrote.
 func ReadSums(r *codec.Reader, dst []exact.Sum) { readSums(r, dst) }
+
+// ReadUnits is ReadSums for short decimals, which it gives in units of some decimal place. It fails for any others.
+func ReadUnits(r *codec.Reader, dst []int64) (places int, ok bool) {
+	if r.Byte() != scaledSums {
+		return 0, false
+	}
+	s, list := readScale(r), r.List(len(dst))
+	list.Unpack(dst, 0)
+	for i := 0; i < len(dst) && s.factor != 1; i++ {
+		dst[i] *= s.factor
+	}
+	return s.places, true
+}

@@ -13,7 +13,8 @@ const (
 	periods
 	widestScrapes
 	laneCounts
-	timeEnds
+	tickEnds
+	jitterEnds
 	prefixEnds
 	tableBegins
 	tableEnds
@@ -25,10 +26,12 @@ type cursor struct {
 	*band
 	used int // the turn in which it was last needed
 
-	lists    [directoryLists]codec.List
-	metrics  int
-	prefixes []byte
-	chained  chained
+	lists              [directoryLists]codec.List
+	metrics            int
+	prefixes           []byte
+	chained            chained
+	jitterAt, chainsAt int64
+	next               int // the member that a fold expects
 
 	// These are of the metric to which it has turned.
 	numbered                      int // the generation of the numbering, or 0
@@ -39,11 +42,12 @@ type cursor struct {
 	names                         bandNames
 	ofDirectory, ofTable, ofTimes window
 	ofHeads, ofValues, ofFigures  window
+	ofJitter                      window
 }
 
 func (c *cursor) open(b *band) error {
 	c.band, c.numbered = b, 0
-	for _, w := range [...]*window{&c.ofDirectory, &c.ofTable, &c.ofTimes, &c.ofHeads, &c.ofValues, &c.ofFigures} {
+	for _, w := range [...]*window{&c.ofDirectory, &c.ofTable, &c.ofTimes, &c.ofHeads, &c.ofValues, &c.ofFigures, &c.ofJitter} {
 		w.bytes = w.bytes[:0]
 	}
 	bytes, err := c.ofDirectory.read(b, extent{b.size - b.directory, b.directory}, 0)
@@ -60,7 +64,8 @@ func (c *cursor) open(b *band) error {
 			c.lists[i] = r.List(c.metrics)
 		}
 	}
-	c.prefixes = r.B
+	c.prefixes, c.jitterAt = r.B, c.lists[tickEnds].At(len(b.members)-1)
+	c.chainsAt = c.jitterAt + c.lists[jitterEnds].At(len(b.members)-1)
 	return b.fail(r.Err())
 }
 
@@ -82,18 +87,6 @@ func (c *cursor) prefix(metric int) []byte {
 	return c.prefixes[x.at:x.end()]
 }
 
-// times returns those of all a member's scrapes, in the memory of dst.
-func (c *cursor) times(dst []int64, member int) ([]int64, error) {
-	ends := &c.lists[timeEnds]
-	bytes, err := c.ofTimes.read(c.band, extentOf(ends, member), ends.At(len(c.members)-1))
-	if err != nil {
-		return nil, err
-	}
-	r := codec.Reader{B: bytes}
-	dst = readTimes(&r, dst, int(c.lists[scrapeCounts].At(member)))
-	return dst, c.fail(r.Err())
-}
-
 // turnTo reads the table of a metric, if the band has it.
 func (c *cursor) turnTo(prefix string) error {
 	m := sort.Search(c.metrics, func(m int) bool { return string(c.prefix(m)) >= prefix })
@@ -101,7 +94,7 @@ func (c *cursor) turnTo(prefix string) error {
 	if !c.hasMetric {
 		return nil
 	}
-	c.valuesAt, c.tableAt = c.chainsAt()+c.chained.size, c.lists[tableBegins].At(m)
+	c.valuesAt, c.tableAt = c.chainsAt+c.chained.size, c.lists[tableBegins].At(m)
 	if m > 0 {
 		c.valuesAt = c.lists[tableEnds].At(m - 1)
 	}
@@ -130,10 +123,8 @@ func (c *cursor) head(member int) ([]byte, error) {
 	return c.ofHeads.read(c.band, extent{c.headsAt + x.at, x.size}, c.levelsAt)
 }
 
-func (c *cursor) chainsAt() int64 { return c.lists[timeEnds].At(len(c.members) - 1) }
-
 func (c *cursor) chains() ([]byte, error) {
-	return c.ofTimes.read(c.band, extent{c.chainsAt(), c.chained.size}, 0)
+	return c.ofTimes.read(c.band, extent{c.chainsAt, c.chained.size}, 0)
 }
 
 // levels returns those of the metric, or nothing if it has none.

@@ -2,6 +2,7 @@ package series
 
 import (
 	"bytes"
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -15,6 +16,9 @@ import (
 
 func written(t *testing.T, rng *rand.Rand, targets, series, scrapes int) ([]byte, dayfile.Annex) {
 	run := facttest.NewExporter(rng, series).Fill([]model.Fact{{Period: 60_000, Step: 60_000, Values: make([]float64, scrapes)}})[0]
+	for i := range int64(scrapes) { // with jitter and a leap
+		run.Times = append(run.Times, (i+i/40)*run.Step+i%3)
+	}
 	var cohort []Stored
 	for id := range model.SourceID(targets) {
 		head, _ := (*Head)(nil).With(new(Dictionary), &run)
@@ -67,6 +71,11 @@ func readAll(files []*File) (err error) {
 		level.Count.Reset(make([]float64, 60))
 		batch.To = func(_, _ int32) *Level { return &level }
 		_, err = s.AddLevels(&batch)
+		for _, stat := range []Stats{Sum, Last, Least} {
+			grid := model.Grid{Span: model.Span{To: 2 * model.Hour}, Step: 600_001, Width: 600_001 << (i % 2), Buckets: 12}
+			_, failure := s.Fold(Stored{ID: 1, Files: files}, day, &grid, stat, nil)
+			err = cmp.Or(err, failure)
+		}
 	}
 	var whole Scrapes
 	if err == nil {

@@ -2,6 +2,7 @@ package series
 
 import (
 	"math"
+	"math/bits"
 	"slices"
 
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
@@ -111,14 +112,8 @@ func (s *Samples) stored(f *Figure, k int32, sample, at int, stats Stats) (next 
 	p := &s.target.pieces[st.piece]
 	c, r := p.cursor, p.enter(k, st)
 	all := &r.figures
-	if all.read != stats {
-		bytes, err := c.ofFigures.read(c.band, st.figures, c.headsAt)
-		if err != nil {
-			return 0, err
-		}
-		if err := all.parse(bytes, len(r.chunks), stats); err != nil {
-			return 0, c.fail(err)
-		}
+	if err := r.readFigures(c, st, stats); err != nil {
+		return 0, err
 	}
 	if at >= len(r.chunks) || r.chunks[at].From != sample {
 		at = slices.IndexFunc(r.chunks, func(c chunk) bool { return c.From == sample })
@@ -138,11 +133,28 @@ func (s *Samples) stored(f *Figure, k int32, sample, at int, stats Stats) (next 
 	return at + 1, nil
 }
 
+// readFigures reads some stats of a strand that has figures, unless it has.
+func (r *reading) readFigures(c *cursor, st *strand, stats Stats) error {
+	if r.figures.read == stats {
+		return nil
+	}
+	bytes, err := c.ofFigures.read(c.band, st.figures, c.headsAt)
+	if err != nil {
+		return err
+	}
+	return c.fail(r.figures.parse(bytes, len(r.chunks), stats))
+}
+
 // storedFigures is those of each chunk of a strand whose samples are all finite.
 type storedFigures struct {
 	read   Stats
 	sums   []exact.Sum
 	values [3][]float64 // of the stats after the sum
+}
+
+// of returns those of one stat after the sum.
+func (all *storedFigures) of(stat Stats) []float64 {
+	return all.values[bits.TrailingZeros8(uint8(stat/Last))]
 }
 
 // append appends those of some chunks, in the spare memory of room.

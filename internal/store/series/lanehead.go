@@ -1,6 +1,7 @@
 package series
 
 import (
+	"cmp"
 	"encoding/binary"
 
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
@@ -61,18 +62,27 @@ func (s *Samples) turn(c *cursor) error {
 // gatherBand adds the strands of a piece that is in a file.
 func (s *Samples) gatherBand(i int, want func(name int32) bool) error {
 	p := &s.target.pieces[i]
-	c := p.cursor
-	if err := s.turn(c); err != nil {
+	if err := s.turn(p.cursor); err != nil {
 		return err
 	}
+	return s.eachStrand(p, want, func(name int32, st *strand) error {
+		st.piece = int32(i)
+		s.addStrand(name, st)
+		return nil
+	})
+}
+
+// eachStrand visits the wanted strands of a piece in a file that have a sample in the span.
+func (s *Samples) eachStrand(p *piece, want func(name int32) bool, visit func(name int32, _ *strand) error) error {
+	c, st := p.cursor, &s.strand
 	head, err := c.head(p.member)
 	if len(head) == 0 {
 		return err
 	}
-	r, st := codec.Reader{B: head}, strand{piece: int32(i)}
-	st.values.at = c.valuesAt + int64(r.Int(int(c.size)))
-	st.figures.at = c.figuresAt + int64(r.Int(int(c.size)))
-	for place := 0; len(r.B) > 0; {
+	r := codec.Reader{B: head}
+	st.values = extent{at: c.valuesAt + int64(r.Int(int(c.size)))}
+	st.figures = extent{at: c.figuresAt + int64(r.Int(int(c.size)))}
+	for place := 0; len(r.B) > 0 && err == nil; {
 		code, first := r.Varint(), len(s.stretches)
 		place += int(code >> laneFlags)
 		shown := s.readPresence(&r, code&lanePartial != 0, p)
@@ -91,18 +101,18 @@ func (s *Samples) gatherBand(i int, want func(name int32) bool) error {
 		}
 		if shown {
 			if name := c.names.number(place, &s.names); want == nil || want(name) {
-				s.addStrand(name, &st)
+				err = visit(name, st)
 				continue
 			}
 		}
 		s.stretches = s.stretches[:first]
 	}
-	return c.fail(r.Err())
+	return cmp.Or(err, c.fail(r.Err()))
 }
 
 // readPresence adds a lane's stretches, and tells whether any is in the span.
 func (s *Samples) readPresence(r *codec.Reader, partial bool, p *piece) (shown bool) {
-	scrapes := len(p.times)
+	scrapes := p.scrapes
 	if !partial {
 		s.stretches = append(s.stretches, Stretch{0, scrapes})
 		return true

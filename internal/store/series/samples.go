@@ -31,14 +31,17 @@ type Samples struct {
 	own        target
 	target     *target
 
-	laneOf    []int32 // for each name: one more than its place in Lanes, while they are gathered
-	strands   []strand
-	stretches []Stretch // of the strands
-	present   []Stretch // of the lanes
-	cuts      []cut
-	head      transposed
-	values    []float64
-	leveller  leveller
+	laneOf           []int32 // for each name: one more than its place in Lanes, while they are gathered
+	strand           strand  // that is being read
+	strands          []strand
+	stretches        []Stretch // of the strands
+	present          []Stretch // of the lanes
+	cuts             []cut
+	head             transposed
+	values           []float64
+	leveller         leveller
+	folder           folder
+	running, further Running
 }
 
 // Lane is one series of a target.
@@ -72,6 +75,7 @@ type cut struct {
 // Reset turns to a metric, and lets go of all files.
 func (s *Samples) Reset(metric string) {
 	s.cursors.close()
+	clear(s.folder.recent[:cap(s.folder.recent)])
 	clear(s.own.rows[:cap(s.own.rows)])
 	s.Times, s.Hours, s.Lanes, s.Watcher = nil, nil, s.Lanes[:0], nil
 	s.turnTo(metric + prefixEnd)

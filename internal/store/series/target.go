@@ -22,11 +22,11 @@ type target struct {
 
 // piece is those scrapes of a target that one file has, or the head. Its own places count all that it has.
 type piece struct {
-	cursor *cursor // nil for the head
-	member int
-	times  []int64
-	hours  []Stretch
-	shown  Stretch // those in the span
+	cursor          *cursor // nil for the head
+	member, scrapes int     // in the file
+	times           []int64
+	hours           []Stretch
+	shown           Stretch // those in the span
 	// segments says where those lie among the target's. Late scrapes lie between those of another piece.
 	segments []segment
 	reading  reading
@@ -42,6 +42,7 @@ type cursors struct {
 	open  map[*band]*cursor
 	spare []*cursor
 	turn  int
+	clock clock // of any member
 }
 
 // keptCursors is how many bands stay open that the last turn has not needed.
@@ -64,6 +65,7 @@ func (all *cursors) nextTurn(kept int) {
 func (all *cursors) close() {
 	all.turn++
 	all.nextTurn(0)
+	all.spare = slices.Delete(all.spare, min(len(all.spare), 2*keptCursors), len(all.spare))
 }
 
 func (all *cursors) of(b *band) (*cursor, error) {
@@ -122,15 +124,19 @@ func (t *target) addBand(b *band, member int, span model.Span, cursors *cursors)
 	if err != nil {
 		return err
 	}
+	k := &cursors.clock
+	if err := k.open(c, member); err != nil {
+		return err
+	}
 	p := t.addPiece()
 	p.cursor, p.member, t.period = c, member, max(c.lists[periods].At(member), 1)
-	p.times, err = c.times(p.times, member)
+	p.times, p.scrapes = k.times(p.times), k.scrapes
 	p.shown.From, _ = slices.BinarySearch(p.times, span.From)
 	p.shown.To, _ = slices.BinarySearch(p.times, span.To)
 	if p.shown.Len() <= 0 {
 		t.pieces = t.pieces[:len(t.pieces)-1]
 	}
-	return err
+	return k.err
 }
 
 // rest returns the scrapes of the span that are in no segment yet.

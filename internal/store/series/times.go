@@ -4,58 +4,199 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
-// appendTimes appends rising times: the first, and then each change of their step, and how often that step repeats.
-func appendTimes(dst []byte, times []int64) []byte {
-	dst = appendUvarints(dst, times[0])
-	for i, before := 1, int64(0); i < len(times); {
-		step, n := times[i]-times[i-1], 1
-		for i+n < len(times) && times[i+n]-times[i+n-1] == step {
-			n++
+// A band keeps the times of a member as ticks, which are even but for a few leaps, and apart from them each scrape's
+// jitter about its tick. So finding the place of a time seldom needs the jitter, and never the other times.
+
+// mostJitter is in milliseconds either way. The ticks leap to a scrape that strays further.
+const mostJitter = 127
+
+// timeWriter gathers the jitter of a band's members.
+type timeWriter struct {
+	jitter []byte
+	strays []int64
+	leaps  []byte
+}
+
+// append appends the ticks of some rising times, and keeps their jitter.
+func (w *timeWriter) append(dst []byte, times []int64, period int64) []byte {
+	step := int64(usualStep(times, period)) * period
+	if exact := int64(usualStep(times, 1)); max(exact-step, step-exact) > mostJitter {
+		step = exact
+	}
+	w.strays, w.leaps = buffers.Sized(w.strays, len(times)), w.leaps[:0]
+	tick, from, least, most := times[0], 0, int64(0), int64(0)
+	for i, time := range times {
+		if stray := time - tick; max(stray, -stray) > mostJitter {
+			leap := (stray + step/2) / step * step
+			if max(stray-leap, leap-stray) > mostJitter {
+				leap = stray
+			}
+			w.leaps, tick, from = binary.AppendVarint(appendUvarints(w.leaps, i-from), leap), tick+leap, i
 		}
-		if n == 1 {
-			dst = binary.AppendVarint(dst, (step-before)<<1)
-		} else {
-			dst = appendUvarints(binary.AppendVarint(dst, (step-before)<<1|1), n)
+		w.strays[i], least, most, tick = time-tick, min(least, time-tick), max(most, time-tick), tick+step
+	}
+	if least < most {
+		w.jitter = codec.AppendList(w.jitter, w.strays)
+	}
+	return append(appendUvarints(dst, times[0], step, -least, most), w.leaps...)
+}
+
+// clock is the times of a member.
+type clock struct {
+	cursor          *cursor
+	member, scrapes int
+	step            int64
+	early, late     int64 // the most that any scrape is
+	evens           []even
+	jitter          codec.List
+	hasJitter       bool // in memory
+	// err is any in reading the jitter. Times are then wrong.
+	err error
+}
+
+// even is the scrapes from one leap to the next.
+type even struct {
+	Stretch
+	origin int64 // the tick that scrape 0 would have
+}
+
+func (k *clock) open(c *cursor, member int) error {
+	ends := &c.lists[tickEnds]
+	bytes, err := c.ofTimes.read(c.band, extentOf(ends, member), c.jitterAt)
+	if err != nil {
+		return err
+	}
+	r := codec.Reader{B: bytes}
+	e := even{origin: int64(r.Int(model.MaxTime))}
+	k.cursor, k.member, k.scrapes, k.evens, k.hasJitter, k.err = c, member, int(c.lists[scrapeCounts].At(member)), k.evens[:0], false, nil
+	k.step, k.early, k.late = int64(r.Int(2*model.Day)), int64(r.Int(mostJitter)), int64(r.Int(mostJitter))
+	for len(r.B) > 0 {
+		e.To += r.Int(k.scrapes - e.From)
+		k.evens = append(k.evens, e)
+		e.From, e.origin = e.To, e.origin+r.Varint()
+	}
+	e.To = k.scrapes
+	k.evens = append(k.evens, e)
+	if !k.isSound() {
+		r.Fail()
+	}
+	return c.fail(r.Err())
+}
+
+// isSound tells whether the ticks rise and lie in one day, but for the jitter.
+func (k *clock) isSound() bool {
+	last, end := k.midnight()-1, k.midnight()+model.Day+k.early
+	for _, e := range k.evens {
+		first := e.origin + int64(e.From)*k.step
+		if e.Len() < 1 || first <= last-k.early-k.late || first >= end {
+			return false
 		}
-		i, before = i+n, step
+		last = first + int64(e.Len()-1)*k.step
+	}
+	return k.step > 0 && k.scrapes <= model.Day && last < end
+}
+
+func (k *clock) readJitter() {
+	c := k.cursor
+	x := extentOf(&c.lists[jitterEnds], k.member)
+	var r codec.Reader
+	r.B, k.err = c.ofJitter.read(c.band, extent{c.jitterAt + x.at, x.size}, c.chainsAt)
+	k.jitter, k.hasJitter = r.List(k.scrapes), true
+	if k.err == nil {
+		k.err = c.fail(r.Err())
+	}
+}
+
+// times returns them all, in the memory of dst.
+func (k *clock) times(dst []int64) []int64 {
+	dst = buffers.Sized(dst, k.scrapes)
+	if k.early+k.late == 0 {
+		for _, e := range k.evens {
+			stepThrough(dst[e.From:e.To], e.origin+int64(e.From)*k.step, k.step)
+		}
+		return dst
+	}
+	k.readJitter()
+	k.jitter.Unpack(dst, 0)
+	last, falls := k.midnight()-1, int64(0)
+	for _, e := range k.evens {
+		for i, tick := e.From, e.origin+int64(e.From)*k.step; i < e.To; i, tick = i+1, tick+k.step {
+			dst[i] += tick
+			last, falls = dst[i], falls|(dst[i]-last-1)
+		}
+	}
+	if k.err == nil && (falls < 0 || last >= k.midnight()+model.Day) {
+		k.err = k.cursor.fail(codec.ErrMalformed)
 	}
 	return dst
 }
 
-// readTimes returns the n times that appendTimes wrote, in the memory of dst.
-func readTimes(r *codec.Reader, dst []int64, n int) []int64 {
-	time, step := int64(r.Int(model.MaxTime)), int64(0)
-	for dst = append(dst[:0], time); len(dst) < n; {
-		code, repeats := r.Varint(), 1
-		if code&1 != 0 {
-			repeats = r.Int(min(n-len(dst), model.Day))
-		}
-		step += code >> 1
-		if r.Err() != nil || step < 1 || step > model.Day || time+step*int64(repeats)-dst[0] >= model.Day {
-			r.Fail()
-			break
-		}
-		dst = slices.Grow(dst, repeats)[:len(dst)+repeats]
-		time = stepThrough(dst[len(dst)-repeats:], time, step)
+// stepThrough fills dst with even times.
+func stepThrough(dst []int64, time, step int64) {
+	for ; len(dst) >= 4; dst, time = dst[4:], time+4*step {
+		dst[0], dst[1], dst[2], dst[3] = time, time+step, time+2*step, time+3*step
 	}
-	return dst
+	for i := range dst {
+		dst[i] = time + int64(i)*step
+	}
 }
 
-// stepThrough fills dst with the times that follow one, and returns the last.
-func stepThrough(dst []int64, time, step int64) int64 {
-	for i := 0; i < len(dst)-3; i, time = i+4, time+4*step {
-		four := (*[4]int64)(dst[i : i+4])
-		four[0], four[1], four[2], four[3] = time+step, time+2*step, time+3*step, time+4*step
+// midnight returns that of the member's day.
+func (k *clock) midnight() int64 { return model.Floor(k.evens[0].origin, model.Day) }
+
+// places sets how many scrapes lie before each of some even times.
+func (k *clock) places(dst []int, time, step int64) {
+	evens := k.evens
+	stride, rest := int(step/k.step), step%k.step
+	// Once a time has been placed, its scrape's tick and the most lateness lie so far beyond it.
+	place, beyond := k.scrapes, int64(0)
+	for i := range dst {
+		place, beyond = place+stride, beyond-rest
+		if beyond < 0 {
+			place, beyond = place+1, beyond+k.step
+		}
+		if place >= evens[0].To || beyond < k.early+k.late || beyond >= k.step {
+			evens, place = k.search(evens, time)
+			beyond = evens[0].origin + int64(place)*k.step + k.late - time
+		}
+		dst[i], time = place, time+step
 	}
-	for i := len(dst) &^ 3; i < len(dst); i++ {
-		time += step
-		dst[i] = time
+}
+
+// search returns the place of a time, and some evens from the one that has it on.
+func (k *clock) search(evens []even, time int64) ([]even, int) {
+	for ; ; evens = evens[1:] {
+		e := &evens[0]
+		place := int(min(max((time-k.late-e.origin+k.step-1)/k.step, int64(e.From)), int64(e.To)))
+		for place < e.To && e.origin+int64(place)*k.step-k.early < time && k.at(e, place) < time {
+			place++
+		}
+		if place < e.To || len(evens) == 1 {
+			return evens, place
+		}
 	}
-	return time
+}
+
+func (k *clock) at(e *even, place int) int64 {
+	tick := e.origin + int64(place)*k.step
+	if k.early+k.late == 0 {
+		return tick
+	}
+	if !k.hasJitter {
+		k.readJitter()
+	}
+	return tick + k.jitter.At(place)
+}
+
+// time returns that of a scrape.
+func (k *clock) time(place int) int64 {
+	i, _ := slices.BinarySearchFunc(k.evens, place, func(e even, place int) int { return e.To - 1 - place })
+	return k.at(&k.evens[i], place)
 }
 
 // hoursOf cuts rising times at each full hour, in the memory of dst.

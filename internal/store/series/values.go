@@ -22,10 +22,14 @@ type reading struct {
 func (p *piece) enter(k int32, st *strand) *reading {
 	r := &p.reading
 	if r.strand != k {
-		r.strand, r.chunks, r.bytes, r.decoded = k, chunksOf(r.chunks, st.present, p.hours), r.bytes[:0], -1
-		r.figures.read = 0
+		r.begin(chunksOf(r.chunks, st.present, p.hours))
+		r.strand = k
 	}
 	return r
+}
+
+func (r *reading) begin(chunks []chunk) {
+	r.chunks, r.bytes, r.decoded, r.figures.read = chunks, r.bytes[:0], -1, 0
 }
 
 // chunk is the samples that a lane has in an hour, by their places among all its samples.
@@ -112,36 +116,49 @@ func (s *Samples) appendSamples(dst []float64, k int32, wanted Stretch) ([]float
 		}
 		return dst, nil
 	}
-	c, r := p.cursor, p.enter(k, st)
-	var in codec.Reader
-	if len(r.bytes) == 0 {
-		var err error
-		if in.B, err = c.ofValues.read(c.band, st.values, c.figuresAt); err != nil {
-			return dst, err
+	var err error
+	for i, r := 0, p.enter(k, st); i < len(r.chunks) && r.chunks[i].From < wanted.To && err == nil; i++ {
+		if both := r.chunks[i].Intersect(wanted); both.Len() > 0 {
+			dst, err = r.appendChunk(dst, p.cursor, st, i, both)
 		}
-		for range len(r.chunks) - 1 {
-			r.bytes = append(r.bytes, in.Sized())
-		}
-		r.bytes = append(r.bytes, in.B)
 	}
-	for i, chunk := range r.chunks {
-		in.B = r.bytes[i]
-		switch both := chunk.Intersect(wanted); {
-		case both == chunk.Stretch:
-			dst = in.Samples(dst, chunk.Len())
-		case both.Len() > 0:
-			if r.decoded != i {
-				r.values, r.decoded = in.Samples(r.values[:0], chunk.Len()), i
-			}
-			if in.Err() == nil {
-				dst = append(dst, r.values[both.From-chunk.From:both.To-chunk.From]...)
-			}
-		}
+	return dst, err
+}
+
+// fetch finds the bytes of the strand's chunks, unless it has.
+func (r *reading) fetch(c *cursor, st *strand) (err error) {
+	if len(r.bytes) > 0 {
+		return nil
+	}
+	var in codec.Reader
+	if in.B, err = c.ofValues.read(c.band, st.values, c.figuresAt); err != nil {
+		return err
+	}
+	for range len(r.chunks) - 1 {
+		r.bytes = append(r.bytes, in.Sized())
+	}
+	r.bytes = append(r.bytes, in.B)
+	return c.fail(in.Err())
+}
+
+// appendChunk appends some of the strand's samples, which lie in one chunk.
+func (r *reading) appendChunk(dst []float64, c *cursor, st *strand, i int, wanted Stretch) ([]float64, error) {
+	if err := r.fetch(c, st); err != nil {
+		return dst, err
+	}
+	in, chunk := codec.Reader{B: r.bytes[i]}, r.chunks[i]
+	if wanted == chunk.Stretch {
+		dst = in.Samples(dst, chunk.Len())
+		return dst, c.fail(in.Err())
+	}
+	if r.decoded != i {
+		r.values, r.decoded = in.Samples(r.values[:0], chunk.Len()), -1
 	}
 	if in.Err() != nil {
-		r.strand = -1
+		return dst, c.fail(in.Err())
 	}
-	return dst, c.fail(in.Err())
+	r.decoded = i
+	return append(dst, r.values[wanted.From-chunk.From:wanted.To-chunk.From]...), nil
 }
 
 // appendChunks appends the values of a lane, in the spare memory of room.

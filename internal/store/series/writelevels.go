@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// A series has a level in a band if it has so many lanes there for each slot from one scrape to the next.
-	leastLevelled = 8
+	// LeastLevelled is how many lanes a series needs for a level in a band, for each slot from one scrape to the next.
+	LeastLevelled = 8
 	// mostLevelSlots is for all the levels of a band's metric together.
 	mostLevelSlots = 1 << 21
 )
@@ -62,7 +62,7 @@ func (w *levelWriter) begin(dst []byte, targets []target) []byte {
 		span.From, span.To, scrapes = min(span.From, t.times[0]), max(span.To, t.times[len(t.times)-1]+1), scrapes+len(t.times)
 	}
 	step := usualStep(longest.times, period)
-	w.leastLanes = leastLevelled * step
+	w.leastLanes = LeastLevelled * step
 	if model.Day%period != 0 || len(targets) < w.leastLanes {
 		return dst
 	}
@@ -78,7 +78,7 @@ func (w *levelWriter) begin(dst []byte, targets []target) []byte {
 		}
 	}
 	first, slots, before := int(span.From%model.Day/period), int(span.Length()/period), len(dst)
-	if len(members) > min(len(targets)+scrapes/4, mostScrapes) || scrapes < slots*leastLevelled/2 {
+	if len(members) > min(len(targets)+scrapes/4, mostScrapes) || scrapes < slots*LeastLevelled/2 {
 		return dst
 	}
 	dst = codec.AppendList(codec.AppendList(codec.AppendList(appendUvarints(dst, len(members)), members), firsts), lengths)

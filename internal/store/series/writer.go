@@ -34,6 +34,7 @@ type Writer struct {
 	lanes, times int
 	lists        [directoryLists][]int64
 	prefixes     []byte
+	clocks       timeWriter
 	levels       levelWriter
 
 	// These are of its metric.
@@ -134,14 +135,16 @@ func (w *Writer) endBand() error {
 		t := &w.targets[i]
 		widest, _ := t.size()
 		metrics.add(t, nil)
-		w.bytes = appendTimes(w.bytes[:0], t.times)
-		w.note(timeEnds, w.out.write(w.bytes).end())
+		w.bytes = w.clocks.append(w.bytes[:0], t.times, t.period)
+		w.note(tickEnds, w.out.write(w.bytes).end())
+		w.note(jitterEnds, int64(len(w.clocks.jitter)))
 		w.note(scrapeCounts, int64(len(t.times)))
 		w.note(widestScrapes, int64(widest))
 		w.note(periods, t.period)
 		w.note(laneCounts, 0)
 	}
-	w.bytes = w.levels.begin(w.bytes[:0], w.targets)
+	w.out.write(w.clocks.jitter)
+	w.bytes, w.clocks.jitter = w.levels.begin(w.bytes[:0], w.targets), w.clocks.jitter[:0]
 	w.out.write(w.bytes)
 	for _, prefix := range metrics.sorted() {
 		if err := w.writeMetric(prefix); err != nil {
