@@ -118,8 +118,9 @@ func (t *targetMerger) addSeries(ctx context.Context, a *render.Answer) error {
 		if s.Unseen {
 			a.Notes.Unseen = append(a.Notes.Unseen, i)
 		}
-		for k, columns := range s.Stretches {
-			a.Groups = append(a.Groups, subanswer.Group{Machine: uint32(i), First: uint32(k * subanswer.Stretch), Whole: true, Data: columns})
+		for k, g := range s.Stretches {
+			g.Machine, g.First = uint32(i), uint32(k*subanswer.Stretch)
+			a.Groups = append(a.Groups, g)
 		}
 	}
 	a.Machines = seriesDirectory{t.order.directory(t.snapshot), t.By, series}

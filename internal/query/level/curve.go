@@ -251,7 +251,7 @@ func (c *curve) isPicked(i int) bool {
 func (c *curve) absorb(o *curve) {
 
 	first, end := o.stepsOf(c.Span)
-	if end-first > 1 && (c.period == 0 || o.period == 0 || o.period%c.period != 0) {
+	if end-first > 1 && !o.fits(c.period) {
 		finer := c.cutLike(o, first, end)
 		finer.join(c)
 		*c, *finer = *finer, *c
@@ -260,10 +260,18 @@ func (c *curve) absorb(o *curve) {
 	c.join(o)
 }
 
+// fits tells whether the curve changes only between the slots of a period, which may be 0 for none.
+func (c *curve) fits(period int64) bool {
+	if period == 0 || c.period > 0 {
+		return period > 0 && (c.steps == 1 || c.period%period == 0)
+	}
+	return !slices.ContainsFunc(c.starts[1:c.steps], func(t int64) bool { return t%period != 0 })
+}
+
 // cutLike returns a curve of no source that has the steps of this one, cut where those of another,
 // from first to end-1, begin.
 func (c *curve) cutLike(o *curve, first, end int) *curve {
-	if o.period > 0 && (c.steps == 1 || c.period > 0 && c.period%o.period == 0) {
+	if c.fits(o.period) {
 		return newCurve(c.across, c.Span, o.period)
 	}
 	finer := newCurve(c.across, c.Span, 0)

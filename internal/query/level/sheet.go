@@ -3,6 +3,7 @@ package level
 import (
 	"iter"
 
+	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/model/exact"
@@ -53,9 +54,14 @@ func (s *Sheet) AddCounts(o *Share) {
 
 // Begin prepares for a level in a span that changes at most at n slot boundaries, which are in order.
 func (s *Sheet) Begin(span model.Span, period int64, n int, changes iter.Seq[int64]) {
+	const slotsPerLoneStep = 8 // while no other curve has to be cut like it
+	slots := int64(n) * slotsPerLoneStep
+	if s.Has(span) {
+		slots = int64(n) * slotsPerStep
+	}
 	switch {
 	case s.Additive() || s.resume(span, period):
-	case span.Length()/period <= min(maxSlots, int64(n)*slotsPerStep):
+	case span.Length()/period <= min(maxSlots, slots):
 		s.curve = newCurve(s.Across, span, period)
 	default:
 		c := newCurve(s.Across, span, 0)
@@ -110,20 +116,33 @@ func (s *Sheet) Seal() {
 	}
 }
 
+// Has tells whether a sheet that is not additive has been given a level for a span.
+func (s *Sheet) Has(span model.Span) bool {
+	t := &s.walked.curves
+	i := t.pieceAt(span.From)
+	return i < len(t.pieces) && t.pieces[i].From < span.To
+}
+
 // AddLevels adds, to a sheet that is not additive, levels that follow one another from some time on, and each last so long.
 func (s *Sheet) AddLevels(from, each int64, levels []float64) {
-	c, together := s.curve, 1
-	if each == c.period {
-		together = len(levels)
-	}
-	for ; len(levels) > 0; from, levels = from+each, levels[together:] {
-		i, j := c.stepsOf(c.Intersect(model.Span{From: from, To: from + each*int64(together)}))
-		if together > 1 {
-			c.put(i, j, &model.Stretch{}, levels, model.Limits{})
-		} else {
-			c.put(i, j, &model.Stretch{Value: levels[0]}, nil, model.Limits{})
+	s.AddSteps(levels, func(i int) int64 { return from + int64(i)*each })
+}
+
+// AddSteps is AddLevels for any lengths, given when each level begins, and the last ends.
+func (s *Sheet) AddSteps(levels []float64, begins func(i int) int64) {
+	c := s.curve
+	i, j := c.stepsOf(c.Intersect(model.Span{From: begins(0), To: begins(len(levels))}))
+	if len(levels) < j-i {
+		spread := buffers.Sized(units.Get(j-i), j-i)
+		defer units.Put(spread)
+		for k, end := len(levels)-1, j-i; k >= 0; k-- {
+			for from := c.stepAt(max(begins(k), c.From)) - i; end > from; end-- {
+				spread[end-1] = levels[k]
+			}
 		}
+		levels = spread
 	}
+	c.put(i, j, &model.Stretch{}, levels, model.Limits{})
 }
 
 // AddHeld adds levels that are in no doubt throughout a span.

@@ -72,7 +72,7 @@ func (a *Answer) cellsIn(g *subanswer.Group) int {
 
 // readColumns sets the columns of s to a group's.
 func (a *Answer) readColumns(s *wire.Series, g *subanswer.Group) error {
-	err := subanswer.ReadColumns(s, a.cellsIn(g), g.Data)
+	err := g.Read(s, a.cellsIn(g))
 	if a.Plain {
 		s.Coverage = s.Coverage[:0]
 	}

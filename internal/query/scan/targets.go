@@ -3,6 +3,7 @@ package scan
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
@@ -83,8 +84,12 @@ func (s *scan) runTargets(ctx context.Context, table *targets.Table, t *targets.
 			return err
 		case s.Level:
 			err = s.countLevels(ctx, w)
-		default:
+		case slices.Contains(own.Stored, -1):
 			err = w.takeCensus()
+		default:
+			for i, stored := range own.Stored {
+				w.sources[i].stored = stored
+			}
 		}
 		if err != nil {
 			return err

@@ -40,6 +40,8 @@ type Group struct {
 	// cells, for [MergeCells], or the share of a level question.
 	Whole bool
 	Data  []byte
+	// Patches, if any, change some figures of a finished one. See [AppendPatch].
+	Patches []byte
 }
 
 // Totals adds up some sources over the whole range.

@@ -124,9 +124,7 @@ func (w *Worker) addHidden(d *doubts) error {
 		return nil
 	}
 	r := w.row(d.entry).(*levelRow)
-	// Each group joins this curve with its own, which is far quicker if both have slots.
-	const leastChanges = 64
-	r.Begin(d.window, d.period, max(2*len(spans), leastChanges), func(yield func(int64) bool) {
+	r.Begin(d.window, d.period, 2*len(spans), func(yield func(int64) bool) {
 		var edges []int64
 		for _, span := range spans {
 			edges = append(edges, span.From, span.To)

@@ -2,7 +2,6 @@ package targets
 
 import (
 	"cmp"
-	"iter"
 	"slices"
 
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
@@ -21,28 +20,14 @@ type levelWork struct {
 	doubts  []doubts
 	totals  totalsWork
 	// The rest is for the open window.
-	stands []stand
-	cuts   cuts
+	chains          []model.Chain
+	chained, stands []stand
+	cuts            cuts
+	steps           steps
 	// odd has the places of the scrapes whose samples in a group must be seen together, and together those samples.
 	odd, unknown []int
 	together     [][]float64
 }
-
-// stand is some scrapes that give the level one after another.
-type stand struct {
-	scrapes
-	begins, each int64
-	doubtful     bool
-}
-
-// span returns the time of some of its scrapes.
-func (s *stand) span(of scrapes) model.Span {
-	return model.Span{From: s.begins + int64(of.From-s.From)*s.each, To: s.begins + int64(of.To-s.From)*s.each}
-}
-
-func (s *stand) placeAt(time int64) int { return s.From + int((time-s.begins)/s.each) }
-
-func one(place int) scrapes { return scrapes{From: place, To: place + 1} }
 
 func (q *Question) levelReduction() model.LevelReduction {
 	return model.LevelReduction{Across: q.Across, Then: q.Then}
@@ -91,65 +76,18 @@ func (w *Worker) addLevels(source, window int, span model.Span) error {
 		return err
 	}
 	w.holes = s.Holes(w.holes[:0], seen)
-	l.stretches = s.Rules.Stretches(l.stretches[:0], &s.LevelSource, w.window.standing(s.Facts, w.holes), w.holes, span.Whole(s.Period))
-	l.findStands()
+	l.findStands(s, w.window.standing(s.Facts, w.holes), w.holes, span.Whole(s.Period))
 	if w.names.pass == 0 {
 		err = w.noteDoubts(source, window, span)
 	}
 	if l.cuts.reset(); len(groups) > 0 && w.levelReduction().Additive() {
 		w.cutStands(span)
+		l.cuts.findEdges()
 	}
 	for i := 0; i < len(groups) && err == nil; i++ {
 		err = cmp.Or(w.addGroupLevel(source, l.windows[window], span, groups[i]), w.window.takeFailure())
 	}
 	return err
-}
-
-// findStands sets the stands from the stretches.
-func (l *levelWork) findStands() {
-	l.stands = l.stands[:0]
-	for i := range l.stretches {
-		st := &l.stretches[i]
-		switch held := (stand{one(int(st.Value)), st.From, st.Length(), st.Doubtful}); {
-		case st.Values != nil:
-			l.addStand(stand{scrapes: scrapesOf(st.Values), begins: st.From, each: st.Length() / int64(len(st.Values))})
-		case st.Held && !st.Doubtful && i > 0 && l.stretches[i-1].Values != nil: // it stands for its own slot and then some
-			own := &l.stands[len(l.stands)-1]
-			own.To, held.begins, held.each = own.To-1, held.begins-own.each, held.each+own.each
-			if own.Len() == 0 {
-				l.stands = l.stands[:len(l.stands)-1]
-			}
-			l.addStand(held)
-		case st.Held:
-			l.addStand(held)
-		}
-	}
-}
-
-func (l *levelWork) addStand(s stand) {
-	if n := len(l.stands) - 1; n >= 0 && !s.doubtful {
-		if last := &l.stands[n]; !last.doubtful && last.each == s.each && last.To == s.From && last.span(last.scrapes).To == s.begins {
-			last.To = s.To
-			return
-		}
-	}
-	l.stands = append(l.stands, s)
-}
-
-// changes returns how often at most a level of the stands changes, and yields those times.
-func (l *levelWork) changes() (n int, _ iter.Seq[int64]) {
-	for i := range l.stands {
-		n += l.stands[i].Len() + 1
-	}
-	return n, func(yield func(int64) bool) {
-		for _, s := range l.stands {
-			for i := range int64(s.Len()) + 1 {
-				if !yield(s.begins + i*s.each) {
-					return
-				}
-			}
-		}
-	}
 }
 
 func (w *Worker) grow(bytes int64) error {
@@ -185,28 +123,51 @@ func (w *Worker) cutStands(span model.Span) {
 // addGroupLevel adds the lanes of a group in the open window to its row.
 func (w *Worker) addGroupLevel(source int, window, span model.Span, g *group) error {
 	l, win := &w.levels, &w.window
-	var r *levelRow
-	l.unknown = l.unknown[:0]
-	for _, lane := range g.lanes {
-		win.turnTo(lane, l.cuts.figured, series.Sum|series.Last)
-		if r == nil && !slices.ContainsFunc(l.stands, func(s stand) bool { return win.last(s.scrapes) >= 0 }) {
-			continue
-		} else if r == nil {
-			r = w.row(g.entry).(*levelRow)
-			n, changes := l.changes()
-			r.Begin(window, w.task.Sources[source].Period, n, changes)
-		}
-		if l.unknown = win.appendUnknown(l.unknown); r.Additive() {
+	g.lanes = slices.DeleteFunc(g.lanes, func(lane int) bool {
+		return !slices.ContainsFunc(l.stands, func(s stand) bool { return lastOf(win.Lanes[lane].Present, s.scrapes) >= 0 })
+	})
+	if len(g.lanes) == 0 {
+		return nil
+	}
+	r := w.row(g.entry).(*levelRow)
+	l.unknown, win.lane = l.unknown[:0], -1
+	for i := 0; i < len(g.lanes) && r.Additive(); i++ {
+		if !w.addRunning(r, g.lanes[i]) {
+			w.turnToLevel(g.lanes[i])
 			w.addAreas(r)
-		} else {
-			w.addCurve(r)
 		}
 	}
-	if r == nil {
-		return nil
+	if !r.Additive() {
+		w.addCurves(r, window, w.task.Sources[source].Period, g.lanes)
 	}
 	w.addOdd(source, span, g, r)
 	return w.grow(r.End())
+}
+
+func (w *Worker) turnToLevel(lane int) {
+	w.window.turnTo(lane, w.levels.cuts.figured, series.Sum|series.Last)
+	w.levels.unknown = w.window.appendUnknown(w.levels.unknown)
+}
+
+// addRunning is addAreas for a lane whose running total the store can give, and tells whether it can.
+func (w *Worker) addRunning(r *levelRow, lane int) bool {
+	cuts := &w.levels.cuts
+	running, err := w.window.Running(lane, cuts.edges)
+	if w.window.failure = cmp.Or(w.window.failure, err); running == nil {
+		return false
+	}
+	for i := range cuts.all {
+		c, edges := &cuts.all[i], cuts.between[i]
+		units, places := int64(running.Counts[edges.To]-running.Counts[edges.From]), 0
+		if units == 0 {
+			continue
+		}
+		if w.Across == model.AcrossSum {
+			units, places = running.Units[edges.To]-running.Units[edges.From], running.Places
+		}
+		r.Areas[c.bucket].Exact.GrowTimes(new(exact.Decimal(units, places)), c.weight)
+	}
+	return true
 }
 
 func (w *Worker) addAreas(r *levelRow) {
@@ -227,21 +188,6 @@ func (w *Worker) addAreas(r *levelRow) {
 	}
 }
 
-func (w *Worker) addCurve(r *levelRow) {
-	levels := w.window.known
-	if w.Across == model.AcrossCount {
-		levels = w.window.samples
-	}
-	for _, s := range w.levels.stands {
-		if s.doubtful {
-			continue
-		}
-		for first, values := range levels(s.scrapes) {
-			r.AddLevels(s.span(one(first)).From, s.each, values)
-		}
-	}
-}
-
 // addOdd adds what a group has in the scrapes that are held in doubt, and its samples that are unknown.
 func (w *Worker) addOdd(source int, span model.Span, g *group, r *levelRow) {
 	l := &w.levels
@@ -250,6 +196,9 @@ func (w *Worker) addOdd(source int, span model.Span, g *group, r *levelRow) {
 	for k := 0; k < len(l.stands) && len(l.odd) > 0; k++ {
 		s := &l.stands[k]
 		for i, _ := slices.BinarySearch(l.odd, s.From); i < len(l.odd) && l.odd[i] < s.To; i++ {
+			if len(l.together[i]) == 0 {
+				continue
+			}
 			used, bounds := s.span(one(l.odd[i])).Intersect(span), w.Across.Unknown
 			if s.doubtful {
 				bounds = w.Across.Held
@@ -277,6 +226,9 @@ func (w *Worker) gatherOdd(g *group) {
 		l.together[i] = l.together[i][:0]
 	}
 	for k := 0; k < len(g.lanes) && len(l.odd) > 0; k++ {
+		if !slices.ContainsFunc(l.odd, func(place int) bool { return lastOf(w.window.Lanes[g.lanes[k]].Present, one(place)) >= 0 }) {
+			continue
+		}
 		if w.window.lane != g.lanes[k] {
 			w.window.turnTo(g.lanes[k], false, 0)
 		}

@@ -28,8 +28,8 @@ type Merger struct {
 type Series struct {
 	Key
 	Unseen bool
-	// Stretches has its columns, for [subanswer.ReadColumns].
-	Stretches [][]byte
+	// Stretches has its columns.
+	Stretches []subanswer.Group
 }
 
 // Receive adds a reply.
@@ -43,10 +43,17 @@ func (m *Merger) Receive(reply []byte) error {
 }
 
 func (m *Merger) decode(records []byte) (err error) {
+	var base []byte
 	r := codec.Reader{B: records}
 	for len(r.B) > 0 && r.Err() == nil && err == nil {
 		tag, k, number, data := r.Byte(), Key(r.Sized()), int(r.Uvarint()), r.Bytes(int(r.Uint32()))
+		g := subanswer.Group{Whole: true, Data: data}
+		if tag == tagPatched {
+			tag, g.Data, g.Patches = tagListed, base, data
+		}
 		switch last := len(m.series) - 1; {
+		case tag == tagBase:
+			base = data
 		case tag == tagRow:
 			b, _ := m.Block(k)
 			var e *entry
@@ -62,9 +69,9 @@ func (m *Merger) decode(records []byte) (err error) {
 		case tag != tagListed && tag != tagUnseen:
 			r.Fail()
 		case number == 0:
-			m.series = append(m.series, Series{k, tag == tagUnseen, [][]byte{data}})
+			m.series = append(m.series, Series{k, tag == tagUnseen, []subanswer.Group{g}})
 		case last >= 0 && len(m.series[last].Stretches) == number:
-			m.series[last].Stretches = append(m.series[last].Stretches, data)
+			m.series[last].Stretches = append(m.series[last].Stretches, g)
 		default:
 			r.Fail()
 		}

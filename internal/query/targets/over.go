@@ -19,6 +19,10 @@ type overWork struct {
 	absent  [][]absence // of each term in each bucket
 	cuts    cuts
 	unknown []int
+	hidings [61]struct {
+		hiding
+		cell model.Cell
+	}
 	// unfinished has the series' buckets that reach beyond a window.
 	unfinished map[seriesBucket]*tally
 }
@@ -40,6 +44,7 @@ type tally struct {
 
 var overStats = [...]series.Stats{
 	model.OverAvg: series.Sum, model.OverSum: series.Sum, model.OverMin: series.Least, model.OverMax: series.Greatest, model.OverLast: series.Last,
+	model.OverCount: 0,
 }
 
 // passOver adds the groups of one pass over the terms of a target.
@@ -51,6 +56,11 @@ func (w *Worker) passOver(terms []int) error {
 	}
 	if w.names.pass == 0 {
 		w.addAbsences()
+	}
+	if w.names.pass == 0 && len(terms) == 1 {
+		if done, err := w.fold(terms[0]); done || err != nil {
+			return err
+		}
 	}
 	for _, source := range terms {
 		for span := range level.Windows(w.grid.Intersect(w.life(source)), w.reader.Days()) {
@@ -89,10 +99,26 @@ func (w *Worker) addAbsences() {
 		for i, own := range o.absent[k] {
 			if own.scrapes > 0 {
 				all, limits := w.joinTerms(i, e.key.meets)
-				w.Across.Join(&r.cells[i], new(o.Hidden(float64(own.scrapes)*w.limits[source].MaxSeries, all.scrapes, limits)))
+				w.Across.Join(&r.cells[i], o.hidden(hiding{o.Reduction, float64(own.scrapes) * w.limits[source].MaxSeries, all.scrapes, limits}))
 			}
 		}
 	}
+}
+
+// hiding is what [model.Reduction.Hidden] is given. Most holes are like some recent one.
+type hiding struct {
+	model.Reduction
+	series  float64
+	missing int64
+	limits  model.Limits
+}
+
+func (o *overWork) hidden(h hiding) *model.Cell {
+	known := &o.hidings[uint64(h.missing)%uint64(len(o.hidings))]
+	if known.hiding != h {
+		known.hiding, known.cell = h, h.Hidden(h.series, h.missing, h.limits)
+	}
+	return &known.cell
 }
 
 // bucketsWith yields each bucket that some holes touch, and those holes.

@@ -9,7 +9,9 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
 	"github.com/lacuna-archive/lacuna/internal/query/level"
+	"github.com/lacuna-archive/lacuna/internal/query/subanswer"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/model/exact"
 )
 
 // row is what some sources give to one stretch of buckets. Rows of disjoint sources add up.
@@ -23,6 +25,10 @@ type row interface {
 	lacks() bool
 	// finish appends the columns of a row that has all its sources.
 	finish(b []byte, w *Writer, rounding bool) ([]byte, error)
+	// onlySamples tells whether the row adds to another's figures alone, and only in the cells where it has a sample.
+	// Patch then takes the place of include and finish, and appends just those cells.
+	onlySamples() bool
+	patch(b []byte, shared row, rounding bool) []byte
 	// release ends its use, and returns the memory that it had on the account.
 	release() int64
 }
@@ -34,7 +40,10 @@ func (q *Question) newRow(grid model.Grid) row {
 		return r
 	}
 	r := overRows.Get().(*overRow)
-	r.Reduction, r.cells, r.counts = q.Reduction, zeroed(r.cells, grid.Buckets), zeroed(r.counts, grid.Buckets)
+	if !r.clean || len(r.cells) != grid.Buckets {
+		r.cells, r.counts = zeroed(r.cells, grid.Buckets), zeroed(r.counts, grid.Buckets)
+	}
+	r.Reduction, r.clean = q.Reduction, false
 	return r
 }
 
@@ -70,8 +79,41 @@ func (r *levelRow) lacks() bool {
 
 func (r *levelRow) finish(b []byte, w *Writer, rounding bool) ([]byte, error) {
 	r.Seal()
+	r.Bare = !rounding
 	err := r.Finish(&w.merger)
 	return w.columns.AppendLevels(b, r.Cells, rounding), err
+}
+
+func (r *levelRow) onlySamples() bool {
+	var missing int64
+	for i := range r.Cells {
+		missing |= r.Cells[i].Missing
+	}
+	return r.Additive() && r.Start == model.Forever && missing == 0 // a source would give it a start
+}
+
+func (r *levelRow) patch(b []byte, shared row, rounding bool) []byte {
+	o := shared.(*levelRow)
+	for from, to := 0, 0; from < len(r.Cells); from = to + 1 {
+		for to = from; to < len(r.Cells) && (r.Cells[to].Seen || !isEmpty(&r.Areas[to])); to++ {
+			r.Cells[to].Add(&o.Cells[to])
+			r.Areas[to].Add(&o.Areas[to])
+		}
+		if from == to {
+			continue
+		}
+		some := model.LevelRow{Grid: r.Cut(from, to), LevelReduction: r.LevelReduction, Cells: r.Cells[from:to], Areas: r.Areas[from:to], Bare: !rounding}
+		some.Finish(o.Start, nil)
+		for i := range some.Cells {
+			b = subanswer.AppendPatch(b, from+i, some.Cells[i].Figures)
+		}
+	}
+	return b
+}
+
+func isEmpty(a *model.Area) bool {
+	var none exact.Sum
+	return a.Exact == none && a.Observed == none && a.Lower == none && a.Upper == none
 }
 
 func (r *levelRow) release() int64 {
@@ -84,6 +126,7 @@ type overRow struct {
 	model.Reduction
 	cells  []model.Cell
 	counts []counts
+	clean  bool // all is zero
 }
 
 type counts struct{ stored, missing, inTail int64 }
@@ -143,6 +186,31 @@ func (r *overRow) finish(b []byte, w *Writer, rounding bool) ([]byte, error) {
 		c.Stored, c.Missing, c.InTail = n.stored, n.missing, n.inTail
 	}
 	return w.columns.AppendCells(b, r.Reduction, r.cells, rounding), nil
+}
+
+func (r *overRow) onlySamples() bool {
+	return !slices.ContainsFunc(r.counts, func(c counts) bool { return c != counts{} })
+}
+
+func (r *overRow) patch(b []byte, shared row, rounding bool) []byte {
+	o := shared.(*overRow)
+	for i := range r.cells {
+		c := &r.cells[i]
+		if c.Complete == 0 && c.Missing == 0 {
+			continue
+		}
+		r.Across.Join(c, &o.cells[i])
+		c.Missing = o.counts[i].missing
+		if c.Missing == 0 && r.Across == model.AcrossSum && !rounding {
+			sum := c.Exact.Float()
+			b = subanswer.AppendPatch(b, i, model.Figures{Observed: sum, Lower: min(sum, math.MaxFloat64), Upper: max(sum, -math.MaxFloat64)})
+		} else {
+			b = subanswer.AppendPatch(b, i, r.Figures(c))
+		}
+		*c = model.Cell{}
+	}
+	r.clean = true
+	return b
 }
 
 func (r *overRow) release() int64 {

@@ -74,7 +74,7 @@ func (t *Table) appendAlike(tasks []Task, shard int, members []member) (_ []Task
 		}
 	}
 	for _, set := range sets {
-		if len(set) < leastTotalled {
+		if len(set) < t.leastTotalled(set[0].Stream) {
 			rest = append(rest, set...)
 			continue
 		}

@@ -13,8 +13,14 @@ import (
 // This file adds up the levels of a slice's targets without a look at each: the store gives the total of their chains
 // in each slot, and what lies between chains follows from the holes. Whatever that cannot serve, levels.go walks.
 
-// leastTotalled is the fewest targets that are worth it.
-const leastTotalled = 8
+// leastTotalled returns the fewest targets that are worth it. With fewer, no file has their totals. Making those takes a
+// look at every slot, which only a question that is not additive needs anyway.
+func (q *Question) leastTotalled(s *catalog.Stream) int {
+	if q.levelReduction().Additive() {
+		return series.LeastLevelled * int(max(s.Interval/s.Period, 1))
+	}
+	return series.LeastLevelled
+}
 
 // mostTotals is the most slots, of all groups together, that are added up at a time.
 const mostTotals = 1 << 18

@@ -108,13 +108,15 @@ func within(all []scrapes, in scrapes) iter.Seq2[int, scrapes] {
 func (w *window) byHour(in scrapes) iter.Seq2[int, scrapes] { return within(w.Hours, in) }
 
 // last returns the place of the lane's last sample among some scrapes, or -1.
-func (w *window) last(in scrapes) int {
-	i := from(w.present, in.To-1)
+func (w *window) last(in scrapes) int { return lastOf(w.present, in) }
+
+func lastOf(present []scrapes, in scrapes) int {
+	i := from(present, in.To-1)
 	switch {
-	case i < len(w.present) && w.present[i].From < in.To:
+	case i < len(present) && present[i].From < in.To:
 		return in.To - 1
-	case i > 0 && w.present[i-1].To > in.From:
-		return w.present[i-1].To - 1
+	case i > 0 && present[i-1].To > in.From:
+		return present[i-1].To - 1
 	}
 	return -1
 }
@@ -203,6 +205,28 @@ type cuts struct {
 	all []cut
 	// figured tells that the figures of hours serve for some of them.
 	figured bool
+	// edges has the places at which they begin and end, in order, and between the two indexes in that of each cut.
+	edges   []int
+	between []series.Stretch
+}
+
+func (c *cuts) findEdges() {
+	c.edges, c.between = append(c.edges[:0], 0), c.between[:0]
+	for i := range c.all {
+		c.edges = append(c.edges, c.all[i].From, c.all[i].To)
+	}
+	slices.Sort(c.edges)
+	c.edges = slices.Compact(c.edges)
+	at := 0
+	index := func(place int) int {
+		if at += cmp.Compare(place, c.edges[at]); c.edges[at] != place {
+			at, _ = slices.BinarySearch(c.edges, place)
+		}
+		return at
+	}
+	for i := range c.all {
+		c.between = append(c.between, series.Stretch{From: index(c.all[i].From), To: index(c.all[i].To)})
+	}
 }
 
 func (c *cuts) reset() { c.all, c.figured = c.all[:0], false }

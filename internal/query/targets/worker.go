@@ -17,6 +17,8 @@ import (
 type Worker struct {
 	// Unknown has, for each source of the last task, the times of the scrapes in which it met a sample that is not finite.
 	Unknown [][]int64
+	// Stored has the number of scrapes of each in the range, or -1 if it has not counted them.
+	Stored []int64
 
 	job
 	writer Writer
@@ -64,6 +66,7 @@ func (w *Worker) begin() {
 	w.names.reset(w.Question, &w.window.Samples)
 	w.live, w.Unknown = map[*entry]row{}, zeroed(w.Unknown, len(w.task.Sources))
 	w.limits = buffers.Sized(w.limits, len(w.task.Sources))
+	w.Stored = slices.Repeat([]int64{-1}, len(w.task.Sources))
 	var profile catalog.Profile
 	var declared scrape.Limits
 	for i, s := range w.task.Sources {
@@ -115,7 +118,7 @@ func (w *Worker) addTarget(terms []int) error {
 	}
 	if w.Level && !w.levelReduction().Additive() {
 		const stepsLikeCell = 32
-		rowSize += w.grid.Length() / w.task.Sources[terms[0]].Period / stepsLikeCell
+		rowSize += w.grid.Length() / max(w.task.Sources[terms[0]].Period, w.task.Sources[terms[0]].Interval) / stepsLikeCell
 	}
 	atOnce := int(max(liveCells/rowSize, 1))
 	for w.names.beginTarget(atOnce); w.names.nextPass(); {
@@ -229,7 +232,7 @@ func WithGaps(holes []model.Hole, gaps ...model.Hole) []model.Hole {
 
 // MoreAbsent returns what such gaps add to the counts of a source in a window.
 func MoreAbsent(f *view.Facts, gaps []model.Hole, window model.Span, byInterval bool) (more model.Counts) {
-	if !byInterval || f.Interval() <= f.SlotLength() {
+	if len(gaps) == 0 || !byInterval || f.Interval() <= f.SlotLength() {
 		for _, gap := range gaps {
 			more.Add(gap.Counts(f.SlotLength(), window))
 		}

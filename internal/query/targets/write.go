@@ -10,13 +10,15 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/query/subanswer"
 )
 
-// A replica's reply is records in any order. Each has a tag, a key, a number and some data.
+// A replica's reply is records. Each has a tag, a key, a number and some data.
 const (
 	tagRow     = iota + 1 // a packed row of the stretch with that number
 	tagListed             // a stretch of a finished series; they follow each other
 	tagUnseen             // the same for an unseen one
 	tagReports            // a subanswer's reports and totals, of the sources whose metric has that id
 	tagLabel              // the name of a label that some series has, in place of the key
+	tagBase               // the columns of a group that has no sample
+	tagPatched            // a stretch of a listed series, as patches to the last of those
 )
 
 func appendRecord(b []byte, tag byte, k Key, number int, write func([]byte) []byte) []byte {
@@ -41,6 +43,7 @@ type Writer struct {
 	shared       row
 	stretch      int
 	open, fitted []*entry
+	based        bool // its columns have been written
 }
 
 // mostFinished is the most cells that a replica's task finishes. The node that was asked has several cores for more.
@@ -138,16 +141,18 @@ func (w *Writer) writeGroup(out []byte, t *Table, b *Block, k Key, unseen bool) 
 		r, err := t.take(stretch, own)
 		if err == nil && len(w.fitted) > 0 {
 			err = w.share(t, stretch)
-			r.include(w.shared)
 		}
-		if err != nil {
-			return nil, err
+		switch {
+		case err != nil:
+		case len(w.fitted) > 0 && tag == tagListed && r.onlySamples():
+			out, err = w.writePatched(out, t, k, r)
+		default:
+			if len(w.fitted) > 0 {
+				r.include(w.shared)
+			}
+			wanted = wanted || r.lacks()
+			out, err = w.writeColumns(out, t, tag, k, stretch, r)
 		}
-		wanted = wanted || r.lacks()
-		out = appendRecord(out, tag, k, stretch, func(b []byte) []byte {
-			b, err = r.finish(b, w, t.CellsOnly)
-			return b
-		})
 		if t.release(r); err != nil {
 			return nil, err
 		}
@@ -156,6 +161,26 @@ func (w *Writer) writeGroup(out []byte, t *Table, b *Block, k Key, unseen bool) 
 		return out[:before], nil
 	}
 	return out, nil
+}
+
+func (w *Writer) writeColumns(out []byte, t *Table, tag byte, k Key, stretch int, r row) (_ []byte, err error) {
+	out = appendRecord(out, tag, k, stretch, func(b []byte) []byte {
+		b, err = r.finish(b, w, t.CellsOnly)
+		return b
+	})
+	return out, err
+}
+
+// writePatched appends a group as its differences from the shared row.
+func (w *Writer) writePatched(out []byte, t *Table, k Key, own row) (_ []byte, err error) {
+	if !w.based {
+		base := t.newRow(t.stretch(w.stretch))
+		base.include(w.shared)
+		out, err = w.writeColumns(out, t, tagBase, "", w.stretch, base)
+		t.release(base)
+		w.based = true
+	}
+	return appendRecord(out, tagPatched, k, w.stretch, func(b []byte) []byte { return own.patch(b, w.shared, t.CellsOnly) }), err
 }
 
 // share makes the shared row that of the fitted entries.
@@ -167,6 +192,7 @@ func (w *Writer) share(t *Table, stretch int) (err error) {
 		t.release(w.shared)
 	}
 	w.shared, w.stretch, w.open = t.newRow(t.stretch(stretch)), stretch, slices.Clone(w.fitted)
+	w.based = false
 	for _, e := range w.open {
 		err = cmp.Or(err, e.addTo(w.shared, stretch))
 	}
