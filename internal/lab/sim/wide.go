@@ -47,7 +47,7 @@ func (w *Wide) Declarations() (all []client.Machine) {
 			clear(all[t.Index].Streams)
 		}
 		all[t.Index].Streams[t.stream()] = client.Stream{
-			Period: client.Duration(relayPeriod), Hold: client.Duration(relayHold), Interval: client.Duration(Period), Start: &t.Source.Start,
+			Period: client.Duration(relayPeriod), Hold: client.Duration(relayHold), Interval: client.Duration(Period), Start: &t.Start,
 			Target: &client.Target{Labels: map[string]string{"job": t.job}, Profile: t.profile},
 		}
 	}
