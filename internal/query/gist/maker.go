@@ -78,7 +78,7 @@ func (m *Maker) add(reader *view.Reader, w *Windows, first, end int, span model.
 	source := first
 	for gists := range slices.Chunk(m.gists, w.Buckets) {
 		runs := m.series.Runs(source - first)
-		if interleaved(runs) {
+		if Interleaved(runs) {
 			if runs, err = reader.Runs(source, span); err != nil {
 				return err
 			}
@@ -89,8 +89,8 @@ func (m *Maker) add(reader *view.Reader, w *Windows, first, end int, span model.
 	return nil
 }
 
-// interleaved tells whether a run passes over late readings, which are in another.
-func interleaved(runs []model.Fact) bool {
+// Interleaved tells whether a run passes over late readings, which are in another.
+func Interleaved(runs []model.Fact) bool {
 	for i := 1; i < len(runs); i++ {
 		if runs[i].Time < runs[i-1].Last() {
 			return true

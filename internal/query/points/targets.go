@@ -218,6 +218,11 @@ func (w *Worker) addLanes(s scrape.Series) (err error) {
 		if err != nil {
 			return err
 		}
+		if len(values)-before == len(w.times) && len(t.Times) == len(w.times) && len(w.chain) == 1 { // as most are
+			t.next, w.targets.values = t.next+1, values
+			w.setKey(s)
+			return w.addSeries(w.times, values)
+		}
 		for _, present := range t.Lanes[t.next].Present {
 			times = append(times, t.Times[present.From:present.To]...)
 		}

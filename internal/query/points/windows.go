@@ -22,6 +22,11 @@ type windowWork struct {
 	history  History
 	window   bounds.Window
 	most     []float64
+	sweep    bounds.Sweep
+	// swept tells that the sweep has the times of the whole chain, and allHoles its holes.
+	swept    bool
+	allHoles []model.Hole
+	samples  []promql.FPoint
 }
 
 func (f *windowWork) begin(function string) {
@@ -34,10 +39,12 @@ func (f *windowWork) begin(function string) {
 func (w *Worker) findHoles() {
 	f := &w.windows
 	f.holes = buffers.Sized(f.holes, len(w.chain))
+	f.swept, f.allHoles = false, f.allHoles[:0]
 	for k, source := range w.chain {
 		f.holes[k] = f.holes[k][:0]
 		if !w.Observed {
 			f.holes[k] = w.Reader.Sources[source].Holes(f.holes[k], w.Range())
+			f.allHoles = append(f.allHoles, f.holes[k]...)
 		}
 	}
 }
@@ -77,6 +84,62 @@ func (w *Worker) setWindows(times []int64, values []float64) error {
 		}
 	}
 	return nil
+}
+
+// addSwept is the quick way to add a series, where its function and its samples allow.
+func (w *Worker) addSwept(times []int64, values []float64) (done bool, err error) {
+	f, isWhole := &w.windows, len(times) == len(w.times)
+	if !f.function.Sweeps() || len(times) < 2 {
+		return false, nil
+	}
+	if w.Function == "deriv" { // which goes through each window
+		err = w.spend(time.Duration(int64(len(times))*min(w.Width/max(w.Step, 1), int64(w.Buckets))) * sampleCost)
+	}
+	points, tallies := w.points, []bounds.Tally(nil)
+	if w.Tally && err == nil {
+		points = nil
+		tallies, err = w.tallies()
+	}
+	if err != nil {
+		return false, err
+	}
+	if !f.swept || !isWhole {
+		f.sweep.SetTimes(f.function, &w.Grid, times, f.allHoles)
+	}
+	f.swept = isWhole && &times[0] == &w.times[0]
+	clear(points)
+	left, done := f.sweep.Apply(values, points, tallies)
+	if len(left) > 0 {
+		w.setHistory(nil, nil)
+	}
+	for i := 0; i < len(left) && err == nil; i++ {
+		step := int(left[i])
+		switch p := w.callOn(step, times, values); {
+		case !w.Tally:
+			points[step] = p
+		case p.Presence != bounds.Absent:
+			tallies[step].Add(p)
+		}
+		err = w.spendOn(&f.window)
+	}
+	if done && !w.Tally && err == nil {
+		err = w.addPoints(nil)
+	}
+	return done, err
+}
+
+// callOn returns the function of one window, given all the samples of a history that has only its holes.
+func (w *Worker) callOn(step int, times []int64, values []float64) bounds.Point {
+	f, bucket := &w.windows, w.Bucket(step)
+	f.samples = f.samples[:0]
+	for i, _ := slices.BinarySearch(times, bucket.From); i < len(times) && times[i] < bucket.To; i++ {
+		f.samples = append(f.samples, promql.FPoint{T: times[i], F: values[i]})
+	}
+	if len(f.samples) == 0 && w.isTarget() {
+		return bounds.Point{}
+	}
+	w.cut(step).Samples = f.samples
+	return w.call(step)
 }
 
 // setUnseenWindows sets the worker's points to those of series that have samples only in a target's holes.

@@ -47,7 +47,7 @@ type turn struct {
 	out   []byte
 	// paid is the memory that is on the account for out, and paidSamples that for the longest series.
 	paid, paidSamples int64
-	// laneBytes is the memory for the names of series, and paidLanes what is on the account for it.
+	// laneBytes is the memory for the names of series, and paidLanes what is on the account for it, or for a batch of streams.
 	laneBytes, paidLanes int64
 	unspent              time.Duration
 }
@@ -65,7 +65,7 @@ type Input struct {
 func (w *Worker) Run(ctx context.Context, out []byte, j *Job, in Input) ([]byte, error) {
 	w.turn = turn{Job: j, Input: in, ctx: ctx, sheet: j.takeSheet(), named: map[string]bool{}, out: out}
 	defer func() {
-		j.memory.Shrink(w.paid + w.paidSamples)
+		j.memory.Shrink(w.paid + w.paidSamples + w.paidLanes)
 		w.turn = turn{}
 	}()
 	w.windows.begin(j.Function)
@@ -166,7 +166,10 @@ func (w *Worker) addSeries(times []int64, values []float64) error {
 	if err := cmp.Or(w.ctx.Err(), w.spend(time.Duration(len(times))*sampleCost+time.Duration(w.Buckets)*pointCost)); err != nil {
 		return err
 	}
-	var err error
+	done, err := w.addSwept(times, values)
+	if done || err != nil {
+		return err
+	}
 	switch w.Function {
 	case Samples:
 		return w.writeSamples(times, values)

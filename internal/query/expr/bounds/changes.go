@@ -65,6 +65,21 @@ func (w *Window) plainChange(f WindowFunction) (_ Point, ok bool) {
 	return r, r.Known() && finite(r.Lower)
 }
 
+// plainSlope is deriv for a window without doubts, if that gives a number.
+func (c *Caller) plainSlope(w *Window) (_ Point, ok bool) {
+	if len(w.Doubts) > 0 || len(w.Samples) < 2 {
+		return Point{}, false
+	}
+	c.times, c.values = c.times[:0], c.values[:0]
+	for _, s := range w.Samples {
+		c.times, c.values = append(c.times, s.T), append(c.values, s.F)
+	}
+	slope, lost, ok := slopeOf(c.times, c.values)
+	r := Exactly(slope).losing(lost, lost)
+	r.Missing = w.Missing
+	return r, ok
+}
+
 // stretched is delta, increase or rate for a window without doubts. It divides last, so that a short result is exact.
 func (w *Window) stretched(f WindowFunction) Point {
 	first, last := w.Samples[0], w.Samples[len(w.Samples)-1]
@@ -77,25 +92,59 @@ func (w *Window) stretched(f WindowFunction) Point {
 	if change.Lower == 0 && change.lost == 0 {
 		return change
 	}
-	// Times count parts of a millisecond, so that half the mean interval is whole.
-	sampled, parts := float64(last.T-first.T), 2*float64(w.count()-1)
-	reach := func(ms int64) float64 {
-		if isNear(ms, last.T-first.T, w.count()) {
-			return float64(ms) * parts
-		}
-		return sampled
+	in := spacing{first.T - w.From, last.T - first.T, w.To - last.T, w.count()}
+	if f.Gist != gist.Counter || !in.beganAtZero(first.F, change.Lower) {
+		factor, per, length := in.factor(f.name == "rate")
+		return over(times(change, Exactly(factor)), times(Exactly(per), Exactly(length)))
 	}
-	before, after, per := reach(first.T-w.From), reach(w.To-last.T), sampled*parts
-	var total Point
-	if f.Gist == gist.Counter && change.Lower > 0 && first.F >= 0 && per*(first.F/change.Lower) < before {
-		total = plus(times(change, Exactly(per+after)), times(Exactly(first.F), Exactly(per))) // it began at 0
-	} else {
-		total = times(change, Exactly(per+before+after))
-	}
+	_, per, after := in.parts()
+	total := plus(times(change, Exactly(per+after)), times(Exactly(first.F), Exactly(per)))
 	if f.name == "rate" {
 		return over(total, times(Exactly(per), Exactly(seconds(w.To-w.From))))
 	}
 	return over(total, Exactly(per))
+}
+
+// spacing is how some samples lie in a window: the milliseconds before the first, from that to the last, and after that.
+type spacing struct {
+	before, sampled, after int64
+	samples                int
+}
+
+// parts returns how far a change is stretched to each side, and its own length. They count parts of a millisecond, so that half
+// the mean interval is whole.
+func (in spacing) parts() (before, per, after float64) {
+	sampled, parts := float64(in.sampled), 2*float64(in.samples-1)
+	before, after = sampled, sampled
+	if isNear(in.before, in.sampled, in.samples) {
+		before = float64(in.before) * parts
+	}
+	if isNear(in.after, in.sampled, in.samples) {
+		after = float64(in.after) * parts
+	}
+	return before, sampled * parts, after
+}
+
+// factor returns the fraction that stretches a change, and perhaps makes a rate of it: times / (per × length).
+func (in spacing) factor(perSecond bool) (times, per, length float64) {
+	window := in.before + in.sampled + in.after
+	switch whole := isNear(max(in.before, in.after), in.sampled, in.samples); {
+	case whole && perSecond:
+		return 1000, float64(in.sampled), 1
+	case whole:
+		return float64(window), float64(in.sampled), 1
+	}
+	before, per, after := in.parts()
+	if perSecond {
+		return per + before + after, per, seconds(window)
+	}
+	return per + before + after, per, 1
+}
+
+// beganAtZero tells whether a counter would be stretched to below 0.
+func (in spacing) beganAtZero(first, change float64) bool {
+	before, per, _ := in.parts()
+	return change > 0 && first >= 0 && per*(first/change) < before
 }
 
 // beforeResets returns the sum of a counter's values before each of its resets.

@@ -18,7 +18,7 @@ func (w *Window) count() int { return max(len(w.Samples), int(w.gist.Count)) }
 
 // isNear tells whether an edge of a window lies within 1.1 mean intervals of samples that span some time.
 func isNear(edge, span int64, samples int) bool {
-	return seconds(edge) < seconds(span)/float64(samples-1)*1.1
+	return float64(edge)*float64(samples-1) <= float64(span) || seconds(edge) < seconds(span)/float64(samples-1)*1.1
 }
 
 // ofGist is Prometheus's function of two or more samples, where its own code would need them all at hand.

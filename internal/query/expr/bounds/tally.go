@@ -12,6 +12,7 @@ import (
 type Tally struct {
 	// These are for the points that are complete, certain and one finite number, as nearly all are.
 	sum   exact.Sum
+	bulk  exact.Quotients
 	count int32
 	// So many of them came in bulk and were rounded, none by more than lost.
 	lossy int32
@@ -39,6 +40,8 @@ type terms struct {
 
 // Tallies tells whether a [Tally] can give the aggregation of some name.
 func Tallies(name string) bool { return name == "sum" || name == "count" || name == "avg" }
+
+func (t *Tally) total() exact.Sum { return t.sum.Add(t.bulk.Sum()) }
 
 // IsEmpty tells whether it has no point.
 func (t *Tally) IsEmpty() bool { return t.count == 0 && t.rest == nil }
@@ -131,7 +134,7 @@ func (u *unsure) join(o *unsure) {
 
 // Join adds another tally.
 func (t *Tally) Join(o *Tally) {
-	t.sum, t.count, t.lossy = t.sum.Add(o.sum), t.count+o.count, t.lossy+o.lossy
+	t.sum, t.count, t.lossy = t.sum.Add(o.total()), t.count+o.count, t.lossy+o.lossy
 	t.lost = max(t.lost, o.lost)
 	if o.rest != nil {
 		t.unsure().join(o.rest)
@@ -144,7 +147,7 @@ func (t *Tally) Finish(name string) Point {
 	if t.rest != nil {
 		u = *t.rest
 	}
-	u.certain.join(&terms{lower: t.sum, upper: t.sum, count: float64(t.count)})
+	u.certain.join(&terms{lower: t.total(), upper: t.total(), count: float64(t.count)})
 	certain, all := u.certain.count, u.certain.count+u.possible.count
 	var r Point
 	switch {

@@ -105,6 +105,7 @@ type Caller struct {
 	parameter []promql.Vector
 	matrix    promql.Matrix
 	values    []float64
+	times     []int64
 }
 
 // NewCaller returns a Caller.
@@ -133,6 +134,9 @@ func (c *Caller) prometheus(name string, w *Window, parameter float64) (float64,
 // seconds after the window predict_linear looks. For other functions it is exactly 0.
 func (c *Caller) Call(f WindowFunction, w *Window, parameter Point) Point {
 	r, done := w.plainChange(f)
+	if f.name == "deriv" {
+		r, done = c.plainSlope(w)
+	}
 	if !done {
 		r = w.ownRounding(f, c.call(f, w, parameter), parameter)
 	}

@@ -1,0 +1,210 @@
+package bounds
+
+import (
+	"math"
+
+	"github.com/lacuna-archive/lacuna/internal/base/buffers"
+	"github.com/lacuna-archive/lacuna/internal/query/gist"
+	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/model/exact"
+)
+
+// Sweep is the quick way to rates, deltas and slopes, for the windows of a series that have no doubts. It gives the values
+// that a [Caller] would. What depends on the times alone is found once, for all series that have those.
+type Sweep struct {
+	function WindowFunction
+	grid     model.Grid
+	times    []int64
+	cuts     []cut
+	// doubted has the steps whose windows have doubts, and left those and the others that a series leaves to a Caller.
+	doubted, left []int32
+	// digits are those of a series' samples, and risen the same without resets.
+	digits, risen []int64
+}
+
+// cut is a window with two samples or more. Its change is multiplied by times and divided by over.
+type cut struct {
+	step, first, last int32
+	times, over       int64
+	// most is the greatest change that leaves their product a short decimal.
+	most int64
+}
+
+// Sweeps tells whether a [Sweep] can give the function.
+func (f WindowFunction) Sweeps() bool { return f.fewest == 2 && f.name != "predict_linear" }
+
+// SetTimes prepares for series with samples at some times, which must stay as they are. The holes are in order.
+func (s *Sweep) SetTimes(f WindowFunction, grid *model.Grid, times []int64, holes []model.Hole) {
+	s.function, s.grid, s.times, s.doubted = f, *grid, times, s.doubted[:0]
+	cuts, n := buffers.Sized(s.cuts, grid.Buckets), 0
+	first, end, stride, lastTwo := 0, 0, 0, f.Gist == gist.LastTwo
+	var before spacing
+	var like cut
+	for step := range int32(grid.Buckets) {
+		window := grid.Bucket(int(step))
+		next := seek(times, first+stride, window.From)
+		first, end, stride = next, seek(times, next+end-first, window.To), next-first
+		for len(holes) > 0 && holes[0].To <= window.From {
+			holes = holes[1:]
+		}
+		if len(holes) > 0 && holes[0].From < window.To {
+			s.doubted = append(s.doubted, step)
+			continue
+		} else if end-first < 2 {
+			continue
+		}
+		from := first
+		if lastTwo {
+			from = end - 2
+		}
+		if own := (spacing{times[from] - window.From + 1, times[end-1] - times[from], window.To - 1 - times[end-1], end - first}); own != before {
+			before = own
+			like.setFactor(&s.function, own)
+		}
+		c := &cuts[n]
+		c.step, c.first, c.last, c.times, c.over, c.most = step, int32(from), int32(end-1), like.times, like.over, like.most
+		n++
+	}
+	s.cuts = cuts[:n]
+}
+
+// seek returns the first index whose time is not before some time. It looks around a guess.
+func seek(times []int64, guess int, time int64) int {
+	i := min(guess, len(times))
+	for i > 0 && times[i-1] >= time {
+		i--
+	}
+	for i < len(times) && times[i] < time {
+		i++
+	}
+	return i
+}
+
+func (c *cut) setFactor(f *WindowFunction, in spacing) {
+	times, over, length := 1.0, 1.0, 1.0
+	switch f.name {
+	case "irate":
+		times, over = 1000, float64(in.sampled)
+	case "rate", "increase", "delta":
+		times, over, length = in.factor(f.name == "rate")
+	}
+	c.times, c.over, c.most = int64(times), int64(over*length), int64(0x1p51/times)-1
+	if length != float64(int64(length)) || over*length >= 0x1p51 {
+		c.most = -1
+	}
+}
+
+// Apply gives the function of a series' windows to its points or, if those are nil, adds them to tallies. It skips the windows
+// that give nothing, and returns the steps that it leaves to a [Caller]. It does nothing, and fails, unless the samples are
+// finite and, but for a slope, short decimals.
+func (s *Sweep) Apply(values []float64, points []Point, tallies []Tally) (left []int32, ok bool) {
+	s.left = append(s.left[:0], s.doubted...)
+	if s.function.name == "deriv" {
+		ok = s.applySlopes(values, points, tallies)
+		return s.left, ok
+	}
+	s.digits = buffers.Sized(s.digits, len(values))
+	places, ok := exact.AllDigits(s.digits, values)
+	risen := s.digits
+	if ok && countsUp(s.function.name) {
+		risen, ok = s.withoutResets()
+	}
+	if !ok {
+		return nil, false
+	}
+	power, digits, fromZero := int64(exact.Power(places)), s.digits, s.function.Gist == gist.Counter
+	mostOver := 1 << 53 / power
+	for i := range s.cuts {
+		c := &s.cuts[i]
+		change := risen[c.last] - risen[c.first]
+		switch {
+		case max(change, -change) > c.most || c.over > mostOver || fromZero && digits[c.first] < 2*change && s.beganAtZero(c, change, power):
+			s.left = append(s.left, c.step)
+		case points != nil:
+			points[c.step] = Exactly(0).near(exact.WholeQuotient(change*c.times, c.over*power))
+		case change == 0:
+			tallies[c.step].count++
+		default:
+			t := &tallies[c.step]
+			t.noteBulk(t.bulk.Add(change*c.times, c.over*power, &t.sum) * 0x1p-53)
+		}
+	}
+	return s.left, true
+}
+
+// noteBulk counts a point that has lost so much, either way.
+func (t *Tally) noteBulk(lost float64) {
+	t.count++
+	if lost > 0 {
+		t.lossy, t.lost = t.lossy+1, math.Float64frombits(max(math.Float64bits(t.lost), math.Float64bits(lost)))
+	}
+}
+
+// withoutResets returns the digits of a counter with all that it had before each reset added, unless that grows too large.
+func (s *Sweep) withoutResets() (risen []int64, ok bool) {
+	digits, i := s.digits, 1
+	for i < len(digits) && digits[i] >= digits[i-1] {
+		i++
+	}
+	if i >= len(digits) {
+		return digits, true
+	}
+	s.risen = buffers.Sized(s.risen, len(digits))
+	risen = s.risen[:len(digits)]
+	var added, sizes int64
+	before := digits[0]
+	for i, d := range digits {
+		added += before & ((d - before) >> 63)
+		risen[i], before, sizes = d+added, d, sizes|(added+1<<60)
+	}
+	return risen, sizes>>61 == 0
+}
+
+func (s *Sweep) beganAtZero(c *cut, change, power int64) bool {
+	window, first, last := s.grid.Bucket(int(c.step)), s.times[c.first], s.times[c.last]
+	in := spacing{first - window.From + 1, last - first, window.To - 1 - last, int(c.last-c.first) + 1}
+	return in.beganAtZero(float64(s.digits[c.first])/float64(power), float64(change)/float64(power))
+}
+
+func (s *Sweep) applySlopes(values []float64, points []Point, tallies []Tally) bool {
+	for _, v := range values {
+		if !finite(v) {
+			return false
+		}
+	}
+	for i := range s.cuts {
+		c := &s.cuts[i]
+		slope, lost, ok := slopeOf(s.times[c.first:c.last+1], values[c.first:c.last+1])
+		switch {
+		case !ok:
+			s.left = append(s.left, c.step)
+		case points != nil:
+			points[c.step] = Exactly(slope).losing(lost, lost)
+		default:
+			t := &tallies[c.step]
+			t.sum = t.sum.Add(exact.Binary(slope))
+			t.noteBulk(lost)
+		}
+	}
+	return true
+}
+
+// slopeOf returns that of the line of least squares, per second, and what it may have lost. It fails if a sum overflows.
+func slopeOf(times []int64, values []float64) (slope, lost float64, ok bool) {
+	n, length := float64(len(times)), times[len(times)-1]-times[0]
+	middle, base := times[0]+length/2, values[0] // about which the sums are small
+	var sumX, sumY, sumXY, sumXX float64
+	var furthest uint64
+	for i, v := range values[:len(times)] {
+		x, y := float64(times[i]-middle), v-base
+		sumX, sumY, sumXY, sumXX = sumX+x, sumY+y, sumXY+float64(x*y), sumXX+float64(x*x)
+		furthest = max(furthest, math.Float64bits(y)<<1)
+	}
+	if furthest == 0 {
+		return 0, 0, true
+	}
+	slope = (float64(n*sumXY) - float64(sumX*sumY)) * 1000 / (float64(n*sumXX) - float64(sumX*sumX))
+	size := math.Abs(base) + math.Float64frombits(furthest>>1)
+	lost = 8*(size*fewRoundings+math.SmallestNonzeroFloat64)*(n-1)/seconds(length) + math.Abs(slope)*fewRoundings
+	return slope, lost + math.SmallestNonzeroFloat64, finite(lost)
+}

@@ -1,0 +1,109 @@
+package bounds
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/prometheus/prometheus/promql"
+
+	"github.com/lacuna-archive/lacuna/internal/base/codec"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// drawSeries returns short decimals of any size that mostly rise, at times that may jitter and skip.
+func drawSeries(random *rand.Rand) (times []int64, values []float64) {
+	power, size := math.Pow10(random.IntN(9)), int64(math.Pow10(1+random.IntN(12)))
+	digits, jitter := random.Int64N(size), 1+random.Int64N(2)*9000
+	for slot := range int64(60) {
+		digits += random.Int64N(size) * random.Int64N(3)
+		if random.IntN(15) == 0 {
+			digits = random.Int64N(size) - size/8
+		}
+		if random.IntN(12) > 0 {
+			times, values = append(times, slot*10_000+random.Int64N(jitter)), append(values, float64(digits)/power)
+		}
+	}
+	return times, values
+}
+
+func TestASweepGivesWhatACallerDoesAndItsTalliesHoldTheirSum(t *testing.T) {
+	random, caller := rand.New(rand.NewPCG(3, 4)), NewCaller()
+	for round := range 600 {
+		f, _ := WindowFunctionNamed([]string{"rate", "increase", "delta", "irate", "idelta", "deriv"}[round%6])
+		grid := model.Grid{Span: model.Span{From: -30_000, To: 1e6}, Step: 17_000, Width: []int64{25_500, 60_000, 110_000}[random.IntN(3)], Buckets: 40}
+		var sweep Sweep
+		tallies, columns := make([]Tally, grid.Buckets), make([][]Point, grid.Buckets)
+		for range 3 {
+			times, values := drawSeries(random)
+			points := make([]Point, grid.Buckets)
+			sweep.SetTimes(f, &grid, times, nil)
+			_, tallied := sweep.Apply(values, nil, tallies)
+			left, swept := sweep.Apply(values, points, nil)
+			if !tallied || !swept {
+				t.Fatalf("%s does not take %v", f.name, values)
+			}
+			for step, got := range points {
+				if slices.Contains(left, int32(step)) {
+					continue
+				}
+				w := windowOf(grid.Bucket(step), times, values)
+				want := caller.Call(f, w, Exactly(0))
+				theirs, _ := caller.prometheus(f.name, w, 0)
+				if got.Presence != want.Presence || got.Presence != Absent && got != want || math.Abs(got.Lower-theirs) > 1e-9*math.Abs(theirs)+1e-13*slices.Max(values) {
+					t.Fatalf("%s of %v is %v, want %v, and Prometheus has %v", f.name, w, got, want, theirs)
+				} else if got.Presence != Absent {
+					columns[step] = append(columns[step], got)
+				}
+			}
+		}
+		for step, column := range columns {
+			checkTally(t, &tallies[step], column)
+		}
+	}
+}
+
+func windowOf(span model.Span, times []int64, values []float64) *Window {
+	w := &Window{From: span.From - 1, To: span.To - 1}
+	for i, at := range times {
+		if span.From <= at && at < span.To {
+			w.Samples = append(w.Samples, promql.FPoint{T: at, F: values[i]})
+		}
+	}
+	return w
+}
+
+// checkTally compares one that has travelled with a tally of the same points, taken one by one.
+func checkTally(t *testing.T, bulk *Tally, column []Point) {
+	t.Helper()
+	var single Tally
+	for _, p := range slices.Backward(column) {
+		single.Add(p)
+	}
+	got, want := new(ReadTally(&codec.Reader{B: bulk.Append(nil)})).Finish("sum"), single.Finish("sum")
+	if got.Presence != want.Presence || got.Lower != want.Lower || want.HasLost() && !got.HasLost() {
+		t.Fatalf("the sum of %v is %v, want %v", column, got, want)
+	}
+}
+
+func BenchmarkOperators(b *testing.B) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for _, kind := range []string{"whole", "decimal", "float", "rounded"} {
+		points := make([]Point, 1025)
+		for i := range points {
+			n := float64(1 + random.IntN(100_000))
+			points[i] = map[string]Point{
+				"whole": Exactly(n), "decimal": Exactly(n / 100), "float": Exactly(n * math.Pi), "rounded": over(Exactly(n), Exactly(285)),
+			}[kind]
+		}
+		for _, op := range [][2]string{{"plus", "+"}, {"times", "*"}, {"over", "/"}} {
+			b.Run(kind+"/"+op[0], func(b *testing.B) {
+				operator := Operators[op[1]]
+				for i := 0; b.Loop(); i++ {
+					operator(points[i%1024], points[i%1024+1])
+				}
+			})
+		}
+	}
+}
