@@ -65,9 +65,12 @@ func Ratio(v float64) (digits, power float64) {
 // Plus returns the float64 that is nearest to a + b, and where the sum lies beside what that counts as.
 func Plus(a, b float64) (float64, Side) {
 	sum := a + b
-	switch {
-	case isWhole(a) && isWhole(b) || a == 0 || b == 0 || sum == 0 || sum-sum != 0:
+	if isWhole(a) && isWhole(b) || a == 0 || b == 0 || sum == 0 || sum-sum != 0 {
 		return sum, 0
+	}
+	switch short, ok := shortSum(a, b); {
+	case ok:
+		return short, 0
 	case IsBinary(a) && IsBinary(b) && IsBinary(sum):
 		ofB := sum - a
 		return sum, sideOf((a - (sum - ofB)) + (b - ofB))
@@ -94,6 +97,9 @@ func Quotient(a, b float64) (float64, Side) {
 	v := a / b
 	if a == 0 || v-v != 0 || math.IsInf(b, 0) || math.Abs(a) == math.Abs(b) {
 		return v, 0
+	}
+	if b > 0 && isWhole(a) && isWhole(b) {
+		return WholeQuotient(int64(a), int64(b))
 	}
 	x, y := countedAs(a), countedAs(b)
 	z, side, known := settle(v, (math.FMA(-v, b, a)+(x.rest-float64(v*y.rest)))/b, x, y)

@@ -82,6 +82,7 @@ func (w *Worker) writeSheets(sheets []*sheet) error {
 }
 
 func (w *Worker) writeSheet(s *sheet) error {
+	w.windows.sweep.Flush()
 	defer clear(s.rows)
 	for key, row := range s.rows {
 		w.data = w.data[:0]

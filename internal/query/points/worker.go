@@ -73,10 +73,12 @@ func (w *Worker) Run(ctx context.Context, out []byte, j *Job, in Input) ([]byte,
 	if in.Sources[0].Target != nil {
 		add = w.addTargets
 	}
-	if err := add(); err != nil {
+	err := add()
+	w.windows.sweep.Flush()
+	if err != nil {
 		return nil, err
 	}
-	err := w.writeSheets(j.finish(w.sheet))
+	err = w.writeSheets(j.finish(w.sheet))
 	return w.out, err
 }
 

@@ -39,7 +39,15 @@ func (p Point) isPlain() bool {
 }
 
 // near returns the point with one value, beside which the true one lies.
-func (p Point) near(v float64, side exact.Side) Point { return p.At(v).Rounded(model.Rounding(side)) }
+func (p Point) near(v float64, side exact.Side) Point {
+	p = p.At(v)
+	word := math.Float64bits(v)
+	if exponent := loss(word >> 52 & 0x7ff); exponent > 52 && exponent < 0x7fe && word<<12 != 0 { // its neighbours are equally far
+		p.lost = (exponent - 52) << (52 - droppedBits) * (loss(side&exact.Below/exact.Below)<<16 | loss(side&exact.Above/exact.Above))
+		return p
+	}
+	return p.Rounded(model.Rounding(side))
+}
 
 // isSlightlyOff tells whether a point is one number whose sign is sure, and that no operator can make infinite.
 func (p Point) isSlightlyOff() bool {

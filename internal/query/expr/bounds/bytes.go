@@ -86,7 +86,7 @@ func (t *Tally) Append(b []byte) []byte {
 	b = append(b, 0)
 	if t.count > 0 {
 		b[head] |= hasSum
-		b = t.total().Append(binary.AppendUvarint(b, uint64(t.count)))
+		b = t.sum.Append(binary.AppendUvarint(b, uint64(t.count)))
 	}
 	if t.lossy > 0 {
 		b[head] |= hasLoss

@@ -2,6 +2,7 @@ package bounds
 
 import (
 	"math"
+	"slices"
 
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/query/gist"
@@ -20,13 +21,16 @@ type Sweep struct {
 	doubted, left []int32
 	// digits are those of a series' samples, and risen the same without resets.
 	digits, risen []int64
+	groups        []gathered
+	// hasOdd tells that some cut has no fraction.
+	hasOdd bool
 }
 
 // cut is a window with two samples or more. Its change is multiplied by times and divided by over.
 type cut struct {
 	step, first, last int32
 	times, over       int64
-	// most is the greatest change that leaves their product a short decimal.
+	// most is the greatest change that leaves their product a short decimal. It is -1 if there is no such fraction.
 	most int64
 }
 
@@ -35,7 +39,8 @@ func (f WindowFunction) Sweeps() bool { return f.fewest == 2 && f.name != "predi
 
 // SetTimes prepares for series with samples at some times, which must stay as they are. The holes are in order.
 func (s *Sweep) SetTimes(f WindowFunction, grid *model.Grid, times []int64, holes []model.Hole) {
-	s.function, s.grid, s.times, s.doubted = f, *grid, times, s.doubted[:0]
+	s.Flush()
+	s.function, s.grid, s.times, s.doubted, s.hasOdd = f, *grid, times, s.doubted[:0], false
 	cuts, n := buffers.Sized(s.cuts, grid.Buckets), 0
 	first, end, stride, lastTwo := 0, 0, 0, f.Gist == gist.LastTwo
 	var before spacing
@@ -60,6 +65,7 @@ func (s *Sweep) SetTimes(f WindowFunction, grid *model.Grid, times []int64, hole
 		if own := (spacing{times[from] - window.From + 1, times[end-1] - times[from], window.To - 1 - times[end-1], end - first}); own != before {
 			before = own
 			like.setFactor(&s.function, own)
+			s.hasOdd = s.hasOdd || like.most < 0
 		}
 		c := &cuts[n]
 		c.step, c.first, c.last, c.times, c.over, c.most = step, int32(from), int32(end-1), like.times, like.over, like.most
@@ -94,9 +100,9 @@ func (c *cut) setFactor(f *WindowFunction, in spacing) {
 	}
 }
 
-// Apply gives the function of a series' windows to its points or, if those are nil, adds them to tallies. It skips the windows
-// that give nothing, and returns the steps that it leaves to a [Caller]. It does nothing, and fails, unless the samples are
-// finite and, but for a slope, short decimals.
+// Apply gives the function of a series' windows to its points or, if those are nil, adds them to tallies by the next Flush.
+// It skips the windows that give nothing, and returns the steps that it leaves to a [Caller].
+// It does nothing, and fails, unless the samples are finite and, but for a slope, short decimals.
 func (s *Sweep) Apply(values []float64, points []Point, tallies []Tally) (left []int32, ok bool) {
 	s.left = append(s.left[:0], s.doubted...)
 	if s.function.name == "deriv" {
@@ -112,29 +118,96 @@ func (s *Sweep) Apply(values []float64, points []Point, tallies []Tally) (left [
 	if !ok {
 		return nil, false
 	}
-	power, digits, fromZero := int64(exact.Power(places)), s.digits, s.function.Gist == gist.Counter
+	if points == nil {
+		s.gather(risen, places, tallies)
+		return s.left, true
+	}
+	power := int64(exact.Power(places))
 	mostOver := 1 << 53 / power
 	for i := range s.cuts {
 		c := &s.cuts[i]
-		change := risen[c.last] - risen[c.first]
-		switch {
-		case max(change, -change) > c.most || c.over > mostOver || fromZero && digits[c.first] < 2*change && s.beganAtZero(c, change, power):
+		if change := risen[c.last] - risen[c.first]; max(change, -change) > c.most || c.over > mostOver || s.isOdd(c, change, places) {
 			s.left = append(s.left, c.step)
-		case points != nil:
+		} else {
 			points[c.step] = Exactly(0).near(exact.WholeQuotient(change*c.times, c.over*power))
-		case change == 0:
-			tallies[c.step].count++
-		default:
-			t := &tallies[c.step]
-			t.noteBulk(t.bulk.Add(change*c.times, c.over*power, &t.sum) * 0x1p-53)
 		}
 	}
 	return s.left, true
 }
 
-// noteBulk counts a point that has lost so much, either way.
+// gathered has, for each cut, the sum of the changes of some series. Those share their times, so only the sum is divided.
+type gathered struct {
+	tallies []Tally
+	places  int
+	series  int32
+	changes []int64
+}
+
+// A sweep gathers for so many groups at a time, and so many changes cannot overflow.
+const mostGroups, mostGathered = 16, 256
+
+func (s *Sweep) gather(risen []int64, places int, tallies []Tally) {
+	g := s.gatheredFor(tallies, places)
+	g.series++
+	cuts, digits := s.cuts, s.digits
+	changes := g.changes[:len(cuts)]
+	for i := range cuts {
+		changes[i] += risen[cuts[i].last] - risen[cuts[i].first]
+	}
+	if !s.hasOdd && (s.function.Gist != gist.Counter || &risen[0] == &digits[0] && 3*digits[0] >= 2*digits[len(digits)-1]) {
+		return
+	}
+	for i := range cuts {
+		c := &cuts[i]
+		if change := risen[c.last] - risen[c.first]; (c.most < 0 || digits[c.first] < 2*change) && s.isOdd(c, change, places) {
+			s.left, changes[i] = append(s.left, c.step), changes[i]-change
+			tallies[c.step].count-- // which Flush makes up for
+		}
+	}
+}
+
+func (s *Sweep) gatheredFor(tallies []Tally, places int) *gathered {
+	for i := range s.groups {
+		if g := &s.groups[i]; &g.tallies[0] == &tallies[0] && g.places == places && g.series < mostGathered {
+			return g
+		}
+	}
+	if len(s.groups) == mostGroups {
+		s.Flush()
+	}
+	s.groups = slices.Grow(s.groups, 1)[:len(s.groups)+1]
+	g := &s.groups[len(s.groups)-1]
+	*g = gathered{tallies, places, 0, buffers.Sized(g.changes, len(s.cuts))}
+	clear(g.changes)
+	return g
+}
+
+// Flush completes the tallies that the sweep has been given.
+func (s *Sweep) Flush() {
+	for k := range s.groups {
+		g := &s.groups[k]
+		for i, change := range g.changes {
+			c := &s.cuts[i]
+			t := &g.tallies[c.step]
+			t.count += g.series
+			if change == 0 {
+				continue
+			}
+			term, whole := exact.Scaled(change, g.places, c.times, c.over)
+			if !t.sum.Grow(&term) {
+				t.sum = t.sum.Add(term)
+			}
+			if !whole {
+				t.noteBulk(exact.Unit)
+			}
+		}
+		g.tallies = nil
+	}
+	s.groups = s.groups[:0]
+}
+
+// noteBulk notes a term that has lost so much, either way.
 func (t *Tally) noteBulk(lost float64) {
-	t.count++
 	if lost > 0 {
 		t.lossy, t.lost = t.lossy+1, math.Float64frombits(max(math.Float64bits(t.lost), math.Float64bits(lost)))
 	}
@@ -155,15 +228,19 @@ func (s *Sweep) withoutResets() (risen []int64, ok bool) {
 	before := digits[0]
 	for i, d := range digits {
 		added += before & ((d - before) >> 63)
-		risen[i], before, sizes = d+added, d, sizes|(added+1<<60)
+		risen[i], before, sizes = d+added, d, sizes|(added+1<<52)
 	}
-	return risen, sizes>>61 == 0
+	return risen, sizes>>53 == 0
 }
 
-func (s *Sweep) beganAtZero(c *cut, change, power int64) bool {
+// isOdd tells whether the fraction of a cut does not apply to a change.
+func (s *Sweep) isOdd(c *cut, change int64, places int) bool {
+	if c.most < 0 || s.function.Gist != gist.Counter || s.digits[c.first] >= 2*change {
+		return c.most < 0
+	}
 	window, first, last := s.grid.Bucket(int(c.step)), s.times[c.first], s.times[c.last]
 	in := spacing{first - window.From + 1, last - first, window.To - 1 - last, int(c.last-c.first) + 1}
-	return in.beganAtZero(float64(s.digits[c.first])/float64(power), float64(change)/float64(power))
+	return in.beganAtZero(float64(s.digits[c.first])/exact.Power(places), float64(change)/exact.Power(places))
 }
 
 func (s *Sweep) applySlopes(values []float64, points []Point, tallies []Tally) bool {
@@ -182,7 +259,7 @@ func (s *Sweep) applySlopes(values []float64, points []Point, tallies []Tally) b
 			points[c.step] = Exactly(slope).losing(lost, lost)
 		default:
 			t := &tallies[c.step]
-			t.sum = t.sum.Add(exact.Binary(slope))
+			t.sum, t.count = t.sum.Add(exact.Binary(slope)), t.count+1
 			t.noteBulk(lost)
 		}
 	}

@@ -39,25 +39,28 @@ func TestASweepGivesWhatACallerDoesAndItsTalliesHoldTheirSum(t *testing.T) {
 			times, values := drawSeries(random)
 			points := make([]Point, grid.Buckets)
 			sweep.SetTimes(f, &grid, times, nil)
-			_, tallied := sweep.Apply(values, nil, tallies)
+			untallied, tallied := sweep.Apply(values, nil, tallies)
+			untallied = slices.Clone(untallied)
 			left, swept := sweep.Apply(values, points, nil)
 			if !tallied || !swept {
 				t.Fatalf("%s does not take %v", f.name, values)
 			}
 			for step, got := range points {
+				w := windowOf(grid.Bucket(step), times, values)
+				want := caller.Call(f, w, Exactly(0))
+				if want.Presence != Absent && !slices.Contains(untallied, int32(step)) {
+					columns[step] = append(columns[step], want)
+				}
 				if slices.Contains(left, int32(step)) {
 					continue
 				}
-				w := windowOf(grid.Bucket(step), times, values)
-				want := caller.Call(f, w, Exactly(0))
 				theirs, _ := caller.prometheus(f.name, w, 0)
 				if got.Presence != want.Presence || got.Presence != Absent && got != want || math.Abs(got.Lower-theirs) > 1e-9*math.Abs(theirs)+1e-13*slices.Max(values) {
 					t.Fatalf("%s of %v is %v, want %v, and Prometheus has %v", f.name, w, got, want, theirs)
-				} else if got.Presence != Absent {
-					columns[step] = append(columns[step], got)
 				}
 			}
 		}
+		sweep.Flush()
 		for step, column := range columns {
 			checkTally(t, &tallies[step], column)
 		}
@@ -82,7 +85,7 @@ func checkTally(t *testing.T, bulk *Tally, column []Point) {
 		single.Add(p)
 	}
 	got, want := new(ReadTally(&codec.Reader{B: bulk.Append(nil)})).Finish("sum"), single.Finish("sum")
-	if got.Presence != want.Presence || got.Lower != want.Lower || want.HasLost() && !got.HasLost() {
+	if got.Presence != want.Presence || bulk.count != single.count || got.Lower < want.widest().Lower || got.Upper > want.widest().Upper {
 		t.Fatalf("the sum of %v is %v, want %v", column, got, want)
 	}
 }

@@ -12,7 +12,6 @@ import (
 type Tally struct {
 	// These are for the points that are complete, certain and one finite number, as nearly all are.
 	sum   exact.Sum
-	bulk  exact.Quotients
 	count int32
 	// So many of them came in bulk and were rounded, none by more than lost.
 	lossy int32
@@ -40,8 +39,6 @@ type terms struct {
 
 // Tallies tells whether a [Tally] can give the aggregation of some name.
 func Tallies(name string) bool { return name == "sum" || name == "count" || name == "avg" }
-
-func (t *Tally) total() exact.Sum { return t.sum.Add(t.bulk.Sum()) }
 
 // IsEmpty tells whether it has no point.
 func (t *Tally) IsEmpty() bool { return t.count == 0 && t.rest == nil }
@@ -134,7 +131,7 @@ func (u *unsure) join(o *unsure) {
 
 // Join adds another tally.
 func (t *Tally) Join(o *Tally) {
-	t.sum, t.count, t.lossy = t.sum.Add(o.total()), t.count+o.count, t.lossy+o.lossy
+	t.sum, t.count, t.lossy = t.sum.Add(o.sum), t.count+o.count, t.lossy+o.lossy
 	t.lost = max(t.lost, o.lost)
 	if o.rest != nil {
 		t.unsure().join(o.rest)
@@ -147,7 +144,7 @@ func (t *Tally) Finish(name string) Point {
 	if t.rest != nil {
 		u = *t.rest
 	}
-	u.certain.join(&terms{lower: t.total(), upper: t.total(), count: float64(t.count)})
+	u.certain.join(&terms{lower: t.sum, upper: t.sum, count: float64(t.count)})
 	certain, all := u.certain.count, u.certain.count+u.possible.count
 	var r Point
 	switch {
@@ -188,6 +185,9 @@ func (t *Tally) quotient(sum *terms, n float64) Point {
 		return p
 	}
 	lost := math.Nextafter(float64(t.lossy)/n*t.lost, inf)
+	if p.Known() && p.magnitude() <= float64(t.lossy)*exact.Unit { // what is left of quotients that cancel
+		return p.At(0).reaching(p.losingMore(lost, lost))
+	}
 	return p.losingMore(lost, lost)
 }
 
@@ -199,7 +199,9 @@ func (t *terms) over(n float64) Point {
 	if finite(p.Lower) {
 		p.Lower, below = nearest(t.lower, int(n), -inf)
 	}
-	if finite(p.Upper) {
+	if finite(t.shape.Lower) && finite(p.Upper) && t.lower == t.upper && !t.lower.IsInf() {
+		p.Upper, above = p.Lower, below
+	} else if finite(p.Upper) {
 		p.Upper, above = nearest(t.upper, int(n), inf)
 	}
 	return p.Rounded(model.Rounding(below&exact.Below|above&exact.Above)).ofFiniteTerms(finite(t.shape.Lower), finite(t.shape.Upper))

@@ -1,0 +1,74 @@
+package exact
+
+import (
+	"math"
+	"math/bits"
+)
+
+// Unit is the least that a [Sum] keeps in its words, rounded up.
+const Unit = 5.4211e-34
+
+// Scaled returns digits / 10^places × times / over, cut to a multiple of [Unit], and whether that is all of it. The quotient
+// times / over must be below 2¹⁶.
+func Scaled(digits int64, places int, times, over int64) (_ Sum, whole bool) {
+	high, low := bits.Mul64(uint64(max(digits, -digits)), fives[MaxPlaces-places]<<(MaxPlaces-places))
+	up, bottom := bits.Mul64(low, uint64(times))
+	top, middle := bits.Mul64(high, uint64(times))
+	middle, carry := bits.Add64(middle, up, 0)
+	var s Sum
+	left := middle
+	if top+carry != 0 || middle >= uint64(over) {
+		s.high, left = bits.Div64(top+carry, middle, uint64(over))
+	}
+	s.middle, left = bits.Div64(left, bottom, uint64(over))
+	s.low, left = bits.Div64(left, 0, uint64(over))
+	return s.signed(digits < 0), left == 0
+}
+
+// nearestWhole returns the whole number that is nearest to a value below 2⁵¹ in size.
+func nearestWhole(v float64) int64 {
+	const noFraction = 0x1.8p52
+	return int64(math.Float64bits(float64(v)+noFraction) - math.Float64bits(noFraction))
+}
+
+// AllDigits sets the digits of as many values, and returns the places that they have in common, if all are short decimals.
+func AllDigits(digits []int64, values []float64) (places int, ok bool) {
+	for {
+		taken, power := 0, tens[places]
+		for ; taken < len(values); taken++ {
+			d := nearestWhole(values[taken] * power)
+			digits[taken] = d
+			if float64(d)/power != values[taken] || uint64(d+maxDigits-1) >= 2*maxDigits-1 {
+				break
+			}
+		}
+		if taken == len(values) {
+			return places, true
+		}
+		more, isShort := Places(values[taken])
+		if !isShort || more <= places {
+			return 0, false
+		}
+		places = more
+	}
+}
+
+// WholeQuotient is [Quotient] for whole numbers as [Quotients.Add] takes them.
+func WholeQuotient(n, d int64) (float64, Side) {
+	v := float64(n) / float64(d)
+	if digits, places, ok := short(v); ok {
+		return v, sideOf(float64(n*int64(tens[places]) - digits*d))
+	}
+	return v, sideOf(math.FMA(-v, float64(d), float64(n)))
+}
+
+// shortSum returns a + b if all three are short decimals with a place to spare, as the readings of a gauge mostly are.
+func shortSum(a, b float64) (sum float64, ok bool) {
+	exponent := max(int(math.Float64bits(math.Abs(a)+math.Abs(b))>>52)-1023, 0)
+	if exponent >= len(mostPlaces) || mostPlaces[exponent] < 2 {
+		return 0, false
+	}
+	power := tens[mostPlaces[exponent]-1]
+	x, y := float64(nearestWhole(a*power)), float64(nearestWhole(b*power))
+	return (x + y) / power, x/power == a && y/power == b
+}

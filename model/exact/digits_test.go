@@ -1,0 +1,30 @@
+package exact
+
+import (
+	"math/big"
+	"math/rand/v2"
+	"testing"
+)
+
+func TestTheShortWaysAgreeWithFractions(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	whole := func() int64 { return 1 + random.Int64N(1<<random.IntN(51)) }
+	for range 20_000 {
+		n, d, places := whole()*(1-2*random.Int64N(2)), whole(), random.IntN(MaxPlaces+1)
+		want, wantSide := nearest(big.NewRat(n, d))
+		if got, side := WholeQuotient(n, d); got != want || side != wantSide {
+			t.Fatalf("%d / %d is %v and %v, want %v and %v", n, d, got, side, want, wantSide)
+		}
+		a, b := float64(n)/tens[places], float64(d)/tens[random.IntN(places+1)]
+		want, wantSide = nearest(new(big.Rat).Add(fraction(a), fraction(b)))
+		if got, side := Plus(a, b); got != want || side != wantSide {
+			t.Fatalf("%v + %v is %v and %v, want %v and %v", a, b, got, side, want, wantSide)
+		}
+		times := 1 + random.Int64N(1000*d)
+		scaled, isAll := Scaled(n, places, times, d)
+		rest := Decimal(n, places).Times(times).Add(scaled.Times(d).Neg()).Float()
+		if isAll != (rest == 0) || max(rest, -rest) > Unit*float64(d) {
+			t.Fatalf("%v × %d / %d leaves %v, and is whole: %v", a, times, d, rest, isAll)
+		}
+	}
+}
