@@ -50,7 +50,7 @@ func (c *compiler) windowed(name string, arguments []parser.Expr, s scope, tally
 			p.aggregated(tally.Op.String(), tally.Grouping, tally.Without)
 		}
 		onReplicas := tally != nil || p.hasSeries() || function.Gist == 0 && c.canAskPoints()
-		c.leaves = append(c.leaves, &leaf{plan: p, scope: s, reduced: function.Gist != 0})
+		c.leaves = append(c.leaves, &leaf{plan: p, scope: s, reduced: function.Gist != 0 || onReplicas && function.Sweeps()})
 		moved, length, apply = p.shift, p.window, func(w *windows) (vector, error) {
 			pruned := *p // a stream of readings needs all labels, to tell series apart
 			pruned.pruning = c.prunings[selector]

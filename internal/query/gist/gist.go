@@ -42,10 +42,8 @@ func (k Kind) steps(sum, before float64, values ...float64) float64 {
 	switch k {
 	case Counter:
 		for _, v := range values {
-			if v < before {
-				sum += before
-			}
-			before = v
+			fell := uint64(int64(math.Float64bits(v-before)) >> 63) // a branch would be taken at random
+			sum, before = sum+math.Float64frombits(math.Float64bits(before)&fell), v
 		}
 	case Resets, Changes:
 		n, up := 0, k == Changes
@@ -112,7 +110,9 @@ func (w *Windows) addRun(gists []Gist, run *model.Fact) {
 			d.Least, d.Greatest = vector.Extremes(values)
 		}
 		w.Join(&gists[i], &d)
-		gists[i].Steps = w.Kind.steps(gists[i].Steps, values[0], values[1:]...)
+		if d.Least < d.Greatest {
+			gists[i].Steps = w.Kind.steps(gists[i].Steps, values[0], values[1:]...)
+		}
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 
 // streamWork is a worker's memory for streams.
 type streamWork struct {
+	maker  gist.Maker
 	values []float64
 	// batch has the readings of the sources from first to end-1.
 	batch      tile.Series
@@ -24,7 +25,11 @@ const batchReadings = 1 << 21
 func (w *Worker) addStreams() error {
 	defer w.streams.batch.Forget()
 	w.streams.first, w.streams.end = 0, 0
-	for _, chain := range chains(w.Sources) {
+	all := chains(w.Sources)
+	if w.takesGists(all) {
+		return w.addGists(all)
+	}
+	for _, chain := range all {
 		if err := w.addStream(chain); err != nil {
 			return err
 		}
@@ -77,20 +82,28 @@ func (w *Worker) addStream(chain []int) error {
 		return err
 	}
 	w.streams.values = w.streams.values[:0]
-	for k, i := range chain {
+	for _, i := range chain {
 		runs, err := w.runsOf(i)
 		if err != nil {
 			return err
 		}
 		w.addRuns(w.Reader.Sources[i].Standing(runs))
-		limits, _ := w.Sources[i].Limits(w.Reader.Extremes(i))
-		w.limits[k] = scrape.Limits{Min: limits.Min, Max: limits.Max, TotalMax: math.Inf(1), MaxSeries: 1}
 	}
+	w.describeStream()
 	w.prepare()
-	s := w.Sources[chain[0]]
+	return w.addSeries(w.times, w.streams.values)
+}
+
+// describeStream sets the worker's limits and key to those of its chain.
+func (w *Worker) describeStream() {
+	w.limits = w.limits[:0]
+	for _, i := range w.chain {
+		limits, _ := w.Sources[i].Limits(w.Reader.Extremes(i))
+		w.limits = append(w.limits, scrape.Limits{Min: limits.Min, Max: limits.Max, TotalMax: math.Inf(1), MaxSeries: 1})
+	}
+	s := w.Sources[w.chain[0]]
 	w.labels = withLabel(fixedLabels(w.labels, s), NameLabel, w.MetricName(s.Metric))
 	w.key = appendKey(w.key[:0], w.labels, w.By, Names{})
-	return w.addSeries(w.times, w.streams.values)
 }
 
 func (w *Worker) addRuns(runs []model.Fact) {

@@ -93,6 +93,9 @@ func (w *Worker) addSwept(times []int64, values []float64) (done bool, err error
 		return false, nil
 	}
 	if w.Function == "deriv" { // which goes through each window
+		if w.isTarget() && slices.ContainsFunc(values, func(v float64) bool { return !scrape.IsKnown(v) }) {
+			return false, nil
+		}
 		err = w.spend(time.Duration(int64(len(times))*min(w.Width/max(w.Step, 1), int64(w.Buckets))) * sampleCost)
 	}
 	points, tallies := w.points, []bounds.Tally(nil)

@@ -3,6 +3,7 @@ package bounds
 import (
 	"math"
 
+	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/query/gist"
 )
 
@@ -36,7 +37,7 @@ func (w *Window) ownRounding(f WindowFunction, r, parameter Point) Point {
 	if f.fewest < 2 || f.subtracts {
 		return r
 	}
-	all := extentOf(w.each)
+	all := w.extent(f.Gist != 0)
 	if all.least == all.greatest && len(w.Doubts) == 0 {
 		return r
 	}
@@ -70,14 +71,19 @@ func (c *Caller) plainSlope(w *Window) (_ Point, ok bool) {
 	if len(w.Doubts) > 0 || len(w.Samples) < 2 {
 		return Point{}, false
 	}
-	c.times, c.values = c.times[:0], c.values[:0]
-	for _, s := range w.Samples {
-		c.times, c.values = append(c.times, s.T), append(c.values, s.F)
-	}
-	slope, lost, ok := slopeOf(c.times, c.values)
-	r := Exactly(slope).losing(lost, lost)
+	line := c.fit(w)
+	r := line.point()
 	r.Missing = w.Missing
-	return r, ok
+	return r, finite(line.lost)
+}
+
+func (c *Caller) fit(w *Window) line {
+	times, values := buffers.Sized(c.times, len(w.Samples)), buffers.Sized(c.values, len(w.Samples))
+	for i, s := range w.Samples {
+		times[i], values[i] = s.T, s.F
+	}
+	c.times, c.values = times, values
+	return fit(times, values)
 }
 
 // stretched is delta, increase or rate for a window without doubts. It divides last, so that a short result is exact.
@@ -207,13 +213,19 @@ func (w *Window) eachSample(yield func(float64)) {
 	}
 }
 
-// each yields the values of the samples and the bounds of the doubts.
-func (w *Window) each(yield func(float64)) {
-	w.eachSample(yield)
-	for _, d := range w.Doubts {
-		yield(d.Lower)
-		yield(d.Upper)
+// extent returns that of the samples and the bounds of the doubts. Unless it is asked to, it calls none round.
+func (w *Window) extent(round bool) extent {
+	e := extent{least: inf, greatest: -inf, round: round}
+	for _, s := range w.Samples {
+		if e.round || s.F < e.least || s.F > e.greatest {
+			e.add(s.F)
+		}
 	}
+	for _, d := range w.Doubts {
+		e.add(d.Lower)
+		e.add(d.Upper)
+	}
+	return e
 }
 
 // figures yields those from which a result was computed.
@@ -237,12 +249,14 @@ type extent struct {
 
 func extentOf(each figures) extent {
 	e := extent{least: inf, greatest: -inf, round: true}
-	each(func(v float64) {
-		if finite(v) {
-			e = extent{min(e.least, v), max(e.greatest, v), e.count + 1, e.round && isRound(v)}
-		}
-	})
+	each(e.add)
 	return e
+}
+
+func (e *extent) add(v float64) {
+	if finite(v) {
+		*e = extent{min(e.least, v), max(e.greatest, v), e.count + 1, e.round && isRound(v)}
+	}
 }
 
 func (e extent) size() float64 { return max(-e.least, e.greatest, 0) }

@@ -101,13 +101,13 @@ func (c *cut) setFactor(f *WindowFunction, in spacing) {
 }
 
 // Apply gives the function of a series' windows to its points or, if those are nil, adds them to tallies by the next Flush.
-// It skips the windows that give nothing, and returns the steps that it leaves to a [Caller].
-// It does nothing, and fails, unless the samples are finite and, but for a slope, short decimals.
+// It skips the windows that give nothing, and returns the steps that it leaves to a [Caller]. The samples of a slope must be
+// finite. For the others it does nothing, and fails, unless they are short decimals.
 func (s *Sweep) Apply(values []float64, points []Point, tallies []Tally) (left []int32, ok bool) {
 	s.left = append(s.left[:0], s.doubted...)
 	if s.function.name == "deriv" {
-		ok = s.applySlopes(values, points, tallies)
-		return s.left, ok
+		s.applySlopes(values, points, tallies)
+		return s.left, true
 	}
 	s.digits = buffers.Sized(s.digits, len(values))
 	places, ok := exact.AllDigits(s.digits, values)
@@ -187,23 +187,43 @@ func (s *Sweep) Flush() {
 	for k := range s.groups {
 		g := &s.groups[k]
 		for i, change := range g.changes {
-			c := &s.cuts[i]
-			t := &g.tallies[c.step]
-			t.count += g.series
-			if change == 0 {
-				continue
-			}
-			term, whole := exact.Scaled(change, g.places, c.times, c.over)
-			if !t.sum.Grow(&term) {
-				t.sum = t.sum.Add(term)
-			}
-			if !whole {
-				t.noteBulk(exact.Unit)
-			}
+			g.tallies[s.cuts[i].step].addChanges(&s.cuts[i], g.series, change, g.places)
 		}
 		g.tallies = nil
 	}
 	s.groups = s.groups[:0]
+}
+
+// addChanges adds so many series, given the digits of the sum of their changes.
+func (t *Tally) addChanges(c *cut, series int32, change int64, places int) {
+	t.count += series
+	if change == 0 {
+		return
+	}
+	term, whole := exact.Scaled(change, places, c.times, c.over)
+	if !t.sum.Grow(&term) {
+		t.sum = t.sum.Add(term)
+	}
+	if !whole {
+		t.noteBulk(exact.Unit)
+	}
+}
+
+// AddGist adds the function of a window without doubts as a [Sweep] would, and tells whether it could.
+func (t *Tally) AddGist(f *WindowFunction, window model.Span, d *gist.Gist) bool {
+	if d.Count < 2 || f.fewest < 2 || !isRound(d.Steps) {
+		return d.Count < int64(f.fewest)
+	}
+	var digits [3]int64
+	var c cut
+	places, ok := exact.AllDigits(digits[:], []float64{d.First, d.Last, d.Steps})
+	change, in := digits[1]-digits[0]+digits[2], spacing{d.FirstAt - window.From + 1, d.LastAt - d.FirstAt, window.To - 1 - d.LastAt, int(d.Count)}
+	c.setFactor(f, in)
+	if !ok || c.most < 0 || f.Gist == gist.Counter && in.beganAtZero(d.First, float64(change)/exact.Power(places)) {
+		return false
+	}
+	t.addChanges(&c, 1, change, places)
+	return true
 }
 
 // noteBulk notes a term that has lost so much, either way.
@@ -243,45 +263,19 @@ func (s *Sweep) isOdd(c *cut, change int64, places int) bool {
 	return in.beganAtZero(float64(s.digits[c.first])/exact.Power(places), float64(change)/exact.Power(places))
 }
 
-func (s *Sweep) applySlopes(values []float64, points []Point, tallies []Tally) bool {
-	for _, v := range values {
-		if !finite(v) {
-			return false
-		}
-	}
+func (s *Sweep) applySlopes(values []float64, points []Point, tallies []Tally) {
 	for i := range s.cuts {
 		c := &s.cuts[i]
-		slope, lost, ok := slopeOf(s.times[c.first:c.last+1], values[c.first:c.last+1])
+		line := fit(s.times[c.first:c.last+1], values[c.first:c.last+1])
 		switch {
-		case !ok:
+		case !finite(line.lost):
 			s.left = append(s.left, c.step)
 		case points != nil:
-			points[c.step] = Exactly(slope).losing(lost, lost)
+			points[c.step] = line.point()
 		default:
 			t := &tallies[c.step]
-			t.sum, t.count = t.sum.Add(exact.Binary(slope)), t.count+1
-			t.noteBulk(lost)
+			t.sum, t.count = t.sum.Add(exact.Binary(line.slope)), t.count+1
+			t.noteBulk(line.lost)
 		}
 	}
-	return true
-}
-
-// slopeOf returns that of the line of least squares, per second, and what it may have lost. It fails if a sum overflows.
-func slopeOf(times []int64, values []float64) (slope, lost float64, ok bool) {
-	n, length := float64(len(times)), times[len(times)-1]-times[0]
-	middle, base := times[0]+length/2, values[0] // about which the sums are small
-	var sumX, sumY, sumXY, sumXX float64
-	var furthest uint64
-	for i, v := range values[:len(times)] {
-		x, y := float64(times[i]-middle), v-base
-		sumX, sumY, sumXY, sumXX = sumX+x, sumY+y, sumXY+float64(x*y), sumXX+float64(x*x)
-		furthest = max(furthest, math.Float64bits(y)<<1)
-	}
-	if furthest == 0 {
-		return 0, 0, true
-	}
-	slope = (float64(n*sumXY) - float64(sumX*sumY)) * 1000 / (float64(n*sumXX) - float64(sumX*sumX))
-	size := math.Abs(base) + math.Float64frombits(furthest>>1)
-	lost = 8*(size*fewRoundings+math.SmallestNonzeroFloat64)*(n-1)/seconds(length) + math.Abs(slope)*fewRoundings
-	return slope, lost + math.SmallestNonzeroFloat64, finite(lost)
 }

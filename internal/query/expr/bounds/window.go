@@ -60,9 +60,11 @@ type doubtful struct {
 	// all may be any of the samples, and doubted counts those that are in doubt.
 	all     Point
 	doubted float64
-	// known is the function of the exact samples alone.
-	known func(name string) (float64, bool)
+	caller  *Caller
 }
+
+// known returns a function of the exact samples alone.
+func (w *doubtful) known(name string) (float64, bool) { return w.caller.prometheus(name, w.Window, 0) }
 
 // WindowFunctionNamed returns one, and whether there is such a function.
 func WindowFunctionNamed(name string) (WindowFunction, bool) {
@@ -106,6 +108,7 @@ type Caller struct {
 	matrix    promql.Matrix
 	values    []float64
 	times     []int64
+	doubtful  doubtful
 }
 
 // NewCaller returns a Caller.
@@ -163,21 +166,24 @@ func (c *Caller) call(f WindowFunction, w *Window, parameter Point) Point {
 		}
 		return r
 	}
-	d := w.doubtful(f)
-	d.parameter, d.known = parameter, func(name string) (float64, bool) { return c.prometheus(name, w, 0) }
+	c.doubtful = w.doubtful(f)
+	d := &c.doubtful
+	d.parameter, d.caller = parameter, c
 	presence := presenceOf(w.count()+int(d.doubted) >= f.fewest, w.certain() >= f.fewest)
 	if presence == Absent {
 		return Point{}
 	}
-	r := f.bound(&d)
+	r := f.bound(d)
 	r.Presence, r.Missing = presence, missing
 	return r
 }
 
 func (w *Window) doubtful(f WindowFunction) doubtful {
 	d := doubtful{Window: w}
-	for _, s := range w.Samples {
-		d.all = either(d.all, Exactly(s.F))
+	for i, s := range w.Samples {
+		if i == 0 || !(s.F >= d.all.Lower && s.F <= d.all.Upper) || s.F == 0 && math.Signbit(s.F) != math.Signbit(d.all.Lower) {
+			d.all = either(d.all, Exactly(s.F))
+		}
 	}
 	if f.Gist != gist.Ends && w.gist.Count > 0 {
 		d.all = either(d.all, either(Exactly(w.gist.Least), Exactly(w.gist.Greatest)))
@@ -390,19 +396,13 @@ func (w *doubtful) instantRate() Point {
 // regression bounds the line of least squares by that of the exact samples. Their residuals pull it
 // nowhere, so only the doubts' do. It returns the slope, and the line's value at the window's end.
 func (w *doubtful) regression() (slope, atEnd Point) {
-	known, ok := w.known("deriv")
-	if !ok || w.all.MayBeNaN || w.all.isInfinite() {
+	if len(w.Samples) < 2 || w.all.MayBeNaN || w.all.isInfinite() {
 		return w.all.unknown(), w.all.unknown()
 	}
-	end, _ := w.known("predict_linear")
+	line := w.caller.fit(w.Window)
+	known, end, spread := line.slope, line.at(w.To), line.spread
 	n, length := float64(len(w.Samples)), seconds(w.To-w.From)
-	var meanTime, spread, residuals, squares float64
-	for _, s := range w.Samples {
-		meanTime += seconds(s.T-w.To) / n
-	}
-	for _, s := range w.Samples {
-		spread += math.Pow(seconds(s.T-w.To)-meanTime, 2)
-	}
+	var residuals, squares float64
 	for _, d := range w.Doubts {
 		a, b := end+float64(known*seconds(d.First-w.To)), end+float64(known*seconds(d.Last-w.To))
 		residual := max(d.Upper-min(a, b), max(a, b)-d.Lower)

@@ -1,0 +1,60 @@
+package points
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/internal/query/expr/bounds"
+	"github.com/lacuna-archive/lacuna/internal/query/gist"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// takesGists tells whether the streams of a task are best tallied from gists, which need no copy of their readings.
+// Overlapping windows would each go through theirs.
+func (w *Worker) takesGists(chains [][]int) bool {
+	return w.Tally && w.windows.function.Gist != 0 && len(chains) == len(w.Sources) && (w.Width <= 2*w.Step || w.Buckets == 1)
+}
+
+func (w *Worker) addGists(chains [][]int) error {
+	wanted, period := gist.Windows{Grid: w.Grid, Kind: w.windows.function.Gist}, int64(model.Forever)
+	for _, s := range w.Sources {
+		period = min(period, s.Period)
+	}
+	for i := 0; i < len(chains); {
+		batch, err := w.streams.maker.Make(w.ctx, w.Reader, &wanted, i, len(chains), period)
+		for gists := range slices.Chunk(batch, w.Buckets) {
+			err = cmp.Or(err, w.tallyGists(chains[i], gists))
+			i++
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (w *Worker) tallyGists(chain []int, gists []gist.Gist) error {
+	w.chain = chain
+	w.describeStream()
+	w.findHoles()
+	w.setHistory(nil, nil)
+	f, holes := &w.windows, w.windows.allHoles
+	window := bounds.Window{Doubts: f.window.Doubts}
+	tallies, err := w.tallies()
+	for step := range tallies {
+		bucket := w.Bucket(step)
+		for len(holes) > 0 && holes[0].To <= bucket.From {
+			holes = holes[1:]
+		}
+		if (len(holes) == 0 || holes[0].From >= bucket.To) && tallies[step].AddGist(&f.function, bucket, &gists[step]) {
+			continue
+		}
+		f.history.CutHoles(&window, bucket.From-1, bucket.To-1)
+		window.SetGist(&gists[step])
+		if p := f.caller.Call(f.function, &window, bounds.Exactly(0)); p.Presence != bounds.Absent {
+			tallies[step].Add(p)
+		}
+	}
+	return cmp.Or(err, w.spend(time.Duration(w.Buckets)*windowCost))
+}
