@@ -32,25 +32,36 @@ func nearestWhole(v float64) int64 {
 }
 
 // AllDigits sets the digits of as many values, and returns the places that they have in common, if all are short decimals.
-func AllDigits(digits []int64, values []float64) (places int, ok bool) {
+// It also tells whether any is less than the one before.
+func AllDigits(digits []int64, values []float64) (places int, falls, ok bool) {
 	for {
-		taken, power := 0, tens[places]
-		for ; taken < len(values); taken++ {
-			d := nearestWhole(values[taken] * power)
-			digits[taken] = d
-			if float64(d)/power != values[taken] || uint64(d+maxDigits-1) >= 2*maxDigits-1 {
-				break
-			}
-		}
+		taken, falls := someDigits(digits, values, tens[places])
 		if taken == len(values) {
-			return places, true
+			return places, falls, true
 		}
 		more, isShort := Places(values[taken])
 		if !isShort || more <= places {
-			return 0, false
+			return 0, false, false
 		}
 		places = more
 	}
+}
+
+// someDigits stops at the first value that is no short decimal with the places of a power.
+func someDigits(digits []int64, values []float64, power float64) (taken int, falls bool) {
+	digits = digits[:len(values)]
+	before, last, steps := math.NaN(), int64(-maxDigits), int64(0)
+	for i, v := range values {
+		if v != before {
+			d := nearestWhole(v * power)
+			if float64(d)/power != v || uint64(d+maxDigits-1) >= 2*maxDigits-1 {
+				return i, false
+			}
+			before, last, steps = v, d, steps|(d-last)
+		}
+		digits[i] = last
+	}
+	return len(values), steps < 0
 }
 
 // WholeQuotient is [Quotient] for whole numbers as [Quotients.Add] takes them.

@@ -82,7 +82,7 @@ func (a *archive) expectMinutes(t *testing.T, want map[string]string) {
 	t.Helper()
 	for expr, text := range want {
 		got := a.spelt(t, wire.Expression{Expr: expr, From: *minuteAt(0), To: *minuteAt(3), Step: wire.Minute})
-		if part, isPart := strings.CutPrefix(text, "…"); got != text && !(isPart && strings.Contains(got, part)) {
+		if part, isPart := strings.CutPrefix(text, "…"); got != text && (!isPart || !strings.Contains(got, part)) {
 			t.Errorf("%s gives\n%s, want\n%s", expr, got, text)
 		}
 	}

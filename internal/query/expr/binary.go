@@ -229,7 +229,7 @@ func (e *evaluation) depend(v, on vector, by grouping, steps int, op bounds.Oper
 				match = there[own].Points[step]
 			}
 			for _, j := range met[i] { // these only may match
-				if q := there[j].Points[step]; q.Presence != bounds.Absent && !(found && j == own) {
+				if q := there[j].Points[step]; q.Presence != bounds.Absent && (!found || j != own) {
 					match.Presence, match.Missing = max(match.Presence, bounds.Possible), match.Missing+q.Missing
 				}
 			}

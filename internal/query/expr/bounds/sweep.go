@@ -110,9 +110,9 @@ func (s *Sweep) Apply(values []float64, points []Point, tallies []Tally) (left [
 		return s.left, true
 	}
 	s.digits = buffers.Sized(s.digits, len(values))
-	places, ok := exact.AllDigits(s.digits, values)
+	places, falls, ok := exact.AllDigits(s.digits, values)
 	risen := s.digits
-	if ok && countsUp(s.function.name) {
+	if falls && countsUp(s.function.name) {
 		risen, ok = s.withoutResets()
 	}
 	if !ok {
@@ -216,7 +216,7 @@ func (t *Tally) AddGist(f *WindowFunction, window model.Span, d *gist.Gist) bool
 	}
 	var digits [3]int64
 	var c cut
-	places, ok := exact.AllDigits(digits[:], []float64{d.First, d.Last, d.Steps})
+	places, _, ok := exact.AllDigits(digits[:], []float64{d.First, d.Last, d.Steps})
 	change, in := digits[1]-digits[0]+digits[2], spacing{d.FirstAt - window.From + 1, d.LastAt - d.FirstAt, window.To - 1 - d.LastAt, int(d.Count)}
 	c.setFactor(f, in)
 	if !ok || c.most < 0 || f.Gist == gist.Counter && in.beganAtZero(d.First, float64(change)/exact.Power(places)) {
@@ -235,13 +235,7 @@ func (t *Tally) noteBulk(lost float64) {
 
 // withoutResets returns the digits of a counter with all that it had before each reset added, unless that grows too large.
 func (s *Sweep) withoutResets() (risen []int64, ok bool) {
-	digits, i := s.digits, 1
-	for i < len(digits) && digits[i] >= digits[i-1] {
-		i++
-	}
-	if i >= len(digits) {
-		return digits, true
-	}
+	digits := s.digits
 	s.risen = buffers.Sized(s.risen, len(digits))
 	risen = s.risen[:len(digits)]
 	var added, sizes int64
