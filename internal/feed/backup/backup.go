@@ -153,7 +153,7 @@ func (w *writer) copy(
 			group.Go(func() error {
 				s := client.Selection{Metric: metric, From: w.horizon, To: client.MaxTime}
 				s.Match = client.MatchMachines(batch...)
-				got, err := fetch(running, w.client, s, sources)
+				got, err := w.file.fetch(running, w.client, s, sources)
 				if err != nil {
 					return fmt.Errorf("reading %s of %s and %d more machines: %w", metric, batch[0], len(batch)-1, err)
 				}
@@ -202,11 +202,11 @@ func batchSize(names []string) int {
 }
 
 // fetch returns a selection as packed frames. It leaves out the terms and the past that were declared after the listing.
-func fetch(
+func (w *fileWriter) fetch(
 	ctx context.Context, c *client.Client, s client.Selection, listed map[sourceName]life,
 ) (got fetched, err error) {
 	err = persist(ctx, c, &s, func() (err error) {
-		got, err = fetchOnce(ctx, c, s, listed)
+		got, err = w.fetchOnce(ctx, c, s, listed)
 		return err
 	})
 	return got, err
@@ -240,7 +240,7 @@ func persist(ctx context.Context, c *client.Client, s *client.Selection, read fu
 // frameBytes closes a frame of readings.
 const frameBytes = 4 << 20
 
-func fetchOnce(
+func (w *fileWriter) fetchOnce(
 	ctx context.Context, c *client.Client, s client.Selection, listed map[sourceName]life,
 ) (got fetched, err error) {
 	var contents []byte
@@ -248,7 +248,7 @@ func fetchOnce(
 		if len(contents) == 0 {
 			return nil
 		}
-		frame, err := pack(client.AppendReadingsEnd(contents, &client.Readings{}))
+		frame, err := w.pack(client.AppendReadingsEnd(contents, &client.Readings{}))
 		got.frames, contents = append(got.frames, frame), contents[:0]
 		return err
 	}

@@ -3,6 +3,7 @@ package backup
 import (
 	"bytes"
 	"errors"
+	"io"
 	"os"
 	"reflect"
 	"slices"
@@ -231,7 +232,8 @@ func TestFormat2(t *testing.T) {
 }
 
 func TestAFieldOfALaterVersionIsRefused(t *testing.T) {
-	packed, err := pack([]byte(`[{"name": "n1", "colour": "red"}]`))
+	w, _ := newFileWriter(io.Discard, 1)
+	packed, err := w.pack([]byte(`[{"name": "n1", "colour": "red"}]`))
 	check(t, err)
 	if err := unpackJSON(packed, new([]client.Machine)); err == nil || !strings.Contains(err.Error(), "newer lacuna") {
 		t.Errorf("got %v", err)

@@ -41,11 +41,7 @@ const maxFrame = 1 << 30
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// The options are constant and valid, so neither constructor can fail.
-var (
-	packer, _   = zstd.NewWriter(nil, zstd.WithEncoderCRC(false), zstd.WithEncoderConcurrency(workers), zstd.WithWindowSize(1<<20))
-	unpacker, _ = zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxFrame))
-)
+var unpacker, _ = zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxFrame)) // the option is valid
 
 // Totals counts what a backup holds.
 type Totals struct {
@@ -67,21 +63,25 @@ func checksum(before uint32, head, packed []byte) uint32 {
 }
 
 type fileWriter struct {
-	out io.Writer
-	sum uint32
+	out    io.Writer
+	sum    uint32
+	packer *zstd.Encoder
 }
 
 func newFileWriter(out io.Writer, format uint32) (*fileWriter, error) {
-	_, err := out.Write(binary.LittleEndian.AppendUint32([]byte(magic), format))
-	return &fileWriter{out: out}, err
+	packer, err := zstd.NewWriter(nil, zstd.WithEncoderCRC(false), zstd.WithEncoderConcurrency(workers), zstd.WithWindowSize(1<<20))
+	if err == nil {
+		_, err = out.Write(binary.LittleEndian.AppendUint32([]byte(magic), format))
+	}
+	return &fileWriter{out: out, packer: packer}, err
 }
 
 // pack compresses a frame's contents.
-func pack(contents []byte) ([]byte, error) {
+func (w *fileWriter) pack(contents []byte) ([]byte, error) {
 	if len(contents) > maxFrame {
 		return nil, fmt.Errorf("one source takes %d bytes, limit %d: it cannot be backed up", len(contents), maxFrame)
 	}
-	return packer.EncodeAll(contents, nil), nil
+	return w.packer.EncodeAll(contents, nil), nil
 }
 
 func (w *fileWriter) write(kind byte, packed []byte) error {
@@ -97,7 +97,7 @@ func (w *fileWriter) write(kind byte, packed []byte) error {
 func (w *fileWriter) writeJSON(kind byte, v any) error {
 	text, err := json.Marshal(v)
 	if err == nil {
-		text, err = pack(text)
+		text, err = w.pack(text)
 	}
 	if err != nil {
 		return err

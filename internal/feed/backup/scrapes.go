@@ -48,7 +48,7 @@ func (w *writer) copyTarget(ctx context.Context, name sourceName, l life) error 
 			return err
 		}
 		frame.Runs, weight = nil, 0
-		packed := packer.EncodeAll(contents, nil)
+		packed := w.file.packer.EncodeAll(contents, nil)
 		w.mu.Lock()
 		defer w.mu.Unlock()
 		return w.file.write(scrapesFrame, packed)

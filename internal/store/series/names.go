@@ -2,7 +2,6 @@ package series
 
 import (
 	"math"
-	"sync"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -50,23 +49,23 @@ func (n *numbering) add(s scrape.Series) int32 {
 func (n *numbering) labels(name int32) string { return string(n.series[name][len(n.prefix):]) }
 
 var (
-	packer = sync.OnceValue(func() *zstd.Encoder {
-		e, _ := zstd.NewWriter(nil, zstd.WithEncoderCRC(false), zstd.WithEncoderLevel(zstd.SpeedFastest),
-			zstd.WithWindowSize(128<<10), zstd.WithEncoderConcurrency(4))
-		return e
-	})
-	unpacker = sync.OnceValue(func() *zstd.Decoder {
-		d, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(0))
-		return d
-	})
+	packer      = newPacker()
+	unpacker, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(0)) // the options of both are valid
 )
+
+func newPacker() *zstd.Encoder {
+	e, _ := zstd.NewWriter(nil, zstd.WithEncoderCRC(false), zstd.WithEncoderLevel(zstd.SpeedFastest),
+		zstd.WithWindowSize(128<<10), zstd.WithEncoderConcurrency(4))
+	e.EncodeAll(nil, nil) // its first use makes a channel, which must not belong to one test in virtual time
+	return e
+}
 
 // appendNames appends some sized labels, compressed if they are many.
 func appendNames(dst, text []byte) []byte {
 	if len(text) < 256 {
 		return append(append(dst, 0), text...)
 	}
-	return packer().EncodeAll(text, append(dst, 1))
+	return packer.EncodeAll(text, append(dst, 1))
 }
 
 // bandNames is the series that a band has of a metric.
@@ -87,7 +86,7 @@ func (n *bandNames) read(b []byte) bool {
 	case b[0] == 0:
 		n.text = append(n.text[:0], b[1:]...)
 	default:
-		n.text, err = unpacker().DecodeAll(b[1:], n.text[:0])
+		n.text, err = unpacker.DecodeAll(b[1:], n.text[:0])
 	}
 	r := codec.Reader{B: n.text}
 	for n.labels, n.numbers = n.labels[:0], n.numbers[:0]; len(r.B) > 0; {
