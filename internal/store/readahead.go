@@ -48,7 +48,6 @@ func ReadAhead(ctx context.Context, homes, others []*Shard, now, most int64, rea
 	read(atHome[whole:], (*aheadReader).wantFigures)
 	ready()
 	read(away, (*aheadReader).wantFigures)
-	read(recent, (*aheadReader).wantMapped)
 	_ = readers.Wait() // they return no error
 	return min(met.Load(), most)
 }
@@ -129,15 +128,7 @@ func (r *aheadReader) wantAll() {
 	if cold && r.part.annex == nil {
 		r.part.file.Load(r.goOn)
 	} else {
-		r.part.Mapping() // so that no question has to make it
 		r.want(0, r.part.plainSize())
-	}
-}
-
-// wantMapped has a part's mapping give all its bytes, which is too dear for all days. It comes last, since hints end a mapping's trust.
-func (r *aheadReader) wantMapped() {
-	if r.part.annex == nil {
-		r.part.file.Load(func(int64) bool { return r.goOn(0) })
 	}
 }
 
