@@ -33,3 +33,29 @@ A tile is copied when its turn comes, into the same few cache lines, and was pre
 
 - Resident memory now includes mapped file cache. `lacuna bench` leaves out all mapped files, and so also the program's own 50 MB or so.
 - Page tables take 2 MB for each GB that is touched, and the marks 0.13 MB. A file loses both after ten idle minutes, and at most 16,384 are mapped.
+- **The first questions after a start gain nothing,** so their ratio to later ones is worse. On three nodes with 10,000 machines, the first 500 `over` questions took about 15 ms either way.
+  Later ones took 9.1 with mappings, and 11.0 and 11.8 without. Up to a quarter of the first ones' time was the kernel's clearing of fresh heap.
+
+## What it gains
+
+By itself, in one run after another, and before the prefetches:
+
+| | on the hour | at an offset | labels | all days | the mix |
+|---|---|---|---|---|---|
+| `over` | 81 → 69 | 140 → 133 | 31 → 26 | 199 → 170 | 19.4 → 17.1 |
+| levels, means | 48 → 43 | 72 → 62 | 30 → 26 | 143 → 104 | 15.1 → 12.3, with 8,000 questions |
+
+**A wrong guess:** that the whole share of reading would go. Half of it was the wait for memory, which stays. Questions by label roam too widely for trust: on six machines, 4% of a node was still in those system calls.
+
+## Starting
+
+A cold part is now read ahead by `MADV_POPULATE_READ` on a mapping with huge pages. That fault happens inside a system call, so it holds no Go processor. If the read fails and its retry hangs, it can still hold the
+process's memory lock, and the node is then a frozen one. Filling took 0.33 and 0.43 ms a MB, against 0.65 and 0.66 by reading in order. Most of those files were smaller than a huge page.
+
+**The ratio without the file cache is still missed:** 2.8 to 3.8 in the runs whose cache was really empty, for a must of 1.8. In the first 3 s, loading whole parts took 15% of the nodes, the hints for other shards' figures 11%, and the questions' own reads 12%.
+Reading ahead is a fixed cost, so each gain in later questions raises the ratio.
+
+| what lost | result |
+|---|---|
+| "Load every part into its own mapping at a start" | a warm start's reading ahead took 0.9 s for 0.06 |
+| "Map warm parts at a start, and the last days whole" | the first questions' system calls halved, but reading ahead runs beside them and took as much more |
