@@ -31,6 +31,9 @@ var Always = Span{0, Forever}
 // Empty tells whether the span holds no time.
 func (s Span) Empty() bool { return s.From >= s.To }
 
+// Contains tells whether time t lies in the span.
+func (s Span) Contains(t int64) bool { return s.From <= t && t < s.To }
+
 // Intersect returns the times that lie in both spans.
 func (s Span) Intersect(o Span) Span { return Span{max(s.From, o.From), min(s.To, o.To)} }
 

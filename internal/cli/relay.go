@@ -65,6 +65,26 @@ func (c *relayCmd) Run(ctx context.Context, console *Console, reread rereadFlags
 
 // configure checks the flags, and makes the relay's settings of them.
 func (c *relayCmd) configure(log *slog.Logger) error {
+	if err := c.configureNames(log); err != nil {
+		return err
+	}
+	if c.SecretFile != "" {
+		secret, err := reread.New(parseSecret, c.SecretFile)
+		if err != nil {
+			return fmt.Errorf("--secret-file: %w", err)
+		}
+		c.cfg.Secret = secret.Get
+	}
+	dir, err := c.folder("relay")
+	if err != nil {
+		return err
+	}
+	c.cfg.Guests, err = localuser.GuestsOf(dir, c.AllowUser)
+	return err
+}
+
+// configureNames does so for the flags that say what is stored, and as what.
+func (c *relayCmd) configureNames(log *slog.Logger) error {
 	cfg := relay.Config{MachineLabel: c.MachineLabel, ReplicaLabels: c.ReplicaLabel, Interval: c.Interval, Log: log}
 	cfg.Unnamed, cfg.PassLabels = c.unnamed(), c.PassLabel
 	if c.WholeAfter < 0 {
@@ -93,20 +113,6 @@ func (c *relayCmd) configure(log *slog.Logger) error {
 		cfg.Rules, limits[rule.As] = append(cfg.Rules, rule), rule.Limits
 	}
 	if err := errors.Join(relay.CheckInterval(c.Interval), c.selectSeries(&cfg), checkNames(c.Site, "any", labels, limits)); err != nil {
-		return err
-	}
-	if c.SecretFile != "" {
-		secret, err := reread.New(parseSecret, c.SecretFile)
-		if err != nil {
-			return fmt.Errorf("--secret-file: %w", err)
-		}
-		cfg.Secret = secret.Get
-	}
-	dir, err := c.folder("relay")
-	if err != nil {
-		return err
-	}
-	if cfg.Guests, err = localuser.GuestsOf(dir, c.AllowUser); err != nil {
 		return err
 	}
 	c.cfg, c.limits = cfg, limits

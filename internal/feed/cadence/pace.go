@@ -270,6 +270,14 @@ func (f *Follower) Pace(stated int64) int64 {
 	return min(f.Steady, stated)
 }
 
+// Quiet returns for how long after a reading no other is due. It leaves room for jitter: little if the pace is steady.
+func (f *Follower) Quiet(stated int64) int64 {
+	if f.Steady == 0 {
+		return stated / 2
+	}
+	return f.Pace(stated) * 9 / 10
+}
+
 // Hasten sets a faster pace on other evidence than steps. It lasts until a slower one has been steady.
 func (f *Follower) Hasten(pace int64) { *f = Follower{Steady: pace} }
 

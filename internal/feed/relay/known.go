@@ -103,7 +103,7 @@ func (a *assembly) lackElsewhere(v *view) *lack {
 		}
 		for series, m := range other.members {
 			if at, _ := m.history.around(a.time); at != nil && at.state == present && at.last >= a.time && a.of.members[series] == nil &&
-				a.of.bestView(m, false) == v {
+				a.of.bestView(m.series.Label, false) == v {
 				return &lack{partMissing, m}
 			}
 		}

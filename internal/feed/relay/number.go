@@ -334,14 +334,10 @@ func (f *feed) mark(s *stretch, through int64) {
 }
 
 // vouch shortens the tail between a stretch and a later slot, to begin when the next sample was due.
-// It leaves room for jitter: little if the pace is steady.
 func (f *feed) vouch(s *stretch, slot int64) {
 	if s.sealed {
 		return
 	}
-	quiet := f.pace.Pace(f.interval) / 2
-	if f.pace.Steady != 0 {
-		quiet = f.pace.Pace(f.interval) * 9 / 10
-	}
+	quiet := f.pace.Quiet(f.interval)
 	f.mark(s, min(f.slot(s.last+quiet), slot-f.period, f.standsUntil(s.last), f.standsIn(s.last, slot), f.firstLost(s.next, slot)))
 }

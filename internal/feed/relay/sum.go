@@ -58,7 +58,7 @@ func (s *addition) sample() sample {
 
 // together is how far apart the parts of one scrape may be. A sender that aligns its scrapes still stamps each
 // target by its clock.
-func (f *feed) together() int64 { return min(f.interval/100, 50) }
+func (f *feed) together() int64 { return Together(f.interval) }
 
 // settling returns how long a scrape waits for parts that nothing has announced.
 func (r *Relay) settling() int64 { return cmp.Or(int64(r.WholeAfter), settling.Milliseconds()) }

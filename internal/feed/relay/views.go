@@ -150,25 +150,30 @@ func (r *request) attribute(of *instance, m *member, settled bool) *view {
 	m.view = nil
 	switch {
 	case len(of.views) > 0 && !of.views[0].implied:
-		m.view = of.bestView(m, false)
+		m.view = of.bestView(m.series.Label, false)
 		if m.view == nil && settled {
-			m.view = of.bestView(m, true)
+			m.view = of.bestView(m.series.Label, true)
 		}
 	case len(m.names) > 0 && settled && r.now-of.born >= r.interval+r.settling(): // an up has had its time
-		m.view = r.viewOf(of, slices.DeleteFunc(labelsOf(m.series), func(l scrape.Label) bool {
-			return l.Name != r.MachineLabel && (r.ReplicaLabels == nil || !r.isReplicaLabel(l.Name))
-		}), true)
+		m.view = r.viewOf(of, r.impliedBy(labelsOf(m.series)), true)
 	}
 	m.generation = of.generation
 	return m.view
 }
 
-func (of *instance) bestView(m *member, loosely bool) (found *view) {
+// impliedBy returns those of a series' labels that are its target's, if there is no up to tell.
+func (r *Relay) impliedBy(own []scrape.Label) []scrape.Label {
+	return slices.DeleteFunc(own, func(l scrape.Label) bool {
+		return l.Name != r.MachineLabel && (r.ReplicaLabels == nil || !r.isReplicaLabel(l.Name))
+	})
+}
+
+func (of *instance) bestView(label func(name string) string, loosely bool) (found *view) {
 	most := -1
 	for _, v := range of.views {
 		agreeing, fits := 0, true
 		for _, l := range v.own {
-			value := m.series.Label(l.Name)
+			value := label(l.Name)
 			agreeing, fits = agreeing+int(one(value == l.Value)), fits && (value == l.Value || loosely && value != "")
 		}
 		switch {
