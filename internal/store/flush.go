@@ -37,10 +37,12 @@ func (s *Shard) Flush() error {
 	return s.commit(change{add: s.draftsOf(heads), atomic: func() { s.dropFrozen(heads, frozenBytes) }})
 }
 
+// freezeHeads returns them in the order of their sources.
 func (s *Shard) freezeHeads() (_ []frozenHead, bytes int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	heads := make([]frozenHead, len(s.dirty))
+	slices.Sort(s.dirty)
 	for i, id := range s.dirty {
 		src := s.toChange(id)
 		src.freeze()
@@ -102,7 +104,6 @@ func (u *unpacker) unpack(facts []*keptFact) sourceDay {
 
 // sharesByDay returns what each source has in each day, in the order of the sources, but for pointless marks.
 func sharesByDay(heads []frozenHead) map[int64]*dayShares {
-	slices.SortFunc(heads, func(a, b frozenHead) int { return cmp.Compare(a.id, b.id) })
 	days := map[int64]*dayShares{}
 	var room arena.Of[*keptFact]
 	for h := range heads {
@@ -121,7 +122,11 @@ func sharesByDay(heads []frozenHead) map[int64]*dayShares {
 			}
 			shares := days[d]
 			if shares == nil {
-				shares = new(dayShares)
+				n := 0
+				if len(days) == 0 { // it is mostly the only one
+					n = len(heads)
+				}
+				shares = &dayShares{make([]model.SourceID, 0, n), make([][]*keptFact, 0, n), make([]*series.Head, 0, n)}
 				days[d] = shares
 			}
 			shares.ids, shares.facts = append(shares.ids, head.id), append(shares.facts, facts[from:to])

@@ -195,7 +195,7 @@ func (s *Shard) keep(src *source, f *model.Fact) {
 		return
 	}
 	s.headDays[day(f.Time)] = true
-	s.headBytes += factBytes + int64(src.begin(f))
+	s.headBytes += int64(src.begin(f))
 }
 
 func day(t int64) int64 { return t / model.Day }

@@ -11,8 +11,9 @@ import (
 )
 
 const (
-	factBytes = 240 // the memory of a fact in the head, with slack for growing slices
-	shortRun  = 32  // a run of up to this many readings is joined to the one before
+	factBytes  = 240 // the memory of a fact in the head, with slack for growing slices
+	dirtyBytes = 12  // that of a source in the list of those with a head
+	shortRun   = 32  // a run of up to this many readings is joined to the one before
 )
 
 // source is what memory holds of one source. Its slices only grow, so a copy is a snapshot.
@@ -63,18 +64,19 @@ func (s *source) extend(f *model.Fact) bool {
 	return true
 }
 
-// begin adds a fact of its own to the head, and returns the memory of its readings.
+// begin adds a fact of its own to the head, and returns the memory that this takes. The open run has its place in the source.
 func (s *source) begin(f *model.Fact) (bytes int) {
 	kept := keep(f)
 	s.headDays.add(day(f.Time))
 	s.least, s.top = codec.Extremes(f.Values, s.least, s.top)
+	closed := len(s.closed.facts)
 	if f.Kind == model.Run && f.Len() <= shortRun {
 		s.close()
 		s.open = kept.fact
 	} else {
 		s.closed.add(&kept)
 	}
-	return kept.bytes()
+	return kept.bytes() + dirtyBytes + factBytes*(len(s.closed.facts)-closed)
 }
 
 func (s *source) close() {

@@ -34,3 +34,20 @@ func TestValuesThatNeverChangeAreAddedSlotBySlot(t *testing.T) {
 		}
 	}
 }
+
+// Or else a node with a million sources would flush after each reading of theirs.
+func TestAHeadCountsOnlyTheMemoryThatAFirstReadingTakes(t *testing.T) {
+	const sources = 1000
+	r := newReplica(t)
+	apply := func(slot int64) int64 {
+		for i := range uint32(sources) {
+			r.Apply([]model.Fact{{
+				Source: model.NewSourceID(1, i), Period: minute, Step: minute, Epoch: origin, Seq: 1 + slot, Time: origin + slot*minute, Values: []float64{1},
+			}})
+		}
+		return r.HeadBytes() / sources
+	}
+	if first, afterGap := apply(0), apply(2); first > 32 || afterGap < 200 {
+		t.Errorf("a source counts %d bytes with one reading, and %d with two runs", first, afterGap)
+	}
+}
