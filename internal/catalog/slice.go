@@ -26,6 +26,8 @@ type Slice struct {
 	size        int64 // of the machines
 	streamsOnce sync.Once
 	streams     int64 // of the machines
+	weightOnce  sync.Once
+	weight      int
 	indexOnce   sync.Once
 	index       map[string][]posting
 	metricsOnce sync.Once

@@ -15,7 +15,7 @@ type siteInRegion struct{ name, region string }
 // machines are in the order of names and terms.
 func (s *Catalog) place(c *Change) {
 	load := s.cluster.Loads(s.Placed())
-	bySite := map[siteInRegion][]*Machine{}
+	bySite, weights := map[siteInRegion][]*Machine{}, map[siteInRegion]int{}
 	var later []int
 	for i, m := range c.Machines {
 		switch {
@@ -24,15 +24,17 @@ func (s *Catalog) place(c *Change) {
 			later = append(later, i)
 		default:
 			site := siteInRegion{m.Site, load.Region(m.Label(s.cluster.CellLabel))}
-			bySite[site] = append(bySite[site], m)
+			weight := m.weight()
+			bySite[site], weights[site], load.Total = append(bySite[site], m), weights[site]+weight, load.Total+weight
 		}
 	}
-	// Large sites go first, so that small ones can level what they leave.
+	// Heavy sites go first, so that light ones can level what they leave.
 	for _, site := range slices.SortedFunc(maps.Keys(bySite), func(a, b siteInRegion) int {
-		return cmp.Or(len(bySite[b])-len(bySite[a]), cmp.Compare(a.name, b.name), cmp.Compare(a.region, b.region))
+		return cmp.Or(weights[b]-weights[a], cmp.Compare(a.name, b.name), cmp.Compare(a.region, b.region))
 	}) {
 		left := bySite[site]
-		size := len(left)
+		size, each := len(left), weights[site]/len(left)
+		capacity := load.Capacity(each)
 		for _, slice := range s.SiteSlices(site.name) {
 			size += len(slice.Machines)
 		}
@@ -40,18 +42,18 @@ func (s *Catalog) place(c *Change) {
 			for _, m := range left[:n] {
 				m.Slice, m.Shard = slice, shard
 			}
+			load.Add(shard, site.region, weightOf(left[:n]), size)
 			left = left[n:]
-			load.Add(shard, site.region, n, size)
 		}
 		existing := slices.DeleteFunc(s.SiteSlices(site.name), func(s *Slice) bool { return s.Region != site.region })
-		slices.SortStableFunc(existing, func(a, b *Slice) int { return load.Machines(a.Shard) - load.Machines(b.Shard) })
+		slices.SortStableFunc(existing, func(a, b *Slice) int { return load.Weight(a.Shard) - load.Weight(b.Shard) })
 		var used []int
 		for _, slice := range existing {
-			fill(slice.ID, slice.Shard, min(len(left), SliceSize-len(slice.Machines)))
+			fill(slice.ID, slice.Shard, min(len(left), max(capacity-len(slice.Machines), 0)))
 			used = append(used, slice.Shard)
 		}
-		for n := (len(left) + SliceSize - 1) / SliceSize; n > 0; n-- {
-			shard := load.ShardForSlice(used, site.region, size)
+		for n := (len(left) + capacity - 1) / capacity; n > 0; n-- {
+			shard := load.ShardForSlice(used, site.region, size, each)
 			used = append(used, shard)
 			fill(uint32(len(s.slices)+len(c.Slices)), shard, len(left)/n)
 			c.Slices = append(c.Slices, SlicePlan{site.name, shard, site.region})
@@ -106,7 +108,8 @@ func (s *Catalog) placeTerms(c *Change, indexes []int) {
 func (s *Catalog) Placed() []placement.Slice {
 	placed := make([]placement.Slice, len(s.slices))
 	for i, slice := range s.slices {
-		placed[i] = placement.Slice{Site: slice.Site, Region: slice.Region, Shard: slice.Shard, Machines: len(slice.Machines)}
+		slice.weightOnce.Do(func() { slice.weight = weightOf(slice.Machines) })
+		placed[i] = placement.Slice{Site: slice.Site, Region: slice.Region, Shard: slice.Shard, Machines: len(slice.Machines), Weight: slice.weight}
 	}
 	return placed
 }

@@ -12,7 +12,7 @@ func TestHomesShareTheMachinesAndTheLargeSites(t *testing.T) {
 		size := 8000 / (rank + 2)
 		var used []int
 		for left := size; left > 0; left -= SliceSize {
-			shard, n := l.ShardForSlice(used, "", size), min(left, SliceSize)
+			shard, n := l.ShardForSlice(used, "", size, 1), min(left, SliceSize)
 			used = append(used, shard)
 			l.Add(shard, "", n, size)
 			home, _ := s.nodeIndex(s.Shards[shard].Seats[0].Node)
@@ -20,7 +20,7 @@ func TestHomesShareTheMachinesAndTheLargeSites(t *testing.T) {
 			large[home] += n * one(size >= 1000)
 		}
 	}
-	if share := int(l.machines) / 6; 10*slices.Max(machines) > 11*share || 2*slices.Max(large) > 3*slices.Min(large) {
+	if share := int(l.weight) / 6; 10*slices.Max(machines) > 11*share || 2*slices.Max(large) > 3*slices.Min(large) {
 		t.Errorf("the homes have %v machines, and of the large sites %v", machines, large)
 	}
 }
