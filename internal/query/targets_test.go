@@ -299,6 +299,22 @@ func (c *testCluster) crowdedFederation(rng *rand.Rand, length int64, kind uint6
 	return all
 }
 
+// jitteryFederation is seriesFederation for a few targets with a fine period, whose times may stray into the next slot.
+func (c *testCluster) jitteryFederation(rng *rand.Rand, length int64) (all []takings) {
+	for i := range 4 {
+		s := targetStream(instant, pick[int64](rng, 1, 2, 3, 5), upTo100, nil)
+		s.Interval = s.Period * wire.Duration(max(3-i, 2))
+		m := wire.Machine{Name: fmt.Sprint("m", i), Site: pick(rng, "ayr", "troon"), Start: new(evening), Streams: map[string]wire.Stream{slurm: s}}
+		c.declare(m)
+		scrapes, phase := randomScrapes(rng, &c.latest().Machine(m.Name).Streams[0], evening+length), []int64{0, 500, instant - 40, instant - 78}[i]
+		for k := range scrapes {
+			scrapes[k].time = model.Floor(scrapes[k].time, instant) + phase + rng.Int64N(80)
+		}
+		all = append(all, c.takingsOf(m.Name, slurm, scrapes)...)
+	}
+	return all
+}
+
 func (c *testCluster) declareAt(now int64, machines ...wire.Machine) {
 	draft := c.latest().Draft(now)
 	must(c.t, draft.Declare(&wire.Declaration{Backdate: true, Machines: machines}))
@@ -366,14 +382,17 @@ func randomSeriesQuestions(rng *rand.Rand, length int64) []Request {
 
 func TestSeriesBesideStreamsHoldTheTruthAndGiveTheSameBitsByEveryWay(t *testing.T) {
 	const length = 4 * model.Hour
-	for seed := range uint64(max(9, 30**worldSlots)) {
+	for seed := range uint64(max(12, 40**worldSlots)) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			rng, c := rand.New(rand.NewPCG(seed, 44)), newCluster(t, 6)
 			var all []takings
-			if seed%3 == 0 {
+			switch {
+			case seed%12 >= 9:
+				all = c.jitteryFederation(rng, length)
+			case seed%3 == 0:
 				all = c.seriesFederation(rng, length)
-			} else {
+			default:
 				all = c.crowdedFederation(rng, length, (seed-seed/3)%6)
 			}
 			stored, late := slices.Clone(all), slices.Clone(all)
@@ -381,6 +400,9 @@ func TestSeriesBesideStreamsHoldTheTruthAndGiveTheSameBitsByEveryWay(t *testing.
 				stored[i].taken, all[i].taken = nil, resolved(all[i].taken)
 			}
 			questions, before := randomSeriesQuestions(rng, length), map[int]*groupsOf{}
+			for i := 0; i < 8 && seed%12 >= 9; i++ {
+				questions[i].Over, questions[i].Then, questions[i].Across = "", pick(rng, "avg", "integral", "max"), pick(rng, "sum", "sum", "count")
+			}
 			for _, share := range []float64{0.6, 0.9, 1} {
 				c.deliver(rng, share, stored, late)
 				var texts []string

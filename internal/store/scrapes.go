@@ -42,6 +42,15 @@ func (r *Reader) FoldSamples(s *series.Samples, i int, g *model.Grid, stat serie
 	return s.Fold(r.stored(i, span), span, g, stat, want)
 }
 
+// FoldLevels is [series.Samples.FoldLevels] for the scrapes of source i in a span.
+func (r *Reader) FoldLevels(
+	s *series.Samples, i int, span model.Span, g *model.Grid, how *series.Standing, want func(name int32) bool,
+) (*series.Folded, error) {
+	span = r.shown(i, span).Intersect(r.span)
+	s.Watcher = watcher{r.shard}
+	return s.FoldLevels(r.stored(i, span), span, g, how, want)
+}
+
 // Levels is [series.Samples.AddLevels] for the sources from i on, which have some classes, and are at most
 // tile.MaxColumns. It also gives up if any has hidden scrapes in that day.
 func (r *Reader) Levels(

@@ -22,6 +22,14 @@ func (r *Reader) FoldSamples(s *Samples, i int, g *model.Grid, stat series.Stats
 	return r.store.FoldSamples(s, i, g, stat, want)
 }
 
+// FoldLevels is FoldSamples for the levels that the scrapes in a span give: see [series.Samples.FoldLevels].
+func (r *Reader) FoldLevels(s *Samples, i int, span model.Span, g *model.Grid, how *series.Standing, want func(name int32) bool) (*series.Folded, error) {
+	if !r.Sources[i].AllStandIn(span) {
+		return nil, nil
+	}
+	return r.store.FoldLevels(s, i, span, g, how, want)
+}
+
 // Levels adds up, slot by slot, the samples of s's metric that the targets from i on have in a span: see
 // [series.Samples.AddLevels] and [series.Batch]. That is far quicker than Samples for each, if the targets of a slice
 // have one class. It also gives up if one of them has scrapes outside its life in that day.

@@ -24,25 +24,28 @@ func (w *Worker) fold(source int) (done bool, _ error) {
 	for i, n := range folded.Scrapes {
 		counts[i].stored += n
 	}
-	atOnce := max(liveCells/w.grid.Buckets, 1)
-	if len(folded.Rows) > atOnce { // so that no group is packed twice
-		slices.SortFunc(folded.Rows, func(a, b series.Row) int { return cmp.Compare(w.names.of(a.Name).key, w.names.of(b.Name).key) })
-	}
-	for i := 0; i < len(folded.Rows) && err == nil; i++ {
-		err = cmp.Or(w.addRow(source, &folded.Rows[i]), w.makeRoom(atOnce))
-	}
-	return true, err
+	return true, w.addRows(folded.Rows, func(row *series.Row) error { return w.addRow(source, row) })
 }
 
-func (w *Worker) addRow(source int, row *series.Row) (err error) {
+// addRows adds each of a target's series, and packs the groups' rows if they are many.
+func (w *Worker) addRows(rows []series.Row, add func(*series.Row) error) (err error) {
+	atOnce := max(liveCells/w.grid.Buckets, 1)
+	if len(rows) > atOnce { // so that no group is packed twice
+		slices.SortFunc(rows, func(a, b series.Row) int { return cmp.Compare(w.names.of(a.Name).key, w.names.of(b.Name).key) })
+	}
+	for i := 0; i < len(rows) && err == nil; i++ {
+		err = cmp.Or(add(&rows[i]), w.makeRoom(atOnce))
+	}
+	return err
+}
+
+func (w *Worker) addRow(source int, row *series.Row) error {
 	if !slices.ContainsFunc(row.Counts, func(n int64) bool { return n > 0 }) {
 		return nil
 	}
-	g, o := w.names.of(row.Name), &w.over
-	if g.entry == nil {
-		g.entry, err = w.entry(w.task.entries[source].block, g.key)
-	}
-	cells, absent, limits := w.row(g.entry).(*overRow).cells, o.absent[0], model.SampleLimits(w.limits[source])
+	o := &w.over
+	own, err := w.rowOf(source, w.names.of(row.Name))
+	cells, absent, limits := own.(*overRow).cells, o.absent[0], model.SampleLimits(w.limits[source])
 	if o.Over.Sums() {
 		adder := o.UnitAdder(row.Places, limits)
 		for i, n := range row.Counts {

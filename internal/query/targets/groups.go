@@ -18,6 +18,7 @@ type group struct {
 	target, pass int
 	lanes        []int // in the open window
 	unknown      []unknownScrape
+	held         []heldSample  // while a target is folded
 	level        *series.Level // while totals are read
 }
 

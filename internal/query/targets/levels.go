@@ -16,9 +16,10 @@ type levelWork struct {
 	shares    []level.Share
 	stretches []model.Stretch
 	// windows cut the stretch, and doubts has those of each.
-	windows []model.Span
-	doubts  []doubts
-	totals  totalsWork
+	windows  []model.Span
+	doubts   []doubts
+	totals   totalsWork
+	standing series.Standing
 	// The rest is for the open window.
 	chains          []model.Chain
 	chained, stands []stand
@@ -54,6 +55,11 @@ func (w *Worker) passLevel(terms []int) error {
 		return nil
 	}
 	life := model.Span{From: s.Life.From, To: min(s.Until, w.task.Sources[source].HeldTo())}
+	if span := w.grid.Intersect(life); w.names.pass == 0 && !span.Empty() && w.mayFold() {
+		if done, err := w.foldLevel(source, span); done || err != nil {
+			return err
+		}
+	}
 	for window := range w.levels.windows {
 		span := w.unserved(source, window).Intersect(life)
 		if span.Empty() {
@@ -67,10 +73,19 @@ func (w *Worker) passLevel(terms []int) error {
 	return nil
 }
 
-func (w *Worker) addLevels(source, window int, span model.Span) error {
-	s, l := &w.counter.Sources[source], &w.levels
-	seen := s.Around(span)
+func (w *Worker) mayFold() bool {
+	return len(w.levels.totals.served) == 0 && w.levelReduction().Additive() && w.Then != model.ThenLast && w.grid.Partitions()
+}
+
+// seen returns the time whose scrapes and holes give the level of a source in a span.
+func (w *Worker) seen(source int, span model.Span) model.Span {
+	seen := w.counter.Sources[source].Around(span)
 	seen.From = max(seen.From, w.reader.Span().From)
+	return seen
+}
+
+func (w *Worker) addLevels(source, window int, span model.Span) error {
+	s, l, seen := &w.counter.Sources[source], &w.levels, w.seen(source, span)
 	groups, err := w.open(source, seen)
 	if err != nil {
 		return err

@@ -4,6 +4,7 @@ import (
 	"iter"
 
 	"github.com/lacuna-archive/lacuna/internal/query/level"
+	"github.com/lacuna-archive/lacuna/internal/store/series"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -49,21 +50,18 @@ func (l *levelWork) findStands(s *level.Source, runs []model.Fact, holes []model
 
 // cutChains adds the chains and their stands, of consecutive scrapes from some place on that have no hole between them.
 func (l *levelWork) cutChains(times []int64, first int, period, hold int64) {
-	slot := model.Floor(times[0], period)
-	for from, to, begins := 0, 1, slot; from < len(times); from, to = to, to+1 {
-		next := int64(model.Forever)
-		if to < len(times) {
-			next = model.Floor(times[to], period)
+	begins := model.Floor(times[0], period)
+	for even, slots := range series.EvenSlots(times, period) {
+		s := stand{scrapes: scrapes{From: first + even.From, To: first + even.To}, begins: slots.From, each: slots.Length()}
+		if s.each <= hold {
+			l.chained = append(l.chained, s)
+			continue
 		}
-		each := next - slot
-		for each <= hold && to+1 < len(times) && uint64(times[to+1]-next-each) < uint64(period) {
-			to, next = to+1, next+each
+		for place := s.From; place < s.To; place++ {
+			own := s.span(one(place))
+			l.chained = append(l.chained, stand{scrapes: one(place), begins: own.From, each: period})
+			l.chains, begins = append(l.chains, model.Chain{Span: model.Span{From: begins, To: own.From + period}, Last: float64(place)}), own.To
 		}
-		if each > hold {
-			l.chains = append(l.chains, model.Chain{Span: model.Span{From: begins, To: slot + period}, Last: float64(first + from)})
-			each, begins = period, next
-		}
-		l.chained, slot = append(l.chained, stand{scrapes: scrapes{From: first + from, To: first + to}, begins: slot, each: each}), next
 	}
 }
 

@@ -173,14 +173,21 @@ func (w *Worker) chainsHold() bool {
 			continue
 		}
 		w.holes = w.reader.Sources[source].Holes(w.holes[:0], model.Span{From: chains[0].From, To: chains[len(chains)-1].To})
-		holes := w.holes
-		for i, c := range chains {
-			for len(holes) > 0 && holes[0].To <= c.From {
-				holes = holes[1:]
-			}
-			if i > 0 && chains[i-1].To > c.From || len(holes) > 0 && holes[0].From < c.To {
-				return false
-			}
+		if !areWhole(chains, w.holes) {
+			return false
+		}
+	}
+	return true
+}
+
+// areWhole is chainsHold for those of one source, in order.
+func areWhole(chains []series.Chain, holes []model.Hole) bool {
+	for i, c := range chains {
+		for len(holes) > 0 && holes[0].To <= c.From {
+			holes = holes[1:]
+		}
+		if i > 0 && chains[i-1].To > c.From || len(holes) > 0 && holes[0].From < c.To {
+			return false
 		}
 	}
 	return true
@@ -238,11 +245,9 @@ func (w *Worker) serve(window int) error {
 	return w.makeRoom(liveCells / w.grid.Buckets)
 }
 
-func (w *Worker) levelRowOf(g *group) (_ *levelRow, err error) {
-	if g.entry == nil {
-		g.entry, err = w.entry(w.task.entries[0].block, g.key)
-	}
-	return w.row(g.entry).(*levelRow), err
+func (w *Worker) levelRowOf(g *group) (*levelRow, error) {
+	r, err := w.rowOf(0, g)
+	return r.(*levelRow), err
 }
 
 // addBetween adds what a source has outside its chains, in a span of a window.
@@ -288,14 +293,19 @@ func (w *Worker) addHeld(source, window int, st *model.Stretch, ends []series.En
 			return err
 		}
 		r.BeginSlots(span, w.task.Sources[source].Period)
-		if st.Doubtful {
-			r.AddDoubts(new(w.Across.Held(t.values, w.limits[source])), st.Intersect(span))
-		} else {
-			r.AddHeld(st.Intersect(span), t.values)
-		}
+		w.addHeldValues(r, source, st, span)
 		if err := w.grow(r.End()); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// addHeldValues adds the samples of a group that have been gathered, for the part that a stretch has of a span.
+func (w *Worker) addHeldValues(r *levelRow, source int, st *model.Stretch, span model.Span) {
+	if values := w.levels.totals.values; st.Doubtful {
+		r.AddDoubts(new(w.Across.Held(values, w.limits[source])), st.Intersect(span))
+	} else {
+		r.AddHeld(st.Intersect(span), values)
+	}
 }

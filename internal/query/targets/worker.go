@@ -174,6 +174,14 @@ func (w *Worker) row(e *entry) row {
 	return r
 }
 
+// rowOf is row for a group of a source.
+func (w *Worker) rowOf(source int, g *group) (_ row, err error) {
+	if g.entry == nil {
+		g.entry, err = w.entry(w.task.entries[source].block, g.key)
+	}
+	return w.row(g.entry), err
+}
+
 // pack gives some of the live rows to their entries.
 func (w *Worker) pack(which func(*entry) bool) error {
 	for e, r := range w.live {

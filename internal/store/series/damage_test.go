@@ -71,10 +71,12 @@ func readAll(files []*File) (err error) {
 		level.Count.Reset(make([]float64, 60))
 		batch.To = func(_, _ int32) *Level { return &level }
 		_, err = s.AddLevels(&batch)
-		for _, stat := range []Stats{Sum, Last, Least} {
+		for _, stat := range []Stats{Sum, Last << (i % 3)} {
 			grid := model.Grid{Span: model.Span{To: 2 * model.Hour}, Step: 600_001, Width: 600_001 << (i % 2), Buckets: 12}
 			_, failure := s.Fold(Stored{ID: 1, Files: files}, day, &grid, stat, nil)
-			err = cmp.Or(err, failure)
+			grid.Width = grid.Step
+			_, second := s.FoldLevels(Stored{ID: 1, Files: files}, day, &grid, &Standing{Span: day, Period: 5000, Hold: 90_000}, nil)
+			err = cmp.Or(err, failure, second)
 		}
 	}
 	var whole Scrapes

@@ -8,6 +8,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/model/exact"
 )
 
 // Folded is what a target has of a metric in each bucket of a grid.
@@ -29,6 +30,9 @@ type Row struct {
 	Values []float64
 	// Times has those of the values, for [Last].
 	Times []int64
+	// Areas has its level times milliseconds, and Stands tells whether a sample counts in any.
+	Areas  []exact.Sum
+	Stands bool
 }
 
 // mostFolded is the most buckets of all rows together.
@@ -54,17 +58,19 @@ type folder struct {
 	first       int     // of the buckets that they may lie in
 	begins, tos []int   // how many lie before each of those buckets, and before its end. Without tos, that is the next begin
 
+	level weigher
+
 	// These are of one strand.
 	counts [2][]int
 	units  []int64
 }
 
-// Fold reduces the wanted series of a target in a span by one stat, or with none only counts. It is far quicker than
+// Fold reduces the wanted series of a target in part of a grid by one stat, or with none only counts. It is far quicker than
 // Open for each day, since it lays out neither times nor the samples that it adds. It gives nil if it meets too many series,
 // a sample that is not finite, or a sum that is not of short decimals. The result lasts until s is used again, and s is not open.
 func (s *Samples) Fold(from Stored, span model.Span, grid *model.Grid, stat Stats, want func(name int32) bool) (_ *Folded, err error) {
 	f := &s.folder
-	f.Samples, f.grid, f.span, f.stat, f.want = s, grid, span.Intersect(grid.Span), stat, want
+	f.Samples, f.grid, f.span, f.stat, f.want = s, grid, span, stat, want
 	f.Folded = Folded{Scrapes: zeroed(f.Scrapes, grid.Buckets), Rows: f.Rows[:0]}
 	f.recent = buffers.Sized(f.recent, len(from.Files))
 	for i := 0; i < len(from.Files) && err == nil; i++ {
@@ -82,7 +88,7 @@ func (s *Samples) Fold(from Stored, span model.Span, grid *model.Grid, stat Stat
 	return &f.Folded, s.note(err)
 }
 
-func zeroed(s []int64, n int) []int64 {
+func zeroed[T any](s []T, n int) []T {
 	s = buffers.Sized(s, n)
 	clear(s)
 	return s
@@ -110,38 +116,51 @@ func (f *folder) addFile(i int, file *File, id model.SourceID) error {
 	if err := cmp.Or(f.clock.open(c, member), f.turn(c)); err != nil {
 		return err
 	}
-	if c.next = member + 1; !f.placeBuckets() {
-		return nil
-	}
-	p := &f.piece
-	p.cursor, p.member, p.scrapes, f.stretches = c, member, f.clock.scrapes, f.stretches[:0]
-	return cmp.Or(f.eachStrand(p, f.want, f.addStrand), f.clock.err)
-}
-
-// placeBuckets finds the scrapes of the clock in each bucket and hour, and tells whether there may be any.
-func (f *folder) placeBuckets() bool {
-	k, g, midnight := &f.clock, f.grid, f.clock.midnight()
-	day := model.Span{From: midnight, To: midnight + model.Day}
+	p, k := &f.piece, &f.clock
+	day, shown := model.Span{From: k.midnight(), To: k.midnight() + model.Day}, [2]int{0, k.scrapes}
 	span := f.span.Intersect(day)
-	shown := [2]int{0, k.scrapes}
 	if span != day {
 		k.places(shown[:], span.From, max(span.Length(), 0))
 	}
-	f.piece.shown = Stretch{shown[0], shown[1]}
-	f.Stored += int64(f.piece.shown.Len())
-	first, end := g.Overlapping(span)
-	if first >= end {
-		return false
+	p.cursor, p.member, p.scrapes, p.shown = c, member, k.scrapes, Stretch{shown[0], shown[1]}
+	c.next, f.stretches, f.Stored = member+1, f.stretches[:0], f.Stored+int64(p.shown.Len())
+	f.placeHours()
+	switch {
+	case len(f.Chains) > mostFolded && f.level.Standing != nil:
+		return errNotPlain
+	case p.shown.Len() > 0 && f.level.Standing != nil:
+		f.weighClock()
+	case p.shown.Len() == 0 || !f.placeBuckets(span):
+		return k.err
 	}
+	if k.err != nil {
+		return k.err
+	}
+	return cmp.Or(f.eachStrand(p, f.want, f.addStrand), k.err)
+}
+
+// placeHours finds the scrapes of the clock in each hour.
+func (f *folder) placeHours() {
+	k := &f.clock
 	f.hourly[0], f.hourly[24] = 0, k.scrapes
-	k.places(f.hourly[1:24], midnight+model.Hour, model.Hour)
+	k.places(f.hourly[1:24], k.midnight()+model.Hour, model.Hour)
 	hours, whole := f.piece.hours[:0], f.whole[:0]
 	for i, from := range f.hourly[:24] {
 		if hour := (Stretch{from, f.hourly[i+1]}); hour.Len() > 0 {
 			hours, whole = append(hours, hour), append(whole, chunk{hour, len(hours)})
 		}
 	}
-	f.piece.hours, f.whole, f.first, f.tos = hours, whole, first, f.tos[:0]
+	f.piece.hours, f.whole = hours, whole
+}
+
+// placeBuckets does so for the buckets in a span, and tells whether there are any.
+func (f *folder) placeBuckets(span model.Span) bool {
+	g := f.grid
+	first, end := g.Overlapping(span)
+	if first >= end {
+		return false
+	}
+	f.first, f.tos = first, f.tos[:0]
 	if g.Partitions() {
 		f.begins = f.place(f.begins, end-first+1, g.Bucket(first).From)
 	} else {
@@ -195,14 +214,17 @@ func (f *folder) row(name int32) (*Row, error) {
 		return nil, errNotPlain
 	}
 	r := grow(&f.Rows)
-	if cap(r.Counts) > 2*n { // or else many rows could each keep the memory of a long one
+	if max(cap(r.Counts), cap(r.Areas)) > 2*n { // or else many rows could each keep the memory of a long one
 		*r = Row{}
 	}
-	r.Name, r.Counts, r.Places, f.rowOf[name] = name, zeroed(r.Counts, n), 0, int32(len(f.Rows))
-	if f.stat == Sum {
-		r.Units = zeroed(r.Units, n)
-	} else if f.stat != 0 {
-		r.Values, r.Times = buffers.Sized(r.Values, n), buffers.Sized(r.Times, n)
+	r.Name, r.Places, r.Stands, f.rowOf[name] = name, 0, false, int32(len(f.Rows))
+	switch {
+	case f.level.Standing != nil:
+		r.Areas = zeroed(r.Areas, n)
+	case f.stat == Sum:
+		r.Counts, r.Units = zeroed(r.Counts, n), zeroed(r.Units, n)
+	default:
+		r.Counts, r.Values, r.Times = zeroed(r.Counts, n), buffers.Sized(r.Values, n), buffers.Sized(r.Times, n)
 	}
 	return r, nil
 }
@@ -212,11 +234,20 @@ func (f *folder) addStrand(name int32, st *strand) error {
 	if err != nil {
 		return err
 	}
-	r, begins, tos := &f.piece.reading, f.begins, f.tos
-	if st.present[0].Len() == f.piece.scrapes {
-		r.begin(append(r.chunks[:0], f.whole...))
-	} else {
+	r, begins, tos, partial := &f.piece.reading, f.begins, f.tos, st.present[0].Len() < f.piece.scrapes
+	if partial {
 		r.begin(chunksOf(r.chunks, st.present, f.piece.hours))
+	} else {
+		r.begin(append(r.chunks[:0], f.whole...))
+	}
+	if t := &f.running; f.level.Standing != nil {
+		t.Counts, t.Places = samplesBefore(t.Counts, st.present, f.level.edges), 0
+		if err := t.add(f.piece.cursor, st, r, t.Counts); err != nil {
+			return err
+		}
+		return f.addAreas(row, t)
+	}
+	if partial {
 		begins, tos = samplesBefore(f.counts[0], st.present, begins), samplesBefore(f.counts[1], st.present, tos)
 		f.counts = [...][]int{begins, tos}
 	}

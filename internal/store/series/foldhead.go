@@ -14,12 +14,10 @@ func (f *folder) addHead(head *Head) error {
 		return err
 	}
 	f.Stored += int64(len(f.Times))
-	first, end := f.grid.Overlapping(model.Span{From: f.Times[0], To: f.Times[len(f.Times)-1] + 1})
-	f.first, f.begins, f.tos = first, f.begins[:0], f.tos[:0]
-	for i := first; i < end; i++ {
-		from, _ := slices.BinarySearch(f.Times, f.grid.Bucket(i).From)
-		to, _ := slices.BinarySearch(f.Times, f.grid.Bucket(i).To)
-		f.begins, f.tos, f.Scrapes[i] = append(f.begins, from), append(f.tos, to), f.Scrapes[i]+int64(to-from)
+	if f.level.Standing != nil {
+		f.weighTimes(f.Times, Stretch{0, len(f.Times)})
+	} else {
+		f.placeHead()
 	}
 	for lane := range f.Lanes {
 		if err := f.addLane(lane); err != nil {
@@ -27,6 +25,16 @@ func (f *folder) addHead(head *Head) error {
 		}
 	}
 	return nil
+}
+
+func (f *folder) placeHead() {
+	first, end := f.grid.Overlapping(model.Span{From: f.Times[0], To: f.Times[len(f.Times)-1] + 1})
+	f.first, f.begins, f.tos = first, f.begins[:0], f.tos[:0]
+	for i := first; i < end; i++ {
+		from, _ := slices.BinarySearch(f.Times, f.grid.Bucket(i).From)
+		to, _ := slices.BinarySearch(f.Times, f.grid.Bucket(i).To)
+		f.begins, f.tos, f.Scrapes[i] = append(f.begins, from), append(f.tos, to), f.Scrapes[i]+int64(to-from)
+	}
 }
 
 func (f *folder) addLane(lane int) error {
@@ -37,6 +45,9 @@ func (f *folder) addLane(lane int) error {
 	}
 	if err != nil || !allKnown(f.values) {
 		return cmp.Or(err, errNotPlain)
+	}
+	if f.level.Standing != nil {
+		return f.addHeadAreas(row, l.Present)
 	}
 	f.counts = [...][]int{samplesBefore(f.counts[0], l.Present, f.begins), samplesBefore(f.counts[1], l.Present, f.tos)}
 	for i, from := range f.counts[0] {

@@ -107,6 +107,12 @@ func (t *Running) add(c *cursor, st *strand, r *reading, counts []int) error {
 		if end == done {
 			continue
 		}
+		if last, ok := t.last(c, st, r, i, counts[done]); ok {
+			for ; done < end; done++ {
+				units[done] = t.wholes[i+1] - last
+			}
+			continue
+		}
 		t.Units = units[:done]
 		if err := t.within(units[done:end], c, st, r, i, counts[done:end]); err != nil {
 			return err
@@ -120,6 +126,16 @@ func (t *Running) add(c *cursor, st *strand, r *reading, counts []int) error {
 	}
 	t.Units = units
 	return nil
+}
+
+// last returns the units of a sample, if it is the last of a chunk and the figures have it. That one stands into the next
+// hour, so a level on the hour needs no others.
+func (t *Running) last(c *cursor, st *strand, r *reading, chunk, sample int) (units int64, ok bool) {
+	if sample != r.chunks[chunk].To-1 || st.figures.size == 0 || r.readFigures(c, st, Last) != nil {
+		return 0, false
+	}
+	digits, ok := exact.Digits(r.figures.of(Last)[chunk], exact.Power(t.Places))
+	return int64(digits), ok
 }
 
 func (t *Running) addFixed(value float64, counts []int) error {

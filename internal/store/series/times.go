@@ -2,6 +2,7 @@ package series
 
 import (
 	"encoding/binary"
+	"iter"
 	"slices"
 
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
@@ -197,6 +198,25 @@ func (k *clock) at(e *even, place int) int64 {
 func (k *clock) time(place int) int64 {
 	i, _ := slices.BinarySearchFunc(k.evens, place, func(e even, place int) int { return e.To - 1 - place })
 	return k.at(&k.evens[i], place)
+}
+
+// EvenSlots cuts rising times into stretches in which each is equally many slots before the next. It yields each with the
+// span from the slot of its first to that of the next. The last time is a stretch of its own, whose span has no end.
+func EvenSlots(times []int64, period int64) iter.Seq2[Stretch, model.Span] {
+	return func(yield func(Stretch, model.Span) bool) {
+		for from, to := 0, 1; from < len(times); from, to = to, to+1 {
+			slots := model.Span{From: model.Floor(times[from], period), To: model.Forever}
+			if to < len(times) {
+				slots.To = model.Floor(times[to], period)
+			}
+			for next, each := slots.To, slots.Length(); to+1 < len(times) && uint64(times[to+1]-next-each) < uint64(period); {
+				to, next = to+1, next+each
+			}
+			if !yield(Stretch{from, to}, slots) {
+				return
+			}
+		}
+	}
 }
 
 // hoursOf cuts rising times at each full hour, in the memory of dst.
