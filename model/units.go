@@ -43,9 +43,10 @@ func (a *UnitAdder) Add(c *Cell, units, samples, missing int64) {
 		if a.addHoled(c, total, samples, missing) {
 			return
 		}
-	case c.Complete > 0: // an only mean is looked at more closely
+	case c.Complete > 0 || exact.IsBinary(total/n): // an only mean that counts as a decimal is looked at more closely
 		mean := total / n
-		c.Rounded, c.Inexact, c.Negative = c.Rounded || math.FMA(mean, n, -total) != 0, false, max(c.Negative, SizeOf(-mean))
+		rounded := math.FMA(mean, n, -total) != 0
+		c.Rounded, c.Inexact, c.Negative = c.Rounded || rounded, rounded && c.Complete == 0, max(c.Negative, SizeOf(-mean))
 		c.Stored, c.Complete = c.Stored+samples, c.Complete+1
 		c.Exact.AddBinary(mean)
 		return

@@ -40,7 +40,7 @@ func (sc *Scanner) ScanTargets(ctx context.Context, q *Question, in *Input, abou
 	for i := range in.Targets {
 		count += len(in.Targets[i].Sources)
 	}
-	const leastTasks = 32 // since a few targets may have very many series
+	const leastTasks = 8 // since a few targets may have very many series
 	size := min(count/leastTasks, int(2*maxTaskCost/q.TargetCost()), maxTaskSources-1) + 1
 	tasks, err := table.Divide(in.Targets, size, func(m *catalog.Machine) bool { return q.ByMachine() || s.holdsGroupOf(m) })
 	if err != nil {

@@ -35,14 +35,18 @@ type member struct {
 // sources that share the fixed labels of a machine.
 func (t *Table) Divide(selected []catalog.Selected, size int, whole func(*catalog.Machine) bool) (tasks []Task, _ error) {
 	byShard, err := t.members(selected, whole)
-	size = min(size, max(liveCells/t.Buckets, 1))
 	for shard, members := range byShard {
 		tasks, members = t.appendAlike(tasks, shard, members)
 		slices.SortFunc(members, func(a, b member) int { return cmp.Compare(a.first.ID, b.first.ID) })
 		for len(members) > 0 {
-			n := min(size, len(members))
-			for n < len(members) && members[n].first == members[n-1].first {
-				n++
+			n, keys := 1, 1
+			for ; n < len(members); n++ {
+				if members[n].entry != members[n-1].entry {
+					keys++
+				}
+				if members[n].first != members[n-1].first && (n >= size || keys*t.Buckets > liveCells) {
+					break
+				}
 			}
 			tasks, members = append(tasks, newTask(shard, members[:n])), members[n:]
 		}
