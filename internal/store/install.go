@@ -62,7 +62,7 @@ func (s *Shard) install(files []*copied) error {
 	}
 	for _, f := range files {
 		if err := f.addTo(&c); err != nil {
-			release(c.written)
+			s.abandon(c.written)
 			return err
 		}
 	}

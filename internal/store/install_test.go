@@ -58,7 +58,9 @@ func TestADayComesAsFilesAlthoughTheTakerHasSomeOfIt(t *testing.T) {
 
 // takeFiles pulls until the first error, and drops the facts that come one by one.
 func (r *replica) takeFiles(from *replica) error {
-	for p := r.NewPull(); p.Request() != nil; {
+	p := r.NewPull()
+	defer p.Close()
+	for p.Request() != nil {
 		reply, err := from.Give(p.Request())
 		must(r.t, err)
 		if _, err := p.Take(reply); err != nil {

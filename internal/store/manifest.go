@@ -120,7 +120,7 @@ func (s *Shard) commit(c change) error {
 	disk := cmp.Or(c.disk, s.fs)
 	added, err := s.write(disk, c.add)
 	if err != nil {
-		release(c.written)
+		s.abandon(c.written)
 		return s.note(err)
 	}
 	added = append(added, c.written...)
@@ -166,6 +166,14 @@ func (s *Shard) commit(c change) error {
 		_ = s.saveIndex(saved)
 	}
 	return nil
+}
+
+// abandon removes new parts that no manifest has named. On a full disk no sweep may come while they are there.
+func (s *Shard) abandon(parts []*part) {
+	release(parts)
+	for _, p := range parts {
+		_ = s.fs.RemoveAll(filepath.Join(s.dir, p.fileName())) // or else the next sweep does
+	}
 }
 
 // sweep removes what the manifest does not name. What it cannot remove waits for the next sweep.
