@@ -47,6 +47,11 @@ func (t *Target) SelectsAs(other *Target) bool {
 	return maps.Equal(t.Labels, other.Labels) && slices.EqualFunc(t.Profile, other.Profile, func(a, b Rule) bool { return a.AllowsAs(b) })
 }
 
+// AnswersAs tells whether they also leave the same metrics out, so that their terms could be one.
+func (t *Target) AnswersAs(other *Target) bool {
+	return t.SelectsAs(other) && (t == nil || slices.Equal(t.LeftOut, other.LeftOut))
+}
+
 // Quotas of series.
 const (
 	// DefaultQuota is the most samples in a scrape. In a UTC day a target may have DailyQuotas times as many series.

@@ -92,7 +92,7 @@ func (d *Draft) isSameTerm(m *Machine, in *wire.Machine) bool {
 	}
 	for metric, s := range in.Streams {
 		known, shared := m.Source(d.knownMetricID(metric))
-		if shared && (known.Period != int64(s.Period) || known.Hold != int64(s.Hold) || !known.Target.describe().SelectsAs(s.Target)) {
+		if shared && (known.Period != int64(s.Period) || known.Hold != int64(s.Hold) || !known.Target.describe().AnswersAs(s.Target)) {
 			return false
 		}
 	}

@@ -142,10 +142,11 @@ func (r *restorer) leaveOut(term client.Machine, home string) {
 	}
 }
 
-// isAlike tells whether two terms have the same site and labels, and the streams that both have the same periods and holds.
+// isAlike tells whether two terms have the same site and labels, and the streams that both have the same periods, holds and targets.
 func isAlike(a, b *client.Machine) bool {
 	for metric, s := range a.Streams {
-		if other, shared := b.Streams[metric]; shared && (s.Period != other.Period || s.Hold != other.Hold) {
+		other, shared := b.Streams[metric]
+		if shared && (s.Period != other.Period || s.Hold != other.Hold || !s.Target.AnswersAs(other.Target)) {
 			return false
 		}
 	}
