@@ -163,7 +163,7 @@ func (c *machinesChangeCmd) nextTerm(m *client.Machine, wanted client.Stream) (e
 			keeps(wanted.Max, listed.Max)
 		former, hold := max(listed.FormerHold, listed.Hold, listed.Period), cmp.Or(c.Hold, listed.Hold)
 		requires := c.RequireHold && hold != 0 && former > hold
-		if listed.End == nil && (!same || requires && listed.RequireHold == nil) && cmp.Or(c.Metric, metric) == metric {
+		if listed.End == nil && (!same || requires && listed.RequireHold == nil) && isChosen(c.Metric, metric, listed) {
 			stream := wanted
 			// With a since, the archive would take a shorter hold for the wish of the machine's agent or relay.
 			if requires || c.Since != "" && hold != 0 && hold < max(listed.Hold, listed.Period) {

@@ -95,8 +95,8 @@ func (c *machinesCloseCmd) plan(ctx context.Context, archive *client.Client) (cl
 	machinesWith := map[string][]string{}
 	for _, m := range selected {
 		job.selected[termName{m.Name, m.Term}] = true
-		for metric := range m.Streams {
-			if cmp.Or(c.Metric, metric) == metric {
+		for metric, stream := range m.Streams {
+			if isChosen(c.Metric, metric, stream) {
 				machinesWith[metric] = append(machinesWith[metric], m.Name)
 			}
 		}

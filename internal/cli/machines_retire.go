@@ -109,7 +109,7 @@ func (c *machinesRetireCmd) plan(ctx context.Context, archive *client.Client, at
 	for _, m := range latestTerms(selected) {
 		running, heard, end := 0, false, at
 		for metric, stream := range m.Streams {
-			if c.Metric == "" && isExpected(stream, times.Now) || c.Metric == metric && stream.End == nil {
+			if isChosen(c.Metric, metric, stream) && (stream.End == nil || c.Metric == "" && isExpected(stream, times.Now)) {
 				running, heard = running+1, heard || !isSilent[[2]string{m.Name, metric}]
 			}
 		}

@@ -71,7 +71,7 @@ func findSilent(
 	for _, m := range selected {
 		for name, stream := range m.Streams {
 			present := *cmp.Or(m.Since, &times.Now) <= times.Now && endOf(&m, stream) > times.Now
-			if declared = declared || name == metric; cmp.Or(metric, name) == name && present && isExpected(stream, times.Now) {
+			if declared = declared || name == metric; isChosen(metric, name, stream) && present && isExpected(stream, times.Now) {
 				running[name] = append(running[name], m)
 			}
 		}
@@ -103,6 +103,12 @@ func findSilent(
 // isExpected reports whether a stream has no end of its own, or one after the slot of a time.
 func isExpected(stream client.Stream, at int64) bool {
 	return stream.End == nil || *stream.End > model.Ceil(at, int64(stream.Period))
+}
+
+// isChosen tells whether a --metric, which may be empty, covers a stream. A target that is set aside has no pace, and is
+// mostly silent, so it must be named.
+func isChosen(metric, name string, stream client.Stream) bool {
+	return metric == name || metric == "" && (stream.Target == nil || !stream.Target.Aside)
 }
 
 func writeSilent(out io.Writer, format string, silent []silence, now int64) error {
