@@ -15,7 +15,11 @@ import (
 //	a stream is wanted, for which a target has answered    it begins with a term; its earlier readings are set aside
 
 // handover is the streams that end or begin with a term.
-type handover struct{ ending, beginning []string }
+type handover struct {
+	ending, beginning []string
+	// ended says that one has ended already.
+	ended bool
+}
 
 // answers tells whether a listed target, which may be nil, is what counts for a metric.
 func answers(t *client.Target, metric string) bool {
@@ -84,6 +88,16 @@ func (d *declarer) needsTermFor(source *Source) bool {
 	return shapeOf(listed.Target) != source.target.shape || slices.ContainsFunc(listed.Target.LeftOut, func(metric string) bool {
 		stream := d.byName[name{source.local, metric}]
 		return stream != nil && d.isDropped(stream) && latest.Streams[metric].End == nil
+	}) || d.leavesOutRetired(source, &latest)
+}
+
+// leavesOutRetired tells whether a target in use leaves a metric to a stream that somebody has retired.
+func (d *declarer) leavesOutRetired(source *Source, latest *client.Machine) bool {
+	listed := latest.Streams[source.Metric]
+	return listed.Target != nil && listed.End == nil && d.runsNow(source) && slices.ContainsFunc(listed.Target.LeftOut, func(metric string) bool {
+		stream := latest.Streams[metric]
+		_, wanted := d.limits[metric]
+		return !wanted && stream.End != nil && *stream.End <= model.Ceil(d.presentOfArchive(), int64(stream.Period))
 	})
 }
 
@@ -107,6 +121,7 @@ func (d *declarer) mayAbandon(source *Source, latest *client.Machine) bool {
 func (d *declarer) planHandover(latest *client.Machine, a *ask) {
 	for i := range a.family {
 		source := &a.family[i]
+		a.ended = a.ended || d.leavesOutRetired(source, latest)
 		listed, has := latest.Streams[source.Metric]
 		allows := func(other Source) bool {
 			return other.target != nil && other.wantedPeriod != 0 && answers(&other.target.Target, source.Metric) &&

@@ -70,7 +70,7 @@ func (d *declarer) beginTerms(ctx context.Context) (asked bool, _ error) {
 }
 
 func (a *ask) changes() bool {
-	return a.entry.Site != "" || a.entry.Labels != nil || len(a.entry.Streams)+len(a.ending) > 0
+	return a.entry.Site != "" || a.entry.Labels != nil || len(a.entry.Streams)+len(a.ending) > 0 || a.ended
 }
 
 // planTerms returns an ask for each machine that may need a term.
