@@ -217,6 +217,9 @@ func (e *Service) servePoints(ctx context.Context, from string, payload []byte) 
 		if err := cmp.Or(errs[:]...); err != nil {
 			return nil, err
 		}
+		for _, m := range q.Metrics {
+			m.Name = points.NameLabel
+		}
 		if err := e.selectForPoints(ctx, r.Asker, &body, in); err != nil {
 			return nil, err
 		}

@@ -285,4 +285,8 @@ func TestManySeriesComeInPiecesOrAreRefused(t *testing.T) {
 	if _, err := a.native.Evaluate(t.Context(), x); !wire.HasCode(err, wire.CodeTooLarge) {
 		t.Errorf("12 million points give %v", err)
 	}
+	x.Expr = "sum(max_over_time(jobs[1d]))"
+	if got := a.spelt(t, x); !strings.Contains(got, "windows open at once") {
+		t.Errorf("12 million open windows give %.200s", got)
+	}
 }

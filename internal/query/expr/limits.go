@@ -240,7 +240,7 @@ func (e *evaluation) stretchLength(p *program, at Instants) (int, error) {
 		return 0, errPoints(points)
 	case c.readings*stretches > maxReadings:
 		return 0, wire.TooLargef("the expression's functions need about %.0f readings, limit %d "+
-			"(for rates, deltas, changes and resets, ten count as one): select fewer sources, or shorten the range",
+			"(for rates, deltas, deriv, changes and resets, ten count as one): select fewer sources, or shorten the range",
 			c.readings*stretches, maxReadings)
 	case c.visits*stretches > maxVisits:
 		return 0, wire.TooLargef("the expression's operators would visit about %.0f points, limit %d: %s",

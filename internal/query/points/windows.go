@@ -73,9 +73,13 @@ func (w *Worker) setHistory(times []int64, values []float64) {
 func (w *Worker) setWindows(times []int64, values []float64) error {
 	w.setHistory(times, values)
 	isStored := func(d bounds.Doubt) bool { return d.Presence == bounds.Certain }
-	for i := range w.points {
+	clear(w.points)
+	first, end := 0, w.Buckets
+	if w.isTarget() && len(times) > 0 && w.Step > 0 { // many series last only a while
+		first, end = w.Overlapping(model.Span{From: times[0], To: times[len(times)-1] + 1})
+	}
+	for i := first; i < end; i++ {
 		window := w.cut(i)
-		w.points[i] = bounds.Point{}
 		if len(window.Samples) > 0 || !w.isTarget() || slices.ContainsFunc(window.Doubts, isStored) { // else it is among the unseen
 			w.points[i] = w.call(i)
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/model/exact"
 	"github.com/lacuna-archive/lacuna/model/scrape"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // overWork is a worker's memory for questions with an over.
@@ -182,6 +183,10 @@ func (w *Worker) addOver(source int, span model.Span) error {
 		o.unknown = o.unknown[:0]
 		for _, lane := range g.lanes {
 			w.addLane(g, lane, span)
+			if len(o.unfinished) > mostUnfinished {
+				return wire.TooLargef("a target's series of %.100q have over %d windows open at once: match fewer series, or lengthen the step",
+					w.Metric, mostUnfinished)
+			}
 		}
 		slices.Sort(o.unknown)
 		for _, place := range o.unknown {
@@ -262,6 +267,9 @@ func (o *overWork) unfinishedTally(of seriesBucket) *tally {
 	}
 	return o.unfinished[of]
 }
+
+// mostUnfinished is more than the series of a target's day, since each may have several buckets if those overlap.
+const mostUnfinished = 1 << 20
 
 // finishTallies adds those of the buckets that end by some time.
 func (w *Worker) finishTallies(by int64) {
