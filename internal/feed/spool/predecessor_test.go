@@ -157,7 +157,7 @@ var successions = map[string]func(succession){
 	},
 	"also after a start without a link": func(s succession) {
 		s.goesOn()
-		var link feedtest.Link
+		link := feedtest.Link{Via: s.cluster.Transport}
 		link.Down.Store(true)
 		f := feedtest.Forward(s, s.virtual(s.first.Dir), link.Client(s, s.cluster.URLs()))
 		s.boots(f)
@@ -259,24 +259,24 @@ var successions = map[string]func(succession){
 
 func TestAnAgentDoesNotPassForItsPredecessor(t *testing.T) {
 	t.Parallel()
-	cluster, count := nodetest.Start(t, 3), 0
 	for name, story := range successions {
-		count++
-		machine := fmt.Sprint("n", count)
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			s := succession{site: site{t, cluster, cluster.Client(), model.Floor(time.Now().UnixMilli(), period)}, name: machine}
-			s.first, s.slot = s.on("card"), s.began-4*period
-			s.first.Labels, s.first.Limits["jobs"] = map[string]string{"gpu": "l4"}, spool.Limits{Max: new(client.Float(64))}
-			f := feedtest.Forward(t, s.first, s.archive)
-			s.take(f, s.name, s.began-8*period)
-			f.Drained()
-			waittest.Eventually(t, "the agent's word", func() bool {
-				listing, err := s.archive.Machines(t.Context(), client.MatchMachines(s.name))
-				return err == nil && listing.Machines[0].Feeder != ""
+			waittest.InVirtualTime(t, func(t *testing.T) {
+				cluster := nodetest.StartInMemory(t, 3)
+				s := succession{site: site{t, cluster, cluster.Client(), model.Floor(time.Now().UnixMilli(), period)}, name: "n1"}
+				s.first, s.slot = s.on("card"), s.began-4*period
+				s.first.Labels, s.first.Limits["jobs"] = map[string]string{"gpu": "l4"}, spool.Limits{Max: new(client.Float(64))}
+				f := feedtest.Forward(t, s.first, s.archive)
+				s.take(f, s.name, s.began-8*period)
+				f.Drained()
+				waittest.Eventually(t, "the agent's word", func() bool {
+					listing, err := s.archive.Machines(t.Context(), client.MatchMachines(s.name))
+					return err == nil && listing.Machines[0].Feeder != ""
+				})
+				f.Stop()
+				story(s)
 			})
-			f.Stop()
-			story(s)
 		})
 	}
 }

@@ -131,7 +131,7 @@ func (s site) expectApart(machine, renamed string, second *feedtest.Forwarder, t
 func (s site) command(want string, args ...string) {
 	s.Helper()
 	var out strings.Builder
-	code := cli.Main(s.Context(), append(args, "--url", s.cluster.URL(0)), &cli.Console{Out: &out, Err: &out})
+	code := cli.Main(s.Context(), append(args, "--url", s.cluster.URL(0)), &cli.Console{Out: &out, Err: &out, Transport: s.cluster.Transport})
 	if code != 0 || !strings.Contains(out.String(), want) {
 		s.Errorf("%q exited with %d, and printed %s", args, code, &out)
 	}
