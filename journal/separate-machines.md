@@ -10,3 +10,5 @@ One host of 32 cores holds only three full nodes. They share a disk and talk ove
 3. Does every acknowledged reading survive real power cuts, under load and during a conversion? One host can only simulate those.
 
 The smallest cluster for that is six machines of four cores, and enough others that the clients' own waits do not count.
+
+Four source hosts did not show the first: the third version recovered in 20 s. So their number is raised in steps, with the earlier run's distances and loss, until it shows.
