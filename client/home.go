@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net/http/httptrace"
 	"net/textproto"
+	"slices"
 	"sync"
 	"time"
 
@@ -91,6 +92,11 @@ func (h *home) quiet(now time.Time) bool {
 	return max(h.calls, h.before) <= busyCalls
 }
 
+// isInCrowd tells whether the producer has lately had to wait for a connection. h.mu is held.
+func (h *home) isInCrowd(now time.Time) bool {
+	return now.Sub(h.arrived) < arrivalFor && h.arrival > crowdedArrival+3*h.usual
+}
+
 // fewAndLive reports whether a write is one that a node saves at once, and cheaply.
 func fewAndLive(w *Write, now time.Time) bool {
 	first := &Write{Runs: w.Runs[:min(1, len(w.Runs))]}
@@ -158,7 +164,7 @@ func (k *call) watchQuietly(i int, now time.Time) (overdue bool, look time.Durat
 	h := &k.client.home
 	h.mu.Lock()
 	l, usual, arriving := *k.attempts[i].link, h.usual, now.Sub(h.arrived) < arrivalFor
-	crowded := arriving && h.arrival > crowdedArrival+3*usual
+	crowded := h.isInCrowd(now)
 	h.mu.Unlock()
 
 	waited, limit := now.Sub(l.since), time.Duration(0)
@@ -198,6 +204,12 @@ func (k *call) settle(i int, now time.Time) {
 	h.hangUps, h.back = 0, time.Time{}
 	if a := &k.attempts[i]; a.link.fresh {
 		h.arrival = now.Sub(a.began)
+	}
+	// A probe costs a handshake, so only a producer that is served promptly looks for the nodes that it prefers.
+	if !h.isInCrowd(now) {
+		for _, preferred := range h.order[:slices.Index(h.order, i)] {
+			k.client.nodes[preferred].lookBack(now)
+		}
 	}
 	if !k.req.prompt {
 		return

@@ -87,6 +87,24 @@ func TestQuietProducerLeavesItsNodeOnlyWhileThatFails(t *testing.T) {
 	}
 }
 
+func TestAProducerThatNobodyServesSendsNoProbes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, nodes := fakeCluster(t, Config{Patience: time.Hour}, 3, savingAll)
+		for _, n := range nodes {
+			n.dead = true
+			time.AfterFunc(time.Minute, func() { n.set(func() { n.dead, n.hangsUp = false, true }) })
+			time.AfterFunc(3*time.Minute, func() {
+				n.set(func() {
+					if n.hangsUp = false; n.probes > 0 {
+						t.Errorf("a node got %d probes", n.probes)
+					}
+				})
+			})
+		}
+		writeAt(t, c, 0)
+	})
+}
+
 func TestHeldBacklogIsNotDuplicatedButLeavesAFrozenNode(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, nodes := distantCluster(t)

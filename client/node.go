@@ -86,20 +86,25 @@ type node struct {
 	outrunAt time.Time
 }
 
-// usable reports whether new calls should go to the node. It keeps checking a suspect one: often,
-// or seldom for a quiet producer, of which there may be tens of thousands.
+// usable reports whether new calls should go to the node. It keeps checking a suspect one, unless
+// the call is quiet.
 func (n *node) usable(now time.Time, quiet bool) bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	switch {
-	case !n.suspect:
-	case !quiet:
+	if n.suspect && !quiet {
 		n.probeAfter(recheckEvery, now, false)
-	case now.After(n.retry):
+	}
+	return !n.suspect
+}
+
+// lookBack checks a node that a quiet producer has left. It does so seldom, since there may be tens of thousands of them.
+func (n *node) lookBack(now time.Time) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.suspect && now.After(n.retry) {
 		n.retry = now.Add(scatter(stayAway))
 		n.probeAfter(0, now, true)
 	}
-	return !n.suspect
 }
 
 // steady reports whether a node may get second copies of calls. If it has only just recovered, the fault was probably
