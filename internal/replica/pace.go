@@ -61,7 +61,8 @@ func (p *givingPace) step(given int64) (perSecond int64) {
 		heldUp = heldUp || mean > w.usual+w.usual/4+waitSlack
 		if w.usual == 0 {
 			w.usual = mean
-		} else if p.busy == 0 {
+		} else if p.busy == 0 || p.perSecond == leastGiving {
+			// A delay that the least pace does not end has another cause, such as the work of the node that is away.
 			w.usual += (mean - w.usual) / 16
 		}
 	}

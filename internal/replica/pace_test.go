@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"testing"
 	"time"
 )
@@ -22,9 +23,26 @@ func TestFilesAreGivenAsFastAsClientsDoNotNotice(t *testing.T) {
 				p.observe(kind, wait)
 				pace = p.step(given)
 			}
-			if want := min(max(bearable, leastGiving), mostGiving); pace < want*4/5 || pace > want*9/8 {
+			// Waits that have grown at any pace are not the files' doing.
+			if want := min(cmp.Or(bearable, mostGiving), mostGiving); pace < want*4/5 || pace > want*9/8 {
 				t.Errorf("waits grow beyond %d MiB/s, and the pace is %d", bearable>>20, pace>>20)
 			}
+		}
+	}
+}
+
+func TestThePaceStaysLowWhereEveryByteDelaysClients(t *testing.T) {
+	var p givingPace
+	var given, pace int64
+	for step := range 1000 {
+		wait := 20 * time.Millisecond
+		if step >= 100 {
+			given += pace / 10
+			wait += wait * time.Duration(pace) / leastGiving
+		}
+		p.observe(liveWriteWait, wait)
+		if pace = p.step(given); step > 110 && pace > 2*leastGiving {
+			t.Fatalf("the pace is %d MiB/s at step %d", pace>>20, step)
 		}
 	}
 }

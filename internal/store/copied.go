@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 )
 
-// copied is a part that comes from a peer. One of over installBytes waits on the disk, and any other in memory.
+// copied is a part that comes from a peer. One of over smallCopy bytes waits on the disk, and any other in memory.
 type copied struct {
 	day     int64
 	size    int64 // so far
@@ -17,7 +17,7 @@ type copied struct {
 
 func (s *Shard) newCopy(name partName) (_ *copied, err error) {
 	c := &copied{day: name.day}
-	if name.size <= installBytes {
+	if name.size <= smallCopy {
 		c.content = make([]byte, 0, max(name.size, 0))
 		return c, nil
 	}
@@ -30,21 +30,33 @@ func (s *Shard) newCopy(name partName) (_ *copied, err error) {
 	return c, err
 }
 
-// add takes the next piece of a file of some size.
+// add takes the next piece of a file of some size. It verifies the file after the last, while that is still cached.
 func (c *copied) add(piece []byte, size int64) (err error) {
 	c.size += int64(len(piece))
 	if c.spool == nil {
 		c.content = append(c.content, piece...)
-		return nil
+	} else {
+		_, err = c.spool.Write(piece)
+		if c.size >= size {
+			err = c.spool.end(err)
+		}
 	}
-	_, err = c.spool.Write(piece)
-	if c.size >= size {
-		return c.spool.end(err)
+	if err == nil && c.size >= size && !c.isSound() {
+		return errBadCopy
 	}
 	return err
 }
 
-// open returns it as a part that belongs to no shard, verified. No index covers its serial.
+func (c *copied) isSound() bool {
+	p, err := c.open()
+	if err != nil {
+		return false
+	}
+	defer release([]*part{p})
+	return p.verify() == nil
+}
+
+// open returns it as a part that belongs to no shard. No index covers its serial.
 func (c *copied) open() (_ *part, err error) {
 	p := &part{partName: partName{day: c.day, serial: math.MaxUint64, size: c.size}, file: memoryFile{bytes.NewReader(c.content)}}
 	if c.spool != nil {
@@ -53,10 +65,7 @@ func (c *copied) open() (_ *part, err error) {
 		}
 	}
 	p.refs.Store(1)
-	if err = p.readIndex(); err == nil {
-		err = p.verify()
-	}
-	if err != nil {
+	if err := p.readIndex(); err != nil {
 		release([]*part{p})
 		return nil, err
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/base/facttest"
 	"github.com/lacuna-archive/lacuna/internal/base/vfs/memfs"
+	"github.com/lacuna-archive/lacuna/internal/store"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -117,4 +118,28 @@ func TestATakersOwnFactsSurviveAPowerCutAtEveryStepOfTakingFiles(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestAFileThatIsDamagedOnItsWayIsNotInstalled(t *testing.T) {
+	for _, readings := range []int{1000, 86_400} { // it waits in memory, or on the disk
+		rng, fs := seeded(), memfs.New()
+		r, peer := openOn(t, fs), openOn(t, memfs.New())
+		f := model.Fact{Source: 1, Period: 1000, Step: 1000, Epoch: origin, Seq: 1, Time: origin}
+		for range readings {
+			f.Values = append(f.Values, rng.NormFloat64())
+		}
+		peer.save(f)
+		p := r.NewPull()
+		var refused error
+		for refused == nil && p.Request() != nil {
+			reply, err := peer.Give(p.Request())
+			if must(t, err); store.FileBytesAsked(p.Request()) > 0 {
+				reply[len(reply)/2] ^= 1
+			}
+			_, refused = p.Take(reply)
+		}
+		if p.Close(); refused == nil || len(filesNamed(fs, ".part")) > 0 {
+			t.Errorf("%d readings: got %v, and the folder has %v", readings, refused, fs.Files("shard"))
+		}
+	}
 }

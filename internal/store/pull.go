@@ -20,9 +20,13 @@ const (
 )
 
 const (
-	pullSources  = 1024     // in one request
-	pullBytes    = 1 << 20  // roughly, in one request or one piece of a file
-	installBytes = 32 << 20 // of files are gathered before they are installed
+	pullSources = 1024    // in one request
+	pullBytes   = 1 << 20 // roughly, in one request or one piece of a file
+
+	// Each install builds the shard's index anew, so up to installBytes of files are gathered for it.
+	installBytes = 256 << 20
+	// Files of up to smallCopy bytes are written and synced together. They wait in memory, up to heldBytes.
+	smallCopy, heldBytes = 256 << 10, 12 << 20
 )
 
 // Pull fetches what another replica of the shard holds and this one lacks, at a cost that follows the
@@ -148,8 +152,12 @@ func (p *Pull) takePiece(piece []byte) error {
 	}
 	last := len(p.fetched) - 1
 	p.offset, p.done = p.offset+int64(len(piece)), p.done+int64(len(piece))
-	if err := p.fetched[last].add(piece, name.size); err != nil || p.offset < name.size && len(piece) > 0 {
+	if err := p.fetched[last].add(piece, name.size); err != nil {
+		p.closed = true // so that the file is never installed
 		return err
+	}
+	if p.offset < name.size && len(piece) > 0 {
+		return nil
 	}
 	if p.offset < name.size { // the giver has merged the file away, and its facts will come one by one
 		p.shard.discard(p.fetched[last:])
@@ -180,11 +188,11 @@ func (p *Pull) nextFile() error {
 	if p.kind = askBytes; len(p.files) == 0 {
 		p.kind = askTails
 	}
-	var size int64
+	var size, held int64
 	for _, d := range p.fetched {
-		size += d.size
+		size, held = size+d.size, held+int64(len(d.content))
 	}
-	if size == 0 || p.kind == askBytes && size < installBytes {
+	if size == 0 || p.kind == askBytes && size < installBytes && held < heldBytes {
 		return nil
 	}
 	fetched := p.fetched

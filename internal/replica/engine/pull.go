@@ -15,8 +15,8 @@ import (
 const (
 	// anyLife lets a pull take from a replica in any state: what a store holds is always true.
 	anyLife = 0
-	// maxCopying is how many shards of a node fetch whole files at once. Some wait for a peer while others install.
-	maxCopying = 8
+	// maxCopying is how many shards of a node fetch whole files at once. Each has one piece on its way, and some install.
+	maxCopying = 20
 	// maxGives is how many requests of peers wait to be answered. Further ones are sent again.
 	maxGives = 1024
 	// pullTries is how often a request is sent before its pull fails.
