@@ -186,6 +186,7 @@ func (d *declarer) adopt(source *Source) {
 	if _, planned := d.applied[source.id]; !planned {
 		source.applied.own = d.appliedOwn(source)
 	}
+	source.asked = askedLabels{}
 	if source.applied.own == "" && maps.Equal(machine.Labels, d.relabel(machine.Labels, "", source)) {
 		source.applied.own = d.flagsFor(source, 0, 0).own
 	}

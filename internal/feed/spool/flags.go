@@ -55,17 +55,41 @@ func ownFlag(labels map[string]string) string {
 	return string(appendLabels(nil, labels))
 }
 
+// askedLabels is a request for a term, and the own labels that it applies.
+type askedLabels struct {
+	own   string
+	since int64
+}
+
+// noteAsks saves the own labels that some asks are about to change. A reply may be lost, and the sender or an
+// administrator may change a label again before the next listing, or the next start.
+func (d *declarer) noteAsks(asks []*ask) {
+	noted := map[uint64]Source{}
+	for _, a := range asks {
+		for i, source := range a.family {
+			if own := a.wanted[i].own; own != source.applied.own {
+				source.asked = askedLabels{own, *a.entry.Since}
+				noted[source.id] = source
+			}
+		}
+	}
+	if len(noted) > 0 {
+		d.change(slices.Collect(maps.Values(noted)), func(source *Source) {
+			source.asked, source.applied.own = noted[source.id].asked, noted[source.id].applied.own
+		})
+	}
+}
+
 // appliedOwn returns the own labels that were last applied, with those that a request has brought about whose outcome
-// the source has not adopted. Its reply may have been lost, and a label may have been set by hand since.
+// the source has not adopted.
 func (d *declarer) appliedOwn(source *Source) string {
-	term := d.askedTerm(source)
+	term, asked := d.askedTerm(source)
 	if term == nil {
 		return source.applied.own
 	}
-	own, wanted := map[string]string{}, d.labelsOf(source)
-	maps.Copy(own, readLabels(&codec.Reader{B: []byte(source.applied.own)}))
+	own, wanted := readOwn(source.applied.own), d.labelsOf(&Source{Labels: asked})
 	maps.DeleteFunc(own, func(name, _ string) bool { return term.Labels[name] == wanted[name] })
-	for name, value := range source.Labels {
+	for name, value := range asked {
 		if term.Labels[name] == value {
 			own[name] = value
 		}
@@ -73,23 +97,27 @@ func (d *declarer) appliedOwn(source *Source) string {
 	return ownFlag(own)
 }
 
-// askedTerm returns the term that came of such a request, if there is one.
-func (d *declarer) askedTerm(source *Source) *client.Machine {
+func readOwn(flag string) map[string]string { return readLabels(&codec.Reader{B: []byte(flag)}) }
+
+// askedTerm returns the term that came of such a request, if there is one, and the own labels that were asked for.
+func (d *declarer) askedTerm(source *Source) (*client.Machine, map[string]string) {
 	terms := d.known[source.Machine]
 	for i := range terms {
 		_, hasStream := terms[i].Streams[source.Metric]
-		declared := hasStream && source.term == 0 && source.startIsGuess
-		if declared || source.heldFrom != 0 && terms[i].Since != nil && *terms[i].Since >= source.heldFrom {
-			return &terms[i]
+		switch {
+		case source.asked.since == 0 && hasStream && source.term == 0 && source.startIsGuess:
+			return &terms[i], source.Labels
+		case source.asked.since != 0 && terms[i].Since != nil && *terms[i].Since >= source.asked.since:
+			return &terms[i], readOwn(source.asked.own)
 		}
 	}
-	return nil
+	return nil, nil
 }
 
 // relabel returns a machine's listed labels after a change of its own ones, from those last applied. Nobody at the
 // site has asked for that change, so it leaves every other label as it is, such as one that was set by hand.
 func (s *Spool) relabel(listed map[string]string, applied string, source *Source) map[string]string {
-	labels, old, wanted := map[string]string{}, readLabels(&codec.Reader{B: []byte(applied)}), s.labelsOf(source)
+	labels, old, wanted := map[string]string{}, readOwn(applied), s.labelsOf(source)
 	maps.Copy(labels, listed)
 	for name, value := range old {
 		if source.Labels[name] == "" && labels[name] == value {

@@ -91,7 +91,7 @@ func encodeSource(s *Source) []byte {
 	)
 	bits := flag(s.double) | flag(s.startIsGuess)<<1 | flag(s.unheld)<<2 | flag(s.spare.name != "")<<3
 	bits |= flag(len(s.Labels) > 0)<<4 | flag(s.TwinUntil != 0 || f.own != "" || len(s.told)+len(s.lost) > 0)<<5
-	bits |= flag(s.dueSince != 0)<<12 | flag(s.stranger)<<13 | flag(s.left != 0)<<14
+	bits |= flag(s.dueSince != 0)<<12 | flag(s.stranger)<<13 | flag(s.left != 0)<<14 | flag(s.asked.since != 0)<<18
 	bits |= flag(len(s.mayLackParts) > 0)<<15 | flag(len(s.premature.spans) > 0)<<16 | flag(s.summed != nil)<<20
 	bits |= flag(len(s.ran) > 0)<<6 | flag(s.least != limit{} || s.most != limit{})<<7 | flag(s.siteUnknown)<<8
 	bits |= flag(s.recalled.labels != 0)<<10 | flag(s.recalled.born != 0)<<11 | flag(s.target != nil)<<17
@@ -140,6 +140,9 @@ func encodeSource(s *Source) []byte {
 	}
 	if s.target != nil {
 		b = appendInts(appendTexts(b, s.target.text), int64(f.target))
+	}
+	if s.asked.since != 0 {
+		b = appendInts(appendTexts(b, s.asked.own), s.asked.since)
 	}
 	return b
 }
@@ -255,7 +258,10 @@ func decodeSource(id uint64, value []byte) (*Source, error) {
 	if bits&(1<<17) != 0 {
 		s.target, s.applied.target = readTarget(r), uint64(r.Varint())
 	}
-	if r.Err() != nil || len(r.B) > 0 || bits&^(511|31<<10|7<<15) != 0 {
+	if bits&(1<<18) != 0 {
+		s.asked = askedLabels{string(r.Sized()), r.Varint()}
+	}
+	if r.Err() != nil || len(r.B) > 0 || bits&^(511|31<<10|15<<15) != 0 {
 		return nil, errMalformed
 	}
 	return s, nil

@@ -19,6 +19,7 @@ type passing struct {
 	site
 	*feedtest.Forwarder
 	losesReply, down atomic.Bool
+	start            func()
 }
 
 func newPassing(t *testing.T) *passing {
@@ -28,8 +29,28 @@ func newPassing(t *testing.T) *passing {
 		t.Fatal(err)
 	}
 	t.Cleanup(link.Close)
-	p.Forwarder = feedtest.Forward(t, config(t.TempDir(), false), link)
+	cfg := config(t.TempDir(), false)
+	p.start = func() { p.Forwarder = feedtest.Forward(t, cfg, link) }
+	p.start()
 	return p
+}
+
+func (p *passing) restart() {
+	p.Stop()
+	p.start()
+}
+
+// unanswered has the archive take the gpu a100, and loses its reply.
+func (p *passing) unanswered() {
+	p.losesReply.Store(true)
+	p.pass("jobs", "a100", "old")
+	waittest.Eventually(p.T, "the loss", p.down.Load)
+}
+
+func (p *passing) unansweredTerm() {
+	p.pass("jobs", "t4", "old")
+	p.Drained()
+	p.unanswered()
 }
 
 func (p *passing) RoundTrip(r *http.Request) (*http.Response, error) {
@@ -73,18 +94,14 @@ func (p *passing) awaitOS(os string) (latest client.Machine) {
 
 func TestALabelSetByHandStandsUntilTheSenderChangesThatLabel(t *testing.T) {
 	t.Parallel()
-	unanswered := func(p *passing) {
-		p.losesReply.Store(true)
-		p.pass("jobs", "a100", "old")
-		waittest.Eventually(p.T, "the loss", p.down.Load)
-	}
 	for name, c := range map[string]struct {
 		before func(*passing)
 		next   string
 	}{
-		"the reply to the declaration is lost": {unanswered, "jobs"},
-		"and another metric comes":             {unanswered, "load"},
-		"the reply to a term is lost":          {func(p *passing) { p.pass("jobs", "t4", "old"); p.Drained(); unanswered(p) }, "jobs"},
+		"the reply to the declaration is lost": {(*passing).unanswered, "jobs"},
+		"and another metric comes":             {(*passing).unanswered, "load"},
+		"the reply to a term is lost":          {(*passing).unansweredTerm, "jobs"},
+		"and the relay restarts":               {func(p *passing) { p.unansweredTerm(); p.restart() }, "jobs"},
 		"another metric comes":                 {func(p *passing) { p.pass("jobs", "a100", "old"); p.Drained() }, "load"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -108,5 +125,21 @@ func TestALabelSetByHandStandsUntilTheSenderChangesThatLabel(t *testing.T) {
 				t.Fatalf("got %v, want the sender's new gpu", got)
 			}
 		})
+	}
+}
+
+func TestALabelThatChangesBackAfterALostReplyIsPassedOn(t *testing.T) {
+	t.Parallel()
+	for _, restarts := range []bool{false, true} {
+		p := newPassing(t)
+		p.unansweredTerm()
+		if restarts {
+			p.restart()
+		}
+		p.pass("jobs", "t4", "new")
+		p.down.Store(false)
+		if got := p.awaitOS("new").Labels; got["gpu"] != "t4" {
+			t.Errorf("restarted %v: got %v, want the sender's gpu", restarts, got)
+		}
 	}
 }

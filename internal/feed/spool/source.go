@@ -68,6 +68,8 @@ type Source struct {
 	// spare name from the first conflict, which need not be the earliest. It may then move the start back,
 	// if its token allows.
 	startIsGuess bool
+	// asked is the latest request for a term that changes the machine's own labels, until its outcome is adopted.
+	asked askedLabels
 	// summed has the labels that its readings have summed away, or is nil. It is only replaced.
 	summed *client.Summed
 	// plain says that they are those of one series. It is not stored.

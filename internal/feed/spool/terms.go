@@ -61,11 +61,13 @@ func (d *declarer) beginTerms(ctx context.Context) (asked bool, _ error) {
 		a.entry.Since = &a.returned
 	}
 	asked = len(due)+len(returning) > 0
+	d.noteAsks(returning)
 	err = d.submitTerms(ctx, returning, true, func(a *ask, _ *client.Error) { due = append(due, a) })
 	if err != nil {
 		return false, err
 	}
 	d.holdBack(due)
+	d.noteAsks(due)
 	return asked, d.submitTerms(ctx, due, false, d.termRefused)
 }
 
