@@ -323,29 +323,54 @@ var scrapeStories = map[string]func(*scraper){
 		}
 	},
 	"a restored archive gets a lost term and its scrapes again": func(s *scraper) {
-		lost, next := nodetest.StartInMemory(s, 3), nodetest.StartInMemory(s, 3)
-		var present atomic.Pointer[nodetest.Cluster]
-		present.Store(lost)
-		s.Link.Via = transport(func(r *http.Request) (*http.Response, error) { return present.Load().Transport.RoundTrip(r) })
-		s.Admin, s.Writer = lost.Client(), s.Link.Client(s, lost.URLs())
+		backUp, restore := s.doomArchive()
 		s.start("jobs")
 		s.scrape("jobs 1")
-		s.spool.Drained()
-		var file bytes.Buffer
-		_, err := backup.Write(s.Context(), s.Admin, &file, func(_, _ int64) {})
-		s.must(err)
+		backUp()
 		s.scrape(`jobs{a="b"} 2`)
 		s.start("jobs", "load")
 		s.scrape("jobs 3\nload 3")
-		s.spool.Drained()
-		s.Admin = next.Client()
-		_, err = backup.Restore(s.Context(), s.Admin, &file, func(_, _ int64) {})
-		s.must(err)
-		present.Store(next)
+		restore()
 		s.start("jobs", "load")
 		s.scrape("load 4")
 		s.expect("target/node", "jobs{} 1", `jobs{a="b"} 2`, "jobs{} 3; load{} 3", "load{} 4")
 	},
+	"and a target that began beside the stream which it then took over": func(s *scraper) {
+		backUp, restore := s.doomArchive()
+		s.start("stream", "up")
+		s.scrape("load 1")
+		backUp()
+		s.start("stream", "up", "jobs", "load")
+		s.scrape("load 2", "load 3")
+		s.start("up", "jobs", "load")
+		s.scrape("load 4", "load 5", "load 6")
+		restore()
+		s.start("up", "jobs", "load")
+		s.scrape("load 7")
+		s.expect("target/node", "-", "load{} 2", "load{} 3", "load{} 4", "load{} 5", "load{} 6", "load{} 7")
+	},
+}
+
+// doomArchive gives the agent an archive that will be lost. It returns the steps that make a backup, and restore that into another.
+func (s *scraper) doomArchive() (backUp, restore func()) {
+	lost, next := nodetest.StartInMemory(s, 3), nodetest.StartInMemory(s, 3)
+	var present atomic.Pointer[nodetest.Cluster]
+	present.Store(lost)
+	s.Link.Via = transport(func(r *http.Request) (*http.Response, error) { return present.Load().Transport.RoundTrip(r) })
+	s.Admin, s.Writer = lost.Client(), s.Link.Client(s, lost.URLs())
+	var file bytes.Buffer
+	backUp = func() {
+		s.spool.Drained()
+		_, err := backup.Write(s.Context(), s.Admin, &file, func(_, _ int64) {})
+		s.must(err)
+	}
+	return backUp, func() {
+		s.spool.Drained()
+		s.Admin = next.Client()
+		_, err := backup.Restore(s.Context(), s.Admin, &file, func(_, _ int64) {})
+		s.must(err)
+		present.Store(next)
+	}
 }
 
 func TestScrapes(t *testing.T) {

@@ -91,6 +91,8 @@ type loss struct {
 	end       *int64
 	ended     map[string]client.Stream
 	retracted map[string][]model.Span
+	// added has the targets that began in that term beside a stream of one of their metrics.
+	added map[string]client.Stream
 	// overtaken says that other terms are listed in the time of lost ones.
 	overtaken bool
 }
@@ -107,7 +109,7 @@ func (d *declarer) lostOf(machine string) (l loss) {
 	for i := range was {
 		m := &was[i]
 		if known && timeOf(m).From <= timeOf(&latest).From && latest.End == nil {
-			l.end, l.ended = m.End, endedStreams(m, &latest)
+			l.end, l.ended, l.added = m.End, endedStreams(m, &latest), d.addedTargets(m, &latest)
 		}
 		if m.Term > latest.Term && timeOf(m).To > d.expired && (!known || timeOf(m).From > timeOf(&latest).From) {
 			l.terms = append(l.terms, *m)
@@ -137,6 +139,17 @@ func endedStreams(was, listed *client.Machine) map[string]client.Stream {
 		}
 	}
 	return ended
+}
+
+// addedTargets returns those that a term had, and has no more, if they left a metric out. Others come back as their start
+// moves, but these would then count the metric twice.
+func (d *declarer) addedTargets(was, listed *client.Machine) map[string]client.Stream {
+	added := d.declarationOf(was, true).Streams
+	maps.DeleteFunc(added, func(name string, s client.Stream) bool {
+		_, has := listed.Streams[name]
+		return has || s.Target == nil || len(s.Target.LeftOut) == 0
+	})
+	return added
 }
 
 // undoneOf returns the time of a metric that need not be retracted again: it is listed as retracted, or has been taken back since an earlier listing.
@@ -252,8 +265,10 @@ func (d *declarer) restateTerms(ctx context.Context, machine string, l loss) err
 	}
 	latest, known := d.latest(machine)
 	var exact []client.Machine
-	if len(l.ended) > 0 { // or they would carry over
-		exact = append(exact, client.Machine{Name: machine, Term: latest.Term, Streams: l.ended})
+	if len(l.ended)+len(l.added) > 0 { // or the first would carry over
+		streams := maps.Clone(l.ended)
+		maps.Copy(streams, l.added)
+		exact = append(exact, client.Machine{Name: machine, Term: latest.Term, Streams: streams})
 	}
 	if l.end != nil && *l.end < *l.terms[0].Since {
 		exact = append(exact, client.Machine{Name: machine, Term: latest.Term, End: l.end})
