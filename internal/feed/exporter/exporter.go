@@ -2,6 +2,7 @@
 package exporter
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -168,6 +169,11 @@ func (e *Exporter) fetch(ctx context.Context) (body []byte, format string, _ err
 	body, err = io.ReadAll(io.LimitReader(reply.Body, maxBody+1))
 	if len(body) > maxBody {
 		return nil, "", fmt.Errorf("it sends over %d MiB: turn some of its collectors off", maxBody>>20)
+	}
+	// Such a reply ends when its connection does, and so also when its exporter dies.
+	unframed := reply.ProtoMajor == 1 && reply.ContentLength < 0 && len(reply.TransferEncoding) == 0 && !reply.Uncompressed
+	if err == nil && unframed && !bytes.HasSuffix(body, []byte("\n")) {
+		return nil, "", errors.New("its reply may be cut short: have it send a Content-Length, or at least end with a whole line")
 	}
 	return body, reply.Header.Get("Content-Type"), err
 }

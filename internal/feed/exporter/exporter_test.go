@@ -33,6 +33,7 @@ func TestWhatAScrapeHas(t *testing.T) {
 		{"a", openMetrics, "a 1\n", "not in a format of Prometheus"},
 		{"a", "text/html", "<html>\n", "not in a format of Prometheus"},
 		{"a", "", "", "[]"},
+		{"a", "", "a 1\n\x00\x00a{b=\"c\"} 2\n", "a zero byte"},
 	} {
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 			w.Header().Set("Content-Type", c.format)
@@ -52,6 +53,29 @@ func TestWhatAScrapeHas(t *testing.T) {
 			if !strings.Contains(got, c.want) {
 				t.Errorf("%.100q: got %s, want %s", c.page, got, c.want)
 			}
+		}
+		server.Close()
+	}
+}
+
+func TestAReplyThatIsCutShortIsNoScrape(t *testing.T) {
+	for rest, whole := range map[string]bool{
+		"\r\na 200\n": true, "\r\na 20": false, "\r\n": false,
+		"Content-Length: 5\r\n\r\na 200": true, "Content-Length: 0\r\n\r\n": true, "Content-Length: 12\r\n\r\na 200\n": false,
+		"Transfer-Encoding: chunked\r\n\r\n5\r\na 200\r\n0\r\n\r\n": true, "Transfer-Encoding: chunked\r\n\r\n6\r\na 200\n\r\n": false,
+	} {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			conn, _, _ := http.NewResponseController(w).Hijack() // HTTP/1 allows it
+			fmt.Fprint(conn, "HTTP/1.1 200 OK\r\n", rest)
+			conn.Close()
+		}))
+		exporters, err := all(t, "a", "node="+server.URL)
+		if err != nil {
+			t.Fatal(err)
+		}
+		scrapes, err := exporters[0].Scrape(t.Context())
+		if (scrapes[0] != nil) != whole {
+			t.Errorf("%q: got %v, %v", rest, scrapes[0], err)
 		}
 		server.Close()
 	}

@@ -1,10 +1,12 @@
 package exporter
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
 	"math"
+	"regexp"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/textparse"
@@ -16,8 +18,14 @@ import (
 // exported goes before a name of the exporter's that the scraper has too.
 const exported = "exported_"
 
+// falseEnd is what the parser of the text format takes for the end, whatever follows.
+var falseEnd = regexp.MustCompile(`(?m)^[ \t]*\x00`)
+
 // parse returns the selected samples, and the number of all. Any times that they have of their own are ignored.
 func (e *Exporter) parse(body []byte, format string) (_ *scrape.Scrape, scraped float64, _ error) {
+	if bytes.IndexByte(body, 0) >= 0 && falseEnd.Match(body) {
+		return nil, 0, errors.New("what it sends is not in a format of Prometheus: a line begins with a zero byte")
+	}
 	parser, err := textparse.New(body, format, nil, textparse.ParserOptions{FallbackContentType: "text/plain", IgnoreNativeHistograms: true})
 	if parser == nil {
 		return nil, 0, err
