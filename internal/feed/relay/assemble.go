@@ -200,7 +200,7 @@ func (a *assembly) conclude(v *view, samples []gathered) (done bool) {
 		a.showHole(v, samples)
 		a.giveUp(v, samples, false)
 	default:
-		if a.settled && placed && (lack == nil || lack.kind != notYet) {
+		if a.settled && placed && (lack == nil || lack.kind != notYet) && !a.isBystander(v, samples, false) {
 			a.showHole(v, samples)
 			a.explainLack(v, lack)
 		}
@@ -269,6 +269,7 @@ func (a *assembly) showUnscraped(v *view, m *member) {
 func (a *assembly) showHole(v *view, samples []gathered) {
 	a.stuck = true
 	switch {
+	case a.isBystander(v, samples, false):
 	case v.machine == a.Unnamed:
 		set := slices.DeleteFunc(slices.Clone(a.Series), func(s *selection.Selector) bool {
 			return v.implied && !slices.ContainsFunc(samples, func(one gathered) bool { return s.Selects(one.series, v.labels) })

@@ -14,7 +14,6 @@ import (
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/feed/selection"
 	"github.com/lacuna-archive/lacuna/internal/feed/spool"
-	"github.com/lacuna-archive/lacuna/model/scrape"
 )
 
 const nameLabel = selection.NameLabel
@@ -100,17 +99,6 @@ func (r *Rule) parseSelection(text string) error {
 		return errors.New("the selector names no metric: " + remedy)
 	}
 	return nil
-}
-
-// Parts returns the selectors by which the parts of sums are stored too, as series of NAME_parts. A sender's reports are
-// no part of a scrape.
-func Parts(rules []Rule) (set selection.Set) {
-	for _, r := range rules {
-		if as := r.As + "_parts"; r.Sum && !selection.IsReport(r.Name) && len(as) <= scrape.MaxNameBytes {
-			set = append(set, selection.Renaming(r.Name, as, r.Matchers, r.EndsAfter))
-		}
-	}
-	return set
 }
 
 func (r *Rule) matches(series labelSet) bool {

@@ -34,6 +34,14 @@ type selector struct {
 	machine string
 }
 
+func newSelector(t *testing.T, cluster *nodetest.Cluster, machine string, specs ...string) selector {
+	s := selector{&site{t: t, cluster: cluster, dir: t.TempDir(), spool: spool.Config{Site: machine}}, machine}
+	s.origin = model.Floor(time.Now().UnixMilli(), interval) - 20*interval
+	s.start()
+	s.with(specs...)
+	return s
+}
+
 func (s selector) with(specs ...string) {
 	set, err := selection.ParseAll(specs)
 	if err != nil {
@@ -302,6 +310,19 @@ var storiesOfScrapes = map[string]func(selector){
 			s.t.Errorf("got %s", got)
 		}
 	},
+	"siblings keep their targets when the labels of all change": func(s selector) {
+		for slot, targets := range [][]string{{`m="a"`, `m="b"`}, {`m="a"`, `m="b"`}, {}, {`m="b",rack="r"`}, {`m="b",rack="r"`}} {
+			for _, target := range targets {
+				s.send(s.scrape(s.at(15+slot), target, "jobs 1")...)
+				s.Drained()
+			}
+		}
+		waittest.Eventually(s.t, "a term", func() bool { return len(s.terms(s.machine)) > 1 })
+		streams := s.terms(s.machine)[1].Streams
+		if a, b := streams["target/node"].Target.Labels, streams["target/node-2"].Target.Labels; a["m"] != "a" || b["rack"] != "r" {
+			s.t.Errorf("got %v and %v, so the first is certainly absent until its own labels have changed", a, b)
+		}
+	},
 	"a twin that comes back with the old labels is no second target": func(s selector) {
 		s.send(s.scrape(s.at(0), `rack="a",replica="1"`, "jobs 0")...)
 		s.Drained()
@@ -354,12 +375,7 @@ func TestScrapes(t *testing.T) {
 	for i, name := range slices.Sorted(maps.Keys(storiesOfScrapes)) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			machine := fmt.Sprint("m", i)
-			s := selector{&site{t: t, cluster: cluster, dir: t.TempDir(), spool: spool.Config{Site: machine}}, machine}
-			s.origin = model.Floor(time.Now().UnixMilli(), interval) - 20*interval
-			s.start()
-			s.with("jobs", "up")
-			storiesOfScrapes[name](s)
+			storiesOfScrapes[name](newSelector(t, cluster, fmt.Sprint("m", i), "jobs", "up"))
 		})
 	}
 }

@@ -37,6 +37,8 @@ type view struct {
 	outlet  *outlet
 	rule    *Rule
 	layout  *layout
+	// sums is set if its target has nothing but their parts.
+	sums []*Rule
 	// wholeAt is the time of its latest whole scrape.
 	wholeAt int64
 }
@@ -51,8 +53,9 @@ type reportTarget struct {
 // outlet is a target of the archive. The views that feed it are twins, or follow each other as its labels change.
 type outlet struct {
 	name, job, instance string
-	// identity is that of the views which feed it now, and last the time of their latest scrape.
+	// identity and labels are those of the views which feed it now, and last is the time of their latest scrape.
 	identity string
+	labels   map[string]string
 	last     int64
 }
 
@@ -108,7 +111,7 @@ func (r *Relay) resolveView(of *instance, v *view) {
 		}
 	}
 	if profile := r.Series.Profile(v.labels); len(profile) > 0 {
-		v.target = spool.NewTarget(v.labels, profile)
+		v.target, v.sums = spool.NewTarget(v.labels, profile), r.sumsOf(profile)
 	}
 	if v.target != nil && !v.gathers { // its series begin anew
 		v.first, v.last = 0, 0
@@ -223,13 +226,11 @@ func (r *request) findOutlet(of *instance, v *view, t int64) *outlet {
 	if at := slices.IndexFunc(outlets, func(o *outlet) bool { return o.identity == v.identity }); at >= 0 {
 		return outlets[at]
 	}
-	for _, o := range outlets {
+	for _, o := range r.forerunners(of, v) {
 		switch {
-		case o.job != of.job || o.instance != of.instance || r.isBeside(of, v, o):
-			continue
 		case t > o.last && v.last-o.last > cadence.Hold(r.interval):
 			of.superseded = append(of.superseded[max(len(of.superseded)+1-maxSuperseded, 0):], o.identity)
-			o.identity, r.changed = v.identity, append(r.changed, of)
+			o.identity, o.labels, r.changed = v.identity, v.labels, append(r.changed, of)
 			return o
 		case r.isSuperseded(of, v) && t < r.firstOf(of, o.identity): // it is late, and belongs to an earlier term
 			return o
@@ -241,6 +242,28 @@ func (r *request) findOutlet(of *instance, v *view, t int64) *outlet {
 	}
 	name := selection.TargetName(of.job, func(name string) bool { return r.outletNamed(v.machine, name) != nil })
 	return r.addOutlet(v.machine, name, v.labels)
+}
+
+// forerunners returns the outlets that a view may follow. Of several, as when the modules of one exporter all get a new
+// label, those are the ones that share the most labels with it.
+func (r *Relay) forerunners(of *instance, v *view) (nearest []*outlet) {
+	most := 0
+	for _, o := range r.outlets[v.machine] {
+		if o.job != of.job || o.instance != of.instance || r.isBeside(of, v, o) {
+			continue
+		}
+		shared := 0
+		for name, value := range v.labels {
+			shared += int(one(o.labels[name] == value))
+		}
+		if shared > most {
+			nearest, most = nil, shared
+		}
+		if shared == most {
+			nearest = append(nearest, o)
+		}
+	}
+	return nearest
 }
 
 // isBeside tells whether an outlet's labels have been scraped since a view began. Twins change theirs at different times, so
@@ -285,7 +308,7 @@ func (r *Relay) addOutlet(machine, source string, labels map[string]string) *out
 	job, _, _ := strings.Cut(strings.TrimPrefix(source, wire.TargetPrefix), "/")
 	o := r.outletNamed(machine, wire.TargetPrefix+job)
 	if o == nil {
-		o = &outlet{name: wire.TargetPrefix + job, job: labels["job"], instance: labels["instance"], identity: identityOf(labels)}
+		o = &outlet{name: wire.TargetPrefix + job, job: labels["job"], instance: labels["instance"], identity: identityOf(labels), labels: labels}
 		r.outlets[machine] = append(r.outlets[machine], o)
 	}
 	return o
@@ -299,7 +322,8 @@ func (r *Relay) resumeOutlet(machine string, source *spool.Source) {
 	}
 	o := r.addOutlet(machine, source.Metric, target.Labels)
 	if last := loadMemo(source).newest; last > o.last && !r.scraped[[2]string{o.job, o.instance}] {
-		o.job, o.instance, o.identity, o.last = target.Labels["job"], target.Labels["instance"], identityOf(target.Labels), last
+		o.job, o.instance, o.last = target.Labels["job"], target.Labels["instance"], last
+		o.identity, o.labels = identityOf(target.Labels), target.Labels
 	}
 }
 
