@@ -26,6 +26,28 @@ func pythonWithPandas(t *testing.T) string {
 	return ""
 }
 
+// addSeries gives n1 a target with three hourly scrapes, of which the last is empty.
+func addSeries(t *testing.T, archive *client.Client, start int64) {
+	target := client.Stream{Period: client.Hour, Hold: client.Hour, Start: &start, Target: &client.Target{Profile: slurmProfile(100)[1:]}}
+	_, err := archive.Declare(t.Context(), client.Declaration{Backdate: true, Machines: []client.Machine{
+		{Name: "n1", Streams: map[string]client.Stream{slurm: target}},
+	}})
+	must(t, err)
+	run := client.Run{Machine: "n1", Metric: slurm, Seq: 1, Time: start}
+	for _, accounts := range []map[string]client.Float{{"atlas": 60, "cms": 30}, {"atlas": 70}, {}} {
+		var samples []client.Sample
+		for account, jobs := range accounts {
+			samples = append(samples, client.Sample{Metric: "slurm_jobs", Labels: map[string]string{"account": account}, Value: jobs})
+		}
+		one, err := client.NewScrape(samples...)
+		must(t, err)
+		run.Scrapes = append(run.Scrapes, one)
+	}
+	result, err := archive.Write(t.Context(), &client.Write{Runs: []client.Run{run}})
+	must(t, err)
+	must(t, result.Err())
+}
+
 // In the archive of the Python tests, n1 has a whole hour, a gap, a pause and a tail, and n2 has never been heard from.
 func TestPythonClient(t *testing.T) {
 	t.Parallel()
@@ -61,6 +83,7 @@ func TestPythonClient(t *testing.T) {
 	})
 	must(t, err)
 	must(t, result.Err())
+	addSeries(t, archive, start)
 	urls := strings.Join(cluster.URLs(), ",")
 	cluster.Stop(0)
 

@@ -18,24 +18,21 @@ type machinesQuotaCmd struct {
 }
 
 func (c *machinesQuotaCmd) Run(ctx context.Context, console *Console) error {
-	if (len(c.Names) == 0) == (c.Match == "") || c.Samples < 1 {
+	if (len(c.Names) == 0) == (c.Match == "") || c.Samples < client.DefaultQuota {
 		return usageError(fmt.Errorf("give either names or --match, and --samples of at least %d", client.DefaultQuota))
-	}
-	if len(c.Names) > 0 {
-		c.Match = client.MatchMachines(c.Names...)
 	}
 	archive, err := c.changer(ctx, changingPatience)
 	if err != nil {
 		return err
 	}
 	defer archive.Close()
-	listing, err := listMachines(ctx, archive, c.Match)
+	terms, _, err := (&targetFlags{Names: c.Names, Match: c.Match}).choose(ctx, archive)
 	if err != nil {
 		return err
 	}
 	name := client.TargetPrefix + strings.TrimPrefix(c.Target, client.TargetPrefix)
 	var entries []client.Machine
-	for _, m := range listing.Machines { // all terms, since scrapes may wait in any
+	for _, m := range terms { // all terms, since scrapes may wait in any
 		if _, has := m.Streams[name]; has {
 			streams := map[string]client.Stream{name: {Target: &client.Target{Quota: c.Samples}}}
 			entries = append(entries, client.Machine{Name: m.Name, Term: m.Term, Streams: streams})
@@ -49,6 +46,7 @@ func (c *machinesQuotaCmd) Run(ctx context.Context, console *Console) error {
 			return err
 		}
 	}
-	_, err = fmt.Fprintf(console.Out, "%s may now have at least %d samples in a scrape.\n", plural(len(entries), "source"), c.Samples)
+	_, err = fmt.Fprintf(console.Out, "%s may now have at least %d samples in a scrape. Scrapes that wait for that follow within two minutes.\n",
+		plural(len(entries), "source"), c.Samples)
 	return err
 }

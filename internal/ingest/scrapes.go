@@ -115,8 +115,9 @@ func (r *resolver) takesList(i int, source catalog.Source, list scrape.List, out
 		return true
 	}
 	if excess := r.inspector.tally.admit(source, out.day, series); excess != "" {
-		return r.doubt(i, wire.CodeQuota, "%s: leave that metric out, or have an administrator run lacuna machines quota %q --target %s --samples N",
-			excess, source.Machine.Name, strings.TrimPrefix(r.snapshot.MetricName(source.Metric), wire.TargetPrefix))
+		enough := min(2*model.Ceil(int64(max(len(series), source.Target.MostSamples())), wire.DefaultQuota), wire.SiteQuota)
+		return r.doubt(i, wire.CodeQuota, "%s: leave that metric out, or have an administrator run lacuna machines quota %q --target %s --samples %d",
+			excess, source.Machine.Name, strings.TrimPrefix(r.snapshot.MetricName(source.Metric), wire.TargetPrefix), enough)
 	}
 	r.inspector.checked.Add(source.ID, *out)
 	return true

@@ -60,6 +60,25 @@ class ClientTest(unittest.TestCase):
         self.assertEqual((frame["start"][5], frame["end"][7]), (START + timedelta(hours=1), END))
         self.assertEqual((frame.attrs["complete"], frame.attrs["stored"]), (False, 5))
 
+    def test_series_come_and_go_and_a_hole_may_hide_others(self) -> None:
+        frame = self.archive.query("slurm_jobs", START, END, step="1h", by="account")
+        self.assert_column(frame, "account", ["atlas"] * 4 + ["cms"] * 4 + ["__unseen__"] * 4)
+        self.assert_column(frame, "unseen", [False] * 8 + [True] * 4)
+        self.assert_column(frame, "value", [60, 70, 0, None, 30, 0, 0, None, 0, 0, 0, None])
+        self.assert_column(frame[~frame["complete"]], "upper", [100] * 3)
+        self.assert_column(self.archive.holes("slurm_jobs", START, END), "target", ["target/slurm"])
+        self.assert_column(self.archive.now("slurm_jobs", by="account"), "__unseen__", ["true"])
+
+    def test_a_label_that_no_series_has_gets_a_warning(self) -> None:
+        with self.assertWarnsRegex(UserWarning, "acount"):
+            self.archive.query("slurm_jobs", START, END, by="acount")
+
+    def test_samples_are_read_with_their_labels(self) -> None:
+        for name in ("slurm_jobs", "target/slurm"):
+            frame = self.archive.readings(name, START, END)
+            self.assert_column(frame, "account", ["atlas", "cms", "atlas"])
+            self.assert_column(frame, "value", [60, 30, 70])
+
     def test_days_follow_the_zone(self) -> None:
         frame = Client(tz="Europe/London").query("jobs", date(2026, 3, 28), "2026-03-31", step="day", over="count")
         self.assertEqual(list((frame["end"] - frame["start"]) / timedelta(hours=1)), [24, 23, 24])

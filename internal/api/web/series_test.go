@@ -35,4 +35,7 @@ func showsSeries(b *tab, _ string) {
 	b.shows("figure .note", "2 of 6 buckets incomplete") // no step is shorter than the period
 	b.shows("#heat-sites button", "ayr")
 	b.shows("#source-list", "target/slurm")
+	b.shows("#charts", "any unseen account")
+	b.open(cluster.URL(0) + "/?ask=now&metric=slurm_jobs&by=account,site")
+	b.shows("main", "any unseen series · ayr")
 }

@@ -90,7 +90,7 @@ export async function askNow(view, signal) {
   );
   const outcome = present(evaluations, metrics);
   if (evaluations.some((e) => e.series.some((s) => s.presence[0] === "possible"))) {
-    outcome.notes?.push("A group is only possibly in the result if all its machines may be off.");
+    outcome.notes?.push("A group is only possibly in the result if all its machines may be off, or its series absent.");
   }
   return outcome;
 }

@@ -104,7 +104,10 @@ export function range(from, to) {
 export function group(labels, only = "all machines") {
   return (
     Object.entries(labels)
-      .map(([name, value]) => (value === "__unseen__" ? `any unseen ${name}` : value || `no ${name}`))
+      .map(([name, value]) => {
+        if (name === "__unseen__") return "any unseen series";
+        return value === "__unseen__" ? `any unseen ${name}` : value || `no ${name}`;
+      })
       .join(" · ") || only
   );
 }
