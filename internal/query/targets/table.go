@@ -16,6 +16,8 @@ type Table struct {
 	Memory level.Memory
 	blocks map[Key]*Block
 	keys   atomic.Int64
+	// unpacked counts the cells that could have waited in parts without packing.
+	unpacked atomic.Int64
 }
 
 // NewTable returns an empty one.

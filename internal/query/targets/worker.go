@@ -182,20 +182,27 @@ func (w *Worker) rowOf(source int, g *group) (_ row, err error) {
 	return w.row(g.entry), err
 }
 
+// So many cells of a question, each of about so many bytes, wait as they are. That spares a panel all packing.
+const mostUnpacked, cellBytes = 3 * liveCells, 288
+
 // pack gives some of the live rows to their entries.
 func (w *Worker) pack(which func(*entry) bool) error {
 	for e, r := range w.live {
 		if !which(e) {
 			continue
 		}
-		w.packed = r.append(w.packed[:0], &w.writer)
-		w.release(r)
+		p, bytes := part{stretch: w.stretchIndex, row: r}, w.grid.Buckets*cellBytes
+		if w.Level && !w.levelReduction().Additive() || w.unpacked.Add(int64(w.grid.Buckets)) > mostUnpacked {
+			w.packed = r.append(w.packed[:0], &w.writer)
+			w.release(r)
+			p.row, p.data, bytes = nil, slices.Clone(w.packed), len(w.packed)
+		}
 		delete(w.live, e)
-		if err := w.Memory.TryGrow(int64(len(w.packed)) + partBytes); err != nil {
+		if err := w.Memory.TryGrow(int64(bytes) + partBytes); err != nil {
 			return err
 		}
 		e.block.mu.Lock()
-		e.parts = append(e.parts, part{stretch: w.stretchIndex, data: slices.Clone(w.packed)})
+		e.parts = append(e.parts, p)
 		e.block.mu.Unlock()
 	}
 	return nil
