@@ -35,6 +35,11 @@ func (w *Worker) addGists(chains [][]int) error {
 }
 
 func (w *Worker) tallyGists(chain []int, gists []gist.Gist) error {
+	for i := range gists {
+		if bounds.HasRounded(&gists[i]) {
+			return w.addStream(chain)
+		}
+	}
 	w.chain = chain
 	w.describeStream()
 	w.findHoles()

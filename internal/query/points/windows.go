@@ -26,7 +26,6 @@ type windowWork struct {
 	// swept tells that the sweep has the times of the whole chain, and allHoles its holes.
 	swept    bool
 	allHoles []model.Hole
-	samples  []promql.FPoint
 }
 
 func (f *windowWork) begin(function string) {
@@ -72,34 +71,24 @@ func (w *Worker) setHistory(times []int64, values []float64) {
 // setWindows sets the worker's points to the function of each window of a series.
 func (w *Worker) setWindows(times []int64, values []float64) error {
 	w.setHistory(times, values)
-	isStored := func(d bounds.Doubt) bool { return d.Presence == bounds.Certain }
 	clear(w.points)
 	first, end := 0, w.Buckets
 	if w.isTarget() && len(times) > 0 && w.Step > 0 { // many series last only a while
 		first, end = w.Overlapping(model.Span{From: times[0], To: times[len(times)-1] + 1})
 	}
 	for i := first; i < end; i++ {
-		window := w.cut(i)
-		if len(window.Samples) > 0 || !w.isTarget() || slices.ContainsFunc(window.Doubts, isStored) { // else it is among the unseen
-			w.points[i] = w.call(i)
-		}
-		if err := w.spendOn(window); err != nil {
+		w.points[i] = w.pointAt(i)
+		if err := w.spendOn(&w.windows.window); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// addSwept is the quick way to add a series, where its function and its samples allow.
-func (w *Worker) addSwept(times []int64, values []float64) (done bool, err error) {
+// addSwept is the quick way to add a series, for a function that sweeps and two samples or more.
+func (w *Worker) addSwept(times []int64, values []float64) (err error) {
 	f, isWhole := &w.windows, len(times) == len(w.times)
-	if !f.function.Sweeps() || len(times) < 2 {
-		return false, nil
-	}
 	if w.Function == "deriv" { // which goes through each window
-		if w.isTarget() && slices.ContainsFunc(values, func(v float64) bool { return !scrape.IsKnown(v) }) {
-			return false, nil
-		}
 		err = w.spend(time.Duration(int64(len(times))*min(w.Width/max(w.Step, 1), int64(w.Buckets))) * sampleCost)
 	}
 	points, tallies := w.points, []bounds.Tally(nil)
@@ -108,20 +97,22 @@ func (w *Worker) addSwept(times []int64, values []float64) (done bool, err error
 		tallies, err = w.tallies()
 	}
 	if err != nil {
-		return false, err
+		return err
 	}
 	if !f.swept || !isWhole {
 		f.sweep.SetTimes(f.function, &w.Grid, times, f.allHoles)
 	}
 	f.swept = isWhole && &times[0] == &w.times[0]
 	clear(points)
-	left, done := f.sweep.Apply(values, points, tallies)
+	left := f.sweep.Apply(values, points, tallies)
 	if len(left) > 0 {
-		w.setHistory(nil, nil)
+		from, _ := slices.BinarySearch(times, w.Bucket(int(slices.Min(left))).From)
+		to, _ := slices.BinarySearch(times, w.Bucket(int(slices.Max(left))).To)
+		w.setHistory(times[from:to], values[from:to])
 	}
 	for i := 0; i < len(left) && err == nil; i++ {
 		step := int(left[i])
-		switch p := w.callOn(step, times, values); {
+		switch p := w.pointAt(step); {
 		case !w.Tally:
 			points[step] = p
 		case p.Presence != bounds.Absent:
@@ -129,23 +120,19 @@ func (w *Worker) addSwept(times []int64, values []float64) (done bool, err error
 		}
 		err = w.spendOn(&f.window)
 	}
-	if done && !w.Tally && err == nil {
-		err = w.addPoints(nil)
+	if w.Tally || err != nil {
+		return err
 	}
-	return done, err
+	return w.addPoints(nil)
 }
 
-// callOn returns the function of one window, given all the samples of a history that has only its holes.
-func (w *Worker) callOn(step int, times []int64, values []float64) bounds.Point {
-	f, bucket := &w.windows, w.Bucket(step)
-	f.samples = f.samples[:0]
-	for i, _ := slices.BinarySearch(times, bucket.From); i < len(times) && times[i] < bucket.To; i++ {
-		f.samples = append(f.samples, promql.FPoint{T: times[i], F: values[i]})
-	}
-	if len(f.samples) == 0 && w.isTarget() {
+// pointAt returns the function of one window of the history. A target's series that has no sample there is among the unseen.
+func (w *Worker) pointAt(step int) bounds.Point {
+	window := w.cut(step)
+	isStored := func(d bounds.Doubt) bool { return d.Presence == bounds.Certain }
+	if len(window.Samples) == 0 && w.isTarget() && !slices.ContainsFunc(window.Doubts, isStored) {
 		return bounds.Point{}
 	}
-	w.cut(step).Samples = f.samples
 	return w.call(step)
 }
 

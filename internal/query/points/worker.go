@@ -168,10 +168,10 @@ func (w *Worker) addSeries(times []int64, values []float64) error {
 	if err := cmp.Or(w.ctx.Err(), w.spend(time.Duration(len(times))*sampleCost+time.Duration(w.Buckets)*pointCost)); err != nil {
 		return err
 	}
-	done, err := w.addSwept(times, values)
-	if done || err != nil {
-		return err
+	if w.windows.function.Sweeps() && len(times) >= 2 {
+		return w.addSwept(times, values)
 	}
+	var err error
 	switch w.Function {
 	case Samples:
 		return w.writeSamples(times, values)

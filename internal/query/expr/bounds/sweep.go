@@ -21,6 +21,7 @@ type Sweep struct {
 	doubted, left []int32
 	// digits are those of a series' samples, and risen the same without resets.
 	digits, risen []int64
+	terms         []float64
 	groups        []gathered
 	// hasOdd tells that some cut has no fraction.
 	hasOdd bool
@@ -101,13 +102,13 @@ func (c *cut) setFactor(f *WindowFunction, in spacing) {
 }
 
 // Apply gives the function of a series' windows to its points or, if those are nil, adds them to tallies by the next Flush.
-// It skips the windows that give nothing, and returns the steps that it leaves to a [Caller]. The samples of a slope must be
-// finite. For the others it does nothing, and fails, unless they are short decimals.
-func (s *Sweep) Apply(values []float64, points []Point, tallies []Tally) (left []int32, ok bool) {
+// It skips the windows that give nothing, and returns the steps that it leaves to a [Caller]: those with a sample that is not
+// finite or, except for a slope, no short decimal. What a tally gets depends on the window's own samples alone.
+func (s *Sweep) Apply(values []float64, points []Point, tallies []Tally) (left []int32) {
 	s.left = append(s.left[:0], s.doubted...)
 	if s.function.name == "deriv" {
 		s.applySlopes(values, points, tallies)
-		return s.left, true
+		return s.left
 	}
 	s.digits = buffers.Sized(s.digits, len(values))
 	places, falls, ok := exact.AllDigits(s.digits, values)
@@ -116,23 +117,59 @@ func (s *Sweep) Apply(values []float64, points []Point, tallies []Tally) (left [
 		risen, ok = s.withoutResets()
 	}
 	if !ok {
-		return nil, false
+		s.applyApart(values, tallies)
+		return s.left
 	}
 	if points == nil {
 		s.gather(risen, places, tallies)
-		return s.left, true
+		return s.left
 	}
 	power := int64(exact.Power(places))
 	mostOver := 1 << 53 / power
 	for i := range s.cuts {
 		c := &s.cuts[i]
-		if change := risen[c.last] - risen[c.first]; max(change, -change) > c.most || c.over > mostOver || s.isOdd(c, change, places) {
+		if change := risen[c.last] - risen[c.first]; max(change, -change) > c.most || c.over > mostOver || s.isOdd(c, s.digits[c.first], change, places) {
 			s.left = append(s.left, c.step)
 		} else {
 			points[c.step] = Exactly(0).near(exact.WholeQuotient(change*c.times, c.over*power))
 		}
 	}
-	return s.left, true
+	return s.left
+}
+
+// applyApart is for a series that has digits only in some windows. A point is the same from a [Caller], but a term is not,
+// since that would be rounded.
+func (s *Sweep) applyApart(values []float64, tallies []Tally) {
+	for i := range s.cuts {
+		if c := &s.cuts[i]; tallies == nil || !s.addWindow(&tallies[c.step], c, values[c.first:c.last+1]) {
+			s.left = append(s.left, c.step)
+		}
+	}
+}
+
+// addWindow needs digits only where a gist has them: for the ends, and the values before resets.
+func (s *Sweep) addWindow(t *Tally, c *cut, values []float64) (added bool) {
+	s.terms = append(s.terms[:0], values[0], values[len(values)-1])
+	for i, v := range values {
+		if !finite(v) {
+			return false
+		}
+		if i > 0 && v < values[i-1] && countsUp(s.function.name) {
+			s.terms = append(s.terms, values[i-1])
+		}
+	}
+	s.digits = buffers.Sized(s.digits, len(s.terms))
+	places, _, ok := exact.AllDigits(s.digits, s.terms)
+	change := -s.digits[0]
+	for _, d := range s.digits[1:] {
+		change += d
+		ok = ok && max(change, -change) < 1<<60
+	}
+	if !ok || s.isOdd(c, s.digits[0], change, places) {
+		return false
+	}
+	t.addChanges(c, 1, change, places)
+	return true
 }
 
 // gathered has, for each cut, the sum of the changes of some series. Those share their times, so only the sum is divided.
@@ -159,7 +196,7 @@ func (s *Sweep) gather(risen []int64, places int, tallies []Tally) {
 	}
 	for i := range cuts {
 		c := &cuts[i]
-		if change := risen[c.last] - risen[c.first]; (c.most < 0 || digits[c.first] < 2*change) && s.isOdd(c, change, places) {
+		if change := risen[c.last] - risen[c.first]; (c.most < 0 || digits[c.first] < 2*change) && s.isOdd(c, digits[c.first], change, places) {
 			s.left, changes[i] = append(s.left, c.step), changes[i]-change
 			tallies[c.step].count-- // which Flush makes up for
 		}
@@ -209,14 +246,21 @@ func (t *Tally) addChanges(c *cut, series int32, change int64, places int) {
 	}
 }
 
-// AddGist adds the function of a window without doubts as a [Sweep] would, and tells whether it could.
+// HasRounded tells whether a gist's sum of resets may have lost digits that the samples have.
+func HasRounded(d *gist.Gist) bool { return !isRound(d.Steps) }
+
+// AddGist adds the function of a window without doubts as a [Sweep] would, and tells whether it could. The gist must not
+// have rounded.
 func (t *Tally) AddGist(f *WindowFunction, window model.Span, d *gist.Gist) bool {
-	if d.Count < 2 || f.fewest < 2 || !isRound(d.Steps) {
+	if d.Count < 2 || f.fewest < 2 {
 		return d.Count < int64(f.fewest)
 	}
 	var digits [3]int64
 	var c cut
 	places, _, ok := exact.AllDigits(digits[:], []float64{d.First, d.Last, d.Steps})
+	if f.Gist == gist.LastTwo && d.Last < d.First && countsUp(f.name) { // such a gist has no steps
+		digits[2] = digits[0]
+	}
 	change, in := digits[1]-digits[0]+digits[2], spacing{d.FirstAt - window.From + 1, d.LastAt - d.FirstAt, window.To - 1 - d.LastAt, int(d.Count)}
 	c.setFactor(f, in)
 	if !ok || c.most < 0 || f.Gist == gist.Counter && in.beganAtZero(d.First, float64(change)/exact.Power(places)) {
@@ -247,14 +291,14 @@ func (s *Sweep) withoutResets() (risen []int64, ok bool) {
 	return risen, sizes>>53 == 0
 }
 
-// isOdd tells whether the fraction of a cut does not apply to a change.
-func (s *Sweep) isOdd(c *cut, change int64, places int) bool {
-	if c.most < 0 || s.function.Gist != gist.Counter || s.digits[c.first] >= 2*change {
+// isOdd tells whether the fraction of a cut does not apply to a change from some start.
+func (s *Sweep) isOdd(c *cut, start, change int64, places int) bool {
+	if c.most < 0 || s.function.Gist != gist.Counter || start >= 2*change {
 		return c.most < 0
 	}
 	window, first, last := s.grid.Bucket(int(c.step)), s.times[c.first], s.times[c.last]
 	in := spacing{first - window.From + 1, last - first, window.To - 1 - last, int(c.last-c.first) + 1}
-	return in.beganAtZero(float64(s.digits[c.first])/exact.Power(places), float64(change)/exact.Power(places))
+	return in.beganAtZero(float64(start)/exact.Power(places), float64(change)/exact.Power(places))
 }
 
 func (s *Sweep) applySlopes(values []float64, points []Point, tallies []Tally) {

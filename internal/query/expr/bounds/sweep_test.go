@@ -39,11 +39,10 @@ func TestASweepGivesWhatACallerDoesAndItsTalliesHoldTheirSum(t *testing.T) {
 			times, values := drawSeries(random)
 			points := make([]Point, grid.Buckets)
 			sweep.SetTimes(f, &grid, times, nil)
-			untallied, tallied := sweep.Apply(values, nil, tallies)
-			untallied = slices.Clone(untallied)
-			left, swept := sweep.Apply(values, points, nil)
-			if !tallied || !swept {
-				t.Fatalf("%s does not take %v", f.name, values)
+			untallied := slices.Clone(sweep.Apply(values, nil, tallies))
+			left := sweep.Apply(values, points, nil)
+			if sweep.terms != nil {
+				t.Fatalf("%s does not take %v as a whole", f.name, values)
 			}
 			for step, got := range points {
 				w := windowOf(grid.Bucket(step), times, values)
