@@ -1,6 +1,7 @@
 package expr
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -241,32 +242,61 @@ func (e *evaluation) depend(v, on vector, by grouping, steps int, op bounds.Oper
 // union is "or". A series that certainly is on the right certainly is in the result, from one side or the other,
 // unless another series on the left matches it. So `x > 5 or vector(0)` is never only possible.
 func (e *evaluation) union(left, right vector, by grouping, steps int) (vector, error) {
-	groups, index := by.split(left)
-	rivals, err := e.meeting(right, by.heads(groups), by.set())
-	if err != nil {
+	twins, spares, err := e.spares(left, right, by, steps)
+	if err := cmp.Or(err, e.depend(right, left, by, steps, bounds.Point.Unless)); err != nil {
 		return nil, err
 	}
-	var alone, others vector
-	for k, s := range right {
-		i, found := index[string(by.key(nil, s.Labels))]
-		if !found || len(groups[i]) > 1 || s.isUnseen() || groups[i][0].isUnseen() || len(rivals[k]) > 0 ||
-			!labels.Equal(groups[i][0].Labels, s.Labels) {
-			others = append(others, s)
-			continue
-		}
-		alone = append(alone, groups[i][0], s)
-	}
-	if err := e.depend(others, left, by, steps, bounds.Point.Unless); err != nil {
-		return nil, err
-	}
-	if err := e.each(len(alone)/2, steps, func(i int) {
-		for step, p := range alone[2*i].Points {
-			if p.Presence != bounds.Certain {
-				alone[2*i].Points[step] = bounds.Either(p, alone[2*i+1].Points[step])
+	if err := e.each(len(twins), steps, func(i int) {
+		for step, p := range spares[i].Points {
+			if p.Presence != bounds.Absent {
+				twins[i].Points[step] = bounds.Either(twins[i].Points[step], p)
 			}
 		}
 	}); err != nil {
 		return nil, err
 	}
-	return append(left, others...).merged()
+	return append(left, right...).merged()
+}
+
+// spares takes those points from the right side that nothing on the left matches but a possible one with the same labels.
+// It returns them beside those twins.
+func (e *evaluation) spares(left, right vector, by grouping, steps int) (twins, spares vector, _ error) {
+	isPossible := func(p bounds.Point) bool { return p.Presence == bounds.Possible }
+	doubted, places := everyLabel.split(slices.DeleteFunc(slices.Clone(left), func(s Series) bool {
+		return s.isUnseen() || !slices.ContainsFunc(s.Points, isPossible)
+	}))
+	var paired vector
+	for i := 0; i < len(right) && len(doubted) > 0; i++ {
+		if k, found := places[string(everyLabel.keyOf(nil, right[i]))]; found {
+			twins, paired = append(twins, doubted[k][0]), append(paired, right[i])
+		}
+	}
+	if len(twins) == 0 {
+		return nil, nil, nil
+	}
+	groups, index := by.split(left)
+	counts, err := e.reduce(groups, steps, func(_ int, points []bounds.Point, crowds []bounds.Crowd) bounds.Point {
+		return bounds.Exactly(float64(len(points) + len(crowds)))
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	rivals, err := e.meeting(paired, by.heads(groups), by.set())
+	each, refusal := visitsOf(rivals, steps)
+	if err := cmp.Or(err, refusal); err != nil {
+		return nil, nil, err
+	}
+	spares, err = e.newVector(len(twins), steps)
+	if err != nil {
+		return nil, nil, err
+	}
+	return twins, spares, e.each(len(twins), each, func(i int) {
+		own := counts[index[string(by.key(nil, twins[i].Labels))]]
+		for step, p := range twins[i].Points {
+			hasAny := func(group int) bool { return counts[group].Points[step].Lower > 0 }
+			if isPossible(p) && own.Points[step].Lower == 1 && !slices.ContainsFunc(rivals[i], hasAny) {
+				spares[i].Points[step], paired[i].Points[step] = paired[i].Points[step], bounds.Point{}
+			}
+		}
+	})
 }

@@ -93,10 +93,11 @@ func (e *evaluation) sample(operand node, w *windows, resolution int64) (vector,
 		return nil, nil
 	}
 	v, err := operand(inside)
-	if err == nil {
-		err = cmp.Or(e.reserve(0, len(v), w.ends.Count), e.throughTime(v))
-	}
 	if err != nil {
+		return nil, err
+	}
+	own, err := e.throughTime(v)
+	if err := cmp.Or(err, e.reserve(0, len(v), w.ends.Count)); err != nil {
 		return nil, err
 	}
 	return v, e.inRuns(len(v), inside.Count+w.visits(int(w.length/resolution)), func(from, to int) error {
@@ -108,6 +109,9 @@ func (e *evaluation) sample(operand node, w *windows, resolution int64) (vector,
 			h.FromPoints(v[i].Points, inside.First, inside.Step)
 			if v[i].Points = w.of(e.ctx, &h); v[i].Points == nil {
 				return e.ctx.Err()
+			}
+			if own != nil {
+				w.keepOwn(v[i].Points, own[i], inside)
 			}
 		}
 		return nil

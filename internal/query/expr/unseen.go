@@ -334,16 +334,42 @@ func orElse(into *bounds.Point, p bounds.Point) {
 	}
 }
 
-// throughTime prepares the series of a subquery for windows. One series may fit other unseen ones at other instants.
-func (e *evaluation) throughTime(v vector) error {
+// throughTime prepares the series of a subquery for windows. One series may fit other unseen ones at other instants. If there
+// are any, it returns the steps at which each series has a point of its own.
+func (e *evaluation) throughTime(v vector) (own [][]int32, _ error) {
+	if !v.hasUnseen() {
+		return nil, nil
+	}
 	_, hidden := v.parted()
 	for i := range hidden {
 		if err := e.reserve(0, 1, len(hidden[i].Points)); err != nil {
-			return err
+			return nil, err
 		}
 		hidden[i].Points = slices.Clone(hidden[i].Points)
 	}
-	return e.lend(v, hidden, 0)
+	steps := len(v[0].Points)
+	if err := e.hold(e.held + 4*int64(len(v)*steps)); err != nil {
+		return nil, err
+	}
+	own = make([][]int32, len(v))
+	err := e.each(len(v), steps, func(i int) {
+		for step, p := range v[i].Points {
+			if p.Presence != bounds.Absent {
+				own[i] = append(own[i], int32(step))
+			}
+		}
+	})
+	return own, cmp.Or(err, e.lend(v, hidden, 0))
+}
+
+// keepOwn drops the points of the windows that hold none of some steps. There the series is among the unseen.
+func (w *windows) keepOwn(points []bounds.Point, steps []int32, at Instants) {
+	for i := range points {
+		first, _ := slices.BinarySearch(steps, int32(at.upTo(w.ends.At(i)-w.length)))
+		if first == len(steps) || int(steps[first]) >= at.upTo(w.ends.At(i)) {
+			points[i] = bounds.Point{}
+		}
+	}
 }
 
 // inWindows returns what the series stands for in some windows, given its points.

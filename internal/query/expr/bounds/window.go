@@ -108,6 +108,7 @@ type Caller struct {
 	matrix    promql.Matrix
 	values    []float64
 	times     []int64
+	boxes     []box
 	doubtful  doubtful
 }
 
@@ -367,11 +368,14 @@ func (w *doubtful) increase() Point {
 	if w.all.Lower < 0 || w.all.MayBeNaN {
 		return w.all.unknown()
 	}
-	known := w.gist.Last - w.gist.First + w.gist.Steps
+	known := w.gist.Steps
 	for i := 1; i < len(w.Samples) && w.gist.Count == 0; i++ {
-		if known += w.Samples[i].F; w.Samples[i].F >= w.Samples[i-1].F {
-			known -= w.Samples[i-1].F
+		if w.Samples[i].F < w.Samples[i-1].F {
+			known += w.Samples[i-1].F
 		}
+	}
+	if n := len(w.Samples); n > 0 {
+		known += w.Samples[n-1].F - w.Samples[0].F
 	}
 	return Mul(w.all.within(known, known+float64(w.doubted*w.all.Upper), w.all.Upper == inf), w.extrapolation())
 }
@@ -391,27 +395,6 @@ func (w *doubtful) instantDelta() Point { return w.latest("idelta", minus(w.last
 func (w *doubtful) instantRate() Point {
 	change := either(w.last(), ClampMin(Sub(w.last(), w.all), Exactly(0)))
 	return w.latest("irate", Mul(change, Exactly(0).within(0, 1000, false)))
-}
-
-// regression bounds the line of least squares by that of the exact samples. Their residuals pull it
-// nowhere, so only the doubts' do. It returns the slope, and the line's value at the window's end.
-func (w *doubtful) regression() (slope, atEnd Point) {
-	if len(w.Samples) < 2 || w.all.MayBeNaN || w.all.isInfinite() {
-		return w.all.unknown(), w.all.unknown()
-	}
-	line := w.caller.fit(w.Window)
-	known, end, spread := line.slope, line.at(w.To), line.spread
-	n, length := float64(len(w.Samples)), seconds(w.To-w.From)
-	var residuals, squares float64
-	for _, d := range w.Doubts {
-		a, b := end+float64(known*seconds(d.First-w.To)), end+float64(known*seconds(d.Last-w.To))
-		residual := max(d.Upper-min(a, b), max(a, b)-d.Lower)
-		all := float64(float64(d.Count) * residual)
-		residuals, squares = residuals+all, squares+float64(all*residual)
-	}
-	tilt := min(math.Sqrt(squares/spread), residuals*length/spread)
-	shift := residuals/n + float64(tilt*length)
-	return w.all.within(known-tilt, known+tilt, false), w.all.within(end-shift, end+shift, false)
 }
 
 func (w *doubtful) prediction() Point {

@@ -1,0 +1,89 @@
+package bounds
+
+// A slope of least squares is Σ dt·dv / Σ dt² over all pairs of samples. So it is at least s if Σ dt·(dv − s·dt) is at least 0.
+// Each part of that sum is bounded by itself, and a reading that arrives lowers no part's bound. So these bounds only narrow.
+
+// regression bounds the line of least squares. It returns the slope, and the line's value at the window's end.
+func (w *doubtful) regression() (slope, atEnd Point) {
+	if len(w.Samples) < 2 || w.all.MayBeNaN || w.all.isInfinite() {
+		return w.all.unknown(), w.all.unknown()
+	}
+	line := w.caller.fit(w.Window)
+	c := cloud{known: float64(len(w.Samples)), slope: line.slope, spread: line.spread, boxes: w.caller.boxes[:0]}
+	since := func(time int64) float64 { return (float64(time-line.middle) - line.meanTime) / 1000 }
+	for i, d := range w.Doubts {
+		b := box{since(d.First), since(d.Last), d.Lower - line.mean, d.Upper - line.mean, float64(d.Count)}
+		c.boxes = append(c.boxes, b)
+		if i > 0 {
+			b = box{min(b.from, c.all.from), max(b.to, c.all.to), min(b.lower, c.all.lower), max(b.upper, c.all.upper), b.count + c.all.count}
+		}
+		c.all = b
+	}
+	w.caller.boxes = c.boxes
+	share := c.all.count / (c.known + c.all.count)
+	moved := func(lower, upper float64) Point { return w.all.within(share*min(lower, 0), share*max(upper, 0), false) } // a mean
+	mean, ahead := Add(Exactly(line.mean), moved(c.all.lower, c.all.upper)), Sub(Exactly(since(w.To)), moved(c.all.from, c.all.to))
+	least := c.leastSlope()
+	c.flip()
+	slope = w.all.within(least, -c.leastSlope(), false)
+	return slope, Add(mean, Mul(slope, ahead))
+}
+
+// box has up to count samples. Its seconds and values count from the means of the exact ones.
+type box struct{ from, to, lower, upper, count float64 }
+
+// cloud is so many exact samples with their line, and the boxes of the others, which all lie within one.
+type cloud struct {
+	known, slope, spread float64
+	boxes                []box
+	all                  box
+}
+
+// flip negates the values.
+func (c *cloud) flip() {
+	c.slope, c.all.lower, c.all.upper = -c.slope, -c.all.upper, -c.all.lower
+	for i, b := range c.boxes {
+		c.boxes[i].lower, c.boxes[i].upper = -b.upper, -b.lower
+	}
+}
+
+// leastSlope comes down to the root of [cloud.excess] by Newton's method. Its last step has the least weight, so it cannot fall short.
+func (c *cloud) leastSlope() float64 {
+	const mostSteps = 64
+	for s, step := c.slope, 0; ; step++ {
+		excess, weight := c.excess(s)
+		next, beyond := s+excess/weight, s+min(excess, 0)/(c.known*c.spread)
+		if !(next < s && next-beyond > 1e-13*(c.slope-next)) || step == mostSteps {
+			return beyond
+		}
+		s = next
+	}
+}
+
+// excess returns the least that Σ dt·(dv − s·dt) can be, and Σ dt² for that case.
+func (c *cloud) excess(s float64) (excess, weight float64) {
+	own := float64(c.spread * (c.slope - s))
+	excess, weight = float64(c.known*own), float64(c.known*c.spread)
+	for _, b := range c.boxes { // the pairs of one in doubt with all exact ones
+		least, square := b.least(s)
+		if each := float64(c.known*least) + own; !(each >= 0) {
+			excess, weight = excess+float64(b.count*each), weight+float64(b.count*(float64(c.known*square)+c.spread))
+		}
+	}
+	pairs := c.all.count * (c.all.count - 1) / 2
+	least, square := box{to: c.all.to - c.all.from, lower: c.all.lower - c.all.upper}.least(s)
+	return excess + float64(pairs*least), weight + float64(pairs*square)
+}
+
+// least returns that of t·(v − s·t) in the box, and t² for it.
+func (b box) least(s float64) (least, square float64) {
+	least = inf
+	for _, v := range [...]float64{b.lower, b.upper} {
+		for _, t := range [...]float64{b.from, b.to, min(max(v/(2*s), b.from), b.to)} {
+			if at := t * (v - float64(s*t)); at < least {
+				least, square = at, t*t
+			}
+		}
+	}
+	return least, square
+}
