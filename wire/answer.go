@@ -54,7 +54,7 @@ type Answer struct {
 	Unavailable []Group `json:"unavailable,omitempty"`
 	// Sites are those that the asker's token is limited to, if it is. The answer is about no others.
 	Sites []string `json:"sites,omitempty"`
-	// Warnings name the labels of the question that no target and no stored series has. They may be misspelt.
+	// Warnings name the labels or the metric of the question that no target and no stored series has. They may be misspelt.
 	Warnings []string `json:"warnings,omitempty"`
 }
 

@@ -952,7 +952,7 @@ components:
             series: {type: array, items: {$ref: "#/components/schemas/Series"}}
             source_count: {$ref: "#/components/schemas/Count"}
             holes_listed: {type: boolean}
-            warnings: {type: array, items: {type: string}, description: Labels of the question that no target or stored series has.}
+            warnings: {type: array, items: {type: string}, description: The labels or the metric of the question that no target or stored series has.}
             sources: {type: array, items: {$ref: "#/components/schemas/Report"}}
             unavailable:
               type: array

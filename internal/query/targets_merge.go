@@ -152,7 +152,7 @@ func (d seriesDirectory) MachineByID(index uint32) *catalog.Machine {
 	return m
 }
 
-// warnings names the labels of the question that nothing has.
+// warnings names the metric and the labels of the question, where nothing has them.
 func (t *targetMerger) warnings(ctx context.Context) (warnings []string) {
 	sites, limited := SitesOf(ctx)
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(t.rows.Labels()))) {
@@ -163,6 +163,10 @@ func (t *targetMerger) warnings(ctx context.Context) (warnings []string) {
 			warnings = append(warnings, fmt.Sprintf("no machine, no matched target and no series that they have stored in the range "+
 				"has the label %.100q: check its spelling", name))
 		}
+	}
+	// A pattern allows a misspelt name too, whose total is a complete 0.
+	if t.rows.Set.Stored > 0 && len(t.plan.selected) == 0 && !slices.Contains(t.rows.Labelled, targets.NameLabel) {
+		warnings = append(warnings, fmt.Sprintf("no scrape in the range has a series of %.100q: check its spelling", t.rows.Metric))
 	}
 	return warnings
 }

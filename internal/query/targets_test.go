@@ -108,6 +108,19 @@ func TestASampleThatIsNewerThanItsLimitsStaysWithinTheBounds(t *testing.T) {
 	}
 }
 
+func TestAMetricThatNoScrapeHasGetsAWarning(t *testing.T) {
+	c := newCluster(t, 3)
+	c.declareTarget("ce.ayr", "ayr", upTo100, nil)
+	c.scrape("ce.ayr", 1)
+	if a := c.nodes[0].answer(t, jobsByMinute(1), JSON); len(a.Warnings) != 1 || !strings.Contains(a.Warnings[0], `"jobs"`) {
+		t.Errorf("the warnings are %q", a.Warnings)
+	}
+	c.scrape("ce.ayr", 2, job(0))
+	if a := c.nodes[0].answer(t, jobsByMinute(2), JSON); a.Warnings != nil {
+		t.Errorf("the warnings are %q", a.Warnings)
+	}
+}
+
 func TestEachSetOfSourcesHasItsOwnUnseenSeries(t *testing.T) {
 	c := newCluster(t, 6)
 	c.declareTarget("a", "ayr", wire.Rule{Min: new(0.0), TotalMax: new(1.0)}, map[string]string{"queue": "long"})

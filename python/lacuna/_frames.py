@@ -49,6 +49,13 @@ def _frame(
     return frame
 
 
+def _warn_of_spelling(document: Document) -> None:
+    """Other warnings tell of missing readings, as the frame does. All are in its attrs."""
+    for warning in document.get("warnings", []):
+        if "spelling" in warning:
+            warnings.warn(warning, stacklevel=4)
+
+
 def _edges(answer: Document) -> list[int]:
     if "edges" in answer:
         return list(answer["edges"])
@@ -75,8 +82,7 @@ def cells(answer: Document, by: Sequence[str], tz: str | None) -> pd.DataFrame:
         columns["coverage"] = _floats(_joined(series, "coverage"))
     if any(s.get("unseen") for s in series):
         columns["unseen"] = pd.Series([s.get("unseen", False) for s in series for _ in edges[1:]], dtype="bool")
-    for warning in answer.get("warnings", []):
-        warnings.warn(warning, stacklevel=3)
+    _warn_of_spelling(answer)
     return _frame(columns, answer, [s["labels"] for s in series], by, len(edges) - 1)
 
 
@@ -93,6 +99,7 @@ def points(evaluation: Document, tz: str | None, certain: bool = False) -> pd.Da
     }
     if any("estimate" in s for s in series):
         columns["estimate"] = _floats(chain.from_iterable(s.get("estimate", ["NaN"] * len(times)) for s in series))
+    _warn_of_spelling(evaluation)
     labels = [s["labels"] for s in series]
     frame = _frame(columns, evaluation, labels, sorted(set(chain.from_iterable(labels))), len(times))
     return frame[presence == "certain" if certain else presence != "absent"].reset_index(drop=True)

@@ -72,6 +72,8 @@ class ClientTest(unittest.TestCase):
     def test_a_label_that_no_series_has_gets_a_warning(self) -> None:
         with self.assertWarnsRegex(UserWarning, "acount"):
             self.archive.query("slurm_jobs", START, END, by="acount")
+        with self.assertWarnsRegex(UserWarning, "slurm_jobs"):
+            self.archive.eval('slurm_jobs{acount="cms"}', time=START)
 
     def test_samples_are_read_with_their_labels(self) -> None:
         for name in ("slurm_jobs", "target/slurm"):

@@ -168,9 +168,13 @@ func (g *grouper) takeUnknown() (groups []*group) {
 	return groups
 }
 
+// NameLabel is among [Merger.Labelled] if the metric has any series.
+const NameLabel = "__name__"
+
 func (g *grouper) appendLabelled(out []byte) []byte {
-	for i, name := range g.labels {
-		if g.labelled[i] {
+	labelled := append(g.labelled, len(g.byName) > 0)
+	for i, name := range append(g.labels, NameLabel) {
+		if labelled[i] {
 			out = appendRecord(out, tagLabel, Key(name), 0, func(b []byte) []byte { return b })
 		}
 	}
