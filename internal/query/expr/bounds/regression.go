@@ -1,5 +1,7 @@
 package bounds
 
+import "math"
+
 // A slope of least squares is Σ dt·dv / Σ dt² over all pairs of samples. So it is at least s if Σ dt·(dv − s·dt) is at least 0.
 // Each part of that sum is bounded by itself, and a reading that arrives lowers no part's bound. So these bounds only narrow.
 
@@ -25,8 +27,11 @@ func (w *doubtful) regression() (slope, atEnd Point) {
 	mean, ahead := Add(Exactly(line.mean), moved(c.all.lower, c.all.upper)), Sub(Exactly(since(w.To)), moved(c.all.from, c.all.to))
 	least := c.leastSlope()
 	c.flip()
-	slope = w.all.within(least, -c.leastSlope(), false)
-	return slope, Add(mean, Mul(slope, ahead))
+	// A reading may meet a bound, so each leaves room for the rounding of the answer that has it.
+	room := 32 * c.all.count * (w.all.magnitude()*fewRoundings + math.SmallestNonzeroFloat64)
+	tilt := room * (c.known + c.all.count) / seconds(w.Samples[len(w.Samples)-1].T-w.Samples[0].T)
+	slope = w.all.within(least-tilt, tilt-c.leastSlope(), false)
+	return slope, Add(Add(mean, w.all.within(-room, room, false)), Mul(slope, ahead))
 }
 
 // box has up to count samples. Its seconds and values count from the means of the exact ones.
