@@ -58,15 +58,14 @@ func (s *server) evaluate(w http.ResponseWriter, r *http.Request, x wire.Express
 	if err != nil {
 		return err
 	}
-	if used := labelsIn(parsed); len(used) > 0 {
-		if _, err := s.knownLabels(r, used); err != nil && !s.selectsSeries(r, parsed) {
-			return err
-		}
+	open, err := s.openLabels(r, parsed)
+	if err != nil {
+		return err
 	}
 	now := s.Keeper.Now().UnixMilli()
 	request := expr.Request{
 		Expr: parsed, Asker: asker(r), Bound: expr.Variant(x.Bound), Estimate: x.Estimate,
-		MustMatch: !asksForAbsence(parsed),
+		MustMatch: !asksForAbsence(parsed), OpenLabels: open,
 	}
 	switch {
 	case x.Step != 0:
@@ -100,6 +99,20 @@ func (s *server) evaluate(w http.ResponseWriter, r *http.Request, x wire.Express
 	return text.send(w)
 }
 
+// openLabels returns those that an expression groups or matches by, and that no machine has. Unless it selects series,
+// any such label is refused.
+func (s *server) openLabels(r *http.Request, parsed parser.Expr) ([]string, error) {
+	selecting, grouping := labelsIn(parsed)
+	if len(selecting)+len(grouping) == 0 {
+		return nil, nil
+	}
+	known, err := s.knownLabels(r, slices.Concat(selecting, grouping))
+	if err == nil || !s.selectsSeries(r, parsed) {
+		return nil, err
+	}
+	return slices.DeleteFunc(grouping, func(name string) bool { return slices.Contains(known, name) }), nil
+}
+
 // selectsSeries tells whether an expression has a metric that targets may give, with any labels.
 func (s *server) selectsSeries(r *http.Request, parsed parser.Expr) bool {
 	return slices.ContainsFunc(parser.ExtractSelectors(parsed), func(matchers []*labels.Matcher) bool {
@@ -108,32 +121,31 @@ func (s *server) selectsSeries(r *http.Request, parsed parser.Expr) bool {
 	})
 }
 
-// labelsIn returns the machines' labels that an expression selects, groups or matches by. It returns none if the
-// expression makes labels of its own.
-func labelsIn(parsed parser.Expr) (names []string) {
+// labelsIn returns the machines' labels that an expression selects by, and those that it groups or matches by. It returns
+// none if the expression makes labels of its own.
+func labelsIn(parsed parser.Expr) (selecting, grouping []string) {
 	relabels := false
 	parser.Inspect(parsed, func(node parser.Node, _ []parser.Node) error {
 		switch node := node.(type) {
 		case *parser.VectorSelector:
 			for _, m := range node.LabelMatchers {
-				names = append(names, m.Name)
+				selecting = append(selecting, m.Name)
 			}
 		case *parser.AggregateExpr:
 			if !node.Without {
-				names = append(names, node.Grouping...)
+				grouping = append(grouping, node.Grouping...)
 			}
 		case *parser.BinaryExpr:
 			if m := node.VectorMatching; m != nil && m.On {
-				names = append(names, m.MatchingLabels...)
+				grouping = append(grouping, m.MatchingLabels...)
 			}
 		case *parser.Call:
 			relabels = relabels || strings.HasPrefix(node.Func.Name, "label_")
 		}
 		return nil
 	})
-	return slices.DeleteFunc(names, func(name string) bool {
-		return relabels || name == expr.NameLabel || name == expr.VariantLabel
-	})
+	isNoMachines := func(name string) bool { return relabels || name == expr.NameLabel || name == expr.VariantLabel }
+	return slices.DeleteFunc(selecting, isNoMachines), slices.DeleteFunc(grouping, isNoMachines)
 }
 
 // asksForAbsence reports whether an expression has a use for a selector that matches nothing. In any other,

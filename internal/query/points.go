@@ -185,7 +185,7 @@ func (r *pointsRequest) code(c *coder) {
 	q := &r.Question
 	codeNumbers(c, &q.From, &q.To, &q.Step, &q.Width, &q.MaxRows)
 	codeNumber(c, &q.Buckets)
-	c.flags(&q.Observed, &q.Tally, &q.By.AllBut)
+	c.flags(&q.Observed, &q.Tally, &q.By.AllBut, &q.Cuts)
 	codeList(c, &q.By.Listed, (*coder).text)
 	codeList(c, &q.Parameter, func(c *coder, p *bounds.Point) {
 		if c.out != nil {

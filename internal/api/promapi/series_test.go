@@ -118,14 +118,17 @@ func TestAHoleCountsOnceAndMayHideAnySeries(t *testing.T) {
 	a.declare(t, slurm("head", "ayr", "slurm"))
 	a.scrapes(t, "head", "slurm", 1, accounts(t, "atlas=60", "cms=30"), accounts(t, "atlas=70"), accounts(t))
 	a.expectMinutes(t, map[string]string{
-		`jobs`:                            "unseen: - - - 0..100?; atlas: 60 70 - 0..100?; cms: 30 - - 0..100?",
-		`sum by (account) (jobs)`:         "unseen: - - - 0..100?; atlas: 60 70 - 0..100?; cms: 30 - - 0..100?",
-		`sum(jobs)`:                       ": 90 70 - 0..100?",
-		`sum without (account) (jobs)`:    "unseen: - - - 0..100?; : 90 70 - 0..100?",
-		`count(jobs > 40)`:                ": 1 1 - 0..3?",
-		`absent(jobs{account="lhcb"})`:    "lhcb: 1 1 1 1?",
-		`slurm_upp{site="ayr"} offset 1m`: "…check the spelling",
-		`rate({"target/slurm"}[5m])`:      "…is a target",
+		`jobs`:                                               "unseen: - - - 0..100?; atlas: 60 70 - 0..100?; cms: 30 - - 0..100?",
+		`sum by (account) (jobs)`:                            "unseen: - - - 0..100?; atlas: 60 70 - 0..100?; cms: 30 - - 0..100?",
+		`sum(jobs)`:                                          ": 90 70 - 0..100?",
+		`sum without (account) (jobs)`:                       "unseen: - - - 0..100?; : 90 70 - 0..100?",
+		`count(jobs > 40)`:                                   ": 1 1 - 0..3?",
+		`absent(jobs{account="lhcb"})`:                       "lhcb: 1 1 1 1?",
+		`slurm_upp{site="ayr"} offset 1m`:                    "…check the spelling",
+		`sum by (acount) (jobs)`:                             `…has the label "acount"`,
+		`max by (acount) (max_over_time(jobs[1m]))`:          `…has the label "acount"`,
+		`jobs and on (acount) jobs`:                          `…has the label "acount"`,
+		`rate({"target/slurm"}[5m])`:                         "…is a target",
 		`count(max_over_time(sum by (account) (jobs)[1m:]))`: ": 2 2 1 0..+Inf?",
 	})
 	at := fmt.Sprint("&time=", *minuteAt(3)/1000)
@@ -277,6 +280,10 @@ func TestManySeriesComeInPiecesOrAreRefused(t *testing.T) {
 	if run := got.Sources[0].Runs[0]; len(run.Scrapes) != scrapes || len(run.Scrapes[scrapes-1].Values) != series || !got.Complete {
 		t.Errorf("there are %d scrapes, and the counts are %+v", len(run.Scrapes), got.Counts)
 	}
+	shows(t, client.Config{URLs: []string{a.url}}, map[string]string{
+		"/api/v1/label/account/values?limit=4":    `["0","1","10","100"]`,
+		"/api/v1/label/account/values?limit=1999": `truncated`,
+	})
 	x := wire.Expression{Expr: "max(-jobs)", From: *minuteAt(265), To: *minuteAt(scrapes), Step: wire.Second}
 	if got, want := a.spelt(t, x), ":"+strings.Repeat(" 0", 35*60)+" -Inf..0?"; got != want {
 		t.Errorf("in stretches, it gives %.100s…%s", got, got[max(len(got)-100, 0):])

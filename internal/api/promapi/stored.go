@@ -51,6 +51,10 @@ func (s *server) listStored(r *http.Request, in selection, l listing) error {
 		Grid:    model.Grid{Span: span, Step: span.Length(), Width: span.Length(), Buckets: 1},
 		Metrics: in.Names, Matchers: in.Machines, Function: l.function, By: l.by, MaxRows: maxStored,
 	}
+	// One more than the limit shows that there are more, and one row may be for the series that lack the label.
+	if limit, _ := limitOf(r); limit > 0 && limit <= maxStored {
+		q.MaxRows, q.Cuts = int64(limit)+2, true
+	}
 	err = s.Archive.Points(r.Context(), s.asker(r), q, func(rows []points.Row) error {
 		var size int64
 		for _, row := range rows {

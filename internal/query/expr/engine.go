@@ -100,6 +100,8 @@ type Request struct {
 	Bound Variant
 	// MustMatch makes a selector that matches no source an error. Otherwise it is empty, with a warning.
 	MustMatch bool
+	// OpenLabels are some that the expression groups or matches by. Each gets a warning if no series that is found has it.
+	OpenLabels []string
 	// Estimate asks for [Result.Estimates]. It needs one instant.
 	Estimate bool
 	// Line, unless empty, has each uncertain point replaced by one figure or dropped. Only a warning then tells of it.
@@ -181,6 +183,8 @@ type evaluation struct {
 	overflowed, manyNames bool
 	// found tells, by the name of each selector with series, whether it has found any.
 	found map[string]bool
+	// labelled tells, for each of OpenLabels, whether a listed series has it. It is empty until one is found.
+	labelled map[string]bool
 }
 
 func (g *Engine) begin(ctx context.Context, r Request) *evaluation {
@@ -188,7 +192,10 @@ func (g *Engine) begin(ctx context.Context, r Request) *evaluation {
 	if r.Settling == LeaveOut && g.Later != nil {
 		now = g.Later
 	}
-	return &evaluation{Engine: g, Request: r, ctx: ctx, now: now().UnixMilli(), shared: map[sharedKey]vector{}, found: map[string]bool{}}
+	return &evaluation{
+		Engine: g, Request: r, ctx: ctx, now: now().UnixMilli(),
+		shared: map[sharedKey]vector{}, found: map[string]bool{}, labelled: map[string]bool{},
+	}
 }
 
 // Evaluate answers a request whose expression is a scalar or an instant vector. Errors are of type

@@ -157,13 +157,23 @@ func (e *evaluation) noteFound(p *plan, v vector) {
 	if p.hasSeries() {
 		e.found[p.name()] = e.found[p.name()] || len(v) > 0
 	}
+	isListed := func(s Series) bool { return !s.isUnseen() }
+	for i := 0; i < len(e.OpenLabels) && slices.ContainsFunc(v, isListed); i++ {
+		name := e.OpenLabels[i]
+		e.labelled[name] = e.labelled[name] || slices.ContainsFunc(v, func(s Series) bool { return s.Labels.Has(name) })
+	}
 }
 
-// warnOfNothing names the selectors that have found nothing. A profile may allow any name, so they may be misspelt.
+// warnOfNothing names the selectors and labels that have found nothing. A profile may allow any name, so they may be misspelt.
 func (e *evaluation) warnOfNothing() {
 	for _, name := range slices.Sorted(maps.Keys(e.found)) {
 		if e.MustMatch && !e.found[name] {
 			e.Warn("no series of %.100q matches in the range: check the spelling of its name and labels", name)
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(e.labelled)) {
+		if !e.labelled[name] {
+			e.Warn("no machine, and no series that is selected in the range, has the label %.100q: check its spelling", name)
 		}
 	}
 }

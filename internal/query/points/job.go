@@ -31,6 +31,8 @@ type Job struct {
 	// keys has those of the groups so far, and sheets the tallies that no task is adding to.
 	keys   map[string]bool
 	sheets []*sheet
+	// lastKey, once a list has been cut, is the last that it can have.
+	lastKey []byte
 }
 
 // Task is some sources of one shard, in the order of their ids. Either all are targets, or none.
@@ -171,13 +173,20 @@ func (j *Job) spend(work time.Duration) error {
 	return nil
 }
 
-// meet tells whether the key of a group is new, and refuses one too many.
-func (j *Job) meet(key []byte) (isNew bool, _ error) {
+// meet notes the key of a group or of a list's row, and refuses one too many.
+func (j *Job) meet(key []byte) error {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	if j.keys[string(key)] {
-		return false, nil
+	if j.keys[string(key)] || j.lastKey != nil && compareKeys(key, j.lastKey) > 0 {
+		return nil
+	}
+	if err := j.memory.TryGrow(RowBytes + int64(len(key))); err != nil {
+		return err
 	}
 	j.keys[string(key)] = true
-	return true, cmp.Or(j.checkRows(int64(len(j.keys))), j.memory.TryGrow(RowBytes+int64(len(key))))
+	if j.Cuts {
+		j.cutList()
+		return nil
+	}
+	return j.checkRows(int64(len(j.keys)))
 }

@@ -1,8 +1,10 @@
 package points
 
 import (
+	"bytes"
 	"slices"
 
+	"github.com/lacuna-archive/lacuna/internal/base/codec"
 	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/model"
 )
@@ -69,23 +71,52 @@ func (w *Worker) listDay(source int, metric string, span model.Span) error {
 	for t := w.targets.terms[0]; err == nil && t.head() != ""; t.next++ {
 		w.setKey(t.head())
 		if w.Function == Labels {
-			err = w.writeOnce()
+			err = w.meet(w.key)
 			continue
 		}
 		for i := 0; i < len(w.labels) && err == nil; i++ {
 			if name := w.labels[i].Name; !w.named[name] {
 				w.named[name], w.key = true, appendText(appendText(w.key[:0], name), name)
-				err = w.writeOnce()
+				err = w.meet(w.key)
 			}
 		}
 	}
 	return err
 }
 
-func (w *Worker) writeOnce() error {
-	isNew, err := w.meet(w.key)
-	if err != nil || !isNew {
-		return err
+// writeList is for the last task.
+func (w *Worker) writeList() error {
+	for key := range w.keys {
+		if err := w.write([]byte(key), nil); err != nil {
+			return err
+		}
 	}
-	return w.write(w.key, nil)
+	return nil
+}
+
+// cutList keeps only the first keys, once there are twice as many. The caller holds the lock.
+func (j *Job) cutList() {
+	if int64(len(j.keys)) < 2*j.MaxRows {
+		return
+	}
+	keys := make([][]byte, 0, len(j.keys))
+	for key := range j.keys {
+		keys = append(keys, []byte(key))
+	}
+	slices.SortFunc(keys, compareKeys)
+	for _, key := range keys[j.MaxRows:] {
+		delete(j.keys, string(key))
+		j.memory.Shrink(RowBytes + int64(len(key)))
+	}
+	j.lastKey = keys[j.MaxRows-1]
+}
+
+// compareKeys orders those of a list by their labels.
+func compareKeys(a, b []byte) int {
+	for x, y := (codec.Reader{B: a}), (codec.Reader{B: b}); ; {
+		text := x.Sized()
+		if order := bytes.Compare(text, y.Sized()); order != 0 || len(text) == 0 {
+			return order
+		}
+	}
 }

@@ -44,6 +44,8 @@ type Question struct {
 	Tally bool
 	// MaxRows is the most that the answer may have.
 	MaxRows int64
+	// Cuts gives a list that has more its first MaxRows, in the order of their labels. Otherwise it is refused.
+	Cuts bool
 }
 
 // Lists tells whether the question needs no values.

@@ -128,6 +128,10 @@ func (q *Question) Rows(replies [][]byte, grow func(bytes int64) error) (rows []
 	if q.Tally || q.Lists() {
 		rows = joined(rows)
 	}
+	if q.Cuts && int64(len(rows)) > q.MaxRows {
+		slices.SortFunc(rows, func(a, b Row) int { return compareKeys(a.key, b.key) })
+		rows = rows[:q.MaxRows]
+	}
 	return rows, q.checkRows(int64(len(rows)))
 }
 

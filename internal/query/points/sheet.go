@@ -48,7 +48,7 @@ func (w *Worker) tallies() ([]bounds.Tally, error) {
 	if row := s.rows[string(w.key)]; row != nil {
 		return row, nil
 	}
-	_, err := w.meet(w.key)
+	err := w.meet(w.key)
 	if len(s.rows) >= max(sheetTallies/w.Buckets, usualSeries) {
 		err = cmp.Or(err, w.writeSheet(s))
 	}
@@ -68,6 +68,8 @@ func (w *Worker) tallies() ([]bounds.Tally, error) {
 func (w *Worker) writeSheets(sheets []*sheet) error {
 	if len(sheets) == 0 {
 		return nil
+	} else if w.Lists() {
+		return w.writeList()
 	}
 	for _, s := range sheets[1:] {
 		for key, row := range s.rows {
