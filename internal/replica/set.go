@@ -247,7 +247,6 @@ func (set *Set) syncInventory(node string) {
 }
 
 func (set *Set) keepTime() {
-	_ = sleep.About(set.ctx, tick) // the loop tests ctx
 	ticker := time.NewTicker(tick)
 	defer ticker.Stop()
 	for n := 0; ; n++ {

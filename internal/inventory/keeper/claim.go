@@ -59,7 +59,7 @@ func (k *Keeper) isClaimed() bool {
 
 // watchForClaims fails once most members are claimed.
 func (k *Keeper) watchForClaims() error {
-	for sleep.About(k.ctx, claimCheckEvery) == nil {
+	for sleep.For(k.ctx, claimCheckEvery) == nil {
 		if k.isClaimed() && k.areMostClaimed() {
 			_ = sleep.For(k.ctx, claimFarewell)
 			return k.claim.Load().verdict

@@ -47,7 +47,7 @@ func (g *Group) tellMisses(context.Context, string, []byte) ([]byte, error) {
 
 // replaceLostLeaders lasts until ctx ends.
 func (g *Group) replaceLostLeaders(ctx context.Context) {
-	for sleep.About(ctx, askEvery) == nil {
+	for sleep.For(ctx, askEvery) == nil {
 		r := g.running.Load()
 		if r != nil && g.missesLeader() && g.cfg.Ledger.Current().Features >= placement.ToldFeatures && g.shouldStand(ctx) {
 			r.transport.pass(raft.RPC{Command: &raft.TimeoutNowRequest{RPCHeader: ownHeader}})
