@@ -48,3 +48,8 @@ In the last, nodes also lost sight of each other at the second tick, and one was
 A node at its limit closed its longest idle connection, and broke the request that was on its way: 49 of 11,079 with twice as many clients as places. It now waits for
 replies to end their connections, and none of 28,432 broke in three runs. Waiting without end would let silent clients keep all others out, so the wait draws on two seconds of patience,
 to which each newcomer gives 4 ms back.
+
+## Probes in a crowd
+
+At eight times the agents for each core, one node shed 64,000 handshakes in a minute and served 7,800. That is far more than the agents' pauses allow. An agent that stayed away still probed each node that it had left, every 30 s,
+and after a cut link that is all of them. It now probes only after a write that met no crowd, and only the nodes that it prefers.

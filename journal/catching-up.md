@@ -44,3 +44,21 @@ Each figure is one run, and includes the start.
 
 **The goal of 300 MiB/s is missed: these are 95 to 120.** The taker used 1.1 to 1.5 cores, so the givers' pace or the shared host held it back. We did not find which, and made no run on a quiet host.
 **Nor is it shown that others' waits stay within 1.5 times.** The p99 of live writes was 533 and 688 ms in the two rebuilds, against 258 and 340 before. That of wide questions in the first was 612 ms, against 1,631.
+
+## The rebuild at full size
+
+These ran [on separate machines](separate-machines.md), beside 150 level questions a second and a paced backlog. The profile showed three limits.
+
+- **Each giver stayed near its least pace.** Waits grow while a node is away, whatever is copied, and givers blamed their files. They now learn what is usual at the least pace.
+- **The taker built a shard's index anew for every 32 MiB,** which with its garbage was about two fifths of its time. Files now wait on the disk, and 256 MiB are installed together.
+- **Eight shards had one piece each on its way.** Now 20 have, in no more memory.
+
+| | MiB | seconds | MiB/s | p99 in ms before and during it: small; wide; live |
+|---|---|---|---|---|
+| before | 7,134 | 49.9 | 143 | 34, 56; 215, 818; 32, 73 |
+| again | 7,135 | 55.8 | 128 | 29, 46; 207, 398; 23, 40 |
+| all three, which were not run apart | 7,129 | 29.9 | 238 | 33, 56; 174, 525; 27, 70 |
+| and each file is verified as it ends; a whole node | 13,904 | 49.1 | 283 | 35, 56; 186, 562; 26, 61 |
+
+In the third run, files had left the cache by the time of their install, and reading them again took a quarter of the taker's time. In the last, `write` takes 43% and indexes 12%, so copying the giver's index would gain little now.
+**Others' waits still miss their goal of 1.5 times.** They did at half the pace too, and a node that is merely dead raises them about as much.

@@ -25,3 +25,13 @@ Padding a page at a time makes the count 5,018. The disk gains nothing.
 
 **Idle replicas do not sleep.** Six idle nodes use 0.45 to 0.5 cores, against a goal of 0.15. The replicas' ticks are 12% of that. Go's monitor thread takes 35% and its scheduler 30%,
 woken by ticks, heartbeats, Raft and several polling loops. All of those would have to wake less often.
+
+Later we tried waking the polling loops and the replicas' tick together, every 20 ms of the wall clock (commit "Try waking a node's polling loops together"). Three clusters of six idle nodes ran side by side, three times.
+
+| | cores | thread switches a second |
+|---|---|---|
+| as it is | 0.30, 0.31, 0.33 | 8,200 to 8,500 |
+| together | 0.24, 0.25, 0.27 | 6,000 to 6,400 |
+| that, with Raft's idle appends every 400 ms instead of 50 | 0.22, 0.24, 0.25 | 5,400 to 6,000 |
+
+Neither is kept. A hundredth of a core for each node does not pay for changing the timers of elections. The rest is heartbeats and the tick, by which a fault is noticed within 250 ms.
