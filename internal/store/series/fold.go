@@ -38,6 +38,9 @@ type Row struct {
 // mostFolded is the most buckets of all rows together.
 const mostFolded = 1 << 17
 
+// mostNewNames is how many series a fold may meet, wanted or not, before its caller must account for their names.
+const mostNewNames = 1 << 15
+
 // folder is the memory of [Samples.Fold].
 type folder struct {
 	Folded
@@ -73,8 +76,11 @@ func (s *Samples) Fold(from Stored, span model.Span, grid *model.Grid, stat Stat
 	f.Samples, f.grid, f.span, f.stat, f.want = s, grid, span, stat, want
 	f.Folded = Folded{Scrapes: zeroed(f.Scrapes, grid.Buckets), Rows: f.Rows[:0]}
 	f.recent = buffers.Sized(f.recent, len(from.Files))
-	for i := 0; i < len(from.Files) && err == nil; i++ {
+	for i, names := 0, len(s.names.series); i < len(from.Files) && err == nil; i++ {
 		err = f.addFile(i, from.Files[i], from.ID)
+		if len(s.names.series)-names > mostNewNames {
+			err = cmp.Or(err, errNotPlain)
+		}
 	}
 	if err == nil && from.Head != nil {
 		err = f.addHead(from.Head)
