@@ -21,7 +21,7 @@ type action struct {
 const (
 	anyNode    = "n1|n2|n3|n4"
 	anyNodes   = "n1|n2|n3|all|all"
-	anyHistory = "p1|p1|p2"
+	anyHistory = "p1|p1|p2|t1|t1"
 	anyAgent   = "a1|a2|a3"
 	anyFeeder  = "a1|a2|a3|r1|r1"
 	anyTarget  = "a1|a2|a3|e1|e1"
@@ -183,7 +183,7 @@ var besideUpgrade = strings.Fields(`old-cluster questions wait upgrade start sto
 	checkpoint merge checkpoint-every expire history fill redeclare break-limit`)
 
 func suitsOldCluster(words []string) bool {
-	return slices.Contains(besideUpgrade, words[0]) && !slices.Contains(words, "r1")
+	return slices.Contains(besideUpgrade, words[0]) && !slices.Contains(words, "r1") && !slices.Contains(words, scrapedSite)
 }
 
 func actionNamed(name string) action {

@@ -61,8 +61,9 @@ var upgradePlots = []string{
 type drawing struct {
 	*rand.Rand
 	list
-	running []string
-	last    string
+	running   []string
+	last      string
+	upgrading bool
 	// hasSeries is set if most feeders start with some.
 	hasSeries bool
 }
@@ -140,7 +141,9 @@ func (d *drawing) addUpgrade() {
 			d.addPlot(upgradePlots[d.IntN(len(upgradePlots))])
 		}
 	}
+	d.upgrading = true
 	d.add("history")
+	d.upgrading = false
 	d.addPlot("start checkpoint fill checkpoint")
 	meddle(1)
 	d.add("upgrade")
@@ -163,6 +166,9 @@ func (d *drawing) add(name string) {
 			choices = d.narrow(choices)
 		}
 		words = append(words, choices[d.IntN(len(choices))])
+	}
+	if name == "history" && d.upgrading { // older day files have no scrapes
+		words[1] = strings.Replace(words[1], scrapedSite, "p1", 1)
 	}
 	if strings.HasPrefix(actionNamed(name).args, anyHistory) && !slices.Contains(d.running, "history") {
 		return

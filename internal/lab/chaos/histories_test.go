@@ -10,10 +10,14 @@ import (
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/model"
+	scrapes "github.com/lacuna-archive/lacuna/model/scrape"
 )
 
 // load is the metric of histories. No other machine has it.
 const load = "load"
+
+// At scrapedSite, the load is one series of a target, beside others that no question matches.
+const scrapedSite, loadTarget = "t1", client.TargetPrefix + "load"
 
 // history is a site's readings around an earlier midnight, which the operator sends in any cuts and any order.
 // So the harness knows of each reading whether it is stored.
@@ -63,6 +67,54 @@ type lane struct {
 	stream      client.Stream
 	retracted   []client.Span
 	readings    []reading
+	// scrapes has one for each reading, if it is a target. A value of NaN is then a series that is absent.
+	scrapes []scrapes.Scrape
+}
+
+func (l *lane) source() string {
+	if l.scrapes != nil {
+		return loadTarget
+	}
+	return load
+}
+
+// declared moves a target's limits into its profile.
+func (l *lane) declared() client.Stream {
+	s := l.stream
+	if l.scrapes != nil {
+		limits := client.Rule{Metric: load, Min: (*float64)(s.Min), Max: (*float64)(s.Max), MaxSeries: 2}
+		s.Min, s.Max, s.Target = nil, nil, &client.Target{Profile: []client.Rule{limits, {Pattern: "io_.*"}}}
+	}
+	return s
+}
+
+// scrapeOf makes that of a reading.
+func scrapeOf(b *scrapes.Builder, r reading) scrapes.Scrape {
+	sample := func(metric, part string, value float64) scrapes.Sample {
+		series, _ := scrapes.NewSeries(metric, scrapes.Label{Name: "part", Value: part}) // it is valid
+		return scrapes.Sample{Series: series, Value: value}
+	}
+	samples := []scrapes.Sample{sample("io_total", fmt.Sprint(r.time/model.Hour), float64(r.seq)), sample(load, "other", float64(r.seq%7))}
+	if !math.IsNaN(r.value) {
+		samples = append(samples, sample(load, "own", r.value))
+	}
+	s, _ := b.Build(samples) // they differ
+	return s
+}
+
+// makeTarget leaves its series out now and then.
+func (l *lane) makeTarget(r *rand.Rand) {
+	var builder scrapes.Builder
+	absent := 0
+	for i := range l.readings {
+		if r.IntN(150) == 0 {
+			absent = i + 1<<r.IntN(7)
+		}
+		if i < absent {
+			l.readings[i].value = math.NaN()
+		}
+		l.scrapes = append(l.scrapes, scrapeOf(&builder, l.readings[i]))
+	}
 }
 
 type reading struct {
@@ -101,6 +153,11 @@ func (f *federation) beginHistory(site string, size int, p pace, kind string, da
 			l.life.To = h.span.To - model.Floor(f.random.Int64N((h.span.To-h.span.From)/3), p.every)
 		}
 		h.drawReadings(f.random, l, i, valueKinds[kind])
+		if site == scrapedSite && (!uneven || i%7 != 3) {
+			l.makeTarget(f.random)
+		} else if site == scrapedSite {
+			l.stream.Summed = &client.Summed{Complete: true} // it is no sum, so it certainly lacks the series' label
+		}
 		h.lanes = append(h.lanes, l)
 	}
 	f.histories[site], h.questions = h, f.drawQuestionsOf(h)
@@ -201,12 +258,17 @@ func (l *lane) addTo(w *client.Write, chosen []int) {
 	for n, i := range chosen {
 		r := &l.readings[i]
 		if n == 0 || chosen[n-1] != i-1 || r.seq == 1 {
-			w.Runs = append(w.Runs, client.Run{Machine: l.name, Metric: load, Epoch: r.epoch, Seq: r.seq})
+			w.Runs = append(w.Runs, client.Run{Machine: l.name, Metric: l.source(), Epoch: r.epoch, Seq: r.seq})
 		}
 		run := &w.Runs[len(w.Runs)-1]
-		run.Times, run.Values, r.sent = append(run.Times, r.time), append(run.Values, r.value), true
+		run.Times, r.sent = append(run.Times, r.time), true
+		if l.scrapes != nil {
+			run.Scrapes = append(run.Scrapes, l.scrapes[i])
+		} else {
+			run.Values = append(run.Values, r.value)
+		}
 		if i+1 < len(l.readings) && l.readings[i+1].seq == 1 {
-			w.Marks = append(w.Marks, client.Mark{Machine: l.name, Metric: load, Epoch: r.epoch, Seq: r.seq, Through: l.readings[i+1].epoch})
+			w.Marks = append(w.Marks, client.Mark{Machine: l.name, Metric: l.source(), Epoch: r.epoch, Seq: r.seq, Through: l.readings[i+1].epoch})
 		}
 	}
 }
@@ -218,7 +280,7 @@ func (f *federation) amend(h *history, lanes ...*lane) {
 		for _, l := range lanes {
 			m := client.Machine{
 				Name: l.name, Site: h.site, Labels: map[string]string{"third": l.third}, Start: &l.life.From,
-				Streams: map[string]client.Stream{load: l.stream}, Retracted: map[string][]client.Span{load: l.retracted},
+				Streams: map[string]client.Stream{l.source(): l.declared()}, Retracted: map[string][]client.Span{l.source(): l.retracted},
 			}
 			if l.life.To != model.MaxTime {
 				m.End = &l.life.To
@@ -268,6 +330,9 @@ func (f *federation) breakLimit(h *history) {
 		i := slices.IndexFunc(l.readings, func(r reading) bool { return !r.sent && r.time >= f.horizon() })
 		if i >= 0 && l.stream.Max != nil {
 			l.readings[i].value = float64(*l.stream.Max) + 30
+			if l.scrapes != nil {
+				l.scrapes[i] = scrapeOf(new(scrapes.Builder), l.readings[i])
+			}
 			f.deliver(h, map[*lane][]int{l: {i}})
 			return
 		}

@@ -9,6 +9,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
@@ -45,6 +46,9 @@ func (f *federation) drawQuestionsOf(h *history) []client.Query {
 			q.By = []string{"site"}
 		} else if q.By[0] == "machine" {
 			buckets = 6
+		}
+		if h.site == scrapedSite {
+			q.Match += `,part!="other"`
 		}
 		q.Metric, q.Match, q.Detail = load, fmt.Sprintf("{site=%q%s}", h.site, q.Match), "holes"
 		q.To = q.From + min(buckets*int64(q.Step), model.Ceil(h.span.To-q.From, int64(q.Step)))
@@ -123,7 +127,7 @@ func (f *federation) askHistory(ctx context.Context, h *history, node *client.Cl
 	question := fmt.Sprintf("%s match=%s from=%s step=%v", describe(q), q.Match, time.UnixMilli(q.From).UTC().Format(time.RFC3339Nano), q.Step)
 	groups := map[string][]*lane{}
 	for _, l := range h.lanes {
-		if l.third == "1" || q.Match == fmt.Sprintf("{site=%q}", h.site) {
+		if l.third == "1" || !strings.Contains(q.Match, "third") {
 			name := map[string]string{"site": h.site, "third": l.third, "machine": l.name}[q.By[0]]
 			groups[name] = append(groups[name], l)
 		}
@@ -304,6 +308,7 @@ func (h *history) levelOf(q client.Query, group []*lane, bucket model.Span, unse
 				values = append(values, l.value(i, unsent))
 			}
 		}
+		values = slices.DeleteFunc(values, math.IsNaN)
 		if len(values) > 0 {
 			levels = append(levels, lasting{reduce(q.Across, values), end - t})
 		} else if q.Across == "sum" || q.Across == "count" {
@@ -350,13 +355,20 @@ func (f *federation) checkReadings(ctx context.Context, h *history, node *client
 	if kept.Empty() {
 		return nil
 	}
-	all, err := node.Readings(ctx, client.Selection{Metric: load, Match: fmt.Sprintf("{site=%q}", h.site), From: kept.From, To: kept.To})
+	match := fmt.Sprintf("{site=%q}", h.site)
+	if h.site == scrapedSite {
+		match = fmt.Sprintf(`{site=%q,part!="other"}`, h.site)
+	}
+	all, err := node.Readings(ctx, client.Selection{Metric: load, Match: match, From: kept.From, To: kept.To})
 	if err != nil {
 		return err
 	}
 	found := map[string][]reading{}
 	for _, s := range all.Sources {
 		for _, run := range s.Runs {
+			for _, one := range run.Scrapes {
+				run.Values = append(run.Values, append(slices.Clip(one.Values), math.NaN())[0])
+			}
 			for i, t := range run.Times {
 				found[s.Machine] = append(found[s.Machine], reading{time: t, seq: run.Seq + int64(i), value: run.Values[i]})
 			}
