@@ -247,7 +247,7 @@ func (f *federation) groupsOf(q client.Query) map[string][]strand {
 	matchers, err := promQL.ParseMetricSelector(q.Metric + q.Match)
 	f.must(err)
 	for _, s := range f.strands(q.Metric, matchers) {
-		if !slices.Contains(q.By, "machine") || s.machine.clone == nil {
+		if !slices.Contains(q.By, "machine") || !s.machine.hasTwoNames() {
 			name := groupName(q, s.label)
 			groups[name] = append(groups[name], s)
 		}

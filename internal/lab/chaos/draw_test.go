@@ -44,6 +44,8 @@ var seriesPlots = []string{
 	"unlink series wait link",
 	"copy-spool series wait old-spool",
 	"backup mood wait series wait restore",
+	"backup lose-cluster series lose-spool wait heal",
+	"backup series wait backup lose-spool lose-cluster restore wait heal",
 	"backup mood wait series wait backup" + disaster,
 	"retract-scrapes backup take-back-scrapes backup" + disaster,
 	"scrape-ahead backup reset backup" + disaster,
@@ -106,7 +108,9 @@ func drawList(seed uint64) list {
 	// Each seed leaves out half of the kinds, since one that is always there hides what needs its absence.
 	deck := []string{"wait"}
 	for _, a := range actions {
-		deck = append(deck, slices.Repeat([]string{a.name}, a.weight*d.IntN(2))...)
+		if a.weight > 0 { // so a new action that only lists have changes no seed
+			deck = append(deck, slices.Repeat([]string{a.name}, a.weight*d.IntN(2))...)
+		}
 	}
 	for _, plot := range plots {
 		deck = append(deck, slices.Repeat([]string{plot}, 2*d.IntN(2))...)

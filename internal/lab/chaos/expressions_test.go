@@ -59,10 +59,11 @@ func expression(text string, span model.Span) client.Expression {
 	return client.Expression{Expr: text, From: span.From + step - 1, To: span.To - 1, Step: client.Duration(step)}
 }
 
-// usefulExpressions leaves out those on series while there are none, and those on machines if two have had one name.
+// usefulExpressions leaves out those on series while there are none, and those on machines if one has had two names.
 func (f *federation) usefulExpressions() []string {
 	return slices.DeleteFunc(slices.Clone(f.expressions), func(text string) bool {
-		return strings.Contains(text, slots) && len(f.targets()) == 0 || strings.Contains(text, "machine") && f.hasClone()
+		return strings.Contains(text, slots) && len(f.targets()) == 0 ||
+			strings.Contains(text, "machine") && slices.ContainsFunc(f.machines, (*machine).hasTwoNames)
 	})
 }
 

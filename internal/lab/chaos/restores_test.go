@@ -151,10 +151,17 @@ func (f *federation) loseAcknowledged(p *feeder, m *machine, b *backup) {
 
 const lostTerm = "a write token cannot backdate the term that is lost"
 
+var renamed = regexp.MustCompile(`RENAMED (\S+).*`)
+
 // restore loads a backup, which may have been loaded before or be of this very cluster.
 func (f *federation) restore(b *backup) {
-	if out := f.operate("restore", b.file); strings.Contains(out, "RENAMED") {
-		f.fail(breaks("a restore splits no machine", "%s", out[strings.Index(out, "RENAMED"):]))
+	for _, found := range renamed.FindAllStringSubmatch(f.operate("restore", b.file), -1) {
+		// A machine that is back from retirement with another spool looks like a later one of that name.
+		m := f.byName[found[1]]
+		if m == nil || len(m.off) == 0 || !f.feeder(m.name).replaced {
+			f.fail(breaks("a restore splits no machine", "%s", found[0]))
+		}
+		m.renamed = true
 	}
 	f.restored, f.correcting = append(f.restored, b), true
 	f.corrected()
@@ -184,7 +191,7 @@ func (f *federation) judgeReadings(name string) []string {
 func (f *federation) judgeClashes(refusal string) (flags []string) {
 	for _, p := range f.feeders {
 		for _, m := range p.machines {
-			clashes := strings.Contains(refusal, "add --one-machine NAME") && strings.Contains(refusal, "\n  "+m.name+": ")
+			clashes := strings.Contains(refusal, "add --one-machine NAME for each") && strings.Contains(refusal, "\n  "+m.name+": ")
 			if clashes && p.replaced {
 				flags = append(flags, "--one-machine", m.name)
 			}
@@ -219,6 +226,7 @@ func (f *federation) awaitProducers() {
 	f.eventually(settleWithin, func(ctx context.Context) error {
 		f.healNodes()
 		f.endWaits()
+		f.applyLostTerms()
 		for _, metric := range []string{queue, slots} {
 			found, err := f.read(ctx, f.admin, metric, "")
 			if err != nil {

@@ -184,13 +184,26 @@ func (f *federation) reselect(p *feeder, selection string) {
 	for _, m := range p.machines {
 		m.changes, f.correcting = append(m.changes, from(now())), true
 		if !onlyLimits {
-			m.reselections = append(m.reselections, reselection{p.handedOver(), before == "queue" || selection == "queue"})
-			m.excuseReselections(p.handedOver())
+			at := min(p.handedOver(), m.undeclaredSince())
+			m.reselections = append(m.reselections, reselection{at, before == "queue" || selection == "queue"})
+			m.excuseReselections(at)
 		}
 	}
 	if p.machines != nil {
 		f.start(p)
 	}
+}
+
+// undeclaredSince returns its start or its return, if the archive may not have heard of that. The term that it then gets has
+// the latest selection.
+func (m *machine) undeclaredSince() int64 {
+	switch {
+	case !m.known:
+		return m.life.From
+	case m.source(jobs).excusedAs(reviving, stepOf(now())):
+		return m.off[len(m.off)-1].To
+	}
+	return model.MaxTime
 }
 
 // reselection is a change of what a machine's target may give.

@@ -44,6 +44,8 @@ type machine struct {
 	changes []model.Span
 	// clone, if set, is another machine that has run under its name.
 	clone *machine
+	// renamed is set once a restore has given its earlier life another name.
+	renamed bool
 	// known is set once the archive must have heard of it. Until then, totals may leave it out.
 	known   bool
 	sources []*source
@@ -126,6 +128,8 @@ func (m *machine) source(metric string) *source {
 	}
 	return nil
 }
+
+func (m *machine) hasTwoNames() bool { return m.clone != nil || m.renamed }
 
 func (m *machine) runsAt(t int64) bool {
 	return touch(m.life, stepOf(t)) && !slices.ContainsFunc(m.off, func(off *model.Span) bool { return touch(*off, stepOf(t)) })
@@ -275,7 +279,7 @@ func truthOf(q client.Query, group []strand, bucket model.Span) (truth float64, 
 		for _, s := range group {
 			var values []float64
 			// A bucket may have its readings under two names, or as a stream and as a series.
-			if s.machine.clone != nil || s.metric == queue && s.machine.cedesQueue && s.excusedAs(reselected, bucket) {
+			if s.machine.hasTwoNames() || s.metric == queue && s.machine.cedesQueue && s.excusedAs(reselected, bucket) {
 				return 0, false
 			}
 			for t := max(bucket.From, s.machine.life.From); t < bucket.To; t += step {
