@@ -498,7 +498,7 @@ func (s *source) checkWhole(h *held, elsewhere []int64, terms []client.Machine, 
 		}
 		i, _ := slices.BinarySearch(h.times, model.Floor(t, period))
 		stored := i < len(h.times) && h.times[i] < model.Floor(t, period)+period
-		stored = stored || slices.ContainsFunc(elsewhere, func(at int64) bool { return stepOf(at) == stepOf(t) })
+		stored = stored || slices.ContainsFunc(elsewhere, func(at int64) bool { return max(at-t, t-at) <= twinLag+1 })
 		if t < until && !stored && !s.excused(lost, stepOf(t)) {
 			return breaks(exactlyTheLost, "%v lacks the reading of %s; its holes are %v", s, clock(t), spellAll(h.holes))
 		}

@@ -194,6 +194,14 @@ func (f *federation) reselect(p *feeder, selection string) {
 	}
 }
 
+// retireQueue ends that stream once its agent has given it up, unless the agent was quicker. The series count from the next term on.
+func (f *federation) retireQueue(m *machine) {
+	if f.feeder(m.name).selection == "queue" {
+		m.source(queue).excuse(unclear, forgotten, from(now()))
+		f.operate("machines", "retire", m.name, "--metric", queue, "--yes")
+	}
+}
+
 // undeclaredSince returns its start or its return, if the archive may not have heard of that. The term that it then gets has
 // the latest selection.
 func (m *machine) undeclaredSince() int64 {
