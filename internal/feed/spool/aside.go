@@ -55,6 +55,9 @@ func (s *Spool) setAside(source *Source, t int64, labels map[string]string, samp
 			"machine", source.Machine, "under", aside.Metric, "at", time.UnixMilli(t).UTC())
 	})
 	aside.first = earliest(aside.first, t)
+	if t < aside.Start { // no sweep may come to these entries before that has moved
+		s.redeclare(aside)
+	}
 	for rest := withLabels(samples, labels); len(rest) > 0; t++ {
 		var part scrape.Scrape
 		part, rest = firstScrape(rest)

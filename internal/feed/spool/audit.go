@@ -331,19 +331,24 @@ func (a *audit) addHoles(to destination, of name, report *client.Report) {
 	slices.SortFunc(l.holes, func(x, y hole) int { return cmp.Compare(x.From, y.From) })
 }
 
+// has tells whether a fact would make one of the holes smaller.
+func (l *lack) has(f *keptFact) bool {
+	at := sort.Search(len(l.holes), func(i int) bool { return l.holes[i].From > f.last() }) - 1
+	return at >= 0 && f.last() < l.holes[at].To && (!f.isMark() || f.time != l.holes[at].To || l.holes[at].isTail)
+}
+
 // isFilledBy tells whether a fact would make a hole smaller, and the archive has the term under which it was filed.
 // A later term may have taken its time since, as when a newer backup is restored. If that has other slots, a reading gets
 // an epoch of its own.
 func (l *lack) isFilledBy(f *keptFact) bool {
-	at := sort.Search(len(l.holes), func(i int) bool { return l.holes[i].From > f.last() }) - 1
-	if at < 0 || f.last() >= l.holes[at].To || f.isMark() && f.time == l.holes[at].To && !l.holes[at].isTail {
+	if !l.has(f) {
 		return false
 	}
 	term := termAt(l.terms, f.last())
 	if term.checksum != f.filed {
 		own := slices.IndexFunc(l.terms, func(t termHold) bool { return t.checksum == f.filed && t.seam == f.seam })
-		if own < 0 {
-			return false
+		if own < 0 { // a scrape may still have to be set aside
+			return f.scrape != nil && term.shape != f.scrape.list.target.shape
 		}
 		if l.terms[own].period != term.period || l.terms[own].hold != term.hold {
 			f.epoch, f.seq, f.hold = f.time, 1, term.hold
@@ -388,7 +393,7 @@ func (a *audit) fill(ctx context.Context) error {
 		all := write.facts
 		write.facts = nil
 		for i := range all {
-			if a.readies(&all[i]) && a.findList(&all[i]) {
+			if a.findList(&all[i]) && a.readies(&all[i]) && a.fits(&all[i]) {
 				write.facts = append(write.facts, all[i])
 			}
 		}
@@ -410,25 +415,34 @@ func (a *audit) fill(ctx context.Context) error {
 	return a.send(ctx, batch)
 }
 
-// findList tells whether a fact has all that it needs to be sent. A scrape that no longer fits its term is set aside.
+// findList tells whether a fact has all that it needs to be sent, if it lies in a hole.
 func (a *audit) findList(f *keptFact) bool {
 	if f.scrape == nil {
 		return true
 	}
+	if l := a.lacks[a.destinationOf(f)]; l == nil || !l.has(f) {
+		return false
+	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	f.scrape.values = slices.Clone(f.scrape.values) // or its whole file would stay in memory
-	source := a.sources[f.source]
-	if source == nil || a.readList(source, f.scrape) != nil {
-		return false
-	}
-	taken := f.scrape.list.target
-	if termAt(a.lacks[a.destinationOf(f)].terms, f.time).shape == taken.shape {
+	return a.sources[f.source] != nil && a.readList(a.sources[f.source], f.scrape) == nil
+}
+
+// fits sets a scrape aside if a term with another target has its time. There it would say that series are absent which
+// were only not selected.
+func (a *audit) fits(f *keptFact) bool {
+	if f.scrape == nil || termAt(a.lacks[a.destinationOf(f)].terms, f.time).shape == f.scrape.list.target.shape {
 		return true
 	}
-	// In the term that has taken its time, it would say that series are absent which were only not selected.
-	err := a.update(func(tx *Tx) { tx.SetAside(source.local, source.Metric, f.time, taken.Labels, f.scrape.samples()) })
-	a.found = a.found || err != nil
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if source := a.sources[f.source]; source != nil {
+		err := a.update(func(tx *Tx) {
+			tx.SetAside(source.local, source.Metric, f.time, f.scrape.list.target.Labels, f.scrape.samples())
+		})
+		a.found = a.found || err != nil
+	}
 	return false
 }
 
