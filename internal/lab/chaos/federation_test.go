@@ -277,6 +277,7 @@ func (f *federation) healAll() {
 	}
 	f.resetAll()
 	f.endClones()
+	f.finishHandovers()
 	until := model.Ceil(now(), step) + 2*step
 	time.Sleep(time.Duration(until-now()+2000) * time.Millisecond)
 	if len(f.restored) > 0 {

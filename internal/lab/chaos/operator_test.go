@@ -35,7 +35,10 @@ func (f *federation) command(patience time.Duration, args ...string) (string, er
 }
 
 // overtaken matches the refusals of a backup that should have come first, after which the operator starts over.
-var overtaken = regexp.MustCompile(`producers have written past terms that the archive lacks|its readings lie in the way of a term of the backup`)
+var overtaken = regexp.MustCompile(`producers have written past terms that the archive lacks|its readings lie in the way of a term of the backup|` +
+	`some scrapes lie in a later term`)
+
+var twinsCopy = regexp.MustCompile(`readings are restored, but the archive refused .* on e\d: reading .* differs from the saved reading`)
 
 // operate runs a command until it succeeds. If it fails beside the nodes' faults, the operator ends those first.
 func (f *federation) operate(args ...string) string {
@@ -56,11 +59,15 @@ func (f *federation) operate(args ...string) string {
 			args = append(args, "--trust-pauses") // a history's pauses are true
 			continue
 		}
+		if p := f.feeders["r1"]; p != nil && p.replaced && len(p.senders) > 1 && twinsCopy.MatchString(err.Error()) {
+			return "" // a new spool has saved the other twin's scrape in that slot, and all else is restored
+		}
 		if tries == 4 {
 			f.fail(breaks("the operator's "+args[0]+" succeeds", "lacuna %s: %v", strings.Join(args, " "), err))
 		}
 		if overtaken.MatchString(err.Error()) {
 			f.loseCluster()
+			args = args[:2] // without what it was told of that cluster
 		}
 		f.healNodes()
 		for _, found := range inTimeOfReset.FindAllStringSubmatch(err.Error(), -1) {

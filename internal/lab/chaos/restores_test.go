@@ -94,6 +94,7 @@ func (f *federation) fallBack(b *backup) {
 	f.forgetExpired()
 	f.corrected()
 	for _, p := range f.feeders {
+		p.replaced = p.replaced || p.spoolMade > b.began
 		for _, m := range p.machines {
 			m.rack, f.changed[m] = anyRack, true
 			f.loseAcknowledged(p, m, b)
@@ -151,17 +152,19 @@ func (f *federation) loseAcknowledged(p *feeder, m *machine, b *backup) {
 
 const lostTerm = "a write token cannot backdate the term that is lost"
 
-var renamed = regexp.MustCompile(`RENAMED (\S+).*`)
+var renamed = regexp.MustCompile(`RENAMED (\S+) to (\S+): .*|RENAMED.*`)
 
 // restore loads a backup, which may have been loaded before or be of this very cluster.
 func (f *federation) restore(b *backup) {
 	for _, found := range renamed.FindAllStringSubmatch(f.operate("restore", b.file), -1) {
-		// A machine that is back from retirement with another spool looks like a later one of that name.
+		// With another spool, a machine that is back from retirement looks like a later one of that name. And one that had
+		// only just been declared leaves no time for the backup's term.
 		m := f.byName[found[1]]
-		if m == nil || len(m.off) == 0 || !f.feeder(m.name).replaced {
+		if m == nil || len(m.off) == 0 && b.known[m] || f.feeders[m.name] == nil || f.feeders[m.name].spoolMade < b.began {
 			f.fail(breaks("a restore splits no machine", "%s", found[0]))
 		}
 		m.renamed = true
+		f.operate("machines", "retire", found[2], "--yes")
 	}
 	f.restored, f.correcting = append(f.restored, b), true
 	f.corrected()

@@ -1,8 +1,10 @@
 package chaos
 
 import (
+	"encoding/json"
 	"fmt"
 	"io"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"net/http"
@@ -194,11 +196,31 @@ func (f *federation) reselect(p *feeder, selection string) {
 	}
 }
 
-// retireQueue ends that stream once its agent has given it up, unless the agent was quicker. The series count from the next term on.
+// retireQueue ends that stream once its feeder has given it up. The series count from the next term on.
 func (f *federation) retireQueue(m *machine) {
-	if f.feeder(m.name).selection == "queue" {
-		m.source(queue).excuse(unclear, forgotten, from(now()))
-		f.operate("machines", "retire", m.name, "--metric", queue, "--yes")
+	for _, p := range f.feeders {
+		if p.selection == "queue" && slices.Contains(p.machines, m) {
+			m.source(queue).excuse(unclear, forgotten, from(now()))
+			f.operate("machines", "retire", m.name, "--metric", queue, "--yes")
+		}
+	}
+}
+
+// finishHandovers retires the streams that only a lost spool knew to be given up, and restarts their feeders.
+func (f *federation) finishHandovers() {
+	for _, name := range slices.Sorted(maps.Keys(f.feeders)) {
+		p := f.feeders[name]
+		if p.selection != "queue" || !p.replaced || p.kill == nil {
+			continue
+		}
+		var listing client.Listing
+		f.must(json.Unmarshal([]byte(f.operate("machines", "--format=json")), &listing))
+		for _, term := range listing.Machines {
+			if s, has := term.Streams[queue]; has && s.End == nil && term.End == nil && slices.Contains(p.machines, f.byName[term.Name]) {
+				f.retireQueue(f.byName[term.Name])
+				f.whileStopped(p, func() {})
+			}
+		}
 	}
 }
 
