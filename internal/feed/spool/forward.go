@@ -89,6 +89,8 @@ type loan struct {
 	sent int64
 	// runs and marks hold the entries behind each fact of the write.
 	runs, marks [][]lentEntry
+	// renumbered has the numbers of the last refused reading that has got an epoch of its own.
+	renumbered entry
 }
 
 type lentEntry struct {

@@ -179,6 +179,10 @@ func (s *Spool) handleRefusal(
 		s.redeclare(source)
 		return nil
 	}
+	// A run ends at midnight and with its list of series, and that must leave no tail.
+	if before := l.renumbered; before.source == first.source && before.epoch == first.epoch && before.seq+1 == first.seq {
+		epoch = before.time + int64(source.Period)
+	}
 	for _, e := range entries {
 		kept := &l.edits[e.bundle].kept
 		switch {
@@ -208,6 +212,7 @@ func (s *Spool) handleRefusal(
 			fate = "they are sent again one by one"
 			e.attempt++
 			e.ownEpoch = max(source.slotOf(min(epoch, e.time)), source.Start)
+			l.renumbered = entry{source: e.source, epoch: e.epoch, seq: e.seq, time: e.time}
 			*kept = append(*kept, e.entry)
 		}
 		epoch = e.time + int64(source.Period)
