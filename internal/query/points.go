@@ -49,8 +49,8 @@ func selectStreams(ctx context.Context, s wire.Selection, snapshot *inventory.Sn
 func (e *Service) Targets(
 	ctx context.Context, asker string, snapshot *inventory.Snapshot, names, matchers catalog.Matchers,
 ) (found []catalog.Selected, _ error) {
-	if !snapshot.MayHaveTargets() {
-		return nil, nil
+	if err := checkSitesNamed(ctx, matchers); err != nil || !snapshot.MayHaveTargets() {
+		return nil, err
 	}
 	visible, err := limitToSites(ctx, matchers)
 	if err != nil {

@@ -227,7 +227,9 @@ func TestLabelsAndReadingsOfSeries(t *testing.T) {
 	}
 	confined.Token = secret
 	shows(t, confined, map[string]string{
-		"/api/v1/label/account/values":              `["atlas","cms"]`,
+		"/api/v1/label/account/values": `["atlas","cms"]`,
+		// The refusal must not depend on whether the other site has the metric.
+		"/v1/eval?estimate=true&expr=rate({__name__=~'none.*',site='bern'}[5m])": `"forbidden"`,
 		"/api/v1/label/site/values":                 `["ayr"]`,
 		"/api/v1/series?match[]={account='secret'}": `"data":[]`,
 		"/api/v1/metadata?metric=jobs":              `allowed by 2 targets`,

@@ -168,7 +168,7 @@ func (e *evaluation) noteFound(p *plan, v vector) {
 func (e *evaluation) warnOfNothing() {
 	for _, name := range slices.Sorted(maps.Keys(e.found)) {
 		if e.MustMatch && !e.found[name] {
-			e.Warn("no series of %.100q matches in the range: check the spelling of its name and labels", name)
+			e.Warn("no series of %.100q gives a point in the range: check the spelling of its name and labels, and the length of any window", name)
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(e.labelled)) {

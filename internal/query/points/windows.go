@@ -72,17 +72,21 @@ func (w *Worker) setHistory(times []int64, values []float64) {
 func (w *Worker) setWindows(times []int64, values []float64) error {
 	w.setHistory(times, values)
 	clear(w.points)
-	first, end := 0, w.Buckets
-	if w.isTarget() && len(times) > 0 && w.Step > 0 { // many series last only a while
-		first, end = w.Overlapping(model.Span{From: times[0], To: times[len(times)-1] + 1})
-	}
-	for i := first; i < end; i++ {
+	for i, end := w.stepsOf(times); i < end; i++ {
 		w.points[i] = w.pointAt(i)
 		if err := w.spendOn(&w.windows.window); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// stepsOf returns those whose windows may give a series a point. Many series of targets last only a while.
+func (w *Worker) stepsOf(times []int64) (first, end int) {
+	if !w.isTarget() || len(times) == 0 || w.Step == 0 {
+		return 0, w.Buckets
+	}
+	return w.Overlapping(model.Span{From: times[0], To: times[len(times)-1] + 1})
 }
 
 // addSwept is the quick way to add a series, for a function that sweeps and two samples or more.
@@ -100,7 +104,8 @@ func (w *Worker) addSwept(times []int64, values []float64) (err error) {
 		return err
 	}
 	if !f.swept || !isWhole {
-		f.sweep.SetTimes(f.function, &w.Grid, times, f.allHoles)
+		first, end := w.stepsOf(times)
+		f.sweep.SetTimes(f.function, &w.Grid, first, end, times, f.allHoles)
 	}
 	f.swept = isWhole && &times[0] == &w.times[0]
 	clear(points)

@@ -21,9 +21,10 @@ func CheckKept(from int64, snapshot *inventory.Snapshot) error {
 		spell(from), spell(snapshot.Horizon), snapshot.Horizon)
 }
 
-// checkHeld refuses a level that may rest on a reading of a source from before the oldest kept day.
-func checkHeld(from int64, s *catalog.Source, snapshot *inventory.Snapshot) error {
-	earliest := s.LevelKeptFrom(snapshot.Horizon)
+// checkHeld refuses a level that may rest on a reading of a source from before the oldest kept day. The question
+// reads from some time before its range.
+func checkHeld(from, before int64, s *catalog.Source, snapshot *inventory.Snapshot) error {
+	earliest := s.LevelKeptFrom(snapshot.Horizon) + before
 	if from >= earliest {
 		return nil
 	}

@@ -45,7 +45,7 @@ func (w *worker) openLevels(shard view.Shard, sources []catalog.Source, span mod
 		}
 		like = view.Level(in)
 		s.LevelSource = like
-		if err := checkHeld(span.From, in, snapshot); err != nil {
+		if err := checkHeld(span.From, 0, in, snapshot); err != nil {
 			return err
 		}
 		if i == 0 || s.Period != list[i-1].Period || s.Hold != list[i-1].Hold {

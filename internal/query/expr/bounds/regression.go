@@ -23,12 +23,14 @@ func (w *doubtful) regression() (slope, atEnd Point) {
 	}
 	w.caller.boxes = c.boxes
 	share := c.all.count / (c.known + c.all.count)
-	moved := func(lower, upper float64) Point { return w.all.within(share*min(lower, 0), share*max(upper, 0), false) } // a mean
+	moved := func(lower, upper float64) Point {
+		return Mul(Exactly(share), w.all.within(min(lower, 0), max(upper, 0), false))
+	}
 	mean, ahead := Add(Exactly(line.mean), moved(c.all.lower, c.all.upper)), Sub(Exactly(since(w.To)), moved(c.all.from, c.all.to))
 	least := c.leastSlope()
 	c.flip()
 	// A reading may meet a bound, so each leaves room for the rounding of the answer that has it.
-	room := 32 * c.all.count * (w.all.magnitude()*fewRoundings + math.SmallestNonzeroFloat64)
+	room := 32 * c.all.count * (float64(w.all.magnitude()*fewRoundings) + math.SmallestNonzeroFloat64)
 	tilt := room * (c.known + c.all.count) / seconds(w.Samples[len(w.Samples)-1].T-w.Samples[0].T)
 	slope = w.all.within(least-tilt, tilt-c.leastSlope(), false)
 	return slope, Add(Add(mean, w.all.within(-room, room, false)), Mul(slope, ahead))

@@ -39,14 +39,15 @@ type cut struct {
 func (f WindowFunction) Sweeps() bool { return f.fewest == 2 && f.name != "predict_linear" }
 
 // SetTimes prepares for series with samples at some times, which must stay as they are. The holes are in order.
-func (s *Sweep) SetTimes(f WindowFunction, grid *model.Grid, times []int64, holes []model.Hole) {
+// Only the steps from one up to another count.
+func (s *Sweep) SetTimes(f WindowFunction, grid *model.Grid, fromStep, toStep int, times []int64, holes []model.Hole) {
 	s.Flush()
 	s.function, s.grid, s.times, s.doubted, s.hasOdd = f, *grid, times, s.doubted[:0], false
 	cuts, n := buffers.Sized(s.cuts, grid.Buckets), 0
 	first, end, stride, lastTwo := 0, 0, 0, f.Gist == gist.LastTwo
 	var before spacing
 	var like cut
-	for step := range int32(grid.Buckets) {
+	for step := int32(fromStep); step < int32(toStep); step++ {
 		window := grid.Bucket(int(step))
 		next := seek(times, first+stride, window.From)
 		first, end, stride = next, seek(times, next+end-first, window.To), next-first

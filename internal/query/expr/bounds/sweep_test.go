@@ -38,7 +38,7 @@ func TestASweepGivesWhatACallerDoesAndItsTalliesHoldTheirSum(t *testing.T) {
 		for range 3 {
 			times, values := drawSeries(random)
 			points := make([]Point, grid.Buckets)
-			sweep.SetTimes(f, &grid, times, nil)
+			sweep.SetTimes(f, &grid, 0, grid.Buckets, times, nil)
 			untallied := slices.Clone(sweep.Apply(values, nil, tallies))
 			left := sweep.Apply(values, points, nil)
 			if sweep.terms != nil {
