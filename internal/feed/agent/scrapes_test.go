@@ -322,6 +322,24 @@ var scrapeStories = map[string]func(*scraper){
 			s.Errorf("got %+v", c)
 		}
 	},
+	"two feeders of a target do not take turns at terms": func(s *scraper) {
+		s.start("jobs")
+		s.scrape("jobs 1")
+		other := &scraper{T: s.T, Secured: s.Secured, dir: s.TempDir(), url: s.url, origin: s.origin}
+		other.start("load")
+		for range 12 {
+			var both sync.WaitGroup
+			both.Go(func() { s.scrape("jobs 1") })
+			both.Go(func() { other.scrape("load 2") })
+			both.Wait()
+		}
+		if terms := len(s.terms()); terms > 5 {
+			s.Errorf("there are %d terms", terms)
+		}
+		if s.holes("jobs", 10, 11) != 0 || s.holes("load", 10, 11) == 0 {
+			s.Error("the first should keep the target, and the other be a tail")
+		}
+	},
 	"a restored archive gets a lost term and its scrapes again": func(s *scraper) {
 		backUp, restore := s.doomArchive()
 		s.start("jobs")

@@ -31,6 +31,8 @@ type declarer struct {
 	// flags that need none any more.
 	holding map[uint64]bool
 	applied map[uint64]flags
+	// begun has the entry of each term that has been begun, by machine.
+	begun map[string]client.Machine
 	// taken holds the names that turned out to be another site's.
 	taken map[string]bool
 	// retracted holds the spans that the archive has accepted, by its names for the sources.
@@ -73,13 +75,14 @@ func (s *Spool) declare(ctx context.Context, archive *client.Client, sources []S
 	if err := d.checkSpellings(ctx); err != nil {
 		return err
 	}
-	d.awaited = map[string][]client.Machine{}
+	d.awaited, d.begun = map[string][]client.Machine{}, map[string]client.Machine{}
 	if err := d.restate(ctx); err != nil {
 		return err
 	}
 	d.setAside()
 	d.learnSites()
 	d.noteGuesses()
+	d.endContests()
 	before := d.known
 	// A term takes no reading from before its seam, so a stream that is new with it must be in the term before too.
 	if added := slices.DeleteFunc(d.lacking(), d.addsNoStream); len(added) > 0 {
@@ -170,12 +173,7 @@ func (d *declarer) adopt(source *Source) {
 		if applied.period != source.applied.period || applied.interval != source.applied.interval {
 			source.askAgain, source.restraint = time.Now().Add(source.restraint), 2*source.restraint+retryAfter
 		}
-		if latest, _ := d.latest(source.Machine); source.target != nil && source.isMisdeclared() && latest.Term != source.term { // so can two spools, or a label that keeps changing
-			if time.Since(source.askAgain) > max(source.restraint, time.Hour) {
-				source.restraint = 0
-			}
-			source.askAgain, source.restraint = time.Now().Add(source.restraint), 2*source.restraint+time.Second
-		}
+		d.noteRetargeted(source)
 		// Labels that have changed since the term was planned need another.
 		source.applied, source.wantsTerm = applied, source.touched.After(d.planned) && d.runsNow(source) && d.flagsFor(source, 0, 0).own != applied.own
 	} else if d.tried[source.Machine] && (source.wantsTerm || d.holding[source.id]) {

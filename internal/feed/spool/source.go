@@ -136,6 +136,7 @@ type Source struct {
 	askAgain  time.Time
 	// restraint is how long to wait after the next change of period or interval.
 	restraint time.Duration
+	contest   contest
 	// heldFrom holds back the entries from a time on, until the archive's listing has been seen.
 	heldFrom int64
 	// An entry from before doubted was refused as invalid. One from before checked was so before that

@@ -296,6 +296,7 @@ func (d *declarer) submitTerms(
 			d.cfg.Log.Info("the machine begins a new term",
 				"machine", a.entry.Name, "term", a.entry.Term, "since", time.UnixMilli(*a.entry.Since).UTC())
 			d.settleFlags(a)
+			d.begun[a.entry.Name] = a.entry
 		}
 	case !isRefused:
 		return err
