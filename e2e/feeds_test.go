@@ -75,7 +75,7 @@ func (f *feeds) take(n int) taken {
 	got, first := taken{}, f.measured()+1
 	for i := first; i < first+n; i++ {
 		waittest.Eventually(f.t, "the agent has gone on to its next reading", func() bool { return f.measured() > i })
-		f.readMetrics()
+		f.scrape()
 		got["running_jobs"] = append(got["running_jobs"], float64(i))
 		got["relayed"] = append(got["relayed"], float64(f.scraped))
 		got["summed"] = append(got["summed"], float64(2*f.scraped))
@@ -83,7 +83,7 @@ func (f *feeds) take(n int) taken {
 	return got
 }
 
-func (f *feeds) readMetrics() {
+func (f *feeds) scrape() {
 	f.scraped++
 	now := time.Now().UnixMilli()
 	series := func(name string, value int, more ...prompb.Label) prompb.TimeSeries {

@@ -76,6 +76,12 @@ func TestAnUpgradeFromAnEarlierProgram(t *testing.T) {
 		must(t, n.Restart())
 	}
 	must(t, u.WaitReady(t.Context()))
+	stopFeeds = fed.start(self)
+	feed()
+	// The earlier relay counted no samples, so the sums that it left open wait for the operator's word.
+	fed.awaitSaved(u.client(), began, taken{"running_jobs": want["running_jobs"], "relayed": want["relayed"]})
+	fed.relayFlags = fed.awaitMend()
+	stopFeeds()
 	fed.start(self)
 	feed()
 	fed.awaitSaved(u.client(), began, want)
