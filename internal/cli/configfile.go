@@ -20,10 +20,10 @@ import (
 // rereadFlags parses the command line again, with that file as it is now.
 type rereadFlags func() (*root, error)
 
-// withConfigFile returns a relay's arguments, followed by the flags of its file.
+// withConfigFile returns the arguments of a relay or a copy, followed by the flags of its file.
 func withConfigFile(args []string) ([]string, error) {
 	at := slices.IndexFunc(args, func(arg string) bool { return arg == "--config" || strings.HasPrefix(arg, "--config=") })
-	if at < 0 || args[0] != "relay" {
+	if at < 0 || args[0] != "relay" && args[0] != "copy" {
 		return args, nil
 	}
 	file, joined := strings.CutPrefix(args[at], "--config=")

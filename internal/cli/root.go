@@ -46,6 +46,7 @@ type root struct {
 	Agent  agentCmd  `cmd:"" help:"Publish this machine's readings, through a spool on disk."`
 	Relay  relayCmd  `cmd:"" help:"Scrape a site's exporters or take its Prometheus remote write, and pass that on."`
 	Import importCmd `cmd:"" help:"Load history from CSV files."`
+	Copy   copyCmd   `cmd:"" help:"Copy history from a Prometheus or a VictoriaMetrics, under the relay's names."`
 
 	// Testing it.
 	Sim   simCmd   `cmd:"" help:"Feed an archive from a simulated federation, and verify its answers."`

@@ -1,0 +1,305 @@
+package movein
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/feed/cadence"
+	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/model/scrape"
+)
+
+const (
+	// A window has between so many intervals. It may have excess times its usual samples.
+	narrowest, widest, excess = 2, 1 << 13, 8
+	// rivalries is how often a step is tried that somebody else's writes or declarations have got ahead of.
+	rivalries = 8
+)
+
+// task copies an exporter's targets, or one plain stream.
+type task struct {
+	*job
+	exporter *exporter
+	stream   *stream
+	outlets  []*outlet
+	span     model.Span
+	// margin is how far a window's events can bear on each other.
+	margin int64
+	// carried has, under --kept-all, the series that had not ended before the next window.
+	carried map[address]batch
+	// refusal is the first for a quota, which lets the copy go on.
+	refusal error
+}
+
+// window is one step of a task.
+type window struct {
+	*task
+	model.Span
+	// wide has the margins too, and room is how many more samples may be read.
+	wide model.Span
+	room int
+	held map[*home]*client.SourceReadings
+
+	facts   client.Write
+	tallies []Tally
+	carry   map[address]batch
+}
+
+func (t *task) run(ctx context.Context, advance func(int64)) error {
+	interval := t.interval
+	for _, o := range t.outlets {
+		for _, h := range o.homes {
+			interval = max(interval, h.interval)
+		}
+	}
+	t.margin = cadence.Hold(interval) + interval
+	if t.KeptAll {
+		t.margin += t.Relay.Series.LongestEndsAfter()
+	}
+	most := widest * t.interval
+	for from, width, conflicts := t.span.From, 16*t.interval, 0; from < t.span.To; {
+		room := excess * max(t.windowSamples, usualWindow)
+		if width == narrowest*t.interval { // for the largest scrapes that a quota allows
+			room *= excess
+		}
+		w := &window{task: t, Span: model.Span{From: from, To: min(from+width, t.span.To)}, room: room}
+		switch err := w.copy(ctx); {
+		case errors.Is(err, errTooMany) && width > narrowest*t.interval:
+			width = max(width/excess, narrowest*t.interval)
+		case isTooLarge(err) && width > narrowest*t.interval: // for a proxy, perhaps
+			most = max(width/2, narrowest*t.interval)
+			width = most
+		case client.HasCode(err, client.CodeConflict) && conflicts < rivalries:
+			conflicts++
+		case err != nil:
+			return fmt.Errorf("copying %s of %s at %s: %w", t.outlets[0].name, t.outlets[0].machine.name, spell(from), err)
+		default:
+			for i, o := range t.outlets {
+				o.tally.Add(w.tallies[i])
+			}
+			advance(w.Length())
+			fitting := width * int64(t.windowSamples) / int64(room-w.room+1)
+			from, conflicts, t.carried = w.Span.To, 0, w.carry
+			width = max(min(fitting, 16*width), min(2*width, 4*t.margin))
+			width = min(width, most)
+		}
+	}
+	return nil
+}
+
+func isTooLarge(err error) bool {
+	var refusal *client.Error
+	return errors.As(err, &refusal) && refusal.Status == http.StatusRequestEntityTooLarge
+}
+
+func (w *window) copy(ctx context.Context) error {
+	w.wide = model.Span{From: w.Span.From - w.margin, To: min(w.Span.To+w.margin, w.Options.To)}
+	begun, err := w.lookUp(ctx)
+	if err != nil {
+		return err
+	}
+	if begun && w.exporter != nil && w.exporter.hasUp() { // its reports alone may show that there is nothing to do
+		if err := w.placeTargets(ctx, true); err != nil || len(w.facts.Runs)+len(w.facts.Marks) == 0 {
+			return err
+		}
+	}
+	if w.exporter != nil {
+		err = w.placeTargets(ctx, false)
+	} else {
+		err = w.placeStream(ctx)
+	}
+	if err != nil || w.DryRun {
+		return err
+	}
+	return w.write(ctx)
+}
+
+// lookUp finds what the archive has of the window, and tells whether that is any reading.
+func (w *window) lookUp(ctx context.Context) (begun bool, _ error) {
+	w.held = map[*home]*client.SourceReadings{}
+	for _, o := range w.outlets {
+		for _, h := range o.homes {
+			if h.span.Intersect(w.wide).Empty() {
+				continue
+			}
+			w.held[h] = &client.SourceReadings{}
+			if !h.declared.Intersect(w.wide).Empty() {
+				all, err := w.archive.Readings(ctx, client.Selection{
+					Metric: h.name, Match: client.MatchMachines(o.machine.name), From: max(w.wide.From, w.horizon), To: w.wide.To,
+				})
+				if err != nil {
+					return false, err
+				}
+				if at := slices.IndexFunc(all.Sources, func(s client.SourceReadings) bool { return max(s.Term, 1) == h.term }); at >= 0 {
+					w.held[h] = &all.Sources[at]
+				}
+			}
+			if undeclared := (client.Tail{From: h.span.From, To: cmp.Or(h.declared.From, h.span.To)}); undeclared.From < undeclared.To {
+				w.held[h].Tails = append(w.held[h].Tails, undeclared) // in a dry run
+			}
+			begun = begun || slices.ContainsFunc(w.held[h].Runs, func(r client.StoredRun) bool { return slices.ContainsFunc(r.Times, w.Contains) })
+		}
+	}
+	return begun, nil
+}
+
+// viewsOf reads all that an exporter has in the window.
+func (w *window) viewsOf(ctx context.Context, e *exporter) ([]*view, error) {
+	b := batch{}
+	maps.Copy(b, w.carried[e.address])
+	if err := b.read(ctx, w.old, w.at(e.address), w.wide, &w.room); err != nil {
+		return nil, err
+	}
+	views := w.views(e, b, w.wide)
+	if w.KeptAll {
+		if w.carry == nil {
+			w.carry = map[address]batch{}
+		}
+		w.carry[e.address] = batch{}
+		for _, v := range views {
+			w.owed(v, w.Span.To-w.margin, w.carry[e.address])
+		}
+		if len(views) == 0 {
+			w.carry[e.address] = w.carried[e.address]
+		}
+	}
+	return views, nil
+}
+
+// presumedViews reads only the reports, and takes every scrape for whole that did not fail.
+func (w *window) presumedViews(ctx context.Context, e *exporter) ([]*view, error) {
+	b := batch{}
+	err := b.read(ctx, w.old, w.at(e.address, w.reports()), w.wide, &w.room)
+	views := w.views(e, b, w.wide)
+	for _, v := range views {
+		for i := range v.events {
+			if v.events[i].verdict != failed {
+				v.events[i].verdict = whole
+			}
+		}
+	}
+	return views, err
+}
+
+func (w *window) placeTargets(ctx context.Context, presumes bool) error {
+	read := w.viewsOf
+	if presumes {
+		read = w.presumedViews
+	}
+	views, err := read(ctx, w.exporter)
+	if err != nil {
+		return err
+	}
+	w.facts, w.tallies = client.Write{}, nil
+	for _, o := range w.outlets {
+		var events []event
+		for _, v := range views {
+			switch {
+			case v.Identity != o.life.Identity || o.span.Intersect(w.wide).Empty():
+			case o.report != "":
+				events = append(events, w.reported(v, o.report)...)
+			default:
+				events = append(events, v.scrapes()...)
+				if err := w.declareUnscraped(ctx, o, v.unscraped); err != nil {
+					return err
+				}
+			}
+		}
+		w.place(o, events)
+	}
+	return nil
+}
+
+func (w *window) placeStream(ctx context.Context) error {
+	b := batch{}
+	var views []*view
+	for _, a := range slices.SortedFunc(maps.Keys(w.stream.from), compareAddresses) {
+		var more []*view
+		var err error
+		if w.stream.rule.Sum {
+			more, err = w.viewsOf(ctx, cmp.Or(w.exporters[a], &exporter{address: a}))
+		} else {
+			err = b.read(ctx, w.old, w.at(a, selectorOf(w.stream.rule)...), w.wide, &w.room)
+		}
+		if err != nil {
+			return err
+		}
+		views = append(views, more...)
+	}
+	if !w.stream.rule.Sum {
+		w.place(w.outlets[0], w.single(b))
+		return nil
+	}
+	events, summed := w.sums(w.stream, views)
+	w.place(w.outlets[0], events)
+	return w.declareSummed(ctx, w.outlets[0], summed)
+}
+
+// place adds the facts and the tally of the next outlet.
+func (w *window) place(o *outlet, events []event) {
+	sortEvents(events)
+	events = within(events, o.span.Intersect(w.span))
+	var tally Tally
+	counts := map[verdict]*int64{whole: &tally.LeftOut, failed: &tally.Failed, short: &tally.Short, uncounted: &tally.Uncounted, doubtful: &tally.Doubtful}
+	for _, e := range within(events, w.Span) {
+		hasHome := slices.ContainsFunc(o.homes, func(h *home) bool { return h.takes().Contains(e.time) })
+		if e.verdict != stray && (!e.isWhole() || !hasHome) {
+			*counts[e.verdict]++
+		}
+	}
+	for _, h := range o.homes {
+		own := model.Span{From: h.slot(w.Span.From), To: h.slot(w.Span.To)}
+		if w.Span.To == w.span.To {
+			own.To = model.Ceil(w.Span.To, int64(h.Period))
+		}
+		if w.held[h] == nil {
+			continue
+		}
+		taken := within(events, model.Span{To: cmp.Or(h.closes, model.Forever)})
+		if w.wide.Contains(h.closes) {
+			empty, _ := scrape.New() // no samples have no fault
+			taken = slices.Clone(taken)
+			for i := len(taken) - 1; i >= 0 && taken[i].time >= h.slot(h.closes); i-- { // that slot is its successor's
+				taken[i].verdict = stray
+			}
+			taken = append(taken, event{time: h.closes, scrape: empty})
+		}
+		p := placing{home: h, machine: o.machine.name, own: own.Intersect(h.span), held: w.held[h], tally: &tally, facts: &w.facts}
+		p.place(taken, o.due)
+	}
+	w.tallies = append(w.tallies, tally)
+}
+
+// write saves the runs, and only then the marks. A mark without its run would make a gap, and the copy fills only tails.
+func (w *window) write(ctx context.Context) error {
+	for _, facts := range []client.Write{{Runs: w.facts.Runs}, {Marks: w.facts.Marks}} {
+		if len(facts.Runs)+len(facts.Marks) == 0 {
+			continue
+		}
+		result, err := w.archive.Write(ctx, &facts)
+		for client.HasCode(err, client.CodeOverloaded) && ctx.Err() == nil { // backlog may have to wait for long
+			result, err = w.archive.Write(ctx, &facts)
+		}
+		switch {
+		case err != nil:
+			return err
+		case len(result.Refused) == 0:
+		case result.Refused[0].Code == client.CodeQuota:
+			w.refusal = cmp.Or(w.refusal, fmt.Errorf("the scrapes of %s from %s are not all copied: %s\nrun the command again once that is mended",
+				w.outlets[0].machine.name, spell(w.Span.From), result.Refused[0].Message))
+			for i := range w.tallies {
+				w.tallies[i].Copied, w.tallies[i].Samples = 0, 0
+			}
+			return nil
+		default:
+			return &client.Error{Code: result.Refused[0].Code, Message: result.Refused[0].Message}
+		}
+	}
+	return nil
+}

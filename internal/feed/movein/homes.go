@@ -1,0 +1,214 @@
+package movein
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/feed/cadence"
+	"github.com/lacuna-archive/lacuna/internal/feed/naming"
+	"github.com/lacuna-archive/lacuna/internal/feed/relay"
+	"github.com/lacuna-archive/lacuna/internal/feed/selection"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// At any time an exporter has one target in the archive. Where that has other labels or selectors, the time is not the
+// copy's. Nothing can go before a machine's first term, so earlier labels get a target of their own, which ends with an
+// empty scrape where the next begins. Its last samples would otherwise stand beside the next one's first.
+
+// outlet is where a life's series go, or one of its reports, or a plain stream.
+type outlet struct {
+	machine *machine
+	life    *life
+	report  string
+	// name and stream are what it is declared as, if the archive has nothing for it.
+	name   string
+	stream client.Stream
+	// span is the time that it takes, due that which the old archive should have, and step as in an [identity].
+	span, due model.Span
+	step      int64
+	homes     []*home
+
+	tally     Tally
+	unscraped []string
+}
+
+// home is a source of the archive.
+type home struct {
+	client.Stream
+	name string
+	term int
+	// declared is the part of its span that the archive has already.
+	span, declared model.Span
+	interval       int64
+	// closes is the time of its empty scrape, or zero.
+	closes int64
+	// epoch is the last that the copy has begun.
+	epoch int64
+}
+
+func (h *home) takes() model.Span {
+	return model.Span{From: h.span.From, To: cmp.Or(h.slot(h.closes), h.span.To)}
+}
+
+// homesIn returns the sources of some terms.
+func homesIn(terms []client.Machine) (homes []*home) {
+	for _, term := range terms {
+		for _, name := range slices.Sorted(maps.Keys(term.Streams)) {
+			s := term.Streams[name]
+			period, span := int64(s.Period), termSpan(term)
+			span.From = max(model.Ceil(span.From, period), model.Floor(*cmp.Or(s.History, s.Start, term.Start), period))
+			if end := cmp.Or(s.End, term.End); end != nil {
+				span.To = model.Ceil(*end, period)
+			}
+			homes = append(homes, &home{Stream: s, name: name, term: max(term.Term, 1), span: span})
+		}
+	}
+	return homes
+}
+
+func termSpan(term client.Machine) model.Span {
+	return model.Span{From: *cmp.Or(term.Since, new(int64)), To: *cmp.Or(term.End, new(int64(model.Forever)))}
+}
+
+// split returns the name of the target that a source reports on, and the report.
+func split(name string) (target, report string) {
+	target, report, _ = strings.Cut(strings.TrimPrefix(name, client.TargetPrefix), "/")
+	return client.TargetPrefix + target, report
+}
+
+func (o *outlet) owns(h *home) bool { return o.stream.Target.SelectsAs(h.Target) }
+
+// kin returns the sources among some terms that stand for the outlet's exporter, whatever their labels, by time.
+func (j *job) kin(o *outlet, terms []client.Machine) (kin []*home, _ error) {
+	for _, h := range homesIn(terms) {
+		is := h.name == o.name
+		if o.life != nil {
+			var err error
+			if is, err = j.isSameExporter(o, h); err != nil {
+				return nil, err
+			}
+		}
+		if is {
+			kin = append(kin, h)
+		}
+	}
+	slices.SortStableFunc(kin, func(a, b *home) int { return cmp.Compare(a.span.From, b.span.From) })
+	return kin, nil
+}
+
+func (j *job) isSameExporter(o *outlet, h *home) (bool, error) {
+	if _, report := split(h.name); h.Target == nil || h.Target.Aside || report != o.report {
+		return false, nil
+	}
+	labels := h.Target.Labels
+	for _, l := range o.machine.lives {
+		if maps.Equal(l.Labels, labels) { // the old archive tells
+			return l.of == o.life.of && !o.life.beside[l.Identity], nil
+		}
+	}
+	port := func(instance string) string {
+		return strings.TrimPrefix(strings.TrimPrefix(instance, "["), naming.Machine(instance))
+	}
+	isAt := func(l *life) bool { return l.of.job == labels["job"] && l.of.instance == labels["instance"] }
+	switch {
+	case isAt(o.life):
+		return true, nil
+	case slices.ContainsFunc(o.machine.lives, isAt) || strings.TrimPrefix(port(labels["instance"]), "]") != strings.TrimPrefix(port(o.life.of.instance), "]"):
+		return false, nil
+	case labels["job"] == o.life.of.job || j.Relay.Names.Alike != "":
+		return labels["job"] == o.life.of.job || j.Relay.Names.Alike == naming.Same, nil
+	}
+	return false, fmt.Errorf("the old archive has %s in the job %q, and this one in the job %q, so totals could count it twice: "+
+		"give --alike same if that is one exporter, or --alike distinct", o.life.of.instance, o.life.of.job, labels["job"])
+}
+
+// provide adds to a machine's plan what an outlet lacks: a source for the time before any of its kin.
+func (j *job) provide(o *outlet) error {
+	m := o.machine
+	kin, err := j.kin(o, m.terms)
+	if err != nil {
+		return err
+	}
+	span, stream := o.span, o.stream
+	switch {
+	case len(kin) > 0 && kin[0].slot(span.From) >= kin[0].span.From:
+		o.name = kin[0].name
+		return nil
+	case len(kin) > 0 && o.owns(kin[0]) && span.To >= kin[0].span.From:
+		o.name, span.To = kin[0].name, kin[0].span.From
+		stream.Period, stream.Hold, stream.Interval = kin[0].Period, kin[0].Hold, kin[0].Interval
+		m.cover(o.name, stream, span, false)
+		return nil
+	case cadence.Silent(o.step, j.interval) && !j.Thinned:
+		return fmt.Errorf("the old archive has %s of %s only every %v, and --interval is %v: if that is how often it was scraped, copy it "+
+			"by itself with --interval %[3]v; if scrapes were dropped or downsampled, give --thinned, and the time between stays unknown",
+			o.name, m.name, client.Duration(o.step), client.Duration(j.interval))
+	case len(kin) > 0:
+		span.To = min(span.To, kin[0].span.From)
+	}
+	if o.life != nil {
+		o.name = m.nameTarget(o, span)
+	}
+	ends := span.To != model.Forever
+	if ends { // with a slot for the empty scrape
+		span.To = model.Floor(span.To, int64(stream.Period)) + int64(stream.Period)
+	}
+	m.cover(o.name, stream, span, ends)
+	return nil
+}
+
+// nameTarget returns the relay's name for a target that goes on. One that ends gets a name that no relay will want.
+func (m *machine) nameTarget(o *outlet, span model.Span) string {
+	job := o.life.of.job
+	if span.To != model.Forever {
+		job = job[:min(len(job), 40)] + "@" + time.UnixMilli(span.To).UTC().Format(time.DateOnly)
+	}
+	homes := homesIn(m.terms)
+	name := selection.TargetName(job, func(name string) bool {
+		return slices.ContainsFunc(homes, func(h *home) bool {
+			target, report := split(h.name)
+			return h.Target != nil && target == name && !h.Target.Aside && (report == o.report || !maps.Equal(h.Target.Labels, o.life.Labels))
+		})
+	})
+	if o.report == "" {
+		return name
+	}
+	return selection.ReportName(name, o.report)
+}
+
+// settle gives an outlet its homes, once the machine's plan is whole.
+func (j *job) settle(o *outlet) error {
+	kin, err := j.kin(o, o.machine.terms)
+	listed := homesIn(o.machine.listed)
+	o.homes = nil
+	for _, h := range kin {
+		if !o.owns(h) || h.span.Intersect(o.span).Empty() {
+			continue
+		}
+		h.interval, h.declared = j.interval, h.span
+		if h.Hold != 0 && h.Hold != relay.StreamFor(j.interval).Hold { // a relay has been told its own
+			h.interval = cmp.Or(int64(h.Interval), cadence.IntervalOf(int64(h.Hold)))
+		}
+		if j.DryRun {
+			h.declared = model.Span{}
+			if at := slices.IndexFunc(listed, func(l *home) bool { return l.name == h.name && l.term == h.term }); at >= 0 {
+				h.declared = listed[at].span
+			}
+		}
+		for _, next := range kin {
+			if next.name != h.name && h.span.To != model.Forever && h.slot(next.span.From)+int64(h.Period) == h.span.To {
+				h.closes = next.span.From
+			}
+		}
+		if h.closes != 0 && o.span.To != model.Forever && h.slot(o.span.To) == h.slot(h.closes) {
+			h.closes = o.span.To
+		}
+		o.name, o.homes = h.name, append(o.homes, h)
+	}
+	return err
+}

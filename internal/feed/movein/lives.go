@@ -1,0 +1,158 @@
+package movein
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/lacuna-archive/lacuna/internal/feed/cadence"
+	"github.com/lacuna-archive/lacuna/internal/feed/movein/origin"
+	"github.com/lacuna-archive/lacuna/internal/feed/relay"
+	"github.com/lacuna-archive/lacuna/internal/feed/selection"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// exporter is all the targets of one job and instance. They follow each other as its labels change, or stand side by side.
+type exporter struct {
+	address
+	identities map[string]*identity
+	// runs are by their beginning, and fresh are those of the day that is being surveyed.
+	runs, fresh []run
+	lives       []*life
+}
+
+// identity is a target under one set of labels, whichever twin scraped it.
+type identity struct {
+	*relay.Target
+	reports map[string]bool
+	// beside has those that one sender has scraped at the same time.
+	beside map[string]bool
+	// step is its usual one on its fastest day, or zero.
+	step int64
+	// withoutUp is the time of its series that had none.
+	withoutUp model.Span
+	// firstUp is the time of its first up of 1, or zero.
+	firstUp int64
+}
+
+// run is a time in which one sender scraped a target, and none that took its place.
+type run struct {
+	*identity
+	replica, first, last int64
+}
+
+// life is the time from a target's first scrape until another took its place.
+type life struct {
+	*identity
+	of                 *exporter
+	first, last, until int64
+	// outlets are those of its series, if any are selected, and then of its reports.
+	outlets []*outlet
+}
+
+func (e *exporter) hasUp() bool { return len(e.runs) > 0 }
+
+func (e *exporter) identity(t *relay.Target) *identity {
+	if e.identities[t.Identity] == nil {
+		e.identities[t.Identity] = &identity{Target: t, reports: map[string]bool{}, beside: map[string]bool{}}
+	}
+	return e.identities[t.Identity]
+}
+
+// usualStep returns zero if the samples are too few to show one.
+func usualStep(samples []origin.Sample) int64 {
+	var steps []int64
+	for i := 1; i < len(samples) && len(steps) < cadence.Context; i++ {
+		if step := samples[i].Time - samples[i-1].Time; step > 0 {
+			steps = append(steps, step)
+		}
+	}
+	if len(steps) < 3 {
+		return 0
+	}
+	return cadence.Usual(steps)
+}
+
+// least returns the lesser of two numbers, of which zero is none.
+func least(a, b int64) int64 { return min(cmp.Or(a, b), cmp.Or(b, a)) }
+
+// sight takes in a day of a report, without its markers.
+func (e *exporter) sight(t *relay.Target, s *origin.Series, interval int64) {
+	id, name, step := e.identity(t), s.Label(selection.NameLabel), usualStep(s.Samples)
+	id.reports[name], id.step = true, least(id.step, step)
+	for i, sample := range s.Samples {
+		if i == 0 || cadence.Silent(sample.Time-s.Samples[i-1].Time, max(step, interval)) {
+			e.fresh = append(e.fresh, run{id, t.Replica, sample.Time, sample.Time})
+		}
+		e.fresh[len(e.fresh)-1].last = sample.Time
+		if name == selection.Up && sample.Value == 1 {
+			id.firstUp = least(id.firstUp, sample.Time)
+		}
+	}
+}
+
+func (e *exporter) sightWithoutUp(t *relay.Target, s *origin.Series) {
+	id := e.identity(t)
+	id.withoutUp, id.step = hull(id.withoutUp, spanOf(s.Samples)), least(id.step, usualStep(s.Samples))
+}
+
+// joinRuns adds the fresh runs to the others. Only a change of labels makes them more, and no silence.
+func (e *exporter) joinRuns() {
+	slices.SortFunc(e.fresh, func(a, b run) int { return cmp.Or(cmp.Compare(a.first, b.first), cmp.Compare(a.Identity, b.Identity)) })
+	for _, r := range e.fresh {
+		before := -1
+		for i, other := range e.runs {
+			switch {
+			case other.identity == r.identity && other.replica == r.replica:
+				before = i
+			case other.identity == r.identity:
+			case other.replica == r.replica && other.last >= r.first:
+				r.beside[other.Identity], other.beside[r.Identity] = true, true
+			case !r.beside[other.Identity]:
+				before = -1
+			}
+		}
+		if before < 0 {
+			e.runs = append(e.runs, r)
+		} else {
+			e.runs[before].last = max(e.runs[before].last, r.last)
+		}
+	}
+	e.fresh = nil
+}
+
+// findLives works out which target took the place of which.
+func (e *exporter) findLives() {
+	var open []*life
+	for _, r := range e.runs {
+		var same, former *life
+		for _, l := range open {
+			if l.identity == r.identity {
+				same = l
+			} else if !r.beside[l.Identity] && l.Machine == r.Machine && (former == nil || l.last > former.last) {
+				former = l
+			}
+		}
+		switch {
+		case same != nil:
+			same.last = max(same.last, r.last)
+			continue
+		case former != nil && former.last >= r.last: // a twin that is behind with a change
+			continue
+		case former != nil:
+			former.until, open = r.first, slices.DeleteFunc(open, func(l *life) bool { return l == former })
+		}
+		l := &life{identity: r.identity, of: e, first: r.first, last: r.last, until: model.Forever}
+		open, e.lives = append(open, l), append(e.lives, l)
+	}
+	e.lives = slices.DeleteFunc(e.lives, func(l *life) bool { return l.until == l.first })
+	for _, name := range slices.Sorted(maps.Keys(e.identities)) {
+		switch id := e.identities[name]; {
+		case id.withoutUp.Empty():
+		case e.hasUp(): // the old archive has lost it, so that time is a hole
+			e.lives[0].first = min(e.lives[0].first, id.withoutUp.From)
+		default:
+			e.lives = append(e.lives, &life{identity: id, of: e, first: id.withoutUp.From, last: id.withoutUp.To - 1, until: model.Forever})
+		}
+	}
+}

@@ -1,0 +1,462 @@
+package movein
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/base/waittest"
+	"github.com/lacuna-archive/lacuna/internal/feed/movein/origin"
+	"github.com/lacuna-archive/lacuna/internal/feed/movein/origintest"
+	"github.com/lacuna-archive/lacuna/internal/feed/naming"
+	"github.com/lacuna-archive/lacuna/internal/feed/relay"
+	"github.com/lacuna-archive/lacuna/internal/feed/selection"
+	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
+	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+const (
+	// begin is shortly before a midnight.
+	begin    = 1_704_067_200_000 - 4*interval
+	interval = 30_000
+	period   = 5000
+)
+
+// story has a site of its own. A picture has a character for each interval.
+type story struct {
+	*testing.T
+	Options
+	archive *client.Client
+	old     origintest.Archive
+	// offset is how long after the beginning of an interval the next samples are.
+	offset int64
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func at(step int) int64 { return begin + int64(step)*interval }
+
+// series adds one, whose HOST is the story's machine. A digit is a value, and x a stale marker.
+func (s *story) series(text, picture string) {
+	labels := must(parser.NewParser(parser.Options{}).ParseMetric(strings.ReplaceAll(text, "HOST", s.Site)))
+	for i, c := range picture {
+		sample := origin.Sample{Time: at(i) + s.offset, Value: float64(c - '0')}
+		if c == 'x' {
+			sample.Value = math.Float64frombits(value.StaleNaN)
+		}
+		if c != ' ' {
+			s.old.Add(labels, sample)
+		}
+	}
+}
+
+const node = `job="node",instance="HOST:9100"`
+
+// scraped adds a target's scrapes. A digit is one with so many jobs, and 0 one without that series. F has failed, S has
+// lost its jobs, and U has lost its count.
+func (s *story) scraped(target, picture string) {
+	for metric, as := range map[string]string{
+		`up{`: "1111111111011", `other{`: "1111111111x11", `jobs{account="a",`: "x123456789x 1", selection.Count + "{": "122222222202 ",
+	} {
+		s.series(metric+target+"}", strings.Map(func(c rune) rune { return rune((as + " ")[strings.IndexRune("0123456789FSU ", c)]) }, picture))
+	}
+}
+
+func (s *story) rules(specs ...string) {
+	s.Relay.Series = nil
+	for _, spec := range specs {
+		s.Relay.Rules = append(s.Relay.Rules, must(relay.ParseRule(spec)))
+	}
+	s.Relay.Series = relay.Parts(s.Relay.Rules)
+}
+
+func (s *story) copy() (all Tally) {
+	s.Helper()
+	summary, err := Copy(s.Context(), &s.old, s.archive, s.Options)
+	if err != nil {
+		s.Fatal(err)
+	}
+	for _, source := range summary.Sources {
+		all.Add(source.Tally)
+	}
+	return all
+}
+
+func (s *story) refused(want string) {
+	s.Helper()
+	if _, err := Copy(s.Context(), &s.old, s.archive, s.Options); err == nil || !strings.Contains(err.Error(), want) {
+		s.Fatalf("got %v, want an error with %q", err, want)
+	}
+}
+
+// slots returns the total of a metric in each slot: its last digit, or ? if it is not known.
+func (s *story) slots(metric, match string, steps int) (picture []byte) {
+	s.Helper()
+	answer, err := s.archive.Query(s.Context(),
+		client.Query{Metric: metric, Match: fmt.Sprintf("{site=%q,%s}", s.Site, match), From: begin, To: at(steps), Step: period})
+	if err != nil {
+		s.Fatal(err)
+	}
+	for i, total := range answer.Series[0].Observed {
+		switch {
+		case answer.Series[0].Lower[i] < answer.Series[0].Upper[i]:
+			picture = append(picture, '?')
+		case math.IsNaN(total):
+			picture = append(picture, '0')
+		default:
+			picture = append(picture, '0'+byte(int(total)%10))
+		}
+	}
+	return picture
+}
+
+// shows checks the total in the second slot of each interval. Any other slot that is known must agree with a neighbour.
+func (s *story) shows(metric, match, want string) {
+	s.Helper()
+	slots := s.slots(metric, match, len(want))
+	for i, c := range slots {
+		step := i * period / interval
+		if c != want[step] && (i%6 == 1 || c != '?' && c != want[max(step-1, 0)] && c != want[min(step+1, len(want)-1)]) {
+			s.Fatalf("%s{%s} has the slots %s, want %s", metric, match, slots, want)
+		}
+	}
+}
+
+// relayed declares a target as a relay would, and stores a scrape for each digit.
+func (s *story) relayed(labels map[string]string, picture string) {
+	s.Helper()
+	first := strings.IndexAny(picture, "123456789")
+	stream := relay.StreamFor(interval)
+	labels["instance"] = s.Site + ":9100"
+	stream.Target = &client.Target{Labels: labels, Profile: s.Relay.Series.Profile(labels)}
+	must(s.archive.Declare(s.Context(), client.Declaration{Backdate: true, Machines: []client.Machine{
+		{Name: s.Site, Site: s.Site, Start: new(at(first)), Streams: map[string]client.Stream{"target/node": stream}},
+	}}))
+	run := client.Run{Machine: s.Site, Metric: "target/node", Seq: 1}
+	for i, c := range picture[first:] {
+		run.Times = append(run.Times, at(first+i)+s.offset)
+		run.Scrapes = append(run.Scrapes, must(client.NewScrape(client.Sample{Metric: "jobs", Labels: map[string]string{"account": "a"}, Value: client.Float(c - '0')})))
+	}
+	mark := client.Mark{Machine: s.Site, Metric: run.Metric, Seq: int64(len(run.Times)), Through: at(len(picture))}
+	if err := must(s.archive.Write(s.Context(), &client.Write{Runs: []client.Run{run}, Marks: []client.Mark{mark}})).Err(); err != nil {
+		s.Fatal(err)
+	}
+}
+
+var stories = map[string]func(*story){
+	"holes": func(s *story) {
+		s.scraped(node, "1203FF45S6U7   89")
+		s.DryRun = true
+		dry := s.copy()
+		if listing, err := s.archive.Machines(s.Context(), client.MatchMachines(s.Site)); err == nil && len(listing.Machines) > 0 {
+			s.Error("a dry run has declared the machine")
+		}
+		s.DryRun = false
+		got := s.copy()
+		s.shows("jobs", "", "1203??45?6?7???89?")
+		s.shows("up", "", "111100111111???11?")
+		if got != dry || got.Copied != 10 || got.Samples != 9 || got.Failed != 2 || got.Short != 1 || got.Uncounted != 1 ||
+			got.Due != 16*interval+1 || got.Known < 6*interval || got.Known > 9*interval+1 {
+			s.Errorf("got %+v, and in the dry run %+v", got, dry)
+		}
+		if again := s.copy(); again.Copied != 0 || again.Had != 10 || again.Failed != 2 || again.Short != 1 {
+			s.Errorf("the second copy has %+v", again)
+		}
+	},
+	"never-up": func(s *story) {
+		s.scraped(node, "1111")
+		s.scraped(`job="node",instance="dead-HOST:9100"`, "FFFF")
+		s.Relay.Rules = []relay.Rule{must(relay.ParseRule("other"))}
+		s.copy()
+		s.shows("jobs", "", "????")
+		s.shows("other", "", "????")
+		s.shows("other", `machine!~"dead.*"`, "1111")
+	},
+	"all-begin-together": func(s *story) {
+		s.scraped(node, "1111")
+		s.offset = 20_000
+		s.scraped(`job="node",instance="late-HOST:9100"`, "2222")
+		s.copy()
+		s.shows("jobs", "", "?333")
+	},
+	"lost-ups": func(s *story) {
+		s.series(`jobs{account="a",`+node+"}", "11")
+		s.scraped(node, "  111111")
+		s.offset = 7000
+		s.series(`jobs{account="b",`+node+"}", "    5") // its scrape was deduplicated away
+		s.copy()
+		s.shows("jobs", "", "??11?111")
+	},
+	"downsampled": func(s *story) {
+		s.scraped(node, "1   2   3   4   5")
+		s.refused("--interval 2m; if scrapes were dropped or downsampled, give --thinned")
+		s.Thinned = true
+		s.copy()
+		s.shows("jobs", "", "1???2???3???4???5")
+	},
+	"faster-than-stated": func(s *story) {
+		s.Relay.Interval = 2 * interval
+		s.scraped(node, "1 111111111 11111111")
+		s.copy()
+		s.shows("jobs", "", "1?111111111?11111111")
+	},
+	"kept-all": func(s *story) {
+		s.series(`up{`+node+"}", strings.Repeat("1", 60))
+		s.series(`jobs{account="a",`+node+"}", strings.Repeat("1", 60))
+		s.series(`jobs{account="b",`+node+"}", "22x 2 22")
+		s.copy()
+		s.shows("jobs", "", strings.Repeat("?", 60))
+		s.KeptAll = true
+		for range 2 {
+			s.copy()
+			s.shows("jobs", "", "33113?33"+strings.Repeat("?", 52))
+		}
+		s.Relay.Series[0].EndsAfter = 3 * interval
+		s.copy()
+		s.shows("jobs", "", "33113?33"+strings.Repeat("1", 52))
+	},
+	"no-up": func(s *story) {
+		s.series(`jobs{host="HOST",account="a"}`, "123 4")
+		s.refused("names no machine")
+		s.Relay.MachineLabel = "host"
+		s.copy()
+		s.shows("jobs", "", "?????")
+		s.KeptAll = true
+		s.copy()
+		s.shows("jobs", "", "123?4")
+	},
+	"recording-rule": func(s *story) {
+		s.Relay.Series = must(selection.ParseAll([]string{`{__name__=~"jobs.*"}`}))
+		s.scraped(node, "111111")
+		s.offset = 700
+		s.series(`jobs:sum{`+node+"}", "111111")
+		s.series(`jobs:daily{`+node+"}", "  1")
+		for range 2 {
+			s.copy()
+			s.shows("jobs", "", "111111")
+			s.shows("jobs:sum", "", "??????")
+			s.shows("jobs:daily", "", "??????")
+		}
+	},
+	"twins": func(s *story) {
+		s.scraped(node+`,replica="a"`, "2222F22   22222222  2")
+		s.offset = 12_000
+		s.scraped(node+`,replica="b"`, "2222222222222       2")
+		s.copy()
+		s.shows("jobs", "", "222222222222222222??2")
+	},
+	"side-by-side": func(s *story) {
+		s.scraped(node+`,module="a"`, "1111  1111")
+		s.offset = 2000
+		s.scraped(node+`,module="b"`, "2222  2222")
+		s.scraped(`job="node",instance="HOST:9101"`, "4444  4444")
+		for range 2 {
+			s.copy()
+			s.shows("jobs", "", "7777??7777")
+		}
+	},
+	"labels-change": func(s *story) {
+		s.scraped(node+`,rack="x"`, "1111      111")
+		s.scraped(node+`,rack="y"`, "    2222")
+		for range 2 {
+			s.copy()
+			s.shows("jobs", "", "11112222??111")
+			s.shows("up", "", "11111111??111")
+			s.shows("jobs", `rack="x"`, "1111000000111")
+			s.shows("jobs", `rack="y"`, "00002222??000")
+		}
+	},
+	"labels-change-between-copies": func(s *story) {
+		s.scraped(node+`,rack="x"`, "1111")
+		s.copy()
+		s.scraped(node+`,rack="y"`, "    2222")
+		s.copy()
+		s.shows("jobs", "", "11112222")
+		s.shows("jobs", `rack="y"`, "00002222")
+	},
+	"passed-labels": func(s *story) {
+		s.Relay.PassLabels, s.Relay.Rules = []string{"rack"}, []relay.Rule{must(relay.ParseRule("other"))}
+		s.scraped(node+`,rack="x"`, "1111")
+		s.scraped(node+`,rack="y"`, "    2222")
+		for range 2 {
+			s.copy()
+			s.shows("jobs", "", "11112222")
+			s.shows("other", `rack="x"`, "11110000")
+			s.shows("other", `rack="y"`, "00001111")
+		}
+	},
+	"passed-label-of-a-listed-machine": func(s *story) {
+		s.Relay.PassLabels = []string{"rack"}
+		s.scraped(node+`,rack="x"`, "1111")
+		s.relayed(map[string]string{"job": "node"}, "    1111")
+		s.refused(`had rack="x"`)
+	},
+	"in-pieces": func(s *story) {
+		s.scraped(node, "123456789")
+		s.From = at(6)
+		s.copy()
+		s.From, s.To = 0, at(3)
+		s.copy()
+		s.shows("jobs", "", "123???789")
+		s.From, s.To = 0, model.MaxTime
+		if got := s.copy(); got.Copied != 3 || got.Had != 6 || got.Known != got.Due {
+			s.Errorf("got %+v", got)
+		}
+		if slots := string(s.slots("jobs", "", 8)); strings.Contains(slots, "?") {
+			s.Errorf("the slots are %s", slots)
+		}
+	},
+	"after-a-relay": func(s *story) {
+		s.scraped(node, "123456789")
+		s.relayed(map[string]string{"job": "node"}, "   456")
+		if got := s.copy(); got.Copied != 6 || got.Had != 3 {
+			s.Errorf("got %+v", got)
+		}
+		s.shows("jobs", "", "123456789")
+	},
+	"after-a-relay-that-scrapes": func(s *story) {
+		s.scraped(node, "222222222")
+		s.offset = 11_000
+		s.relayed(map[string]string{"job": "node"}, "   222")
+		if got := s.copy(); got.Copied != 6 {
+			s.Errorf("got %+v", got)
+		}
+		s.shows("jobs", "", "222222222")
+	},
+	"after-a-relay-with-other-labels": func(s *story) {
+		s.scraped(node, "22222222")
+		s.relayed(map[string]string{"job": "node", "cluster": "c"}, "    2222")
+		for range 2 {
+			if got := s.copy(); got.LeftOut != 4 {
+				s.Errorf("got %+v", got)
+			}
+			s.shows("jobs", "", "22222222")
+		}
+	},
+	"after-a-relay-with-another-job": func(s *story) {
+		s.scraped(node, "22222222")
+		s.relayed(map[string]string{"job": "machines"}, "    2222")
+		s.refused("--alike same")
+		s.Relay.Names.Alike = naming.Same
+		s.copy()
+		s.shows("jobs", "", "22222222")
+	},
+	"name-of-another-site": func(s *story) {
+		must(s.archive.Declare(s.Context(), client.Declaration{Machines: []client.Machine{
+			{Name: s.Site, Site: "elsewhere", Streams: map[string]client.Stream{"load": {Period: period}}},
+		}}))
+		s.scraped(node, "123")
+		s.copy()
+		s.shows("jobs", fmt.Sprintf(`machine="%s@%[1]s",shared_name=%[1]q`, s.Site), "123")
+	},
+	"plain-stream": func(s *story) {
+		s.rules("load,as=busy,min=0")
+		s.series(`load{disk="a",`+node+"}", "12x3 45555x")
+		s.series(`load{disk="b",`+node+"}", "       11x 77")
+		s.copy()
+		s.shows("busy", "", "12?3?45??5?77")
+	},
+	"sum": func(s *story) {
+		s.rules("sum(jobs),as=running")
+		s.scraped(node, "12F3S40555555")
+		s.offset = 120
+		s.scraped(`job="gpu",instance="HOST:9400"`, "0000000011F 0")
+		s.copy()
+		s.shows("running", "", "12?3?4?566??5")
+		s.shows("running_parts", `job="node"`, "12?3?40555555")
+		_, err := s.archive.Query(s.Context(), client.Query{Metric: "running", Match: `{job="gpu"}`, From: begin, To: at(1)})
+		if err == nil || !strings.Contains(err.Error(), "sum") {
+			s.Errorf("a question about a label of the parts got %v", err)
+		}
+	},
+	"ranges": func(s *story) {
+		s.refused("has nothing that is selected")
+		s.scraped(node, "123")
+		s.From = begin - 3*model.Day
+		s.refused("may be beyond its retention: give --from 2023-12-31T23:58:00.1Z")
+	},
+	"interruptions": func(s *story) {
+		random, picture := rand.New(rand.NewPCG(1, 2)), []byte("1")
+		for range 120 {
+			picture = append(picture, "0123456789123456789FS "[random.IntN(22)])
+		}
+		s.scraped(node, string(picture))
+		for cut := 1; ; cut++ {
+			ctx, cancel := context.WithCancel(s.Context())
+			_, err := Copy(ctx, &cutOff{&s.old, cut, cancel}, s.archive, s.Options)
+			if cancel(); err == nil {
+				break
+			}
+			cut += cut / 3
+		}
+		s.shows("jobs", "", strings.NewReplacer("F", "?", "S", "?", " ", "?").Replace(string(picture)))
+		if again := s.copy(); again.Copied != 0 {
+			s.Errorf("got %+v", again)
+		}
+	},
+}
+
+// cutOff ends a copy of one exporter after some reads.
+type cutOff struct {
+	Origin
+	reads int
+	end   func()
+}
+
+func (c *cutOff) Read(ctx context.Context, selector origin.Selector, span model.Span, visit func(*origin.Series) error) error {
+	if c.reads--; c.reads == 0 {
+		defer c.end()
+	}
+	return c.Origin.Read(ctx, selector, span, visit)
+}
+
+func newStory(t *testing.T, archive *client.Client, site string) *story {
+	return &story{T: t, archive: archive, offset: 100, Options: Options{
+		Site: site, To: model.MaxTime, Progress: func(string, int64) func(int64) { return func(int64) {} },
+		Relay: relay.Config{
+			Series: must(selection.ParseAll([]string{"jobs,min=0", "up"})), MachineLabel: "instance", Unnamed: "unnamed", Interval: interval,
+		},
+	}}
+}
+
+func TestStories(t *testing.T) {
+	t.Parallel()
+	archive := nodetest.Start(t, 3).Client()
+	for name, tell := range stories {
+		for _, samples := range []int{1, usualWindow} {
+			site := fmt.Sprint(name, "-", samples)
+			t.Run(site, func(t *testing.T) {
+				t.Parallel()
+				s := newStory(t, archive, site)
+				s.windowSamples = samples
+				tell(s)
+			})
+		}
+	}
+}
+
+func TestTimeBeyondTheRetentionIsRefused(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, nodetest.Start(t, 3).Client(), "ayr")
+	if err := s.archive.SetRetention(t.Context(), wire.RetentionChange{Retention: "30d", Confirm: true}); err != nil {
+		t.Fatal(err)
+	}
+	waittest.Eventually(t, "a horizon", func() bool { return must(s.archive.CurrentCluster(t.Context())).Horizon > begin })
+	s.scraped(node, "123")
+	s.refused("the old archive begins at 2023-12-31")
+	s.From = begin
+	s.refused("lacuna retention set")
+}

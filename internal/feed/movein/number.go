@@ -1,0 +1,191 @@
+package movein
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/feed/cadence"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+func sortEvents(events []event) {
+	slices.SortStableFunc(events, func(a, b event) int { return cmp.Or(cmp.Compare(a.time, b.time), cmp.Compare(a.replica, b.replica)) })
+}
+
+func within(events []event, span model.Span) []event {
+	before := func(t int64) int {
+		at, _ := slices.BinarySearchFunc(events, t, func(e event, t int64) int { return cmp.Compare(e.time, t) })
+		return at
+	}
+	return events[before(span.From):before(max(span.From, span.To))]
+}
+
+// placing turns a window of events into the facts that one source lacks.
+type placing struct {
+	*home
+	machine string
+	// own is the part of the window that the source takes.
+	own    model.Span
+	held   *client.SourceReadings
+	stored map[int64]bool
+	tally  *Tally
+	facts  *client.Write
+}
+
+func (h *home) slot(t int64) int64 { return model.Floor(t, int64(h.Period)) }
+
+// place adds the facts, and counts the events. due is the time that they should account for.
+func (p *placing) place(events []event, due model.Span) {
+	p.stored = map[int64]bool{}
+	all := slices.Clone(events)
+	for _, run := range p.held.Runs {
+		for _, t := range run.Times {
+			p.stored[t] = true
+			if !slices.ContainsFunc(within(events, model.Span{From: t, To: t + 1}), event.isWhole) {
+				all = append(all, event{time: t, verdict: foreign})
+			}
+		}
+	}
+	sortEvents(all)
+	kept := p.withoutCrowds(p.withoutTwins(all))
+	for _, e := range within(kept, p.own) {
+		if e.isWhole() && p.stored[e.time] && e.time != p.closes {
+			p.tally.Had++
+		}
+	}
+	due = due.Intersect(p.own)
+	p.tally.Due += due.Length()
+	for _, known := range p.known(kept) {
+		p.tally.Known += known.Intersect(due).Length()
+		for _, tail := range p.held.Tails {
+			open := known.Intersect(p.own).Intersect(model.Span{From: tail.From, To: cmp.Or(tail.To, model.Forever)})
+			if !open.Empty() && !tail.Retracted() {
+				p.number(open, tail, within(kept, open))
+			}
+		}
+	}
+}
+
+func (e event) isWhole() bool { return e.verdict == whole }
+
+func (e event) isReading() bool { return e.verdict == whole || e.verdict == foreign }
+
+// withoutTwins leaves one sender's reading for each interval: that which is stored already, or else the earlier.
+func (p *placing) withoutTwins(events []event) (kept []event) {
+	var last *event
+	for i, e := range events {
+		if e.isReading() {
+			isStoredTwin := func(o event) bool { return o.replica != e.replica && p.stored[o.time] }
+			near := max(p.interval/2, int64(p.Period))
+			spare := last != nil && last.replica != e.replica && e.time-last.time <= near ||
+				slices.ContainsFunc(within(events, model.Span{From: e.time, To: e.time + near}), isStoredTwin)
+			if spare && !p.stored[e.time] && e.time != p.closes || last != nil && last.time == e.time {
+				continue
+			}
+			last = &events[i]
+		}
+		kept = append(kept, e)
+	}
+	return kept
+}
+
+// withoutCrowds leaves a slot unknown that has several readings. One of them would pass for all.
+func (p *placing) withoutCrowds(events []event) []event {
+	for rest := events; len(rest) > 0; {
+		slot := within(rest, model.Span{From: rest[0].time, To: p.slot(rest[0].time) + int64(p.Period)})
+		first := slices.IndexFunc(slot, event.isReading)
+		crowded := slices.ContainsFunc(slot[first+1:], event.isReading)
+		for i, e := range slot {
+			if crowded && e.isWhole() && !p.stored[e.time] {
+				slot[i].verdict = stray
+				if p.own.Contains(e.time) {
+					p.tally.Crowded++
+				}
+			}
+		}
+		rest = rest[len(slot):]
+	}
+	return events
+}
+
+// known returns the time that the readings account for: their own slots, the steps between them in which nothing was due,
+// and what comes before the next was due.
+func (p *placing) known(events []event) (spans []model.Span) {
+	readings := slices.DeleteFunc(slices.Clone(events), func(e event) bool { return !e.isReading() })
+	var follower cadence.Follower
+	observe := func(i int) {
+		if i+1 < len(readings) && readings[i].replica == readings[i+1].replica {
+			follower.Observe(readings[i+1].time-readings[i].time, p.interval)
+		}
+	}
+	for i := min(len(readings), cadence.Context) - 1; i >= 0; i-- { // so that a faster pace holds from the first step
+		observe(i)
+	}
+	for i, e := range readings {
+		pace, period := follower.Pace(p.interval), int64(p.Period)
+		observe(i)
+		next := event{time: model.MaxTime, replica: e.replica, verdict: foreign}
+		if i+1 < len(readings) {
+			next = readings[i+1]
+		}
+		lost := next.time
+		for _, between := range within(events, model.Span{From: e.time + 1, To: next.time}) {
+			if between.replica == e.replica && between.replica == next.replica || e.verdict == foreign || next.verdict == foreign || next.time == p.closes {
+				lost = min(lost, between.time)
+			}
+		}
+		span, stands := model.Span{From: p.slot(e.time), To: p.slot(next.time)}, p.slot(e.time)+cmp.Or(int64(p.Hold), model.MaxTime)
+		if lost < next.time || cadence.Silent(next.time-e.time, pace) || span.To > stands || e.verdict == foreign && next.verdict == foreign {
+			quiet := follower.Quiet(p.interval)
+			if e.verdict == foreign {
+				quiet = 0
+			}
+			span.To = max(min(p.slot(e.time+quiet), span.To-period, stands, p.slot(lost)), span.From+period)
+			if lost < next.time && span.To == p.slot(next.time) && !p.stored[e.time] { // no slot is left for what was lost
+				continue
+			}
+		}
+		if n := len(spans); n > 0 && spans[n-1].To >= span.From {
+			spans[n-1].To = span.To
+		} else {
+			spans = append(spans, span)
+		}
+	}
+	return spans
+}
+
+// number makes an epoch of a stretch of a tail. It goes on with the one before if that is the copy's own: a relay
+// may have numbers in its spool for any other.
+func (p *placing) number(stretch model.Span, tail client.Tail, events []event) {
+	run := client.Run{Machine: p.machine, Metric: p.name, Epoch: stretch.From, Seq: 1, Belief: client.Belief{Hold: p.Hold}}
+	if tail.From == stretch.From && tail.Epoch == p.epoch && p.epoch != 0 {
+		run.Epoch, run.Seq = tail.Epoch, tail.Seq+1
+	}
+	p.epoch = run.Epoch
+	closed := stretch.From
+	for _, e := range events {
+		if !e.isWhole() {
+			continue
+		}
+		run.Times, closed = append(run.Times, e.time), p.slot(e.time)+int64(p.Period)
+		if p.Target == nil {
+			run.Values = append(run.Values, e.value)
+		} else {
+			run.Scrapes = append(run.Scrapes, e.scrape)
+		}
+		if e.time != p.closes {
+			p.tally.Copied++
+		}
+		p.tally.Samples += int64(len(e.scrape.Values))
+	}
+	p.tally.Samples += int64(len(run.Values))
+	if len(run.Times) > 0 {
+		p.facts.Runs = append(p.facts.Runs, run)
+	}
+	if closed < stretch.To {
+		p.facts.Marks = append(p.facts.Marks, client.Mark{
+			Machine: run.Machine, Metric: run.Metric, Epoch: run.Epoch, Seq: run.Seq - 1 + int64(len(run.Times)), Through: stretch.To, Belief: run.Belief,
+		})
+	}
+}

@@ -1,0 +1,235 @@
+package movein
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/lacuna-archive/lacuna/internal/feed/cadence"
+	"github.com/lacuna-archive/lacuna/internal/feed/movein/origin"
+	"github.com/lacuna-archive/lacuna/internal/feed/relay"
+	"github.com/lacuna-archive/lacuna/internal/feed/selection"
+	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+const (
+	// earliest is 2010, before there was a Prometheus.
+	earliest = 14610 * model.Day
+	// month is within the 40 days for which VictoriaMetrics heeds the time of a question about labels.
+	month = 30 * model.Day
+)
+
+// address names an exporter. Only one without an instance has a machine.
+type address struct{ job, instance, machine string }
+
+func compareAddresses(a, b address) int {
+	return cmp.Or(cmp.Compare(a.instance, b.instance), cmp.Compare(a.machine, b.machine), cmp.Compare(a.job, b.job))
+}
+
+func (j *job) addressOf(s *origin.Series) address {
+	a := address{job: s.Label("job"), instance: s.Label("instance")}
+	if a.instance == "" {
+		a.machine = s.Label(j.Relay.MachineLabel)
+	}
+	return a
+}
+
+func equal(name, value string) *labels.Matcher {
+	return labels.MustNewMatcher(labels.MatchEqual, name, value)
+}
+
+// at narrows a selector to an exporter.
+func (j *job) at(a address, selector ...*labels.Matcher) origin.Selector {
+	selector = append(slices.Clip(selector), equal("job", a.job), equal("instance", a.instance))
+	if a.instance == "" {
+		selector = append(selector, equal(j.Relay.MachineLabel, a.machine))
+	}
+	return selector
+}
+
+func (j *job) reports() *labels.Matcher {
+	return labels.MustNewMatcher(labels.MatchRegexp, selection.NameLabel, strings.Join(j.Relay.Series.Reports(), "|"))
+}
+
+// selected returns the selectors of the series, each with some more matchers.
+func (j *job) selected(more ...*labels.Matcher) (all []origin.Selector) {
+	for _, s := range j.Relay.Series {
+		selector := append(s.Matchers(), more...)
+		if !slices.ContainsFunc(selector, func(m *labels.Matcher) bool { return !m.Matches("") }) { // Prometheus wants one
+			selector = append(selector, labels.MustNewMatcher(labels.MatchNotEqual, selection.NameLabel, ""))
+		}
+		all = append(all, selector)
+	}
+	return all
+}
+
+func selectorOf(rule *relay.Rule) origin.Selector {
+	return append(origin.Selector{equal(selection.NameLabel, rule.Name)}, rule.Matchers...)
+}
+
+// survey finds the targets and the streams, and when they were there.
+func (j *job) survey(ctx context.Context) error {
+	var days []model.Span
+	for from := cmp.Or(j.From, earliest); from < j.To; from += month {
+		to := min(from+month, j.To)
+		names, err := j.old.Values(ctx, selection.NameLabel, model.Span{From: from, To: to})
+		if err != nil {
+			return err
+		}
+		for day := from; day < to && len(names) > 0; day += model.Day {
+			days = append(days, model.Span{From: day, To: min(day+model.Day, to)})
+		}
+	}
+	advance := j.Progress("finding targets", int64(len(days)))
+	for _, day := range days {
+		if err := j.surveyDay(ctx, day); err != nil {
+			return err
+		}
+		if err := j.checkBeginning(); err != nil {
+			return err
+		}
+		advance(1)
+	}
+	if j.seen.Empty() {
+		return errors.New("the old archive has nothing that is selected in that time: check the selectors, --from and --to, and its retention")
+	}
+	for _, e := range j.exporters {
+		e.findLives()
+	}
+	j.expectStreams()
+	return nil
+}
+
+func (j *job) checkBeginning() error {
+	switch first := j.seen.From; {
+	case j.seen.Empty():
+	case first < j.horizon:
+		return j.beyondRetention("the old archive begins at", first)
+	case j.From != 0 && first > j.From+max(model.Day, cadence.Hold(j.interval)):
+		return fmt.Errorf("the old archive has nothing that is selected from %s to %s, which may be beyond its retention: give --from %[2]s, or leave that out",
+			spell(j.From), spell(first))
+	}
+	return nil
+}
+
+func (j *job) surveyDay(ctx context.Context, day model.Span) error {
+	firstUp := map[address]int64{}
+	err := j.old.Read(ctx, origin.Selector{j.reports()}, day, func(s *origin.Series) error {
+		target, a := j.namer.Target(s.Labels), j.addressOf(s)
+		s.Samples = slices.DeleteFunc(s.Samples, origin.Sample.IsMarker)
+		if len(s.Samples) == 0 || !j.wants(target) {
+			return nil
+		}
+		firstUp[a] = min(cmp.Or(firstUp[a], day.To), s.Samples[0].Time)
+		j.exporter(a).sight(target, s, j.interval)
+		return j.see(target.Machine, s)
+	})
+	if err != nil {
+		return err
+	}
+	for a := range firstUp {
+		j.exporters[a].joinRuns()
+	}
+	for i := range j.Relay.Rules {
+		rule := &j.Relay.Rules[i]
+		if err := j.old.Read(ctx, selectorOf(rule), day, func(s *origin.Series) error { return j.sightStream(rule, s) }); err != nil {
+			return err
+		}
+	}
+	return j.surveyWithoutUp(ctx, day, firstUp)
+}
+
+func (j *job) wants(t *relay.Target) bool {
+	return len(j.Relay.Series.For(t.Labels)) > 0 || slices.ContainsFunc(j.Relay.Rules, func(r relay.Rule) bool { return mayFeed(t, &r) })
+}
+
+func mayFeed(t *relay.Target, rule *relay.Rule) bool {
+	return selection.MayMatch(rule.Matchers, func(name string) string { return t.Labels[name] })
+}
+
+func (j *job) exporter(a address) *exporter {
+	if j.exporters[a] == nil {
+		j.exporters[a] = &exporter{address: a, identities: map[string]*identity{}}
+	}
+	return j.exporters[a]
+}
+
+// see notes the time of a series without markers, and refuses one that has no machine.
+func (j *job) see(machine string, s *origin.Series) error {
+	if machine == j.Relay.Unnamed || wire.CheckName("machine", machine) != nil {
+		return fmt.Errorf(`%.100s of the job %.100q names no machine in its label %s: give another --machine-label, or leave it out with a matcher such as %[3]s!=%.100[4]q`,
+			s.Label(selection.NameLabel), s.Label("job"), j.Relay.MachineLabel, s.Label(j.Relay.MachineLabel))
+	}
+	j.seen = hull(j.seen, spanOf(s.Samples))
+	return nil
+}
+
+func spanOf(samples []origin.Sample) model.Span {
+	return model.Span{From: samples[0].Time, To: samples[len(samples)-1].Time + 1}
+}
+
+// surveyWithoutUp finds the selected series that have no up in a day, or come before the first.
+func (j *job) surveyWithoutUp(ctx context.Context, day model.Span, firstUp map[address]int64) error {
+	addresses, err := j.addresses(ctx, day)
+	if err != nil {
+		return err
+	}
+	for _, a := range addresses {
+		before := model.Span{From: day.From, To: cmp.Or(firstUp[a], day.To)}
+		if e := j.exporters[a]; before.Empty() || e != nil && len(e.runs) > 0 && e.runs[0].first < day.From {
+			continue
+		}
+		for _, selector := range j.selected(j.at(a)...) {
+			err := j.old.Read(ctx, selector, before, func(s *origin.Series) error {
+				s.Samples = slices.DeleteFunc(s.Samples, origin.Sample.IsMarker)
+				if len(s.Samples) == 0 {
+					return nil
+				}
+				target := j.namer.Implied(s.Labels)
+				j.exporter(a).sightWithoutUp(target, s)
+				return j.see(target.Machine, s)
+			})
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// addresses returns those that may have selected series in a day.
+func (j *job) addresses(ctx context.Context, day model.Span) (all []address, err error) {
+	values := func(label string, matchers ...*labels.Matcher) (found []string) {
+		if err == nil && len(j.Relay.Series) > 0 {
+			found, err = j.old.Values(ctx, label, day, j.selected(matchers...)...)
+		}
+		return found
+	}
+	for _, job := range append(values("job"), "") {
+		for _, instance := range values("instance", equal("job", job)) {
+			all = append(all, address{job: job, instance: instance})
+		}
+		if len(values(selection.NameLabel, equal("job", job), equal("instance", ""))) == 0 {
+			continue
+		}
+		for _, machine := range append(values(j.Relay.MachineLabel, equal("job", job), equal("instance", "")), "") {
+			all = append(all, address{job: job, machine: machine})
+		}
+	}
+	return all, err
+}
+
+// begins returns from when to declare a source whose first scrape is at some time. Those that are there from the beginning
+// begin together, or a total would be complete while some have not had their turn.
+func (j *job) begins(first, step int64) int64 {
+	if first > j.seen.From+cadence.Hold(max(j.interval, step)) {
+		return first
+	}
+	return cmp.Or(j.From, j.seen.From)
+}
