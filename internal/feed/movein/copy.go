@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"net/http"
 	"slices"
 
 	"github.com/lacuna-archive/lacuna/client"
@@ -33,6 +32,8 @@ type task struct {
 	margin int64
 	// carried has, under --kept-all, the series that had not ended before the next window.
 	carried map[address]batch
+	// widened is the beginning of the last window that was, to take in a gap.
+	widened int64
 	// refusal is the first for a quota, which lets the copy go on.
 	refusal error
 }
@@ -62,7 +63,6 @@ func (t *task) run(ctx context.Context, advance func(int64)) error {
 	if t.KeptAll {
 		t.margin += t.Relay.Series.LongestEndsAfter()
 	}
-	most := widest * t.interval
 	for from, width, conflicts := t.span.From, 16*t.interval, 0; from < t.span.To; {
 		room := excess * max(t.windowSamples, usualWindow)
 		if width == narrowest*t.interval { // for the largest scrapes that a quota allows
@@ -70,11 +70,9 @@ func (t *task) run(ctx context.Context, advance func(int64)) error {
 		}
 		w := &window{task: t, Span: model.Span{From: from, To: min(from+width, t.span.To)}, room: room}
 		switch err := w.copy(ctx); {
+		case errors.Is(err, errTooMany) && w.Span.To > from+width: // it is not widened again
 		case errors.Is(err, errTooMany) && width > narrowest*t.interval:
 			width = max(width/excess, narrowest*t.interval)
-		case isTooLarge(err) && width > narrowest*t.interval: // for a proxy, perhaps
-			most = max(width/2, narrowest*t.interval)
-			width = most
 		case client.HasCode(err, client.CodeConflict) && conflicts < rivalries:
 			conflicts++
 		case err != nil:
@@ -87,20 +85,18 @@ func (t *task) run(ctx context.Context, advance func(int64)) error {
 			fitting := width * int64(t.windowSamples) / int64(room-w.room+1)
 			from, conflicts, t.carried = w.Span.To, 0, w.carry
 			width = max(min(fitting, 16*width), min(2*width, 4*t.margin))
-			width = min(width, most)
+			width = min(width, widest*t.interval)
 		}
 	}
 	return nil
 }
 
-func isTooLarge(err error) bool {
-	var refusal *client.Error
-	return errors.As(err, &refusal) && refusal.Status == http.StatusRequestEntityTooLarge
-}
-
 func (w *window) copy(ctx context.Context) error {
-	w.wide = model.Span{From: w.Span.From - w.margin, To: min(w.Span.To+w.margin, w.Options.To)}
 	begun, err := w.lookUp(ctx)
+	if end := w.endOfGaps(); err == nil && end > w.Span.To && w.widened != w.Span.From {
+		w.Span.To, w.widened = end, w.Span.From
+		begun, err = w.lookUp(ctx)
+	}
 	if err != nil {
 		return err
 	}
@@ -120,8 +116,21 @@ func (w *window) copy(ctx context.Context) error {
 	return w.write(ctx)
 }
 
+// endOfGaps returns that of the gaps which begin in the window. Each is filled at once, or not at all.
+func (w *window) endOfGaps() (end int64) {
+	for h, held := range w.held {
+		for _, gap := range held.Gaps {
+			if h.slot(w.Span.From) <= gap.From && gap.From < w.Span.To {
+				end = max(end, gap.To)
+			}
+		}
+	}
+	return min(end, w.span.To)
+}
+
 // lookUp finds what the archive has of the window, and tells whether that is any reading.
 func (w *window) lookUp(ctx context.Context) (begun bool, _ error) {
+	w.wide = model.Span{From: w.Span.From - w.margin, To: min(w.Span.To+w.margin, w.Options.To)}
 	w.held = map[*home]*client.SourceReadings{}
 	for _, o := range w.outlets {
 		for _, h := range o.homes {
@@ -276,7 +285,7 @@ func (w *window) place(o *outlet, events []event) {
 	w.tallies = append(w.tallies, tally)
 }
 
-// write saves the runs, and only then the marks. A mark without its run would make a gap, and the copy fills only tails.
+// write saves the runs, and only then the marks. A mark without its run would make a gap that no stored reading shows to be ours.
 func (w *window) write(ctx context.Context) error {
 	for _, facts := range []client.Write{{Runs: w.facts.Runs}, {Marks: w.facts.Marks}} {
 		if len(facts.Runs)+len(facts.Marks) == 0 {

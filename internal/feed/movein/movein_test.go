@@ -135,7 +135,7 @@ func (s *story) shows(metric, match, want string) {
 	}
 }
 
-// relayed declares a target as a relay would, and stores a scrape for each digit.
+// relayed declares a target as a relay would, and stores a scrape for each digit. Spaces between are a gap.
 func (s *story) relayed(labels map[string]string, picture string) {
 	s.Helper()
 	first := strings.IndexAny(picture, "123456789")
@@ -145,13 +145,15 @@ func (s *story) relayed(labels map[string]string, picture string) {
 	must(s.archive.Declare(s.Context(), client.Declaration{Backdate: true, Machines: []client.Machine{
 		{Name: s.Site, Site: s.Site, Start: new(at(first)), Streams: map[string]client.Stream{"target/node": stream}},
 	}}))
-	run := client.Run{Machine: s.Site, Metric: "target/node", Seq: 1}
+	write := client.Write{Marks: []client.Mark{{Machine: s.Site, Metric: "target/node", Seq: int64(len(picture) - first), Through: at(len(picture))}}}
 	for i, c := range picture[first:] {
-		run.Times = append(run.Times, at(first+i)+s.offset)
-		run.Scrapes = append(run.Scrapes, must(client.NewScrape(client.Sample{Metric: "jobs", Labels: map[string]string{"account": "a"}, Value: client.Float(c - '0')})))
+		taken := must(client.NewScrape(client.Sample{Metric: "jobs", Labels: map[string]string{"account": "a"}, Value: client.Float(c - '0')}))
+		if c != ' ' {
+			write.Runs = append(write.Runs,
+				client.Run{Machine: s.Site, Metric: "target/node", Seq: int64(i + 1), Time: at(first+i) + s.offset, Scrapes: client.Scrapes{taken}})
+		}
 	}
-	mark := client.Mark{Machine: s.Site, Metric: run.Metric, Seq: int64(len(run.Times)), Through: at(len(picture))}
-	if err := must(s.archive.Write(s.Context(), &client.Write{Runs: []client.Run{run}, Marks: []client.Mark{mark}})).Err(); err != nil {
+	if err := must(s.archive.Write(s.Context(), &write)).Err(); err != nil {
 		s.Fatal(err)
 	}
 }
@@ -326,6 +328,19 @@ var stories = map[string]func(*story){
 			s.Errorf("got %+v", got)
 		}
 		s.shows("jobs", "", "123456789")
+	},
+	"half-saved-write": func(s *story) {
+		s.scraped(node, strings.Repeat("12345", 9))
+		s.relayed(map[string]string{"job": "node"}, "12345"+strings.Repeat(" ", 30)+"123")
+		s.copy()
+		s.shows("jobs", "", strings.Repeat("12345", 9))
+	},
+	"backlog-of-a-relay-that-scrapes": func(s *story) {
+		s.scraped(node, "2222222")
+		s.offset = 3000
+		s.relayed(map[string]string{"job": "node"}, "  2  22")
+		s.copy()
+		s.shows("jobs", `account="a"`, "22???22")
 	},
 	"after-a-relay-that-scrapes": func(s *story) {
 		s.scraped(node, "222222222")

@@ -58,6 +58,11 @@ func (p *placing) place(events []event, due model.Span) {
 	p.tally.Due += due.Length()
 	for _, known := range p.known(kept) {
 		p.tally.Known += known.Intersect(due).Length()
+		for _, gap := range p.held.Gaps {
+			if span := (model.Span{From: gap.From, To: gap.To}); span.Intersect(known).Intersect(p.own) == span {
+				p.fill(gap, within(kept, model.Span{From: gap.From, To: gap.To + int64(p.Period)}))
+			}
+		}
 		for _, tail := range p.held.Tails {
 			open := known.Intersect(p.own).Intersect(model.Span{From: tail.From, To: cmp.Or(tail.To, model.Forever)})
 			if !open.Empty() && !tail.Retracted() {
@@ -155,20 +160,37 @@ func (p *placing) known(events []event) (spans []model.Span) {
 	return spans
 }
 
+// fill fills a gap that a write has left of which only a later part was saved. The events go on to the reading after it,
+// which must be the old archive's too: the gap of one who scrapes by another clock is for its own backlog.
+func (p *placing) fill(gap client.Gap, events []event) {
+	events = slices.DeleteFunc(slices.Clone(events), func(e event) bool { return !e.isWhole() })
+	if size := int(gap.Last - gap.First + 1); len(events) == size+1 && p.stored[events[size].time] {
+		p.addRun(gap.Epoch, gap.First, events[:size])
+	}
+}
+
 // number makes an epoch of a stretch of a tail. It goes on with the one before if that is the copy's own: a relay
 // may have numbers in its spool for any other.
 func (p *placing) number(stretch model.Span, tail client.Tail, events []event) {
-	run := client.Run{Machine: p.machine, Metric: p.name, Epoch: stretch.From, Seq: 1, Belief: client.Belief{Hold: p.Hold}}
-	if tail.From == stretch.From && tail.Epoch == p.epoch && p.epoch != 0 {
-		run.Epoch, run.Seq = tail.Epoch, tail.Seq+1
+	if tail.From != stretch.From || tail.Epoch != p.epoch || p.epoch == 0 {
+		p.epoch, tail.Seq = stretch.From, 0
 	}
-	p.epoch = run.Epoch
-	closed := stretch.From
+	run := p.addRun(p.epoch, tail.Seq+1, events)
+	if n := len(run.Times); n == 0 || p.slot(run.Times[n-1])+int64(p.Period) < stretch.To {
+		p.facts.Marks = append(p.facts.Marks, client.Mark{
+			Machine: run.Machine, Metric: run.Metric, Epoch: run.Epoch, Seq: tail.Seq + int64(n), Through: stretch.To, Belief: run.Belief,
+		})
+	}
+}
+
+// addRun numbers the events that are whole.
+func (p *placing) addRun(epoch, seq int64, events []event) client.Run {
+	run := client.Run{Machine: p.machine, Metric: p.name, Epoch: epoch, Seq: seq, Belief: client.Belief{Hold: p.Hold}}
 	for _, e := range events {
 		if !e.isWhole() {
 			continue
 		}
-		run.Times, closed = append(run.Times, e.time), p.slot(e.time)+int64(p.Period)
+		run.Times = append(run.Times, e.time)
 		if p.Target == nil {
 			run.Values = append(run.Values, e.value)
 		} else {
@@ -183,9 +205,5 @@ func (p *placing) number(stretch model.Span, tail client.Tail, events []event) {
 	if len(run.Times) > 0 {
 		p.facts.Runs = append(p.facts.Runs, run)
 	}
-	if closed < stretch.To {
-		p.facts.Marks = append(p.facts.Marks, client.Mark{
-			Machine: run.Machine, Metric: run.Metric, Epoch: run.Epoch, Seq: run.Seq - 1 + int64(len(run.Times)), Through: stretch.To, Belief: run.Belief,
-		})
-	}
+	return run
 }
