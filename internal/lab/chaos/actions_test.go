@@ -120,6 +120,7 @@ var actions = []action{
 	})},
 	{"take-back-scrapes", 1, anyTarget, onTarget(func(f *federation, s *source, _ []string) { f.takeBack(s) })},
 	{"scrape-ahead", 1, anyTarget + " 3m|9m", onTarget(func(f *federation, s *source, a []string) { f.writeAhead(s, duration(a[0])) })},
+	{"copy", 0, "3ms|8ms|20s|20s", byOperator(func(f *federation, a []string) { f.copyHistory(f.feeder("r1"), duration(a[0])) })},
 	{"import", 2, "0|1|2|3|4|5", byOperator(func(f *federation, a []string) { f.importPiece(number(a[0])) })},
 
 	{"backup", 4, "", byOperator(func(f *federation, _ []string) {

@@ -19,6 +19,7 @@ import (
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/base/sleep"
 	"github.com/lacuna-archive/lacuna/internal/cli"
+	"github.com/lacuna-archive/lacuna/internal/feed/movein/origintest"
 	"github.com/lacuna-archive/lacuna/internal/lab/memnet"
 	"github.com/lacuna-archive/lacuna/model"
 )
@@ -137,6 +138,7 @@ type prometheus struct {
 	requests chan scrape
 	// newest is the time of the last scrape that it has tried to send.
 	newest atomic.Int64
+	kept   origintest.Archive
 }
 
 type target struct {
@@ -172,6 +174,7 @@ func (p *prometheus) scrapeAll(ctx context.Context) {
 		for _, t := range p.targets {
 			if !p.rests.Load() && (t.job != deadJob || t.down.Load()) {
 				for _, part := range t.scrape(at) {
+					p.keep(part)
 					p.requests <- part
 				}
 			}

@@ -1,0 +1,53 @@
+package chaos
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/cli"
+	"github.com/lacuna-archive/lacuna/internal/feed/movein"
+	"github.com/lacuna-archive/lacuna/internal/feed/movein/origin"
+	"github.com/lacuna-archive/lacuna/internal/feed/relay"
+	"github.com/lacuna-archive/lacuna/internal/feed/selection"
+)
+
+// keep stores a request in the Prometheus itself.
+func (p *prometheus) keep(s scrape) {
+	for _, series := range s.series {
+		p.kept.Add(series.ToLabels(new(labels.NewScratchBuilder(0)), nil), origin.Sample{Time: s.time, Value: series.Samples[0].Value})
+	}
+}
+
+// copyHistory copies what a relay's first Prometheus has, with the relay's flags. It is interrupted after some time,
+// and may fail beside faults. The relay has the same samples, wherever they are on their way.
+func (f *federation) copyHistory(p *feeder, patience time.Duration) {
+	if p.machines == nil {
+		return
+	}
+	cfg := relay.Config{MachineLabel: "instance", Interval: client.Duration(step)}
+	var selectors []string
+	args := p.prepare(&cli.Console{}, nil)
+	for flag := range slices.Chunk(args[slices.Index(args, "--metric"):], 2) {
+		if flag[0] == "--series" {
+			selectors = append(selectors, flag[1])
+			continue
+		}
+		rule, err := relay.ParseRule(flag[1])
+		f.must(err)
+		cfg.Rules = append(cfg.Rules, rule)
+	}
+	selected, err := selection.ParseAll(selectors)
+	f.must(err)
+	cfg.Series, f.correcting = append(selected, relay.Parts(cfg.Rules)...), true
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	defer cancel()
+	summary, err := movein.Copy(ctx, &p.senders[0].kept, f.admin, movein.Options{
+		Relay: cfg, Site: p.site, Labels: map[string]string{"rack": p.rack()}, To: now(),
+		Progress: func(string, int64) func(int64) { return func(int64) {} },
+	})
+	f.log.note("copy: %+v, %v", summary, err)
+}
