@@ -34,6 +34,15 @@ func withConfigFile(args []string) ([]string, error) {
 	if err != nil {
 		return nil, fmt.Errorf("--config %s: %w", file, err)
 	}
+	if args[0] == "copy" { // it borrows the file, and needs another token at least
+		nameOf := func(flag string) string {
+			name, _, _ := strings.Cut(flag, "=")
+			return strings.TrimSuffix(name, "-file")
+		}
+		flags = slices.DeleteFunc(flags, func(flag string) bool {
+			return slices.ContainsFunc(args, func(arg string) bool { return nameOf(arg) == nameOf(flag) })
+		})
+	}
 	return slices.Concat(args, flags), nil
 }
 

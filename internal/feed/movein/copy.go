@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/feed/cadence"
@@ -34,7 +35,7 @@ type task struct {
 	carried map[address]batch
 	// widened is the beginning of the last window that was, to take in a gap.
 	widened int64
-	// refusal is the first for a quota, which lets the copy go on.
+	// refusal is the first that has let the copy go on.
 	refusal error
 }
 
@@ -46,6 +47,8 @@ type window struct {
 	wide model.Span
 	room int
 	held map[*home]*client.SourceReadings
+	// theirs is the time that is left to a producer.
+	theirs map[*home][]model.Span
 
 	facts   client.Write
 	tallies []Tally
@@ -75,6 +78,10 @@ func (t *task) run(ctx context.Context, advance func(int64)) error {
 			width = max(width/excess, narrowest*t.interval)
 		case client.HasCode(err, client.CodeConflict) && conflicts < rivalries:
 			conflicts++
+		case client.HasCode(err, client.CodeConflict), client.HasCode(err, client.CodeQuota):
+			t.passOver(from, err)
+			advance(w.Length())
+			from, conflicts, t.carried = w.Span.To, 0, w.carry
 		case err != nil:
 			return fmt.Errorf("copying %s of %s at %s: %w", t.outlets[0].name, t.outlets[0].machine.name, spell(from), err)
 		default:
@@ -131,7 +138,7 @@ func (w *window) endOfGaps() (end int64) {
 // lookUp finds what the archive has of the window, and tells whether that is any reading.
 func (w *window) lookUp(ctx context.Context) (begun bool, _ error) {
 	w.wide = model.Span{From: w.Span.From - w.margin, To: min(w.Span.To+w.margin, w.Options.To)}
-	w.held = map[*home]*client.SourceReadings{}
+	w.held, w.theirs = map[*home]*client.SourceReadings{}, map[*home][]model.Span{}
 	for _, o := range w.outlets {
 		for _, h := range o.homes {
 			if h.span.Intersect(w.wide).Empty() {
@@ -148,6 +155,11 @@ func (w *window) lookUp(ctx context.Context) (begun bool, _ error) {
 				if at := slices.IndexFunc(all.Sources, func(s client.SourceReadings) bool { return max(s.Term, 1) == h.term }); at >= 0 {
 					w.held[h] = &all.Sources[at]
 				}
+			}
+			var err error
+			w.theirs[h], err = w.yield(ctx, o.machine.name, h, w.held[h])
+			if err != nil {
+				return false, err
 			}
 			if undeclared := (client.Tail{From: h.span.From, To: cmp.Or(h.declared.From, h.span.To)}); undeclared.From < undeclared.To {
 				w.held[h].Tails = append(w.held[h].Tails, undeclared) // in a dry run
@@ -254,6 +266,13 @@ func (w *window) placeStream(ctx context.Context) error {
 func (w *window) place(o *outlet, events []event) {
 	sortEvents(events)
 	events = within(events, o.span.Intersect(w.span))
+	for i, e := range events {
+		if e.isWhole() && o.overQuota(e) {
+			events[i].verdict = stray
+			w.passOver(e.time, fmt.Errorf("one has %d samples: allow that with lacuna machines quota %s --target %s --samples %[1]d",
+				len(e.scrape.Values), o.machine.name, strings.TrimPrefix(o.name, client.TargetPrefix)))
+		}
+	}
 	var tally Tally
 	counts := map[verdict]*int64{whole: &tally.LeftOut, failed: &tally.Failed, short: &tally.Short, uncounted: &tally.Uncounted, doubtful: &tally.Doubtful}
 	for _, e := range within(events, w.Span) {
@@ -281,34 +300,44 @@ func (w *window) place(o *outlet, events []event) {
 		}
 		p := placing{home: h, machine: o.machine.name, own: own.Intersect(h.span), held: w.held[h], tally: &tally, facts: &w.facts}
 		p.place(taken, o.due)
+		for _, span := range w.theirs[h] {
+			tally.Yielded += int64(len(wholeOnes(within(events, span.Intersect(p.own)))))
+		}
 	}
 	w.tallies = append(w.tallies, tally)
 }
 
 // write saves the runs, and only then the marks. A mark without its run would make a gap that no stored reading shows to be ours.
 func (w *window) write(ctx context.Context) error {
-	for _, facts := range []client.Write{{Runs: w.facts.Runs}, {Marks: w.facts.Marks}} {
-		if len(facts.Runs)+len(facts.Marks) == 0 {
-			continue
-		}
-		result, err := w.archive.Write(ctx, &facts)
-		for client.HasCode(err, client.CodeOverloaded) && ctx.Err() == nil { // backlog may have to wait for long
-			result, err = w.archive.Write(ctx, &facts)
-		}
-		switch {
-		case err != nil:
-			return err
-		case len(result.Refused) == 0:
-		case result.Refused[0].Code == client.CodeQuota:
-			w.refusal = cmp.Or(w.refusal, fmt.Errorf("the scrapes of %s from %s are not all copied: %s\nrun the command again once that is mended",
-				w.outlets[0].machine.name, spell(w.Span.From), result.Refused[0].Message))
-			for i := range w.tallies {
-				w.tallies[i].Copied, w.tallies[i].Samples = 0, 0
-			}
-			return nil
-		default:
-			return &client.Error{Code: result.Refused[0].Code, Message: result.Refused[0].Message}
+	result, err := w.send(ctx, &client.Write{Runs: w.facts.Runs})
+	if err != nil {
+		return err
+	}
+	if len(result.Refused) > 0 {
+		return &client.Error{Code: result.Refused[0].Code, Message: result.Refused[0].Message}
+	}
+	_, err = w.send(ctx, &client.Write{Marks: w.facts.Marks}) // one that is refused lies in another's epoch, and leaves a tail
+	return err
+}
+
+func (w *window) send(ctx context.Context, facts *client.Write) (result client.WriteResult, err error) {
+	for len(facts.Runs)+len(facts.Marks) > 0 {
+		result, err = w.archive.Write(ctx, facts)
+		if !client.HasCode(err, client.CodeOverloaded) || ctx.Err() != nil { // backlog may have to wait for long
+			break
 		}
 	}
-	return nil
+	return result, err
+}
+
+// overQuota tells whether a scrape has more samples than the target of its time takes. It would take its run with it.
+func (o *outlet) overQuota(e event) bool {
+	return len(e.scrape.Values) > client.DefaultQuota &&
+		slices.ContainsFunc(o.homes, func(h *home) bool { return h.span.Contains(e.time) && len(e.scrape.Values) > h.Target.Quota })
+}
+
+// passOver notes why some scrapes are not copied, and lets the copy go on.
+func (t *task) passOver(from int64, why error) {
+	t.refusal = cmp.Or(t.refusal, fmt.Errorf("the scrapes of %s from %s are not all copied: %w\nrun the command again once that is mended",
+		t.outlets[0].machine.name, spell(from), why))
 }

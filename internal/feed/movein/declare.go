@@ -239,6 +239,7 @@ func (j *job) plan(m *machine) error {
 			return err
 		}
 	}
+	m.keepApart()
 	for _, o := range m.outlets {
 		if err := j.settle(o); err != nil {
 			return err
@@ -257,7 +258,10 @@ func (m *machine) cover(name string, stream client.Stream, span model.Span, ends
 			continue
 		}
 		change := stream
-		planned, listed := term.Streams[name]
+		if stream.Target != nil { // each term leaves out its own streams
+			change.Target = new(*stream.Target)
+		}
+		_, listed := term.Streams[name]
 		switch {
 		case listed:
 			change = client.Stream{History: &from}
@@ -269,16 +273,44 @@ func (m *machine) cover(name string, stream client.Stream, span model.Span, ends
 		if ends && span.To <= termSpan(*term).To {
 			change.End = &span.To
 		}
-		if !listed {
-			planned = change
+		m.change(i, name, change)
+	}
+}
+
+// change plans a new stream, or an earlier history of one, in the term with some index.
+func (m *machine) change(i int, name string, change client.Stream) {
+	term := &m.terms[i]
+	planned := cmp.Or(term.Streams[name], change)
+	planned.History = change.History
+	term.Streams = maps.Collect(maps.All(term.Streams))
+	term.Streams[name] = planned
+	if m.changes[i].Name == "" {
+		m.changes[i] = client.Machine{Name: m.name, Term: max(term.Term, 1), Streams: map[string]client.Stream{}}
+	}
+	m.changes[i].Streams[name] = change
+}
+
+// keepApart has new targets leave out the metrics of the machine's streams. One that is not copied reaches back as far as
+// the target, as a tail: a total would otherwise be complete without the machine.
+func (m *machine) keepApart() {
+	for i, changes := range m.changes {
+		homes := homesIn(m.terms[i : i+1])
+		for _, t := range homes {
+			change, changed := changes.Streams[t.name]
+			if !changed || t.Target == nil {
+				continue
+			}
+			for _, s := range homes {
+				if s.Target == nil && s.span.To >= t.span.To && answers(change.Target, s.name) {
+					change.Target.LeftOut = append(change.Target.LeftOut, s.name)
+				}
+				isCopied := slices.ContainsFunc(m.streams, func(other *stream) bool { return other.rule.As == s.name })
+				if slices.Contains(t.Target.LeftOut, s.name) && !isCopied && t.span.From < s.span.From {
+					s.span.From = t.span.From
+					m.change(i, s.name, client.Stream{History: new(t.span.From)})
+				}
+			}
 		}
-		planned.History = &from
-		term.Streams = maps.Collect(maps.All(term.Streams))
-		term.Streams[name] = planned
-		if m.changes[i].Name == "" {
-			m.changes[i] = client.Machine{Name: m.name, Term: max(term.Term, 1), Streams: map[string]client.Stream{}}
-		}
-		m.changes[i].Streams[name] = change
 	}
 }
 
@@ -320,18 +352,21 @@ func (j *job) declareUnscraped(ctx context.Context, o *outlet, metrics map[strin
 }
 
 // declareSummed declares the labels of a sum's parts, before any sum of them is written.
-func (j *job) declareSummed(ctx context.Context, o *outlet, summed *client.Summed) error {
-	declaration := client.Declaration{Backdate: true}
+func (j *job) declareSummed(ctx context.Context, o *outlet, summed *client.Summed) (err error) {
 	for _, h := range o.homes {
-		if all, more := h.Summed.With(summed); more {
-			h.Summed = all
-			declaration.Machines = append(declaration.Machines,
-				client.Machine{Name: o.machine.name, Term: h.term, Streams: map[string]client.Stream{h.name: {Summed: all}}})
+		if all, more := h.Summed.With(summed); more && err == nil {
+			h.Summed, err = all, j.amend(ctx, o.machine.name, h, client.Stream{Summed: all})
 		}
 	}
-	if len(declaration.Machines) == 0 || j.DryRun {
+	return err
+}
+
+func (j *job) amend(ctx context.Context, machine string, h *home, change client.Stream) error {
+	if j.DryRun {
 		return nil
 	}
-	_, err := j.archive.Declare(ctx, declaration)
+	_, err := j.archive.Declare(ctx, client.Declaration{
+		Backdate: true, Machines: []client.Machine{{Name: machine, Term: h.term, Streams: map[string]client.Stream{h.name: change}}},
+	})
 	return err
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/feed/naming"
 	"github.com/lacuna-archive/lacuna/internal/feed/relay"
 	"github.com/lacuna-archive/lacuna/internal/feed/selection"
+	"github.com/lacuna-archive/lacuna/internal/feed/spool"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -45,6 +46,9 @@ type home struct {
 	// declared is the part of its span that the archive has already.
 	span, declared model.Span
 	interval       int64
+	// fedFrom is its first epoch, and waits the time before that of which a producer holds readings.
+	fedFrom int64
+	waits   model.Span
 	// closes is the time of its empty scrape, or zero.
 	closes int64
 	// epoch is the last that the copy has begun.
@@ -65,7 +69,11 @@ func homesIn(terms []client.Machine) (homes []*home) {
 			if end := cmp.Or(s.End, term.End); end != nil {
 				span.To = model.Ceil(*end, period)
 			}
-			homes = append(homes, &home{Stream: s, name: name, term: max(term.Term, 1), span: span})
+			h := &home{Stream: s, name: name, term: max(term.Term, 1), span: span, fedFrom: model.Floor(*cmp.Or(s.Start, term.Start, s.History), period)}
+			if s.Waiting != nil {
+				h.waits = model.Span{From: h.slot(*s.Waiting), To: h.fedFrom}
+			}
+			homes = append(homes, h)
 		}
 	}
 	return homes
@@ -135,13 +143,22 @@ func (j *job) provide(o *outlet) error {
 		return err
 	}
 	span, stream := o.span, o.stream
+	stream.GivenUp = &j.To
+	for _, h := range homesIn(m.listed) {
+		if o.life == nil && answers(h.Target, o.name) { // that target has the metric's history
+			span.From = max(span.From, h.span.To)
+		}
+	}
 	switch {
+	case span.Empty():
+		return nil
 	case len(kin) > 0 && kin[0].slot(span.From) >= kin[0].span.From:
 		o.name = kin[0].name
 		return nil
 	case len(kin) > 0 && o.owns(kin[0]) && span.To >= kin[0].span.From:
 		o.name, span.To = kin[0].name, kin[0].span.From
 		stream.Period, stream.Hold, stream.Interval = kin[0].Period, kin[0].Hold, kin[0].Interval
+		stream.GivenUp = new(min(j.To, span.To))
 		m.cover(o.name, stream, span, false)
 		return nil
 	case cadence.Silent(o.step, j.interval) && !j.Thinned:
@@ -160,6 +177,10 @@ func (j *job) provide(o *outlet) error {
 	}
 	m.cover(o.name, stream, span, ends)
 	return nil
+}
+
+func answers(t *client.Target, metric string) bool {
+	return t != nil && !t.Aside && !slices.Contains(t.LeftOut, metric) && spool.NewTarget(nil, t.Profile).Allows()(metric)
 }
 
 // nameTarget returns the relay's name for a target that goes on. One that ends gets a name that no relay will want.

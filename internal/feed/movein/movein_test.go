@@ -13,6 +13,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/base/waittest"
+	"github.com/lacuna-archive/lacuna/internal/feed/feedtest"
 	"github.com/lacuna-archive/lacuna/internal/feed/movein/origin"
 	"github.com/lacuna-archive/lacuna/internal/feed/movein/origintest"
 	"github.com/lacuna-archive/lacuna/internal/feed/naming"
@@ -324,14 +325,21 @@ var stories = map[string]func(*story){
 	"after-a-relay": func(s *story) {
 		s.scraped(node, "123456789")
 		s.relayed(map[string]string{"job": "node"}, "   456")
-		if got := s.copy(); got.Copied != 6 || got.Had != 3 {
+		if got := s.copy(); got.Copied != 3 || got.Had != 3 || got.Yielded != 3 {
 			s.Errorf("got %+v", got)
 		}
+		s.shows("jobs", "", "123456???")
+		// The relay goes on, and has lost the rest.
+		later := client.Mark{Machine: s.Site, Metric: "target/node", Epoch: at(20), Through: at(21)}
+		if err := must(s.archive.Write(s.Context(), &client.Write{Marks: []client.Mark{later}})).Err(); err != nil {
+			s.Fatal(err)
+		}
+		s.copy()
 		s.shows("jobs", "", "123456789")
 	},
 	"half-saved-write": func(s *story) {
 		s.scraped(node, strings.Repeat("12345", 9))
-		s.relayed(map[string]string{"job": "node"}, "12345"+strings.Repeat(" ", 30)+"123")
+		s.relayed(map[string]string{"job": "node"}, "12345"+strings.Repeat(" ", 30)+"1234512345")
 		s.copy()
 		s.shows("jobs", "", strings.Repeat("12345", 9))
 	},
@@ -346,10 +354,10 @@ var stories = map[string]func(*story){
 		s.scraped(node, "222222222")
 		s.offset = 11_000
 		s.relayed(map[string]string{"job": "node"}, "   222")
-		if got := s.copy(); got.Copied != 6 {
+		if got := s.copy(); got.Copied != 3 {
 			s.Errorf("got %+v", got)
 		}
-		s.shows("jobs", "", "222222222")
+		s.shows("jobs", "", "222222???")
 	},
 	"after-a-relay-with-other-labels": func(s *story) {
 		s.scraped(node, "22222222")
@@ -368,6 +376,26 @@ var stories = map[string]func(*story){
 		s.Relay.Names.Alike = naming.Same
 		s.copy()
 		s.shows("jobs", "", "22222222")
+	},
+	"stream-of-an-earlier-relay": func(s *story) {
+		s.scraped(node, "12345678")
+		s.Relay.Series = must(selection.ParseAll([]string{"jobs", "other"}))
+		must(s.archive.Declare(s.Context(), client.Declaration{Backdate: true, Machines: []client.Machine{
+			{Name: s.Site, Term: 1, Site: s.Site, Start: new(at(3)), Streams: map[string]client.Stream{"jobs": {Period: period, End: new(at(5))}}},
+			{Name: s.Site, Term: 2, Since: new(at(5)), Streams: map[string]client.Stream{"load": {Period: period}}},
+		}}))
+		for range 2 {
+			s.copy()
+			s.shows("jobs", "", "?????678")
+			s.shows("other", "", "11111111")
+		}
+	},
+	"stream-whose-metric-a-target-has": func(s *story) {
+		s.scraped(node, "123456")
+		s.relayed(map[string]string{"job": "node"}, "   456")
+		s.Relay.Rules = []relay.Rule{must(relay.ParseRule("jobs"))}
+		s.copy()
+		s.shows("jobs", "", "123456")
 	},
 	"name-of-another-site": func(s *story) {
 		must(s.archive.Declare(s.Context(), client.Declaration{Machines: []client.Machine{
@@ -396,6 +424,15 @@ var stories = map[string]func(*story){
 		if err == nil || !strings.Contains(err.Error(), "sum") {
 			s.Errorf("a question about a label of the parts got %v", err)
 		}
+	},
+	"flood": func(s *story) {
+		s.KeptAll = true
+		s.scraped(node, "1234")
+		for id := range client.DefaultQuota {
+			s.series(fmt.Sprintf(`jobs{id="%d",%s}`, id, node), " 0x")
+		}
+		s.refused("are not all copied")
+		s.shows("jobs", "", "1?34")
 	},
 	"ranges": func(s *story) {
 		s.refused("has nothing that is selected")
@@ -474,4 +511,11 @@ func TestTimeBeyondTheRetentionIsRefused(t *testing.T) {
 	s.refused("the old archive begins at 2023-12-31")
 	s.From = begin
 	s.refused("lacuna retention set")
+}
+
+func TestAWriteTokenIsToldWhatItLacks(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, feedtest.StartSecured(t).Writer, "ayr")
+	s.scraped(node, "123")
+	s.refused("takes an administrator's token")
 }

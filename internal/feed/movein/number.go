@@ -65,7 +65,7 @@ func (p *placing) place(events []event, due model.Span) {
 		}
 		for _, tail := range p.held.Tails {
 			open := known.Intersect(p.own).Intersect(model.Span{From: tail.From, To: cmp.Or(tail.To, model.Forever)})
-			if !open.Empty() && !tail.Retracted() {
+			if !open.Empty() {
 				p.number(open, tail, within(kept, open))
 			}
 		}
@@ -73,6 +73,10 @@ func (p *placing) place(events []event, due model.Span) {
 }
 
 func (e event) isWhole() bool { return e.verdict == whole }
+
+func wholeOnes(events []event) []event {
+	return slices.DeleteFunc(slices.Clone(events), func(e event) bool { return !e.isWhole() })
+}
 
 func (e event) isReading() bool { return e.verdict == whole || e.verdict == foreign }
 
@@ -163,7 +167,7 @@ func (p *placing) known(events []event) (spans []model.Span) {
 // fill fills a gap that a write has left of which only a later part was saved. The events go on to the reading after it,
 // which must be the old archive's too: the gap of one who scrapes by another clock is for its own backlog.
 func (p *placing) fill(gap client.Gap, events []event) {
-	events = slices.DeleteFunc(slices.Clone(events), func(e event) bool { return !e.isWhole() })
+	events = wholeOnes(events)
 	if size := int(gap.Last - gap.First + 1); len(events) == size+1 && p.stored[events[size].time] {
 		p.addRun(gap.Epoch, gap.First, events[:size])
 	}

@@ -145,7 +145,7 @@ func testReal(t *testing.T, command string) {
 	end := times[len(times)-1] + 1
 	waittest.Eventually(t, "later scrapes", func() bool { return len(numbers()) >= len(taken)+5 })
 	args := []string{"copy", "http://" + address, "--to", fmt.Sprint(end), "--thinned", "--url", cluster.URL(0), "--config", write(t, filepath.Join(dir, "relay.yml"),
-		fmt.Sprintf("site: ayr\ninterval: %v\nallow-user: nobody-here\nseries: ['jobs,min=0', up]\nmetric: [number, 'sum(jobs),as=running']", interval))}
+		fmt.Sprintf("url: overruled\nsite: ayr\ninterval: %v\nallow-user: nobody-here\nseries: ['jobs,min=0', up]\nmetric: [number, 'sum(jobs),as=running']", interval))}
 	for _, want := range []string{"scrapes had failed", " 0  scrapes copied"} {
 		if output, status := lacuna(t.Context(), args...); status != 0 || !strings.Contains(output, want) || strings.Contains(output, "100.00%") {
 			t.Fatalf("status %d, and no %q in:\n%s", status, want, output)
