@@ -73,7 +73,7 @@ func (t *task) run(ctx context.Context, advance func(int64)) error {
 		}
 		w := &window{task: t, Span: model.Span{From: from, To: min(from+width, t.span.To)}, room: room}
 		switch err := w.copy(ctx); {
-		case errors.Is(err, errTooMany) && w.Span.To > from+width: // it is not widened again
+		case errors.Is(err, errTooMany) && w.To > from+width: // it is not widened again
 		case errors.Is(err, errTooMany) && width > narrowest*t.interval:
 			width = max(width/excess, narrowest*t.interval)
 		case client.HasCode(err, client.CodeConflict) && conflicts < rivalries:
@@ -81,7 +81,7 @@ func (t *task) run(ctx context.Context, advance func(int64)) error {
 		case client.HasCode(err, client.CodeConflict), client.HasCode(err, client.CodeQuota):
 			t.passOver(from, err)
 			advance(w.Length())
-			from, conflicts, t.carried = w.Span.To, 0, w.carry
+			from, conflicts, t.carried = w.To, 0, w.carry
 		case err != nil:
 			return fmt.Errorf("copying %s of %s at %s: %w", t.outlets[0].name, t.outlets[0].machine.name, spell(from), err)
 		default:
@@ -90,7 +90,7 @@ func (t *task) run(ctx context.Context, advance func(int64)) error {
 			}
 			advance(w.Length())
 			fitting := width * int64(t.windowSamples) / int64(room-w.room+1)
-			from, conflicts, t.carried = w.Span.To, 0, w.carry
+			from, conflicts, t.carried = w.To, 0, w.carry
 			width = max(min(fitting, 16*width), min(2*width, 4*t.margin))
 			width = min(width, widest*t.interval)
 		}
@@ -100,8 +100,8 @@ func (t *task) run(ctx context.Context, advance func(int64)) error {
 
 func (w *window) copy(ctx context.Context) error {
 	begun, err := w.lookUp(ctx)
-	if end := w.endOfGaps(); err == nil && end > w.Span.To && w.widened != w.Span.From {
-		w.Span.To, w.widened = end, w.Span.From
+	if end := w.endOfGaps(); err == nil && end > w.To && w.widened != w.From {
+		w.To, w.widened = end, w.From
 		begun, err = w.lookUp(ctx)
 	}
 	if err != nil {
@@ -127,7 +127,7 @@ func (w *window) copy(ctx context.Context) error {
 func (w *window) endOfGaps() (end int64) {
 	for h, held := range w.held {
 		for _, gap := range held.Gaps {
-			if h.slot(w.Span.From) <= gap.From && gap.From < w.Span.To {
+			if h.slot(w.From) <= gap.From && gap.From < w.To {
 				end = max(end, gap.To)
 			}
 		}
@@ -137,7 +137,7 @@ func (w *window) endOfGaps() (end int64) {
 
 // lookUp finds what the archive has of the window, and tells whether that is any reading.
 func (w *window) lookUp(ctx context.Context) (begun bool, _ error) {
-	w.wide = model.Span{From: w.Span.From - w.margin, To: min(w.Span.To+w.margin, w.Options.To)}
+	w.wide = model.Span{From: w.From - w.margin, To: min(w.To+w.margin, w.Options.To)}
 	w.held, w.theirs = map[*home]*client.SourceReadings{}, map[*home][]model.Span{}
 	for _, o := range w.outlets {
 		for _, h := range o.homes {
@@ -184,7 +184,7 @@ func (w *window) viewsOf(ctx context.Context, e *exporter) ([]*view, error) {
 		}
 		w.carry[e.address] = batch{}
 		for _, v := range views {
-			w.owed(v, w.Span.To-w.margin, w.carry[e.address])
+			w.owed(v, w.To-w.margin, w.carry[e.address])
 		}
 		if len(views) == 0 {
 			w.carry[e.address] = w.carried[e.address]
@@ -282,9 +282,9 @@ func (w *window) place(o *outlet, events []event) {
 		}
 	}
 	for _, h := range o.homes {
-		own := model.Span{From: h.slot(w.Span.From), To: h.slot(w.Span.To)}
-		if w.Span.To == w.span.To {
-			own.To = model.Ceil(w.Span.To, int64(h.Period))
+		own := model.Span{From: h.slot(w.From), To: h.slot(w.To)}
+		if w.To == w.span.To {
+			own.To = model.Ceil(w.To, int64(h.Period))
 		}
 		if w.held[h] == nil {
 			continue

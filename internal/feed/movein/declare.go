@@ -3,6 +3,7 @@ package movein
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -39,12 +40,17 @@ func (j *job) declare(ctx context.Context) ([]*task, error) {
 	}
 	for attempt := 0; ; attempt++ {
 		err := j.declareAll(ctx, machines)
-		if client.HasCode(err, client.CodeForbidden) {
-			return nil, fmt.Errorf("%w\na copy declares machines in the past, which takes an administrator's token", err)
-		} else if !client.HasCode(err, client.CodeConflict) || attempt == rivalries {
-			return tasks, err
+		if !client.HasCode(err, client.CodeConflict) || attempt == rivalries {
+			return tasks, aboutToken(err)
 		}
 	}
+}
+
+func aboutToken(err error) error {
+	if client.HasCode(err, client.CodeForbidden) {
+		return errors.New("a copy declares machines in the past, which takes an administrator's token: give that with --token-file")
+	}
+	return err
 }
 
 // arrange sorts targets and streams by machine, and gives them outlets.

@@ -115,7 +115,7 @@ type job struct {
 func Copy(ctx context.Context, old Origin, archive *client.Client, o Options) (*Summary, error) {
 	cluster, err := archive.CurrentCluster(ctx)
 	if err != nil {
-		return nil, err
+		return nil, aboutToken(err)
 	}
 	j := &job{
 		Options: o, old: old, archive: archive, namer: relay.NewNamer(o.Relay), interval: int64(o.Relay.Interval), horizon: cluster.Horizon,

@@ -67,7 +67,8 @@ func freeAddress(t *testing.T) string {
 
 // ask returns the points of an expression by time, or none if the old archive does not answer.
 func ask(address, expr string, at int64) map[int64]float64 {
-	reply, err := http.Get("http://" + address + "/api/v1/query?" + url.Values{"query": {expr}, "step": {"2ms"}, "time": {time.UnixMilli(at).UTC().Format(time.RFC3339Nano)}}.Encode())
+	when := fmt.Sprintf("%d.%03d2", at/1000, at%1000) // VictoriaMetrics rounds its float down
+	reply, err := http.Get("http://" + address + "/api/v1/query?" + url.Values{"query": {expr}, "step": {"2ms"}, "time": {when}}.Encode())
 	if err != nil {
 		return nil
 	}
