@@ -21,7 +21,9 @@ type steps struct {
 func (w *Worker) addCurves(r *levelRow, window model.Span, period int64, lanes []int) {
 	l := &w.levels
 	w.turnToLevel(lanes[0])
-	if len(lanes) == 1 && len(l.unknown) == 0 && !r.Has(window) { // it may stay the only one, with far fewer changes than slots
+	n, changes := l.changes()
+	sparse := int64(n) < window.Length()/period*2/3
+	if sparse && len(lanes) == 1 && len(l.unknown) == 0 && !r.Has(window) { // it may stay the only one, with far fewer changes than slots
 		s := w.findSteps()
 		r.Begin(window, period, len(s.edges), slices.Values(s.edges))
 		for _, some := range s.known {
@@ -29,7 +31,6 @@ func (w *Worker) addCurves(r *levelRow, window model.Span, period int64, lanes [
 		}
 		return
 	}
-	n, changes := l.changes()
 	r.Begin(window, period, n, changes)
 	for i, lane := range lanes {
 		if i > 0 {
