@@ -1,24 +1,153 @@
 # Journal
 
-One file for each key decision: the problem, the options with their numbers, and why one won. Figures here
-are those of their time; [docs/performance.md](../docs/performance.md) has the current ones.
+Why Lacuna is built as it is. An entry has one decision: the problem, the options with their numbers, and why one won. Some report a test or a measurement instead.
 
-[bugs/](bugs) has a file for each bug of the second version. [Mending them](mending-the-second-version.md), [the rest](mending-the-rest.md), [what was left](mending-what-was-left.md) and [the last](mending-the-last.md) have the account as a whole, and [what the fixes cost](cost-of-the-fixes.md).
+Entries are of their time, and a later one may overrule them. "Earlier" marks a design that has since been replaced, wholly or in part. For the present, see
+[the architecture](../docs/architecture.md) and [the figures](../docs/performance.md). [The glossary](../docs/glossary.md) explains the words.
 
-Most bugs that were left after that were guesses. [What ending them took](being-told.md) has the account of the whole, and what it cost.
+**If you are new, read these five:**
 
-| area | decisions |
-|---|---|
-| being told | [one list of corrections, and the catalog](corrections.md); [one view of facts](view.md); [relayed sums and twins](told-sums.md); [clones](stand-ins.md); [old disks](old-disks.md); [facts that are kept](kept-facts.md); [lost terms](lost-terms-wait.md); [resets in backups](resets-in-backups.md); [waiting for a restore](waiting-for-a-restore.md); [time that was shown](time-that-was-shown.md); [shortened holds](shortened-holds.md); [imports](imports-by-proof.md); [exact sums](exact-sums.md); [a subquery's resolution](default-resolution.md); [the first agent's pauses](first-agents-pauses.md); [identical copies](identical-copies.md); [sums that nobody told of](untold-sums.md); [rounding and comparisons](rulings-and-rounding.md); [lost terms that others have overtaken](overtaken-terms.md) |
-| testing that | [the seeded world](seeded-world.md); [that world and day files](world-and-day-files.md); [holds, time and imports](checking-holds-time-and-imports.md); [exact sums](exact-sums-checked.md); [restores](restores-tested.md); [old disks](old-disks-tested.md); [spools](testing-spools.md); [the relay](sums-tested.md); [the testers' own mends](mends-reviewed.md); [the last known losses](testing-known-losses.md) |
-| decided, and yet to be built | [how to store series](series-storage.md) |
-| format 3 | [the design](format-3.md); [its bytes](format-3-bytes.md); [the store](format-3-store.md); [scanning in place](in-place.md); [levels](levels-from-files.md); [all but the scan](serving-questions.md); [means of whole slices](whole-slices.md); [cut slices and peaks](cut-slices-and-peaks.md); [`over` without AVX-512](over-without-avx-512.md); [reading in a storm](reading-in-a-storm.md); [checked](format-3-checked.md); [the promises, checked on it](promises-checked-on-format-3.md); [the headline without caches](headline-in-place.md) |
-| storms | [slots ahead of the plan](admission.md); [clients that calm down](calm-clients.md); [live readings first](live-first.md); [a quiet day](quiet-day.md); [the slowest moments of a fault](slowest-moments.md); [catching up](catching-up.md); [two unreadable replicas](two-unreadable-replicas.md) |
-| goals | [the main job](main-job.md); [the baseline](baseline.md); [the first version, as measured](first-version.md); [the second](second-version.md); [six machines, old beside new](six-machines.md); [full size, and 980 hosts](full-size.md); [how it is measured](measuring.md); [the whole headline in one command](whole-headline.md); [an asker that keeps up](asking-fast.md); [how the promises are checked](fault-tests.md); [the promises on separate machines](promises-checked.md); [whole nodes under seeded faults](whole-nodes.md); [the manual's procedures as tests](procedures-as-tests.md); [all checks on two cores](ci.md) |
-| the model | [anchors, holes and bounds](model.md); [numbering data that has no numbers](unnumbered-data.md); [which series feeds a source](relay-series.md) |
-| storage | [day files](store-layout.md); [expiry on full disks](full-disks.md); [three years of passing machines](years.md); [block encoding](block-encoding.md); [rows of 64 sources](rows.md); [sweeping tiles](sweep.md); [regular sources](regular-sources.md); [the cache](cache.md); [the gap structure](gap-structure.md); [starting and converting](saved-index.md); [unconverted days](unconverted-days.md); [limits broken by expired readings](broken-limits.md) |
-| replication | [no leader, and the draft that failed](no-leader.md); [restarting beside a dead peer](dead-peer.md); [returning through one survivor](sponsors.md); [a move beside a lost disk](moves-beside-a-loss.md); [rivals on slow disks](rivals-on-slow-disks.md); [sharing barriers](shared-barriers.md); [the seeded simulation](simulation.md) |
-| writing | [forwarding and hedging](write-path.md); [admission in a storm](storms.md); [joining small writes](joined-writes.md); [parsing JSON](json-parsing.md); [the memory of a backlog](backlog-memory.md) |
-| asking | [scanning](scanning.md); [summaries](summaries.md); [ended sources](ended-sources.md); [levels from totals](totals.md); [the cost of the level mix](level-mix.md); [scheduling](query-scheduling.md); [overload](overload.md); [memory and connections](request-memory.md); [matchers](matchers.md); [who writes the answer](answer-encoding.md); [what a question costs beside its scan](answer-cost.md); [the Prometheus API](prometheus-api.md); [one line for each series](one-line-for-each-series.md); [PromQL with bounds](bounded-expressions.md); [the page](web-page.md); [availability](availability.md); [calendar steps](calendar.md); [levels in PromQL, and holds for old streams](asking-levels.md) |
-| the cluster | [the inventory](inventory.md); [machine ids](machine-ids.md); [terms](terms.md); [a Raft voter on an old disk](raft-recovery.md); [damage to its file](raft-damage.md); [moving replicas](membership.md); [credentials](credentials.md); [sites that run themselves](site-tokens.md); [changing the CA](changing-the-ca.md); [clocks](clocks.md); [copies and forks](copies.md); [formats and versions](formats-and-versions.md); [folders by role](layout.md); [backups](backup.md); [a restore into the wrong cluster](wrong-cluster.md); [a sick node](sick-node.md); [scaling](scaling.md); [cells, and 96 nodes again](growth.md) |
-| clients | [the binary encoding](binary-encoding.md); [failover](client-failover.md); [40,000 agents](agents.md); [the producer](producer.md); [the spool](spool.md); [its log](spool-log.md); [true pauses](true-pauses.md); [machines that share a name](shared-names.md); [readings that wait](waiting-readings.md); [a producer's clock](producer-clocks.md); [batch commands](batch-commands.md) |
+1. [The model](model.md): how an answer says what it lacks.
+2. [The main job](main-job.md): what was made fast, at the cost of what.
+3. [Replication without a leader](no-leader.md): how a reading is kept.
+4. [Format 3](format-3.md): how it is stored.
+5. [The causes behind the bugs](bug-causes.md): what went wrong most often, counted over the files of [bugs/](bugs).
+
+Then find your question: [answers](#what-an-answer-means), [machines and time](#machines-and-time), [feeding](#getting-readings-in), [series](#series-with-labels),
+[replication](#keeping-readings-through-faults), [backups](#backups-and-restores), [storage](#storage), [speed](#answering-quickly), [overload](#overload),
+[interfaces](#interfaces-and-access), [testing](#testing), [measuring](#measuring).
+
+## What an answer means
+
+| question | start with | then |
+|---|---|---|
+| How does the archive know that a reading is missing? | [the model](model.md) | [data that comes without sequence numbers](unnumbered-data.md) |
+| When does silence mean that a machine was off? | [a pause must be true](true-pauses.md) | [after a hold is shortened](shortened-holds.md); [the first release's agent](first-agents-pauses.md) |
+| What happens where the archive cannot know? | [being told, in place of guessing](being-told.md) | [readings that wait](waiting-readings.md) |
+| How is a false reading taken back? | [one list of corrections](corrections.md) | [one view that applies them](view.md) |
+| What bounds a hole once a value has broken its limit? | [broken limits](broken-limits.md) | |
+| Why does every node give the same digits? | [exact sums](exact-sums.md) | [trying to break them](exact-sums-checked.md) |
+| Can rounding decide a comparison? | [it never does](rulings-and-rounding.md) | [what is certain stays certain](lasting-rulings.md) |
+
+## Machines and time
+
+| question | start with | then |
+|---|---|---|
+| Where is the list of machines kept? | [the inventory](inventory.md) | [machine ids](machine-ids.md) |
+| How does a machine change its labels, site or period? | [terms](terms.md) | |
+| What if the nodes' clocks are wrong? | [time that has really passed](clocks.md) | [time that was answered must not come again](time-that-was-shown.md) |
+| What if a producer's clock is? | [a clock that was ahead](producer-clocks.md) | |
+| What if two machines have one name? | [shared names](shared-names.md) | [a new agent under a known name](stand-ins.md); [a copy of a whole virtual machine](identical-copies.md) |
+
+## Getting readings in
+
+| question | start with | then |
+|---|---|---|
+| What path does a write take? | [forwarding and hedging](write-path.md) | [joining small writes](joined-writes.md); [a backlog's memory](backlog-memory.md); [the cost of a quiet day](quiet-day.md) |
+| How is it encoded? | [a binary encoding](binary-encoding.md) | [parsing JSON](json-parsing.md) |
+| How does a client number and deliver readings? | [the producer](producer.md) | [leaving a frozen node](client-failover.md) |
+| Where do readings wait while a link is down? | [the spool](spool.md) | [its log](spool-log.md); [testing it](testing-spools.md) |
+| How does the relay know that a sum of series is whole? | [sums that are told](told-sums.md) | [what broke in them](sums-tested.md); [sums without a count](untold-sums.md). Earlier: [which series feeds a source](relay-series.md) |
+| How does an import know a file's zone and columns? | [proof, or a flag](imports-by-proof.md) | |
+| How is history copied from a Prometheus? | [moving in](moving-in.md) | |
+| How are jobs counted in Slurm and HTCondor? | [the commands](batch-commands.md) | |
+
+## Series with labels
+
+| question | start with | then |
+|---|---|---|
+| How can series come and go, and answers still be complete? | [a scrape is one fact](series-storage.md) | [how a target is declared](targets-are-streams.md) |
+| How does a scrape reach the archive? | [gathering it from remote write](gathering-scrapes.md) | [scrapes in the spool](spooling-scrapes.md) |
+| Where do its samples lie? | [in the head and the files](series-files.md) | |
+| How are series asked about? | [a group is a sum of rows](series-questions.md) | [in PromQL](series-expressions.md) |
+| Do the parts work together? | [series in use](series-in-use.md) | [in the seeded world](series-in-the-world.md) |
+
+## Keeping readings through faults
+
+| question | start with | then |
+|---|---|---|
+| Why has a shard no leader? | [replication without one](no-leader.md) | [conflicting writes on slow disks](rivals-on-slow-disks.md) |
+| How does a node know that its disk is no old snapshot? | [markers and receipts](old-disks.md) | [trying to break them](old-disks-tested.md); [copies of a whole cluster](copies.md) |
+| Can a node start while a peer is dead? | [restarting beside one](dead-peer.md) | [with two sound replicas](sponsors.md); [with two that cannot read a file](two-unreadable-replicas.md) |
+| How does Raft bear a lost or damaged disk? | [a voter on an old or empty one](raft-recovery.md) | [damage to its file](raft-damage.md) |
+| What if a node is slow, but not dead? | [a sick node](sick-node.md) | |
+| How long does a fault hold users up? | [its slowest moments](slowest-moments.md) | [catching up](catching-up.md) |
+| How do nodes join and leave? | [moving replicas](membership.md) | [a move beside a lost disk](moves-beside-a-loss.md) |
+| How far does a cluster grow? | [cells, and 96 nodes](growth.md) | [what stopped scaling at first](scaling.md) |
+
+## Backups and restores
+
+| question | start with | then |
+|---|---|---|
+| Why is a backup no copy of the files? | [backups through the API](backup.md) | [resets travel in them](resets-in-backups.md) |
+| What stops a restore into the wrong cluster? | [the options](wrong-cluster.md) | |
+| What do agents do until a lost cluster is restored? | [they wait](waiting-for-a-restore.md) | [testing restores and waits](restores-tested.md) |
+| What of the readings since the last backup? | [producers send them again](kept-facts.md) | [where a later term has taken their time](kept-facts-under-a-later-term.md) |
+| What of the declarations since then? | [lost terms wait for an administrator](lost-terms-wait.md) | [those that nobody can give back](overtaken-terms.md) |
+
+## Storage
+
+| question | start with | then |
+|---|---|---|
+| Why are there files for each day? | [the store](store-layout.md) | [a start that does not read them all](saved-index.md) |
+| What is in a file? | [format 3](format-3.md) | [its bytes](format-3-bytes.md); [checking it](format-3-checked.md). Earlier: [format 1](block-encoding.md); [format 2](rows.md) |
+| Why is there no cache? | [the store without one](format-3-store.md) | [mapped files](mapped-files.md); [reading and merging under load](reading-in-a-storm.md). Earlier: [the cache](cache.md) |
+| How are millions of gaps kept? | [holes in a tree](gap-structure.md) | [gaps in trains](trains.md) |
+| How does a format change between releases? | [formats and versions](formats-and-versions.md) | [serving days that are not yet converted](unconverted-days.md) |
+| Does expiry keep a node going? | [on full disks](full-disks.md) | [over three years](years.md) |
+
+## Answering quickly
+
+An `over` question reduces each source over time, and then combines the sources. A level question combines them at each instant first.
+
+| question | start with | then |
+|---|---|---|
+| How is an `over` question scanned? | [where the bytes lie](in-place.md) | [without AVX-512](over-without-avx-512.md); [fusing its steps](sweeps-and-buckets.md). Earlier: [summaries](summaries.md); [side by side](scanning.md); [sweeping tiles](sweep.md) |
+| How is a level worked out? | [from the files' totals](levels-from-files.md) | [means of whole slices](whole-slices.md); [cut slices and peaks](cut-slices-and-peaks.md). Earlier: [cached totals](totals.md); [their cost](level-mix.md) |
+| What can a scan leave out? | [visits to holes](regular-sources.md) | [sources that have ended](ended-sources.md) |
+| What does a question cost beside its scan? | [the floor](floor-outside-the-scan.md) | [the first pass at it](answer-cost.md); [the second](serving-questions.md); [sharing barriers](shared-barriers.md). Earlier: [who writes the answer](answer-encoding.md) |
+| What does the compiler gain from a profile? | [guided builds](guided-builds.md) | |
+
+## Overload
+
+A storm is the backlog of many sites that reconnect at once.
+
+| question | start with | then |
+|---|---|---|
+| Whose writes go first in a storm? | [admitting writes](storms.md) | [live readings first](live-first.md) |
+| How does a cluster bear 40,000 connections? | [one for each agent](agents.md) | [clients that calm down](calm-clients.md) |
+| Which question runs, waits or is refused? | [slots ahead of the plan](admission.md) | [what wide questions wait for](wide-waits.md). Earlier: [scheduling](query-scheduling.md); [busy and overloaded](overload.md) |
+| What keeps requests from using up the memory? | [one account for all](request-memory.md) | |
+
+## Interfaces and access
+
+| question | start with | then |
+|---|---|---|
+| How do bounds fit into Prometheus's API? | [companion series](prometheus-api.md) | [rules and panels that know nothing of bounds](one-line-for-each-series.md) |
+| What does PromQL mean when data is missing? | [expressions with bounds](bounded-expressions.md) | [levels](asking-levels.md); [a subquery's resolution](default-resolution.md) |
+| Why not Prometheus's label matchers? | [our own](matchers.md) | |
+| What does a monthly report need? | [availability](availability.md) | [calendar steps](calendar.md) |
+| Why does the node draw the charts? | [the web page](web-page.md) | |
+| Who may do what? | [credentials in one step](credentials.md) | [sites that run themselves](site-tokens.md); [changing the CA](changing-the-ca.md) |
+| How is the code laid out? | [folders by role](layout.md) | |
+
+## Testing
+
+| question | start with | then |
+|---|---|---|
+| How are the promises checked on real processes? | [from the outside](fault-tests.md) | [on separate machines](promises-checked.md); [on format 3](promises-checked-on-format-3.md); [on mapped reads and series](speed-work-checked.md) |
+| How are rare orders of events found? | [one seeded world](seeded-world.md) | [with day files](world-and-day-files.md); [the replicas alone](simulation.md); [whole nodes](whole-nodes.md) |
+| Is the manual true? | [its procedures as tests](procedures-as-tests.md) | [its caveats, against the promises](promises-audited.md) |
+| What bugs were found, and how were they mended? | [their causes](bug-causes.md) | the mending, in order: [first](mending-the-second-version.md), [second](mending-the-rest.md), [third](mending-what-was-left.md), [last](mending-the-last.md); [what the fixes cost](cost-of-the-fixes.md) |
+| Who checks a fix? | [a review of the testers' own](mends-reviewed.md) | [changed tests](second-readings.md); [holds, time and imports](checking-holds-time-and-imports.md); [the last known losses](testing-known-losses.md) |
+| How do the checks stay quick and steady? | [15 minutes on two cores](ci.md) | [tests that failed by chance](tests-that-fail-by-chance.md) |
+
+## Measuring
+
+The headline is the benchmark of the main job: questions during a storm, while a node fails.
+
+| question | start with | then |
+|---|---|---|
+| What is measured, and how? | [the main job](main-job.md) | [the method](measuring.md); [the headline in one command](whole-headline.md); [an asker that keeps up](asking-fast.md) |
+| How fast was each version on one host? | [format 3](headline-in-place.md) | before it: [the baseline](baseline.md); [the first version](first-version.md); [the second](second-version.md) |
+| And on separate machines? | [format 3](separate-machines.md) | before it: [six machines](six-machines.md); [full size, and 980 hosts](full-size.md) |
