@@ -45,7 +45,7 @@ labelled lower. For the same reason it changes only filters outside any aggregat
 |---|---|
 | `increase`, `rate` | With no negative values, inserting a sample never lowers the sum of steps, and raises it by at most the greatest value |
 | `delta` | the first and last samples, times Prometheus's extrapolation, which lies between 1 and 1 + 2.2 / (n − 1) |
-| `deriv`, `predict_linear` | The exact samples' residuals are orthogonal to time, so only the doubts tilt their line. Cauchy–Schwarz bounds that |
+| `deriv`, `predict_linear` | The exact samples' residuals are orthogonal to time, so only the doubts tilt their line. Cauchy–Schwarz bounded that, until it [proved to widen](series-expressions-tested.md#bounds-of-a-slope) |
 | the rest | the aggregation of the same name, with a possible point for each slot of a hole |
 
 A gap is taken as "up to c readings", not "exactly c". That is looser, and lets gaps, tails and a subquery's points share one code.

@@ -26,7 +26,7 @@ that `< 50` had certainly dropped. So an unseen series remembers the listed ones
 The check draws expressions and possible histories, and has Prometheus's engine evaluate each. Lost scrapes there bring new series and new buckets. 3,000 expressions pass
 in four worlds each, and 3,000 on complete data. It found one fault: copies of an unseen point were appended to a column, over the next step's.
 The older test that rulings last found another. Sums on the replicas kept only the greatest rounding loss times the count, and a certain ruling turned possible. They now add losses exactly.
-No test checks that bounds on series only narrow.
+[Later tests](series-expressions-tested.md) check that bounds only narrow, and mend the last digit and the slow flood below.
 
 ## A public dashboard
 

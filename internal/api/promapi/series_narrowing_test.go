@@ -106,3 +106,14 @@ func TestBoundsOnSeriesOnlyNarrowAsScrapesArrive(t *testing.T) {
 		drawn = slices.DeleteFunc(drawn, fails)
 	}
 }
+
+func TestAJoinCountsAHoleOnceHoweverManyPartnersAreKnown(t *testing.T) {
+	t.Parallel()
+	a := startArchive(t)
+	a.declareAll(t, slurm("head", "ayr", "slurm"), slurm("silent", "bern", "slurm"))
+	a.scrapes(t, "head", "slurm", 1, accounts(t), accounts(t, "cms=1"), accounts(t, "cms=1", "atlas=2", "lhcb=3"))
+	a.expectMinutes(t, map[string]string{
+		`count(jobs{site="bern"} * on (account) jobs{site="ayr"})`:                      ": - 0..3? 0..3? 0..3?",
+		`count(jobs{site="bern"} * on (account) group_left (machine) jobs{site="ayr"})`: ": - 0..3? 0..3? 0..3?",
+	})
+}

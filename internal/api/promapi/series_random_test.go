@@ -52,7 +52,34 @@ func onSeries(random *rand.Rand) []string {
 			drawn = append(drawn, w.vector(random.IntN(4)))
 		}
 	}
+	for range n / 4 {
+		drawn = append(drawn, w.onOpenLabels(1+random.IntN(3)))
+	}
 	return drawn
+}
+
+// onOpenLabels draws operators that make, match or group by labels which an unseen series leaves open.
+func (w writer) onOpenLabels(depth int) string {
+	if depth == 0 {
+		return w.pick(w.matchers(), `load{gpu="new"}`, `load{rack=""}`, `{__name__=~"lo.*"} offset 1m`, "max_over_time(load[2m])",
+			"topk by (gpu) (2, load)", "sum by (gpu, rack) (load)")
+	}
+	inner := func() string { return "(" + w.onOpenLabels(w.IntN(depth)) + ")" }
+	names := w.pick("(gpu)", "(rack)", "(gpu, machine)", "(gpu, rack, job)", "(site, job)", "()")
+	switch w.IntN(7) {
+	case 0:
+		return fmt.Sprintf("label_replace(%s, %s)", inner(), w.pick(
+			`"gpu", "$1", "rack", "(.+)"`, `"site", "x$1", "gpu", "(n.*)"`, `"gpu", "", "site", "bern"`, `"rack", "r1", "gpu", "t4"`))
+	case 1, 2:
+		return inner() + w.pick(" and ", " or ", " or ", " unless ") + w.pick("on ", "ignoring ") + names + inner()
+	case 3:
+		return w.pick("count", "max", "sum") + w.pick(" by ", " without ") + names + inner()
+	case 4:
+		return w.pick(inner()+" > 20.3", inner()+" < 45.1", "absent"+inner())
+	case 5:
+		return w.pick("count", "max", "last") + "_over_time(" + inner() + "[3m:40s])"
+	}
+	return fmt.Sprintf("%s + on %s group_left () max by %[2]s %s", inner(), names, inner())
 }
 
 // allowUnseen is allow, where a series that an answer does not list must lie within an unseen one whose labels it has.

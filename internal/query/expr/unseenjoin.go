@@ -55,13 +55,18 @@ func (m matching) joinUnseen(v, many, one vector, op stepOperator, steps int) (v
 		}
 	}
 	return v, m.each(len(v), steps*(1+count/max(len(v), 1)), func(row int) {
-		for _, p := range pairs[row] {
-			addPair(&v[row], many[p.many], one[p.one], p.rivals, op)
+		counted := make([]bool, steps)
+		for k, p := range pairs[row] {
+			if k > 0 && p.many != pairs[row][k-1].many {
+				clear(counted)
+			}
+			addPair(&v[row], many[p.many], one[p.one], p.rivals, op, counted)
 		}
 	})
 }
 
-func addPair(into *Series, many, one Series, rivals vector, op stepOperator) {
+// addPair counts a series of the many once at each step, since it can have only one partner.
+func addPair(into *Series, many, one Series, rivals vector, op stepOperator, counted []bool) {
 	for step, p := range many.Points {
 		q := one.Points[step]
 		if p.Presence == bounds.Absent || q.Presence == bounds.Absent ||
@@ -69,24 +74,26 @@ func addPair(into *Series, many, one Series, rivals vector, op stepOperator) {
 			continue
 		}
 		orElse(&into.Points[step], op(p, q, step))
-		if into.isUnseen() && many.isUnseen() {
+		switch {
+		case !into.isUnseen() || counted[step]:
+		case many.isUnseen():
 			into.unseen.most[step] += many.unseen.most[step]
-		} else if into.isUnseen() {
+		default:
 			into.unseen.most[step]++
 		}
+		counted[step] = true
 	}
 }
 
-// headOf is [matching.labels] for series that may be unseen. They agree in the labels that are matched.
+// headOf is [matching.labels] for series that may be unseen. An open label stays open whatever the partner has, and so do
+// those that it chooses. Otherwise a hole would count again for each partner that becomes known.
 func (m matching) headOf(b *labels.Builder, many, one Series, matched points.Names) Series {
-	open := many.open()
-	b.Reset(many.Labels)
-	one.Labels.Range(func(l labels.Label) {
-		if matched.Has(l.Name) {
-			b.Set(l.Name, l.Value)
-		}
-	})
-	open = open.And(matched.Others().Or(one.open()))
+	open, included := many.open(), points.Only(m.Include...)
+	if open.And(matched).IsEmpty() {
+		included = included.And(one.open())
+	} else {
+		one.Labels = labels.EmptyLabels()
+	}
 	if !m.keepsName {
 		open = open.Without(NameLabel)
 	}
@@ -95,6 +102,6 @@ func (m matching) headOf(b *labels.Builder, many, one Series, matched points.Nam
 	} else if m.Card == parser.CardOneToOne {
 		open = open.Without(m.MatchingLabels...)
 	}
-	open = open.Without(m.Include...).Or(one.open().And(points.Only(m.Include...)))
-	return Series{Labels: m.labels(b, b.Labels(), one.Labels), unseen: opening(open, make([]float64, len(many.Points)))}
+	open = open.Without(m.Include...).Or(included)
+	return Series{Labels: m.labels(b, many.Labels, one.Labels), unseen: opening(open, make([]float64, len(many.Points)))}
 }
