@@ -37,7 +37,3 @@ func fit(times []int64, values []float64) line {
 }
 
 func (l line) point() Point { return Exactly(l.slope).losing(l.lost, l.lost) }
-
-func (l line) at(time int64) float64 {
-	return l.mean + float64(l.slope*(float64(time-l.middle)-l.meanTime)/1000)
-}
