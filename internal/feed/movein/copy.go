@@ -309,6 +309,9 @@ func (w *window) place(o *outlet, events []event) {
 
 // write saves the runs, and only then the marks. A mark without its run would make a gap that no stored reading shows to be ours.
 func (w *window) write(ctx context.Context) error {
+	if err := w.claimHoles(ctx); err != nil {
+		return err
+	}
 	result, err := w.send(ctx, &client.Write{Runs: w.facts.Runs})
 	if err != nil {
 		return err

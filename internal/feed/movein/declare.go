@@ -96,7 +96,7 @@ func (j *job) arrange(ctx context.Context) (machines []*machine, tasks []*task, 
 		}
 		o.machine.streams = append(o.machine.streams, s)
 	}
-	return machines, tasks, nil
+	return machines, tasks, j.checkAliases(machines, listed)
 }
 
 // statedNames returns the names that --machine-name has given, each for itself.
@@ -181,7 +181,7 @@ func (j *job) declareAll(ctx context.Context, machines []*machine) error {
 			return err
 		}
 		for _, m := range some {
-			if err := cmp.Or(j.followLabels(ctx, m), j.plan(m)); err != nil {
+			if err := cmp.Or(j.revive(ctx, m), j.followLabels(ctx, m), j.plan(m), j.planLeftOut(ctx, m)); err != nil {
 				return err
 			}
 		}
@@ -206,7 +206,7 @@ func (j *job) followLabels(ctx context.Context, m *machine) error {
 		next := client.Machine{Name: m.name, Term: max(latest.Term, 1) + 1, Streams: map[string]client.Stream{}}
 		for _, h := range homesIn([]client.Machine{latest}) {
 			if h.Target != nil && !h.Target.Aside && h.span.To == model.Forever && h.span.From < l.first && maps.Equal(h.Target.Labels, l.of.lives[at].Labels) {
-				next.Streams[h.name], next.Since = client.Stream{Target: &client.Target{Labels: l.Labels}}, new(h.slot(l.first))
+				next.Streams[h.name], next.Since = client.Stream{Target: &client.Target{Labels: l.Labels}, GivenUp: &j.To}, new(h.slot(l.first))
 			}
 		}
 		if next.Since == nil {

@@ -119,14 +119,11 @@ func (j *job) isSameExporter(o *outlet, h *home) (bool, error) {
 			return l.of == o.life.of && !o.life.beside[l.Identity], nil
 		}
 	}
-	port := func(instance string) string {
-		return strings.TrimPrefix(strings.TrimPrefix(instance, "["), naming.Machine(instance))
-	}
 	isAt := func(l *life) bool { return l.of.job == labels["job"] && l.of.instance == labels["instance"] }
 	switch {
 	case isAt(o.life):
 		return true, nil
-	case slices.ContainsFunc(o.machine.lives, isAt) || strings.TrimPrefix(port(labels["instance"]), "]") != strings.TrimPrefix(port(o.life.of.instance), "]"):
+	case slices.ContainsFunc(o.machine.lives, isAt) || portOf(labels["instance"]) != portOf(o.life.of.instance):
 		return false, nil
 	case labels["job"] == o.life.of.job || j.Relay.Names.Alike != "":
 		return labels["job"] == o.life.of.job || j.Relay.Names.Alike == naming.Same, nil

@@ -159,6 +159,11 @@ func (s *story) relayed(labels map[string]string, picture string) {
 	}
 }
 
+func (s *story) change(m client.Machine) {
+	m.Name = s.Site
+	must(s.archive.Declare(s.Context(), client.Declaration{Backdate: true, Machines: []client.Machine{m}}))
+}
+
 var stories = map[string]func(*story){
 	"holes": func(s *story) {
 		s.scraped(node, "1203FF45S6U7   89")
@@ -284,8 +289,10 @@ var stories = map[string]func(*story){
 	},
 	"labels-change-between-copies": func(s *story) {
 		s.scraped(node+`,rack="x"`, "1111")
+		s.To = at(2)
 		s.copy()
 		s.scraped(node+`,rack="y"`, "    2222")
+		s.To = model.MaxTime
 		s.copy()
 		s.shows("jobs", "", "11112222")
 		s.shows("jobs", `rack="y"`, "00002222")
@@ -336,6 +343,21 @@ var stories = map[string]func(*story){
 		}
 		s.copy()
 		s.shows("jobs", "", "123456789")
+		listed := must(s.archive.Machines(s.Context(), client.MatchMachines(s.Site))).Machines[0].Streams["target/node"]
+		if listed.GivenUp == nil || *listed.GivenUp < at(9) || *listed.GivenUp >= at(20) {
+			s.Errorf("a relay cannot tell what was copied from %+v", listed)
+		}
+	},
+	"outage-before-a-term": func(s *story) {
+		s.scraped(node, "12345678")
+		s.relayed(map[string]string{"job": "node"}, "123")
+		s.change(client.Machine{Term: 2, Since: new(at(6))})
+		s.copy()
+		s.shows("jobs", "", "123?????")
+		later := client.Run{Machine: s.Site, Metric: "target/node", Epoch: at(7), Seq: 1, Time: at(7) + s.offset, Scrapes: client.Scrapes{must(client.NewScrape())}}
+		must(s.archive.Write(s.Context(), &client.Write{Runs: []client.Run{later}}))
+		s.copy()
+		s.shows("jobs", "", "1234567")
 	},
 	"half-saved-write": func(s *story) {
 		s.scraped(node, strings.Repeat("12345", 9))
@@ -396,6 +418,74 @@ var stories = map[string]func(*story){
 		s.Relay.Rules = []relay.Rule{must(relay.ParseRule("jobs"))}
 		s.copy()
 		s.shows("jobs", "", "123456")
+	},
+	"stream-before-a-target-that-is-not-copied": func(s *story) {
+		s.scraped(node, "123456")
+		s.relayed(map[string]string{"job": "node"}, "   666")
+		s.rules("jobs")
+		for range 2 {
+			s.copy()
+			s.shows("jobs", "", "?????6")
+		}
+	},
+	"wider-selectors": func(s *story) {
+		s.scraped(node, "222222")
+		s.scraped(`job="node",instance="new-HOST:9100"`, "222222")
+		s.relayed(map[string]string{"job": "node"}, "   222")
+		s.Relay.Series = must(selection.ParseAll([]string{`{__name__=~"jobs|oth.*"}`}))
+		for range 2 {
+			s.copy()
+			s.shows("jobs", "", "444444")
+			s.shows("other", "", "222??")
+		}
+		if streams := must(s.archive.Machines(s.Context(), client.MatchMachines(s.Site))).Machines[0].Streams; len(streams) != 3 {
+			s.Errorf("got %+v", streams)
+		}
+	},
+	"labels-change-before-their-term": func(s *story) {
+		s.scraped(node+`,rack="x"`, "111")
+		s.To = at(3)
+		s.copy()
+		s.scraped(node+`,rack="y"`, "   222222")
+		later := client.Stream{Target: &client.Target{Labels: map[string]string{"job": "node", "instance": s.Site + ":9100", "rack": "y"}}}
+		s.change(client.Machine{Term: 2, Since: new(at(6)), Streams: map[string]client.Stream{"target/node": later, "target/node/up": later}})
+		s.To = model.MaxTime
+		for range 2 {
+			s.copy()
+			s.shows("jobs", `rack="y"`, "000???")
+			s.shows("up", `rack="y"`, "000???")
+		}
+	},
+	"retired-machine": func(s *story) {
+		s.Relay.Series, s.Relay.Rules = s.Relay.Series[:1], []relay.Rule{must(relay.ParseRule("other"))}
+		s.scraped(node, "12FFFF34FFFF56FFFF")
+		for _, end := range []int{2, 8, 14} {
+			s.To = at(end + 4)
+			s.copy()
+			s.change(client.Machine{End: new(at(end))})
+		}
+		s.copy()
+		s.shows("jobs", "", "12??0034??0056??00")
+		s.shows("other", "", "11??0011??0011??00")
+	},
+	"time-between-terms": func(s *story) {
+		s.scraped(node, "12   456")
+		s.To = at(2)
+		s.copy()
+		s.change(client.Machine{End: new(at(2))})
+		s.change(client.Machine{Term: 2, Since: new(at(8))})
+		must(s.archive.Write(s.Context(), &client.Write{Marks: []client.Mark{{Machine: s.Site, Metric: "target/node", Epoch: at(8), Through: at(9)}}}))
+		s.To = model.MaxTime
+		s.copy()
+		s.shows("jobs", "", "12??0456")
+	},
+	"address-of-a-scraped-machine": func(s *story) {
+		s.scraped(`job="node",instance="localhost:9100"`, "222222")
+		s.relayed(map[string]string{"job": "node"}, "   222")
+		s.refused(`--machine-name "localhost=` + s.Site)
+		s.Relay.Names.Names = map[string]string{"localhost": s.Site}
+		s.copy()
+		s.shows("jobs", "", "222222")
 	},
 	"name-of-another-site": func(s *story) {
 		must(s.archive.Declare(s.Context(), client.Declaration{Machines: []client.Machine{

@@ -21,6 +21,9 @@ import (
 //	it has another of that time       its slot is retracted
 //	the time is in a hole             the inquiry waits for the source's other entries, which may fill that
 //	the time is complete              its slot is retracted
+//
+// A refused reading retracts nothing in time that was copied from an old archive, which has that scrape as a twin took it.
+// Such time lies before the source's given_up, which no relay declares.
 
 // machinesPerInquiry keeps the URL within what proxies take.
 const machinesPerInquiry = 16
@@ -42,7 +45,8 @@ func (tx *Tx) InquireAbout(s *Source, t int64, of *Target, samples scrape.Scrape
 }
 
 // An inquiry's number says what it asks about. What it has over aboutValue is its reach.
-const aboutTime, aboutValue = 1, 2
+// aboutRefused is for the value of a reading that was numbered, and whose slot somebody else has filled.
+const aboutRefused, aboutTime, aboutValue = 0, 1, 2
 
 func (s *Source) inquiryAbout(t int64) entry {
 	return entry{source: s.id, epoch: s.Tick(t), seq: aboutTime, time: t, attempt: inquiry}
@@ -59,7 +63,7 @@ func (s *Source) inquiryAboutValue(t int64, value float64) entry {
 // contradicts tells whether an inquiry has another value than a stored one. A sum's last digits depend on the order
 // of its parts.
 func (e entry) contradicts(stored float64) bool {
-	return e.seq >= aboutValue && math.Abs(e.value-stored) > 1e-12*math.Abs(stored)
+	return e.seq != aboutTime && math.Abs(e.value-stored) > 1e-12*math.Abs(stored)
 }
 
 // finding is what the archive has at the time of an inquiry.
@@ -85,6 +89,9 @@ type inquiries struct {
 	reach int64
 	// contained has the samples that turned out to be part of a stored scrape.
 	contained map[*packed]bool
+	// givenUp is the source's, which is looked up if any is about a refused reading.
+	refused bool
+	givenUp int64
 }
 
 // inquire answers the inquiries, until ctx ends. It asks ever more rarely about those that have to wait.
@@ -146,10 +153,13 @@ func (s *Spool) lendInquiries() (edits []edit, bySource map[uint64]*inquiries) {
 			}
 			if bySource[e.source] == nil {
 				final := source.waiting == source.inquiring
-				bySource[e.source] = &inquiries{source.Machine, source.Metric, final, map[int64]finding{}, map[int64]float64{}, 0, map[*packed]bool{}}
+				bySource[e.source] = &inquiries{
+					machine: source.Machine, metric: source.Metric, final: final,
+					findings: map[int64]finding{}, values: map[int64]float64{}, contained: map[*packed]bool{},
+				}
 			}
 			q := bySource[e.source]
-			q.findings[e.time], q.reach = notAsked, max(q.reach, e.seq-aboutValue)
+			q.findings[e.time], q.reach, q.refused = notAsked, max(q.reach, e.seq-aboutValue), q.refused || e.seq == aboutRefused
 		}
 	}
 	return edits, bySource
@@ -184,6 +194,9 @@ func askAboutMetric(ctx context.Context, archive *client.Client, some []*inquiri
 	}
 	selection.Match = client.MatchMachines(machines...)
 	held, err := archive.Readings(ctx, selection)
+	if err == nil && slices.ContainsFunc(some, func(q *inquiries) bool { return q.refused }) {
+		err = askAboutGivenUp(ctx, archive, selection.Match, some) // second, since a copy declares before it writes
+	}
 	if err != nil {
 		return err
 	}
@@ -192,6 +205,21 @@ func askAboutMetric(ctx context.Context, archive *client.Client, some []*inquiri
 			func(term client.SourceReadings) bool { return term.Machine != q.machine })
 		if len(terms) > 0 {
 			q.find(terms)
+		}
+	}
+	return nil
+}
+
+func askAboutGivenUp(ctx context.Context, archive *client.Client, match string, some []*inquiries) error {
+	listing, err := archive.Machines(ctx, match)
+	if err != nil {
+		return err
+	}
+	for _, q := range some {
+		for i := range listing.Machines {
+			if term := &listing.Machines[i]; term.Name == q.machine {
+				q.givenUp = max(q.givenUp, *cmp.Or(term.Streams[q.metric].GivenUp, new(int64)))
+			}
 		}
 	}
 	return nil
@@ -295,10 +323,11 @@ func (s *Spool) settleInquiries(edits []edit, bySource map[uint64]*inquiries) bo
 				return false
 			}
 			found := q.findings[e.time]
+			isCopied := e.seq == aboutRefused && e.time < q.givenUp+source.step().Milliseconds() // a copy's last scrape accounts for that long
 			switch {
 			case found == isStored && (!e.contradicts(q.values[e.time]) || q.contained[e.scrape]):
 				return true
-			case found == isRetracted:
+			case found == isRetracted, isCopied && (found == wronglyComplete || found == isStored):
 			case found == wronglyComplete, found == isStored:
 				wrong[source] = append(wrong[source], e.time)
 			case found == inHole && q.final:

@@ -194,7 +194,7 @@ func (s *Spool) handleRefusal(
 			e.time > source.TwinUntil:
 			fate = "the archive is asked whether it has them already"
 			asked := source.inquiryAboutValue(e.time, e.value)
-			asked.scrape = e.scrape
+			asked.seq, asked.scrape = aboutRefused, e.scrape
 			*kept = append(*kept, asked)
 		case e.attempt == alone && !source.isBeyondMending(refusal.Code, e.entry):
 			e.attempt, isFinal = inOwnEpoch, false

@@ -14,6 +14,7 @@ import (
 	"strings"
 
 	"github.com/klauspost/compress/snappy"
+	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/prompb"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 
@@ -96,6 +97,8 @@ func (s *Series) unpack(chunks []prompb.Chunk, span model.Span) error {
 			sample := Sample{it.AtT(), math.NaN()}
 			if kind == chunkenc.ValFloat {
 				_, sample.Value = it.At()
+			} else if _, histogram := it.AtFloatHistogram(nil); value.IsStaleNaN(histogram.Sum) {
+				sample.Value = histogram.Sum
 			}
 			if span.Contains(sample.Time) {
 				s.Samples = append(s.Samples, sample)
