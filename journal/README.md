@@ -49,7 +49,7 @@ Then find your question: [answers](#what-an-answer-means), [machines and time](#
 | Where do readings wait while a link is down? | [the spool](spool.md) | [its log](spool-log.md); [testing it](testing-spools.md) |
 | How does the relay know that a sum of series is whole? | [sums that are told](told-sums.md) | [what broke in them](sums-tested.md); [sums without a count](untold-sums.md). Earlier: [which series feeds a source](relay-series.md) |
 | How does an import know a file's zone and columns? | [proof, or a flag](imports-by-proof.md) | |
-| How is history copied from a Prometheus? | [moving in](moving-in.md) | |
+| How is history copied from a Prometheus? | [moving in](moving-in.md) | [trying it beside real relays](moving-in-tested.md) |
 | How are jobs counted in Slurm and HTCondor? | [the commands](batch-commands.md) | |
 
 ## Series with labels
@@ -59,7 +59,7 @@ Then find your question: [answers](#what-an-answer-means), [machines and time](#
 | How can series come and go, and answers still be complete? | [a scrape is one fact](series-storage.md) | [how a target is declared](targets-are-streams.md) |
 | How does a scrape reach the archive? | [gathering it from remote write](gathering-scrapes.md) | [scrapes in the spool](spooling-scrapes.md) |
 | Where do its samples lie? | [in the head and the files](series-files.md) | |
-| How are series asked about? | [a group is a sum of rows](series-questions.md) | [in PromQL](series-expressions.md) |
+| How are series asked about? | [a group is a sum of rows](series-questions.md) | [in PromQL](series-expressions.md); [testing that](series-expressions-tested.md); [their speed in wide federations](wide-federations.md) |
 | Do the parts work together? | [series in use](series-in-use.md) | [in the seeded world](series-in-the-world.md) |
 
 ## Keeping readings through faults
