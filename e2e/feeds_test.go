@@ -110,18 +110,20 @@ func (f *feeds) scrape() {
 // awaitSaved waits until the archive has each value once, in the hour from a time on.
 func (f *feeds) awaitSaved(archive *client.Client, from int64, want taken) {
 	for metric, values := range want {
-		waittest.Eventually(f.t, fmt.Sprint(metric, " has ", values), func() bool {
-			found, err := archive.Readings(f.t.Context(), client.Selection{Metric: metric, From: from, To: from + model.Hour})
-			if err != nil {
-				return false
-			}
-			times := map[float64]int{}
-			for _, v := range storedValues(found) {
-				times[v]++
-			}
-			return !slices.ContainsFunc(values, func(v float64) bool { return times[v] != 1 })
-		})
+		waittest.Eventually(f.t, fmt.Sprint(metric, " has ", values), func() bool { return f.hasSaved(archive, from, metric, values) })
 	}
+}
+
+func (f *feeds) hasSaved(archive *client.Client, from int64, metric string, values []float64) bool {
+	found, err := archive.Readings(f.t.Context(), client.Selection{Metric: metric, From: from, To: from + model.Hour})
+	if err != nil {
+		return false
+	}
+	times := map[float64]int{}
+	for _, v := range storedValues(found) {
+		times[v]++
+	}
+	return !slices.ContainsFunc(values, func(v float64) bool { return times[v] != 1 })
 }
 
 func storedValues(r *client.Readings) (values []float64) {
@@ -135,12 +137,16 @@ func storedValues(r *client.Readings) (values []float64) {
 
 // awaitMend returns the flags for which the log asks.
 func (f *feeds) awaitMend() []string {
-	var found [][]byte
-	waittest.Eventually(f.t, "the log names a mend", func() bool {
-		text, err := os.ReadFile(f.log.Name())
-		must(f.t, err)
-		found = regexp.MustCompile(`mend="(.*?)"`).FindSubmatch(text)
-		return found != nil
-	})
+	waittest.Eventually(f.t, "the log names a mend", func() bool { return f.mend() != nil })
+	return f.mend()
+}
+
+func (f *feeds) mend() []string {
+	text, err := os.ReadFile(f.log.Name())
+	must(f.t, err)
+	found := regexp.MustCompile(`mend="(.*?)"`).FindSubmatch(text)
+	if found == nil {
+		return nil
+	}
 	return strings.Fields(string(found[1]))
 }

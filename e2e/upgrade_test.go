@@ -79,8 +79,12 @@ func TestAnUpgradeFromAnEarlierProgram(t *testing.T) {
 	stopFeeds = fed.start(self)
 	feed()
 	// The earlier relay counted no samples, so the sums that it left open wait for the operator's word.
+	// On a slow host it has closed them all.
 	fed.awaitSaved(u.client(), began, taken{"running_jobs": want["running_jobs"], "relayed": want["relayed"]})
-	fed.relayFlags = fed.awaitMend()
+	waittest.Eventually(t, "the log names a mend, or no sum needs one", func() bool {
+		fed.relayFlags = fed.mend()
+		return fed.relayFlags != nil || fed.hasSaved(u.client(), began, "summed", want["summed"])
+	})
 	stopFeeds()
 	fed.start(self)
 	feed()
