@@ -10,6 +10,7 @@ Each picture is a total, with a character for each second, and `?` where it is u
 | A relay that scrapes reaches the archive after the copy | 23 seconds unknown | 2 | See below |
 | A relay's backlog from Prometheus comes after a copy from VictoriaMetrics | 23 seconds unknown | none | Likewise |
 | A native histogram ends | its last scrape was short of its count | whole | Its stale marker had counted as a sample |
+| The relay's scrapes have other times than the old archive's | "The old archive was 55% complete" | 100% | That share now goes by the old archive alone. Scrapes in a relay's gap, which were left out without a word, are counted |
 
 Reading the code gave five more, which are now stories among the tests:
 
@@ -34,4 +35,5 @@ The copy now also moves `given_up` into a hole between a relay's facts before it
 ## What held
 
 A backup and a restore gave the same pictures, and a copy into the restored archive added only the seconds since. A native histogram was unknown, and never zero.
+Twelve copies in a row, as two known relays came back with a backlog, counted nothing twice and retracted nothing.
 A sum over two exporters with different times was unknown, and its parts were exact.

@@ -132,6 +132,7 @@ func (c *copyCmd) report(out io.Writer, s *movein.Summary) {
 		{all.Had, "scrapes that the archive had already"},
 		{all.LeftOut, "scrapes left out: in their time the archive has the target with other labels or selectors, or has ended it"},
 		{all.Yielded, "scrapes left to the relay, which may still send them: copy again if they stay a hole after it has sent later ones"},
+		{all.InGaps, "scrapes left out: they lie in gaps, which only the relay or agent that numbered them can fill"},
 		{all.Failed, "scrapes had failed"},
 		{all.Short, "scrapes lack samples, by their count: if none of those is selected, give --kept-all"},
 		{all.Uncounted, "scrapes have no count: if they lack no selected sample, give --kept-all"},

@@ -56,8 +56,8 @@ type Tally struct {
 	// Known is how much of the time Due they account for, in milliseconds.
 	Due, Known int64
 	// Of those that are whole, the Copied have Samples, and the archive Had others already. Crowded ones share a slot.
-	// Those that are LeftOut have no source in their time, and the Yielded may be in a spool.
-	Copied, Samples, Had, Crowded, LeftOut, Yielded int64
+	// Those that are LeftOut have no source in their time, and the Yielded may be in a spool. InGaps lie where another has numbered.
+	Copied, Samples, Had, Crowded, LeftOut, Yielded, InGaps int64
 	// The rest have an up of 0, another number of samples than their count, no count, or are in doubt otherwise.
 	Failed, Short, Uncounted, Doubtful int64
 }
@@ -66,7 +66,7 @@ type Tally struct {
 func (t *Tally) Add(o Tally) {
 	*t = Tally{
 		t.Due + o.Due, t.Known + o.Known, t.Copied + o.Copied, t.Samples + o.Samples, t.Had + o.Had, t.Crowded + o.Crowded, t.LeftOut + o.LeftOut,
-		t.Yielded + o.Yielded, t.Failed + o.Failed, t.Short + o.Short, t.Uncounted + o.Uncounted, t.Doubtful + o.Doubtful,
+		t.Yielded + o.Yielded, t.InGaps + o.InGaps, t.Failed + o.Failed, t.Short + o.Short, t.Uncounted + o.Uncounted, t.Doubtful + o.Doubtful,
 	}
 }
 

@@ -369,7 +369,9 @@ var stories = map[string]func(*story){
 		s.scraped(node, "2222222")
 		s.offset = 3000
 		s.relayed(map[string]string{"job": "node"}, "  2  22")
-		s.copy()
+		if got := s.copy(); got.InGaps != 2 || got.Known != got.Due {
+			s.Errorf("got %+v", got)
+		}
 		s.shows("jobs", `account="a"`, "22???22")
 	},
 	"after-a-relay-that-scrapes": func(s *story) {

@@ -56,13 +56,23 @@ func (p *placing) place(events []event, due model.Span) {
 	}
 	due = due.Intersect(p.own)
 	p.tally.Due += due.Length()
-	for _, known := range p.known(kept) {
+	spans := p.known(kept)
+	old := spans
+	if len(all) > len(events) { // a relay's readings say nothing of how complete the old archive was
+		alone := placing{home: p.home, tally: new(Tally)}
+		old = alone.known(alone.withoutCrowds(alone.withoutTwins(events)))
+	}
+	for _, known := range old {
 		p.tally.Known += known.Intersect(due).Length()
-		for _, gap := range p.held.Gaps {
-			if span := (model.Span{From: gap.From, To: gap.To}); span.Intersect(known).Intersect(p.own) == span {
-				p.fill(gap, within(kept, model.Span{From: gap.From, To: gap.To + int64(p.Period)}))
-			}
+	}
+	for _, gap := range p.held.Gaps {
+		span := model.Span{From: gap.From, To: gap.To}
+		isKnown := slices.ContainsFunc(spans, func(known model.Span) bool { return span.Intersect(known).Intersect(p.own) == span })
+		if !isKnown || !p.fill(gap, within(kept, model.Span{From: gap.From, To: gap.To + int64(p.Period)})) {
+			p.tally.InGaps += int64(len(wholeOnes(within(kept, span.Intersect(p.own)))))
 		}
+	}
+	for _, known := range spans {
 		for _, tail := range p.held.Tails {
 			open := known.Intersect(p.own).Intersect(model.Span{From: tail.From, To: cmp.Or(tail.To, model.Forever)})
 			if !open.Empty() {
@@ -166,11 +176,14 @@ func (p *placing) known(events []event) (spans []model.Span) {
 
 // fill fills a gap that a write has left of which only a later part was saved. The events go on to the reading after it,
 // which must be the old archive's too: the gap of one who scrapes by another clock is for its own backlog.
-func (p *placing) fill(gap client.Gap, events []event) {
+func (p *placing) fill(gap client.Gap, events []event) bool {
 	events = wholeOnes(events)
-	if size := int(gap.Last - gap.First + 1); len(events) == size+1 && p.stored[events[size].time] {
+	size := int(gap.Last - gap.First + 1)
+	fits := len(events) == size+1 && p.stored[events[size].time]
+	if fits {
 		p.addRun(gap.Epoch, gap.First, events[:size])
 	}
+	return fits
 }
 
 // number makes an epoch of a stretch of a tail. It goes on with the one before if that is the copy's own: a relay
