@@ -145,6 +145,11 @@ func testReal(t *testing.T, command string) {
 	times := slices.Sorted(maps.Keys(taken))
 	end := times[len(times)-1] + 1
 	waittest.Eventually(t, "later scrapes", func() bool { return len(numbers()) >= len(taken)+5 })
+	for _, at := range times { // VictoriaMetrics finds a new series only some seconds after its first sample
+		waittest.Eventually(t, "each series of a scrape", func() bool {
+			return slices.Equal(slices.Collect(maps.Values(ask(address, "count(jobs)", at))), []float64{2})
+		})
+	}
 	args := []string{"copy", "http://" + address, "--to", fmt.Sprint(end), "--thinned", "--url", cluster.URL(0), "--config", write(t, filepath.Join(dir, "relay.yml"),
 		fmt.Sprintf("url: overruled\nsite: ayr\ninterval: %v\nallow-user: nobody-here\nseries: ['jobs,min=0', up]\nmetric: [number, 'sum(jobs),as=running']", interval))}
 	for _, want := range []string{"scrapes had failed", " 0  scrapes copied"} {
