@@ -53,3 +53,20 @@ to which each newcomer gives 4 ms back.
 
 At eight times the agents for each core, one node shed 64,000 handshakes in a minute and served 7,800. That is far more than the agents' pauses allow. An agent that stayed away still probed each node that it had left, every 30 s,
 and after a cut link that is all of them. It now probes only after a write that met no crowd, and only the nodes that it prefers.
+
+These are `lacuna bench agents --nodes 3 --machines 40000 --days 1 --cores 1 --rate 60 --ordinary 30s --duration 60s`, on a very busy host. Only in the first two rows did the nodes get their two cores.
+The connections include those of the common start, which is a storm too. The handshakes are one node's, in the minute after the return.
+
+| | the nodes' cores | connections after the first | served | shed | questions that failed |
+|---|---|---|---|---|---|
+| before | 1.95 | 5.6 | 9,400 | 66,000 | 305 |
+| **fewer probes** | 1.95 | 4.2 | 16,400 | 42,000 | 243 |
+| before | 1.6 | 5.0 | 7,800 | 45,700 | 478 |
+| fewer probes | 1.2 | 4.9 | 11,600 | 29,600 | 1,952 |
+| lost: shed the newest that waits, and let the others wait for a minute | 1.8 | 6.0 | 6,000 | 56,400 | 494 |
+| that, with fewer probes | 1.3 | 4.6 | 7,200 | 40,300 | 2,317 |
+
+**The goal of 3 is still missed.** Two nodes have 25,000 places, so 15,000 agents must dial again in every period. On a quiet host, before this change, it was 5.9 with 50 questions a second, 5.6 with next to none, and 6.1 if handshakes did not yield to them.
+Questions took nearly half of a node there, and accepting, queueing and shaking hands a third.
+
+The nodes lose sight of each other because a node calls itself alone once every heartbeat is 100 ms late, and beside a dead node it has only one. In the second row that happened 14 times, mostly for 0.1 to 0.6 s. It is not mended.
