@@ -76,7 +76,7 @@ func (r *Refit) Change(now int64, read map[model.SourceID]model.Span) (*Change, 
 	step.Machines = slices.Clone(step.Machines)
 	terms := r.repeatResets(r.base.Terms(r.name))
 	postponed := r.postponeCut(d, step.Machines, read)
-	if step.Restore.Follows != 0 && len(terms) > 0 {
+	if step.Restore.Follows != 0 && len(terms) > 0 && !d.alreadyFollows(terms, &step, firstRead(read)) {
 		var err error
 		if terms, err = r.follow(terms, &step, read); err != nil {
 			return nil, err
@@ -194,34 +194,41 @@ func (r *Refit) repeatResets(old []*Machine) []*Machine {
 
 func (s *Stream) life() model.Span { return model.Span{From: s.Start, To: s.End} }
 
-// follow returns the archive's terms from its first reading on, with the numbers after the backup's. It ends the backup's
-// last term there, and gives that the streams which only the archive had before.
-func (r *Refit) follow(terms []*Machine, step *wire.Declaration, read map[model.SourceID]model.Span) ([]*Machine, error) {
-	since, last := int64(model.Forever), &step.Machines[len(step.Machines)-1]
+// firstRead returns the earliest slot with a reading, or else Forever.
+func firstRead(read map[model.SourceID]model.Span) int64 {
+	first := int64(model.Forever)
 	for _, slots := range read {
 		if !slots.Empty() {
-			since = min(since, slots.From)
+			first = min(first, slots.From)
 		}
 	}
+	return first
+}
+
+// alreadyFollows tells whether an earlier copy of a step has put the backup's terms before the first reading.
+func (d *Draft) alreadyFollows(terms []*Machine, step *wire.Declaration, firstRead int64) bool {
+	n := len(step.Machines)
+	same := func(m *Machine, in wire.Machine) bool { return m.Since == sinceOf(&in) && d.isSameTerm(m, &in) }
+	return n < len(terms) && terms[n-1].End <= firstRead && slices.EqualFunc(terms[:n], step.Machines, same) &&
+		slices.Equal(identitiesOf(terms), identitiesOf(terms, step.Restore.Identities[terms[0].Name]...))
+}
+
+// follow returns the archive's terms from its first reading on, with the numbers after the backup's. It ends the backup's
+// last term there.
+func (r *Refit) follow(terms []*Machine, step *wire.Declaration, read map[model.SourceID]model.Span) ([]*Machine, error) {
+	since, last := firstRead(read), &step.Machines[len(step.Machines)-1]
 	if since == model.Forever {
 		since = max(step.Restore.Follows, terms[0].Since, terms[0].Start)
 	}
+	r.bequeath(terms, step.Machines, since)
 	terms = slices.DeleteFunc(slices.Clone(terms), func(m *Machine) bool { return m.End <= since })
 	if len(terms) == 0 || since <= sinceOf(last) {
 		return nil, conflictf("machine %q cannot follow term %d of the backup, since it has ended, or has earlier readings", r.name, last.Term)
 	}
 	first := terms[0].clone()
-	first.Since, last.Streams = max(first.Since, since), maps.Clone(last.Streams)
+	first.Since = max(first.Since, since)
 	for i := range first.Streams {
 		s := &first.Streams[i]
-		metric := r.base.MetricName(s.Metric)
-		isKnown := slices.ContainsFunc(step.Machines, func(in wire.Machine) bool { return in.Streams[metric].Period != 0 })
-		if s.Start < since && !isKnown && !HasTargetFor(last, metric) {
-			last.Streams[metric] = wire.Stream{
-				Period: wire.Duration(s.Period), Hold: wire.Duration(s.Hold), Min: finite(s.Min), Max: finite(s.Max), Start: new(s.FirstEpoch),
-				Summed: s.Summed.unpack(), Target: s.Target.describe(),
-			}
-		}
 		s.Stranded = 0
 		first.setOrigin(s, s.Origin())
 		s.End = max(s.End, s.Start)
@@ -231,6 +238,33 @@ func (r *Refit) follow(terms []*Machine, step *wire.Declaration, read map[model.
 		terms[at] = m.numbered(max(m.Term(), last.Term+1+at))
 	}
 	return terms, nil
+}
+
+// bequeath gives the backup's last term the streams which only the archive had before some time, in any of its terms.
+func (r *Refit) bequeath(terms []*Machine, entries []wire.Machine, until int64) {
+	last := &entries[len(entries)-1]
+	last.Streams = maps.Clone(last.Streams)
+	for _, m := range slices.Backward(terms) {
+		for i := range m.Streams {
+			s := &m.Streams[i]
+			metric := r.base.MetricName(s.Metric)
+			isKnown := slices.ContainsFunc(entries, func(in wire.Machine) bool { return in.Streams[metric].Period != 0 })
+			if s.Start >= until || s.End <= sinceOf(last) || isKnown || HasTargetFor(last, metric) {
+				continue
+			}
+			in := wire.Stream{
+				Period: wire.Duration(s.Period), Hold: wire.Duration(s.Hold), Min: finite(s.Min), Max: finite(s.Max), Start: new(s.FirstEpoch),
+				Summed: s.Summed.unpack(), Target: s.Target.describe(),
+			}
+			if s.Ended && m.End <= until { // no later term has it
+				in.End = new(s.End)
+				if s.Start < s.FirstEpoch {
+					in.Waiting = new(s.Start)
+				}
+			}
+			last.Streams[metric] = in
+		}
+	}
 }
 
 func validateRefit(d *wire.Declaration) error {

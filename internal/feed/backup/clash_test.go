@@ -28,7 +28,13 @@ var asOne, asTwo = Options{OneMachine: []string{EveryClash}}, Options{TwoMachine
 // changedMachines returns a backup of day 3 with machines that were changed on day 1, and an archive in which their agents
 // have declared what they remember, and have written day 4.
 func changedMachines(t *testing.T) (file []byte, fresh story) {
-	old, fresh := newStory(t), newStory(t)
+	fresh = newStory(t)
+	return fresh.outliveChanges(), fresh
+}
+
+// outliveChanges makes this that archive, and returns the backup.
+func (s story) outliveChanges() []byte {
+	t, old, fresh := s.T, newStory(s.T), s
 	for _, name := range []string{"hold", "plain", "planned", "site", "stream"} {
 		m := hourly(name, "ayr", new(day(0)), 64)
 		m.Streams["load"] = m.Streams["jobs"]
@@ -52,7 +58,7 @@ func changedMachines(t *testing.T) (file []byte, fresh story) {
 	for _, name := range old.names() {
 		old.write(name, 0, 1, 3)
 	}
-	return old.backUpOn(3), fresh
+	return old.backUpOn(3)
 }
 
 func TestAClashChangesNothingUntilTheRestoreIsTold(t *testing.T) {

@@ -26,6 +26,10 @@ func (r *restorer) placeKnown(ctx context.Context, m terms, homes []string) erro
 		if err := r.join(ctx, wire.Restore{Refit: true, Drop: r.drops(m.name())}, whole); !disagrees(err) {
 			return err
 		}
+		// What was refused may be a second copy of the step, after the first had brought the resets.
+		if err := r.list(ctx, whole.as); err != nil {
+			return err
+		}
 	}
 	dropped := false
 	for _, home := range r.homes(m) {
