@@ -156,7 +156,8 @@ func (m *Machine) differs(declared *int64, known int64, round func(t, period int
 func (e *entry) declareStream(at int, metric string, newTerm bool) *wire.Error {
 	m, id, in := e.edit(at), e.metricID(metric), e.in.Streams[metric]
 	source, exists := m.Source(id)
-	if !e.backdate && changesNoAnswer(source.Stream, in) {
+	allTail := e.isAllTail(id, in)
+	if !e.backdate && (allTail || changesNoAnswer(source.Stream, in)) {
 		e.backdate = true
 		defer func() { e.backdate = false }()
 	}
@@ -209,6 +210,9 @@ func (e *entry) declareStream(at int, metric string, newTerm bool) *wire.Error {
 		if err := e.declareHistory(id, in); err != nil {
 			return err
 		}
+	}
+	if allTail && s.Origin() < s.End { // it may end before its term has
+		s.End = NoEnd
 	}
 	if in.End != nil {
 		return endStream(s, *in.End)

@@ -32,6 +32,16 @@ func (s Source) Admitted() int64 {
 	return max(model.Floor(s.Origin(), s.Period), s.Machine.Seam(s.Period))
 }
 
+// isAllTail tells whether a declaration is of a new target that only waits, and ends where it starts. It can take no
+// scrape, so any token may put it into the past.
+func (e *entry) isAllTail(metric uint32, in wire.Stream) bool {
+	if in.Target == nil || in.Target.Quota != 0 || in.Waiting == nil || in.History != nil || in.Start == nil || in.End == nil {
+		return false
+	}
+	_, known := e.sourceAfter(-1, metric)
+	return !known && *in.Start == *in.End && in.Period > 0 && *in.End%int64(in.Period) == 0
+}
+
 // declareWaiting notes that readings of a metric wait from a time on, in each stretch before a term. If they begin
 // before the term with some index, which the entry names, that is only up to there: a listing says so of each term.
 func (e *entry) declareWaiting(named int, metric uint32, waiting int64) *wire.Error {

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"regexp"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -147,6 +148,33 @@ func (s *scraper) holes(metric string, from, to int) (missing int64) {
 	return missing
 }
 
+// expectTotals waits until a metric has some total in the slot of each tick. A "?" is not complete.
+func (s *scraper) expectTotals(metric string, want ...string) {
+	s.Helper()
+	var got []string
+	for range 150 {
+		got = nil
+		for _, t := range s.times {
+			from := model.Floor(t, scrapePeriod)
+			a, err := s.Admin.Query(s.Context(), client.Query{Metric: metric, From: from, To: from + scrapePeriod})
+			s.must(err)
+			switch {
+			case !a.Complete:
+				got = append(got, "?")
+			case a.Stored == 0:
+				got = append(got, "-")
+			default:
+				got = append(got, fmt.Sprint(a.Series[0].Lower[0]))
+			}
+		}
+		if slices.Equal(got, want) {
+			return
+		}
+		time.Sleep(time.Second)
+	}
+	s.Fatalf("the totals of %s are %q, want %q", metric, got, want)
+}
+
 var scrapeStories = map[string]func(*scraper){
 	"a failed scrape is a gap, and an up of 0": func(s *scraper) {
 		s.start("jobs", "up")
@@ -183,6 +211,44 @@ var scrapeStories = map[string]func(*scraper){
 		s.scrape("jobs 3\nload 3")
 		s.expect("target/node", "jobs{} 1", "jobs{} 2", "jobs{} 3; load{} 3")
 		s.expect("target/node/aside", "-", `load{instance="n1:9100",job="node"} 2`, "-")
+		s.expectTotals("jobs", "1", "2", "3")
+		s.expectTotals("load", "-", "?", "3")
+	},
+	"a pattern that comes and goes without a link leaves a tail, and the old metrics count": func(s *scraper) {
+		s.start("stream", "load")
+		s.scrape("load 1\nfree 1")
+		s.Link.Down.Store(true)
+		s.start("stream", "load", `{__name__=~"load|free|jobs|x.*"}`)
+		s.scrape("load 2\nfree 2", "load 3\nfree 3")
+		s.start("stream", "load", "used")
+		s.scrape("load 4\nfree 4\nused 4")
+		s.Link.Down.Store(false)
+		s.spool.Drained()
+		time.Sleep(4 * time.Second)
+		s.scrape("load 5\nused 5")
+		s.expectTotals("load", "1", "2", "3", "4", "5")
+		s.expectTotals("jobs", "7", "7", "7", "7", "7")
+		s.expectTotals("free", "-", "?", "?", "-", "-")
+		s.expectTotals("used", "-", "-", "-", "?", "5")
+	},
+	"series take over from a lost spool's stream once it is retired, and the time between is a tail": func(s *scraper) {
+		s.start("stream", "jobs")
+		s.scrape("jobs 1")
+		s.spool.Drained()
+		s.spool.Stop()
+		s.must(os.RemoveAll(s.dir))
+		s.spool = nil
+		s.start("jobs")
+		s.scrape("jobs 2", "jobs 3")
+		s.expect("target/node", "jobs{} 1", "jobs{} 2", "jobs{} 3")
+		ended := map[string]client.Stream{"jobs": {End: new(model.Ceil(s.times[0], scrapePeriod))}}
+		_, err := s.Admin.Declare(s.Context(), client.Declaration{Backdate: true, Machines: []client.Machine{{Name: "n1", Streams: ended}}})
+		s.must(err)
+		for range 20 {
+			s.times = s.times[:3]
+			s.scrape("jobs 4")
+		}
+		s.expectTotals("jobs", "7", "?", "?", "4")
 	},
 	"before the term of a narrower profile, a scrape is a hole": func(s *scraper) {
 		s.start("jobs", "load")

@@ -102,6 +102,9 @@ func (s *Spool) declare(ctx context.Context, archive *client.Client, sources []S
 			return err
 		}
 	}
+	if err := d.declareUncounted(ctx); err != nil {
+		return err
+	}
 	shared, err := d.sharedSlots()
 	if err != nil {
 		return err
@@ -229,7 +232,7 @@ func (d *declarer) adopt(source *Source) {
 	}
 	// The limits, or the early readings, may have changed since the copy was made.
 	amended := source.isAmendedIn(lives)
-	if source.outdated = !amended || d.reachBack(source, lives) != (client.Stream{}); source.outdated {
+	if source.outdated = !amended || source.holdsAdditions() || d.reachBack(source, lives) != (client.Stream{}); source.outdated {
 		source.retry = time.Now().Add(retryAfter / 10)
 	}
 	if d.refused[source.Machine] {
@@ -238,6 +241,7 @@ func (d *declarer) adopt(source *Source) {
 	if source.quickened = source.quickened && !amended && !d.refused[source.Machine]; amended {
 		source.settleLimits(lives[len(lives)-1].term)
 	}
+	d.noteForeignStreams(source, &machine)
 	d.confirmRan(source)
 	d.settleParts(source)
 	d.settlePremature(source)

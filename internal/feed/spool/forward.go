@@ -158,6 +158,9 @@ func (s *Spool) sift(kept []entry, source *Source, e *entry) (_ []entry, sends b
 		s.postpone(source, client.CodeUnavailable)
 		return append(kept, *e), false
 	case source.misfits(*e):
+		if s.awaitsTail(source, *e) {
+			return append(kept, *e), false
+		}
 		return append(kept, s.refit(source, *e)...), false
 	}
 	return kept, true

@@ -121,6 +121,10 @@ type Source struct {
 	spareDeclared, spareOutdated bool
 	// early is when the entries from before Start begin, if any have been seen.
 	early int64
+	// additions are by the shape of their targets.
+	additions map[uint64]addition
+	// yields says that a target leaves a metric to a stream which somebody else feeds, or may be about to retire.
+	yields bool
 	// outdated says that the source's declaration must be looked at again.
 	outdated bool
 	// undecided holds all entries, until an administrator says that the machine is no double.
@@ -252,7 +256,7 @@ func (s *Source) held(e entry) bool { return e.isInquiry() || s.waits(e) }
 // of a dispute. Whatever ends such a wait calls [Spool.resweep].
 func (s *Source) waits(e entry) bool {
 	switch {
-	case s.Start == 0, s.awaitsAdministrator(e), s.quickened, s.isBeingRetracted(e):
+	case s.Start == 0, s.awaitsAdministrator(e), s.quickened, s.isBeingRetracted(e), s.holdsAdditions():
 		return true
 	case s.heldFrom != 0 && e.last() >= s.heldFrom, s.hasArrived() && e.last() >= earliest(s.left, s.arrived):
 		return true

@@ -206,7 +206,7 @@ func (f *federation) retireQueue(m *machine) {
 	}
 }
 
-// finishHandovers retires the streams that only a lost spool knew to be given up, and restarts their feeders.
+// finishHandovers retires the streams that only a lost spool knew to be given up.
 func (f *federation) finishHandovers() {
 	for _, name := range slices.Sorted(maps.Keys(f.feeders)) {
 		p := f.feeders[name]
@@ -218,7 +218,6 @@ func (f *federation) finishHandovers() {
 		for _, term := range listing.Machines {
 			if s, has := term.Streams[queue]; has && s.End == nil && term.End == nil && slices.Contains(p.machines, f.byName[term.Name]) {
 				f.retireQueue(f.byName[term.Name])
-				f.whileStopped(p, func() {})
 			}
 		}
 	}
