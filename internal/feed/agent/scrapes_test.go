@@ -8,8 +8,8 @@ import (
 	"maps"
 	"net/http"
 	"net/http/httptest"
-	"regexp"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -27,6 +27,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/feed/spool"
 	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/model/scrape"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
@@ -213,6 +214,14 @@ var scrapeStories = map[string]func(*scraper){
 		s.expect("target/node/aside", "-", `load{instance="n1:9100",job="node"} 2`, "-")
 		s.expectTotals("jobs", "1", "2", "3")
 		s.expectTotals("load", "-", "?", "3")
+		for name := range s.terms()[0].Streams {
+			if strings.Contains(name, "/uncounted/") {
+				late := client.Run{Machine: "n1", Metric: name, Epoch: s.times[1], Seq: 1, Time: s.times[1], Scrapes: make([]scrape.Scrape, 1)}
+				if result, err := s.Admin.Write(s.Context(), &client.Write{Runs: []client.Run{late}}); err != nil || result.Saved != 0 {
+					s.Errorf("a scrape in the tail gives %+v, %v", result, err)
+				}
+			}
+		}
 	},
 	"a pattern that comes and goes without a link leaves a tail, and the old metrics count": func(s *scraper) {
 		s.start("stream", "load")

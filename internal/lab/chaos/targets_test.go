@@ -267,16 +267,16 @@ func (f *federation) beginTargets(p *feeder) {
 	}
 }
 
-// doubtStart lets the archive lack a target that has begun after its machine, until the next healing. A relay has had it for
-// the parts of its sum, so the new series count only from their term on.
+// doubtStart lets the archive lack a target that has begun after its machine, until the next healing.
 func (s *source) doubtStart() {
-	switch begun := s.begun.Load(); {
-	case !s.hasBegun() || len(s.machine.reselections) == 0:
-	case s.machine.site == sites["r1"]:
-		s.excuse(unclear, forgotten, from(min(begun, s.machine.reselections[0].at)))
-	default:
-		s.excuse(unclear, undeclared, from(begun))
+	if !s.hasBegun() || len(s.machine.reselections) == 0 {
+		return
 	}
+	begun := s.begun.Load()
+	if s.machine.site == sites["r1"] {
+		begun = min(begun, s.machine.reselections[0].at)
+	}
+	s.excuse(unclear, undeclared, from(begun))
 }
 
 // forgetStart excuses a target of which only a lost spool knew.
