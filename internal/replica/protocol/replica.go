@@ -66,6 +66,7 @@ type Replica struct {
 	start               start
 	withdrawal          *withdrawal
 	withdrawalDelay     int // ticks by which the next one is put off
+	restUntil           int // the tick before which none begins
 	suspicion           suspicion
 	handover            *handover
 	pardoning           inquiry

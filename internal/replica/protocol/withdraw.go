@@ -1,6 +1,10 @@
 package protocol
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/lacuna-archive/lacuna/model"
+)
 
 // maxDeclined is how many refused offers a withdrawal keeps.
 const maxDeclined = 16
@@ -70,6 +74,9 @@ func (r *Replica) tickWithdrawal() {
 	if r.speaks != r.state.ticket {
 		return // one is about to begin
 	}
+	if r.now < r.restUntil {
+		return
+	}
 	yields := slices.ContainsFunc(r.voters(), func(p *peer) bool { return r.now < p.firstUntil && r.canVote(p) })
 	found := false
 	for b := range r.batches() {
@@ -89,6 +96,9 @@ func (r *Replica) tickWithdrawal() {
 	if !found {
 		return
 	}
+	for _, c := range r.repeatsLeft() {
+		c.batch.withdrawing.set(c.i)
+	}
 	// Waits that happen to end together would otherwise do so every time, and free the vote for nobody.
 	r.withdrawalDelay = int(r.cfg.Random() % uint64(2*r.cfg.Timing.Resend))
 	r.state.ticket.round++
@@ -98,6 +108,31 @@ func (r *Replica) tickWithdrawal() {
 		r.speaks, r.withdrawal = r.state.ticket, &withdrawal{exchange: r.newExchange(), began: began, asked: r.now}
 		r.fenceBoth(&r.withdrawal.exchange)
 	})
+}
+
+// repeatsLeft returns the other votes for the facts that are being withdrawn. A fact that was sent twice is pending in two
+// batches. If they were withdrawn in turn, and each sent again meanwhile, the vote would never come free.
+func (r *Replica) repeatsLeft() (found []openFact) {
+	type name struct { // pending facts agree, so their values need no comparing
+		source                 model.SourceID
+		kind                   model.Kind
+		epoch, seq, time, last int64
+	}
+	nameOf := func(f *model.Fact) name { return name{f.Source, f.Kind, f.Epoch, f.Seq, f.Time, f.Last()} }
+	going := map[name]bool{}
+	for b := range r.batches() {
+		for i := range b.pending.and(b.withdrawing).all() {
+			going[nameOf(&b.facts[i])] = true
+		}
+	}
+	for b := range r.batches() {
+		for i := range b.pending.without(b.withdrawing).all() {
+			if going[nameOf(&b.facts[i])] {
+				found = append(found, openFact{b, i})
+			}
+		}
+	}
+	return found
 }
 
 // defeated returns those of some facts that the store contradicts. No peer's withdrawal would let them win.
@@ -150,6 +185,9 @@ func (r *Replica) advanceWithdrawal() {
 	r.withdrawal = nil
 	r.letLowerSeatGoFirst(w.asked - w.began)
 	r.recheckPending()
+	if len(r.repeatsLeft()) > 0 { // they came meanwhile, and go together with what is now sent again
+		r.restUntil = r.now + r.cfg.Timing.Resend
+	}
 	for b := range r.batches() {
 		if lost := b.withdrawing.and(b.pending); lost.any() {
 			for i := range lost.all() {

@@ -270,6 +270,52 @@ func TestSlowSurvivorsTakeTurnsAtWithdrawing(t *testing.T) {
 	})
 }
 
+// A client that gives up and sends again leaves two requests with one fact. Their votes were once withdrawn in turn.
+func TestARivalThatIsSentTwiceIsWithdrawnAsOne(t *testing.T) {
+	story(t, 40, func(w *world, a, b, c *node) {
+		c.kill()
+		w.awaitAlone(a, b)
+		a.period, b.period, a.jobsTake, b.jobsTake = tick, tick, 6*tick, 6*tick
+		f, undecided := w.readings(1)[0], 0
+		for variant, n := range []*node{a, b} {
+			f.Values = []float64{float64(variant)}
+			facts := []model.Fact{f}
+			for _, delay := range []int{0, 25 * tick} {
+				undecided++
+				w.after(delay, func() { n.keepWriting(facts, func() { undecided-- }) })
+			}
+		}
+		w.await("rivals are not decided", func() error {
+			if undecided > 0 {
+				return errNoReply
+			}
+			return nil
+		})
+		// Each drops its first vote alone, then both drop two at once, and then A goes first.
+		if dropped := w.seen["dropped: the peers hold rivals"]; dropped > 8 {
+			w.failf("one pair of rivals cost %d votes", dropped)
+		}
+		a.jobsTake, b.jobsTake = 0, 0
+	})
+}
+
+// keepWriting sends facts until they have their verdicts, while the script goes on.
+func (n *node) keepWriting(facts []model.Fact, done func()) {
+	result := n.write(0, facts)
+	var look func()
+	look = func() {
+		switch {
+		case *result == nil:
+			done()
+		case errors.Is(*result, errNoReply):
+			n.after(tick, look)
+		default:
+			n.after(tick/2, func() { n.keepWriting(facts, done) })
+		}
+	}
+	look()
+}
+
 func TestRivalsAreDecidedWithADiskFull(t *testing.T) {
 	story(t, never, func(w *world, _, _, c *node) {
 		c.fs.SetRoom(0)
