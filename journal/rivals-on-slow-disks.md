@@ -38,3 +38,30 @@ gives the full 10 s, in which an unrelated pair of rivals can get 503. The pause
 
 It now holds only while the lower seat can vote, and never for a fact that the store contradicts. In all other cases that seat ends the contest by its own withdrawal, so the pause's length
 no longer matters, and a stall need not be told from a slow disk. Taking the lesser of two timings would have cost slow disks one more collision. The 20 syncs stay, with [a script](../e2e/known/scripts/cluster/rivals-on-slow-disks-time-out.py).
+
+## A rival that is sent twice
+
+The recorded check got one 503 after 10 s, with one of six nodes frozen, while ordinary writes took 0.9 s. The first guess was the 20 syncs. The logs
+disagreed: one survivor withdrew the same fact eleven times in 10 s, and the other never withdrew its rival, which won in the end.
+
+The client had given up twice after 1 s, and sent again. A node carries on with a joined write for up to 10 s after its client has gone, so the fact was pending in several batches.
+A withdrawal took only those that were old enough, and refused. The younger one kept the vote, and by its turn the older had been sent again. The vote came free
+at the first withdrawal that began after the last abandoned request had run out. The other survivor's silence fits a head start, which is not logged.
+The refusal's words, "not serving", were a false trail: they fit the frozen node, which had woken and was starting again, and a request reports the last error that it heard.
+
+The simulation repeats it, with the set-up above and each rival sent twice, up to 1.1 s apart. Of 40 pairs:
+
+| design | median | slowest | over 10 s | over 10 s, with jobs of 340 ms | verdict |
+|---|---|---|---|---|---|
+| each rival sent once, for comparison | 4.1 s | 4.6 s | 0 | 0 | |
+| as it was | 8.2 s | 21.5 s | 15 | 28 | |
+| no vote for a write that overlaps a refused fact | 3.3 s | 6.1 s | 0 | 2 | It changes the rules for writing. |
+| wait until what is sent again is old enough too | 4.6 s | 10.3 s | 1 | 2 | slower |
+| rest 100 ms if a vote came during the withdrawal | 8.2 s | 24.2 s | 14 | 28 | no use alone |
+| withdraw all votes for the fact | 4.1 s | 5.0 s | 0 | 0 | The next withdrawal can begin before the fact is sent again, and miss it. |
+| the last two together | 4.0 s | 5.0 s | 0 | 0 | kept |
+
+The losers were a few lines each, and were not committed. A withdrawal's safety rests on its fence and copies, and not on why a vote was chosen, so no rule changes.
+
+What stays: only facts with the same first and last reading count as one, so a producer that cuts its runs differently each time could still keep a vote. That was not run.
+With jobs of 340 ms, 2 of 200 pairs, sent one to three times each, still took over 10 s. Before, 70 did.

@@ -67,7 +67,7 @@ The same records were then judged again.
 - That can bring in a group of the slot before, also without a hold.
 - An open label gets 400 until some target is declared.
 
-**A second pass, on later code, had one refusal.** With one of six nodes frozen, a write with a rival got 503 after 10 s. Both survivors kept dropping their rivals, and the median of all writes had risen to 0.9 s on the shared host.
-That fits [rivals on slow disks](rivals-on-slow-disks.md), though syncs were not timed. Its retry got the right verdict, and all other promises held. The check does not excuse it.
+**A second pass, on later code, had one refusal.** With one of six nodes frozen, a write with a rival got 503 after 10 s. One survivor kept dropping its rival, and the median of all writes had risen to 0.9 s on the shared host.
+The cause was [a rival that is sent twice](rivals-on-slow-disks.md#a-rival-that-is-sent-twice), which is now mended. Its retry got the right verdict, and all other promises held. The check does not excuse it.
 
 Not checked there: quotas, unknown values in the metric that is asked for, a metric as both stream and series, rates, and scrapes from real agents and relays.
