@@ -196,6 +196,8 @@ func (e *entry) keepTargetApart(at, i int) error {
 		_, had := m.Source(target.Metric)
 		return had && m.Term() == e.terms[at].Term()
 	})
+	// Any token may backdate one that is all tail, so that must not cut a stream's last hold short.
+	mayTakeOver := e.backdate || !target.Ended || target.Origin() < target.End
 	for other := max(at-1, 0); other < min(at+2, len(e.terms)); other++ {
 		for k, s := range e.terms[other].Streams {
 			both := s.counts().Intersect(target.counts())
@@ -206,7 +208,7 @@ func (e *entry) keepTargetApart(at, i int) error {
 			if _, answers := target.Target.Limits(metric); !answers {
 				continue
 			}
-			if other < at && s.End <= target.Start && target.Start <= e.terms[at].Seam(target.Period) { // it hands over at the seam
+			if mayTakeOver && other < at && s.End <= target.Start && target.Start <= e.terms[at].Seam(target.Period) { // it hands over at the seam
 				e.edit(other).Streams[k].Resumes = target.Start
 				continue
 			}

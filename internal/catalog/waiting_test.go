@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -37,5 +38,38 @@ func TestReadingsThatWaitBeginASourceButNeverOverlapATerm(t *testing.T) {
 				t.Errorf("%s: the term before is held until %d", name, before.HeldTo()-zero)
 			}
 		}
+	}
+}
+
+func TestATargetThatAnyTokenBackdatesTakesNoScrapeAndCutsNoHold(t *testing.T) {
+	one := running(t)
+	one.cluster.Features = placement.ToldFeatures
+	two := backdated(t, backdated(t, one, `"streams": {"jobs": {"end": @-600}}`), `"term": 2, "since": @-600`)
+	times, accepted := []int{-7200, -630, -600, -599, -570, -540, -300}, 0
+	for _, s := range []*Catalog{one, two, backdated(t, two, `"end": @-570`)} {
+		for term := range len(s.Terms("a")) {
+			for _, waiting := range times {
+				for _, end := range times {
+					entry := fmt.Sprintf(`"term": %d, "streams": {"target/t": {"period": "30s", "waiting": @%d, "start": @%d, "end": @%[3]d, `+
+						`"target": {"profile": [{"metric": "jobs"}]}}}`, term+1, waiting, end)
+					after, err := declareJSON(t, s, entries(false, entry))
+					if err != nil {
+						continue
+					}
+					accepted++
+					m := after.Terms("a")[term]
+					target := Source{Machine: m, Stream: &m.Streams[len(m.Streams)-1]}
+					if target.TakesFrom(&model.Fact{Kind: model.Run}) < target.End {
+						t.Errorf("%s: it takes scrapes", entry)
+					}
+					if cut := s.Terms("a")[0].Streams[0].HeldTo() - after.Terms("a")[0].Streams[0].HeldTo(); cut != 0 {
+						t.Errorf("%s: it cuts the stream's hold by %d ms", entry, cut)
+					}
+				}
+			}
+		}
+	}
+	if accepted == 0 {
+		t.Error("all were refused")
 	}
 }
