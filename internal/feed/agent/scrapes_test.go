@@ -259,6 +259,63 @@ var scrapeStories = map[string]func(*scraper){
 		}
 		s.expectTotals("jobs", "7", "?", "?", "4")
 	},
+	"an added metric is a tail until its stream begins": func(s *scraper) {
+		s.start("load")
+		s.scrape("load 1\njobs 1")
+		s.spool.Drained()
+		s.Link.Down.Store(true)
+		s.start("load", "jobs")
+		s.scrape("load 2\njobs 2", "load 3\njobs 3")
+		s.start("stream", "load", "jobs")
+		s.scrape("load 4\njobs 4", "load 5\njobs 5")
+		s.Link.Down.Store(false)
+		s.expectTotals("load", "1", "2", "3", "4", "5")
+		s.expectTotals("jobs", "-", "?", "?", "?", "?")
+	},
+	"an added metric is a tail from the end of its stream": func(s *scraper) {
+		s.endStreamWithoutLink()
+		s.expectTotals("load", "1", "2", "3", "4")
+		s.expectTotals("free", "-", "?", "?", "?")
+		s.expectTotals("jobs", "7", "?", "?", "?")
+	},
+	"the tail of an added metric comes back from a backup": func(s *scraper) {
+		backUp, restore := s.doomArchive()
+		s.addLoadWithoutLink(func() {})
+		backUp()
+		restore()
+		s.spool.Stop()
+		s.vouch()
+		s.expectTotals("jobs", "1", "2", "3")
+		s.expectTotals("load", "-", "?", "3")
+	},
+	"the tail of an added metric outlives the restore of an earlier backup": func(s *scraper) {
+		backUp, restore := s.doomArchive()
+		s.addLoadWithoutLink(backUp)
+		restore()
+		s.start("jobs", "load")
+		s.scrape("jobs 4\nload 4")
+		s.expect("target/node", "jobs{} 1", "jobs{} 2", "jobs{} 3; load{} 3", "jobs{} 4; load{} 4")
+		s.vouch()
+		s.expectTotals("jobs", "1", "2", "3", "4")
+		s.expectTotals("load", "-", "?", "3", "4")
+	},
+	"a lost term comes back with the tail that follows its stream": func(s *scraper) {
+		backUp, restore := s.doomArchive()
+		s.start("stream", "load", "used")
+		s.scrape("load 0")
+		backUp()
+		s.start("stream", "load")
+		s.scrape("load 0", "load 0", "load 0")
+		s.times = nil
+		s.endStreamWithoutLink()
+		s.expectTotals("jobs", "7", "?", "?", "?")
+		restore()
+		s.start("load", "jobs", "free")
+		s.expect("target/node", "load{} 1", "load{} 2", "load{} 3", "load{} 4")
+		s.vouch()
+		s.expectTotals("free", "-", "?", "?", "?")
+		s.expectTotals("jobs", "7", "?", "?", "?")
+	},
 	"before the term of a narrower profile, a scrape is a hole": func(s *scraper) {
 		s.start("jobs", "load")
 		s.scrape("jobs 1\nload 1")
@@ -442,6 +499,40 @@ var scrapeStories = map[string]func(*scraper){
 		s.scrape("load 7")
 		s.expect("target/node", "-", "load{} 2", "load{} 3", "load{} 4", "load{} 5", "load{} 6", "load{} 7")
 	},
+}
+
+// addLoadWithoutLink makes three scrapes. After the first and some step, load is added. The last lies in its term.
+func (s *scraper) addLoadWithoutLink(step func()) {
+	s.start("jobs")
+	s.scrape("jobs 1\nload 1")
+	s.spool.Drained()
+	step()
+	s.Link.Down.Store(true)
+	s.start("jobs", "load")
+	s.scrape("jobs 2\nload 2")
+	s.Link.Down.Store(false)
+	s.spool.Drained()
+	time.Sleep(4 * time.Second)
+	s.scrape("jobs 3\nload 3")
+}
+
+// endStreamWithoutLink makes four scrapes. After the first, jobs and free are added. The stream of jobs ends after the second.
+func (s *scraper) endStreamWithoutLink() {
+	s.start("stream", "load")
+	s.scrape("load 1")
+	s.spool.Drained()
+	s.Link.Down.Store(true)
+	s.start("load", "jobs", "free")
+	s.scrape("load 2\njobs 2", "load 3\njobs 3", "load 4\njobs 4")
+	ended := map[string]client.Stream{"jobs": {End: new(model.Ceil(s.times[1], scrapePeriod))}}
+	_, err := s.Admin.Declare(s.Context(), client.Declaration{Backdate: true, Machines: []client.Machine{{Name: "n1", Streams: ended}}})
+	s.must(err)
+	s.Link.Down.Store(false)
+}
+
+func (s *scraper) vouch() {
+	_, err := s.Admin.Declare(s.Context(), client.Declaration{Backdate: true, Machines: []client.Machine{}, Confirmed: []client.Span{{To: client.MaxTime}}})
+	s.must(err)
 }
 
 // doomArchive gives the agent an archive that will be lost. It returns the steps that make a backup, and restore that into another.

@@ -93,11 +93,13 @@ type loss struct {
 	retracted map[string][]model.Span
 	// added has the targets that began in that term beside a stream of one of their metrics.
 	added map[string]client.Stream
+	// tails has the targets of metrics that were scraped before their term.
+	tails map[string]client.Stream
 	// overtaken says that other terms are listed in the time of lost ones.
 	overtaken bool
 }
 
-func (l loss) isEmpty() bool { return len(l.terms)+len(l.retracted) == 0 && !l.overtaken }
+func (l loss) isEmpty() bool { return len(l.terms)+len(l.retracted)+len(l.tails) == 0 && !l.overtaken }
 
 func (d *declarer) lostOf(machine string) (l loss) {
 	was, listed := d.remembered(machine), d.known[machine]
@@ -105,6 +107,7 @@ func (d *declarer) lostOf(machine string) (l loss) {
 		return l
 	}
 	l.retracted, l.overtaken = map[string][]model.Span{}, len(d.overtaken(was, listed)) > 0
+	l.tails = d.lostTails(was, listed)
 	latest, known := d.latest(machine)
 	for i := range was {
 		m := &was[i]
@@ -220,6 +223,9 @@ func (d *declarer) restate(ctx context.Context) error {
 		}
 	}
 	if err := d.list(ctx); err != nil {
+		return err
+	}
+	if err := d.restateTails(ctx, losses); err != nil {
 		return err
 	}
 	d.mu.Lock()
@@ -370,6 +376,9 @@ func (d *declarer) declarationOf(listed *client.Machine, isFirst bool) client.Ma
 		m.Since = kept(listed.Since)
 	}
 	for metric, s := range listed.Streams {
+		if isUncounted(metric, s) { // see restateTails
+			continue
+		}
 		s.Start, s.History, s.Waiting, s.GivenUp = kept(cmp.Or(s.History, s.Start, listed.Start)), nil, kept(s.Waiting), nil
 		s.Min, s.Max = new(client.Float(figure(s.Min, -1))), new(client.Float(figure(s.Max, +1)))
 		s.NoHold, s.Interval = s.Hold == 0 && !isFirst, cmp.Or(s.Interval, s.Period)

@@ -19,6 +19,13 @@ import (
 // A target may be scraped for metrics for which its term does not let it answer. No total of those may be complete without
 // the machine. So that time gets a target of its own, which has only those metrics, takes no scrape, and is all tail.
 
+const uncountedInfix = "/uncounted/"
+
+// isUncounted tells whether a listed stream is such a target.
+func isUncounted(name string, s client.Stream) bool {
+	return s.Target != nil && s.Start != nil && s.End != nil && *s.Start == *s.End && strings.Contains(name, uncountedInfix)
+}
+
 // addition is the scrapes of a source that were taken for one target, with metrics that their term lacks.
 type addition struct {
 	target *Target
@@ -125,6 +132,9 @@ func (d *declarer) submitUncounted(ctx context.Context, machines []client.Machin
 		return nil
 	}
 	err := d.tell(ctx, d.archive, client.Declaration{Machines: machines})
+	if err == nil {
+		return d.list(ctx) // the listing that is remembered must have them
+	}
 	if _, refused := lastingRefusal(err); !refused {
 		return err
 	}
@@ -157,7 +167,7 @@ func (d *declarer) addAdditions(wanted entries, source *Source) map[uint64]addit
 		}
 		for i := range terms {
 			if listed := terms[i].Streams[source.Metric].Target; listed != nil {
-				d.addUncounted(wanted, source, &terms[i], span, a.target.Labels, rulesBeyond(a.target.Profile, listed.Profile))
+				d.addUncounted(wanted, source.Metric, terms[i].Streams[source.Metric], &terms[i], span, a.target.Labels, rulesBeyond(a.target.Profile, listed.Profile))
 			}
 		}
 		told[shape] = a
@@ -174,10 +184,42 @@ func (d *declarer) addAfterRetired(wanted entries, source *Source) {
 			stream := terms[i].Streams[metric]
 			if stream.End != nil && answers(terms[i+1].Streams[source.Metric].Target, metric) {
 				span := model.Span{From: heldTo(&terms[i], stream), To: timeOf(&terms[i]).To}
-				d.addUncounted(wanted, source, &terms[i], span, listed.Labels, rulesOf(metric, listed.Profile))
+				d.addUncounted(wanted, source.Metric, terms[i].Streams[source.Metric], &terms[i], span, listed.Labels, rulesOf(metric, listed.Profile))
 			}
 		}
 	}
+}
+
+// lostTails returns such targets as a machine's terms had, and have no more.
+func (d *declarer) lostTails(was, listed []client.Machine) map[string]client.Stream {
+	lost := map[string]client.Stream{}
+	for i := range was {
+		for name, s := range was[i].Streams {
+			if isUncounted(name, s) && *s.End > d.expired && len(livesOf(listed, name)) == 0 {
+				lost[name] = s
+			}
+		}
+	}
+	return lost
+}
+
+// restateTails declares those again, in the terms that now have their time. The scrapes that are sent again no longer
+// have the added metrics, so they would not bring them back.
+func (d *declarer) restateTails(ctx context.Context, losses map[string]loss) error {
+	wanted := entries{}
+	for machine, l := range losses {
+		if _, waits := d.awaited[machine]; waits { // a term cannot begin before the end of a tail
+			continue
+		}
+		terms := d.known[machine]
+		for name, s := range l.tails {
+			beside, span := name[:strings.LastIndex(name, uncountedInfix)], model.Span{From: *cmp.Or(s.Waiting, s.History, s.Start), To: *s.End}
+			for i := range terms {
+				d.addUncounted(wanted, beside, client.Stream{Period: s.Period, Start: &span.From}, &terms[i], span, s.Target.Labels, s.Target.Profile)
+			}
+		}
+	}
+	return d.submitUncounted(ctx, wanted.inOrder())
 }
 
 // rulesOf narrows rules to one metric.
@@ -202,20 +244,36 @@ func heldTo(term *client.Machine, s client.Stream) int64 {
 	return slotsOf(term, s).To + int64(max(s.Hold-s.Period, 0))
 }
 
-// addUncounted declares one for the part of a span that lies in a term, and for those metrics for which no stream answers then.
-func (d *declarer) addUncounted(wanted entries, source *Source, term *client.Machine, span model.Span, labels map[string]string, rules []client.Rule) {
-	own := term.Streams[source.Metric]
+// addUncounted declares such targets beside a named one, for the part of a span that lies in a term. A metric for which a
+// stream answers in some of that time gets its own, before and after.
+func (d *declarer) addUncounted(
+	wanted entries, name string, own client.Stream, term *client.Machine, span model.Span, labels map[string]string, rules []client.Rule,
+) {
 	period := int64(own.Period)
 	span = model.Span{From: model.Ceil(max(span.From, d.expired), period), To: model.Ceil(span.To, period)}.Intersect(slotsOf(term, own))
-	var streams []client.Rule
+	covered := map[string][]model.Span{} // by metric, in order
 	for _, other := range d.known[term.Name] {
-		for _, metric := range slices.Sorted(maps.Keys(other.Streams)) {
-			if s := other.Streams[metric]; s.Target == nil && slotsOf(&other, s).From < span.To && span.From < heldTo(&other, s) {
-				streams = append(streams, client.Rule{Metric: metric})
+		for metric, s := range other.Streams {
+			if has := (model.Span{From: slotsOf(&other, s).From, To: heldTo(&other, s)}).Intersect(span); s.Target == nil && !has.Empty() {
+				covered[metric] = append(covered[metric], has.Whole(period))
 			}
 		}
 	}
-	target := bare(&client.Target{Labels: labels, Profile: rulesBeyond(rules, streams)})
+	var streams []client.Rule
+	for _, metric := range slices.Sorted(maps.Keys(covered)) {
+		streams = append(streams, client.Rule{Metric: metric})
+		for _, part := range without(span, covered[metric]) {
+			addTail(wanted, name, own.Period, term, part, labels, rulesOf(metric, rules))
+		}
+	}
+	addTail(wanted, name, own.Period, term, span, labels, rulesBeyond(rules, streams))
+}
+
+// addTail declares one, for as much of some whole slots as the term has none like it.
+func addTail(
+	wanted entries, name string, period client.Duration, term *client.Machine, span model.Span, labels map[string]string, rules []client.Rule,
+) {
+	target := bare(&client.Target{Labels: labels, Profile: rules})
 	for _, listed := range slices.SortedFunc(maps.Values(term.Streams), func(a, b client.Stream) int {
 		return cmp.Compare(slotsOf(term, a).From, slotsOf(term, b).From)
 	}) {
@@ -226,10 +284,10 @@ func (d *declarer) addUncounted(wanted entries, source *Source, term *client.Mac
 	if span.Empty() || len(target.Profile) == 0 {
 		return
 	}
-	suffix := fmt.Sprintf("/uncounted/%08x", xxh3.HashString(fmt.Sprint(shapeOf(target), span))>>32)
-	name := strings.ToValidUTF8(source.Metric[:min(len(source.Metric), wire.MaxNameBytes-len(suffix))], "") + suffix
+	suffix := fmt.Sprintf(uncountedInfix+"%08x", xxh3.HashString(fmt.Sprint(shapeOf(target), span))>>32)
+	name = strings.ToValidUTF8(name[:min(len(name), wire.MaxNameBytes-len(suffix))], "") + suffix
 	wanted.of(term.Name, term.Term).Streams[name] = client.Stream{
-		Period: own.Period, Hold: own.Period, Target: target, Waiting: &span.From, Start: &span.To, End: &span.To, GivenUp: &span.To,
+		Period: period, Hold: period, Target: target, Waiting: &span.From, Start: &span.To, End: &span.To, GivenUp: &span.To,
 	}
 }
 
