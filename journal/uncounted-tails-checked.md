@@ -28,4 +28,5 @@ The tests restore into an archive without tokens. Both cases also held once with
 | the term is refused | stays. A stream with a planned end is enough to cause it. Holding the scrapes back would not make the added metric unknown. A tail that reached ahead would, but no term can begin before its end |
 | a lost spool's stream is retired | stays. The archive itself would have to doubt a metric that is left to an ended stream, which changes every question on series |
 
-A first script had the term refused by giving the machine 1,000. On a busy machine, its older metric had no stored scrape in the span after 30 s. The cause was not looked for.
+A first script had the term refused by giving the machine 1,000. On busy cores, its agent then missed 2 to 4 s of ticks at a time, of every metric. They are listed as gaps.
+With one term and the same flags, it missed none. Work on the long listing under the spool's lock is the likely cause, but was not profiled.
