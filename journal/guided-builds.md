@@ -2,12 +2,15 @@
 
 No function of ours has over 6% of a question, so only a change to all of them could gain much. Go can inline the calls that a processor profile shows to be hot.
 
-| processor ms of `BenchmarkMix`, without and with | first pair | second |
-|---|---|---|
-| levels | 13.7, 12.9 | 13.2, 12.2 |
-| `over` | 21.6, 20.6 | 19.4, 17.3 |
+| processor ms of `BenchmarkMix`, without and with | first pair | second | third |
+|---|---|---|---|
+| levels | 13.7, 12.9 | 13.2, 12.2 | 11.5, 10.9 |
+| `over` | 21.6, 20.6 | 19.4, 17.3 | 19.7, 19.6 |
 
 Each pair ran at once on the same four cores of a busy host, and its profile was of the same questions. Three runs in turn had shown nothing, since the host's noise was larger. Nor had they for `GOAMD64=v3`.
+
+**Real nodes did not confirm that twentieth.** In [three noisy turns](headline-three-times.md#beside-the-third-version) with other questions, the guided build won three pairs of six.
+It stays since it won all six pairs above, and costs one flag. On arm64 it fuses a multiplication with an addition on the same 67 lines of ours as the plain build does, and on no other.
 
 | where the profile lies | verdict |
 |---|---|

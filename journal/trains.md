@@ -66,4 +66,4 @@ Holes are 17% of the mix: 5 in fetching ahead, 5 in listing, 3 in bins, and the 
 A source costs three pages that lie apart: itself, its nodes and its train. I counted instructions, and expected 190 ns for a source's week in place of 750. It is about 450.
 
 Part of that wait is for page tables. With the whole heap collapsed into huge pages, the mix took 11.1 and 9.9 ms against 11.7 and 10.4.
-A node does not ask for that: Go maps its heap anew as it grows, so it would have to watch its own mappings, and what that does to its memory was not measured.
+That gain is the benchmark's alone: a node [already asks for them](backlog-memory.md).
