@@ -149,5 +149,5 @@ The headline is the benchmark of the main job: questions during a storm, while a
 | question | start with | then |
 |---|---|---|
 | What is measured, and how? | [the main job](main-job.md) | [the method](measuring.md); [the headline in one command](whole-headline.md); [an asker that keeps up](asking-fast.md) |
-| How fast was each version on one host? | [format 3](headline-in-place.md) | before it: [the baseline](baseline.md); [the first version](first-version.md); [the second](second-version.md) |
+| How fast was each version on one host? | [today, three times](headline-three-times.md); [format 3 at first](headline-in-place.md) | before it: [the baseline](baseline.md); [the first version](first-version.md); [the second](second-version.md) |
 | And on separate machines? | [format 3](separate-machines.md) | before it: [six machines](six-machines.md); [full size, and 980 hosts](full-size.md) |
