@@ -92,4 +92,7 @@ One run of `lacuna bench overload`, as [before](headline-in-place.md#overload-af
 | others' wide p99 beside a greedy user, times | 2 | 1.0 to 1.6 | 1.4 |
 
 No live write failed, and no answer was wrong. At 10 times only 6% of the small questions were prompt. That is now 6,460 a second, and the benchmark sent them up to a second late.
-Its gauges for that stage were negative, so its count of no lost peers is in doubt. Whether the higher rate or the scheduler is the cause is open: `--capacity 445` would tell.
+Its gauges for that stage were negative, so its count of no lost peers is in doubt.
+
+One more run, of 9e61e4d5 with `--capacity 445`, offered the earlier rates. No peer was lost, no write failed, and 10 times gave 138% of the answers. But **three goals were missed**: normal again after 5 s, a slowest reply of 2.06 s,
+and 2.16 times the wait beside the greedy user. So the higher rate is not the whole cause, and the scheduler's changes may have slowed recovery. The run of 92292557 that was to go beside it timed out while loading.
