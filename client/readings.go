@@ -59,7 +59,11 @@ func addRun(s *SourceReadings, run StoredRun) {
 // machines, and returns the totals. A source is valid only during its call.
 // One with scrapes may go on in further calls, whose reports only name it.
 func (c *Client) StreamReadings(ctx context.Context, s Selection, each func(*SourceReadings) error) (*Readings, error) {
-	r, err := c.do(ctx, &request{method: http.MethodGet, target: withParams("/v1/readings", s.Values()), accept: c.format, stream: true})
+	return c.streamReadings(ctx, "/v1/readings", s, each)
+}
+
+func (c *Client) streamReadings(ctx context.Context, path string, s Selection, each func(*SourceReadings) error) (*Readings, error) {
+	r, err := c.do(ctx, &request{method: http.MethodGet, target: withParams(path, s.Values()), accept: c.format, stream: true})
 	if err != nil {
 		return nil, err
 	}

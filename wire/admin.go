@@ -11,6 +11,8 @@ type Token struct {
 	Expires int64 `json:"expires,omitempty"`
 	// Secret is what clients send. Only the reply to its creation has it.
 	Secret string `json:"secret,omitempty"`
+	// Hash is the SHA-256 of the secret, in hexadecimal. Only backups and restores use it.
+	Hash string `json:"hash,omitempty"`
 }
 
 // Tokens is the reply to GET /v1/tokens.

@@ -1,7 +1,10 @@
 package api
 
 import (
+	"cmp"
+	"encoding/hex"
 	"net/http"
+	"strconv"
 
 	"github.com/lacuna-archive/lacuna/internal/api/auth"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
@@ -22,8 +25,16 @@ func readSmallJSON(w http.ResponseWriter, r *http.Request, into any) error {
 }
 
 func (s *server) listTokens(w http.ResponseWriter, r *http.Request) error {
-	if err := noParameters(r); err != nil {
+	params, err := urlParameters(r)
+	if err == nil {
+		err = wire.CheckParameters(params, "hashes")
+	}
+	if err != nil {
 		return err
+	}
+	hashes, err := strconv.ParseBool(cmp.Or(params.Get("hashes"), "false"))
+	if err != nil {
+		return wire.Invalidf("hashes is true or false")
 	}
 	snapshot, err := s.Keeper.Refresh(r.Context())
 	if err != nil {
@@ -31,8 +42,12 @@ func (s *server) listTokens(w http.ResponseWriter, r *http.Request) error {
 	}
 	var list wire.Tokens
 	for _, t := range snapshot.Tokens() {
+		described := describeToken(t)
+		if hashes {
+			described.Hash = hex.EncodeToString(t.Hash[:])
+		}
 		if !t.Revoked {
-			list.Tokens = append(list.Tokens, describeToken(t))
+			list.Tokens = append(list.Tokens, described)
 		}
 	}
 	return writeJSON(w, http.StatusOK, list)
@@ -63,6 +78,8 @@ func (s *server) createToken(w http.ResponseWriter, r *http.Request) error {
 		return wire.Invalidf(`"sites" is empty: name the token's sites, or leave the field out for a token that covers all`)
 	case t.Secret != "" || t.Created != 0:
 		return wire.Invalidf("the archive chooses a token's secret and time: send only name, role, sites and expires")
+	case t.Hash != "":
+		return s.restoreToken(w, r, t)
 	}
 	t.Secret = auth.NewSecret()
 	token := inventory.Token{
@@ -78,6 +95,20 @@ func (s *server) createToken(w http.ResponseWriter, r *http.Request) error {
 	}
 	s.Logger.Info("created a token", "token", t.Name, "role", t.Role, "by", callerOf(r).Name())
 	w.Header().Set("Cache-Control", "no-store")
+	return writeJSON(w, http.StatusOK, t)
+}
+
+func (s *server) restoreToken(w http.ResponseWriter, r *http.Request, t wire.Token) error {
+	token := inventory.Token{Name: t.Name, Role: inventory.Role(t.Role), Sites: t.Sites, Expires: t.Expires}
+	hash, err := hex.DecodeString(t.Hash)
+	if err != nil || len(hash) != len(token.Hash) {
+		return wire.Invalidf("the hash is not 64 hexadecimal digits: give one from GET /v1/tokens?hashes=true, or none for a new secret")
+	}
+	copy(token.Hash[:], hash)
+	if err := s.Keeper.AddToken(r.Context(), token); err != nil {
+		return err
+	}
+	s.Logger.Info("restored a token", "token", t.Name, "role", t.Role, "by", callerOf(r).Name())
 	return writeJSON(w, http.StatusOK, t)
 }
 

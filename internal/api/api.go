@@ -114,6 +114,9 @@ func (s *server) routes() map[string]methods {
 		"/v1/cells":  {post: {admin, s.joined(ticketed(s.spreadRegion))}},
 		"/v1/tokens": {get: {admin, s.joined(holding(stateBytes, s.listTokens))}, post: {admin, s.joined(ticketed(s.createToken))}, http.MethodDelete: {admin, s.joined(ticketed(s.revokeToken))}},
 
+		"/v1/backup/outlines": {get: {reader, s.joined(s.outlines)}},
+		"/v1/backup/readings": {get: {reader, s.joined(s.backupReadings)}},
+
 		"/v1/retention":      {post: {admin, s.joined(ticketed(s.setRetention))}},
 		"/v1/upgrade":        {post: {admin, s.joined(s.endUpgrade)}},
 		"/v1/clock":          {post: {admin, s.joined(s.confirmClock)}},

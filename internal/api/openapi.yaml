@@ -200,6 +200,50 @@ paths:
       summary: The same as GET, for parameters that are too long for a URL
       requestBody: {$ref: "#/components/requestBodies/Form"}
       responses: *readingsResponses
+  /v1/backup/outlines:
+    get:
+      operationId: outlines
+      summary: Each matched source's holes as they are stored, by which a nightly backup finds what has changed
+      parameters:
+        - $ref: "#/components/parameters/metric"
+        - $ref: "#/components/parameters/match"
+        - {name: from, in: query, required: true, description: Holes that end by then are left out., schema: {type: integer, format: int64}}
+        - {name: to, in: query, required: true, description: "Holes that end by then are digested, and later ones listed.", schema: {type: integer, format: int64}}
+      responses:
+        "200":
+          description: One state of each source.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [series, sources]
+                properties:
+                  series: {type: string, description: Changes when the archive goes on from old disks. Outlines of different series cannot be compared.}
+                  sources:
+                    type: array
+                    items:
+                      type: object
+                      required: [machine, term, id, period, digest, last]
+                      properties:
+                        machine: {type: string}
+                        term: {type: integer}
+                        id: {type: string, description: "Stays the same when the machine is renamed, or its terms are renumbered."}
+                        period: {type: integer, format: int64}
+                        digest: {type: string, description: A sum of checksums modulo 2^64.}
+                        holes: {type: string, format: byte, description: "The listed holes but the last, packed."}
+                        last: {type: object, description: "The endless tail: its epoch, seq and from."}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/backup/readings:
+    get:
+      operationId: backupReadings
+      summary: The same as /v1/readings, as background work and without the series of targets
+      parameters:
+        - {name: scrapes, in: query, description: "With a target's name as the metric, gives its scrapes in place of their digests.", schema: {type: boolean}}
+        - $ref: "#/components/parameters/metric"
+        - $ref: "#/components/parameters/from"
+        - $ref: "#/components/parameters/to"
+        - $ref: "#/components/parameters/match"
+      responses: *readingsResponses
   /v1/availability:
     get:
       operationId: availability
@@ -496,6 +540,7 @@ paths:
     get:
       operationId: listTokens
       summary: The tokens that are not revoked (administrators)
+      parameters: [{name: hashes, in: query, description: "Adds each token's hash, for a backup.", schema: {type: boolean}}]
       responses:
         "200":
           description: The tokens, without their secrets.
@@ -1235,3 +1280,4 @@ components:
         created: {type: integer, format: int64, readOnly: true}
         expires: {$ref: "#/components/schemas/Time"}
         secret: {type: string, readOnly: true, description: Shown only when the token is made.}
+        hash: {type: string, description: "The SHA-256 of the secret, in hexadecimal. A token that is made with one, as by a restore, keeps its secret."}

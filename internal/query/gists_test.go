@@ -9,7 +9,6 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
 	"github.com/lacuna-archive/lacuna/internal/base/facttest"
 	"github.com/lacuna-archive/lacuna/internal/query/gist"
-	"github.com/lacuna-archive/lacuna/internal/query/render"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -45,7 +44,7 @@ func (tw *twin) expectGists(t *testing.T, n *testNode, match string, w gist.Wind
 		for i, source := range sources {
 			want, r := source.report(w.Span), codec.Reader{B: all[i].Gists}
 			report := wire.Report{}
-			render.ListHoles(&report, all[i].Holes)
+			report.ListHoles(all[i].Holes)
 			if all[i].Counts.Missing() != want.Missing || all[i].LimitsBroken != want.LimitsBroken ||
 				!slices.Equal(report.Gaps, want.Gaps) || !slices.Equal(report.Tails, want.Tails) {
 				t.Fatalf("%+v: got %+v, want %+v", w, all[i], want)

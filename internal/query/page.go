@@ -30,8 +30,8 @@ type readingsRequest struct {
 // specialRequest asks for more than a readingsRequest, with which it begins.
 type specialRequest struct {
 	*readingsRequest
-	wants  wish
-	series *seriesRequest
+	wants wish
+	more  message // if the wish needs any
 }
 
 type wish int
@@ -41,6 +41,8 @@ const (
 	wantsAnchors wish = 1 + iota
 	wantsScrapes
 	wantsSeries
+	// wantsOutlines asks for [view.Reader.Outline]. Each entry has the digest in place of its count.
+	wantsOutlines
 )
 
 func (w *wish) code(c *coder) { codeNumber(c, w) }
@@ -48,8 +50,8 @@ func (w *wish) code(c *coder) { codeNumber(c, w) }
 func (r specialRequest) code(c *coder) {
 	r.readingsRequest.code(c)
 	r.wants.code(c)
-	if r.wants == wantsSeries {
-		r.series.code(c)
+	if r.more != nil {
+		r.more.code(c)
 	}
 }
 
@@ -100,9 +102,6 @@ func (p *pageEntry) read(r *codec.Reader) model.SourceID {
 			*v = r.Varint()
 		}
 	}
-	if len(p.holes) > 1 && p.holes[1].From == p.holes[1].To {
-		p.seamAnchor, p.holes = new(p.holes[1]), slices.Delete(p.holes, 1, 2)
-	}
 	p.runs = r.Facts()
 	return id
 }
@@ -121,6 +120,13 @@ func (p *pageEntry) addSeamAnchor(timeline *model.Timeline, start int64) {
 	case len(p.runs) > 0 && p.runs[0].Epoch == gap.Epoch, len(p.holes) > 1 && p.holes[1].Epoch == gap.Epoch:
 	default:
 		p.holes = slices.Insert(p.holes, 1, model.Hole{Epoch: gap.Epoch, From: gap.To, To: gap.To, Before: gap.Before + gap.Count})
+	}
+}
+
+// takeSeamAnchor undoes that.
+func (p *pageEntry) takeSeamAnchor() {
+	if len(p.holes) > 1 && p.holes[1].From == p.holes[1].To {
+		p.seamAnchor, p.holes = new(p.holes[1]), slices.Delete(p.holes, 1, 2)
 	}
 }
 
@@ -155,6 +161,10 @@ func (e *Service) servePage(ctx context.Context, from string, payload []byte) ([
 	if err == nil && wants == wantsSeries {
 		_, err = decode(rest, &series)
 	}
+	var digested digestFrom
+	if err == nil && wants == wantsOutlines {
+		_, err = decode(rest, &digested)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -178,7 +188,7 @@ func (e *Service) servePage(ctx context.Context, from string, payload []byte) ([
 	job := sched.Job{Client: r.Asker, Cost: body.Cost, Background: r.Background, Tasks: len(r.Shards)}
 	job.Run = func(i int) (err error) {
 		if shard := shards[r.Shards[i]]; shard != nil && pieces[1+i] == nil {
-			pieces[1+i], err = readPage(e.Inventory.Current(), shard, body.Sources[i], body.Span, wants, &series)
+			pieces[1+i], err = readPage(e.Inventory.Current(), shard, body.Sources[i], body.Span, wants, &series, digested)
 		}
 		return err
 	}
@@ -190,6 +200,7 @@ func (e *Service) servePage(ctx context.Context, from string, payload []byte) ([
 
 func readPage(
 	snapshot *inventory.Snapshot, shard view.Shard, sources []pageSource, span model.Span, wants wish, series *seriesPage,
+	digested digestFrom,
 ) (b []byte, err error) {
 	slices.SortFunc(sources, func(a, b pageSource) int { return cmp.Compare(a.ID, b.ID) })
 	reader, outlines := new(view.Reader), make([]view.Outline, len(sources))
@@ -202,6 +213,14 @@ func readPage(
 	defer reader.Close()
 	var p pageEntry
 	for i, s := range sources {
+		if wants == wantsOutlines {
+			digest, holes, err := reader.Outline(i, int64(digested))
+			if err != nil {
+				return nil, err
+			}
+			b = (&pageEntry{stored: int64(digest), holes: holes}).append(b, s.ID)
+			continue
+		}
 		if p.stored, err = reader.Count(i, span); err != nil {
 			return nil, err
 		}

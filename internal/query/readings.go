@@ -173,6 +173,8 @@ type readingsStream struct {
 	selection wire.Selection
 	// A stream that is not awaited is bulk if it is long.
 	awaited, bulk bool
+	// outline, if set, takes each source in place of each. The selection's range then says where the digests begin.
+	outline func(*catalog.Source, *pageEntry) error
 
 	stored int64
 	counts model.Counts
@@ -241,7 +243,7 @@ func (r *readingsStream) run(ctx context.Context) error {
 		return err
 	}
 	pages, slots := r.pages()
-	r.bulk = slots > bulkSlots && !r.awaited
+	r.bulk = r.bulk || slots > bulkSlots && !r.awaited
 	expected := min(slots, (pagesAhead+1)*pageReadings) * readingBytes
 	if err := held.Grow(ctx, expected); err != nil {
 		return err
@@ -276,16 +278,25 @@ func (r *readingsStream) run(ctx context.Context) error {
 				return err
 			}
 		}
-		for j, s := range page {
-			if j == 0 || !r.sharesEntry(page[j-1], s) {
-				r.report(page[j:], got.entries)
-			}
-			if err := r.write(ctx, s, got.entries[s.ID]); err != nil {
+		for j := range page {
+			if err := r.passOn(ctx, page, j, got.entries); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+// passOn gives the asker source j of a page.
+func (r *readingsStream) passOn(ctx context.Context, page []*catalog.Source, j int, entries map[model.SourceID]*pageEntry) error {
+	s := page[j]
+	if r.outline != nil {
+		return r.outline(s, entries[s.ID])
+	}
+	if j == 0 || !r.sharesEntry(page[j-1], s) {
+		r.report(page[j:], entries)
+	}
+	return r.write(ctx, s, entries[s.ID])
 }
 
 func (r *readingsStream) fetch(
@@ -309,6 +320,8 @@ func (r *readingsStream) fetch(
 			body.Cost += call.costs[shard]
 		}
 		switch {
+		case r.outline != nil:
+			return specialRequest{body, wantsOutlines, new(digestFrom(r.selection.From))}
 		case len(r.plan.targets) > 0:
 			return specialRequest{body, wantsSeries, newSeriesRequest(r.selection, sources)}
 		case r.selection.Scrapes:
@@ -327,6 +340,11 @@ func (r *readingsStream) fetch(
 		for _, reply := range got.replies {
 			if err := decodePage(entries, reply); err != nil {
 				return internalError(err)
+			}
+		}
+		if r.outline == nil {
+			for _, entry := range entries {
+				entry.takeSeamAnchor()
 			}
 		}
 		return nil
@@ -368,7 +386,7 @@ func (r *readingsStream) report(sources []*catalog.Source, entries map[model.Sou
 		report.Term = sources[0].Machine.ReportedTerm()
 	}
 	report.Counts, report.GapCount, report.TailCount = render.Counts(stored, counts), counts.Gaps, counts.Tails
-	render.ListHoles(&report, holes)
+	report.ListHoles(holes)
 	r.out.Report = report
 }
 

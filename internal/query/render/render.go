@@ -199,20 +199,3 @@ func Labels(by []string, member *catalog.Machine) map[string]string {
 func Counts(stored int64, c model.Counts) wire.Counts {
 	return wire.Counts{Stored: stored, Missing: c.Missing(), AtLeast: c.AtLeast, InGaps: c.InGaps, InTail: c.InTail}
 }
-
-// ListHoles replaces the gaps and tails of a report.
-func ListHoles(r *wire.Report, holes []model.Hole) {
-	r.Gaps, r.Tails = r.Gaps[:0], r.Tails[:0]
-	for _, h := range holes {
-		switch {
-		case !h.IsTail():
-			r.Gaps = append(r.Gaps, wire.Gap{
-				Epoch: h.Epoch, First: h.Before + 1, Last: h.Before + h.Count, From: h.From, To: h.To,
-			})
-		case h.To == model.Forever:
-			r.Tails = append(r.Tails, wire.Tail{Epoch: h.Epoch, Seq: h.Before, From: h.From})
-		default:
-			r.Tails = append(r.Tails, wire.Tail{Epoch: h.Epoch, Seq: h.Before, From: h.From, To: h.To})
-		}
-	}
-}

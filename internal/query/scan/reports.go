@@ -1,7 +1,6 @@
 package scan
 
 import (
-	"github.com/lacuna-archive/lacuna/internal/query/render"
 	"github.com/lacuna-archive/lacuna/internal/query/subanswer"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
@@ -108,7 +107,7 @@ func (s *scan) writeReport(w *worker, i int, list bool) {
 			window = w.levels.Sources[i].Window(window)
 		}
 		w.holes, listing = src.Holes(w.holes[:0], window), &w.report
-		render.ListHoles(listing, w.holes)
+		listing.ListHoles(w.holes)
 	}
 	w.out = subanswer.AppendReport(w.out, src.ID.Machine(), &tally, listing)
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/catalog"
-	"github.com/lacuna-archive/lacuna/internal/query/render"
 	"github.com/lacuna-archive/lacuna/internal/query/sched"
 	"github.com/lacuna-archive/lacuna/internal/query/subanswer"
 	"github.com/lacuna-archive/lacuna/internal/query/targets"
@@ -135,7 +134,7 @@ func (s *scan) reportTargets(w *worker, metric string, unknown [][]int64) error 
 				return err
 			}
 			w.holes, listing = targets.WithGaps(src.Holes(w.holes[:0], window), gaps...), &w.report
-			render.ListHoles(listing, w.holes)
+			listing.ListHoles(w.holes)
 		}
 		w.out = targets.AppendReports(w.out, src.Metric, func(b []byte) []byte { return subanswer.AppendReport(b, src.ID.Machine(), &tally, listing) })
 	}
