@@ -58,7 +58,7 @@ func (d *Draft) merge(declaration *wire.Declaration) (changed map[string][]*Mach
 			return nil, nil, err
 		}
 	}
-	return changed, sites, nil
+	return changed, sites, d.checkHandovers(changed, 1)
 }
 
 // rename frees the names of retired machines, so that the later machine of a name can have it.

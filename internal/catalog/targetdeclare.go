@@ -224,3 +224,33 @@ func (e *entry) keepTargetApart(at, i int) error {
 	}
 	return nil
 }
+
+// checkHandovers refuses to end a stream before a target that leaves its metric out. The metric would count from neither.
+// It spares some slots of each, since a restore cannot choose its seams.
+func (d *Draft) checkHandovers(changed map[string][]*Machine, spared int64) error {
+	for name, terms := range changed {
+		old := d.terms(name)
+		for _, m := range terms {
+			was := &noMachine
+			if at, found := termIndex(old, m.Term()); found {
+				was = old[at]
+			}
+			for i := range m.Streams {
+				s := &m.Streams[i]
+				if before, had := was.Source(s.Metric); !s.Ended || had && before.Ended {
+					continue
+				}
+				metric := d.metricName(s.Metric)
+				outlasts := func(t Stream) bool {
+					return t.Target != nil && t.End-spared*(s.Period+t.Period) > s.End && slices.Contains(t.Target.LeftOut, metric)
+				}
+				if k := slices.IndexFunc(m.Streams, outlasts); k >= 0 {
+					return conflictf("machine %q: %s leaves %s to its stream for all of term %d, so nothing would count after that ends; "+
+						"begin a term at the stream's end, as lacuna machines retire %[1]s --metric %[3]s does",
+						name, d.metricName(m.Streams[k].Metric), metric, m.Term())
+				}
+			}
+		}
+	}
+	return nil
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
@@ -21,6 +22,8 @@ type machinesRetireCmd struct {
 // retirement is what the command will do.
 type retirement struct {
 	ends []client.Machine
+	// terms are those in which series take over from a stream.
+	terms []client.Machine
 	// marks say that machines were off from their deaths to ends that cannot lie so early.
 	marks []client.Mark
 	// unchanged are the named machines that need no end, or are not silent.
@@ -57,7 +60,7 @@ func (c *machinesRetireCmd) Run(ctx context.Context, console *Console) error {
 		"A machine whose agent or relay still runs begins a new term."); err != nil {
 		return err
 	}
-	version, err := archive.Declare(ctx, client.Declaration{Machines: r.ends})
+	version, err := archive.Declare(ctx, client.Declaration{Machines: slices.Concat(r.ends, r.terms)})
 	if err != nil {
 		return err
 	}
@@ -66,7 +69,10 @@ func (c *machinesRetireCmd) Run(ctx context.Context, console *Console) error {
 		what = printable(c.Metric) + " of " + what
 	}
 	fmt.Fprintf(console.Out, "\nRetired %s in version %d of the inventory.\n", what, version)
-	if c.At != "last" {
+	if len(r.terms) > 0 {
+		fmt.Fprintf(console.Out, "The series of %s take over in a new term. Their streams end only then, and a silence before that stays unknown.\n",
+			plural(len(r.terms), "machine"))
+	} else if c.At != "last" {
 		fmt.Fprintln(console.Out, "A silence before the end stays unknown. If nothing was taken in it, say so with lacuna machines close.")
 	}
 	if len(r.marks) > 0 {
@@ -90,6 +96,7 @@ func (c *machinesRetireCmd) plan(ctx context.Context, archive *client.Client, at
 	if err != nil {
 		return err
 	}
+	asked := time.Now()
 	times, err := archiveTimes(ctx, archive)
 	if err != nil {
 		return err
@@ -106,6 +113,7 @@ func (c *machinesRetireCmd) plan(ctx context.Context, archive *client.Client, at
 			lastHeard[s.Machine] = max(lastHeard[s.Machine], s.Since)
 		}
 	}
+	soon := times.Now + time.Since(asked).Milliseconds() + int64(nextTermSoon)
 	for _, m := range latestTerms(selected) {
 		running, heard, end := 0, false, at
 		for metric, stream := range m.Streams {
@@ -139,6 +147,8 @@ func (c *machinesRetireCmd) plan(ctx context.Context, archive *client.Client, at
 			r.omitted.add(m.Name, "it cannot end before %s; retire it there, and use lacuna machines close for the time before", clock(began))
 		case c.Metric == "" && outlasting != "":
 			r.omitted.add(m.Name, "it cannot end before its stream %s, at %s", printable(outlasting), clock(*m.Streams[outlasting].End))
+		case isLeftOut(&m, c.Metric):
+			r.handOver(&m, c.Metric, max(end, began+1, soon))
 		default:
 			r.add(terms[m.Name], c.Metric, end, max(end, began), times.Horizon)
 		}
@@ -193,4 +203,28 @@ func (r *retirement) add(terms []client.Machine, metric string, died, end, horiz
 			}
 		}
 	}
+}
+
+// isLeftOut tells whether a target of a term leaves a metric to its stream.
+func isLeftOut(m *client.Machine, metric string) bool {
+	for _, s := range m.Streams {
+		if s.Target != nil && slices.Contains(s.Target.LeftOut, metric) {
+			return true
+		}
+	}
+	return false
+}
+
+// handOver ends such a stream at the first seam from some time on, and begins the term in which the targets answer.
+func (r *retirement) handOver(m *client.Machine, metric string, from int64) {
+	common := int64(1)
+	for name, s := range m.Streams {
+		if s.Target != nil || name == metric {
+			common = model.CommonMultiple(common, int64(s.Period))
+		}
+	}
+	seam := model.Ceil(from, common)
+	r.ends = append(r.ends, client.Machine{Name: m.Name, Term: m.Term, Streams: map[string]client.Stream{metric: {End: &seam}}})
+	r.terms = append(r.terms, client.Machine{Name: m.Name, Term: m.Term + 1, Since: &seam})
+	r.sheet.row(r.sheet.text(m.Name), r.sheet.text(m.Site), clock(seam))
 }

@@ -240,7 +240,7 @@ var scrapeStories = map[string]func(*scraper){
 		s.expectTotals("free", "-", "?", "?", "-", "-")
 		s.expectTotals("used", "-", "-", "-", "?", "5")
 	},
-	"series take over from a lost spool's stream once it is retired, and the time between is a tail": func(s *scraper) {
+	"a lost spool's stream ends only with the term in which series take over": func(s *scraper) {
 		s.start("stream", "jobs")
 		s.scrape("jobs 1")
 		s.spool.Drained()
@@ -252,12 +252,77 @@ var scrapeStories = map[string]func(*scraper){
 		s.expect("target/node", "jobs{} 1", "jobs{} 2", "jobs{} 3")
 		ended := map[string]client.Stream{"jobs": {End: new(model.Ceil(s.times[0], scrapePeriod))}}
 		_, err := s.Admin.Declare(s.Context(), client.Declaration{Backdate: true, Machines: []client.Machine{{Name: "n1", Streams: ended}}})
-		s.must(err)
-		for range 20 {
-			s.times = s.times[:3]
-			s.scrape("jobs 4")
+		if err == nil || !strings.Contains(err.Error(), "lacuna machines retire n1 --metric jobs") {
+			s.Fatalf("got %v", err)
 		}
+		s.Link.Down.Store(true)
+		s.handOver("jobs", model.Floor(s.nextTick(), scrapePeriod))
+		s.scrape("jobs 4")
+		s.expectTotals("jobs", "7", "?", "?", "?")
+		s.Link.Down.Store(false)
 		s.expectTotals("jobs", "7", "?", "?", "4")
+	},
+	"an added metric is a tail for as long as its term is refused": func(s *scraper) {
+		end := s.blockTerms()
+		s.start("load", "jobs", "free")
+		s.scrape("load 2\nfree 2\njobs 2", "load 3\nfree 3\njobs 3")
+		s.spool.Drained()
+		s.Link.Down.Store(true)
+		s.start("load", "jobs", "free")
+		s.scrape("load 4\nfree 4\njobs 4")
+		s.expectTotals("free", "-", "?", "?", "?")
+		s.Link.Down.Store(false)
+		s.expectTotals("load", "1", "2", "3", "4")
+
+		time.Sleep(time.Until(time.UnixMilli(end - 100_000)))
+		s.scrape(slices.Repeat([]string{"load 0"}, 5)...)
+		s.Link.Down.Store(true)
+		time.Sleep(time.Until(time.UnixMilli(end)))
+		s.times = nil
+		s.scrape("load 5\nfree 5\njobs 5")
+		s.expectTotals("jobs", "?")
+		s.Link.Down.Store(false)
+		s.expectTotals("free", "5")
+		s.expectTotals("jobs", "5")
+	},
+	"that tail outlives a restore": func(s *scraper) {
+		backUp, restore := s.doomArchive()
+		s.blockTerms()
+		backUp()
+		s.start("load", "free")
+		s.scrape("load 2\nfree 2")
+		restore()
+		s.start("load", "free")
+		s.scrape("load 3\nfree 3")
+		s.expect("target/node", "load{} 1", "load{} 2", "load{} 3")
+		s.vouch()
+		s.expectTotals("free", "-", "?", "?")
+	},
+	"or while a term is planned beyond the token's reach": func(s *scraper) {
+		s.start("stream", "load")
+		s.scrape("load 1")
+		since := model.Ceil(s.times[0]+20*60_000, scrapePeriod)
+		_, err := s.Admin.Declare(s.Context(), client.Declaration{Machines: []client.Machine{{Name: "n1", Term: 2, Since: &since}}})
+		s.must(err)
+		s.start("load", "jobs", "free")
+		s.scrape("load 2", "load 3")
+		s.expectTotals("load", "1", "2", "3")
+		s.Link.Down.Store(true)
+		s.handOver("jobs", since+scrapePeriod)
+		s.times = append(s.times, since+2*scrapePeriod)
+		s.expectTotals("free", "-", "?", "?", "?")
+		s.expectTotals("jobs", "7", "?", "?", "?")
+	},
+	"a stream that is declared with an older target is a tail beside it": func(s *scraper) {
+		s.doomArchive()
+		s.Link.Down.Store(true)
+		s.start("jobs")
+		s.scrape("jobs 1", "jobs 2", "jobs 3")
+		s.start("stream", "jobs")
+		s.scrape("jobs 4")
+		s.Link.Down.Store(false)
+		s.spool.Drained()
+		s.expectTotals("jobs", "?", "?", "?", "7")
 	},
 	"an added metric is a tail until its stream begins": func(s *scraper) {
 		s.start("load")
@@ -528,6 +593,25 @@ func (s *scraper) endStreamWithoutLink() {
 	_, err := s.Admin.Declare(s.Context(), client.Declaration{Backdate: true, Machines: []client.Machine{{Name: "n1", Streams: ended}}})
 	s.must(err)
 	s.Link.Down.Store(false)
+}
+
+// blockTerms makes a scrape, and plans an end of the stream of jobs, before which no term can begin.
+func (s *scraper) blockTerms() (end int64) {
+	s.start("stream", "load")
+	s.scrape("load 1")
+	end = model.Ceil(s.times[0]+170_000, scrapePeriod)
+	_, err := s.Admin.Declare(s.Context(), client.Declaration{Machines: []client.Machine{{Name: "n1", Streams: map[string]client.Stream{"jobs": {End: &end}}}}})
+	s.must(err)
+	return end
+}
+
+// handOver ends a stream and begins a term there.
+func (s *scraper) handOver(metric string, seam int64) {
+	term := len(s.terms())
+	_, err := s.Admin.Declare(s.Context(), client.Declaration{Machines: []client.Machine{
+		{Name: "n1", Term: term, Streams: map[string]client.Stream{metric: {End: &seam}}}, {Name: "n1", Term: term + 1, Since: &seam},
+	}})
+	s.must(err)
 }
 
 func (s *scraper) vouch() {

@@ -17,8 +17,6 @@ import (
 // handover is the streams that end or begin with a term.
 type handover struct {
 	ending, beginning []string
-	// ended says that one has ended already.
-	ended bool
 }
 
 // answers tells whether a listed target, which may be nil, is what counts for a metric.
@@ -76,7 +74,8 @@ func (d *declarer) isDropped(source *Source) bool {
 	return source.target == nil && source.wantedPeriod == 0 && !wanted
 }
 
-// needsTermFor tells whether a target that is in use differs from the listed one, or leaves out a metric that it should not.
+// needsTermFor tells whether a target that is in use differs from the listed one, leaves out a metric that it should not,
+// or has an open tail.
 func (d *declarer) needsTermFor(source *Source) bool {
 	latest, _ := d.latest(source.Machine)
 	listed := latest.Streams[source.Metric]
@@ -88,17 +87,7 @@ func (d *declarer) needsTermFor(source *Source) bool {
 	return shapeOf(listed.Target) != source.target.shape || slices.ContainsFunc(listed.Target.LeftOut, func(metric string) bool {
 		stream := d.byName[name{source.local, metric}]
 		return stream != nil && d.isDropped(stream) && latest.Streams[metric].End == nil
-	}) || d.leavesOutRetired(source, &latest)
-}
-
-// leavesOutRetired tells whether a target in use leaves a metric to a stream that somebody has retired.
-func (d *declarer) leavesOutRetired(source *Source, latest *client.Machine) bool {
-	listed := latest.Streams[source.Metric]
-	return listed.Target != nil && listed.End == nil && d.runsNow(source) && slices.ContainsFunc(listed.Target.LeftOut, func(metric string) bool {
-		stream := latest.Streams[metric]
-		_, wanted := d.limits[metric]
-		return !wanted && stream.End != nil && *stream.End <= model.Ceil(d.presentOfArchive(), int64(stream.Period))
-	})
+	}) || len(openTails(&latest, source.Metric)) > 0
 }
 
 // mayAbandon tells whether a target's new profile would give up a metric that a stream may be about to take over. Until a
@@ -121,13 +110,17 @@ func (d *declarer) mayAbandon(source *Source, latest *client.Machine) bool {
 func (d *declarer) planHandover(latest *client.Machine, a *ask) {
 	for i := range a.family {
 		source := &a.family[i]
-		a.ended = a.ended || d.leavesOutRetired(source, latest)
 		listed, has := latest.Streams[source.Metric]
 		allows := func(other Source) bool {
 			return other.target != nil && other.wantedPeriod != 0 && answers(&other.target.Target, source.Metric) &&
 				latest.Streams[other.Metric].Target != nil && latest.Streams[other.Metric].End == nil
 		}
 		switch {
+		case source.target != nil:
+			isTrue := a.entry.Streams[source.Metric].Target != nil || shapeOf(listed.Target) == source.target.shape
+			if isTrue && d.runsNow(source) && a.returned == 0 {
+				a.ending = append(a.ending, openTails(latest, source.Metric)...)
+			}
 		case has && listed.End == nil && d.isDropped(source) && a.returned == 0 && slices.ContainsFunc(a.family, allows):
 			a.ending = append(a.ending, source.Metric)
 		case d.takesOver(source):
@@ -142,11 +135,11 @@ func (d *declarer) planHandover(latest *client.Machine, a *ask) {
 func (a *ask) commonSeam(latest *client.Machine, common int64) int64 {
 	for metric, stream := range latest.Streams {
 		if stream.Target != nil || slices.Contains(a.ending, metric) {
-			common = commonMultiple(common, int64(stream.Period))
+			common = model.CommonMultiple(common, int64(stream.Period))
 		}
 	}
 	for _, metric := range a.beginning {
-		common = commonMultiple(common, int64(a.entry.Streams[metric].Period))
+		common = model.CommonMultiple(common, int64(a.entry.Streams[metric].Period))
 	}
 	return common
 }
@@ -172,7 +165,8 @@ func (a *ask) entries() []client.Machine {
 	return []client.Machine{last, next}
 }
 
-// leaveOutStreams has the new targets of an entry leave out the metrics of its machine's streams, even if those begin later.
+// leaveOutStreams has the new targets of an entry leave out the metrics of its machine's streams. One that begins later
+// reaches back as a tail, or a total would be complete without the machine.
 func (d *declarer) leaveOutStreams(entry *client.Machine) {
 	for _, stream := range entry.Streams {
 		if stream.Target == nil || stream.Period == 0 {
@@ -185,8 +179,15 @@ func (d *declarer) leaveOutStreams(entry *client.Machine) {
 			}
 		}
 		for metric, other := range others {
-			if other.Target == nil && other.End == nil && answers(stream.Target, metric) {
-				stream.Target.LeftOut = append(stream.Target.LeftOut, metric)
+			if other.Target != nil || other.End != nil || !answers(stream.Target, metric) {
+				continue
+			}
+			stream.Target.LeftOut = append(stream.Target.LeftOut, metric)
+			own := cmp.Or(other.Waiting, other.History, other.Start)
+			if stream.Start != nil && own != nil && *own > *stream.Start+int64(max(stream.Period, other.Period)) {
+				change := entry.Streams[metric]
+				change.Waiting = stream.Start
+				entry.Streams[metric] = change
 			}
 		}
 	}

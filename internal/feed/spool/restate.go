@@ -66,7 +66,7 @@ func (d *declarer) rememberListings(wanted func(machine string) bool) {
 			continue
 		}
 		var value []byte
-		if len(terms) > 1 || terms[0].Term > 1 || len(terms[0].Retracted) > 0 {
+		if len(terms) > 1 || terms[0].Term > 1 || len(terms[0].Retracted)+len(d.lostTails(terms, nil)) > 0 {
 			value = encodeListing(terms)
 		}
 		if stored, _ := d.log.Get(key); !bytes.Equal(stored, value) { // one that cannot be read is replaced
@@ -375,8 +375,9 @@ func (d *declarer) declarationOf(listed *client.Machine, isFirst bool) client.Ma
 	if m.Start = kept(listed.Start); isFirst {
 		m.Since = kept(listed.Since)
 	}
+	latest, _ := d.latest(listed.Name)
 	for metric, s := range listed.Streams {
-		if isUncounted(metric, s) { // see restateTails
+		if isUncounted(metric, s) && !isOpenTail(metric, latest.Streams[metric]) { // see restateTails
 			continue
 		}
 		s.Start, s.History, s.Waiting, s.GivenUp = kept(cmp.Or(s.History, s.Start, listed.Start)), nil, kept(s.Waiting), nil

@@ -123,7 +123,7 @@ type Source struct {
 	early int64
 	// additions are by the shape of their targets.
 	additions map[uint64]addition
-	// yields says that a target leaves a metric to a stream which somebody else feeds, or may be about to retire.
+	// yields says that a target leaves a metric to a stream which somebody else feeds, or to an open tail.
 	yields bool
 	// outdated says that the source's declaration must be looked at again.
 	outdated bool

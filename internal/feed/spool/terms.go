@@ -72,7 +72,7 @@ func (d *declarer) beginTerms(ctx context.Context) (asked bool, _ error) {
 }
 
 func (a *ask) changes() bool {
-	return a.entry.Site != "" || a.entry.Labels != nil || len(a.entry.Streams)+len(a.ending) > 0 || a.ended
+	return a.entry.Site != "" || a.entry.Labels != nil || len(a.entry.Streams)+len(a.ending) > 0
 }
 
 // planTerms returns an ask for each machine that may need a term.
@@ -247,10 +247,15 @@ func (d *declarer) holdBack(asks []*ask) {
 		common := int64(1)
 		for metric, stream := range a.entry.Streams {
 			if stream.Period != 0 && latest.Streams[metric].Period != 0 {
-				common = commonMultiple(
-					commonMultiple(common, int64(stream.Period)),
+				common = model.CommonMultiple(
+					model.CommonMultiple(common, int64(stream.Period)),
 					int64(latest.Streams[metric].Period),
 				)
+			}
+		}
+		for _, metric := range a.ending {
+			if s := latest.Streams[metric]; isOpenTail(metric, s) { // it may start after a stream's planned end
+				since = max(since, slotsOf(&latest, s).From)
 			}
 		}
 		if len(a.ending)+len(a.beginning) > 0 {
@@ -263,15 +268,6 @@ func (d *declarer) holdBack(asks []*ask) {
 			d.holding[source.id] = true
 		}
 	}
-}
-
-// commonMultiple returns the least, or MaxTime if that is less.
-func commonMultiple(a, b int64) int64 {
-	divisor, rest := a, b
-	for rest != 0 {
-		divisor, rest = rest, divisor%rest
-	}
-	return min(a/divisor, model.MaxTime/b) * b
 }
 
 // submitTerms makes some asks. One that the archive refuses does not hold up the others.

@@ -18,12 +18,38 @@ import (
 
 // A target may be scraped for metrics for which its term does not let it answer. No total of those may be complete without
 // the machine. So that time gets a target of its own, which has only those metrics, takes no scrape, and is all tail.
+//
+// While the archive refuses the term that has those metrics, the tail is open: it has no end, and carries over into others'
+// terms. The spool ends it in the declaration that begins its own.
 
-const uncountedInfix = "/uncounted/"
+const (
+	uncountedInfix = "/uncounted/"
+	// tailLead is how far ahead a tail is declared to start at most. Any token may plan that far.
+	tailLead = int64(2 * client.Minute)
+)
 
 // isUncounted tells whether a listed stream is such a target.
 func isUncounted(name string, s client.Stream) bool {
-	return s.Target != nil && s.Start != nil && s.End != nil && *s.Start == *s.End && strings.Contains(name, uncountedInfix)
+	return s.Target != nil && tailName.MatchString(name)
+}
+
+var tailName = regexp.MustCompile(uncountedInfix + "[0-9a-f]{8}$")
+
+// tailPrefix returns how the names of a target's tails begin.
+func tailPrefix(target string) string {
+	return strings.ToValidUTF8(target[:min(len(target), wire.MaxNameBytes-len(uncountedInfix)-8)], "") + uncountedInfix
+}
+
+func isOpenTail(name string, s client.Stream) bool { return isUncounted(name, s) && s.End == nil }
+
+// openTails returns the names of those beside a target.
+func openTails(term *client.Machine, target string) (names []string) {
+	for name, s := range term.Streams {
+		if isOpenTail(name, s) && strings.HasPrefix(name, tailPrefix(target)) {
+			names = append(names, name)
+		}
+	}
+	return names
 }
 
 // addition is the scrapes of a source that were taken for one target, with metrics that their term lacks.
@@ -102,7 +128,6 @@ func (d *declarer) declareUncounted(ctx context.Context) error {
 	for i := range d.copies {
 		if source := d.sources[d.copies[i].id]; source != nil && source.target != nil {
 			told[source.id] = d.addAdditions(wanted, source)
-			d.addAfterRetired(wanted, source)
 		}
 	}
 	d.mu.Unlock()
@@ -115,7 +140,7 @@ func (d *declarer) declareUncounted(ctx context.Context) error {
 		for shape, was := range additions {
 			if source := d.sources[id]; source != nil {
 				a := source.additions[shape]
-				if a.owed == was.owed {
+				if a.owed == was.owed && was.passes.To != model.MaxTime {
 					a.owed = model.Span{}
 				}
 				a.passes, a.holds = was.passes, false
@@ -135,7 +160,7 @@ func (d *declarer) submitUncounted(ctx context.Context, machines []client.Machin
 	if err == nil {
 		return d.list(ctx) // the listing that is remembered must have them
 	}
-	if _, refused := lastingRefusal(err); !refused {
+	if refusal, refused := lastingRefusal(err); !refused || refusal.Code == client.CodeBackdated && startsAhead(machines) {
 		return err
 	}
 	if half := len(machines) / 2; half > 0 {
@@ -146,28 +171,32 @@ func (d *declarer) submitUncounted(ctx context.Context, machines []client.Machin
 	return nil
 }
 
-// addAdditions declares the additions that are over, or hold entries back, and returns them with what may pass then.
+// startsAhead tells whether a tail is declared by its start, which may pass on the way.
+func startsAhead(machines []client.Machine) bool {
+	return slices.ContainsFunc(machines, func(m client.Machine) bool {
+		return slices.ContainsFunc(slices.Collect(maps.Values(m.Streams)), func(s client.Stream) bool { return s.Waiting == nil })
+	})
+}
+
+// addAdditions declares the additions that are owed, and returns them with what may pass then.
 func (d *declarer) addAdditions(wanted entries, source *Source) map[uint64]addition {
 	told, terms := map[uint64]addition{}, d.known[source.Machine]
 	latest, _ := d.latest(source.Machine)
 	for shape, a := range source.additions {
-		span, inUse := a.owed, shape == source.target.shape
-		goesOn := inUse && shapeOf(latest.Streams[source.Metric].Target) != shape
-		if span.Empty() || goesOn && !a.holds {
+		if a.owed.Empty() {
 			continue
 		}
-		if goesOn {
-			span.To = max(span.To, source.Tick(d.now))
-			a.passes = model.Span{From: span.From, To: span.To + model.Day}
-		} else {
-			if inUse {
-				span.To = max(span.To, timeOf(&latest).From)
-			}
-			a.passes = span
+		switch a.passes = a.owed; {
+		case shape != source.target.shape:
+		case shape == shapeOf(latest.Streams[source.Metric].Target):
+			a.passes.To = max(a.passes.To, timeOf(&latest).From)
+		default:
+			a.passes.To = model.MaxTime
 		}
 		for i := range terms {
-			if listed := terms[i].Streams[source.Metric].Target; listed != nil {
-				d.addUncounted(wanted, source.Metric, terms[i].Streams[source.Metric], &terms[i], span, a.target.Labels, rulesBeyond(a.target.Profile, listed.Profile))
+			own := terms[i].Streams[source.Metric]
+			if own.Target != nil {
+				d.addUncounted(wanted, source.Metric, own, &terms[i], a.passes, a.target.Labels, rulesBeyond(a.target.Profile, own.Target.Profile))
 			}
 		}
 		told[shape] = a
@@ -175,26 +204,12 @@ func (d *declarer) addAdditions(wanted entries, source *Source) map[uint64]addit
 	return told
 }
 
-// addAfterRetired declares the time from the end of a stream to the term in which a target has taken its metric over.
-func (d *declarer) addAfterRetired(wanted entries, source *Source) {
-	terms := d.known[source.Machine]
-	for i := 0; i < len(terms)-1; i++ {
-		listed := cmp.Or(terms[i].Streams[source.Metric].Target, new(client.Target))
-		for _, metric := range listed.LeftOut {
-			stream := terms[i].Streams[metric]
-			if stream.End != nil && answers(terms[i+1].Streams[source.Metric].Target, metric) {
-				span := model.Span{From: heldTo(&terms[i], stream), To: timeOf(&terms[i]).To}
-				d.addUncounted(wanted, source.Metric, terms[i].Streams[source.Metric], &terms[i], span, listed.Labels, rulesOf(metric, listed.Profile))
-			}
-		}
-	}
-}
-
 // lostTails returns such targets as a machine's terms had, and have no more.
 func (d *declarer) lostTails(was, listed []client.Machine) map[string]client.Stream {
 	lost := map[string]client.Stream{}
 	for i := range was {
 		for name, s := range was[i].Streams {
+			s.End = cmp.Or(s.End, was[i].End, new(int64(model.MaxTime)))
 			if isUncounted(name, s) && *s.End > d.expired && len(livesOf(listed, name)) == 0 {
 				lost[name] = s
 			}
@@ -249,8 +264,18 @@ func heldTo(term *client.Machine, s client.Stream) int64 {
 func (d *declarer) addUncounted(
 	wanted entries, name string, own client.Stream, term *client.Machine, span model.Span, labels map[string]string, rules []client.Rule,
 ) {
-	period := int64(own.Period)
+	period, isOpen := int64(own.Period), span.To == model.MaxTime
 	span = model.Span{From: model.Ceil(max(span.From, d.expired), period), To: model.Ceil(span.To, period)}.Intersect(slotsOf(term, own))
+	add := func(part model.Span, rules []client.Rule, leftOut ...string) {
+		tail := client.Stream{Period: own.Period, Hold: own.Period, Target: bare(&client.Target{Labels: labels, Profile: rules}), End: &part.To}
+		tail.Target.LeftOut = leftOut
+		if isOpen && part.To == span.To && part.To > d.now+tailLead+period {
+			tail.End = own.End
+		}
+		if leftOut == nil || tail.End == nil {
+			d.addTail(wanted, name, term, part, tail)
+		}
+	}
 	covered := map[string][]model.Span{} // by metric, in order
 	for _, other := range d.known[term.Name] {
 		for metric, s := range other.Streams {
@@ -263,38 +288,59 @@ func (d *declarer) addUncounted(
 	for _, metric := range slices.Sorted(maps.Keys(covered)) {
 		streams = append(streams, client.Rule{Metric: metric})
 		for _, part := range without(span, covered[metric]) {
-			addTail(wanted, name, own.Period, term, part, labels, rulesOf(metric, rules))
+			add(part, rulesOf(metric, rules))
+		}
+		if s, has := term.Streams[metric]; has && s.End == nil { // this one takes over if the stream is retired
+			add(covered[metric][len(covered[metric])-1], rulesOf(metric, rules), metric)
 		}
 	}
-	addTail(wanted, name, own.Period, term, span, labels, rulesBeyond(rules, streams))
+	add(span, rulesBeyond(rules, streams))
 }
 
 // addTail declares one, for as much of some whole slots as the term has none like it.
-func addTail(
-	wanted entries, name string, period client.Duration, term *client.Machine, span model.Span, labels map[string]string, rules []client.Rule,
-) {
-	target := bare(&client.Target{Labels: labels, Profile: rules})
+func (d *declarer) addTail(wanted entries, name string, term *client.Machine, span model.Span, tail client.Stream) {
+	shape := shapeOf(tail.Target)
 	for _, listed := range slices.SortedFunc(maps.Values(term.Streams), func(a, b client.Stream) int {
 		return cmp.Compare(slotsOf(term, a).From, slotsOf(term, b).From)
 	}) {
-		if has := slotsOf(term, listed); listed.End != nil && shapeOf(listed.Target) == shapeOf(target) && has.From <= span.From {
+		if has := slotsOf(term, listed); shapeOf(listed.Target) == shape && has.From <= span.From {
 			span.From = max(span.From, has.To)
 		}
 	}
-	if span.Empty() || len(target.Profile) == 0 {
+	soon := d.now + tailLead + int64(tail.Period)
+	switch {
+	case span.Empty(), len(tail.Target.Profile) == 0, d.carriesOver(wanted, term, shape):
+		return
+	case span.To <= soon:
+		tail.Waiting, tail.Start, tail.GivenUp = &span.From, &span.To, &span.To
+	case span.From <= d.now:
+		tail.Waiting = &span.From
+	case span.From <= soon:
+		tail.Start = &span.From
+	default: // a later request for the term brings it
 		return
 	}
-	suffix := fmt.Sprintf(uncountedInfix+"%08x", xxh3.HashString(fmt.Sprint(shapeOf(target), span))>>32)
-	name = strings.ToValidUTF8(name[:min(len(name), wire.MaxNameBytes-len(suffix))], "") + suffix
-	wanted.of(term.Name, term.Term).Streams[name] = client.Stream{
-		Period: period, Hold: period, Target: target, Waiting: &span.From, Start: &span.To, End: &span.To, GivenUp: &span.To,
-	}
+	wanted.of(term.Name, term.Term).Streams[fmt.Sprintf("%s%08x", tailPrefix(name), xxh3.HashString(fmt.Sprint(shape, span))>>32)] = tail
 }
 
-// noteForeignStreams finds out whether a target leaves a metric to a stream that this spool has never fed.
+// carriesOver tells whether a term gets an open tail of some shape from the entry of an earlier one.
+func (d *declarer) carriesOver(wanted entries, term *client.Machine, shape uint64) bool {
+	for _, earlier := range d.known[term.Name] {
+		if entry := wanted[termOf{term.Name, earlier.Term}]; entry != nil && earlier.Term < term.Term {
+			for _, s := range entry.Streams {
+				if s.End == nil && shapeOf(s.Target) == shape {
+					return true
+				}
+			}
+		}
+	}
+	return false
+}
+
+// noteForeignStreams finds out whether a target leaves a metric to a stream that this spool has never fed, or to an open tail.
 func (d *declarer) noteForeignStreams(source *Source, latest *client.Machine) {
 	known := source.yields
-	source.yields = false
+	source.yields = source.target != nil && len(openTails(latest, source.Metric)) > 0
 	for _, metric := range cmp.Or(latest.Streams[source.Metric].Target, new(client.Target)).LeftOut {
 		_, wanted := d.limits[metric]
 		if wanted || d.byName[name{source.local, metric}] != nil || latest.End != nil || source.hasEnded() {

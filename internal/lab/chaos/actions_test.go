@@ -114,6 +114,7 @@ var actions = []action{
 	{"take-back", 2, anyMachine, onMachine(func(f *federation, m *machine, _ []string) { f.takeBack(m.source(jobs)) })},
 	{"write-ahead", 2, anyMachine + " 3m|9m", onMachine(func(f *federation, m *machine, a []string) { f.writeAhead(m.source(jobs), duration(a[0])) })},
 	{"reset", 2, anyMachine, onMachine(func(f *federation, m *machine, _ []string) { f.reset(m) })},
+	{"block-terms", 0, anyAgent + " 1m|2m", onMachine(func(f *federation, m *machine, a []string) { f.blockTerms(m, duration(a[0])) })},
 	{"retire-queue", 0, anyAgent, onMachine(func(f *federation, m *machine, _ []string) { f.retireQueue(m) })},
 	{"retract-scrapes", 1, anyTarget + " 20s|40s|2m 10s|30s", onTarget(func(f *federation, s *source, a []string) {
 		f.retract(s, duration(a[0]), duration(a[1]))

@@ -200,10 +200,22 @@ func (f *federation) reselect(p *feeder, selection string) {
 func (f *federation) retireQueue(m *machine) {
 	for _, p := range f.feeders {
 		if p.selection == "queue" && slices.Contains(p.machines, m) {
-			m.source(queue).excuse(unclear, forgotten, from(now()))
+			m.source(queue).excuse(vague, reselected, from(now()))
+			m.changes = append(m.changes, from(now()))
 			f.operate("machines", "retire", m.name, "--metric", queue, "--yes")
 		}
 	}
+}
+
+// blockTerms plans the end of the queue's stream, which its feeder has yet to give up. No term can begin before that.
+func (f *federation) blockTerms(m *machine, lead time.Duration) {
+	p := f.feeder(m.name)
+	if m.planned > now() || p.kill == nil || p.selection != "narrow" && p.selection != "wide" || f.isMistaken(m.sources...) {
+		return
+	}
+	m.planned = model.Floor(now()+lead.Milliseconds(), step)
+	f.operate("machines", "retire", m.name, "--metric", queue, fmt.Sprint("--at=", m.planned), "--yes")
+	f.reselect(p, "queue")
 }
 
 // finishHandovers retires the streams that only a lost spool knew to be given up.
