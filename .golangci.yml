@@ -12,7 +12,7 @@ linters:
     - unconvert
   settings:
     depguard:
-      # Imports point down the table of folders in docs/architecture.md.
+      # Imports point down the table of folders in docs/internals/architecture.md.
       rules:
         model:
           files: ["**/model/*.go", "!$test"]

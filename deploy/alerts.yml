@@ -1,5 +1,5 @@
 # Prometheus alert rules for a cluster that is scraped as job "lacuna".
-# docs/operations.md says what to do about each.
+# docs/reference/metrics.md says what to do about each.
 groups:
   - name: lacuna
     rules:

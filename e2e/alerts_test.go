@@ -29,7 +29,7 @@ func readMetrics(t *testing.T) []byte {
 
 func TestAlertsAndTheManualNameMetricsThatExist(t *testing.T) {
 	metrics := readMetrics(t)
-	for _, file := range []string{alertRules, "../docs/operations.md"} {
+	for _, file := range []string{alertRules, "../docs/reference/metrics.md"} {
 		text, err := os.ReadFile(file)
 		must(t, err)
 		for _, name := range regexp.MustCompile(`\blacuna_[a-z_]+`).FindAll(text, -1) {

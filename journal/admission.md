@@ -8,7 +8,7 @@ This entry replaces the admission of [overload](overload.md), and the clocks of 
 
 ## What was built
 
-[The manual](../docs/overload.md) has the rules. These are the reasons.
+[The manual](../docs/internals/scheduling.md#overload) has the rules. These are the reasons.
 
 - **Slots are at the node that is asked.** They bound every replica's work too, with no new message.
 - **A wide question is told by counting** the machines that match, which copies no sources.

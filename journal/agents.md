@@ -93,7 +93,7 @@ nothing tells the handshake queue that they are starving. That is what we would 
 ## The same runs, after the scan was rewritten
 
 The scan, the answer path, routing and barriers then changed, so we made the three runs once more, at ff285f2, on fresh machines. The commands are those in
-[performance.md](../docs/performance.md#40000-agents), and n1, n3 and n6 were destroyed. No run was repeated.
+[performance.md](earlier-figures.md#40000-agents), and n1, n3 and n6 were destroyed. No run was repeated.
 
 | runs 1, 2 and 3 | f6c97bb | ff285f2 |
 |---|---|---|

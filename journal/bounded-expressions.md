@@ -58,7 +58,7 @@ stretch makes again.
 
 ## Speed
 
-[The figures](../docs/performance.md#expressions) fall in four classes. Those below are processor time for 40,000 machines, on a machine so busy that
+[The figures](earlier-figures.md#expressions) fall in four classes. Those below are processor time for 40,000 machines, on a machine so busy that
 the same program's varied by half from one minute to the next.
 
 ### Aggregated first

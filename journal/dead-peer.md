@@ -11,7 +11,7 @@ restart of a second node stopped the shard until an operator vouched for the dis
 |---|---|
 | trust a disk that was shut down cleanly | A backup of a clean disk is clean too. |
 | only replace dead nodes automatically | Useful, but a cluster of three has nowhere to move to. |
-| the survivors fence the dead peer out and copy from each other | Chosen: rules 18 to 21 of [docs/replication.md](../docs/replication.md). |
+| the survivors fence the dead peer out and copy from each other | Chosen: rules 18 to 21 of [docs/internals/replication.md](../docs/internals/replication.md). |
 
 It has a cost. A replica that was only cut off must start again, and needs both peers for
 that. So the survivors wait 30 s before they do it.

@@ -1,7 +1,7 @@
 # The first version, as measured
 
 Every run up to commit ff3dba6, with the worse ones. [docs/performance.md](../docs/performance.md) has the current figures.
-[simulator.md](../docs/simulator.md) describes the load, the
+[simulator.md](../docs/internals/measuring.md) describes the load, the
 questions and how answers are checked. Bold figures miss their goal.
 
 **Hardware.** Two virtual machines, A and B, each with 32 AMD EPYC cores, 125 GiB and one virtual disk. A needs about 1.4 times
@@ -86,7 +86,7 @@ summary lines up with, and 90 days have 3.6 million source-days and 13 million g
 
 Ninety days of all five metrics: 51.6 billion readings, 18 GB a node, loaded in 11 minutes at 9bf5745. Six nodes with TLS ran on six virtual
 machines of four AMD EPYC cores. Each had 16 GiB, of which a file in memory took all but 8, so the archive had the goal's 48 GiB,
-file cache included. Two more machines fed and asked, with the commands [for several hosts](../docs/simulator.md#on-several-hosts).
+file cache included. Two more machines fed and asked, with the commands [for several hosts](../docs/internals/measuring.md#on-several-hosts).
 Each column is one run, begun one to two minutes after the nodes started on a fresh copy. The stall is the longest wait of the whole run.
 
 **At 200 questions a second the archive runs out of CPU.** At 100 nothing fails, but four classes miss their goals. No answer was wrong.
@@ -283,7 +283,7 @@ Ten declarations a second, one machine each, took 99 ms at the median and 166 ms
 ### 300 source hosts
 
 Each of the 300 sites has a one-core host, a round trip of 20, 60 or 120 ms away (a hundred each). The archive is six nodes of four cores at 9561bc0,
-with 40,000 machines, 8 days of `running_jobs` and one of the other metrics. The commands are those [for several hosts](../docs/simulator.md#on-several-hosts), with
+with 40,000 machines, 8 days of `running_jobs` and one of the other metrics. The commands are those [for several hosts](../docs/internals/measuring.md#on-several-hosts), with
 200 questions a second asked beside the archive. `lacuna check run` recorded there and from 60 ms away. Each column is one run.
 
 In the last two, the hosts ran `lacuna sim live`, which was also sending the last hour again. All were cut off for 60 s, and a node's machine was destroyed half a second

@@ -1,7 +1,7 @@
 # Building format 3's bytes
 
 [The design](format-3.md) left 0.588 bytes a reading for the five simulated metrics, with a limit of 0.60, and had never been written or read as a whole.
-This entry says what changed when it was. [The manual](../docs/format-3.md) has the result.
+This entry says what changed when it was. [The manual](../docs/internals/format-3.md) has the result.
 
 Times are from a Zen 5 with a load of 40 to 70 on 32 cores. Repeats differed by up to a third. Those in tables are medians of three alternating runs, and the others are single runs.
 

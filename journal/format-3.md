@@ -1,6 +1,6 @@
 # Format 3, designed once
 
-This is the design. [The manual](../docs/format-3.md) has the bytes as they were built, and [another entry](format-3-bytes.md) says where and why those differ. Series, month files and backups are not built.
+This is the design. [The manual](../docs/internals/format-3.md) has the bytes as they were built, and [another entry](format-3-bytes.md) says where and why those differ. Series, month files and backups are not built.
 
 **Measured** means run in `internal/lab/holdtrial`, in the commit "Try two ways to store series, and long holds and floats in format 3" (e58aee3c).
 The next commit removes it. Its `write.go`, `read.go`, `sweep.go` and `kernels_amd64.s` are a working model of the tiles and their scan.
@@ -82,7 +82,7 @@ The simulator's loads, with noise in every bit. 4,790 machines were scanned, and
 
 ## The bytes
 
-[The manual](../docs/format-3.md) has the forms, a part, and its groups of rows, columns and loose readings. A writer streams, and holds only one group and one metric's heads.
+[The manual](../docs/internals/format-3.md) has the forms, a part, and its groups of rows, columns and loose readings. A writer streams, and holds only one group and one metric's heads.
 A group's sources are of one **cohort**, which is a hint from the catalog: the slice, and later the retention. It is not stored. Readers find groups by their members, so a wrong hint costs only time.
 
 ### Series

@@ -1,7 +1,7 @@
 # Cells, and 96 nodes again
 
 **Problem.** For each core, 96 nodes of [the first version](scaling.md) gave 69% of what six did as one federation, and 36 to 47% as 16
-regional grids. The goal is 80%. [performance.md](../docs/performance.md#growth) has the method and today's figures.
+regional grids. The goal is 80%. [performance.md](earlier-figures.md#growth) has the method and today's figures.
 
 ## Cells
 

@@ -1,6 +1,6 @@
 # How Lacuna is measured
 
-The method is described in [docs/simulator.md](../docs/simulator.md). This is why it is that way.
+The method is described in [docs/internals/measuring.md](../docs/internals/measuring.md). This is why it is that way.
 
 ## A truth with random access
 

@@ -73,5 +73,5 @@ have not come yet. A new key voids all at once, and changes the first field of e
 
 ## What stays
 
-Rebooted old disks serve the past until the first receipt for a change that they lack. [The promises](../docs/model.md#promises) state that as a condition.
+Rebooted old disks serve the past until the first receipt for a change that they lack. [The promises](../docs/concepts.md#the-promises) state that as a condition.
 A node that has run on another machine in between leaves a marker that is true to a stale disk. [Its peers overrule that](old-disks-tested.md), unless it ran there with `--trust-disk`.

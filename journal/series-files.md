@@ -6,7 +6,7 @@
 with 2.5 million series: 200 bytes of heap a series, 1.5 µs a sample for three copies, and a start in 3 s.
 
 **Decision: the samples lie beside the digests, and nothing that handles facts knows of them.** They are in a target's head or in the same part's annex, and are joined to their runs by time.
-Timelines, checks, the saved index, expiry and conversion did not change. [The manual](../docs/format-3.md#the-annex) has the bytes.
+Timelines, checks, the saved index, expiry and conversion did not change. [The manual](../docs/internals/format-3.md#the-annex) has the bytes.
 
 ## What differs from the plan
 

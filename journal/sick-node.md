@@ -24,7 +24,7 @@ Processor time at 600 a second was 60, 63 and 66 s with the gauge, and 58, 67 an
 ## What each change gains
 
 Before is 2f86aaf with cb6eeaf taken out; after is bddf6ed. Both ran at once, on two sets of six machines; the method is in
-[performance](../docs/performance.md#a-sick-node-and-three-data-centres). Each figure is a p99 in ms, of one run. The changes were not switched on
+[performance](earlier-figures.md#a-sick-node-and-three-data-centres). Each figure is a p99 in ms, of one run. The changes were not switched on
 one at a time: each row is a fault and a kind of request on which mainly that change acts.
 
 | change | seen in | before | after |

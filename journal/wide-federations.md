@@ -5,7 +5,7 @@
 [Questions on series](series-questions.md) were 24 to 36 times slower than on streams with `over`, and had never been timed with a relay's fine period. The simulator now has such a federation.
 There, a week's level of 5,000 machines took 2.6 s, and the peak by account and site 39 s. Slices were placed by machines alone, and four million plain streams cost 45 µs a reading.
 
-All figures are processor time on a host with a load of 50 to 350 on 32 cores. The same run differed by a quarter. [The manual](../docs/performance.md#wide-federations) has the results.
+All figures are processor time on a host with a load of 50 to 350 on 32 cores. The same run differed by a quarter. [The manual](../docs/performance.md#labelled-series) has the results.
 
 ## The roofline
 

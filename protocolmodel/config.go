@@ -8,7 +8,7 @@ type budget struct {
 	fenceOuts        uint8 // it takes two for both survivors
 }
 
-// variant breaks one rule of docs/replication.md, or goes beyond what the rules promise. Zero is neither.
+// variant breaks one rule of docs/internals/replication.md, or goes beyond what the rules promise. Zero is neither.
 type variant uint8
 
 const (

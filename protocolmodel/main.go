@@ -1,4 +1,4 @@
-// Command protocolmodel checks the replication rules of docs/replication.md on one shard of three
+// Command protocolmodel checks the replication rules of docs/internals/replication.md on one shard of three
 // replicas and up to three facts. It visits every state within a budget of faults, with unlimited
 // loss, duplication and reordering of messages, and compares states by 64-bit fingerprints.
 //

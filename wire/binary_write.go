@@ -16,7 +16,7 @@ const (
 )
 
 // One of these begins a binary write. Its last byte is the version: the second is for a write with
-// beliefs, the third for one that is sent again, and the fourth for one with scrapes. docs/client.md has the layout.
+// beliefs, the third for one that is sent again, and the fourth for one with scrapes. docs/internals/encodings.md has the layout.
 const writeMagic, beliefsMagic, againMagic, scrapesMagic = "LcW\x01", "LcW\x02", "LcW\x03", "LcW\x04"
 
 // Flags of a fact. What is not flagged is as in the fact before.

@@ -52,8 +52,8 @@ func flagRows(command *kong.Node) (rows [][]string) {
 		if flag.Hidden {
 			continue
 		}
-		rows = append(rows, []string{code(flag.String()), sentences(plain(flag.Help), when(flag.Required, "Required."),
-			when(!strings.Contains(flag.Help, "default"), note("Default", flag.Default)), note("Variable", flag.Envs...))})
+		rows = append(rows, []string{code(flag.String()), sentences(plain(flag.Help), when(flag.Required && len(flag.Xor) == 0, "Required."),
+			when(flag.PlaceHolder != "" && !strings.Contains(flag.Help, "default"), note("Default", flag.Default)), note("Variable", flag.Envs...))})
 	}
 	return rows
 }

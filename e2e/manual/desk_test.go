@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"os/signal"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -33,21 +34,22 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
-// desk is an operator's folder and shell, with a page of the manual at hand.
+// desk is an operator's folder and shell, with some pages of the manual at hand.
 type desk struct {
 	*testing.T
-	dir, page string
-	env       map[string]string
+	dir   string
+	pages []string
+	env   map[string]string
 }
 
 // desks limits the clusters that run at once, since other packages' tests share the machine.
 var desks = make(chan struct{}, 5)
 
-func open(t *testing.T, page string) *desk {
+func open(t *testing.T, pages ...string) *desk {
 	t.Parallel()
 	desks <- struct{}{}
 	t.Cleanup(func() { <-desks })
-	d := &desk{T: t, dir: t.TempDir(), page: page}
+	d := &desk{T: t, dir: t.TempDir(), pages: pages}
 	d.env = map[string]string{"PATH": d.path("bin") + ":" + os.Getenv("PATH")}
 	self, err := os.Executable()
 	d.must(errors.Join(err, os.Mkdir(d.path("bin"), 0o700), os.Symlink(self, d.path("bin/lacuna")), os.Symlink(self, d.path("bin/"+nextRelease))))
@@ -70,11 +72,11 @@ func (d *desk) read(path string) string {
 	return string(text)
 }
 
-// quote returns some words of the page, with pairs of placeholders and what stands for them.
+// quote returns some words of the pages, with pairs of placeholders and what stands for them.
 func (d *desk) quote(words string, pairs ...string) string {
 	d.Helper()
-	if !strings.Contains(d.read(filepath.Join("../../docs", d.page)), words) {
-		d.Fatalf("%s does not say %q", d.page, words)
+	if !slices.ContainsFunc(d.pages, func(page string) bool { return strings.Contains(d.read(filepath.Join(docs, page)), words) }) {
+		d.Fatalf("none of %s says %q", d.pages, words)
 	}
 	return strings.NewReplacer(pairs...).Replace(words)
 }

@@ -108,7 +108,7 @@ func TestAddingDrainingAndRetiringNodes(t *testing.T) {
 }
 
 func TestAddingANodeThatLeavesItsOwnEntryOut(t *testing.T) {
-	c := open(t, "membership.md").found(3)
+	c := open(t, "operations.md").found(3)
 	c.start(c.add("--peers", peers(c.nodes[1])))
 	c.shares(36, 36, 36, 36)
 	c.says(c.quote("lacuna node list"), c.nodes[3].flags["--peer-listen"])
@@ -116,7 +116,7 @@ func TestAddingANodeThatLeavesItsOwnEntryOut(t *testing.T) {
 }
 
 func TestChangingANodesAddressAndZone(t *testing.T) {
-	c := open(t, "membership.md").found(3)
+	c := open(t, "operations.md").found(3)
 	stop, n := c.traffic(), c.nodes[2]
 	c.stop(n)
 	n.flags["--peer-listen"], n.flags["--zone"] = c.address(), "rack9"
@@ -133,7 +133,7 @@ func TestChangingANodesAddressAndZone(t *testing.T) {
 }
 
 func TestMovingAllNodesAtOnce(t *testing.T) {
-	c := open(t, "membership.md").found(3)
+	c := open(t, "operations.md").found(3)
 	c.stop(c.nodes...)
 	for _, n := range c.nodes {
 		n.flags["--peer-listen"], n.flags["--listen"] = c.address(), c.address()

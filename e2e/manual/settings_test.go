@@ -3,7 +3,7 @@ package manual
 import "testing"
 
 func TestChangingTheRetention(t *testing.T) {
-	c := open(t, "time.md").found(3)
+	c := open(t, "operations.md").found(3)
 	question := c.importTwoHours("imported", "i1", c.origin-50*day)
 	c.says(c.quote("lacuna retention"), "90d")
 	c.fails(c.quote("lacuna retention set 30d"), "--yes")
@@ -16,7 +16,7 @@ func TestChangingTheRetention(t *testing.T) {
 }
 
 func TestChangingASettingWithATicket(t *testing.T) {
-	c := open(t, "changes.md").found(3)
+	c := open(t, "reference/conventions.md").found(3)
 	address := []string{"127.0.0.1:7700", c.nodes[0].flags["--listen"]}
 	take := c.quote("ticket=$(curl -s 127.0.0.1:7700/v1/ticket | jq -r .ticket)", address...)
 	change := c.quote(`curl "127.0.0.1:7700/v1/retention?ticket=$ticket" -d '{"retention": "400d"}'`, address...)

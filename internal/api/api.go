@@ -1,5 +1,5 @@
 // Package api is a node's HTTP interface: routing, access, limits and errors.
-// openapi.yaml describes it, and docs/api.md explains it.
+// openapi.yaml describes it, and docs/reference/api.md is generated from that.
 package api
 
 import (

@@ -155,7 +155,11 @@ paths:
           schema: {type: string, enum: [sources, holes, summary], default: sources}
         - name: partial
           in: query
-          description: Leave out, and name, the groups that need an unreachable shard, instead of replying 503.
+          description: >
+            Leave out the groups that need an unreachable shard, and name them in `unavailable`, instead of replying 503.
+            The answer is not complete, and has no totals. A node that reaches no quorum still gives 503. While nobody has
+            vouched for a restore, the series are those of the declared machines, and `unavailable` has a group for each
+            site whose producers wait, or one without labels.
           schema: {type: boolean, default: false}
         - $ref: "#/components/parameters/timeout"
         - $ref: "#/components/parameters/user"
@@ -506,7 +510,7 @@ paths:
                 keep_past:
                   type: boolean
                   enum: [true]
-                  description: Changes nothing here. A node of an earlier version, which would delete all readings, refuses it.
+                  description: Changes nothing, since a reset always keeps the past.
       responses:
         "200":
           description: The machine has nothing in the future. Its readings up to now stay.
@@ -707,14 +711,14 @@ components:
       additionalProperties: false
       required: [machines]
       properties:
-        backdate: {type: boolean, description: Lets a new source start in the past. For administrators.}
+        backdate: {type: boolean, description: "Lets a source or a term start in the past, and a stream get a hold for its past. For administrators."}
         machines: {type: array, items: {$ref: "#/components/schemas/Machine"}}
         seen: {type: integer, description: The version of the inventory by which a `take_back` was decided on.}
         restored:
           type: array
           description: The spans in which every machine that ran is declared. Needs backdate.
           items: {$ref: "#/components/schemas/Span"}
-        restored_from: {$ref: "#/components/schemas/Names"}
+        restored_from: {allOf: [{$ref: "#/components/schemas/Names"}], description: "The ids of the archives whose history a restored backup holds. Needs backdate."}
         confirmed:
           type: array
           description: Restored time whose later machines and retractions are all declared again. Needs backdate.
@@ -784,11 +788,11 @@ components:
       properties:
         name: {type: string}
         term: {type: integer, description: Counts from 1. The next number begins a new term.}
-        since: {$ref: "#/components/schemas/Time"}
+        since: {allOf: [{$ref: "#/components/schemas/Time"}], description: "When a new term begins. By default, 5 seconds ahead."}
         site: {type: string}
         labels: {$ref: "#/components/schemas/Labels"}
-        start: {$ref: "#/components/schemas/Time"}
-        end: {$ref: "#/components/schemas/Time"}
+        start: {allOf: [{$ref: "#/components/schemas/Time"}], description: "When the machine's streams begin. By default, the next slot."}
+        end: {allOf: [{$ref: "#/components/schemas/Time"}], description: "Retires the machine. It can be set once in a term, and gets 409 if a saved fact lies beyond it."}
         retracted:
           type: object
           description: By metric, the spans whose facts turned out to be false. They count as tails.
@@ -828,21 +832,21 @@ components:
             type: object
             additionalProperties: false
             properties:
-              period: {$ref: "#/components/schemas/Duration"}
-              hold: {$ref: "#/components/schemas/Duration"}
+              period: {allOf: [{$ref: "#/components/schemas/Duration"}], description: "The length of a slot, which holds at most one reading."}
+              hold: {allOf: [{$ref: "#/components/schemas/Duration"}], description: "How long a reading stays valid, as a whole number of periods."}
               no_hold: {type: boolean, description: Keeps the hold of the term before out of a new term.}
-              former_hold: {$ref: "#/components/schemas/Duration"}
+              former_hold: {allOf: [{$ref: "#/components/schemas/Duration"}], description: "A longer hold of an earlier term. The archive sets it. Declaring it later doubts all of the term's pauses."}
               require_hold: {type: boolean, description: "Under a former hold: true gives 503 to writes that state no hold, and false doubts the term's pauses."}
-              interval: {$ref: "#/components/schemas/Duration"}
-              min: {$ref: "#/components/schemas/Figure"}
-              max: {$ref: "#/components/schemas/Figure"}
+              interval: {allOf: [{$ref: "#/components/schemas/Duration"}], description: "How often readings are due, if the period is finer. It can only be shortened. Giving one to a stream that has none needs backdate or a new term."}
+              min: {allOf: [{$ref: "#/components/schemas/Figure"}], description: "The least possible value. Declaring again may lower it."}
+              max: {allOf: [{$ref: "#/components/schemas/Figure"}], description: "The greatest possible value. Declaring again may raise it."}
               lowest: {type: number, description: The least value below min that the archive remembers.}
               highest: {type: number, description: The greatest value above max that the archive remembers.}
-              start: {$ref: "#/components/schemas/Time"}
-              end: {$ref: "#/components/schemas/Time"}
-              history: {$ref: "#/components/schemas/Time"}
-              waiting: {$ref: "#/components/schemas/Time"}
-              given_up: {$ref: "#/components/schemas/Time"}
+              start: {allOf: [{$ref: "#/components/schemas/Time"}], description: "When this stream begins, if that is not the machine's start."}
+              end: {allOf: [{$ref: "#/components/schemas/Time"}], description: "Retires this stream alone."}
+              history: {allOf: [{$ref: "#/components/schemas/Time"}], description: "An earlier time from which the stream also takes readings, as for an import. Needs backdate."}
+              waiting: {allOf: [{$ref: "#/components/schemas/Time"}], description: "The producer holds readings from this time on, which lie before the start or between terms, up to the entry's term. That time becomes a tail, and takes no readings until `history` or `since` covers it. Any write token may say so."}
+              given_up: {allOf: [{$ref: "#/components/schemas/Time"}], description: "The producer has nothing more to send from before this time. It can only move later, up to now."}
               summed:
                 type: object
                 additionalProperties: false
@@ -975,8 +979,8 @@ components:
             metric: {type: string}
             from: {$ref: "#/components/schemas/Time"}
             to: {$ref: "#/components/schemas/Time"}
-            inventory: {$ref: "#/components/schemas/Count"}
-            complete: {type: boolean}
+            inventory: {allOf: [{$ref: "#/components/schemas/Count"}], description: "The version of the inventory that the answer is about."}
+            complete: {type: boolean, description: "No gap or tail touches the range."}
     Answer:
       allOf:
         - $ref: "#/components/schemas/Head"
@@ -1016,13 +1020,13 @@ components:
           description: >-
             The series stands for each group that is not listed, and that a hole of some targets may hide. The labels that
             those targets leave open have the value `__unseen__`.
-        observed: {$ref: "#/components/schemas/Figures"}
+        observed: {allOf: [{$ref: "#/components/schemas/Figures"}], description: "The result on the stored readings alone."}
         lower: {$ref: "#/components/schemas/Figures"}
         upper: {$ref: "#/components/schemas/Figures"}
         stored: {$ref: "#/components/schemas/Counts"}
-        missing: {$ref: "#/components/schemas/Counts"}
+        missing: {allOf: [{$ref: "#/components/schemas/Counts"}], description: "The most readings that can be absent. 0 means complete."}
         in_tail: {$ref: "#/components/schemas/Counts"}
-        coverage: {$ref: "#/components/schemas/Figures"}
+        coverage: {allOf: [{$ref: "#/components/schemas/Figures"}], description: "For a level, the share of the time that lies in no hole."}
     Evaluation:
       type: object
       required: [expr, times, exact, series]
@@ -1176,7 +1180,7 @@ components:
       required: [nodes, shards]
       properties:
         retention: {type: string, description: "A duration, or forever."}
-        warnings: {$ref: "#/components/schemas/Names"}
+        warnings: {allOf: [{$ref: "#/components/schemas/Names"}], description: "What an operator should act on."}
         corrections: {type: boolean, description: The archive keeps lists of corrections. It does not until all its nodes are upgraded.}
         former_holds: {type: boolean, description: "The archive keeps former_hold and unaware. It does not while some node runs a release without them."}
         cell_label: {type: string, description: "The label that chooses a machine's cell, if there are cells."}
@@ -1192,7 +1196,7 @@ components:
               machines: {type: integer}
               regions: {$ref: "#/components/schemas/Names"}
               load: {type: integer, description: Percent of its running nodes' cores in use over ten recent seconds.}
-        horizon: {$ref: "#/components/schemas/Time"}
+        horizon: {allOf: [{$ref: "#/components/schemas/Time"}], description: "The beginning of the oldest kept day, if anything expires."}
         lineage:
           type: object
           description: Whose history the archive holds, and when its first machine was declared. A restore checks it.
@@ -1235,8 +1239,8 @@ components:
               id: {type: integer}
               sites: {$ref: "#/components/schemas/Names"}
               replicas: {$ref: "#/components/schemas/Names"}
-              short: {$ref: "#/components/schemas/Names"}
-              stopped: {type: boolean}
+              short: {allOf: [{$ref: "#/components/schemas/Names"}], description: "The replicas that are absent or behind."}
+              stopped: {type: boolean, description: "No two replicas serve and hear each other, so the shard's requests get 503."}
               move:
                 type: object
                 required: [from, to, progress]

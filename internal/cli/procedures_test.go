@@ -15,7 +15,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/node"
 )
 
-// These follow the procedures of docs/security.md and docs/time.md, and the check of docs/backup.md.
+// These follow the procedures of docs/security.md and docs/troubleshooting.md, and the check of docs/backup.md.
 
 // initIn runs lacuna init, and returns the flags of an administrator.
 func (o operator) initIn(dir string) (admin string) {

@@ -3,7 +3,7 @@ package placement
 import "slices"
 
 // Pardon lets a replica that its peers have fenced out return through one of them, the Sponsor. No
-// replica may then start on the strength of that exclusion. The numbers are its ticket; see docs/replication.md.
+// replica may then start on the strength of that exclusion. The numbers are its ticket; see docs/internals/replication.md.
 type Pardon struct {
 	Generation, Incarnation, Round uint64
 	Sponsor                        string

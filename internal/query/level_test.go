@@ -37,7 +37,7 @@ func (c *testCluster) flush() {
 	}
 }
 
-// This is the worked example of docs/levels.md.
+// This is the worked example of a level in docs/reference/bounds.md.
 func TestTwoMachinesOfWhichOneIsOffAndThenSilent(t *testing.T) {
 	c := newCluster(t, 3)
 	c.declare(held("a", "ayr", 30*second, 1, 0, 64), held("b", "ayr", 30*second, 1, 0, 64))

@@ -83,7 +83,7 @@ func hours(n int64) Request {
 	return Request{Query: wire.Query{Metric: "load", From: start, To: start + n*model.Hour, Step: wire.Hour, Over: "avg"}}
 }
 
-// This is the worked example of docs/model.md.
+// This is the worked example of `over` in docs/reference/bounds.md.
 func TestAGapAndATailInTheSecondHour(t *testing.T) {
 	c := newCluster(t, 3)
 	c.declare(machine("n1.ayr", "ayr", 30*second, 0, 64))

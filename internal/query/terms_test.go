@@ -14,7 +14,7 @@ import (
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
-// This is the worked example of docs/terms.md.
+// This is the worked example of docs/reference/terms.md.
 func TestAMachineThatMovesWhileTwoReadingsAreAbsent(t *testing.T) {
 	c := newCluster(t, 3)
 	c.declare(held("n1.ayr", "ayr", 30*second, 1, 0, 64))

@@ -1,6 +1,6 @@
 // Package replica keeps a node's replicas of its shards, and replicates them without a leader.
 // A fact is written, synced on two of three disks, known to be so, and only then acknowledged or
-// shown. docs/replication.md has the rules.
+// shown. docs/internals/replication.md has the rules.
 //
 // This package is the shell: it gives the deterministic engine a clock, goroutines and a network,
 // and callers a blocking interface.

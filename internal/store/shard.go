@@ -3,7 +3,7 @@
 // just another small file, and scans add files up in any order.
 //
 // The store has no log, clock or goroutine of its own. Its owner logs facts before it applies them,
-// and may forget them once Flush has returned. docs/storage.md describes the files.
+// and may forget them once Flush has returned. docs/internals/storage.md describes the files.
 package store
 
 import (

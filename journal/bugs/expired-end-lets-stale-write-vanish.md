@@ -10,7 +10,7 @@ node woke, took 8 readings, and answered 200. No query found them. After a reset
 **Cause.** A node resolves names on its own inventory, and refreshed that only in order to refuse. End facts at the replicas
 were the one guard. A reset saved none, and expiry deletes them.
 
-**Fix.** Rule 29 of docs/replication.md. Every replica message already carried its sender's durable revision. The origin
+**Fix.** Rule 29 of docs/internals/replication.md. Every replica message already carried its sender's durable revision. The origin
 keeps that of the serving peers that confirm a batch, and replies with the higher of it and its own. A batch that no
 serving peer took part in passes a barrier instead. `ingest/fence.go` catches up if that revision is ahead, and sends the
 write again only if one of its own facts lies in a source that has ended, or its machine has changed sites.

@@ -14,4 +14,4 @@ their listings and their readings were equal but for the name. A level of 2 is r
 that was off for an hour went from a true 4 to the bounds 4 to 36. So it would go for every pause of every machine that has outlived a term. f8b9c46's agents begin a term to give holds to the first
 version's streams, so that can be a whole fleet. Their complete and true answers would turn incomplete at the upgrade, so `missing` would grow where nothing was wrong. I took it out. A smaller former hold would be a guess.
 
-**What to do.** An administrator who knows of the shorter hold declares `former_hold` and `unaware`, as docs/terms.md shows. Terms that are shortened after the upgrade keep their former hold themselves.
+**What to do.** An administrator who knows of the shorter hold declares `former_hold` and `unaware`, as docs/reference/terms.md shows. Terms that are shortened after the upgrade keep their former hold themselves.

@@ -16,4 +16,4 @@ than the archive knows that they may hide. A producer that does know can begin a
 
 **What could be avoided.** A shorter interval no longer moves any bound, and never makes a complete answer incomplete. A relay [no longer sends what it has retracted](relay-sends-what-it-has-retracted.md). Between two
 corrections, counts and bounds only narrow: see [retracted-values-are-trusted](retracted-values-are-trusted.md). Each correction raises the
-`inventory` version that answers name, and docs/model.md states it as the one exception to P3, P4 and P6.
+`inventory` version that answers name, and docs/concepts.md states it as the one exception to P3, P4 and P6.

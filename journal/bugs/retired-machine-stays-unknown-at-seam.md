@@ -15,7 +15,7 @@ My first version looked only at the earlier term's declared end. The script stil
 **Tests.** `TestOnlyAReadingThatCanStillStandMakesASeamUnknown` and `TestASeamStaysCompleteWhenTheTermBeforeItExpires` failed before. The twin has the rule too.
 
 **An outside checker** that still had the old rule then reported `missing` too low: 29 times in a run without faults, and 411 in one with them. In the case that I traced, the machine
-had ended nine seconds before it was brought back, with a hold of 400 ms, so nothing could be held. With the rule of [terms](../../docs/terms.md) worked out again from its
+had ended nine seconds before it was brought back, with a hold of 400 ms, so nothing could be held. With the rule of [terms](../../docs/reference/terms.md) worked out again from its
 own record, it finds no count too low or too high in either run.
 
 **Cost.** One more snapshot for each source that has such a seam in the range. Once the hold before a seam has expired, nobody can tell any more,

@@ -10,4 +10,4 @@ Scripts: `seam-leaves-false-hole`. Found by an outside test of the importer at f
 
 **Test.** `TestEdges`, "a step across a seam is judged like any other".
 
-**Choices and cost.** Counts are complete across the seam. The level still cannot see the reading that was held before it, as docs/terms.md says.
+**Choices and cost.** Counts are complete across the seam. The level still cannot see the reading that was held before it, as docs/reference/terms.md says.

@@ -7,7 +7,7 @@
 
 **Cause:** The stop has the silent voter dropped, so that the stopping node can start again without it. A group of two needs both.
 
-**Fix:** A voter whose replicas resign does so too (`raftgroup/resign.go`; the rules are in docs/inventory.md). In Raft a
+**Fix:** A voter whose replicas resign does so too (`raftgroup/resign.go`; the rules are in docs/internals/inventory.md). In Raft a
 configuration counts from the moment when it is appended, so the leader can add the third node without the stopped one. That is
 unsafe only because the leader's disk may then be rolled back, and the stopped voter's mark closes that. The library gives up the
 lead after 0.4 s, so the entry is written into the log between two instances of it. It is used only once feature set 2 is on.

@@ -10,4 +10,4 @@ back and filled in, but for the one to four scrapes of the overlap. The run that
 within those 2 minutes begins the wait again, and [dropped what was held](second-relabelling-under-twins-drops-samples.md).
 
 **Not changed.** The old series' marker could end the wait. But it does not show that no third series is left, whose samples may be delayed, and
-storing one of several is a wrong answer. That was not tried. docs/relay.md states the wait.
+storing one of several is a wrong answer. That was not tried. docs/reference/relay.md states the wait.

@@ -3,7 +3,7 @@
 **Found by** the seeded test of whole nodes with only the `clock` fault, at about 2d39398, in seeds 22, 24 and 27.
 
 **How it showed.** A declaration got 503, "most nodes' clocks say ...", just after two or more clocks had jumped, though
-another was right. docs/time.md says that nothing changes while one clock has not jumped.
+another was right. docs/reference/clocks.md says that nothing changes while one clock has not jumped.
 
 **Cause.** When a node's own clock jumps, `steady.Clock.noteWall` forgets all reports of its peers. If the next report is from
 a peer whose clock is wrong too, no clock in sight backs the steady time, and `Keeper.doubt` refuses until a right one is

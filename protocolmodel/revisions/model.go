@@ -1,4 +1,4 @@
-// Package revisions checks rule 29 of docs/replication.md: a write is acknowledged only for the source
+// Package revisions checks rule 29 of docs/internals/replication.md: a write is acknowledged only for the source
 // that the current inventory names. It visits every state of one shard, one change to the inventory that
 // gives a name a new source, one write through a node that may have missed it, and one lost disk.
 //

@@ -1,4 +1,4 @@
-// Package voters checks how a group of two takes a third voter, with or without a resignation, as docs/inventory.md
+// Package voters checks how a group of two takes a third voter, with or without a resignation, as docs/internals/inventory.md
 // describes it. It visits every state of Raft on three nodes, from the moment when A leads a group of A and B that has
 // dropped C. There is one resignation, and one disk at a time is wiped or rolled back. Each call is one step, except
 // that a resignation may arrive at any later time.

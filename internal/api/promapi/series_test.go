@@ -111,7 +111,7 @@ func shows(t *testing.T, c client.Config, want map[string]string) {
 	}
 }
 
-// This is the example of docs/series.md, whose fourth scrape is late.
+// In this example, the fourth scrape is late.
 func TestAHoleCountsOnceAndMayHideAnySeries(t *testing.T) {
 	t.Parallel()
 	a := startArchive(t)

@@ -1,6 +1,6 @@
 // Package codec holds Lacuna's binary encodings of numbers and facts, and the decoder of storage format 1.
 // Encoders append to the caller's buffer. Decoders accept any bytes: they return an error or meaningless
-// numbers. docs/storage.md describes the bytes.
+// numbers. docs/internals/storage.md describes the bytes.
 package codec
 
 import (

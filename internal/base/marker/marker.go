@@ -3,7 +3,7 @@
 // ends with a reboot.
 //
 // Each part of the data folder has a [Cell]. Its owner notes there how far it reaches after each sync, before anything
-// acts on that, and compares the two at its next start. docs/replication.md has the rules.
+// acts on that, and compares the two at its next start. docs/internals/replication.md has the rules.
 package marker
 
 import (

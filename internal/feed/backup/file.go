@@ -1,5 +1,5 @@
 // Package backup copies a running archive into one file, and a file into an archive
-// of any size. It uses only the public API. docs/backup.md describes the file.
+// of any size. It uses only the public API. docs/internals/encodings.md describes the file.
 package backup
 
 import (

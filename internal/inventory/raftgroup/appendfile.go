@@ -17,7 +17,7 @@ import (
 )
 
 // appendFile is the log's file: a record for each change. So a change takes one sync, and no more room than its own
-// size, which lets a small one through on a disk that is all but full. docs/inventory.md has the format.
+// size, which lets a small one through on a disk that is all but full. docs/internals/inventory.md has the format.
 type appendFile struct {
 	*os.File
 	size int64

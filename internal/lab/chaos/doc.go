@@ -1,5 +1,5 @@
 // Package chaos tests the whole system in one process and in virtual time. Each node has a disk and a wall clock of
-// its own. There are two kinds of run on those nodes, which docs/faults.md describes:
+// its own. There are two kinds of run on those nodes, which docs/internals/faults.md describes:
 //
 //   - A list of actions, drawn from a seed or kept in testdata, drives agents, relays and an operator through the real
 //     commands. The truth is known, and every answer is held against it (federation_test.go, actions_test.go).

@@ -1,6 +1,6 @@
 // Package protocol is one replica of one shard, as a deterministic state machine: calls, messages,
 // ticks and completions go in; messages, log records and background jobs come out through Env.
-// It has no clock, goroutine, socket or file. docs/replication.md lists the rules.
+// It has no clock, goroutine, socket or file. docs/internals/replication.md lists the rules.
 //
 // What must be durable before what is sent:
 //

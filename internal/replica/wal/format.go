@@ -10,7 +10,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
 )
 
-// Version is the format of the log's files. It is described in docs/replication.md.
+// Version is the format of the log's files. It is described in docs/internals/replication.md.
 const Version = 1
 
 const (

@@ -1,4 +1,4 @@
-// Package dayfile writes and reads parts of format 3, which docs/format-3.md describes. It knows bytes alone.
+// Package dayfile writes and reads parts of format 3, which docs/internals/format-3.md describes. It knows bytes alone.
 // Its errors wrap [codec.ErrChecksum], [codec.ErrMalformed], or that of the reader or writer.
 package dayfile
 

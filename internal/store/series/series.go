@@ -2,7 +2,7 @@
 // lanes. The store keeps a target's numbers and digests as those of any source, and its samples always in the same part.
 //
 // [Samples] joins all that a target has of one metric. Questions read it, a [Writer] makes files of it, and whole
-// scrapes are put together from it. docs/format-3.md describes the bytes.
+// scrapes are put together from it. docs/internals/format-3.md describes the bytes.
 package series
 
 import (

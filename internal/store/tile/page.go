@@ -13,7 +13,7 @@ import (
 
 // A page of format 2 is one day of up to 64 sources of a metric, each in a lane. Its readings lie in blocks, of
 // about six hours at a period of 30 s. In a block of rows, each row is kept as its changes from the one before, in a
-// Huffman code. Readings that fit no rows lie in loose blocks, lane by lane. docs/storage.md has the bytes.
+// Huffman code. Readings that fit no rows lie in loose blocks, lane by lane. docs/internals/storage.md has the bytes.
 
 const (
 	// Lanes is the most sources in a page.
