@@ -85,7 +85,7 @@ func (s *scraper) start(specs ...string) {
 		if s.page == "" {
 			reply.WriteHeader(http.StatusInternalServerError)
 		}
-		fmt.Fprintln(reply, s.page)
+		fmt.Fprintln(reply, s.page+"\n# EOF")
 		return reply.Result(), nil
 	})}
 	s.spool = feedtest.Forward(s, cfg, s.Writer)

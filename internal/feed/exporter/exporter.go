@@ -4,6 +4,7 @@ package exporter
 import (
 	"bytes"
 	"cmp"
+	"compress/gzip"
 	"context"
 	"errors"
 	"fmt"
@@ -23,6 +24,8 @@ import (
 const (
 	// maxBody limits what an exporter sends, once that is unpacked.
 	maxBody = 128 << 20
+	// wholeOption, at the end of an address, sets [Address.Whole].
+	wholeOption = ",whole_replies"
 	// accepted has the formats in the order in which Prometheus 3 prefers them, since some names depend on the format.
 	accepted = "application/openmetrics-text;version=1.0.0;escaping=allow-utf-8;q=0.6,application/openmetrics-text;version=0.0.1;q=0.5," +
 		"text/plain;version=1.0.0;escaping=allow-utf-8;q=0.4,text/plain;version=0.0.4;q=0.3,*/*;q=0.2"
@@ -35,11 +38,14 @@ var direct = &http.Client{Transport: &http.Transport{IdleConnTimeout: 5 * time.M
 type Address struct {
 	URL           *url.URL
 	Job, Instance string
+	// Whole is the operator's word that a reply which does not show its end is whole.
+	Whole bool
 }
 
-// ParseAddress reads NAME=URL. In the instance, a loopback host has the name of this machine.
+// ParseAddress reads NAME=URL[,whole_replies]. In the instance, a loopback host has the name of this machine.
 func ParseAddress(spec, machine string) (Address, error) {
 	job, text, _ := strings.Cut(spec, "=")
+	text, whole := strings.CutSuffix(text, wholeOption)
 	u, err := url.Parse(text)
 	if err != nil || u.Scheme != "http" && u.Scheme != "https" || u.Hostname() == "" { // the text may have a password
 		return Address{}, errors.New("--scrape: give NAME=URL, such as node=http://127.0.0.1:9100/metrics")
@@ -49,7 +55,7 @@ func ParseAddress(spec, machine string) (Address, error) {
 		host = machine
 	}
 	u.Path = cmp.Or(u.Path, "/metrics")
-	a := Address{u, job, net.JoinHostPort(host, cmp.Or(u.Port(), map[string]string{"http": "80", "https": "443"}[u.Scheme]))}
+	a := Address{u, job, net.JoinHostPort(host, cmp.Or(u.Port(), map[string]string{"http": "80", "https": "443"}[u.Scheme])), whole}
 	if err := errors.Join(wire.CheckName("its name", job), wire.CheckName("its host", host)); err != nil {
 		return a, fmt.Errorf("--scrape %v: %w", a, err)
 	}
@@ -154,6 +160,7 @@ func (e *Exporter) fetch(ctx context.Context) (body []byte, format string, _ err
 		return nil, "", err
 	}
 	request.Header.Set("Accept", accepted)
+	request.Header.Set("Accept-Encoding", "gzip") // the transport would take a reply that is cut after its head for an empty one
 	request.Header.Set("User-Agent", "Lacuna")
 	if deadline, ok := ctx.Deadline(); ok {
 		request.Header.Set("X-Prometheus-Scrape-Timeout-Seconds", fmt.Sprintf("%.3f", time.Until(deadline).Seconds()))
@@ -166,14 +173,33 @@ func (e *Exporter) fetch(ctx context.Context) (body []byte, format string, _ err
 	if reply.StatusCode != http.StatusOK {
 		return nil, "", fmt.Errorf("it answers %s", reply.Status)
 	}
-	body, err = io.ReadAll(io.LimitReader(reply.Body, maxBody+1))
+	text, zipped := io.Reader(reply.Body), strings.EqualFold(reply.Header.Get("Content-Encoding"), "gzip")
+	if zipped {
+		text, err = gzip.NewReader(text)
+		if err != nil {
+			return nil, "", fmt.Errorf("unpacking its reply: %w", err)
+		}
+	}
+	body, err = io.ReadAll(io.LimitReader(text, maxBody+1))
 	if len(body) > maxBody {
 		return nil, "", fmt.Errorf("it sends over %d MiB: turn some of its collectors off", maxBody>>20)
 	}
-	// Such a reply ends when its connection does, and so also when its exporter dies.
-	unframed := reply.ProtoMajor == 1 && reply.ContentLength < 0 && len(reply.TransferEncoding) == 0 && !reply.Uncompressed
-	if err == nil && unframed && !bytes.HasSuffix(body, []byte("\n")) {
-		return nil, "", errors.New("its reply may be cut short: have it send a Content-Length, or at least end with a whole line")
+	if err == nil && reply.ProtoMajor == 1 && reply.ContentLength < 0 && len(reply.TransferEncoding) == 0 && !zipped {
+		err = e.checkEnd(body)
 	}
 	return body, reply.Header.Get("Content-Type"), err
+}
+
+// checkEnd is for a reply that ends when its connection does, and so also when its exporter dies.
+func (a Address) checkEnd(body []byte) error {
+	lines := bytes.TrimSpace(body)
+	switch {
+	case string(lines[bytes.LastIndexByte(lines, '\n')+1:]) == "# EOF":
+	case !a.Whole:
+		return fmt.Errorf(`its reply does not show where it ends, so it may be cut short: have it send a Content-Length, or "# EOF" as its last line. `+
+			"If it never stops halfway, give --scrape %v%s", a, wholeOption)
+	case !bytes.HasSuffix(body, []byte("\n")):
+		return errors.New("its reply may be cut short: have it send a Content-Length, or at least end with a whole line")
+	}
+	return nil
 }

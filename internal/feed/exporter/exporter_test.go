@@ -1,6 +1,7 @@
 package exporter
 
 import (
+	"compress/gzip"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -58,24 +59,35 @@ func TestWhatAScrapeHas(t *testing.T) {
 	}
 }
 
-func TestAReplyThatIsCutShortIsNoScrape(t *testing.T) {
-	for rest, whole := range map[string]bool{
-		"\r\na 200\n": true, "\r\na 20": false, "\r\n": false,
-		"Content-Length: 5\r\n\r\na 200": true, "Content-Length: 0\r\n\r\n": true, "Content-Length: 12\r\n\r\na 200\n": false,
-		"Transfer-Encoding: chunked\r\n\r\n5\r\na 200\r\n0\r\n\r\n": true, "Transfer-Encoding: chunked\r\n\r\n6\r\na 200\n\r\n": false,
+func TestAReplyThatMayBeCutShortIsNoScrape(t *testing.T) {
+	var packed strings.Builder
+	packer := gzip.NewWriter(&packed)
+	fmt.Fprintln(packer, "a 200")
+	packer.Close()
+	const never, onWord, always, zipped = 0, 1, 2, "Content-Encoding: gzip\r\n\r\n"
+	for rest, counts := range map[string]int{
+		"\r\na 200\n": onWord, "\r\na 20": never, "\r\n": never,
+		"\r\na 200\n# EOF\n": always, "\r\na 200\n# EOF": always, "\r\n# EOF\n": always, "\r\n# EOF\na 200\n": onWord,
+		"Content-Length: 5\r\n\r\na 200": always, "Content-Length: 0\r\n\r\n": always, "Content-Length: 12\r\n\r\na 200\n": never,
+		"Transfer-Encoding: chunked\r\n\r\n5\r\na 200\r\n0\r\n\r\n": always, "Transfer-Encoding: chunked\r\n\r\n6\r\na 200\n\r\n": never,
+		zipped + packed.String(): always, zipped + packed.String()[:packed.Len()-8]: never, zipped: never,
 	} {
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 			conn, _, _ := http.NewResponseController(w).Hijack() // HTTP/1 allows it
-			fmt.Fprint(conn, "HTTP/1.1 200 OK\r\n", rest)
+			fmt.Fprint(conn, "HTTP/1.1 200 OK\r\nConnection: close\r\n", rest)
 			conn.Close()
 		}))
-		exporters, err := all(t, "a", "node="+server.URL)
-		if err != nil {
-			t.Fatal(err)
-		}
-		scrapes, err := exporters[0].Scrape(t.Context())
-		if (scrapes[0] != nil) != whole {
-			t.Errorf("%q: got %v, %v", rest, scrapes[0], err)
+		address := "node=" + server.URL + "/metrics"
+		for spec, needs := range map[string]int{address: always, address + wholeOption: onWord} {
+			exporters, err := all(t, "a", spec)
+			if err != nil {
+				t.Fatal(err)
+			}
+			scrapes, err := exporters[0].Scrape(t.Context())
+			lacksMend := err != nil && counts == onWord && !strings.HasSuffix(err.Error(), "--scrape "+address+wholeOption)
+			if (scrapes[0] != nil) != (counts >= needs) || lacksMend {
+				t.Errorf("%q from %s: got %v, %v", rest, spec, scrapes[0], err)
+			}
 		}
 		server.Close()
 	}
