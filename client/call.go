@@ -62,6 +62,8 @@ type attempt struct {
 	// link is set for a quiet call, and overdue once the attempt has taken too long.
 	link    *link
 	overdue bool
+	// sound is when the node of a question that waits last seemed in good health.
+	sound time.Time
 	// stuck says why the attempt was given up for another at the same node, if it was.
 	stuck error
 	// next is the earliest time of the next attempt. There is none if final is set.
@@ -77,7 +79,7 @@ type outcome struct {
 
 // do returns the first good reply to req. The caller closes it.
 func (c *Client) do(ctx context.Context, req *request) (*reply, error) {
-	if c.producer && !req.producing {
+	if c.producer && !req.producing && !req.waits() {
 		req = new(*req)
 		req.producing = true
 	}
@@ -114,6 +116,9 @@ func (c *Client) do(ctx context.Context, req *request) (*reply, error) {
 				o.reply.cancel = cancel
 				c.budget.earn(time.Now())
 				c.receipt.renew(req.receipt, o.reply.receipt)
+				if req.waits() {
+					return o.reply, nil
+				}
 				c.nodes[o.node].measured(time.Since(a.began))
 				if k.quiet {
 					k.settle(o.node, time.Now())
@@ -147,9 +152,12 @@ func (k *call) advance(ctx context.Context, now time.Time) (time.Duration, error
 			continue
 		}
 		look := watchEvery
-		if k.quiet {
+		switch {
+		case k.quiet:
 			a.overdue, look = k.watchQuietly(i, now)
-		} else {
+		case k.req.waits():
+			a.overdue, look = k.watchWaiting(i, now)
+		default:
 			a.overdue = n.watch(now, k.probePause(now.Sub(a.began)))
 		}
 		if limit := k.client.silenceLimit(); n.silence(now) > limit && now.Sub(a.began) > limit {
@@ -238,10 +246,14 @@ func (k *call) start(ctx context.Context, i int, now time.Time) {
 		ctx, a.link = k.trace(ctx, k.client.nodes[i])
 	}
 	n := k.client.nodes[i]
-	n.flying.Add(1)
+	var load int64
+	if !k.req.waits() {
+		load = 1
+	}
+	n.flying.Add(load)
 	go func() {
 		reply, err := k.client.exchange(ctx, n, k.req)
-		n.flying.Add(-1)
+		n.flying.Add(-load)
 		k.outcomes <- outcome{i, reply, err}
 	}()
 }
@@ -249,6 +261,7 @@ func (k *call) start(ctx context.Context, i int, now time.Time) {
 // note records a failed attempt, and reports whether the call may go on.
 func (k *call) note(i int, err error, now time.Time) bool {
 	a := &k.attempts[i]
+	k.renewPatience(a, now)
 	if a.final { // cancelled for its silence, which k.failure already tells
 		return !k.req.once
 	}
@@ -281,6 +294,10 @@ func (k *call) note(i int, err error, now time.Time) bool {
 			k.failure = err
 		}
 		return !k.req.once || k.unreached
+	}
+	if predates(refusal) {
+		a.final, k.failure = true, cmp.Or(k.failure, fmt.Errorf("%s runs an earlier version, so upgrade it: %w", k.client.nodes[i].base, err))
+		return true
 	}
 	if !HasCode(k.failure, CodeUnknownOutcome) { // which no later failure settles
 		k.failure = err

@@ -25,7 +25,7 @@ import (
 	"time"
 )
 
-const jsonType = "application/json"
+const jsonType, formType = "application/json", "application/x-www-form-urlencoded"
 
 // Config says how to reach an archive.
 type Config struct {

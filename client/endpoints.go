@@ -48,11 +48,12 @@ const secondOpinions = 2
 // Query asks for figures with bounds. If the answer is partial, the node may itself be the one that
 // is cut off, so it asks others too, and returns the fullest answer.
 func (c *Client) Query(ctx context.Context, q Query) (*Answer, error) {
-	req := &request{method: http.MethodGet, target: withParams("/v1/query", q.Values()), accept: c.format}
-	req.question = true
+	req := &request{method: http.MethodGet, accept: c.format}
+	req.takeWait(&q.Wait)
+	req.target = withParams("/v1/query", q.Values())
 	if len(req.target) > 4096 { // longer than proxies take in an address
 		req.method, req.target = http.MethodPost, "/v1/query"
-		req.contentType, req.body = "application/x-www-form-urlencoded", []byte(q.Values().Encode())
+		req.contentType, req.body = formType, []byte(q.Values().Encode())
 	}
 	began := time.Now()
 	best, err := c.query(ctx, req)

@@ -16,8 +16,9 @@ type (
 
 // Evaluate asks for the value of a PromQL expression, with bounds.
 func (c *Client) Evaluate(ctx context.Context, x Expression) (*Evaluation, error) {
-	req := &request{method: http.MethodPost, target: "/v1/eval", question: true}
-	req.contentType, req.body = "application/x-www-form-urlencoded", []byte(x.Values().Encode())
+	req := &request{method: http.MethodPost, target: "/v1/eval"}
+	req.takeWait(&x.Wait)
+	req.contentType, req.body = formType, []byte(x.Values().Encode())
 	var out Evaluation
 	if err := c.callJSON(ctx, req, nil, &out); err != nil {
 		return nil, err

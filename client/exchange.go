@@ -39,6 +39,8 @@ type request struct {
 	prompt bool
 	// question says that its time is worth comparing between nodes, and that it may be repeated for that.
 	question bool
+	// waitUntil is set for a question that a node may hold until then.
+	waitUntil time.Time
 	// answered holds the nodes whose reply is known already, and which are not asked.
 	answered []*node
 	// stream leaves the reply's body unread.
@@ -100,7 +102,7 @@ func (c *Client) send(ctx context.Context, n *node, req *request) (*http.Respons
 	if req.producing {
 		ctx = asProducer(ctx)
 	}
-	r, err := http.NewRequestWithContext(ctx, req.method, n.base+req.target, bytes.NewReader(req.body))
+	r, err := http.NewRequestWithContext(ctx, req.method, n.base+req.address(), bytes.NewReader(req.body))
 	if err != nil {
 		return nil, err
 	}

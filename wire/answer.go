@@ -41,6 +41,10 @@ type Answer struct {
 	Inventory uint64 `json:"inventory"`
 	// Complete is true only if no gap or tail touches the range and no group is unavailable.
 	Complete bool `json:"complete"`
+	// GoodEnough, if a tolerance was given, tells whether every cell is within it and no group is unavailable.
+	GoodEnough *bool `json:"good_enough,omitzero"`
+	// Waited is set if the question could wait.
+	Waited *Waited `json:"waited,omitzero"`
 	// Counts are the totals. They are unknown, and zero here, if a group is unavailable.
 	Counts
 	Series      []Series `json:"series"`
@@ -118,6 +122,8 @@ type Series struct {
 	InTail  []int64 `json:"in_tail"`
 	// Coverage, in an answer about a level, is the share of the sources' time that lies in no hole.
 	Coverage Floats `json:"coverage,omitzero"`
+	// GoodEnough, if a tolerance was given, marks the cells whose bounds are within it. They need not be complete.
+	GoodEnough []bool `json:"good_enough,omitzero"`
 	// Rounding is for expressions, within a node. No answer has it.
 	Rounding []model.Rounding `json:"-"`
 	// Unseen marks a series that stands for the groups which are not listed, and which a hole of some targets may hide.

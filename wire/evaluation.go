@@ -26,6 +26,10 @@ type Expression struct {
 	Certain bool
 	// Estimate adds to one instant's bounds an estimate from each silent source's last known value.
 	Estimate bool
+	// Tolerance and Wait are as in a [Query]. Without a tolerance, an expression that chooses series waits only until
+	// that is decided.
+	Tolerance string
+	Wait      Duration
 }
 
 // Values of [EvaluatedSeries.Presence].
@@ -48,6 +52,10 @@ type Evaluation struct {
 	// Exact is true if no missing reading can change any point, or which points there are.
 	Exact  bool              `json:"exact"`
 	Series []EvaluatedSeries `json:"series"`
+	// GoodEnough, if a tolerance was given, tells whether it is certain which points there are, and each is within it.
+	GoodEnough *bool `json:"good_enough,omitzero"`
+	// Waited is set if the expression could wait.
+	Waited *Waited `json:"waited,omitzero"`
 	// Sites are those that the asker's token is limited to, if it is. The answer is about no others.
 	Sites []string `json:"sites,omitempty"`
 	// Warnings name what is amiss. Infos say what was answered.
@@ -66,6 +74,8 @@ type EvaluatedSeries struct {
 	Presence []string `json:"presence"`
 	// Missing is the most readings that a point can lack. It is 0 if the point is complete.
 	Missing []int64 `json:"missing"`
+	// GoodEnough, if a tolerance was given, marks the points that are absent, or certain and within it.
+	GoodEnough []bool `json:"good_enough,omitzero"`
 	// Estimate is a guess, and no bound. It is there only on request, and NaN where nothing is known.
 	Estimate Floats `json:"estimate,omitzero"`
 }
@@ -88,25 +98,27 @@ func (x Expression) Values() url.Values {
 	if x.Estimate {
 		v.Set("estimate", "true")
 	}
+	setGoal(v, x.Tolerance, x.Wait)
 	return v
 }
 
 // ParseExpression reads the parameters of /v1/eval. Its errors are of type *[Error].
 func ParseExpression(v url.Values, now time.Time) (x Expression, err error) {
-	err = CheckParameters(v, "expr", "time", "from", "to", "tz", "step", "bound", "certain", "estimate")
+	err = CheckParameters(v, "expr", "time", "from", "to", "tz", "step", "bound", "certain", "estimate", "tolerance", "wait")
 	if err != nil {
 		return x, err
 	}
 	if x.Expr = v.Get("expr"); strings.TrimSpace(x.Expr) == "" {
 		return x, Invalidf("parameter expr is required, as in expr=sum by (site) (load)")
 	}
-	var errs [4]error
+	var errs [5]error
 	x.Certain, errs[0] = parseFlag(v, "certain")
 	x.Estimate, errs[1] = parseFlag(v, "estimate")
 	if v.Get("bound") != "" {
 		x.Bound, errs[2] = oneOf(v, "bound", "lower", "upper")
 	}
 	errs[3] = x.parseInstants(v, now)
+	x.Tolerance, x.Wait, errs[4] = parseGoal(v)
 	return x, cmp.Or(errs[:]...)
 }
 
@@ -155,7 +167,7 @@ func (x *Expression) parseInstants(v url.Values, now time.Time) error {
 // ParseNow reads the parameters of /v1/now, which ask for the present level of one metric. Its errors
 // are of type *[Error].
 func ParseNow(v url.Values) (Expression, error) {
-	if err := CheckParameters(v, "metric", "match", "by", "across", "estimate"); err != nil {
+	if err := CheckParameters(v, "metric", "match", "by", "across", "estimate", "tolerance", "wait"); err != nil {
 		return Expression{}, err
 	}
 	if v.Get("metric") == "" {
@@ -164,6 +176,7 @@ func ParseNow(v url.Values) (Expression, error) {
 	by, errBy := parseBy(v.Get("by"))
 	across, errAcross := oneOf(v, "across", "sum", "count", "min", "max", "avg")
 	estimate, errEstimate := parseFlag(v, "estimate")
+	tolerance, wait, errGoal := parseGoal(v)
 	if len(by) > 0 {
 		for i, name := range by {
 			by[i] = strconv.Quote(name)
@@ -174,7 +187,8 @@ func ParseNow(v url.Values) (Expression, error) {
 	if match := strings.Trim(v.Get("match"), "{} \t\r\n"); match != "" {
 		selector += ", " + match
 	}
-	return Expression{Expr: across + " ({" + selector + "})", Estimate: estimate}, cmp.Or(errBy, errAcross, errEstimate)
+	x := Expression{Expr: across + " ({" + selector + "})", Estimate: estimate, Tolerance: tolerance, Wait: wait}
+	return x, cmp.Or(errBy, errAcross, errEstimate, errGoal)
 }
 
 func parseFlag(v url.Values, name string) (bool, error) {

@@ -29,6 +29,7 @@ type answerDecoder struct {
 	strings arena.Text
 	floats  lists[float64]
 	ints    lists[int64]
+	marks   lists[bool]
 	gaps    lists[Gap]
 	tails   lists[Tail]
 }
@@ -65,6 +66,10 @@ func (d *answerDecoder) answerField(a *Answer) {
 		d.decode(&a.Inventory)
 	case "complete":
 		a.Complete = d.boolean()
+	case "good_enough":
+		d.decode(&a.GoodEnough)
+	case "waited":
+		d.decode(&a.Waited)
 	case "source_count":
 		a.SourceCount = d.integer()
 	case "holes_listed":
@@ -118,6 +123,8 @@ func (d *answerDecoder) series() (s Series) {
 			s.Lower = figures()
 		case "upper":
 			s.Upper = figures()
+		case "good_enough":
+			s.GoodEnough = d.marks.read(&d.jsonScanner, d.boolean)
 		case "coverage":
 			s.Coverage = figures()
 		case "stored":

@@ -19,6 +19,9 @@ import (
 func fillEveryField(v reflect.Value, next *int64) {
 	*next++
 	switch v.Kind() {
+	case reflect.Pointer:
+		v.Set(reflect.New(v.Type().Elem()))
+		fillEveryField(v.Elem(), next)
 	case reflect.Struct:
 		for i := range v.NumField() {
 			fillEveryField(v.Field(i), next)
@@ -65,11 +68,18 @@ func sameAsTheLibrary(t *testing.T, text []byte) bool {
 	var want Answer
 	if jsontext.Value(text).IsValid() {
 		err = json.Unmarshal(text, &want)
-		if g, w := fmt.Sprintf("%#v", *got), fmt.Sprintf("%#v", want); err != nil || g != w {
+		if g, w := spellFields(*got), spellFields(want); err != nil || g != w {
 			t.Fatalf("%s is read as\n%s, not\n%s (%v)", text, g, w, err)
 		}
 	}
 	return true
+}
+
+// spellFields gives the values behind an answer's pointers.
+func spellFields(a Answer) string {
+	pointed := fmt.Sprintf("%v %v %#v", a.GoodEnough != nil, a.GoodEnough != nil && *a.GoodEnough, a.Waited)
+	a.GoodEnough, a.Waited = nil, nil
+	return fmt.Sprintf("%#v %s", a, pointed)
 }
 
 func TestAJSONAnswerIsReadAsTheLibraryReadsIt(t *testing.T) {

@@ -58,6 +58,10 @@ type Query struct {
 	Detail string
 	// Partial leaves out groups that need an unreachable shard, instead of failing.
 	Partial bool
+	// Tolerance, such as 5 or 1%, has each cell marked whose bounds lie no further apart.
+	Tolerance string
+	// Wait is the longest that the answer is held back, until it is complete or good enough, or no more can come.
+	Wait Duration
 }
 
 // Selection returns the sources and the range that q is about.
@@ -98,6 +102,7 @@ func (q Query) Values() url.Values {
 	if q.Partial {
 		v.Set("partial", "true")
 	}
+	setGoal(v, q.Tolerance, q.Wait)
 	return v
 }
 
@@ -163,7 +168,7 @@ func parseSelection(v url.Values, now time.Time) (s Selection, err error) {
 // Then if they are absent. Its errors are of type *[Error].
 func ParseQuery(v url.Values, now time.Time) (Query, error) {
 	err := CheckParameters(v,
-		"metric", "from", "to", "tz", "step", "match", "by", "then", "over", "across", "detail", "partial")
+		"metric", "from", "to", "tz", "step", "match", "by", "then", "over", "across", "detail", "partial", "tolerance", "wait")
 	if err != nil {
 		return Query{}, err
 	}
@@ -183,13 +188,14 @@ func ParseQuery(v url.Values, now time.Time) (Query, error) {
 		}
 	}
 	var partial string
-	var errs [5]error
+	var errs [6]error
 	q.By, errs[0] = parseBy(v.Get("by"))
 	q.Then, q.Over, errs[1] = parseReduction(v)
 	q.Across, errs[2] = oneOf(v, "across", "sum", "count", "min", "max", "avg")
 	q.Detail, errs[3] = oneOf(v, "detail", DetailSources, DetailHoles, DetailSummary)
 	partial, errs[4] = oneOf(v, "partial", "false", "true")
 	q.Partial = partial == "true"
+	q.Tolerance, q.Wait, errs[5] = parseGoal(v)
 	return q, cmp.Or(errs[:]...)
 }
 

@@ -23,6 +23,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/inventory/keeper"
 	"github.com/lacuna-archive/lacuna/internal/memory"
 	"github.com/lacuna-archive/lacuna/internal/query"
+	"github.com/lacuna-archive/lacuna/internal/query/usage"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
@@ -40,6 +41,8 @@ type Node interface {
 	Ready() error
 	// Cluster asks every node how it is doing.
 	Cluster(ctx context.Context) *wire.Cluster
+	// Usage asks every node who has asked it lately.
+	Usage(ctx context.Context, last wire.Duration) []wire.Top
 }
 
 // Config holds the parts of a node that the API exposes.
@@ -49,6 +52,7 @@ type Config struct {
 	Ingest   *ingest.Service
 	Queries  *query.Service
 	Account  *memory.Account
+	Ledger   *usage.Ledger
 	Registry *prometheus.Registry
 	Logger   *slog.Logger
 	// Tokens says that callers need a token. Without it, the node must listen
@@ -89,7 +93,7 @@ func New(cfg Config) http.Handler {
 
 func (s *server) routes() map[string]methods {
 	const get, post = http.MethodGet, http.MethodPost
-	prometheusAPI := route{reader, s.joined(plain(promapi.New(s.engine(), asker)))}
+	prometheusAPI := route{reader, s.joined(notingForm(promapi.New(s.engine(), asker)))}
 	metrics := plain(promhttp.HandlerFor(s.Registry, promhttp.HandlerOpts{}))
 	labels := route{reader, s.joined(s.listLabels)}
 	page := route{anyone, plain(web.Handler())}
@@ -102,6 +106,7 @@ func (s *server) routes() map[string]methods {
 		"/v1/availability": {get: {reader, s.joined(s.availability)}, post: {reader, s.joined(s.availability)}},
 		"/v1/eval":         {get: {reader, s.joined(s.eval)}, post: {reader, s.joined(s.eval)}},
 		"/v1/now":          {get: {reader, s.joined(s.present)}, post: {reader, s.joined(s.present)}},
+		"/v1/settled":      {get: {reader, s.joined(s.tellSettled)}, post: {reader, s.joined(s.tellSettled)}},
 		"/v1/ready":        {get: {probe, s.ready}},
 		"/v1/cluster":      {get: {overseer, s.currentOnRequest(holding(stateBytes, s.cluster))}},
 		"/v1/time":         {get: {anyToken, s.joined(s.tellTime)}},
@@ -110,6 +115,7 @@ func (s *server) routes() map[string]methods {
 		"/metrics":         {get: {overseer, holding(stateBytes, metrics)}},
 
 		"/v1/nodes":  {get: {overseer, s.joined(s.currentOnRequest(s.listNodes))}, post: {admin, s.joined(ticketed(s.setNodeState))}},
+		"/v1/top":    {get: {admin, s.joined(holding(stateBytes, s.top))}},
 		"/v1/ticket": {get: {admin, s.joined(s.giveTicket)}},
 		"/v1/cells":  {post: {admin, s.joined(ticketed(s.spreadRegion))}},
 		"/v1/tokens": {get: {admin, s.joined(holding(stateBytes, s.listTokens))}, post: {admin, s.joined(ticketed(s.createToken))}, http.MethodDelete: {admin, s.joined(ticketed(s.revokeToken))}},

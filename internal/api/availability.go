@@ -7,11 +7,11 @@ import (
 )
 
 func (s *server) availability(w http.ResponseWriter, r *http.Request) error {
-	v, err := formParameters(w, r)
+	v, now, err := s.questionParameters(w, r)
 	if err != nil {
 		return err
 	}
-	q, err := wire.ParseAvailabilityQuery(v, s.Keeper.Now())
+	q, err := wire.ParseAvailabilityQuery(v, now)
 	if err != nil {
 		return err
 	}

@@ -39,19 +39,19 @@ func (s *server) write(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (s *server) query(w http.ResponseWriter, r *http.Request) error {
-	v, err := formParameters(w, r)
+	v, now, err := s.questionParameters(w, r)
 	if err != nil {
 		return err
 	}
-	q, err := wire.ParseQuery(v, s.Keeper.Now())
+	q, err := wire.ParseQuery(v, now)
 	if err != nil {
 		return err
 	}
-	request := query.Request{Query: q, Asker: asker(r), Plain: firstVersion(r)}
+	request := query.Request{Query: q, Asker: asker(r), Plain: firstVersion(r), CouldBePartial: true}
 	request.NoNotes = !strings.Contains(r.Header.Get("Accept"), wire.ToldListings)
-	// The binary encoding has no room for edges or sites, so those answers are JSON.
-	if q.Calendar != "" {
-		return s.queryByCalendar(w, r, q)
+	// The binary encoding has no room for edges, marks or sites, so those answers are JSON.
+	if q.Calendar != "" || q.Tolerance != "" || q.Wait != 0 {
+		return s.queryAsDocument(w, r, q)
 	}
 	if !callerOf(r).ReadsAll() {
 		r.Header.Del("Accept")
@@ -69,11 +69,11 @@ func (s *server) query(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (s *server) readings(w http.ResponseWriter, r *http.Request) error {
-	v, err := formParameters(w, r)
+	v, now, err := s.questionParameters(w, r)
 	if err != nil {
 		return err
 	}
-	selection, err := wire.ParseSelection(v, s.Keeper.Now())
+	selection, err := wire.ParseSelection(v, now)
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"math"
 	"net/http"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/query"
 	"github.com/lacuna-archive/lacuna/internal/query/expr"
 	"github.com/lacuna-archive/lacuna/internal/query/expr/bounds"
+	"github.com/lacuna-archive/lacuna/internal/view"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
@@ -24,11 +26,11 @@ func (s *server) engine() *expr.Engine {
 }
 
 func (s *server) eval(w http.ResponseWriter, r *http.Request) error {
-	v, err := formParameters(w, r)
+	v, now, err := s.questionParameters(w, r)
 	if err != nil {
 		return err
 	}
-	x, err := wire.ParseExpression(v, s.Keeper.Now())
+	x, err := wire.ParseExpression(v, now)
 	if err != nil {
 		return err
 	}
@@ -68,6 +70,8 @@ func (s *server) evaluate(w http.ResponseWriter, r *http.Request, x wire.Express
 		MustMatch: !asksForAbsence(parsed), OpenLabels: open,
 	}
 	switch {
+	case x.Step != 0 && x.Wait != 0: // the last steps are what it waits for
+		request.At, request.End = expr.Range(x.From, x.To, int64(x.Step)), x.To
 	case x.Step != 0:
 		request.At, request.End, request.Settling = expr.Range(x.From, x.To, int64(x.Step)), x.To, expr.LeaveOut
 	case x.Time != 0:
@@ -75,10 +79,23 @@ func (s *server) evaluate(w http.ResponseWriter, r *http.Request, x wire.Express
 	default:
 		request.At, request.Settling = expr.Instant(now), expr.Present
 	}
-	result, err := s.engine().Evaluate(r.Context(), request)
-	if err != nil {
-		return err
-	}
+	return s.answer(w, r, goal{wait: x.Wait, reach: view.AnySpan, anyChange: true}, func(ctx context.Context) (found finding, _ error) {
+		result, err := s.engine().Evaluate(ctx, request)
+		if err != nil {
+			return found, err
+		}
+		if request.Settling == expr.Present { // later tries are about the same instant
+			request.At, request.Settling = result.At, expr.AsAsked
+		}
+		if x.Wait != 0 {
+			found.reason, now = reasonFor(x, expr.Chooses(parsed), result), s.Keeper.Now().UnixMilli()
+		}
+		found.send = func(r *http.Request, waited *wire.Waited) error { return sendEvaluation(w, r, x, result, now, waited) }
+		return found, nil
+	})
+}
+
+func sendEvaluation(w http.ResponseWriter, r *http.Request, x wire.Expression, result *expr.Result, now int64, waited *wire.Waited) error {
 	eachSeries := evaluatedSeriesBytes + evaluatedPointBytes*int64(result.At.Count)
 	reserved, labels := int64(len(result.Series)+1)*eachSeries, int64(0)
 	for i := range result.Series {
@@ -89,7 +106,8 @@ func (s *server) evaluate(w http.ResponseWriter, r *http.Request, x wire.Express
 	}
 	reply := evaluation(x, result)
 	reply.Sites, _ = query.SitesOf(r.Context())
-	if request.Settling == expr.Present {
+	reply.Waited = waited
+	if x.Step == 0 && x.Time == 0 {
 		reply.Age = wire.Duration(now - result.At.First)
 	}
 	text, err := spellWithin(r.Context(), reply, reserved/2)
@@ -175,6 +193,10 @@ func evaluation(x wire.Expression, result *expr.Result) *wire.Evaluation {
 	for i := range reply.Times {
 		reply.Times[i] = result.At.At(i)
 	}
+	tolerance, tolerant := toleranceOf(x.Tolerance)
+	if tolerant {
+		reply.GoodEnough = new(allGoodEnough(result, tolerance))
+	}
 	least := bounds.Possible
 	if x.Certain {
 		least = bounds.Certain
@@ -184,6 +206,11 @@ func evaluation(x wire.Expression, result *expr.Result) *wire.Evaluation {
 			continue
 		}
 		columns := evaluatedSeries(series, least)
+		if tolerant {
+			for _, p := range series.Points {
+				columns.GoodEnough = append(columns.GoodEnough, goodEnough(p, tolerance))
+			}
+		}
 		if x.Estimate {
 			columns.Estimate = wire.Floats{result.Estimates[i]}
 		}

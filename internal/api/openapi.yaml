@@ -161,6 +161,8 @@ paths:
             vouched for a restore, the series are those of the declared machines, and `unavailable` has a group for each
             site whose producers wait, or one without labels.
           schema: {type: boolean, default: false}
+        - $ref: "#/components/parameters/tolerance"
+        - $ref: "#/components/parameters/wait"
         - $ref: "#/components/parameters/timeout"
         - $ref: "#/components/parameters/user"
       responses: &queryResponses
@@ -298,6 +300,8 @@ paths:
           in: query
           description: Add an estimate from each silent source's last known value. For levels at one instant.
           schema: {type: boolean}
+        - $ref: "#/components/parameters/tolerance"
+        - $ref: "#/components/parameters/wait"
         - $ref: "#/components/parameters/timeout"
         - $ref: "#/components/parameters/user"
       responses: &evaluationResponses
@@ -322,6 +326,8 @@ paths:
         - {name: by, in: query, description: Comma-separated labels to group by., schema: {type: string}}
         - {name: across, in: query, schema: {type: string, enum: [sum, count, min, max, avg], default: sum}}
         - *estimate
+        - $ref: "#/components/parameters/tolerance"
+        - $ref: "#/components/parameters/wait"
         - $ref: "#/components/parameters/timeout"
         - $ref: "#/components/parameters/user"
       responses: *evaluationResponses
@@ -330,6 +336,26 @@ paths:
       summary: The same as GET, for parameters that are too long for a URL
       requestBody: {$ref: "#/components/requestBodies/Form"}
       responses: *evaluationResponses
+  /v1/settled:
+    get:
+      operationId: settled
+      summary: The time that `settled` stands for, in a question about a metric or in an expression
+      parameters:
+        - {name: metric, in: query, schema: {type: string}}
+        - $ref: "#/components/parameters/match"
+        - {name: expr, in: query, description: In place of the other two., schema: {type: string}}
+      responses: &settledResponses
+        "200":
+          description: All readings before this time were due. For an expression, so were those at it.
+          content:
+            application/json:
+              schema: {type: object, required: [settled], properties: {settled: {$ref: "#/components/schemas/Time"}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: settledByForm
+      summary: The same as GET, for parameters that are too long for a URL
+      requestBody: {$ref: "#/components/requestBodies/Form"}
+      responses: *settledResponses
   /v1/ready:
     get:
       operationId: ready
@@ -518,6 +544,20 @@ paths:
             application/json:
               schema: {type: object}
         default: {$ref: "#/components/responses/Error"}
+  /v1/top:
+    get:
+      operationId: top
+      summary: Who has lately asked the cluster how much, and the slow questions (administrators)
+      parameters:
+        - {name: last, in: query, description: "How far to look back, at most 15m. It begins on a whole minute.", schema: {type: string, default: 5m}}
+        - {name: by, in: query, description: "A row for each user of a token, or for each token.", schema: {type: string, enum: [user, token], default: user}}
+      responses:
+        "200":
+          description: The sums over all nodes that answered.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Top"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/ticket:
     get:
       operationId: ticket
@@ -645,8 +685,8 @@ components:
       in: query
       required: true
       description: >-
-        The beginning of the range, as Unix milliseconds, RFC 3339, `now`, `now-7d`,
-        or a plain `2027-01`, `2027-01-05` or `2027-01-05T14:00`.
+        The beginning of the range, as Unix milliseconds, RFC 3339, `now`, `now-7d`, `settled`, `settled-1h`,
+        or a plain `2027-01`, `2027-01-05` or `2027-01-05T14:00`. All readings before `settled` were due.
       schema: {type: string}
     to:
       name: to
@@ -665,6 +705,22 @@ components:
       in: query
       description: Prometheus label matchers over `site`, `machine` and labels.
       example: '{site="ayr",gpu=~"a.*"}'
+      schema: {type: string}
+    tolerance:
+      name: tolerance
+      in: query
+      description: >-
+        Marks as `good_enough` the bounds that lie no further apart than a number, or than a percentage of the one
+        nearer to zero. The answer is then always JSON.
+      example: 1%
+      schema: {type: string}
+    wait:
+      name: wait
+      in: query
+      description: >-
+        Holds the answer back for up to this long, at most 10m, until one of the reasons in `waited` holds. The times
+        of the question are fixed when it arrives. The answer is then always JSON.
+      example: 30s
       schema: {type: string}
   requestBodies:
     Form:
@@ -1001,6 +1057,8 @@ components:
             series: {type: array, items: {$ref: "#/components/schemas/Series"}}
             source_count: {$ref: "#/components/schemas/Count"}
             holes_listed: {type: boolean}
+            good_enough: {type: boolean, description: "With `tolerance`: every cell is within it, and no group is unavailable."}
+            waited: {$ref: "#/components/schemas/Waited"}
             warnings: {type: array, items: {type: string}, description: The labels or the metric of the question that no target or stored series has.}
             sources: {type: array, items: {$ref: "#/components/schemas/Report"}}
             unavailable:
@@ -1027,6 +1085,56 @@ components:
         missing: {allOf: [{$ref: "#/components/schemas/Counts"}], description: "The most readings that can be absent. 0 means complete."}
         in_tail: {$ref: "#/components/schemas/Counts"}
         coverage: {allOf: [{$ref: "#/components/schemas/Figures"}], description: "For a level, the share of the time that lies in no hole."}
+        good_enough: {type: array, items: {type: boolean}, description: "With `tolerance`: the bounds are within it. The cell need not be complete."}
+    Waited:
+      type: object
+      description: Why a question with `wait` has returned, and after how long.
+      required: [reason, for]
+      properties:
+        reason:
+          type: string
+          enum: [complete, exact, good_enough, decided, given_up, timeout]
+          description: >-
+            The first that holds. `decided` is for a filter or top-k without a tolerance, whose choice no late reading can change.
+            With `given_up`, no reading is expected any more that could change the answer.
+        for: {$ref: "#/components/schemas/Duration"}
+    Top:
+      type: object
+      required: [askers, slow]
+      properties:
+        unheard: {type: array, items: {type: string}, description: The nodes that the figures leave out.}
+        askers:
+          type: array
+          description: Those with the most work come first.
+          items:
+            type: object
+            properties:
+              token: {type: string, description: Its name.}
+              user: {type: string}
+              work_seconds: {type: number, description: "How long cores have worked for it, on all nodes."}
+              questions: {type: integer, description: Those that have ended.}
+              slow: {type: integer}
+              refused: {type: integer, description: Those that got 429.}
+              failed: {type: integer, description: "Those that got another error, or whose client left."}
+              seconds: {type: number, description: "How long they took together, without their waits for readings or for the client."}
+              bytes: {type: integer, description: "Of the replies, before compression."}
+              running: {type: integer, description: Its questions at this moment.}
+              waiting: {type: integer, description: Those that wait for readings at this moment.}
+        slow:
+          type: array
+          description: The latest 100, the newest first.
+          items:
+            type: object
+            properties:
+              time: {$ref: "#/components/schemas/Time"}
+              took: {$ref: "#/components/schemas/Duration"}
+              status: {type: integer}
+              node: {type: string}
+              token: {type: string}
+              user: {type: string}
+              address: {type: string}
+              path: {type: string}
+              parameters: {type: string}
     Evaluation:
       type: object
       required: [expr, times, exact, series]
@@ -1036,6 +1144,8 @@ components:
         times: {type: array, items: {type: integer, format: int64}, description: The instants that were answered.}
         age: {type: string, description: "In an answer about the present, how long ago its instant was."}
         exact: {type: boolean, description: "No missing reading can change any point, or which points there are."}
+        good_enough: {type: boolean, description: "With `tolerance`: it is certain which points there are, and each is within it."}
+        waited: {$ref: "#/components/schemas/Waited"}
         warnings: {type: array, items: {type: string}}
         infos: {type: array, items: {type: string}}
         series:
@@ -1054,6 +1164,7 @@ components:
               presence: {type: array, items: {type: string, enum: [certain, possible, absent]}}
               missing: {$ref: "#/components/schemas/Counts"}
               estimate: {$ref: "#/components/schemas/Figures"}
+              good_enough: {type: array, items: {type: boolean}, description: "With `tolerance`: the point is absent, or certain and within it."}
     Report:
       allOf:
         - $ref: "#/components/schemas/Totals"

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"net/url"
 	"runtime/debug"
 	"strconv"
 	"time"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/api/promapi"
 	"github.com/lacuna-archive/lacuna/internal/memory"
+	"github.com/lacuna-archive/lacuna/internal/query/usage"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
@@ -32,12 +34,16 @@ func (s *server) handler(path string, m methods) http.Handler {
 	measure := s.metrics.forPath(path)
 	return http.HandlerFunc(func(plain http.ResponseWriter, r *http.Request) {
 		w := &responseWriter{ResponseWriter: plain}
-		defer func(began time.Time) { measure(w.status, time.Since(began)) }(time.Now())
+		defer func(began time.Time) { measure(w.status, time.Since(began)-w.question.Waited()) }(time.Now())
+		defer w.endQuestion(r.URL.Path)
 		defer s.reportPanic(w, r)
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		found, err := m.pick(w, r)
 		if err == nil {
 			r, err = s.authorize(r, found.need)
+		}
+		if err == nil && found.need == reader {
+			w.question = s.Ledger.Begin(asker(r))
 		}
 		if err == nil && s.Tokens && (found.need == overseer || found.need == reader || found.need == anyToken) {
 			err = s.admitReader(w, r)
@@ -140,6 +146,9 @@ type responseWriter struct {
 	// compressor, if set, is to grow before the reply is compressed. sent counts the reply's bytes until then.
 	compressor *memory.Reservation
 	sent       int
+	// question is the request's entry in the ledger, if it is one.
+	question   *usage.Question
+	parameters url.Values
 }
 
 // begin notes the status of a reply that is about to begin or go on, and returns why it must not.

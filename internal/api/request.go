@@ -100,7 +100,8 @@ func parseParameters(encoded string) (url.Values, error) {
 
 // formParameters returns the parameters in the URL and in the body together.
 // A body is never ignored, because it might have narrowed the selection.
-func formParameters(w http.ResponseWriter, r *http.Request) (url.Values, error) {
+func formParameters(w http.ResponseWriter, r *http.Request) (v url.Values, _ error) {
+	defer func() { noteParameters(w, v) }()
 	if r.ContentLength == 0 {
 		return urlParameters(r)
 	}

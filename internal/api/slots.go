@@ -20,9 +20,9 @@ func asker(r *http.Request) string {
 	user := cmp.Or(r.Header.Get(wire.UserHeader), r.Header.Get(wire.GrafanaUserHeader))
 	user = user[:min(len(user), maxUser)]
 	if r.Pattern == "/v1/readings" || r.Pattern == "/v1/machines" { // a backup must outlast a flood of its own token's questions
-		user += " copying"
+		user += askers.Copying
 	}
-	return askers.For(callerOf(r).Name()+"@"+host, user)
+	return askers.For(askers.At(callerOf(r).Name(), host), user)
 }
 
 // asking serves a request that needs a slot, and may have a deadline. It queues for the slot when it first has work to do, by when

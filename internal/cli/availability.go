@@ -59,7 +59,7 @@ func (c *availabilityCmd) Run(ctx context.Context, console *Console) error {
 	if err != nil {
 		return usageError(err)
 	}
-	v, err := flags.values(now)
+	v, err := flags.values(ctx, &c.Connection, now)
 	if err != nil {
 		return err
 	}

@@ -3,7 +3,6 @@ package cli
 import (
 	"context"
 	"errors"
-	"fmt"
 	"net/url"
 	"strconv"
 	"strings"
@@ -30,31 +29,22 @@ type evalCmd struct {
 type evaluationFlags struct {
 	Estimate     bool `help:"Add an estimate from each silent source's last known value. It is a guess, and no bound."`
 	RequireExact bool `help:"Exit with status 3 if a missing reading could change the answer."`
+	goalFlags
 	formatFlag
 	Connection
 }
 
 func (c *evalCmd) Run(ctx context.Context, console *Console) error {
-	zone, err := wire.LoadZone(c.Zone)
-	if err != nil {
-		return usageError(err)
-	}
 	now := time.Now()
 	v := url.Values{
-		"expr": {c.Expr}, "step": {c.Step}, "bound": {c.Bound},
+		"expr": {c.Expr}, "time": {c.Time}, "from": {c.From}, "to": {c.To}, "tz": {c.Zone}, "step": {c.Step}, "bound": {c.Bound},
 		"certain": {strconv.FormatBool(c.Certain)}, "estimate": {strconv.FormatBool(c.Estimate)},
 	}
-	for name, text := range map[string]string{"time": c.Time, "from": c.From, "to": c.To} {
-		if text == "" {
-			continue
-		}
-		ms, err := parseTimeIn(text, now, zone)
-		if err != nil {
-			return usageError(fmt.Errorf("--%s: %w", name, err))
-		}
-		v.Set(name, clock(ms))
+	err := c.fixTimes(v, now, func(archive *client.Client) (int64, error) { return archive.SettledInstant(ctx, c.Expr) })
+	if err != nil {
+		return err
 	}
-	x, err := wire.ParseExpression(v, now)
+	x, err := wire.ParseExpression(c.addTo(v), now)
 	if err != nil {
 		return usageError(err)
 	}
@@ -70,10 +60,10 @@ type nowCmd struct {
 }
 
 func (c *nowCmd) Run(ctx context.Context, console *Console) error {
-	x, err := wire.ParseNow(url.Values{
+	x, err := wire.ParseNow(c.addTo(url.Values{
 		"metric": {c.Metric}, "match": {c.Match}, "by": {strings.Join(c.By, ",")}, "across": {c.Across},
 		"estimate": {strconv.FormatBool(c.Estimate)},
-	})
+	}))
 	if err != nil {
 		return usageError(err)
 	}
@@ -110,6 +100,9 @@ func (f *evaluationFlags) evaluate(ctx context.Context, console *Console, x clie
 	}
 	writeEvaluationNotes(notes, answer)
 	writeSites(console.Err, answer.Sites)
+	if err := f.concludeGoal(console.Err, answer.GoodEnough, answer.Waited); err != nil {
+		return err
+	}
 	if f.RequireExact && !answer.Exact {
 		return exitError{errors.New("the answer is not exact"), exitIncomplete}
 	}

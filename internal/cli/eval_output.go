@@ -67,7 +67,7 @@ func writeEvaluationTable(out io.Writer, a *client.Evaluation, x client.Expressi
 		value, state := figure(series.Value[i], roundNearest), "exact"
 		if !isExact(series, i) {
 			value = "[" + bound(series.Lower[i], roundDown) + " .. " + bound(series.Upper[i], roundUp) + "]"
-			state = fmt.Sprintf("certainly in the result; up to %d missing", series.Missing[i])
+			state = fmt.Sprintf("certainly in the result; up to %d missing%s", series.Missing[i], goodEnoughNote(series.GoodEnough, i))
 		}
 		if series.Presence[i] == wire.PresencePossible {
 			state, possible = fmt.Sprintf("POSSIBLY in the result; up to %d missing", series.Missing[i]), possible+1
@@ -116,6 +116,9 @@ func writeEvaluationCSV(out io.Writer, a *client.Evaluation, x client.Expression
 	if x.Estimate {
 		columns = append(columns, "estimate")
 	}
+	if a.GoodEnough != nil {
+		columns = append(columns, "good_enough")
+	}
 	s := newSheet(out, formatCSV, labelledHeader(names, columns)...)
 	text := func(f float64) string { return client.Float(f).String() }
 	eachPoint(a, x, func(series *client.EvaluatedSeries, i int) {
@@ -128,6 +131,9 @@ func writeEvaluationCSV(out io.Writer, a *client.Evaluation, x client.Expression
 			value, text(series.Lower[i]), text(series.Upper[i]), itoa(series.Missing[i]))
 		if x.Estimate {
 			row = append(row, text(series.Estimate[i]))
+		}
+		if a.GoodEnough != nil {
+			row = append(row, strconv.FormatBool(series.GoodEnough[i]))
 		}
 		s.row(row...)
 	})

@@ -15,7 +15,7 @@ type holesCmd struct {
 }
 
 func (c *holesCmd) Run(ctx context.Context, console *Console) error {
-	s, err := c.selection()
+	s, err := c.selection(ctx, &c.Connection)
 	if err != nil {
 		return err
 	}

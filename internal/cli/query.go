@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"strconv"
 	"strings"
@@ -19,13 +20,14 @@ type queryCmd struct {
 	Detail  string   `placeholder:"sources" help:"sources reports on each incomplete source, holes also lists every hole, summary does neither."`
 	Partial bool     `help:"Leave out groups that need an unreachable shard, instead of failing."`
 	Exact   bool     `hidden:""` // every range is exact; scripts may still say so
+	goalFlags
 	formatFlag
 	Connection
 }
 
 func (c *queryCmd) Run(ctx context.Context, console *Console) error {
 	now := time.Now()
-	v, err := c.values(now)
+	v, err := c.values(ctx, &c.Connection, now)
 	if err != nil {
 		return err
 	}
@@ -35,7 +37,7 @@ func (c *queryCmd) Run(ctx context.Context, console *Console) error {
 	} {
 		v.Set(name, value)
 	}
-	q, err := client.ParseQuery(v, now)
+	q, err := client.ParseQuery(c.addTo(v), now)
 	if err != nil {
 		return usageError(err)
 	}
@@ -70,5 +72,5 @@ func (c *queryCmd) Run(ctx context.Context, console *Console) error {
 	}
 	writeSeriesNotes(console.Err, answer)
 	writeSites(console.Err, answer.Sites)
-	return c.conclude(answer.Complete)
+	return cmp.Or(c.concludeGoal(console.Err, answer.GoodEnough, answer.Waited), c.conclude(answer.Complete))
 }

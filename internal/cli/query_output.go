@@ -70,7 +70,7 @@ func describeCell(s *client.Series, i int) (value, state string) {
 	case s.Missing[i] == 0:
 		return figure(s.Observed[i], roundNearest), "complete"
 	}
-	state = fmt.Sprintf("INCOMPLETE: up to %d missing", s.Missing[i])
+	state = fmt.Sprintf("INCOMPLETE%s: up to %d missing", goodEnoughNote(s.GoodEnough, i), s.Missing[i])
 	if s.InTail[i] > 0 {
 		state += fmt.Sprintf(", %d in tails", s.InTail[i])
 	}
@@ -154,6 +154,9 @@ func writeAnswerCSV(out io.Writer, a *client.Answer, by []string) error {
 	if a.Then != "" {
 		columns = append(slices.Clip(columns), "coverage")
 	}
+	if a.GoodEnough != nil {
+		columns = append(slices.Clip(columns), "good_enough")
+	}
 	header := labelledHeader(by, columns)
 	s := newSheet(out, formatCSV, header...)
 	for _, series := range a.Series {
@@ -169,6 +172,9 @@ func writeAnswerCSV(out io.Writer, a *client.Answer, by []string) error {
 				itoa(stored), itoa(series.Missing[i]), itoa(series.InTail[i])})
 			if a.Then != "" {
 				row = append(row, client.Float(series.Coverage[i]).String())
+			}
+			if a.GoodEnough != nil {
+				row = append(row, strconv.FormatBool(series.GoodEnough[i]))
 			}
 			s.row(row...)
 		}

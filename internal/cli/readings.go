@@ -27,7 +27,7 @@ type readingsPrinter interface {
 }
 
 func (c *readingsCmd) Run(ctx context.Context, console *Console) error {
-	s, err := c.selection()
+	s, err := c.selection(ctx, &c.Connection)
 	if err != nil {
 		return err
 	}

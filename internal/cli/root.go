@@ -36,6 +36,7 @@ type root struct {
 	Serve     serveCmd     `cmd:"" help:"Run one node."`
 	Init      initCmd      `cmd:"" help:"Make a cluster's credentials."`
 	Token     tokenCmd     `cmd:"" help:"Create, list and revoke tokens."`
+	Top       topCmd       `cmd:"" help:"Show who asks how much, by token and user, and the slow questions."`
 	Node      nodeCmd      `cmd:"" help:"List, drain and remove nodes."`
 	Spread    spreadCmd    `cmd:"" help:"Give a region more cells of nodes, or fewer."`
 	Retention retentionCmd `cmd:"" help:"Show or change how long readings are kept."`
@@ -72,6 +73,7 @@ const (
 	exitFailed     = 1
 	exitUsage      = 2
 	exitIncomplete = 3
+	exitGivenUp    = 4
 )
 
 // exitError is an error with an exit code of its own.

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -17,30 +18,17 @@ import (
 // selectionFlags are shared by the commands that ask about a metric. Embed them.
 type selectionFlags struct {
 	Metric          string `arg:"" help:"The metric to ask about."`
-	From            string `default:"now-1h" placeholder:"TIME" help:"Beginning of the range: a date, RFC 3339, Unix ms, now or now-7d (default: ${default})."`
-	To              string `default:"now" placeholder:"TIME" help:"End of the range, not included (default: ${default})."`
+	From            string `default:"now-1h" placeholder:"TIME" help:"Beginning of the range: a date, RFC 3339, Unix ms, now-7d or settled-1h (default: ${default})."`
+	To              string `default:"now" placeholder:"TIME" help:"End of the range, not included. With settled, it ends where all readings were due (default: ${default})."`
 	Zone            string `name:"tz" placeholder:"ZONE" help:"Time zone of plain dates and calendar steps, such as Europe/London (default: UTC)."`
 	Match           string `placeholder:"MATCHERS" help:"Label matchers, such as '{site=\"ayr\",gpu=~\"a.*\"}'."`
 	RequireComplete bool   `help:"Exit with status 3 unless the answer is complete."`
 }
 
 // values returns the flags as the API's parameters.
-func (f *selectionFlags) values(now time.Time) (url.Values, error) {
-	zone, err := wire.LoadZone(f.Zone)
-	if err != nil {
-		return nil, usageError(err)
-	}
-	from, err := parseTimeIn(f.From, now, zone)
-	if err != nil {
-		return nil, usageError(fmt.Errorf("--from: %w", err))
-	}
-	to, err := parseTimeIn(f.To, now, zone)
-	if err != nil {
-		return nil, usageError(fmt.Errorf("--to: %w", err))
-	}
-	return url.Values{
-		"metric": {f.Metric}, "from": {clock(from)}, "to": {clock(to)}, "tz": {f.Zone}, "match": {f.Match},
-	}, nil
+func (f *selectionFlags) values(ctx context.Context, c *Connection, now time.Time) (url.Values, error) {
+	v := url.Values{"metric": {f.Metric}, "from": {f.From}, "to": {f.To}, "tz": {f.Zone}, "match": {f.Match}}
+	return v, c.fixTimes(v, now, func(archive *client.Client) (int64, error) { return archive.Settled(ctx, f.Metric, f.Match) })
 }
 
 // zone returns the zone of --tz, which values has checked.
@@ -57,9 +45,9 @@ func writeSites(out io.Writer, sites []string) {
 	}
 }
 
-func (f *selectionFlags) selection() (client.Selection, error) {
+func (f *selectionFlags) selection(ctx context.Context, c *Connection) (client.Selection, error) {
 	now := time.Now()
-	v, err := f.values(now)
+	v, err := f.values(ctx, c, now)
 	if err != nil {
 		return client.Selection{}, err
 	}

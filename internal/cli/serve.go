@@ -31,6 +31,7 @@ type serveCmd struct {
 	CellLabel    string          `placeholder:"LABEL" help:"Divide a new cluster into cells of six nodes or more, and keep machines that share this label's value in one."`
 	Retention    *retention      `placeholder:"DURATION" help:"How long to keep readings, or forever. A new cluster records it (default: 90d); later it can only lengthen that."`
 	ReplaceAfter client.Duration `default:"10m" help:"How long a node may be silent before its shards are copied to others (default: ${default})."`
+	SlowQuestion client.Duration `default:"1s" help:"Log the questions that take this long (default: ${default})."`
 	Credentials  string          `env:"LACUNA_CREDENTIALS" placeholder:"DIR" help:"Folder that lacuna init made. Needed to listen beyond loopback."`
 	AllowUser    []string        `placeholder:"USER" help:"Without credentials, the users who may read and write besides this one and root, or all."`
 	TrustDisk    bool            `help:"For this start, vouch that no later data folder of this node is to be had, and go on without peers that are away or have lost data. On an older copy, this gives up what was saved since."`
@@ -57,7 +58,7 @@ func (c *serveCmd) Run(ctx context.Context, console *Console) (err error) {
 	cfg := node.Config{
 		Name: c.Name, Zone: c.Zone, Dir: c.Data, Listen: c.Listen, PeerListen: c.PeerListen,
 		ReplaceAfter: c.ReplaceAfter.Std(), Retention: keeper.NoRetention, TrustDisk: c.TrustDisk,
-		CellLabel: c.CellLabel, Markers: cmp.Or(c.MarkerDir, marker.UsersFolder()),
+		SlowQuestion: c.SlowQuestion.Std(), CellLabel: c.CellLabel, Markers: cmp.Or(c.MarkerDir, marker.UsersFolder()),
 	}
 	if c.Retention != nil {
 		cfg.Retention = time.Duration(*c.Retention)

@@ -2,9 +2,11 @@ package cli
 
 import (
 	"fmt"
+	"net/url"
 	"strconv"
 	"time"
 
+	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
@@ -22,6 +24,38 @@ func parseTimeIn(text string, now time.Time, zone *time.Location) (int64, error)
 		return 0, fmt.Errorf("%q would be Unix milliseconds, and so %s: write a date as 2027-01-05", text, clock(ms))
 	}
 	return ms, err
+}
+
+// fixTimes replaces the times that a person has given for a question by plain ones. Only the archive knows what has settled.
+func (c *Connection) fixTimes(v url.Values, now time.Time, settled func(*client.Client) (int64, error)) error {
+	zone, err := wire.LoadZone(v.Get("tz"))
+	if err != nil {
+		return usageError(err)
+	}
+	err = wire.ResolveSettled(v, func() (int64, error) {
+		archive, err := c.asker()
+		if err != nil {
+			return 0, err
+		}
+		defer archive.Close()
+		return settled(archive)
+	})
+	if client.HasCode(err, client.CodeInvalid) {
+		return usageError(err)
+	} else if err != nil {
+		return err
+	}
+	for _, name := range []string{"time", "from", "to"} {
+		if v.Get(name) == "" {
+			continue
+		}
+		ms, err := parseTimeIn(v.Get(name), now, zone)
+		if err != nil {
+			return usageError(fmt.Errorf("--%s: %w", name, err))
+		}
+		v.Set(name, clock(ms))
+	}
+	return nil
 }
 
 // clockIn spells a time in RFC 3339, with a zone's offset.

@@ -29,6 +29,8 @@ type Config struct {
 	Peers map[string]string
 	// ReplaceAfter is how long a node may be silent before its shards are copied to others.
 	ReplaceAfter time.Duration
+	// SlowQuestion is how long a question takes before it is logged. Default: a second.
+	SlowQuestion time.Duration
 	// Retention is how long the node asks that readings be kept: zero for ever, or keeper.NoRetention.
 	Retention time.Duration
 	// Version names the program, for lacuna status.

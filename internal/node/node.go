@@ -32,6 +32,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/peer"
 	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/internal/query"
+	"github.com/lacuna-archive/lacuna/internal/query/usage"
 	"github.com/lacuna-archive/lacuna/internal/replica"
 )
 
@@ -58,6 +59,7 @@ type Node struct {
 	keeper    *keeper.Keeper
 	ingest    *ingest.Service
 	queries   *query.Service
+	ledger    *usage.Ledger
 	http      *http.Server
 	// replica is set once the node has an inventory and has read its disk.
 	replica atomic.Pointer[replica.Set]
@@ -166,17 +168,19 @@ func (n *Node) assemble() (err error) {
 		return err
 	}
 	n.ingest.SetInventory(n.keeper)
+	n.ledger = usage.NewLedger(cfg.Name, cfg.SlowQuestion, n.log)
 	n.queries = query.New(query.Config{
 		Transport: n.transport, Inventory: n.keeper, Cores: cfg.Cores, Account: n.account, Logger: n.log, Registerer: n.registry,
-		Asked: n.ingest.NoteQuestion, Now: n.keeper.Now,
+		Asked: n.ingest.NoteQuestion, Worked: n.ledger.Worked, Now: n.keeper.Now, Connections: cfg.maxConnections(),
 	})
 	n.reads.Waiting = n.queries.DiskWait
 	n.queries.OnStarved(n.ingest.NoteStarved)
 	n.transport.Handle(methodStatus, n.serveStatus)
+	n.transport.Handle(methodUsage, n.serveUsage)
 	n.registerMetrics()
 	n.http = &http.Server{
 		Handler: api.New(api.Config{
-			Node: n, Keeper: n.keeper, Ingest: n.ingest, Queries: n.queries, Account: n.account,
+			Node: n, Keeper: n.keeper, Ingest: n.ingest, Queries: n.queries, Account: n.account, Ledger: n.ledger,
 			Registry: n.registry, Logger: n.log, Tokens: cfg.Credentials != nil, Guests: cfg.Guests,
 		}),
 		ConnContext: func(ctx context.Context, c net.Conn) context.Context {
@@ -258,6 +262,7 @@ func (n *Node) Run(ctx context.Context) error {
 func (n *Node) Close() error {
 	n.stopping.Store(true)
 	n.log.Info("stopping")
+	n.queries.EndWaits()
 	drain, cancel := context.WithTimeout(context.Background(), drainTimeout)
 	defer cancel()
 	if n.http.Shutdown(drain) != nil {

@@ -123,20 +123,26 @@ func (n *Node) serveStatus(context.Context, string, []byte) ([]byte, error) {
 }
 
 func (n *Node) askStatus(ctx context.Context, name string) (r report, err error) {
+	err = n.askNode(ctx, name, peer.Live, methodStatus, nil, &r)
+	return r, err
+}
+
+// askNode decodes a node's report on itself.
+func (n *Node) askNode(ctx context.Context, name string, lane peer.Lane, method string, payload []byte, report any) error {
 	timeout := statusTimeout
 	if !n.transport.Healthy(name) {
 		timeout = suspectStatusTimeout
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	reply, err := n.transport.Call(ctx, name, peer.Live, methodStatus, nil)
+	reply, err := n.transport.Call(ctx, name, lane, method, payload)
 	if errors.Is(err, context.DeadlineExceeded) {
-		return r, errors.New("it did not reply within " + timeout.String())
+		return errors.New("it did not reply within " + timeout.String())
 	}
 	if err != nil {
-		return r, err
+		return err
 	}
-	return r, json.Unmarshal(reply, &r)
+	return json.Unmarshal(reply, report)
 }
 
 // Cluster asks every node how it is doing, and describes the nodes and the shards.

@@ -96,9 +96,13 @@ func (o *outcome) failure(partial bool) error {
 	case partial:
 		return nil
 	}
+	return o.unavailable("")
+}
+
+func (o *outcome) unavailable(otherwise string) error {
 	return wire.Unavailablef("%d of the shards that the question needs cannot be read, shard %d among them (%v): "+
-		"each needs two of its three replicas; try again, see /v1/cluster, "+
-		"or query with partial=true for the other groups", len(o.failed), slices.Min(o.failed), o.cause)
+		"each needs two of its three replicas; try again, or start the nodes that lacuna status shows as down%s",
+		len(o.failed), slices.Min(o.failed), o.cause, otherwise)
 }
 
 // run asks each replica once, unless seats are moving or messages are lost. A node that loses a seat then fails the
@@ -107,6 +111,7 @@ func (c *call) run(ctx context.Context) outcome {
 	if err := c.awaitSlot(ctx); err != nil {
 		return outcome{fatal: err}
 	}
+	c.noteCost(ctx)
 	cluster, began := c.plan.snapshot.Cluster, time.Now()
 	got := c.ask(ctx, cluster, slices.Collect(maps.Keys(c.costs)), nil)
 	pause := checkEvery

@@ -39,6 +39,8 @@ type Request struct {
 	WithinLives bool
 	// Scrapes has each target count as one source, whose readings are its scrapes. It is only for counting them.
 	Scrapes bool
+	// CouldBePartial says that the asker could have set Partial, so that an error may advise it.
+	CouldBePartial bool
 	// NoNotes leaves [wire.AnswerNotes] out of the binary encoding.
 	NoNotes bool
 	// Plain asks for the first version of the binary encoding, which has no then, coverage or hold_unknown.
@@ -183,6 +185,7 @@ func (e *Service) withPlan(ctx context.Context, asker string, s wire.Selection, 
 			return err
 		}
 		p.final, p.again = round > 0, again
+		notePlan(ctx, s, p)
 		var stale *staleError
 		if err := run(p); !errors.As(err, &stale) {
 			return err

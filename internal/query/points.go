@@ -32,6 +32,14 @@ func metricsOf(ctx context.Context, s wire.Selection, snapshot *inventory.Snapsh
 	return []string{s.Metric}
 }
 
+// namesOf returns the matchers for the metrics that a selection takes.
+func namesOf(ctx context.Context, metric string) catalog.Matchers {
+	if names, several := ctx.Value(metricsKey{}).(catalog.Matchers); several {
+		return names
+	}
+	return Named(metric)
+}
+
 func selectStreams(ctx context.Context, s wire.Selection, snapshot *inventory.Snapshot, matchers catalog.Matchers) (all []catalog.Selected) {
 	if ctx.Value(toleranceKey{}) == listDoubt { // the inventory lists those
 		return nil
@@ -211,15 +219,6 @@ func (e *Service) servePoints(ctx context.Context, from string, payload []byte) 
 	var nothing scanRequest // the sources are selected below
 	nothing.Question.Span = q.Range()
 	return e.scanWith(ctx, from, &r, &nothing, func(ctx context.Context, _ *scan.Question, in *scan.Input) ([]byte, error) {
-		var errs [2]error
-		q.Metrics, errs[0] = e.ParseMatchers(ctx, r.Asker, body.Names, in.Memory)
-		q.Matchers, errs[1] = e.ParseMatchers(ctx, r.Asker, body.Match, in.Memory)
-		if err := cmp.Or(errs[:]...); err != nil {
-			return nil, err
-		}
-		for _, m := range q.Metrics {
-			m.Name = points.NameLabel
-		}
 		if err := e.selectForPoints(ctx, r.Asker, &body, in); err != nil {
 			return nil, err
 		}
@@ -230,6 +229,15 @@ func (e *Service) servePoints(ctx context.Context, from string, payload []byte) 
 // selectForPoints gives the input the sources of a request.
 func (e *Service) selectForPoints(ctx context.Context, asker string, body *pointsRequest, in *scan.Input) error {
 	q := &body.Question
+	var errs [2]error
+	q.Metrics, errs[0] = e.ParseMatchers(ctx, asker, body.Names, in.Memory)
+	q.Matchers, errs[1] = e.ParseMatchers(ctx, asker, body.Match, in.Memory)
+	if err := cmp.Or(errs[:]...); err != nil {
+		return err
+	}
+	for _, m := range q.Metrics {
+		m.Name = points.NameLabel
+	}
 	cost := time.Duration(len(body.Streams)+len(body.TargetSlices)) * matchCost
 	return e.Run(ctx, sched.Single(asker, cost, func() (err error) {
 		for _, s := range body.Streams {

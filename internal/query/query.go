@@ -193,6 +193,9 @@ func (e *Service) run(
 	defer call.intake.leaveLobby()
 	got := call.run(ctx)
 	reserved := call.intake.close()
+	if r.CouldBePartial && !r.Partial && got.fatal == nil && !got.overloaded() && len(got.failed) > 0 && len(got.failed) < len(call.costs) {
+		return nil, got.unavailable(". Meanwhile, a partial answer has the other groups: ask with partial=true")
+	}
 	if err := got.failure(r.Partial && sources > 0); err != nil { // with no group, none can be named
 		return nil, err
 	}

@@ -73,10 +73,14 @@ type Config struct {
 	Inventory Inventory
 	// Asked, if set, is called for each question, each share of one, and each job of [Service.Run].
 	Asked func()
+	// Worked, if set, is that of [sched.Scheduler].
+	Worked func(asker string, took time.Duration)
 	// Now tells the present, up to which reports go. Default: time.Now.
 	Now func() time.Time
 	// Cores is how many cores questions may keep busy. Default: 2.
 	Cores int
+	// Connections is how many the node keeps open for clients, if that is limited.
+	Connections int
 	// Account is the node's memory for requests.
 	// Default: one of 2 GiB.
 	Account    *memory.Account
@@ -95,6 +99,7 @@ type Service struct {
 	bulkPace  *bulkPace
 	order     machineOrder
 	lobby     lobby
+	waiting   *waitingRoom
 	hedges    prometheus.Counter
 	failures  rate.Sometimes // are logged
 }
@@ -112,6 +117,7 @@ func New(cfg Config) *Service {
 	e := &Service{
 		Config:    cfg,
 		bulkPace:  newBulkPace(),
+		waiting:   newWaitingRoom(&cfg),
 		failures:  rate.Sometimes{First: 10, Interval: time.Second},
 		scheduler: sched.New(cfg.Cores),
 		router:    newRouter(cfg.Transport.Name(), cfg.Transport.Healthy, cfg.Transport.Gauge()),
@@ -121,6 +127,9 @@ func New(cfg Config) *Service {
 		}),
 	}
 	e.scheduler.Logger = cfg.Logger
+	if cfg.Worked != nil {
+		e.scheduler.Worked = cfg.Worked
+	}
 	e.scheduler.LimitWaiting(int(cfg.Account.Limit() / accountEachWaiting))
 	e.router.starting = cfg.Transport.Starting
 	if cfg.Registerer != nil {
@@ -134,6 +143,7 @@ func New(cfg Config) *Service {
 	cfg.Transport.HandleLent(methodWhole, e.guarded(e.serveWhole))
 	cfg.Transport.HandleLent(methodPoints, e.guarded(e.servePoints))
 	cfg.Transport.HandleLent(methodGists, e.guarded(e.serveGists))
+	cfg.Transport.Handle(methodWatch, e.guarded(e.serveWatch))
 	return e
 }
 

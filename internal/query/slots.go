@@ -64,13 +64,16 @@ func awaitSlotToPlan(ctx context.Context, snapshot *inventory.Snapshot, matchers
 	return awaitSlot(ctx, sched.LightCost+1)
 }
 
-func (c *call) awaitSlot(ctx context.Context) error {
-	var whole time.Duration
+func (c *call) cost() (whole time.Duration) {
 	for _, cost := range c.costs {
 		whole += cost
 	}
+	return whole
+}
+
+func (c *call) awaitSlot(ctx context.Context) error {
 	if c.background {
 		return awaitSlot(ctx, sched.LightCost+1)
 	}
-	return awaitSlot(ctx, whole/rankedShares)
+	return awaitSlot(ctx, c.cost()/rankedShares)
 }

@@ -32,11 +32,7 @@ func (e *Service) addTargets(ctx context.Context, asker string, p *plan, metric 
 	if !p.snapshot.MayHaveTargets() || ctx.Value(takesTargetsKey{}) == nil || wire.IsTarget(metric) {
 		return nil
 	}
-	names, several := ctx.Value(metricsKey{}).(catalog.Matchers)
-	if !several {
-		names = Named(metric)
-	}
-	p.targets, err = e.Targets(ctx, asker, p.snapshot, names, matchers)
+	p.targets, err = e.Targets(ctx, asker, p.snapshot, namesOf(ctx, metric), matchers)
 	p.sources, p.matchers = p.sources+p.targetCount(), matchers
 	return err
 }

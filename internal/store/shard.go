@@ -61,6 +61,7 @@ type Shard struct {
 	// count as damaged although no read of them has shown it.
 	unreadable *unreadableError
 	givenUp    map[string]bool
+	watches    watches
 }
 
 // Open opens the shard in a folder, or begins one. Damage is no error here, nor is a file that the disk fails to read:
@@ -135,18 +136,23 @@ func (s *Shard) Apply(facts []model.Fact) {
 		s.apply(facts[:n])
 		facts = facts[n:]
 	}
+	s.watches.wake()
 }
 
 // apply takes in facts of one source.
 func (s *Shard) apply(facts []model.Fact) {
 	f := &facts[0]
 	src := s.toChange(f.Source)
-	if _, ok := src.timeline.Continue(f); ok {
+	if changed, ok := src.timeline.Continue(f); ok {
 		s.take(src, f)
+		s.watches.note(src.id, changed)
 		facts = facts[1:]
 	}
 	if len(facts) > 0 {
-		src.timeline.AddAll(facts, func(part model.Fact, _ model.Span) { s.take(src, &part) })
+		src.timeline.AddAll(facts, func(part model.Fact, changed model.Span) {
+			s.take(src, &part)
+			s.watches.note(src.id, changed)
+		})
 	}
 }
 

@@ -17,6 +17,10 @@ Time: TypeAlias = str | int | date
 Duration: TypeAlias = str | timedelta
 # Prometheus label matchers, or the value that each label must have.
 Match: TypeAlias = str | Mapping[str, str]
+# How far apart bounds may lie: a number, or text such as "1%".
+Tolerance: TypeAlias = float | str
+# A duration, or seconds.
+Wait: TypeAlias = Duration | float
 Across: TypeAlias = Literal["sum", "count", "min", "max", "avg"]
 Over: TypeAlias = Literal["avg", "sum", "count", "min", "max", "last"]
 
@@ -41,6 +45,10 @@ def _spell(value: object) -> str:
 
 def _names(by: str | Sequence[str]) -> list[str]:
     return [name.strip() for name in (by.split(",") if isinstance(by, str) else by) if name]
+
+
+def _goal(tolerance: Tolerance | None, wait: Wait | None) -> dict[str, object]:
+    return {"tolerance": tolerance, "wait": timedelta(seconds=wait) if isinstance(wait, int | float) else wait}
 
 
 class Client:
@@ -86,12 +94,16 @@ class Client:
         then: str | None = None,
         over: Over | None = None,
         across: Across = "sum",
+        tolerance: Tolerance | None = None,
+        wait: Wait | None = None,
     ) -> pd.DataFrame:
-        """Returns a row for each group and bucket. `value` is NaN unless the row is `complete`."""
+        """Returns a row for each group and bucket. `value` is NaN unless the row is `complete`.
+
+        `tolerance` adds the column `good_enough`. With `wait`, `attrs["waited"]["reason"]` says why the answer came.
+        """
         by = _names(by)
-        answer = self._select(
-            "/v1/query", metric, start, end, match, by, step=step, then=then, over=over, across=across, detail="summary"
-        )
+        options: Document = {"step": step, "then": then, "over": over, "across": across, **_goal(tolerance, wait)}
+        answer = self._select("/v1/query", metric, start, end, match, by, detail="summary", **options)
         return _frames.cells(answer, by, self._tz)
 
     def eval(
@@ -105,10 +117,12 @@ class Client:
         bound: Literal["lower", "upper"] | None = None,
         certain: bool = False,
         estimate: bool = False,
+        tolerance: Tolerance | None = None,
+        wait: Wait | None = None,
     ) -> pd.DataFrame:
         """Returns a row for each point of a PromQL expression: over a range, at a time, or else at present."""
         when = {"from": start, "to": end, "step": step, "time": time, "tz": self._tz}
-        options = {"bound": bound, "certain": certain, "estimate": estimate}
+        options: Document = {"bound": bound, "certain": certain, "estimate": estimate, **_goal(tolerance, wait)}
         return _frames.points(self._ask("POST", "/v1/eval", {"expr": expr, **when, **options}), self._tz, certain)
 
     def now(
@@ -119,12 +133,14 @@ class Client:
         by: str | Sequence[str] = (),
         across: Across = "sum",
         estimate: bool = False,
+        tolerance: Tolerance | None = None,
+        wait: Wait | None = None,
     ) -> pd.DataFrame:
         """Returns each group's level at the newest instant whose readings were all due."""
         by = _names(by)
         self._check_labels(match, by, metric)
         parameters = {"metric": metric, "match": match, "by": by, "across": across, "estimate": estimate}
-        return _frames.points(self._ask("GET", "/v1/now", parameters), self._tz)
+        return _frames.points(self._ask("GET", "/v1/now", {**parameters, **_goal(tolerance, wait)}), self._tz)
 
     def readings(
         self, metric: str, start: Time = "now-1h", end: Time = "now", *, match: Match | None = None
@@ -159,6 +175,12 @@ class Client:
         """Returns a row for each term of each machine."""
         self._check_labels(match, [])
         return _frames.machines(self._ask("GET", "/v1/machines", {"match": match}), self._tz)
+
+    def top(
+        self, last: Duration = "5m", *, by: Literal["user", "token"] = "user"
+    ) -> tuple[pd.DataFrame, pd.DataFrame]:
+        """Returns, to an administrator, who has lately asked how much, and the slow questions."""
+        return _frames.usage(self._ask("GET", "/v1/top", {"last": last, "by": by}), self._tz)
 
     def _select(
         self,

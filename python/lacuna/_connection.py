@@ -1,5 +1,6 @@
 """Requests to any of an archive's nodes."""
 
+import contextlib
 import gzip
 import http.client
 import ipaddress
@@ -7,7 +8,10 @@ import itertools
 import json
 import math
 import random
+import re
+import socket
 import ssl
+import threading
 import time
 from collections.abc import Mapping, Sequence
 from typing import Any
@@ -20,6 +24,16 @@ _CONNECT_TIMEOUT = 3.0
 _TEMPORARY = (429, 502, 503, 504)
 # These replies come in pieces, and the timeout is for each.
 _STREAMS = ("/v1/readings", "/v1/machines")
+_UNITS = {"ms": 1, "s": 1000, "m": 60_000, "h": 3_600_000, "d": 86_400_000}
+_DURATION = re.compile(r"(\d+)(ms|s|m|h|d)")
+# While a node holds a question that waits, it is asked this often, in seconds, whether it still answers.
+_PROBE_EVERY = 5.0
+# What a node says that is yet to be upgraded, so that another may serve the request.
+_PREDATES = re.compile(r'unknown parameter "(tolerance|wait)"|there is nothing at "/v1/top"|\w+: "settled.*write Unix')
+
+
+def milliseconds(duration: str) -> int:
+    return sum(int(n) * _UNITS[unit] for n, unit in _DURATION.findall(duration))
 
 
 class LacunaError(Exception):
@@ -83,46 +97,71 @@ class Connection:
     def ask(self, method: str, path: str, parameters: Mapping[str, str]) -> Document:
         """Returns the reply to a request that changes nothing, and so may be repeated."""
         deadline = time.monotonic() + self._patience
+        waited_out = time.monotonic() + milliseconds(parameters.get("wait", "")) / 1000
         for attempt in itertools.count():
-            untrusted = 0
+            hopeless = 0
             for node in self._nodes:
+                began = time.monotonic()
+                wait = max(waited_out - began, 0)
                 try:
-                    status, body = self._exchange(node, method, path, urlencode(parameters))
+                    status, body = self._exchange(node, method, path, urlencode(parameters), wait)
                 except ssl.SSLCertVerificationError as error:
                     message = f"{node.geturl()}: {error.verify_message}: give the cluster's ca.pem as ca"
-                    failure, untrusted = LacunaError(0, "unavailable", message), untrusted + 1
+                    failure, hopeless = LacunaError(0, "unavailable", message), hopeless + 1
                     continue
                 except (OSError, EOFError, http.client.HTTPException) as error:
                     failure = LacunaError(0, "unavailable", f"{node.geturl()}: {error}: check the address")
                     continue
+                finally:
+                    if wait and time.monotonic() - began > 1:  # it was held: the next node gets what is left
+                        left = max(waited_out - time.monotonic(), 0)
+                        parameters = {**parameters, "wait": f"{round(left * 1000)}ms"}
+                        deadline = time.monotonic() + self._patience
                 if status == 200:
                     self._nodes = [node, *(other for other in self._nodes if other != node)]
                     document: Document = json.loads(body)
                     return document
                 failure = _refusal(status, body)
-                if status not in _TEMPORARY:
+                if _PREDATES.match(failure.message):
+                    hopeless += 1
+                elif status not in _TEMPORARY:
                     raise failure
                 if status == 429:  # the others are as busy, so the next is asked only after a pause
                     self._nodes = [*(other for other in self._nodes if other != node), node]
                     break
             pause = min(2**attempt, 8) * random.uniform(1, 1.25)  # the archive's Retry-After is a second
-            if untrusted == len(self._nodes) or time.monotonic() + pause > deadline:
+            if hopeless == len(self._nodes) or time.monotonic() + pause > deadline:
                 break
             time.sleep(pause)
         raise failure
 
-    def _exchange(self, node: SplitResult, method: str, path: str, form: str) -> tuple[int, bytes]:
-        link: http.client.HTTPConnection
+    def _link(self, node: SplitResult) -> http.client.HTTPConnection:
         if node.scheme == "https":
-            link = http.client.HTTPSConnection(node.netloc, timeout=_CONNECT_TIMEOUT, context=self._tls)
-        else:
-            link = http.client.HTTPConnection(node.netloc, timeout=_CONNECT_TIMEOUT)
-        headers = dict(self._headers)
-        if self._timeout and path not in _STREAMS:
-            headers["Lacuna-Timeout"] = str(math.ceil(self._timeout * 1000))
+            return http.client.HTTPSConnection(node.netloc, timeout=_CONNECT_TIMEOUT, context=self._tls)
+        return http.client.HTTPConnection(node.netloc, timeout=_CONNECT_TIMEOUT)
+
+    def _hang_up_if_silent(self, node: SplitResult, waiting: socket.socket, done: threading.Event) -> None:
+        """Tells a node that holds a question from one that is frozen or gone."""
+        while not done.wait(_PROBE_EVERY):
+            try:
+                with contextlib.closing(self._link(node)) as probe:
+                    probe.request("GET", node.path.rstrip("/") + "/v1/ready")
+                    probe.getresponse().read()
+            except (OSError, http.client.HTTPException):
+                with contextlib.suppress(OSError):  # it may just have been closed
+                    socket.socket.shutdown(waiting, socket.SHUT_RDWR)  # beneath TLS, which the other thread is in
+                return
+
+    def _exchange(self, node: SplitResult, method: str, path: str, form: str, wait: float) -> tuple[int, bytes]:
+        link, headers, done = self._link(node), dict(self._headers), threading.Event()
+        timeout = self._timeout and self._timeout + wait
+        if timeout and path not in _STREAMS:
+            headers["Lacuna-Timeout"] = str(math.ceil(timeout * 1000))
         try:
             link.connect()
-            link.sock.settimeout(self._timeout)
+            link.sock.settimeout(timeout)
+            if wait:
+                threading.Thread(target=self._hang_up_if_silent, args=(node, link.sock, done), daemon=True).start()
             target = node.path.rstrip("/") + path
             if method == "GET":
                 link.request(method, f"{target}?{form}", headers=headers)
@@ -132,4 +171,5 @@ class Connection:
             body = reply.read()  # raises if the reply breaks off, so a part never passes for the whole
             return reply.status, gzip.decompress(body) if reply.getheader("Content-Encoding") == "gzip" else body
         finally:
+            done.set()
             link.close()

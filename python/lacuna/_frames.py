@@ -1,22 +1,20 @@
 """The API's documents as frames, with a row for each cell."""
 
-import re
 import warnings
 from collections.abc import Iterable, Mapping, Sequence
 from itertools import chain
-from typing import Any
+from typing import Any, Literal
 
 import pandas as pd
 
-from lacuna._connection import Document
+from lacuna._connection import Document, milliseconds
 
-_UNITS = {"ms": 1, "s": 1000, "m": 60_000, "h": 3_600_000, "d": 86_400_000}
 _SHARES = ("seconds", "reporting", "off", "lost", "unknown", "coverage", "may_fill", "given_up")
 _NARROWING = ("lower_rises", "upper_falls")
 
 
-def _times(milliseconds: Iterable[int | None], tz: str | None) -> pd.Series:
-    return pd.to_datetime(pd.Series(list(milliseconds), dtype="Int64"), unit="ms", utc=True).dt.tz_convert(tz or "UTC")
+def _times(times: Iterable[int | None], tz: str | None) -> pd.Series:
+    return pd.to_datetime(pd.Series(list(times), dtype="Int64"), unit="ms", utc=True).dt.tz_convert(tz or "UTC")
 
 
 def _floats(figures: Iterable[float | str]) -> pd.Series:
@@ -44,7 +42,7 @@ def _frame(
         values = pd.Series([group.get(name, "") for group in labels], dtype="object")
         first[column] = values.repeat(repeat).reset_index(drop=True)
     frame = pd.DataFrame({**first, **columns})
-    bulky = ("series", "sources", "groups", "silent", "machines", "times", "edges")
+    bulky = ("series", "sources", "groups", "silent", "machines", "times", "edges", "askers", "slow")
     frame.attrs = {name: value for name, value in document.items() if name not in bulky}
     return frame
 
@@ -59,7 +57,7 @@ def _warn_of_spelling(document: Document) -> None:
 def _edges(answer: Document) -> list[int]:
     if "edges" in answer:
         return list(answer["edges"])
-    step = sum(int(n) * _UNITS[unit] for n, unit in re.findall(r"(\d+)(ms|s|m|h|d)", answer["step"]))
+    step = milliseconds(answer["step"])
     return [*range(answer["from"], answer["to"], step), answer["to"]]
 
 
@@ -80,6 +78,8 @@ def cells(answer: Document, by: Sequence[str], tz: str | None) -> pd.DataFrame:
     }
     if "then" in answer:
         columns["coverage"] = _floats(_joined(series, "coverage"))
+    if "good_enough" in answer:
+        columns["good_enough"] = pd.Series(_joined(series, "good_enough"), dtype="bool")
     if any(s.get("unseen") for s in series):
         columns["unseen"] = pd.Series([s.get("unseen", False) for s in series for _ in edges[1:]], dtype="bool")
     _warn_of_spelling(answer)
@@ -99,6 +99,8 @@ def points(evaluation: Document, tz: str | None, certain: bool = False) -> pd.Da
     }
     if any("estimate" in s for s in series):
         columns["estimate"] = _floats(chain.from_iterable(s.get("estimate", ["NaN"] * len(times)) for s in series))
+    if "good_enough" in evaluation:
+        columns["good_enough"] = pd.Series(_joined(series, "good_enough"), dtype="bool")
     _warn_of_spelling(evaluation)
     labels = [s["labels"] for s in series]
     frame = _frame(columns, evaluation, labels, sorted(set(chain.from_iterable(labels))), len(times))
@@ -179,6 +181,24 @@ def silent(report: Document, tz: str | None) -> pd.DataFrame:
         **{name: _floats(s[name] for s in sources) for name in _NARROWING},
     }
     return _frame(columns, report)
+
+
+def usage(top: Document, tz: str | None) -> tuple[pd.DataFrame, pd.DataFrame]:
+    def columns(rows: Sequence[Document], names: str, dtype: Literal["object", "int64"]) -> dict[str, pd.Series]:
+        return {name: pd.Series([row.get(name, "") for row in rows], dtype=dtype) for name in names.split()}
+
+    askers = {
+        **columns(top["askers"], "token user", "object"),
+        **{name: _floats(row[name] for row in top["askers"]) for name in ("work_seconds", "seconds")},
+        **columns(top["askers"], "questions slow refused failed bytes running waiting", "int64"),
+    }
+    slow = {
+        "time": _times((row["time"] for row in top["slow"]), tz),
+        "seconds": _floats(milliseconds(row["took"]) / 1000 for row in top["slow"]),
+        **columns(top["slow"], "status", "int64"),
+        **columns(top["slow"], "node token user address path parameters", "object"),
+    }
+    return _frame(askers, top), _frame(slow, top)
 
 
 def machines(listing: Document, tz: str | None) -> pd.DataFrame:

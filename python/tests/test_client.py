@@ -3,6 +3,7 @@
 import http.client
 import math
 import os
+import socket
 import ssl
 import unittest
 from collections.abc import Sequence
@@ -59,6 +60,38 @@ class ClientTest(unittest.TestCase):
         self.assert_column(frame, "upper", [6, 24, 0, 40] + [math.inf] * 4)
         self.assertEqual((frame["start"][5], frame["end"][7]), (START + timedelta(hours=1), END))
         self.assertEqual((frame.attrs["complete"], frame.attrs["stored"]), (False, 5))
+
+    def test_a_cell_that_is_good_enough_still_has_no_value(self) -> None:
+        frame = self.archive.query("jobs", START, END, step="1h", match=AYR, tolerance=20)
+        self.assert_column(frame, "good_enough", [True, True, True, False])
+        self.assert_column(frame, "value", [6, None, 0, None])
+        self.assertIs(frame.attrs["good_enough"], False)
+        self.assert_column(self.archive.eval("sum(jobs) or vector(0)", time=START, tolerance="1%"), "good_enough", [False])
+        last = self.archive.query("jobs", "settled-1h", "settled", match=AYR)
+        self.assertEqual((last["end"][0] - last["start"][0], last["end"][0].minute % 20), (timedelta(hours=1), 0))
+
+    def test_a_wait_says_why_it_ended_and_adds_to_the_timeout(self) -> None:
+        sending = http.client.HTTPSConnection
+        with mock.patch.object(sending, "putheader", autospec=True, side_effect=sending.putheader) as put:
+            decided = Client(timeout=30).eval("sum(jobs) > 5", time=START, wait="10m")
+        self.assertGreater(int({call.args[1]: call.args[2] for call in put.call_args_list}["Lacuna-Timeout"]), 300_000)
+        self.assertEqual(decided.attrs["waited"]["reason"], "decided")
+        self.assertEqual(self.archive.now("jobs", wait=0.05).attrs["waited"]["reason"], "timeout")
+
+    def test_a_wait_leaves_a_frozen_node(self) -> None:
+        with socket.create_server(("127.0.0.1", 0)) as frozen:
+            with (
+                mock.patch.multiple("lacuna._connection", _PROBE_EVERY=0.01, _CONNECT_TIMEOUT=0.2),
+                self.assertRaisesRegex(LacunaError, "unavailable"),
+            ):
+                Client(f"http://127.0.0.1:{frozen.getsockname()[1]}", token="", patience=0).now("jobs", wait="10m")
+
+    def test_top_names_each_user(self) -> None:
+        Client(user="Jörg").query("jobs", START, END)
+        askers, slow = self.archive.top()
+        self.assertIn("Jörg", list(askers["user"]))
+        self.assertIn("n1", askers.attrs["unheard"])
+        self.assertIn("parameters", slow)
 
     def test_series_come_and_go_and_a_hole_may_hide_others(self) -> None:
         frame = self.archive.query("slurm_jobs", START, END, step="1h", by="account")

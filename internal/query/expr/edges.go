@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/catalog"
+	"github.com/lacuna-archive/lacuna/internal/query"
 	"github.com/lacuna-archive/lacuna/internal/query/expr/bounds"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
@@ -91,9 +92,6 @@ func (e *evaluation) keepAfter1970(p *plan, ends Instants) (*plan, Instants, err
 }
 
 const (
-	// A reading may take as long as its source's interval to arrive, but within these limits. Prometheus's
-	// remote write holds samples back for 5 s, and a relay waits for those that come out of order.
-	leastDelivery, mostDelivery = int64(5 * wire.Second), int64(30 * wire.Second)
 	// longestAwaited is the longest interval that the present waits for. A slower source would make
 	// every answer as old as its own last reading.
 	longestAwaited = int64(5 * wire.Minute)
@@ -104,15 +102,12 @@ const (
 // Interval returns the longest time that a source may take from one reading to the next.
 func Interval(source *catalog.Source) int64 { return max(source.Period, source.Hold) }
 
-// due returns the time before which all of a source's readings should have arrived by now. That depends on
-// its declaration alone, so a dead machine does not hold the present back.
+// due is [query.Due] for the sources that the present waits for.
 func due(source *catalog.Source, now int64) int64 {
-	wait := Interval(source)
-	if wait > longestAwaited || source.End <= now-2*longestAwaited {
+	if Interval(source) > longestAwaited || source.End <= now-2*longestAwaited {
 		return now + 1
 	}
-	delivery := min(max(wait, leastDelivery), mostDelivery)
-	return model.Floor(now-delivery-(wait-source.Period), source.Period)
+	return query.Due(source, now)
 }
 
 // settled returns the newest instant whose windows hold only readings that are due. A selector that looks
@@ -122,7 +117,7 @@ func (e *evaluation) settled(p *program, at Instants) (settled int64, _ error) {
 	offset := func(l *leaf) int64 { return l.plan.offset + l.scope.shift.offset }
 	nearNow := func(l *leaf) bool {
 		return l.plan != nil && !l.plan.pinned && !l.scope.shift.pinned &&
-			at.last()-offset(l) >= e.now-longestAwaited-mostDelivery && at.First-offset(l) <= e.now+clockSlack
+			at.last()-offset(l) >= e.now-longestAwaited-query.MostDelivery && at.First-offset(l) <= e.now+clockSlack
 	}
 	if e.Settling == AsAsked || !slices.ContainsFunc(p.leaves, nearNow) {
 		return settled, nil

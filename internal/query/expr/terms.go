@@ -76,7 +76,7 @@ func (c *compiler) hiddenSeams(p *plan, s scope) []string {
 	}
 	span := (&leaf{plan: p, scope: s}).span(c.At)
 	if c.Settling != AsAsked {
-		span.From -= longestAwaited + mostDelivery + clockSlack
+		span.From -= longestAwaited + query.MostDelivery + clockSlack
 	}
 	hidden := slices.DeleteFunc(c.changingLabels(p, span), func(name string) bool {
 		return slices.Contains(p.grouping, name) != p.without

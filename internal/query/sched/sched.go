@@ -73,7 +73,9 @@ func Single(client string, cost time.Duration, work func() error) Job {
 // Scheduler runs jobs. It is safe for concurrent use.
 type Scheduler struct {
 	// Logger is told of panics. It may be replaced before the first job.
-	Logger       *slog.Logger
+	Logger *slog.Logger
+	// Worked is told what each task took. It may be replaced likewise, and must be quick.
+	Worked       func(client string, took time.Duration)
 	cores        int
 	light, heavy *pool
 	small, wide  *gate
@@ -84,7 +86,7 @@ type Scheduler struct {
 
 // New starts a scheduler that keeps up to the given number of cores busy.
 func New(cores int) *Scheduler {
-	s := &Scheduler{Logger: slog.Default(), cores: cores}
+	s := &Scheduler{Logger: slog.Default(), Worked: func(string, time.Duration) {}, cores: cores}
 	s.watch.processClock, s.watch.tell = priority.ProcessClock, func() {}
 	s.light, s.heavy = newPool(s, func() {}), newPool(s, priority.Lower)
 	s.small = newGate(smallSlots*cores, waitingEachCore*cores, s.light.idle)

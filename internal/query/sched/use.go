@@ -42,6 +42,7 @@ func (p *pool) runHere(j *Job) error {
 
 // charge notes what a task took. The caller holds the lock.
 func (p *pool) charge(j *Job, took time.Duration) {
+	p.owner.Worked(j.Client, took)
 	if j.Background {
 		return
 	}

@@ -1,0 +1,100 @@
+package api
+
+import (
+	"context"
+	"net/http"
+	"slices"
+
+	"github.com/lacuna-archive/lacuna/internal/query"
+	"github.com/lacuna-archive/lacuna/internal/query/expr"
+	"github.com/lacuna-archive/lacuna/internal/query/expr/bounds"
+	"github.com/lacuna-archive/lacuna/internal/view"
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+// This file judges answers: by a tolerance, and by whether they end a wait.
+
+// queryAsDocument answers in JSON from the decoded figures, which a calendar, a tolerance and a wait all need.
+func (s *server) queryAsDocument(w http.ResponseWriter, r *http.Request, q wire.Query) error {
+	goal := goal{wait: q.Wait, reach: view.HeldSpan, anyChange: q.Tolerance != ""}
+	if q.Over != "" {
+		goal.reach = view.OwnSpan
+	}
+	return s.answer(w, r, goal, func(ctx context.Context) (finding, error) {
+		a, err := s.Queries.Answer(ctx, query.Request{Query: q, Asker: asker(r), CouldBePartial: true})
+		if err != nil {
+			return finding{}, err
+		}
+		found := finding{partial: len(a.Unavailable) > 0}
+		found.send = func(r *http.Request, waited *wire.Waited) error {
+			a.Waited = waited
+			return s.writeLargeJSON(w, r, a, itemsOf(a))
+		}
+		if tolerance, given := toleranceOf(q.Tolerance); given && markAnswer(a, tolerance) {
+			found.reason = wire.WaitedGoodEnough
+		}
+		if a.Complete {
+			found.reason = wire.WaitedComplete
+		}
+		return found, nil
+	})
+}
+
+func itemsOf(a *wire.Answer) (items int) {
+	for _, series := range a.Series {
+		items += 1 + len(series.Stored)
+	}
+	for _, report := range a.Sources {
+		items += 1 + len(report.Gaps) + len(report.Tails)
+	}
+	return items
+}
+
+// toleranceOf takes a parameter that has been checked.
+func toleranceOf(text string) (_ wire.Tolerance, given bool) {
+	if text == "" {
+		return wire.Tolerance{}, false
+	}
+	tolerance, err := wire.ParseTolerance(text)
+	return tolerance, err == nil
+}
+
+// markAnswer marks the cells that are good enough, and tells whether all are. None is of a series that may lack sources.
+func markAnswer(a *wire.Answer, tolerance wire.Tolerance) bool {
+	all := len(a.Unavailable) == 0
+	for i := range a.Series {
+		s := &a.Series[i]
+		whole := !a.MayLack(s)
+		s.GoodEnough = make([]bool, len(s.Lower))
+		for j := range s.GoodEnough {
+			s.GoodEnough[j] = whole && tolerance.Allows(s.Lower[j], s.Upper[j])
+		}
+		all = all && !slices.Contains(s.GoodEnough, false)
+	}
+	a.GoodEnough = &all
+	return all
+}
+
+func goodEnough(p bounds.Point, tolerance wire.Tolerance) bool {
+	outer := p.Outer()
+	return p.Settled() || p.Presence == bounds.Certain && !p.MayBeNaN && tolerance.Allows(outer.Lower, outer.Upper)
+}
+
+func allGoodEnough(result *expr.Result, tolerance wire.Tolerance) bool {
+	return result.Decided() && !slices.ContainsFunc(result.Series, func(s expr.Series) bool {
+		return slices.ContainsFunc(s.Points, func(p bounds.Point) bool { return !goodEnough(p, tolerance) })
+	})
+}
+
+// reasonFor returns why the result of an expression ends a wait, if it does.
+func reasonFor(x wire.Expression, chooses bool, result *expr.Result) string {
+	switch tolerance, given := toleranceOf(x.Tolerance); {
+	case result.Exact():
+		return wire.WaitedExact
+	case given && allGoodEnough(result, tolerance):
+		return wire.WaitedGoodEnough
+	case !given && chooses && result.Decided():
+		return wire.WaitedDecided
+	}
+	return ""
+}

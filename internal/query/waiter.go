@@ -1,0 +1,179 @@
+package query
+
+import (
+	"context"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/internal/base/sleep"
+	"github.com/lacuna-archive/lacuna/internal/catalog"
+	"github.com/lacuna-archive/lacuna/internal/placement"
+	"github.com/lacuna-archive/lacuna/internal/view"
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+// A question that waits is asked as any other, again and again. Between two tries it holds only a call to a replica of
+// each of its shards, which returns when their holes have changed. Those calls only say when to try: every answer passes
+// its own barrier. journal/waiting.md has the reasons.
+
+const (
+	// tryPause is the least time between two tries, and blindPause that while no replica tells of changes.
+	tryPause, blindPause = 100 * time.Millisecond, time.Second
+	// tryCost is the processor time that a pass over the replicas takes besides their scans.
+	tryCost = time.Millisecond
+)
+
+// Waiter tells when a question is worth another try. It is for one goroutine.
+type Waiter struct {
+	Awaited
+	service *Service
+	party   *party
+	// last is the latest try that succeeded, and failed tells that one has failed since.
+	last   *try
+	failed bool
+	// closed is the latest try after which no hole could fill any more.
+	closed *try
+
+	mu sync.Mutex
+	// known has the digests of holes as they were before the next try.
+	known map[watched]uint64
+}
+
+// Awaited says who waits, and for what.
+type Awaited struct {
+	// Token is the unit of the limits on waiting, and Asker that of a [Request].
+	Token, Asker string
+	Reach        view.Reach
+	// AnyChange says that the answer may do while holes are left.
+	AnyChange bool
+}
+
+// try is what one asking of a question has read.
+type try struct {
+	waiter *Waiter
+
+	mu       sync.Mutex
+	subjects map[subjectName]*subject
+	slices   map[*catalog.Slice]bool
+	cost     time.Duration
+}
+
+type tryKey struct{}
+
+// NewWaiter returns one that must be closed.
+func (e *Service) NewWaiter(a Awaited) *Waiter {
+	return &Waiter{Awaited: a, service: e, known: map[watched]uint64{}}
+}
+
+// Close gives the waiter's seat back.
+func (w *Waiter) Close() {
+	if w.party != nil {
+		w.service.waiting.leave(w.Token)
+	}
+}
+
+// Try calls ask with a context that notes what the question reads. If it succeeds, final tells that
+// no reading is expected any more that could change the answer.
+func (w *Waiter) Try(ctx context.Context, ask func(context.Context) error) (final bool, _ error) {
+	t := &try{waiter: w, subjects: map[subjectName]*subject{}, slices: map[*catalog.Slice]bool{}}
+	err := ask(context.WithValue(ctx, tryKey{}, t))
+	w.failed = err != nil
+	if w.failed {
+		return false, err
+	}
+	w.last = t
+	return w.final(), nil
+}
+
+// final holds if the last try has read only slices that had no hole left to fill before it.
+func (w *Waiter) final() bool { return w.closed != nil && maps.Equal(w.closed.slices, w.last.slices) }
+
+func (w *Waiter) canWatch() bool {
+	return w.service.Inventory.Current().Features >= placement.ToldFeatures
+}
+
+// notePlan adds a plan to the try that ctx may carry, before it is run.
+func notePlan(ctx context.Context, selection wire.Selection, p *plan) {
+	t, _ := ctx.Value(tryKey{}).(*try)
+	if t == nil {
+		return
+	}
+	s := newSubject(t.waiter, subjectName{selection, spellNames(namesOf(ctx, selection.Metric))}, p)
+	t.mu.Lock()
+	repeated := t.subjects[s.name] != nil
+	t.subjects[s.name] = s
+	t.cost += time.Duration(p.sources) * lookCost
+	for _, slice := range s.slices {
+		t.slices[slice] = true
+	}
+	t.mu.Unlock()
+	if w := t.waiter; w.last == nil && w.AnyChange && w.canWatch() && !repeated {
+		s.learnHoles(ctx)
+	}
+}
+
+// noteCost adds a pass over the replicas to the try that ctx may carry.
+func (c *call) noteCost(ctx context.Context) {
+	if t, trying := ctx.Value(tryKey{}).(*try); trying {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		t.cost += tryCost + c.cost() + c.reporting
+	}
+}
+
+// Await follows a try that has succeeded at least once. It returns when the next is due, at the latest at the limit.
+// Its error is of type *[wire.Error], or is that of ctx.
+func (w *Waiter) Await(ctx context.Context, limit time.Time) (err error) {
+	room := w.service.waiting
+	if w.party == nil {
+		if w.party, err = room.enter(w.Token); err != nil {
+			return err
+		}
+	}
+	waiting, end := context.WithDeadline(ctx, limit)
+	defer end()
+	defer context.AfterFunc(room.open, end)()
+	if w.failed || w.final() || !w.canWatch() {
+		w.awaitTurn(waiting, blindPause)
+	} else {
+		w.awaitChange(waiting)
+	}
+	if room.open.Err() != nil {
+		return wire.Unavailablef("%s is stopping: wait at another node", w.service.Transport.Name())
+	}
+	return ctx.Err()
+}
+
+func (w *Waiter) awaitTurn(ctx context.Context, pause time.Duration) {
+	if sleep.For(ctx, pause) == nil {
+		w.service.waiting.awaitTurn(ctx, w.party, w.last.cost)
+	}
+}
+
+// awaitChange returns once it is the question's turn after a change. The first time that no hole is left to fill, the
+// next try is most likely the last, and so it needs no turn.
+func (w *Waiter) awaitChange(ctx context.Context) {
+	var tasks, following sync.WaitGroup
+	defer tasks.Wait()
+	ctx, end := context.WithCancel(ctx)
+	defer end()
+	changed := sync.OnceFunc(func() {
+		tasks.Go(func() {
+			w.awaitTurn(ctx, tryPause)
+			end()
+		})
+	})
+	for _, s := range w.last.subjects {
+		following.Go(func() { s.follow(ctx, s.shards(), nil, changed) })
+	}
+	following.Wait()
+	if ctx.Err() != nil {
+		return
+	}
+	if w.closed != nil {
+		changed()
+		<-ctx.Done()
+	}
+	w.closed = w.last
+}
