@@ -122,6 +122,9 @@ func (c *Client) send(ctx context.Context, n *node, req *request) (*http.Respons
 	if user, named := ctx.Value(userKey{}).(string); named {
 		r.Header.Set(wire.UserHeader, url.PathEscape(user))
 	}
+	if ctx.Value(asStoredKey{}) != nil {
+		r.Header.Set(wire.AsStoredHeader, "1")
+	}
 	if req.receipt != "" {
 		r.Header.Set(wire.ReceiptHeader, string(req.receipt))
 	}

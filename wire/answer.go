@@ -58,6 +58,8 @@ type Answer struct {
 	Unavailable []Group `json:"unavailable,omitempty"`
 	// Sites are those that the asker's token is limited to, if it is. The answer is about no others.
 	Sites []string `json:"sites,omitempty"`
+	// Corrections are the voids and retractions that touch it: at most [MaxNamedCorrections], the voids first.
+	Corrections []Correction `json:"corrections,omitempty"`
 	// Warnings name the labels or the metric of the question that no target and no stored series has. They may be misspelt.
 	Warnings []string `json:"warnings,omitempty"`
 }
@@ -190,8 +192,10 @@ type Readings struct {
 	Complete  bool   `json:"complete"`
 	Counts
 	// Sites are those that the asker's token is limited to, if it is. The reply is about no others.
-	Sites   []string         `json:"sites,omitempty"`
-	Sources []SourceReadings `json:"sources"`
+	Sites []string `json:"sites,omitempty"`
+	// Corrections are the voids and retractions that touch it: at most [MaxNamedCorrections], the voids first.
+	Corrections []Correction     `json:"corrections,omitempty"`
+	Sources     []SourceReadings `json:"sources"`
 }
 
 // SourceReadings is one source's report, with its holes listed, and its stored readings.

@@ -66,6 +66,8 @@ type Availability struct {
 	Complete bool `json:"complete"`
 	// Sites are those that the asker's token is limited to, if it is.
 	Sites []string `json:"sites,omitempty"`
+	// Corrections are the voids and retractions that touch it: at most [MaxNamedCorrections], the voids first.
+	Corrections []Correction `json:"corrections,omitempty"`
 	// Total is about all the matched sources.
 	Total Shares `json:"total"`
 	// Groups has those with a source in service in the range, in the order of their labels.

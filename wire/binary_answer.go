@@ -21,6 +21,8 @@ const (
 	answerMagic = "LcA\x01"
 	levelMagic  = "LcA\x02"
 	notesMagic  = "LcA\x03"
+	// correctionsMagic begins those of the notes, before any version.
+	correctionsMagic = "LcA\x04"
 )
 
 // The flags of a report.

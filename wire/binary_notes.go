@@ -6,17 +6,18 @@ import (
 	"slices"
 )
 
-// AnswerNotes is what an answer about series has beyond one about streams.
+// AnswerNotes is what an answer about series, or one with corrections, has beyond the others.
 type AnswerNotes struct {
 	Warnings []string
 	// Unseen has the index of each unseen series, in order.
 	Unseen []int
 	// Targets is empty, or has that of each report.
-	Targets []string
+	Targets     []string
+	Corrections []Correction
 }
 
 func (a *Answer) notes() *AnswerNotes {
-	n := &AnswerNotes{Warnings: a.Warnings}
+	n := &AnswerNotes{Warnings: a.Warnings, Corrections: a.Corrections}
 	for i := range a.Series {
 		if a.Series[i].Unseen {
 			n.Unseen = append(n.Unseen, i)
@@ -32,6 +33,9 @@ func (a *Answer) notes() *AnswerNotes {
 
 // Append appends the notes, if there are any. They come before [AppendAnswerHead].
 func (n *AnswerNotes) Append(b []byte) []byte {
+	if len(n.Corrections) > 0 {
+		b = appendCorrections(append(b, correctionsMagic...), n.Corrections)
+	}
 	if len(n.Warnings)+len(n.Unseen)+len(n.Targets) == 0 {
 		return b
 	}
@@ -50,6 +54,10 @@ func (n *AnswerNotes) Append(b []byte) []byte {
 }
 
 func (d *recordDecoder) notes() (n AnswerNotes) {
+	if bytes.HasPrefix(d.B, []byte(correctionsMagic)) {
+		d.Bytes(len(correctionsMagic))
+		n.Corrections = d.corrections()
+	}
 	if !bytes.HasPrefix(d.B, []byte(notesMagic)) {
 		return n
 	}
@@ -70,7 +78,7 @@ func (n *AnswerNotes) addTo(a *Answer) bool {
 	if len(n.Targets) > len(a.Sources) || slices.ContainsFunc(n.Unseen, func(i int) bool { return i >= len(a.Series) }) {
 		return false
 	}
-	a.Warnings = n.Warnings
+	a.Warnings, a.Corrections = n.Warnings, n.Corrections
 	for _, i := range n.Unseen {
 		a.Series[i].Unseen = true
 	}
@@ -78,4 +86,27 @@ func (n *AnswerNotes) addTo(a *Answer) bool {
 		a.Sources[i].Target = target
 	}
 	return true
+}
+
+func appendCorrections(b []byte, list []Correction) []byte {
+	b = appendNumbers(b, int64(len(list)))
+	for _, c := range list {
+		for _, text := range [...]string{c.ID, string(c.Kind), string(c.Of), c.Machine, c.Metric, c.Reason, c.By} {
+			b = appendString(b, text)
+		}
+		b = appendNumbers(b, int64(c.Machines), c.From, c.To, c.Made)
+	}
+	return b
+}
+
+func (d *recordDecoder) corrections() (list []Correction) {
+	const leastBytes = 11
+	for range d.length(leastBytes) {
+		list = append(list, Correction{
+			ID: d.string(), Kind: CorrectionKind(d.string()), Of: CorrectionKind(d.string()),
+			Machine: d.string(), Metric: d.string(), Reason: d.string(), By: d.string(),
+			Machines: int(d.number()), From: d.number(), To: d.number(), Made: d.number(),
+		})
+	}
+	return list
 }

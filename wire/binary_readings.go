@@ -14,11 +14,12 @@ import (
 // A binary stream of readings is records, each a kind, a 32-bit length and a body.
 // The totals come last, so that a stream that breaks off cannot pass for a whole one.
 const (
-	sourceRecord  = 'S'
-	scrapesRecord = 'T'
-	targetRecord  = 'N'
-	endRecord     = 'E'
-	recordHead    = 5
+	sourceRecord      = 'S'
+	scrapesRecord     = 'T'
+	targetRecord      = 'N'
+	correctionsRecord = 'C' // comes just before the end
+	endRecord         = 'E'
+	recordHead        = 5
 	// recordReadings is the most readings in one record.
 	recordReadings = 1 << 20
 )
@@ -62,6 +63,9 @@ func AppendSourceReadings(b []byte, s *SourceReadings) []byte {
 
 // AppendReadingsEnd ends a binary stream of readings with all of r but Sources.
 func AppendReadingsEnd(b []byte, r *Readings) []byte {
+	if at := len(b); len(r.Corrections) > 0 {
+		b = endRecordAt(appendCorrections(append(b, correctionsRecord, 0, 0, 0, 0), r.Corrections), at)
+	}
 	at := len(b)
 	b = appendString(append(b, endRecord, 0, 0, 0, 0), r.Metric)
 	b = r.append(appendNumbers(b, r.From, r.To, int64(r.Inventory), bit(r.Complete)))
@@ -89,6 +93,7 @@ func DecodeReadings(stream io.Reader, each func(*SourceReadings) error) (*Readin
 		source *SourceReadings
 		runs   runDecoder
 		target string // of the next record
+		named  []Correction
 	)
 	for {
 		body.Reset()
@@ -112,12 +117,18 @@ func DecodeReadings(stream io.Reader, each func(*SourceReadings) error) (*Readin
 			if d.Err() == nil {
 				continue
 			}
+		case correctionsRecord:
+			named = d.corrections()
+			if d.Err() == nil {
+				continue
+			}
 		case sourceRecord, scrapesRecord:
 			report.Target, target = target, ""
 			d.report(&report)
 			d.holes(&report)
 		case endRecord:
 			totals = &Readings{Metric: d.string(), From: d.number(), To: d.number(), Inventory: d.Uvarint(), Complete: d.number() != 0, Counts: d.counts()}
+			totals.Corrections = named
 			for len(d.B) > 0 && d.Err() == nil {
 				totals.Sites = append(totals.Sites, d.string())
 			}

@@ -2,16 +2,26 @@ package wire
 
 // Correction is one entry in a machine's list of all that has been said against its past. Lists merge by union.
 type Correction struct {
-	// ID follows from the other fields, so it is the same in every archive. The archive sets it.
+	// ID follows from the other fields, so it is the same in every archive. The archive sets it. A void has the one that it
+	// was given, on all its machines, and so has its reversal.
 	ID   string         `json:"id,omitempty"`
 	Kind CorrectionKind `json:"kind"`
 	// Of is the kind that a take-back cancels.
-	Of     CorrectionKind `json:"of,omitempty"`
-	Metric string         `json:"metric"`
-	From   int64          `json:"from"`
-	To     int64          `json:"to"`
+	Of CorrectionKind `json:"of,omitempty"`
+	// Machine is set where no listing of machines tells it. An answer names each correction once, with the first of the
+	// Machines that it touches there, and the span that covers all theirs.
+	Machine  string `json:"machine,omitempty"`
+	Machines int    `json:"machines,omitzero"`
+	// Metric is empty in a void of all.
+	Metric string `json:"metric"`
+	From   int64  `json:"from"`
+	To     int64  `json:"to"`
 	// Made is when the archive took it, or 0 if that was before it kept such a list.
 	Made int64 `json:"made,omitzero"`
+	// Reason is why an administrator made a void, or reversed it.
+	Reason string `json:"reason,omitempty"`
+	// By names the machine's stream that counts in place of the voided one. See [ReplacementPrefix].
+	By string `json:"by,omitempty"`
 }
 
 // CorrectionKind says what a [Correction] means for its span.
@@ -32,7 +42,25 @@ const (
 	ResetAway CorrectionKind = "reset"
 	// TakenBack cancels, in its span, the corrections of one kind that were made before it.
 	TakenBack CorrectionKind = "take_back"
+	// Voided time had nothing due. It has no readings and no holes, like the time between two terms.
+	Voided CorrectionKind = "void"
+	// Reversed ends the void with the same id.
+	Reversed CorrectionKind = "reversal"
 	// Figures is only ever what a take-back is of: a stream's limits, outliers, interval, former hold or given-up time. It
 	// keeps an older backup from bringing those back.
 	Figures CorrectionKind = "figures"
 )
+
+// Correcting returns the declaration that makes some voids or reversals. Those of one machine must be together.
+func Correcting(entries []Correction) Declaration {
+	d := Declaration{Backdate: true, Machines: []Machine{}}
+	for _, c := range entries {
+		if len(d.Machines) == 0 || d.Machines[len(d.Machines)-1].Name != c.Machine {
+			d.Machines = append(d.Machines, Machine{Name: c.Machine})
+		}
+		m := &d.Machines[len(d.Machines)-1]
+		c.Machine = ""
+		m.Corrections = append(m.Corrections, c)
+	}
+	return d
+}

@@ -58,6 +58,8 @@ type Evaluation struct {
 	Waited *Waited `json:"waited,omitzero"`
 	// Sites are those that the asker's token is limited to, if it is. The answer is about no others.
 	Sites []string `json:"sites,omitempty"`
+	// Corrections are the voids and retractions that touch it: at most [MaxNamedCorrections], the voids first.
+	Corrections []Correction `json:"corrections,omitempty"`
 	// Warnings name what is amiss. Infos say what was answered.
 	Warnings []string `json:"warnings,omitempty"`
 	Infos    []string `json:"infos,omitempty"`

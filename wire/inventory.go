@@ -76,7 +76,7 @@ type Machine struct {
 	// and [Declaration.Seen].
 	TakeBack []string `json:"take_back,omitempty"`
 	// Corrections has the entries of the machine's list that touch this term. The spans above follow from them.
-	// The archive sets them, and only a restore takes them.
+	// The archive sets them, and only a restore takes them all. Voids and reversals need just [Declaration.Backdate].
 	Corrections []Correction `json:"corrections,omitempty"`
 }
 

@@ -54,6 +54,8 @@ func (d *answerDecoder) answerField(a *Answer) {
 		d.decode(&a.Edges)
 	case "sites":
 		d.decode(&a.Sites)
+	case "corrections":
+		d.decode(&a.Corrections)
 	case "warnings":
 		d.decode(&a.Warnings)
 	case "then":

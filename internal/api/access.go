@@ -64,6 +64,9 @@ func (s *server) authorize(r *http.Request, need access) (*http.Request, error) 
 	if need == reader && !caller.ReadsAll() {
 		ctx = query.WithinSites(ctx, caller.Token().Sites)
 	}
+	if r.Header.Get(wire.AsStoredHeader) != "" && (r.URL.Path == "/v1/query" || r.URL.Path == "/v1/readings") {
+		ctx = query.AsStored(ctx)
+	}
 	if s.Tokens && (need == admin || need == writer && r.Method != http.MethodGet && r.Method != http.MethodHead) {
 		ctx = context.WithValue(ctx, changing{}, true)
 	}

@@ -123,6 +123,10 @@ func (s *server) routes() map[string]methods {
 		"/v1/backup/outlines": {get: {reader, s.joined(s.outlines)}},
 		"/v1/backup/readings": {get: {reader, s.joined(s.backupReadings)}},
 
+		"/v1/corrections":         {get: {anyToken, s.joined(s.listCorrections)}},
+		"/v1/corrections/void":    {post: {admin, s.joined(s.void)}},
+		"/v1/corrections/reverse": {post: {admin, s.joined(s.reverse)}},
+
 		"/v1/retention":      {post: {admin, s.joined(ticketed(s.setRetention))}},
 		"/v1/upgrade":        {post: {admin, s.joined(s.endUpgrade)}},
 		"/v1/clock":          {post: {admin, s.joined(s.confirmClock)}},

@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"strconv"
 
+	"github.com/lacuna-archive/lacuna/internal/query"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
@@ -20,7 +21,7 @@ func (s *server) outlines(w http.ResponseWriter, r *http.Request) error {
 	if v.Get("metric") == "" || errFrom != nil || errTo != nil {
 		return wire.Invalidf("give a metric, and from and to in Unix milliseconds")
 	}
-	outlines, err := s.Queries.Outlines(r.Context(), asker(r), wire.Selection{Metric: v.Get("metric"), Match: v.Get("match"), From: from, To: to})
+	outlines, err := s.Queries.Outlines(query.AsStored(r.Context()), asker(r), wire.Selection{Metric: v.Get("metric"), Match: v.Get("match"), From: from, To: to})
 	if err != nil {
 		return err
 	}
@@ -37,5 +38,5 @@ func (s *server) backupReadings(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	return s.Queries.WriteBackupReadings(r.Context(), asker(r), selection, negotiate(w, r), w)
+	return s.Queries.WriteBackupReadings(query.AsStored(r.Context()), asker(r), selection, negotiate(w, r), w)
 }

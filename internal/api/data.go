@@ -86,8 +86,11 @@ func (s *server) readings(w http.ResponseWriter, r *http.Request) error {
 			ctx = query.ForOldBackup(ctx)
 		}
 		if !strings.Contains(r.Header.Get("Accept"), wire.ToldListings) {
-			ctx = query.ForUntoldBackup(ctx)
+			ctx = query.ForUntoldBackup(query.AsStored(ctx)) // or a void could hide its machine from the check
 		}
+	}
+	if format == query.Binary && !strings.Contains(r.Header.Get("Accept"), wire.ToldListings) {
+		ctx = query.WithoutNotes(ctx)
 	}
 	if format == query.Binary && firstVersion(r) {
 		return s.Queries.WritePlainReadings(ctx, asker(r), selection, w)

@@ -22,7 +22,7 @@ import (
 const evaluatedSeriesBytes, evaluatedPointBytes, evaluatedLabelBytes = 1 << 10, 200, 80
 
 func (s *server) engine() *expr.Engine {
-	return &expr.Engine{Archive: s.Queries, Inventory: s.Keeper, Now: s.Keeper.Now, Later: s.Keeper.Later}
+	return &expr.Engine{Archive: s.Queries, Inventory: countedInventory{s.Keeper}, Now: s.Keeper.Now, Later: s.Keeper.Later}
 }
 
 func (s *server) eval(w http.ResponseWriter, r *http.Request) error {
@@ -189,6 +189,7 @@ func evaluation(x wire.Expression, result *expr.Result) *wire.Evaluation {
 	reply := &wire.Evaluation{
 		Expr: x.Expr, Times: make([]int64, result.At.Count), Exact: result.Exact(),
 		Series: make([]wire.EvaluatedSeries, 0, len(result.Series)), Warnings: result.Warnings, Infos: result.Infos,
+		Corrections: result.Corrections,
 	}
 	for i := range reply.Times {
 		reply.Times[i] = result.At.At(i)

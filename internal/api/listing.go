@@ -107,10 +107,15 @@ func (s *server) selectMachines(
 	if err := wire.CheckParameters(v, "match"); err != nil {
 		return nil, nil, err
 	}
+	return s.matchMachines(r, v.Get("match"))
+}
+
+// matchMachines returns the terms that match and that the caller may see, in order.
+func (s *server) matchMachines(r *http.Request, match string) (*inventory.Snapshot, []*catalog.Machine, error) {
 	ctx, caller, asker := r.Context(), callerOf(r), asker(r)
 	held := s.Account.Open(ctx, asker)
 	defer held.Release()
-	matchers, err := s.Queries.ParseMatchers(ctx, asker, v.Get("match"), held)
+	matchers, err := s.Queries.ParseMatchers(ctx, asker, match, held)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -558,6 +558,70 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/Top"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/corrections:
+    get:
+      operationId: listCorrections
+      summary: List the corrections of machines; a token with sites sees only theirs
+      parameters:
+        - $ref: "#/components/parameters/match"
+        - {name: id, in: query, description: List this correction alone., schema: {type: string}}
+      responses:
+        "200":
+          description: An entry for each machine, in the order in which they were made.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/CorrectionList"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/corrections/void:
+    post:
+      operationId: void
+      summary: State that nothing was due from some machines for some time (administrators)
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [match, reason]
+              properties:
+                match: {type: string, description: Label matchers. Only the time of the terms that match is voided.}
+                metric: {type: string, description: "A stream, or a target such as `target/node`. By default all, also those that are declared later."}
+                from: {type: integer, description: Unix milliseconds. By default before the first reading.}
+                to: {type: integer, description: "Unix milliseconds. By default never, so later readings do not count either."}
+                reason: {type: string, maxLength: 500}
+                id: {type: string, pattern: "^[0-9a-f]{16}$", description: "By default a random one. Give your own, and the request is safe to repeat."}
+                preview: {type: boolean, description: Change nothing.}
+      responses:
+        "200":
+          description: An entry for each machine. Unless it is a preview, every later query sees them.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/CorrectionList"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/corrections/reverse:
+    post:
+      operationId: reverse
+      summary: Reverse a void, so that what it has hidden counts again, and its replacement does not (administrators)
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [id]
+              properties:
+                id: {type: string}
+                reason: {type: string, maxLength: 500}
+                preview: {type: boolean, description: Change nothing.}
+      responses:
+        "200":
+          description: An entry for each machine. The request is safe to repeat.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/CorrectionList"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/ticket:
     get:
       operationId: ticket
@@ -859,19 +923,8 @@ components:
           items: {type: string}
         corrections:
           type: array
-          description: The entries of the machine's list of corrections that touch this term. The archive sets them, and only a restore takes them.
-          items:
-            type: object
-            additionalProperties: false
-            required: [kind, metric, from, to]
-            properties:
-              id: {type: string}
-              kind: {type: string, enum: [retracted, unfounded, given_up, doubted, reset, take_back]}
-              of: {type: string, enum: [retracted, given_up, doubted, figures], description: The kind that a take-back cancels.}
-              metric: {type: string}
-              from: {$ref: "#/components/schemas/Time"}
-              to: {$ref: "#/components/schemas/Time"}
-              made: {$ref: "#/components/schemas/Time"}
+          description: The entries of the machine's list of corrections that touch this term. The archive sets them, and only a restore takes them all. Voids and reversals need just `backdate`.
+          items: {$ref: "#/components/schemas/Correction"}
         feeder: {type: string, maxLength: 64, description: "What the machine's agent last said of itself. The archive only keeps it."}
         given_up:
           type: object
@@ -912,6 +965,34 @@ components:
                   mixed: {type: array, items: {type: string}, description: Those in which the parts of one sum have differed. No question may use them.}
                   complete: {type: boolean, description: "There have been no other labels. With none at all, the stream is no sum."}
               target: {$ref: "#/components/schemas/Target"}
+    Correction:
+      type: object
+      description: One entry in a machine's list of all that has been said against its past.
+      additionalProperties: false
+      required: [kind, metric, from, to]
+      properties:
+        id: {type: string, description: "A void has one on all its machines, and its reversal has the same."}
+        kind: {type: string, enum: [retracted, unfounded, given_up, doubted, reset, take_back, void, reversal]}
+        of: {type: string, enum: [retracted, given_up, doubted, figures], description: The kind that a take-back cancels.}
+        machine: {type: string, description: "In an answer, the first of those that it touches."}
+        machines: {type: integer, description: "In an answer, how many it touches."}
+        metric: {type: string, description: It is empty in a void of all.}
+        from: {$ref: "#/components/schemas/Time"}
+        to: {$ref: "#/components/schemas/Time"}
+        made: {$ref: "#/components/schemas/Time"}
+        reason: {type: string}
+        by: {type: string, description: "The machine's stream that counts in place of the voided one: `replacement/` and 16 hexadecimal digits."}
+    NamedCorrections:
+      type: array
+      description: The standing voids and retractions that touch the answer, each once, the voids first.
+      maxItems: 100
+      items: {$ref: "#/components/schemas/Correction"}
+    CorrectionList:
+      type: object
+      required: [inventory, corrections]
+      properties:
+        inventory: {$ref: "#/components/schemas/Count"}
+        corrections: {type: array, items: {$ref: "#/components/schemas/Correction"}}
     Target:
       type: object
       additionalProperties: false
@@ -1011,7 +1092,7 @@ components:
             properties:
               run: {type: integer}
               mark: {type: integer}
-              code: {type: string, enum: [unknown_source, invalid, conflict, future, expired, forbidden, outdated, dropped, quota]}
+              code: {type: string, enum: [unknown_source, invalid, conflict, future, expired, forbidden, outdated, dropped, quota, voided]}
               hold: {$ref: "#/components/schemas/Duration"}
               since: {$ref: "#/components/schemas/Time"}
               message: {type: string}
@@ -1051,6 +1132,7 @@ components:
               description: Bucket i runs from edge i to edge i+1.
               items: {$ref: "#/components/schemas/Time"}
             sites: {type: array, description: Those that the token is limited to., items: {type: string}}
+            corrections: {$ref: "#/components/schemas/NamedCorrections"}
             then: {type: string, description: "An answer names its `then` or its `over`."}
             over: {type: string}
             across: {type: string}
@@ -1140,6 +1222,7 @@ components:
       required: [expr, times, exact, series]
       properties:
         sites: {$ref: "#/components/schemas/Names"}
+        corrections: {$ref: "#/components/schemas/NamedCorrections"}
         expr: {type: string}
         times: {type: array, items: {type: integer, format: int64}, description: The instants that were answered.}
         age: {type: string, description: "In an answer about the present, how long ago its instant was."}
@@ -1208,6 +1291,7 @@ components:
           required: [sources]
           properties:
             sites: {type: array, description: Those that the token is limited to., items: {type: string}}
+            corrections: {$ref: "#/components/schemas/NamedCorrections"}
             sources:
               type: array
               items:
@@ -1237,6 +1321,7 @@ components:
         inventory: {$ref: "#/components/schemas/Count"}
         complete: {type: boolean}
         sites: {$ref: "#/components/schemas/Names"}
+        corrections: {$ref: "#/components/schemas/NamedCorrections"}
         total: {$ref: "#/components/schemas/Shares"}
         groups:
           type: array

@@ -12,6 +12,8 @@ func (s *Catalog) BeyondEarlierBackups(source Source) string {
 	switch {
 	case slices.ContainsFunc(s.Machine(source.Machine.Name).Corrections, lost):
 		return "a reset or a take-back"
+	case s.Machine(source.Machine.Name).hasVoids():
+		return "a void"
 	case source.Target != nil:
 		return "a target"
 	case source.Summed.isSum():

@@ -45,6 +45,10 @@ type Catalog struct {
 	summed        map[uint32]*wire.Summed // by metric; see [Catalog.noteSummed]
 	hasTargets    bool                    // or has had some
 	naming        uint64
+
+	corrected       *correctedIndex // nil if there are no slices
+	hasReplacements bool            // among its metrics
+	declared        *Catalog        // set in a counted one
 }
 
 // Empty returns the catalog of a cluster that has not formed.
@@ -54,7 +58,8 @@ func Empty() *Catalog {
 
 var namings atomic.Uint64
 
-func newNaming() uint64 { return namings.Add(1) }
+// newNaming leaves the next number to [Catalog.Counted].
+func newNaming() uint64 { return namings.Add(2) }
 
 // Naming is the same in two catalogs of a process only if each id that both have has the same name and term in them.
 // A restore renames machines, and a reset renumbers terms. A later catalog has no smaller one.

@@ -82,7 +82,20 @@ func (s *Catalog) Apply(c *Change) *Catalog {
 		next.addSlices(c.Slices)
 		next.putMachines(s, c.Machines, c.Dropped)
 	}
+	if len(c.Slices)+len(c.Machines)+len(c.Dropped)+len(c.Metrics)+len(c.DroppedMetrics) > 0 {
+		next.corrected = new(correctedIndex)
+	}
+	if s.movesParts(c) {
+		next.naming = newNaming()
+	}
 	return &next
+}
+
+// movesParts tells whether a change may give other ids or numbers to the terms of [Catalog.Counted].
+func (s *Catalog) movesParts(c *Change) bool {
+	voided := func(m *Machine) bool { return m != nil && (m.hasVoids() || s.Machine(m.Name).hasVoids()) }
+	return c.LastMachine/partIDs != s.lastMachine/partIDs || slices.ContainsFunc(c.Machines, voided) ||
+		slices.ContainsFunc(c.Dropped, func(id uint32) bool { return voided(s.MachineByID(id)) })
 }
 
 // Copies estimates how many entries of the index of names Apply copies for a change. That is what

@@ -24,17 +24,35 @@ type Correction struct {
 	Metric   string
 	model.Span
 	Made int64
+	// Void is the id of a void or its reversal. Only those have the other two.
+	Void, Reason, By string
+}
+
+func correctionFrom(in wire.Correction) Correction {
+	c := Correction{Kind: in.Kind, Of: in.Of, Metric: in.Metric, Span: model.Span{From: in.From, To: in.To}, Made: in.Made}
+	if isVoidKind(c.Kind) {
+		c.Void, c.Reason, c.By = in.ID, in.Reason, in.By
+	}
+	return c
+}
+
+func (c *Correction) describe() wire.Correction {
+	return wire.Correction{ID: c.ID(), Kind: c.Kind, Of: c.Of, Metric: c.Metric, From: c.From, To: c.To, Made: c.Made, Reason: c.Reason, By: c.By}
 }
 
 // ID names the correction among those of its machine.
 func (c Correction) ID() string {
+	if c.Void != "" {
+		return c.Void
+	}
 	return fmt.Sprintf("%016x", xxh3.HashString(fmt.Sprintf("%s %s %d %d %d %s", c.Kind, c.Of, c.From, c.To, c.Made, c.Metric)))
 }
 
 // compareCorrections puts each correction after those of its metric and kind that could make it needless.
 func compareCorrections(a, b Correction) int {
 	return cmp.Or(cmp.Compare(a.Metric, b.Metric), cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Of, b.Of),
-		cmp.Compare(a.From, b.From), cmp.Compare(b.To, a.To), cmp.Compare(b.Made, a.Made))
+		cmp.Compare(a.From, b.From), cmp.Compare(b.To, a.To), cmp.Compare(b.Made, a.Made),
+		cmp.Compare(a.Void, b.Void), cmp.Compare(a.By, b.By), cmp.Compare(a.Reason, b.Reason))
 }
 
 // Corrections returns the list of a machine, which must not be modified.
@@ -156,7 +174,7 @@ func (e *entry) correctMetric(metric uint32, all []Correction) (list []Correctio
 		switch {
 		case slices.Contains(shownKinds[:], c.Kind):
 			standing = append(standing, c)
-		case c.To > e.base.Horizon:
+		case c.To > e.base.Horizon || isVoidKind(c.Kind):
 			list = append(list, c)
 		}
 	}
@@ -200,7 +218,7 @@ func withoutTakenBack(all []Correction) []Correction {
 }
 
 // withoutNeedless sorts some corrections, and drops copies and those that lie within a later one of their kind.
-// Each reset stays.
+// Each reset, void and reversal stays.
 func withoutNeedless(list []Correction) []Correction {
 	slices.SortFunc(list, compareCorrections)
 	var widest Correction
@@ -209,6 +227,6 @@ func withoutNeedless(list []Correction) []Correction {
 			widest = c
 			return false
 		}
-		return c.Made <= widest.Made && c.Kind != wire.ResetAway
+		return c.Made <= widest.Made && c.Kind != wire.ResetAway && !isVoidKind(c.Kind)
 	})
 }

@@ -76,11 +76,16 @@ func (d *Draft) declareMachine(old []*Machine, in *wire.Machine, backdate bool) 
 	if err := e.declareSpans(e.date); err != nil {
 		return nil, err
 	}
-	e.applyCorrections()
-	if err := firstError(e.decidePauses(at), e.keepApart()); err != nil {
+	spans := len(e.added)
+	if err := e.addVoids(); err != nil {
 		return nil, err
 	}
-	if len(e.terms) == len(old) && slices.EqualFunc(e.terms, old, sameTerm) { // a take-back that gives all back leaves no record
+	voids := len(e.added) > spans
+	e.applyCorrections()
+	if err := firstError(e.decidePauses(at), e.keepApart(), e.checkReplacements()); err != nil {
+		return nil, err
+	}
+	if !voids && len(e.terms) == len(old) && slices.EqualFunc(e.terms, old, sameTerm) { // a take-back that gives all back leaves no record
 		return old, nil
 	}
 	e.keepUnchanged()

@@ -24,6 +24,11 @@ func (s *Catalog) Expire(horizon int64) *Change {
 		for i := range m.Streams {
 			inUse[m.Streams[i].Metric-1] = true
 		}
+		for i := range m.Corrections {
+			if void := &m.Corrections[i]; void.By != "" && s.metricIDs[void.Metric] != 0 {
+				inUse[s.metricIDs[void.Metric]-1] = true
+			}
+		}
 	}
 	for i, name := range s.metrics {
 		if name != "" && !inUse[i] {

@@ -38,6 +38,8 @@ type Machine struct {
 	Feeder string // see [wire.Machine.Feeder]
 
 	Corrections []Correction // those of all its terms, if it is the latest; mostly nil
+
+	storedAs map[uint32]model.SourceID // by metric, in a term that only [Catalog.Counted] has
 }
 
 // Term returns the term's number, from 1.
@@ -59,6 +61,7 @@ type Stream struct {
 	Carried bool // over from the term before
 	Ended   bool // by an end of its own, so it does not carry over
 	Told    bool // of its Outliers by a declaration or a reset, so they need not be among its readings
+	isPart  bool // see [Stream.IsPart]
 
 	Period     int64
 	Hold       int64     // a whole number of periods, or 0 if none was declared

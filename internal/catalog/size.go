@@ -40,13 +40,13 @@ func (s *Catalog) StreamsWithin(bytes int64) int64 {
 
 // size estimates the memory that a term takes at a node, with its entries in the indexes.
 func (m *Machine) size() int64 {
-	const machineBytes, labelBytes, spanBytes, correctionBytes = 288, 64, 16, 72
+	const machineBytes, labelBytes, spanBytes, correctionBytes = 288, 64, 16, 120
 	n := machineBytes + len(m.Name) + len(m.Site) + len(m.Identities) + streamBytes*len(m.Streams)
 	for i := range m.Streams {
 		n += spanBytes*m.Streams[i].Corrected.spans() + len(m.Streams[i].Summed) + m.Streams[i].Target.size()
 	}
 	for _, c := range m.Corrections {
-		n += correctionBytes + len(c.Metric)
+		n += correctionBytes + len(c.Metric) + len(c.Void) + len(c.Reason) + len(c.By)
 	}
 	for _, l := range m.Labels {
 		n += labelBytes + len(l.Name) + len(l.Value)

@@ -36,6 +36,7 @@ type Slice struct {
 	targets     []Source
 	byMetric    atomic.Pointer[[]*metricSources] // in the order of metrics
 
+	corrected       correctedMachines
 	targetsByMetric atomic.Pointer[[]metricTargets] // the newest first
 }
 

@@ -75,11 +75,11 @@ func (e *entry) mergeCorrections() error {
 		}
 	}
 	for _, c := range e.in.Corrections {
-		if c.To > e.base.Horizon {
-			e.correct(Correction{Kind: c.Kind, Of: c.Of, Metric: c.Metric, Span: model.Span{From: c.From, To: c.To}, Made: c.Made})
+		if c.To > e.base.Horizon && !isVoidKind(c.Kind) {
+			e.correct(correctionFrom(c))
 		}
 	}
-	return nil
+	return e.addVoids()
 }
 
 // describeCorrections gives a term's listing what its streams show, and the corrections that touch their time.
@@ -110,9 +110,7 @@ func (s *Catalog) describeCorrections(m *Machine, out *wire.Machine) {
 		}
 		for _, c := range alike {
 			if !own.Intersect(c.Span).Empty() || m == latest && (c.From >= unowned || c.Empty()) {
-				out.Corrections = append(out.Corrections, wire.Correction{
-					ID: c.ID(), Kind: c.Kind, Of: c.Of, Metric: c.Metric, From: c.From, To: c.To, Made: c.Made,
-				})
+				out.Corrections = append(out.Corrections, c.describe())
 			}
 		}
 	}
@@ -148,20 +146,26 @@ func validateCorrections(m *wire.Machine) error {
 		}
 	}
 	for _, c := range m.Corrections {
-		err := firstError(wire.CheckText("the metric", c.Metric, wire.MaxNameBytes),
-			validateSpan(wire.Span{From: c.From, To: c.To}, c.Kind == wire.ResetAway))
-		cancels := c.Of == wire.Figures || slices.ContainsFunc(spanFields[:], func(f spanField) bool { return f.kind == c.Of })
-		switch plain := c.Of == "" && (c.Kind == wire.ResetAway || slices.Contains(shownKinds[:], c.Kind)); {
-		case !plain && (c.Kind != wire.TakenBack || !cancels):
-			err = fmt.Errorf("the kind %.60q of %.60q is unknown; give it as a listing has it, to the version that listed it", c.Kind, c.Of)
-		case c.Made < 0 || c.Made > wire.MaxTime:
-			err = errors.New("made is no time; give it as a listing has it")
-		}
-		if err != nil {
+		if err := validateCorrection(c); err != nil {
 			return fmt.Errorf("a correction of %.60q: %w", c.Metric, err)
 		}
 	}
 	return nil
+}
+
+func validateCorrection(c wire.Correction) error {
+	err := firstError(wire.CheckText("the metric", c.Metric, wire.MaxNameBytes),
+		validateSpan(wire.Span{From: c.From, To: c.To}, c.Kind == wire.ResetAway))
+	cancels := c.Of == wire.Figures || slices.ContainsFunc(spanFields[:], func(f spanField) bool { return f.kind == c.Of })
+	switch plain := c.Of == "" && (c.Kind == wire.ResetAway || isVoidKind(c.Kind) || slices.Contains(shownKinds[:], c.Kind)); {
+	case !plain && (c.Kind != wire.TakenBack || !cancels):
+		return fmt.Errorf("the kind %.60q of %.60q is unknown; give it as a listing has it, to the version that listed it", c.Kind, c.Of)
+	case c.Made < 0 || c.Made > wire.MaxTime:
+		return errors.New("made is no time; give it as a listing has it")
+	case isVoidKind(c.Kind):
+		return firstError(err, validateVoid(c))
+	}
+	return err
 }
 
 func validateSpan(s wire.Span, mayBeEmpty bool) error {

@@ -80,6 +80,7 @@ func (c *availabilityCmd) Run(ctx context.Context, console *Console) error {
 		return err
 	}
 	defer writeSites(console.Err, report.Sites)
+	defer writeCorrections(console.Err, report.Corrections)
 	switch c.Format {
 	case formatJSON:
 		return writeJSON(console.Out, report)

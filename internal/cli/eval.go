@@ -100,6 +100,7 @@ func (f *evaluationFlags) evaluate(ctx context.Context, console *Console, x clie
 	}
 	writeEvaluationNotes(notes, answer)
 	writeSites(console.Err, answer.Sites)
+	writeCorrections(console.Err, answer.Corrections)
 	if err := f.concludeGoal(console.Err, answer.GoodEnough, answer.Waited); err != nil {
 		return err
 	}

@@ -40,6 +40,7 @@ func (c *holesCmd) Run(ctx context.Context, console *Console) error {
 		return err
 	}
 	writeSites(console.Err, answer.Sites)
+	writeCorrections(console.Err, answer.Corrections)
 	return c.conclude(answer.Complete)
 }
 

@@ -19,6 +19,7 @@ import (
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/feed/importer"
 	"github.com/lacuna-archive/lacuna/internal/feed/spool"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 type importCmd struct {
@@ -45,9 +46,17 @@ type importCmd struct {
 	Decimal       string          `enum:",point,comma" default:"" placeholder:"point|comma" help:"The decimal sign, if the file does not tell."`
 	ShortRows     string          `enum:"stop,keep,skip" default:"stop" help:"Given a row that may be cut off: stop before writing, keep it as it is, or skip it."`
 	OnConflict    string          `enum:"stop,first,last,skip" default:"stop" help:"Given two values for one time: stop before writing, keep the first, keep the last, or skip both and leave a gap."`
+	Replace       bool            `help:"Put the rows in place of all that each machine has of the metric from its first row to its last. That can be reversed."`
+	Reason        string          `placeholder:"TEXT" help:"Why they replace it. Answers show this."`
 }
 
 func (c *importCmd) Run(ctx context.Context, console *Console, command *kong.Context) error {
+	if c.Reason != "" && !c.Replace {
+		return usageError(errors.New("--reason goes with --replace"))
+	}
+	if err := wire.CheckText("--reason", c.Reason, wire.MaxReasonBytes); err != nil {
+		return usageError(err)
+	}
 	zone, err := time.LoadLocation(c.Timezone)
 	if err != nil {
 		return fmt.Errorf("--timezone: %w: give a name such as UTC, Local or America/New_York", err)
@@ -88,6 +97,7 @@ func (c *importCmd) Run(ctx context.Context, console *Console, command *kong.Con
 		Min: limits.Min, Max: limits.Max, Interval: c.Period, Resolution: c.Resolution,
 		IgnoredColumns: c.IgnoreColumn, AcceptPace: c.AcceptPace, Date: first, LastDate: last, Naming: told, ShortRows: c.ShortRows,
 		Zone: zone, DateOrder: c.DateOrder, Decimal: c.Decimal, OnConflict: c.OnConflict, Progress: bar.begin,
+		Replace: c.Replace, Reason: cmp.Or(strings.TrimSpace(c.Reason), "replaced by an import"),
 	})
 	bar.end()
 	if err == nil {
@@ -176,6 +186,9 @@ func (c *importCmd) report(out io.Writer, s *importer.Summary) {
 		if figure.n > 0 {
 			line(figure.n, figure.what)
 		}
+	}
+	if s.Correction != "" {
+		fmt.Fprintf(out, "They replace what was there. To undo that: lacuna corrections reverse %s\n", s.Correction)
 	}
 }
 

@@ -36,6 +36,7 @@ type machinesCmd struct {
 	GiveUp      machinesGiveUpCmd      `cmd:"" help:"State that the holes before some time will never be filled."`
 	Summed      machinesSummedCmd      `cmd:"" help:"State all the labels that a metric's readings have summed away, so that questions may use any other."`
 	Quota       machinesQuotaCmd       `cmd:"" help:"Let targets have more series."`
+	Void        machinesVoidCmd        `cmd:"" help:"State that nothing was due from machines for some time, as after a mistaken import."`
 	Vouch       machinesVouchCmd       `cmd:"" help:"State that no machine or retraction is lacking after a restore, so that restored time is answered."`
 }
 

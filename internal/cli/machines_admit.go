@@ -45,7 +45,8 @@ func (c *machinesAdmitCmd) Run(ctx context.Context, console *Console) error {
 		_, err := fmt.Fprintln(console.Out, "Nothing to admit: no selected machine has readings that wait.")
 		return err
 	}
-	s := newSheet(console.Out, "", "machine", "from", "metrics")
+	planned := planOutput(console.Out, c.Yes)
+	s := newSheet(planned, "", "machine", "from", "metrics")
 	waiting := firstWaiting(listing.Machines)
 	for _, m := range admitted {
 		from := *cmp.Or(m.Since, new(int64(math.MaxInt64)))
@@ -68,11 +69,12 @@ func (c *machinesAdmitCmd) Run(ctx context.Context, console *Console) error {
 	if err := a.declare(ctx, archive, admitted); err != nil {
 		return err
 	}
-	a.omitted.write(console.Out)
 	if a.machines > 0 {
-		fmt.Fprintf(console.Out, "\nAdmitted %s in version %d of the inventory. The readings will follow.\n",
-			plural(a.machines, "machine"), a.version)
+		a.omitted.write(planned)
+		return cmp.Or(planned.done("\nAdmitted %s in version %d of the inventory. The readings will follow.\n",
+			plural(a.machines, "machine"), a.version), a.omitted.err())
 	}
+	a.omitted.write(console.Out)
 	return a.omitted.err()
 }
 

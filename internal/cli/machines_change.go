@@ -67,7 +67,8 @@ func (c *machinesChangeCmd) Run(ctx context.Context, console *Console) error {
 		return err
 	}
 	var entries []client.Machine
-	s := newSheet(console.Out, "", "machine", "term", "site", "labels", "changed metrics")
+	planned := planOutput(console.Out, c.Yes)
+	s := newSheet(planned, "", "machine", "term", "site", "labels", "changed metrics")
 	var omitted omissions
 	for _, m := range machines {
 		entry, differs := c.nextTerm(&m, stream)
@@ -113,12 +114,7 @@ func (c *machinesChangeCmd) Run(ctx context.Context, console *Console) error {
 	} else if err != nil {
 		return err
 	}
-	_, err = fmt.Fprintf(
-		console.Out,
-		"\nBegan a term of %s in version %d of the inventory.\n",
-		plural(len(entries), "machine"),
-		version,
-	)
+	err = planned.done("\nBegan a term of %s in version %d of the inventory.\n", plural(len(entries), "machine"), version)
 	return cmp.Or(err, omitted.err())
 }
 

@@ -43,7 +43,8 @@ func (c *machinesCloseCmd) Run(ctx context.Context, console *Console) error {
 	}
 	var w client.Write
 	tails := 0
-	s := newSheet(console.Out, "", "machine", "metric", "from", "through")
+	planned := planOutput(console.Out, c.Yes)
+	s := newSheet(planned, "", "machine", "metric", "from", "through")
 	for _, closing := range closings {
 		w.Marks = append(w.Marks, closing.Mark)
 		if closing.from < closing.Through {
@@ -61,12 +62,12 @@ func (c *machinesCloseCmd) Run(ctx context.Context, console *Console) error {
 	if err != nil {
 		return err
 	}
-	fmt.Fprintf(console.Out, "\nClosed %s.\n", plural(max(tails-len(result.Refused), 0), "tail"))
 	if len(result.Refused) > 0 {
 		first := w.Marks[*result.Refused[0].Mark]
-		return fmt.Errorf("%d could not be closed, the first %s on %s: %s", len(result.Refused), first.Metric, first.Machine, result.Refused[0].Message)
+		return fmt.Errorf("of %s, %d could not be closed, the first %s on %s: %s",
+			plural(tails, "tail"), min(len(result.Refused), tails), first.Metric, first.Machine, result.Refused[0].Message)
 	}
-	return nil
+	return planned.done("\nClosed %s.\n", plural(tails, "tail"))
 }
 
 func (c *machinesCloseCmd) plan(ctx context.Context, archive *client.Client) (closings []closing, _ error) {

@@ -50,7 +50,8 @@ func (c *machinesHoldCmd) Run(ctx context.Context, console *Console) error {
 			return err
 		}
 	}
-	if err := c.writePlan(console.Out, streams); err != nil {
+	planned := planOutput(console.Out, c.Yes && slices.ContainsFunc(streams, func(s *holds.Stream) bool { return c.obstacle(s) == "" }))
+	if err := c.writePlan(planned, streams); err != nil {
 		return err
 	}
 	streams = slices.DeleteFunc(streams, func(s *holds.Stream) bool { return c.obstacle(s) != "" })
@@ -67,9 +68,7 @@ func (c *machinesHoldCmd) Run(ctx context.Context, console *Console) error {
 			return err
 		}
 	}
-	_, err = fmt.Fprintf(console.Out, "\nGave holds to %s in version %d of the inventory.\n",
-		plural(len(streams), "stream"), version)
-	return err
+	return planned.done("\nGave holds to %s in version %d of the inventory.\n", plural(len(streams), "stream"), version)
 }
 
 // Why a stream is left without a hold.

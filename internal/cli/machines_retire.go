@@ -41,7 +41,8 @@ func (c *machinesRetireCmd) Run(ctx context.Context, console *Console) error {
 		return err
 	}
 	defer archive.Close()
-	r := &retirement{sheet: newSheet(console.Out, "", "machine", "site", "end")}
+	planned := planOutput(console.Out, c.Yes)
+	r := &retirement{sheet: newSheet(planned, "", "machine", "site", "end")}
 	if err := c.plan(ctx, archive, at, r); err != nil {
 		return err
 	}
@@ -68,7 +69,9 @@ func (c *machinesRetireCmd) Run(ctx context.Context, console *Console) error {
 	if c.Metric != "" {
 		what = printable(c.Metric) + " of " + what
 	}
-	fmt.Fprintf(console.Out, "\nRetired %s in version %d of the inventory.\n", what, version)
+	if err := planned.done("\nRetired %s in version %d of the inventory.\n", what, version); err != nil {
+		return err
+	}
 	if len(r.terms) > 0 {
 		fmt.Fprintf(console.Out, "The series of %s take over in a new term. Their streams end only then, and a silence before that stays unknown.\n",
 			plural(len(r.terms), "machine"))

@@ -55,7 +55,7 @@ func (f *tailFinder) in(ctx context.Context, machine string, span model.Span) ([
 		return f.asked[span][machine], nil
 	}
 	f.asked[span] = map[string][]termTail{}
-	answer, err := askHoles(ctx, f.archive, client.Selection{Metric: f.metric, From: span.From, To: span.To, Match: f.match})
+	answer, err := askHoles(client.AsStored(ctx), f.archive, client.Selection{Metric: f.metric, From: span.From, To: span.To, Match: f.match})
 	if client.HasCode(err, client.CodeNoMatch) { // only a term at a site that the token cannot read has the metric
 		return nil, nil
 	} else if err != nil {
@@ -145,7 +145,7 @@ func (f *tailFinder) sequelOf(ctx context.Context, tails []termTail) (sequel, er
 			return anotherEpoch, nil
 		}
 	}
-	next, err := f.archive.Readings(ctx, client.Selection{
+	next, err := f.archive.Readings(client.AsStored(ctx), client.Selection{
 		Metric: f.metric, Match: client.MatchMachines(after.Name), From: last.To, To: last.To + f.period(after),
 	})
 	if err != nil {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -53,6 +54,29 @@ func (f *targetFlags) confirmed(consequence string) error {
 		return nil
 	}
 	return usageError(errors.New("nothing is changed yet. " + consequence + " This cannot be undone: add --yes to go ahead"))
+}
+
+// plannedOutput takes the description of a change. If the change is to be made, it holds that back until it is, so that
+// a command which fails never looks as if it had worked.
+type plannedOutput struct {
+	io.Writer
+	out  io.Writer
+	held bytes.Buffer
+}
+
+func planOutput(out io.Writer, yes bool) *plannedOutput {
+	p := &plannedOutput{Writer: out, out: out}
+	if yes {
+		p.Writer = &p.held
+	}
+	return p
+}
+
+// done writes the description, and then a line that says what has been done.
+func (p *plannedOutput) done(format string, args ...any) error {
+	fmt.Fprintf(&p.held, format, args...)
+	_, err := p.held.WriteTo(p.out)
+	return err
 }
 
 // namesAtOnce is how many machines' names go into one match.

@@ -72,5 +72,6 @@ func (c *queryCmd) Run(ctx context.Context, console *Console) error {
 	}
 	writeSeriesNotes(console.Err, answer)
 	writeSites(console.Err, answer.Sites)
+	writeCorrections(console.Err, answer.Corrections)
 	return cmp.Or(c.concludeGoal(console.Err, answer.GoodEnough, answer.Waited), c.conclude(answer.Complete))
 }

@@ -71,6 +71,7 @@ func (c *readingsCmd) Run(ctx context.Context, console *Console) error {
 		return err
 	}
 	writeSites(console.Err, totals.Sites)
+	writeCorrections(console.Err, totals.Corrections)
 	return c.conclude(totals.Complete)
 }
 

@@ -25,6 +25,7 @@ type root struct {
 	Holes        holesCmd        `cmd:"" help:"List the gaps and unknown tails."`
 	Availability availabilityCmd `cmd:"" help:"Report the shares of time that machines were reporting, off, lost and unknown."`
 	Machines     machinesCmd     `cmd:"" help:"List, declare and retire machines."`
+	Corrections  correctionsCmd  `cmd:"" help:"List the corrections of the past, and reverse voids."`
 	Status       statusCmd       `cmd:"" help:"Show the nodes, and any shard that is short of a copy."`
 
 	// Keeping a copy.

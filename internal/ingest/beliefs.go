@@ -54,5 +54,8 @@ func (r *resolver) file(i int, source catalog.Source, f *model.Fact) {
 	if r.offersPause && !r.takesOfferedPause(i, source, f) {
 		return
 	}
+	if r.mayBeVoided {
+		r.noteVoided(i, source, f)
+	}
 	r.split.add(source.Machine.Shard, i, f)
 }

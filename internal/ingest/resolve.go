@@ -29,6 +29,7 @@ type resolvedWrite struct {
 	snapshot *inventory.Snapshot
 	writes   []shardWrite
 	refused  []refusal
+	voided   []voidedFact
 	// foreign has the sources of earlier terms at sites outside the token's.
 	foreign map[model.SourceID]bool
 	// heldBack says that one of its machines is being reset, or may be about to take a refused fact.
@@ -107,9 +108,10 @@ type resolver struct {
 	// A fact may lie up to MaxAhead after now. It is surely too late only that far after latest.
 	now, latest int64
 
-	split     splitter
-	inspector *inspector
-	resetting string
+	split       splitter
+	inspector   *inspector
+	resetting   string
+	mayBeVoided bool
 	// belief is that of the fact at hand.
 	belief wire.Belief
 	// offersPause is what [mayOfferPause] says of the write, and offersOneMetric that all those marks have the same metric.
@@ -130,7 +132,7 @@ type metricID struct {
 
 func (s *Service) resolveOn(snapshot *inventory.Snapshot, w *wire.Write, req Request) *resolvedWrite {
 	r := resolver{resolvedWrite: &resolvedWrite{write: w, request: req, snapshot: snapshot}, inspector: s.inspector, resetting: snapshot.Resetting()}
-	r.offersPause = mayOfferPause(w, req)
+	r.offersPause, r.mayBeVoided = mayOfferPause(w, req), snapshot.HasCorrections()
 	r.offersOneMetric = r.offersPause && !slices.ContainsFunc(w.Marks, func(m wire.Mark) bool { return m.Metric != w.Marks[0].Metric })
 	r.now, r.latest = s.inventory.Present()
 	machines := make([]*catalog.Machine, len(w.Runs)+len(w.Marks))
@@ -352,6 +354,7 @@ func (b *resolvedWrite) result() wire.WriteResult {
 			b.refuse(int(p.index[i]), wire.CodeConflict, "%v", verdict)
 		}
 	}
+	b.refuseVoided()
 	slices.SortStableFunc(b.refused, func(x, y refusal) int { return x.index - y.index })
 	// A run over a seam may be refused in each of its terms.
 	b.refused = slices.CompactFunc(b.refused, func(x, y refusal) bool { return x.index == y.index })

@@ -33,7 +33,9 @@ func filled[T any]() *T {
 			fill(v.Elem())
 		case reflect.Struct:
 			for i := range v.NumField() {
-				fill(v.Field(i))
+				if field := v.Type().Field(i); field.IsExported() || field.Anonymous { // only a counted catalog sets the others
+					fill(v.Field(i))
+				}
 			}
 		case reflect.Slice:
 			v.Set(reflect.MakeSlice(v.Type(), 2, 2))

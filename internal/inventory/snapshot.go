@@ -35,6 +35,17 @@ func Empty() *Snapshot {
 	return &Snapshot{Catalog: *catalog.Empty(), Cluster: new(placement.Cluster)}
 }
 
+// Counted returns the snapshot with [catalog.Catalog.Counted], on which questions are planned.
+func (s *Snapshot) Counted() *Snapshot {
+	machines := s.Catalog.Counted()
+	if machines == &s.Catalog {
+		return s
+	}
+	counted := *s
+	counted.Catalog = *machines
+	return &counted
+}
+
 // Cells describes what each cell holds, or returns nil if there are none.
 func (s *Snapshot) Cells() []wire.NodeCell { return s.DescribeCells(s.Placed()) }
 

@@ -33,17 +33,21 @@ type storedMachine struct {
 }
 
 type storedCorrection struct {
-	Kind, Of       wire.CorrectionKind
-	Metric         string
-	From, To, Made int64
+	Kind, Of         wire.CorrectionKind
+	Metric           string
+	From, To, Made   int64
+	Void, Reason, By string
 }
 
 func storeCorrection(c catalog.Correction) storedCorrection {
-	return storedCorrection{Kind: c.Kind, Of: c.Of, Metric: c.Metric, From: c.From, To: c.To, Made: c.Made}
+	return storedCorrection{Kind: c.Kind, Of: c.Of, Metric: c.Metric, From: c.From, To: c.To, Made: c.Made, Void: c.Void, Reason: c.Reason, By: c.By}
 }
 
 func (c storedCorrection) load() catalog.Correction {
-	return catalog.Correction{Kind: c.Kind, Of: c.Of, Metric: c.Metric, Span: model.Span{From: c.From, To: c.To}, Made: c.Made}
+	return catalog.Correction{
+		Kind: c.Kind, Of: c.Of, Metric: c.Metric, Span: model.Span{From: c.From, To: c.To}, Made: c.Made,
+		Void: c.Void, Reason: c.Reason, By: c.By,
+	}
 }
 
 type storedLabel struct{ Name, Value string }

@@ -122,7 +122,7 @@ func (a *availability) report(ctx context.Context, now int64) (*wire.Availabilit
 	}
 	report := &wire.Availability{
 		Metric: a.Metric, From: a.From, To: a.To, Inventory: answer.Inventory, Complete: answer.Complete,
-		Sites: answer.Sites, SilentFor: a.SilentFor, Groups: []wire.AvailabilityGroup{},
+		Sites: answer.Sites, Corrections: nameOnce(a.plan.corrections), SilentFor: a.SilentFor, Groups: []wire.AvailabilityGroup{},
 	}
 	if report.Silent, err = a.findSilent(ctx, now); err != nil {
 		return nil, err

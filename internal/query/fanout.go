@@ -375,7 +375,7 @@ func (o outcome) retried(again outcome) outcome {
 // send makes one request.
 func (c *call) send(ctx context.Context, a *assignment) outcome {
 	payload := encode(&request{
-		Revision: c.plan.snapshot.Revision, Final: c.final, Background: c.background, Asker: c.asker,
+		Revision: c.plan.snapshot.Revision, Final: c.final, Background: c.background, Counted: c.plan.snapshot.IsCounted(), Asker: c.asker,
 		Weight: float64(sched.Ranked(ctx, a.rank+c.reporting/rankedShares)) / float64(max(1, a.cost)), Shards: a.shards,
 	}, c.body(a.shards))
 	ask := c.service.Transport.Call

@@ -123,8 +123,9 @@ func errInDoubt(doubt catalog.Doubt) error {
 		"has: begin at %d or later, add partial=true, or declare those again and run lacuna machines vouch --yes", until, doubt.To)
 }
 
-// mark makes an answer partial, if its plan has machines that may be undeclared.
+// mark names an answer's corrections, and makes it partial if its plan has machines that may be undeclared.
 func (p *plan) mark(a *wire.Answer) {
+	a.Corrections = nameOnce(p.corrections)
 	if len(p.undeclared) > 0 {
 		a.Unavailable, a.Complete, a.Counts = append(a.Unavailable, p.undeclared...), false, wire.Counts{}
 	}

@@ -106,7 +106,7 @@ func (g *gistGatherer) gather(ctx context.Context, p *plan) ([]SourceGists, erro
 		most := max(pageGists/like.Windows.Buckets, 1)
 		for cost := time.Duration(0); len(rest) > 0 && cost < gistPageCost && len(index) < most; rest = rest[1:] {
 			s := rest[0].Source
-			source, shard := gistSource{pageSource{s.ID, s.Start, s.End}, s.Period, view.RetractedIn(s, like.Span)}, s.Machine.Shard
+			source, shard := gistSource{pageSourceOf(s), s.Period, view.RetractedIn(s, like.Span)}, s.Machine.Shard
 			own := like.cost(source)
 			wanted[shard], index[s.ID] = append(wanted[shard], source), &rest[0]
 			cost, call.costs[shard] = cost+own, call.costs[shard]+own
@@ -181,8 +181,8 @@ func (r *gistsRequest) code(c *coder) {
 	codeNumber(c, &w.Kind)
 	codeList(c, &r.Sources, func(c *coder, ofShard *[]gistSource) {
 		codeList(c, ofShard, func(c *coder, s *gistSource) {
-			codeNumber(c, &s.ID)
-			codeNumbers(c, &s.Start, &s.End, &s.Period)
+			s.code(c)
+			codeNumber(c, &s.Period)
 		})
 	})
 	retracts := func(ofShard []gistSource) bool {

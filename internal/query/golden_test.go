@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"reflect"
 	"testing"
+	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
 	"github.com/lacuna-archive/lacuna/internal/base/goldentest"
@@ -17,7 +18,10 @@ func TestMessagesKeepTheirBytes(t *testing.T) {
 	scanning := goldentest.Full[scanRequest]()
 	goldentest.Compare(t, "scan-request", "2", encode(scanning))
 	scanning.WithinLives = false
-	for _, m := range []message{goldentest.Full[request](), scanning, goldentest.Full[readingsRequest](), head} {
+	asking, reading := goldentest.Full[request](), goldentest.Full[readingsRequest]()
+	goldentest.Compare(t, "voided-request", "1", encode(asking, reading))
+	asking.Counted, reading.Cost = false, time.Duration(withoutVoid(&reading.Sources[0][0]))
+	for _, m := range []message{asking, scanning, reading, head} {
 		sample = fmt.Appendf(sample, "%x\n", encode(m))
 	}
 	sample = fmt.Appendf(sample, "%d %d %d\n",
@@ -34,7 +38,7 @@ func TestARequestForTargetsKeepsItsBytes(t *testing.T) {
 
 func TestGistsKeepTheirBytes(t *testing.T) {
 	request, want := goldentest.Full[gistsRequest](), goldentest.Full[gist.Gist]()
-	request.Windows.Kind = gist.Counter
+	request.Windows.Kind, request.Sources[0][0].Period = gist.Counter, withoutVoid(&request.Sources[0][0].pageSource)
 	goldentest.Compare(t, "gists-request", "1", append([]byte(methodGists), encode(request)...))
 	request.Sources[0][0].retracted = []model.Span{{From: 10, To: 30}}
 	goldentest.Compare(t, "gists-request", "2", encode(request))
@@ -54,4 +58,10 @@ func TestReadingsKeepTheirBytes(t *testing.T) {
 	if err != nil || !reflect.DeepEqual(got[9], want) {
 		t.Errorf("got %+v, %v", got[9], err)
 	}
+}
+
+// withoutVoid makes a full source as the samples from before voids have it. It returns their value for the next field.
+func withoutVoid(s *pageSource) (next int64) {
+	next, s.StoredAs, s.Vouched = int64(s.StoredAs), 0, 0
+	return next
 }

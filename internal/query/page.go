@@ -12,6 +12,7 @@ import (
 	"unsafe"
 
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/query/sched"
 	"github.com/lacuna-archive/lacuna/internal/view"
@@ -55,12 +56,37 @@ func (r specialRequest) code(c *coder) {
 	}
 }
 
+// pageSource is a [view.Outline] as it travels.
 type pageSource struct {
 	ID         model.SourceID
 	Start, End int64
+	StoredAs   model.SourceID
+	Vouched    int64
 }
 
-func (s pageSource) outline() view.Outline { return view.Outline{ID: s.ID, Start: s.Start, End: s.End} }
+func pageSourceOf(s *catalog.Source) pageSource {
+	o := view.OutlineOf(s)
+	return pageSource{ID: o.ID, StoredAs: o.StoredAs, Start: o.Start, End: o.End, Vouched: o.Vouched}
+}
+
+func (s *pageSource) outline() view.Outline {
+	return view.Outline{ID: s.ID, StoredAs: s.StoredAs, Start: s.Start, End: s.End, Vouched: s.Vouched}
+}
+
+// code puts an id of 0, which no source has, before the fields of a part.
+func (s *pageSource) code(c *coder) {
+	first := s.ID
+	if s.StoredAs != 0 {
+		first = 0
+	}
+	if codeNumber(c, &first); first == 0 {
+		codeNumbers(c, &s.ID, &s.StoredAs)
+		codeNumber(c, &s.Vouched)
+	} else if c.out == nil {
+		s.ID = first
+	}
+	codeNumbers(c, &s.Start, &s.End)
+}
 
 // pageEntry is one state of one source. The runs stop at until; the rest is for the whole span.
 type pageEntry struct {

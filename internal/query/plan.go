@@ -109,6 +109,8 @@ type plan struct {
 	sources  int
 	// undeclared has the groups in which machines may match that are not declared.
 	undeclared []wire.Group
+	// corrections has those that touch the selection, for each machine.
+	corrections []wire.Correction
 	// cachedByAll tells that the range lies in the last sharedDays.
 	cachedByAll bool
 	// final tells replicas to answer even if they know a newer inventory.
@@ -188,6 +190,7 @@ func (e *Service) withPlan(ctx context.Context, asker string, s wire.Selection, 
 		notePlan(ctx, s, p)
 		var stale *staleError
 		if err := run(p); !errors.As(err, &stale) {
+			noteCorrections(ctx, p.corrections)
 			return err
 		}
 		if err := e.catchUp(ctx, stale); err != nil {
@@ -283,9 +286,10 @@ func (e *Service) plan(
 				"%d sources from %d to %d may have more readings than 63 bits can count: shorten the range", p.sources,
 				s.From, s.To)
 		case p.sources > 0:
-			return p, nil
+			p.corrections, err = e.touching(ctx, asker, s, matchers, snapshot)
+			return p, err
 		case refreshed:
-			return nil, noMatch(ctx, s, matchers, snapshot)
+			return nil, cmp.Or(e.checkAllVoided(ctx, asker, s, matchers, snapshot), noMatch(ctx, s, matchers, snapshot))
 		}
 		if err := e.refresh(ctx); err != nil {
 			return nil, err
@@ -297,7 +301,11 @@ func (e *Service) decided(ctx context.Context, metric string, matchers catalog.M
 	if matchers.Costly() {
 		matchers = nil // wait for any half-made declaration, rather than test its machines here
 	}
-	return e.Inventory.Decided(ctx, metric, matchers, to)
+	snapshot, err := e.Inventory.Decided(ctx, metric, matchers, to)
+	if err != nil || ctx.Value(asStored{}) != nil {
+		return snapshot, err
+	}
+	return snapshot.Counted(), nil
 }
 
 func noMatch(ctx context.Context, s wire.Selection, matchers catalog.Matchers, snapshot *inventory.Snapshot) error {

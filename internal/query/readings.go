@@ -51,6 +51,9 @@ func (e *Service) writeReadings(
 	if err != nil {
 		return err
 	}
+	if ctx.Value(noNotes{}) != nil {
+		totals.Corrections = nil
+	}
 	return out.End(totals)
 }
 
@@ -89,6 +92,7 @@ func (e *Service) readings(ctx context.Context, s wire.Selection, like *readings
 		defer spelledOuts.Put(stream.spelledOut)
 		err = stream.run(ctx)
 		totals.Inventory, totals.Counts = p.snapshot.Version, render.Counts(stream.stored, stream.counts)
+		totals.Corrections = nameOnce(p.corrections)
 		totals.Complete = totals.Missing == 0 && len(p.undeclared) == 0 && !leftOut
 		return err
 	})
@@ -103,7 +107,13 @@ type (
 	backup       struct{}
 	oldBackup    struct{}
 	untoldBackup struct{}
+	noNotes      struct{}
 )
+
+// WithoutNotes marks a request for readings as that of a client whose binary encoding has no corrections.
+func WithoutNotes(ctx context.Context) context.Context {
+	return context.WithValue(ctx, noNotes{}, true)
+}
 
 // ForBackup marks a request for readings as that of a backup, which also gets the anchors that no hole or run tells.
 func ForBackup(ctx context.Context) context.Context { return context.WithValue(ctx, backup{}, true) }
@@ -310,7 +320,7 @@ func (r *readingsStream) fetch(
 	wanted := map[int][]pageSource{}
 	for _, s := range sources {
 		shard := s.Machine.Shard
-		wanted[shard] = append(wanted[shard], pageSource{s.ID, s.Start, s.End})
+		wanted[shard] = append(wanted[shard], pageSourceOf(s))
 		call.costs[shard] += time.Microsecond + time.Duration(r.slots(s, now))*readingCost
 	}
 	call.body = func(shards []int) message {

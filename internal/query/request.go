@@ -28,11 +28,14 @@ type request struct {
 	// Weight is that of the assignment.
 	Weight float64
 	Shards []int
+	// Counted says that voids make a difference to that inventory, and that the plan applies them.
+	Counted bool
 }
 
 func (r *request) code(c *coder) {
 	codeNumbers(c, &r.Revision)
-	c.flags(&r.Final, &r.Background)
+	c.flags(&r.Final)
+	c.twoFlags(&r.Background, &r.Counted)
 	c.text(&r.Asker)
 	c.float(&r.Weight)
 	codeList(c, &r.Shards, codeNumber)
@@ -78,10 +81,7 @@ func (r *readingsRequest) code(c *coder) {
 	codeNumbers(c, &r.Span.From, &r.Span.To)
 	codeNumber(c, &r.Cost)
 	codeList(c, &r.Sources, func(c *coder, ofShard *[]pageSource) {
-		codeList(c, ofShard, func(c *coder, s *pageSource) {
-			codeNumber(c, &s.ID)
-			codeNumbers(c, &s.Start, &s.End)
-		})
+		codeList(c, ofShard, func(c *coder, s *pageSource) { s.code(c) })
 	})
 }
 
@@ -171,6 +171,16 @@ func (c *coder) flags(flags ...*bool) {
 		default:
 			c.out = append(c.out, 0)
 		}
+	}
+}
+
+// twoFlags has both in the byte that the first would take.
+func (c *coder) twoFlags(first, second *bool) {
+	if c.out == nil {
+		both := c.in.Byte()
+		*first, *second = both&1 != 0, both&2 != 0
+	} else if c.flags(first); *second {
+		c.out[len(c.out)-1] |= 2
 	}
 }
 

@@ -174,6 +174,9 @@ func (e *Service) scanWith(
 	if in.Inventory, err = e.Inventory.At(ctx, r.Revision, from); err != nil {
 		return nil, err
 	}
+	if r.Counted {
+		in.Inventory = in.Inventory.Counted()
+	}
 	parsed, err := e.ParseMatchers(ctx, r.Asker, body.Match, in.Memory)
 	if err != nil {
 		return nil, err

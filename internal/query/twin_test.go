@@ -34,20 +34,26 @@ type twin struct {
 }
 
 func (c *testCluster) twin() *twin {
-	snapshot := c.latest()
+	snapshot := c.latest().Counted()
 	tw := &twin{version: snapshot.Version}
 	for _, m := range snapshot.SelectMachines(nil) {
 		s := new(twinSource)
 		s.Source, _ = m.Source(c.source(m.Name).Metric)
-		s.readings = facttest.Readings(c.facts[s.ID], model.Always)
-		s.holes, _ = facttest.Holes(c.facts[s.ID], s.Period, model.Span{To: s.End})
+		facts := c.facts[s.StoredAs()]
+		s.readings = facttest.Readings(facts, model.Always)
+		values := facttest.ValuesOf(s.readings, model.Always)
+		if s.IsPart() {
+			s.cutToLife(facts)
+		} else {
+			s.holes, _ = facttest.Holes(facts, s.Period, model.Span{To: s.End})
+		}
 		s.holes = slices.DeleteFunc(s.holes, func(h model.Hole) bool { return h.To <= s.Start })
 		if len(s.holes) > 0 && s.holes[0].From < s.Start { // a gap from before the seam is a tail too
 			s.holes[0] = model.Hole{Epoch: s.Start, From: s.Start, To: s.holes[0].To}
 		}
 		s.retract()
 		s.limits = model.Limits{Min: s.Min, Max: s.Max}
-		if values := facttest.ValuesOf(s.readings, model.Always); len(values) > 0 {
+		if len(values) > 0 {
 			s.limits, s.broken = s.limits.Effective(slices.Min(values), slices.Max(values))
 		}
 		for _, before := range tw.sources {
@@ -240,7 +246,7 @@ func sameReport(a, b wire.Report) bool {
 func difference(got, want *wire.Answer) string {
 	head := func(a wire.Answer) string {
 		series, reports := len(a.Series), len(a.Sources)
-		a.Series, a.Sources = nil, nil
+		a.Series, a.Sources, a.Corrections = nil, nil, nil
 		return fmt.Sprintf("%+v with %d series and %d reports", a, series, reports)
 	}
 	if head(*got) != head(*want) {

@@ -19,6 +19,10 @@ func (r *Reader) Narrow(i int, shown, hidden model.Span) {
 	r.narrowings, r.counted.to = append(r.narrowings, narrowing{i, hidden, shown}), 0
 }
 
+// Relist has source i take the place of an id that nothing is stored under. So the ids can rise although a source comes twice,
+// or out of order. No lane of a file then stands for it, so it must be narrowed with all time as hidden.
+func (r *Reader) Relist(i int, unused model.SourceID) { r.ids[i] = unused }
+
 // shown returns the part of a span in which the readings of source i are not hidden.
 func (r *Reader) shown(i int, span model.Span) model.Span {
 	for _, o := range r.narrowings {
@@ -39,9 +43,12 @@ func (r *Reader) scanShown(p *part, i, j int, to scanner) error {
 	var runs []model.Fact
 	c := newCursor(p, false)
 	defer c.lanes.rest()
-	for column, id := range r.ids[i:j] {
-		err := c.seek(id)
-		if runs = runs[:0]; c.id == id {
+	for column, src := range r.sources[i:j] {
+		if r.shown(i+column, model.Span{From: p.base(), To: p.base() + model.Day}).Empty() {
+			continue
+		}
+		err := c.seek(src.id)
+		if runs = runs[:0]; c.id == src.id {
 			runs, err = c.runs(runs, to.Span())
 		}
 		if err != nil {

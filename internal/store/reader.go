@@ -49,7 +49,7 @@ func (s *Shard) Read(sources []model.SourceID, span model.Span) (*Reader, error)
 
 // Reopen takes a new snapshot of source i alone, for a span that may begin before the horizon.
 func (r *Reader) Reopen(i int, span model.Span) (*Reader, error) {
-	return r.shard.snapshot(r.ids[i:i+1], span)
+	return r.shard.snapshot([]model.SourceID{r.sources[i].id}, span)
 }
 
 // Horizon returns the time before which readings may have expired.

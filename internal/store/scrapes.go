@@ -25,7 +25,7 @@ func (r *Reader) stored(i int, span model.Span) series.Stored {
 			r.annexes = append(r.annexes, p.annex)
 		}
 	}
-	return series.Stored{ID: r.ids[i], Files: r.annexes, Head: r.sources[i].scrapes}
+	return series.Stored{ID: r.sources[i].id, Files: r.annexes, Head: r.sources[i].scrapes}
 }
 
 // Samples opens s, as [series.Samples.Open] does, for source i in a span. It may be read until the reader is closed.

@@ -21,7 +21,9 @@ func (r *Reader) confine(i int, vouched int64) error {
 			return err
 		}
 	}
-	if f.life.From > r.Span().From {
+	if f.borrows {
+		f.hidden = model.Always
+	} else if f.life.From > r.Span().From {
 		return r.hideEarly(i)
 	}
 	return nil

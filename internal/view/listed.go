@@ -16,6 +16,18 @@ type Outline struct {
 	Start, End int64
 	// Retracted is needed only where the replica makes figures.
 	Retracted []model.Span
+	// StoredAs and Vouched are set only for a part that a void has left.
+	StoredAs model.SourceID
+	Vouched  int64
+}
+
+// OutlineOf returns that of a source, without [Outline.Retracted].
+func OutlineOf(s *catalog.Source) Outline {
+	o := Outline{ID: s.ID, Start: s.Start, End: s.End}
+	if s.IsPart() {
+		o.StoredAs, o.Vouched = s.StoredAs(), s.Vouched
+	}
+	return o
 }
 
 // RetractedIn returns [Outline.Retracted] for a span.
@@ -28,15 +40,20 @@ func RetractedIn(s *catalog.Source, span model.Span) []model.Span {
 // were made from or a later one, says what a reset has vouched for. Without one, nothing is vouched for.
 func (r *Reader) OpenOutlined(shard Shard, sources []Outline, span model.Span, snapshot *inventory.Snapshot) error {
 	r.size(len(sources))
+	life := func(i int) model.Span { return model.Span{From: sources[i].Start, To: sources[i].End} }
 	for i := range sources {
 		r.ids[i] = sources[i].ID
+		if s := &sources[i]; s.StoredAs != 0 {
+			r.borrow(i, s.StoredAs, life(i), span)
+		}
 	}
 	if err := r.read(shard, span); err != nil {
 		return err
 	}
+	r.confineBorrowers(life)
 	for i := range sources {
 		s := &sources[i]
-		r.Sources[i].Rules = Rules{life: model.Span{From: s.Start, To: s.End}, amendments: model.Amendments{Retracted: s.Retracted}}
+		r.Sources[i].Rules = Rules{life: life(i), amendments: model.Amendments{Retracted: s.Retracted}}
 		if err := r.confine(i, s.vouched(snapshot)); err != nil {
 			r.Close()
 			return err
@@ -46,8 +63,8 @@ func (r *Reader) OpenOutlined(shard Shard, sources []Outline, span model.Span, s
 }
 
 func (s *Outline) vouched(snapshot *inventory.Snapshot) int64 {
-	if s.End == catalog.NoEnd || snapshot == nil {
-		return 0
+	if s.End == catalog.NoEnd || snapshot == nil || s.StoredAs != 0 {
+		return s.Vouched
 	}
 	if m := snapshot.MachineByID(s.ID.Machine()); m != nil {
 		if source, ok := m.Source(s.ID.Metric()); ok {

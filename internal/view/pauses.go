@@ -58,11 +58,11 @@ func (r *Reader) DoubtPauses(
 // DoubtedSince tells whether a later inventory doubts more of the pauses that the levels of some sources rest on in a span.
 func DoubtedSince(later *inventory.Snapshot, sources []catalog.Source, span model.Span) bool {
 	return slices.ContainsFunc(sources, func(s catalog.Source) bool {
-		m := later.MachineByID(s.ID.Machine())
+		m := later.MachineByID(s.StoredAs().Machine())
 		if m == nil || m == s.Machine {
 			return false
 		}
-		now, ok := m.Source(s.Metric)
+		now, ok := m.Source(s.StoredAs().Metric())
 		slots := model.Span{From: span.From - s.Hold, To: span.To}
 		return ok && slices.ContainsFunc(common(now.Doubted(), []model.Span{slots}), func(doubted model.Span) bool { return !s.Doubts(doubted) })
 	})

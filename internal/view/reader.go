@@ -16,9 +16,10 @@ import (
 type Reader struct {
 	Sources []Facts
 
-	shard Shard
-	store *store.Reader
-	ids   []model.SourceID
+	shard     Shard
+	store     *store.Reader
+	ids       []model.SourceID
+	borrowers []borrower
 }
 
 // Facts is one source of a [Reader].
@@ -27,6 +28,7 @@ type Facts struct {
 	// Timeline has the source's holes for all time. Unless the source is [Rules.Plain], [Facts.Holes] has more.
 	Timeline *model.Timeline
 	hidden   model.Span // covers the facts that it has outside its life
+	borrows  bool       // the facts of another id
 }
 
 // Holes appends the holes that count in a window.
@@ -37,12 +39,17 @@ func (f *Facts) Holes(dst []model.Hole, window model.Span) []model.Hole {
 // Open takes a snapshot of sources, which are in the order of their ids. Close it after use, unless this fails.
 func (r *Reader) Open(shard Shard, sources []catalog.Source, span model.Span) error {
 	r.size(len(sources))
+	life := func(i int) model.Span { return model.Span{From: sources[i].Start, To: sources[i].End} }
 	for i := range sources {
 		r.ids[i] = sources[i].ID
+		if s := &sources[i]; s.IsPart() {
+			r.borrow(i, s.StoredAs(), life(i), span)
+		}
 	}
 	if err := r.read(shard, span); err != nil {
 		return err
 	}
+	r.confineBorrowers(life)
 	for i := range sources {
 		s, f := &sources[i], &r.Sources[i]
 		f.set(s.Stream)
@@ -58,7 +65,7 @@ func (r *Reader) Open(shard Shard, sources []catalog.Source, span model.Span) er
 }
 
 func (r *Reader) size(sources int) {
-	r.Sources, r.ids = buffers.Sized(r.Sources, sources), buffers.Sized(r.ids, sources)
+	r.Sources, r.ids, r.borrowers = buffers.Sized(r.Sources, sources), buffers.Sized(r.ids, sources), r.borrowers[:0]
 }
 
 func (r *Reader) read(shard Shard, span model.Span) (err error) {
@@ -82,9 +89,6 @@ func (r *Reader) Days() []int64 { return r.store.Days() }
 
 // Timeline returns [Facts.Timeline] of source i.
 func (r *Reader) Timeline(i int) *model.Timeline { return r.Sources[i].Timeline }
-
-// Extremes returns the least and the greatest stored value of source i, at any time: +Inf and -Inf if there is none.
-func (r *Reader) Extremes(i int) (least, greatest float64) { return r.store.Extremes(i) }
 
 // Batch returns the end of the sources, at most so many, that are best read together with source i, of those before upTo.
 func (r *Reader) Batch(i, upTo, most int) int { return r.store.Batch(i, upTo, most) }

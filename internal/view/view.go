@@ -5,6 +5,7 @@
 //
 //   - Ended or reset time is not the source's. Facts there are hidden, and a pause that rests on them alone is a tail,
 //     unless the reset vouched for it (life.go).
+//   - Voided time lies between the parts of a source, and is hidden from each in the same way (parts.go).
 //   - Waiting time has no figures: a gap that begins there is a tail (life.go, listed.go).
 //   - Retracted time is a tail. Its readings count as stored, and give no figure (rules.go).
 //   - Doubted pauses are retracted time to a level, and nothing to other questions (pauses.go).

@@ -39,8 +39,8 @@ func New(engine *expr.Engine, asker func(*http.Request) string) http.Handler {
 	mux := http.NewServeMux()
 	for path, e := range map[string]endpoint{
 		// vmalert sends a step with each instant query, and nocache when it replays rules. Neither means anything here.
-		"query": taking(namingSites(s.instant), "query", "time", "step", "timeout", "lookback_delta", "limit", "stats", "nocache"),
-		"query_range": taking(namingSites(s.ranged),
+		"query": taking(namingScope(s.instant), "query", "time", "step", "timeout", "lookback_delta", "limit", "stats", "nocache"),
+		"query_range": taking(namingScope(s.ranged),
 			"query", "start", "end", "step", "timeout", "lookback_delta", "limit", "stats", "nocache"),
 		"labels":              taking(s.labelNames, "match[]", "start", "end", "limit"),
 		"label/{name}/values": taking(s.labelValues, "match[]", "start", "end", "limit"),

@@ -39,10 +39,11 @@ func (s *server) ranged(r *http.Request) (reply, error) {
 	return s.evaluate(r, f, request, parser.ValueTypeMatrix)
 }
 
-// namingSites adds the sites of a token that has some. Without them, its total would pass for the whole federation's.
-func namingSites(e endpoint) endpoint {
+// namingScope adds the corrections, and the sites of a token that has some. Without those, its total would pass for the whole federation's.
+func namingScope(e endpoint) endpoint {
 	return func(r *http.Request) (reply, error) {
 		answer, err := e(r)
+		answer.Infos = append(answer.Infos, wire.DescribeCorrections(answer.Corrections)...)
 		if sites, limited := query.SitesOf(r.Context()); limited {
 			answer.Infos = append(answer.Infos, "the token sees only these sites: "+strings.Join(sites, ", "))
 		}

@@ -39,6 +39,7 @@ var ErrOtherArchive = errors.New("another archive answers at that address than w
 // Write copies the archive to out. The copy holds the inventory and every fact
 // that was saved before it began, and shows one true state of each source.
 func Write(ctx context.Context, c *client.Client, out io.Writer, progress Progress) (Totals, error) {
+	ctx = client.AsStored(ctx)
 	header := Header{Began: time.Now().UnixMilli()}
 	// The time that is known is read first, so that no restore can add to it what the listing lacks.
 	before, err := c.CurrentCluster(ctx)

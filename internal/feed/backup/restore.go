@@ -136,6 +136,7 @@ func Restore(ctx context.Context, c *client.Client, in io.Reader, progress Progr
 // itself, so the archive stays honest if this stops half way, and running it again
 // finishes the job. Machines and facts that are refused do not stop the others.
 func (o Options) Restore(ctx context.Context, c *client.Client, in io.Reader, progress Progress) (Restored, error) {
+	ctx = client.AsStored(ctx)
 	file, err := newFileReader(in)
 	if err = cmp.Or(o.check(), err); err != nil {
 		return Restored{}, err

@@ -80,6 +80,7 @@ func LooksLikeOldAgents(m *client.Machine) bool {
 // Survey reads the kept history of streams, which match selects. It fits a hold to each that has
 // none yet, and counts its pauses.
 func Survey(ctx context.Context, archive *client.Client, match string, streams []*Stream, now int64) error {
+	ctx = client.AsStored(ctx)
 	cluster, err := archive.CurrentCluster(ctx)
 	if err != nil {
 		return err

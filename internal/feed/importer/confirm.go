@@ -65,7 +65,7 @@ func (j *job) confirmPace() error {
 // confirmMetric stops at rows of another metric's name that would be added to a stream, unless they
 // repeat some of its readings. That name may be the only one because the wanted rows are lost.
 func (j *job) confirmMetric() error {
-	adds := func(s *source) bool { return s.stream != nil && !s.nothingNew }
+	adds := func(s *source) bool { return (s.stream != nil || s.replaces()) && !s.nothingNew }
 	if j.input.metric == j.Metric || !slices.ContainsFunc(j.sources, adds) ||
 		slices.ContainsFunc(j.sources, func(s *source) bool { return s.known > 0 }) {
 		return nil

@@ -44,15 +44,16 @@ func (j *job) lookUp(ctx context.Context) error {
 	}
 	for _, s := range slices.Clone(j.sources) {
 		s.period = cmp.Or(int64(j.Resolution), s.finestPeriod())
+		s.metric = j.streamFor(s.machine, declared[s.machine])
 		s.start, s.end, s.own = model.Forever, model.Forever, model.Always
 		undeclared, terms := *s, []*source{s}
 		for i, term := range declared[s.machine] {
 			if i == 0 {
-				s.adopt(term, j.Metric)
+				s.adopt(term)
 				continue
 			}
 			next := undeclared
-			next.adopt(term, j.Metric)
+			next.adopt(term)
 			s.own.To, next.own.From, next.isLaterTerm = next.seam, next.seam, true
 			s, j.sources, terms = &next, append(j.sources, &next), append(terms, &next)
 		}
@@ -67,14 +68,14 @@ func (j *job) lookUp(ctx context.Context) error {
 }
 
 // adopt gives a source what one term of its machine declares.
-func (s *source) adopt(machine client.Machine, metric string) {
+func (s *source) adopt(machine client.Machine) {
 	s.machineKnown, s.term = true, machine.Term
-	stream, ok := machine.Streams[metric]
+	stream, ok := machine.Streams[s.metric]
 	if ok {
 		s.stream, s.period, s.hold = &stream, int64(stream.Period), int64(stream.Hold)
 		s.start = model.Floor(*cmp.Or(stream.History, stream.Start, machine.Start), s.period)
 	}
-	for _, span := range machine.Retracted[metric] {
+	for _, span := range machine.Retracted[s.metric] {
 		s.retractedBefore = append(s.retractedBefore, model.Span(span))
 	}
 	if machine.Since != nil {
@@ -96,7 +97,7 @@ func (j *job) chooseHold(ctx context.Context, s *source) error {
 	}
 	if s.stream != nil {
 		answer, err := j.archive.Query(ctx, client.Query{
-			Metric: j.Metric, Match: client.MatchMachines(s.machine), Over: "count", Detail: client.DetailSummary,
+			Metric: s.metric, Match: client.MatchMachines(s.machine), Over: "count", Detail: client.DetailSummary,
 			From: max(j.horizon, s.seam), To: min(time.Now().Add(futureSlack).UnixMilli(), s.end),
 		})
 		if client.HasCode(err, client.CodeExpired) { // a restore leaves it in doubt
@@ -135,8 +136,9 @@ func (j *job) declare(ctx context.Context) error {
 	for _, s := range j.sources {
 		hasStart[s.machine] = hasStart[s.machine] || s.stream != nil
 	}
+	j.shareReaches()
 	for _, s := range j.sources {
-		if !s.hasRows && !s.isImplied {
+		if !s.hasRows && !s.isImplied || s.replaces() && s.reach <= s.seam {
 			continue
 		}
 		machine := client.Machine{Name: s.machine, Term: s.term, Site: j.Site}
@@ -153,8 +155,8 @@ func (j *job) declare(ctx context.Context) error {
 		}
 		s.retracted = model.Union(s.retracted, wire.MaxRetracted)
 		for _, span := range s.retracted {
-			spans := append(machine.Retracted[j.Metric], client.Span(span))
-			machine.Retracted = map[string][]client.Span{j.Metric: spans}
+			spans := append(machine.Retracted[s.metric], client.Span(span))
+			machine.Retracted = map[string][]client.Span{s.metric: spans}
 		}
 		if begins := max(s.begins(), s.seam); begins < s.start {
 			s.start, backdate = model.Floor(begins, s.period), true
@@ -164,10 +166,13 @@ func (j *job) declare(ctx context.Context) error {
 				stream.Start, hasStart[s.machine] = &s.start, true
 			}
 		}
+		if s.replaces() && s.end == model.Forever { // so that no later term has it, and nobody waits for more
+			stream.End = &s.reach
+		}
 		if !s.machineKnown {
 			machine.Start, machine.Feeder = &s.start, wire.ImportFeeder
 		}
-		machine.Streams = map[string]client.Stream{j.Metric: stream}
+		machine.Streams = map[string]client.Stream{s.metric: stream}
 		machines = append(machines, machine)
 	}
 	for part := range slices.Chunk(machines, machinesPerDeclaration) {

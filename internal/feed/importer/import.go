@@ -63,6 +63,9 @@ type Options struct {
 	DateOrder, Decimal string
 	// OnConflict says what becomes of two values for one time.
 	OnConflict string
+	// Replace puts the rows in place of all that their machines have of the metric in their time, for a Reason.
+	Replace bool
+	Reason  string
 	// Progress is told of each stage and its size, and returns a function to call as work gets
 	// done, which must be safe for concurrent use.
 	Progress func(stage string, size int64) (advance func(int64))
@@ -93,6 +96,8 @@ type Summary struct {
 	Outlasted int64
 	// WithoutHold counts the sources that were declared without a hold, and still have none.
 	WithoutHold int64
+	// Correction is the id of the void by which the rows replace others, if they do.
+	Correction string
 	// Choices say from which columns, and in which zone, the rows were read.
 	Choices []string
 	Skipped
@@ -123,10 +128,14 @@ type job struct {
 	features int
 	// began is a time before the files were read.
 	began int64
+	// voids has the standing ones, by machine. replacement names the stream of [Options.Replace], and correction its void.
+	voids                   map[string][]client.Correction
+	replacement, correction string
 }
 
 // Import loads the files into the archive.
 func Import(ctx context.Context, archive *client.Client, o Options) (*Summary, error) {
+	ctx = client.AsStored(ctx)
 	cluster, err := archive.CurrentCluster(ctx)
 	if err != nil {
 		return nil, err
@@ -138,7 +147,7 @@ func Import(ctx context.Context, archive *client.Client, o Options) (*Summary, e
 	j := &job{Options: o, archive: archive, rows: newSorter(rowsInMemory), horizon: cluster.Horizon, began: time.Now().UnixMilli()}
 	j.features = times.Features
 	defer j.rows.close()
-	for _, stage := range []func(context.Context) error{j.read, j.survey, j.lookUp, j.check} {
+	for _, stage := range []func(context.Context) error{j.read, j.survey, j.listVoids, j.nameReplacement, j.lookUp, j.check} {
 		if err := stage(ctx); err != nil {
 			return nil, fmt.Errorf("%w\nnothing was written", err)
 		}
@@ -148,6 +157,9 @@ func Import(ctx context.Context, archive *client.Client, o Options) (*Summary, e
 	}
 	if err := j.write(ctx); err != nil {
 		return nil, fmt.Errorf("%w\nsome rows may be saved: run the same import again to finish it", err)
+	}
+	if err := j.replace(ctx); err != nil {
+		return nil, fmt.Errorf("%w\nthe rows are saved, but may not count yet: run the same import again to finish it", err)
 	}
 	return j.summary(), nil
 }
@@ -190,6 +202,7 @@ func (j *job) stage(ctx context.Context, name string, visit func(context.Context
 
 func (j *job) summary() *Summary {
 	sum := &Summary{From: client.MaxTime, Skipped: j.input.Skipped, Choices: append(j.input.choices, j.input.names.changes()...), Intervals: map[client.Duration]int{}}
+	sum.Correction = j.correction
 	for _, s := range j.sources {
 		sum.Saved += s.saved
 		sum.Known += s.known

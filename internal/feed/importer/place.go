@@ -53,7 +53,12 @@ func (j *job) placeChunk(s *source, c *chunk, view *client.SourceReadings) *clie
 		s.crowdedOut += int64(len(withoutBlanks(within(rows, slot))))
 	}
 	// Each stretch of a tail that the rows account for becomes an epoch.
-	for _, stretch := range intersect(p.accountedFor(c, gaps, tails), tails) {
+	accounted := p.accountedFor(c, gaps, tails)
+	s.reach = max(s.reach, s.slot(rows[len(rows)-1].time).To)
+	if len(accounted) > 0 {
+		s.reach = max(s.reach, accounted[len(accounted)-1].To)
+	}
+	for _, stretch := range intersect(accounted, tails) {
 		readings := withoutBlanks(within(rows, stretch))
 		p.number(stretch.From, 1, readings)
 		// A reading closes its own slot, which may end too far ahead for a mark.
@@ -149,7 +154,7 @@ func (p *placer) number(epoch, seq int64, rows []row) {
 			continue
 		}
 		run := client.Run{
-			Machine: p.source.machine, Metric: p.Metric, Epoch: epoch, Seq: seq + int64(i), Belief: p.source.belief(),
+			Machine: p.source.machine, Metric: p.source.metric, Epoch: epoch, Seq: seq + int64(i), Belief: p.source.belief(),
 			Times: make([]int64, end-i), Values: make([]float64, end-i),
 		}
 		for k, r := range rows[i:end] {
@@ -163,7 +168,7 @@ func (p *placer) number(epoch, seq int64, rows []row) {
 
 func (p *placer) mark(epoch, seq, through int64) {
 	p.facts.Marks = append(p.facts.Marks,
-		client.Mark{Machine: p.source.machine, Metric: p.Metric, Epoch: epoch, Seq: seq, Through: through, Belief: p.source.belief()})
+		client.Mark{Machine: p.source.machine, Metric: p.source.metric, Epoch: epoch, Seq: seq, Through: through, Belief: p.source.belief()})
 }
 
 // belief states the hold by which the rows' steps were judged.

@@ -29,6 +29,10 @@ type source struct {
 	// knownPace is what the archive shows of the pace near the rows, or zero.
 	knownPace int64
 
+	// metric names the stream that takes the rows. reach is where the time ends that they speak of.
+	metric string
+	reach  int64
+
 	// machineKnown and stream tell what was declared before this import.
 	machineKnown bool
 	stream       *client.Stream
@@ -47,6 +51,8 @@ type source struct {
 	misfits                complaints
 	// afterEnd are the rows that lie after the source's end, and before any return.
 	afterEnd complaints
+	// voided are the rows that lie in voided time.
+	voided complaints
 	// hidden are the silences that the archive has as complete.
 	hidden complaints
 	// crowdedOut counts the rows that are left out because a later one shares their slot.

@@ -30,6 +30,7 @@ func (j *job) check(ctx context.Context) error {
 		s.nothingNew = true
 		s.holdNeeded, s.fastest = cadence.Hold(s.interval), s.interval
 		err := j.chunks(ctx, s, advance, func(c *chunk) error {
+			j.noteVoided(s, c.rows[c.from:c.to])
 			view := &client.SourceReadings{}
 			if s.stream != nil {
 				var err error
@@ -57,7 +58,9 @@ func (j *job) check(ctx context.Context) error {
 		err = j.complain(func(s *source) *complaints { return &s.afterEnd }, "rows lie after the end of their machine or stream",
 			"if it still ran, bring it back with lacuna machines change --revive; if not, take these rows out of the files")
 	}
-	if err = cmp.Or(err, j.confirmMetric(), j.confirmPace()); err != nil || j.OnConflict == KeepFirst || j.OnConflict == Skip {
+	voided := j.complain(func(s *source) *complaints { return &s.voided }, "rows lie in voided time",
+		"to put them in place of what was voided, add --replace; to end the void, see lacuna corrections reverse")
+	if err = cmp.Or(err, voided, j.confirmMetric(), j.confirmPace()); err != nil || j.OnConflict == KeepFirst || j.OnConflict == Skip {
 		return err
 	}
 	hidden := func(s *source) *complaints { return &s.hidden }
@@ -68,7 +71,8 @@ func (j *job) check(ctx context.Context) error {
 	return errors.Join(err, j.complain(misfits, "rows do not fit what the archive holds",
 		"what is saved never changes: "+
 			"load these under another machine or metric, or leave them out with --on-conflict first or skip\n"+
-			"where the archive had no reading, the time of a row that is left out then becomes unknown for good"))
+			"where the archive had no reading, the time of a row that is left out then becomes unknown for good\n"+
+			"if the archive's readings are the wrong ones, put these in their place with --replace"))
 }
 
 // write places every row again, and sends the facts.
@@ -170,7 +174,7 @@ func (j *job) chunks(ctx context.Context, s *source, advance func(int64), visit 
 func (j *job) fetch(ctx context.Context, s *source, c *chunk) (*client.SourceReadings, error) {
 	margin := neighbourhood * max(s.interval, s.hold, s.period)
 	held, err := j.archive.Readings(ctx, client.Selection{
-		Metric: j.Metric, Match: fmt.Sprintf("{machine=%q}", s.machine),
+		Metric: s.metric, Match: fmt.Sprintf("{machine=%q}", s.machine),
 		From: max(c.rows[0].time-margin, j.horizon), To: c.rows[len(c.rows)-1].time + margin,
 	})
 	if err != nil {
@@ -230,5 +234,7 @@ func (s *sender) flush(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	// A pause between two rows may reach over a void.
+	result.Refused = slices.DeleteFunc(result.Refused, func(r client.Refusal) bool { return r.Mark != nil && r.Code == client.CodeVoided })
 	return result.Err()
 }

@@ -113,6 +113,7 @@ type job struct {
 
 // Copy copies what the archive lacks. If the archive refuses only some scrapes, there is both a summary and an error.
 func Copy(ctx context.Context, old Origin, archive *client.Client, o Options) (*Summary, error) {
+	ctx = client.AsStored(ctx)
 	cluster, err := archive.CurrentCluster(ctx)
 	if err != nil {
 		return nil, aboutToken(err)

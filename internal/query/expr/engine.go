@@ -126,6 +126,8 @@ func (s Series) Exact() bool {
 type Notes struct {
 	// Warnings name what is amiss. Infos say what was answered.
 	Warnings, Infos []string
+	// Corrections are those that touch any selector.
+	Corrections []wire.Correction
 }
 
 // Warn adds a warning, unless it is there already.
@@ -168,8 +170,9 @@ type evaluation struct {
 	*Engine
 	Request
 	Notes
-	ctx context.Context
-	now int64
+	ctx      context.Context
+	now      int64
+	touching *query.Corrections
 	// held is the memory of the vectors in hand, and shared those of the leaves that the expression repeats.
 	held   int64
 	shared map[sharedKey]vector
@@ -192,8 +195,9 @@ func (g *Engine) begin(ctx context.Context, r Request) *evaluation {
 	if r.Settling == LeaveOut && g.Later != nil {
 		now = g.Later
 	}
+	touching := new(query.Corrections)
 	return &evaluation{
-		Engine: g, Request: r, ctx: ctx, now: now().UnixMilli(),
+		Engine: g, Request: r, ctx: touching.In(ctx), touching: touching, now: now().UnixMilli(),
 		shared: map[sharedKey]vector{}, found: map[string]bool{}, labelled: map[string]bool{},
 	}
 }
@@ -207,6 +211,7 @@ func (g *Engine) Evaluate(ctx context.Context, r Request) (*Result, error) {
 		return nil, e.explain(err)
 	}
 	result.Notes = e.Notes
+	result.Corrections = e.touching.Named()
 	return result, nil
 }
 

@@ -177,6 +177,7 @@ func (g *Engine) Readings(ctx context.Context, request Request) (_ []Stored, end
 		return nil, 0, Notes{}, c.explain(err)
 	}
 	slices.SortStableFunc(all, func(a, b Stored) int { return labels.Compare(a.Labels, b.Labels) })
+	c.Corrections = c.touching.Named()
 	return all, ends.First, c.Notes, nil
 }
 

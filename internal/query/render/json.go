@@ -91,6 +91,9 @@ func appendHead(b []byte, a *wire.Answer) []byte {
 	if a.Sites != nil {
 		b = appendMarshaled(append(b, `,"sites":`...), a.Sites)
 	}
+	if a.Corrections != nil {
+		b = appendMarshaled(append(b, `,"corrections":`...), a.Corrections)
+	}
 	if a.Warnings != nil {
 		b = appendMarshaled(append(b, `,"warnings":`...), a.Warnings)
 	}

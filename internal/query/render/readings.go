@@ -122,6 +122,9 @@ func (w *ReadingsWriter) End(r *wire.Readings) error {
 		if r.Sites != nil {
 			b = appendMarshaled(append(b, `,"sites":`...), r.Sites)
 		}
+		if r.Corrections != nil {
+			b = appendMarshaled(append(b, `,"corrections":`...), r.Corrections)
+		}
 		b = append(appendCounts(b, &r.Counts), "}\n"...)
 	}
 	_, err := w.W.Write(b)

@@ -156,7 +156,9 @@ func (t *Text) appendPiece(b []byte, piece int) []byte {
 		b = appendHead(b, &a.Head)
 	default:
 		if !a.NoNotes {
-			b = a.Notes.Append(b)
+			notes := a.Notes
+			notes.Corrections = a.Head.Corrections
+			b = notes.Append(b)
 		}
 		b = wire.AppendAnswerHead(b, &a.Head, a.SeriesCount(), len(a.Reports))
 	}

@@ -1,0 +1,184 @@
+package catalog
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+
+	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+// correctedIndex finds the machines whose corrections shape answers. The snapshots that have the same machines share it,
+// and it is built when it is first needed.
+type correctedIndex struct {
+	once   sync.Once
+	slices []*Slice
+	// voided has the standing voids of each machine that has had any.
+	voided map[string][]Correction
+
+	countOnce sync.Once
+	counted   *Catalog
+}
+
+// correctedMachines is a slice's share of that.
+type correctedMachines struct {
+	once   sync.Once
+	latest []*Machine // terms, which have the lists
+	voided []*Machine
+	span   model.Span // covers all that their corrections shape in these terms
+	// moved tells that one of them has other terms, which may have other sites and holds.
+	moved bool
+}
+
+var nothingCorrected correctedIndex
+
+// shapes tells whether a correction takes readings out of figures.
+func (c *Correction) shapes() bool {
+	return !c.Empty() && (c.Kind == wire.Voided || c.Kind == wire.Retracted || c.Kind == wire.Unfounded)
+}
+
+func (s *Catalog) correctedIndex() *correctedIndex {
+	index := s.corrected
+	if index == nil {
+		return &nothingCorrected
+	}
+	index.once.Do(func() {
+		index.voided = map[string][]Correction{}
+		for _, slice := range s.slices {
+			slice.corrected.once.Do(slice.findCorrected)
+			if len(slice.corrected.latest) > 0 {
+				index.slices = append(index.slices, slice)
+			}
+			for _, m := range slice.corrected.voided {
+				index.voided[m.Name] = standingVoids(m.Corrections)
+			}
+		}
+	})
+	return index
+}
+
+func (s *Slice) findCorrected() {
+	found := &s.corrected
+	found.span.From = model.Forever
+	for _, m := range s.Machines {
+		shaped, reach := false, int64(0)
+		if m.Corrections != nil {
+			reach = reachIn(m)
+		}
+		for i := range m.Corrections {
+			if c := &m.Corrections[i]; c.shapes() {
+				found.span, shaped = model.Span{From: min(found.span.From, c.From-reach), To: max(found.span.To, c.To+reach)}, true
+			}
+		}
+		if shaped {
+			found.latest, found.moved = append(found.latest, m), found.moved || m.Term() > 1
+		}
+		if m.hasVoids() {
+			found.voided = append(found.voided, m)
+		}
+	}
+}
+
+// HasCorrections is false only if none shapes any answer.
+func (s *Catalog) HasCorrections() bool { return len(s.correctedIndex().slices) > 0 }
+
+// Touching returns the corrections that shape what the machines that match have of some metrics in a span, each once
+// for every machine. The matchers must not be narrowed.
+func (s *Catalog) Touching(names, matchers Matchers, span model.Span) (found []wire.Correction) {
+	s = cmp.Or(s.declared, s)
+	index := s.correctedIndex()
+	var asked func(Source) bool
+	for _, slice := range index.slices {
+		otherSite := func(m *Matcher) bool { return m.Name == SiteLabel && !m.Matches(slice.Site) }
+		if own := &slice.corrected; !own.moved && (own.span.Intersect(span).Empty() || slices.ContainsFunc(matchers, otherSite)) {
+			continue
+		}
+		if asked == nil {
+			asked = s.asks(names, matchers)
+		}
+		for _, m := range slice.corrected.latest {
+			found = s.appendTouching(found, m, asked, span)
+		}
+	}
+	return found
+}
+
+// reachIn returns how far beyond its span a correction can shape a source of some terms: by a slot, and by a hold.
+func reachIn(terms ...*Machine) (reach int64) {
+	for _, m := range terms {
+		for i := range m.Streams {
+			reach = max(reach, m.Streams[i].Period+m.Streams[i].Reach())
+		}
+	}
+	return reach
+}
+
+// asks returns a function that tells whether a question selects a source.
+func (s *Catalog) asks(names, matchers Matchers) func(Source) bool {
+	targets := newTargetFilter(AnyMetric, matchers)
+	targets.candidates = CandidatesOf(names)
+	return func(source Source) bool {
+		return names.Pass(s.MetricName(source.Metric)) && matchers.Match(source.Machine) || source.Target != nil && targets.passes(source)
+	}
+}
+
+func (s *Catalog) appendTouching(found []wire.Correction, latest *Machine, asked func(Source) bool, span model.Span) []wire.Correction {
+	terms := s.Terms(latest.Name)
+	reach := reachIn(terms...)
+	for i := range latest.Corrections {
+		c := &latest.Corrections[i]
+		if c.From-reach >= span.To || c.To+reach <= span.From || !c.shapes() ||
+			c.Kind == wire.Voided && !slices.Contains(s.corrected.voided[latest.Name], *c) {
+			continue
+		}
+		if slices.ContainsFunc(terms, func(m *Machine) bool { return s.touches(c, m, asked, span) }) {
+			named := c.describe()
+			named.Machine = latest.Name
+			found = append(found, named)
+		}
+	}
+	return found
+}
+
+func (s *Catalog) touches(c *Correction, m *Machine, asked func(Source) bool, span model.Span) bool {
+	for _, in := range m.Streams {
+		stored, shown := s.MetricName(in.Metric), model.Span{From: in.Start, To: in.HeldTo()}
+		name := stored
+		if wire.IsReplacement(stored) {
+			voids := s.corrected.voided[m.Name]
+			at := slices.IndexFunc(voids, func(void Correction) bool { return void.By == stored && s.metricIDs[void.Metric] != 0 })
+			if at < 0 {
+				continue
+			}
+			name, in.Metric = voids[at].Metric, s.metricIDs[voids[at].Metric]
+		}
+		shaped := c.Whole(in.Period)
+		shaped.To += in.Reach()
+		if (c.isOf(name) || c.isOf(stored)) && !shaped.Intersect(shown).Intersect(span).Empty() && asked(Source{Machine: m, Stream: &in}) {
+			return true
+		}
+	}
+	return false
+}
+
+// ListCorrections returns the entries that touch the time of some terms, which are in order.
+func (s *Catalog) ListCorrections(terms []*Machine, wanted func(*Correction) bool) []wire.Correction {
+	list := []wire.Correction{}
+	for len(terms) > 0 {
+		name, n := terms[0].Name, 1
+		for n < len(terms) && terms[n].Name == name {
+			n++
+		}
+		for _, c := range s.Corrections(name) {
+			touched := func(m *Machine) bool { return s.timeOf(m).From < max(c.To, c.From+1) && c.From < s.timeOf(m).To }
+			if wanted(&c) && slices.ContainsFunc(terms[:n], touched) {
+				list = append(list, c.describe())
+				list[len(list)-1].Machine = name
+			}
+		}
+		terms = terms[n:]
+	}
+	slices.SortStableFunc(list, func(a, b wire.Correction) int { return cmp.Compare(a.Made, b.Made) })
+	return list
+}

@@ -1,0 +1,232 @@
+package catalog
+
+import (
+	"cmp"
+	"errors"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/lacuna-archive/lacuna/internal/placement"
+	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+// A void and its reversal are entries of a machine's list and nothing else. They change no term, stream or fact, so they
+// merge by union, and a reversal brings everything back. [Catalog.Counted] has what they mean. See journal/voids.md.
+
+// maxVoids is how many may stand on one machine. Each can add two terms to its answers.
+const maxVoids = 256
+
+// isVoidKind tells whether a correction is a void or a reversal. Those stay as they were made, for as long as their machine.
+func isVoidKind(kind wire.CorrectionKind) bool { return kind == wire.Voided || kind == wire.Reversed }
+
+func (m *Machine) hasVoids() bool {
+	return m != nil && slices.ContainsFunc(m.Corrections, func(c Correction) bool { return c.Kind == wire.Voided })
+}
+
+// standingVoids returns those of a list that are not reversed, the latest first.
+func standingVoids(list []Correction) (voids []Correction) {
+	reversed := map[string]bool{}
+	for i := range list {
+		if c := &list[i]; c.Kind == wire.Reversed {
+			reversed[c.Void] = true
+		} else if c.Kind == wire.Voided {
+			voids = append(voids, *c)
+		}
+	}
+	voids = slices.DeleteFunc(voids, func(c Correction) bool { return reversed[c.Void] })
+	slices.SortFunc(voids, func(a, b Correction) int { return cmp.Or(cmp.Compare(b.Made, a.Made), compareCorrections(a, b)) })
+	return voids
+}
+
+func (c *Correction) isOf(metric string) bool { return c.Metric == "" || c.Metric == metric }
+
+// slots returns those of a period that a void hides: all that it touches.
+func (c *Correction) slots(period int64) model.Span {
+	slots := c.Whole(period)
+	if c.To >= model.MaxTime {
+		slots.To = model.Forever
+	}
+	return slots
+}
+
+// VoidOf returns the latest standing void that hides some of a source's time in a span.
+func (s *Catalog) VoidOf(source Source, span model.Span) (Correction, bool) {
+	if voided := s.correctedIndex().voided; len(voided) > 0 {
+		metric := s.MetricName(source.Metric)
+		for _, c := range voided[source.Machine.Name] {
+			if c.isOf(metric) && !wire.IsReplacement(metric) && !c.slots(source.Period).Intersect(span).Empty() {
+				return c, true
+			}
+		}
+	}
+	return Correction{}, false
+}
+
+// addVoids adds the entry's voids and reversals. One without a date is new, unless the list has it but for that.
+func (e *entry) addVoids() error {
+	for _, in := range e.in.Corrections {
+		c := correctionFrom(in)
+		same := func(known Correction) bool {
+			if c.Made == 0 {
+				known.Made, known.Reason = 0, c.Reason
+			}
+			return known == c
+		}
+		if !isVoidKind(c.Kind) || slices.ContainsFunc(e.corrections(), same) {
+			continue
+		}
+		if !e.backdate {
+			return backdatedf("machine %q: a void or its reversal changes answers already given; %s", e.in.Name, askToBackdate)
+		}
+		if err := e.base.cluster.Require(placement.ToldFeatures, "a void"); err != nil {
+			return err
+		}
+		if c.Made == 0 {
+			if c.Kind == wire.Voided && len(standingVoids(slices.Concat(e.corrections(), e.added))) >= maxVoids {
+				return wire.Invalidf("machine %q has %d voids, which is the limit; reverse some, and void their time as one", e.in.Name, maxVoids)
+			}
+			c.Made = e.date()
+		}
+		if c.By != "" {
+			e.metricID(c.Metric) // under which the replacement counts
+		}
+		e.correct(c)
+	}
+	return nil
+}
+
+func validateVoid(c wire.Correction) error {
+	switch {
+	case !wire.IsCorrectionID(c.ID):
+		return errors.New("its id must be 16 hexadecimal digits, in lower case")
+	case c.Kind == wire.Voided && strings.TrimSpace(c.Reason) == "":
+		return errors.New("it has no reason; say why nothing was due")
+	case c.By != "" && (!wire.IsReplacement(c.By) || c.Metric == "" || wire.IsTarget(c.Metric)):
+		return errors.New(`"by" must name a replacement, for one metric that is no target`)
+	case wire.IsReplacement(c.Metric):
+		return errors.New("a replacement cannot be voided; reverse its correction, or void the metric that it replaces")
+	}
+	return wire.CheckText("the reason", c.Reason, wire.MaxReasonBytes)
+}
+
+// PlanVoid returns the entries that a request makes for some terms, which are in order.
+func (s *Catalog) PlanVoid(v *wire.Void, matched []*Machine) (entries []wire.Correction, _ error) {
+	like := wire.Correction{ID: v.ID, Kind: wire.Voided, Metric: v.Metric, From: v.From, To: cmp.Or(v.To, wire.MaxTime), Reason: v.Reason}
+	if err := validateCorrection(like); err != nil {
+		return nil, wire.Invalidf("the void: %v", err)
+	}
+	if err := firstError(s.cluster.Require(placement.ToldFeatures, "a void"), s.checkUnused(like)); err != nil {
+		return nil, err
+	}
+	for _, m := range matched {
+		span := s.timeOf(m).Intersect(model.Span{From: like.From, To: like.To})
+		lives, err := s.livesIn(m, v.Metric, span)
+		switch last := len(entries) - 1; {
+		case err != nil:
+			return nil, err
+		case last >= 0 && entries[last].Machine == m.Name && entries[last].To == span.From && !span.Empty():
+			entries[last].To = span.To
+		case lives:
+			entry := like
+			entry.Machine, entry.From, entry.To = m.Name, span.From, span.To
+			entries = append(entries, entry)
+		}
+	}
+	if len(entries) == 0 {
+		return nil, wire.Errorf(http.StatusNotFound, wire.CodeNoMatch,
+			"no machine that matches %.200q has %.100s in that time, so there is nothing to void; see lacuna machines",
+			v.Match, cmp.Or(v.Metric, "a stream"))
+	}
+	return entries, nil
+}
+
+// checkUnused refuses the id of another void, or of one that has been reversed.
+func (s *Catalog) checkUnused(like wire.Correction) error {
+	for name := range s.correctedIndex().voided {
+		for _, c := range s.Machine(name).Corrections {
+			isOther := c.Metric != like.Metric || c.Reason != like.Reason || c.From < like.From || c.To > like.To
+			if c.Void == like.ID && (c.Kind == wire.Reversed || isOther) {
+				return conflictf("%s is the id of another void, or of one that has been reversed; give a new id, or none", like.ID)
+			}
+		}
+	}
+	return nil
+}
+
+// timeOf divides all time among the kept terms of a machine.
+func (s *Catalog) timeOf(m *Machine) model.Span {
+	terms, span := s.Terms(m.Name), model.Always
+	at, _ := termIndex(terms, m.Term())
+	if at > 0 {
+		span.From = m.Since
+	}
+	if at+1 < len(terms) {
+		span.To = terms[at+1].Since
+	}
+	return span
+}
+
+// livesIn tells whether a term has a source of a metric in a span, or any if that is empty.
+func (s *Catalog) livesIn(m *Machine, metric string, span model.Span) (lives bool, _ error) {
+	for i := range m.Streams {
+		in, name := &m.Streams[i], s.MetricName(m.Streams[i].Metric)
+		replaces := func(c Correction) bool { return c.By == name && c.Metric == metric }
+		switch {
+		case in.life().Intersect(span).Empty():
+		case metric == "" || metric == name || slices.ContainsFunc(s.correctedIndex().voided[m.Name], replaces):
+			lives = true
+		case in.gives(metric):
+			return false, wire.Invalidf("machine %q has %.100s from %s, whose scrapes are voided only whole; give that as the metric",
+				m.Name, metric, name)
+		}
+	}
+	return lives, nil
+}
+
+// gives tells whether the stream is a target that answers for a metric.
+func (s *Stream) gives(metric string) bool {
+	if s.Target == nil || wire.IsTarget(metric) {
+		return false
+	}
+	_, answers := s.Target.Limits(metric)
+	return answers
+}
+
+// PlanReversal returns the entries that reverse a void on all its machines.
+func (s *Catalog) PlanReversal(r *wire.Reversal) (entries []wire.Correction, _ error) {
+	if err := validateVoid(wire.Correction{ID: r.ID, Reason: r.Reason}); err != nil {
+		return nil, wire.Invalidf("the reversal: %v", err)
+	}
+	for _, m := range s.SelectMachines(nil) {
+		for _, c := range m.Corrections {
+			switch {
+			case c.Kind == wire.Reversed || c.ID() != r.ID:
+			case c.Kind != wire.Voided:
+				return nil, wire.Invalidf(`correction %s is of the kind %q, and only a void is reversed; `+
+					`to cancel a retraction, declare "take_back"`, r.ID, c.Kind)
+			default:
+				entries = append(entries, wire.Correction{
+					ID: r.ID, Kind: wire.Reversed, Machine: m.Name, Metric: c.Metric, From: c.From, To: c.To, Reason: r.Reason,
+				})
+			}
+		}
+	}
+	if len(entries) == 0 {
+		return nil, wire.Errorf(http.StatusNotFound, wire.CodeNotFound, "no void has the id %s; see lacuna corrections", r.ID)
+	}
+	return entries, nil
+}
+
+// checkReplacements refuses a target that gives a metric in the time of its replacement, since both would count.
+func (e *entry) checkReplacements() error {
+	for _, void := range standingVoids(e.terms[len(e.terms)-1].Corrections) {
+		doubles := func(s Stream) bool { return s.gives(void.Metric) && !s.life().Intersect(void.Span).Empty() }
+		if void.By != "" && slices.ContainsFunc(e.terms, func(m *Machine) bool { return slices.ContainsFunc(m.Streams, doubles) }) {
+			return conflictf("machine %q: a target and the replacement of correction %s would both give %s; "+
+				"import it under another metric, or reverse that correction", e.terms[0].Name, void.Void, void.Metric)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,132 @@
+package importer
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+// What is saved never changes. So a replacement goes into a stream of its own, which counts nowhere at first. Once it is
+// whole, one void puts it in place of the metric on all its machines. See journal/voids.md.
+
+// listVoids learns the standing voids of the metric, by machine, in the order in which they were made.
+func (j *job) listVoids(ctx context.Context) error {
+	if j.features < wire.VoidFeatures && j.Replace {
+		return errors.New("--replace needs this version on every node: see lacuna status")
+	} else if j.features < wire.VoidFeatures {
+		return nil
+	}
+	list, err := j.archive.Corrections(ctx, fmt.Sprintf("{site=%q}", j.Site), "")
+	if err != nil {
+		return err
+	}
+	j.voids = map[string][]client.Correction{}
+	for _, c := range list.Standing() {
+		if c.Metric == "" || c.Metric == j.Metric {
+			j.voids[c.Machine] = append(j.voids[c.Machine], c)
+		}
+	}
+	return nil
+}
+
+// nameReplacement names the stream by all that shapes it, so that a second run finishes the first.
+func (j *job) nameReplacement(ctx context.Context) error {
+	if !j.Replace {
+		return nil
+	}
+	lo, hi := cmp.Or(j.Min, new(client.Float(math.Inf(-1)))), cmp.Or(j.Max, new(client.Float(math.Inf(1))))
+	sum := xxh3.HashString(fmt.Sprintln(j.Metric, *lo, *hi, j.Interval, j.Resolution, j.OnConflict))
+	var b []byte
+	for _, s := range j.sources {
+		hash := xxh3.NewSeed(xxh3.HashString(s.machine))
+		_, err := j.distinct(ctx, s, func(int64) {}, func(r row) error {
+			b = binary.LittleEndian.AppendUint64(binary.AppendVarint(b[:0], r.time), math.Float64bits(r.value))
+			_, err := hash.Write(b)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		sum += hash.Sum64()
+	}
+	j.replacement = fmt.Sprintf("%s%016x", wire.ReplacementPrefix, sum)
+	return nil
+}
+
+// streamFor returns the one to which the rows of a machine with some terms go.
+func (j *job) streamFor(machine string, terms []client.Machine) string {
+	has := func(m client.Machine) bool { return m.Streams[j.Metric].Period != 0 }
+	if j.Replace && (len(j.voids[machine]) > 0 || slices.ContainsFunc(terms, has)) {
+		return j.replacement
+	}
+	return j.Metric
+}
+
+func (s *source) replaces() bool { return wire.IsReplacement(s.metric) }
+
+// noteVoided counts the rows that would not count.
+func (j *job) noteVoided(s *source, rows []row) {
+	if s.replaces() {
+		return
+	}
+	for _, void := range j.voids[s.machine] {
+		for _, r := range withoutBlanks(within(rows, model.Span{From: void.From, To: void.To}.Whole(s.period))) {
+			s.voided.add(func() string {
+				return fmt.Sprintf("%s, %s at %s: correction %s (%s)", j.place(r), s.machine, formatTime(r.time), void.ID, void.Reason)
+			})
+		}
+	}
+}
+
+// shareReaches gives all the terms of a machine that of its last rows.
+func (j *job) shareReaches() {
+	reaches := map[string]int64{}
+	for _, s := range j.sources {
+		reaches[s.machine] = max(reaches[s.machine], s.reach)
+	}
+	for _, s := range j.sources {
+		s.reach = reaches[s.machine]
+	}
+}
+
+// replace voids the time of each replacement in its favour, unless the latest void of that time does so already.
+func (j *job) replace(ctx context.Context) error {
+	var entries []client.Correction
+	id := wire.NewCorrectionID()
+	for _, s := range j.sources {
+		span := model.Span{From: max(s.start, s.seam), To: min(s.end, s.reach)}
+		if !s.replaces() || span.Empty() {
+			continue
+		}
+		var latest client.Correction
+		for _, void := range j.voids[s.machine] {
+			if void.From < span.To && span.From < void.To {
+				latest = void
+			}
+		}
+		if latest.By == s.metric && latest.From <= span.From && span.To <= latest.To {
+			j.correction = latest.ID
+			continue
+		}
+		entries = append(entries, client.Correction{
+			ID: id, Kind: wire.Voided, Machine: s.machine, Metric: j.Metric, From: span.From, To: span.To, Reason: j.Reason, By: s.metric,
+		})
+	}
+	if len(entries) == 0 {
+		return nil
+	}
+	slices.SortStableFunc(entries, func(a, b client.Correction) int { return cmp.Compare(a.Machine, b.Machine) })
+	j.correction = id
+	_, err := j.archive.Declare(ctx, wire.Correcting(entries))
+	return err
+}

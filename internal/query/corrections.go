@@ -1,0 +1,126 @@
+package query
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/internal/catalog"
+	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/query/sched"
+	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+type (
+	asStored       struct{}
+	correctionsKey struct{}
+)
+
+// AsStored returns a context whose questions pay no heed to voids. It is not for expressions.
+func AsStored(ctx context.Context) context.Context { return context.WithValue(ctx, asStored{}, true) }
+
+// touching returns the corrections that touch a selection, for each machine that the asker may see.
+func (e *Service) touching(
+	ctx context.Context, asker string, s wire.Selection, matchers catalog.Matchers, snapshot *inventory.Snapshot,
+) (found []wire.Correction, _ error) {
+	if !snapshot.HasCorrections() || ctx.Value(asStored{}) != nil {
+		return nil, nil
+	}
+	visible, err := limitToSites(ctx, matchers)
+	if err != nil {
+		return nil, err
+	}
+	names, several := ctx.Value(metricsKey{}).(catalog.Matchers)
+	if !several {
+		names = Named(s.Metric)
+	}
+	find := func() error {
+		found = snapshot.Touching(names, visible, model.Span{From: s.From, To: s.To})
+		return nil
+	}
+	if visible.Costly() || names.Costly() {
+		err = e.Run(ctx, sched.Single(asker, time.Duration(snapshot.MostMatched(visible))*matchCost, find))
+	} else {
+		err = find()
+	}
+	return found, err
+}
+
+// checkAllVoided names the void, if one has left a selection without any source.
+func (e *Service) checkAllVoided(
+	ctx context.Context, asker string, s wire.Selection, matchers catalog.Matchers, snapshot *inventory.Snapshot,
+) error {
+	s.From, s.To = 0, wire.MaxTime
+	found, err := e.touching(ctx, asker, s, matchers, snapshot)
+	found = slices.DeleteFunc(found, func(c wire.Correction) bool { return c.Kind != wire.Voided })
+	if err != nil || len(found) == 0 {
+		return err
+	}
+	noteCorrections(ctx, found)
+	return wire.Errorf(http.StatusNotFound, wire.CodeNoMatch, "every source that matches is voided, as by %v", nameOnce(found)[0])
+}
+
+// nameOnce joins the entries of each correction, as answers name them: the voids first, and then the latest.
+func nameOnce(entries []wire.Correction) []wire.Correction {
+	if len(entries) == 0 {
+		return nil
+	}
+	byID, seen := map[string]wire.Correction{}, map[[2]string]bool{}
+	for _, c := range entries {
+		all, known := byID[c.ID]
+		if !known {
+			all = c
+		}
+		if key := [2]string{c.ID, c.Machine}; !seen[key] {
+			all.Machines, seen[key] = all.Machines+1, true
+		}
+		all.Machine, all.From, all.To, all.Made = min(all.Machine, c.Machine), min(all.From, c.From), max(all.To, c.To), max(all.Made, c.Made)
+		byID[c.ID] = all
+	}
+	rank := map[wire.CorrectionKind]int{wire.Voided: -1}
+	named := slices.SortedFunc(maps.Values(byID), func(a, b wire.Correction) int {
+		return cmp.Or(rank[a.Kind]-rank[b.Kind], cmp.Compare(b.Made, a.Made), cmp.Compare(a.ID, b.ID))
+	})
+	return named[:min(len(named), wire.MaxNamedCorrections)]
+}
+
+// Corrections gathers those that touch any of several questions. The zero value is ready.
+type Corrections struct {
+	mu      sync.Mutex
+	entries map[wire.Correction]bool
+}
+
+// In returns a context for those questions.
+func (c *Corrections) In(ctx context.Context) context.Context {
+	return context.WithValue(ctx, correctionsKey{}, c)
+}
+
+// Named returns them as an answer names them.
+func (c *Corrections) Named() []wire.Correction {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return nameOnce(slices.Collect(maps.Keys(c.entries)))
+}
+
+func noteCorrections(ctx context.Context, entries []wire.Correction) {
+	if len(entries) == 0 {
+		return
+	}
+	c, gathers := ctx.Value(correctionsKey{}).(*Corrections)
+	if !gathers {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.entries == nil {
+		c.entries = map[wire.Correction]bool{}
+	}
+	for _, entry := range entries {
+		c.entries[entry] = true
+	}
+}

@@ -1,0 +1,124 @@
+package wire
+
+import (
+	"crypto/rand"
+	"encoding/hex"
+	"fmt"
+	"strings"
+	"time"
+)
+
+// Void is the body of POST /v1/corrections/void. It says that nothing was due from some sources for some time.
+type Void struct {
+	// ID names the correction, so that the request can be repeated. By default the archive chooses one.
+	ID string `json:"id,omitempty"`
+	// Match selects terms of machines, as in a [Query]. Only their time is voided.
+	Match string `json:"match"`
+	// Metric names a stream or a target. Empty means all, also those that are declared later.
+	Metric string `json:"metric,omitempty"`
+	From   int64  `json:"from,omitzero"`
+	// To is for ever if it is 0.
+	To     int64  `json:"to,omitzero"`
+	Reason string `json:"reason"`
+	// Preview changes nothing, and gives the entries that would be made.
+	Preview bool `json:"preview,omitzero"`
+}
+
+// Reversal is the body of POST /v1/corrections/reverse. It ends the void with that id.
+type Reversal struct {
+	ID      string `json:"id"`
+	Reason  string `json:"reason,omitempty"`
+	Preview bool   `json:"preview,omitzero"`
+}
+
+// CorrectionList is the reply to those two, and to GET /v1/corrections. It has an entry for each machine.
+type CorrectionList struct {
+	Inventory   uint64       `json:"inventory"`
+	Corrections []Correction `json:"corrections"`
+}
+
+// Standing returns the voids that are not reversed.
+func (l *CorrectionList) Standing() (voids []Correction) {
+	reversed := map[[2]string]bool{}
+	for _, c := range l.Corrections {
+		if c.Kind == Reversed {
+			reversed[[2]string{c.ID, c.Machine}] = true
+		}
+	}
+	for _, c := range l.Corrections {
+		if c.Kind == Voided && !reversed[[2]string{c.ID, c.Machine}] {
+			voids = append(voids, c)
+		}
+	}
+	return voids
+}
+
+// VoidFeatures is the least [Times.Features] with which an archive takes a void.
+const VoidFeatures = 3
+
+// MaxReasonBytes is the longest reason of a correction, and MaxNamedCorrections the most that an answer names.
+const MaxReasonBytes, MaxNamedCorrections = 500, 100
+
+// CodeVoided is the code of a [Refusal] for a fact in voided time. It need not be sent again: the archive keeps it aside,
+// and it counts if the void is reversed. The rest of its run counts at once.
+const CodeVoided = "voided"
+
+// AsStoredHeader, on a query or a request for readings, has it pay no heed to voids. Programs that copy or complete facts need that.
+const AsStoredHeader = "Lacuna-As-Stored"
+
+const correctionIDLength = 16
+
+// NewCorrectionID returns a random [Void.ID].
+func NewCorrectionID() string {
+	var id [correctionIDLength / 2]byte
+	_, _ = rand.Read(id[:]) // it never fails
+	return hex.EncodeToString(id[:])
+}
+
+// IsCorrectionID tells whether a text is 16 hexadecimal digits, in lower case.
+func IsCorrectionID(id string) bool {
+	return len(id) == correctionIDLength && strings.Trim(id, "0123456789abcdef") == ""
+}
+
+// ReplacementPrefix, and then 16 hexadecimal digits, names a stream that counts only where a void has it as [Correction.By].
+const ReplacementPrefix = "replacement/"
+
+// IsReplacement tells whether a stream has such a name.
+func IsReplacement(metric string) bool {
+	id, has := strings.CutPrefix(metric, ReplacementPrefix)
+	return has && IsCorrectionID(id)
+}
+
+// String describes a correction that an answer names.
+func (c Correction) String() string {
+	spell := func(t int64) string { return time.UnixMilli(t).UTC().Format(time.RFC3339Nano) }
+	text := fmt.Sprintf("correction %s (%s) of ", c.ID, c.Kind)
+	if c.Metric != "" {
+		text += c.Metric + " on "
+	}
+	if text += c.Machine; c.Machines > 1 {
+		text += fmt.Sprintf(" and %d more", c.Machines-1)
+	}
+	if c.From > 0 {
+		text += " from " + spell(c.From)
+	}
+	if c.To < MaxTime {
+		text += " until " + spell(c.To)
+	}
+	if c.Reason != "" {
+		text += ": " + c.Reason
+	}
+	return text
+}
+
+// DescribeCorrections returns a note for each of the first few that an answer names, and one for the rest.
+func DescribeCorrections(named []Correction) (notes []string) {
+	const few = 5
+	for _, c := range named[:min(len(named), few)] {
+		notes = append(notes, "touched by "+c.String())
+	}
+	if len(named) > few {
+		notes = append(notes, "touched by more corrections: see lacuna corrections")
+	}
+	return notes
+}
