@@ -92,7 +92,6 @@ func (f *federation) fail(err error) {
 
 // play runs a list, heals what is left, and compares the answers of warm, restarted and restored nodes.
 func (f *federation) play(l list) {
-	time.Sleep(time.Until(midnight.Add(-3 * time.Minute)))
 	f.delay = 2 * time.Millisecond
 	f.network, f.log.written = memnet.New(f.delay), make(chan struct{})
 	var end context.CancelFunc

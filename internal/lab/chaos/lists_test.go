@@ -10,18 +10,24 @@ import (
 	"os/signal"
 	"path/filepath"
 	"regexp"
+	"runtime"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"sync"
 	"syscall"
 	"testing"
+	"testing/cryptotest"
 	"testing/synctest"
 	"time"
+
+	"github.com/zeebo/xxh3"
 )
 
 var (
 	firstWorld = flag.Uint64("world", 1, "the first seed of the whole system")
 	worlds     = flag.Uint64("worlds", 4, "how many seeds of the whole system to run")
+	schedule   = flag.Uint64("schedule", 1, "the seed for the order of goroutines, under .ci/repeatable")
 	playFile   = flag.String("play", "", "a file with a list of actions to play, which prints the whole log")
 	shrinkFile = flag.String("shrink", "", "a file with a list of actions that fails, to be written shorter to FILE.shrunk")
 )
@@ -53,10 +59,22 @@ func TestPlay(t *testing.T) {
 	if *playFile == "" {
 		t.Skip("runs only with -play")
 	}
+	if os.Getenv("SCHEDULE") == "" {
+		o := run(t, readList(t, *playFile))
+		fmt.Printf("%s", o.log)
+		if o.failure != "" {
+			t.Error(o.failure)
+		}
+		return
+	}
 	// The first call starts a goroutine that virtual time would wait for.
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP, syscall.SIGPIPE)
 	l, folder := readList(t, *playFile), t.TempDir()
+	cryptotest.SetGlobalRandom(t, xxh3.HashString(os.Getenv("SCHEDULE")))
+	debug.SetGCPercent(-1)
 	synctest.Test(t, func(*testing.T) {
+		time.Sleep(time.Until(midnight.Add(-3 * time.Minute)))
+		go collectGarbage()
 		f := newFederation(folder)
 		f.log.echo = os.Stdout
 		f.play(l)
@@ -65,6 +83,13 @@ func TestPlay(t *testing.T) {
 		f.must(os.RemoveAll(filepath.Dir(folder)))
 		syscall.Exit(len(f.failures)) // in place of stopping all that still runs
 	})
+}
+
+// collectGarbage does so at moments of virtual time, and ones at which nothing else happens.
+func collectGarbage() {
+	for range time.Tick(15*time.Second + time.Nanosecond) {
+		runtime.GC()
+	}
 }
 
 var failureLine = regexp.MustCompile(`(?m)==== FAILED: (([^:\n]*).*)$|^((?:panic|fatal error): .*)$`)
@@ -85,7 +110,7 @@ func run(t *testing.T, l list) outcome {
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
 	defer cancel()
 	cmd := exec.CommandContext(ctx, os.Args[0], "-test.run=^TestPlay$", "-play", file)
-	cmd.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=400", "TMPDIR="+folder)
+	cmd.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=off", fmt.Sprint("SCHEDULE=", *schedule), "TMPDIR="+folder)
 	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGQUIT) }
 	log, err := cmd.CombinedOutput()
 	if found := failureLine.FindSubmatch(log); found != nil {
@@ -114,7 +139,8 @@ func expectSound(t *testing.T, l list) {
 	if err != nil {
 		t.Error(err)
 	}
-	t.Errorf("%s\nthe log is beside the list: go test ./internal/lab/chaos -run Shrink -shrink %s/list", o.failure, folder)
+	t.Errorf("%s\nthe log is beside the list: .ci/repeatable test ./internal/lab/chaos -run Shrink -schedule %d -shrink %s/list",
+		o.failure, *schedule, folder)
 }
 
 func TestWorlds(t *testing.T) {
