@@ -59,7 +59,11 @@ func (o Over) Observed(b *Bucket) (exact.Sum, Means) {
 		if !exact.IsBinary(mean) {
 			inexact = b.Value.Add(exact.Of(-mean).Times(b.Stored)).Sign() != 0
 		}
-		return exact.Binary(mean), Means{side != 0, inexact, SizeOf(-mean)}
+		m := Means{side != 0, inexact, SizeOf(-mean), SizeOf(mean)}
+		if mean == 0 {
+			m.coverSigns(b.Value, b.Value)
+		}
+		return exact.Binary(mean), m
 	case OverCount:
 		return whole(b.Stored), Means{}
 	}

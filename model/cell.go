@@ -102,8 +102,7 @@ func (r Reduction) Add(c *Cell, b *Bucket, l Limits) {
 		return
 	}
 	if b.Stored > 0 {
-		figure, means := r.Over.Observed(b)
-		c.Negative = max(c.Negative, means.Negative)
+		figure, _ := r.Over.Observed(b)
 		c.Observed, c.Seen = a.combine(c.Observed, c.Seen, figure, 1), c.Seen+1
 	}
 	r.AddAbsent(c, b, l, 1)
@@ -116,8 +115,13 @@ func (r Reduction) AddAbsent(c *Cell, b *Bucket, l Limits, n int32) {
 	c.Missing += b.Missing * int64(n)
 	c.InTail += b.InTail * int64(n)
 	lower, upper := r.Over.Bounds(b, l)
-	if r.Over == OverAvg && b.Stored == 0 { // no mean tells how far its bounds can cancel those of others
-		c.Negative = max(c.Negative, SizeOf(l.Min), SizeOf(-l.Max))
+	if r.Over == OverAvg && b.Stored == 0 {
+		c.Cover(l.Min, l.Max)
+	} else if r.Over == OverAvg {
+		c.Cover(lower.Float(), upper.Float())
+		if lower.Sign() == 0 || upper.Sign() == 0 {
+			c.coverSigns(OverSum.Bounds(b, l))
+		}
 	}
 	if a == AcrossSum && !certain {
 		lower, upper = exact.Min(lower, exact.Sum{}), exact.Max(upper, exact.Sum{})

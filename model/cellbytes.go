@@ -21,17 +21,20 @@ func (c *Cell) Read(b []byte) (length int) {
 	return len(b) - len(r.b)
 }
 
-// negativeShift puts [Means.Negative] above the count of complete sources and its flag.
-const negativeShift = 33
+// A cell's [Means] are one number: its two flags, and then the sizes.
+const positiveShift, negativeShift = 2, 13
 
 func (c *Cell) appendCounts(b []byte) []byte {
-	complete := int64(c.Negative)<<negativeShift | int64(c.Complete)<<1
+	means := int64(c.Negative)<<negativeShift | int64(c.Positive)<<positiveShift
 	if c.Rounded {
-		complete |= 1
+		means |= 1
 	}
-	counts := []int64{c.Stored, complete, c.Missing, c.InTail, int64(c.Seen), int64(c.Certain), int64(c.Optional)}
+	if c.Inexact {
+		means |= 2
+	}
+	counts := []int64{c.Stored, int64(c.Complete), means, c.Missing, c.InTail, int64(c.Seen), int64(c.Certain), int64(c.Optional)}
 	if c.Missing == 0 {
-		counts = counts[:3]
+		counts = counts[:4]
 	}
 	for _, n := range counts {
 		b = binary.AppendUvarint(b, uint64(n))
@@ -41,11 +44,7 @@ func (c *Cell) appendCounts(b []byte) []byte {
 
 func (c *Cell) appendFigures(b []byte) []byte {
 	if c.Complete > 0 {
-		var inexact byte
-		if c.Inexact {
-			inexact = 1
-		}
-		b = append(c.Exact.Append(b), inexact)
+		b = c.Exact.Append(b)
 	}
 	if c.Seen > 0 {
 		b = c.Observed.Append(b)
@@ -86,10 +85,10 @@ func (r *cellReader) sum() exact.Sum {
 }
 
 func (r *cellReader) counts(c *Cell) {
-	c.Stored = r.count()
-	complete := r.count()
-	c.Means = Means{Rounded: complete&1 != 0, Negative: Size(complete >> negativeShift)}
-	c.Complete, c.Missing = int32(complete>>1), r.count()
+	c.Stored, c.Complete = r.count(), int32(r.count())
+	means := r.count()
+	c.Means = Means{means&1 != 0, means&2 != 0, Size(means >> negativeShift), Size(means % (1 << negativeShift) >> positiveShift)}
+	c.Missing = r.count()
 	if c.InTail, c.Seen, c.Certain, c.Optional = 0, 0, 0, 0; c.Missing != 0 {
 		c.InTail, c.Seen, c.Certain, c.Optional = r.count(), int32(r.count()), int32(r.count()), int32(r.count())
 	}
@@ -98,7 +97,7 @@ func (r *cellReader) counts(c *Cell) {
 
 func (r *cellReader) figures(c *Cell) {
 	if c.Complete > 0 {
-		c.Exact, c.Inexact = r.sum(), r.count() != 0
+		c.Exact = r.sum()
 	}
 	if c.Seen > 0 {
 		c.Observed = r.sum()

@@ -27,26 +27,37 @@ const (
 	RoundedBelow = Rounding(exact.Below)
 	RoundedAbove = Rounding(exact.Above)
 	RoundedOnce  = RoundedBelow | RoundedAbove
-	// roundedTwice makes two last digits of each. It is for figures that are made of rounded means.
+	// roundedTwice is for figures that are made of rounded means. It allows for two last digits of both bounds, and the
+	// others then tell on which sides of 0 those means can lie.
 	roundedTwice Rounding = 4
 
 	slackShift = 3
 )
 
-// Lost returns how far the bounds may lie below and above the figures' own.
-func (f Figures) Lost() (below, above float64) {
-	digits := 1.0
-	if f.Rounding&roundedTwice != 0 {
-		digits = 2
+// Widest returns bounds that allow for the rounding. Each step keeps order, so they narrow while the figures' own do.
+func (f Figures) Widest() (least, most float64) {
+	return 0 - f.Rounding.above(-f.Lower, RoundedBelow), f.Rounding.above(f.Upper, RoundedAbove)
+}
+
+// underflow is more than all means together can lose by being too small for a float64.
+const underflow = 0x1p-1040
+
+func (r Rounding) above(bound float64, side Rounding) float64 {
+	up := func(v float64) float64 { return math.Nextafter(v, math.Inf(1)) }
+	switch {
+	case math.IsInf(bound, 0) || r&(side|roundedTwice) == 0:
+		return bound
+	case r&roundedTwice == 0:
+		return up(bound)
 	}
-	if f.Rounding&RoundedBelow != 0 && !math.IsInf(f.Lower, 0) {
-		below = digits * (f.Lower - math.Nextafter(f.Lower, math.Inf(-1)))
+	bound = up(up(bound)) + underflow
+	if slack := math.Float64frombits(uint64(r>>slackShift) << 52); slack > 0 {
+		bound = up(bound + slack)
 	}
-	if f.Rounding&RoundedAbove != 0 && !math.IsInf(f.Upper, 0) {
-		above = digits * (math.Nextafter(f.Upper, math.Inf(1)) - f.Upper)
+	if r&side == 0 {
+		return min(bound, 0)
 	}
-	slack := math.Float64frombits(uint64(f.Rounding>>slackShift) << 52)
-	return below + slack, above + slack
+	return bound
 }
 
 // MaybeRounded returns the rounding of figures of which nobody knows more. A bound of 0 has no digits to lose.

@@ -90,7 +90,7 @@ func (r Reduction) Hidden(n float64, missing int64, l Limits) Cell {
 	lower, upper := r.Over.Bounds(&Bucket{Missing: missing}, l)
 	c := r.Across.optional(lower, upper, n)
 	if r.Over == OverAvg {
-		c.Negative = max(SizeOf(l.Min), SizeOf(-l.Max))
+		c.Cover(l.Min, l.Max)
 	}
 	return c
 }

@@ -46,7 +46,8 @@ func (a *UnitAdder) Add(c *Cell, units, samples, missing int64) {
 	case c.Complete > 0 || exact.IsBinary(total/n): // an only mean that counts as a decimal is looked at more closely
 		mean := total / n
 		rounded := math.FMA(mean, n, -total) != 0
-		c.Rounded, c.Inexact, c.Negative = c.Rounded || rounded, rounded && c.Complete == 0, max(c.Negative, SizeOf(-mean))
+		c.Rounded, c.Inexact = c.Rounded || rounded, rounded && c.Complete == 0
+		c.Cover(mean, mean)
 		c.Stored, c.Complete = c.Stored+samples, c.Complete+1
 		c.Exact.AddBinary(mean)
 		return
@@ -63,9 +64,10 @@ func (a *UnitAdder) addHoled(c *Cell, total float64, samples, missing int64) boo
 		return false
 	}
 	c.Stored, c.Missing, c.Seen, c.Certain = c.Stored+samples, c.Missing+missing, c.Seen+1, c.Certain+1
-	c.Negative = max(c.Negative, SizeOf(-mean))
+	lower, upper := (total+least)/all, (total+greatest)/all
+	c.Cover(lower, upper)
 	c.Observed.AddBinary(mean)
-	c.Lower.AddBinary((total + least) / all)
-	c.Upper.AddBinary((total + greatest) / all)
+	c.Lower.AddBinary(lower)
+	c.Upper.AddBinary(upper)
 	return true
 }

@@ -49,7 +49,7 @@ type Bucket struct {
 	AtLimit [2]uint64
 
 	// The rest are results. Readings has those that each figure rests on, so for a bound also the missing ones.
-	// Of the complete lanes only the Least is known, and only if that is a negative mean.
+	// Of the complete lanes, the Least is known only if it is a negative mean, and the Greatest if it is a positive one.
 	Readings, Least, Greatest quad
 	// Rounded tells that the mean of some complete lane is.
 	Rounded bool

@@ -195,6 +195,11 @@ across:
 	VMOVHPD      X0, OWN(Bucket_low)
 	VMOVLPD      X8, OWN(Bucket_Readings)
 	VMOVLPD      X10, OWN(Bucket_Least)
+	VEXTRACTF128 $1, Y11, X1
+	VMAXPD       X1, X11, X11
+	VPERMILPD    $1, X11, X1
+	VMAXPD       X1, X11, X11
+	VMOVLPD      X11, OWN(Bucket_Greatest)
 
 holed:
 	MOVQ         holed+16(FP), R10
@@ -271,7 +276,7 @@ settle:
 	THREE(X7, Y7, Bucket_low)
 	THREE(X8, Y8, Bucket_Readings)
 	THREE(X10, Y10, Bucket_Least)
-	VMOVUPD Y11, Bucket_Greatest(DI)
+	THREE(X11, Y11, Bucket_Greatest)
 
 done:
 	VZEROUPPER

@@ -60,7 +60,7 @@ func TestBucketsAddUpTheirLanesExactly(t *testing.T) {
 					h.AddTo(&got, which)
 					right := h.Least[which] == slices.Min(own) && h.Greatest[which] == slices.Max(own)
 					if which == Complete {
-						fitted, right = fitted+1, by != OfMean || min(h.Least[which], 0) == min(d.Least, 0) && h.Rounded == d.Inexact
+						fitted, right = fitted+1, by != OfMean || min(h.Least[which], 0) == min(d.Least, 0) && max(h.Greatest[which], 0) == max(d.Greatest, 0) && h.Rounded == d.Inexact
 					}
 					if !right || got.Less(want) || want.Less(got) || h.Readings[which] != twin.Readings[which] {
 						t.Fatalf("bounding %d, figure %d: got %v for %v, from %v", by, which, got, want, own)

@@ -199,7 +199,8 @@ func (b *bucketLanes) addInFloats(c *model.Cell, across model.Across, complete, 
 	}
 	if s.Take(added, holed) {
 		if b.by == vector.OfMean {
-			c.Rounded, c.Inexact, c.Negative = c.Rounded || s.Rounded, false, max(c.Negative, model.SizeOf(-s.Least[vector.Complete]))
+			c.Rounded, c.Inexact = c.Rounded || s.Rounded, false
+			c.Cover(s.Least[vector.Complete], s.Greatest[vector.Complete])
 		}
 		s.AddTo(&c.Exact, vector.Complete)
 		c.Stored, c.Complete = c.Stored+int64(s.Readings[vector.Complete]), c.Complete+int32(bits.OnesCount64(complete))
@@ -220,7 +221,7 @@ func (b *bucketLanes) addHoled(c *model.Cell, across model.Across, sources int32
 	stored := int64(s.Readings[vector.Observed])
 	missing := int64(s.Readings[vector.Lower]) - stored
 	if b.by == vector.OfMean {
-		c.Negative = max(c.Negative, model.SizeOf(-s.Least[vector.Observed]))
+		c.Cover(s.Least[vector.Lower], s.Greatest[vector.Upper])
 	}
 	if across.Picks() {
 		picked := &s.Greatest
@@ -255,7 +256,7 @@ func (b *bucketLanes) addComplete(c *model.Cell, across model.Across, lanes uint
 		across.AddMeans(c, &figure, sources, model.Means{
 			Rounded:  d.Inexact,
 			Inexact:  (across.Picks() || c.Complete+sources == 1) && b.isInexactMean(lanes, b.picked(across)),
-			Negative: model.SizeOf(-d.Least),
+			Negative: model.SizeOf(-d.Least), Positive: model.SizeOf(d.Greatest),
 		})
 	}
 	across.AddComplete(c, figure, int64(d.Count), sources)
@@ -272,7 +273,7 @@ func (b *bucketLanes) addExactMeans(c *model.Cell, across model.Across, lanes ui
 	}
 	d.Take(means, b.counts, lanes, 0)
 	figure := d.Binary()
-	across.AddMeans(c, &figure, sources, model.Means{Rounded: sides != 0, Negative: model.SizeOf(-d.Least)})
+	across.AddMeans(c, &figure, sources, model.Means{Rounded: sides != 0, Negative: model.SizeOf(-d.Least), Positive: model.SizeOf(d.Greatest)})
 	across.AddComplete(c, figure, int64(d.Count), sources)
 }
 

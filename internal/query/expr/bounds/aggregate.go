@@ -16,16 +16,10 @@ type Aggregation func(points []Point) Point
 var Aggregations = map[string]Aggregation{
 	"sum": Aggregation(sum).carrying(), "avg": Aggregation(avg).carrying(), "count": count,
 	"min": Aggregation(least).carrying(), "max": Aggregation(greatest).carrying(), "group": group,
-	"stdvar": carrier(carryVariance).around(spreading(variance, true)), "stddev": carrier(carryDeviation).around(spreading(deviation, false)),
-}
-
-func spreading(reduce Aggregation, squared bool) Aggregation {
-	return func(points []Point) Point { return reduce(points).spread(squared, valuesOf(points)) }
+	"stdvar": carrySpread(true).around(variance), "stddev": carrySpread(false).around(deviation),
 }
 
 func group(points []Point) Point { return Any(points).At(1) }
-
-func deviation(points []Point) Point { return Functions["sqrt"](variance(points)) }
 
 // Any returns a point without a value, which is there if any of some is.
 func Any(points []Point) (r Point) {
@@ -52,8 +46,12 @@ func sum(points []Point) Point { return plainSum(points).roundedOnce(points, 1) 
 // plainSum is right about infinities, NaN and the sign of 0.
 func plainSum(points []Point) Point {
 	total := Exactly(minusZero)
-	for _, p := range points {
-		total = Add(total, p.orZero())
+	for i := range points {
+		if p := &points[i]; p.Presence == Certain && p.Lower == p.Upper && !p.MayBeNaN && finite(p.Lower) {
+			total.Lower, total.Upper, total.Missing = total.Lower+p.Lower, total.Upper+p.Upper, total.Missing+p.Missing
+		} else {
+			total = Add(total, p.orZero())
+		}
 	}
 	total.Presence = Any(points).Presence
 	return total
@@ -69,12 +67,16 @@ func (p Point) orZero() Point {
 // roundedOnce corrects the plain sum of some points, divided by n. A bound stands if a term of it is not finite.
 func (p Point) roundedOnce(points []Point, n int) Point {
 	var lower, upper exact.Sum
-	for _, term := range points {
-		term = term.orZero()
-		bound := exact.Of(term.Lower)
+	for i := range points {
+		least, most := points[i].Lower, points[i].Upper
+		if points[i].Presence == Possible {
+			term := points[i].orZero()
+			least, most = term.Lower, term.Upper
+		}
+		bound := exact.Of(least)
 		lower = lower.Add(bound)
-		if term.Upper != term.Lower {
-			bound = exact.Of(term.Upper)
+		if most != least {
+			bound = exact.Of(most)
 		}
 		upper = upper.Add(bound)
 	}
@@ -197,33 +199,6 @@ func least(points []Point) Point {
 	return r
 }
 
-// variance is at least what the exact points' own spread adds, and at most that of points at the two ends.
-func variance(points []Point) Point {
-	var n, mean, squares float64
-	for _, p := range points {
-		if p.exact() {
-			n++
-			off := p.Lower - mean
-			mean += off / n
-			squares += float64(off * (p.Lower - mean))
-		}
-	}
-	all, lower := hull(points), squares/float64(len(points))
-	if int(n) == len(points) || lower != lower {
-		return all.At(lower)
-	}
-	half, upper := (all.Upper-all.Lower)/2, 0.0
-	for _, p := range points { // the squares about any centre are at least those about the mean
-		if !p.exact() {
-			upper += math.Pow(max(p.Upper-mean, mean-p.Lower), 2)
-		}
-	}
-	if upper = (squares + upper) / max(n, 1); !(upper < half*half) {
-		upper = half * half
-	}
-	return all.within(lower, max(lower, upper), all.MayBeNaN || all.isInfinite())
-}
-
 // Quantile is PromQL's, which interpolates between neighbours and sorts NaN first.
 func Quantile(share Point, points []Point) Point {
 	return quantile(share, points).interpolated(share, points)
@@ -243,12 +218,7 @@ func (p Point) interpolated(share Point, points []Point) Point {
 			Upper: -leastQuantile(minus(Exactly(1), share).widest().Lower, points, negated, quantileBelow),
 		}
 	}).ofWidest(points)
-	for _, bound := range [...]*float64{&p.Lower, &p.Upper} {
-		if finite(*bound) && (*bound < wide.Lower || *bound > wide.Upper) {
-			*bound = min(max(*bound, wide.Lower), wide.Upper)
-		}
-	}
-	return p.reaching(wide)
+	return p.confinedTo(wide)
 }
 
 func quantile(share Point, points []Point) Point {

@@ -15,48 +15,70 @@ import (
 
 func times(a, b Point) Point {
 	if a.isPlain() && b.isPlain() {
-		return a.Needing(b).near(exact.Product(a.Lower, b.Lower))
+		v, side := exact.Product(a.Lower, b.Lower)
+		return a.plainResult(&b, v, side)
 	}
 	if a.isSlightlyOff() && b.isSlightlyOff() {
-		return endToEnd(a, b, exact.Product, b.Lower > 0, a.Lower > 0)
+		return endToEnd(&a, &b, exact.Product, b.Lower > 0, a.Lower > 0)
 	}
 	return Operator(product).carrying(a, b)
 }
 
 func over(a, b Point) Point {
 	if a.isPlain() && b.isPlain() {
-		return a.Needing(b).near(exact.Quotient(a.Lower, b.Lower))
+		v, side := exact.Quotient(a.Lower, b.Lower)
+		return a.plainResult(&b, v, side)
 	}
 	if a.isSlightlyOff() && b.isSlightlyOff() {
-		return endToEnd(a, b, exact.Quotient, b.Lower > 0, a.Lower < 0)
+		return endToEnd(&a, &b, exact.Quotient, b.Lower > 0, a.Lower < 0)
 	}
 	return Operator(quotient).carrying(a, b)
 }
 
 // isPlain tells whether a point is one number that has lost nothing, as most are.
-func (p Point) isPlain() bool {
-	return math.Float64bits(p.Lower) == math.Float64bits(p.Upper) && !p.MayBeNaN && p.lost == 0
+func (p *Point) isPlain() bool {
+	return math.Float64bits(p.Lower) == math.Float64bits(p.Upper) && !p.MayBeNaN && !p.lost
 }
 
 // near returns the point with one value, beside which the true one lies.
-func (p Point) near(v float64, side exact.Side) Point {
-	p = p.At(v)
-	word := math.Float64bits(v)
-	if exponent := loss(word >> 52 & 0x7ff); exponent > 52 && exponent < 0x7fe && word<<12 != 0 { // its neighbours are equally far
-		p.lost = (exponent - 52) << (52 - droppedBits) * (loss(side&exact.Below/exact.Below)<<16 | loss(side&exact.Above/exact.Above))
-		return p
+func (p Point) near(v float64, side exact.Side) Point { return p.plainResult(&sure, v, side) }
+
+var sure = Exactly(0)
+
+// plainResult is [Point.near] for a result of two points.
+func (p *Point) plainResult(q *Point, v float64, side exact.Side) Point {
+	if side == 0 || !finite(v) {
+		return p.result(q, v, v, v)
 	}
-	return p.Rounded(model.Rounding(side))
+	return p.result(q, v, stepped(v, side&exact.Below), stepped(v, side&exact.Above))
+}
+
+// result returns that of two points, given its value and its widest bounds. A point is too large for the registers, so this makes it at once.
+func (p *Point) result(q *Point, v, least, most float64) Point {
+	if !(least < most) {
+		least, most = 0, 0
+	}
+	return Point{v, v, p.Missing + q.Missing, Flags{min(p.Presence, q.Presence), v != v, least < most}, least, most}
+}
+
+// stepped returns the next float64 to one side of a number, or to none.
+func stepped(v float64, side exact.Side) float64 {
+	up := uint64(side/exact.Above) - uint64(side&exact.Below)
+	if v == 0 && side != 0 {
+		return float64(int64(up)) * math.SmallestNonzeroFloat64
+	}
+	word := math.Float64bits(v)
+	return math.Float64frombits(word + up*(1-word>>63<<1))
 }
 
 // isSlightlyOff tells whether a point is one number whose sign is sure, and that no operator can make infinite.
-func (p Point) isSlightlyOff() bool {
+func (p *Point) isSlightlyOff() bool {
 	size := math.Abs(p.Lower)
-	return p.Lower == p.Upper && !p.MayBeNaN && size < 0x1p500 && size > 0x1p-500 && p.lostBelow()+p.lostAbove() < size/2
+	return p.Lower == p.Upper && !p.MayBeNaN && size < 0x1p500 && size > 0x1p-500 && p.most-p.least < size/2
 }
 
 // endToEnd is a short way to [Operator.carrying] for such points, given whether the result rises with each.
-func endToEnd(a, b Point, f func(x, y float64) (float64, exact.Side), withA, withB bool) Point {
+func endToEnd(a, b *Point, f func(x, y float64) (float64, exact.Side), withA, withB bool) Point {
 	a0, a1 := a.ends(withA)
 	b0, b1 := b.ends(withB)
 	v, side := f(a.Lower, b.Lower)
@@ -67,18 +89,12 @@ func endToEnd(a, b Point, f func(x, y float64) (float64, exact.Side), withA, wit
 	if a1 != a.Lower || b1 != b.Lower {
 		most, above = f(a1, b1)
 	}
-	if below == exact.Below {
-		least = math.Nextafter(least, -inf)
-	}
-	if above == exact.Above {
-		most = math.Nextafter(most, inf)
-	}
-	return a.Needing(b).At(v).losing(addUp(v, -least), addUp(most, -v))
+	return a.result(b, v, stepped(least, below&exact.Below), stepped(most, above&exact.Above))
 }
 
 // ends returns the widest bounds of a finite point, in rising order or not.
-func (p Point) ends(rising bool) (first, last float64) {
-	first, last = -addUp(-p.Lower, p.lostBelow()), addUp(p.Upper, p.lostAbove())
+func (p *Point) ends(rising bool) (first, last float64) {
+	first, last = p.widestBounds()
 	if rising {
 		return first, last
 	}
@@ -90,7 +106,7 @@ func quotient(a, b Point) Point { return Div(a, b).scaled(a, b, exact.Quotient) 
 
 // carrying is passingOn for an operator.
 func (op Operator) carrying(a, b Point) Point {
-	if a.lost|b.lost == 0 {
+	if !a.lost && !b.lost {
 		return op(a, b)
 	}
 	return op(a, b).reaching(op(a.widest(), b.widest()))
@@ -99,10 +115,11 @@ func (op Operator) carrying(a, b Point) Point {
 // plus is [Add] for points that may have lost something, or lose something by it.
 func plus(a, b Point) Point {
 	if a.isPlain() && b.isPlain() {
-		return a.Needing(b).near(exact.Plus(a.Lower, b.Lower))
+		v, side := exact.Plus(a.Lower, b.Lower)
+		return a.plainResult(&b, v, side)
 	}
 	if a.isSlightlyOff() && b.isSlightlyOff() {
-		return endToEnd(a, b, exact.Plus, true, true)
+		return endToEnd(&a, &b, exact.Plus, true, true)
 	}
 	return Operator(addition).carrying(a, b)
 }
@@ -207,8 +224,7 @@ func (p Point) binary() Point {
 
 // reaching returns the point with losses that reach as far as another's bounds and losses do.
 func (p Point) reaching(wide Point) Point {
-	wide = wide.widest()
-	return p.losing(addUp(p.Lower, -wide.Lower), addUp(wide.Upper, -p.Upper))
+	return p.between(wide.widestBounds())
 }
 
 // function is an operator or a function, which ignores the operands that it does not take.
@@ -217,10 +233,8 @@ type function = func(a, b, c Point) Point
 // Carrying makes the operator or function of some name allow for its own rounding, and for what its operands have lost.
 func Carrying(name string, f function) function {
 	switch name {
-	case "abs":
+	case "abs", "clamp", "clamp_min", "clamp_max":
 		return passingOn(f)
-	case "clamp", "clamp_min", "clamp_max":
-		return clamping(f)
 	case "ceil", "floor", "sgn":
 		return stepping(f, func(a, b, c Point) Point { return f(a.widest(), b, c) })
 	case "round":
@@ -242,22 +256,10 @@ func carrying(name string, op Operator) Operator {
 func passingOn(f function) function {
 	return func(a, b, c Point) Point {
 		r := f(a, b, c)
-		if a.lost|b.lost|c.lost == 0 {
+		if !a.lost && !b.lost && !c.lost {
 			return r
 		}
 		return r.reaching(f(a.widest(), b.widest(), c.widest()))
-	}
-}
-
-func clamping(f function) function {
-	clamp := passingOn(f)
-	return func(a, b, c Point) Point {
-		r := clamp(a, b, c)
-		if r.lost == 0 {
-			return r
-		}
-		limits := f(a.within(-inf, inf, false), b.widest(), c.widest())
-		return r.confined(limits.Lower, limits.Upper)
 	}
 }
 
@@ -291,13 +293,14 @@ func remainder(a, b Point) Point {
 	if !r.Known() || r.onlyNaN() {
 		return r.reaching(mod(a.widest(), b.widest()))
 	}
-	if a.lost|b.lost == 0 && exact.IsBinary(a.Lower) && exact.IsBinary(b.Lower) {
+	if !a.lost && !b.lost && exact.IsBinary(a.Lower) && exact.IsBinary(b.Lower) {
 		return r
 	}
 	switch count := truncated(over(a, b)); {
 	case count.Lower != count.Upper:
 		a = a.widest()
-		return mod(a.within(min(a.Lower, 0), max(a.Upper, minusZero), false), b.widest())
+		wide := mod(a.within(min(a.Lower, 0), max(a.Upper, minusZero), false), b.widest())
+		return r.within(wide.Lower, wide.Upper, false)
 	case count.Lower == 0:
 		return a.Needing(b)
 	default:
@@ -309,7 +312,7 @@ func remainder(a, b Point) Point {
 func smooth(f, near function) function {
 	return func(a, b, c Point) Point {
 		r := f(a, b, c)
-		if a.lost|b.lost == 0 && a.isRound() && b.isRound() {
+		if !a.lost && !b.lost && a.isRound() && b.isRound() {
 			return r.approximate(true)
 		}
 		of := f
@@ -318,19 +321,25 @@ func smooth(f, near function) function {
 		}
 		wide := of(a.widest().binary(), b.widest().binary(), c).approximate(false).widest()
 		if math.Ceil(wide.Lower*1024) <= wide.Upper*1024 { // wider operands may have given that round figure as exact
-			round := f(a.roundedOutwards(), b.roundedOutwards(), c).approximate(true).widest()
-			wide.Lower, wide.Upper = max(wide.Lower, round.Lower), min(wide.Upper, round.Upper)
+			for _, a := range [...]Point{a.roundedOutwards(), a.within(-inf, inf, false)} {
+				round := f(a, b.roundedOutwards(), c).approximate(true).widest()
+				wide.Lower, wide.Upper = max(wide.Lower, round.Lower), min(wide.Upper, round.Upper)
+			}
 		}
 		return r.reaching(wide)
 	}
 }
 
-// roundedOutwards returns the point with the nearest multiples of 1/1024 that allow for all that it has lost.
+// roundedOutwards returns the point with the nearest round bounds that allow for all that it has lost.
 func (p Point) roundedOutwards() Point {
-	p = p.widest()
-	if p.magnitude() < 0x1p50 {
-		p.Lower, p.Upper = math.Floor(p.Lower*1024)/1024, math.Ceil(p.Upper*1024)/1024
+	down := func(v float64) float64 {
+		if math.Abs(v) < 0x1p23 {
+			return math.Floor(v*1024) / 1024
+		}
+		return math.Floor(v)
 	}
+	p = p.widest()
+	p.Lower, p.Upper = down(p.Lower), -down(-p.Upper)
 	return p
 }
 

@@ -24,11 +24,10 @@ func TestChainsOfArithmeticHoldTheTruthAndOnlyNarrow(t *testing.T) {
 	for range 50_000 {
 		x, y, z := draw(), draw(), draw()
 		before := Exactly(x).within(min(x, y, z), max(x, y, z), false)
-		beside := random.IntN(3)
-		for range beside {
+		for range random.IntN(3) {
 			x = math.Nextafter(x, y)
 		}
-		after, truth, cancelled := Exactly(x), countsAs(x), false
+		after, truth := Exactly(x), countsAs(x)
 		for range 4 {
 			name, by := []string{"+", "-", "*", "/"}[random.IntN(4)], draw()
 			before, after = Operators[name](before, Exactly(by)), Operators[name](after, Exactly(by))
@@ -39,9 +38,8 @@ func TestChainsOfArithmeticHoldTheTruthAndOnlyNarrow(t *testing.T) {
 			if was, is := before.Outer(), after.Outer(); is.Lower < was.Lower || is.Upper > was.Upper {
 				t.Fatalf("after %s %v, %+v has become %+v", name, by, was, is)
 			}
-			cancelled = cancelled || beside > 0 && after.lostBelow()+after.lostAbove() > math.Abs(after.Lower)*0x1p-48
 			for op, bound := range map[string]float64{">=": before.Lower, "<=": before.Upper} {
-				if c := Comparisons[op]; c.Passes(before, Exactly(bound)) > c.Passes(after, Exactly(bound)) && !cancelled {
+				if c := Comparisons[op]; c.Passes(before, Exactly(bound)) > c.Passes(after, Exactly(bound)) {
 					t.Fatalf("after %s %v, %+v is no longer certainly %s %v", name, by, after, op, bound)
 				}
 			}

@@ -38,9 +38,9 @@ func (p Point) Append(b []byte) []byte {
 		b[head] |= missingBit
 		b = binary.AppendUvarint(b, uint64(p.Missing))
 	}
-	if p.lost != 0 {
+	if p.lost {
 		b[head] |= lostBit
-		b = binary.LittleEndian.AppendUint32(b, uint32(p.lost))
+		b = appendBeside(appendBeside(b, p.least, p.Lower), p.most, p.Upper)
 	}
 	return b
 }
@@ -60,9 +60,18 @@ func ReadPoint(r *codec.Reader) (p Point) {
 		p.Missing = int64(r.Uvarint())
 	}
 	if head&lostBit != 0 {
-		p.lost = loss(r.Uint32())
+		p.lost, p.least, p.most = true, readBeside(r, p.Lower), readBeside(r, p.Upper)
 	}
 	return p
+}
+
+// appendBeside appends a number as its distance from another, which mostly is a few last digits.
+func appendBeside(b []byte, v, other float64) []byte {
+	return binary.AppendVarint(b, int64(math.Float64bits(v)-math.Float64bits(other)))
+}
+
+func readBeside(r *codec.Reader, other float64) float64 {
+	return math.Float64frombits(math.Float64bits(other) + uint64(r.Varint()))
 }
 
 // AppendFloat appends the bits of a number.
@@ -95,7 +104,6 @@ func (t *Tally) Append(b []byte) []byte {
 	if u := t.rest; u != nil {
 		b[head] |= hasRest
 		b = binary.AppendUvarint(u.any.Append(u.possible.append(u.certain.append(b))), uint64(u.missing))
-		b = u.above.Append(u.below.Append(b))
 	}
 	return b
 }
@@ -110,7 +118,7 @@ func ReadTally(r *codec.Reader) (t Tally) {
 		t.lossy, t.lost = int32(r.Uvarint()), ReadFloat(r)
 	}
 	if head&hasRest != 0 {
-		t.rest = &unsure{readTerms(r), readTerms(r), ReadPoint(r), int64(r.Uvarint()), readSum(r), readSum(r)}
+		t.rest = &unsure{readTerms(r), readTerms(r), ReadPoint(r), int64(r.Uvarint())}
 	}
 	return t
 }
@@ -118,11 +126,11 @@ func ReadTally(r *codec.Reader) (t Tally) {
 func (t *terms) append(b []byte) []byte {
 	shape := t.shape
 	shape.Presence = Certain
-	return AppendFloat(shape.Append(t.upper.Append(t.lower.Append(b))), t.count)
+	return t.above.Append(t.below.Append(AppendFloat(shape.Append(t.upper.Append(t.lower.Append(b))), t.count)))
 }
 
 func readTerms(r *codec.Reader) terms {
-	return terms{readSum(r), readSum(r), ReadPoint(r), ReadFloat(r)}
+	return terms{readSum(r), readSum(r), ReadPoint(r), ReadFloat(r), readSum(r), readSum(r)}
 }
 
 func readSum(r *codec.Reader) exact.Sum {

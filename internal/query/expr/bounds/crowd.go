@@ -22,7 +22,7 @@ func (c Crowd) total() Point {
 		return each
 	}
 	lower, upper := repeated(each.Lower), repeated(each.Upper)
-	return each.within(lower.Lower, upper.Upper, each.MayBeNaN || each.isUnbounded()).losing(lower.lostBelow(), upper.lostAbove())
+	return each.within(lower.Lower, upper.Upper, each.MayBeNaN || each.isUnbounded()).between(lower.widest().Lower, upper.widest().Upper)
 }
 
 func (p Point) isUnbounded() bool { return p.Lower == -inf && p.Upper == inf }

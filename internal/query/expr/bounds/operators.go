@@ -23,7 +23,7 @@ func Add(a, b Point) Point {
 
 // Neg is −p.
 func Neg(p Point) Point {
-	p.Lower, p.Upper, p.lost = -p.Upper, -p.Lower, p.lost<<16|p.lost>>16
+	p.Lower, p.Upper, p.least, p.most = -p.Upper, -p.Lower, -p.most, -p.least
 	return p
 }
 
@@ -80,19 +80,18 @@ func share(part, rest Point) Point {
 	if r.Known() || math.Signbit(part.Lower) || !(rest.Lower >= 0) || math.IsInf(part.Lower+rest.Lower, 0) {
 		return r
 	}
-	at := func(part, rest float64) Point { return over(Exactly(part), plus(Exactly(part), Exactly(rest))) }
-	least, most := r, r
-	if most.Upper >= 1 {
-		most = Exactly(1)
+	at := func(part, rest float64) float64 { return over(Exactly(part), plus(Exactly(part), Exactly(rest))).Lower }
+	// Here the part is named once, so the rounding keeps order.
+	wide := r.within(1/(1+rest.Upper/part.Lower), 1/(1+rest.Lower/part.Upper), false).withRoom().widest()
+	least, most := r.widestBounds()
+	if v := at(part.Lower, rest.Upper); v > r.Lower {
+		r.Lower = v
 	}
-	if p := at(part.Lower, rest.Upper); p.Lower > least.Lower {
-		least = p
+	if v := at(part.Upper, rest.Lower); part.Upper+rest.Lower < inf && v < r.Upper {
+		r.Upper = v
 	}
-	if p := at(part.Upper, rest.Lower); part.Upper+rest.Lower < inf && p.Upper < most.Upper {
-		most = p
-	}
-	r.Lower, r.Upper = min(least.Lower, most.Upper), most.Upper // against rounding
-	return r.losing(least.lostBelow(), most.lostAbove())
+	r.Lower, r.Upper = min(r.Lower, r.Upper, 1), min(r.Upper, 1)
+	return r.between(max(least, wide.Lower), min(most, max(wide.Upper, 0x1p-1000), 1))
 }
 
 func mod(a, b Point) Point {
@@ -149,7 +148,7 @@ func (c Comparison) Passes(a, b Point) Presence { return c.passes(c.InDoubt(a, b
 
 // InDoubt returns the points with bounds that allow for all that they have lost, if that could change the ruling.
 func (c Comparison) InDoubt(a, b Point) (_, _ Point) {
-	if a.lost|b.lost == 0 || c.passes(a.widest(), b.widest()) == c.passes(a, b) {
+	if !a.lost && !b.lost || c.passes(a.widest(), b.widest()) == c.passes(a, b) {
 		return a, b
 	}
 	return a.widest(), b.widest()
@@ -166,9 +165,18 @@ func (c Comparison) passes(a, b Point) Presence {
 // Filter is the comparison without bool. Its bounds are narrowed to what can pass, so that a rule which
 // fires for every value that comes back sees none that fails.
 func (c Comparison) Filter(a, b Point) Point {
-	a, b = c.InDoubt(a, b)
+	if a.isPlain() && b.isPlain() {
+		if a.Lower < b.Lower && !c.less || a.Lower == b.Lower && !c.equal || a.Lower > b.Lower && !c.greater {
+			a.Presence = Absent
+		}
+		return a.result(&b, a.Lower, 0, 0)
+	}
+	return Operator(c.filter).carrying(c.InDoubt(a, b))
+}
+
+func (c Comparison) filter(a, b Point) Point {
 	r := a.Needing(b)
-	if r.Presence = min(r.Presence, c.passes(a, b)); r.Presence == Absent || c.less && c.greater || a.Known() && a.lost == 0 {
+	if r.Presence = min(r.Presence, c.passes(a, b)); r.Presence == Absent || c.less && c.greater || a.Known() {
 		return r
 	}
 	least, most := b.Lower, b.Upper
@@ -179,20 +187,12 @@ func (c Comparison) Filter(a, b Point) Point {
 		if r.Lower = least; least == 0 {
 			r.Lower = minusZero
 		}
-		r = r.losing(b.lostBelow(), r.lostAbove())
 	}
 	if !c.greater && most < r.Upper {
 		r.Upper = most + 0 // which makes 0 of −0
-		r = r.losing(r.lostBelow(), b.lostAbove())
-	}
-	if c.less || b.lost != 0 {
-		least = -inf
-	}
-	if c.greater || b.lost != 0 {
-		most = inf
 	}
 	r.MayBeNaN = false
-	return r.confined(least, most)
+	return r
 }
 
 // Bool is the comparison with bool: 1 where it passes, and 0 where it fails.

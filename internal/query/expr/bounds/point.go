@@ -38,14 +38,16 @@ type Point struct {
 	// Missing is the most readings that the point can lack.
 	Missing int64
 	Flags
+	// least and most are the bounds with all that rounding may have taken from them. They are 0 unless something was lost.
+	least, most float64
 }
 
-// Flags are the rest of a [Point]. They are one field because Go keeps no struct of over four in registers.
+// Flags are what a [Point] says besides its figures.
 type Flags struct {
 	Presence Presence
 	// MayBeNaN allows the value to be NaN too, as in 0/0.
 	MayBeNaN bool
-	lost     loss
+	lost     bool
 }
 
 var (
@@ -55,7 +57,7 @@ var (
 )
 
 // Exactly returns a point that is certainly there, and has a known value.
-func Exactly(v float64) Point { return Point{Lower: v, Upper: v, Flags: Flags{Certain, v != v, 0}} }
+func Exactly(v float64) Point { return Point{Lower: v, Upper: v, Flags: Flags{Certain, v != v, false}} }
 
 // Settled reports whether the point has one known value, or is known to be absent.
 func (p Point) Settled() bool {
@@ -91,8 +93,7 @@ func (p Point) magnitude() float64 {
 
 // At returns the point with a known value in place of its bounds.
 func (p Point) At(v float64) Point {
-	p.Lower, p.Upper, p.MayBeNaN, p.lost = v, v, v != v, 0
-	return p
+	return Point{Lower: v, Upper: v, Missing: p.Missing, Flags: Flags{p.Presence, v != v, false}}
 }
 
 // within returns the point with other bounds. One that is NaN, as ∞ − ∞ is, becomes infinite.
@@ -103,8 +104,7 @@ func (p Point) within(lower, upper float64, mayBeNaN bool) Point {
 	if upper != upper {
 		upper = inf
 	}
-	p.Lower, p.Upper, p.MayBeNaN, p.lost = lower, upper, mayBeNaN, 0
-	return p
+	return Point{Lower: lower, Upper: upper, Missing: p.Missing, Flags: Flags{p.Presence, mayBeNaN, false}}
 }
 
 func (p Point) unknown() Point { return p.within(-inf, inf, true) }
@@ -124,25 +124,42 @@ func (p Point) Unless(q Point) Point {
 // Either returns a point that is p or q, and is there if one of them is.
 func Either(p, q Point) Point { return Operator(either).carrying(p, q) }
 
+// OneOf is Either for points that cannot both be there.
+func OneOf(p, q Point) Point {
+	if q.Presence == Certain {
+		p, q = q, p
+	}
+	if p.Presence == Certain && q.Presence == Possible {
+		p.Missing += q.Missing
+		return p
+	}
+	return Either(p, q)
+}
+
 func either(p, q Point) Point {
+	p.include(&q)
+	return p
+}
+
+func (p *Point) include(q *Point) {
 	switch {
 	case q.Presence == Absent:
-		return p
+		return
 	case p.Presence == Absent:
-		return q
-	case p.onlyNaN():
+		*p = *q
+		return
+	case p.Lower != p.Lower:
 		p.Lower, p.Upper = q.Lower, q.Upper
-	case !q.onlyNaN():
+	case q.Lower == q.Lower:
 		p.Lower, p.Upper = min(p.Lower, q.Lower), max(p.Upper, q.Upper)
 	}
 	p.Presence, p.Missing, p.MayBeNaN = max(p.Presence, q.Presence), p.Missing+q.Missing, p.MayBeNaN || q.MayBeNaN
-	return p
 }
 
 // hull returns a point that may be any of some.
 func hull(points []Point) (all Point) {
-	for _, p := range points {
-		all = either(all, p)
+	for i := range points {
+		all.include(&points[i])
 	}
 	return all
 }

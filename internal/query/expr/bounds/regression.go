@@ -5,52 +5,98 @@ import "math"
 // A slope of least squares is Σ dt·dv / Σ dt² over all pairs of samples. So it is at least s if Σ dt·(dv − s·dt) is at least 0.
 // Each part of that sum is bounded by itself, and a reading that arrives lowers no part's bound. So these bounds only narrow.
 
-// regression bounds the line of least squares. It returns the slope, and the line's value at the window's end.
-func (w *doubtful) regression() (slope, atEnd Point) {
+// carryLine gives a slope or a prediction what it loses by itself, and what its points have lost.
+func (c *Caller) carryLine(f WindowFunction, w *Window, r, parameter Point) Point {
+	points := w.exactPoints()
+	if points == nil && (len(w.Doubts) > 0 || f.name == "deriv") || len(w.Samples) < 2 {
+		return r
+	}
+	d := w.doubtful(f)
+	d.all, d.parameter, d.caller = carryBy(hull)(d.all, w.Points).widest(), parameter.widest(), c
+	slope, ahead := d.regression(points)
+	switch {
+	case d.all.Known() && len(w.Doubts) == 0:
+		return r
+	case f.name == "deriv":
+		return r.reaching(slope)
+	}
+	return r.reaching(ahead)
+}
+
+// regression bounds the line of least squares. It returns the slope, and the line's value so long after the window as the
+// parameter says. Given the points that the samples were taken from, it allows for all that was lost.
+func (w *doubtful) regression(points []Point) (slope, ahead Point) {
 	if len(w.Samples) < 2 || w.all.MayBeNaN || w.all.isInfinite() {
 		return w.all.unknown(), w.all.unknown()
 	}
 	line := w.caller.fit(w.Window)
 	c := cloud{known: float64(len(w.Samples)), slope: line.slope, spread: line.spread, boxes: w.caller.boxes[:0]}
 	since := func(time int64) float64 { return (float64(time-line.middle) - line.meanTime) / 1000 }
+	leverage := func(about float64) (l tilting) {
+		for i, p := range points {
+			if arm := since(w.Samples[i].T) - about; arm > 0 {
+				l = tilting{l.down + float64(arm*p.lostBelow()), l.up + float64(arm*p.lostAbove())}
+			} else {
+				l = tilting{l.down - float64(arm*p.lostAbove()), l.up - float64(arm*p.lostBelow())}
+			}
+		}
+		return l
+	}
 	for i, d := range w.Doubts {
-		b := box{since(d.First), since(d.Last), d.Lower - line.mean, d.Upper - line.mean, float64(d.Count)}
+		if points != nil {
+			d.Point = d.widest()
+		}
+		b := box{since(d.First), since(d.Last), d.Lower - line.mean, d.Upper - line.mean, float64(d.Count), leverage(since(d.First))}
 		c.boxes = append(c.boxes, b)
 		if i > 0 {
-			b = box{min(b.from, c.all.from), max(b.to, c.all.to), min(b.lower, c.all.lower), max(b.upper, c.all.upper), b.count + c.all.count}
+			b.from, b.to, b.count = min(b.from, c.all.from), max(b.to, c.all.to), b.count+c.all.count
+			b.lower, b.upper = min(b.lower, c.all.lower), max(b.upper, c.all.upper)
 		}
 		c.all = b
 	}
-	w.caller.boxes = c.boxes
+	w.caller.boxes, c.lost = c.boxes, leverage(0)
+	var below, above float64 // what the mean has lost
+	for _, p := range points {
+		below, above = below+p.lostBelow()/c.known, above+p.lostAbove()/c.known
+	}
 	share := c.all.count / (c.known + c.all.count)
 	moved := func(lower, upper float64) Point {
-		return Mul(Exactly(share), w.all.within(min(lower, 0), max(upper, 0), false))
+		return w.all.within(float64(share*min(lower, 0)), float64(share*max(upper, 0)), false)
 	}
-	mean, ahead := Add(Exactly(line.mean), moved(c.all.lower, c.all.upper)), Sub(Exactly(since(w.To)), moved(c.all.from, c.all.to))
+	// A reading may meet a bound, so each leaves room for the rounding of the answer that has it.
+	room := 16 * answersLeft(w.Missing, int(c.all.count)) * (float64(w.all.magnitude()*fewRoundings) + math.SmallestNonzeroFloat64)
+	tilt := room * (c.known + c.all.count) / seconds(w.Samples[len(w.Samples)-1].T-w.Samples[0].T)
+	mean := Add(w.all.within(line.mean-below-room, line.mean+above+room, false), moved(c.all.lower+below, c.all.upper-above))
+	way := Add(Sub(Exactly(since(w.To)), moved(c.all.from, c.all.to)), w.parameter)
 	least := c.leastSlope()
 	c.flip()
-	// A reading may meet a bound, so each leaves room for the rounding of the answer that has it.
-	room := 32 * c.all.count * (float64(w.all.magnitude()*fewRoundings) + math.SmallestNonzeroFloat64)
-	tilt := room * (c.known + c.all.count) / seconds(w.Samples[len(w.Samples)-1].T-w.Samples[0].T)
 	slope = w.all.within(least-tilt, tilt-c.leastSlope(), false)
-	return slope, Add(Add(mean, w.all.within(-room, room, false)), Mul(slope, ahead))
+	return slope, Add(mean, Mul(slope, way))
 }
 
+// tilting is what the exact samples' losses can take from Σ dt·dv about some time, and add to it.
+type tilting struct{ down, up float64 }
+
 // box has up to count samples. Its seconds and values count from the means of the exact ones.
-type box struct{ from, to, lower, upper, count float64 }
+type box struct {
+	from, to, lower, upper, count float64
+	lost                          tilting
+}
 
 // cloud is so many exact samples with their line, and the boxes of the others, which all lie within one.
 type cloud struct {
 	known, slope, spread float64
 	boxes                []box
 	all                  box
+	lost                 tilting
 }
 
 // flip negates the values.
 func (c *cloud) flip() {
 	c.slope, c.all.lower, c.all.upper = -c.slope, -c.all.upper, -c.all.lower
+	c.lost = tilting{c.lost.up, c.lost.down}
 	for i, b := range c.boxes {
-		c.boxes[i].lower, c.boxes[i].upper = -b.upper, -b.lower
+		c.boxes[i].lower, c.boxes[i].upper, c.boxes[i].lost = -b.upper, -b.lower, tilting{b.lost.up, b.lost.down}
 	}
 }
 
@@ -70,10 +116,10 @@ func (c *cloud) leastSlope() float64 {
 // excess returns the least that Σ dt·(dv − s·dt) can be, and Σ dt² for that case.
 func (c *cloud) excess(s float64) (excess, weight float64) {
 	own := float64(c.spread * (c.slope - s))
-	excess, weight = float64(c.known*own), float64(c.known*c.spread)
+	excess, weight = float64(c.known*(own-c.lost.down)), float64(c.known*c.spread)
 	for _, b := range c.boxes { // the pairs of one in doubt with all exact ones
 		least, square := b.least(s)
-		if each := float64(c.known*least) + own; !(each >= 0) {
+		if each := float64(c.known*least) + own - b.lost.down; !(each >= 0) {
 			excess, weight = excess+float64(b.count*each), weight+float64(b.count*(float64(c.known*square)+c.spread))
 		}
 	}

@@ -2,72 +2,75 @@ package bounds
 
 import (
 	"math"
-	"slices"
 	"sync"
 
 	"github.com/lacuna-archive/lacuna/model"
 )
 
 // A sum is rounded, and what that took from it is all that is left if it then cancels with another. So a point carries
-// what each of its bounds may have lost. Arithmetic works on the bounds as they are, and [Point.Outer] moves them outwards for
+// its widest bounds too. Arithmetic works on the bounds as they are, and [Point.Outer] moves them outwards for
 // an answer. Comparisons, and functions that jump, allow for all that was lost.
 
 // tolerance is the share of itself within which a bound is left as it is.
 const tolerance = 1e-9
 
-// loss is how far the true bounds may lie below and above a point's. Each half is the leading bits of a float64,
-// rounded up, or one of the codes below.
-type loss uint32
-
-const (
-	droppedBits = 47
-	// As leading bits these would be NaN. toZero is a loss of the bound's own size. tiniest + n is n times the least
-	// float64, for which the leading bits would allow 2⁴⁷ times as much.
-	tiniest, toZero loss = 0xffe0, 0xffff
-)
-
-// pack returns one half of a loss, given how far its bound can move until it is 0. It is never less than v.
-func pack(v, room float64) loss {
-	if !(v > 0) {
-		return 0
+// widestBounds returns the bounds with all that was lost.
+func (p *Point) widestBounds() (least, most float64) {
+	least, most = p.Lower, p.Upper
+	if p.lost && p.least < least {
+		least = p.least
 	}
-	bits := math.Float64bits(v)
-	if bits < uint64(toZero-tiniest) {
-		return tiniest + loss(bits)
+	if p.lost && p.most > most {
+		most = p.most
 	}
-	half := leadingBits(v)
-	if v <= room && unpack(half, room) > room {
-		return toZero
-	}
-	return half
+	return least, most
 }
 
-func unpack(half loss, room float64) float64 {
-	switch {
-	case half == toZero:
-		return room
-	case half > tiniest:
-		return math.Float64frombits(uint64(half - tiniest))
+// between returns the point with losses that reach just so far. An end that is NaN loses nothing.
+func (p Point) between(least, most float64) Point {
+	p.lost, p.least, p.most = least < p.Lower || most > p.Upper, least, most
+	if p.least, p.most = p.widestBounds(); !p.lost {
+		p.least, p.most = 0, 0
 	}
-	return math.Float64frombits(uint64(half) << droppedBits)
-}
-
-func (p Point) lostBelow() float64 { return unpack(p.lost>>16, p.Lower) }
-func (p Point) lostAbove() float64 { return unpack(p.lost&0xffff, -p.Upper) }
-
-func (p Point) losing(below, above float64) Point {
-	p.lost = pack(below, p.Lower)<<16 | pack(above, -p.Upper)
 	return p
 }
 
-func leadingBits(v float64) loss { return loss((math.Float64bits(v)-1)>>droppedBits + 1) }
+func (p Point) lostBelow() float64 {
+	if p.lost && p.least < p.Lower {
+		return addUp(p.Lower, -p.least)
+	}
+	return 0
+}
+
+func (p Point) lostAbove() float64 { return Neg(p).lostBelow() }
+
+func (p Point) losing(below, above float64) Point {
+	p.lost = false
+	return p.losingMore(below, above)
+}
 
 // HasLost reports whether rounding may have moved the point's bounds.
-func (p Point) HasLost() bool { return p.lost != 0 }
+func (p Point) HasLost() bool { return p.lost }
+
+func anyLost(points []Point) bool {
+	for i := range points {
+		if points[i].lost {
+			return true
+		}
+	}
+	return false
+}
 
 // losingMore adds to what the point has lost.
 func (p Point) losingMore(below, above float64) Point {
-	return p.losing(addUp(p.lostBelow(), below), addUp(p.lostAbove(), above))
+	least, most := p.widestBounds()
+	if below > 0 {
+		least = 0 - addUp(-least, below)
+	}
+	if above > 0 {
+		most = addUp(most, above)
+	}
+	return p.between(least, most)
 }
 
 // Rounded returns the point with bounds that have been rounded in some way.
@@ -75,7 +78,8 @@ func (p Point) Rounded(how model.Rounding) Point {
 	if how == 0 {
 		return p
 	}
-	return p.losingMore(model.Figures{Lower: p.Lower, Upper: p.Upper, Rounding: how}.Lost())
+	least, most := p.widestBounds()
+	return p.between(model.Figures{Lower: least, Upper: most, Rounding: how}.Widest())
 }
 
 // Rough is Rounded where nothing tells how. It allows thousands of last digits, but none for a small bound that is a
@@ -96,7 +100,7 @@ func Near(f model.Figures) Point {
 	if !finite(f.Observed) {
 		return Exactly(f.Observed).ofFiniteTerms(true, true)
 	}
-	return Exactly(f.Observed).losing(f.Observed-f.Lower, f.Upper-f.Observed)
+	return Exactly(f.Observed).between(f.Lower, f.Upper)
 }
 
 // ofFiniteTerms keeps the near bound of a sum finite if the terms of that bound are.
@@ -112,59 +116,24 @@ func (p Point) ofFiniteTerms(lower, upper bool) Point {
 
 // Outer returns the point with bounds that allow for what was lost, where that is more than their tolerance.
 func (p Point) Outer() Point {
-	if p.lost == 0 {
+	if !p.lost {
 		return p
 	}
-	below, above := p.lostBelow(), p.lostAbove()
-	if below < inf && !(below > tolerance*math.Abs(p.Lower)) {
-		below = 0
+	least, most := p.widestBounds()
+	if least > -inf && p.Lower-least <= tolerance*math.Abs(p.Lower) && p.Lower < inf {
+		least = p.Lower
 	}
-	if above < inf && !(above > tolerance*math.Abs(p.Upper)) {
-		above = 0
+	if most < inf && most-p.Upper <= tolerance*math.Abs(p.Upper) && p.Upper > -inf {
+		most = p.Upper
 	}
-	return p.moved(below, above)
-}
-
-// confined returns a point that is known to lie from least to most, with no loss that reaches past either. No loss can
-// end just there, so the bound itself moves. The point then has no one value, and truly rounding has left that in doubt.
-func (p Point) confined(least, most float64) Point {
-	if p.lost == 0 {
-		return p
-	}
-	outer, below, above := p.Outer(), p.lostBelow(), p.lostAbove()
-	if outer.Lower < least {
-		if below = 0; least < p.Lower {
-			p.Lower = least
-		}
-	}
-	if outer.Upper > most {
-		if above = 0; most > p.Upper {
-			p.Upper = most
-		}
-	}
-	return p.losing(below, above)
+	return p.within(least, most, p.MayBeNaN)
 }
 
 // widest returns the point with bounds that allow for all that was lost.
 func (p Point) widest() Point {
-	if p.lost == 0 {
-		return p
-	}
-	return p.moved(p.lostBelow(), p.lostAbove())
-}
-
-func (p Point) moved(below, above float64) Point {
-	if p.lost = 0; p.onlyNaN() {
-		return p
-	}
-	lower, upper := p.Lower, p.Upper
-	if below > 0 {
-		lower = 0 - addUp(-lower, below)
-	}
-	if above > 0 {
-		upper = addUp(upper, above)
-	}
-	return p.within(lower, upper, p.MayBeNaN)
+	p.Lower, p.Upper = p.widestBounds()
+	p.lost, p.least, p.most = false, 0, 0
+	return p
 }
 
 // addUp is a + b, rounded up.
@@ -193,7 +162,7 @@ func (carry carrier) around(reduce Aggregation) Aggregation {
 // carryBy is for a reduction that tells what it loses itself, and whose bounds narrow with those of its points.
 func carryBy(reduce Aggregation) carrier {
 	return func(r Point, points []Point) Point {
-		if !slices.ContainsFunc(points, Point.HasLost) {
+		if !anyLost(points) {
 			return r
 		}
 		return r.reaching(reduce.ofWidest(points))
@@ -220,74 +189,31 @@ func (reduce Aggregation) ofWidest(points []Point) Point {
 	return reduce(*room)
 }
 
-// mostLost returns what one of some points may lack where it cancels with another. Of bounds that are far apart,
-// that goes by the smaller: the other point's is then as large as the greater.
-func mostLost(points []Point) (most float64) {
-	for i := range points {
-		switch p := &points[i]; {
-		case p.Presence == Absent || p.lost == 0:
-		case p.Known() || p.isInfinite():
-			most = max(most, p.lostBelow(), p.lostAbove())
-		default:
-			most = max(most, min(p.lostBelow(), p.lostAbove()))
-		}
-	}
-	return most
-}
-
-func carryDeviation(r Point, points []Point) Point {
-	most := mostLost(points)
-	return r.losingAboveZero(r.lostBelow()+most, r.lostAbove()+most)
-}
-
-func carryVariance(r Point, points []Point) Point {
-	most := mostLost(points)
-	lost := most * (most + 2*math.Sqrt(r.Upper))
-	return r.losingAboveZero(r.lostBelow()+lost, r.lostAbove()+lost)
-}
-
-// losingAboveZero is for a result that is never negative.
+// losingAboveZero is losingMore for a result that is never negative.
 func (p Point) losingAboveZero(below, above float64) Point {
-	return p.losing(min(below, p.Lower), above)
-}
-
-// carryChange is for the change between points of a window. A reset that rounding has made up adds a whole value to it.
-func (w *Window) carryChange(name string, r, ahead Point) Point {
-	most := mostLost(w.Points)
-	if most == 0 {
-		return r
-	}
-	r = r.losingChange(name, w.perChange(name, most, ahead))
-	if madeUp, _ := w.stepsInDoubt(Comparison{less: true}); madeUp > 0 && countsUp(name) && r.Lower > 0 {
-		return r.within(0, r.Upper, r.MayBeNaN).losing(0, r.lostAbove())
-	}
-	return r
+	least, most := new(p.losingMore(below, above)).widestBounds()
+	return p.between(max(least, 0), most)
 }
 
 func countsUp(name string) bool { return name == "rate" || name == "irate" || name == "increase" }
 
-// perChange returns what a function of changes loses, if each sample has lost so much. Prometheus may extrapolate
-// about three times. A slope is that for each second between two samples, and a prediction goes on along it.
-func (w *Window) perChange(name string, lost float64, ahead Point) float64 {
-	gap := w.Step
-	if n := len(w.Samples); gap == 0 && n > 1 {
-		gap = (w.Samples[n-1].T - w.Samples[0].T) / int64(n-1)
+// confinedTo is [Point.reaching] for bounds that their own rounding may have taken beyond the other's.
+func (p Point) confinedTo(wide Point) Point {
+	least, most := wide.widestBounds()
+	for _, bound := range [...]*float64{&p.Lower, &p.Upper} {
+		if finite(*bound) && (*bound < least || *bound > most) {
+			*bound = min(max(*bound, least), most)
+		}
 	}
-	lost *= 8
-	switch name {
-	case "rate":
-		return lost / seconds(w.To-w.From)
-	case "irate", "deriv":
-		return lost / seconds(max(gap, 1))
-	case "predict_linear":
-		return lost * (1 + ahead.magnitude()/seconds(max(gap, 1)))
-	}
-	return lost
+	return p.between(least, most)
 }
 
-func (p Point) losingChange(name string, lost float64) Point {
-	if countsUp(name) && p.Lower >= 0 {
-		return p.losingAboveZero(p.lostBelow()+lost, p.lostAbove()+lost)
-	}
-	return p.losingMore(lost, lost)
+// withRoom is for bounds that a later answer may meet by other arithmetic. It leaves room for the rounding of that.
+func (p Point) withRoom() Point {
+	least, most := p.widestBounds()
+	return p.between(least*(1-math.Copysign(2*fewRoundings, least)), most*(1+math.Copysign(2*fewRoundings, most)))
 }
+
+// answersLeft multiplies an allowance for arithmetic that does not keep order. Each later answer has less missing or in doubt,
+// and so lies within this one however both are rounded.
+func answersLeft(missing int64, doubts int) float64 { return 1 + 2*(float64(missing)+float64(doubts)) }

@@ -2,6 +2,7 @@ package bounds
 
 import (
 	"math"
+	"math/big"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -108,4 +109,47 @@ func BenchmarkOperators(b *testing.B) {
 			})
 		}
 	}
+}
+
+// Rates of ⅓, ⅔ and so on are cut short as terms, though their sum may be whole.
+func TestASweptSumIsCalledExactOnlyIfItIs(t *testing.T) {
+	random, exactSums := rand.New(rand.NewPCG(5, 6)), 0
+	grid := model.Grid{Span: model.Span{To: 60_000}, Step: 60_000, Width: 60_000, Buckets: 1}
+	for round := range 3000 {
+		f, _ := WindowFunctionNamed([]string{"irate", "deriv"}[round%2])
+		var sweep Sweep
+		tallies, truth := make([]Tally, 1), new(big.Rat)
+		for range 1 + random.IntN(3) {
+			apart, change := 1+random.Int64N(7), float64(random.IntN(9))/[]float64{1, 10, 1e14}[random.IntN(3)]
+			sweep.SetTimes(f, &grid, 0, 1, []int64{0, 1000 * apart}, nil)
+			sweep.Apply([]float64{0, change}, nil, tallies)
+			truth.Add(truth, new(big.Rat).Quo(countsAs(change), big.NewRat(apart, 1)))
+		}
+		sweep.Flush()
+		if !holds(t, &tallies[0], truth).HasLost() {
+			exactSums++
+		}
+	}
+	if exactSums < 400 {
+		t.Errorf("only %d sums are exact", exactSums)
+	}
+}
+
+// The terms of these cancel, but the quotients that they were cut from do not.
+func TestASumOfCutTermsIsNotCalledExact(t *testing.T) {
+	const p, q = 1<<40 + 1, 1 << 40
+	var tally Tally
+	tally.addChanges(&cut{times: 1, over: p}, 1, -1, 14)
+	tally.addChanges(&cut{times: 1, over: q}, 1, 1, 14)
+	holds(t, &tally, new(big.Rat).Mul(new(big.Rat).Sub(big.NewRat(1, q), big.NewRat(1, p)), big.NewRat(1, 1e14)))
+}
+
+// holds checks the sum of a tally that has travelled against the truth, and returns it.
+func holds(t *testing.T, tally *Tally, truth *big.Rat) Point {
+	t.Helper()
+	got := new(ReadTally(&codec.Reader{B: tally.Append(nil)})).Finish("sum")
+	if wide := got.widest(); countsAs(wide.Lower).Cmp(truth) > 0 || countsAs(wide.Upper).Cmp(truth) < 0 {
+		t.Fatalf("%v does not hold %v", got, truth)
+	}
+	return got
 }

@@ -25,8 +25,6 @@ type unsure struct {
 	// any may be any of the possible ones.
 	any     Point
 	missing int64
-	// These are what all the points have lost, but for those of lossy.
-	below, above exact.Sum
 }
 
 // terms is the sum of some points.
@@ -35,6 +33,8 @@ type terms struct {
 	lower, upper exact.Sum
 	shape        Point
 	count        float64
+	// These lead from there to the widest bounds.
+	below, above exact.Sum
 }
 
 // Tallies tells whether a [Tally] can give the aggregation of some name.
@@ -46,10 +46,12 @@ func (t *Tally) IsEmpty() bool { return t.count == 0 && t.rest == nil }
 // Add adds a point that is not absent.
 func (t *Tally) Add(p Point) {
 	if p.Presence == Possible {
-		t.addPossible(p, p.orZero().losing(p.lostBelow(), p.lostAbove()), 1)
+		t.AddCrowd(Crowd{p, 1}, inf)
 		return
 	}
-	t.noteLoss(p)
+	if p.lost {
+		t.unsure().certain.noteLoss(p, 1, 1)
+	}
 	switch {
 	case p.Missing > 0 || !p.Known() || !finite(p.Lower):
 		t.unsure().join(&unsure{certain: termsOf(p, 1), missing: p.Missing})
@@ -60,7 +62,7 @@ func (t *Tally) Add(p Point) {
 
 // term returns what a finite bound counts as. One that was rounded is a short decimal only by chance.
 func (p Point) term(bound float64) exact.Sum {
-	if p.lost != 0 {
+	if p.lost {
 		return exact.Binary(bound)
 	}
 	return exact.Of(bound)
@@ -68,31 +70,31 @@ func (p Point) term(bound float64) exact.Sum {
 
 // AddCrowd adds series whose sum has a limit.
 func (t *Tally) AddCrowd(c Crowd, limit float64) {
-	total := c.total()
-	if total.Upper >= limit {
-		total = total.within(total.Lower, limit, false)
+	each, below, above := c.orZero().reaching(c.Point), int64(c.Most), int64(c.Most)
+	if c.Most > 0x1p53 {
+		each, below, above = c.total(), 1, 1
 	}
-	t.addPossible(c.Point, total, c.Most)
+	each.MayBeNaN = each.MayBeNaN || c.Most > 1 && each.isUnbounded()
+	if least, most := each.widestBounds(); limit < inf && !each.onlyNaN() && !exact.Of(most).Times(above).Less(exact.Of(limit)) {
+		each, above = each.within(each.Lower, limit, false).between(least, limit), 1
+	}
+	total, missing := termsOf(each, c.Most), c.Missing
+	total.noteLoss(each, below, above)
+	total.lower, total.upper, c.Missing = total.lower.Times(below), total.upper.Times(above), 0
+	t.unsure().join(&unsure{possible: total, any: c.widest(), missing: missing})
 }
 
-func (t *Tally) addPossible(each, total Point, count float64) {
-	t.noteLoss(total)
-	missing := each.Missing
-	each.Missing = 0
-	t.unsure().join(&unsure{possible: termsOf(total, count), any: each.widest(), missing: missing})
-}
-
-// noteLoss adds the way from the terms of a point to its widest bounds.
-func (t *Tally) noteLoss(p Point) {
-	if p.lost == 0 {
+// noteLoss adds the way from the terms of a point to its widest bounds, so many times.
+func (t *terms) noteLoss(p Point, below, above int64) {
+	if !p.lost {
 		return
 	}
-	u, wide := t.unsure(), p.widest()
+	wide := p.widest()
 	if finite(p.Lower) {
-		u.below = u.below.Add(exact.Of(-wide.Lower).Add(p.term(p.Lower)))
+		t.below = t.below.Add(exact.Of(-wide.Lower).Add(p.term(p.Lower)).Times(below))
 	}
 	if finite(p.Upper) {
-		u.above = u.above.Add(exact.Of(wide.Upper).Add(p.term(-p.Upper)))
+		t.above = t.above.Add(exact.Of(wide.Upper).Add(p.term(-p.Upper)).Times(above))
 	}
 }
 
@@ -115,18 +117,15 @@ func termsOf(p Point, count float64) terms {
 }
 
 func (t *terms) join(o *terms) {
-	*t = terms{t.lower.Add(o.lower), t.upper.Add(o.upper), Add(t.shape, o.shape), t.count + o.count}
+	*t = terms{t.lower.Add(o.lower), t.upper.Add(o.upper), Add(t.shape, o.shape), t.count + o.count, t.below.Add(o.below), t.above.Add(o.above)}
 }
 
 func (u *unsure) join(o *unsure) {
-	if o.certain.count > 0 {
-		u.certain.join(&o.certain)
-	}
+	u.certain.join(&o.certain)
 	if o.possible.count > 0 {
 		u.possible.join(&o.possible)
 	}
 	u.any, u.missing = either(u.any, o.any), u.missing+o.missing
-	u.below, u.above = u.below.Add(o.below), u.above.Add(o.above)
 }
 
 // Join adds another tally.
@@ -169,8 +168,11 @@ func (t *Tally) mean(u *unsure) Point {
 	if n == 0 {
 		return withAll
 	}
-	if more > 0 && more < inf {
-		withAll = over(plus(t.quotient(&u.certain, 1), times(withAll, Exactly(more))), Exactly(n+more))
+	if more > 0 && more <= 0x1p53 {
+		all := termsOf(withAll, more)
+		all.lower, all.upper = all.lower.Times(int64(more)), all.upper.Times(int64(more))
+		all.join(&u.certain)
+		withAll = t.quotient(&all, n+more)
 	}
 	return Either(t.quotient(&u.certain, n), withAll)
 }
@@ -179,7 +181,7 @@ func (t *Tally) mean(u *unsure) Point {
 func (t *Tally) quotient(sum *terms, n float64) Point {
 	p := sum.over(n)
 	if t.rest != nil && !p.onlyNaN() {
-		p = p.reaching(new(terms{sum.lower.Add(t.rest.below.Neg()), sum.upper.Add(t.rest.above), sum.shape, 0}).over(n))
+		p = p.reaching(new(terms{lower: sum.lower.Add(sum.below.Neg()), upper: sum.upper.Add(sum.above), shape: sum.shape}).over(n))
 	}
 	if t.lossy == 0 || p.onlyNaN() {
 		return p

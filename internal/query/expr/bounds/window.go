@@ -47,8 +47,6 @@ type WindowFunction struct {
 	Gist gist.Kind
 	// adds tells that the function is a sum or a mean, which is rounded once.
 	adds bool
-	// subtracts tells that the function is a difference, which knows what it loses.
-	subtracts bool
 	// carry, if not nil, passes on what the points have lost.
 	carry carrier
 }
@@ -79,22 +77,22 @@ var windowFunctions = map[string]WindowFunction{
 	"count_over_time":   {fewest: 1, bound: (*doubtful).number},
 	"present_over_time": unordered(group, nil),
 	"min_over_time":     unordered(least, carryBy(least)), "max_over_time": unordered(greatest, carryBy(greatest)),
-	"stddev_over_time": unordered(deviation, carryDeviation), "stdvar_over_time": unordered(variance, carryVariance),
+	"stddev_over_time": unordered(deviation, nil), "stdvar_over_time": unordered(variance, nil),
 	"quantile_over_time": {fewest: 1, bound: func(w *doubtful) Point { return quantile(w.parameter, w.points()) }},
 
 	"first_over_time": {fewest: 1, bound: (*doubtful).first, carry: carryBy(firstOf)},
 	"last_over_time":  {fewest: 1, bound: (*doubtful).last, carry: carryBy(lastOf)},
-	"changes":         {fewest: 1, bound: func(w *doubtful) Point { return w.steps("changes", 2) }, Gist: gist.Changes},
-	"resets":          {fewest: 1, bound: func(w *doubtful) Point { return w.steps("resets", 1) }, Gist: gist.Resets},
+	"changes":         {fewest: 1, bound: func(w *doubtful) Point { return w.steps("changes", gist.Changes, 2) }, Gist: gist.Changes},
+	"resets":          {fewest: 1, bound: func(w *doubtful) Point { return w.steps("resets", gist.Resets, 1) }, Gist: gist.Resets},
 
-	"delta":    {fewest: 2, bound: (*doubtful).delta, Gist: gist.Ends, subtracts: true},
+	"delta":    {fewest: 2, bound: (*doubtful).delta, Gist: gist.Ends},
 	"increase": {fewest: 2, bound: (*doubtful).increase, Gist: gist.Counter},
 	"rate":     {fewest: 2, bound: (*doubtful).rate, Gist: gist.Counter},
-	"idelta":   {fewest: 2, bound: (*doubtful).instantDelta, Gist: gist.LastTwo, subtracts: true, carry: carryBy(lastChangeOf)},
+	"idelta":   {fewest: 2, bound: (*doubtful).instantDelta, Gist: gist.LastTwo, carry: carryBy(lastChangeOf)},
 	"irate":    {fewest: 2, bound: (*doubtful).instantRate, Gist: gist.LastTwo},
 
-	"deriv":          {fewest: 2, bound: func(w *doubtful) Point { slope, _ := w.regression(); return slope }},
-	"predict_linear": {fewest: 2, bound: (*doubtful).prediction},
+	"deriv":          {fewest: 2, bound: func(w *doubtful) Point { slope, _ := w.regression(nil); return slope }},
+	"predict_linear": {fewest: 2, bound: func(w *doubtful) Point { _, ahead := w.regression(nil); return ahead }},
 }
 
 func seconds(ms int64) float64 { return float64(ms) / 1000 }
@@ -138,17 +136,14 @@ func (c *Caller) prometheus(name string, w *Window, parameter float64) (float64,
 // seconds after the window predict_linear looks. For other functions it is exactly 0.
 func (c *Caller) Call(f WindowFunction, w *Window, parameter Point) Point {
 	r, done := w.plainChange(f)
-	if f.name == "deriv" {
-		r, done = c.plainSlope(w)
-	}
 	if !done {
-		r = w.ownRounding(f, c.call(f, w, parameter), parameter)
+		r = c.ownRounding(f, w, c.call(f, w, parameter), parameter)
 	}
 	switch {
 	case f.carry != nil:
 		return f.carry(r, w.Points)
-	case f.fewest > 1 && !f.subtracts:
-		return w.carryChange(f.name, r, parameter)
+	case f.Gist == gist.Counter && w.mayLackReset():
+		return r.widest()
 	default:
 		return r
 	}
@@ -159,6 +154,11 @@ func (c *Caller) call(f WindowFunction, w *Window, parameter Point) Point {
 	if len(w.Doubts) == 0 && parameter.Known() {
 		if w.gist.Count >= 2 && f.Gist != gist.LastTwo {
 			return Point{Missing: missing, Flags: Flags{Presence: Certain}}.At(w.ofGist(f))
+		}
+		if f.name == "deriv" && len(w.Samples) >= 2 {
+			if line := c.fit(w); finite(line.lost) {
+				return line.point().Needing(Point{Missing: missing, Flags: Flags{Presence: Certain}})
+			}
 		}
 		v, ok := c.prometheus(f.name, w, parameter.Lower)
 		r := Point{Missing: missing, Flags: Flags{Presence: presenceOf(ok, true)}}.At(v)
@@ -335,15 +335,18 @@ func lastChangeOf(points []Point) Point {
 }
 
 // steps bounds a count of steps between neighbours, to which each further sample adds at most so many.
-func (w *doubtful) steps(name string, each float64) Point {
-	known := w.gist.Steps
-	if w.gist.Count == 0 {
-		known, _ = w.known(name)
+func (w *doubtful) steps(name string, kind gist.Kind, each float64) Point {
+	fewest, most := w.gist.Steps, w.gist.Steps
+	switch points := w.exactPoints(); {
+	case w.all.MayBeNaN:
+		fewest, most = 0, inf // NaN between two samples hides a reset
+	case len(points) > 0:
+		fewest, most = stepsOf(points, kind)
+	case w.gist.Count == 0:
+		fewest, _ = w.known(name)
+		most = fewest
 	}
-	if w.all.MayBeNaN {
-		known, each = 0, inf // NaN between two samples hides a reset
-	}
-	return w.all.within(known, min(known+float64(each*max(w.doubted, 1)), float64(w.count())+w.doubted-1), false)
+	return w.all.within(fewest, min(most+float64(each*w.doubted), float64(w.count())+w.doubted-1), false)
 }
 
 // extrapolation bounds the factor by which Prometheus stretches a change from the first sample to the last.
@@ -353,14 +356,14 @@ func (w *doubtful) extrapolation() Point {
 	if n := len(w.Samples); n > 1 {
 		most = min(most, float64(w.To-w.From)/float64(w.Samples[n-1].T-w.Samples[0].T))
 	}
-	return Exactly(1).within(1, most, false).approximate(true)
+	return Exactly(1).within(1, most, false).losing(0, most*fewRoundings*answersLeft(w.Missing, int(w.doubted)))
 }
 
 func (w *doubtful) delta() Point {
 	return times(carryBy(changeOf)(minus(w.last(), w.first()), w.Points), w.extrapolation())
 }
 
-func (w *doubtful) rate() Point { return Div(w.increase(), Exactly(seconds(w.To-w.From))) }
+func (w *doubtful) rate() Point { return over(w.increase(), Exactly(seconds(w.To-w.From))) }
 
 // increase uses that a further sample never lowers a counter's increase, and raises it by at most the
 // greatest value, which a reset adds. That holds only if no value is negative.
@@ -368,36 +371,33 @@ func (w *doubtful) increase() Point {
 	if w.all.Lower < 0 || w.all.MayBeNaN {
 		return w.all.unknown()
 	}
-	known := w.gist.Steps
-	for i := 1; i < len(w.Samples) && w.gist.Count == 0; i++ {
-		if w.Samples[i].F < w.Samples[i-1].F {
-			known += w.Samples[i-1].F
-		}
+	known := w.risen().losingAboveZero(0, 0)
+	if known.onlyNaN() {
+		return known.unknown()
 	}
-	if n := len(w.Samples); n > 0 {
-		known += w.Samples[n-1].F - w.Samples[0].F
-	}
-	return Mul(w.all.within(known, known+float64(w.doubted*w.all.Upper), w.all.Upper == inf), w.extrapolation())
+	more := times(Exactly(w.doubted), carryBy(hull)(w.all, w.Points))
+	more = more.within(0, more.Upper, w.all.Upper == inf).between(0, more.widest().Upper)
+	return times(plus(known, more), w.extrapolation())
 }
 
-// latest is a function of the last two samples. It is exact if no doubt can be one of them.
+// knowsLastTwo tells whether no doubt can be one of the last two samples.
+func (w *Window) knowsLastTwo() bool {
+	return len(w.Samples) > 1 && !slices.ContainsFunc(w.Doubts, func(d Doubt) bool { return d.Last > w.Samples[len(w.Samples)-2].T })
+}
+
+// latest is a function of the last two samples.
 func (w *doubtful) latest(name string, otherwise Point) Point {
-	known, ok := w.known(name)
-	if !ok || slices.ContainsFunc(w.Doubts, func(d Doubt) bool { return d.Last > w.Samples[len(w.Samples)-2].T }) {
-		return otherwise
+	if known, ok := w.known(name); ok && w.knowsLastTwo() {
+		return Exactly(known)
 	}
-	return Exactly(known)
+	return otherwise
 }
 
 func (w *doubtful) instantDelta() Point { return w.latest("idelta", minus(w.last(), w.all)) }
 
 // instantRate allows two samples a millisecond apart.
 func (w *doubtful) instantRate() Point {
-	change := either(w.last(), ClampMin(Sub(w.last(), w.all), Exactly(0)))
-	return w.latest("irate", Mul(change, Exactly(0).within(0, 1000, false)))
-}
-
-func (w *doubtful) prediction() Point {
-	slope, atEnd := w.regression()
-	return Add(atEnd, Mul(slope, w.parameter))
+	last := carryBy(lastOf)(w.last(), w.Points)
+	change := Either(last, Operator(ClampMin).carrying(minus(last, carryBy(hull)(w.all, w.Points)), Exactly(0)))
+	return w.latest("irate", times(change, Exactly(0).within(0, 1000, false)))
 }
