@@ -117,3 +117,36 @@ func TestAJoinCountsAHoleOnceHoweverManyPartnersAreKnown(t *testing.T) {
 		`count(jobs{site="bern"} * on (account) group_left (machine) jobs{site="ayr"})`: ": - 0..3? 0..3? 0..3?",
 	})
 }
+
+// In minute 2 one partner is certain and one in doubt. Were both there, only a certain other side would make that an error.
+func TestAJoinAllowsEveryPartnerThatItWouldNotRefuse(t *testing.T) {
+	t.Parallel()
+	a := startArchive(t)
+	a.declareAll(t, slurm("head", "ayr", "slurm"), slurm("late", "bern", "slurm"), slurm("silent", "cork", "slurm"))
+	a.scrapes(t, "head", "slurm", 1, accounts(t, "cms=1"), accounts(t, "cms=1"), accounts(t, "cms=1"))
+	answers := map[string]*wire.Evaluation{}
+	for _, expr := range []string{
+		`group(jobs{site="cork"}) * on () jobs{site!="cork"}`,
+		`count(group(jobs{site="cork"}) * on () group_left (account) jobs{site!="cork"})`,
+		`count(vector(1) * on () group_left (account) (jobs{site="bern"} and on () jobs{site="cork"}))`,
+		`vector(1) * on () (jobs{site="ayr"} or jobs{site="bern"} and on () jobs{site="cork"})`,
+		`label_replace(max by (account) (jobs{site="ayr"} or jobs{site="bern",account!="cms"} and on () jobs{site="cork"}), "account", "", "", "")`,
+	} {
+		answers[expr] = nil
+	}
+	askAll := func() {
+		for expr, earlier := range answers {
+			answer, err := a.native.Evaluate(t.Context(), wire.Expression{Expr: expr, Time: *minuteAt(3) - 1})
+			if answers[expr] = answer; err == nil && earlier != nil {
+				err = narrows(earlier, answer)
+			}
+			if err != nil {
+				t.Errorf("%s: %v", expr, err)
+			}
+		}
+	}
+	askAll()
+	late := accounts(t, "atlas=2", "lhcb=3")
+	a.scrapes(t, "late", "slurm", 1, late, late, late)
+	askAll()
+}

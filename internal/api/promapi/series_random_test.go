@@ -62,11 +62,11 @@ func onSeries(random *rand.Rand) []string {
 func (w writer) onOpenLabels(depth int) string {
 	if depth == 0 {
 		return w.pick(w.matchers(), `load{gpu="new"}`, `load{rack=""}`, `{__name__=~"lo.*"} offset 1m`, "max_over_time(load[2m])",
-			"topk by (gpu) (2, load)", "sum by (gpu, rack) (load)")
+			"topk by (gpu) (2, load)", "topk by (machine) (1, load)", "sum by (gpu, rack) (load)")
 	}
 	inner := func() string { return "(" + w.onOpenLabels(w.IntN(depth)) + ")" }
 	names := w.pick("(gpu)", "(rack)", "(gpu, machine)", "(gpu, rack, job)", "(site, job)", "()")
-	switch w.IntN(7) {
+	switch w.IntN(9) {
 	case 0:
 		return fmt.Sprintf("label_replace(%s, %s)", inner(), w.pick(
 			`"gpu", "$1", "rack", "(.+)"`, `"site", "x$1", "gpu", "(n.*)"`, `"gpu", "", "site", "bern"`, `"rack", "r1", "gpu", "t4"`))
@@ -78,6 +78,11 @@ func (w writer) onOpenLabels(depth int) string {
 		return w.pick(inner()+" > 20.3", inner()+" < 45.1", "absent"+inner())
 	case 5:
 		return w.pick("count", "max", "last") + "_over_time(" + inner() + "[3m:40s])"
+	case 6: // whose one side may turn out to have several
+		return inner() + w.pick(" * ", " > ") + w.pick("on (machine) ", "on (machine, job) ", "ignoring (gpu, rack) ") +
+			w.pick("", "group_left ()", "group_left (gpu)", "group_right (gpu, site)") + inner()
+	case 7:
+		return fmt.Sprintf(w.pick("sum by (machine, job) %s", "%s == 20.3"), inner())
 	}
 	return fmt.Sprintf("%s + on %s group_left () max by %[2]s %s", inner(), names, inner())
 }

@@ -41,7 +41,8 @@ func (c *compiler) binary(e *parser.BinaryExpr, s scope) node {
 	}
 	keepsName := compares && !e.ReturnBool
 	if !isScalar(other) {
-		m := matching{c.evaluation, e.VectorMatching, op, keepsName}
+		hasSeries := func(matchers []*labels.Matcher) bool { return c.selector(matchers).hasSeries() }
+		m := matching{c.evaluation, e.VectorMatching, op, keepsName, slices.ContainsFunc(parser.ExtractSelectors(e), hasSeries)}
 		return both(c.node(series, s), c.node(other, s), m.combine)
 	}
 	n := c.stepwise(c.node(series, s), c.scalars([]parser.Expr{other}, s),
@@ -99,25 +100,23 @@ type matching struct {
 	*parser.VectorMatching
 	op        stepOperator
 	keepsName bool
+	// hasSeries tells that some operand may come from targets.
+	hasSeries bool
 }
 
-// combine makes a series of every pair that matches. A key may have several series on the side that should have
+func (m matching) combine(many, one vector, steps int) (vector, error) {
+	if op := m.op; m.Card == parser.CardOneToMany {
+		many, one, m.op = one, many, func(a, b bounds.Point, step int) bounds.Point { return op(b, a, step) }
+	}
+	if m.hasSeries {
+		return m.joinSeries(many, one, steps)
+	}
+	return m.joinListed(many, one, steps)
+}
+
+// joinListed makes a series of every pair that matches. A key may have several series on the side that should have
 // one, if they take turns, as a machine's terms do.
-func (m matching) combine(left, right vector, steps int) (vector, error) {
-	many, one, op := left, right, m.op
-	if m.Card == parser.CardOneToMany {
-		many, one, op = right, left, func(a, b bounds.Point, step int) bounds.Point { return m.op(b, a, step) }
-	}
-	listedMany, hiddenMany := many.parted()
-	listedOne, hiddenOne := one.parted()
-	v, err := m.joinListed(listedMany, listedOne, op, steps)
-	if err != nil || len(hiddenMany)+len(hiddenOne) == 0 {
-		return v, err
-	}
-	return m.joinUnseen(v, many, one, op, steps)
-}
-
-func (m matching) joinListed(many, one vector, op stepOperator, steps int) (vector, error) {
+func (m matching) joinListed(many, one vector, steps int) (vector, error) {
 	by := newGrouping(m.MatchingLabels, !m.On)
 	groups, index := by.split(one)
 	if err := checkOneSide(groups, many, steps); err != nil {
@@ -144,7 +143,7 @@ func (m matching) joinListed(many, one vector, op stepOperator, steps int) (vect
 				s.Labels = m.labels(builder, many[i].Labels, partner.Labels)
 				for step, p := range many[i].Points {
 					if q := partner.Points[step]; p.Presence != bounds.Absent && q.Presence != bounds.Absent {
-						s.Points[step] = op(p, q, step)
+						s.Points[step] = m.op(p, q, step)
 					}
 				}
 			}
@@ -161,9 +160,8 @@ func (m matching) joinListed(many, one vector, op stepOperator, steps int) (vect
 func checkOneSide(groups []vector, many vector, steps int) error {
 	for _, group := range groups {
 		for step := 0; len(group) > 1 && step < steps; step++ {
-			isThere := func(s Series) bool { return s.Points[step].Presence == bounds.Certain }
-			first := slices.IndexFunc(group, isThere)
-			if second := slices.IndexFunc(group[first+1:], isThere); second >= 0 && slices.ContainsFunc(many, isThere) {
+			first := group.firstCertain(step)
+			if second := group[first+1:].firstCertain(step); second >= 0 && many.firstCertain(step) >= 0 {
 				return unanswerable("many-to-many matching is not allowed: %.200s and %.200s match the same series; "+
 					"match on more labels, or aggregate one side", group[first].Labels.String(),
 					group[first+1+second].Labels.String())

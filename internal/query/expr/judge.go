@@ -137,11 +137,9 @@ func (e *evaluation) filterOperator(f filter) stepOperator {
 func (e *evaluation) rank(j judge, descending bool, k bounds.Point, column []bounds.Point, step int, group vector) {
 	var most []float64
 	if group.hasUnseen() {
-		most = slices.Repeat([]float64{1}, len(group))
+		most = make([]float64, len(group))
 		for i, s := range group {
-			if s.isUnseen() {
-				most[i] = s.unseen.most[step]
-			}
+			most[i] = s.most(step)
 		}
 	}
 	top := func(points []bounds.Point, see func(bounds.Point) bounds.Point) {

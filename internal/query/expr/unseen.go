@@ -69,6 +69,14 @@ func (s Series) open() points.Names {
 	return s.unseen.open
 }
 
+// most returns how many series one stands for at a step.
+func (s Series) most(step int) float64 {
+	if s.unseen == nil {
+		return 1
+	}
+	return s.unseen.most[step]
+}
+
 func (s Series) crowd(step int) bounds.Crowd {
 	return bounds.Crowd{Point: s.Points[step], Most: s.unseen.most[step]}
 }
@@ -118,6 +126,37 @@ func mostOf(hidden vector) []float64 {
 		}
 	}
 	return most
+}
+
+// besidesAll returns the listed series that none of some unseen ones can be, unless that is not known yet.
+func besidesAll(hidden vector) map[string][]bool {
+	all, present, counts := map[string][]bool{}, make([]int32, len(hidden[0].Points)), map[string][]int32{}
+	for _, s := range hidden {
+		if s.unseen.besides == nil {
+			return nil
+		}
+		count := func(into []int32, where []bool) {
+			for step := range into {
+				if s.Points[step].Presence != bounds.Absent && (where == nil || where[step]) {
+					into[step]++
+				}
+			}
+		}
+		count(present, nil)
+		for key, ruledOut := range s.unseen.besides {
+			if counts[key] == nil {
+				counts[key] = make([]int32, len(present))
+			}
+			count(counts[key], ruledOut)
+		}
+	}
+	for key, ruledOut := range counts {
+		all[key] = make([]bool, len(present))
+		for step := range present {
+			all[key][step] = ruledOut[step] == present[step]
+		}
+	}
+	return all
 }
 
 // meets tells whether two series may agree in some labels.

@@ -1,7 +1,6 @@
 package expr
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -11,10 +10,15 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/query/points"
 )
 
-// joinUnseen adds to the result of the listed series the pairs of which one is unseen.
-func (m matching) joinUnseen(v, many, one vector, op stepOperator, steps int) (vector, error) {
+// joinSeries is [matching.joinListed] where late scrapes can make more partners known. A series of the many has one point
+// at each step, however many they are, so that no later answer counts it more often.
+func (m matching) joinSeries(many, one vector, steps int) (vector, error) {
 	by := newGrouping(m.MatchingLabels, !m.On)
 	listed, hidden := one.parted()
+	groups, index := by.split(listed)
+	if err := checkOneSide(groups, many, steps); err != nil {
+		return nil, err
+	}
 	needed := by.set().Or(points.Only(m.Include...))
 	for i, s := range hidden { // those that differ in no label that counts here are as good as one
 		hidden[i].Labels = grouping{needed.Listed, needed.AllBut}.labels(s.Labels)
@@ -29,79 +33,135 @@ func (m matching) joinUnseen(v, many, one vector, op stepOperator, steps int) (v
 	if err != nil {
 		return nil, err
 	}
-	type pair struct {
-		many, one int
-		// rivals are the listed partners. Where one of them is certain, an unseen one would be an error.
-		rivals vector
+	own, pairs := make([]vector, len(many)), 0
+	var key []byte
+	for i, s := range many {
+		key = by.keyOf(key, s)
+		if group, found := index[string(key)]; found {
+			own[i] = groups[group]
+		}
+		pairs += len(own[i]) + len(met[i])
 	}
-	groups, index := by.split(listed)
-	_, rows := everyLabel.split(v)
-	pairs, count, builder := make([][]pair, len(v)), 0, labels.NewBuilder(labels.EmptyLabels())
-	for i := range met {
-		if err := cmp.Or(m.ctx.Err(), m.reserve(count, len(met[i]), steps)); err != nil {
-			return nil, err
-		}
-		for _, j := range met[i] {
-			s, p := m.headOf(builder, many[i], one[j], by.set()), pair{many: i, one: j}
-			if k, found := index[string(by.keyOf(nil, many[i]))]; found && one[j].isUnseen() {
-				p.rivals = groups[k]
-			}
-			key := string(everyLabel.keyOf(nil, s))
-			if _, found := rows[key]; !found {
-				s.Points = make([]bounds.Point, steps)
-				rows[key], v, pairs = len(v), append(v, s), append(pairs, nil)
-			}
-			pairs[rows[key]], count = append(pairs[rows[key]], p), count+1
-		}
+	if err := m.reserve(0, pairs, steps); err != nil {
+		return nil, err
 	}
-	return v, m.each(len(v), steps*(1+count/max(len(v), 1)), func(row int) {
-		counted := make([]bool, steps)
-		for k, p := range pairs[row] {
-			if k > 0 && p.many != pairs[row][k-1].many {
-				clear(counted)
+	rows, refuses := make([]vector, len(many)), many.anyCertain(steps)
+	err = m.inRuns(len(many), steps*(1+pairs/max(len(many), 1))+labelPoints, func(from, to int) error {
+		j := joiner{matching: m, matched: by.set(), refuses: refuses, builder: labels.NewBuilder(labels.EmptyLabels())}
+		for i := from; i < to; i++ {
+			partners := slices.Clip(own[i])
+			for _, k := range met[i] {
+				if own[i] == nil || one[k].isUnseen() {
+					partners = append(partners, one[k])
+				}
 			}
-			addPair(&v[row], many[p.many], one[p.one], p.rivals, op, counted)
+			rows[i] = j.join(&many[i], partners, len(own[i]))
 		}
+		return nil
 	})
+	if err != nil {
+		return nil, err
+	}
+	return slices.Concat(rows...).merged()
 }
 
-// addPair counts a series of the many once at each step, since it can have only one partner.
-func addPair(into *Series, many, one Series, rivals vector, op stepOperator, counted []bool) {
-	for step, p := range many.Points {
-		q := one.Points[step]
-		if p.Presence == bounds.Absent || q.Presence == bounds.Absent ||
-			slices.ContainsFunc(rivals, func(s Series) bool { return s.Points[step].Presence == bounds.Certain }) {
+// anyCertain tells, for each step, whether some series certainly has a point.
+func (v vector) anyCertain(steps int) []bool {
+	certain := make([]bool, steps)
+	for step := range certain {
+		certain[step] = v.firstCertain(step) >= 0
+	}
+	return certain
+}
+
+// firstCertain returns the index of the first series that certainly has a point at a step, or -1.
+func (v vector) firstCertain(step int) int {
+	for i := range v {
+		if v[i].Points[step].Presence == bounds.Certain {
+			return i
+		}
+	}
+	return -1
+}
+
+// joiner joins one series of the many at a time.
+type joiner struct {
+	matching
+	matched points.Names
+	// refuses has the steps at which [checkOneSide] would refuse a second partner. Only there may bounds leave one out.
+	refuses []bool
+	builder *labels.Builder
+}
+
+// join returns the results of a series. So many of its partners, which come first, certainly have its key.
+func (j *joiner) join(s *Series, partners vector, own int) (rows vector) {
+	var chosen, before []*Series
+	row := 0
+	for step := range s.Points {
+		if s.Points[step].Presence == bounds.Absent {
 			continue
 		}
-		orElse(&into.Points[step], op(p, q, step))
-		switch {
-		case !into.isUnseen() || counted[step]:
-		case many.isUnseen():
-			into.unseen.most[step] += many.unseen.most[step]
-		default:
-			into.unseen.most[step]++
+		possible := partners
+		if sure := partners[:own].firstCertain(step); sure >= 0 && j.refuses[step] {
+			possible = partners[sure : sure+1]
 		}
-		counted[step] = true
+		var result bounds.Point
+		chosen = chosen[:0]
+		for k := range possible {
+			if possible[k].Points[step].Presence == bounds.Absent {
+				continue
+			}
+			if p := j.op(s.Points[step], possible[k].Points[step], step); p.Presence != bounds.Absent {
+				chosen = append(chosen, &possible[k])
+				orElse(&result, p)
+			}
+		}
+		if len(chosen) == 0 {
+			continue
+		}
+		if !slices.Equal(chosen, before) {
+			rows, row = rows.with(j.headOf(s, chosen), len(s.Points))
+			before, chosen = chosen, before
+		}
+		rows[row].Points[step] = result
+		if rows[row].isUnseen() {
+			rows[row].unseen.most[step] = s.most(step)
+		}
 	}
+	return rows
 }
 
-// headOf is [matching.labels] for series that may be unseen. An open label stays open whatever the partner has, and so do
-// those that it chooses. Otherwise a hole would count again for each partner that becomes known.
-func (m matching) headOf(b *labels.Builder, many, one Series, matched points.Names) Series {
-	open, included := many.open(), points.Only(m.Include...)
-	if open.And(matched).IsEmpty() {
-		included = included.And(one.open())
-	} else {
-		one.Labels = labels.EmptyLabels()
+// with returns a few series among which one is like a head, and where that is.
+func (v vector) with(head Series, steps int) (vector, int) {
+	for i := range v {
+		if slices.Equal(everyLabel.keyOf(nil, v[i]), everyLabel.keyOf(nil, head)) {
+			return v, i
+		}
 	}
-	if !m.keepsName {
+	head.Points = make([]bounds.Point, steps)
+	if head.isUnseen() {
+		head.unseen.most = make([]float64, steps)
+	}
+	return append(v, head), len(v)
+}
+
+// headOf is [matching.labels] for a series that may be unseen, and any one of some partners. A label that it takes from them
+// is open, unless they all have the same.
+func (j *joiner) headOf(many *Series, partners []*Series) Series {
+	open := many.open()
+	if !j.keepsName {
 		open = open.Without(NameLabel)
 	}
-	if m.Card == parser.CardOneToOne && m.On {
-		open = open.And(matched)
-	} else if m.Card == parser.CardOneToOne {
-		open = open.Without(m.MatchingLabels...)
+	if j.Card == parser.CardOneToOne && j.On {
+		open = open.And(j.matched)
+	} else if j.Card == parser.CardOneToOne {
+		open = open.Without(j.MatchingLabels...)
 	}
-	open = open.Without(m.Include...).Or(included)
-	return Series{Labels: m.labels(b, many.Labels, one.Labels), unseen: opening(open, make([]float64, len(many.Points)))}
+	doubted := slices.DeleteFunc(slices.Clone(j.Include), func(name string) bool {
+		return !slices.ContainsFunc(partners, func(s *Series) bool {
+			return s.open().Has(name) || s.Labels.Get(name) != partners[0].Labels.Get(name)
+		})
+	})
+	shared := labels.NewBuilder(partners[0].Labels).Del(doubted...).Labels()
+	return Series{Labels: j.labels(j.builder, many.Labels, shared), unseen: opening(open.Without(j.Include...).Or(points.Only(doubted...)), nil)}
 }

@@ -166,7 +166,7 @@ func (v vector) merged() (vector, error) {
 	for i, group := range groups {
 		v[i] = group[0]
 		if len(group) > 1 && v[i].isUnseen() {
-			v[i].unseen = &unseen{open: v[i].unseen.open, most: mostOf(group)}
+			v[i].unseen = &unseen{open: v[i].unseen.open, most: mostOf(group), besides: besidesAll(group)}
 		}
 		for _, other := range group[1:] {
 			for step, p := range other.Points {
@@ -176,7 +176,7 @@ func (v vector) merged() (vector, error) {
 						"keep a label that tells them apart, or match with group_left or group_right",
 						other.Labels.String())
 				}
-				*into = bounds.Either(*into, p)
+				*into = bounds.OneOf(*into, p)
 			}
 		}
 	}
