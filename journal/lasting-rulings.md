@@ -36,7 +36,9 @@ A point that has lost something takes two or three operations for one, and a qua
 | `a / b * 100` | 73 → 215 | 66 → 236 | 90 → 237 |
 | `rate` | 112 → 93 | 204 → 167 | 351 → 244 |
 
-## What is left
+## What was left
+
+Both have since been [mended](widest-bounds.md).
 
 - An allowance has six bits. Once figures have cancelled it can end up to 3% too far out, so a reading a last digit inside its limit can still cost a ruling. One at its limit cannot.
   [Exact allowances](bugs/last-reading-widens-filtered-difference.md) took a point out of the registers.

@@ -54,7 +54,7 @@ another user's small question kept its median of 3 ms, and took 43 ms at most. A
 
 - A subquery in which every instant counts goes by slots, so it can run a period ahead of a bare selector. Each is true to its own rule, and the manual now says so.
 - Bounds leave out the histories in which a join is many to many. If late scrapes show that it is, while its other side is still only possible, they widen. One of the 5,000 expressions does that.
-  Dropping the point would call a faulty expression's empty result exact.
+  Dropping the point would call a faulty expression's empty result exact. This has since been [mended](widest-bounds.md#joins).
 - An aggregated `_over_time` lists the groups of the whole range, so `missing` in a join with it may depend on the range.
 - Rates that share a division lose less than those that do not. So a sum that equals a threshold to 33 places may be ruled certain in one range, and possible in another. This is from reading the code.
 - A misspelt label in a matcher that an absent label passes, as in `{acount!="x"}`, gets no warning.

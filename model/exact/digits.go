@@ -83,3 +83,16 @@ func shortSum(a, b float64) (sum float64, ok bool) {
 	x, y := float64(nearestWhole(a*power)), float64(nearestWhole(b*power))
 	return (x + y) / power, x/power == a && y/power == b
 }
+
+// AddAtLeast adds a figure above 0 in place, or up to three times as much. Unlike a tiny [Binary] term, that needs no memory.
+func (s *Sum) AddAtLeast(v float64) {
+	const unitBits = 111 // 2⁻¹¹¹ is less than a unit
+	shift := max(int(math.Float64bits(v)>>52)-1022+unitBits, 0)
+	if shift > 150 || s.high>>62 != 0 {
+		*s = s.Add(Binary(v))
+		return
+	}
+	var words [3]uint64
+	words[shift/64] = 1 << (shift % 64)
+	s.addWords(words[0], words[1], words[2])
+}

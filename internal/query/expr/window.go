@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/lacuna-archive/lacuna/internal/query/expr/bounds"
+	"github.com/lacuna-archive/lacuna/internal/query/gist"
 	"github.com/lacuna-archive/lacuna/internal/query/points"
 )
 
@@ -49,7 +50,8 @@ func (c *compiler) windowed(name string, arguments []parser.Expr, s scope, tally
 		if tally != nil {
 			p.aggregated(tally.Op.String(), tally.Grouping, tally.Without)
 		}
-		onReplicas := tally != nil || p.hasSeries() || function.Gist == 0 && c.canAskPoints()
+		// A counter's gist may have rounded its resets.
+		onReplicas := tally != nil || p.hasSeries() || (function.Gist == 0 || function.Gist == gist.Counter) && c.canAskPoints()
 		c.leaves = append(c.leaves, &leaf{plan: p, scope: s, reduced: function.Gist != 0 || onReplicas && function.Sweeps()})
 		moved, length, apply = p.shift, p.window, func(w *windows) (vector, error) {
 			pruned := *p // a stream of readings needs all labels, to tell series apart

@@ -99,7 +99,7 @@ func (t *Tally) Append(b []byte) []byte {
 	}
 	if t.lossy > 0 {
 		b[head] |= hasLoss
-		b = AppendFloat(binary.AppendUvarint(b, uint64(t.lossy)), t.lost)
+		b = t.lost.Append(binary.AppendUvarint(b, uint64(t.lossy)))
 	}
 	if u := t.rest; u != nil {
 		b[head] |= hasRest
@@ -115,7 +115,7 @@ func ReadTally(r *codec.Reader) (t Tally) {
 		t.count, t.sum = int32(r.Uvarint()), readSum(r)
 	}
 	if head&hasLoss != 0 {
-		t.lossy, t.lost = int32(r.Uvarint()), ReadFloat(r)
+		t.lossy, t.lost = int32(r.Uvarint()), readSum(r)
 	}
 	if head&hasRest != 0 {
 		t.rest = &unsure{readTerms(r), readTerms(r), ReadPoint(r), int64(r.Uvarint())}

@@ -1,7 +1,6 @@
 package bounds
 
 import (
-	"math"
 	"slices"
 
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
@@ -274,7 +273,8 @@ func (t *Tally) AddGist(f *WindowFunction, window model.Span, d *gist.Gist) bool
 // noteBulk notes a term that has lost so much, either way.
 func (t *Tally) noteBulk(lost float64) {
 	if lost > 0 {
-		t.lossy, t.lost = t.lossy+1, math.Float64frombits(max(math.Float64bits(t.lost), math.Float64bits(lost)))
+		t.lossy++
+		t.lost.AddAtLeast(lost)
 	}
 }
 

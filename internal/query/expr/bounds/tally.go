@@ -1,8 +1,6 @@
 package bounds
 
 import (
-	"math"
-
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/model/exact"
 )
@@ -13,9 +11,9 @@ type Tally struct {
 	// These are for the points that are complete, certain and one finite number, as nearly all are.
 	sum   exact.Sum
 	count int32
-	// So many of them came in bulk and were rounded, none by more than lost.
+	// So many of them came in bulk and were rounded, together by no more than lost.
 	lossy int32
-	lost  float64
+	lost  exact.Sum
 	rest  *unsure
 }
 
@@ -131,7 +129,9 @@ func (u *unsure) join(o *unsure) {
 // Join adds another tally.
 func (t *Tally) Join(o *Tally) {
 	t.sum, t.count, t.lossy = t.sum.Add(o.sum), t.count+o.count, t.lossy+o.lossy
-	t.lost = max(t.lost, o.lost)
+	if o.lossy > 0 {
+		t.lost = t.lost.Add(o.lost)
+	}
 	if o.rest != nil {
 		t.unsure().join(o.rest)
 	}
@@ -180,17 +180,14 @@ func (t *Tally) mean(u *unsure) Point {
 // quotient returns a sum divided by n, with all that its terms have lost.
 func (t *Tally) quotient(sum *terms, n float64) Point {
 	p := sum.over(n)
-	if t.rest != nil && !p.onlyNaN() {
-		p = p.reaching(new(terms{lower: sum.lower.Add(sum.below.Neg()), upper: sum.upper.Add(sum.above), shape: sum.shape}).over(n))
-	}
-	if t.lossy == 0 || p.onlyNaN() {
+	if t.rest == nil && t.lossy == 0 || p.onlyNaN() {
 		return p
 	}
-	lost := math.Nextafter(float64(t.lossy)/n*t.lost, inf)
 	if p.Known() && p.magnitude() <= float64(t.lossy)*exact.Unit { // what is left of quotients that cancel
-		return p.At(0).reaching(p.losingMore(lost, lost))
+		p = p.At(0)
 	}
-	return p.losingMore(lost, lost)
+	wide := terms{lower: sum.lower.Add(sum.below.Add(t.lost).Neg()), upper: sum.upper.Add(sum.above).Add(t.lost), shape: sum.shape}
+	return p.reaching(wide.over(n))
 }
 
 // over returns the sum divided by n, and rounded once.
