@@ -74,7 +74,7 @@ func (r *Refit) resetsOf(s *Stream) []Correction {
 func (r *Refit) Change(now int64, read map[model.SourceID]model.Span) (*Change, error) {
 	d, step := r.base.Draft(now), *r.step
 	step.Machines = slices.Clone(step.Machines)
-	terms := r.repeatResets(r.base.Terms(r.name))
+	terms := r.repeatResets(r.base.Terms(r.name), read)
 	postponed := r.postponeCut(d, step.Machines, read)
 	if step.Restore.Follows != 0 && len(terms) > 0 && !d.alreadyFollows(terms, &step, firstRead(read)) {
 		var err error
@@ -154,9 +154,13 @@ func (r *Refit) checkShown(old, left *Machine, read map[model.SourceID]model.Spa
 }
 
 // repeatResets does to the terms what a merge cannot: it moves the starts that lay ahead at a reset, and empties the terms
-// that had no past then. Where a reset has ended a term, the backup has that end.
-func (r *Refit) repeatResets(old []*Machine) []*Machine {
+// that had no past then. Where a reset has ended a term, the backup has that end. A machine that is to follow the backup with
+// readings of its own was declared after them all.
+func (r *Refit) repeatResets(old []*Machine, read map[model.SourceID]model.Span) []*Machine {
 	terms := slices.Clone(old)
+	if r.step.Restore.Follows != 0 && firstRead(read) != model.Forever && len(identitiesOf(old)) == 0 {
+		return terms
+	}
 	for _, reset := range r.resets {
 		metric, _ := r.base.MetricID(reset.Metric)
 		starts := map[uint32]int64{}

@@ -212,6 +212,10 @@ func (e *entry) keepTargetApart(at, i int) error {
 				e.edit(other).Streams[k].Resumes = target.Start
 				continue
 			}
+			if e.backdate && other > at && target.End <= s.Start && s.Start <= e.terms[other].Seam(s.Period) { // or takes over there
+				target.Resumes, e.edit(at).Streams[i].Resumes = s.Start, s.Start
+				continue
+			}
 			if other != at || !begins || s.Start >= target.Start+max(s.Period, target.Period) || s.Ended && s.End < target.End {
 				return conflictf("machine %q would count %s twice from %s, as a stream and in %s; begin a new term with both, in which "+
 					"the stream answers, or end one of them a hold before the other begins", e.terms[at].Name, metric, spell(both.From), e.metricName(target.Metric))

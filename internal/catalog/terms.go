@@ -262,7 +262,7 @@ func checkFollows(before *Machine, since int64) error {
 	if before.Term() == 1 {
 		began = before.Start
 		for _, s := range before.Streams {
-			if s.Origin() < s.FirstEpoch {
+			if s.Origin() < max(s.FirstEpoch, model.Floor(before.Start, s.Period)) { // a history, or a stream that only a backup had
 				began = min(began, s.Origin())
 			}
 		}

@@ -73,7 +73,7 @@ func (r *restorer) rejoin(ctx context.Context, p pause, horizon int64, reason er
 	if err != nil {
 		return err
 	} else if !found {
-		r.refused.note(reason)
+		r.refused.noteConflict(reason)
 		return nil
 	}
 	match := client.MatchMachines(p.Machine)
@@ -107,7 +107,7 @@ func (r *restorer) rejoin(ctx context.Context, p pause, horizon int64, reason er
 		agrees = agrees && len(result.Refused) == 0
 	}
 	if !agrees {
-		r.refused.note(reason)
+		r.refused.noteConflict(reason)
 	}
 	return nil
 }

@@ -173,9 +173,7 @@ func (w *facts) addSifted(other *facts, s sieve) (dropped int64) {
 				continue
 			}
 			if first < i {
-				part := run
-				part.Seq, part.Times, part.Values = run.Seq+int64(first), run.Times[first:i], run.Values[first:i]
-				w.runs = append(w.runs, part)
+				w.runs = append(w.runs, partOf(run, first, i))
 			}
 			if first = i + 1; i < len(run.Times) {
 				dropped++

@@ -43,21 +43,6 @@ type sourceName struct {
 
 func termOf(s *client.SourceReadings) int { return max(s.Term, 1) }
 
-// refusals counts what the archive would not take.
-type refusals struct {
-	mu    sync.Mutex
-	count int64
-	first error
-}
-
-func (r *refusals) note(err error) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.count++; r.first == nil {
-		r.first = err
-	}
-}
-
 type restorer struct {
 	Options
 	client *client.Client
@@ -162,7 +147,7 @@ func (o Options) Restore(ctx context.Context, c *client.Client, in io.Reader, pr
 	if restored.Held = *file.totals; r.refused.count > 0 {
 		return restored, fmt.Errorf(
 			"%d readings are restored, but the archive refused %d machines, runs or marks; the first is %w",
-			r.saved, r.refused.count, r.refused.first)
+			r.saved, r.refused.count, r.refused.first())
 	}
 	restored.Expired = restored.Held.Readings - r.saved - r.dropped
 	return restored, nil
@@ -426,19 +411,20 @@ func (r *restorer) send(ctx context.Context, w *facts, attempt *pass) error {
 				return err
 			}
 		}
+		var again []client.Run
 		for _, refusal := range result.Refused {
-			reason := func(metric, machine string) error {
-				return fmt.Errorf("of %s on %s: %w", metric, machine, &client.Error{Code: refusal.Code, Message: refusal.Message})
-			}
 			if refusal.Run != nil {
-				r.refused.note(reason(runs[*refusal.Run].Metric, runs[*refusal.Run].Machine))
-			} else if p := pauses[*refusal.Mark]; refusal.Code != client.CodeConflict {
-				r.refused.note(reason(p.Metric, p.Machine))
+				again = append(again, r.salvage(runs[*refusal.Run], refusal)...)
+				continue
+			}
+			p := pauses[*refusal.Mark]
+			if refusal.Code == client.CodeConflict {
+				rejoins = append(rejoins, func() error { return r.rejoin(ctx, p, attempt.horizon, reasonOf(refusal, p.Metric, p.Machine)) })
 			} else {
-				rejoins = append(rejoins, func() error { return r.rejoin(ctx, p, attempt.horizon, reason(p.Metric, p.Machine)) })
+				r.giveUp(refusal, p.Metric, p.Machine, p.Through-1)
 			}
 		}
-		runs, pauses = runs[n:], pauses[len(request.Marks):]
+		runs, pauses = append(runs[n:], again...), pauses[len(request.Marks):]
 	}
 	for _, rejoin := range rejoins {
 		if err := rejoin(); err != nil {

@@ -36,7 +36,7 @@ func (f *federation) command(patience time.Duration, args ...string) (string, er
 
 // overtaken matches the refusals of a backup that should have come first, after which the operator starts over.
 var overtaken = regexp.MustCompile(`producers have written past terms that the archive lacks|its readings lie in the way of a term of the backup|` +
-	`some scrapes lie in a later term`)
+	`some (scrapes|facts) lie in a later term`)
 
 var twinsCopy = regexp.MustCompile(`readings are restored, but the archive refused .* on e\d: reading .* differs from the saved reading`)
 

@@ -1,0 +1,81 @@
+package backup
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// carriers are the ways in which a machine can have the metric jobs: each stream, with the metric of its target.
+var carriers = map[string]map[string]string{
+	"stream":   {"jobs": ""},
+	"target":   {nodeTarget: "jobs"},
+	"left-out": {"jobs": "", nodeTarget: "jobs"},
+	"beside":   {"jobs": "", nodeTarget: "load"},
+}
+
+// carry declares a machine whose holds outlast its periods, and saves its first day.
+func (s story) carry(name string, streams map[string]string, n int) {
+	s.Helper()
+	m := client.Machine{Name: name, Site: "ayr", Start: new(day(n)), Streams: map[string]client.Stream{}}
+	var runs []client.Run
+	for stream, metric := range streams {
+		declared, run := hourly(name, "ayr", nil, 64).Streams["jobs"], eights(name, day(n), 24)
+		if metric != "" {
+			one, err := client.NewScrape(client.Sample{Metric: metric, Value: 8})
+			check(s, err)
+			declared = scraped(n, metric).Streams[nodeTarget]
+			run.Metric, run.Values, run.Scrapes = stream, nil, slices.Repeat(client.Scrapes{one}, 24)
+		}
+		declared.Hold = 3 * client.Hour
+		m.Streams[stream], runs = declared, append(runs, run)
+	}
+	s.declare(m)
+	write(s.T, s.Client, client.Write{Runs: runs})
+}
+
+func TestOneMachineStaysOneHoweverEachSideCarriesAMetric(t *testing.T) {
+	t.Parallel()
+	old, fresh := newStory(t), newStory(t)
+	for before := range carriers {
+		for after := range carriers {
+			old.carry(before+"-then-"+after, carriers[before], 0)
+			fresh.carry(before+"-then-"+after, carriers[after], 4)
+		}
+	}
+	if renamed := fresh.told(asOne, old.backUpOn(1)).Renamed; len(renamed) > 0 {
+		t.Errorf("it has renamed %v", renamed)
+	}
+	for _, s := range []story{fresh, newStory(t).restore(backUp(t, fresh.Client))} {
+		for _, name := range old.names() {
+			s.expect(fmt.Sprintf("machine=%q", name), 0, once)
+			s.expect(fmt.Sprintf("machine=%q", name), 4, once)
+		}
+	}
+}
+
+func TestOneMachineFollowsABackupWhoseResetReachesIntoItsTime(t *testing.T) {
+	t.Parallel()
+	old, fresh := newStory(t), newStory(t)
+	now := model.Floor(time.Now().UnixMilli(), 1000)
+	start, back, ahead := now-model.Hour, now+8*60_000, now+9*60_000
+	old.declare(secondly("n1", start))
+	old.take("n1", 0, 1, start, 8, 8)
+	old.take("n1", 0, 3, ahead, 50)
+	check(t, old.ResetMachine(t.Context(), "n1"))
+	moved := secondly("n1", back)
+	moved.Site = "troon"
+	fresh.declare(moved)
+	fresh.take("n1", 0, 1, back, 10)
+	if renamed := fresh.told(asOne, backUp(t, old.Client)).Renamed; len(renamed) > 0 {
+		t.Errorf("it has renamed %v", renamed)
+	}
+	held, err := fresh.Readings(t.Context(), client.Selection{Metric: "jobs", Match: client.MatchMachines("n1"), From: start, To: ahead + 1000})
+	if check(t, err); held.Stored != 3 {
+		t.Errorf("it has %d readings", held.Stored)
+	}
+}
