@@ -109,6 +109,7 @@ func (f *federation) fallBack(b *backup) {
 		}
 	}
 	for _, m := range f.machines {
+		m.dropped = false
 		for _, s := range m.sources {
 			clear(s.shown)
 		}
@@ -160,6 +161,11 @@ func (f *federation) restore(b *backup) {
 		// With another spool, a machine that is back from retirement looks like a later one of that name. And one that had
 		// only just been declared leaves no time for the backup's term.
 		m := f.byName[found[1]]
+		if m != nil && m.dropped && f.isFed(m) && !f.isTooLate(f.backups[len(f.backups)-1]) {
+			f.loseCluster() // the operator starts over, as for any backup that a producer has overtaken
+			f.restore(b)
+			return
+		}
 		if m == nil || len(m.off) == 0 && b.known[m] || f.feeders[m.name] == nil || f.feeders[m.name].spoolMade < b.began {
 			f.fail(breaks("a restore splits no machine", "%s", found[0]))
 		}
@@ -169,6 +175,13 @@ func (f *federation) restore(b *backup) {
 	f.restored, f.correcting = append(f.restored, b), true
 	f.corrected()
 	f.regain(b)
+}
+
+// isFed tells whether an agent or a relay reaches the archive with a machine's readings.
+func (f *federation) isFed(m *machine) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(f.feeders)), func(p *feeder) bool {
+		return p.kill != nil && p.cutAt == 0 && slices.Contains(p.machines, m)
+	})
 }
 
 var inTimeOfReset = regexp.MustCompile(`(\S+): a reset has dropped facts`)
@@ -183,6 +196,7 @@ func (f *federation) judgeReadings(name string) []string {
 			f.operate("machines", "reset", name, "--yes")
 			return nil
 		default:
+			wrong.source.machine.dropped = true
 			return []string{"--drop-readings", name}
 		}
 	}

@@ -46,6 +46,8 @@ type machine struct {
 	clone *machine
 	// renamed is set once a restore has given its earlier life another name.
 	renamed bool
+	// dropped is set once a restore into this cluster has been told to drop its false readings.
+	dropped bool
 	// known is set once the archive must have heard of it. Until then, totals may leave it out.
 	known   bool
 	sources []*source
