@@ -13,6 +13,8 @@ type Receipt = wire.Receipt
 type heldReceipt struct {
 	mu     sync.Mutex
 	latest Receipt
+	// last came with the last acknowledgement, even if it names no later revision.
+	last Receipt
 }
 
 func (h *heldReceipt) renew(sent, got Receipt) {
@@ -21,7 +23,15 @@ func (h *heldReceipt) renew(sent, got Receipt) {
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.latest = h.latest.Next(sent, got)
+	h.latest, h.last = h.latest.Next(sent, got), got
+}
+
+// LastBreak returns the [wire.Receipt.Break] of the last acknowledgement. Nodes cannot tell a power cut from a return to old
+// disks, so a producer that keeps readings which were saved before that time should look for holes.
+func (c *Client) LastBreak() (unixMilli int64) {
+	c.receipt.mu.Lock()
+	defer c.receipt.mu.Unlock()
+	return c.receipt.last.Break()
 }
 
 // Receipt returns the latest receipt, which goes with each write and declaration. Nodes that were put back on old

@@ -13,7 +13,7 @@ const ReceiptHeader = "Lacuna-Receipt"
 // can tell so only from a receipt, and then stop answering. A producer keeps one, also over its own restarts.
 // Nodes ignore a receipt that is empty, garbled or another archive's.
 //
-// Its text is the series, the revision and the archive's proof, joined by dots.
+// Its text is the series, the revision, its branch, the last break and the archive's proof, joined by dots.
 type Receipt string
 
 // MaxReceipt is the most bytes that a receipt has.
@@ -32,6 +32,14 @@ func (r Receipt) Revision() uint64 {
 	digits, _, _ := strings.Cut(rest, ".")
 	revision, _ := strconv.ParseUint(digits, 10, 64)
 	return revision
+}
+
+// Break returns the last time at which the archive's disks may have lost something, as when all nodes were rebooted, or 0.
+func (r Receipt) Break() (unixMilli int64) {
+	if fields := strings.Split(string(r), "."); len(fields) > 3 {
+		unixMilli, _ = strconv.ParseInt(fields[3], 10, 64)
+	}
+	return unixMilli
 }
 
 // Next returns the receipt that the holder of r keeps, once a request that carried sent is acknowledged with got.

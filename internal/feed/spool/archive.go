@@ -148,14 +148,27 @@ func (s *Spool) useReceipts(archive *client.Client) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	archive.HoldReceipt(s.state.Receipt)
-	s.receipt = archive.Receipt
+	s.receipts = archive
+}
+
+// noteBreak follows a write that was sent at some time, and saved. If the nodes have all rebooted since the write before,
+// they may have done so on old disks.
+func (s *Spool) noteBreak(sent int64) {
+	if s.receipts == nil {
+		return
+	}
+	if broke := s.receipts.LastBreak(); broke > s.lastSent && broke != s.lastBreak {
+		s.lastBreak = broke
+		s.doubtArchive()
+	}
+	s.lastSent = sent
 }
 
 func (s *Spool) noteReceipt() {
-	if s.receipt == nil {
+	if s.receipts == nil {
 		return
 	}
-	latest := s.receipt()
+	latest := s.receipts.Receipt()
 	// The nodes may have gone on from old disks.
 	if held := s.state.Receipt; held != "" && (latest.Series() != held.Series() || latest.Revision() < held.Revision()) {
 		s.doubtArchive()

@@ -453,6 +453,33 @@ func TestARoutineAuditAsksAboutLittleAndFindsWhatWasLost(t *testing.T) {
 	r.await("xxxxxx")
 }
 
+func TestNodesThatRebootOnOldDisksAreAuditedSoon(t *testing.T) {
+	t.Parallel()
+	waittest.InVirtualTime(t, func(t *testing.T) {
+		cluster := nodetest.StartInMemory(t, 3)
+		s, link := site{T: t, cluster: cluster, archive: cluster.Client()}, &forgetful{next: cluster.Transport}
+		r := &recovery{site: s, origin: model.Floor(time.Now().UnixMilli(), period) - 8*period}
+		r.Forwarder = feedtest.Forward(t, config(t.TempDir(), false), link.client(s))
+		r.saves(0)
+		waittest.Eventually(t, "the audit", r.Audit())
+		link.loses.Store(true)
+		r.saves(1)
+		link.loses.Store(false)
+		for i := range 3 {
+			cluster.Reboot(i)
+		}
+		for i := range 3 {
+			cluster.Start(i)
+		}
+		cluster.WaitReady()
+		r.saves(2)
+		time.Sleep(12*period*time.Millisecond + 2*time.Second)
+		if held := feedtest.Held(t, s.archive, "n1", "jobs", *r.at(0), *r.at(3)); held.Stored != 3 {
+			t.Errorf("the archive has %+v", held)
+		}
+	})
+}
+
 func TestWhatAResetHasDroppedIsNotSentAgain(t *testing.T) {
 	t.Parallel()
 	waittest.InVirtualTime(t, func(t *testing.T) {

@@ -127,6 +127,7 @@ func (s *Spool) keep(a *acknowledged) {
 		return
 	}
 	s.audits.step = min(s.audits.step, a.step)
+	s.noteBreak(a.sent)
 	for _, f := range a.facts {
 		if f.scrape != nil && s.lists[f.scrape.key] != nil {
 			s.lists[f.scrape.key].keptAt = max(s.presentOfArchive(), 1)

@@ -122,8 +122,10 @@ type Spool struct {
 	// state is stored as storedState.
 	state       state
 	storedState []byte
-	// receipt returns the client's latest, while the spool is forwarded.
-	receipt func() client.Receipt
+	// receipts is the client that gets them, while the spool is forwarded.
+	receipts *client.Client
+	// lastSent is the archive's time at the last write that was saved, and lastBreak the last that has called for an audit.
+	lastSent, lastBreak int64
 	// standInsSeen is cleared when it is time to compare the stand-ins with the listing.
 	standInsSeen bool
 	// kept has the facts that are saved, and unsavedListings the listings that go with the next commit.
