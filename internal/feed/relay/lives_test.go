@@ -150,18 +150,29 @@ var storiesOfLives = map[string]func(*site){
 		s.send(s.series(5, "1"))
 		s.awaitTail(name, 5)
 	},
-	"samples that wait for an administrator keep no others out": func(s *site) {
+	"samples that wait for an administrator fill the spool, and none is lost": func(s *site) {
 		s.spool.Limit = 1024
 		s.restart("")
 		s.declare(client.Stream{Period: cheapPeriod})
-		for slot := int64(-40); slot < 2; slot++ {
-			waittest.Eventually(s.t, "room", func() bool { return s.status(s.series(slot, "1")) == 204 })
+		slot := int64(-40)
+		for slot < 0 && s.status(s.series(slot, "1")) == 204 {
+			slot++
+		}
+		s.awaitTail(s.t.Name(), -40)
+		if status := s.status(s.series(slot, "1")); status != 503 {
+			s.t.Fatalf("slot %d gets %d", slot, status)
 		}
 		archive := s.cluster.Client()
-		waittest.Eventually(s.t, "the samples since the start", func() bool {
-			return feedtest.Held(s.t, archive, s.t.Name(), "load", s.origin, *s.at(2)).Stored == 2
+		admitted := client.Machine{Name: s.t.Name(), Streams: map[string]client.Stream{"load": {History: s.at(-40)}}}
+		if _, err := archive.Declare(s.t.Context(), client.Declaration{Backdate: true, Machines: []client.Machine{admitted}}); err != nil {
+			s.t.Fatal(err)
+		}
+		for ; slot < 2; slot++ {
+			waittest.Eventually(s.t, "room", func() bool { return s.status(s.series(slot, "1")) == 204 })
+		}
+		waittest.Eventually(s.t, "all the samples", func() bool {
+			return feedtest.Held(s.t, archive, s.t.Name(), "load", *s.at(-40), *s.at(2)).Stored == 42
 		})
-		s.awaitTail(s.t.Name(), -40)
 	},
 	"an archive that has lost a target which is down gets it again": func(s *site) {
 		s.send(s.up(0, "000", label("job", "batch")))

@@ -83,37 +83,6 @@ func (s *Spool) add(sources []*Source, entries []entry) error {
 	return nil
 }
 
-// dropUnadmitted cuts the entries that await an administrator down to half the spool. They may never leave it
-// otherwise, and would keep out all that could be sent.
-func (s *Spool) dropUnadmitted() {
-	ids, excess := slices.Sorted(maps.Keys(s.unadmitted)), -s.cfg.Limit/2
-	for _, id := range ids {
-		excess += int64(s.log.Size(bundleKey(id))) + bundleOverhead
-	}
-	var oldest []uint64
-	for left := excess; left > 0 && len(ids) > 0; ids = ids[1:] {
-		if stored, err := s.read(ids[0]); err == nil && !s.lent[stored.id] && s.awaitAdministrator(stored.entries) {
-			oldest, left = append(oldest, stored.id), left-stored.size
-		}
-	}
-	if len(oldest) == 0 {
-		return
-	}
-	s.drop(oldest, excess)
-	s.warnFull.Do(func() {
-		s.cfg.Log.Warn("readings that wait for an administrator fill over half the spool, so the oldest are dropped, "+
-			"and stay a hole: see lacuna status, or raise --spool-size", "dropped", s.dropped)
-	})
-}
-
-// awaitAdministrator tells whether all of some entries do.
-func (s *Spool) awaitAdministrator(entries []entry) bool {
-	return !slices.ContainsFunc(entries, func(e entry) bool {
-		source := s.sources[e.source]
-		return source == nil || !source.awaitsAdministrator(e)
-	})
-}
-
 // drop gives up the first of some bundles, until it has freed a number of bytes. It spares those being sent.
 func (s *Spool) drop(ids []uint64, excess int64) {
 	var edits []edit
@@ -216,7 +185,6 @@ func (s *Spool) account(edits []edit) {
 			removed[e.id], from = true, min(from, s.position(e.id))
 			delete(s.parked, e.id)
 			delete(s.inquiring, e.id)
-			delete(s.unadmitted, e.id)
 		}
 	}
 	rest := slices.DeleteFunc(s.bundles[from:], func(id uint64) bool { return removed[id] })

@@ -156,8 +156,6 @@ type Spool struct {
 	nextID, liveFrom, sweptTo uint64
 	sweptAt                   time.Time
 	lent, parked              map[uint64]bool
-	// unadmitted holds the bundles in which every entry awaited an administrator, when they were last lent.
-	unadmitted map[uint64]bool
 	// inquiring has the bundles with inquiries, and when those were last asked. newInquiry tells of another.
 	inquiring  map[uint64]time.Time
 	newInquiry chan struct{}
@@ -189,7 +187,7 @@ func Open(cfg Config) (*Spool, error) {
 		unsettled: map[*Source]bool{}, lent: map[uint64]bool{}, parked: map[uint64]bool{}, changed: make(chan struct{}),
 		labels: labelSum(cfg.Labels), measured: map[string]bool{}, lead: leastLead,
 		losses: map[uint64][]model.Span{}, giveUpAt: time.Now().Add(lookForLosses),
-		inquiring: map[uint64]time.Time{}, newInquiry: make(chan struct{}, 1), unadmitted: map[uint64]bool{},
+		inquiring: map[uint64]time.Time{}, newInquiry: make(chan struct{}, 1),
 		unsaved: map[*Source]bool{}, feeders: map[string]string{}, opened: time.Now(),
 		unsavedListings: map[recordlog.Key][]byte{},
 		lists:           map[uint64]*listUse{},

@@ -17,7 +17,8 @@ import (
 var ErrTooManySources = fmt.Errorf("the spool numbers %d sources, which is its limit", MaxSources)
 
 // ErrFull is returned by [Spool.Offer] until some of the spool has been sent.
-var ErrFull = errors.New("the spool is full: restore the link to the archive, or raise --spool-size")
+var ErrFull = errors.New("the spool is full: restore the link to the archive, or raise --spool-size. " +
+	"If readings wait for an administrator, as the log says, run lacuna machines admit, or lacuna machines quota")
 
 // Tx numbers readings. It is valid only during [Spool.Update].
 type Tx struct {
@@ -46,14 +47,11 @@ func (s *Spool) Update(take func(*Tx)) error {
 	return err
 }
 
-// Offer is Update for readings that somebody else can keep. It drops none that could be sent, and returns [ErrFull]
+// Offer is Update for readings that somebody else can keep. It drops none, and returns [ErrFull]
 // instead. The readings that fill the spool are all taken.
 func (s *Spool) Offer(take func(*Tx)) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.size >= s.cfg.Limit {
-		s.dropUnadmitted()
-	}
 	if s.size >= s.cfg.Limit {
 		return ErrFull
 	}

@@ -76,9 +76,6 @@ func (s *Spool) savedOf(l *loan) *acknowledged {
 func (s *Spool) takeBack(e edit) {
 	delete(s.lent, e.id)
 	s.noteInquiries(e.id, e.kept)
-	if delete(s.unadmitted, e.id); len(e.kept) > 0 && s.awaitAdministrator(e.kept) {
-		s.unadmitted[e.id] = true
-	}
 	held := 0
 	for _, kept := range e.kept {
 		switch source := s.sources[kept.source]; {
