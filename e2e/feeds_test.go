@@ -2,8 +2,10 @@ package e2e
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"os"
 	"os/exec"
@@ -30,6 +32,7 @@ type feeds struct {
 	t                 *testing.T
 	dir, urls, listen string
 	scraped           int
+	scrapedAt         map[int]int64
 	log               *os.File
 	relayFlags        []string // of the next start
 }
@@ -41,7 +44,7 @@ func newFeeds(t *testing.T, dir string, urls []string) *feeds {
 	log, err := os.Create(filepath.Join(t.TempDir(), "log"))
 	must(t, err)
 	t.Cleanup(func() { must(t, log.Close()) })
-	return &feeds{t: t, log: log, pace: "1s", dir: dir, urls: strings.Join(urls, ","), listen: fmt.Sprint("127.0.0.1:", freePorts(t, 1))}
+	return &feeds{t: t, log: log, scrapedAt: map[int]int64{}, pace: "1s", dir: dir, urls: strings.Join(urls, ","), listen: fmt.Sprint("127.0.0.1:", freePorts(t, 1))}
 }
 
 // start runs both on the spools in the folder, until stop is called or the test ends.
@@ -86,6 +89,7 @@ func (f *feeds) take(n int) taken {
 func (f *feeds) scrape() {
 	f.scraped++
 	now := time.Now().UnixMilli()
+	f.scrapedAt[f.scraped] = now
 	series := func(name string, value int, more ...prompb.Label) prompb.TimeSeries {
 		return prompb.TimeSeries{
 			Labels:  append([]prompb.Label{{Name: "__name__", Value: name}, {Name: "instance", Value: "e1"}}, more...),
@@ -124,6 +128,40 @@ func (f *feeds) hasSaved(archive *client.Client, from int64, metric string, valu
 		times[v]++
 	}
 	return !slices.ContainsFunc(values, func(v float64) bool { return times[v] != 1 })
+}
+
+// unsavedSums returns the numbers of the scrapes whose sums the archive lacks. Each of those must lie in a hole, and each
+// stored sum must be that of the scrape of its time.
+func (f *feeds) unsavedSums(archive *client.Client, from int64) []int {
+	found, err := archive.Readings(f.t.Context(), client.Selection{
+		Metric: "summed", Match: client.MatchMachines("e1"), From: from, To: from + model.Hour,
+	})
+	must(f.t, err)
+	unsaved := maps.Clone(f.scrapedAt)
+	var holes []model.Span
+	for _, source := range found.Sources {
+		for _, run := range source.Runs {
+			for i, sum := range run.Values {
+				number := int(sum) / 2
+				if sum != float64(2*number) || unsaved[number] != run.Times[i] {
+					f.t.Fatalf("the sum %v at %d is of no scrape, or is stored twice", sum, run.Times[i])
+				}
+				delete(unsaved, number)
+			}
+		}
+		for _, gap := range source.Gaps {
+			holes = append(holes, model.Span{From: gap.From, To: gap.To})
+		}
+		for _, tail := range source.Tails {
+			holes = append(holes, model.Span{From: tail.From, To: cmp.Or(tail.To, model.Forever)})
+		}
+	}
+	for number, t := range unsaved {
+		if !slices.ContainsFunc(holes, func(hole model.Span) bool { return hole.From <= t && t < hole.To }) {
+			f.t.Fatalf("the sum of scrape %d, at %d, is neither stored nor in one of the holes %v", number, t, holes)
+		}
+	}
+	return slices.Sorted(maps.Keys(unsaved))
 }
 
 func storedValues(r *client.Readings) (values []float64) {

@@ -3,6 +3,7 @@ package e2e
 import (
 	"bytes"
 	"flag"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -77,18 +78,28 @@ func TestAnUpgradeFromAnEarlierProgram(t *testing.T) {
 	}
 	must(t, u.WaitReady(t.Context()))
 	stopFeeds = fed.start(self)
+	// The earlier relay counted no samples, so the sums of its last two scrapes and of the next two may wait for the operator's
+	// word. All else needs none.
+	last := fed.scraped
 	feed()
-	// The earlier relay counted no samples, so the sums that it left open wait for the operator's word.
-	// On a slow host it has closed them all.
-	fed.awaitSaved(u.client(), began, taken{"running_jobs": want["running_jobs"], "relayed": want["relayed"]})
-	waittest.Eventually(t, "the log names a mend, or no sum needs one", func() bool {
-		fed.relayFlags = fed.mend()
-		return fed.relayFlags != nil || fed.hasSaved(u.client(), began, "summed", want["summed"])
-	})
-	stopFeeds()
-	fed.start(self)
 	feed()
+	unmended := maps.Clone(want)
+	unmended["summed"] = slices.Concat(want["summed"][:last-2], want["summed"][last+2:])
+	fed.awaitSaved(u.client(), began, unmended)
+	if waiting := fed.unsavedSums(u.client(), began); len(waiting) > 0 { // on a slow host there may be none
+		t.Log("these sums wait:", waiting, "and the earlier relay's last was", last)
+		fed.relayFlags = fed.awaitMend()
+		if fed.relayFlags[0] != "--whole-before" {
+			t.Fatalf("the log asks for %q", fed.relayFlags)
+		}
+		stopFeeds()
+		fed.start(self)
+		feed()
+	}
 	fed.awaitSaved(u.client(), began, want)
+	if lost := fed.unsavedSums(u.client(), began); len(lost) > 0 {
+		t.Fatalf("the sums of the scrapes %v are lost", lost)
+	}
 
 	// This program's own check judges what the earlier one cannot ask.
 	u.program, u.record = self, u.record+".later"
