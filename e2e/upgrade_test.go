@@ -78,16 +78,21 @@ func TestAnUpgradeFromAnEarlierProgram(t *testing.T) {
 	}
 	must(t, u.WaitReady(t.Context()))
 	stopFeeds = fed.start(self)
-	// The earlier relay counted no samples, so the sums of its last two scrapes and of the next two may wait for the operator's
-	// word. All else needs none.
-	last := fed.scraped
-	feed()
-	feed()
+	// The earlier relay counted no samples, so the sums of its last two scrapes, and of those in the time that it would have
+	// waited for their parts, may need the operator's word. All else needs none.
+	const wouldHaveWaited = 6000
+	last, doubtful := fed.scraped, fed.scraped
+	for fed.scrapedAt[fed.scraped] <= fed.scrapedAt[last]+wouldHaveWaited {
+		feed()
+	}
+	for fed.scrapedAt[doubtful+1] <= fed.scrapedAt[last]+wouldHaveWaited {
+		doubtful++
+	}
 	unmended := maps.Clone(want)
-	unmended["summed"] = slices.Concat(want["summed"][:last-2], want["summed"][last+2:])
+	unmended["summed"] = slices.Concat(want["summed"][:last-2], want["summed"][doubtful:])
 	fed.awaitSaved(u.client(), began, unmended)
 	if waiting := fed.unsavedSums(u.client(), began); len(waiting) > 0 { // on a slow host there may be none
-		t.Log("these sums wait:", waiting, "and the earlier relay's last was", last)
+		t.Logf("the sums of the scrapes %v wait, and the earlier relay's last was %d", waiting, last)
 		fed.relayFlags = fed.awaitMend()
 		if fed.relayFlags[0] != "--whole-before" {
 			t.Fatalf("the log asks for %q", fed.relayFlags)

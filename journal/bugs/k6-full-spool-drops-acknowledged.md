@@ -14,3 +14,5 @@ an administrator keep no others out` guards the share.
 
 **Cost and limits.** The request that fills the spool is taken whole, so it may exceed its size by that much. An agent has nobody
 to refuse, and still drops its oldest. Damage still loses what it touches.
+
+The share for waiting entries was [removed later](../last-wrong-totals.md#a-flood-in-a-relays-spool), since it lost acknowledged samples too.
