@@ -93,7 +93,9 @@ func (s *Catalog) Apply(c *Change) *Catalog {
 
 // movesParts tells whether a change may give other ids or numbers to the terms of [Catalog.Counted].
 func (s *Catalog) movesParts(c *Change) bool {
-	voided := func(m *Machine) bool { return m != nil && (m.hasVoids() || s.Machine(m.Name).hasVoids()) }
+	voided := func(m *Machine) bool {
+		return m != nil && (m.hasVoids() || s.Machine(m.Name).hasVoids() || s.Machine(m.Label(wire.StandsFor)).hasVoids())
+	}
 	return c.LastMachine/partIDs != s.lastMachine/partIDs || slices.ContainsFunc(c.Machines, voided) ||
 		slices.ContainsFunc(c.Dropped, func(id uint32) bool { return voided(s.MachineByID(id)) })
 }

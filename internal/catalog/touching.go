@@ -14,7 +14,8 @@ import (
 type correctedIndex struct {
 	once   sync.Once
 	slices []*Slice
-	// voided has the standing voids of each machine that has had any.
+	// voided has the standing voids of each machine that has had any. A stand-in also has those of the machine
+	// for which it stands, whose readings it holds.
 	voided map[string][]Correction
 
 	countOnce sync.Once
@@ -23,10 +24,10 @@ type correctedIndex struct {
 
 // correctedMachines is a slice's share of that.
 type correctedMachines struct {
-	once   sync.Once
-	latest []*Machine // terms, which have the lists
-	voided []*Machine
-	span   model.Span // covers all that their corrections shape in these terms
+	once             sync.Once
+	latest           []*Machine // terms, which have the lists
+	voided, standIns []*Machine
+	span             model.Span // covers all that their corrections shape in these terms
 	// moved tells that one of them has other terms, which may have other sites and holds.
 	moved bool
 }
@@ -54,6 +55,13 @@ func (s *Catalog) correctedIndex() *correctedIndex {
 				index.voided[m.Name] = standingVoids(m.Corrections)
 			}
 		}
+		for i := 0; i < len(s.slices) && len(index.voided) > 0; i++ {
+			for _, m := range s.slices[i].corrected.standIns {
+				if owner := s.Machine(m.Label(wire.StandsFor)); owner.hasVoids() {
+					index.voided[m.Name] = standingVoids(slices.Concat(s.Machine(m.Name).Corrections, owner.Corrections))
+				}
+			}
+		}
 	})
 	return index
 }
@@ -73,6 +81,9 @@ func (s *Slice) findCorrected() {
 		}
 		if shaped {
 			found.latest, found.moved = append(found.latest, m), found.moved || m.Term() > 1
+		}
+		if m.Label(wire.StandsFor) != "" {
+			found.standIns = append(found.standIns, m)
 		}
 		if m.hasVoids() {
 			found.voided = append(found.voided, m)

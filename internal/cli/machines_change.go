@@ -29,7 +29,7 @@ type machinesChangeCmd struct {
 	Revive      bool              `help:"Bring back those that are retired."`
 	Since       string            `placeholder:"TIME" help:"When the term begins (default: in 5 seconds)."`
 	Backdate    bool              `help:"Let it begin in the past. Answers already given about that time no longer hold."`
-	TrustPauses bool              `help:"Give a hold although the first version's agent may feed the machine, and claim false pauses."`
+	TrustPauses bool              `help:"Give a hold although an agent that states none may feed the machine, and claim false pauses."`
 	Yes         bool              `help:"Make the change. Without this, it is only shown."`
 	Connection
 }

@@ -123,6 +123,22 @@ var actions = []action{
 	{"scrape-ahead", 1, anyTarget + " 3m|9m", onTarget(func(f *federation, s *source, a []string) { f.writeAhead(s, duration(a[0])) })},
 	{"copy", 0, "3ms|8ms|20s|20s", byOperator(func(f *federation, a []string) { f.copyHistory(f.feeder("r1"), duration(a[0])) })},
 	{"import", 2, "0|1|2|3|4|5", byOperator(func(f *federation, a []string) { f.importPiece(number(a[0])) })},
+	{"void", 0, anyMachine + " jobs|all 0s|20s|40s|2m 20s|1m", onMachine(func(f *federation, m *machine, a []string) {
+		f.void(m, map[string]*source{"jobs": m.source(jobs)}[a[0]], duration(a[1]), duration(a[2]))
+	})},
+	{"void-scrapes", 0, anyTarget + " 20s|40s|2m 10s|30s", onTarget(func(f *federation, s *source, a []string) {
+		f.void(s.machine, s, duration(a[0]), duration(a[1]))
+	})},
+	{"replace", 0, "1|2|3|4|5", byOperator(func(f *federation, _ []string) {
+		if m := f.byName["h1"]; m != nil {
+			f.replace(m)
+		}
+	})},
+	{"reverse", 0, anyMachine + "|h1|h1", byOperator(func(f *federation, a []string) {
+		if m := f.byName[a[0]]; m != nil {
+			f.reverse(m)
+		}
+	})},
 
 	{"backup", 4, "", byOperator(func(f *federation, _ []string) {
 		if len(f.machines) > 0 && !f.hasClone() {

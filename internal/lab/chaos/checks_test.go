@@ -313,10 +313,10 @@ type held struct {
 	scrapes []storedScrape
 }
 
-// readings returns all that the archive has of some sources.
+// readings returns all that the archive has of some sources. A void loses none of that.
 func readings(ctx context.Context, node *client.Client, s client.Selection) ([]client.SourceReadings, error) {
 	s.From, s.To = dawn, now()+model.Hour
-	all, err := node.Readings(ctx, s)
+	all, err := node.Readings(client.AsStored(ctx), s)
 	if client.HasCode(err, client.CodeNoMatch) {
 		return nil, nil
 	}

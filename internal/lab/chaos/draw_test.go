@@ -127,7 +127,23 @@ func drawList(seed uint64) list {
 			d.add("wait")
 		}
 	}
+	if seed%3 == 0 {
+		d.addVoids()
+	}
 	return d.list
+}
+
+// addVoids puts some among the other lines, so that they meet all those, and change nothing else that the seed draws.
+func (d *drawing) addVoids() {
+	lines := d.list
+	d.list = nil
+	for i, line := range lines {
+		d.list = append(d.list, line)
+		if i > len(lines)/3 && d.IntN(4) == 0 {
+			d.last = ""
+			d.addPlot([]string{"void", "void", "void wait", "void-scrapes", "import replace", "reverse"}[d.IntN(6)])
+		}
+	}
 }
 
 func (d *drawing) addPlot(plot string) {

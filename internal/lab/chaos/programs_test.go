@@ -131,6 +131,9 @@ func (f *federation) importPiece(number int) {
 			m.excuse(lost, fmt.Sprint(notImported, n), piece(n))
 		}
 	}
+	if m.replaced {
+		return
+	}
 	s := m.sources[0]
 	m.life.From = min(m.life.From, span.From)
 	s.dropExcuses(fmt.Sprint(notImported, number))

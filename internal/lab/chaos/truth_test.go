@@ -48,6 +48,8 @@ type machine struct {
 	renamed bool
 	// dropped is set once a restore into this cluster has been told to drop its false readings.
 	dropped bool
+	// replaced is set once an import has replaced some of its readings. Plain ones may then be refused.
+	replaced bool
 	// known is set once the archive must have heard of it. Until then, totals may leave it out.
 	known   bool
 	sources []*source
@@ -78,6 +80,8 @@ type source struct {
 	// shown holds the readings that the archive has returned, and so must keep.
 	shown   map[int64]bool
 	excuses []*excuse
+	// voids has those that stand, in the order in which they were made.
+	voids []*void
 }
 
 // leeway is what an excuse allows. Each allows all that those before it do.
@@ -186,9 +190,11 @@ func (s strand) label(name string) string {
 
 // appendAt adds its true value, if it has one at that time.
 func (s strand) appendAt(values []float64, t int64) []float64 {
-	switch {
-	case t < s.start() || !s.machine.runsAt(t):
+	switch void := s.voidAt(t); {
+	case t < s.start() || !s.machine.runsAt(t) || void != nil && void.value == 0:
 		return values
+	case void != nil:
+		return append(values, void.value)
 	case s.metric != slots:
 		return append(values, s.valueAt(t))
 	}
