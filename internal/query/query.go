@@ -233,13 +233,13 @@ func (e *Service) run(
 	}
 	var answer *render.Answer
 	if about != nil {
-		answer = &render.Answer{Head: head, By: q.By, Buckets: q.Buckets, Plain: r.Plain, NoNotes: r.NoNotes}
+		answer = &render.Answer{Head: head, By: q.By, Buckets: q.Buckets, Plain: r.Plain}
 		err = m.mergeTargets(ctx, p, about, &got, held, answer)
 	} else if err = m.receive(s, groups, &got); err == nil {
 		answer, err = m.merge(ctx, head, r.Plain)
 	}
 	if err == nil {
-		turn.Cost = render.PieceCost
+		turn.Cost, answer.NoNotes = render.PieceCost, r.NoNotes
 		answer.Lent, answer.Start = got.lent, func(work func()) { e.scheduler.Go(turn, work) }
 	}
 	return answer, err

@@ -116,5 +116,9 @@ func TestAnAnswerNamesJustTheCorrectionsThatTouchIt(t *testing.T) {
 				t.Errorf("%+v: format %d has %v", test, format, sent.Corrections)
 			}
 		}
+		r.NoNotes = true
+		if sent := c.nodes[0].answer(t, r, Binary); sent.Corrections != nil {
+			t.Errorf("%+v: a client that cannot read them gets %v", test, sent.Corrections)
+		}
 	}
 }

@@ -1,6 +1,7 @@
 """The questions, and how their arguments are spelled for the API."""
 
 import os
+import secrets
 from collections.abc import Mapping, Sequence
 from datetime import date, timedelta
 from pathlib import Path
@@ -175,6 +176,43 @@ class Client:
         """Returns a row for each term of each machine."""
         self._check_labels(match, [])
         return _frames.machines(self._ask("GET", "/v1/machines", {"match": match}), self._tz)
+
+    def corrections(self, match: Match | None = None, *, id: str | None = None) -> pd.DataFrame:
+        """Returns a row for each correction of each machine, in the order in which they were made."""
+        self._check_labels(match, [])
+        return _frames.corrections(self._ask("GET", "/v1/corrections", {"match": match, "id": id}), self._tz)
+
+    def void(
+        self,
+        match: Match,
+        reason: str,
+        *,
+        metric: str = "",
+        start: Time | None = None,
+        end: Time | None = None,
+        preview: bool = False,
+    ) -> pd.DataFrame:
+        """States, as an administrator, that nothing was due. Returns a row for each machine, all with one `id`.
+
+        Times must be absolute. Without them the void is for all time.
+        """
+        self._check_labels(match, [])
+        void = {"id": secrets.token_hex(8), "match": _spell(match), "metric": metric, "reason": reason}
+        span = {name: self._milliseconds(time) for name, time in (("from", start), ("to", end)) if time is not None}
+        return self._correct("void", {**void, **span, "preview": preview})
+
+    def reverse(self, id: str, reason: str = "", *, preview: bool = False) -> pd.DataFrame:
+        """Ends a void, as an administrator. Returns a row for each of its machines."""
+        return self._correct("reverse", {"id": id, "reason": reason, "preview": preview})
+
+    def _correct(self, verb: str, sent: Document) -> pd.DataFrame:
+        return _frames.corrections(self._connection.ask("POST", f"/v1/corrections/{verb}", {}, sent), self._tz)
+
+    def _milliseconds(self, time: Time) -> int:
+        if isinstance(time, int):
+            return time
+        stamp = pd.Timestamp(time)
+        return int((stamp if stamp.tzinfo else stamp.tz_localize(self._tz or "UTC")).value) // 1_000_000
 
     def top(
         self, last: Duration = "5m", *, by: Literal["user", "token"] = "user"

@@ -94,8 +94,8 @@ class Connection:
         if user:
             self._headers["Lacuna-User"] = quote(user)
 
-    def ask(self, method: str, path: str, parameters: Mapping[str, str]) -> Document:
-        """Returns the reply to a request that changes nothing, and so may be repeated."""
+    def ask(self, method: str, path: str, parameters: Mapping[str, str], sent: Document | None = None) -> Document:
+        """Returns the reply to a request that may be repeated. It has parameters, or else a document to be sent."""
         deadline = time.monotonic() + self._patience
         waited_out = time.monotonic() + milliseconds(parameters.get("wait", "")) / 1000
         for attempt in itertools.count():
@@ -104,7 +104,7 @@ class Connection:
                 began = time.monotonic()
                 wait = max(waited_out - began, 0)
                 try:
-                    status, body = self._exchange(node, method, path, urlencode(parameters), wait)
+                    status, body = self._exchange(node, method, path, urlencode(parameters), wait, sent)
                 except ssl.SSLCertVerificationError as error:
                     message = f"{node.geturl()}: {error.verify_message}: give the cluster's ca.pem as ca"
                     failure, hopeless = LacunaError(0, "unavailable", message), hopeless + 1
@@ -152,7 +152,9 @@ class Connection:
                     socket.socket.shutdown(waiting, socket.SHUT_RDWR)  # beneath TLS, which the other thread is in
                 return
 
-    def _exchange(self, node: SplitResult, method: str, path: str, form: str, wait: float) -> tuple[int, bytes]:
+    def _exchange(
+        self, node: SplitResult, method: str, path: str, form: str, wait: float, sent: Document | None
+    ) -> tuple[int, bytes]:
         link, headers, done = self._link(node), dict(self._headers), threading.Event()
         timeout = self._timeout and self._timeout + wait
         if timeout and path not in _STREAMS:
@@ -165,6 +167,8 @@ class Connection:
             target = node.path.rstrip("/") + path
             if method == "GET":
                 link.request(method, f"{target}?{form}", headers=headers)
+            elif sent is not None:
+                link.request(method, target, json.dumps(sent), {**headers, "Content-Type": "application/json"})
             else:
                 link.request(method, target, form, headers)
             reply = link.getresponse()

@@ -201,6 +201,22 @@ def usage(top: Document, tz: str | None) -> tuple[pd.DataFrame, pd.DataFrame]:
     return _frame(askers, top), _frame(slow, top)
 
 
+def corrections(listing: Document, tz: str | None) -> pd.DataFrame:
+    """A time is NaT where a correction has no such limit."""
+    entries = listing["corrections"]
+
+    def texts(*names: str) -> dict[str, pd.Series]:
+        return {name: pd.Series([c.get(name, "") for c in entries], dtype="object") for name in names}
+
+    def times(name: str) -> pd.Series:
+        latest = pd.Timestamp.max.value // 1_000_000
+        return _times((c[name] if 0 < c.get(name, 0) < latest else None for c in entries), tz)
+
+    span = {"start": times("from"), "end": times("to"), "made": times("made")}
+    columns = {**texts("id", "kind", "machine", "metric"), **span, **texts("reason")}
+    return _frame(columns, {"inventory": listing["inventory"]})
+
+
 def machines(listing: Document, tz: str | None) -> pd.DataFrame:
     terms = listing["machines"]
     columns = {

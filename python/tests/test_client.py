@@ -86,6 +86,23 @@ class ClientTest(unittest.TestCase):
             ):
                 Client(f"http://127.0.0.1:{frozen.getsockname()[1]}", token="", patience=0).now("jobs", wait="10m")
 
+    def test_a_void_is_previewed_named_and_reversed(self) -> None:
+        paris = Client(tz="Europe/Paris")
+
+        def first_hour() -> pd.DataFrame:
+            return paris.query("jobs", START, START + timedelta(hours=1), match=AYR)
+
+        preview = paris.void(AYR, "a drill", metric="jobs", end="2026-01-01T01:20", preview=True)
+        self.assert_column(preview, "end", [START + timedelta(minutes=20)])
+        self.assert_column(first_hour(), "stored", [3])
+        made = paris.void(AYR, "a drill", metric="jobs", start=START + timedelta(minutes=20))
+        self.assert_column(made, "end", [None])
+        self.assert_column(first_hour(), "stored", [1])
+        self.assertEqual([c["reason"] for c in first_hour().attrs["corrections"]], ["a drill"])
+        paris.reverse(made["id"][0])
+        self.assert_column(first_hour(), "stored", [3])
+        self.assert_column(paris.corrections(id=made["id"][0]), "kind", ["void", "reversal"])
+
     def test_top_names_each_user(self) -> None:
         Client(user="Jörg").query("jobs", START, END)
         askers, slow = self.archive.top()

@@ -78,7 +78,7 @@ func (t *task) run(ctx context.Context, advance func(int64)) error {
 			width = max(width/excess, narrowest*t.interval)
 		case client.HasCode(err, client.CodeConflict) && conflicts < rivalries:
 			conflicts++
-		case client.HasCode(err, client.CodeConflict), client.HasCode(err, client.CodeQuota):
+		case client.HasCode(err, client.CodeConflict), client.HasCode(err, client.CodeQuota), client.HasCode(err, client.CodeVoided):
 			t.passOver(from, err)
 			advance(w.Length())
 			from, conflicts, t.carried = w.To, 0, w.carry
