@@ -14,6 +14,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/dustin/go-humanize"
 	"github.com/google/renameio/v2"
 	"github.com/schollz/progressbar/v3"
 
@@ -27,13 +28,23 @@ import (
 const copyingPatience = 5 * time.Minute
 
 type backupCmd struct {
-	File      string `arg:"" help:"The file to write, or - for standard output."`
-	Overwrite bool   `help:"Replace the file if it exists, once the new backup is whole."`
+	File       string `arg:"" name:"place" help:"A folder or s3://BUCKET/PREFIX, which gets a night: what has changed since the last. A new folder ends with a slash. Or a file to write, or - for standard output."`
+	Overwrite  bool   `help:"Replace the file if it exists, once the new backup is whole."`
+	WithTokens bool   `help:"Include the tokens' hashes, so that their secrets can work after a restore. This needs an admin token."`
+	Repair     bool   `help:"Read all of the last night first, and copy again what is missing or damaged."`
+	s3Flags
 	Connection
 }
 
 func (c *backupCmd) Run(ctx context.Context, console *Console) error {
-	if info, err := os.Lstat(c.File); c.File != "-" && err == nil {
+	nightly := isShelf(c.File)
+	switch {
+	case nightly && c.Overwrite:
+		return usageError(fmt.Errorf("%s is no file, and a night replaces nothing: leave out --overwrite", c.File))
+	case !nightly && c.Repair:
+		return usageError(errors.New("--repair is for the nights in a folder or a bucket: a file is always written whole"))
+	}
+	if info, err := os.Lstat(c.File); !nightly && c.File != "-" && err == nil {
 		if !info.Mode().IsRegular() {
 			return fmt.Errorf("%s is not a regular file: name a file, or - for standard output", c.File)
 		} else if !c.Overwrite {
@@ -51,11 +62,15 @@ func (c *backupCmd) Run(ctx context.Context, console *Console) error {
 	if err := c.checkOneArchive(ctx); err != nil {
 		return err
 	}
+	copier := backup.Copier{Tokens: c.WithTokens, Repair: c.Repair}
+	if nightly {
+		return c.addNight(ctx, copier, archive, console)
+	}
 
 	var totals backup.Totals
 	write := func(out io.Writer) (err error) {
 		buffered := bufio.NewWriterSize(out, 1<<20)
-		if totals, err = backup.Write(ctx, archive, buffered, sourceProgress(console, "Backing up")); err != nil {
+		if totals, err = copier.Write(ctx, archive, buffered, sourceProgress(console, "Backing up")); err != nil {
 			return err
 		}
 		return buffered.Flush()
@@ -69,6 +84,22 @@ func (c *backupCmd) Run(ctx context.Context, console *Console) error {
 		return err
 	}
 	_, err = fmt.Fprintf(console.Err, "Backed up %s.\n", describeTotals(totals))
+	return err
+}
+
+func (c *backupCmd) addNight(ctx context.Context, copier backup.Copier, archive *client.Client, console *Console) error {
+	shelf, err := c.openShelf(c.File)
+	if err != nil {
+		return err
+	}
+	night, err := copier.WriteNight(ctx, archive, shelf, sourceProgress(console, "Backing up"))
+	if errors.Is(err, backup.ErrOtherShelf) {
+		return fmt.Errorf("%s: %w: check --url, restore from there first, or choose another place", c.File, err)
+	} else if err != nil {
+		return err
+	}
+	_, err = fmt.Fprintf(console.Err, "Backed up night %s: %s. It added %s, and needs %s in all.\n",
+		night.Name, describeNight(night), humanize.Bytes(uint64(night.Added)), humanize.Bytes(uint64(night.Bytes)))
 	return err
 }
 

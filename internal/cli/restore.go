@@ -18,7 +18,9 @@ import (
 )
 
 type restoreCmd struct {
-	Files        []string `arg:"" name:"file" help:"The backups to read, in any order, or - for standard input. The newest is restored first."`
+	Files        []string `arg:"" name:"place" help:"The backups to read, in any order: files, folders, s3://BUCKET/PREFIX, or - for standard input. The newest is restored first."`
+	Night        []string `placeholder:"NAME" help:"Of a folder or a bucket, take the last night whose name begins like this, such as 2027-01-05. Default: the last of all."`
+	WithTokens   bool     `help:"Restore the newest backup's tokens too. Those that were revoked after it work again."`
 	Check        bool     `help:"Only verify that the backups are whole. This needs no archive."`
 	Merge        bool     `help:"Restore even into an archive that has machines already, such as those of its agents. This cannot be undone."`
 	OneMachine   []string `placeholder:"NAME" sep:"none" help:"This machine is the archive's of that name, although they are declared otherwise. '*' stands for all such."`
@@ -28,19 +30,34 @@ type restoreCmd struct {
 	NoResets     bool     `help:"No machine was reset since an older backup of format 1 or 2 that the archive has, so this one may follow it."`
 	TrustPauses  bool     `xor:"pauses" help:"Trust the pauses of streams that have a hold on one side only, or whose earlier terms had expired. Their machines then count as off."`
 	DoubtPauses  bool     `xor:"pauses" help:"Make the pauses unknown of streams whose earlier terms had expired, and may have had a longer hold."`
+	s3Flags
 	Connection
 }
 
 // backupFile is a backup that is about to be restored.
 type backupFile struct {
 	name  string
-	in    io.Reader
 	began int64
+	// It has either a stream, or a night on a shelf.
+	in    io.Reader
+	shelf backup.Shelf
+	night *backup.Night
 }
 
 func (c *restoreCmd) Run(ctx context.Context, console *Console) error {
+	if len(c.Night) > 0 && !slices.ContainsFunc(c.Files, isShelf) {
+		return usageError(errors.New("--night chooses among the nights of a folder or a bucket: give one, or leave it out"))
+	}
 	var files []backupFile
 	for _, name := range c.Files {
+		if isShelf(name) {
+			nights, err := c.verifiedNights(ctx, name, console)
+			if err != nil {
+				return err
+			}
+			files = append(files, nights...)
+			continue
+		}
 		file := backupFile{name: name, in: console.In}
 		if name != "-" {
 			opened, err := os.Open(name)
@@ -72,8 +89,8 @@ func (c *restoreCmd) Run(ctx context.Context, console *Console) error {
 		fmt.Fprintln(console.Err, "Some shards are stopped, and take no readings until they serve. A restore does not start them: see lacuna status.")
 	}
 	var expired int64
-	for _, file := range files {
-		restored, err := c.restore(ctx, archive, file, console)
+	for i, file := range files {
+		restored, err := c.restore(ctx, archive, file, i == 0, console)
 		if err != nil && len(files) > 1 {
 			return fmt.Errorf("%s: %w\nAny older backups were not restored", file.name, err)
 		} else if err != nil {
@@ -97,17 +114,35 @@ func (c *restoreCmd) Run(ctx context.Context, console *Console) error {
 	return nil
 }
 
+// verifiedNights returns the chosen nights of a place, once every byte of them has been read.
+func (c *restoreCmd) verifiedNights(ctx context.Context, place string, console *Console) (files []backupFile, _ error) {
+	shelf, all, err := (&shelfArgument{place, c.s3Flags}).read(ctx)
+	if err != nil {
+		return nil, err
+	}
+	beginnings := c.Night
+	if len(beginnings) == 0 {
+		beginnings = []string{""}
+	}
+	var nights []backup.Night
+	for _, beginning := range beginnings {
+		night, err := all.Pick(beginning)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", place, err)
+		}
+		nights, files = append(nights, night), append(files, backupFile{name: night.Name, began: night.Began, shelf: shelf, night: &night})
+	}
+	return files, verifyNights(ctx, shelf, nights, console.Out)
+}
+
 // verify finds a damaged file before anything is changed, and learns its time. A pipe can be read only once.
 func (c *restoreCmd) verify(file *backupFile, console *Console) error {
 	var again io.Reader
 	if opened, ok := file.in.(*os.File); ok && file.name != "-" {
 		info, err := opened.Stat()
-		switch {
-		case err != nil:
+		if err != nil {
 			return err
-		case info.IsDir():
-			return fmt.Errorf("%s is a folder: give a file that lacuna backup wrote", file.name)
-		case info.Mode().IsRegular():
+		} else if info.Mode().IsRegular() {
 			again = io.NewSectionReader(opened, 0, info.Size())
 		}
 	}
@@ -127,13 +162,17 @@ func (c *restoreCmd) verify(file *backupFile, console *Console) error {
 	return err
 }
 
-func (c *restoreCmd) restore(ctx context.Context, archive *client.Client, file backupFile, console *Console) (backup.Restored, error) {
+func (c *restoreCmd) restore(ctx context.Context, archive *client.Client, file backupFile, newest bool, console *Console) (restored backup.Restored, err error) {
 	options := backup.Options{
 		Merge: c.Merge, TrustPauses: c.TrustPauses, DoubtPauses: c.DoubtPauses,
 		OneMachine: c.OneMachine, TwoMachines: c.TwoMachines, NoResets: c.NoResets,
-		DropReadings: c.DropReadings, KeepReadings: c.KeepReadings,
+		DropReadings: c.DropReadings, KeepReadings: c.KeepReadings, Tokens: c.WithTokens && newest,
 	}
-	restored, err := options.Restore(ctx, archive, file.in, sourceProgress(console, "Restoring"))
+	if file.night != nil {
+		restored, err = options.RestoreNight(ctx, archive, file.shelf, *file.night, sourceProgress(console, "Restoring"))
+	} else {
+		restored, err = options.Restore(ctx, archive, file.in, sourceProgress(console, "Restoring"))
+	}
 	if mend := mendOf(err); mend != "" {
 		return restored, fmt.Errorf("%w. Nothing was changed: %s", err, mend)
 	}
@@ -145,6 +184,9 @@ func (c *restoreCmd) restore(ctx context.Context, archive *client.Client, file b
 	for _, m := range restored.Superseded {
 		fmt.Fprintf(console.Out, "KEPT the archive's declaration of %s from %s on. If the backup's is right, "+
 			"repeat it with lacuna machines change.\n", printable(m.Name), clock(m.From))
+	}
+	if newest {
+		c.writeTokens(console.Out, restored.Tokens)
 	}
 	if restored.Held.Sources > 0 {
 		admitted, admitErr := admitLost(ctx, archive)
@@ -159,6 +201,17 @@ func (c *restoreCmd) restore(ctx context.Context, archive *client.Client, file b
 	return restored, err
 }
 
+func (c *restoreCmd) writeTokens(out io.Writer, tokens backup.RestoredTokens) {
+	for _, name := range tokens.Taken {
+		fmt.Fprintf(out, "LEFT OUT the token %s: the archive has another of that name.\n", printable(name))
+	}
+	if tokens.Saved > 0 {
+		fmt.Fprintf(out, "Restored %s. Revoke again those that were revoked after the backup.\n", plural(tokens.Saved, "token"))
+	} else if tokens.Held > 0 && !c.WithTokens {
+		fmt.Fprintf(out, "The backup also has %s, which --with-tokens restores.\n", plural(tokens.Held, "token"))
+	}
+}
+
 // namedClashes is how many clashes an error lists.
 const namedClashes = 20
 
@@ -171,6 +224,8 @@ func mendOf(err error) string {
 	case errors.Is(err, backup.ErrOlderFirst):
 		return "add --no-resets if lacuna machines reset was not run between the two backups. Otherwise start a new cluster, " +
 			"and give all the files to one lacuna restore"
+	case errors.Is(err, backup.ErrNoTokens):
+		return "leave out --with-tokens, and make the tokens again"
 	case !clashes:
 		return ""
 	}

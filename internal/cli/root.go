@@ -29,8 +29,9 @@ type root struct {
 	Status       statusCmd       `cmd:"" help:"Show the nodes, and any shard that is short of a copy."`
 
 	// Keeping a copy.
-	Backup  backupCmd  `cmd:"" help:"Copy a running archive into a file."`
+	Backup  backupCmd  `cmd:"" help:"Copy a running archive into a file, or add what has changed to a folder or a bucket."`
 	Restore restoreCmd `cmd:"" help:"Load a backup into an archive of any size."`
+	Backups backupsCmd `cmd:"" help:"List, verify and prune the nightly backups in a folder or a bucket."`
 
 	// Running an archive.
 	Up        upCmd        `cmd:"" help:"Run a cluster on this machine, one process a node."`

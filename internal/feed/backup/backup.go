@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"maps"
 	"slices"
 	"sync"
@@ -36,9 +37,22 @@ type Progress func(done, total int64)
 // ErrOtherArchive says that the nodes which answered a backup were not all of one archive.
 var ErrOtherArchive = errors.New("another archive answers at that address than when the backup began: check --url")
 
+// Copier has the options of a backup.
+type Copier struct {
+	// Tokens includes their hashes.
+	Tokens bool
+	// Repair has a night read all that it takes over from the last, and copy again what is lost.
+	Repair bool
+}
+
+// Write is [Copier.Write] without options.
+func Write(ctx context.Context, c *client.Client, out io.Writer, progress Progress) (Totals, error) {
+	return Copier{}.Write(ctx, c, out, progress)
+}
+
 // Write copies the archive to out. The copy holds the inventory and every fact
 // that was saved before it began, and shows one true state of each source.
-func Write(ctx context.Context, c *client.Client, out io.Writer, progress Progress) (Totals, error) {
+func (o Copier) Write(ctx context.Context, c *client.Client, out io.Writer, progress Progress) (Totals, error) {
 	ctx = client.AsStored(ctx)
 	header := Header{Began: time.Now().UnixMilli()}
 	// The time that is known is read first, so that no restore can add to it what the listing lacks.
@@ -46,7 +60,10 @@ func Write(ctx context.Context, c *client.Client, out io.Writer, progress Progre
 	if err != nil {
 		return Totals{}, err
 	}
-	w := &writer{client: c, archive: before.Lineage.ID, corrections: before.Corrections, done: func(n int64) { progress(n, header.Sources) }}
+	if header.Tokens, err = o.readTokens(ctx, c); err != nil {
+		return Totals{}, err
+	}
+	w := &writer{lister: newLister(c, before), done: func(n int64) { progress(n, header.Sources) }}
 	listing, err := w.list(ctx)
 	if err != nil {
 		return Totals{}, err
@@ -56,10 +73,7 @@ func Write(ctx context.Context, c *client.Client, out io.Writer, progress Progre
 	}
 	machines := listing.Machines
 	w.unread = livesOf(machines)
-	header.Machines, header.Sources = int64(len(byMachine(machines))), int64(len(w.unread))
-	header.Identities, header.Corrections = listing.Identities, w.corrections
-	header.Waiting = !maps.Equal(w.unread, sourceLives(machines, false))
-	header.PausesMeant = len(lackingFormerHolds(machines)) > 0
+	header.describeListing(listing, before)
 	if w.file, err = newFileWriter(out, header.format()); err != nil {
 		return Totals{}, err
 	}
@@ -94,13 +108,22 @@ func Write(ctx context.Context, c *client.Client, out io.Writer, progress Progre
 	return w.totals, w.file.writeJSON(endFrame, w.totals)
 }
 
-type writer struct {
+// lister lists the machines of one archive.
+type lister struct {
 	client  *client.Client
 	archive string
 	// horizon is the archive's after the last listing, and so past the end of every machine which that has lost.
 	horizon int64
 	// corrections says that the archive kept them before the listing.
 	corrections bool
+}
+
+func newLister(c *client.Client, before *client.Cluster) lister {
+	return lister{client: c, archive: before.Lineage.ID, corrections: before.Corrections}
+}
+
+type writer struct {
+	lister
 
 	mu     sync.Mutex
 	file   *fileWriter
@@ -110,7 +133,7 @@ type writer struct {
 }
 
 // list returns the machines, unless the archive is no longer the one that the backup began with.
-func (w *writer) list(ctx context.Context) (*client.Listing, error) {
+func (w *lister) list(ctx context.Context) (*client.Listing, error) {
 	listing, err := w.client.Machines(ctx, "")
 	if err != nil {
 		return nil, err
@@ -148,9 +171,10 @@ func (w *writer) copy(
 	group.SetLimit(workers)
 	for _, metric := range slices.Sorted(maps.Keys(byMetric)) {
 		slices.Sort(byMetric[metric])
-		for names := slices.Compact(byMetric[metric]); len(names) > 0 && running.Err() == nil; {
-			batch := names[:batchSize(names)]
-			names = names[len(batch):]
+		for batch := range batches(slices.Compact(byMetric[metric])) {
+			if running.Err() != nil {
+				break
+			}
 			group.Go(func() error {
 				s := client.Selection{Metric: metric, From: w.horizon, To: client.MaxTime}
 				s.Match = client.MatchMachines(batch...)
@@ -194,12 +218,20 @@ type fetched struct {
 	read, ended []sourceName
 }
 
-func batchSize(names []string) int {
-	n, size := 1, len(names[0])
-	for n < min(len(names), batchMachines) && size+len(names[n]) <= batchNameBytes {
-		n, size = n+1, size+len(names[n])
+// batches yields the machines of one request after another.
+func batches(names []string) iter.Seq[[]string] {
+	return func(yield func([]string) bool) {
+		for left := names; len(left) > 0; {
+			n, size := 1, len(left[0])
+			for n < min(len(left), batchMachines) && size+len(left[n]) <= batchNameBytes {
+				n, size = n+1, size+len(left[n])
+			}
+			if !yield(left[:n]) {
+				return
+			}
+			left = left[n:]
+		}
 	}
-	return n
 }
 
 // fetch returns a selection as packed frames. It leaves out the terms and the past that were declared after the listing.

@@ -3,6 +3,7 @@ package backup
 import (
 	"errors"
 	"io"
+	"maps"
 	"slices"
 
 	"github.com/lacuna-archive/lacuna/client"
@@ -33,6 +34,8 @@ type Header struct {
 	// Corrections says that the machines have their lists of corrections, and so every reset and take-back since the
 	// first backup that says so.
 	Corrections bool `json:"corrections,omitempty"`
+	// Tokens have their hashes.
+	Tokens []client.Token `json:"tokens,omitempty"`
 }
 
 // format returns the oldest that can hold the backup, so that nodes which go back during an upgrade can restore it.
@@ -109,6 +112,15 @@ func (h *Header) describe(cluster *client.Cluster, horizon int64) error {
 		}
 	}
 	return nil
+}
+
+// describeListing fills in what follows from the machines of a cluster.
+func (h *Header) describeListing(listing *client.Listing, cluster *client.Cluster) {
+	lives := livesOf(listing.Machines)
+	h.Machines, h.Sources = int64(len(byMachine(listing.Machines))), int64(len(lives))
+	h.Identities, h.Corrections = listing.Identities, cluster.Corrections
+	h.Waiting = !maps.Equal(lives, sourceLives(listing.Machines, false))
+	h.PausesMeant = len(lackingFormerHolds(listing.Machines)) > 0
 }
 
 // covered returns the time from one instant to another, less some spans that are in order.

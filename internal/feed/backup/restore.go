@@ -34,6 +34,7 @@ type Restored struct {
 	Saved, Expired int64
 	Renamed        []Renamed
 	Superseded     []Superseded
+	Tokens         RestoredTokens
 }
 
 type sourceName struct {
@@ -80,6 +81,7 @@ type restorer struct {
 	joinedTerms map[string]int
 	// unaware has the spans of that name, for the sources that have any.
 	unaware map[sourceName][]client.Span
+	tokens  RestoredTokens
 
 	refused refusals
 	mu      sync.Mutex
@@ -89,6 +91,8 @@ type restorer struct {
 	reach map[sourceName]int64
 	// awaited has the runs of each target, in time order, which frames of scrapes are to fill.
 	awaited map[sourceName][]awaitedRun
+	// leftOut has the sources of which a piece was refused, and so all later ones.
+	leftOut sync.Map
 	// dropped counts the readings that no [sieve] has passed.
 	dropped int64
 	// latestHorizon is horizon, until a day expires during the restore.
@@ -110,6 +114,8 @@ type Options struct {
 	DropReadings, KeepReadings []string
 	// NoResets says that no machine was reset since the older backups that the archive has, which otherwise may give [ErrOlderFirst].
 	NoResets bool
+	// Tokens restores those of the backup. If it has none, that gives [ErrNoTokens].
+	Tokens bool
 }
 
 // Restore is [Options.Restore] into any archive.
@@ -127,24 +133,33 @@ func (o Options) Restore(ctx context.Context, c *client.Client, in io.Reader, pr
 		return Restored{}, err
 	}
 	var sources int64
-	r := &restorer{
-		Options: o, client: c, header: &file.header, firstSent: 1,
+	r := o.newRestorer(c, &file.header, func(n int64) {
+		sources += n
+		progress(sources, file.header.Sources)
+	})
+	r.done(0)
+	err = r.restoreFile(ctx, file)
+	return r.outcome(file.totals, err)
+}
+
+func (o Options) newRestorer(c *client.Client, header *Header, done func(sources int64)) *restorer {
+	return &restorer{
+		Options: o, client: c, header: header, firstSent: 1, done: done,
 		joinedTerms: map[string]int{}, lives: map[sourceName]life{}, names: map[termName]string{}, taken: map[string]bool{},
 		reported: map[Renamed]bool{}, vanished: map[string]int64{}, unheld: map[sourceName]bool{},
 		unaware: map[sourceName][]client.Span{}, reach: map[sourceName]int64{}, awaited: map[sourceName][]awaitedRun{},
 		listed: map[string]terms{}, known: map[string]bool{}, apart: map[string]bool{}, unplanned: map[termName]bool{},
-		done: func(n int64) {
-			sources += n
-			progress(sources, file.header.Sources)
-		},
 	}
-	r.done(0)
-	err = r.restoreFile(ctx, file)
-	restored := Restored{Saved: r.saved, Renamed: r.renamed, Superseded: r.superseded}
+}
+
+// outcome returns that of a restore that has ended, of a backup with some totals.
+func (r *restorer) outcome(totals *Totals, err error) (Restored, error) {
+	restored := Restored{Saved: r.saved, Renamed: r.renamed, Superseded: r.superseded, Tokens: r.tokens}
 	if err != nil {
 		return restored, err
 	}
-	if restored.Held = *file.totals; r.refused.count > 0 {
+	restored.Held = *totals
+	if r.refused.count > 0 {
 		return restored, fmt.Errorf(
 			"%d readings are restored, but the archive refused %d machines, runs or marks; the first is %w",
 			r.saved, r.refused.count, r.refused.first())
@@ -182,7 +197,7 @@ func (r *restorer) restoreFile(ctx context.Context, file *fileReader) error {
 		r.header.Covered = covered(from, r.header.Began, nil)
 	}
 	r.header.Archives = slices.DeleteFunc(r.header.Archives, func(id string) bool { return id == "" })
-	err = r.declare(ctx, machines)
+	err = r.begin(ctx, machines)
 	for err == nil && next.kind != 0 {
 		switch next.kind {
 		case readingsFrame:
@@ -200,6 +215,17 @@ func (r *restorer) restoreFile(ctx context.Context, file *fileReader) error {
 	return err
 }
 
+// begin does all that comes before the facts. Producers can then write while those are restored.
+func (r *restorer) begin(ctx context.Context, machines []client.Machine) error {
+	if r.Tokens && len(r.header.Tokens) == 0 {
+		return ErrNoTokens
+	}
+	if err := r.declare(ctx, machines); err != nil {
+		return err
+	}
+	return r.restoreTokens(ctx)
+}
+
 // readMachines returns the backup's machines, and the frame after them.
 func readMachines(file *fileReader) (machines []client.Machine, next frame, err error) {
 	for next, err = nextFrame(file); err == nil && next.kind == machinesFrame; next, err = nextFrame(file) {
@@ -213,12 +239,14 @@ func readMachines(file *fileReader) (machines []client.Machine, next frame, err 
 }
 
 // restoreFrames restores the frames of one kind from some first one on, and returns the frame after them.
-func (r *restorer) restoreFrames(ctx context.Context, file *fileReader, next frame, try passFunc) (_ frame, err error) {
+func (r *restorer) restoreFrames(ctx context.Context, file *fileReader, next frame, try func(context.Context, []byte, *pass) error) (_ frame, err error) {
 	group, running := errgroup.WithContext(ctx)
 	group.SetLimit(workers)
 	for kind := next.kind; err == nil && running.Err() == nil && next.kind == kind; next, err = nextFrame(file) {
 		packed := next.packed
-		group.Go(func() error { return r.restoreFrame(running, packed, try) })
+		group.Go(func() error {
+			return r.restoreFrame(running, func(ctx context.Context, p *pass) error { return try(ctx, packed, p) })
+		})
 	}
 	return next, cmp.Or(group.Wait(), err, ctx.Err())
 }
@@ -233,10 +261,10 @@ func unpackReadings(packed []byte) (metric string, from int64, stream []byte, er
 
 // restoreFrame restores a frame. If a day expires meanwhile, it begins again from the next, since a run that
 // reaches into expired time is refused whole, and other marks are needed at the edge.
-func (r *restorer) restoreFrame(ctx context.Context, packed []byte, try passFunc) error {
+func (r *restorer) restoreFrame(ctx context.Context, try passFunc) error {
 	for {
 		p := pass{horizon: r.latestHorizon.Load()}
-		err := try(ctx, packed, &p)
+		err := try(ctx, &p)
 		if client.HasCode(err, client.CodeExpired) {
 			err = cmp.Or(r.checkHorizon(ctx, &p), err)
 		}
@@ -257,7 +285,7 @@ func (r *restorer) restoreFrame(ctx context.Context, packed []byte, try passFunc
 // pass is one attempt at a frame: the horizon by which it goes, and what it has done.
 type pass struct{ horizon, sources, saved, dropped int64 }
 
-type passFunc func(ctx context.Context, packed []byte, p *pass) error
+type passFunc func(ctx context.Context, p *pass) error
 
 var errDayExpired = errors.New("a day has expired during the restore")
 
@@ -278,8 +306,22 @@ func (r *restorer) restorePass(ctx context.Context, packed []byte, p *pass) erro
 	if err != nil {
 		return err
 	}
-	from = max(from, p.horizon)
+	return r.restorePieces(ctx, metric, from, p, func(add func(piece) error) error {
+		_, err := client.DecodeReadings(bytes.NewReader(stream), func(entry *client.SourceReadings) error {
+			unstowAnchor(entry)
+			for _, source := range r.splitTerms(metric, entry) {
+				if err := add(piece{SourceReadings: source}); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+		return err
+	})
+}
 
+// restorePieces writes the facts of some sources, which are whole from some time on. Files and nights both come here.
+func (r *restorer) restorePieces(ctx context.Context, metric string, whole int64, p *pass, pieces func(add func(piece) error) error) error {
 	var w facts
 	var sources, readings int64
 	var outliers, formerHolds []client.Machine
@@ -301,16 +343,20 @@ func (r *restorer) restorePass(ctx context.Context, packed []byte, p *pass) erro
 		w, sources, readings, outliers, formerHolds = facts{}, 0, 0, nil, nil
 		return nil
 	}
-	add := func(source *client.SourceReadings) error {
+	add := func(piece piece) error {
+		source := piece.SourceReadings
 		name := sourceName{source.Machine, metric, termOf(source)}
 		l, ok := r.lives[name]
 		if !ok {
 			return fmt.Errorf("the backup is damaged: it does not declare %s of %s", metric, source.Machine)
 		}
-		s := *source
+		s, from := *source, piece.from(l, max(whole, p.horizon))
 		sources++
+		if _, refused := r.leftOut.Load(name); refused {
+			return nil
+		}
 		if r.outlives(source, from) {
-			r.refused.note(fmt.Errorf("%s of %s: %w", metric, source.Machine, errVanished))
+			r.leaveOutSource(name, source.Machine, errVanished)
 			return nil
 		}
 		if s.Machine, ok = r.names[termName{source.Machine, l.term}]; !ok || l.isKeptAt(r.horizon) && !l.isKeptAt(p.horizon) {
@@ -320,7 +366,7 @@ func (r *restorer) restorePass(ctx context.Context, packed []byte, p *pass) erro
 		reach := min(reachOf(&s, l), sieve.from)
 		overruns := r.overruns(s.Machine, name, model.Span{From: max(from, l.begin), To: reach})
 		if r.wouldGainTrust(s.Machine, name, source, from, overruns) {
-			r.refused.note(fmt.Errorf("%s of %s: %w", metric, s.Machine, errUntrustedPauses))
+			r.leaveOutSource(name, s.Machine, errUntrustedPauses)
 			return nil
 		}
 		term := r.target.machines[s.Machine].at(l.since)
@@ -341,10 +387,10 @@ func (r *restorer) restorePass(ctx context.Context, packed []byte, p *pass) erro
 		r.noteDoubts(doubted, name)
 		planned := len(w.runs)
 		if sieve.passesAll() {
-			w.add(metric, &s, l, from)
+			w.addPiece(metric, &s, l, from, piece.continues)
 		} else {
 			var all facts
-			all.add(metric, &s, l, from)
+			all.addPiece(metric, &s, l, from, piece.continues)
 			p.dropped += w.addSifted(&all, sieve)
 		}
 		if l.target != nil {
@@ -355,19 +401,15 @@ func (r *restorer) restorePass(ctx context.Context, packed []byte, p *pass) erro
 		}
 		return flush()
 	}
-	_, err = client.DecodeReadings(bytes.NewReader(stream), func(entry *client.SourceReadings) error {
-		unstowAnchor(entry)
-		for _, source := range r.splitTerms(metric, entry) {
-			if err := add(source); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-	if err != nil {
+	if err := pieces(add); err != nil {
 		return err
 	}
 	return flush()
+}
+
+func (r *restorer) leaveOutSource(name sourceName, machine string, reason error) {
+	r.leftOut.Store(name, true)
+	r.refused.note(fmt.Errorf("%s of %s: %w", name.metric, machine, reason))
 }
 
 // declareOutliers declares broken limits, apart from those of terms that have expired during the restore.

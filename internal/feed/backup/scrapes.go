@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/model/scrape"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -38,40 +39,54 @@ func (w *writer) copyScrapes(ctx context.Context, sources map[sourceName]life, p
 	return group.Wait()
 }
 
-// copyTarget goes on where a stream broke off. A frame is a binary write, whose runs name the backup's term.
 func (w *writer) copyTarget(ctx context.Context, name sourceName, l life) error {
+	all := []model.Span{{From: max(w.horizon, l.begin), To: min(l.end, client.MaxTime-1)}}
+	_, err := readScrapes(ctx, w.client, w.client.StreamReadings, name, all, func(frame []byte) error {
+		packed := w.file.packer.EncodeAll(frame, nil)
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		return w.file.write(scrapesFrame, packed)
+	})
+	return err
+}
+
+type streamFunc func(context.Context, client.Selection, func(*client.SourceReadings) error) (*client.Readings, error)
+
+// readScrapes passes on those of a target that lie in some ordered spans, and returns their number. It goes on where a
+// stream broke off. A frame is a binary write, whose runs name the backup's term.
+func readScrapes(
+	ctx context.Context, c *client.Client, stream streamFunc, name sourceName, spans []model.Span, each func(frame []byte) error,
+) (scrapes int64, _ error) {
 	var frame client.Write
 	weight := 0
 	closeFrame := func() error {
 		contents, err := frame.AppendBinary(nil)
-		if err != nil || weight == 0 {
+		if err != nil || len(frame.Runs) == 0 {
 			return err
 		}
 		frame.Runs, weight = nil, 0
-		packed := w.file.packer.EncodeAll(contents, nil)
-		w.mu.Lock()
-		defer w.mu.Unlock()
-		return w.file.write(scrapesFrame, packed)
+		return each(contents)
 	}
 	s := client.Selection{
-		Metric: name.metric, Match: client.MatchMachines(name.machine), Scrapes: true,
-		From: max(w.horizon, l.begin), To: min(l.end, client.MaxTime-1),
+		Metric: name.metric, Match: client.MatchMachines(name.machine), Scrapes: true, From: spans[0].From, To: spans[len(spans)-1].To,
 	}
-	err := persist(ctx, w.client, &s, func() error {
+	err := persist(ctx, c, &s, func() error {
 		if s.From >= s.To {
 			return nil
 		}
-		_, err := w.client.StreamReadings(ctx, s, func(source *client.SourceReadings) error {
+		_, err := stream(ctx, s, func(source *client.SourceReadings) error {
 			if termOf(source) != name.term {
 				return nil
 			}
-			for _, run := range source.Runs {
+			runs, n := runsWithin(source.Runs, spans)
+			for _, run := range runs {
 				frame.Runs = append(frame.Runs, client.Run{
 					Machine: name.machine, Metric: name.metric, Belief: client.Belief{Term: name.term},
 					Epoch: run.Epoch, Seq: run.Seq, Times: run.Times, Scrapes: run.Scrapes,
 				})
 				weight, s.From = weight+scrape.Weight(run.Scrapes), run.Times[len(run.Times)-1]+1
 			}
+			scrapes += n
 			if weight < frameWeight {
 				return nil
 			}
@@ -79,7 +94,7 @@ func (w *writer) copyTarget(ctx context.Context, name sourceName, l life) error 
 		})
 		return err
 	})
-	return cmp.Or(err, closeFrame())
+	return scrapes, cmp.Or(err, closeFrame())
 }
 
 // awaitedRun is scrapes that a restore is to write, from the time first to the time last.
@@ -124,19 +139,24 @@ func cutOut(runs []awaitedRun, from, to int64) (outside []awaitedRun) {
 	return slices.DeleteFunc(outside, func(run awaitedRun) bool { return run.first > run.last })
 }
 
-// restoreScrapes is one pass over a frame of scrapes. It leaves out those that were saved after their target's holes were read.
+// restoreScrapes is one pass over a frame of scrapes.
 func (r *restorer) restoreScrapes(ctx context.Context, packed []byte, p *pass) error {
 	contents, err := unpack(packed)
 	if err != nil {
 		return err
 	}
+	return r.fillRuns(ctx, contents, func(run *client.Run) sourceName { return sourceName{run.Machine, run.Metric, run.Term} }, p)
+}
+
+// fillRuns writes the awaited scrapes of a frame. So it leaves out those that were saved after their target's holes were read.
+func (r *restorer) fillRuns(ctx context.Context, contents []byte, sourceOf func(*client.Run) sourceName, p *pass) error {
 	frame, err := new(client.WriteDecoder).Decode(contents)
 	if err != nil {
 		return errors.New("the backup's scrapes are damaged: use another copy")
 	}
 	var w facts
 	for _, run := range frame.Runs {
-		awaited := r.awaited[sourceName{run.Machine, run.Metric, run.Term}]
+		awaited := r.awaited[sourceOf(&run)]
 		times := run.Times
 		for i := len(times); i < len(run.Scrapes); i++ {
 			times = append(times, run.Time+int64(i)*int64(run.Step))

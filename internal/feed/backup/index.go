@@ -1,0 +1,73 @@
+package backup
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+// A night's root names its contents, which name its groups. Those name their months, and months name their days' readings.
+// A backup writes anew only the way from the root to what has changed.
+
+// monthLength is that of the nodes' own months, at whose edges a digest of old holes is cheap.
+const monthLength = 32 * model.Day
+
+func monthFolder(month int64) string {
+	return dataFolder + "/" + time.UnixMilli(month).UTC().Format(time.DateOnly)
+}
+
+type contents struct {
+	Header Header `json:"header"`
+	// Machines have the same JSON as a file's frames.
+	Machines []ref `json:"machines"`
+	Groups   []ref `json:"groups"`
+}
+
+// group is one metric of some machines, in one true state of each source.
+type group struct {
+	Metric string `json:"metric"`
+	Series string `json:"series"`
+	// Horizon is the time from which it is whole. Its first month may still name what came before.
+	Horizon int64 `json:"horizon"`
+	// Sources list no holes. Their digests are of all that end after Horizon.
+	Sources []wire.Outline `json:"sources"`
+	Months  []monthRef     `json:"months"`
+}
+
+type monthRef struct {
+	ref
+	From int64 `json:"from"`
+	// Readings and Bytes are those of its days from the group's horizon on.
+	Readings int64 `json:"readings"`
+	Bytes    int64 `json:"bytes"`
+}
+
+// month has the holes that end in it or at its end, and each reading that lies in it exactly once.
+type month struct {
+	Holes map[uint64][]byte `json:"holes"`
+	Days  []dayRef          `json:"days"`
+}
+
+// dayRef is an object with some of a day's readings: records of a source's id and sized bytes. Those are records of a
+// binary stream of readings or, with Scrapes, a binary write.
+type dayRef struct {
+	ref
+	Day      int64 `json:"day"`
+	Readings int64 `json:"readings,omitempty"`
+	Scrapes  bool  `json:"scrapes,omitempty"`
+}
+
+func (m *month) daysFrom(horizon int64) []dayRef {
+	return slices.DeleteFunc(slices.Clone(m.Days), func(d dayRef) bool { return d.Day+model.Day <= horizon })
+}
+
+// appendHoles appends those of a source that end after some time.
+func (m *month) appendHoles(holes []model.Hole, source *wire.Outline, after int64) []model.Hole {
+	return model.UnpackHoles(holes, m.Holes[source.ID], source.Period, after, model.Forever)
+}
+
+func (g *group) nameOf(source *wire.Outline) sourceName {
+	return sourceName{source.Machine, g.Metric, source.Term}
+}

@@ -1,0 +1,228 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lacuna-archive/lacuna/internal/feed/backup/objects"
+)
+
+// Shelf is a folder or a bucket of nights: backups that share what they have in common. No object is ever written twice.
+type Shelf struct{ objects.Store }
+
+// Night is one backup on a shelf.
+type Night struct {
+	Format int    `json:"format"`
+	Name   string `json:"name"`
+	// Serial is greater than that of every night that was finished when this one began. So no clock decides which is the last.
+	Serial int64 `json:"serial"`
+	// Began, Archives and Machines are those of its [Header].
+	Began    int64    `json:"began"`
+	Archives []string `json:"archives"`
+	Machines int64    `json:"machines"`
+	// Unvouched says that a restore into the archive may not have been finished.
+	Unvouched bool  `json:"unvouched,omitempty"`
+	Tokens    int   `json:"tokens,omitempty"`
+	Sources   int64 `json:"sources"`
+	Readings  int64 `json:"readings"`
+	// Bytes is the size of all that it needs, and Added that of what it wrote.
+	Bytes    int64 `json:"bytes"`
+	Added    int64 `json:"added"`
+	Contents ref   `json:"contents"`
+}
+
+const nightFormat = 1
+
+func (n *Night) header() *Header {
+	return &Header{Began: n.Began, Archives: n.Archives, Machines: n.Machines}
+}
+
+// ref is an object as it was written.
+type ref struct {
+	Name string `json:"name"`
+	Size int64  `json:"size"`
+	Sum  string `json:"sum"`
+}
+
+func sumOf(packed []byte) string {
+	sum := sha256.Sum256(packed)
+	return hex.EncodeToString(sum[:16])
+}
+
+// Each night has a root in rootFolder. While a backup runs it has a claim there, which is a copy of the root that it builds on.
+const (
+	rootFolder, indexFolder, dataFolder = "nights", "index", "data"
+	rootSuffix, claimSuffix             = ".night", ".begun"
+)
+
+func rootName(night string) string  { return rootFolder + "/" + night + rootSuffix }
+func claimName(night string) string { return rootFolder + "/" + night + claimSuffix }
+
+// A night's name is its time and some random letters. Every object's name has that of the night that wrote it.
+const nameLayout = "2006-01-02T150405Z"
+
+var ownName = regexp.MustCompile(`/(\d{4}-\d\d-\d\dT\d{6}Z-[a-z2-7]{8})(\.night|\.begun|-\d+)(\.tmp)?$`)
+
+// writerOf returns the night that wrote an object, or "" if it is a stranger's.
+func writerOf(object string) string {
+	if found := ownName.FindStringSubmatch(object); found != nil {
+		return found[1]
+	}
+	return ""
+}
+
+// Damage is an object that is not as it was written.
+type Damage struct{ Object, Problem string }
+
+func (d *Damage) Error() string { return d.Object + " " + d.Problem }
+
+const isMissing = "is missing"
+
+func isDamage(err error) bool { return errors.As(err, new(*Damage)) }
+
+// checkListed looks for an object among some sizes.
+func (r ref) checkListed(sizes map[string]int64) error {
+	size, found := sizes[r.Name]
+	if !found {
+		return &Damage{r.Name, isMissing}
+	}
+	return r.checkSize(size)
+}
+
+func (r ref) checkSize(size int64) error {
+	if size != r.Size {
+		return &Damage{r.Name, fmt.Sprintf("has %d bytes in place of %d", size, r.Size)}
+	}
+	return nil
+}
+
+// get returns an object, still packed.
+func (s Shelf) get(ctx context.Context, r ref) ([]byte, error) {
+	packed, err := s.Get(ctx, r.Name)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil, &Damage{r.Name, isMissing}
+	case err == nil && sumOf(packed) != r.Sum:
+		return nil, cmp.Or[error](r.checkSize(int64(len(packed))), &Damage{r.Name, "is damaged"})
+	}
+	return packed, err
+}
+
+func getJSON[T any](ctx context.Context, s Shelf, r ref) (*T, error) {
+	packed, err := s.get(ctx, r)
+	if err != nil {
+		return nil, err
+	}
+	v := new(T)
+	return v, unpackJSON(packed, v)
+}
+
+// getRoot reads a root or a claim. Those have only the checksum of their packing.
+func (s Shelf) getRoot(ctx context.Context, name string) (night Night, _ error) {
+	packed, err := s.Get(ctx, name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return night, &Damage{name, isMissing}
+	} else if err != nil {
+		return night, err
+	}
+	text, err := unpack(packed)
+	switch {
+	case err != nil || json.Unmarshal(text, &night) != nil:
+		return night, &Damage{name, "is damaged"}
+	case night.Format > nightFormat:
+		return night, fmt.Errorf("%s is of format %d, and this program reads up to format %d: use a newer lacuna", name, night.Format, nightFormat)
+	case strings.HasSuffix(name, rootSuffix) && name != rootName(night.Name):
+		return night, &Damage{name, "is a copy of another night"}
+	}
+	return night, nil
+}
+
+// Nights is what a shelf has.
+type Nights struct {
+	// Finished is in order, the oldest first.
+	Finished []Night
+	// Unreadable has the roots of the other finished nights.
+	Unreadable []*Damage
+	// Unfinished names the backups that are running, or were killed.
+	Unfinished []string
+
+	roots map[string]int64
+}
+
+// Nights reads only the roots.
+func (s Shelf) Nights(ctx context.Context) (all Nights, err error) {
+	if all.roots, err = s.List(ctx, rootFolder); err != nil {
+		return all, err
+	}
+	var names []string
+	for _, name := range slices.Sorted(maps.Keys(all.roots)) {
+		night := writerOf(name)
+		_, finished := all.roots[rootName(night)]
+		if name == rootName(night) {
+			names = append(names, name)
+		} else if name == claimName(night) && !finished {
+			all.Unfinished = append(all.Unfinished, night)
+		}
+	}
+	nights, damage := make([]Night, len(names)), make([]*Damage, len(names))
+	err = inParallel(ctx, len(names), func(ctx context.Context, i int) (err error) {
+		nights[i], err = s.getRoot(ctx, names[i])
+		if errors.As(err, &damage[i]) {
+			return nil
+		}
+		return err
+	})
+	for i, night := range nights {
+		if damage[i] == nil {
+			all.Finished = append(all.Finished, night)
+		} else if damage[i].Problem != isMissing { // or it has just been pruned
+			all.Unreadable = append(all.Unreadable, damage[i])
+		}
+	}
+	slices.SortStableFunc(all.Finished, func(a, b Night) int { return cmp.Or(cmp.Compare(a.Serial, b.Serial), cmp.Compare(a.Began, b.Began)) })
+	return all, err
+}
+
+// Pick returns the last night whose name begins in some way. It passes over no later one for being unreadable.
+func (all Nights) Pick(beginning string) (Night, error) {
+	var last Night
+	for _, night := range all.Finished {
+		if strings.HasPrefix(night.Name, beginning) {
+			last = night
+		}
+	}
+	for _, damage := range all.Unreadable {
+		if name := writerOf(damage.Object); strings.HasPrefix(name, beginning) && name[:len(nameLayout)] >= last.Name[:min(len(last.Name), len(nameLayout))] {
+			return last, fmt.Errorf("%w: choose another night with --night", damage)
+		}
+	}
+	switch {
+	case len(all.Finished) == 0:
+		return last, errors.New("it has no finished backup")
+	case last.Name == "":
+		return last, fmt.Errorf("no night's name begins with %q: see lacuna backups list", beginning)
+	}
+	return last, nil
+}
+
+// inParallel calls do with each number below n, until one call fails.
+func inParallel(ctx context.Context, n int, do func(ctx context.Context, i int) error) error {
+	group, running := errgroup.WithContext(ctx)
+	group.SetLimit(workers)
+	for i := 0; i < n && running.Err() == nil; i++ {
+		group.Go(func() error { return do(running, i) })
+	}
+	return cmp.Or(group.Wait(), ctx.Err())
+}
