@@ -41,7 +41,7 @@ func (e *Service) Outlines(ctx context.Context, asker string, s wire.Selection) 
 		last := entry.holes[closed]
 		o := wire.Outline{
 			Machine: source.Machine.Name, Term: max(source.Machine.ReportedTerm(), 1), ID: uint64(source.ID), Period: source.Period,
-			Digest: uint64(entry.stored), Holes: model.AppendHoles(nil, entry.holes[:closed], source.Period),
+			Digest: uint64(entry.until), Holes: model.AppendHoles(nil, entry.holes[:closed], source.Period),
 			Last: wire.Tail{Epoch: last.Epoch, Seq: last.Before, From: last.From},
 		}
 		all.Sources = append(all.Sources, o)

@@ -42,7 +42,7 @@ const (
 	wantsAnchors wish = 1 + iota
 	wantsScrapes
 	wantsSeries
-	// wantsOutlines asks for [view.Reader.Outline]. Each entry has the digest in place of its count.
+	// wantsOutlines asks for [view.Reader.Outline]. Each entry has the digest in place of until.
 	wantsOutlines
 )
 
@@ -244,7 +244,7 @@ func readPage(
 			if err != nil {
 				return nil, err
 			}
-			b = (&pageEntry{stored: int64(digest), holes: holes}).append(b, s.ID)
+			b = (&pageEntry{until: int64(digest), holes: holes}).append(b, s.ID)
 			continue
 		}
 		if p.stored, err = reader.Count(i, span); err != nil {

@@ -119,22 +119,24 @@ func (w *nightWriter) claim(ctx context.Context, cluster *client.Cluster) error 
 
 // finish writes the root. If the claim is still there afterwards, no prune has taken the backup for dead.
 func (w *nightWriter) finish(ctx context.Context) error {
-	checkClaim := func() error {
-		_, err := w.shelf.getRoot(ctx, claimName(w.night.Name))
-		if isDamage(err) {
-			w.remove(ctx, rootName(w.night.Name))
-			return errors.New("a prune has taken this backup for a dead one: back up again")
-		}
+	root, claim := rootName(w.night.Name), claimName(w.night.Name)
+	if _, err := w.shelf.getRoot(ctx, claim); err != nil {
+		return cmp.Or(unlessDamage(err), errTakenForDead)
+	}
+	if err := w.putRoot(ctx, root, w.night); err != nil {
 		return err
 	}
-	if err := checkClaim(); err != nil {
+	if _, err := w.shelf.getRoot(ctx, claim); !isDamage(err) {
 		return err
 	}
-	if err := w.putRoot(ctx, rootName(w.night.Name), w.night); err != nil {
-		return err
+	if _, err := w.shelf.getRoot(ctx, root); isDamage(err) { // it was finished, and a later night has already taken its place
+		return nil
 	}
-	return checkClaim()
+	w.remove(ctx, root)
+	return errTakenForDead
 }
+
+var errTakenForDead = errors.New("a prune has taken this backup for a dead one: back up again")
 
 func (w *nightWriter) putRoot(ctx context.Context, name string, night Night) error {
 	text, err := json.Marshal(night)

@@ -186,7 +186,7 @@ func (s *Survey) mark(ctx context.Context, root string) error {
 // removeRoots leaves the root of a backup that has finished since it was taken for dead.
 func (s Shelf) removeRoots(ctx context.Context, all Nights, nights []string) error {
 	return inParallel(ctx, len(nights), func(ctx context.Context, i int) error {
-		for _, name := range []string{claimName(nights[i]), rootName(nights[i]), rootName(nights[i]) + ".tmp"} {
+		for _, name := range []string{rootName(nights[i]), rootName(nights[i]) + ".tmp", claimName(nights[i])} {
 			if _, listed := all.roots[name]; !listed {
 				continue
 			}
