@@ -2,7 +2,7 @@ package manual
 
 import "testing"
 
-func TestRecoveringFromALostCluster(t *testing.T) {
+func TestRecoveringFromALostClusterWithAFile(t *testing.T) {
 	d := open(t, "backup.md")
 	c := d.foundSecured()
 	d.run("lacuna token create agents --role write --site ayr >agent.token; lacuna token create backups --role read >backup.token")
@@ -22,7 +22,8 @@ func TestRecoveringFromALostCluster(t *testing.T) {
 	c.start(c.nodes...)
 	c.ready()
 	url := []string{"https://new:7700", c.nodes[0].URL}
-	d.step("lacuna restore monday.backup --url https://new:7700", url...)
+	d.fails("lacuna restore monday.backup --with-tokens", "has no tokens")
+	d.run("lacuna restore monday.backup")
 	d.fails("lacuna query jobs", "vouch")
 	d.run("lacuna token create agents --role write --site ayr >agent.token")
 	d.importTwoHours("imported", "i1", c.origin)

@@ -12,6 +12,7 @@ import (
 
 // RestoreNight is [Options.Restore] for a night of a shelf.
 func (o Options) RestoreNight(ctx context.Context, c *client.Client, shelf Shelf, night Night, progress Progress) (Restored, error) {
+	ctx = client.AsStored(ctx)
 	if err := o.check(); err != nil {
 		return Restored{}, err
 	}
