@@ -17,15 +17,15 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/feed/backup/objects"
 )
 
-// relay scrapes a counter each second, as the stream ticks and as a series of tocks.
+// relay scrapes a counter each second, as a series of ticks.
 func (d *desk) relay(flags string) {
 	var scrapes atomic.Int64
 	exporter := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		fmt.Fprintf(w, "ticks %d\ntocks{cpu=\"0\"} %[1]d\n", scrapes.Add(1))
+		fmt.Fprintf(w, "ticks{cpu=\"0\"} %d\n", scrapes.Add(1))
 	}))
 	d.Cleanup(exporter.Close)
 	process := d.command(fmt.Sprintf("exec lacuna relay --site troon --interval 1s --spool relay.spool --listen %s "+
-		"--scrape clock=%s/metrics --metric ticks --series tocks %s >relay.log 2>&1", d.address(), exporter.URL, flags))
+		"--scrape clock=%s/metrics --series ticks %s >relay.log 2>&1", d.address(), exporter.URL, flags))
 	d.must(process.Start())
 	d.Cleanup(func() {
 		if _, _ = process.Process.Kill(), process.Wait(); d.Failed() {
@@ -36,7 +36,7 @@ func (d *desk) relay(flags string) {
 
 // produced returns a line for each reading of the agents and the relay. It begins with the metric and the machine.
 func (d *desk) produced() (lines []string) {
-	said, _ := d.try(`for m in running_jobs ticks tocks; do
+	said, _ := d.try(`for m in running_jobs ticks; do
 		lacuna readings $m --from now-1h --to now+1m --format csv 2>/dev/null | tail -n +2 | sed "s/^/$m,/" || true; done`)
 	return strings.Fields(said)
 }
@@ -73,7 +73,7 @@ func TestRecoveringFromALostCluster(t *testing.T) {
 	d.agent("n1.ayr", "--token-file site.token")
 	d.relay("--token-file site.token")
 	everyNight()
-	producers := []string{"running_jobs,n1.ayr", "ticks", "tocks"}
+	producers := []string{"running_jobs,n1.ayr", "ticks"}
 	d.awaitMore(nil, producers...)
 	c.write(2)
 	inBackup := d.importTwoHours("imported", "i1", c.origin)
@@ -83,7 +83,7 @@ func TestRecoveringFromALostCluster(t *testing.T) {
 	d.agent("n2.ayr", "--token-file site.token")
 	producers = append(producers, "running_jobs,n2.ayr")
 	importBoth := func() (continued, both string) {
-		return d.importTwoHours("imported", "i1", c.origin+2*hour) + " --match machine=i1", d.importTwoHours("imported", "i2", c.origin)
+		return d.importTwoHours("imported", "i1", c.origin+2*hour) + ` --match 'machine="i1"'`, d.importTwoHours("imported", "i2", c.origin)
 	}
 	continued, both := importBoth()
 	answers := d.run(continued + ";" + both)
