@@ -80,7 +80,7 @@ func TestAnUpgradeFromAnEarlierProgram(t *testing.T) {
 	stopFeeds = fed.start(self)
 	// The earlier relay counted no samples, so the sums of its last two scrapes, and of those in the time that it would have
 	// waited for their parts, may need the operator's word. All else needs none.
-	const wouldHaveWaited = 6000
+	const wouldHaveWaited = 7000 // an interval, and 6 s for the parts to settle
 	last, doubtful := fed.scraped, fed.scraped
 	for fed.scrapedAt[fed.scraped] <= fed.scrapedAt[last]+wouldHaveWaited {
 		feed()
