@@ -107,12 +107,18 @@ func run(t *testing.T, l list) outcome {
 		return outcome{"", "cannot write " + file, nil}
 	}
 	defer os.RemoveAll(folder)
+	program, err := os.Executable()
+	if err != nil {
+		return outcome{"", err.Error(), nil}
+	}
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
 	defer cancel()
-	cmd := exec.CommandContext(ctx, os.Args[0], "-test.run=^TestPlay$", "-play", file)
-	cmd.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=off", fmt.Sprint("SCHEDULE=", *schedule), "TMPDIR="+folder)
+	cmd := exec.CommandContext(ctx, program, "-test.run=^TestPlay$", "-play", file)
+	cmd.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=off", fmt.Sprint("SCHEDULE=", *schedule), "TMPDIR=.")
+	cmd.Dir = folder // so that paths are the same in every run
 	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGQUIT) }
 	log, err := cmd.CombinedOutput()
+	log = bytes.ReplaceAll(log, []byte(folder), []byte("."))
 	if found := failureLine.FindSubmatch(log); found != nil {
 		return outcome{string(found[2]), string(bytes.Join([][]byte{found[1], found[3]}, nil)), log}
 	}
@@ -126,6 +132,7 @@ func run(t *testing.T, l list) outcome {
 func expectSound(t *testing.T, l list) {
 	t.Parallel()
 	o := run(t, l)
+	t.Logf("the log's hash is %016x", xxh3.Hash(o.log))
 	if o.failure == "" {
 		return
 	}
