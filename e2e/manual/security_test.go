@@ -9,14 +9,14 @@ import (
 
 const (
 	credentials = "lacuna-credentials"
-	initLine    = "lacuna init --host a1.example.org,a2.example.org,a3.example.org"
+	initLine    = "lacuna init --node n1,n2,n3 --host a1.example.org,a2.example.org,a3.example.org"
 )
 
-// handOut gives each node a copy of node.pem, in a folder of its own.
+// handOut gives each node a copy of its node.pem, in a folder of its own.
 func (c *cluster) handOut(from string) {
 	for _, n := range c.nodes {
 		n.flags["--credentials"] = c.path("etc-" + n.Name)
-		c.run(fmt.Sprintf("mkdir -p %[1]s; cp %[2]s/node.pem %[1]s", n.flags["--credentials"], from))
+		c.run(fmt.Sprintf("mkdir -p %[1]s; cp %[2]s/nodes/%[3]s/node.pem %[1]s", n.flags["--credentials"], from, n.Name))
 	}
 }
 
@@ -96,7 +96,7 @@ func TestReplacingALostAdminToken(t *testing.T) {
 
 func TestSecuringAClusterThatBeganOnLoopback(t *testing.T) {
 	c := open(t, "security.md").found(3)
-	c.step("lacuna init")
+	c.step(initLine)
 	c.stop(c.nodes...)
 	c.handOut(credentials)
 	c.start(c.nodes...)
@@ -110,7 +110,7 @@ func (c *cluster) steal() {
 	c.run("cp -a " + credentials + " stolen; lacuna token create thief --role admin >stolen/thief.token")
 }
 
-// thiefIsOut tries the stolen tokens, and has a node with the stolen node.pem try to join.
+// thiefIsOut tries the stolen tokens, and has a node with a node.pem of the stolen CA try to join.
 func (c *cluster) thiefIsOut() {
 	c.Helper()
 	for _, n := range c.nodes {
@@ -118,7 +118,8 @@ func (c *cluster) thiefIsOut() {
 			c.fails("lacuna token list --token-file stolen/"+file+".token --url "+n.URL, "token")
 		}
 	}
-	stranger := c.add("--credentials", c.path("stolen"), "--peers", peers(c.nodes...))
+	c.run("lacuna init stolen --node n4")
+	stranger := c.add("--credentials", c.path("stolen/nodes/n4"), "--peers", peers(c.nodes...))
 	c.start(stranger)
 	c.logs(stranger, "certificate", 1)
 	c.crash(stranger)
@@ -153,7 +154,7 @@ func TestLockingAThiefOutAtOnce(t *testing.T) {
 	c := open(t, "security.md").foundSecured()
 	c.steal()
 	older := c.tokens()
-	c.run(c.quote("lacuna init") + " fresh")
+	c.run(c.quote(initLine) + " fresh")
 	c.stop(c.nodes...)
 	c.handOut("fresh")
 	c.start(c.nodes...)

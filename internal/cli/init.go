@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"path/filepath"
 	"strings"
@@ -11,15 +12,16 @@ import (
 type initCmd struct {
 	Dir      string     `arg:"" optional:"" default:"lacuna-credentials" help:"Folder for the credentials (default: ${default}). What it holds already is kept."`
 	Hosts    []string   `name:"host" placeholder:"HOST" help:"Names or IP addresses by which clients reach the nodes, such as *.archive.example.org. Run again to add more."`
+	Nodes    []string   `name:"node" placeholder:"NAME" help:"Names of the nodes. Each gets a key of its own, which its removal revokes. Run again to add more. Without any, all nodes share one key."`
 	ChangeCA *auth.Step `name:"change-ca" enum:"add,switch,drop" placeholder:"STEP" help:"Replace the CA while serving, in three steps: add, switch, drop. Hand out the files after each."`
 }
 
 // afterStep says what follows each step of a change of the CA.
 var afterStep = map[auth.Step]string{
-	auth.AddCA: "Give node.pem to every node and ca.pem to every client. " +
+	auth.AddCA: "Give every node its node.pem, and every client ca.pem. " +
 		"Only then run this with --change-ca switch.",
-	auth.SwitchCA: "Give node.pem to every node. Only then run this with --change-ca drop.",
-	auth.DropCA:   "Give node.pem to every node and ca.pem to every client. That ends the trust in the old CA.",
+	auth.SwitchCA: "Give every node its node.pem. Only then run this with --change-ca drop.",
+	auth.DropCA:   "Give every node its node.pem, and every client ca.pem. That ends the trust in the old CA.",
 }
 
 func (c *initCmd) Run(console *Console) error {
@@ -28,13 +30,16 @@ func (c *initCmd) Run(console *Console) error {
 			return err
 		}
 	}
-	hosts, err := auth.Init(c.Dir, c.Hosts)
+	hosts, err := auth.Init(c.Dir, c.Hosts, c.Nodes...)
 	if err != nil {
 		return err
 	}
 	path := func(name string) string { return printable(filepath.Join(c.Dir, name)) }
 	s := newSheet(console.Out, "", "file", "who needs it", "how")
-	s.row(path(auth.NodeFile), "every node; secret", "put it in a folder, and pass that to lacuna serve --credentials")
+	for _, node := range auth.Holders(c.Dir) {
+		s.row(printable(filepath.Join(auth.FolderOf(c.Dir, node), auth.NodeFile)), cmp.Or(printable(node), "every node")+"; secret",
+			"put it in a folder, and pass that to lacuna serve --credentials")
+	}
 	s.row(path(auth.CAFile), "every client", "--ca, or LACUNA_CA")
 	s.row(path(auth.AdminTokenFile), "you; secret", "--token-file, or LACUNA_TOKEN_FILE")
 	s.row(path(auth.CAKeyFile), "nobody else; secret", "keep it for running lacuna init again")

@@ -3,22 +3,24 @@ package inventory
 import "github.com/lacuna-archive/lacuna/internal/placement"
 
 type storedCluster struct {
-	ID          string
-	Nodes       []storedNode
-	Shards      []storedShard
-	Voters      []string
-	Retention   int64
-	Features    placement.Features
-	ExpiresLate bool
-	Witnessed   bool
-	CellLabel   string
-	ReceiptKey  string
+	ID            string
+	Nodes         []storedNode
+	Shards        []storedShard
+	Voters        []string
+	Retention     int64
+	Features      placement.Features
+	ExpiresLate   bool
+	Witnessed     bool
+	CellLabel     string
+	ReceiptKey    string
+	Revoked       []string
+	SharedKeyLeft bool
 }
 
 func storeCluster(c placement.Cluster) storedCluster {
 	return storedCluster{
 		ID: c.ID, Voters: c.Voters, Retention: c.Retention, Features: c.Features, ExpiresLate: c.ExpiresLate,
-		Witnessed: c.Witnessed, CellLabel: c.CellLabel, ReceiptKey: c.ReceiptKey,
+		Witnessed: c.Witnessed, CellLabel: c.CellLabel, ReceiptKey: c.ReceiptKey, Revoked: c.Revoked, SharedKeyLeft: c.SharedKeyLeft,
 		Nodes:  each(c.Nodes, func(n placement.Node) storedNode { return storedNode(n) }),
 		Shards: each(c.Shards, storeShard),
 	}
@@ -27,7 +29,7 @@ func storeCluster(c placement.Cluster) storedCluster {
 func (c storedCluster) load() placement.Cluster {
 	return placement.Cluster{
 		ID: c.ID, Voters: c.Voters, Retention: c.Retention, Features: c.Features, ExpiresLate: c.ExpiresLate,
-		Witnessed: c.Witnessed, CellLabel: c.CellLabel, ReceiptKey: c.ReceiptKey,
+		Witnessed: c.Witnessed, CellLabel: c.CellLabel, ReceiptKey: c.ReceiptKey, Revoked: c.Revoked, SharedKeyLeft: c.SharedKeyLeft,
 		Nodes:  each(c.Nodes, func(n storedNode) placement.Node { return placement.Node(n) }),
 		Shards: each(c.Shards, storedShard.load),
 	}
@@ -41,6 +43,7 @@ type storedNode struct {
 	Retention        int64
 	FoundingDisk     string
 	Cell             int
+	Key              placement.Key
 }
 
 type storedShard struct {

@@ -82,6 +82,11 @@ func Start(cfg Config) (_ *Node, err error) {
 	if err := cfg.check(); err != nil {
 		return nil, err
 	}
+	if cfg.Credentials != nil {
+		if err := cfg.Credentials.CheckHolder(cfg.Name); err != nil {
+			return nil, err
+		}
+	}
 	n := &Node{cfg: cfg, log: cfg.Logger, registry: prometheus.NewRegistry()}
 	if n.lock, err = lockFolder(cfg.Dir); err != nil {
 		return nil, err
@@ -95,7 +100,7 @@ func Start(cfg Config) (_ *Node, err error) {
 	clients = n.connections
 	links := peer.Config{Name: cfg.Name, Listener: peers, Dial: cfg.Dial, Logger: n.log, AwaitScreen: true}
 	if cfg.Credentials != nil {
-		links.TLS, links.DroppedCAs = cfg.Credentials.PeerTLS(), cfg.Credentials.DroppedCAs
+		links.TLS, links.Trust = cfg.Credentials.PeerTLS(), cfg.Credentials
 		clients = listenTLS(clients, cfg.Credentials.ServerTLS(), cfg.Cores, n.crowded, n.starved, n.hasQuestionsEnough, n.registry)
 	}
 	n.transport = peer.New(links)
@@ -149,8 +154,9 @@ func (n *Node) assemble() (err error) {
 		Arriving: n.connections.arriving,
 	})
 	var firstAdmin func() *inventory.Token
+	var key func() placement.Key
 	if cfg.Credentials != nil {
-		firstAdmin = cfg.Credentials.FirstAdmin
+		firstAdmin, key = cfg.Credentials.FirstAdmin, cfg.Credentials.Key
 	}
 	n.assembly.Add(1)
 	defer n.assembly.Done()
@@ -159,7 +165,7 @@ func (n *Node) assemble() (err error) {
 		CellLabel: cfg.CellLabel, ReplicaDir: n.replicaDir(), Standing: n.standing, Full: n.isFull,
 		Unopened: n.hasUnopened, Idle: n.isIdle, HeldSources: n.heldSources, OldReplicas: n.isOldCopy, ProofStands: n.proofStands,
 		Peers: cfg.Peers, Retention: cfg.Retention, ReplaceAfter: cfg.ReplaceAfter, TrustDisk: cfg.TrustDisk, Markers: cfg.Markers,
-		FirstAdmin: firstAdmin, Transport: n.transport, Logger: n.log, Registerer: n.registry, Now: cfg.Now, FS: cfg.FS,
+		FirstAdmin: firstAdmin, Key: key, Transport: n.transport, Logger: n.log, Registerer: n.registry, Now: cfg.Now, FS: cfg.FS,
 		CheckEnds: n.ingest.CheckEnds, SaveEnds: n.ingest.SaveEnds, Extents: n.ingest.Extents, Search: n.ingest.Search,
 		Shards: n.shardReports, Outliers: n.outliers,
 		Account: n.account, Reserve: n.reserve,

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/base/sleep"
+	"github.com/lacuna-archive/lacuna/internal/placement"
 )
 
 // warnings returns what will stop this node unless an operator acts.
@@ -20,6 +21,10 @@ func (n *Node) warnings() (found []string) {
 	}
 	if n.cfg.Credentials != nil {
 		troubles = append(troubles, n.cfg.Credentials.Trouble(time.Now()))
+		if n.keeper.Current().SharedKeyLeft && n.cfg.Credentials.Key() == placement.SharedKey {
+			troubles = append(troubles, fmt.Errorf("node.pem is shared with a node that was removed, which could pose as this one; "+
+				"run lacuna init --node %s, and give this node the new file", n.cfg.Name))
+		}
 	}
 	for _, err := range troubles {
 		if err != nil {

@@ -12,9 +12,11 @@ import (
 
 func TestTheHandshakeAndFramesKeepTheirBytes(t *testing.T) {
 	goldentest.Message[failure](t, "failure", 1)
+	goldentest.Message[hello](t, "greeting", 1)
 
 	var b bytes.Buffer
 	greeting := *goldentest.Full[hello]()
+	greeting.Revoked = false // the sample is older than that field
 	if err := writeHello(&b, greeting); err != nil {
 		t.Fatal(err)
 	}

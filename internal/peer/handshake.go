@@ -47,6 +47,8 @@ type hello struct {
 	// A listener that refuses gives its reason, or the address where the dialer's twin runs.
 	Refusal string `json:"refusal,omitempty"`
 	Twin    string `json:"twin,omitempty"`
+	// Revoked says that the reason is a key that no waiting will make valid.
+	Revoked bool `json:"revoked,omitempty"`
 }
 
 // refusal is a handshake that failed because of how the nodes are set up.
@@ -141,7 +143,10 @@ func (t *Transport) greet(socket net.Conn, ours hello) (hello, error) {
 	if err == nil {
 		err = mismatch(ours, theirs)
 	}
-	if s := t.screen.Load(); s != nil && err == nil && theirs.Cluster == ours.Cluster {
+	if err == nil {
+		_, err = t.certify(socket, theirs.From)
+	}
+	if s := t.screen.Load(); s != nil && err == nil && theirs.Cluster == ours.Cluster && theirs.Introduction != nil {
 		(*s).Answered(theirs.From, theirs.Introduction)
 	}
 	switch {
@@ -149,6 +154,8 @@ func (t *Transport) greet(socket net.Conn, ours hello) (hello, error) {
 		return theirs, err
 	case theirs.Twin != "":
 		return theirs, t.foundTwin(theirs.Twin)
+	case theirs.Revoked:
+		return theirs, t.foundRevoked(refusal(theirs.Refusal))
 	case theirs.Refusal != "":
 		return theirs, refusal(theirs.Refusal)
 	}
@@ -156,7 +163,11 @@ func (t *Transport) greet(socket net.Conn, ours hello) (hello, error) {
 }
 
 // judge returns why a caller is refused, and notes it in the reply where the caller cannot tell.
-func (t *Transport) judge(theirs hello, ours *hello) error {
+func (t *Transport) judge(socket net.Conn, theirs hello, ours *hello) error {
+	if revoked, err := t.certify(socket, theirs.From); err != nil {
+		ours.Refusal, ours.Revoked, ours.Introduction = err.Error(), revoked, nil
+		return err
+	}
 	if s := t.screen.Load(); s != nil && theirs.To == t.cfg.Name && theirs.Purpose != purposeIdentify {
 		(*s).Called(theirs.From, theirs.Cluster, theirs.Introduction)
 	}
@@ -245,7 +256,7 @@ func (t *Transport) welcome(socket net.Conn) (hello, error) {
 		return theirs, err
 	}
 	ours := t.hello(theirs.From, "")
-	refused := t.judge(theirs, &ours)
+	refused := t.judge(socket, theirs, &ours)
 	if err := errors.Join(refused, writeHello(socket, ours)); err != nil {
 		return theirs, err
 	}

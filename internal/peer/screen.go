@@ -14,6 +14,8 @@ type Screen interface {
 	Introduce() json.RawMessage
 	// Admit returns why this node must not talk to one that introduced itself so.
 	Admit(node string, introduction json.RawMessage) error
+	// Certified returns why no node of that name is let in with a key of its own, or with a shared one. It comes first.
+	Certified(node string, ownKey bool) (revoked bool, _ error)
 	// Called tells of a node, of any cluster, that has dialed this one by its name. It comes before Admit.
 	Called(node, cluster string, introduction json.RawMessage)
 	// Answered tells of a node of this cluster that this one has dialed by its name, whether or not it refuses.

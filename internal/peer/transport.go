@@ -63,8 +63,8 @@ type Config struct {
 	Listener net.Listener
 	// TLS, if set, secures both accepted and dialed connections.
 	TLS *tls.Config
-	// DroppedCAs, if set, counts the CAs that TLS has stopped trusting. Each rise ends all connections.
-	DroppedCAs func() uint64
+	// Trust, if set, goes with TLS.
+	Trust Trust
 	// Dial opens a connection to a node. The default dials TCP; tests cut links here.
 	Dial   func(ctx context.Context, node, address string) (net.Conn, error)
 	Logger *slog.Logger
@@ -89,6 +89,8 @@ type Transport struct {
 
 	life      string // tells this process from others of the same name
 	twin      chan error
+	revoked   chan error
+	keyChecks atomic.Uint64
 	screen    atomic.Pointer[Screen]
 	screenSet chan struct{}
 	guests    sync.Map // node → *hello of the heartbeat that it keeps going here
@@ -117,6 +119,7 @@ func New(cfg Config) *Transport {
 	}
 	t := &Transport{
 		cfg: cfg, began: time.Now(), life: rand.Text(), twin: make(chan error, 1), screenSet: make(chan struct{}),
+		revoked: make(chan error, 1),
 	}
 	t.ctx, t.stop = context.WithCancel(context.Background())
 	t.streams = newStreamListener(t.ctx, cfg.Listener.Addr())

@@ -30,6 +30,10 @@ type Cluster struct {
 	CellLabel string
 	// ReceiptKey is the secret with which receipts are signed. It is empty until ToldFeatures is on.
 	ReceiptKey string
+	// Revoked names the nodes that were removed with a key of their own. No peer may go by those names.
+	Revoked []string
+	// SharedKeyLeft says that a node was removed with the shared key, which therefore admits no new member.
+	SharedKeyLeft bool
 }
 
 // NodeState says what is to become of a node.
@@ -60,6 +64,8 @@ type Node struct {
 	FoundingDisk string
 	// Cell is the cell whose shards it takes.
 	Cell int
+	// Key is the kind that it last reported.
+	Key Key `json:",omitempty"`
 }
 
 // Shard is where one shard's replicas are.

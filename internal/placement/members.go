@@ -81,11 +81,11 @@ func (c *Cluster) Join(n Node) (*Cluster, error) {
 	next := c.Clone()
 	if i, ok := c.nodeIndex(n.Name); ok {
 		next.Nodes[i].moveTo(n.Addr)
-		next.Nodes[i].Zone = n.Zone
+		next.Nodes[i].Zone, next.Nodes[i].Key = n.Zone, c.KeyToRecord(n.Key)
 	} else {
 		next.Nodes = slices.Insert(next.Nodes, i, Node{
 			Name: n.Name, Addr: n.Addr, Zone: n.Zone, Retention: NoRetentionFlag, State: Active,
-			Cell: c.cellForNewcomer(n),
+			Cell: c.cellForNewcomer(n), Key: c.KeyToRecord(n.Key),
 		})
 	}
 	return next, nil

@@ -85,8 +85,12 @@ func (c *Cluster) Rebalance(v *Survey) *Cluster {
 	for m.begin() {
 	}
 	m.Nodes = slices.DeleteFunc(m.Nodes, func(n Node) bool {
-		return n.State == Leaving && !slices.Contains(c.Voters, n.Name) &&
+		gone := n.State == Leaving && !slices.Contains(c.Voters, n.Name) &&
 			!slices.ContainsFunc(m.Cluster.Shards, func(s Shard) bool { return s.Keeps(n.Name) })
+		if gone {
+			m.revokeKey(n)
+		}
+		return gone
 	})
 	if slices.Equal(m.Cluster.Shards, c.Shards) && slices.EqualFunc(m.Nodes, c.Nodes, sameCell) {
 		return nil

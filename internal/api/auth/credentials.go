@@ -10,11 +10,13 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/base/reread"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/placement"
 )
 
 // The files that Init writes.
@@ -23,11 +25,14 @@ const (
 	CAKeyFile      = "ca.key"      // for issuing again; no node needs it
 	NodeFile       = "node.pem"    // all that a node needs
 	AdminTokenFile = "admin.token" // for the operator
+	nodesFolder    = "nodes"       // has a folder for each node with a NodeFile of its own
 )
 
 const (
 	// peerName is the name by which nodes verify each other, whatever their addresses.
 	peerName = "node.lacuna.invalid"
+	// sharedSubject is the common name of a certificate that any node may show. One of its own has the node's name after that.
+	sharedSubject = "Lacuna node"
 	// adminBlock is the PEM block of NodeFile that holds the hash of the first admin token.
 	adminBlock = "LACUNA ADMIN TOKEN HASH"
 	// While the CA is being changed, one of these blocks holds the one that is trusted but does not sign.
@@ -38,6 +43,7 @@ const (
 type Credentials struct {
 	file    *reread.Files[*issued]
 	dropped atomic.Uint64
+	node    atomic.Pointer[string] // that uses them
 }
 
 // issued is the content of a NodeFile.
@@ -64,6 +70,14 @@ func Load(dir string) (*Credentials, error) {
 			return nil, fmt.Errorf("%s is not used, since it shares no CA with the file before; "+
 				"if it is the right one, restart the node", path)
 		}
+		if last != nil && last.holder() != "" && last.holder() != next.holder() {
+			return nil, fmt.Errorf("%s is not used, since it is not that of node %s; copy the right one", path, last.holder())
+		}
+		if name := c.node.Load(); name != nil {
+			if err := next.checkHolder(*name); err != nil {
+				return nil, err
+			}
+		}
 		dropped := func(ca *x509.Certificate) bool { return !next.trusts(ca) }
 		if last != nil && slices.ContainsFunc(last.authorities, dropped) {
 			c.dropped.Add(1)
@@ -72,7 +86,7 @@ func Load(dir string) (*Credentials, error) {
 		return next, nil
 	}, path)
 	if errors.As(err, new(*fs.PathError)) {
-		return nil, fmt.Errorf("the credentials folder needs the %s that lacuna init made: %w", NodeFile, err)
+		return nil, fmt.Errorf("the credentials folder needs the %s that lacuna init made for this node: %w", NodeFile, err)
 	} else if err != nil {
 		return nil, err
 	}
@@ -85,6 +99,36 @@ func (i *issued) trusts(ca *x509.Certificate) bool {
 
 // DroppedCAs returns how often a CA has lost the node's trust. It does not look at the file, so it is quick.
 func (c *Credentials) DroppedCAs() uint64 { return c.dropped.Load() }
+
+// Holder returns the one node that may show a certificate, or "" if it is shared.
+func (*Credentials) Holder(leaf *x509.Certificate) string { return holderOf(leaf) }
+
+func holderOf(leaf *x509.Certificate) string {
+	return strings.TrimSpace(strings.TrimPrefix(leaf.Subject.CommonName, sharedSubject))
+}
+
+func (i *issued) holder() string { return holderOf(i.certificate.Leaf) }
+
+func (i *issued) checkHolder(node string) error {
+	if i.holder() != "" && i.holder() != node {
+		return fmt.Errorf("this %s is that of node %s; give node %s its own, which lacuna init --node %[3]s makes", NodeFile, i.holder(), node)
+	}
+	return nil
+}
+
+// CheckHolder refuses another node's file, now and when it is renewed.
+func (c *Credentials) CheckHolder(node string) error {
+	c.node.Store(&node)
+	return c.file.Get().checkHolder(node)
+}
+
+// Key tells whether the node's key is its own.
+func (c *Credentials) Key() placement.Key {
+	if c.file.Get().holder() == "" {
+		return placement.SharedKey
+	}
+	return placement.OwnKey
+}
 
 // Expiry returns when the node's certificate ends, or its CA's if that is earlier.
 func (c *Credentials) Expiry() time.Time {

@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/base/vfs"
+	"github.com/lacuna-archive/lacuna/internal/placement"
 )
 
 const (
@@ -29,10 +30,15 @@ const (
 
 var hostName = regexp.MustCompile(`^(\*\.)?[a-zA-Z0-9_-]{1,63}(\.[a-zA-Z0-9_-]{1,63})*$`)
 
-// Init makes the credentials that a folder lacks, and issues NodeFile anew. Clients may reach
-// nodes by the given host names and addresses, by those of the previous NodeFile, and on loopback.
-// It returns that list.
-func Init(dir string, hosts []string) ([]string, error) {
+// Init makes the credentials that a folder lacks. It issues a NodeFile for each of the given nodes, and anew each that
+// the folder has. With neither, it issues one that all nodes share. Clients may reach nodes by the given host names
+// and addresses, by those of the previous files, and on loopback. It returns that list.
+func Init(dir string, hosts []string, nodes ...string) ([]string, error) {
+	for _, node := range nodes {
+		if err := placement.CheckNodeName(node); err != nil {
+			return nil, err
+		}
+	}
 	for _, host := range hosts {
 		if net.ParseIP(host) == nil && !hostName.MatchString(host) {
 			return nil, fmt.Errorf("%q is no host name or IP address; leave out any scheme and port", host)
@@ -52,10 +58,66 @@ func Init(dir string, hosts []string) ([]string, error) {
 	if !strings.HasPrefix(string(secret), secretPrefix) {
 		return nil, fmt.Errorf("%s holds no token; remove it to get a new one", filepath.Join(dir, AdminTokenFile))
 	}
-	hosts = slices.Concat(hosts, []string{"localhost", "127.0.0.1", "::1"}, previousHosts(dir))
+	public, hash := encodePEM("CERTIFICATE", ca.Leaf.Raw), Hash(strings.TrimSpace(string(secret)))
+	common := slices.Concat(public, encodePEM(adminBlock, hash[:]))
+	other, err := otherCA(dir)
+	if err != nil {
+		return nil, err
+	}
+	if other != nil {
+		common = append(common, pem.EncodeToMemory(other)...)
+		public = append(public, encodePEM("CERTIFICATE", other.Bytes)...)
+	}
+	nodes = slices.Compact(slices.Sorted(slices.Values(slices.Concat(nodes, Holders(dir)))))
+	if len(nodes) == 0 {
+		nodes = []string{""}
+	}
+	hosts = slices.Concat(hosts, []string{"localhost", "127.0.0.1", "::1"})
+	for _, node := range nodes {
+		hosts = append(hosts, previousHosts(FolderOf(dir, node))...)
+	}
 	hosts = slices.Compact(slices.Sorted(slices.Values(hosts)))
+	for _, node := range nodes {
+		own, err := issue(nodeTemplate(node, hosts), nodeYears, &ca)
+		if err == nil {
+			err = vfs.OS.MkdirAll(FolderOf(dir, node))
+		}
+		if err == nil {
+			err = vfs.WriteFile(vfs.OS, filepath.Join(FolderOf(dir, node), NodeFile), append(own, common...))
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	if err := vfs.WriteFile(vfs.OS, filepath.Join(dir, CAFile), public); err != nil {
+		return nil, err
+	}
+	return hosts, os.Chmod(filepath.Join(dir, CAFile), 0o644)
+}
+
+// FolderOf returns where Init puts a node's own NodeFile, or for "" the shared one.
+func FolderOf(dir, node string) string {
+	if node == "" {
+		return dir
+	}
+	return filepath.Join(dir, nodesFolder, node)
+}
+
+// Holders returns the nodes for which a folder has a NodeFile, with "" for a shared one.
+func Holders(dir string) (nodes []string) {
+	if exists(filepath.Join(dir, NodeFile)) {
+		nodes = append(nodes, "")
+	}
+	own, _ := fs.Glob(os.DirFS(dir), nodesFolder+"/*/"+NodeFile) // the pattern is sound
+	for _, file := range own {
+		nodes = append(nodes, filepath.Base(filepath.Dir(file)))
+	}
+	return nodes
+}
+
+func nodeTemplate(node string, hosts []string) *x509.Certificate {
 	template := &x509.Certificate{
-		Subject:     pkix.Name{CommonName: "Lacuna node"},
+		Subject:     pkix.Name{CommonName: strings.TrimSpace(sharedSubject + " " + node)},
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
 		DNSNames:    []string{peerName},
@@ -67,27 +129,7 @@ func Init(dir string, hosts []string) ([]string, error) {
 			template.DNSNames = append(template.DNSNames, host)
 		}
 	}
-	node, err := issue(template, nodeYears, &ca)
-	if err != nil {
-		return nil, err
-	}
-	public, hash := encodePEM("CERTIFICATE", ca.Leaf.Raw), Hash(strings.TrimSpace(string(secret)))
-	node = slices.Concat(node, public, encodePEM(adminBlock, hash[:]))
-	other, err := otherCA(dir)
-	if err != nil {
-		return nil, err
-	}
-	if other != nil {
-		node = append(node, pem.EncodeToMemory(other)...)
-		public = append(public, encodePEM("CERTIFICATE", other.Bytes)...)
-	}
-	if err := vfs.WriteFile(vfs.OS, filepath.Join(dir, NodeFile), node); err != nil {
-		return nil, err
-	}
-	if err := vfs.WriteFile(vfs.OS, filepath.Join(dir, CAFile), public); err != nil {
-		return nil, err
-	}
-	return hosts, os.Chmod(filepath.Join(dir, CAFile), 0o644)
+	return template
 }
 
 // authority returns the folder's CA, which it makes only if the folder holds no credentials at all.

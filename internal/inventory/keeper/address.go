@@ -2,6 +2,7 @@ package keeper
 
 import (
 	"context"
+	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/peer"
 	"github.com/lacuna-archive/lacuna/internal/placement"
@@ -41,13 +42,19 @@ func (l *leader) relocate() error {
 	return err
 }
 
-// stayRegistered gives this node's address and zone again whenever a later revision has others, or none.
+// stayRegistered gives this node's address, zone and kind of key again whenever the inventory has others, or none.
 func (k *Keeper) stayRegistered() error {
-	for s := range k.Watch(k.ctx) {
-		if n, member := s.Node(k.cfg.Name); member && (n.Addr != k.cfg.Addr || n.Zone != k.cfg.Zone) {
+	for tick := time.Tick(keyEvery); k.ctx.Err() == nil; {
+		s, changed := k.ledger.Watch()
+		if n, member := s.Node(k.cfg.Name); member && (n.Addr != k.cfg.Addr || n.Zone != k.cfg.Zone || n.Key != s.KeyToRecord(k.cfg.key())) {
 			if err := k.register(); err != nil {
 				return err
 			}
+		}
+		select {
+		case <-changed:
+		case <-tick:
+		case <-k.ctx.Done():
 		}
 	}
 	return nil

@@ -67,6 +67,8 @@ type Config struct {
 	Markers marker.Host
 	// FirstAdmin, if set, gives a token that is added unless the inventory has ever held it.
 	FirstAdmin func() *inventory.Token
+	// Key, if set, gives the kind of key that the node has now.
+	Key func() placement.Key
 
 	Transport *peer.Transport
 	// Account is the memory for declarations that other nodes pass on. Default: 2 GiB.
@@ -197,13 +199,7 @@ func Open(cfg Config) (*Keeper, error) {
 	k.registerMetrics()
 	k.tasks.Go(k.followCluster)
 	k.tasks.Go(k.run)
-	k.tasks.Go(func() {
-		select {
-		case err := <-k.peers.Twin():
-			k.fail(err)
-		case <-k.ctx.Done():
-		}
-	})
+	k.tasks.Go(k.stopIfTold)
 	return k, nil
 }
 
@@ -363,6 +359,7 @@ func (k *Keeper) followCluster() {
 	var last *placement.Cluster
 	for s := range k.Watch(k.ctx) {
 		if s.Cluster != last {
+			k.followKeys(last, s.Cluster)
 			last = s.Cluster
 			k.setPeers(last)
 		}

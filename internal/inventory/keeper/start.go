@@ -112,14 +112,15 @@ func (k *Keeper) watchForStrangers() error {
 	return nil
 }
 
-// register joins the cluster, or corrects the node's address and zone.
+// register joins the cluster, or corrects the node's address, zone and kind of key.
 func (k *Keeper) register() error {
-	self := k.cfg.self()
 	for {
-		s := k.Current()
+		s, self := k.Current(), k.cfg.self()
+		self.Key = s.KeyToRecord(k.cfg.key())
 		n, member := s.Node(self.Name)
 		switch {
-		case member && n.Addr == self.Addr && n.Zone == self.Zone:
+		// A change of the key alone needs a leader too, and must not hold a start up.
+		case member && n.Addr == self.Addr && n.Zone == self.Zone && (n.Key == self.Key || !k.ready.Load()):
 			return k.rememberMembership(s)
 		case !member && k.identity.Load().removedBy(s):
 			return ErrRemoved

@@ -128,7 +128,7 @@ func (f *federation) found() {
 		scheme := "http://"
 		if f.credentials != "" {
 			var err error
-			h.cfg.Credentials, err = auth.Load(f.credentials)
+			h.cfg.Credentials, err = auth.Load(auth.FolderOf(f.credentials, h.name))
 			f.must(err)
 			scheme = "https://"
 		}
@@ -153,12 +153,12 @@ func (f *federation) found() {
 
 func (f *federation) secure() {
 	f.credentials = f.newFolder()
-	var hosts []string
+	var hosts, nodes []string
 	for i := range mostNodes {
 		host, _, _ := strings.Cut(address(i, 0), ":")
-		hosts = append(hosts, host)
+		hosts, nodes = append(hosts, host), append(nodes, nodeName(i))
 	}
-	_, err := auth.Init(f.credentials, hosts)
+	_, err := auth.Init(f.credentials, hosts, nodes...)
 	f.must(err)
 }
 

@@ -1,0 +1,185 @@
+package e2e
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/api/auth"
+	"github.com/lacuna-archive/lacuna/internal/base/vfs"
+	"github.com/lacuna-archive/lacuna/internal/base/waittest"
+	"github.com/lacuna-archive/lacuna/internal/lab/memnet"
+	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
+	"github.com/lacuna-archive/lacuna/internal/node"
+	"github.com/lacuna-archive/lacuna/internal/peer"
+)
+
+// keyed is a cluster of four whose nodes each have a folder of credentials.
+type keyed struct {
+	*nodetest.Cluster
+	t        *testing.T
+	operator string
+	folders  map[string]string
+	admin    *client.Client
+}
+
+// startKeyed gives the named nodes keys of their own. With none, all share one.
+func startKeyed(t *testing.T, holders ...string) *keyed {
+	k := &keyed{t: t, operator: t.TempDir(), folders: map[string]string{}}
+	k.issue(holders...)
+	k.Cluster = nodetest.StartInMemory(t, 4, func(cfg *node.Config) {
+		k.folders[cfg.Name] = t.TempDir()
+		k.handOut(cfg.Name)
+		cfg.Credentials = k.load(k.folders[cfg.Name])
+	})
+	transport := k.Transport.(*http.Transport)
+	transport.TLSClientConfig = &tls.Config{RootCAs: x509.NewCertPool()}
+	transport.TLSClientConfig.RootCAs.AppendCertsFromPEM(k.read(k.operator, auth.CAFile))
+	var err error
+	k.admin, err = client.New(client.Config{
+		URLs: k.URLs()[:3], Transport: transport, Token: strings.TrimSpace(string(k.read(k.operator, auth.AdminTokenFile))),
+	})
+	must(t, err)
+	t.Cleanup(func() { k.admin.Close() })
+	return k
+}
+
+func (k *keyed) read(folder, name string) []byte {
+	data, err := os.ReadFile(filepath.Join(folder, name))
+	must(k.t, err)
+	return data
+}
+
+func (k *keyed) issue(nodes ...string) {
+	_, err := auth.Init(k.operator, nil, nodes...)
+	must(k.t, err)
+}
+
+func (k *keyed) load(folder string) *auth.Credentials {
+	credentials, err := auth.Load(folder)
+	must(k.t, err)
+	return credentials
+}
+
+func (k *keyed) copyKey(from, to string) string {
+	must(k.t, vfs.WriteFile(vfs.OS, filepath.Join(to, auth.NodeFile), k.read(from, auth.NodeFile)))
+	return to
+}
+
+// handOut gives a node its own file if there is one, and else the shared one.
+func (k *keyed) handOut(name string) {
+	from := k.operator
+	if slices.Contains(auth.Holders(from), name) {
+		from = auth.FolderOf(from, name)
+	}
+	k.copyKey(from, k.folders[name])
+}
+
+// keep copies the key that a node has now.
+func (k *keyed) keep(name string) *auth.Credentials {
+	return k.load(k.copyKey(k.folders[name], k.t.TempDir()))
+}
+
+// expectRefusal greets n1 with a key, under a name.
+func (k *keyed) expectRefusal(key *auth.Credentials, name, reason string) {
+	k.t.Helper()
+	listener, err := memnet.New(0).Start(name).Listen("127.0.0.1:1")
+	must(k.t, err)
+	caller := peer.New(peer.Config{Name: name, Listener: listener, TLS: key.PeerTLS(),
+		Dial: func(ctx context.Context, _, address string) (net.Conn, error) {
+			return k.Transport.(*http.Transport).DialContext(ctx, "tcp", address)
+		}})
+	defer caller.Close()
+	caller.SetPeers(map[string]string{"n1": k.Config(0).PeerListen})
+	time.Sleep(time.Second)
+	if err := caller.Refusal(); err == nil || !strings.Contains(err.Error(), reason) {
+		k.t.Errorf("%s gets %v, and not %q", name, err, reason)
+	}
+}
+
+func (k *keyed) remove(name string) {
+	must(k.t, k.admin.SetMemberState(k.t.Context(), name, "leaving"))
+	waittest.Eventually(k.t, name+" is removed", func() bool {
+		members, err := k.admin.CurrentMembers(k.t.Context())
+		return err == nil && !slices.ContainsFunc(members, func(m client.Member) bool { return m.Name == name })
+	})
+}
+
+func (k *keyed) awaitWarnings(text string, want int) {
+	k.t.Helper()
+	waittest.Eventually(k.t, "the warnings are as expected", func() bool {
+		status, err := k.admin.Cluster(k.t.Context())
+		return err == nil && strings.Count(strings.Join(status.Warnings, "\n"), text) == want
+	})
+}
+
+func TestARemovalRevokesTheNodesKey(t *testing.T) {
+	t.Parallel()
+	waittest.InVirtualTime(t, func(t *testing.T) {
+		k := startKeyed(t, "n1", "n2", "n3", "n4")
+		first := k.keep("n4")
+		k.issue("n5")
+		k.handOut("n4")
+		k.Stop(3)
+		k.remove("n4")
+		for _, key := range []*auth.Credentials{first, k.keep("n4")} {
+			k.expectRefusal(key, "n4", "revoked")
+			k.expectRefusal(key, "n2", `the certificate of node "n4"`)
+			k.expectRefusal(key, "n9", `the certificate of node "n4"`)
+		}
+
+		k.Start(3) // it was away, and learns of its removal only from being refused
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		if err := k.Node(3).Run(ctx); err != nil || ctx.Err() != nil {
+			t.Errorf("the removed node does not end in good order: %v, %v", err, ctx.Err())
+		}
+		k.Stop(3)
+		k.Stop(1)
+		k.Wipe(1)
+		k.Start(1)
+		k.Join()
+		k.WaitReady()
+
+		mistaken := *k.Config(3)
+		mistaken.Credentials = k.keep("n2")
+		if _, err := node.Start(mistaken); err == nil || !strings.Contains(err.Error(), "lacuna init --node n4") {
+			t.Errorf("a start with another node's file gives %v", err)
+		}
+	})
+}
+
+func TestNodesThatShareAKeyGetTheirOwnWhileServing(t *testing.T) {
+	t.Parallel()
+	waittest.InVirtualTime(t, func(t *testing.T) {
+		k := startKeyed(t)
+		shared := k.keep("n4")
+		fleet(t, k.admin, 1)
+		k.remove("n4")
+		k.Stop(3)
+		k.expectRefusal(shared, "n9", "lacuna init --node n9")
+		k.issue("n1", "n2", "n3")
+		for i, name := range []string{"n1", "n2", "n3"} {
+			k.awaitWarnings("could pose", 3-i)
+			k.handOut(name)
+			for n := range int64(30) {
+				result, err := k.admin.Write(t.Context(), &client.Write{Runs: []client.Run{runOf(0, 30*int64(i)+n+1, 1)}})
+				must(t, err)
+				must(t, result.Err())
+				time.Sleep(200 * time.Millisecond)
+			}
+		}
+		k.awaitWarnings("could pose", 0)
+		k.expectRefusal(shared, "n2", "needs its own")
+		k.WaitReady()
+	})
+}

@@ -1,0 +1,64 @@
+package keeper
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/internal/base/sleep"
+	"github.com/lacuna-archive/lacuna/internal/placement"
+)
+
+const (
+	// keyEvery is how often a node looks whether it has been given another kind of key.
+	keyEvery = 2 * time.Second
+	// revokedGrace is how long a revoked key's connections last. In that time a removed node hears of its removal.
+	revokedGrace = 2 * time.Second
+)
+
+func (cfg *Config) key() placement.Key {
+	if cfg.Key == nil {
+		return ""
+	}
+	return cfg.Key()
+}
+
+func (k screen) Certified(node string, ownKey bool) (revoked bool, _ error) {
+	key := placement.SharedKey
+	if ownKey {
+		key = placement.OwnKey
+	}
+	err := k.Current().CheckKey(node, key)
+	return errors.Is(err, placement.ErrRevoked), err
+}
+
+// followKeys ends the connections of those whom a change of the cluster shuts out.
+func (k *Keeper) followKeys(before, after *placement.Cluster) {
+	if before == nil || slices.Equal(before.Sharers(), after.Sharers()) && slices.Equal(before.Revoked, after.Revoked) &&
+		before.SharedKeyLeft == after.SharedKeyLeft && before.ID == after.ID {
+		return
+	}
+	k.tasks.Go(func() {
+		if sleep.For(k.ctx, revokedGrace) == nil {
+			k.peers.CheckKeysAgain()
+		}
+	})
+}
+
+// stopIfTold fails the node once a peer has found its twin, or says that it was removed while it was away.
+func (k *Keeper) stopIfTold() {
+	for {
+		select {
+		case err := <-k.peers.Twin():
+			k.fail(err)
+		case err := <-k.peers.Revoked():
+			if k.identity.Load().MemberAt > 0 {
+				err = fmt.Errorf("%w (%w)", ErrRemoved, err)
+			}
+			k.fail(err)
+		case <-k.ctx.Done():
+			return
+		}
+	}
+}
