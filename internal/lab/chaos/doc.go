@@ -9,6 +9,6 @@
 // The faults stay within the promises' terms in one way only: after one node has lost data, no
 // other does until the cluster is whole again. Everything else may come together.
 //
-// A seed or a list fixes what happens and in what order, but not how goroutines interleave. A replay therefore
-// shows a failure often, not always, and a failure keeps its evidence.
+// A seed or a list fixes what happens and in what order. Under .ci/repeatable, -schedule also fixes how a list's
+// goroutines interleave. Otherwise a replay shows a failure often, not always. A failure keeps its evidence.
 package chaos
