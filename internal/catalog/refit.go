@@ -224,6 +224,7 @@ func (r *Refit) follow(terms []*Machine, step *wire.Declaration, read map[model.
 	if since == model.Forever {
 		since = max(step.Restore.Follows, terms[0].Since, terms[0].Start)
 	}
+	since = model.Floor(since, r.handoverPeriod(last, terms[0]))
 	r.bequeath(terms, step.Machines, since)
 	terms = slices.DeleteFunc(slices.Clone(terms), func(m *Machine) bool { return m.End <= since })
 	if len(terms) == 0 || since <= sinceOf(last) {
@@ -242,6 +243,32 @@ func (r *Refit) follow(terms []*Machine, step *wire.Declaration, read map[model.
 		terms[at] = m.numbered(max(m.Term(), last.Term+1+at))
 	}
 	return terms, nil
+}
+
+// handoverPeriod returns the period on whose slots a backup's term must end before the next one of the archive. That is
+// any time, unless a metric goes between a stream and a target there, since no slot may count from both.
+func (r *Refit) handoverPeriod(last *wire.Machine, next *Machine) int64 {
+	var period int64
+	for i := range next.Streams {
+		s, name := &next.Streams[i], r.base.MetricName(next.Streams[i].Metric)
+		if s.Target == nil && HasTargetFor(last, name) {
+			period = max(period, 1)
+		}
+		for metric, in := range last.Streams {
+			if s.Target == nil || in.Target != nil {
+				continue
+			}
+			if _, answers := s.Target.Limits(metric); answers {
+				period = max(period, int64(in.Period))
+			}
+		}
+	}
+	for _, in := range last.Streams {
+		if period != 0 && in.Target != nil {
+			period = max(period, int64(in.Period))
+		}
+	}
+	return max(period, 1)
 }
 
 // bequeath gives the backup's last term the streams which only the archive had before some time, in any of its terms.

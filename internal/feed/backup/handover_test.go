@@ -58,6 +58,21 @@ func TestOneMachineStaysOneHoweverEachSideCarriesAMetric(t *testing.T) {
 	}
 }
 
+func TestOneMachineHandsAMetricOverWithinASlotOfTheBackup(t *testing.T) {
+	t.Parallel()
+	old, fresh := newStory(t), newStory(t)
+	old.carry("n1", carriers["beside"], 0)
+	finer := scraped(4, "jobs")
+	target := finer.Streams[nodeTarget]
+	target.Period = client.Hour / 2
+	finer.Start, finer.Streams[nodeTarget] = new(day(4)+model.Hour/2), target
+	fresh.declare(finer)
+	if renamed := fresh.told(asOne, old.backUpOn(1)).Renamed; len(renamed) > 0 {
+		t.Errorf("it has renamed %v", renamed)
+	}
+	fresh.expect("", 0, once)
+}
+
 func TestOneMachineFollowsABackupWhoseResetReachesIntoItsTime(t *testing.T) {
 	t.Parallel()
 	old, fresh := newStory(t), newStory(t)
