@@ -50,6 +50,19 @@ That also needs no fence: a node that has yet to hear of a void does what it wou
 Each slice remembers its corrected machines, and the span that they cover. An archive without any pays one test for each question. Otherwise a question passes over the slices of other sites and times.
 Answers name voids and retractions. Given-up time changes no figure, and after an upgrade doubted pauses may be on every machine, so those are left to the list.
 
+## What it costs
+
+Milliseconds for five days by the hour, of a site with 267 machines, as a level and with `over=avg`. Each is the best of 25 on a busy machine, and the void is one hour long.
+
+| voided | before the void | across it | after it | another site |
+|---|---|---|---|---|
+| nothing | 0.8, 1.2 | 0.7, 1.2 | 0.5, 1.0 | 0.7, 1.5 |
+| one machine | 1.1, 8.4 | 0.9, 1.4 | 0.8, 1.2 | 0.6, 0.9 |
+| the site, with each earlier part read by itself | 33, 24 | 29, 44 | 0.5, 1.0 | 0.7, 0.8 |
+| **the site, with the parts of a slice read together** | 6.2, 5.6 | 15, 38 | 0.6, 1.0 | 0.5, 0.7 |
+
+So the present costs nothing more. What remains was not profiled. A part counts its hidden readings up to the next hole, and a day in which a source hides any is read source by source for its whole batch.
+
 ## What went wrong
 
 - A part's pauses need no vouching, so I skipped counting the readings beyond its end. But timelines count stored readings by their numbers, and need that count. The twin found 6,725 readings where there were 6,144.

@@ -49,25 +49,29 @@ func (s Source) StoredAs() model.SourceID {
 // countingChange applies the standing voids of some machines, and hides the names of replacements.
 func (s *Catalog) countingChange(voided map[string][]Correction) *Change {
 	c := s.Next()
-	c.LastMachine |= partIDs - 1
-	open, filled := map[uint32]uint32{}, map[uint32]int{} // by the slice of the declared term
-	for _, name := range slices.Sorted(maps.Keys(voided)) {
+	alike := map[[2]uint32][]*Machine{} // by the slice of the declared term, and by how many of its machine's came before
+	for name, voids := range voided {
 		for _, m := range s.Terms(name) {
 			c.Dropped = append(c.Dropped, m.ID)
 		}
-		for _, m := range s.countedTerms(name, voided[name]) {
-			if c.Machines = append(c.Machines, m); m.ID != 0 {
-				continue
+		var before uint32
+		for _, m := range s.countedTerms(name, voids) {
+			if c.Machines = append(c.Machines, m); m.storedAs != nil {
+				key := [2]uint32{m.Slice, before}
+				alike[key], before = append(alike[key], m), before+1
 			}
-			home := s.slices[m.Slice]
-			if filled[home.ID]%SliceSize == 0 {
-				open[home.ID] = uint32(len(s.slices) + len(c.Slices))
-				c.Slices = append(c.Slices, SlicePlan{home.Site, home.Shard, home.Region})
-			}
-			filled[home.ID]++
-			c.LastMachine++
-			m.ID, m.Slice = c.LastMachine, open[home.ID]
 		}
+	}
+	// Each set gets a slice, and ids in the order of the stored ones, so that it is read as the declared slice would be.
+	c.LastMachine |= partIDs - 1
+	for _, key := range slices.SortedFunc(maps.Keys(alike), func(a, b [2]uint32) int { return slices.Compare(a[:], b[:]) }) {
+		home, machines := s.slices[key[0]], alike[key]
+		slices.SortFunc(machines, func(a, b *Machine) int { return cmp.Compare(a.ID, b.ID) })
+		for _, m := range machines {
+			c.LastMachine++
+			m.ID, m.Slice = c.LastMachine, uint32(len(s.slices)+len(c.Slices))
+		}
+		c.Slices = append(c.Slices, SlicePlan{home.Site, home.Shard, home.Region})
 	}
 	for i, name := range s.metrics {
 		if wire.IsReplacement(name) {
@@ -86,7 +90,7 @@ type part struct {
 
 func (p *part) replaces() bool { return p.storedAs.Metric() != p.Metric }
 
-// countedTerms returns the terms that some voids make of a machine's, in order. The new ones have no id.
+// countedTerms returns the terms that some voids make of a machine's, in order. The new ones have yet to get ids of their own.
 func (s *Catalog) countedTerms(name string, voids []Correction) (counted []*Machine) {
 	byMetric := map[uint32][]part{}
 	for _, m := range s.Terms(name) {
@@ -134,7 +138,7 @@ func (p *part) addTo(m *Machine, keepsID bool) *Machine {
 		m = new(*p.term)
 		m.Streams, m.Corrections = nil, nil
 		if !keepsID {
-			m.ID, m.storedAs = 0, map[uint32]model.SourceID{}
+			m.storedAs = map[uint32]model.SourceID{}
 		}
 	}
 	if !keepsID {

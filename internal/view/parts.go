@@ -31,8 +31,12 @@ func (r *Reader) borrow(i int, storedAs model.SourceID, life, span model.Span) {
 	}
 }
 
-// confineBorrowers comes before anything is read.
+// confineBorrowers comes before anything is read. If the ids still rise, as those of one slice's parts do, the parts are
+// sources like any others, and stored figures serve them. Otherwise they are read one by one.
 func (r *Reader) confineBorrowers(life func(i int) model.Span) {
+	if len(r.borrowers) == 0 || rise(r.ids) {
+		return
+	}
 	for _, b := range r.borrowers {
 		if r.ids[b.source] == b.storedAs {
 			r.store.Relist(b.source, b.unused)
@@ -40,6 +44,15 @@ func (r *Reader) confineBorrowers(life func(i int) model.Span) {
 			r.Sources[b.source].borrows = true
 		}
 	}
+}
+
+func rise(ids []model.SourceID) bool {
+	for i := 1; i < len(ids); i++ {
+		if ids[i] <= ids[i-1] {
+			return false
+		}
+	}
+	return true
 }
 
 // Extremes returns the least and the greatest stored value of source i, at any time: +Inf and -Inf if there is none.
