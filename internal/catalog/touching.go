@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -25,10 +26,10 @@ type correctedIndex struct {
 // correctedMachines is a slice's share of that.
 type correctedMachines struct {
 	once             sync.Once
-	latest           []*Machine // terms, which have the lists
+	shaped           []*Machine // terms with retracted time, or with a list that has voids
 	voided, standIns []*Machine
 	span             model.Span // covers all that their corrections shape in these terms
-	// moved tells that one of them has other terms, which may have other sites and holds.
+	// moved tells that one of them has voids and other terms, which may have other sites and holds.
 	moved bool
 }
 
@@ -48,7 +49,7 @@ func (s *Catalog) correctedIndex() *correctedIndex {
 		index.voided = map[string][]Correction{}
 		for _, slice := range s.slices {
 			slice.corrected.once.Do(slice.findCorrected)
-			if len(slice.corrected.latest) > 0 {
+			if len(slice.corrected.shaped) > 0 {
 				index.slices = append(index.slices, slice)
 			}
 			for _, m := range slice.corrected.voided {
@@ -70,17 +71,10 @@ func (s *Slice) findCorrected() {
 	found := &s.corrected
 	found.span.From = model.Forever
 	for _, m := range s.Machines {
-		shaped, reach := false, int64(0)
-		if m.Corrections != nil {
-			reach = reachIn(m)
-		}
-		for i := range m.Corrections {
-			if c := &m.Corrections[i]; c.shapes() {
-				found.span, shaped = model.Span{From: min(found.span.From, c.From-reach), To: max(found.span.To, c.To+reach)}, true
-			}
-		}
-		if shaped {
-			found.latest, found.moved = append(found.latest, m), found.moved || m.Term() > 1
+		if span := m.shapedTime(); !span.Empty() {
+			reach := reachIn(m)
+			found.span = model.Span{From: min(found.span.From, span.From-reach), To: max(found.span.To, span.To+reach)}
+			found.shaped, found.moved = append(found.shaped, m), found.moved || m.Term() > 1 && m.hasVoids()
 		}
 		if m.Label(wire.StandsFor) != "" {
 			found.standIns = append(found.standIns, m)
@@ -91,8 +85,27 @@ func (s *Slice) findCorrected() {
 	}
 }
 
-// HasCorrections is false only if none shapes any answer.
-func (s *Catalog) HasCorrections() bool { return len(s.correctedIndex().slices) > 0 }
+// shapedTime covers the voids of the term's list, and what its streams show as retracted. Those from before lists are in none.
+func (m *Machine) shapedTime() model.Span {
+	all := model.Span{From: model.Forever}
+	cover := func(span model.Span) { all = model.Span{From: min(all.From, span.From), To: max(all.To, span.To)} }
+	for i := range m.Corrections {
+		if c := &m.Corrections[i]; c.Kind == wire.Voided {
+			cover(c.Span)
+		}
+	}
+	for i := range m.Streams {
+		for _, span := range m.Streams[i].retracted() {
+			cover(span)
+		}
+	}
+	return all
+}
+
+// HasCorrections is false only if no answer names any.
+func (s *Catalog) HasCorrections() bool {
+	return s.cluster.Features >= placement.ToldFeatures && len(s.correctedIndex().slices) > 0
+}
 
 // Touching returns the corrections that shape what the machines that match have of some metrics in a span, each once
 // for every machine. The matchers must not be narrowed.
@@ -108,8 +121,8 @@ func (s *Catalog) Touching(names, matchers Matchers, span model.Span) (found []w
 		if asked == nil {
 			asked = s.asks(names, matchers)
 		}
-		for _, m := range slice.corrected.latest {
-			found = s.appendTouching(found, m, asked, span)
+		for _, m := range slice.corrected.shaped {
+			found = s.appendTouching(found, m.Name, asked, span)
 		}
 	}
 	return found
@@ -134,18 +147,18 @@ func (s *Catalog) asks(names, matchers Matchers) func(Source) bool {
 	}
 }
 
-func (s *Catalog) appendTouching(found []wire.Correction, latest *Machine, asked func(Source) bool, span model.Span) []wire.Correction {
-	terms := s.Terms(latest.Name)
+func (s *Catalog) appendTouching(found []wire.Correction, name string, asked func(Source) bool, span model.Span) []wire.Correction {
+	terms, list := s.Terms(name), s.Corrections(name)
 	reach := reachIn(terms...)
-	for i := range latest.Corrections {
-		c := &latest.Corrections[i]
+	for i := range list {
+		c := &list[i]
 		if c.From-reach >= span.To || c.To+reach <= span.From || !c.shapes() ||
-			c.Kind == wire.Voided && !slices.Contains(s.corrected.voided[latest.Name], *c) {
+			c.Kind == wire.Voided && !slices.Contains(s.corrected.voided[name], *c) {
 			continue
 		}
 		if slices.ContainsFunc(terms, func(m *Machine) bool { return s.touches(c, m, asked, span) }) {
 			named := c.describe()
-			named.Machine = latest.Name
+			named.Machine = name
 			found = append(found, named)
 		}
 	}
