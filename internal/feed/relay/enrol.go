@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/base/sleep"
+	"github.com/lacuna-archive/lacuna/internal/feed/cadence"
 	"github.com/lacuna-archive/lacuna/internal/feed/spool"
 )
 
@@ -119,7 +120,23 @@ func (r *Relay) mayBeShared(t int64) bool {
 
 // mayHaveLostParts tells whether an earlier spool may have taken what a series gave at time t, before it begins here.
 func (j *judge) mayHaveLostParts(s *series, t int64) bool {
-	return s.founder && j.mayBeShared(t) && len(s.history) > 0 && s.history[0].first < j.doubtsUntil()+j.interval
+	return s.founder && len(s.history) > 0 &&
+		(j.mayBeShared(t) && s.history[0].first < j.doubtsUntil()+j.interval || j.mayBeRemainder(t) && j.exporterFollows(s, t))
+}
+
+// exporterFollows tells whether all that is known of a series' target, its up included, begins with the scrape after time t.
+func (j *judge) exporterFollows(of *series, t int64) bool {
+	isEarlier := func(s series) bool {
+		return s.instance == of.instance && len(s.history) > 0 && s.history[0].first <= t+j.together()
+	}
+	return !of.isTarget && of.history[0].first <= t+cadence.Hold(j.interval) && j.targetOf(of, of.sender) != nil &&
+		!slices.ContainsFunc(j.book.series, isEarlier)
+}
+
+// mayBeRemainder tells whether a scrape is the book's first, and older than the spool. Even a site's first spool doubts that one,
+// since the archive that knew of an earlier spool may have been lost with it.
+func (j *judge) mayBeRemainder(t int64) bool {
+	return j.WholeBefore <= t && t < j.enrolment.made && t <= j.book.begins+j.together()
 }
 
 // untilAllHaveBegun lasts while a series could still begin that puts a scrape in doubt. The parts of a sum that waits

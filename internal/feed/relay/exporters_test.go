@@ -305,7 +305,7 @@ func TestSumsAreWhatExportersHeld(t *testing.T) {
 			w.start()
 			w.run()
 			w.check(false)
-			w.flags = func(cfg *Config) { cfg.ReplicaLabels = []string{"replica"} }
+			w.flags = func(cfg *Config) { cfg.ReplicaLabels, cfg.WholeBefore = []string{"replica"}, w.timeOf(1) }
 			if !w.passesUp || !w.passesCount {
 				w.wholeAfter = 6000
 			}

@@ -395,7 +395,16 @@ var storiesOfSums = map[string]func(*site){
 		s.send(s.series(0, "55555555", a), s.series(6, "33", b))
 		s.expectHole("55555588?")
 	},
-	"a later one does once it is told that none before it took parts": func(s *site) {
+	"but not a first scrape that a spool which was lost with its archive may have shared": func(s *site) {
+		mend := s.listen(sumRule)
+		s.send(s.series(0, "5", a), s.up(0, "1"))
+		s.send(s.series(1, "5", a), s.up(1, "1"))
+		s.send(s.series(2, "55", a), s.up(2, "11"), ofJob("gpu", s.series(1, "333")), ofJob("gpu", s.up(1, "111")))
+		s.expectHole("?888?")
+		s.follow(mend(), "--whole-before 20")
+		s.expect("5888?")
+	},
+	"a later spool stores its backlog once it is told that none before it took parts": func(s *site) {
 		mend := s.loseSpool()
 		s.expectHole("?????????")
 		s.follow(mend(), "--whole-before 20")
