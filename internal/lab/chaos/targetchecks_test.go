@@ -113,6 +113,9 @@ func (s *source) checkProfile(stored storedScrape, target *client.Target) error 
 		}
 	}
 	limits, _ := profile.Limits(slots)
+	if slices.Contains(target.Broken[slots], "min") { // no bound rests on a total of values that may be negative
+		limits.TotalMax = math.Inf(1)
+	}
 	for name, broken := range map[string]bool{
 		"min": least < limits.Min, "max": most > limits.Max, "total_max": total > limits.TotalMax, "max_series": count > limits.MaxSeries,
 	} {
