@@ -22,22 +22,18 @@ import (
 // While the archive refuses the term that has those metrics, the tail is open: it has no end, and carries over into others'
 // terms. The spool ends it in the declaration that begins its own.
 
-const (
-	uncountedInfix = "/uncounted/"
-	// tailLead is how far ahead a tail is declared to start at most. Any token may plan that far.
-	tailLead = int64(2 * client.Minute)
-)
+// tailLead is how far ahead a tail is declared to start at most. Any token may plan that far.
+const tailLead = int64(2 * client.Minute)
 
 // isUncounted tells whether a listed stream is such a target.
 func isUncounted(name string, s client.Stream) bool {
-	return s.Target != nil && tailName.MatchString(name)
+	_, isTail := wire.CutUncounted(name)
+	return s.Target != nil && isTail
 }
-
-var tailName = regexp.MustCompile(uncountedInfix + "[0-9a-f]{8}$")
 
 // tailPrefix returns how the names of a target's tails begin.
 func tailPrefix(target string) string {
-	return strings.ToValidUTF8(target[:min(len(target), wire.MaxNameBytes-len(uncountedInfix)-8)], "") + uncountedInfix
+	return strings.ToValidUTF8(target[:min(len(target), wire.MaxNameBytes-len(wire.UncountedInfix)-8)], "") + wire.UncountedInfix
 }
 
 func isOpenTail(name string, s client.Stream) bool { return isUncounted(name, s) && s.End == nil }
@@ -228,7 +224,7 @@ func (d *declarer) restateTails(ctx context.Context, losses map[string]loss) err
 		}
 		terms := d.known[machine]
 		for name, s := range l.tails {
-			beside, span := name[:strings.LastIndex(name, uncountedInfix)], model.Span{From: *cmp.Or(s.Waiting, s.History, s.Start), To: *s.End}
+			beside, span := name[:strings.LastIndex(name, wire.UncountedInfix)], model.Span{From: *cmp.Or(s.Waiting, s.History, s.Start), To: *s.End}
 			for i := range terms {
 				d.addUncounted(wanted, beside, client.Stream{Period: s.Period, Start: &span.From}, &terms[i], span, s.Target.Labels, s.Target.Profile)
 			}

@@ -2,7 +2,6 @@ package points
 
 import (
 	"cmp"
-	"encoding/binary"
 	"slices"
 	"strings"
 	"sync"
@@ -63,7 +62,7 @@ func (q *Question) Cost(sources []catalog.Source) time.Duration {
 }
 
 // NewJob cuts the sources that a replica has into tasks. The memory grows by what they hold.
-func NewJob(q *Question, selected []catalog.Selected, memory level.Memory) *Job {
+func NewJob(q *Question, selected []catalog.Selected, metricName func(uint32) string, memory level.Memory) *Job {
 	j, span := &Job{Question: q, Reads: q.Range(), memory: memory, keys: map[string]bool{}}, q.Range()
 	type kind struct {
 		shard  int
@@ -87,7 +86,7 @@ func NewJob(q *Question, selected []catalog.Selected, memory level.Memory) *Job 
 		byKind[k] = sources
 	}
 	for k, sources := range byKind {
-		j.divide(k.shard, sources)
+		j.divide(k.shard, sources, metricName)
 	}
 	return j
 }
@@ -95,10 +94,10 @@ func NewJob(q *Question, selected []catalog.Selected, memory level.Memory) *Job 
 func byID(a, b catalog.Source) int { return cmp.Compare(a.ID, b.ID) }
 
 // divide adds tasks, each of which has all the terms of its sources.
-func (j *Job) divide(shard int, sources []catalog.Source) {
+func (j *Job) divide(shard int, sources []catalog.Source, metricName func(uint32) string) {
 	slices.SortFunc(sources, byID)
 	task, cost := Task{Shard: shard}, time.Duration(0)
-	all := chains(sources)
+	all := chains(sources, metricName)
 	for k, chain := range all {
 		for _, i := range chain {
 			task.Sources, cost = append(task.Sources, sources[i]), cost+j.Question.Cost(sources[i:i+1])
@@ -116,15 +115,15 @@ func (j *Job) divide(shard int, sources []catalog.Source) {
 const streamsTogether = 64
 
 // chains returns the indexes of the sources that give the same series one after another: the terms of a stream or a target
-// that have the same labels. Each chain is in time order.
-func chains(sources []catalog.Source) [][]int {
+// that have the same labels, with its uncounted tails. Each chain is in time order.
+func chains(sources []catalog.Source, metricName func(uint32) string) [][]int {
 	all, indexes := make([][]int, 0, len(sources)), make([]int, len(sources))
 	hasTerms := slices.ContainsFunc(sources, func(s catalog.Source) bool { return s.Machine.Term() > 1 })
 	found := map[string]int{}
 	for i, s := range sources {
 		indexes[i] = i
 		if hasTerms {
-			key := chainKey(s)
+			key := chainKey(s, metricName(s.Metric))
 			if k, has := found[key]; has {
 				all[k] = append(all[k], i)
 				continue
@@ -139,8 +138,9 @@ func chains(sources []catalog.Source) [][]int {
 	return all
 }
 
-func chainKey(s catalog.Source) string {
-	return string(appendKey(binary.AppendUvarint(nil, uint64(s.Metric)), fixedLabels(nil, s), Names{AllBut: true}, Names{}))
+func chainKey(s catalog.Source, name string) string {
+	name, _ = wire.CutUncounted(name)
+	return string(appendKey(append([]byte(name), 0xff), fixedLabels(nil, s), Names{AllBut: true}, Names{}))
 }
 
 // fixedLabels returns those that all series of a source have, in order. It may use the memory of dst.

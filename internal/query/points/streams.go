@@ -25,7 +25,7 @@ const batchReadings = 1 << 21
 func (w *Worker) addStreams() error {
 	defer w.streams.batch.Forget()
 	w.streams.first, w.streams.end = 0, 0
-	all := chains(w.Sources)
+	all := chains(w.Sources, w.MetricName)
 	if w.takesGists(all) {
 		return w.addGists(all)
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/view"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/model/scrape"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // targetWork is a worker's memory for targets.
@@ -46,7 +47,7 @@ func (w *Worker) addTargets() error {
 		}
 	}()
 	candidates := catalog.CandidatesOf(w.Metrics)
-	for _, chain := range chains(w.Sources) {
+	for _, chain := range chains(w.Sources, w.MetricName) {
 		if w.hasMetricsOf(chain) {
 			continue
 		}
@@ -91,8 +92,18 @@ func (w *Worker) addTarget(chain []int, candidates func(catalog.Profile) catalog
 func (w *Worker) addMetric(terms []int, metric string, limitsOf func(*catalog.Target) (scrape.Limits, bool), unseen bool) error {
 	var chain []int
 	var limits []scrape.Limits
+	answers := func(i int) bool {
+		_, does := limitsOf(w.Sources[i].Target)
+		return does
+	}
 	for _, i := range terms {
-		if l, answers := limitsOf(w.Sources[i].Target); answers {
+		switch l, does := limitsOf(w.Sources[i].Target); {
+		case !does:
+		case len(terms) > 1 && w.isTail(i) && slices.ContainsFunc(terms, func(k int) bool { return w.givesWay(i, k) && answers(k) }):
+			if err := w.addMetric([]int{i}, metric, limitsOf, unseen); err != nil {
+				return err
+			}
+		default:
 			chain, limits = append(chain, i), append(limits, l)
 		}
 	}
@@ -120,6 +131,17 @@ func (w *Worker) addMetric(terms []int, metric string, limitsOf func(*catalog.Ta
 		return err
 	}
 	return w.addUnseen(metric)
+}
+
+func (w *Worker) isTail(source int) bool {
+	_, is := wire.CutUncounted(w.MetricName(w.Sources[source].Metric))
+	return is
+}
+
+// givesWay tells whether an uncounted tail must leave a chain to another source, since no two of a chain may overlap.
+func (w *Worker) givesWay(tail, other int) bool {
+	a, b := &w.Sources[tail], &w.Sources[other]
+	return max(a.Start, b.Start) < min(a.End, b.End) && (other < tail || !w.isTail(other))
 }
 
 // laneBytes is about what a series takes in the store's reader, beside its text.

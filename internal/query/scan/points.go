@@ -13,7 +13,7 @@ var pointWorkers = sched.Rooms[points.Worker]{Keep: (*points.Worker).IsSmall}
 
 // ScanPoints returns the rows of the input's streams and targets, in a buffer that package buffers has lent.
 func (sc *Scanner) ScanPoints(ctx context.Context, q *points.Question, in *Input) ([]byte, error) {
-	job := points.NewJob(q, slices.Concat(in.Selected, in.Targets), in.Memory)
+	job := points.NewJob(q, slices.Concat(in.Selected, in.Targets), in.Inventory.MetricName, in.Memory)
 	for i := 0; i < len(job.Tasks) && q.Function == points.Level; i++ {
 		for j := range job.Tasks[i].Sources {
 			if err := checkHeld(q.Range().From, q.Range().From-job.Reads.From, &job.Tasks[i].Sources[j], in.Inventory); err != nil {

@@ -41,7 +41,7 @@ func (sc *Scanner) ScanTargets(ctx context.Context, q *Question, in *Input, abou
 	}
 	const leastTasks = 8 // since a few targets may have very many series
 	size := min(count/leastTasks, int(2*maxTaskCost/q.TargetCost()), maxTaskSources-1) + 1
-	tasks, err := table.Divide(in.Targets, size, func(m *catalog.Machine) bool { return q.ByMachine() || s.holdsGroupOf(m) })
+	tasks, err := table.Divide(&in.Inventory.Catalog, in.Targets, size, func(m *catalog.Machine) bool { return q.ByMachine() || s.holdsGroupOf(m) })
 	if err != nil {
 		return nil, err
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/query/subanswer"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // Task is some targets of one shard.
@@ -33,8 +34,8 @@ type member struct {
 
 // Divide cuts the targets that a replica has into tasks of about some size. Whole tells whether it has all the
 // sources that share the fixed labels of a machine.
-func (t *Table) Divide(selected []catalog.Selected, size int, whole func(*catalog.Machine) bool) (tasks []Task, _ error) {
-	byShard, err := t.members(selected, whole)
+func (t *Table) Divide(of *catalog.Catalog, selected []catalog.Selected, size int, whole func(*catalog.Machine) bool) (tasks []Task, _ error) {
+	byShard, err := t.members(of, selected, whole)
 	for shard, members := range byShard {
 		tasks, members = t.appendAlike(tasks, shard, members)
 		slices.SortFunc(members, func(a, b member) int { return cmp.Compare(a.first.ID, b.first.ID) })
@@ -88,11 +89,10 @@ func (t *Table) appendAlike(tasks []Task, shard int, members []member) (_ []Task
 	return tasks, rest
 }
 
-func (t *Table) members(selected []catalog.Selected, whole func(*catalog.Machine) bool) (_ map[int][]member, err error) {
+func (t *Table) members(of *catalog.Catalog, selected []catalog.Selected, whole func(*catalog.Machine) bool) (_ map[int][]member, err error) {
 	type name struct {
-		machine string
-		metric  uint32
-		block   *Block
+		machine, target string
+		block           *Block
 	}
 	byShard, firsts := map[int][]member{}, map[name]*catalog.Source{}
 	var key []byte
@@ -108,7 +108,9 @@ func (t *Table) members(selected []catalog.Selected, whole func(*catalog.Machine
 				}
 			}
 			m := member{s, in.Slice.ID, e, &in.Sources[i]}
-			if n := (name{s.Machine.Name, s.Metric, e.block}); in.Terms && !t.Level {
+			if in.Terms && !t.Level {
+				target, _ := wire.CutUncounted(of.MetricName(s.Metric))
+				n := name{s.Machine.Name, target, e.block}
 				firsts[n] = cmp.Or(firsts[n], m.first)
 				m.first = firsts[n]
 			}
