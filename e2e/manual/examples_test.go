@@ -3,11 +3,14 @@ package manual
 import (
 	"flag"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
 )
+
+const quickStart = docs + "/quick-start.md"
 
 var update = flag.Bool("update", false, "write what the manual's examples print into its pages")
 
@@ -21,16 +24,14 @@ var (
 
 // Each page's examples follow those of the quick start. They ask about fixed dates, so what they print never varies.
 func TestExamplesPrintWhatTheManualShows(t *testing.T) {
-	const first = docs + "/quick-start.md"
-	start := texts(t, "", "docs/quick-start.md")[first]
 	for path, text := range texts(t, `\.md$`, "README.md", "docs") {
 		if !consoleBlock.MatchString(text) {
 			continue
 		}
 		t.Run(filepath.Base(path), func(t *testing.T) {
 			c := open(t).emptyArchive()
-			if path != first {
-				c.replay(start)
+			if path != quickStart {
+				c.replay(c.read(quickStart))
 			}
 			switch replayed := c.replay(text); {
 			case version.ReplaceAllString(replayed, "") == version.ReplaceAllString(text, ""):
@@ -72,4 +73,44 @@ func (c *cluster) replay(page string) string {
 		}
 		return "```console\n" + replayed.String() + "```"
 	})
+}
+
+// exampleArchive is the archive that a reader has after the quick start.
+func (d *desk) exampleArchive() *cluster {
+	c := d.emptyArchive()
+	c.replay(d.read(quickStart))
+	return c
+}
+
+func TestAskingAboutThePresentAndChangingMachines(t *testing.T) {
+	c := open(t, "asking.md", "correcting.md", "troubleshooting.md").exampleArchive()
+	c.says(c.quote("lacuna now running_jobs --by site --estimate"), "troon")
+	for _, expr := range []string{
+		"avg_over_time(sum by (site) (running_jobs)[1h:])",
+		"max_over_time(sum by (site) (running_jobs)[1h:])",
+	} {
+		c.says("lacuna eval --time 2025-09-03T12:00 --require-exact '"+c.quote(expr)+"'", " 94 ")
+	}
+	c.says(c.quote("lacuna holes running_jobs --from now-1d"), "n1.troon")
+	c.step("lacuna machines hold --yes")
+	c.step("lacuna machines change n1.ayr --site troon --label gpu=l4 --yes")
+	c.says(`lacuna machines --match 'gpu="l4"'`, "troon")
+	c.says(`lacuna query running_jobs --match 'site="ayr"' --from 2025-09-03 --to 2025-09-04`, " 94 ")
+	c.fails(c.quote("lacuna machines change n2.ayr --metric running_jobs --max 32"), "--yes")
+	c.fails("lacuna machines change n2.ayr --label gpu=l4 --yes "+c.quote("--since TIME --backdate", "TIME", "2025-09-15"), "conflict")
+	c.run(c.quote("lacuna machines give-up NAME --before 2025-10-01", "NAME", "n2.ayr") + " --yes")
+	c.run(c.quote("lacuna machines retire NAME --metric target/slurm", "NAME", "head.ayr") + " --yes")
+	c.run(c.quote("lacuna machines close NAME", "NAME", "n1.troon") + " --yes")
+	c.run(`lacuna query running_jobs --match 'machine="n1.troon"' --from 2025-09 --to 2025-10 --require-complete`)
+}
+
+func TestThePythonExample(t *testing.T) {
+	const python = "/usr/bin/python3"
+	if exec.Command(python, "-c", "import pandas").Run() != nil {
+		t.Skip("the system's Python has no pandas")
+	}
+	c := open(t, "reference/clients.md").exampleArchive()
+	c.save("example.py", c.block("import lacuna")+`
+print(frame["complete"].tolist())`)
+	c.says("PYTHONPATH=$(realpath docs/../python) "+python+" -B example.py", "[True, False, True, True, True]")
 }
