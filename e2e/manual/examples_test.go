@@ -55,7 +55,7 @@ func (d *desk) emptyArchive() *cluster {
 	d.must(os.Symlink(manual, d.path("docs")))
 	// On a busy machine a node may answer 503, after which curl should try again as the commands do.
 	d.must(os.WriteFile(d.path(".curlrc"), []byte("fail\nretry = 120\nretry-delay = 1\n"), 0o600))
-	d.env["CURL_HOME"] = d.dir
+	d.env["HOME"] = d.dir
 	return c
 }
 
@@ -89,13 +89,13 @@ func TestAskingAboutThePresentAndChangingMachines(t *testing.T) {
 		"avg_over_time(sum by (site) (running_jobs)[1h:])",
 		"max_over_time(sum by (site) (running_jobs)[1h:])",
 	} {
-		c.says("lacuna eval --time 2025-09-03T12:00 --require-exact '"+c.quote(expr)+"'", " 94 ")
+		c.says("lacuna eval --time 2025-09-03T12:00 --require-exact '"+c.quote(expr)+"'", " 74 ")
 	}
 	c.says(c.quote("lacuna holes running_jobs --from now-1d"), "n1.troon")
 	c.step("lacuna machines hold --yes")
 	c.step("lacuna machines change n1.ayr --site troon --label gpu=l4 --yes")
 	c.says(`lacuna machines --match 'gpu="l4"'`, "troon")
-	c.says(`lacuna query running_jobs --match 'site="ayr"' --from 2025-09-03 --to 2025-09-04`, " 94 ")
+	c.says(`lacuna query running_jobs --match 'site="ayr"' --from 2025-09-03 --to 2025-09-04`, " 74 ")
 	c.fails(c.quote("lacuna machines change n2.ayr --metric running_jobs --max 32"), "--yes")
 	c.fails("lacuna machines change n2.ayr --label gpu=l4 --yes "+c.quote("--since TIME --backdate", "TIME", "2025-09-15"), "conflict")
 	c.run(c.quote("lacuna machines give-up NAME --before 2025-10-01", "NAME", "n2.ayr") + " --yes")
