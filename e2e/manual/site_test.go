@@ -100,6 +100,7 @@ func TestPrometheusSendsThePresentAndItsPastIsCopied(t *testing.T) {
 	c.leaveRunning("prometheus --config.file prometheus.yml --storage.tsdb.path data --web.listen-address " + prometheus)
 	c.awaitSaying("lacuna readings slurm_jobs", "atlas")
 
-	c.run(c.block("lacuna copy", "prometheus:9090", prometheus))
+	// With --to, the same scrapes are copied however long the test has taken so far.
+	c.run(c.block("lacuna copy", "prometheus:9090", prometheus+" --to now-30m"))
 	c.says(fmt.Sprintf("lacuna query slurm_jobs --by account --from %d000 --to %d000 --require-complete", hourAgo, hourAgo+59), "cms")
 }
