@@ -49,7 +49,8 @@ Bounds left out every history in which a join is many to many, but the join was 
 
 Thinking that through gave three more cases, which random expressions had not drawn. A listed but doubtful partner counted beside a certain one, and so did a doubtful series with the same labels. And with `group_left (x)`,
 one series counted once for each possible partner, so `count` rose as they became known. Now each series of the many has one point at a step, and a copied label is open where its partners differ.
-The wider generator then found that `or` forgot which listed series its unseen ones cannot be, depending on the range.
+The wider generator then found that `or` forgot which listed series its unseen ones cannot be, depending on the range. With 16,000 expressions it found one more fault:
+the last digit of `stdvar` depended on the order of its series, which are now sorted.
 
 ## The test of sweeps
 

@@ -1,6 +1,7 @@
 package bounds
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"sort"
@@ -13,19 +14,24 @@ func deviation(points []Point) Point { return Functions["sqrt"](variance(points)
 
 func variance(points []Point) Point {
 	var s scatter
-	certain := 0.0
+	certain, values := 0.0, make([]float64, 0, len(points))
 	for _, p := range points {
 		if p.Presence == Certain {
 			certain++
 		}
-		if !p.exact() {
+		if p.exact() {
+			values = append(values, p.Lower)
+		} else {
 			s.others = append(s.others, p)
-			continue
 		}
+	}
+	slices.Sort(values) // so that the rounding does not depend on the order of the series
+	slices.SortFunc(s.others, func(a, b Point) int { return cmp.Or(cmp.Compare(a.Lower, b.Lower), cmp.Compare(a.Upper, b.Upper)) })
+	for _, v := range values {
 		s.count++
-		off := p.Lower - s.mean
+		off := v - s.mean
 		s.mean += off / s.count
-		s.squares += float64(off * (p.Lower - s.mean))
+		s.squares += float64(off * (v - s.mean))
 	}
 	all, n := hull(points), float64(len(points))
 	if len(s.others) == 0 || s.squares != s.squares {
