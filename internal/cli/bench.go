@@ -20,6 +20,7 @@ type benchCmd struct {
 	Full     benchFullCmd     `cmd:"" help:"Run the whole headline at full size, in 8 GiB a node, and compare it with its goals."`
 	Overload benchOverloadCmd `cmd:"" help:"Ask that archive up to ten times as much as it can answer, and see it recover."`
 	Agents   benchAgentsCmd   `cmd:"" help:"Give each machine of that archive an agent: an ordinary day, and the return of all from a partition."`
+	Years    benchYearsCmd    `cmd:"" help:"Compare five years of history with 90 days: the heap, a start, and reports over all of it."`
 	Single   benchSingleCmd   `cmd:"" help:"Ask each class of question one at a time, also with a node killed and after a restart."`
 	Growth   benchGrowthCmd   `cmd:"" help:"Measure the CPU that each kind of work costs, and its spread over the nodes."`
 	Peers    benchPeersCmd    `cmd:"" help:"Run other stores beside Lacuna, on the same readings and CPUs."`

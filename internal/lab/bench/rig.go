@@ -61,6 +61,10 @@ var (
 	otherData = content{"other-data", []sim.Metric{sim.RunningJobs, sim.RelayedJobs, sim.Utilisation}, 8, 10}
 )
 
+func (c content) among(others []content) bool {
+	return slices.ContainsFunc(others, func(o content) bool { return o.name == c.name })
+}
+
 func (c content) federation(s Size) sim.Config {
 	cfg := sim.Config{Seed: 1, Machines: s.Machines}
 	for _, metric := range c.metrics {
@@ -138,7 +142,13 @@ func (r *Rig) with(ctx context.Context, contents []content, run func() error) (e
 // fit settles the size, and returns the contents that are still to be loaded.
 func (r *Rig) fit(contents []content) (lacking []content, err error) {
 	var begun int64 // by loads that were cut short, and go on
+	all := slices.Clone(contents)
 	for _, c := range []content{fiveMetrics, otherData} {
+		if !c.among(all) {
+			all = append(all, c)
+		}
+	}
+	for _, c := range all {
 		note, err := r.kept(c).note()
 		if err != nil {
 			return nil, err
@@ -146,7 +156,7 @@ func (r *Rig) fit(contents []content) (lacking []content, err error) {
 		if r.Size = r.or(note.Size); note.Nodes > 0 && r.Size != note.Size {
 			return nil, fmt.Errorf("%s holds %s, not %s; choose another --data", r.kept(c), note.Size, r.Size)
 		}
-		if note.Nodes == 0 && slices.ContainsFunc(contents, func(o content) bool { return o.name == c.name }) {
+		if note.Nodes == 0 && c.among(contents) {
 			bytes, err := bytesIn(string(r.kept(c)))
 			if err != nil && !errors.Is(err, fs.ErrNotExist) {
 				return nil, err
