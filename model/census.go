@@ -107,6 +107,7 @@ func (t *Timeline) Counts(period int64, life, window Span) Counts {
 	if w.window.Empty() {
 		return Counts{}
 	}
+	t.mustHave(w.window)
 	w.forest(t.closed)
 	if t.from < w.window.To {
 		w.hole(t.Tail())
@@ -182,6 +183,7 @@ func (t *Timeline) Census(c *Census, period int64, life, window Span) {
 	if w.Empty() {
 		return
 	}
+	t.mustHave(w)
 	var from, to position
 	t.seek(&from, w.From)
 	t.seek(&to, w.To)

@@ -10,7 +10,7 @@ func (t *Timeline) CutAt(end, beyond int64) Timeline {
 		holes = holes[:len(holes)-1]
 	}
 	holes = append(holes, Hole{Epoch: next.Epoch, From: min(next.From, end), To: Forever, Before: next.Before - beyond})
-	cut := Timeline{period: t.period, ending: t.ending}
+	cut := Timeline{period: t.period, ending: t.ending, lacksBefore: t.lacksBefore, lacksLast: t.lacksLast}
 	cut.replace(cut.Tail(), holes)
 	return cut
 }

@@ -21,6 +21,7 @@ func (t *Timeline) List(l *HoleList, c *Census, period int64, life, window Span)
 	if window.Empty() {
 		return
 	}
+	t.mustHave(window)
 	var w listing // filled field by field: copying a literal stalls on its fresh stores
 	w.HoleList, w.window, w.period, w.doubtedTo = l, window, period, t.doubtedTo
 	from := min(Ceil(window.From, period), window.To)

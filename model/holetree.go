@@ -27,7 +27,8 @@ type holeTree struct {
 // forest is trees of one height, in time order. They lie side by side, so a search touches little memory.
 type forest []holeTree
 
-func (h Hole) digest() uint64 {
+// Digest returns what the hole adds to a [Timeline.Digest].
+func (h Hole) Digest() uint64 {
 	sum := uint64(0x9e3779b97f4a7c15)
 	for _, v := range [...]int64{h.Epoch, h.From, h.To, h.Before, h.Count} {
 		hi, lo := bits.Mul64(sum^uint64(v)^0xa0761d6478bd642f, 0xe7037ed1a0b428db)
@@ -43,7 +44,7 @@ func newLeaf(holes []Hole, period int64) holeTree {
 	for _, h := range holes {
 		n.follow(h.regularity(period), h.From)
 		n.add(h.sums(period))
-		n.digest += h.digest()
+		n.digest += h.Digest()
 	}
 	return n
 }
@@ -273,11 +274,11 @@ func (f forest) digestTo(t, period int64) (sum uint64) {
 func (n *holeTree) digestAfter(t, period int64) (sum uint64) {
 	var room [leafHoles]Hole
 	for _, h := range UnpackHoles(room[:0], n.packed, period, t, Forever) {
-		sum += h.digest()
+		sum += h.Digest()
 	}
 	for i := n.passed(t, period); i < len(n.Gaps); i += len(room) {
 		for _, h := range n.appendGaps(room[:0], i, min(i+len(room), len(n.Gaps)), period) {
-			sum += h.digest()
+			sum += h.Digest()
 		}
 	}
 	return sum

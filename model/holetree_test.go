@@ -67,7 +67,7 @@ func checkWindow(t *testing.T, timeline *Timeline, list []Hole, w Span) {
 	for _, h := range list {
 		want.Add(h.Counts(timeline.period, w))
 		if h.To > w.From && h.To <= w.To {
-			digest += h.digest()
+			digest += h.Digest()
 		}
 	}
 	var census, listed Census

@@ -88,6 +88,7 @@ func (t *Timeline) Irregular(dst []Span, life, window Span) []Span {
 	if alive.Empty() || len(t.closed) == 0 {
 		return append(dst, window)
 	}
+	t.mustHave(alive)
 	first := len(dst)
 	w := driftWalk{window: alive, period: t.period, at: alive.From, drift: -Forever, least: Forever}
 	w.spans = append(dst, Span{window.From, alive.From})

@@ -6,6 +6,22 @@ type Restorer struct{ holes []Hole }
 // Restore returns the timeline that has all that some holes say, and some stretches. The holes are a timeline's
 // whole Stretch, and are overwritten. The stretches, which it sorts, may repeat what the holes say, but not each other.
 func (r *Restorer) Restore(period int64, ending Ending, saved []Hole, known []Known) (Timeline, error) {
+	holes, err := r.Holes(period, saved, known)
+	if err != nil {
+		return Timeline{}, err
+	}
+	return TimelineOf(period, ending, holes), nil
+}
+
+// TimelineOf returns the timeline whose whole Stretch is some holes.
+func TimelineOf(period int64, ending Ending, holes []Hole) Timeline {
+	t := Timeline{period: period, ending: ending}
+	t.replace(t.Tail(), holes)
+	return t
+}
+
+// Holes is Restore for the holes alone. They last until the next call.
+func (r *Restorer) Holes(period int64, saved []Hole, known []Known) ([]Hole, error) {
 	sortKnown(known)
 	r.holes = r.holes[:0]
 	var end int64 // of the readings so far
@@ -21,13 +37,11 @@ func (r *Restorer) Restore(period int64, ending Ending, saved []Hole, known []Kn
 			saved, err = r.readings(saved, k, period)
 		}
 		if err != nil {
-			return Timeline{}, err
+			return nil, err
 		}
 	}
 	r.holes = append(r.holes, saved...)
-	t := Timeline{period: period, ending: ending}
-	t.replace(t.Tail(), r.holes)
-	return t, nil
+	return r.holes, nil
 }
 
 // pass keeps the holes that end no later than t, and returns the others.

@@ -36,6 +36,7 @@ func (t *Timeline) Sift(s *Sieve, life, window Span, origin, step int64) {
 	if alive.Empty() {
 		return
 	}
+	t.mustHave(alive)
 	s.forest(t.closed, alive, origin, step, t.period)
 	s.Others = t.withTail(s.Others, 0, life, alive)
 	s.Counted.AtLeast = s.Counted.InGaps

@@ -19,6 +19,8 @@ type Timeline struct {
 	ending               Ending
 	// doubtedTo is the end of a gap that is shown as a tail; see [Timeline.DoubtedBefore].
 	doubtedTo int64
+	// It may lack holes in the first and the last so many milliseconds of all time; see [Timeline.Limit].
+	lacksBefore, lacksLast int64
 }
 
 // NewTimeline returns the timeline of stretches that do not conflict or overlap, which it sorts.
@@ -195,6 +197,7 @@ func (t *Timeline) Holes(dst []Hole, life, window Span) []Hole {
 	if window.Empty() {
 		return dst
 	}
+	t.mustHave(window)
 	return t.withTail(t.closed.collect(dst, window, t.period), len(dst), life, window)
 }
 
@@ -228,7 +231,7 @@ func (t *Timeline) Stretch(dst []Hole, from, to int64) []Hole {
 func (t *Timeline) Digest(from, to int64) uint64 {
 	sum := t.closed.digestTo(to, t.period) - t.closed.digestTo(min(from, to), t.period)
 	if to == Forever {
-		sum += t.Tail().digest()
+		sum += t.Tail().Digest()
 	}
 	return sum
 }

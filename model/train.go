@@ -103,17 +103,22 @@ func (n *holeTree) with(i, j int, holes []Hole, period int64) holeTree {
 	var room [gapsTogether]Hole
 	t, before := *n, n.before(period)
 	for _, h := range n.appendGaps(room[:0], i, j, period) {
-		t.digest, t.inGaps = t.digest-h.digest(), t.inGaps-h.Count
+		t.digest, t.inGaps = t.digest-h.Digest(), t.inGaps-h.Count
 	}
 	t.Gaps = append(make([]Gap, 0, len(n.Gaps)-(j-i)+len(holes)), n.Gaps[:i]...)
 	for _, h := range holes {
 		t.Gaps = append(t.Gaps, NewGap(h.Before-before, h.Count))
-		t.digest, t.inGaps = t.digest+h.digest(), t.inGaps+h.Count
+		t.digest, t.inGaps = t.digest+h.Digest(), t.inGaps+h.Count
 	}
 	t.Gaps = append(t.Gaps, n.Gaps[j:]...)
-	t.from, t.to = (t.Slot+t.Gaps[0].From())*period, (t.Slot+t.Gaps[len(t.Gaps)-1].To())*period
-	t.since, t.gaps = t.from, int32(len(t.Gaps))
+	t.measure(period)
 	return t
+}
+
+// measure sets what follows from the number of a train's gaps, and from the first and the last.
+func (n *holeTree) measure(period int64) {
+	n.from, n.to = (n.Slot+n.Gaps[0].From())*period, (n.Slot+n.Gaps[len(n.Gaps)-1].To())*period
+	n.since, n.gaps = n.from, int32(len(n.Gaps))
 }
 
 // guess returns about how many gaps lie before a time, without a look at them.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"slices"
 
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
 	"github.com/lacuna-archive/lacuna/internal/replica"
@@ -67,7 +66,7 @@ func (s *Service) tellHoles(ctx context.Context, _ string, payload []byte) ([]by
 	return json.Marshal(holes)
 }
 
-func (h *holesOf) find(shard view.Shard) (holes []model.Hole, _ error) {
+func (h *holesOf) find(shard view.Shard) ([]model.Hole, error) {
 	if h.Spans == nil {
 		facts, err := new(codec.FactBuffer).Decode(h.Facts)
 		if err != nil {
@@ -81,14 +80,5 @@ func (h *holesOf) find(shard view.Shard) (holes []model.Hole, _ error) {
 			h.Spans = append(h.Spans, model.Span{From: known.From, To: known.To})
 		}
 	}
-	var reader view.Reader
-	noReadings := model.Span{From: model.MaxTime - 1, To: model.MaxTime}
-	if err := reader.OpenOutlined(shard, []view.Outline{{ID: h.Source, End: h.Life.To}}, noReadings, nil); err != nil {
-		return nil, err
-	}
-	defer reader.Close()
-	for _, span := range model.Union(h.Spans, len(h.Spans)) {
-		holes = reader.Timeline(0).Holes(holes, h.Life, span)
-	}
-	return slices.Compact(holes), nil
+	return view.ListedIn(shard, h.Source, h.Life, model.Union(h.Spans, len(h.Spans)))
 }

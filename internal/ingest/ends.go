@@ -63,7 +63,7 @@ func checkEnd(view *replica.View, end *model.Fact) error {
 	if view.Err != nil {
 		return view.Err
 	}
-	// A timeline is for all time. The span is one that never expires, since the end itself may have.
+	// Any timeline has the last hole, which is all that counts here. The span is one that never expires, since the end itself may have.
 	reader, err := view.Read([]model.SourceID{end.Source}, model.Span{From: model.MaxTime - 1, To: model.MaxTime})
 	if err != nil {
 		return err

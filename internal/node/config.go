@@ -54,6 +54,8 @@ type Config struct {
 	// TidyEvery replaces the minutes that pass between checkpoints, and before expiry relies on a snapshot
 	// of the inventory. It is for tests in which days pass within seconds.
 	TidyEvery time.Duration
+	// SealAtOnce has the holes of every day leave memory after each checkpoint. It is for tests that have no months of data.
+	SealAtOnce bool
 	// FS replaces the file system under Dir, for all but the folder's lock and Raft's own files.
 	FS vfs.FS
 }

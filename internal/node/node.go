@@ -224,7 +224,7 @@ func (n *Node) run() error {
 		Name: n.cfg.Name, Dir: n.replicaDir(), Transport: n.transport, Inventory: n.keeper,
 		Cores: n.cfg.Cores, Memory: n.cfg.Memory, Founding: n.keeper.Founding(), TrustDisk: n.keeper.TrustsDisk(), MayForget: n.mayForget,
 		FS: n.reserve, Reads: &n.reads, Store: n.storeOptions(), Logger: n.log, Registerer: n.registry, Witness: witness{n.keeper},
-		Backlog: n.queries.Backlog, Now: n.cfg.Now, CheckpointEvery: n.cfg.TidyEvery, Marker: n.keeper.Marker(),
+		Backlog: n.queries.Backlog, Now: n.cfg.Now, CheckpointEvery: n.cfg.TidyEvery, IndexAtOnce: n.cfg.SealAtOnce, Marker: n.keeper.Marker(),
 		Starved: n.starved, Upgraded: func() bool { return n.keeper.Current().Features >= placement.ToldFeatures },
 	})
 	if err != nil {

@@ -13,9 +13,17 @@ import (
 	"github.com/lacuna-archive/lacuna/model"
 )
 
+// sealAfter is for how long holes stay in memory: 90 whole days, and what a hold reaches into them from.
+const sealAfter = 92 * model.Day
+
 func (n *Node) storeOptions() store.Options {
 	mayConvert := func(bytes int64) bool { return n.room.mayConvert(n.diskUse(), bytes) }
-	return store.Options{Format: n.format, Cohorts: n.cohorts, MayConvert: mayConvert}
+	o := store.Options{Format: n.format, Cohorts: n.cohorts, MayConvert: mayConvert}
+	o.SealBefore = func() int64 { return n.keeper.Now().UnixMilli() - sealAfter }
+	if n.cfg.SealAtOnce {
+		o.SealBefore, o.VolumeDays = func() int64 { return model.MaxTime }, 1
+	}
+	return o
 }
 
 func (n *Node) format() int {

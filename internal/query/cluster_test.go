@@ -27,11 +27,12 @@ import (
 // testCluster is services with real transports and stores. It stands in for replication by giving
 // a shard's replicas one store, and for the inventory's keeper by a shared list of revisions.
 type testCluster struct {
-	t      testing.TB
-	nodes  []*testNode
-	stores []*store.Shard
-	log    lockedBuffer // of the services
-	format atomic.Int64 // of new parts
+	t        testing.TB
+	nodes    []*testNode
+	stores   []*store.Shard
+	log      lockedBuffer // of the services
+	format   atomic.Int64 // of new parts
+	sealedTo atomic.Int64
 	// scattered, if set, cuts each slice into so many cohorts.
 	scattered uint64
 
@@ -80,6 +81,7 @@ func newClusterOn(t testing.TB, nodes int, fs vfs.FS, dir string) *testCluster {
 	for shard := range c.change(founding).Shards {
 		s, err := store.Open(fs, fmt.Sprint(dir, "/", shard), store.Options{
 			Cohorts: c.tell, Format: func() int { return int(c.format.Load()) },
+			SealBefore: c.sealedTo.Load, VolumeDays: 1,
 		})
 		must(t, err)
 		t.Cleanup(s.Close)
@@ -99,6 +101,18 @@ func (c *testCluster) tell(ids []model.SourceID, dst []uint64) {
 		if m := snapshot.MachineByID(id.Machine()); m != nil {
 			dst[i] = uint64(m.Slice)<<8 + uint64(id)%max(c.scattered, 1)
 		}
+	}
+}
+
+// seal leaves the holes that files have before a time on disk.
+func (c *testCluster) seal(before int64) {
+	c.sealedTo.Store(before)
+	for _, s := range c.stores {
+		if chore := s.NextChore(0); chore != nil {
+			chore.Prepare(c.t.Context().Err)
+			must(c.t, chore.Finish())
+		}
+		s.CloseOld()
 	}
 }
 

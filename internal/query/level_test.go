@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/lacuna-archive/lacuna/internal/base/facttest"
+	"github.com/lacuna-archive/lacuna/internal/store"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -34,6 +35,9 @@ func levelHours(n int64, then string) Request {
 func (c *testCluster) flush() {
 	for _, s := range c.stores {
 		must(c.t, s.Flush())
+	}
+	if _, isTest := c.t.(*testing.T); isTest && !slices.ContainsFunc(c.stores, func(s *store.Shard) bool { return s.OldBytes() > 0 }) {
+		c.seal(model.MaxTime)
 	}
 }
 

@@ -83,6 +83,8 @@ type Config struct {
 	// Now and CheckpointEvery, if set, replace the wall clock and the usual time between checkpoints.
 	Now             func() time.Time
 	CheckpointEvery time.Duration
+	// IndexAtOnce has indexes saved however little that gains.
+	IndexAtOnce bool
 	// MayForget, if set, can put off the deletion of expired days.
 	MayForget  store.MayForget
 	Logger     *slog.Logger          // nil discards
@@ -164,6 +166,9 @@ func open(cfg Config, tuning engine.Tuning) (*Set, error) {
 		cfg.Now = time.Now
 	}
 	tuning.CheckpointEvery = cmp.Or(int(cfg.CheckpointEvery/tick), tuning.CheckpointEvery)
+	if cfg.IndexAtOnce {
+		tuning.IndexBytes = 0
+	}
 	set := &Set{cfg: cfg}
 	var err error
 	set.engine, err = engine.Open(engine.Config{

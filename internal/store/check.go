@@ -12,7 +12,7 @@ import (
 func (s *Shard) Continuing(facts []model.Fact, found func(i int)) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	if s.failure != nil {
+	if s.refusal() != nil {
 		return
 	}
 	sources := s.sources.Cursor()
@@ -24,21 +24,24 @@ func (s *Shard) Continuing(facts []model.Fact, found func(i int)) {
 }
 
 // Check tells whether a valid fact says anything new. It returns a *model.Conflict if the fact
-// contradicts the stored ones. Only a fact that repeats stored readings costs a read of the files.
+// contradicts the stored ones. Only a fact that repeats stored readings, or lies in sealed time, costs a read of the files.
 func (s *Shard) Check(f *model.Fact) (news bool, err error) {
 	var timeline model.Timeline
+	var old bool
 	s.mu.RLock()
 	sources := s.sources.Cursor()
 	if src := sources.Get(f.Source); src != nil {
-		timeline = src.timeline
+		timeline, old = src.timeline, src.mayNeed(f)
 	}
-	err = s.failure
+	err = s.refusal()
 	s.mu.RUnlock()
 	if err != nil {
 		return false, err
 	}
-	if news, err = timeline.Check(f, unread{}); !errors.Is(err, errUnread) {
-		return news, err
+	if !old {
+		if news, err := timeline.Check(f, unread{}); !errors.Is(err, errUnread) {
+			return news, err
+		}
 	}
 	known := f.Known()
 	span := model.Span{From: known.From, To: known.To}
@@ -50,6 +53,12 @@ func (s *Shard) Check(f *model.Fact) (news bool, err error) {
 		return false, err
 	}
 	defer r.Close()
+	if r.sources[0].mayNeed(f) {
+		r.sources[0] = new(*r.sources[0])
+		if _, err := r.loader.loadFor(r.sources[0], []model.Fact{*f}); err != nil {
+			return false, s.note(err)
+		}
+	}
 	c := checkers.Get().(*checker)
 	defer checkers.Put(c)
 	c.reader = r

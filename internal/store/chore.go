@@ -31,10 +31,12 @@ func (s *Shard) newChore(parts []*part) *Chore {
 func (s *Shard) NextChore(indexAfter int64) *Chore {
 	s.work.Lock()
 	defer s.work.Unlock()
-	switch {
+	switch inVolumes := s.format() == NewestFormat; {
 	case s.usable() != nil:
 		return nil
-	case s.indexIsDue(indexAfter):
+	case inVolumes && s.bindingIsDue(indexAfter):
+		return s.bindingChore()
+	case !inVolumes && s.indexIsDue(indexAfter):
 		return s.indexing()
 	}
 	return s.conversion()

@@ -40,6 +40,7 @@ func (r *replica) index(from int64) (lines []string) {
 	must(r.t, err)
 	defer reader.Close()
 	for i, id := range ids {
+		must(r.t, reader.Widen(i, model.Always))
 		least, greatest := reader.Extremes(i)
 		t := reader.Timeline(i)
 		lines = append(lines, fmt.Sprint(id, t.Period(), t.Ending(), least, greatest,
@@ -131,8 +132,8 @@ func TestAStartReadsNoPageThatTheIndexCovers(t *testing.T) {
 		}
 		return nil
 	})
-	// The format, the header, the footer, and the index.
-	if openOn(t, fs); reads[".part"] != 4*len(filesNamed(fs, ".part")) {
+	// The format, the header, the footer, and the index, of the day that is not sealed.
+	if openOn(t, fs); reads[".part"] != 4*len(filesNamed(fs, "20004-"))-4 {
 		t.Errorf("it made these reads: %v", reads)
 	}
 }
@@ -142,12 +143,15 @@ func TestADamagedIndexCostsNothingAndIsSavedAgain(t *testing.T) {
 	r := openOn(t, fs)
 	r.Apply(facttest.Scatter(rng, histories(rng, 5)))
 	must(t, r.Flush())
+	want := r.index(origin)
 	for r.chore(); rng.IntN(20) > 0; {
 		must(t, fs.Damage(filesNamed(fs, "index")[0], func(data []byte) []byte {
 			data[rng.IntN(len(data))] ^= 1 << rng.IntN(8)
 			return data
 		}))
-		checkIndex(t, fs)
+		if got := openOn(t, fs.Clone()); !slices.Equal(got.mended().index(origin), want) {
+			t.Fatal("a start has taken it for sound")
+		}
 		must(t, r.Scrub(func(int) error { return nil }))
 		if !r.chore() || !checkIndex(t, fs) {
 			t.Fatal("it was not saved again")
@@ -214,7 +218,7 @@ func convertThroughFaults(t *testing.T, sample *memfs.FS) {
 			}
 			must(t, r.doChores())
 		}
-		if files, _ := r.Usage(); r.OldBytes() != 0 || len(fs.Files("shard")) != files+2 {
+		if files, _ := r.Usage(); r.OldBytes() != 0 || len(fs.Files("shard")) != 2*files {
 			t.Fatalf("%s, %d bytes stay unconverted, and the folder has %v", when, r.OldBytes(), fs.Files("shard"))
 		}
 	}
@@ -252,7 +256,7 @@ func TestAConversionThatExpiryOvertakesIsDropped(t *testing.T) {
 	converting.Prepare(goOn)
 	must(t, r.Expire(origin+9*model.Day, nil))
 	must(t, converting.Finish())
-	if files, _ := r.Usage(); files != 1 || !checkIndex(t, fs) {
-		t.Errorf("beside the floor and the index, the folder has %v", fs.Files("shard"))
+	if files, _ := r.Usage(); files != 1 || len(fs.Files("shard")) != 2 {
+		t.Errorf("beside the floor and the manifest, the folder has %v", fs.Files("shard"))
 	}
 }

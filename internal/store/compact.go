@@ -117,13 +117,3 @@ func dueForMerge(parts []*part, now int64, calm bool) []*part {
 func (p *part) worthMerging() int64 {
 	return max((p.size+mergeRatio-1)/mergeRatio, annexRatio*(p.size-p.plainSize()))
 }
-
-func (s *Shard) timeline(id model.SourceID) model.Timeline {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	sources := s.sources.Cursor()
-	if src := sources.Get(id); src != nil {
-		return src.timeline
-	}
-	return model.Timeline{}
-}

@@ -25,8 +25,9 @@ type content struct {
 	goOn func() error
 	// heads has the scrapes of each source, if they come from the head.
 	heads []*series.Head
-	// cohortOf is set for each source when the part is written.
+	// These are set when the part is written: each source's cohort, and the annexes of from.
 	cohortOf []uint64
+	annexes  []*series.File
 }
 
 // contentOf returns all that some parts of one day have of some sources. It gives up when goOn fails.
@@ -42,8 +43,11 @@ func contentOf(parts []*part, ids []model.SourceID, goOn func() error) *content 
 
 // draft returns the part for some content, in the format that is in force when it is written.
 func (s *Shard) draft(c *content) draft {
-	return draft{c.day, func(to io.Writer) error {
+	return draft{c.day, func(to io.Writer) (err error) {
 		defer c.from.rest()
+		if c.annexes, err = c.from.annexes(); err != nil {
+			return err
+		}
 		c.cohortOf = make([]uint64, len(c.ids))
 		if s.format() < NewestFormat && !c.hasScrapes() { // a scrape, too, proves that no node can go back
 			return c.writePages(to)
@@ -117,12 +121,9 @@ func (c *content) factsOf(i int) iter.Seq2[model.Fact, error] {
 func (c *content) groupsOf(ids []model.SourceID) (only *part, groups []*dayfile.Entry) {
 	for _, from := range c.from {
 		p := from.part
-		if p.groups == nil {
-			return nil, nil
-		}
-		entries, err := p.groups.Contents(ids[0].Metric())
-		if err != nil {
-			return nil, nil // reading the facts reports it
+		_, entries, err := p.contents(ids[0].Metric())
+		if err != nil || p.format < NewestFormat {
+			return nil, nil // reading the facts reports any error
 		}
 		for k := range entries {
 			switch e, n := &entries[k], lanesAmong(&entries[k], ids); {
@@ -147,10 +148,14 @@ func lanesAmong(e *dayfile.Entry, ids []model.SourceID) (n int) {
 }
 
 func copyGroups(w *dayfile.Writer, p *part, entries []*dayfile.Entry) error {
+	file, err := p.open()
+	if err != nil {
+		return err
+	}
 	g := openGroups.Get().(*openGroup)
 	defer openGroups.Put(g)
 	for _, e := range entries {
-		g.Open(p.groups, e)
+		g.Open(file.groups, e)
 		err := w.Copy(&g.Group)
 		if errors.Is(err, codec.ErrChecksum) || errors.Is(err, codec.ErrMalformed) {
 			err = p.damage(err)

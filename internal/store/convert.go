@@ -80,7 +80,7 @@ func (v *conversion) commit() error {
 	for _, p := range v.old {
 		p.unconvertible = true
 	}
-	return fmt.Errorf("%s: %w", v.old[0].path, v.mismatch)
+	return fmt.Errorf("%s: %w", v.old[0].path(), v.mismatch)
 }
 
 func differsIn(id model.SourceID) error { return fmt.Errorf("%w (source %d)", errUnconvertible, id) }
@@ -117,10 +117,11 @@ func (c *content) compare(written *part, goOn func() error) error {
 		}
 		result.rest()
 	}
-	if written.groups == nil {
-		return nil
+	file, err := written.open()
+	if err != nil || file.groups == nil {
+		return inResult(err)
 	}
-	return eachGroup(written.groups, func(g *dayfile.Group) error { return cmp.Or(goOn(), g.Audit()) },
+	return eachGroup(file.groups, func(g *dayfile.Group) error { return cmp.Or(goOn(), g.Audit()) },
 		func(err error) error { return cmp.Or(goOn(), inResult(err)) })
 }
 

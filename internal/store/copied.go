@@ -58,18 +58,13 @@ func (c *copied) isSound() bool {
 
 // open returns it as a part that belongs to no shard. No index covers its serial.
 func (c *copied) open() (_ *part, err error) {
-	p := &part{partName: partName{day: c.day, serial: math.MaxUint64, size: c.size}, file: memoryFile{bytes.NewReader(c.content)}}
+	var file partFile = memoryFile{bytes.NewReader(c.content)}
 	if c.spool != nil {
-		if p.file, err = c.spool.shard.fs.Open(c.spool.path); err != nil {
+		if file, err = c.spool.shard.fs.Open(c.spool.path); err != nil {
 			return nil, err
 		}
 	}
-	p.refs.Store(1)
-	if err := p.readIndex(); err != nil {
-		release([]*part{p})
-		return nil, err
-	}
-	return p, nil
+	return partIn(file, partName{day: c.day, serial: math.MaxUint64, size: c.size}, "")
 }
 
 // addTo makes it part of a change. The caller holds s.work.

@@ -32,8 +32,8 @@ type cursor struct {
 
 // newCursor returns a cursor. If it is walking, the values of its runs last only until it is read again.
 func newCursor(p *part, walking bool) cursor {
-	if p.groups != nil {
-		return cursor{p, noSource, &groupReader{file: p.groups, walking: walking}}
+	if p.format == NewestFormat {
+		return cursor{p, noSource, &groupReader{part: p, walking: walking}}
 	}
 	return cursor{p, noSource, &pageReader{part: p, walking: walking, open: -1}}
 }

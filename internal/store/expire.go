@@ -64,7 +64,7 @@ func expired(parts []*part, horizon int64) []*part {
 	return parts
 }
 
-// expiry is a chore because it indexes every file that stays: a source's extremes may have been in an expired day.
+// expiry is a chore because, before format 3, it indexes every file that stays: a source's extremes may have been in an expired day.
 func (s *Shard) expiry(horizon int64, mayForget MayForget, disk vfs.FS) *Chore {
 	s.work.Lock()
 	defer s.work.Unlock()
@@ -73,8 +73,11 @@ func (s *Shard) expiry(horizon int64, mayForget MayForget, disk vfs.FS) *Chore {
 	var rest []draft
 	var saved savedIndex
 	c.prepare = func(goOn func() error) (err error) {
-		if old, rest, err = s.planExpiry(expired(c.parts, horizon), horizon, mayForget); err != nil || old == nil {
+		if old, rest, err = s.planExpiry(expired(c.parts, horizon), horizon, mayForget); err != nil {
 			return err
+		}
+		if old == nil || s.format() == NewestFormat {
+			return nil
 		}
 		index, err := buildIndex(savedIndex{}, c.parts[len(old):], goOn)
 		if err == nil {

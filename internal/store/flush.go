@@ -27,7 +27,10 @@ func (s *Shard) Flush() error {
 	if s.Unopened() && s.HeadBytes() == 0 {
 		return nil
 	}
-	if err := s.usable(); err != nil {
+	s.mu.RLock()
+	err := s.refusal()
+	s.mu.RUnlock()
+	if err != nil {
 		return err
 	}
 	heads, frozenBytes := s.freezeHeads()

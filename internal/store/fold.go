@@ -28,15 +28,13 @@ func (r *Reader) Batch(i, upTo, most int) int {
 
 // firstOfPage returns the first source of the page that has one. If there is none, it returns that one or a later.
 func (p *part) firstOfPage(id model.SourceID) model.SourceID {
-	if g := p.pageFor(id); g < len(p.pages) {
-		return p.pages[g].First
+	if g := p.pageFor(id); g < len(p.pages()) {
+		return p.pages()[g].First
 	}
-	if p.groups != nil {
-		entries, _ := p.groups.Contents(id.Metric()) // the scan reports it
-		for k := range entries {
-			if lane, found := entries[k].Lane(id); found && entries[k].Kind != dayfile.Loose {
-				return entries[k].Source(lane - lane%dayfile.PageLanes)
-			}
+	_, entries, _ := p.contents(id.Metric()) // the scan reports it
+	for k := range entries {
+		if lane, found := entries[k].Lane(id); found && entries[k].Kind != dayfile.Loose {
+			return entries[k].Source(lane - lane%dayfile.PageLanes)
 		}
 	}
 	return id
@@ -153,8 +151,8 @@ func (r *Reader) scanPages(p *part, to scanner) error {
 // pagesWith yields each page that spans any of some rising sources.
 func (p *part) pagesWith(ids []model.SourceID) iter.Seq[int] {
 	return func(yield func(int) bool) {
-		for g := p.pageFor(ids[0]); g < len(p.pages) && p.pages[g].First <= ids[len(ids)-1]; g++ {
-			if i, _ := slices.BinarySearch(ids, p.pages[g].First); ids[i] <= p.pages[g].Last && !yield(g) {
+		for g := p.pageFor(ids[0]); g < len(p.pages()) && p.pages()[g].First <= ids[len(ids)-1]; g++ {
+			if i, _ := slices.BinarySearch(ids, p.pages()[g].First); ids[i] <= p.pages()[g].Last && !yield(g) {
 				return
 			}
 		}

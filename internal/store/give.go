@@ -23,7 +23,7 @@ func (s *Shard) Give(request []byte) ([]byte, error) { return s.GiveGuarded(requ
 func (s *Shard) GiveGuarded(request []byte, mayForget MayForget) ([]byte, error) {
 	in := codec.Reader{B: request}
 	kind := in.Byte()
-	if kind == askTails || kind == askHoles {
+	if kind == askTails || kind == askHoles || kind == askRecent {
 		return s.giveFacts(kind, &in, mayForget)
 	}
 	r, err := s.snapshot(nil, model.Always)
@@ -47,7 +47,11 @@ func (s *Shard) GiveGuarded(request []byte, mayForget MayForget) ([]byte, error)
 			return nil, s.note(err)
 		}
 	}
-	piece, err := r.parts[i].Read(nil, offset, min(pullBytes, name.size-offset))
+	file, err := r.parts[i].open()
+	if err != nil {
+		return nil, s.note(err)
+	}
+	piece, err := file.Read(nil, offset, min(pullBytes, name.size-offset))
 	return piece, s.note(err)
 }
 
@@ -67,22 +71,30 @@ func FileBytesAsked(request []byte) int64 {
 
 // wants is what a request says of one source.
 type wants struct {
-	ending model.Ending
-	tail   model.Hole
-	digest uint64
-	holes  []byte
+	ending   model.Ending
+	tail     model.Hole
+	digest   uint64 // of the holes that end by digestTo
+	digestTo int64
+	holes    []byte
 }
 
 func (s *Shard) giveFacts(kind byte, in *codec.Reader, mayForget MayForget) ([]byte, error) {
 	horizon, from, upTo := int64(in.Uvarint()), model.SourceID(in.Uvarint()), model.SourceID(in.Uvarint())
+	var listedFrom int64
+	if kind == askRecent {
+		listedFrom = int64(in.Uvarint())
+	}
 	asked := map[model.SourceID]wants{}
 	for id := model.SourceID(0); len(in.B) > 0; {
 		id += model.SourceID(in.Uvarint())
 		w := wants{ending: model.NewEnding(int64(in.Uvarint()), int64(in.Uvarint())-1)}
 		w.tail = model.Hole{Epoch: int64(in.Uvarint()) - 1, From: int64(in.Uvarint()), To: model.Forever, Before: int64(in.Uvarint())}
-		if kind == askTails {
-			w.digest = in.Uint64()
-		} else {
+		switch kind {
+		case askTails:
+			w.digest, w.digestTo = in.Uint64(), w.tail.From
+		case askRecent:
+			w.digest, w.digestTo, w.holes = in.Uint64(), listedFrom, in.Sized()
+		default:
 			w.holes = in.Sized()
 		}
 		asked[id] = w
@@ -118,9 +130,14 @@ func (s *Shard) giveFacts(kind byte, in *codec.Reader, mayForget MayForget) ([]b
 			continue
 		case !listed:
 			w.tail = new(model.Timeline).Tail()
-		case kind == askTails && w.digest != t.Digest(horizon, w.tail.From):
-			differing, count = binary.AppendUvarint(differing, uint64(id)), count+1
-			continue
+		case kind != askHoles:
+			digest, err := r.Digest(i, horizon, w.digestTo)
+			if err != nil {
+				return nil, err
+			} else if digest != w.digest {
+				differing, count = binary.AppendUvarint(differing, uint64(id)), count+1
+				continue
+			}
 		}
 		if err := g.addSource(i, w); err != nil {
 			return nil, err
@@ -196,7 +213,11 @@ func (g *gift) addSource(i int, w wants) error {
 	if ending := t.Ending(); ending.Supersedes(w.ending) {
 		g.add(endFact(id, t.Period(), ending))
 	}
-	for _, h := range append(model.UnpackHoles(nil, w.holes, t.Period(), -1, model.Forever), w.tail) {
+	holes := append(model.UnpackHoles(nil, w.holes, t.Period(), -1, model.Forever), w.tail)
+	if err := g.reader.Widen(i, model.Span{From: holes[0].From - 1, To: model.Forever}); err != nil {
+		return err
+	}
+	for _, h := range holes {
 		if g.room < 0 {
 			break
 		}
@@ -248,12 +269,19 @@ func skipHole(t *model.Timeline, time int64) int64 {
 }
 
 // Digest returns a checksum of all that the shard knows since its horizon. Replicas with the same
-// facts and horizon have the same digest, however their files are arranged.
+// facts and horizon have the same digest, however their files are arranged. It is 0 if the shard cannot be read.
 func (s *Shard) Digest() (sum uint64) {
-	horizon := s.keptFrom()
-	for _, id := range s.Sources() {
-		if t := s.timeline(id); t.End() > horizon {
-			sum += (t.Digest(horizon, model.Forever) + uint64(t.End())) * (2*uint64(id) + 1)
+	r, err := s.snapshot(s.Sources(), model.Span{})
+	if err != nil {
+		return 0
+	}
+	defer r.Close()
+	for i, id := range r.ids {
+		digest, err := r.Digest(i, r.horizon, model.Forever)
+		if err != nil {
+			return 0
+		} else if end := r.Timeline(i).End(); end > r.horizon {
+			sum += (digest + uint64(end)) * (2*uint64(id) + 1)
 		}
 	}
 	return sum

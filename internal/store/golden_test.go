@@ -18,7 +18,9 @@ import (
 // The sample of format 1 stands in for day files, whose encoder may improve while their format stays.
 func TestTheManifestAndTheIndexKeepTheirBytes(t *testing.T) {
 	fs := formatOneDisk(t)
-	openOn(t, fs).chore()
+	r := openOn(t, fs)
+	r.format = 2
+	r.chore()
 	for name, version := range map[string]string{"manifest": "2", "index": "1"} {
 		content, err := vfs.ReadFile(fs, filesNamed(fs, name)[0])
 		must(t, err)
@@ -72,7 +74,10 @@ func TestAManifestOfVersionThreeKeepsItsBytesAndRefusesUnknownSections(t *testin
 	content, err := vfs.ReadFile(fs, "shard/manifest")
 	must(t, err)
 	goldentest.Compare(t, "manifest", "3", content)
-	content = append(content[:len(content)-4], 1, 0)
+	volume, err := vfs.ReadFile(fs, filesNamed(fs, "index")[0])
+	must(t, err)
+	goldentest.Compare(t, "index", "2", volume)
+	content = append(content[:len(content)-4], 2, 0)
 	must(t, vfs.WriteFile(fs, "shard/manifest", binary.LittleEndian.AppendUint32(content, codec.Checksum(content))))
 	if _, err := store.Open(fs, "shard", store.Options{}); err == nil || !strings.Contains(err.Error(), "run a newer Lacuna") {
 		t.Errorf("an unknown section gave %v", err)

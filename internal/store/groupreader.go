@@ -12,6 +12,7 @@ import (
 // groupReader is the laneReader of format 3. The sources of several groups may alternate, so it keeps each group
 // open while it is among that group's sources.
 type groupReader struct {
+	part    *part
 	file    *dayfile.File
 	walking bool
 	entry   *dayfile.Entry
@@ -27,6 +28,14 @@ type openGroup struct {
 var openGroups = sync.Pool{New: func() any { return new(openGroup) }}
 
 func (r *groupReader) seek(id model.SourceID) (model.SourceID, error) {
+	opened, err := r.part.open()
+	if err != nil {
+		return noSource, err
+	}
+	if r.file != opened.groups { // it has been closed since the last use, if there was one
+		r.rest()
+		r.file, r.entry = opened.groups, nil
+	}
 	if e := r.entry; e != nil && r.lane+1 < e.Lanes() && e.Source(r.lane+1) == id {
 		r.lane++
 		return id, nil

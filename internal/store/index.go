@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
-	"math"
 	"path/filepath"
 	"slices"
 
@@ -21,7 +20,7 @@ import (
 //   - Flushes and merges lose no fact, so it stays true. A start adds the newer files to it, repeats and all.
 //   - Any other change drops it from the manifest, in the same commit.
 //
-// It is never needed: if it is missing or damaged, the files are read.
+// It is never needed: if it is missing or damaged, the files are read. Before format 3 it is one file.
 
 const indexMagic = "LCNINDX\x01"
 
@@ -62,7 +61,7 @@ func (s *Shard) saveIndex(saved savedIndex) error {
 	path := filepath.Join(s.dir, name.fileName())
 	err := vfs.WriteSynced(s.fs, path, saved.content)
 	if err == nil {
-		err = s.commit(change{index: &name})
+		err = s.commit(change{index: &name, volumes: &volumeSet{}})
 	}
 	if err != nil {
 		_ = s.fs.RemoveAll(path) // a full disk needs the room, and a manifest may name an index that is gone
@@ -84,22 +83,11 @@ func (s *Shard) indexIsDue(least int64) bool {
 // encodeIndex takes an index that has just been built from the files with serials up to covers.
 func encodeIndex(index *sourceIndex, covers uint64) savedIndex {
 	b := []byte(indexMagic)
-	var holes []model.Hole
-	var packed []byte
+	var o outline
 	var prev model.SourceID
 	for _, id := range slices.Sorted(index.IDs()) {
-		src := index.Find(id)
-		t, tail := &src.timeline, src.timeline.Tail()
-		b, prev = binary.AppendUvarint(b, uint64(id-prev)), id
-		end := t.Ending()
-		for _, v := range [...]int64{t.Period(), end.Seq, end.Time() + 1, tail.Epoch + 1, tail.From, tail.Before} {
-			b = binary.AppendUvarint(b, uint64(v))
-		}
-		b = binary.LittleEndian.AppendUint64(b, math.Float64bits(src.least))
-		b = binary.LittleEndian.AppendUint64(b, math.Float64bits(src.top))
-		holes = t.Stretch(holes[:0], -1, model.Forever)
-		packed = model.AppendHoles(packed[:0], holes[:len(holes)-1], t.Period())
-		b = codec.AppendSized(b, packed)
+		o.set(index.Find(id))
+		b, prev = o.appendWhole(binary.AppendUvarint(b, uint64(id-prev))), id
 	}
 	return savedIndex{covers, b}
 }
@@ -110,14 +98,14 @@ type indexBuilder struct {
 	saved    codec.Reader
 	next     model.SourceID // in saved, or noSource
 	anchors  anchors
-	holes    []model.Hole
+	outline  outline
 	restorer model.Restorer
 }
 
 // buildIndex works out every timeline of some parts, reading only those that a saved index does not cover.
 func buildIndex(saved savedIndex, parts []*part, goOn func() error) (sourceIndex, error) {
 	b := indexBuilder{saved: codec.Reader{B: bytes.TrimPrefix(saved.content, []byte(indexMagic))}}
-	b.advance()
+	b.next = nextSource(&b.saved, 0)
 	newer := slices.DeleteFunc(slices.Clone(parts), func(p *part) bool { return p.serial <= saved.covers })
 	err := eachSource(newer, func(id model.SourceID, at []*cursor) error {
 		if err := goOn(); err != nil {
@@ -135,14 +123,6 @@ func buildIndex(saved savedIndex, parts []*part, goOn func() error) (sourceIndex
 }
 
 func always() error { return nil }
-
-func (b *indexBuilder) advance() {
-	if len(b.saved.B) == 0 {
-		b.next = noSource
-	} else {
-		b.next += model.SourceID(b.saved.Uvarint())
-	}
-}
 
 func (b *indexBuilder) addSavedBefore(id model.SourceID) (err error) {
 	for b.next < id && err == nil {
@@ -162,32 +142,32 @@ func (b *indexBuilder) add(id model.SourceID, at []*cursor) (err error) {
 	} else {
 		err = b.restore(src)
 	}
+	return contradiction(id, at, err)
+}
+
+// contradiction takes the failure to make a timeline of the facts at some cursors for damage.
+func contradiction(id model.SourceID, at []*cursor, err error) error {
 	if err == nil {
 		return nil
 	}
 	path := "the index"
 	if len(at) > 0 {
-		path = at[0].part.path
+		path = at[0].part.path()
 	}
 	return damaged(path, "the facts of source %d contradict each other: %v", id, err)
 }
 
 // restore joins the next saved source with the anchors that have just been read.
 func (b *indexBuilder) restore(src *source) (err error) {
-	r := &b.saved
-	number := func() int64 { return int64(r.Uvarint()) }
-	period, ending := number(), model.NewEnding(number(), number()-1)
-	tail := model.Hole{Epoch: number() - 1, From: number(), To: model.Forever, Before: number()}
-	src.least = min(src.least, math.Float64frombits(r.Uint64()))
-	src.top = max(src.top, math.Float64frombits(r.Uint64()))
-	packed := r.Sized()
-	if r.Err() != nil || period < 1 {
-		return codec.ErrMalformed
+	o := &b.outline
+	o.readWhole(&b.saved)
+	if err := b.saved.Err(); err != nil {
+		return err
 	}
-	if b.advance(); b.anchors.ending.Supersedes(ending) {
-		ending = b.anchors.ending
+	b.next, src.least, src.top = nextSource(&b.saved, b.next), min(src.least, o.least), max(src.top, o.top)
+	if b.anchors.ending.Supersedes(o.ending) {
+		o.ending = b.anchors.ending
 	}
-	b.holes = append(model.UnpackHoles(b.holes[:0], packed, period, -1, model.Forever), tail)
-	src.timeline, err = b.restorer.Restore(period, ending, b.holes, b.anchors.known)
+	src.timeline, err = b.restorer.Restore(o.period, o.ending, o.holes, b.anchors.known)
 	return err
 }

@@ -79,7 +79,7 @@ func (s *Shard) without(own, others []*part) ([]draft, error) {
 		return nil, errBadCopy
 	}
 	sieve := newShard(s.fs, s.dir, s.options)
-	sieve.adopt(index)
+	sieve.sources = index
 	ids, err := sourcesIn(own)
 	if err != nil {
 		return nil, s.note(err)
@@ -105,7 +105,10 @@ func (s *Shard) sift(from cursors, whole *wholeFacts, id model.SourceID) (failur
 	apply := func(f model.Fact) { s.Apply([]model.Fact{f}) }
 	err = d.eachFact(from[0].part.day, func(f *model.Fact) bool {
 		f.Source = id
-		t := s.timeline(id)
+		var t model.Timeline
+		if src := s.sources.Find(id); src != nil {
+			t = src.timeline
+		}
 		t.Add(f, func(news model.Fact, _ model.Span) { failure = cmp.Or(failure, whole.each(from, &news, apply)) })
 		return failure == nil
 	})

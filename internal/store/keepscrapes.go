@@ -27,19 +27,19 @@ func (s *Shard) takeScrapes(src *source, f *model.Fact) {
 }
 
 func (c *content) hasScrapes() bool {
-	return c.from.annexes() != nil || slices.ContainsFunc(c.heads, func(h *series.Head) bool { return h != nil })
+	return c.annexes != nil || slices.ContainsFunc(c.heads, func(h *series.Head) bool { return h != nil })
 }
 
 func (c *content) writeScrapes(to io.Writer) (dayfile.Annex, error) {
 	if !c.hasScrapes() {
 		return dayfile.Annex{}, nil
 	}
-	w, files := series.NewWriter(to, c.day*model.Day, c.goOn), c.from.annexes()
+	w := series.NewWriter(to, c.day*model.Day, c.goOn)
 	var cohort []series.Stored
 	for places := range c.cohorts() {
 		cohort = cohort[:0]
 		for _, i := range places {
-			stored := series.Stored{ID: c.ids[i], Files: files}
+			stored := series.Stored{ID: c.ids[i], Files: c.annexes}
 			if c.heads != nil {
 				stored.Head = c.heads[i]
 			}

@@ -10,7 +10,7 @@ import (
 
 // InPages tells whether any part of the snapshot has a format before the third.
 func (r *Reader) InPages() bool {
-	return slices.ContainsFunc(r.parts, func(p *part) bool { return p.groups == nil })
+	return slices.ContainsFunc(r.parts, func(p *part) bool { return p.format < NewestFormat })
 }
 
 // EachHeadRun visits, in no order, the runs that reach into a span and are in no file yet, for some columns of the batch
@@ -32,9 +32,7 @@ func (r *Reader) EachHeadRun(i int, columns *tile.Set, span model.Span, visit fu
 func (r *Reader) PrefetchContents(i int) {
 	const most = 8 // a part with more groups takes longer to search than to find
 	for _, p := range r.parts {
-		if p.groups != nil {
-			entries, _ := p.groups.Contents(r.ids[i].Metric()) // Pieces will meet the error too
-			vector.Prefetch(entries[:min(len(entries), most)])
-		}
+		_, entries, _ := p.contents(r.ids[i].Metric()) // Pieces will meet the error too
+		vector.Prefetch(entries[:min(len(entries), most)])
 	}
 }

@@ -32,28 +32,45 @@ func (s *Shard) load() error {
 	if !slices.Contains(names, manifestFile) && !slices.ContainsFunc(names, isPart) {
 		return s.commit(change{})
 	}
-	err = s.openParts()
-	var index sourceIndex
-	if err == nil {
-		index, err = buildIndex(s.readIndex(), s.parts, always)
+	err = s.openParts(names)
+	var k knowledge
+	switch {
+	case err != nil:
+	case len(s.volumes.list) > 0:
+		k, err = s.join(&s.volumes, s.parts)
+	default:
+		k.sources, err = buildIndex(s.readIndex(), s.parts, always)
 	}
 	if err = s.judge(err); errors.Is(s.note(err), ErrDamaged) {
 		return nil
 	}
 	if err == nil {
-		s.adopt(index)
+		s.replaceSources(&k, func() {})
 		s.sweep()
 	}
 	return err
 }
 
-// openParts opens every part that it can, and returns what was wrong with the others.
-func (s *Shard) openParts() error {
+// openParts opens every part that it can, and returns what was wrong with the others. For one whose facts are in a sealed
+// volume, it is enough to be among the folder's files.
+func (s *Shard) openParts(files []string) error {
 	m, err := s.readManifest()
 	s.horizon, s.savedHorizon, s.index = m.horizon, m.horizon, m.index
 	s.serial = max(s.serial, m.index.serial) // even if that file is gone, or new ones would count as covered
+	for _, name := range m.volumes.files() {
+		s.serial = max(s.serial, name.serial)
+	}
+	if !slices.ContainsFunc(m.volumes.list, func(name volumeName) bool { return name.days != s.options.volumeDays(name.first) }) {
+		s.volumes = m.volumes
+	}
+	sealed := volumeSet{list: s.volumes.before(s.options.sealBefore())}
 	for _, name := range m.parts {
 		s.serial = max(s.serial, name.serial)
+		_, exists := slices.BinarySearch(files, name.fileName())
+		if volume, covered := sealed.covering(name); exists && covered && volume.format == NewestFormat {
+			s.parts = append(s.parts, s.closedPart(name))
+			continue
+		}
 		p, failure := s.openPart(name)
 		switch failure = s.judge(failure); {
 		case failure == nil:
@@ -98,21 +115,4 @@ func (a *anchors) read(at []*cursor, src *source) error {
 		}
 	}
 	return nil
-}
-
-// adopt replaces the sources with those of the files, and applies the head to them again.
-func (s *Shard) adopt(index sourceIndex) {
-	old, head := s.sources, s.dirty
-	s.sources, s.dirty, s.headBytes = index, nil, 0
-	clear(s.headDays)
-	s.relist()
-	for _, id := range head {
-		src := old.Find(id)
-		restore := src.scrapes.Restorer()
-		for k := range src.head() {
-			f := k.whole(make([]float64, k.packed.Len()))
-			restore(&f)
-			s.apply([]model.Fact{f})
-		}
-	}
 }

@@ -17,6 +17,8 @@ const (
 	manifestFile  = "manifest"
 	manifestMagic = "LCNSHRD"
 	asideSuffix   = ".damaged"
+	// volumesTag is that of the manifest's section of volumes.
+	volumesTag = 1
 )
 
 // manifest says which files make up a shard. Replacing it is what commits a change.
@@ -27,6 +29,7 @@ type manifest struct {
 	horizon int64
 	parts   []partName
 	index   indexName
+	volumes volumeSet
 }
 
 // appendFiles appends the horizon and the parts. That much is also a message to other replicas, whatever the format.
@@ -48,11 +51,17 @@ func readFiles(r *codec.Reader) (m manifest) {
 }
 
 func (m manifest) encode() []byte {
+	if len(m.volumes.list) > 0 {
+		m.version = NewestFormat
+	}
 	b := m.appendFiles(append([]byte(manifestMagic), m.version))
 	if m.index.serial != 0 || m.version >= 3 {
 		for _, v := range [...]uint64{m.index.serial, m.index.covers, uint64(m.index.checksum)} {
 			b = binary.AppendUvarint(b, v)
 		}
+	}
+	if len(m.volumes.list) > 0 {
+		b = codec.AppendSized(binary.AppendUvarint(b, volumesTag), m.volumes.append(nil))
 	}
 	return binary.LittleEndian.AppendUint32(b, codec.Checksum(b))
 }
@@ -74,11 +83,16 @@ func decodeManifest(path string, b []byte) (m manifest, err error) {
 	if len(r.B) > 0 || version >= 3 {
 		m.index = indexName{r.Uvarint(), r.Uvarint(), uint32(r.Uvarint())}
 	}
-	switch {
-	case r.Err() != nil || len(r.B) > 0 && version < 3:
+	var section codec.Reader
+	for len(r.B) > 0 && version >= 3 {
+		if tag := r.Uvarint(); tag != volumesTag {
+			return manifest{}, fmt.Errorf("%s has a section %d, which this program does not know; run a newer Lacuna", path, tag)
+		}
+		section.B = r.Sized()
+		m.volumes = readVolumeSet(&section)
+	}
+	if r.Err() != nil || section.Err() != nil || len(r.B) > 0 {
 		return manifest{}, damaged(path, "it is malformed")
-	case len(r.B) > 0:
-		return manifest{}, fmt.Errorf("%s has a section %d, which this program does not know; run a newer Lacuna", path, r.Uvarint())
 	}
 	return m, nil
 }
@@ -110,6 +124,7 @@ type change struct {
 	// is known of them already, which may be nothing.
 	reindex *savedIndex
 	index   *indexName // takes the place of the saved index
+	volumes *volumeSet // likewise
 	atomic  func()     // runs under the lock, as the new files take effect
 	disk    vfs.FS     // takes the place of the shard's, for the writes that the change cannot do without
 }
@@ -131,12 +146,23 @@ func (s *Shard) commit(c change) error {
 		return cmp.Or(cmp.Compare(a.day, b.day), cmp.Compare(a.serial, b.serial))
 	})
 	m := manifestOf(s.keptFrom(), parts)
-	m.index = *cmp.Or(c.index, &s.index)
-	var index sourceIndex
-	err = s.fs.SyncDir(s.dir)
-	if err == nil && c.reindex != nil {
-		m.index = indexName{}
-		index, err = buildIndex(*c.reindex, parts, always)
+	m.index, m.volumes = *cmp.Or(c.index, &s.index), *cmp.Or(c.volumes, &s.volumes)
+	var k knowledge
+	inVolumes := s.format() == NewestFormat || m.version == NewestFormat
+	switch {
+	case c.reindex == nil:
+	case inVolumes:
+		b := s.beginBinding(m.volumes.without(c.spoils), parts)
+		defer b.end()
+		_ = b.write(always) // as on a full disk. The parts are then read, and a chore tries again
+		m.index, m.volumes = indexName{}, b.set
+		k, err = s.join(&m.volumes, parts)
+	default:
+		m.index, m.volumes = indexName{}, volumeSet{}
+		k.sources, err = buildIndex(*c.reindex, parts, always)
+	}
+	if err == nil {
+		err = s.fs.SyncDir(s.dir)
 	}
 	if err == nil {
 		err = vfs.WriteFile(disk, s.manifestPath(), m.encode())
@@ -145,27 +171,38 @@ func (s *Shard) commit(c change) error {
 		release(added) // the files stay, because the new manifest may yet prove durable
 		return s.note(err)
 	}
-	var saved savedIndex
-	if s.index = m.index; c.reindex != nil {
-		saved = encodeIndex(&index, s.serial) // before the head goes into it
+	s.index, s.volumes = m.index, m.volumes
+	takeEffect := func() {
+		s.parts, s.savedHorizon = parts, m.horizon
+		if c.atomic != nil {
+			c.atomic()
+		}
+	}
+	var saved *savedIndex
+	if c.reindex == nil {
+		s.mu.Lock()
+		takeEffect()
+		s.mu.Unlock()
+	} else {
+		if !inVolumes {
+			saved = new(encodeIndex(&k.sources, s.serial)) // before the head goes into it
+		}
 		s.reindexed++
+		s.replaceSources(&k, takeEffect)
+		s.closeOld()
 	}
-	s.mu.Lock()
-	s.parts, s.savedHorizon = parts, m.horizon
-	if c.reindex != nil {
-		s.adopt(index)
-	}
-	if c.atomic != nil {
-		c.atomic()
-	}
-	s.mu.Unlock()
 	release(c.remove)
 	s.sweep()
-	if c.reindex != nil {
+	if saved != nil {
 		// Only now, since on a full disk the change may have had to make the room. If this fails, a chore tries again.
-		_ = s.saveIndex(saved)
+		_ = s.saveIndex(*saved)
 	}
 	return nil
+}
+
+// spoils tells whether the change removes a part of a volume's days.
+func (c *change) spoils(name volumeName) bool {
+	return slices.ContainsFunc(c.remove, func(p *part) bool { return name.has(p.day) })
 }
 
 // abandon removes new parts that no manifest has named. On a full disk no sweep may come while they are there.
@@ -181,6 +218,14 @@ func (s *Shard) sweep() {
 	named := map[string]bool{manifestFile: true, s.index.fileName(): true}
 	for _, p := range s.parts {
 		named[p.fileName()] = true
+	}
+	s.formerShelves = slices.DeleteFunc(s.formerShelves, func(sh *shelf) bool { return sh.users.Load() == 0 })
+	volumes := slices.Concat(s.volumes.files(), s.shelf.names())
+	for _, sh := range s.formerShelves {
+		volumes = append(volumes, sh.volumes...)
+	}
+	for _, name := range volumes {
+		named[name.fileName()] = true
 	}
 	names, _ := s.fs.List(s.dir)
 	for _, name := range names {

@@ -6,7 +6,7 @@ import (
 )
 
 // Mapping is for package dayfile.
-func (p *part) Mapping() *vfs.Mapping {
+func (p *openPart) Mapping() *vfs.Mapping {
 	if file, onDisk := p.file.(vfs.File); onDisk {
 		return file.Mapping()
 	}
@@ -26,14 +26,13 @@ func (r *Reader) prefetchNext(p *Piece) {
 	step := p.place - s.place
 	s.place = p.place
 	next := p.place + step
-	if step*step != 1 || next < 0 || next >= len(r.parts) || r.parts[next].groups == nil {
+	if step*step != 1 || next < 0 || next >= len(r.parts) {
 		return
 	}
-	file := r.parts[next].groups
-	entries, _ := file.Contents(p.Entry.Metric) // the scan reports it
+	file, entries, _ := r.parts[next].contents(p.Entry.Metric) // the scan reports it
 	for k := range entries {
 		if entries[k].First == p.Entry.First {
-			file.Prefetch(&entries[k], s.began)
+			file.groups.Prefetch(&entries[k], s.began)
 			return
 		}
 	}

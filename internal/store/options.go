@@ -13,6 +13,10 @@ type Options struct {
 	Cohorts func(ids []model.SourceID, dst []uint64)
 	// MayConvert tells whether the disk has room to convert files of so many bytes. Nil means yes.
 	MayConvert func(bytes int64) bool
+	// SealBefore returns the time before which holes are to stay on disk, and parts closed. Nil means never.
+	SealBefore func() int64
+	// VolumeDays is how many days a volume of the index has, if not 16. It is for tests.
+	VolumeDays int64
 }
 
 // format returns that of new parts. A peer's part of format 3 proves that no node can go back, before the options may know.

@@ -33,12 +33,12 @@ type page2 struct {
 }
 
 func (g *page2) read(buffer []byte, offset, size int64) ([]byte, error) {
-	return g.part.Read(buffer, g.part.pages[g.index].Offset+offset, size)
+	return g.part.paged().Read(buffer, g.part.pages()[g.index].Offset+offset, size)
 }
 
 func (g *page2) open(p *part, index int) error {
 	g.part, g.index, g.Page = p, index, new(tile.Page)
-	at := p.pages[index]
+	at := p.pages()[index]
 	directory, err := g.read(make([]byte, 0, at.Directory+tile.DirectoryRoom), 0, at.Directory)
 	if err != nil {
 		return err
@@ -60,7 +60,7 @@ func (g *page2) Readings(lane int, span model.Span, room []float64) (before int6
 }
 
 func (g *page2) verify() (err error) {
-	at := g.part.pages[g.index]
+	at := g.part.pages()[g.index]
 	if g.buffer, err = g.read(g.buffer, 0, at.Size); err != nil {
 		return err
 	}

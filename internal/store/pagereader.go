@@ -27,14 +27,22 @@ type pageReader struct {
 // page1 is an open page of format 1.
 type page1 struct{ codec.Page1 }
 
-func (g *page1) open(p *part, index int) error { return g.Open(p, p.pages[index], p.base()) }
+func (g *page1) open(p *part, index int) error { return g.Open(p.paged(), p.pages()[index], p.base()) }
 func (g *page1) verify() error                 { return g.Verify() }
 
 var unfoldeds = sync.Pool{New: func() any { return new(tile.Unfolded) }}
 
+// pages returns none for format 3.
+func (p *part) pages() []codec.Location {
+	if p.format == NewestFormat {
+		return nil
+	}
+	return p.paged().pages
+}
+
 // pageFor returns the index of the first page that ends at or after a source.
 func (p *part) pageFor(id model.SourceID) int {
-	return sort.Search(len(p.pages), func(i int) bool { return p.pages[i].Last >= id })
+	return sort.Search(len(p.pages()), func(i int) bool { return p.pages()[i].Last >= id })
 }
 
 func (r *pageReader) openPage(i int) error {
@@ -60,10 +68,10 @@ func (r *pageReader) openPage(i int) error {
 
 func (r *pageReader) seek(id model.SourceID) (model.SourceID, error) {
 	i := r.open
-	if i < 0 || id < r.part.pages[i].First || id > r.part.pages[i].Last {
+	if i < 0 || id < r.part.pages()[i].First || id > r.part.pages()[i].Last {
 		i = r.part.pageFor(id)
 	}
-	if i == len(r.part.pages) {
+	if i == len(r.part.pages()) {
 		return noSource, nil
 	}
 	if err := r.openPage(i); err != nil {

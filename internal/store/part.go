@@ -24,6 +24,8 @@ const (
 	footerSize = 8
 	// floorDay is the day of the part that keeps each source's last anchor from the expired days.
 	floorDay = -1
+	// A part of format 3 is about directoryShare times as large as what is read to index it.
+	directoryShare = 16
 )
 
 // partName identifies a part in the manifest.
@@ -37,24 +39,39 @@ func (n partName) fileName() string { return fmt.Sprintf("%d-%d.part", n.day+1, 
 func (n partName) base() int64      { return max(n.day, 0) * model.Day }
 func (n partName) end() int64       { return (n.day + 1) * model.Day }
 
-// part is an open, immutable file. Memory holds only where its groups or pages lie.
+// folder is where a shard's files are.
+type folder struct {
+	fs  vfs.FS
+	dir string
+}
+
+func (f *folder) pathOf(name string) string { return filepath.Join(f.dir, name) }
+
+// part is an immutable file. One of an old day is open only while it is in use.
 type part struct {
 	partName
-	path   string
-	file   partFile
-	groups *dayfile.File    // in format 3
-	annex  *series.File     // if it has scrapes
-	pages  []codec.Location // in older formats
-	format byte
+	folder *folder // unless it is open for good
+	opened atomic.Pointer[openPart]
 	// directoryBytes is about how much of it is read to index it.
 	directoryBytes int64
+	seen           int64 // when Compact first saw it
 	refs           atomic.Int32
-	seen           int64         // when Compact first saw it
-	waits          atomic.Uint32 // counts the reads that went to the disk
+	format         byte
 	// whole says that this process has merged it from all of a finished day.
 	whole bool
 	// unconvertible says that its conversion came out wrong, and is not to be tried again.
 	unconvertible bool
+}
+
+// openPart is a part's file. Memory holds only where its groups or pages lie.
+type openPart struct {
+	path   string
+	size   int64
+	file   partFile
+	groups *dayfile.File    // in format 3
+	annex  *series.File     // if it has scrapes
+	pages  []codec.Location // in older formats
+	waits  atomic.Uint32    // counts the reads that went to the disk
 }
 
 type partFile interface {
@@ -69,42 +86,103 @@ func damaged(path, format string, args ...any) error {
 	return fmt.Errorf("%w: %s: %s", ErrDamaged, path, fmt.Sprintf(format, args...))
 }
 
-// openPart returns a part with one reference.
-func (s *Shard) openPart(name partName) (*part, error) {
-	p := &part{partName: name, path: filepath.Join(s.dir, name.fileName())}
-	var err error
-	if p.file, err = s.fs.Open(p.path); err != nil {
-		return nil, readError(p.path, err)
-	}
+// closedPart returns a part of the newest format with one reference, and reads nothing.
+func (f *folder) closedPart(name partName) *part {
+	p := &part{partName: name, folder: f, format: NewestFormat, directoryBytes: name.size / directoryShare}
 	p.refs.Store(1)
-	if err := p.readIndex(); err != nil {
-		_ = p.file.Close()
+	return p
+}
+
+// openPart returns a part with one reference.
+func (f *folder) openPart(name partName) (*part, error) {
+	path := f.pathOf(name.fileName())
+	file, err := f.fs.Open(path)
+	if err != nil {
+		return nil, readError(path, err)
+	}
+	p, err := partIn(file, name, path)
+	if err == nil {
+		p.folder = f
+	}
+	return p, err
+}
+
+// partIn returns the part in a file, with one reference. Releasing that closes the file, and so does a failure.
+func partIn(file partFile, name partName, path string) (*part, error) {
+	p, o := &part{partName: name}, &openPart{path: path, size: name.size, file: file}
+	if err := o.readIndex(p); err != nil {
+		_ = file.Close() // it was only read
 		return nil, err
 	}
+	p.refs.Store(1)
+	p.opened.Store(o)
 	return p, nil
 }
 
-func (p *part) readIndex() error {
+// open returns the part's file, which stays open while the caller has a reference or holds the shard's work.
+func (p *part) open() (*openPart, error) {
+	if o := p.opened.Load(); o != nil {
+		return o, nil
+	}
+	return p.openAgain()
+}
+
+func (p *part) openAgain() (*openPart, error) {
+	fresh, err := p.folder.openPart(p.partName)
+	if err == nil && fresh.format != p.format {
+		err = damaged(p.path(), "its format has changed")
+	}
+	if fresh != nil && (err != nil || !p.opened.CompareAndSwap(nil, fresh.opened.Load())) {
+		release([]*part{fresh})
+	}
+	if o := p.opened.Load(); o != nil { // as by a commit that has removed the file since
+		return o, nil
+	}
+	return nil, err
+}
+
+func (p *part) path() string {
+	if p.folder == nil {
+		return p.opened.Load().path
+	}
+	return p.folder.pathOf(p.fileName())
+}
+
+// paged returns the file of a part of an older format, which is never closed early.
+func (p *part) paged() *openPart { return p.opened.Load() }
+
+// contents returns the groups that a part has of a metric, and the file that they are in. Older formats have none.
+func (p *part) contents(metric uint32) (*openPart, []dayfile.Entry, error) {
+	o, err := p.open()
+	if err != nil || o.groups == nil {
+		return o, nil, err
+	}
+	entries, err := o.groups.Contents(metric)
+	return o, entries, err
+}
+
+// readIndex also sets what the part keeps while it is closed.
+func (p *openPart) readIndex(of *part) error {
 	magic, err := p.Read(nil, 0, int64(headerSize))
 	if err != nil {
 		return err
 	}
-	p.format = magic[len(partMagic)]
+	of.format = magic[len(partMagic)]
 	switch {
-	case !bytes.HasPrefix(magic, []byte(partMagic)) || p.format < 1 || p.format > NewestFormat:
+	case !bytes.HasPrefix(magic, []byte(partMagic)) || of.format < 1 || of.format > NewestFormat:
 		return damaged(p.path, "it does not begin as a part does")
-	case p.format < 3:
-		return p.readPageIndex()
+	case of.format < 3:
+		return p.readPageIndex(of)
 	}
-	p.groups, err = dayfile.Open(p, p.size, p.day*model.Day)
+	p.groups, err = dayfile.Open(p, p.size, of.day*model.Day)
 	if err == nil && p.groups.Annex().Size > 0 {
 		p.annex = series.Open(p, p.groups.Annex(), p.damage)
 	}
-	p.directoryBytes = p.plainSize() / 16
+	of.directoryBytes = p.plainSize() / directoryShare
 	return p.damage(err)
 }
 
-func (p *part) readPageIndex() error {
+func (p *openPart) readPageIndex(of *part) error {
 	footer, err := p.Read(nil, p.size-footerSize, footerSize)
 	if err != nil {
 		return err
@@ -127,9 +205,9 @@ func (p *part) readPageIndex() error {
 		g.Last = g.First + model.SourceID(r.Uvarint())
 		g.Offset, g.Size = prev.Offset+prev.Size, int64(r.Int(int(p.size)))
 		g.Directory = int64(r.Int(int(g.Size)))
-		prev, p.directoryBytes = *g, p.directoryBytes+g.Directory
+		prev, of.directoryBytes = *g, of.directoryBytes+g.Directory
 	}
-	if r.Err() != nil || day != p.day || prev.Offset+prev.Size != p.size-footerSize-size {
+	if r.Err() != nil || day != of.day || prev.Offset+prev.Size != p.size-footerSize-size {
 		return damaged(p.path, "the index is not that of this file")
 	}
 	p.pages = pages
@@ -137,7 +215,7 @@ func (p *part) readPageIndex() error {
 }
 
 // Read returns size bytes from an offset, in buf if that has room.
-func (p *part) Read(buf []byte, offset, size int64) ([]byte, error) {
+func (p *openPart) Read(buf []byte, offset, size int64) ([]byte, error) {
 	if offset < 0 || size < 0 || size > p.size-offset {
 		return nil, damaged(p.path, "%d bytes at %d lie outside the file", size, offset)
 	}
@@ -149,7 +227,7 @@ func (p *part) Read(buf []byte, offset, size int64) ([]byte, error) {
 }
 
 // ReadAt implements [io.ReaderAt]. Its errors tell damage from a failed read.
-func (p *part) ReadAt(b []byte, offset int64) (int, error) {
+func (p *openPart) ReadAt(b []byte, offset int64) (int, error) {
 	filled, waits := p.file.ReadCached(b, offset)
 	if filled {
 		return len(b), nil
@@ -170,11 +248,27 @@ func (p *part) ReadAt(b []byte, offset int64) (int, error) {
 }
 
 // damage takes an error of decoding the file for damage. One of reading it has been judged already.
-func (p *part) damage(err error) error {
+func damage(path string, err error) error {
 	if err == nil || errors.Is(err, ErrDamaged) || errors.Is(err, ErrUnreadable) {
 		return err
 	}
-	return damaged(p.path, "%v", err)
+	return damaged(path, "%v", err)
+}
+
+func (p *openPart) damage(err error) error { return damage(p.path, err) }
+
+func (p *part) damage(err error) error {
+	if err == nil {
+		return nil
+	}
+	return damage(p.path(), err)
+}
+
+// close accepts nil.
+func (p *openPart) close() {
+	if p != nil {
+		_ = p.file.Close() // it was only read
+	}
 }
 
 func sizeOf(parts []*part) (bytes int64) {
@@ -193,7 +287,7 @@ func retain(parts []*part) {
 func release(parts []*part) {
 	for _, p := range parts {
 		if p.refs.Add(-1) == 0 {
-			_ = p.file.Close() // it was only read
+			p.opened.Load().close()
 		}
 	}
 }

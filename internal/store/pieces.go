@@ -18,7 +18,7 @@ type Piece struct {
 	Has    tile.Set
 	Wanted int
 
-	part  *part
+	part  *openPart
 	place int // of that among the reader's
 }
 
@@ -33,7 +33,7 @@ func (r *Reader) Pieces(i, j int, midnight int64) (pieces []Piece, inHead, inOld
 	pieces = b.pieces[:0]
 	from, to := overlapping(r.parts, model.Span{From: midnight, To: midnight + model.Day})
 	for k, p := range r.parts[from:to] {
-		if p.groups == nil {
+		if p.format < NewestFormat {
 			p.addSpanned(&inOld, b.ids)
 		} else if pieces, err = b.appendPieces(pieces, p, from+k); err != nil {
 			return nil, inHead, inOld, r.shard.note(p.damage(err))
@@ -53,8 +53,8 @@ func (r *Reader) Pieces(i, j int, midnight int64) (pieces []Piece, inHead, inOld
 // addSpanned adds the columns of the sources that a page of an older format spans.
 func (p *part) addSpanned(set *tile.Set, ids []model.SourceID) {
 	for g := range p.pagesWith(ids) {
-		column, _ := slices.BinarySearch(ids, p.pages[g].First)
-		for ; column < len(ids) && ids[column] <= p.pages[g].Last; column++ {
+		column, _ := slices.BinarySearch(ids, p.pages()[g].First)
+		for ; column < len(ids) && ids[column] <= p.pages()[g].Last; column++ {
 			if !set.Has(column) {
 				set.Flip(column)
 			}
@@ -77,7 +77,7 @@ func (r *Reader) Use(p *Piece, read func(*dayfile.Group) error) error {
 		return r.shard.note(p.part.damage(err))
 	}
 	if p.part.waits.Load() != waits {
-		r.expectAlike(p.part.day)
+		r.expectAlike(r.parts[p.place].day)
 	}
 	r.batch.began = r.group.Beginnings()
 	r.unfinished--
@@ -101,13 +101,10 @@ func (r *Reader) expectAlike(day int64) {
 	from, to := overlapping(r.parts, b.expected)
 	var pieces []Piece
 	for _, p := range r.parts[from:to] {
-		if p.groups == nil {
-			continue
-		}
 		pieces, _ = r.batch.appendPieces(pieces[:0], p, 0) // the scan reports it
 		for k := range pieces {
 			if pieces[k].Entry.Kind == r.opened.Kind {
-				r.group.Alike(pieces[k].Entry, p.file.Expect)
+				r.group.Alike(pieces[k].Entry, pieces[k].part.file.Expect)
 			}
 		}
 	}
@@ -167,7 +164,7 @@ func (b *batch) appendPieces(pieces []Piece, p *part, place int) ([]Piece, error
 		if rest[n-1].Metric() != metric {
 			n, _ = slices.BinarySearch(rest, model.NewSourceID(metric+1, 0))
 		}
-		entries, err := p.groups.Contents(metric)
+		file, entries, err := p.contents(metric)
 		if err != nil {
 			return nil, err
 		}
@@ -178,7 +175,7 @@ func (b *batch) appendPieces(pieces []Piece, p *part, place int) ([]Piece, error
 				continue
 			}
 			if m := b.match(e); m.wanted > 0 {
-				pieces = append(pieces, Piece{e, m.columns, m.has, m.wanted, p, place})
+				pieces = append(pieces, Piece{e, m.columns, m.has, m.wanted, file, place})
 			}
 		}
 		rest = rest[n:]

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -10,12 +11,13 @@ import (
 	"github.com/lacuna-archive/lacuna/model"
 )
 
-// The kinds of request, in the order in which a pull makes them.
+// The kinds of request.
 const (
 	askFiles  = iota + 1 // which files do you have?
 	askBytes             // send this piece of this file
 	askTails             // for a range of sources: my last hole, and a digest of the others
 	askHoles             // for sources whose digests differed: all my holes
+	askRecent            // comes before that, if I have sealed holes: all my others, and a digest of those
 	pullEnded = 0
 )
 
@@ -48,10 +50,11 @@ type Pull struct {
 	fetched     []*copied       // the last is that one, if any of it has
 	done, total int64           // bytes of files
 
-	from, upTo model.SourceID // the range of the current askTails
-	walked     bool           // askTails has covered every source
-	differing  []model.SourceID
-	asked      int // how many of differing are in the current askHoles
+	from, upTo        model.SourceID   // the range of the current askTails
+	walked            bool             // askTails has covered every source
+	recent, differing []model.SourceID // are yet to be in an askRecent, and in an askHoles
+	asked             int              // how many are in the current one
+	failure           error            // of making the current request
 }
 
 // NewPull begins a pull. Two at once into one shard are safe, but fetch the same things twice.
@@ -74,36 +77,68 @@ func (p *Pull) Request() []byte {
 		if p.upTo = noSource; len(ids) > pullSources {
 			ids, p.upTo = ids[:pullSources], ids[pullSources]
 		}
-		b, _ = p.describe(b, ids)
+		b, _, p.failure = p.describe(b, ids)
+	case askRecent:
+		b, p.asked, p.failure = p.describe(b, p.recent[:min(len(p.recent), pullSources)])
 	case askHoles:
-		b, p.asked = p.describe(b, p.differing[:min(len(p.differing), pullSources)])
+		b, p.asked, p.failure = p.describe(b, p.differing[:min(len(p.differing), pullSources)])
+	}
+	if p.failure != nil {
+		return []byte{askFiles} // Take reports it
 	}
 	return b
 }
 
 // describe appends what this replica knows of some sources, and returns how many it had room for.
-func (p *Pull) describe(b []byte, ids []model.SourceID) ([]byte, int) {
-	horizon := p.shard.keptFrom()
-	b = binary.AppendUvarint(b, uint64(horizon))
+func (p *Pull) describe(b []byte, ids []model.SourceID) (_ []byte, described int, _ error) {
+	r, err := p.shard.snapshot(ids, model.Span{})
+	if err != nil {
+		return nil, 0, err
+	}
+	defer r.Close()
+	b = binary.AppendUvarint(b, uint64(r.horizon))
 	b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(p.from)), uint64(p.upTo))
+	listedFrom := r.horizon
+	if p.kind == askRecent {
+		listedFrom = max(r.horizon, r.loader.end())
+		b = binary.AppendUvarint(b, uint64(listedFrom))
+	}
 	var prev model.SourceID
 	for i, id := range ids {
 		if len(b) > pullBytes {
-			return b, i
+			return b, i, nil
 		}
-		t := p.shard.timeline(id)
+		t := r.Timeline(i)
 		tail := t.Tail()
 		for _, v := range [...]int64{int64(id - prev), t.Ending().Seq, t.Ending().Time() + 1, tail.Epoch + 1, tail.From, tail.Before} {
 			b = binary.AppendUvarint(b, uint64(v))
 		}
-		if prev = id; p.kind == askTails {
-			b = binary.LittleEndian.AppendUint64(b, t.Digest(horizon, tail.From))
-			continue
+		if p.kind == askTails {
+			listedFrom = tail.From
 		}
-		holes := t.Stretch(nil, horizon, model.Forever)
-		b = codec.AppendSized(b, model.AppendHoles(nil, holes[:len(holes)-1], t.Period()))
+		if b, err = p.describeHoles(b, r, i, listedFrom); err != nil {
+			return nil, 0, err
+		}
+		prev = id
 	}
-	return b, len(ids)
+	return b, len(ids), nil
+}
+
+// describeHoles appends, as far as the request has them, a digest of the holes that end by some time, and a list of the others.
+func (p *Pull) describeHoles(b []byte, r *Reader, i int, listedFrom int64) ([]byte, error) {
+	if p.kind != askHoles {
+		digest, err := r.Digest(i, r.horizon, listedFrom)
+		b = binary.LittleEndian.AppendUint64(b, digest)
+		if err != nil || p.kind == askTails {
+			return b, err
+		}
+	}
+	if err := r.Widen(i, model.Span{From: listedFrom, To: model.Forever}); err != nil {
+		return nil, err
+	}
+	t := r.Timeline(i)
+	holes := t.Stretch(nil, listedFrom, model.Forever)
+	return codec.AppendSized(b, model.AppendHoles(nil, holes[:len(holes)-1], t.Period())), nil
 }
 
 // Take handles the reply to the last request. It installs whole files itself, durably. The caller
@@ -114,7 +149,7 @@ func (p *Pull) Take(reply []byte) ([]model.Fact, error) {
 	if p.closed {
 		return nil, ErrClosed
 	}
-	if err := p.shard.usable(); err != nil {
+	if err := cmp.Or(p.shard.usable(), p.failure); err != nil {
 		return nil, err
 	}
 	switch p.kind {
@@ -218,14 +253,25 @@ func (p *Pull) takeFacts(reply []byte) ([]model.Fact, error) {
 		}
 	}
 	p.shard.raiseHorizon(horizon)
-	if p.kind == askTails {
+	afterHandled := func(ids []model.SourceID) []model.SourceID {
+		handled, _ := slices.BinarySearch(ids[:p.asked], next)
+		return ids[handled:]
+	}
+	switch p.kind {
+	case askTails:
 		p.from = min(next, p.upTo)
 		p.walked, p.differing = p.from == noSource, differing
-	} else {
-		handled, _ := slices.BinarySearch(p.differing[:p.asked], next)
-		p.differing = p.differing[handled:]
+		if p.shard.sealedTo.Load() > 0 { // which proves that every node knows askRecent
+			p.recent, p.differing = differing, nil
+		}
+	case askRecent:
+		p.recent, p.differing = afterHandled(p.recent), append(p.differing, differing...)
+	default:
+		p.differing = afterHandled(p.differing)
 	}
 	switch {
+	case len(p.recent) > 0:
+		p.kind = askRecent
 	case len(p.differing) > 0:
 		p.kind = askHoles
 	case p.walked:

@@ -35,9 +35,11 @@ func ReadAhead(ctx context.Context, homes, others []*Shard, now, most int64, rea
 	read := func(parts []*part, want func(*aheadReader)) {
 		for _, p := range parts {
 			readers.Go(func() error {
-				r := aheadReader{part: p, goOn: goOn}
-				want(&r)
-				r.wait()
+				if file, err := p.open(); err == nil {
+					r := aheadReader{part: file, goOn: goOn}
+					want(&r)
+					r.wait()
+				}
 				return nil
 			})
 		}
@@ -66,6 +68,13 @@ func fitWhole(parts []*part, room int64) int {
 
 // plainSize leaves out the samples of targets, which are not read ahead: few of their metrics are ever asked for.
 func (p *part) plainSize() int64 {
+	if file := p.opened.Load(); file != nil {
+		return file.plainSize()
+	}
+	return p.size
+}
+
+func (p *openPart) plainSize() int64 {
 	if p.annex == nil {
 		return p.size
 	}
@@ -94,7 +103,7 @@ func partsBetween(shards []*Shard, after, last int64) (parts []*part) {
 
 // aheadReader asks the disk for several pieces of a part at a time.
 type aheadReader struct {
-	part         *part
+	part         *openPart
 	goOn         func(bytes int64) bool
 	awaited, end int64 // the bytes that it has not waited for, and where the last of them end
 }

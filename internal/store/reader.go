@@ -21,7 +21,9 @@ type Reader struct {
 	span       model.Span
 	ids        []model.SourceID
 	sources    []*source
+	originals  []*source // as the shard had them, once any has been replaced by a copy with more holes
 	parts      []*part
+	loader     loader
 	cursors    cursors // for Runs
 	scanned    page2
 	batch      batch
@@ -40,21 +42,75 @@ var readers = sync.Pool{New: func() any { return new(Reader) }}
 // Read takes a snapshot of sources, which are in rising order, for a span. Close it after use.
 func (s *Shard) Read(sources []model.SourceID, span model.Span) (*Reader, error) {
 	r, err := s.snapshot(sources, span)
-	if err == nil && r.horizon > 0 && span.From < r.horizon {
+	if err != nil {
+		return nil, err
+	}
+	if r.horizon > 0 && span.From < r.horizon {
 		r.Close()
 		return nil, ErrExpired
 	}
-	return r, err
+	return r.withHoles()
+}
+
+// withHoles returns the reader once it has the holes of its span, or else closes it.
+func (r *Reader) withHoles() (*Reader, error) {
+	for i := 0; i < len(r.sources) && r.loader.shelf != nil; i++ {
+		if err := r.Widen(i, r.span); err != nil {
+			r.Close()
+			return nil, err
+		}
+	}
+	return r, nil
+}
+
+// Widen gives source i a new [Reader.Timeline], which is true of another span too.
+func (r *Reader) Widen(i int, span model.Span) error {
+	if r.sources[i].hasAround(span) {
+		return nil
+	}
+	src := new(*r.sources[i])
+	whole, err := r.loader.loadAround(src, span)
+	if err != nil {
+		return r.shard.note(err)
+	}
+	if before := src.timeline.Whole(); span != r.span {
+		whole = model.Span{From: min(whole.From, before.From), To: max(whole.To, before.To)}
+	}
+	src.timeline.Limit(whole)
+	if len(r.originals) == 0 {
+		r.originals = append(r.originals, r.sources...)
+	}
+	r.sources[i] = src
+	return nil
+}
+
+func (r *Reader) original(i int) *source {
+	if len(r.originals) == 0 {
+		return r.sources[i]
+	}
+	return r.originals[i]
+}
+
+// Digest is [model.Timeline.Digest] of all the holes of source i, whatever the reader's span, and whatever is sealed.
+// It reads none that lie well between the two times.
+func (r *Reader) Digest(i int, from, to int64) (uint64, error) {
+	sum, err := r.loader.digest(*r.sources[i], from, to)
+	return sum, r.shard.note(err)
 }
 
 // Reopen takes a new snapshot of source i alone, for a span that may begin before the horizon.
 func (r *Reader) Reopen(i int, span model.Span) (*Reader, error) {
-	return r.shard.snapshot([]model.SourceID{r.sources[i].id}, span)
+	other, err := r.shard.snapshot([]model.SourceID{r.sources[i].id}, span)
+	if err != nil {
+		return nil, err
+	}
+	return other.withHoles()
 }
 
 // Horizon returns the time before which readings may have expired.
 func (r *Reader) Horizon() int64 { return r.horizon }
 
+// snapshot loads no sealed holes.
 func (s *Shard) snapshot(ids []model.SourceID, span model.Span) (*Reader, error) {
 	r := readers.Get().(*Reader)
 	r.sources = slices.Grow(r.sources[:0], len(ids))
@@ -70,8 +126,8 @@ func (s *Shard) snapshot(ids []model.SourceID, span model.Span) (*Reader, error)
 func (r *Reader) capture(s *Shard, ids []model.SourceID, span model.Span) error {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	if s.failure != nil {
-		return s.failure
+	if err := s.refusal(); err != nil {
+		return err
 	}
 	sources := s.sources.Cursor()
 	for _, id := range ids {
@@ -85,7 +141,7 @@ func (r *Reader) capture(s *Shard, ids []model.SourceID, span model.Span) error 
 	}
 	s.readers.Add(1)
 	from, to := overlapping(s.parts, span)
-	r.shard, r.horizon, r.parts = s, s.horizon, s.parts[from:to]
+	r.shard, r.horizon, r.parts, r.loader = s, s.horizon, s.parts[from:to], s.shelf.loader()
 	retain(r.parts)
 	return nil
 }
@@ -101,7 +157,10 @@ func overlapping(parts []*part, span model.Span) (from, to int) {
 func (r *Reader) Close() {
 	r.shard.readers.Add(-1)
 	release(r.parts)
+	r.loader.close()
 	clear(r.sources)
+	clear(r.originals)
+	r.originals = r.originals[:0]
 	r.cursors.rest()
 	clear(r.cursors)
 	r.batch.reset()
@@ -112,7 +171,8 @@ func (r *Reader) Close() {
 	}
 }
 
-// Timeline returns the holes of source i, for all time.
+// Timeline returns that of source i. It has the holes that touch the reader's span, the nearest on either side, and the
+// last. It may lack any others.
 func (r *Reader) Timeline(i int) *model.Timeline { return &r.sources[i].timeline }
 
 // Extremes returns the least and the greatest stored value of source i, at any time: +Inf and -Inf if there is none.

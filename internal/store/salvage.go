@@ -28,7 +28,7 @@ func (s *Shard) Salvage() (days []int64, err error) {
 	if errors.Is(manifestErr, ErrUnreadable) && !givenUp {
 		return nil, s.note(manifestErr)
 	}
-	c := change{reindex: &savedIndex{}, atomic: func() {
+	c := change{reindex: &savedIndex{}, volumes: &volumeSet{}, atomic: func() {
 		s.failure = nil
 		delete(s.givenUp, s.manifestPath())
 	}}
@@ -78,28 +78,25 @@ func (s *Shard) setAside() ([]string, error) {
 
 // eachLacking visits the facts that a file which was set aside still yields, and that the shard lacks.
 func (s *Shard) eachLacking(file string, visit func(model.Fact)) error {
-	p := &part{path: filepath.Join(s.dir, file)}
-	if _, err := fmt.Sscanf(file, "%d-%d", &p.day, &p.serial); err != nil {
+	var name partName
+	if _, err := fmt.Sscanf(file, "%d-%d", &name.day, &name.serial); err != nil {
 		return nil //nolint:nilerr // it is no part, and has no facts
 	}
-	s.mu.RLock()
-	horizon := s.horizon
-	s.mu.RUnlock()
-	if p.day--; p.day*model.Day < horizon {
+	if name.day--; name.day*model.Day < s.keptFrom() {
 		return nil
 	}
-	f, err := s.fs.Open(p.path)
+	f, err := s.fs.Open(s.pathOf(file))
 	if err != nil {
 		return err
 	}
-	defer f.Close()
-	if p.size, err = f.Size(); err != nil {
-		return err
+	if name.size, err = f.Size(); err != nil {
+		return errors.Join(err, f.Close())
 	}
-	p.file = f
-	if err := p.readIndex(); err != nil {
+	p, err := partIn(f, name, s.pathOf(file))
+	if err != nil {
 		return errors.Join(unlessDamage(err), s.usable())
 	}
+	defer release([]*part{p})
 	var failure error
 	ids, _ := p.soundSources(func(err error) bool {
 		failure = cmp.Or(failure, unlessDamage(err))

@@ -14,32 +14,44 @@ import (
 // same place as the digests: in the head, or in the annex of the same part.
 
 // stored returns where the scrapes of source i in a span may be. It lasts until the next call.
-func (r *Reader) stored(i int, span model.Span) series.Stored {
+func (r *Reader) stored(i int, span model.Span) (series.Stored, error) {
 	r.annexes = r.annexes[:0]
 	if span.Empty() {
-		return series.Stored{}
+		return series.Stored{}, nil
 	}
 	from, to := overlapping(r.parts, span)
 	for _, p := range r.parts[from:to] {
-		if p.annex != nil {
-			r.annexes = append(r.annexes, p.annex)
+		file, err := p.open()
+		if err != nil {
+			return series.Stored{}, r.shard.note(err)
+		}
+		if file.annex != nil {
+			r.annexes = append(r.annexes, file.annex)
 		}
 	}
-	return series.Stored{ID: r.sources[i].id, Files: r.annexes, Head: r.sources[i].scrapes}
+	return series.Stored{ID: r.sources[i].id, Files: r.annexes, Head: r.sources[i].scrapes}, nil
 }
 
 // Samples opens s, as [series.Samples.Open] does, for source i in a span. It may be read until the reader is closed.
 func (r *Reader) Samples(s *series.Samples, i int, span model.Span, want func(name int32) bool) error {
 	span = r.shown(i, span).Intersect(r.span)
 	s.Watcher = watcher{r.shard}
-	return s.Open(r.stored(i, span), span, want)
+	stored, err := r.stored(i, span)
+	if err != nil {
+		return err
+	}
+	return s.Open(stored, span, want)
 }
 
 // FoldSamples is [series.Samples.Fold] for source i.
 func (r *Reader) FoldSamples(s *series.Samples, i int, g *model.Grid, stat series.Stats, want func(name int32) bool) (*series.Folded, error) {
 	span := r.shown(i, g.Span).Intersect(r.span)
 	s.Watcher = watcher{r.shard}
-	return s.Fold(r.stored(i, span), span, g, stat, want)
+	stored, err := r.stored(i, span)
+	if err != nil {
+		return nil, err
+	}
+	return s.Fold(stored, span, g, stat, want)
 }
 
 // FoldLevels is [series.Samples.FoldLevels] for the scrapes of source i in a span.
@@ -48,7 +60,11 @@ func (r *Reader) FoldLevels(
 ) (*series.Folded, error) {
 	span = r.shown(i, span).Intersect(r.span)
 	s.Watcher = watcher{r.shard}
-	return s.FoldLevels(r.stored(i, span), span, g, how, want)
+	stored, err := r.stored(i, span)
+	if err != nil {
+		return nil, err
+	}
+	return s.FoldLevels(stored, span, g, how, want)
 }
 
 // Levels is [series.Samples.AddLevels] for the sources from i on, which have some classes, and are at most
@@ -60,7 +76,11 @@ func (r *Reader) Levels(
 	if err := r.beginBatch(i, j); err != nil || r.hides(i, j, span.Whole(model.Day)) {
 		return false, err
 	}
-	batch := series.Batch{IDs: r.ids[i:j], Classes: classes, Files: r.stored(i, span).Files, Span: span, Period: period, Hold: hold, To: to}
+	stored, err := r.stored(i, span)
+	if err != nil {
+		return false, err
+	}
+	batch := series.Batch{IDs: r.ids[i:j], Classes: classes, Files: stored.Files, Span: span, Period: period, Hold: hold, To: to}
 	if r.batch.headDays.mayHave(day(span.From)) {
 		batch.Head = func(k int) *series.Head { return r.sources[i+k].scrapes }
 	}
@@ -77,14 +97,14 @@ var scrapeReaders = sync.Pool{New: func() any { return new(series.Scrapes) }}
 // openScrapes turns r.scrapes to source i in a span, and tells whether it has any.
 func (r *Reader) openScrapes(i int, span model.Span) (bool, error) {
 	span = r.shown(i, span)
-	stored := r.stored(i, span)
+	stored, err := r.stored(i, span)
 	if len(stored.Files) == 0 && stored.Head == nil {
-		return false, nil
+		return false, err
 	}
 	if r.scrapes == nil {
 		r.scrapes = scrapeReaders.Get().(*series.Scrapes)
 	}
-	err := r.scrapes.Open(stored, span)
+	err = r.scrapes.Open(stored, span)
 	return err == nil && len(r.scrapes.Times()) > 0, r.shard.note(err)
 }
 
@@ -161,7 +181,11 @@ type wholeFacts struct{ scrapes series.Scrapes }
 
 // each visits a fact, or else its pieces, if its scrapes are too many to read at once.
 func (w *wholeFacts) each(from cursors, f *model.Fact, visit func(model.Fact)) error {
-	stored := series.Stored{ID: f.Source, Files: from.annexes()}
+	files, err := from.annexes()
+	if err != nil {
+		return err
+	}
+	stored := series.Stored{ID: f.Source, Files: files}
 	if f.Kind != model.Run || len(stored.Files) == 0 {
 		visit(*f)
 		return nil
@@ -190,11 +214,15 @@ func (w *wholeFacts) each(from cursors, f *model.Fact, visit func(model.Fact)) e
 	return nil
 }
 
-func (all cursors) annexes() (files []*series.File) {
+func (all cursors) annexes() (files []*series.File, _ error) {
 	for _, c := range all {
-		if c.part.annex != nil {
-			files = append(files, c.part.annex)
+		file, err := c.part.open()
+		if err != nil {
+			return nil, err
+		}
+		if file.annex != nil {
+			files = append(files, file.annex)
 		}
 	}
-	return files
+	return files, nil
 }

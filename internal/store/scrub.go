@@ -1,6 +1,8 @@
 package store
 
 import (
+	"cmp"
+	"errors"
 	"slices"
 
 	"github.com/lacuna-archive/lacuna/internal/store/dayfile"
@@ -11,7 +13,7 @@ import (
 // the scrub with an error.
 func (s *Shard) Scrub(pace func(bytes int) error) error {
 	s.work.Lock()
-	parts, err := s.parts, s.usable()
+	parts, volumes, err := s.parts, s.volumes, s.usable()
 	if err == nil {
 		_, err = s.readManifest()
 		s.readIndex() // drops it if it is damaged, and a chore then saves another
@@ -28,7 +30,26 @@ func (s *Shard) Scrub(pace func(bytes int) error) error {
 			err = pace(int(p.size))
 		}
 	}
+	for _, name := range volumes.files() {
+		if err == nil {
+			err = cmp.Or(s.scrubVolume(name), pace(int(name.size)))
+		}
+	}
 	return s.note(err)
+}
+
+func (s *Shard) scrubVolume(name volumeName) error {
+	failed, bad := errors.AsType[*volumeError](s.verifyVolume(name))
+	if !bad {
+		return nil
+	}
+	s.work.Lock()
+	named := slices.Contains(s.volumes.files(), name)
+	s.work.Unlock()
+	if !named {
+		return nil // replaced meanwhile
+	}
+	return s.dropVolume(failed)
 }
 
 func (s *Shard) holds(p *part) bool {
@@ -60,8 +81,12 @@ func (p *part) soundSources(isLoss func(error) bool) (ids []model.SourceID, _ er
 		}
 		return p.damage(err)
 	}
-	if p.groups != nil {
-		err := eachGroup(p.groups, func(g *dayfile.Group) error {
+	file, err := p.open()
+	if err != nil {
+		return nil, failed(err)
+	}
+	if file.groups != nil {
+		err := eachGroup(file.groups, func(g *dayfile.Group) error {
 			err := g.Verify()
 			if err == nil {
 				ids = appendSources(ids, g.Entry())
@@ -69,14 +94,14 @@ func (p *part) soundSources(isLoss func(error) bool) (ids []model.SourceID, _ er
 			return err
 		}, failed)
 		slices.Sort(ids)
-		if err == nil && p.annex != nil {
-			return p.annex.Sound(ids, failed)
+		if err == nil && file.annex != nil {
+			return file.annex.Sound(ids, failed)
 		}
 		return ids, err
 	}
 	r := pageReader{part: p, walking: true, open: -1}
 	defer r.rest()
-	for i := range p.pages {
+	for i := range file.pages {
 		err := r.openPage(i)
 		if err == nil {
 			err = r.page.verify()

@@ -33,23 +33,25 @@ var (
 
 // Shard is the store of one shard. Its methods may be called concurrently.
 type Shard struct {
-	fs      vfs.FS
-	dir     string
+	*folder
 	options Options
 
-	work         sync.Mutex // held while the set of files changes; taken before mu
-	serial       uint64     // of the newest file
-	savedHorizon int64
-	index        indexName
-	writing      map[string]bool // the pending files
-	reindexed    int             // how often the facts in the files have changed other than by a flush
+	work          sync.Mutex // held while the set of files changes; taken before mu
+	serial        uint64     // of the newest file
+	savedHorizon  int64
+	index         indexName
+	volumes       volumeSet       // in its place, from format 3 on
+	formerShelves []*shelf        // which may still have users
+	writing       map[string]bool // the pending files
+	reindexed     int             // how often the facts in the files have changed other than by a flush
 
 	dictionary atomic.Pointer[series.Dictionary] // of the scrapes that have come since the last flush began
+	sealedTo   atomic.Int64                      // the end of the shelf
 
-	mu      sync.RWMutex
-	sources sourceIndex
-	listed  func() []model.SourceID // their ids, in order
-	dirty   []model.SourceID        // those with facts in the head
+	mu        sync.RWMutex
+	knowledge                         // its shelf changes under work too
+	listed    func() []model.SourceID // the sources, in order
+	dirty     []model.SourceID        // those with facts in the head
 	// readers counts the open ones. It rises only under mu, so it cannot rise while a source changes.
 	readers   atomic.Int64
 	headBytes int64
@@ -61,7 +63,10 @@ type Shard struct {
 	// count as damaged although no read of them has shown it.
 	unreadable *unreadableError
 	givenUp    map[string]bool
-	watches    watches
+	// failedVolume is the same for a volume. It is set while any facts are postponed.
+	failedVolume *volumeError
+	postponed    []model.Fact
+	watches      watches
 }
 
 // Open opens the shard in a folder, or begins one. Damage is no error here, nor is a file that the disk fails to read:
@@ -77,7 +82,7 @@ func Open(fs vfs.FS, dir string, o Options) (*Shard, error) {
 }
 
 func newShard(fs vfs.FS, dir string, o Options) *Shard {
-	s := &Shard{fs: fs, dir: dir, options: o, headDays: map[int64]bool{}, givenUp: map[string]bool{}, writing: map[string]bool{}}
+	s := &Shard{folder: &folder{fs, dir}, options: o, headDays: map[int64]bool{}, givenUp: map[string]bool{}, writing: map[string]bool{}}
 	s.dictionary.Store(new(series.Dictionary))
 	s.relist()
 	return s
@@ -118,6 +123,8 @@ func (s *Shard) note(err error) error {
 		s.failure = err
 	} else if failed, ok := errors.AsType[*unreadableError](err); ok && s.unreadable == nil {
 		s.unreadable = failed
+	} else if failed, ok := errors.AsType[*volumeError](err); ok {
+		s.failedVolume = failed
 	}
 	return err
 }
@@ -126,27 +133,30 @@ func (s *Shard) note(err error) error {
 // ignores what it holds already.
 func (s *Shard) Apply(facts []model.Fact) {
 	facts = s.learn(facts)
+	l := s.loaderFor(facts)
+	defer l.close()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for len(facts) > 0 {
-		n := 1
-		for n < len(facts) && facts[n].Source == facts[0].Source {
-			n++
-		}
-		s.apply(facts[:n])
-		facts = facts[n:]
+	for own := range bySource(facts) {
+		s.apply(own, &l)
 	}
 	s.watches.wake()
 }
 
 // apply takes in facts of one source.
-func (s *Shard) apply(facts []model.Fact) {
+func (s *Shard) apply(facts []model.Fact, l *loader) {
 	f := &facts[0]
 	src := s.toChange(f.Source)
 	if changed, ok := src.timeline.Continue(f); ok {
 		s.take(src, f)
 		s.watches.note(src.id, changed)
 		facts = facts[1:]
+	}
+	for i := range facts {
+		if src.mayNeed(&facts[i]) {
+			s.applyLate(src, facts, l)
+			return
+		}
 	}
 	if len(facts) > 0 {
 		src.timeline.AddAll(facts, func(part model.Fact, changed model.Span) {

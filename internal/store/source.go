@@ -23,6 +23,7 @@ type source struct {
 	least, top float64 // of every stored value
 	headDays   daySet  // of the facts in the head
 	timeline   model.Timeline
+	sealed     *sealed    // if the timeline lacks holes
 	open       model.Fact // the newest run, if it has readings
 	id         model.SourceID
 	frozen     pile // being written to files

@@ -52,7 +52,9 @@ type replica struct {
 	dir string
 	// format is that of new parts, if it is not the newest.
 	format int
-	facts  []model.Fact
+	// sealedTo is the time before which holes stay on disk, if that is not all days but the last.
+	sealedTo int64
+	facts    []model.Fact
 	// mayRefuse lets each read of verify report damage. One that does not must still be right.
 	mayRefuse bool
 }
@@ -67,7 +69,8 @@ func newReplica(t testing.TB) *replica {
 // options puts machines in cohorts of uneven sizes, which alternate.
 func (r *replica) options() store.Options {
 	return store.Options{
-		Format: func() int { return cmp.Or(r.format, store.NewestFormat) },
+		Format:     func() int { return cmp.Or(r.format, store.NewestFormat) },
+		SealBefore: func() int64 { return cmp.Or(r.sealedTo, origin+(days-1)*model.Day) }, VolumeDays: 1,
 		Cohorts: func(ids []model.SourceID, dst []uint64) {
 			for i, id := range ids {
 				dst[i] = uint64(id.Machine() % 7 / 5)
@@ -100,7 +103,9 @@ func (r *replica) feed(rng *rand.Rand, facts []model.Fact) {
 			r.Close()
 			r.open()
 		case 3:
+			r.sealedTo = origin + rng.Int64N(days+2)*model.Day
 			r.chore()
+			r.CloseOld()
 		}
 	}
 }

@@ -93,18 +93,21 @@ func (s *Shard) reload(giveUp bool) error {
 		next.Close()
 		return s.usable()
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.failure, s.unreadable, s.givenUp = next.failure, next.unreadable, next.givenUp
+	takeFailures := func() { s.failure, s.unreadable, s.givenUp = next.failure, next.unreadable, next.givenUp }
 	if next.Unopened() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		takeFailures()
 		return s.failure
 	}
-	if s.failure == nil {
-		clear(s.givenUp)
+	if next.failure == nil {
+		clear(next.givenUp)
 	}
-	s.parts, s.serial, s.index = next.parts, next.serial, next.index
-	s.horizon, s.savedHorizon = next.horizon, next.savedHorizon
-	s.adopt(next.sources)
+	s.replaceSources(&next.knowledge, func() {
+		takeFailures()
+		s.parts, s.serial, s.index, s.volumes = next.parts, next.serial, next.index, next.volumes
+		s.horizon, s.savedHorizon = next.horizon, next.savedHorizon
+	})
 	return nil
 }
 

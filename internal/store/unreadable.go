@@ -37,10 +37,20 @@ func readError(path string, err error) error {
 func (s *Shard) Unreadable() error {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	if s.unreadable == nil {
-		return nil
+	switch {
+	case s.unreadable != nil:
+		return s.unreadable
+	case s.failedVolume != nil:
+		return s.failedVolume
 	}
-	return s.unreadable
+	return nil
+}
+
+// LacksVolume tells whether some sealed holes cannot be read. Reread mends that, unless a part of their days cannot be read either.
+func (s *Shard) LacksVolume() bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.failedVolume != nil
 }
 
 // Reread tries again the file that could not be read. With giveUp, one that still fails counts as damaged, unless
@@ -50,15 +60,22 @@ func (s *Shard) Reread(giveUp bool) error {
 		return s.reopen(giveUp)
 	}
 	s.mu.RLock()
-	failed, parts := s.unreadable, s.parts
+	failed, parts, volume := s.unreadable, s.parts, s.failedVolume
 	s.mu.RUnlock()
-	if failed == nil {
-		return nil
-	}
 	var err error
+	if volume != nil {
+		err = s.dropVolume(volume)
+	}
+	if failed != nil {
+		err = errors.Join(err, s.reread(failed, parts, giveUp))
+	}
+	return err
+}
+
+func (s *Shard) reread(failed *unreadableError, parts []*part, giveUp bool) (err error) {
 	if failed.path == s.manifestPath() {
 		err = s.mendManifest()
-	} else if i := slices.IndexFunc(parts, func(p *part) bool { return p.path == failed.path }); i >= 0 {
+	} else if i := slices.IndexFunc(parts, func(p *part) bool { return p.path() == failed.path }); i >= 0 {
 		if err = s.verify(parts[i].partName); !s.holds(parts[i]) {
 			err = nil // merged or expired meanwhile
 		}
@@ -92,5 +109,5 @@ func (s *Shard) mendManifest() error {
 func (s *Shard) isLost(p *part, err error) bool {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return errors.Is(err, ErrDamaged) || err != nil && s.givenUp[p.path]
+	return errors.Is(err, ErrDamaged) || err != nil && s.givenUp[p.path()]
 }

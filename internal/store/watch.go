@@ -37,7 +37,7 @@ func (r *Reader) Watch(indexes []int, changed chan<- struct{}) (stop func()) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, i := range indexes {
-		if now := s.sources.Find(r.sources[i].id); now != nil && now != r.sources[i] { // see toChange
+		if now := s.sources.Find(r.sources[i].id); now != nil && now != r.original(i) { // see toChange
 			w.signal()
 		}
 	}

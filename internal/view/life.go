@@ -32,6 +32,10 @@ func (r *Reader) confine(i int, vouched int64) error {
 func (r *Reader) hideLate(i int, vouched int64) error {
 	f := &r.Sources[i]
 	end := f.life.To
+	if err := r.store.Widen(i, model.Span{From: end, To: end}); err != nil {
+		return err
+	}
+	f.Timeline = r.store.Timeline(i)
 	cut, beyond := end, int64(0)
 	if known := f.Timeline.KnownAround(end); known.To > end {
 		// Between two holes nothing changes, so a later snapshot counts the same.

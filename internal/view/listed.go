@@ -1,6 +1,8 @@
 package view
 
 import (
+	"slices"
+
 	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/model"
@@ -77,6 +79,29 @@ func (s *Outline) vouched(snapshot *inventory.Snapshot) int64 {
 // Listed appends the holes in a span that the replica of an outlined source lists, for [Corrected].
 func (f *Facts) Listed(dst []model.Hole, span model.Span) []model.Hole {
 	return f.Timeline.Holes(dst, f.life, span)
+}
+
+// ListedIn returns those of a life that touch any of some spans, which are in order and may have expired.
+func ListedIn(shard Shard, id model.SourceID, life model.Span, spans []model.Span) (holes []model.Hole, _ error) {
+	var r Reader
+	noReadings := model.Span{From: model.MaxTime - 1, To: model.MaxTime}
+	if err := r.OpenOutlined(shard, []Outline{{ID: id, End: catalog.NoEnd}}, noReadings, nil); err != nil {
+		return nil, err
+	}
+	defer r.Close()
+	for _, span := range spans {
+		if err := r.store.Widen(0, span); err != nil {
+			return nil, err
+		}
+	}
+	r.Sources[0].life = life
+	if err := r.confine(0, 0); err != nil {
+		return nil, err
+	}
+	for _, span := range spans {
+		holes = r.Sources[0].Listed(holes, span)
+	}
+	return slices.Compact(holes), nil
 }
 
 // Corrected returns the holes that count in a span, and what they may hide there, given those that a replica has

@@ -25,7 +25,7 @@ type Reader struct {
 // Facts is one source of a [Reader].
 type Facts struct {
 	Rules
-	// Timeline has the source's holes for all time. Unless the source is [Rules.Plain], [Facts.Holes] has more.
+	// Timeline has the source's holes in the reader's span, and the last. Unless the source is [Rules.Plain], [Facts.Holes] has more.
 	Timeline *model.Timeline
 	hidden   model.Span // covers the facts that it has outside its life
 	borrows  bool       // the facts of another id

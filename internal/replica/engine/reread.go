@@ -1,5 +1,7 @@
 package engine
 
+import "slices"
+
 // A read that fails is no proof of damage, and a storage system may fail those of several nodes at once. So the file
 // is tried again for as long as it takes. It is given up, and copied from the peers, only while both of them serve
 // and hold all that this replica does. Each seat waits for a time of its own, so the others then see this one
@@ -18,7 +20,7 @@ type rereading struct {
 
 func (r *replica) reread() {
 	state, err := &r.rereading, r.store.Unreadable()
-	if st := r.status.Load(); err == nil || !st.Serving || len(st.Short) > 0 || st.Lag > r.engine.cfg.Silence {
+	if err == nil || !r.canSpareAFile() {
 		state.spareSince = r.now
 	}
 	if err != nil && !state.hasReported {
@@ -34,6 +36,13 @@ func (r *replica) reread() {
 	r.background(&r.engine.flushes, func() error { return r.store.Reread(giveUp) }, func(error) {
 		state.busy, state.next = false, r.now+r.engine.cfg.Silence
 	})
+}
+
+// canSpareAFile tells whether the peers are whole. This replica must be too, unless the file keeps it from catching up.
+func (r *replica) canSpareAFile() bool {
+	st := r.status.Load()
+	stuck := slices.Equal(st.Short, []string{r.engine.cfg.Name}) && r.store.LacksVolume()
+	return (st.Serving && len(st.Short) == 0 || stuck) && st.Lag <= r.engine.cfg.Silence
 }
 
 // Unreadable returns the error of some file that cannot be read at present, or nil.

@@ -86,6 +86,14 @@ func (n *node) format() int {
 	return 3
 }
 
+// sealBefore differs between nodes and lives. Most have all their holes on disk, and some only those of the first days.
+func (n *node) sealBefore() int64 {
+	if n.allRecent {
+		return 0
+	}
+	return [...]int64{model.MaxTime, 102 * model.Day, model.MaxTime}[(int(n.name[0])+n.life)%3]
+}
+
 func (n *node) start() {
 	if n.engine != nil {
 		return
@@ -95,7 +103,7 @@ func (n *node) start() {
 	n.fs.SetFault(n.fault)
 	n.takeMarker()
 	e, err := engine.Open(engine.Config{
-		Store:   store.Options{Format: n.format},
+		Store:   store.Options{Format: n.format, SealBefore: n.sealBefore, VolumeDays: 1},
 		Healthy: func(string) bool { return true },
 		Name:    n.name, FS: n.fs, Dir: "data", Founding: n.founding, TrustDisk: n.trust, Tuning: n.tuning,
 		Marker: n.marker, Go: n.spawn, Witness: n, Random: n.Uint64, Logger: slog.New(listener{node: n}),

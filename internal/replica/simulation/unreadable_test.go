@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/lacuna-archive/lacuna/internal/base/vfs/memfs"
+	"github.com/lacuna-archive/lacuna/model"
 )
 
 // failReads makes a node fail to read the files whose names end in a text, and has it notice.
@@ -74,6 +75,7 @@ func (n *node) dayFiles() []string {
 
 func TestFilesThatAreUnreadableAtAStartAreCopiedFromPeers(t *testing.T) {
 	story(t, 80, func(w *world, a, b, c *node) {
+		w.allRecent = true
 		w.saveInFiles(a, b, c)
 		w.saveInFiles(a, b, c)
 		a.save(10) // which is only in the log
@@ -88,6 +90,40 @@ func TestFilesThatAreUnreadableAtAStartAreCopiedFromPeers(t *testing.T) {
 	})
 }
 
+// A start does not read them. A late fact needs the volumes, and without those the parts.
+func TestSealedFilesThatAreUnreadableAreMadeAgainOrCopiedFromPeers(t *testing.T) {
+	story(t, never, func(w *world, a, b, c *node) {
+		w.switchedOn = -1 << 30
+		var timely, late []model.Fact
+		for i, f := range w.readings(60) {
+			if i%5 == 2 {
+				late = append(late, f)
+			} else {
+				timely = append(timely, f)
+			}
+		}
+		w.insist("no write is taken", func() *error { return a.write(0, timely) })
+		w.saveInFiles(a, b, c)
+		w.pass(10 * w.tuning.HousekeepEvery) // for merges, and volumes
+		w.mayHurt(a)
+		files := slices.DeleteFunc(a.fs.Files("data/shards"), func(name string) bool {
+			return !strings.Contains(name, "/index-") && !strings.Contains(name, "/102-")
+		})
+		if len(files) < 10 {
+			w.failf("there are hardly any volumes: %v", files)
+		}
+		if a.unreadable = files; w.chance(0.5) {
+			a.startUnreadable(files...)
+		}
+		w.insist("no late write is taken", func() *error { return b.write(0, late) })
+		w.pass(20 * w.tuning.Patience)
+		a.mustAnswer()
+		if salvages := a.engine.Counters.Salvages.Load(); salvages != 1 || a.engine.Unreadable() != nil {
+			w.failf("after %d salvages: %v", salvages, a.engine.Unreadable())
+		}
+	})
+}
+
 var unreadableFiles = map[string]func(*node) []string{
 	"days":     (*node).dayFiles,
 	"manifest": func(*node) []string { return []string{"manifest"} },
@@ -97,7 +133,7 @@ func TestAFileThatIsUnreadableAtAStartOfAllIsCopiedFromTrustedPeers(t *testing.T
 	for name, files := range unreadableFiles {
 		t.Run(name, func(t *testing.T) {
 			story(t, never, func(w *world, a, b, c *node) {
-				w.hasMarkers = false
+				w.hasMarkers, w.allRecent = false, true
 				w.saveInFiles(a, b, c)
 				a.save(10)
 				w.mayHurt(a)
@@ -225,6 +261,7 @@ func TestTwoProvedReplicasGiveUpUnreadableFilesOnlyOfDifferentDays(t *testing.T)
 	for name, days := range map[string][2]int{"different": {1, 2}, "same": {1, 1}} {
 		t.Run(name, func(t *testing.T) {
 			story(t, never, func(w *world, a, b, c *node) {
+				w.allRecent = true
 				w.saveInFiles(a, b, c)
 				w.pass(10 * w.tuning.HousekeepEvery) // for merges
 				w.anyMayBeHurt = true

@@ -29,7 +29,9 @@ type world struct {
 	tuning engine.Tuning
 	// switchedOn is when the first node learns that it may write format 3.
 	switchedOn int
-	nodes      []*node
+	// allRecent keeps every day from being sealed, so that a start reads its files.
+	allRecent bool
+	nodes     []*node
 	// history holds the placements of each revision of the inventory.
 	history [][]protocol.Placement
 
