@@ -24,7 +24,7 @@ which is now two pages before the first job.
 |---|---|
 | Examples against `lacuna up --demo`, as before | Rejected. Their output depends on the moment, so a test could check only the exit status. |
 | Patterns in place of the output | Rejected. A reader cannot check a pattern by hand, and a loose one hides a wrong figure. |
-| A tiny archive with fixed dates, in `docs/examples` | Chosen. Three machines report once a day for a month, with one gap, one pause and one tail, beside an exporter with a missing scrape. Output is compared byte for byte, but for the inventory's version. |
+| A tiny archive with fixed dates, in `docs/examples` | Chosen. Three machines report once a day for a month, with one gap, one pause and one tail, beside an exporter with a missing scrape. Output is compared byte for byte, but for the inventory's version and corrections' ids. |
 
 Each page gets a fresh cluster and the quick start's commands, so pages can be read in any order. Examples with live producers cannot have fixed output. Their tests quote the page's
 lines, run real agents, a relay and a Prometheus, and wait until a sample is stored. A third test checks every command and flag that any page names against kong's model.

@@ -18,8 +18,8 @@ var (
 	consoleBlock = regexp.MustCompile("(?s)```console\n.*?```")
 	// A command follows a prompt, and goes on for as long as its lines end in a backslash or a single quote is open.
 	prompted = regexp.MustCompile(`(?m)^\$ (?:\\\n|'[^']*'|[^'\n])*\n`)
-	// A change of leader may use a version up.
-	version = regexp.MustCompile(`\d+ of the inventory`)
+	// A change of leader may use a version up, and the id of a correction differs from run to run.
+	varying = regexp.MustCompile(`\d+ of the inventory|\b[0-9a-f]{16}\b`)
 )
 
 // Each page's examples follow those of the quick start. They ask about fixed dates, so what they print never varies.
@@ -34,7 +34,7 @@ func TestExamplesPrintWhatTheManualShows(t *testing.T) {
 				c.replay(c.read(quickStart))
 			}
 			switch replayed := c.replay(text); {
-			case version.ReplaceAllString(replayed, "") == version.ReplaceAllString(text, ""):
+			case varying.ReplaceAllString(replayed, "") == varying.ReplaceAllString(text, ""):
 			case *update:
 				c.must(os.WriteFile(path, []byte(replayed), 0o644))
 			default:
