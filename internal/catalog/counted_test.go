@@ -105,6 +105,12 @@ func TestTheLatestStandingVoidDecidesAlsoAfterRestoresInAnyOrder(t *testing.T) {
 			}
 			backups = append(backups, v.Listing(nil).Machines)
 		}
+		for _, void := range v.voids {
+			first := backups[len(backups)-1][0].Corrections
+			if void.From < voidingStart+50_000 && !slices.ContainsFunc(first, func(c wire.Correction) bool { return c.ID == void.ID }) {
+				t.Fatalf("the first term lists %v, and lacks %v", first, void)
+			}
+		}
 		restored := emptyVoiding(t)
 		for _, i := range rng.Perm(len(backups)) {
 			restored.take(wire.Declaration{Machines: backups[i], Restore: &wire.Restore{}})

@@ -109,7 +109,8 @@ func (s *Catalog) describeCorrections(m *Machine, out *wire.Machine) {
 			alike = alike[prefixWhile(alike, func(c *Correction) bool { return c.From < own.From }):]
 		}
 		for _, c := range alike {
-			if !own.Intersect(c.Span).Empty() || m == latest && (c.From >= unowned || c.Empty()) {
+			voids := isVoidKind(c.Kind) && !s.timeOf(m).Intersect(c.Span).Empty() // a restore may take this term alone
+			if voids || !own.Intersect(c.Span).Empty() || m == latest && (c.From >= unowned || c.Empty()) {
 				out.Corrections = append(out.Corrections, c.describe())
 			}
 		}
