@@ -154,6 +154,9 @@ func (c contents) check(t *testing.T, when string, got contents) {
 	if !reflect.DeepEqual(got.Machines, want.Machines) {
 		t.Errorf("%s: the machines differ", when)
 	}
+	if want.Readings.Corrections == nil { // earlier releases named none
+		got.Readings.Corrections = nil
+	}
 	if !reflect.DeepEqual(got.Readings, want.Readings) {
 		t.Errorf("%s: the readings or holes differ", when)
 	}
