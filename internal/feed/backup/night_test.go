@@ -7,6 +7,8 @@ import (
 	"math/rand/v2"
 	"os"
 	"reflect"
+	"slices"
+	"strconv"
 	"sync"
 	"testing"
 	"time"
@@ -237,16 +239,14 @@ func TestWhatHappensDuringANight(t *testing.T) {
 					s.declare(client.Machine{Name: "retired", End: new(now - model.Day)}, client.Machine{Name: "moved", Term: 2, Since: new(now - model.Day), Site: "troon"},
 						client.Machine{Name: "backdated", Streams: map[string]client.Stream{"jobs": {History: new(start - model.Day)}}})
 				})
-				store, progress := onPut{m, func() {}}, quietly
+				store, progress := objects.Store(m), quietly
 				switch when {
 				case "before":
 					events()
 				case "listed":
 					progress = func(_, _ int64) { events() }
 				case "reading":
-					first := make(chan func(), 1)
-					first <- events
-					store.do = func() { do := <-first; do(); first <- func() {} }
+					store = afterFirstReadings(m, events)
 				}
 				night, err := Copier{}.WriteNight(t.Context(), s.Client, Shelf{store}, progress)
 				check(t, err)
@@ -254,6 +254,51 @@ func TestWhatHappensDuringANight(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestDaysAndMachinesExpireDuringANight(t *testing.T) {
+	waittest.InVirtualTime(t, func(t *testing.T) {
+		s, m, start := inMemory(t), newMemory(), model.Floor(time.Now().UnixMilli(), model.Day)-60*model.Day
+		retired := hourly("retired", "ayr", &start, 64)
+		retired.End = new(start + 20*model.Day)
+		s.declare(hourly("n1", "ayr", &start, 64), retired)
+		write(t, s.Client, client.Write{Runs: []client.Run{eights("n1", start, 24*50), eights("retired", start, 24*20)}})
+		var horizon int64
+		night := s.night(afterFirstReadings(m, func() { horizon = s.keepDays(30) }))
+		inMemory(t).restoreNight(m, night).expectState(horizon, inMemory(t).restore(backUp(t, s.Client)).state(horizon))
+	})
+}
+
+func TestADayOfScrapesTakesSeveralObjects(t *testing.T) {
+	waittest.InVirtualTime(t, func(t *testing.T) {
+		const series, scrapes = 500, 2880
+		s, m, random := inMemory(t), newMemory(), rand.New(rand.NewPCG(9, 10))
+		start := model.Floor(time.Now().UnixMilli(), model.Day) - model.Day
+		target := &client.Target{Profile: []client.Rule{{Metric: "heat", MaxSeries: series}}}
+		s.declare(client.Machine{Name: "n1", Site: "ayr", Start: &start, Streams: map[string]client.Stream{nodeTarget: {Period: period, Target: target}}})
+		var all []client.Write
+		for i := range int64(scrapes) {
+			samples := make([]client.Sample, series)
+			for j := range samples {
+				samples[j] = client.Sample{Metric: "heat", Labels: map[string]string{"core": strconv.Itoa(j)}, Value: client.Float(random.Float64())}
+			}
+			one, err := client.NewScrape(samples...)
+			check(t, err)
+			all = append(all, client.Write{Runs: []client.Run{{Machine: "n1", Metric: nodeTarget, Seq: 1 + i, Time: start + i*period, Scrapes: client.Scrapes{one}}}})
+		}
+		s.writeAll(all[100:110])
+		s.night(m)
+		for some := range slices.Chunk(all, 200) {
+			s.writeAll(some)
+		}
+		night := s.night(m)
+		if night.Added < objectBytes {
+			t.Fatalf("it added only %d bytes", night.Added)
+		}
+		if !reflect.DeepEqual(inMemory(t).restoreNight(m, night).state(0), s.state(0)) {
+			t.Error("the restored scrapes differ")
+		}
+	})
 }
 
 func TestAShelfTakesOnlyItsArchiveAndThoseRestoredFromIt(t *testing.T) {

@@ -294,15 +294,22 @@ func TestWhichNightsAPruneKeeps(t *testing.T) {
 	}
 }
 
-// onPut does something before it takes any readings.
+// onPut does something once, before it takes any readings.
 type onPut struct {
 	*memory
-	do func()
+	once chan func()
+}
+
+func afterFirstReadings(m *memory, do func()) onPut {
+	o := onPut{m, make(chan func(), 1)}
+	o.once <- do
+	return o
 }
 
 func (o onPut) Put(ctx context.Context, name string, data []byte) error {
 	if strings.HasPrefix(name, dataFolder) {
-		o.do()
+		(<-o.once)()
+		o.once <- func() {}
 	}
 	return o.memory.Put(ctx, name, data)
 }

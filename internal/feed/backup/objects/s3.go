@@ -27,8 +27,9 @@ type S3Config struct {
 }
 
 type bucket struct {
-	client       minio.Core
-	name, prefix string
+	// Every command begins with a listing, which soon gives up on a wrong address. Other calls outlast a server's restart.
+	client, lister minio.Core
+	name, prefix   string
 }
 
 // S3 returns the [Store] at s3://BUCKET/PREFIX. The bucket must exist.
@@ -41,15 +42,21 @@ func S3(address string, cfg S3Config) (Store, error) {
 	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" || endpoint.Host == "" || strings.Trim(endpoint.Path, "/") != "" {
 		return nil, fmt.Errorf("%q is not the address of an S3 server: write https://HOST or https://HOST:PORT", cfg.Endpoint)
 	}
-	client, err := minio.New(endpoint.Host, &minio.Options{
+	options := minio.Options{
 		Creds:  credentials.NewStaticV4(cfg.AccessKey, cfg.SecretKey, cfg.SessionToken),
 		Secure: endpoint.Scheme == "https", Region: cfg.Region,
-	})
-	if err != nil {
+	}
+	b := &bucket{name: name, prefix: strings.TrimLeft(path.Join("/", prefix)+"/", "/")}
+	if b.lister.Client, err = minio.New(endpoint.Host, &options); err != nil {
 		return nil, err
 	}
-	return &bucket{minio.Core{Client: client}, name, strings.TrimLeft(path.Join("/", prefix)+"/", "/")}, nil
+	options.MaxRetries = patientAttempts
+	b.client.Client, err = minio.New(endpoint.Host, &options)
+	return b, err
 }
+
+// patientAttempts take about two minutes.
+const patientAttempts = 240
 
 func (b *bucket) explain(name string, err error) error {
 	if err == nil {
@@ -85,7 +92,7 @@ func (b *bucket) Get(ctx context.Context, name string) ([]byte, error) {
 
 func (b *bucket) List(ctx context.Context, folder string) (map[string]int64, error) {
 	sizes := map[string]int64{}
-	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.prefix + folder + "/", Recursive: true}) {
+	for object := range b.lister.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.prefix + folder + "/", Recursive: true}) {
 		if object.Err != nil {
 			return nil, b.explain(folder, object.Err)
 		}
