@@ -145,6 +145,13 @@ var actions = []action{
 			f.backUp()
 		}
 	})},
+	{"night", 0, "", byOperator(func(f *federation, _ []string) {
+		if len(f.machines) > 0 && !f.hasClone() {
+			f.addNight()
+		}
+	})},
+	{"broken-night", 0, "30ms|200ms", func(f *federation, a []string) { f.breakNight(duration(a[0])) }},
+	{"prune", 0, "1|2", func(f *federation, a []string) { f.prune(number(a[0])) }},
 	{"lose-cluster", 2, "", func(f *federation, _ []string) {
 		if len(f.backups) > 0 {
 			f.loseCluster()

@@ -130,7 +130,7 @@ func drawList(seed uint64) list {
 	if seed%3 == 0 {
 		d.addVoids()
 	}
-	return d.list
+	return withNights(d.list, seed)
 }
 
 // addVoids puts some among the other lines, so that they meet all those, and change nothing else that the seed draws.

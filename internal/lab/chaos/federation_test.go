@@ -63,6 +63,8 @@ type federation struct {
 	changed map[*machine]bool
 	// restored lists the backups that have been loaded since the last healing.
 	backups, restored []*backup
+	// shelf is the folder that gets nights.
+	shelf string
 	// snapshot is the last copy of all disks. base is all that is left of a cluster, from its loss until the healing.
 	snapshot, base *backup
 
@@ -393,7 +395,7 @@ func (f *federation) compareNodes(until int64) {
 	if len(f.machines)+len(f.histories) == 0 {
 		return
 	}
-	f.backUp()
+	f.backUpAsBefore()
 	f.killAll()
 	f.forgetExpired()
 	f.found()

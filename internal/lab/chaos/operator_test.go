@@ -67,7 +67,7 @@ func (f *federation) operate(args ...string) string {
 		}
 		if overtaken.MatchString(err.Error()) {
 			f.loseCluster()
-			args = args[:2] // without what it was told of that cluster
+			args = untold(args) // without what it was told of that cluster
 		}
 		f.healNodes()
 		for _, found := range inTimeOfReset.FindAllStringSubmatch(err.Error(), -1) {

@@ -14,6 +14,7 @@ import (
 // backup is a file or a copy of every node's disk, and what it must hold.
 type backup struct {
 	file  string
+	night string // if file is a folder of those
 	disks map[*host]*image
 	began int64
 	shown map[*source]map[int64]bool
@@ -157,7 +158,7 @@ var renamed = regexp.MustCompile(`RENAMED (\S+) to (\S+): .*|RENAMED.*`)
 
 // restore loads a backup, which may have been loaded before or be of this very cluster.
 func (f *federation) restore(b *backup) {
-	for _, found := range renamed.FindAllStringSubmatch(f.operate("restore", b.file), -1) {
+	for _, found := range renamed.FindAllStringSubmatch(f.operate(b.restoring()...), -1) {
 		// With another spool, a machine that is back from retirement looks like a later one of that name. And one that had
 		// only just been declared leaves no time for the backup's term.
 		m := f.byName[found[1]]
