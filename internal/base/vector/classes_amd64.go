@@ -23,9 +23,6 @@ func addUpKernel(steps *int64, n int) (bits int64)
 func addMultiplesKernel(dst *float64, v *int64, n int, factor float64)
 
 //go:noescape
-func reachedKernel(levels *float64, n, lanes int, l *Lasting, time int64, sign float64) (level float64, ok bool)
-
-//go:noescape
 func wideCodesKernel(dst *float64, codes *byte, n, width int, base, unit float64)
 
 //go:noescape

@@ -11,8 +11,6 @@ func addMultiplesKernel(*float64, *int64, int, float64)            { panic("no k
 
 func wideCodesKernel(*float64, *byte, int, int, float64, float64) { panic("no kernel") }
 
-func reachedKernel(*float64, int, int, *Lasting, int64, float64) (float64, bool) { panic("no kernel") }
-
 func wideSplitKernel(*float64, int, float64) (_ int, _, _ float64)   { panic("no kernel") }
 func wideBeyondKernel(*float64, *float64, int, float64, float64) int { panic("no kernel") }
 func ofLanesKernel(*uint16, *byte, int, *[4]uint64) int              { panic("no kernel") }

@@ -64,7 +64,7 @@ func TestReachedAgreesWithTryingEachLevel(t *testing.T) {
 		lengths[0] -= l.FirstLacks
 		lengths[len(levels)-1] -= l.LastLacks
 		time, want := 1+r.Int64N(1+r.Int64N(int64(len(levels))*l.Period-l.FirstLacks-l.LastLacks)), math.Inf(-1)
-		got, ok := Reached(levels, l, time, sign)
+		got, ok := new(Ranker).Reached(levels, l, time, sign)
 		if !ok {
 			continue
 		}
@@ -84,9 +84,25 @@ func TestReachedAgreesWithTryingEachLevel(t *testing.T) {
 			t.Fatalf("got %v for %v, which %v reach for %d with %+v", got, want*sign, levels, time, l)
 		}
 	}
-	if hasWide && answered < 1000 {
+	if accelerated && answered < 1000 {
 		t.Fatalf("only %d were answered", answered)
 	}
+}
+
+func TestEnoughLevelsReachWhatIsSurelyReached(t *testing.T) {
+	eitherWay(t, func(t *testing.T, r *rand.Rand) {
+		levels, sign := make([]float64, 1+r.IntN(300)), float64(2*r.IntN(2)-1)
+		for i := range levels {
+			levels[i] = float64(r.IntN(2000) - 1000)
+		}
+		for n := 1; n <= len(levels); n++ {
+			got := SurelyReached(levels, n, sign)
+			short := AppendBeyond(nil, levels, got, -sign)
+			if len(levels)-len(short) < n || n+2*Block <= len(levels) && !slices.Contains(levels, got) {
+				t.Fatalf("got %v for %d of %v, with the sign %v", got, n, levels, sign)
+			}
+		}
+	})
 }
 
 func TestPairsOfLanes(t *testing.T) {

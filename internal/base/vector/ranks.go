@@ -1,20 +1,47 @@
 package vector
 
+import "math"
+
 // Lasting says how long each of some levels lasts: a period, less what the first and the last of them lack.
 type Lasting struct{ Period, FirstLacks, LastLacks int64 }
 
-// mostRanked is the most levels that Reached takes. The kernel's frame has room for them.
-const mostRanked = 480
+// SurelyReached returns a level that at least n of some levels are at or above, or with a sign of -1 at or below. It deals them
+// out to n lanes or more, and every lane reaches the least of their peaks. With too few levels it is an infinity.
+func SurelyReached(levels []float64, n int, sign float64) float64 {
+	lanes, whole := padded(n), len(levels)&^(Block-1)
+	switch {
+	case lanes > whole:
+		return math.Inf(-1) * sign
+	case accelerated:
+		return leastPeakKernel(&levels[0], whole, lanes, sign) * sign
+	}
+	least := math.Inf(1)
+	for lane := range lanes {
+		peak := math.Inf(-1)
+		for i := lane; i < whole; i += lanes {
+			peak = max(peak, levels[i]*sign)
+		}
+		least = min(least, peak)
+	}
+	return least * sign
+}
+
+// A [Ranker] takes up to mostRanked levels, and compares up to mostCompared with each other.
+const mostRanked, mostCompared = 480, 64
+
+// Ranker finds percentiles of few levels. Its zero value is ready.
+type Ranker struct{ room [mostRanked + Block]float64 }
 
 // Reached returns the greatest level that some levels are at or above for so long, which is more than 0 and no longer than
 // all last. With a sign of -1 it is the least that they are at or below. It fails where halving their range would be quicker.
-//
-// The levels are dealt out to as many lanes as would last that long. Every lane reaches the least of their peaks. The few levels
-// above that are then each compared with all the others.
-func Reached(levels []float64, l Lasting, time int64, sign float64) (level float64, ok bool) {
-	if !accelerated || !hasWide || len(levels) > mostRanked {
+func (r *Ranker) Reached(levels []float64, l Lasting, time int64, sign float64) (level float64, ok bool) {
+	if !accelerated || len(levels) > mostRanked {
 		return 0, false
 	}
-	lanes := padded(int((time + l.FirstLacks + l.LastLacks + l.Period - 1) / l.Period))
-	return reachedKernel(&levels[0], len(levels), lanes, &l, time, sign)
+	floor := SurelyReached(levels, int((time+l.FirstLacks+l.LastLacks+l.Period-1)/l.Period), sign)
+	n := len(AppendBeyond(r.room[:0], levels, floor, sign))
+	if int64(n)*l.Period < time || n > mostCompared {
+		return floor, int64(n)*l.Period < time
+	}
+	return rankKernel(&r.room[0], n, &l, time, floor, levels[0], levels[len(levels)-1], sign) * sign, true
 }

@@ -28,6 +28,7 @@ type Merger struct {
 	rounds  bool
 	sides   sides
 	reducer model.Reducer
+	ranker  vector.Ranker
 	levels  [3]levels
 	cuts    [3][]timed // the levels beside those that last for less than a slot
 }
@@ -226,7 +227,7 @@ func (m *Merger) percentileOfFew(span model.Span) (_ model.Figures, ok bool) {
 			results[k] = results[0]
 			continue
 		}
-		results[k], ok = vector.Reached(values[i:j], lasting, time, sign)
+		results[k], ok = m.ranker.Reached(values[i:j], lasting, time, sign)
 		if !ok {
 			break
 		}

@@ -88,6 +88,10 @@ func (l *levels) add(values []float64, period int64) {
 			return
 		}
 	}
+	if needed := int(neededSlots(l.p, l.length, period)); !l.bounded && len(values) >= 4*needed {
+		l.bound, l.bounded = vector.SurelyReached(values, needed, l.sign), true
+		l.sift(l.slots[:0], l.slots)
+	}
 	if !l.bounded {
 		l.slots = append(l.slots, values...)
 	} else {
