@@ -21,8 +21,19 @@ func AppendLeaves(dst []byte, holes []Hole, period int64) []byte {
 	return dst
 }
 
-// unpackLeaves appends what AppendLeaves has packed. Other bytes fail, or give meaningless holes.
-func unpackLeaves(dst forest, b []byte, period int64) (_ forest, ok bool) {
+// leafUnpacker is the memory for the gaps of some packed leaves.
+type leafUnpacker struct{ room []Gap }
+
+func newLeafUnpacker(pieces ...[]byte) leafUnpacker {
+	size := 0
+	for _, packed := range pieces {
+		size += len(packed)
+	}
+	return leafUnpacker{make([]Gap, size/4)}
+}
+
+// unpack appends what AppendLeaves has packed. Other bytes fail, or give meaningless holes.
+func (u *leafUnpacker) unpack(dst forest, b []byte, period int64) (_ forest, ok bool) {
 	for ok = len(b) > 0; len(b) > 0; {
 		var v [5]int64
 		b = varints(b, &v)
@@ -43,32 +54,40 @@ func unpackLeaves(dst forest, b []byte, period int64) (_ forest, ok bool) {
 		}
 		dst = append(dst, holeTree{})
 		n := &dst[len(dst)-1]
-		n.Slot, n.Gaps, n.epoch, n.drift, n.digest = slot, make([]Gap, gaps), (slot-v[3])*period, (slot-v[4])*period, digest
-		for i := range n.Gaps {
-			n.Gaps[i] = Gap(binary.LittleEndian.Uint32(body[4*i:]))
-		}
-		n.inGaps = n.Hidden()
+		n.Slot, n.epoch, n.drift, n.digest = slot, (slot-v[3])*period, (slot-v[4])*period, digest
+		n.Gaps, u.room = u.room[:gaps:gaps], u.room[gaps:]
+		n.inGaps = unpackGaps(n.Gaps, body)
 		n.measure(period)
 	}
 	return dst, ok
 }
 
+func unpackGaps(dst []Gap, b []byte) (hidden int64) {
+	for i := 0; i < len(dst) && len(b) >= 4; i, b = i+1, b[4:] {
+		g := Gap(binary.LittleEndian.Uint32(b))
+		dst[i], hidden = g, hidden+g.Length()
+	}
+	return hidden
+}
+
 // UnpackLeaves appends the holes that AppendLeaves has packed.
 func UnpackLeaves(dst []Hole, b []byte, period int64) (_ []Hole, ok bool) {
 	var room [4]holeTree
-	leaves, ok := unpackLeaves(room[:0], b, period)
+	u := newLeafUnpacker(b)
+	leaves, ok := u.unpack(room[:0], b, period)
 	return leaves.stretch(dst, -1, Forever, period), ok
 }
 
 // Insert gives the timeline the inner holes of some pieces, each as AppendLeaves has packed them, in time order. Of a piece's
 // holes it may have the last already. It returns the digest of those that it lacked.
 func (t *Timeline) Insert(pieces [][]byte) (digest uint64, ok bool) {
-	own := t.closed.leaves(nil)
-	all := make(forest, 0, len(own)+len(pieces)*3/2+1)
+	own, u := t.closed.leaves(nil), newLeafUnpacker(pieces...)
+	all := make(forest, 0, len(own)+2*len(pieces)+1)
 	var piece forest
 	var loose []Hole // from leaves of its own that a piece cuts
 	for _, packed := range pieces {
-		if piece, ok = unpackLeaves(piece[:0], packed, t.period); !ok {
+		piece, ok = u.unpack(piece[:0], packed, t.period)
+		if !ok {
 			return 0, false
 		}
 		for ; len(own) > 0 && own[0].from <= piece.end(); own = own[1:] {

@@ -167,28 +167,3 @@ func (s *Shard) dropVolume(failed *volumeError) error {
 	s.volumes = s.volumes.without(func(name volumeName) bool { return name == failed.name && failed.isLoss() })
 	return s.reseal()
 }
-
-// CloseOld closes the parts of sealed days that nobody is using, and so frees their memory. Call it now and then.
-func (s *Shard) CloseOld() {
-	if s.work.TryLock() {
-		defer s.work.Unlock()
-		s.closeOld()
-	}
-}
-
-// closeOld is for a caller that holds s.work.
-func (s *Shard) closeOld() {
-	old := expired(s.parts, s.options.sealBefore())
-	var idle []*openPart
-	s.mu.Lock()
-	for _, p := range old {
-		// A salvage that has failed may have renamed the file.
-		if p.opened.Load() != nil && p.format == NewestFormat && p.refs.Load() == 1 && s.failure == nil && p.day != floorDay {
-			idle = append(idle, p.opened.Swap(nil))
-		}
-	}
-	s.mu.Unlock()
-	for _, file := range idle {
-		file.close()
-	}
-}

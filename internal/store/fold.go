@@ -73,6 +73,7 @@ func (r *Reader) scan(i, j int, to scanner) error {
 	r.unfinished++
 	span := to.Span()
 	first, end := overlapping(r.parts, span)
+	r.openOld(r.parts[first:end], r.ids[i].Metric())
 	for _, src := range r.sources[i:j] {
 		vector.PrefetchAt(src)
 	}

@@ -31,6 +31,7 @@ func (r *Reader) EachHeadRun(i int, columns *tile.Set, span model.Span, visit fu
 // steps that each wait for memory, and part after part those waits overlap.
 func (r *Reader) PrefetchContents(i int) {
 	const most = 8 // a part with more groups takes longer to search than to find
+	r.openOld(r.parts, r.ids[i].Metric())
 	for _, p := range r.parts {
 		_, entries, _ := p.contents(r.ids[i].Metric()) // Pieces will meet the error too
 		vector.Prefetch(entries[:min(len(entries), most)])

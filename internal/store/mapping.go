@@ -5,9 +5,9 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/store/dayfile"
 )
 
-// Mapping is for package dayfile.
+// Mapping is for package dayfile. Old days would use up the mappings that recent ones need.
 func (p *openPart) Mapping() *vfs.Mapping {
-	if file, onDisk := p.file.(vfs.File); onDisk {
+	if file, onDisk := p.file.(vfs.File); onDisk && !p.brief {
 		return file.Mapping()
 	}
 	return nil

@@ -72,6 +72,7 @@ type openPart struct {
 	annex  *series.File     // if it has scrapes
 	pages  []codec.Location // in older formats
 	waits  atomic.Uint32    // counts the reads that went to the disk
+	brief  bool             // it will soon be closed
 }
 
 type partFile interface {
@@ -84,13 +85,6 @@ type partFile interface {
 
 func damaged(path, format string, args ...any) error {
 	return fmt.Errorf("%w: %s: %s", ErrDamaged, path, fmt.Sprintf(format, args...))
-}
-
-// closedPart returns a part of the newest format with one reference, and reads nothing.
-func (f *folder) closedPart(name partName) *part {
-	p := &part{partName: name, folder: f, format: NewestFormat, directoryBytes: name.size / directoryShare}
-	p.refs.Store(1)
-	return p
 }
 
 // openPart returns a part with one reference.
@@ -117,28 +111,6 @@ func partIn(file partFile, name partName, path string) (*part, error) {
 	p.refs.Store(1)
 	p.opened.Store(o)
 	return p, nil
-}
-
-// open returns the part's file, which stays open while the caller has a reference or holds the shard's work.
-func (p *part) open() (*openPart, error) {
-	if o := p.opened.Load(); o != nil {
-		return o, nil
-	}
-	return p.openAgain()
-}
-
-func (p *part) openAgain() (*openPart, error) {
-	fresh, err := p.folder.openPart(p.partName)
-	if err == nil && fresh.format != p.format {
-		err = damaged(p.path(), "its format has changed")
-	}
-	if fresh != nil && (err != nil || !p.opened.CompareAndSwap(nil, fresh.opened.Load())) {
-		release([]*part{fresh})
-	}
-	if o := p.opened.Load(); o != nil { // as by a commit that has removed the file since
-		return o, nil
-	}
-	return nil, err
 }
 
 func (p *part) path() string {
@@ -174,11 +146,16 @@ func (p *openPart) readIndex(of *part) error {
 	case of.format < 3:
 		return p.readPageIndex(of)
 	}
-	p.groups, err = dayfile.Open(p, p.size, of.day*model.Day)
-	if err == nil && p.groups.Annex().Size > 0 {
-		p.annex = series.Open(p, p.groups.Annex(), p.damage)
-	}
+	err = p.take(dayfile.Open(p, p.size, of.day*model.Day))
 	of.directoryBytes = p.plainSize() / directoryShare
+	return err
+}
+
+func (p *openPart) take(groups *dayfile.File, err error) error {
+	p.groups = groups
+	if err == nil && groups.Annex().Size > 0 {
+		p.annex = series.Open(p, groups.Annex(), p.damage)
+	}
 	return p.damage(err)
 }
 

@@ -55,6 +55,7 @@ func (s *Shard) Read(sources []model.SourceID, span model.Span) (*Reader, error)
 // withHoles returns the reader once it has the holes of its span, or else closes it.
 func (r *Reader) withHoles() (*Reader, error) {
 	for i := 0; i < len(r.sources) && r.loader.shelf != nil; i++ {
+		r.loader.coming = r.ids[i+1:]
 		if err := r.Widen(i, r.span); err != nil {
 			r.Close()
 			return nil, err

@@ -73,6 +73,8 @@ type loader struct {
 	*shelf
 	open   []*volumeReader // by place
 	pieces [][]byte
+	// coming are sources that will need much the same volumes.
+	coming []model.SourceID
 	// loaded, if set, keeps all that has been read, or has failed.
 	loaded map[innerName]loadedInner
 }
@@ -124,6 +126,7 @@ func (l *loader) read(name innerName) (_ []byte, err error) {
 		if l.open[name.place], err = l.openVolume(l.volumes[name.place]); err != nil {
 			return nil, err
 		}
+		l.open[name.place].expect(l.coming)
 	}
 	return l.open[name.place].inner(name.id)
 }

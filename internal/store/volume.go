@@ -188,6 +188,17 @@ func (v *volumeReader) blockOf(id model.SourceID) int {
 	return sort.Search(len(v.blocks)-1, func(i int) bool { return v.blocks[i].first > id }) - 1
 }
 
+// expect has the disk bring the blocks of some sources.
+func (v *volumeReader) expect(ids []model.SourceID) {
+	last := -1
+	for _, id := range ids {
+		if last < 0 || id >= v.blocks[last+1].first {
+			last = v.blockOf(id)
+			v.file.Expect(v.blocks[last].offset, v.blocks[last].size)
+		}
+	}
+}
+
 // inner returns the packed inner holes of a source that has some.
 func (v *volumeReader) inner(id model.SourceID) ([]byte, error) {
 	if v.block < 0 || id <= v.at || id >= v.blocks[v.block+1].first {

@@ -33,6 +33,18 @@ type section struct {
 
 // Open reads the index of the part of the day that begins at some time.
 func Open(from io.ReaderAt, size, day int64) (*File, error) {
+	f, err := Reopen(from, size, day)
+	if err == nil {
+		err = f.checkMagic()
+	}
+	if err != nil {
+		return nil, err
+	}
+	return f, nil
+}
+
+// Reopen is Open for a file whose format is known. It reads only the end.
+func Reopen(from io.ReaderAt, size, day int64) (*File, error) {
 	f := &File{from: from, size: size, day: day}
 	index, err := f.readIndex(size)
 	if err == nil {
@@ -52,17 +64,24 @@ func (f *File) readAt(b []byte, offset int64) error {
 	return err
 }
 
+func (f *File) checkMagic() error {
+	magic := make([]byte, len(Magic))
+	if err := f.readAt(magic, 0); err != nil || string(magic) == Magic {
+		return err
+	}
+	return fmt.Errorf("its first bytes: %w", codec.ErrMalformed)
+}
+
 func (f *File) readIndex(size int64) ([]byte, error) {
-	framing := make([]byte, len(Magic)+trailerSize)
-	magic, trailer, inner := framing[:len(Magic)], framing[len(Magic):], size-int64(len(framing))
+	trailer, inner := make([]byte, trailerSize), size-int64(len(Magic)+trailerSize)
 	if inner < 0 {
 		return nil, codec.ErrMalformed
 	}
-	if err := cmp.Or(f.readAt(magic, 0), f.readAt(trailer, size-trailerSize)); err != nil {
+	if err := f.readAt(trailer, size-trailerSize); err != nil {
 		return nil, err
 	}
 	n := int64(le.Uint32(trailer))
-	if string(magic) != Magic || n > inner {
+	if n > inner {
 		return nil, codec.ErrMalformed
 	}
 	index := make([]byte, n)
@@ -134,6 +153,13 @@ func (f *File) Contents(metric uint32) ([]Entry, error) {
 	return *s.entries.Load(), nil
 }
 
+// ExpectContents visits the bytes that Contents would have to read, if any.
+func (f *File) ExpectContents(metric uint32, visit func(offset, size int64)) {
+	if s := f.section(metric); s != nil && s.entries.Load() == nil {
+		visit(s.contents.at, s.contents.size)
+	}
+}
+
 func (f *File) readContents(s *section, metric uint32) (entries []Entry, _ error) {
 	b := make([]byte, s.contents.size)
 	err := f.readAt(b, s.contents.at)
@@ -172,6 +198,7 @@ func (s *section) parse(record []byte, metric uint32) ([]Entry, error) {
 // Verify reads the index and all contents afresh. [Group.Verify] covers the other bytes.
 func (f *File) Verify() error {
 	_, err := f.readIndex(f.size)
+	err = cmp.Or(err, f.checkMagic())
 	for i := 0; i < len(f.sections) && err == nil; i++ {
 		_, err = f.readContents(&f.sections[i], f.metrics[i])
 	}
