@@ -35,3 +35,19 @@ func (s *Sum) addWords(low, middle, high uint64) {
 		*s = s.Add(o)
 	}
 }
+
+// AddReading adds what a value counts as, in place.
+func (s *Sum) AddReading(v float64) {
+	if digits, places, ok := short(v); ok {
+		s.AddDecimal(digits, places)
+	} else {
+		s.AddBinary(v)
+	}
+}
+
+// Include is [Sum.Add] in place.
+func (s *Sum) Include(o *Sum) {
+	if !s.Grow(o) {
+		*s = s.Add(*o)
+	}
+}

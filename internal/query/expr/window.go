@@ -50,16 +50,16 @@ func (c *compiler) windowed(name string, arguments []parser.Expr, s scope, tally
 		if tally != nil {
 			p.aggregated(tally.Op.String(), tally.Grouping, tally.Without)
 		}
-		// A counter's gist may have rounded its resets.
-		onReplicas := tally != nil || p.hasSeries() || (function.Gist == 0 || function.Gist == gist.Counter) && c.canAskPoints()
-		c.leaves = append(c.leaves, &leaf{plan: p, scope: s, reduced: function.Gist != 0 || onReplicas && function.Sweeps()})
+		travels := function.Gist != 0 && function.Gist != gist.Line // but a counter's may have rounded its resets
+		onReplicas := tally != nil || p.hasSeries() || (!travels || function.Gist == gist.Counter) && c.canAskPoints()
+		c.leaves = append(c.leaves, &leaf{plan: p, scope: s, reduced: travels || onReplicas && function.Sweeps()})
 		moved, length, apply = p.shift, p.window, func(w *windows) (vector, error) {
 			pruned := *p // a stream of readings needs all labels, to tell series apart
 			pruned.pruning = c.prunings[selector]
 			switch {
 			case onReplicas:
 				return c.ofReplicas(&pruned, name, w.ends, w.parameter)
-			case w.function.Gist != 0 && w.ends.Count <= mostGists:
+			case travels && w.ends.Count <= mostGists:
 				return c.ofGists(&pruned, w)
 			}
 			return c.ofReadings(p, w)

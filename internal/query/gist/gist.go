@@ -18,6 +18,9 @@ type Gist struct {
 	First, Last     float64
 	// These are not set for Ends. Steps is a sum over the steps from each reading to the next, as the kind says.
 	Steps, Least, Greatest float64
+	// Rounded tells that Steps may have lost digits, or that the moments may overflow.
+	Rounded bool
+	Moments
 }
 
 // Kind says what a gist keeps.
@@ -34,6 +37,8 @@ const (
 	// Resets counts the steps down, and Changes those up or down.
 	Resets
 	Changes
+	// Line has the moments, and no steps. It does not travel.
+	Line
 )
 
 // steps goes on with a sum over the steps from a value through some others. It adds them one by one, in the order of
@@ -58,14 +63,33 @@ func (k Kind) steps(sum, before float64, values ...float64) float64 {
 	return sum
 }
 
+// addSteps is steps for values that the gist's extremes cover. Whole numbers add up alike in any order.
+func (d *Gist) addSteps(k Kind, values []float64) {
+	if k == Counter {
+		sum, whole := vector.Falls(values)
+		if whole && (sum == 0 && d.Least >= 0 || !d.Rounded && max(-d.Least, d.Greatest)*float64(d.Count) < wholeBelow) {
+			d.Steps += sum
+			return
+		}
+		d.Rounded = true
+	}
+	d.Steps = k.steps(d.Steps, values[0], values[1:]...)
+}
+
+const wholeBelow = 1 << 50
+
+func isWhole(v float64) bool { return math.Abs(v) < wholeBelow && float64(int64(v)) == v }
+
 // Join adds readings that come after d's.
 func (w *Windows) Join(d, later *Gist) {
 	switch {
 	case later.Count == 0:
 	case d.Count == 0:
 		*d = *later
+		d.Rounded = d.Rounded || !isWhole(d.Steps) // which is all that its bytes tell
 	default:
 		d.Steps = w.Kind.steps(d.Steps, d.Last, later.First) + later.Steps
+		d.Rounded = d.Rounded || later.Rounded || w.Kind == Counter && (!isWhole(d.Steps) || later.First < d.Last && !isWhole(d.Last))
 		if w.Kind == LastTwo {
 			if d.FirstAt, d.First = d.LastAt, d.Last; later.Count > 1 {
 				d.FirstAt, d.First = later.FirstAt, later.First
@@ -90,28 +114,29 @@ func (w *Windows) add(gists []Gist, runs []model.Fact) {
 }
 
 func (w *Windows) addRun(gists []Gist, run *model.Fact) {
+	var d Gist
+	to, before := 0, run.Time
 	for i, end := w.Overlapping(model.Span{From: run.Time, To: run.Last() + 1}); i < end; i++ {
-		window := w.Bucket(i)
-		from, to := run.Before(window.From), run.Before(window.To)
-		if from == to {
+		window, from := w.Bucket(i), to
+		if window.From != before {
+			from = run.Before(window.From)
+		}
+		if to, before = run.Before(window.To), window.To; from == to {
 			continue
 		}
-		values := run.Values[from:to]
-		d := Gist{
-			Count: int64(to - from), FirstAt: run.At(from), LastAt: run.At(to - 1),
-			First: values[0], Last: values[len(values)-1],
-		}
+		values, first := run.Values[from:to], from
 		if w.Kind == LastTwo {
-			prior := max(to-2, from)
-			d.FirstAt, d.First = run.At(prior), run.Values[prior]
+			first = max(to-2, from)
 		}
+		d.Count, d.FirstAt, d.LastAt, d.First, d.Last = int64(to-from), run.At(first), run.At(to-1), run.Values[first], run.Values[to-1]
 		if w.Kind != Ends {
-
 			d.Least, d.Greatest = vector.Extremes(values)
 		}
-		w.Join(&gists[i], &d)
-		if d.Least < d.Greatest {
-			gists[i].Steps = w.Kind.steps(gists[i].Steps, values[0], values[1:]...)
+		switch w.Join(&gists[i], &d); {
+		case w.Kind == Line:
+			gists[i].addMoments(run, from, to)
+		case d.Least < d.Greatest:
+			gists[i].addSteps(w.Kind, values)
 		}
 	}
 }

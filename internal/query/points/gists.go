@@ -5,15 +5,16 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/query/expr/bounds"
 	"github.com/lacuna-archive/lacuna/internal/query/gist"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
-// takesGists tells whether the streams of a task are best tallied from gists, which need no copy of their readings.
+// takesGists tells whether the streams of a task are best taken from gists, which need no copy of their readings.
 // Overlapping windows would each go through theirs.
 func (w *Worker) takesGists(chains [][]int) bool {
-	return w.Tally && w.windows.function.Gist != 0 && len(chains) == len(w.Sources) && (w.Width <= 2*w.Step || w.Buckets == 1)
+	return w.windows.function.Gist != 0 && len(chains) == len(w.Sources) && (w.Width <= 2*w.Step || w.Buckets == 1)
 }
 
 func (w *Worker) addGists(chains [][]int) error {
@@ -24,7 +25,7 @@ func (w *Worker) addGists(chains [][]int) error {
 	for i := 0; i < len(chains); {
 		batch, err := w.streams.maker.Make(w.ctx, w.Reader, &wanted, i, len(chains), period)
 		for gists := range slices.Chunk(batch, w.Buckets) {
-			err = cmp.Or(err, w.tallyGists(chains[i], gists))
+			err = cmp.Or(err, w.addGistsOf(chains[i], gists))
 			i++
 		}
 		if err != nil {
@@ -34,9 +35,9 @@ func (w *Worker) addGists(chains [][]int) error {
 	return nil
 }
 
-func (w *Worker) tallyGists(chain []int, gists []gist.Gist) error {
+func (w *Worker) addGistsOf(chain []int, gists []gist.Gist) error {
 	for i := range gists {
-		if bounds.HasRounded(&gists[i]) {
+		if gists[i].Rounded {
 			return w.addStream(chain)
 		}
 	}
@@ -45,21 +46,31 @@ func (w *Worker) tallyGists(chain []int, gists []gist.Gist) error {
 	w.findHoles()
 	w.setHistory(nil, nil)
 	f, holes := &w.windows, w.windows.allHoles
-	window := bounds.Window{Doubts: f.window.Doubts}
-	tallies, err := w.tallies()
-	for step := range tallies {
+	window := &f.ofGist
+	var tallies []bounds.Tally
+	var err error
+	if w.points = buffers.Sized(w.points, w.Buckets); w.Tally {
+		tallies, err = w.tallies()
+	}
+	for step := 0; step < w.Buckets && err == nil; step++ {
 		bucket := w.Bucket(step)
 		for len(holes) > 0 && holes[0].To <= bucket.From {
 			holes = holes[1:]
 		}
-		if (len(holes) == 0 || holes[0].From >= bucket.To) && tallies[step].AddGist(&f.function, bucket, &gists[step]) {
+		if w.Tally && (len(holes) == 0 || holes[0].From >= bucket.To) && tallies[step].AddGist(&f.function, bucket, &gists[step]) {
 			continue
 		}
-		f.history.CutHoles(&window, bucket.From-1, bucket.To-1)
+		f.history.CutHoles(window, bucket.From-1, bucket.To-1)
 		window.SetGist(&gists[step])
-		if p := f.caller.Call(f.function, &window, bounds.Exactly(0)); p.Presence != bounds.Absent {
+		switch p := f.caller.Call(f.function, window, bounds.Exactly(0)); {
+		case !w.Tally:
+			w.points[step] = p
+		case p.Presence != bounds.Absent:
 			tallies[step].Add(p)
 		}
 	}
-	return cmp.Or(err, w.spend(time.Duration(w.Buckets)*windowCost))
+	if err = cmp.Or(err, w.spend(time.Duration(w.Buckets)*windowCost)); err != nil || w.Tally {
+		return err
+	}
+	return w.addPoints(nil)
 }

@@ -80,8 +80,7 @@ func (r Row) AddTo(tallies []bounds.Tally) (err error) {
 	for _, part := range r.parts {
 		in := codec.Reader{B: part}
 		for i := range tallies {
-			t := bounds.ReadTally(&in)
-			tallies[i].Join(&t)
+			tallies[i].Receive(&in)
 		}
 		err = cmp.Or(err, in.Err())
 	}

@@ -21,6 +21,7 @@ type windowWork struct {
 	holes    [][]model.Hole // of each source of the chain
 	history  History
 	window   bounds.Window
+	ofGist   bounds.Window
 	most     []float64
 	sweep    bounds.Sweep
 	// swept tells that the sweep has the times of the whole chain, and allHoles its holes.

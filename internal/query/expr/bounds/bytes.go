@@ -108,29 +108,29 @@ func (t *Tally) Append(b []byte) []byte {
 	return b
 }
 
-// ReadTally undoes [Tally.Append].
-func ReadTally(r *codec.Reader) (t Tally) {
+// Receive joins a tally that [Tally.Append] has written.
+func (t *Tally) Receive(r *codec.Reader) {
+	var o Tally
 	head := r.Byte()
 	if head&hasSum != 0 {
-		t.count, t.sum = int32(r.Uvarint()), readSum(r)
+		o.count, o.sum = int32(r.Uvarint()), readSum(r)
 	}
 	if head&hasLoss != 0 {
-		t.lossy, t.lost = int32(r.Uvarint()), readSum(r)
+		o.lossy, o.lost = int32(r.Uvarint()), readSum(r)
 	}
-	if head&hasRest != 0 {
-		t.rest = &unsure{readTerms(r), readTerms(r), ReadPoint(r), int64(r.Uvarint())}
+	if t.Join(&o); head&hasRest != 0 {
+		t.unsure().join(&unsure{readTerms(r), readTerms(r), ReadPoint(r), int64(r.Uvarint())})
 	}
-	return t
 }
 
 func (t *terms) append(b []byte) []byte {
-	shape := t.shape
-	shape.Presence = Certain
-	return t.above.Append(t.below.Append(AppendFloat(shape.Append(t.upper.Append(t.lower.Append(b))), t.count)))
+	b = t.most.Append(t.least.Append(t.upper.Append(t.lower.Append(t.shape().Append(b)))))
+	return AppendFloat(b, t.count)
 }
 
 func readTerms(r *codec.Reader) terms {
-	return terms{readSum(r), readSum(r), ReadPoint(r), ReadFloat(r), readSum(r), readSum(r)}
+	shape := ReadPoint(r)
+	return terms{readSum(r), readSum(r), readSum(r), readSum(r), shape.Lower, shape.Upper, shape.MayBeNaN, ReadFloat(r)}
 }
 
 func readSum(r *codec.Reader) exact.Sum {

@@ -60,12 +60,15 @@ func (w *Window) plainChange(f WindowFunction) (_ Point, ok bool) {
 }
 
 func (c *Caller) fit(w *Window) line {
+	if w.gist.Count > 0 {
+		return fit(&w.gist)
+	}
 	times, values := buffers.Sized(c.times, len(w.Samples)), buffers.Sized(c.values, len(w.Samples))
 	for i, s := range w.Samples {
 		times[i], values[i] = s.T, s.F
 	}
 	c.times, c.values = times, values
-	return fit(times, values)
+	return fit(new(gist.OfLine(times, values)))
 }
 
 // stretched is delta, increase or rate for a window without doubts. It divides last, so that a short result is exact.

@@ -25,18 +25,25 @@ func (w *Window) risen() Point {
 	}
 	first, last := w.Samples[0].F, w.Samples[len(w.Samples)-1].F
 	var total runningSum
-	total.add(w.gist.Steps)
+	if steps := w.gist.Steps; w.gist.Count > 0 && !w.gist.Rounded && isWhole(first) && isWhole(last) && isWhole(steps) {
+		return Exactly(last - first + steps)
+	} else if steps != 0 {
+		total.add(steps)
+	}
 	for i := 1; i < len(w.Samples) && w.gist.Count == 0; i++ {
 		if before := w.Samples[i-1].F; w.Samples[i].F < before {
 			total.add(before)
 		}
 	}
-	r := minus(Exactly(last), Exactly(first))
-	if total != (runningSum{}) {
+	var r Point
+	if total == (runningSum{}) {
+		v, side := exact.Plus(last, -first)
+		r = sure.plainResult(&sure, v, side)
+	} else {
 		total.add(last, -first)
 		r = total.point()
 	}
-	if HasRounded(&w.gist) {
+	if w.gist.Rounded {
 		lost := math.Abs(w.gist.Steps) * fewRoundings * float64(w.gist.Count)
 		return r.losingMore(lost, lost)
 	}
@@ -45,6 +52,8 @@ func (w *Window) risen() Point {
 	}
 	return r
 }
+
+func isWhole(v float64) bool { return math.Abs(v) < 0x1p49 && float64(int64(v)) == v }
 
 // runningSum is exact while its terms are finite.
 type runningSum struct {
@@ -55,7 +64,7 @@ type runningSum struct {
 func (s *runningSum) add(terms ...float64) {
 	for _, v := range terms {
 		if finite(v) {
-			s.sum = s.sum.Add(exact.Of(v))
+			s.sum.AddReading(v)
 		} else {
 			s.other += v
 		}

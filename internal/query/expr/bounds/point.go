@@ -156,6 +156,14 @@ func (p *Point) include(q *Point) {
 	p.Presence, p.Missing, p.MayBeNaN = max(p.Presence, q.Presence), p.Missing+q.Missing, p.MayBeNaN || q.MayBeNaN
 }
 
+func (p *Point) includeValue(v float64) {
+	if p.Presence == Certain && v == v && p.Lower == p.Lower {
+		p.Lower, p.Upper = min(p.Lower, v), max(p.Upper, v)
+	} else {
+		p.include(new(Exactly(v)))
+	}
+}
+
 // hull returns a point that may be any of some.
 func hull(points []Point) (all Point) {
 	for i := range points {

@@ -1,7 +1,5 @@
 package bounds
 
-import "math"
-
 // A slope of least squares is Σ dt·dv / Σ dt² over all pairs of samples. So it is at least s if Σ dt·(dv − s·dt) is at least 0.
 // Each part of that sum is bounded by itself, and a reading that arrives lowers no part's bound. So these bounds only narrow.
 
@@ -13,25 +11,21 @@ func (c *Caller) carryLine(f WindowFunction, w *Window, r, parameter Point) Poin
 	}
 	d := w.doubtful(f)
 	d.all, d.parameter, d.caller = carryBy(hull)(d.all, w.Points).widest(), parameter.widest(), c
-	slope, ahead := d.regression(points)
-	switch {
-	case d.all.Known() && len(w.Doubts) == 0:
+	if d.all.Known() && len(w.Doubts) == 0 {
 		return r
-	case f.name == "deriv":
-		return r.reaching(slope)
 	}
-	return r.reaching(ahead)
+	return r.reaching(d.regression(points, f.name != "deriv"))
 }
 
-// regression bounds the line of least squares. It returns the slope, and the line's value so long after the window as the
+// regression bounds the line of least squares. It returns the slope, or predicts the line's value so long after the window as the
 // parameter says. Given the points that the samples were taken from, it allows for all that was lost.
-func (w *doubtful) regression(points []Point) (slope, ahead Point) {
+func (w *doubtful) regression(points []Point, predicts bool) Point {
 	if len(w.Samples) < 2 || w.all.MayBeNaN || w.all.isInfinite() {
-		return w.all.unknown(), w.all.unknown()
+		return w.all.unknown()
 	}
 	line := w.caller.fit(w.Window)
-	c := cloud{known: float64(len(w.Samples)), slope: line.slope, spread: line.spread, boxes: w.caller.boxes[:0]}
-	since := func(time int64) float64 { return (float64(time-line.middle) - line.meanTime) / 1000 }
+	c := cloud{known: float64(w.count()), slope: line.slope, spread: line.spread, boxes: w.caller.boxes[:0]}
+	since := func(time int64) float64 { return (float64(time-w.Samples[0].T) - line.meanTime) / 1000 }
 	leverage := func(about float64) (l tilting) {
 		for i, p := range points {
 			if arm := since(w.Samples[i].T) - about; arm > 0 {
@@ -64,14 +58,18 @@ func (w *doubtful) regression(points []Point) (slope, ahead Point) {
 		return w.all.within(float64(share*min(lower, 0)), float64(share*max(upper, 0)), false)
 	}
 	// A reading may meet a bound, so each leaves room for the rounding of the answer that has it.
-	room := 16 * answersLeft(w.Missing, int(c.all.count)) * (float64(w.all.magnitude()*fewRoundings) + math.SmallestNonzeroFloat64)
+	room := 16 * answersLeft(w.Missing, int(c.all.count)) * (float64(w.all.magnitude()*fewRoundings) + tiniestNormal)
 	tilt := room * (c.known + c.all.count) / seconds(w.Samples[len(w.Samples)-1].T-w.Samples[0].T)
-	mean := Add(w.all.within(line.mean-below-room, line.mean+above+room, false), moved(c.all.lower+below, c.all.upper-above))
-	way := Add(Sub(Exactly(since(w.To)), moved(c.all.from, c.all.to)), w.parameter)
 	least := c.leastSlope()
 	c.flip()
-	slope = w.all.within(least-tilt, tilt-c.leastSlope(), false)
-	return slope, Add(mean, Mul(slope, way))
+	slope := w.all.within(least-tilt, tilt-c.leastSlope(), false)
+	if !predicts {
+		return slope
+	}
+	c.flip()
+	mean := Add(w.all.within(line.mean-below-room, line.mean+above+room, false), moved(c.all.lower+below, c.all.upper-above))
+	way := Add(Sub(Exactly(since(w.To)), moved(c.all.from, c.all.to)), w.parameter)
+	return Add(mean, Mul(slope, way))
 }
 
 // tilting is what the exact samples' losses can take from Σ dt·dv about some time, and add to it.

@@ -210,9 +210,18 @@ func (p Point) confinedTo(wide Point) Point {
 
 // withRoom is for bounds that a later answer may meet by other arithmetic. It leaves room for the rounding of that.
 func (p Point) withRoom() Point {
+	up := func(v float64) float64 { // which keeps its sign
+		if v > 0 {
+			return float64(v*(1+2*fewRoundings)) + tiniest
+		}
+		return math.Copysign(min(float64(v*(1-2*fewRoundings))+tiniest, 0), v)
+	}
 	least, most := p.widestBounds()
-	return p.between(least*(1-math.Copysign(2*fewRoundings, least)), most*(1+math.Copysign(2*fewRoundings, most)))
+	return p.between(-up(-least), up(most))
 }
+
+// tiniest is more than a few roundings take from a figure that is too small to have all its digits.
+const tiniest = 0x1p-1060
 
 // answersLeft multiplies an allowance for arithmetic that does not keep order. Each later answer has less missing or in doubt,
 // and so lies within this one however both are rounded.

@@ -238,22 +238,22 @@ func (t *Tally) addChanges(c *cut, series int32, change int64, places int) {
 		return
 	}
 	term, whole := exact.Scaled(change, places, c.times, c.over)
-	if !t.sum.Grow(&term) {
-		t.sum = t.sum.Add(term)
-	}
+	t.sum.Include(&term)
 	if !whole {
 		t.noteBulk(exact.Unit)
 	}
 }
-
-// HasRounded tells whether a gist's sum of resets may have lost digits that the samples have.
-func HasRounded(d *gist.Gist) bool { return !isRound(d.Steps) }
 
 // AddGist adds the function of a window without doubts as a [Sweep] would, and tells whether it could. The gist must not
 // have rounded.
 func (t *Tally) AddGist(f *WindowFunction, window model.Span, d *gist.Gist) bool {
 	if d.Count < 2 || f.fewest < 2 {
 		return d.Count < int64(f.fewest)
+	}
+	if f.Gist == gist.Line {
+		line := fit(d)
+		t.addSlope(line.slope, line.lost)
+		return true
 	}
 	var digits [3]int64
 	var c cut
@@ -305,16 +305,20 @@ func (s *Sweep) isOdd(c *cut, start, change int64, places int) bool {
 func (s *Sweep) applySlopes(values []float64, points []Point, tallies []Tally) {
 	for i := range s.cuts {
 		c := &s.cuts[i]
-		line := fit(s.times[c.first:c.last+1], values[c.first:c.last+1])
+		line := fit(new(gist.OfLine(s.times[c.first:c.last+1], values[c.first:c.last+1])))
 		switch {
 		case !finite(line.lost):
 			s.left = append(s.left, c.step)
 		case points != nil:
 			points[c.step] = line.point()
 		default:
-			t := &tallies[c.step]
-			t.sum, t.count = t.sum.Add(exact.Binary(line.slope)), t.count+1
-			t.noteBulk(line.lost)
+			tallies[c.step].addSlope(line.slope, line.lost)
 		}
 	}
+}
+
+func (t *Tally) addSlope(slope, lost float64) {
+	t.sum.AddBinary(slope)
+	t.noteBulk(lost)
+	t.count++
 }

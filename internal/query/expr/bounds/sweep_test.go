@@ -77,6 +77,12 @@ func windowOf(span model.Span, times []int64, values []float64) *Window {
 	return w
 }
 
+func travelled(t *Tally) *Tally {
+	received := new(Tally)
+	received.Receive(&codec.Reader{B: t.Append(nil)})
+	return received
+}
+
 // checkTally compares one that has travelled with a tally of the same points, taken one by one.
 func checkTally(t *testing.T, bulk *Tally, column []Point) {
 	t.Helper()
@@ -84,8 +90,8 @@ func checkTally(t *testing.T, bulk *Tally, column []Point) {
 	for _, p := range slices.Backward(column) {
 		single.Add(p)
 	}
-	got, want := new(ReadTally(&codec.Reader{B: bulk.Append(nil)})).Finish("sum"), single.Finish("sum")
-	if got.Presence != want.Presence || bulk.count != single.count || got.Lower < want.widest().Lower || got.Upper > want.widest().Upper {
+	got, want := travelled(bulk).Finish("sum"), single.Finish("sum")
+	if got.Presence != want.Presence || bulk.Finish("count") != single.Finish("count") || got.Lower < want.widest().Lower || got.Upper > want.widest().Upper {
 		t.Fatalf("the sum of %v is %v, want %v", column, got, want)
 	}
 }
@@ -147,7 +153,7 @@ func TestASumOfCutTermsIsNotCalledExact(t *testing.T) {
 // holds checks the sum of a tally that has travelled against the truth, and returns it.
 func holds(t *testing.T, tally *Tally, truth *big.Rat) Point {
 	t.Helper()
-	got := new(ReadTally(&codec.Reader{B: tally.Append(nil)})).Finish("sum")
+	got := travelled(tally).Finish("sum")
 	if wide := got.widest(); countsAs(wide.Lower).Cmp(truth) > 0 || countsAs(wide.Upper).Cmp(truth) < 0 {
 		t.Fatalf("%v does not hold %v", got, truth)
 	}

@@ -27,12 +27,12 @@ type unsure struct {
 
 // terms is the sum of some points.
 type terms struct {
-	// These have the finite bounds. In shape each of those counts as 0, so it tells of infinities and NaN.
-	lower, upper exact.Sum
-	shape        Point
-	count        float64
-	// These lead from there to the widest bounds.
-	below, above exact.Sum
+	// These have the finite bounds, and the widest ones of those.
+	lower, upper, least, most exact.Sum
+	// These have the other bounds.
+	oddLower, oddUpper float64
+	mayBeNaN           bool
+	count              float64
 }
 
 // Tallies tells whether a [Tally] can give the aggregation of some name.
@@ -43,57 +43,33 @@ func (t *Tally) IsEmpty() bool { return t.count == 0 && t.rest == nil }
 
 // Add adds a point that is not absent.
 func (t *Tally) Add(p Point) {
-	if p.Presence == Possible {
-		t.AddCrowd(Crowd{p, 1}, inf)
-		return
-	}
-	if p.lost {
-		t.unsure().certain.noteLoss(p, 1, 1)
-	}
 	switch {
-	case p.Missing > 0 || !p.Known() || !finite(p.Lower):
-		t.unsure().join(&unsure{certain: termsOf(p, 1), missing: p.Missing})
+	case p.Presence == Possible:
+		t.AddCrowd(Crowd{p, 1}, inf)
+	case p.Missing == 0 && p.isPlain() && finite(p.Lower):
+		t.sum.AddReading(p.Lower)
+		t.count++
 	default:
-		t.sum, t.count = t.sum.Add(p.term(p.Lower)), t.count+1
+		u := t.unsure()
+		u.certain.add(&p, 1, 1)
+		u.certain.count, u.missing = u.certain.count+1, u.missing+p.Missing
 	}
-}
-
-// term returns what a finite bound counts as. One that was rounded is a short decimal only by chance.
-func (p Point) term(bound float64) exact.Sum {
-	if p.lost {
-		return exact.Binary(bound)
-	}
-	return exact.Of(bound)
 }
 
 // AddCrowd adds series whose sum has a limit.
 func (t *Tally) AddCrowd(c Crowd, limit float64) {
-	each, below, above := c.orZero().reaching(c.Point), int64(c.Most), int64(c.Most)
-	if c.Most > 0x1p53 {
+	each, below, above := c.Point, int64(c.Most), int64(c.Most)
+	if each.include(&sure); c.Most > 0x1p53 {
 		each, below, above = c.total(), 1, 1
 	}
 	each.MayBeNaN = each.MayBeNaN || c.Most > 1 && each.isUnbounded()
 	if least, most := each.widestBounds(); limit < inf && !each.onlyNaN() && !exact.Of(most).Times(above).Less(exact.Of(limit)) {
 		each, above = each.within(each.Lower, limit, false).between(least, limit), 1
 	}
-	total, missing := termsOf(each, c.Most), c.Missing
-	total.noteLoss(each, below, above)
-	total.lower, total.upper, c.Missing = total.lower.Times(below), total.upper.Times(above), 0
-	t.unsure().join(&unsure{possible: total, any: c.widest(), missing: missing})
-}
-
-// noteLoss adds the way from the terms of a point to its widest bounds, so many times.
-func (t *terms) noteLoss(p Point, below, above int64) {
-	if !p.lost {
-		return
-	}
-	wide := p.widest()
-	if finite(p.Lower) {
-		t.below = t.below.Add(exact.Of(-wide.Lower).Add(p.term(p.Lower)).Times(below))
-	}
-	if finite(p.Upper) {
-		t.above = t.above.Add(exact.Of(wide.Upper).Add(p.term(-p.Upper)).Times(above))
-	}
+	u := t.unsure()
+	u.possible.add(&each, below, above)
+	u.possible.count, u.missing, c.Missing = u.possible.count+c.Most, u.missing+c.Missing, 0
+	u.any.include(new(c.widest()))
 }
 
 func (t *Tally) unsure() *unsure {
@@ -103,35 +79,65 @@ func (t *Tally) unsure() *unsure {
 	return t.rest
 }
 
-func termsOf(p Point, count float64) terms {
-	t := terms{shape: Point{Lower: p.Lower, Upper: p.Upper, Flags: Flags{MayBeNaN: p.MayBeNaN}}, count: count}
-	if finite(p.Lower) {
-		t.lower, t.shape.Lower = p.term(p.Lower), 0
+// add adds each bound of a point so many times.
+func (t *terms) add(p *Point, below, above int64) {
+	least, most := p.widestBounds()
+	oddLower, oddUpper := addBound(&t.lower, &t.least, p.Lower, least, below), addBound(&t.upper, &t.most, p.Upper, most, above)
+	t.addOdd(oddLower, oddUpper, p.MayBeNaN)
+}
+
+// addBound returns a bound that is not finite, and otherwise 0.
+func addBound(sum, widest *exact.Sum, bound, wide float64, times int64) (odd float64) {
+	switch {
+	case !finite(bound):
+		return bound
+	case times == 1:
+		sum.AddReading(bound)
+		widest.AddReading(wide)
+	case bound != 0 || wide != 0:
+		*sum, *widest = sum.Add(exact.Of(bound).Times(times)), widest.Add(exact.Of(wide).Times(times))
 	}
-	if finite(p.Upper) {
-		t.upper, t.shape.Upper = p.term(p.Upper), 0
+	return 0
+}
+
+func (t *terms) addOdd(lower, upper float64, mayBeNaN bool) {
+	if lower == 0 && upper == 0 || lower == t.oddLower && upper == t.oddUpper && lower != -upper {
+		t.mayBeNaN = t.mayBeNaN || mayBeNaN
+		return
 	}
-	return t
+	sum := Add(t.shape(), Point{Lower: lower, Upper: upper, Flags: Flags{MayBeNaN: mayBeNaN}})
+	t.oddLower, t.oddUpper, t.mayBeNaN = sum.Lower, sum.Upper, sum.MayBeNaN
+}
+
+// shape returns the sum with each finite bound as 0, which tells of infinities and NaN.
+func (t *terms) shape() Point {
+	return Point{Lower: t.oddLower, Upper: t.oddUpper, Flags: Flags{Presence: Certain, MayBeNaN: t.mayBeNaN}}
 }
 
 func (t *terms) join(o *terms) {
-	*t = terms{t.lower.Add(o.lower), t.upper.Add(o.upper), Add(t.shape, o.shape), t.count + o.count, t.below.Add(o.below), t.above.Add(o.above)}
+	if o.count == 0 {
+		return
+	}
+	t.lower.Include(&o.lower)
+	t.upper.Include(&o.upper)
+	t.least.Include(&o.least)
+	t.most.Include(&o.most)
+	t.addOdd(o.oddLower, o.oddUpper, o.mayBeNaN)
+	t.count += o.count
 }
 
 func (u *unsure) join(o *unsure) {
 	u.certain.join(&o.certain)
-	if o.possible.count > 0 {
-		u.possible.join(&o.possible)
-	}
-	u.any, u.missing = either(u.any, o.any), u.missing+o.missing
+	u.possible.join(&o.possible)
+	u.any.include(&o.any)
+	u.missing += o.missing
 }
 
 // Join adds another tally.
 func (t *Tally) Join(o *Tally) {
-	t.sum, t.count, t.lossy = t.sum.Add(o.sum), t.count+o.count, t.lossy+o.lossy
-	if o.lossy > 0 {
-		t.lost = t.lost.Add(o.lost)
-	}
+	t.sum.Include(&o.sum)
+	t.lost.Include(&o.lost)
+	t.count, t.lossy = t.count+o.count, t.lossy+o.lossy
 	if o.rest != nil {
 		t.unsure().join(o.rest)
 	}
@@ -143,7 +149,7 @@ func (t *Tally) Finish(name string) Point {
 	if t.rest != nil {
 		u = *t.rest
 	}
-	u.certain.join(&terms{lower: t.sum, upper: t.sum, count: float64(t.count)})
+	u.certain.join(&terms{lower: t.sum, upper: t.sum, least: t.sum, most: t.sum, count: float64(t.count)})
 	certain, all := u.certain.count, u.certain.count+u.possible.count
 	var r Point
 	switch {
@@ -164,14 +170,13 @@ func (t *Tally) Finish(name string) Point {
 // mean lies between that of the certain points, and that with all the possible ones at one end of their bounds.
 func (t *Tally) mean(u *unsure) Point {
 	n, more, withAll := u.certain.count, u.possible.count, u.any
-	withAll.MayBeNaN = withAll.MayBeNaN || withAll.isUnbounded() || Add(withAll, u.certain.shape).MayBeNaN
+	withAll.MayBeNaN = withAll.MayBeNaN || withAll.isUnbounded() || Add(withAll, u.certain.shape()).MayBeNaN
 	if n == 0 {
 		return withAll
 	}
 	if more > 0 && more <= 0x1p53 {
-		all := termsOf(withAll, more)
-		all.lower, all.upper = all.lower.Times(int64(more)), all.upper.Times(int64(more))
-		all.join(&u.certain)
+		all := u.certain
+		all.add(&withAll, int64(more), int64(more))
 		withAll = t.quotient(&all, n+more)
 	}
 	return Either(t.quotient(&u.certain, n), withAll)
@@ -179,29 +184,27 @@ func (t *Tally) mean(u *unsure) Point {
 
 // quotient returns a sum divided by n, with all that its terms have lost.
 func (t *Tally) quotient(sum *terms, n float64) Point {
-	p := sum.over(n)
+	p := sum.over(sum.lower, sum.upper, n)
 	if t.rest == nil && t.lossy == 0 || p.onlyNaN() {
 		return p
 	}
 	if p.Known() && p.magnitude() <= float64(t.lossy)*exact.Unit { // what is left of quotients that cancel
 		p = p.At(0)
 	}
-	wide := terms{lower: sum.lower.Add(sum.below.Add(t.lost).Neg()), upper: sum.upper.Add(sum.above).Add(t.lost), shape: sum.shape}
-	return p.reaching(wide.over(n))
+	return p.reaching(sum.over(sum.least.Add(t.lost.Neg()), sum.most.Add(t.lost), n))
 }
 
-// over returns the sum divided by n, and rounded once.
-func (t *terms) over(n float64) Point {
-	p := t.shape
-	p.Presence = Certain
+// over returns the sum with some of its bounds, divided by n, and rounded once.
+func (t *terms) over(lower, upper exact.Sum, n float64) Point {
+	p := t.shape()
 	var below, above exact.Side
 	if finite(p.Lower) {
-		p.Lower, below = nearest(t.lower, int(n), -inf)
+		p.Lower, below = nearest(lower, int(n), -inf)
 	}
-	if finite(t.shape.Lower) && finite(p.Upper) && t.lower == t.upper && !t.lower.IsInf() {
+	if finite(t.oddLower) && finite(p.Upper) && lower == upper && !lower.IsInf() {
 		p.Upper, above = p.Lower, below
 	} else if finite(p.Upper) {
-		p.Upper, above = nearest(t.upper, int(n), inf)
+		p.Upper, above = nearest(upper, int(n), inf)
 	}
-	return p.Rounded(model.Rounding(below&exact.Below|above&exact.Above)).ofFiniteTerms(finite(t.shape.Lower), finite(t.shape.Upper))
+	return p.Rounded(model.Rounding(below&exact.Below|above&exact.Above)).ofFiniteTerms(finite(t.oddLower), finite(t.oddUpper))
 }

@@ -91,8 +91,8 @@ var windowFunctions = map[string]WindowFunction{
 	"idelta":   {fewest: 2, bound: (*doubtful).instantDelta, Gist: gist.LastTwo, carry: carryBy(lastChangeOf)},
 	"irate":    {fewest: 2, bound: (*doubtful).instantRate, Gist: gist.LastTwo},
 
-	"deriv":          {fewest: 2, bound: func(w *doubtful) Point { slope, _ := w.regression(nil); return slope }},
-	"predict_linear": {fewest: 2, bound: func(w *doubtful) Point { _, ahead := w.regression(nil); return ahead }},
+	"deriv":          {fewest: 2, bound: func(w *doubtful) Point { return w.regression(nil, false) }, Gist: gist.Line},
+	"predict_linear": {fewest: 2, bound: func(w *doubtful) Point { return w.regression(nil, true) }},
 }
 
 func seconds(ms int64) float64 { return float64(ms) / 1000 }
@@ -152,7 +152,7 @@ func (c *Caller) Call(f WindowFunction, w *Window, parameter Point) Point {
 func (c *Caller) call(f WindowFunction, w *Window, parameter Point) Point {
 	missing := w.Missing + parameter.Missing
 	if len(w.Doubts) == 0 && parameter.Known() {
-		if w.gist.Count >= 2 && f.Gist != gist.LastTwo {
+		if w.gist.Count >= 2 && f.Gist != gist.LastTwo && f.Gist != gist.Line {
 			return Point{Missing: missing, Flags: Flags{Presence: Certain}}.At(w.ofGist(f))
 		}
 		if f.name == "deriv" && len(w.Samples) >= 2 {
@@ -183,14 +183,16 @@ func (w *Window) doubtful(f WindowFunction) doubtful {
 	d := doubtful{Window: w}
 	for i, s := range w.Samples {
 		if i == 0 || !(s.F >= d.all.Lower && s.F <= d.all.Upper) || s.F == 0 && math.Signbit(s.F) != math.Signbit(d.all.Lower) {
-			d.all = either(d.all, Exactly(s.F))
+			d.all.includeValue(s.F)
 		}
 	}
 	if f.Gist != gist.Ends && w.gist.Count > 0 {
-		d.all = either(d.all, either(Exactly(w.gist.Least), Exactly(w.gist.Greatest)))
+		d.all.includeValue(w.gist.Least)
+		d.all.includeValue(w.gist.Greatest)
 	}
-	for _, doubt := range w.Doubts {
-		d.all, d.doubted = either(d.all, doubt.Point), d.doubted+float64(doubt.Count)
+	for i := range w.Doubts {
+		d.all.include(&w.Doubts[i].Point)
+		d.doubted += float64(w.Doubts[i].Count)
 	}
 	return d
 }
@@ -349,35 +351,44 @@ func (w *doubtful) steps(name string, kind gist.Kind, each float64) Point {
 	return w.all.within(fewest, min(most+float64(each*w.doubted), float64(w.count())+w.doubted-1), false)
 }
 
-// extrapolation bounds the factor by which Prometheus stretches a change from the first sample to the last.
-// It goes no further than the window, nor than 1.1 mean intervals to each side.
-func (w *doubtful) extrapolation() Point {
-	most := 1 + 2.2/float64(max(w.count()-1, 1))
+// stretch bounds what Prometheus makes of a change from the first sample to the last, and divides it. That goes no further than
+// the window, nor than 1.1 mean intervals to each side. The result needs [Point.withRoom].
+func (w *doubtful) stretch(change *Point, per float64) Point {
+	by := 1 + 2.2/float64(max(w.count()-1, 1))
 	if n := len(w.Samples); n > 1 {
-		most = min(most, float64(w.To-w.From)/float64(w.Samples[n-1].T-w.Samples[0].T))
+		by = min(by, float64(w.To-w.From)/float64(w.Samples[n-1].T-w.Samples[0].T))
 	}
-	return Exactly(1).within(1, most, false).losing(0, most*fewRoundings*answersLeft(w.Missing, int(w.doubted)))
+	wide := by * (1 + float64(fewRoundings*answersLeft(w.Missing, int(w.doubted))))
+	least, most := change.widestBounds()
+	return Point{
+		Lower: min(change.Lower, change.Lower*by) / per, Upper: max(change.Upper, change.Upper*by) / per,
+		Flags: Flags{Certain, change.MayBeNaN, true}, least: min(least, least*wide) / per, most: max(most, most*wide)/per + min(max(most, 0), tiniest),
+	}
 }
 
 func (w *doubtful) delta() Point {
-	return times(carryBy(changeOf)(minus(w.last(), w.first()), w.Points), w.extrapolation())
+	return w.stretch(new(carryBy(changeOf)(minus(w.last(), w.first()), w.Points)), 1)
 }
 
-func (w *doubtful) rate() Point { return over(w.increase(), Exactly(seconds(w.To-w.From))) }
+func (w *doubtful) increase() Point { return w.rise(1) }
+func (w *doubtful) rate() Point     { return w.rise(seconds(w.To - w.From)) }
 
-// increase uses that a further sample never lowers a counter's increase, and raises it by at most the
+// rise uses that a further sample never lowers a counter's increase, and raises it by at most the
 // greatest value, which a reset adds. That holds only if no value is negative.
-func (w *doubtful) increase() Point {
-	if w.all.Lower < 0 || w.all.MayBeNaN {
+func (w *doubtful) rise(per float64) Point {
+	known := w.risen()
+	if w.all.Lower < 0 || w.all.MayBeNaN || known.MayBeNaN {
 		return w.all.unknown()
 	}
-	known := w.risen().losingAboveZero(0, 0)
-	if known.onlyNaN() {
-		return known.unknown()
+	least, most := known.widestBounds()
+	highest := w.all.Upper
+	if anyLost(w.Points) {
+		highest = Aggregation(hull).ofWidest(w.Points).Upper
 	}
-	more := times(Exactly(w.doubted), carryBy(hull)(w.all, w.Points))
-	more = more.within(0, more.Upper, w.all.Upper == inf).between(0, more.widest().Upper)
-	return times(plus(known, more), w.extrapolation())
+	return w.stretch(&Point{
+		Lower: known.Lower, Upper: known.Upper + float64(w.doubted*w.all.Upper),
+		Flags: Flags{Certain, w.all.Upper == inf, true}, least: max(least, 0), most: most + float64(w.doubted*highest),
+	}, per)
 }
 
 // knowsLastTwo tells whether no doubt can be one of the last two samples.

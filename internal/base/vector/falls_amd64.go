@@ -1,0 +1,4 @@
+package vector
+
+//go:noescape
+func fallsKernel(v *float64, n int) (sum float64, whole bool)

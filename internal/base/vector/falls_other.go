@@ -1,0 +1,5 @@
+//go:build !amd64
+
+package vector
+
+func fallsKernel(*float64, int) (float64, bool) { panic("no kernel") }
