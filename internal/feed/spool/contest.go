@@ -34,7 +34,7 @@ func (d *declarer) noteRetargeted(source *Source) {
 	if entry.Streams[source.Metric].Target == nil {
 		return
 	}
-	if !source.isInContest(d.now) {
+	if !source.isInContest(d.now) || entry.Term <= source.contest.latest { // the last was lost, and not undone
 		source.contest = contest{shape: source.target.shape, since: *entry.Since}
 	}
 	source.contest.terms, source.contest.latest = source.contest.terms+1, entry.Term
