@@ -209,6 +209,7 @@ func (f *federation) newClient(host string, urls []string, patience time.Duratio
 // wait lets time pass, and keeps looking. The operator notices false readings before their time comes.
 func (f *federation) wait(d time.Duration) {
 	for end := time.Now().Add(d); time.Now().Before(end); {
+		f.noteStandIns()
 		f.look()
 		time.Sleep(min(3*time.Second, time.Until(end)))
 		if slices.ContainsFunc(f.mistakes, func(m *mistake) bool { return m.stands && m.From > now() && m.From < now()+noticedAhead }) {
@@ -287,6 +288,7 @@ func (f *federation) healAll() {
 	f.base, f.restored, f.rolledBack = nil, nil, false
 	exact := func(ctx context.Context) error {
 		f.doubtPauses()
+		f.noteStandIns()
 		err := f.checkExact(ctx, until)
 		if err != nil {
 			f.raiseQuotas()

@@ -145,6 +145,7 @@ func (f *federation) loseAcknowledged(p *feeder, m *machine, b *backup) {
 			s.loseUnshown("it came after the backup", b.shown[s], model.Span{To: through + 1})
 		}
 		for _, change := range m.changes {
+			m.lostTerm = m.lostTerm || change.To >= b.began
 			if change.To >= b.began && f.credentials != "" {
 				s.excuse(lost, lostTerm, from(change.From))
 			}

@@ -44,8 +44,8 @@ type machine struct {
 	changes []model.Span
 	// clone, if set, is another machine that has run under its name.
 	clone *machine
-	// renamed is set once a restore has given its earlier life another name.
-	renamed bool
+	// renamed is set once a part of its life has got another name, and lostTerm once an archive may have lost a term of it.
+	renamed, lostTerm bool
 	// dropped is set once a restore into this cluster has been told to drop its false readings.
 	dropped bool
 	// replaced is set once an import has replaced some of its readings. Plain ones may then be refused.
