@@ -94,3 +94,21 @@ func TestOneMachineFollowsABackupWhoseResetReachesIntoItsTime(t *testing.T) {
 		t.Errorf("it has %d readings", held.Stored)
 	}
 }
+
+func TestATermUnderAnotherNameIsNotHeldIntoTheNext(t *testing.T) {
+	t.Parallel()
+	old := newStory(t)
+	old.carry("n1", carriers["stream"], 0)
+	fresh := newStory(t).restore(old.backUpOn(1))
+	old.relabel("n1", 2, 1)
+	old.relabel("n1", 3, 3)
+	old.write("n1", 0, 1, 4)
+	fresh.write("n1", 0, 1, 2)
+	if renamed := fresh.told(asOne, old.backUpOn(4)).Renamed; len(renamed) != 1 {
+		t.Fatalf("it has renamed %v", renamed)
+	}
+	a, err := fresh.Query(t.Context(), client.Query{Metric: "jobs", Across: "sum", Then: "max", From: day(3), To: day(4)})
+	if check(t, err); a.Series[0].Lower[0] != 8 {
+		t.Errorf("the peak of one machine that reads 8 is %+v", a.Series[0])
+	}
+}

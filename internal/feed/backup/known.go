@@ -82,6 +82,9 @@ func (r *restorer) wasPlanned(term client.Machine) bool { return sinceOf(&term) 
 func (r *restorer) placeTerms(ctx context.Context, m terms, homes []string, dropped bool) error {
 	for i := range m {
 		name, err := r.placeTerm(ctx, m[i], homes, dropped)
+		if err == nil && i > 0 {
+			err = r.cutHolds(ctx, &m[i-1], name)
+		}
 		if err != nil {
 			return err
 		}
@@ -164,6 +167,22 @@ func endless(m client.Machine) client.Machine {
 		m.Streams[metric] = s
 	}
 	return m
+}
+
+// cutHolds retracts the last slots of a term, if the next has gone to another name. Their readings would be held into its time.
+func (r *restorer) cutHolds(ctx context.Context, term *client.Machine, next string) error {
+	entry := client.Machine{Name: r.names[termName{term.Name, term.Term}], Retracted: map[string][]client.Span{}}
+	for metric := range term.Streams {
+		l := r.lives[sourceName{term.Name, metric, term.Term}]
+		if last := (client.Span{From: max(l.begin, r.horizon, l.end+l.period-max(l.hold, l.period)), To: l.end}); last.From < last.To {
+			entry.Retracted[metric] = []client.Span{last}
+		}
+	}
+	if entry.Name == next || entry.Name == term.Name || len(entry.Retracted) == 0 { // its own name yields all the next one's time
+		return nil
+	}
+	_, err := r.client.Declare(ctx, client.Declaration{Machines: []client.Machine{entry}})
+	return err
 }
 
 // yield retracts the time for which a machine of the archive overlaps a term of the backup that has gone to another name.

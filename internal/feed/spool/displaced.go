@@ -141,6 +141,10 @@ func (d *declarer) displace(machine string, family []Source) {
 		if len(p.Streams) == 0 || slices.ContainsFunc(d.displaced[machine], func(old *displacement) bool { return old.Name == p.Name }) {
 			continue
 		}
+		for metric, s := range p.Streams { // or its last readings would be held into time in which the name counts
+			end := p.span(metric).To
+			p.retract(metric, model.Span{From: end - int64(max(s.Hold-s.Period, 0)), To: end})
+		}
 		for metric, spans := range part.Retracted {
 			for _, wrong := range spans {
 				p.retract(metric, model.Span(wrong))

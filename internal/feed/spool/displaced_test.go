@@ -186,3 +186,20 @@ func TestAnEarlierReleasesSpoolLearnsTheLabelsOfIdleMachines(t *testing.T) {
 	r.take(r.Forwarder, "n1", *r.at(3))
 	r.expectUnder("l4", 3, 1, 0)
 }
+
+func TestAStandInIsNotHeldIntoItsMachinesNextTerm(t *testing.T) {
+	t.Parallel()
+	r := newRecovery(t, false, false)
+	r.amend(client.Machine{Term: 2, Since: r.at(2), Labels: map[string]string{"gpu": "l4"}, Streams: longHold})
+	r.relists(2)
+	r.cutOff(5)
+	r.lose(func() { r.relabel(2, 6, "h100") })
+	r.expectUnder("l4", 2, 1, 0)
+	r.Drained()
+	a, err := r.archive.Query(t.Context(), client.Query{
+		Metric: "jobs", Match: `{gpu="l4"}`, Across: "count", Then: "max", From: *r.at(6), To: *r.at(7), Partial: true,
+	})
+	if r.must(err); a.Series[0].Lower[0] > 0 {
+		t.Errorf("after its end, the stand-in counts as %+v", a.Series[0])
+	}
+}

@@ -11,7 +11,7 @@ import (
 )
 
 // noteStandIns allows for the lost terms that could not come back, and have got another name. Their readings must all be
-// stored, but their time is a hole under one of the two names.
+// stored, but their time, with its last hold, is a hole under one of the two names.
 func (f *federation) noteStandIns() {
 	const reason = "its lost term has a stand-in"
 	if !slices.ContainsFunc(f.machines, func(m *machine) bool { return m.lostTerm }) {
@@ -25,7 +25,7 @@ func (f *federation) noteStandIns() {
 		m := f.byName[in.Labels[spool.StandsForLabel]]
 		if m != nil && m.lostTerm {
 			m.renamed = true
-			m.excuse(vague, reason, model.Span{From: *in.Start, To: *cmp.Or(in.End, new(int64(model.MaxTime)))})
+			m.excuse(vague, reason, model.Span{From: *in.Start, To: min(*cmp.Or(in.End, new(int64(model.MaxTime)))+step, model.MaxTime)})
 		}
 	}
 }
