@@ -80,6 +80,9 @@ func (l *levels) grow(size int) bool {
 
 // add adds some levels that each last for a period, which is the same in every call.
 func (l *levels) add(values []float64, period int64) {
+	if len(values) == 0 { // the period may then be unknown
+		return
+	}
 	l.period = period
 	if size := len(l.slots) + len(values); size > cap(l.slots) {
 		// In long strides, since append would copy five times as much.

@@ -55,3 +55,14 @@ func TestAPercentileThatLeavesSlotsOutIsTheReducers(t *testing.T) {
 		t.Errorf("slots were left out only %d times", pruned)
 	}
 }
+
+// A bucket may begin a moment before midnight, where no whole slot has told the period yet.
+func TestNoSlotsNeedNoPeriod(t *testing.T) {
+	var l levels
+	l.reset(95, 100)
+	l.add(nil, 0)
+	l.add([]float64{3, 7, 5}, 30)
+	if got := l.percentile([]timed{{value: 1, length: 10}}, false); got != 7 {
+		t.Errorf("got %v, want 7", got)
+	}
+}
