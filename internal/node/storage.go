@@ -51,14 +51,15 @@ func (n *Node) readAhead(r *replica.Set) {
 	defer time.AfterFunc(standAside, ready).Stop()
 	ctx, cancel := context.WithTimeout(n.ctx, readAheadFor)
 	defer cancel()
+	n.cfg.collectStart()
 	var bySeat [placement.Replicas][]*store.Shard
 	for _, shard := range n.keeper.Current().Shards {
 		if s, seat := r.Store(shard.ID), shard.SeatOf(n.cfg.Name); s != nil && seat >= 0 {
 			bySeat[seat] = append(bySeat[seat], s)
 		}
 	}
-	began := time.Now()
-	bytes := store.ReadAhead(ctx, bySeat[0], slices.Concat(bySeat[1:]...), n.keeper.Now().UnixMilli(), n.cfg.Memory/8*7, ready)
+	began, busy := time.Now(), func() bool { return n.queries.IdleCores() < n.cfg.Cores }
+	bytes := store.ReadAhead(ctx, bySeat[0], slices.Concat(bySeat[1:]...), n.keeper.Now().UnixMilli(), n.cfg.Memory/8*7, ready, busy)
 	if bytes > 0 {
 		n.log.Info("read ahead", "bytes", bytes, "took", time.Since(began).Round(time.Millisecond))
 	}

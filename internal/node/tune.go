@@ -19,6 +19,8 @@ type Resources struct {
 	Memory int64 // in bytes
 	// Descriptors is the limit on open files and connections. Zero means that of the process.
 	Descriptors int64
+
+	ownsProcess bool
 }
 
 // requestMemory returns what requests may hold together. The heap may double between collections,
@@ -37,7 +39,7 @@ func (r Resources) maxConnections() int {
 // TuneProcess sets up the Go runtime of a process that runs one node. It respects
 // the variables GOMAXPROCS, GOMEMLIMIT and GOGC, and a container's limits.
 func TuneProcess() (Resources, error) {
-	r := Resources{Cores: runtime.GOMAXPROCS(0)}
+	r := Resources{Cores: runtime.GOMAXPROCS(0), ownsProcess: true}
 	// Go polls the network, and starts a goroutine that has become ready, promptly only if it has a
 	// thread to spare. With spare threads the operating system does the choosing, and it prefers
 	// everything else to heavy queries. So from here on, GOMAXPROCS is not the number of cores.
@@ -70,6 +72,14 @@ func leastOf(container, machine memlimit.Provider) memlimit.Provider {
 func (r Resources) heapGoal(live int64) int64 {
 	roomy := 2*live + min(r.Memory/32, 256<<20)
 	return max(min(roomy, r.Memory/4), live+live/2)
+}
+
+// collectStart frees what opening the shards has left. The first questions then fill their buffers from that memory, and not
+// from fresh pages, which cost more than those questions do.
+func (r Resources) collectStart() {
+	if r.ownsProcess {
+		runtime.GC()
+	}
 }
 
 func (r Resources) paceCollections() {

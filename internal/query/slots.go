@@ -77,3 +77,6 @@ func (c *call) awaitSlot(ctx context.Context) error {
 	}
 	return awaitSlot(ctx, c.cost()/rankedShares)
 }
+
+// IdleCores returns how many cores are working on no question at this moment.
+func (e *Service) IdleCores() int { return e.scheduler.IdleCores() }

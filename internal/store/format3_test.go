@@ -212,6 +212,12 @@ func (e expecting) Open(name string) (vfs.File, error) {
 
 func (f expectingFile) Expect(_, size int64) { *f.bytes += size }
 
+func (f expectingFile) Load(goOn func(int64) bool) {
+	if size, _ := f.Size(); goOn(size) {
+		*f.bytes += size
+	}
+}
+
 func TestReadingAheadTakesRecentDaysWholeAndKeepsToItsRoom(t *testing.T) {
 	fs := memfs.New()
 	r := openOn(t, fs)
@@ -221,7 +227,7 @@ func TestReadingAheadTakesRecentDaysWholeAndKeepsToItsRoom(t *testing.T) {
 	shares := func(ctx context.Context, homes int, most int64) (got string) {
 		disk := expecting{fs, new(sync.Map)}
 		shards := []*store.Shard{openOn(t, disk).Shard}
-		store.ReadAhead(ctx, shards[:homes], shards[homes:], origin+201*model.Day, most, func() {})
+		store.ReadAhead(ctx, shards[:homes], shards[homes:], origin+201*model.Day, most, func() {}, func() bool { return true })
 		for _, name := range filesNamed(fs, ".part") {
 			content, err := vfs.ReadFile(fs, name)
 			must(t, err)

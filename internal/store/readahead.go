@@ -5,9 +5,11 @@ import (
 	"context"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/lacuna-archive/lacuna/internal/base/sleep"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -18,12 +20,15 @@ const (
 	figuresShare = 6
 	// So many parts are read at once, and so many bytes of each. More would hold up the syncs of the log.
 	partsAhead, bytesAhead = 4, 1 << 20
+	// A reader that goes slowly rests for so many times as long as it has read.
+	restAhead = 7
 )
 
 // ReadAhead fills the file cache with what questions want most, until it has met so many bytes or ctx ends. Any replica
 // is asked about the last days, and a shard's home about all. What is in the cache already costs next to nothing.
-// It calls ready when only what a stand-in needs is left. It leaves any trouble for the questions and the scrub to find.
-func ReadAhead(ctx context.Context, homes, others []*Shard, now, most int64, ready func()) (bytes int64) {
+// It calls ready when only what a stand-in needs is left. Nobody waits for that, so it goes slowly while the node is busy.
+// It leaves any trouble for the questions and the scrub to find.
+func ReadAhead(ctx context.Context, homes, others []*Shard, now, most int64, ready func(), busy func() bool) (bytes int64) {
 	recent := partsBetween(slices.Concat(homes, others), day(now)-wholeDays, day(now))
 	atHome := partsBetween(homes, day(now)-figureDays, day(now)-wholeDays)
 	away := partsBetween(others, day(now)-figureDays, day(now)-wholeDays)
@@ -49,7 +54,14 @@ func ReadAhead(ctx context.Context, homes, others []*Shard, now, most int64, rea
 	read(atHome[:whole], (*aheadReader).wantAll)
 	read(atHome[whole:], (*aheadReader).wantFigures)
 	ready()
-	read(away, (*aheadReader).wantFigures)
+	read(away, func(r *aheadReader) {
+		began := time.Now()
+		r.wantFigures()
+		r.wait()
+		if busy() {
+			_ = sleep.For(ctx, restAhead*time.Since(began)) // goOn sees the end
+		}
+	})
 	_ = readers.Wait() // they return no error
 	return min(met.Load(), most)
 }
@@ -129,15 +141,18 @@ func (r *aheadReader) wait() {
 	r.awaited = 0
 }
 
-// wantAll loads a part that is cold, and only fills the gaps of any other. The byte that tells them apart lies shortly before
-// the index, since a page that is cached alone splits up the pieces around it.
+// wantAll also reads the contents, or the first questions would, and often several of them at once.
 func (r *aheadReader) wantAll() {
-	const beforeEnd = 16 << 10
-	_, cold := r.part.file.ReadCached(make([]byte, 1), max(r.part.size-beforeEnd, 0))
-	if cold && r.part.annex == nil {
+	if r.part.annex == nil {
 		r.part.file.Load(r.goOn)
 	} else {
 		r.want(0, r.part.plainSize())
+	}
+	if r.part.groups == nil || !r.goOn(0) {
+		return
+	}
+	for _, metric := range r.part.groups.Metrics() {
+		_, _ = r.part.groups.Contents(metric)
 	}
 }
 

@@ -4,6 +4,9 @@ import (
 	"cmp"
 	"errors"
 	"io/fs"
+	"os"
+	"slices"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -35,6 +38,14 @@ func (f osFile) Expect(offset, size int64) {
 // populate brings some of a mapping into the cache, in huge pages. Those cost at most half of what single ones do, and make later reads
 // cheaper. The faults happen in a system call, so they hold up no other goroutine. It fails before Linux 5.14.
 func populate(b []byte) bool { return unix.Madvise(b, unix.MADV_POPULATE_READ) == nil }
+
+// cached tells whether the cache has all of up to a huge page of a mapping.
+func cached(b []byte) bool {
+	var room [hugePage / pageSize]byte
+	pages := room[:(len(b)-1)/os.Getpagesize()+1]
+	_, _, failure := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&b[0])), uintptr(len(b)), uintptr(unsafe.Pointer(&pages[0])))
+	return failure == 0 && !slices.Contains(pages, 0)
+}
 
 func preferHugePages(b []byte) { _ = unix.Madvise(b, unix.MADV_HUGEPAGE) } // which is only a hint
 

@@ -4,6 +4,8 @@ package vfs
 
 func populate([]byte) bool { return false }
 
+func cached([]byte) bool { return false }
+
 func preferHugePages([]byte) {}
 
 func (osFile) Expect(_, _ int64) {}

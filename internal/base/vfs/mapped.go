@@ -130,7 +130,7 @@ func (f *readFile) Load(goOn func(int64) bool) {
 	preferHugePages(m.Place(0, size))
 	for at := int64(0); at < size && err == nil && goOn(min(size-at, hugePage)); at += hugePage {
 		n := min(size-at, hugePage)
-		if b := m.Place(at, n); b != nil && m.Lasts() && populate(b) {
+		if b := m.Place(at, n); b != nil && m.Lasts() && (cached(b) || populate(b)) {
 			m.touch(at, n, true)
 			continue
 		}
