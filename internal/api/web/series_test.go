@@ -3,6 +3,7 @@ package web_test
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
@@ -36,6 +37,19 @@ func showsSeries(b *tab, _ string) {
 	b.shows("#heat-sites button", "ayr")
 	b.shows("#source-list", "target/slurm")
 	b.shows("#charts", "any unseen account")
+	b.enter("[name=tolerance]", "100")
+	b.shows("#verdict", "Incomplete, but good enough")
+	b.shows("figure .note", "2 of 6 buckets incomplete, 2 of those good enough")
+	if rows := b.download("slurm_jobs.csv"); !slices.Contains(rows[6], "incomplete") || rows[6][slices.Index(rows[0], "good_enough")] != "true" {
+		t.Errorf("the last bucket is downloaded as %q, under %q", rows[6], rows[0])
+	}
+	b.enter("[name=tolerance]", "99")
+	b.shows("figure .note", "0 of those good enough")
+	b.open(cluster.URL(0) + "/?metric=slurm_jobs&from=settled-30m&to=settled")
+	b.shows("#totals", "0 readings stored, up to 3 missing") // whole slots, of which now-30m would touch four
+	b.shows("#source-list", "target/slurm")
+	b.open(cluster.URL(0) + "/?ask=expression&expr=sum(slurm_jobs)+or+vector(0)&from=settled-30m&to=settled&tolerance=100")
+	b.shows("#verdict", "Bounded, but good enough")
 	b.open(cluster.URL(0) + "/?ask=now&metric=slurm_jobs&by=account,site")
 	b.shows("main", "any unseen series · ayr")
 }

@@ -16,6 +16,7 @@ const question = {
   when: "range",
   bound: "",
   estimate: "",
+  tolerance: "",
   silent_for: "",
 };
 

@@ -64,6 +64,10 @@ export const evaluate = (parameters, signal) =>
 /** @type {(parameters: Asked, signal: AbortSignal) => Promise<Evaluation>} */
 export const present = (parameters, signal) => request(`v1/now?${encode(parameters)}`, { signal });
 
+/** @type {(parameters: Asked, signal: AbortSignal) => Promise<number>} */
+export const settled = async (parameters, signal) =>
+  (await request("v1/settled", { method: "POST", body: encode(parameters), signal })).settled;
+
 /** @type {(parameters: Asked, signal: AbortSignal) => Promise<Availability>} */
 export const availability = (parameters, signal) => request(`v1/availability?${encode(parameters)}`, { signal });
 

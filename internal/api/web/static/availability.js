@@ -6,7 +6,7 @@ import { availabilityCsv } from "./csv.js";
 import { h, span } from "./dom.js";
 import * as format from "./format.js";
 import { keyOf, Order } from "./order.js";
-import { pastRange, spell } from "./range.js";
+import { pastRange, settle, spell } from "./range.js";
 import { table } from "./table.js";
 
 /** @import { Availability, Narrowing, Outcome, Shares } from "./types.js" */
@@ -77,7 +77,7 @@ function tablesOf(report, question) {
 export async function askAvailability(view, signal) {
   const { match, silent_for } = view;
   const [[metric, ...others], by] = [metricsOf(view), groupingOf(view)];
-  const { from, to, notes } = pastRange(view);
+  const { from, to, notes } = pastRange(await settle(view, view, signal));
   await api.checkLabels([metric], match, by, signal);
   const report = await api.availability({ metric, match, by, from, to, silent_for }, signal);
   if (others.length > 0) notes.push(`A report is about one metric, and this one is about ${metric}.`);

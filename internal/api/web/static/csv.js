@@ -31,13 +31,16 @@ function sheet(name, columns, groups) {
   return { name, parts: [`${[...header.slice(0, names.length).map(text), ...columns]}\r\n`, ...parts] };
 }
 
+/** @type {(answer: {good_enough?: boolean}) => "good_enough"[]} */
+const marksOf = (answer) => (answer.good_enough === undefined ? [] : ["good_enough"]);
+
 /**
  * Lays out answers, one row a cell. The value column is empty unless the cell is complete.
  * @param {Answer[]} answers with the same buckets
  */
 export function answersCsv(answers) {
   const columns = /** @type {const} */ (["observed", "lower", "upper", "stored", "missing", "in_tail", "coverage"]);
-  const figures = columns.filter((name) => name !== "coverage" || answers[0].then);
+  const figures = [...columns.filter((name) => name !== "coverage" || answers[0].then), ...marksOf(answers[0])];
   const edges = edgesOf(timelineOf(answers[0])).map(iso);
   const groups = answers.flatMap((a) => {
     const metric = answers.length > 1 && { __name__: a.metric };
@@ -65,17 +68,18 @@ export function answersCsv(answers) {
  * @param {Evaluation[]} evaluations
  */
 export function evaluationsCsv(name, evaluations) {
+  const figures = /** @type {const} */ (["lower", "upper", "missing", ...marksOf(evaluations[0])]);
   const groups = evaluations.flatMap(({ expr, times, series }) =>
     series.map((s) => ({
       labels: { ...(evaluations.length > 1 && { __expr__: expr }), ...s.labels },
       rows: times.flatMap((t, i) =>
         s.presence[i] === "absent"
           ? []
-          : [[iso(t), s.presence[i], s.value[i] === "NaN" ? "" : s.value[i], s.lower[i], s.upper[i], s.missing[i]]],
+          : [[iso(t), s.presence[i], s.value[i] === "NaN" ? "" : s.value[i], ...figures.map((name) => s[name]?.[i])]],
       ),
     })),
   );
-  return sheet(name, ["time", "presence", "value", "lower", "upper", "missing"], groups);
+  return sheet(name, ["time", "presence", "value", ...figures], groups);
 }
 
 /** @param {Availability} report */

@@ -7,7 +7,7 @@ import { h } from "./dom.js";
 import * as format from "./format.js";
 import { instantTable } from "./instant.js";
 import { keyOf } from "./order.js";
-import { buckets } from "./range.js";
+import { buckets, settle } from "./range.js";
 import { edgesOf, hour, isCalendar, parseDuration } from "./time.js";
 import { wallTime } from "./zone.js";
 
@@ -23,6 +23,7 @@ function summarise(evaluations, name) {
   const series = evaluations.flatMap((e) => e.series);
   const possible = series.filter((s) => s.presence.includes("possible")).length;
   const exact = evaluations.every((e) => e.exact);
+  const tolerable = evaluations.every((e) => e.good_enough);
   const [all, doubtful] = [series.length, possible].map(format.count);
   let totals = `${all} series`;
   if (series.length === 0) {
@@ -35,8 +36,8 @@ function summarise(evaluations, name) {
   }
   const notes = evaluations.flatMap((e) => [...(e.warnings ?? []), ...(e.infos ?? []), ...format.confinement(e.sites)]);
   return {
-    tone: !exact ? "warn" : series.length > 0 ? "good" : "",
-    verdict: !exact ? "Bounded" : series.length > 0 ? "Exact" : "Empty",
+    tone: !exact && !tolerable ? "warn" : series.length > 0 ? "good" : "",
+    verdict: !exact ? `Bounded${tolerable ? ", but good enough" : ""}` : series.length > 0 ? "Exact" : "Empty",
     totals,
     notes: [...new Set(notes)],
     csv: () => evaluationsCsv(name, evaluations),
@@ -82,11 +83,11 @@ function present(evaluations, titles) {
  * @param {AbortSignal} signal
  */
 export async function askNow(view, signal) {
-  const { match, across } = view;
-  const [metrics, by] = [metricsOf(view), groupingOf(view)];
+  const { match, across, tolerance } = view;
+  const [metrics, by, estimate] = [metricsOf(view), groupingOf(view), view.estimate && "true"];
   await api.checkLabels(metrics, match, by, signal);
   const evaluations = await Promise.all(
-    metrics.map((metric) => api.present({ metric, match, by, across, estimate: view.estimate && "true" }, signal)),
+    metrics.map((metric) => api.present({ metric, match, by, across, estimate, tolerance }, signal)),
   );
   const outcome = present(evaluations, metrics);
   if (evaluations.some((e) => e.series.some((s) => s.presence[0] === "possible"))) {
@@ -118,7 +119,7 @@ function lineOf(s) {
         ? ["certainly not in the result"]
         : [
             `${s.presence[i] === "possible" ? "possibly in the result, " : ""}${format.point(s, i)}`,
-            format.absent(s.missing[i]),
+            format.absent(s.missing[i]) + format.goodEnough(s, i),
           ],
   };
 }
@@ -136,14 +137,15 @@ const clocksChange = ({ from, to }, step) => new Set(edgesOf({ from, to, step })
  * @returns {Promise<Outcome>}
  */
 export async function askExpression(view, signal) {
-  const { expr, bound } = view;
+  const { expr, bound, tolerance } = view;
   if (!expr) return { tone: "", verdict: "No question", totals: "Write a PromQL expression above, and press Enter." };
   if (view.when === "now") {
-    return present([await api.evaluate({ expr, bound, estimate: view.estimate && "true" }, signal)], ["The value"]);
+    const estimate = view.estimate && "true";
+    return present([await api.evaluate({ expr, bound, estimate, tolerance }, signal)], ["The value"]);
   }
   if (isCalendar(view.step, ""))
     throw new Error(`an expression's step is a fixed length, such as 1h or 1d, and "${view.step}" is not`);
-  const { notes, ...range } = buckets({ ...view, tz: "" }, 0);
+  const { notes, ...range } = buckets({ ...view, ...(await settle(view, view, signal)), tz: "" }, 0);
   const step = parseDuration(range.step);
   if (isCalendar(range.step, view.tz) && clocksChange(range, step)) {
     // Days of this zone differ in length, and an expression's steps cannot.
@@ -152,7 +154,7 @@ export async function askExpression(view, signal) {
       throw new Error(`the clocks change in this range, and an expression's step is a fixed length; write ${hours}`);
     range.step = hours;
   }
-  const evaluation = await api.evaluate({ expr, bound, ...range }, signal);
+  const evaluation = await api.evaluate({ expr, bound, tolerance, ...range }, signal);
   const { times, series } = evaluation;
   const outcome = summarise([evaluation], "expression");
   outcome.notes?.unshift(...notes);

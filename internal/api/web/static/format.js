@@ -133,6 +133,13 @@ export function absent(missing, inTail) {
 }
 
 /**
+ * Adds to the description of an incomplete cell or point that it is within the question's tolerance, if it is.
+ * @param {{missing: number[], good_enough?: boolean[]}} s
+ * @param {number} i
+ */
+export const goodEnough = (s, i) => (s.missing[i] > 0 && s.good_enough?.[i] ? ", good enough" : "");
+
+/**
  * Describes one cell. An incomplete one leads with its bounds.
  * @param {import("./types.js").Series} s
  * @param {number} i
@@ -144,5 +151,6 @@ export function cell(s, i) {
   const valueless = s.stored[i] > 0 ? "no value, complete" : "no reading was taken";
   if (s.missing[i] === 0) return [isObserved ? `${observed}, complete` : valueless, counts];
   const coverage = s.coverage ? [`coverage ${percent.format(s.coverage[i])}`] : [];
-  return [bounds(s.lower[i], s.upper[i]), `from stored readings only: ${observed}`, counts, ...coverage];
+  const range = bounds(s.lower[i], s.upper[i]) + goodEnough(s, i);
+  return [range, `from stored readings only: ${observed}`, counts, ...coverage];
 }

@@ -7,7 +7,7 @@ import * as format from "./format.js";
 import { missingShares, Order } from "./order.js";
 import { Panel } from "./panel.js";
 import { hasCode } from "./problem.js";
-import { pastRange, respell } from "./range.js";
+import { pastRange, respell, settle } from "./range.js";
 import { Reader } from "./reader.js";
 import { followOnlySite } from "./sources.js";
 import { bucketAt, day, edgesOf, floorInZone, hour, roundStep, timelineOf } from "./time.js";
@@ -41,10 +41,10 @@ const subjectOf = (view) => JSON.stringify([view.metric, view.match, view.from, 
  */
 async function ask(view, signal) {
   await api.checkClocks(view.tz, signal);
-  const range = pastRange(view);
+  const range = pastRange(await settle(view, view, signal));
   const { to } = range;
   // The last day is always kept, so a live map may reach back that far.
-  const from = Math.min(range.from, view.to === "now" ? to - day + hour : Infinity);
+  const from = Math.min(range.from, ["now", "settled"].includes(view.to) ? to - day + hour : Infinity);
   const step = roundStep(Math.max(hour, (to - from) / mostColumns));
   await api.checkLabels(metricsOf(view), view.match, "", signal);
   const question = {

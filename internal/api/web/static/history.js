@@ -6,7 +6,7 @@ import { answersCsv } from "./csv.js";
 import * as format from "./format.js";
 import { keyOf, missingShares } from "./order.js";
 import { hasCode } from "./problem.js";
-import { buckets, spell } from "./range.js";
+import { buckets, settle, spell } from "./range.js";
 import { edgesOf, parseDuration, timelineOf } from "./time.js";
 
 /** @import { Answer, Line, Outcome, Series } from "./types.js" */
@@ -35,13 +35,15 @@ function lineOf(metric, s, name, rank) {
   const { observed, lower, upper, stored, missing, in_tail } = s;
   // Counts of missing readings do not add up: a hole counts in every bucket in which it may lie.
   const incomplete = missing.filter((n) => n > 0).length;
+  const tolerable = missing.filter((n, i) => n > 0 && s.good_enough?.[i]).length;
   return {
     key: metric + keyOf(s.labels),
     rank,
     metric,
     name,
     note: incomplete
-      ? `${format.count(incomplete)} of ${format.counted(missing.length, "bucket")} incomplete`
+      ? `${format.count(incomplete)} of ${format.counted(missing.length, "bucket")} incomplete` +
+        (s.good_enough ? `, ${format.count(tolerable)} of those good enough` : "")
       : "complete",
     drawn: { observed, lower, upper, stored, missing, in_tail },
     cell: (i) => format.cell(s, i),
@@ -72,8 +74,9 @@ function summarise(answers, nameOf) {
   const totals =
     `${format.counted(sources, "source")}, ${format.counted(stored, "reading")} stored, ` +
     format.absent(missing, inTail);
-  return answers.every((a) => a.complete)
-    ? { tone: "good", verdict: "Complete", totals }
+  if (answers.every((a) => a.complete)) return { tone: "good", verdict: "Complete", totals };
+  return answers.every((a) => a.good_enough)
+    ? { tone: "good", verdict: "Incomplete, but good enough", totals }
     : { tone: "warn", verdict: "Incomplete", totals };
 }
 
@@ -92,16 +95,17 @@ const isEmpty = (a) =>
  * @returns {Promise<Outcome>}
  */
 export async function askHistory(view, signal) {
-  const { match, then, over, across, tz } = view;
+  const { match, then, over, across, tz, tolerance } = view;
   const [metrics, by] = [metricsOf(view), groupingOf(view)];
   // What only improves an answer must not keep a partial one from being shown.
   const optional = (/** @type {unknown} */ error) =>
     view.partial && hasCode(error, "unavailable") ? 0 : Promise.reject(error);
   const periods = view.step ? [] : await Promise.all(metrics.map((metric) => periodOf(metric, signal).catch(optional)));
-  const { notes, ...range } = buckets(view, Math.max(0, ...periods));
+  const settled = await settle(view, view, signal);
+  const { notes, ...range } = buckets({ ...view, ...settled }, Math.max(0, ...periods));
   await api.checkLabels(metrics, match, by, signal).catch(optional);
   const question = { match, by, then, over, across, ...range, tz, detail: "summary", partial: view.partial && "true" };
-  const answers = await Promise.all(metrics.map((metric) => api.query({ ...question, metric }, signal)));
+  const answers = await Promise.all(metrics.map((metric) => api.query({ ...question, metric, tolerance }, signal)));
   if (answers.every(isEmpty)) {
     const totals =
       `There is no reading ${spell(view)}, and none is missing. ` +

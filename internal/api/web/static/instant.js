@@ -49,7 +49,8 @@ export function instantTable(title, { series }) {
           : h("span", { className: "pill warn" }, "possibly"),
     ]);
   }
-  columns.push(["true value", (s) => format.point(s, 0)], ["", draw], ["readings", (s) => format.absent(s.missing[0])]);
+  columns.push(["true value", (s) => format.point(s, 0)], ["", draw]);
+  columns.push(["readings", (s) => format.absent(s.missing[0]) + format.goodEnough(s, 0)]);
   if (series.some((s) => s.estimate)) columns.push(["estimate, not a bound", guess]);
   return table(
     title,

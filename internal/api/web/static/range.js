@@ -1,5 +1,6 @@
 // The range that the form's From, To and Step ask for.
 
+import { metricsOf } from "./address.js";
 import * as api from "./api.js";
 import * as format from "./format.js";
 import { hasCode, Problem } from "./problem.js";
@@ -14,6 +15,24 @@ const mostBuckets = 20_000;
 
 /** @param {Spelled} range */
 export const spell = ({ from, to }) => `from "${from}" to "${to}"`;
+
+/**
+ * Puts times in place of "settled" and such as "settled-1h". That is when all readings of the view's question were due.
+ * @param {Spelled} range
+ * @param {import("./address.js").View} view
+ * @param {AbortSignal} signal
+ * @returns {Promise<Spelled>}
+ */
+export async function settle({ from, to }, view, signal) {
+  const word = /^settled(?=$|[+-])/;
+  if (!word.test(from) && !word.test(to)) return { from, to };
+  const { expr, match } = view;
+  const subjects = view.ask === "expression" ? [{ expr }] : metricsOf(view).map((metric) => ({ metric, match }));
+  const settled = Math.min(...(await Promise.all(subjects.map((subject) => api.settled(subject, signal)))));
+  const fix = (/** @type {string} */ text) =>
+    word.test(text) ? format.iso(parseTime(text.replace(word, "now"), settled)) : text;
+  return { from: fix(from), to: fix(to) };
+}
 
 /**
  * Reads a range, and ends it at the present second: to the archive, every reading not yet taken is missing.

@@ -7,7 +7,7 @@ import * as format from "./format.js";
 import { Order } from "./order.js";
 import { Panel } from "./panel.js";
 import { hasCode } from "./problem.js";
-import { pastRange, respell } from "./range.js";
+import { pastRange, respell, settle } from "./range.js";
 
 /** @import { Answer, Report } from "./types.js" */
 
@@ -179,7 +179,7 @@ async function load(signal) {
 
   try {
     await api.checkClocks(view.tz, signal);
-    const { from, to } = pastRange(range);
+    const { from, to } = pastRange(await settle(range, view, signal));
     await api.checkLabels(metricsOf(view), view.match, "", signal);
     // A level, as in the charts, is also incomplete for a hole that lies within a hold before the range.
     const answer = await api.query(

@@ -42,7 +42,7 @@ export function parseTime(text, now) {
   const real = parts && new Date(parts[1]).toJSON()?.startsWith(parts[1]);
   const ms = real ? Date.parse(`${parts[1]}T${parts[2] ?? "00:00"}${parts[3] ?? "Z"}`) : NaN;
   if (Number.isNaN(ms))
-    throw new Error(`"${text}" is not a time; write now, now-7d, 2027-01-05 14:00 or Unix milliseconds`);
+    throw new Error(`"${text}" is not a time; write now, now-7d, settled, 2027-01-05 14:00 or Unix milliseconds`);
   if (parts?.[3]) return ms;
   if (!parts?.[2]) return dayStart(ms);
   const instants = instantsOf(ms);

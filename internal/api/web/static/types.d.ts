@@ -14,6 +14,7 @@ export interface Series {
   in_tail: number[];
   /** Only a level has one. */
   coverage?: number[];
+  good_enough?: boolean[];
 }
 
 export interface Counts {
@@ -46,6 +47,7 @@ export interface Answer extends Counts {
   across: string;
   sites?: string[];
   complete: boolean;
+  good_enough?: boolean;
   series: Series[];
   source_count: number;
   sources?: Report[];
@@ -62,6 +64,7 @@ export interface EvaluatedSeries {
   presence: ("certain" | "possible" | "absent")[];
   missing: number[];
   estimate?: Figure[];
+  good_enough?: boolean[];
 }
 
 export interface Evaluation {
@@ -69,6 +72,7 @@ export interface Evaluation {
   times: number[];
   age?: string;
   exact: boolean;
+  good_enough?: boolean;
   series: EvaluatedSeries[];
   sites?: string[];
   warnings?: string[];
