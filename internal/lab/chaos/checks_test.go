@@ -97,6 +97,8 @@ func (f *federation) look() {
 	if q.Step == client.Duration(step) && f.detail.IntN(3) == 0 { // the present may be answered while the past is refused
 		q.From = model.Floor(now(), step) - step
 	}
+	f.schedule()
+	q.Tolerance = f.schedulers.tolerance()
 	_, err := f.ask(ctx, node, q, now())
 	if err == nil && f.detail.IntN(4) == 0 {
 		_, err = f.read(ctx, node, metrics[f.detail.IntN(len(metrics))], `{site!="big"}`)
@@ -162,7 +164,7 @@ func (f *federation) ask(ctx context.Context, node *client.Client, q client.Quer
 			return nil, err
 		}
 	}
-	return a, nil
+	return a, checkMarks(q, a)
 }
 
 func (f *federation) checkSeries(q client.Query, inventory uint64, series *client.Series, name string, group []strand) error {

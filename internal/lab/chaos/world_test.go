@@ -43,6 +43,7 @@ type world struct {
 	hosts          []*host
 	admin          *client.Client
 	operator       operator
+	schedulers     *schedulers
 	readRandom     *rand.Rand
 	log            logbook
 	record         bytes.Buffer
@@ -74,7 +75,7 @@ type world struct {
 func newWorld(seed uint64, folder string) *world {
 	return &world{
 		random: rand.New(rand.NewPCG(seed, 1)), detail: rand.New(rand.NewPCG(seed, 2)), folder: folder,
-		retention: retention, out: map[string]bool{},
+		retention: retention, out: map[string]bool{}, schedulers: newSchedulers(),
 		readRandom: rand.New(rand.NewPCG(seed, 4)),
 		operator:   operator{random: rand.New(rand.NewPCG(seed, 3)), void: map[string]string{}, seen: map[string]bool{}},
 	}

@@ -1,0 +1,214 @@
+package chaos
+
+import (
+	"context"
+	"errors"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// schedulers ask questions that wait, through whatever happens meanwhile.
+type schedulers struct {
+	random  *rand.Rand // their own, so that they change no other choice
+	clients map[string]*client.Client
+	waiting atomic.Int32
+}
+
+func newSchedulers() *schedulers {
+	return &schedulers{random: rand.New(rand.NewPCG(1, 5)), clients: map[string]*client.Client{}}
+}
+
+const (
+	mostSchedulers = 2
+	// A scheduler waits for schedulersWait. It must return early if its answer would have done all through the last noticedWithin.
+	schedulersWait, noticedWithin = 40 * client.Second, 14 * time.Second
+)
+
+func pick[T any](s *schedulers, from ...T) T { return from[s.random.IntN(len(from))] }
+
+func (s *schedulers) tolerance() string { return pick(s, "", "", "", "0", "20", "300", "5%", "150%") }
+
+// verdict is what a reply says to a scheduler.
+type verdict struct {
+	// reason is why it ends a wait, as worked out from its figures alone.
+	reason string
+	waited *client.Waited
+}
+
+type waitingQuestion func(context.Context, client.Duration) (verdict, error)
+
+// schedule starts a question about the next moments, at one node.
+func (f *federation) schedule() {
+	s := f.schedulers
+	if s.waiting.Load() == mostSchedulers || f.running.Err() != nil {
+		return
+	}
+	url := pick(s, f.urls...)
+	if s.clients[url] == nil {
+		s.clients[url] = f.newClient("users", []string{url}, -1)
+	}
+	node, end := s.clients[url], model.Floor(now(), step)+pick[int64](s, -1, 1, 1)*step
+	q := pick(s, f.usefulQuestions()...)
+	q.From, q.To, q.Tolerance, q.Detail = end-pick[int64](s, 1, 3, 12)*step, end, s.tolerance(), client.DetailSummary
+	if q.Match == "" {
+		q.Match = pick(s, "", `{site="ayr"}`, `{site!="ayr",site!="big"}`)
+	}
+	what, ask := q.Values().Encode(), waitForAnswer(node, q)
+	if texts := f.usefulExpressions(); len(texts) > 0 && s.random.IntN(3) == 0 {
+		x := expression(pick(s, texts...), model.Span{From: q.From, To: q.To})
+		x.Tolerance = q.Tolerance
+		what, ask = x.Values().Encode(), waitForEvaluation(node, x)
+	}
+	s.waiting.Add(1)
+	running := f.running
+	f.background.Go(func() {
+		defer s.waiting.Add(-1)
+		reason, err := checkWait(running, ask)
+		if errors.As(err, new(broken)) {
+			f.failf("%v, in %s at %s", err, what, url)
+		} else if err == nil {
+			f.log.note("a scheduler's wait has ended as %s", reason)
+		}
+	})
+}
+
+func checkWait(ctx context.Context, ask waitingQuestion) (reason string, _ error) {
+	var got verdict
+	var err error
+	returned := make(chan struct{})
+	go func() {
+		got, err = ask(ctx, schedulersWait)
+		close(returned)
+	}()
+	overdue := wouldHaveDone(ctx, ask, returned)
+	<-returned
+	if err != nil {
+		return "", err
+	}
+	ranOut := got.waited.For >= schedulersWait-client.Millisecond
+	switch reason = got.waited.Reason; {
+	case got.reason != reason && (got.reason != "" || got.waited.Met()), reason == client.WaitedTimeout && !ranOut:
+		return "", breaks("a wait says why it has ended", "it says %+v, and its figures %q", *got.waited, got.reason)
+	case ranOut && overdue:
+		return "", breaks("a wait ends as soon as it can", "it says %+v, and would have done %v earlier", *got.waited, noticedWithin)
+	}
+	return reason, nil
+}
+
+// wouldHaveDone asks without waiting towards the end of a wait, and tells whether each answer would have ended it.
+func wouldHaveDone(ctx context.Context, ask waitingQuestion, returned <-chan struct{}) bool {
+	const every = 2 * time.Second
+	end := time.Now().Add(schedulersWait.Std())
+	for left := noticedWithin; left > 0; left -= every {
+		select {
+		case <-returned:
+			return false
+		case <-time.After(time.Until(end.Add(-left))):
+		}
+		quick, cancel := context.WithTimeout(ctx, every/4)
+		v, err := ask(quick, 0)
+		cancel()
+		if err != nil || v.reason == "" {
+			return false
+		}
+	}
+	return true
+}
+
+func waitForAnswer(node *client.Client, q client.Query) waitingQuestion {
+	return func(ctx context.Context, wait client.Duration) (verdict, error) {
+		waiting := q
+		waiting.Wait = wait
+		a, err := node.Query(ctx, waiting)
+		if err != nil {
+			return verdict{}, err
+		}
+		v := verdict{waited: a.Waited}
+		switch {
+		case a.Complete:
+			v.reason = client.WaitedComplete
+		case q.Tolerance != "" && *a.GoodEnough:
+			v.reason = client.WaitedGoodEnough
+		case wait != 0 && a.Waited.Reason == client.WaitedGivenUp:
+			err = checkGivenUp(ctx, node, q, a.Inventory)
+		}
+		return v, errors.Join(err, checkMarks(q, a))
+	}
+}
+
+func checkGivenUp(ctx context.Context, node *client.Client, q client.Query, inventory uint64) error {
+	report, err := node.Availability(ctx, client.AvailabilityQuery{Metric: q.Metric, Match: q.Match, From: q.From, To: q.To})
+	if err == nil && report.Inventory == inventory && report.Total.MayFill > 1e-9 {
+		return breaks("what may fill is not given up", "a share of %v may", report.Total.MayFill)
+	}
+	return err
+}
+
+func isWithin(tolerance string, lower, upper float64) bool {
+	number, relative := strings.CutSuffix(tolerance, "%")
+	width, _ := strconv.ParseFloat(number, 64) // it is one of the world's own
+	if relative && lower < 0 && upper > 0 {
+		return false
+	} else if relative {
+		width = min(math.Abs(lower), math.Abs(upper)) * width / 100
+	}
+	return math.IsNaN(lower) || lower == upper || upper-lower <= width
+}
+
+// checkMarks demands the mark on just the cells whose bounds are within a question's tolerance.
+func checkMarks(q client.Query, a *client.Answer) error {
+	if q.Tolerance == "" || len(a.Series) == 0 {
+		return nil
+	}
+	all := true
+	for _, s := range a.Series {
+		for i := range s.Lower {
+			good := isWithin(q.Tolerance, s.Lower[i], s.Upper[i])
+			all = all && good
+			if s.GoodEnough[i] != good || s.Missing[i] == 0 && !good {
+				return breaks("good enough means within the tolerance", "%s marks %+v as %v", q.Tolerance, cellOf(&s, i), s.GoodEnough[i])
+			}
+		}
+	}
+	if *a.GoodEnough != all || a.Complete != (a.Missing == 0) {
+		return breaks("good enough means within the tolerance", "with %d missing, the answer is complete: %v, and good enough: %v", a.Missing, a.Complete, *a.GoodEnough)
+	}
+	return nil
+}
+
+func waitForEvaluation(node *client.Client, x client.Expression) waitingQuestion {
+	words := strings.Fields(x.Expr)
+	chooses := len(words) > 2 && strings.Contains("<>", words[len(words)-2]) && !strings.HasSuffix(x.Expr, ")") ||
+		strings.HasPrefix(x.Expr, "absent") || slices.Contains(words, "unless")
+	return func(ctx context.Context, wait client.Duration) (verdict, error) {
+		waiting := x
+		waiting.Wait = wait
+		e, err := node.Evaluate(ctx, waiting)
+		if err != nil || !slices.Contains(e.Times, x.To) && wait == 0 { // which leaves out what has not settled
+			return verdict{}, err
+		}
+		v, decided, narrow := verdict{waited: e.Waited}, true, true
+		for _, list := range pointsOf(e) {
+			for _, p := range list {
+				decided, narrow = decided && p.certain, narrow && isWithin(x.Tolerance, p.lower, p.upper)
+			}
+		}
+		switch {
+		case e.Exact:
+			v.reason = client.WaitedExact
+		case x.Tolerance != "" && *e.GoodEnough && decided && narrow:
+			v.reason = client.WaitedGoodEnough
+		case x.Tolerance == "" && chooses && decided:
+			v.reason = client.WaitedDecided
+		}
+		return v, nil
+	}
+}
