@@ -113,6 +113,7 @@ type benchHeadlineCmd struct {
 	Rate       float64          `default:"200" help:"Questions a second from this process (default: ${default})."`
 	Duration   time.Duration    `default:"60s" help:"Length of a run (default: ${default})."`
 	Warmup     time.Duration    `default:"10s" help:"How long questions are asked, unmeasured, before a run (default: ${default})."`
+	Schedulers uint16           `help:"Programs that meanwhile wait for the backlog, each with one question a minute."`
 	Questions  uint64           `help:"Seed of the questions (default: from the clock)."`
 	Agents     bool             `group:"Agents" help:"Give each machine a client and connections of its own, as lacuna agent has."`
 	Ordinary   time.Duration    `default:"60s" group:"Agents" help:"How long they run before a cut of 30 s, after which --duration begins (default: ${default})."`
@@ -182,7 +183,7 @@ func (b *benchHeadlineCmd) runOnce(
 	h := bench.Headline{
 		Archive: a.config, Federation: a.federation, Begin: b.Begin, Warmup: b.Warmup, Duration: b.Duration, Rate: b.Rate,
 		Seed: questionSeed(b.Questions) + uint64(age), BacklogAge: age, Unpaced: s == bench.Unpaced, Log: benchLog(console),
-		Mix: mix, RealSite: b.RealSite, Part: b.part(),
+		Mix: mix, RealSite: b.RealSite, Part: b.part(), Schedulers: int(b.Schedulers),
 	}
 	if b.Agents {
 		h.Agents = &bench.Agents{Ordinary: b.Ordinary, RoundTrip: b.RoundTrip}

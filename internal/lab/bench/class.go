@@ -16,6 +16,9 @@ const (
 	Labels     Class = "labels"
 	Everything Class = "everything"
 
+	// Scheduler is a question that waits for readings, and so has no goal.
+	Scheduler Class = "scheduler"
+
 	Saved        Class = "saved"
 	Visible      Class = "visible"
 	VisibleSmall Class = "visible-small"

@@ -43,6 +43,8 @@ type Full struct {
 	// Count is how many questions are the first after a start.
 	Count int
 	Seed  uint64
+	// Schedulers are those of the storm.
+	Schedulers int
 	// LoadOnly only loads what the steps need.
 	LoadOnly bool
 
@@ -160,7 +162,7 @@ func (f *Full) measureStorm(ctx context.Context, out io.Writer, a *archive, mix 
 	}
 	r, err := a.runWithColdReturn(ctx, Headline{
 		Archive: a.config, Federation: a.federation, Sites: a.federation.AllSites,
-		Warmup: f.Warmup, Duration: f.Duration, Rate: rate, Mix: mix, Seed: f.Seed + 1, Log: f.Log,
+		Warmup: f.Warmup, Duration: f.Duration, Rate: rate, Schedulers: f.Schedulers, Mix: mix, Seed: f.Seed + 1, Log: f.Log,
 	})
 	if err != nil {
 		return err

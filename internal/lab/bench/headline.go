@@ -38,6 +38,8 @@ type Headline struct {
 	Warmup, Duration time.Duration
 	// Rate is this process's questions a second. It may be zero.
 	Rate float64
+	// Schedulers ask questions that wait, beside those.
+	Schedulers int
 	// Mix and Seed choose the questions.
 	Mix  Mix
 	Seed uint64
@@ -133,7 +135,7 @@ func (r *run) load(ctx context.Context) error {
 		defer spareThreads()()
 	}
 	group, running := errgroup.WithContext(ctx)
-	for _, part := range []func(context.Context) error{r.ask, r.askAnew, r.feed, r.flush, r.direct} {
+	for _, part := range []func(context.Context) error{r.ask, r.askAnew, r.schedule, r.feed, r.flush, r.direct} {
 		group.Go(func() error { return part(running) })
 	}
 	return group.Wait()
@@ -152,7 +154,7 @@ func (r *run) prepare(ctx context.Context) error {
 	f := r.Federation
 	r.record = Record{
 		Federation: describe(f), Mix: r.Mix, Duration: r.Duration, Rate: r.Rate,
-		JSON: r.Archive.JSON, Unpaced: r.Unpaced, saved: new(savedReadings),
+		JSON: r.Archive.JSON, Unpaced: r.Unpaced, saved: new(savedReadings), Reasons: map[string]int{},
 	}
 	scheduled := !r.Begin.IsZero()
 	for {

@@ -53,6 +53,10 @@ type Record struct {
 	Agents               int
 	Dials, BacklogStored int64
 
+	// Waiting is how many schedulers were, on average. Reasons counts why their waits ended.
+	Waiting float64
+	Reasons map[string]int
+
 	// OwnCores is what the benchmark's processes used during the run.
 	OwnCores float64
 
@@ -121,6 +125,10 @@ func (r *Record) Merge(o *Record) error {
 	r.Lost = cmp.Or(r.Lost, o.Lost)
 	r.OwnCores += o.OwnCores
 	r.Repeats += o.Repeats
+	r.Waiting += o.Waiting
+	for reason, n := range o.Reasons {
+		r.Reasons[reason] += n
+	}
 	r.Checked.Add(o.Checked)
 	r.Answers += o.Answers
 	r.CellsTooLarge += o.CellsTooLarge

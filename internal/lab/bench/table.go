@@ -113,6 +113,7 @@ func (r *Record) Print(out io.Writer) error {
 	worstRatio := r.worstRatio()
 	fmt.Fprintf(&b, "\nworst ten seconds: %.1f times its goal; goal %d: %s\n", worstRatio, worstWindowGoal, verdict(worstRatio, worstWindowGoal))
 	fmt.Fprintf(&b, "longest stall: %.0f ms; goal %s: %s\n", r.stall(), stallGoal, verdict(r.stall(), millis(stallGoal)))
+	r.printSchedulers(&b)
 	r.printBacklog(&b)
 	if r.Ready > 0 {
 		fmt.Fprintf(&b, "the failed node, from start to ready: %.1f s; goal %s: %s\n", r.Ready.Seconds(), readyGoal, verdict(r.Ready.Seconds(), readyGoal.Seconds()))
