@@ -21,7 +21,7 @@ func Due(source *catalog.Source, now int64) int64 {
 
 // Settled returns the time before which all readings of some metrics and machines should have arrived by now.
 func (e *Service) Settled(ctx context.Context, asker string, names, matchers catalog.Matchers, now int64) (int64, error) {
-	snapshot := e.Inventory.Current()
+	snapshot := e.Inventory.Current().Counted()
 	if err := awaitSlotToPlan(ctx, snapshot, matchers); err != nil {
 		return 0, err
 	}

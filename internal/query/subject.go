@@ -26,6 +26,8 @@ const (
 type subject struct {
 	waiter *Waiter
 	name   subjectName
+	// head names the inventory of the plan, which the ids of its slices belong to.
+	head   request
 	slices []*catalog.Slice
 	// streams and targets are by shard.
 	streams map[int][]sliceMetric
@@ -45,6 +47,7 @@ type watched struct {
 
 func newSubject(w *Waiter, name subjectName, p *plan) *subject {
 	s := &subject{waiter: w, name: name, streams: map[int][]sliceMetric{}, targets: map[int][]uint32{}}
+	s.head = request{Revision: p.snapshot.Revision, Counted: p.snapshot.IsCounted(), Final: true, Background: true, Asker: w.Asker}
 	for _, selected := range p.selected {
 		slice := selected.Slice
 		s.slices = append(s.slices, slice)
@@ -66,7 +69,7 @@ func (s *subject) shards() []int {
 
 // outdated tells whether any of its machines, or one beside them, has been declared anew.
 func (s *subject) outdated() bool {
-	current := s.waiter.service.Inventory.Current().Slices()
+	current := s.waiter.service.Inventory.Current().Counted().Slices()
 	return slices.ContainsFunc(s.slices, func(own *catalog.Slice) bool { return int(own.ID) >= len(current) || current[own.ID] != own })
 }
 
@@ -170,7 +173,8 @@ func (s *subject) watch(ctx context.Context, node string, shards []int, anyChang
 		}
 	}
 	w.mu.Unlock()
-	head := request{Revision: e.Inventory.Current().Revision, Final: true, Background: true, Asker: w.Asker, Shards: shards}
+	head := s.head
+	head.Shards = shards
 	payload, err := e.Transport.LongCall(ctx, node, peer.Query, methodWatch, encode(&head, &body))
 	var reply watchReply
 	if err == nil {

@@ -95,6 +95,9 @@ func (w *watching) selectSources(ctx context.Context, from string, shards map[in
 	if in.Inventory, err = w.Inventory.At(ctx, w.Revision, from); err != nil {
 		return err
 	}
+	if w.Counted {
+		in.Inventory = in.Inventory.Counted()
+	}
 	if err := w.selectForPoints(ctx, w.Asker, &w.pointsRequest, in); err != nil {
 		return err
 	}
