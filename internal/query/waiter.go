@@ -77,7 +77,7 @@ func (w *Waiter) Close() {
 // no reading is expected any more that could change the answer.
 func (w *Waiter) Try(ctx context.Context, ask func(context.Context) error) (final bool, _ error) {
 	t := &try{waiter: w, subjects: map[subjectName]*subject{}, slices: map[*catalog.Slice]bool{}}
-	err := ask(ctx)
+	err := ask(context.WithValue(ctx, tryKey{}, t))
 	w.failed = err != nil
 	if w.failed {
 		return false, err
@@ -134,7 +134,11 @@ func (w *Waiter) Await(ctx context.Context, limit time.Time) (err error) {
 	waiting, end := context.WithDeadline(ctx, limit)
 	defer end()
 	defer context.AfterFunc(room.open, end)()
-	_ = sleep.For(waiting, blindPause)
+	if w.failed || w.final() || !w.canWatch() {
+		w.awaitTurn(waiting, blindPause)
+	} else {
+		w.awaitChange(waiting)
+	}
 	if room.open.Err() != nil {
 		return wire.Unavailablef("%s is stopping: wait at another node", w.service.Transport.Name())
 	}
