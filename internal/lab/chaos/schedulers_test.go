@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -144,12 +145,50 @@ func waitForAnswer(node *client.Client, q client.Query) waitingQuestion {
 	}
 }
 
+// checkGivenUp demands that each hole in a question's range is of the kind that nothing fills, or is declared as given up.
 func checkGivenUp(ctx context.Context, node *client.Client, q client.Query, inventory uint64) error {
-	report, err := node.Availability(ctx, client.AvailabilityQuery{Metric: q.Metric, Match: q.Match, From: q.From, To: q.To})
-	if err == nil && report.Inventory == inventory && report.Total.MayFill > 1e-9 {
-		return breaks("what may fill is not given up", "a share of %v may", report.Total.MayFill)
+	q.Detail = client.DetailHoles
+	a, err := node.Query(ctx, q)
+	if err != nil || a.Inventory != inventory {
+		return err
 	}
-	return err
+	listing, err := node.Machines(ctx, "")
+	if err != nil || listing.Inventory != inventory {
+		return err
+	}
+	for _, r := range a.Sources {
+		var holes []model.Span
+		for _, gap := range r.Gaps {
+			holes = append(holes, model.Span{From: gap.From, To: gap.To})
+		}
+		for _, tail := range slices.DeleteFunc(r.Tails, client.Tail.Retracted) {
+			holes = append(holes, model.Span{From: tail.From, To: cmp.Or(tail.To, model.MaxTime)})
+		}
+		lost := lostTime(listing, r.Machine, cmp.Or(r.Target, q.Metric))
+		for _, hole := range holes {
+			part := hole.Intersect(model.Span{From: q.From, To: q.To})
+			if !part.Empty() && !slices.ContainsFunc(lost, func(s model.Span) bool { return s.Intersect(part) == part }) {
+				return breaks("what may fill is not given up", "%s has a hole from %s", r.Machine, spell(hole))
+			}
+		}
+	}
+	return nil
+}
+
+// lostTime returns what is given up or retracted of a source, in any term.
+func lostTime(listing *client.Listing, machine, metric string) (lost []model.Span) {
+	for _, m := range listing.Machines {
+		if m.Name != machine {
+			continue
+		}
+		if before := m.Streams[metric].GivenUp; before != nil {
+			lost = append(lost, model.Span{To: *before})
+		}
+		for _, span := range slices.Concat(m.GivenUp[metric], m.Retracted[metric]) {
+			lost = append(lost, model.Span(span))
+		}
+	}
+	return model.Union(lost, len(lost))
 }
 
 func isWithin(tolerance string, lower, upper float64) bool {
