@@ -103,7 +103,7 @@ func notePlan(ctx context.Context, selection wire.Selection, p *plan) {
 	t.mu.Lock()
 	repeated := t.subjects[s.name] != nil
 	t.subjects[s.name] = s
-	t.cost += time.Duration(p.sources) * lookCost
+	t.cost += 2 * time.Duration(p.sources) * lookCost // one look finds no change, and the next does
 	for _, slice := range s.slices {
 		t.slices[slice] = true
 	}

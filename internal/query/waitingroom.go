@@ -19,7 +19,7 @@ const (
 	// They may take retryBurst at once. Tokens take turns at retryTurn each.
 	retryBurst, retryTurn = 100 * time.Millisecond, 5 * time.Millisecond
 	// watchShare is the part of the memory for requests that watches may hold besides.
-	watchShare = 16
+	watchShare = 8
 )
 
 // waitingRoom bounds what the questions that wait at a node may take.
@@ -28,6 +28,8 @@ type waitingRoom struct {
 	retries *rate.Limiter // in nanoseconds of work
 	// watches is apart from the node's account, so that they keep no question out.
 	watches *memory.Account
+	// caughtUp has, by shard, when a watch last began a barrier that passed.
+	caughtUp sync.Map
 	// open ends when the node stops.
 	open  context.Context
 	close context.CancelFunc

@@ -4,11 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"math"
 	"slices"
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/base/sleep"
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/memory"
 	"github.com/lacuna-archive/lacuna/internal/query/scan"
 	"github.com/lacuna-archive/lacuna/internal/query/sched"
@@ -22,8 +22,12 @@ import (
 const methodWatch = "query.watch"
 
 const (
-	// catchUpEvery is how often a watch passes a barrier, which brings the facts that this replica has missed.
-	catchUpEvery = 5 * time.Second
+	// catchUpEvery is how often a watched shard passes a barrier, which brings the facts that this replica has missed.
+	catchUpEvery = 2 * time.Second
+	// freshEvery is how often a watch starts afresh, since files that are taken over whole give no signal.
+	freshEvery = 30 * time.Second
+	// watchBytes is what a call holds besides its sources.
+	watchBytes = 32 << 10
 	// lookCost is the rough processor time for looking at a source's holes.
 	lookCost = 300 * time.Nanosecond
 	// After a signal, a watch lets lookPause pass, and lookRest times what it will take to look.
@@ -82,7 +86,7 @@ func (e *Service) serveWatch(ctx context.Context, from string, payload []byte) (
 		if err != nil {
 			return nil, err
 		}
-		reply, err := w.follow(ctx, shards, time.After(catchUpEvery))
+		reply, err := w.follow(ctx, shards)
 		if reply != nil || err != nil {
 			return encode(&reply), err
 		}
@@ -101,61 +105,102 @@ func (w *watching) selectSources(ctx context.Context, from string, shards map[in
 	if err := w.selectForPoints(ctx, w.Asker, &w.pointsRequest, in); err != nil {
 		return err
 	}
+	copied := 0
 	w.pending = map[int][]*view.Pending{}
 	span := model.Span{From: w.Question.From, To: w.Question.To}
 	for _, s := range slices.Concat(in.Selected, in.Targets) {
 		p := &view.Pending{Declared: in.Inventory, Sources: s.Sources, Span: span, Reach: w.Reach}
 		w.pending[s.Slice.Shard], w.sources = append(w.pending[s.Slice.Shard], p), w.sources+len(s.Sources)
+		if !s.Whole {
+			copied += len(s.Sources)
+		}
 	}
-	return nil
+	return w.held.TryGrow(watchBytes + sourceBytes*int64(copied) + 8*int64(w.sources)) // the store has their ids
 }
 
-// follow looks at the sources after each change. It returns the reply, or nil at the end.
-func (w *watching) follow(ctx context.Context, shards map[int]view.Shard, end <-chan time.Time) (watchReply, error) {
-	for {
+// follow looks at the sources after each change. It returns the reply, or nil when it is time for a fresh start.
+func (w *watching) follow(ctx context.Context, shards map[int]view.Shard) (watchReply, error) {
+	cost := time.Duration(w.sources) * lookCost
+	for end := time.Now().Add(freshEvery); time.Now().Before(end); {
 		reply := make(watchReply, len(w.Shards))
-		look := sched.Single(w.Asker, time.Duration(w.sources)*lookCost, func() error { return w.look(shards, reply) })
-		if err := w.scheduler.Run(ctx, look); err != nil {
+		if err := w.scheduler.Run(ctx, sched.Single(w.Asker, cost, func() error { return w.look(shards, reply) })); err != nil {
 			return nil, err
 		}
 		if reply.closed() || w.Known != nil && !slices.Equal(w.Known, reply) {
 			return reply, nil
 		}
-		select {
-		case <-end:
-			return nil, nil
-		case <-ctx.Done():
-		case <-w.watch.Changed:
+		if w.Known == nil { // it goes on from the source that it watches
+			cost = min(cost, catalog.SliceSize*lookCost)
 		}
-		if err := sleep.For(ctx, lookPause+lookRest*time.Duration(w.sources)*lookCost); err != nil {
+		if err := w.awaitSignal(ctx, end); err != nil {
+			return nil, err
+		}
+		if err := sleep.For(ctx, lookPause+lookRest*cost); err != nil {
 			return nil, err
 		}
 	}
+	return nil, nil
 }
 
-// watchBytes is what a call holds besides its sources.
-const watchBytes = 8 << 10
-
-// look fills in a reply. To hear when all holes are closed, it is enough to watch one source that still has any.
-func (w *watching) look(shards map[int]view.Shard, reply watchReply) error {
-	w.watch.Stop()
-	most := 1
-	if w.Known != nil {
-		most = math.MaxInt
-	}
-	w.sources = 0
-	for i, shard := range w.Shards {
-		for _, p := range w.pending[shard] {
-			if w.Known != nil || reply.closed() {
-				digest, err := p.Look(shards[shard], most, &w.watch)
-				if err != nil {
-					return err
-				}
-				reply[i] += digest
-			}
-			w.sources += len(p.Sources)
+// awaitSignal returns at a signal, or soon after the end.
+func (w *watching) awaitSignal(ctx context.Context, end time.Time) error {
+	for time.Now().Before(end) {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-w.watch.Changed:
+			return nil
+		case <-time.After(catchUpEvery):
+		}
+		if err := w.catchUpShards(ctx); err != nil {
+			return err
 		}
 	}
-	w.held.Release()
-	return w.held.TryGrow(watchBytes + 2*sourceBytes*int64(w.sources))
+	return nil
+}
+
+// catchUpShards passes a barrier for the shards for which no other watch has lately begun one that passed.
+func (w *watching) catchUpShards(ctx context.Context) error {
+	now := time.Now()
+	behind := slices.DeleteFunc(slices.Clone(w.Shards), func(shard int) bool {
+		last, known := w.waiting.caughtUp.Load(shard)
+		return known && now.Sub(last.(time.Time)) < catchUpEvery
+	})
+	for i, found := range w.views(ctx, behind) {
+		if found.Err != nil {
+			return found.Err
+		}
+		w.waiting.caughtUp.Store(behind[i], now)
+	}
+	return nil
+}
+
+// look fills in a reply, and watches what could change it.
+func (w *watching) look(shards map[int]view.Shard, reply watchReply) error {
+	w.watch.Stop()
+	if open, err := w.mayFill(shards); !open || err != nil {
+		return err
+	}
+	for i, shard := range w.Shards {
+		for j := 0; w.Known != nil && j < len(w.pending[shard]); j++ {
+			digest, err := w.pending[shard][j].Digest(shards[shard], &w.watch)
+			if err != nil {
+				return err
+			}
+			reply[i] += digest
+		}
+		reply[i] |= 1
+	}
+	return nil
+}
+
+func (w *watching) mayFill(shards map[int]view.Shard) (bool, error) {
+	for _, shard := range w.Shards {
+		for _, p := range w.pending[shard] {
+			if open, err := p.MayFill(shards[shard], &w.watch); open || err != nil {
+				return open, err
+			}
+		}
+	}
+	return false, nil
 }

@@ -29,7 +29,7 @@ type sourceChange struct {
 // Watch offers changed one signal as soon as a fact that the reader lacks is applied to some of its sources, in its span.
 // The signal may come without cause, and does not come for a file that is taken over whole. The watch outlives the reader.
 func (r *Reader) Watch(indexes []int, changed chan<- struct{}) (stop func()) {
-	s, w := r.shard, &watch{span: r.span, changed: changed}
+	s, w := r.shard, &watch{sources: make([]model.SourceID, 0, len(indexes)), span: r.span, changed: changed}
 	for _, i := range indexes {
 		w.sources = append(w.sources, r.sources[i].id)
 	}

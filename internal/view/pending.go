@@ -3,6 +3,7 @@ package view
 import (
 	"encoding/binary"
 	"slices"
+	"sync"
 
 	"github.com/zeebo/xxh3"
 
@@ -23,13 +24,15 @@ const (
 	AnySpan
 )
 
-// Pending is those of some sources whose holes in a span may yet fill. Holes only shrink, so it forgets each source that has none.
+// Pending is the holes of some sources in a span, for whose readings a question waits.
 type Pending struct {
 	Declared *inventory.Snapshot
 	// Sources are of one shard, and in the order of their ids.
 	Sources []catalog.Source
 	Span    model.Span
 	Reach   Reach
+	// closed counts the first sources that were found to have no hole that may fill. Holes only shrink.
+	closed int
 }
 
 // Watch hears of changes to pending sources.
@@ -37,6 +40,12 @@ type Watch struct {
 	// Changed has room for one signal.
 	Changed chan struct{}
 	stops   []func()
+}
+
+func (w *Watch) add(r *Reader, sources []int) {
+	if len(sources) > 0 {
+		w.stops = append(w.stops, r.store.Watch(sources, w.Changed))
+	}
 }
 
 // Stop ends all that it watches. It may be used again.
@@ -47,42 +56,75 @@ func (w *Watch) Stop() {
 	w.stops = nil
 }
 
-// Look watches the first so many sources that are still pending. It returns a checksum of their holes, which is the same on
-// every replica with the same facts, or 0 if none is left.
-func (p *Pending) Look(shard Shard, most int, w *Watch) (digest uint64, _ error) {
-	if len(p.Sources) == 0 {
-		return 0, nil
+// MayFill tells whether any hole may still fill. It watches one source that has such a hole, which is enough to hear when none is left.
+func (p *Pending) MayFill(shard Shard, w *Watch) (found bool, _ error) {
+	err := p.read(shard, p.Sources[p.closed:], func(r *Reader, sources []catalog.Source) error {
+		for i := range sources {
+			s := &sources[i]
+			found = p.mayFill(s, r.Sources[i].Holes(nil, p.window(s)))
+			err := p.eachEarlier(r, i, s, func(earlier *Pending) (err error) {
+				if !found {
+					found, err = earlier.MayFill(shard, w)
+				}
+				return err
+			})
+			if found || err != nil {
+				w.add(r, []int{i})
+				return err
+			}
+			p.closed++
+		}
+		return nil
+	})
+	return found, err
+}
+
+// Digest returns a checksum of the holes, which is the same on every replica with the same facts. It watches all sources that have any.
+func (p *Pending) Digest(shard Shard, w *Watch) (digest uint64, _ error) {
+	err := p.read(shard, p.Sources, func(r *Reader, sources []catalog.Source) error {
+		var holes []model.Hole
+		holed := make([]int, 0, len(sources))
+		for i := range sources {
+			s, before := &sources[i], digest
+			holes = r.Sources[i].Holes(holes[:0], p.window(s))
+			digest += digestOf(s, holes, p.window(s))
+			err := p.eachEarlier(r, i, s, func(earlier *Pending) error {
+				own, err := earlier.Digest(shard, w)
+				digest += own
+				return err
+			})
+			if err != nil {
+				return err
+			}
+			if digest != before {
+				holed = append(holed, i)
+			}
+		}
+		w.add(r, holed)
+		return nil
+	})
+	return digest, err
+}
+
+func (p *Pending) read(shard Shard, sources []catalog.Source, use func(*Reader, []catalog.Source) error) error {
+	if len(sources) == 0 {
+		return nil
 	}
 	span := p.Span
-	for i := range p.Sources {
-		span.From = min(span.From, p.window(&p.Sources[i]).From)
+	for i := range sources {
+		s := &sources[i]
+		span = model.Span{From: min(span.From, p.window(s).From), To: max(span.To, model.Ceil(p.Span.To, s.Period))}
 	}
-	var r Reader
-	if err := r.Open(shard, p.Sources, span); err != nil {
-		return 0, err
+	r := pendingReaders.Get().(*Reader)
+	defer pendingReaders.Put(r)
+	if err := r.Open(shard, sources, span); err != nil {
+		return err
 	}
 	defer r.Close()
-	var watched []int
-	var left []catalog.Source
-	next := 0
-	for ; next < len(p.Sources) && len(watched) < most; next++ {
-		own, err := p.lookAt(&r, next, w)
-		if err != nil {
-			return 0, err
-		}
-		if own != 0 {
-			digest, watched, left = digest+own, append(watched, next), append(left, p.Sources[next])
-		}
-	}
-	if len(left) < next {
-		p.Sources = append(left, p.Sources[next:]...)
-	}
-	if len(watched) == 0 {
-		return 0, nil
-	}
-	w.stops = append(w.stops, r.store.Watch(watched, w.Changed))
-	return digest | 1, nil
+	return use(r, sources)
 }
+
+var pendingReaders = sync.Pool{New: func() any { return new(Reader) }}
 
 func (p *Pending) window(s *catalog.Source) model.Span {
 	from := p.Span.From
@@ -95,41 +137,32 @@ func (p *Pending) window(s *catalog.Source) model.Span {
 	return model.Span{From: max(from, p.Declared.Horizon, 0), To: p.Span.To}
 }
 
-// lookAt returns a checksum of the holes of source i, or 0 if none may fill. Those of the term before count while its level rests on them.
-func (p *Pending) lookAt(r *Reader, i int, w *Watch) (digest uint64, _ error) {
-	s := &p.Sources[i]
-	window := p.window(s)
-	var room [4]model.Hole
-	if holes := r.Sources[i].Holes(room[:0], window); p.mayFill(s, holes, window) {
-		digest = digestOf(s, holes, window)
-	}
+// eachEarlier visits the terms before source i, for as long as its level rests on their holes.
+func (p *Pending) eachEarlier(r *Reader, i int, s *catalog.Source, visit func(*Pending) error) error {
 	if p.Reach == OwnSpan {
-		return digest, nil
+		return nil
 	}
-	blind, err := r.Blind(i, s, window, p.Declared)
+	blind, err := r.Blind(i, s, p.window(s), p.Declared)
 	if !blind || err != nil {
-		return digest, err
+		return err
 	}
 	held, earlier, _ := p.Declared.HeldInto(s)
 	held.From = max(held.From, p.Declared.Horizon, 0)
 	for j := range earlier {
-		before := Pending{Declared: p.Declared, Sources: earlier[j : j+1], Span: held}
-		own, err := before.Look(r.shard, 1, w)
-		if err != nil {
-			return 0, err
+		if err := visit(&Pending{Declared: p.Declared, Sources: earlier[j : j+1], Span: held}); err != nil {
+			return err
 		}
-		digest += own
 	}
-	return digest, nil
+	return nil
 }
 
-func (p *Pending) mayFill(s *catalog.Source, holes []model.Hole, window model.Span) bool {
+func (p *Pending) mayFill(s *catalog.Source, holes []model.Hole) bool {
 	if len(holes) == 0 {
 		return false
 	}
 	losses := LossesOf(p.Declared, s)
 	return slices.ContainsFunc(holes, func(h model.Hole) bool {
-		part := h.Span().Intersect(window)
+		part := h.Span().Intersect(p.window(s))
 		return !part.Empty() && losses.GivenUp(part)+losses.Retracted(part) < part.Length()
 	})
 }
@@ -144,5 +177,5 @@ func digestOf(s *catalog.Source, holes []model.Hole, window model.Span) (digest 
 		}
 		digest += xxh3.Hash(b)
 	}
-	return digest | 1
+	return digest
 }
