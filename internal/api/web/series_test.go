@@ -52,4 +52,12 @@ func showsSeries(b *tab, _ string) {
 	b.shows("#verdict", "Bounded, but good enough")
 	b.open(cluster.URL(0) + "/?ask=now&metric=slurm_jobs&by=account,site")
 	b.shows("main", "any unseen series · ayr")
+
+	void := wire.Void{Match: `site="ayr"`, From: start + 2_400_000, Reason: "<b>a drill"}
+	if _, err := cluster.Client().Void(t.Context(), void); err != nil {
+		t.Fatal(err)
+	}
+	b.open(fmt.Sprintf("%s/?metric=slurm_jobs&from=%d&to=%d", cluster.URL(0), start, start+3_600_000))
+	b.shows("#verdict", "Complete")
+	b.shows("main", "some time of head (<b>a drill)")
 }

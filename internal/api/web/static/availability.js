@@ -81,7 +81,7 @@ export async function askAvailability(view, signal) {
   await api.checkLabels([metric], match, by, signal);
   const report = await api.availability({ metric, match, by, from, to, silent_for }, signal);
   if (others.length > 0) notes.push(`A report is about one metric, and this one is about ${metric}.`);
-  notes.push(...format.confinement(report.sites));
+  notes.push(...format.confinement(report));
   if (report.total.seconds === 0) {
     const totals = `No machine was in service ${spell(view)}: that is before any data, or all were retired.`;
     return { tone: "", verdict: "No data", totals, notes };

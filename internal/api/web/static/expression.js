@@ -34,7 +34,7 @@ function summarise(evaluations, name) {
         ? `${all} series, ${doubtful} of them only possibly in the result at some instants`
         : `${format.count(series.length - possible)} series certainly in the result, and ${doubtful} possibly`;
   }
-  const notes = evaluations.flatMap((e) => [...(e.warnings ?? []), ...(e.infos ?? []), ...format.confinement(e.sites)]);
+  const notes = evaluations.flatMap((e) => [...(e.warnings ?? []), ...(e.infos ?? []), ...format.confinement(e)]);
   return {
     tone: !exact && !tolerable ? "warn" : series.length > 0 ? "good" : "",
     verdict: !exact ? `Bounded${tolerable ? ", but good enough" : ""}` : series.length > 0 ? "Exact" : "Empty",

@@ -113,10 +113,18 @@ export function group(labels, only = "all machines") {
 }
 
 /**
- * Says, if an answer is about some sites only, which those are.
- * @param {string[] | undefined} sites
+ * Names the sites of an answer that is about some only, and the corrections that touch it.
+ * @param {{ sites?: string[], corrections?: import("./types.js").Correction[] }} answer
  */
-export const confinement = (sites) => (sites ? [`Your token reads only these sites: ${sites.join(", ")}.`] : []);
+export function confinement({ sites, corrections = [] }) {
+  const notes = sites ? [`Your token reads only these sites: ${sites.join(", ")}.`] : [];
+  for (const { id, kind, machine, machines, reason, by } of corrections.slice(0, 3)) {
+    const what = by ? "Replaced" : kind === "void" ? "Voided" : "Retracted";
+    const others = machines > 1 ? ` and ${count(machines - 1)} more` : "";
+    notes.push(`${what} by correction ${id}: some time of ${machine}${others}${reason ? ` (${reason})` : ""}.`);
+  }
+  return corrections.length > 3 ? [...notes, "More corrections touch this answer."] : notes;
+}
 
 /**
  * Says how many readings are absent, by kind of hole.

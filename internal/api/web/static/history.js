@@ -126,7 +126,7 @@ export async function askHistory(view, signal) {
   const edges = edgesOf(timeline);
   return {
     ...summarise(answers, nameOf),
-    notes: [...notes, ...answers.flatMap((a) => a.warnings ?? []), ...format.confinement(first.sites)],
+    notes: [...notes, ...answers.flatMap((a) => a.warnings ?? []), ...format.confinement(first)],
     lacksHolds: lacksHolds.includes(true),
     asked:
       `${format.range(first.from, first.to)}, ` +

@@ -4,6 +4,15 @@ export type Figure = number | "NaN" | "Infinity" | "-Infinity";
 
 export type Tone = "" | "good" | "warn" | "bad";
 
+export interface Correction {
+  id: string;
+  kind: string;
+  machine: string;
+  machines: number;
+  reason?: string;
+  by?: string;
+}
+
 export interface Series {
   labels: Record<string, string>;
   observed: Figure[];
@@ -46,6 +55,7 @@ export interface Answer extends Counts {
   over?: string;
   across: string;
   sites?: string[];
+  corrections?: Correction[];
   complete: boolean;
   good_enough?: boolean;
   series: Series[];
@@ -75,6 +85,7 @@ export interface Evaluation {
   good_enough?: boolean;
   series: EvaluatedSeries[];
   sites?: string[];
+  corrections?: Correction[];
   warnings?: string[];
   infos?: string[];
 }
@@ -90,6 +101,7 @@ export interface Availability {
   to: number;
   complete: boolean;
   sites?: string[];
+  corrections?: Correction[];
   total: Shares;
   groups: (Shares & Narrowing & { labels: Record<string, string>; silent: number })[];
   silent_for: string;
