@@ -257,11 +257,6 @@ func (r *replica) verifyBuckets(got *tile.Table, source int, period int64, grid 
 			values[b], last[b] = append(values[b], math.Float64frombits(x.Bits)), x.Time
 		}
 	}
-	var stored [tile.MaxColumns]float64
-	got.Stored(&stored)
-	if want := len(slices.Concat(values...)); stored[source] != float64(want) {
-		r.t.Fatalf("%v holds %v in all, want %d", grid, stored[source], want)
-	}
 	for b, v := range values {
 		i := b*got.Stride + source
 		if got.Count[i] != float64(len(v)) {

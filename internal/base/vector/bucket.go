@@ -30,30 +30,41 @@ const (
 	OfPick
 )
 
+// BucketPages is the most pages in a [Bucket].
+const BucketPages = 4
+
+// BucketPage has a bit for each lane of a page in each of its sets.
+type BucketPage struct {
+	// Complete and Holed have the lanes to add, all of which have readings.
+	Complete, Holed uint64
+	// A lane would have a reading for each slot, less one for each set of Outside that has it. One of those that it lacks may not
+	// exist for each set of Doubtful.
+	Outside, Doubtful [2]uint64
+	// AtLimit has, for OfPick, the lanes whose lower bound is their limit, and those whose upper bound is.
+	AtLimit [2]uint64
+}
+
 // Bucket adds up the figures of some lanes in a bucket, without rounding. Lanes with missing readings are scattered, so it takes those
 // one at a time, with a lane's three figures in one vector. It reuses its memory.
 type Bucket struct {
-	room [Lanes]quad
+	room [BucketPages * Lanes]quad
 	// Limits has each lane's, as its Lower and Upper.
-	Limits [Lanes]quad
+	Limits [BucketPages * Lanes]quad
+	spare  [BucketPages * Lanes]float64
 	by     Bounding
 	places int
 	power  float64
 
-	Values, Counts *[Lanes]float64
-	// A lane would have Slots readings, less one for each set of Outside that has it. One of those that it lacks may not
-	// exist for each set of Doubtful.
-	Slots             float64
-	Outside, Doubtful [2]uint64
-	// AtLimit has, for OfPick, the lanes whose lower bound is their limit, and those whose upper bound is.
-	AtLimit [2]uint64
+	// Values and Counts reach to the end of the last page that is taken.
+	Values, Counts []float64
+	Slots          float64
+	Pages          [BucketPages]BucketPage
 
 	// The rest are results. Readings has those that each figure rests on, so for a bound also the missing ones.
-	// Of the complete lanes, the Least is known only if it is a negative mean, and the Greatest if it is a positive one.
 	Readings, Least, Greatest quad
 	// Rounded tells that the mean of some complete lane is.
 	Rounded bool
-	holed   uint64
+	holed   int // lanes
 
 	// Adding coarse to a term leaves its first digits in the bits, and adding fine to the rest leaves the next. High and low
 	// are the sums of those. A figure is unfit if some term reaches the most, or has further digits. The next bucket is then cut to suit it.
@@ -109,30 +120,34 @@ func (h *Bucket) suit(which int, terms []float64) {
 	h.setScale(which, scale)
 }
 
-// Take adds up some lanes of each kind, all of which have readings. It may fail for the complete ones.
-func (h *Bucket) Take(complete, holed uint64) (hasComplete bool) {
-	if h.holed = holed; accelerated {
-		bucketKernel(h, complete, holed)
-	} else {
-		h.takeEach(holed)
+// Take adds up the lanes of the pages from one to before another. It tells whether it has the sum of the complete ones, and whether
+// it has their other results.
+func (h *Bucket) Take(first, end int) (hasSum, hasRest bool) {
+	if !accelerated {
+		h.takeEach(first, end)
+		return false, false
 	}
-	return h.unfit>>Complete == 0
+	_, _, _ = h.Pages[first:end][0], h.Values[end*Lanes-1], h.Counts[end*Lanes-1]
+	bucketKernel(h, first, end)
+	return h.unfit>>Complete == 0, true
 }
 
-func (h *Bucket) takeEach(lanes uint64) {
-	h.Readings, h.unfit = quad{}, math.MaxUint8
-	for i := 0; lanes != 0; i, lanes = i+1, lanes&(lanes-1) {
-		h.room[i] = h.figures(bits.TrailingZeros64(lanes), h.by)
+func (h *Bucket) takeEach(first, end int) {
+	h.Readings, h.unfit, h.holed = quad{}, math.MaxUint8, 0
+	for page := first; page < end; page++ {
+		for lanes := h.Pages[page].Holed; lanes != 0; h.holed, lanes = h.holed+1, lanes&(lanes-1) {
+			h.room[h.holed] = h.figures(page*Lanes+bits.TrailingZeros64(lanes), h.by)
+		}
 	}
 	for which := 0; which < Complete && h.holed != 0; which++ {
-		var room [Lanes]float64
-		h.Least[which], h.Greatest[which] = Extremes(h.terms(&room, which))
+		h.Least[which], h.Greatest[which] = Extremes(h.terms(which))
 	}
 }
 
-func (h *Bucket) figures(lane int, by Bounding) quad {
+func (h *Bucket) figures(i int, by Bounding) quad {
+	p, lane := &h.Pages[i/Lanes], i%Lanes
 	among := func(sets [2]uint64) float64 { return float64(sets[0]>>lane&1 + sets[1]>>lane&1) }
-	v, count, all, low, high := h.Values[lane], h.Counts[lane], h.Slots-among(h.Outside), h.Limits[lane][Lower], h.Limits[lane][Upper]
+	v, count, all, low, high := h.Values[i], h.Counts[i], h.Slots-among(p.Outside), h.Limits[i][Lower], h.Limits[i][Upper]
 	h.Readings[Observed] += count
 	h.Readings[Lower] += all
 	h.Readings[Upper] += all
@@ -146,15 +161,15 @@ func (h *Bucket) figures(lane int, by Bounding) quad {
 	case OfMean:
 		return quad{v / (count * h.power), (v + most*low) / (all * h.power), (v + most*high) / (all * h.power)}
 	case OfSum:
-		fewest := max(most-among(h.Doubtful), 0)
+		fewest := max(most-among(p.Doubtful), 0)
 		return quad{v, v + choose(low < 0, most, fewest)*low, v + choose(high > 0, most, fewest)*high}
 	default:
-		return quad{v, choose(h.AtLimit[0]>>lane&1 != 0, low, v), choose(h.AtLimit[1]>>lane&1 != 0, high, v)}
+		return quad{v, choose(p.AtLimit[0]>>lane&1 != 0, low, v), choose(p.AtLimit[1]>>lane&1 != 0, high, v)}
 	}
 }
 
-func (h *Bucket) terms(room *[Lanes]float64, which int) []float64 {
-	terms := room[:bits.OnesCount64(h.holed)]
+func (h *Bucket) terms(which int) []float64 {
+	terms := h.spare[:h.holed]
 	for i := range terms {
 		terms[i] = h.room[i][which]
 	}
@@ -180,7 +195,7 @@ func (h *Bucket) unfitTotal(which int) exact.Sum {
 	} else if h.Greatest[which] > math.MaxFloat64 {
 		return exact.Binary(h.Greatest[which])
 	}
-	terms := h.terms(new([Lanes]float64), which)
+	terms := h.terms(which)
 	h.suit(which, terms)
 	switch h.by {
 	case OfMean:
@@ -191,9 +206,9 @@ func (h *Bucket) unfitTotal(which int) exact.Sum {
 	return exact.Total(terms)
 }
 
-// Suit follows a failure for the complete lanes, with their digest.
+// Suit follows a failure for the complete lanes, with the digest of some.
 func (h *Bucket) Suit(d *Digest) {
 	if accelerated {
-		h.suit(Complete, d.room[d.from:d.to])
+		h.suit(Complete, append(append(h.spare[:0], h.Least[Complete], h.Greatest[Complete]), d.room[d.from:d.to]...))
 	}
 }

@@ -1,4 +1,4 @@
 package vector
 
 //go:noescape
-func bucketKernel(h *Bucket, complete, holed uint64)
+func bucketKernel(h *Bucket, first, end int)

@@ -33,7 +33,7 @@ GLOBL outwards<>(SB), RODATA|NOPTR, $32
 	VBROADCASTSD (SI)(CX*8), Y0;             \
 	VBROADCASTSD (DX)(CX*8), Y3;             \
 	LEAQ         (CX*4), AX;                 \
-	VMOVUPD      Bucket_Limits(DI)(AX*8), Y1; \
+	VMOVUPD      (R15)(AX*8), Y1;            \
 	AMONG(R8, R9, Y2);                       \
 	VSUBPD       Y2, Y13, Y2;                \
 	VBLENDPD     $1, Y3, Y2, Y2;             \
@@ -67,21 +67,59 @@ GLOBL outwards<>(SB), RODATA|NOPTR, $32
 	VXORPD Y4, Y0, Y0;  \
 	VORPD  Y0, Y9, Y9
 
-#define BOUND \
-	VMINPD Y0, Y10, Y10; \
-	VMAXPD Y0, Y11, Y11
+// BOUND passes over a NaN.
+#define BOUND(y) \
+	VMINPD Y10, y, Y10; \
+	VMAXPD Y11, y, Y11
+
+// PAGES prepares for TURN: R14 is at the page before the first, and SI and DX are at its values and counts.
+#define PAGES \
+	MOVQ   first+8(FP), AX;             \
+	DECQ   AX;                          \
+	IMUL3Q $BucketPage__size, AX, R14;  \
+	LEAQ   Bucket_Pages(DI)(R14*1), R14; \
+	IMUL3Q $(8*const_Lanes), AX, SI;    \
+	LEAQ   Bucket_Limits(DI)(SI*4), R15; \
+	MOVQ   SI, DX;                      \
+	ADDQ   Bucket_Values(DI), SI;       \
+	ADDQ   Bucket_Counts(DI), DX
+
+// TURN goes on to the next page that has some lanes, and leaves those in R10.
+#define TURN(lanes, turn, done) \
+turn:                            \
+	ADDQ  $BucketPage__size, R14; \
+	CMPQ  R14, last-8(SP);       \
+	JAE   done;                  \
+	ADDQ  $(8*const_Lanes), SI;  \
+	ADDQ  $(8*const_Lanes), DX;  \
+	ADDQ  $(32*const_Lanes), R15; \
+	MOVQ  lanes(R14), R10;       \
+	TESTQ R10, R10;              \
+	JZ    turn
+
+#define TURN_HOLED(turn) \
+	TURN(BucketPage_Holed, turn, settle); \
+	MOVQ BucketPage_Outside(R14), R8;     \
+	MOVQ (BucketPage_Outside+8)(R14), R9
+
+#define TURN_COMPLETE(turn) \
+	TURN(BucketPage_Complete, turn, across); \
+	TZCNTQ R10, CX;                          \
+	ANDL   $~3, CX;                          \
+	SHRQ   CX, R10
 
 // KEEP takes a lane's figures in Y0, and repeats a loop while lanes are left.
-#define KEEP(add, loop) \
+#define KEEP(add, loop, turn) \
 	VMOVUPD Y0, (BX); \
-	BOUND;            \
+	BOUND(Y0);        \
 	add;              \
 	ADDQ    $32, BX;  \
 	LEAQ    -1(R10), AX; \
 	ANDQ    AX, R10;  \
-	JNZ     loop
+	JNZ     loop;     \
+	JMP     turn
 
-// FOUR takes the next four lanes: values in Y0, and counts in Y3. Those that are not wanted are 0.
+// FOUR takes the next four lanes: values in Y0, and counts in Y3. Those that are not wanted are 0, and NaN in Y2.
 #define FOUR \
 	MOVL      R10, AX;                 \
 	ANDL      $15, AX;                 \
@@ -91,16 +129,19 @@ GLOBL outwards<>(SB), RODATA|NOPTR, $32
 	VANDNPD   (DX)(CX*8), Y2, Y3;      \
 	VADDPD    Y3, Y8, Y8
 
-#define NEXT(add, loop) \
-	BOUND;        \
-	add;          \
-	ADDQ $4, CX;  \
-	SHRQ $4, R10; \
-	JNZ  loop
+#define NEXT(add, loop, turn) \
+	VORPD Y0, Y2, Y2; \
+	BOUND(Y2);        \
+	add;              \
+	INCL  BX;         \
+	ADDQ  $4, CX;     \
+	SHRQ  $4, R10;    \
+	JNZ   loop;       \
+	JMP   turn
 
-// SETTLE takes the constants, each added CX times, from Y6 and Y7. It leaves in AX which lanes fit below Y1.
+// SETTLE takes the constants, each added BX times, from Y6 and Y7. It leaves in AX which lanes fit below Y1.
 #define SETTLE \
-	VMOVD        CX, X0;              \
+	VMOVD        BX, X0;              \
 	VPBROADCASTD X0, Y0;              \
 	VPMULLD      Y0, Y12, Y12;        \
 	VPMULLD      Y0, Y15, Y15;        \
@@ -119,33 +160,33 @@ GLOBL outwards<>(SB), RODATA|NOPTR, $32
 	VPXOR Y6, Y6, Y6; \
 	VPXOR Y7, Y7, Y7; \
 	VPXOR Y8, Y8, Y8; \
-	VPXOR Y9, Y9, Y9
+	VPXOR Y9, Y9, Y9; \
+	ALL(0x7ff<<52, X10, Y10); \
+	VSUBPD Y10, Y9, Y11
 
 #define OWN(field) (field+8*const_Complete)(DI)
 
-// func bucketKernel(h *Bucket, complete, holed uint64)
-TEXT ·bucketKernel(SB), NOSPLIT, $0-24
-	MOVQ  h+0(FP), DI
-	MOVQ  Bucket_Values(DI), SI
-	MOVQ  Bucket_Counts(DI), DX
-	MOVB  $(1<<const_Complete), Bucket_unfit(DI)
-	MOVQ  complete+8(FP), R10
-	TESTQ R10, R10
-	JZ    holed
+// func bucketKernel(h *Bucket, first, end int)
+TEXT ·bucketKernel(SB), NOSPLIT, $8-24
+	MOVQ   h+0(FP), DI
+	IMUL3Q $BucketPage__size, end+16(FP), AX
+	LEAQ   Bucket_Pages(DI)(AX*1), AX
+	MOVQ   AX, last-8(SP)
+	MOVB   $(1<<const_Complete), Bucket_unfit(DI)
 
 	LEAQ         ·dropLanes(SB), R11
 	CLEAR
+	PAGES
 	VPXOR        Y5, Y5, Y5
-	VPXOR        Y10, Y10, Y10
-	VPXOR        Y11, Y11, Y11
-	XORL         CX, CX
+	XORL         BX, BX
 	VBROADCASTSD OWN(Bucket_coarse), Y12
 	VBROADCASTSD OWN(Bucket_powers), Y15
 	CMPB         Bucket_by(DI), $const_OfSum
-	JEQ          fourSums
-	JA           fourPicks
+	JEQ          wholeSums
+	JA           wholePicks
 	VBROADCASTSD OWN(Bucket_fine), Y15
 	VBROADCASTSD Bucket_power(DI), Y14
+	TURN_COMPLETE(wholeMeans)
 
 fourMeans:
 	FOUR
@@ -155,20 +196,19 @@ fourMeans:
 	VDIVPD      Y3, Y0, Y0
 	VFMSUB231PD Y3, Y0, Y1
 	VORPD       Y1, Y5, Y5
-	NEXT(CUT, fourMeans)
-	JMP         across
+	NEXT(CUT, fourMeans, wholeMeans)
+	TURN_COMPLETE(wholeSums)
 
 fourSums:
 	FOUR
-	NEXT(WHOLE, fourSums)
-	JMP across
+	NEXT(WHOLE, fourSums, wholeSums)
+	TURN_COMPLETE(wholePicks)
 
 fourPicks:
 	FOUR
-	NEXT(DECIMAL, fourPicks)
+	NEXT(DECIMAL, fourPicks, wholePicks)
 
 across:
-	SHRL         $2, CX
 	VBROADCASTSD OWN(Bucket_most), Y1
 	SETTLE
 	ADDL         $1, AX                       // which carries into bit 4 if all fit
@@ -201,37 +241,31 @@ across:
 	VMAXPD       X1, X11, X11
 	VMOVLPD      X11, OWN(Bucket_Greatest)
 
-holed:
-	MOVQ         holed+16(FP), R10
-	TESTQ        R10, R10
-	JZ           done
-	MOVQ         Bucket_Outside(DI), R8
-	MOVQ         (Bucket_Outside+8)(DI), R9
 	LEAQ         Bucket_room(DI), BX
 	LEAQ         few<>(SB), R11
 	VBROADCASTSD Bucket_Slots(DI), Y13
 	CLEAR
-	ALL(0x7ff<<52, X10, Y10)
-	VSUBPD       Y10, Y9, Y11
+	PAGES
 	VMOVUPD      Bucket_coarse(DI), Y12
 	CMPB         Bucket_by(DI), $const_OfSum
-	JEQ          sums
-	JA           picks
+	JEQ          holedSums
+	JA           holedPicks
 	VMOVUPD      Bucket_fine(DI), Y15
 	VBROADCASTSD Bucket_power(DI), Y14
+	TURN_HOLED(means)
 
 mean:
 	LANE
 	VFMADD231PD Y1, Y3, Y0
 	VMULPD      Y14, Y2, Y2
 	VDIVPD      Y2, Y0, Y0
-	KEEP(CUT, mean)
-	JMP         settle
+	KEEP(CUT, mean, means)
 
-sums:
-	MOVQ  Bucket_Doubtful(DI), R12
-	MOVQ  (Bucket_Doubtful+8)(DI), R13
+holedSums:
 	VPXOR Y15, Y15, Y15
+	TURN_HOLED(sums)
+	MOVQ  BucketPage_Doubtful(R14), R12
+	MOVQ  (BucketPage_Doubtful+8)(R14), R13
 
 sum:
 	LANE
@@ -242,14 +276,13 @@ sum:
 	VSUBPD      Y4, Y3, Y3
 	VMAXPD      Y15, Y3, Y3
 	VFMADD231PD Y1, Y3, Y0
-	KEEP(WHOLE, sum)
-	JMP         settle
+	KEEP(WHOLE, sum, sums)
 
-picks:
-	VMOVQ   Bucket_AtLimit(DI), X14
-	VPINSRQ $1, (Bucket_AtLimit+8)(DI), X14, X14
-	VPERMQ  $0x92, Y14, Y14
+holedPicks:
 	VMOVUPD Bucket_powers(DI), Y15
+	TURN_HOLED(picks)
+	VMOVDQU BucketPage_AtLimit(R14), X14
+	VPERMQ  $0x92, Y14, Y14
 
 pick:
 	LANE
@@ -257,7 +290,7 @@ pick:
 	VMOVD     CX, X4
 	VPSLLQ    X4, Y14, Y4
 	VBLENDVPD Y4, Y1, Y0, Y0
-	KEEP(DECIMAL, pick)
+	KEEP(DECIMAL, pick, picks)
 
 // THREE stores the figures of the lanes with holes.
 #define THREE(x, y, field) \
@@ -266,7 +299,11 @@ pick:
 	VMOVLPD      x, (field+16)(DI)
 
 settle:
-	POPCNTQ holed+16(FP), CX
+	LEAQ    Bucket_room(DI), AX
+	SUBQ    AX, BX
+	SHRQ    $5, BX
+	MOVQ    BX, Bucket_holed(DI)
+	JZ      done
 	VMOVUPD Bucket_most(DI), Y1
 	SETTLE
 	NOTL    AX

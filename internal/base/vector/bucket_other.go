@@ -2,4 +2,4 @@
 
 package vector
 
-func bucketKernel(*Bucket, uint64, uint64) { panic("no kernel") }
+func bucketKernel(*Bucket, int, int) { panic("no kernel") }

@@ -12,7 +12,8 @@ import (
 // One bucket serves all rounds, so that it meets figures for which it was not cut.
 func TestBucketsAddUpTheirLanesExactly(t *testing.T) {
 	eitherWay(t, func(t *testing.T, r *rand.Rand) {
-		h, fitted := &Bucket{Values: new([Lanes]float64), Counts: new([Lanes]float64), Slots: 12}, 0
+		const all = BucketPages * Lanes
+		h, fitted := &Bucket{Values: make([]float64, all), Counts: make([]float64, all), Slots: 12}, 0
 		for range 3000 {
 			by, size, places := Bounding(r.IntN(3)), int64(1)<<r.IntN(48), r.IntN(9)
 			h.Begin(by, places)
@@ -25,29 +26,37 @@ func TestBucketsAddUpTheirLanesExactly(t *testing.T) {
 			counted := [...]func(float64) exact.Sum{
 				OfMean: exact.Binary, OfPick: exact.Of, OfSum: func(units float64) exact.Sum { return SumOfUnits(units, places) },
 			}[by]
-			for side := range 2 {
-				h.Outside[side], h.Doubtful[side], h.AtLimit[side] = r.Uint64(), r.Uint64(), r.Uint64()
-			}
-			for lane := range Lanes {
+			for lane := range all {
 				h.Values[lane], h.Counts[lane], h.Limits[lane] = draw(), float64(1+r.IntN(9)), quad{Lower: draw(), Upper: draw()}
 			}
-			h.Limits[r.IntN(Lanes)][Lower], h.Limits[r.IntN(Lanes)][Upper] = math.Inf(-1), math.Inf(1)
+			h.Limits[r.IntN(all)][Lower], h.Limits[r.IntN(all)][Upper] = math.Inf(-1), math.Inf(1)
 			for range 3 {
-				holed := (r.Uint64()&r.Uint64()>>r.IntN(Lanes))&^1 | 2<<r.IntN(Lanes-1)
-				complete := r.Uint64()>>r.IntN(Lanes)&^holed | 1
-				hasComplete := h.Take(complete, holed)
-				twin, d := *h, new(Digest)
+				first := r.IntN(BucketPages)
+				end := first + 1 + r.IntN(BucketPages-first)
+				for i := range h.Pages {
+					p, two := &h.Pages[i], func() [2]uint64 { return [...]uint64{r.Uint64(), r.Uint64()} }
+					p.Outside, p.Doubtful, p.AtLimit = two(), two(), two()
+					p.Holed = (r.Uint64()&r.Uint64()>>r.IntN(Lanes))&^1 | 2<<r.IntN(Lanes-1)
+					p.Complete = r.Uint64()>>r.IntN(Lanes)&^p.Holed | 1
+				}
+				hasComplete, _ := h.Take(first, end)
+				twin, d, rounded := *h, new(Digest), false
 				twin.Readings = quad{}
 				var terms [4][]float64
-				for lane := range Lanes {
-					if holed>>lane&1 != 0 {
-						for which, term := range twin.figures(lane, by) {
-							terms[which] = append(terms[which], term)
+				for page := first; page < end; page++ {
+					p, at := &h.Pages[page], page*Lanes
+					d.Take((*[Lanes]float64)(h.Values[at:]), (*[Lanes]float64)(h.Counts[at:]), p.Complete, map[Bounding]float64{OfMean: h.power}[by])
+					twin.Readings[Complete], rounded = twin.Readings[Complete]+d.Count, rounded || d.Inexact
+					for lane := range Lanes {
+						if p.Holed>>lane&1 != 0 {
+							for which, term := range new(twin.figures(at+lane, by))[:Complete] {
+								terms[which] = append(terms[which], term)
+							}
+						} else if p.Complete>>lane&1 != 0 {
+							terms[Complete] = append(terms[Complete], d.Figure(lane))
 						}
 					}
 				}
-				d.Take(h.Values, h.Counts, complete, map[Bounding]float64{OfMean: h.power}[by])
-				terms[Complete], twin.Readings[Complete] = d.room[d.from:d.to], d.Count
 				for which, own := range terms {
 					if which == Complete && !hasComplete {
 						h.Suit(d)
@@ -60,7 +69,7 @@ func TestBucketsAddUpTheirLanesExactly(t *testing.T) {
 					h.AddTo(&got, which)
 					right := h.Least[which] == slices.Min(own) && h.Greatest[which] == slices.Max(own)
 					if which == Complete {
-						fitted, right = fitted+1, by != OfMean || min(h.Least[which], 0) == min(d.Least, 0) && max(h.Greatest[which], 0) == max(d.Greatest, 0) && h.Rounded == d.Inexact
+						fitted, right = fitted+1, right && (by != OfMean || h.Rounded == rounded)
 					}
 					if !right || got.Less(want) || want.Less(got) || h.Readings[which] != twin.Readings[which] {
 						t.Fatalf("bounding %d, figure %d: got %v for %v, from %v", by, which, got, want, own)

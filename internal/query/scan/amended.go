@@ -110,9 +110,9 @@ func (f *snapshot) foldStanding(i int, window model.Span, stat tile.Stat) (stand
 
 // addAmended is [folder.addHoled] for all the buckets of an amended source.
 func (f *folder) addAmended(index, column int, row uint8, b *tile.Buckets) error {
-	s, g, lane := &f.sources[index], &f.grid, uint64(1)<<(column%tile.Lanes)
-	f.irregular[0] ^= lane
-	f.irregular[g.Buckets] ^= lane
+	s, g := &f.sources[index], &f.grid
+	f.irregular[0].Flip(column)
+	f.irregular[g.Buckets].Flip(column)
 	list := s.holesIn(g.Span)
 	for i := 0; i < g.Buckets && len(list) > 0; i++ {
 		window, at := g.Bucket(i), i*b.Stride+column
@@ -125,7 +125,7 @@ func (f *folder) addAmended(index, column int, row uint8, b *tile.Buckets) error
 			return err
 		}
 		f.addBucket(index, row, i, new(k.bucket()))
-		f.holed[i] |= lane
+		f.holed[i].Flip(column)
 	}
 	return nil
 }

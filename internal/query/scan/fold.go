@@ -2,6 +2,7 @@ package scan
 
 import (
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
+	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/internal/store/tile"
 	"github.com/lacuna-archive/lacuna/model"
 )
@@ -23,18 +24,19 @@ type folder struct {
 	stored   [tile.MaxColumns]float64
 	touched  model.Sieve
 	silences silences
-	// holed has, for each bucket, a bit for each of 64 sources that was added by its holes. Irregular has one for each
-	// that is regular in just one of that bucket and the one before.
-	holed, irregular []uint64
+	// holed has, for each bucket, the sources of the batch that were added by their holes. Irregular has those that are
+	// regular in just one of that bucket and the one before.
+	holed, irregular []tile.Set
 	spans            []model.Span
 	lanes            bucketLanes
 	members          []rowSources
 }
 
-// rowSources has a bit for each of 64 sources that belongs to a row.
+// rowSources has the sources of a batch that belong to a row. They lie in the pages from first to end-1.
 type rowSources struct {
-	row     uint8
-	sources uint64
+	row        uint8
+	first, end int
+	sources    tile.Set
 }
 
 var stats = [...]tile.Stat{
@@ -85,48 +87,46 @@ func (f *folder) foldBatch(first int, rows []uint8) error {
 	if err := f.reader.Fold(&f.table, first, first+len(rows), f.panes.edges, stats[f.Over]); err != nil {
 		return err
 	}
-	b := f.panes.join(&f.table.Buckets, len(rows))
-	f.table.Stored(&f.stored)
-	for column := 0; column < len(rows); column += tile.Lanes {
-		if err := f.addColumns(b, column, first+column, rows[column:min(column+tile.Lanes, len(rows))]); err != nil {
-			return err
-		}
-	}
-	return nil
+	return f.addColumns(f.panes.join(&f.table.Buckets, len(rows)), first, rows)
 }
 
-// addColumns adds up to 64 sources from some index on, which some buckets have from some column on.
-func (f *folder) addColumns(b *tile.Buckets, column, first int, rows []uint8) error {
+// addColumns adds the sources from some index on, which are the columns of some buckets.
+func (f *folder) addColumns(b *tile.Buckets, first int, rows []uint8) error {
 	f.holed, f.irregular = buffers.Sized(f.holed, f.grid.Buckets), buffers.Sized(f.irregular, f.grid.Buckets+1)
+	sources, stored := f.sources[first:first+len(rows)], f.stored[:len(rows)]
 	clear(f.holed)
 	clear(f.irregular)
-	sources := f.sources[first : first+len(rows)]
-	for i := range sources {
-		f.fetcher.Add(sources[i].Timeline)
-	}
-	f.fetcher.FetchIrregular(f.grid.Span)
+	clear(stored)
 	f.members = f.members[:0]
-	for lane, row := range rows {
-		sources[lane].stored += int64(f.stored[column+lane])
-		if err := f.addIrregular(first+lane, column+lane, row, b); err != nil {
+	for column, row := range rows {
+		if column%tile.Lanes == 0 {
+			for i := column; i < min(column+tile.Lanes, len(rows)); i++ {
+				f.fetcher.Add(sources[i].Timeline)
+			}
+			f.fetcher.FetchIrregular(f.grid.Span)
+		}
+		if err := f.addIrregular(first+column, column, row, b); err != nil {
 			return err
 		}
-		f.enrol(lane, row)
+		f.enrol(column, row)
 	}
 	l := &f.lanes
 	l.begin(b, sources, f.Over, f.table.Period, f.grid.Width)
-	regular := ^uint64(0) >> (tile.Lanes - len(rows))
-	for i, holed := range f.holed {
-		l.moveTo(i*b.Stride + column)
-		regular ^= f.irregular[i]
-		if from, to := f.panes.edgesOf(i); regular != 0 {
-			l.cut(&f.table.Cut[from], &f.table.Cut[to], column/tile.Lanes, regular)
-		} else { // the table may have no cuts
-			l.cut(&uncut, &uncut, 0, 0)
+	for i := range f.holed {
+		l.moveTo(i * b.Stride)
+		vector.Add(stored, stored, l.sums.Counts)
+		if from, to := f.panes.edgesOf(i); f.table.Period != 0 {
+			l.cut(&f.table.Cut[from], &f.table.Cut[to], &f.irregular[i])
+		} else { // no source is regular
+			l.cut(&uncut, &uncut, &f.irregular[i])
 		}
-		for _, m := range f.members {
-			l.addTo(f.cell(m.row, i), f.Reduction, m.sources&^holed)
+		for k := range f.members {
+			m := &f.members[k]
+			l.addTo(f.cell(m.row, i), f.Reduction, m, &f.holed[i])
 		}
+	}
+	for column, n := range stored {
+		sources[column].stored += int64(n)
 	}
 	l.sources = nil
 	return nil
@@ -134,12 +134,14 @@ func (f *folder) addColumns(b *tile.Buckets, column, first int, rows []uint8) er
 
 var uncut tile.CutSlot
 
-func (f *folder) enrol(lane int, row uint8) {
-	for i := len(f.members) - 1; i >= 0; i-- {
-		if f.members[i].row == row {
-			f.members[i].sources |= 1 << lane
-			return
-		}
+func (f *folder) enrol(column int, row uint8) {
+	i := len(f.members) - 1
+	for i >= 0 && f.members[i].row != row {
+		i--
 	}
-	f.members = append(f.members, rowSources{row, 1 << lane})
+	if i < 0 {
+		i, f.members = len(f.members), append(f.members, rowSources{row: row, first: column / tile.Lanes})
+	}
+	f.members[i].end = column/tile.Lanes + 1
+	f.members[i].sources.Flip(column)
 }

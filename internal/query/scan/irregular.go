@@ -47,9 +47,9 @@ func (f *folder) addHoled(index, column int, row uint8, b *tile.Buckets, first, 
 	if first == end {
 		return
 	}
-	s, g, t, lane := &f.sources[index], &f.grid, &f.touched, uint64(1)<<(column%tile.Lanes)
-	f.irregular[first] ^= lane
-	f.irregular[end] ^= lane
+	s, g, t := &f.sources[index], &f.grid, &f.touched
+	f.irregular[first].Flip(column)
+	f.irregular[end].Flip(column)
 	switch t.Reset(g.Buckets); {
 	case g.Bucket(0) == f.span || g.Width > wideBucket && f.count(s).Gaps > manyHoles*int64(g.Buckets):
 		f.spreadByTotals(s, column, b, first, end)
@@ -66,7 +66,7 @@ func (f *folder) addHoled(index, column int, row uint8, b *tile.Buckets, first, 
 		bucket.AtLeast, bucket.Missing, bucket.InTail = h.AtLeast, h.AtLeast+h.Doubtful, h.InTail
 		bucket.OpenEnd = f.Over == model.OverLast && h.LastFrom > b.Time[at]
 		f.addBucket(index, row, int(i), &bucket)
-		f.holed[i] |= lane
+		f.holed[i].Flip(column)
 	}
 }
 

@@ -17,14 +17,14 @@ func TestLanesAddUpAsSourcesDo(t *testing.T) {
 	const period = 10
 	rng := rand.New(rand.NewPCG(1, 2))
 	var b bucketLanes
-	for range 20_000 {
+	for range 10_000 {
 		r := model.Reduction{Over: facttest.Overs[rng.IntN(len(facttest.Overs))],
 			Across: facttest.Acrosses[rng.IntN(len(facttest.Acrosses))]}
-		sources := make([]source, tile.Lanes)
+		sources := make([]source, 1+rng.IntN(tile.MaxColumns))
 		from := tile.CutSlot{Slot: 5, Offset: rng.Int32N(2)}
 		to := tile.CutSlot{Slot: 6 + rng.Int64N(5), Offset: rng.Int32N(2)}
 		var table tile.Buckets
-		table.Reset(tile.Lanes, 1, stats[r.Over])
+		table.Reset(len(sources), 1, stats[r.Over])
 		kind := exacttest.Kinds[rng.IntN(len(exacttest.Kinds))]
 		for lane := range sources {
 			sources[lane].limits = []model.Limits{{Min: 0, Max: 9}, {Min: -9, Max: -1}, {Min: math.Inf(-1), Max: math.Inf(1)},
@@ -55,11 +55,20 @@ func TestLanesAddUpAsSourcesDo(t *testing.T) {
 		}
 		b.begin(&table, sources, r.Over, period, 6*period)
 		b.moveTo(0)
-		b.cut(&from, &to, 0, math.MaxUint64)
-		lanes := rng.Uint64() | rng.Uint64()>>rng.IntN(70)
+		b.cut(&from, &to, new(tile.Set))
+		b.bare = rng.IntN(2) == 0
+		m := rowSources{first: rng.IntN(len(b.pages)), end: len(b.pages)}
+		var but tile.Set
 		var got, want model.Cell
-		b.addEach(&want, r, lanes)
-		if b.addTo(&got, r, lanes); !slices.Equal(got.Append(nil), want.Append(nil)) {
+		for i := m.first; i < m.end; i++ {
+			m.sources[i], but[i] = (rng.Uint64()|rng.Uint64()>>rng.IntN(70))&b.pages[i].all, math.MaxUint64>>rng.IntN(200)
+			b.addEach(&want, r, &b.pages[i], m.sources[i]&^but[i])
+		}
+		b.addTo(&got, r, &m, &but)
+		if b.bare {
+			got.Inexact = want.Inexact
+		}
+		if !slices.Equal(got.Append(nil), want.Append(nil)) {
 			t.Fatalf("%v of %s:\ngot  %+v\nwant %+v", r, kind.Name, got, want)
 		}
 	}

@@ -30,7 +30,7 @@ var combiners = [Last + 1]vector.Combiner{Min: vector.Least, Max: vector.Greates
 var empty = [...]float64{Min: math.Inf(1), Max: math.Inf(-1), Last: 0}
 
 // MaxColumns is the most sources in a table.
-const MaxColumns = 4 * Lanes
+const MaxColumns = vector.BucketPages * Lanes
 
 // fewLanes is the most that are quicker one by one.
 const fewLanes = 4

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
-	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -47,15 +46,6 @@ func (t *Table) Reset(sources int, edges []int64, stat Stat, period int64) {
 	clear(t.Cut)
 	for i, edge := range edges {
 		t.Cut[i].Slot, t.Cut[i].Offset = edge/period, int32(edge%period)
-	}
-}
-
-// Stored sets each source's number of readings in all the buckets.
-func (t *Table) Stored(stored *[MaxColumns]float64) {
-	all := stored[:t.sources]
-	clear(all)
-	for i := range len(t.edges) - 1 {
-		vector.Add(all, all, t.Count[i*t.Stride:])
 	}
 }
 
