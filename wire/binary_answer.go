@@ -13,7 +13,7 @@ import (
 // answerMagic begins a binary answer. Its last byte is the version.
 //
 // An answer is a head, its series, and its reports, each followed by its holes if
-// they are listed. No record refers to another, so they can be written in any pieces.
+// they are listed. They can be written in any pieces.
 //
 // Version 2 is for an answer about a level. It has Then in the place of Over, and coverage in its cells.
 // Version 3 is [AnswerNotes], followed by an answer of version 1 or 2.
@@ -23,6 +23,8 @@ const (
 	notesMagic  = "LcA\x03"
 	// correctionsMagic begins those of the notes, before any version.
 	correctionsMagic = "LcA\x04"
+	// basesMagic does so for their bases, which come next.
+	basesMagic = "LcA\x05"
 )
 
 // The flags of a report.
@@ -71,11 +73,16 @@ func AppendSeries(b []byte, s *Series) []byte {
 
 // AppendSeriesHead begins a series with some labels, and so many cells, which [AppendCells] appends.
 func AppendSeriesHead(b []byte, names []string, value func(name string) string, cells int) []byte {
+	return appendNumbers(AppendLabels(b, names, value), int64(cells))
+}
+
+// AppendLabels begins a series that takes the cells of another.
+func AppendLabels(b []byte, names []string, value func(name string) string) []byte {
 	b = appendNumbers(b, int64(len(names)))
 	for _, name := range names {
 		b = appendString(appendString(b, name), value(name))
 	}
-	return appendNumbers(b, int64(cells))
+	return b
 }
 
 // AppendCells appends the columns of s, as some or all of the cells of a series.
@@ -167,9 +174,7 @@ func (a *Answer) UnmarshalBinary(b []byte) error {
 		a.Unavailable = append(a.Unavailable, Group{d.labels()})
 	}
 	a.Series, a.Sources = make([]Series, d.length(2)), make([]Report, d.length(9))
-	for i := range a.Series {
-		d.series(&a.Series[i], a.Then != "")
-	}
+	d.allSeries(a.Series, notes.Bases, a.Then != "")
 	for i := range a.Sources {
 		if d.report(&a.Sources[i]); a.HolesListed {
 			d.holes(&a.Sources[i])
@@ -240,14 +245,18 @@ func (d *recordDecoder) labels() map[string]string {
 	return labels
 }
 
-func (d *recordDecoder) series(s *Series, coverage bool) {
-	s.Labels = d.labels()
-	n := d.length(9)
+func (d *recordDecoder) columns(s *Series, n int, coverage bool) {
 	s.Observed, s.Lower, s.Upper = d.floats.Take(n), d.floats.Take(n), d.floats.Take(n)
 	s.Stored, s.Missing, s.InTail = d.ints.Take(n), d.ints.Take(n), d.ints.Take(n)
 	if coverage {
 		s.Coverage = d.floats.Take(n)
 	}
+}
+
+func (d *recordDecoder) series(s *Series, coverage bool) {
+	s.Labels = d.labels()
+	n := d.length(9)
+	d.columns(s, n, coverage)
 	for i := range n {
 		head, observed := d.Uvarint(), d.float()
 		s.Stored[i], s.Observed[i], s.Lower[i], s.Upper[i] = int64(head>>1), observed, observed, observed

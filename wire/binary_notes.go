@@ -11,6 +11,9 @@ type AnswerNotes struct {
 	Warnings []string
 	// Unseen has the index of each unseen series, in order.
 	Unseen []int
+	// Bases is empty, or has for each series the one whose cells it takes. That is itself or an earlier one. Each series then
+	// ends with its patches, and has no cells unless it is its own base.
+	Bases []int
 	// Targets is empty, or has that of each report.
 	Targets     []string
 	Corrections []Correction
@@ -36,6 +39,9 @@ func (n *AnswerNotes) Append(b []byte) []byte {
 	if len(n.Corrections) > 0 {
 		b = appendCorrections(append(b, correctionsMagic...), n.Corrections)
 	}
+	if len(n.Bases) > 0 {
+		b = appendIndexes(append(b, basesMagic...), n.Bases)
+	}
 	if len(n.Warnings)+len(n.Unseen)+len(n.Targets) == 0 {
 		return b
 	}
@@ -46,8 +52,12 @@ func (n *AnswerNotes) Append(b []byte) []byte {
 			b = appendString(b, text)
 		}
 	}
-	b = appendNumbers(b, int64(len(n.Unseen)))
-	for _, i := range n.Unseen {
+	return appendIndexes(b, n.Unseen)
+}
+
+func appendIndexes(b []byte, list []int) []byte {
+	b = appendNumbers(b, int64(len(list)))
+	for _, i := range list {
 		b = appendNumbers(b, int64(i))
 	}
 	return b
@@ -58,6 +68,10 @@ func (d *recordDecoder) notes() (n AnswerNotes) {
 		d.Bytes(len(correctionsMagic))
 		n.Corrections = d.corrections()
 	}
+	if bytes.HasPrefix(d.B, []byte(basesMagic)) {
+		d.Bytes(len(basesMagic))
+		n.Bases = d.indexes()
+	}
 	if !bytes.HasPrefix(d.B, []byte(notesMagic)) {
 		return n
 	}
@@ -67,10 +81,15 @@ func (d *recordDecoder) notes() (n AnswerNotes) {
 			*list = append(*list, d.string())
 		}
 	}
-	for range d.length(1) {
-		n.Unseen = append(n.Unseen, d.Int(math.MaxInt32))
-	}
+	n.Unseen = d.indexes()
 	return n
+}
+
+func (d *recordDecoder) indexes() (list []int) {
+	for range d.length(1) {
+		list = append(list, d.Int(math.MaxInt32))
+	}
+	return list
 }
 
 // addTo tells whether the notes fit the answer.

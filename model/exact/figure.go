@@ -72,10 +72,17 @@ func Plus(a, b float64) (float64, Side) {
 	case ok:
 		return short, 0
 	case IsBinary(a) && IsBinary(b) && IsBinary(sum):
-		ofB := sum - a
-		return sum, sideOf((a - (sum - ofB)) + (b - ofB))
+		_, lost := TwoSum(a, b)
+		return sum, sideOf(lost)
 	}
 	return Of(a).Add(Of(b)).Figure(1)
+}
+
+// TwoSum returns the sum of two float64 values, and what rounding took from it.
+func TwoSum(a, b float64) (sum, lost float64) {
+	sum = a + b
+	ofB := sum - a
+	return sum, (a - (sum - ofB)) + (b - ofB)
 }
 
 // Product is [Plus] for a × b.

@@ -3,10 +3,13 @@ package render
 import (
 	"io"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+	"unsafe"
 
+	"github.com/lacuna-archive/lacuna/internal/base/codec"
 	"github.com/lacuna-archive/lacuna/internal/query/subanswer"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -35,6 +38,7 @@ type Text struct {
 	// Piece i has the items from cuts[i] to cuts[i+1]-1.
 	cuts    []int
 	largest int
+	bases   []int   // as in [wire.AnswerNotes]
 	whole   *[]byte // a text of one short piece
 	damage  atomic.Pointer[error]
 }
@@ -51,8 +55,19 @@ func (a *Answer) Text(f Format) *Text {
 		t.largest = max(t.largest, size)
 	}
 	t.seriesItems = len(a.Groups) * t.passes()
-	for range t.seriesItems {
-		add(usual.series + usual.cell*min(a.Buckets, subanswer.Stretch)/t.passes())
+	if f == Binary {
+		t.bases = a.bases()
+	}
+	for i := range t.seriesItems {
+		cells := usual.cell * min(a.Buckets, subanswer.Stretch) / t.passes()
+		switch {
+		case t.bases == nil:
+			add(usual.series + cells)
+		case t.bases[i] == i:
+			add(usual.series + cells + len(a.Groups[i].Patches))
+		default:
+			add(usual.series + len(a.Groups[i].Patches))
+		}
 	}
 	if !a.Head.HolesListed {
 		usual.holeByte = 0
@@ -65,6 +80,21 @@ func (a *Answer) Text(f Format) *Text {
 		*t.whole = t.appendPiece((*t.whole)[:0], 0)
 	}
 	return t
+}
+
+// bases returns the first series that has the columns of each, if any are patched and the client can take that.
+func (a *Answer) bases() []int {
+	if a.NoNotes || a.Plain || a.stretches() > 1 || !slices.ContainsFunc(a.Groups, func(g subanswer.Group) bool { return len(g.Patches) > 0 }) {
+		return nil
+	}
+	bases, first := make([]int, len(a.Groups)), map[*byte]int{}
+	for i := range slices.Backward(a.Groups) {
+		first[unsafe.SliceData(a.Groups[i].Data)] = i
+	}
+	for i := range bases {
+		bases[i] = first[unsafe.SliceData(a.Groups[i].Data)]
+	}
+	return bases
 }
 
 // passes returns how many items each group makes. JSON has a long series column by column, so it goes through the
@@ -157,6 +187,7 @@ func (t *Text) appendPiece(b []byte, piece int) []byte {
 	default:
 		if !a.NoNotes {
 			notes := a.Notes
+			notes.Bases = t.bases
 			notes.Corrections = a.Head.Corrections
 			b = notes.Append(b)
 		}
@@ -189,7 +220,14 @@ func (t *Text) appendSeries(b []byte, s *scratch, item int) ([]byte, error) {
 	stretches := a.stretches()
 	series, pass := item/(stretches*passes), item/stretches%passes
 	g := &a.Groups[series*stretches+item%stretches]
-	if err := a.readColumns(&s.series, g); err != nil {
+	if t.bases != nil && t.bases[series] != series {
+		return codec.AppendSized(wire.AppendLabels(b, a.By, a.Machines.MachineByID(g.Machine).Label), g.Patches), nil
+	}
+	base := *g
+	if t.bases != nil {
+		base.Patches = nil
+	}
+	if err := a.readColumns(&s.series, &base); err != nil {
 		return b, err
 	}
 	begins, ends := g.First == 0, item%stretches == stretches-1
@@ -197,7 +235,11 @@ func (t *Text) appendSeries(b []byte, s *scratch, item int) ([]byte, error) {
 		if begins {
 			b = wire.AppendSeriesHead(b, a.By, a.Machines.MachineByID(g.Machine).Label, a.Buckets)
 		}
-		return wire.AppendCells(b, &s.series), nil
+		b = wire.AppendCells(b, &s.series)
+		if t.bases != nil {
+			b = codec.AppendSized(b, g.Patches)
+		}
+		return b, nil
 	}
 	if begins && pass == 0 {
 		if series > 0 {

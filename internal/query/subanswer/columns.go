@@ -1,6 +1,7 @@
 package subanswer
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
 	"slices"
@@ -175,4 +176,9 @@ func readCounts(r *codec.Reader, form byte, column []int64) {
 	for i, b := 0, r.Bytes(4*len(column)); len(b) >= 4; i, b = i+1, b[4:] {
 		column[i] = int64(binary.LittleEndian.Uint32(b))
 	}
+}
+
+// Read is [ReadColumns] for a finished group of n cells.
+func (g *Group) Read(s *wire.Series, n int) error {
+	return cmp.Or(ReadColumns(s, n, g.Data), wire.ApplyPatches(s, g.Patches))
 }

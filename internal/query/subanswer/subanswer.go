@@ -40,7 +40,7 @@ type Group struct {
 	// cells, for [MergeCells], or the share of a level question.
 	Whole bool
 	Data  []byte
-	// Patches, if any, change some figures of a finished one. See [AppendPatch].
+	// Patches, if any, change some figures of a finished one. See [wire.AppendPatch].
 	Patches []byte
 }
 

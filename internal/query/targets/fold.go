@@ -20,7 +20,7 @@ func (w *Worker) fold(source int) (done bool, _ error) {
 	if w.stretches() == 1 {
 		w.Stored[source] = folded.Stored
 	}
-	counts := w.row(w.task.entries[source]).(*overRow).counts
+	counts := w.row(w.task.entries[source]).(*overRow).allCounts()
 	for i, n := range folded.Scrapes {
 		counts[i].stored += n
 	}
@@ -45,21 +45,30 @@ func (w *Worker) addRow(source int, row *series.Row) error {
 	}
 	o := &w.over
 	own, err := w.rowOf(source, w.names.of(row.Name))
-	cells, absent, limits := own.(*overRow).cells, o.absent[0], model.SampleLimits(w.limits[source])
-	if o.Over.Sums() {
-		adder := o.UnitAdder(row.Places, limits)
+	r, absent, limits := own.(*overRow), o.absent[0], model.SampleLimits(w.limits[source])
+	addSum := func(i int) {
+		b := model.SeriesBucket{Known: row.Counts[i], Value: exact.Decimal(row.Units[i], row.Places), Missing: absent[i].scrapes}
+		o.AddSeries(&r.allCells()[i], &b, limits)
+	}
+	if o.Over == model.OverAvg && o.Across.Sums() {
+		adder, means := model.NewMeanAdder(row.Places, limits, w.CellsOnly), r.allMeans()
 		for i, n := range row.Counts {
-			if n > 0 {
-				adder.Add(&cells[i], row.Units[i], n, absent[i].scrapes)
+			if n > 0 && !adder.Add(&means[i], row.Units[i], n, absent[i].scrapes) {
+				addSum(i)
 			}
 		}
 		return err
 	}
+	cells := r.allCells()
 	for i, n := range row.Counts {
 		switch {
 		case n == 0:
 		case o.Over == model.OverCount:
 			o.AddSeries(&cells[i], &model.SeriesBucket{Known: n, Missing: absent[i].scrapes}, limits)
+		case o.Over == model.OverSum && absent[i].scrapes == 0:
+			o.Across.AddComplete(&cells[i], exact.Decimal(row.Units[i], row.Places), n, 1)
+		case o.Over.Sums():
+			addSum(i)
 		case absent[i].scrapes == 0:
 			o.Across.AddComplete(&cells[i], exact.Of(row.Values[i]), n, 1)
 		default:

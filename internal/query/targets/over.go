@@ -69,7 +69,7 @@ func (w *Worker) passOver(terms []int) error {
 				return err
 			}
 		}
-		w.countUnknown(source, func(r row, bucket int, missing int64) { r.(*overRow).counts[bucket].missing += missing })
+		w.countUnknown(source, func(r row, bucket int, missing int64) { r.(*overRow).allCounts()[bucket].missing += missing })
 	}
 	w.finishTallies(model.Forever)
 	return nil
@@ -90,7 +90,7 @@ func (w *Worker) addAbsences() {
 		for i, holes := range bucketsWith(w.holes, &w.grid) {
 			var b model.Bucket
 			facts.AddAbsent(&b, holes, w.grid.Bucket(i))
-			r.counts[i].add(counts{missing: b.Missing, inTail: b.InTail})
+			r.allCounts()[i].add(counts{missing: b.Missing, inTail: b.InTail})
 			o.absent[k][i] = absence{b.Missing + b.Uncounted, holes[len(holes)-1].From}
 		}
 	}
@@ -100,7 +100,7 @@ func (w *Worker) addAbsences() {
 		for i, own := range o.absent[k] {
 			if own.scrapes > 0 {
 				all, limits := w.joinTerms(i, e.key.meets)
-				w.Across.Join(&r.cells[i], o.hidden(hiding{o.Reduction, float64(own.scrapes) * w.limits[source].MaxSeries, all.scrapes, limits}))
+				w.Across.Join(&r.allCells()[i], o.hidden(hiding{o.Reduction, float64(own.scrapes) * w.limits[source].MaxSeries, all.scrapes, limits}))
 			}
 		}
 	}
@@ -166,7 +166,7 @@ func (w *Worker) addOver(source int, span model.Span) error {
 	if w.names.pass == 0 {
 		r := w.row(w.task.entries[source]).(*overRow)
 		for i, in := range w.byBucket(scrapes{To: len(win.Times)}) {
-			r.counts[i].stored += int64(in.Len())
+			r.allCounts()[i].stored += int64(in.Len())
 		}
 	}
 	o.cuts.reset()
@@ -286,7 +286,7 @@ func (w *Worker) finishTallies(by int64) {
 func (w *Worker) addTally(r *overRow, g *group, bucket int, t *tally) {
 	absent, limits := w.joinTerms(bucket, g.key.Fits)
 	t.Missing, t.OpenEnd = absent.scrapes, t.OpenEnd || absent.lastHole > t.last
-	w.over.AddSeries(&r.cells[bucket], &t.SeriesBucket, limits)
+	w.over.AddSeries(&r.allCells()[bucket], &t.SeriesBucket, limits)
 }
 
 // add adds the samples that the window's lane has in a cut, which are later than any so far.

@@ -1,17 +1,15 @@
 package targets
 
 import (
-	"encoding/binary"
 	"math"
 	"slices"
 	"sync"
 
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
-	"github.com/lacuna-archive/lacuna/internal/base/codec"
 	"github.com/lacuna-archive/lacuna/internal/query/level"
-	"github.com/lacuna-archive/lacuna/internal/query/subanswer"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/model/exact"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // row is what some sources give to one stretch of buckets. Rows of disjoint sources add up.
@@ -40,10 +38,7 @@ func (q *Question) newRow(grid model.Grid) row {
 		return r
 	}
 	r := overRows.Get().(*overRow)
-	if !r.clean || len(r.cells) != grid.Buckets {
-		r.cells, r.counts = zeroed(r.cells, grid.Buckets), zeroed(r.counts, grid.Buckets)
-	}
-	r.Reduction, r.clean = q.Reduction, false
+	r.reset(q.Reduction, grid.Buckets)
 	return r
 }
 
@@ -105,7 +100,7 @@ func (r *levelRow) patch(b []byte, shared row, rounding bool) []byte {
 		some := model.LevelRow{Grid: r.Cut(from, to), LevelReduction: r.LevelReduction, Cells: r.Cells[from:to], Areas: r.Areas[from:to], Bare: !rounding}
 		some.Finish(o.Start, nil)
 		for i := range some.Cells {
-			b = subanswer.AppendPatch(b, from+i, some.Cells[i].Figures)
+			b = wire.AppendPatch(b, from+i, some.Cells[i].Figures)
 		}
 	}
 	return b
@@ -119,98 +114,6 @@ func isEmpty(a *model.Area) bool {
 func (r *levelRow) release() int64 {
 	defer levelRows.Put(r)
 	return r.Release()
-}
-
-// overRow keeps its counts apart, since they go by scrapes and its cells by series.
-type overRow struct {
-	model.Reduction
-	cells  []model.Cell
-	counts []counts
-	clean  bool // all is zero
-}
-
-type counts struct{ stored, missing, inTail int64 }
-
-func (c *counts) add(o counts) {
-	*c = counts{c.stored + o.stored, c.missing + o.missing, c.inTail + o.inTail}
-}
-
-func (r *overRow) include(other row) {
-	o := other.(*overRow)
-	for i := range r.cells {
-		r.Across.Join(&r.cells[i], &o.cells[i])
-		r.counts[i].add(o.counts[i])
-	}
-}
-
-func (r *overRow) append(b []byte, _ *Writer) []byte {
-	for i := range r.cells {
-		b = r.cells[i].Append(b)
-	}
-	for _, c := range r.counts {
-		for _, n := range [...]int64{c.stored, c.missing, c.inTail} {
-			b = binary.AppendUvarint(b, uint64(n))
-		}
-	}
-	return b
-}
-
-func (r *overRow) receive(data []byte) error {
-	var c model.Cell
-	own := make([]counts, len(r.cells))
-	for i := range r.cells {
-		length := c.Read(data)
-		if length == 0 {
-			return codec.ErrMalformed
-		}
-		r.Across.Join(&r.cells[i], &c)
-		own[i], data = counts{c.Stored, c.Missing, c.InTail}, data[length:]
-	}
-	rest := codec.Reader{B: data}
-	for i := range own {
-		if len(data) > 0 { // else the cells are those of streams
-			own[i] = counts{int64(rest.Uvarint()), int64(rest.Uvarint()), int64(rest.Uvarint())}
-		}
-		r.counts[i].add(own[i])
-	}
-	return rest.Err()
-}
-
-func (r *overRow) lacks() bool {
-	return slices.ContainsFunc(r.counts, func(c counts) bool { return c.missing > 0 })
-}
-
-func (r *overRow) finish(b []byte, w *Writer, rounding bool) ([]byte, error) {
-	for i, n := range r.counts {
-		c := &r.cells[i]
-		c.Stored, c.Missing, c.InTail = n.stored, n.missing, n.inTail
-	}
-	return w.columns.AppendCells(b, r.Reduction, r.cells, rounding), nil
-}
-
-func (r *overRow) onlySamples() bool {
-	return !slices.ContainsFunc(r.counts, func(c counts) bool { return c != counts{} })
-}
-
-func (r *overRow) patch(b []byte, shared row, rounding bool) []byte {
-	o := shared.(*overRow)
-	for i := range r.cells {
-		c := &r.cells[i]
-		if c.Complete == 0 && c.Missing == 0 {
-			continue
-		}
-		r.Across.Join(c, &o.cells[i])
-		c.Missing = o.counts[i].missing
-		if c.Missing == 0 && r.Across == model.AcrossSum && !rounding {
-			sum := c.Exact.Float()
-			b = subanswer.AppendPatch(b, i, model.Figures{Observed: sum, Lower: min(sum, math.MaxFloat64), Upper: max(sum, -math.MaxFloat64)})
-		} else {
-			b = subanswer.AppendPatch(b, i, r.Figures(c))
-		}
-		*c = model.Cell{}
-	}
-	r.clean = true
-	return b
 }
 
 func (r *overRow) release() int64 {

@@ -4,6 +4,7 @@ import (
 	"sort"
 
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
+	"github.com/lacuna-archive/lacuna/internal/base/vfs"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -45,10 +46,14 @@ type cursor struct {
 	ofJitter                      window
 }
 
-func (c *cursor) open(b *band) error {
+func (c *cursor) open(b *band, mapped bool) error {
+	var mapping *vfs.Mapping
+	if from, ok := b.file.from.(interface{ Mapping() *vfs.Mapping }); ok && mapped {
+		mapping = from.Mapping()
+	}
 	c.band, c.numbered = b, 0
 	for _, w := range [...]*window{&c.ofDirectory, &c.ofTable, &c.ofTimes, &c.ofHeads, &c.ofValues, &c.ofFigures, &c.ofJitter} {
-		w.bytes = w.bytes[:0]
+		w.bytes, w.mapping = w.bytes[:0], mapping
 	}
 	bytes, err := c.ofDirectory.read(b, extent{b.size - b.directory, b.directory}, 0)
 	if err != nil {

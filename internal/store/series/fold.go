@@ -73,6 +73,7 @@ type folder struct {
 // a sample that is not finite, or a sum that is not of short decimals. The result lasts until s is used again, and s is not open.
 func (s *Samples) Fold(from Stored, span model.Span, grid *model.Grid, stat Stats, want func(name int32) bool) (_ *Folded, err error) {
 	f := &s.folder
+	s.cursors.mapped = true
 	f.Samples, f.grid, f.span, f.stat, f.want = s, grid, span, stat, want
 	f.Folded = Folded{Scrapes: zeroed(f.Scrapes, grid.Buckets), Rows: f.Rows[:0]}
 	f.recent = buffers.Sized(f.recent, len(from.Files))

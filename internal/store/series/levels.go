@@ -66,6 +66,7 @@ var errNotFinite = errors.New("a sample is not finite")
 // that end within the hold before the span, or reach into it. It gives up, and leaves the levels in any state, if it
 // meets a wanted sample that is not finite. Afterwards s is not open.
 func (s *Samples) AddLevels(batch *Batch) (ok bool, err error) {
+	s.cursors.mapped = true
 	l := &s.leveller
 	l.Batch, l.Samples, l.unmet, s.Chains = batch, s, l.unmet[:0], s.Chains[:0]
 	defer func() { l.Batch = nil }()

@@ -92,6 +92,7 @@ func (s *Samples) Series(name int32) scrape.Series { return s.names.series[name]
 // Open finds the scrapes of a target in a span, and those of its series that want accepts, or all if that is nil.
 // It reads no values.
 func (s *Samples) Open(from Stored, span model.Span, want func(name int32) bool) error {
+	s.cursors.mapped = true
 	err := s.openOwn(from, span)
 	if err == nil {
 		err = s.gather(&s.own, want)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
+	"github.com/lacuna-archive/lacuna/internal/base/vfs"
 	"github.com/lacuna-archive/lacuna/internal/store/dayfile"
 )
 
@@ -57,8 +58,9 @@ func (w *sheetWriter) seal() {
 
 // window is the bytes of a band that were last read and checked. It reads further ahead while it is moved forward.
 type window struct {
-	at    int64
-	bytes []byte
+	at      int64
+	bytes   []byte
+	mapping *vfs.Mapping // may be nil
 }
 
 // read returns some bytes, which last until its next call. It reads ahead no further than a limit.
@@ -86,8 +88,10 @@ func (w *window) load(b *band, from, to int64) error {
 	size := int(min(to*sheetSize, onDisk(b.size)) - from*sheetSize)
 	raw := buffers.Sized(w.bytes, size+dayfile.SumsOverrun)[:size]
 	w.at, w.bytes = from*sheetData, raw[:0]
-	if n, err := b.file.from.ReadAt(raw, b.at+from*sheetSize); n < size {
-		return err
+	if offset := b.at + from*sheetSize; !w.mapping.Fill(raw, offset) {
+		if n, err := b.file.from.ReadAt(raw, offset); n < size {
+			return err
+		}
 	}
 	for len(raw) > 0 {
 		n := min(len(raw), sheetSize) - crcSize

@@ -43,6 +43,8 @@ type cursors struct {
 	spare []*cursor
 	turn  int
 	clock clock // of any member
+	// mapped lets them read through the files' mappings, which pays only for what is read again and again.
+	mapped bool
 }
 
 // keptCursors is how many bands stay open that the last turn has not needed.
@@ -76,7 +78,7 @@ func (all *cursors) of(b *band) (*cursor, error) {
 		} else {
 			c = new(cursor)
 		}
-		if err := c.open(b); err != nil {
+		if err := c.open(b, all.mapped); err != nil {
 			return nil, err
 		}
 		if all.open == nil {

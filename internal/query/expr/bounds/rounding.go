@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/model/exact"
 )
 
 // A sum is rounded, and what that took from it is all that is left if it then cancels with another. So a point carries
@@ -138,18 +139,11 @@ func (p Point) widest() Point {
 
 // addUp is a + b, rounded up.
 func addUp(a, b float64) float64 {
-	sum, lost := twoSum(a, b)
+	sum, lost := exact.TwoSum(a, b)
 	if lost > 0 {
 		return math.Nextafter(sum, inf)
 	}
 	return sum
-}
-
-// twoSum returns a + b, and what rounding took from it.
-func twoSum(a, b float64) (sum, lost float64) {
-	sum = a + b
-	ofB := sum - a
-	return sum, (a - (sum - ofB)) + (b - ofB)
 }
 
 // carrier gives the result of a reduction what it has lost, given its points. Some of those may be absent.
