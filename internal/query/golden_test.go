@@ -43,6 +43,7 @@ func TestGistsKeepTheirBytes(t *testing.T) {
 	request.Sources[0][0].retracted = []model.Span{{From: 10, To: 30}}
 	goldentest.Compare(t, "gists-request", "2", encode(request))
 	r := codec.Reader{B: goldentest.Compare(t, "gists", "1", request.Windows.Append(nil, 0, want))}
+	want.Rounded, want.Moments = false, gist.Moments{} // which do not travel
 	var got gist.Gist
 	if request.Windows.Read(&r, 0, &got); r.Err() != nil || got != *want {
 		t.Errorf("got %+v, %v", got, r.Err())
