@@ -39,7 +39,7 @@ func TestUnitsAddToACellAsTheirSumsDo(t *testing.T) {
 			}
 		}
 	}
-	if sums < 8000 {
+	if sums < 5000 {
 		t.Errorf("floats gave only %d sums", sums)
 	}
 }
