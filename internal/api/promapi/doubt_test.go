@@ -89,9 +89,9 @@ func TestWhatPassesCertainlyAndPossibly(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		const want = "[{map[site:a] [50] [50] [50] [certain] [0] [50]} " +
-			"{map[site:b] [NaN] [45] [77] [certain] [1] [50]} " +
-			"{map[site:c] [NaN] [0] [320] [possible] [10] [50]}]"
+		const want = "[{map[site:a] [50] [50] [50] [certain] [0] [] [50]} " +
+			"{map[site:b] [NaN] [45] [77] [certain] [1] [] [50]} " +
+			"{map[site:c] [NaN] [0] [320] [possible] [10] [] [50]}]"
 		got := fmt.Sprint(answer.Series)
 		if got != want || answer.Exact || !strings.Contains(answer.Infos[0], "11 at their last") {
 			t.Errorf("got %s with %q", got, answer.Infos)

@@ -46,7 +46,7 @@ func clockOf(t *testing.T, times []int64) *clock {
 		b, _, err = Open(bytes.NewReader(file.Bytes()), w.Annex(), asItIs).find(0)
 	}
 	if err == nil {
-		err = c.open(b)
+		err = c.open(b, false)
 	}
 	if err == nil {
 		err = k.open(c, 0)
