@@ -47,6 +47,15 @@ func (o *Of[T]) Put(b []T) {
 	}
 }
 
+// Moved returns a buffer with room for so many items, and with those of another, which it gives back.
+func (o *Of[T]) Moved(b []T, size int) []T {
+	defer o.Put(b)
+	return append(o.Get(size), b...)
+}
+
+// Moved is [Of.Moved] for bytes.
+func Moved(b []byte, size int) []byte { return bytes.Moved(b, size) }
+
 // Get is [Of.Get] for bytes.
 func Get(size int) []byte { return bytes.Get(size) }
 

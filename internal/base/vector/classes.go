@@ -99,10 +99,11 @@ func (t *Tally) Total(lanes uint64, bases *Bases) (readings, sum int64) {
 
 // AddUp replaces each step by the sum up to it, and returns a size that no sum exceeds, whatever its sign.
 func AddUp(steps []int64) (size int64) {
-	if accelerated && hasWide && len(steps) > 0 {
-		return addUpKernel(&steps[0], len(steps)) + 1
-	}
 	var level int64
+	if n := blocks(len(steps)); n > 0 {
+		size = addUpKernel(&steps[0], n)
+		level, steps = steps[n-1], steps[n:]
+	}
 	for i, step := range steps {
 		level += step
 		steps[i], size = level, size|(level^level>>63)
@@ -110,15 +111,14 @@ func AddUp(steps []int64) (size int64) {
 	return size + 1
 }
 
-// AddMultiples adds each of v times a factor to its counterpart in dst. Nothing may round.
+// AddMultiples adds each of v, whose size is below 2⁵¹, times a factor to its counterpart in dst. Nothing may round.
 func AddMultiples(dst []float64, v []int64, factor float64) {
-	dst = dst[:len(v)]
-	if accelerated && hasWide && len(v) > 0 {
-		addMultiplesKernel(&dst[0], &v[0], len(v), factor)
-		return
+	dst, i := dst[:len(v)], blocks(len(v))
+	if i > 0 {
+		addMultiplesKernel(&dst[0], &v[0], i, factor)
 	}
-	for i, n := range v {
-		dst[i] += float64(n) * factor
+	for ; i < len(v); i++ {
+		dst[i] += float64(v[i]) * factor
 	}
 }
 

@@ -17,12 +17,6 @@ func wideSpreadKernel(t *Tile)
 func wideAddChangesKernel(dst *int64, changes *byte, stride, rows int, members *[Lanes]byte)
 
 //go:noescape
-func addUpKernel(steps *int64, n int) (bits int64)
-
-//go:noescape
-func addMultiplesKernel(dst *float64, v *int64, n int, factor float64)
-
-//go:noescape
 func wideCodesKernel(dst *float64, codes *byte, n, width int, base, unit float64)
 
 //go:noescape

@@ -140,55 +140,6 @@ whole:                 \
 	SUBQ   $8, CX;     \
 	JG     loop
 
-// RUNNING turns the steps in Z0 into sums. It has the sum so far in Z1, zeros in Z3, and sevens in Z4.
-#define RUNNING(add) \
-	VALIGNQ $7, Z3, Z0, Z5; \
-	add     Z5, Z0, Z0;     \
-	VALIGNQ $6, Z3, Z0, Z5; \
-	add     Z5, Z0, Z0;     \
-	VALIGNQ $4, Z3, Z0, Z5; \
-	add     Z5, Z0, Z0;     \
-	VPERMQ  Z0, Z4, Z5;     \
-	add     Z1, Z0, Z0;     \
-	add     Z5, Z1, Z1
-
-#define ADD_UP \
-	VMOVDQU64.Z (DI)(AX*1), K1, Z0; \
-	RUNNING(VPADDQ);                \
-	VMOVDQU64   Z0, K1, (DI)(AX*1); \
-	VPSRAQ      $63, Z0, Z5;        \
-	VPTERNLOGQ  $0xf6, Z5, Z0, Z2   // Z2 | Z0 ^ Z5
-
-// func addUpKernel(steps *int64, n int) (bits int64)
-TEXT ·addUpKernel(SB), NOSPLIT, $0-24
-	MOVQ         steps+0(FP), DI
-	MOVQ         n+8(FP), CX
-	VPXOR        Y1, Y1, Y1
-	VPXOR        Y2, Y2, Y2
-	VPXOR        Y3, Y3, Y3
-	MOVL         $7, AX
-	VPBROADCASTQ AX, Z4
-	EIGHTS(ADD_UP, loop, whole)
-	ACROSS(VPOR, Z2, Y2, X2)
-	VMOVQ        X2, bits+16(FP)
-	VZEROUPPER
-	RET
-
-#define ADD_MULTIPLES \
-	VCVTQQ2PD.Z (SI)(AX*1), K1, Z0;     \
-	VFMADD213PD (DI)(AX*1), Z1, K1, Z0; \
-	VMOVUPD     Z0, K1, (DI)(AX*1)
-
-// func addMultiplesKernel(dst *float64, v *int64, n int, factor float64)
-TEXT ·addMultiplesKernel(SB), NOSPLIT, $0-32
-	MOVQ         dst+0(FP), DI
-	MOVQ         v+8(FP), SI
-	MOVQ         n+16(FP), CX
-	VBROADCASTSD factor+24(FP), Z1
-	EIGHTS(ADD_MULTIPLES, loop, whole)
-	VZEROUPPER
-	RET
-
 #define ADD_CODES(load, width) \
 	load        (SI), K1, Z0;           \
 	ADDQ        $(8*width), SI;         \

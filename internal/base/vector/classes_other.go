@@ -6,8 +6,6 @@ func wideSpreadKernel(*Tile)                                       { panic("no k
 func wideAddChangesKernel(*int64, *byte, int, int, *[Lanes]byte)   { panic("no kernel") }
 func totalKernel(*Tally, uint64, *Bases) (_, _ int64)              { panic("no kernel") }
 func addSparseKernel(*int64, *byte, *byte, int, int, *[Lanes]byte) { panic("no kernel") }
-func addUpKernel(*int64, int) int64                                { panic("no kernel") }
-func addMultiplesKernel(*float64, *int64, int, float64)            { panic("no kernel") }
 
 func wideCodesKernel(*float64, *byte, int, int, float64, float64) { panic("no kernel") }
 

@@ -41,21 +41,13 @@ func (s *Sums) hasRoom(size float64) bool {
 }
 
 // addScaled is AddEach for as long as the readings are whole units, and returns how many it took.
-func (s *Sums) addScaled(first int, values []float64) (taken int) {
-	var room [64]int64
-	for n := len(room); n == len(room); taken += n {
-		n = ScaleAll(room[:], values[taken:min(taken+len(room), len(values))], exact.Power(s.places))
-		if n == 0 {
-			break
-		}
-		if least, greatest := Bounds(room[:n]); !s.hasRoom(float64(max(-least, greatest))) {
-			break
-		}
-		units := s.Units[first+taken:][:n]
-		for i, u := range room[:n] {
-			units[i] += float64(u)
-		}
+func (s *Sums) addScaled(first int, values []float64) int {
+	n := len(values) &^ 3
+	if !accelerated || n == 0 || s.reach > maxUnits-maxTerm {
+		return 0
 	}
+	taken, largest := addDigitsKernel(&s.Units[first:][:n][0], &values[0], n, exact.Power(s.places), maxTerm)
+	s.reach += largest
 	return taken
 }
 

@@ -226,7 +226,7 @@ func (s *Sums) AddAll(i int, values []float64) {
 
 // AddEach adds a reading to each sum from some index on.
 func (s *Sums) AddEach(first int, values []float64) {
-	if len(values) >= Block && s.Plain() {
+	if s.Plain() {
 		taken := s.addScaled(first, values)
 		first, values = first+taken, values[taken:]
 	}

@@ -39,6 +39,9 @@ func (w *Worker) AddAlone(ctx context.Context, shares []Share, shareOf func(sour
 		shares[i].reduced, w.alone[i].stored.budget = true, &w.Budget
 	}
 	err := w.Add(ctx, shares, shareOf)
+	for i := range w.alone {
+		w.alone[i].stored.release()
+	}
 	large, refusal := w.Budget.end()
 	if large {
 		clear(w.alone)

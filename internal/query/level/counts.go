@@ -21,15 +21,17 @@ type counter struct {
 	// A lane's readings lie so far into their rows. Those that are surely, and maybe, before some offset.
 	earliest, latest [dayfile.MaxLanes]int32
 	surely, maybe    tile.Set
+	doubted          bool  // those differ
 	offset           int32 // 0 until the phases are read
 
 	// The cursor has passed all flips before the rest of a chunk. The readings of a share before a row are then the row
 	// times its present lanes, and its sum. Each share is kept one place on, after the lanes that have none.
-	chunk   int
-	rest    []byte
-	present tile.Set
-	sums    []int64
-	counted []int64 // of each share, by the last time
+	chunk       int
+	beforeChunk int64 // the readings of all lanes
+	rest        []byte
+	present     tile.Set
+	sums        []int64
+	counted     []int64 // of each share, by the last time
 
 	doubts []doubt
 	picked []uint16
@@ -74,7 +76,7 @@ func (c *counter) compare(offset int32) {
 	lanes := (c.file.Entry().Lanes() + vector.Block - 1) &^ (vector.Block - 1)
 	vector.Below(c.surely[:], c.latest[:lanes], offset)
 	vector.Below(c.maybe[:], c.earliest[:lanes], offset)
-	c.offset = offset
+	c.offset, c.doubted = offset, c.surely != c.maybe
 }
 
 // early returns 1 if the reading that a lane has in the row of a place lies before that, and otherwise 0. Its offset is not 0.
@@ -145,31 +147,50 @@ func (c *counter) pass(shares []int16, row int32) {
 	c.rest = rest[i:]
 }
 
-// addAll is addTo for one share that has all lanes. It adds up only the flips of each time's own chunk.
+// addAll is addTo for one share that has all lanes. It adds up only the flips of each time's own chunk. An edge inside a
+// slot comes with both ends of that slot, and one look at its row serves all three.
 func (c *counter) addAll(stored []int64, first int, times []int64) {
-	var counted, beforeChunk, present int64
-	for i, t := range times {
-		at := c.placeOf(t)
-		if chunk := int(at.row) / dayfile.ChunkRows; chunk > c.chunk {
-			beforeChunk, c.present, c.rest = c.Chunk(chunk)
-			c.chunk, present = chunk, countBoth(&c.present, &c.present)
+	var counted int64
+	stored = stored[first:][:len(times)+1]
+	for i := 0; i < len(times); {
+		at := c.placeOf(times[i])
+		begin := times[i] - int64(at.offset)
+		if at.offset == 0 && i+1 < len(times) && times[i+1] < begin+c.Width {
+			at.offset = int32(times[i+1] - begin)
 		}
-		if at.offset > 0 && at.offset != c.offset {
-			c.compare(at.offset)
+		before, early, within := c.countRow(at)
+		if times[i] == begin {
+			stored[i], counted = stored[i]+before-counted, before
+			i++
 		}
-		row := int(at.row) % dayfile.ChunkRows
-		flipped := vector.AddFlips(c.rest, row, (*[4]uint64)(&c.surely))
-		before := beforeChunk + int64(row)*(present+int64(flipped.All)) - int64(flipped.Rows)
 		if at.offset > 0 {
-			before += countBoth(&c.present, &c.surely) + int64(flipped.Chosen)
-			if c.surely != c.maybe {
+			if c.doubted {
 				c.noteDoubts(new(c.presentIn(at.row)), at, first+i)
 			}
+			stored[i], counted = stored[i]+before+early-counted, before+early
+			i++
 		}
-		stored[first+i] += before - counted
-		counted = before
+		if i < len(times) && times[i] == begin+c.Width {
+			stored[i], counted = stored[i]+before+within-counted, before+within
+			i++
+		}
 	}
-	stored[first+len(times)] += c.file.Entry().Readings - counted
+	stored[len(times)] += c.file.Entry().Readings - counted
+}
+
+// countRow returns the readings before the row of a place, those of it that surely lie before the place, and all of it.
+func (c *counter) countRow(at place) (before, early, within int64) {
+	if chunk := int(at.row) / dayfile.ChunkRows; chunk > c.chunk {
+		c.beforeChunk, c.present, c.rest = c.Chunk(chunk)
+		c.chunk = chunk
+	}
+	if at.offset > 0 && at.offset != c.offset {
+		c.compare(at.offset)
+	}
+	row := int(at.row) % dayfile.ChunkRows
+	flipped := vector.AddFlips(c.rest, row, (*[4]uint64)(&c.surely))
+	within = countBoth(&c.present, &c.present) + int64(flipped.All)
+	return c.beforeChunk + int64(row)*within - int64(flipped.Rows), countBoth(&c.present, &c.surely) + int64(flipped.Chosen), within
 }
 
 // presentIn returns the lanes that have a reading in a row.

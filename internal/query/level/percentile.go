@@ -74,8 +74,14 @@ func (l *levels) grow(size int) bool {
 	if size += vector.Block; !l.budget.take(8 * int64(size-cap(l.slots))) {
 		return false
 	}
-	l.slots = append(make([]float64, 0, size), l.slots...)
+	l.slots = units.Moved(l.slots, size)
 	return true
+}
+
+// release gives the slots' memory back.
+func (l *levels) release() {
+	units.Put(l.slots)
+	l.slots = nil
 }
 
 // add adds some levels that each last for a period, which is the same in every call.

@@ -3,9 +3,9 @@ package level
 import (
 	"cmp"
 	"encoding/binary"
-	"slices"
 	"sort"
 
+	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
 	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/model"
@@ -13,7 +13,7 @@ import (
 )
 
 // Append appends the share for another node: its start, its cells with their areas and, if the question is not
-// additive, its level. It stops early once b has over limit bytes.
+// additive, its level. It stops early once b has over limit bytes. If it outgrows b, it gives that to package buffers.
 func (s *Share) Append(b []byte, m *Merger, limit int64) []byte {
 	b = s.appendCells(b, func(b []byte, a *model.Area) []byte {
 		return a.Upper.Append(a.Lower.Append(a.Observed.Append(a.Exact.Append(b))))
@@ -104,7 +104,7 @@ func (s *Share) appendCurves(b []byte, m *Merger, limit int64, appendCurve func(
 	for at := s.From; !s.Additive() && at < s.To && int64(len(b)) <= limit; at = m.curve.To {
 		m.seek(at)
 		if cap(b)-len(b) < 8*m.curve.steps { // in long strides, since append would copy five times as much
-			b = slices.Grow(b, min(len(b), longestStride))
+			b = buffers.Moved(b, cap(b)+min(cap(b), longestStride))
 		}
 		b = appendCurve(b, m.curve)
 	}

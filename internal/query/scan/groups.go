@@ -2,6 +2,7 @@ package scan
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sort"
 	"sync"
@@ -72,7 +73,9 @@ func (s *scan) divide(idleCores int) (total time.Duration) {
 	var scanned int
 	var scanning time.Duration
 	byShard := map[int][]*catalog.Selected{}
-	for i, selected := range s.Selected {
+	s.tasks = slices.Grow(s.tasks, len(s.Selected))
+	for _, i := range s.inShardOrder() {
+		selected := s.Selected[i]
 		if len(selected.Sources) == 0 {
 			continue
 		}
@@ -94,6 +97,20 @@ func (s *scan) divide(idleCores int) (total time.Duration) {
 		slices.SortStableFunc(s.tasks, func(a, b task) int { return cmp.Compare(a.groups[0].member.ID, b.groups[0].member.ID) })
 	}
 	return total + scanning + time.Duration(len(s.groups))*s.GroupCost()
+}
+
+// inShardOrder returns the indexes of the selected slices. Those of a shard share their files, so all but the first find
+// what memory has of those in a cache.
+func (s *scan) inShardOrder() []uint64 {
+	order := make([]uint64, len(s.Selected))
+	for i := range order {
+		order[i] = uint64(s.Selected[i].Slice.Shard)<<32 | uint64(i)
+	}
+	slices.Sort(order)
+	for i := range order {
+		order[i] &= math.MaxUint32
+	}
+	return order
 }
 
 // addSlice adds one task for the sources of a slice.

@@ -69,7 +69,11 @@ func (g *Group) readRowTotals(t *rowTotals, hourSlots int) error {
 // area returns that of the slots from one to before another.
 func (h *hourCodes) area(from, to int) int64 {
 	area, codes := h.least*int64(to-from), h.codes[from*h.width:to*h.width]
-	if h.width < 8 && len(codes) > 0 {
+	switch {
+	case h.width == 8 || len(codes) == 0:
+	case to-from == 1: // the slot of an edge
+		return area + int64(vector.Code(codes, h.width, 0))
+	default:
 		return area + int64(vector.SumCodes(codes, h.width))
 	}
 	for ; len(codes) > 0; codes = codes[8:] {
