@@ -226,18 +226,24 @@ func (f forest) after(t, period int64) (h Hole) {
 	return h
 }
 
-// stretch appends the holes that end after from and begin no later than to.
+// stretch appends the holes that end after from and begin no later than to. It calls itself directly: through
+// a second function, the compiler would move every caller's room for dst to the heap.
 func (f forest) stretch(dst []Hole, from, to, period int64) []Hole {
 	f = f.endingAfter(from)
 	for i := 0; i < len(f) && f[i].from <= to; i++ {
-		dst = f[i].stretch(dst, from, to, period)
+		if n := &f[i]; n.children != nil {
+			dst = n.children.stretch(dst, from, to, period)
+		} else {
+			dst = n.stretch(dst, from, to, period)
+		}
 	}
 	return dst
 }
 
+// stretch is that of a leaf.
 func (n *holeTree) stretch(dst []Hole, from, to, period int64) []Hole {
 	if n.Gaps == nil {
-		return UnpackHoles(n.children.stretch(dst, from, to, period), n.packed, period, from, to)
+		return UnpackHoles(dst, n.packed, period, from, to)
 	}
 	first, _, _, end := n.touching(Span{from, min(to, n.to) + 1}, period)
 	return n.appendGaps(dst, first, max(end, first), period)

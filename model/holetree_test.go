@@ -88,3 +88,12 @@ func checkWindow(t *testing.T, timeline *Timeline, list []Hole, w Span) {
 		t.Fatalf("the digest or the first hole of %v is wrong", w)
 	}
 }
+
+// A start repeats millions of facts that its files have already.
+func TestARepeatedFactAllocatesNothing(t *testing.T) {
+	facts := slotFacts(rand.New(rand.NewPCG(1, 1)), 10, 3, 9000)
+	var timeline Timeline
+	if n := testing.AllocsPerRun(100, func() { timeline.AddAll(facts, func(Fact, Span) {}) }); n > 0 {
+		t.Errorf("it allocates %v times", n)
+	}
+}

@@ -2,8 +2,8 @@ package store
 
 import (
 	"encoding/binary"
-	"maps"
 	"slices"
+	"sync"
 
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
 	"github.com/lacuna-archive/lacuna/model"
@@ -71,6 +71,7 @@ func FileBytesAsked(request []byte) int64 {
 
 // wants is what a request says of one source.
 type wants struct {
+	id       model.SourceID
 	ending   model.Ending
 	tail     model.Hole
 	digest   uint64 // of the holes that end by digestTo
@@ -78,16 +79,24 @@ type wants struct {
 	holes    []byte
 }
 
+var wantLists = sync.Pool{New: func() any { return new([]wants) }}
+
 func (s *Shard) giveFacts(kind byte, in *codec.Reader, mayForget MayForget) ([]byte, error) {
 	horizon, from, upTo := int64(in.Uvarint()), model.SourceID(in.Uvarint()), model.SourceID(in.Uvarint())
 	var listedFrom int64
 	if kind == askRecent {
 		listedFrom = int64(in.Uvarint())
 	}
-	asked := map[model.SourceID]wants{}
+	asked := wantLists.Get().(*[]wants)
+	defer wantLists.Put(asked)
+	*asked = (*asked)[:0]
 	for id := model.SourceID(0); len(in.B) > 0; {
+		previous := id
 		id += model.SourceID(in.Uvarint())
-		w := wants{ending: model.NewEnding(int64(in.Uvarint()), int64(in.Uvarint())-1)}
+		if id < previous {
+			in.Fail()
+		}
+		w := wants{id: id, ending: model.NewEnding(int64(in.Uvarint()), int64(in.Uvarint())-1)}
 		w.tail = model.Hole{Epoch: int64(in.Uvarint()) - 1, From: int64(in.Uvarint()), To: model.Forever, Before: int64(in.Uvarint())}
 		switch kind {
 		case askTails:
@@ -97,16 +106,20 @@ func (s *Shard) giveFacts(kind byte, in *codec.Reader, mayForget MayForget) ([]b
 		default:
 			w.holes = in.Sized()
 		}
-		asked[id] = w
+		*asked = append(*asked, w)
 	}
 	if in.Err() != nil {
 		return nil, in.Err()
 	}
-	ids := slices.Sorted(maps.Keys(asked))
+	var ids []model.SourceID
 	if kind == askTails {
 		ids = s.sourcesFrom(from)
 		n, _ := slices.BinarySearch(ids, upTo)
 		ids = ids[:n]
+	} else {
+		for i := range *asked {
+			ids = append(ids, (*asked)[i].id)
+		}
 	}
 	r, err := s.snapshot(ids, model.Always)
 	if err != nil {
@@ -116,9 +129,15 @@ func (s *Shard) giveFacts(kind byte, in *codec.Reader, mayForget MayForget) ([]b
 	g := gift{reader: r, room: giveReadings}
 	next := noSource
 	var differing []byte
-	count := 0
+	count, ahead := 0, *asked
 	for i, id := range ids {
-		w, listed := asked[id]
+		var w wants
+		listed := false
+		for ; len(ahead) > 0 && ahead[0].id <= id; ahead = ahead[1:] {
+			if ahead[0].id == id {
+				w, listed = ahead[0], true
+			}
+		}
 		t := r.Timeline(i)
 		if kind == askTails && mayForget != nil {
 			if err := g.addNeeded(i, max(horizon, r.horizon), mayForget); err != nil {
@@ -166,6 +185,9 @@ func (g *gift) add(f model.Fact) {
 // forgotten. They take no room, or a reply might get no further than the one before.
 func (g *gift) addNeeded(i int, horizon int64, mayForget MayForget) error {
 	id := g.reader.sources[i].id
+	if skipHole(g.reader.Timeline(i), 0) >= horizon {
+		return nil
+	}
 	if least, greatest := g.reader.Extremes(i); least > greatest || mayForget(id, least, greatest) != ForgetNothing {
 		return nil
 	}
@@ -213,7 +235,8 @@ func (g *gift) addSource(i int, w wants) error {
 	if ending := t.Ending(); ending.Supersedes(w.ending) {
 		g.add(endFact(id, t.Period(), ending))
 	}
-	holes := append(model.UnpackHoles(nil, w.holes, t.Period(), -1, model.Forever), w.tail)
+	var room [4]model.Hole
+	holes := append(model.UnpackHoles(room[:0], w.holes, t.Period(), -1, model.Forever), w.tail)
 	if err := g.reader.Widen(i, model.Span{From: holes[0].From - 1, To: model.Forever}); err != nil {
 		return err
 	}
@@ -232,7 +255,8 @@ func (g *gift) addSource(i int, w wants) error {
 // each of its own anchors that those readings do not imply.
 func (g *gift) addHole(i int, h model.Hole) error {
 	t, id := g.reader.Timeline(i), g.reader.sources[i].id
-	own := t.Stretch(nil, h.From-1, h.To)
+	var room [4]model.Hole
+	own := t.Stretch(room[:0], h.From-1, h.To)
 	if slices.Contains(own, h) {
 		return nil
 	}
