@@ -305,6 +305,16 @@ func (r *Record) recovery(s stage) float64 {
 	return 0
 }
 
+// aftermath describes the seconds of a stage's recovery, and the first normal one.
+func (r *Record) aftermath(s stage) string {
+	var seconds []string
+	for from, took := s.from, r.recovery(s); from < s.to && (from-s.from).Seconds() <= took; from += time.Second {
+		to := from + time.Second
+		seconds = append(seconds, fmt.Sprintf("%.0f%% %d", r.waits(from, to, Light).within(promptWait), r.waits(from, to, questionClasses...).failed()))
+	}
+	return strings.Join(seconds, ", ")
+}
+
 func (o *Overload) print(out io.Writer, r *Record, stages []stage) error {
 	departures := o.departures()
 	if o.Duration < overloadDuration {
@@ -320,6 +330,7 @@ func (o *Overload) print(out io.Writer, r *Record, stages []stage) error {
 	card := scorecard{figures: []figure{{key: "capacity", about: "capacity, questions a second", value: o.Capacity}}}
 	card.add(figure{key: "small_share", about: "of its processor time, questions about one site take, %", value: 100 * o.smallShare})
 	var answersAtFive, slowestRecovery, lost float64
+	aftermaths := "\neach second until it is normal: small questions in 250 ms, and how many of any kind failed\n"
 	for i, s := range stages {
 		half := (s.from + s.to) / 2 // by when queues have filled, or emptied
 		all, small, answers := r.waits(s.from, s.to, questionClasses...), r.waits(half, s.to, Light), r.answerRate(half, s.to)
@@ -334,6 +345,7 @@ func (o *Overload) print(out io.Writer, r *Record, stages []stage) error {
 		}
 		if i > 0 && stages[i-1].times != normalLoad {
 			recovery, slowestRecovery = number(r.recovery(s)), max(slowestRecovery, r.recovery(s))
+			aftermaths += fmt.Sprintf("after %g×: %s\n", stages[i-1].times, r.aftermath(s))
 		}
 		lost += float64(s.lost)
 		fmt.Fprintf(table, "%s\t%.0f\t%.0f\t%.0f%%\t%.0f%%\t%.0f\t%.0f\t%d\t%d\t%.1f\t%d\t%s\t%.1f\t%.1f\t%.1f\t\n", load, float64(len(all))/(s.to-s.from).Seconds(), answers,
@@ -355,7 +367,7 @@ func (o *Overload) print(out io.Writer, r *Record, stages []stage) error {
 	card.add(figure{key: "peers_lost", about: "peers lost", value: lost, none: true})
 	card.add(figure{key: "writes_failed", about: "live writes that fail", value: float64(r.waits(0, math.MaxInt64, Saved).failed()), none: true})
 	card.add(figure{key: "memory", about: "a node's own memory, GiB", value: float64(r.NodeMemory) / (1 << 30)})
-	if err := card.report(out, b.String()+"\nall stages", r); err != nil {
+	if err := card.report(out, b.String()+aftermaths+"\nall stages", r); err != nil {
 		return err
 	}
 	return card.print(out, fmt.Sprintf("overload trial=%d nodes=%d", min(1, len(departures)), o.Nodes))
