@@ -202,6 +202,28 @@ func (r Reduction) Figures(c *Cell) Figures {
 	return f.final()
 }
 
+// BareFigures is [Reduction.Figures] without their Rounding, which costs more than they do.
+func (r Reduction) BareFigures(c *Cell) Figures {
+	if r.Across == AcrossSum && min(c.Complete, c.Seen, c.Certain) > 0 && c.Optional == 0 { // as in most cells
+		return Figures{Observed: c.Exact.Add(c.Observed).Float(), Lower: c.Exact.Add(c.Lower).Float(), Upper: c.Exact.Add(c.Upper).Float()}.final()
+	}
+	u := r.Across.Unrounded(c)
+	f := Figures{Observed: nearest(&u.Observed)}
+	f.Lower, f.Upper = f.Observed, f.Observed
+	if c.Missing != 0 {
+		f.Lower, f.Upper = nearest(&u.Lower), nearest(&u.Upper)
+	}
+	return f.final()
+}
+
+func nearest(f *exact.Fraction) float64 {
+	if f.Per == 0 {
+		return math.NaN()
+	}
+	value, _ := f.Round()
+	return value
+}
+
 // Unrounded is [Reduction.Figures] before any rounding across the sources.
 func (a Across) Unrounded(c *Cell) (u Unrounded) {
 	u.Observed = a.figure(a.combine(c.Exact, c.Complete, c.Observed, c.Seen), c.Complete+c.Seen)

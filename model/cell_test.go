@@ -1,6 +1,7 @@
 package model_test
 
 import (
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -166,6 +167,10 @@ func TestBoundsAreTheExtremesOfEveryPossibleHistory(t *testing.T) {
 				cell := cellOf(sources, model.Reduction{Over: over, Across: across}, w)
 				f := model.Reduction{Over: over, Across: across}.Figures(cell)
 				lower, upper := f.Lower, f.Upper
+				f.Rounding = 0
+				if bare := (model.Reduction{Over: over, Across: across}).BareFigures(cell); fmt.Sprint(bare) != fmt.Sprint(f) {
+					t.Fatalf("seed %d, %v/%v: the bare figures are %v for %v", seed, over, across, bare, f)
+				}
 				if empty := cell.Stored+cell.Missing == 0; empty != math.IsNaN(lower) || empty != math.IsNaN(upper) {
 					t.Fatalf("seed %d, %v/%v: bounds [%v, %v] for %+v", seed, over, across, lower, upper, cell)
 				} else if empty {

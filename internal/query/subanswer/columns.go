@@ -30,7 +30,10 @@ type ColumnWriter struct{ series wire.Series }
 
 // AppendCells appends the columns of an over question's cells, and perhaps their rounding.
 func (w *ColumnWriter) AppendCells(b []byte, r model.Reduction, cells []model.Cell, rounding bool) []byte {
-	return w.appendCells(b, cells, rounding, func(i int) model.Figures { return r.Figures(&cells[i]) })
+	if !rounding {
+		return w.appendCells(b, cells, false, func(i int) model.Figures { return r.BareFigures(&cells[i]) })
+	}
+	return w.appendCells(b, cells, true, func(i int) model.Figures { return r.Figures(&cells[i]) })
 }
 
 func (w *ColumnWriter) appendCells(b []byte, cells []model.Cell, rounding bool, figures func(int) model.Figures) []byte {
