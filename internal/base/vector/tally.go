@@ -140,6 +140,20 @@ type Scaling struct {
 	Factor, Power float64
 }
 
+// SetBases takes the bases of some lanes, which are below 2⁵¹ in size, and squeezes them. Given their greatest heights, it returns a size that
+// no base and height together exceed.
+func (s *Scaling) SetBases(bases *[Lanes]int64, greatest *Row, lanes uint64) (size int64) {
+	if accelerated && lanes&(lanes+1) == 0 {
+		return int64(basesKernel(&s.Bases[0], bases, greatest, lanes))
+	}
+	for i := 0; lanes != 0; i, lanes = i+1, lanes&(lanes-1) {
+		lane := bits.TrailingZeros64(lanes) % Lanes
+		base := bases[lane]
+		s.Bases[i%Lanes], size = float64(base), max(size, max(base, -base)+int64(greatest[lane]))
+	}
+	return size
+}
+
 // Value returns what a lane's height stands for.
 func (s *Scaling) Value(lane int, height int32) float64 {
 	return (s.Bases[lane] + float64(height)) * s.Factor / s.Power

@@ -44,3 +44,6 @@ func raiseLanesKernel(r *Row, lanes uint64, by int32)
 
 //go:noescape
 func latestKernel(times *int64, values *float64, l *Latest, s *Scaling, first int, lanes uint64)
+
+//go:noescape
+func basesKernel(dst *float64, bases *[Lanes]int64, greatest *Row, lanes uint64) float64

@@ -573,3 +573,42 @@ loop:
 	JNZ       loop
 	VZEROUPPER
 	RET
+
+// func basesKernel(dst *float64, bases *[Lanes]int64, greatest *Row, lanes uint64) float64
+TEXT ·basesKernel(SB), NOSPLIT, $0-40
+	MOVQ         dst+0(FP), DI
+	MOVQ         bases+8(FP), SI
+	MOVQ         greatest+16(FP), DX
+	MOVQ         lanes+24(FP), R8
+	LEAQ         ·dropLanes(SB), R9
+	MOVQ         $0x4338000000000000, AX // whose last digit is 1
+	VMOVQ        AX, X12
+	VPBROADCASTQ X12, Y12
+	VPXOR        Y13, Y13, Y13
+	XORL         CX, CX
+
+loop:
+	MOVL      R8, AX
+	ANDL      $15, AX
+	SHLL      $5, AX
+	VMOVUPD   (R9)(AX*1), Y2
+	VPADDQ    (SI)(CX*8), Y12, Y1
+	VSUBPD    Y12, Y1, Y0
+	VMOVUPD   Y0, (DI)(CX*8)
+	VSUBPD    Y1, Y12, Y1
+	VMAXPD    Y1, Y0, Y0
+	VCVTDQ2PD (DX)(CX*4), Y1
+	VADDPD    Y1, Y0, Y0
+	VANDNPD   Y0, Y2, Y0
+	VMAXPD    Y0, Y13, Y13
+	ADDQ      $4, CX
+	SHRQ      $4, R8
+	JNZ       loop
+
+	VEXTRACTF128 $1, Y13, X0
+	VMAXPD       X0, X13, X13
+	VPERMILPD    $1, X13, X0
+	VMAXPD       X0, X13, X13
+	VMOVSD       X13, ret+32(FP)
+	VZEROUPPER
+	RET

@@ -17,3 +17,5 @@ func addChangesKernel(*int64, *byte, int, int, *[Lanes]byte)              { pani
 func laneValuesKernel(*float64, *int32, float64, float64, float64) uint64 { panic("no kernel") }
 func raiseLanesKernel(*Row, uint64, int32)                                { panic("no kernel") }
 func latestKernel(*int64, *float64, *Latest, *Scaling, int, uint64)       { panic("no kernel") }
+
+func basesKernel(*float64, *[Lanes]int64, *Row, uint64) float64 { panic("no kernel") }

@@ -64,6 +64,20 @@ func TestTalliesHaveTwins(t *testing.T) {
 	})
 }
 
+func TestBasesHaveTwins(t *testing.T) {
+	expectTwins(t, func(r *rand.Rand) []any {
+		var s Scaling
+		var bases [Lanes]int64
+		var greatest Row
+		lanes := uint64(math.MaxUint64) >> r.IntN(Lanes)
+		for lane := range bases {
+			bases[lane], greatest[lane] = int64(r.Uint64())>>(12+r.IntN(50)), r.Int32()
+		}
+		size := s.SetBases(&bases, &greatest, lanes)
+		return []any{size, s.Bases[:bits.Len64(lanes)]}
+	})
+}
+
 func TestDigestsAreExact(t *testing.T) {
 	eitherWay(t, func(t *testing.T, r *rand.Rand) {
 		var d Digest

@@ -134,8 +134,12 @@ func SumCodes(codes []byte, width int) (sum uint64) {
 // Overread is the room past the end of some codes with which SumCodes is quickest.
 const Overread = 31
 
-// PrefetchAt is [Prefetch] for one value.
-func PrefetchAt[T any](p *T) { Prefetch(unsafe.Slice(p, 1)) }
+// PrefetchAt is [Prefetch] for one value, if there is one.
+func PrefetchAt[T any](p *T) {
+	if accelerated && p != nil {
+		prefetchKernel(unsafe.Pointer(p), int(unsafe.Sizeof(*p)))
+	}
+}
 
 // Prefetch asks the processor to bring a slice into its cache, and does not wait for it.
 func Prefetch[T any](s []T) {

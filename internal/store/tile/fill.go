@@ -34,6 +34,8 @@ type placing struct {
 	// squeezed has the wanted lanes, unless they lie side by side already.
 	squeezed uint64
 	strips   []strip
+	// page is the table's page that has each wanted lane in the same lane, or -1.
+	page int
 }
 
 // strip is some squeezed lanes whose columns follow one another.
@@ -147,6 +149,10 @@ func (f *filler) place(p *placing, columns []int16) {
 		p.squeezed = f.wanted
 	}
 	f.findStrips(columns)
+	p.page = -1
+	if column := p.strips[0].column; p.squeezed == 0 && len(p.strips) == 1 && column%Lanes == 0 {
+		p.page = column / Lanes
+	}
 	f.slotted = f.width == f.table.Period && f.start%f.width == 0
 	if f.splits && !f.slotted {
 		f.mark(&f.table.Unslotted, f.wanted)
@@ -173,12 +179,7 @@ func (f *filler) findStrips(columns []int16) {
 func (f *filler) setScaling() {
 	s := &f.scaling
 	f.sheet.scale(&f.bases, &f.greatest)
-	var largest int64
-	for i, lanes := 0, f.wanted; lanes != 0; i, lanes = i+1, lanes&(lanes-1) {
-		lane := bits.TrailingZeros64(lanes) % Lanes
-		base := f.bases[lane]
-		s.Bases[i%Lanes], largest = float64(base), max(largest, max(base, -base)+int64(f.greatest[lane]))
-	}
+	largest := s.SetBases(&f.bases, &f.greatest, f.wanted)
 	s.Factor, s.Power = float64(f.factor), exact.Power(f.places)
 	if f.stat == Sum {
 		var scale float64
@@ -198,7 +199,13 @@ func (f *filler) mark(set *Set, lanes uint64) {
 }
 
 func (f *filler) split(edge int, early, late uint64) {
-	if f.slotted {
+	switch {
+	case !f.slotted:
+	case f.page >= 0:
+		c := &f.table.Cut[edge]
+		c.Early[f.page] |= early
+		c.Late[f.page] |= late
+	default:
 		f.mark(&f.table.Cut[edge].Early, early)
 		f.mark(&f.table.Cut[edge].Late, late)
 	}

@@ -15,6 +15,15 @@ type route struct {
 	// whole tells that all rows lie in one bucket, splits that some cut lies inside a row, and figured that some leg
 	// uses the figures of blocks.
 	whole, splits, figured bool
+	ground                 ground
+}
+
+// ground is what a route rests on, beside its cuts.
+type ground struct {
+	width           int64
+	rows, blockRows int
+	// opens tells that the first bucket begins inside the rows, and closes that the last ends there.
+	opens, closes, subtracts bool
 }
 
 // cut is an edge: a row, and an offset in it.
@@ -42,26 +51,40 @@ const (
 // plan finds the route, and tells whether any row lies in a bucket.
 func (r *route) plan(s *shape, edges []int64, subtracts bool) bool {
 	r.edge, _ = slices.BinarySearch(edges, s.start+1)
-	r.cuts, r.legs, r.decoded, r.splits, r.figured = r.cuts[:0], r.legs[:0], r.decoded[:0], false, false
-	r.longest = 1
+	n, _ := slices.BinarySearch(edges[r.edge:], s.timeOf(s.rows))
+	inside, g := edges[r.edge:][:n], ground{s.width, s.rows, s.blockRows, r.edge == 0, r.edge+n == len(edges), subtracts}
+	isAt := func(c cut, edge int64) bool { return s.timeOf(c.row)+int64(c.offset) == edge }
+	if g != r.ground || !slices.EqualFunc(r.cuts, inside, isAt) { // with a round step, one day is like the next
+		r.ground = g
+		r.findCuts(s, inside)
+		r.findLegs(s)
+	}
+	return !r.whole || !g.opens && !g.closes
+}
+
+func (r *route) findCuts(s *shape, edges []int64) {
+	r.cuts, r.whole, r.splits, r.longest = r.cuts[:0], len(edges) == 0, false, 1
 	var last int
-	for e, end := r.edge, s.timeOf(s.rows); e < len(edges) && edges[e] < end; e++ {
-		since := edges[e] - s.start
+	for i, edge := range edges {
+		since := edge - s.start
 		c := cut{row: int(since / s.width), offset: int32(since % s.width)}
 		r.cuts, r.splits = append(r.cuts, c), r.splits || c.offset != 0
-		if e > 0 {
+		if i > 0 || !r.ground.opens {
 			r.longest = max(r.longest, c.row+1-last)
 		}
 		last = c.row
 	}
-	opens, closes := r.edge == 0, r.edge+len(r.cuts) == len(edges)
-	if !closes {
+	if !r.ground.closes {
 		r.longest = max(r.longest, s.rows-last)
 	}
-	r.whole = len(r.cuts) == 0
+}
+
+func (r *route) findLegs(s *shape) {
+	r.legs, r.decoded, r.figured = r.legs[:0], r.decoded[:0], false
 	if r.whole {
-		return !opens && !closes
+		return
 	}
+	opens, closes, subtracts := r.ground.opens, r.ground.closes, r.ground.subtracts
 	next := 0 // block
 	if opens {
 		next = r.cuts[0].row / s.blockRows
@@ -84,7 +107,6 @@ func (r *route) plan(s *shape, edges []int64, subtracts bool) bool {
 	if !closes {
 		r.passBlocks(stretch{next, (s.rows-1)/s.blockRows + 1}, len(r.cuts))
 	}
-	return true
 }
 
 // withRowsBeforeCuts returns the rows of the legs, and each row before a cut, by their beginnings.
