@@ -18,6 +18,22 @@ type stride struct {
 	// place is that of the last part among the reader's, and began what its use has read.
 	place int
 	began dayfile.Beginnings
+	// warm has the places of the parts whose contents memory was last asked for.
+	warm struct{ from, to int }
+}
+
+const partsTogether = 16
+
+// warmContents asks memory for what some open parts keep of a metric.
+func warmContents(parts []*part, metric uint32) {
+	var room [partsTogether]*dayfile.File
+	files := room[:0]
+	for _, p := range parts {
+		if o := p.opened.Load(); o != nil && o.groups != nil {
+			files = append(files, o.groups)
+		}
+	}
+	dayfile.PrefetchContents(files, metric)
 }
 
 // prefetchNext asks memory for the group that is likely to follow a piece: that with its members in the next part in the same direction.
@@ -28,6 +44,11 @@ func (r *Reader) prefetchNext(p *Piece) {
 	next := p.place + step
 	if step*step != 1 || next < 0 || next >= len(r.parts) {
 		return
+	}
+	if next < s.warm.from || next >= s.warm.to {
+		far := next + step*(partsTogether-1)
+		s.warm.from, s.warm.to = max(min(next, far), 0), min(max(next, far)+1, len(r.parts))
+		warmContents(r.parts[s.warm.from:s.warm.to], p.Entry.Metric)
 	}
 	file, entries, _ := r.parts[next].contents(p.Entry.Metric) // the scan reports it
 	for k := range entries {

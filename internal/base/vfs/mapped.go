@@ -111,6 +111,14 @@ func (m *Mapping) Place(offset, size int64) []byte {
 	return m.bytes[offset:][:size]
 }
 
+// Mark is Place for what Fill looks at before it reads at an offset.
+func (m *Mapping) Mark(offset int64) *atomic.Uint64 {
+	if m == nil || !m.has(offset, 1) {
+		return nil
+	}
+	return &m.marks[offset/(markPages*pageSize)]
+}
+
 func (m *Mapping) has(offset, size int64) bool {
 	return offset >= 0 && size > 0 && size <= int64(len(m.bytes))-offset
 }

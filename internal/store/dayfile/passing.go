@@ -166,3 +166,28 @@ func (f *File) Prefetch(e *Entry, b Beginnings) {
 		from = int64(end)
 	}
 }
+
+// PrefetchContents asks memory for what some files keep of a metric. Each step on the way waits for the one before, and side by side
+// those waits overlap.
+func PrefetchContents(files []*File, metric uint32) {
+	for _, f := range files {
+		vector.Prefetch(f.metrics[:min(len(f.metrics), 1)])
+		vector.PrefetchAt(f.mapped.Load())
+	}
+	for _, f := range files {
+		vector.PrefetchAt(f.section(metric))
+	}
+	for _, f := range files {
+		if s := f.section(metric); s != nil {
+			vector.PrefetchAt(s.entries.Load())
+			vector.PrefetchAt(f.mapped.Load().Mark(s.heads.at))
+		}
+	}
+	for _, f := range files {
+		if s := f.section(metric); s != nil && s.entries.Load() != nil {
+			const most = 8 // after which the processor goes on by itself
+			entries := *s.entries.Load()
+			vector.Prefetch(entries[:min(len(entries), most)])
+		}
+	}
+}
