@@ -40,12 +40,14 @@ func (p *Prefetcher[M]) Fetch(w Span, all bool) {
 	})
 }
 
-// FetchIrregular fetches what Irregular looks at for a window, and the gaps beside what it finds. It forgets the timelines.
-func (p *Prefetcher[M]) FetchIrregular(w Span) {
+// FetchIrregular fetches what Irregular looks at for a window, and the gaps beside what it finds, and perhaps what Counts
+// does. It forgets the timelines.
+func (p *Prefetcher[M]) FetchIrregular(w Span, counts bool) {
 	p.descend(w, func(f forest, i int) {
 		n := &f[i]
-		if n.since > max(n.from, w.From) {
+		if n.since > max(n.from, w.From) || counts && (n.from < w.From || n.to > w.To) {
 			p.inside(n, w)
+			return
 		}
 		if n.Gaps != nil && n.from > w.From {
 			p.inside(n, Span{n.from, n.from})

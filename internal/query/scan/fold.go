@@ -19,6 +19,9 @@ type folder struct {
 	grid    model.Grid // of the block
 	offset  int        // of its first bucket among all
 
+	// counting has the sources' holes counted while their timelines are in the core's cache.
+	counting bool
+
 	panes    panes
 	table    tile.Table
 	stored   [tile.MaxColumns]float64
@@ -103,10 +106,13 @@ func (f *folder) addColumns(b *tile.Buckets, first int, rows []uint8) error {
 			for i := column; i < min(column+tile.Lanes, len(rows)); i++ {
 				f.fetcher.Add(sources[i].Timeline)
 			}
-			f.fetcher.FetchIrregular(f.grid.Span)
+			f.fetcher.FetchIrregular(f.grid.Span, f.counting)
 		}
 		if err := f.addIrregular(first+column, column, row, b); err != nil {
 			return err
+		}
+		if f.counting {
+			f.count(&sources[column])
 		}
 		f.enrol(column, row)
 	}

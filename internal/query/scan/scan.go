@@ -181,7 +181,7 @@ func (s *scan) run(ctx context.Context, t *task, w *worker) error {
 		return err
 	}
 	defer w.close()
-	w.lanes.bare = !s.CellsOnly
+	w.lanes.bare, w.counting = !s.CellsOnly, !s.CellsOnly && s.Partitions()
 	if t.machines != nil {
 		return s.foldTerms(ctx, t, w)
 	}
