@@ -3,7 +3,6 @@ package sched
 import (
 	"context"
 	"errors"
-	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -17,7 +16,8 @@ type Ticket struct {
 	user        string
 	wide, brief atomic.Bool
 
-	mu      sync.Mutex // is held while it waits
+	// turn guards the rest, and is held while it waits. Unlike a mutex, it lets virtual time pass meanwhile.
+	turn    chan struct{}
 	slot    *claim
 	refused bool
 	done    bool
@@ -27,7 +27,7 @@ type ticketKey struct{}
 
 // Begin returns a context that carries a request's ticket, for [Admit]. The caller must call [Ticket.Done].
 func (s *Scheduler) Begin(ctx context.Context, user string) (context.Context, *Ticket) {
-	t := &Ticket{scheduler: s, user: user}
+	t := &Ticket{scheduler: s, user: user, turn: make(chan struct{}, 1)}
 	return context.WithValue(ctx, ticketKey{}, t), t
 }
 
@@ -43,8 +43,8 @@ func Admit(ctx context.Context, rank time.Duration) error {
 		needed = wide
 		t.wide.Store(true)
 	}
-	t.mu.Lock()
-	defer t.mu.Unlock()
+	t.turn <- struct{}{}
+	defer func() { <-t.turn }()
 	switch {
 	case t.refused: // or each part of an expression would queue in turn
 		return ErrBusy
@@ -78,8 +78,8 @@ func Ranked(ctx context.Context, rank time.Duration) time.Duration {
 
 // Done gives the slot back. What remains of the request needs none, and is not refused for want of one.
 func (t *Ticket) Done() {
-	t.mu.Lock()
-	defer t.mu.Unlock()
+	t.turn <- struct{}{}
+	defer func() { <-t.turn }()
 	t.slot.leave()
 	t.slot, t.done = nil, true
 }
