@@ -114,6 +114,7 @@ func (t *targetMerger) leavesOut(machine, metric uint32) bool {
 
 func (t *targetMerger) addSeries(ctx context.Context, a *render.Answer) error {
 	series, err := t.rows.Series(ctx, t.turn, t.Run)
+	a.Groups = slices.Grow(a.Groups, len(series))
 	for i, s := range series {
 		if s.Unseen {
 			a.Notes.Unseen = append(a.Notes.Unseen, i)
@@ -123,6 +124,7 @@ func (t *targetMerger) addSeries(ctx context.Context, a *render.Answer) error {
 			a.Groups = append(a.Groups, g)
 		}
 	}
+	a.Label = func(index uint32, name string) string { return valueOf(series[index].Value(slices.Index(t.By, name))) }
 	a.Machines = seriesDirectory{t.order.directory(t.snapshot), t.By, series}
 	return err
 }
@@ -137,10 +139,7 @@ type seriesDirectory struct {
 func (d seriesDirectory) MachineByID(index uint32) *catalog.Machine {
 	m := new(catalog.Machine)
 	for i, value := range d.series[index].Values() {
-		if value == targets.Open {
-			value = wire.Unseen
-		}
-		switch name := d.by[i]; name {
+		switch name, value := d.by[i], valueOf(value); name {
 		case catalog.MachineLabel:
 			m.Name = value
 		case catalog.SiteLabel:
@@ -150,6 +149,13 @@ func (d seriesDirectory) MachineByID(index uint32) *catalog.Machine {
 		}
 	}
 	return m
+}
+
+func valueOf(inKey string) string {
+	if inKey == targets.Open {
+		return wire.Unseen
+	}
+	return inKey
 }
 
 // warnings names the metric and the labels of the question, where nothing has them.

@@ -148,7 +148,14 @@ func (w *Worker) setUnseenWindows() (hidden, error) {
 	w.setHistory(nil, nil)
 	f.most = buffers.Sized(f.most, w.Buckets)
 	clear(w.points)
-	for i := 0; i < w.Buckets && len(f.history.holes) > 0; i++ {
+	for i, holes := 0, f.history.holes; i < w.Buckets; i++ {
+		bucket := w.Bucket(i)
+		for len(holes) > 0 && holes[0].Last < bucket.From {
+			holes = holes[1:]
+		}
+		if len(holes) == 0 || holes[0].First >= bucket.To {
+			continue
+		}
 		f.most[i] = 0
 		for _, d := range w.cut(i).Doubts {
 			f.most[i] += float64(d.Count) * each

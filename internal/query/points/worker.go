@@ -211,13 +211,13 @@ func (w *Worker) addPoints(crowd hidden) error {
 func (w *Worker) tallyPoints(crowd hidden) error {
 	row, err := w.tallies()
 	for i := range row {
-		switch p := w.points[i]; {
+		switch p := &w.points[i]; {
 		case p.Presence == bounds.Absent:
 		case crowd == nil:
-			row[i].Add(p)
+			row[i].Add(*p)
 		default:
 			most, total := crowd(i)
-			row[i].AddCrowd(bounds.Crowd{Point: p, Most: most}, total)
+			row[i].AddCrowd(bounds.Crowd{Point: *p, Most: most}, total)
 		}
 	}
 	return err

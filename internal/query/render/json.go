@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	"github.com/lacuna-archive/lacuna/internal/base/digits"
-	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
@@ -103,13 +102,13 @@ func appendHead(b []byte, a *wire.Answer) []byte {
 }
 
 // appendLabels begins a series.
-func appendLabels(b []byte, by []string, member *catalog.Machine) []byte {
+func appendLabels(b []byte, by []string, label func(name string) string) []byte {
 	b = append(b, `{"labels":{`...)
 	for i, name := range by {
 		if i > 0 {
 			b = append(b, ',')
 		}
-		b = appendString(append(appendString(b, name), ':'), member.Label(name))
+		b = appendString(append(appendString(b, name), ':'), label(name))
 	}
 	return append(b, '}')
 }

@@ -38,8 +38,10 @@ type Answer struct {
 	// Set has finished groups only, and the reports, both in order. A long series is one group for each stretch.
 	subanswer.Set
 	Machines Machines
-	By       []string
-	Buckets  int
+	// Label, if set, is a quicker way to that of a group's machine.
+	Label   func(machine uint32, name string) string
+	By      []string
+	Buckets int
 	// Plain leaves out what the first version of the binary encoding has no room for.
 	Plain bool
 	// Notes are those of an answer about series. NoNotes leaves them out of the binary encoding.
@@ -77,6 +79,13 @@ func (a *Answer) readColumns(s *wire.Series, g *subanswer.Group) error {
 		s.Coverage = s.Coverage[:0]
 	}
 	return err
+}
+
+func (a *Answer) labelOf(g *subanswer.Group, name string) string {
+	if a.Label != nil {
+		return a.Label(g.Machine, name)
+	}
+	return a.Machines.MachineByID(g.Machine).Label(name)
 }
 
 // Member returns a machine of the group of series i.

@@ -220,8 +220,9 @@ func (t *Text) appendSeries(b []byte, s *scratch, item int) ([]byte, error) {
 	stretches := a.stretches()
 	series, pass := item/(stretches*passes), item/stretches%passes
 	g := &a.Groups[series*stretches+item%stretches]
+	label := func(name string) string { return a.labelOf(g, name) }
 	if t.bases != nil && t.bases[series] != series {
-		return codec.AppendSized(wire.AppendLabels(b, a.By, a.Machines.MachineByID(g.Machine).Label), g.Patches), nil
+		return codec.AppendSized(wire.AppendLabels(b, a.By, label), g.Patches), nil
 	}
 	base := *g
 	if t.bases != nil {
@@ -233,7 +234,7 @@ func (t *Text) appendSeries(b []byte, s *scratch, item int) ([]byte, error) {
 	begins, ends := g.First == 0, item%stretches == stretches-1
 	if t.format == Binary {
 		if begins {
-			b = wire.AppendSeriesHead(b, a.By, a.Machines.MachineByID(g.Machine).Label, a.Buckets)
+			b = wire.AppendSeriesHead(b, a.By, label, a.Buckets)
 		}
 		b = wire.AppendCells(b, &s.series)
 		if t.bases != nil {
@@ -245,7 +246,7 @@ func (t *Text) appendSeries(b []byte, s *scratch, item int) ([]byte, error) {
 		if series > 0 {
 			b = append(b, ',')
 		}
-		b = appendLabels(b, a.By, a.Machines.MachineByID(g.Machine))
+		b = appendLabels(b, a.By, label)
 		if a.Unseen(series) {
 			b = append(b, `,"unseen":true`...)
 		}

@@ -36,6 +36,14 @@ func (k Key) Values() iter.Seq2[int, string] {
 	}
 }
 
+// Value returns one, by its index.
+func (k Key) Value(i int) string {
+	for range i {
+		k.next()
+	}
+	return k.next()
+}
+
 // next takes the first value off.
 func (k *Key) next() string {
 	value, rest, _ := strings.Cut(string(*k), valueEnd)

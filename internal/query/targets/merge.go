@@ -1,6 +1,7 @@
 package targets
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"slices"
@@ -133,8 +134,27 @@ func (m *Merger) Series(ctx context.Context, job sched.Job, run func(context.Con
 		err = codec.ErrMalformed
 	}
 	m.series = slices.DeleteFunc(m.series, func(s Series) bool { return m.Lacks(s.Key) })
-	slices.SortFunc(m.series, func(a, b Series) int { return a.Compare(b.Key) })
-	return m.series, err
+	return inOrder(m.series), err
+}
+
+// inOrder returns series in the order of [Key.Compare]. With one added to each byte, that is the order of bytes.
+func inOrder(series []Series) []Series {
+	type ranked struct{ from, to, index int }
+	var text []byte
+	order := make([]ranked, len(series))
+	for i, s := range series {
+		order[i] = ranked{len(text), len(text) + len(s.Key), i}
+		text = append(text, s.Key...)
+	}
+	for i := range text {
+		text[i]++
+	}
+	slices.SortFunc(order, func(a, b ranked) int { return bytes.Compare(text[a.from:a.to], text[b.from:b.to]) })
+	sorted := make([]Series, len(series))
+	for i, r := range order {
+		sorted[i] = series[r.index]
+	}
+	return sorted
 }
 
 func (b *Block) bytes() (n int) {

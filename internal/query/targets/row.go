@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"unsafe"
 
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/query/level"
@@ -27,6 +28,8 @@ type row interface {
 	// Patch then takes the place of include and finish, and appends just those cells.
 	onlySamples() bool
 	patch(b []byte, shared row, rounding bool) []byte
+	// bytes is about the memory of its cells.
+	bytes() int
 	// release ends its use, and returns the memory that it had on the account.
 	release() int64
 }
@@ -114,6 +117,14 @@ func isEmpty(a *model.Area) bool {
 func (r *levelRow) release() int64 {
 	defer levelRows.Put(r)
 	return r.Release()
+}
+
+func (r *levelRow) bytes() int {
+	return len(r.Cells) * int(unsafe.Sizeof(r.Cells[0])+unsafe.Sizeof(r.Areas[0]))
+}
+
+func (r *overRow) bytes() int {
+	return cap(r.cells)*int(unsafe.Sizeof(r.cells[0])) + cap(r.means)*int(unsafe.Sizeof(r.means[0])) + cap(r.counts)*int(unsafe.Sizeof(r.counts[0]))
 }
 
 func (r *overRow) release() int64 {

@@ -16,7 +16,7 @@ type Table struct {
 	Memory level.Memory
 	blocks map[Key]*Block
 	keys   atomic.Int64
-	// unpacked counts the cells that could have waited in parts without packing.
+	// unpacked counts the bytes that could have waited in parts without packing.
 	unpacked atomic.Int64
 }
 

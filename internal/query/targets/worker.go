@@ -182,8 +182,8 @@ func (w *Worker) rowOf(source int, g *group) (_ row, err error) {
 	return w.row(g.entry), err
 }
 
-// So many cells of a question, each of about so many bytes, wait as they are. That spares a panel all packing.
-const mostUnpacked, cellBytes = 3 * liveCells, 288
+// So many bytes of a question's rows wait as they are. That spares a panel all packing.
+const mostUnpacked = 14 << 20
 
 // pack gives some of the live rows to their entries.
 func (w *Worker) pack(which func(*entry) bool) error {
@@ -191,8 +191,8 @@ func (w *Worker) pack(which func(*entry) bool) error {
 		if !which(e) {
 			continue
 		}
-		p, bytes := part{stretch: w.stretchIndex, row: r}, w.grid.Buckets*cellBytes
-		if w.Level && !w.levelReduction().Additive() || w.unpacked.Add(int64(w.grid.Buckets)) > mostUnpacked {
+		p, bytes := part{stretch: w.stretchIndex, row: r}, r.bytes()
+		if w.Level && !w.levelReduction().Additive() || w.unpacked.Add(int64(bytes)) > mostUnpacked {
 			w.packed = r.append(w.packed[:0], &w.writer)
 			w.release(r)
 			p.row, p.data, bytes = nil, slices.Clone(w.packed), len(w.packed)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"math"
+	"slices"
 
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
@@ -254,20 +255,26 @@ func (f *folder) addStrand(name int32, st *strand) error {
 		}
 		return f.addAreas(row, t)
 	}
+	first := f.first
+	if partial && len(tos) == 0 { // only the buckets from its first sample to its last
+		from, _ := slices.BinarySearch(begins[1:], st.present[0].From+1)
+		to, _ := slices.BinarySearch(begins[:len(begins)-1], st.present[len(st.present)-1].To)
+		first, begins = first+from, begins[from:max(from, to)+1]
+	}
 	if partial {
 		begins, tos = samplesBefore(f.counts[0], st.present, begins), samplesBefore(f.counts[1], st.present, tos)
 		f.counts = [...][]int{begins, tos}
 	}
 	if f.stat == Sum {
-		err = f.addSums(row, st, begins, tos)
+		err = f.addSums(row, st, first, begins, tos)
 	} else {
-		err = cmp.Or(f.checkFinite(st), f.pickEach(row, st, begins, ends(begins, tos)))
+		err = cmp.Or(f.checkFinite(st), f.pickEach(row, st, first, begins, ends(begins, tos)))
 	}
-	addDifferences(row.Counts[f.first:], begins, tos)
+	addDifferences(row.Counts[first:], begins, tos)
 	return err
 }
 
-func (f *folder) addSums(row *Row, st *strand, begins, tos []int) error {
+func (f *folder) addSums(row *Row, st *strand, first int, begins, tos []int) error {
 	t, p := &f.running, &f.piece
 	t.Places, f.units = row.Places, f.units[:0]
 	if len(tos) > 0 {
@@ -280,7 +287,7 @@ func (f *folder) addSums(row *Row, st *strand, begins, tos []int) error {
 	if err := t.add(p.cursor, st, &p.reading, begins); err != nil {
 		return err
 	}
-	if !refine(f.units, t.Places-places, mostUnits) || !row.refine(t.Places) || addDifferences(row.Units[f.first:], t.Units, f.units) >= mostUnits {
+	if !refine(f.units, t.Places-places, mostUnits) || !row.refine(t.Places) || addDifferences(row.Units[first:], t.Units, f.units) >= mostUnits {
 		return errNotPlain
 	}
 	return nil
@@ -308,7 +315,7 @@ func (f *folder) checkFinite(st *strand) (err error) {
 }
 
 // pickEach adds the least, the greatest or the last of a strand's samples in each bucket.
-func (f *folder) pickEach(row *Row, st *strand, begins, tos []int) error {
+func (f *folder) pickEach(row *Row, st *strand, first int, begins, tos []int) error {
 	chunks, present, passed := f.piece.reading.chunks, st.present, 0
 	for i, chunk := 0, 0; i < len(tos) && f.stat != 0; i++ {
 		samples := Stretch{begins[i], tos[i]}
@@ -329,7 +336,7 @@ func (f *folder) pickEach(row *Row, st *strand, begins, tos []int) error {
 			}
 			time = f.clock.time(present[0].From + samples.To - 1 - passed)
 		}
-		row.pick(f.stat, f.first+i, value, time)
+		row.pick(f.stat, first+i, value, time)
 	}
 	return nil
 }

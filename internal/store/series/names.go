@@ -1,6 +1,7 @@
 package series
 
 import (
+	"bytes"
 	"math"
 
 	"github.com/klauspost/compress/zstd"
@@ -70,9 +71,10 @@ func appendNames(dst, text []byte) []byte {
 
 // bandNames is the series that a band has of a metric.
 type bandNames struct {
-	text    []byte
-	labels  [][]byte
-	numbers []int32 // in the numbering, or unnumbered
+	// packed is what the text was made of. A target's days mostly have the same.
+	packed, text []byte
+	labels       [][]byte
+	numbers      []int32 // in the numbering, or unnumbered
 }
 
 const unnumbered = math.MinInt32
@@ -85,8 +87,11 @@ func (n *bandNames) read(b []byte) bool {
 		return false
 	case b[0] == 0:
 		n.text = append(n.text[:0], b[1:]...)
-	default:
+	case !bytes.Equal(b, n.packed):
 		n.text, err = unpacker.DecodeAll(b[1:], n.text[:0])
+	}
+	if n.packed = n.packed[:0]; err == nil {
+		n.packed = append(n.packed, b...)
 	}
 	r := codec.Reader{B: n.text}
 	for n.labels, n.numbers = n.labels[:0], n.numbers[:0]; len(r.B) > 0; {

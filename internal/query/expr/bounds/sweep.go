@@ -231,6 +231,8 @@ func (s *Sweep) Flush() {
 	s.groups = s.groups[:0]
 }
 
+var oneUnit = exact.OfWords(1, 0, 0)
+
 // addChanges adds so many series, given the digits of the sum of their changes.
 func (t *Tally) addChanges(c *cut, series int32, change int64, places int) {
 	t.count += series
@@ -240,7 +242,8 @@ func (t *Tally) addChanges(c *cut, series int32, change int64, places int) {
 	term, whole := exact.Scaled(change, places, c.times, c.over)
 	t.sum.Include(&term)
 	if !whole {
-		t.noteBulk(exact.Unit)
+		t.lossy++
+		t.lost.Include(&oneUnit)
 	}
 }
 
