@@ -22,3 +22,30 @@ func TestFallsAreTheValuesThatALowerOneFollows(t *testing.T) {
 		}
 	})
 }
+
+func TestATrendFollowsEachLane(t *testing.T) {
+	eitherWay(t, func(t *testing.T, r *rand.Rand) {
+		for range 300 {
+			var got, want Trend
+			got.Reset()
+			want.Reset()
+			rows := make([]Row, 2+r.IntN(9))
+			for i := range rows {
+				for lane := range rows[i] {
+					if rows[i][lane] = r.Int32N(2) * r.Int32N(5); rows[i][lane] > 0 {
+						want.take(lane, int32(7+i), rows[i][lane])
+					}
+				}
+			}
+			cut := 1 + r.IntN(len(rows)-1)
+			got.Follow(rows[:cut], 7)
+			got.Follow(rows[cut:], 7+cut)
+			for lane, n := range got.Count {
+				got.FirstRow[lane] *= min(n, 1) // which means nothing without a reading
+			}
+			if got != want {
+				t.Fatalf("%v gives %v, want %v", rows, got, want)
+			}
+		}
+	})
+}

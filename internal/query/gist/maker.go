@@ -19,8 +19,11 @@ const (
 
 // Maker makes gists from a view. It reuses its memory.
 type Maker struct {
-	series tile.Series
-	gists  []Gist
+	series   tile.Series
+	gists    []Gist
+	outliner tile.Outliner
+	piece    Gist
+	late     []Gist
 }
 
 // Make returns the gists of the sources from first on, one source after another, for as many of those before
@@ -47,6 +50,10 @@ func (m *Maker) Make(
 	most := min(tile.Lanes, mostSlots/int(length/period+1), mostGists/w.Buckets)
 	end = reader.Batch(first, end, max(most, 1))
 	m.gists = append(m.gists[:0], make([]Gist, (end-first)*w.Buckets)...)
+	if done, err := m.ofOutlines(ctx, reader, w, first, end, period); done || err != nil {
+		return m.gists, err
+	}
+	clear(m.gists)
 	for _, day := range reader.Days() {
 		rest := reader.Span().Intersect(model.Span{From: day, To: day + model.Day})
 		for !rest.Empty() {

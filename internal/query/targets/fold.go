@@ -48,7 +48,7 @@ func (w *Worker) addRow(source int, row *series.Row) error {
 	r, absent, limits := own.(*overRow), o.absent[0], model.SampleLimits(w.limits[source])
 	addSum := func(i int) {
 		b := model.SeriesBucket{Known: row.Counts[i], Value: exact.Decimal(row.Units[i], row.Places), Missing: absent[i].scrapes}
-		o.AddSeries(&r.allCells()[i], &b, limits)
+		o.AddSeries(r.cell(i), &b, limits)
 	}
 	if o.Over == model.OverAvg && o.Across.Sums() {
 		adder, means := model.NewMeanAdder(row.Places, limits, w.CellsOnly), r.allMeans()
@@ -59,21 +59,20 @@ func (w *Worker) addRow(source int, row *series.Row) error {
 		}
 		return err
 	}
-	cells := r.allCells()
 	for i, n := range row.Counts {
 		switch {
 		case n == 0:
 		case o.Over == model.OverCount:
-			o.AddSeries(&cells[i], &model.SeriesBucket{Known: n, Missing: absent[i].scrapes}, limits)
+			o.AddSeries(r.cell(i), &model.SeriesBucket{Known: n, Missing: absent[i].scrapes}, limits)
 		case o.Over == model.OverSum && absent[i].scrapes == 0:
-			o.Across.AddComplete(&cells[i], exact.Decimal(row.Units[i], row.Places), n, 1)
+			o.Across.AddComplete(r.cell(i), exact.Decimal(row.Units[i], row.Places), n, 1)
 		case o.Over.Sums():
 			addSum(i)
 		case absent[i].scrapes == 0:
-			o.Across.AddComplete(&cells[i], exact.Of(row.Values[i]), n, 1)
+			o.Across.AddComplete(r.cell(i), exact.Of(row.Values[i]), n, 1)
 		default:
 			b := model.SeriesBucket{Known: n, Value: exact.Of(row.Values[i]), Missing: absent[i].scrapes, OpenEnd: absent[i].lastHole > row.Times[i]}
-			o.AddSeries(&cells[i], &b, limits)
+			o.AddSeries(r.cell(i), &b, limits)
 		}
 	}
 	return err

@@ -100,7 +100,7 @@ func (w *Worker) addAbsences() {
 		for i, own := range o.absent[k] {
 			if own.scrapes > 0 {
 				all, limits := w.joinTerms(i, e.key.meets)
-				w.Across.Join(&r.allCells()[i], o.hidden(hiding{o.Reduction, float64(own.scrapes) * w.limits[source].MaxSeries, all.scrapes, limits}))
+				w.Across.Join(r.cell(i), o.hidden(hiding{o.Reduction, float64(own.scrapes) * w.limits[source].MaxSeries, all.scrapes, limits}))
 			}
 		}
 	}
@@ -286,7 +286,7 @@ func (w *Worker) finishTallies(by int64) {
 func (w *Worker) addTally(r *overRow, g *group, bucket int, t *tally) {
 	absent, limits := w.joinTerms(bucket, g.key.Fits)
 	t.Missing, t.OpenEnd = absent.scrapes, t.OpenEnd || absent.lastHole > t.last
-	w.over.AddSeries(&r.allCells()[bucket], &t.SeriesBucket, limits)
+	w.over.AddSeries(r.cell(bucket), &t.SeriesBucket, limits)
 }
 
 // add adds the samples that the window's lane has in a cut, which are later than any so far.

@@ -16,9 +16,11 @@ import (
 type overRow struct {
 	model.Reduction
 	buckets int
-	cells   []model.Cell
-	means   []model.MeanCell
-	counts  []counts
+	// cells has only those that are in use, and places one more than the place of each bucket's.
+	cells  []model.Cell
+	places []int32
+	means  []model.MeanCell
+	counts []counts
 	// hidden is for a shared row. It has what each cell adds to the bounds of a sum, or NaN if floats cannot tell that.
 	hidden [][2]float64
 }
@@ -30,7 +32,7 @@ func (c *counts) add(o counts) {
 }
 
 func (r *overRow) reset(reduction model.Reduction, buckets int) {
-	*r = overRow{reduction, buckets, r.cells[:0], r.means[:0], r.counts[:0], r.hidden[:0]}
+	*r = overRow{reduction, buckets, r.cells[:0], r.places[:0], r.means[:0], r.counts[:0], r.hidden[:0]}
 }
 
 func needed[T any](column *[]T, n int) []T {
@@ -40,28 +42,50 @@ func needed[T any](column *[]T, n int) []T {
 	return *column
 }
 
-func (r *overRow) allCells() []model.Cell     { return needed(&r.cells, r.buckets) }
 func (r *overRow) allMeans() []model.MeanCell { return needed(&r.means, r.buckets) }
 func (r *overRow) allCounts() []counts        { return needed(&r.counts, r.buckets) }
 
-// settled returns the cells, once they have the means too.
-func (r *overRow) settled() []model.Cell {
-	cells := r.allCells()
-	for i := range r.means {
-		r.means[i].AddTo(&cells[i])
+// cell returns that of a bucket. It lasts until the next call.
+func (r *overRow) cell(i int) *model.Cell {
+	place := &needed(&r.places, r.buckets)[i]
+	if *place == 0 {
+		r.cells = append(r.cells, model.Cell{})
+		*place = int32(len(r.cells))
 	}
-	r.means = r.means[:0]
-	return cells
+	return &r.cells[*place-1]
+}
+
+// hasSeries tells whether a bucket's cell has any.
+func (r *overRow) hasSeries(i int) bool {
+	if len(r.places) == 0 || r.places[i] == 0 {
+		return false
+	}
+	c := &r.cells[r.places[i]-1]
+	return c.Complete > 0 || c.Missing > 0
+}
+
+// read sets c to the cell of a bucket, with its means.
+func (r *overRow) read(c *model.Cell, i int) {
+	if len(r.places) > 0 && r.places[i] > 0 {
+		*c = r.cells[r.places[i]-1]
+	} else {
+		*c = model.Cell{}
+	}
+	if len(r.means) > 0 {
+		r.means[i].AddTo(c)
+	}
 }
 
 func (r *overRow) include(other row) {
 	o := other.(*overRow)
-	for i := range o.cells {
-		r.Across.Join(&r.allCells()[i], &o.cells[i])
+	for i, place := range o.places {
+		if place > 0 {
+			r.Across.Join(r.cell(i), &o.cells[place-1])
+		}
 	}
 	for i := range o.means {
 		if m := &o.means[i]; !m.IsEmpty() && !r.allMeans()[i].Join(m) {
-			m.AddTo(&r.allCells()[i])
+			m.AddTo(r.cell(i))
 		}
 	}
 	for i, c := range o.counts {
@@ -70,9 +94,10 @@ func (r *overRow) include(other row) {
 }
 
 func (r *overRow) append(b []byte, _ *Writer) []byte {
-	cells := r.settled()
-	for i := range cells {
-		b = cells[i].Append(b)
+	var c model.Cell
+	for i := range r.buckets {
+		r.read(&c, i)
+		b = c.Append(b)
 	}
 	for _, c := range r.allCounts() {
 		for _, n := range [...]int64{c.stored, c.missing, c.inTail} {
@@ -84,13 +109,13 @@ func (r *overRow) append(b []byte, _ *Writer) []byte {
 
 func (r *overRow) receive(data []byte) error {
 	var c model.Cell
-	own, cells, all := make([]counts, r.buckets), r.allCells(), r.allCounts()
-	for i := range cells {
+	own, all := make([]counts, r.buckets), r.allCounts()
+	for i := range own {
 		length := c.Read(data)
 		if length == 0 {
 			return codec.ErrMalformed
 		}
-		r.Across.Join(&cells[i], &c)
+		r.Across.Join(r.cell(i), &c)
 		own[i], data = counts{c.Stored, c.Missing, c.InTail}, data[length:]
 	}
 	rest := codec.Reader{B: data}
@@ -108,12 +133,13 @@ func (r *overRow) lacks() bool {
 }
 
 func (r *overRow) finish(b []byte, w *Writer, rounding bool) ([]byte, error) {
-	cells := r.settled()
+	w.cells = buffers.Sized(w.cells, r.buckets)
 	for i, n := range r.allCounts() {
-		c := &cells[i]
+		c := &w.cells[i]
+		r.read(c, i)
 		c.Stored, c.Missing, c.InTail = n.stored, n.missing, n.inTail
 	}
-	return w.columns.AppendCells(b, r.Reduction, cells, rounding), nil
+	return w.columns.AppendCells(b, r.Reduction, w.cells, rounding), nil
 }
 
 func (r *overRow) onlySamples() bool {
@@ -127,7 +153,7 @@ func (r *overRow) patch(b []byte, shared row, rounding bool) []byte {
 		hidden = o.hiddenOfSum()
 	}
 	for i := range means {
-		m, hasCell := &means[i], len(r.cells) > 0 && (r.cells[i].Complete > 0 || r.cells[i].Missing > 0)
+		m, hasCell := &means[i], r.hasSeries(i)
 		if m.IsEmpty() && !hasCell {
 			continue
 		}
@@ -145,12 +171,10 @@ func (r *overRow) patch(b []byte, shared row, rounding bool) []byte {
 
 // figuresWith returns those of a cell together with that of a shared row.
 func (r *overRow) figuresWith(o *overRow, i int, rounding bool) model.Figures {
-	var c model.Cell
-	if len(r.cells) > 0 {
-		c = r.cells[i]
-	}
-	r.means[i].AddTo(&c)
-	r.Across.Join(&c, &o.settled()[i])
+	var c, shared model.Cell
+	r.read(&c, i)
+	o.read(&shared, i)
+	r.Across.Join(&c, &shared)
 	if c.Missing = o.allCounts()[i].missing; c.Missing == 0 && r.Across == model.AcrossSum && !rounding {
 		sum := c.Exact.Float()
 		return model.Figures{Observed: sum, Lower: min(sum, math.MaxFloat64), Upper: max(sum, -math.MaxFloat64)}
@@ -166,13 +190,14 @@ func (r *overRow) hiddenOfSum() [][2]float64 {
 	if len(r.hidden) > 0 {
 		return r.hidden
 	}
-	cells := r.settled()
+	var c model.Cell
 	r.hidden = buffers.Sized(r.hidden, r.buckets)
 	for i, n := range r.allCounts() {
-		least, below := cells[i].Least.Over(1)
-		most, above := cells[i].Greatest.Over(1)
+		r.read(&c, i)
+		least, below := c.Least.Over(1)
+		most, above := c.Greatest.Over(1)
 		switch {
-		case below|above != 0 || cells[i].Complete|cells[i].Seen|cells[i].Certain != 0:
+		case below|above != 0 || c.Complete|c.Seen|c.Certain != 0:
 			r.hidden[i][0] = math.NaN()
 		case n.missing == 0:
 			r.hidden[i] = [2]float64{}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/query/level"
 	"github.com/lacuna-archive/lacuna/internal/query/subanswer"
+	"github.com/lacuna-archive/lacuna/model"
 )
 
 // A replica's reply is records. Each has a tag, a key, a number and some data.
@@ -39,6 +40,7 @@ func AppendReports(b []byte, metric uint32, write func([]byte) []byte) []byte {
 type Writer struct {
 	merger  level.Merger
 	columns subanswer.ColumnWriter
+	cells   []model.Cell
 	// shared is the sum of the rows that some open keys have in a stretch. Most groups of a block fit the same ones.
 	shared       row
 	stretch      int

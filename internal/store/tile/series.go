@@ -21,6 +21,8 @@ type Series struct {
 	// The runs lie in these, or in earlier ones that were too small.
 	values []float64
 	times  []int64
+	// Outliner, if set, takes the rows of groups in place of the runs.
+	Outliner *Outliner
 }
 
 // Reset prepares for the readings of some columns in a span.
@@ -41,7 +43,7 @@ func (s *Series) Forget() {
 			*runs = (*runs)[:0]
 		}
 	}
-	s.wanted = Set{}
+	s.wanted, s.Outliner = Set{}, nil
 }
 
 // Runs returns a column's readings, as runs that have only times and values and stay valid until the next
@@ -116,9 +118,13 @@ func (s *Series) AddGroup(g *dayfile.Group, columns []int16) error {
 	s.group.wantRows([]stretch{rows}, &lanes)
 	err := s.group.fetch()
 	for page := range lanes.pages() {
+		add := s.addSheet
+		if s.Outliner != nil {
+			add = s.outline
+		}
 		if err == nil {
 			s.group.turn(page)
-			err = s.addSheet(s.group, &s.group.shape, lanes[page], pageOf(columns, page))
+			err = add(s.group, &s.group.shape, lanes[page], pageOf(columns, page))
 		}
 	}
 	return err

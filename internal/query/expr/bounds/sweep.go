@@ -258,9 +258,11 @@ func (t *Tally) AddGist(f *WindowFunction, window model.Span, d *gist.Gist) bool
 		t.addSlope(line.slope, line.lost)
 		return true
 	}
-	var digits [3]int64
 	var c cut
-	places, _, ok := exact.AllDigits(digits[:], []float64{d.First, d.Last, d.Steps})
+	digits, places, ok := [3]int64{int64(d.First), int64(d.Last), int64(d.Steps)}, 0, true
+	if !isWhole(d.First) || !isWhole(d.Last) || !isWhole(d.Steps) {
+		places, _, ok = exact.AllDigits(digits[:], []float64{d.First, d.Last, d.Steps})
+	}
 	if f.Gist == gist.LastTwo && d.Last < d.First && countsUp(f.name) { // such a gist has no steps
 		digits[2] = digits[0]
 	}
