@@ -1,6 +1,7 @@
 package query
 
 import (
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -114,4 +115,38 @@ func TestGistsOfAFinePeriod(t *testing.T) {
 		}
 		return nil
 	}))
+}
+
+// Such sources lie in rows, which are reduced where they lie. Edges cut through the rows, within the reach of their jitter.
+func TestGistsOfRegularSourcesMatchTheSlowTwin(t *testing.T) {
+	const period, length = 2 * minute, 30 * model.Hour
+	rng, c := rand.New(rand.NewPCG(3, 6)), newCluster(t, 3)
+	var machines []wire.Machine
+	for i := range 80 {
+		machines = append(machines, machine(fmt.Sprintf("m%02d", i), []string{"whole", "tenths"}[i/70], period, -99, 9999))
+	}
+	c.declare(machines...)
+	var parts [3][]model.Fact
+	for k, m := range machines {
+		for _, f := range facttest.MostlyRegular(rng, c.source(m.Name).ID, period, start, int(length/period)) {
+			for i := range f.Values {
+				f.Values[i] = float64(4*(3*k-20+rng.IntN(5))) / []float64{1, 10}[k/70]
+			}
+			if part := (f.Time - start) / (11 * model.Hour); rng.IntN(12) > 0 {
+				parts[min(part, 2)] = append(parts[min(part, 2)], f)
+			}
+		}
+	}
+	for _, part := range []int{1, 0, 2} {
+		for _, s := range c.stores {
+			must(t, s.Flush())
+		}
+		c.save(parts[part]...)
+	}
+	tw := c.twin()
+	for i := range 40 {
+		step := pick(rng, period, model.Hour, 1+rng.Int64N(period<<rng.IntN(9)))
+		w := windowsFrom(start+rng.Int64N(length)-step, step, step+rng.Int64N(2)*rng.Int64N(step), 1+rng.IntN(20), gist.Kind(1+i%5))
+		tw.expectGists(t, c.nodes[0], "", w)
+	}
 }
