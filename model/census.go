@@ -68,7 +68,7 @@ func (n *holeTree) seek(p *position, time, period int64) bool {
 		return len(rest) > 0
 	}
 	i := n.passed(time, period)
-	p.passed.subtract(holeSums{inGaps: n.cut(i, len(n.Gaps)).Hidden(), gaps: int32(len(n.Gaps) - i)})
+	p.passed.subtract(holeSums{inGaps: n.hidden(i, len(n.Gaps)), gaps: int32(len(n.Gaps) - i)})
 	if i > 0 {
 		p.last = n.gap(i-1, period)
 	}
@@ -147,7 +147,7 @@ func (w *counting) forest(f forest) {
 
 func (w *counting) train(n *holeTree) {
 	first, i, j, end := n.touching(w.window, w.period)
-	w.whole.inGaps, w.whole.gaps = w.whole.inGaps+n.cut(i, j).Hidden(), w.whole.gaps+int32(j-i)
+	w.whole.inGaps, w.whole.gaps = w.whole.inGaps+n.hidden(i, j), w.whole.gaps+int32(j-i)
 	if first < i {
 		w.hole(n.gap(first, w.period))
 	}

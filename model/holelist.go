@@ -75,11 +75,10 @@ func (w *listing) train(n *holeTree) {
 	}
 	w.at, w.drift = n.to, n.drift
 	first, i, j, end := n.touching(w.window, w.period)
-	inside := n.cut(i, j)
 	if i < j {
-		w.Trains = append(w.Trains, inside)
+		w.Trains = append(w.Trains, n.cut(i, j))
 	}
-	hidden := inside.Hidden()
+	hidden := n.hidden(i, j)
 	w.gaps, w.hidden = w.gaps+int64(j-i), w.hidden+hidden
 	w.stored += w.inner.Intersect(Span{n.from, n.to}).Length() - hidden*w.period
 	if first < i {

@@ -121,6 +121,14 @@ func (n *holeTree) measure(period int64) {
 	n.since, n.gaps = n.from, int32(len(n.Gaps))
 }
 
+// hidden returns the slots of the gaps from i to j-1. It looks at those or at the others, whichever are fewer.
+func (n *holeTree) hidden(i, j int) int64 {
+	if 2*(j-i) <= len(n.Gaps) {
+		return n.cut(i, j).Hidden()
+	}
+	return n.inGaps - n.cut(0, i).Hidden() - n.cut(j, len(n.Gaps)).Hidden()
+}
+
 // guess returns about how many gaps lie before a time, without a look at them.
 func (n *holeTree) guess(t int64) int {
 	return int(float64(min(max(t, n.from), n.to)-n.from) / float64(n.to-n.from) * float64(len(n.Gaps)))

@@ -94,7 +94,7 @@ type worker struct {
 // maxPooled is the size of the largest buffer that is kept for later queries.
 const maxPooled = 4 << 20
 
-var workers = sched.Rooms[worker]{Keep: func(w *worker) bool { return cap(w.out) <= maxPooled }}
+var workers sched.Rooms[worker]
 
 // taskBytes is roughly what a task holds while it waits.
 const taskBytes = 8 << 10
@@ -136,7 +136,10 @@ func (sc *Scanner) runTasks(
 				return err
 			}
 			out.add(w.out)
-			if cap(w.out) > maxPooled || time.Since(start) > turnLength { // the reply keeps so large a buffer
+			if cap(w.out) > maxPooled { // the reply keeps so large a buffer
+				w.out = nil
+			}
+			if time.Since(start) > turnLength {
 				break
 			}
 		}
