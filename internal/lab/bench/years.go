@@ -88,7 +88,9 @@ func (y *Years) measure(ctx context.Context, out io.Writer, a *archive, days int
 			add(report.key+"_cpu", "their processor time, ms", first.cpu, bar{})
 			add(report.key+"_again_cpu", "the same when asked again", again.cpu, bar{})
 		}
-		return nil
+		after, err := fullestHeap(ctx, a.URLs())
+		add("heap_after", "a node's live heap just afterwards, MB", after/1e6, bar{})
+		return err
 	})
 	if err != nil {
 		return 0, err
