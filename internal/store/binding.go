@@ -143,10 +143,15 @@ func (s *Shard) bindingChore() *Chore {
 		if thawed == 0 && !s.shelfIsDue() {
 			return nil
 		}
-		return s.reseal()
+		if err := s.reseal(); err != nil || s.volumes.equal(b.set) {
+			return err
+		}
+		return errVolumeLost // so that the owner rests before it has that made again
 	}
 	return c
 }
+
+var errVolumeLost = errors.New("a volume of the index cannot be read")
 
 // reseal works the sources out again from the same files. The caller holds s.work.
 func (s *Shard) reseal() error {

@@ -20,7 +20,10 @@ func (r *Reader) stored(i int, span model.Span) (series.Stored, error) {
 		return series.Stored{}, nil
 	}
 	from, to := overlapping(r.parts, span)
-	for _, p := range r.parts[from:to] {
+	for k, p := range r.parts[from:to] {
+		if p.opened.Load() == nil {
+			r.openOld(r.parts[from+k:to], r.ids[i].Metric())
+		}
 		file, err := p.open()
 		if err != nil {
 			return series.Stored{}, r.shard.note(err)

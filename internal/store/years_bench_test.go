@@ -61,6 +61,18 @@ func openYears(b *testing.B, dir string) *replica {
 	return &replica{Shard: s, t: b}
 }
 
+// fillYears adds the days that a shard lacks, each as one part.
+func fillYears(b *testing.B, f *sim.Federation, dir string) {
+	r := openYears(b, dir)
+	defer r.Close()
+	for day, _ := r.Usage(); int64(day) < *yearsDays; day++ {
+		facts, _ := simulatedDay(f, int64(day))
+		r.Apply(facts)
+		must(b, r.Flush())
+	}
+	must(b, r.doChores())
+}
+
 // linked returns a copy of a shard's folder. Its files are never changed in place.
 func linked(b *testing.B, dir string) string {
 	other, err := os.MkdirTemp(filepath.Dir(dir), "copy")
@@ -93,14 +105,7 @@ func BenchmarkYears(b *testing.B) {
 	f, err := sim.New(sim.Config{Seed: 3, Machines: shardMachines, Streams: sim.AllStreams(origin)})
 	must(b, err)
 	dir := filepath.Join(cmp.Or(*yearsDir, b.TempDir()), fmt.Sprint(*yearsDays))
-	r := openYears(b, dir)
-	for day, _ := r.Usage(); int64(day) < *yearsDays; day++ {
-		facts, _ := simulatedDay(f, int64(day))
-		r.Apply(facts)
-		must(b, r.Flush())
-	}
-	must(b, r.doChores())
-	r.Close()
+	fillYears(b, f, dir)
 	dir, peer := linked(b, dir), openYears(b, linked(b, dir))
 	defer peer.Close()
 	measure := func(name string, do func()) {
@@ -109,6 +114,7 @@ func BenchmarkYears(b *testing.B) {
 		do()
 		b.ReportMetric((processorTime(b)-before).Seconds()*1000, name+"-ms")
 	}
+	var r *replica
 	without := liveHeap()
 	measure("start", func() { r = openYears(b, dir) })
 	defer r.Close()
