@@ -57,7 +57,7 @@ func TestPiecesJoinToTheWholeWhicheverHolesComeLater(t *testing.T) {
 		got, want := model.TimelineOf(period, model.Ending{}, holes), timelineIn(facts, model.Always)
 		digest := got.Digest(-1, model.Forever)
 		for _, pieces := range turns {
-			lacked, _ := got.Insert(pieces)
+			lacked, _ := got.Insert(new(model.HoleRoom), pieces)
 			digest += lacked
 		}
 		if !slices.Equal(allHoles(&got), allHoles(want)) || digest != want.Digest(-1, model.Forever) || digest != got.Digest(-1, model.Forever) {

@@ -21,19 +21,33 @@ func AppendLeaves(dst []byte, holes []Hole, period int64) []byte {
 	return dst
 }
 
-// leafUnpacker is the memory for the gaps of some packed leaves.
-type leafUnpacker struct{ room []Gap }
+// HoleRoom is memory for holes that are unpacked. Five years of a source take 60 KB, and fresh memory costs more than they do.
+type HoleRoom struct {
+	gaps  []Gap
+	trees forest
+	// These are for one call.
+	own, piece, all forest
+	loose           []Hole
+}
 
-func newLeafUnpacker(pieces ...[]byte) leafUnpacker {
-	size := 0
-	for _, packed := range pieces {
-		size += len(packed)
+// Reset spoils the timelines that have used it, and makes it free for others.
+func (r *HoleRoom) Reset() {
+	clear(r.trees)
+	r.gaps, r.trees = r.gaps[:0], r.trees[:0]
+}
+
+// take returns so many more items of some memory, which it replaces if that is full.
+func take[S ~[]T, T any](room *S, n int) S {
+	if cap(*room)-len(*room) < n {
+		*room = make(S, 0, max(n, 2*cap(*room)))
 	}
-	return leafUnpacker{make([]Gap, size/4)}
+	from := len(*room)
+	*room = (*room)[:from+n]
+	return (*room)[from : from+n : from+n]
 }
 
 // unpack appends what AppendLeaves has packed. Other bytes fail, or give meaningless holes.
-func (u *leafUnpacker) unpack(dst forest, b []byte, period int64) (_ forest, ok bool) {
+func (r *HoleRoom) unpack(dst forest, b []byte, period int64) (_ forest, ok bool) {
 	for ok = len(b) > 0; len(b) > 0; {
 		var v [5]int64
 		b = varints(b, &v)
@@ -55,7 +69,7 @@ func (u *leafUnpacker) unpack(dst forest, b []byte, period int64) (_ forest, ok 
 		dst = append(dst, holeTree{})
 		n := &dst[len(dst)-1]
 		n.Slot, n.epoch, n.drift, n.digest = slot, (slot-v[3])*period, (slot-v[4])*period, digest
-		n.Gaps, u.room = u.room[:gaps:gaps], u.room[gaps:]
+		n.Gaps = take(&r.gaps, int(gaps))
 		n.inGaps = unpackGaps(n.Gaps, body)
 		n.measure(period)
 	}
@@ -70,23 +84,21 @@ func unpackGaps(dst []Gap, b []byte) (hidden int64) {
 	return hidden
 }
 
-// UnpackLeaves appends the holes that AppendLeaves has packed.
-func UnpackLeaves(dst []Hole, b []byte, period int64) (_ []Hole, ok bool) {
-	var room [4]holeTree
-	u := newLeafUnpacker(b)
-	leaves, ok := u.unpack(room[:0], b, period)
-	return leaves.stretch(dst, -1, Forever, period), ok
+// UnpackLeaves appends the holes that AppendLeaves has packed. It resets the room.
+func (r *HoleRoom) UnpackLeaves(dst []Hole, b []byte, period int64) (_ []Hole, ok bool) {
+	r.Reset()
+	r.piece, ok = r.unpack(r.piece[:0], b, period)
+	return r.piece.stretch(dst, -1, Forever, period), ok
 }
 
 // Insert gives the timeline the inner holes of some pieces, each as AppendLeaves has packed them, in time order. Of a piece's
 // holes it may have the last already. It returns the digest of those that it lacked.
-func (t *Timeline) Insert(pieces [][]byte) (digest uint64, ok bool) {
-	own, u := t.closed.leaves(nil), newLeafUnpacker(pieces...)
-	all := make(forest, 0, len(own)+2*len(pieces)+1)
-	var piece forest
-	var loose []Hole // from leaves of its own that a piece cuts
+func (t *Timeline) Insert(r *HoleRoom, pieces [][]byte) (digest uint64, ok bool) {
+	r.own = t.closed.leaves(r.own[:0])
+	own, piece, all := r.own, r.piece, r.all[:0]
+	loose := r.loose[:0] // from leaves of its own that a piece cuts
 	for _, packed := range pieces {
-		piece, ok = u.unpack(piece[:0], packed, t.period)
+		piece, ok = r.unpack(piece[:0], packed, t.period)
 		if !ok {
 			return 0, false
 		}
@@ -94,7 +106,8 @@ func (t *Timeline) Insert(pieces [][]byte) (digest uint64, ok bool) {
 			if len(loose) == 0 && own[0].to < piece[0].from {
 				all = append(all, own[0])
 			} else {
-				loose = own[0].stretch(loose, -1, Forever, t.period)
+				r.loose = own[0].stretch(append(r.loose[:0], loose...), -1, Forever, t.period)
+				loose = r.loose
 			}
 		}
 		if len(loose) > 0 && loose[0].To <= piece.end() {
@@ -113,12 +126,23 @@ func (t *Timeline) Insert(pieces [][]byte) (digest uint64, ok bool) {
 		}
 		all = append(all, piece...)
 	}
-	all = append(appendLeaves(all, loose, t.period, false), own...)
-	for len(all) > fanout {
-		all = appendBranches(nil, all)
-	}
-	t.closed = all
+	r.piece, r.all = piece, append(appendLeaves(all, loose, t.period, false), own...)
+	t.closed = r.plant(r.all)
 	return digest, true
+}
+
+// plant returns the trees that have some leaves.
+func (r *HoleRoom) plant(leaves forest) forest {
+	level := take(&r.trees, len(leaves))
+	copy(level, leaves)
+	for len(level) > fanout {
+		above := take(&r.trees, (len(level)+fanout-1)/fanout)[:0]
+		for children := range slices.Chunk(level, fanout) {
+			above = append(above, newBranch(children))
+		}
+		level = above
+	}
+	return level
 }
 
 // leaves appends all that the trees have.

@@ -44,6 +44,7 @@ type joiner struct {
 	volumes      []joinedVolume
 	whole, piece outline
 	anchors      anchors
+	room         model.HoleRoom
 	restorer     model.Restorer
 	everything   cursors // once they are needed
 }
@@ -196,7 +197,7 @@ func (j *joiner) readPiece(v *joinedVolume, changes bool) error {
 		return nil
 	}
 	inner, err := v.inner(id)
-	if err == nil && !j.piece.unseal(inner) {
+	if err == nil && !j.piece.unseal(inner, &j.room) {
 		err = v.fail(codec.ErrMalformed)
 	}
 	if v.place >= 0 {

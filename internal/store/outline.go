@@ -68,9 +68,9 @@ func (o *outline) seal(dst []byte) []byte {
 }
 
 // unseal undoes that.
-func (o *outline) unseal(inner []byte) (ok bool) {
+func (o *outline) unseal(inner []byte, room *model.HoleRoom) (ok bool) {
 	tail := o.holes[len(o.holes)-1]
-	o.holes, ok = model.UnpackLeaves(o.holes[:o.kept], inner, o.period)
+	o.holes, ok = room.UnpackLeaves(o.holes[:o.kept], inner, o.period)
 	o.holes = append(o.holes, tail)
 	o.sealNothing()
 	return ok

@@ -78,6 +78,7 @@ func (r *Reader) Widen(i int, span model.Span) error {
 		whole = model.Span{From: min(whole.From, before.From), To: max(whole.To, before.To)}
 	}
 	src.timeline.Limit(whole)
+	src.endsWhole = false
 	if len(r.originals) == 0 {
 		r.originals = append(r.originals, r.sources...)
 	}

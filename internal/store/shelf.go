@@ -1,7 +1,10 @@
 package store
 
 import (
+	"cmp"
+	"slices"
 	"sort"
+	"sync"
 	"sync/atomic"
 
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
@@ -73,11 +76,14 @@ type loader struct {
 	*shelf
 	open   []*volumeReader // by place
 	pieces [][]byte
+	room   *model.HoleRoom // of loadAround
 	// coming are sources that will need much the same volumes.
 	coming []model.SourceID
 	// loaded, if set, keeps all that has been read, or has failed.
 	loaded map[innerName]loadedInner
 }
+
+var holeRooms = sync.Pool{New: func() any { return new(model.HoleRoom) }}
 
 type innerName struct {
 	id    model.SourceID
@@ -101,6 +107,10 @@ func (l *loader) close() {
 	for _, v := range l.open {
 		v.close()
 	}
+	if l.room != nil {
+		l.room.Reset()
+		holeRooms.Put(l.room)
+	}
 	if l.shelf != nil {
 		l.users.Add(-1)
 	}
@@ -108,11 +118,13 @@ func (l *loader) close() {
 }
 
 func (l *loader) inner(name innerName) ([]byte, error) {
+	if l.loaded == nil {
+		return l.read(name)
+	}
 	got, known := l.loaded[name]
 	if !known {
-		got.packed, got.err = l.read(name)
-	}
-	if l.loaded != nil {
+		packed, err := l.read(name)
+		got = loadedInner{slices.Clone(packed), err}
 		l.loaded[name] = got
 	}
 	return got.packed, got.err
@@ -131,8 +143,8 @@ func (l *loader) read(name innerName) (_ []byte, err error) {
 	return l.open[name.place].inner(name.id)
 }
 
-// load gives a source the holes of the volumes at some places. After an error the source is as it was.
-func (l *loader) load(src *source, from, to int) (bytes int64, _ error) {
+// load gives a source the holes of the volumes at some places, in a room or else in fresh memory. After an error the source is as it was.
+func (l *loader) load(src *source, from, to int, room *model.HoleRoom) (bytes int64, _ error) {
 	z := src.sealed
 	if z == nil || z.lastBefore(to) < from {
 		return 0, nil
@@ -147,7 +159,7 @@ func (l *loader) load(src *source, from, to int) (bytes int64, _ error) {
 		l.pieces, bytes = append(l.pieces, packed), bytes+int64(len(packed))
 		z.volumes.SetBit(&z.volumes, place, 0)
 	}
-	digest, ok := src.timeline.Insert(l.pieces)
+	digest, ok := src.timeline.Insert(cmp.Or(room, new(model.HoleRoom)), l.pieces)
 	if !ok {
 		return 0, l.open[src.sealed.firstFrom(from)].fail(codec.ErrMalformed)
 	}
@@ -180,7 +192,7 @@ func (l *loader) loadFor(src *source, facts []model.Fact) (bytes int64, _ error)
 	for i := range facts {
 		if f := &facts[i]; src.mayNeed(f) {
 			from, to := l.through(src, f.Time, f.Last())
-			n, err := l.load(src, from, to)
+			n, err := l.load(src, from, to, nil)
 			if err != nil {
 				return 0, err
 			}
@@ -190,12 +202,13 @@ func (l *loader) loadFor(src *source, facts []model.Fact) (bytes int64, _ error)
 	return bytes, nil
 }
 
-// hasAround tells, with no look at its holes, that a source needs nothing for [loader.loadAround].
+// hasAround tells, with no look at other memory, that a source needs nothing for [loader.loadAround].
 func (src *source) hasAround(span model.Span) bool {
-	return src.sealed == nil || src.sealed.keepsLast && span.From > src.sealed.span.To
+	return src.sealed == nil || src.endsWhole && span.From > src.timeline.Whole().From
 }
 
-// loadAround loads the holes that touch a span's slots, and the nearest on either side. It returns the time that they tell about.
+// loadAround loads the holes that touch a span's slots, and the nearest on either side. They last until the loader is
+// closed. It returns the time that they tell about.
 func (l *loader) loadAround(src *source, span model.Span) (whole model.Span, _ error) {
 	z, period := src.sealed, src.timeline.Period()
 	span = model.Span{From: max(span.From, 0), To: max(min(span.To, model.MaxTime), span.From, 0)}.Whole(period)
@@ -204,7 +217,10 @@ func (l *loader) loadAround(src *source, span model.Span) (whole model.Span, _ e
 	if kept := z.keepsLast && before == z.volumes.BitLen()-1; before >= 0 && !kept && src.timeline.After(l.volumes[before].span().To-1).To > span.From {
 		from = before
 	}
-	if _, err := l.load(src, from, to); err != nil || src.sealed == nil {
+	if l.room == nil {
+		l.room = holeRooms.Get().(*model.HoleRoom)
+	}
+	if _, err := l.load(src, from, to, l.room); err != nil || src.sealed == nil {
 		return model.Always, err
 	}
 	whole = model.Always
@@ -221,13 +237,13 @@ func (l *loader) loadAround(src *source, span model.Span) (whole model.Span, _ e
 func (l *loader) digest(src source, from, to int64) (uint64, error) {
 	if z := src.sealed; z != nil && z.span.From <= from {
 		_, end := l.touching(from, from)
-		if _, err := l.load(&src, 0, end); err != nil {
+		if _, err := l.load(&src, 0, end, nil); err != nil {
 			return 0, err
 		}
 	}
 	if z := src.sealed; z != nil && z.span.To > to {
 		first, _ := l.touching(to, to)
-		if _, err := l.load(&src, first, len(l.volumes)); err != nil {
+		if _, err := l.load(&src, first, len(l.volumes), nil); err != nil {
 			return 0, err
 		}
 	}

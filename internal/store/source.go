@@ -20,6 +20,7 @@ const (
 // Each fact of the head lies within one day.
 type source struct {
 	dirty      bool
+	endsWhole  bool    // nothing need be loaded for the time to which the timeline is limited
 	least, top float64 // of every stored value
 	headDays   daySet  // of the facts in the head
 	timeline   model.Timeline

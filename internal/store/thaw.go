@@ -98,6 +98,7 @@ func (src *source) limit() {
 		whole.From = src.sealed.span.To
 	}
 	src.timeline.Limit(whole)
+	src.endsWhole = src.sealed == nil || src.sealed.keepsLast
 }
 
 func (s *Shard) postpone(src *source, facts []model.Fact, why error) {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
 	"github.com/lacuna-archive/lacuna/internal/base/vfs"
 	"github.com/lacuna-archive/lacuna/model"
@@ -133,9 +134,10 @@ type volumeReader struct {
 	file   vfs.File
 	blocks []block // the last has the outlines
 	// rest is what follows a source, at, in a block.
-	block int
-	at    model.SourceID
-	rest  codec.Reader
+	block  int
+	at     model.SourceID
+	rest   codec.Reader
+	buffer []byte // has that block
 }
 
 type block struct {
@@ -149,7 +151,7 @@ func (f *folder) openVolume(name volumeName) (_ *volumeReader, err error) {
 	if v.file, err = f.fs.Open(v.path); err != nil {
 		return nil, v.fail(err)
 	}
-	r, err := v.read(block{offset: name.size - name.directory, size: name.directory, checksum: name.checksum})
+	r, err := v.read(nil, block{offset: name.size - name.directory, size: name.directory, checksum: name.checksum})
 	if err != nil {
 		v.close()
 		return nil, err
@@ -170,8 +172,8 @@ func (v *volumeReader) close() {
 
 func (v *volumeReader) fail(cause error) error { return &volumeError{v.name, v.path, cause} }
 
-func (v *volumeReader) read(b block) (codec.Reader, error) {
-	content := make([]byte, b.size)
+func (v *volumeReader) read(buffer []byte, b block) (codec.Reader, error) {
+	content := buffers.Sized(buffer, int(b.size))
 	if n, err := v.file.ReadAt(content, b.offset); n < len(content) {
 		return codec.Reader{}, v.fail(err)
 	}
@@ -181,7 +183,9 @@ func (v *volumeReader) read(b block) (codec.Reader, error) {
 	return codec.Reader{B: content}, nil
 }
 
-func (v *volumeReader) outlines() (codec.Reader, error) { return v.read(v.blocks[len(v.blocks)-1]) }
+func (v *volumeReader) outlines() (codec.Reader, error) {
+	return v.read(nil, v.blocks[len(v.blocks)-1])
+}
 
 // blockOf returns the one that has the inner holes of a source, if any does.
 func (v *volumeReader) blockOf(id model.SourceID) int {
@@ -199,15 +203,16 @@ func (v *volumeReader) expect(ids []model.SourceID) {
 	}
 }
 
-// inner returns the packed inner holes of a source that has some.
+// inner returns the packed inner holes of a source that has some. They last until the next call.
 func (v *volumeReader) inner(id model.SourceID) ([]byte, error) {
 	if v.block < 0 || id <= v.at || id >= v.blocks[v.block+1].first {
 		i := v.blockOf(id)
-		content, err := v.read(v.blocks[i])
+		content, err := v.read(v.buffer, v.blocks[i])
 		if err != nil {
+			v.block = -1
 			return nil, err
 		}
-		v.block, v.at, v.rest = i, v.blocks[i].first, content
+		v.block, v.at, v.rest, v.buffer = i, v.blocks[i].first, content, content.B
 	}
 	for len(v.rest.B) > 0 {
 		v.at += model.SourceID(v.rest.Uvarint())
@@ -226,7 +231,7 @@ func (f *folder) verifyVolume(name volumeName) error {
 	}
 	defer v.close()
 	for _, b := range append(v.blocks, block{size: int64(len(volumeMagic)), checksum: codec.Checksum([]byte(volumeMagic))}) {
-		if _, err := v.read(b); err != nil {
+		if _, err := v.read(nil, b); err != nil {
 			return err
 		}
 	}

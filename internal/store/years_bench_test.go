@@ -120,6 +120,14 @@ func BenchmarkYears(b *testing.B) {
 	defer r.Close()
 	b.ReportMetric((liveHeap()-without)/1e6, "heap-MB")
 
+	measure("holes", func() {
+		for ids := range slices.Chunk(r.Sources(), 128) {
+			reader, err := r.Read(ids, model.Always)
+			must(b, err)
+			reader.Close()
+		}
+	})
+
 	// The replica has missed an hour, and then taken a live reading of each source.
 	today, _ := simulatedDay(f, *yearsDays)
 	back := origin + *yearsDays*model.Day + model.Hour
