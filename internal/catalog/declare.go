@@ -229,11 +229,16 @@ func (e *entry) declareStream(at int, metric string, newTerm bool) *wire.Error {
 }
 
 // runsUntilPlannedEnd tells whether a new stream is that of a term whose end is yet to come, so that it goes on in the later
-// terms. One that is backdated with a start or a history is taken as a listing's, and is of its own term alone.
+// terms. One that is backdated with a start or a history is taken as a listing's, and is of its own term alone,
+// unless its sender may not have seen the term end.
 func (e *entry) runsUntilPlannedEnd(at int, metric uint32, in wire.Stream) bool {
 	_, isLater := e.sourceAfter(at, metric)
 	end := e.terms[at].End
-	return end != NoEnd && end > e.now && !isLater && (!e.backdate || in.Start == nil && in.History == nil)
+	if end == NoEnd || isLater {
+		return false
+	}
+	unseen := e.backdate && e.in.End == nil && in.End == nil && at < len(e.terms)-1 && 0 < e.seen && e.seen < e.terms[at].Amended
+	return unseen || end > e.now && (!e.backdate || in.Start == nil && in.History == nil)
 }
 
 // carryOn gives a new stream of the term with some index to all the later terms, as if they began after it.

@@ -49,3 +49,21 @@ func TestANewStreamNeedsASlotBeforeItsTermEnds(t *testing.T) {
 		}
 	}
 }
+
+func TestABackdatedStreamGoesOnInATermThatItsSenderHasNotSeen(t *testing.T) {
+	for _, since := range []int64{now - model.Hour/2, now + model.Hour} {
+		before := heldForAMinute(t)
+		s := declaredInTurn(t, before, wire.Machine{Name: "m", Term: 2, Since: &since})
+		added := wire.Machine{Name: "m", Term: 1, Streams: map[string]wire.Stream{"c": {Period: wire.Second, Start: new(int64(now - model.Hour))}}}
+		for seen, want := range map[uint64]bool{0: false, before.Version: true, s.Version: false} {
+			draft := s.Draft(now)
+			if err := draft.Declare(&wire.Declaration{Backdate: true, Seen: seen, Machines: []wire.Machine{added}}); err != nil {
+				t.Fatal(err)
+			}
+			terms := s.Apply(draft.Change()).Terms("m")
+			if got := len(terms[1].Streams) == len(terms[0].Streams); got != want {
+				t.Errorf("with version %d seen of %d, term 2 has %+v", seen, s.Version, terms[1].Streams)
+			}
+		}
+	}
+}

@@ -24,6 +24,8 @@ type declarer struct {
 	now, skew int64
 	// known holds the terms of the site's machines, or at least of those of the copies.
 	known map[string][]client.Machine
+	// seen is the earliest version of the inventory from which those come.
+	seen uint64
 	// tried holds the machines for which a term was considered, and foreign those that the token can
 	// neither move nor bring back.
 	tried, foreign map[string]bool

@@ -1,6 +1,7 @@
 package spool
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"iter"
@@ -16,6 +17,7 @@ import (
 // list learns which machines of the copies are declared. A machine is the spool's if it is at its site,
 // or if the spool has fed it at the site of one of its terms.
 func (d *declarer) list(ctx context.Context) error {
+	d.seen = 0
 	err := d.listOwn(ctx)
 	for i := range d.copies {
 		d.copies[i].ceded = d.copies[i].cededIn(d.known[d.copies[i].Machine])
@@ -142,6 +144,7 @@ func (d *declarer) listTerms(ctx context.Context, match string) (map[string][]cl
 	} else if err != nil {
 		return nil, err
 	}
+	d.seen = min(cmp.Or(d.seen, listing.Inventory), listing.Inventory)
 	for _, machine := range listing.Machines {
 		known[machine.Name] = append(known[machine.Name], machine)
 	}

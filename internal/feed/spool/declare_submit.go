@@ -51,7 +51,7 @@ func (d *declarer) declareFromFirst(ctx context.Context, machines []client.Machi
 	err := d.tell(ctx, d.archive, client.Declaration{Machines: machines})
 	startNow := client.HasCode(err, client.CodeFuture)
 	if client.HasCode(err, client.CodeBackdated) {
-		err = d.tell(ctx, d.archive, client.Declaration{Machines: machines, Backdate: true})
+		err = d.tell(ctx, d.archive, client.Declaration{Machines: machines, Backdate: true, Seen: d.seen})
 		startNow = client.HasCode(err, client.CodeBackdated) || client.HasCode(err, client.CodeForbidden)
 	}
 	if startNow {
