@@ -478,3 +478,37 @@ func TestAPartialAnswerIsAdvisedOnlyWhereItWorks(t *testing.T) {
 		}
 	})
 }
+
+// The level at the beginning of a term may be that of a late reading of the term before, which the question does not select.
+func TestAWaitRestsOnTheTermBeforeASeam(t *testing.T) {
+	withLateHour(t, 3, false, func(t *testing.T, h *lateHour) {
+		h.declare(client.Machine{Name: "moved", Site: "bude", Start: &h.from, Streams: map[string]client.Stream{
+			"jobs": {Period: client.Minute, Hold: 5 * client.Minute},
+		}})
+		h.write(h.run("moved", 0, 20))
+		h.declare(client.Machine{Name: "moved", Term: 2, Since: new(h.minute(30)), Labels: map[string]string{"rack": "new"}})
+		later := h.run("moved", 32, 60)
+		later.Epoch, later.Seq = h.minute(30), 1
+		h.write(later)
+		level := h.await(t.Context(), h.archive, client.Query{Metric: "jobs", Match: `{rack="new"}`, From: h.minute(30), To: h.to})
+		stillWaiting(t, level)
+		result, err := h.archive.Write(t.Context(), &client.Write{Marks: []client.Mark{{Machine: "moved", Metric: "jobs", Seq: 20, Through: h.minute(30)}}})
+		must(t, err)
+		must(t, result.Err())
+		level.returns(client.WaitedComplete, promptly)
+	})
+}
+
+func TestAWaitLeavesOutTimeThatIsVoidedMeanwhile(t *testing.T) {
+	withLateHour(t, 3, false, func(t *testing.T, h *lateHour) {
+		complete, good := h.await(t.Context(), h.archive, client.Query{Metric: "slurm_jobs"}), h.await(t.Context(), h.archive, client.Query{Metric: "jobs", Tolerance: "5.5"})
+		stillWaiting(t, complete, good)
+		h.expect(0, "machines void n2 --from 2027-01-01T11:50 --to 2027-01-01T12:00 --reason test --yes")
+		stillWaiting(t, complete, good)
+		h.deliver(40, 45)
+		good.returns(client.WaitedGoodEnough, promptly)
+		stillWaiting(t, complete)
+		h.deliver(45, 50)
+		complete.returns(client.WaitedComplete, promptly)
+	})
+}

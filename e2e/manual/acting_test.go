@@ -39,6 +39,7 @@ func TestASchedulerAndAnAlertRuleOutlastACutLinkAndAFailedNode(t *testing.T) {
 	c.awaitSaying("cat rounds", "0 site ayr troon\n")
 
 	troon.cut.Store(true)
+	troon.busy.Store(true)
 	c.crash(c.nodeWithAWait())
 	c.nodeWithAWait()
 	c.awaitSaying(c.local(`curl -s 127.0.0.1:7700/possible/api/v1/query -d 'query=sum by (site) (free_cpus) < 500'`), "troon")
@@ -88,7 +89,7 @@ func (c *cluster) nodeWithAWait() (found *node) {
 }
 
 // fedSite has one machine, with a reading each second since two hours ago. Those that it takes while its link is cut come later.
-type fedSite struct{ cut atomic.Bool }
+type fedSite struct{ cut, busy atomic.Bool }
 
 func (c *cluster) feedSite(name string) *fedSite {
 	site, archive, start := new(fedSite), c.client(patience, c.nodes...), time.Now().Add(-2*time.Hour).Truncate(time.Second)
@@ -103,15 +104,14 @@ func (c *cluster) feedSite(name string) *fedSite {
 		defer archive.Close()
 		unsent, free := client.Run{Machine: name, Metric: "free_cpus", Seq: 1, Time: start.UnixMilli()}, 800.0
 		for sleep.For(c.Context(), time.Second/2) == nil {
-			cut := site.cut.Load()
-			if cut {
+			if site.busy.Load() {
 				free = 100
 			}
 			taken := max(time.Now().UnixMilli()-unsent.Time, 0) / 1000
 			for int64(len(unsent.Values)) < taken {
 				unsent.Values = append(unsent.Values, free)
 			}
-			if cut || taken == 0 {
+			if site.cut.Load() || taken == 0 {
 				continue
 			}
 			if result, err := archive.Write(c.Context(), &client.Write{Runs: []client.Run{unsent}}); err == nil && result.Err() == nil {
