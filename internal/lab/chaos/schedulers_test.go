@@ -157,6 +157,17 @@ func checkGivenUp(ctx context.Context, node *client.Client, q client.Query, inve
 		return err
 	}
 	for _, r := range a.Sources {
+		if r.Target != "" { // a metric's report also has a tail for each stored scrape whose sample is not finite
+			own := client.Query{Metric: r.Target, Match: client.MatchMachines(r.Machine), From: q.From, To: q.To, Over: "count", Detail: q.Detail}
+			scrapes, err := node.Query(ctx, own)
+			if err != nil || scrapes.Inventory != inventory {
+				return err
+			}
+			r.Gaps, r.Tails = nil, nil
+			if i := slices.IndexFunc(scrapes.Sources, func(s client.Report) bool { return s.Term == r.Term }); i >= 0 {
+				r.Gaps, r.Tails = scrapes.Sources[i].Gaps, scrapes.Sources[i].Tails
+			}
+		}
 		var holes []model.Span
 		for _, gap := range r.Gaps {
 			holes = append(holes, model.Span{From: gap.From, To: gap.To})
