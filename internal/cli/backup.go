@@ -96,7 +96,7 @@ func (c *backupCmd) addNight(ctx context.Context, copier backup.Copier, archive 
 	if errors.Is(err, backup.ErrOtherShelf) {
 		return fmt.Errorf("%s: %w: check --url, restore from there first, or choose another place", c.File, err)
 	} else if err != nil {
-		return err
+		return fmt.Errorf("backing up to %s: %w", c.File, err)
 	}
 	_, err = fmt.Fprintf(console.Err, "Backed up night %s: %s. It added %s, and needs %s in all.\n",
 		night.Name, describeNight(night), humanize.Bytes(uint64(night.Added)), humanize.Bytes(uint64(night.Bytes)))
