@@ -106,3 +106,7 @@ Until the third set of features is on, nodes exchange that release's floats and 
 
 With six nodes upgraded one by one, 128 questions about cancelling, huge and unrounded values were put to every node at four stages. None was refused, and every bound held. A fifth
 of the cells had bounds that differed while both programs ran. Terms that cancel within a `min` or `max` level still got 503, which [the check](exact-sums-checked.md) mended.
+
+**Those bounds were a fault after all.** The last release's checker rejects a complete cell whose bounds differ, and now and then it met one: 0 within ±8.5·10⁻¹², for a machine that
+had a negative reading elsewhere. An old replica adds such slack freely, since its own asker would recount. A new asker now puts the whole question again by a method that only new nodes have, with exact sums.
+That is 70 lines, against the recount's several hundred. The bounds still differ where all of a shard's reachable replicas are old.

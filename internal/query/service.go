@@ -139,6 +139,7 @@ func New(cfg Config) *Service {
 	cfg.Transport.HandleLent(methodScan, e.guarded(e.serveScan))
 	cfg.Transport.HandleLent(methodTargets, e.guarded(e.serveTargets))
 	cfg.Transport.Handle(methodReadings, e.guarded(e.servePage))
+	cfg.Transport.HandleLent(methodExactScan, e.guarded(e.serveExactScan))
 	cfg.Transport.HandleLent(methodRecount, e.guarded(e.serveRecount))
 	cfg.Transport.HandleLent(methodWhole, e.guarded(e.serveWhole))
 	cfg.Transport.HandleLent(methodPoints, e.guarded(e.servePoints))

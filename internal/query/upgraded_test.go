@@ -1,0 +1,34 @@
+package query
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"testing"
+
+	"github.com/lacuna-archive/lacuna/internal/peer"
+	"github.com/lacuna-archive/lacuna/internal/placement"
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+func TestUpgradedNodesSettleWhatRoundingLeavesOpen(t *testing.T) {
+	c := newCluster(t, 5)
+	for i := range 24 {
+		c.declare(held(fmt.Sprint("m", i), fmt.Sprint("site", i), minute, 1, math.Inf(-1), math.Inf(1)))
+		c.save(c.run(fmt.Sprint("m", i), 1, 5, float64(i)-11.5))
+	}
+	c.latest().Features = placement.ToldFeatures - 1
+	for old, n := range append(c.nodes, nil) {
+		for _, q := range []wire.Query{{Over: "sum"}, {Then: "avg"}, {Then: "max"}} {
+			q.Metric, q.From, q.To, q.Step = "load", start, start+5*minute, wire.Minute
+			s := c.nodes[4].answer(t, Request{Query: q}, Binary).Series[0]
+			lower, upper := s.Lower[0], s.Upper[0]
+			if lower > 0 || upper < 0 || old < placement.Replicas && lower != upper {
+				t.Errorf("with %d nodes of the last release, %+v gives %v to %v", old, q, lower, upper)
+			}
+		}
+		if n != nil {
+			n.Transport.Handle(methodExactScan, func(context.Context, string, []byte) ([]byte, error) { return nil, peer.ErrUnreachable })
+		}
+	}
+}
