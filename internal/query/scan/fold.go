@@ -50,8 +50,14 @@ var stats = [...]tile.Stat{
 // blockFigures is the most sources times buckets in a block.
 const blockFigures = 44 << 10
 
-// batchSize returns the most sources that are folded together into so many buckets. They fill whole pages.
-func batchSize(buckets int) int { return max(blockFigures/buckets/tile.Lanes, 1) * tile.Lanes }
+// batchSize returns the most sources that are folded together into a grid. They fill whole pages. A bucket costs least if many share
+// it, so a long grid is rather cut into blocks, unless those would overlap.
+func batchSize(g *model.Grid) int {
+	if g.Partitions() {
+		return tile.MaxColumns
+	}
+	return min(max(blockFigures/g.Buckets/tile.Lanes, 1)*tile.Lanes, tile.MaxColumns)
+}
 
 // fold adds the sources from some index on, each to the row of cells that rows names for it.
 func (f *folder) fold(g model.Grid, first int, rows []uint8, r model.Reduction, cells []model.Cell) error {
@@ -59,7 +65,7 @@ func (f *folder) fold(g model.Grid, first int, rows []uint8, r model.Reduction, 
 		r.Over = model.OverCount
 	}
 	f.Reduction, f.target, f.buckets = r, cells, g.Buckets
-	blocks := (g.Buckets*min(len(rows), tile.Lanes)-1)/blockFigures + 1
+	blocks := (g.Buckets*min(len(rows), batchSize(&g))-1)/blockFigures + 1
 	size := (g.Buckets-1)/blocks + 1
 	for f.offset = 0; f.offset < g.Buckets; f.offset += size {
 		if block := g.Cut(f.offset, min(f.offset+size, g.Buckets)); block != f.grid {
@@ -68,7 +74,7 @@ func (f *folder) fold(g model.Grid, first int, rows []uint8, r model.Reduction, 
 		}
 		f.silences.reset()
 		for i, to := first, 0; i < first+len(rows); i = to {
-			to = f.reader.Batch(i, first+len(rows), batchSize(size))
+			to = f.reader.Batch(i, first+len(rows), batchSize(&g))
 			if err := f.foldBatch(i, rows[i-first:to-first]); err != nil {
 				return err
 			}

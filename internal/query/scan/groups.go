@@ -17,8 +17,6 @@ import (
 const (
 	lightTaskCost = 1500 * time.Microsecond
 	maxTaskCost   = 10 * time.Millisecond
-	// leastTaskCost is worth waking a core for.
-	leastTaskCost = 300 * time.Microsecond
 )
 
 // The store reads sources by the page, so a task has whole pages' worth unless that takes too long.
@@ -63,7 +61,7 @@ func taskSize(sources int, each time.Duration, idleCores int) int {
 		target = maxTaskCost
 	}
 	if idleCores > 1 { // smaller tasks cost more in all, so they are only for cores that have nothing else to do
-		target = min(target, max(total/time.Duration(idleCores), leastTaskCost))
+		target = min(target, max(total/time.Duration(idleCores), lightTaskCost))
 	}
 	return min(max(int(target/each)/pageSources, 1)*pageSources, maxTaskSources)
 }
@@ -125,7 +123,7 @@ func (s *scan) addSlice(shard int, selected *catalog.Selected) {
 // addTasks cuts the sources of a shard's slices into tasks of at most some size. Files keep a slice's sources side by
 // side, so a task has several slices only if it reads them all at once.
 func (s *scan) addTasks(shard int, selected []*catalog.Selected, size int) {
-	for together := min(size, batchSize(s.Buckets)); len(selected) > 0; {
+	for together := min(size, batchSize(&s.Grid)); len(selected) > 0; {
 		n := 1
 		for sources := len(selected[0].Sources); n < len(selected) && sources+len(selected[n].Sources) <= together; n++ {
 			sources += len(selected[n].Sources)
