@@ -212,8 +212,8 @@ func TestANightCostsWhatHasChanged(t *testing.T) {
 }
 
 func TestWhatHappensDuringANight(t *testing.T) {
-	// Each event comes between two nights, before the holes are read, and after the first readings are.
-	for _, when := range []string{"before", "listed", "reading"} {
+	// Each event comes between two nights, before the holes are read, after the first readings are, and after the last.
+	for _, when := range []string{"before", "listed", "reading", "read"} {
 		t.Run(when, func(t *testing.T) {
 			waittest.InVirtualTime(t, func(t *testing.T) {
 				cluster, m := nodetest.StartInMemory(t, 3), newMemory()
@@ -245,6 +245,12 @@ func TestWhatHappensDuringANight(t *testing.T) {
 					events()
 				case "listed":
 					progress = func(_, _ int64) { events() }
+				case "read":
+					progress = func(done, total int64) {
+						if done == total {
+							events()
+						}
+					}
 				case "reading":
 					store = afterFirstReadings(m, events)
 				}
@@ -254,6 +260,23 @@ func TestWhatHappensDuringANight(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAResetFollowsANightsLastRead(t *testing.T) {
+	waittest.InVirtualTime(t, func(t *testing.T) {
+		s, m, now := inMemory(t), newMemory(), model.Floor(time.Now().UnixMilli(), 1000)
+		s.declare(secondly("n1", now-model.Hour))
+		s.take("n1", 0, 1, now-model.Hour, 8)
+		s.take("n1", 0, 2, now+300_000, 50)
+		reset := sync.OnceFunc(func() { check(t, s.ResetMachine(t.Context(), "n1")) })
+		night, err := Copier{}.WriteNight(t.Context(), s.Client, Shelf{m}, func(done, total int64) {
+			if done == total {
+				reset()
+			}
+		})
+		check(t, err)
+		inMemory(t).restoreNight(m, night).expectState(0, s.state(0))
+	})
 }
 
 func TestDaysAndMachinesExpireDuringANight(t *testing.T) {

@@ -197,6 +197,11 @@ func TestBackupsAndPrunesRunSideBySide(t *testing.T) {
 		for _, run := range []func(Shelf){backUp, prune} {
 			atEveryCall(m, run, both, func(m *memory) { expectNoWaste(t, m) })
 		}
+		former := wholeNights(t, m).Finished
+		atEveryCall(m, backUp, func(shelf Shelf) error {
+			_, err := shelf.Prune(t.Context(), Policy{Drop: []string{former[0].Name, former[1].Name}}, false)
+			return err
+		}, func(m *memory) { expectNoWaste(t, m) })
 	})
 }
 
