@@ -285,6 +285,7 @@ func (f *federation) healAll() {
 	if len(f.restored) > 0 {
 		f.operate("machines", "vouch", "--yes")
 	}
+	f.retireRestoredSpares(f.base)
 	f.base, f.restored, f.rolledBack = nil, nil, false
 	exact := func(ctx context.Context) error {
 		f.doubtPauses()

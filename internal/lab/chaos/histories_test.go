@@ -320,6 +320,9 @@ func (f *federation) redeclare(h *history, what string) {
 		lanes = []*lane{l}
 	}
 	f.amend(h, lanes...)
+	if what == "retraction" {
+		f.record(h.forgetIDs)
+	}
 	f.historyChanged(h)
 }
 

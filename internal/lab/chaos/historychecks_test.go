@@ -56,6 +56,15 @@ func (f *federation) drawQuestionsOf(h *history) []client.Query {
 	return questions
 }
 
+// forgetIDs lets the next answers name their corrections otherwise. A retraction that is lost and made again is another one.
+func (h *history) forgetIDs() {
+	for _, a := range h.answers {
+		for i := range a.Corrections {
+			a.Corrections[i].ID = ""
+		}
+	}
+}
+
 // historyChanged asks every question while the new facts are in the heads. Day files must then give the same bits.
 func (f *federation) historyChanged(h *history) {
 	clear(h.answers)
@@ -134,6 +143,11 @@ func (f *federation) askHistory(ctx context.Context, h *history, node *client.Cl
 	}
 	a.Inventory = 0
 	if first, asked := h.answers[question]; asked {
+		for i := range min(len(first.Corrections), len(a.Corrections)) {
+			if c := &first.Corrections[i]; c.ID == "" {
+				c.ID, c.Made, c.By = a.Corrections[i].ID, a.Corrections[i].Made, a.Corrections[i].By
+			}
+		}
 		if d := difference("", f.surviving(*first, a, q.By[0], groups), f.surviving(*a, first, q.By[0], groups)); d != "" {
 			return breaks("the same facts give the same bits", "in %s, %s", question, d)
 		}

@@ -3,9 +3,11 @@ package chaos
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"slices"
 	"time"
 
+	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/feed/spool"
 	"github.com/lacuna-archive/lacuna/model"
 )
@@ -26,6 +28,24 @@ func (f *federation) noteStandIns() {
 		if m != nil && m.lostTerm {
 			m.renamed = true
 			m.excuse(vague, reason, model.Span{From: *in.Start, To: min(*cmp.Or(in.End, new(int64(model.MaxTime)))+step, model.MaxTime)})
+		}
+	}
+}
+
+// retireRestoredSpares does as lacuna status asks with the spare names that were in doubt at a backup, and whose ends are lost.
+// No backup is made beside a clone, so only false readings can have caused them.
+func (f *federation) retireRestoredSpares(b *backup) {
+	if b == nil || len(f.mistakes) == 0 {
+		return
+	}
+	var listing client.Listing
+	f.must(json.Unmarshal([]byte(f.operate("machines", "--format=json")), &listing))
+	for _, m := range listing.Machines {
+		caused := func(wrong *mistake) bool {
+			return wrong.source.machine.name == m.Labels[spool.SharedNameLabel] && wrong.written <= b.began
+		}
+		if m.Labels[spool.MaybeDoubleLabel] != "" && m.End == nil && *m.Start <= b.began+step && slices.ContainsFunc(f.mistakes, caused) {
+			f.operate("machines", "retire", m.Name, "--at=last", "--yes")
 		}
 	}
 }
