@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
+	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/internal/query/gist"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/model/exact"
@@ -111,7 +112,7 @@ func (s *Sweep) Apply(values []float64, points []Point, tallies []Tally) (left [
 		return s.left
 	}
 	s.digits = buffers.Sized(s.digits, len(values))
-	places, falls, ok := exact.AllDigits(s.digits, values)
+	places, falls, ok := s.setDigits(values)
 	risen := s.digits
 	if falls && countsUp(s.function.name) {
 		risen, ok = s.withoutResets()
@@ -135,6 +136,17 @@ func (s *Sweep) Apply(values []float64, points []Point, tallies []Tally) (left [
 		}
 	}
 	return s.left
+}
+
+// setDigits is [exact.AllDigits]. The first few values mostly show the places of all.
+func (s *Sweep) setDigits(values []float64) (places int, falls, ok bool) {
+	places, _, ok = exact.AllDigits(s.digits, values[:min(len(values), 8)])
+	if !ok || vector.ScaleAll(s.digits, values, exact.Power(places)) < len(values) {
+		return exact.AllDigits(s.digits, values)
+	}
+	least, most := vector.Bounds(s.digits)
+	fallen, _ := vector.Falls(values)
+	return places, fallen > 0 || least < 0, max(-least, most) < 1<<51
 }
 
 // applyApart is for a series that has digits only in some windows. A point is the same from a [Caller], but a term is not,
@@ -231,19 +243,15 @@ func (s *Sweep) Flush() {
 	s.groups = s.groups[:0]
 }
 
-var oneUnit = exact.OfWords(1, 0, 0)
-
 // addChanges adds so many series, given the digits of the sum of their changes.
 func (t *Tally) addChanges(c *cut, series int32, change int64, places int) {
 	t.count += series
-	if change == 0 {
-		return
-	}
-	term, whole := exact.Scaled(change, places, c.times, c.over)
-	t.sum.Include(&term)
-	if !whole {
-		t.lossy++
-		t.lost.Include(&oneUnit)
+	switch {
+	case change == 0:
+	case c.over%1000 == 0 && max(change, -change) < 1<<56:
+		t.changesFor(c.times, c.over).AddDecimal(change, places)
+	default:
+		t.addQuotient(exact.Scaled(change, places, c.times, c.over))
 	}
 }
 
