@@ -25,15 +25,6 @@ func Scaled(digits int64, places int, times, over int64) (_ Sum, whole bool) {
 	return s.signed(digits < 0), left == 0
 }
 
-// Scaled is the function of that name for a sum that is not wide.
-func (s Sum) Scaled(times, over int64) (_ Sum, whole bool) {
-	size, negative := s.size()
-	quotient, left := size.divided(uint64(over))
-	high, low := bits.Mul64(left, uint64(times))
-	more, left := bits.Div64(high, low, uint64(over))
-	return quotient.signed(negative).Times(times).Add(Sum{low: more}.signed(negative)), left == 0
-}
-
 // nearestWhole returns the whole number that is nearest to a value below 2⁵¹ in size.
 func nearestWhole(v float64) int64 {
 	const noFraction = 0x1.8p52

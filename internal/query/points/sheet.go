@@ -16,7 +16,7 @@ const (
 	// sheetTallies is about how many a sheet has before it is written.
 	sheetTallies = 1 << 15
 	// tallyBytes is the memory for one that is uncertain.
-	tallyBytes = 576
+	tallyBytes = 528
 )
 
 func (j *Job) takeSheet() *sheet {

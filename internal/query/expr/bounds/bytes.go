@@ -87,7 +87,6 @@ const (
 	hasSum = 1 << iota
 	hasLoss
 	hasRest
-	hasUndivided
 )
 
 // Append appends the tally.
@@ -101,13 +100,6 @@ func (t *Tally) Append(b []byte) []byte {
 	if t.lossy > 0 {
 		b[head] |= hasLoss
 		b = t.lost.Append(binary.AppendUvarint(b, uint64(t.lossy)))
-	}
-	if len(t.undivided) > 0 {
-		b[head] |= hasUndivided
-		b = binary.AppendUvarint(b, uint64(len(t.undivided)))
-	}
-	for _, u := range t.undivided {
-		b = u.changes.Append(binary.AppendUvarint(binary.AppendUvarint(b, uint64(u.times)), uint64(u.over)))
 	}
 	if u := t.rest; u != nil {
 		b[head] |= hasRest
@@ -125,11 +117,6 @@ func (t *Tally) Receive(r *codec.Reader) {
 	}
 	if head&hasLoss != 0 {
 		o.lossy, o.lost = int32(r.Uvarint()), readSum(r)
-	}
-	if head&hasUndivided != 0 {
-		for range r.Int(len(r.B)) {
-			t.changesFor(int64(r.Uvarint()), max(int64(r.Uvarint()), 1)).Include(new(readSum(r)))
-		}
 	}
 	if t.Join(&o); head&hasRest != 0 {
 		t.unsure().join(&unsure{readTerms(r), readTerms(r), ReadPoint(r), int64(r.Uvarint())})

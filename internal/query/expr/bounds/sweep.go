@@ -246,14 +246,17 @@ func (s *Sweep) Flush() {
 // addChanges adds so many series, given the digits of the sum of their changes.
 func (t *Tally) addChanges(c *cut, series int32, change int64, places int) {
 	t.count += series
-	switch {
-	case change == 0:
-	case c.over%1000 == 0 && max(change, -change) < 1<<56:
-		t.changesFor(c.times, c.over).AddDecimal(change, places)
-	default:
-		t.addQuotient(exact.Scaled(change, places, c.times, c.over))
+	if change == 0 {
+		return
+	}
+	term, whole := exact.Scaled(change, places, c.times, c.over)
+	if t.sum.Include(&term); !whole {
+		t.lossy++
+		t.lost.Include(&oneUnit)
 	}
 }
+
+var oneUnit = exact.OfWords(1, 0, 0)
 
 // AddGist adds the function of a window without doubts as a [Sweep] would, and tells whether it could. The gist must not
 // have rounded.

@@ -14,35 +14,7 @@ type Tally struct {
 	// So many of them came in bulk and were rounded, together by no more than lost.
 	lossy int32
 	lost  exact.Sum
-	// undivided has more of those in bulk. Series with even times mostly have the same fraction, so only their sum is divided.
-	undivided []undivided
-	rest      *unsure
-}
-
-// undivided is changes that have yet to be multiplied by times and divided by over.
-type undivided struct {
-	times, over int64
-	changes     exact.Sum
-}
-
-func (t *Tally) changesFor(times, over int64) *exact.Sum {
-	for i := range t.undivided {
-		if u := &t.undivided[i]; u.over == over && u.times == times {
-			return &u.changes
-		}
-	}
-	t.undivided = append(t.undivided, undivided{times: times, over: over})
-	return &t.undivided[len(t.undivided)-1].changes
-}
-
-var oneUnit = exact.OfWords(1, 0, 0)
-
-// addQuotient adds one that may have been cut to whole units.
-func (t *Tally) addQuotient(term exact.Sum, whole bool) {
-	if t.sum.Include(&term); !whole {
-		t.lossy++
-		t.lost.Include(&oneUnit)
-	}
+	rest  *unsure
 }
 
 // unsure has the other points of a tally.
@@ -166,19 +138,13 @@ func (t *Tally) Join(o *Tally) {
 	t.sum.Include(&o.sum)
 	t.lost.Include(&o.lost)
 	t.count, t.lossy = t.count+o.count, t.lossy+o.lossy
-	for _, u := range o.undivided {
-		t.changesFor(u.times, u.over).Include(&u.changes)
-	}
 	if o.rest != nil {
 		t.unsure().join(o.rest)
 	}
 }
 
 // Finish returns the aggregation of some name.
-func (t Tally) Finish(name string) Point {
-	for _, u := range t.undivided {
-		t.addQuotient(u.changes.Scaled(u.times, u.over))
-	}
+func (t *Tally) Finish(name string) Point {
 	var u unsure
 	if t.rest != nil {
 		u = *t.rest
