@@ -40,18 +40,20 @@ func split(all []expr.Series, variants []expr.Variant, at expr.Instants) iter.Se
 
 // figure returns one variant of a point, and whether it has that.
 func figure(p *bounds.Point, variant expr.Variant) (float64, bool) {
-	there := p.Presence != bounds.Absent
+	if p.Presence == bounds.Absent {
+		return 0, false
+	}
 	switch variant {
 	case expr.Lower:
-		return p.Outer().Lower + 0, there // which makes 0 of −0
+		return p.Outer().Lower + 0, true // which makes 0 of −0
 	case expr.Upper:
-		return p.Outer().Upper + 0, there
+		return p.Outer().Upper + 0, true
 	case expr.Missing:
-		return float64(p.Missing), there
+		return float64(p.Missing), true
 	case expr.Certain:
 		return 1, p.Presence == bounds.Certain
 	case expr.Possible:
-		return 1, there
+		return 1, true
 	}
-	return p.Value(), there && p.Settled()
+	return p.Value(), p.Settled()
 }

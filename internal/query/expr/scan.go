@@ -123,7 +123,7 @@ type filler struct {
 	counts *wire.Series
 }
 
-// fill sets the points of some cells, of which the first has a given index.
+// fill sets the points of some cells, which are absent so far, and of which the first has a given index.
 func (f filler) fill(points []bounds.Point, cells *wire.Series, first int) {
 	if f.ends.Step == 0 {
 		for i := range points {
@@ -132,8 +132,17 @@ func (f filler) fill(points []bounds.Point, cells *wire.Series, first int) {
 		return
 	}
 	points = points[f.skipped+first:]
-	for i := range cells.Observed {
-		points[i] = f.point(cells, i)
+	plain := f.counts == nil && !cells.Unseen && (!f.rounds || len(cells.Rounding) > 0)
+	for i, v := range cells.Observed {
+		switch complete := cells.Missing[i] == 0; { // points are dear to copy, so the usual ones are set in place
+		case complete && math.IsNaN(v):
+		case !complete || !plain || cells.Lower[i] != cells.Upper[i]:
+			points[i] = f.point(cells, i)
+		case f.rounds:
+			points[i].Set(v, cells.Rounding[i])
+		default:
+			points[i].Set(v, 0)
+		}
 	}
 }
 

@@ -83,6 +83,16 @@ func (p Point) Rounded(how model.Rounding) Point {
 	return p.between(model.Figures{Lower: least, Upper: most, Rounding: how}.Widest())
 }
 
+// Set makes an absent point that of a number which has been rounded in some way.
+func (p *Point) Set(v float64, how model.Rounding) {
+	if p.Lower, p.Upper, p.Presence = v, v, Certain; how == 0 {
+		return
+	}
+	if least, most := (model.Figures{Lower: v, Upper: v, Rounding: how}).Widest(); least < most {
+		p.lost, p.least, p.most = true, least, most
+	}
+}
+
 // Rough is Rounded where nothing tells how. It allows thousands of last digits, but none for a small bound that is a
 // multiple of 1/1024.
 func (p Point) Rough() Point {
