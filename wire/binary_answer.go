@@ -118,7 +118,7 @@ func AppendHoles(b []byte, r *Report) []byte {
 		if g.Epoch != p.Epoch {
 			p.Last = 0
 		}
-		b = codec.AppendUvarints(b, g.Epoch-p.Epoch, g.First-p.Last, g.Last-g.First, g.From-p.To, g.To-g.From)
+		b = appendNumbers(b, g.Epoch-p.Epoch, g.First-p.Last, g.Last-g.First, g.From-p.To, g.To-g.From)
 		p = g
 	}
 	for _, t := range r.Tails {
@@ -287,16 +287,16 @@ func (d *recordDecoder) holes(r *Report) {
 // fillHoles reads as many gaps and tails as a report has room for.
 func (d *recordDecoder) fillHoles(r *Report) {
 	r.Gaps, r.Tails = listed(r.Gaps), listed(r.Tails)
-	var epoch, last, to int64
-	var steps [5]int64
+	var g Gap
 	for i := range r.Gaps {
-		d.Uvarints(steps[:])
-		if steps[0] != 0 {
-			epoch, last = epoch+steps[0], 0
+		if moved := d.number(); moved != 0 {
+			g.Epoch, g.Last = g.Epoch+moved, 0
 		}
-		g, first, from := &r.Gaps[i], last+steps[1], to+steps[3]
-		last, to = first+steps[2], from+steps[4]
-		g.Epoch, g.First, g.Last, g.From, g.To = epoch, first, last, from, to
+		g.First = g.Last + d.number()
+		g.Last = g.First + d.number()
+		g.From = g.To + d.number()
+		g.To = g.From + d.number()
+		r.Gaps[i] = g
 	}
 	for i := range r.Tails {
 		r.Tails[i] = Tail{From: d.number(), To: d.number(), Epoch: d.number(), Seq: d.number()}

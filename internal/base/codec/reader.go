@@ -7,7 +7,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"math/bits"
-	"slices"
 )
 
 // ErrMalformed reports bytes that no encoder wrote.
@@ -40,31 +39,6 @@ func (r *Reader) Uvarint() (v uint64) {
 	}
 	r.B, r.failed = nil, true
 	return 0
-}
-
-// Uvarints fills dst. It is quicker than Uvarint where their lengths follow no pattern.
-func (r *Reader) Uvarints(dst []int64) {
-	at := 0
-	for i := range dst {
-		v, next := uvarint(r.B, at)
-		dst[i], at = int64(v), next
-	}
-	r.Bytes(at)
-}
-
-// AppendUvarints is the reverse. It may overwrite b's spare capacity.
-func AppendUvarints(b []byte, numbers ...int64) []byte {
-	b = slices.Grow(b, len(numbers)*binary.MaxVarintLen64)
-	for _, n := range numbers {
-		if uint64(n) >= 1<<28 {
-			b = binary.AppendUvarint(b, uint64(n))
-			continue
-		}
-		word := uint32(n&0x7f | n<<1&(0x7f<<8) | n<<2&(0x7f<<16) | n<<3&(0x7f<<24))
-		more := uint(bits.Len32(word|1)) / 8
-		b = binary.LittleEndian.AppendUint32(b, word|0x808080>>((24-8*more)%32))[:len(b)+1+int(more)]
-	}
-	return b
 }
 
 // Varint reads what binary.AppendVarint wrote.

@@ -212,16 +212,11 @@ func appendFewAbsent(b []byte, r *wire.Report) []byte {
 
 func appendHoles(b []byte, r *wire.Report) []byte {
 	b = append(b, `,"gaps":[`...)
-	var opening []byte // of the last gap
 	for i := range r.Gaps {
 		g, at := &r.Gaps[i], len(b)
 		b = digits.Reserve(b, 5*fieldRoom)
-		if i > 0 && g.Epoch == r.Gaps[i-1].Epoch {
-			copy(b[at:], opening)
-		} else {
-			opening = b[at:put(b, digits.PutInt(b, put(b, at, `{"epoch":`), g.Epoch), `,"first":`)]
-		}
-		at = digits.PutInt(b, at+len(opening), g.First)
+		at = digits.PutInt(b, put(b, at, `{"epoch":`), g.Epoch)
+		at = digits.PutInt(b, put(b, at, `,"first":`), g.First)
 		at = digits.PutInt(b, put(b, at, `,"last":`), g.Last)
 		at = digits.PutInt(b, put(b, at, `,"from":`), g.From)
 		at = digits.PutInt(b, put(b, at, `,"to":`), g.To)
