@@ -124,7 +124,7 @@ func (f *folder) addAmended(index, column int, row uint8, b *tile.Buckets) error
 		if err := f.learn(&k, index, window, holes, storedAt(b, at), stats[f.Over]); err != nil {
 			return err
 		}
-		f.addBucket(index, row, i, new(k.bucket()))
+		f.Add(f.cell(row, i), new(k.bucket()), s.limits)
 		f.holed[i].Flip(column)
 	}
 	return nil

@@ -107,6 +107,8 @@ func (f *folder) addColumns(b *tile.Buckets, first int, rows []uint8) error {
 	clear(f.irregular)
 	clear(stored)
 	f.members = f.members[:0]
+	l := &f.lanes
+	l.begin(b, sources, f.Over, f.table.Period, f.grid.Width)
 	for column, row := range rows {
 		if column%tile.Lanes == 0 {
 			for i := column; i < min(column+tile.Lanes, len(rows)); i++ {
@@ -122,8 +124,6 @@ func (f *folder) addColumns(b *tile.Buckets, first int, rows []uint8) error {
 		}
 		f.enrol(column, row)
 	}
-	l := &f.lanes
-	l.begin(b, sources, f.Over, f.table.Period, f.grid.Width)
 	for i := range f.holed {
 		l.moveTo(i * b.Stride)
 		vector.Add(stored, stored, l.sums.Counts)

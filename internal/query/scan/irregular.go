@@ -65,14 +65,10 @@ func (f *folder) addHoled(index, column int, row uint8, b *tile.Buckets, first, 
 		}
 		bucket.AtLeast, bucket.Missing, bucket.InTail = h.AtLeast, h.AtLeast+h.Doubtful, h.InTail
 		bucket.OpenEnd = f.Over == model.OverLast && h.LastFrom > b.Time[at]
-		f.addBucket(index, row, int(i), &bucket)
+		f.lanes.moveTo(int(i) * b.Stride)
+		f.lanes.addOne(f.cell(row, int(i)), f.Reduction, column, &bucket)
 		f.holed[i].Flip(column)
 	}
-}
-
-// addBucket adds the source with some index to bucket i of a row.
-func (f *folder) addBucket(index int, row uint8, i int, bucket *model.Bucket) {
-	f.Add(f.cell(row, i), bucket, f.sources[index].limits)
 }
 
 // spread shares out a source's holes among the buckets from first to end-1, but for those that it leaves to the

@@ -214,6 +214,20 @@ func (b *bucketLanes) addEach(c *model.Cell, r model.Reduction, p *pageLanes, la
 	}
 }
 
+// addOne is [model.Reduction.Add] for a lane that need not be regular. The bucket must be cut afresh after it.
+func (b *bucketLanes) addOne(c *model.Cell, r model.Reduction, column int, bucket *model.Bucket) {
+	page, lane := column/tile.Lanes, uint64(1)<<(column%tile.Lanes)
+	p := &b.pages[page]
+	if !b.inFloats || b.by != vector.OfMean || bucket.Stored == 0 || bucket.Missing == 0 || p.odd&lane != 0 || b.sources[column].Period != b.period {
+		r.Add(c, bucket, b.sources[column].limits)
+		return
+	}
+	p.Complete, p.Holed, p.Outside, b.sums.Slots = 0, lane, [2]uint64{}, float64(bucket.Stored+bucket.Missing)
+	b.sums.Take(page, page+1)
+	b.addHoled(c, r.Across, 1)
+	c.InTail += bucket.InTail
+}
+
 // addInFloats is addEach for so many lanes that have readings, and none or some missing. It follows [model.Over.Bounds].
 func (b *bucketLanes) addInFloats(c *model.Cell, across model.Across, m *rowSources, complete, holed int32) {
 	s := &b.sums

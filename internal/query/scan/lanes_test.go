@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/lacuna-archive/lacuna/internal/base/facttest"
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/store/tile"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/model/exact/exacttest"
@@ -17,6 +18,7 @@ func TestLanesAddUpAsSourcesDo(t *testing.T) {
 	const period = 10
 	rng := rand.New(rand.NewPCG(1, 2))
 	var b bucketLanes
+	stream := &catalog.Stream{Period: period}
 	for range 10_000 {
 		r := model.Reduction{Over: facttest.Overs[rng.IntN(len(facttest.Overs))],
 			Across: facttest.Acrosses[rng.IntN(len(facttest.Acrosses))]}
@@ -27,6 +29,7 @@ func TestLanesAddUpAsSourcesDo(t *testing.T) {
 		table.Reset(len(sources), 1, stats[r.Over])
 		kind := exacttest.Kinds[rng.IntN(len(exacttest.Kinds))]
 		for lane := range sources {
+			sources[lane].Stream = stream
 			sources[lane].limits = []model.Limits{{Min: 0, Max: 9}, {Min: -9, Max: -1}, {Min: math.Inf(-1), Max: math.Inf(1)},
 				{Min: 1e-3, Max: 1e15}}[rng.IntN(2+rng.IntN(21)/10)]
 			for slot, absent := from.Slot, rng.IntN(4); slot < to.Slot+int64(to.Offset); slot++ {
@@ -55,11 +58,19 @@ func TestLanesAddUpAsSourcesDo(t *testing.T) {
 		}
 		b.begin(&table, sources, r.Over, period, 6*period)
 		b.moveTo(0)
+		var got, want model.Cell
+		column := rng.IntN(len(sources))
+		one := model.Bucket{Stored: int64(table.Count[column]), Missing: rng.Int64N(4)}
+		one.InTail = rng.Int64N(one.Missing + 1)
+		if one.Stored > 0 {
+			one.Value = table.Figure(column)
+		}
+		b.addOne(&got, r, column, &one)
+		r.Add(&want, &one, sources[column].limits)
 		b.cut(&from, &to, new(tile.Set))
 		b.bare = rng.IntN(2) == 0
 		m := rowSources{first: rng.IntN(len(b.pages)), end: len(b.pages)}
 		var but tile.Set
-		var got, want model.Cell
 		for i := m.first; i < m.end; i++ {
 			m.sources[i], but[i] = (rng.Uint64()|rng.Uint64()>>rng.IntN(70))&b.pages[i].all, math.MaxUint64>>rng.IntN(200)
 			b.addEach(&want, r, &b.pages[i], m.sources[i]&^but[i])
