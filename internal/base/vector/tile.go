@@ -157,9 +157,8 @@ func (t *Tile) expand(from, to int) (changes []byte, stride int) {
 	masks, dst := t.masks[from*stride:to*stride], t.spread[from*stride*8:]
 	skip := ones(t.masks[:from*stride])
 	if accelerated {
-		end := min((skip+ones(masks)+1)>>1, len(t.changes))
-		if first := skip >> 1; first < end {
-			widenKernel(&t.wide[2*first], &t.changes[first], (*[16]int8)(t.steps), end-first)
+		if first := skip >> 1; first < len(t.changes) { // all that follow are widened sooner than the wanted ones are counted
+			widenKernel(&t.wide[2*first], &t.changes[first], (*[16]int8)(t.steps), len(t.changes)-first)
 		}
 		spreadKernel(&dst[0], &t.wide[skip], &masks[0], len(masks))
 		return t.spread[:], stride * 8
