@@ -73,6 +73,12 @@ Only the first and the last run were undisturbed. Between them the mean is 4% hi
 20% to 46% higher, while two undisturbed runs without schedulers differed by 55% there. So one pair meets the target for the mean, and the tail of wide questions is not shown to.
 If that is real, the likely cause is that one write to a popular site wakes hundreds of looks at once, ahead of wide work. They could be paced.
 
+Processor time is steadier. On a shared host, with two days of history and 20 questions a second, three alternating runs used 0.6, 0.7 and 0.7 cores without the
+schedulers, and 1.2 each with them. That is 8% of what the full mix takes. Their own 33 questions a second, each asked at least twice, are the largest part.
+
+The price of the 64th shows in the same set-up. One more question, with the same token, returned 23 to 30 ms after the write that completed it, five times of five.
+With a tolerance and a hole left, it took 14.7 s and 6.5 s just after all sites had returned, and then 0.13 s three times.
+
 ## Wrong guesses
 
 - **A missed change costs nothing if the first watch just counts as one.** That asks every question twice, and by estimate those tries alone would fill the 64th. The first try
