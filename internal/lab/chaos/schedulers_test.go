@@ -30,7 +30,8 @@ func newSchedulers() *schedulers {
 const (
 	mostSchedulers = 2
 	// A scheduler waits for schedulersWait. It must return early if its answer would have done all through the last noticedWithin.
-	schedulersWait, noticedWithin = 40 * client.Second, 14 * time.Second
+	// It ends before a watch would start afresh, which would hide a lost signal.
+	schedulersWait, noticedWithin = 29 * client.Second, 14 * time.Second
 )
 
 func pick[T any](s *schedulers, from ...T) T { return from[s.random.IntN(len(from))] }
