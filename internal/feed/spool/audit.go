@@ -129,6 +129,9 @@ func (s *Spool) beginAudit(archive *client.Client) (_ *audit, next recordlog.Pla
 		return nil, 0
 	}
 	plan.urgent = false
+	for _, source := range s.sources {
+		source.keptOverQuota = false
+	}
 	return &audit{
 		declarer: &declarer{Spool: s, archive: archive}, each: s.kept.From(plan.from), whole: plan.from == 0,
 		lacks: map[destination]*lack{}, diverted: map[uint64]*Source{},
@@ -460,6 +463,9 @@ func (a *audit) send(ctx context.Context, batch []acknowledged) error {
 		case wire.CodeDropped:
 			dropped = true
 		case client.CodeConflict, client.CodeExpired:
+		case client.CodeQuota:
+			a.found = true
+			a.awaitQuota(&write, refusal)
 		default:
 			a.found = true
 		}
@@ -472,6 +478,22 @@ func (a *audit) send(ctx context.Context, batch []acknowledged) error {
 		return a.send(ctx, batch[half:])
 	}
 	return nil
+}
+
+// awaitQuota has the source of a refused run watch for another quota, which calls for an audit.
+func (a *audit) awaitQuota(write *client.Write, refusal client.Refusal) {
+	if refusal.Run == nil {
+		return
+	}
+	run := &write.Runs[*refusal.Run]
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for to, l := range a.lacks {
+		if source := a.sources[to.source]; source != nil && l.name == (name{run.Machine, run.Metric}) {
+			source.keptOverQuota = true
+			a.warnOfQuota(source, refusal)
+		}
+	}
 }
 
 func (a *audit) compose(batch []acknowledged) client.Write {

@@ -214,7 +214,11 @@ func (d *declarer) adopt(source *Source) {
 		return
 	}
 	d.state.Archive = d.Spool.archive
+	quota := source.quota
 	source.adoptHolds(lives)
+	if source.keptOverQuota && source.quota != quota {
+		d.doubtArchive()
+	}
 	if source.double && !source.undecided { // it has been admitted as a machine of its own
 		source.double, d.renamed[source.local] = false, source.Machine
 	}

@@ -210,6 +210,10 @@ func (s *Spool) holdOverQuota(source *Source, e entry, refusal client.Refusal) {
 		source.overQuota = map[uint64]bool{}
 	}
 	source.overQuota[e.scrape.key] = true
+	s.warnOfQuota(source, refusal)
+}
+
+func (s *Spool) warnOfQuota(source *Source, refusal client.Refusal) {
 	if time.Since(source.warnedOfQuota) >= time.Minute {
 		source.warnedOfQuota = time.Now()
 		s.cfg.Log.Error("scrapes with too many series wait in the spool, and their time is a hole",

@@ -164,6 +164,8 @@ type Source struct {
 	overQuota     map[uint64]bool
 	quota         int
 	warnedOfQuota time.Time
+	// keptOverQuota says that the last audit has had kept scrapes refused for that quota.
+	keptOverQuota bool
 	// displaced is that of its machine; see [Spool.displaced].
 	displaced []*displacement
 	// confirmAt is the earliest time at which to compare ran with the listing again.
