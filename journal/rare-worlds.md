@@ -62,4 +62,7 @@ answers did not name, and a check of waits that took a stored unknown sample for
 
 ## What is left
 
-The last 1,200 fresh seeds found three faults of the system, so there are more. Seeds 1 to 320 passed with the first schedule.
+Seed 4071 still fails, with every schedule that we tried. An agent gets `--period 5s` while it is cut off, meets a clone, and goes on under a spare name. A reading between two
+ten-second slots is then not stored, and is no hole. We suspect that the spare name keeps the old period, but have not confirmed it.
+
+The last 1,200 fresh seeds found that and three other faults of the system, so there are more. Seeds 1 to 320 passed with the first schedule, before the last mend.
