@@ -31,6 +31,7 @@ type pool struct {
 	pruned        time.Time
 	turns         uint64 // counts the tasks that workers have begun
 	busy          int    // tasks that have a core
+	long          int    // those of them that are expected to take long; see long.go
 	closed        bool
 	workers       sync.WaitGroup
 }
@@ -52,6 +53,7 @@ type job struct {
 	// It lets later jobs pass until it is due.
 	came, due     time.Time
 	next, running int
+	spent         time.Duration // by the tasks that have ended
 	err           error
 	done          chan struct{}
 	rescuer       *time.Timer
@@ -155,6 +157,9 @@ const moment = 250 * time.Millisecond
 // next returns the job whose turn it is. A core that is free only while reads wait goes to the job with the fewest tasks
 // under way. One that waits for the disk would otherwise take every worker, and those with cached files wait beside idle cores.
 func (p *pool) next() *job {
+	if j := p.besideLong(); j != nil && p.busy >= p.owner.cores {
+		return j
+	}
 	q := p.leastServed()
 	if p.busy >= p.owner.cores && p.owner.reading.Load() > 0 {
 		return p.modestFirst(slices.MinFunc(q.jobs, func(a, b *job) int { return a.running - b.running }))
@@ -195,7 +200,7 @@ func (p *pool) behind() time.Duration {
 
 func (p *pool) hasCore() bool { return p.busy < p.owner.cores+int(p.owner.reading.Load()) }
 
-func (p *pool) mayBegin() bool { return len(p.queues) > 0 && p.hasCore() }
+func (p *pool) mayBegin() bool { return len(p.queues) > 0 && (p.hasCore() || p.besideLong() != nil) }
 
 func (p *pool) signal() {
 	if p.mayBegin() {
@@ -282,9 +287,10 @@ func (p *pool) serve() {
 		}
 		p.turns++
 		j := p.next()
-		p.busy++
+		long := p.longTasks(j)
+		p.busy, p.long = p.busy+1, p.long+long
 		p.step(j)
-		p.busy--
+		p.busy, p.long = p.busy-1, p.long-long
 	}
 }
 
@@ -303,6 +309,7 @@ func (p *pool) step(j *job) {
 		p.fair += took / sharing
 	}
 	p.charge(&j.Job, took)
+	j.spent += took
 	if err != nil {
 		p.stop(j, err)
 	}
