@@ -114,6 +114,40 @@ func TestABadImportIsUndoneThroughACutLinkAndAFailedNode(t *testing.T) {
 	})
 }
 
+// The stream has a reading of 1 in each slot of ten minutes. Rows with 5 replace some.
+func TestAReplacementLeavesNoPartOfASlotForOff(t *testing.T) {
+	withLateHour(t, 3, false, func(t *testing.T, h *lateHour) {
+		for _, c := range []struct {
+			machine        string
+			from, to, step int
+			want           string
+		}{
+			{"finer", 15, 25, 1, "[1 0 5 5 0 1 1 1] [1 9 5 5 9 1 1 1]"},
+			{"offset", 15, 35, 10, "[1 5 5 5 5 1 1 1] [1 5 5 5 5 1 1 1]"},
+		} {
+			stream := client.Stream{Period: 10 * client.Minute, Hold: 10 * client.Minute}
+			h.declare(client.Machine{Name: c.machine, Site: "bude", Start: &h.from, Streams: map[string]client.Stream{"load": stream}})
+			h.write(client.Run{Machine: c.machine, Metric: "load", Seq: 1, Time: h.from, Values: []float64{1, 1, 1, 1, 1, 1}})
+			rows, path := "time,value\n", filepath.Join(t.TempDir(), "load.csv")
+			for n := c.from; n < c.to; n += c.step {
+				rows += fmt.Sprintf("%d,5\n", h.minute(n))
+			}
+			must(t, os.WriteFile(path, []byte(rows), 0o600))
+			for range 2 {
+				h.expect(0, fmt.Sprintf("import %s --metric load --site bude --machine %s --period %dm --min 0 --max 9 --replace --reason x",
+					path, c.machine, c.step))
+				a, err := h.archive.Query(t.Context(), client.Query{
+					Metric: "load", Match: client.MatchMachines(c.machine), From: h.minute(5), To: h.minute(45), Step: 5 * client.Minute,
+				})
+				must(t, err)
+				if got := fmt.Sprint(a.Series[0].Lower, a.Series[0].Upper); got != c.want {
+					t.Errorf("%s rows give the bounds %s, want %s", c.machine, got, c.want)
+				}
+			}
+		}
+	})
+}
+
 // Machine v is voided from minute 20 to 30, and t is retired for that time. Both have a counter, as a stream and as a series.
 func TestVoidedTimeIsAnsweredLikeThatBetweenTwoTerms(t *testing.T) {
 	withLateHour(t, 3, false, func(t *testing.T, h *lateHour) {

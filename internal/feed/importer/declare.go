@@ -44,7 +44,10 @@ func (j *job) lookUp(ctx context.Context) error {
 	}
 	for _, s := range slices.Clone(j.sources) {
 		s.period = cmp.Or(int64(j.Resolution), s.finestPeriod())
-		s.metric = j.streamFor(s.machine, declared[s.machine])
+		s.metric, s.grid = j.streamFor(s.machine, declared[s.machine]), 1
+		if s.replaces() {
+			j.fitSlots(s, declared[s.machine])
+		}
 		s.start, s.end, s.own = model.Forever, model.Forever, model.Always
 		undeclared, terms := *s, []*source{s}
 		for i, term := range declared[s.machine] {
@@ -138,7 +141,7 @@ func (j *job) declare(ctx context.Context) error {
 	}
 	j.shareReaches()
 	for _, s := range j.sources {
-		if !s.hasRows && !s.isImplied || s.replaces() && s.reach <= s.seam {
+		if !s.hasRows && !s.isImplied || s.replaces() && s.replacesTo() <= s.seam {
 			continue
 		}
 		machine := client.Machine{Name: s.machine, Term: s.term, Site: j.Site}
@@ -167,7 +170,7 @@ func (j *job) declare(ctx context.Context) error {
 			}
 		}
 		if s.replaces() && s.end == model.Forever { // so that no later term has it, and nobody waits for more
-			stream.End = &s.reach
+			stream.End = new(s.replacesTo())
 		}
 		if !s.machineKnown {
 			machine.Start, machine.Feeder = &s.start, wire.ImportFeeder

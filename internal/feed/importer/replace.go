@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/big"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -74,6 +75,33 @@ func (j *job) streamFor(machine string, terms []client.Machine) string {
 
 func (s *source) replaces() bool { return wire.IsReplacement(s.metric) }
 
+// fitSlots has a replacement cover whole slots of what it replaces. Its void hides those, and what it left of them would
+// pass for time in which nothing was due. It takes that period if the rows fit it. Otherwise the rest of those slots is a tail.
+func (j *job) fitSlots(s *source, terms []client.Machine) {
+	for _, term := range terms {
+		for name, stream := range term.Streams {
+			counts := name == j.Metric || slices.ContainsFunc(j.voids[s.machine], func(c client.Correction) bool { return c.By == name })
+			life := model.Span{From: *cmp.Or(stream.Waiting, stream.History, stream.Start, term.Start), To: *cmp.Or(stream.End, term.End, new(int64(model.MaxTime)))}
+			if period := int64(stream.Period); counts && !life.Whole(period).Intersect(model.Span{From: s.first, To: s.last + s.interval}).Empty() {
+				s.grid = commonMultiple(s.grid, period)
+			}
+		}
+	}
+	if j.Resolution == 0 && s.period < s.grid && s.grid <= s.shortest {
+		s.period = s.grid
+	}
+	s.grid = commonMultiple(s.grid, s.period)
+}
+
+func commonMultiple(a, b int64) int64 {
+	return a / new(big.Int).GCD(nil, nil, big.NewInt(a), big.NewInt(b)).Int64() * b
+}
+
+// replacesTo returns a replacement's end. It takes no slot for the sake of its last row's hold alone.
+func (s *source) replacesTo() int64 {
+	return max(model.Floor(s.reach, s.grid), model.Ceil(s.last+1, s.grid))
+}
+
 // noteVoided counts the rows that would not count.
 func (j *job) noteVoided(s *source, rows []row) {
 	if s.replaces() {
@@ -104,7 +132,7 @@ func (j *job) replace(ctx context.Context) error {
 	var entries []client.Correction
 	id := wire.NewCorrectionID()
 	for _, s := range j.sources {
-		span := model.Span{From: max(s.start, s.seam), To: min(s.end, s.reach)}
+		span := model.Span{From: max(s.start, s.seam), To: min(s.end, s.replacesTo())}
 		if !s.replaces() || span.Empty() {
 			continue
 		}

@@ -32,6 +32,8 @@ type source struct {
 	// metric names the stream that takes the rows. reach is where the time ends that they speak of.
 	metric string
 	reach  int64
+	// grid is, for a replacement, a multiple of its period and of those that it replaces. Its edges lie on that.
+	grid int64
 
 	// machineKnown and stream tell what was declared before this import.
 	machineKnown bool
@@ -243,10 +245,11 @@ func (j *job) surveySource(ctx context.Context, s *source, advance func(int64)) 
 // begins returns the time from which the rows speak of the source. Blank rows count, unless they
 // are too near the first reading for another to have been due.
 func (s *source) begins() int64 {
+	first := s.first
 	if s.firstReading != 0 && s.firstReading-s.first < s.interval*3/4 {
-		return s.firstReading
+		first = s.firstReading
 	}
-	return s.first
+	return model.Floor(first, s.grid)
 }
 
 // finestPeriod returns the period for a new source. It can never be made finer, so it leaves room
