@@ -25,7 +25,7 @@ on another host, which kept no log. Neither failed when it was played again. So 
 | garbage collection, which empties pools and weak pointers | Every 15 s of virtual time, at a nanosecond at which nothing else is due |
 | a mutex's starvation mode, which reads the real clock | Never entered |
 | maps whose keys are pointers | They hash a draw that is kept for each object, and not its address |
-| paths | Relative to the run's folder |
+| paths; the environment and the time zone; the machine's uptime | Relative to the run's folder; fixed; virtual |
 
 Each turn has its own stream of draws, so that a host's longer name or another line in `/proc` changes nothing after it.
 

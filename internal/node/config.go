@@ -13,6 +13,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/base/marker"
 	"github.com/lacuna-archive/lacuna/internal/base/vfs"
 	"github.com/lacuna-archive/lacuna/internal/catalog"
+	"github.com/lacuna-archive/lacuna/internal/inventory/steady"
 )
 
 // Config describes a node. Its errors speak of the flags of "lacuna serve".
@@ -51,6 +52,8 @@ type Config struct {
 	Dial func(ctx context.Context, node, address string) (net.Conn, error)
 	// Now replaces the wall clock, which says what time it is. Waits and time-outs do not use it.
 	Now func() time.Time
+	// MachineUptime replaces the system's.
+	MachineUptime func() steady.Micros
 	// TidyEvery replaces the minutes that pass between checkpoints, and before expiry relies on a snapshot
 	// of the inventory. It is for tests in which days pass within seconds.
 	TidyEvery time.Duration

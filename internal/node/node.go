@@ -168,7 +168,7 @@ func (n *Node) assemble() (err error) {
 		FirstAdmin: firstAdmin, Key: key, Transport: n.transport, Logger: n.log, Registerer: n.registry, Now: cfg.Now, FS: cfg.FS,
 		CheckEnds: n.ingest.CheckEnds, SaveEnds: n.ingest.SaveEnds, Extents: n.ingest.Extents, Search: n.ingest.Search,
 		Shards: n.shardReports, Outliers: n.outliers,
-		Account: n.account, Reserve: n.reserve,
+		Account: n.account, Reserve: n.reserve, MachineUptime: cfg.MachineUptime,
 	})
 	if err != nil {
 		return err

@@ -70,7 +70,7 @@ func (k *Keeper) loadClock() error {
 	}
 	k.clock.began, k.clock.Clock = time.Now(), steady.New(file.State)
 	k.clock.record.writing, k.clock.record.booted = make(chan struct{}, 1), file.Booted
-	if up := k.cfg.machineUptime(); up > 0 && file.Booted != 0 {
+	if up := k.cfg.MachineUptime(); up > 0 && file.Booted != 0 {
 		k.clock.counted = file.Booted + up
 	}
 	return nil
@@ -155,7 +155,7 @@ func (k *Keeper) recordClock(r steady.Report, ahead time.Duration) {
 	}
 	record, s := &k.clock.record, r.State
 	record.saved, s.Leased = s, max(s.Leased, r.Shown, s.Time+steady.Of(ahead))
-	if up := k.cfg.machineUptime(); up > 0 && s.Basis == steady.Checked && k.Current().Features >= placement.ToldFeatures {
+	if up := k.cfg.MachineUptime(); up > 0 && s.Basis == steady.Checked && k.Current().Features >= placement.ToldFeatures {
 		record.booted = s.Time - up
 	}
 	err := writeSealed(k.cfg.FS, k.clockPath(), clockFile{clockFormat, s, record.booted})

@@ -128,7 +128,7 @@ func (c *cluster) open(name, dir string) (*testNode, error) {
 	cfg := Config{
 		Name: name, Addr: name + ":1", Dir: dir, Peers: c.founders, Transport: n.transport, Logger: log,
 		CheckEnds: allSaved, SaveEnds: allSaved, Shards: func() map[int]placement.ShardReport { return c.reports(name) },
-		machineUptime: func() steady.Micros { return steady.Of(time.Since(c.booted).Truncate(time.Second)) },
+		MachineUptime: func() steady.Micros { return steady.Of(time.Since(c.booted).Truncate(time.Second)) },
 	}
 	if c.adjust != nil {
 		c.adjust(&cfg)

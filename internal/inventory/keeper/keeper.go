@@ -102,14 +102,15 @@ type Config struct {
 	Registerer prometheus.Registerer
 	// Now replaces the wall clock.
 	Now func() time.Time
+	// MachineUptime replaces the system's.
+	MachineUptime func() steady.Micros
 	// FS replaces the file system of the ledger and the identity.
 	FS vfs.FS
 	// Reserve, if set, lets Raft write on a full disk.
 	Reserve *vfs.Reserve
 
-	lostAfter     time.Duration        // replaces defaultLostAfter
-	features      featureRange         // replaces this program's
-	machineUptime func() steady.Micros // replaces the system's
+	lostAfter time.Duration // replaces defaultLostAfter
+	features  featureRange  // replaces this program's
 }
 
 // Keeper is a node's inventory service. It is safe for concurrent use.
@@ -210,8 +211,8 @@ func (cfg *Config) complete() error {
 	if cfg.Logger == nil {
 		cfg.Logger = slog.New(slog.DiscardHandler)
 	}
-	if cfg.machineUptime == nil {
-		cfg.machineUptime = machineUptime
+	if cfg.MachineUptime == nil {
+		cfg.MachineUptime = machineUptime
 	}
 	if cfg.Now == nil {
 		cfg.Now = time.Now

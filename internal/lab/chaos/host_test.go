@@ -15,6 +15,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/base/marker"
 	"github.com/lacuna-archive/lacuna/internal/base/vfs/memfs"
+	"github.com/lacuna-archive/lacuna/internal/inventory/steady"
 	"github.com/lacuna-archive/lacuna/internal/lab/memnet"
 	"github.com/lacuna-archive/lacuna/internal/node"
 	"github.com/lacuna-archive/lacuna/internal/placement"
@@ -30,6 +31,8 @@ type host struct {
 	backup *image
 	// ahead is how far the wall clock is ahead of the true time.
 	ahead atomic.Int64
+	// booted is when its power last came on, in Unix milliseconds.
+	booted atomic.Int64
 	// features, if set, is the newest set that its program has.
 	features placement.Features
 	// tripIn, if set, becomes its life's crashIn when that next makes a day file.
@@ -78,7 +81,11 @@ func (w *world) newHost(name string, number int, peers map[string]string) *host 
 		Retention: retention, ReplaceAfter: replaceAfter, Markers: new(marker.Memory),
 		SealAtOnce: number%3 != 1, // so answers are compared between nodes that seal and one that does not
 		Now:        func() time.Time { return time.Now().Add(time.Duration(h.ahead.Load())).Round(0) },
+		MachineUptime: func() steady.Micros {
+			return steady.Of(time.Second + time.Since(time.UnixMilli(h.booted.Load())).Truncate(time.Second))
+		},
 	}
+	h.booted.Store(time.Now().Add(-time.Hour).UnixMilli())
 	return h
 }
 
@@ -207,6 +214,7 @@ func (h *host) cutPower() {
 func (h *host) crash() {
 	if l := h.life; l != nil {
 		l.crash()
+		h.booted.Store(time.Now().UnixMilli())
 		h.disk, h.cfg.Markers = h.disk.PowerCut(h.world.detail), new(marker.Memory)
 	}
 }

@@ -114,7 +114,7 @@ func run(t *testing.T, l list) outcome {
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
 	defer cancel()
 	cmd := exec.CommandContext(ctx, program, "-test.run=^TestPlay$", "-play", file)
-	cmd.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=off", fmt.Sprint("SCHEDULE=", *schedule), "TMPDIR=.")
+	cmd.Env = []string{"GOMAXPROCS=1", "GOGC=off", fmt.Sprint("SCHEDULE=", *schedule), "TMPDIR=.", "TZ=UTC"}
 	cmd.Dir = folder // so that paths are the same in every run
 	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGQUIT) }
 	log, err := cmd.CombinedOutput()
