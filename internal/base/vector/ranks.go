@@ -1,6 +1,9 @@
 package vector
 
-import "math"
+import (
+	"math"
+	"math/bits"
+)
 
 // Lasting says how long each of some levels lasts: a period, less what the first and the last of them lack.
 type Lasting struct{ Period, FirstLacks, LastLacks int64 }
@@ -44,4 +47,30 @@ func (r *Ranker) Reached(levels []float64, l Lasting, time int64, sign float64) 
 		return floor, int64(n)*l.Period < time
 	}
 	return rankKernel(&r.room[0], n, &l, time, floor, levels[0], levels[len(levels)-1], sign) * sign, true
+}
+
+// FewHeights is how many heights a [HeightCounts] tells apart.
+const FewHeights = 256
+
+// countsApart keeps the lanes from sharing few cache sets.
+const countsApart = FewHeights + 16
+
+// HeightCounts has how often each lane has had each height.
+type HeightCounts [Lanes + 1][countsApart]int32 // the last means nothing
+
+// Of returns the counts of a lane, which may be cleared.
+func (c *HeightCounts) Of(lane int) []int32 { return c[lane][:FewHeights] }
+
+// Add counts some lanes of some rows.
+func (c *HeightCounts) Add(lanes uint64, rows []NarrowRow) {
+	if n := len(rows) &^ 1; accelerated && n > 0 && lanes != 0 {
+		heightCountsKernel(c, &rows[0], n, lanes)
+		rows = rows[n:]
+	}
+	for r := range rows {
+		for left := lanes; left != 0; left &= left - 1 {
+			lane := bits.TrailingZeros64(left)
+			c[lane][uint8(rows[r][lane])]++
+		}
+	}
 }

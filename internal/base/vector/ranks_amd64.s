@@ -106,3 +106,47 @@ others:
 	VMOVSD       X2, ret+64(FP)
 	VZEROUPPER
 	RET
+
+// LANE takes the lowest lane out of AX, and sets where its heights end and where its counts are. If none is left, those mean nothing.
+#define LANE(heights, counts) \
+	TZCNTQ AX, BX;                             \
+	BLSRQ  AX, AX;                             \
+	IMUL3Q $(4*const_countsApart), BX, counts; \
+	ADDQ   c+0(FP), counts;                    \
+	ANDL   $(const_Lanes-1), BX;               \
+	LEAQ   (DX)(BX*2), heights
+
+#define ROW (2*const_Lanes)
+
+// func heightCountsKernel(c *HeightCounts, rows *NarrowRow, n int, lanes uint64)
+TEXT ·heightCountsKernel(SB), NOSPLIT, $0-32
+	MOVQ lanes+24(FP), AX
+
+three:
+	MOVQ  n+16(FP), CX
+	IMULQ $ROW, CX
+	MOVQ  rows+8(FP), DX
+	ADDQ  CX, DX
+	NEGQ  CX
+	LANE(R8, R11)
+	LANE(R9, R12)
+	LANE(R10, R13)
+
+rows:
+	MOVBLZX (R8)(CX*1), BX
+	MOVBLZX (R9)(CX*1), DX
+	MOVBLZX (R10)(CX*1), SI
+	MOVBLZX ROW(R8)(CX*1), DI
+	MOVBLZX ROW(R9)(CX*1), R14
+	MOVBLZX ROW(R10)(CX*1), R15
+	INCL    (R11)(BX*4)
+	INCL    (R12)(DX*4)
+	INCL    (R13)(SI*4)
+	INCL    (R11)(DI*4)
+	INCL    (R12)(R14*4)
+	INCL    (R13)(R15*4)
+	ADDQ    $(2*ROW), CX
+	JNZ     rows
+	TESTQ   AX, AX
+	JNZ     three
+	RET

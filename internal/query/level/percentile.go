@@ -2,7 +2,10 @@ package level
 
 import (
 	"math"
+	"slices"
+	"unsafe"
 
+	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/model"
 )
@@ -13,6 +16,8 @@ type levels struct {
 	p, length int64
 	period    int64 // of the slots, once there are any
 	slots     []float64
+	equal     []timed // further slots, by their level
+	place     int     // of the last that was added
 	// So many slots were left out, and count as the bound. Sign is 1 if they lay at or below it, and else -1.
 	dropped     int64
 	bounded     bool
@@ -48,7 +53,7 @@ const leastPruned = 256
 
 // reset prepares for percentile p of a bucket of some length.
 func (l *levels) reset(p, length int64) {
-	*l = levels{p: p, length: length, slots: l.slots[:0], budget: l.budget, sign: math.Copysign(1, float64(p-50)), limit: leastPruned}
+	*l = levels{p: p, length: length, slots: l.slots[:0], equal: l.equal[:0], budget: l.budget, sign: math.Copysign(1, float64(p-50)), limit: leastPruned}
 }
 
 // neededSlots returns how many slots, counted from the nearer end of a bucket's levels, surely reach to percentile p.
@@ -81,7 +86,8 @@ func (l *levels) grow(size int) bool {
 // release gives the slots' memory back.
 func (l *levels) release() {
 	units.Put(l.slots)
-	l.slots = nil
+	timeds.Put(l.equal)
+	l.slots, l.equal = nil, nil
 }
 
 // add adds some levels that each last for a period, which is the same in every call.
@@ -151,6 +157,46 @@ func (l *levels) drops(furthest float64, slots int64) bool {
 	return true
 }
 
+// furthestDropped returns the bound, or an infinity that all levels are beyond.
+func (l *levels) furthestDropped() float64 {
+	if !l.bounded {
+		return math.Inf(-1) * l.sign
+	}
+	return l.bound
+}
+
+var timeds buffers.Of[timed]
+
+// addEqual adds so many slots of one level. Levels mostly rise, and come again. So the first ones are kept in order, to be found.
+func (l *levels) addEqual(level float64, slots int64) {
+	const fewest, mostSorted = 80, 320
+	if l.drops(level, slots) {
+		return
+	}
+	sorted := l.equal[:min(len(l.equal), mostSorted)]
+	if l.place > len(sorted) || l.place > 0 && sorted[l.place-1].value >= level {
+		l.place = 0
+	}
+	for l.place < len(sorted) && sorted[l.place].value < level {
+		l.place++
+	}
+	if l.place < len(sorted) && sorted[l.place].value == level {
+		sorted[l.place].length += slots * l.period
+		return
+	}
+	if n := len(l.equal); n == cap(l.equal) {
+		if !l.budget.take(int64(max(n, fewest)) * int64(unsafe.Sizeof(timed{}))) {
+			return
+		}
+		l.equal = timeds.Moved(l.equal, n+max(n, fewest))
+	}
+	at := l.place
+	if len(l.equal) >= mostSorted {
+		at = len(l.equal)
+	}
+	l.equal = slices.Insert(l.equal, at, timed{value: level, length: slots * l.period})
+}
+
 // moveBound sets it to a level that has at least some of the slots at or beyond it, and if it can at most some more.
 func (l *levels) moveBound(needed, most int) {
 	low, high := vector.Extremes(l.slots)
@@ -190,25 +236,41 @@ func (l *levels) percentile(others []timed, isUpper bool) float64 {
 	l.slots = slots[:len(l.slots)]
 	low, high := vector.Extremes(slots)
 	all := [2]int64{int64(len(l.slots)) * l.period} // the time that is certain, and that which is open
-	for _, o := range others {
-		low, high = min(low, o.value), max(high, o.value)
-		all[index(o.open)] += o.length
+	lists := [...][]timed{others, l.equal}
+	for _, list := range lists {
+		for _, o := range list {
+			low, high = min(low, o.value), max(high, o.value)
+			all[index(o.open)] += o.length
+		}
 	}
 	if low > high {
 		return math.NaN()
 	}
+	repeats, passed := len(slots)-len(l.slots), 0
+	var room []float64
+	if len(slots) > leastPruned {
+		room = units.Get(len(slots))
+		defer units.Put(room)
+	}
 	for pass := 0; low < high; pass++ {
+		if pass%3 == 2 && len(slots) > leastPruned { // most slots lie outside the range by now
+			rest := vector.AppendBeyond(room, slots[:len(slots)-repeats], math.Nextafter(low, math.Inf(-1)), 1)
+			passed += len(slots) - repeats - len(rest)
+			slots, repeats = vector.AppendBeyond(room, rest, math.Nextafter(high, math.Inf(1)), -1), 0
+		}
 		pivot := between(low, high, pass)
 		count, below, above := vector.Split(slots, pivot)
 		if count > 0 && slots[0] <= pivot {
-			count -= len(slots) - len(l.slots)
+			count -= repeats
 		}
-		time := [2]int64{int64(count) * l.period}
-		for _, o := range others {
-			if o.value <= pivot {
-				time[index(o.open)], below = time[index(o.open)]+o.length, max(below, o.value)
-			} else {
-				above = min(above, o.value)
+		time := [2]int64{int64(passed+count) * l.period}
+		for _, list := range lists {
+			for _, o := range list {
+				if o.value <= pivot {
+					time[index(o.open)], below = time[index(o.open)]+o.length, max(below, o.value)
+				} else {
+					above = min(above, o.value)
+				}
 			}
 		}
 		reached := model.Reaches(l.p, false, time[0], time[1], all[0])

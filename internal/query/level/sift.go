@@ -93,8 +93,13 @@ type sieve struct {
 	period int64
 }
 
-func (s sieve) Drops(share int16, furthest float64, readings int64) bool {
-	return s.alone[share].stored.drops(furthest, readings)
+func (s sieve) Bound(share int16) float64 { return s.alone[share].stored.furthestDropped() }
+
+func (s sieve) Drop(share int16, readings int64) { s.alone[share].stored.dropped += readings }
+
+func (s sieve) TakeEqual(share int16, value float64, readings int64) {
+	took(ByCountingHeights)
+	s.alone[share].stored.addEqual(value, readings)
 }
 
 func (s sieve) Take(share int16, values []float64) { s.alone[share].stored.add(values, s.period) }

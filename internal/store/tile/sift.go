@@ -1,6 +1,7 @@
 package tile
 
 import (
+	"math"
 	"math/bits"
 	"sync"
 
@@ -12,10 +13,14 @@ import (
 
 // Sieve wants only the furthest values of each share, and not their times.
 type Sieve interface {
-	// Drops tells whether it can do without so many readings, given the furthest of them. If so, it has counted them.
-	Drops(share int16, furthest float64, readings int64) bool
+	// Bound returns the furthest value that it can do without, which may be an infinity.
+	Bound(share int16) float64
+	// Drop counts so many readings that are not beyond that.
+	Drop(share int16, readings int64)
 	// Take takes some values, which last until it returns.
 	Take(share int16, values []float64)
+	// TakeEqual takes so many readings of one value.
+	TakeEqual(share int16, value float64, readings int64)
 }
 
 type sifting struct {
@@ -26,7 +31,14 @@ type sifting struct {
 	// kept has the rows of each block in which some lanes were not dropped, and lanes has those.
 	kept  []stretch
 	lanes []uint64
+	// The readings of a lane with few heights are only counted by height. Counts is all 0 between pages.
+	counted  uint64
+	greatest row
+	counts   vector.HeightCounts
 }
+
+// A lane is counted if its heights are below [vector.FewHeights], and the group has rowsPerHeight for each.
+const rowsPerHeight = 8
 
 var siftings = sync.Pool{New: func() any { return new(sifting) }}
 
@@ -34,7 +46,14 @@ var siftings = sync.Pool{New: func() any { return new(sifting) }}
 // A lane's share may be -1, for none.
 func Sift(g *dayfile.Group, shares []int16, span model.Span, furthest Stat, to Sieve) error {
 	w := siftings.Get().(*sifting)
-	defer siftings.Put(w)
+	err := w.sift(g, shares, span, furthest, to)
+	if err == nil { // else it may have counts left
+		siftings.Put(w)
+	}
+	return err
+}
+
+func (w *sifting) sift(g *dayfile.Group, shares []int16, span model.Span, furthest Stat, to Sieve) error {
 	s := &w.sheet
 	if err := s.open(g); err != nil {
 		return err
@@ -49,15 +68,21 @@ func Sift(g *dayfile.Group, shares []int16, span model.Span, furthest Stat, to S
 	}
 	for page := range lanes.pages() {
 		s.turn(page)
-		s.page.Bases.Unpack(w.bases[:s.page.Lanes], 0)
+		s.scale(&w.bases, &w.greatest)
 		w.dropBlocks(lanes[page], pageOf(shares, page), rows, furthest, to)
 		var own Set
 		own[page], s.wanted = lanes[page], s.wanted[:0]
 		s.wantRows(w.kept, &own)
 		s.check(s.fetch())
+		narrow := w.findCounted()
 		for i := 0; i < len(w.kept) && s.err == nil; i++ {
-			w.give(w.lanes[i], pageOf(shares, page), w.kept[i], to)
+			if narrow {
+				w.countNarrow(w.lanes[i], w.kept[i])
+			} else {
+				w.give(w.lanes[i], pageOf(shares, page), w.kept[i], to)
+			}
 		}
+		w.giveCounts(pageOf(shares, page), to)
 		if s.err != nil {
 			return s.err
 		}
@@ -65,24 +90,78 @@ func Sift(g *dayfile.Group, shares []int16, span model.Span, furthest Stat, to S
 	return nil
 }
 
-// dropBlocks offers each whole block of some lanes to be dropped, and keeps the rest.
+// dropBlocks drops each whole block of some lanes that has nothing beyond their bounds, and keeps the rest.
 func (w *sifting) dropBlocks(lanes uint64, shares []int16, rows stretch, furthest Stat, to Sieve) {
-	s, t := &w.sheet, &w.block
+	s, t, sign := &w.sheet, &w.block, int32(1)
+	if furthest == Min {
+		sign = -1
+	}
+	var bounds, dropped row
+	for lane := range eachLane(lanes) {
+		bounds[lane] = w.boundOf(lane, to.Bound(shares[lane]), sign)
+	}
 	w.kept, w.lanes = w.kept[:0], w.lanes[:0]
 	for block := rows.from / s.blockRows; block*s.blockRows < rows.to; block++ {
 		all := stretch{block * s.blockRows, min((block+1)*s.blockRows, s.rows)}
 		in := stretch{max(all.from, rows.from), min(all.to, rows.to)}
 		t.Tally = vector.Tally{}
 		s.addBlocks(t, furthest, stretch{block, block + 1})
-		left := lanes & vector.Above(&t.Count, 0)
-		for lane := range eachLane(left) {
-			if in == all && to.Drops(shares[lane], s.value(w.bases[lane], t.Figure[lane]), int64(t.Count[lane])) {
-				left &^= 1 << lane
-			}
+		var near uint64
+		for lane := s.page.Lanes - 1; lane >= 0 && in == all; lane-- {
+			i := lane % Lanes
+			isNear := ^int32((int64(bounds[i]) - int64(t.Figure[i]*sign)) >> 63)
+			near, dropped[i] = near<<1|uint64(isNear&1), dropped[i]+t.Count[i]&isNear
 		}
-		if left != 0 {
+		if left := lanes & vector.Above(&t.Count, 0) &^ near; left != 0 {
 			w.kept, w.lanes = append(w.kept, in), append(w.lanes, left)
 		}
+	}
+	for lane := range eachLane(lanes) {
+		to.Drop(shares[lane], int64(dropped[lane]))
+	}
+}
+
+// boundOf returns a height of a lane that is not beyond a value, times a sign. It is the furthest such, unless rounding hides that.
+func (w *sifting) boundOf(lane int, value float64, sign int32) int32 {
+	s, base := &w.sheet, w.bases[lane]
+	nearest := math.Round(value*exact.Power(s.places)/float64(s.factor)) - float64(base)
+	height := int32(min(max(nearest, 0), float64(w.greatest[lane])))
+	for range 2 {
+		if s.value(base, height)*float64(sign) <= value*float64(sign) {
+			return height * sign
+		}
+		height -= sign
+	}
+	return math.MinInt32
+}
+
+// findCounted chooses them among the lanes that are kept, and tells whether those all are.
+func (w *sifting) findCounted() (all bool) {
+	var kept uint64
+	for _, lanes := range w.lanes {
+		kept |= lanes
+	}
+	w.counted = kept &^ vector.Above(&w.greatest, int32(min(vector.FewHeights-1, w.sheet.rows/rowsPerHeight)))
+	return w.counted == kept
+}
+
+func (w *sifting) countNarrow(lanes uint64, rows stretch) {
+	s := &w.sheet
+	for r := rows.from; r < rows.to && s.err == nil; r = s.decoded.to {
+		first, decoded := s.narrowHeights(r, rows)
+		w.counts.Add(lanes, decoded[r-first:min(rows.to, s.decoded.to)-first])
+	}
+}
+
+func (w *sifting) giveCounts(shares []int16, to Sieve) {
+	for lane := range eachLane(w.counted) {
+		counts := w.counts.Of(lane)
+		for height := int32(1); height <= w.greatest[lane]; height++ {
+			if n := counts[height]; n > 0 {
+				to.TakeEqual(shares[lane], w.sheet.value(w.bases[lane], height), int64(n))
+			}
+		}
+		clear(counts)
 	}
 }
 
@@ -92,7 +171,11 @@ func (w *sifting) give(lanes uint64, shares []int16, rows stretch, to Sieve) {
 		s.heights(r, rows)
 		from, end := r-s.origin, min(rows.to, s.decoded.to)-s.origin
 		wanted := uint64(1)<<end - uint64(1)<<from
-		for lane := range eachLane(lanes) {
+		for i := from; i < end && lanes&w.counted != 0; i++ {
+			vector.ToNarrow(&s.narrow[i], &s.room[i])
+		}
+		w.counts.Add(lanes&w.counted, s.narrow[from:end])
+		for lane := range eachLane(lanes &^ w.counted) {
 			scale := vector.Scale{Base: float64(w.bases[lane] * s.factor), Unit: float64(s.factor), Divisor: exact.Power(s.places)}
 			present, values := vector.LaneValues(&w.values, &s.room, lane, scale)&wanted, w.values[from:end]
 			if present != wanted {
