@@ -123,3 +123,21 @@ func TestPairsOfLanes(t *testing.T) {
 		}
 	})
 }
+
+func TestHeightsAreCountedInTheirLanesAlone(t *testing.T) {
+	eitherWay(t, func(t *testing.T, r *rand.Rand) {
+		for n := range TileRows + 1 {
+			rows, lanes := make([]NarrowRow, n), r.Uint64()&r.Uint64()>>r.IntN(Lanes)<<r.IntN(Lanes)
+			got, want := new(HeightCounts), new(HeightCounts)
+			for i := range n * Lanes {
+				height := r.IntN(1 + r.IntN(FewHeights))
+				rows[i/Lanes][i%Lanes] = uint16(height)
+				want[i%Lanes][height] += int32(lanes >> (i % Lanes) & 1)
+			}
+			got.Add(lanes, rows)
+			if !slices.Equal(got[:Lanes], want[:Lanes]) {
+				t.Fatalf("lanes %x of %d rows were miscounted", lanes, n)
+			}
+		}
+	})
+}

@@ -135,7 +135,7 @@ func (l *levels) prune() {
 
 // addHint notes a level that some slots all reach, before any is added.
 func (l *levels) addHint(level float64) {
-	if len(l.slots) < cap(l.slots) || l.grow(2*len(l.slots)+1) {
+	if len(l.slots) < cap(l.slots) || l.grow(2*len(l.slots)+leastPruned) {
 		l.slots = append(l.slots, level)
 	}
 }
@@ -246,24 +246,13 @@ func (l *levels) percentile(others []timed, isUpper bool) float64 {
 	if low > high {
 		return math.NaN()
 	}
-	repeats, passed := len(slots)-len(l.slots), 0
-	var room []float64
-	if len(slots) > leastPruned {
-		room = units.Get(len(slots))
-		defer units.Put(room)
-	}
 	for pass := 0; low < high; pass++ {
-		if pass%3 == 2 && len(slots) > leastPruned { // most slots lie outside the range by now
-			rest := vector.AppendBeyond(room, slots[:len(slots)-repeats], math.Nextafter(low, math.Inf(-1)), 1)
-			passed += len(slots) - repeats - len(rest)
-			slots, repeats = vector.AppendBeyond(room, rest, math.Nextafter(high, math.Inf(1)), -1), 0
-		}
 		pivot := between(low, high, pass)
 		count, below, above := vector.Split(slots, pivot)
 		if count > 0 && slots[0] <= pivot {
-			count -= repeats
+			count -= len(slots) - len(l.slots)
 		}
-		time := [2]int64{int64(passed+count) * l.period}
+		time := [2]int64{int64(count) * l.period}
 		for _, list := range lists {
 			for _, o := range list {
 				if o.value <= pivot {

@@ -3,6 +3,7 @@ package level
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/lacuna-archive/lacuna/model"
@@ -53,6 +54,34 @@ func TestAPercentileThatLeavesSlotsOutIsTheReducers(t *testing.T) {
 	}
 	if pruned < 100 {
 		t.Errorf("slots were left out only %d times", pruned)
+	}
+}
+
+func TestSlotsThatAreCountedByLevelGiveTheSamePercentile(t *testing.T) {
+	const period, days, levelsEach, slotsEach = 1000, 30, 40, 5
+	for seed := range uint64(200) {
+		rng := rand.New(rand.NewPCG(seed, 2))
+		p, spread := 1+rng.Int64N(99), 1+rng.IntN(1<<rng.IntN(13))
+		var listed, mixed levels
+		listed.reset(p, days*levelsEach*slotsEach*period)
+		mixed.reset(p, listed.length)
+		mixed.takeHints(1, period)
+		for range days {
+			level, counted := float64(rng.IntN(spread)-spread/2), rng.IntN(3) > 0
+			for range levelsEach {
+				level += float64(1 + rng.IntN(2))
+				values := slices.Repeat([]float64{level}, 1+rng.IntN(slotsEach))
+				listed.add(values, period)
+				if counted {
+					mixed.addEqual(level, int64(len(values)))
+				} else {
+					mixed.add(values, period)
+				}
+			}
+		}
+		if got, want := mixed.percentile(nil, false), listed.percentile(nil, false); got != want {
+			t.Fatalf("seed %d, p%d: got %v, want %v", seed, p, got, want)
+		}
 	}
 }
 

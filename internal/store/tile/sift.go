@@ -28,6 +28,9 @@ type sifting struct {
 	block  total
 	values [tileRows]float64
 	bases  [Lanes]int64
+	// bounds has what each lane can do without, times the sign.
+	bounds row
+	sign   int32
 	// kept has the rows of each block in which some lanes were not dropped, and lanes has those.
 	kept  []stretch
 	lanes []uint64
@@ -57,6 +60,10 @@ func (w *sifting) sift(g *dayfile.Group, shares []int16, span model.Span, furthe
 	s := &w.sheet
 	if err := s.open(g); err != nil {
 		return err
+	}
+	w.sign = 1
+	if furthest == Min {
+		w.sign = -1
 	}
 	lanes, rows := lanesOf(shares), s.rowsIn(span)
 	if rows.from == rows.to {
@@ -92,11 +99,9 @@ func (w *sifting) sift(g *dayfile.Group, shares []int16, span model.Span, furthe
 
 // dropBlocks drops each whole block of some lanes that has nothing beyond their bounds, and keeps the rest.
 func (w *sifting) dropBlocks(lanes uint64, shares []int16, rows stretch, furthest Stat, to Sieve) {
-	s, t, sign := &w.sheet, &w.block, int32(1)
-	if furthest == Min {
-		sign = -1
-	}
-	var bounds, dropped row
+	s, t, sign := &w.sheet, &w.block, w.sign
+	var dropped row
+	bounds := &w.bounds
 	for lane := range eachLane(lanes) {
 		bounds[lane] = w.boundOf(lane, to.Bound(shares[lane]), sign)
 	}
@@ -142,6 +147,7 @@ func (w *sifting) findCounted() (all bool) {
 		kept |= lanes
 	}
 	w.counted = kept &^ vector.Above(&w.greatest, int32(min(vector.FewHeights-1, w.sheet.rows/rowsPerHeight)))
+	w.counted &= vector.Above(&w.greatest, 0)
 	return w.counted == kept
 }
 
@@ -155,12 +161,23 @@ func (w *sifting) countNarrow(lanes uint64, rows stretch) {
 
 func (w *sifting) giveCounts(shares []int16, to Sieve) {
 	for lane := range eachLane(w.counted) {
-		counts := w.counts.Of(lane)
-		for height := int32(1); height <= w.greatest[lane]; height++ {
+		counts, from, end := w.counts.Of(lane), int32(1), w.greatest[lane]+1
+		if bound := max(w.bounds[lane], -end); w.sign > 0 {
+			from = max(from, bound+1)
+		} else {
+			end = -bound
+		}
+		var dropped int32
+		for _, n := range counts[1 : w.greatest[lane]+1] {
+			dropped += n
+		}
+		for height := from; height < end; height++ {
 			if n := counts[height]; n > 0 {
+				dropped -= n
 				to.TakeEqual(shares[lane], w.sheet.value(w.bases[lane], height), int64(n))
 			}
 		}
+		to.Drop(shares[lane], int64(dropped))
 		clear(counts)
 	}
 }
