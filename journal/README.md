@@ -23,11 +23,12 @@ Then find your question: [answers](#what-an-answer-means), [machines and time](#
 |---|---|---|
 | How does the archive know that a reading is missing? | [the model](model.md) | [data that comes without sequence numbers](unnumbered-data.md) |
 | When does silence mean that a machine was off? | [a pause must be true](true-pauses.md) | [after a hold is shortened](shortened-holds.md); [the first release's agent](first-agents-pauses.md) |
-| What happens where the archive cannot know? | [being told, in place of guessing](being-told.md) | [readings that wait](waiting-readings.md) |
-| How is a false reading taken back? | [one list of corrections](corrections.md) | [one view that applies them](view.md) |
+| What happens where the archive cannot know? | [being told, in place of guessing](being-told.md) | [readings that wait](waiting-readings.md); [the conditions that remain](last-wrong-totals.md) |
+| How is a false reading taken back? | [one list of corrections](corrections.md) | [one view that applies them](view.md); [voids and replacements](voids.md) |
 | What bounds a hole once a value has broken its limit? | [broken limits](broken-limits.md) | |
 | Why does every node give the same digits? | [exact sums](exact-sums.md) | [trying to break them](exact-sums-checked.md) |
-| Can rounding decide a comparison? | [it never does](rulings-and-rounding.md) | [what is certain stays certain](lasting-rulings.md) |
+| Can rounding decide a comparison? | [it never does](rulings-and-rounding.md) | [what is certain stays certain](lasting-rulings.md); [bounds that never widen](widest-bounds.md) |
+| When is an incomplete answer good enough? | [tolerances, and waiting](waiting.md) | |
 
 ## Machines and time
 
@@ -80,6 +81,7 @@ Then find your question: [answers](#what-an-answer-means), [machines and time](#
 | question | start with | then |
 |---|---|---|
 | Why is a backup no copy of the files? | [backups through the API](backup.md) | [resets travel in them](resets-in-backups.md) |
+| How does a night cost only what has changed? | [the difference of its holes](nightly-backups.md) | |
 | What stops a restore into the wrong cluster? | [the options](wrong-cluster.md) | |
 | What do agents do until a lost cluster is restored? | [they wait](waiting-for-a-restore.md) | [testing restores and waits](restores-tested.md) |
 | What of the readings since the last backup? | [producers send them again](kept-facts.md) | [where a later term has taken their time](kept-facts-under-a-later-term.md) |
@@ -93,6 +95,7 @@ Then find your question: [answers](#what-an-answer-means), [machines and time](#
 | What is in a file? | [format 3](format-3.md) | [its bytes](format-3-bytes.md); [checking it](format-3-checked.md). Earlier: [format 1](block-encoding.md); [format 2](rows.md) |
 | Why is there no cache? | [the store without one](format-3-store.md) | [mapped files](mapped-files.md); [reading and merging under load](reading-in-a-storm.md). Earlier: [the cache](cache.md) |
 | How are millions of gaps kept? | [holes in a tree](gap-structure.md) | [gaps in trains](trains.md) |
+| How do years cost no memory? | [old holes on disk](old-holes.md) | |
 | How does a format change between releases? | [formats and versions](formats-and-versions.md) | [serving days that are not yet converted](unconverted-days.md) |
 | Does expiry keep a node going? | [on full disks](full-disks.md) | [over three years](years.md) |
 
@@ -128,7 +131,8 @@ A storm is the backlog of many sites that reconnect at once.
 | Why not Prometheus's label matchers? | [our own](matchers.md) | |
 | What does a monthly report need? | [availability](availability.md) | [calendar steps](calendar.md) |
 | Why does the node draw the charts? | [the web page](web-page.md) | |
-| Who may do what? | [credentials in one step](credentials.md) | [sites that run themselves](site-tokens.md); [changing the CA](changing-the-ca.md) |
+| Who may do what? | [credentials in one step](credentials.md) | [sites that run themselves](site-tokens.md); [changing the CA](changing-the-ca.md); [a key for each node](node-keys.md) |
+| How is the manual laid out? | [by task](manual-by-task.md) | |
 | How is the code laid out? | [folders by role](layout.md) | |
 
 ## Testing
@@ -136,7 +140,7 @@ A storm is the backlog of many sites that reconnect at once.
 | question | start with | then |
 |---|---|---|
 | How are the promises checked on real processes? | [from the outside](fault-tests.md) | [on separate machines](promises-checked.md); [on format 3](promises-checked-on-format-3.md); [on mapped reads and series](speed-work-checked.md) |
-| How are rare orders of events found? | [one seeded world](seeded-world.md) | [with day files](world-and-day-files.md); [the replicas alone](simulation.md); [whole nodes](whole-nodes.md) |
+| How are rare orders of events found? | [one seeded world](seeded-world.md) | [repeating one exactly](repeatable-worlds.md); [what thousands found](rare-worlds.md); [with day files](world-and-day-files.md); [the replicas alone](simulation.md); [whole nodes](whole-nodes.md) |
 | Is the manual true? | [its procedures as tests](procedures-as-tests.md) | [its caveats, against the promises](promises-audited.md) |
 | What bugs were found, and how were they mended? | [their causes](bug-causes.md) | the mending, in order: [first](mending-the-second-version.md), [second](mending-the-rest.md), [third](mending-what-was-left.md), [last](mending-the-last.md); [what the fixes cost](cost-of-the-fixes.md) |
 | Who checks a fix? | [a review of the testers' own](mends-reviewed.md) | [changed tests](second-readings.md); [holds, time and imports](checking-holds-time-and-imports.md); [the last known losses](testing-known-losses.md) |
@@ -150,4 +154,5 @@ The headline is the benchmark of the main job: questions during a storm, while a
 |---|---|---|
 | What is measured, and how? | [the main job](main-job.md) | [the method](measuring.md); [the headline in one command](whole-headline.md); [an asker that keeps up](asking-fast.md) |
 | How fast was each version on one host? | [today, three times](headline-three-times.md); [format 3 at first](headline-in-place.md) | before it: [the baseline](baseline.md); [the first version](first-version.md); [the second](second-version.md) |
+| What was last measured on an earlier version? | [the earlier figures](earlier-figures.md) | |
 | And on separate machines? | [format 3](separate-machines.md) | before it: [six machines](six-machines.md); [full size, and 980 hosts](full-size.md) |
