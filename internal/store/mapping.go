@@ -22,18 +22,16 @@ type stride struct {
 	warm struct{ from, to int }
 }
 
-const partsTogether = 16
-
-// warmContents asks memory for what some open parts keep of a metric.
-func warmContents(parts []*part, metric uint32) {
-	var room [partsTogether]*dayfile.File
+// warmContents asks memory for what some open parts keep of the groups that are like one.
+func warmContents(parts []*part, like *dayfile.Entry, b dayfile.Beginnings) {
+	var room [dayfile.FilesTogether]*dayfile.File
 	files := room[:0]
 	for _, p := range parts {
 		if o := p.opened.Load(); o != nil && o.groups != nil {
 			files = append(files, o.groups)
 		}
 	}
-	dayfile.PrefetchContents(files, metric)
+	dayfile.PrefetchContents(files, like, b)
 }
 
 // prefetchNext asks memory for the group that is likely to follow a piece: that with its members in the next part in the same direction.
@@ -46,15 +44,12 @@ func (r *Reader) prefetchNext(p *Piece) {
 		return
 	}
 	if next < s.warm.from || next >= s.warm.to {
-		far := next + step*(partsTogether-1)
+		far := next + step*(dayfile.FilesTogether-1)
 		s.warm.from, s.warm.to = max(min(next, far), 0), min(max(next, far)+1, len(r.parts))
-		warmContents(r.parts[s.warm.from:s.warm.to], p.Entry.Metric)
+		warmContents(r.parts[s.warm.from:s.warm.to], p.Entry, s.began)
 	}
 	file, entries, _ := r.parts[next].contents(p.Entry.Metric) // the scan reports it
-	for k := range entries {
-		if entries[k].First == p.Entry.First {
-			file.groups.Prefetch(&entries[k], s.began)
-			return
-		}
+	if e := dayfile.Like(entries, p.Entry); e != nil {
+		file.groups.Prefetch(e, s.began)
 	}
 }

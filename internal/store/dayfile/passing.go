@@ -167,9 +167,13 @@ func (f *File) Prefetch(e *Entry, b Beginnings) {
 	}
 }
 
-// PrefetchContents asks memory for what some files keep of a metric. Each step on the way waits for the one before, and side by side
-// those waits overlap.
-func PrefetchContents(files []*File, metric uint32) {
+// FilesTogether is how many are best given to [PrefetchContents].
+const FilesTogether = 16
+
+// PrefetchContents asks memory for what some files keep of the groups that are like one, and has the addresses of their beginnings
+// translated. Each step on the way waits for the one before, and side by side those waits overlap.
+func PrefetchContents(files []*File, like *Entry, b Beginnings) {
+	metric := like.Metric
 	for _, f := range files {
 		vector.Prefetch(f.metrics[:min(len(f.metrics), 1)])
 		vector.PrefetchAt(f.mapped.Load())
@@ -184,10 +188,39 @@ func PrefetchContents(files []*File, metric uint32) {
 		}
 	}
 	for _, f := range files {
-		if s := f.section(metric); s != nil && s.entries.Load() != nil {
-			const most = 8 // after which the processor goes on by itself
-			entries := *s.entries.Load()
-			vector.Prefetch(entries[:min(len(entries), most)])
+		const most = 8 // after which the processor goes on by itself
+		entries := f.knownContents(metric)
+		vector.Prefetch(entries[:min(len(entries), most)])
+	}
+	places := make([][]byte, 0, 2*FilesTogether)
+	for _, f := range files {
+		e, m := Like(f.knownContents(metric), like), f.mapped.Load()
+		if e != nil && b.head {
+			places = append(places, m.Place(e.head.at, 1))
+		}
+		if e != nil && b.records != 0 {
+			places = append(places, m.Place(e.body.at, 1))
 		}
 	}
+	for _, place := range places {
+		vector.Prefetch(place)
+	}
+}
+
+// knownContents returns those that have been read.
+func (f *File) knownContents(metric uint32) []Entry {
+	if s := f.section(metric); s != nil && s.entries.Load() != nil {
+		return *s.entries.Load()
+	}
+	return nil
+}
+
+// Like returns that of some entries which begins with the same member as one of another day, or nil.
+func Like(entries []Entry, e *Entry) *Entry {
+	for i := range entries {
+		if entries[i].First == e.First {
+			return &entries[i]
+		}
+	}
+	return nil
 }
