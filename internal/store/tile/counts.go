@@ -81,22 +81,25 @@ func (c *counter) advance(end int, lanes *Set) {
 	for page := range lanes.pages() {
 		vector.RaiseLanes(&c.counts[page].Count, c.present[page], int32(end-c.row))
 	}
-	for c.row = end; ; {
-		within, flips := int32(end-c.chunk*dayfile.ChunkRows), c.flips
-		for ; len(flips) >= 2; flips = flips[2:] {
-			flip := int32(binary.LittleEndian.Uint16(flips))
-			lane, rows := uint8(flip), within-flip>>9
-			if rows < 0 {
-				break
-			}
-			c.counts[lane/Lanes].Count[lane%Lanes] += (flip>>7&2 - 1) * rows
-			c.present[lane/Lanes] ^= 1 << (lane % Lanes)
-		}
-		c.flips = flips
-		if within < dayfile.ChunkRows {
-			return
+	c.row = end
+	within := int32(end - c.chunk*dayfile.ChunkRows)
+	for ; within >= dayfile.ChunkRows; within -= dayfile.ChunkRows {
+		for flips := c.flips; len(flips) >= 2; flips = flips[2:] {
+			c.count(binary.LittleEndian.Uint16(flips), within)
 		}
 		c.chunk++
-		_, _, c.flips = c.Chunk(c.chunk)
+		_, c.present, c.flips = c.Chunk(c.chunk)
 	}
+	flips := c.flips
+	for ; len(flips) >= 2 && int32(flips[1]>>1) <= within; flips = flips[2:] {
+		c.count(binary.LittleEndian.Uint16(flips), within)
+		c.present.Flip(int(flips[0]))
+	}
+	c.flips = flips
+}
+
+// count adds the rows from a flip to some row of its chunk, or beyond, or takes them away.
+func (c *counter) count(flip uint16, end int32) {
+	lane := uint8(flip)
+	c.counts[lane/Lanes].Count[lane%Lanes] += (int32(flip>>7&2) - 1) * (end - int32(flip>>9))
 }
