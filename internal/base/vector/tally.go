@@ -184,3 +184,29 @@ func (t *Tally) Pour(by Combiner, counts, values []float64, first int, s *Scalin
 		}
 	}
 }
+
+// Lists is N lists of each kind, as [Tally.AddCounts] and [Tally.AddFigures] take them. The sums may be nil.
+type Lists struct {
+	Absent, Sums   []byte
+	N, Lanes, Rows int
+}
+
+// Pour is [Tally.Pour] for the first n lanes of each list. Their counts and values lie some stride apart, and need room for whole blocks.
+func (l Lists) Pour(counts, values []float64, n, stride int, s *Scaling) {
+	if last := (l.N-1)*stride + padded(n) - 1; accelerated {
+		_, _, _ = counts[last], values[last], l.Absent[:len(l.Absent)+Overrun]
+		var wanted Row
+		RaiseLanes(&wanted, 1<<n-1, -1)
+		pourListsKernel(&l, &counts[0], &values[0], n, stride, s, &wanted)
+		return
+	}
+	for i := range l.N {
+		var t Tally
+		var own []float64
+		l.Absent = t.AddCounts(l.Absent, 1, l.Lanes, l.Rows)
+		if l.Sums != nil {
+			l.Sums, own = t.AddFigures(Sum, l.Sums, 1, l.Lanes), values[i*stride:]
+		}
+		t.Pour(Sum, counts[i*stride:][:n], own, 0, s)
+	}
+}

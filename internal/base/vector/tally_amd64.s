@@ -612,3 +612,98 @@ loop:
 	VMOVSD       X13, ret+32(FP)
 	VZEROUPPER
 	RET
+
+// OPEN is LIST for one of two lists. It takes where that lies, and registers for its numbers, their width, half that, and its unpacker.
+#define OPEN(list, at, width, half, bytes, shifts, mask) \
+	MOVQ         list, at;                    \
+	MOVBLZX      (at), width;                 \
+	INCQ         at;                          \
+	LEAQ         ·unpackers(SB), half;        \
+	IMUL3Q       $unpacker__size, width, AX;  \
+	ADDQ         half, AX;                    \
+	VMOVDQU      unpacker_bytes(AX), bytes;   \
+	VMOVDQU      unpacker_shifts(AX), shifts; \
+	VPBROADCASTD unpacker_mask(AX), mask;     \
+	MOVQ         width, half;                 \
+	SHRQ         $1, half;                    \
+	MOVQ         blocks-24(SP), AX;           \
+	IMULQ        width, AX;                   \
+	ADDQ         at, AX;                      \
+	MOVQ         AX, list
+
+#define NUMBERS(at, width, half, bytes, shifts, mask) \
+	VMOVDQU     (at), X4;                 \
+	VINSERTI128 $1, (at)(half*1), Y4, Y4; \
+	VPSHUFB     bytes, Y4, Y4;            \
+	VPSRLVD     shifts, Y4, Y4;           \
+	VPAND       mask, Y4, Y4;             \
+	ADDQ        width, at
+
+// FLOATS turns the wanted numbers of Y4 into two vectors.
+#define FLOATS(low, high) \
+	VPAND        (R14)(AX*4), Y4, Y4; \
+	VCVTDQ2PD    X4, low;             \
+	VEXTRACTI128 $1, Y4, X4;          \
+	VCVTDQ2PD    X4, high
+
+#define POUR_COUNTS(at, counts) \
+	VADDPD  at(DI)(AX*8), counts, Y4; \
+	VMOVUPD Y4, at(DI)(AX*8)
+
+#define POUR_SUMS(at, counts, sums) \
+	VFMADD231PD at(BX)(AX*8), counts, sums; \
+	VFMADD213PD at(DX)(AX*8), Y13, sums;    \
+	VMOVUPD     sums, at(DX)(AX*8)
+
+// func pourListsKernel(l *Lists, counts, values *float64, n, stride int, s *Scaling, wanted *Row)
+TEXT ·pourListsKernel(SB), NOSPLIT, $24-56
+	MOVQ         l+0(FP), SI
+	MOVQ         Lists_Absent(SI), AX
+	MOVQ         AX, absent-8(SP)
+	MOVQ         Lists_Lanes(SI), AX
+	ADDQ         $(const_Block-1), AX
+	SHRQ         $3, AX
+	MOVQ         AX, blocks-24(SP)
+	MOVQ         Lists_N(SI), CX
+	VPBROADCASTD Lists_Rows(SI), Y14
+	MOVQ         Lists_Sums(SI), SI
+	MOVQ         SI, sums-16(SP)
+	MOVQ         counts+8(FP), DI
+	MOVQ         values+16(FP), DX
+	MOVQ         s+40(FP), BX
+	MOVQ         wanted+48(FP), R14
+	VBROADCASTSD Scaling_Factor(BX), Y13
+
+list:
+	OPEN(absent-8(SP), R8, R9, R10, Y7, Y8, Y9)
+	TESTQ SI, SI
+	JZ    opened
+	OPEN(sums-16(SP), R11, R12, R13, Y10, Y11, Y12)
+
+opened:
+	XORL AX, AX
+
+block:
+	NUMBERS(R8, R9, R10, Y7, Y8, Y9)
+	VPSUBD Y4, Y14, Y4
+	FLOATS(Y0, Y1)
+	POUR_COUNTS(0, Y0)
+	POUR_COUNTS(32, Y1)
+	TESTQ  SI, SI
+	JZ     poured
+	NUMBERS(R11, R12, R13, Y10, Y11, Y12)
+	FLOATS(Y2, Y3)
+	POUR_SUMS(0, Y0, Y2)
+	POUR_SUMS(32, Y1, Y3)
+
+poured:
+	ADDQ $const_Block, AX
+	CMPQ AX, n+24(FP)
+	JL   block
+	MOVQ stride+32(FP), AX
+	LEAQ (DI)(AX*8), DI
+	LEAQ (DX)(AX*8), DX
+	DECQ CX
+	JNZ  list
+	VZEROUPPER
+	RET

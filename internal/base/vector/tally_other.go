@@ -19,3 +19,5 @@ func raiseLanesKernel(*Row, uint64, int32)                                { pani
 func latestKernel(*int64, *float64, *Latest, *Scaling, int, uint64)       { panic("no kernel") }
 
 func basesKernel(*float64, *[Lanes]int64, *Row, uint64) float64 { panic("no kernel") }
+
+func pourListsKernel(*Lists, *float64, *float64, int, int, *Scaling, *Row) { panic("no kernel") }

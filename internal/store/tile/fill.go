@@ -233,6 +233,23 @@ func (f *filler) pour(bucket int, t *total, end cut) {
 	}
 }
 
+func (f *filler) pourBlocks(bucket int, blocks stretch) bool {
+	s, t := &f.group, f.table
+	if f.sheet != sheet(s) || f.squeezed != 0 || len(f.strips) > 1 || f.stat != Count && (f.stat != Sum || !f.inFloats) {
+		return false
+	}
+	at := bucket*t.Stride + f.strips[0].column
+	lists := vector.Lists{N: blocks.to - blocks.from, Lanes: s.page.Lanes, Rows: s.blockRows}
+	if f.stat == Sum && s.load(&s.figures, dayfile.Sums) {
+		lists.Sums = s.figures.from(blocks.from)
+	}
+	if s.load(&s.counts, dayfile.Absent) {
+		lists.Absent = s.counts.from(blocks.from)
+		lists.Pour(t.Count[at:], t.Value[at:], f.strips[0].n, t.Stride, &f.scaling)
+	}
+	return true
+}
+
 // pourLarge adds sums lane by lane.
 func (f *filler) pourLarge(at int, t *total) {
 	for lane := range eachLane(f.wanted) {

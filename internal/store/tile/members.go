@@ -70,6 +70,8 @@ func (m *MemberSums) At(member, bucket int) (readings int64, sum exact.Sum) {
 	return c.readings, exact.Decimal(c.sum, m.places).Times(m.factor)
 }
 
+func (m *MemberSums) pourBlocks(int, stretch) bool { return false }
+
 func (m *MemberSums) split(int, uint64, uint64) {}
 
 func (m *MemberSums) pour(bucket int, t *total, _ cut) {

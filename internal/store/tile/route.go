@@ -38,6 +38,8 @@ type leg struct {
 	blocks, cuts, rows stretch
 	// rest is the bucket, if any, that gets the block's figures less those of the rows.
 	rest side
+	// alone is how many legs in a row, from this one on, are each one whole block and the last of their bucket.
+	alone int
 }
 
 type side uint8
@@ -106,6 +108,14 @@ func (r *route) findLegs(s *shape) {
 	}
 	if !closes {
 		r.passBlocks(stretch{next, (s.rows-1)/s.blockRows + 1}, len(r.cuts))
+	}
+	after := leg{cuts: stretch{from: len(r.cuts) + 1}}
+	for i := len(r.legs) - 1; i >= 0; i-- {
+		l := &r.legs[i]
+		if l.cuts.from == l.cuts.to && l.blocks.to == l.blocks.from+1 && after.cuts.from > l.cuts.to {
+			l.alone = after.alone + 1
+		}
+		after = *l
 	}
 }
 

@@ -39,6 +39,8 @@ func (t *total) reset() {
 type sink interface {
 	// pour takes what the sheet has in a bucket, which ends at a cut. It may change the total.
 	pour(bucket int, t *total, end cut)
+	// pourBlocks may take some blocks as a bucket each, from some on. It tells whether it has.
+	pourBlocks(bucket int, blocks stretch) bool
 	// split takes the lanes with a reading in an edge's row, before the edge and after it.
 	split(edge int, early, late uint64)
 }
@@ -136,10 +138,14 @@ func (w *walk) run(to sink) error {
 		}
 	}
 	c := 0
-	for i := range w.legs {
+	for i := 0; i < len(w.legs); i++ {
 		l := &w.legs[i]
 		for ; c < l.cuts.from; c++ {
 			w.close(to, w.open, c)
+		}
+		if l.alone > 1 && !w.open.used && to.pourBlocks(w.edge+c-1, stretch{l.blocks.from, l.blocks.from + l.alone}) {
+			i, c = i+l.alone-1, c+l.alone-1
+			continue
 		}
 		if c = l.cuts.to; l.cuts.from < c {
 			w.cross(to, l)
