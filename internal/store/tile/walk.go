@@ -2,7 +2,6 @@ package tile
 
 import (
 	"math"
-	"math/bits"
 
 	"github.com/lacuna-archive/lacuna/internal/base/vector"
 )
@@ -339,29 +338,7 @@ func (w *walk) lastBefore(end cut, lanes uint64, worth func(r int, lanes uint64)
 			visit(r, w.heights(r), found)
 			lanes &^= found
 		}
-		if bits.OnesCount64(lanes) <= fewLanes {
-			r = w.absentFrom(r, lanes)
-		}
 	}
-}
-
-// absentFrom returns the earliest held row from which some lanes have no reading before another.
-func (w *walk) absentFrom(end int, lanes uint64) int {
-	if w.narrowSheet != nil {
-		return w.held.from + absentFrom[uint16](w.narrow[:end-w.held.from], lanes)
-	}
-	return w.held.from + absentFrom[int32](w.wide[:end-w.held.from], lanes)
-}
-
-func absentFrom[T uint16 | int32](rows [][Lanes]T, lanes uint64) (from int) {
-	for lane := range eachLane(lanes) {
-		r := len(rows)
-		for r > from && rows[r-1][lane%Lanes] == 0 {
-			r--
-		}
-		from = r
-	}
-	return from
 }
 
 // presentIn returns the lanes that have a reading in a block.
