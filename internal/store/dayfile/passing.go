@@ -54,14 +54,6 @@ func (g *Group) Fetch(wanted []Record) error {
 	if g.mapping != nil && g.hasHead && g.entry.Kind == Rows {
 		n, _ = slices.BinarySearch(wanted, g.head.readings)
 	}
-	if g.mapping != nil && g.hasHead && g.entry.Kind == Rows {
-		for _, r := range wanted[:n] {
-			g.translate(r, r, 256)
-		}
-		if len(wanted)-n > 16 {
-			g.translate(wanted[n], wanted[len(wanted)-1], 1)
-		}
-	}
 	if n < len(wanted) {
 		g.coming, g.asked = append(g.coming[:0], wanted[n:]...), 0
 		for range recordsAhead {
@@ -69,13 +61,6 @@ func (g *Group) Fetch(wanted []Record) error {
 		}
 	}
 	return g.readTogether(wanted[:n])
-}
-
-func (g *Group) translate(first, last Record, size int64) {
-	from, to := g.entry.body.at+g.endOf(first-1), g.entry.body.at+g.endOf(last)
-	for at := from; at < to; at = at | 4095 + 1 {
-		vector.Prefetch(g.mapping.Place(at, size))
-	}
 }
 
 func (g *Group) askNext() {
