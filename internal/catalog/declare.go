@@ -247,7 +247,7 @@ func (e *entry) carryOn(at int, metric uint32) *wire.Error {
 		before, _ := e.sourceBefore(at, metric)
 		m := e.edit(at)
 		s, err := carryOver(before.Stream, wire.Stream{})
-		if err = cmp.Or(err, checkRoomForStream(m)); err != nil {
+		if err = cmp.Or(err, e.checkRoomForStream(m, metric)); err != nil {
 			return err
 		}
 		m.setOrigin(&s, before.Origin())
@@ -257,8 +257,24 @@ func (e *entry) carryOn(at int, metric uint32) *wire.Error {
 	return nil
 }
 
-func checkRoomForStream(m *Machine) *wire.Error {
-	if len(m.Streams) < maxStreams {
+// hasRoom tells whether a term may have its streams and some more. Uncounted tails have as much room again, since a total
+// would be complete without one that is refused.
+func (e *entry) hasRoom(m *Machine, more ...Stream) bool {
+	all, tails := len(m.Streams)+len(more), 0
+	if all <= maxStreams {
+		return true
+	}
+	for _, s := range slices.Concat(m.Streams, more) {
+		name := e.metricName(s.Metric)
+		if _, isTail := wire.CutUncounted(name); isTail && wire.IsTarget(name) {
+			tails++
+		}
+	}
+	return max(tails, all-tails) <= maxStreams
+}
+
+func (e *entry) checkRoomForStream(m *Machine, metric uint32) *wire.Error {
+	if e.hasRoom(m, Stream{Metric: metric}) {
 		return nil
 	}
 	return wire.Invalidf("a machine may have %d streams in a term; begin a new term, which leaves the ended "+
@@ -332,7 +348,7 @@ func (e *entry) addStream(at int, metric uint32, in wire.Stream, newTerm bool) *
 	case isHistory && isLater && model.Ceil(m.End, period) > later.Machine.Seam(later.Period):
 		return conflictf("a slot would lie in terms %d and %d; give a finer period", m.Term(), later.Machine.Term())
 	}
-	if err := checkRoomForStream(m); err != nil {
+	if err := e.checkRoomForStream(m, metric); err != nil {
 		return err
 	}
 	s := Stream{Metric: metric, Period: period, End: NoEnd}

@@ -103,7 +103,7 @@ func (e *entry) mergeMachine(entries []wire.Machine, identities []string) error 
 		}
 	}
 	for at, m := range e.terms {
-		if len(m.Streams) == 0 || len(m.Streams) > maxStreams {
+		if len(m.Streams) == 0 || !e.hasRoom(m) {
 			return wire.Invalidf("machine %q: term %d would have %d streams; it needs 1 to %d", m.Name, m.Term(), len(m.Streams), maxStreams)
 		}
 		if err := e.link(at); err != nil {

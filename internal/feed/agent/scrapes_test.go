@@ -285,6 +285,25 @@ var scrapeStories = map[string]func(*scraper){
 		s.expectTotals("free", "5")
 		s.expectTotals("jobs", "5")
 	},
+	"a term that has all the streams it may still takes a tail": func(s *scraper) {
+		s.start("load")
+		s.scrape("load 1")
+		s.spool.Drained()
+		full := client.Machine{Name: "n1", Streams: map[string]client.Stream{}}
+		for i := range 1024 - len(s.terms()[0].Streams) {
+			full.Streams[fmt.Sprint("other", i)] = client.Stream{Period: client.Second}
+		}
+		_, err := s.Admin.Declare(s.Context(), client.Declaration{Machines: []client.Machine{full}})
+		s.must(err)
+		s.Link.Down.Store(true)
+		s.start("load", "free")
+		s.scrape("load 2\nfree 2")
+		s.Link.Down.Store(false)
+		time.Sleep(time.Minute)
+		s.Link.Down.Store(true) // the sample that is set aside finds no room, so the spool does not drain
+		s.expectTotals("load", "1", "2")
+		s.expectTotals("free", "-", "?")
+	},
 	"that tail outlives a restore": func(s *scraper) {
 		backUp, restore := s.doomArchive()
 		s.blockTerms()
