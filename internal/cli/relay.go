@@ -27,7 +27,7 @@ import (
 type relayCmd struct {
 	Spooling
 	Naming
-	Metric       []string        `sep:"none" placeholder:"SERIES[,as=NAME][,min=X][,max=X][,ends_after=DURATION]" help:"What to pass on (NAME, NAME{MATCHERS} or sum(NAME{MATCHERS})), its name in the archive, its limits, and after how long a silent series has left its sum. May be repeated."`
+	Metric       []string        `sep:"none" placeholder:"SERIES[,as=NAME][,min=X][,max=X][,ends_after=DURATION]" help:"What to pass on of remote write (NAME, NAME{MATCHERS} or sum(NAME{MATCHERS})), its name in the archive, its limits, and after how long a silent series has left its sum. May be repeated."`
 	Interval     client.Duration `required:"" placeholder:"DURATION" help:"The scrape interval, the sender's and the relay's own. A longer silence is unknown."`
 	MachineLabel string          `default:"instance" help:"The label that names the machine. A port is left off."`
 	ReplicaLabel []string        `placeholder:"NAME" help:"Labels that tell apart senders which scrape the same targets, or none (default: replica,*_replica,__replica__,replica_id, where the target's up has them too)."`

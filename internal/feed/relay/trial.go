@@ -91,7 +91,7 @@ func (t *Trial) Report(ctx context.Context, out io.Writer) error {
 	group.Wait()
 	t.list("Advice", t.Adviser.Advice()...)
 	for rule := range t.watch.unmatched {
-		t.list("Advice", fmt.Sprintf("no series has matched --metric %s: check it", rule.Name))
+		t.list("Advice", fmt.Sprintf("no series has matched --metric %s: check it. %s", rule.Name, onlyRemoteWrite))
 	}
 	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(w, "MACHINE\tSTORED AS\tSERIES\tMOST OF")

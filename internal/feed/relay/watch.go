@@ -16,6 +16,8 @@ import (
 // maxNames is how many of the sender's metric names are kept, to suggest one.
 const maxNames = 20_000
 
+const onlyRemoteWrite = "For a metric of a --scrape, give --series, since --metric takes only remote write"
+
 // watch warns of the rules that no series matches, as when a name is misspelt.
 type watch struct {
 	mu        sync.Mutex
@@ -67,10 +69,10 @@ func (w *watch) warn(log *slog.Logger, now, interval int64) {
 			log.Warn("the sender has this metric, but no series of it passes the matchers of --metric",
 				"metric", rule.Name, "matchers", rule.Matchers)
 		case len(w.names) > 0:
-			log.Warn("the sender has sent no such metric: check --metric",
+			log.Warn("the sender has sent no such metric: check --metric. "+onlyRemoteWrite,
 				"metric", rule.Name, "nearest", spelling.Nearest(rule.Name, slices.Sorted(maps.Keys(w.names))))
 		default:
-			log.Warn("the sender has sent no such metric: check --metric, and what the sender passes on", "metric", rule.Name)
+			log.Warn("no sender has sent such a metric: check --metric, and what the sender passes on. "+onlyRemoteWrite, "metric", rule.Name)
 		}
 	}
 }
