@@ -11,6 +11,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // told restores a backup into any archive, and vouches for it.
@@ -132,4 +133,29 @@ func TestAMachineThatComesToClashDuringTheRestoreGoesAsItIsTold(t *testing.T) {
 	story{t, overtaken}.told(asOne, old.backUpOn(1))
 	fresh.expect(`site="ayr"`, 0, once)
 	fresh.expect(`site="troon"`, 4, once)
+}
+
+// replace puts the readings of another stream in place of a machine's jobs of one day.
+func (s story) replace(name string, n int) {
+	const id = "0123456789abcdef"
+	run := eights(name, day(n), 24)
+	run.Metric = wire.ReplacementPrefix + id
+	s.declare(client.Machine{
+		Name: name, Streams: map[string]client.Stream{run.Metric: {Period: client.Hour, Start: new(day(n)), End: new(day(n + 1))}},
+		Corrections: []client.Correction{{ID: id, Kind: wire.Voided, Metric: "jobs", From: day(n), To: day(n + 1), Reason: "x", By: run.Metric}},
+	})
+	write(s.T, s.Client, client.Write{Runs: []client.Run{run}})
+}
+
+func TestAReplacementYieldsToTheBackupsTermOfItsMachine(t *testing.T) {
+	t.Parallel()
+	old, fresh := newStory(t), newStory(t)
+	old.run("n1", 0, 2)
+	fresh.declare(hourly("n1", "troon", new(day(0)), 64))
+	fresh.write("n1", 0, 0, 2)
+	fresh.replace("n1", 1)
+	fresh.expect(`site="troon"`, 1, once)
+	fresh.told(asOne, old.backUpOn(2))
+	fresh.expect(`site="ayr"`, 1, once)
+	fresh.expect(`site="troon"`, 1, "-Inf..+Inf of 24")
 }

@@ -188,8 +188,18 @@ func (r *restorer) cutHolds(ctx context.Context, term *client.Machine, next stri
 // yield retracts the time for which a machine of the archive overlaps a term of the backup that has gone to another name.
 func (r *restorer) yield(ctx context.Context, m terms, term *client.Machine) error {
 	entry := client.Machine{Name: m.name(), Retracted: map[string][]client.Span{}}
+	replaced := map[string]string{} // the metric as which each replacement counts
+	for _, t := range slices.Concat(m, terms{*term}) {
+		for _, c := range t.Corrections {
+			replaced[c.By] = c.Metric
+		}
+	}
 	for source, has := range livesOf(m) {
-		if l, ok := r.lives[sourceName{term.Name, source.metric, term.Term}]; ok {
+		for metric := range term.Streams {
+			l, ok := r.lives[sourceName{term.Name, metric, term.Term}]
+			if !ok || cmp.Or(replaced[metric], metric) != cmp.Or(replaced[source.metric], source.metric) {
+				continue
+			}
 			if both := (client.Span{From: max(l.begin, has.begin), To: min(has.end, l.end, r.header.Began)}); both.From < both.To {
 				entry.Retracted[source.metric] = append(entry.Retracted[source.metric], both)
 			}
