@@ -316,11 +316,16 @@ func (w *window) write(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if len(result.Refused) > 0 {
-		return &client.Error{Code: result.Refused[0].Code, Message: result.Refused[0].Message}
+	var voided error // such a run is stored, so it needs its marks
+	for _, refusal := range result.Refused {
+		err := &client.Error{Code: refusal.Code, Message: refusal.Message}
+		if err.Code != client.CodeVoided {
+			return err
+		}
+		voided = err
 	}
 	_, err = w.send(ctx, &client.Write{Marks: w.facts.Marks}) // one that is refused lies in another's epoch, and leaves a tail
-	return err
+	return cmp.Or(err, voided)
 }
 
 func (w *window) send(ctx context.Context, facts *client.Write) (result client.WriteResult, err error) {

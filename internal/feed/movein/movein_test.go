@@ -184,6 +184,17 @@ var stories = map[string]func(*story){
 			s.Errorf("the second copy has %+v", again)
 		}
 	},
+	"voided": func(s *story) {
+		s.scraped(node, "1234567F89")
+		s.To = at(2)
+		s.copy()
+		void := must(s.archive.Void(s.Context(), client.Void{Match: client.MatchMachines(s.Site), From: at(4), To: at(6), Reason: "x"}))
+		s.To = model.MaxTime
+		s.refused("kept aside")
+		s.shows("jobs", "", "1234007?89")
+		must(s.archive.Reverse(s.Context(), client.Reversal{ID: void.Corrections[0].ID}))
+		s.shows("jobs", "", "1234567?89")
+	},
 	"never-up": func(s *story) {
 		s.scraped(node, "1111")
 		s.scraped(`job="node",instance="dead-HOST:9100"`, "FFFF")
