@@ -123,6 +123,7 @@ func TestAReplacementLeavesNoPartOfASlotForOff(t *testing.T) {
 			want           string
 		}{
 			{"finer", 15, 25, 1, "[1 0 5 5 0 1 1 1] [1 9 5 5 9 1 1 1]"},
+			{"held", 15, 30, 2, "[1 0 5 5 5 1 1 1] [1 9 5 5 5 1 1 1]"},
 			{"offset", 15, 35, 10, "[1 5 5 5 5 1 1 1] [1 5 5 5 5 1 1 1]"},
 		} {
 			stream := client.Stream{Period: 10 * client.Minute, Hold: 10 * client.Minute}

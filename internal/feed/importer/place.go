@@ -58,6 +58,9 @@ func (j *job) placeChunk(s *source, c *chunk, view *client.SourceReadings) *clie
 	if len(accounted) > 0 {
 		s.reach = max(s.reach, accounted[len(accounted)-1].To)
 	}
+	if s.replaces() {
+		accounted = intersect(accounted, []model.Span{{To: s.replacesTo()}})
+	}
 	for _, stretch := range intersect(accounted, tails) {
 		readings := withoutBlanks(within(rows, stretch))
 		p.number(stretch.From, 1, readings)
