@@ -18,6 +18,7 @@ func TestGivingAnArchiveCellsAndSpreadingARegion(t *testing.T) {
 
 	c := d.plan("new", 12, "--cell-label", "grid", "--retention", "30d")
 	c.history = old.history
+	c.run("lacuna init --node n4,n5,n6,n7,n8,n9,n10,n11,n12")
 	c.handOut(credentials)
 	c.start(c.nodes...)
 	c.ready()

@@ -171,6 +171,9 @@ func TestRoundedSharesGiveBoundsThatHold(t *testing.T) {
 	eachKindOfReading(t, func(t *testing.T, rng *rand.Rand, h *history, questions []Request) {
 		c := newCluster(t, 6)
 		c.save(h.cut(rng, c)...)
+		for _, n := range c.nodes {
+			withoutExactScans(n.Service)
+		}
 		for _, r := range questions {
 			c.latest().Features = placement.ToldFeatures
 			want := c.figuresAt(rng, r)

@@ -28,7 +28,12 @@ func TestUpgradedNodesSettleWhatRoundingLeavesOpen(t *testing.T) {
 			}
 		}
 		if n != nil {
-			n.Transport.Handle(methodExactScan, func(context.Context, string, []byte) ([]byte, error) { return nil, peer.ErrUnreachable })
+			withoutExactScans(n.Service)
 		}
 	}
+}
+
+// withoutExactScans makes a node reply as the last release does.
+func withoutExactScans(n *Service) {
+	n.Transport.Handle(methodExactScan, func(context.Context, string, []byte) ([]byte, error) { return nil, peer.ErrUnreachable })
 }
