@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/base/asker"
@@ -31,6 +32,9 @@ type gate struct {
 	slots, mostWaiting int
 	// idle tells that no task waits for the workers of this class.
 	idle func() bool
+	// crowder is as the last review found it. A flood here gives way to the crowder of the gate ahead, if there is such a gate.
+	crowder atomic.Pointer[crowder]
+	ahead   *gate
 
 	mu             sync.Mutex
 	waiting        []*claim // in order of arrival
@@ -63,8 +67,9 @@ type claim struct {
 type party struct {
 	name            string
 	claims, working int
-	// floodingAt is the last review that found it to ask for more than the gate can let in.
-	floodingAt int
+	// floodingAt is the last review that found it to ask for more than the gate can let in, and retryingAt the last that
+	// found any try of such a flood.
+	floodingAt, retryingAt int
 }
 
 type parties map[string]*party
@@ -117,7 +122,10 @@ func (g *gate) enter(ctx context.Context, user string, question uint64, brief bo
 }
 
 // room is how the slots are taken: in all, by brief questions, and by the asker and the user who have most.
-type room struct{ slots, taken, brief, byAsker, byUser int }
+type room struct {
+	slots, taken, brief, byAsker, byUser int
+	crowder                              *crowder // of the gate ahead, if that has just had a queue
+}
 
 func (g *gate) room() room {
 	r := room{slots: g.slots, taken: len(g.working)}
@@ -127,21 +135,28 @@ func (g *gate) room() room {
 			r.brief++
 		}
 	}
+	if g.ahead != nil {
+		if cr := g.ahead.crowder.Load(); cr != nil && time.Now().Before(cr.until) {
+			r.crowder = cr
+		}
+	}
 	return r
 }
 
 // fits finds as many slots again beside a user who has half of them, and half as many more beside such an asker. So nobody
 // waits for the end of another's long questions, and no number of users takes what is kept for other askers.
-// Brief questions have half the slots, whatever the others hold.
+// First tries of brief questions have half the slots, whatever the others hold.
 func (r room) fits(c *claim) bool {
 	beside := func(most int, own *party) bool { return 2*most >= r.slots && most > 2*own.working }
 	switch {
+	case r.crowder.holdsBack(c):
+		return false
 	case beside(r.byAsker, c.asker):
 		return r.taken < 2*r.slots+r.slots/2
 	case beside(r.byUser, c.user):
 		return r.taken < 2*r.slots
 	}
-	return r.taken < r.slots || c.brief && 2*r.brief < r.slots && r.taken < 2*r.slots
+	return r.taken < r.slots || c.brief && !c.again && 2*r.brief < r.slots && r.taken < 2*r.slots
 }
 
 func (g *gate) admit(c *claim) {

@@ -91,6 +91,7 @@ func New(cores int) *Scheduler {
 	s.light, s.heavy = newPool(s, func() {}), newPool(s, priority.Lower)
 	s.small = newGate(smallSlots*cores, waitingEachCore*cores, s.light.idle)
 	s.wide = newGate(wideSlots*max(cores, 2), waitingEachCore*cores, s.heavy.idle)
+	s.wide.ahead = s.small
 	return s
 }
 
