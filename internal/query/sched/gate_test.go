@@ -19,6 +19,7 @@ type load struct {
 	from, every, cost time.Duration
 	count, retries    int
 	brief             bool
+	firstRank         time.Duration
 	// Each new try waits so much longer than the last. Otherwise it keeps step with the node on this exact clock.
 	backoff time.Duration
 
@@ -31,10 +32,17 @@ func by(user string) func(int) string { return func(int) string { return user } 
 func manyUsers(i int) string { return asker.For("grafana", strconv.Itoa(i)) }
 
 // offer puts loads to a node of one core, and checks that they leave nothing behind.
-func offer(t *testing.T, loads ...*load) {
+func offer(t *testing.T, loads ...*load) { offerBeside(t, nil, loads...) }
+
+// offerBeside is offer while small questions of some users queue, unless small is nil.
+func offerBeside(t *testing.T, small func(int) string, loads ...*load) {
 	synctest.Test(t, func(t *testing.T) {
 		s := New(1)
 		defer s.Close()
+		end := func() {}
+		if small != nil {
+			end = crowdSmall(t, s, small)
+		}
 		var asking sync.WaitGroup
 		for _, l := range loads {
 			for i := range l.count {
@@ -48,6 +56,7 @@ func offer(t *testing.T, loads ...*load) {
 			}
 		}
 		asking.Wait()
+		end()
 		expectEmpty(t, s)
 	})
 }
@@ -68,7 +77,7 @@ func (l *load) ask(t *testing.T, s *Scheduler, i int) (answered bool) {
 	ticket.Question = uint64(l.from) + uint64(i) + 1
 	SetBrief(ctx, l.brief)
 	began, waits := time.Now(), &l.answered
-	err := errors.Join(Admit(ctx, 0), Admit(ctx, l.cost))
+	err := errors.Join(Admit(ctx, l.firstRank), Admit(ctx, l.cost))
 	if errors.Is(err, ErrBusy) {
 		waits = &l.refused
 	} else if err := s.Run(ctx, Job{Client: user, Cost: l.cost, Tasks: int(l.cost / task), Run: func(int) error { time.Sleep(task); return nil }}); err != nil {
@@ -236,5 +245,52 @@ func TestBriefQuestionsPassLongOnesAndStarveNone(t *testing.T) {
 	offer(t, long, &load{user: by("a"), brief: true, cost: usual, every: usual * 10 / 9, count: 500})
 	if longest := slices.Max(long.answered); longest > time.Second || len(long.refused) > 0 {
 		t.Errorf("among brief questions, a long one took %v, and %d were refused", longest, len(long.refused))
+	}
+}
+
+// crowdSmall keeps a queue at the small gate, by some users, until the function that it returns is called.
+func crowdSmall(t *testing.T, s *Scheduler, user func(int) string) (end func()) {
+	ctx, cancel := context.WithCancel(t.Context())
+	var asking sync.WaitGroup
+	for i := range (1+mostLapsed)*s.small.slots + burst {
+		asking.Go(func() {
+			for ctx.Err() == nil {
+				ctx, ticket := s.Begin(ctx, user(i))
+				if Admit(ctx, 0) == nil {
+					<-ctx.Done()
+				}
+				ticket.Done()
+			}
+		})
+	}
+	return func() { cancel(); asking.Wait() }
+}
+
+func TestAWideFloodGivesWayToItsOwnSmallQuestionsAlone(t *testing.T) {
+	for name, c := range map[string]struct {
+		small, wide func(int) string
+		every       time.Duration
+		givesWay    bool
+	}{
+		"its asker's":     {manyUsers, manyUsers, usual / 5, true},
+		"another asker's": {by("b"), manyUsers, usual / 5, false},
+		"another user's":  {by(manyUsers(-1)), manyUsers, usual / 5, false},
+		"no flood":        {manyUsers, manyUsers, 2 * usual, false},
+		"a backup":        {manyUsers, by(asker.For("grafana", asker.Copying)), usual / 5, false},
+	} {
+		const length = 6 * time.Second
+		wide := &load{user: c.wide, cost: usual, firstRank: usual, every: c.every, count: int(length / c.every)}
+		offerBeside(t, c.small, wide)
+		if gaveWay := len(wide.answered) < int(length/usual/3); gaveWay != c.givesWay {
+			t.Errorf("%s: %d wide questions were answered", name, len(wide.answered))
+		}
+	}
+}
+
+func TestFirstTriesWaitTheirTurnBesideAFloodOfNewTries(t *testing.T) {
+	dashboard := &load{user: by("a"), cost: 5 * usual, from: 6 * time.Second, count: 30}
+	offer(t, dashboard, &load{user: by("a"), brief: true, cost: usual, every: usual / 5, count: 1000, retries: 10})
+	if len(dashboard.refused) > 0 || slices.Max(dashboard.answered) > 4*time.Second {
+		t.Errorf("%d were refused, and the others took %v", len(dashboard.refused), dashboard.answered)
 	}
 }
