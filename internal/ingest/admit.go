@@ -256,10 +256,13 @@ func (a *admission) enter(l *lane, site string, size int64) error {
 }
 
 func (a *admission) wait(ctx context.Context, cost int64) error {
-	if cost <= smallWrite {
-		cost = (cost + requestCost) / joinedShare
-	} else {
+	switch {
+	case cost > smallWrite:
 		cost += requestCost
+	case a.lane == a.service.backlog && a.service.appointments.crowd():
+		cost = (cost + requestCost) / crowdedShare
+	default:
+		cost = (cost + requestCost) / joinedShare
 	}
 	if a.permit.wait(ctx, cost) != nil {
 		return a.busy()
