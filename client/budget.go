@@ -100,6 +100,15 @@ func (k *call) price(now time.Time, hedge bool) float64 {
 	return 0
 }
 
+// allowance returns how much of the budget may be spent, for a call to have a retry. The older a refused call is, the more it
+// leaves, so the newest go first. Those of a past overload would otherwise take the retries of those that came after it.
+func (k *call) allowance(now time.Time) float64 {
+	if k.quiet || k.turnedAway == 0 {
+		return savedRetries
+	}
+	return savedRetries - min(now.Sub(k.began).Seconds(), savedRetries/2)
+}
+
 // hungUp reports whether a living node has ended a handshake with an alert, as it does when too many wait.
 func hungUp(err error) bool {
 	dial, ok := errors.AsType[*net.OpError](err)

@@ -178,7 +178,7 @@ func (k *call) advance(ctx context.Context, now time.Time) (time.Duration, error
 	switch {
 	case due && !flying && k.unreached && k.req.live.giveBack(now):
 		return 0, k.failure
-	case due && (k.client.budget.pay(price, now) || flying && k.turnedAway == 0 && k.client.budget.borrow(price, now)):
+	case due && (k.client.budget.spend(price, k.allowance(now), now) || flying && k.turnedAway == 0 && k.client.budget.borrow(price, now)):
 		if flying {
 			k.hedges++
 		}
