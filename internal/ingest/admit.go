@@ -256,13 +256,10 @@ func (a *admission) enter(l *lane, site string, size int64) error {
 }
 
 func (a *admission) wait(ctx context.Context, cost int64) error {
-	switch {
-	case cost > smallWrite:
-		cost += requestCost
-	case a.lane == a.service.backlog && a.service.appointments.crowd():
-		cost = (cost + requestCost) / crowdedShare
-	default:
+	if cost <= smallWrite {
 		cost = (cost + requestCost) / joinedShare
+	} else {
+		cost += requestCost
 	}
 	if a.permit.wait(ctx, cost) != nil {
 		return a.busy()

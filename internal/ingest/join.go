@@ -11,8 +11,8 @@ const (
 	// smallWrite is the greatest cost of a write that is joined with others. Two hours of one machine fit.
 	smallWrite = 4096
 	// joinedShare divides what such a write takes of its lane's window. It spends much of its turn
-	// gathering, and the more that gather, the less each costs. Beside a crowd of live readings, backlog has crowdedShare.
-	joinedShare, crowdedShare = 12, 4
+	// gathering, and the more that gather, the less each costs.
+	joinedShare = 4
 	// aloneUpTo is how many small writes may be on their way before the next ones are joined.
 	aloneUpTo = 4
 	// A write waits for company for at most half the time that origins lately take, within these limits.
