@@ -179,3 +179,19 @@ func TestAQuestionCarriesItsDeadlineAndUser(t *testing.T) {
 		}
 	})
 }
+
+func TestACallAfterAnOverloadHasItsRetryAheadOfTheOldOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, nodes := fakeCluster(t, Config{}, 3, refusing(429, CodeOverloaded, "1"))
+		var calls sync.WaitGroup
+		defer calls.Wait()
+		for range 1000 {
+			calls.Go(func() { _, _ = ask(t, c) })
+		}
+		time.Sleep(10 * time.Second)
+		time.AfterFunc(time.Second/2, func() { serveAll(nodes, answering) })
+		if took, err := ask(t, c); err != nil || took > 1500*time.Millisecond {
+			t.Errorf("after %v: %v", took, err)
+		}
+	})
+}
