@@ -1,31 +1,40 @@
 package replica
 
 import (
-	"cmp"
 	"testing"
 	"time"
 )
 
+// settledPace returns the pace after 20 s of giving, during which clients' waits are their usual times some factor.
+func settledPace(kind waitKind, factor func(pace int64) float64) (pace int64) {
+	var p givingPace
+	var given int64
+	for step := range 300 {
+		wait := 20 * time.Millisecond
+		if step >= 100 {
+			given += pace / 10
+			wait = time.Duration(float64(wait) * factor(pace))
+		}
+		p.observe(kind, wait)
+		pace = p.step(given)
+	}
+	return pace
+}
+
 func TestFilesAreGivenAsFastAsClientsDoNotNotice(t *testing.T) {
-	const usual = 20 * time.Millisecond
 	for _, kind := range []waitKind{barrierWait, liveWriteWait} {
-		for _, bearable := range []int64{0, 80 << 20, 400 << 20, 1 << 40} {
-			var p givingPace
-			var given, pace int64
-			for step := range 300 {
-				wait := usual
-				if step >= 100 {
-					given += pace / 10
+		for _, bearable := range []int64{leastGiving, 80 << 20, 400 << 20, 1 << 40} {
+			// A delay that is the same at any pace must neither slow the files nor hide their own.
+			for _, anyway := range []float64{1, 1.5, 4} {
+				pace := settledPace(kind, func(pace int64) float64 {
 					if pace > bearable {
-						wait = usual * 3 / 2
+						return anyway * 1.5
 					}
+					return anyway
+				})
+				if want := min(bearable, mostGiving); pace < max(want*4/5, leastGiving) || pace > want*9/8 {
+					t.Errorf("waits are %v times the usual and grow beyond %d MiB/s, and the pace is %d", anyway, bearable>>20, pace>>20)
 				}
-				p.observe(kind, wait)
-				pace = p.step(given)
-			}
-			// Waits that have grown at any pace are not the files' doing.
-			if want := min(cmp.Or(bearable, mostGiving), mostGiving); pace < want*4/5 || pace > want*9/8 {
-				t.Errorf("waits grow beyond %d MiB/s, and the pace is %d", bearable>>20, pace>>20)
 			}
 		}
 	}
@@ -41,7 +50,7 @@ func TestThePaceStaysLowWhereEveryByteDelaysClients(t *testing.T) {
 			wait += wait * time.Duration(pace) / leastGiving
 		}
 		p.observe(liveWriteWait, wait)
-		if pace = p.step(given); step > 110 && pace > 2*leastGiving {
+		if pace = p.step(given); pace < leastGiving || step > 110 && pace > 2*leastGiving {
 			t.Fatalf("the pace is %d MiB/s at step %d", pace>>20, step)
 		}
 	}
