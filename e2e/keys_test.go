@@ -23,6 +23,9 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/peer"
 )
 
+// revokedGrace is how long the key of a node that runs outlasts its removal.
+const revokedGrace = 2 * time.Second
+
 // keyed is a cluster of four whose nodes each have a folder of credentials.
 type keyed struct {
 	*nodetest.Cluster
@@ -44,13 +47,16 @@ func startKeyed(t *testing.T, holders ...string) *keyed {
 	transport := k.Transport.(*http.Transport)
 	transport.TLSClientConfig = &tls.Config{RootCAs: x509.NewCertPool()}
 	transport.TLSClientConfig.RootCAs.AppendCertsFromPEM(k.read(k.operator, auth.CAFile))
-	var err error
-	k.admin, err = client.New(client.Config{
-		URLs: k.URLs()[:3], Transport: transport, Token: strings.TrimSpace(string(k.read(k.operator, auth.AdminTokenFile))),
-	})
-	must(t, err)
-	t.Cleanup(func() { k.admin.Close() })
+	k.askOnly(k.URLs()[:3]...)
 	return k
+}
+
+func (k *keyed) askOnly(urls ...string) {
+	token := strings.TrimSpace(string(k.read(k.operator, auth.AdminTokenFile)))
+	admin, err := client.New(client.Config{URLs: urls, Transport: k.Transport, Token: token})
+	must(k.t, err)
+	k.t.Cleanup(func() { admin.Close() })
+	k.admin = admin
 }
 
 func (k *keyed) read(folder, name string) []byte {
@@ -158,6 +164,22 @@ func TestARemovalRevokesTheNodesKey(t *testing.T) {
 	})
 }
 
+func TestARemovalCanBeFollowedThroughTheRemovedNode(t *testing.T) {
+	t.Parallel()
+	for i, name := range []string{"n1", "n2"} {
+		waittest.InVirtualTime(t, func(t *testing.T) {
+			k := startKeyed(t, "n1", "n2", "n3", "n4")
+			key := k.keep(name)
+			k.askOnly(k.URLs()[i])
+			k.remove(name)
+			time.Sleep(revokedGrace)
+			if name != "n1" { // whom it would greet
+				k.expectRefusal(key, name, "revoked")
+			}
+		})
+	}
+}
+
 func TestNodesThatShareAKeyGetTheirOwnWhileServing(t *testing.T) {
 	t.Parallel()
 	waittest.InVirtualTime(t, func(t *testing.T) {
@@ -167,7 +189,9 @@ func TestNodesThatShareAKeyGetTheirOwnWhileServing(t *testing.T) {
 		k.remove("n4")
 		k.Stop(3)
 		k.expectRefusal(shared, "n9", "lacuna init --node n9")
-		k.issue("n1", "n2", "n3")
+		k.issue("n1", "n2", "n3", "n4")
+		time.Sleep(revokedGrace)
+		k.expectRefusal(k.load(auth.FolderOf(k.operator, "n4")), "n4", "revoked") // though it never showed that key
 		for i, name := range []string{"n1", "n2", "n3"} {
 			k.awaitWarnings("could pose", 3-i)
 			k.handOut(name)

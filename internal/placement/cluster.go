@@ -30,7 +30,7 @@ type Cluster struct {
 	CellLabel string
 	// ReceiptKey is the secret with which receipts are signed. It is empty until ToldFeatures is on.
 	ReceiptKey string
-	// Revoked names the nodes that were removed with a key of their own. No peer may go by those names.
+	// Revoked names the nodes that were removed with a key. No peer may go by those names.
 	Revoked []string
 	// SharedKeyLeft says that a node was removed with the shared key, which therefore admits no new member.
 	SharedKeyLeft bool

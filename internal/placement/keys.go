@@ -25,14 +25,12 @@ func (c *Cluster) KeyToRecord(key Key) Key {
 	return key
 }
 
-// revokeKey notes that a node has left with its key.
+// revokeKey notes that a node has left with its key. One that showed the shared key may have been given its own too.
 func (c *Cluster) revokeKey(n Node) {
-	switch n.Key {
-	case OwnKey:
+	if n.Key != "" {
 		c.Revoked = append(slices.Clip(c.Revoked), n.Name)
-	case SharedKey:
-		c.SharedKeyLeft = true
 	}
+	c.SharedKeyLeft = c.SharedKeyLeft || n.Key == SharedKey
 }
 
 // ErrRevoked is wrapped by the refusal of a key that a removed node had.

@@ -131,6 +131,7 @@ type Keeper struct {
 	callers    callers
 	claim      atomic.Pointer[claim]
 	answers    sync.Map // node → the introduction with which it answered the last dial
+	parting    sync.Map // node → its kind of key, if it runs while it leaves, until revokedGrace after its removal
 
 	ctx   context.Context
 	stop  context.CancelFunc
@@ -280,7 +281,8 @@ func (k *Keeper) Waiting() string { return *k.waiting.Load() }
 func (k *Keeper) Failed() <-chan error { return k.failed }
 
 // ErrRemoved says that the node is no longer a member.
-var ErrRemoved = errors.New("this node has been removed from the cluster, and its data is no longer needed; to join again, start it on an empty --data folder")
+var ErrRemoved = errors.New("this node has been removed from the cluster, and its data is no longer needed; " +
+	"to join again, start it on an empty --data folder and, if it has credentials, with a new name and key")
 
 var errStopped = wire.Unavailablef("this node is stopping; ask another")
 

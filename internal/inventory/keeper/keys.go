@@ -13,7 +13,8 @@ import (
 const (
 	// keyEvery is how often a node looks whether it has been given another kind of key.
 	keyEvery = 2 * time.Second
-	// revokedGrace is how long a revoked key's connections last. In that time a removed node hears of its removal.
+	// revokedGrace is how long a revoked key's connections last. A node that ran until its removal may also make
+	// new ones in that time, since it must ask a peer to hear of it.
 	revokedGrace = 2 * time.Second
 )
 
@@ -29,20 +30,36 @@ func (k screen) Certified(node string, ownKey bool) (revoked bool, _ error) {
 	if ownKey {
 		key = placement.OwnKey
 	}
+	if had, ok := k.parting.Load(node); ok && had == key {
+		return false, nil
+	}
 	err := k.Current().CheckKey(node, key)
 	return errors.Is(err, placement.ErrRevoked), err
 }
 
 // followKeys ends the connections of those whom a change of the cluster shuts out.
 func (k *Keeper) followKeys(before, after *placement.Cluster) {
+	for _, n := range after.Nodes {
+		if n.State == placement.Leaving && k.peers.Healthy(n.Name) {
+			k.parting.Store(n.Name, n.Key)
+		} else {
+			k.parting.Delete(n.Name)
+		}
+	}
 	if before == nil || slices.Equal(before.Sharers(), after.Sharers()) && slices.Equal(before.Revoked, after.Revoked) &&
 		before.SharedKeyLeft == after.SharedKeyLeft && before.ID == after.ID {
 		return
 	}
 	k.tasks.Go(func() {
-		if sleep.For(k.ctx, revokedGrace) == nil {
-			k.peers.CheckKeysAgain()
+		if sleep.For(k.ctx, revokedGrace) != nil {
+			return
 		}
+		for _, n := range before.Nodes {
+			if _, stays := after.Node(n.Name); !stays {
+				k.parting.Delete(n.Name)
+			}
+		}
+		k.peers.CheckKeysAgain()
 	})
 }
 
