@@ -29,6 +29,7 @@ type Waiter struct {
 	Awaited
 	service *Service
 	party   *party
+	paid    time.Duration // for the turn of the latest try
 	// last is the latest try that succeeded, and failed tells that one has failed since.
 	last   *try
 	failed bool
@@ -69,7 +70,7 @@ func (e *Service) NewWaiter(a Awaited) *Waiter {
 // Close gives the waiter's seat back.
 func (w *Waiter) Close() {
 	if w.party != nil {
-		w.service.waiting.leave(w.Token)
+		w.service.waiting.leave(w.Token, w.paid)
 	}
 }
 
@@ -131,6 +132,7 @@ func (w *Waiter) Await(ctx context.Context, limit time.Time) (err error) {
 			return err
 		}
 	}
+	w.paid = 0
 	waiting, end := context.WithDeadline(ctx, limit)
 	defer end()
 	defer context.AfterFunc(room.open, end)()
@@ -147,7 +149,7 @@ func (w *Waiter) Await(ctx context.Context, limit time.Time) (err error) {
 
 func (w *Waiter) awaitTurn(ctx context.Context, pause time.Duration) {
 	if sleep.For(ctx, pause) == nil {
-		w.service.waiting.awaitTurn(ctx, w.party, w.last.cost)
+		w.paid = w.service.waiting.awaitTurn(ctx, w.party, w.last.cost)
 	}
 }
 

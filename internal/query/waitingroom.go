@@ -44,6 +44,8 @@ type party struct {
 	seated int
 	// turn is held by the one that is next to be asked again.
 	turn chan struct{}
+	// credit is what was paid for tries that turned out to be the last. Every wait ends with one, so they are no extra work.
+	credit time.Duration
 }
 
 func newWaitingRoom(cfg *Config) *waitingRoom {
@@ -84,30 +86,42 @@ func (r *waitingRoom) enter(token string) (*party, error) {
 	return p, nil
 }
 
-func (r *waitingRoom) leave(token string) {
+// leave gives a seat back, with what was paid for the last try.
+func (r *waitingRoom) leave(token string, paid time.Duration) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	p := r.tokens[token]
 	r.seated--
 	p.seated--
+	p.credit = min(p.credit+paid, max(retryBurst, paid))
 	if p.seated == 0 {
 		delete(r.tokens, token)
 	}
 }
 
-// awaitTurn returns once a question of some cost may be asked again, or ctx has ended.
-func (r *waitingRoom) awaitTurn(ctx context.Context, p *party, cost time.Duration) {
+// awaitTurn returns once a question of some cost may be asked again, or ctx has ended, with what it has paid.
+func (r *waitingRoom) awaitTurn(ctx context.Context, p *party, cost time.Duration) (paid time.Duration) {
 	select {
 	case p.turn <- struct{}{}:
 		defer func() { <-p.turn }()
 	case <-ctx.Done():
+		return 0
 	}
-	for ; cost > 0; cost -= retryTurn {
-		if r.retries.WaitN(ctx, int(min(cost, retryTurn))) != nil { // which it says at once if the deadline comes first
+	for paid = r.takeCredit(p, cost); paid < cost; paid += retryTurn {
+		if r.retries.WaitN(ctx, int(min(cost-paid, retryTurn))) != nil { // which it says at once if the deadline comes first
 			<-ctx.Done()
-			return
+			return paid
 		}
 	}
+	return cost
+}
+
+func (r *waitingRoom) takeCredit(p *party, most time.Duration) time.Duration {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	taken := min(p.credit, most)
+	p.credit -= taken
+	return taken
 }
 
 // EndWaits sends all questions that wait, now or later, to other nodes.
