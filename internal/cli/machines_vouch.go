@@ -53,7 +53,7 @@ func (c *machinesVouchCmd) Run(ctx context.Context, console *Console) error {
 	for _, span := range cluster.Unconfirmed {
 		if span.From = max(span.From, from); span.From < span.To {
 			d.Confirmed = append(d.Confirmed, span)
-			fmt.Fprintf(console.Out, "No backup has what was declared last about %s.\n", describeSpan(span))
+			fmt.Fprintf(console.Out, "The backups may lack machines and retractions of %s.\n", describeSpan(span))
 		}
 	}
 	switch {
@@ -65,8 +65,8 @@ func (c *machinesVouchCmd) Run(ctx context.Context, console *Console) error {
 		writeWaits(console.Out, cluster)
 		return nil
 	case !c.Yes:
-		return usageError(errors.New("nothing is changed yet. Answers will take the declared machines " +
-			"for all that ran then, with the sites and labels that they had, and all that is not retracted for true. " +
+		return usageError(errors.New("nothing is changed yet. Answers will assume that every machine that ran then is declared, " +
+			"with the right site and labels, and that every false reading is retracted. " +
 			"An agent or relay that has not connected since the restore may know better. This cannot be undone: add --yes to go ahead"))
 	}
 	if _, err := archive.Declare(ctx, d); err != nil {

@@ -276,7 +276,7 @@ func writeDoubts(out io.Writer, cluster *client.Cluster) {
   4. Run: lacuna machines vouch --yes
 `, describeSpan(wire.Span{From: cluster.Unconfirmed[0].From, To: cluster.Unconfirmed[n-1].To}))
 		if cluster.Unconfirmed[n-1].To == wire.MaxTime {
-			fmt.Fprintln(out, "Once all machines that run are declared, lacuna machines vouch --from now --yes frees the present alone.")
+			fmt.Fprintln(out, "Once all machines that run are declared, lacuna machines vouch --from now --yes allows questions from then on.")
 		}
 	}
 }

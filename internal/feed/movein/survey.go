@@ -97,7 +97,8 @@ func (j *job) survey(ctx context.Context) error {
 		advance(1)
 	}
 	if j.seen.Empty() {
-		return errors.New("the old archive has nothing that is selected in that time: check the selectors, --from and --to, and its retention")
+		return errors.New("the old archive has nothing that is selected in that time: " +
+			"check the selectors, its retention, --from, and --to, which is a minute ago by default")
 	}
 	for _, e := range j.exporters {
 		e.findLives()
