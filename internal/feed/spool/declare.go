@@ -141,18 +141,22 @@ func (s *Spool) declare(ctx context.Context, archive *client.Client, sources []S
 }
 
 // noteGuesses saves which sources are about to be declared from a guess. After a restart or a lost reply, the
-// listing could not tell those from sources that an administrator has declared, whose start must stand.
+// listing could not tell those from sources that an administrator has declared, whose start and period must stand.
 func (d *declarer) noteGuesses() {
 	isGuess := func(source *Source) bool { return (!d.cfg.OwnMachine || source.isAside()) && !source.double }
 	var changed []Source
 	for i := range d.copies {
 		source := &d.copies[i]
-		if source.startIsGuess != isGuess(source) && len(livesOf(d.known[source.Machine], source.Metric)) == 0 {
+		isNews := source.startIsGuess != isGuess(source) || source.applied.period != source.Period
+		if isNews && len(livesOf(d.known[source.Machine], source.Metric)) == 0 {
 			changed = append(changed, *source)
 		}
 	}
 	if len(changed) > 0 {
-		d.change(changed, func(source *Source) { source.startIsGuess = isGuess(source) })
+		d.change(changed, func(source *Source) {
+			source.startIsGuess = isGuess(source)
+			source.beginsAtItsPeriod()
+		})
 	}
 }
 

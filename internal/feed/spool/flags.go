@@ -163,6 +163,13 @@ func (s *Spool) noteFlags(source *Source) {
 	}
 }
 
+// beginsAtItsPeriod is for a source whose stream is declared anew. A term that was begun for another period is not that stream's.
+func (s *Source) beginsAtItsPeriod() {
+	if s.applied.period != 0 {
+		s.applied.period = s.Period
+	}
+}
+
 // runsNow tells whether the caller takes readings of a source in the present.
 func (s *Spool) runsNow(source *Source) bool {
 	return source.wantedPeriod != 0 && (s.cfg.OwnMachine || source.isLive())

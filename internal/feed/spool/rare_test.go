@@ -204,3 +204,16 @@ func TestAnInvalidReadingIsDroppedOnlyAfterItsStreamsEnd(t *testing.T) {
 		s.sources[0].unwanted = []span{{origin, model.Forever}}
 	}
 }
+
+func TestANewNameHasRoomForEachReadingAndThenTakesTheWantedPeriod(t *testing.T) {
+	s := open(t, t.TempDir())
+	_, err := take(s, 1, 2)
+	must(t, err)
+	old := s.sources[0]
+	old.holds = []termHold{{period: 20_000}, {seam: origin + 30_000, period: 30_000}}
+	old.periodFrom, old.disputed, old.spare = origin+30_000, origin, spare{name: "spare", double: true}
+	s.giveWay(old)
+	if next := s.sources[old.successor]; next.Period != 10_000 || next.applied.period != 10_000 || next.Machine == "spare" {
+		t.Errorf("got %+v", next)
+	}
+}

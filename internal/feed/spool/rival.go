@@ -120,15 +120,16 @@ func (s *Spool) giveWay(loser *Source) (changed []*Source) {
 	}
 	renamed := siteName(loser.local, s.cfg.Site) + "-" + s.suffix
 	double := loser.spare.name == "" || loser.spare.double || s.hasTwin()
-	if loser.spare.name != "" && loser.spare.double == double && !loser.spareOutdated {
-		renamed = loser.spare.name
-	}
 	if s.cfg.OwnMachine {
 		for _, source := range s.byName {
 			if source.local == loser.local && source != loser {
 				from, changed = earliest(source.disputed, from), append(changed, source)
 			}
 		}
+	}
+	turned := slices.ContainsFunc(changed, func(s *Source) bool { return max(s.periodFrom, s.misnumbered.until) > from })
+	if loser.spare.name != "" && loser.spare.double == double && !loser.spareOutdated && !turned {
+		renamed = loser.spare.name
 	}
 	s.leaveName(loser.local, from)
 	s.warnRival.Do(func() {
@@ -137,10 +138,11 @@ func (s *Spool) giveWay(loser *Source) (changed []*Source) {
 	})
 	for _, old := range slices.Clone(changed) {
 		successor := &Source{
-			Counter: client.Counter{Machine: renamed, Metric: old.Metric, Period: old.Period, Next: old.Next},
+			Counter: client.Counter{Machine: renamed, Metric: old.Metric, Period: old.finestPeriodSince(from), Next: old.Next},
 			Broken:  true, Interval: old.Interval, id: s.nextSource, local: old.local, site: old.site, first: old.Tick(from),
 			double: double, applied: old.applied, Pace: old.Pace, Labels: old.Labels, target: old.target,
 		}
+		successor.beginsAtItsPeriod()
 		if old.spare.name == renamed { // the name may have been declared from a later reading than the first
 			old.spare, successor.startIsGuess = spare{}, !double
 		}
@@ -151,6 +153,17 @@ func (s *Spool) giveWay(loser *Source) (changed []*Source) {
 	}
 	s.resweep()
 	return changed
+}
+
+// finestPeriodSince returns a period that has a slot for each reading which the source has taken from a time on.
+func (s *Source) finestPeriodSince(t int64) client.Duration {
+	period := s.Period
+	for i, h := range s.holds {
+		if h.seam < s.periodFrom && i+1 < len(s.holds) && s.holds[i+1].seam > t {
+			period = client.Duration(model.CommonDivisor(int64(period), int64(h.period)))
+		}
+	}
+	return period
 }
 
 func (s *Spool) hasTwin() bool { return s.cfg.HasTwin != nil && s.cfg.HasTwin() }
