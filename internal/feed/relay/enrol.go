@@ -8,12 +8,12 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/base/sleep"
-	"github.com/lacuna-archive/lacuna/internal/feed/cadence"
 	"github.com/lacuna-archive/lacuna/internal/feed/spool"
 )
 
 // The parts of a sum come apart, so a spool that was lost may have taken some. The next would then take the rest for
-// the whole. So a spool takes no part before the archive has it on record, and its site's first knows that it is.
+// the whole. So every spool doubts the scrapes that are older than itself. It takes no part before the archive has it on record.
+// If that knows of an earlier spool, it also allows for a sender's clock that is ahead.
 
 // enrolment is a spool's record of that.
 type enrolment struct {
@@ -111,32 +111,21 @@ func (r *request) awaitEnrolment(ctx context.Context) error {
 }
 
 // doubtsUntil returns the time after which no earlier spool can have taken a scrape.
-func (r *Relay) doubtsUntil() int64 { return r.enrolment.made + ordinarySkew.Milliseconds() }
+func (r *Relay) doubtsUntil() int64 {
+	if r.enrolment.first {
+		return r.enrolment.made
+	}
+	return r.enrolment.made + ordinarySkew.Milliseconds()
+}
 
 // mayBeShared tells whether an earlier spool may have taken parts of a scrape.
 func (r *Relay) mayBeShared(t int64) bool {
-	return !r.enrolment.first && r.enrolment.made != 0 && r.WholeBefore <= t && t < r.doubtsUntil()
+	return r.enrolment.made != 0 && r.WholeBefore <= t && t < r.doubtsUntil()
 }
 
 // mayHaveLostParts tells whether an earlier spool may have taken what a series gave at time t, before it begins here.
 func (j *judge) mayHaveLostParts(s *series, t int64) bool {
-	return s.founder && len(s.history) > 0 &&
-		(j.mayBeShared(t) && s.history[0].first < j.doubtsUntil()+j.interval || j.mayBeRemainder(t) && j.exporterFollows(s, t))
-}
-
-// exporterFollows tells whether all that is known of a series' target, its up included, begins with the scrape after time t.
-func (j *judge) exporterFollows(of *series, t int64) bool {
-	isEarlier := func(s series) bool {
-		return s.instance == of.instance && len(s.history) > 0 && s.history[0].first <= t+j.together()
-	}
-	return !of.isTarget && of.history[0].first <= t+cadence.Hold(j.interval) && j.targetOf(of, of.sender) != nil &&
-		!slices.ContainsFunc(j.book.series, isEarlier)
-}
-
-// mayBeRemainder tells whether a scrape is the book's first, and older than the spool. Even a site's first spool doubts that one,
-// since the archive that knew of an earlier spool may have been lost with it.
-func (j *judge) mayBeRemainder(t int64) bool {
-	return j.WholeBefore <= t && t < j.enrolment.made && t <= j.book.begins+j.together()
+	return s.founder && j.mayBeShared(t) && len(s.history) > 0 && s.history[0].first < j.doubtsUntil()+j.interval
 }
 
 // untilAllHaveBegun lasts while a series could still begin that puts a scrape in doubt. The parts of a sum that waits

@@ -305,7 +305,7 @@ func TestSumsAreWhatExportersHeld(t *testing.T) {
 			w.start()
 			w.run()
 			w.check(false)
-			w.flags = func(cfg *Config) { cfg.ReplicaLabels, cfg.WholeBefore = []string{"replica"}, w.timeOf(1) }
+			w.flags = func(cfg *Config) { cfg.ReplicaLabels = []string{"replica"} }
 			if !w.passesUp || !w.passesCount {
 				w.wholeAfter = 6000
 			}

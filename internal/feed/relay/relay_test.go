@@ -45,6 +45,8 @@ type site struct {
 	ahead time.Duration
 	// wholeAfter is for a sender that gives no counts.
 	wholeAfter client.Duration
+	// backlog says that the samples are older than the site's first spool. Otherwise that was there before them.
+	backlog bool
 	// flags, if set, changes the others.
 	flags func(*Config)
 }
@@ -68,6 +70,9 @@ func (s *site) start() {
 	s.handler = New(cfg)
 	if s.handler.enrols() && !s.handler.enrolment.answered && !s.link.Down.Load() {
 		waittest.Eventually(s.t, "the spool's record", func() bool { return s.handler.enrol(s.t.Context()) == nil })
+	}
+	if s.handler.enrolment.first && !s.backlog {
+		s.handler.enrolment.made = 1
 	}
 }
 

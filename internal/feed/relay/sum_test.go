@@ -395,14 +395,23 @@ var storiesOfSums = map[string]func(*site){
 		s.send(s.series(0, "55555555", a), s.series(6, "33", b))
 		s.expectHole("55555588?")
 	},
-	"but not a first scrape that a spool which was lost with its archive may have shared": func(s *site) {
+	"but not one from before it was made, since another may have been lost with the archive": func(s *site) {
+		s.backlog = true
 		mend := s.listen(sumRule)
-		s.send(s.series(0, "5", a), s.up(0, "1"))
-		s.send(s.series(1, "5", a), s.up(1, "1"))
-		s.send(s.series(2, "55", a), s.up(2, "11"), ofJob("gpu", s.series(1, "333")), ofJob("gpu", s.up(1, "111")))
-		s.expectHole("?888?")
+		s.send(s.series(0, "55555555", a), s.series(6, "33", b))
+		s.expectHole("?????????")
 		s.follow(mend(), "--whole-before 20")
-		s.expect("5888?")
+		s.expect("55555588?")
+	},
+	"nor, by their counts, the scrapes of such a backlog before a second target begins": func(s *site) {
+		s.backlog, s.wholeAfter = true, 0
+		mend := s.listen(sumRule)
+		s.send(s.series(0, "555555", a), s.up(0, "111111"), named(countName, s.series(0, "111111")))
+		s.send(ofJob("gpu", s.series(3, "333")), ofJob("gpu", s.up(3, "111")), ofJob("gpu", named(countName, s.series(3, "111"))))
+		s.rest()
+		s.expectHole("???888?")
+		s.follow(mend(), "--whole-before 20")
+		s.expect("555888?")
 	},
 	"a later spool stores its backlog once it is told that none before it took parts": func(s *site) {
 		mend := s.loseSpool()

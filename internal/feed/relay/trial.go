@@ -39,7 +39,7 @@ const (
 func NewTrial(cfg Config) *Trial {
 	cfg.Log = slog.New(slog.DiscardHandler)
 	t := &Trial{Relay: New(cfg), rows: map[name]string{}, lists: map[string]map[string]bool{}}
-	t.enrolment.answered, t.enrolment.first = true, true
+	t.enrolment.answered, t.enrolment.made = true, 0
 	close(t.enrolled)
 	t.notice = func(message string, args ...any) {
 		for pair := range slices.Chunk(args, 2) {

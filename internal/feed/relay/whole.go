@@ -111,9 +111,6 @@ func (j *judge) obstacleTo(s *addition) *obstacle {
 	if s.time-j.beginning(s.sender) < j.interval { // each target has had its turn only after an interval
 		found = j.untilNextScrape(s)
 	}
-	if j.mayBeRemainder(s.time) && j.newestOf[s.sender] < s.time+j.interval+j.nearlyInterval() { // all of the next must have come
-		found = j.until(s.arrived + j.longestWait())
-	}
 	return cmp.Or(found, j.objectionOfSuccessors(s), j.objectionOfLostSpool(s), j.objectionOfCut(s),
 		j.objectionOfUpgrade(s), j.objectionOfNoCount(s), j.untilAllHaveBegun(s))
 }
