@@ -139,6 +139,15 @@ func (s *scraper) terms() []client.Machine {
 	return listing.Machines
 }
 
+// flood returns a page with too many series.
+func flood() string {
+	var page strings.Builder
+	for i := range wire.DefaultQuota + 1 {
+		fmt.Fprintf(&page, "jobs{id=\"%0100d\"} 1\n", i)
+	}
+	return page.String()
+}
+
 // holes returns how many readings a source may lack, from one tick to another.
 func (s *scraper) holes(metric string, from, to int) (missing int64) {
 	held, err := s.Admin.Readings(s.Context(), client.Selection{Metric: metric, From: s.times[from], To: s.times[to] + 1})
@@ -479,21 +488,51 @@ var scrapeStories = map[string]func(*scraper){
 		}
 	},
 	"a flood waits for its quota, and holds up nothing": func(s *scraper) {
-		var flood strings.Builder
-		for i := range wire.DefaultQuota + 1 {
-			fmt.Fprintf(&flood, "jobs{id=\"%0100d\"} 1\n", i)
-		}
 		s.start("jobs")
 		s.scrape("jobs 1")
 		s.Link.Down.Store(true)
-		s.scrape("jobs 2", flood.String(), "jobs 4")
+		s.scrape("jobs 2", flood(), "jobs 4")
 		s.Link.Down.Store(false)
 		s.expect("target/node", "jobs{} 1", "jobs{} 2", "-", "jobs{} 4")
 		_, err := s.Admin.Declare(s.Context(), client.Declaration{Backdate: true, Machines: []client.Machine{
 			{Name: "n1", Streams: map[string]client.Stream{"target/node": {Target: &client.Target{Quota: 2 * wire.DefaultQuota}}}},
 		}})
 		s.must(err)
-		s.expect("target/node", "jobs{} 1", "jobs{} 2", flood.String()[:100], "jobs{} 4")
+		s.expect("target/node", "jobs{} 1", "jobs{} 2", flood()[:100], "jobs{} 4")
+	},
+	"a kept flood returns as soon as its lost quota does": func(s *scraper) {
+		amend := func(stream client.Stream) {
+			_, err := s.Admin.Declare(s.Context(), client.Declaration{Backdate: true, Machines: []client.Machine{
+				{Name: "n1", Streams: map[string]client.Stream{"target/node": stream}},
+			}})
+			s.must(err)
+		}
+		raised := client.Stream{Target: &client.Target{Quota: 2 * wire.DefaultQuota}}
+		s.start("jobs")
+		s.scrape("jobs 1")
+		amend(raised)
+		s.scrape(flood())
+		s.expect("target/node", "jobs{} 1", flood()[:100])
+		lost := feedtest.ArchiveID(s, s.Admin)
+		s.Secured = feedtest.StartSecured(s)
+		feedtest.NoRestore(s, s.Admin, lost)
+		var writes atomic.Int32
+		via := s.Link.Via
+		s.Link.Via = transport(func(r *http.Request) (*http.Response, error) {
+			reply, err := via.RoundTrip(r)
+			if err == nil && r.URL.Path == "/v1/write" {
+				writes.Add(1)
+			}
+			return reply, err
+		})
+		s.start("jobs")
+		time.Sleep(10 * time.Second)
+		amend(client.Stream{History: new(model.Floor(s.times[0], scrapePeriod))})
+		for writes.Load() < 4 { // the next audit is then at least 160 seconds away
+			time.Sleep(time.Second)
+		}
+		amend(raised)
+		s.expect("target/node", "jobs{} 1", flood()[:100])
 	},
 	"scrapes wait for an archive that has no targets, and streams do not": func(s *scraper) {
 		var upgraded atomic.Bool
