@@ -14,6 +14,9 @@ const UnknownArchive = "unknown"
 // StandsFor is the label of a stand-in that holds the name of the machine for which it stands.
 const StandsFor = "stands_for"
 
+// LostTerm is the label of a stand-in that has the readings of a lost term. Others take none.
+const LostTerm = "lost_term"
+
 // LabelsUnknown is the label of a stand-in for a machine whose labels were lost. Its value is their checksum. Questions that go by
 // labels are refused at its site, for as long as it lives.
 const LabelsUnknown = "lacuna_labels_unknown"

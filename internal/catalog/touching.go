@@ -3,6 +3,7 @@ package catalog
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/lacuna-archive/lacuna/internal/placement"
@@ -18,6 +19,8 @@ type correctedIndex struct {
 	// voided has the standing voids of each machine that has had any. A stand-in also has those of the machine
 	// for which it stands, whose readings it holds.
 	voided map[string][]Correction
+	// owners is what [Catalog.Owners] returns.
+	owners map[string]string
 
 	countOnce sync.Once
 	counted   *Catalog
@@ -28,6 +31,7 @@ type correctedMachines struct {
 	once             sync.Once
 	shaped           []*Machine // terms with retracted time, or with a list that has voids
 	voided, standIns []*Machine
+	aliases          []*Machine // those whose names have an @
 	span             model.Span // covers all that their corrections shape in these terms
 	// moved tells that one of them has voids and other terms, which may have other sites and holds.
 	moved bool
@@ -46,7 +50,7 @@ func (s *Catalog) correctedIndex() *correctedIndex {
 		return &nothingCorrected
 	}
 	index.once.Do(func() {
-		index.voided = map[string][]Correction{}
+		index.voided, index.owners = map[string][]Correction{}, map[string]string{}
 		for _, slice := range s.slices {
 			slice.corrected.once.Do(slice.findCorrected)
 			if len(slice.corrected.shaped) > 0 {
@@ -54,6 +58,11 @@ func (s *Catalog) correctedIndex() *correctedIndex {
 			}
 			for _, m := range slice.corrected.voided {
 				index.voided[m.Name] = standingVoids(m.Corrections)
+			}
+			for _, m := range slice.corrected.aliases {
+				if owner := s.ownerOf(m); owner != "" {
+					index.owners[m.Name], index.owners[owner] = owner, cmp.Or(index.owners[owner], owner)
+				}
 			}
 		}
 		for i := 0; i < len(s.slices) && len(index.voided) > 0; i++ {
@@ -78,6 +87,9 @@ func (s *Slice) findCorrected() {
 		}
 		if m.Label(wire.StandsFor) != "" {
 			found.standIns = append(found.standIns, m)
+		}
+		if strings.Contains(m.Name, "@") {
+			found.aliases = append(found.aliases, m)
 		}
 		if m.hasVoids() {
 			found.voided = append(found.voided, m)

@@ -59,9 +59,7 @@ func (p *plan) checkKnown(ctx context.Context, s wire.Selection, matchers catalo
 	by, _ := ctx.Value(groupingKey{}).([]string)
 	unlabelled := p.snapshot.Unlabelled(s.Metric, visible, by, wire.Span{From: s.From, To: s.To})
 	for _, m := range unlabelled {
-		if !slices.ContainsFunc(p.undeclared, func(g wire.Group) bool { return g.Labels[catalog.SiteLabel] == m.Site }) {
-			p.undeclared = append(p.undeclared, wire.Group{Labels: map[string]string{catalog.SiteLabel: m.Site}})
-		}
+		p.doubtSite(m.Site)
 	}
 	t, _ := ctx.Value(toleranceKey{}).(tolerance)
 	switch {
@@ -79,6 +77,12 @@ func (p *plan) checkKnown(ctx context.Context, s wire.Selection, matchers catalo
 		return errUnlabelled(unlabelled[0])
 	}
 	return nil
+}
+
+func (p *plan) doubtSite(site string) {
+	if !slices.ContainsFunc(p.undeclared, func(g wire.Group) bool { return g.Labels[catalog.SiteLabel] == site }) {
+		p.undeclared = append(p.undeclared, wire.Group{Labels: map[string]string{catalog.SiteLabel: site}})
+	}
 }
 
 // checkCopy refuses the readings of forgotten time, unless they are those of named machines.

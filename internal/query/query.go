@@ -110,6 +110,9 @@ func (e *Service) gather(ctx context.Context, r *Request, held *memory.Reservati
 func (e *Service) gatherOn(
 	ctx context.Context, r *Request, q *scan.Question, p *plan, held *memory.Reservation,
 ) (*render.Answer, error) {
+	if err := p.checkOneName(r, q); err != nil {
+		return nil, err
+	}
 	guessing := *q
 	guessing.Sources = int64(p.sources)
 	answer, err := e.run(ctx, r, &guessing, p, held)

@@ -3,6 +3,7 @@ package backup
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -110,5 +111,21 @@ func TestATermUnderAnotherNameIsNotHeldIntoTheNext(t *testing.T) {
 	a, err := fresh.Query(t.Context(), client.Query{Metric: "jobs", Across: "sum", Then: "max", From: day(3), To: day(4)})
 	if check(t, err); a.Series[0].Lower[0] != 8 {
 		t.Errorf("the peak of one machine that reads 8 is %+v", a.Series[0])
+	}
+	q := client.Query{Metric: "jobs", Over: "max", Across: "count", From: day(0), To: day(4)}
+	if a, err := fresh.Query(t.Context(), q); err == nil || !strings.Contains(err.Error(), "count the machine twice") {
+		t.Errorf("a bucket with both names gives %+v, %v", a, err)
+	}
+	q.Partial = true
+	if a, err := fresh.Query(t.Context(), q); err != nil || len(a.Unavailable) == 0 {
+		t.Errorf("the partial answer is %+v, %v", a, err)
+	}
+	for _, mended := range []client.Query{
+		{Over: "max", From: day(3)}, {Then: "max", From: day(0)}, {Over: "max", From: day(0), By: []string{"machine"}},
+	} {
+		mended.Metric, mended.Across, mended.To = "jobs", "count", day(4)
+		if a, err := fresh.Query(t.Context(), mended); err != nil || a.Series[0].Lower[0] != 1 {
+			t.Errorf("%+v gives %+v, %v", mended, a, err)
+		}
 	}
 }

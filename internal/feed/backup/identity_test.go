@@ -56,7 +56,8 @@ func TestTermsThatNoLongerFitCountOnce(t *testing.T) {
 	fresh.write("n1", 0, 3, 4) // the producer repeats what it has, under the name that it knows
 	next := newStory(t).restore(backUp(t, fresh.Client), tuesday, monday)
 	for _, s := range []story{fresh, next} {
-		s.expect("", 1, once)
+		s.expect("", 0, once)
+		s.expect("", 1, "8..10 of 24") // its last reading would be held into the other name's time
 		s.expect(`rack="2"`, 3, once)
 		if got := s.total("", 3); got[:5] != "8..72" {
 			t.Errorf("the day that both names have is %s", got)

@@ -201,6 +201,7 @@ func (r *restorer) yield(ctx context.Context, m terms, term *client.Machine) err
 				continue
 			}
 			if both := (client.Span{From: max(l.begin, has.begin), To: min(has.end, l.end, r.header.Began)}); both.From < both.To {
+				both.From = max(both.From-max(has.hold-has.period, 0), has.begin) // earlier readings would be held into it
 				entry.Retracted[source.metric] = append(entry.Retracted[source.metric], both)
 			}
 		}

@@ -21,7 +21,7 @@ import (
 // retracted under the name, so that the machine never counts twice. A restore does the same with a term that no longer fits.
 
 // LostTermLabel tells such a stand-in from those that take no readings.
-const LostTermLabel = "lost_term"
+const LostTermLabel = wire.LostTerm
 
 // displacedKey has the declarations of those stand-ins. It is apart from the state, which every commit encodes.
 var displacedKey = recordlog.Key{Kind: kindListing}
@@ -198,7 +198,8 @@ func (s *Spool) divert(source *Source, p *displacement, e *entry) bool {
 		return false
 	}
 	e.attempt, e.ownEpoch = inOwnEpoch, slot
-	stands := model.Span{From: slot, To: p.span(source.Metric).To}
+	before := termAt(source.holds, slot-1) // whose readings would be held into the slot
+	stands := model.Span{From: min(max(slot-int64(before.hold-before.period), before.seam), slot), To: p.span(source.Metric).To}
 	now, lead := s.presentOfArchive(), mostLead.Milliseconds()
 	if slot < now-lead || stands.To < now+lead { // or else each live reading would need a declaration, until a planned term begins
 		stands.To = min(stands.To, slot+int64(max(stream.Hold, stream.Period)))

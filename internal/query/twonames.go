@@ -1,0 +1,79 @@
+package query
+
+import (
+	"bytes"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/internal/catalog"
+	"github.com/lacuna-archive/lacuna/internal/query/scan"
+	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+// An over question reduces a machine's terms as one source. A term under another name may be on another shard, so a bucket with
+// both names would count the machine twice. See [catalog.Catalog.Owners].
+
+// splittable are the reductions to which it makes no difference.
+var splittable = []model.Reduction{
+	{Over: model.OverSum, Across: model.AcrossSum},
+	{Over: model.OverCount, Across: model.AcrossSum},
+	{Over: model.OverMin, Across: model.AcrossMin},
+	{Over: model.OverMax, Across: model.AcrossMax},
+}
+
+// checkOneName refuses a question with such a bucket, or makes its answer partial. To PromQL's windows, two names are two series.
+func (p *plan) checkOneName(r *Request, q *scan.Question) error {
+	if q.Level || r.Window != 0 || q.ByMachine() || slices.Contains(splittable, q.Reduction) || len(p.snapshot.Owners()) == 0 {
+		return nil
+	}
+	owners, families := p.snapshot.Owners(), map[string][]catalog.Source{}
+	var parts []catalog.Source
+	for _, selected := range slices.Concat(p.selected, p.targets) {
+		for _, s := range selected.Sources {
+			if owner, has := owners[s.Machine.Name]; has {
+				families[owner] = append(families[owner], s)
+				if owner != s.Machine.Name {
+					parts = append(parts, s)
+				}
+			}
+		}
+	}
+	for _, part := range parts {
+		for _, other := range families[owners[part.Machine.Name]] {
+			seam, shared := seamInBucket(q, part, other)
+			switch {
+			case !shared:
+			case !r.Partial:
+				return errTwoNames(owners[part.Machine.Name], part.Machine.Name, seam)
+			default:
+				p.doubtSite(part.Machine.Site)
+			}
+		}
+	}
+	return nil
+}
+
+// seamInBucket returns an end of a part's life, if one cell has both the part and another name's source beyond that.
+func seamInBucket(q *scan.Question, part, other catalog.Source) (seam int64, _ bool) {
+	if part.Machine.Name == other.Machine.Name || !bytes.Equal(q.AppendKey(nil, part.Machine), q.AppendKey(nil, other.Machine)) {
+		return 0, false
+	}
+	first, end := q.Overlapping(model.Span{From: part.Start, To: part.End})
+	lives := func(from, to int64) bool { return max(from, other.Start) < min(to, other.End) }
+	switch {
+	case first >= end:
+		return 0, false
+	case lives(q.Bucket(first).From, part.Start):
+		return part.Start, true
+	}
+	return part.End, lives(part.End, q.Bucket(end-1).To)
+}
+
+func errTwoNames(machine, alias string, seam int64) error {
+	return wire.Errorf(http.StatusUnprocessableEntity, wire.CodeExpired,
+		"a term of machine %q lies under the name %q, so over would count the machine twice in the bucket around %s: "+
+			"use then in place of over, ask about the times before and after that apart, group by machine, or add partial=true",
+		machine, alias, time.UnixMilli(seam).UTC().Format(time.RFC3339Nano))
+}
