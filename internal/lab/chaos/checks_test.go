@@ -142,6 +142,10 @@ func (f *federation) ask(ctx context.Context, node *client.Client, q client.Quer
 		q.By = nil // which gives the same one group
 		return f.ask(ctx, node, q, to)
 	}
+	if !slices.Contains(q.By, "machine") && f.isRefusedForTwoNames(err) {
+		q.By = append([]string{"machine"}, q.By...)
+		return f.ask(ctx, node, q, to)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -319,9 +319,10 @@ func (f *federation) redeclare(h *history, what string) {
 		l.retracted = append(l.retracted, client.Span{From: model.Floor(span.From, h.period), To: model.Ceil(span.To, h.period)})
 		lanes = []*lane{l}
 	}
+	began := now()
 	f.amend(h, lanes...)
 	if what == "retraction" {
-		f.record(h.forgetIDs)
+		f.record(func() { h.forgetIDs(began) })
 	}
 	f.historyChanged(h)
 }

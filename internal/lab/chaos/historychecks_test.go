@@ -56,11 +56,13 @@ func (f *federation) drawQuestionsOf(h *history) []client.Query {
 	return questions
 }
 
-// forgetIDs lets the next answers name their corrections otherwise. A retraction that is lost and made again is another one.
-func (h *history) forgetIDs() {
+// forgetIDs lets the next answers name the corrections since some time otherwise. A retraction that is lost and made again is another one.
+func (h *history) forgetIDs(since int64) {
 	for _, a := range h.answers {
 		for i := range a.Corrections {
-			a.Corrections[i].ID = ""
+			if a.Corrections[i].Made >= since {
+				a.Corrections[i].ID = ""
+			}
 		}
 	}
 }

@@ -164,6 +164,9 @@ func (f *federation) restore(b *backup) {
 		// only just been declared leaves no time for the backup's term.
 		m := f.byName[found[1]]
 		if m != nil && m.dropped && f.isFed(m) && !f.isTooLate(f.backups[len(f.backups)-1]) {
+			f.restored = append(f.restored, b)
+			f.regain(b)
+			f.readAll()     // the split must have lost nothing
 			f.loseCluster() // the operator starts over, as for any backup that a producer has overtaken
 			f.restore(b)
 			return

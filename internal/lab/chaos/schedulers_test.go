@@ -21,6 +21,7 @@ type schedulers struct {
 	random  *rand.Rand // their own, so that they change no other choice
 	clients map[string]*client.Client
 	waiting atomic.Int32
+	begun   int
 }
 
 func newSchedulers() *schedulers {
@@ -29,10 +30,12 @@ func newSchedulers() *schedulers {
 
 const (
 	mostSchedulers = 2
-	// A scheduler waits for schedulersWait. It must return early if its answer would have done all through the last noticedWithin.
-	// It ends before a watch would start afresh, which would hide a lost signal.
-	schedulersWait, noticedWithin = 29 * client.Second, 14 * time.Second
+	// A wait must end early if its answer would have done all through the last noticedWithin.
+	noticedWithin = 14 * time.Second
 )
+
+// waits are taken in turn. A watch starts afresh every 30 seconds, which would hide a lost signal, so most end just before that.
+var waits = []client.Duration{29 * client.Second, 59 * client.Second, 29 * client.Second, 40 * client.Second}
 
 func pick[T any](s *schedulers, from ...T) T { return from[s.random.IntN(len(from))] }
 
@@ -70,10 +73,11 @@ func (f *federation) schedule() {
 		what, ask = x.Values().Encode(), waitForEvaluation(node, x)
 	}
 	s.waiting.Add(1)
-	running := f.running
+	running, wait := f.running, waits[s.begun%len(waits)]
+	s.begun++
 	f.background.Go(func() {
 		defer s.waiting.Add(-1)
-		reason, err := checkWait(running, ask)
+		reason, err := checkWait(running, ask, wait)
 		if errors.As(err, new(broken)) {
 			f.failf("%v, in %s at %s", err, what, url)
 		} else if err == nil {
@@ -82,20 +86,20 @@ func (f *federation) schedule() {
 	})
 }
 
-func checkWait(ctx context.Context, ask waitingQuestion) (reason string, _ error) {
+func checkWait(ctx context.Context, ask waitingQuestion, wait client.Duration) (reason string, _ error) {
 	var got verdict
 	var err error
 	returned := make(chan struct{})
 	go func() {
-		got, err = ask(ctx, schedulersWait)
+		got, err = ask(ctx, wait)
 		close(returned)
 	}()
-	overdue := wouldHaveDone(ctx, ask, returned)
+	overdue := wouldHaveDone(ctx, ask, wait, returned)
 	<-returned
 	if err != nil {
 		return "", err
 	}
-	ranOut := got.waited.For >= schedulersWait-client.Millisecond
+	ranOut := got.waited.For >= wait-client.Millisecond
 	switch reason = got.waited.Reason; {
 	case got.reason != reason && (got.reason != "" || got.waited.Met()), reason == client.WaitedTimeout && !ranOut:
 		return "", breaks("a wait says why it has ended", "it says %+v, and its figures %q", *got.waited, got.reason)
@@ -106,9 +110,9 @@ func checkWait(ctx context.Context, ask waitingQuestion) (reason string, _ error
 }
 
 // wouldHaveDone asks without waiting towards the end of a wait, and tells whether each answer would have ended it.
-func wouldHaveDone(ctx context.Context, ask waitingQuestion, returned <-chan struct{}) bool {
+func wouldHaveDone(ctx context.Context, ask waitingQuestion, wait client.Duration, returned <-chan struct{}) bool {
 	const every = 2 * time.Second
-	end := time.Now().Add(schedulersWait.Std())
+	end := time.Now().Add(wait.Std())
 	for left := noticedWithin; left > 0; left -= every {
 		select {
 		case <-returned:

@@ -1,10 +1,11 @@
 package chaos
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
+	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
@@ -13,7 +14,7 @@ import (
 )
 
 // noteStandIns allows for the lost terms that could not come back, and have got another name. Their readings must all be
-// stored, but their time, with its last hold, is a hole under one of the two names.
+// stored, but their time, with the holds at its ends, is a hole under one of the two names.
 func (f *federation) noteStandIns() {
 	const reason = "its lost term has a stand-in"
 	if !slices.ContainsFunc(f.machines, func(m *machine) bool { return m.lostTerm }) {
@@ -25,11 +26,23 @@ func (f *federation) noteStandIns() {
 	for i := 0; err == nil && i < len(listing.Machines); i++ {
 		in := &listing.Machines[i]
 		m := f.byName[in.Labels[spool.StandsForLabel]]
-		if m != nil && m.lostTerm {
-			m.renamed = true
-			m.excuse(vague, reason, model.Span{From: *in.Start, To: min(*cmp.Or(in.End, new(int64(model.MaxTime)))+step, model.MaxTime)})
+		began := func(change model.Span) bool { return change.From-step <= *in.Start }
+		// It can only have the time from a change until now, or until a planned term.
+		if m != nil && m.lostTerm && slices.ContainsFunc(m.changes, began) && in.End != nil && *in.End <= max(now(), m.planned)+step {
+			var before int64
+			for _, s := range in.Streams {
+				before = max(before, int64(s.Hold-s.Period))
+			}
+			m.stoodIn = true
+			m.excuse(vague, reason, model.Span{From: *in.Start - before, To: *in.End + step})
 		}
 	}
+}
+
+func (f *federation) isRefusedForTwoNames(refusal error) bool {
+	return refusal != nil && slices.ContainsFunc(f.machines, func(m *machine) bool {
+		return (m.lostTerm || m.renamed) && strings.Contains(refusal.Error(), fmt.Sprintf("a term of machine %q lies under", m.name))
+	})
 }
 
 // retireRestoredSpares does as lacuna status asks with the spare names that were in doubt at a backup, and whose ends are lost.
@@ -45,6 +58,9 @@ func (f *federation) retireRestoredSpares(b *backup) {
 			return wrong.source.machine.name == m.Labels[spool.SharedNameLabel] && wrong.written <= b.began
 		}
 		if m.Labels[spool.MaybeDoubleLabel] != "" && m.End == nil && *m.Start <= b.began+step && slices.ContainsFunc(f.mistakes, caused) {
+			if !strings.Contains(f.operate("status"), m.Name) {
+				f.fail(breaks("what stays unknown has its mend named", "lacuna status is silent about %s", m.Name))
+			}
 			f.operate("machines", "retire", m.Name, "--at=last", "--yes")
 		}
 	}

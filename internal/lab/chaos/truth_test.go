@@ -44,8 +44,9 @@ type machine struct {
 	changes []model.Span
 	// clone, if set, is another machine that has run under its name.
 	clone *machine
-	// renamed is set once a part of its life has got another name, and lostTerm once an archive may have lost a term of it.
-	renamed, lostTerm bool
+	// renamed is set once a restore has given a part of its life another name, lostTerm once an archive may have lost a term
+	// of it, and stoodIn once that has a stand-in.
+	renamed, lostTerm, stoodIn bool
 	// dropped is set once a restore into this cluster has been told to drop its false readings.
 	dropped bool
 	// replaced is set once an import has replaced some of its readings. Plain ones may then be refused.
@@ -135,7 +136,7 @@ func (m *machine) source(metric string) *source {
 	return nil
 }
 
-func (m *machine) hasTwoNames() bool { return m.clone != nil || m.renamed }
+func (m *machine) hasTwoNames() bool { return m.clone != nil || m.renamed || m.stoodIn }
 
 func (m *machine) runsAt(t int64) bool {
 	return touch(m.life, stepOf(t)) && !slices.ContainsFunc(m.off, func(off *model.Span) bool { return touch(*off, stepOf(t)) })
@@ -287,7 +288,7 @@ func truthOf(q client.Query, group []strand, bucket model.Span) (truth float64, 
 		for _, s := range group {
 			var values []float64
 			// A bucket may have its readings under two names, or as a stream and as a series.
-			if s.machine.hasTwoNames() || s.metric == queue && s.machine.cedesQueue && s.excusedAs(reselected, bucket) {
+			if s.machine.clone != nil || s.machine.renamed || s.metric == queue && s.machine.cedesQueue && s.excusedAs(reselected, bucket) {
 				return 0, false
 			}
 			for t := max(bucket.From, s.machine.life.From); t < bucket.To; t += step {
