@@ -3,7 +3,7 @@ Those are the bytes of a target that was added later. Right: no total excludes 8
 from lib import *
 
 c = Cluster()
-relay = Relay(c.flags(), metric="sum(jobs),as=jobs,min=0,max=64")
+relay = Relay(c.flags(), "--whole-before", time.strftime("%FT%TZ", time.gmtime(time.time() + 2)), metric="sum(jobs),as=jobs,min=0,max=64")
 begin = floor(now()) - 20000
 middle, end = begin + 10000, begin + 20000
 
