@@ -85,7 +85,7 @@ func (s *Slice) findCorrected() {
 			found.span = model.Span{From: min(found.span.From, span.From-reach), To: max(found.span.To, span.To+reach)}
 			found.shaped, found.moved = append(found.shaped, m), found.moved || m.Term() > 1 && m.hasVoids()
 		}
-		if m.Label(wire.StandsFor) != "" {
+		if m.Label(wire.LostTerm) != "" {
 			found.standIns = append(found.standIns, m)
 		}
 		if strings.Contains(m.Name, "@") {
