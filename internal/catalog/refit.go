@@ -246,13 +246,16 @@ func (r *Refit) follow(terms []*Machine, step *wire.Declaration, read map[model.
 }
 
 // handoverPeriod returns the period on whose slots a backup's term must end before the next one of the archive. That is
-// any time, unless a metric goes between a stream and a target there, since no slot may count from both.
+// any time, unless a period changes there or a metric goes between a stream and a target, since no slot may count from both.
 func (r *Refit) handoverPeriod(last *wire.Machine, next *Machine) int64 {
 	var period int64
 	for i := range next.Streams {
 		s, name := &next.Streams[i], r.base.MetricName(next.Streams[i].Metric)
 		if s.Target == nil && HasTargetFor(last, name) {
 			period = max(period, 1)
+		}
+		if before := int64(last.Streams[name].Period); before != s.Period {
+			period = max(period, before)
 		}
 		for metric, in := range last.Streams {
 			if s.Target == nil || in.Target != nil {

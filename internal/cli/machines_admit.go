@@ -155,7 +155,11 @@ func admissions(machines []client.Machine) []client.Machine {
 				}
 				from = max(from, *machines[k].End)
 			}
-			if m.Since != nil && (first || !early || from != *stream.Waiting) && from < *cmp.Or(entry.Since, m.Since) {
+			moves := first || !early || from != *stream.Waiting
+			if !first { // a restore may have put the seam within a slot of the term before
+				from = max(from, *cmp.Or(machines[i-1].End, &from))
+			}
+			if m.Since != nil && moves && from < *cmp.Or(entry.Since, m.Since) {
 				entry.Since = &from
 			}
 		}
