@@ -149,6 +149,23 @@ func TestAReplacementLeavesNoPartOfASlotForOff(t *testing.T) {
 	})
 }
 
+func TestAStandInThatMayBeAnotherMachineIsNotVoidedWithItsNamesake(t *testing.T) {
+	withLateHour(t, 3, false, func(t *testing.T, h *lateHour) {
+		h.expect(0, "import "+h.loadFile("", 0, 60, 1)+importLoad)
+		streams := map[string]client.Stream{"load": {Period: client.Minute, Hold: client.Minute, Min: new(client.Float(0)), Max: new(client.Float(9))}}
+		for name, labels := range map[string]map[string]string{
+			"clone": {wire.StandsFor: "wn1"}, "own": {wire.StandsFor: "wn2", wire.LostTerm: "true"},
+		} {
+			h.declare(client.Machine{Name: name, Site: "ayr", Labels: labels, Start: &h.from, Streams: streams})
+		}
+		h.expect(0, "import "+h.loadFile("", 0, 60, 5)+importLoad+" --replace --reason x")
+		a, err := h.archive.Query(t.Context(), client.Query{Metric: "load", From: h.from, To: h.to})
+		if must(t, err); a.Series[0].Lower[0] != 10 || a.Series[0].Upper[0] != 19 {
+			t.Errorf("got %+v, want 10 to 19", a.Series[0])
+		}
+	})
+}
+
 // Machine v is voided from minute 20 to 30, and t is retired for that time. Both have a counter, as a stream and as a series.
 func TestVoidedTimeIsAnsweredLikeThatBetweenTwoTerms(t *testing.T) {
 	withLateHour(t, 3, false, func(t *testing.T, h *lateHour) {

@@ -68,7 +68,7 @@ So the present costs nothing more. What remains was not profiled. A part counts 
 - A part's pauses need no vouching, so I skipped counting the readings beyond its end. But timelines count stored readings by their numbers, and need that count. The twin found 6,725 readings where there were 6,144.
 - A part outside the range opens no source, and so forgot its broken limit. It now asks the shard for the extremes alone.
 - The flag that keeps notes from earlier clients was set only for answers about series. The released `lacuna query` called an answer with a void damaged. Only running that program showed it.
-- A stand-in holds its machine's readings under another name, and would have counted beside a replacement. It now shares the machine's voids.
+- A stand-in holds its machine's readings under another name, and would have counted beside a replacement. Such a one now shares the machine's voids.
 
 ## What is left
 
