@@ -6,8 +6,35 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/memory"
+	"github.com/lacuna-archive/lacuna/internal/query/sched"
+	"github.com/lacuna-archive/lacuna/model"
 )
+
+func TestLooksAtYearsWaitForCores(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const cores, looks = 2, 8
+		sources := make([]catalog.Source, 16)
+		for i := range sources {
+			sources[i].Stream = &catalog.Stream{End: catalog.NoEnd}
+		}
+		job := sched.Single("asker", costOfLook(sources, model.Span{To: 730 * model.Day}), func() error {
+			time.Sleep(time.Millisecond)
+			return nil
+		})
+		scheduler, began := sched.New(cores), time.Now()
+		defer scheduler.Close()
+		var looking sync.WaitGroup
+		for range looks {
+			looking.Go(func() { _ = scheduler.Run(t.Context(), job) })
+		}
+		looking.Wait()
+		if took := time.Since(began); took < looks/cores*time.Millisecond {
+			t.Errorf("they ran beside each other, in %v", took)
+		}
+	})
+}
 
 func TestOnlyTriesThatFailUseUpTheShareOfRetries(t *testing.T) {
 	const waiters, cost, cores = 2000, time.Millisecond, 4

@@ -28,8 +28,8 @@ const (
 	freshEvery = 30 * time.Second
 	// watchBytes is what a call holds besides its sources.
 	watchBytes = 32 << 10
-	// lookCost is the rough processor time for looking at a source's holes.
-	lookCost = 300 * time.Nanosecond
+	// lookCost is the rough processor time for looking at a source's holes, and lookDayCost that for loading a day of them.
+	lookCost, lookDayCost = 300 * time.Nanosecond, 50 * time.Nanosecond
 	// After a signal, a watch lets lookPause pass, and lookRest times what it will take to look.
 	lookPause, lookRest = 20 * time.Millisecond, 100
 )
@@ -63,6 +63,7 @@ type watching struct {
 	watchRequest
 	pending map[int][]*view.Pending // by shard
 	sources int                     // that those have
+	cost    time.Duration           // of a look at them all
 	held    *memory.Reservation
 	watch   view.Watch
 }
@@ -111,6 +112,7 @@ func (w *watching) selectSources(ctx context.Context, from string, shards map[in
 	for _, s := range slices.Concat(in.Selected, in.Targets) {
 		p := &view.Pending{Declared: in.Inventory, Sources: s.Sources, Span: span, Reach: w.Reach}
 		w.pending[s.Slice.Shard], w.sources = append(w.pending[s.Slice.Shard], p), w.sources+len(s.Sources)
+		w.cost += costOfLook(s.Sources, span.Intersect(model.Span{To: time.Now().UnixMilli()}))
 		if !s.Whole {
 			copied += len(s.Sources)
 		}
@@ -118,9 +120,20 @@ func (w *watching) selectSources(ctx context.Context, from string, shards map[in
 	return w.held.TryGrow(watchBytes + sourceBytes*int64(copied) + 8*int64(w.sources)) // the store has their ids
 }
 
+// costOfLook must grow with the span. A look that passes for tiny waits for no core, so nothing else bounds the holes that are loaded at once.
+func costOfLook(sources []catalog.Source, span model.Span) (cost time.Duration) {
+	for _, s := range sources {
+		cost += lookCost
+		if own := span.Intersect(model.Span{From: s.Start, To: s.End}); !own.Empty() {
+			cost += time.Duration(own.Length()/model.Day) * lookDayCost
+		}
+	}
+	return cost
+}
+
 // follow looks at the sources after each change. It returns the reply, or nil when it is time for a fresh start.
 func (w *watching) follow(ctx context.Context, shards map[int]view.Shard) (watchReply, error) {
-	cost := time.Duration(w.sources) * lookCost
+	cost := w.cost
 	for end := time.Now().Add(freshEvery); time.Now().Before(end); {
 		reply := make(watchReply, len(w.Shards))
 		if err := w.scheduler.Run(ctx, sched.Single(w.Asker, cost, func() error { return w.look(shards, reply) })); err != nil {
@@ -130,7 +143,7 @@ func (w *watching) follow(ctx context.Context, shards map[int]view.Shard) (watch
 			return reply, nil
 		}
 		if w.Known == nil { // it goes on from the source that it watches
-			cost = min(cost, catalog.SliceSize*lookCost)
+			cost = w.cost * catalog.SliceSize / time.Duration(max(w.sources, catalog.SliceSize))
 		}
 		if err := w.awaitSignal(ctx, end); err != nil {
 			return nil, err
