@@ -1378,7 +1378,7 @@ components:
         retention: {type: string, description: "A duration, or forever."}
         warnings: {allOf: [{$ref: "#/components/schemas/Names"}], description: "What an operator should act on."}
         corrections: {type: boolean, description: The archive keeps lists of corrections. It does not until all its nodes are upgraded.}
-        former_holds: {type: boolean, description: "The archive keeps former_hold and unaware. It does not while some node runs a release without them."}
+        former_holds: {type: boolean, description: "The archive keeps former_hold and unaware. It does not until all its nodes are upgraded."}
         cell_label: {type: string, description: "The label that chooses a machine's cell, if there are cells."}
         cells:
           type: array

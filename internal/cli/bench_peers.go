@@ -35,7 +35,7 @@ type benchPeersCmd struct {
 	Data            string        `type:"existingdir" placeholder:"DIR" help:"Where each store keeps its data while it is measured (default: the temporary folder)."`
 	Port            uint16        `default:"7800" help:"First of the six ports that the stores take; 0 for any (default: ${default})."`
 	Program         string        `type:"existingfile" placeholder:"FILE" help:"The lacuna program that the nodes run (default: this one)."`
-	NoHolds         bool          `help:"Declare no holds and ask no level, to measure a program from before level questions."`
+	NoHolds         bool          `help:"Declare no holds, and ask for no level."`
 }
 
 func (b *benchPeersCmd) stores() ([]peers.Peer, error) {

@@ -27,7 +27,7 @@ type restoreCmd struct {
 	TwoMachines  []string `placeholder:"NAME" sep:"none" help:"This machine is not the archive's of that name, and is restored as NAME@START. '*' stands for all that are declared otherwise."`
 	DropReadings []string `placeholder:"NAME" sep:"none" help:"This machine's readings in the time of a reset are those that it has dropped, so hide them. '*' stands for all such."`
 	KeepReadings []string `placeholder:"NAME" sep:"none" help:"This machine's readings in the time of a reset are true ones that its producer has written since. '*' stands for all such."`
-	NoResets     bool     `help:"No machine was reset since an older backup of format 1 or 2 that the archive has, so this one may follow it."`
+	NoResets     bool     `help:"Say that no machine was reset since a restored backup whose format records no resets, so that this one may follow it."`
 	TrustPauses  bool     `xor:"pauses" help:"Trust the pauses of streams that have a hold on one side only, or whose earlier terms had expired. Their machines then count as off."`
 	DoubtPauses  bool     `xor:"pauses" help:"Make the pauses unknown of streams whose earlier terms had expired, and may have had a longer hold."`
 	s3Flags

@@ -17,7 +17,7 @@ import (
 
 // selectionFlags are shared by the commands that ask about a metric. Embed them.
 type selectionFlags struct {
-	Metric          string `arg:"" help:"The metric to ask about."`
+	Metric          string `arg:"" help:"The bare name of a metric. For PromQL, use lacuna eval."`
 	From            string `default:"now-1h" placeholder:"TIME" help:"Beginning of the range: a date, RFC 3339, Unix ms, now-7d or settled-1h (default: ${default})."`
 	To              string `default:"now" placeholder:"TIME" help:"End of the range, not included. With settled, it ends where all readings were due (default: ${default})."`
 	Zone            string `name:"tz" placeholder:"ZONE" help:"Time zone of plain dates and calendar steps, such as Europe/London (default: UTC)."`

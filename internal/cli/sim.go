@@ -30,7 +30,7 @@ type FederationFlags struct {
 	Days        uint16       `default:"7" group:"Federation" help:"Whole days of history before today (default: ${default})."`
 	OtherDays   uint16       `group:"Federation" help:"The same for all but the first metric, if fewer."`
 	GapsPerWeek float64      `default:"24.7" group:"Federation" help:"Gaps that a source has in a week, on average (default: ${default})."`
-	NoHolds     bool         `group:"Federation" help:"Declare no holds, to measure a program from before level questions. Only over questions can then be judged."`
+	NoHolds     bool         `group:"Federation" help:"Declare no holds. Only questions that use over can then be judged."`
 }
 
 func (f *FederationFlags) federation() sim.Config {

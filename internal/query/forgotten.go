@@ -120,7 +120,7 @@ func errInDoubt(doubt catalog.Doubt) error {
 			"or see lacuna machines vouch", until, doubt.To)
 	case doubt.To == wire.MaxTime:
 		return refuse("the archive has taken the place of another, and may lack the machines and retractions that no restored backup has: " +
-			"declare those again and run lacuna machines vouch --yes. With --from now, that frees the present alone. " +
+			"declare those again and run lacuna machines vouch --yes. With --from now, that allows only questions from then on. " +
 			"Until then, partial=true gives the figures of the declared machines")
 	}
 	return refuse("the range reaches before %s, and may lack the machines and retractions that no restored backup "+

@@ -475,7 +475,7 @@ func TestRowsBeyondRetention(t *testing.T) {
 	waittest.Eventually(t, "a horizon",
 		func() bool { c, err := archive.Cluster(t.Context()); return err == nil && c.Horizon > 0 })
 	h := &history{t: t, archive: archive}
-	if _, err := h.try(rows(0, "123")); err == nil || !strings.Contains(err.Error(), "--retention") {
+	if _, err := h.try(rows(0, "123")); err == nil || !strings.Contains(err.Error(), "lacuna retention set") {
 		t.Errorf("got %v", err)
 	}
 	if s := h.load(rows(0, "123") + rows((time.Now().UnixMilli()-begin)/interval-10, "45")); s.Expired != 3 ||

@@ -185,7 +185,7 @@ func (j *job) survey(ctx context.Context) error {
 	switch {
 	case kept == 0:
 		return fmt.Errorf("every row is older than %s, the oldest day that the archive keeps: "+
-			"to load them, run it with a longer --retention, or with --retention forever",
+			"if it has no machine yet, lacuna retention set can add earlier days. Otherwise move it to a new cluster with a longer retention",
 			formatTime(j.horizon))
 	case len(pooled) == 0 && blank == kept:
 		return errors.New("no row has a value: check --value-column")
