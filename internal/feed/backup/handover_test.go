@@ -129,3 +129,22 @@ func TestATermUnderAnotherNameIsNotHeldIntoTheNext(t *testing.T) {
 		}
 	}
 }
+
+func TestOneMachineKeepsTheStreamsThatItsProducerHasYetToDeclare(t *testing.T) {
+	t.Parallel()
+	old, fresh := newStory(t), newStory(t)
+	for name, declared := range map[string]map[string]string{"n1": carriers["stream"], "n2": {nodeTarget: "load"}} {
+		old.carry(name, carriers["beside"], 0)
+		fresh.carry(name, declared, 4)
+	}
+	fresh.told(asOne, old.backUpOn(1))
+	listing, err := fresh.Machines(t.Context(), "")
+	check(t, err)
+	for _, m := range byMachine(listing.Machines) {
+		for stream := range carriers["beside"] {
+			if s, has := m.last().Streams[stream]; !has || s.End != nil {
+				t.Errorf("%s of %s has ended", stream, m.name())
+			}
+		}
+	}
+}

@@ -71,6 +71,7 @@ func (r *restorer) putBefore(ctx context.Context, m placed) error {
 	known := r.target.machines[m.as]
 	if next := slices.IndexFunc(known, func(t client.Machine) bool { return sinceOf(&t) > sinceOf(m.last()) }); next >= 0 {
 		r.superseded = append(r.superseded, Superseded{m.as, sinceOf(&known[next])})
+		return r.carryOver(ctx, m.last(), known[next:])
 	}
 	return nil
 }
