@@ -44,8 +44,7 @@ A table of all the ways in which two sides can carry a metric then found a secon
 | 2848, 3421 | the world hung | Parts of a request waited on a mutex for its slot, which stops virtual time | A channel |
 
 For the first spool, we first doubted its first scrape whenever any series began in the second. That cost true sums in three stories and seven random cases.
-It now does so only if a whole target begins then, with its `up`. A lost spool that took parts of several scrapes, or a sender without `up`, is still not noticed
-if the new spool reaches the new archive before the restore does.
+We then did so only if a whole target began, with its `up`. That missed a lost spool which had taken parts of several scrapes, and was replaced; see below.
 
 ## Faults of the world
 
@@ -60,9 +59,47 @@ if the new spool reaches the new archive before the restore does.
 Three more faults came from changes that were minutes old, and showed in over a hundred runs between them: a division by zero in percentiles, retractions from before an upgrade that
 answers did not name, and a check of waits that took a stored unknown sample for a hole that may fill.
 
+## A second search
+
+It ran seeds 5000 to 6319, seeds 1 to 320 on a second schedule, and 1 to 120 on a third. Nine fresh seeds failed, and no old one.
+With seed 4071 from before, and one find of a new test, these were mended:
+
+| seed | harm | cause | mend |
+|---|---|---|---|
+| 4071 | **every other reading left out, with no hole** | An agent took a spare name between asking for a period and the seam. The new name had the old period, and the flag passed for applied | A stream that is declared anew has applied only its own period. That divides the period of each reading that is handed over |
+| 6070 | **scrapes set aside for good, with no hole** | `--one-machine` came before a new spool had declared a target. The backup's target ended at the seam, and the relay took that for an administrator's word | The restore carries such streams over. One that is really gone is now a tail until it is retired |
+| none | lower bound of 2 for one machine | Its last reading was held into a term under another name. We had cut only the hold at that term's other end | Those slots are retracted too, which costs up to one hold of complete time |
+| 5275 | every `machines admit` failed | A restore's seam cut a slot of the backup's longer period, whose rest was listed as waiting | The seam moves back to that slot's beginning |
+
+### A spool that is lost with its archive
+
+A first install with a backlog, in which a target begins late, sends the same bytes as a sender whose other parts went to a lost spool.
+
+| option | verdict |
+|---|---|
+| the restore retracts the new spool's first sums | not built. It does nothing where no backup comes, and the archive does not know when a spool was made |
+| every spool is a later one, with 30 s for the sender's clock | tried. Each first install with `--whole-after` would begin with a hole |
+| a first spool doubts just the scrapes that are older than itself | chosen. A relay that starts before its sender loses nothing, and a backlog may need `--whole-before` |
+
+That leaves a sender whose clock is ahead by more than it took to replace the spool.
+
+### `over`, and a term under another name
+
+| option | verdict |
+|---|---|
+| reduce both names as one source | they may be on different shards, so replicas would have to send single sources' buckets |
+| leave the stand-in out | its time is a hole under the machine's name only where it has readings, so bounds could miss |
+| refuse a question whose bucket has both names in one group | chosen. The message names four ways out. Reductions to which it makes no difference pass, and so does PromQL, to which two names are two series |
+
 ## What is left
 
-Seed 4071 still fails, with every schedule that we tried. An agent gets `--period 5s` while it is cut off, meets a clone, and goes on under a spare name. A reading between two
-ten-second slots is then not stored, and is no hole. We suspect that the spare name keeps the old period, but have not confirmed it.
+No reading is lost in these, as far as we read their logs. The lists of the first four are in `internal/lab/chaos/testdata/open`.
 
-The last 1,200 fresh seeds found that and three other faults of the system, so there are more. Seeds 1 to 320 passed with the first schedule, before the last mend.
+| seed | whose fault | what happens |
+|---|---|---|
+| 6162 | the system's | A rolled-back relay saved a reading under another epoch than the backup has it. The restore reports a conflict each time |
+| 6118 | the world's, by our reading | A value beyond its limits lies in the tail after a seam, which the world excuses only once it heals |
+| 5828 | the world's | Its operator does not add `--one-machine` for a relay that kept its spool |
+| 6002 | the world's | It allows a split before a first reading, but not a later restore of that split |
+| 6097 | the world's | Its operator stops watching for `--trust-disk` before the last receipt has come |
+| 5517, 6063 | the system's, cause unknown | A wait of 40 or 59 s ran out, though its answer had been complete for 14 s. Waits of 29 s alone had not shown it |

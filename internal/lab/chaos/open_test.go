@@ -1,0 +1,25 @@
+package chaos
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+// TestOpenFailuresStillShow plays the lists that are known to fail. The first line of each names the promise.
+func TestOpenFailuresStillShow(t *testing.T) {
+	paths, _ := filepath.Glob("testdata/open/*.list")
+	for _, path := range paths {
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			t.Parallel()
+			text, err := os.ReadFile(path)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if o := run(t, readList(t, path)); !strings.HasPrefix(string(text), "# "+o.promise+"\n") {
+				t.Errorf("it ends with %q. If it is mended, move it to testdata", o.failure)
+			}
+		})
+	}
+}
