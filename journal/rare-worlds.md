@@ -93,7 +93,8 @@ That leaves a sender whose clock is ahead by more than it took to replace the sp
 
 ## What is left
 
-No reading is lost in these, as far as we read their logs. The lists of the first four are in `internal/lab/chaos/testdata/open`.
+No reading is lost in these, as far as we read their logs. The lists of 6162, 6118 and 6002 are in `internal/lab/chaos/testdata/open`.
+That of 5828 fails on only some schedules, and the others were not shrunk.
 
 | seed | whose fault | what happens |
 |---|---|---|

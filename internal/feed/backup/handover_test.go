@@ -133,10 +133,10 @@ func TestATermUnderAnotherNameIsNotHeldIntoTheNext(t *testing.T) {
 func TestOneMachineKeepsTheStreamsThatItsProducerHasYetToDeclare(t *testing.T) {
 	t.Parallel()
 	old, fresh := newStory(t), newStory(t)
-	for name, declared := range map[string]map[string]string{"n1": carriers["stream"], "n2": {nodeTarget: "load"}} {
-		old.carry(name, carriers["beside"], 0)
-		fresh.carry(name, declared, 4)
-	}
+	old.carry("n1", carriers["beside"], 0)
+	fresh.carry("n1", map[string]string{nodeTarget: "heat"}, 4)
+	old.carry("n2", carriers["target"], 0)
+	fresh.carry("n2", carriers["stream"], 4)
 	fresh.told(asOne, old.backUpOn(1))
 	listing, err := fresh.Machines(t.Context(), "")
 	check(t, err)
