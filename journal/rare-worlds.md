@@ -104,3 +104,6 @@ That of 5828 fails on only some schedules, and the others were not shrunk.
 | 6002 | the world's | It allows a split before a first reading, but not a later restore of that split |
 | 6097 | the world's | Its operator stops watching for `--trust-disk` before the last receipt has come |
 | 5517, 6063 | the system's, cause unknown | A wait of 40 or 59 s ran out, though its answer had been complete for 14 s. Waits of 29 s alone had not shown it |
+
+Of `TestSeeds` 100 to 119, only 104 failed, in two of three replays. The world's read errors lasted over ten seconds, since its operator's call hung.
+A node then set the files aside as unreadable, which the world allows only after damage. That is not mended.
