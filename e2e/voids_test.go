@@ -27,7 +27,7 @@ var (
 func (h *lateHour) asTheManualGives(status int, line string, pairs ...string) string {
 	h.t.Helper()
 	page, err := os.ReadFile("../docs/correcting.md")
-	if must(h.t, err); !strings.Contains(string(page), line) {
+	if must(h.t, err); !strings.Contains(strings.ReplaceAll(string(page), "\\\n  ", ""), line) {
 		h.t.Fatalf("the manual does not say %q", line)
 	}
 	words := shellWord.FindAllString(line, -1)[1:]
@@ -89,7 +89,8 @@ func TestABadImportIsUndoneThroughACutLinkAndAFailedNode(t *testing.T) {
 		h.Heal()
 		h.WaitReady()
 		h.Stop(0)
-		const replace = `lacuna import fixed.csv --metric load --site ayr --machine-column host --period 1m --replace --reason "wrong unit"`
+		const replace = `lacuna import fixed.csv --metric load --site ayr --machine-column host --period 1m --min 0 --max 512 ` +
+			`--replace --reason "wrong unit"`
 		fixed := h.loadFile("", 20, 40, 5)
 		id := howToUndo.FindStringSubmatch(h.asTheManualGives(0, replace, "fixed.csv", fixed))[1]
 		h.expectLoad("[2 10 2], wrong unit, imported twice", 1, 2)

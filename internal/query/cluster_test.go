@@ -59,6 +59,10 @@ func newCluster(t testing.TB, nodes int) *testCluster {
 func newClusterOn(t testing.TB, nodes int, fs vfs.FS, dir string) *testCluster {
 	c := &testCluster{t: t, revisions: []*inventory.Snapshot{inventory.Empty()}, facts: map[model.SourceID][]model.Fact{}}
 	c.format.Store(3)
+	cores := runtime.GOMAXPROCS(0)
+	if _, measures := t.(*testing.B); !measures {
+		cores = min(cores, 6) // each takes four threads, and a hundred nodes may run at once
+	}
 	var founders []placement.Node
 	addresses := map[string]string{}
 	for i := range nodes {
@@ -67,7 +71,7 @@ func newClusterOn(t testing.TB, nodes int, fs vfs.FS, dir string) *testCluster {
 		n := &testNode{cluster: c, name: fmt.Sprint("n", i)}
 		logger := slog.New(slog.DiscardHandler)
 		transport := peer.New(peer.Config{Name: n.name, Listener: listener, Logger: logger})
-		n.Service = New(Config{Transport: transport, Inventory: n, Cores: runtime.GOMAXPROCS(0),
+		n.Service = New(Config{Transport: transport, Inventory: n, Cores: cores,
 			Logger: slog.New(slog.NewTextHandler(&c.log, nil))})
 		t.Cleanup(func() {
 			transport.Close()
