@@ -8,6 +8,9 @@ type Cluster struct {
 	Horizon int64 `json:"horizon,omitempty"`
 	// Retention is how long readings are kept: a duration, or "forever".
 	Retention string `json:"retention,omitempty"`
+	// Retentions has those that are set for the streams of one name. That of a target begins with [TargetPrefix].
+	Retentions map[string]string `json:"retentions,omitempty"`
+	Horizons   Horizons          `json:"horizons,omitempty"`
 	// Warnings is what an operator should act on, such as a jump of the clocks.
 	Warnings []string `json:"warnings,omitempty"`
 	// Forgotten is the kept time, in order, whose machines had expired before a restored backup was

@@ -5,12 +5,22 @@ type Times struct {
 	// Now is the time by the nodes' clocks.
 	Now int64 `json:"now"`
 	// Horizon is the beginning of the oldest kept day; zero if nothing expires.
-	Horizon int64 `json:"horizon,omitempty"`
+	Horizon  int64    `json:"horizon,omitempty"`
+	Horizons Horizons `json:"horizons,omitempty"`
 	// Archive is the archive's id. One that was founded anew has another, also if it holds a backup of the first.
 	Archive string `json:"archive,omitempty"`
 	// Features is the set of features that is on. Nodes that know no more than the second do not say.
 	Features int `json:"features,omitzero"`
 }
+
+// Horizons has the beginning of the oldest kept day, by their name, of the streams for which that is after the cluster's.
+type Horizons map[string]int64
+
+// HorizonOf returns the beginning of the oldest kept day of the streams with some name.
+func (t *Times) HorizonOf(name string) int64 { return max(t.Horizon, t.Horizons[name]) }
+
+// HorizonOf is [Times.HorizonOf].
+func (c *Cluster) HorizonOf(name string) int64 { return max(c.Horizon, c.Horizons[name]) }
 
 const (
 	// SoonAfter is how far ahead a fact may lie and still pass for one of the present, in milliseconds. Clocks differ.

@@ -89,7 +89,11 @@ func (s *server) readings(w http.ResponseWriter, r *http.Request) error {
 			ctx = query.ForUntoldBackup(query.AsStored(ctx)) // or a void could hide its machine from the check
 		}
 	}
-	if format == query.Binary && !strings.Contains(r.Header.Get("Accept"), wire.ToldListings) {
+	isEarlier := format == query.Binary && !strings.Contains(r.Header.Get("Accept"), wire.ToldListings)
+	if selection.To != wire.MaxTime && (isEarlier || r.Header.Get(wire.AsStoredHeader) != "") {
+		ctx = query.ForProducer(ctx)
+	}
+	if isEarlier {
 		ctx = query.WithoutNotes(ctx)
 	}
 	if format == query.Binary && firstVersion(r) {

@@ -17,5 +17,6 @@ func (s *server) tellTime(w http.ResponseWriter, r *http.Request) error {
 	}
 	current := s.Keeper.Current()
 	times := wire.Times{Now: now, Horizon: max(current.Horizon, 0), Archive: current.ID, Features: int(current.Features)}
+	times.Horizons = current.Horizons()
 	return writeJSON(w, http.StatusOK, times)
 }

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"net/http"
 
 	"github.com/lacuna-archive/lacuna/internal/placement"
@@ -17,10 +18,19 @@ func (s *server) setRetention(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return wire.Invalidf("%v", err)
 	}
-	if err := s.Keeper.SetRetention(r.Context(), retention, change.Confirm); err != nil {
+	name, err := change.Stream()
+	switch {
+	case err != nil:
+		return wire.Invalidf("%v", err)
+	case name == "":
+		err = s.Keeper.SetRetention(r.Context(), retention, change.Confirm)
+	default:
+		err = s.Keeper.SetRetentionOf(r.Context(), name, retention, change.Confirm)
+	}
+	if err != nil {
 		return err
 	}
-	s.Logger.Info("set the retention", "retention", change.Retention, "by", callerOf(r).Name())
+	s.Logger.Info("set the retention", "retention", change.Retention, "of", cmp.Or(name, "the cluster"), "by", callerOf(r).Name())
 	return writeJSON(w, http.StatusOK, struct{}{})
 }
 

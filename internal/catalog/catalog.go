@@ -23,6 +23,7 @@ type Catalog struct {
 
 	cluster     *placement.Cluster // of the same revision
 	intent      *Intent
+	retentions  Retentions
 	restored    []wire.Span // what restored backups covered, in order
 	reborn      int64       // if so, from when this archive has known machines by itself
 	recovery    *Recovery   // nil unless it was restored with placement.CheckedFeatures

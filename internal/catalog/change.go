@@ -33,6 +33,7 @@ type Change struct {
 	Ancestors     []string         // added: the ids of archives whose history is restored
 	Spools        []wire.SiteSpool // added
 	FirstDeclared int64            // 0: unchanged
+	Retentions    *Retentions      // nil: unchanged
 }
 
 // SlicePlan is a slice without its machines.
@@ -55,6 +56,9 @@ func (s *Catalog) Whole() *Change {
 	c.Restored, c.Reborn, c.Recovery = s.restored, s.reborn, s.recovery
 	c.Ancestors, c.FirstDeclared, c.Waiting = s.ancestors, s.firstDeclared, s.waiting
 	c.Spools = s.allSpools()
+	if len(s.retentions) > 0 {
+		c.Retentions = new(s.retentions)
+	}
 	for _, slice := range s.slices {
 		c.Slices = append(c.Slices, SlicePlan{slice.Site, slice.Shard, slice.Region})
 		c.Machines = append(c.Machines, slice.Machines...)
@@ -68,6 +72,9 @@ func (s *Catalog) Apply(c *Change) *Catalog {
 	next.Version, next.Horizon, next.lastMachine, next.intent = c.Version, c.Horizon, c.LastMachine, c.Intent
 	if c.Restored != nil {
 		next.restored, next.reborn = c.Restored, c.Reborn
+	}
+	if c.Retentions != nil {
+		next.retentions = *c.Retentions
 	}
 	next.recovery, next.waiting = cmp.Or(c.Recovery, s.recovery), cmp.Or(c.Waiting, s.waiting)
 	next.ancestors = append(slices.Clip(s.ancestors), c.Ancestors...)

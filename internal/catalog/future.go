@@ -75,14 +75,15 @@ func (s *Catalog) CheckSince(d *wire.Declaration, latest int64) error {
 	return nil
 }
 
-// RecallHorizon returns the change that brings a horizon in the future back to today, or nil if it is
-// not in the future. Earlier days stay expired: their retired machines are gone, and would leave no hole.
+// RecallHorizon returns the change that brings the horizons in the future back to today, or nil if none is
+// in the future. Earlier days stay expired: their retired machines are gone, and would leave no hole.
 func (s *Catalog) RecallHorizon(now int64) *Change {
-	if s.Horizon <= now {
+	if s.LatestHorizon() <= now {
 		return nil
 	}
 	c := s.Next()
 	c.Version++
-	c.Horizon = model.Floor(now, model.Day)
-	return c
+	today := model.Floor(now, model.Day)
+	c.Horizon = min(s.Horizon, today)
+	return s.moveHorizons(c, func(r Retention) int64 { return min(r.Horizon, today) })
 }

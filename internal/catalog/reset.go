@@ -230,7 +230,7 @@ func (m *Machine) startAt(starts map[uint32]int64, now int64) (changed bool) {
 // cut ends a term as early as leaves it all that is not ahead, and returns the term that takes over. Where the facts ahead
 // claimed a pause or a gap before that end, it is unfounded. It returns nil if the term ends by then anyway.
 func (e *entry) cut(m *Machine, extents map[model.SourceID]Extent) *Machine {
-	now, horizon := e.now, e.base.Horizon
+	now := e.now
 	since, first := max(m.Since, min(m.Start, now))+1, int64(NoEnd)
 	for _, s := range m.Streams {
 		first = min(first, s.Start)
@@ -254,7 +254,7 @@ func (e *entry) cut(m *Machine, extents map[model.SourceID]Extent) *Machine {
 		}
 		carried, seam := *s, next.Seam(s.Period)
 		extent := extents[model.NewSourceID(s.Metric, m.ID)]
-		carried.Carried, carried.Stranded, carried.Outliers = true, 0, s.outliersAfter(extent, horizon)
+		carried.Carried, carried.Stranded, carried.Outliers = true, 0, s.outliersAfter(extent, e.base.HorizonOf(s.Metric))
 		carried.Told, carried.Corrected, carried.Vouched = carried.Outliers != nil, nil, 0
 		next.setOrigin(&carried, s.Origin())
 		if s.HoldShortened() && !s.RequiresHold() {

@@ -107,7 +107,7 @@ func (c *machinesCloseCmd) plan(ctx context.Context, archive *client.Client) (cl
 	}
 	for metric, names := range machinesWith {
 		for some := range slices.Chunk(slices.Compact(names), namesAtOnce) {
-			job.tailFinder = newTailFinder(archive, metric, some, terms, times.Horizon)
+			job.tailFinder = newTailFinder(archive, metric, some, terms, times.HorizonOf(metric))
 			for _, name := range some {
 				found, err := job.closingsOf(ctx, name)
 				if err != nil {

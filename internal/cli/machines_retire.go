@@ -153,7 +153,7 @@ func (c *machinesRetireCmd) plan(ctx context.Context, archive *client.Client, at
 		case isLeftOut(&m, c.Metric):
 			r.handOver(&m, c.Metric, max(end, began+1, soon))
 		default:
-			r.add(terms[m.Name], c.Metric, end, max(end, began), times.Horizon)
+			r.add(terms[m.Name], c.Metric, end, max(end, began), times.HorizonOf)
 		}
 	}
 	return nil
@@ -189,7 +189,7 @@ func livedBefore(m *client.Machine, began int64) bool {
 }
 
 // add ends a machine's last term, or one metric of it. Where it died before that end, it was off in between.
-func (r *retirement) add(terms []client.Machine, metric string, died, end, horizon int64) {
+func (r *retirement) add(terms []client.Machine, metric string, died, end int64, horizonOf func(metric string) int64) {
 	m := terms[len(terms)-1]
 	entry := client.Machine{Name: m.Name, Term: m.Term, End: &end}
 	if metric != "" {
@@ -200,7 +200,7 @@ func (r *retirement) add(terms []client.Machine, metric string, died, end, horiz
 	for _, term := range terms {
 		for name, stream := range term.Streams {
 			period, began := int64(stream.Period), max(*cmp.Or(stream.History, stream.Start), *cmp.Or(term.Since, new(int64)))
-			from, through := model.Ceil(max(died, began, horizon), period), model.Ceil(min(end, endOf(&term, stream)), period)
+			from, through := model.Ceil(max(died, began, horizonOf(name)), period), model.Ceil(min(end, endOf(&term, stream)), period)
 			if last, runs := m.Streams[name]; runs && last.End == nil && cmp.Or(metric, name) == name && from < through {
 				r.marks = append(r.marks, client.Mark{Machine: m.Name, Metric: name, Epoch: from, Through: through, Belief: wire.AnyHold})
 			}

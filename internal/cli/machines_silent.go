@@ -82,7 +82,7 @@ func findSilent(
 	silent := []silence{}
 	for name, machines := range running {
 		for some := range slices.Chunk(machines, namesAtOnce) {
-			finder := newTailFinder(archive, name, namesOf(some), terms, times.Horizon)
+			finder := newTailFinder(archive, name, namesOf(some), terms, times.HorizonOf(name))
 			for _, m := range some {
 				since, err := finder.silentSince(ctx, m.Name, times.Now)
 				if err != nil {

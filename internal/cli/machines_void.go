@@ -124,7 +124,7 @@ func countHidden(ctx context.Context, archive *client.Client, terms []client.Mac
 	}
 	counts := map[voidedTime]int64{}
 	for q, names := range machines {
-		span := model.Span{From: max(q.from, times.Horizon), To: min(q.to, times.Now+model.Hour)}
+		span := model.Span{From: max(q.from, times.HorizonOf(q.metric)), To: min(q.to, times.Now+model.Hour)}
 		if span.Empty() {
 			continue
 		}

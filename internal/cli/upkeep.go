@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
@@ -43,18 +45,33 @@ func writeRetention(out io.Writer, cluster *client.Cluster) {
 	if cluster.Horizon != 0 {
 		fmt.Fprintf(out, "Readings are kept from %s.\n", clock(cluster.Horizon))
 	}
+	for _, name := range slices.Sorted(maps.Keys(cluster.Retentions)) {
+		fmt.Fprintf(out, "The retention of %s is %s.\n", printable(name), printable(cluster.Retentions[name]))
+	}
+	for _, name := range slices.Sorted(maps.Keys(cluster.Horizons)) {
+		fmt.Fprintf(out, "Readings of %s are kept from %s.\n", printable(name), clock(cluster.Horizons[name]))
+	}
 	for _, warning := range cluster.Warnings {
 		fmt.Fprintf(out, "WARNING: %s.\n", printable(warning))
 	}
 }
 
 type retentionSetCmd struct {
-	Retention string `arg:"" help:"A duration such as 90d, or forever."`
-	Yes       bool   `help:"Confirm a shorter retention. Without this, what it would delete is only shown."`
+	Retention string  `arg:"" help:"A duration such as 90d, or forever."`
+	Metric    *string `placeholder:"NAME" help:"Set it only for the streams of this name. With forever, they follow the cluster again."`
+	Target    *string `placeholder:"NAME" help:"Set it only for the targets of this name, with all their series."`
+	Yes       bool    `help:"Confirm a shorter retention. Without this, what it would delete is only shown."`
 	Connection
 }
 
-func (c *retentionSetCmd) Validate() error { return new(retention).UnmarshalText([]byte(c.Retention)) }
+func (c *retentionSetCmd) change() *wire.RetentionChange {
+	return &wire.RetentionChange{Retention: c.Retention, Metric: c.Metric, Target: c.Target, Confirm: c.Yes}
+}
+
+func (c *retentionSetCmd) Validate() error {
+	_, err := c.change().Stream()
+	return errors.Join(new(retention).UnmarshalText([]byte(c.Retention)), err)
+}
 
 func (c *retentionSetCmd) Run(ctx context.Context, console *Console) error {
 	archive, err := c.changer(ctx, changingPatience)
@@ -62,7 +79,7 @@ func (c *retentionSetCmd) Run(ctx context.Context, console *Console) error {
 		return err
 	}
 	defer archive.Close()
-	err = archive.SetRetention(ctx, wire.RetentionChange{Retention: c.Retention, Confirm: c.Yes})
+	err = archive.SetRetention(ctx, *c.change())
 	if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Code == wire.CodeUnconfirmed {
 		return usageError(fmt.Errorf("nothing is changed yet: %s. Add --yes to go ahead", refusal.Message))
 	} else if err != nil {

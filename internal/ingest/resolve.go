@@ -261,13 +261,18 @@ func (r *resolver) complete(i int, source catalog.Source, f *model.Fact) bool {
 	if f.Epoch = cmp.Or(f.Epoch, source.FirstEpoch); f.Epoch > 0 {
 		f.Epoch = model.Floor(f.Epoch, source.Period)
 	}
+	horizon := r.snapshot.HorizonOf(source.Metric)
+	// Producers cut their runs only at the cluster's horizon, and drop all of one that is refused as expired.
+	if f.Time < horizon && f.Time >= r.snapshot.Horizon && horizon <= r.now && canCut(f) && f.Validate() == nil && f.Last() >= horizon {
+		*f = f.Slice(f.Before(horizon), f.Len())
+	}
 	if start := source.TakesFrom(f); f.Time < start || f.Epoch < start {
 		// An epoch may have begun in an earlier term. A time in one that is no longer kept has expired.
 		origin := min(model.Floor(source.Origin(), source.Period), start)
 		if f.Time < origin || f.Epoch < origin {
 			return r.doubt(i, wire.CodeInvalid, "%s", tooEarly(f, origin))
 		}
-		if f.Time < start && f.Time >= r.snapshot.Horizon {
+		if f.Time < start && f.Time >= horizon {
 			return r.doubt(i, wire.CodeInvalid, "%s", betweenTerms(f, source))
 		}
 	}
@@ -290,8 +295,8 @@ func (r *resolver) complete(i int, source catalog.Source, f *model.Fact) bool {
 			"time %s is over 10 minutes ahead of the archive's time: correct the producer's clock, or send it when it is due",
 			stamp(last),
 		)
-	case f.Time < r.snapshot.Horizon:
-		if r.snapshot.Horizon > r.now {
+	case f.Time < horizon:
+		if horizon > r.now {
 			r.doubtful, r.ahead, r.untimely = true, true, true
 		}
 		return r.refuse(
@@ -299,7 +304,7 @@ func (r *resolver) complete(i int, source catalog.Source, f *model.Fact) bool {
 			wire.CodeExpired,
 			"time %s lies before the oldest kept day, %s: send only what lies from then on",
 			stamp(f.Time),
-			stamp(r.snapshot.Horizon),
+			stamp(horizon),
 		)
 	case err != nil:
 		return r.doubt(i, wire.CodeConflict, "%v", err)

@@ -37,7 +37,7 @@ func (s *Service) Search(
 	}
 	request := searchRequest{Shard: searches[0].Machine.Shard, Revision: snapshot.Revision}
 	for _, search := range searches {
-		life := model.Span{From: max(search.Start, snapshot.Horizon), To: search.End}
+		life := model.Span{From: max(search.Start, snapshot.HorizonOf(search.Metric)), To: search.End}
 		request.Sources = append(request.Sources, searched{search.ID, life, search.Dropped})
 	}
 	err = s.askShard(ctx, snapshot, request.Shard, methodSearch, request, &read)

@@ -45,6 +45,23 @@ type storedChange struct {
 	Decisions      []storedDecision
 	Parent         uint64
 	Spools         []storedSpool
+	Retentions     *storedRetentions
+}
+
+// storedRetentions is a struct so that an empty list differs from none.
+type storedRetentions struct{ List []storedRetention }
+
+type storedRetention struct {
+	Name             string
+	KeptFor, Horizon int64
+}
+
+func storeRetentions(all catalog.Retentions) storedRetentions {
+	return storedRetentions{each(all, func(r catalog.Retention) storedRetention { return storedRetention(r) })}
+}
+
+func (s storedRetentions) load() catalog.Retentions {
+	return each(s.List, func(r storedRetention) catalog.Retention { return catalog.Retention(r) })
 }
 
 type storedSpool struct{ Site, ID string }
@@ -66,6 +83,7 @@ func storeChange(c *Change) *storedRecord {
 		Branches:  each(c.Branches, func(b Branch) storedBranch { return storedBranch(b) }),
 		Decisions: each(c.Decisions, func(d Decision) storedDecision { return storedDecision(d) }),
 	}}
+	r.Change.Retentions = optional(c.Retentions, storeRetentions)
 	if c.Intent != nil {
 		r.Change.Intent, r.Announced = &storedIntent{Metrics: c.Intent.Metrics}, storeMachines(c.Intent.Machines)
 	}
@@ -92,6 +110,7 @@ func (p *storedRecord) load() (_ *Change, err error) {
 			Spare:    each(s.Spare, func(s storedSpare) catalog.SpareIDs { return catalog.SpareIDs(s) }),
 		},
 	}
+	c.Retentions = optional(s.Retentions, storedRetentions.load)
 	if s.Intent != nil {
 		c.Intent = &catalog.Intent{Metrics: s.Intent.Metrics}
 		if c.Intent.Machines, err = p.Announced.load(); err != nil {

@@ -158,6 +158,12 @@ func (n *Node) Cluster(ctx context.Context) *wire.Cluster {
 	if snapshot.ID != "" {
 		c.Retention = placement.SpellRetention(snapshot.KeptFor())
 	}
+	c.Retentions, c.Horizons = map[string]string{}, snapshot.Horizons()
+	for _, r := range snapshot.Retentions() {
+		if r.KeptFor != placement.KeepForever {
+			c.Retentions[r.Name] = placement.SpellRetention(r.KeptFor)
+		}
+	}
 	c.Waits, c.Corrections = snapshot.Waits(), snapshot.Features >= placement.ToldFeatures
 	c.Warnings = append(n.keeper.Warnings(), restoreWarnings(c)...)
 	reports := make([]report, len(members))

@@ -18,7 +18,7 @@ const sealAfter = 92 * model.Day
 
 func (n *Node) storeOptions() store.Options {
 	mayConvert := func(bytes int64) bool { return n.room.mayConvert(n.diskUse(), bytes) }
-	o := store.Options{Format: n.format, Cohorts: n.cohorts, MayConvert: mayConvert}
+	o := store.Options{Format: n.format, Cohorts: n.cohorts, MayConvert: mayConvert, Horizons: n.horizons}
 	o.SealBefore = func() int64 { return n.keeper.Now().UnixMilli() - sealAfter }
 	if n.cfg.SealAtOnce {
 		o.SealBefore, o.VolumeDays = func() int64 { return model.MaxTime }, 1
@@ -31,6 +31,18 @@ func (n *Node) format() int {
 		return 2
 	}
 	return 3
+}
+
+// horizons is [store.Options.Horizons]. Deleting waits until the questions that were planned before have ended.
+func (n *Node) horizons() (told, due store.Horizons) {
+	current, settled := n.keeper.Current(), n.guard.settled.Load()
+	told, due = store.Horizons{}, store.Horizons{}
+	for name, horizon := range current.Horizons() {
+		if metric, declared := current.MetricID(name); declared {
+			told[metric], due[metric] = horizon, max(min(horizon, settled.RetentionOf(name).Horizon), 0)
+		}
+	}
+	return told, due
 }
 
 func (n *Node) cohorts(ids []model.SourceID, dst []uint64) {

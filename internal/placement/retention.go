@@ -91,8 +91,11 @@ func ParseRetention(text string) (int64, error) {
 
 // AgreedHorizon returns the oldest day to keep, given the times that the holders which answered are
 // sure have passed. A majority of all holders must have passed the time.
-func (c *Cluster) AgreedHorizon(clocks []int64) int64 {
-	majority, retention := len(c.Holders())/2+1, c.KeptFor()
+func (c *Cluster) AgreedHorizon(clocks []int64) int64 { return c.AgreedHorizonFor(c.KeptFor(), clocks) }
+
+// AgreedHorizonFor is AgreedHorizon for another retention than the cluster's.
+func (c *Cluster) AgreedHorizonFor(retention int64, clocks []int64) int64 {
+	majority := len(c.Holders())/2 + 1
 	if len(clocks) < majority || retention == KeepForever {
 		return NoHorizon
 	}

@@ -176,7 +176,7 @@ func (s *silences) note(reports []wire.Report, at int64) {
 			continue
 		}
 		s.since[r.Machine] = r.Tails[last].From
-		if term > 0 && r.Tails[last].From <= source.Start && source.Start > s.plan.snapshot.Horizon {
+		if term > 0 && r.Tails[last].From <= source.Start && source.Start > s.plan.snapshot.HorizonOf(s.metric) {
 			if before, has := terms[term-1].Source(s.metric); has && before.End >= source.Start && source.Start <= at {
 				s.pending[source.Start-1] = append(s.pending[source.Start-1], r.Machine)
 			}

@@ -259,8 +259,10 @@ func (e *Service) plan(
 		if err != nil {
 			return nil, inventoryError(ctx, err)
 		}
-		if err := scan.CheckKept(s.From, snapshot); err != nil {
-			return nil, err
+		// Where horizons differ, only the sources tell from when the question would work.
+		expired := scan.CheckKept(s.From, snapshot.LatestHorizon())
+		if expired != nil && snapshot.LatestHorizon() == snapshot.Horizon {
+			return nil, expired
 		}
 		if err := awaitSlotToPlan(ctx, snapshot, matchers); err != nil {
 			return nil, err
@@ -276,6 +278,11 @@ func (e *Service) plan(
 		}
 		if err := e.addTargets(ctx, asker, p, s.Metric, matchers); err != nil {
 			return nil, err
+		}
+		if expired != nil {
+			if err := scan.CheckKept(s.From, p.horizon(ctx)); err != nil {
+				return nil, err
+			}
 		}
 		switch refusal := cmp.Or(e.checkSummed(ctx, asker, s, matchers, snapshot), p.checkKnown(ctx, s, matchers)); {
 		case refusal != nil && refreshed:

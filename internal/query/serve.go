@@ -220,7 +220,7 @@ func (e *Service) explain(err error, span model.Span) error {
 			"one node's share of the answer is over %d MiB: ask for fewer sources or a shorter range at a time, "+
 				"or for less detail", peer.MaxPayload>>20)
 	case errors.Is(err, view.ErrExpired):
-		return cmp.Or(scan.CheckKept(span.From, e.Inventory.Current()), err)
+		return cmp.Or(scan.CheckKept(span.From, e.Inventory.Current().Horizon), err)
 	case isFailure(err):
 		e.failures.Do(func() { e.Logger.Error("a task of a question failed", "error", err) })
 	}

@@ -111,17 +111,23 @@ func (s *Shard) planExpiry(old []*part, horizon int64, mayForget MayForget) ([]*
 	case err != nil:
 		return nil, nil, err
 	}
-	var drafts []draft
-	if ids := r.days[floorDay]; ids != nil {
-		facts := func(i int) (sourceDay, error) { return sourceDay{marks: r.floor[i]}, nil }
-		drafts = append(drafts, s.draft(&content{day: floorDay, ids: ids, facts: facts}))
-	}
+	drafts := s.draftFloor(&r)
 	for parts := range byDay(old) {
 		if ids := r.days[parts[0].day]; ids != nil && parts[0].day != floorDay {
 			drafts = append(drafts, s.draft(contentOf(parts, ids, always)))
 		}
 	}
 	return old, drafts, nil
+}
+
+// draftFloor returns the new floor, unless it is empty.
+func (s *Shard) draftFloor(r *remains) []draft {
+	ids := r.days[floorDay]
+	if ids == nil {
+		return nil
+	}
+	facts := func(i int) (sourceDay, error) { return sourceDay{marks: r.floor[i]}, nil }
+	return []draft{s.draft(&content{day: floorDay, ids: ids, facts: facts})}
 }
 
 // remains is what stays of expired parts: the floor, and the days of sources whose slots reach past the horizon.

@@ -23,8 +23,13 @@ func (s *Shard) Give(request []byte) ([]byte, error) { return s.GiveGuarded(requ
 func (s *Shard) GiveGuarded(request []byte, mayForget MayForget) ([]byte, error) {
 	in := codec.Reader{B: request}
 	kind := in.Byte()
+	var horizons Horizons
+	if kind == askKept {
+		horizons = readHorizons(&in)
+		kind = in.Byte()
+	}
 	if kind == askTails || kind == askHoles || kind == askRecent {
-		return s.giveFacts(kind, &in, mayForget)
+		return s.giveFacts(kind, &in, horizons, mayForget)
 	}
 	r, err := s.snapshot(nil, model.Always)
 	if err != nil {
@@ -81,7 +86,7 @@ type wants struct {
 
 var wantLists = sync.Pool{New: func() any { return new([]wants) }}
 
-func (s *Shard) giveFacts(kind byte, in *codec.Reader, mayForget MayForget) ([]byte, error) {
+func (s *Shard) giveFacts(kind byte, in *codec.Reader, horizons Horizons, mayForget MayForget) ([]byte, error) {
 	horizon, from, upTo := int64(in.Uvarint()), model.SourceID(in.Uvarint()), model.SourceID(in.Uvarint())
 	var listedFrom int64
 	if kind == askRecent {
@@ -127,6 +132,7 @@ func (s *Shard) giveFacts(kind byte, in *codec.Reader, mayForget MayForget) ([]b
 	}
 	defer r.Close()
 	g := gift{reader: r, room: giveReadings}
+	own, _ := s.options.horizons()
 	next := noSource
 	var differing []byte
 	count, ahead := 0, *asked
@@ -138,9 +144,9 @@ func (s *Shard) giveFacts(kind byte, in *codec.Reader, mayForget MayForget) ([]b
 				w, listed = ahead[0], true
 			}
 		}
-		t := r.Timeline(i)
+		t, keptFrom := r.Timeline(i), horizons.of(id, horizon)
 		if kind == askTails && mayForget != nil {
-			if err := g.addNeeded(i, max(horizon, r.horizon), mayForget); err != nil {
+			if err := g.addNeeded(i, max(keptFrom, own.of(id, r.horizon)), mayForget); err != nil {
 				return nil, err
 			}
 		}
@@ -150,7 +156,7 @@ func (s *Shard) giveFacts(kind byte, in *codec.Reader, mayForget MayForget) ([]b
 		case !listed:
 			w.tail = new(model.Timeline).Tail()
 		case kind != askHoles:
-			digest, err := r.Digest(i, horizon, w.digestTo)
+			digest, err := r.Digest(i, keptFrom, max(keptFrom, w.digestTo))
 			if err != nil {
 				return nil, err
 			} else if digest != w.digest {
@@ -292,16 +298,17 @@ func skipHole(t *model.Timeline, time int64) int64 {
 	return 0
 }
 
-// Digest returns a checksum of all that the shard knows since its horizon. Replicas with the same
-// facts and horizon have the same digest, however their files are arranged. It is 0 if the shard cannot be read.
+// Digest returns a checksum of all that the shard knows since its horizons. Replicas with the same
+// facts and horizons have the same digest, however their files are arranged. It is 0 if the shard cannot be read.
 func (s *Shard) Digest() (sum uint64) {
 	r, err := s.snapshot(s.Sources(), model.Span{})
 	if err != nil {
 		return 0
 	}
 	defer r.Close()
+	horizons, _ := s.options.horizons()
 	for i, id := range r.ids {
-		digest, err := r.Digest(i, r.horizon, model.Forever)
+		digest, err := r.Digest(i, horizons.of(id, r.horizon), model.Forever)
 		if err != nil {
 			return 0
 		} else if end := r.Timeline(i).End(); end > r.horizon {

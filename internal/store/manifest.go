@@ -17,8 +17,8 @@ const (
 	manifestFile  = "manifest"
 	manifestMagic = "LCNSHRD"
 	asideSuffix   = ".damaged"
-	// volumesTag is that of the manifest's section of volumes.
-	volumesTag = 1
+	// The tags of the manifest's sections.
+	volumesTag, thinnedTag = 1, 2
 )
 
 // manifest says which files make up a shard. Replacing it is what commits a change.
@@ -30,6 +30,7 @@ type manifest struct {
 	parts   []partName
 	index   indexName
 	volumes volumeSet
+	thinned thinned
 }
 
 // appendFiles appends the horizon and the parts. That much is also a message to other replicas, whatever the format.
@@ -51,7 +52,7 @@ func readFiles(r *codec.Reader) (m manifest) {
 }
 
 func (m manifest) encode() []byte {
-	if len(m.volumes.list) > 0 {
+	if len(m.volumes.list)+len(m.thinned.horizons) > 0 {
 		m.version = NewestFormat
 	}
 	b := m.appendFiles(append([]byte(manifestMagic), m.version))
@@ -62,6 +63,9 @@ func (m manifest) encode() []byte {
 	}
 	if len(m.volumes.list) > 0 {
 		b = codec.AppendSized(binary.AppendUvarint(b, volumesTag), m.volumes.append(nil))
+	}
+	if len(m.thinned.horizons) > 0 {
+		b = codec.AppendSized(binary.AppendUvarint(b, thinnedTag), m.thinned.append(nil))
 	}
 	return binary.LittleEndian.AppendUint32(b, codec.Checksum(b))
 }
@@ -84,12 +88,17 @@ func decodeManifest(path string, b []byte) (m manifest, err error) {
 		m.index = indexName{r.Uvarint(), r.Uvarint(), uint32(r.Uvarint())}
 	}
 	var section codec.Reader
-	for len(r.B) > 0 && version >= 3 {
-		if tag := r.Uvarint(); tag != volumesTag {
+	for len(r.B) > 0 && version >= 3 && section.Err() == nil {
+		tag := r.Uvarint()
+		section.B = r.Sized()
+		switch tag {
+		case volumesTag:
+			m.volumes = readVolumeSet(&section)
+		case thinnedTag:
+			m.thinned = readThinned(&section)
+		default:
 			return manifest{}, fmt.Errorf("%s has a section %d, which this program does not know; run a newer Lacuna", path, tag)
 		}
-		section.B = r.Sized()
-		m.volumes = readVolumeSet(&section)
 	}
 	if r.Err() != nil || section.Err() != nil || len(r.B) > 0 {
 		return manifest{}, damaged(path, "it is malformed")
@@ -146,7 +155,7 @@ func (s *Shard) commit(c change) error {
 		return cmp.Or(cmp.Compare(a.day, b.day), cmp.Compare(a.serial, b.serial))
 	})
 	m := manifestOf(s.keptFrom(), parts)
-	m.index, m.volumes = *cmp.Or(c.index, &s.index), *cmp.Or(c.volumes, &s.volumes)
+	m.index, m.volumes, m.thinned = *cmp.Or(c.index, &s.index), *cmp.Or(c.volumes, &s.volumes), s.thinned
 	var k knowledge
 	inVolumes := s.format() == NewestFormat || m.version == NewestFormat
 	switch {

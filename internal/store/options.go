@@ -15,6 +15,9 @@ type Options struct {
 	MayConvert func(bytes int64) bool
 	// SealBefore returns the time before which holes are to stay on disk, and parts closed. Nil means never.
 	SealBefore func() int64
+	// Horizons returns those of single metrics: by told, pulls ask for nothing earlier, and by due, [Shard.Thin] deletes.
+	// There must be none while any node may go back to a program without format 3.
+	Horizons func() (told, due Horizons)
 	// VolumeDays is how many days a volume of the index has, if not 16. It is for tests.
 	VolumeDays int64
 }

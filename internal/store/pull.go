@@ -18,6 +18,7 @@ const (
 	askTails             // for a range of sources: my last hole, and a digest of the others
 	askHoles             // for sources whose digests differed: all my holes
 	askRecent            // comes before that, if I have sealed holes: all my others, and a digest of those
+	askKept              // goes before one of those three, if some metrics have their own horizons: mine
 	pullEnded = 0
 )
 
@@ -96,6 +97,10 @@ func (p *Pull) describe(b []byte, ids []model.SourceID) (_ []byte, described int
 		return nil, 0, err
 	}
 	defer r.Close()
+	horizons, _ := p.shard.options.horizons()
+	if len(horizons) > 0 {
+		b = append(horizons.append([]byte{askKept}), b...)
+	}
 	b = binary.AppendUvarint(b, uint64(r.horizon))
 	b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(p.from)), uint64(p.upTo))
 	listedFrom := r.horizon
@@ -116,7 +121,8 @@ func (p *Pull) describe(b []byte, ids []model.SourceID) (_ []byte, described int
 		if p.kind == askTails {
 			listedFrom = tail.From
 		}
-		if b, err = p.describeHoles(b, r, i, listedFrom); err != nil {
+		horizon := horizons.of(id, r.horizon)
+		if b, err = p.describeHoles(b, r, i, horizon, max(horizon, listedFrom)); err != nil {
 			return nil, 0, err
 		}
 		prev = id
@@ -125,9 +131,9 @@ func (p *Pull) describe(b []byte, ids []model.SourceID) (_ []byte, described int
 }
 
 // describeHoles appends, as far as the request has them, a digest of the holes that end by some time, and a list of the others.
-func (p *Pull) describeHoles(b []byte, r *Reader, i int, listedFrom int64) ([]byte, error) {
+func (p *Pull) describeHoles(b []byte, r *Reader, i int, horizon, listedFrom int64) ([]byte, error) {
 	if p.kind != askHoles {
-		digest, err := r.Digest(i, r.horizon, listedFrom)
+		digest, err := r.Digest(i, horizon, listedFrom)
 		b = binary.LittleEndian.AppendUint64(b, digest)
 		if err != nil || p.kind == askTails {
 			return b, err

@@ -39,6 +39,7 @@ type Shard struct {
 	work          sync.Mutex // held while the set of files changes; taken before mu
 	serial        uint64     // of the newest file
 	savedHorizon  int64
+	thinned       thinned
 	index         indexName
 	volumes       volumeSet       // in its place, from format 3 on
 	formerShelves []*shelf        // which may still have users

@@ -54,6 +54,7 @@ type replica struct {
 	format int
 	// sealedTo is the time before which holes stay on disk, if that is not all days but the last.
 	sealedTo int64
+	horizons store.Horizons
 	facts    []model.Fact
 	// mayRefuse lets each read of verify report damage. One that does not must still be right.
 	mayRefuse bool
@@ -71,6 +72,7 @@ func (r *replica) options() store.Options {
 	return store.Options{
 		Format:     func() int { return cmp.Or(r.format, store.NewestFormat) },
 		SealBefore: func() int64 { return cmp.Or(r.sealedTo, origin+(days-1)*model.Day) }, VolumeDays: 1,
+		Horizons: func() (_, _ store.Horizons) { return r.horizons, r.horizons },
 		Cohorts: func(ids []model.SourceID, dst []uint64) {
 			for i, id := range ids {
 				dst[i] = uint64(id.Machine() % 7 / 5)

@@ -134,7 +134,7 @@ func (p *Pending) window(s *catalog.Source) model.Span {
 	if p.Reach == AnySpan && s.Target != nil {
 		from -= s.Period
 	}
-	return model.Span{From: max(from, p.Declared.Horizon, 0), To: p.Span.To}
+	return model.Span{From: max(from, p.Declared.HorizonOf(s.Metric), 0), To: p.Span.To}
 }
 
 // eachEarlier visits the terms before source i, for as long as its level rests on their holes.
@@ -147,7 +147,7 @@ func (p *Pending) eachEarlier(r *Reader, i int, s *catalog.Source, visit func(*P
 		return err
 	}
 	held, earlier, _ := p.Declared.HeldInto(s)
-	held.From = max(held.From, p.Declared.Horizon, 0)
+	held.From = max(held.From, p.Declared.HorizonOf(s.Metric), 0)
 	for j := range earlier {
 		if err := visit(&Pending{Declared: p.Declared, Sources: earlier[j : j+1], Span: held}); err != nil {
 			return err

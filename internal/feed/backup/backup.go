@@ -68,7 +68,7 @@ func (o Copier) Write(ctx context.Context, c *client.Client, out io.Writer, prog
 	if err != nil {
 		return Totals{}, err
 	}
-	if err := header.describe(before, w.horizon); err != nil {
+	if err := header.describe(before, w.kept); err != nil {
 		return Totals{}, err
 	}
 	machines := listing.Machines
@@ -100,7 +100,7 @@ func (o Copier) Write(ctx context.Context, c *client.Client, out io.Writer, prog
 		maps.DeleteFunc(sources, func(name sourceName, _ life) bool { return !putOff[name] })
 	}
 	for name, l := range w.unread {
-		if l.end > w.horizon {
+		if l.end > w.kept.HorizonOf(name.metric) {
 			return Totals{}, fmt.Errorf("the archive lists %s of %s, but did not give its readings: back up again",
 				name.metric, name.machine)
 		}
@@ -112,8 +112,8 @@ func (o Copier) Write(ctx context.Context, c *client.Client, out io.Writer, prog
 type lister struct {
 	client  *client.Client
 	archive string
-	// horizon is the archive's after the last listing, and so past the end of every machine which that has lost.
-	horizon int64
+	// kept has the horizons after the last listing. The archive's is so past the end of every machine which that has lost.
+	kept *client.Cluster
 	// corrections says that the archive kept them before the listing.
 	corrections bool
 }
@@ -142,7 +142,8 @@ func (w *lister) list(ctx context.Context) (*client.Listing, error) {
 	if err != nil {
 		return nil, err
 	}
-	if w.horizon = cluster.Horizon; cluster.Lineage.ID != w.archive {
+	w.kept = cluster
+	if cluster.Lineage.ID != w.archive {
 		return nil, ErrOtherArchive
 	}
 	if cluster.Corrections != w.corrections {
@@ -176,7 +177,7 @@ func (w *writer) copy(
 				break
 			}
 			group.Go(func() error {
-				s := client.Selection{Metric: metric, From: w.horizon, To: client.MaxTime}
+				s := client.Selection{Metric: metric, From: w.kept.HorizonOf(metric), To: client.MaxTime}
 				s.Match = client.MatchMachines(batch...)
 				got, err := w.file.fetch(running, w.client, s, sources)
 				if err != nil {
@@ -262,7 +263,7 @@ func persist(ctx context.Context, c *client.Client, s *client.Selection, read fu
 			if err != nil {
 				return err
 			}
-			s.From = max(s.From, cluster.Horizon)
+			s.From = max(s.From, cluster.HorizonOf(s.Metric))
 		case !errors.Is(err, client.ErrBrokenOff):
 			return err
 		}

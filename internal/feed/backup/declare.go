@@ -85,7 +85,7 @@ func (r *restorer) declare(ctx context.Context, entries []client.Machine) error 
 		return err
 	}
 	r.horizon, r.lineage = cluster.Horizon, cluster.Lineage
-	r.latestHorizon.Store(r.horizon)
+	r.latest.Store(cluster)
 	if err := r.list(ctx); err != nil {
 		return err
 	}

@@ -48,7 +48,7 @@ func (r *restorer) isBlankCopy(ctx context.Context, backup []terms) (bool, error
 		return false, nil
 	}
 	for metric := range metrics {
-		all := client.Query{Metric: metric, Over: "count", Detail: client.DetailSummary, From: r.horizon, To: time.Now().UnixMilli()}
+		all := client.Query{Metric: metric, Over: "count", Detail: client.DetailSummary, From: r.horizonOf(metric), To: time.Now().UnixMilli()}
 		all.Partial = true // producers may be waiting
 		answer, err := r.client.Query(ctx, all)
 		if err != nil || len(answer.Series) == 0 || answer.Series[0].Stored[0] > 0 {

@@ -19,6 +19,8 @@ type Header struct {
 	// Covered is the time for which the archive knew all its machines: from its horizon on, less
 	// what a restore had left forgotten.
 	Covered []wire.Span `json:"covered"`
+	// Horizons has those of the streams that had expired sooner. Their earlier time is restored as a hole.
+	Horizons wire.Horizons `json:"horizons,omitempty"`
 	// Archives has the id of the archive, and then those of the ones that were restored into it.
 	Archives []string `json:"archives"`
 	// Histories is Covered for each of the histories that were merged in the archive, if there are several.
@@ -91,9 +93,10 @@ func (h *Header) coverage() []wire.Coverage {
 	return []wire.Coverage{{Archives: h.Archives, Spans: h.Covered}}
 }
 
-// describe fills in whose history a cluster holds, and for which time from a horizon on.
-func (h *Header) describe(cluster *client.Cluster, horizon int64) error {
-	lineage := cluster.Lineage
+// describe fills in whose history a cluster holds, and for which time from the horizons of a later state on.
+func (h *Header) describe(cluster, later *client.Cluster) error {
+	lineage, horizon := cluster.Lineage, later.Horizon
+	h.Horizons = later.Horizons
 	if lineage.ID != "" {
 		h.Archives = append([]string{lineage.ID}, lineage.RestoredFrom...)
 	}

@@ -86,7 +86,7 @@ func (w *nightWriter) remove(ctx context.Context, name string) {
 // claim chooses the base, and keeps a prune from deleting its objects. That has worked if its root is still there afterwards.
 func (w *nightWriter) claim(ctx context.Context, cluster *client.Cluster) error {
 	var header Header
-	if err := header.describe(cluster, 0); err != nil {
+	if err := header.describe(cluster, cluster); err != nil {
 		return err
 	}
 	for {
@@ -244,21 +244,21 @@ func (w *nightWriter) copyAll(ctx context.Context, before *client.Cluster, all *
 	}
 	for round := 1; ; round++ {
 		earlier := inventoryOf(listing)
-		updates := w.planUpdates(groups, earlier, lister.horizon)
+		updates := w.planUpdates(groups, earlier, lister.kept)
 		if err := w.runUpdates(ctx, updates, int64(len(earlier.lives))); err != nil {
 			return err
 		}
 		if listing, err = lister.list(ctx); err != nil {
 			return err
 		}
-		groups, err = settle(updates, earlier, inventoryOf(listing), lister.horizon)
+		groups, err = settle(updates, earlier, inventoryOf(listing), lister.kept)
 		if err == nil {
 			break
 		} else if round == rounds {
 			return fmt.Errorf("%w: back up again", err)
 		}
 	}
-	if err := all.Header.describe(before, lister.horizon); err != nil {
+	if err := all.Header.describe(before, lister.kept); err != nil {
 		return err
 	}
 	all.Header.describeListing(listing, before)
@@ -297,7 +297,7 @@ func inventoryOf(listing *client.Listing) inventory {
 }
 
 // planUpdates leaves each machine in its group. Others fill up groups site by site, so that most lie on one shard.
-func (w *nightWriter) planUpdates(groups []storedGroup, listed inventory, horizon int64) (updates []*update) {
+func (w *nightWriter) planUpdates(groups []storedGroup, listed inventory, cluster *client.Cluster) (updates []*update) {
 	sites, room := map[string]map[string]string{}, map[string]int{}
 	for name, l := range listed.lives {
 		if sites[name.metric] == nil {
@@ -310,7 +310,7 @@ func (w *nightWriter) planUpdates(groups []storedGroup, listed inventory, horizo
 	}
 	byMetric := map[string][]*update{}
 	add := func(g storedGroup) *update {
-		u := &update{nightWriter: w, old: g, listed: listed.lives, horizon: horizon}
+		u := &update{nightWriter: w, old: g, listed: listed.lives, horizon: cluster.HorizonOf(g.Metric)}
 		byMetric[g.Metric] = append(byMetric[g.Metric], u)
 		return u
 	}
@@ -361,7 +361,7 @@ func (w *nightWriter) runUpdates(ctx context.Context, updates []*update, total i
 
 // settle returns the groups of a pass between two listings. If they do not fit the later, it says why, and returns those
 // on which another pass can build.
-func settle(updates []*update, earlier, later inventory, horizon int64) (groups []storedGroup, misfit error) {
+func settle(updates []*update, earlier, later inventory, cluster *client.Cluster) (groups []storedGroup, misfit error) {
 	unread := maps.Clone(earlier.lives)
 	for _, u := range updates {
 		if u.failure != nil {
@@ -369,14 +369,14 @@ func settle(updates []*update, earlier, later inventory, horizon int64) (groups 
 			continue
 		}
 		kept := u.new
-		if kept.Horizon > horizon {
+		if kept.Horizon > cluster.HorizonOf(kept.Metric) {
 			misfit = errors.New("expired days have come back meanwhile")
 		}
 		for _, source := range u.new.Sources {
 			name, term := u.new.nameOf(&source), termName{source.Machine, source.Term}
 			was, is := earlier.terms[term], later.terms[term]
 			switch l, listed := later.lives[name]; {
-			case !listed && earlier.lives[name].end <= horizon:
+			case !listed && earlier.lives[name].end <= cluster.Horizon:
 				misfit = fmt.Errorf("%s has expired meanwhile", name.machine)
 			case !listed || *is.Start != *was.Start || sinceOf(is) != sinceOf(was) || l.period != source.Period:
 				// Its readings were asked for by name and term, and so may be another's.

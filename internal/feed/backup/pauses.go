@@ -63,8 +63,9 @@ func (r *restorer) withholdHolds(ctx context.Context, m placed) (withheld []sour
 	for _, source := range givesHolds(m.terms, known) {
 		term := known.at(r.lives[source].since)
 		has, _ := lifeOf(term, term.Streams[source.metric])
-		from, to := max(has.begin, r.horizon), min(has.end, time.Now().UnixMilli())
-		for _, span := range []client.Span{{From: from, To: min(to, r.header.backup().Horizon)}, {From: max(from, r.header.Began), To: to}} {
+		from, to := max(has.begin, r.horizonOf(source.metric)), min(has.end, time.Now().UnixMilli())
+		backedUp := max(r.header.backup().Horizon, r.header.Horizons[source.metric])
+		for _, span := range []client.Span{{From: from, To: min(to, backedUp)}, {From: max(from, r.header.Began), To: to}} {
 			if span.From >= span.To || slices.Contains(withheld, source) {
 				continue
 			}

@@ -110,7 +110,7 @@ func (r *restorer) hasFacts(ctx context.Context, term *client.Machine, reset wir
 		return false, nil
 	}
 	l, declared := lifeOf(term, term.Streams[reset.Metric])
-	span = span.Intersect(model.Span{From: max(l.begin, r.horizon), To: l.end})
+	span = span.Intersect(model.Span{From: max(l.begin, r.horizonOf(reset.Metric)), To: l.end})
 	if !declared || span.Empty() {
 		return false, nil
 	}

@@ -95,8 +95,8 @@ type restorer struct {
 	leftOut sync.Map
 	// dropped counts the readings that no [sieve] has passed.
 	dropped int64
-	// latestHorizon is horizon, until a day expires during the restore.
-	latestHorizon atomic.Int64
+	// latest has the horizons, which move if a day expires during the restore.
+	latest atomic.Pointer[client.Cluster]
 }
 
 // Options override what a restore refuses for safety.
@@ -263,7 +263,7 @@ func unpackReadings(packed []byte) (metric string, from int64, stream []byte, er
 // reaches into expired time is refused whole, and other marks are needed at the edge.
 func (r *restorer) restoreFrame(ctx context.Context, try passFunc) error {
 	for {
-		p := pass{horizon: r.latestHorizon.Load()}
+		p := pass{Cluster: r.latest.Load()}
 		err := try(ctx, &p)
 		if client.HasCode(err, client.CodeExpired) {
 			err = cmp.Or(r.checkHorizon(ctx, &p), err)
@@ -282,24 +282,35 @@ func (r *restorer) restoreFrame(ctx context.Context, try passFunc) error {
 	}
 }
 
-// pass is one attempt at a frame: the horizon by which it goes, and what it has done.
-type pass struct{ horizon, sources, saved, dropped int64 }
+// pass is one attempt at a frame: the horizons by which it goes, and what it has done.
+type pass struct {
+	*client.Cluster
+	sources, saved, dropped int64
+}
 
 type passFunc func(ctx context.Context, p *pass) error
 
 var errDayExpired = errors.New("a day has expired during the restore")
 
-// checkHorizon returns errDayExpired if the archive's horizon has moved since a pass began.
+// checkHorizon returns errDayExpired if any of the archive's horizons has moved since a pass began.
 func (r *restorer) checkHorizon(ctx context.Context, p *pass) error {
 	cluster, err := r.client.CurrentCluster(ctx)
-	if err != nil || cluster.Horizon <= p.horizon {
+	if err != nil {
 		return err
 	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.latestHorizon.Store(max(r.latestHorizon.Load(), cluster.Horizon))
+	moved := cluster.Horizon > p.Horizon
+	for name, horizon := range cluster.Horizons {
+		moved = moved || horizon > p.HorizonOf(name)
+	}
+	if !moved {
+		return nil
+	}
+	r.latest.CompareAndSwap(p.Cluster, cluster) // unless another pass has noticed first
 	return errDayExpired
 }
+
+// horizonOf returns the archive's for a metric.
+func (r *restorer) horizonOf(metric string) int64 { return r.latest.Load().HorizonOf(metric) }
 
 func (r *restorer) restorePass(ctx context.Context, packed []byte, p *pass) error {
 	metric, from, stream, err := unpackReadings(packed)
@@ -350,7 +361,7 @@ func (r *restorer) restorePieces(ctx context.Context, metric string, whole int64
 		if !ok {
 			return fmt.Errorf("the backup is damaged: it does not declare %s of %s", metric, source.Machine)
 		}
-		s, from := *source, piece.from(l, max(whole, p.horizon))
+		s, from := *source, piece.from(l, max(whole, p.HorizonOf(metric)))
 		sources++
 		if _, refused := r.leftOut.Load(name); refused {
 			return nil
@@ -359,7 +370,7 @@ func (r *restorer) restorePieces(ctx context.Context, metric string, whole int64
 			r.leaveOutSource(name, source.Machine, errVanished)
 			return nil
 		}
-		if s.Machine, ok = r.names[termName{source.Machine, l.term}]; !ok || l.isKeptAt(r.horizon) && !l.isKeptAt(p.horizon) {
+		if s.Machine, ok = r.names[termName{source.Machine, l.term}]; !ok || l.isKeptAt(r.horizon) && !l.isKeptAt(p.Horizon) {
 			return nil
 		}
 		sieve := r.sieveOf(s.Machine, name)
@@ -461,7 +472,9 @@ func (r *restorer) send(ctx context.Context, w *facts, attempt *pass) error {
 			}
 			p := pauses[*refusal.Mark]
 			if refusal.Code == client.CodeConflict {
-				rejoins = append(rejoins, func() error { return r.rejoin(ctx, p, attempt.horizon, reasonOf(refusal, p.Metric, p.Machine)) })
+				rejoins = append(rejoins, func() error {
+					return r.rejoin(ctx, p, attempt.HorizonOf(p.Metric), reasonOf(refusal, p.Metric, p.Machine))
+				})
 			} else {
 				r.giveUp(refusal, p.Metric, p.Machine, p.Through-1)
 			}

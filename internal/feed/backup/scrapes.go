@@ -40,7 +40,7 @@ func (w *writer) copyScrapes(ctx context.Context, sources map[sourceName]life, p
 }
 
 func (w *writer) copyTarget(ctx context.Context, name sourceName, l life) error {
-	all := []model.Span{{From: max(w.horizon, l.begin), To: min(l.end, client.MaxTime-1)}}
+	all := []model.Span{{From: max(w.kept.HorizonOf(name.metric), l.begin), To: min(l.end, client.MaxTime-1)}}
 	_, err := readScrapes(ctx, w.client, w.client.StreamReadings, name, all, func(frame []byte) error {
 		packed := w.file.packer.EncodeAll(frame, nil)
 		w.mu.Lock()
@@ -164,7 +164,7 @@ func (r *restorer) fillRuns(ctx context.Context, contents []byte, sourceOf func(
 		next, _ := slices.BinarySearchFunc(awaited, times[0], func(a awaitedRun, t int64) int { return cmp.Compare(a.last, t) })
 		for ; next < len(awaited) && awaited[next].first <= times[len(times)-1]; next++ {
 			a := awaited[next]
-			i, _ := slices.BinarySearch(times, max(a.first, p.horizon))
+			i, _ := slices.BinarySearch(times, max(a.first, p.HorizonOf(run.Metric)))
 			j, _ := slices.BinarySearch(times, a.last+1)
 			if i < j && a.epoch == run.Epoch {
 				w.runs = append(w.runs, client.Run{

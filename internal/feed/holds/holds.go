@@ -99,10 +99,11 @@ func Survey(ctx context.Context, archive *client.Client, match string, streams [
 			byMetric[s.Metric] = map[term]*Stream{}
 		}
 		byMetric[s.Metric][term{s.Machine, s.Term}] = s
-		s.Unread = max(s.start, cluster.Horizon) < min(s.end, kept)
+		s.Unread = max(s.start, cluster.HorizonOf(s.Metric)) < min(s.end, kept)
 	}
 	holed := map[*Stream]bool{}
 	for metric, streams := range byMetric {
+		kept := max(kept, cluster.HorizonOf(metric))
 		selection := client.Selection{Metric: metric, Match: match, From: now - 1, To: now}
 		for _, s := range streams {
 			selection.From = min(selection.From, max(s.start, kept))

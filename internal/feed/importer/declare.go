@@ -64,7 +64,7 @@ func (j *job) lookUp(ctx context.Context) error {
 		for _, s := range terms {
 			isNew = isNew && s.stream == nil
 			reachesBack := s.stream != nil && max(s.begins(), s.seam) < s.start
-			s.isImplied = max(s.begins(), j.horizon) < min(s.end, s.own.To) && (isNew || reachesBack)
+			s.isImplied = max(s.begins(), j.horizonOf(s.metric)) < min(s.end, s.own.To) && (isNew || reachesBack)
 		}
 	}
 	return nil
@@ -101,7 +101,7 @@ func (j *job) chooseHold(ctx context.Context, s *source) error {
 	if s.stream != nil {
 		answer, err := j.archive.Query(ctx, client.Query{
 			Metric: s.metric, Match: client.MatchMachines(s.machine), Over: "count", Detail: client.DetailSummary,
-			From: max(j.horizon, s.seam), To: min(time.Now().Add(futureSlack).UnixMilli(), s.end),
+			From: max(j.horizonOf(s.metric), s.seam), To: min(time.Now().Add(futureSlack).UnixMilli(), s.end),
 		})
 		if client.HasCode(err, client.CodeExpired) { // a restore leaves it in doubt
 			return nil

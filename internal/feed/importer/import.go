@@ -119,11 +119,11 @@ const workers = 4
 // job is one import.
 type job struct {
 	Options
-	archive *client.Client
-	rows    *sorter
-	input   *input
-	sources []*source
-	horizon int64
+	archive   *client.Client
+	rows      *sorter
+	input     *input
+	sources   []*source
+	horizonOf func(metric string) int64
 	// features is the set of them that the archive has on.
 	features int
 	// began is a time before the files were read.
@@ -144,7 +144,7 @@ func Import(ctx context.Context, archive *client.Client, o Options) (*Summary, e
 	if err := archive.Call(ctx, http.MethodGet, "/v1/time", nil, nil, &times); err != nil {
 		return nil, err
 	}
-	j := &job{Options: o, archive: archive, rows: newSorter(rowsInMemory), horizon: cluster.Horizon, began: time.Now().UnixMilli()}
+	j := &job{Options: o, archive: archive, rows: newSorter(rowsInMemory), horizonOf: cluster.HorizonOf, began: time.Now().UnixMilli()}
 	j.features = times.Features
 	defer j.rows.close()
 	for _, stage := range []func(context.Context) error{j.read, j.survey, j.listVoids, j.nameReplacement, j.lookUp, j.check} {

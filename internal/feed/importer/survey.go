@@ -115,6 +115,7 @@ func (j *job) distinct(ctx context.Context, s *source, advance func(int64), visi
 	}
 	const reportEvery = 1 << 16
 	var seen int64
+	horizon := j.horizonOf(s.metric)
 	err := j.rows.each(s.series, func(r row) error {
 		if seen++; seen%reportEvery == 0 {
 			advance(reportEvery)
@@ -123,7 +124,7 @@ func (j *job) distinct(ctx context.Context, s *source, advance func(int64), visi
 			}
 		}
 		switch {
-		case r.time < j.horizon:
+		case r.time < horizon:
 			if f.expired++; !r.blank() && !slices.Contains(f.lastExpired, r.time) {
 				f.lastExpired = append(f.lastExpired[max(len(f.lastExpired)-2*stepsNeeded, 0):], r.time)
 			}
@@ -184,9 +185,13 @@ func (j *job) survey(ctx context.Context) error {
 	}
 	switch {
 	case kept == 0:
+		var horizon int64
+		for _, s := range j.sources {
+			horizon = max(horizon, j.horizonOf(s.metric))
+		}
 		return fmt.Errorf("every row is older than %s, the oldest day that the archive keeps: "+
 			"if it has no machine yet, lacuna retention set can add earlier days. Otherwise move it to a new cluster with a longer retention",
-			formatTime(j.horizon))
+			formatTime(horizon))
 	case len(pooled) == 0 && blank == kept:
 		return errors.New("no row has a value: check --value-column")
 	case len(pooled) == 0:
@@ -226,7 +231,8 @@ func (j *job) surveySource(ctx context.Context, s *source, advance func(int64)) 
 		return nil
 	})
 	if s.expired > 0 { // the machine existed before, so it is unknown until its first row that is kept
-		s.first, s.last, s.firstReading = j.horizon, max(s.last, j.horizon), 0
+		horizon := j.horizonOf(s.metric)
+		s.first, s.last, s.firstReading = horizon, max(s.last, horizon), 0
 	}
 	if len(s.steps) < stepsNeeded {
 		for i := 1; i < len(s.lastExpired); i++ {

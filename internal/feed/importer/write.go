@@ -175,7 +175,7 @@ func (j *job) fetch(ctx context.Context, s *source, c *chunk) (*client.SourceRea
 	margin := neighbourhood * max(s.interval, s.hold, s.period)
 	held, err := j.archive.Readings(ctx, client.Selection{
 		Metric: s.metric, Match: fmt.Sprintf("{machine=%q}", s.machine),
-		From: max(c.rows[0].time-margin, j.horizon), To: c.rows[len(c.rows)-1].time + margin,
+		From: max(c.rows[0].time-margin, j.horizonOf(s.metric)), To: c.rows[len(c.rows)-1].time + margin,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("reading what the archive holds of %s: %w", s.machine, err)

@@ -61,6 +61,9 @@ func (j *job) arrange(ctx context.Context) (machines []*machine, tasks []*task, 
 	}
 	site, byName := naming.NewSite(naming.Told{Alike: j.Relay.Names.Alike, Names: j.statedNames(), KeepPort: true}, listed), map[string]*machine{}
 	add := func(t *task, given string, o *outlet) error {
+		if horizon := j.horizons[o.name]; horizon > 0 && o.span.From < horizon {
+			return fmt.Errorf("this archive keeps nothing of %s before %s: leave that out of the copy, or give --from %[2]s", o.name, spell(horizon))
+		}
 		name, err := site.Resolve(given, o.name)
 		if byName[name] == nil {
 			byName[name] = &machine{given: name}

@@ -101,6 +101,7 @@ type job struct {
 	namer    relay.Namer
 	interval int64
 	horizon  int64
+	horizons map[string]int64 // of the streams that expire sooner
 
 	// seen is from the first scrape that the survey has met to the last.
 	seen      model.Span
@@ -120,7 +121,7 @@ func Copy(ctx context.Context, old Origin, archive *client.Client, o Options) (*
 	}
 	j := &job{
 		Options: o, old: old, archive: archive, namer: relay.NewNamer(o.Relay), interval: int64(o.Relay.Interval), horizon: cluster.Horizon,
-		exporters: map[address]*exporter{}, streams: map[streamKey]*stream{},
+		horizons: cluster.Horizons, exporters: map[address]*exporter{}, streams: map[streamKey]*stream{},
 	}
 	j.windowSamples = cmp.Or(j.windowSamples, usualWindow)
 	j.To = min(j.To, time.Now().UnixMilli()-j.interval) // a scrape may take that long

@@ -32,9 +32,11 @@ func (s *Spool) Enrol(ctx context.Context, id string, metrics []string) (first b
 	}
 	// Relays of earlier releases left no record but their readings, and a restore brings back no other.
 	s.mu.Lock()
-	q := client.Query{Match: fmt.Sprintf("{site=%q}", s.cfg.Site), From: max(now-7*model.Day, s.horizon), To: now + 1, Over: "count", Detail: "summary"}
+	q := client.Query{Match: fmt.Sprintf("{site=%q}", s.cfg.Site), To: now + 1, Over: "count", Detail: "summary"}
+	from, horizons := max(now-7*model.Day, s.horizon), s.horizons
 	s.mu.Unlock()
 	for _, q.Metric = range metrics {
+		q.From = max(from, horizons[q.Metric])
 		answer, err := s.client.Query(ctx, q)
 		_, refused := lastingRefusal(err)
 		switch {

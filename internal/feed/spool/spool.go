@@ -134,6 +134,8 @@ type Spool struct {
 	unsavedListings map[recordlog.Key][]byte
 	// horizon is where the archive's oldest kept day begins, as far as is known.
 	horizon int64
+	// horizons has those of the streams that expire sooner. The archive sees to them in writes and in lists of readings.
+	horizons map[string]int64
 	// searchedAt is when a search for idle sources last found none.
 	searchedAt time.Time
 

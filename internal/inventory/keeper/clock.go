@@ -197,7 +197,7 @@ func (k *Keeper) repeating() error {
 }
 
 func (k *Keeper) futureHorizon() error {
-	if horizon := k.Current().Horizon; horizon > k.now() {
+	if horizon := k.Current().LatestHorizon(); horizon > k.now() {
 		return wire.Unavailablef("a wrong clock has put the oldest kept day in the future, at %s; "+
 			"correct the clocks, and run lacuna clock confirm", spellTime(horizon))
 	}
@@ -222,7 +222,7 @@ func (k *Keeper) ConfirmClock(ctx context.Context, now int64) error {
 	}
 	// Each member that syncs now finds that this node believes the clocks, and follows.
 	callAll[struct{}](ctx, k, k.healthy(k.Current().Cluster), peer.Live, methodCompareClocks, struct{}{})
-	if k.Current().Horizon <= now {
+	if k.Current().LatestHorizon() <= now {
 		return nil
 	}
 	_, err := k.request(ctx, request{RecallHorizon: &now})

@@ -4,6 +4,8 @@ import (
 	"encoding/json"
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/model"
 )
@@ -31,30 +33,39 @@ func (k *Keeper) leaveDeadBranch() {
 		return
 	}
 	shared, guide, parted := uint64(0), "", map[string]bool{}
-	var horizon *int64
+	var clusters introduction
 	for _, name := range s.Names() {
 		answer, _ := k.answers.Load(name)
 		theirs, _ := answer.(introduction)
 		revision, parts := s.Parting(theirs.Revision, theirs.Branches)
 		if parted[name] = parts; parts && theirs.Led {
-			shared, guide, horizon = revision, name, theirs.Horizon
+			shared, guide, clusters = revision, name, theirs
 		}
 	}
 	if guide == "" || s.Quorums(func(node string) bool { return parted[node] }) == 0 {
 		return
 	}
-	if k.mayDrop(s, shared, horizon) && k.ledger.Rewind(shared) == nil {
+	if k.mayDrop(s, shared, &clusters) && k.ledger.Rewind(shared) == nil {
 		k.log.Warn("dropped changes to the inventory that the voters have lost, and that were never acknowledged; "+
 			"check the machines, the retention, the tokens and the members", "from", shared+1, "to", s.Revision, "told_by", guide)
 	}
 }
 
+// digestHorizons sums up those of single names. It is 0 if there are none.
+func digestHorizons(s *inventory.Snapshot) (sum uint64) {
+	for name, horizon := range s.Horizons() {
+		sum += xxh3.HashStringSeed(name, uint64(horizon))
+	}
+	return sum
+}
+
 // mayDrop tells whether the replicas cannot have acted on the revisions after one. They would have by saving an End fact
 // or a fact of a new source, by taking or leaving a seat, or by deleting days that the cluster keeps.
-func (k *Keeper) mayDrop(s *inventory.Snapshot, shared uint64, clustersHorizon *int64) bool {
+func (k *Keeper) mayDrop(s *inventory.Snapshot, shared uint64, clusters *introduction) bool {
 	earlier := k.ledger.At(shared)
 	if earlier == nil || !s.KeepsSeatsOf(earlier, k.cfg.Name) ||
-		s.Horizon != earlier.Horizon && (clustersHorizon == nil || *clustersHorizon < s.Horizon) {
+		s.Horizon != earlier.Horizon && (clusters.Horizon == nil || *clusters.Horizon < s.Horizon) ||
+		digestHorizons(s) != digestHorizons(earlier) && digestHorizons(s) != clusters.Horizons {
 		return false
 	}
 	for revision := shared + 1; revision <= s.Revision; revision++ {

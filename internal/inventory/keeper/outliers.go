@@ -47,7 +47,7 @@ func (l *leader) watchLimitsAndHorizon() {
 // returns how long the nodes took to report.
 func (l *leader) rememberAndExpire(clocks []int64) (took time.Duration, err error) {
 	before, began := l.Current(), time.Now()
-	expiring := before.AgreedHorizon(clocks) > before.Horizon
+	expiring := before.ExpireAt(clocks) != nil
 	seen := l.gatherOutliers(expiring)
 	took = time.Since(began)
 	if len(seen) > 0 {
@@ -58,7 +58,7 @@ func (l *leader) rememberAndExpire(clocks []int64) (took time.Duration, err erro
 	}
 	// The retention may have been lengthened meanwhile, so the horizon is worked out again.
 	s, err := l.edit(func(s *inventory.Snapshot) (*inventory.Change, error) {
-		return s.With(s.Expire(s.AgreedHorizon(clocks))), nil
+		return s.With(s.ExpireAt(clocks)), nil
 	})
 	if err == nil && s.Horizon > before.Horizon {
 		l.log.Info("advanced the retention horizon", "oldest_day", time.UnixMilli(s.Horizon).UTC().Format(time.DateOnly))

@@ -35,6 +35,8 @@ type request struct {
 	RevokeToken  *string           `json:",omitempty"`
 	SetRetention *retentionRequest `json:",omitempty"`
 	Spread       *wire.Spread      `json:",omitempty"`
+	// SetRetentionOf has a name. It is a field of its own, so that no earlier program can take it for the cluster's.
+	SetRetentionOf *retentionRequest `json:",omitempty"`
 	// RecallHorizon is a confirmed time, and FreeMachine the name of one to reset.
 	RecallHorizon *int64         `json:",omitempty"`
 	FreeMachine   *string        `json:",omitempty"`
@@ -238,7 +240,7 @@ func (k *Keeper) takeRequest(ctx context.Context, r request) (outcome, error) {
 		}))
 	case r.Spread != nil:
 		s, err = l.decide(r, fmt.Sprintf("the cells of %.100q", r.Spread.Region), r.planSpread)
-	case r.SetRetention != nil:
+	case r.SetRetention != nil, r.SetRetentionOf != nil:
 		s, err = l.setRetention(ctx, r)
 	case r.RecallHorizon != nil:
 		s, err = l.editFor(r.By, func(s *inventory.Snapshot) (*inventory.Change, error) {

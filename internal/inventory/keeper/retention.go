@@ -21,23 +21,51 @@ const NoRetention = placement.NoRetentionFlag * time.Millisecond
 type retentionRequest struct {
 	Retention int64
 	Confirmed bool
+	// Name is that of the streams that it is for, if it is not the cluster's.
+	Name string `json:",omitempty"`
+}
+
+// shortens is false for nil.
+func (r *retentionRequest) shortens(s *inventory.Snapshot) bool {
+	switch {
+	case r == nil:
+		return false
+	case r.Name == "":
+		return r.Retention < s.KeptFor()
+	}
+	return r.Retention < s.RetentionOf(r.Name).KeptFor
 }
 
 // SetRetention records another retention, and returns once the horizon has followed. A shorter one
 // must be confirmed.
 func (k *Keeper) SetRetention(ctx context.Context, retention int64, confirmed bool) error {
-	return k.set(ctx, request{SetRetention: &retentionRequest{retention, confirmed}})
+	return k.set(ctx, request{SetRetention: &retentionRequest{Retention: retention, Confirmed: confirmed}})
+}
+
+// SetRetentionOf is SetRetention for the streams of one name.
+func (k *Keeper) SetRetentionOf(ctx context.Context, name string, retention int64, confirmed bool) error {
+	if err := k.Current().Require(placement.ToldFeatures, "a retention for one metric or target"); err != nil {
+		return err
+	}
+	return k.set(ctx, request{SetRetentionOf: &retentionRequest{retention, confirmed, name}})
 }
 
 func (l *leader) setRetention(ctx context.Context, r request) (*inventory.Snapshot, error) {
-	asked := r.SetRetention
+	asked := cmp.Or(r.SetRetention, r.SetRetentionOf)
 	clocks := clocksIn(l.Current().Cluster, l.gatherReports(ctx, l.Current().Cluster))
-	if asked.Confirmed && asked.Retention < l.Current().KeptFor() {
+	if asked.Confirmed && asked.shortens(l.Current()) {
 		if err := l.rehearse(ctx, r.By); err != nil {
 			return nil, err
 		}
 	}
-	_, err := l.decide(r, inventory.RetentionSubject, func(s *inventory.Snapshot) (*inventory.Change, error) {
+	subject := inventory.RetentionSubject
+	if asked.Name != "" {
+		subject += fmt.Sprintf(" of %q", asked.Name)
+	}
+	_, err := l.decide(r, subject, func(s *inventory.Snapshot) (*inventory.Change, error) {
+		if asked.Name != "" {
+			return s.SetRetentionOf(asked.Name, asked.Retention, asked.Confirmed, clocks)
+		}
 		return s.SetRetention(asked.Retention, asked.Confirmed, clocks)
 	})
 	if err != nil {
@@ -78,7 +106,7 @@ func (l *leader) expire(reports map[string]report) error {
 			return err
 		}
 	}
-	if s, clocks := l.Current(), clocksIn(l.Current().Cluster, reports); s.AgreedHorizon(clocks) > s.Horizon {
+	if s, clocks := l.Current(), clocksIn(l.Current().Cluster, reports); s.ExpireAt(clocks) != nil {
 		select {
 		case l.expiries <- clocks:
 		default: // the next survey offers it again
@@ -96,7 +124,8 @@ func (k *Keeper) Warnings() (warnings []string) {
 	if trouble, ok := errors.AsType[*wire.Error](k.ClockTrouble()); ok {
 		warnings = append(warnings, trouble.Message)
 	}
-	if clock := k.clockReport(); clock.LagLasts() && clock.Lag >= steady.Of(time.Hour) && s.KeptFor() != placement.KeepForever {
+	expires := s.KeptFor() != placement.KeepForever || len(s.Retentions()) > 0
+	if clock := k.clockReport(); clock.LagLasts() && clock.Lag >= steady.Of(time.Hour) && expires {
 		warnings = append(warnings, fmt.Sprintf("expiry is held back by %v, since the clocks jumped or all nodes were off; %s",
 			wire.Duration(model.Floor(clock.Lag.Millis(), model.Hour)), confirmRemedy))
 	}

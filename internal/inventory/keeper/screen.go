@@ -20,8 +20,9 @@ type introduction struct {
 	// Addr is where the node is. Led says that it follows a leader or is one, so its cluster lives.
 	Addr string `json:",omitempty"`
 	Led  bool   `json:",omitempty"`
-	// Horizon is that of its inventory.
-	Horizon *int64 `json:",omitempty"`
+	// Horizon is that of its inventory, and Horizons a digest of those of single names.
+	Horizon  *int64 `json:",omitempty"`
+	Horizons uint64 `json:",omitzero"`
 	// Branches are the latest few, by which a node on another finds where it left them.
 	Branches []inventory.Branch `json:",omitempty"`
 }
@@ -34,6 +35,7 @@ func (k screen) Introduce() json.RawMessage {
 	text, _ := json.Marshal(introduction{ // it cannot fail
 		Program: k.cfg.features, Features: s.Features, Revision: s.Revision, Branch: s.Branch(),
 		Addr: k.cfg.Addr, Led: k.group.Leader() != "", Branches: s.LatestBranches(toldBranches), Horizon: &s.Horizon,
+		Horizons: digestHorizons(s),
 	})
 	return text
 }

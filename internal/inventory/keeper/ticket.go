@@ -120,7 +120,7 @@ func (r request) isFinal(s *inventory.Snapshot) bool {
 		node, _ := s.Node(r.SetState.Name)
 		return node.State == placement.Active && r.SetState.State == placement.Leaving
 	}
-	return r.FreeMachine != nil || r.SetRetention != nil && r.SetRetention.Retention < s.KeptFor()
+	return r.FreeMachine != nil || r.SetRetention.shortens(s) || r.SetRetentionOf.shortens(s)
 }
 
 func (t *Ticket) check(s *inventory.Snapshot, subject string) error {

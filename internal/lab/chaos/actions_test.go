@@ -91,6 +91,7 @@ var actions = []action{
 	{"upgrade", 0, anyNodes, onNodes((*federation).upgrade)},
 	{"await-files", 0, "", byOperator(func(f *federation, _ []string) { f.awaitTidyFiles() })},
 	{"expire", 1, "24h|24h|48h", byOperator(func(f *federation, a []string) { f.expire(duration(a[0])) })},
+	{"expire-one", 0, "metric|target 24h|48h", byOperator(func(f *federation, a []string) { f.expireOne(a[0], duration(a[1])) })},
 
 	// The arguments are its site, machines, pace and values, and how many days ago its midnight was.
 	{

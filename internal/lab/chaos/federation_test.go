@@ -43,6 +43,8 @@ type federation struct {
 	upgrading bool
 	// lostExpired is set once a cluster in which days may have expired is lost.
 	lostExpired bool
+	// keptByAll is the cluster's retention, once that has been shortened.
+	keptByAll time.Duration
 
 	machines   []*machine
 	byName     map[string]*machine

@@ -128,9 +128,20 @@ func (f *federation) horizon() int64 { return midnight.Add(-f.retention - day).U
 
 // expire shortens the retention. Before midnight, one more day then expires by itself.
 func (f *federation) expire(kept time.Duration) {
-	if kept < f.retention {
-		f.retention = kept
+	if kept < cmp.Or(f.keptByAll, retention) {
+		f.retention, f.keptByAll = min(f.retention, kept), kept
 		f.record(func() { f.operate("retention", "set", fmt.Sprint(int(f.retention/day), "d"), "--yes") })
+	}
+}
+
+// expireOne shortens the retention of the histories' "metric" or "target".
+func (f *federation) expireOne(kind string, kept time.Duration) {
+	for _, h := range f.histories {
+		if slices.ContainsFunc(h.lanes, func(l *lane) bool { return l.life.To == model.Forever && (l.scrapes != nil) == (kind == "target") }) {
+			f.retention = min(f.retention, kept)
+			f.record(func() { f.operate("retention", "set", fmt.Sprint(int(kept/day), "d"), "--"+kind, load, "--yes") })
+			return
+		}
 	}
 }
 

@@ -15,41 +15,41 @@ import (
 
 // This file fits an evaluation to the two ends of the archive's time: the oldest day, and the present.
 
-// oldest returns from when a plan's sources are known up to some time: they have not expired, and no restore leaves
-// them in doubt.
-func (e *evaluation) oldest(p *plan, to int64) int64 {
+// oldest returns from when a plan's sources are known up to some time: they have not expired by their horizon, and no
+// restore leaves them in doubt.
+func (e *evaluation) oldest(p *plan, to, horizon int64) int64 {
 	snapshot := e.Inventory.Current()
 	if doubt, found := snapshot.LastDoubt(p.Metric(), p.Machines, wire.Span{To: to}); found {
-		return doubt.To
+		return max(horizon, doubt.To)
 	}
-	return max(snapshot.Horizon, 0)
+	return max(horizon, 0)
 }
 
 // skipExpired leaves out the first steps of a dashboard that reaches back beyond the oldest day. If all
 // of it does, the archive refuses it.
 func (e *evaluation) skipExpired(p *program, at Instants) (Instants, error) {
 	var gone int
-	var day int64
+	var day, horizon int64
 	if at.Count == 1 || !slices.ContainsFunc(p.leaves, func(l *leaf) bool {
 		if l.plan == nil {
 			return false
 		}
-		oldest := e.oldest(l.plan, l.span(at).To)
+		oldest := e.oldest(l.plan, l.span(at).To, e.Inventory.Current().LatestHorizon())
 		return oldest > 0 && (l.plan.then != "" || l.span(at).From < oldest)
 	}) {
 		return at, nil
 	}
 	err := e.eachSurvey(p, func(l *leaf) {
-		oldest := e.oldest(l.plan, l.span(at).To)
+		oldest := e.oldest(l.plan, l.span(at).To, l.survey.horizon)
 		kept := func(i int) bool { return oldest <= 0 || l.span(at.after(i)).From >= l.survey.kept }
 		if n := sort.Search(at.Count, kept); n > gone {
-			gone, day = n, oldest
+			gone, day, horizon = n, oldest, l.survey.horizon
 		}
 	})
 	if err != nil || gone == 0 || gone == at.Count {
 		return at, err
 	}
-	if when := time.UnixMilli(day).UTC(); day == e.Inventory.Current().Horizon {
+	if when := time.UnixMilli(day).UTC(); day == horizon {
 		e.Warn("steps whose windows begin before %s, the oldest kept day, are left out", when.Format(time.DateOnly))
 	} else {
 		e.Warn("steps whose windows begin before %s are left out, since a restore leaves that time in doubt: "+

@@ -36,6 +36,13 @@ func (e *evaluation) estimates(guessing *program, result *Result) ([]float64, er
 	return estimates, nil
 }
 
+// lookBack gives a plan the window in which a guess looks for readings, as far as that is kept.
+func (e *evaluation) lookBack(p *plan, at int64) error {
+	selection, err := e.selection(p.Selector)
+	p.window = max(1, min(int64(estimateLookback), at+1-e.oldest(p, at+1, e.Inventory.Current().HorizonOfAll(selection))))
+	return err
+}
+
 // guessSeries is guess for a plan with series. A target in doubt has those of its last stored scrape.
 func (e *evaluation) guessSeries(p *plan, at int64, levels vector) (vector, error) {
 	if levels.exact() {
@@ -43,7 +50,9 @@ func (e *evaluation) guessSeries(p *plan, at int64, levels vector) (vector, erro
 	}
 	last := *p
 	last.observed, last.repeats = true, true
-	last.window = max(1, min(int64(estimateLookback), at+1-e.oldest(p, at+1)))
+	if err := e.lookBack(&last, at); err != nil {
+		return nil, err
+	}
 	known, err := e.ofReplicas(&last, points.LastScrape, Instant(at), nil)
 	if err != nil {
 		return nil, err
@@ -71,7 +80,9 @@ func (e *evaluation) guess(p *plan, at int64, levels vector) error {
 	}
 	last := *p
 	last.then, last.over, last.observed = "", "last", true
-	last.window = max(1, min(int64(estimateLookback), at+1-e.oldest(p, at+1)))
+	if err := e.lookBack(&last, at); err != nil {
+		return err
+	}
 	known, err := e.scan(&last, Instant(at))
 	if err != nil {
 		return err

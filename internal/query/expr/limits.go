@@ -59,6 +59,8 @@ func (l *leaf) span(whole Instants) model.Span {
 
 // survey is what the inventory says of a leaf's sources.
 type survey struct {
+	// horizon is the latest of the sources'.
+	horizon int64
 	// sources counts those that live in the request's range, and series is about how many the leaf makes of them.
 	sources, series float64
 	// density is the most readings that they take in a millisecond of that range, on average.
@@ -117,8 +119,9 @@ func (e *evaluation) eachSurvey(p *program, visit func(*leaf)) error {
 }
 
 func (e *evaluation) takeSurvey(p *plan, selection []catalog.Selected, span model.Span) *survey {
-	oldest := e.oldest(p, span.To)
-	s := &survey{due: e.now + 1, kept: oldest}
+	horizon := e.Inventory.Current().HorizonOfAll(selection)
+	oldest := e.oldest(p, span.To, horizon)
+	s := &survey{due: e.now + 1, kept: oldest, horizon: horizon}
 	var seen catalog.Stream
 	var slotBefore int64 // which gives the level until a scrape
 	for _, selected := range selection {
@@ -200,7 +203,7 @@ func (e *evaluation) countManySeries(p *program, whole Instants) error {
 		if isFew || l.survey.sources*manyEach*float64(at.Count) <= float64(cmp.Or(e.StretchPoints, defaultStretchPoints)) {
 			continue
 		}
-		n, err := e.countSeries(l.plan, l.span(whole))
+		n, err := e.countSeries(l.plan, l.span(whole), l.survey.horizon)
 		if err != nil {
 			return err
 		}

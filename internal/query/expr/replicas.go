@@ -280,8 +280,8 @@ func (e *evaluation) storedSeries(p *plan, ends Instants) (all []Stored, _ error
 }
 
 // countSeries returns how many the targets of a plan have in a span.
-func (e *evaluation) countSeries(p *plan, span model.Span) (n float64, _ error) {
-	span.From = max(span.From, e.Inventory.Current().Horizon, 0)
+func (e *evaluation) countSeries(p *plan, span model.Span, horizon int64) (n float64, _ error) {
+	span.From = max(span.From, horizon, 0)
 	if span.Empty() {
 		return 0, nil
 	}

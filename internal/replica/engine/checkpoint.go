@@ -219,6 +219,9 @@ func (e *Engine) housekeep() {
 		case err != nil || !serving:
 		case e.mayMerge():
 			more, err = r.store.CompactWhile(e.clock.Load(), e.chores.goOn)
+			thinned, failure := r.store.Thin(e.cfg.MayForget, e.chores.goOn) // also if the merge has found no room
+			r.noteStore()
+			more, err = more || thinned, errors.Join(err, failure)
 			merged = merged && !more
 		default:
 			merged = false

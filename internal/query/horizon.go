@@ -1,0 +1,19 @@
+package query
+
+import "context"
+
+type producer struct{}
+
+// ForProducer returns a context in which the time that only some streams have lost is not refused, but shows as holes. Agents
+// and relays go by the cluster's horizon, and would wait for an answer until that has passed too.
+func ForProducer(ctx context.Context) context.Context {
+	return context.WithValue(ctx, producer{}, true)
+}
+
+// horizon returns the earliest time about which the plan's sources may be asked.
+func (p *plan) horizon(ctx context.Context) int64 {
+	if ctx.Value(producer{}) != nil {
+		return p.snapshot.Horizon
+	}
+	return p.snapshot.HorizonOfAll(p.selected, p.targets)
+}
