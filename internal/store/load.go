@@ -55,7 +55,8 @@ func (s *Shard) load() error {
 // volume, it is enough to be among the folder's files.
 func (s *Shard) openParts(files []string) error {
 	m, err := s.readManifest()
-	s.horizon, s.savedHorizon, s.index, s.thinned = m.horizon, m.horizon, m.index, m.thinned
+	s.horizon, s.savedHorizon, s.index = m.horizon, m.horizon, m.index
+	s.setThinned(m.thinned)
 	s.serial = max(s.serial, m.index.serial, m.thinned.covers) // even if that file is gone, or new ones would count as covered
 	for _, name := range m.volumes.files() {
 		s.serial = max(s.serial, name.serial)

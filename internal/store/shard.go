@@ -47,6 +47,7 @@ type Shard struct {
 	reindexed     int             // how often the facts in the files have changed other than by a flush
 
 	dictionary atomic.Pointer[series.Dictionary] // of the scrapes that have come since the last flush began
+	thinnedTo  atomic.Int64                      // the latest horizon of thinned
 	sealedTo   atomic.Int64                      // the end of the shelf
 
 	mu        sync.RWMutex

@@ -39,8 +39,8 @@ func readThinned(r *codec.Reader) thinned {
 	return t
 }
 
-// follow lists the days that are due because of new horizons or new parts.
-func (t *thinned) follow(horizons Horizons, parts []*part) {
+// follow adds the days that are due because of new horizons or new parts.
+func (t *thinned) follow(horizons Horizons, parts []*part) thinned {
 	next := thinned{horizons: horizons, days: map[int64]bool{}}
 	moved := !maps.Equal(horizons, t.horizons)
 	for _, p := range parts {
@@ -56,7 +56,13 @@ func (t *thinned) follow(horizons Horizons, parts []*part) {
 			}
 		}
 	}
-	*t = next
+	return next
+}
+
+// setThinned is for the holder of s.work.
+func (s *Shard) setThinned(t thinned) {
+	s.thinned = t
+	s.thinnedTo.Store(slices.Max(slices.AppendSeq([]int64{0}, maps.Values(t.horizons))))
 }
 
 // Thin deletes from one day what has expired by [Options.Horizons], and tells whether to call it again. It keeps
@@ -88,7 +94,7 @@ func (s *Shard) nextThinning(mayForget MayForget) *Chore {
 	if s.usable() != nil || s.format() < NewestFormat {
 		return nil
 	}
-	s.thinned.follow(horizons, s.parts)
+	s.setThinned(s.thinned.follow(horizons, s.parts))
 	for _, day := range slices.Sorted(maps.Keys(s.thinned.days)) {
 		parts := partsOf(s.parts, day)
 		// Older formats wait for their conversion, which compares what it writes.

@@ -68,7 +68,7 @@ func (r *replica) verifyKept(horizon int64) (overdue int) {
 func forgetValues(model.SourceID, float64, float64) store.Forgettable { return store.ForgetValues }
 
 func TestMetricsExpireApartOnReplicasThatAreNotInStep(t *testing.T) {
-	eachSeed(t, 30, func(t *testing.T, rng *rand.Rand) {
+	eachSeed(t, 200, func(t *testing.T, rng *rand.Rand) {
 		truth := mixed(rng, 6)
 		for _, f := range longHistories(rng) {
 			f.Source = model.NewSourceID(uint32(f.Source%3/2), 100+uint32(f.Source))
@@ -148,7 +148,7 @@ func TestThinningFreesRoomWaitsForLeaveAndReadsOnlyItsDay(t *testing.T) {
 		t.Errorf("without a quarter of the readings, %d bytes have become %d", before, after)
 	}
 	r.Apply(gappyDay(longDays, 1, false))
-	must(t, r.Flush())
+	must(t, errors.Join(r.Flush(), r.doChores()))
 	r = openSealed(t, fs)
 	r.horizons = store.Horizons{1: origin + 7*model.Day}
 	if got, _, _ := strings.Cut(readBy(fs, func() { must(t, r.thinAll(nil)) }), " index"); got != "0 20007" {
@@ -205,10 +205,11 @@ func TestALateReadingOvertakesThinning(t *testing.T) {
 	fs, facts := twoMetrics(t)
 	r, late := openSealed(t, fs), gappyDay(0, 1, true)
 	r.facts, r.horizons = append(facts, late...), store.Horizons{1: origin + 4*model.Day}
-	_, err := r.Thin(nil, func() error {
+	_, err := r.Thin(func(model.SourceID, float64, float64) store.Forgettable {
 		r.Apply(late)
-		return r.Flush()
-	})
+		must(t, r.Flush())
+		return store.ForgetValues
+	}, goOn)
 	if must(t, errors.Join(err, r.thinAll(nil))); r.verifyKept(origin) > 0 {
 		t.Error("expired readings stay")
 	}

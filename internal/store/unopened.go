@@ -106,7 +106,8 @@ func (s *Shard) reload(giveUp bool) error {
 	s.replaceSources(&next.knowledge, func() {
 		takeFailures()
 		s.parts, s.serial, s.index, s.volumes = next.parts, next.serial, next.index, next.volumes
-		s.horizon, s.savedHorizon, s.thinned = next.horizon, next.savedHorizon, next.thinned
+		s.horizon, s.savedHorizon = next.horizon, next.savedHorizon
+		s.setThinned(next.thinned)
 	})
 	return nil
 }
