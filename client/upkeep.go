@@ -8,6 +8,8 @@ import (
 )
 
 // SetRetention changes how long the cluster keeps readings, and returns once the horizon has followed.
+//
+// With a Metric or a Target, it is the retention of only the streams of that name.
 func (c *Client) SetRetention(ctx context.Context, change wire.RetentionChange) error {
 	return c.set(ctx, &request{method: http.MethodPost, target: "/v1/retention"}, nil, change, nil)
 }

@@ -399,6 +399,7 @@ paths:
                 properties:
                   now: {$ref: "#/components/schemas/Time"}
                   horizon: {$ref: "#/components/schemas/Time"}
+                  horizons: {type: object, additionalProperties: {$ref: "#/components/schemas/Time"}, description: "Those of the streams that expire sooner, by name."}
                   archive: {type: string, description: The id of the archive.}
                   features: {type: integer, description: The set of features that is on.}
         default: {$ref: "#/components/responses/Error"}
@@ -468,6 +469,8 @@ paths:
               additionalProperties: false
               properties:
                 retention: {type: string, example: 90d, description: "A duration of at least a day, or forever."}
+                metric: {type: string, description: "Sets it only for the streams of this name. With forever, they follow the cluster again."}
+                target: {type: string, description: "Likewise for the targets of this name."}
                 confirm: {type: boolean, description: "Without it, a shorter one gets 409 unconfirmed, which says what would go."}
       responses:
         "200":
@@ -1393,6 +1396,8 @@ components:
               regions: {$ref: "#/components/schemas/Names"}
               load: {type: integer, description: Percent of its running nodes' cores in use over ten recent seconds.}
         horizon: {allOf: [{$ref: "#/components/schemas/Time"}], description: "The beginning of the oldest kept day, if anything expires."}
+        horizons: {type: object, additionalProperties: {$ref: "#/components/schemas/Time"}, description: "Those of the streams that expire sooner, by name."}
+        retentions: {type: object, additionalProperties: {type: string}, description: "Those that are set for the streams of one name."}
         lineage:
           type: object
           description: Whose history the archive holds, and when its first machine was declared. A restore checks it.

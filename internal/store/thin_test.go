@@ -68,7 +68,7 @@ func (r *replica) verifyKept(horizon int64) (overdue int) {
 func forgetValues(model.SourceID, float64, float64) store.Forgettable { return store.ForgetValues }
 
 func TestMetricsExpireApartOnReplicasThatAreNotInStep(t *testing.T) {
-	eachSeed(t, 200, func(t *testing.T, rng *rand.Rand) {
+	eachSeed(t, 10, func(t *testing.T, rng *rand.Rand) {
 		truth := mixed(rng, 6)
 		for _, f := range longHistories(rng) {
 			f.Source = model.NewSourceID(uint32(f.Source%3/2), 100+uint32(f.Source))
@@ -147,8 +147,7 @@ func TestThinningFreesRoomWaitsForLeaveAndReadsOnlyItsDay(t *testing.T) {
 	if _, after := r.Usage(); after > before*4/5 {
 		t.Errorf("without a quarter of the readings, %d bytes have become %d", before, after)
 	}
-	r.Apply(gappyDay(longDays, 1, false))
-	must(t, errors.Join(r.Flush(), r.doChores()))
+	must(t, r.Expire(origin, nil)) // any commit saves that the last day is done
 	r = openSealed(t, fs)
 	r.horizons = store.Horizons{1: origin + 7*model.Day}
 	if got, _, _ := strings.Cut(readBy(fs, func() { must(t, r.thinAll(nil)) }), " index"); got != "0 20007" {

@@ -130,7 +130,21 @@ func drawList(seed uint64) list {
 	if seed%3 == 0 {
 		d.addVoids()
 	}
+	if seed%5 == 0 && !old {
+		d.expireApart()
+	}
 	return withNights(d.list, seed)
+}
+
+// expireApart has only the histories' metric and target expire where all would. It draws nothing.
+func (d *drawing) expireApart() {
+	i := slices.IndexFunc(d.list, func(line string) bool { return strings.HasPrefix(line, "expire ") })
+	if i < 0 {
+		return
+	}
+	kept := strings.Fields(d.list[i])[1]
+	lines := []string{"checkpoint-every all 7s", "expire-one target " + kept, "expire-one metric " + kept, "wait 45s", "wait 45s"}
+	d.list = slices.Replace(d.list, i, i+1, lines...)
 }
 
 // addVoids puts some among the other lines, so that they meet all those, and change nothing else that the seed draws.
