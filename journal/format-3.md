@@ -145,7 +145,7 @@ It is never needed: if it is damaged, it is made again. It has parts' framing, a
 - The saved index then has only unsealed holes, so it needs a version 2. A day's expiry reads only the oldest month's holes, and takes extremes from the month files.
 - Peaks of a site of several slices still need totals by slot. The sum of its slices' daily peaks rules out some days. Whether that meets a wait of 2 s is not known.
 
-**Retention by stream** puts the retention into the cohort. Expiry then copies the groups that stay, without decoding them. A target's series are in its cohort, so a scrape expires whole.
+**Retention by stream** ([as built](retention-by-name.md)) puts the retention into the cohort. Expiry then copies the groups that stay, without decoding them. A target's series are in its cohort, so a scrape expires whole.
 
 **Backups** cannot copy parts, since replicas cut the same facts differently, and merges rewrite them. Their unit is a slice's day: its readings, and the holes that end in it.
 Its fingerprint is a hash, over its sources, of the id, the readings in that day and `Timeline.Digest` of that day. Facts only grow, so after a barrier an equal fingerprint means equal facts, on any replica. No value is read for it.

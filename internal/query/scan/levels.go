@@ -51,7 +51,7 @@ func (w *worker) openLevels(shard view.Shard, sources []catalog.Source, span mod
 		if i == 0 || s.Period != list[i-1].Period || s.Hold != list[i-1].Hold {
 			around = s.Around(span)
 		}
-		from := max(view.PausesFrom(in, around.From), snapshot.Horizon, min(model.Floor(in.Start, model.Day), around.From+s.Reach()))
+		from := max(view.PausesFrom(in, around.From), snapshot.HorizonOf(in.Metric), min(model.Floor(in.Start, model.Day), around.From+s.Reach()))
 		needed = model.Span{From: min(needed.From, from), To: max(needed.To, around.To)}
 	}
 	if err := w.open(shard, sources, needed); err != nil {
