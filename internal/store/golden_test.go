@@ -77,7 +77,7 @@ func TestAManifestOfVersionThreeKeepsItsBytesAndRefusesUnknownSections(t *testin
 	volume, err := vfs.ReadFile(fs, filesNamed(fs, "index")[0])
 	must(t, err)
 	goldentest.Compare(t, "index", "2", volume)
-	content = append(content[:len(content)-4], 2, 0)
+	content = append(content[:len(content)-4], 3, 0)
 	must(t, vfs.WriteFile(fs, "shard/manifest", binary.LittleEndian.AppendUint32(content, codec.Checksum(content))))
 	if _, err := store.Open(fs, "shard", store.Options{}); err == nil || !strings.Contains(err.Error(), "run a newer Lacuna") {
 		t.Errorf("an unknown section gave %v", err)

@@ -137,7 +137,7 @@ func (f *federation) expire(kept time.Duration) {
 // expireOne shortens the retention of the histories' "metric" or "target".
 func (f *federation) expireOne(kind string, kept time.Duration) {
 	for _, h := range f.histories {
-		if slices.ContainsFunc(h.lanes, func(l *lane) bool { return l.life.To == model.Forever && (l.scrapes != nil) == (kind == "target") }) {
+		if slices.ContainsFunc(h.lanes, func(l *lane) bool { return l.life.To > h.span.To && (l.scrapes != nil) == (kind == "target") }) {
 			f.retention = min(f.retention, kept)
 			f.record(func() { f.operate("retention", "set", fmt.Sprint(int(kept/day), "d"), "--"+kind, load, "--yes") })
 			return
