@@ -31,6 +31,8 @@ Deleting waits until the node has known a horizon for a minute, so questions in 
 
 ## Costs and limits
 
-MEASURED
+Three nodes held 130 days of five metrics of 300 machines, and took live readings. Four metrics were cut to ten days, and each folder went from 305 MB to 68 MB within 130 s, most of which was the wait.
+In a second shortening all nodes were killed while they thinned, and one disk was wiped. The folders ended at 30 to 31 MB, and each node's answers about kept time agreed with the simulator.
+Large targets, and the speed of questions, were not measured.
 
 Thinning needs room for one day of one shard, and takes nothing from the reserve. It goes a day at a time, and each commit makes that day's volume again. Batching the days of a volume would make a first, large shortening cheaper.
