@@ -24,7 +24,7 @@ Then find your question: [answers](#what-an-answer-means), [machines and time](#
 | How does the archive know that a reading is missing? | [the model](model.md) | [data that comes without sequence numbers](unnumbered-data.md) |
 | When does silence mean that a machine was off? | [a pause must be true](true-pauses.md) | [after a hold is shortened](shortened-holds.md); [the first release's agent](first-agents-pauses.md) |
 | What happens where the archive cannot know? | [being told, in place of guessing](being-told.md) | [readings that wait](waiting-readings.md); [the conditions that remain](last-wrong-totals.md) |
-| How is a false reading taken back? | [one list of corrections](corrections.md) | [one view that applies them](view.md); [voids and replacements](voids.md) |
+| How is a false reading taken back? | [one list of corrections](corrections.md) | [one view that applies them](view.md); [voids and replacements](voids.md); [testing them, and nights](voids-and-nights-tested.md) |
 | What bounds a hole once a value has broken its limit? | [broken limits](broken-limits.md) | |
 | Why does every node give the same digits? | [exact sums](exact-sums.md) | [trying to break them](exact-sums-checked.md) |
 | Can rounding decide a comparison? | [it never does](rulings-and-rounding.md) | [what is certain stays certain](lasting-rulings.md); [bounds that never widen](widest-bounds.md) |
@@ -60,7 +60,7 @@ Then find your question: [answers](#what-an-answer-means), [machines and time](#
 | How can series come and go, and answers still be complete? | [a scrape is one fact](series-storage.md) | [how a target is declared](targets-are-streams.md) |
 | How does a scrape reach the archive? | [gathering it from remote write](gathering-scrapes.md) | [scrapes in the spool](spooling-scrapes.md) |
 | Where do its samples lie? | [in the head and the files](series-files.md) | |
-| How are series asked about? | [a group is a sum of rows](series-questions.md) | [in PromQL](series-expressions.md); [testing that](series-expressions-tested.md); [their speed in wide federations](wide-federations.md) |
+| How are series asked about? | [a group is a sum of rows](series-questions.md) | [making them lighter](lighter-series.md); [in PromQL](series-expressions.md); [testing that](series-expressions-tested.md); [their speed in wide federations](wide-federations.md) |
 | Do the parts work together? | [series in use](series-in-use.md) | [in the seeded world](series-in-the-world.md); [repeated steps, and metrics before their term](repeats-and-uncounted-metrics.md); [checking those tails](uncounted-tails-checked.md) |
 
 ## Keeping readings through faults
@@ -91,11 +91,12 @@ Then find your question: [answers](#what-an-answer-means), [machines and time](#
 
 | question | start with | then |
 |---|---|---|
-| Why are there files for each day? | [the store](store-layout.md) | [a start that does not read them all](saved-index.md) |
+| Why are there files for each day? | [the store](store-layout.md) | [a start that does not read them all](saved-index.md); [one with millions of streams](wide-starts.md) |
 | What is in a file? | [format 3](format-3.md) | [its bytes](format-3-bytes.md); [checking it](format-3-checked.md). Earlier: [format 1](block-encoding.md); [format 2](rows.md) |
 | Why is there no cache? | [the store without one](format-3-store.md) | [mapped files](mapped-files.md); [reading and merging under load](reading-in-a-storm.md). Earlier: [the cache](cache.md) |
 | How are millions of gaps kept? | [holes in a tree](gap-structure.md) | [gaps in trains](trains.md) |
-| How do years cost no memory? | [old holes on disk](old-holes.md) | |
+| How do years cost no memory? | [old holes on disk](old-holes.md) | [testing them, waits and keys](testing-years-waits-and-keys.md) |
+| How is one metric kept for less time? | [retention by name](retention-by-name.md) | |
 | How does a format change between releases? | [formats and versions](formats-and-versions.md) | [serving days that are not yet converted](unconverted-days.md) |
 | Does expiry keep a node going? | [on full disks](full-disks.md) | [over three years](years.md) |
 
@@ -105,10 +106,11 @@ An `over` question reduces each source over time, and then combines the sources.
 
 | question | start with | then |
 |---|---|---|
-| How is an `over` question scanned? | [where the bytes lie](in-place.md) | [without AVX-512](over-without-avx-512.md); [fusing its steps](sweeps-and-buckets.md). Earlier: [summaries](summaries.md); [side by side](scanning.md); [sweeping tiles](sweep.md) |
+| How is an `over` question scanned? | [where the bytes lie](in-place.md) | [cells by the batch](cells-by-the-batch.md); [without AVX-512](over-without-avx-512.md); [fusing its steps](sweeps-and-buckets.md). Earlier: [summaries](summaries.md); [side by side](scanning.md); [sweeping tiles](sweep.md) |
 | How is a level worked out? | [from the files' totals](levels-from-files.md) | [means of whole slices](whole-slices.md); [cut slices and peaks](cut-slices-and-peaks.md). Earlier: [cached totals](totals.md); [their cost](level-mix.md) |
 | What can a scan leave out? | [visits to holes](regular-sources.md) | [sources that have ended](ended-sources.md) |
 | What does a question cost beside its scan? | [the floor](floor-outside-the-scan.md) | [the first pass at it](answer-cost.md); [the second](serving-questions.md); [sharing barriers](shared-barriers.md). Earlier: [who writes the answer](answer-encoding.md) |
+| What do the first and the slowest questions wait for? | [starts, and long tasks](first-and-slowest-questions.md) | |
 | What does the compiler gain from a profile? | [guided builds](guided-builds.md) | |
 
 ## Overload
@@ -119,7 +121,7 @@ A storm is the backlog of many sites that reconnect at once.
 |---|---|---|
 | Whose writes go first in a storm? | [admitting writes](storms.md) | [live readings first](live-first.md) |
 | How does a cluster bear 40,000 connections? | [one for each agent](agents.md) | [clients that calm down](calm-clients.md) |
-| Which question runs, waits or is refused? | [slots ahead of the plan](admission.md) | [what wide questions wait for](wide-waits.md). Earlier: [scheduling](query-scheduling.md); [busy and overloaded](overload.md) |
+| Which question runs, waits or is refused? | [slots ahead of the plan](admission.md) | [what wide questions wait for](wide-waits.md); [recovering from an overload](recovery.md). Earlier: [scheduling](query-scheduling.md); [busy and overloaded](overload.md) |
 | What keeps requests from using up the memory? | [one account for all](request-memory.md) | |
 
 ## Interfaces and access
@@ -132,7 +134,7 @@ A storm is the backlog of many sites that reconnect at once.
 | What does a monthly report need? | [availability](availability.md) | [calendar steps](calendar.md) |
 | Why does the node draw the charts? | [the web page](web-page.md) | |
 | Who may do what? | [credentials in one step](credentials.md) | [sites that run themselves](site-tokens.md); [changing the CA](changing-the-ca.md); [a key for each node](node-keys.md) |
-| How is the manual laid out? | [by task](manual-by-task.md) | |
+| How is the manual laid out? | [by task](manual-by-task.md) | [a first reading](a-first-reading.md) |
 | How is the code laid out? | [folders by role](layout.md) | |
 
 ## Testing
@@ -155,4 +157,4 @@ The headline is the benchmark of the main job: questions during a storm, while a
 | What is measured, and how? | [the main job](main-job.md) | [the method](measuring.md); [the headline in one command](whole-headline.md); [an asker that keeps up](asking-fast.md) |
 | How fast was each version on one host? | [today, three times](headline-three-times.md); [format 3 at first](headline-in-place.md) | before it: [the baseline](baseline.md); [the first version](first-version.md); [the second](second-version.md) |
 | What was last measured on an earlier version? | [the earlier figures](earlier-figures.md) | |
-| And on separate machines? | [format 3](separate-machines.md) | before it: [six machines](six-machines.md); [full size, and 980 hosts](full-size.md) |
+| And on separate machines? | [the latest](six-machines-again.md); [format 3 at first](separate-machines.md) | before it: [six machines](six-machines.md); [full size, and 980 hosts](full-size.md) |
