@@ -59,7 +59,7 @@ So a week got 2 ms of a core, and then lost it for 90.
 | before | 13.9 | 102 | 87 | 152 | 161 |
 | with that, the percentiles above, and a guided build | 17.5 | 75 | 83 | 119 | 166 |
 
-The second storm drew none of the worst percentiles, so this proves little. A test in virtual time shows the rule itself. Half of the slowest questions by label now read a stand-in's disk, and most others are peaks of cut slices.
+The second storm drew none of the worst percentiles, so this proves little. **[With 90 days](headline-at-last.md) no gain showed, and the longest questions waited longer.** A test in virtual time shows the rule itself. Half of the slowest questions by label now read a stand-in's disk, and most others are peaks of cut slices.
 
 ## A restart cost fresh memory
 
