@@ -70,6 +70,7 @@ With seed 4071 from before, and one find of a new test, these were mended:
 | 6070 | **scrapes set aside for good, with no hole** | `--one-machine` came before a new spool had declared a target. The backup's target ended at the seam, and the relay took that for an administrator's word | The restore carries such streams over. One that is really gone is now a tail until it is retired |
 | none | lower bound of 2 for one machine | Its last reading was held into a term under another name. We had cut only the hold at that term's other end | Those slots are retracted too, which costs up to one hold of complete time |
 | 5275 | every `machines admit` failed | A restore's seam cut a slot of the backup's longer period, whose rest was listed as waiting | The seam moves back to that slot's beginning |
+| 5517, 6063 | a wait ran out, though its answer was complete | The range began at a seam, and the earlier term had a hole just before it. The watch waited for that hole, though the later term cuts its hold. No signal was lost | A level's watch skips sources whose last hold has ended before its range |
 
 ### A spool that is lost with its archive
 
@@ -103,7 +104,6 @@ That of 5828 fails on only some schedules, and the others were not shrunk.
 | 5828 | the world's | Its operator does not add `--one-machine` for a relay that kept its spool |
 | 6002 | the world's | It allows a split before a first reading, but not a later restore of that split |
 | 6097 | the world's | Its operator stops watching for `--trust-disk` before the last receipt has come |
-| 5517, 6063 | the system's, cause unknown | A wait of 40 or 59 s ran out, though its answer had been complete for 14 s. Waits of 29 s alone had not shown it |
 
 Of `TestSeeds` 100 to 119, only 104 failed, in two of three replays. The world's read errors lasted over ten seconds, since its operator's call hung.
 A node then set the files aside as unreadable, which the world allows only after damage. That is not mended.

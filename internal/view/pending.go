@@ -157,7 +157,7 @@ func (p *Pending) eachEarlier(r *Reader, i int, s *catalog.Source, visit func(*P
 }
 
 func (p *Pending) mayFill(s *catalog.Source, holes []model.Hole) bool {
-	if len(holes) == 0 {
+	if len(holes) == 0 || p.Reach == HeldSpan && s.HeldTo() <= p.Span.From { // a later term may cut its last hold short
 		return false
 	}
 	losses := LossesOf(p.Declared, s)
