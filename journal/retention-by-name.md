@@ -36,3 +36,12 @@ In a second shortening all nodes were killed while they thinned, and one disk wa
 Large targets, and the speed of questions, were not measured.
 
 Thinning needs room for one day of one shard, and takes nothing from the reserve. It goes a day at a time, and each commit makes that day's volume again. Batching the days of a volume would make a first, large shortening cheaper.
+
+## A second look
+
+Three real nodes held 130 days of four imported metrics of eight machines, with gaps of up to 25 days. Three metrics were shortened, to 20 or 120 days, while a node was frozen, and one was lengthened again.
+After a restart with one disk wiped, each node gave the same 4,600 lines about kept time as before. Expired time was refused, also under `absent`, `or vector(0)` and a subquery.
+A later night, restored into a new cluster, gave the same kept time. No expired day had a wrong complete figure, or narrower bounds. A later file and then an earlier one gave all 130 days back.
+
+The third version's `lacuna backup` fails with `expired` once a name has lost time, so backups then need the new program.
+Targets, long holds, replacements, agents and site tokens were only reviewed in the code, which showed no fault.
