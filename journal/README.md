@@ -145,7 +145,7 @@ A storm is the backlog of many sites that reconnect at once.
 | How are rare orders of events found? | [one seeded world](seeded-world.md) | [repeating one exactly](repeatable-worlds.md); [what thousands found](rare-worlds.md); [with day files](world-and-day-files.md); [the replicas alone](simulation.md); [whole nodes](whole-nodes.md) |
 | Is the manual true? | [its procedures as tests](procedures-as-tests.md) | [its caveats, against the promises](promises-audited.md) |
 | What bugs were found, and how were they mended? | [their causes](bug-causes.md) | the mending, in order: [first](mending-the-second-version.md), [second](mending-the-rest.md), [third](mending-what-was-left.md), [last](mending-the-last.md); [what the fixes cost](cost-of-the-fixes.md) |
-| Who checks a fix? | [a review of the testers' own](mends-reviewed.md) | [changed tests](second-readings.md); [holds, time and imports](checking-holds-time-and-imports.md); [the last known losses](testing-known-losses.md) |
+| Who checks a fix? | [a review of the testers' own](mends-reviewed.md) | [changed tests](second-readings.md); [answers before and after the speed work](speed-work-compared.md); [holds, time and imports](checking-holds-time-and-imports.md); [the last known losses](testing-known-losses.md) |
 | How do the checks stay quick and steady? | [15 minutes on two cores](ci.md) | [tests that failed by chance](tests-that-fail-by-chance.md) |
 
 ## Measuring
@@ -155,6 +155,6 @@ The headline is the benchmark of the main job: questions during a storm, while a
 | question | start with | then |
 |---|---|---|
 | What is measured, and how? | [the main job](main-job.md) | [the method](measuring.md); [the headline in one command](whole-headline.md); [an asker that keeps up](asking-fast.md) |
-| How fast was each version on one host? | [today, three times](headline-three-times.md); [format 3 at first](headline-in-place.md) | before it: [the baseline](baseline.md); [the first version](first-version.md); [the second](second-version.md) |
+| How fast was each version on one host? | [today](headline-at-last.md); [with mapped files, three times](headline-three-times.md); [format 3 at first](headline-in-place.md) | before it: [the baseline](baseline.md); [the first version](first-version.md); [the second](second-version.md) |
 | What was last measured on an earlier version? | [the earlier figures](earlier-figures.md) | |
 | And on separate machines? | [the latest](six-machines-again.md); [format 3 at first](separate-machines.md) | before it: [six machines](six-machines.md); [full size, and 980 hosts](full-size.md) |

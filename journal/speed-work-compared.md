@@ -26,3 +26,5 @@ Voids and partial answers were not compared.
 
 `missing` in a join with an aggregated `_over_time` of series can depend on the range, since that lists the groups of the whole range. Dropping a group's point
 where it has no sample looks like the mend, but is right only where an unseen series stands for it. It was not tried.
+
+**Neither mend is in the tree.** They came too late for the full checks, so both faults are among [the known issues](../docs/known-issues.md).
