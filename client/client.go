@@ -117,10 +117,13 @@ func CheckToken(token string) error {
 	return nil
 }
 
+// errNoAddress does not repeat the address, any part of which may be a secret.
+var errNoAddress = errors.New("a URL is not a node's address: write http://HOST:PORT or https://HOST:PORT, without a user, password or query")
+
 func parseAddress(address string, hasToken bool) (string, error) {
 	u, err := url.Parse(address)
-	if err != nil || (u.Scheme != "http" && u.Scheme != "https") || u.Host == "" || u.User != nil || u.RawQuery != "" || u.Fragment != "" {
-		return "", fmt.Errorf("%q is not a node's address: write http://HOST:PORT or https://HOST:PORT", address)
+	if err != nil || (u.Scheme != "http" && u.Scheme != "https") || u.Host == "" || strings.Contains(address, "@") || u.RawQuery != "" || u.Fragment != "" {
+		return "", errNoAddress
 	}
 	loopback := u.Hostname() == "localhost" || net.ParseIP(u.Hostname()).IsLoopback()
 	if hasToken && u.Scheme == "http" && !loopback {

@@ -74,6 +74,8 @@ func (c *relayCmd) configure(log *slog.Logger) error {
 			return fmt.Errorf("--secret-file: %w", err)
 		}
 		c.cfg.Secret = secret.Get
+	} else if err := localuser.Check(c.AllowUser); err != nil {
+		return fmt.Errorf("%w, or give the relay a --secret-file", err)
 	}
 	dir, err := c.folder("relay")
 	if err != nil {

@@ -76,6 +76,8 @@ func (c *serveCmd) Run(ctx context.Context, console *Console) (err error) {
 		if cfg.Credentials, err = auth.Load(c.Credentials); err != nil {
 			return fmt.Errorf("--credentials: %w", err)
 		}
+	} else if err := localuser.Check(c.AllowUser); err != nil {
+		return fmt.Errorf("%w, or make credentials with lacuna init and pass --credentials", err)
 	}
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()

@@ -13,6 +13,7 @@ import (
 
 	"github.com/shirou/gopsutil/v4/process"
 
+	"github.com/lacuna-archive/lacuna/internal/base/localuser"
 	"github.com/lacuna-archive/lacuna/internal/lab/localcluster"
 	"github.com/lacuna-archive/lacuna/internal/lab/sim"
 )
@@ -57,6 +58,9 @@ func (c *upCmd) Run(ctx context.Context, console *Console) error {
 	defer stop()
 	go stopWithGoRun(ctx, stop)
 	args := c.retentionArgs()
+	if err := localuser.Check(c.AllowUser); err != nil {
+		return err
+	}
 	for _, name := range c.AllowUser {
 		args = append(args, "--allow-user="+name)
 	}

@@ -56,8 +56,11 @@ def _is_loopback(host: str) -> bool:
 
 def _parse_address(url: str, has_token: bool) -> SplitResult:
     node = urlsplit(url.strip())
-    if node.scheme not in ("http", "https") or not node.hostname or node.username or node.query:
-        raise ValueError(f"{url!r} is not a node's address: write http://HOST:PORT or https://HOST:PORT")
+    if node.scheme not in ("http", "https") or not node.hostname or "@" in node.netloc or node.query:
+        raise ValueError(  # any part of the URL may be a secret
+            "a URL is not a node's address: write http://HOST:PORT or https://HOST:PORT, "
+            "without a user, password or query"
+        )
     if has_token and node.scheme == "http" and not _is_loopback(node.hostname):
         raise ValueError(f"{url} would carry the token in the clear: use https")
     return node

@@ -1,11 +1,13 @@
 // Package localuser tells whose program is at the other end of a loopback connection, and keeps other users out.
-// Where the system does not tell, it admits everyone.
+// Where the system does not tell, every caller passes for this process's user, so a program must [Check] before it listens.
 package localuser
 
 import (
 	"context"
+	"errors"
 	"net"
 	"os"
+	"slices"
 	"sync"
 )
 
@@ -28,6 +30,15 @@ func callerOn(c net.Conn) int {
 		return nobody
 	}
 	return ownID
+}
+
+// Check refuses to go on where users cannot be told apart, unless the names of the guests say "all".
+func Check(names []string) error {
+	if canTell() || slices.Contains(names, "all") {
+		return nil
+	}
+	return errors.New("this system does not tell which user a connection is from, so every local user would have all rights: " +
+		"pass --allow-user all to accept that")
 }
 
 type callerKey struct{}

@@ -2,8 +2,11 @@ package localuser
 
 import (
 	"net"
+	"net/netip"
 	"os"
 	"testing"
+
+	"golang.org/x/sys/unix"
 )
 
 func TestAConnectionIsItsUsersUntilThatClosesIt(t *testing.T) {
@@ -27,5 +30,29 @@ func TestAConnectionIsItsUsersUntilThatClosesIt(t *testing.T) {
 	_ = caller.Close()
 	if _, refused := (Guests{}).Refuse(WithCaller(t.Context(), c)); !refused {
 		t.Error("a closed socket passes for root's")
+	}
+}
+
+// withFinders leaves the package only those, as a sandbox would.
+func withFinders(t *testing.T, finders ...finder) {
+	usual := workingFinder
+	workingFinder = func() finder { return firstWorking(finders...) }
+	t.Cleanup(func() { workingFinder = usual })
+}
+
+func forbidden(_, _ netip.AddrPort) (int, error) { return 0, unix.EAFNOSUPPORT }
+
+func TestUsersAreToldApartWithoutNetlink(t *testing.T) {
+	withFinders(t, forbidden, readTables)
+	TestAConnectionIsItsUsersUntilThatClosesIt(t)
+	if err := Check(nil); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestWhereNothingTellsUsersApartAllMustBeAllowed(t *testing.T) {
+	withFinders(t, forbidden)
+	if Check(nil) == nil || Check([]string{"grafana"}) == nil || Check([]string{"all"}) != nil {
+		t.Error("only --allow-user all may pass")
 	}
 }

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -37,6 +39,55 @@ var errNoOwner = errors.New("no program has that socket")
 
 // ownerOf returns the user of the TCP socket that has one address, and is connected to another.
 func ownerOf(own, other netip.AddrPort) (int, error) {
+	if find := workingFinder(); find != nil {
+		return find(own, other)
+	}
+	return 0, errors.ErrUnsupported
+}
+
+func canTell() bool { return workingFinder() != nil }
+
+type finder func(own, other netip.AddrPort) (owner int, _ error)
+
+// A sandbox may forbid netlink. The tables then serve, at a cost for each socket of the machine.
+var workingFinder = sync.OnceValue(func() finder { return firstWorking(askNetlink, readTables) })
+
+// firstWorking tries each on a socket of its own, and returns nil if none finds that.
+func firstWorking(finders ...finder) finder {
+	l, err := net.ListenTCP("tcp4", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	if err != nil {
+		return finders[0] // which keeps everybody out if it does not work
+	}
+	defer l.Close()
+	for _, find := range finders {
+		if _, err := find(l.Addr().(*net.TCPAddr).AddrPort(), netip.AddrPortFrom(netip.IPv4Unspecified(), 0)); err == nil {
+			return find
+		}
+	}
+	return nil
+}
+
+func readTables(own, other netip.AddrPort) (int, error) {
+	self, err := procfs.NewFS("/proc/self")
+	if err != nil {
+		return 0, err
+	}
+	is := func(end netip.AddrPort, ip net.IP, port uint64) bool {
+		return port == uint64(end.Port()) && ip.Equal(end.Addr().AsSlice())
+	}
+	const tries = 3                                                                                         // a table that changes while it is read may skip a socket
+	for _, read := range slices.Repeat([]func() (procfs.NetTCP, error){self.NetTCP, self.NetTCP6}, tries) { //nolint:staticcheck // it advises netlink
+		sockets, _ := read() // a system may lack either
+		for _, s := range sockets {
+			if s.Inode != 0 && is(own, s.LocalAddr, s.LocalPort) && is(other, s.RemAddr, s.RemPort) {
+				return int(s.UID), nil
+			}
+		}
+	}
+	return 0, errNoOwner
+}
+
+func askNetlink(own, other netip.AddrPort) (int, error) {
 	request := lookUp{Family: unix.AF_INET6, Protocol: unix.IPPROTO_TCP, States: ^uint32(0)}
 	request.Header = unix.NlMsghdr{Len: uint32(binary.Size(request)), Type: unix.SOCK_DIAG_BY_FAMILY, Flags: unix.NLM_F_REQUEST}
 	if request.ID.Cookie = [2]uint32{^uint32(0), ^uint32(0)}; own.Addr().Unmap().Is4() {
@@ -69,14 +120,3 @@ func ownerOf(own, other netip.AddrPort) (int, error) {
 	}
 	return int(reply.Owner), err
 }
-
-// canTell tries a look-up on a socket of its own.
-var canTell = sync.OnceValue(func() bool {
-	l, err := net.ListenTCP("tcp4", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
-	if err != nil {
-		return true
-	}
-	defer l.Close()
-	_, err = ownerOf(l.Addr().(*net.TCPAddr).AddrPort(), netip.AddrPortFrom(netip.IPv4Unspecified(), 0))
-	return err == nil
-})

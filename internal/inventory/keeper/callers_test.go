@@ -183,3 +183,51 @@ func TestOldFoundersThatHaveGoneOnStopOnceTheClusterCalls(t *testing.T) {
 		c.declare("n4", "later")
 	})
 }
+
+// besideSecondArchive removes the founders of a cluster that has outgrown them, and lets them found another.
+func besideSecondArchive(t *testing.T) *cluster {
+	c := formed(t, 3, nil)
+	c.outgrow()
+	for _, name := range founders {
+		c.await(name+" leaves", func() bool { return c.node("n4").SetState(t.Context(), name, placement.Leaving) == nil })
+		c.wipe(name)
+	}
+	for _, name := range successors {
+		c.await("the founders are removed", func() bool { return slices.Equal(c.node(name).Current().Names(), successors) })
+	}
+	for _, name := range founders {
+		c.start(name)
+	}
+	c.awaitReady(founders...)
+	c.kill("n5")
+	c.wipe("n5")
+	return c
+}
+
+func TestAnEmptiedMemberJoinsNoSecondArchive(t *testing.T) {
+	t.Parallel()
+	waittest.InVirtualTime(t, func(t *testing.T) {
+		c := besideSecondArchive(t)
+		c.start("n5")
+		c.awaitReady("n5")
+		if got, want := c.node("n5").Current().ID, c.node("n4").Current().ID; got != want {
+			t.Errorf("it is in the cluster %s, and was a member of %s", got, want)
+		}
+	})
+}
+
+func TestAMemberThatJoinedASecondArchiveStopsOnceTheFirstCalls(t *testing.T) {
+	t.Parallel()
+	waittest.InVirtualTime(t, func(t *testing.T) {
+		c := besideSecondArchive(t)
+		for _, caller := range successors {
+			c.cuts.Store([2]string{caller, "n5"}, true)
+		}
+		c.start("n5")
+		c.awaitReady("n5")
+		c.cuts.Clear()
+		if err := c.failure("n5"); !errors.Is(err, peer.ErrOtherCluster) {
+			t.Error(err)
+		}
+	})
+}

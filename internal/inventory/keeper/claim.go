@@ -12,7 +12,8 @@ import (
 
 // Nodes on empty or old disks may have begun a second archive while the rest of the first was out of reach. They find
 // out when a running node that they do not know takes them for members. One node may be called so because it has taken
-// over an address, so they stop only if most of them are.
+// over an address, so founders stop only if most of them are. Any other may have entered the wrong cluster on an empty disk
+// while its own was out of reach, and stops alone.
 
 const (
 	claimLasts      = 5 * time.Second // a member that is refused is dialed several times a second
@@ -24,6 +25,7 @@ const (
 type claim struct {
 	at      time.Time
 	verdict error
+	alone   bool // it stops this node, whatever the others hear
 }
 
 func (k *Keeper) noteClaim(s *inventory.Snapshot, c caller) {
@@ -34,22 +36,27 @@ func (k *Keeper) noteClaim(s *inventory.Snapshot, c caller) {
 		"and restore that; otherwise correct the --peers of %[2]s"
 	_, parted := s.Parting(c.Revision, c.Branches)
 	switch {
-	case c.cluster != s.ID && k.isWhereItFounded(s):
-		k.claim.Store(&claim{time.Now(), fmt.Errorf("%w: node %s, of the running cluster %s, takes most nodes here for "+
+	case c.cluster != s.ID && k.hasMoved(s):
+	case c.cluster != s.ID && !k.Founding():
+		k.claim.Store(&claim{at: time.Now(), alone: true, verdict: fmt.Errorf("%w: node %s, of the running cluster %s, takes this "+
+			"node for a member, but it has joined the cluster %s. If it belongs there, remove it from %[3]s. Otherwise back up what "+
+			"%[4]s has saved, stop its nodes, start this one on an empty folder, and restore that backup",
+			peer.ErrOtherCluster, c.name, c.cluster, s.ID)})
+	case c.cluster != s.ID:
+		k.claim.Store(&claim{at: time.Now(), verdict: fmt.Errorf("%w: node %s, of the running cluster %s, takes most nodes here for "+
 			"members, but they founded the cluster %s. If that happened because they lost their disks, "+remedy,
 			peer.ErrOtherCluster, c.name, c.cluster, s.ID)})
 	case c.cluster == s.ID && parted:
-		k.claim.Store(&claim{time.Now(), fmt.Errorf("%w: node %s is running in this cluster, and takes most nodes here for "+
+		k.claim.Store(&claim{at: time.Now(), verdict: fmt.Errorf("%w: node %s is running in this cluster, and takes most nodes here for "+
 			"members, but they have gone on without knowing it. If that happened because they were put on old disks, "+remedy,
 			inventory.ErrForked, c.name)})
 	}
 }
 
-// isWhereItFounded tells whether this node may be a founder that lost its disk and began a second archive. One that has
-// moved is called by another cluster because it has taken over an address.
-func (k *Keeper) isWhereItFounded(s *inventory.Snapshot) bool {
-	n, _ := s.Node(k.cfg.Name)
-	return k.Founding() && n.Addr == k.cfg.Addr && n.OldAddr == "" && len(n.LeftAddrs) == 0
+// hasMoved tells whether this member has changed its address. If another cluster calls it, it has taken over one of theirs.
+func (k *Keeper) hasMoved(s *inventory.Snapshot) bool {
+	n, member := s.Node(k.cfg.Name)
+	return member && (n.Addr != k.cfg.Addr || n.OldAddr != "" || len(n.LeftAddrs) > 0)
 }
 
 func (k *Keeper) isClaimed() bool {
@@ -60,6 +67,9 @@ func (k *Keeper) isClaimed() bool {
 // watchForClaims fails once most members are claimed.
 func (k *Keeper) watchForClaims() error {
 	for sleep.For(k.ctx, claimCheckEvery) == nil {
+		if k.isClaimed() && k.claim.Load().alone {
+			return k.claim.Load().verdict
+		}
 		if k.isClaimed() && k.areMostClaimed() {
 			_ = sleep.For(k.ctx, claimFarewell)
 			return k.claim.Load().verdict

@@ -105,6 +105,10 @@ func (k *Keeper) lookAround() error {
 			obstacles = append(obstacles, fmt.Sprintf("its data folder has files of the cluster %s, so it can join no other "+
 				"unless it is started on an empty folder; move this one aside and keep it, since it may hold the only copy of saved readings", h.Cluster))
 		case h.Cluster != "":
+			if obstacle := k.obstacleToJoining(name, h.Cluster); obstacle != "" {
+				obstacles = append(obstacles, obstacle)
+				continue
+			}
 			if _, err := k.sync(k.ctx, name); err == nil && k.Current().ID != "" {
 				return nil
 			}
@@ -133,6 +137,19 @@ func (k *Keeper) lookAround() error {
 		return k.found(hellos)
 	}
 	return nil
+}
+
+// obstacleToJoining keeps a member that has lost its disk out of another cluster, which a node in its --peers may be in by now.
+func (k *Keeper) obstacleToJoining(through, cluster string) string {
+	listening := k.callers.isListening()
+	if c, called := k.callers.find(func(c caller) bool { return c.cluster != "" && c.cluster != cluster }); called {
+		return fmt.Sprintf("%s is in the cluster %s, but %s counts this node as a member of the cluster %s; "+
+			"if that one is gone for good, restart this node", through, cluster, c.name, c.cluster)
+	}
+	if _, member := k.callers.find(func(c caller) bool { return c.cluster == cluster }); listening && !member {
+		return "it listens for members of another cluster before it joins that of " + through
+	}
+	return ""
 }
 
 func (k *Keeper) found(hellos map[string]hello) error {
