@@ -108,6 +108,7 @@ func (c *agentCmd) Run(ctx context.Context, console *Console) (err error) {
 	log := slog.New(slog.NewTextHandler(console.Err, nil))
 	return c.spoolWhile(ctx, agentRole, limits, log, func(ctx context.Context, readings *spool.Spool) error {
 		log.Info("taking readings", "machine", c.Machine, "site", c.Site, "period", c.Period, "metrics", metrics)
+		exporter.KeepNames(exporters, readings)
 		a := &agent.Agent{
 			Machine: c.Machine, Period: c.Period, Collectors: collectors, Host: machine.Host, Spool: readings, Log: log,
 			TrustShutdowns: c.TrustShutdowns, Exporters: exporters, Adviser: adviser,

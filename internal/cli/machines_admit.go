@@ -138,7 +138,7 @@ func admissions(machines []client.Machine) []client.Machine {
 		*entry = client.Machine{Name: m.Name, Term: m.Term, Streams: map[string]client.Stream{}}
 		first := i == 0 || machines[i-1].Name != m.Name
 		for metric, stream := range m.Streams {
-			if end := cmp.Or(stream.End, m.End); stream.Waiting == nil || end != nil && *end <= *stream.Waiting {
+			if end := cmp.Or(stream.End, m.End); stream.Waiting == nil || end != nil && *end <= *stream.Waiting || precedesReturn(machines[:i+1], metric) {
 				continue
 			}
 			early := *stream.Waiting < *cmp.Or(stream.History, stream.Start)
@@ -165,6 +165,21 @@ func admissions(machines []client.Machine) []client.Machine {
 		}
 	}
 	return slices.DeleteFunc(admitted, func(entry client.Machine) bool { return len(entry.Streams) == 0 })
+}
+
+// precedesReturn tells whether a stream's tail before the last of some terms lies after an end of its own, in time that an
+// earlier term has. Nothing can be admitted there.
+func precedesReturn(machines []client.Machine, metric string) bool {
+	last := &machines[len(machines)-1]
+	for k := len(machines) - 2; k >= 0 && machines[k].Name == last.Name; k-- {
+		if *cmp.Or(machines[k].End, last.Since) < *machines[k+1].Since {
+			return false
+		}
+		if before, has := machines[k].Streams[metric]; has {
+			return before.End != nil && *before.End <= *last.Streams[metric].Waiting
+		}
+	}
+	return false
 }
 
 // admitLost admits the machines that were declared again before a restore, and that its backup does not
@@ -210,6 +225,10 @@ func writeFeedNotes(ctx context.Context, out io.Writer, archive *client.Client) 
 		return
 	}
 	var waiting, renamed, undecided, standIns []client.Machine
+	admissible := map[string]bool{}
+	for _, m := range admissions(listing.Machines) {
+		admissible[m.Name] = true
+	}
 	for _, m := range listing.Machines {
 		if isStandIn(m) {
 			if m.End == nil {
@@ -217,7 +236,7 @@ func writeFeedNotes(ctx context.Context, out io.Writer, archive *client.Client) 
 			}
 			continue
 		}
-		waits := len(admissions([]client.Machine{m})) > 0
+		waits := admissible[m.Name]
 		if mayBeDouble(m) && waits && m.End == nil {
 			undecided = append(undecided, m)
 		} else if m.Labels[spool.SharedNameLabel] != "" && m.End == nil {

@@ -82,13 +82,16 @@ func (d *disk) measure() (free, size float64, err error) {
 	return float64(space.Bavail) * float64(space.Frsize), float64(space.Blocks) * float64(space.Frsize), nil
 }
 
+// takesNoWrites matches the options of such a file system. After an error, Linux may still list it as "rw".
+var takesNoWrites = regexp.MustCompile(`(^|,)(ro|emergency_ro|shutdown)(,|$)`)
+
 // isReadOnly tells whether the file system itself is. The flags of the mount would not do: a service's sandbox makes
 // all its mounts read-only.
 func (d *disk) isReadOnly(mounts []byte) (readOnly bool) {
 	points, options := column(mounts, 4), column(mounts, -1)
 	for i := range min(len(points), len(options)) {
 		if points[i] == d.mountPoint { // the last one lies on top
-			readOnly = strings.HasPrefix(options[i]+",", "ro,")
+			readOnly = takesNoWrites.MatchString(options[i])
 		}
 	}
 	return readOnly

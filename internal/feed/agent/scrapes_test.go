@@ -47,6 +47,9 @@ type scraper struct {
 	dir    string
 	url    string
 	origin int64
+	// earlierURLs are of more exporters of the job, and flags changes the spool's, if it is set.
+	earlierURLs []string
+	flags       func(*spool.Config)
 	// page is what the exporter sends. It fails if that is empty.
 	page string
 	// times has that of each tick.
@@ -78,9 +81,13 @@ func (s *scraper) start(specs ...string) {
 	}
 	set, err := selection.ParseAll(specs)
 	s.must(err)
-	s.agent.Exporters, err = exporter.All([]string{"node=" + s.url}, "n1", func(string) string { return "n1" }, set, selection.NewAdviser(set))
+	var scraped []string
+	for _, url := range append(slices.Clip(s.earlierURLs), s.url) {
+		scraped = append(scraped, "node="+url)
+	}
+	s.agent.Exporters, err = exporter.All(scraped, "n1", func(string) string { return "n1" }, set, selection.NewAdviser(set))
 	s.must(err)
-	s.agent.Exporters[0].Client = &http.Client{Transport: transport(func(*http.Request) (*http.Response, error) {
+	exporters := &http.Client{Transport: transport(func(*http.Request) (*http.Response, error) {
 		reply := httptest.NewRecorder()
 		if s.page == "" {
 			reply.WriteHeader(http.StatusInternalServerError)
@@ -88,7 +95,14 @@ func (s *scraper) start(specs ...string) {
 		fmt.Fprintln(reply, s.page+"\n# EOF")
 		return reply.Result(), nil
 	})}
+	for _, e := range s.agent.Exporters {
+		e.Client = exporters
+	}
+	if s.flags != nil {
+		s.flags(&cfg)
+	}
 	s.spool = feedtest.Forward(s, cfg, s.Writer)
+	exporter.KeepNames(s.agent.Exporters, s.spool.Spool)
 	s.agent.Spool = s.spool.Spool
 	s.agent.Announce(s.nextTick())
 }
@@ -161,12 +175,20 @@ func (s *scraper) holes(metric string, from, to int) (missing int64) {
 // expectTotals waits until a metric has some total in the slot of each tick. A "?" is not complete.
 func (s *scraper) expectTotals(metric string, want ...string) {
 	s.Helper()
+	s.expectTotalsOf(metric, "", want...)
+}
+
+func (s *scraper) expectTotalsOf(metric, match string, want ...string) {
+	s.Helper()
 	var got []string
 	for range 150 {
 		got = nil
 		for _, t := range s.times {
 			from := model.Floor(t, scrapePeriod)
-			a, err := s.Admin.Query(s.Context(), client.Query{Metric: metric, From: from, To: from + scrapePeriod})
+			a, err := s.Admin.Query(s.Context(), client.Query{Metric: metric, Match: match, From: from, To: from + scrapePeriod})
+			if match != "" && client.HasCode(err, client.CodeNoMatch) {
+				a, err = &client.Answer{Complete: true}, nil
+			}
 			s.must(err)
 			switch {
 			case !a.Complete:
@@ -699,9 +721,11 @@ func (s *scraper) doomArchive() (backUp, restore func()) {
 	}
 }
 
-func TestScrapes(t *testing.T) {
+func TestScrapes(t *testing.T) { playScrapeStories(t, scrapeStories) }
+
+func playScrapeStories(t *testing.T, stories map[string]func(*scraper)) {
 	t.Parallel()
-	for name, story := range scrapeStories {
+	for name, story := range stories {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			waittest.InVirtualTime(t, func(t *testing.T) {

@@ -114,7 +114,11 @@ func TestADiskThatHangsDoesNotHoldUpTheStart(t *testing.T) {
 func TestNothingIsFreeOnAFileSystemThatIsReadOnly(t *testing.T) {
 	dir := t.TempDir()
 	d := &disk{path: dir, memory: dir + "/memory", mounts: dir + "/mounts"}
-	for options, writable := range map[string]bool{"ro - ext4 /dev/sda1 rw": true, "rw - ext4 /dev/sda1 ro,errors=remount-ro": false} {
+	for options, writable := range map[string]bool{
+		"ro - ext4 /dev/sda1 rw": true, "rw - ext4 /dev/sda1 ro,errors=remount-ro": false,
+		"rw - ext4 /dev/sda1 rw,errors=remount-ro": true, "rw - ext4 /dev/sda1 rw,errors=remount-ro,emergency_ro": false,
+		"rw - ext4 /dev/sda1 rw,shutdown": false,
+	} {
 		if err := os.WriteFile(d.mounts, []byte("1 0 8:1 / / "+options+"\n"), 0o600); err != nil {
 			t.Fatal(err)
 		}

@@ -120,6 +120,25 @@ func All(specs []string, host string, machineOf func(instance string) string, se
 	return all, nil
 }
 
+// KeepNames gives the exporters' targets the names that a spool has for them. It comes before their first scrape.
+func KeepNames(all []*Exporter, in *spool.Spool) {
+	byMachine := map[string][]*Exporter{}
+	for _, e := range all {
+		byMachine[e.Machine] = append(byMachine[e.Machine], e)
+	}
+	for machine, exporters := range byMachine {
+		targets := make([]spool.NamedTarget, len(exporters))
+		for i, e := range exporters {
+			targets[i].Labels = e.Labels()
+		}
+		in.NameTargets(machine, targets)
+		for i, e := range exporters {
+			e.Targets = nil
+			e.addTargets(targets[i].Name)
+		}
+	}
+}
+
 func (e *Exporter) addTargets(name string) {
 	if profile := e.set.Profile(e.Labels()); len(profile) > 0 {
 		e.Targets = append(e.Targets, Target{name, spool.NewTarget(e.Labels(), profile), ""})

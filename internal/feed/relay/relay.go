@@ -148,6 +148,9 @@ func New(cfg Config) *Relay {
 	r.labels, r.books, r.origins = map[string]*machineLabels{}, map[key]*book{}, map[originKey]*origin{}
 	r.instances, r.outlets, r.scraped = map[instanceKey]*instance{}, map[string][]*outlet{}, map[[2]string]bool{}
 	r.namesakes = map[instanceKey][]*instance{}
+	if cfg.Spool != nil {
+		exporter.KeepNames(cfg.Exporters, cfg.Spool)
+	}
 	for _, e := range cfg.Exporters {
 		r.scraped[[2]string{e.Job, e.Instance}] = true
 		r.addOutlet(e.Machine, e.Targets[0].Name, e.Labels())

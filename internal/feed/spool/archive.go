@@ -96,14 +96,13 @@ func (s *Spool) sites() []string {
 	return slices.Sorted(maps.Keys(sites))
 }
 
-// enterArchive has every source declared again if another archive answers. A restore lacks all that was declared
-// after its backup, also of sources that have nothing to write.
+// enterArchive has the sources in use declared again if another archive answers. The review sees to the others.
 func (s *Spool) enterArchive() {
 	if s.archive == s.answering {
 		return
 	}
 	if s.archive != "" {
-		s.doubtArchive()
+		s.noteSetback()
 	}
 	s.archive = s.answering
 	s.doubtDisplaced()
@@ -160,7 +159,7 @@ func (s *Spool) noteBreak(sent int64) {
 		return
 	}
 	if broke := s.receipts.LastBreak(); broke > s.lastSent && broke != s.lastBreak {
-		s.lastBreak = broke
+		s.lastBreak, s.reviewed = broke, false
 		s.doubtArchive()
 	}
 	s.lastSent = sent
@@ -173,7 +172,7 @@ func (s *Spool) noteReceipt() {
 	latest := s.receipts.Receipt()
 	// The nodes may have gone on from old disks.
 	if held := s.state.Receipt; held != "" && (latest.Series() != held.Series() || latest.Revision() < held.Revision()) {
-		s.doubtArchive()
+		s.noteSetback()
 		s.redeclareAll()
 	}
 	s.state.Receipt = latest

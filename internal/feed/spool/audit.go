@@ -96,7 +96,8 @@ type audit struct {
 	diverted map[uint64]*Source
 	// found says that the archive has lacked something, which calls for another look.
 	found bool
-	saved int64
+	// misfiled and doubted count the readings that lie in holes, and are not sent.
+	saved, misfiled, doubted int64
 }
 
 // destination is where facts of a source go: to a stand-in, or if that is nil, to its own name.
@@ -175,6 +176,15 @@ func (a *audit) run(ctx context.Context) error {
 	err = a.fill(ctx)
 	if a.saved > 0 {
 		a.cfg.Log.Warn("the archive had lost readings that it had acknowledged, and has them again", "readings", a.saved)
+	}
+	if a.misfiled > 0 {
+		a.cfg.Log.Error("the archive has lost readings, and now declares their time with another site, labels, period or hold, "+
+			"so they are not sent again, and stay a hole", "readings", a.misfiled)
+	}
+	if a.doubted > 0 {
+		a.found = true
+		a.cfg.Log.Error("the archive has lost readings that were kept before this spool was copied or damaged. They may have been "+
+			"retracted since, so they are not sent again, and stay a hole", "readings", a.doubted)
 	}
 	return err
 }
@@ -270,23 +280,12 @@ func (a *audit) admittedOf(source *Source) []*displacement {
 func (a *audit) declaredAsBefore(reaches map[uint64]reach) (ready []*Source) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	lost := map[string]bool{}
-	for machine := range a.machines() {
-		lost[machine] = !a.lostOf(machine).isEmpty()
-	}
-	a.rememberListings(func(machine string) bool { return !lost[machine] })
-	for i := range a.copies {
-		source := a.sources[a.copies[i].id]
-		if source == nil || source.Machine != a.copies[i].Machine {
-			continue
-		}
-		terms := a.known[source.Machine]
-		lives := livesOf(terms, source.Metric)
-		untold := unlisted(source.told, terms, source.Metric, a.expired)
-		if len(untold) > 0 {
-			a.retractUnderName(source, untold...)
-		}
-		if lost[source.Machine] || len(lives) == 0 || len(source.retracted) > 0 || !source.isAmendedIn(lives) {
+	intact := a.listedAsBefore()
+	a.found = a.found || len(intact) < len(a.copies)
+	for _, copied := range intact {
+		source := a.sources[copied.id]
+		lives := livesOf(a.known[source.Machine], source.Metric)
+		if len(source.retracted) > 0 || !source.isAmendedIn(lives) || !slices.Equal(source.told, copied.told) {
 			a.redeclare(source)
 			a.found = true
 			continue
@@ -299,7 +298,7 @@ func (a *audit) declaredAsBefore(reaches map[uint64]reach) (ready []*Source) {
 		for _, l := range lives { // nothing tells when they are admitted
 			a.found = a.found || l.Waiting != nil && reaches[source.id].From < l.seam
 		}
-		ready = append(ready, &a.copies[i])
+		ready = append(ready, copied)
 	}
 	return ready
 }
@@ -340,13 +339,10 @@ func (l *lack) has(f *keptFact) bool {
 	return at >= 0 && f.last() < l.holes[at].To && (!f.isMark() || f.time != l.holes[at].To || l.holes[at].isTail)
 }
 
-// isFilledBy tells whether a fact would make a hole smaller, and the archive has the term under which it was filed.
+// isFilledBy tells whether the archive has the term under which a fact in one of the holes was filed.
 // A later term may have taken its time since, as when a newer backup is restored. If that has other slots, a reading gets
 // an epoch of its own.
 func (l *lack) isFilledBy(f *keptFact) bool {
-	if !l.has(f) {
-		return false
-	}
 	term := termAt(l.terms, f.last())
 	if term.checksum != f.filed {
 		own := slices.IndexFunc(l.terms, func(t termHold) bool { return t.checksum == f.filed && t.seam == f.seam })
@@ -369,9 +365,18 @@ func (a *audit) destinationOf(f *keptFact) destination {
 }
 
 // readies tells whether a fact is to be sent now, and renumbers one that goes to a stand-in.
-func (a *audit) readies(f *keptFact) bool {
+func (a *audit) readies(f *keptFact, isDoubted bool) bool {
 	to := a.destinationOf(f)
-	if a.lacks[to] == nil || f.time < a.expired || !a.lacks[to].isFilledBy(f) {
+	l := a.lacks[to]
+	if l == nil || f.time < a.expired || !l.has(f) {
+		return false
+	}
+	if isDoubted {
+		a.doubted += flag(!f.isMark())
+		return false
+	}
+	if !l.isFilledBy(f) {
+		a.misfiled += flag(!f.isMark() && termAt(l.terms, f.time).checksum != f.filed)
 		return false
 	}
 	if to.standIn == nil {
@@ -390,13 +395,15 @@ func (a *audit) readies(f *keptFact) bool {
 // fill sends the kept facts that lie in holes.
 func (a *audit) fill(ctx context.Context) error {
 	var batch []acknowledged
-	size := 0
+	a.mu.Lock()
+	size, doubted := 0, a.state.Doubted.Until
+	a.mu.Unlock()
 	err := a.each(func(value []byte) error {
 		write, err := decodeAcknowledged(value)
 		all := write.facts
 		write.facts = nil
 		for i := range all {
-			if a.findList(&all[i]) && a.readies(&all[i]) && a.fits(&all[i]) {
+			if a.findList(&all[i]) && a.readies(&all[i], write.sent < doubted) && a.fits(&all[i]) {
 				write.facts = append(write.facts, all[i])
 			}
 		}
@@ -442,7 +449,7 @@ func (a *audit) fits(f *keptFact) bool {
 	defer a.mu.Unlock()
 	if source := a.sources[f.source]; source != nil {
 		err := a.update(func(tx *Tx) {
-			tx.SetAside(source.local, source.Metric, f.time, f.scrape.list.target.Labels, f.scrape.samples())
+			tx.SetAside(source.local, source.name().metric, f.time, f.scrape.list.target.Labels, f.scrape.samples())
 		})
 		a.found = a.found || err != nil
 	}

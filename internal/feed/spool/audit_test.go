@@ -108,6 +108,13 @@ func (r *recovery) relists(slots ...int64) {
 	r.saves(slots...)
 }
 
+func (r *recovery) copySpool() {
+	r.Stop()
+	original := r.cfg.Dir
+	r.cfg.Dir, r.cfg.Replaces = r.TempDir(), true
+	r.must(os.CopyFS(r.cfg.Dir, os.DirFS(original)))
+}
+
 // cutOff leaves the reading of a slot in the spool, which is stopped.
 func (r *recovery) cutOff(slot int64) {
 	r.Stop()
@@ -217,16 +224,53 @@ var recoveries = map[string]func(*recovery){
 		r.await("xx  xx")
 		feedtest.Expect(r, r.archive, "n1", "jobs", r.origin, period, "00..00?")
 	},
-	"a copy leaves them to its original": func(r *recovery) {
+	"a copy sends them if it has seen the archive that had them": func(r *recovery) {
 		r.saves(2, 3)
-		r.Stop()
-		original := r.cfg
-		r.cfg.Dir, r.cfg.Replaces = r.TempDir(), true
-		r.must(os.CopyFS(r.cfg.Dir, os.DirFS(original.Dir)))
-		r.Forwarder = feedtest.Forward(r, r.cfg, r.producer)
-		r.saves(4)
+		r.copySpool()
+		r.relists(4)
+		waittest.Eventually(r, "the review", r.TrustsKept)
 		r.lose()
+		r.await("xxxxx")
+	},
+	"a copy that may have missed a retraction does not": func(r *recovery) {
+		r.saves(2, 3)
+		r.copySpool()
+		r.lose()
+		r.saves(4)
+		waittest.Eventually(r, "the audit", r.Audit())
 		r.await("xx  x")
+	},
+	"a machine that has only a hole comes again, also after a restart": func(r *recovery) {
+		r.must(r.Update(func(tx *spool.Tx) {
+			source, _ := tx.Source("n2", "jobs", period)
+			tx.Restart(source, *r.at(2))
+		}))
+		isListed := func() bool { return feedtest.Held(r, r.archive, "n2", "jobs", r.origin, r.origin+1) != nil }
+		waittest.Eventually(r, "its declaration", func() (declared bool) {
+			r.Each(func(machine string, source *spool.Source) {
+				declared = declared || machine == "n2" && source.Start != 0
+			})
+			return declared
+		})
+		r.lose()
+		waittest.Eventually(r, "its second declaration", isListed)
+	},
+	"one of its own that was taken back stays so": func(r *recovery) {
+		wrong := model.Span{From: *r.at(0), To: *r.at(1)}
+		hasRetracted := func() (has bool) {
+			r.Each(func(_ string, source *spool.Source) { has = source.HasRetracted(wrong) })
+			return has
+		}
+		r.must(r.Update(func(tx *spool.Tx) {
+			source, _ := tx.Source("n1", "jobs", period)
+			tx.Retract(source, wrong)
+		}))
+		r.saves(2)
+		r.amend(client.Machine{TakeBack: []string{"jobs"}})
+		waittest.Eventually(r, "the spool to notice", func() bool { return !hasRetracted() || len(r.terms()[0].Retracted) > 0 })
+		if got := r.terms()[0].Retracted; len(got) > 0 {
+			r.Errorf("got %v", got)
+		}
 	},
 	"an administrator's retraction goes first": func(r *recovery) {
 		r.saves(2, 3)

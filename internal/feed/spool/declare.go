@@ -26,6 +26,8 @@ type declarer struct {
 	known map[string][]client.Machine
 	// seen is the earliest version of the inventory from which those come.
 	seen uint64
+	// setbacks is that of the state before they were asked for.
+	setbacks int
 	// tried holds the machines for which a term was considered, and foreign those that the token can
 	// neither move nor bring back.
 	tried, foreign map[string]bool
@@ -83,6 +85,7 @@ func (s *Spool) declare(ctx context.Context, archive *client.Client, sources []S
 	}
 	d.setAside()
 	d.learnSites()
+	d.adoptTargetNames()
 	d.noteGuesses()
 	d.endContests()
 	before := d.known
@@ -171,7 +174,7 @@ func (d *declarer) latest(machine string) (_ client.Machine, known bool) {
 
 // adopt gives a source what the archive has declared for it.
 func (d *declarer) adopt(source *Source) {
-	if d.taken[source.Machine] {
+	if source.unlisted = false; d.taken[source.Machine] {
 		source.Machine, source.Start, source.term = siteName(source.local, d.cfg.Site), 0, 0
 		source.site, source.applied.site = d.cfg.Site, d.cfg.Site
 		d.renamed[source.local], source.stranger = source.Machine, d.cfg.OwnMachine

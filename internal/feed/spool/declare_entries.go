@@ -127,8 +127,8 @@ func (d *declarer) firstSlot(source *Source) int64 {
 }
 
 func (d *declarer) newStream(source *Source) client.Stream {
-	limits, start := d.limits[source.Metric], d.firstSlot(source)
-	hold := holdFor(source.Interval, source.Period)
+	limits, _ := d.limitsOf(source, d.limits)
+	start, hold := d.firstSlot(source), holdFor(source.Interval, source.Period)
 	stream := client.Stream{Period: source.Period, Hold: hold, Min: limits.Min, Max: limits.Max, Start: &start, Target: source.target.declaration()}
 	stream.Interval, stream.Summed = intervalFor(source.Pace, source.Period), cmp.Or(source.summed, d.noSum(source))
 	if source.unheld && source.term <= 1 {

@@ -17,7 +17,9 @@ import (
 // list learns which machines of the copies are declared. A machine is the spool's if it is at its site,
 // or if the spool has fed it at the site of one of its terms.
 func (d *declarer) list(ctx context.Context) error {
-	d.seen = 0
+	d.mu.Lock()
+	d.seen, d.setbacks = 0, d.state.Setbacks
+	d.mu.Unlock()
 	err := d.listOwn(ctx)
 	for i := range d.copies {
 		d.copies[i].ceded = d.copies[i].cededIn(d.known[d.copies[i].Machine])

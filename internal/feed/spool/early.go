@@ -76,7 +76,7 @@ func (s *Spool) watch(ctx context.Context, archive *client.Client) error {
 			}
 		}
 		s.mu.Unlock()
-		if err := s.retell(ctx, archive); err != nil && ctx.Err() == nil {
+		if _, err := s.review(ctx, archive, s.hasTold); err != nil && ctx.Err() == nil {
 			s.linkTrouble(err)
 		}
 		if time.Since(askedAt) < time.Hour {

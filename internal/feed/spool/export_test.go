@@ -35,3 +35,10 @@ func (s *Spool) Audit() (over func() bool) {
 		return !s.audits.since.IsZero()
 	}
 }
+
+// TrustsKept tells whether the spool would send all its kept facts again.
+func (s *Spool) TrustsKept() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.state.Doubted == doubt{}
+}

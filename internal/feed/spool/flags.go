@@ -142,7 +142,7 @@ func figure(limit *client.Float, sign int) float64 {
 
 // flagsFor returns the present flags of a source, given the period and the interval that the caller wants.
 func (s *Spool) flagsFor(source *Source, period, interval client.Duration) flags {
-	limits := s.cfg.Limits[source.Metric]
+	limits, _ := s.limitsOf(source, s.cfg.Limits)
 	f := flags{s.cfg.Site, s.labels, period, interval, figure(limits.Min, -1), figure(limits.Max, +1), ownFlag(source.Labels), source.target.sum()}
 	if s.measured[source.Metric] {
 		f.max = math.Inf(1)

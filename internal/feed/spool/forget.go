@@ -11,12 +11,13 @@ import (
 // Forgetting a source with nothing to send loses no reading. Should it come back, it begins a new epoch.
 
 // forgetExpired forgets the sources of which the archive keeps nothing any more, and those that have
-// handed everything over to a successor.
+// handed everything over to a successor, once their facts are kept no more.
 func (s *Spool) forgetExpired() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.forget(func(source *Source) bool {
-		return (source.Next <= s.horizon || source.successor != 0) && time.Since(source.touched) > time.Hour
+		hasHandedOver := source.successor != 0 && time.Since(time.UnixMilli(source.Next)) > keepFor
+		return (source.Next <= s.horizon || hasHandedOver) && time.Since(source.touched) > time.Hour
 	})
 }
 

@@ -95,6 +95,7 @@ func encodeSource(s *Source) []byte {
 	bits |= flag(len(s.mayLackParts) > 0)<<15 | flag(len(s.premature.spans) > 0)<<16 | flag(s.summed != nil)<<20
 	bits |= flag(len(s.ran) > 0)<<6 | flag(s.least != limit{} || s.most != limit{})<<7 | flag(s.siteUnknown)<<8
 	bits |= flag(s.recalled.labels != 0)<<10 | flag(s.recalled.born != 0)<<11 | flag(s.target != nil)<<17
+	bits |= flag(s.localMetric != "") << 21
 	b = appendInts(b, bits, int64(s.term), s.recalled.since, s.periodFrom, s.misnumbered.from, s.misnumbered.until)
 	if s.recalled.labels != 0 {
 		b = appendInts(b, int64(s.recalled.labels))
@@ -143,6 +144,9 @@ func encodeSource(s *Source) []byte {
 	}
 	if s.asked.since != 0 {
 		b = appendInts(appendTexts(b, s.asked.own), s.asked.since)
+	}
+	if s.localMetric != "" {
+		b = appendTexts(b, s.localMetric)
 	}
 	return b
 }
@@ -261,7 +265,10 @@ func decodeSource(id uint64, value []byte) (*Source, error) {
 	if bits&(1<<18) != 0 {
 		s.asked = askedLabels{string(r.Sized()), r.Varint()}
 	}
-	if r.Err() != nil || len(r.B) > 0 || bits&^(511|31<<10|15<<15) != 0 {
+	if bits&(1<<21) != 0 {
+		s.localMetric = string(r.Sized())
+	}
+	if r.Err() != nil || len(r.B) > 0 || bits&^(511|31<<10|15<<15|1<<21) != 0 {
 		return nil, errMalformed
 	}
 	return s, nil

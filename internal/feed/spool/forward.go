@@ -33,6 +33,7 @@ func (s *Spool) Forward(ctx context.Context, archive *client.Client) error {
 	group.Go(func() error { return archive.Drain(running, queue{s}, s.linkTrouble) })
 	group.Go(func() error { return s.settle(running, archive) })
 	group.Go(func() error { return s.watch(running, archive) })
+	group.Go(func() error { return s.keepReviewing(running, archive) })
 	group.Go(func() error { return s.auditKept(running, archive) })
 	group.Go(func() error { return s.inquire(running, archive) })
 	group.Go(func() error { return s.lookForRival(running, archive) })
@@ -158,6 +159,13 @@ func (s *Spool) sift(kept []entry, source *Source, e *entry) (_ []entry, sends b
 		s.linkTrouble(err)
 		s.postpone(source, client.CodeUnavailable)
 		return append(kept, *e), false
+	case source.precedesReturn(*e):
+		if !e.isMark() {
+			s.noteRan(source, source.slotAt(e.time))
+			s.redeclare(source)
+			s.unsaved[source] = true
+		}
+		return append(kept, s.setEntryAside(source, *e)...), false
 	case source.misfits(*e):
 		if s.awaitsTail(source, *e) {
 			return append(kept, *e), false

@@ -61,11 +61,15 @@ func (s *Source) hasEnded() bool {
 	return len(s.unwanted) > 0 && s.unwanted[len(s.unwanted)-1].until == model.Forever
 }
 
+// isHandedOver is [Source.awaitsHandover] by the present listing.
+func (d *declarer) isHandedOver(source *Source) bool {
+	ceded := source.cededIn(d.known[source.Machine])
+	return len(ceded) > 0 && ceded[len(ceded)-1].To == model.Forever
+}
+
 // takesOver tells whether a plain source is to begin with a term.
 func (d *declarer) takesOver(source *Source) bool {
-	ceded := source.cededIn(d.known[source.Machine])
-	return len(ceded) > 0 && ceded[len(ceded)-1].To == model.Forever &&
-		(d.runsNow(source) || source.local == d.cfg.Unnamed && source.isUnconfirmed())
+	return d.isHandedOver(source) && (d.runsNow(source) || source.local == d.cfg.Unnamed && source.isUnconfirmed())
 }
 
 // isDropped tells whether the spool has fed a plain stream, which its caller no longer has.

@@ -109,15 +109,41 @@ func decodeAcknowledged(value []byte) (a acknowledged, _ error) {
 	return a, nil
 }
 
-// openKept finds the facts that are kept. Those in a copy are the original's to send, and after damage the spool may have
-// forgotten what it retracted.
-func (s *Spool) openKept(distrusted bool) (err error) {
+// doubt is about the facts that were kept when a spool was found to be a copy, or damaged. It may have forgotten that some
+// were retracted. So none of them is sent before it has learnt the listings of an archive that has lost nothing.
+type doubt struct {
+	// They were sent before Until, by the archive's clock.
+	Until int64 `json:"until"`
+	// Setbacks is that of the state at the time.
+	Setbacks int `json:"setbacks,omitzero"`
+}
+
+// openKept finds the facts that are kept. Those in an image that has been given another site are another machine's.
+func (s *Spool) openKept(doubted, isImage bool) (err error) {
 	if s.kept, err = recordlog.OpenTrail(filepath.Join(s.cfg.Dir, keptName)); err != nil {
 		return err
 	}
-	if distrusted {
-		return s.kept.Trim(-1, time.Time{})
+	for _, source := range s.sources {
+		if isImage && source.Next == s.latest && source.applied.site != s.cfg.Site {
+			return s.kept.Trim(-1, time.Time{})
+		}
 	}
+	if !doubted && !isImage {
+		return nil
+	}
+	s.keptTrouble(s.kept.From(0)(func(value []byte) error {
+		write, err := decodeAcknowledged(value)
+		for _, f := range write.facts { // the log may have forgotten their sources
+			s.nextSource = max(s.nextSource, f.source+1)
+		}
+		if was := s.state.Doubted; doubted {
+			s.state.Doubted.Until = max(was.Until, write.sent+1)
+			if was.Until == 0 {
+				s.state.Doubted.Setbacks = s.state.Setbacks
+			}
+		}
+		return err
+	}))
 	return nil
 }
 
@@ -148,6 +174,9 @@ func isDiskFull(err error) bool {
 func (s *Spool) trimKept(before time.Time) {
 	size := s.kept.Size()
 	s.keptTrouble(s.kept.Trim(s.cfg.Limit-s.size-s.keptLists, before))
+	if s.kept.TrimmedTo().UnixMilli() >= s.state.Doubted.Until {
+		s.state.Doubted = doubt{}
+	}
 	if s.listsMayBeIdle || s.kept.Size() < size {
 		s.dropIdleLists()
 	}

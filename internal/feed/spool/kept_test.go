@@ -74,3 +74,24 @@ func TestAFactFromAheadIsNotKept(t *testing.T) {
 		t.Error("it is kept")
 	}
 }
+
+func TestAFailedWriteCostsNoKeptFactAndIsForgottenOnceTheNextSucceeds(t *testing.T) {
+	for _, recovers := range []bool{false, true} {
+		dir := t.TempDir()
+		s := open(t, dir)
+		_, err := take(s, 1, 0)
+		saved := &acknowledged{sent: time.Now().UnixMilli()}
+		saved.add(s.sources[0], entry{epoch: origin, seq: 1, time: origin})
+		s.keep(saved)
+		if s.Update(func(tx *Tx) { tx.err = errMalformed }) == nil || err != nil {
+			t.Fatal(err)
+		}
+		if recovers {
+			_, err = take(s, 1, 1)
+		}
+		s.Close()
+		if s = open(t, dir); err != nil || s.kept.Size() == 0 || !s.TrustsKept() || s.isCopy == recovers {
+			t.Errorf("%d bytes are kept, trusted: %v, a copy: %v, error %v", s.kept.Size(), s.TrustsKept(), s.isCopy, err)
+		}
+	}
+}

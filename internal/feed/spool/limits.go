@@ -34,9 +34,24 @@ func (l *limit) follow(given *client.Float, sign int, from int64) {
 	}
 }
 
+// limitsOf returns a source's limits, if the caller has any for its metric. [Config.Unnamed] stands for any number of machines,
+// so it has only those that hold for their sum too.
+func (s *Spool) limitsOf(source *Source, all map[string]Limits) (Limits, bool) {
+	given, has := all[source.Metric]
+	if has && source.local == s.cfg.Unnamed {
+		if figure(given.Min, -1) < 0 {
+			given.Min = new(client.Float(math.Inf(-1)))
+		}
+		if figure(given.Max, +1) > 0 {
+			given.Max = new(client.Float(math.Inf(+1)))
+		}
+	}
+	return given, has
+}
+
 // noteLimits compares the caller's limits for a source with those that it gave before.
 func (s *Spool) noteLimits(source *Source) {
-	given, has := s.cfg.Limits[source.Metric]
+	given, has := s.limitsOf(source, s.cfg.Limits)
 	if !has {
 		return
 	}
@@ -51,6 +66,9 @@ func (s *Spool) noteLimits(source *Source) {
 	source.least.follow(given.Min, -1, source.Next)
 	if given.Max != nil || !given.Measured {
 		source.most.follow(given.Max, +1, source.Next)
+	}
+	if source.local == s.cfg.Unnamed { // an earlier release gave it those of one machine
+		source.least.from, source.most.from = 1, 1
 	}
 }
 

@@ -38,6 +38,7 @@ func (s *Spool) load() error {
 			s.nextID = max(s.nextID, v.beforeBundle)
 		}
 	}
+	s.reached = s.latest
 	s.noteUnknownArchive()
 	if err := s.saveLostTerms(); err != nil { // the next listing tells whether any are still lost
 		s.linkTrouble(err)
@@ -66,7 +67,7 @@ func (s *Spool) distrust(damaged bool, stamp []byte) error {
 	isImage := otherCards || otherBoard || err == nil && !bytes.Equal(present, stamp)
 	copied := isImage || err != nil
 	s.isCopy, s.mayLackWrites = copied, damaged || isImage
-	if err := s.openKept(damaged || copied); err != nil {
+	if err := s.openKept(damaged || otherCards || otherBoard || isImage && !s.isSameStamp(stamp), isImage); err != nil {
 		return err
 	}
 	var changes []recordlog.Change

@@ -14,7 +14,7 @@ import (
 //
 //	before the start    the source gets a history, or says that readings wait
 //	between two terms   it says so in the later one
-//	after the end       the machine returns in a new term
+//	after the end       the machine or the stream returns in a new term
 //	with no source      the machine [Config.Unnamed] ran instead
 
 // maxRan is the most spans that a source keeps. Beyond that the nearest are joined.
@@ -159,24 +159,42 @@ func (d *declarer) strandings(source *Source, lives []life) map[int]*int64 {
 	end := max(d.expired, *cmp.Or(lives[0].History, lives[0].Start, new(int64)))
 	for i := range lives {
 		l := &lives[i]
+		for _, ceded := range source.ceded { // a tail there would count the metric twice
+			if ceded.From < l.seam {
+				end = max(end, ceded.To)
+			}
+		}
 		from := source.firstRan(model.Span{From: end, To: l.seam})
 		if from != 0 && (l.Waiting == nil || *l.Waiting < end || *l.Waiting > from) {
 			byTerm[l.term] = &from
 		}
-		if end = max(end, l.end); l.End != nil {
-			break
-		}
+		end = max(end, *cmp.Or(l.End, &l.end))
 	}
 	return byTerm
 }
 
-// ranAfterEnd returns when a retired machine first ran again, by what is kept of one source, or zero.
+// endOf returns from when a source can count only in a new term, or zero. It tells whether that is an end of the stream's own.
+func (d *declarer) endOf(source *Source) (end int64, isOwn bool) {
+	lives := livesOf(d.known[source.Machine], source.Metric)
+	if n := len(lives); n > 0 && lives[n-1].End != nil {
+		if lives[n-1].isAsideThatEnded() || source.target == nil && d.isHandedOver(source) {
+			return 0, false
+		}
+		return *lives[n-1].End, true
+	}
+	if latest, _ := d.latest(source.Machine); latest.End != nil {
+		return model.Ceil(*latest.End, int64(source.Period)), false
+	}
+	return 0, false
+}
+
+// ranAfterEnd returns when a retired machine or stream first ran again, by what is kept of one source, or zero.
 func (d *declarer) ranAfterEnd(source *Source) int64 {
-	latest, _ := d.latest(source.Machine)
-	if latest.End == nil || latest.Streams[source.Metric].End != nil {
+	end, _ := d.endOf(source)
+	if end == 0 {
 		return 0
 	}
-	return source.firstRan(model.Span{From: max(model.Ceil(*latest.End, int64(source.Period)), d.expired), To: model.Forever})
+	return source.firstRan(model.Span{From: max(end, d.expired), To: model.Forever})
 }
 
 // confirmRan forgets the spans that the archive has accepted, of those that a copy of the source had.

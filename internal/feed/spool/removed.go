@@ -37,6 +37,6 @@ func (s *Spool) recreate(changes []recordlog.Change) error {
 	for _, source := range s.sources {
 		all = append(all, sourceChange(source))
 	}
-	s.displacedChanged = len(s.displaced) > 0
+	s.displacedChanged, s.reviewed = len(s.displaced) > 0, false
 	return s.log.Commit(slices.Concat(all, s.displacedChanges(), changes))
 }

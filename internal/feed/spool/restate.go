@@ -1,186 +1,20 @@
 package spool
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"hash/fnv"
-	"iter"
+	"errors"
 	"maps"
-	"math"
 	"slices"
 
-	"github.com/go-json-experiment/json"
-
 	"github.com/lacuna-archive/lacuna/client"
-	"github.com/lacuna-archive/lacuna/internal/feed/spool/recordlog"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
-// An archive that is restored lacks the terms and retractions that came after its backup, whoever made them. So the spool
-// stores the last listing of each machine that has any, and declares what a later listing lacks as it was. If its token may not
-// begin a term in the past, the present one begins now, and its earlier time is a tail until an administrator admits it.
+// What the archive has lost of a machine's listing is declared again as it was. If the spool's token may not begin a term
+// in the past, the present one begins now, and its earlier time is a tail until an administrator admits it.
 // See lostterms.go and displaced.go for where that would not do.
-
-func listingKey(machine string) recordlog.Key {
-	sum := fnv.New64a()
-	sum.Write([]byte(machine))
-	return recordlog.Key{Kind: kindListing, ID: sum.Sum64()}
-}
-
-func encodeListing(terms []client.Machine) []byte {
-	terms = slices.Clone(terms)
-	for i := range terms { // these change often, and are not declared again
-		terms[i].Feeder, terms[i].GivenUp = "", nil
-		terms[i].Corrections = slices.DeleteFunc(slices.Clone(terms[i].Corrections),
-			func(c wire.Correction) bool { return c.Kind != wire.TakenBack })
-	}
-	b, _ := json.Marshal(terms, json.Deterministic(true)) // they came as JSON
-	return b
-}
-
-// remembered returns the stored listing of a machine, if there is one that can be read.
-func (s *Spool) remembered(machine string) (terms []client.Machine) {
-	value, err := s.log.Get(listingKey(machine))
-	if err != nil || json.Unmarshal(value, &terms) != nil || len(terms) == 0 || terms[0].Name != machine {
-		return nil
-	}
-	return terms
-}
-
-// machines yields the archive's name for each machine of the copies, once.
-func (d *declarer) machines() iter.Seq[string] {
-	names := map[string]bool{}
-	for i := range d.copies {
-		names[d.copies[i].Machine] = true
-	}
-	return maps.Keys(names)
-}
-
-// rememberListings stores those of some of the copies' machines with the next commit.
-func (d *declarer) rememberListings(wanted func(machine string) bool) {
-	for machine := range d.machines() {
-		terms, key := d.known[machine], listingKey(machine)
-		if len(terms) == 0 || !wanted(machine) {
-			continue
-		}
-		var value []byte
-		if len(terms) > 1 || terms[0].Term > 1 || len(terms[0].Retracted)+len(d.lostTails(terms, nil)) > 0 {
-			value = encodeListing(terms)
-		}
-		if stored, _ := d.log.Get(key); !bytes.Equal(stored, value) { // one that cannot be read is replaced
-			d.unsavedListings[key] = value
-		}
-	}
-	if err := d.commit(nil, nil); err != nil {
-		d.linkTrouble(err)
-		clear(d.unsavedListings) // or nothing else might fit again
-	}
-}
-
-// continues tells whether some listed terms are those of a remembered machine, and not a namesake's.
-func continues(listed, remembered []client.Machine) bool {
-	return len(listed) > 0 && len(remembered) > 0 && *cmp.Or(listed[0].Start, new(int64)) == *cmp.Or(remembered[0].Start, new(int64))
-}
-
-// loss is what the listing of a machine had, and has no more.
-type loss struct {
-	terms []client.Machine
-	// end is that of the last term that is still listed, and ended has the streams which stop there or before.
-	end       *int64
-	ended     map[string]client.Stream
-	retracted map[string][]model.Span
-	// added has the targets that began in that term beside a stream of one of their metrics.
-	added map[string]client.Stream
-	// tails has the targets of metrics that were scraped before their term.
-	tails map[string]client.Stream
-	// overtaken says that other terms are listed in the time of lost ones.
-	overtaken bool
-}
-
-func (l loss) isEmpty() bool { return len(l.terms)+len(l.retracted)+len(l.tails) == 0 && !l.overtaken }
-
-func (d *declarer) lostOf(machine string) (l loss) {
-	was, listed := d.remembered(machine), d.known[machine]
-	if len(was) == 0 || len(listed) > 0 && !continues(listed, was) {
-		return l
-	}
-	l.retracted, l.overtaken = map[string][]model.Span{}, len(d.overtaken(was, listed)) > 0
-	l.tails = d.lostTails(was, listed)
-	latest, known := d.latest(machine)
-	for i := range was {
-		m := &was[i]
-		if known && timeOf(m).From <= timeOf(&latest).From && latest.End == nil {
-			l.end, l.ended, l.added = m.End, endedStreams(m, &latest), d.addedTargets(m, &latest)
-		}
-		if m.Term > latest.Term && timeOf(m).To > d.expired && (!known || timeOf(m).From > timeOf(&latest).From) {
-			l.terms = append(l.terms, *m)
-		}
-		for metric, spans := range m.Retracted {
-			undone := undoneOf(was, listed, metric)
-			for _, span := range spans {
-				if lost := without(model.Span{From: max(span.From, d.expired), To: span.To}, undone); len(lost) > 0 {
-					l.retracted[metric] = append(l.retracted[metric], lost...)
-				}
-			}
-		}
-	}
-	// An archive that gives no receipts lists no take-backs either, and is not known to have lost anything.
-	if d.state.Receipt == "" && d.state.Archive == d.answering {
-		l.retracted = nil
-	}
-	return l
-}
-
-// endedStreams returns the ends that a term's streams had, and have no more.
-func endedStreams(was, listed *client.Machine) map[string]client.Stream {
-	ended := map[string]client.Stream{}
-	for metric, s := range listed.Streams {
-		if end := was.Streams[metric].End; s.End == nil && end != nil {
-			ended[metric] = client.Stream{End: end}
-		}
-	}
-	return ended
-}
-
-// addedTargets returns those that a term had, and has no more, if they left a metric out. Others come back as their start
-// moves, but these would then count the metric twice.
-func (d *declarer) addedTargets(was, listed *client.Machine) map[string]client.Stream {
-	added := d.declarationOf(was, true).Streams
-	maps.DeleteFunc(added, func(name string, s client.Stream) bool {
-		_, has := listed.Streams[name]
-		return has || s.Target == nil || len(s.Target.LeftOut) == 0
-	})
-	return added
-}
-
-// undoneOf returns the time of a metric that need not be retracted again: it is listed as retracted, or has been taken back since an earlier listing.
-func undoneOf(was, listed []client.Machine, metric string) (spans []model.Span) {
-	for i := range listed {
-		for _, span := range listed[i].Retracted[metric] {
-			spans = append(spans, model.Span(span))
-		}
-		for _, c := range listed[i].Corrections {
-			knew := func(m client.Machine) bool { return slices.Contains(m.Corrections, c) }
-			if c.Kind == wire.TakenBack && c.Of == wire.Retracted && c.Metric == metric && !slices.ContainsFunc(was, knew) {
-				spans = append(spans, model.Span{From: c.From, To: c.To})
-			}
-		}
-	}
-	return model.Union(spans, math.MaxInt)
-}
-
-// without returns what is left of a span beside some others, which are in order and apart.
-func without(span model.Span, others []model.Span) (left []model.Span) {
-	for _, other := range append(others, model.Span{From: model.Forever, To: model.Forever}) {
-		if part := span.Intersect(model.Span{From: span.From, To: other.From}); !part.Empty() {
-			left = append(left, part)
-		}
-		span.From = max(span.From, other.To)
-	}
-	return left
-}
 
 // restate declares again the terms that the listing of the copies' machines has lost, and has the sources retract what it has.
 func (d *declarer) restate(ctx context.Context) error {
@@ -210,8 +44,17 @@ func (d *declarer) restate(ctx context.Context) error {
 	d.noteRanInLost(losses)
 	d.mu.Unlock()
 	refusals := map[string]loss{}
+	var plain []client.Machine // these go together, as a relay may have thousands
 	for _, machine := range slices.Sorted(maps.Keys(losses)) {
-		err := d.restateTerms(ctx, machine, losses[machine])
+		switch l := losses[machine]; {
+		case len(l.terms) == 0:
+			plain = append(plain, l.amendments.inOrder()...)
+			continue
+		case len(l.terms) == 1 && l.terms[0].Since == nil:
+			plain = append(plain, d.declarationOf(&l.terms[0], true))
+			continue
+		}
+		err := d.restateTerms(ctx, machine, losses[machine], true)
 		if _, refused := lastingRefusal(err); refused {
 			refusals[machine] = losses[machine]
 			d.warnTerm.Do(func() {
@@ -222,7 +65,13 @@ func (d *declarer) restate(ctx context.Context) error {
 			return err
 		}
 	}
+	if err := d.restateEntries(ctx, plain); err != nil {
+		return err
+	}
 	if err := d.list(ctx); err != nil {
+		return err
+	}
+	if err := d.restateWaiting(ctx, losses); err != nil {
 		return err
 	}
 	if err := d.restateTails(ctx, losses); err != nil {
@@ -240,6 +89,28 @@ func (d *declarer) restate(ctx context.Context) error {
 	}
 	d.rememberListings(settled)
 	return nil
+}
+
+// restateWaiting gives the terms that have come back the tails that they had before their seams.
+func (d *declarer) restateWaiting(ctx context.Context, losses map[string]loss) error {
+	wanted := entries{}
+	for machine, l := range losses {
+		for _, m := range l.terms {
+			at := slices.IndexFunc(d.known[machine], func(listed client.Machine) bool { return timeOf(&listed).From == timeOf(&m).From })
+			for metric, s := range m.Streams {
+				if at >= 0 && s.Waiting != nil && !isUncounted(metric, s) && d.known[machine][at].Streams[metric].Waiting == nil {
+					wanted.of(machine, d.known[machine][at].Term).Streams[metric] = client.Stream{Waiting: d.unexpired(s.Waiting)}
+				}
+			}
+		}
+	}
+	if len(wanted) == 0 {
+		return nil
+	}
+	if err := d.restateEntries(ctx, wanted.inOrder()); err != nil {
+		return err
+	}
+	return d.list(ctx)
 }
 
 // noteRanInLost is for the machines that the archive does not count in their lost terms. Should those be refused, it must be
@@ -262,7 +133,9 @@ func (d *declarer) noteRanInLost(losses map[string]loss) {
 	}
 }
 
-func (d *declarer) restateTerms(ctx context.Context, machine string, l loss) error {
+// restateTerms declares a machine's lost terms again, with what the listed ones lack. If that is refused, the lost streams of
+// the listed ones may go first, so that they have their tails meanwhile.
+func (d *declarer) restateTerms(ctx context.Context, machine string, l loss, streamsMayGoFirst bool) error {
 	if len(l.terms) == 0 {
 		return nil
 	}
@@ -270,14 +143,9 @@ func (d *declarer) restateTerms(ctx context.Context, machine string, l loss) err
 		return d.awaitTerms(ctx, machine, l, nil)
 	}
 	latest, known := d.latest(machine)
-	var exact []client.Machine
-	if len(l.ended)+len(l.added) > 0 { // or the first would carry over
-		streams := maps.Clone(l.ended)
-		maps.Copy(streams, l.added)
-		exact = append(exact, client.Machine{Name: machine, Term: latest.Term, Streams: streams})
-	}
-	if l.end != nil && *l.end < *l.terms[0].Since {
-		exact = append(exact, client.Machine{Name: machine, Term: latest.Term, End: l.end})
+	exact := l.amendments.inOrder()
+	if last := l.amendment(&latest); last.End != nil && *last.End >= *l.terms[0].Since { // the next term gives it that end
+		exact[len(exact)-1].End = nil
 	}
 	for i := range l.terms {
 		entry := d.declarationOf(&l.terms[i], !known && i == 0)
@@ -287,33 +155,93 @@ func (d *declarer) restateTerms(ctx context.Context, machine string, l loss) err
 		exact = append(exact, entry)
 	}
 	err := d.tell(ctx, d.archive, client.Declaration{Machines: exact})
-	if client.HasCode(err, client.CodeBackdated) || client.HasCode(err, client.CodeFuture) {
+	if client.HasCode(err, client.CodeBackdated) || client.HasCode(err, client.CodeFuture) || client.HasCode(err, client.CodeConflict) && len(l.amendments) > 1 {
 		err = d.tell(ctx, d.archive, client.Declaration{Machines: exact, Backdate: true})
 	}
 	if _, refused := lastingRefusal(err); !refused {
 		return err
+	}
+	if streams := l.lostStreams(); len(streams) > 0 && streamsMayGoFirst {
+		if err := errors.Join(d.restateEntries(ctx, streams), d.list(ctx)); err != nil {
+			return err
+		}
+		d.mu.Lock()
+		l = d.lostOf(machine)
+		d.mu.Unlock()
+		for _, m := range l.amendments { // one that was refused must not keep the terms out
+			maps.DeleteFunc(m.Streams, func(_ string, s client.Stream) bool { return s.Period != 0 })
+		}
+		return d.restateTerms(ctx, machine, l, false)
 	}
 	if known && (client.HasCode(err, client.CodeBackdated) || client.HasCode(err, client.CodeForbidden)) && d.needsAdministrator(l) {
 		free, err := d.freeFrom(ctx, &latest)
 		if err != nil {
 			return err
 		}
-		if free <= *cmp.Or(l.end, l.terms[0].Since) {
+		if free <= *cmp.Or(l.amendment(&latest).End, l.terms[0].Since) {
 			return d.awaitTerms(ctx, machine, l, exact)
 		}
 	}
 	return d.beginAnew(ctx, machine, l)
 }
 
+// restateEntries declares as much as the archive takes of some entries, which begin no later term. What cannot begin in the past
+// begins now, and its past waits for an administrator.
+func (d *declarer) restateEntries(ctx context.Context, machines []client.Machine) error {
+	if len(machines) == 0 {
+		return nil
+	}
+	err := d.declareFromFirst(ctx, machines)
+	if _, refused := lastingRefusal(err); !refused {
+		return err
+	}
+	m, half := machines[0], len(machines)/2
+	parts := [][]client.Machine{machines[:half], machines[half:]}
+	switch {
+	case half > 0:
+	case m.Site == "" && len(m.Streams)+int(flag(m.End != nil)) > 1:
+		parts = nil
+		for _, metric := range slices.Sorted(maps.Keys(m.Streams)) {
+			parts = append(parts, []client.Machine{{Name: m.Name, Term: m.Term, Streams: map[string]client.Stream{metric: m.Streams[metric]}}})
+		}
+		if m.End != nil {
+			parts = append(parts, []client.Machine{{Name: m.Name, Term: m.Term, End: m.End}})
+		}
+	default:
+		d.warnRefused.Do(func() {
+			d.cfg.Log.Error("the archive has lost some of a machine's declaration, and refuses to have it again: "+
+				"declare it with lacuna machines apply --backdate", "machine", m.Name, "error", err)
+		})
+		return nil
+	}
+	for _, part := range parts {
+		if err := d.restateEntries(ctx, part); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func withoutEnds(m client.Machine) client.Machine {
+	streams := map[string]client.Stream{}
+	for metric, s := range m.Streams {
+		if s.End = nil; s != (client.Stream{}) {
+			streams[metric] = s
+		}
+	}
+	m.End, m.Streams = nil, streams
+	return m
+}
+
 // beginAnew declares what any token may of a machine's lost terms. None of their time must count under an earlier one's labels.
 func (d *declarer) beginAnew(ctx context.Context, machine string, l loss) error {
 	latest, known := d.latest(machine)
-	if known && l.end != nil && *l.end <= d.now {
-		last := client.Machine{Name: machine, Term: latest.Term, End: l.end, Streams: l.ended}
-		err := d.tell(ctx, d.archive, client.Declaration{Machines: []client.Machine{last}})
-		if _, refused := lastingRefusal(err); err != nil && !refused { // somebody else may have fed it since
-			return err
-		}
+	amendments := l.amendments.inOrder()
+	if end := l.amendment(&latest).End; end != nil && *end > d.now { // it must not end if the next is refused
+		amendments[len(amendments)-1] = withoutEnds(amendments[len(amendments)-1])
+	}
+	if err := d.restateEntries(ctx, amendments); err != nil {
+		return err
 	}
 	var rest []client.Machine
 	var waiting *int64 // from when the present term's site and labels have held
@@ -366,32 +294,40 @@ func (d *declarer) declarationOf(listed *client.Machine, isFirst bool) client.Ma
 		Labels: map[string]string{}, Streams: map[string]client.Stream{}, End: listed.End,
 	}
 	maps.Copy(m.Labels, listed.Labels)
-	kept := func(t *int64) *int64 {
-		if t == nil || !isFirst {
-			return nil
-		}
-		return new(max(*t, d.expired))
-	}
-	if m.Start = kept(listed.Start); isFirst {
-		m.Since = kept(listed.Since)
+	if isFirst {
+		m.Start, m.Since = d.unexpired(listed.Start), d.unexpired(listed.Since)
 	}
 	latest, _ := d.latest(listed.Name)
 	for metric, s := range listed.Streams {
-		if isUncounted(metric, s) && !isOpenTail(metric, latest.Streams[metric]) { // see restateTails
-			continue
+		if !isUncounted(metric, s) || isOpenTail(metric, latest.Streams[metric]) { // see restateTails
+			m.Streams[metric] = d.streamAsListed(listed, s, isFirst)
 		}
-		s.Start, s.History, s.Waiting, s.GivenUp = kept(cmp.Or(s.History, s.Start, listed.Start)), nil, kept(s.Waiting), nil
-		s.Min, s.Max = new(client.Float(figure(s.Min, -1))), new(client.Float(figure(s.Max, +1)))
-		s.NoHold, s.Interval = s.Hold == 0 && !isFirst, cmp.Or(s.Interval, s.Period)
-		if listed := s.Target; listed != nil {
-			s.Min, s.Max, s.Target = nil, nil, bare(listed)
-			if isFirst { // a later term finds them itself
-				s.Target.LeftOut = listed.LeftOut
-			}
-		}
-		m.Streams[metric] = s
 	}
 	return m
+}
+
+func (d *declarer) unexpired(t *int64) *int64 {
+	if t == nil {
+		return nil
+	}
+	return new(max(*t, d.expired))
+}
+
+// streamAsListed returns the declaration of a term's stream. Only its first has a start.
+func (d *declarer) streamAsListed(term *client.Machine, s client.Stream, isFirst bool) client.Stream {
+	s.Start, s.History, s.Waiting, s.GivenUp = d.unexpired(cmp.Or(s.Start, term.Start)), d.unexpired(s.History), d.unexpired(s.Waiting), nil
+	if !isFirst {
+		s.Start, s.History, s.Waiting = nil, nil, nil
+	}
+	s.Min, s.Max = new(client.Float(figure(s.Min, -1))), new(client.Float(figure(s.Max, +1)))
+	s.NoHold, s.Interval = s.Hold == 0 && !isFirst, cmp.Or(s.Interval, s.Period)
+	if listed := s.Target; listed != nil {
+		s.Min, s.Max, s.Target = nil, nil, bare(listed)
+		if isFirst { // a later term finds them itself
+			s.Target.LeftOut = listed.LeftOut
+		}
+	}
+	return s
 }
 
 // fromItsSince returns the entry for a later term as its machine's first.
@@ -401,7 +337,7 @@ func fromItsSince(m client.Machine) client.Machine {
 	}
 	m.Start = m.Since
 	for metric, s := range m.Streams {
-		s.Start, s.Waiting = new(max(*s.Start, *m.Since)), nil
+		s.Start, s.History, s.Waiting = new(max(*cmp.Or(s.History, s.Start), *m.Since)), nil, nil
 		m.Streams[metric] = s
 	}
 	return m

@@ -140,7 +140,7 @@ func (s *Spool) giveWay(loser *Source) (changed []*Source) {
 		successor := &Source{
 			Counter: client.Counter{Machine: renamed, Metric: old.Metric, Period: old.finestPeriodSince(from), Next: old.Next},
 			Broken:  true, Interval: old.Interval, id: s.nextSource, local: old.local, site: old.site, first: old.Tick(from),
-			double: double, applied: old.applied, Pace: old.Pace, Labels: old.Labels, target: old.target,
+			double: double, applied: old.applied, Pace: old.Pace, Labels: old.Labels, target: old.target, localMetric: old.localMetric,
 		}
 		successor.beginsAtItsPeriod()
 		if old.spare.name == renamed { // the name may have been declared from a later reading than the first

@@ -58,20 +58,23 @@ func originOf(lives []life) int64 {
 	return max(model.Floor(*cmp.Or(stream.History, stream.Start), int64(lives[0].Period)), 1)
 }
 
-// betweenTerms returns the stretches for which a term may yet be begun, or moved back. A stream that has an end of its own begins none.
+// betweenTerms returns the stretches for which a term may yet be begun, or moved back.
 func betweenTerms(lives []life) (spans []span) {
 	for i, l := range lives {
 		if l.after < l.seam {
 			spans = append(spans, span{l.after, l.seam})
 		}
-		if i == len(lives)-1 && l.End == nil && l.end != model.Forever {
-			spans = append(spans, span{l.end, model.Forever})
+		if end := *cmp.Or(l.End, &l.end); i == len(lives)-1 && end != model.Forever && !l.isAsideThatEnded() {
+			spans = append(spans, span{end, model.Forever})
 		}
 	}
 	return spans
 }
 
-// afterOwnEnds returns the stretches in which a stream is not wanted. An end never moves.
+// isAsideThatEnded tells whether an administrator wants no more samples set aside. Any other stream returns with a reading.
+func (l *life) isAsideThatEnded() bool { return l.End != nil && l.Target != nil && l.Target.Aside }
+
+// afterOwnEnds returns the stretches from each end of a stream to the term in which it returns. An end never moves.
 func afterOwnEnds(lives []life) (spans []span) {
 	for i, l := range lives {
 		if l.End == nil {
@@ -89,6 +92,12 @@ func afterOwnEnds(lives []life) (spans []span) {
 // isStranded tells whether an entry is a reading that lies in no term.
 func (s *Source) isStranded(e entry) bool {
 	return !e.isMark() && slices.ContainsFunc(s.between, func(between span) bool { return between.contains(e.time) })
+}
+
+// precedesReturn tells whether an entry lies after an end of its stream, and before the term that has brought that back.
+func (s *Source) precedesReturn(e entry) bool {
+	return !s.isAside() && s.displacedAt(e.last()) == nil &&
+		slices.ContainsFunc(s.unwanted, func(after span) bool { return after.contains(e.last()) && after.until != model.Forever })
 }
 
 // presentLife returns the life by which a source is numbered, and those that it has yet to turn to. That is the life of

@@ -73,7 +73,7 @@ func (s *Spool) chores() (due chores, changed <-chan struct{}) {
 			list = &due.undeclared
 		case source.reach() <= s.horizon:
 			source.outdated, source.retracted, source.ran, source.dueSince = false, nil, nil, 0
-		case source.first == 0 && source.waiting+len(source.retracted) == 0 && !source.isUnconfirmed():
+		case source.first == 0 && source.waiting+len(source.retracted) == 0 && !source.isUnconfirmed() && !source.unlisted:
 			source.outdated = false
 		case source.Start == 0,
 			source.outdated,

@@ -1,6 +1,7 @@
 package spool
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -41,6 +42,8 @@ type Source struct {
 	id uint64
 	// local is the caller's name for the machine, and site is the site at which the spool knows it.
 	local, site string
+	// localMetric is the caller's name for a target, if the archive may have another; see targetnames.go.
+	localMetric string
 	// first is the earliest epoch in which the spool has numbered the source.
 	first int64
 	// claims are the pauses that the archive has not confirmed yet, oldest first. The readings
@@ -126,7 +129,8 @@ type Source struct {
 	// yields says that a target leaves a metric to a stream which somebody else feeds, or to an open tail.
 	yields bool
 	// outdated says that the source's declaration must be looked at again.
-	outdated bool
+	// unlisted says that the archive has lost some of it, or of its machine's.
+	outdated, unlisted bool
 	// undecided holds all entries, until an administrator says that the machine is no double.
 	undecided bool
 	// noticed is the archive's time just after the dispute began.
@@ -184,7 +188,7 @@ type Source struct {
 // Moved tells whether the spool has been given another site, and the source has no epoch there yet.
 func (s *Source) Moved() bool { return s.first == 0 && s.Epoch != 0 }
 
-func (s *Source) name() name { return name{s.local, s.Metric} }
+func (s *Source) name() name { return name{s.local, cmp.Or(s.localMetric, s.Metric)} }
 
 // anchor says that an epoch took seq readings before a slot boundary.
 type anchor struct{ epoch, seq, through int64 }

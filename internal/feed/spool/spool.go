@@ -98,6 +98,13 @@ type Spool struct {
 	isCopy bool
 	// mayLackWrites says that it was a copy or damaged then.
 	mayLackWrites bool
+	// reached is how far the sources had come then.
+	reached int64
+	// stampIsBroken says that a write was missed. The stamp is not mended before mendStampAt.
+	stampIsBroken bool
+	mendStampAt   time.Time
+	// reviewed is cleared when all the remembered listings are to be compared with the archive's.
+	reviewed bool
 	// archiveTime is what the archive said when it was last asked, at askedAt.
 	archiveTime int64
 	askedAt     time.Time

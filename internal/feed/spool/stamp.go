@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/lacuna-archive/lacuna/internal/base/vfs"
+	"github.com/lacuna-archive/lacuna/internal/feed/spool/recordlog"
 )
 
 // The stamp is a file that is never written twice. The spool remembers the time of its last
@@ -32,5 +34,37 @@ func (s *Spool) renewStamp() ([]byte, error) {
 
 // breakStamp records that readings were taken and not spooled, in a way that a full disk allows.
 func (s *Spool) breakStamp() error {
+	s.stampIsBroken = true
 	return errors.Join(os.RemoveAll(filepath.Join(s.cfg.Dir, stampName)), vfs.OS.SyncDir(s.cfg.Dir))
+}
+
+// isSameStamp tells whether the stamp is still the file that was remembered, whatever its status. An inode's number may be
+// given again, so it must be as old too.
+func (s *Spool) isSameStamp(remembered []byte) bool {
+	var inode uint64
+	var changed int64
+	var info unix.Statx_t
+	if _, err := fmt.Sscan(string(remembered), &inode, &changed); err != nil {
+		return false
+	}
+	err := unix.Statx(unix.AT_FDCWD, filepath.Join(s.cfg.Dir, stampName), 0, unix.STATX_INO|unix.STATX_BTIME, &info)
+	return err == nil && info.Ino == inode && info.Btime.Sec*1e9+int64(info.Btime.Nsec) <= changed
+}
+
+// mendStamp stores all that the spool knows after a missed write, so that the next start can trust it.
+func (s *Spool) mendStamp() error {
+	stamp, err := s.renewStamp()
+	if err == nil {
+		changes := []recordlog.Change{{Key: stampKey, Value: stamp}}
+		for _, source := range s.sources {
+			changes = append(changes, sourceChange(source))
+		}
+		err = s.log.Commit(changes)
+	}
+	if err != nil {
+		s.mendStampAt = time.Now().Add(time.Minute)
+		return errors.Join(err, s.breakStamp())
+	}
+	s.stampIsBroken = false
+	return nil
 }

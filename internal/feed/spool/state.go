@@ -22,6 +22,9 @@ type state struct {
 	FedUntil int64 `json:"fed_until,omitzero"`
 	// Board is the hash of the last [Config.Board] that was known.
 	Board string `json:"board,omitempty"`
+	// Setbacks counts the signs that the archive has gone back, or that another has taken its place.
+	Setbacks int   `json:"setbacks,omitzero"`
+	Doubted  doubt `json:"doubted,omitzero"`
 }
 
 func (s *state) encode() []byte {

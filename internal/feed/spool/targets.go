@@ -83,9 +83,14 @@ func (t *Target) declaration() *client.Target {
 	return bare(&t.Target)
 }
 
-// Anonymous returns the target that stands for this one where its machine is not known, and a name for it.
+// Anonymous returns the target that stands for this one where its machine is not known, and a name for it. It may stand
+// for any number, so only the limits of a sample hold.
 func (t *Target) Anonymous() (name string, _ *Target) {
-	anonymous := NewTarget(nil, t.Profile)
+	profile := slices.Clone(t.Profile)
+	for i := range profile {
+		profile[i].TotalMax, profile[i].MaxSeries = nil, 0
+	}
+	anonymous := NewTarget(nil, profile)
 	return fmt.Sprintf("%s%016x", client.TargetPrefix, anonymous.shape), anonymous
 }
 

@@ -15,7 +15,7 @@ import (
 )
 
 // The spool asks for a new term of a machine when its flags have changed, when a stream lacks a hold,
-// when a target is not listed as it is scraped, for a handover, and when a retired machine runs again.
+// when a target is not listed as it is scraped, for a handover, and when a retired machine or stream runs again.
 //
 //  1. It chooses a since that lies after all that it has numbered, and holds back what it takes from then
 //     on. One such fact in the old term would have the new one refused.
@@ -36,6 +36,8 @@ type ask struct {
 	wanted []flags
 	// returned is the slot of a retired machine's first reading after its end, or 0.
 	returned int64
+	// resumed is the same for its streams that have ends of their own, if the term is for nothing else.
+	resumed int64
 	handover
 }
 
@@ -48,7 +50,7 @@ func (d *declarer) beginTerms(ctx context.Context) (asked bool, _ error) {
 	var due, returning []*ask
 	for _, a := range asks {
 		switch {
-		case a.returned != 0:
+		case a.returned != 0 || a.resumed != 0:
 			returning = append(returning, a)
 		case a.changes():
 			due = append(due, a)
@@ -56,15 +58,17 @@ func (d *declarer) beginTerms(ctx context.Context) (asked bool, _ error) {
 			d.settleFlags(a)
 		}
 	}
-	// An administrator's token can bring a machine back from its first reading on.
 	for _, a := range returning {
-		a.entry.Since = &a.returned
+		a.entry.Since = new(cmp.Or(a.returned, a.resumed))
 	}
 	asked = len(due)+len(returning) > 0
 	d.noteAsks(returning)
-	err = d.submitTerms(ctx, returning, true, func(a *ask, _ *client.Error) { due = append(due, a) })
-	if err != nil {
-		return false, err
+	// An administrator's token can bring a machine back from its first reading on. So can any other, if that is still ahead.
+	for _, isPast := range []bool{false, true} {
+		some := slices.DeleteFunc(slices.Clone(returning), func(a *ask) bool { return isPast != (*a.entry.Since <= d.now) })
+		if err := d.submitTerms(ctx, some, isPast, func(a *ask, _ *client.Error) { due = append(due, a) }); err != nil {
+			return false, err
+		}
 	}
 	d.holdBack(due)
 	d.noteAsks(due)
@@ -83,9 +87,10 @@ func (d *declarer) planTerms() ([]*ask, error) {
 		latest, known := d.latest(source.Machine)
 		stream, has := latest.Streams[source.Metric]
 		lacksHold := has && stream.Hold == 0 && stream.End == nil && d.runsNow(source)
+		end, _ := d.endOf(source)
 		switch {
 		case !known || source.double || source.successor != 0 || time.Now().Before(source.askAgain):
-		case source.wantsTerm || lacksHold || latest.End != nil && source.Next > *latest.End || d.runsAgain(source),
+		case source.wantsTerm || lacksHold || end != 0 && source.Next > end || d.runsAgain(source) || d.isWantedAgain(source),
 			d.ranAfterEnd(source) != 0, d.takesOver(source), d.needsTermFor(source):
 			inUse[source.Machine], d.tried[source.Machine] = source, true
 		}
@@ -101,7 +106,12 @@ func (d *declarer) planTerms() ([]*ask, error) {
 	var asks []*ask
 	for _, name := range slices.Sorted(maps.Keys(families)) {
 		latest, _ := d.latest(name)
-		source, returned := inUse[name], returns[name]
+		source, returned := inUse[name], int64(0)
+		for i := 0; i < len(families[name]) && latest.End != nil; i++ {
+			if first := returns[families[name][i].id]; first != 0 {
+				returned = earliest(returned, max(first, *latest.End))
+			}
+		}
 		if returned == 0 && d.runsAgain(source) { // its first reading is due in the next slot
 			returned = max(source.Tick(source.touched.UnixMilli())+int64(source.Period), *latest.End)
 		}
@@ -109,7 +119,9 @@ func (d *declarer) planTerms() ([]*ask, error) {
 			returned = min(returned, max(source.Tick(d.now), *latest.End))
 		}
 		if latest.End == nil || returned != 0 {
-			asks = append(asks, d.planTerm(&latest, source, families[name], returned))
+			a := d.planTerm(&latest, source, families[name], returned)
+			d.planResumption(a, returns)
+			asks = append(asks, a)
 		}
 	}
 	return asks, err
@@ -120,6 +132,30 @@ func (d *declarer) runsAgain(source *Source) bool {
 	latest, _ := d.latest(source.Machine)
 	return d.cfg.OwnMachine && source.wantedPeriod != 0 && latest.End != nil &&
 		*latest.End <= time.Now().UnixMilli()+d.skew
+}
+
+// isWantedAgain tells whether an agent has been started with a stream that was ended while it did not feed that.
+func (d *declarer) isWantedAgain(source *Source) bool {
+	end, isOwn := d.endOf(source)
+	return isOwn && d.cfg.OwnMachine && source.wantedPeriod != 0 && source.Start == 0 && end <= d.now &&
+		(source.Next <= end || source.term == 0)
+}
+
+// planResumption adds to an ask the streams that have run since their own ends.
+func (d *declarer) planResumption(a *ask, returns map[uint64]int64) {
+	isAlone := !a.changes()
+	for i := range a.family {
+		source := &a.family[i]
+		if _, isOwn := d.endOf(source); !isOwn || returns[source.id] == 0 {
+			continue
+		}
+		stream := d.newStream(source)
+		stream.Start, stream.Waiting = nil, nil
+		a.entry.Streams[source.Metric], a.wanted[i].period = stream, source.Period
+		if isAlone {
+			a.resumed = earliest(a.resumed, returns[source.id])
+		}
+	}
 }
 
 // families returns copies of the sources of some machines, by the archive's names for those.
@@ -133,17 +169,18 @@ func (s *Spool) families(wanted func(machine string) bool) map[string][]Source {
 	return families
 }
 
-// firstAfterEnd returns, for each retired machine, the first slot after its end in which it is known to have run.
-func (d *declarer) firstAfterEnd(families map[string][]Source) (map[string]int64, error) {
-	first, ends := map[string]int64{}, map[uint64]int64{}
-	for name, family := range families {
-		latest, _ := d.latest(name)
+// firstAfterEnd returns, by id, the first slot after its end in which each source is known to have run.
+func (d *declarer) firstAfterEnd(families map[string][]Source) (map[uint64]int64, error) {
+	first, ends := map[uint64]int64{}, map[uint64]int64{}
+	for _, family := range families {
 		for _, source := range family {
 			if ran := d.ranAfterEnd(&source); ran != 0 {
-				first[name] = earliest(first[name], ran)
+				first[source.id] = ran
+			} else if d.isWantedAgain(&source) {
+				first[source.id] = source.firstSlotAfter(source.touched)
 			}
-			if latest.End != nil && latest.Streams[source.Metric].End == nil && source.waiting > 0 {
-				ends[source.id] = max(model.Ceil(*latest.End, int64(source.Period)), d.horizon)
+			if end, _ := d.endOf(&source); end != 0 && source.waiting > 0 {
+				ends[source.id] = max(end, d.horizon)
 			}
 		}
 	}
@@ -156,7 +193,7 @@ func (d *declarer) firstAfterEnd(families map[string][]Source) (map[string]int64
 			end, ended := ends[e.source]
 			if source := d.sources[e.source]; ended && e.time >= end && !e.isMark() && !source.isVoid(stored.id, e) &&
 				source.displacedAt(e.time) == nil {
-				first[source.Machine] = earliest(first[source.Machine], source.Tick(e.time))
+				first[source.id] = earliest(first[source.id], source.Tick(e.time))
 			}
 		}
 	}

@@ -84,16 +84,22 @@ func (s *Spool) update(take func(*Tx)) (err error) {
 	if len(tx.before)+len(s.noted) > 0 {
 		err = s.add(slices.Collect(maps.Keys(tx.before)), tx.entries)
 	}
-	stored = err == nil
+	if stored = err == nil; stored && s.stampIsBroken && time.Now().After(s.mendStampAt) {
+		if err := s.mendStamp(); err != nil {
+			s.linkTrouble(err)
+		}
+	}
 	return err
 }
 
-// Each visits the sources that are being numbered, with the caller's name for the machine. It must not change them.
+// Each visits copies of the sources that are being numbered, with the caller's names for the machine and the metric.
 func (s *Spool) Each(visit func(machine string, source *Source)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for name, source := range s.byName {
-		visit(name.machine, source)
+		copied := *source
+		copied.Metric = name.metric
+		visit(name.machine, &copied)
 	}
 }
 
@@ -181,7 +187,9 @@ func (tx *Tx) Pause(s *Source, t int64) {
 // Lose says that a reading was due in every free slot before that of t, and was lost. They are one gap.
 func (tx *Tx) Lose(s *Source, t int64) {
 	if slots := (s.Tick(t) - s.Next) / int64(s.Period); slots > 0 {
-		tx.Ran(s, model.Span{From: s.Next, To: s.Tick(t)})
+		if s.Next+2*s.step().Milliseconds() > tx.spool.reached { // or else the caller ran without it, and it may be retired
+			tx.Ran(s, model.Span{From: s.Next, To: s.Tick(t)})
+		}
 		s.Seq, s.Next = s.Seq+slots, s.Tick(t)
 		tx.Put(s, s.Epoch, s.Seq, s.Next, math.NaN())
 		tx.GiveUp(s, s.Epoch, s.Next)

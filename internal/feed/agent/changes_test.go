@@ -1,0 +1,203 @@
+package agent_test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/feed/feedtest"
+	"github.com/lacuna-archive/lacuna/internal/feed/spool"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+func (s *scraper) amend(entry client.Machine) {
+	s.Helper()
+	entry.Name = "n1"
+	_, err := s.Admin.Declare(s.Context(), client.Declaration{Backdate: true, Machines: []client.Machine{entry}})
+	s.must(err)
+}
+
+func (s *scraper) retire(metric string) {
+	s.Helper()
+	s.amend(client.Machine{Streams: map[string]client.Stream{metric: {End: new(time.Now().UnixMilli())}}})
+}
+
+// reinstall gives the next start a new spool.
+func (s *scraper) reinstall() {
+	s.spool.Drained()
+	s.spool.Stop()
+	s.must(os.RemoveAll(s.dir))
+}
+
+const first, second = `{instance="n1:9000"}`, `{instance="n1:9100"}`
+
+// startTwo has two exporters of one job scraped once, and leaves the first out of the next start.
+func (s *scraper) startTwo() {
+	s.earlierURLs = []string{"http://127.0.0.1:9000"}
+	s.start("jobs", "up")
+	s.scrape("jobs 1")
+	s.earlierURLs = nil
+}
+
+var changes = map[string]func(*scraper){
+	"an exporter that is left out stays a tail, and takes its name back": func(s *scraper) {
+		s.startTwo()
+		s.start("jobs", "up")
+		s.scrape("jobs 2")
+		s.earlierURLs, s.url = []string{s.url}, "http://127.0.0.1:9000"
+		s.start("jobs", "up")
+		s.scrape("jobs 3")
+		s.expectTotalsOf("jobs", first, "1", "?", "3")
+		s.expectTotalsOf("jobs", second, "1", "2", "3")
+		s.expectTotalsOf("up", second, "1", "1", "1")
+	},
+	"an exporter goes on when its sibling is retired": func(s *scraper) {
+		s.startTwo()
+		s.retire("target/node")
+		s.start("jobs", "up")
+		s.scrape("jobs 2", "jobs 3")
+		s.expectTotals("jobs", "2", "2", "3")
+		s.expect("target/node-2", "jobs{} 1", "jobs{} 2", "jobs{} 3")
+	},
+	"a new spool takes an exporter's name from the listing": func(s *scraper) {
+		s.startTwo()
+		s.reinstall()
+		for _, page := range []string{"jobs 2", "jobs 3"} {
+			s.start("jobs", "up")
+			s.scrape(page)
+		}
+		s.earlierURLs = []string{"http://127.0.0.1:9000"}
+		s.start("jobs", "up")
+		s.scrape("jobs 4")
+		s.expectTotalsOf("jobs", first, "1", "?", "?", "4")
+		s.expectTotalsOf("jobs", second, "1", "2", "3", "4")
+		s.expectTotalsOf("up", second, "1", "1", "1", "1")
+	},
+	"a retired stream returns with its flag, and the time between stays complete": func(s *scraper) {
+		s.start("stream", "load")
+		s.scrape("load 1")
+		s.start("load")
+		s.retire("jobs")
+		s.scrape("load 2", "load 3", "load 4")
+		s.start("stream", "load")
+		s.scrape("load 5", "load 6")
+		s.expectTotals("jobs", "7", "-", "-", "-", "7", "7")
+		s.expectTotals("load", "1", "2", "3", "4", "5", "6")
+	},
+	"a retired target returns when its exporter does": func(s *scraper) {
+		s.start("jobs")
+		s.scrape("jobs 1", "")
+		s.retire("target/node")
+		s.scrape("", "", "jobs 5", "jobs 6", "jobs 7")
+		s.expectTotals("jobs", "1", "?", "-", "-", "?", "6", "7")
+		s.expect("target/node/aside", "-", "-", "-", "-", `jobs{instance="n1:9100",job="node"} 5`, "-", "-")
+	},
+	"with an administrator's token, it returns from its first scrape": func(s *scraper) {
+		s.doomArchive()
+		s.start("jobs")
+		s.scrape("jobs 1", "")
+		s.retire("target/node")
+		s.scrape("", "", "jobs 5", "jobs 6")
+		s.expectTotals("jobs", "1", "?", "-", "-", "5", "6")
+	},
+}
+
+func TestChangesLeaveNoTotalWrong(t *testing.T) { playScrapeStories(t, changes) }
+
+var losses = map[string]func(*scraper){
+	"a machine that was declared by hand": func(s *scraper) {
+		backUp, restore := s.doomArchive()
+		s.backUpAnother(backUp)
+		s.amend(client.Machine{
+			Site: "ayr", Labels: map[string]string{"gpu": "a100"}, Streams: map[string]client.Stream{"jobs": {Period: scrapePeriod, Hold: scrapePeriod}},
+		})
+		s.start("stream", "load")
+		s.scrape("load 1", "load 2")
+		restore()
+		s.scrape("load 3")
+		s.vouch()
+		s.expectTotalsOf("jobs", `{gpu="a100"}`, "7", "7", "7")
+	},
+	"a stream and a target from before a move": func(s *scraper) {
+		backUp, restore := s.doomArchive()
+		s.start("load")
+		s.scrape("load 1")
+		backUp()
+		s.start("stream", "load", "up")
+		s.scrape("load 2", "load 3")
+		s.flags = func(cfg *spool.Config) { cfg.Site = "troon" }
+		s.start("stream", "load", "up")
+		s.scrape("load 4", "load 5")
+		restore()
+		s.scrape("load 6")
+		s.vouch()
+		s.expectTotalsOf("jobs", `{site="ayr"}`, "-", "7", "7", "-", "-", "-")
+		s.expectTotalsOf("up", `{site="ayr"}`, "-", "1", "1", "-", "-", "-")
+	},
+	"a stream that series have replaced": func(s *scraper) {
+		backUp, restore := s.doomArchive()
+		s.start("load")
+		s.scrape("load 1")
+		backUp()
+		s.start("stream", "load")
+		s.scrape("load 2", "load 3")
+		s.start("load", "jobs")
+		s.scrape("jobs 4", "jobs 5")
+		restore()
+		s.scrape("jobs 6")
+		s.vouch()
+		s.expectTotals("jobs", "-", "7", "7", "4", "5", "6")
+	},
+	"an end and a history": func(s *scraper) {
+		backUp, restore := s.doomArchive()
+		s.times = []int64{s.nextTick() - 2*scrapePeriod}
+		s.start("stream", "load")
+		s.scrape("load 1")
+		backUp()
+		s.amend(client.Machine{Streams: map[string]client.Stream{
+			"jobs": {History: new(model.Floor(s.times[0], scrapePeriod)), End: new(time.Now().UnixMilli())},
+		}})
+		s.start("load")
+		s.scrape("load 2")
+		restore()
+		s.scrape("load 3")
+		s.vouch()
+		s.expectTotals("jobs", "?", "7", "-", "-")
+	},
+	"readings from before a change of permissions": func(s *scraper) {
+		backUp, restore := s.doomArchive()
+		s.start("load")
+		s.scrape("load 1")
+		backUp()
+		s.scrape("load 2")
+		restore()
+		s.spool.Stop()
+		stamp := filepath.Join(s.dir, "stamp")
+		var before, after unix.Stat_t
+		s.must(unix.Stat(stamp, &before))
+		for after = before; after.Ctim == before.Ctim; {
+			s.must(errors.Join(os.Chmod(stamp, 0o400), unix.Stat(stamp, &after)))
+		}
+		s.start("load")
+		s.scrape("load 3")
+		s.vouch()
+		s.expectTotals("load", "1", "2", "3")
+	},
+}
+
+// backUpAnother makes a backup that lacks the agent's machine.
+func (s *scraper) backUpAnother(backUp func()) {
+	_, err := s.Admin.Declare(s.Context(), client.Declaration{Machines: []client.Machine{
+		{Name: "other", Site: "troon", Streams: map[string]client.Stream{"other": {Period: scrapePeriod}}},
+	}})
+	s.must(err)
+	s.spool = feedtest.Forward(s, spool.Config{Dir: s.TempDir()}, s.Writer)
+	backUp()
+}
+
+func TestARestoreGetsBackWhatCameAfterItsBackup(t *testing.T) { playScrapeStories(t, losses) }
