@@ -20,6 +20,9 @@ type Cluster struct {
 	// were declared after it. Questions about it are refused as expired too.
 	Unconfirmed []Span  `json:"unconfirmed,omitempty"`
 	Lineage     Lineage `json:"lineage,omitzero"`
+	// Series and Break are those of a [Receipt]. While both stay the same, the archive has not gone back to old disks.
+	Series string `json:"series,omitempty"`
+	Break  int64  `json:"break,omitzero"`
 	// Waits has the sites whose producers wait for a restore.
 	Waits []Wait `json:"waits,omitempty"`
 	// FormerHolds says that the archive keeps [Stream.FormerHold] and [Machine.Unaware]. It does not while some node

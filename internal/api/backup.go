@@ -8,20 +8,29 @@ import (
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
-func (s *server) outlines(w http.ResponseWriter, r *http.Request) error {
+// backupSelection reads one whose times are plain numbers, as a program gives them. Those may lie in early 1970.
+func backupSelection(r *http.Request) (wire.Selection, error) {
 	v, err := urlParameters(r)
 	if err != nil {
-		return err
+		return wire.Selection{}, err
 	}
-	if err := wire.CheckParameters(v, "metric", "match", "from", "to"); err != nil {
-		return err
+	if err := wire.CheckParameters(v, "metric", "match", "from", "to", "scrapes"); err != nil {
+		return wire.Selection{}, err
 	}
 	from, errFrom := strconv.ParseInt(v.Get("from"), 10, 64)
 	to, errTo := strconv.ParseInt(v.Get("to"), 10, 64)
 	if v.Get("metric") == "" || errFrom != nil || errTo != nil {
-		return wire.Invalidf("give a metric, and from and to in Unix milliseconds")
+		return wire.Selection{}, wire.Invalidf("give a metric, and from and to in Unix milliseconds")
 	}
-	outlines, err := s.Queries.Outlines(query.AsStored(r.Context()), asker(r), wire.Selection{Metric: v.Get("metric"), Match: v.Get("match"), From: from, To: to})
+	return wire.Selection{Metric: v.Get("metric"), Match: v.Get("match"), From: from, To: to, Scrapes: v.Get("scrapes") == "true"}, nil
+}
+
+func (s *server) outlines(w http.ResponseWriter, r *http.Request) error {
+	selection, err := backupSelection(r)
+	if err != nil {
+		return err
+	}
+	outlines, err := s.Queries.Outlines(query.AsStored(r.Context()), asker(r), selection)
 	if err != nil {
 		return err
 	}
@@ -30,11 +39,7 @@ func (s *server) outlines(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (s *server) backupReadings(w http.ResponseWriter, r *http.Request) error {
-	v, err := urlParameters(r)
-	if err != nil {
-		return err
-	}
-	selection, err := wire.ParseSelection(v, s.Keeper.Now())
+	selection, err := backupSelection(r)
 	if err != nil {
 		return err
 	}

@@ -1382,6 +1382,8 @@ components:
         warnings: {allOf: [{$ref: "#/components/schemas/Names"}], description: "What an operator should act on."}
         corrections: {type: boolean, description: The archive keeps lists of corrections. It does not until all its nodes are upgraded.}
         former_holds: {type: boolean, description: "The archive keeps former_hold and unaware. It does not until all its nodes are upgraded."}
+        series: {type: string, description: "That of the archive's receipts. It changes with --trust-disk."}
+        break: {type: integer, description: "The last time at which the nodes may have gone back to old disks, as when all were rebooted."}
         cell_label: {type: string, description: "The label that chooses a machine's cell, if there are cells."}
         cells:
           type: array

@@ -136,8 +136,8 @@ func (c *Connection) checkOneArchive(ctx context.Context) error {
 }
 
 // checkReplaces refuses to put a backup in the place of one whose archive it knows nothing of. That may be all that is
-// left of a lost cluster, whose address a new one has taken. A restore of it may have stopped half way, until somebody vouches.
-func checkReplaces(fresh io.ReaderAt, name string, cluster *client.Cluster) error {
+// left of a lost cluster, whose address a new one has taken. Nor may the old file have anything that the new one lacks.
+func checkReplaces(ctx context.Context, fresh io.ReaderAt, name string, cluster *client.Cluster) error {
 	file, err := os.Open(name)
 	if errors.Is(err, os.ErrNotExist) {
 		return nil
@@ -147,16 +147,20 @@ func checkReplaces(fresh io.ReaderAt, name string, cluster *client.Cluster) erro
 	defer file.Close()
 	header, err := backup.ReadHeader(io.NewSectionReader(fresh, 0, math.MaxInt64))
 	switch old, unreadable := backup.ReadHeader(file); {
-	case err != nil || unreadable != nil:
+	case err != nil:
 		return err
-	case !header.Continues(&old, cluster.Lineage):
+	case unreadable == nil && !header.Continues(&old, cluster.Lineage):
 		return fmt.Errorf("%s is a backup of another archive, which was not restored into this one: "+
 			"check --url, choose another name, or remove it", name)
 	case len(cluster.Unconfirmed) > 0 && old.Machines > 0 && !header.SameArchive(&old):
 		return fmt.Errorf("%s is a backup of another archive, and nobody has vouched for the restore into this one: "+
 			"finish that and run lacuna machines vouch, or choose another name", name)
 	}
-	return nil
+	err = backup.CheckReplaces(ctx, io.NewSectionReader(file, 0, math.MaxInt64), fresh)
+	if errors.As(err, new(*backup.Lack)) {
+		return fmt.Errorf("%s has %s, which the archive lacks: restore it first, choose another name, or remove it", name, printable(err.Error()))
+	}
+	return err
 }
 
 // writeWhole makes a backup appear under its name only once it is whole and durable.
@@ -173,7 +177,7 @@ func writeWhole(ctx context.Context, archive *client.Client, name string, write 
 	if err := write(file); err != nil {
 		return err
 	}
-	if err := checkReplaces(file, name, before); err != nil {
+	if err := checkReplaces(ctx, file, name, before); err != nil {
 		return err
 	}
 	if err := file.CloseAtomicallyReplace(); err != nil {

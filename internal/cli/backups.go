@@ -138,6 +138,10 @@ func (c *backupsPruneCmd) Run(ctx context.Context, console *Console) error {
 	if !c.Yes {
 		removed, kept = "Would remove", "keep"
 	}
+	for _, night := range pruned.Needed {
+		fmt.Fprintf(console.Out, "KEPT %s, since no later night can replace it: the last %s. To let it go, restore it or run lacuna backup --repair, "+
+			"and back up again. To give it up, add --drop %[1]s.\n", night.Name, printable(night.Why))
+	}
 	for _, name := range pruned.Removed {
 		fmt.Fprintf(console.Out, "%s %s.\n", removed, name)
 	}

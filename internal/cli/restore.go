@@ -19,7 +19,7 @@ import (
 
 type restoreCmd struct {
 	Files        []string `arg:"" name:"place" help:"The backups to read, in any order: files, folders, s3://BUCKET/PREFIX, or - for standard input. The newest is restored first."`
-	Night        []string `placeholder:"NAME" help:"Of a folder or a bucket, take the last night whose name begins like this, such as 2027-01-05. Default: the last of all."`
+	Night        []string `placeholder:"NAME" help:"Of a folder or a bucket, take the last night whose name begins like this, such as 2027-01-05. Default: the last of all, and earlier ones with what it lacks."`
 	WithTokens   bool     `help:"Restore the newest backup's tokens too. Those that were revoked after it work again."`
 	Check        bool     `help:"Only verify that the backups are whole. This needs no archive."`
 	Merge        bool     `help:"Restore even into an archive that has machines already, such as those of its agents. This cannot be undone."`
@@ -112,27 +112,6 @@ func (c *restoreCmd) Run(ctx context.Context, console *Console) error {
 			"keep the backup", cluster.Retention)
 	}
 	return nil
-}
-
-// verifiedNights returns the chosen nights of a place, once every byte of them has been read.
-func (c *restoreCmd) verifiedNights(ctx context.Context, place string, console *Console) (files []backupFile, _ error) {
-	shelf, all, err := (&shelfArgument{place, c.s3Flags}).read(ctx)
-	if err != nil {
-		return nil, err
-	}
-	beginnings := c.Night
-	if len(beginnings) == 0 {
-		beginnings = []string{""}
-	}
-	var nights []backup.Night
-	for _, beginning := range beginnings {
-		night, err := all.Pick(beginning)
-		if err != nil {
-			return nil, fmt.Errorf("%s: %w", place, err)
-		}
-		nights, files = append(nights, night), append(files, backupFile{name: night.Name, began: night.Began, shelf: shelf, night: &night})
-	}
-	return files, verifyNights(ctx, shelf, nights, console.Out)
 }
 
 // verify finds a damaged file before anything is changed, and learns its time. A pipe can be read only once.

@@ -154,7 +154,7 @@ func (n *Node) Cluster(ctx context.Context) *wire.Cluster {
 	}
 	c := &wire.Cluster{Nodes: make([]wire.Node, len(members)), Shards: []wire.Shard{}, Horizon: max(snapshot.Horizon, 0)}
 	c.Forgotten, c.Unconfirmed, c.Lineage = snapshot.Forgotten(), snapshot.Unconfirmed(), snapshot.Lineage()
-	c.FormerHolds = true
+	c.FormerHolds, c.Series, c.Break = true, snapshot.ReceiptSeries(), n.keeper.LastBreak()
 	if snapshot.ID != "" {
 		c.Retention = placement.SpellRetention(snapshot.KeptFor())
 	}

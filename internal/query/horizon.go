@@ -15,5 +15,8 @@ func (p *plan) horizon(ctx context.Context) int64 {
 	if ctx.Value(producer{}) != nil {
 		return p.snapshot.Horizon
 	}
+	if ctx.Value(backup{}) != nil && len(p.selected) > 0 { // it asks for targets by their own names
+		return p.snapshot.HorizonOfAll(p.selected, nil)
+	}
 	return p.snapshot.HorizonOfAll(p.selected, p.targets)
 }

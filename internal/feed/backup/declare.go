@@ -198,7 +198,7 @@ func (r *restorer) place(ctx context.Context, step wire.Restore, machines ...pla
 		if !r.known[m.name()] {
 			step.Terms = wire.TermsAgree
 		}
-		if !r.own {
+		if !r.own || m.as != m.name() {
 			step.Identities[m.as] = r.identities(m.terms)
 		}
 		entries = append(entries, r.entries(m)...)

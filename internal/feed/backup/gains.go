@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/binary"
@@ -62,7 +63,20 @@ func (u *update) fetch(ctx context.Context, changes []*change) ([]dayRef, error)
 		}
 	}
 	written, fetched := make([][]dayRef, len(days)), make([]atomic.Int64, len(changes))
-	err := inParallel(ctx, len(days), func(ctx context.Context, i int) error {
+	lacksSome := func() bool {
+		for i, c := range changes {
+			if len(c.wanted) > 0 && fetched[i].Load() != c.expected {
+				return true
+			}
+		}
+		return false
+	}
+	// The last day comes first, since a source may have paused for decades before its first reading.
+	err := inParallel(ctx, len(days), func(ctx context.Context, back int) error {
+		i := len(days) - 1 - back
+		if !lacksSome() {
+			return nil
+		}
 		u.turns <- struct{}{}
 		defer func() { <-u.turns }()
 		d := dayWriter{update: u, next: dayRef{Day: days[i]}}
@@ -126,8 +140,8 @@ func (d *dayWriter) copyDay(ctx context.Context, changes []*change, fetched []at
 }
 
 // stream leaves the expiry of a day to the next pass.
-func (d *dayWriter) stream(ctx context.Context, s client.Selection, each func(*client.SourceReadings) error) (*client.Readings, error) {
-	totals, err := d.client.StreamBackupReadings(ctx, s, each)
+func (u *update) stream(ctx context.Context, s client.Selection, each func(*client.SourceReadings) error) (*client.Readings, error) {
+	totals, err := u.client.StreamBackupReadings(ctx, s, each)
 	return totals, asChange(err)
 }
 
@@ -210,4 +224,34 @@ func (s Shelf) getRecords(ctx context.Context, r ref) (records []record, _ error
 		records = append(records, record{in.Uvarint(), in.Sized()})
 	}
 	return records, cmp.Or(err, in.Err())
+}
+
+// decodeRuns passes on the readings of some records of one source, even if there are none.
+func decodeRuns(records [][]byte, each func([]client.StoredRun) error) error {
+	// An empty record makes the decoder pass on a source without readings too.
+	stream := client.AppendReadingsEnd(client.AppendSourceReadings(slices.Concat(records...), new(client.SourceReadings)), new(client.Readings))
+	_, err := client.DecodeReadings(bytes.NewReader(stream), func(s *client.SourceReadings) error { return each(s.Runs) })
+	return err
+}
+
+// readRuns passes on the readings of an object, source by source.
+func (s Shelf) readRuns(ctx context.Context, d dayRef, each func(id uint64, runs []client.StoredRun)) error {
+	records, err := s.getRecords(ctx, d.ref)
+	for i := 0; i < len(records) && err == nil; i++ {
+		err = decodeRuns([][]byte{records[i].bytes}, func(runs []client.StoredRun) error {
+			each(records[i].id, runs)
+			return nil
+		})
+	}
+	return err
+}
+
+// readDay is readRuns with the names that a group has for the machines.
+func (s Shelf) readDay(ctx context.Context, g *group, d dayRef, each func(machine string, runs []client.StoredRun)) error {
+	machines := g.machinesByID()
+	return s.readRuns(ctx, d, func(id uint64, runs []client.StoredRun) {
+		if machine, listed := machines[id]; listed {
+			each(machine, runs)
+		}
+	})
 }

@@ -92,7 +92,9 @@ func (t *target) learn(listing *client.Listing, archive string) {
 // format names no archive, so it may be of any that this one has had to do with.
 func (r *restorer) homes(m terms) (names []string) {
 	ids := append(r.identities(m), m.identityIn(""))
-	if r.header.archive() == "" {
+	if own := m.identityIn(r.header.archive()); r.own && len(r.target.holders[own]) > 0 {
+		ids = []string{own} // both parts of a machine that was split before the backup have its other identities
+	} else if r.header.archive() == "" {
 		for _, archive := range append([]string{r.lineage.ID}, r.lineage.RestoredFrom...) {
 			ids = append(ids, m.identityIn(archive))
 		}

@@ -1,9 +1,11 @@
 package backup
 
 import (
+	"context"
 	"slices"
 	"time"
 
+	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -70,4 +72,63 @@ func (m *month) appendHoles(holes []model.Hole, source *wire.Outline, after int6
 
 func (g *group) nameOf(source *wire.Outline) sourceName {
 	return sourceName{source.Machine, g.Metric, source.Term}
+}
+
+func (m *month) readingsOf(day int64) (readings int64) {
+	for _, d := range m.Days {
+		if d.Day == day {
+			readings += d.Readings
+		}
+	}
+	return readings
+}
+
+// monthAt returns the month that begins at some time, or zero.
+func (g *group) monthAt(from int64) monthRef {
+	if i := slices.IndexFunc(g.Months, func(m monthRef) bool { return m.From == from }); i >= 0 {
+		return g.Months[i]
+	}
+	return monthRef{}
+}
+
+func (g *group) machinesByID() map[uint64]string {
+	machines := make(map[uint64]string, len(g.Sources))
+	for _, source := range g.Sources {
+		machines[source.ID] = source.Machine
+	}
+	return machines
+}
+
+// renames tells whether some later sources have one of the group's ids under another name.
+func (g *group) renames(later []wire.Outline) bool {
+	machines := g.machinesByID()
+	return slices.ContainsFunc(later, func(o wire.Outline) bool { return machines[o.ID] != "" && machines[o.ID] != o.Machine })
+}
+
+// openNight is a night whose indexes have been read as far as its groups.
+type openNight struct {
+	Night
+	contents *contents
+	entries  []client.Machine
+	groups   []*group
+	snapshot *snapshot
+}
+
+func (s Shelf) open(ctx context.Context, night Night) (_ *openNight, err error) {
+	o := &openNight{Night: night}
+	if o.contents, err = getJSON[contents](ctx, s, night.Contents); err != nil {
+		return nil, err
+	}
+	for _, ref := range o.contents.Machines {
+		some, err := getJSON[[]client.Machine](ctx, s, ref)
+		if err != nil {
+			return nil, err
+		}
+		o.entries = append(o.entries, *some...)
+	}
+	o.snapshot, o.groups = snapshotOf(&o.contents.Header, o.entries), make([]*group, len(o.contents.Groups))
+	return o, inParallel(ctx, len(o.groups), func(ctx context.Context, i int) (err error) {
+		o.groups[i], err = getJSON[group](ctx, s, o.contents.Groups[i])
+		return err
+	})
 }

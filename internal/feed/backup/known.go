@@ -44,11 +44,7 @@ func (r *restorer) placeKnown(ctx context.Context, m terms, homes []string) erro
 			return err
 		}
 	}
-	if r.own { // the readings find their terms by their time
-		r.direct(whole)
-		return nil
-	}
-	if alone && !dropped {
+	if alone && !dropped && !r.own {
 		if err := r.putBefore(ctx, whole); err != nil && !disagrees(err) {
 			return err
 		}
@@ -130,6 +126,10 @@ func (r *restorer) placeTerm(ctx context.Context, term client.Machine, homes []s
 			return m.as, err
 		}
 	}
+	if r.own && r.target.machines[homes[0]].at(sinceOf(&term)) == nil { // it has expired
+		r.direct(placed{terms{term}, homes[0]})
+		return homes[0], nil
+	}
 	if r.wasPlanned(term) {
 		r.leaveOut(term, homes[0])
 		return homes[0], nil
@@ -151,7 +151,7 @@ func (r *restorer) leaveOut(term client.Machine, home string) {
 }
 
 // isAlike tells whether two terms have the same site and labels, and the streams that both have the same periods, holds and targets.
-func isAlike(a, b *client.Machine) bool {
+func isAlike(a, b *wire.Machine) bool {
 	for metric, s := range a.Streams {
 		other, shared := b.Streams[metric]
 		if shared && (s.Period != other.Period || s.Hold != other.Hold || !s.Target.AnswersAs(other.Target)) {

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"path"
 	"slices"
 	"strings"
 	"sync"
@@ -47,12 +48,20 @@ type nightWriter struct {
 	// turns bounds the days that are being read.
 	turns          chan struct{}
 	objects, added atomic.Int64
+	// roots were there at the claim, and reported has the damaged objects that they name.
+	roots    map[string]int64
+	reported map[string]bool
+	// doubted has a pass compare all that it takes over with the archive.
+	doubted bool
+
+	mu      sync.Mutex
+	damaged map[string]bool
 }
 
 // WriteNight adds a night to a shelf. It holds what [Write] would, but only what the archive's last night lacks is read and written.
 func (o Copier) WriteNight(ctx context.Context, c *client.Client, shelf Shelf, progress Progress) (Night, error) {
 	began := time.Now()
-	w := &nightWriter{Copier: o, client: c, shelf: shelf, progress: progress, turns: make(chan struct{}, workers)}
+	w := &nightWriter{Copier: o, client: c, shelf: shelf, progress: progress, turns: make(chan struct{}, workers), damaged: map[string]bool{}}
 	w.night = Night{Format: nightFormat, Name: began.UTC().Format(nameLayout) + "-" + strings.ToLower(rand.Text()[:8]), Began: began.UnixMilli()}
 	w.packer, _ = zstd.NewWriter(nil, zstd.WithEncoderConcurrency(workers), zstd.WithWindowSize(1<<20)) // the options are valid
 	before, err := c.CurrentCluster(ctx)
@@ -73,7 +82,14 @@ func (o Copier) WriteNight(ctx context.Context, c *client.Client, shelf Shelf, p
 	if err := w.copyAll(ctx, before, &all); err != nil {
 		return Night{}, err
 	}
-	return w.night, w.finish(ctx)
+	w.night.Damaged = slices.Sorted(maps.Keys(w.damaged))
+	if err := w.finish(ctx); err != nil {
+		return Night{}, err
+	}
+	if overtaken, err := w.isOvertaken(ctx); !overtaken {
+		return w.night, err
+	}
+	return Copier{Tokens: o.Tokens}.WriteNight(ctx, c, shelf, progress)
 }
 
 // remove does what a later prune would do otherwise.
@@ -96,7 +112,11 @@ func (w *nightWriter) claim(ctx context.Context, cluster *client.Cluster) error 
 		}
 		var used, continued bool
 		w.base, w.night.Serial = Night{}, 1
+		w.roots, w.reported = nights.roots, map[string]bool{}
 		for _, night := range nights.Finished {
+			for _, name := range night.Damaged {
+				w.reported[name] = true
+			}
 			if night.Machines > 0 {
 				used, continued = true, continued || header.Continues(night.header(), cluster.Lineage)
 			}
@@ -179,12 +199,12 @@ func (w *nightWriter) readBase(ctx context.Context) (machines []ref, groups []st
 	}
 	base, err := getJSON[contents](ctx, w.shelf, w.base.Contents)
 	if err != nil {
-		return nil, nil, unlessDamage(err)
+		return nil, nil, w.noteDamage(err)
 	}
 	for _, r := range base.Machines {
 		if _, err := w.shelf.get(ctx, r); err == nil {
 			machines = append(machines, r)
-		} else if !isDamage(err) {
+		} else if w.noteDamage(err) != nil {
 			return nil, nil, err
 		}
 	}
@@ -192,7 +212,7 @@ func (w *nightWriter) readBase(ctx context.Context) (machines []ref, groups []st
 	err = inParallel(ctx, len(groups), func(ctx context.Context, i int) error {
 		g, err := getJSON[group](ctx, w.shelf, base.Groups[i])
 		groups[i] = storedGroup{g, base.Groups[i]}
-		return unlessDamage(err)
+		return w.noteDamage(err)
 	})
 	return machines, slices.DeleteFunc(groups, func(g storedGroup) bool { return g.group == nil }), err
 }
@@ -205,7 +225,7 @@ func unlessDamage(err error) error {
 }
 
 // look lists the objects of the last two months, and of two others in turn. So what is lost is copied again before long,
-// at a cost that does not grow with the years.
+// at a cost that does not grow with the years. It adds the months in which another night has found damage.
 func (w *nightWriter) look(ctx context.Context, groups []storedGroup) (err error) {
 	var months []int64
 	for _, g := range groups {
@@ -215,11 +235,16 @@ func (w *nightWriter) look(ctx context.Context, groups []storedGroup) (err error
 	}
 	slices.Sort(months)
 	months = slices.Compact(months)
-	if older := int64(len(months) - 2); older > 2 {
-		months = append(months[older:], months[2*w.night.Serial%older], months[(2*w.night.Serial+1)%older])
+	harmed := map[string]bool{}
+	for name := range w.reported {
+		harmed[path.Dir(name)] = true
 	}
 	w.looked = map[int64]map[string]int64{}
-	for _, month := range months {
+	for i, month := range months {
+		at, older := int64(i), int64(len(months)-2)
+		if at < older && at != 2*w.night.Serial%older && at != (2*w.night.Serial+1)%older && !harmed[monthFolder(month)] {
+			continue
+		}
 		if w.looked[month], err = w.shelf.List(ctx, monthFolder(month)); err != nil {
 			return err
 		}
@@ -242,7 +267,9 @@ func (w *nightWriter) copyAll(ctx context.Context, before *client.Cluster, all *
 	if err != nil {
 		return err
 	}
+	w.doubted = w.Repair || w.base.Break == 0 || w.base.precedesBreak(lister.kept)
 	for round := 1; ; round++ {
+		w.night.Series, w.night.Break = lister.kept.Series, lister.kept.Break
 		earlier := inventoryOf(listing)
 		updates := w.planUpdates(groups, earlier, lister.kept)
 		if err := w.runUpdates(ctx, updates, int64(len(earlier.lives))); err != nil {
@@ -252,6 +279,9 @@ func (w *nightWriter) copyAll(ctx context.Context, before *client.Cluster, all *
 			return err
 		}
 		groups, err = settle(updates, earlier, inventoryOf(listing), lister.kept)
+		if w.night.precedesBreak(lister.kept) && w.night.Series != "" && lister.kept.Series != "" {
+			w.doubted, err = true, errors.New("the nodes have been rebooted meanwhile")
+		}
 		if err == nil {
 			break
 		} else if round == rounds {

@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"bytes"
 	"context"
 	"maps"
 	"slices"
@@ -16,13 +15,13 @@ func (o Options) RestoreNight(ctx context.Context, c *client.Client, shelf Shelf
 	if err := o.check(); err != nil {
 		return Restored{}, err
 	}
-	all, err := getJSON[contents](ctx, shelf, night.Contents)
+	all, err := shelf.open(ctx, night)
 	if err != nil {
 		return Restored{}, err
 	}
 	// No source is done before the last month, so progress goes by the share of the bytes.
 	var done int64
-	r := nightRestorer{o.newRestorer(c, &all.Header, func(int64) {}), shelf, func(bytes int64) {
+	r := nightRestorer{o.newRestorer(c, &all.contents.Header, func(int64) {}), shelf, func(bytes int64) {
 		done += bytes
 		progress(int64(float64(night.Sources)*float64(done)/float64(night.Bytes)), night.Sources)
 	}}
@@ -30,7 +29,7 @@ func (o Options) RestoreNight(ctx context.Context, c *client.Client, shelf Shelf
 	if err = r.restoreNight(ctx, all); err == nil {
 		progress(night.Sources, night.Sources)
 	}
-	return r.outcome(&Totals{Sources: night.Sources, Readings: night.Readings}, err)
+	return r.outcome(ctx, &Totals{Sources: night.Sources, Readings: night.Readings}, err)
 }
 
 type nightRestorer struct {
@@ -52,29 +51,13 @@ type monthRestore struct {
 	month *month
 }
 
-func (r *nightRestorer) restoreNight(ctx context.Context, all *contents) error {
-	var machines []client.Machine
-	for _, ref := range all.Machines {
-		some, err := getJSON[[]client.Machine](ctx, r.shelf, ref)
-		if err != nil {
-			return err
-		}
-		machines = append(machines, *some...)
-	}
-	groups := make([]groupRestore, len(all.Groups))
-	err := inParallel(ctx, len(groups), func(ctx context.Context, i int) (err error) {
-		groups[i].group, err = getJSON[group](ctx, r.shelf, all.Groups[i])
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	if err := r.begin(ctx, machines); err != nil {
+func (r *nightRestorer) restoreNight(ctx context.Context, night *openNight) error {
+	if err := r.begin(ctx, night.entries); err != nil {
 		return err
 	}
 	months := map[int64][]monthRestore{}
-	for i := range groups {
-		g := &groups[i]
+	for _, group := range night.groups {
+		g := &groupRestore{group: group}
 		for _, source := range g.Sources {
 			g.cutters = append(g.cutters, cutter{name: g.nameOf(&source), life: r.lives[g.nameOf(&source)], horizon: g.Horizon})
 		}
@@ -143,16 +126,13 @@ func (r *nightRestorer) restoreReadings(ctx context.Context, m *monthRestore) (e
 
 // cut passes on the next piece of each source that has one.
 func (m *monthRestore) cut(records map[uint64][][]byte, add func(piece) error) error {
-	// An empty record makes the decoder pass on a source without readings too.
-	end := client.AppendReadingsEnd(client.AppendSourceReadings(nil, new(client.SourceReadings)), new(client.Readings))
 	for i, source := range m.Sources {
 		holes := m.month.appendHoles(nil, &source, m.Horizon)
 		if m.From == model.Forever {
 			holes = append(holes, source.LastHole())
 		}
-		stream := append(slices.Concat(records[source.ID]...), end...)
-		_, err := client.DecodeReadings(bytes.NewReader(stream), func(s *client.SourceReadings) error {
-			if p, found := m.cutters[i].next(holes, s.Runs); found {
+		err := decodeRuns(records[source.ID], func(runs []client.StoredRun) error {
+			if p, found := m.cutters[i].next(holes, runs); found {
 				return add(p)
 			}
 			return nil

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/wire"
@@ -66,24 +65,23 @@ func (r *restorer) suspectTime(ctx context.Context, m terms, homes []string) (st
 		if err != nil {
 			return "", err
 		} else if len(spans) > 0 {
-			spell := func(t int64) string { return time.UnixMilli(t).UTC().Format(time.RFC3339) }
 			return fmt.Sprintf("a reset has dropped facts of %s, and the archive has some from %s to %s",
-				spans[0].Metric, spell(spans[0].From), spell(spans[0].To)), nil
+				spans[0].Metric, spellTime(spans[0].From), spellTime(spans[0].To)), nil
 		}
 	}
 	return "", nil
 }
 
 // bringsTerm tells whether a machine of the backup has a term that changes what the archive has for its time. One that was
-// only planned is no news if this backup, or a later one, has been restored.
+// only planned is no news if this backup, or a later one, has been restored. Nor is one that has expired from its own archive.
 func (r *restorer) bringsTerm(m terms, homes []string) bool {
-	seen := slices.ContainsFunc(r.lineage.Histories, func(h wire.Coverage) bool {
+	seen := r.own || slices.ContainsFunc(r.lineage.Histories, func(h wire.Coverage) bool {
 		return h.Newest.Archive == r.header.archive() && h.Newest.Began >= r.header.Began
 	})
-	return !r.own && slices.ContainsFunc(m, func(term client.Machine) bool {
+	return slices.ContainsFunc(m, func(term client.Machine) bool {
 		return (!seen || !r.wasPlanned(term)) && !slices.ContainsFunc(homes, func(home string) bool {
 			has := r.target.machines[home].at(sinceOf(&term))
-			return has != nil && isAlike(has, &term)
+			return has == nil && r.own || has != nil && isAlike(has, &term)
 		})
 	})
 }

@@ -25,6 +25,8 @@ type Policy struct {
 // Pruned is what a prune removes.
 type Pruned struct {
 	Kept, Removed []string
+	// Needed has those that are kept whatever the policy says.
+	Needed []Needed
 	// Objects and Bytes include what interrupted backups and prunes have left.
 	Objects, Bytes int64
 }
@@ -54,12 +56,8 @@ func (p Policy) split(all Nights) (kept []Night, removed []string, _ error) {
 		if slices.Contains(p.Drop, night.Name) {
 			continue
 		}
-		// A lost archive's last night may be all that is left of it, until somebody has vouched for its restore.
-		replaced := night.Machines == 0 || slices.ContainsFunc(kept, func(later Night) bool {
-			return later.header().SameArchive(night.header()) || !later.Unvouched && slices.Contains(later.Archives, night.header().archive())
-		})
 		daily, monthly := isLastOf(days, time.DateOnly, p.Daily, night), isLastOf(months, "2006-01", p.Monthly, night)
-		if len(kept) < p.Last || daily || monthly || !replaced || max(p.Last, p.Daily, p.Monthly) == 0 {
+		if len(kept) < p.Last || daily || monthly || awaitsVouch(night, kept) || max(p.Last, p.Daily, p.Monthly) == 0 {
 			kept = append(kept, night)
 		} else {
 			removed = append(removed, night.Name)
@@ -72,6 +70,13 @@ func (p Policy) split(all Nights) (kept []Night, removed []string, _ error) {
 	}
 	slices.Sort(removed)
 	return kept, slices.Compact(removed), nil
+}
+
+// awaitsVouch tells whether a night is the last of a lost archive, for whose restore none of some later ones has a vouch.
+func awaitsVouch(night Night, later []Night) bool {
+	return night.Machines > 0 && !slices.ContainsFunc(later, func(l Night) bool {
+		return l.header().SameArchive(night.header()) || !l.Unvouched && slices.Contains(l.Archives, night.header().archive())
+	})
 }
 
 // Prune removes nights, and all that the others do not need. With try, it only tells what it would remove. It removes
@@ -124,7 +129,7 @@ func (s Shelf) onSteadyRoots(ctx context.Context, do func(Nights) error) (Nights
 			return all, err
 		}
 		failure := do(all)
-		roots, err := s.List(ctx, rootFolder)
+		roots, err := s.listRoots(ctx)
 		if err != nil || maps.Equal(roots, all.roots) {
 			return all, errors.Join(failure, err)
 		}
@@ -132,7 +137,7 @@ func (s Shelf) onSteadyRoots(ctx context.Context, do func(Nights) error) (Nights
 	return Nights{}, errors.New("backups keep beginning and ending: prune again")
 }
 
-// choose applies a policy, unless that would rest on a night that is not whole.
+// choose applies a policy, unless that would rest on a night that is not whole. It keeps each night that no later one can replace.
 func (s *Survey) choose(ctx context.Context, all Nights, policy Policy) (pruned Pruned, _ error) {
 	kept, removed, err := policy.split(all)
 	if err != nil {
@@ -146,8 +151,24 @@ func (s *Survey) choose(ctx context.Context, all Nights, policy Policy) (pruned 
 			return pruned, fmt.Errorf("the last night is not whole, since %w: run lacuna backup --repair first", lost[0])
 		}
 	}
-	for _, night := range slices.Backward(kept) {
-		pruned.Kept = append(pruned.Kept, night.Name)
+	p := prover{shelf: s.shelf}
+	kept = nil
+	for _, night := range slices.Backward(all.Finished) {
+		if slices.Contains(policy.Drop, night.Name) {
+			continue
+		}
+		if at := slices.Index(removed, night.Name); at >= 0 {
+			why, err := whyNeeded(ctx, night, kept, p.checkReplaces)
+			if err != nil {
+				return pruned, err
+			} else if why == "" {
+				continue
+			}
+			removed, pruned.Needed = slices.Delete(removed, at, at+1), append(pruned.Needed, Needed{night, why})
+		} else if len(kept) > 0 && awaitsVouch(night, kept) {
+			pruned.Needed = append(pruned.Needed, Needed{night, "is of another archive, in which no restore of it has been vouched for"})
+		}
+		kept, pruned.Kept = append(kept, night), slices.Insert(pruned.Kept, 0, night.Name)
 	}
 	pruned.Removed = removed
 	return pruned, s.markAll(ctx, all, removed, true)

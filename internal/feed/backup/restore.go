@@ -139,7 +139,7 @@ func (o Options) Restore(ctx context.Context, c *client.Client, in io.Reader, pr
 	})
 	r.done(0)
 	err = r.restoreFile(ctx, file)
-	return r.outcome(file.totals, err)
+	return r.outcome(ctx, file.totals, err)
 }
 
 func (o Options) newRestorer(c *client.Client, header *Header, done func(sources int64)) *restorer {
@@ -153,7 +153,7 @@ func (o Options) newRestorer(c *client.Client, header *Header, done func(sources
 }
 
 // outcome returns that of a restore that has ended, of a backup with some totals.
-func (r *restorer) outcome(totals *Totals, err error) (Restored, error) {
+func (r *restorer) outcome(ctx context.Context, totals *Totals, err error) (Restored, error) {
 	restored := Restored{Saved: r.saved, Renamed: r.renamed, Superseded: r.superseded, Tokens: r.tokens}
 	if err != nil {
 		return restored, err
@@ -165,7 +165,7 @@ func (r *restorer) outcome(totals *Totals, err error) (Restored, error) {
 			r.saved, r.refused.count, r.refused.first())
 	}
 	restored.Expired = restored.Held.Readings - r.saved - r.dropped
-	return restored, nil
+	return restored, r.checkNothingLeftOver(ctx)
 }
 
 // frame is one of a file, or has the kind 0 after the last.

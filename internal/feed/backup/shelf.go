@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lacuna-archive/lacuna/internal/feed/backup/objects"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // Shelf is a folder or a bucket of nights: backups that share what they have in common. No object is ever written twice.
@@ -32,6 +33,11 @@ type Night struct {
 	Began    int64    `json:"began"`
 	Archives []string `json:"archives"`
 	Machines int64    `json:"machines"`
+	// Series and Break are those of [wire.Cluster], from before its readings were read.
+	Series string `json:"series,omitempty"`
+	Break  int64  `json:"break,omitempty"`
+	// Damaged names the objects of earlier nights that it has had to replace, in order.
+	Damaged []string `json:"damaged,omitempty"`
 	// Unvouched says that a restore into the archive may not have been finished.
 	Unvouched bool  `json:"unvouched,omitempty"`
 	Tokens    int   `json:"tokens,omitempty"`
@@ -47,6 +53,11 @@ const nightFormat = 1
 
 func (n *Night) header() *Header {
 	return &Header{Began: n.Began, Archives: n.Archives, Machines: n.Machines}
+}
+
+// precedesBreak tells whether the archive may have gone back to old disks since the night.
+func (n *Night) precedesBreak(cluster *wire.Cluster) bool {
+	return n.Series != cluster.Series || n.Break != cluster.Break
 }
 
 // ref is an object as it was written.
@@ -73,9 +84,9 @@ func claimName(night string) string { return rootFolder + "/" + night + claimSuf
 // A night's name is its time and some random letters. Every object's name has that of the night that wrote it.
 const nameLayout = "2006-01-02T150405Z"
 
-var ownName = regexp.MustCompile(`/(\d{4}-\d\d-\d\dT\d{6}Z-[a-z2-7]{8})(\.night|\.begun|-\d+)(\.tmp)?$`)
+var ownName = regexp.MustCompile(`^(?:nights|index|data/\d{4}-\d\d-\d\d)/(\d{4}-\d\d-\d\dT\d{6}Z-[a-z2-7]{8})(\.night|\.begun|-\d+)(\.tmp)?$`)
 
-// writerOf returns the night that wrote an object, or "" if it is a stranger's.
+// writerOf returns the night that wrote an object, or "" if it is a stranger's, such as that of a shelf within this one.
 func writerOf(object string) string {
 	if found := ownName.FindStringSubmatch(object); found != nil {
 		return found[1]
@@ -88,7 +99,10 @@ type Damage struct{ Object, Problem string }
 
 func (d *Damage) Error() string { return d.Object + " " + d.Problem }
 
-const isMissing = "is missing"
+const isMissing, isDamaged, isUnreadable = "is missing", "is damaged", "cannot be read"
+
+// mayPass tells whether the object may be sound after all.
+func (d *Damage) mayPass() bool { return strings.HasPrefix(d.Problem, isUnreadable) }
 
 func isDamage(err error) bool { return errors.As(err, new(*Damage)) }
 
@@ -111,11 +125,14 @@ func (r ref) checkSize(size int64) error {
 // get returns an object, still packed.
 func (s Shelf) get(ctx context.Context, r ref) ([]byte, error) {
 	packed, err := s.Get(ctx, r.Name)
+	var unreadable *fs.PathError
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return nil, &Damage{r.Name, isMissing}
+	case errors.As(err, &unreadable):
+		return nil, &Damage{r.Name, fmt.Sprintf("%s (%v)", isUnreadable, unreadable.Err)}
 	case err == nil && sumOf(packed) != r.Sum:
-		return nil, cmp.Or[error](r.checkSize(int64(len(packed))), &Damage{r.Name, "is damaged"})
+		return nil, cmp.Or[error](r.checkSize(int64(len(packed))), &Damage{r.Name, isDamaged})
 	}
 	return packed, err
 }
@@ -140,7 +157,7 @@ func (s Shelf) getRoot(ctx context.Context, name string) (night Night, _ error) 
 	text, err := unpack(packed)
 	switch {
 	case err != nil || json.Unmarshal(text, &night) != nil:
-		return night, &Damage{name, "is damaged"}
+		return night, &Damage{name, isDamaged}
 	case night.Format > nightFormat:
 		return night, fmt.Errorf("%s is of format %d, and this program reads up to format %d: use a newer lacuna", name, night.Format, nightFormat)
 	case strings.HasSuffix(name, rootSuffix) && name != rootName(night.Name):
@@ -161,11 +178,29 @@ type Nights struct {
 	roots map[string]int64
 }
 
-// Nights reads only the roots.
-func (s Shelf) Nights(ctx context.Context) (all Nights, err error) {
-	if all.roots, err = s.List(ctx, rootFolder); err != nil {
-		return all, err
+// listRoots returns the sizes of roots and claims.
+func (s Shelf) listRoots(ctx context.Context) (map[string]int64, error) {
+	roots, err := s.List(ctx, rootFolder)
+	maps.DeleteFunc(roots, func(name string, _ int64) bool { return writerOf(name) == "" })
+	return roots, err
+}
+
+// Nights reads only the roots. One that is missing counts as pruned only if it is no longer listed either.
+func (s Shelf) Nights(ctx context.Context) (all Nights, _ error) {
+	for {
+		roots, err := s.listRoots(ctx)
+		if err != nil || all.roots != nil && maps.Equal(roots, all.roots) {
+			return all, err
+		}
+		all, err = s.readRoots(ctx, roots)
+		if err != nil || !slices.ContainsFunc(all.Unreadable, func(d *Damage) bool { return d.Problem == isMissing }) {
+			return all, err
+		}
 	}
+}
+
+func (s Shelf) readRoots(ctx context.Context, roots map[string]int64) (all Nights, err error) {
+	all.roots = roots
 	var names []string
 	for _, name := range slices.Sorted(maps.Keys(all.roots)) {
 		night := writerOf(name)
@@ -187,7 +222,7 @@ func (s Shelf) Nights(ctx context.Context) (all Nights, err error) {
 	for i, night := range nights {
 		if damage[i] == nil {
 			all.Finished = append(all.Finished, night)
-		} else if damage[i].Problem != isMissing { // or it has just been pruned
+		} else {
 			all.Unreadable = append(all.Unreadable, damage[i])
 		}
 	}

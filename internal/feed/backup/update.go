@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/model"
@@ -30,6 +29,8 @@ type update struct {
 	// former has the old group's sources, and months those of its months that have been read.
 	former map[uint64]*wire.Outline
 	months map[int64]*month
+	// present has the term that each id stands for now.
+	present map[uint64]termName
 }
 
 // change is what has become of a source.
@@ -50,7 +51,7 @@ var errIncomparable = fmt.Errorf("%w: it has gone back to an earlier state", err
 func (u *update) run(ctx context.Context) (storedGroup, error) {
 	slices.Sort(u.machines)
 	g, err := u.try(ctx)
-	if isDamage(err) || errors.Is(err, errIncomparable) {
+	if err != nil && u.noteDamage(err) == nil || errors.Is(err, errIncomparable) {
 		u.old = storedGroup{group: &group{Metric: u.old.Metric}}
 		return u.try(ctx)
 	}
@@ -69,7 +70,15 @@ func (u *update) try(ctx context.Context) (storedGroup, error) {
 	if err != nil {
 		return storedGroup{}, err
 	}
-	spoilt, err := u.findDamage(ctx)
+	outlines := make([]wire.Outline, len(changes))
+	u.present = map[uint64]termName{}
+	for i, c := range changes {
+		outlines[i], u.present[c.ID] = c.Outline, termName{c.Machine, c.Term}
+		if source := u.former[c.ID]; source != nil && source.Period != c.Period {
+			return storedGroup{}, errIncomparable
+		}
+	}
+	spoilt, err := u.findSpoilt(ctx, u.doubted || u.old.renames(outlines))
 	if err != nil {
 		return storedGroup{}, err
 	}
@@ -233,7 +242,7 @@ func (c *change) compare(former []model.Hole, from int64) (lost []model.Span) {
 	c.wanted, c.expected, lost = model.Subtract(was, is), -1, model.Subtract(is, was)
 	// The holes tell the number of readings, unless some may have come before the time.
 	a, b := former[0], c.holes[0]
-	if len(lost) == 0 && (a.From > from || a.Epoch == b.Epoch && a.From == b.From && a.Before == b.Before) {
+	if len(lost) == 0 && (from == 0 || a.From > from || a.Epoch == b.Epoch && a.From == b.From && a.Before == b.Before) {
 		c.expected = storedAmong(c.holes) - storedAmong(former)
 	}
 	if c.expected == 0 {
@@ -250,34 +259,6 @@ func storedAmong(holes []model.Hole) (readings int64) {
 		}
 	}
 	return readings
-}
-
-// findDamage returns, in order, the days of which an object is known to be lost.
-func (u *update) findDamage(ctx context.Context) (days []model.Span, _ error) {
-	for _, m := range u.old.Months {
-		sizes, looked := u.looked[m.From]
-		if !looked && !u.Repair || m.From+monthLength <= u.horizon {
-			continue
-		}
-		if err := u.read(ctx, model.Span{From: m.From, To: m.From + 1}); err != nil {
-			return nil, err
-		}
-		for _, d := range u.months[m.From].daysFrom(u.horizon) {
-			if strings.Contains(d.Name, u.night.Name) { // an earlier pass has written it
-				continue
-			}
-			err := d.checkListed(sizes)
-			if u.Repair {
-				_, err = u.shelf.get(ctx, d.ref)
-			}
-			if isDamage(err) {
-				days = append(days, model.Span{From: d.Day, To: d.Day + model.Day})
-			} else if err != nil {
-				return nil, err
-			}
-		}
-	}
-	return model.Union(days, len(days)), nil
 }
 
 // siftDays returns the old objects from some time on, apart from those of the days that some spans spoil, and those days.

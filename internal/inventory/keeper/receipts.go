@@ -185,6 +185,14 @@ func (k *Keeper) unbrokenPair() uint64 {
 	return earliest
 }
 
+// LastBreak returns the last time at which the cluster may have gone back to old disks, or 0 if this node cannot tell yet.
+func (k *Keeper) LastBreak() int64 {
+	if since := k.unbrokenPair(); since != math.MaxUint64 {
+		return int64(since)
+	}
+	return 0
+}
+
 // hearUnbroken follows a sync. A node that has synced with such a pair may say the same as they do, so a cluster whose
 // nodes reboot one at a time stays unbroken.
 func (k *Keeper) hearUnbroken(node string, since uint64) {

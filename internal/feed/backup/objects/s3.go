@@ -2,17 +2,24 @@ package objects
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"net"
+	"net/http"
 	"net/url"
 	"path"
 	"strings"
+	"sync/atomic"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
+
+	"github.com/lacuna-archive/lacuna/internal/base/sleep"
 )
 
 // S3Scheme begins the address of a bucket.
@@ -24,12 +31,14 @@ type S3Config struct {
 	AccessKey, SecretKey, SessionToken string
 	// Region is asked of the server if it is empty.
 	Region string
+	// Dial replaces the network, if it is set.
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 }
 
 type bucket struct {
-	// Every command begins with a listing, which soon gives up on a wrong address. Other calls outlast a server's restart.
-	client, lister minio.Core
-	name, prefix   string
+	client       minio.Core
+	answered     atomic.Bool
+	name, prefix string
 }
 
 // S3 returns the [Store] at s3://BUCKET/PREFIX. The bucket must exist.
@@ -42,59 +51,104 @@ func S3(address string, cfg S3Config) (Store, error) {
 	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" || endpoint.Host == "" || strings.Trim(endpoint.Path, "/") != "" {
 		return nil, fmt.Errorf("%q is not the address of an S3 server: write https://HOST or https://HOST:PORT", cfg.Endpoint)
 	}
+	transport, err := minio.DefaultTransport(endpoint.Scheme == "https")
+	if err != nil {
+		return nil, err
+	}
+	if cfg.Dial != nil {
+		transport.DialContext, transport.Proxy = cfg.Dial, nil
+	}
+	transport.DialContext = impatiently(transport.DialContext)
 	options := minio.Options{
+		Transport: transport, MaxRetries: 2, // so that one fault does not begin a long listing again
 		Creds:  credentials.NewStaticV4(cfg.AccessKey, cfg.SecretKey, cfg.SessionToken),
 		Secure: endpoint.Scheme == "https", Region: cfg.Region,
 	}
 	b := &bucket{name: name, prefix: strings.TrimLeft(path.Join("/", prefix)+"/", "/")}
-	if b.lister.Client, err = minio.New(endpoint.Host, &options); err != nil {
-		return nil, err
-	}
-	options.MaxRetries = patientAttempts
 	b.client.Client, err = minio.New(endpoint.Host, &options)
 	return b, err
 }
 
-// patientAttempts take about two minutes.
-const patientAttempts = 240
+// A wrong address is soon given up. Once the server has answered, calls outlast its restart.
+const firstPatience, patience = 5 * time.Second, 2 * time.Minute
 
-func (b *bucket) explain(name string, err error) error {
-	if err == nil {
-		return nil
-	} else if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
-		err = fs.ErrNotExist
+// persist repeats a call about an object while its error may pass. The library would not repeat one whose reply breaks off.
+func (b *bucket) persist(ctx context.Context, name string, call func() error) error {
+	began := time.Now()
+	for attempt := 1; ; attempt++ {
+		err, limit := call(), firstPatience
+		if err == nil {
+			b.answered.Store(true)
+			return nil
+		} else if b.answered.Load() {
+			limit = patience
+		}
+		if !mayPass(err) || attempt > 1 && time.Since(began) > limit || sleep.For(ctx, time.Duration(min(attempt, 10))*100*time.Millisecond) != nil {
+			return fmt.Errorf("%s%s/%s%s: %w", S3Scheme, b.name, b.prefix, name, err)
+		}
 	}
-	return fmt.Errorf("%s%s/%s%s: %w", S3Scheme, b.name, b.prefix, name, err)
+}
+
+// mayPass tells a refusal from a fault. A gateway without a route says 404.
+func mayPass(err error) bool {
+	reply := minio.ToErrorResponse(err)
+	switch reply.StatusCode {
+	case 0:
+		return !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, errListed)
+	case http.StatusNotFound, http.StatusRequestTimeout, http.StatusTooManyRequests:
+		return true
+	}
+	return reply.StatusCode >= 499 || reply.Code == "RequestTimeout"
 }
 
 func (b *bucket) Put(ctx context.Context, name string, data []byte) error {
 	options := minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true, DisableContentSha256: true}
-	_, err := b.client.Client.PutObject(ctx, b.name, b.prefix+name, bytes.NewReader(data), int64(len(data)), options)
-	return b.explain(name, err)
+	return b.persist(ctx, name, func() error {
+		_, err := b.client.Client.PutObject(ctx, b.name, b.prefix+name, bytes.NewReader(data), int64(len(data)), options)
+		return err
+	})
 }
 
-// bodyAttempts bounds the downloads of one object. The library repeats a request, but not one whose reply breaks off.
-const bodyAttempts = 3
+var errListed = errors.New("the server lists it, but says that it is not found")
 
-func (b *bucket) Get(ctx context.Context, name string) ([]byte, error) {
-	for attempt := 1; ; attempt++ {
+// listedAttempts bounds the requests for an object that is listed and not found.
+const listedAttempts = 8
+
+// Get believes that an object is missing only if a listing says so too.
+func (b *bucket) Get(ctx context.Context, name string) (data []byte, _ error) {
+	misses := 0
+	err := b.persist(ctx, name, func() error {
 		body, _, _, err := b.client.GetObject(ctx, b.name, b.prefix+name, minio.GetObjectOptions{})
-		if err != nil {
-			return nil, b.explain(name, err)
+		if err == nil {
+			data, err = io.ReadAll(body)
+			return errors.Join(err, body.Close())
+		} else if minio.ToErrorResponse(err).StatusCode != http.StatusNotFound {
+			return err
 		}
-		data, err := io.ReadAll(body)
-		err = errors.Join(err, body.Close())
-		if err == nil || attempt == bodyAttempts {
-			return data, b.explain(name, err)
+		sizes, failure := b.list(ctx, name)
+		if _, listed := sizes[name]; !listed {
+			return cmp.Or(failure, fs.ErrNotExist)
+		} else if misses++; misses == listedAttempts {
+			return errListed
 		}
-	}
+		return err
+	})
+	return data, err
 }
 
-func (b *bucket) List(ctx context.Context, folder string) (map[string]int64, error) {
+func (b *bucket) List(ctx context.Context, folder string) (sizes map[string]int64, _ error) {
+	err := b.persist(ctx, folder, func() (err error) {
+		sizes, err = b.list(ctx, folder+"/")
+		return err
+	})
+	return sizes, err
+}
+
+func (b *bucket) list(ctx context.Context, prefix string) (map[string]int64, error) {
 	sizes := map[string]int64{}
-	for object := range b.lister.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.prefix + folder + "/", Recursive: true}) {
+	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.prefix + prefix, Recursive: true}) {
 		if object.Err != nil {
-			return nil, b.explain(folder, object.Err)
+			return nil, object.Err
 		}
 		sizes[strings.TrimPrefix(object.Key, b.prefix)] = object.Size
 	}
@@ -102,5 +156,5 @@ func (b *bucket) List(ctx context.Context, folder string) (map[string]int64, err
 }
 
 func (b *bucket) Delete(ctx context.Context, name string) error {
-	return b.explain(name, b.client.RemoveObject(ctx, b.name, b.prefix+name, minio.RemoveObjectOptions{}))
+	return b.persist(ctx, name, func() error { return b.client.RemoveObject(ctx, b.name, b.prefix+name, minio.RemoveObjectOptions{}) })
 }

@@ -1,0 +1,92 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/lacuna-archive/lacuna/internal/feed/backup"
+)
+
+// verifiedNights returns the chosen nights of a place, once every byte of them has been read.
+func (c *restoreCmd) verifiedNights(ctx context.Context, place string, console *Console) (files []backupFile, _ error) {
+	shelf, all, err := (&shelfArgument{place, c.s3Flags}).read(ctx)
+	if err != nil {
+		return nil, err
+	}
+	nights := make([]backup.Night, len(c.Night))
+	for i := 0; i < len(nights) && err == nil; i++ {
+		nights[i], err = all.Pick(c.Night[i])
+	}
+	if len(nights) == 0 {
+		nights, err = c.lastNights(ctx, shelf, all, console)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", place, err)
+	}
+	for _, night := range nights {
+		file := backupFile{name: night.Name, began: night.Began, shelf: shelf, night: &night}
+		for _, other := range nights { // an archive is newer than one that was restored into it, even if that has run on
+			if slices.Contains(night.Archives[1:], other.Archives[0]) {
+				file.began = max(file.began, other.Began+int64(len(night.Archives)))
+			}
+		}
+		files = append(files, file)
+	}
+	return files, verifyNights(ctx, shelf, nights, console.Out)
+}
+
+// lastNights returns the last night, and the earlier ones that have what its archive has lost or was yet to be given.
+func (c *restoreCmd) lastNights(ctx context.Context, shelf backup.Shelf, all backup.Nights, console *Console) ([]backup.Night, error) {
+	last, err := all.Pick("")
+	if err != nil {
+		return nil, err
+	}
+	needed, err := shelf.Unsurpassed(ctx, all)
+	if err == nil && len(all.Unreadable) > 0 {
+		err = fmt.Errorf("%w, so nobody can tell whether the last night has all that this one had", all.Unreadable[0])
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w. To restore the last night alone, add --night %s", err, last.Name)
+	}
+	var into string
+	if len(needed) > 0 && !c.Check {
+		if into, err = c.archiveID(ctx); err != nil {
+			return nil, err
+		}
+	}
+	nights := []backup.Night{last}
+	for _, n := range needed {
+		if belongsWith(n.Night, last, into) {
+			nights = append(nights, n.Night)
+			fmt.Fprintf(console.Out, "Night %s is needed too, since the last %s.\n", n.Name, printable(n.Why))
+		} else {
+			fmt.Fprintf(console.Out, "LEFT OUT night %s, which is of another past: the last %s. To restore both, add --night %s --night %[1]s.\n",
+				n.Name, printable(n.Why), last.Name)
+		}
+	}
+	return nights, nil
+}
+
+// belongsWith tells whether an earlier night is restored with the last, into some archive. A rollback without --trust-disk
+// may have been meant to undo something, so what it has lost returns unasked only to the archive that lost it.
+func belongsWith(night, last backup.Night, into string) bool {
+	own := night.Archives[0]
+	if own == last.Archives[0] {
+		return own == into || night.Series != last.Series || night.Series == ""
+	}
+	return slices.Contains(last.Archives, own) || slices.Contains(night.Archives, last.Archives[0]) && into != last.Archives[0]
+}
+
+func (c *restoreCmd) archiveID(ctx context.Context) (string, error) {
+	archive, err := c.changer(ctx, copyingPatience)
+	if err != nil {
+		return "", err
+	}
+	defer archive.Close()
+	cluster, err := archive.CurrentCluster(ctx)
+	if err != nil {
+		return "", err
+	}
+	return cluster.Lineage.ID, nil
+}

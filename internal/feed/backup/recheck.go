@@ -1,0 +1,116 @@
+package backup
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// A night takes over the objects of the last, unless they are damaged or no longer true. An archive that has gone back to
+// old disks gives ids again, and may have other readings between the same holes. So after any break its values are compared.
+
+// findSpoilt returns, in order, the days of which an object is lost. With compare, it adds those that the archive has otherwise.
+func (u *update) findSpoilt(ctx context.Context, compare bool) (days []model.Span, _ error) {
+	for _, m := range u.old.Months {
+		sizes, looked := u.looked[m.From]
+		if !looked && !compare || m.From+monthLength <= u.horizon {
+			continue
+		}
+		if err := u.read(ctx, model.Span{From: m.From, To: m.From + 1}); err != nil {
+			return nil, err
+		}
+		objects := u.months[m.From].daysFrom(u.horizon)
+		spoilt := make([]bool, len(objects))
+		err := inParallel(ctx, len(objects), func(ctx context.Context, i int) (err error) {
+			switch d := objects[i]; {
+			case u.reported[d.Name]:
+				err = &Damage{d.Name, isDamaged}
+			case u.Repair || compare && !d.Scrapes:
+				spoilt[i], err = u.differs(ctx, d)
+			case looked && !strings.Contains(d.Name, u.night.Name): // or an earlier pass has written it
+				err = d.checkListed(sizes)
+			}
+			spoilt[i] = spoilt[i] || err != nil
+			return u.noteDamage(err)
+		})
+		if err != nil {
+			return nil, err
+		}
+		for i, d := range objects {
+			if spoilt[i] {
+				days = append(days, model.Span{From: d.Day, To: d.Day + model.Day})
+			}
+		}
+	}
+	return model.Union(days, len(days)), nil
+}
+
+// differs tells whether an object has a reading that the archive does not.
+func (u *update) differs(ctx context.Context, d dayRef) (bool, error) {
+	u.turns <- struct{}{}
+	defer func() { <-u.turns }()
+	if d.Scrapes { // their digests are among the readings
+		_, err := u.shelf.get(ctx, d.ref)
+		return false, err
+	}
+	// Its readings would be restored to the sources that have their ids now.
+	left, machines := map[termName]sought{}, map[string]bool{}
+	err := u.shelf.readRuns(ctx, d, func(id uint64, runs []client.StoredRun) {
+		name := u.present[id]
+		if left[name] == nil {
+			left[name], machines[name.machine] = sought{}, true
+		}
+		left[name].add(name.machine, runs, u.horizon)
+	})
+	if err != nil || machines[""] {
+		return true, err
+	}
+	for batch := range batches(slices.Sorted(maps.Keys(machines))) {
+		s := client.Selection{Metric: u.old.Metric, Match: client.MatchMachines(batch...), From: max(d.Day, u.horizon), To: d.Day + model.Day}
+		err := persist(ctx, u.client, &s, func() error {
+			_, err := u.stream(ctx, s, func(source *client.SourceReadings) error {
+				if own := left[termName{source.Machine, termOf(source)}]; own != nil {
+					own.find(source.Machine, source.Runs)
+				}
+				return nil
+			})
+			return err
+		})
+		if err != nil {
+			return false, err
+		}
+	}
+	maps.DeleteFunc(left, func(_ termName, s sought) bool { return len(s) == 0 })
+	return len(left) > 0, nil
+}
+
+// noteDamage has the night's root name a damaged object, and returns any other error.
+func (w *nightWriter) noteDamage(err error) error {
+	lost, err := asLost(err)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, damage := range lost {
+		w.damaged[damage.Object] = true
+	}
+	return err
+}
+
+// isOvertaken tells whether a night has been finished meanwhile that knew of other damage. One of the two may then name
+// an object that the other has replaced, and be taken for the last.
+func (w *nightWriter) isOvertaken(ctx context.Context) (bool, error) {
+	roots, err := w.shelf.listRoots(ctx)
+	for name := range roots {
+		if _, known := w.roots[name]; known || name == rootName(w.night.Name) || !strings.HasSuffix(name, rootSuffix) {
+			continue
+		}
+		other, err := w.shelf.getRoot(ctx, name)
+		if !isDamage(err) && (err != nil || !slices.Equal(other.Damaged, w.night.Damaged)) {
+			return err == nil, err
+		}
+	}
+	return false, err
+}

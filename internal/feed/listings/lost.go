@@ -1,0 +1,105 @@
+// Package listings compares what was once declared of a machine with what an archive lists now.
+package listings
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+// Known is the time of which both listings speak.
+type Known struct {
+	// From returns the later listing's horizon for a metric, or for "" that of all.
+	From func(metric string) int64
+	// To is when the earlier one was made. Terms that lay ahead then were only plans.
+	To int64
+}
+
+// Lost describes what a machine's terms had, and that is not listed now under any of its names, has not expired, and was
+// not undone by a later correction.
+func Lost(was []wire.Machine, now [][]wire.Machine, known Known) (lost []string) {
+	var corrections []wire.Correction
+	for _, term := range slices.Concat(now...) {
+		corrections = append(corrections, term.Corrections...)
+	}
+	for i := range was {
+		lost = append(lost, lostOfTerm(&was[i], now, known)...)
+		for _, c := range was[i].Corrections {
+			if c.To > known.From(c.Metric) && len(now) > 0 && !stands(c, corrections, now, known) {
+				lost = append(lost, fmt.Sprintf("the %s of %s from %s", cmp.Or(kindNames[c.Kind], string(c.Kind)), was[i].Name, spell(c.From)))
+			}
+		}
+	}
+	return slices.Compact(lost)
+}
+
+var kindNames = map[wire.CorrectionKind]string{wire.Retracted: "retraction"}
+
+func spell(t int64) string { return time.UnixMilli(t).UTC().Format(time.RFC3339) }
+
+func sinceOf(term *wire.Machine) int64 { return *cmp.Or(term.Since, new(int64)) }
+
+func endOf(ends ...*int64) int64 { return *cmp.Or(cmp.Or(ends...), new(int64(model.Forever))) }
+
+func lostOfTerm(term *wire.Machine, now [][]wire.Machine, known Known) (lost []string) {
+	began := max(sinceOf(term), *cmp.Or(term.Start, new(int64)))
+	if began > known.To || endOf(term.End) <= max(began, known.From("")) {
+		return nil
+	}
+	var then []*wire.Machine
+	for _, terms := range now {
+		for i := range slices.Backward(terms) {
+			if sinceOf(&terms[i]) <= sinceOf(term) {
+				then = append(then, &terms[i])
+				break
+			}
+		}
+	}
+	if len(then) == 0 && began < known.From("") { // it may have been given an end since, and have expired
+		return nil
+	}
+	then = slices.DeleteFunc(then, func(t *wire.Machine) bool { return t.Site != term.Site || !maps.Equal(t.Labels, term.Labels) })
+	if len(now) == 0 {
+		return []string{"the machine " + term.Name}
+	} else if len(then) == 0 {
+		return []string{fmt.Sprintf("the term of %s from %s", term.Name, spell(began))}
+	}
+	for _, metric := range slices.Sorted(maps.Keys(term.Streams)) {
+		has := func(t *wire.Machine) bool { return t.Streams[metric].Period != 0 }
+		if endOf(term.Streams[metric].End, term.End) > known.From(metric) && !slices.ContainsFunc(then, has) {
+			lost = append(lost, fmt.Sprintf("the stream %s of %s", metric, term.Name))
+		}
+	}
+	return lost
+}
+
+// stands tells whether some corrections say what an earlier one did, or have taken it back.
+func stands(c wire.Correction, corrections []wire.Correction, now [][]wire.Machine, known Known) bool {
+	switch c.Kind {
+	case wire.Voided, wire.Reversed, wire.ResetAway:
+		return slices.ContainsFunc(corrections, func(has wire.Correction) bool { return has.Kind == c.Kind && has.ID == c.ID })
+	case wire.Retracted:
+		// An archive joins retractions, and cuts them to the lives of its sources.
+		var settled, lives []model.Span
+		for _, has := range corrections {
+			if has.Metric == c.Metric && (has.Kind == c.Kind || has.Of == c.Kind && has.Made > c.Made) {
+				settled = append(settled, model.Span{From: has.From, To: has.To})
+			}
+		}
+		for _, term := range slices.Concat(now...) {
+			if s, has := term.Streams[c.Metric]; has {
+				from := max(c.From, known.From(c.Metric), model.Ceil(sinceOf(&term), int64(s.Period)), *cmp.Or(s.History, s.Start, term.Start))
+				if life := (model.Span{From: from, To: min(c.To, endOf(s.End, term.End))}); !life.Empty() {
+					lives = append(lives, life)
+				}
+			}
+		}
+		return len(model.Subtract(model.Union(lives, len(lives)), model.Union(settled, len(settled)))) == 0
+	}
+	return true
+}
