@@ -57,7 +57,7 @@ type Fact struct {
 func (f *Fact) Len() int { return len(f.Values) }
 
 // Weight returns how many plain readings take as much memory as its own.
-func (f *Fact) Weight() int { return len(f.Values) + scrape.Weight(f.Scrapes) }
+func (f *Fact) Weight() int { return len(f.Values) + scrape.Burden(f.Scrapes) }
 
 // At returns the time of reading i.
 func (f *Fact) At(i int) int64 {

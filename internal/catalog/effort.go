@@ -1,6 +1,10 @@
 package catalog
 
-import "github.com/lacuna-archive/lacuna/wire"
+import (
+	"strings"
+
+	"github.com/lacuna-archive/lacuna/wire"
+)
 
 // The leader plans one change at a time, so a slow declaration holds up all others, and revocations. A short
 // entry can be slow, since what it says of a stream may be looked up in every term of its machine.
@@ -12,6 +16,8 @@ const (
 	copyEffort = 20
 	// correctionEffort is that of filing an entry of a machine's list again.
 	correctionEffort = 100
+	// summedEffort is that of adding to the longest list of summed labels.
+	summedEffort = 200 * wire.MaxSummed
 )
 
 // extent is how many terms a machine has at most, how many streams each, and how many corrections.
@@ -19,6 +25,8 @@ type extent struct {
 	terms, streams, corrections int64
 	// mayDoubt says that some hold may be shortened, so that a new term adds corrections.
 	mayDoubt bool
+	// longSums says that some stream has summed far more labels away than is usual.
+	longSums bool
 }
 
 // Effort estimates the work of drafting a declaration, beyond what grows with its length alone, and says how
@@ -38,6 +46,7 @@ func (s *Catalog) Effort(d *wire.Declaration) (effort, allowed int64) {
 				for j := range m.Streams {
 					x.corrections += int64(m.Streams[j].Corrected.spans())
 					x.mayDoubt = x.mayDoubt || m.Streams[j].FormerHold != 0
+					x.longSums = x.longSums || strings.Count(string(m.Streams[j].Summed), "\n") > wire.MaxSummed/8
 				}
 			}
 			if len(terms) > 0 {
@@ -51,6 +60,9 @@ func (s *Catalog) Effort(d *wire.Declaration) (effort, allowed int64) {
 		effort += x.corrections * correctionEffort
 		for _, stream := range in.Streams {
 			x.mayDoubt = x.mayDoubt || stream.FormerHold != 0 || x.terms > 0 && stream.Hold != 0
+			if stream.Summed != nil && (seen || x.longSums) {
+				effort += summedEffort
+			}
 		}
 		if !listed && (in.Term != 0 || x.terms == 0) {
 			x.terms = min(x.terms+1, maxTerms)

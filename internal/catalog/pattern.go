@@ -3,11 +3,10 @@ package catalog
 import (
 	"regexp"
 	"regexp/syntax"
-	"strings"
 	"sync"
 	"time"
-	"unicode/utf8"
 
+	sizing "github.com/lacuna-archive/lacuna/model/pattern"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
@@ -41,53 +40,25 @@ func newPattern(text string, stepsLeft int) (*pattern, error) {
 	if list := parseList(text); list != nil {
 		return &pattern{list: list}, nil
 	}
-	written := len(text) + classSteps*wideClasses(text)
+	written := len(text) + classSteps*sizing.WideClasses(text)
 	if written > stepsLeft {
 		return nil, tooManySteps()
 	}
-	// The text is parsed by itself first, so that a stray bracket cannot pair with the anchors'.
 	parsed, err := syntax.Parse(text, syntax.Perl)
 	if err != nil {
 		return nil, err
 	}
-	steps := max(written, countSteps(parsed))
+	steps := max(written, sizing.Steps(parsed))
 	steps += steps * parsed.MaxCap() / 32 // a running step has room for every group's position
 	if steps > stepsLeft {
 		return nil, tooManySteps()
 	}
-	anchored := "^(?s:" + text + ")$"
-	if _, err := syntax.Parse(anchored, syntax.Perl); err != nil {
-		anchored = "^(?s:" + text + `\E)$` // a quotation may run to the end of the text
-		if _, again := syntax.Parse(anchored, syntax.Perl); again != nil {
-			return nil, err
-		}
+	anchored, err := sizing.Anchored(text)
+	if err != nil {
+		return nil, err
 	}
 	compile := func() *regexp.Regexp { return regexp.MustCompile(anchored) }
 	return &pattern{compiled: sync.OnceValue(compile), steps: steps}, nil
-}
-
-// wideClasses counts what may be a Unicode class, or a range that ends beyond ASCII.
-func wideClasses(text string) int {
-	n := strings.Count(text, `\p`) + strings.Count(text, `\P`) + strings.Count(text, `-\x{`)
-	for i := 1; i < len(text); i++ {
-		n += one(text[i-1] == '-' && text[i] >= utf8.RuneSelf)
-	}
-	return n
-}
-
-// countSteps cannot overflow, since the parser refuses repeats that nest to over 1,000.
-func countSteps(re *syntax.Regexp) int {
-	steps := 1 + len(re.Rune)
-	if re.Op == syntax.OpCharClass {
-		steps = 1 + len(re.Rune)/16
-	}
-	for _, sub := range re.Sub {
-		steps += countSteps(sub)
-	}
-	if re.Op == syntax.OpRepeat {
-		return max(re.Min, re.Max, 1) * (steps - one(re.Min == re.Max))
-	}
-	return steps
 }
 
 func (p *pattern) matches(value string) bool {

@@ -19,6 +19,8 @@ type Quota struct {
 	Streams int64
 	// Metrics, if set, bounds their names, and a site may have no more than it leaves to the others.
 	Metrics int
+	// Patterns bounds those in the profiles of each site.
+	Patterns bool
 	// Reserve, if set, is told of the memory that new terms take, and may refuse it.
 	Reserve func(bytes int64) error
 }
@@ -26,7 +28,7 @@ type Quota struct {
 // The quotas of the two kinds of token that may declare.
 var (
 	AdminQuota = Quota{All: 2 << 30, Site: 2 << 30}
-	WriteQuota = Quota{All: 1 << 30, Site: 256 << 20, Metrics: maxMetrics / 10 * 9}
+	WriteQuota = Quota{All: 1 << 30, Site: 256 << 20, Metrics: maxMetrics / 10 * 9, Patterns: true}
 )
 
 const streamBytes = 192
@@ -80,8 +82,9 @@ func (s *Slice) bulk() bulk {
 
 // growth is by how much declarations enlarge the inventory.
 type growth struct {
-	all    bulk
-	bySite map[string]bulk
+	all      bulk
+	bySite   map[string]bulk
+	patterns map[string]patternSet // all that a site has, once a write token has declared a target there
 }
 
 func (g *growth) add(site string, more bulk) {
@@ -94,6 +97,9 @@ func (g *growth) add(site string, more bulk) {
 // grow counts the machines that a declaration changes, or refuses them.
 func (d *Draft) grow(changed map[string][]*Machine, quota Quota) error {
 	more, err := d.growthWithin(changed, quota)
+	if err == nil && quota.Patterns {
+		err = d.addPatterns(changed)
+	}
 	if err != nil {
 		return err
 	}

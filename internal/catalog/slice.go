@@ -23,18 +23,20 @@ type Slice struct {
 	Shard    int
 	Machines []*Machine // sorted by name
 
-	size        int64 // of the machines
-	streamsOnce sync.Once
-	streams     int64 // of the machines
-	weightOnce  sync.Once
-	weight      int
-	indexOnce   sync.Once
-	index       map[string][]posting
-	metricsOnce sync.Once
-	metrics     []uint32
-	targetsOnce sync.Once
-	targets     []Source
-	byMetric    atomic.Pointer[[]*metricSources] // in the order of metrics
+	size         int64 // of the machines
+	streamsOnce  sync.Once
+	streams      int64 // of the machines
+	patternsOnce sync.Once
+	patternSet   patternSet
+	weightOnce   sync.Once
+	weight       int
+	indexOnce    sync.Once
+	index        map[string][]posting
+	metricsOnce  sync.Once
+	metrics      []uint32
+	targetsOnce  sync.Once
+	targets      []Source
+	byMetric     atomic.Pointer[[]*metricSources] // in the order of metrics
 
 	corrected       correctedMachines
 	targetsByMetric atomic.Pointer[[]metricTargets] // the newest first

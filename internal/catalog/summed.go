@@ -29,9 +29,13 @@ const noSum = "\n" + completeMark + "\n"
 
 func packSummed(s *wire.Summed) Summed {
 	var text strings.Builder
+	mixed := map[string]bool{}
+	for i := 0; s != nil && i < len(s.Mixed); i++ {
+		mixed[s.Mixed[i]] = true
+	}
 	for i := 0; s != nil && i < len(s.Labels); i++ {
 		mark := evenMark
-		if slices.Contains(s.Mixed, s.Labels[i]) {
+		if mixed[s.Labels[i]] {
 			mark = mixedMark
 		}
 		text.WriteString("\n" + mark + s.Labels[i])
@@ -49,18 +53,22 @@ func (s Summed) unpack() *wire.Summed {
 	if s == "" {
 		return nil
 	}
-	out := wire.Summed{Labels: []string{}}
-	for line := range strings.SplitSeq(strings.Trim(string(s), "\n"), "\n") {
-		switch mark, label := line[:1], line[1:]; mark {
-		case completeMark:
-			out.Complete = true
-		case mixedMark:
-			out.Labels, out.Mixed = append(out.Labels, label), append(out.Mixed, label)
-		default:
-			out.Labels = append(out.Labels, label)
+	out := wire.Summed{Labels: []string{}, Complete: s.has(completeMark, "")}
+	for label, mixed := range s.labels {
+		if out.Labels = append(out.Labels, label); mixed {
+			out.Mixed = append(out.Mixed, label)
 		}
 	}
 	return &out
+}
+
+// labels yields each, and whether it is mixed.
+func (s Summed) labels(yield func(label string, mixed bool) bool) {
+	for line := range strings.SplitSeq(string(s), "\n") {
+		if line != "" && line != completeMark && !yield(line[1:], line[:1] == mixedMark) {
+			return
+		}
+	}
 }
 
 func (s Summed) has(mark, label string) bool {
@@ -90,6 +98,9 @@ func (s Source) hides(label string, foreign map[string]bool) bool {
 
 // declareSummed adds to what a stream has summed away. That takes no label off its lists, so any token may.
 func (e *entry) declareSummed(s *Stream, in *wire.Summed) *wire.Error {
+	if in == nil {
+		return nil
+	}
 	both, more := s.Summed.unpack().With(in)
 	switch {
 	case !more:
@@ -118,22 +129,43 @@ func validateSummed(s *wire.Summed) error {
 	return nil
 }
 
-// noteSummed adds to the labels that any stream of each metric has summed away, which spares other questions a search.
+// mostNoted is how many labels are noted for a metric. Beyond that, [wire.AnyLabel] stands for them all.
+const mostNoted = 2 * wire.MaxSummed
+
+var anySummed = &wire.Summed{Labels: []string{wire.AnyLabel}, Mixed: []string{wire.AnyLabel}}
+
+// noteSummed adds to the labels that any stream of each metric may have summed away, which spares other questions a search.
 func (s *Catalog) noteSummed(machines []*Machine) {
-	var seen Stream
+	added := map[uint32]map[string]bool{} // whether each label is mixed
 	for _, m := range machines {
 		for i := range m.Streams {
 			in := &m.Streams[i]
-			if in.Summed == "" || in.Summed == seen.Summed && in.Metric == seen.Metric {
+			if !in.Summed.isSum() || s.summed[in.Metric] == anySummed || len(added[in.Metric]) > mostNoted {
 				continue
 			}
-			seen = *in
-			if all, more := s.summed[in.Metric].With(in.Summed.unpack()); more {
-				grown := map[uint32]*wire.Summed{}
-				maps.Copy(grown, s.summed)
-				grown[in.Metric], s.summed = all, grown
+			if added[in.Metric] == nil {
+				added[in.Metric] = map[string]bool{}
+			}
+			for label, mixed := range in.Summed.labels {
+				added[in.Metric][label] = added[in.Metric][label] || mixed
 			}
 		}
+	}
+	grown := map[uint32]*wire.Summed{}
+	for metric, labels := range added {
+		more := wire.Summed{Labels: slices.Collect(maps.Keys(labels))}
+		more.Mixed = slices.DeleteFunc(slices.Clone(more.Labels), func(label string) bool { return !labels[label] })
+		if all, isMore := s.summed[metric].With(&more); isMore && len(all.Labels) > mostNoted {
+			grown[metric] = anySummed
+		} else if isMore {
+			grown[metric] = all
+		}
+	}
+	if len(grown) > 0 {
+		for metric, all := range s.summed {
+			grown[metric] = cmp.Or(grown[metric], all)
+		}
+		s.summed = grown
 	}
 }
 
@@ -176,7 +208,7 @@ func (s *Catalog) CheckSummed(metric string, matchers Matchers, use Use, narrow 
 			sound = append(sound, m)
 		}
 	}
-	merged := slices.DeleteFunc(slices.Clone(use.Merged), func(label string) bool { return !slices.Contains(all.Mixed, label) })
+	merged := slices.DeleteFunc(slices.Clone(use.Merged), func(label string) bool { return all != anySummed && !slices.Contains(all.Mixed, label) })
 	if len(labels)+len(merged) == 0 && use.Counter == "" {
 		return nil
 	}

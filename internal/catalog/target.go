@@ -2,11 +2,8 @@ package catalog
 
 import (
 	"cmp"
-	"encoding/json"
 	"reflect"
 	"slices"
-
-	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/lacuna-archive/lacuna/model/scrape"
 	"github.com/lacuna-archive/lacuna/wire"
@@ -26,52 +23,6 @@ type Target struct {
 type Breach struct {
 	Metric string
 	Limits scrape.Breach
-}
-
-// Profile is the rules of a target, in JSON.
-type Profile string
-
-type compiledProfile struct {
-	text Profile
-	*scrape.Profile
-}
-
-var profiles, _ = lru.New[Profile, compiledProfile](1024) // it fails only for a size below one
-
-func newProfile(rules []wire.Rule) (Profile, error) {
-	text, err := json.Marshal(rules)
-	if err != nil {
-		return "", err
-	}
-	compiled, err := Profile(text).compile()
-	return compiled.text, err
-}
-
-func (p Profile) compile() (compiledProfile, error) {
-	if known, ok := profiles.Get(p); ok {
-		return known, nil
-	}
-	var rules []wire.Rule
-	if err := json.Unmarshal([]byte(p), &rules); err != nil {
-		return compiledProfile{text: p}, err
-	}
-	compiled, err := scrape.NewProfile(rules)
-	if err == nil {
-		profiles.Add(p, compiledProfile{p, compiled})
-	}
-	return compiledProfile{p, compiled}, err
-}
-
-// Shared returns an equal profile, in the memory that others have for it.
-func (p Profile) Shared() Profile {
-	compiled, _ := p.compile()
-	return compiled.text
-}
-
-// Compiled is for a profile that has been declared, and so is valid.
-func (p Profile) Compiled() *scrape.Profile {
-	compiled, _ := p.compile()
-	return compiled.Profile
 }
 
 // Limits returns those of a metric that still hold, and whether the target answers for the metric.

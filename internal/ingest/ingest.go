@@ -162,7 +162,7 @@ func (s *Service) Write(ctx context.Context, req Request) (wire.WriteResult, err
 	if err != nil {
 		return wire.WriteResult{}, err
 	}
-	if err := checkUnpackedSize(w); err != nil {
+	if err := a.admitLists(ctx, w); err != nil {
 		return wire.WriteResult{}, err
 	}
 	for {

@@ -9,6 +9,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/lacuna-archive/lacuna/internal/catalog"
+	"github.com/lacuna-archive/lacuna/internal/memory"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/model/scrape"
 	"github.com/lacuna-archive/lacuna/wire"
@@ -20,8 +21,8 @@ import (
 const (
 	// rememberedTargets is for how many the last list is kept, so that the next need not be unpacked.
 	rememberedTargets = 1 << 17
-	// maxUnpacked bounds the lists of one write together.
-	maxUnpacked = 1 << 30
+	// maxUnpacked bounds the lists of one write together, and so the time for which it keeps its replicas busy.
+	maxUnpacked = 256 << 20
 )
 
 // checkedList is a list that a target may give on some day.
@@ -49,20 +50,34 @@ func newInspector() *inspector {
 	return &inspector{maphash.MakeSeed(), checked, newTally()}
 }
 
-func checkUnpackedSize(w *wire.Write) error {
-	size := 0
+// admitLists reserves the memory for unpacking the lists of a write, one at a time. If they are far more work than
+// the size of the write told, it waits for another turn.
+func (a *admission) admitLists(ctx context.Context, w *wire.Write) error {
+	var size, largest, weight, burden int
 	for i := range w.Runs {
 		var before scrape.List
 		for _, s := range w.Runs[i].Scrapes {
 			if s.List != before {
-				size, before = size+s.List.Size(), s.List
+				size, largest, before = size+s.List.Size(), max(largest, s.List.Memory()), s.List
 			}
 		}
+		weight, burden = weight+scrape.Weight(w.Runs[i].Scrapes), burden+scrape.Burden(w.Runs[i].Scrapes)
 	}
 	if size > maxUnpacked {
 		return wire.TooLargef("the series of the write take %d MiB, limit %d: send it in parts", size>>20, maxUnpacked>>20)
 	}
-	return nil
+	if burden > 2*weight+smallWrite {
+		if err := a.enter(a.lane, a.permit.site, 8*int64(weight)); err != nil {
+			return err
+		}
+		if err := a.wait(ctx, int64(burden)); err != nil {
+			return err
+		}
+	}
+	if largest == 0 {
+		return nil
+	}
+	return memory.TryGrow(ctx, int64(largest))
 }
 
 // takesScrapes tells whether a run has what its source takes, and otherwise refuses it.

@@ -17,6 +17,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/query/sched"
 	"github.com/lacuna-archive/lacuna/internal/view"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/model/scrape"
 )
 
 // readingsRequest asks for readings. It says all that the replica needs of the inventory, because a
@@ -203,8 +204,8 @@ func (e *Service) servePage(ctx context.Context, from string, payload []byte) ([
 	if err := held.TryGrow(int64(body.Cost/readingCost) * readingBytes); err != nil {
 		return nil, err
 	}
+	series.held = held
 	if wants == wantsSeries {
-		series.held = held
 		if series.matchers, err = e.ParseMatchers(ctx, r.Asker, series.Match, held); err != nil {
 			return nil, err
 		}
@@ -250,13 +251,19 @@ func readPage(
 		if p.stored, err = reader.Count(i, span); err != nil {
 			return nil, err
 		}
-		switch wants {
-		case wantsScrapes:
-			err = p.readScrapes(reader, i, span)
-		case wantsSeries:
+		switch {
+		case wants >= wantsScrapes && series.listed.Load() > pageListBytes: // the asker comes back for each source that is left
+			p.runs, p.until = nil, span.From
+		case wants == wantsScrapes:
+			p.runs, p.until, err = reader.FirstRuns(i, span, int(min(max(p.stored, 64)*usualSamples, pageReadings)), series.held)
+		case wants == wantsSeries:
 			err = series.read(&p, s.ID, reader, i, span)
 		default:
 			err = p.readRuns(reader, i, span)
+		}
+		if packed, _ := p.listBytes(); err == nil && packed > 0 {
+			series.listed.Add(packed)
+			err = series.held.TryGrow(listCopies * packed)
 		}
 		if err != nil {
 			return nil, err
@@ -280,13 +287,24 @@ func (p *pageEntry) readRuns(reader *view.Reader, i int, span model.Span) (err e
 	return err
 }
 
-func (p *pageEntry) readScrapes(reader *view.Reader, i int, span model.Span) error {
-	span, err := reader.Shorten(i, span, int(min(max(p.stored, 64)*usualSamples, pageReadings)))
-	if err == nil {
-		p.until = span.To
-		p.runs, err = reader.Runs(i, span)
+const (
+	// pageListBytes ends a page, by the lists of its scrapes.
+	pageListBytes = 16 << 20
+	// listCopies is how many of each a node makes while it passes them on.
+	listCopies = 3
+)
+
+// listBytes returns the size of the lists of its scrapes, and what the largest takes once it is unpacked.
+func (p *pageEntry) listBytes() (packed, largest int64) {
+	for i := range p.runs {
+		var before scrape.List
+		for _, s := range p.runs[i].Scrapes {
+			if s.List != before {
+				before, packed, largest = s.List, packed+int64(len(s.List)), max(largest, int64(s.List.Memory()))
+			}
+		}
 	}
-	return err
+	return packed, largest
 }
 
 // pageEnd returns the time before which a source has a page's worth of readings in a span.

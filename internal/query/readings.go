@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/catalog"
+	"github.com/lacuna-archive/lacuna/internal/memory"
 	"github.com/lacuna-archive/lacuna/internal/query/render"
 	"github.com/lacuna-archive/lacuna/internal/query/sched"
 	"github.com/lacuna-archive/lacuna/internal/view"
@@ -47,7 +48,8 @@ func (e *Service) WritePlainReadings(ctx context.Context, asker string, s wire.S
 func (e *Service) writeReadings(
 	ctx context.Context, asker string, s wire.Selection, out *render.ReadingsWriter, plain bool,
 ) error {
-	totals, err := e.readings(takingTargets(tolerating(ctx, copyDoubt)), s, &readingsStream{asker: asker, plain: plain, each: out.Source})
+	stream := &readingsStream{asker: asker, plain: plain, each: out.Source, spellsSeries: out.Format != Binary}
+	totals, err := e.readings(takingTargets(tolerating(ctx, copyDoubt)), s, stream)
 	if err != nil {
 		return err
 	}
@@ -186,6 +188,11 @@ type readingsStream struct {
 	// outline, if set, takes each source in place of each. The selection's range then says where the digests begin.
 	outline func(*catalog.Source, *pageEntry) error
 
+	// spellsSeries says that each unpacks the lists of scrapes. forLists is what held has for those.
+	spellsSeries bool
+	held         *memory.Reservation
+	forLists     int64
+
 	stored int64
 	counts model.Counts
 	out    wire.SourceReadings
@@ -249,6 +256,7 @@ func (r *readingsStream) run(ctx context.Context) error {
 	defer cancel()
 	held := r.Account.Open(ctx, r.asker)
 	defer held.Release()
+	r.held = held
 	if err := held.Grow(ctx, queryBytes+int64(r.plan.sources)*(sourceBytes+reportBytes)); err != nil {
 		return err
 	}
@@ -403,6 +411,9 @@ func (r *readingsStream) report(sources []*catalog.Source, entries map[model.Sou
 // write passes on one source, and fetches the rest of its readings if a page could not hold them.
 func (r *readingsStream) write(ctx context.Context, s *catalog.Source, first *pageEntry) error {
 	for entry := first; ; {
+		if err := r.reserveLists(entry); err != nil {
+			return err
+		}
 		r.setRuns(outside(entry.runs, first.holes))
 		err := r.each(&r.out)
 		r.out.Report = wire.Report{Machine: r.out.Machine, Term: r.out.Term, Target: r.out.Target}
@@ -415,6 +426,20 @@ func (r *readingsStream) write(ctx context.Context, s *catalog.Source, first *pa
 		}
 		entry = more[s.ID]
 	}
+}
+
+// reserveLists does not wait, since the entry is here already.
+func (r *readingsStream) reserveLists(entry *pageEntry) error {
+	bytes, largest := entry.listBytes()
+	if r.spellsSeries {
+		bytes += largest
+	}
+	more := max(listCopies*bytes-r.forLists, 0)
+	if more == 0 {
+		return nil
+	}
+	r.forLists += more
+	return r.held.TryGrow(more)
 }
 
 // outside returns the readings that lie in none of some holes. Readings arrive only in holes, so

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync/atomic"
 
 	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/memory"
@@ -90,6 +91,7 @@ type seriesPage struct {
 	seriesRequest
 	matchers catalog.Matchers
 	held     *memory.Reservation
+	listed   atomic.Int64 // the bytes of the lists in the page
 }
 
 // read sets the runs of a reader's source i, which has an id.
@@ -100,6 +102,7 @@ func (s *seriesPage) read(p *pageEntry, id model.SourceID, reader *view.Reader, 
 	}
 	var samples view.Samples
 	samples.Reset(s.Metric)
+	samples.Memory = s.held
 	defer samples.Reset("")
 	var all []catalog.Label
 	matches := func(name int32) bool {
@@ -151,7 +154,7 @@ func (s *seriesPage) scrapesOf(samples *view.Samples, room *int) (scrapes []scra
 	for place, n := 0, 0; place < len(samples.Times) && *room > 0 && err == nil; place++ {
 		if changed[place] {
 			list, err = listAt(samples, place)
-			*room -= len(list)/8 + len(samples.Lanes)/8
+			*room -= scrape.Burden([]scrape.Scrape{{List: list}}) + len(samples.Lanes)/8
 		}
 		n += added[place]
 		scrapes, *room = append(scrapes, scrape.Scrape{List: list, Values: make([]float64, 0, n)}), *room-n-4

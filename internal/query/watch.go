@@ -106,6 +106,7 @@ func (w *watching) selectSources(ctx context.Context, from string, shards map[in
 	if err := w.selectForPoints(ctx, w.Asker, &w.pointsRequest, in); err != nil {
 		return err
 	}
+	w.Question.Metrics, w.Question.Matchers = nil, nil // their memory is not reserved for as long as the watch lasts
 	copied := 0
 	w.pending = map[int][]*view.Pending{}
 	span := model.Span{From: w.Question.From, To: w.Question.To}

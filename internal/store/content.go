@@ -55,7 +55,7 @@ func (s *Shard) draft(c *content) draft {
 		if s.options.Cohorts != nil {
 			s.options.Cohorts(c.ids, c.cohortOf)
 		}
-		return c.writeGroups(to)
+		return c.writeGroups(to, s.options.Room)
 	}}
 }
 
@@ -82,7 +82,7 @@ func (c *content) cohorts() iter.Seq[[]int] {
 	}
 }
 
-func (c *content) writeGroups(to io.Writer) error {
+func (c *content) writeGroups(to io.Writer, room *series.Room) error {
 	w := dayfile.NewWriter(to, c.day*model.Day)
 	var ids []model.SourceID
 	for places := range c.cohorts() {
@@ -100,7 +100,7 @@ func (c *content) writeGroups(to io.Writer) error {
 			return err
 		}
 	}
-	w.AddAnnex(func() (dayfile.Annex, error) { return c.writeScrapes(to) })
+	w.AddAnnex(func() (dayfile.Annex, error) { return c.writeScrapes(to, room) })
 	_, err := w.Close()
 	return err
 }

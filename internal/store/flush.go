@@ -34,10 +34,20 @@ func (s *Shard) Flush() error {
 		return err
 	}
 	heads, frozenBytes := s.freezeHeads()
-	if len(heads) == 0 {
-		return nil
+	if len(heads) > 0 {
+		err = s.commit(change{add: s.draftsOf(heads), atomic: func() { s.dropFrozen(heads, frozenBytes) }})
 	}
-	return s.commit(change{add: s.draftsOf(heads), atomic: func() { s.dropFrozen(heads, frozenBytes) }})
+	if err == nil {
+		s.closeFlushed()
+	}
+	return err
+}
+
+func (s *Shard) closeFlushed() {
+	for _, d := range s.flushed {
+		d.Close()
+	}
+	s.flushed = nil
 }
 
 // freezeHeads returns them in the order of their sources.
@@ -51,7 +61,8 @@ func (s *Shard) freezeHeads() (_ []frozenHead, bytes int64) {
 		src.freeze()
 		heads[i] = frozenHead{src.id, src.timeline, src.frozen.facts, src.scrapes}
 	}
-	names := s.dictionary.Swap(new(series.Dictionary))
+	names := s.dictionary.Swap(&series.Dictionary{Room: s.options.Room})
+	s.flushed = append(s.flushed, names)
 	if len(heads) > 0 {
 		s.headBytes += names.Bytes()
 	}

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
+	"github.com/lacuna-archive/lacuna/internal/store/series"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -131,7 +132,7 @@ func (s *Shard) giveFacts(kind byte, in *codec.Reader, horizons Horizons, mayFor
 		return nil, err
 	}
 	defer r.Close()
-	g := gift{reader: r, room: giveReadings}
+	g := gift{reader: r, room: giveReadings, memory: s.options.Room.Turn()}
 	own, _ := s.options.horizons()
 	next := noSource
 	var differing []byte
@@ -181,6 +182,7 @@ type gift struct {
 	reader *Reader
 	facts  []model.Fact
 	room   int
+	memory series.Memory
 }
 
 func (g *gift) add(f model.Fact) {
@@ -223,15 +225,11 @@ func (g *gift) eachStretch(i int, span model.Span, visit func(runs []model.Fact)
 	for span = span.Intersect(model.Span{To: t.Tail().From}); !span.Empty(); {
 		span.From = max(span.From, skipHole(t, span.From))
 		week := span.Intersect(model.Span{To: span.From + min(7*model.Day, giveReadings*min(t.Period(), model.Day))})
-		week, err := g.reader.Shorten(i, week, giveReadings/4)
-		if err != nil {
-			return err
-		}
-		runs, err := g.reader.Runs(i, week)
+		runs, until, err := g.reader.FirstRuns(i, week, giveReadings/4, g.memory)
 		if err != nil || !visit(runs) {
 			return err
 		}
-		span.From = week.To
+		span.From = until
 	}
 	return nil
 }

@@ -81,13 +81,15 @@ func (s *Shard) without(own, others []*part) ([]draft, error) {
 	}
 	sieve := newShard(s.fs, s.dir, s.options)
 	sieve.sources = index
+	sieve.dictionary.Load().Close() // its lists stay packed until the drafts are written
 	ids, err := sourcesIn(own)
 	if err != nil {
 		return nil, s.note(err)
 	}
 	from := walk(own)
 	defer from.rest()
-	var whole wholeFacts
+	whole := wholeFacts{memory: s.options.Room.Turn()}
+	defer whole.scrapes.Close()
 	for _, id := range ids {
 		if err := sieve.sift(from, &whole, id); err != nil {
 			return nil, s.note(err)

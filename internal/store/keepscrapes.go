@@ -30,11 +30,12 @@ func (c *content) hasScrapes() bool {
 	return c.annexes != nil || slices.ContainsFunc(c.heads, func(h *series.Head) bool { return h != nil })
 }
 
-func (c *content) writeScrapes(to io.Writer) (dayfile.Annex, error) {
+func (c *content) writeScrapes(to io.Writer, room *series.Room) (dayfile.Annex, error) {
 	if !c.hasScrapes() {
 		return dayfile.Annex{}, nil
 	}
-	w := series.NewWriter(to, c.day*model.Day, c.goOn)
+	w := series.NewWriter(to, c.day*model.Day, c.goOn, room)
+	defer w.Close()
 	var cohort []series.Stored
 	for places := range c.cohorts() {
 		cohort = cohort[:0]

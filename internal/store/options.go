@@ -1,6 +1,9 @@
 package store
 
-import "github.com/lacuna-archive/lacuna/model"
+import (
+	"github.com/lacuna-archive/lacuna/internal/store/series"
+	"github.com/lacuna-archive/lacuna/model"
+)
 
 // NewestFormat is the latest format of parts that this program writes.
 const NewestFormat = 3
@@ -18,6 +21,8 @@ type Options struct {
 	// Horizons returns those of single metrics: by told, pulls ask for nothing earlier, and by due, [Shard.Thin] deletes.
 	// There must be none while any node may go back to a program without format 3.
 	Horizons func() (told, due Horizons)
+	// Room is the memory for series that the shard shares with the others of its node. Nil has no limits.
+	Room *series.Room
 	// VolumeDays is how many days a volume of the index has, if not 16. It is for tests.
 	VolumeDays int64
 }

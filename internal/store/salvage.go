@@ -102,7 +102,8 @@ func (s *Shard) eachLacking(file string, visit func(model.Fact)) error {
 		failure = cmp.Or(failure, unlessDamage(err))
 		return true
 	})
-	var whole wholeFacts
+	whole := wholeFacts{memory: s.options.Room.Turn()}
+	defer whole.scrapes.Close()
 	from := walk([]*part{p})
 	defer from.rest()
 	for _, id := range ids {

@@ -3,11 +3,13 @@ package store
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 
 	"github.com/lacuna-archive/lacuna/internal/store/series"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/model/scrape"
 )
 
 // A target is a source whose values are the digests of its scrapes. Package series has their samples, always in the
@@ -98,7 +100,7 @@ func (w watcher) Failed(err error) { _ = w.shard.note(err) }
 var scrapeReaders = sync.Pool{New: func() any { return new(series.Scrapes) }}
 
 // openScrapes turns r.scrapes to source i in a span, and tells whether it has any.
-func (r *Reader) openScrapes(i int, span model.Span) (bool, error) {
+func (r *Reader) openScrapes(i int, span model.Span, memory series.Memory) (bool, error) {
 	span = r.shown(i, span)
 	stored, err := r.stored(i, span)
 	if len(stored.Files) == 0 && stored.Head == nil {
@@ -107,7 +109,7 @@ func (r *Reader) openScrapes(i int, span model.Span) (bool, error) {
 	if r.scrapes == nil {
 		r.scrapes = scrapeReaders.Get().(*series.Scrapes)
 	}
-	err = r.scrapes.Open(stored, span)
+	err = r.scrapes.Open(stored, span, memory)
 	return err == nil && len(r.scrapes.Times()) > 0, r.shard.note(err)
 }
 
@@ -122,38 +124,42 @@ func (r *Reader) closeScrapes() {
 
 // AddMetrics adds to a set those of which source i has a sample in a span. It reads no values, and passes over the
 // metrics that the set has.
-func (r *Reader) AddMetrics(metrics map[string]bool, i int, span model.Span) error {
-	found, err := r.openScrapes(i, span.Intersect(r.span))
+func (r *Reader) AddMetrics(metrics map[string]bool, i int, span model.Span, memory series.Memory) error {
+	found, err := r.openScrapes(i, span.Intersect(r.span), memory)
 	if !found {
 		return err
 	}
 	return r.shard.note(r.scrapes.AddMetrics(metrics))
 }
 
-// Shorten ends a span early, if the scrapes of source i in it may have more than so many samples. It leaves at least one.
-func (r *Reader) Shorten(i int, span model.Span, samples int) (model.Span, error) {
-	found, err := r.openScrapes(i, span)
+// FirstRuns is Runs up to the time that it returns. For a target, that comes before the span's end once its scrapes
+// come to about some [scrape.Burden], and after at least one.
+func (r *Reader) FirstRuns(i int, span model.Span, burden int, memory series.Memory) (_ []model.Fact, until int64, _ error) {
+	var scrapes []scrape.Scrape
+	found, err := r.openScrapes(i, span, memory)
 	if found {
-		if n, times := r.scrapes.Fitting(samples), r.scrapes.Times(); n < len(times) {
-			span.To = times[n]
-		}
+		scrapes, until, err = r.scrapes.First(burden)
+		span.To = min(span.To, until)
 	}
-	return span, err
+	if err != nil {
+		return nil, 0, r.shard.note(err)
+	}
+	runs, err := r.BareRuns(i, span)
+	if err == nil && found {
+		err = attach(runs, scrapes)
+	}
+	return runs, span.To, err
 }
 
 // Runs returns the readings of source i in a span, in time order, and for a target with their scrapes. No run crosses
 // midnight, and one may follow on from the one before. They stay valid after Close, and must not be changed.
-func (r *Reader) Runs(i int, span model.Span) ([]model.Fact, error) {
-	runs, err := r.BareRuns(i, span)
-	if len(runs) == 0 {
-		return nil, err
-	}
-	found, err := r.openScrapes(i, span)
-	if found {
-		err = r.shard.note(attach(runs, r.scrapes))
-	}
-	if err != nil {
-		return nil, err
+func (r *Reader) Runs(i int, span model.Span) (runs []model.Fact, _ error) {
+	for !span.Empty() {
+		some, until, err := r.FirstRuns(i, span, math.MaxInt, nil)
+		if err != nil || runs == nil && until == span.To {
+			return some, err
+		}
+		runs, span.From = append(runs, some...), until
 	}
 	return runs, nil
 }
@@ -161,12 +167,8 @@ func (r *Reader) Runs(i int, span model.Span) ([]model.Fact, error) {
 // errMismatch is a fault in this program, since the checksums hold.
 var errMismatch = errors.New("a stored scrape does not match its digest; please report this")
 
-// attach gives runs their scrapes, which are all those that are open.
-func attach(runs []model.Fact, open *series.Scrapes) error {
-	scrapes, err := open.Whole()
-	if err != nil {
-		return err
-	}
+// attach gives runs their scrapes.
+func attach(runs []model.Fact, scrapes []scrape.Scrape) error {
 	for i := range runs {
 		f := &runs[i]
 		for j, digest := range f.Values {
@@ -180,7 +182,10 @@ func attach(runs []model.Fact, open *series.Scrapes) error {
 }
 
 // wholeFacts gives the facts that walking cursors yield their scrapes.
-type wholeFacts struct{ scrapes series.Scrapes }
+type wholeFacts struct {
+	scrapes series.Scrapes
+	memory  series.Memory
+}
 
 // each visits a fact, or else its pieces, if its scrapes are too many to read at once.
 func (w *wholeFacts) each(from cursors, f *model.Fact, visit func(model.Fact)) error {
@@ -193,26 +198,27 @@ func (w *wholeFacts) each(from cursors, f *model.Fact, visit func(model.Fact)) e
 		visit(*f)
 		return nil
 	}
-	open := func(run *model.Fact) error {
-		return w.scrapes.Open(stored, model.Span{From: run.Time, To: run.Last() + 1})
-	}
-	if err := open(f); err != nil {
-		return err
-	}
-	if len(w.scrapes.Times()) == 0 {
-		visit(*f)
-		return nil
-	}
-	for at, n := 0, w.scrapes.Fitting(denseReadings); at < f.Len(); at += n {
-		piece := []model.Fact{f.Slice(at, min(at+n, f.Len()))}
-		err := open(&piece[0])
-		if err == nil {
-			err = attach(piece, &w.scrapes)
+	for at := 0; at < f.Len(); {
+		if err := w.scrapes.Open(stored, model.Span{From: f.At(at), To: f.Last() + 1}, w.memory); err != nil {
+			return err
 		}
+		if at == 0 && len(w.scrapes.Times()) == 0 {
+			visit(*f)
+			return nil
+		}
+		if len(w.scrapes.Times()) != f.Len()-at {
+			return fmt.Errorf("%w (source %d, time %d)", errMismatch, f.Source, f.At(at))
+		}
+		scrapes, _, err := w.scrapes.First(denseReadings)
 		if err != nil {
 			return err
 		}
+		piece := []model.Fact{f.Slice(at, at+len(scrapes))}
+		if err := attach(piece, scrapes); err != nil {
+			return err
+		}
 		visit(piece[0])
+		at += len(scrapes)
 	}
 	return nil
 }

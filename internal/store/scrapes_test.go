@@ -90,7 +90,7 @@ func (r *replica) verifyScrapes(rng *rand.Rand, reader *store.Reader, i int, fac
 		for name := range lanes {
 			wantMetrics[name.Metric()] = true
 		}
-		if !r.refused(reader.AddMetrics(gotMetrics, i, span)) && !maps.Equal(gotMetrics, wantMetrics) {
+		if !r.refused(reader.AddMetrics(gotMetrics, i, span, nil)) && !maps.Equal(gotMetrics, wantMetrics) {
 			r.t.Fatalf("source %d has the metrics %v, want %v", i, gotMetrics, wantMetrics)
 		}
 		wanted := func(name scrape.Series) bool { return name.Metric() == metric && len(name)%5 != i%7 }

@@ -41,10 +41,11 @@ type Shard struct {
 	savedHorizon  int64
 	thinned       thinned
 	index         indexName
-	volumes       volumeSet       // in its place, from format 3 on
-	formerShelves []*shelf        // which may still have users
-	writing       map[string]bool // the pending files
-	reindexed     int             // how often the facts in the files have changed other than by a flush
+	volumes       volumeSet            // in its place, from format 3 on
+	formerShelves []*shelf             // which may still have users
+	writing       map[string]bool      // the pending files
+	flushed       []*series.Dictionary // of the heads that a flush has yet to save
+	reindexed     int                  // how often the facts in the files have changed other than by a flush
 
 	dictionary atomic.Pointer[series.Dictionary] // of the scrapes that have come since the last flush began
 	thinnedTo  atomic.Int64                      // the latest horizon of thinned
@@ -85,7 +86,7 @@ func Open(fs vfs.FS, dir string, o Options) (*Shard, error) {
 
 func newShard(fs vfs.FS, dir string, o Options) *Shard {
 	s := &Shard{folder: &folder{fs, dir}, options: o, headDays: map[int64]bool{}, givenUp: map[string]bool{}, writing: map[string]bool{}}
-	s.dictionary.Store(new(series.Dictionary))
+	s.dictionary.Store(&series.Dictionary{Room: o.Room})
 	s.relist()
 	return s
 }
@@ -98,6 +99,8 @@ func (s *Shard) Close() {
 	defer s.mu.Unlock()
 	release(s.parts)
 	s.parts, s.failure = nil, ErrClosed
+	s.dictionary.Load().Close()
+	s.closeFlushed()
 }
 
 // Damage returns the first damage found since the last Salvage, or nil.

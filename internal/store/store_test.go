@@ -58,6 +58,7 @@ type replica struct {
 	facts    []model.Fact
 	// mayRefuse lets each read of verify report damage. One that does not must still be right.
 	mayRefuse bool
+	room      *series.Room
 }
 
 func newReplica(t testing.TB) *replica {
@@ -71,7 +72,7 @@ func newReplica(t testing.TB) *replica {
 func (r *replica) options() store.Options {
 	return store.Options{
 		Format:     func() int { return cmp.Or(r.format, store.NewestFormat) },
-		SealBefore: func() int64 { return cmp.Or(r.sealedTo, origin+(days-1)*model.Day) }, VolumeDays: 1,
+		SealBefore: func() int64 { return cmp.Or(r.sealedTo, origin+(days-1)*model.Day) }, VolumeDays: 1, Room: r.room,
 		Horizons: func() (_, _ store.Horizons) { return r.horizons, r.horizons },
 		Cohorts: func(ids []model.SourceID, dst []uint64) {
 			for i, id := range ids {

@@ -97,7 +97,7 @@ func (r *Reader) Batch(i, upTo, most int) int { return r.store.Batch(i, upTo, mo
 func (r *Reader) Count(i int, span model.Span) (int64, error) { return r.store.Count(i, span) }
 
 // Runs returns the readings of source i in a span, in time order. They stay valid after Close, and must not be changed.
-// Those of a target have their whole scrapes, which is dear: see [Reader.BareRuns] and [Reader.Shorten].
+// Those of a target have their whole scrapes, which is dear: see [Reader.BareRuns] and [Reader.FirstRuns].
 func (r *Reader) Runs(i int, span model.Span) ([]model.Fact, error) { return r.store.Runs(i, span) }
 
 // Fold sets a table to the readings of a batch, the sources from i to j-1, in the buckets between edges.

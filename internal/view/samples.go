@@ -39,8 +39,8 @@ func (r *Reader) Levels(s *Samples, i int, classes []int32, span model.Span, per
 
 // AddMetrics adds to a set those of which target i has a sample in a span. It reads no values, and passes over the
 // metrics that the set has.
-func (r *Reader) AddMetrics(metrics map[string]bool, i int, span model.Span) error {
-	return r.store.AddMetrics(metrics, i, span)
+func (r *Reader) AddMetrics(metrics map[string]bool, i int, span model.Span, memory series.Memory) error {
+	return r.store.AddMetrics(metrics, i, span, memory)
 }
 
 // BareRuns is Runs without scrapes: the readings of a target are just their digests, and cost what any others do.
@@ -48,7 +48,7 @@ func (r *Reader) BareRuns(i int, span model.Span) ([]model.Fact, error) {
 	return r.store.BareRuns(i, span)
 }
 
-// Shorten ends a span early, if the scrapes of source i in it may have more than so many samples. It leaves at least one.
-func (r *Reader) Shorten(i int, span model.Span, samples int) (model.Span, error) {
-	return r.store.Shorten(i, span, samples)
+// FirstRuns is Runs for as much of a span as is not too dear: see [store.Reader.FirstRuns].
+func (r *Reader) FirstRuns(i int, span model.Span, burden int, memory series.Memory) (_ []model.Fact, until int64, _ error) {
+	return r.store.FirstRuns(i, span, burden, memory)
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strings"
 	"sync"
+	"unsafe"
 
 	"github.com/klauspost/compress/zstd"
 	"github.com/zeebo/xxh3"
@@ -80,6 +81,9 @@ func (l List) Len() int { return int(uint32(l.word(0))) }
 // Size returns the bytes that they take once unpacked.
 func (l List) Size() int { return int(l.word(0) >> 32) }
 
+// Memory returns what [List.Series] allocates.
+func (l List) Memory() int { return l.Size() + 16*l.Len() }
+
 // Hash is the same for lists of the same series. Only [List.Check] shows that it is true.
 func (l List) Hash() uint64 { return l.word(8) }
 
@@ -94,7 +98,7 @@ func (l List) Series() ([]Series, error) {
 	if err != nil || len(text) != l.Size() || xxh3.Hash(text) != l.Hash() {
 		return nil, errDamaged
 	}
-	series, rest := make([]Series, l.Len()), string(text)
+	series, rest := make([]Series, l.Len()), unsafe.String(unsafe.SliceData(text), len(text)) // nothing changes the text
 	for i := range series {
 		s, after, found := strings.Cut(rest, seriesEnd)
 		if !found || i > 0 && Series(s) <= series[i-1] {

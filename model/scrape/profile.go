@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"regexp"
-	"regexp/syntax"
 	"slices"
 
 	"github.com/lacuna-archive/lacuna/model/exact"
@@ -107,12 +105,8 @@ func (l Limits) Without(b Breach) Limits {
 	return l
 }
 
-// Limits of one profile.
-const (
-	MaxRules = 1024
-	// maxSteps is for all its patterns together: about one for each character, once counted repeats are written out.
-	maxSteps = 16_000
-)
+// MaxRules is the most that a profile may have.
+const MaxRules = 1024
 
 // Profile is the metrics that a target may give, with their limits. It never changes.
 type Profile struct {
@@ -122,25 +116,38 @@ type Profile struct {
 }
 
 type patternRule struct {
-	pattern, except *regexp.Regexp
+	pattern, except string
 	limits          Limits
 }
 
-// NewProfile checks and compiles rules.
+// NewProfile checks rules.
 func NewProfile(rules []Rule) (*Profile, error) {
 	if len(rules) == 0 || len(rules) > MaxRules {
 		return nil, fmt.Errorf(`a profile has 1 to %d rules, such as {"pattern": "node_.*"}`, MaxRules)
 	}
-	p, stepsLeft := &Profile{rules: rules, named: map[string]Limits{}}, maxSteps
+	stepsLeft := maxSteps
 	for i := range rules {
-		if err := p.add(&rules[i], &stepsLeft); err != nil {
+		if err := rules[i].check(&stepsLeft); err != nil {
 			return nil, fmt.Errorf("the rule for %.100q: %w", cmp.Or(rules[i].Metric, rules[i].Pattern), err)
 		}
 	}
-	return p, nil
+	return CheckedProfile(rules), nil
 }
 
-func (p *Profile) add(r *Rule, stepsLeft *int) error {
+// CheckedProfile is NewProfile for rules that it has taken before. It compiles nothing.
+func CheckedProfile(rules []Rule) *Profile {
+	p := &Profile{rules: rules, named: map[string]Limits{}}
+	for i := range rules {
+		if r := &rules[i]; r.Metric != "" {
+			p.named[r.Metric] = cmp.Or(p.named[r.Metric], Unlimited).narrowedBy(r.limits())
+		} else {
+			p.patterns = append(p.patterns, patternRule{r.Pattern, r.Except, r.limits()})
+		}
+	}
+	return p
+}
+
+func (r *Rule) check(stepsLeft *int) error {
 	l := r.limits()
 	switch {
 	case (r.Metric == "") == (r.Pattern == "") || r.Metric != "" && r.Except != "":
@@ -156,34 +163,18 @@ func (p *Profile) add(r *Rule, stepsLeft *int) error {
 	case l.Min > min(l.Max, l.TotalMax):
 		return fmt.Errorf("min %v is above max or total_max", l.Min)
 	case r.Metric != "":
-		p.named[r.Metric] = cmp.Or(p.named[r.Metric], Unlimited).narrowedBy(l)
 		return nil
 	}
-	pattern, err := compile(r.Pattern, stepsLeft)
-	except, errExcept := compile(r.Except, stepsLeft)
-	p.patterns = append(p.patterns, patternRule{pattern, except, l})
-	return cmp.Or(err, errExcept)
-}
-
-var errLongPatterns = fmt.Errorf("the patterns of a profile may have %d characters, with counted repeats written out", maxSteps)
-
-func compile(text string, stepsLeft *int) (*regexp.Regexp, error) {
-	if len(text) > *stepsLeft {
-		return nil, errLongPatterns
+	for _, text := range [...]string{r.Pattern, r.Except} {
+		if len(text) > *stepsLeft {
+			return errLongPatterns
+		}
+		p, err := compile(text)
+		if *stepsLeft -= p.steps; err != nil || *stepsLeft < 0 {
+			return cmp.Or(err, errLongPatterns)
+		}
 	}
-	parsed, err := syntax.Parse(text, syntax.Perl|syntax.DotNL)
-	if err != nil {
-		return nil, err
-	}
-	program, err := syntax.Compile(parsed.Simplify())
-	if err != nil {
-		return nil, err
-	}
-	*stepsLeft -= max(len(text), len(program.Inst))
-	if *stepsLeft < 0 {
-		return nil, errLongPatterns
-	}
-	return regexp.Compile("^(?:" + parsed.String() + ")$")
+	return nil
 }
 
 // Rules returns those from which it was made.
@@ -195,7 +186,7 @@ func (p *Profile) Limits(metric string) (Limits, bool) {
 	l, allowed := p.named[metric]
 	l = cmp.Or(l, Unlimited)
 	for _, r := range p.patterns {
-		if r.pattern.MatchString(metric) && !r.except.MatchString(metric) {
+		if matches(r.pattern, metric) && !matches(r.except, metric) {
 			l, allowed = l.narrowedBy(r.limits), true
 		}
 	}

@@ -116,3 +116,15 @@ func Weight(scrapes []Scrape) (n int) {
 	}
 	return n
 }
+
+// Burden is [Weight] for whoever unpacks the lists. One that has shrunk far more than usual counts as if it had not.
+func Burden(scrapes []Scrape) int {
+	const usualShrinking = 16
+	n := Weight(scrapes)
+	for i, s := range scrapes {
+		if i == 0 || s.List.Hash() != scrapes[i-1].List.Hash() {
+			n += max(s.List.Size()/usualShrinking-len(s.List), 0) / 8
+		}
+	}
+	return n
+}

@@ -28,6 +28,11 @@ var errManyDeclarations = wire.Overloadedf("too many declarations are waiting; t
 // Declare applies a declaration, whole or not at all, and returns an inventory version that holds
 // it and that every later request sees. The caller checks who may backdate.
 func (k *Keeper) Declare(ctx context.Context, d wire.Declaration) (uint64, error) {
+	quota := k.quota(k.Current(), authorityOf(ctx))
+	quota.Reserve = func(bytes int64) error { return memory.Grow(ctx, bytes) }
+	if err := catalog.AdmitPatterns(&d, quota); err != nil {
+		return 0, err
+	}
 	if err := catalog.Validate(&d); err != nil {
 		return 0, err
 	}
@@ -128,7 +133,7 @@ func (a *authority) mayDeclare(s *inventory.Snapshot, draft *catalog.Draft, d *w
 	return s.CheckEffort(d)
 }
 
-// quota gives the streams of write tokens half of the node's memory, of which its account is a third.
+// quota gives the streams of write tokens half of the node's memory, of which its account is a third, and their inventory a quarter.
 func (k *Keeper) quota(s *inventory.Snapshot, by *authority) catalog.Quota {
 	if by.isAdmin(s) {
 		return catalog.AdminQuota
@@ -136,6 +141,8 @@ func (k *Keeper) quota(s *inventory.Snapshot, by *authority) catalog.Quota {
 	quota := catalog.WriteQuota
 	if k.cfg.Account != nil {
 		quota.Streams = s.StreamsWithin(k.cfg.Account.Limit() / 2 * 3)
+		quota.All = min(quota.All, k.cfg.Account.Limit()/4*3)
+		quota.Site = quota.All / 4
 	}
 	return quota
 }

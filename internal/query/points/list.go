@@ -39,7 +39,7 @@ func (w *Worker) hasMetricsOf(chain []int) bool {
 		return false
 	}
 	for _, i := range chain {
-		if err := w.Reader.AddMetrics(w.named, i, w.Range()); err != nil || len(w.named) > known {
+		if err := w.Reader.AddMetrics(w.named, i, w.Range(), w.memory); err != nil || len(w.named) > known {
 			clear(w.named) // the long way finds which are new, or meets the error again
 			return false
 		}

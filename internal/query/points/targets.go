@@ -29,15 +29,13 @@ type targetWork struct {
 type term struct {
 	view.Samples
 	metric string
-	next   int // lane
-	// names counts those that the samples have met since their reset, and bytes is their memory.
-	names int32
-	bytes int64
+	next   int   // lane
+	names  int32 // that the samples have met since their reset
 }
 
 func (t *term) reset(metric string) {
 	t.Reset(metric)
-	t.metric, t.names, t.bytes = metric, 0, 0
+	t.metric, t.names = metric, 0
 }
 
 func (w *Worker) addTargets() error {
@@ -72,7 +70,7 @@ func (w *Worker) addTarget(chain []int, candidates func(catalog.Profile) catalog
 			continue
 		}
 		open = append(open, i)
-		if err := w.Reader.AddMetrics(stored, i, w.spanOf(i)); err != nil {
+		if err := w.Reader.AddMetrics(stored, i, w.spanOf(i), w.memory); err != nil {
 			return err
 		}
 	}
@@ -144,11 +142,8 @@ func (w *Worker) givesWay(tail, other int) bool {
 	return max(a.Start, b.Start) < min(a.End, b.End) && (other < tail || !w.isTail(other))
 }
 
-// laneBytes is about what a series takes in the store's reader, beside its text.
-const laneBytes = 320
-
 // open has term k find the series of a source that match.
-func (w *Worker) open(k, source int, metric string, span model.Span) (failure error) {
+func (w *Worker) open(k, source int, metric string, span model.Span) error {
 	if k == len(w.targets.terms) {
 		w.targets.terms = append(w.targets.terms, new(term))
 		w.targets.terms[k].reset(metric)
@@ -156,22 +151,16 @@ func (w *Worker) open(k, source int, metric string, span model.Span) (failure er
 	const keptNames = 1 << 14
 	t := w.targets.terms[k]
 	if t.metric != metric || t.names > keptNames {
-		w.laneBytes -= t.bytes
 		t.reset(metric)
 	}
-	t.next = 0
+	t.next, t.Memory = 0, w.memory
 	tests := slices.DeleteFunc(slices.Clone(w.Matchers), func(m *catalog.Matcher) bool { return valueOf(w.targets.fixed, m.Name) != "" })
 	var met time.Duration
 	err := w.Reader.Samples(&t.Samples, source, span, func(name int32) bool {
-		met++
-		if name >= t.names && failure == nil {
-			size := laneBytes + int64(len(t.Series(name)))
-			t.names, t.bytes, w.laneBytes = name+1, t.bytes+size, w.laneBytes+size
-			failure = cmp.Or(w.ctx.Err(), w.pay(&w.paidLanes, w.laneBytes))
-		}
-		return failure == nil && w.passes(t.Series(name), tests)
+		met, t.names = met+1, max(t.names, name+1)
+		return (len(tests) == 0 || w.ctx.Err() == nil) && w.passes(t.Series(name), tests)
 	})
-	return cmp.Or(err, failure, w.spend(seriesCost+met*windowCost+time.Duration(len(t.Times))*sampleCost))
+	return cmp.Or(err, w.ctx.Err(), w.spend(seriesCost+met*windowCost+time.Duration(len(t.Times))*sampleCost))
 }
 
 // passes tests the labels of a series that are not fixed.

@@ -47,9 +47,8 @@ type turn struct {
 	out   []byte
 	// paid is the memory that is on the account for out, and paidSamples that for the longest series.
 	paid, paidSamples int64
-	// laneBytes is the memory for the names of series, and paidLanes what is on the account for it, or for a batch of streams.
-	laneBytes, paidLanes int64
-	unspent              time.Duration
+	paidLanes         int64 // for a batch of streams
+	unspent           time.Duration
 }
 
 // Input is the sources of a task, open for reading.

@@ -43,7 +43,7 @@ type grouper struct {
 
 	target, pass, met, atOnce int
 	open, withUnknown         []*group
-	// bytes is the memory for all names so far, and unknowns counts the unknown scrapes of all groups.
+	// bytes is the memory for all groups so far, and unknowns counts the unknown scrapes of all groups.
 	bytes, unknowns int64
 }
 
@@ -96,8 +96,7 @@ func (g *grouper) wants(name int32) bool {
 // of returns the group of a series.
 func (g *grouper) of(name int32) *group {
 	for len(g.byName) <= int(name) {
-		const nameBytes = 96
-		g.byName, g.bytes = append(g.byName, nil), g.bytes+nameBytes+int64(len(g.samples.Series(int32(len(g.byName)))))
+		g.byName = append(g.byName, nil)
 	}
 	if g.byName[name] == nil {
 		g.byName[name] = g.groupOf(name)

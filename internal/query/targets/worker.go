@@ -63,6 +63,7 @@ func (w *Worker) Run(ctx context.Context, out []byte, t *Table, task *Task, read
 
 func (w *Worker) begin() {
 	w.window.Reset(w.Metric)
+	w.window.Memory = w.Memory
 	w.names.reset(w.Question, &w.window.Samples)
 	w.live, w.Unknown = map[*entry]row{}, zeroed(w.Unknown, len(w.task.Sources))
 	w.limits = buffers.Sized(w.limits, len(w.task.Sources))

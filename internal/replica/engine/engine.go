@@ -25,6 +25,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/replica/protocol"
 	"github.com/lacuna-archive/lacuna/internal/replica/wal"
 	"github.com/lacuna-archive/lacuna/internal/store"
+	"github.com/lacuna-archive/lacuna/internal/store/series"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -163,6 +164,7 @@ const maxShard = 1 << 30
 // Open restores the replicas in a folder. They stay idle until SetPlacement.
 func Open(cfg Config) (*Engine, error) {
 	cfg.Marker = cmp.Or(cfg.Marker, marker.Blank())
+	cfg.Store.Room = series.NewRoom(2 * cfg.HeadBytes)
 	e := &Engine{cfg: cfg}
 	e.replicas.Store(&roster{byShard: map[int]*replica{}})
 	e.syncing.init(e, e.sync)

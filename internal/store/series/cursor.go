@@ -32,7 +32,8 @@ type cursor struct {
 	prefixes           []byte
 	chained            chained
 	jitterAt, chainsAt int64
-	next               int // the member that a fold expects
+	next               int   // the member that a fold expects
+	longest, allLanes  int64 // once nameBytes needs them
 
 	// These are of the metric to which it has turned.
 	numbered                      int // the generation of the numbering, or 0
@@ -51,7 +52,7 @@ func (c *cursor) open(b *band, mapped bool) error {
 	if from, ok := b.file.from.(interface{ Mapping() *vfs.Mapping }); ok && mapped {
 		mapping = from.Mapping()
 	}
-	c.band, c.numbered = b, 0
+	c.band, c.numbered, c.longest, c.allLanes = b, 0, 0, 0
 	for _, w := range [...]*window{&c.ofDirectory, &c.ofTable, &c.ofTimes, &c.ofHeads, &c.ofValues, &c.ofFigures, &c.ofJitter} {
 		w.bytes, w.mapping = w.bytes[:0], mapping
 	}
@@ -92,10 +93,13 @@ func (c *cursor) prefix(metric int) []byte {
 	return c.prefixes[x.at:x.end()]
 }
 
-// turnTo reads the table of a metric, if the band has it.
+// tableHead is enough of a table for all that comes before its names, and for their size.
+const tableHead = 8 << 10
+
+// turnTo reads the table of a metric, if the band has it, up to its names.
 func (c *cursor) turnTo(prefix string) error {
 	m := sort.Search(c.metrics, func(m int) bool { return string(c.prefix(m)) >= prefix })
-	c.hasMetric = m < c.metrics && string(c.prefix(m)) == prefix
+	c.hasMetric, c.numbered = m < c.metrics && string(c.prefix(m)) == prefix, 0
 	if !c.hasMetric {
 		return nil
 	}
@@ -103,7 +107,8 @@ func (c *cursor) turnTo(prefix string) error {
 	if m > 0 {
 		c.valuesAt = c.lists[tableEnds].At(m - 1)
 	}
-	bytes, err := c.ofTable.read(c.band, extent{c.tableAt, c.lists[tableEnds].At(m) - c.tableAt}, c.size)
+	size := c.lists[tableEnds].At(m) - c.tableAt
+	bytes, err := c.ofTable.read(c.band, extent{c.tableAt, min(size, tableHead)}, c.size)
 	if err != nil {
 		return err
 	}
@@ -113,10 +118,29 @@ func (c *cursor) turnTo(prefix string) error {
 	c.headEnds = r.List(len(c.members))
 	c.headsAt = c.levelsAt - c.headEnds.At(len(c.members)-1)
 	c.figuresAt = c.headsAt - figures
-	if !c.names.read(r.B) {
+	text, sound := sizeOfNames(r.B)
+	if !sound {
 		r.Fail()
 	}
+	before := int64(len(bytes) - len(r.B))
+	c.names.at, c.names.size = extent{c.tableAt + before, size - before}, text
 	return c.fail(r.Err())
+}
+
+// nameBytes estimates a member's share of the longest text of names in the band.
+func (c *cursor) nameBytes(member int) (int64, error) {
+	if c.allLanes == 0 {
+		for m := range c.metrics {
+			if err := c.turnTo(string(c.prefix(m))); err != nil {
+				return 0, err
+			}
+			c.longest = max(c.longest, c.names.size)
+		}
+		for i := range c.members {
+			c.allLanes += c.lists[laneCounts].At(i)
+		}
+	}
+	return c.longest / max(c.allLanes, 1) * c.lists[laneCounts].At(member), nil
 }
 
 // head returns what the band says of a member's lanes in the metric. It is empty if there are none.

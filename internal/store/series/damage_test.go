@@ -25,7 +25,7 @@ func written(t *testing.T, rng *rand.Rand, targets, series, scrapes int) ([]byte
 		cohort = append(cohort, Stored{ID: id, Head: head})
 	}
 	var file bytes.Buffer
-	w := NewWriter(&file, 0, nil)
+	w := NewWriter(&file, 0, nil, nil)
 	if err := w.AddCohort(cohort); err != nil {
 		t.Fatal(err)
 	}
@@ -81,11 +81,10 @@ func readAll(files []*File) (err error) {
 	}
 	var whole Scrapes
 	if err == nil {
-		err = whole.Open(Stored{ID: 1, Files: files}, day)
+		err = whole.Open(Stored{ID: 1, Files: files}, day, nil)
 	}
 	if err == nil {
-		whole.Fitting(1000)
-		_, err = whole.Whole()
+		_, _, err = whole.First(1 << 20)
 	}
 	return err
 }

@@ -3,6 +3,7 @@ package series
 import (
 	"cmp"
 	"encoding/binary"
+	"math"
 
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
 )
@@ -50,13 +51,17 @@ func (e *entry) append(dst []byte, scrapes int) []byte {
 
 // turn makes a cursor read the metric, unless it does.
 func (s *Samples) turn(c *cursor) error {
-	if c.numbered != s.generation {
-		if err := c.turnTo(s.names.prefix); err != nil {
-			return err
-		}
+	if c.numbered == s.generation {
+		return nil
+	}
+	err := c.turnTo(s.names.prefix)
+	if err == nil && c.hasMetric {
+		err = s.cursors.readNames(c, cmp.Or(s.mostTexts, math.MaxInt64), &s.meter)
+	}
+	if err == nil {
 		c.numbered = s.generation
 	}
-	return nil
+	return err
 }
 
 // gatherBand adds the strands of a piece that is in a file.
@@ -67,13 +72,34 @@ func (s *Samples) gatherBand(i int, want func(name int32) bool) error {
 	}
 	return s.eachStrand(p, want, func(name int32, st *strand) error {
 		st.piece = int32(i)
-		s.addStrand(name, st)
-		return nil
+		return s.addStrand(name, st)
 	})
 }
 
 // eachStrand visits the wanted strands of a piece in a file that have a sample in the span.
 func (s *Samples) eachStrand(p *piece, want func(name int32) bool, visit func(name int32, _ *strand) error) error {
+	c := p.cursor
+	if c.hasMetric && c.names.streamed {
+		err := s.eachShown(p, func(place int) (bool, error) {
+			c.names.await(place)
+			return false, nil
+		})
+		if err := cmp.Or(err, c.numberAwaited(&s.names)); err != nil {
+			c.numbered = 0
+			return err
+		}
+	}
+	return s.eachShown(p, func(place int) (bool, error) {
+		name := c.names.number(place, &s.names)
+		if s.refusal != nil || want != nil && !want(name) {
+			return false, s.refusal
+		}
+		return true, visit(name, &s.strand)
+	})
+}
+
+// eachShown sets s.strand to each of them, wanted or not, and needs no names. Visit tells whether it keeps the strand.
+func (s *Samples) eachShown(p *piece, visit func(place int) (kept bool, _ error)) error {
 	c, st := p.cursor, &s.strand
 	head, err := c.head(p.member)
 	if len(head) == 0 {
@@ -96,16 +122,16 @@ func (s *Samples) eachStrand(p *piece, want func(name int32) bool, visit func(na
 		if code&laneFigured != 0 {
 			st.figures.size = int64(r.Int(int(c.size)))
 		}
-		if r.Err() != nil || place < 0 || place >= len(c.names.labels) {
+		if r.Err() != nil || place < 0 || c.numbered != 0 && place >= len(c.names.numbers) {
 			return c.fail(codec.ErrMalformed)
 		}
+		kept := false
 		if shown {
-			if name := c.names.number(place, &s.names); want == nil || want(name) {
-				err = visit(name, st)
-				continue
-			}
+			kept, err = visit(place)
 		}
-		s.stretches = s.stretches[:first]
+		if !kept {
+			s.stretches = s.stretches[:first]
+		}
 	}
 	return cmp.Or(err, c.fail(r.Err()))
 }

@@ -201,10 +201,19 @@ func (l *leveller) addStored(c *cursor, class int32, file []*File) error {
 	if err := cmp.Or(l.turn(c), l.readChains(c)); err != nil || !c.hasMetric {
 		return err
 	}
+	if c.names.streamed {
+		for place := range c.names.numbers {
+			c.names.await(place)
+		}
+		if err := c.numberAwaited(&l.names); err != nil {
+			c.numbered = 0
+			return err
+		}
+	}
 	bytes, err := c.levels()
 	r, lacks := codec.Reader{B: bytes}, false
 	clear(l.unlevel)
-	for place := 0; place < len(c.names.labels) && err == nil; place++ {
+	for place := 0; place < len(c.names.numbers) && err == nil && l.refusal == nil; place++ {
 		var stored []byte
 		if len(bytes) > 0 {
 			stored = r.Sized()
@@ -219,7 +228,7 @@ func (l *leveller) addStored(c *cursor, class int32, file []*File) error {
 			err = c.fail(l.readLevel(to, stored, &c.chained, End{Name: name, chain: int32(first)}))
 		}
 	}
-	err = cmp.Or(err, c.fail(r.Err()))
+	err = cmp.Or(err, l.refusal, c.fail(r.Err()))
 	for m, members, bridge := 0, c.members, c.chained.bridge; lacks && m < len(members) && err == nil; m++ {
 		err = l.Open(Stored{ID: members[m], Files: file}, l.day(), func(name int32) bool { return l.unlevel[name] != 0 })
 		if len(l.Times) > 0 && err == nil {

@@ -25,6 +25,14 @@ type Samples struct {
 	// Watcher, if set, is told of each error.
 	Watcher interface{ Failed(error) }
 
+	meter
+	// mostTexts, if not 0, is how many bytes of long texts its cursors may hold.
+	mostTexts int64
+	unpacked  unpacked
+	// The unpacked lists are of this head and span.
+	lastHead *Head
+	lastSpan model.Span
+
 	names      numbering
 	generation int // of names
 	cursors    cursors
@@ -34,7 +42,8 @@ type Samples struct {
 	laneOf           []int32 // for each name: one more than its place in Lanes, while they are gathered
 	strand           strand  // that is being read
 	strands          []strand
-	stretches        []Stretch // of the strands
+	stretches        []Stretch // of the strands in files
+	stretchBytes     int       // of all
 	present          []Stretch // of the lanes
 	cuts             []cut
 	head             transposed
@@ -72,17 +81,23 @@ type cut struct {
 	before  int32 // the strand's samples
 }
 
-// Reset turns to a metric, and lets go of all files.
+// Reset turns to a metric, and lets go of all files and of its memory.
 func (s *Samples) Reset(metric string) {
+	const worthKeeping = 8 << 20
+	if s.paid > worthKeeping || s.refusal != nil {
+		*s = Samples{meter: s.meter, mostTexts: s.mostTexts}
+	}
 	s.cursors.close()
 	clear(s.folder.recent[:cap(s.folder.recent)])
 	clear(s.own.rows[:cap(s.own.rows)])
 	s.Times, s.Hours, s.Lanes, s.Watcher = nil, nil, s.Lanes[:0], nil
 	s.turnTo(metric + prefixEnd)
+	s.unpacked, s.lastHead, s.gathered = unpacked{}, nil, 0
+	s.release()
 }
 
 func (s *Samples) turnTo(prefix string) {
-	s.names.reset(prefix)
+	s.names.reset(prefix, &s.meter)
 	s.generation++
 }
 
@@ -102,6 +117,10 @@ func (s *Samples) Open(from Stored, span model.Span, want func(name int32) bool)
 
 func (s *Samples) openOwn(from Stored, span model.Span) error {
 	s.cursors.nextTurn(keptCursors)
+	if from.Head != s.lastHead || span != s.lastSpan {
+		s.unpacked.forget(&s.meter)
+		s.lastHead, s.lastSpan = from.Head, span
+	}
 	s.Times, s.Hours, s.Lanes = nil, nil, s.Lanes[:0]
 	return s.own.open(from, span, &s.cursors)
 }
@@ -118,11 +137,13 @@ func (s *Samples) gather(t *target, want func(name int32) bool) (err error) {
 	s.target, s.Times, s.Hours = t, t.times, t.hours
 	s.Lanes, s.strands, s.stretches, s.present, s.cuts = s.Lanes[:0], s.strands[:0], s.stretches[:0], s.present[:0], s.cuts[:0]
 	sorted := true
+	s.stretchBytes, err = 0, s.unpacked.open(t.rows, &s.meter)
 	for i := 0; i < len(t.pieces) && err == nil; i++ {
 		p, before := &t.pieces[i], len(s.Lanes)
 		p.reading.strand = -1
 		if p.cursor == nil {
 			sorted = s.gatherHead(i, want) && sorted
+			err = s.refusal
 		} else {
 			err = s.gatherBand(i, want)
 		}
@@ -145,7 +166,13 @@ func (s *Samples) gather(t *target, want func(name int32) bool) (err error) {
 }
 
 // addStrand gives a lane a strand that has a sample in the span.
-func (s *Samples) addStrand(name int32, add *strand) {
+func (s *Samples) addStrand(name int32, add *strand) error {
+	const stretchBytes, shownBytes = 24, 48
+	p := &s.target.pieces[add.piece]
+	s.stretchBytes += len(add.present) * (stretchBytes + shownBytes*p.shown.Len()/len(p.times))
+	if err := s.count(0); err != nil {
+		return err
+	}
 	s.laneOf = cover(s.laneOf, name)
 	if s.laneOf[name] == 0 {
 		s.Lanes = append(s.Lanes, Lane{Name: name, last: -1})
@@ -154,6 +181,13 @@ func (s *Samples) addStrand(name int32, add *strand) {
 	l := &s.Lanes[s.laneOf[name]-1]
 	add.previous, l.last = l.last, int32(len(s.strands))
 	s.strands = append(s.strands, *add)
+	return nil
+}
+
+// count puts the strands on the meter, with all that is made of them, and so many bytes more.
+func (s *Samples) count(more int) error {
+	const strandBytes = 192
+	return s.raise(&s.gathered, strandBytes*(len(s.strands)+1)+s.stretchBytes+more)
 }
 
 // cover adds zeros until there is a number for a name.

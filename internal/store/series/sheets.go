@@ -1,6 +1,7 @@
 package series
 
 import (
+	"cmp"
 	"encoding/binary"
 	"io"
 
@@ -114,4 +115,22 @@ func (b *band) eachPiece(visit func([]byte)) error {
 		visit(bytes)
 	}
 	return nil
+}
+
+// extentReader streams some bytes of a band.
+type extentReader struct {
+	band    *band
+	rest    extent
+	window  window
+	failure error
+}
+
+func (r *extentReader) Read(dst []byte) (int, error) {
+	if r.rest.size == 0 {
+		return 0, io.EOF
+	}
+	b, err := r.window.read(r.band, extent{r.rest.at, min(r.rest.size, int64(len(dst)))}, r.rest.end())
+	n := copy(dst, b)
+	r.rest, r.failure = extent{r.rest.at + int64(n), r.rest.size - int64(n)}, cmp.Or(r.failure, err)
+	return n, err
 }

@@ -43,6 +43,7 @@ type cursors struct {
 	spare []*cursor
 	turn  int
 	clock clock // of any member
+	texts int64 // the bytes of their names
 	// mapped lets them read through the files' mappings, which pays only for what is read again and again.
 	mapped bool
 }
@@ -57,6 +58,10 @@ func (all *cursors) nextTurn(kept int) {
 			if c.used != all.turn {
 				delete(all.open, b)
 				c.band, all.spare = nil, append(all.spare, c)
+				if n := &c.names; len(n.text) > meterStep {
+					all.texts -= int64(len(n.text))
+					n.packed, n.text, n.labels, c.ofTable = nil, nil, nil, window{}
+				}
 			}
 		}
 	}
@@ -68,6 +73,10 @@ func (all *cursors) close() {
 	all.turn++
 	all.nextTurn(0)
 	all.spare = slices.Delete(all.spare, min(len(all.spare), 2*keptCursors), len(all.spare))
+	all.texts = 0
+	for _, c := range all.spare {
+		c.names.counted, all.texts = 0, all.texts+int64(len(c.names.text))
+	}
 }
 
 func (all *cursors) of(b *band) (*cursor, error) {
@@ -237,13 +246,13 @@ type prefixSet struct {
 	bands    []*band
 }
 
-// add leaves out some metrics, by their names.
-func (set *prefixSet) add(t *target, leftOut map[string]bool) {
+// add needs the target's rows unpacked.
+func (set *prefixSet) add(t *target) {
 	if set.has == nil {
 		set.has = map[string]bool{}
 	}
 	add := func(prefix string) {
-		if !leftOut[prefix[:len(prefix)-len(prefixEnd)]] && !set.has[prefix] {
+		if !set.has[prefix] {
 			set.has[prefix], set.prefixes = true, append(set.prefixes, prefix)
 		}
 	}
@@ -259,7 +268,7 @@ func (set *prefixSet) add(t *target, leftOut map[string]bool) {
 		}
 		set.bands = append(set.bands, c.band)
 		for m := range c.metrics {
-			if prefix := c.prefix(m); len(prefix) > 0 && !leftOut[string(prefix[:len(prefix)-len(prefixEnd)])] {
+			if prefix := c.prefix(m); len(prefix) > 0 {
 				add(string(prefix))
 			}
 		}

@@ -40,7 +40,7 @@ func clockOf(t *testing.T, times []int64) *clock {
 	head, _ := (*Head)(nil).With(new(Dictionary), &run)
 	var file bytes.Buffer
 	var b *band
-	w, c, k := NewWriter(&file, model.Day, nil), new(cursor), new(clock)
+	w, c, k := NewWriter(&file, model.Day, nil, nil), new(cursor), new(clock)
 	err := w.AddCohort([]Stored{{Head: head}})
 	if err == nil {
 		b, _, err = Open(bytes.NewReader(file.Bytes()), w.Annex(), asItIs).find(0)

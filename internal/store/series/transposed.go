@@ -36,6 +36,7 @@ type column struct {
 }
 
 // gatherHead adds the strands of the piece that is in the head, and tells whether they are in the order of series.
+// It stops if the meter refuses.
 func (s *Samples) gatherHead(i int, want func(name int32) bool) (sorted bool) {
 	t, rows := &s.head, s.target.rows
 	t.blocks, t.cells, t.columns, t.filled = t.blocks[:0], t.cells[:0], t.columns[:0], false
@@ -44,15 +45,24 @@ func (s *Samples) gatherHead(i int, want func(name int32) bool) (sorted bool) {
 			to++
 		}
 		t.addBlock(Stretch{from, to}, rows[from].layout, &s.names)
-	}
-	for k := range t.columns {
-		c := &t.columns[k]
-		t.columnOf[c.name], c.wanted = 0, want == nil || want(c.name)
-		if c.wanted {
-			s.addStrand(c.name, &strand{piece: int32(i), present: c.present, values: extent{at: int64(k)}})
+		if s.count(t.bytes()) != nil {
+			break
 		}
 	}
-	return len(t.columns) == len(t.blocks[0].cells)
+	samples := 0
+	for k := range t.columns {
+		c := &t.columns[k]
+		t.columnOf[c.name], c.wanted = 0, s.refusal == nil && (want == nil || want(c.name))
+		if c.wanted && s.addStrand(c.name, &strand{piece: int32(i), present: c.present, values: extent{at: int64(k)}}) == nil {
+			samples += c.samples
+		}
+	}
+	return s.count(t.bytes()+8*samples) == nil && len(t.columns) == len(t.blocks[0].cells)
+}
+
+func (t *transposed) bytes() int {
+	const cellBytes, columnBytes = 24, 96 // a cell may begin a stretch
+	return cellBytes*len(t.cells) + columnBytes*len(t.columns)
 }
 
 func (t *transposed) addBlock(rows Stretch, l *layout, numbering *numbering) {

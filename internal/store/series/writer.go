@@ -9,11 +9,12 @@ import (
 	"github.com/lacuna-archive/lacuna/model"
 )
 
-// A band ends once it has so many targets, or about so many lanes or scrapes.
+// A band ends once it has so many targets, or about so many lanes, scrapes or bytes of names.
 const (
-	mostMembers = 256
-	mostLanes   = 1 << 17
-	mostScrapes = 1 << 20
+	mostMembers   = 256
+	mostLanes     = 1 << 17
+	mostScrapes   = 1 << 20
+	mostNameBytes = 24 << 20
 )
 
 // A lane has figures if it has so many samples in all, and for each chunk.
@@ -32,6 +33,7 @@ type Writer struct {
 	members      []model.SourceID
 	targets      []target
 	lanes, times int
+	nameBytes    int64
 	lists        [directoryLists][]int64
 	prefixes     []byte
 	clocks       timeWriter
@@ -52,9 +54,14 @@ type Writer struct {
 }
 
 // NewWriter begins the annex of the day that begins at some time. It gives up when goOn fails, unless that is nil.
-func NewWriter(to io.Writer, day int64, goOn func() error) *Writer {
-	return &Writer{out: sheetWriter{to: to}, day: model.Span{From: day, To: day + model.Day}, goOn: goOn}
+func NewWriter(to io.Writer, day int64, goOn func() error, room *Room) *Writer {
+	w := &Writer{out: sheetWriter{to: to}, day: model.Span{From: day, To: day + model.Day}, goOn: goOn}
+	w.samples.Memory, w.samples.mostTexts = room.Turn(), 2*mostNameBytes
+	return w
 }
+
+// Close gives back its room.
+func (w *Writer) Close() { w.samples.release() }
 
 // Annex returns what has been written.
 func (w *Writer) Annex() dayfile.Annex { return w.annex }
@@ -116,10 +123,27 @@ func (w *Writer) add(source Stored) error {
 	}
 	_, lanes := t.size()
 	w.members, w.lanes, w.times = append(w.members, source.ID), w.lanes+lanes, w.times+len(t.times)
-	if len(w.members) == mostMembers || w.lanes >= mostLanes || w.times >= mostScrapes {
+	if err := w.weigh(t); err != nil {
+		return err
+	}
+	if w.nameBytes+w.samples.used >= mostNameBytes || len(w.members) == mostMembers || w.lanes >= mostLanes || w.times >= mostScrapes {
 		return w.endBand()
 	}
 	return nil
+}
+
+// weigh counts the names that a target brings: those of packed lists on the meter, and the others by an estimate.
+func (w *Writer) weigh(t *target) error {
+	for i := range t.pieces {
+		if p := &t.pieces[i]; p.cursor == nil {
+			w.nameBytes += int64(t.rows[0].layout.list.Size())
+		} else if bytes, err := p.cursor.nameBytes(p.member); err == nil {
+			w.nameBytes += bytes
+		} else {
+			return err
+		}
+	}
+	return w.samples.unpacked.open(t.rows, &w.samples.meter)
 }
 
 // endBand writes the targets that have been added, if any.
@@ -134,7 +158,7 @@ func (w *Writer) endBand() error {
 	for i := range w.targets {
 		t := &w.targets[i]
 		widest, _ := t.size()
-		metrics.add(t, nil)
+		metrics.add(t)
 		w.bytes = w.clocks.append(w.bytes[:0], t.times, t.period)
 		w.note(tickEnds, w.out.write(w.bytes).end())
 		w.note(jitterEnds, int64(len(w.clocks.jitter)))
@@ -158,7 +182,10 @@ func (w *Writer) endBand() error {
 	}
 	err := w.list(w.out.write(w.bytes).size+w.out.write(w.prefixes).size, w.members)
 	w.members, w.targets, w.prefixes, w.lanes, w.times = w.members[:0], w.targets[:0], w.prefixes[:0], 0, 0
-	w.samples.cursors.nextTurn(0)
+	if w.nameBytes = 0; w.samples.paid > muchHeld {
+		*w = Writer{out: w.out, day: w.day, annex: w.annex, goOn: w.goOn, samples: w.samples}
+	}
+	w.samples.Reset("")
 	return err
 }
 

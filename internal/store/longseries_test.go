@@ -1,0 +1,190 @@
+package store_test
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"github.com/lacuna-archive/lacuna/internal/base/facttest"
+	"github.com/lacuna-archive/lacuna/internal/store"
+	"github.com/lacuna-archive/lacuna/internal/store/series"
+	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/model/scrape"
+)
+
+func newReplicaWithRoom(t *testing.T, bytes int64) *replica {
+	r := newReplica(t)
+	r.Close()
+	r.room = series.NewRoom(bytes)
+	r.open()
+	return r
+}
+
+// longScrape has n series of x, numbered from first, whose label ends in some padding.
+func longScrape(t *testing.T, first, n int, padding func(i int) string) scrape.Scrape {
+	samples := make([]scrape.Sample, n)
+	for i := range samples {
+		s, err := scrape.NewSeries("x", scrape.Label{Name: "k", Value: fmt.Sprintf("%09d", first+i) + padding(first+i)})
+		must(t, err)
+		samples[i] = scrape.Sample{Series: s, Value: float64(first + i)}
+	}
+	s, err := scrape.New(samples...)
+	must(t, err)
+	return s
+}
+
+func plainPadding(int) string { return strings.Repeat("a", 16_000) }
+
+func runOf(machine int, at, period int64, scrapes ...scrape.Scrape) model.Fact {
+	return model.Fact{
+		Kind: model.Run, Source: model.NewSourceID(2, uint32(machine)), Period: period, Epoch: origin, Seq: at + 1,
+		Time: origin + at*period, Step: period, Values: scrape.Digests(scrapes), Scrapes: scrapes,
+	}
+}
+
+func (r *replica) readerOf(f model.Fact) *store.Reader {
+	reader, err := r.Read([]model.SourceID{f.Source}, model.Span{From: origin, To: origin + days*model.Day})
+	must(r.t, err)
+	r.t.Cleanup(reader.Close)
+	return reader
+}
+
+func (r *replica) expectScrapes(facts ...model.Fact) {
+	r.t.Helper()
+	for _, f := range facts {
+		reader := r.readerOf(f)
+		runs, err := reader.Runs(0, model.Span{From: f.Time, To: f.Last() + 1})
+		must(r.t, err)
+		if !maps.EqualFunc(scrapedIn(runs, model.Always), scrapedIn([]model.Fact{f}, model.Always), sameScrape) {
+			r.t.Fatalf("the scrapes of source %d differ", f.Source)
+		}
+	}
+}
+
+// budget is a reservation of limited size.
+type budget struct{ held, most int64 }
+
+var errBudget = errors.New("over the budget")
+
+func (b *budget) Shrink(bytes int64) { b.held -= bytes }
+
+func (b *budget) TryGrow(bytes int64) error {
+	if b.held+bytes > b.most {
+		return errBudget
+	}
+	b.held += bytes
+	return nil
+}
+
+func TestListsThatStayPackedGiveTheSameAnswers(t *testing.T) {
+	eachSeed(t, 8, func(t *testing.T, rng *rand.Rand) {
+		r, other := newReplicaWithRoom(t, rng.Int64N(2)*20_000), newReplicaWithRoom(t, 0)
+		facts := facttest.Scatter(rng, targets(rng, 4))
+		r.feed(rng, facts[:len(facts)/2])
+		other.feed(rng, facts[len(facts)/2:])
+		r.verify(rng, origin)
+		r.pull(other)
+		r.verify(rng, origin)
+	})
+}
+
+func TestHeadsUnpackNoMoreThanTheirRoom(t *testing.T) {
+	r := newReplicaWithRoom(t, 16<<20)
+	var facts []model.Fact
+	for machine := range 16 {
+		facts = append(facts, runOf(machine, 0, model.Hour, longScrape(t, 400*machine, 400, plainPadding)))
+	}
+	before := liveHeap()
+	r.Apply(facts)
+	if grown := int64(liveHeap()-before) >> 20; grown > 32 {
+		t.Errorf("the heads took %d MiB", grown)
+	}
+	r.expectScrapes(facts...)
+	must(t, r.Flush())
+	r.expectScrapes(facts...) // whose bands have so many names that they are streamed
+}
+
+func TestAMergeOfManyLongSeriesKeepsThemAll(t *testing.T) {
+	r := newReplicaWithRoom(t, 0)
+	var facts []model.Fact
+	for hour := range 5 {
+		for machine := range 2 {
+			facts = append(facts, runOf(machine, int64(hour), model.Hour, longScrape(t, 300*hour+5000*machine, 500, plainPadding)))
+		}
+		r.Apply(facts)
+		must(t, r.Flush())
+	}
+	for _, now := range []int64{origin, origin + 2*model.Day} {
+		for more := true; more; {
+			var err error
+			more, err = r.Compact(now)
+			must(t, err)
+		}
+	}
+	if files, _ := r.Usage(); files != 1 {
+		t.Errorf("the day has %d files", files)
+	}
+	r.expectScrapes(facts...)
+}
+
+func TestRepairWeighsListsThatChange(t *testing.T) {
+	random := func(i int) string {
+		rng, text := rand.New(rand.NewPCG(uint64(i), 0)), make([]byte, 4000)
+		for k := range text {
+			text[k] = byte('0' + rng.IntN(64))
+		}
+		return string(text)
+	}
+	scrapes := make([]scrape.Scrape, 400)
+	for i := range scrapes {
+		scrapes[i] = longScrape(t, i, 30, random)
+	}
+	giver, all := newReplica(t), runOf(0, 0, 30_000, scrapes...)
+	giver.Apply([]model.Fact{all})
+	for _, flush := range []bool{false, true} {
+		taker := newReplica(t)
+		p := taker.NewPull()
+		for request := p.Request(); request != nil; request = p.Request() {
+			reply, err := giver.Give(request)
+			must(t, err)
+			if len(reply) > 16<<20 {
+				t.Fatalf("a reply has %d MiB", len(reply)>>20)
+			}
+			facts, err := p.Take(reply)
+			must(t, err)
+			if taker.Apply(facts); flush { // once it is too late to ask for the file
+				must(t, giver.Flush())
+			}
+		}
+		taker.expectScrapes(all)
+	}
+}
+
+func TestSeriesAreReservedBeforeTheyAreRead(t *testing.T) {
+	var scrapes []scrape.Scrape
+	for day := range days {
+		scrapes = append(scrapes, longScrape(t, 1000*day, 1000, plainPadding))
+	}
+	r, all := newReplicaWithRoom(t, 0), runOf(0, 0, model.Day, scrapes...)
+	r.Apply([]model.Fact{all})
+	for range 2 {
+		reader, memory, metrics := r.readerOf(all), &budget{most: 24 << 20}, map[string]bool{}
+		var s series.Samples
+		s.Reset("x")
+		s.Memory = memory
+		if err := reader.Samples(&s, 0, reader.Span(), nil); !errors.Is(err, errBudget) {
+			t.Errorf("64 MB of series were read in 24: %v", err)
+		}
+		if s.Reset(""); memory.held != 0 {
+			t.Errorf("%d bytes stay reserved", memory.held)
+		}
+		if err := reader.AddMetrics(metrics, 0, reader.Span(), memory); err != nil || !maps.Equal(metrics, map[string]bool{"x": true}) {
+			t.Errorf("the metrics are %v: %v", metrics, err)
+		}
+		must(t, r.Flush())
+		r.expectScrapes(all) // in several steps
+	}
+}
