@@ -15,7 +15,9 @@ import (
 
 // Declare applies a declaration, and returns the inventory's version.
 func (c *Client) Declare(ctx context.Context, d Declaration) (uint64, error) {
-	if i := slices.IndexFunc(d.Machines, func(m Machine) bool { return len(m.TakeBack) > 0 }); i >= 0 && d.Seen == 0 {
+	// A take-back and what it can cancel must not undo each other by coming late.
+	isDated := func(m Machine) bool { return len(m.TakeBack)+len(m.Retracted)+len(m.GivenUp)+len(m.Unaware) > 0 }
+	if i := slices.IndexFunc(d.Machines, isDated); i >= 0 && d.Seen == 0 && d.Restore == nil {
 		listing, err := c.Machines(ctx, MatchMachines(d.Machines[i].Name))
 		if err != nil {
 			return 0, err

@@ -90,7 +90,9 @@ func (s *server) reverse(w http.ResponseWriter, r *http.Request) error {
 // correct makes some entries, unless they are only previewed, and replies with them.
 func (s *server) correct(w http.ResponseWriter, r *http.Request, list wire.CorrectionList, preview bool) (err error) {
 	if !preview {
-		if list.Inventory, err = s.Keeper.Declare(r.Context(), wire.Correcting(list.Corrections)); err != nil {
+		declaration := wire.Correcting(list.Corrections)
+		declaration.Seen = list.Inventory
+		if list.Inventory, err = s.Keeper.Declare(r.Context(), declaration); err != nil {
 			return err
 		}
 		s.giveReceipt(w)

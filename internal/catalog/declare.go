@@ -63,7 +63,7 @@ func (d *Draft) declareMachine(old []*Machine, in *wire.Machine, backdate bool) 
 		return nil, wire.Invalidf("machine %q: all its streams have ended; give the new term a stream", in.Name)
 	}
 	if in.End != nil && m.End == NoEnd {
-		if err := retire(m, *in.End); err != nil {
+		if err := e.retire(m, *in.End); err != nil {
 			return nil, err
 		}
 	}
@@ -174,6 +174,11 @@ func (e *entry) declareStream(at int, metric string, newTerm bool) *wire.Error {
 		source, _ = m.Source(id)
 	}
 	s := source.Stream
+	if exists && e.seen != 0 && s.isLessSureBy(in) {
+		if err := e.checkNotTakenBack(Correction{Kind: wire.Figures, Metric: metric, Span: s.life()}); err != nil {
+			return err
+		}
+	}
 	lo, hi := limits(in, s.Min, s.Max)
 	switch {
 	case in.Period != 0 && int64(in.Period) != s.Period:
@@ -216,7 +221,7 @@ func (e *entry) declareStream(at int, metric string, newTerm bool) *wire.Error {
 			return err
 		}
 	}
-	if allTail && s.Origin() < s.End { // it may end before its term has
+	if allTail && s.Origin() < s.End || !exists && in.End != nil && *in.End < s.End { // it may end before its term has
 		s.End = NoEnd
 	}
 	if in.End != nil {
@@ -432,7 +437,7 @@ func endStream(s *Stream, end int64) *wire.Error {
 	return nil
 }
 
-func retire(m *Machine, end int64) error {
+func (e *entry) retire(m *Machine, end int64) error {
 	lived := false
 	for i := range m.Streams {
 		s := &m.Streams[i]
@@ -441,7 +446,7 @@ func retire(m *Machine, end int64) error {
 		switch {
 		case !s.Ended:
 			s.End = max(rounded, s.Start)
-		case s.End > max(rounded, s.Start):
+		case s.End > max(rounded, s.Start) && !e.countsNowhere(s):
 			return conflictf("machine %q: %s is before the end of one of its streams, %s; give a later time",
 				m.Name, spell(end), spell(s.End))
 		}

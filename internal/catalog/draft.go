@@ -123,7 +123,7 @@ func (d *Draft) resolve(
 			return nil, nil, err
 		}
 	}
-	return changed, sites, d.checkHandovers(changed, 0)
+	return changed, sites, firstError(d.checkVoidsUnmade(declaration, changed), d.checkHandovers(changed, 0))
 }
 
 // inOrder returns a declaration's entries in the order in which they apply. Terms before a machine's

@@ -54,7 +54,11 @@ func (e *entry) addSpans(field spanField, metric string, spans []wire.Span, made
 		shown, own := *s.corrected().of(field.kind), s.own.Intersect(model.Span{From: e.base.Horizon, To: model.Forever})
 		for _, span := range spans {
 			if part := model.Span(span).Intersect(own); !part.Empty() && (takenBack || !covers(shown, part)) {
-				e.correct(Correction{Kind: field.kind, Metric: metric, Span: part, Made: made})
+				c := Correction{Kind: field.kind, Metric: metric, Span: part, Made: made}
+				if err := e.checkNotTakenBack(c); err != nil && made != 0 { // a backup's have no date, and so undo nothing
+					return aboutStream(err, e.in.Name, metric)
+				}
+				e.correct(c)
 			}
 		}
 	}

@@ -99,9 +99,7 @@ func (e *entry) stamp(old []*Machine) error {
 	if len(old) == 0 || slices.Equal(old, e.terms) {
 		return nil
 	}
-	// Only the declaration's own entries are exempt, not the others of its change.
-	late := slices.ContainsFunc(e.Draft.terms(e.in.Name), func(m *Machine) bool { return m.Amended > e.seen })
-	if len(e.in.TakeBack) > 0 && late {
+	if len(e.in.TakeBack) > 0 && e.isLate() {
 		return conflictf("machine %q has been changed since version %d, so nothing is taken back; list it, and make a new request",
 			e.in.Name, e.seen)
 	}
@@ -111,6 +109,32 @@ func (e *entry) stamp(old []*Machine) error {
 		}
 	}
 	return nil
+}
+
+// checkNotTakenBack refuses a correction that says again what has been taken back, unless its sender has seen that. It may be a late copy.
+func (e *entry) checkNotTakenBack(c Correction) *wire.Error {
+	undoes := func(back Correction) bool {
+		within := back.Intersect(c.Span)
+		return back.Kind == wire.TakenBack && back.Of == c.Kind && back.Metric == c.Metric && (within == c.Span || e.seen != 0 && !within.Empty())
+	}
+	if e.restoring || slices.Contains(e.in.TakeBack, c.Metric) || !e.isLate() || !slices.ContainsFunc(e.corrections(), undoes) {
+		return nil
+	}
+	return conflictf(`an administrator has taken that back, and this request may be older; to say it anew, give as "seen" the "inventory" of a new listing`)
+}
+
+// isLate tells whether the machine has been amended since the sender looked. Only the declaration's own entries are exempt,
+// not the others of its change.
+func (e *entry) isLate() bool {
+	return slices.ContainsFunc(e.Draft.terms(e.in.Name), func(m *Machine) bool { return m.Amended > e.seen })
+}
+
+// isLessSureBy tells whether declaring some figures moves one the way that a take-back undoes.
+func (s *Stream) isLessSureBy(in wire.Stream) bool {
+	lo, hi := limits(in, s.Min, s.Max)
+	known := s.outliers()
+	return lo < s.Min || hi > s.Max || figure(in.Lowest, s.Min) < min(known.Lowest, s.Min) || figure(in.Highest, s.Max) > max(known.Highest, s.Max) ||
+		in.Interval != 0 && int64(in.Interval) < s.Interval || in.GivenUp != nil && *in.GivenUp > s.GivenUp || int64(in.FormerHold) > max(s.FormerHold, s.Hold)
 }
 
 // sameStream tells whether two streams say the same.

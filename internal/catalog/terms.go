@@ -116,7 +116,7 @@ func (e *entry) beginTerm() error {
 		return err
 	}
 	if last.End == NoEnd {
-		if err := retire(last, since); err != nil {
+		if err := e.retire(last, since); err != nil {
 			return err
 		}
 	}
@@ -169,7 +169,7 @@ func (e *entry) joinLater() error {
 		return err
 	}
 	if m.End == NoEnd {
-		if err := retire(m, since); err != nil {
+		if err := e.retire(m, since); err != nil {
 			return err
 		}
 	}

@@ -3,6 +3,7 @@ package catalog
 import (
 	"cmp"
 	"errors"
+	"maps"
 	"net/http"
 	"slices"
 	"strings"
@@ -111,14 +112,18 @@ func validateVoid(c wire.Correction) error {
 	return wire.CheckText("the reason", c.Reason, wire.MaxReasonBytes)
 }
 
-// PlanVoid returns the entries that a request makes for some terms, which are in order.
-func (s *Catalog) PlanVoid(v *wire.Void, matched []*Machine) (entries []wire.Correction, _ error) {
+// PlanVoid returns the entries that a request makes for some terms, which are in order. If its void stands, they are those that it has made.
+func (s *Catalog) PlanVoid(v *wire.Void, matched []*Machine) ([]wire.Correction, error) {
 	like := wire.Correction{ID: v.ID, Kind: wire.Voided, Metric: v.Metric, From: v.From, To: cmp.Or(v.To, wire.MaxTime), Reason: v.Reason}
 	if err := validateCorrection(like); err != nil {
 		return nil, wire.Invalidf("the void: %v", err)
 	}
-	if err := firstError(s.cluster.Require(placement.ToldFeatures, "a void"), s.checkUnused(like)); err != nil {
+	if err := s.cluster.Require(placement.ToldFeatures, "a void"); err != nil {
 		return nil, err
+	}
+	entries := s.entriesOf(v.ID)
+	if len(entries) > 0 {
+		return entries, checkRepeats(like, matched, entries)
 	}
 	for _, m := range matched {
 		span := s.timeOf(m).Intersect(model.Span{From: like.From, To: like.To})
@@ -134,21 +139,88 @@ func (s *Catalog) PlanVoid(v *wire.Void, matched []*Machine) (entries []wire.Cor
 			entries = append(entries, entry)
 		}
 	}
-	if len(entries) == 0 {
+	isMatched := make(map[*Machine]bool, len(matched))
+	for _, m := range matched {
+		isMatched[m] = true
+	}
+	var cut []wire.Correction
+	for _, entry := range entries {
+		cut = append(cut, s.fromSeams(entry, isMatched)...)
+	}
+	if len(cut) == 0 {
 		return nil, wire.Errorf(http.StatusNotFound, wire.CodeNoMatch,
 			"no machine that matches %.200q has %.100s in that time, so there is nothing to void; see lacuna machines",
 			v.Match, cmp.Or(v.Metric, "a stream"))
 	}
-	return entries, nil
+	return cut, nil
 }
 
-// checkUnused refuses the id of another void, or of one that has been reversed.
-func (s *Catalog) checkUnused(like wire.Correction) error {
+// fromSeams keeps an entry out of the last slot of a term that does not match. If its streams' seams differ, it begins at the
+// last, and each stream with an earlier one gets an entry of its own.
+func (s *Catalog) fromSeams(entry wire.Correction, isMatched map[*Machine]bool) (entries []wire.Correction) {
+	seams, all := map[string]int64{}, entry
+	for _, m := range s.Terms(entry.Machine) {
+		for i := range m.Streams {
+			in, metric := &m.Streams[i], s.MetricName(m.Streams[i].Metric)
+			if cmp.Or(entry.Metric, metric) != metric || wire.IsReplacement(metric) || in.End <= entry.From {
+				continue
+			}
+			if seams[metric] = max(seams[metric], entry.From); !isMatched[m] && in.Start < entry.From {
+				seams[metric], all.From = in.End, max(all.From, in.End)
+			}
+		}
+	}
+	for _, metric := range slices.Sorted(maps.Keys(seams)) {
+		own := entry
+		own.Metric, own.From, own.To = metric, seams[metric], min(all.From, entry.To)
+		entries = append(entries, own)
+	}
+	return slices.DeleteFunc(append(entries, all), func(c wire.Correction) bool { return c.From >= c.To })
+}
+
+// entriesOf returns those of a void and of its reversal, without their dates.
+func (s *Catalog) entriesOf(id string) (entries []wire.Correction) {
 	for name := range s.correctedIndex().voided {
 		for _, c := range s.Machine(name).Corrections {
-			isOther := c.Metric != like.Metric || c.Reason != like.Reason || c.From < like.From || c.To > like.To
-			if c.Void == like.ID && (c.Kind == wire.Reversed || isOther) {
-				return conflictf("%s is the id of another void, or of one that has been reversed; give a new id, or none", like.ID)
+			if c.Void == id {
+				entry := c.describe()
+				entry.Machine, entry.Made = name, 0
+				entries = append(entries, entry)
+			}
+		}
+	}
+	slices.SortFunc(entries, func(a, b wire.Correction) int {
+		return cmp.Or(cmp.Compare(a.Machine, b.Machine), cmp.Compare(a.To, b.To), cmp.Compare(a.Metric, b.Metric))
+	})
+	return entries
+}
+
+// checkRepeats refuses a request with the id of some entries, if those are of another void, or of one that has been reversed.
+func checkRepeats(like wire.Correction, matched []*Machine, entries []wire.Correction) error {
+	names := make(map[string]bool, len(matched))
+	for _, m := range matched {
+		names[m.Name] = true
+	}
+	hasMetric := slices.ContainsFunc(entries, func(c wire.Correction) bool { return c.Metric == like.Metric })
+	for _, c := range entries {
+		isOther := !hasMetric || cmp.Or(like.Metric, c.Metric) != c.Metric || c.Reason != like.Reason || c.From < like.From || c.To > like.To || !names[c.Machine]
+		if c.Kind == wire.Reversed || isOther {
+			return conflictf("%s is the id of another void, or of one that has been reversed; give a new id, or none", like.ID)
+		}
+	}
+	return nil
+}
+
+// checkVoidsUnmade refuses a void that was planned on an earlier version, if a copy of it has been made since. That may have had other machines.
+func (d *Draft) checkVoidsUnmade(declaration *wire.Declaration, changed map[string][]*Machine) error {
+	checked := map[string]bool{}
+	for i := 0; i < len(declaration.Machines) && 0 < d.seen && d.seen < d.base.Version; i++ {
+		for _, c := range declaration.Machines[i].Corrections {
+			if c.Kind != wire.Voided || c.Made != 0 || checked[c.ID] || changed[declaration.Machines[i].Name] == nil {
+				continue
+			}
+			if checked[c.ID] = true; len(d.base.entriesOf(c.ID)) > 0 {
+				return conflictf("the void %s has been made since version %d, so this copy changes nothing; see lacuna corrections", c.ID, d.seen)
 			}
 		}
 	}
@@ -229,4 +301,10 @@ func (e *entry) checkReplacements() error {
 		}
 	}
 	return nil
+}
+
+// countsNowhere tells whether a stream is a replacement that no standing void names.
+func (e *entry) countsNowhere(s *Stream) bool {
+	name := e.metricName(s.Metric)
+	return wire.IsReplacement(name) && !slices.ContainsFunc(standingVoids(e.corrections()), func(c Correction) bool { return c.By == name })
 }

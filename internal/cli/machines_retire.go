@@ -170,7 +170,11 @@ func earliestEnd(m *client.Machine) int64 {
 
 // lastToEnd returns the metric with the latest end of its own, if that rules out an end of the term at some time.
 func lastToEnd(m *client.Machine, at int64) (last string) {
+	standing := (&wire.CorrectionList{Corrections: m.Corrections}).Standing()
 	for metric, s := range m.Streams {
+		if wire.IsReplacement(metric) && !slices.ContainsFunc(standing, func(c client.Correction) bool { return c.By == metric }) {
+			continue
+		}
 		if s.End != nil && isExpected(s, max(at, *s.Start)) && (last == "" || *s.End > *m.Streams[last].End) {
 			last = metric
 		}

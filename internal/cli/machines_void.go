@@ -1,9 +1,11 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -54,7 +56,7 @@ func (c *machinesVoidCmd) Run(ctx context.Context, console *Console) error {
 	}
 	s := newSheet(console.Out, "", "machine", "metric", "from", "to", "readings")
 	for _, entry := range list.Corrections {
-		s.row(append(voidedCells(s, &entry), itoa(hidden[voidedTime{entry.Machine, entry.From}]))...)
+		s.row(append(voidedCells(s, &entry), itoa(hidden[entry]))...)
 	}
 	if err := s.flush(); err != nil {
 		return err
@@ -70,7 +72,7 @@ func (c *machinesVoidCmd) Run(ctx context.Context, console *Console) error {
 
 // request returns that for a preview, without its match.
 func (c *machinesVoidCmd) request() (v client.Void, err error) {
-	v = client.Void{Metric: c.Metric, Reason: c.Reason, To: wire.MaxTime, Preview: true}
+	v = client.Void{Metric: c.Metric, Reason: c.Reason, ID: wire.NewCorrectionID(), To: wire.MaxTime, Preview: true}
 	if len(c.Names) == 0 && c.Match == "" {
 		return v, errors.New("name the machines, or give --match")
 	}
@@ -91,46 +93,38 @@ func (c *machinesVoidCmd) request() (v client.Void, err error) {
 	return v, nil
 }
 
-// voidedTime names an entry of a void.
-type voidedTime struct {
-	machine string
-	from    int64
-}
-
-// countHidden returns how many readings count now in the time of each entry.
-func countHidden(ctx context.Context, archive *client.Client, terms []client.Machine, entries []client.Correction) (map[voidedTime]int64, error) {
+// countHidden returns how many readings count now in the slots that each entry touches.
+func countHidden(ctx context.Context, archive *client.Client, terms []client.Machine, entries []client.Correction) (map[client.Correction]int64, error) {
 	times, err := archiveTimes(ctx, archive)
 	if err != nil {
 		return nil, err
 	}
-	metrics := map[string][]string{}
+	byName := map[string][]client.Machine{}
 	for _, m := range terms {
-		metrics[m.Name] = append(metrics[m.Name], metricsOf(&m)...)
+		byName[m.Name] = append(byName[m.Name], m)
 	}
 	type question struct {
-		metric   string
-		from, to int64
+		metric string
+		model.Span
 	}
-	machines := map[question][]string{}
+	asked := map[question]map[string]client.Correction{}
 	for _, entry := range entries {
-		own := []string{entry.Metric}
-		if entry.Metric == "" {
-			own = slices.Compact(slices.Sorted(slices.Values(metrics[entry.Machine])))
-		}
-		for _, metric := range own {
-			q := question{metric, entry.From, entry.To}
-			machines[q] = append(machines[q], entry.Machine)
+		for metric, span := range hiddenSlots(byName[entry.Machine], entry) {
+			q := question{metric, span.Intersect(model.Span{From: times.HorizonOf(metric), To: times.Now + model.Hour})}
+			if asked[q] == nil {
+				asked[q] = map[string]client.Correction{}
+			}
+			asked[q][entry.Machine] = entry
 		}
 	}
-	counts := map[voidedTime]int64{}
-	for q, names := range machines {
-		span := model.Span{From: max(q.from, times.HorizonOf(q.metric)), To: min(q.to, times.Now+model.Hour)}
-		if span.Empty() {
+	counts := map[client.Correction]int64{}
+	for q, byMachine := range asked {
+		if q.Empty() {
 			continue
 		}
-		for some := range slices.Chunk(names, namesAtOnce) {
+		for some := range slices.Chunk(slices.Collect(maps.Keys(byMachine)), namesAtOnce) {
 			answer, err := archive.Query(ctx, client.Query{
-				Metric: q.metric, Match: client.MatchMachines(some...), From: span.From, To: span.To,
+				Metric: q.metric, Match: client.MatchMachines(some...), From: q.From, To: q.To,
 				Over: "count", By: []string{"machine"}, Detail: client.DetailSummary, Partial: true,
 			})
 			if client.HasCode(err, client.CodeNoMatch) {
@@ -139,9 +133,28 @@ func countHidden(ctx context.Context, archive *client.Client, terms []client.Mac
 				return nil, fmt.Errorf("counting the readings of %s: %w", q.metric, err)
 			}
 			for _, series := range answer.Series {
-				counts[voidedTime{series.Labels["machine"], q.from}] += series.Stored[0]
+				counts[byMachine[series.Labels["machine"]]] += series.Stored[0]
 			}
 		}
 	}
 	return counts, nil
+}
+
+// hiddenSlots returns the time of the slots that an entry touches in some terms of its machine, by metric.
+func hiddenSlots(terms []client.Machine, entry client.Correction) map[string]model.Span {
+	spans := map[string]model.Span{}
+	for _, m := range terms {
+		for metric, s := range m.Streams {
+			if cmp.Or(entry.Metric, metric) != metric {
+				continue
+			}
+			span, period := cmp.Or(spans[metric], model.Span{From: entry.From, To: entry.To}), int64(s.Period)
+			life := model.Span{From: model.Ceil(*cmp.Or(m.Since, new(int64)), period), To: model.Ceil(min(endOf(&m, s), model.MaxTime), period)}
+			if slots := (model.Span{From: entry.From, To: entry.To}).Whole(period).Intersect(life); !slots.Empty() {
+				span = model.Span{From: min(span.From, slots.From), To: max(span.To, slots.To)}
+			}
+			spans[metric] = span
+		}
+	}
+	return spans
 }

@@ -1,0 +1,111 @@
+package e2e
+
+import (
+	"fmt"
+	"net/http"
+	"regexp"
+	"slices"
+	"testing"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+func TestALateCopyUndoesNoTakeBack(t *testing.T) {
+	g := newGuarded(t)
+	day := map[string][]client.Span{"jobs": {{From: g.yesterday, To: g.yesterday + model.Day}}}
+	takeBack := jobsAt("n1.ayr", "", client.Stream{Max: new(client.Float(64))})
+	takeBack.TakeBack = []string{"jobs"}
+	wider := jobsAt("n1.ayr", "", client.Stream{Max: new(client.Float(1e6))})
+	for _, entry := range []client.Machine{{Name: "n1.ayr", Retracted: day}, {Name: "n1.ayr", GivenUp: day}, wider} {
+		g.declare(g.admin, true, takeBack)
+		listing, err := g.admin.Machines(t.Context(), "")
+		must(t, err)
+		g.declare(g.admin, false, entry)
+		g.declare(g.admin, true, takeBack)
+		for _, seen := range []uint64{listing.Inventory, 0} {
+			if seen == 0 && entry.Streams != nil {
+				continue
+			}
+			late := client.Declaration{Seen: seen, Machines: []client.Machine{entry}}
+			if err := g.admin.Call(t.Context(), http.MethodPost, "/v1/machines", nil, late, nil); !client.HasCode(err, client.CodeConflict) {
+				t.Errorf("a copy of %+v that has seen %d: %v", entry, seen, err)
+			}
+		}
+		g.declare(g.admin, false, entry) // a new request may say it again
+	}
+}
+
+// declareSlow declares a machine with six readings of 10 minutes, and sixty of one.
+func (h *lateHour) declareSlow(name string, terms ...client.Machine) {
+	h.declare(client.Machine{Name: name, Site: "bude", Start: &h.from, Streams: map[string]client.Stream{
+		"slow": {Period: 10 * client.Minute}, "fast": {Period: client.Minute},
+	}})
+	for _, term := range terms {
+		h.declare(term)
+	}
+	h.write(client.Run{Machine: name, Metric: "slow", Seq: 1, Time: h.from, Values: make([]float64, 6)},
+		client.Run{Machine: name, Metric: "fast", Seq: 1, Time: h.from, Values: make([]float64, 60)})
+}
+
+func (h *lateHour) expectStored(metric string, want int64) {
+	h.t.Helper()
+	a, err := h.archive.Query(h.t.Context(), client.Query{Metric: metric, From: h.from, To: h.minute(60), Over: "count"})
+	if must(h.t, err); a.Stored != want {
+		h.t.Errorf("%d readings of %s count, want %d", a.Stored, metric, want)
+	}
+}
+
+func TestALateCopyOfAVoidHidesNoOtherMachine(t *testing.T) {
+	withLateHour(t, 3, false, func(t *testing.T, h *lateHour) {
+		void := client.Void{ID: "00000000000000a1", Match: `{site="bude"}`, Reason: "x"}
+		h.declareSlow("mistaken")
+		first, err := h.archive.Void(t.Context(), void)
+		must(t, err)
+		h.declareSlow("true")
+		again, err := h.archive.Void(t.Context(), void)
+		if must(t, err); !slices.Equal(again.Corrections, first.Corrections) {
+			t.Errorf("the copy has %+v", again.Corrections)
+		}
+		// This one was planned before the first was made, and has lingered on its way to the leader.
+		first.Corrections[0].Machine = "true"
+		lingering := wire.Correcting(first.Corrections)
+		lingering.Seen = first.Inventory - 1
+		if _, err := h.archive.Declare(t.Context(), lingering); !client.HasCode(err, client.CodeConflict) {
+			t.Errorf("got %v", err)
+		}
+		h.expectStored("slow", 6)
+	})
+}
+
+func TestAVoidOfATermBeginsAtEachSeam(t *testing.T) {
+	withLateHour(t, 3, false, func(_ *testing.T, h *lateHour) {
+		h.declareSlow("moved", client.Machine{Name: "moved", Term: 2, Since: new(h.minute(23)), Site: "wick"})
+		h.expect(0, `machines void --match {site="wick"} --reason x --yes`)
+		h.expectStored("slow", 3)
+		h.expectStored("fast", 23)
+	})
+}
+
+func TestThePreviewOfAVoidCountsWholeSlots(t *testing.T) {
+	withLateHour(t, 3, false, func(t *testing.T, h *lateHour) {
+		h.declareSlow("m")
+		_, out := h.command("machines", "void", "m", "--from", fmt.Sprint(h.minute(13)), "--to", fmt.Sprint(h.minute(17)), "--reason", "x")
+		if !regexp.MustCompile(`(?m)^m .* 5$`).MatchString(out) {
+			t.Errorf("it would hide 5 readings, and says:\n%s", out)
+		}
+	})
+}
+
+func TestAReversedReplacementHoldsUpNoRetirement(t *testing.T) {
+	withLateHour(t, 3, false, func(_ *testing.T, h *lateHour) {
+		h.expect(0, "import "+h.loadFile("", 0, 20, 1)+importLoad)
+		h.expect(0, "import "+h.loadFile("", 0, 50, 2)+importLoad+" --replace --reason x")
+		h.expect(1, "machines retire wn2 --at last --yes", "cannot end before its stream")
+		list, err := h.archive.Corrections(h.t.Context(), "", "")
+		must(h.t, err)
+		h.expect(0, "corrections reverse --yes "+list.Corrections[0].ID)
+		h.expect(0, "machines retire wn2 --at last --yes")
+	})
+}
