@@ -17,6 +17,9 @@ import (
 // machinesPerDeclaration keeps a declaration well under the size of a request.
 const machinesPerDeclaration = 10_000
 
+// namesPerListing keeps a URL within what proxies take.
+const namesPerListing = 100
+
 // longestHold is within what the archive allows.
 const longestHold = 365 * model.Day
 
@@ -31,6 +34,29 @@ func (j *job) listSite(ctx context.Context) ([]client.Machine, error) {
 	return listing.Machines, nil
 }
 
+// listTerms learns those of the rows' machines at all sites, given those at this one.
+func (j *job) listTerms(ctx context.Context, here map[string][]client.Machine) error {
+	j.terms = map[string][]client.Machine{}
+	var mayHaveMoved []string
+	for _, s := range j.sources {
+		if terms := here[s.machine]; len(terms) > 0 && (terms[len(terms)-1].End != nil || terms[len(terms)-1].Term > len(terms)) {
+			mayHaveMoved = append(mayHaveMoved, s.machine)
+		} else {
+			j.terms[s.machine] = terms
+		}
+	}
+	for some := range slices.Chunk(mayHaveMoved, namesPerListing) {
+		listing, err := j.archive.Machines(ctx, client.MatchMachines(some...))
+		if err != nil {
+			return err
+		}
+		for _, term := range listing.Machines {
+			j.terms[term.Name] = append(j.terms[term.Name], term)
+		}
+	}
+	return nil
+}
+
 // lookUp finds what is declared already, and chooses a period for the other sources. A machine with
 // several terms has a source in each.
 func (j *job) lookUp(ctx context.Context) error {
@@ -41,6 +67,9 @@ func (j *job) lookUp(ctx context.Context) error {
 	declared := map[string][]client.Machine{}
 	for _, term := range machines {
 		declared[term.Name] = append(declared[term.Name], term)
+	}
+	if err := j.listTerms(ctx, declared); err != nil {
+		return err
 	}
 	for _, s := range slices.Clone(j.sources) {
 		s.period = cmp.Or(int64(j.Resolution), s.finestPeriod())
@@ -137,7 +166,7 @@ func (j *job) declare(ctx context.Context) error {
 	// A stream has one start for all its machine's terms.
 	hasStart := map[string]bool{}
 	for _, s := range j.sources {
-		hasStart[s.machine] = hasStart[s.machine] || s.stream != nil
+		hasStart[s.machine] = slices.ContainsFunc(j.terms[s.machine], func(m client.Machine) bool { return m.Streams[s.metric].Period != 0 })
 	}
 	j.shareReaches()
 	for _, s := range j.sources {
@@ -178,8 +207,9 @@ func (j *job) declare(ctx context.Context) error {
 		machine.Streams = map[string]client.Stream{s.metric: stream}
 		machines = append(machines, machine)
 	}
-	for part := range slices.Chunk(machines, machinesPerDeclaration) {
-		if err := j.submit(ctx, part, backdate); err != nil {
+	tails := j.uncovered(machines)
+	for _, part := range slices.AppendSeq(slices.Collect(slices.Chunk(machines, machinesPerDeclaration)), slices.Chunk(tails, machinesPerDeclaration)) {
+		if err := j.submit(ctx, part, backdate || len(tails) > 0); err != nil {
 			return fmt.Errorf("declaring the machines: %w\nno reading was written", err)
 		}
 	}

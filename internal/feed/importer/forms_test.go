@@ -35,7 +35,6 @@ func TestFormsOfOtherPrograms(t *testing.T) {
 		"twelve digits":          {"240131143000,1\n240131143500,2\n", Options{DateOrder: "ymd"}},
 		"only times of day":      {"time,v\n14:30,1\n14:35,2\n", Options{Date: "2024-01-31", LastDate: "2024-01-31"}},
 		"a cut-off last row":     {"time,v,w\n1706711400,1,9\n1706711700,2,9\n1706712000,3", value("v")},
-		"a short row skipped":    {"time,v,w\n1706711400,1,9\n1706711500,7\n1706711700,2,9\n", Options{ValueColumn: "v", ShortRows: Skip}},
 		"a short row kept":       {"time,v,w\n1706711400,1\n1706711700,2,9\n", Options{ValueColumn: "v", ShortRows: Keep, IgnoredColumns: []string{"w"}}},
 		"rrdtool":                {"    load   mem\n\n1706711400: 1.0e+00 -nan\n1706711700: 2.0e+00 9.0e+00\n", Options{}},
 		"rrdtool with one":       {"    cpu\n\n1706711400: 1.0e+00\n1706711700: 2.0e+00\n", value("cpu")},

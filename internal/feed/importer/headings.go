@@ -12,7 +12,7 @@ import (
 var (
 	measureWord = regexp.MustCompile(`(?i)^(load(avg)?|mem(ory)?|ram|swap|usage|used|util(i[sz]ation)?|busy|idle|user|usr|sys(tem)?|` +
 		`iowait|steal|nice|free|avail(able)?|cached?|buffers|rss|temp(erature|eratur)?|humidity|pressure|power|energy|voltage|current|` +
-		`latency|duration|uptime|throughput|traffic|iops|rx|tx|sent|received|reads|writes|packets|requests|errors|drops|connections|` +
+		`latency|duration|uptime|throughput|traffic|iops|rx|tx|sent|received|transmitted|capacity|provisioned|reads|writes|packets|requests|errors|drops|connections|` +
 		`jobs|processes|procs|threads|users|running|queued|pending|waiting|bytes|percent|pct|` +
 		`count|total|sum|avg|average|mean|median|min(imum)?|max(imum)?|std(dev)?|values?)$`)
 	// ownerWord is a measureWord that may, by itself, head the numbers of users or systems.
@@ -20,7 +20,7 @@ var (
 	// partWord names a part of a machine. It may head that part's number, or its load.
 	partWord = regexp.MustCompile(`(?i)^([cg]pus?|cores?|disk|net(work)?|io|fan|queue|in|out|read|write|per)$`)
 	unitWord = regexp.MustCompile(`^(\d+|[kKMGTPmµμnc]?(i?B|b(its?|ps|yte)?|Wh?|VA?|Ah?|Hz|Pa|J|[sgm])|[hdlCFK]|hPa|m?bar|dBm?|deg|ppm|rpm|RPM|RH|` +
-		`(?i:[kmgt]i?b|sec(onds?)?|minutes?|hours?|watts?|volts?|degrees?|celsius|fahrenheit|kelvin|units?|float|double|int(eger)?|long|number|string|text))$`)
+		`(?i:[kmgt]i?b|[kmg]hz|sec(onds?)?|minutes?|hours?|watts?|volts?|degrees?|celsius|fahrenheit|kelvin|units?|float|double|int(eger)?|long|number|string|text))$`)
 	fractional = regexp.MustCompile(`^[-+−(]?[\d,' ]*[.,]\d*[1-9]\d*([eE][-+]?\d+)?[ %)]*$`)
 	digits     = regexp.MustCompile(`\d+`)
 )

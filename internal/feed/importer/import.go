@@ -124,6 +124,8 @@ type job struct {
 	input     *input
 	sources   []*source
 	horizonOf func(metric string) int64
+	// terms has all those of each machine that has one at the site.
+	terms map[string][]client.Machine
 	// features is the set of them that the archive has on.
 	features int
 	// began is a time before the files were read.

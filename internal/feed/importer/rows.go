@@ -66,8 +66,10 @@ func (t *table) next() (fields, error) {
 		if whole, err := t.isWhole(record, number); err != nil {
 			return fields{}, err
 		} else if !whole {
-			t.skipped.Short++
-			continue
+			if t.skipped.Short++; t.ShortRows != Skip || !t.namesMachineAndTime(record) {
+				continue
+			}
+			return t.pickBlank(record, number)
 		}
 		if slices.ContainsFunc(t.filters, func(f filter) bool { return field(record, f.column) != f.text }) {
 			t.skipped.Others++
@@ -128,23 +130,44 @@ func (t *table) pick(record []string, number int) (fields, error) {
 	for k := 0; t.Zone == time.UTC && !t.isSysstat && k < len(t.labels); k++ {
 		t.remarked.noteCell(field(record, t.labels[k]), slices.Contains(t.notes, t.labels[k]))
 	}
-	c.machine = t.Machine
+	var err error
+	if c.machine, err = t.machineIn(record, number); err == nil && !slices.Contains(t.IgnoredColumns, AllColumns) {
+		t.input.observe(c.machine, t.layout, record)
+	}
+	return c, err
+}
+
+// namesMachineAndTime tells whether a row that is cut off still shows that a reading was due.
+func (t *table) namesMachineAndTime(record []string) bool {
+	isLost := func(i int) bool { return i >= len(record)-1 || field(record, i) == "" }
+	isOther := func(f filter) bool { return !isLost(f.column) && field(record, f.column) != f.text }
+	isNoName := func(i int) bool { return isLost(i) || isNumber(field(record, i)) || isTotal(field(record, i)) }
+	return !slices.ContainsFunc(t.times, isLost) && couldBeTime(t.timeIn(record)) && !slices.ContainsFunc(t.machines, isNoName) &&
+		!slices.ContainsFunc(t.filters, isOther) && (t.metric < 0 || field(record, t.metric) == t.input.metric)
+}
+
+// pickBlank takes such a row as one without a value.
+func (t *table) pickBlank(record []string, number int) (c fields, err error) {
+	c = fields{line: number, time: t.timeIn(record), date: t.date, metric: field(record, t.metric), under: t.layout}
+	c.machine, err = t.machineIn(record, number)
+	return c, err
+}
+
+func (t *table) machineIn(record []string, number int) (string, error) {
+	machine := t.Machine
 	for k, i := range t.machines {
 		part := field(record, i)
 		switch {
 		case part == "":
-			return c, fmt.Errorf("line %d: machine is empty in column %d: fill it in, or choose another --machine-column",
+			return "", fmt.Errorf("line %d: machine is empty in column %d: fill it in, or choose another --machine-column",
 				number, i+1)
 		case k == 0:
-			c.machine = part
+			machine = part
 		default:
-			c.machine += "/" + part
+			machine += "/" + part
 		}
 	}
-	if !slices.Contains(t.IgnoredColumns, AllColumns) {
-		t.input.observe(c.machine, t.layout, record)
-	}
-	return c, nil
+	return machine, nil
 }
 
 // isHashedRow tells whether a line that begins with # is a row all the same.
@@ -294,7 +317,8 @@ func (t *table) followHeadings(record []string) error {
 	var refusal error
 	for k, h := range slices.Backward(headings) {
 		familiar := slices.ContainsFunc(h.names, func(name string) bool {
-			return isTimeHeading(name) || name != "" && len(named(t.header, name)) > 0
+			isSentence := h.isComment && len(strings.Fields(name)) > 3
+			return isTimeHeading(name) && !isSentence || name != "" && len(named(t.header, name)) > 0
 		})
 		// A remark may have any words, but seldom as many as a row has fields.
 		fits := len(h.names) == len(row.fields)

@@ -115,7 +115,7 @@ func (j *job) distinct(ctx context.Context, s *source, advance func(int64), visi
 	}
 	const reportEvery = 1 << 16
 	var seen int64
-	horizon := j.horizonOf(s.metric)
+	horizon := j.horizonOf(j.Metric)
 	err := j.rows.each(s.series, func(r row) error {
 		if seen++; seen%reportEvery == 0 {
 			advance(reportEvery)
@@ -185,13 +185,9 @@ func (j *job) survey(ctx context.Context) error {
 	}
 	switch {
 	case kept == 0:
-		var horizon int64
-		for _, s := range j.sources {
-			horizon = max(horizon, j.horizonOf(s.metric))
-		}
 		return fmt.Errorf("every row is older than %s, the oldest day that the archive keeps: "+
 			"if it has no machine yet, lacuna retention set can add earlier days. Otherwise move it to a new cluster with a longer retention",
-			formatTime(horizon))
+			formatTime(j.horizonOf(j.Metric)))
 	case len(pooled) == 0 && blank == kept:
 		return errors.New("no row has a value: check --value-column")
 	case len(pooled) == 0:
@@ -231,7 +227,7 @@ func (j *job) surveySource(ctx context.Context, s *source, advance func(int64)) 
 		return nil
 	})
 	if s.expired > 0 { // the machine existed before, so it is unknown until its first row that is kept
-		horizon := j.horizonOf(s.metric)
+		horizon := j.horizonOf(j.Metric)
 		s.first, s.last, s.firstReading = horizon, max(s.last, horizon), 0
 	}
 	if len(s.steps) < stepsNeeded {

@@ -11,8 +11,7 @@ import (
 	"unicode"
 )
 
-// A zone can be named in any words. So times without one are read as UTC only if all that stands around them
-// is understood: each word of their heading, and of every line that is no row.
+// Times without a zone are read as UTC only if each word of their heading is understood, and no line around them may name a zone.
 
 // headedZone is what the heading of the times says of their zone.
 type headedZone struct {
@@ -151,11 +150,11 @@ func (z headedZone) check(clock time.Time, zone *time.Location) error {
 type remarks struct {
 	// known are the words that name the values.
 	known []string
-	// unread is a line above or under the rows that is not understood, which matters unless another statesUTC.
+	// unread is a line above or under the rows that may name a zone, which matters unless another statesUTC.
 	// lasting is one that matters even then: it names another zone, or the zone may change there.
 	unread, lasting string
 	statesUTC       bool
-	// sinceRow is a line since the last row that is not understood.
+	// sinceRow is a line since the last row that may name one.
 	sinceRow string
 	lastCell string
 }
@@ -170,7 +169,7 @@ func (r *remarks) note(text string) {
 		r.statesUTC = true
 	case m != nil:
 		r.lasting = cmp.Or(r.lasting, text)
-	case !consistsOf(text, isKnown) || signedClock.MatchString(text):
+	case !consistsOf(text, isKnown) && mayNameZone(text) || signedClock.MatchString(text):
 		r.unread, r.sinceRow = cmp.Or(r.unread, text), text
 	}
 }

@@ -1,0 +1,132 @@
+package importer
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/base/waittest"
+	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+func (h *history) change(m client.Machine) {
+	h.t.Helper()
+	m.Name = h.t.Name()
+	if _, err := h.archive.Declare(h.t.Context(), client.Declaration{Backdate: true, Machines: []client.Machine{m}}); err != nil {
+		h.t.Fatal(err)
+	}
+}
+
+// move declares the machine with another metric, at one site for four slots, and then at another.
+func (h *history) move(from, to string) {
+	h.t.Helper()
+	h.change(client.Machine{Site: from, Start: new(int64(begin)), Streams: map[string]client.Stream{"jobs": {Period: interval}}})
+	h.change(client.Machine{Term: 2, Since: new(int64(begin + 4*interval)), Site: to})
+}
+
+// expectHole checks that the machine's load is unknown in a slot.
+func (h *history) expectHole(slot int64) {
+	h.t.Helper()
+	from := begin + slot*interval
+	answer, err := h.archive.Query(h.t.Context(), client.Query{Metric: "load", Match: client.MatchMachines(h.t.Name()), From: from, To: from + interval})
+	if err != nil || answer.Complete {
+		h.t.Errorf("slot %d has %+v, %v", slot, answer, err)
+	}
+}
+
+func TestAMachineHasASourceFromItsFirstRowOn(t *testing.T) {
+	archive := nodetest.Start(t, 3).Client()
+	for name, story := range map[string]func(*history){
+		"a replacement before its stream": func(h *history) {
+			h.load(rows(10, "123"))
+			h.options.Replace, h.options.Reason = true, "x"
+			h.load(rows(0, "456"))
+			h.expectHole(7)
+		},
+		"a replacement of nothing, beside a void": func(h *history) {
+			h.move("ayr", "ayr")
+			if _, err := h.archive.Void(h.t.Context(), client.Void{Match: client.MatchMachines(h.t.Name()), To: begin + 1, Reason: "x"}); err != nil {
+				h.t.Fatal(err)
+			}
+			h.options.Replace, h.options.Reason = true, "x"
+			h.load(rows(1, "456"))
+			h.expectHole(7)
+		},
+		"a new metric before a move": func(h *history) {
+			h.move("ayr", "troon")
+			h.load(rows(0, "123"))
+			h.expectHole(7)
+		},
+		"rows from before a move are left out": func(h *history) {
+			h.move("troon", "ayr")
+			h.options.OnConflict = Skip
+			h.load(rows(0, "12345678"))
+			h.expectHole(1)
+		},
+		"the other site's rows came first": func(h *history) {
+			h.move("ayr", "troon")
+			h.change(client.Machine{Streams: map[string]client.Stream{"load": {Period: 1000, Start: new(int64(begin + 4*interval))}}})
+			h.load(rows(0, "1234"))
+			h.expect("1234", 0)
+		},
+		"the first rows are cut off": func(h *history) {
+			h.options.ShortRows, h.options.ValueColumn = Skip, "value"
+			h.load("time,value,load5\n" + rows(0, "123") + strings.ReplaceAll(rows(3, "456"), "\n", ",1\n"))
+			h.expectHole(1)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			story(&history{t: t, archive: archive})
+		})
+	}
+}
+
+func TestASkippedShortRowIsOneWithoutAValue(t *testing.T) {
+	expectRows(t, "time,v,w\n1706711400,1,9\n1706711500,7\n1706711700,2,9\n", Options{ValueColumn: "v", ShortRows: Skip},
+		"m 2024-01-31T14:30:00Z 1; m 2024-01-31T14:31:40Z NaN; m 2024-01-31T14:35:00Z 2")
+}
+
+func TestRowsBeyondTheRetentionOfTheirName(t *testing.T) {
+	h := &history{t: t, archive: nodetest.Start(t, 3).Client()}
+	h.load(fmt.Sprintf("%d,1\n%d,2\n", time.Now().UnixMilli()-2*interval, time.Now().UnixMilli()-interval))
+	if err := h.archive.SetRetention(t.Context(), wire.RetentionChange{Metric: new("load"), Retention: "5d", Confirm: true}); err != nil {
+		t.Fatal(err)
+	}
+	waittest.Eventually(t, "a horizon", func() bool {
+		c, err := h.archive.CurrentCluster(t.Context())
+		return err == nil && c.HorizonOf("load") > begin
+	})
+	if _, err := h.try(rows(0, "123")); err == nil || !strings.Contains(err.Error(), "every row is older") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestOnlyALineThatMayNameAZoneStopsAnImport(t *testing.T) {
+	const first, second = "2024-01-31 14:30,1\n", "2024-01-31 14:35,2\n"
+	for line, stops := range map[string]bool{
+		"# a remark": false, "Load of the batch farm": false, "# exported 2025-03-05 10:00 step 300": false, "24 rows in set (0.00 sec)": false,
+		"# CPU time per node, as a time series": false, "# DO NOT EDIT": false, "# Auslastung der Knoten": false, "----------": false,
+		"# made by Anna with collectd 5.12 on 2025-03-05 10:00 UTC": false,
+
+		"# local time": true, "# Ortszeit": true, "# heure de Paris": true, "# Europe/Berlin": true, "# New York": true, "# cest": true, "# NPT": true,
+		"# UTC+2": true, "# not UTC": true, "# +0530": true, "# Eastern": true, "# as in Lyon": true, "# время московское": true, "# 2 hours ahead": true,
+	} {
+		for _, content := range []string{line + "\ntime,value\n" + first + second, "time,value\n" + first + line + "\n" + second, "time,value\n" + first + second + line + "\n"} {
+			if stops {
+				expectQuestion(t, content, Options{}, "--timezone UTC")
+			} else {
+				expectRows(t, content, Options{}, bothRows)
+			}
+		}
+	}
+}
+
+func TestUnitsInCapitalsHeadMeasurements(t *testing.T) {
+	const content = "Timestamp [ms];\tCPU capacity provisioned [MHZ];\tCPU usage [MHZ];\tCPU usage [%];\tMemory capacity provisioned [KB];\t" +
+		"Network transmitted throughput [KB/s]\n1706711400;\t5851.9;\t87.7;\t1;\t8218624.0;\t1.4\n1706711700;\t5851.8;\t29.2;\t2;\t8218600.0;\t1.0\n"
+	expectRows(t, content, Options{ValueColumn: "CPU usage [%]"}, bothRows)
+}
