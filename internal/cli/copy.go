@@ -143,6 +143,11 @@ func (c *copyCmd) report(out io.Writer, s *movein.Summary) {
 			fmt.Fprintf(out, "%14s  %s\n", humanize.Comma(figure.n), figure.what)
 		}
 	}
+	for _, source := range s.Sources {
+		if source.LeftOut > 0 {
+			fmt.Fprintf(out, "%14s  are left out of %s of %s\n", humanize.Comma(source.LeftOut), printable(source.Name), printable(source.Machine))
+		}
+	}
 	if all.Due > 0 {
 		fmt.Fprintf(out, "The old archive was %.2f%% complete, by the time from each source's first scrape to its last.\n", knownShare(all))
 	}
@@ -158,6 +163,18 @@ func (c *copyCmd) report(out io.Writer, s *movein.Summary) {
 	}
 	for _, source := range gone[:min(len(gone), listed)] {
 		fmt.Fprintf(out, "  %s of %s, after %s\n", printable(source.Name), printable(source.Machine), utc(source.Gone))
+	}
+	if len(s.Parts) > 0 {
+		fmt.Fprintln(out, "Some machines had another site or other labels than their terms here. That history is under these names:")
+	}
+	for _, part := range s.Parts {
+		fmt.Fprintf(out, "  %s, from %s to %s\n", printable(part.Machine), utc(part.From), utc(part.To))
+	}
+	if len(s.Tails) > 0 {
+		fmt.Fprintln(out, "What is left out, and no other source stands for, is unknown in these tails:")
+	}
+	for _, tail := range s.Tails {
+		fmt.Fprintf(out, "  %s of %s, from %s to %s\n", printable(tail.Name), printable(tail.Machine), utc(tail.From), utc(tail.To))
 	}
 	unscraped := slices.DeleteFunc(slices.Clone(s.Sources), func(s movein.Source) bool { return len(s.Unscraped) == 0 })
 	if len(unscraped) > 0 {

@@ -15,9 +15,9 @@ import (
 // that the time was copied, so that its own readings of it retract nothing.
 
 // yield takes out of a source's tails what a producer may still send, and returns that time.
-func (w *window) yield(ctx context.Context, machine string, h *home, held *client.SourceReadings) (theirs []model.Span, err error) {
+func (w *window) yield(ctx context.Context, h *home, held *client.SourceReadings) (theirs []model.Span, err error) {
 	theirs = []model.Span{h.waits}
-	wentOn, err := w.wentOn(ctx, machine, h, held)
+	wentOn, err := w.wentOn(ctx, h, held)
 	if err != nil {
 		return nil, err
 	}
@@ -32,23 +32,35 @@ func (w *window) yield(ctx context.Context, machine string, h *home, held *clien
 			theirs = append(theirs, model.Span{From: tail.To, To: h.span.To})
 		case claimed < min(w.Options.To, h.span.To):
 			h.GivenUp = &w.Options.To
-			err = w.amend(ctx, machine, h, client.Stream{GivenUp: h.GivenUp})
-		}
-		if waits := h.waits.Intersect(model.Span{From: tail.From, To: cmp.Or(tail.To, model.Forever)}); !waits.Empty() {
-			tails, tail = append(tails, client.Tail{From: tail.From, To: waits.From, Epoch: tail.Epoch, Seq: tail.Seq}), client.Tail{From: waits.To, To: tail.To}
+			err = w.amend(ctx, h, client.Stream{GivenUp: h.GivenUp})
 		}
 		tails = append(tails, tail)
 	}
-	held.Tails = tails
+	held.Tails = withoutTime(tails, h.waits)
 	return theirs, err
 }
 
+func tailSpan(t client.Tail) model.Span {
+	return model.Span{From: t.From, To: cmp.Or(t.To, model.Forever)}
+}
+
+// withoutTime returns what lies outside a span of some tails.
+func withoutTime(all []client.Tail, span model.Span) (tails []client.Tail) {
+	for _, tail := range all {
+		if cut := span.Intersect(tailSpan(tail)); !cut.Empty() {
+			tails, tail = append(tails, client.Tail{From: tail.From, To: cut.From, Epoch: tail.Epoch, Seq: tail.Seq}), client.Tail{From: cut.To, To: tail.To}
+		}
+		tails = append(tails, tail)
+	}
+	return tails
+}
+
 // wentOn tells whether a source's term ends in a tail, and the next begins with readings.
-func (w *window) wentOn(ctx context.Context, machine string, h *home, held *client.SourceReadings) (bool, error) {
+func (w *window) wentOn(ctx context.Context, h *home, held *client.SourceReadings) (bool, error) {
 	if h.span.To >= w.Options.To || !slices.ContainsFunc(held.Tails, func(t client.Tail) bool { return t.To == h.span.To }) {
 		return false, nil
 	}
-	next, err := w.archive.Readings(ctx, client.Selection{Metric: h.name, Match: client.MatchMachines(machine), From: h.span.To, To: h.span.To + excess*w.margin})
+	next, err := w.archive.Readings(ctx, client.Selection{Metric: h.name, Match: client.MatchMachines(h.machine), From: h.span.To, To: h.span.To + excess*w.margin})
 	if err != nil {
 		return false, err
 	}
@@ -60,7 +72,7 @@ func (w *window) claimHoles(ctx context.Context) error {
 	for _, run := range w.facts.Runs {
 		for h, held := range w.held {
 			at := slices.IndexFunc(held.Tails, func(t client.Tail) bool { return t.From <= run.Times[0] && run.Times[0] < t.To })
-			if h.name != run.Metric || at < 0 || held.Tails[at].To <= h.fedFrom {
+			if h.machine != run.Machine || h.name != run.Metric || at < 0 || held.Tails[at].To <= h.fedFrom {
 				continue
 			}
 			// A slot short, or the relay's last fact could pass for a copy's.
@@ -68,7 +80,7 @@ func (w *window) claimHoles(ctx context.Context) error {
 			if until <= *cmp.Or(h.GivenUp, new(int64)) {
 				continue
 			}
-			if err := w.amend(ctx, run.Machine, h, client.Stream{GivenUp: &until}); err != nil {
+			if err := w.amend(ctx, h, client.Stream{GivenUp: &until}); err != nil {
 				return err
 			}
 			h.GivenUp = &until

@@ -11,6 +11,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/feed/cadence"
+	"github.com/lacuna-archive/lacuna/internal/feed/movein/origin"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/model/scrape"
 )
@@ -49,6 +50,7 @@ type window struct {
 	held map[*home]*client.SourceReadings
 	// theirs is the time that is left to a producer.
 	theirs map[*home][]model.Span
+	paces  map[*home]int64
 
 	facts   client.Write
 	tallies []Tally
@@ -108,8 +110,10 @@ func (w *window) copy(ctx context.Context) error {
 		return err
 	}
 	if begun && w.exporter != nil && w.exporter.hasUp() { // its reports alone may show that there is nothing to do
-		if err := w.placeTargets(ctx, true); err != nil || len(w.facts.Runs)+len(w.facts.Marks) == 0 {
+		if err := w.placeTargets(ctx, true); err != nil {
 			return err
+		} else if len(w.facts.Runs)+len(w.facts.Marks) == 0 {
+			return w.declarePaces(ctx)
 		}
 	}
 	if w.exporter != nil {
@@ -137,8 +141,8 @@ func (w *window) endOfGaps() (end int64) {
 
 // lookUp finds what the archive has of the window, and tells whether that is any reading.
 func (w *window) lookUp(ctx context.Context) (begun bool, _ error) {
-	w.wide = model.Span{From: w.From - w.margin, To: min(w.To+w.margin, w.Options.To)}
-	w.held, w.theirs = map[*home]*client.SourceReadings{}, map[*home][]model.Span{}
+	w.wide = model.Span{From: w.From - w.margin, To: min(w.To+w.margin, w.now-w.interval)}
+	w.held, w.theirs, w.paces = map[*home]*client.SourceReadings{}, map[*home][]model.Span{}, map[*home]int64{}
 	for _, o := range w.outlets {
 		for _, h := range o.homes {
 			if h.span.Intersect(w.wide).Empty() {
@@ -157,12 +161,15 @@ func (w *window) lookUp(ctx context.Context) (begun bool, _ error) {
 				}
 			}
 			var err error
-			w.theirs[h], err = w.yield(ctx, o.machine.name, h, w.held[h])
+			w.theirs[h], err = w.yield(ctx, h, w.held[h])
 			if err != nil {
 				return false, err
 			}
 			if undeclared := (client.Tail{From: h.span.From, To: cmp.Or(h.declared.From, h.span.To)}); undeclared.From < undeclared.To {
 				w.held[h].Tails = append(w.held[h].Tails, undeclared) // in a dry run
+			}
+			for _, span := range h.barred {
+				w.held[h].Tails = withoutTime(w.held[h].Tails, span)
 			}
 			begun = begun || slices.ContainsFunc(w.held[h].Runs, func(r client.StoredRun) bool { return slices.ContainsFunc(r.Times, w.Contains) })
 		}
@@ -246,26 +253,34 @@ func (w *window) placeStream(ctx context.Context) error {
 		if w.stream.rule.Sum {
 			more, err = w.viewsOf(ctx, cmp.Or(w.exporters[a], &exporter{address: a}))
 		} else {
-			err = b.read(ctx, w.old, w.at(a, selectorOf(w.stream.rule)...), w.wide, &w.room)
+			err = b.read(ctx, w.old, w.at(a, named(w.stream.rule.Name)), w.wide, &w.room)
 		}
 		if err != nil {
 			return err
 		}
 		views = append(views, more...)
 	}
+	var events []event
+	var summed *client.Summed
 	if !w.stream.rule.Sum {
-		w.place(w.outlets[0], w.single(b))
-		return nil
+		maps.DeleteFunc(b, func(_ string, s *origin.Series) bool { return !w.feeds(s, w.stream) })
+		events = w.single(b)
+	} else {
+		events, summed = w.sums(w.stream, views)
 	}
-	events, summed := w.sums(w.stream, views)
-	w.place(w.outlets[0], events)
-	return w.declareSummed(ctx, w.outlets[0], summed)
+	for _, o := range w.outlets {
+		w.place(o, slices.Clone(events))
+		if err := w.declareSummed(ctx, o, summed); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // place adds the facts and the tally of the next outlet.
 func (w *window) place(o *outlet, events []event) {
 	sortEvents(events)
-	events = within(events, o.span.Intersect(w.span))
+	events = within(events, model.Span{From: o.span.From, To: o.until})
 	for i, e := range events {
 		if e.isWhole() && o.overQuota(e) {
 			events[i].verdict = stray
@@ -275,19 +290,21 @@ func (w *window) place(o *outlet, events []event) {
 	}
 	var tally Tally
 	counts := map[verdict]*int64{whole: &tally.LeftOut, failed: &tally.Failed, short: &tally.Short, uncounted: &tally.Uncounted, doubtful: &tally.Doubtful}
-	for _, e := range within(events, w.Span) {
-		hasHome := slices.ContainsFunc(o.homes, func(h *home) bool { return h.takes().Contains(e.time) })
+	for _, e := range within(events, w.Intersect(o.span)) {
+		hasHome := slices.ContainsFunc(o.homes, func(h *home) bool {
+			return h.takes().Contains(e.time) && !(o.machine.isPart && containsTime(h.barred, e.time))
+		})
 		if e.verdict != stray && (!e.isWhole() || !hasHome) {
 			*counts[e.verdict]++
 		}
 	}
 	for _, h := range o.homes {
 		own := model.Span{From: h.slot(w.From), To: h.slot(w.To)}
-		if w.To == w.span.To {
-			own.To = model.Ceil(w.To, int64(h.Period))
-		}
 		if w.held[h] == nil {
 			continue
+		}
+		if w.To == w.span.To {
+			own.To = w.lastSlotEnd(h)
 		}
 		taken := within(events, model.Span{To: cmp.Or(h.closes, model.Forever)})
 		if w.wide.Contains(h.closes) {
@@ -298,8 +315,12 @@ func (w *window) place(o *outlet, events []event) {
 			}
 			taken = append(taken, event{time: h.closes, scrape: empty})
 		}
-		p := placing{home: h, machine: o.machine.name, own: own.Intersect(h.span), held: w.held[h], tally: &tally, facts: &w.facts}
-		p.place(taken, o.due)
+		p := placing{home: h, own: own.Intersect(h.span), held: w.held[h], tally: &tally, facts: &w.facts}
+		if !slices.ContainsFunc(o.homes, func(before *home) bool { return before.name == h.name && before.span.To == h.span.From }) {
+			taken = within(taken, model.Span{From: h.span.From, To: model.Forever}) // nothing is held into it
+		}
+		p.place(taken, o.due, w.DryRun)
+		w.paces[h] = fastestPace(within(taken, h.span), h.interval)
 		for _, span := range w.theirs[h] {
 			tally.Yielded += int64(len(wholeOnes(within(events, span.Intersect(p.own)))))
 		}
@@ -307,9 +328,20 @@ func (w *window) place(o *outlet, events []event) {
 	w.tallies = append(w.tallies, tally)
 }
 
+// lastSlotEnd returns up to where a task's last window takes a source: to the end of a tail that is about to end, as before a later part that was copied first.
+func (w *window) lastSlotEnd(h *home) int64 {
+	end := model.Ceil(w.To, int64(h.Period))
+	for _, tail := range w.held[h].Tails {
+		if tail.From <= end && end < tail.To && tail.To <= end+int64(h.Hold) && tail.To < w.wide.To {
+			return tail.To
+		}
+	}
+	return end
+}
+
 // write saves the runs, and only then the marks. A mark without its run would make a gap that no stored reading shows to be ours.
 func (w *window) write(ctx context.Context) error {
-	if err := w.claimHoles(ctx); err != nil {
+	if err := cmp.Or(w.declarePaces(ctx), w.claimHoles(ctx)); err != nil {
 		return err
 	}
 	result, err := w.send(ctx, &client.Write{Runs: w.facts.Runs})

@@ -6,44 +6,65 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net/http"
+	"reflect"
+	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/lacuna-archive/lacuna/client"
-	"github.com/lacuna-archive/lacuna/internal/feed/naming"
-	"github.com/lacuna-archive/lacuna/internal/feed/relay"
 	"github.com/lacuna-archive/lacuna/internal/feed/selection"
 	"github.com/lacuna-archive/lacuna/internal/feed/spool"
 	"github.com/lacuna-archive/lacuna/model"
-	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // machinesAtOnce keeps a declaration, and the URL of a listing, within what proxies take.
 const machinesAtOnce = 100
 
-// machine is all that the old archive has of one.
-type machine struct {
-	// given is the name that it would have, if no other site had that.
-	given, name string
-	lives       []*life
-	streams     []*stream
-	outlets     []*outlet
-	// listed are its terms at the site, and terms what they will be after the changes, which are by term.
-	listed, terms []client.Machine
-	changes       map[int]client.Machine
-}
-
-// declare gives all that the survey has found a place in the archive, and returns what is to do.
-func (j *job) declare(ctx context.Context) ([]*task, error) {
-	machines, tasks, err := j.arrange(ctx)
-	if err != nil {
-		return nil, err
-	}
-	for attempt := 0; ; attempt++ {
-		err := j.declareAll(ctx, machines)
-		if !client.HasCode(err, client.CodeConflict) || attempt == rivalries {
-			return tasks, aboutToken(err)
+// declare gives all that the survey has found of some machines a place in the archive.
+func (j *job) declare(ctx context.Context, machines []*machine) error {
+	for some := range slices.Chunk(machines, machinesAtOnce) {
+		if err := j.lookUpMachines(ctx, some...); err != nil {
+			return err
+		}
+		for _, m := range some {
+			if err := j.plan(ctx, m); err != nil {
+				return err
+			}
 		}
 	}
+	return j.declareAll(ctx, machines)
+}
+
+// declareAll submits the plans at once, so that no total has only some of the machines. If that is refused, it finds out for whose sake.
+func (j *job) declareAll(ctx context.Context, machines []*machine) error {
+	err := j.submit(ctx, machines...)
+	refusal, _ := errors.AsType[*client.Error](err)
+	if half := len(machines) / 2; half > 0 && (isRefusal(err) || refusal != nil && refusal.Status == http.StatusRequestEntityTooLarge) {
+		return cmp.Or(j.declareAll(ctx, machines[:half]), j.declareAll(ctx, machines[half:]))
+	}
+	for attempt := 0; isRefusal(err) && machines[0].refusal == nil; attempt++ {
+		m, before := machines[0], machines[0].listed
+		if err := j.lookUpMachines(ctx, m); err != nil {
+			return err
+		}
+		if attempt == rivalries || reflect.DeepEqual(before, m.listed) { // nobody has got ahead of the copy
+			if len(m.listed) == 0 {
+				break
+			}
+			m.refusal = err
+		}
+		if err := j.plan(ctx, m); err != nil {
+			return err
+		}
+		err = j.submit(ctx, m)
+	}
+	return err
+}
+
+// isRefusal tells whether the archive has refused a declaration for what it says of some machine.
+func isRefusal(err error) bool {
+	return client.HasCode(err, client.CodeConflict) || client.HasCode(err, client.CodeInvalid)
 }
 
 func aboutToken(err error) error {
@@ -51,96 +72,6 @@ func aboutToken(err error) error {
 		return errors.New("a copy declares machines in the past, which takes an administrator's token: give that with --token-file")
 	}
 	return err
-}
-
-// arrange sorts targets and streams by machine, and gives them outlets.
-func (j *job) arrange(ctx context.Context) (machines []*machine, tasks []*task, _ error) {
-	listed, err := j.list(ctx, fmt.Sprintf("{site=%q}", j.Site))
-	if err != nil {
-		return nil, nil, err
-	}
-	site, byName := naming.NewSite(naming.Told{Alike: j.Relay.Names.Alike, Names: j.statedNames(), KeepPort: true}, listed), map[string]*machine{}
-	add := func(t *task, given string, o *outlet) error {
-		if horizon := j.horizons[o.name]; horizon > 0 && o.span.From < horizon {
-			return fmt.Errorf("this archive keeps nothing of %s before %s: leave that out of the copy, or give --from %[2]s", o.name, spell(horizon))
-		}
-		name, err := site.Resolve(given, o.name)
-		if byName[name] == nil {
-			byName[name] = &machine{given: name}
-			machines = append(machines, byName[name])
-		}
-		o.machine, byName[name].outlets = byName[name], append(byName[name].outlets, o)
-		if len(t.outlets) == 0 {
-			tasks = append(tasks, t)
-		}
-		t.outlets, t.span = append(t.outlets, o), hull(t.span, model.Span{From: o.span.From, To: min(o.due.To+2*max(j.interval, o.step), j.To)})
-		return err
-	}
-	for _, a := range slices.SortedFunc(maps.Keys(j.exporters), compareAddresses) {
-		t := &task{job: j, exporter: j.exporters[a]}
-		for _, l := range t.exporter.lives {
-			l.outlets = j.outletsOf(l)
-			for i, o := range l.outlets {
-				if err := add(t, l.Machine, o); err != nil {
-					return nil, nil, err
-				} else if i == 0 {
-					o.machine.lives = append(o.machine.lives, l)
-				}
-			}
-		}
-	}
-	byKey := func(a, b *stream) int {
-		return cmp.Or(cmp.Compare(a.machine, b.machine), cmp.Compare(a.rule.As, b.rule.As))
-	}
-	for _, s := range slices.SortedFunc(maps.Values(j.streams), byKey) {
-		o := j.outletOf(s)
-		if err := add(&task{job: j, stream: s}, s.machine, o); err != nil {
-			return nil, nil, err
-		}
-		o.machine.streams = append(o.machine.streams, s)
-	}
-	return machines, tasks, j.checkAliases(machines, listed)
-}
-
-// statedNames returns the names that --machine-name has given, each for itself.
-func (j *job) statedNames() map[string]string {
-	names := map[string]string{}
-	for _, name := range j.Relay.Names.Names {
-		names[name] = name
-	}
-	return names
-}
-
-func (j *job) outletsOf(l *life) (outlets []*outlet) {
-	for _, report := range append([]string{""}, slices.Sorted(maps.Keys(l.reports))...) {
-		o := &outlet{life: l, report: report, stream: relay.StreamFor(j.interval), step: l.step}
-		o.name = selection.TargetName(l.of.job, func(string) bool { return false })
-		o.stream.Target = &client.Target{Labels: l.Labels, Profile: j.Relay.Series.Profile(l.Labels)}
-		if report != "" {
-			o.name, o.stream.Target.Profile = selection.ReportName(o.name, report), j.Relay.Series.ReportProfile(report, l.Labels)
-		}
-		o.span, o.due = model.Span{From: l.first, To: l.until}, model.Span{From: l.first, To: l.until}
-		if l.until == model.Forever {
-			o.due.To = l.last + 1
-		}
-		if !slices.ContainsFunc(l.of.lives, func(former *life) bool { return former.until == l.first }) {
-			o.span.From = j.begins(l.first, l.step)
-		}
-		if len(o.stream.Target.Profile) > 0 {
-			outlets = append(outlets, o)
-		}
-	}
-	return outlets
-}
-
-func (j *job) outletOf(s *stream) *outlet {
-	o := &outlet{name: s.rule.As, stream: relay.StreamFor(j.interval), step: s.step, due: s.span}
-	o.span = model.Span{From: j.begins(s.span.From, s.step), To: model.Forever}
-	o.stream.Min, o.stream.Max = s.rule.Limits.Min, s.rule.Limits.Max
-	if !s.rule.Sum {
-		o.stream.Summed = &client.Summed{Complete: true}
-	}
-	return o
 }
 
 func (j *job) list(ctx context.Context, match string) ([]client.Machine, error) {
@@ -153,189 +84,55 @@ func (j *job) list(ctx context.Context, match string) ([]client.Machine, error) 
 	return listing.Machines, nil
 }
 
-// lookUpMachines finds the names and the terms of some machines.
-func (j *job) lookUpMachines(ctx context.Context, machines []*machine) error {
+func (j *job) nameAtSite(m *machine) string { return spool.NameAtSite(m.given, j.Site) }
+
+// lookUpMachines finds the names and the terms of some machines. A name that has never been at the site is another machine's.
+func (j *job) lookUpMachines(ctx context.Context, machines ...*machine) error {
 	var names []string
 	for _, m := range machines {
-		names = append(names, m.given, spool.NameAtSite(m.given, j.Site))
+		names = append(names, regexp.QuoteMeta(m.given))
 	}
-	terms, err := j.list(ctx, client.MatchMachines(names...))
-	here, elsewhere := map[string][]client.Machine{}, map[string]bool{}
-	for _, term := range terms {
-		if term.Site == j.Site {
-			here[term.Name] = append(here[term.Name], term)
-		} else {
-			elsewhere[term.Name] = true
-		}
+	listed, err := j.list(ctx, fmt.Sprintf("{machine=~%q}", "("+strings.Join(names, "|")+")(@.*)?"))
+	terms := map[string][]client.Machine{}
+	for _, term := range listed {
+		terms[term.Name] = append(terms[term.Name], term)
 	}
+	names = slices.DeleteFunc(slices.Sorted(maps.Keys(terms)), func(name string) bool { return !slices.ContainsFunc(terms[name], j.isHere) })
 	for _, m := range machines {
-		m.name = m.given
-		if other := spool.NameAtSite(m.given, j.Site); here[m.given] == nil && (elsewhere[m.given] || here[other] != nil) {
+		m.name, m.namesakes = m.given, nil
+		if other := j.nameAtSite(m); !slices.Contains(names, m.given) && (terms[m.given] != nil || slices.Contains(names, other)) {
 			m.name = other
 		}
-		m.listed = here[m.name]
+		m.declared, m.listed = terms[m.name], terms[m.name]
+		for _, name := range names {
+			if name != m.name && strings.HasPrefix(name, m.given+"@") {
+				m.namesakes = append(m.namesakes, terms[name])
+			}
+		}
 	}
 	return err
-}
-
-func (j *job) declareAll(ctx context.Context, machines []*machine) error {
-	for some := range slices.Chunk(machines, machinesAtOnce) {
-		if err := j.lookUpMachines(ctx, some); err != nil {
-			return err
-		}
-		for _, m := range some {
-			if err := cmp.Or(j.revive(ctx, m), j.followLabels(ctx, m), j.plan(m), j.planLeftOut(ctx, m)); err != nil {
-				return err
-			}
-		}
-	}
-	for some := range slices.Chunk(machines, machinesAtOnce) {
-		if err := j.submit(ctx, some...); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// followLabels begins a term where a target's labels have changed since an earlier copy, as a relay would have. The
-// archive refuses that if it has later facts, and that time is then not the copy's.
-func (j *job) followLabels(ctx context.Context, m *machine) error {
-	for _, l := range slices.SortedFunc(slices.Values(m.lives), func(a, b *life) int { return cmp.Compare(a.first, b.first) }) {
-		at := slices.IndexFunc(l.of.lives, func(former *life) bool { return former.until == l.first })
-		if at < 0 || len(m.listed) == 0 || j.DryRun {
-			continue
-		}
-		latest := m.listed[len(m.listed)-1]
-		next := client.Machine{Name: m.name, Term: max(latest.Term, 1) + 1, Streams: map[string]client.Stream{}}
-		for _, h := range homesIn([]client.Machine{latest}) {
-			if h.Target != nil && !h.Target.Aside && h.span.To == model.Forever && h.span.From < l.first && maps.Equal(h.Target.Labels, l.of.lives[at].Labels) {
-				next.Streams[h.name], next.Since = client.Stream{Target: &client.Target{Labels: l.Labels}, GivenUp: &j.To}, new(h.slot(l.first))
-			}
-		}
-		if next.Since == nil {
-			continue
-		}
-		_, err := j.archive.Declare(ctx, client.Declaration{Backdate: true, Machines: []client.Machine{next}})
-		if err != nil && !client.HasCode(err, client.CodeConflict) {
-			return err
-		}
-		if err := j.lookUpMachines(ctx, []*machine{m}); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// plan works out a machine's changes, and the homes of its outlets.
-func (j *job) plan(m *machine) error {
-	m.terms, m.changes = slices.Clone(m.listed), map[int]client.Machine{}
-	if len(m.listed) == 0 {
-		labels := map[string]string{}
-		maps.Copy(labels, j.Labels)
-		if m.name != m.given {
-			labels[spool.SharedNameLabel] = m.given
-		}
-		m.terms = j.newTerms(m, labels)
-		for i, term := range m.terms {
-			term.End, term.Feeder, term.Streams = nil, wire.ImportFeeder, map[string]client.Stream{}
-			m.changes[i] = term
-		}
-	} else if err := j.checkPassed(m); err != nil {
-		return err
-	}
-	for _, o := range slices.Backward(m.outlets) { // so that each finds its successor
-		if err := j.provide(o); err != nil {
-			return err
-		}
-	}
-	m.keepApart()
-	for _, o := range m.outlets {
-		if err := j.settle(o); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// cover plans a stream for a span, in every term that has a part of that.
-func (m *machine) cover(name string, stream client.Stream, span model.Span, ends bool) {
-	begun := slices.ContainsFunc(m.terms, func(term client.Machine) bool { return term.Streams[name].Period != 0 })
-	from := model.Floor(max(span.From, termSpan(m.terms[0]).From), int64(stream.Period))
-	for i := range m.terms {
-		term := &m.terms[i]
-		if termSpan(*term).Intersect(span).Empty() {
-			continue
-		}
-		change := stream
-		if stream.Target != nil { // each term leaves out its own streams
-			change.Target = new(*stream.Target)
-		}
-		_, listed := term.Streams[name]
-		switch {
-		case listed:
-			change = client.Stream{History: &from}
-		case begun:
-			change.History = &from
-		default:
-			change.Start, begun = &from, true
-		}
-		if ends && span.To <= termSpan(*term).To {
-			change.End = &span.To
-		}
-		m.change(i, name, change)
-	}
-}
-
-// change plans a new stream, or an earlier history of one, in the term with some index.
-func (m *machine) change(i int, name string, change client.Stream) {
-	term := &m.terms[i]
-	planned := cmp.Or(term.Streams[name], change)
-	planned.History = change.History
-	term.Streams = maps.Collect(maps.All(term.Streams))
-	term.Streams[name] = planned
-	if m.changes[i].Name == "" {
-		m.changes[i] = client.Machine{Name: m.name, Term: max(term.Term, 1), Streams: map[string]client.Stream{}}
-	}
-	m.changes[i].Streams[name] = change
-}
-
-// keepApart has new targets leave out the metrics of the machine's streams. One that is not copied reaches back as far as
-// the target, as a tail: a total would otherwise be complete without the machine.
-func (m *machine) keepApart() {
-	for i, changes := range m.changes {
-		homes := homesIn(m.terms[i : i+1])
-		for _, t := range homes {
-			change, changed := changes.Streams[t.name]
-			if !changed || t.Target == nil {
-				continue
-			}
-			for _, s := range homes {
-				if s.Target == nil && s.span.To >= t.span.To && answers(change.Target, s.name) {
-					change.Target.LeftOut = append(change.Target.LeftOut, s.name)
-				}
-				isCopied := slices.ContainsFunc(m.streams, func(other *stream) bool { return other.rule.As == s.name })
-				if slices.Contains(t.Target.LeftOut, s.name) && !isCopied && t.span.From < s.span.From {
-					s.span.From = t.span.From
-					m.change(i, s.name, client.Stream{History: new(t.span.From)})
-				}
-			}
-		}
-	}
 }
 
 func (j *job) submit(ctx context.Context, machines ...*machine) error {
 	declaration := client.Declaration{Backdate: true}
+	var members []*machine
 	for _, m := range machines {
+		members = append(members, m.family()...)
+	}
+	for _, m := range members {
 		for _, i := range slices.Sorted(maps.Keys(m.changes)) {
 			declaration.Machines = append(declaration.Machines, m.changes[i])
 		}
+	}
+	if len(declaration.Machines) > 0 && !j.DryRun {
+		if _, err := j.archive.Declare(ctx, declaration); err != nil {
+			return err
+		}
+	}
+	for _, m := range members {
 		clear(m.changes)
 	}
-	if len(declaration.Machines) == 0 || j.DryRun {
-		return nil
-	}
-	_, err := j.archive.Declare(ctx, declaration)
-	return err
+	return nil
 }
 
 // declareUnscraped makes a hole for each metric that comes between a target's scrapes, as a relay does. The scrapes
@@ -363,19 +160,32 @@ func (j *job) declareUnscraped(ctx context.Context, o *outlet, metrics map[strin
 // declareSummed declares the labels of a sum's parts, before any sum of them is written.
 func (j *job) declareSummed(ctx context.Context, o *outlet, summed *client.Summed) (err error) {
 	for _, h := range o.homes {
-		if all, more := h.Summed.With(summed); more && err == nil {
-			h.Summed, err = all, j.amend(ctx, o.machine.name, h, client.Stream{Summed: all})
+		if all, more := h.Summed.With(summed); summed != nil && more && err == nil {
+			h.Summed, err = all, j.amend(ctx, h, client.Stream{Summed: all})
 		}
 	}
 	return err
 }
 
-func (j *job) amend(ctx context.Context, machine string, h *home, change client.Stream) error {
+// declarePaces shortens the interval of each source that the old archive has at a faster pace. Its holes may hide so many more readings.
+func (w *window) declarePaces(ctx context.Context) error {
+	for h, pace := range w.paces {
+		if interval := max(client.Duration(h.slot(pace)), h.Period); interval < h.Interval {
+			if err := w.amend(ctx, h, client.Stream{Interval: interval}); err != nil {
+				return err
+			}
+			h.Interval = interval
+		}
+	}
+	return nil
+}
+
+func (j *job) amend(ctx context.Context, h *home, change client.Stream) error {
 	if j.DryRun {
 		return nil
 	}
 	_, err := j.archive.Declare(ctx, client.Declaration{
-		Backdate: true, Machines: []client.Machine{{Name: machine, Term: h.term, Streams: map[string]client.Stream{h.name: change}}},
+		Backdate: true, Machines: []client.Machine{{Name: h.machine, Term: h.term, Streams: map[string]client.Stream{h.name: change}}},
 	})
 	return err
 }

@@ -23,32 +23,51 @@ import (
 
 // outlet is where a life's series go, or one of its reports, or a plain stream.
 type outlet struct {
+	// given is the old archive's name of its machine.
+	given   string
 	machine *machine
 	life    *life
 	report  string
+	plain   *stream
+	// isTallied says that it stands for its life or stream in the summary.
+	isTallied bool
 	// name and stream are what it is declared as, if the archive has nothing for it.
 	name   string
 	stream client.Stream
-	// span is the time that it takes, due that which the old archive should have, and step as in an [identity].
-	span, due model.Span
-	step      int64
-	homes     []*home
+	// span is the time that it takes, due that which the old archive should have, and lost and step as in a [stream].
+	// It goes on until some time, also where another part of the machine takes it.
+	span, due, lost model.Span
+	step, until     int64
+	homes           []*home
 
 	tally     Tally
 	unscraped []string
 }
 
+// of returns a copy of an outlet that has no plan yet, for some machine.
+func (o *outlet) of(m *machine) *outlet {
+	own := *o
+	own.machine = m
+	return &own
+}
+
+func (o *outlet) narrow(to model.Span) {
+	o.span, o.due, o.lost = o.span.Intersect(to), o.due.Intersect(to), o.lost.Intersect(to)
+}
+
 // home is a source of the archive.
 type home struct {
 	client.Stream
-	name string
-	term int
+	machine, name string
+	term          int
 	// declared is the part of its span that the archive has already.
 	span, declared model.Span
 	interval       int64
 	// fedFrom is its first epoch, and waits the time before that of which a producer holds readings.
 	fedFrom int64
 	waits   model.Span
+	// barred is the time in which another name of its machine counts the same.
+	barred []model.Span
 	// closes is the time of its empty scrape, or zero.
 	closes int64
 	// epoch is the last that the copy has begun.
@@ -69,7 +88,7 @@ func homesIn(terms []client.Machine) (homes []*home) {
 			if end := cmp.Or(s.End, term.End); end != nil {
 				span.To = model.Ceil(*end, period)
 			}
-			h := &home{Stream: s, name: name, term: max(term.Term, 1), span: span, fedFrom: model.Floor(*cmp.Or(s.Start, term.Start, s.History), period)}
+			h := &home{Stream: s, machine: term.Name, name: name, term: max(term.Term, 1), span: span, fedFrom: model.Floor(*cmp.Or(s.Start, term.Start, s.History), period)}
 			if s.Waiting != nil {
 				h.waits = model.Span{From: h.slot(*s.Waiting), To: h.fedFrom}
 			}
@@ -114,7 +133,7 @@ func (j *job) isSameExporter(o *outlet, h *home) (bool, error) {
 		return false, nil
 	}
 	labels := h.Target.Labels
-	for _, l := range o.machine.lives {
+	for _, l := range slices.Concat(o.machine.lives, o.life.of.lives) {
 		if maps.Equal(l.Labels, labels) { // the old archive tells
 			return l.of == o.life.of && !o.life.beside[l.Identity], nil
 		}
@@ -140,7 +159,9 @@ func (j *job) provide(o *outlet) error {
 		return err
 	}
 	span, stream := o.span, o.stream
-	stream.GivenUp = &j.To
+	if stream.GivenUp = new(max(j.To, span.From)); m.isPart && span.To == m.span.To { // its term ends it
+		span.To = model.Forever
+	}
 	for _, h := range homesIn(m.listed) {
 		if o.life == nil && answers(h.Target, o.name) { // that target has the metric's history
 			span.From = max(span.From, h.span.To)
@@ -202,10 +223,10 @@ func (m *machine) nameTarget(o *outlet, span model.Span) string {
 // settle gives an outlet its homes, once the machine's plan is whole.
 func (j *job) settle(o *outlet) error {
 	kin, err := j.kin(o, o.machine.terms)
-	listed := homesIn(o.machine.listed)
+	listed := homesIn(o.machine.declared)
 	o.homes = nil
 	for _, h := range kin {
-		if !o.owns(h) || h.span.Intersect(o.span).Empty() {
+		if !o.owns(h) || h.span.Intersect(o.span).Empty() && (o.life == nil || o.span.From != o.until || !h.span.Contains(o.until)) { // for its empty scrape
 			continue
 		}
 		h.interval, h.declared = j.interval, h.span
@@ -223,8 +244,8 @@ func (j *job) settle(o *outlet) error {
 				h.closes = next.span.From
 			}
 		}
-		if h.closes != 0 && o.span.To != model.Forever && h.slot(o.span.To) == h.slot(h.closes) {
-			h.closes = o.span.To
+		if o.until != model.Forever && h.slot(o.until) == h.takes().To {
+			h.closes = o.until
 		}
 		o.name, o.homes = h.name, append(o.homes, h)
 	}

@@ -1,8 +1,11 @@
 package movein
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -16,57 +19,95 @@ import (
 
 // What no source may give is certainly absent. So what the old archive has, and the copy leaves out, needs a tail.
 
-// leftOutReport is how the name of such a tail goes on after its target's. No metric begins like that.
-const leftOutReport = "left-out@"
+const (
+	// leftOutReport is how the name of such a tail goes on after its target's. No metric begins like that.
+	leftOutReport = "left-out@"
+	timeInName    = "2006-01-02T150405"
+)
 
-// planLeftOut adds those tails to a machine's plan, once its outlets have their homes.
-func (j *job) planLeftOut(ctx context.Context, m *machine) error {
+// lack is something that the old archive has, and no source stands for.
+type lack struct {
+	model.Span
+	// of is the target that its tail is named after, and like has the pace of that tail.
+	of     string
+	like   client.Stream
+	target client.Target
+}
+
+// uncovered compares all that the survey has seen of a machine with the sources of its plan, and returns the rest.
+// This is the one check that nothing is left out in silence, whatever the planning has done.
+func (j *job) uncovered(ctx context.Context, m *machine) (lacks []lack, _ error) {
 	for _, o := range m.outlets {
-		if o.life == nil {
-			j.reachBackFor(o)
-			continue
-		}
-		kin, err := j.kin(o, m.terms)
-		if err != nil {
-			return err
-		}
-		var taken []model.Span
-		for _, h := range o.homes {
-			taken = append(taken, h.takes())
-		}
-		for _, h := range kin {
-			for _, span := range h.outside(o.due, taken) {
-				rules, err := j.lackedBy(ctx, o, h, span)
-				if err != nil {
-					return err
-				}
-				for some := range slices.Chunk(rules, scrape.MaxRules) {
-					m.addTail(h, &client.Target{Labels: o.life.Labels, Profile: some}, span)
-				}
+		rest := model.Union(slices.DeleteFunc([]model.Span{o.due, o.lost}, model.Span.Empty), math.MaxInt)
+		without := func(span model.Span) {
+			if !span.Empty() {
+				rest = model.Subtract(rest, []model.Span{span})
 			}
 		}
-	}
-	return nil
-}
-
-// outside returns its parts of a span that lie in none of some others, but for the slots that neighbours share.
-func (h *home) outside(span model.Span, others []model.Span) []model.Span {
-	parts := []model.Span{span.Intersect(h.span)}
-	for _, other := range others {
-		var rest []model.Span
-		for _, part := range parts {
-			rest = append(rest, model.Span{From: part.From, To: min(part.To, other.From)}, model.Span{From: max(part.From, other.To), To: part.To})
+		for _, h := range o.homes {
+			without(h.takes())
 		}
-		parts = slices.DeleteFunc(rest, model.Span.Empty)
+		for _, part := range m.parts {
+			without(part.span)
+		}
+		whole := lack{of: o.name, like: o.stream, target: *cmp.Or(o.stream.Target, &client.Target{Profile: []client.Rule{{Metric: o.name}}})}
+		ends := []int64{termSpan(m.terms[0]).To}
+		for _, h := range j.rivals(o, m.terms) {
+			switch ends = append(ends, h.span.To); {
+			case o.plain != nil && h.Target != nil:
+				whole.of, whole.target.Labels = h.name, h.Target.Labels
+			case o.plain != nil: // no target may stand beside it
+				whole.like.Hold, whole.like.Interval = whole.like.Period, whole.like.Period
+				h.span.To = min(h.span.To, model.MaxTime) + int64(h.Hold)
+			case h.Target == nil || o.owns(h):
+				continue
+			default:
+				more, err := j.lackedBy(ctx, o, h, rest)
+				if err != nil {
+					return nil, err
+				}
+				lacks = append(lacks, more...)
+			}
+			without(h.span)
+		}
+		for _, whole.Span = range rest {
+			if slices.Min(ends) <= whole.From { // somebody has said that it was gone, which holds until it runs
+				ran, err := j.firstRan(ctx, o, whole.Span)
+				if err != nil {
+					return nil, err
+				}
+				whole.From = cmp.Or(ran, whole.To)
+			}
+			lacks = append(lacks, whole)
+		}
 	}
-	return slices.DeleteFunc(parts, func(part model.Span) bool { return part.To-part.From <= int64(h.Period) })
+	return slices.DeleteFunc(lacks, lack.Empty), nil
 }
 
-// lackedBy returns the rules for those of an outlet's metrics that another target of its exporter does not stand for in a span.
-func (j *job) lackedBy(ctx context.Context, o *outlet, h *home, span model.Span) ([]client.Rule, error) {
+// lackedBy returns what another target of an outlet's exporter does not stand for in some spans. Neighbours may share a slot.
+func (j *job) lackedBy(ctx context.Context, o *outlet, h *home, spans []model.Span) (lacks []lack, _ error) {
+	for _, span := range spans {
+		if span = span.Intersect(h.span); span.Length() <= int64(h.Period) {
+			continue
+		}
+		rules, err := j.rulesLackedBy(ctx, o, h, span)
+		if err != nil {
+			return nil, err
+		}
+		for some := range slices.Chunk(rules, scrape.MaxRules) {
+			lacks = append(lacks, lack{span, h.name, h.Stream, client.Target{Labels: o.life.Labels, Profile: some}})
+		}
+	}
+	return lacks, nil
+}
+
+func (j *job) rulesLackedBy(ctx context.Context, o *outlet, h *home, span model.Span) ([]client.Rule, error) {
 	own := o.stream.Target
 	isOutdated := func(l *life) bool { return l.identity != o.life.identity && maps.Equal(l.Labels, h.Target.Labels) }
 	if slices.ContainsFunc(o.life.of.lives, isOutdated) {
+		if !cadence.Silent(span.Length(), j.interval) { // a twin has met the change at its own turn
+			return nil, nil
+		}
 		return own.Profile, nil
 	}
 	if own.SelectsAs(&client.Target{Labels: own.Labels, Profile: h.Target.Profile}) {
@@ -84,48 +125,63 @@ func (j *job) lackedBy(ctx context.Context, o *outlet, h *home, span model.Span)
 	}), err
 }
 
-// addTail plans a target without scrapes beside another, for as much of a span as no earlier copy has.
-func (m *machine) addTail(beside *home, target *client.Target, span model.Span) {
-	homes := homesIn(m.terms)
-	var done []model.Span
-	for _, h := range homes {
-		if _, report := split(h.name); strings.HasPrefix(report, leftOutReport) && target.SelectsAs(h.Target) {
-			done = append(done, h.span)
+// addTail plans a target without scrapes in each term, for as much of a lack as no earlier copy has one. It returns the time that lies in no term.
+func (m *machine) addTail(l lack) (homeless []model.Span) {
+	rest := []model.Span{l.Span}
+	for _, h := range homesIn(m.terms) {
+		if _, report := split(h.name); strings.HasPrefix(report, leftOutReport) && l.target.SelectsAs(h.Target) && !h.span.Intersect(l.Span).Empty() {
+			rest, m.tails = model.Subtract(rest, []model.Span{h.span}), append(m.tails, Stretch{m.name, h.name, h.span})
 		}
 	}
-	for _, term := range m.terms {
-		if max(term.Term, 1) == beside.term { // or it would have no end of its own, and carry over
-			span.To = min(span.To, termSpan(term).To)
-		}
-	}
-	for _, part := range beside.outside(span, done) {
-		stream := client.Stream{Period: beside.Period, Hold: beside.Hold, Interval: beside.Interval, GivenUp: &part.To, Target: new(*target)}
-		for _, h := range homes {
-			if h.Target == nil && h.term == beside.term && h.span.To > part.From && answers(target, h.name) {
-				stream.Target.LeftOut = append(stream.Target.LeftOut, h.name)
+	homeless = rest
+	for i, term := range m.terms {
+		homeless = model.Subtract(homeless, []model.Span{termSpan(term)})
+		for _, part := range rest {
+			part.From = max(part.From, model.Ceil(termSpan(term).From, int64(l.like.Period)))
+			if part = part.Intersect(termSpan(term)); part.Empty() {
+				continue
 			}
+			stream := client.Stream{Period: l.like.Period, Hold: l.like.Hold, Interval: l.like.Interval, GivenUp: &part.To, Target: new(l.target)}
+			for _, h := range homesIn(m.terms[i : i+1]) {
+				if h.Target == nil && h.span.Contains(part.From) && answers(&l.target, h.name) {
+					stream.Target.LeftOut = append(stream.Target.LeftOut, h.name)
+				}
+			}
+			of, _ := split(l.of)
+			name := selection.ReportName(of, leftOutReport+time.UnixMilli(part.From).UTC().Format(timeInName))
+			for slices.ContainsFunc(homesIn(m.terms), func(h *home) bool { return h.name == name }) {
+				name += "+"
+			}
+			m.cover(name, stream, part, true)
+			m.tails = append(m.tails, Stretch{m.name, name, part})
 		}
-		of, _ := split(beside.name)
-		name := selection.ReportName(of, leftOutReport+time.UnixMilli(part.From).UTC().Format("2006-01-02T150405"))
-		for slices.ContainsFunc(homesIn(m.terms), func(h *home) bool { return h.name == name }) {
-			name += "+"
-		}
-		m.cover(name, stream, part, true)
 	}
+	return homeless
 }
 
-// reachBackFor makes a tail of the time of a plain stream that lies before the target which has its metric.
-func (j *job) reachBackFor(o *outlet) {
-	m := o.machine
-	var first *home
-	for _, h := range homesIn(m.terms) {
-		if (h.name == o.name || answers(h.Target, o.name)) && (first == nil || h.span.From < first.span.From) {
-			first = h
+// addStandIns plans the tails that a machine cannot take itself, on one of their own for each era.
+func (j *job) addStandIns(m *machine, lacks []lack) {
+	for _, e := range m.eras {
+		standIn := &machine{name: m.name + "@left-out"}
+		labels := e.over(j.Labels)
+		labels[partLabel] = m.name
+		isTaken := func(name string) bool {
+			listed := m.namesake(name)
+			return slices.ContainsFunc(m.parts, func(part *machine) bool { return part.name == name }) ||
+				listed != nil && (!maps.Equal(listed[0].Labels, labels) || listed[0].End != nil || len(voidedIn(listed, "")) > 0)
 		}
-	}
-	if first != nil && first.Target != nil && first.span.From > max(o.span.From, termSpan(m.terms[0]).From)+cadence.Hold(j.interval) {
-		stream := client.Stream{Period: first.Period, Hold: first.Hold, Interval: first.Interval}
-		before := &home{Stream: stream, name: first.name, span: model.Span{From: o.span.From, To: first.span.From}}
-		m.addTail(before, &client.Target{Labels: first.Target.Labels, Profile: []client.Rule{{Metric: o.name}}}, before.span)
+		for n := 2; isTaken(standIn.name); n++ {
+			standIn.name = fmt.Sprintf("%s@left-out-%d", m.name, n)
+		}
+		standIn.listed, standIn.planned = m.namesake(standIn.name), []client.Machine{{Name: standIn.name, Term: 1, Site: j.Site, Labels: labels}}
+		standIn.beginPlan()
+		for _, l := range lacks {
+			if l.Span = l.Intersect(e.Span); !l.Empty() {
+				standIn.addTail(l)
+			}
+		}
+		if len(standIn.tails) > 0 {
+			m.parts = append(m.parts, standIn)
+		}
 	}
 }

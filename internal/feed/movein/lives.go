@@ -27,13 +27,15 @@ type identity struct {
 	reports map[string]bool
 	// beside has those that one sender has scraped at the same time.
 	beside map[string]bool
-	// step is its usual one on its fastest day, or zero.
-	step int64
+	pace
 	// withoutUp is the time of its series that had none.
 	withoutUp model.Span
 	// firstUp is the time of its first up of 1, or zero.
 	firstUp int64
 }
+
+// pace is what the range has of a source: the usual step on its fastest day, and the time of its last sample. Either may be zero.
+type pace struct{ step, lastInRange int64 }
 
 // run is a time in which one sender scraped a target, and none that took its place.
 type run struct {
@@ -46,8 +48,11 @@ type life struct {
 	*identity
 	of                 *exporter
 	first, last, until int64
-	// outlets are those of its series, if any are selected, and then of its reports.
-	outlets []*outlet
+}
+
+// follows tells whether it took the place of another.
+func (l *life) follows() bool {
+	return slices.ContainsFunc(l.of.lives, func(former *life) bool { return former.until == l.first })
 }
 
 func (e *exporter) hasUp() bool { return len(e.runs) > 0 }
@@ -79,7 +84,7 @@ func least(a, b int64) int64 { return min(cmp.Or(a, b), cmp.Or(b, a)) }
 // sight takes in a day of a report, without its markers.
 func (e *exporter) sight(t *relay.Target, s *origin.Series, interval int64) {
 	id, name, step := e.identity(t), s.Label(selection.NameLabel), usualStep(s.Samples)
-	id.reports[name], id.step = true, least(id.step, step)
+	id.reports[name] = true
 	for i, sample := range s.Samples {
 		if i == 0 || cadence.Silent(sample.Time-s.Samples[i-1].Time, max(step, interval)) {
 			e.fresh = append(e.fresh, run{id, t.Replica, sample.Time, sample.Time})
@@ -93,7 +98,7 @@ func (e *exporter) sight(t *relay.Target, s *origin.Series, interval int64) {
 
 func (e *exporter) sightWithoutUp(t *relay.Target, s *origin.Series) {
 	id := e.identity(t)
-	id.withoutUp, id.step = hull(id.withoutUp, spanOf(s.Samples)), least(id.step, usualStep(s.Samples))
+	id.withoutUp = hull(id.withoutUp, spanOf(s.Samples))
 }
 
 // joinRuns adds the fresh runs to the others. Only a change of labels makes them more, and no silence.

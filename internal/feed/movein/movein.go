@@ -1,7 +1,8 @@
 // Package movein copies history from a Prometheus or a VictoriaMetrics, under the names that a relay gives it.
 //
-// It finds out which targets there were, and when (survey.go, lives.go), and declares them all (declare.go, homes.go), so that
-// no total is complete too soon. It then goes through each exporter's time in windows (copy.go), judges which scrapes are whole
+// It finds out which targets there were, and when (survey.go, lives.go), and declares them all (plan.go, declare.go), so that
+// no total is complete too soon. What no source stands for gets a tail (leftout.go).
+// It then goes through each exporter's time in windows (copy.go), judges which scrapes are whole
 // (scrapes.go, streams.go), and numbers them into the archive's tails (number.go). It keeps no state of its own: what is still
 // a tail is still to do. See journal/moving-in.md.
 package movein
@@ -11,6 +12,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -85,6 +87,14 @@ type Summary struct {
 	// Span is from the first scrape to the last.
 	model.Span
 	Sources []Source
+	// Parts are the machines that have another's history for a time, and Tails the sources that stand for what is left out.
+	Parts, Tails []Stretch
+}
+
+// Stretch is the time of a machine, or of the source with some Name.
+type Stretch struct {
+	Machine, Name string
+	model.Span
 }
 
 const (
@@ -100,11 +110,16 @@ type job struct {
 	archive  *client.Client
 	namer    relay.Namer
 	interval int64
+	period   int64
+	now      int64
 	horizon  int64
 	horizons map[string]int64 // of the streams that expire sooner
 
-	// seen is from the first scrape that the survey has met to the last.
-	seen      model.Span
+	// ever is from the first scrape that the survey has met to the last, and seen the same within the range.
+	ever, seen model.Span
+	// lived has that time of each machine's targets, and witnesses their labels.
+	lived     map[string]model.Span
+	witnesses map[string]map[address]witness
 	exporters map[address]*exporter
 	streams   map[streamKey]*stream
 
@@ -121,27 +136,37 @@ func Copy(ctx context.Context, old Origin, archive *client.Client, o Options) (*
 	}
 	j := &job{
 		Options: o, old: old, archive: archive, namer: relay.NewNamer(o.Relay), interval: int64(o.Relay.Interval), horizon: cluster.Horizon,
-		horizons: cluster.Horizons, exporters: map[address]*exporter{}, streams: map[streamKey]*stream{},
+		horizons: cluster.Horizons, exporters: map[address]*exporter{}, streams: map[streamKey]*stream{}, now: time.Now().UnixMilli(),
+		lived: map[string]model.Span{}, witnesses: map[string]map[address]witness{},
 	}
+	j.period = int64(relay.StreamFor(j.interval).Period)
 	j.windowSamples = cmp.Or(j.windowSamples, usualWindow)
-	j.To = min(j.To, time.Now().UnixMilli()-j.interval) // a scrape may take that long
+	j.From, j.To = model.Floor(j.From, j.period), min(model.Ceil(j.To, j.period), model.Floor(j.now-j.interval, j.period)) // a scrape may take that long
 	switch {
 	case j.From >= j.To:
 		return nil, errors.New("--from must be before --to, and in the past")
 	case j.From != 0 && j.From < j.horizon:
 		return nil, j.beyondRetention("--from is", j.From)
 	}
-	if err := j.survey(ctx); err != nil {
+	listed, err := j.list(ctx, fmt.Sprintf("{site=%q}", j.Site))
+	if err != nil {
+		return nil, aboutToken(err)
+	}
+	if err := j.survey(ctx, slices.Max(append(slices.Collect(maps.Values(j.reaches(listed))), j.To))); err != nil {
 		return nil, err
 	}
-	tasks, err := j.declare(ctx)
+	machines, err := j.arrange(listed)
 	if err != nil {
 		return nil, err
 	}
+	if err := j.declare(ctx, machines); err != nil {
+		return nil, aboutToken(err)
+	}
+	tasks := j.tasksOf(machines)
 	if err := j.runAll(ctx, tasks); err != nil {
 		return nil, fmt.Errorf("%w\nrun the command again to go on from here", err)
 	}
-	return j.summary(tasks)
+	return j.summary(machines, tasks)
 }
 
 func (j *job) beyondRetention(what string, t int64) error {
@@ -170,12 +195,21 @@ func (j *job) runAll(ctx context.Context, tasks []*task) error {
 	return group.Wait()
 }
 
-func (j *job) summary(tasks []*task) (_ *Summary, refusal error) {
+func (j *job) summary(machines []*machine, tasks []*task) (_ *Summary, refusal error) {
 	s := &Summary{Span: j.seen}
+	var trouble []error
+	for _, m := range machines {
+		trouble = append(trouble, m.trouble...)
+		for _, member := range m.family() {
+			if s.Tails = append(s.Tails, member.tails...); member.isPart {
+				s.Parts = append(s.Parts, Stretch{Machine: member.name, Span: member.span.Intersect(m.span)})
+			}
+		}
+	}
 	for _, t := range tasks {
 		refusal = cmp.Or(refusal, t.refusal)
 		for _, o := range t.outlets {
-			if o.life != nil && o != o.life.outlets[0] {
+			if !o.isTallied || o.span.Empty() {
 				continue
 			}
 			source := Source{Machine: o.machine.name, Name: o.name, Tally: o.tally, Unscraped: o.unscraped}
@@ -186,13 +220,16 @@ func (j *job) summary(tasks []*task) (_ *Summary, refusal error) {
 		}
 	}
 	slices.SortStableFunc(s.Sources, func(a, b Source) int { return cmp.Or(cmp.Compare(a.Machine, b.Machine), cmp.Compare(a.Name, b.Name)) })
-	return s, refusal
+	return s, errors.Join(append(trouble, refusal)...)
 }
 
 func spell(t int64) string { return time.UnixMilli(t).UTC().Format(time.RFC3339Nano) }
 
-// hull returns the least span that has both. The first may be empty.
+// hull returns the least span that has both. Either may be empty.
 func hull(a, b model.Span) model.Span {
+	if b.Empty() {
+		return a
+	}
 	if a.Empty() {
 		return b
 	}

@@ -323,7 +323,9 @@ var stories = map[string]func(*story){
 		s.Relay.PassLabels = []string{"rack"}
 		s.scraped(node+`,rack="x"`, "1111")
 		s.relayed(map[string]string{"job": "node"}, "    1111")
-		s.refused(`had rack="x"`)
+		s.copy()
+		s.shows("jobs", "", "11111111")
+		s.shows("jobs", fmt.Sprintf(`history_of=%q,rack="x"`, s.Site), "11110000")
 	},
 	"in-pieces": func(s *story) {
 		s.scraped(node, "123456789")
@@ -589,6 +591,10 @@ func newStory(t *testing.T, archive *client.Client, site string) *story {
 
 func TestStories(t *testing.T) {
 	t.Parallel()
+	tellAll(t, stories)
+}
+
+func tellAll(t *testing.T, stories map[string]func(*story)) {
 	archive := nodetest.Start(t, 3).Client()
 	for name, tell := range stories {
 		for _, samples := range []int{1, usualWindow} {

@@ -24,7 +24,6 @@ func within(events []event, span model.Span) []event {
 // placing turns a window of events into the facts that one source lacks.
 type placing struct {
 	*home
-	machine string
 	// own is the part of the window that the source takes.
 	own    model.Span
 	held   *client.SourceReadings
@@ -36,7 +35,7 @@ type placing struct {
 func (h *home) slot(t int64) int64 { return model.Floor(t, int64(h.Period)) }
 
 // place adds the facts, and counts the events. due is the time that they should account for.
-func (p *placing) place(events []event, due model.Span) {
+func (p *placing) place(events []event, due model.Span, isDry bool) {
 	p.stored = map[int64]bool{}
 	all := slices.Clone(events)
 	for _, run := range p.held.Runs {
@@ -48,6 +47,15 @@ func (p *placing) place(events []event, due model.Span) {
 		}
 	}
 	sortEvents(all)
+	// Only a reading that is stored, or is about to be, may vouch for the time around it.
+	var unstored []event
+	all = slices.DeleteFunc(all, func(e event) bool {
+		lacksRoom := e.isWhole() && !p.stored[e.time] && p.span.Contains(e.time) && (!p.isUnknown(e.time) || e.time < p.own.From && !isDry)
+		if lacksRoom {
+			unstored = append(unstored, e)
+		}
+		return lacksRoom
+	})
 	kept := p.withoutCrowds(p.withoutTwins(all))
 	for _, e := range within(kept, p.own) {
 		if e.isWhole() && p.stored[e.time] && e.time != p.closes {
@@ -58,7 +66,7 @@ func (p *placing) place(events []event, due model.Span) {
 	p.tally.Due += due.Length()
 	spans := p.known(kept)
 	old := spans
-	if len(all) > len(events) { // a relay's readings say nothing of how complete the old archive was
+	if len(all) > len(events) || len(unstored) > 0 { // a relay's readings say nothing of how complete the old archive was
 		alone := placing{home: p.home, tally: new(Tally)}
 		old = alone.known(alone.withoutCrowds(alone.withoutTwins(events)))
 	}
@@ -74,12 +82,27 @@ func (p *placing) place(events []event, due model.Span) {
 	}
 	for _, known := range spans {
 		for _, tail := range p.held.Tails {
-			open := known.Intersect(p.own).Intersect(model.Span{From: tail.From, To: cmp.Or(tail.To, model.Forever)})
+			open := known.Intersect(p.own).Intersect(tailSpan(tail))
+			// A hold that ran out after the tail would pass for a pause, though a twin's scrape shows that there was none.
+			after := model.Span{From: tail.To, To: tail.To + int64(p.Hold)}
+			if open.To == tail.To && len(within(unstored, after)) > 0 && !slices.ContainsFunc(within(kept, after.Intersect(known)), event.isReading) {
+				open.To -= int64(p.Period)
+			}
 			if !open.Empty() {
 				p.number(open, tail, within(kept, open))
 			}
 		}
 	}
+}
+
+// isUnknown tells whether a time lies in a hole that the copy may fill.
+func (p *placing) isUnknown(t int64) bool {
+	return slices.ContainsFunc(p.held.Tails, func(tail client.Tail) bool { return tailSpan(tail).Contains(t) }) ||
+		slices.ContainsFunc(p.held.Gaps, func(gap client.Gap) bool { return gap.From <= t && t < gap.To })
+}
+
+func containsTime(spans []model.Span, t int64) bool {
+	return slices.ContainsFunc(spans, func(span model.Span) bool { return span.Contains(t) })
 }
 
 func (e event) isWhole() bool { return e.verdict == whole }
@@ -91,6 +114,7 @@ func wholeOnes(events []event) []event {
 func (e event) isReading() bool { return e.verdict == whole || e.verdict == foreign }
 
 // withoutTwins leaves one sender's reading for each interval: that which is stored already, or else the earlier.
+// The one with which a source begins stays too.
 func (p *placing) withoutTwins(events []event) (kept []event) {
 	var last *event
 	for i, e := range events {
@@ -98,7 +122,7 @@ func (p *placing) withoutTwins(events []event) (kept []event) {
 			isStoredTwin := func(o event) bool { return o.replica != e.replica && p.stored[o.time] }
 			near := max(p.interval/2, int64(p.Period))
 			spare := last != nil && last.replica != e.replica && e.time-last.time <= near ||
-				slices.ContainsFunc(within(events, model.Span{From: e.time, To: e.time + near}), isStoredTwin)
+				slices.ContainsFunc(within(events, model.Span{From: e.time, To: e.time + near}), isStoredTwin) && p.slot(e.time) != p.span.From
 			if spare && !p.stored[e.time] && e.time != p.closes || last != nil && last.time == e.time {
 				continue
 			}
@@ -172,6 +196,25 @@ func (p *placing) known(events []event) (spans []model.Span) {
 		}
 	}
 	return spans
+}
+
+// fastestPace returns the shortest step that one sender has kept among some events, with room for jitter, if that is under an interval.
+func fastestPace(events []event, interval int64) int64 {
+	type sender struct {
+		cadence.Follower
+		last int64
+	}
+	senders, fastest := map[int64]sender{}, interval
+	for _, e := range events {
+		if s := senders[e.replica]; e.verdict != stray && e.verdict != doubtful && e.time > s.last {
+			s.Observe(e.time-s.last, interval)
+			if pace := s.Pace(interval); !s.Tentative {
+				fastest = min(fastest, pace+pace/16)
+			}
+			senders[e.replica] = sender{s.Follower, e.time}
+		}
+	}
+	return fastest
 }
 
 // fill fills a gap that a write has left of which only a later part was saved. The events go on to the reading after it,

@@ -118,33 +118,34 @@ type member struct {
 
 // views sorts a batch by target, and judges the scrapes in a span.
 func (j *job) views(e *exporter, b batch, span model.Span) (views []*view) {
-	var targets []*relay.Target
 	viewOf := func(t *relay.Target) *view {
-		at := slices.IndexFunc(targets, func(o *relay.Target) bool { return o.Identity == t.Identity && o.Replica == t.Replica })
+		at := slices.IndexFunc(views, func(o *view) bool { return o.Identity == t.Identity && o.Replica == t.Replica })
 		if at < 0 {
-			at, targets = len(views), append(targets, t)
+			at = len(views)
 			views = append(views, &view{Target: t, reports: map[string]*origin.Series{}, unscraped: map[string]bool{}})
 		}
 		return views[at]
 	}
 	var members []*member
+	metrics := map[string]bool{}
 	for _, key := range slices.Sorted(maps.Keys(b)) {
 		if name := b[key].Label(selection.NameLabel); selection.IsReport(name) {
 			viewOf(j.namer.Target(b[key].Labels)).reports[name] = b[key]
 		} else {
-			members = append(members, &member{Series: b[key], key: key})
+			members, metrics[name] = append(members, &member{Series: b[key], key: key}), true
 		}
 	}
 	for _, m := range members {
-		owners := views // one that fits none may be of any
-		if !e.hasUp() {
-			owners = []*view{viewOf(j.namer.Implied(m.Labels))}
-		} else if at := j.namer.Owner(targets, m.Labels); at >= 0 {
-			owners = views[at : at+1]
+		shares := map[*view]*member{}
+		if e.hasUp() {
+			shares = j.share(views, m.Series)
+		} else {
+			shares[viewOf(j.namer.Implied(m.Labels))] = m
 		}
-		for _, v := range owners {
-			stored, err := j.namer.Stored(v.Target, m.Labels)
-			v.members = append(v.members, &member{Series: m.Series, key: m.key, stored: stored, flawed: err != nil || len(owners) > 1})
+		for v, share := range shares {
+			stored, err := j.namer.Stored(v.Target, j.spelled(v.Target, m.Series, func(metric string) bool { return metrics[metric] }))
+			share.key, share.stored, share.flawed = m.key, stored, share.flawed || err != nil
+			v.members = append(v.members, share)
 		}
 	}
 	for _, v := range views {

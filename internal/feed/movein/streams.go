@@ -23,67 +23,38 @@ type streamKey struct {
 // stream is what a --metric takes of one machine.
 type stream struct {
 	streamKey
-	// span is from its first sample to its last, and step as in an [identity].
-	span model.Span
-	step int64
+	// span is from when it may have begun to its last sample. lost is an earlier time whose scrapes lack samples.
+	span, lost model.Span
+	pace
 	// from has the exporters that give it. For a sum, it has all that may.
 	from   map[address]bool
-	passed []sighting
+	passed witness
 }
 
 func (j *job) stream(k streamKey) *stream {
 	if j.streams[k] == nil {
-		j.streams[k] = &stream{streamKey: k, from: map[address]bool{}}
+		j.streams[k] = &stream{streamKey: k, from: map[address]bool{}, passed: witness{}}
 	}
 	return j.streams[k]
 }
 
 func (j *job) sightStream(rule *relay.Rule, series *origin.Series) error {
 	series.Samples = slices.DeleteFunc(series.Samples, origin.Sample.IsMarker)
-	if len(series.Samples) == 0 {
+	if len(series.Samples) == 0 || !rule.Takes(series.Labels) {
 		return nil
 	}
-	s, span := j.stream(streamKey{j.namer.Machine(series.Labels), rule}), spanOf(series.Samples)
-	s.span, s.step, s.from[j.addressOf(series)] = hull(s.span, span), least(s.step, usualStep(series.Samples)), true
-	s.passed = j.sightLabels(s.passed, series.Label, span)
-	return j.see(s.machine, series)
+	machine := j.namer.Machine(series.Labels)
+	return j.see(machine, series, func() *pace {
+		s := j.stream(streamKey{machine, rule})
+		s.span, s.from[j.addressOf(series)] = hull(s.span, spanOf(series.Samples)), true
+		j.sightLabels(s.passed, series.Label, j.presences(series)...)
+		return &s.pace
+	})
 }
 
-// expectStreams gives a target that was down from the start the streams that others of its job have, or all if that was
-// never up. Without them, a total that lacks the machine would be complete. It also finds the targets that bear on a sum.
-func (j *job) expectStreams() {
-	type giver struct {
-		job  string
-		rule *relay.Rule
-	}
-	gives, wasUp := map[giver]bool{}, map[string]bool{}
-	for _, s := range j.streams {
-		for a := range s.from {
-			gives[giver{a.job, s.rule}] = true
-		}
-	}
-	var lives []*life
-	for _, e := range j.exporters {
-		for _, l := range e.lives {
-			lives, wasUp[e.job] = append(lives, l), wasUp[e.job] || l.firstUp != 0
-		}
-	}
-	for i := range j.Relay.Rules {
-		rule := &j.Relay.Rules[i]
-		feeding := slices.DeleteFunc(slices.Clone(lives), func(l *life) bool { return !mayFeed(l.Target, rule) })
-		for _, l := range feeding {
-			wasDown := l.of.hasUp() && cmp.Or(l.firstUp, model.Forever) > l.first
-			if wasDown && (gives[giver{l.of.job, rule}] || gives[giver{"", rule}] || !wasUp[l.of.job]) {
-				s := j.stream(streamKey{l.Machine, rule})
-				s.span = hull(s.span, model.Span{From: l.first, To: cmp.Or(l.firstUp, l.last) + 1})
-			}
-		}
-		for _, l := range feeding {
-			if s := j.streams[streamKey{l.Machine, rule}]; s != nil && rule.Sum {
-				s.from[l.of.address] = true
-			}
-		}
-	}
+// feeds tells whether a series is a stream's, or one of its parts.
+func (j *job) feeds(series *origin.Series, s *stream) bool {
+	return s.rule.Takes(series.Labels) && j.namer.Machine(series.Labels) == s.machine
 }
 
 // single returns the events of a stream that takes one series at a time. It is unknown where two overlap.
@@ -142,9 +113,7 @@ type addend struct {
 
 func (j *job) addends(of *stream, views []*view) (all []addend) {
 	rule := of.rule
-	isNoPart := func(s *origin.Series) bool {
-		return s == nil || !rule.Takes(s.Labels) || j.namer.Machine(s.Labels) != of.machine
-	}
+	isNoPart := func(s *origin.Series) bool { return s == nil || !j.feeds(s, of) }
 	for _, v := range views {
 		own := make([]addend, len(v.events))
 		for i, e := range v.events {
@@ -169,7 +138,7 @@ func (j *job) addends(of *stream, views []*view) (all []addend) {
 				}
 			})
 		}
-		if mayFeed(v.Target, rule) {
+		if mayFeed(v.Target, rule) || slices.ContainsFunc(own, func(a addend) bool { return len(a.parts) > 0 }) { // by labels of their own
 			all = append(all, own...)
 		}
 	}

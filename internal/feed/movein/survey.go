@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/prompb"
 
 	"github.com/lacuna-archive/lacuna/internal/feed/cadence"
 	"github.com/lacuna-archive/lacuna/internal/feed/movein/origin"
@@ -57,10 +58,15 @@ func (j *job) reports() *labels.Matcher {
 	return labels.MustNewMatcher(labels.MatchRegexp, selection.NameLabel, strings.Join(j.Relay.Series.Reports(), "|"))
 }
 
-// selected returns the selectors of the series, each with some more matchers.
+func named(metric string) *labels.Matcher { return equal(selection.NameLabel, metric) }
+
+// selected returns selectors that pass at least the selected series, each with some more matchers. The old archive is asked by name, job
+// and instance alone: a Prometheus adds its external labels only after it has matched.
 func (j *job) selected(more ...*labels.Matcher) (all []origin.Selector) {
 	for _, s := range j.Relay.Series {
-		selector := append(s.Matchers(), more...)
+		selector := append(slices.DeleteFunc(s.Matchers(), func(m *labels.Matcher) bool {
+			return m.Name != selection.NameLabel && m.Name != "job" && m.Name != "instance"
+		}), more...)
 		if !slices.ContainsFunc(selector, func(m *labels.Matcher) bool { return !m.Matches("") }) { // Prometheus wants one
 			selector = append(selector, labels.MustNewMatcher(labels.MatchNotEqual, selection.NameLabel, ""))
 		}
@@ -69,21 +75,29 @@ func (j *job) selected(more ...*labels.Matcher) (all []origin.Selector) {
 	return all
 }
 
-func selectorOf(rule *relay.Rule) origin.Selector {
-	return append(origin.Selector{equal(selection.NameLabel, rule.Name)}, rule.Matchers...)
+// isSelected tells whether a series is, in either spelling.
+func (j *job) isSelected(s *origin.Series) bool {
+	t := j.namer.Implied(s.Labels)
+	return slices.ContainsFunc([][]prompb.Label{s.Labels, j.spelled(t, s, func(string) bool { return true })}, func(labels []prompb.Label) bool {
+		stored, err := j.namer.Stored(t, labels)
+		return len(stored) > 0 || err != nil
+	})
 }
 
-// survey finds the targets and the streams, and when they were there.
-func (j *job) survey(ctx context.Context) error {
+// survey finds the targets and the streams, and when they were there, from the old archive's beginning up to some time.
+// One that is silent as the range begins has not begun later for that.
+func (j *job) survey(ctx context.Context, until int64) error {
 	var days []model.Span
-	for from := cmp.Or(j.From, earliest); from < j.To; from += month {
-		to := min(from+month, j.To)
-		names, err := j.old.Values(ctx, selection.NameLabel, model.Span{From: from, To: to})
-		if err != nil {
-			return err
-		}
-		for day := from; day < to && len(names) > 0; day += model.Day {
-			days = append(days, model.Span{From: day, To: min(day+model.Day, to)})
+	for _, part := range []model.Span{{From: earliest, To: j.From}, {From: cmp.Or(j.From, earliest), To: j.To}, {From: j.To, To: until}} {
+		for from := part.From; from < part.To; from += month {
+			to := min(from+month, part.To)
+			names, err := j.old.Values(ctx, selection.NameLabel, model.Span{From: from, To: to})
+			if err != nil {
+				return err
+			}
+			for day := from; day < to && len(names) > 0; day += model.Day {
+				days = append(days, model.Span{From: day, To: min(day+model.Day, to)})
+			}
 		}
 	}
 	advance := j.Progress("finding targets", int64(len(days)))
@@ -102,9 +116,23 @@ func (j *job) survey(ctx context.Context) error {
 	}
 	for _, e := range j.exporters {
 		e.findLives()
+		for _, l := range e.lives {
+			span := model.Span{From: l.first, To: min(l.last+1, l.until)}
+			j.lived[l.Machine] = hull(j.lived[l.Machine], span)
+			j.sightLabels(j.witness(l.Machine, e.address), func(name string) string { return l.Labels[name] }, span)
+		}
 	}
-	j.expectStreams()
-	return nil
+	return j.expectStreams(ctx)
+}
+
+func (j *job) witness(machine string, a address) witness {
+	if j.witnesses[machine] == nil {
+		j.witnesses[machine] = map[address]witness{}
+	}
+	if j.witnesses[machine][a] == nil {
+		j.witnesses[machine][a] = witness{}
+	}
+	return j.witnesses[machine][a]
 }
 
 func (j *job) checkBeginning() error {
@@ -112,7 +140,7 @@ func (j *job) checkBeginning() error {
 	case j.seen.Empty():
 	case first < j.horizon:
 		return j.beyondRetention("the old archive begins at", first)
-	case j.From != 0 && first > j.From+max(model.Day, cadence.Hold(j.interval)):
+	case j.From != 0 && j.ever.From > j.From+max(model.Day, cadence.Hold(j.interval)):
 		return fmt.Errorf("the old archive has nothing that is selected from %s to %s, which may be beyond its retention: give --from %[2]s, or leave that out",
 			spell(j.From), spell(first))
 	}
@@ -127,23 +155,47 @@ func (j *job) surveyDay(ctx context.Context, day model.Span) error {
 		if len(s.Samples) == 0 || !j.wants(target) {
 			return nil
 		}
-		firstUp[a] = min(cmp.Or(firstUp[a], day.To), s.Samples[0].Time)
-		j.exporter(a).sight(target, s, j.interval)
-		return j.see(target.Machine, s)
+		return j.see(target.Machine, s, func() *pace {
+			firstUp[a] = min(cmp.Or(firstUp[a], day.To), s.Samples[0].Time)
+			j.exporter(a).sight(target, s, j.interval)
+			return &j.exporter(a).identity(target).pace
+		})
 	})
 	if err != nil {
 		return err
 	}
 	for a := range firstUp {
 		j.exporters[a].joinRuns()
+		if err := j.surveyOwnLabels(ctx, j.exporters[a], day); err != nil {
+			return err
+		}
 	}
 	for i := range j.Relay.Rules {
 		rule := &j.Relay.Rules[i]
-		if err := j.old.Read(ctx, selectorOf(rule), day, func(s *origin.Series) error { return j.sightStream(rule, s) }); err != nil {
+		if err := j.old.Read(ctx, origin.Selector{named(rule.Name)}, day, func(s *origin.Series) error { return j.sightStream(rule, s) }); err != nil {
 			return err
 		}
 	}
 	return j.surveyWithoutUp(ctx, day, firstUp)
+}
+
+// surveyOwnLabels finds each --pass-label that an exporter's selected series have, and its target has not.
+func (j *job) surveyOwnLabels(ctx context.Context, e *exporter, day model.Span) error {
+	for _, name := range j.Relay.PassLabels {
+		if len(j.Relay.Series) == 0 || slices.ContainsFunc(e.runs, func(r run) bool { return r.Labels[name] != "" }) {
+			continue
+		}
+		err := j.old.Read(ctx, j.at(e.address, labels.MustNewMatcher(labels.MatchNotEqual, name, "")), day, func(s *origin.Series) error {
+			if s.Samples = slices.DeleteFunc(s.Samples, origin.Sample.IsMarker); j.isSelected(s) {
+				j.witness(j.namer.Machine(s.Labels), address{}).sight(name, s.Label(name), j.presences(s))
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (j *job) wants(t *relay.Target) bool {
@@ -161,13 +213,22 @@ func (j *job) exporter(a address) *exporter {
 	return j.exporters[a]
 }
 
-// see notes the time of a series without markers, and refuses one that has no machine.
-func (j *job) see(machine string, s *origin.Series) error {
+// see notes the time of a series without markers, and refuses one in the range that has no machine.
+// For any other it calls sight, which returns the pace of its source.
+func (j *job) see(machine string, s *origin.Series, sight func() *pace) error {
+	span := spanOf(s.Samples)
+	inRange := j.From <= span.From && span.From < j.To
 	if machine == j.Relay.Unnamed || wire.CheckName("machine", machine) != nil {
+		if !inRange {
+			return nil
+		}
 		return fmt.Errorf(`%.100s of the job %.100q names no machine in its label %s: give another --machine-label, or leave it out with a matcher such as %[3]s!=%.100[4]q`,
 			s.Label(selection.NameLabel), s.Label("job"), j.Relay.MachineLabel, s.Label(j.Relay.MachineLabel))
 	}
-	j.seen = hull(j.seen, spanOf(s.Samples))
+	p := sight()
+	if j.ever = hull(j.ever, span); inRange {
+		j.seen, p.step, p.lastInRange = hull(j.seen, span), least(p.step, usualStep(s.Samples)), max(p.lastInRange, span.To-1)
+	}
 	return nil
 }
 
@@ -189,12 +250,14 @@ func (j *job) surveyWithoutUp(ctx context.Context, day model.Span, firstUp map[a
 		for _, selector := range j.selected(j.at(a)...) {
 			err := j.old.Read(ctx, selector, before, func(s *origin.Series) error {
 				s.Samples = slices.DeleteFunc(s.Samples, origin.Sample.IsMarker)
-				if len(s.Samples) == 0 {
+				if len(s.Samples) == 0 || !j.isSelected(s) {
 					return nil
 				}
 				target := j.namer.Implied(s.Labels)
-				j.exporter(a).sightWithoutUp(target, s)
-				return j.see(target.Machine, s)
+				return j.see(target.Machine, s, func() *pace {
+					j.exporter(a).sightWithoutUp(target, s)
+					return &j.exporter(a).identity(target).pace
+				})
 			})
 			if err != nil {
 				return err
@@ -224,13 +287,4 @@ func (j *job) addresses(ctx context.Context, day model.Span) (all []address, err
 		}
 	}
 	return all, err
-}
-
-// begins returns from when to declare a source whose first scrape is at some time. Those that are there from the beginning
-// begin together, or a total would be complete while some have not had their turn.
-func (j *job) begins(first, step int64) int64 {
-	if first > j.seen.From+cadence.Hold(max(j.interval, step)) {
-		return first
-	}
-	return cmp.Or(j.From, j.seen.From)
 }

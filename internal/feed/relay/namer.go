@@ -25,6 +25,7 @@ type Target struct {
 	Labels            map[string]string
 	Replica           int64
 
+	own  []scrape.Label
 	of   *instance
 	view *view
 }
@@ -49,20 +50,32 @@ func (n Namer) Implied(series []prompb.Label) *Target {
 func (n Namer) target(all labelSet, own []scrape.Label) *Target {
 	of, v := &instance{instanceKey: instanceKey{job: all.get("job"), instance: all.get("instance")}}, &view{own: own}
 	n.r.resolveView(of, v)
-	return &Target{v.machine, v.identity, v.labels, v.replica, of, v}
+	return &Target{v.machine, v.identity, v.labels, v.replica, own, of, v}
 }
 
-// Owner returns the index of the target that has given a series, among those of its job and instance, or -1.
-func (Namer) Owner(targets []*Target, series []prompb.Label) int {
-	var of instance
-	for _, t := range targets {
-		of.views = append(of.views, t.view)
+// Fit is the greater, the likelier it is that the target has given a series, among those of its job and instance.
+// A series may have lost labels of its target, or have others of its own in their place.
+func (t *Target) Fit(series []prompb.Label) (fit int) {
+	const agrees, lacks, differs = 1, -1 << 10, -1 << 20
+	for _, l := range t.own {
+		switch labelSet(series).get(l.Name) {
+		case l.Value:
+			fit += agrees
+		case "":
+			fit += lacks
+		default:
+			fit += differs
+		}
 	}
-	v := of.bestView(labelSet(series).get, false)
-	if v == nil {
-		v = of.bestView(labelSet(series).get, true)
-	}
-	return slices.Index(of.views, v)
+	return fit
+}
+
+// Contradicts tells whether a series has another value for any label of the target.
+func (t *Target) Contradicts(series []prompb.Label) bool {
+	return slices.ContainsFunc(t.own, func(l scrape.Label) bool {
+		value := labelSet(series).get(l.Name)
+		return value != "" && value != l.Value
+	})
 }
 
 // Stored returns the series as which one of a target's is stored: none, if it is not selected.

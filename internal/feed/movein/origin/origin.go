@@ -13,8 +13,10 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/prompb"
@@ -83,6 +85,15 @@ const (
 	retries, firstPause = 7, 250 * time.Millisecond
 )
 
+// anyBytes lets a label through that is not UTF-8, as VictoriaMetrics stores them. It stays so, and the archive takes no series with it.
+var anyBytes = json.JoinOptions(jsontext.AllowInvalidUTF8(true), json.WithUnmarshalers(json.UnmarshalFunc(func(quoted []byte, text *string) error {
+	if utf8.Valid(quoted) {
+		return json.Unmarshal(quoted, text)
+	}
+	*text = string(quoted[1 : len(quoted)-1])
+	return nil
+})))
+
 // Open finds out what answers at an address.
 func Open(ctx context.Context, cfg Config) (*Server, error) {
 	base, err := url.Parse(cfg.URL)
@@ -123,7 +134,7 @@ func (s *Server) Values(ctx context.Context, label string, span model.Span, sele
 		switch {
 		case err != nil:
 			return err
-		case json.Unmarshal(body, &reply) != nil || reply.Status != "success":
+		case json.Unmarshal(body, &reply, anyBytes) != nil || reply.Status != "success":
 			return fmt.Errorf("it answers %.80q: %s", body, checkAddress)
 		case len(reply.Warnings) > 0:
 			return fmt.Errorf("its answer may be partial: %.300q", reply.Warnings[0])

@@ -49,7 +49,7 @@ func parseLine(line string, span model.Span) (_ *Series, ok bool) {
 	times, whole := strings.CutSuffix(rest, "]}")
 	var labels map[string]string
 	commas := strings.Count(times, ",")
-	if !whole || json.Unmarshal([]byte(metric), &labels) != nil || strings.Count(values, ",") != commas {
+	if !whole || json.Unmarshal([]byte(metric), &labels, anyBytes) != nil || strings.Count(values, ",") != commas {
 		return nil, false
 	}
 	series := &Series{Samples: make([]Sample, 0, commas+1)}

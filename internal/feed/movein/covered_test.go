@@ -1,0 +1,283 @@
+package movein
+
+import (
+	"fmt"
+	"maps"
+	"strings"
+	"testing"
+
+	"github.com/lacuna-archive/lacuna/client"
+	scraper "github.com/lacuna-archive/lacuna/internal/feed/exporter"
+	"github.com/lacuna-archive/lacuna/internal/feed/selection"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+const neighbour = `job="node",instance="next-HOST:9100"`
+
+// declared declares the story's machine from some step on, with a stream that the old archive lacks.
+func (s *story) declared(site string, step int, labels map[string]string) {
+	s.change(client.Machine{Site: site, Labels: labels, Start: new(at(step)), Streams: map[string]client.Stream{"load": {Period: 1000}}})
+}
+
+// never checks that no slot is known to have some total.
+func (s *story) never(metric string, steps int, totals string) {
+	s.Helper()
+	if slots := string(s.slots(metric, "", steps)); strings.ContainsAny(slots, totals) {
+		s.Errorf("%s has the slots %s", metric, slots)
+	}
+}
+
+func TestNoTwinMakesAPause(t *testing.T) {
+	t.Parallel()
+	twins := map[string]func(*story){}
+	for offset := int64(1000); offset < interval; offset += 3500 {
+		twins[fmt.Sprint("twin-", offset)] = func(s *story) {
+			s.scraped(node, "11111111        11111111")
+			s.copy()
+			second := newStory(s.T, s.archive, s.Site)
+			second.offset = offset
+			second.scraped(node, strings.Repeat("1", 24))
+			second.copy()
+			s.never("jobs", 24, "02")
+			if slots := string(s.slots("jobs", "", 23)); strings.Count(slots, "?") > interval/period {
+				s.Errorf("the slots are %s", slots)
+			}
+		}
+	}
+	tellAll(t, twins)
+}
+
+func TestAllThatACopySeesIsCovered(t *testing.T) {
+	t.Parallel()
+	all := maps.Clone(storiesOfTerms)
+	maps.Copy(all, storiesOfLabels)
+	maps.Copy(all, storiesOfSeries)
+	tellAll(t, all)
+}
+
+var storiesOfTerms = map[string]func(*story){
+	"silent-as-the-range-begins": func(s *story) {
+		s.scraped(neighbour, "1111111111")
+		s.scraped(node, "22      22")
+		s.From, s.To = at(3), at(6)
+		s.copy()
+		s.shows("jobs", "", "000???")
+	},
+	"retired-with-another-stream": func(s *story) {
+		s.declared(s.Site, 0, nil)
+		s.change(client.Machine{End: new(at(2))})
+		s.scraped(neighbour, "11111111")
+		s.scraped(node, "    2222")
+		s.DryRun = true
+		dry := s.copy()
+		s.DryRun = false
+		if got := s.copy(); got != dry {
+			s.Errorf("got %+v, and in the dry run %+v", got, dry)
+		}
+		s.shows("jobs", "", "11113333")
+	},
+	"came-from-another-site": func(s *story) {
+		s.declared("elsewhere", 10, nil)
+		s.change(client.Machine{Term: 2, Since: new(at(12)), Site: s.Site})
+		s.scraped(neighbour, "11111111")
+		s.scraped(node, "22222222")
+		for range 2 {
+			s.copy()
+			s.shows("jobs", "", "33333333")
+		}
+	},
+	"copied-before-it-came": func(s *story) {
+		s.declared("elsewhere", 10, nil)
+		s.scraped(node, "22222222")
+		s.copy()
+		s.change(client.Machine{Term: 2, Since: new(at(12)), Site: s.Site})
+		s.copy()
+		s.shows("jobs", "", "22222222")
+	},
+	"moved-away": func(s *story) {
+		s.scraped(neighbour, "11111111")
+		s.scraped(node, "222222")
+		s.To = at(2)
+		s.copy()
+		s.change(client.Machine{Term: 2, Since: new(at(4)), Site: "elsewhere"})
+		s.To = model.MaxTime
+		s.copy()
+		s.shows("jobs", "", "33331111")
+	},
+	"earlier-labels-in-an-ended-term": func(s *story) {
+		s.scraped(node+`,rack="x"`, "111")
+		s.scraped(node+`,rack="y"`, "   22222")
+		s.From = at(6)
+		s.copy()
+		s.change(client.Machine{Term: 2, Since: new(at(20))})
+		s.From = 0
+		s.copy()
+		s.shows("jobs", "", "11122222")
+	},
+	"ended-target-runs-again": func(s *story) {
+		s.scraped(neighbour, "1111111111")
+		s.scraped(node, "22FFFF2222")
+		s.To = at(2)
+		s.copy()
+		s.change(client.Machine{Streams: map[string]client.Stream{"target/node": {End: new(at(2))}}})
+		s.To = model.MaxTime
+		for range 2 {
+			s.copy()
+			s.shows("jobs", "", "33??11???")
+		}
+	},
+	"ended-stream-runs-again": func(s *story) {
+		s.rules("jobs")
+		s.scraped(neighbour, "1111111111")
+		s.scraped(node, "22FFFF2222")
+		s.To = at(2)
+		s.copy()
+		s.change(client.Machine{Streams: map[string]client.Stream{"jobs": {End: new(at(2))}}})
+		s.To = model.MaxTime
+		for range 2 {
+			s.copy()
+			s.shows("jobs", "", "33??11???")
+		}
+	},
+	"one-machine-is-refused": func(s *story) {
+		s.change(client.Machine{Site: s.Site, Start: new(at(10)), Streams: map[string]client.Stream{"jobs": {Period: period, End: new(at(11))}}})
+		s.scraped(neighbour, "11111")
+		s.scraped(node, "22222")
+		for range 2 {
+			s.refused(s.Site + " is copied only where it has sources")
+			s.shows("jobs", `machine=~"next.*"`, "1111")
+			s.shows("jobs", "", "????")
+		}
+	},
+	"faster-than-the-interval": func(s *story) {
+		s.Relay.Interval = 2 * interval
+		s.scraped(node, "11111111"+strings.Repeat(" ", 20)+"11111111")
+		s.copy()
+		answer := must(s.archive.Query(s.Context(), client.Query{Metric: "jobs", Match: client.MatchMachines(s.Site), From: begin, To: at(30), Over: "count"}))
+		if answer.Missing < 20 {
+			s.Errorf("at most %d of the 20 scrapes are said to be missing", answer.Missing)
+		}
+	},
+}
+
+var storiesOfLabels = map[string]func(*story){
+	"label-comes-and-goes": func(s *story) {
+		s.rules("jobs")
+		s.Relay.PassLabels = []string{"rack"}
+		s.scraped(node+`,rack="x"`, "    2222    4444")
+		s.scraped(node, "1111    3333")
+		s.copy()
+		s.shows("jobs", `rack="x"`, "0000222200004444")
+	},
+	"label-changes-between-copies": func(s *story) {
+		s.rules("jobs")
+		s.Relay.PassLabels = []string{"rack"}
+		s.scraped(node+`,rack="x"`, "1111")
+		s.scraped(node+`,rack="y"`, "    2222")
+		s.To = at(2)
+		s.copy()
+		s.To, s.DryRun = model.MaxTime, true
+		dry := s.copy()
+		s.DryRun = false
+		if got := s.copy(); got != dry {
+			s.Errorf("got %+v, and in the dry run %+v", got, dry)
+		}
+		s.shows("jobs", `rack="x"`, "11110000")
+		s.shows("jobs", `rack="y"`, "00002222")
+	},
+	"label-is-added-before-the-machine-is-declared": func(s *story) {
+		s.rules("jobs")
+		s.Relay.PassLabels = []string{"rack"}
+		s.declared(s.Site, 10, map[string]string{"rack": "x"})
+		s.scraped(node, "1111")
+		s.scraped(node+`,rack="x"`, "    2222")
+		for range 2 {
+			s.copy()
+			s.shows("jobs", "", "11112222")
+			s.shows("jobs", `rack="x"`, "00002222")
+		}
+	},
+	"label-of-a-machine-that-is-down": func(s *story) {
+		s.rules("jobs")
+		s.Relay.PassLabels = []string{"rack"}
+		s.scraped(neighbour+`,rack="x"`, "1111")
+		s.scraped(node+`,rack="x"`, "FFFF")
+		s.copy()
+		s.shows("jobs", `rack="x"`, "????")
+	},
+	"label-of-a-series": func(s *story) {
+		s.Relay.PassLabels = []string{"account"}
+		s.scraped(node, "2222")
+		s.copy()
+		s.shows("up", `account="a"`, "1111")
+	},
+	"wrong-label-is-mended": func(s *story) {
+		s.rules("jobs")
+		s.scraped(node+`,rack="x"`, "1111")
+		s.scraped(node+`,rack="y"`, "    22222222222222")
+		s.Labels = map[string]string{"rack": "x"}
+		s.copy()
+		s.Labels, s.Relay.PassLabels = nil, []string{"rack"}
+		s.refused("lacuna machines void " + s.Site + " --from " + spell(at(4)) + " --to " + spell(at(17)+period))
+		s.shows("jobs", `rack="y"`, "0000????")
+		must(s.archive.Void(s.Context(), client.Void{Match: client.MatchMachines(s.Site), From: at(4), To: at(17) + period, Reason: "x"}))
+		s.copy()
+		s.shows("jobs", `rack="x"`, "11110000")
+		s.shows("jobs", `rack="y"`, "00002222")
+	},
+	"oldest-part-first-beside-a-relay": func(s *story) {
+		s.scraped(node+`,rack="x"`, "1111")
+		s.scraped(node+`,rack="y"`, "    22222222")
+		s.relayed(map[string]string{"job": "node", "rack": "y"}, "        2222")
+		s.To = at(2)
+		s.copy()
+		s.From, s.To = at(2), model.MaxTime
+		s.copy()
+		s.shows("jobs", "", "111122222222")
+	},
+}
+
+var storiesOfSeries = map[string]func(*story){
+	"first-samples-are-lost": func(s *story) {
+		s.rules("jobs")
+		s.scraped(neighbour, "11111111")
+		s.scraped(node, "00SSSS22")
+		s.copy()
+		s.shows("jobs", "", "11????33")
+	},
+	"all-samples-are-lost": func(s *story) {
+		s.rules("jobs")
+		s.scraped(neighbour, "1111111111")
+		s.scraped(node, "00SS000000")
+		for range 2 {
+			s.copy()
+			s.shows("jobs", "", "11????1111")
+		}
+	},
+	"stream-begins-later": func(s *story) {
+		s.rules("jobs")
+		s.scraped(neighbour, "1111111111")
+		s.scraped(node, "0F00FF2222")
+		s.copy()
+		s.shows("jobs", "", "1111??3333")
+	},
+	"series-lack-a-label-of-their-up": func(s *story) {
+		s.KeptAll = true
+		s.series(`up{`+node+`}`, "1111")
+		s.series(`up{rack="x",`+node+`}`, "    1111")
+		s.series(`up{rack="y",`+node+`}`, "        1111")
+		s.series(`jobs{`+node+`}`, "123456789123")
+		s.copy()
+		s.shows("jobs", "", "123456789123")
+	},
+	"buckets-of-a-relay-that-scrapes": func(s *story) {
+		s.KeptAll, s.Relay.Series = true, must(selection.ParseAll([]string{`wait_bucket{le="1.0"}`, "share"}))
+		s.Relay.Exporters = []*scraper.Exporter{{Machine: s.Site, Address: scraper.Address{Job: "node", Instance: s.Site + ":9100"}}}
+		for _, series := range []string{`up{`, `wait_count{`, `wait_bucket{le="1",`, `share{quantile="1",`} {
+			s.series(series+node+"}", "1111")
+		}
+		s.copy()
+		s.shows("wait_bucket", `le="1.0"`, "1111")
+		s.shows("share", `quantile="1"`, "1111")
+	},
+}
