@@ -155,7 +155,7 @@ func admissions(machines []client.Machine) []client.Machine {
 				}
 				from = max(from, *machines[k].End)
 			}
-			moves := first || !early || from != *stream.Waiting
+			moves := first || !early || from != *stream.Waiting || *cmp.Or(machines[i-1].End, &from) <= from
 			if !first { // a restore may have put the seam within a slot of the term before
 				from = max(from, *cmp.Or(machines[i-1].End, &from))
 			}

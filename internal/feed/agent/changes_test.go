@@ -1,9 +1,14 @@
 package agent_test
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -105,6 +110,141 @@ var changes = map[string]func(*scraper){
 		s.scrape("", "", "jobs 5", "jobs 6")
 		s.expectTotals("jobs", "1", "?", "-", "-", "5", "6")
 	},
+}
+
+// labelled starts the agent with a label.
+func (s *scraper) labelled(gpu string) {
+	s.flags = func(cfg *spool.Config) { cfg.Labels = map[string]string{"gpu": gpu} }
+	s.start("stream", "load")
+}
+
+func (s *scraper) admit() {
+	terms := s.terms()
+	for _, m := range terms {
+		entry := client.Machine{Term: m.Term, Streams: map[string]client.Stream{}}
+		for metric, stream := range m.Streams {
+			if m.Term > 1 {
+				entry.Since = cmp.Or(entry.Since, stream.Waiting)
+			} else if stream.Waiting != nil {
+				entry.Streams[metric] = client.Stream{History: stream.Waiting}
+			}
+		}
+		s.amend(entry)
+	}
+}
+
+// relabelOffline gives the agent each label in turn for four ticks, with no link. It then has two ticks with the link.
+func (s *scraper) relabelOffline(gpus ...string) {
+	s.Link.Down.Store(true)
+	for _, gpu := range gpus {
+		s.labelled(gpu)
+		s.scrape("load 2", "load 2", "load 2", "load 2")
+	}
+	s.Link.Down.Store(false)
+	s.scrape("load 3", "load 3")
+}
+
+// expectUnder takes a character for each tick.
+func (s *scraper) expectUnder(gpu, want string) {
+	s.Helper()
+	s.expectTotalsOf("load", fmt.Sprintf("{gpu=%q}", gpu), strings.Split(want, "")...)
+}
+
+var relabellings = map[string]func(*scraper){
+	"a new spool gives the labels of its flags, and leaves the others": func(s *scraper) {
+		s.flags = func(cfg *spool.Config) { cfg.Labels = map[string]string{"gpu": "a100", "rack": "r1"} }
+		s.start("stream", "load")
+		s.scrape("load 1")
+		s.reinstall()
+		s.labelled("l4")
+		s.scrape("load 2", "load 3")
+		s.expectUnder("a100", "1--")
+		s.expectTotalsOf("load", `{gpu="l4",rack="r1"}`, "-", "2", "3")
+	},
+	"so does one on another machine, once the earlier has been silent": func(s *scraper) {
+		s.labelled("a100")
+		s.scrape("load 1")
+		s.reinstall()
+		s.dir = s.TempDir()
+		s.labelled("l4")
+		s.scrape("load 2", "load 3", "load 4", "load 5")
+		s.times = s.times[4:]
+		s.expectUnder("l4", "5")
+	},
+	"a clone leaves its original's labels alone": func(s *scraper) {
+		s.labelled("a100")
+		s.scrape("load 1", "load 1")
+		clone := &scraper{T: s.T, Secured: s.Secured, dir: s.TempDir(), url: s.url}
+		clone.labelled("l4")
+		var both sync.WaitGroup
+		both.Go(func() { clone.scrape(slices.Repeat([]string{"load 2"}, 8)...) })
+		s.scrape(slices.Repeat([]string{"load 1"}, 8)...)
+		both.Wait()
+		if terms := s.terms(); len(terms) > 1 {
+			s.Errorf("got %+v", terms)
+		}
+		s.times = s.times[9:]
+		s.expectUnder("l4", "2")
+	},
+	"readings that were taken without a link wait under their own labels": func(s *scraper) {
+		s.labelled("a100")
+		s.scrape("load 1")
+		s.relabelOffline("l4")
+		s.expectUnder("a100", "1------")
+		s.times = s.times[:5]
+		s.expectUnder("l4", "-????")
+		s.admit()
+		s.expectUnder("l4", "-2222")
+	},
+	"an administrator's token gives each change its term": func(s *scraper) {
+		s.doomArchive()
+		s.labelled("a100")
+		s.scrape("load 1")
+		s.relabelOffline("l4", "a100")
+		s.expectUnder("a100", "1----222233")
+		s.expectUnder("l4", "-2222------")
+	},
+	"and so it does if there has never been a link": func(s *scraper) {
+		s.doomArchive()
+		s.relabelOffline("a100", "l4")
+		s.expectUnder("a100", "2222------")
+		s.expectUnder("l4", "----222233")
+	},
+	"a write token waits for both to be admitted": func(s *scraper) {
+		s.relabelOffline("a100", "l4")
+		s.times = s.times[:8]
+		s.expectUnder("a100", "????----")
+		s.expectUnder("l4", "----????")
+		s.admit()
+		s.expectUnder("a100", "2222----")
+		s.expectUnder("l4", "----2222")
+	},
+	"labels that came and went without a link get a stand-in": func(s *scraper) {
+		s.labelled("a100")
+		s.scrape("load 1")
+		s.relabelOffline("l4", "a100")
+		s.expectUnder("a100", "1????222233")
+		s.expectUnder("l4", "-????------")
+	},
+	"so do those in whose time another producer has fed the machine": func(s *scraper) {
+		s.doomArchive()
+		s.labelled("a100")
+		s.scrape("load 1")
+		s.amend(client.Machine{Streams: map[string]client.Stream{"other": {Period: scrapePeriod}}})
+		at := s.nextTick() + 2*scrapePeriod
+		result, err := s.Admin.Write(s.Context(), &client.Write{Runs: []client.Run{
+			{Machine: "n1", Metric: "other", Epoch: at, Seq: 1, Times: []int64{at}, Values: []float64{1}},
+		}})
+		s.must(errors.Join(err, result.Err()))
+		s.relabelOffline("l4")
+		s.expectUnder("l4", "-222233")
+		s.times = s.times[:5]
+		s.expectUnder("a100", "1????")
+	},
+}
+
+func TestReadingsCountUnderTheLabelsWithWhichTheyWereTaken(t *testing.T) {
+	playScrapeStories(t, relabellings)
 }
 
 func TestChangesLeaveNoTotalWrong(t *testing.T) { playScrapeStories(t, changes) }

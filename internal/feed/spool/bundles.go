@@ -87,6 +87,7 @@ func (s *Spool) add(sources []*Source, entries []entry) error {
 func (s *Spool) drop(ids []uint64, excess int64) {
 	var edits []edit
 	losers, unanswered := map[*Source]bool{}, map[*Source][]int64{}
+	unneeded := map[uint64]int{} // the scrapes that go, by their list
 	for _, id := range ids {
 		if excess <= 0 {
 			break
@@ -96,6 +97,11 @@ func (s *Spool) drop(ids []uint64, excess int64) {
 			edits, excess = append(edits, edit{bundle: stored}), excess-stored.size
 			s.dropped += int64(len(stored.entries))
 			for _, e := range stored.entries {
+				if p := e.scrape; p != nil {
+					if unneeded[p.key]++; unneeded[p.key] == s.lists[p.key].waiting {
+						excess -= s.lists[p.key].size
+					}
+				}
 				source := s.sources[e.source]
 				if source == nil {
 					s.noteOrphan(e)

@@ -37,7 +37,10 @@ func (s *Spool) rewind(source *Source, wrongFrom, t int64) {
 	}
 	source.Next = source.Tick(t)
 	source.Epoch, source.Seq, source.Broken, source.Memo = source.Next, 0, true, nil
-	source.arrived = min(source.arrived, source.Next)
+	source.arrived, source.spells = min(source.arrived, source.Next), slices.Clone(source.spells)
+	for i := range source.spells {
+		source.spells[i].from, source.spells[i].noted = min(source.spells[i].from, source.Next), min(source.spells[i].noted, t)
+	}
 	source.first, source.retry = min(source.first, source.Next), time.Time{}
 	s.redeclare(source)
 	s.resweep()

@@ -37,6 +37,8 @@ type declarer struct {
 	applied map[uint64]flags
 	// begun has the entry of each term that has been begun, by machine.
 	begun map[string]client.Machine
+	// spelt holds the machines whose spells have been looked at, and unspelt those of them that have some left.
+	spelt, unspelt map[string]bool
 	// taken holds the names that turned out to be another site's.
 	taken map[string]bool
 	// retracted holds the spans that the archive has accepted, by its names for the sources.
@@ -95,6 +97,10 @@ func (s *Spool) declare(ctx context.Context, archive *client.Client, sources []S
 			return err
 		}
 	}
+	d.spelt, d.unspelt = map[string]bool{}, map[string]bool{}
+	if err := d.respell(ctx); err != nil {
+		return err
+	}
 	if asked, err := d.beginTerms(ctx); err != nil {
 		return err
 	} else if asked {
@@ -106,6 +112,9 @@ func (s *Spool) declare(ctx context.Context, archive *client.Client, sources []S
 		if err := d.submitAndList(ctx, wanted); err != nil {
 			return err
 		}
+	}
+	if err := d.respell(ctx); err != nil { // of the machines that are new
+		return err
 	}
 	if err := d.declareUncounted(ctx); err != nil {
 		return err
@@ -197,7 +206,7 @@ func (d *declarer) adopt(source *Source) {
 		source.applied.own = d.appliedOwn(source)
 	}
 	source.asked = askedLabels{}
-	if source.applied.own == "" && maps.Equal(machine.Labels, d.relabel(machine.Labels, "", source)) {
+	if source.applied.own == "" && maps.Equal(machine.Labels, d.descriptionOf(source).relabel(machine.Labels, "")) {
 		source.applied.own = d.flagsFor(source, 0, 0).own
 	}
 	lives := livesOf(d.known[source.Machine], source.Metric)

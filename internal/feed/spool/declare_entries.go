@@ -66,6 +66,9 @@ func (d *declarer) describe(machine *client.Machine, source *Source, start *int6
 	}
 	if machine.Start == nil || start != nil && *start < *machine.Start {
 		machine.Labels, machine.Start = d.declaredLabels(source, source.Machine), start
+		if at := slices.IndexFunc(source.spells, func(p spell) bool { return p.site == machine.Site }); at >= 0 {
+			machine.Labels = source.spells[at].declared(source.local, source.Machine)
+		}
 	}
 	if source.double {
 		machine.Labels[MaybeDoubleLabel] = "true"
@@ -100,12 +103,7 @@ func (e entries) inOrder() (machines []client.Machine) {
 
 // declaredLabels returns the labels of a source's machine, if the archive knows that by some name.
 func (d *declarer) declaredLabels(source *Source, declared string) map[string]string {
-	labels := d.labelsOf(source)
-	if source.local != declared {
-		labels[SharedNameLabel] = cmp.Or(labels[SharedNameLabel], source.local)
-	}
-	maps.DeleteFunc(labels, func(_, value string) bool { return value == "" })
-	return labels
+	return d.descriptionOf(source).declared(source.local, declared)
 }
 
 // firstSlot returns the time from which to declare a source that the archive does not have.

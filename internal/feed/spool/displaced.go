@@ -130,35 +130,43 @@ func (d *declarer) displace(machine string, family []Source) {
 	was, listed := d.remembered(machine), d.known[machine]
 	recognizeLabels(was, listed)
 	for _, part := range d.overtaken(was, listed) {
-		p := &displacement{Machine: d.describeStandIn(&part, *part.Since)}
-		p.Name, p.End = fmt.Sprintf("%s-%d", siteName(machine, part.Site), *part.Since), part.End
-		p.Labels[LostTermLabel] = "true"
-		for metric, s := range p.Streams {
-			s.Start = new(model.Ceil(*part.Since, int64(s.Period)))
-			p.Streams[metric] = s
-		}
-		maps.DeleteFunc(p.Streams, func(metric string, _ client.Stream) bool { return p.span(metric).Empty() })
-		if len(p.Streams) == 0 || slices.ContainsFunc(d.displaced[machine], func(old *displacement) bool { return old.Name == p.Name }) {
-			continue
-		}
-		for metric, s := range p.Streams { // or its last readings would be held into time in which the name counts
-			end := p.span(metric).To
-			p.retract(metric, model.Span{From: end - int64(max(s.Hold-s.Period, 0)), To: end})
-		}
-		for metric, spans := range part.Retracted {
-			for _, wrong := range spans {
-				p.retract(metric, model.Span(wrong))
-			}
-		}
-		d.displaced[machine] = append(slices.Clip(d.displaced[machine]), p)
-		for i := range family {
-			p.retract(family[i].Metric, slices.Concat(family[i].told, family[i].retracted)...)
-			d.sources[family[i].id].displaced = d.displaced[machine]
-		}
-		d.cfg.Log.Warn("the archive has lost a term, and has been told otherwise of its time since, so its readings go to a stand-in",
-			"machine", machine, "stand_in", p.Name)
-		d.displacedChanged, d.standInsSeen = true, false
+		d.displaceTerm(&part, family)
 	}
+}
+
+// displaceTerm gives a stand-in to the time of a term, which has a since and an end.
+func (d *declarer) displaceTerm(part *client.Machine, family []Source) {
+	machine := part.Name
+	p := &displacement{Machine: d.describeStandIn(part, *part.Since)}
+	p.Name, p.End = fmt.Sprintf("%s-%d", siteName(machine, part.Site), *part.Since), part.End
+	p.Labels[LostTermLabel] = "true"
+	for metric, s := range p.Streams {
+		s.Start = new(model.Ceil(*part.Since, int64(s.Period)))
+		p.Streams[metric] = s
+	}
+	maps.DeleteFunc(p.Streams, func(metric string, _ client.Stream) bool { return p.span(metric).Empty() })
+	if len(p.Streams) == 0 || slices.ContainsFunc(d.displaced[machine], func(old *displacement) bool { return old.Name == p.Name }) {
+		return
+	}
+	for metric, s := range p.Streams { // or its last readings would be held into time in which the name counts
+		end := p.span(metric).To
+		p.retract(metric, model.Span{From: end - int64(max(s.Hold-s.Period, 0)), To: end})
+	}
+	for metric, spans := range part.Retracted {
+		for _, wrong := range spans {
+			p.retract(metric, model.Span(wrong))
+		}
+	}
+	d.displaced[machine] = append(slices.Clip(d.displaced[machine]), p)
+	for i := range family {
+		p.retract(family[i].Metric, slices.Concat(family[i].told, family[i].retracted)...)
+		if source := d.sources[family[i].id]; source != nil {
+			source.displaced = d.displaced[machine]
+		}
+	}
+	d.cfg.Log.Warn("the archive has another site or other labels for some of a machine's time, and cannot change that, so its readings go to a stand-in",
+		"machine", machine, "stand_in", p.Name)
+	d.displacedChanged, d.standInsSeen = true, false
 }
 
 // retract adds the stand-in's part of some spans to its declaration, and tells whether it has any.

@@ -13,8 +13,8 @@ import (
 )
 
 // flags is what the caller's settings say of a source. The spool stores those that it last applied, and
-// asks for a term when they change. It never asks because the archive's listing differs from them: two
-// feeders of one machine, or a feeder and an administrator, would then take turns for ever.
+// asks for a term when they change. Only a new one asks because the archive's listing differs from them: two
+// feeders of one machine, or a feeder and an administrator, would otherwise take turns for ever.
 type flags struct {
 	site string
 	// labels is a checksum of the spool's, and 0 if there are none.
@@ -37,14 +37,6 @@ func labelSum(labels map[string]string) uint64 {
 		fmt.Fprintf(sum, "%q%q", name, labels[name])
 	}
 	return sum.Sum64()
-}
-
-// labelsOf returns the spool's labels with those of a source's machine.
-func (s *Spool) labelsOf(source *Source) map[string]string {
-	labels := map[string]string{}
-	maps.Copy(labels, s.cfg.Labels)
-	maps.Copy(labels, source.Labels)
-	return labels
 }
 
 // ownFlag returns a machine's own labels as [flags] holds them.
@@ -87,7 +79,7 @@ func (d *declarer) appliedOwn(source *Source) string {
 	if term == nil {
 		return source.applied.own
 	}
-	own, wanted := readOwn(source.applied.own), d.labelsOf(&Source{Labels: asked})
+	own, wanted := readOwn(source.applied.own), d.descriptionOf(&Source{Labels: asked}).all()
 	maps.DeleteFunc(own, func(name, _ string) bool { return term.Labels[name] == wanted[name] })
 	for name, value := range asked {
 		if term.Labels[name] == value {
@@ -112,25 +104,6 @@ func (d *declarer) askedTerm(source *Source) (*client.Machine, map[string]string
 		}
 	}
 	return nil, nil
-}
-
-// relabel returns a machine's listed labels after a change of its own ones, from those last applied. Nobody at the
-// site has asked for that change, so it leaves every other label as it is, such as one that was set by hand.
-func (s *Spool) relabel(listed map[string]string, applied string, source *Source) map[string]string {
-	labels, old, wanted := map[string]string{}, readOwn(applied), s.labelsOf(source)
-	maps.Copy(labels, listed)
-	for name, value := range old {
-		if source.Labels[name] == "" && labels[name] == value {
-			labels[name] = wanted[name]
-		}
-	}
-	for name, value := range source.Labels {
-		if value != old[name] {
-			labels[name] = value
-		}
-	}
-	maps.DeleteFunc(labels, func(_, value string) bool { return value == "" })
-	return labels
 }
 
 func figure(limit *client.Float, sign int) float64 {

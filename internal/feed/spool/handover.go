@@ -159,6 +159,9 @@ func (a *ask) entries() []client.Machine {
 			retracted[metric], next.Retracted = []client.Span{{From: seam, To: seam + int64(stream.Period)}}, retracted
 		}
 	}
+	if a.ends != 0 {
+		return []client.Machine{{Name: next.Name, Term: next.Term - 1, End: &a.ends}, next}
+	}
 	if len(a.ending) == 0 {
 		return []client.Machine{next}
 	}

@@ -1,13 +1,17 @@
 package spool
 
 import (
+	"bytes"
+	"errors"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/feed/spool/recordlog"
 )
 
 func TestKeptFactsLeaveTheirRoomToUnsavedOnes(t *testing.T) {
@@ -93,5 +97,24 @@ func TestAFailedWriteCostsNoKeptFactAndIsForgottenOnceTheNextSucceeds(t *testing
 		if s = open(t, dir); err != nil || s.kept.Size() == 0 || !s.TrustsKept() || s.isCopy == recovers {
 			t.Errorf("%d bytes are kept, trusted: %v, a copy: %v, error %v", s.kept.Size(), s.TrustsKept(), s.isCopy, err)
 		}
+	}
+}
+
+func TestAWriteThatWasCutShortLeavesNoDoubtOfTheKeptFacts(t *testing.T) {
+	dir := t.TempDir()
+	s := open(t, dir)
+	_, err := take(s, 1, 0)
+	saved := &acknowledged{sent: time.Now().UnixMilli()}
+	saved.add(s.sources[0], entry{epoch: origin, seq: 1, time: origin})
+	s.keep(saved)
+	_, second := take(s, 1, 1)
+	s.Close()
+	head := filepath.Join(dir, recordlog.HeadName)
+	data, unread := os.ReadFile(head)
+	if err := errors.Join(err, second, unread, os.Truncate(head, int64(len(bytes.TrimRight(data, "\x00"))-3))); err != nil {
+		t.Fatal(err)
+	}
+	if s = open(t, dir); !s.MayLackWrites() || s.kept.Size() == 0 || !s.TrustsKept() {
+		t.Errorf("%d bytes are kept, trusted: %v", s.kept.Size(), s.TrustsKept())
 	}
 }

@@ -84,7 +84,7 @@ func (p *passing) pass(metric, gpu, os string) {
 // awaitOS returns the latest term, once that has a label.
 func (p *passing) awaitOS(os string) (latest client.Machine) {
 	waittest.Eventually(p.T, "the label "+os, func() bool {
-		if listing, err := p.archive.Machines(p.Context(), ""); err == nil && len(listing.Machines) > 0 {
+		if listing, err := p.archive.Machines(p.Context(), client.MatchMachines("n1")); err == nil && len(listing.Machines) > 0 {
 			latest = listing.Machines[len(listing.Machines)-1]
 		}
 		return latest.Labels["os"] == os

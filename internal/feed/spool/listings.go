@@ -112,8 +112,9 @@ func (s *Spool) keepReviewing(ctx context.Context, archive *client.Client) error
 		intact, err := s.review(ctx, archive, func(source *Source) bool { return source.term != 0 && source.reach() > s.horizon })
 		s.mu.Lock()
 		s.reviewed = s.reviewed && err == nil // the senders report a link that is down
-		if intact && s.archive == s.answering && s.state.Doubted.Setbacks == s.state.Setbacks {
+		if intact && s.archive == s.answering && s.state.Doubted.Until != 0 && s.state.Doubted.Setbacks == s.state.Setbacks {
 			s.state.Doubted = doubt{}
+			s.keptTrouble(s.commit(nil, nil))
 		}
 		s.mu.Unlock()
 	}

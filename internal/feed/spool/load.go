@@ -67,7 +67,7 @@ func (s *Spool) distrust(damaged bool, stamp []byte) error {
 	isImage := otherCards || otherBoard || err == nil && !bytes.Equal(present, stamp)
 	copied := isImage || err != nil
 	s.isCopy, s.mayLackWrites = copied, damaged || isImage
-	if err := s.openKept(damaged || otherCards || otherBoard || isImage && !s.isSameStamp(stamp), isImage); err != nil {
+	if err := s.openKept(s.log.LostCommits() || otherCards || otherBoard || isImage && !s.isSameStamp(stamp), isImage); err != nil {
 		return err
 	}
 	var changes []recordlog.Change
@@ -95,7 +95,7 @@ func (s *Spool) distrust(damaged bool, stamp []byte) error {
 			source.retracted, source.told, source.ran, source.dueSince = nil, nil, nil, 0
 		}
 		if moved && copied { // it came with an image of another machine, which must stay where it is
-			source.site, source.applied.site, source.term = s.cfg.Site, s.cfg.Site, 0
+			source.site, source.applied.site, source.term, source.spells = s.cfg.Site, s.cfg.Site, 0, nil
 			changes = append(changes, recordlog.Change{Key: listingKey(source.Machine)})
 		}
 		if s.cfg.OwnMachine {

@@ -146,7 +146,7 @@ func (s *Spool) giveWay(loser *Source) (changed []*Source) {
 		if old.spare.name == renamed { // the name may have been declared from a later reading than the first
 			old.spare, successor.startIsGuess = spare{}, !double
 		}
-		old.successor, old.disputed = successor.id, successor.first
+		old.successor, old.disputed, old.spells = successor.id, successor.first, nil
 		s.register(successor)
 		s.noteLimits(successor)
 		s.unsettled[successor], changed = true, append(changed, successor)

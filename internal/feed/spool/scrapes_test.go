@@ -114,3 +114,17 @@ func TestALostListCostsOnlyItsScrapes(t *testing.T) {
 		t.Errorf("got %+v, with %d bytes waiting and %d dropped", l.write.Runs, waiting, dropped)
 	}
 }
+
+func TestAFullSpoolCountsTheListsThatItFrees(t *testing.T) {
+	s := openForScrapes(t, t.TempDir())
+	for first := 0; s.dropped == 0; first++ {
+		series, err := scrape.NewSeries("jobs", scrape.Label{Name: "id", Value: fmt.Sprintf("%01000d", first)})
+		must(t, err)
+		taken, err := scrape.New(scrape.Sample{Series: series, Value: 1})
+		must(t, err)
+		putScrape(t, s, taken)
+	}
+	if s.dropped > 2 {
+		t.Errorf("%d scrapes are dropped to make room for one", s.dropped)
+	}
+}

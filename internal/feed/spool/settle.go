@@ -72,12 +72,13 @@ func (s *Spool) chores() (due chores, changed <-chan struct{}) {
 		case source.hasArrived() && source.reach() > s.horizon:
 			list = &due.undeclared
 		case source.reach() <= s.horizon:
-			source.outdated, source.retracted, source.ran, source.dueSince = false, nil, nil, 0
+			source.outdated, source.retracted, source.ran, source.dueSince, source.spells = false, nil, nil, 0, nil
 		case source.first == 0 && source.waiting+len(source.retracted) == 0 && !source.isUnconfirmed() && !source.unlisted:
 			source.outdated = false
 		case source.Start == 0,
 			source.outdated,
 			source.heldFrom != 0,
+			len(source.spells) > 0 && !time.Now().Before(source.respellAt),
 			source.isUnconfirmed() && time.Now().After(source.confirmAt),
 			source.wantsTerm && time.Now().After(source.askAgain):
 			list = &due.undeclared
@@ -86,7 +87,7 @@ func (s *Spool) chores() (due chores, changed <-chan struct{}) {
 		case len(source.claims) > 0:
 			list = &due.unproved
 		}
-		if list == nil && !source.wantsTerm && !source.isUnconfirmed() {
+		if list == nil && !source.wantsTerm && !source.isUnconfirmed() && len(source.spells) == 0 {
 			delete(s.unsettled, source)
 		} else if list != nil && source.due() && len(*list) < settleAtOnce {
 			*list = append(*list, *source)

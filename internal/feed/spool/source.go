@@ -85,6 +85,8 @@ type Source struct {
 	premature premature
 	// applied is the flags for which no term is to be asked any more.
 	applied flags
+	// spells are the sites and labels that have yet to be applied, oldest first. It is only replaced.
+	spells []spell
 	// term is the machine's latest; zero until the archive has been asked.
 	term     int
 	recalled recalled
@@ -142,6 +144,8 @@ type Source struct {
 	// wantsTerm says that a term may have to be asked for, which is not tried before askAgain.
 	wantsTerm bool
 	askAgain  time.Time
+	// respellAt is the earliest time at which to look for a place for its spells again.
+	respellAt time.Time
 	// restraint is how long to wait after the next change of period or interval.
 	restraint time.Duration
 	contest   contest
@@ -262,7 +266,7 @@ func (s *Source) held(e entry) bool { return e.isInquiry() || s.waits(e) }
 // of a dispute. Whatever ends such a wait calls [Spool.resweep].
 func (s *Source) waits(e entry) bool {
 	switch {
-	case s.Start == 0, s.awaitsAdministrator(e), s.quickened, s.isBeingRetracted(e), s.holdsAdditions():
+	case s.Start == 0, s.awaitsAdministrator(e), s.quickened, s.isBeingRetracted(e), s.holdsAdditions(), s.awaitsSpell(e):
 		return true
 	case s.heldFrom != 0 && e.last() >= s.heldFrom, s.hasArrived() && e.last() >= earliest(s.left, s.arrived):
 		return true

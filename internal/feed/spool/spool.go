@@ -86,9 +86,10 @@ type Spool struct {
 	byName map[name]*Source
 	// renamed holds the archive's name for each machine whose own was in use.
 	renamed map[string]string
-	// labels is the checksum of the caller's, and measured has the metrics whose greatest value is no flag.
-	labels   uint64
-	measured map[string]bool
+	// labels is the checksum of the caller's, labelText their [ownFlag], and measured has the metrics whose greatest value is no flag.
+	labels    uint64
+	labelText string
+	measured  map[string]bool
 	// lead is how far ahead a term is asked for. Only the goroutine that settles uses it.
 	lead time.Duration
 	// feeders holds the feeder of each machine, as it was last listed or declared.
@@ -194,7 +195,7 @@ func Open(cfg Config) (*Spool, error) {
 		cfg: cfg, maxSources: MaxSources, forwarding: make(chan struct{}),
 		sources: map[uint64]*Source{}, byName: map[name]*Source{}, renamed: map[string]string{},
 		unsettled: map[*Source]bool{}, lent: map[uint64]bool{}, parked: map[uint64]bool{}, changed: make(chan struct{}),
-		labels: labelSum(cfg.Labels), measured: map[string]bool{}, lead: leastLead,
+		labels: labelSum(cfg.Labels), labelText: ownFlag(cfg.Labels), measured: map[string]bool{}, lead: leastLead,
 		losses: map[uint64][]model.Span{}, giveUpAt: time.Now().Add(lookForLosses),
 		inquiring: map[uint64]time.Time{}, newInquiry: make(chan struct{}, 1),
 		unsaved: map[*Source]bool{}, feeders: map[string]string{}, opened: time.Now(),

@@ -38,6 +38,8 @@ type ask struct {
 	returned int64
 	// resumed is the same for its streams that have ends of their own, if the term is for nothing else.
 	resumed int64
+	// ends is the end of the term before, if there is to be time between the two.
+	ends int64
 	handover
 }
 
@@ -89,7 +91,7 @@ func (d *declarer) planTerms() ([]*ask, error) {
 		lacksHold := has && stream.Hold == 0 && stream.End == nil && d.runsNow(source)
 		end, _ := d.endOf(source)
 		switch {
-		case !known || source.double || source.successor != 0 || time.Now().Before(source.askAgain):
+		case !known || source.double || source.successor != 0 || d.unspelt[source.Machine] || time.Now().Before(source.askAgain):
 		case source.wantsTerm || lacksHold || end != 0 && source.Next > end || d.runsAgain(source) || d.isWantedAgain(source),
 			d.ranAfterEnd(source) != 0, d.takesOver(source), d.needsTermFor(source):
 			inUse[source.Machine], d.tried[source.Machine] = source, true
@@ -241,7 +243,7 @@ func (d *declarer) planTerm(latest *client.Machine, inUse *Source, family []Sour
 		if replaces {
 			labels = d.declaredLabels(source, source.Machine)
 		} else if now.own != old.own {
-			labels = d.relabel(labels, old.own, source)
+			labels = d.descriptionOf(source).relabel(labels, old.own)
 		}
 		if listed, has := latest.Streams[source.Metric]; has && listed.End == nil && now.period != 0 {
 			change := changedStream(listed, old, now)
@@ -356,7 +358,7 @@ func lastingRefusal(err error) (*client.Error, bool) {
 }
 
 func (d *declarer) settleFlags(a *ask) {
-	for i := range a.family {
+	for i := range a.wanted {
 		d.applied[a.family[i].id] = a.wanted[i]
 	}
 }

@@ -78,6 +78,7 @@ func (s *Spool) update(take func(*Tx)) (err error) {
 	if tx.err != nil {
 		return tx.err
 	}
+	tx.noteSpells()
 	for source := range tx.before {
 		s.noteFlags(source)
 	}

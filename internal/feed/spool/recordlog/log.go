@@ -42,6 +42,8 @@ type Log struct {
 	spareIsClear bool
 	// headIsDamaged keeps the head from being written to, until it is sealed.
 	headIsDamaged bool
+	// lostCommits says that the damage found at the opening was more than a last commit that was cut short.
+	lostCommits bool
 	// crampedAt is when cleaning last failed to make room on a full disk.
 	crampedAt time.Time
 }
@@ -71,15 +73,17 @@ func Open(dir string, replay func(Change)) (l *Log, damaged bool, err error) {
 		damaged = damaged || !sound || i > 0 && number != next
 		next = number + 1
 	}
+	l.lostCommits = damaged
 	head := &segment{path: filepath.Join(dir, HeadName)}
 	sound, err := l.load(head, replay)
 	if errors.Is(err, fs.ErrNotExist) {
-		return l, len(numbers) > 0, l.prepare(l.beginHead(next))
+		l.lostCommits = len(numbers) > 0
+		return l, l.lostCommits, l.prepare(l.beginHead(next))
 	} else if err != nil {
 		return nil, false, err
 	}
 	if head.number == 0 || len(numbers) > 0 && head.number != next {
-		head.number, sound = next, false
+		head.number, sound, l.lostCommits = next, false, true
 	}
 	if l.head, err = os.OpenFile(head.path, os.O_RDWR, 0); err == nil && !sound {
 		l.headIsDamaged = true // nothing is written over the evidence
@@ -109,7 +113,9 @@ func (l *Log) load(s *segment, replay func(Change)) (sound bool, err error) {
 		s.number = records[0].ID
 	}
 	l.segments = append(l.segments, s)
+	end := 0
 	for _, r := range records {
+		l.lostCommits, end = l.lostCommits || r.offset != end, r.offset+r.size
 		if r.format < firstFormat || r.format > format {
 			return false, fmt.Errorf("%s has format %d: %w", s.path, r.format, ErrNewer)
 		}
@@ -135,6 +141,9 @@ func (l *Log) unindex(key Key) {
 		delete(l.index, key)
 	}
 }
+
+// LostCommits tells whether the log was opened with any other damage than at its very end, where a crash cuts a commit short.
+func (l *Log) LostCommits() bool { return l.lostCommits }
 
 // Get returns a key's value, or [ErrDamaged] if that is lost.
 func (l *Log) Get(key Key) ([]byte, error) {

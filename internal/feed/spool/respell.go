@@ -1,0 +1,345 @@
+package spool
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// A spell gets the first of these places that the archive allows:
+//
+//  1. A term from its first slot. Once that has passed, it takes an administrator's token.
+//  2. A term from now, with the one before ended where the spell begins. The readings between wait to be admitted.
+//  3. A term from now, and a stand-in for the time before that; see displaced.go. That is all that a spell can get which is
+//     over, or in whose time somebody else has fed the machine or begun a term.
+//
+// A change that the archive hears of at once takes effect a few seconds later instead of 2 and 3, and needs no administrator.
+
+// promptly is how soon after a change its term must begin for that.
+const promptly = int64(10 * client.Second)
+
+// unknownLabels stands for the checksum of those last applied, once a source is declared without having applied any.
+const unknownLabels = 1
+
+// respelling is the first spell of a machine, on its way to a place.
+type respelling struct {
+	spell
+	ask
+	// next is the spell that follows, if any does.
+	next *spell
+	// old is the flags that were last applied. A spool that has applied none only adds its labels to those that are listed.
+	old  flags
+	adds bool
+	// differs says that the spell is a change of those.
+	differs bool
+	// standIn is the term that the spell's readings need, if the listed one of their time will not do.
+	standIn *client.Machine
+}
+
+// respell finds places for the spells of the copies' machines that are listed.
+func (d *declarer) respell(ctx context.Context) error {
+	machines := map[string]bool{}
+	for i := range d.copies {
+		if source := &d.copies[i]; len(source.spells) > 0 && len(d.known[source.Machine]) > 0 && !d.spelt[source.Machine] {
+			machines[source.Machine] = true
+		}
+	}
+	for isFirst := true; len(machines) > 0; isFirst = false {
+		d.mu.Lock()
+		families := d.families(func(machine string) bool { return machines[machine] })
+		d.mu.Unlock()
+		clear(machines)
+		var due []*respelling
+		for _, machine := range slices.Sorted(maps.Keys(families)) {
+			r, err := d.planSpell(ctx, families[machine], isFirst)
+			if d.spelt[machine] = true; err != nil {
+				return err
+			} else if r != nil {
+				due = append(due, r)
+			}
+		}
+		if err := d.placeSpells(ctx, due); err != nil {
+			return err
+		}
+		for _, r := range due {
+			if r.next != nil && !d.unspelt[r.entry.Name] {
+				machines[r.entry.Name] = true
+			}
+		}
+	}
+	return nil
+}
+
+// planSpell returns the first spell of a machine, unless that must wait, or is no matter for this file.
+func (d *declarer) planSpell(ctx context.Context, family []Source, isFirst bool) (*respelling, error) {
+	slices.SortFunc(family, func(a, b Source) int { // the first knows best what has been applied
+		return cmp.Or(cmp.Compare(flag(a.isAside()), flag(b.isAside())), cmp.Compare(b.term, a.term), cmp.Compare(b.Next, a.Next), cmp.Compare(a.id, b.id))
+	})
+	spells, terms := spellsOf(family), d.known[family[0].Machine]
+	latest := &terms[len(terms)-1]
+	r := &respelling{ask: ask{family: family}, old: family[0].applied}
+	r.adds = isFirst && family[0].term == 0 && !family[0].siteUnknown || r.old.labels == unknownLabels
+	if len(spells) == 0 || latest.End != nil { // a machine returns under the present flags
+		d.endSpell(r, false)
+		return nil, nil
+	}
+	if r.spell, r.old.own = spells[0], d.appliedOwn(&family[0]); len(spells) > 1 {
+		r.next = &spells[1]
+	}
+	if r.adds {
+		r.old.site = d.cfg.Site
+	}
+	r.entry, r.differs = d.changeOf(latest, r), r.site != r.old.site || r.own != r.old.own || labelSum(readOwn(r.labels)) != r.old.labels
+	base := &terms[slices.IndexFunc(terms, func(m client.Machine) bool { return m.End == nil || *m.End > r.from })]
+	change := d.changeOf(base, r)
+	if change.Site == "" && change.Labels == nil {
+		if r.adds || r.next != nil {
+			r.entry.Site, r.entry.Labels = "", nil
+		}
+		return r, nil
+	}
+	r.standIn = &client.Machine{Name: base.Name, Site: cmp.Or(change.Site, base.Site), Labels: base.Labels, Streams: base.Streams}
+	if change.Labels != nil {
+		r.standIn.Labels = change.Labels
+	}
+	if has, err := d.hasName(ctx, r); !has {
+		return nil, err
+	}
+	if r.from = max(r.from, d.expired); r.next == nil && !r.adds && d.isPrompt(r) && slices.ContainsFunc(family, d.needsMoreOfTerm) {
+		d.endSpell(r, false) // one term brings all the changes
+		return nil, nil
+	}
+	return r, nil
+}
+
+// changeOf returns the entry of the term that a spell needs after a listed one. It has neither a site nor labels if that will do.
+func (d *declarer) changeOf(listed *client.Machine, r *respelling) client.Machine {
+	entry, source := client.Machine{Name: listed.Name, Term: listed.Term + 1}, &r.family[0]
+	if r.site != r.old.site && r.site != listed.Site && (listed.Site == source.site || listed.Site == r.old.site) {
+		entry.Site = r.site
+	}
+	labels := r.relabel(listed.Labels, r.old.own)
+	if r.adds {
+		maps.Copy(labels, r.all())
+	} else if labelSum(readOwn(r.labels)) != r.old.labels {
+		labels = r.declared(source.local, source.Machine)
+	}
+	maps.DeleteFunc(labels, func(_, value string) bool { return value == "" })
+	if !maps.Equal(labels, listed.Labels) {
+		entry.Labels = labels
+	}
+	return entry
+}
+
+func (d *declarer) isPrompt(r *respelling) bool {
+	return d.now+d.lead.Milliseconds() <= max(r.from, r.noted)+promptly
+}
+
+// needsMoreOfTerm tells whether a source has other changes than those of its spells.
+func (d *declarer) needsMoreOfTerm(source Source) bool {
+	old := &source.applied
+	return source.wantedPeriod != 0 &&
+		(source.unheld || source.wantedPeriod != old.period || source.Interval != old.interval || source.target.sum() != old.target)
+}
+
+// hasName tells whether a spool that may be a clone's has its machine's name to itself. Otherwise it must not change that machine.
+func (d *declarer) hasName(ctx context.Context, r *respelling) (bool, error) {
+	source := &r.family[0]
+	d.mu.Lock()
+	mayShare := (d.isCopy || r.adds || r.isContested()) &&
+		slices.ContainsFunc(d.state.StandIns, func(in standIn) bool { return in.Local == source.local && d.knownEnd(in) == 0 })
+	d.mu.Unlock()
+	hasWon := source.savedEpoch != 0 && !slices.ContainsFunc(r.family, func(s Source) bool { return s.disputed != 0 || s.suspected })
+	switch wait := time.Until(time.UnixMilli(r.noted)) + source.step()*3/2; {
+	case !mayShare || hasWon:
+		if r.isContested() {
+			r.from, r.noted = source.Next, d.now
+		}
+		return true, nil
+	case r.isContested():
+		d.postponeSpell(r, source.step())
+		return false, nil
+	case wait > 0 && wait <= 2*source.step(): // for another's next reading
+		d.postponeSpell(r, wait)
+		return false, nil
+	}
+	for i := range r.family {
+		runs, err := readingsSince(ctx, d.archive, &r.family[i], r.noted)
+		if err != nil {
+			return false, err
+		}
+		if len(runs) > 0 { // its readings go, so that their conflicts decide; see rival.go
+			d.change(r.family, func(source *Source) {
+				if n := len(source.spells); n > 0 {
+					source.spells = []spell{{model.Forever, r.noted, source.spells[n-1].description}}
+				}
+			})
+			d.postponeSpell(r, source.step())
+			return false, nil
+		}
+	}
+	return true, nil
+}
+
+// placeSpells tries each kind of place for all the spells that have none yet.
+func (d *declarer) placeSpells(ctx context.Context, all []*respelling) error {
+	left, asked := slices.DeleteFunc(slices.Clone(all), func(r *respelling) bool { return !r.changes() }), false
+	try := func(backdate bool, suits func(*respelling) bool, prepare func([]*ask), refuse func(*ask, *client.Error)) error {
+		var asks []*ask
+		placed := map[*ask]bool{}
+		for _, r := range left {
+			if suits(r) {
+				asks, placed[&r.ask], asked = append(asks, &r.ask), true, true
+			}
+		}
+		prepare(asks)
+		err := d.submitTerms(ctx, asks, backdate, func(a *ask, refusal *client.Error) { delete(placed, a); refuse(a, refusal) })
+		left = slices.DeleteFunc(left, func(r *respelling) bool { return placed[&r.ask] })
+		return err
+	}
+	goOn := func(*ask, *client.Error) {}
+	for _, isPast := range []bool{false, true} {
+		err := try(isPast, func(r *respelling) bool {
+			r.entry.Since = &r.from
+			return d.followsLatest(r) && (isPast || r.from > d.now)
+		}, func([]*ask) {}, goOn)
+		if err != nil {
+			return err
+		}
+	}
+	err := try(false, d.endsAtSpell, d.holdBack, goOn)
+	if err == nil {
+		err = try(false, func(r *respelling) bool {
+			r.ends, r.entry.Streams = 0, nil
+			return r.next == nil
+		}, d.holdBack, d.termRefused)
+	}
+	if err == nil && asked {
+		err = d.list(ctx)
+	}
+	if err == nil {
+		err = d.showWaiting(ctx, all)
+	}
+	for i := 0; i < len(all) && err == nil; i++ {
+		d.concludeSpell(all[i], !slices.Contains(left, all[i]))
+	}
+	return err
+}
+
+// followsLatest tells whether a spell begins in its machine's latest term, and no further ahead than that takes readings.
+func (d *declarer) followsLatest(r *respelling) bool {
+	latest, _ := d.latest(r.entry.Name)
+	return timeOf(&latest).From < r.from && r.from <= d.now+r.family[0].step().Milliseconds()+client.MaxAhead
+}
+
+// endsAtSpell readies an ask for the second kind of place, if that is the one to try.
+func (d *declarer) endsAtSpell(r *respelling) bool {
+	if r.next != nil || d.isPrompt(r) || !d.followsLatest(r) {
+		return false
+	}
+	latest, _ := d.latest(r.entry.Name)
+	r.ends, r.entry.Streams = r.from, waitingIn(&latest, &latest, r.from)
+	return true
+}
+
+// waitingIn says of the streams that a term has from the one before that their readings wait from a time on.
+func waitingIn(term, before *client.Machine, from int64) map[string]client.Stream {
+	streams := map[string]client.Stream{}
+	for metric, s := range before.Streams {
+		since := max(from, slotsOf(before, s).From)
+		if s.End == nil && (s.Target == nil || !s.Target.Aside) && (term == before || *cmp.Or(term.Streams[metric].Waiting, &since) < from) {
+			streams[metric] = client.Stream{Waiting: &since}
+		}
+	}
+	return streams
+}
+
+// showWaiting repeats that for the streams whose readings also wait before their start. The archive takes an entry that names a
+// term for a listing's, which means only those.
+func (d *declarer) showWaiting(ctx context.Context, all []*respelling) error {
+	var lacking []client.Machine
+	for _, r := range all {
+		terms := d.known[r.entry.Name]
+		if n := len(terms); n > 1 && timeOf(&terms[n-2]).To == r.from && r.from < timeOf(&terms[n-1]).From {
+			if streams := waitingIn(&terms[n-1], &terms[n-2], r.from); len(streams) > 0 {
+				lacking = append(lacking, client.Machine{Name: r.entry.Name, Streams: streams})
+			}
+		}
+	}
+	if len(lacking) == 0 {
+		return nil
+	}
+	return d.submitAndList(ctx, lacking)
+}
+
+// concludeSpell gives a stand-in to as much of a spell's time as has no term, and lets its readings go.
+func (d *declarer) concludeSpell(r *respelling, hasTerm bool) {
+	terms := d.known[r.entry.Name]
+	if len(terms) == 0 { // the token cannot move the machine, which takes another name
+		d.endSpell(r, false)
+		return
+	}
+	if !hasTerm && r.next == nil {
+		d.postponeSpell(r, retryAfter)
+		return
+	}
+	until := int64(model.Forever)
+	if r.next != nil {
+		until = r.next.from
+	}
+	for i := range terms {
+		if change := d.changeOf(&terms[i], r); timeOf(&terms[i]).To > r.from && change.Site == "" && change.Labels == nil {
+			until = min(until, timeOf(&terms[max(i-1, 0)]).To, timeOf(&terms[i]).From)
+		}
+	}
+	d.mu.Lock()
+	for _, p := range d.displaced[r.entry.Name] { // that of the spell before may reach up to a planned term
+		if *p.Start < r.from && r.from < *p.End && r.differs {
+			p.End, d.displacedChanged = new(r.from), true
+		}
+	}
+	if r.standIn != nil && until > r.from && until != model.Forever && (r.next != nil || until > max(r.from, r.noted)+promptly) {
+		r.standIn.Since, r.standIn.End = &r.from, &until
+		d.displaceTerm(r.standIn, r.family)
+	}
+	d.mu.Unlock()
+	d.endSpell(r, hasTerm)
+}
+
+// endSpell takes a spell from the sources that had it when they were copied.
+func (d *declarer) endSpell(r *respelling, isApplied bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for i := range r.family {
+		source := d.sources[r.family[i].id]
+		if source == nil {
+			continue
+		}
+		source.spells = slices.DeleteFunc(slices.Clone(source.spells), func(p spell) bool {
+			return slices.Contains(r.family[i].spells, p) && (r.next == nil || p.noted < r.next.noted || p.noted == r.next.noted && p.description == r.description)
+		})
+		if d.unsaved[source] = true; isApplied {
+			r.applyTo(&source.applied)
+			source.asked = askedLabels{}
+		}
+	}
+	d.resweep()
+}
+
+func (d *declarer) postponeSpell(r *respelling, wait time.Duration) {
+	d.unspelt[r.family[0].Machine] = true
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for i := range r.family {
+		if source := d.sources[r.family[i].id]; source != nil {
+			if source.respellAt = time.Now().Add(wait); r.adds {
+				source.applied.labels, d.unsaved[source] = unknownLabels, true
+			}
+		}
+	}
+}

@@ -1,0 +1,164 @@
+package spool
+
+import (
+	"cmp"
+	"encoding/binary"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/lacuna-archive/lacuna/internal/base/codec"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// A reading counts under the site and the labels of its term. So a source notes from when it was taken under others than were last
+// applied, and holds those readings back until the archive has a place for them. respell.go finds that.
+
+// spell is what a source's machine was said to be, from the slot at from until the next spell.
+type spell struct {
+	// from is Forever while the name may be another machine's. noted is when the spool learnt of the spell.
+	from, noted int64
+	description
+}
+
+// description has a site, the spool's labels and a machine's own ones, as [ownFlag] writes them.
+type description struct{ site, labels, own string }
+
+// maxSpells is as many as a machine may have terms.
+const maxSpells = 1000
+
+// all returns the spool's labels with the machine's own.
+func (d description) all() map[string]string {
+	labels := readOwn(d.labels)
+	maps.Copy(labels, readOwn(d.own))
+	return labels
+}
+
+// declared returns the labels of a machine, if the archive knows that by some name.
+func (d description) declared(local, name string) map[string]string {
+	labels := d.all()
+	if local != name {
+		labels[SharedNameLabel] = cmp.Or(labels[SharedNameLabel], local)
+	}
+	maps.DeleteFunc(labels, func(_, value string) bool { return value == "" })
+	return labels
+}
+
+// relabel returns a machine's listed labels after a change of its own ones, from those last applied. Nobody at the
+// site has asked for that change, so it leaves every other label as it is, such as one that was set by hand.
+func (d description) relabel(listed map[string]string, applied string) map[string]string {
+	labels, old, own, wanted := map[string]string{}, readOwn(applied), readOwn(d.own), d.all()
+	maps.Copy(labels, listed)
+	for name, value := range old {
+		if own[name] == "" && labels[name] == value {
+			labels[name] = wanted[name]
+		}
+	}
+	for name, value := range own {
+		if value != old[name] {
+			labels[name] = value
+		}
+	}
+	maps.DeleteFunc(labels, func(_, value string) bool { return value == "" })
+	return labels
+}
+
+func (s *Spool) descriptionOf(source *Source) description {
+	return description{s.cfg.Site, s.labelText, ownFlag(source.Labels)}
+}
+
+func (d description) applyTo(f *flags) {
+	f.site, f.labels, f.own = d.site, labelSum(readOwn(d.labels)), d.own
+}
+
+// noteSpells begins one for each source of a transaction that is new, or is described otherwise than before.
+func (tx *Tx) noteSpells() {
+	s, now := tx.spool, tx.began.UnixMilli()
+	var begun map[uint64]*spell
+	for source := range tx.before {
+		n, present := len(source.spells), s.descriptionOf(source)
+		isNew := source.term == 0 && source.Start == 0
+		switch f := &source.applied; {
+		case source.wantedPeriod == 0, source.double, n == maxSpells, n > 0 && source.spells[n-1].description == present:
+		case n == 0 && !isNew && f.site == present.site && f.labels == s.labels && f.own == present.own:
+		default:
+			if begun == nil {
+				begun = map[uint64]*spell{}
+			}
+			begun[source.id] = &spell{0, now, present}
+		}
+	}
+	if begun == nil {
+		return
+	}
+	first := map[uint64]entry{}
+	for _, e := range tx.entries {
+		source := s.sources[e.source]
+		if begun[e.source] == nil || e.isMark() || e.isInquiry() || e.time < tx.before[source].Next {
+			continue
+		}
+		// Flags say nothing of the samples from before they were given.
+		ofFlags := source.term == 0 && len(source.spells) == 0 || source.applied.site != s.cfg.Site || source.applied.labels != s.labels
+		if known, has := first[e.source]; (!has || e.time < known.time) && (!ofFlags || e.time >= s.opened.UnixMilli()) {
+			first[e.source] = e
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(begun)) {
+		source, next := s.sources[id], begun[id]
+		switch e, has := first[id]; {
+		case has:
+			if next.from = source.Tick(e.time); e.seq > 1 && !s.cfg.OwnMachine { // or the term before would end in a tail
+				tx.Put(source, e.epoch, e.seq-1, next.from, math.NaN())
+			}
+		case s.cfg.OwnMachine || source.term == 0 && len(source.spells) == 0:
+			next.from = source.firstSlotAfter(tx.began)
+		default:
+			continue
+		}
+		source.spells, s.unsettled[source] = append(slices.Clip(source.spells), *next), true
+	}
+}
+
+// awaitsSpell tells whether an entry was taken under a description for which the archive may have no place.
+func (s *Source) awaitsSpell(e entry) bool {
+	return slices.ContainsFunc(s.spells, func(p spell) bool { return p.from <= e.last() })
+}
+
+// spellsOf returns those of all a machine's sources, in order, and none like the one before it.
+func spellsOf(family []Source) (spells []spell) {
+	var own *string // a new source has yet to be shown its machine's labels
+	for i := range family {
+		if family[i].term != 0 && !family[i].isAside() {
+			own = &family[i].applied.own
+		}
+	}
+	for i := range family {
+		for k, p := range family[i].spells {
+			if k > 0 || family[i].term != 0 || own == nil || p.own == *own || p.own != "" {
+				spells = append(spells, p)
+			}
+		}
+	}
+	slices.SortFunc(spells, func(a, b spell) int { return cmp.Or(cmp.Compare(a.noted, b.noted), cmp.Compare(a.from, b.from)) })
+	for i := len(spells) - 1; i > 0; i-- {
+		spells[i-1].from = min(spells[i-1].from, spells[i].from)
+	}
+	return slices.CompactFunc(spells, func(a, b spell) bool { return a.description == b.description })
+}
+
+func (p spell) isContested() bool { return p.from == model.Forever }
+
+func appendSpells(b []byte, spells []spell) []byte {
+	b = binary.AppendUvarint(b, uint64(len(spells)))
+	for _, p := range spells {
+		b = appendTexts(appendInts(b, p.from, p.noted), p.site, p.labels, p.own)
+	}
+	return b
+}
+
+func readSpells(r *codec.Reader) (spells []spell) {
+	for range r.Int(len(r.B)) {
+		spells = append(spells, spell{r.Varint(), r.Varint(), description{string(r.Sized()), string(r.Sized()), string(r.Sized())}})
+	}
+	return spells
+}
