@@ -123,7 +123,7 @@ var termStories = map[string]func(*machine){
 	"a stream that is new with a term keeps its readings from before the seam": func(m *machine) {
 		m.Drained()
 		m.link.Down.Store(true)
-		m.config.Labels = map[string]string{"gpu": "l4"}
+		m.config.Limits = limits(5)
 		m.restart()
 		queue := agent.Collector{Metric: "queue", Read: m.agent.Collectors[0].Read}
 		m.agent.Collectors = append(m.agent.Collectors, queue)

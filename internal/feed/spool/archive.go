@@ -159,7 +159,7 @@ func (s *Spool) noteBreak(sent int64) {
 		return
 	}
 	if broke := s.receipts.LastBreak(); broke > s.lastSent && broke != s.lastBreak {
-		s.lastBreak, s.reviewed = broke, false
+		s.lastBreak, s.reviewed, s.mayRefill = broke, false, true
 		s.doubtArchive()
 	}
 	s.lastSent = sent

@@ -72,6 +72,7 @@ func (s *Spool) auditKept(ctx context.Context, archive *client.Client) error {
 		case err != nil:
 			plan.since, plan.steps, again = time.Now(), again*spread, min(2*again, routineSteps)
 		default:
+			s.mayRefill = false
 			plan.since, plan.steps, plan.from, again = time.Now(), routineSteps*spread, next, urgentSteps
 		}
 		// So facts outlast a loss of the link, and a wait for a restore or an administrator.

@@ -255,6 +255,27 @@ var recoveries = map[string]func(*recovery){
 		r.lose()
 		waittest.Eventually(r, "its second declaration", isListed)
 	},
+	"a late sample retracts a reading that is only kept": func(r *recovery) {
+		r.saves(2, 3)
+		r.lose()
+		r.PutOffAudit()
+		r.must(r.Update(func(tx *spool.Tx) {
+			source, _ := tx.Source("n1", "jobs", period)
+			tx.Inquire(source, *r.at(0), 0, 40)
+			tx.Inquire(source, *r.at(2), 0, 50)
+		}))
+		waittest.Eventually(r, "an answer", func() bool { r.PutOffAudit(); return r.Inquiries() < 2 })
+		waittest.Eventually(r, "the retraction", func() bool { r.Audit(); return len(r.terms()[0].Retracted) > 0 })
+	},
+	"a stream from before the backup holds up no later term": func(r *recovery) {
+		r.amend(client.Machine{Streams: map[string]client.Stream{"imported": {Period: period, Start: r.at(-8)}}})
+		slot := (time.Now().UnixMilli()-r.origin)/period + 2
+		r.amend(client.Machine{Term: 2, Since: r.at(slot), Labels: map[string]string{"gpu": "l4"}})
+		r.saves(slot)
+		waittest.Eventually(r, "the term", func() bool { return time.Now().UnixMilli() > *r.at(slot + 1) })
+		r.lose()
+		r.expectUnder("l4", slot, 1, 0)
+	},
 	"one of its own that was taken back stays so": func(r *recovery) {
 		wrong := model.Span{From: *r.at(0), To: *r.at(1)}
 		hasRetracted := func() (has bool) {

@@ -42,3 +42,16 @@ func (s *Spool) TrustsKept() bool {
 	defer s.mu.Unlock()
 	return s.state.Doubted == doubt{}
 }
+
+// PutOffAudit has the next audit come in an hour, unless there is another sign of a loss.
+func (s *Spool) PutOffAudit() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.audits.since = time.Now().Add(time.Hour)
+}
+
+// Inquiries returns how many have yet to be answered.
+func (s *Spool) Inquiries() (n int) {
+	s.Each(func(_ string, source *Source) { n += source.inquiring })
+	return n
+}

@@ -99,7 +99,7 @@ func (s *Spool) inquire(ctx context.Context, archive *client.Client) error {
 	const leastPause = 100 * time.Millisecond
 	for pause := leastPause; ; {
 		edits, bySource := s.lendInquiries()
-		err := errors.Join(askAbout(ctx, archive, bySource), s.askAboutSamples(ctx, archive, edits, bySource))
+		err := errors.Join(askAbout(ctx, archive, bySource), s.askAboutSamples(ctx, archive, edits, bySource), s.checkFinal(ctx, archive, bySource))
 		if err != nil && ctx.Err() == nil {
 			s.linkTrouble(err)
 		}
@@ -114,6 +114,21 @@ func (s *Spool) inquire(ctx context.Context, archive *client.Client) error {
 		case <-time.After(pause):
 		}
 	}
+}
+
+// checkFinal sees to it that no hole passes for final which an archive has only because it has lost what the spool keeps.
+func (s *Spool) checkFinal(ctx context.Context, archive *client.Client, bySource map[uint64]*inquiries) error {
+	if len(bySource) == 0 {
+		return nil
+	}
+	_, err := s.askTime(ctx, archive)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.noteReceipt()
+	for _, q := range bySource {
+		q.final = q.final && err == nil && s.archive == s.answering && !s.mayRefill
+	}
+	return err
 }
 
 // noteInquiries keeps track of whether a bundle has any among its entries.
@@ -152,7 +167,7 @@ func (s *Spool) lendInquiries() (edits []edit, bySource map[uint64]*inquiries) {
 				continue
 			}
 			if bySource[e.source] == nil {
-				final := source.waiting == source.inquiring
+				final := source.waiting == source.inquiring && !s.mayRefill
 				bySource[e.source] = &inquiries{
 					machine: source.Machine, metric: source.Metric, final: final,
 					findings: map[int64]finding{}, values: map[int64]float64{}, contained: map[*packed]bool{},

@@ -69,8 +69,15 @@ func (d *declarer) machines() iter.Seq[string] {
 
 // rememberListings stores those of some of the copies' machines.
 func (d *declarer) rememberListings(wanted func(machine string) bool) {
-	if d.setbacks != d.state.Setbacks || d.Spool.archive != d.answering { // they may be of either archive
+	if d.setbacks != d.state.Setbacks || cmp.Or(d.Spool.archive, d.answering) != d.answering { // they may be of either archive
 		return
+	}
+	size := 0
+	save := func() {
+		if err := d.commit(nil, nil); err != nil {
+			d.linkTrouble(err)
+			clear(d.unsavedListings) // or nothing else might fit again
+		}
 	}
 	for machine := range d.machines() {
 		terms, key := d.known[machine], listingKey(machine)
@@ -82,19 +89,20 @@ func (d *declarer) rememberListings(wanted func(machine string) bool) {
 			value = fmt.Append(value, "\n", d.setbacks)
 		}
 		if stored, _ := d.log.Get(key); !bytes.Equal(stored, value) { // one that cannot be read is replaced
-			d.unsavedListings[key] = value
+			d.unsavedListings[key], size = value, size+len(value)
+		}
+		if size > 128<<10 { // a full disk cannot reuse a file that a large commit has made
+			save()
+			size = 0
 		}
 	}
-	if err := d.commit(nil, nil); err != nil {
-		d.linkTrouble(err)
-		clear(d.unsavedListings) // or nothing else might fit again
-	}
+	save()
 }
 
 // noteSetback takes note that the archive has gone back, or that another has taken its place.
 func (s *Spool) noteSetback() {
 	s.state.Setbacks++
-	s.reviewed = false
+	s.reviewed, s.mayRefill = false, true
 	s.doubtArchive()
 }
 

@@ -38,7 +38,7 @@ func (s *Spool) load() error {
 			s.nextID = max(s.nextID, v.beforeBundle)
 		}
 	}
-	s.reached = s.latest
+	s.reached, s.mayRefill = s.latest, s.state.Setbacks > 0
 	s.noteUnknownArchive()
 	if err := s.saveLostTerms(); err != nil { // the next listing tells whether any are still lost
 		s.linkTrouble(err)

@@ -34,20 +34,26 @@ func (l loss) amendment(listed *client.Machine) client.Machine {
 	return *cmp.Or(l.amendments[termOf{listed.Name, listed.Term}], &client.Machine{Name: listed.Name, Term: listed.Term})
 }
 
-// lostStreams returns the entries that give the listed terms the streams which they lack altogether.
-func (l loss) lostStreams() []client.Machine {
-	lost := entries{}
-	for _, m := range l.amendments {
+// splitEnds returns the ends that some amendments give, and all the rest.
+func (e entries) splitEnds() (ends, rest entries) {
+	ends, rest = entries{}, entries{}
+	for _, m := range e {
+		if m.End != nil {
+			ends.of(m.Name, m.Term).End = m.End
+		}
 		for metric, s := range m.Streams {
-			if s.End = nil; s.Period != 0 {
-				lost.of(m.Name, m.Term).Streams[metric] = s
+			if s.End != nil {
+				ends.of(m.Name, m.Term).Streams[metric] = client.Stream{End: s.End}
+			}
+			if s.End = nil; s != (client.Stream{}) {
+				rest.of(m.Name, m.Term).Streams[metric] = s
 			}
 		}
 	}
-	return lost.inOrder()
+	return ends, rest
 }
 
-// continues tells whether some listed terms are those of a remembered machine, and not a namesake's.
+// continues tells// continues tells whether some listed terms are those of a remembered machine, and not a namesake's.
 func continues(listed, remembered []client.Machine) bool {
 	return len(listed) > 0 && len(remembered) > 0 && *cmp.Or(listed[0].Start, new(int64)) == *cmp.Or(remembered[0].Start, new(int64))
 }

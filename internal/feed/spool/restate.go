@@ -54,7 +54,7 @@ func (d *declarer) restate(ctx context.Context) error {
 			plain = append(plain, d.declarationOf(&l.terms[0], true))
 			continue
 		}
-		err := d.restateTerms(ctx, machine, losses[machine], true)
+		err := d.restateTerms(ctx, machine, losses[machine])
 		if _, refused := lastingRefusal(err); refused {
 			refusals[machine] = losses[machine]
 			d.warnTerm.Do(func() {
@@ -133,9 +133,9 @@ func (d *declarer) noteRanInLost(losses map[string]loss) {
 	}
 }
 
-// restateTerms declares a machine's lost terms again, with what the listed ones lack. If that is refused, the lost streams of
-// the listed ones may go first, so that they have their tails meanwhile.
-func (d *declarer) restateTerms(ctx context.Context, machine string, l loss, streamsMayGoFirst bool) error {
+// restateTerms declares a machine's lost terms again, with what the listed ones lack. If that is refused, the listed
+// ones get what they can first, apart from their ends.
+func (d *declarer) restateTerms(ctx context.Context, machine string, l loss) error {
 	if len(l.terms) == 0 {
 		return nil
 	}
@@ -161,17 +161,19 @@ func (d *declarer) restateTerms(ctx context.Context, machine string, l loss, str
 	if _, refused := lastingRefusal(err); !refused {
 		return err
 	}
-	if streams := l.lostStreams(); len(streams) > 0 && streamsMayGoFirst {
-		if err := errors.Join(d.restateEntries(ctx, streams), d.list(ctx)); err != nil {
+	if ends, rest := l.amendments.splitEnds(); len(rest) > 0 {
+		if err := errors.Join(d.restateEntries(ctx, rest.inOrder()), d.list(ctx)); err != nil {
 			return err
 		}
-		d.mu.Lock()
-		l = d.lostOf(machine)
-		d.mu.Unlock()
-		for _, m := range l.amendments { // one that was refused must not keep the terms out
-			maps.DeleteFunc(m.Streams, func(_ string, s client.Stream) bool { return s.Period != 0 })
+		l.amendments = ends
+		latest, _ = d.latest(machine)
+		for key, m := range ends { // what was refused must not keep the terms out
+			maps.DeleteFunc(m.Streams, func(metric string, _ client.Stream) bool { return latest.Streams[metric].Period == 0 })
+			if key.term != latest.Term {
+				delete(ends, key)
+			}
 		}
-		return d.restateTerms(ctx, machine, l, false)
+		return d.restateTerms(ctx, machine, l)
 	}
 	if known && (client.HasCode(err, client.CodeBackdated) || client.HasCode(err, client.CodeForbidden)) && d.needsAdministrator(l) {
 		free, err := d.freeFrom(ctx, &latest)
@@ -222,26 +224,13 @@ func (d *declarer) restateEntries(ctx context.Context, machines []client.Machine
 	return nil
 }
 
-func withoutEnds(m client.Machine) client.Machine {
-	streams := map[string]client.Stream{}
-	for metric, s := range m.Streams {
-		if s.End = nil; s != (client.Stream{}) {
-			streams[metric] = s
-		}
-	}
-	m.End, m.Streams = nil, streams
-	return m
-}
-
 // beginAnew declares what any token may of a machine's lost terms. None of their time must count under an earlier one's labels.
 func (d *declarer) beginAnew(ctx context.Context, machine string, l loss) error {
 	latest, known := d.latest(machine)
-	amendments := l.amendments.inOrder()
-	if end := l.amendment(&latest).End; end != nil && *end > d.now { // it must not end if the next is refused
-		amendments[len(amendments)-1] = withoutEnds(amendments[len(amendments)-1])
-	}
-	if err := d.restateEntries(ctx, amendments); err != nil {
-		return err
+	if end := l.amendment(&latest).End; end != nil && *end <= d.now { // it must not end later if the next is refused
+		if err := d.restateEntries(ctx, l.amendments.inOrder()); err != nil {
+			return err
+		}
 	}
 	var rest []client.Machine
 	var waiting *int64 // from when the present term's site and labels have held

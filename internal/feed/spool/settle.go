@@ -80,7 +80,7 @@ func (s *Spool) chores() (due chores, changed <-chan struct{}) {
 			source.heldFrom != 0,
 			len(source.spells) > 0 && !time.Now().Before(source.respellAt),
 			source.isUnconfirmed() && time.Now().After(source.confirmAt),
-			source.wantsTerm && time.Now().After(source.askAgain):
+			source.wantsTerm && time.Now().After(source.askAgain) && len(source.spells) == 0:
 			list = &due.undeclared
 		case source.disputed != 0 && source.noticed == 0 && source.successor == 0:
 			list = &due.disputed

@@ -106,6 +106,8 @@ type Spool struct {
 	mendStampAt   time.Time
 	// reviewed is cleared when all the remembered listings are to be compared with the archive's.
 	reviewed bool
+	// mayRefill says that kept facts may yet fill some of the archive's holes.
+	mayRefill bool
 	// archiveTime is what the archive said when it was last asked, at askedAt.
 	archiveTime int64
 	askedAt     time.Time

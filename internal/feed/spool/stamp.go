@@ -3,14 +3,15 @@ package spool
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/lacuna-archive/lacuna/internal/base/vfs"
-	"github.com/lacuna-archive/lacuna/internal/feed/spool/recordlog"
 )
 
 // The stamp is a file that is never written twice. The spool remembers the time of its last
@@ -53,13 +54,14 @@ func (s *Spool) isSameStamp(remembered []byte) bool {
 
 // mendStamp stores all that the spool knows after a missed write, so that the next start can trust it.
 func (s *Spool) mendStamp() error {
-	stamp, err := s.renewStamp()
-	if err == nil {
-		changes := []recordlog.Change{{Key: stampKey, Value: stamp}}
-		for _, source := range s.sources {
-			changes = append(changes, sourceChange(source))
+	var err error
+	for some := range slices.Chunk(slices.Collect(maps.Values(s.sources)), 500) { // a full disk cannot reuse a larger file
+		if err == nil {
+			err = s.commit(some, nil)
 		}
-		err = s.log.Commit(changes)
+	}
+	if err == nil {
+		err = s.storeDistrust(nil, true)
 	}
 	if err != nil {
 		s.mendStampAt = time.Now().Add(time.Minute)
