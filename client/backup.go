@@ -26,6 +26,13 @@ func (c *Client) TokensWithHashes(ctx context.Context) ([]Token, error) {
 	return out.Tokens, err
 }
 
+// RevokedTokens lists those that the archive remembers, with their hashes.
+func (c *Client) RevokedTokens(ctx context.Context) ([]Token, error) {
+	var out Tokens
+	err := c.Call(ctx, http.MethodGet, "/v1/tokens", url.Values{"hashes": {"true"}}, nil, &out)
+	return out.Revoked, err
+}
+
 // RestoreToken adds a token of another archive, whose secret then works here too. One that is known stays as it is.
 func (c *Client) RestoreToken(ctx context.Context, t Token) error {
 	t.Created = 0

@@ -18,6 +18,8 @@ type Token struct {
 // Tokens is the reply to GET /v1/tokens.
 type Tokens struct {
 	Tokens []Token `json:"tokens"`
+	// Revoked has those that the archive remembers, if hashes were asked for.
+	Revoked []Token `json:"revoked,omitempty"`
 }
 
 // Ticket is the reply to GET /v1/ticket.

@@ -48,6 +48,8 @@ func (s *server) listTokens(w http.ResponseWriter, r *http.Request) error {
 		}
 		if !t.Revoked {
 			list.Tokens = append(list.Tokens, described)
+		} else if hashes {
+			list.Revoked = append(list.Revoked, described)
 		}
 	}
 	return writeJSON(w, http.StatusOK, list)

@@ -651,13 +651,13 @@ paths:
     get:
       operationId: listTokens
       summary: The tokens that are not revoked (administrators)
-      parameters: [{name: hashes, in: query, description: "Adds each token's hash, for a backup.", schema: {type: boolean}}]
+      parameters: [{name: hashes, in: query, description: "Adds each token's hash, and the revoked tokens under revoked, for a backup.", schema: {type: boolean}}]
       responses:
         "200":
           description: The tokens, without their secrets.
           content:
             application/json:
-              schema: {type: object, required: [tokens], properties: {tokens: {type: array, items: {$ref: "#/components/schemas/Token"}}}}
+              schema: {type: object, required: [tokens], properties: {tokens: {type: array, items: {$ref: "#/components/schemas/Token"}}, revoked: {type: array, items: {$ref: "#/components/schemas/Token"}}}}
         default: {$ref: "#/components/responses/Error"}
     post:
       operationId: createToken

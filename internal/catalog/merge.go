@@ -311,6 +311,7 @@ func (e *entry) link(at int) error {
 		s := &m.Streams[i]
 		if _, carried := next.Source(s.Metric); !carried {
 			s.Ended = true
+			e.yieldSlot(s, at+1)
 		}
 		later, ok := e.sourceAfter(at, s.Metric)
 		if !ok {
@@ -330,4 +331,22 @@ func (e *entry) link(at int) error {
 		s.Resumes = min(seam, later.Start)
 	}
 	return nil
+}
+
+// yieldSlot ends a source before its metric goes between a stream and a target, in the term with some index. The rest of
+// its last slot is a tail of the later source, as where a period changes.
+func (e *entry) yieldSlot(s *Stream, next int) {
+	answers := func(target, stream *Stream) (ok bool) {
+		if target.Target != nil && stream.Target == nil {
+			_, ok = target.Target.Limits(e.metricName(stream.Metric))
+		}
+		return ok
+	}
+	for i, later := range e.terms[next].Streams {
+		if seam := e.terms[next].Seam(later.Period); (answers(s, &later) || answers(&later, s)) && later.Start <= seam && s.End > max(seam, s.Start) {
+			s.End = max(model.Floor(seam, s.Period), s.Start)
+			m := e.edit(next)
+			m.strand(&m.Streams[i], model.Ceil(s.End, later.Period))
+		}
+	}
 }

@@ -31,7 +31,7 @@ type backupCmd struct {
 	File       string `arg:"" name:"place" help:"A folder or s3://BUCKET/PREFIX, which gets a night: what has changed since the last. A new folder ends with a slash. Or a file to write, or - for standard output."`
 	Overwrite  bool   `help:"Replace the file if it exists, once the new backup is whole."`
 	WithTokens bool   `help:"Include the tokens' hashes, so that their secrets can work after a restore. This needs an admin token."`
-	Repair     bool   `help:"Read all of the last night first, and copy again what is missing or damaged."`
+	Repair     bool   `help:"Read all of the last night first, and copy again what is missing or damaged, or differs from the archive."`
 	s3Flags
 	Connection
 }

@@ -88,9 +88,39 @@ func (c *restoreCmd) Run(ctx context.Context, console *Console) error {
 	if cluster, err := archive.Cluster(ctx); err == nil && slices.ContainsFunc(cluster.Shards, func(s wire.Shard) bool { return s.Stopped }) {
 		fmt.Fprintln(console.Err, "Some shards are stopped, and take no readings until they serve. A restore does not start them: see lacuna status.")
 	}
+	var tokens backup.TokenStates
+	declared := false
+	err = c.restoreAll(ctx, archive, files, console, func(restored backup.Restored) {
+		known := restored.Tokens.Known
+		tokens.Live, tokens.Revoked = append(tokens.Live, known.Live...), append(tokens.Revoked, known.Revoked...)
+		declared = declared || restored.Held.Sources > 0 || len(known.Revoked) > 0
+	})
+	if err != nil && !declared {
+		return err
+	}
+	return errors.Join(err, revokeAgain(ctx, archive, tokens, console.Out))
+}
+
+func revokeAgain(ctx context.Context, archive *client.Client, tokens backup.TokenStates, out io.Writer) error {
+	revocations, err := backup.Revoke(ctx, archive, tokens)
+	for _, name := range revocations.Done {
+		fmt.Fprintf(out, "REVOKED the token %s, as it was before the backup. If you are using it, go on with another.\n", printable(name))
+	}
+	for _, name := range revocations.Refused {
+		fmt.Fprintf(out, "The token %s was revoked before the backup, and WORKS AGAIN, since it is the only admin token that never expires. "+
+			"Create another, and run lacuna token revoke %[1]s.\n", printable(name))
+	}
+	for _, name := range revocations.Unknown {
+		fmt.Fprintf(out, "The admin token %s works here, and the backup does not know it. If you had revoked it, revoke it again.\n", printable(name))
+	}
+	return err
+}
+
+func (c *restoreCmd) restoreAll(ctx context.Context, archive *client.Client, files []backupFile, console *Console, each func(backup.Restored)) error {
 	var expired int64
 	for i, file := range files {
 		restored, err := c.restore(ctx, archive, file, i == 0, console)
+		each(restored)
 		if err != nil && len(files) > 1 {
 			return fmt.Errorf("%s: %w\nAny older backups were not restored", file.name, err)
 		} else if err != nil {
@@ -163,6 +193,9 @@ func (c *restoreCmd) restore(ctx context.Context, archive *client.Client, file b
 	for _, m := range restored.Superseded {
 		fmt.Fprintf(console.Out, "KEPT the archive's declaration of %s from %s on. If the backup's is right, "+
 			"repeat it with lacuna machines change.\n", printable(m.Name), clock(m.From))
+	}
+	for _, name := range restored.Revived {
+		fmt.Fprintf(console.Out, "DECLARED %s again, since the archive may have lost it. If it was retired after the backup, retire it again.\n", printable(name))
 	}
 	if newest {
 		c.writeTokens(console.Out, restored.Tokens)

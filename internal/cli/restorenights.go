@@ -43,11 +43,11 @@ func (c *restoreCmd) lastNights(ctx context.Context, shelf backup.Shelf, all bac
 		return nil, err
 	}
 	needed, err := shelf.Unsurpassed(ctx, all)
-	if err == nil && len(all.Unreadable) > 0 {
-		err = fmt.Errorf("%w, so nobody can tell whether the last night has all that this one had", all.Unreadable[0])
-	}
 	if err != nil {
 		return nil, fmt.Errorf("%w. To restore the last night alone, add --night %s", err, last.Name)
+	}
+	for _, damage := range all.Unreadable {
+		fmt.Fprintf(console.Out, "LEFT OUT an earlier night, which cannot be compared with the last: %v.\n", damage)
 	}
 	var into string
 	if len(needed) > 0 && !c.Check {
@@ -61,21 +61,23 @@ func (c *restoreCmd) lastNights(ctx context.Context, shelf backup.Shelf, all bac
 			nights = append(nights, n.Night)
 			fmt.Fprintf(console.Out, "Night %s is needed too, since the last %s.\n", n.Name, printable(n.Why))
 		} else {
-			fmt.Fprintf(console.Out, "LEFT OUT night %s, which is of another past: the last %s. To restore both, add --night %s --night %[1]s.\n",
+			fmt.Fprintf(console.Out, "LEFT OUT night %s, which may have been given up on purpose: the last %s. To restore both, add --night %s --night %[1]s.\n",
 				n.Name, printable(n.Why), last.Name)
 		}
 	}
 	return nights, nil
 }
 
-// belongsWith tells whether an earlier night is restored with the last, into some archive. A rollback without --trust-disk
-// may have been meant to undo something, so what it has lost returns unasked only to the archive that lost it.
+// belongsWith tells whether an earlier night is restored with the last, into some archive. A rollback without --trust-disk,
+// or a restore of an older night, may have been meant to undo what this one has.
 func belongsWith(night, last backup.Night, into string) bool {
-	own := night.Archives[0]
-	if own == last.Archives[0] {
+	switch own := night.Archives[0]; {
+	case own == last.Archives[0]:
 		return own == into || night.Series != last.Series || night.Series == ""
+	case slices.Contains(last.Archives, own):
+		return night.Began == last.Restored[own] || last.Unvouched && last.Restored[own] == 0
 	}
-	return slices.Contains(last.Archives, own) || slices.Contains(night.Archives, last.Archives[0]) && into != last.Archives[0]
+	return slices.Contains(night.Archives, last.Archives[0]) && into != last.Archives[0]
 }
 
 func (c *restoreCmd) archiveID(ctx context.Context) (string, error) {

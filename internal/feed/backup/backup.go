@@ -60,7 +60,7 @@ func (o Copier) Write(ctx context.Context, c *client.Client, out io.Writer, prog
 	if err != nil {
 		return Totals{}, err
 	}
-	if header.Tokens, err = o.readTokens(ctx, c); err != nil {
+	if err := o.readTokens(ctx, c, &header); err != nil {
 		return Totals{}, err
 	}
 	w := &writer{lister: newLister(c, before), done: func(n int64) { progress(n, header.Sources) }}

@@ -121,10 +121,14 @@ func (r *restorer) declare(ctx context.Context, entries []client.Machine) error 
 	if err := r.endVanished(ctx, machines); err != nil {
 		return err
 	}
-	for _, group := range [][]terms{known, others} {
-		if err := r.declareAll(ctx, group); err != nil {
-			return err
-		}
+	if err := r.declareAll(ctx, known); err != nil {
+		return err
+	}
+	if err := r.followRenames(ctx, known); err != nil {
+		return err
+	}
+	if err := r.declareAll(ctx, others); err != nil {
+		return err
 	}
 	if err := r.step(ctx, wire.Restore{Finished: true}); err != nil {
 		return err
@@ -146,6 +150,8 @@ func (r *restorer) declareAll(ctx context.Context, machines []terms) error {
 func (r *restorer) kept(m terms, homes []string) terms {
 	if len(homes) == 0 {
 		r.endAbsent(m)
+	} else if r.own && m.last().End == nil && r.target.machines[homes[0]].at(sinceOf(m.last())) == nil {
+		return nil // it was given an end, which has expired
 	}
 	first := slices.IndexFunc(m, func(term client.Machine) bool {
 		for _, s := range term.Streams {
@@ -235,6 +241,9 @@ func (r *restorer) entries(m placed) []client.Machine {
 			if r.unheld[sourceName{m.name(), metric, e.Term}] {
 				s.Hold = 0
 			}
+			if r.hasLostInterval(m, e, metric) {
+				s.Interval = s.Period
+			}
 			if undecided && s.History == nil && r.target.machines[m.as].last().Streams[metric].Period != 0 {
 				if s.Waiting == nil {
 					s.Waiting = s.Start
@@ -245,6 +254,24 @@ func (r *restorer) entries(m placed) []client.Machine {
 		}
 	}
 	return entries
+}
+
+// hasLostInterval tells whether the later of two backups lists a stream without the interval of the earlier. That was then
+// shortened to one period, which no listing shows.
+func (r *restorer) hasLostInterval(m placed, term *client.Machine, metric string) bool {
+	known := r.target.machines[m.as].counterpart(term)
+	if r.own || !r.known[m.name()] || known == nil || known.Streams[metric].Period == 0 {
+		return false
+	}
+	var restored int64
+	for _, h := range r.lineage.Histories {
+		restored = max(restored, h.Newest.Began)
+	}
+	earlier, later := known.Streams[metric], term.Streams[metric]
+	if restored > r.header.Began {
+		earlier, later = later, earlier
+	}
+	return restored != r.header.Began && earlier.Interval > earlier.Period && later.Interval == 0
 }
 
 // disagrees tells whether a declaration failed for something in it, so that a part of it may pass.

@@ -7,9 +7,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
-	"maps"
 	"math"
-	"slices"
 
 	"github.com/lacuna-archive/lacuna/client"
 )
@@ -35,24 +33,48 @@ func CheckReplaces(ctx context.Context, earlier io.Reader, later io.ReaderAt) er
 		if next.kind != readingsFrame {
 			continue
 		}
-		left, places := sought{}, map[int64]int{}
-		metric, err := eachSource(next.packed, func(metric string, source *client.SourceReadings) {
-			left.add(source.Machine, source.Runs, s.expiredBefore(metric))
-			for _, place := range frames[sourceName{machine: givenName(source.Machine), metric: metric}] {
-				places[place.offset] = place.size
-			}
-		})
-		for _, offset := range slices.Sorted(maps.Keys(places)) {
-			packed := make([]byte, places[offset])
-			_, readErr := later.ReadAt(packed, offset)
-			_, decodeErr := eachSource(packed, func(_ string, source *client.SourceReadings) { left.find(source.Machine, source.Runs) })
-			err = cmp.Or(err, readErr, decodeErr)
-		}
-		if err := cmp.Or(err, ctx.Err(), s.checkFound(metric, left)); err != nil {
+		if err := cmp.Or(ctx.Err(), s.checkFrame(next.packed, later, frames)); err != nil {
 			return err
 		}
 	}
 	return unlessDamagedFile(err)
+}
+
+// soughtAtOnce is how many readings are gathered before they are looked for.
+const soughtAtOnce = 1 << 22
+
+// checkFrame looks for the readings of a frame in the later file.
+func (s succession) checkFrame(packed []byte, later io.ReaderAt, frames map[sourceName][]framePlace) error {
+	metric, _, stream, err := unpackReadings(packed)
+	if err != nil {
+		return err
+	}
+	left, places, gathered := sought{}, map[framePlace]bool{}, int64(0)
+	search := func() error {
+		for place := range places {
+			packed := make([]byte, place.size)
+			if _, err := later.ReadAt(packed, place.offset); err != nil {
+				return err
+			}
+			if _, err := eachSource(packed, func(_ string, source *client.SourceReadings) { left.find(source.Machine, source.Runs) }); err != nil {
+				return err
+			}
+		}
+		err := s.checkFound(metric, left)
+		left, places, gathered = sought{}, map[framePlace]bool{}, 0
+		return err
+	}
+	_, err = client.DecodeReadings(bytes.NewReader(stream), func(source *client.SourceReadings) error {
+		left.add(source.Machine, source.Runs, s.expiredBefore(metric))
+		for _, place := range frames[sourceName{machine: givenName(source.Machine), metric: metric}] {
+			places[place] = true
+		}
+		if gathered += source.Stored; gathered < soughtAtOnce {
+			return nil
+		}
+		return search()
+	})
+	return cmp.Or(err, search())
 }
 
 // framePlace is where a file has the contents of a frame.
@@ -67,34 +89,35 @@ func indexFile(ctx context.Context, in io.ReaderAt) (*snapshot, map[sourceName][
 	if err != nil {
 		return nil, nil, err
 	}
-	frames := map[sourceName][]framePlace{}
 	machines, next, err := readMachines(file)
+	s, frames := snapshotOf(&file.header, machines), map[sourceName][]framePlace{}
 	for ; err == nil && next.kind != 0; next, err = nextFrame(file) {
 		if next.kind != readingsFrame {
 			continue
 		}
-		_, err := eachSource(next.packed, func(metric string, source *client.SourceReadings) {
+		from, err := eachSource(next.packed, func(metric string, source *client.SourceReadings) {
 			name := sourceName{machine: givenName(source.Machine), metric: metric}
 			frames[name] = append(frames[name], framePlace{file.offset - int64(len(next.packed)), len(next.packed)})
 		})
 		if err := cmp.Or(err, ctx.Err()); err != nil {
 			return nil, nil, err
 		}
+		s.reaches(from)
 	}
-	return snapshotOf(&file.header, machines), frames, err
+	return s, frames, err
 }
 
-// eachSource passes on those of a frame of readings, and returns its metric.
-func eachSource(packed []byte, each func(metric string, source *client.SourceReadings)) (string, error) {
-	metric, _, stream, err := unpackReadings(packed)
+// eachSource passes on those of a frame of readings, and returns the time from which they are whole.
+func eachSource(packed []byte, each func(metric string, source *client.SourceReadings)) (int64, error) {
+	metric, from, stream, err := unpackReadings(packed)
 	if err != nil {
-		return "", err
+		return 0, err
 	}
 	_, err = client.DecodeReadings(bytes.NewReader(stream), func(source *client.SourceReadings) error {
 		each(metric, source)
 		return nil
 	})
-	return metric, err
+	return from, err
 }
 
 // unlessDamagedFile lets a damaged file be replaced, but not one that is out of reach.

@@ -38,6 +38,8 @@ type Header struct {
 	Corrections bool `json:"corrections,omitempty"`
 	// Tokens have their hashes.
 	Tokens []client.Token `json:"tokens,omitempty"`
+	// Revoked has the hashes of revoked tokens, if an administrator has made the backup.
+	Revoked []string `json:"revoked,omitempty"`
 }
 
 // format returns the oldest that can hold the backup, so that nodes which go back during an upgrade can restore it.

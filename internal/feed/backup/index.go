@@ -127,8 +127,27 @@ func (s Shelf) open(ctx context.Context, night Night) (_ *openNight, err error) 
 		o.entries = append(o.entries, *some...)
 	}
 	o.snapshot, o.groups = snapshotOf(&o.contents.Header, o.entries), make([]*group, len(o.contents.Groups))
-	return o, inParallel(ctx, len(o.groups), func(ctx context.Context, i int) (err error) {
+	err = inParallel(ctx, len(o.groups), func(ctx context.Context, i int) (err error) {
 		o.groups[i], err = getJSON[group](ctx, s, o.contents.Groups[i])
 		return err
 	})
+	if err != nil {
+		return nil, err
+	}
+	for _, g := range o.groups {
+		o.snapshot.reaches(g.Horizon)
+	}
+	return o, nil
+}
+
+// indexes returns the names of the night's groups and months.
+func (o *openNight) indexes() map[string]bool {
+	names := map[string]bool{}
+	for i, g := range o.groups {
+		names[o.contents.Groups[i].Name] = true
+		for _, m := range g.Months {
+			names[m.Name] = true
+		}
+	}
+	return names
 }

@@ -118,7 +118,7 @@ func (r *restorer) succeed(ctx context.Context, m, earlier terms) error {
 
 // takeName gives a machine the name of a retired one, since its producer goes by that.
 func (r *restorer) takeName(ctx context.Context, m, retired terms) error {
-	if err := r.moveAside(ctx, retired); disagrees(err) {
+	if err := r.moveAside(ctx, retired, retired.alias()); disagrees(err) {
 		return r.join(ctx, wire.Restore{}, placed{m, m.alias()})
 	} else if err != nil {
 		return err
@@ -126,14 +126,36 @@ func (r *restorer) takeName(ctx context.Context, m, retired terms) error {
 	return r.place(ctx, wire.Restore{}, placed{m, m.name()})
 }
 
+// followRenames gives the machines of an older backup the aliases that they have in this one, where another has their name.
+// The archive renames none that is not retired, since a producer may be writing to it.
+func (r *restorer) followRenames(ctx context.Context, known []terms) error {
+	for _, m := range known {
+		home := r.names[termName{m.name(), m.last().Term}]
+		if home == m.name() || home != givenName(m.name()) || r.listed[home] == nil || r.known[home] {
+			continue
+		}
+		err := r.list(ctx, home)
+		if err == nil {
+			err = r.moveAside(ctx, r.target.machines[home], m.name())
+		}
+		if err == nil {
+			delete(r.taken, home)
+			r.renamed = slices.DeleteFunc(r.renamed, func(was Renamed) bool { return was.From == m.name() || was.To == m.name() })
+		} else if !disagrees(err) {
+			return err
+		}
+	}
+	return nil
+}
+
 // isApart tells whether a machine must not be joined with its namesake, even if their declarations agree.
 func (r *restorer) isApart(m, namesake terms) bool {
 	return r.taken[m.name()] || r.apart[m.name()] || endsBefore(m, namesake)
 }
 
-// moveAside gives a retired machine of the archive its alias.
-func (r *restorer) moveAside(ctx context.Context, m terms) error {
-	from, to := m.name(), m.alias()
+// moveAside gives a retired machine of the archive an alias.
+func (r *restorer) moveAside(ctx context.Context, m terms, to string) error {
+	from := m.name()
 	own := wire.Restore{Identities: map[string][]string{from: {m.identityIn(r.lineage.ID)}}}
 	err := r.step(ctx, own, client.Machine{Name: from, Term: m.last().Term})
 	if err == nil {

@@ -72,7 +72,7 @@ func (o Copier) WriteNight(ctx context.Context, c *client.Client, shelf Shelf, p
 		return Night{}, errors.New("some nodes may still run an earlier lacuna: finish the upgrade, and until then back up to a file")
 	}
 	all := contents{Header: Header{Began: w.night.Began}}
-	if all.Header.Tokens, err = o.readTokens(ctx, c); err != nil {
+	if err := o.readTokens(ctx, c, &all.Header); err != nil {
 		return Night{}, err
 	}
 	defer w.remove(ctx, claimName(w.night.Name))
@@ -83,10 +83,7 @@ func (o Copier) WriteNight(ctx context.Context, c *client.Client, shelf Shelf, p
 		return Night{}, err
 	}
 	w.night.Damaged = slices.Sorted(maps.Keys(w.damaged))
-	if err := w.finish(ctx); err != nil {
-		return Night{}, err
-	}
-	if overtaken, err := w.isOvertaken(ctx); !overtaken {
+	if overtaken, err := w.finish(ctx); !overtaken {
 		return w.night, err
 	}
 	return Copier{Tokens: o.Tokens}.WriteNight(ctx, c, shelf, progress)
@@ -112,8 +109,11 @@ func (w *nightWriter) claim(ctx context.Context, cluster *client.Cluster) error 
 		}
 		var used, continued bool
 		w.base, w.night.Serial = Night{}, 1
-		w.roots, w.reported = nights.roots, map[string]bool{}
+		w.roots, w.reported, w.night.Restored = nights.roots, map[string]bool{}, map[string]int64{}
 		for _, night := range nights.Finished {
+			if slices.Contains(header.Archives, night.header().archive()) {
+				maps.Copy(w.night.Restored, night.Restored)
+			}
 			for _, name := range night.Damaged {
 				w.reported[name] = true
 			}
@@ -125,8 +125,13 @@ func (w *nightWriter) claim(ctx context.Context, cluster *client.Cluster) error 
 			}
 			w.night.Serial = night.Serial + 1
 		}
+		for _, h := range cluster.Lineage.Histories {
+			w.night.Restored[h.Newest.Archive] = h.Newest.Began
+		}
 		if used && !continued {
 			return ErrOtherShelf
+		} else if i := slices.IndexFunc(nights.Unreadable, (*Damage).mayPass); i >= 0 && len(nights.Finished) == 0 && !w.Repair {
+			return fmt.Errorf("%w, and nor can any other night: make it readable, or add --repair to copy everything anew", nights.Unreadable[i])
 		}
 		if err := w.putRoot(ctx, claimName(w.night.Name), w.base); err != nil || w.base.Name == "" {
 			return err
@@ -138,22 +143,25 @@ func (w *nightWriter) claim(ctx context.Context, cluster *client.Cluster) error 
 }
 
 // finish writes the root. If the claim is still there afterwards, no prune has taken the backup for dead.
-func (w *nightWriter) finish(ctx context.Context) error {
+func (w *nightWriter) finish(ctx context.Context) (overtaken bool, _ error) {
 	root, claim := rootName(w.night.Name), claimName(w.night.Name)
 	if _, err := w.shelf.getRoot(ctx, claim); err != nil {
-		return cmp.Or(unlessDamage(err), errTakenForDead)
+		return false, cmp.Or(unlessDamage(err), errTakenForDead)
 	}
 	if err := w.putRoot(ctx, root, w.night); err != nil {
-		return err
+		return false, err
 	}
-	if _, err := w.shelf.getRoot(ctx, claim); !isDamage(err) {
-		return err
-	}
-	if _, err := w.shelf.getRoot(ctx, root); isDamage(err) { // it was finished, and a later night has already taken its place
-		return nil
+	roots, err := w.shelf.listRoots(ctx)
+	switch {
+	case err != nil:
+		return false, err
+	case roots[claim] > 0:
+		return w.isOvertaken(ctx, roots)
+	case roots[root] == 0: // it was finished, and a later night has already taken its place
+		return false, nil
 	}
 	w.remove(ctx, root)
-	return errTakenForDead
+	return false, errTakenForDead
 }
 
 var errTakenForDead = errors.New("a prune has taken this backup for a dead one: back up again")

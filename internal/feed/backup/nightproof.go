@@ -7,9 +7,12 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // Needed is a night that no later one can stand for.
@@ -24,6 +27,8 @@ type prover struct {
 	shelf Shelf
 	// opened has the last few nights.
 	opened []*openNight
+	// sound has the names of the objects that have been verified.
+	sound sync.Map
 }
 
 func (p *prover) open(ctx context.Context, night Night) (*openNight, error) {
@@ -57,17 +62,30 @@ func (p *prover) checkReplaces(ctx context.Context, earlier, later Night) error 
 	if err := p.checkHasAll(ctx, earlier, later); err != nil {
 		return err
 	}
-	shared := p.shelf.survey(func(context.Context, ref) error { return nil })
-	if _, err := shared.Lost(ctx, earlier); err != nil {
+	is, err := p.open(ctx, later)
+	if err != nil {
 		return err
 	}
-	read := p.shelf.Verifier().check
-	lost, err := p.shelf.survey(func(ctx context.Context, r ref) error {
-		if shared.needed[r.Name] {
+	own, news := p.shelf.survey(func(context.Context, ref) error { return nil }), p.shelf.Verifier()
+	if was, err := p.open(ctx, earlier); err == nil {
+		own.passed, news.passed = is.indexes(), was.indexes()
+		if _, err := own.Lost(ctx, earlier); err != nil {
+			return err
+		}
+		maps.Copy(news.passed, own.needed)
+	}
+	read := news.check
+	news.check = func(ctx context.Context, r ref) error {
+		if _, isSound := p.sound.Load(r.Name); isSound {
 			return nil
 		}
-		return read(ctx, r)
-	}).Lost(ctx, later)
+		err := read(ctx, r)
+		if err == nil {
+			p.sound.Store(r.Name, true)
+		}
+		return err
+	}
+	lost, err := news.Lost(ctx, later)
 	if err == nil && len(lost) > 0 {
 		return lost[0]
 	}
@@ -81,11 +99,12 @@ func (p *prover) checkHasAll(ctx context.Context, earlier, later Night) error {
 	if err != nil {
 		return err
 	}
+	c := comparison{shelf: p.shelf, replaced: later.Damaged, unbroken: later.goesOnFrom(&earlier)}
 	was, err := p.open(ctx, earlier)
 	if err != nil {
-		return is.checkCount(err, earlier.Readings, later.Readings, "some readings")
+		return c.checkCount(err, earlier.Readings, later.Readings, "some readings")
 	}
-	c := comparison{succession{was.snapshot, is.snapshot}, p.shelf, is}
+	c.succession = succession{was.snapshot, is.snapshot}
 	if !slices.Equal(was.contents.Machines, is.contents.Machines) {
 		if err := c.checkMachines(); err != nil {
 			return err
@@ -98,7 +117,7 @@ func (p *prover) checkHasAll(ctx context.Context, earlier, later Night) error {
 			holders[name] = append(holders[name], g)
 		}
 	}
-	return inParallel(ctx, len(was.groups), func(ctx context.Context, i int) error {
+	err = inParallel(ctx, len(was.groups), func(ctx context.Context, i int) error {
 		g, others := was.groups[i], map[*group]bool{}
 		for _, source := range g.Sources {
 			for _, other := range holders[sourceName{machine: givenName(source.Machine), metric: g.Metric}] {
@@ -107,17 +126,43 @@ func (p *prover) checkHasAll(ctx context.Context, earlier, later Night) error {
 		}
 		return c.checkGroup(ctx, g, slices.Collect(maps.Keys(others)))
 	})
+	return cmp.Or(err, c.checkReaches(was, is))
 }
 
-// checkCount judges an object of an earlier night that gave an error, by its number of readings and that in this night.
-func (n *Night) checkCount(err error, was, is int64, what string) error {
+// checkReaches returns a [Lack] if a stream's last pause is a tail in the later night.
+func (c comparison) checkReaches(was, is *openNight) error {
+	later := is.reaches()
+	for name, earlier := range was.reaches() {
+		now, listed := later[name]
+		wasReset := slices.ContainsFunc(c.later.machines[name.machine], func(m terms) bool { return len(m.beyond(nil, wire.ResetAway)) > 0 })
+		if listed && !wasReset && min(earlier.From, earlier.To, now.To, was.Began) > max(now.From, c.expiredBefore(name.metric)+model.Day) {
+			return &Lack{fmt.Sprintf("the pause of %s of %s until %s", name.metric, name.machine, spellTime(earlier.From))}
+		}
+	}
+	return nil
+}
+
+// reaches returns, for each metric of each [givenName], the time from the end of its facts to that of its life.
+func (o *openNight) reaches() map[sourceName]model.Span {
+	all, lives := map[sourceName]model.Span{}, livesOf(o.entries)
+	for _, g := range o.groups {
+		for _, source := range g.Sources {
+			name, l := sourceName{machine: givenName(source.Machine), metric: g.Metric}, lives[g.nameOf(&source)]
+			all[name] = model.Span{From: max(all[name].From, l.begin, min(source.Last.From, l.end)), To: max(all[name].To, l.end)}
+		}
+	}
+	return all
+}
+
+// checkCount judges an object of an earlier night that gave an error, by its number of readings and that in the later one.
+func (c comparison) checkCount(err error, was, is int64, what string) error {
 	damage, ok := errors.AsType[*Damage](err)
 	switch {
 	case !ok:
 		return err
-	case damage.mayPass() && !slices.Contains(n.Damaged, damage.Object):
+	case damage.mayPass() && !slices.Contains(c.replaced, damage.Object):
 		return fmt.Errorf("%s: make it readable, or remove it if it is lost for good", damage.Error())
-	case is < was:
+	case is < was && !c.unbroken:
 		return &Lack{what}
 	}
 	return nil
@@ -127,7 +172,9 @@ func (n *Night) checkCount(err error, was, is int64, what string) error {
 type comparison struct {
 	succession
 	shelf Shelf
-	night *openNight
+	// replaced is the later night's [Night.Damaged].
+	replaced []string
+	unbroken bool
 }
 
 // checkGroup looks for a group's readings in some of the later night. It begins with the newest, which are the first to be lost.
@@ -158,7 +205,7 @@ func (c comparison) checkGroup(ctx context.Context, g *group, others []*group) e
 		}
 		own, err := getJSON[month](ctx, c.shelf, m.ref)
 		if err != nil {
-			own, err = new(month), c.night.checkCount(err, m.Readings, readings, "readings of "+g.Metric)
+			own, err = new(month), c.checkCount(err, m.Readings, readings, "readings of "+g.Metric)
 		}
 		for _, d := range slices.Backward(own.daysFrom(from)) {
 			if err == nil && !d.Scrapes && !shared[d.ref] { // a scrape's digest is among the readings
@@ -181,7 +228,7 @@ func (c comparison) checkDay(ctx context.Context, g *group, d dayRef, from int64
 			readings += m.readingsOf(d.Day)
 		}
 		what := fmt.Sprintf("readings of %s of %s", g.Metric, time.UnixMilli(d.Day).UTC().Format(time.DateOnly))
-		return c.night.checkCount(err, own.readingsOf(d.Day), readings, what)
+		return c.checkCount(err, own.readingsOf(d.Day), readings, what)
 	}
 	for other, m := range theirs {
 		for _, their := range m.daysFrom(other.Horizon) {
@@ -195,6 +242,9 @@ func (c comparison) checkDay(ctx context.Context, g *group, d dayRef, from int64
 
 // Unsurpassed returns the nights before the last that have something which no later one has, the newest first.
 func (s Shelf) Unsurpassed(ctx context.Context, all Nights) (needed []Needed, _ error) {
+	if i := slices.IndexFunc(all.Unreadable, func(d *Damage) bool { return d.mayPass() || d.Problem == isMissing }); i >= 0 {
+		return nil, all.Unreadable[i]
+	}
 	p := prover{shelf: s}
 	var later []Night
 	for _, night := range slices.Backward(all.Finished) {

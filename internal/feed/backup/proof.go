@@ -39,6 +39,9 @@ func snapshotOf(header *Header, entries []client.Machine) *snapshot {
 	return s
 }
 
+// reaches notes that the backup has some metric from a time on. Its header leaves out the time that a restore left forgotten.
+func (s *snapshot) reaches(from int64) { s.horizon = min(s.horizon, from) }
+
 var aliasSuffix = regexp.MustCompile(`(@\d{8}T\d{6}Z)+$`)
 
 // givenName undoes [terms.alias].

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io/fs"
 	"maps"
+	"math/rand/v2"
 	"os"
 	"slices"
 	"strings"
@@ -13,6 +14,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/klauspost/compress/zstd"
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/base/waittest"
@@ -101,6 +104,15 @@ func TestABackupStaysUntilALaterOneHasAllOfIt(t *testing.T) {
 		"retraction": func(f *fragile) {
 			f.declare(client.Machine{Name: "n1", Retracted: map[string][]client.Span{"jobs": {{From: f.start, To: f.start + model.Hour}}}})
 		},
+		"limit": func(f *fragile) {
+			f.declare(client.Machine{Name: "n1", Streams: jobsAs(client.Stream{Max: new(client.Float(99))})})
+		},
+		"history": func(f *fragile) {
+			f.declare(client.Machine{Name: "n1", Streams: jobsAs(client.Stream{History: new(f.start - model.Day)})})
+		},
+		"hold": func(f *fragile) {
+			f.declare(client.Machine{Name: "n1", Term: 2, Since: new(f.start + 9*model.Day), Streams: jobsAs(client.Stream{Hold: 9 * client.Hour})})
+		},
 		"void": func(f *fragile) { f.void("n1") },
 	} {
 		t.Run(lost, func(t *testing.T) {
@@ -157,6 +169,38 @@ func TestANightAfterARollbackHasTheArchivesOwnValues(t *testing.T) {
 	}
 }
 
+func TestANightNoticesARollbackThatLeftNoBreak(t *testing.T) {
+	withFragile(t, func(f *fragile) {
+		m := newMemory()
+		f.load("n1", 3, 1)
+		f.night(m)
+		f.copyDisks()
+		f.load("n1", 0, 60)
+		before := f.night(m)
+		f.goBack(false)
+		f.load("n1", 0, 2)
+		cluster, err := f.CurrentCluster(f.Context())
+		check(f, err)
+		before.Break = cluster.Break
+		packer, err := zstd.NewWriter(nil)
+		check(f, errors.Join(err, (&nightWriter{shelf: Shelf{m}, packer: packer}).putRoot(f.Context(), rootName(before.Name), before)))
+		inMemory(f.T).restoreNight(m, f.night(m)).expectState(0, f.state(0))
+	})
+}
+
+func TestANightStaysForItsLastPause(t *testing.T) {
+	withFragile(t, func(f *fragile) {
+		m := newMemory()
+		f.load("n1", 0, 8)
+		f.copyDisks()
+		write(f.T, f.Client, client.Write{Marks: []client.Mark{{Machine: "n1", Metric: "jobs", Seq: 24, Through: f.start + 9*model.Day}}})
+		night := f.night(m)
+		f.goBack(true)
+		f.night(m)
+		f.expectPrune(m, night)
+	})
+}
+
 func TestAVouchProvesNoReadingRestored(t *testing.T) {
 	withFragile(t, func(f *fragile) {
 		m, fresh := newMemory(), inMemory(f.T)
@@ -173,6 +217,21 @@ func TestAVouchProvesNoReadingRestored(t *testing.T) {
 		f.expectPrune(m, night)
 		fresh.restoreNight(m, night).night(m)
 		f.expectPrune(m)
+	})
+}
+
+func TestARestoredArchivesBackupsReplaceTheLostOnes(t *testing.T) {
+	withFragile(t, func(f *fragile) {
+		facts := f.slowHistories(rand.New(rand.NewPCG(5, 6)))
+		f.writeAll(facts[:2*len(facts)/3])
+		for _, days := range []int64{1000, 100} {
+			m := newMemory()
+			f.keepDays(days)
+			fresh := inMemory(f.T).restoreNight(m, f.night(m))
+			fresh.night(m)
+			f.expectPrune(m)
+			check(f, CheckReplaces(f.Context(), bytes.NewReader(backUp(f.T, f.Client)), bytes.NewReader(backUp(f.T, fresh.Client))))
+		}
 	})
 }
 
@@ -306,20 +365,23 @@ func TestARestoreIntoItsOwnArchiveDropsNoTermAndNoVoid(t *testing.T) {
 		f.declare(client.Machine{Name: "n1", Term: 2, Since: new(f.start + model.Day), Site: "troon"})
 		f.load("n1", 1, 5)
 		f.void("n1")
-		file := rewrite(f.T, backUp(f.T, f.Client), func(h *Header) { h.Began = f.start + 2*model.Day }, nil)
+		file := f.backUpAfter(2)
 		f.goBack(true)
 		f.load("n1", 2, 1)
 		f.expectClashes(Options{}, file, Overtaken, "n1")
 		f.told(Options{OneMachine: []string{"n1"}}, file)
-		for _, again := range [][]byte{file, backUp(f.T, f.Client)} {
-			f.restore(again)
+		split := f.backUpAfter(3)
+		for _, s := range []story{f.restore(file, split), inMemory(f.T).restore(split, split, file)} {
+			if a := f.jobsOn(s, 2, "sum"); a.Stored != 24 {
+				f.Errorf("the last day has %d readings", a.Stored)
+			}
 			for day, want := range []struct {
 				site   string
 				sum    float64
 				stored int64
 			}{{"ayr", 23 * 8, 23}, {"troon", 24 * 5, 24}} {
 				from := f.start + int64(day)*model.Day
-				a, err := f.Query(f.Context(), client.Query{Metric: "jobs", Over: "sum", Match: `site="` + want.site + `"`, From: from, To: from + model.Day})
+				a, err := s.Query(f.Context(), client.Query{Metric: "jobs", Over: "sum", Match: `site="` + want.site + `"`, From: from, To: from + model.Day})
 				if check(f, err); a.Stored != want.stored || a.Series[0].Lower[0] > want.sum || a.Series[0].Upper[0] < want.sum {
 					f.Errorf("got %+v, want %+v", a, want)
 				}

@@ -49,6 +49,32 @@ func (u *update) findSpoilt(ctx context.Context, compare bool) (days []model.Spa
 	return model.Union(days, len(days)), nil
 }
 
+// lastCopiedDiffers compares one of the objects that were written last. Snapshots that include the hosts' memory leave no
+// break, and any rollback takes the latest readings first.
+func (u *update) lastCopiedDiffers(ctx context.Context) (bool, error) {
+	months := slices.Clone(u.old.Months)
+	slices.SortStableFunc(months, func(a, b monthRef) int { return strings.Compare(writerOf(a.Name), writerOf(b.Name)) })
+	var last dayRef
+	for _, m := range slices.Backward(months) {
+		if m.Readings == 0 || m.From+monthLength <= u.horizon || writerOf(m.Name) <= writerOf(last.Name) { // its days are no newer
+			continue
+		}
+		if err := u.read(ctx, model.Span{From: m.From, To: m.From + 1}); err != nil {
+			return false, err
+		}
+		for _, d := range u.months[m.From].daysFrom(u.horizon) {
+			if !d.Scrapes && writerOf(d.Name) >= writerOf(last.Name) {
+				last = d
+			}
+		}
+	}
+	if last.Name == "" {
+		return false, nil
+	}
+	differs, err := u.differs(ctx, last)
+	return differs, unlessDamage(err)
+}
+
 // differs tells whether an object has a reading that the archive does not.
 func (u *update) differs(ctx context.Context, d dayRef) (bool, error) {
 	u.turns <- struct{}{}
@@ -101,8 +127,7 @@ func (w *nightWriter) noteDamage(err error) error {
 
 // isOvertaken tells whether a night has been finished meanwhile that knew of other damage. One of the two may then name
 // an object that the other has replaced, and be taken for the last.
-func (w *nightWriter) isOvertaken(ctx context.Context) (bool, error) {
-	roots, err := w.shelf.listRoots(ctx)
+func (w *nightWriter) isOvertaken(ctx context.Context, roots map[string]int64) (bool, error) {
 	for name := range roots {
 		if _, known := w.roots[name]; known || name == rootName(w.night.Name) || !strings.HasSuffix(name, rootSuffix) {
 			continue
@@ -112,5 +137,5 @@ func (w *nightWriter) isOvertaken(ctx context.Context) (bool, error) {
 			return err == nil, err
 		}
 	}
-	return false, err
+	return false, nil
 }

@@ -34,7 +34,9 @@ type Restored struct {
 	Saved, Expired int64
 	Renamed        []Renamed
 	Superseded     []Superseded
-	Tokens         RestoredTokens
+	// Revived has the machines that the backup's own archive lacked, which may have been retired and have expired since.
+	Revived []string
+	Tokens  RestoredTokens
 }
 
 type sourceName struct {
@@ -66,6 +68,7 @@ type restorer struct {
 	lacksMachines bool
 	// vanished has the ends that machines were given for being absent from a later state of their archive.
 	vanished map[string]int64
+	revived  []string
 	// listed has the backup's machines.
 	listed map[string]terms
 	// known has those that are one with a machine of the archive, and apart those that are not with their namesakes.
@@ -154,7 +157,7 @@ func (o Options) newRestorer(c *client.Client, header *Header, done func(sources
 
 // outcome returns that of a restore that has ended, of a backup with some totals.
 func (r *restorer) outcome(ctx context.Context, totals *Totals, err error) (Restored, error) {
-	restored := Restored{Saved: r.saved, Renamed: r.renamed, Superseded: r.superseded, Tokens: r.tokens}
+	restored := Restored{Saved: r.saved, Renamed: r.renamed, Superseded: r.superseded, Revived: r.revived, Tokens: r.tokens}
 	if err != nil {
 		return restored, err
 	}
@@ -386,10 +389,14 @@ func (r *restorer) restorePieces(ctx context.Context, metric string, whole int64
 			outliers = append(outliers, client.Machine{Name: s.Machine, Term: term.Term, Streams: streams})
 		}
 		for _, o := range overruns {
-			if l.hold != 0 {
+			spans := []client.Span{o.Span}
+			if _, later := r.hasLaterState(); later { // whoever took a doubt back there has seen these facts
+				spans = r.stillDoubted(s.Machine, name, o.Span)
+			}
+			if l.hold != 0 && len(spans) > 0 {
 				streams := map[string]client.Stream{metric: {FormerHold: client.Duration(l.hold)}}
 				formerHolds = append(formerHolds, client.Machine{Name: s.Machine, Term: o.term, Streams: streams})
-				doubted.add(s.Machine, metric, o.Span)
+				doubted.add(s.Machine, metric, spans...)
 			}
 		}
 		r.mu.Lock()

@@ -36,6 +36,8 @@ type Night struct {
 	// Series and Break are those of [wire.Cluster], from before its readings were read.
 	Series string `json:"series,omitempty"`
 	Break  int64  `json:"break,omitempty"`
+	// Restored has when the newest backup of each earlier archive began, of those that were restored on the way to this one.
+	Restored map[string]int64 `json:"restored,omitempty"`
 	// Damaged names the objects of earlier nights that it has had to replace, in order.
 	Damaged []string `json:"damaged,omitempty"`
 	// Unvouched says that a restore into the archive may not have been finished.
@@ -58,6 +60,11 @@ func (n *Night) header() *Header {
 // precedesBreak tells whether the archive may have gone back to old disks since the night.
 func (n *Night) precedesBreak(cluster *wire.Cluster) bool {
 	return n.Series != cluster.Series || n.Break != cluster.Break
+}
+
+// goesOnFrom tells whether the night is of an earlier one's archive, which has had no break in between.
+func (n *Night) goesOnFrom(earlier *Night) bool {
+	return n.header().SameArchive(earlier.header()) && n.Break != 0 && n.Break == earlier.Break && n.Series == earlier.Series
 }
 
 // ref is an object as it was written.
@@ -122,16 +129,21 @@ func (r ref) checkSize(size int64) error {
 	return nil
 }
 
+// read returns an object, or its [Damage] if the store has lost it.
+func (s Shelf) read(ctx context.Context, name string) ([]byte, error) {
+	packed, err := s.Get(ctx, name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, &Damage{name, isMissing}
+	} else if unreadable, ok := errors.AsType[*fs.PathError](err); ok {
+		return nil, &Damage{name, fmt.Sprintf("%s (%v)", isUnreadable, unreadable.Err)}
+	}
+	return packed, err
+}
+
 // get returns an object, still packed.
 func (s Shelf) get(ctx context.Context, r ref) ([]byte, error) {
-	packed, err := s.Get(ctx, r.Name)
-	var unreadable *fs.PathError
-	switch {
-	case errors.Is(err, fs.ErrNotExist):
-		return nil, &Damage{r.Name, isMissing}
-	case errors.As(err, &unreadable):
-		return nil, &Damage{r.Name, fmt.Sprintf("%s (%v)", isUnreadable, unreadable.Err)}
-	case err == nil && sumOf(packed) != r.Sum:
+	packed, err := s.read(ctx, r.Name)
+	if err == nil && sumOf(packed) != r.Sum {
 		return nil, cmp.Or[error](r.checkSize(int64(len(packed))), &Damage{r.Name, isDamaged})
 	}
 	return packed, err
@@ -148,10 +160,8 @@ func getJSON[T any](ctx context.Context, s Shelf, r ref) (*T, error) {
 
 // getRoot reads a root or a claim. Those have only the checksum of their packing.
 func (s Shelf) getRoot(ctx context.Context, name string) (night Night, _ error) {
-	packed, err := s.Get(ctx, name)
-	if errors.Is(err, fs.ErrNotExist) {
-		return night, &Damage{name, isMissing}
-	} else if err != nil {
+	packed, err := s.read(ctx, name)
+	if err != nil {
 		return night, err
 	}
 	text, err := unpack(packed)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
@@ -12,15 +13,26 @@ import (
 // ErrNoTokens refuses to restore tokens from a backup without any. Nothing has been changed.
 var ErrNoTokens = errors.New("the backup has no tokens")
 
-func (o Copier) readTokens(ctx context.Context, c *client.Client) ([]client.Token, error) {
-	if !o.Tokens {
-		return nil, nil
+// readTokens reads the revoked ones even without [Copier.Tokens], since old credentials would add their admin token again.
+func (o Copier) readTokens(ctx context.Context, c *client.Client, h *Header) (err error) {
+	if o.Tokens {
+		if h.Tokens, err = c.TokensWithHashes(ctx); err != nil {
+			return fmt.Errorf("reading the tokens, which needs an admin token and upgraded nodes: %w", err)
+		}
 	}
-	tokens, err := c.TokensWithHashes(ctx)
-	if err != nil {
-		return nil, fmt.Errorf("reading the tokens, which needs an admin token and upgraded nodes: %w", err)
+	revoked, err := c.RevokedTokens(ctx)
+	for _, t := range revoked {
+		h.Revoked = append(h.Revoked, t.Hash)
 	}
-	return tokens, nil
+	return unlessTokensAreHidden(err)
+}
+
+// unlessTokensAreHidden passes over the refusals that other roles get, and that nodes without hashes give.
+func unlessTokensAreHidden(err error) error {
+	if client.HasCode(err, client.CodeForbidden) || client.HasCode(err, client.CodeUnauthorized) || client.HasCode(err, client.CodeInvalid) {
+		return nil
+	}
+	return err
 }
 
 // RestoredTokens says what became of a backup's tokens that have not expired.
@@ -28,10 +40,14 @@ type RestoredTokens struct {
 	Held, Saved int
 	// Taken has the names under which the archive has other tokens.
 	Taken []string
+	// Known is what [Revoke] needs.
+	Known TokenStates
 }
 
 func (r *restorer) restoreTokens(ctx context.Context) error {
+	r.tokens.Known.Revoked = r.header.Revoked
 	for _, t := range r.header.Tokens {
+		r.tokens.Known.Live = append(r.tokens.Known.Live, t.Hash)
 		if t.Expires != 0 && t.Expires <= time.Now().Add(time.Minute).UnixMilli() {
 			continue
 		}
@@ -49,4 +65,48 @@ func (r *restorer) restoreTokens(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// TokenStates has the hashes of the tokens that some backups know.
+type TokenStates struct{ Live, Revoked []string }
+
+// Revocations has names of the archive's tokens.
+type Revocations struct {
+	Done []string
+	// Refused were revoked before a backup, but the archive has no other admin token.
+	Refused []string
+	// Unknown are the admin tokens that backups without revocations cannot speak for.
+	Unknown []string
+}
+
+// Revoke repeats the revocations of some backups. It comes after all else, since one may be of the client's own token.
+func Revoke(ctx context.Context, c *client.Client, known TokenStates) (r Revocations, _ error) {
+	tokens, err := c.TokensWithHashes(ctx)
+	if err != nil || len(tokens) == 0 {
+		return r, err
+	}
+	own, err := c.Token(ctx)
+	if err != nil {
+		return r, err
+	}
+	if i := slices.IndexFunc(tokens, func(t client.Token) bool { return t.Name == own.Name }); i >= 0 {
+		tokens[i], tokens[len(tokens)-1] = tokens[len(tokens)-1], tokens[i]
+	}
+	for _, t := range tokens {
+		if len(known.Revoked) == 0 && t.Role == "admin" && !slices.Contains(known.Live, t.Hash) {
+			r.Unknown = append(r.Unknown, t.Name)
+		}
+		if !slices.Contains(known.Revoked, t.Hash) {
+			continue
+		}
+		switch err := c.RevokeToken(ctx, t.Name); {
+		case err == nil:
+			r.Done = append(r.Done, t.Name)
+		case client.HasCode(err, client.CodeConflict):
+			r.Refused = append(r.Refused, t.Name)
+		default:
+			return r, fmt.Errorf("revoking the token %q, as before the backup: %w", t.Name, err)
+		}
+	}
+	return r, nil
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // A merge cuts a term's unaware spans at the end that the archive has for it. The backup's facts go to the term of their
@@ -58,11 +59,14 @@ func (r *restorer) doubtUnchecked(entries []client.Machine) {
 // doubts has unaware spans by the archive's name of a machine, and by metric.
 type doubts map[string]map[string][]client.Span
 
-func (d doubts) add(machine, metric string, span client.Span) {
+func (d doubts) add(machine, metric string, spans ...client.Span) {
+	if len(spans) == 0 {
+		return
+	}
 	if d[machine] == nil {
 		d[machine] = map[string][]client.Span{}
 	}
-	d[machine][metric] = append(d[machine][metric], span)
+	d[machine][metric] = append(d[machine][metric], spans...)
 }
 
 // overrun is the time of a source's facts that the archive has in a later term, whose hold is shorter or new.
@@ -92,9 +96,24 @@ func (r *restorer) noteDoubts(d doubts, source sourceName) {
 	name := r.names[termName{source.machine, source.term}]
 	for _, span := range r.unaware[source] {
 		if span.To = min(span.To, r.reach[source]); span.From < span.To {
-			d.add(name, source.metric, span)
+			d.add(name, source.metric, r.stillDoubted(name, source, span)...)
 		}
 	}
+}
+
+// stillDoubted returns a span less what the archive has taken back since the backup. A doubt that is declared now would
+// be later than that take-back.
+func (r *restorer) stillDoubted(machine string, source sourceName, span client.Span) (left []client.Span) {
+	var trusted []model.Span
+	for _, c := range r.target.machines[machine].beyond(r.listed[source.machine], wire.TakenBack) {
+		if c.Of == wire.Doubted && c.Metric == source.metric {
+			trusted = append(trusted, model.Span{From: c.From, To: c.To})
+		}
+	}
+	for _, part := range model.Subtract([]model.Span{model.Span(span)}, model.Union(trusted, len(trusted))) {
+		left = append(left, client.Span(part))
+	}
+	return left
 }
 
 func (r *restorer) declareDoubts(ctx context.Context, d doubts) error {

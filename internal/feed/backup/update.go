@@ -78,7 +78,13 @@ func (u *update) try(ctx context.Context) (storedGroup, error) {
 			return storedGroup{}, errIncomparable
 		}
 	}
-	spoilt, err := u.findSpoilt(ctx, u.doubted || u.old.renames(outlines))
+	compare := u.doubted || u.old.renames(outlines)
+	if !compare {
+		if compare, err = u.lastCopiedDiffers(ctx); err != nil {
+			return storedGroup{}, err
+		}
+	}
+	spoilt, err := u.findSpoilt(ctx, compare)
 	if err != nil {
 		return storedGroup{}, err
 	}

@@ -19,7 +19,10 @@ var errVanished = errors.New("this archive does not have the machine, as if it h
 // endAbsent ends a machine of the backup that the archive does not have, if that knows of a later state.
 func (r *restorer) endAbsent(m terms) {
 	var end int64
-	if r.own && !r.Merge {
+	doubtful := r.own && !r.Merge && r.mayHaveGoneBack()
+	if doubtful && m.last().End == nil && begins(m[len(m)-1:]) < r.horizon {
+		r.revived = append(r.revived, m.name())
+	} else if r.own && !r.Merge {
 		end = r.horizon
 	}
 	for _, h := range r.lineage.Histories {
@@ -34,6 +37,12 @@ func (r *restorer) endAbsent(m terms) {
 	if last := m.last(); last.End == nil && begins(m[len(m)-1:]) < end {
 		last.End, r.vanished[m.name()] = &end, end
 	}
+}
+
+// mayHaveGoneBack tells whether the archive has had a break since the backup. What it lacks may then be lost, and not expired.
+func (r *restorer) mayHaveGoneBack() bool {
+	last := r.latest.Load().Break
+	return last == 0 || last >= r.header.Began
 }
 
 // outlives tells whether a source has readings, from some time on, that lie beyond the end which its machine was given.

@@ -14,6 +14,8 @@ type Survey struct {
 	shelf Shelf
 	// check looks at an object that names no others.
 	check func(context.Context, ref) error
+	// passed has the objects that are not looked at, nor those that they name.
+	passed map[string]bool
 
 	mu     sync.Mutex
 	needed map[string]bool
@@ -104,7 +106,7 @@ func (s *Survey) once(v visit, look func() ([]*Damage, error)) ([]*Damage, error
 	s.mu.Lock()
 	lost, seen := s.found[v]
 	s.mu.Unlock()
-	if seen {
+	if seen || s.passed[v.name] {
 		return lost, nil
 	}
 	lost, err := look()

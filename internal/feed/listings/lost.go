@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -28,7 +29,7 @@ func Lost(was []wire.Machine, now [][]wire.Machine, known Known) (lost []string)
 		corrections = append(corrections, term.Corrections...)
 	}
 	for i := range was {
-		lost = append(lost, lostOfTerm(&was[i], now, known)...)
+		lost = append(lost, lostOfTerm(&was[i], now, corrections, known)...)
 		for _, c := range was[i].Corrections {
 			if c.To > known.From(c.Metric) && len(now) > 0 && !stands(c, corrections, now, known) {
 				lost = append(lost, fmt.Sprintf("the %s of %s from %s", cmp.Or(kindNames[c.Kind], string(c.Kind)), was[i].Name, spell(c.From)))
@@ -46,9 +47,9 @@ func sinceOf(term *wire.Machine) int64 { return *cmp.Or(term.Since, new(int64)) 
 
 func endOf(ends ...*int64) int64 { return *cmp.Or(cmp.Or(ends...), new(int64(model.Forever))) }
 
-func lostOfTerm(term *wire.Machine, now [][]wire.Machine, known Known) (lost []string) {
+func lostOfTerm(term *wire.Machine, now [][]wire.Machine, corrections []wire.Correction, known Known) (lost []string) {
 	began := max(sinceOf(term), *cmp.Or(term.Start, new(int64)))
-	if began > known.To || endOf(term.End) <= max(began, known.From("")) {
+	if began > known.To && len(now) > 0 || endOf(term.End) <= max(began, known.From("")) {
 		return nil
 	}
 	var then []*wire.Machine
@@ -70,13 +71,43 @@ func lostOfTerm(term *wire.Machine, now [][]wire.Machine, known Known) (lost []s
 		return []string{fmt.Sprintf("the term of %s from %s", term.Name, spell(began))}
 	}
 	for _, metric := range slices.Sorted(maps.Keys(term.Streams)) {
-		has := func(t *wire.Machine) bool { return t.Streams[metric].Period != 0 }
-		if endOf(term.Streams[metric].End, term.End) > known.From(metric) && !slices.ContainsFunc(then, has) {
-			lost = append(lost, fmt.Sprintf("the stream %s of %s", metric, term.Name))
+		s := term.Streams[metric]
+		takenBack := slices.ContainsFunc(corrections, func(c wire.Correction) bool { return c.Of == wire.Figures && c.Metric == metric })
+		lacks := "the stream"
+		for _, t := range then {
+			switch other, has := t.Streams[metric]; {
+			case endOf(other.End, t.End) <= known.From(metric):
+				lacks = ""
+			case has && lacks != "":
+				lacks = lostOfStream(s, other, takenBack, known.From(metric))
+			}
+		}
+		if lacks != "" && endOf(s.End, term.End) > known.From(metric) {
+			lost = append(lost, fmt.Sprintf("%s %s of %s", lacks, metric, term.Name))
 		}
 	}
 	return lost
 }
+
+// lostOfStream names the first thing by which a stream now gives surer answers than it did, or returns "".
+func lostOfStream(was, now wire.Stream, takenBack bool, horizon int64) string {
+	switch origin := min(endOf(now.Waiting), endOf(now.History, now.Start)); {
+	case now.Period != was.Period:
+		return "the period of"
+	case now.Hold != was.Hold && min(now.Hold, was.Hold) > 0:
+		return "the hold of"
+	case origin > max(horizon, endOf(was.History, was.Start)):
+		return "the history of"
+	case takenBack:
+	case limit(now.Min, -1) > limit(was.Min, -1), limit(now.Max, 1) < limit(was.Max, 1):
+		return "the limits of"
+	case was.Interval > 0 && now.Interval > was.Interval:
+		return "the interval of"
+	}
+	return ""
+}
+
+func limit(l *wire.Float, sign int) wire.Float { return *cmp.Or(l, new(wire.Float(math.Inf(sign)))) }
 
 // stands tells whether some corrections say what an earlier one did, or have taken it back.
 func stands(c wire.Correction, corrections []wire.Correction, now [][]wire.Machine, known Known) bool {

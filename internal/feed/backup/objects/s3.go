@@ -89,12 +89,17 @@ func (b *bucket) persist(ctx context.Context, name string, call func() error) er
 	}
 }
 
+// final is an error that ends a call's attempts.
+type final struct{ error }
+
+func (f final) Unwrap() error { return f.error }
+
 // mayPass tells a refusal from a fault. A gateway without a route says 404.
 func mayPass(err error) bool {
 	reply := minio.ToErrorResponse(err)
 	switch reply.StatusCode {
 	case 0:
-		return !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, errListed)
+		return !errors.As(err, new(final))
 	case http.StatusNotFound, http.StatusRequestTimeout, http.StatusTooManyRequests:
 		return true
 	}
@@ -109,30 +114,37 @@ func (b *bucket) Put(ctx context.Context, name string, data []byte) error {
 	})
 }
 
-var errListed = errors.New("the server lists it, but says that it is not found")
-
-// listedAttempts bounds the requests for an object that is listed and not found.
+// listedAttempts bounds the requests for an object that is listed, but is not found or breaks off.
 const listedAttempts = 8
 
-// Get believes that an object is missing only if a listing says so too.
+// Get believes that an object is missing only if a listing says so too. It blames the object only if the server lists it.
 func (b *bucket) Get(ctx context.Context, name string) (data []byte, _ error) {
-	misses := 0
+	misses, listed := 0, false
 	err := b.persist(ctx, name, func() error {
 		body, _, _, err := b.client.GetObject(ctx, b.name, b.prefix+name, minio.GetObjectOptions{})
 		if err == nil {
 			data, err = io.ReadAll(body)
-			return errors.Join(err, body.Close())
-		} else if minio.ToErrorResponse(err).StatusCode != http.StatusNotFound {
-			return err
+			if err = errors.Join(err, body.Close()); err == nil {
+				return nil
+			}
 		}
 		sizes, failure := b.list(ctx, name)
-		if _, listed := sizes[name]; !listed {
-			return cmp.Or(failure, fs.ErrNotExist)
-		} else if misses++; misses == listedAttempts {
-			return errListed
+		_, listed = sizes[name]
+		notFound := minio.ToErrorResponse(err).StatusCode == http.StatusNotFound
+		if listed && (notFound || body != nil) {
+			misses++
+		}
+		switch {
+		case notFound && !listed:
+			return cmp.Or(failure, error(final{fs.ErrNotExist}))
+		case misses == listedAttempts:
+			return final{err}
 		}
 		return err
 	})
+	if err != nil && listed && ctx.Err() == nil {
+		return nil, &fs.PathError{Op: "read", Path: name, Err: errors.Unwrap(err)}
+	}
 	return data, err
 }
 
