@@ -11,9 +11,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/feed/cadence"
 	"github.com/lacuna-archive/lacuna/internal/feed/selection"
 	"github.com/lacuna-archive/lacuna/internal/feed/spool"
-	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/model/scrape"
-	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // A target's scrape is whole once its up is 1, and as many series have come as its sender has counted. Under --whole-after,
@@ -26,8 +24,6 @@ import (
 const (
 	// They wait for mendWithin after their sender has gone on, and for longMemory if it has not.
 	mendWithin = time.Hour
-	// maxUnscraped is the most metrics of an instance that get a target because they belong to no scrape.
-	maxUnscraped = 256
 )
 
 // assembly is one look at a gathering.
@@ -36,8 +32,10 @@ type assembly struct {
 	*gathering
 	// settled says that nothing has come for a while, and expired that it has waited for long enough.
 	settled, expired bool
-	// waits says that some view is not done with.
-	waits bool
+	// waits says that some view is not done with, and isEarly that it only needs a little time.
+	waits, isEarly bool
+	// homeless has a selected series that is given to no target, for each view whose it may be.
+	homeless map[*view]*member
 }
 
 // assembleDue looks at the gatherings that have grown, or whose time has come.
@@ -50,14 +48,16 @@ func (r *request) assembleDue() {
 	slices.SortStableFunc(r.due, func(a, b *gathering) int { return cmp.Compare(a.time, b.time) })
 	for _, g := range r.due {
 		before := *g
+		before.wasUndone = before.wasUndone || g.fresh > 0 // it keeps its samples if the transaction fails, and the books do not
 		r.undo = append(r.undo, func() { *g = before })
 		if g.passed == 0 && g.of.newest > g.time+cadence.Hold(g.interval) {
 			g.passed = r.now
 		}
-		a := &assembly{request: r, gathering: g, settled: r.now-g.arrived >= r.settling()}
+		a := &assembly{request: r, gathering: g}
+		a.settled = a.hasWaited(g.arrived, r.settling())
 		a.expired = a.settled && a.hasExpired()
 		a.assemble()
-		g.wake = r.now + max(1000, (r.now-g.arrived-r.settling())/4)
+		g.wake = r.now + max(1000, one(a.settled && !a.isEarly)*(r.now-g.arrived-r.settling())/4)
 		if a.waits {
 			r.staying = append(r.staying, g)
 		} else {
@@ -66,12 +66,23 @@ func (r *request) assembleDue() {
 	}
 }
 
+// hasWaited tells whether its sender has had some length of time, from a moment on.
+func (a *assembly) hasWaited(from, length int64) bool {
+	return a.now >= a.clock.after(a.of.address, a.time, from, length)
+}
+
 func (a *assembly) hasExpired() bool {
-	patience := time.Minute.Milliseconds()
-	if slices.ContainsFunc(a.reports, func(r reported) bool { return r.metric == selection.Up }) || hasSelected(a.samples) {
-		patience = patienceAt(a.gathering.interval, mendWithin) + a.Series.LongestEndsAfter()
+	patience := patienceAt(a.gathering.interval, mendWithin) + a.Series.LongestEndsAfter()
+	if _, isFull := a.horizons[a.of.address]; a.passed == 0 && !isFull {
+		patience += longMemory.Milliseconds()
 	}
-	return a.evicted || a.passed != 0 && a.now-max(a.passed, a.arrived) > patience || a.now-a.arrived > patience+longMemory.Milliseconds()
+	return a.evicted && !a.isWanted() || a.hasWaited(max(a.passed, a.arrived), patience+1)
+}
+
+// isWanted tells whether it has anything that is stored, or the report of a target that is.
+func (g *gathering) isWanted() bool {
+	return slices.ContainsFunc(g.reports, func(r reported) bool { return r.target != nil }) ||
+		slices.ContainsFunc(g.samples, func(s gathered) bool { return len(s.names)+len(s.sums) > 0 })
 }
 
 func hasSelected(samples []gathered) bool {
@@ -80,34 +91,41 @@ func hasSelected(samples []gathered) bool {
 
 func (a *assembly) assemble() {
 	a.storeReports()
+	a.bringParts()
 	var views []*view
-	for _, r := range a.reports {
-		if !slices.Contains(views, r.view) {
+	for i, r := range a.reports {
+		switch {
+		case r.isLookalike && !r.counted && r.gathers:
+			a.reports[i].counted, a.samples = true, append(a.samples, gathered{member: a.lookalikeOf(r)})
+		case !r.isLookalike && !slices.Contains(views, r.view):
 			views = append(views, r.view)
 		}
 	}
 	mayBeDone := func(v *view) bool {
-		return v.target == nil || slices.Contains(v.closed, a.time) || a.said(v, countName) <= float64(len(a.samples))
+		return !v.gathers || slices.Contains(v.closed, a.time) || a.said(v, countName) <= float64(len(a.samples))
 	}
 	if !a.settled && !slices.ContainsFunc(views, mayBeDone) {
 		a.waits = true
 		return
 	}
 	a.stamp++
-	byView := map[*view][]gathered{}
-	for _, s := range a.withoutRetries() {
-		v := a.attribute(a.of, s.member, a.settled)
-		if len(byView[v]) == 0 && !slices.Contains(views, v) {
-			views = append(views, v)
-		}
-		byView[v] = append(byView[v], s)
-	}
-	a.samples = nil
+	views, byView := a.attribute(views, a.withoutRetries())
+	a.samples, a.hasLooseParts = nil, false
 	for _, v := range views {
 		if !a.conclude(v, byView[v]) {
 			a.samples, a.waits = append(a.samples, byView[v]...), true
 		}
 	}
+}
+
+// lookalikeOf returns the member by which an exporter's series is counted that is stored like a report.
+func (a *assembly) lookalikeOf(r reported) *member {
+	series, _ := scrape.NewSeries(r.metric, slices.Clone(r.own)...) // it has been one
+	if a.of.members[series] == nil {
+		a.of.members[series] = &member{series: series}
+	}
+	a.of.members[series].heard = a.now
+	return a.of.members[series]
 }
 
 // withoutRetries returns one sample of each member. If one has given two values, its value is unknown.
@@ -176,13 +194,16 @@ func (a *assembly) deliver(v *view, rule *Rule, s sample) *delivery {
 
 // conclude does what can be done with the samples of a view, which is nil for those that fit none. It tells whether it is done.
 func (a *assembly) conclude(v *view, samples []gathered) (done bool) {
+	if v != nil && a.isCountedWhole(v, samples) {
+		a.tellSums(v, samples)
+	}
 	switch {
-	case v != nil && v.target == nil:
+	case v != nil && v.target == nil && slices.Contains(v.closed, a.time):
 		a.setAside(v, a.selected(v, samples))
 		return true
 	case v != nil && slices.Contains(v.closed, a.time):
 		return a.concludeLate(v, samples)
-	case v == nil || !v.implied && !slices.ContainsFunc(a.reports, func(r reported) bool { return r.view == v }):
+	case v == nil || !v.implied && !a.hasReportOf(v):
 		return a.concludeStrays(v, samples)
 	}
 	if v.implied {
@@ -191,14 +212,27 @@ func (a *assembly) conclude(v *view, samples []gathered) (done bool) {
 	for _, s := range samples {
 		s.scraped = true
 	}
-	placed, failed := a.place(a.of, v, a.time), a.said(v, selection.Up) == 0
-	lack := a.lackOf(v, samples)
+	failed := a.said(v, selection.Up) == 0
+	if v.target == nil { // until all has come, a series may still show that it is selected
+		done = a.expired || failed || a.isCountedWhole(v, samples) || a.WholeAfter != 0 && a.settled || !v.gathers
+		if done {
+			a.setAside(v, a.selected(v, samples))
+			a.close(v)
+		}
+		return done
+	}
+	placed, lack := a.place(a.of, v, a.time), a.lackOf(v, samples)
 	switch {
 	case lack == nil && placed && a.storeScrape(v, samples):
 		a.noteWhole(v)
 	case a.expired || failed && placed && (a.settled || len(samples) == 0) || v.machine == a.Unnamed && a.settled:
 		a.showHole(v, samples)
 		a.giveUp(v, samples, false)
+	case lack != nil && lack.kind == othersMayBegin:
+		if a.isEarly = true; placed && !a.stuck {
+			a.showHole(v, samples)
+		}
+		return false
 	default:
 		if a.settled && placed && (lack == nil || lack.kind != notYet) && !a.isBystander(v, samples, false) {
 			a.showHole(v, samples)
@@ -206,11 +240,27 @@ func (a *assembly) conclude(v *view, samples []gathered) (done bool) {
 		}
 		return false
 	}
+	a.close(v)
+	return true
+}
+
+// close is the one place where a view's scrape is done with.
+func (a *assembly) close(v *view) {
 	closed := v.closed
+	for _, t := range closed {
+		if distance(t, a.time) <= cadence.Hold(a.gathering.interval) {
+			for _, g := range a.of.openIn(min(t, a.time)+1, max(t, a.time)) {
+				g.between, g.wake = true, 0
+			}
+		}
+	}
 	a.undo = append(a.undo, func() { v.closed = closed })
 	v.closed = append(slices.Clone(closed[max(len(closed)+1-maxClosed, 0):]), a.time)
 	a.of.closedTo, a.changed = max(a.of.closedTo, a.time), append(a.changed, a.of)
-	return true
+}
+
+func (g *gathering) hasReportOf(v *view) bool {
+	return slices.ContainsFunc(g.reports, func(r reported) bool { return r.view == v })
 }
 
 func (a *assembly) isCountedWhole(v *view, samples []gathered) bool {
@@ -227,42 +277,6 @@ func (a *assembly) concludeLate(v *view, samples []gathered) (done bool) {
 		return false
 	}
 	return true
-}
-
-// concludeStrays is conclude for samples at whose time nothing says that their target was scraped.
-func (a *assembly) concludeStrays(v *view, samples []gathered) (done bool) {
-	if a.settled && !a.stuck && hasSelected(samples) && (v != nil && v.wholeAt > a.time || a.expired) {
-		a.stuck = true
-		for _, s := range samples {
-			s.strays = min(s.strays+1, 2)
-			if len(s.names) > 0 && !s.scraped && s.strays == 2 && v != nil && v.isPlaced() { // one up may have been lost
-				a.showUnscraped(v, s.member)
-			}
-		}
-	}
-	if a.expired {
-		a.setAside(v, a.selected(v, samples))
-	}
-	return a.expired
-}
-
-// showUnscraped makes a hole for a series that belongs to no scrape. Those that are stored would show it as certainly absent.
-func (a *assembly) showUnscraped(v *view, m *member) {
-	for _, metric := range m.names {
-		name := selection.ReportName(v.outlet.name, metric)
-		a.warn("unscraped", "a selected series comes between its target's scrapes, as that of a recording rule does, so its metric is unknown: "+
-			"leave it out of --series or relay it with --metric, and end the stream that stands for it",
-			"machine", v.machine, "series", m.series, "stream", name)
-		if a.of.unscraped == nil {
-			a.of.unscraped = map[string]*Rule{}
-		}
-		if a.of.unscraped[metric] == nil && len(a.of.unscraped) < maxUnscraped && wire.CheckName("its name", name) == nil {
-			a.of.unscraped[metric] = targetRule(name, spool.NewTarget(v.labels, []scrape.Rule{{Metric: metric}}))
-		}
-		if rule := a.of.unscraped[metric]; rule != nil {
-			a.deliveryFor(key{v.machine, rule}).noteRan(model.Span{From: max(a.time-2*a.gathering.interval, min(v.first, a.time)), To: a.time + 1})
-		}
-	}
 }
 
 // showHole sees to it that the time of a scrape which is not stored is a hole, also if its target has never had one.

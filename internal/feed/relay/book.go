@@ -63,12 +63,15 @@ type series struct {
 
 // arrival is a series as a request brings it.
 type arrival struct {
-	labels labelSet
+	address string
+	labels  labelSet
 	identity
 	isTarget bool
 	samples  []prompb.Sample
 	// unusable tells that it also gave something other than a number with a usable time.
 	unusable bool
+	// counted tells that the scrapes of a target are whole, by their sender's count.
+	counted bool
 }
 
 type seriesKey struct {
@@ -113,15 +116,15 @@ func (f *feed) enter() (fresh []entry, all []news) {
 		k := seriesKey{a.series, a.replica, a.isTarget}
 		place, known := places[k]
 		if !known {
-			place = f.addSeries(series{isTarget: a.isTarget, identity: a.identity})
+			place = f.addSeries(series{isTarget: a.isTarget, address: a.address, identity: a.identity})
 			places[k] = place
 		}
 		s := &b.series[place]
 		if s.labels == nil {
-			s.labels, s.address, s.identity, s.changed = a.labels, f.sender, a.identity, true
+			s.labels, s.address, s.identity, s.changed = a.labels, a.address, a.identity, true
 			f.origin(s.origin()).addBook(f.key)
 		}
-		s.heard = f.now
+		s.heard, s.excluded = f.now, false
 		if len(a.samples) > 0 && s.history.last() > f.now+futureSlack.Milliseconds() { // a clock has been put right
 			s.history, s.changed = s.history[:s.history.begunBy(f.now+futureSlack.Milliseconds())], true
 			b.newest = min(b.newest, f.now)
@@ -134,6 +137,9 @@ func (f *feed) enter() (fresh []entry, all []news) {
 			}
 			if n.state != ended && !a.isTarget {
 				fresh = append(fresh, entry{s.number, n.time, f.now, given.Value})
+			}
+			if a.counted {
+				fresh = append(fresh, entry{s.number, n.time, f.now, float64(whole)})
 			}
 		}
 		if a.unusable && f.rule.Sum {
@@ -176,7 +182,7 @@ func (f *feed) addSeries(s series) (place int) {
 	if s.number = 1; len(b.series) > 0 {
 		s.number = b.series[len(b.series)-1].number + 1
 	}
-	s.founder, s.changed = f.now-b.opened < f.patience(founding), true
+	s.founder, s.changed = f.now < f.clock.after(s.address, model.Forever, b.opened, f.patience(founding)), true
 	b.series = append(b.series, s)
 	return len(b.series) - 1
 }

@@ -45,7 +45,11 @@ const severalSeries = "several series give %s of %s, which is unknown meanwhile:
 
 // choose takes those of some samples that are of the one series which feeds the source.
 func (f *feed) choose(samples []sample) {
-	if waited := f.now - f.strayArrived; waited > f.patience(succession) && !f.contested || waited > f.patience(longContest) {
+	patience := f.patience(succession)
+	if f.contested {
+		patience = f.patience(longContest)
+	}
+	if len(f.strays) > 0 && f.now > f.clock.after(f.sender, f.strays[0].time, f.strayArrived, patience) {
 		f.drop(&f.strays)
 	}
 	for _, r := range f.reports {

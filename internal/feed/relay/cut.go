@@ -43,7 +43,7 @@ func (j *judge) cutAfter(t, sender int64) *series {
 
 // objectionOfCut is that to a scrape which may have come in part.
 func (j *judge) objectionOfCut(s *addition) *obstacle {
-	if w := j.cutAfter(s.time, s.sender); w != nil && s.verdicts[j.targetOf(w, s.sender)] != whole {
+	if w := j.cutAfter(s.time, s.sender); w != nil && s.verdicts[j.targetOf(w, s.sender, s.time)] != whole {
 		return &obstacle{kind: partMissing, series: w}
 	}
 	return nil

@@ -18,12 +18,16 @@ import (
 const (
 	// maxBody limits a request, packed and unpacked. Senders' requests are a few hundred kB.
 	maxBody = 32 << 20
+	// maxLabels limits those of all its series, written out.
+	maxLabels = 2 * maxBody
 	// maxSeries limits one TimeSeries message, and maxSymbols the names and values of labels in a
 	// request. Both take many times their size to unpack.
 	maxSeries, maxSymbols = 1 << 20, 1 << 20
 	// These fields hold a series in version 1.0, and a symbol and a series in version 2.0.
 	seriesField, symbolField, seriesFieldV2 = 1, 4, 5
 )
+
+var errLongLabels = fmt.Errorf("the labels of the request are over %d MiB when written out: lower max_samples_per_send", maxLabels>>20)
 
 // labelSet is the labels of a series.
 type labelSet []prompb.Label

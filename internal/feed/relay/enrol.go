@@ -12,8 +12,8 @@ import (
 )
 
 // The parts of a sum come apart, so a spool that was lost may have taken some. The next would then take the rest for
-// the whole. So every spool doubts the scrapes that are older than itself. It takes no part before the archive has it on record.
-// If that knows of an earlier spool, it also allows for a sender's clock that is ahead.
+// the whole. So every spool doubts the scrapes that are older than itself, by a sender's clock that may be ahead.
+// It takes no part before the archive has it on record.
 
 // enrolment is a spool's record of that.
 type enrolment struct {
@@ -112,9 +112,6 @@ func (r *request) awaitEnrolment(ctx context.Context) error {
 
 // doubtsUntil returns the time after which no earlier spool can have taken a scrape.
 func (r *Relay) doubtsUntil() int64 {
-	if r.enrolment.first {
-		return r.enrolment.made
-	}
 	return r.enrolment.made + ordinarySkew.Milliseconds()
 }
 
@@ -123,9 +120,22 @@ func (r *Relay) mayBeShared(t int64) bool {
 	return r.enrolment.made != 0 && r.WholeBefore <= t && t < r.doubtsUntil()
 }
 
+// sharedUntil is doubtsUntil for a sender whose first scrape here has some time. Where the archive knows of no earlier
+// spool, --whole-after is believed: all that the sender had begun to deliver elsewhere lies that near to the first.
+func (r *Relay) sharedUntil(first int64) int64 {
+	if r.enrolment.first && r.WholeAfter != 0 {
+		return min(r.doubtsUntil(), max(r.enrolment.made, first+r.settling()+1))
+	}
+	return r.doubtsUntil()
+}
+
 // mayHaveLostParts tells whether an earlier spool may have taken what a series gave at time t, before it begins here.
 func (j *judge) mayHaveLostParts(s *series, t int64) bool {
-	return s.founder && j.mayBeShared(t) && len(s.history) > 0 && s.history[0].first < j.doubtsUntil()+j.interval
+	if !s.founder || !j.mayBeShared(t) || len(s.history) == 0 {
+		return false
+	}
+	until := j.sharedUntil(j.beginning(s.sender))
+	return t < until && s.history[0].first < until+j.interval
 }
 
 // untilAllHaveBegun lasts while a series could still begin that puts a scrape in doubt. The parts of a sum that waits
@@ -134,7 +144,7 @@ func (j *judge) untilAllHaveBegun(s *addition) *obstacle {
 	if !j.mayBeShared(min(s.time, j.doubtsUntil()-1)) || j.now < j.enrolment.made {
 		return nil
 	}
-	return j.until(min(j.doubtsUntil(), j.now) + j.longestWait())
+	return j.until(s, min(j.sharedUntil(j.beginning(s.sender)), j.now), j.longestWait())
 }
 
 // objectionOfLostSpool is that to a scrape from before the spool was made. Another may have taken all of some series,
@@ -144,7 +154,7 @@ func (j *judge) objectionOfLostSpool(s *addition) *obstacle {
 		return nil
 	}
 	for _, p := range s.parts {
-		if s.verdicts[j.targetOf(p.series, s.sender)] != whole {
+		if s.verdicts[j.targetOf(p.series, s.sender, s.time)] != whole {
 			return &obstacle{kind: spoolLost, series: p.series}
 		}
 	}

@@ -68,20 +68,25 @@ func TestMemoFormats(t *testing.T) {
 
 func TestNoteFormats(t *testing.T) {
 	of := name{"n1", "jobs"}
+	bare := note{kind: originNote, name: name{machine: "::1"}, instance: 1, origin: origin{proofs: []uint64{math.MaxUint64}, counted: 2, heard: 3}}
+	var read note
+	if withCounts, err := os.ReadFile("testdata/origin-note-1.golden"); !read.decode(withCounts) || !reflect.DeepEqual(read, bare) {
+		t.Errorf("an origin with counts reads as %+v, %v", read, err)
+	}
 	for sample, want := range map[string]note{
 		"head": {kind: headNote, name: of, head: head{1, 2, 3, 4, `"jobs"`}},
 		"series": {kind: seriesNote, name: of, series: series{
 			number: 1, isTarget: true, address: "::1", labels: labelSet{a, b}, identity: identity{series: 2, replica: -3, instance: 4},
 			history: history{{5, 6, down}, {7, 7, ended}}, founder: true,
 		}},
-		"page": {kind: pageNote, name: of, entries: []entry{{1, 20, 30, 4.5}, {2, 21, 29, math.Inf(1)}}},
-		"origin": {kind: originNote, name: name{machine: "::1"}, instance: 1, origin: origin{
-			proofs: []uint64{math.MaxUint64}, counted: 2, heard: 3,
-			counts: []count{{4, 5, []share{{replica: 6, doubtful: []uint64{7}, n: 8, batches: []int64{11}}}, []claim{{9, 10, -1, true}}}},
-		}},
-		"enrolment": {kind: enrolmentNote, enrolment: enrolment{"id", 1, true, true}},
-		"parcel":    {kind: parcelNote, gathered: gatheredNote{key: instanceKey{address: "::1"}, number: 1, time: 2, interval: 3, packet: packet{protoV2, "body"}}},
-		"gathering": {kind: gatheringNote, gathered: gatheredNote{key: instanceKey{"::1", "node", "n1:9100", "n1"}, number: 1, time: 2}},
+		"page":        {kind: pageNote, name: of, entries: []entry{{1, 20, 30, 4.5}, {2, 21, 29, math.Inf(1)}}},
+		"bare-origin": bare,
+		"summing":     {kind: summingNote, summing: []summing{{[]string{`"jobs"`, "instance"}, 1}}},
+		"clock":       {kind: clockNote, stops: []stop{{1, 2, 3}, {4, 5, 0}}},
+		"overridden":  {kind: overriddenNote, overridden: []jobLabel{{"node", "n1:9100", "cluster"}}},
+		"enrolment":   {kind: enrolmentNote, enrolment: enrolment{"id", 1, true, true}},
+		"parcel":      {kind: parcelNote, gathered: gatheredNote{key: instanceKey{address: "::1"}, number: 1, time: 2, interval: 3, packet: packet{protoV2, "body"}}},
+		"gathering":   {kind: gatheringNote, gathered: gatheredNote{key: instanceKey{"::1", "node", "n1:9100", "n1"}, number: 1, time: 2}},
 		"instance": {kind: instanceNote, gathered: gatheredNote{time: 1, views: []view{
 			{own: []scrape.Label{{Name: "rack", Value: "7"}}, implied: true, first: 2, last: 3, closed: []int64{4, 3}, gathers: true},
 		}}},

@@ -116,3 +116,6 @@ func (s *formerSum) standIns() (all []standIn) {
 	}
 	return all
 }
+
+// isFormer tells whether an entry is from [feed.enterFormer], so that its value is not its series' own.
+func (b *book) isFormer(e entry) bool { return e.time <= b.uncounted && e.arrived < b.opened }

@@ -5,21 +5,32 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
 	"github.com/prometheus/prometheus/prompb"
+	"github.com/zeebo/xxh3"
 
 	"github.com/lacuna-archive/lacuna/internal/feed/selection"
 	"github.com/lacuna-archive/lacuna/model/scrape"
 )
 
 // A sender spreads a scrape over its requests. The relay gathers the samples by exporter and time (this file), gives
-// each to the target whose up it fits (views.go), and stores the scrapes that are whole (assemble.go). Meanwhile the
+// each to the target whose up it fits (attribute.go), and stores the scrapes that are whole (assemble.go). Meanwhile the
 // requests themselves are durable (parcels.go). See journal/gathering-scrapes.md.
 
 // instanceKey names an exporter, as the senders at one address have it. Only one without an instance has a machine.
 type instanceKey struct{ address, job, instance, machine string }
+
+// exporterOf returns the key of a series' exporter.
+func (r *Relay) exporterOf(address string, series labelSet) instanceKey {
+	k := instanceKey{address, series.get("job"), series.get("instance"), ""}
+	if k.instance == "" {
+		k.machine = series.get(r.MachineLabel)
+	}
+	return k
+}
 
 func (k instanceKey) labels() map[string]string {
 	return map[string]string{"job": k.job, "instance": k.instance}
@@ -40,6 +51,8 @@ type instance struct {
 	open []*gathering
 	// newest is the time of its latest sample, and closedTo that of the latest scrape which is done with.
 	newest, closedTo int64
+	// size is how many samples its latest whole scrape had.
+	size int
 	// born and heard are when it first and last came, by the relay's clock.
 	born, heard int64
 	// unscraped has a rule for each metric whose samples belong to no scrape.
@@ -53,8 +66,10 @@ type member struct {
 	series scrape.Series
 	// names are the metrics as which it is stored. It has none if it is not selected.
 	names []string
-	// view is its target, as of a generation of the instance.
-	view       *view
+	// sums are those in which it has a part.
+	sums []key
+	// fit is the view whose labels it has, as of a generation of the instance. view is that of its latest whole scrape.
+	fit, view  *view
 	generation int32
 	// heard is when it last came, by the relay's clock.
 	heard int64
@@ -65,9 +80,8 @@ type member struct {
 	stamp int64
 	// layout is the one that it was last put in.
 	layout *layout
-	// scraped says that it has come with an up, and strays counts the times that it has come without.
-	scraped bool
-	strays  uint8
+	// scraped says that it has come with an up, and resumed that it may have, before a restart.
+	scraped, resumed bool
 }
 
 // gathering is what has come of an instance for one time, and is not done with.
@@ -78,10 +92,19 @@ type gathering struct {
 	reports        []reported
 	// By the relay's clock: when it began, when it last grew, when its sender was seen to have gone on, and when to look again.
 	opened, arrived, passed, wake int64
-	// stuck says that it has had its time, and is not whole. evicted says that it is to make room.
+	// stuck says that it has had its time, and is not whole. evicted says that it is spare, and is to make room.
 	stuck, evicted, closed bool
-	// parcels are the requests that brought it.
-	parcels []*parcel
+	// between says that its time lies between two consecutive scrapes.
+	between bool
+	// The sums may lack parts of one that isResumed after a restart, or that wasUndone by a failed transaction.
+	isResumed, wasUndone bool
+	// hasLooseParts says that it has some of no known target.
+	hasLooseParts bool
+	// told has the views of which the sums know that their scrapes are whole.
+	told []*view
+	// parcels are the requests that brought it. fresh is how many samples it has had since the last.
+	parcels []share
+	fresh   int
 }
 
 type gathered struct {
@@ -96,7 +119,8 @@ type reported struct {
 	*view
 	metric string
 	value  float64
-	stored bool
+	// counted says that it has been added to the samples.
+	stored, counted bool
 }
 
 // incoming is a series of a request.
@@ -111,34 +135,35 @@ type incoming struct {
 	relayed bool
 }
 
-// interest is what the selectors may want of an instance.
-type interest struct{ inReports, inSeries bool }
+// interest is what the selectors and the sums may want of an instance.
+type interest struct{ inReports, inSeries, inSums bool }
 
+func (r *Relay) interestOf(k instanceKey) interest {
+	if exporter := k.labelsOf("", nil); k.instance != "" && slices.ContainsFunc(r.sums, func(rule *Rule) bool { return r.mayFeed(rule, exporter) }) {
+		return interest{true, true, true}
+	}
+	set := r.selectorsOf(k).For(k.labels())
+	return interest{inReports: len(set) > 0, inSeries: slices.ContainsFunc(set, func(s *selection.Selector) bool { return !selection.IsReport(s.Rule.Metric) })}
+}
+
+// interestIn is interestOf, worked out once in a request.
 func (r *request) interestIn(k instanceKey) interest {
 	in, known := r.interests[k]
-	if known {
-		return in
+	if !known {
+		in = r.interestOf(k)
+		if r.interests[k] = in; r.scraped[[2]string{k.job, k.instance}] {
+			r.warn("scraped", "a sender's series are ignored, since the relay scrapes that exporter itself", "job", k.job, "instance", k.instance)
+		}
 	}
-	if set := r.Series.For(k.labels()); len(set) > 0 {
-		in = interest{true, slices.ContainsFunc(set, func(s *selection.Selector) bool { return !selection.IsReport(s.Rule.Metric) })}
-	}
-	if r.scraped[[2]string{k.job, k.instance}] {
-		in = interest{}
-		r.warn("scraped", "a sender's series are ignored, since the relay scrapes that exporter itself", "job", k.job, "instance", k.instance)
-	}
-	r.interests[k] = in
 	return in
 }
 
 // bring takes note of a series, if its target may have any that is selected.
 func (r *request) bring(name string, s *sent, relayed bool) {
-	if len(r.Series) == 0 || len(s.samples)+len(s.histograms) == 0 {
+	if len(r.Series)+len(r.sums) == 0 || len(s.samples)+len(s.histograms) == 0 {
 		return
 	}
-	in := incoming{key: instanceKey{r.sender, s.labels.get("job"), s.labels.get("instance"), ""}, histograms: len(s.histograms), relayed: relayed}
-	if in.key.instance == "" {
-		in.key.machine = s.labels.get(r.MachineLabel)
-	}
+	in := incoming{key: r.exporterOf(r.sender, s.labels), histograms: len(s.histograms), relayed: relayed}
 	if wanted := r.interestIn(in.key); !wanted.inSeries && (!wanted.inReports || !selection.IsReport(name)) {
 		return
 	}
@@ -155,12 +180,31 @@ func (r *request) bring(name string, s *sent, relayed bool) {
 		}
 		in.series, _ = scrape.NewSeries(strings.ToValidUTF8(name, "?"), own...) // it has its fault
 	}
+	if len(in.series) > longSeries && r.rulesByName[name] == nil && !selection.IsReport(name) && !r.Series.Selects(in.series, in.key.labels()) {
+		in.series = shortened(in.series)
+	}
 	in.samples = slices.Concat(s.samples, s.histograms)
 	if r.incoming == nil {
 		r.incoming = make([]incoming, 0, min(len(r.packet.body)/8, usualRequest))
 	}
 	r.incoming = append(r.incoming, in)
 }
+
+// longSeries is the size beyond which a series that is only counted is not kept whole.
+const longSeries = 2048
+
+// shortened returns a series that stands for a long one: it has the short labels of that, and a hash.
+func shortened(long scrape.Series) scrape.Series {
+	own := labelsOf(long)
+	slices.SortStableFunc(own, func(a, b scrape.Label) int { return cmp.Compare(len(a.Name)+len(a.Value), len(b.Name)+len(b.Value)) })
+	size := 0
+	own = slices.DeleteFunc(own, func(l scrape.Label) bool { size += len(l.Name) + len(l.Value); return size > longSeries })
+	short, _ := scrape.NewSeries(shortenedPrefix+strconv.FormatUint(xxh3.HashString(string(long)), 16), own...) // they are text, and few
+	return short
+}
+
+// shortenedPrefix begins the name of such a series, which no selector takes.
+const shortenedPrefix = "__shortened_"
 
 // gather adds the request's series to their gatherings. To do so again changes nothing, so it need not be undone if the
 // transaction fails.
@@ -188,10 +232,21 @@ func (r *Relay) instance(k instanceKey, now int64) *instance {
 	return r.instances[k]
 }
 
+// selectorsOf returns none for an exporter that the relay scrapes itself.
+func (r *Relay) selectorsOf(of instanceKey) selection.Set {
+	if r.scraped[[2]string{of.job, of.instance}] {
+		return nil
+	}
+	return r.Series
+}
+
 func (r *Relay) member(of *instance, series scrape.Series) *member {
 	m := of.members[series]
 	if m == nil {
-		m = &member{series: series, names: r.Series.Names(series, of.labels())}
+		m = &member{series: series, sums: r.sumsWith(of, series)}
+		if !strings.HasPrefix(string(series), shortenedPrefix) {
+			m.names = r.selectorsOf(of.instanceKey).Names(series, of.labels())
+		}
 		of.members[series] = m
 	}
 	return m
@@ -208,6 +263,10 @@ func (r *request) gatherReports(of *instance, in *incoming) {
 		if g := r.gathering(of, given.Timestamp); g != nil {
 			v := r.viewOf(of, labelsOf(in.series), false)
 			v.saw(given.Timestamp, r.interval)
+			of.noteReport(v, in.series.Metric())
+			if in.series.Metric() == countName {
+				r.noteCounted(of, v, given.Timestamp)
+			}
 			g.reports = append(g.reports, reported{view: v, metric: in.series.Metric(), value: given.Value})
 			r.countGathered(in, r.reportOf(v, in.series.Metric()).target != nil, math.IsNaN(given.Value))
 		}
@@ -263,7 +322,7 @@ func (r *request) countGathered(in *incoming, selected, rejected bool) {
 
 // gathering returns the one that takes a sample. It returns nil if the request is being replayed, and that is done with.
 func (r *request) gathering(of *instance, t int64) *gathering {
-	at, found := slices.BinarySearchFunc(of.open, t, func(g *gathering, t int64) int { return cmp.Compare(g.time, t) })
+	at, found := of.find(t)
 	if !found {
 		if r.wasOpen != nil && !r.wasOpen(of.instanceKey, t) {
 			return nil
@@ -274,8 +333,20 @@ func (r *request) gathering(of *instance, t int64) *gathering {
 	if n := len(r.due); n == 0 || r.due[n-1] != g {
 		r.due = append(r.due, g)
 	}
-	g.arrived, g.interval, of.newest = r.now, r.interval, max(of.newest, t)
+	g.arrived, g.interval, g.fresh, of.newest = r.now, r.interval, g.fresh+1, max(of.newest, t)
 	return g
+}
+
+// find returns the place of time t among the open gatherings.
+func (of *instance) find(t int64) (at int, found bool) {
+	return slices.BinarySearchFunc(of.open, t, func(g *gathering, t int64) int { return cmp.Compare(g.time, t) })
+}
+
+// openIn returns the open gatherings from one time up to another.
+func (of *instance) openIn(from, to int64) []*gathering {
+	first, _ := of.find(from)
+	end, _ := of.find(to)
+	return of.open[first:end]
 }
 
 const (
@@ -302,7 +373,7 @@ func (r *Relay) dueGatherings(now int64) (requests []*request) {
 			r.sweep(of, now)
 		}
 	}
-	r.evict(all)
+	r.measureRoom(all, now)
 	byInterval := map[int64][]*gathering{}
 	r.stuckSamples = 0
 	for _, g := range all {
@@ -322,16 +393,24 @@ func (r *Relay) dueGatherings(now int64) (requests []*request) {
 // sweep forgets what has long been silent, of an instance or the instance itself.
 func (r *Relay) sweep(of *instance, now int64) {
 	patience := patienceAt(int64(r.Interval), keepMember)
-	before := now - patience
+	before, doneTo := now-patience, of.newest
 	for _, g := range of.open {
-		before = min(before, g.opened)
+		before, doneTo = min(before, g.opened), min(doneTo, g.time)
 	}
-	maps.DeleteFunc(of.members, func(_ scrape.Series, m *member) bool { return m.heard < before && !m.history.goesOn() })
+	var forgotten []*view
 	of.views = slices.DeleteFunc(of.views, func(v *view) bool {
 		// It shows that its successor is none other, for as long as a twin still has its labels.
-		gone := v.last != 0 && v.last < min(of.newest-patience, before) && (!v.isPlaced() || v.outlet.last < of.newest-patience)
-		of.generation += int32(one(gone))
+		gone := v.last != 0 && v.last < min(doneTo, now)-patience && (!v.isPlaced() || v.outlet.last < doneTo-patience)
+		if gone {
+			forgotten, of.generation = append(forgotten, v), of.generation+1
+		}
 		return gone
+	})
+	maps.DeleteFunc(of.members, func(_ scrape.Series, m *member) bool {
+		if slices.Contains(forgotten, cmp.Or(m.view, m.fit)) { // it has ended with its target
+			m.view, m.history = nil, nil
+		}
+		return m.heard < before && !m.history.goesOn()
 	})
 	if len(of.open) == 0 && of.heard < now-max(one(len(of.members) > 0)*keepIdle.Milliseconds(), patienceAt(int64(r.Interval), longMemory)) {
 		delete(r.instances, of.instanceKey)

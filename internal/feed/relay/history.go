@@ -89,3 +89,8 @@ func (h history) with(t int64, s state, reach, step int64) (_ history, isNews bo
 	}
 	return joined, true
 }
+
+// overlaps tells whether it has a sample from the time on at which another history begins.
+func (h history) overlaps(other history) bool {
+	return slices.ContainsFunc(h, func(r run) bool { return r.state == present && r.last >= other[0].first })
+}

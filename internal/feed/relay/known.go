@@ -42,7 +42,7 @@ func (of *instance) record(m *member, g *gathering, s state) {
 func (a *assembly) absent(v *view) iter.Seq[*member] {
 	return func(yield func(*member) bool) {
 		for _, m := range a.of.members {
-			if m.stamp != a.stamp && len(m.history) > 0 && a.attribute(a.of, m, a.settled) == v && !yield(m) {
+			if m.stamp != a.stamp && len(m.history) > 0 && a.mayBeOf(m, v) && !yield(m) {
 				return
 			}
 		}
@@ -65,17 +65,24 @@ func (a *assembly) lackOf(v *view, samples []gathered) *lack {
 		return &lack{kind: countShort}
 	case a.WholeAfter == 0:
 		return &lack{kind: countLacking}
-	case a.mayBeShared(a.time) && a.enrolment.answered:
+	case a.mayBeShared(a.time) && a.enrolment.answered && (!a.enrolment.first || a.time < a.enrolment.made):
 		return &lack{kind: spoolLost}
 	case a.time-v.first <= a.settling() && a.WholeBefore <= a.time && a.time < a.reselectedUntil():
 		return &lack{kind: reselected}
-	case a.mayBeShared(a.time), opening && a.of.newest < a.time+interval*9/10 && a.now < a.arrived+a.settling()+interval:
+	case a.mayBeShared(a.time) && !a.enrolment.answered,
+		a.mayBeShared(min(a.time, a.doubtsUntil()-1)) && a.now >= a.enrolment.made && !a.hasWaited(a.sharedUntil(v.first), a.settling()+interval):
+		return &lack{kind: othersMayBegin}
+	case opening && a.of.newest < a.time+interval*9/10 && !a.hasWaited(a.arrived, a.settling()+interval):
 		return &lack{}
+	case a.homeless[v] != nil:
+		return &lack{unattributed, a.homeless[v]}
 	}
 	for m := range a.absent(v) {
 		at, next := m.history.around(a.time)
 		switch {
 		case next != nil && next.state == ended && next.first <= a.time+markerSlack(interval):
+		case at == nil && a.mayBeShared(a.time) && a.time < a.sharedUntil(v.first) && next.first < a.sharedUntil(v.first)+interval:
+			return &lack{spoolLost, m}
 		case at == nil || at.state == ended:
 			if opening && next != nil && next.state == present && next.first-a.time < interval*9/10 {
 				return &lack{ownTimes, m}
@@ -87,6 +94,8 @@ func (a *assembly) lackOf(v *view, samples []gathered) *lack {
 				return &lack{partMissing, m}
 			}
 			return &lack{seriesSilent, m}
+		case next == nil && !a.hasWaited(m.heard, a.settling()): // a series that is only behind, in a backlog, is heard all the time
+			return &lack{}
 		}
 	}
 	return a.lackElsewhere(v)

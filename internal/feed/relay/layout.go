@@ -19,6 +19,10 @@ type layout struct {
 
 // storeScrape delivers a whole scrape, and tells whether it could.
 func (a *assembly) storeScrape(v *view, samples []gathered) bool {
+	for _, s := range samples {
+		s.view = v
+	}
+	a.of.size = len(samples)
 	if a.isBystander(v, samples, true) {
 		v.wholeAt = max(v.wholeAt, a.time)
 		return true

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math"
 	"math/bits"
@@ -193,3 +194,6 @@ func codeList[T any](c *coder, list *[]T, code func(*T)) {
 		code(&(*list)[i])
 	}
 }
+
+// wasScraped tells whether a source's latest readings are the relay's own scrapes, whose agent keeps its memo in JSON.
+func wasScraped(source *spool.Source) bool { return bytes.HasPrefix(source.Memo, []byte("{")) }

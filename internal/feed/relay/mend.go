@@ -53,6 +53,9 @@ func (j *judge) reason(o *obstacle) (why, mend string) {
 		proved, all := j.replicaNames(o.series, o.other)
 		return "series differ in a label that their up does not have. If it is the exporter's, give --replica-label " +
 			cmp.Or(proved, "none") + ". If it tells twin senders apart, say so", "--replica-label " + all
+	case reselected:
+		return "a scrape came as its sum was added or widened, so part of it may have been ignored. If the sender was stopped then, say so",
+			wholeBefore(j.summedSince(j.rule) + ordinarySkew.Milliseconds())
 	case upgraded:
 		return "these scrapes came around the relay's upgrade, and the earlier relay did not count their samples. " +
 			"If the sender lost none then, say so", wholeBefore(j.lastUncounted() + 1)
@@ -74,6 +77,8 @@ func (r *Relay) reasonFor(kind obstacleKind) (why, mend string) {
 	case spoolLost:
 		return "these scrapes began before this spool was made, copied or damaged, so a spool that is lost may have taken some of their parts. " +
 			"If none did, say so", wholeBefore(r.doubtsUntil())
+	case unattributed:
+		return "a selected series may be of several targets that share a job and an instance. Keep the labels of their up on their series", ""
 	}
 	return "a series lacks its sample of a scrape", ""
 }
@@ -107,7 +112,7 @@ func (j *judge) withoutIdleTargets(first *series) *Rule {
 		// An earlier release kept no labels, and a job that gives the metric anywhere must stay.
 		unknown := slices.ContainsFunc(parts, func(s *series) bool { return s.labels == nil && s.instance == target.instance })
 		m := distinction(target, parts, !j.request.targets.hasGiven(target.labels.get("job"), j.rule))
-		if wasDown && !unknown && m != nil && narrower.mayMatch(target.labels) {
+		if wasDown && !unknown && m != nil && j.mayFeed(&narrower, target.labels) {
 			narrower.Matchers = append(slices.Clip(narrower.Matchers), m)
 		} else if target == first && len(narrower.Matchers) == len(j.rule.Matchers) {
 			return nil

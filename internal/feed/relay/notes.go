@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -17,8 +18,7 @@ import (
 type origin struct {
 	// proofs has the replica labels that have come with its up.
 	proofs []uint64
-	// counts are by time, and counted is the latest time for which a sender has given one.
-	counts  []count
+	// counted is the latest time for which a sender has given a count.
 	counted int64
 	// heard is when it last came, by the relay's clock, to within a day.
 	heard int64
@@ -52,7 +52,7 @@ func (r *request) origin(k originKey) *origin {
 	o := r.newOrigins[k]
 	if o == nil {
 		o = new(*cmp.Or(r.origins[k], &origin{}))
-		o.counts, r.newOrigins[k] = slices.Clone(o.counts), o
+		r.newOrigins[k] = o
 	}
 	if distance(r.now, o.heard) > (24 * time.Hour).Milliseconds() {
 		o.heard, o.changed = r.now, true
@@ -81,6 +81,7 @@ func (r *request) dropBook(k key) {
 
 // forgetIdle removes the books and origins that have long been idle.
 func (r *request) forgetIdle() {
+	maps.DeleteFunc(r.clock.callers, func(_ string, c *caller) bool { return c.last < r.now-mendWithin.Milliseconds() })
 	before := r.now - keepIdle.Milliseconds()
 	for k, b := range r.books {
 		if len(b.pages) == 0 && max(b.newest, b.opened) < before {
@@ -145,12 +146,24 @@ func (r *request) keepCopies() {
 // loadNotes reads the spool's notes. All that waits is judged again, since the flags may be others.
 func (r *Relay) loadNotes(hasSources bool) error {
 	now, books, gathered := r.Now().UnixMilli(), map[name]*book{}, stored{}
+	var stops []stop
+	var summed *note
 	err := r.Spool.EachNote(func(stored []byte) error {
 		var n note
 		if !n.decode(stored) {
 			return errors.New("the spool has a note that this release cannot read: run the release that wrote it")
 		}
-		if n.kind >= parcelNote {
+		switch {
+		case n.kind == clockNote:
+			stops = n.stops
+			return nil
+		case n.kind == summingNote:
+			summed = &n
+			return nil
+		case n.kind == overriddenNote:
+			r.addOverridden(n.overridden)
+			return nil
+		case n.kind >= parcelNote:
 			gathered.add(&n)
 			return nil
 		}
@@ -184,8 +197,21 @@ func (r *Relay) loadNotes(hasSources bool) error {
 		r.resumeBook(key{name.machine, rule}, b, now)
 	}
 	r.waitingSamples.Set(float64(r.load.samples))
-	r.resumeSelectors(gathered[selectorsNote], now, hasSources || len(gathered) > 0 || r.enrolment.id != "")
-	return r.resumeGatherings(gathered, now)
+	used := hasSources || len(gathered) > 0 || r.enrolment.id != ""
+	r.resumeSelectors(gathered[selectorsNote], now, used)
+	if summed == nil {
+		summed = &note{summing: r.summingOf(books)}
+	}
+	sumsChanged := r.resumeSums(summed.summing, now*one(used))
+	err = r.resumeGatherings(gathered, now)
+	if used {
+		r.clock.resume(stops, r.Now().UnixMilli())
+	}
+	if err == nil && (sumsChanged || summed.kind == 0 && len(r.sums) > 0) {
+		r.selectorsChanged = true
+		_ = (&request{Relay: r}).store() // a spool that is full stores it with the next transaction
+	}
+	return err
 }
 
 func (r *Relay) resumeBook(k key, b *book, now int64) {
@@ -199,7 +225,7 @@ func (r *Relay) resumeBook(k key, b *book, now int64) {
 		}
 		s.identity = r.identifyAt(s.address, s.labels)
 		if s.isTarget {
-			s.excluded = !k.rule.Sum || !k.rule.mayMatch(s.labels)
+			s.excluded = !k.rule.Sum || !r.mayFeed(k.rule, s.labels)
 		} else if s.excluded = s.labels.get(nameLabel) != k.rule.Name || !k.rule.matches(s.labels); !s.excluded {
 			r.targets.resume(k, s.instance)
 		}
@@ -234,6 +260,10 @@ const (
 	instanceNote
 	knownNote
 	selectorsNote
+	// See resum.go, clock.go and attribute.go for these.
+	summingNote
+	clockNote
+	overriddenNote
 )
 
 // name names a source in the spool.
@@ -249,14 +279,17 @@ func noteID(kind noteKind, of name, number int64) uint64 {
 type note struct {
 	kind noteKind
 	// name is that of its book, or has the address of an origin.
-	name      name
-	head      head
-	series    series
-	entries   []entry
-	instance  int64
-	origin    origin
-	enrolment enrolment
-	gathered  gatheredNote
+	name       name
+	head       head
+	series     series
+	entries    []entry
+	instance   int64
+	origin     origin
+	enrolment  enrolment
+	gathered   gatheredNote
+	stops      []stop
+	overridden []jobLabel
+	summing    []summing
 }
 
 func (n *note) encode() []byte {
@@ -300,18 +333,7 @@ func (n *note) code(c *coder) {
 	case originNote:
 		c.ints(&n.instance, &n.origin.counted, &n.origin.heard)
 		codeList(c, &n.origin.proofs, c.hash)
-		codeList(c, &n.origin.counts, func(one *count) {
-			c.ints(&one.time, &one.touched)
-			codeList(c, &one.claims, func(one *claim) {
-				c.ints(&one.target, &one.replica, &one.n)
-				c.flags(&one.hasUp)
-			})
-			codeList(c, &one.shares, func(s *share) {
-				c.ints(&s.replica, &s.n)
-				codeList(c, &s.doubtful, c.hash)
-				codeList(c, &s.batches, func(batch *int64) { c.ints(batch) })
-			})
-		})
+		skipCounts(c)
 	case enrolmentNote:
 		e := &n.enrolment
 		c.texts(&e.id)
@@ -319,7 +341,31 @@ func (n *note) code(c *coder) {
 		c.flags(&e.answered, &e.first)
 	case parcelNote, gatheringNote, instanceNote, knownNote, selectorsNote:
 		n.gathered.code(c, n.kind)
+	case summingNote:
+		codeList(c, &n.summing, func(s *summing) {
+			codeList(c, &s.lines, func(line *string) { c.texts(line) })
+			c.ints(&s.since)
+		})
+	case clockNote:
+		codeList(c, &n.stops, func(s *stop) { c.ints(&s.since, &s.until, &s.back) })
+	case overriddenNote:
+		codeList(c, &n.overridden, func(l *jobLabel) { c.texts(&l.job, &l.instance, &l.name) })
 	default:
 		c.failed = true
 	}
+}
+
+// skipCounts passes over the counts that an earlier release kept with an origin. The parcels have their samples.
+func skipCounts(c *coder) {
+	var n int64
+	each := func(code func()) { codeList(c, new([]struct{}), func(*struct{}) { code() }) }
+	each(func() {
+		c.ints(&n, &n)
+		each(func() { c.ints(&n, &n, &n, &n) })
+		each(func() {
+			c.ints(&n, &n)
+			each(func() { c.ints(&n) })
+			each(func() { c.ints(&n) })
+		})
+	})
 }

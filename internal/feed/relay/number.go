@@ -5,7 +5,6 @@ import (
 	"math"
 	"slices"
 	"sort"
-	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/feed/cadence"
@@ -30,7 +29,7 @@ const (
 	// A stretch is forgotten when there are maxStretches later ones, or it has not grown for
 	// stretchLife. Samples from its time are then sent in new epochs, and refused if they are stored already.
 	maxStretches = 1024
-	stretchLife  = time.Hour
+	stretchLife  = mendWithin * 3 / 2
 	// cheapPeriod is the finest for which the archive keeps totals ready.
 	cheapPeriod = 5000
 )
@@ -69,6 +68,9 @@ func (r *request) spoolDelivery(d *delivery) (wake int64) {
 	}
 	r.passLabels(d.machine, source)
 	f := &feed{request: r, delivery: d, memo: loadMemo(source), source: source}
+	if wasScraped(source) { // the relay has been this sender's twin
+		source.TwinUntil = max(source.TwinUntil, source.Next)
+	}
 	hold := client.Duration(cadence.Hold(r.interval))
 	if source.Interval != 0 && source.Interval != hold { // --interval has changed, and so has the pace
 		f.pace, source.Pace = cadence.Follower{}, 0
@@ -138,7 +140,7 @@ func (f *feed) open() {
 // close stores the memo, and gives the spool the source's newest numbers.
 func (f *feed) close() {
 	for len(f.stretches) > maxStretches ||
-		len(f.stretches) > 1 && f.now-max(f.stretches[0].touched, f.stretches[1].touched) > stretchLife.Milliseconds() {
+		len(f.stretches) > 1 && f.now > f.clock.after("", 0, max(f.stretches[0].touched, f.stretches[1].touched), stretchLife.Milliseconds()) {
 		f.stretches = f.stretches[1:]
 		f.forgetLost(f.stretches[0].first)
 	}

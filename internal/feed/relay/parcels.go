@@ -22,8 +22,15 @@ import (
 // parcel is a stored request.
 type parcel struct {
 	number, size int64
-	// needed is by how many gatherings.
-	needed int
+	// came is when. It has so many samples, of which open gatherings have needed.
+	came            int64
+	samples, needed int
+}
+
+// share is how many samples a parcel has brought to a gathering.
+type share struct {
+	*parcel
+	brought int
 }
 
 // packet is the body of a request.
@@ -87,7 +94,10 @@ func (r *request) saveGatherings() {
 	}
 	if r.selectorsChanged {
 		r.saveGathered(selectorsNote, noteID(selectorsNote, name{}, 0), r.selectors)
+		r.save(0, &note{kind: summingNote, summing: r.summing})
+		r.saveOverridden()
 	}
+	r.saveRepacked()
 	for _, g := range r.closing {
 		if len(g.parcels) > 0 {
 			r.tx.SetNote(g.of.noteID(gatheringNote, g.time), nil)
@@ -106,7 +116,7 @@ func (r *request) saveGatherings() {
 	if len(r.staying) == 0 || r.packet.body == "" {
 		return
 	}
-	r.parcel = &parcel{number: r.nextParcel, size: int64(len(r.packet.body))}
+	r.parcel = &parcel{number: r.nextParcel, size: int64(len(r.packet.body)), came: r.now, samples: r.sent.samples + r.sent.histograms}
 	r.nextParcel++
 	r.saveGathered(parcelNote, parcelID(r.parcel.number), gatheredNote{
 		key: instanceKey{address: r.sender}, number: r.parcel.number, time: r.now, interval: r.interval, packet: r.packet,
@@ -150,43 +160,30 @@ func (r *request) keepGatherings() {
 		g.closed = true
 		g.of.open = slices.DeleteFunc(g.of.open, func(other *gathering) bool { return other == g })
 		for _, p := range g.parcels {
-			r.need(p, -1)
+			r.need(p.parcel, -p.brought)
 		}
 	}
+	r.keepRepacked()
 	if r.parcel == nil {
 		return
 	}
 	for _, g := range r.staying {
-		g.parcels = append(g.parcels, r.parcel)
+		g.keep(r.parcel)
 	}
 	r.parcelBytes += r.parcel.size
-	r.need(r.parcel, len(r.staying))
+}
+
+// keep holds on to the parcel that has brought a gathering's latest samples.
+func (g *gathering) keep(p *parcel) {
+	if g.fresh > 0 {
+		g.parcels, p.needed, g.fresh = append(g.parcels, share{p, g.fresh}), p.needed+g.fresh, 0
+	}
 }
 
 func (r *Relay) need(p *parcel, more int) {
 	p.needed += more
 	if p.needed == 0 {
 		r.parcelBytes, r.spentNotes = r.parcelBytes-p.size, append(r.spentNotes, parcelID(p.number))
-	}
-}
-
-const (
-	// Gatherings may take half the spool's size, or leastRoom, on disk and in memory together.
-	leastRoom                     = 64 << 20
-	gatheringBytes, gatheredBytes = 512, 24
-)
-
-// evict has the eighth of the gatherings that has waited longest set aside, if they take too much room.
-func (r *Relay) evict(all []*gathering) {
-	size := r.parcelBytes
-	for _, g := range all {
-		size += gatheringBytes + gatheredBytes*int64(len(g.samples))
-	}
-	if size <= max(r.Spool.Limit()/2, leastRoom) {
-		return
-	}
-	for _, g := range slices.SortedFunc(slices.Values(all), func(a, b *gathering) int { return cmp.Compare(a.arrived, b.arrived) })[:(len(all)+7)/8] {
-		g.evicted = true
 	}
 }
 
@@ -210,7 +207,7 @@ func (r *Relay) resumeSelectors(stored []gatheredNote, now int64, used bool) {
 
 // resumeGatherings takes up the scrapes that were not done with. Without any selector, they wait for a relay that has one.
 func (r *Relay) resumeGatherings(s stored, now int64) error {
-	if len(r.Series) == 0 {
+	if len(r.Series)+len(r.sums) == 0 {
 		return nil
 	}
 	for _, n := range s[instanceNote] {
@@ -236,12 +233,16 @@ func (r *Relay) resumeGatherings(s stored, now int64) error {
 			return fmt.Errorf("reading a request that waits in the spool: %w", err)
 		}
 	}
+	var all []*gathering
 	for _, of := range r.instances {
+		all = append(all, of.open...)
 		for _, g := range of.open {
-			g.arrived = now // its sender could not go on meanwhile
+			g.arrived = now // the flags may be others, so it gets all its time again
+			g.isResumed = true
 			delete(firsts, of.noteID(gatheringNote, g.time))
 		}
 	}
+	r.measureRoom(all, now)
 	r.spentNotes = slices.AppendSeq(r.spentNotes, maps.Keys(firsts))
 	return nil
 }
@@ -273,14 +274,8 @@ func (r *Relay) resumeKnown(of *instance, known []knownSeries, now int64) error 
 // replay gathers a parcel again. firsts has the first parcel of each open gathering, by the id of its note.
 func (r *Relay) replay(number int64, firsts map[uint64]int64) error {
 	r.nextParcel = max(r.nextParcel, number+1)
-	var n note
-	value, err := r.Spool.Note(parcelID(number))
-	if err != nil || !n.decode(value) {
-		return err
-	}
-	came := n.gathered
-	message, err := snappy.Decode(nil, []byte(came.packet.body))
-	if err != nil {
+	came, err := r.readParcel(number)
+	if came == nil {
 		return err
 	}
 	in := &request{Relay: r, now: came.time, interval: came.interval, sender: came.key.address, interests: map[instanceKey]interest{}}
@@ -288,18 +283,38 @@ func (r *Relay) replay(number int64, firsts map[uint64]int64) error {
 		first, open := firsts[k.noteID(gatheringNote, t)]
 		return open && first <= number
 	}
-	if err := decoders[came.packet.proto](message, func(s *sent) { in.bring(s.labels.get(nameLabel), s, false) }); err != nil {
+	p := &parcel{number: number, size: int64(len(came.packet.body)), came: came.time}
+	err = came.packet.each(func(s *sent) {
+		p.samples += len(s.samples) + len(s.histograms)
+		in.bring(s.labels.get(nameLabel), s, false)
+	})
+	if err != nil {
 		return err
 	}
 	in.gather()
-	p := &parcel{number: number, size: int64(len(came.packet.body))}
 	for _, g := range in.due {
-		if !slices.Contains(g.parcels, p) {
-			g.parcels = append(g.parcels, p)
-			p.needed++
-		}
+		g.keep(p)
 	}
 	r.parcelBytes += p.size
 	r.need(p, 0)
 	return nil
+}
+
+// readParcel returns nil for one that is damaged.
+func (r *Relay) readParcel(number int64) (*gatheredNote, error) {
+	var n note
+	value, err := r.Spool.Note(parcelID(number))
+	if err != nil || !n.decode(value) {
+		return nil, err
+	}
+	return &n.gathered, nil
+}
+
+// each visits the series of a request that has been taken.
+func (p packet) each(visit func(*sent)) error {
+	message, err := snappy.Decode(nil, []byte(p.body))
+	if err != nil {
+		return err
+	}
+	return decoders[p.proto](message, visit)
 }

@@ -6,6 +6,7 @@
 // of that is durable. A sample that cannot be stored leaves a hole (lost.go), and its reason goes to the log.
 //
 // Series that keep their labels are put together into scrapes (gather.go), each of which is numbered as one sample.
+// The same record tells a sum that its scrape is whole (count.go). Every wait for a sender goes by one clock (clock.go).
 package relay
 
 import (
@@ -13,6 +14,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"crypto/subtle"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -111,8 +113,14 @@ type Relay struct {
 	unreadable     error
 	waitingSamples prometheus.Gauge
 
+	// overridden has the labels in which series differ from their up. It is only replaced.
+	overridden atomic.Pointer[map[jobLabel]bool]
+	// leastRoom is the constant, unless a test has less.
+	leastRoom int64
+
 	// mu is held for each transaction, and guards the rest.
 	mu        sync.Mutex
+	clock     clock
 	books     map[key]*book
 	origins   map[originKey]*origin
 	load      load
@@ -120,8 +128,12 @@ type Relay struct {
 	instances map[instanceKey]*instance
 	// namesakes has the instances at all addresses, by a key without one.
 	namesakes map[instanceKey][]*instance
-	// selectors says since when they have been the same. It is stored with the next transaction if selectorsChanged is set.
+	// horizons has the senders that have used up their room, and the latest time of which each may begin scrapes.
+	horizons map[string]int64
+	// selectors and summing say since when those of series and of sums have been the same. They are stored with the next
+	// transaction if selectorsChanged is set, and so is overridden.
 	selectors        gatheredNote
+	summing          []summing
 	selectorsChanged bool
 	// outlets are by machine.
 	outlets map[string][]*outlet
@@ -147,10 +159,11 @@ func New(cfg Config) *Relay {
 	r := &Relay{Config: cfg, rulesByName: map[string][]*Rule{}, turns: make(chan struct{}, maxRequests)}
 	r.labels, r.books, r.origins = map[string]*machineLabels{}, map[key]*book{}, map[originKey]*origin{}
 	r.instances, r.outlets, r.scraped = map[instanceKey]*instance{}, map[string][]*outlet{}, map[[2]string]bool{}
-	r.namesakes = map[instanceKey][]*instance{}
 	if cfg.Spool != nil {
 		exporter.KeepNames(cfg.Exporters, cfg.Spool)
 	}
+	r.namesakes, r.leastRoom = map[instanceKey][]*instance{}, leastRoom
+	r.clock = clock{settling: r.settling(), callers: map[string]*caller{}}
 	for _, e := range cfg.Exporters {
 		r.scraped[[2]string{e.Job, e.Instance}] = true
 		r.addOutlet(e.Machine, e.Targets[0].Name, e.Labels())
@@ -228,6 +241,9 @@ func (r *Relay) resume(machine string, source *spool.Source) {
 func (r *Relay) Run(ctx context.Context) {
 	var background sync.WaitGroup
 	defer background.Wait()
+	r.mu.Lock()
+	r.clock.looked = r.Now().UnixMilli()
+	r.mu.Unlock()
 	if r.enrols() {
 		background.Go(func() { r.keepEnrolled(ctx) })
 	}
@@ -270,6 +286,9 @@ func (r *Relay) tick() {
 		if err := req.store(); err != nil {
 			r.warn("spool", "sums and scrapes wait, because the spool takes nothing", "error", err)
 		}
+	}
+	if err := r.repack(); err != nil {
+		r.warn("spool", "requests that wait cannot be made smaller", "error", err)
 	}
 	r.watch.warn(r.Log, now, int64(r.Interval))
 	r.Adviser.Log(r.Log, r.Now(), r.Interval.Std())
@@ -339,19 +358,24 @@ func (r *Relay) receive(w http.ResponseWriter, req *http.Request) (status int, e
 	if err != nil {
 		return http.StatusBadRequest, err
 	}
+	sender, _, _ := net.SplitHostPort(req.RemoteAddr)
+	began := r.Now().UnixMilli()
 	body, came, status, err := unpack(w, req)
+	if status == http.StatusServiceUnavailable {
+		r.mu.Lock()
+		r.clock.refuse(sender, 0, began, debt{refused: r.Now().UnixMilli()})
+		r.mu.Unlock()
+	}
 	if err != nil {
 		return status, err
 	}
-	sender, _, _ := net.SplitHostPort(req.RemoteAddr)
-	in := &request{Relay: r, now: r.Now().UnixMilli(), interval: int64(interval), sender: sender, packet: came}
-	if err := in.read(body, decoders[came.proto]); err != nil {
+	in := &request{Relay: r, now: r.Now().UnixMilli(), interval: int64(interval), sender: sender, program: req.UserAgent(), packet: came}
+	if err := in.read(body, decoders[came.proto]); errors.Is(err, errLongLabels) {
+		return http.StatusRequestEntityTooLarge, err
+	} else if err != nil {
 		return http.StatusBadRequest, fmt.Errorf("the body is not a remote write request: %w", err)
 	}
 	if err := in.awaitEnrolment(req.Context()); err != nil {
-		return http.StatusServiceUnavailable, err
-	}
-	if err := in.checkRoom(); err != nil {
 		return http.StatusServiceUnavailable, err
 	}
 	if err := in.store(); err != nil {
@@ -380,6 +404,11 @@ func (r *request) store() error {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.now = r.Now().UnixMilli() // it may have waited for its turn
+	r.clock.look(r.now)
+	if err := r.admit(); err != nil {
+		return err
+	}
 	alarms := map[key]alarm{}
 	err := r.Spool.Offer(func(tx *spool.Tx) {
 		r.tx, r.newBooks, r.newOrigins = tx, map[key]*book{}, map[originKey]*origin{}
@@ -387,10 +416,9 @@ func (r *request) store() error {
 			r.forgetIdle()
 		}
 		if r.makesRoom {
-			r.dropFutilePages()
+			r.setFutilePagesAside()
 		}
 		r.addProofs()
-		r.addCounts()
 		r.gather()
 		r.assembleDue()
 		r.saveGatherings()
@@ -406,11 +434,16 @@ func (r *request) store() error {
 		r.interval = asked
 		r.applyOtherSightings()
 		r.saveCopies()
+		r.saveClock()
 	})
+	if err != nil {
+		r.clock.stop(r.now, r.now)
+	}
+	r.clock.look(r.Now().UnixMilli())
 	for i := len(r.undo) - 1; i >= 0 && err != nil; i-- {
 		r.undo[i]()
 	}
-	if err != nil && len(r.deliveries)+len(r.proofs)+len(r.counted)+len(r.incoming)+len(r.due) > 0 {
+	if err != nil && len(r.deliveries)+len(r.proofs)+len(r.repacked)+len(r.incoming)+len(r.due) > 0 {
 		return err
 	} else if err == nil {
 		r.keepCopies()

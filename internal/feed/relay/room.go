@@ -2,12 +2,21 @@ package relay
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/lacuna-archive/lacuna/internal/feed/cadence"
+	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/model/scrape"
 )
 
-// Waiting samples get half the spool's size. Beyond that, those go first that no flag could make a reading of, so a dead
-// exporter never stops its sender. The others are never dropped: the sender must keep what would join them.
+// The samples that wait in books get half the spool's size, and so do the gatherings. Beyond that, a sender must keep what
+// would begin later scrapes. What belongs to earlier ones still gets in, since only that can make room.
+// Parts that no flag could make a reading of are set aside, so a dead exporter never stops its sender.
 
 // load is the size of what waits.
 type load struct{ bytes, samples int64 }
@@ -33,11 +42,16 @@ func (b *book) mendAfter(t int64) string {
 // isFutile tells whether no flag would have a page's samples stored, and what they lack has had its time to come.
 func (r *request) isFutile(rule *Rule, p *page) bool {
 	isRelayed := rule.Name != ""
-	return !isRelayed || p.wake == 0 && p.mend == "" && distance(r.now, p.arrived) > max(keepCount.Milliseconds(), int64(rule.EndsAfter))
+	return !isRelayed || p.wake == 0 && p.mend == "" && r.hasHadItsTime(p.arrived+int64(rule.EndsAfter))
 }
 
-// dropFutilePages drops the oldest of them while too much waits.
-func (r *request) dropFutilePages() {
+// hasHadItsTime tells whether the rest of a scrape can no longer be expected, of which something came at some moment.
+func (r *request) hasHadItsTime(arrived int64) bool {
+	return r.now > r.clock.after("", 0, arrived, patienceAt(int64(r.Interval), mendWithin))
+}
+
+// setFutilePagesAside does so with the oldest of them while too much waits.
+func (r *request) setFutilePagesAside() {
 	excess := r.excess()
 	if excess <= 0 {
 		return
@@ -56,29 +70,174 @@ func (r *request) dropFutilePages() {
 	}
 	slices.SortFunc(all, func(a, b held) int { return cmp.Compare(a.last, b.last) })
 	excess += r.Spool.Limit() / 8 // so that this is seldom
-	for _, h := range all {
+	for _, h := range all[:min(len(all), pagesAtOnce*pagesAtOnce)] {
 		if excess <= 0 {
 			break
 		}
 		b := r.book(h.key)
 		b.pages = slices.DeleteFunc(b.pages, func(p page) bool { return p.first == h.first })
-		r.tx.SetNote(noteID(pageNote, h.name(), h.first), nil)
+		f := &feed{request: r, delivery: &delivery{key: h.key}, book: b}
+		f.setEntriesAside(f.takePage(h.page))
 		excess -= h.bytes
-		for range h.samples {
-			r.refuse("waiting samples fill half of --spool-size, so the oldest that no flag could have stored are dropped, and stay a hole")
+	}
+}
+
+// setEntriesAside keeps the samples among some entries, which are by time, with all their labels.
+func (f *feed) setEntriesAside(entries []entry) {
+	var samples []scrape.Sample
+	for i, e := range entries {
+		if s := f.book.numbered(e.series); s != nil && !s.isTarget {
+			var own []scrape.Label
+			for _, l := range s.labels {
+				if l.Name != nameLabel {
+					own = append(own, scrape.Label{Name: l.Name, Value: l.Value})
+				}
+			}
+			series, err := scrape.NewSeries(cmp.Or(s.labels.get(nameLabel), f.rule.As), own...)
+			if err != nil { // the archive takes no such labels
+				series, _ = scrape.NewSeries(f.rule.As) // a stream's name is that of a metric
+			}
+			samples = append(samples, scrape.Sample{Series: series, Value: e.value})
+		}
+		if len(samples) > 0 && (i+1 == len(entries) || entries[i+1].time != e.time) {
+			f.tx.SetAside(f.machine, f.rule.As, e.time, nil, samples)
+			f.counts[aside], samples = f.counts[aside]+len(samples), nil
 		}
 	}
 }
 
-// checkRoom returns an error if too much waits, and the request has samples for a source that waits for a flag.
-func (r *request) checkRoom() error {
-	r.mu.Lock()
-	defer r.mu.Unlock()
+const (
+	// Gatherings may take leastRoom in a smaller spool, on disk and in memory together.
+	leastRoom                     = 64 << 20
+	gatheringBytes, gatheredBytes = 512, 24
+)
+
+func (r *Relay) room() int64 { return max(r.Spool.Limit()/2, r.leastRoom) }
+
+// weight returns the room that a gathering takes once it is as large as its exporter's last scrape.
+func (g *gathering) weight() int64 {
+	samples := len(g.samples)
+	if !g.stuck && (len(g.reports) > 0 || samples > 0 && g.samples[0].scraped) {
+		samples = max(samples, g.of.size)
+	}
+	size := gatheringBytes + gatheredBytes*int64(samples)
+	for _, p := range g.parcels {
+		size += p.size * int64(p.brought) / int64(p.needed)
+	}
+	return size
+}
+
+// isSpare tells whether a gathering seems to be no part of a scrape that is stored. Nothing of it is wanted, and no count can
+// need it: its series have been in no scrape, though later ones have come. Recording rules leave many such, and so do
+// samples with times of their own.
+func (r *Relay) isSpare(g *gathering, closedTo, now int64) bool {
+	if now <= r.clock.after(g.of.address, g.time, g.arrived, time.Minute.Milliseconds()) || g.isWanted() {
+		return false
+	}
+	if len(g.of.views) > 0 {
+		closedTo = g.of.closedTo
+	}
+	return r.WholeAfter != 0 || len(g.reports) > 0 ||
+		closedTo > g.time && !slices.ContainsFunc(g.samples, func(s gathered) bool { return s.scraped }) && !g.isOnBeat()
+}
+
+// isOnBeat tells whether its time is a whole number of intervals from a scrape that is done with.
+func (g *gathering) isOnBeat() bool {
+	return g.of.closedTo != 0 && (g.of.closedTo-g.time)%g.interval == 0
+}
+
+// measureRoom has the spare gatherings keep to half the least room, and sets the horizons if the others fill theirs.
+// Senders share that equally.
+func (r *Relay) measureRoom(all []*gathering, now int64) {
+	slices.SortFunc(all, func(a, b *gathering) int { return cmp.Compare(a.time, b.time) })
+	closedTo, taken := map[string]int64{}, map[string]int64{}
+	for _, of := range r.instances {
+		closedTo[of.address] = max(closedTo[of.address], of.closedTo)
+	}
+	var spare, total int64
+	weights := make([]int64, len(all))
+	for i, g := range slices.Backward(all) {
+		if r.isSpare(g, closedTo[g.of.address], now) {
+			spare += g.weight()
+			g.evicted = spare > r.leastRoom/2
+		} else {
+			weights[i], taken[g.of.address], g.evicted = g.weight(), 0, false
+			total += weights[i]
+		}
+	}
+	r.horizons = map[string]int64{}
+	for i := 0; i < len(all) && total > r.room(); i++ {
+		g := all[i]
+		if taken[g.of.address] += weights[i]; taken[g.of.address] > r.room()/int64(len(taken)) && r.horizons[g.of.address] == 0 {
+			// It takes some later scrapes to show that labels have changed, or that a series has ended.
+			r.horizons[g.of.address] = g.time + 2*cadence.Hold(g.interval) + r.Series.LongestEndsAfter()
+		}
+	}
+}
+
+// admit returns an error if a sender must keep its request for now.
+func (r *request) admit() error {
+	if r.packet.body == "" {
+		return nil
+	}
+	r.clock.hear(r.sender, r.program, r.now)
+	hash, err := xxh3.HashString(r.packet.body), cmp.Or(r.checkRoomOfBooks(), r.checkRoomOfGatherings())
+	if err != nil {
+		r.clock.refuse(r.sender, hash, r.now, debt{r.now, r.earliest() - r.interval}) // a slow scrape is queued after later ones
+	} else {
+		r.clock.accept(r.sender, hash, r.now)
+	}
+	return err
+}
+
+// earliest returns the time of the first of the request's samples that matter.
+func (r *request) earliest() int64 {
+	first := int64(model.Forever)
+	for i := range r.incoming {
+		for _, s := range r.incoming[i].samples {
+			if r.isPlausible(s.Timestamp) {
+				first = min(first, s.Timestamp)
+			}
+		}
+	}
+	for _, d := range r.deliveries {
+		if len(d.samples) > 0 {
+			first = min(first, d.samples[0].time)
+		}
+	}
+	return first
+}
+
+// checkRoomOfGatherings refuses a request that lies beyond its sender's horizon, and would begin a scrape.
+func (r *request) checkRoomOfGatherings() error {
+	if horizon, isFull := r.horizons[r.sender]; !isFull || r.earliest() <= horizon {
+		return nil
+	}
+	for i := range r.incoming {
+		of := r.instances[r.incoming[i].key]
+		for _, s := range r.incoming[i].samples {
+			if isReal(s) && (of == nil || len(of.openIn(s.Timestamp, s.Timestamp+1)) == 0) {
+				return errors.New("scrapes that are not whole fill half of --spool-size, so later ones must wait for the rest of those: " +
+					"if that lasts, see the log for what they lack, or raise --spool-size")
+			}
+		}
+	}
+	return nil
+}
+
+// checkRoomOfBooks refuses a request if too much waits, and it begins later scrapes of a source that waits for a flag.
+func (r *request) checkRoomOfBooks() error {
 	if r.excess() <= 0 {
 		return nil
 	}
 	for _, d := range r.deliveries {
-		if b := r.books[d.key]; b != nil && b.mend != "" && len(d.samples) > 0 {
+		b := r.books[d.key]
+		if b == nil || b.mend == "" || len(d.samples) == 0 || len(b.pages) == 0 {
+			continue
+		}
+		first, last := d.samples[0].time, d.samples[len(d.samples)-1].time
+		newest := b.pages[len(b.pages)-1].last
+		if isBehind := last <= newest || first < newest-cadence.Hold(r.interval) || first <= b.pages[0].first; !isBehind {
 			return fmt.Errorf("samples that wait for a flag fill half of --spool-size, so %s of %s takes no more: "+
 				"see the log for why, and restart the relay with %s, or raise --spool-size", d.rule.As, d.machine, b.mend)
 		}

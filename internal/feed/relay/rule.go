@@ -105,9 +105,6 @@ func (r *Rule) matches(series labelSet) bool {
 	return !slices.ContainsFunc(r.Matchers, func(m *labels.Matcher) bool { return !m.Matches(series.get(m.Name)) })
 }
 
-// mayMatch tells whether the rule could match a series of a target, which has more labels than that.
-func (r *Rule) mayMatch(target labelSet) bool { return selection.MayMatch(r.Matchers, target.get) }
-
 // flag returns the flag that gives a sum's rule, as a shell takes it. Its quotes are those that a log leaves as they are.
 func (r *Rule) flag() string {
 	quote := func(text string) string {

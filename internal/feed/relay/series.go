@@ -50,8 +50,6 @@ type delivery struct {
 	arrivals []arrival
 	// remnants are for a target.
 	remnants []remnant
-	// recounted has the times of scrapes whose counts have a new verdict.
-	recounted []int64
 	// ran is time in which the machine ran, though it has no sample to show for that.
 	ran model.Span
 	// downSince is when a target that would feed the source was first found down, if it has never been up.
@@ -103,16 +101,15 @@ type request struct {
 	*Relay
 	tally
 	now, interval int64
-	// sender is the host that the request came from.
-	sender     string
-	deliveries []*delivery
-	bySource   map[key]*delivery
+	// sender is the host that the request came from, and program its User-Agent.
+	sender, program string
+	deliveries      []*delivery
+	bySource        map[key]*delivery
 	// sightings holds what series say of the labels that are passed on, by machine.
 	sightings map[string][]sighting
 	taken     []takenSeries
-	// proofs are the ups that have replica labels, and counted the samples for each exporter's counts.
-	proofs  []identity
-	counted map[int64][]counted
+	// proofs are the ups that have replica labels.
+	proofs []identity
 
 	// packet is its body, and incoming the series that may belong to selected scrapes.
 	packet    packet
@@ -124,6 +121,8 @@ type request struct {
 	due, staying, closing []*gathering
 	changed               []*instance
 	parcel                *parcel
+	// repacked has the parcels to replace.
+	repacked []repacked
 	// undo puts back what its transaction has changed of those, if that fails.
 	undo []func()
 	// During its transaction, it has copies of the books and origins that it changes. A nil one is removed.
@@ -157,7 +156,15 @@ func (r *request) read(message []byte, decode decoder) error {
 	r.bySource, r.interests = map[key]*delivery{}, map[instanceKey]interest{}
 	var reports []report
 	var ups []arrival
+	size := 0
 	err := decode(message, func(s *sent) {
+		// In version 2.0, a few bytes can refer to a long label again and again.
+		for i := range s.labels {
+			size += len(s.labels[i].Name) + len(s.labels[i].Value)
+		}
+		if size > maxLabels {
+			return
+		}
 		r.sent.samples += len(s.samples)
 		r.sent.histograms += len(s.histograms)
 		r.sent.exemplars += s.exemplars
@@ -168,7 +175,6 @@ func (r *request) read(message []byte, decode decoder) error {
 				wanted, unwritten = true, r.take(s, rule)
 			}
 		}
-		r.countIn(name, s)
 		r.bring(name, s, wanted)
 		if wanted {
 			r.unwritten.samples += unwritten
@@ -185,6 +191,9 @@ func (r *request) read(message []byte, decode decoder) error {
 			ups = append(ups, r.upIn(s))
 		}
 	})
+	if size > maxLabels {
+		return errLongLabels
+	}
 	r.deliverReports(reports)
 	r.deliverUps(ups)
 	for _, taken := range r.taken { // a target's up comes after its series
@@ -207,7 +216,7 @@ func sortSamples(samples []sample) {
 
 // upIn returns a series of the metric up, with its usable samples.
 func (r *request) upIn(s *sent) arrival {
-	up := arrival{labels: slices.Clone(s.labels), identity: r.identify(s.labels), isTarget: true}
+	up := arrival{address: r.sender, labels: slices.Clone(s.labels), identity: r.identify(s.labels), isTarget: true}
 	for _, given := range s.samples {
 		if r.isReport(given) {
 			up.samples = append(up.samples, given)
@@ -226,12 +235,9 @@ func (r *request) deliverUps(ups []arrival) {
 		if len(up.doubtful) > 0 {
 			r.proofs = append(r.proofs, up.identity)
 		}
-		machine := r.machineIn(up.labels)
-		if wire.CheckName("machine", machine) != nil { // exporters may name their machine themselves
-			machine = r.targets.machineOf(up.instance)
-		}
+		machine := r.machineOfUp(&up)
 		for _, rule := range r.sums {
-			if machine != "" && len(up.samples) > 0 && rule.mayMatch(up.labels) {
+			if machine != "" && len(up.samples) > 0 && r.mayFeed(rule, up.labels) {
 				d := r.deliveryFor(key{machine, rule})
 				d.arrivals = append(d.arrivals, up)
 			}
@@ -289,7 +295,7 @@ func (r *request) take(s *sent, rule *Rule) (refused int) {
 		return len(s.samples)
 	}
 	d := r.deliveryFor(key{machine, rule})
-	a := arrival{labels: slices.Clone(s.labels), identity: r.identify(s.labels), unusable: len(s.histograms) > 0}
+	a := arrival{address: r.sender, labels: slices.Clone(s.labels), identity: r.identify(s.labels), unusable: len(s.histograms) > 0}
 	one, from := sample{series: a.series, replica: a.replica, target: a.instance}, len(d.samples)
 	r.targets.gives(machine, s.labels.get("job"), a.instance, rule)
 	if a.unusable {
@@ -321,6 +327,19 @@ func (r *Relay) machineIn(labels labelSet) string {
 	return name
 }
 
+// namedIn is machineIn, but returns no name that the archive would refuse.
+func (r *Relay) namedIn(labels labelSet) string {
+	if name := r.machineIn(labels); wire.CheckName("machine", name) == nil {
+		return name
+	}
+	return ""
+}
+
+// machineOfUp returns that of a target, if it is known. Exporters may name their machine themselves.
+func (r *Relay) machineOfUp(up *arrival) string {
+	return cmp.Or(r.namedIn(up.labels), r.targets.machineOf(up.instance))
+}
+
 // takeUnnamed leaves a hole for a series whose machine is not known.
 func (r *request) takeUnnamed(s *sent, rule *Rule, why error) {
 	r.reject(len(s.samples)+len(s.histograms), "%s: its label %s must name the machine (see --machine-label): %w. "+
@@ -347,13 +366,10 @@ func (r *request) isPlausible(t int64) bool {
 
 // reportsIn returns what a series of the metric up says of its target.
 func (r *request) reportsIn(s *sent) (reports []report) {
-	machine := r.machineIn(s.labels)
-	if wire.CheckName("machine", machine) != nil { // exporters may name their machine themselves
-		machine = ""
-	}
+	machine := r.namedIn(s.labels)
 	var rules []*Rule
 	for i := range r.Rules {
-		if rule := &r.Rules[i]; rule.mayMatch(s.labels) {
+		if rule := &r.Rules[i]; r.mayFeed(rule, s.labels) {
 			rules = append(rules, rule)
 		}
 	}

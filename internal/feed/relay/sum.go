@@ -18,6 +18,7 @@ const settling = 6 * time.Second
 // addition is the samples that one sender has given for one time.
 type addition struct {
 	time, sender int64
+	address      string
 	// arrived is when the last part came, by the relay's clock.
 	arrived int64
 	parts   []part
@@ -69,9 +70,6 @@ func (f *feed) longestWait() int64 { return f.settling() + f.interval }
 func (f *feed) addUp() {
 	former := f.enterFormer()
 	fresh, news := f.enter()
-	for _, t := range f.recounted {
-		f.reopen(t-f.together(), t+f.together())
-	}
 	for _, s := range f.samples {
 		if s.isStale() {
 			f.count(stale)
@@ -95,7 +93,7 @@ func (f *feed) addUp() {
 
 // release numbers the sums that are whole, and returns the entries that go on waiting.
 func (j *judge) release(entries []entry) (left []waiting) {
-	scrapes, excluded := j.gather(entries)
+	scrapes, unused := j.gather(entries)
 	obstacles := make([]*obstacle, len(scrapes))
 	for i, s := range scrapes {
 		j.readCounts(s)
@@ -120,28 +118,31 @@ func (j *judge) release(entries []entry) (left []waiting) {
 			left = append(left, waiting{p.entry, o.wake, o.mend})
 		}
 		for target, v := range s.verdicts {
-			left = append(left, waiting{entry: entry{series: target.number, time: s.time, value: float64(v)}})
+			left = append(left, waiting{entry: entry{series: target.number, time: s.time, arrived: s.arrived, value: float64(v)}})
 		}
 	}
-	// Another selector may want these, unless their time has its sum.
-	for _, e := range excluded {
-		if !j.covers(e.time, j.together()) {
+	// Another selector may want these, or parts may follow a verdict, unless their time has its sum.
+	hasSamples := slices.ContainsFunc(unused, func(e entry) bool { return !j.book.isVerdict(e) })
+	for _, e := range unused {
+		if !j.covers(e.time, j.together()) && (hasSamples || !j.hasHadItsTime(e.arrived)) {
 			left = append(left, waiting{entry: e})
 		}
 	}
 	return left
 }
 
-// gather sorts entries into scrapes, by time. It also returns those that the selector leaves out.
-func (j *judge) gather(entries []entry) (scrapes []*addition, excluded []entry) {
-	var all []part
+// gather sorts entries into scrapes, by time. It also returns those that the selector leaves out, and verdicts without parts.
+func (j *judge) gather(entries []entry) (scrapes []*addition, unused []entry) {
+	var all, verdicts []part
 	var orphaned []int64
 	for _, e := range entries {
 		switch s := j.book.numbered(e.series); {
 		case s == nil:
 			orphaned = append(orphaned, e.time)
 		case s.excluded:
-			excluded = append(excluded, e)
+			unused = append(unused, e)
+		case s.isTarget:
+			verdicts = append(verdicts, part{s, e})
 		default:
 			all = append(all, part{s, e})
 		}
@@ -150,20 +151,26 @@ func (j *judge) gather(entries []entry) (scrapes []*addition, excluded []entry) 
 	var s *addition
 	for _, p := range all {
 		if s == nil || p.sender != s.sender || p.time-s.time > j.together() {
-			s = &addition{time: p.time, sender: p.sender, verdicts: map[*series]verdict{}}
+			s = &addition{time: p.time, sender: p.sender, address: p.address, verdicts: map[*series]verdict{}}
 			scrapes = append(scrapes, s)
 		}
-		if p.isTarget {
-			s.verdicts[p.series] = verdict(p.value)
-		} else {
-			s.parts, s.arrived = append(s.parts, p), max(s.arrived, p.arrived)
+		s.parts, s.arrived = append(s.parts, p), max(s.arrived, p.arrived)
+	}
+	for _, v := range verdicts {
+		at, _ := slices.BinarySearchFunc(scrapes, v, func(s *addition, v part) int {
+			return cmp.Or(cmp.Compare(s.sender, v.sender), cmp.Compare(s.time, v.time-j.together()))
+		})
+		if at < len(scrapes) && scrapes[at].sender == v.sender && scrapes[at].time <= v.time+j.together() {
+			scrapes[at].verdicts[v.series] = max(scrapes[at].verdicts[v.series], verdict(v.value))
+		} else if verdict(v.value) != short {
+			unused = append(unused, v.entry)
 		}
 	}
 	scrapes = slices.DeleteFunc(scrapes, func(s *addition) bool {
-		return len(s.parts) == 0 || slices.ContainsFunc(orphaned, func(t int64) bool { return distance(t, s.time) <= j.together() })
+		return slices.ContainsFunc(orphaned, func(t int64) bool { return distance(t, s.time) <= j.together() })
 	})
 	for _, s := range scrapes {
-		s.parts, s.returns = withoutRetries(s.parts), map[absence]bool{}
+		s.parts, s.returns = j.withoutRetries(s.parts), map[absence]bool{}
 		for _, p := range s.parts {
 			if before, _ := p.history.around(p.time - 1); before != nil && before.state == ended {
 				s.returns[absence{p.instance, before.first}] = true
@@ -171,18 +178,18 @@ func (j *judge) gather(entries []entry) (scrapes []*addition, excluded []entry) 
 		}
 	}
 	slices.SortStableFunc(scrapes, func(a, b *addition) int { return cmp.Compare(a.time, b.time) })
-	return scrapes, excluded
+	return scrapes, unused
 }
 
 // withoutRetries leaves one part of each series, in order. If a series has given two values, its part is unknown.
-func withoutRetries(parts []part) []part {
+func (j *judge) withoutRetries(parts []part) []part {
 	slices.SortStableFunc(parts, func(a, b part) int { return bySeries(a.series, b.series) })
 	kept := parts[:1]
 	for _, p := range parts[1:] {
 		switch last := &kept[len(kept)-1]; {
 		case p.series != last.series:
 			kept = append(kept, p)
-		case p.value != last.value:
+		case p.value != last.value && !j.book.isFormer(last.entry):
 			last.value = math.NaN()
 		}
 	}

@@ -493,18 +493,22 @@ var storiesOfSums = map[string]func(*site){
 		expectReply(s.t, s.handler, scrape(slot), http.StatusNoContent, "")
 		s.expectBetween(0, steadily("3", int(slot)+1))
 	},
-	"parts that lack a dead exporter's make room, also after days": func(s *site) {
+	"parts that lack a dead exporter's are set aside to make room, also after days": func(s *site) {
 		s.spool.Limit, s.origin = 8192, s.origin-3*model.Day
 		s.listen(sumRule)
 		s.send(ofJob("gpu", s.series(0, "3s")), ofJob("gpu", s.up(0, "10")), s.series(0, "11", a))
 		for slot := int64(2); slot < 8000; slot += 20 {
 			s.send(s.series(slot, steadily("1", 20), a), ofJob("gpu", s.up(slot, steadily("0", 20))))
 			s.wait(20 * interval * time.Millisecond)
+			s.Drained()
 		}
-		if s.handler.load.bytes > 4096+64 || !strings.Contains(s.metrics(), `outcome="refused"`) {
+		if s.handler.load.bytes > 4096+64 || !strings.Contains(s.metrics(), `outcome="aside"`) {
 			s.t.Errorf("%d bytes wait: %s", s.handler.load.bytes, s.metrics())
 		}
 		s.expectHole("4???")
+		if aside := feedtest.Scrapes(s.t, s.cluster.Client(), s.t.Name(), "target/load/aside", s.origin, *s.at(1001)); len(aside) != 1000 {
+			s.t.Errorf("%d of the first 1000 parts are set aside", len(aside))
+		}
 	},
 	"series that have ended are forgotten, but not while a sum waits for them": func(s *site) {
 		s.origin -= 2 * model.Day

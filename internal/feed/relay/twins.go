@@ -204,18 +204,18 @@ func (f *feed) enterOwner() {
 
 // obstacleToSample returns why a sample waits, or nil.
 func (j *judge) obstacleToSample(s *series, e entry) *obstacle {
-	o := j.untoldTwins(e.time)
+	o, alone := j.untoldTwins(e.time), &addition{time: e.time, arrived: e.arrived, address: s.address}
 	if o == nil {
 		// Were it stored before a second value could show, it would have to be retracted.
 		if s.unproved != 0 && s.history[0].first > e.time-j.interval && len(j.stretches) == 0 {
-			return cmp.Or(j.until(e.arrived+j.settling()), j.untilNextScrape(&addition{time: e.time, arrived: e.arrived}))
+			return cmp.Or(j.until(alone, e.arrived, j.settling()), j.untilNextScrape(alone))
 		}
 		if s.unproved != 0 && len(j.stretches) == 0 {
-			return j.until(j.book.opened + j.settling())
+			return j.until(alone, j.book.opened, j.settling())
 		}
 		return nil
 	}
-	if early := j.until(e.arrived + j.settling()); early != nil { // its up may be in the next request
+	if early := j.until(alone, e.arrived, j.settling()); early != nil { // its up may be in the next request
 		return early
 	}
 	j.doubtStored(e.time)

@@ -26,11 +26,16 @@ type view struct {
 	closed      []int64
 	// gathers says that its series were gathered, and not only its reports.
 	gathers bool
+	// Since the start, it hasReport of any kind, and hasUp or a count. It isLookalike if it has only others, beside a view that does.
+	hasReport, hasUp, isLookalike bool
 
 	// The rest follows from the flags. labels are the target's, and identity is a text for them.
 	machine, identity string
 	labels            map[string]string
 	replica           int64
+	// up is set once a sum has needed it. selectors are those of its exporter.
+	up        *arrival
+	selectors selection.Set
 	// target is nil if only reports are selected.
 	target  *spool.Target
 	reports map[string]*reportTarget
@@ -57,6 +62,8 @@ type outlet struct {
 	identity string
 	labels   map[string]string
 	last     int64
+	// hasUp says that a sender's up may have given it those labels.
+	hasUp bool
 }
 
 const (
@@ -110,13 +117,46 @@ func (r *Relay) resolveView(of *instance, v *view) {
 			v.machine = name
 		}
 	}
-	if profile := r.Series.Profile(v.labels); len(profile) > 0 {
-		v.target, v.sums = spool.NewTarget(v.labels, profile), r.sumsOf(profile)
-	}
-	if v.target != nil && !v.gathers { // its series begin anew
+	v.selectors = r.selectorsOf(of.instanceKey)
+	r.defineTarget(v)
+	gathers := r.interestOf(of.instanceKey).inSeries
+	if gathers && !v.gathers { // its series begin anew
 		v.first, v.last = 0, 0
 	}
-	v.gathers = v.target != nil
+	v.gathers = gathers
+}
+
+// defineTarget gives a view the profile of the selectors that its labels do not rule out.
+func (r *Relay) defineTarget(v *view) {
+	shared := r.sharedLabels(v.labels)
+	if profile := v.selectors.Profile(shared); len(profile) > 0 {
+		if v.outlet != nil && slices.ContainsFunc(r.outlets[v.machine], v.outlet.follows) {
+			shared = v.labels // or nothing might tell it from its sibling
+		}
+		v.target, v.sums, v.layout = spool.NewTarget(shared, profile), r.sumsOf(profile), nil
+	}
+	if v.outlet != nil {
+		v.rule = v.ruleFor(v.outlet.name, v.target)
+	}
+}
+
+// follows tells whether another outlet of the same exporter comes before it, by name.
+func (o *outlet) follows(other *outlet) bool {
+	return other.job == o.job && other.instance == o.instance && other.name < o.name
+}
+
+// noteReport notes which of an instance's views are only series of its exporter, named like a sender's reports.
+func (of *instance) noteReport(v *view, metric string) {
+	isProof := metric == selection.Up || metric == countName
+	if v.hasUp || v.hasReport && !isProof {
+		return
+	}
+	v.hasReport, v.hasUp = true, isProof
+	for _, one := range of.views {
+		one.isLookalike = one.hasReport && !one.hasUp &&
+			slices.ContainsFunc(of.views, func(other *view) bool { return other.hasUp && other.replica == one.replica })
+	}
+	of.generation++
 }
 
 func (v *view) saw(t, interval int64) {
@@ -129,7 +169,7 @@ func (v *view) saw(t, interval int64) {
 func (r *Relay) reportOf(v *view, metric string) *reportTarget {
 	if v.reports[metric] == nil {
 		v.reports[metric] = &reportTarget{}
-		if profile := r.Series.ReportProfile(metric, v.labels); len(profile) > 0 {
+		if profile := v.selectors.ReportProfile(metric, v.labels); len(profile) > 0 {
 			v.reports[metric].target = spool.NewTarget(v.labels, profile)
 		}
 	}
@@ -139,54 +179,13 @@ func (r *Relay) reportOf(v *view, metric string) *reportTarget {
 // strip returns a series under some name, without the labels that its target or its sender has put on it.
 func (r *Relay) strip(of *instance, v *view, metric string, own []scrape.Label) (scrape.Series, error) {
 	all := append(own, scrape.Label{Name: "job", Value: of.job}, scrape.Label{Name: "instance", Value: of.instance})
+	fixed := v.labels
+	if v.target != nil && !selection.IsReport(metric) {
+		fixed = v.target.Labels
+	}
 	return scrape.NewSeries(metric, slices.DeleteFunc(all, func(l scrape.Label) bool {
-		return v.labels[l.Name] == l.Value || slices.Contains(v.own, l) && r.isReplicaLabel(l.Name)
+		return fixed[l.Name] == l.Value || slices.Contains(v.own, l) && r.isReplicaLabel(l.Name)
 	})...)
-}
-
-// attribute returns the view of a member, or nil: of those whose labels it all has, the one with the most. An exporter's own
-// label takes the place of its sender's. That looks like a twin's series whose up is late, so it counts only once settled.
-func (r *request) attribute(of *instance, m *member, settled bool) *view {
-	if m.generation == of.generation && m.view != nil {
-		return m.view
-	}
-	m.view = nil
-	switch {
-	case len(of.views) > 0 && !of.views[0].implied:
-		m.view = of.bestView(m.series.Label, false)
-		if m.view == nil && settled {
-			m.view = of.bestView(m.series.Label, true)
-		}
-	case len(m.names) > 0 && settled && r.now-of.born >= r.interval+r.settling(): // an up has had its time
-		m.view = r.viewOf(of, r.impliedBy(labelsOf(m.series)), true)
-	}
-	m.generation = of.generation
-	return m.view
-}
-
-// impliedBy returns those of a series' labels that are its target's, if there is no up to tell.
-func (r *Relay) impliedBy(own []scrape.Label) []scrape.Label {
-	return slices.DeleteFunc(own, func(l scrape.Label) bool {
-		return l.Name != r.MachineLabel && (r.ReplicaLabels == nil || !r.isReplicaLabel(l.Name))
-	})
-}
-
-func (of *instance) bestView(label func(name string) string, loosely bool) (found *view) {
-	most := -1
-	for _, v := range of.views {
-		agreeing, fits := 0, true
-		for _, l := range v.own {
-			value := label(l.Name)
-			agreeing, fits = agreeing+int(one(value == l.Value)), fits && (value == l.Value || loosely && value != "")
-		}
-		switch {
-		case fits && agreeing > most:
-			found, most = v, agreeing
-		case fits && agreeing == most:
-			found = nil
-		}
-	}
-	return found
 }
 
 func (v *view) isPlaced() bool { return v.outlet != nil && v.outlet.identity == v.identity }
@@ -205,14 +204,15 @@ func (r *request) place(of *instance, v *view, t int64) bool {
 		r.giveOutlet(v, o)
 	}
 	if v.isPlaced() {
-		v.outlet.last = max(v.outlet.last, t)
+		v.outlet.last, v.outlet.hasUp = max(v.outlet.last, t), v.outlet.hasUp || !v.implied
 	}
 	return true
 }
 
 func (r *request) giveOutlet(v *view, o *outlet) {
 	if v.outlet != o {
-		v.outlet, v.rule = o, v.ruleFor(o.name, v.target)
+		v.outlet = o
+		r.defineTarget(v)
 		clear(v.reports)
 	}
 	// Its series get the new labels in the same term as its reports.
@@ -225,6 +225,12 @@ func (r *request) findOutlet(of *instance, v *view, t int64) *outlet {
 	outlets, waits := r.outlets[v.machine], false
 	if at := slices.IndexFunc(outlets, func(o *outlet) bool { return o.identity == v.identity }); at >= 0 {
 		return outlets[at]
+	}
+	for _, o := range outlets {
+		if r.adopts(of, v, o) {
+			o.identity, o.labels = v.identity, v.labels
+			return o
+		}
 	}
 	for _, o := range r.forerunners(of, v) {
 		switch {
@@ -323,7 +329,7 @@ func (r *Relay) resumeOutlet(machine string, source *spool.Source) {
 	o := r.addOutlet(machine, source.Metric, target.Labels)
 	if last := loadMemo(source).newest; last > o.last && !r.scraped[[2]string{o.job, o.instance}] {
 		o.job, o.instance, o.last = target.Labels["job"], target.Labels["instance"], last
-		o.identity, o.labels = identityOf(target.Labels), target.Labels
+		o.identity, o.labels, o.hasUp = identityOf(target.Labels), target.Labels, true
 	}
 }
 

@@ -29,6 +29,8 @@ type page struct {
 	// arrived is when its last entry came. mend is the flag that would have some stored, of which the latest has the time mendAt.
 	arrived, mendAt int64
 	mend            string
+	// onlyVerdicts says that it has no sample.
+	onlyVerdicts bool
 }
 
 const (
@@ -65,7 +67,7 @@ func (f *feed) review(fresh []entry, judge func([]entry) []waiting) {
 		i, _ := slices.BinarySearchFunc(fresh, entry{time: p.first - f.together()}, byTime)
 		touched := i < len(fresh) && fresh[i].time <= p.last+f.together()
 		// No wake is that far ahead, unless the clock has been put back since.
-		due := p.wake != 0 && (p.wake <= f.now || p.wake > f.now+f.longestWait())
+		due := p.wake != 0 && (p.wake <= f.now || p.wake > f.now+f.longestWait()) || p.onlyVerdicts && f.hasHadItsTime(p.arrived)
 		if !touched && (!due || taken >= pagesAtOnce) {
 			return false
 		}
@@ -99,7 +101,7 @@ func (f *feed) writePages(all []waiting) {
 		if at < len(b.pages) {
 			next = b.pages[at].first
 		}
-		p, n := page{first: all[0].time, last: all[0].time}, note{kind: pageNote, name: f.name()}
+		p, n := page{first: all[0].time, last: all[0].time, onlyVerdicts: true}, note{kind: pageNote, name: f.name()}
 		for ; len(all) > 0 && all[0].time < next; all = all[1:] {
 			step := all[0].time - p.last
 			if step > f.patience(pageSilence) || len(n.entries) >= pageEntries && step > f.together() {
@@ -112,6 +114,7 @@ func (f *feed) writePages(all []waiting) {
 			if s := b.numbered(all[0].series); !s.isTarget && !s.excluded {
 				p.samples++
 			}
+			p.onlyVerdicts = p.onlyVerdicts && b.isVerdict(all[0].entry)
 		}
 		stored := n.encode()
 		f.tx.SetNote(noteID(pageNote, n.name, p.first), stored)
@@ -127,6 +130,12 @@ func (b *book) numbered(number int64) *series {
 		return nil
 	}
 	return &b.series[i]
+}
+
+// isVerdict tells whether an entry is that of a target which the selector lets through.
+func (b *book) isVerdict(e entry) bool {
+	s := b.numbered(e.series)
+	return s.isTarget && !s.excluded
 }
 
 // waits tells whether any sample waits in a book, which may be nil.

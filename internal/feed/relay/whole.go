@@ -28,6 +28,9 @@ const (
 	spoolLost
 	upgraded
 	reselected
+	unattributed
+	// othersMayBegin is notYet for the first scrapes of a spool.
+	othersMayBegin
 )
 
 // obstacle is why a scrape has no sum.
@@ -83,7 +86,7 @@ func (f *feed) nearlyInterval() int64 { return f.pace.Pace(f.interval) * 9 / 10 
 
 // obstacleTo returns why a scrape has no sum, or nil if it is whole.
 func (j *judge) obstacleTo(s *addition) *obstacle {
-	if o := j.until(s.arrived + j.settling()); o != nil {
+	if o := j.untilSettled(s); o != nil {
 		return o
 	}
 	if o := j.untoldTwins(s.time); o != nil {
@@ -112,7 +115,7 @@ func (j *judge) obstacleTo(s *addition) *obstacle {
 		found = j.untilNextScrape(s)
 	}
 	return cmp.Or(found, j.objectionOfSuccessors(s), j.objectionOfLostSpool(s), j.objectionOfCut(s),
-		j.objectionOfUpgrade(s), j.objectionOfNoCount(s), j.untilAllHaveBegun(s))
+		j.objectionOfUpgrade(s), j.objectionOfReselection(s), j.objectionOfNoCount(s), j.untilAllHaveBegun(s))
 }
 
 // beginning returns the time of the first that the book has of a sender.
@@ -125,12 +128,22 @@ func (j *judge) beginning(sender int64) (first int64) {
 	return first
 }
 
-// until returns an obstacle that lasts to some time of the relay's clock, or nil if that has come.
-func (j *judge) until(wake int64) *obstacle {
-	if j.now >= wake || wake > j.now+j.longestWait() { // or the clock has been put back
+// until returns an obstacle that lasts until a scrape's sender has had some length of time from a moment on, or nil if it has.
+func (j *judge) until(s *addition, from, length int64) *obstacle {
+	wake := j.clock.after(s.address, s.time, from, length)
+	if j.now >= wake || from > j.now+j.interval { // or the clock has been put back
 		return nil
 	}
-	return &obstacle{wake: wake}
+	return &obstacle{wake: min(wake, max(from+length, j.now+j.settling()))} // a stop may end sooner than it must
+}
+
+// untilSettled lasts while parts may come that nothing has announced. Where scrapes are counted, those can only be a
+// new exporter's, and a sender that has gone well beyond the scrape has had its turn for them.
+func (j *judge) untilSettled(s *addition) *obstacle {
+	if j.needsCount(s) && j.now >= s.arrived+j.settling() && j.newestOf[s.sender] > s.time+longestPause.Milliseconds()+j.longestWait() {
+		return nil
+	}
+	return j.until(s, s.arrived, j.settling())
 }
 
 // untilNextScrape lasts until a scrape's sender has gone an interval beyond it, or has had the time to.
@@ -138,7 +151,7 @@ func (j *judge) untilNextScrape(s *addition) *obstacle {
 	if j.newestOf[s.sender] >= s.time+j.nearlyInterval() {
 		return nil
 	}
-	return j.until(s.arrived + j.longestWait())
+	return j.until(s, s.arrived, j.longestWait())
 }
 
 // witnesses returns the views of one series by which a scrape is judged.
@@ -151,7 +164,7 @@ func (j *judge) witnesses(views []*series, s *addition) []*series {
 	}
 	known := slices.ContainsFunc(views, knows)
 	return slices.DeleteFunc(slices.Clone(views), func(w *series) bool {
-		return w.sender != s.sender && (known || !w.isTarget && j.speaksFor(s, j.targetOf(w, w.sender)))
+		return w.sender != s.sender && (known || !w.isTarget && j.speaksFor(s, j.targetOf(w, w.sender, s.time)))
 	})
 }
 
@@ -194,7 +207,7 @@ func (j *judge) objectionOfSeries(w *series, s *addition) *obstacle {
 	if next != nil && next.state == ended && next.first <= s.time+j.markerSlack() {
 		at, next = w.history.around(next.first)
 	}
-	if s.verdicts[j.targetOf(w, s.sender)] == whole {
+	if s.verdicts[j.targetOf(w, s.sender, s.time)] == whole {
 		if w.sender == s.sender && at != nil && at.state == present {
 			j.record(w, s.time, ended)
 		}
@@ -216,7 +229,7 @@ func (j *judge) objectionOfSeries(w *series, s *addition) *obstacle {
 		return nil
 	}
 	// A marker is also what a failed scrape leaves. The target's up tells which, or else its other series.
-	target := j.targetOf(w, w.sender)
+	target := j.targetOf(w, w.sender, s.time)
 	if (target == nil || target.history.last() < at.first-j.markerSlack()) && !slices.ContainsFunc(s.parts, sharesInstance) {
 		return j.objectionOfSilence(w, s, at.first, seriesSilent)
 	}
@@ -246,7 +259,7 @@ func (j *judge) objectionOfSilence(w *series, s *addition, since int64, kind obs
 	case cmp.Or(back, j.newestOf[s.sender])-since <= j.endsAfter():
 		return &obstacle{kind: kind, series: w}
 	case back == 0: // a series that is only behind, in a backlog, is heard all the time
-		return j.until(w.heard + j.settling())
+		return j.until(s, w.heard, j.settling())
 	}
 	return nil
 }
@@ -286,17 +299,30 @@ func (j *judge) objectionOfSuccessors(s *addition) *obstacle {
 	return nil
 }
 
-// targetOf returns the target of a series at some sender: of those whose labels it all has, the one with the most.
-func (j *judge) targetOf(w *series, sender int64) (found *series) {
-	most := -1
-	for _, t := range j.targets {
+// targetOf returns the target of a series at some sender and time: of those whose labels it all has, the one with the most.
+// A series may lack a label of its up, or have its own value for one. It is then of its exporter's only target.
+func (j *judge) targetOf(w *series, sender, t int64) *series {
+	var fitting, living []*series
+	for _, target := range j.targets {
+		if target.sender != sender || target.instance != w.instance {
+			continue
+		}
+		if at, _ := target.history.around(t + j.together()); at != nil && at.state != ended && t-at.last <= j.together() {
+			living = append(living, target)
+		}
 		switch {
-		case t.sender != sender || t.instance != w.instance || !hasAll(w.others, t.others):
-		case len(t.others) > most:
-			found, most = t, len(t.others)
-		case len(t.others) == most:
-			found = nil
+		case !hasAll(w.others, target.others):
+		case len(fitting) == 0 || len(target.others) > len(fitting[0].others):
+			fitting = append(fitting[:0], target)
+		case len(target.others) == len(fitting[0].others):
+			fitting = append(fitting, target)
 		}
 	}
-	return found
+	switch {
+	case len(fitting) == 1:
+		return fitting[0]
+	case len(living) == 1 && w.history.overlaps(living[0].history):
+		return living[0]
+	}
+	return nil
 }

@@ -41,3 +41,28 @@ func TestAdvice(t *testing.T) {
 		t.Errorf("got %q", got)
 	}
 }
+
+func TestALimitBoundsOnlyItsOwnSelectorsSeries(t *testing.T) {
+	for specs, want := range map[string]string{
+		`jobs{state="a"},min=1,max=64 jobs{state="b"},min=0,max=5000`:                                  "{0 5000 +Inf +Inf}",
+		`jobs{state="a"},min=0,total_max=8,max_series=1 jobs{user="b"},min=0,total_max=9,max_series=2`: "{0 9 17 3}",
+		`jobs{state="a"},min=0,max=64 jobs`:                                                            "{-Inf +Inf +Inf +Inf}",
+		`jobs{state="a"},max=64 {__name__=~"j.*"},max=99`:                                              "{-Inf 99 +Inf +Inf}",
+		`{__name__=~"jo.*",state="a"},max=64 {__name__=~"j.*"},max=99`:                                 "{-Inf 99 +Inf +Inf}",
+		`{__name__=~"jo.*",state="a"},max=64 {__name__=~"load.*"},max=99`:                              "{-Inf 64 +Inf +Inf}",
+		`jobs{state=~"a|b"},max=64 jobs{state="a"}`:                                                    "{-Inf 64 +Inf +Inf}",
+		`jobs{job="batch"},max=64 jobs,min=0 jobs{job="other"},max=1`:                                  "{0 64 +Inf +Inf}",
+	} {
+		set, err := ParseAll(strings.Fields(specs))
+		if err != nil {
+			t.Fatal(err)
+		}
+		profile, err := scrape.NewProfile(set.Profile(map[string]string{"job": "batch"}))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got, _ := profile.Limits("jobs"); fmt.Sprint(got) != want {
+			t.Errorf("%s: got %v, want %s", specs, got, want)
+		}
+	}
+}

@@ -32,6 +32,8 @@ type Selector struct {
 	// as is the name under which its series are stored, if that is not their own.
 	as            string
 	names, others []*labels.Matcher
+	// prefix is how the names begin that its pattern matches.
+	prefix string
 }
 
 // Split cuts a flag into its selector, which may have commas of its own, and its options.
@@ -124,6 +126,7 @@ func (s *Selector) parseMatchers() (err error) {
 		return errors.New(`it has several patterns for the name: give one, and leave names out with __name__!~"PATTERN"`)
 	default:
 		s.Rule.Pattern, s.Rule.Except = append(patterns, ".+")[0], strings.Join(excepted, "|")
+		s.prefix = prefixOf(s.Rule.Pattern)
 	}
 	return nil
 }

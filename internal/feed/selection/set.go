@@ -115,8 +115,9 @@ func (set Set) For(target map[string]string) (some Set) {
 // Profile returns that of a target, without its reports. If it is empty, there is no such target. The order of the selectors
 // does not matter.
 func (set Set) Profile(target map[string]string) (rules []scrape.Rule) {
-	for _, s := range set.For(target) {
-		rule := s.Rule
+	set = set.For(target)
+	for _, s := range set {
+		rule := s.ruleAmong(set, target)
 		if IsReport(rule.Metric) {
 			continue
 		}

@@ -1,0 +1,299 @@
+package relay
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/prompb"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/base/waittest"
+	"github.com/lacuna-archive/lacuna/internal/feed/feedtest"
+	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
+)
+
+// without takes a label off some series.
+func without(name string, all ...prompb.TimeSeries) []prompb.TimeSeries {
+	for i := range all {
+		all[i].Labels = slices.DeleteFunc(all[i].Labels, func(l prompb.Label) bool { return l.Name == name })
+	}
+	return all
+}
+
+// total asks for a metric of the machine, from one scrape to another. It is complete if there is no such source.
+func (s selector) total(metric string, from, to int, matchers ...any) *client.Answer {
+	s.t.Helper()
+	match := fmt.Sprintf("{machine=%q,%s}", s.machine, fmt.Sprint(matchers...))
+	archive := s.cluster.Client()
+	defer archive.Close()
+	answer, err := archive.Query(s.t.Context(), client.Query{Metric: metric, Match: match, From: s.at(from), To: s.at(to) + 1})
+	if client.HasCode(err, client.CodeNoMatch) {
+		return &client.Answer{Complete: true}
+	}
+	s.must(err)
+	return answer
+}
+
+func (s selector) awaitUnknown(metric string, slot int, matchers ...any) {
+	s.t.Helper()
+	waittest.Eventually(s.t, "a hole in "+metric, func() bool { return !s.total(metric, slot, slot, matchers...).Complete })
+}
+
+// expectSums checks the sum in each slot. NaN is none.
+func (s selector) expectSums(want ...float64) {
+	s.t.Helper()
+	s.Drained()
+	got := slices.Repeat([]float64{math.NaN()}, len(want))
+	if held := feedtest.Held(s.t, s.cluster.Client(), s.machine, "load", s.origin, s.origin+int64(len(want))*interval); held != nil {
+		for _, run := range held.Runs {
+			for i, t := range run.Times {
+				got[(t-s.origin)/interval] = run.Values[i]
+			}
+		}
+	}
+	if fmt.Sprint(got) != fmt.Sprint(want) {
+		s.t.Errorf("the sums are %v, want %v", got, want)
+	}
+}
+
+// pass lets some time pass, in steps.
+func (s *site) pass(d time.Duration) {
+	for range 10 {
+		s.wait(d / 10)
+	}
+}
+
+// lateSeries sends two scrapes without counts. A series begins in the second, and comes only after some trouble.
+func (s selector) lateSeries(trouble func(late []prompb.TimeSeries)) {
+	s.rule = "sum(jobs)"
+	s.dir = s.t.TempDir()
+	s.trustDelivery()
+	s.send(s.samples(s.at(0), "", "jobs 3", "up 1")...)
+	s.pass(time.Minute)
+	s.Drained()
+	s.send(s.samples(s.at(1), "", "jobs 3", "up 1")...)
+	late := s.samples(s.at(1), "", `jobs{a="1"} 40`)
+	trouble(late)
+	s.send(late...)
+	s.pass(3 * time.Minute)
+	s.expect("target/node", "jobs{} 3", `jobs{} 3; jobs{a="1"} 40`)
+	s.expectSums(3, 43)
+}
+
+var none = math.NaN()
+
+var storiesOfEvidence = map[string]func(selector){
+	"a sum that is added within a scrape gets the earlier parts": func(s selector) {
+		s.restart("sum(other)")
+		all := s.scrape(s.at(0), "", `jobs{a="1"} 100`, `jobs{a="2"} 20`)
+		s.send(all[0])
+		s.restart("sum(jobs)")
+		s.send(all[1:]...)
+		s.pass(time.Minute)
+		s.expectSums(120)
+	},
+	"so does one that is widened, also without counts": func(s selector) {
+		s.rule, s.dir = `sum(jobs{a="2"})`, s.t.TempDir()
+		s.trustDelivery()
+		s.send(s.samples(s.at(0), "", `jobs{a="2"} 20`, "up 1")...)
+		s.pass(time.Minute)
+		s.send(s.samples(s.at(1), "", `jobs{a="1"} 100`)...)
+		s.restart("sum(jobs)")
+		s.send(s.samples(s.at(1), "", `jobs{a="2"} 20`, "up 1")...)
+		s.pass(time.Minute)
+		s.expectSums(20, 120)
+	},
+	"a first sum takes no scrape of which a part was ignored": func(s selector) {
+		s.with("up")
+		s.trustDelivery()
+		s.send(s.samples(s.at(0), "", `jobs{a="1"} 100`, "up 1")...)
+		s.restart("sum(jobs)")
+		s.send(slices.Concat(s.samples(s.at(0), "", `jobs{a="2"} 20`), s.samples(s.at(1), "", `jobs{a="1"} 100`, `jobs{a="2"} 20`, "up 1"))...)
+		s.pass(time.Minute)
+		s.expectSums(none, 120)
+	},
+	"nor one of which an exporter was done with": func(s selector) {
+		s.send(s.scrape(s.at(0), `job="gpu"`, "jobs 100")...)
+		s.restart("sum(jobs)")
+		s.send(s.scrape(s.at(0), "", "jobs 20")...)
+		s.pass(interval * time.Millisecond)
+		s.send(slices.Concat(s.scrape(s.at(1), `job="gpu"`, "jobs 100"), s.scrape(s.at(1), "", "jobs 20"))...)
+		s.pass(time.Minute)
+		s.expectSums(none, 120)
+	},
+	"series that are only counted wait as long as the others": func(s selector) {
+		s.dir = s.t.TempDir()
+		s.restart("sum(jobs)")
+		all := s.scrape(s.at(0), "", "other 1", "jobs 8")
+		s.send(append(s.scrape(s.at(2), "", "jobs 9"), all[0])...)
+		s.pass(50 * time.Minute)
+		s.send(all[1:]...)
+		s.pass(time.Minute)
+		s.expect("target/node", "jobs{} 8", "-", "jobs{} 9")
+		s.expectSums(8, none, 9)
+	},
+	"a target is kept while its scrapes wait, however far another queue is ahead": func(s selector) {
+		all := s.scrape(s.at(0)-30*interval, "", "jobs 5", `jobs{a="1"} 3`)
+		s.send(append(s.samples(s.at(19), "", "jobs 5"), all[1:]...)...)
+		s.restart("")
+		s.wait(time.Second)
+		s.send(slices.Concat(s.samples(s.at(19), "", "up 1"), all[:1])...)
+		s.origin -= 30 * interval
+		s.expect("target/node", `jobs{} 5; jobs{a="1"} 3`)
+	},
+	"a retry in other batches meets no count, also after a restart": func(s selector) {
+		s.dir = s.t.TempDir()
+		s.restart("sum(jobs)")
+		all := s.scrape(s.at(0), "", `jobs{a="1"} 40`, "other 1", "jobs 3")
+		s.send(all[1:]...)
+		s.restart(s.rule)
+		s.send(all[1])
+		s.pass(2 * time.Minute)
+		s.send(all[0])
+		s.pass(time.Minute)
+		s.expectSums(43)
+	},
+	"no time settles a scrape while the relay is down": func(s selector) {
+		s.lateSeries(func([]prompb.TimeSeries) {
+			s.Stop()
+			s.ahead += 20 * time.Second
+			s.start()
+			s.pass(15 * time.Second)
+		})
+	},
+	"or until a sender that pauses for long has tried again": func(s selector) {
+		s.lateSeries(func([]prompb.TimeSeries) {
+			s.Stop()
+			s.ahead += time.Hour
+			s.start()
+			other := post(s.samples(s.at(1), "", "up 1")...)
+			other.Header.Set("User-Agent", "vmagent")
+			expectReply(s.t, s.handler, other, http.StatusNoContent, "")
+			s.pass(time.Minute)
+		})
+	},
+	"or while its spool is full": func(s selector) {
+		s.spool.Limit = 1024
+		s.lateSeries(func(late []prompb.TimeSeries) {
+			s.link.Down.Store(true)
+			for n := 0; s.offer(s.samples(s.at(0), fmt.Sprintf(`instance="%s-%d"`, s.machine, n), "up 1")...); {
+				n++
+			}
+			for range 3 {
+				expectReply(s.t, s.handler, post(late...), http.StatusServiceUnavailable, "the spool is full")
+				s.pass(5 * time.Second)
+			}
+			s.link.Down.Store(false)
+			s.Drained()
+			s.wait(4 * time.Second)
+			s.Drained()
+		})
+	},
+	"a series that is only behind has not ended": func(s selector) {
+		s.dir = s.t.TempDir()
+		s.with("jobs,ends_after=1m")
+		s.trustDelivery()
+		for slot := range 8 {
+			s.send(s.samples(s.at(slot), "", "jobs 3", "up 1")...)
+		}
+		for slot := range 8 {
+			s.send(s.samples(s.at(slot), "", `jobs{a="1"} 40`)...)
+			s.pass(4 * time.Second)
+		}
+		s.pass(time.Minute)
+		s.expect("target/node", slices.Repeat([]string{`jobs{} 3; jobs{a="1"} 40`}, 8)...)
+	},
+	"a first spool allows for a sender's clock that is ahead": func(s selector) {
+		s.rule, s.backlog, s.dir = "sum(jobs)", true, s.t.TempDir()
+		s.trustDelivery()
+		first := s.at(20) + 20_000 // a lost spool has the rest of that scrape
+		s.send(s.samples(first, "", "jobs 5", "up 1")...)
+		for t := first + interval; t < first+4*interval; t += interval {
+			s.pass(interval * time.Millisecond)
+			s.send(s.samples(t, "", "jobs 5", `jobs{a="1"} 3`, "up 1")...)
+		}
+		s.origin += 20 * interval
+		s.expectSums(none, 8)
+		s.expect("target/node", "-", `jobs{} 5; jobs{a="1"} 3`)
+	},
+	"a series that lacks a label of its up is of that target": func(s selector) {
+		s.dir = s.t.TempDir()
+		s.restart("sum(jobs)")
+		for slot := range 2 {
+			all := s.scrape(s.at(slot), `owner="ops"`, "jobs 8")
+			without("owner", all[:1]...)
+			s.send(all[:3-slot]...)
+			s.pass(time.Minute)
+			s.trustDelivery()
+		}
+		s.pass(2 * time.Minute)
+		s.expect("target/node", "jobs{} 8", "jobs{} 8")
+		s.expectSums(8, 8)
+		s.awaitUnknown("jobs", 5, `owner=""`)
+	},
+	"one that may be of two targets keeps both from being whole": func(s selector) {
+		s.trustDelivery()
+		for slot := range 2 {
+			s.send(s.samples(s.at(slot), "", `up{module="a"} 1`, `up{module="b"} 1`, "jobs 8")...)
+		}
+		s.pass(time.Minute)
+		s.expect("target/node", "-", "-")
+		s.expect("target/node-2", "-", "-")
+		s.awaitUnknown("jobs", 0)
+	},
+	"a label of up rules no selector out once a series has its own value": func(s selector) {
+		s.dir, s.rule = s.t.TempDir(), `sum(jobs{cluster="hpc"})`
+		s.with(`jobs{cluster="hpc"}`)
+		all := s.scrape(s.at(0), `cluster="prod"`, `jobs{cluster="hpc"} 8`, `jobs{cluster="test"} 1`, "other 1")
+		s.send(all[1:]...)
+		s.pass(10 * time.Second)
+		s.send(all[0])
+		s.pass(time.Minute)
+		s.restart(s.rule)
+		s.send(s.scrape(s.at(1), `cluster="prod"`, "other 1")...)
+		s.expect("target/node", `jobs{cluster="hpc"} 8`, "")
+		s.expectSums(8)
+		s.awaitUnknown("jobs", 5, `cluster="hpc"`)
+	},
+	"an exporter's series counts, though it is named like a report": func(s selector) {
+		s.dir = s.t.TempDir()
+		s.restart("sum(jobs)")
+		for slot := range 2 {
+			all := s.scrape(s.at(slot), "", `scrape_duration_seconds{collector="queue"} 1`, "scrape_errors_total 0", "jobs 8")
+			for _, one := range append(s.samples(s.at(slot), "", "scrape_duration_seconds 2"), all...) {
+				s.send(one)
+			}
+			s.restart(s.rule)
+		}
+		s.pass(time.Minute)
+		s.expect("target/node", "jobs{} 8", "jobs{} 8")
+		s.expectSums(8, 8)
+		s.expectSources("[load target/node target/node/up]")
+	},
+	"a rule's series is unknown from its first sample on, whatever labels it lacks": func(s selector) {
+		s.send(s.samples(s.at(0)+7000, "", "jobs 5")...)
+		for slot := range 19 {
+			s.send(s.scrape(s.at(slot), `rack="r"`, "other 1")...)
+		}
+		s.pass(10 * time.Second)
+		s.Drained()
+		s.awaitUnknown("jobs", 0, `rack=""`)
+		s.expectComplete(0, 18)
+	},
+}
+
+func TestEvidence(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.Start(t, 3)
+	for i, name := range slices.Sorted(maps.Keys(storiesOfEvidence)) {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			storiesOfEvidence[name](newSelector(t, cluster, fmt.Sprint("m", i), "jobs", "up"))
+		})
+	}
+}
