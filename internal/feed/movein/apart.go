@@ -201,6 +201,7 @@ func (j *job) barRivals(m *machine) {
 	for i, member := range m.family() {
 		var held model.Span
 		for _, o := range member.outlets {
+			j.barMisfits(o, m.eras)
 			for _, terms := range slices.Concat(names[:i], names[i+1:]) {
 				for _, span := range j.countedIn(o, terms) {
 					o.bar(span)
@@ -212,6 +213,18 @@ func (j *job) barRivals(m *machine) {
 			m.trouble = append(m.trouble, fmt.Errorf("the old archive has %s under another site or other labels from %s to %s than its sources here, "+
 				"so that time is a hole of %s\n  if the old archive is right: lacuna machines void %[1]s --from %s --to %s --reason relabelled --yes, and copy again"+
 				"\n  if this one is: lacuna machines void %[4]s --reason mistaken --yes", m.name, spell(member.span.From), spell(member.span.To), member.name))
+		}
+	}
+}
+
+// barMisfits keeps an outlet's readings out of terms that do not describe them.
+func (j *job) barMisfits(o *outlet, eras []era) {
+	for _, h := range o.homes {
+		at := slices.IndexFunc(o.machine.terms, func(term client.Machine) bool { return max(term.Term, 1) == h.term })
+		for _, e := range eras {
+			if !j.fits(e, o.machine.terms[:at+1]) {
+				h.barred = append(h.barred, e.Intersect(model.Span{To: model.MaxTime}))
+			}
 		}
 	}
 }

@@ -117,9 +117,8 @@ func (j *job) outletsOf(l *life, reach int64) (outlets []*outlet) {
 	for _, report := range append([]string{""}, slices.Sorted(maps.Keys(l.reports))...) {
 		o := &outlet{given: l.Machine, life: l, report: report, isTallied: len(outlets) == 0, stream: relay.StreamFor(j.interval), step: l.step}
 		o.name = selection.TargetName(l.of.job, func(string) bool { return false })
-		o.stream.Target = &client.Target{Labels: l.Labels, Profile: j.Relay.Series.Profile(l.Labels)}
-		if report != "" {
-			o.name, o.stream.Target.Profile = selection.ReportName(o.name, report), j.Relay.Series.ReportProfile(report, l.Labels)
+		if o.stream.Target = j.targetFor(l.Labels, report); report != "" {
+			o.name = selection.ReportName(o.name, report)
 		}
 		o.span = model.Span{From: max(l.first, j.From), To: l.until}
 		if o.due = o.span; l.until >= j.To {
@@ -136,6 +135,14 @@ func (j *job) outletsOf(l *life, reach int64) (outlets []*outlet) {
 		}
 	}
 	return outlets
+}
+
+// targetFor returns the target with some labels, or that of one of its reports.
+func (j *job) targetFor(labels map[string]string, report string) *client.Target {
+	if report != "" {
+		return &client.Target{Labels: labels, Profile: j.Relay.Series.ReportProfile(report, labels)}
+	}
+	return &client.Target{Labels: labels, Profile: j.Relay.Series.Profile(labels)}
 }
 
 // dueTo returns up to when the old archive should have a source, by its last sample in the range, and by whether it has later ones.
@@ -179,6 +186,14 @@ func (j *job) begins(first, step int64) int64 {
 	return cmp.Or(j.From, j.ever.From)
 }
 
+// withRunUp adds a hold to a span that begins with the range. An earlier part may have left the time since its last reading open.
+func (j *job) withRunUp(span model.Span) model.Span {
+	if span.From == j.From && j.From != 0 {
+		span.From = max(span.From-cadence.Hold(j.interval), j.horizon)
+	}
+	return span
+}
+
 // tasksOf returns one for each exporter and stream of some planned machines.
 func (j *job) tasksOf(machines []*machine) (tasks []*task) {
 	byOrigin := map[any]*task{}
@@ -194,8 +209,8 @@ func (j *job) tasksOf(machines []*machine) (tasks []*task) {
 				}
 				t = byOrigin[key]
 				t.outlets = append(t.outlets, o)
-				if !o.span.Empty() {
-					t.span = hull(t.span, model.Span{From: o.span.From, To: min(o.due.To+2*max(j.interval, o.step), j.To)})
+				if span := j.withRunUp(o.span); !span.Empty() {
+					t.span = hull(t.span, model.Span{From: span.From, To: min(o.due.To+2*max(j.interval, o.step), j.To)})
 				}
 			}
 		}

@@ -66,7 +66,7 @@ type home struct {
 	// fedFrom is its first epoch, and waits the time before that of which a producer holds readings.
 	fedFrom int64
 	waits   model.Span
-	// barred is the time in which another name of its machine counts the same.
+	// barred is the time in which another name of its machine counts the same, or in which its term has the wrong labels.
 	barred []model.Span
 	// closes is the time of its empty scrape, or zero.
 	closes int64
@@ -226,7 +226,7 @@ func (j *job) settle(o *outlet) error {
 	listed := homesIn(o.machine.declared)
 	o.homes = nil
 	for _, h := range kin {
-		if !o.owns(h) || h.span.Intersect(o.span).Empty() && (o.life == nil || o.span.From != o.until || !h.span.Contains(o.until)) { // for its empty scrape
+		if !o.owns(h) || h.span.Intersect(j.withRunUp(o.span)).Empty() {
 			continue
 		}
 		h.interval, h.declared = j.interval, h.span

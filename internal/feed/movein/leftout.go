@@ -71,12 +71,13 @@ func (j *job) uncovered(ctx context.Context, m *machine) (lacks []lack, _ error)
 			without(h.span)
 		}
 		for _, whole.Span = range rest {
-			if slices.Min(ends) <= whole.From { // somebody has said that it was gone, which holds until it runs
-				ran, err := j.firstRan(ctx, o, whole.Span)
+			if before := slices.DeleteFunc(slices.Clone(ends), func(end int64) bool { return end > whole.From }); len(before) > 0 {
+				// Somebody has said that it was gone, which holds until it runs.
+				ran, err := j.firstRan(ctx, o, model.Span{From: slices.Max(before), To: whole.To})
 				if err != nil {
 					return nil, err
 				}
-				whole.From = cmp.Or(ran, whole.To)
+				whole.From = max(whole.From, cmp.Or(ran, whole.To))
 			}
 			lacks = append(lacks, whole)
 		}

@@ -60,9 +60,9 @@ func (h *host) rackAt(t int64) string { return h.racks[min(max(t-begin, 0)/inter
 // past is a site whose twins have scraped some hosts. If it isWhole, they have missed nothing, and nobody interferes.
 type past struct {
 	*rand.Rand
-	site    string
-	isWhole bool
-	hosts   []*host
+	site                    string
+	isWhole, isAdministered bool
+	hosts                   []*host
 }
 
 func newPast(seed int) *past {
@@ -188,7 +188,7 @@ func (p *past) administer(s *story) {
 		}
 		if _, err = s.archive.Declare(s.Context(), client.Declaration{Backdate: true, Machines: []client.Machine{entry}}); err == nil {
 			s.Logf("%s is retired or moved", h.name)
-			h.hasMoved = h.moves != 0
+			h.hasMoved, p.isAdministered = h.moves != 0, true
 		}
 	}
 }
@@ -200,7 +200,7 @@ func (p *past) copyInParts(s *story, twins [2]Origin) {
 	for _, h := range p.hosts {
 		switch draw := p.IntN(6); {
 		case p.isWhole:
-		case draw < 2:
+		case draw < 2 && h.runs(at(historySteps-1)):
 			p.relay(s, h)
 		case draw == 2: // it is first declared at another site, and later
 			must(s.archive.Declare(s.Context(), client.Declaration{Backdate: true, Machines: []client.Machine{
@@ -219,7 +219,8 @@ func (p *past) copyInParts(s *story, twins [2]Origin) {
 	run := func(span model.Span) {
 		s.From, s.To = span.From, span.To
 		s.Logf("copying twin %d from %d to %d", twin, span.From-begin, span.To-begin)
-		if _, err := Copy(s.Context(), twins[twin], s.archive, s.Options); err != nil {
+		// No term can begin within one that an administrator has ended, so a change of labels there is a hole.
+		if _, err := Copy(s.Context(), twins[twin], s.archive, s.Options); err != nil && (!p.isAdministered || !strings.Contains(err.Error(), "that time is a hole")) {
 			s.Fatal(err)
 		}
 		copied = append(copied, span)

@@ -46,7 +46,9 @@ func (j *job) follow(ctx context.Context, m *machine) error {
 		changes = append(changes, max(e.From, m.ever.From))
 	}
 	for _, l := range m.lives {
-		changes = append(changes, l.first)
+		for _, other := range l.of.lives {
+			changes = append(changes, other.first)
+		}
 	}
 	for _, t := range slices.Compact(slices.Sorted(slices.Values(changes))) {
 		if len(m.listed) == 0 || m.listed[len(m.listed)-1].End != nil {
@@ -90,13 +92,17 @@ func (j *job) nextTerm(m *machine, t int64) (next client.Machine, differs bool) 
 	for _, o := range m.outlets {
 		kin, _ := j.kin(o, latest) // the plan reports that
 		for _, h := range kin {
-			l := o.life
-			if l == nil || h.End != nil || t < h.slot(l.first) || t >= h.slot(l.until) || maps.Equal(h.Target.Labels, l.Labels) {
+			l := o.lifeAt(h.slot(t) + int64(h.Period) - 1)
+			if l == nil || h.End != nil || maps.Equal(h.Target.Labels, l.Labels) {
 				continue
 			}
 			wasListed := func(former *life) bool { return former.until <= l.first && maps.Equal(h.Target.Labels, former.Labels) }
 			if slices.ContainsFunc(l.of.lives, wasListed) || h.GivenUp != nil && max(*h.GivenUp, h.span.From) <= l.first {
-				next.Streams[h.name] = client.Stream{Target: &client.Target{Labels: l.Labels}, GivenUp: &j.To}
+				target := j.targetFor(l.Labels, o.report)
+				if !j.targetFor(h.Target.Labels, o.report).SelectsAs(h.Target) { // its selectors are somebody else's
+					target.Profile = nil
+				}
+				next.Streams[h.name] = client.Stream{Target: target, GivenUp: &j.To}
 				next.Since, differs = new(min(*next.Since, h.slot(t))), true
 			}
 		}
@@ -113,6 +119,19 @@ func (j *job) nextTerm(m *machine, t int64) (next client.Machine, differs bool) 
 	return next, differs
 }
 
+// lifeAt returns that of an outlet's exporter at some time, which may be outside the range, or nil.
+func (o *outlet) lifeAt(t int64) *life {
+	if o.life == nil {
+		return nil
+	}
+	for _, l := range o.life.of.lives {
+		if l.Machine == o.life.Machine && !o.life.beside[l.Identity] && l.first <= t && t < l.until {
+			return l
+		}
+	}
+	return nil
+}
+
 // ranAfter returns the time from when a machine first ran after the listed term with some index, up to the next term. Its outlet tells what ran.
 func (j *job) ranAfter(ctx context.Context, m *machine, i int) (ran model.Span, first *outlet, _ error) {
 	away := model.Span{From: termSpan(m.listed[i]).To, To: m.span.To}
@@ -120,14 +139,14 @@ func (j *job) ranAfter(ctx context.Context, m *machine, i int) (ran model.Span, 
 		away.To = min(away.To, termSpan(m.listed[i+1]).From)
 	}
 	for _, o := range m.outlets {
-		if away.Empty() {
+		if away.Intersect(m.span).Empty() {
 			break
 		}
-		t, err := j.firstRan(ctx, o, o.due.Intersect(model.Span{From: model.Ceil(away.From, j.period), To: away.To}))
+		t, err := j.firstRan(ctx, o, model.Span{From: model.Ceil(away.From, j.period), To: min(away.To, j.To)})
 		if err != nil {
 			return ran, nil, err
 		} else if t != 0 && (first == nil || t < ran.From) {
-			ran, first = model.Span{From: t, To: away.To}, o
+			ran, first = model.Span{From: max(t, m.span.From), To: away.To}, o
 		}
 	}
 	return ran, first, nil
@@ -221,7 +240,10 @@ func (j *job) firstRan(ctx context.Context, o *outlet, span model.Span) (first i
 			selectors = append(selectors, j.at(a, named(o.plain.rule.Name)))
 		}
 	case byUp:
-		counts = func(s *origin.Series) bool { return j.namer.Target(s.Labels).Identity == o.life.Identity }
+		counts = func(s *origin.Series) bool {
+			t := j.namer.Target(s.Labels)
+			return t.Machine == o.life.Machine && !o.life.beside[t.Identity]
+		}
 		selectors = append(selectors, j.at(o.life.of.address, named(selection.Up)))
 	default:
 		selectors = j.selected(j.at(o.life.of.address)...)
