@@ -28,7 +28,7 @@ compared instead, and only days that differ are written.
 
 ## What is not compared
 
-Ends, doubted pauses, `summed`, a target's profile, and pauses before a stream's last fact; for files, the last pause too. A night that differs from a later one only in those can be removed.
+Ends, take-backs, given-up time, labels added to a `summed`, and pauses before a stream's last fact; for files, the last pause too. A night that differs from a later one only in those can be removed.
 A rollback that leaves no break, as from snapshots with memory, shows only in a changed name or in the one object of each group that a night compares. `--repair` compares all.
 
 ## Cost
@@ -43,6 +43,8 @@ Three nodes on loopback, with 50 machines and 100 days of minutes, and a folder.
 | a full copy | 0.61 | 0.53 |
 | the first night after the upgrade, which compares all and adds 259 bytes | | 0.49 |
 | the prune after a full copy | | 1.15 |
+
+A second run, on a quieter host, gave 0.08 to 0.09 for a night and 0.04 to 0.05 for a prune with both programs, and 0.16 to 0.18 against 0.51 to 0.57 for `--overwrite`.
 
 ## The tests
 

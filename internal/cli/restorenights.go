@@ -60,6 +60,9 @@ func (c *restoreCmd) lastNights(ctx context.Context, shelf backup.Shelf, all bac
 		if belongsWith(n.Night, last, into) {
 			nights = append(nights, n.Night)
 			fmt.Fprintf(console.Out, "Night %s is needed too, since the last %s.\n", n.Name, printable(n.Why))
+		} else if last.Unvouched && slices.Contains(last.Archives[1:], n.Archives[0]) {
+			return nil, fmt.Errorf("the last night is of an unfinished restore of another backup than night %s, and %s. To restore both, "+
+				"add --night %s --night %[1]s. Otherwise give only the one that you want", n.Name, printable(n.Why), last.Name)
 		} else {
 			fmt.Fprintf(console.Out, "LEFT OUT night %s, which may have been given up on purpose: the last %s. To restore both, add --night %s --night %[1]s.\n",
 				n.Name, printable(n.Why), last.Name)

@@ -31,6 +31,9 @@ func Lost(was []wire.Machine, now [][]wire.Machine, known Known) (lost []string)
 	for i := range was {
 		lost = append(lost, lostOfTerm(&was[i], now, corrections, known)...)
 		for _, c := range was[i].Corrections {
+			if c.Kind == wire.Doubted { // it may reach ahead, into what became another term
+				c.To = min(c.To, known.To, endOf(was[i].End), endOfTermAt(now, sinceOf(&was[i])))
+			}
 			if c.To > known.From(c.Metric) && len(now) > 0 && !stands(c, corrections, now, known) {
 				lost = append(lost, fmt.Sprintf("the %s of %s from %s", cmp.Or(kindNames[c.Kind], string(c.Kind)), was[i].Name, spell(c.From)))
 			}
@@ -39,7 +42,7 @@ func Lost(was []wire.Machine, now [][]wire.Machine, known Known) (lost []string)
 	return slices.Compact(lost)
 }
 
-var kindNames = map[wire.CorrectionKind]string{wire.Retracted: "retraction"}
+var kindNames = map[wire.CorrectionKind]string{wire.Retracted: "retraction", wire.Doubted: "doubt"}
 
 func spell(t int64) string { return time.UnixMilli(t).UTC().Format(time.RFC3339) }
 
@@ -47,20 +50,33 @@ func sinceOf(term *wire.Machine) int64 { return *cmp.Or(term.Since, new(int64)) 
 
 func endOf(ends ...*int64) int64 { return *cmp.Or(cmp.Or(ends...), new(int64(model.Forever))) }
 
+// termsAt returns, for each name of a machine, the last term that has begun by some time.
+func termsAt(names [][]wire.Machine, when int64) (found []*wire.Machine) {
+	for _, terms := range names {
+		for i := range slices.Backward(terms) {
+			if sinceOf(&terms[i]) <= when {
+				found = append(found, &terms[i])
+				break
+			}
+		}
+	}
+	return found
+}
+
+func endOfTermAt(names [][]wire.Machine, when int64) int64 {
+	end := endOf()
+	for _, term := range termsAt(names, when) {
+		end = min(end, endOf(term.End))
+	}
+	return end
+}
+
 func lostOfTerm(term *wire.Machine, now [][]wire.Machine, corrections []wire.Correction, known Known) (lost []string) {
 	began := max(sinceOf(term), *cmp.Or(term.Start, new(int64)))
 	if began > known.To && len(now) > 0 || endOf(term.End) <= max(began, known.From("")) {
 		return nil
 	}
-	var then []*wire.Machine
-	for _, terms := range now {
-		for i := range slices.Backward(terms) {
-			if sinceOf(&terms[i]) <= sinceOf(term) {
-				then = append(then, &terms[i])
-				break
-			}
-		}
-	}
+	then := termsAt(now, sinceOf(term))
 	if len(then) == 0 && began < known.From("") { // it may have been given an end since, and have expired
 		return nil
 	}
@@ -96,10 +112,15 @@ func lostOfStream(was, now wire.Stream, takenBack bool, horizon int64) string {
 		return "the period of"
 	case now.Hold != was.Hold && min(now.Hold, was.Hold) > 0:
 		return "the hold of"
+	case !now.Target.SelectsAs(was.Target):
+		return "the profile of"
+	case was.Summed != nil && len(was.Summed.Labels) > 0 && now.Summed == nil:
+		return "the summed labels of"
 	case origin > max(horizon, endOf(was.History, was.Start)):
 		return "the history of"
 	case takenBack:
-	case limit(now.Min, -1) > limit(was.Min, -1), limit(now.Max, 1) < limit(was.Max, 1):
+	case limit(now.Min, -1) > limit(was.Min, -1), limit(now.Max, 1) < limit(was.Max, 1),
+		was.Target != nil && !slices.EqualFunc(was.Target.Profile, now.Target.Profile, isWithin):
 		return "the limits of"
 	case was.Interval > 0 && now.Interval > was.Interval:
 		return "the interval of"
@@ -107,14 +128,19 @@ func lostOfStream(was, now wire.Stream, takenBack bool, horizon int64) string {
 	return ""
 }
 
-func limit(l *wire.Float, sign int) wire.Float { return *cmp.Or(l, new(wire.Float(math.Inf(sign)))) }
+func limit[F ~float64](l *F, sign int) F { return *cmp.Or(l, new(F(math.Inf(sign)))) }
+
+func isWithin(a, b wire.Rule) bool {
+	return limit(b.Min, -1) <= limit(a.Min, -1) && limit(a.Max, 1) <= limit(b.Max, 1) && limit(a.TotalMax, 1) <= limit(b.TotalMax, 1) &&
+		(b.MaxSeries == 0 || 0 < a.MaxSeries && a.MaxSeries <= b.MaxSeries)
+}
 
 // stands tells whether some corrections say what an earlier one did, or have taken it back.
 func stands(c wire.Correction, corrections []wire.Correction, now [][]wire.Machine, known Known) bool {
 	switch c.Kind {
 	case wire.Voided, wire.Reversed, wire.ResetAway:
 		return slices.ContainsFunc(corrections, func(has wire.Correction) bool { return has.Kind == c.Kind && has.ID == c.ID })
-	case wire.Retracted:
+	case wire.Retracted, wire.Doubted:
 		// An archive joins retractions, and cuts them to the lives of its sources.
 		var settled, lives []model.Span
 		for _, has := range corrections {

@@ -1,0 +1,45 @@
+package listings
+
+import (
+	"encoding/json"
+	"strings"
+	"testing"
+
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+const remembered = `[{"name": "n1", "term": 1, "site": "ayr", "start": 10000, "streams": {
+	"jobs": {"period": "1s", "interval": "2s", "start": 10000, "max": 64, "summed": {"labels": ["cpu"]}},
+	"target/node": {"period": "1s", "start": 10000, "target": {"profile": [{"metric": "heat", "max": 99}]}}},
+	"corrections": [{"kind": "doubted", "metric": "jobs", "from": 20000, "to": 30000, "made": 1}]}]`
+
+func TestWhatCountsAsLost(t *testing.T) {
+	parse := func(text string) (terms []wire.Machine) {
+		if err := json.Unmarshal([]byte(text), &terms); err != nil {
+			t.Fatal(err)
+		}
+		return terms
+	}
+	for _, c := range []struct {
+		changes []string
+		horizon int64
+		want    string
+	}{
+		{nil, 0, ""},
+		{[]string{"64", "65", "99", "100", `"2s"`, `"1s"`}, 0, ""},
+		{[]string{`"doubted"`, `"take_back", "of": "doubted"`, `"made": 1`, `"made": 2`}, 0, ""},
+		{[]string{"20000", "25000"}, 25000, ""},
+		{[]string{"20000", "25000"}, 0, "the doubt of n1 from 1970-01-01T00:00:20Z"},
+		{[]string{"ayr", "troon"}, 0, "the term of n1 from 1970-01-01T00:00:10Z"},
+		{[]string{`"2s"`, `"3s"`}, 0, "the interval of jobs of n1"},
+		{[]string{`{"labels": ["cpu"]}`, "null"}, 0, "the summed labels of jobs of n1"},
+		{[]string{"heat", "cold"}, 0, "the profile of target/node of n1"},
+		{[]string{"99", "98"}, 0, "the limits of target/node of n1"},
+	} {
+		now := parse(strings.NewReplacer(c.changes...).Replace(remembered))
+		lost := Lost(parse(remembered), [][]wire.Machine{now}, Known{From: func(string) int64 { return c.horizon }, To: 90000})
+		if got := strings.Join(lost, ", "); got != c.want {
+			t.Errorf("after %q, got %q, want %q", c.changes, got, c.want)
+		}
+	}
+}
