@@ -6,6 +6,6 @@
 
 **Cause.** The old credentials add it, and backups had no revocations.
 
-**Fix.** A backup by an administrator has the revoked hashes. The restore revokes those tokens last of all, since it probably runs with one. It names a token that it cannot revoke, and without revocations the admin tokens that the backup does not know. The program of 0db567d4 refuses a backup that has revocations.
+**Fix.** A backup by an administrator has the revoked hashes. The restore revokes those tokens last of all, since it probably runs with one. It names a token that it cannot revoke, and without revocations the admin tokens that the backup does not know.
 
 **Tests.** `TestARestoreRevivesNoRevokedToken`.

@@ -36,10 +36,8 @@ type Header struct {
 	// Corrections says that the machines have their lists of corrections, and so every reset and take-back since the
 	// first backup that says so.
 	Corrections bool `json:"corrections,omitempty"`
-	// Tokens have their hashes.
+	// Tokens have their hashes. Those that were revoked expire at [revokedAt].
 	Tokens []client.Token `json:"tokens,omitempty"`
-	// Revoked has the hashes of revoked tokens, if an administrator has made the backup.
-	Revoked []string `json:"revoked,omitempty"`
 }
 
 // format returns the oldest that can hold the backup, so that nodes which go back during an upgrade can restore it.

@@ -315,7 +315,7 @@ func (w *nightWriter) copyAll(ctx context.Context, before *client.Cluster, all *
 		}
 	}
 	n.Contents, err = w.putJSON(ctx, indexFolder, all)
-	n.Archives, n.Machines, n.Tokens = all.Header.Archives, all.Header.Machines, len(all.Header.Tokens)
+	n.Archives, n.Machines, n.Tokens = all.Header.Archives, all.Header.Machines, all.Header.unrevokedTokens()
 	n.Unvouched, n.Bytes, n.Added = len(before.Unconfirmed) > 0, n.Bytes+n.Contents.Size, w.added.Load()
 	return err
 }

@@ -52,3 +52,10 @@ func TestTheBackupsOfRelease0db567d4RestoreWhole(t *testing.T) {
 		expectAsSaid(inMemory(t).restoreNight(shelf, next))
 	})
 }
+
+// Nodes may go back to that release, whose program refuses a header with any other field.
+func TestAHeaderHasOnlyTheFieldsOfRelease0db567d4(t *testing.T) {
+	if n := reflect.TypeFor[Header]().NumField(); n != 12 {
+		t.Errorf("it has %d", n)
+	}
+}

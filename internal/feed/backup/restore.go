@@ -220,7 +220,7 @@ func (r *restorer) restoreFile(ctx context.Context, file *fileReader) error {
 
 // begin does all that comes before the facts. Producers can then write while those are restored.
 func (r *restorer) begin(ctx context.Context, machines []client.Machine) error {
-	if r.Tokens && len(r.header.Tokens) == 0 {
+	if r.Tokens && r.header.unrevokedTokens() == 0 {
 		return ErrNoTokens
 	}
 	if err := r.declare(ctx, machines); err != nil {

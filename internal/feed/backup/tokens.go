@@ -13,6 +13,18 @@ import (
 // ErrNoTokens refuses to restore tokens from a backup without any. Nothing has been changed.
 var ErrNoTokens = errors.New("the backup has no tokens")
 
+// revokedAt is an expiry that no token can have been given.
+const revokedAt = 1
+
+func (h *Header) unrevokedTokens() (n int) {
+	for _, t := range h.Tokens {
+		if t.Expires != revokedAt {
+			n++
+		}
+	}
+	return n
+}
+
 // readTokens reads the revoked ones even without [Copier.Tokens], since old credentials would add their admin token again.
 func (o Copier) readTokens(ctx context.Context, c *client.Client, h *Header) (err error) {
 	if o.Tokens {
@@ -22,7 +34,7 @@ func (o Copier) readTokens(ctx context.Context, c *client.Client, h *Header) (er
 	}
 	revoked, err := c.RevokedTokens(ctx)
 	for _, t := range revoked {
-		h.Revoked = append(h.Revoked, t.Hash)
+		h.Tokens = append(h.Tokens, client.Token{Hash: t.Hash, Expires: revokedAt})
 	}
 	return unlessTokensAreHidden(err)
 }
@@ -45,8 +57,11 @@ type RestoredTokens struct {
 }
 
 func (r *restorer) restoreTokens(ctx context.Context) error {
-	r.tokens.Known.Revoked = r.header.Revoked
 	for _, t := range r.header.Tokens {
+		if t.Expires == revokedAt {
+			r.tokens.Known.Revoked = append(r.tokens.Known.Revoked, t.Hash)
+			continue
+		}
 		r.tokens.Known.Live = append(r.tokens.Known.Live, t.Hash)
 		if t.Expires != 0 && t.Expires <= time.Now().Add(time.Minute).UnixMilli() {
 			continue
