@@ -1,11 +1,14 @@
 package e2e
 
 import (
+	"bytes"
 	"fmt"
 	"net/http"
 	"regexp"
 	"slices"
 	"testing"
+
+	"github.com/go-json-experiment/json"
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/model"
@@ -35,6 +38,25 @@ func TestALateCopyUndoesNoTakeBack(t *testing.T) {
 		}
 		g.declare(g.admin, false, entry) // a new request may say it again
 	}
+}
+
+func TestAProducerMayRetractAgainWithoutAListing(t *testing.T) {
+	withLateHour(t, 3, false, func(t *testing.T, h *lateHour) {
+		h.declareSlow("m")
+		retraction := client.Machine{Name: "m", Retracted: map[string][]client.Span{"fast": {{From: h.from, To: h.minute(1)}}}}
+		h.declare(retraction)
+		h.declare(client.Machine{Name: "m", TakeBack: []string{"fast"}})
+		body, err := json.Marshal(client.Declaration{Machines: []client.Machine{retraction}})
+		must(t, err)
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, h.URL(0)+"/v1/machines", bytes.NewReader(body))
+		must(t, err)
+		request.Header.Set(wire.ReceiptHeader, string(h.archive.Receipt()))
+		reply, err := h.Transport.RoundTrip(request)
+		must(t, err)
+		if must(t, reply.Body.Close()); reply.StatusCode != http.StatusOK {
+			t.Errorf("got %s", reply.Status)
+		}
+	})
 }
 
 // declareSlow declares a machine with six readings of 10 minutes, and sixty of one.

@@ -38,6 +38,10 @@ func (s *server) declare(w http.ResponseWriter, r *http.Request) error {
 	if err := s.mayDeclare(r, &d); err != nil {
 		return err
 	}
+	// A producer retracts what it has found to be false, and sends nothing more until that is taken.
+	if r.Header.Get(wire.ReceiptHeader) != "" && d.Seen == 0 && !slices.ContainsFunc(d.Machines, func(m wire.Machine) bool { return len(m.TakeBack) > 0 }) {
+		d.Seen = catalog.SeenAll
+	}
 	version, err := s.Keeper.Declare(r.Context(), d)
 	if err != nil {
 		return err

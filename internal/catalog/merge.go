@@ -213,9 +213,15 @@ func (e *entry) endBy(at int, end int64) {
 	m := e.edit(at)
 	m.End = end
 	for i := range m.Streams {
-		s := &m.Streams[i]
-		s.End = min(s.End, max(model.Ceil(end, s.Period), s.Start))
+		if s := &m.Streams[i]; !e.endsByItself(e.metricName(s.Metric)) {
+			s.End = min(s.End, max(model.Ceil(end, s.Period), s.Start))
+		}
 	}
+}
+
+// endsByItself tells whether the entry has a replacement with an end. One that counts nowhere may outlast its term.
+func (e *entry) endsByItself(metric string) bool {
+	return wire.IsReplacement(metric) && e.in.Streams[metric].End != nil
 }
 
 // mergeStream applies what the present entry says of a metric. The archive's start stays, and an earlier one becomes
@@ -277,7 +283,7 @@ func (e *entry) mergeStream(at int, metric string) *wire.Error {
 			return err
 		}
 	}
-	if in.End != nil && model.Ceil(*in.End, source.Period) <= source.End {
+	if in.End != nil && model.Ceil(*in.End, source.Period) <= source.End || wire.IsReplacement(metric) && in.End != nil && !source.Ended {
 		source.End, source.Ended = max(model.Ceil(*in.End, source.Period), source.Start), true
 	}
 	return nil

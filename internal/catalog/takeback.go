@@ -10,6 +10,9 @@ import (
 // A write token can only make answers less sure, and deletes no fact. So an administrator can undo what it has said of
 // the past. Unlike other declarations, that is harmful when it comes late, so it names the version that its sender saw.
 
+// SeenAll is the [wire.Declaration.Seen] of one that counts as made when it arrives.
+const SeenAll = 1 << 52
+
 // takeBack cancels the corrections of some metrics, in the term that the entry names, or else in all. In the term with some
 // index, it lets the entry's streams replace what otherwise moves only one way.
 func (e *entry) takeBack(named int) error {
@@ -117,7 +120,8 @@ func (e *entry) checkNotTakenBack(c Correction) *wire.Error {
 		within := back.Intersect(c.Span)
 		return back.Kind == wire.TakenBack && back.Of == c.Kind && back.Metric == c.Metric && (within == c.Span || e.seen != 0 && !within.Empty())
 	}
-	if e.restoring || slices.Contains(e.in.TakeBack, c.Metric) || !e.isLate() || !slices.ContainsFunc(e.corrections(), undoes) {
+	isNodes := c.Kind == wire.Doubted && e.seen == 0 // which doubts pauses by itself, for a write at hand
+	if e.restoring || isNodes || slices.Contains(e.in.TakeBack, c.Metric) || !e.isLate() || !slices.ContainsFunc(e.corrections(), undoes) {
 		return nil
 	}
 	return conflictf(`an administrator has taken that back, and this request may be older; to say it anew, give as "seen" the "inventory" of a new listing`)

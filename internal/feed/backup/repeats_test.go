@@ -69,3 +69,17 @@ func TestOneMachineKeepsTheStreamsOfTermsWithoutReadings(t *testing.T) {
 	fresh.expectMissing("brief", 1, 24)
 	fresh.expectMissing("brief", 2, 0)
 }
+
+func TestAReversedReplacementThatOutlastsItsTermIsRestored(t *testing.T) {
+	t.Parallel()
+	old := newStory(t)
+	old.run("n1", 0, 1)
+	old.replace("n1", 2)
+	before := backUp(t, old.Client)
+	_, err := old.Reverse(t.Context(), client.Reversal{ID: "0123456789abcdef"})
+	check(t, err)
+	old.relabel("n1", 2, 1)
+	after := backUp(t, old.Client)
+	newStory(t).restore(after).expect("", 0, once)
+	newStory(t).restore(before, after).expect("", 0, once)
+}

@@ -60,6 +60,13 @@ func TestAMachineHasASourceFromItsFirstRowOn(t *testing.T) {
 			h.load(rows(0, "123"))
 			h.expectHole(7)
 		},
+		"a target has the metric some time after a move": func(h *history) {
+			h.move("ayr", "troon")
+			target := client.Stream{Period: interval, Start: new(int64(begin + 12*interval)), Target: &client.Target{Profile: []client.Rule{{Metric: "load"}}}}
+			h.change(client.Machine{Streams: map[string]client.Stream{"target/node": target}})
+			h.load(rows(0, "123"))
+			h.expectHole(7)
+		},
 		"rows from before a move are left out": func(h *history) {
 			h.move("troon", "ayr")
 			h.options.OnConflict = Skip

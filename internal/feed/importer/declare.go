@@ -146,8 +146,8 @@ func (j *job) chooseHold(ctx context.Context, s *source) error {
 }
 
 // submit declares machines, in halves if a proxy finds the request too large.
-func (j *job) submit(ctx context.Context, machines []client.Machine, backdate bool) error {
-	_, err := j.archive.Declare(ctx, client.Declaration{Backdate: backdate, Machines: machines})
+func (j *job) submit(ctx context.Context, machines [][]client.Machine, backdate bool) error {
+	_, err := j.archive.Declare(ctx, client.Declaration{Backdate: backdate, Machines: slices.Concat(machines...)})
 	var refusal *client.Error
 	if len(machines) == 1 || !errors.As(err, &refusal) || refusal.Status != http.StatusRequestEntityTooLarge {
 		return err
@@ -208,7 +208,7 @@ func (j *job) declare(ctx context.Context) error {
 		machines = append(machines, machine)
 	}
 	tails := j.uncovered(machines)
-	for _, part := range slices.AppendSeq(slices.Collect(slices.Chunk(machines, machinesPerDeclaration)), slices.Chunk(tails, machinesPerDeclaration)) {
+	for part := range slices.Chunk(byMachine(append(machines, tails...)), machinesPerDeclaration) {
 		if err := j.submit(ctx, part, backdate || len(tails) > 0); err != nil {
 			return fmt.Errorf("declaring the machines: %w\nno reading was written", err)
 		}
