@@ -233,6 +233,7 @@ func (w *window) placeTargets(ctx context.Context, presumes bool) error {
 			case o.report != "":
 				events = append(events, w.reported(v, o.report)...)
 			default:
+				v.keepTo(o.stream.Target)
 				events = append(events, v.scrapes()...)
 				if err := w.declareUnscraped(ctx, o, v.unscraped); err != nil {
 					return err
@@ -292,7 +293,7 @@ func (w *window) place(o *outlet, events []event) {
 	counts := map[verdict]*int64{whole: &tally.LeftOut, failed: &tally.Failed, short: &tally.Short, uncounted: &tally.Uncounted, doubtful: &tally.Doubtful}
 	for _, e := range within(events, w.Intersect(o.span)) {
 		hasHome := slices.ContainsFunc(o.homes, func(h *home) bool {
-			return h.takes().Contains(e.time) && !(o.machine.isPart && containsTime(h.barred, e.time))
+			return h.takes().Contains(e.time) && (!o.machine.isPart || !containsTime(h.barred, e.time))
 		})
 		if e.verdict != stray && (!e.isWhole() || !hasHome) {
 			*counts[e.verdict]++

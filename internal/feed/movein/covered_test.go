@@ -268,7 +268,17 @@ var storiesOfSeries = map[string]func(*story){
 		s.series(`up{rack="y",`+node+`}`, "        1111")
 		s.series(`jobs{`+node+`}`, "123456789123")
 		s.copy()
-		s.shows("jobs", "", "123456789123")
+		s.shows("jobs", `rack=""`, "123456789123")
+		s.shows("up", `rack="x"`, "000011110000")
+	},
+	"own-label-against-that-of-the-up": func(s *story) {
+		s.KeptAll, s.Relay.Series = true, must(selection.ParseAll([]string{`jobs{cluster="hpc"}`, `rare{queue="long"}`}))
+		s.series(`up{cluster="prod",queue="all",`+node+`}`, "1111")
+		s.series(`jobs{cluster="hpc",queue="all",`+node+`}`, "1234")
+		s.series(`rare{cluster="hpc",queue="long",`+node+`}`, "  11")
+		s.copy()
+		s.shows("jobs", "", "1234")
+		s.shows("rare", "", "????")
 	},
 	"buckets-of-a-relay-that-scrapes": func(s *story) {
 		s.KeptAll, s.Relay.Series = true, must(selection.ParseAll([]string{`wait_bucket{le="1.0"}`, "share"}))

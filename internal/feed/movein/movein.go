@@ -123,6 +123,10 @@ type job struct {
 	exporters map[address]*exporter
 	streams   map[streamKey]*stream
 
+	// probed has the identities that were looked at for overridden labels.
+	overridden map[jobLabel]bool
+	probed     map[string]bool
+
 	// declaring is held to change a machine, once the copy runs.
 	declaring sync.Mutex
 }
@@ -136,8 +140,8 @@ func Copy(ctx context.Context, old Origin, archive *client.Client, o Options) (*
 	}
 	j := &job{
 		Options: o, old: old, archive: archive, namer: relay.NewNamer(o.Relay), interval: int64(o.Relay.Interval), horizon: cluster.Horizon,
-		horizons: cluster.Horizons, exporters: map[address]*exporter{}, streams: map[streamKey]*stream{}, now: time.Now().UnixMilli(),
-		lived: map[string]model.Span{}, witnesses: map[string]map[address]witness{},
+		horizons: cluster.Horizons, now: time.Now().UnixMilli(),
+		lived: map[string]model.Span{}, overridden: map[jobLabel]bool{}, probed: map[string]bool{},
 	}
 	j.period = int64(relay.StreamFor(j.interval).Period)
 	j.windowSamples = cmp.Or(j.windowSamples, usualWindow)

@@ -94,8 +94,11 @@ func find(s *origin.Series, t int64) (int, bool) {
 // view is a window of a target, as one sender had it.
 type view struct {
 	*relay.Target
-	reports map[string]*origin.Series
-	members []*member
+	// reports has the samples of those that are reported, by name.
+	reports     map[string]*origin.Series
+	reported    []*origin.Series
+	isAmbiguous bool
+	members     []*member
 	// events are its scrapes, by time, without their samples. strays are the times of those that are lost.
 	events []event
 	strays []int64
@@ -130,7 +133,7 @@ func (j *job) views(e *exporter, b batch, span model.Span) (views []*view) {
 	metrics := map[string]bool{}
 	for _, key := range slices.Sorted(maps.Keys(b)) {
 		if name := b[key].Label(selection.NameLabel); selection.IsReport(name) {
-			viewOf(j.namer.Target(b[key].Labels)).reports[name] = b[key]
+			viewOf(j.targetOf(b[key])).addReport(name, b[key])
 		} else {
 			members, metrics[name] = append(members, &member{Series: b[key], key: key}), true
 		}
@@ -203,7 +206,7 @@ func (j *job) judge(v *view, times []int64, span model.Span) {
 		switch {
 		case hasUp && up.Samples[upAt].Value != 1:
 			e.verdict = failed
-		case flawed[i]:
+		case flawed[i], v.isAmbiguous:
 			e.verdict = doubtful
 		case hasCount && count.Samples[countAt].Value == float64(counts[i]):
 			v.counted = e.time
@@ -338,18 +341,16 @@ func (v *view) lost() (events []event) {
 
 // reported returns the events of one of a view's reports. Each is whole by itself.
 func (j *job) reported(v *view, report string) (events []event) {
-	s := v.reports[report]
-	if s == nil {
-		return nil
-	}
-	stored, err := j.namer.Stored(v.Target, s.Labels)
-	if err != nil || len(stored) != 1 {
-		return nil
-	}
-	list, _ := scrape.NewList(stored) // one series is always in order
-	for _, sample := range s.Samples {
-		if !sample.IsMarker() {
-			events = append(events, event{time: sample.Time, replica: v.Replica, scrape: scrape.Scrape{List: list, Values: []float64{sample.Value}}})
+	for _, s := range v.reported {
+		stored, err := j.namer.Stored(v.Target, s.Labels)
+		if s.Label(selection.NameLabel) != report || err != nil || len(stored) != 1 || v.isAmbiguous {
+			continue
+		}
+		list, _ := scrape.NewList(stored) // one series is always in order
+		for _, sample := range s.Samples {
+			if !sample.IsMarker() {
+				events = append(events, event{time: sample.Time, replica: v.Replica, scrape: scrape.Scrape{List: list, Values: []float64{sample.Value}}})
+			}
 		}
 	}
 	return append(events, v.lost()...)

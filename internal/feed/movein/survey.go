@@ -100,15 +100,12 @@ func (j *job) survey(ctx context.Context, until int64) error {
 			}
 		}
 	}
-	advance := j.Progress("finding targets", int64(len(days)))
-	for _, day := range days {
-		if err := j.surveyDay(ctx, day); err != nil {
-			return err
-		}
-		if err := j.checkBeginning(); err != nil {
-			return err
-		}
-		advance(1)
+	err := errOverridden
+	for errors.Is(err, errOverridden) {
+		err = j.surveyDays(ctx, days)
+	}
+	if err != nil {
+		return err
 	}
 	if j.seen.Empty() {
 		return errors.New("the old archive has nothing that is selected in that time: " +
@@ -123,6 +120,21 @@ func (j *job) survey(ctx context.Context, until int64) error {
 		}
 	}
 	return j.expectStreams(ctx)
+}
+
+func (j *job) surveyDays(ctx context.Context, days []model.Span) error {
+	j.exporters, j.streams, j.witnesses = map[address]*exporter{}, map[streamKey]*stream{}, map[string]map[address]witness{}
+	advance := j.Progress("finding targets", int64(len(days)))
+	for _, day := range days {
+		if err := j.surveyDay(ctx, day); err != nil {
+			return err
+		}
+		if err := j.checkBeginning(); err != nil {
+			return err
+		}
+		advance(1)
+	}
+	return nil
 }
 
 func (j *job) witness(machine string, a address) witness {
@@ -149,9 +161,13 @@ func (j *job) checkBeginning() error {
 
 func (j *job) surveyDay(ctx context.Context, day model.Span) error {
 	firstUp := map[address]int64{}
+	var probes []*origin.Series
 	err := j.old.Read(ctx, origin.Selector{j.reports()}, day, func(s *origin.Series) error {
-		target, a := j.namer.Target(s.Labels), j.addressOf(s)
+		target, a := j.targetOf(s), j.addressOf(s)
 		s.Samples = slices.DeleteFunc(s.Samples, origin.Sample.IsMarker)
+		if probe := j.probeOf(s); probe != nil && len(target.Labels) > 2 && (!j.probed[target.Identity] || j.From <= day.From && day.To <= j.To) {
+			probes, j.probed[target.Identity] = append(probes, probe...), true
+		}
 		if len(s.Samples) == 0 || !j.wants(target) {
 			return nil
 		}
@@ -161,6 +177,9 @@ func (j *job) surveyDay(ctx context.Context, day model.Span) error {
 			return &j.exporter(a).identity(target).pace
 		})
 	})
+	if err == nil {
+		err = j.findOverridden(ctx, probes)
+	}
 	if err != nil {
 		return err
 	}

@@ -241,7 +241,7 @@ func (j *job) firstRan(ctx context.Context, o *outlet, span model.Span) (first i
 		}
 	case byUp:
 		counts = func(s *origin.Series) bool {
-			t := j.namer.Target(s.Labels)
+			t := j.targetOf(s)
 			return t.Machine == o.life.Machine && !o.life.beside[t.Identity]
 		}
 		selectors = append(selectors, j.at(o.life.of.address, named(selection.Up)))
