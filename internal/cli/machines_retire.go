@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -87,7 +88,31 @@ func (c *machinesRetireCmd) Run(ctx context.Context, console *Console) error {
 			return fmt.Errorf("the silence in earlier terms is still unknown; see lacuna machines close: %w", err)
 		}
 	}
-	return r.omitted.err()
+	return cmp.Or(c.retireCarried(ctx, console, archive, r), r.omitted.err())
+}
+
+// retireCarried ends the stream in the terms that have begun since the plan was made, and have carried it over.
+func (c *machinesRetireCmd) retireCarried(ctx context.Context, console *Console, archive *client.Client, r *retirement) error {
+	if c.Metric == "" {
+		return nil
+	}
+	terms, err := allTerms(ctx, archive, r.ends)
+	if err != nil {
+		return err
+	}
+	for _, ended := range r.ends {
+		all := terms[ended.Name]
+		if len(all) == 0 {
+			continue
+		}
+		latest := all[len(all)-1]
+		if stream, has := latest.Streams[c.Metric]; has && stream.End == nil && latest.Term > ended.Term {
+			again := machinesRetireCmd{At: fmt.Sprint(*latest.Since), Metric: c.Metric, Connection: c.Connection}
+			again.Names, again.Yes = []string{ended.Name}, true
+			err = errors.Join(err, again.Run(ctx, console))
+		}
+	}
+	return err
 }
 
 func (c *machinesRetireCmd) plan(ctx context.Context, archive *client.Client, at int64, r *retirement) error {

@@ -47,6 +47,8 @@ type Agent struct {
 	waiting bool
 	// hold is the shortest that the archive has for its sources, or zero.
 	hold client.Duration
+	// unstored is the first of the ticks of which the spool has not been told, or zero.
+	unstored int64
 }
 
 type state struct {
@@ -95,7 +97,7 @@ func (a *Agent) glance() time.Duration { return min(time.Second, a.pace().Std()/
 // only an administrator could declare them from that reading on.
 func (a *Agent) Announce(t int64) {
 	// If the spool cannot be written, the first tick says so.
-	_ = a.store(func(tx *spool.Tx) {
+	_ = a.Spool.Remark(func(tx *spool.Tx) {
 		for _, collector := range a.streams() {
 			if source, err := a.source(tx, collector); err == nil && (source.Epoch == 0 || source.Moved()) {
 				tx.Restart(source, t)
@@ -134,6 +136,10 @@ func (a *Agent) Tick(ctx context.Context, t int64) {
 		a.learnHold(tx, t) // if it has shortened since the last tick, readings were due meanwhile
 		for i, collector := range a.streams() {
 			source, err := a.source(tx, collector)
+			if err == nil && a.unstored != 0 {
+				tx.Saw(source, a.unstored)
+				tx.Saw(source, max(a.unstored, t-int64(a.pace())))
+			}
 			if err == nil && a.resume(tx, source, t, now) {
 				err = take(tx, i, source)
 			} else if err == nil {
@@ -143,6 +149,7 @@ func (a *Agent) Tick(ctx context.Context, t int64) {
 		}
 		a.learnHold(tx, t)
 	})
+	a.noteUnstored(t, err)
 	if err = errors.Join(err, failed); err != nil {
 		a.Log.Error("readings were lost, and will show as unknown", "error", err)
 	}
@@ -150,6 +157,23 @@ func (a *Agent) Tick(ctx context.Context, t int64) {
 		a.Log.Warn("taking no readings until the clock has passed the last slot used", "for", client.Duration(behind))
 	}
 	a.waiting = behind > int64(a.Period)
+}
+
+// noteUnstored has a tick that the spool did not take leave a hole, also where no source was declared for it.
+func (a *Agent) noteUnstored(t int64, err error) {
+	if errors.Is(err, spool.ErrFull) {
+		err = a.Spool.Remark(func(tx *spool.Tx) {
+			for _, collector := range a.streams() {
+				if source, err := a.source(tx, collector); err == nil {
+					tx.Saw(source, cmp.Or(a.unstored, t))
+					tx.Saw(source, t)
+				}
+			}
+		})
+	}
+	if a.unstored = cmp.Or(a.unstored, t); err == nil {
+		a.unstored = 0
+	}
 }
 
 func (a *Agent) store(take func(*spool.Tx)) error {

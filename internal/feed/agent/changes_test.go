@@ -83,6 +83,41 @@ var changes = map[string]func(*scraper){
 		s.expectTotalsOf("jobs", second, "1", "2", "3", "4")
 		s.expectTotalsOf("up", second, "1", "1", "1", "1")
 	},
+	"scrapes from before the term of their labels leave a tail with those": func(s *scraper) {
+		s.start("jobs")
+		s.scrape("jobs 1")
+		s.Link.Down.Store(true)
+		s.url = "http://127.0.0.1:9000"
+		s.start("jobs")
+		s.scrape("jobs 2")
+		s.Link.Down.Store(false)
+		s.expectTotalsOf("jobs", first, "-", "?")
+	},
+	"a full spool leaves a tail for the added metrics that it drops, also over a restart": func(s *scraper) {
+		s.start("load")
+		s.scrape("load 1")
+		s.Link.Down.Store(true)
+		s.flags = func(cfg *spool.Config) { cfg.Limit = 1 }
+		s.start("load", "jobs")
+		s.scrape("jobs 2", "jobs 3", "jobs 4")
+		s.start("load")
+		s.scrape("load 5")
+		s.Link.Down.Store(false)
+		s.expectTotalsOf("jobs", second, "-", "?", "?", "?", "-")
+	},
+	"so does a relay's for those that it does not take": func(s *scraper) {
+		s.flags = func(cfg *spool.Config) { cfg.Limit, cfg.OwnMachine, s.agent.Relayed = 1, false, func(*spool.Source) {} }
+		s.start("load")
+		s.scrape("load 1")
+		s.Link.Down.Store(true)
+		s.scrape("load 2")
+		s.earlierURLs = []string{"http://127.0.0.1:9000"}
+		s.start("load", "jobs")
+		s.scrape("jobs 3", "jobs 4")
+		s.Link.Down.Store(false)
+		s.expectTotalsOf("jobs", first, "-", "-", "?", "?")
+		s.expectTotalsOf("jobs", second, "-", "-", "?", "?")
+	},
 	"a retired stream returns with its flag, and the time between stays complete": func(s *scraper) {
 		s.start("stream", "load")
 		s.scrape("load 1")

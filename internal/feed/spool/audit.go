@@ -450,6 +450,7 @@ func (a *audit) fits(f *keptFact) bool {
 	defer a.mu.Unlock()
 	if source := a.sources[f.source]; source != nil {
 		err := a.update(func(tx *Tx) {
+			a.noteUnsaved(source, f.entry)
 			tx.SetAside(source.local, source.name().metric, f.time, f.scrape.list.target.Labels, f.scrape.samples())
 		})
 		a.found = a.found || err != nil

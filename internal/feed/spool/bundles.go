@@ -108,7 +108,7 @@ func (s *Spool) drop(ids []uint64, excess int64) {
 					continue
 				}
 				if !e.isMark() && !source.isVoid(id, e) && !source.handsOver(e) {
-					s.noteRan(source, source.slotAt(e.time))
+					s.noteUnsaved(source, e)
 				}
 				if losers[source] = true; e.isInquiry() {
 					unanswered[source] = append(unanswered[source], e.time)

@@ -95,7 +95,11 @@ func encodeSource(s *Source) []byte {
 	bits |= flag(len(s.mayLackParts) > 0)<<15 | flag(len(s.premature.spans) > 0)<<16 | flag(s.summed != nil)<<20
 	bits |= flag(len(s.ran) > 0)<<6 | flag(s.least != limit{} || s.most != limit{})<<7 | flag(s.siteUnknown)<<8
 	bits |= flag(s.recalled.labels != 0)<<10 | flag(s.recalled.born != 0)<<11 | flag(s.target != nil)<<17
-	bits |= flag(s.localMetric != "")<<21 | flag(len(s.spells) > 0)<<22
+	var owed []addition
+	if len(s.additions) > 0 {
+		owed = s.owedAdditions()
+	}
+	bits |= flag(s.localMetric != "")<<21 | flag(len(s.spells) > 0)<<22 | flag(len(owed) > 0)<<23
 	b = appendInts(b, bits, int64(s.term), s.recalled.since, s.periodFrom, s.misnumbered.from, s.misnumbered.until)
 	if s.recalled.labels != 0 {
 		b = appendInts(b, int64(s.recalled.labels))
@@ -150,6 +154,9 @@ func encodeSource(s *Source) []byte {
 	}
 	if len(s.spells) > 0 {
 		b = appendSpells(b, s.spells)
+	}
+	if len(owed) > 0 {
+		b = appendAdditions(b, owed)
 	}
 	return b
 }
@@ -274,7 +281,10 @@ func decodeSource(id uint64, value []byte) (*Source, error) {
 	if bits&(1<<22) != 0 {
 		s.spells = readSpells(r)
 	}
-	if r.Err() != nil || len(r.B) > 0 || bits&^(511|31<<10|15<<15|3<<21) != 0 {
+	if bits&(1<<23) != 0 {
+		s.additions = readAdditions(r)
+	}
+	if r.Err() != nil || len(r.B) > 0 || bits&^(511|31<<10|15<<15|7<<21) != 0 {
 		return nil, errMalformed
 	}
 	return s, nil

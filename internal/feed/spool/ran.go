@@ -25,6 +25,20 @@ func (tx *Tx) Ran(s *Source, ran model.Span) {
 	tx.spool.noteRan(s, model.Span{From: s.Tick(ran.From), To: ran.To})
 }
 
+// Saw says that the caller has taken a reading at time t, for which the spool had no room.
+func (tx *Tx) Saw(s *Source, t int64) {
+	tx.spool.noteRan(s, s.slotAt(t))
+	tx.spool.noteAddition(s, s.target, t)
+}
+
+// noteUnsaved is [Tx.Saw] for a reading that leaves the spool, and counts nowhere.
+func (s *Spool) noteUnsaved(source *Source, e entry) {
+	s.noteRan(source, source.slotAt(e.time))
+	if e.scrape != nil && s.readList(source, e.scrape) == nil {
+		s.noteAddition(source, e.scrape.list.target, e.time)
+	}
+}
+
 // Due says that a source should have had readings since time t. It is declared from then on, and again if the
 // archive loses it. Unlike Ran, it brings no retired machine back.
 func (tx *Tx) Due(s *Source, t int64) {

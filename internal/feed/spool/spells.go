@@ -112,6 +112,8 @@ func (tx *Tx) noteSpells() {
 			}
 		case s.cfg.OwnMachine || source.term == 0 && len(source.spells) == 0:
 			next.from = source.firstSlotAfter(tx.began)
+		case len(source.ran) > 0 && source.reach() > max(source.Next, s.opened.UnixMilli()): // a hole needs the right labels too
+			next.from = source.Tick(source.reach() - 1)
 		default:
 			continue
 		}

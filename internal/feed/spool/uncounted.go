@@ -3,6 +3,7 @@ package spool
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"fmt"
 	"maps"
 	"regexp"
@@ -12,12 +13,13 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/base/codec"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
-// A target may be scraped for metrics for which its term does not let it answer. No total of those may be complete without
-// the machine. So that time gets a target of its own, which has only those metrics, takes no scrape, and is all tail.
+// A target may be scraped for metrics, or under labels, for which its term does not let it answer. No total of those may be
+// complete without the machine. So that time gets a target of its own, which has only those, takes no scrape, and is all tail.
 //
 // While the archive refuses the term that has those metrics, the tail is open: it has no end, and carries over into others'
 // terms. The spool ends it in the declaration that begins its own.
@@ -48,7 +50,7 @@ func openTails(term *client.Machine, target string) (names []string) {
 	return names
 }
 
-// addition is the scrapes of a source that were taken for one target, with metrics that their term lacks.
+// addition is the scrapes of a source that were taken for one target, with metrics or labels that their term may lack.
 type addition struct {
 	target *Target
 	// owed is their time, as far as the archive has yet to be told. Those within passes do not wait for that, so a term
@@ -60,22 +62,68 @@ type addition struct {
 // awaitsTail tells whether an entry that misfits must wait until the archive knows of its added metrics.
 func (s *Spool) awaitsTail(source *Source, e entry) bool {
 	declared, _ := source.declaredAt(e.time)
-	taken, slot := e.scrape.list.target, source.slotAt(e.time)
-	if len(rulesBeyond(taken.Profile, declared.Profile)) == 0 {
+	taken := e.scrape.list.target
+	if len(taken.beyond(declared)) == 0 {
 		return false
+	}
+	s.noteAddition(source, taken, e.time)
+	a := source.additions[taken.shape]
+	waits := e.time < a.passes.From || a.passes.To <= e.time
+	if waits {
+		a.holds = true
+		source.additions[taken.shape] = a
+		s.redeclare(source)
+	}
+	return waits
+}
+
+// noteAddition takes note of a scrape of time t that does not count as it was taken.
+func (s *Spool) noteAddition(source *Source, taken *Target, t int64) {
+	if taken == nil || taken.Aside {
+		return
 	}
 	if source.additions == nil {
 		source.additions = map[uint64]addition{}
 	}
-	slot.To = max(slot.To, slot.From+int64(source.HoldAt(e.time)))
-	a := source.additions[taken.shape]
-	waits := e.time < a.passes.From || a.passes.To <= e.time
-	a.target, a.owed, a.holds = taken, hull(a.owed, slot), a.holds || waits
-	source.additions[taken.shape] = a
-	if waits {
-		s.redeclare(source)
+	a, slot := source.additions[taken.shape], source.slotAt(t)
+	slot.To = max(slot.To, slot.From+int64(source.meantHold(t)))
+	a.target, a.owed = taken, hull(a.owed, slot)
+	source.additions[taken.shape], s.unsaved[source] = a, true
+}
+
+// beyond returns the rules for what a target's scrapes have, and a listed one does not answer for.
+func (t *Target) beyond(listed *client.Target) []client.Rule {
+	if !maps.Equal(t.Labels, listed.Labels) {
+		return t.Profile
 	}
-	return waits
+	return rulesBeyond(t.Profile, listed.Profile)
+}
+
+// owedAdditions returns those that the archive has yet to be told of, in an order that lasts.
+func (s *Source) owedAdditions() (owed []addition) {
+	for _, shape := range slices.Sorted(maps.Keys(s.additions)) {
+		if a := s.additions[shape]; !a.owed.Empty() {
+			owed = append(owed, a)
+		}
+	}
+	return owed
+}
+
+func appendAdditions(b []byte, owed []addition) []byte {
+	b = binary.AppendUvarint(b, uint64(len(owed)))
+	for _, a := range owed {
+		b = appendInts(appendTexts(b, a.target.text), a.owed.From, a.owed.To)
+	}
+	return b
+}
+
+func readAdditions(r *codec.Reader) map[uint64]addition {
+	additions := map[uint64]addition{}
+	for range r.Int(len(r.B)) {
+		a := addition{target: readTarget(r), owed: model.Span{From: r.Varint(), To: r.Varint()}}
+		additions[a.target.shape] = a
+	}
+	return additions
 }
 
 func (s *Source) holdsAdditions() bool {
@@ -140,7 +188,7 @@ func (d *declarer) declareUncounted(ctx context.Context) error {
 					a.owed = model.Span{}
 				}
 				a.passes, a.holds = was.passes, false
-				source.additions[shape] = a
+				source.additions[shape], d.unsaved[source] = a, true
 				d.resweep()
 			}
 		}
@@ -192,7 +240,7 @@ func (d *declarer) addAdditions(wanted entries, source *Source) map[uint64]addit
 		for i := range terms {
 			own := terms[i].Streams[source.Metric]
 			if own.Target != nil {
-				d.addUncounted(wanted, source.Metric, own, &terms[i], a.passes, a.target.Labels, rulesBeyond(a.target.Profile, own.Target.Profile))
+				d.addUncounted(wanted, source.Metric, own, &terms[i], a.passes, a.target.Labels, a.target.beyond(own.Target))
 			}
 		}
 		told[shape] = a

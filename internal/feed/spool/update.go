@@ -58,6 +58,13 @@ func (s *Spool) Offer(take func(*Tx)) error {
 	return s.update(take)
 }
 
+// Remark is Update for what a full spool must still be told. It drops nothing, and take must add no reading.
+func (s *Spool) Remark(take func(*Tx)) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.update(take)
+}
+
 func (s *Spool) update(take func(*Tx)) (err error) {
 	known, stored := s.nextSource, false
 	tx := &Tx{spool: s, began: time.Now(), before: map[*Source]Source{}}

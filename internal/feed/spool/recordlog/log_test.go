@@ -184,3 +184,14 @@ func TestNewerFormatIsRefused(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestALargeCommitGetsRoomWhileTheLogIsBeingCleaned(t *testing.T) {
+	l, _, _ := reopen(t, t.TempDir())
+	large := make([]byte, segmentSize-cleaningRoom/2)
+	for id := range uint64(2 * mostTurns) {
+		must(t, l.Commit([]Change{{Key{1, id}, large}}))
+	}
+	for range 2 * mostTurns {
+		must(t, l.Commit([]Change{{Key{2, 0}, large}}))
+	}
+}

@@ -119,6 +119,9 @@ func (l *Log) makeRoom(size int) error {
 		if err := l.rotate(); err != nil {
 			return err
 		}
+		if size > segmentSize/2 && l.ensureSpare() == nil { // cleaning might leave no head empty enough
+			return nil
+		}
 		// If either fails to leave a spare, the next rotation says so.
 		_ = l.clean(segmentSize)
 		if l.ensureSpare() != nil && len(l.segments) > 1 {
