@@ -118,6 +118,18 @@ var changes = map[string]func(*scraper){
 		s.expectTotalsOf("jobs", first, "-", "-", "?", "?")
 		s.expectTotalsOf("jobs", second, "-", "-", "?", "?")
 	},
+	"a relay's reports of a dead machine do not undo its retirement": func(s *scraper) {
+		s.doomArchive()
+		s.flags = func(cfg *spool.Config) { cfg.OwnMachine, s.agent.Relayed = false, func(*spool.Source) {} }
+		s.start("jobs", "up", "scrape_duration_seconds")
+		s.scrape("jobs 1", "")
+		s.amend(client.Machine{End: new(time.Now().UnixMilli())})
+		s.scrape("", "", "")
+		s.spool.Drained()
+		s.scrape("jobs 6", "jobs 7")
+		s.expectTotals("jobs", "1", "?", "-", "-", "-", "6", "7")
+		s.expectTotals("up", "1", "0", "-", "-", "-", "1", "1")
+	},
 	"a retired stream returns with its flag, and the time between stays complete": func(s *scraper) {
 		s.start("stream", "load")
 		s.scrape("load 1")

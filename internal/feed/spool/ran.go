@@ -205,7 +205,7 @@ func (d *declarer) endOf(source *Source) (end int64, isOwn bool) {
 // ranAfterEnd returns when a retired machine or stream first ran again, by what is kept of one source, or zero.
 func (d *declarer) ranAfterEnd(source *Source) int64 {
 	end, _ := d.endOf(source)
-	if end == 0 {
+	if end == 0 || d.isReport(source) {
 		return 0
 	}
 	return source.firstRan(model.Span{From: max(end, d.expired), To: model.Forever})

@@ -8,10 +8,13 @@ import (
 	"math"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/feed/selection"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/model/scrape"
 )
 
 // The spool asks for a new term of a machine when its flags have changed, when a stream lacks a hold,
@@ -124,9 +127,36 @@ func (d *declarer) planTerms() ([]*ask, error) {
 			a := d.planTerm(&latest, source, families[name], returned)
 			d.planResumption(a, returns)
 			asks = append(asks, a)
+		} else {
+			d.dropReports(families[name], *latest.End)
 		}
 	}
 	return asks, err
+}
+
+// isReport tells whether a source has what a relay or its sender says of their scrapes of another machine. Those go on when it is dead.
+func (s *Spool) isReport(source *Source) bool {
+	_, report := cutReport(source.Metric)
+	return !s.cfg.OwnMachine && source.target != nil && selection.IsReport(strings.TrimPrefix(report, "/"))
+}
+
+// showsLife tells whether a reading shows that its machine ran. Of the reports, only an up of 1 does.
+func (s *Spool) showsLife(source *Source, e entry) bool {
+	if !s.isReport(source) || e.scrape == nil {
+		return !s.isReport(source)
+	}
+	values, _, _ := scrape.ReadValues(e.scrape.values, e.scrape.count) // they lay under a checksum
+	return strings.HasSuffix(source.Metric, "/"+selection.Up) && slices.Contains(values, 1)
+}
+
+// dropReports gives up those that wait after the end of a machine which has shown no life since.
+func (s *Spool) dropReports(family []Source, end int64) {
+	for i := range family {
+		if source := s.sources[family[i].id]; s.isReport(source) && source.waiting > 0 {
+			source.voids = append(slices.Clip(source.voids), void{s.nextID, span{model.Ceil(end, int64(source.Period)), math.MaxInt64}})
+			s.resweep()
+		}
+	}
 }
 
 // runsAgain tells whether an agent runs on a machine whose end has passed.
@@ -194,7 +224,7 @@ func (d *declarer) firstAfterEnd(families map[string][]Source) (map[uint64]int64
 		for _, e := range stored.entries {
 			end, ended := ends[e.source]
 			if source := d.sources[e.source]; ended && e.time >= end && !e.isMark() && !source.isVoid(stored.id, e) &&
-				source.displacedAt(e.time) == nil {
+				source.displacedAt(e.time) == nil && d.showsLife(source, e) {
 				first[source.id] = earliest(first[source.id], source.Tick(e.time))
 			}
 		}

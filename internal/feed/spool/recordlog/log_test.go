@@ -185,13 +185,16 @@ func TestNewerFormatIsRefused(t *testing.T) {
 	}
 }
 
-func TestALargeCommitGetsRoomWhileTheLogIsBeingCleaned(t *testing.T) {
+func TestACommitGetsRoomWhileLargeValuesAreBeingCopied(t *testing.T) {
 	l, _, _ := reopen(t, t.TempDir())
 	large := make([]byte, segmentSize-cleaningRoom/2)
-	for id := range uint64(2 * mostTurns) {
+	var later []Key
+	for id := range uint64(4 * mostTurns) {
 		must(t, l.Commit([]Change{{Key{1, id}, large}}))
+		if id >= 3*mostTurns/2 {
+			later = append(later, Key{1, id})
+		}
 	}
-	for range 2 * mostTurns {
-		must(t, l.Commit([]Change{{Key{2, 0}, large}}))
-	}
+	l.Abandon(later)
+	must(t, l.Commit([]Change{{Key{2, 0}, []byte("small")}}))
 }

@@ -115,11 +115,11 @@ func (l *Log) makeRoom(size int) error {
 	if time.Since(l.crampedAt) < time.Second && !l.hasSlack() {
 		return syscall.ENOSPC
 	}
-	for range mostTurns {
+	for turn := range mostTurns {
 		if err := l.rotate(); err != nil {
 			return err
 		}
-		if size > segmentSize/2 && l.ensureSpare() == nil { // cleaning might leave no head empty enough
+		if turn > 0 && l.ensureSpare() == nil { // the disk has room, and cleaning might fill every head
 			return nil
 		}
 		// If either fails to leave a spare, the next rotation says so.
