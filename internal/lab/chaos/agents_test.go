@@ -174,7 +174,7 @@ func (f *federation) setFlag(p *feeder, flag, value string) {
 	f.whileStopped(p, func() { p.flags[flag] = value })
 	for _, m := range p.machines {
 		if m.changes = append(m.changes, from(now())); flag == "label" {
-			m.lostTerm = true // labels that cannot get a term of their own time get a stand-in
+			f.correcting = true // if their term begins late, the readings since wait to be admitted
 			f.relabelled(m, p.rack())
 		} else {
 			f.paceChanged(m)

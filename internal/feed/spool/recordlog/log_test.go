@@ -189,9 +189,9 @@ func TestACommitGetsRoomWhileLargeValuesAreBeingCopied(t *testing.T) {
 	l, _, _ := reopen(t, t.TempDir())
 	large := make([]byte, segmentSize-cleaningRoom/2)
 	var later []Key
-	for id := range uint64(4 * mostTurns) {
+	for id := range uint64(5 * mostTurns) {
 		must(t, l.Commit([]Change{{Key{1, id}, large}}))
-		if id >= 3*mostTurns/2 {
+		if id >= 5*mostTurns/2 {
 			later = append(later, Key{1, id})
 		}
 	}
