@@ -159,7 +159,9 @@ func (s *Spool) noteBreak(sent int64) {
 		return
 	}
 	if broke := s.receipts.LastBreak(); broke > s.lastSent && broke != s.lastBreak {
-		s.lastBreak, s.reviewed, s.mayRefill = broke, false, true
+		if s.lastBreak = broke; s.lastSent != 0 {
+			s.reviewed, s.mayRefill = false, true
+		}
 		s.doubtArchive()
 	}
 	s.lastSent = sent
