@@ -322,3 +322,15 @@ func TestStalledUploadsLeaveRoomForLiveWrites(t *testing.T) {
 	defer other.Close()
 	must(t, g.write(other, client.Run{Machine: "n1.troon", Metric: "jobs", Seq: 25, Time: now, Values: []float64{8}}))
 }
+
+func TestASitesTokenIsRefusedBackupsAndTheLabelsOfAnotherSite(t *testing.T) {
+	g := newGuarded(t)
+	reader, all := g.with(g.token("read", "ayr")), client.Selection{Metric: "jobs", From: g.yesterday, To: g.yesterday + 1}
+	for path, form := range map[string]url.Values{
+		"/v1/backup/readings": all.Values(), "/v1/backup/outlines": all.Values(), "/v1/labels": {"match": {`{site="troon"}`}},
+	} {
+		if err := reader.Call(t.Context(), http.MethodGet, path, form, nil, new(any)); !client.HasCode(err, client.CodeForbidden) {
+			t.Errorf("%s gives %v", path, err)
+		}
+	}
+}

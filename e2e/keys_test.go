@@ -193,7 +193,7 @@ func TestNodesThatShareAKeyGetTheirOwnWhileServing(t *testing.T) {
 		time.Sleep(revokedGrace)
 		k.expectRefusal(k.load(auth.FolderOf(k.operator, "n4")), "n4", "revoked") // though it never showed that key
 		for i, name := range []string{"n1", "n2", "n3"} {
-			k.awaitWarnings("could pose", 3-i)
+			k.awaitWarnings("shared node.pem", 3-i)
 			k.handOut(name)
 			for n := range int64(30) {
 				result, err := k.admin.Write(t.Context(), &client.Write{Runs: []client.Run{runOf(0, 30*int64(i)+n+1, 1)}})
@@ -202,8 +202,35 @@ func TestNodesThatShareAKeyGetTheirOwnWhileServing(t *testing.T) {
 				time.Sleep(200 * time.Millisecond)
 			}
 		}
-		k.awaitWarnings("could pose", 0)
+		k.awaitWarnings("shared node.pem", 0)
 		k.expectRefusal(shared, "n2", "needs its own")
+		k.WaitReady()
+	})
+}
+
+func TestASharedKeyAloneIsNoMembersOnceANodeHasLeftWithIt(t *testing.T) {
+	t.Parallel()
+	waittest.InVirtualTime(t, func(t *testing.T) {
+		k := startKeyed(t)
+		shared := k.keep("n4")
+		k.Wipe(1) // until then it is
+		k.Start(1)
+		k.WaitReady()
+		k.remove("n4")
+		k.Stop(3)
+		k.Stop(1)
+		k.expectRefusal(shared, "n2", "lacks the data folder")
+		k.Start(1)
+		k.WaitReady()
+
+		k.Wipe(1)
+		k.Start(1)
+		time.Sleep(10 * time.Second)
+		if k.Node(1).Ready() == nil {
+			t.Error("an empty folder with the shared key has passed for n2")
+		}
+		k.issue("n2")
+		k.handOut("n2")
 		k.WaitReady()
 	})
 }

@@ -56,7 +56,7 @@ func (s *server) authorize(r *http.Request, need access) (*http.Request, error) 
 	case need == admin:
 		return r, forbidden("this needs an administrator's token")
 	case need == overseer && !caller.ReadsAll():
-		return r, forbidden("the token is limited to sites, and this concerns all: use a read token for all sites")
+		return r, errSomeSites
 	case need == writer && !caller.IsWriter():
 		return r, forbidden("this token may only read: use a write token for the site")
 	}
@@ -81,4 +81,16 @@ func callerOf(r *http.Request) auth.Principal {
 
 func forbidden(format string, args ...any) error {
 	return wire.Errorf(http.StatusForbidden, wire.CodeForbidden, format, args...)
+}
+
+var errSomeSites = forbidden("the token is limited to sites, and this concerns all: use a read token for all sites")
+
+// forAllSites keeps a reader's endpoint from those who are limited to some.
+func forAllSites(next endpoint) endpoint {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		if _, limited := query.SitesOf(r.Context()); limited {
+			return errSomeSites
+		}
+		return next(w, r)
+	}
 }

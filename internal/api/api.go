@@ -120,8 +120,8 @@ func (s *server) routes() map[string]methods {
 		"/v1/cells":  {post: {admin, s.joined(ticketed(s.spreadRegion))}},
 		"/v1/tokens": {get: {admin, s.joined(holding(stateBytes, s.listTokens))}, post: {admin, s.joined(ticketed(s.createToken))}, http.MethodDelete: {admin, s.joined(ticketed(s.revokeToken))}},
 
-		"/v1/backup/outlines": {get: {reader, s.joined(s.outlines)}},
-		"/v1/backup/readings": {get: {reader, s.joined(s.backupReadings)}},
+		"/v1/backup/outlines": {get: {reader, forAllSites(s.joined(s.outlines))}},
+		"/v1/backup/readings": {get: {reader, forAllSites(s.joined(s.backupReadings))}},
 
 		"/v1/corrections":         {get: {anyToken, s.joined(s.listCorrections)}},
 		"/v1/corrections/void":    {post: {admin, s.joined(s.void)}},

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/lacuna-archive/lacuna/internal/catalog"
+	"github.com/lacuna-archive/lacuna/internal/query"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
@@ -24,6 +25,12 @@ func (s *server) listLabels(w http.ResponseWriter, r *http.Request) error {
 	matchers, err := s.Queries.ParseMatchers(r.Context(), asker(r), v.Get("match"), held)
 	if err != nil {
 		return err
+	}
+	sites, limited := query.SitesOf(r.Context())
+	for _, site := range matchers.NamedSites() {
+		if limited && !slices.Contains(sites, site) {
+			return query.ErrOtherSite(site)
+		}
 	}
 	if err := held.Grow(r.Context(), catalog.ParseMemory(len(v.Get("by")))); err != nil {
 		return err

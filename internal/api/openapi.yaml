@@ -935,7 +935,7 @@ components:
           additionalProperties: {type: array, items: {$ref: "#/components/schemas/Span"}}
         unaware:
           type: object
-          description: By metric, the spans that facts without a hold may have claimed. The archive sets them.
+          description: By metric, the spans that facts without a hold may have claimed. The archive sets them, and a declaration may add to them.
           additionalProperties: {type: array, items: {$ref: "#/components/schemas/Span"}}
         streams:
           type: object

@@ -45,7 +45,8 @@ func TuneProcess() (Resources, error) {
 	// everything else to heavy queries. So from here on, GOMAXPROCS is not the number of cores.
 	runtime.GOMAXPROCS(2*r.Cores + 2)
 	var err error
-	r.Memory, err = memlimit.Set(memlimit.WithRatio(0.8), memlimit.WithProvider(leastOf(memlimit.FromCgroup, memlimit.FromSystem)))
+	limit := leastOf(memoryHigh(os.DirFS("/")), leastOf(memlimit.FromCgroup, memlimit.FromSystem))
+	r.Memory, err = memlimit.Set(memlimit.WithRatio(0.8), memlimit.WithProvider(limit))
 	if err != nil {
 		return r, fmt.Errorf("cannot tell how much memory there is; set GOMEMLIMIT: %w", err)
 	}

@@ -4,6 +4,7 @@ import (
 	"runtime"
 	"runtime/metrics"
 	"testing"
+	"testing/fstest"
 	"time"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
@@ -50,6 +51,22 @@ func TestAContainersLimitCountsOnlyBelowTheMachinesMemory(t *testing.T) {
 	} {
 		if got, err := leastOf(c.container, c.machine)(); got != c.want || err != nil {
 			t.Errorf("%s: got %d and %v, want %d", name, got, err, c.want)
+		}
+	}
+}
+
+func TestTheLeastMemoryHighOfACgroupAndItsParentsCounts(t *testing.T) {
+	for _, c := range []struct {
+		own, parent string
+		want        uint64
+	}{{"4", "max", 4}, {"4", "2", 2}, {"max", "max", 8}, {"16", "max", 8}} {
+		root := fstest.MapFS{
+			"proc/self/cgroup": {Data: []byte("10:cpu:/\n0::/system.slice/lacuna.service\n")},
+			"sys/fs/cgroup/system.slice/lacuna.service/memory.high": {Data: []byte(c.own + "\n")},
+			"sys/fs/cgroup/system.slice/memory.high":                {Data: []byte(c.parent + "\n")},
+		}
+		if got, err := leastOf(memoryHigh(root), memlimit.Limit(8))(); got != c.want || err != nil {
+			t.Errorf("%+v: got %d and %v", c, got, err)
 		}
 	}
 }

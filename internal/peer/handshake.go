@@ -49,6 +49,9 @@ type hello struct {
 	Twin    string `json:"twin,omitempty"`
 	// Revoked says that the reason is a key that no waiting will make valid.
 	Revoked bool `json:"revoked,omitempty"`
+	// Key is the public half of the sender's [Screen.Signer], and Proof a signature by it.
+	Key   []byte `json:"key,omitempty"`
+	Proof []byte `json:"proof,omitempty"`
 }
 
 // refusal is a handshake that failed because of how the nodes are set up.
@@ -136,6 +139,9 @@ func (t *Transport) hello(to, purpose string) hello {
 }
 
 func (t *Transport) greet(socket net.Conn, ours hello) (hello, error) {
+	if err := t.prove(socket, &ours); err != nil {
+		return hello{}, err
+	}
 	if err := writeHello(socket, ours); err != nil {
 		return hello{}, err
 	}
@@ -144,7 +150,7 @@ func (t *Transport) greet(socket net.Conn, ours hello) (hello, error) {
 		err = mismatch(ours, theirs)
 	}
 	if err == nil {
-		_, err = t.certify(socket, theirs.From)
+		_, err = t.certify(socket, theirs)
 	}
 	if s := t.screen.Load(); s != nil && err == nil && theirs.Cluster == ours.Cluster && theirs.Introduction != nil {
 		(*s).Answered(theirs.From, theirs.Introduction)
@@ -164,7 +170,7 @@ func (t *Transport) greet(socket net.Conn, ours hello) (hello, error) {
 
 // judge returns why a caller is refused, and notes it in the reply where the caller cannot tell.
 func (t *Transport) judge(socket net.Conn, theirs hello, ours *hello) error {
-	if revoked, err := t.certify(socket, theirs.From); err != nil {
+	if revoked, err := t.certify(socket, theirs); err != nil {
 		ours.Refusal, ours.Revoked, ours.Introduction = err.Error(), revoked, nil
 		return err
 	}
@@ -256,7 +262,7 @@ func (t *Transport) welcome(socket net.Conn) (hello, error) {
 		return theirs, err
 	}
 	ours := t.hello(theirs.From, "")
-	refused := t.judge(socket, theirs, &ours)
+	refused := errors.Join(t.prove(socket, &ours), t.judge(socket, theirs, &ours))
 	if err := errors.Join(refused, writeHello(socket, ours)); err != nil {
 		return theirs, err
 	}

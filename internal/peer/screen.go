@@ -2,6 +2,7 @@ package peer
 
 import (
 	"context"
+	"crypto/ed25519"
 	"encoding/json"
 	"fmt"
 	"slices"
@@ -15,7 +16,10 @@ type Screen interface {
 	// Admit returns why this node must not talk to one that introduced itself so.
 	Admit(node string, introduction json.RawMessage) error
 	// Certified returns why no node of that name is let in with a key of its own, or with a shared one. It comes first.
-	Certified(node string, ownKey bool) (revoked bool, _ error)
+	// The node may have proved that it has the private half of another key too.
+	Certified(node string, ownKey bool, proved ed25519.PublicKey) (revoked bool, _ error)
+	// Signer returns this node's such key, or nil.
+	Signer() ed25519.PrivateKey
 	// Called tells of a node, of any cluster, that has dialed this one by its name. It comes before Admit.
 	Called(node, cluster string, introduction json.RawMessage)
 	// Answered tells of a node of this cluster that this one has dialed by its name, whether or not it refuses.

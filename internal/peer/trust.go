@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"crypto/ed25519"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -28,6 +29,7 @@ type trusted struct {
 	// node is the other end, once it has greeted.
 	node   string
 	ownKey bool
+	proved ed25519.PublicKey
 }
 
 // whileTrusted takes a connection whose TLS handshake has yet to begin.
@@ -54,7 +56,7 @@ func (c *trusted) Read(p []byte) (int, error) {
 func (c *trusted) checkKey() (revoked bool, err error) {
 	checks := c.t.keyChecks.Load()
 	if s := c.t.screen.Load(); s != nil {
-		if revoked, err = (*s).Certified(c.node, c.ownKey); err != nil {
+		if revoked, err = (*s).Certified(c.node, c.ownKey, c.proved); err != nil {
 			return revoked, refusal(err.Error())
 		}
 	}
@@ -63,17 +65,41 @@ func (c *trusted) checkKey() (revoked bool, err error) {
 }
 
 // certify returns why the other end's certificate does not entitle it to the name in its greeting.
-func (t *Transport) certify(socket net.Conn, node string) (revoked bool, _ error) {
+func (t *Transport) certify(socket net.Conn, theirs hello) (revoked bool, _ error) {
 	c, secured := socket.(*trusted)
 	if !secured {
 		return false, nil
 	}
-	holder := t.cfg.Trust.Holder(c.ConnectionState().PeerCertificates[0])
+	node, holder := theirs.From, t.cfg.Trust.Holder(c.ConnectionState().PeerCertificates[0])
 	if node == "" || holder != "" && holder != node {
 		return false, refusal(fmt.Sprintf("node %q shows the certificate of node %q; give it its own node.pem", node, holder))
 	}
 	c.node, c.ownKey = node, holder != ""
+	if len(theirs.Key) == ed25519.PublicKeySize && ed25519.Verify(theirs.Key, c.challenge(node), theirs.Proof) {
+		c.proved = theirs.Key
+	}
 	return c.checkKey()
+}
+
+// prove signs a greeting, so that it is good for this connection alone.
+func (t *Transport) prove(socket net.Conn, ours *hello) error {
+	c, secured := socket.(*trusted)
+	s := t.screen.Load()
+	if !secured || s == nil || (*s).Signer() == nil {
+		return nil
+	}
+	if err := c.Handshake(); err != nil {
+		return err
+	}
+	key := (*s).Signer()
+	ours.Key, ours.Proof = key.Public().(ed25519.PublicKey), ed25519.Sign(key, c.challenge(ours.From))
+	return nil
+}
+
+func (c *trusted) challenge(signer string) []byte {
+	state := c.ConnectionState()
+	bytes, _ := state.ExportKeyingMaterial("EXPERIMENTAL lacuna peer", []byte(signer), 32) // it cannot fail in TLS 1.3
+	return bytes
 }
 
 // CheckKeysAgain has each connection put its key to the Screen again, before it delivers anything more.

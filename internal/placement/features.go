@@ -21,13 +21,16 @@ const (
 	// ToldFeatures adds what lets nodes be told what they could not know, such as the list of corrections.
 	ToldFeatures Features = 3
 
+	// ProvedFeatures adds the proof by which members that share a certificate are told apart.
+	ProvedFeatures Features = 4
+
 	// OldestFeatures is the earliest set that this program can keep to. It switches that on before it answers anything.
 	OldestFeatures = CheckedFeatures
 )
 
 // NewestFeatures is the latest set that this program has. Only the test of upgrades changes it, to
 // stand in for the next release.
-var NewestFeatures = ToldFeatures
+var NewestFeatures = ProvedFeatures
 
 // Require refuses a request for something, named by what, that is not switched on yet.
 func (c *Cluster) Require(needed Features, what string) error {

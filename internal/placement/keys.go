@@ -1,9 +1,11 @@
 package placement
 
 import (
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 )
 
 // Key is the kind of certificate that a node shows its peers. It is empty without credentials, and until ToldFeatures is on.
@@ -17,10 +19,30 @@ const (
 	SharedKey Key = "shared"
 )
 
+// With adds to a shared key the public half of one that only the node's data folder has, unless that is empty.
+func (k Key) With(public []byte) Key {
+	if k != SharedKey || len(public) == 0 {
+		return k
+	}
+	return k + ":" + Key(base64.RawStdEncoding.EncodeToString(public))
+}
+
+// Kind undoes With.
+func (k Key) Kind() Key {
+	kind, _, _ := strings.Cut(string(k), ":")
+	return Key(kind)
+}
+
+// Covers tells whether a key that is shown is this recorded one.
+func (k Key) Covers(shown Key) bool { return k == shown || k == shown.Kind() }
+
 // KeyToRecord returns what the cluster keeps of a node's kind of key.
 func (c *Cluster) KeyToRecord(key Key) Key {
-	if c.Features < ToldFeatures {
+	switch {
+	case c.Features < ToldFeatures:
 		return ""
+	case c.Features < ProvedFeatures:
+		return key.Kind()
 	}
 	return key
 }
@@ -30,7 +52,14 @@ func (c *Cluster) revokeKey(n Node) {
 	if n.Key != "" {
 		c.Revoked = append(slices.Clip(c.Revoked), n.Name)
 	}
-	c.SharedKeyLeft = c.SharedKeyLeft || n.Key == SharedKey
+	c.SharedKeyLeft = c.SharedKeyLeft || n.Key.Kind() == SharedKey
+}
+
+// DoubtSharedKey is for the switch to ToldFeatures, before which a removal left no record. But it moved seats.
+func (c *Cluster) DoubtSharedKey() {
+	c.SharedKeyLeft = slices.ContainsFunc(c.Shards, func(s Shard) bool {
+		return slices.ContainsFunc(s.Seats[:], func(seat Seat) bool { return seat.Generation > 0 })
+	})
 }
 
 // ErrRevoked is wrapped by the refusal of a key that a removed node had.
@@ -50,6 +79,9 @@ func (c *Cluster) CheckKey(name string, key Key) error {
 		return fmt.Errorf("node %s is refused, since %w when a node that shared it was removed; "+mend, name, ErrRevoked, name)
 	case n.Key == OwnKey, len(c.Nodes) > 0 && len(c.Sharers()) == 0:
 		return fmt.Errorf("node %s is refused, since it shows a shared certificate and needs its own; "+mend, name, name)
+	case c.SharedKeyLeft && n.Key != "" && !n.Key.Covers(key):
+		return fmt.Errorf("node %s is refused, since it lacks the data folder of that member, and shows a certificate "+
+			"that a removed node may have; "+mend, name, name)
 	}
 	return nil
 }

@@ -99,18 +99,37 @@ func (w watcher) Failed(err error) { _ = w.shard.note(err) }
 
 var scrapeReaders = sync.Pool{New: func() any { return new(series.Scrapes) }}
 
-// openScrapes turns r.scrapes to source i in a span, and tells whether it has any.
-func (r *Reader) openScrapes(i int, span model.Span, memory series.Memory) (bool, error) {
-	span = r.shown(i, span)
+// openingEnd returns the end of as many days of a span as can be opened together, for a source whose files are open.
+func (r *Reader) openingEnd(i int, span model.Span) int64 {
+	const most = 8 << 20
+	from, to := overlapping(r.parts, span)
+	var bytes int64
+	for _, p := range r.parts[from:to] {
+		if file := p.opened.Load(); file != nil && file.annex != nil {
+			bytes += file.annex.OpeningBytes(r.sources[i].id)
+		}
+		if bytes > most {
+			return p.end()
+		}
+	}
+	return model.Forever
+}
+
+// openScrapes turns r.scrapes to source i in a span, up to the time that it returns, and tells whether it has any.
+func (r *Reader) openScrapes(i int, span model.Span, memory series.Memory) (found bool, until int64, _ error) {
+	until, span = span.To, r.shown(i, span)
 	stored, err := r.stored(i, span)
 	if len(stored.Files) == 0 && stored.Head == nil {
-		return false, err
+		return false, until, err
+	}
+	if end := r.openingEnd(i, span); end < span.To {
+		return r.openScrapes(i, model.Span{From: span.From, To: end}, memory)
 	}
 	if r.scrapes == nil {
 		r.scrapes = scrapeReaders.Get().(*series.Scrapes)
 	}
 	err = r.scrapes.Open(stored, span, memory)
-	return err == nil && len(r.scrapes.Times()) > 0, r.shard.note(err)
+	return err == nil && len(r.scrapes.Times()) > 0, until, r.shard.note(err)
 }
 
 func (r *Reader) closeScrapes() {
@@ -125,19 +144,25 @@ func (r *Reader) closeScrapes() {
 // AddMetrics adds to a set those of which source i has a sample in a span. It reads no values, and passes over the
 // metrics that the set has.
 func (r *Reader) AddMetrics(metrics map[string]bool, i int, span model.Span, memory series.Memory) error {
-	found, err := r.openScrapes(i, span.Intersect(r.span), memory)
-	if !found {
-		return err
+	for span = span.Intersect(r.span); !span.Empty(); {
+		found, until, err := r.openScrapes(i, span, memory)
+		if found {
+			err = r.shard.note(r.scrapes.AddMetrics(metrics))
+		}
+		if err != nil {
+			return err
+		}
+		span.From = until
 	}
-	return r.shard.note(r.scrapes.AddMetrics(metrics))
+	return nil
 }
 
 // FirstRuns is Runs up to the time that it returns. For a target, that comes before the span's end once its scrapes
 // come to about some [scrape.Burden], and after at least one.
 func (r *Reader) FirstRuns(i int, span model.Span, burden int, memory series.Memory) (_ []model.Fact, until int64, _ error) {
 	var scrapes []scrape.Scrape
-	found, err := r.openScrapes(i, span, memory)
-	if found {
+	found, until, err := r.openScrapes(i, span, memory)
+	if span.To = until; found {
 		scrapes, until, err = r.scrapes.First(burden)
 		span.To = min(span.To, until)
 	}

@@ -46,7 +46,7 @@ func (l *leader) relocate() error {
 func (k *Keeper) stayRegistered() error {
 	for tick := time.Tick(keyEvery); k.ctx.Err() == nil; {
 		s, changed := k.ledger.Watch()
-		if n, member := s.Node(k.cfg.Name); member && (n.Addr != k.cfg.Addr || n.Zone != k.cfg.Zone || n.Key != s.KeyToRecord(k.cfg.key())) {
+		if n, member := s.Node(k.cfg.Name); member && (n.Addr != k.cfg.Addr || n.Zone != k.cfg.Zone || n.Key != s.KeyToRecord(k.key())) {
 			if err := k.register(); err != nil {
 				return err
 			}

@@ -244,3 +244,28 @@ func TestAFreezeInAWriteIsNoSlowDisk(t *testing.T) {
 		t.Errorf("two ticks count as %v", record.slow)
 	}
 }
+
+func TestNothingBeginsBeforeATimeThatAClockAndAReadingHaveShown(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ n1, others, reading time.Duration }{
+		"two slow clocks": {others: -time.Minute},
+		"one fast clock":  {n1: time.Minute},
+		"a fast producer": {reading: 2 * time.Minute},
+	} {
+		waittest.InVirtualTime(t, func(t *testing.T) {
+			cluster := formed(t, 3, func(cfg *Config) {
+				off := map[bool]time.Duration{true: c.n1, false: c.others}[cfg.Name == "n1"]
+				cfg.Now = func() time.Time { return time.Now().Add(off) }
+			})
+			cluster.declare("n1", "first")
+			time.Sleep(5 * time.Second)
+			now := time.Now()
+			cluster.node("n3").NoteReading(now.Add(c.reading).UnixMilli())
+			cluster.declare("n2", "second")
+			start := time.UnixMilli(cluster.node("n2").Current().Machine("second").Streams[0].Start)
+			if lead := start.Sub(now); lead < -time.Second || lead > 40*time.Second {
+				t.Errorf("with %s, a machine begins %v from now", name, lead)
+			}
+		})
+	}
+}

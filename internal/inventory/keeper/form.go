@@ -43,7 +43,7 @@ func (k *Keeper) founders() []string { return slices.Sorted(maps.Keys(k.cfg.Peer
 func (k *Keeper) tellHello(context.Context, struct{}) (hello, error) {
 	id := k.identity.Load()
 	h := hello{Node: k.cfg.self(), Life: k.life, Disk: id.Disk, Founders: k.founders(), Now: k.cfg.Now().UnixMilli()}
-	h.Node.Key = k.cfg.key()
+	h.Node.Key = k.key()
 	h.Features, h.CellLabel, h.Claimed = k.cfg.features.Newest, k.cfg.CellLabel, k.isClaimed()
 	h.Cluster, h.Listening = cmp.Or(k.Current().ID, id.Cluster, k.replicasOf), k.callers.isListening()
 	if c, called := k.callers.find(func(c caller) bool { return c.cluster != "" }); called {

@@ -9,6 +9,7 @@ package keeper
 import (
 	"cmp"
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"iter"
 	"log/slog"
@@ -122,7 +123,8 @@ type Keeper struct {
 	saves    sharedCall[struct{}]
 	group    *raftgroup.Group
 	identity atomic.Pointer[identity]
-	life     string // tells this process from others of the same name
+	signer   ed25519.PrivateKey // nil without credentials
+	life     string             // tells this process from others of the same name
 
 	replicasOf string // the cluster that the replicas' folder named at the start, if any
 	wasBehind  bool   // the ledger was empty or damaged at some start, and had not caught up by this one
@@ -172,6 +174,7 @@ func Open(cfg Config) (*Keeper, error) {
 		return nil, err
 	}
 	k.identity.Store(id)
+	k.loadSigner()
 	if k.ledger, err = ledger.Open(cfg.FS, cfg.Dir, k.log); err != nil {
 		return nil, err
 	}

@@ -1,6 +1,10 @@
 package keeper
 
 import (
+	"cmp"
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -18,19 +22,32 @@ const (
 	revokedGrace = 2 * time.Second
 )
 
-func (cfg *Config) key() placement.Key {
-	if cfg.Key == nil {
+func (k *Keeper) key() placement.Key {
+	if k.cfg.Key == nil {
 		return ""
 	}
-	return cfg.Key()
+	if k.signer == nil {
+		return k.cfg.Key()
+	}
+	return k.cfg.Key().With(k.signer.Public().(ed25519.PublicKey))
 }
 
-func (k screen) Certified(node string, ownKey bool) (revoked bool, _ error) {
-	key := placement.SharedKey
+// loadSigner finds the key that tells this node from others with the same certificate. On a disk that takes none, it goes without.
+func (k *Keeper) loadSigner() {
+	if k.cfg.Key != nil && k.remember(func(id *identity) { id.Secret = cmp.Or(id.Secret, rand.Text()) }) == nil {
+		seed := sha256.Sum256([]byte(k.identity.Load().Secret))
+		k.signer = ed25519.NewKeyFromSeed(seed[:])
+	}
+}
+
+func (k screen) Signer() ed25519.PrivateKey { return k.signer }
+
+func (k screen) Certified(node string, ownKey bool, proved ed25519.PublicKey) (revoked bool, _ error) {
+	key := placement.SharedKey.With(proved)
 	if ownKey {
 		key = placement.OwnKey
 	}
-	if had, ok := k.parting.Load(node); ok && had == key {
+	if had, ok := k.parting.Load(node); ok && had.(placement.Key).Covers(key) {
 		return false, nil
 	}
 	err := k.Current().CheckKey(node, key)

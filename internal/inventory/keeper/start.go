@@ -116,7 +116,7 @@ func (k *Keeper) watchForStrangers() error {
 func (k *Keeper) register() error {
 	for {
 		s, self := k.Current(), k.cfg.self()
-		self.Key = s.KeyToRecord(k.cfg.key())
+		self.Key = s.KeyToRecord(k.key())
 		n, member := s.Node(self.Name)
 		switch {
 		// A change of the key alone needs a leader too, and must not hold a start up.

@@ -29,7 +29,7 @@ func TestAnUpgradeDoubtsThePausesAfterAnExpiredTermUntilItIsTold(t *testing.T) {
 			c.awaitReady(name)
 		}
 		n := c.node("n2")
-		c.await("the upgrade has ended", func() bool { return n.Current().Features == placement.ToldFeatures })
+		c.await("the upgrade has ended", func() bool { return n.Current().Features == placement.NewestFeatures })
 		state := func() (doubts, warns bool) {
 			s, err := n.Refresh(t.Context())
 			if err != nil {

@@ -151,7 +151,8 @@ func (w *Worker) open(k, source int, metric string, span model.Span) error {
 	const keptNames = 1 << 14
 	t := w.targets.terms[k]
 	if t.metric != metric || t.names > keptNames {
-		t.reset(metric)
+		t.TurnTo(metric)
+		t.metric, t.names = metric, 0
 	}
 	t.next, t.Memory = 0, w.memory
 	tests := slices.DeleteFunc(slices.Clone(w.Matchers), func(m *catalog.Matcher) bool { return valueOf(w.targets.fixed, m.Name) != "" })

@@ -115,7 +115,7 @@ func (e *Engine) checkpoint() {
 	}
 	for i, r := range replicas {
 		r.mail.queue(false, func() {
-			if r.core.Restate(); r.waiting != nil {
+			if e.carried.Add(int64(r.core.Restate())); r.waiting != nil {
 				heads[i] = r.waiting.confirmed
 				done(nil)
 				return

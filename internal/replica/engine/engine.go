@@ -119,7 +119,7 @@ type Engine struct {
 	inCheckpoint         atomic.Bool
 	nextCheckpoint       atomic.Int64
 	logSize, logGrew     int64        // the log's size at the last tick, and the tick at which it last changed
-	carried              atomic.Int64 // how much of that size the last checkpoint has logged for unopened stores
+	carried              atomic.Int64 // how much of that size the last checkpoint has logged again: votes, and the heads of unopened stores
 	backlogBytes         atomic.Int64 // that have come since the last checkpoint
 	headBytes            atomic.Int64
 	clock, horizon       atomic.Int64 // Unix milliseconds

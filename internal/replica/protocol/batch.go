@@ -115,6 +115,8 @@ func (r *Replica) weigh(b *batch, facts []model.Fact) {
 	for i := range facts {
 		b.weight += Weight(&facts[i])
 	}
+	// A replica's own writes must leave room for offers, or two that each hold a huge fact would wait for each other.
+	b.weight = min(b.weight, r.cfg.Limits.OpenBytes)
 	r.weight[boolByte(b.bulk)] += b.weight
 }
 

@@ -210,7 +210,11 @@ func (r *Replica) dropVoidVotes(t ticket) {
 	if r.state.tenure == awaiting && t.generation == r.state.ticket.generation {
 		r.state.tenure = inherited // as in passOverFormer
 	}
-	r.logState()
+	// With the former holder excluded, no life of this one can serve unless both peers know it. So the seat has saved
+	// nothing that this disk could lack.
+	if r.logState(); r.neverServed && t.generation == r.state.ticket.generation && !r.state.rebuilding() {
+		r.afterSyncInThisLife(func() { r.prove(true) })
+	}
 }
 
 // keepsOut tells whether a peer that is excluded must wait for the other survivor to serve. Letting it

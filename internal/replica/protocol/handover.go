@@ -131,6 +131,20 @@ func (r *Replica) passOverFormer(void ticket) {
 	}
 }
 
+// isUnknownToPeers tells whether both peers, of which one serves, have answered that they know no life of this new holder.
+// They may have fenced it out unheard.
+func (r *Replica) isUnknownToPeers() bool {
+	unheard, serves := ticket{generation: r.state.ticket.generation}, false
+	for _, p := range r.peers {
+		m := r.start.probed[p.seat]
+		if m == nil || !m.known.less(unheard) && (!m.known.isOut() || m.known.incarnation > unheard.out().incarnation) {
+			return false
+		}
+		serves = serves || m.mode == serving
+	}
+	return serves && unheard.generation > 0
+}
+
 // guarantor returns a peer with which a new holder can serve at once, so that a move survives the
 // death of the other. The disk that was taken over must be current. The guarantor serves, and knows
 // of no later life of the seat than the one that was handed over.

@@ -191,14 +191,16 @@ func (r *Replica) adoptBatches(batches []*batch) {
 }
 
 // Restate logs the replica's state and votes afresh. Once they are durable and the store has been
-// flushed, no earlier record is needed.
-func (r *Replica) Restate() {
+// flushed, no earlier record is needed. It returns the size of their facts.
+func (r *Replica) Restate() (bytes int) {
 	r.logState()
 	for b := range r.batches() {
 		if b.logged = false; b.open().any() {
 			r.logBatch(b, true)
+			bytes += len(b.payload)
 		}
 	}
+	return bytes
 }
 
 // votes returns the replica's state and votes as a run of records.

@@ -42,6 +42,7 @@ type Replica struct {
 	life         uint64 // random, and new whenever the replica stops serving
 	counter      uint64 // for ids and serials
 	trusted      bool   // the operator has vouched for the disk, for this start
+	neverServed  bool   // no life of this new holder has, by its peers' word
 	proved       bool   // the disk is no old copy: it has served, here or in a process that left proof
 	old          error  // why it is known to be one, until it serves
 	servingSince int
@@ -199,6 +200,7 @@ func (r *Replica) Place(p Placement) {
 	case seat >= 0:
 		r.stop()
 		r.prove(false) // the disk that it takes over may be old
+		r.neverServed = false
 		r.discardVotes("the seat is new")
 		r.state = blankState(seat, p.Seats[seat].Generation)
 		if r.speaks = r.state.ticket; r.speaks.generation > 0 {

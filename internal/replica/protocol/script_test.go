@@ -413,3 +413,14 @@ func TestOneSyncThatConfirmsMoreThanIsRememberedPassesABarrier(t *testing.T) {
 	}
 	s.run(1)
 }
+
+func TestReplicasThatEachHoldAHugeFactTakeEachOthers(t *testing.T) {
+	s, a, b, c := newStage(t)
+	for i, r := range []*actor{a, b, c} {
+		r.cfg.Limits.OpenBytes = 10
+		r.offers(model.SourceID(i))
+	}
+	if s.run(3); len(a.facts)+len(b.facts)+len(c.facts) != 9 {
+		t.Errorf("they have saved %v, %v and %v", a.facts, b.facts, c.facts)
+	}
+}

@@ -197,6 +197,7 @@ func (r *Replica) takeTicket() {
 		}
 		highest = ticket{own.generation, own.incarnation + leap, 0}
 	}
+	r.neverServed = r.neverServed || r.isUnknownToPeers()
 	r.state.returning = r.state.returning || highest.isOut() && own.less(highest)
 	switch {
 	case old:
@@ -342,6 +343,7 @@ func (r *Replica) serve() {
 	invariant.Check(!r.state.rebuilding() && r.state.tenure == established, "a replica serves only with all its facts")
 	r.stopStarting()
 	r.prove(true)
+	r.neverServed = false
 	r.mode, r.trusted, r.old, r.servingSince = serving, false, nil, r.now
 	r.speaks, r.suspicion.durable = r.state.ticket, true
 	r.env.Serving()

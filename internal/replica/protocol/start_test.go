@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
@@ -198,4 +199,34 @@ func (s *stage) movesFirstSeat(told ...*actor) *actor {
 		r.Place(Placement{Seats: [Seats]Seat{{"D", 1}, {"B", 0}, {"C", 0}}, Former: "A"})
 	}
 	return d
+}
+
+func TestNewHolderGivesAnEmptiedPeerACopyUnlessItMayHaveServed(t *testing.T) {
+	for known, livedBefore := range map[ticket]bool{{}: false, ticket{1, 0, 0}.out(): false, {1, 1, 0}: true, ticket{1, 1, 0}.out(): true} {
+		s, a, b, c := newStage(t)
+		b.saves(1, c)
+		s.run(1)
+		b.excludes(a)
+		c.excludes(a)
+		a.Close()
+		s.letters = nil
+		d := s.movesFirstSeat(b, c)
+		b.record(b.peers[1], known)
+		d.probes(b, c)
+		d.sync()
+		b.takes(kindFence, d)
+		b.sync()
+		s.letters = slices.DeleteFunc(s.letters, func(l letter) bool { return l.to == c.name || l.from == c.name })
+		c = s.addActor("C")
+		c.cfg.Founding = false
+		c.Place(d.placement)
+		for range 20 {
+			d.Tick()
+			s.run(1)
+			d.sync()
+		}
+		if whole := c.mode == serving && d.mode == serving && c.facts[1] && d.facts[1]; whole == livedBefore {
+			t.Errorf("if B knew D as %v, C has the mode %d, and D %d", known, c.mode, d.mode)
+		}
+	}
 }

@@ -25,7 +25,8 @@ const (
 // cursor reads one band, a metric at a time. It keeps what it has read of a target's neighbours.
 type cursor struct {
 	*band
-	used int // the turn in which it was last needed
+	used    int // the turn in which it was last needed
+	counted int // of its directory, on the meter
 
 	lists              [directoryLists]codec.List
 	metrics            int

@@ -83,6 +83,14 @@ func (f *File) find(id model.SourceID) (_ *band, member int, _ error) {
 	return nil, 0, err
 }
 
+// OpeningBytes returns the memory that it takes to find the scrapes of a target. Most is for the names of metrics.
+func (f *File) OpeningBytes(id model.SourceID) int64 {
+	if b, _, _ := f.find(id); b != nil { // whoever opens it meets the error again
+		return b.directory
+	}
+	return 0
+}
+
 func (b *band) fail(err error) error {
 	if err == nil {
 		return nil

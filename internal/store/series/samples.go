@@ -96,8 +96,12 @@ func (s *Samples) Reset(metric string) {
 	s.release()
 }
 
+// TurnTo is Reset, but keeps the files open, which spares a target with very many metrics much work.
+func (s *Samples) TurnTo(metric string) { s.turnTo(metric + prefixEnd) }
+
 func (s *Samples) turnTo(prefix string) {
 	s.names.reset(prefix, &s.meter)
+	s.cursors.meter = &s.meter
 	s.generation++
 }
 

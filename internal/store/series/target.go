@@ -42,8 +42,9 @@ type cursors struct {
 	open  map[*band]*cursor
 	spare []*cursor
 	turn  int
-	clock clock // of any member
-	texts int64 // the bytes of their names
+	clock clock  // of any member
+	meter *meter // may be nil
+	texts int64  // the bytes of their names
 	// mapped lets them read through the files' mappings, which pays only for what is read again and again.
 	mapped bool
 }
@@ -75,7 +76,7 @@ func (all *cursors) close() {
 	all.spare = slices.Delete(all.spare, min(len(all.spare), 2*keptCursors), len(all.spare))
 	all.texts = 0
 	for _, c := range all.spare {
-		c.names.counted, all.texts = 0, all.texts+int64(len(c.names.text))
+		c.counted, c.names.counted, all.texts = 0, 0, all.texts+int64(len(c.names.text))
 	}
 }
 
@@ -86,6 +87,9 @@ func (all *cursors) of(b *band) (*cursor, error) {
 			c, all.spare = all.spare[n], all.spare[:n]
 		} else {
 			c = new(cursor)
+		}
+		if all.meter != nil && all.meter.raise(&c.counted, int(b.directory)) != nil {
+			return nil, all.meter.refusal
 		}
 		if err := c.open(b, all.mapped); err != nil {
 			return nil, err

@@ -27,7 +27,7 @@ func (w *Scrapes) Close() {
 // Open finds the scrapes of a target in a span. It reads no series yet.
 func (w *Scrapes) Open(from Stored, span model.Span, memory Memory) error {
 	s := &w.samples
-	if s.Memory != memory || s.paid > 0 || s.refusal != nil {
+	if s.generation == 0 || s.Memory != memory || s.paid > 0 || s.refusal != nil {
 		s.Reset("")
 	}
 	w.from, s.Memory, s.mostTexts = from, memory, mostNameBytes/4
@@ -37,14 +37,20 @@ func (w *Scrapes) Open(from Stored, span model.Span, memory Memory) error {
 // Times returns theirs, which last until it is used again.
 func (w *Scrapes) Times() []int64 { return w.samples.own.times }
 
+// usualMetrics is how many names a set may have before further ones are reserved, for as long as the request lasts.
+const usualMetrics = 4096
+
 var errFound = errors.New("a sample is found")
 
 // AddMetrics adds the metrics of which the scrapes have a sample. Of files, it reads neither series nor values.
 func (w *Scrapes) AddMetrics(metrics map[string]bool) error {
 	s, t := &w.samples, &w.samples.own
 	add := func(metric string) {
-		if !metrics[metric] && s.take(numberBytes+len(metric)) == nil {
+		if !metrics[metric] && s.refusal == nil {
 			metrics[strings.Clone(metric)] = true
+			if s.Memory != nil && len(metrics) > usualMetrics {
+				s.refusal = s.Memory.TryGrow(int64(numberBytes + len(metric)))
+			}
 		}
 	}
 	for i, r := range t.rows {
