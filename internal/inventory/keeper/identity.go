@@ -28,8 +28,6 @@ type identity struct {
 	Cluster string `json:"cluster,omitempty"`
 	// MemberAt is a revision at which the node was a member.
 	MemberAt uint64 `json:"member_at,omitempty"`
-	// Secret is drawn at the first start with credentials, and never leaves the node.
-	Secret string `json:"secret,omitempty"`
 }
 
 func randomID() string { return strings.ToLower(rand.Text()[:16]) }

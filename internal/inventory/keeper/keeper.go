@@ -170,11 +170,10 @@ func Open(cfg Config) (*Keeper, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(k.loadClock(), k.loadUnmet()); err != nil {
+	if err := errors.Join(k.loadClock(), k.loadUnmet(), k.loadSigner()); err != nil {
 		return nil, err
 	}
 	k.identity.Store(id)
-	k.loadSigner()
 	if k.ledger, err = ledger.Open(cfg.FS, cfg.Dir, k.log); err != nil {
 		return nil, err
 	}

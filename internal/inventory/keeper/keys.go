@@ -1,12 +1,13 @@
 package keeper
 
 import (
-	"cmp"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io/fs"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -32,12 +33,31 @@ func (k *Keeper) key() placement.Key {
 	return k.cfg.Key().With(k.signer.Public().(ed25519.PublicKey))
 }
 
+// secretFile is drawn at the first start with credentials, and never leaves the node. It is sealed.
+type secretFile struct {
+	Secret string `json:"secret"`
+}
+
 // loadSigner finds the key that tells this node from others with the same certificate. On a disk that takes none, it goes without.
-func (k *Keeper) loadSigner() {
-	if k.cfg.Key != nil && k.remember(func(id *identity) { id.Secret = cmp.Or(id.Secret, rand.Text()) }) == nil {
-		seed := sha256.Sum256([]byte(k.identity.Load().Secret))
-		k.signer = ed25519.NewKeyFromSeed(seed[:])
+func (k *Keeper) loadSigner() error {
+	if k.cfg.Key == nil {
+		return nil
 	}
+	var file secretFile
+	path := filepath.Join(k.cfg.Dir, "secret")
+	switch err := readSealed(k.cfg.FS, path, &file); {
+	case errors.Is(err, fs.ErrNotExist), errors.Is(err, errDamaged):
+		file.Secret = rand.Text()
+		if err := writeSealed(k.cfg.FS, path, file); err != nil {
+			k.log.Warn("cannot save the node's secret; the next start tries again", "error", err)
+			return nil
+		}
+	case err != nil:
+		return err
+	}
+	seed := sha256.Sum256([]byte(file.Secret))
+	k.signer = ed25519.NewKeyFromSeed(seed[:])
+	return nil
 }
 
 func (k screen) Signer() ed25519.PrivateKey { return k.signer }
