@@ -27,6 +27,15 @@ func (s *story) never(metric string, steps int, totals string) {
 	}
 }
 
+// outageOfARelay fills one from an old archive that scrapes at some offset. The relay has vouched for most of the step after its last scrape.
+func (s *story) outageOfARelay(offset int64) {
+	s.relayed(map[string]string{"job": "node"}, "1111")
+	must(s.archive.Write(s.Context(), &client.Write{Marks: []client.Mark{{Machine: s.Site, Metric: "target/node", Epoch: at(20), Through: at(21)}}}))
+	s.offset = offset
+	s.scraped(node, strings.Repeat("1", 13))
+	s.copy()
+}
+
 func TestNoTwinMakesAPause(t *testing.T) {
 	t.Parallel()
 	twins := map[string]func(*story){}
@@ -38,10 +47,11 @@ func TestNoTwinMakesAPause(t *testing.T) {
 			second.offset = offset
 			second.scraped(node, strings.Repeat("1", 24))
 			second.copy()
-			s.never("jobs", 24, "02")
-			if slots := string(s.slots("jobs", "", 23)); strings.Count(slots, "?") > interval/period {
-				s.Errorf("the slots are %s", slots)
-			}
+			s.never("jobs", 23, "02?")
+		}
+		twins[fmt.Sprint("relay-", offset)] = func(s *story) {
+			s.outageOfARelay(offset)
+			s.never("jobs", 12, "02")
 		}
 	}
 	tellAll(t, twins)
@@ -99,7 +109,7 @@ var storiesOfTerms = map[string]func(*story){
 		s.scraped(node, "222222")
 		s.To = at(2)
 		s.copy()
-		s.change(client.Machine{Term: 2, Since: new(at(4)), Site: "elsewhere"})
+		s.change(client.Machine{Term: 2, Since: new(at(4) - 1000), Site: "elsewhere"})
 		s.To = model.MaxTime
 		s.copy()
 		s.shows("jobs", "", "33331111")
@@ -238,6 +248,20 @@ var storiesOfLabels = map[string]func(*story){
 }
 
 var storiesOfSeries = map[string]func(*story){
+	"selectors-widen-twice": func(s *story) {
+		s.KeptAll = true
+		s.scraped(node, strings.Repeat("2", 12))
+		s.series(`third{`+node+`}`, strings.Repeat("3", 12))
+		s.copy()
+		for _, selectors := range []string{"jobs other", "jobs other", "jobs other third"} {
+			s.Relay.Series = must(selection.ParseAll(strings.Fields(selectors)))
+			s.copy()
+			s.shows("jobs", "", "22222222")
+			s.shows("other", "", "11111111")
+			s.never("other", 12, "02")
+		}
+		s.shows("third", "", "33333333")
+	},
 	"first-samples-are-lost": func(s *story) {
 		s.rules("jobs")
 		s.scraped(neighbour, "11111111")

@@ -153,7 +153,7 @@ func (p *placing) withoutCrowds(events []event) []event {
 }
 
 // known returns the time that the readings account for: their own slots, the steps between them in which nothing was due,
-// and what comes before the next was due.
+// and the first half of any other step.
 func (p *placing) known(events []event) (spans []model.Span) {
 	readings := slices.DeleteFunc(slices.Clone(events), func(e event) bool { return !e.isReading() })
 	var follower cadence.Follower
@@ -180,7 +180,7 @@ func (p *placing) known(events []event) (spans []model.Span) {
 		}
 		span, stands := model.Span{From: p.slot(e.time), To: p.slot(next.time)}, p.slot(e.time)+cmp.Or(int64(p.Hold), model.MaxTime)
 		if lost < next.time || cadence.Silent(next.time-e.time, pace) || span.To > stands || e.verdict == foreign && next.verdict == foreign {
-			quiet := follower.Quiet(p.interval)
+			quiet := pace / 2 // a twin whose turn came later is needed to bridge the hold
 			if e.verdict == foreign {
 				quiet = 0
 			}
