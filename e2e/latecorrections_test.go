@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"net/http"
 	"regexp"
@@ -11,6 +12,7 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/base/knowntest"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -38,6 +40,20 @@ func TestALateCopyUndoesNoTakeBack(t *testing.T) {
 		}
 		g.declare(g.admin, false, entry) // a new request may say it again
 	}
+}
+
+func TestALateCopyWithoutAVersionWidensNoLimit(t *testing.T) {
+	g := newGuarded(t)
+	wider, takeBack := jobsAt("n1.ayr", "", client.Stream{Max: new(client.Float(1e6))}), jobsAt("n1.ayr", "", client.Stream{Max: new(client.Float(64))})
+	takeBack.TakeBack = []string{"jobs"}
+	g.declare(g.admin, false, wider)
+	g.declare(g.admin, true, takeBack)
+	_ = g.admin.Call(t.Context(), http.MethodPost, "/v1/machines", nil, client.Declaration{Machines: []client.Machine{wider}}, nil) // the listing tells
+	listing, err := g.admin.Machines(t.Context(), client.MatchMachines("n1.ayr"))
+	if must(t, err); *listing.Machines[0].Streams["jobs"].Max != 64 {
+		err = errors.New("the limit is wide again")
+	}
+	knowntest.Open(t, "wide again", err)
 }
 
 func TestAProducerMayRetractAgainWithoutAListing(t *testing.T) {

@@ -12,7 +12,7 @@ type Declaration struct {
 	// Backdate lets a new source start in the past. It needs an administrator.
 	Backdate bool      `json:"backdate,omitempty"`
 	Machines []Machine `json:"machines"`
-	// Seen is the [Listing.Inventory] by which its sender decided on a [Machine.TakeBack]. The client fills it in.
+	// Seen is the [Listing.Inventory] by which its sender decided. The client fills it in for a [Machine.TakeBack], and for spans.
 	// A stream that is backdated into a term which has been changed since then carries over into the later terms.
 	Seen uint64 `json:"seen,omitzero"`
 	// Restore says that the machines come from a backup. Like the next three, it needs Backdate.

@@ -836,7 +836,7 @@ components:
       properties:
         backdate: {type: boolean, description: "Lets a source or a term start in the past, and a stream get a hold for its past. For administrators."}
         machines: {type: array, items: {$ref: "#/components/schemas/Machine"}}
-        seen: {type: integer, description: The version of the inventory by which the sender decided. A `take_back` needs it. A stream that is backdated into a term which has been changed since then carries over into the later terms.}
+        seen: {type: integer, description: The version of the inventory by which the sender decided. A `take_back` needs it. So does a span that was taken back before. A stream that is backdated into a term which has been changed since then carries over into the later terms.}
         restored:
           type: array
           description: The spans in which every machine that ran is declared. Needs backdate.

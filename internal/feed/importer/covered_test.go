@@ -55,6 +55,12 @@ func TestAMachineHasASourceFromItsFirstRowOn(t *testing.T) {
 			h.load(rows(1, "456"))
 			h.expectHole(7)
 		},
+		"a replacement after its stream's end": func(h *history) {
+			h.load(rows(0, "123"))
+			h.change(client.Machine{Streams: map[string]client.Stream{"load": {End: new(int64(begin + 3*interval))}}})
+			h.options.Replace, h.options.Reason = true, "x"
+			h.refuse(rows(5, "456"), "after the end")
+		},
 		"a new metric before a move": func(h *history) {
 			h.move("ayr", "troon")
 			h.load(rows(0, "123"))

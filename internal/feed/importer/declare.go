@@ -89,6 +89,13 @@ func (j *job) lookUp(ctx context.Context) error {
 			s.own.To, next.own.From, next.isLaterTerm = next.seam, next.seam, true
 			s, j.sources, terms = &next, append(j.sources, &next), append(terms, &next)
 		}
+		var ended *int64
+		for i, term := range declared[s.machine] {
+			if stream, has := term.Streams[j.Metric]; has {
+				ended = stream.End
+			}
+			terms[i].metricEnd = ended
+		}
 		isNew := true // a term that lacks the stream of an earlier one was meant to
 		for _, s := range terms {
 			isNew = isNew && s.stream == nil

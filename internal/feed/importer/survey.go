@@ -40,6 +40,8 @@ type source struct {
 	stream       *client.Stream
 	period, hold int64
 	start, end   int64
+	// metricEnd is set if the metric has an end of its own by this term. That holds for a replacement too.
+	metricEnd *int64
 
 	// term is zero for a machine that is not declared. Its stream takes readings from seam on, and own
 	// is the time of the rows that no other source of the machine deals with.

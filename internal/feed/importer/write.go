@@ -123,6 +123,7 @@ func (j *job) chunks(ctx context.Context, s *source, advance func(int64), visit 
 	c := chunk{rows: make([]row, 0, min(s.count, chunkRows+cadence.Context)), isFirst: true}
 	var last row
 	var later []row
+	end := min(s.end, *cmp.Or(s.metricEnd, &s.end))
 	_, err := j.distinct(ctx, s, advance, func(r row) error {
 		switch {
 		case r.time < s.own.From:
@@ -134,14 +135,14 @@ func (j *job) chunks(ctx context.Context, s *source, advance func(int64), visit 
 				later = append(later, r)
 			}
 			return nil
-		case r.blank() && (r.time < s.seam || r.time >= s.end):
+		case r.blank() && (r.time < s.seam || r.time >= end):
 			return nil
 		case r.time < s.seam:
 			j.misfit(s, r, func() string { return "the machine came to this site at " + formatTime(s.seam) })
 			return nil
-		case r.time >= s.end:
+		case r.time >= end:
 			s.afterEnd.add(func() string {
-				return fmt.Sprintf("%s, %s at %s: retired at %s", j.place(r), s.machine, formatTime(r.time), formatTime(s.end))
+				return fmt.Sprintf("%s, %s at %s: retired at %s", j.place(r), s.machine, formatTime(r.time), formatTime(end))
 			})
 			return nil
 		case !r.blank() && last.time != 0 && r.time/s.period == last.time/s.period:

@@ -49,9 +49,6 @@ func (j *job) declareAll(ctx context.Context, machines []*machine) error {
 			return err
 		}
 		if attempt == rivalries || reflect.DeepEqual(before, m.listed) { // nobody has got ahead of the copy
-			if len(m.listed) == 0 {
-				break
-			}
 			m.refusal = err
 		}
 		if err := j.plan(ctx, m); err != nil {

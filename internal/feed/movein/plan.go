@@ -76,6 +76,7 @@ func (j *job) planSources(m *machine) error {
 	m.beginPlan()
 	for _, o := range slices.Backward(m.outlets) { // so that each finds its successor
 		if m.refusal != nil {
+			clear(m.changes)
 			break
 		}
 		if err := j.provide(o); err != nil {

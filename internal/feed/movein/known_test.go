@@ -1,0 +1,48 @@
+package movein
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/base/knowntest"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// lacks expects a known bug: some slot of the first steps shows a character, where the old archive has a reading.
+func (s *story) lacks(match string, steps int, character string) {
+	s.Helper()
+	var found error
+	if slots := string(s.slots("jobs", match, steps)); strings.Contains(slots, character) {
+		found = fmt.Errorf("the slots are %s", slots)
+	}
+	knowntest.Open(s, "the slots are", found)
+}
+
+func TestKnownIssuesOfTheCopy(t *testing.T) {
+	t.Parallel()
+	tellAll(t, map[string]func(*story){
+		"slots-beside-a-relays-scrapes": func(s *story) {
+			s.outageOfARelay(22_000)
+			s.lacks("", 12, "?")
+		},
+		"outdated-labels": func(s *story) {
+			s.scraped(node+`,rack="x"`, "111")
+			s.To = at(3)
+			s.copy()
+			s.scraped(node+`,rack="y"`, "   222222")
+			s.change(client.Machine{Term: 2, Since: new(at(6))})
+			s.To = model.MaxTime
+			s.copy()
+			s.lacks(`rack="y"`, 6, "?")
+		},
+		"history-under-another-name": func(s *story) {
+			s.Relay.PassLabels = []string{"rack"}
+			s.scraped(node+`,rack="x"`, "1111")
+			s.relayed(map[string]string{"job": "node"}, "    1111")
+			s.copy()
+			s.lacks(fmt.Sprintf("machine=%q", s.Site), 8, "0")
+		},
+	})
+}
