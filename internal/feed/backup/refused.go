@@ -38,11 +38,15 @@ var errLacksStream = errors.New("some facts lie in a later term of the archive, 
 	"so they are left out: restore into an empty archive")
 
 // salvage returns the parts of a refused run that are to be sent again. A run is refused whole for any one of its readings.
-func (r *restorer) salvage(run client.Run, refusal client.Refusal) []client.Run {
+func (r *restorer) salvage(run client.Run, refusal client.Refusal, all rivals) []client.Run {
 	if n := run.Len(); n > 1 && (refusal.Code == client.CodeConflict || refusal.Code == client.CodeInvalid) {
 		return []client.Run{partOf(run, 0, n/2), partOf(run, n/2, n)}
 	}
-	r.giveUp(refusal, run.Metric, run.Machine, run.Times[0])
+	if name := (sourceName{machine: run.Machine, metric: run.Metric}); refusal.Code == client.CodeConflict {
+		all[name] = append(all[name], rival{run, refusal})
+	} else {
+		r.giveUp(refusal, run.Metric, run.Machine, run.Times[0])
+	}
 	return nil
 }
 

@@ -106,7 +106,7 @@ func (r *restorer) rejoin(ctx context.Context, p pause, horizon int64, reason er
 		}
 		agrees = agrees && len(result.Refused) == 0
 	}
-	if !agrees {
+	if !agrees && !r.differsOnlyInNumbers(p, archive) {
 		r.refused.noteConflict(reason)
 	}
 	return nil

@@ -96,6 +96,8 @@ type restorer struct {
 	awaited map[sourceName][]awaitedRun
 	// leftOut has the sources of which a piece was refused, and so all later ones.
 	leftOut sync.Map
+	// renumbered has the archive's streams that have some of the backup's readings in other epochs.
+	renumbered sync.Map
 	// dropped counts the readings that no [sieve] has passed.
 	dropped int64
 	// latest has the horizons, which move if a day expires during the restore.
@@ -453,6 +455,7 @@ func (r *restorer) declareOutliers(ctx context.Context, entries []client.Machine
 // are restated last, when the archive has all else that the backup knows of their sources.
 func (r *restorer) send(ctx context.Context, w *facts, attempt *pass) error {
 	var rejoins []func() error
+	rivals := rivals{}
 	for runs, pauses := w.runs, w.pauses; len(runs)+len(pauses) > 0; {
 		n := 0
 		for readings := 0; n < min(len(runs), writeFacts) && readings < 2*writeReadings; n++ {
@@ -474,7 +477,7 @@ func (r *restorer) send(ctx context.Context, w *facts, attempt *pass) error {
 		var again []client.Run
 		for _, refusal := range result.Refused {
 			if refusal.Run != nil {
-				again = append(again, r.salvage(runs[*refusal.Run], refusal)...)
+				again = append(again, r.salvage(runs[*refusal.Run], refusal, rivals)...)
 				continue
 			}
 			p := pauses[*refusal.Mark]
@@ -487,6 +490,9 @@ func (r *restorer) send(ctx context.Context, w *facts, attempt *pass) error {
 			}
 		}
 		runs, pauses = append(runs[n:], again...), pauses[len(request.Marks):]
+	}
+	if err := r.settleRivals(ctx, rivals, attempt); err != nil {
+		return err
 	}
 	for _, rejoin := range rejoins {
 		if err := rejoin(); err != nil {

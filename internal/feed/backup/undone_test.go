@@ -106,6 +106,25 @@ func TestAnOlderBackupFitsBeforeATargetThatHasTakenOver(t *testing.T) {
 	})
 }
 
+func TestAReadingThatTheArchiveHasInAnotherEpochIsNoConflict(t *testing.T) {
+	withFragile(t, func(f *fragile) {
+		f.declare(hourly("n1", "ayr", &f.start, 64))
+		f.take("n1", f.start, 1, f.start, 1, 2)
+		older, later := backUp(f.T, f.Client), f.start+2*model.Hour
+		f.take("n1", f.start, 3, later, 3, 4)
+		write(f.T, f.Client, client.Write{Marks: []client.Mark{{Machine: "n1", Metric: "jobs", Epoch: f.start, Seq: 4, Through: f.start + model.Day}}})
+		newer := backUp(f.T, f.Client)
+		for _, last := range []float64{4, 5} {
+			s := inMemory(f.T).restore(older)
+			s.take("n1", later, 1, later, 3, last)
+			restored, err := Restore(f.Context(), s.Client, bytes.NewReader(newer), quietly)
+			if same := last == 4; (err == nil) != same || (restored.Saved == 4) != same {
+				f.Errorf("beside a %v, got %+v, %v", last, restored, err)
+			}
+		}
+	})
+}
+
 // swappedNames restores a backup of n1, and then one of an archive in which that is an alias beside another n1.
 func (f *fragile) swappedNames(retired bool) error {
 	f.load("n1", 0, 8)
