@@ -159,6 +159,9 @@ func (f *targetFilter) answering(slice *Slice) Selected {
 	if len(slice.Targets()) == 0 || len(f.metric) > scrape.MaxNameBytes {
 		return Selected{Slice: slice}
 	}
+	if f.candidates != nil { // which the metric does not tell
+		return selectTargets(slice, slice.Targets(), f.answers)
+	}
 	known := *cmp.Or(slice.targetsByMetric.Load(), new([]metricTargets))
 	for i := range known {
 		if known[i].metric == f.metric {
