@@ -24,7 +24,7 @@ func alignGroups(answer, piece *wire.Answer, by []string) {
 			ofAnswer.Put(key, listed)
 		}
 	}
-	answer.Series, piece.Series = nil, nil
+	answer.Series, piece.Series = []wire.Series{}, nil
 	for _, key := range slices.SortedFunc(maps.Keys(ofAnswer.Of), targets.Key.Compare) {
 		answer.Series = append(answer.Series, *ofAnswer.Of[key])
 		if s := standIn(&ofPiece, key); s != nil {

@@ -220,6 +220,60 @@ func TestCalendarStepsListAGroupInEveryPiece(t *testing.T) {
 	c.expectSeries(a, "[account:feb] [0 7 0] [0 7 100] [0 0 31]", "[account:jan] [7 0 0] [7 0 100] [0 0 31]", "[account:__unseen__] [0 0 0] [0 0 100] [0 0 31] unseen")
 }
 
+func TestCalendarStepsThatFindNoGroupGiveAnEmptyList(t *testing.T) {
+	c := newCluster(t, 3)
+	c.declare(wire.Machine{Name: "a", Site: "ayr", Start: new(start), Streams: map[string]wire.Stream{slurm: targetStream(model.Day, 1, upTo100, nil)}})
+	for day := range int64(2) {
+		c.save(c.takingsOf("a", slurm, nil)[0].fact(taken{start + day*model.Day, day + 1, []scrape.Sample{job(7, "account", "atlas")}}))
+	}
+	a, err := c.nodes[0].Answer(t.Context(), Request{Query: wire.Query{
+		Metric: "jobs", Match: `{account="cms"}`, From: start + model.Day/2, To: start + 2*model.Day, Calendar: "day", By: []string{"account"},
+	}})
+	must(t, err)
+	if a.Series == nil || len(a.Series) > 0 {
+		t.Errorf("got the series %#v", a.Series)
+	}
+}
+
+// The stored totals come with chains of scrapes that reach beyond the range, and so beyond the holes that were loaded.
+func TestLevelsOfSealedSeriesAreThoseOfRecentOnes(t *testing.T) {
+	c, rng := newCluster(t, 3), rand.New(rand.NewPCG(1, 2))
+	var machines []wire.Machine
+	for i := range 56 {
+		machines = append(machines, wire.Machine{
+			Name: fmt.Sprint("m", i), Site: "ayr", Start: new(start), Streams: map[string]wire.Stream{slurm: targetStream(minute, 3, upTo100, nil)},
+		})
+	}
+	c.declare(machines...)
+	for _, m := range machines {
+		var facts []model.Fact
+		target := c.takingsOf(m.Name, slurm, nil)[0]
+		for i := range int64(3 * 240) {
+			if n := i/240*2*1440 + i%240; rng.IntN(60) > 0 {
+				facts = append(facts, target.fact(taken{start + n*minute, n + 1, []scrape.Sample{job(float64(rng.IntN(9)))}}))
+			}
+		}
+		c.save(facts...)
+	}
+	ask := func() (all []string) {
+		for i := range int64(3 * 8) {
+			from := start + i/8*2*model.Day + i%8*30*minute
+			a, err := c.nodes[0].Answer(t.Context(), Request{Query: wire.Query{Metric: "jobs", From: from, To: from + 30*minute}})
+			must(t, err)
+			all = append(all, fmt.Sprint(a.Series))
+		}
+		return all
+	}
+	recent := ask()
+	for _, s := range c.stores {
+		must(t, s.Flush())
+	}
+	c.seal(start + 10*model.Day)
+	if sealed := ask(); !slices.Equal(sealed, recent) {
+		t.Errorf("got %v, want %v", sealed, recent)
+	}
+}
+
 func TestAGroupThatComesBetweenTwoPiecesIsListed(t *testing.T) {
 	series := func(account string, upper float64, missing int64) wire.Series {
 		return wire.Series{Labels: map[string]string{"account": account}, Unseen: account == wire.Unseen, Lower: wire.Floats{0}, Upper: wire.Floats{upper}, Missing: []int64{missing}}

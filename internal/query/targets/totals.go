@@ -166,13 +166,15 @@ func (w *Worker) chainsBySource() func(func(int, []series.Chain) bool) {
 	}
 }
 
-// chainsHold tells whether no chain has a hole or another chain inside it. The store goes by times alone.
+// chainsHold tells whether no chain has a hole or another chain inside it. The store goes by times alone. A chain may reach
+// beyond the reader's span, where no hole is loaded or changes the answer.
 func (w *Worker) chainsHold() bool {
 	for source, chains := range w.chainsBySource() {
 		if len(chains) == 0 {
 			continue
 		}
-		w.holes = w.reader.Sources[source].Holes(w.holes[:0], model.Span{From: chains[0].From, To: chains[len(chains)-1].To})
+		along := model.Span{From: chains[0].From, To: chains[len(chains)-1].To}
+		w.holes = w.reader.Sources[source].Holes(w.holes[:0], along.Intersect(w.reader.Span()))
 		if !areWhole(chains, w.holes) {
 			return false
 		}
