@@ -1,5 +1,6 @@
 """The questions, and how their arguments are spelled for the API."""
 
+import operator
 import os
 import secrets
 from collections.abc import Mapping, Sequence
@@ -199,6 +200,8 @@ class Client:
         self._check_labels(match, [])
         void = {"id": secrets.token_hex(8), "match": _spell(match), "metric": metric, "reason": reason}
         span = {name: self._milliseconds(time) for name, time in (("from", start), ("to", end)) if time is not None}
+        if span.get("to") == 0:  # which the API takes for no end
+            raise ValueError("the void would end in 1970: give a later end, or none")
         return self._correct("void", {**void, **span, "preview": preview})
 
     def reverse(self, id: str, reason: str = "", *, preview: bool = False) -> pd.DataFrame:
@@ -209,8 +212,10 @@ class Client:
         return _frames.corrections(self._connection.ask("POST", f"/v1/corrections/{verb}", {}, sent), self._tz)
 
     def _milliseconds(self, time: Time) -> int:
-        if isinstance(time, int):
-            return time
+        if not isinstance(time, str | date):  # which pandas would take for nanoseconds
+            return operator.index(time)
+        if isinstance(time, str) and time.isdecimal():
+            return int(time)
         stamp = pd.Timestamp(time)
         return int((stamp if stamp.tzinfo else stamp.tz_localize(self._tz or "UTC")).value) // 1_000_000
 

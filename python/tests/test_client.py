@@ -94,6 +94,10 @@ class ClientTest(unittest.TestCase):
 
         preview = paris.void(AYR, "a drill", metric="jobs", end="2026-01-01T01:20", preview=True)
         self.assert_column(preview, "end", [START + timedelta(minutes=20)])
+        for milliseconds in pd.Series([int(START.timestamp()) * 1000]).iloc[0], str(int(START.timestamp()) * 1000):
+            self.assert_column(paris.void(AYR, "a drill", metric="jobs", start=milliseconds, preview=True), "start", [START])
+        self.assertRaises(ValueError, paris.void, AYR, "a drill", end=0, preview=True)
+        self.assertRaises(TypeError, paris.void, AYR, "a drill", start=START.timestamp(), preview=True)
         self.assert_column(first_hour(), "stored", [3])
         made = paris.void(AYR, "a drill", metric="jobs", start=START + timedelta(minutes=20))
         self.assert_column(made, "end", [None])
