@@ -267,6 +267,18 @@ func TestAWaitRestsOnTheTimeThatItsQuestionDoes(t *testing.T) {
 	})
 }
 
+func TestAWindowDoesNotWaitForAGapBeforeIt(t *testing.T) {
+	withLateHour(t, 3, false, func(t *testing.T, h *lateHour) {
+		h.declare(client.Machine{
+			Name: "held", Site: "bude", Start: &h.from, Streams: map[string]client.Stream{"jobs": {Period: client.Minute, Hold: 5 * client.Minute}},
+			Retracted: map[string][]client.Span{"jobs": {{From: h.minute(32), To: h.minute(33)}}},
+		})
+		h.write(h.run("held", 0, 29), h.run("held", 30, 60))
+		mean := h.awaitExpression(client.Expression{Expr: `avg_over_time(jobs{site="bude"}[5m])`, Time: h.minute(35) - 1})
+		mean.returns(client.WaitedGivenUp, 2*time.Second)
+	})
+}
+
 func TestThePresentStaysWhereItWasWhenAQuestionCame(t *testing.T) {
 	withLateHour(t, 3, false, func(t *testing.T, h *lateHour) {
 		present := h.awaitExpression(client.Expression{Expr: "sum(jobs) > 15"})

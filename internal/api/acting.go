@@ -2,13 +2,13 @@ package api
 
 import (
 	"context"
+	"math"
 	"net/http"
 	"slices"
 
 	"github.com/lacuna-archive/lacuna/internal/query"
 	"github.com/lacuna-archive/lacuna/internal/query/expr"
 	"github.com/lacuna-archive/lacuna/internal/query/expr/bounds"
-	"github.com/lacuna-archive/lacuna/internal/view"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
@@ -16,10 +16,7 @@ import (
 
 // queryAsDocument answers in JSON from the decoded figures, which a calendar, a tolerance and a wait all need.
 func (s *server) queryAsDocument(w http.ResponseWriter, r *http.Request, q wire.Query) error {
-	goal := goal{wait: q.Wait, reach: view.HeldSpan, anyChange: q.Tolerance != ""}
-	if q.Over != "" {
-		goal.reach = view.OwnSpan
-	}
+	goal := goal{wait: q.Wait, anyChange: q.Tolerance != ""}
 	return s.answer(w, r, goal, func(ctx context.Context) (finding, error) {
 		a, err := s.Queries.Answer(ctx, query.Request{Query: q, Asker: asker(r), CouldBePartial: true})
 		if err != nil {
@@ -59,7 +56,8 @@ func toleranceOf(text string) (_ wire.Tolerance, given bool) {
 	return tolerance, err == nil
 }
 
-// markAnswer marks the cells that are good enough, and tells whether all are. None is of a series that may lack sources.
+// markAnswer marks the cells that are good enough, and tells whether all are. None is of a series that may lack sources,
+// or may turn out to have no value.
 func markAnswer(a *wire.Answer, tolerance wire.Tolerance) bool {
 	all := len(a.Unavailable) == 0
 	for i := range a.Series {
@@ -67,7 +65,8 @@ func markAnswer(a *wire.Answer, tolerance wire.Tolerance) bool {
 		whole := !a.MayLack(s)
 		s.GoodEnough = make([]bool, len(s.Lower))
 		for j := range s.GoodEnough {
-			s.GoodEnough[j] = whole && tolerance.Allows(s.Lower[j], s.Upper[j])
+			possible := s.Missing[j] > 0 && math.IsNaN(s.Observed[j])
+			s.GoodEnough[j] = whole && !possible && tolerance.Allows(s.Lower[j], s.Upper[j])
 		}
 		all = all && !slices.Contains(s.GoodEnough, false)
 	}

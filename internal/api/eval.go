@@ -14,7 +14,6 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/query"
 	"github.com/lacuna-archive/lacuna/internal/query/expr"
 	"github.com/lacuna-archive/lacuna/internal/query/expr/bounds"
-	"github.com/lacuna-archive/lacuna/internal/view"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
@@ -79,7 +78,7 @@ func (s *server) evaluate(w http.ResponseWriter, r *http.Request, x wire.Express
 	default:
 		request.At, request.Settling = expr.Instant(now), expr.Present
 	}
-	return s.answer(w, r, goal{wait: x.Wait, reach: view.AnySpan, anyChange: true}, func(ctx context.Context) (found finding, _ error) {
+	return s.answer(w, r, goal{wait: x.Wait, anyChange: true}, func(ctx context.Context) (found finding, _ error) {
 		result, err := s.engine().Evaluate(ctx, request)
 		if err != nil {
 			return found, err

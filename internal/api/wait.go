@@ -6,14 +6,12 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/query"
-	"github.com/lacuna-archive/lacuna/internal/view"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // goal says how long a question may wait. The rest is as in [query.Awaited].
 type goal struct {
 	wait      wire.Duration
-	reach     view.Reach
 	anyChange bool
 }
 
@@ -39,7 +37,7 @@ func (s *server) answer(plain http.ResponseWriter, r *http.Request, g goal, ask 
 	}
 	w := plain.(*responseWriter)
 	w.replying() // from here on, each try has a slot and memory of its own
-	waiter := s.Queries.NewWaiter(query.Awaited{Token: callerOf(r).Name(), Asker: asker(r), Reach: g.reach, AnyChange: g.anyChange})
+	waiter := s.Queries.NewWaiter(query.Awaited{Token: callerOf(r).Name(), Asker: asker(r), AnyChange: g.anyChange, Now: s.Keeper.Later})
 	defer waiter.Close()
 	wait := &wait{waiter: waiter, ask: ask, began: time.Now(), limit: time.Now().Add(g.wait.Std())}
 	err := s.asking(wait.try, w, r)
@@ -82,8 +80,8 @@ func (w *wait) try(_ http.ResponseWriter, r *http.Request) error {
 	switch {
 	case err != nil:
 		return err
-	case found.reason != "":
-	case final && !found.partial:
+	case found.reason != "" && !w.waiter.Early():
+	case final && !found.partial && !w.waiter.Early():
 		found.reason = wire.WaitedGivenUp
 	case time.Now().Before(w.limit):
 		return nil

@@ -33,7 +33,7 @@ func (e *Service) answerByCalendar(ctx context.Context, r Request) (answer *wire
 		return nil, wire.TooLargef("the length of the buckets changes %d times, limit %d: shorten the range",
 			len(pieces), maxPieces)
 	}
-	err = e.withPlan(r.context(ctx), r.Asker, r.Selection(), func(p *plan) (err error) {
+	err = e.withPlan(r.context(ctx), r.Asker, r.Selection(), r.reach(), func(p *plan) (err error) {
 		if len(pieces) == 1 {
 			answer, err = e.answerOn(ctx, pieces[0], p)
 		} else {

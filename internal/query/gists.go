@@ -56,7 +56,7 @@ func (e *Service) Gists(
 	g.like = gistsRequest{Span: model.Span{From: s.From, To: s.To}, Windows: w}
 	defer func() { putAll(g.lent) }()
 	var all []SourceGists
-	err := e.withPlan(ctx, asker, s, func(p *plan) (err error) {
+	err := e.withPlan(ctx, asker, s, view.OwnSpan, func(p *plan) (err error) {
 		held.Release()
 		if err := p.checkIsMetric(s.Metric); err != nil {
 			return err

@@ -8,6 +8,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/memory"
 	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/internal/query/render"
+	"github.com/lacuna-archive/lacuna/internal/view"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -47,7 +48,7 @@ func (e *Service) Outlines(ctx context.Context, asker string, s wire.Selection) 
 		all.Sources = append(all.Sources, o)
 		return memory.Grow(ctx, reportBytes+4*int64(len(o.Holes)+len(o.Machine)))
 	}
-	return &all, e.withPlan(ctx, asker, s, func(p *plan) error {
+	return &all, e.withPlan(ctx, asker, s, view.OwnSpan, func(p *plan) error {
 		if p.snapshot.Features < placement.ToldFeatures {
 			return wire.Invalidf("some nodes may still run an earlier lacuna: finish the upgrade, and until then back up to a file")
 		}

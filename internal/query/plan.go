@@ -15,6 +15,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/query/scan"
 	"github.com/lacuna-archive/lacuna/internal/query/sched"
+	"github.com/lacuna-archive/lacuna/internal/view"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -162,7 +163,8 @@ func (e *staleError) Error() string { return "the inventory may have changed" }
 // withPlan calls run with a plan for a selection. If a replica knows a newer inventory, it learns
 // that and calls run once more. Every declaration that returned before the query began is in that
 // one, so whatever is newer still may be ignored.
-func (e *Service) withPlan(ctx context.Context, asker string, s wire.Selection, run func(*plan) error) error {
+func (e *Service) withPlan(ctx context.Context, asker string, s wire.Selection, reach view.Reach, run func(*plan) error) error {
+	noteRange(ctx, s)
 	e.Asked()
 	sched.SetBrief(ctx, s.To-s.From <= briefRange)
 	held := e.Account.Open(ctx, asker)
@@ -187,7 +189,7 @@ func (e *Service) withPlan(ctx context.Context, asker string, s wire.Selection, 
 			return err
 		}
 		p.final, p.again = round > 0, again
-		notePlan(ctx, s, p)
+		notePlan(ctx, s, reach, p)
 		var stale *staleError
 		if err := run(p); !errors.As(err, &stale) {
 			noteCorrections(ctx, p.corrections)
@@ -279,7 +281,7 @@ func (e *Service) plan(
 		if err := e.addTargets(ctx, asker, p, s.Metric, matchers); err != nil {
 			return nil, err
 		}
-		if expired != nil {
+		if expired != nil && ctx.Value(toleranceKey{}) != listDoubt { // a list takes each source from its own horizon
 			if err := scan.CheckKept(s.From, p.horizon(ctx)); err != nil {
 				return nil, err
 			}

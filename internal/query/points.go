@@ -103,7 +103,7 @@ func (e *Service) Points(ctx context.Context, asker string, q *points.Question, 
 	defer held.Release()
 	var got outcome
 	defer func() { putAll(got.lent) }()
-	err := e.withPlan(planning, asker, s, func(p *plan) (err error) {
+	err := e.withPlan(planning, asker, s, q.Reach(), func(p *plan) (err error) {
 		held.Release()
 		putAll(got.lent)
 		got, err = e.gatherPoints(ctx, asker, q, p, held)

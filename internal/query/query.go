@@ -96,7 +96,7 @@ func (e *Service) gather(ctx context.Context, r *Request, held *memory.Reservati
 	if err != nil {
 		return nil, err
 	}
-	err = e.withPlan(r.context(ctx), r.Asker, r.Selection(), func(p *plan) (err error) {
+	err = e.withPlan(r.context(ctx), r.Asker, r.Selection(), r.reach(), func(p *plan) (err error) {
 		answer, err = e.gatherOn(ctx, r, q, p, held)
 		if err == nil {
 			p.mark(&answer.Head)

@@ -74,7 +74,7 @@ func (e *Service) readings(ctx context.Context, s wire.Selection, like *readings
 		return nil, err
 	}
 	totals := &wire.Readings{Metric: s.Metric, From: s.From, To: s.To}
-	err := e.withPlan(ctx, like.asker, s, func(p *plan) error {
+	err := e.withPlan(ctx, like.asker, s, view.OwnSpan, func(p *plan) error {
 		leftOut, err := p.settleTargets(ctx, s.Metric, like.plain)
 		if err := cmp.Or(err, checkOldBackup(ctx, p), checkUntoldBackup(ctx, p)); err != nil {
 			return err

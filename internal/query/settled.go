@@ -15,8 +15,12 @@ const leastDelivery, MostDelivery = int64(5 * wire.Second), int64(30 * wire.Seco
 // Due returns the time before which all of a source's readings should have arrived by now. That depends on
 // its declaration alone, so a dead machine does not hold the present back.
 func Due(source *catalog.Source, now int64) int64 {
-	delivery := min(max(source.Period, source.Hold, leastDelivery), MostDelivery)
-	return model.Floor(now-delivery-source.Reach(), source.Period)
+	return model.Floor(now-Lag(source), source.Period) + source.Period
+}
+
+// Lag returns the longest that an instant of a source takes to lie before [Due].
+func Lag(source *catalog.Source) int64 {
+	return source.Period + source.Reach() + min(max(source.Period, source.Hold, leastDelivery), MostDelivery)
 }
 
 // Settled returns the time before which all readings of some metrics and machines should have arrived by now.

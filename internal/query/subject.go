@@ -12,6 +12,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/base/sleep"
 	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/peer"
+	"github.com/lacuna-archive/lacuna/internal/view"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
@@ -37,6 +38,7 @@ type subject struct {
 type subjectName struct {
 	wire.Selection
 	metrics string
+	reach   view.Reach
 }
 
 // watched is one shard of a subject.
@@ -163,7 +165,7 @@ func (s *subject) followAt(ctx context.Context, node string, shards []int, chang
 // watch makes one call. It returns when the holes are closed or, with anyChange, differ from the known ones.
 func (s *subject) watch(ctx context.Context, node string, shards []int, anyChange bool) (closed, differs bool, _ error) {
 	w, e := s.waiter, s.waiter.service
-	body := watchRequest{pointsRequest: pointsRequest{Names: s.name.metrics, Match: s.name.Match}, Reach: w.Reach}
+	body := watchRequest{pointsRequest: pointsRequest{Names: s.name.metrics, Match: s.name.Match}, Reach: s.name.reach}
 	body.Question.From, body.Question.To = s.name.From, s.name.To
 	w.mu.Lock()
 	for _, shard := range shards {

@@ -45,16 +45,20 @@ type Waiter struct {
 type Awaited struct {
 	// Token is the unit of the limits on waiting, and Asker that of a [Request].
 	Token, Asker string
-	Reach        view.Reach
 	// AnyChange says that the answer may do while holes are left.
 	AnyChange bool
+	// Now tells the cluster's time, before which no source begins.
+	Now func() time.Time
 }
 
 // try is what one asking of a question has read.
 type try struct {
 	waiter *Waiter
+	began  time.Time // by the cluster's time
 
-	mu       sync.Mutex
+	mu sync.Mutex
+	// end is that of the latest range.
+	end      time.Time
 	subjects map[subjectName]*subject
 	slices   map[*catalog.Slice]bool
 	cost     time.Duration
@@ -77,7 +81,7 @@ func (w *Waiter) Close() {
 // Try calls ask with a context that notes what the question reads. If it succeeds, final tells that
 // no reading is expected any more that could change the answer.
 func (w *Waiter) Try(ctx context.Context, ask func(context.Context) error) (final bool, _ error) {
-	t := &try{waiter: w, subjects: map[subjectName]*subject{}, slices: map[*catalog.Slice]bool{}}
+	t := &try{waiter: w, began: w.Now(), subjects: map[subjectName]*subject{}, slices: map[*catalog.Slice]bool{}}
 	err := ask(context.WithValue(ctx, tryKey{}, t))
 	w.failed = err != nil
 	if w.failed {
@@ -87,6 +91,9 @@ func (w *Waiter) Try(ctx context.Context, ask func(context.Context) error) (fina
 	return w.final(), nil
 }
 
+// Early tells that the last try has read time in which a source could still begin. No such answer is sure to stand.
+func (w *Waiter) Early() bool { return w.last.began.Before(w.last.end) }
+
 // final holds if the last try has read only slices that had no hole left to fill before it.
 func (w *Waiter) final() bool { return w.closed != nil && maps.Equal(w.closed.slices, w.last.slices) }
 
@@ -94,13 +101,22 @@ func (w *Waiter) canWatch() bool {
 	return w.service.Inventory.Current().Features >= placement.ToldFeatures
 }
 
+// noteRange adds one to the try that ctx may carry, even if no source is found for it.
+func noteRange(ctx context.Context, s wire.Selection) {
+	if t, trying := ctx.Value(tryKey{}).(*try); trying {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		t.end = time.UnixMilli(max(t.end.UnixMilli(), s.To))
+	}
+}
+
 // notePlan adds a plan to the try that ctx may carry, before it is run.
-func notePlan(ctx context.Context, selection wire.Selection, p *plan) {
+func notePlan(ctx context.Context, selection wire.Selection, reach view.Reach, p *plan) {
 	t, _ := ctx.Value(tryKey{}).(*try)
 	if t == nil {
 		return
 	}
-	s := newSubject(t.waiter, subjectName{selection, spellNames(namesOf(ctx, selection.Metric))}, p)
+	s := newSubject(t.waiter, subjectName{selection, spellNames(namesOf(ctx, selection.Metric)), reach}, p)
 	t.mu.Lock()
 	repeated := t.subjects[s.name] != nil
 	t.subjects[s.name] = s
@@ -136,9 +152,12 @@ func (w *Waiter) Await(ctx context.Context, limit time.Time) (err error) {
 	waiting, end := context.WithDeadline(ctx, limit)
 	defer end()
 	defer context.AfterFunc(room.open, end)()
-	if w.failed || w.final() || !w.canWatch() {
+	switch {
+	case w.Early() && !w.failed:
+		_ = sleep.For(waiting, w.last.end.Sub(w.Now())) // at the limit, a try is due too
+	case w.failed || w.final() || !w.canWatch():
 		w.awaitTurn(waiting, blindPause)
-	} else {
+	default:
 		w.awaitChange(waiting)
 	}
 	if room.open.Err() != nil {
@@ -178,4 +197,12 @@ func (w *Waiter) awaitChange(ctx context.Context) {
 		<-ctx.Done()
 	}
 	w.closed = w.last
+}
+
+// reach says which time before its range the answer to a request rests on.
+func (r *Request) reach() view.Reach {
+	if r.Over != "" {
+		return view.OwnSpan
+	}
+	return view.HeldSpan
 }

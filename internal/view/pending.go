@@ -20,7 +20,7 @@ const (
 	OwnSpan Reach = iota
 	// HeldSpan is that from which a reading may still stand, as in a level.
 	HeldSpan
-	// AnySpan also has the slot before a target's. That is enough for any part of an expression.
+	// AnySpan also has the slot before a target's, which gives its level in an expression until the next scrape.
 	AnySpan
 )
 

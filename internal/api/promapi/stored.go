@@ -44,9 +44,6 @@ func (s *server) targets(r *http.Request, in selection) (all []catalog.Source, _
 func (s *server) listStored(r *http.Request, in selection, l listing) error {
 	targets, err := s.targets(r, in)
 	span := model.Span{From: max(in.during.From, in.snapshot.Horizon, 0), To: min(in.during.To, s.Now().UnixMilli()+model.Day) + 1}
-	for _, target := range targets {
-		span.From = max(span.From, in.snapshot.HorizonOf(target.Metric))
-	}
 	if err != nil || l.addFixed(targets, in.Selector) || span.Empty() {
 		return err
 	}

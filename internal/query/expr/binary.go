@@ -108,6 +108,9 @@ func (m matching) combine(many, one vector, steps int) (vector, error) {
 	if op := m.op; m.Card == parser.CardOneToMany {
 		many, one, m.op = one, many, func(a, b bounds.Point, step int) bounds.Point { return op(b, a, step) }
 	}
+	if err := m.checkManySide(many, one, steps); err != nil {
+		return nil, err
+	}
 	if m.hasSeries {
 		return m.joinSeries(many, one, steps)
 	}
@@ -117,7 +120,7 @@ func (m matching) combine(many, one vector, steps int) (vector, error) {
 // joinListed makes a series of every pair that matches. A key may have several series on the side that should have
 // one, if they take turns, as a machine's terms do.
 func (m matching) joinListed(many, one vector, steps int) (vector, error) {
-	by := newGrouping(m.MatchingLabels, !m.On)
+	by := joiningBy(m.VectorMatching)
 	groups, index := by.split(one)
 	if err := checkOneSide(groups, many, steps); err != nil {
 		return nil, err
@@ -159,21 +162,56 @@ func (m matching) joinListed(many, one vector, steps int) (vector, error) {
 // checkOneSide refuses a match that is certainly many to many.
 func checkOneSide(groups []vector, many vector, steps int) error {
 	for _, group := range groups {
-		for step := 0; len(group) > 1 && step < steps; step++ {
-			first := group.firstCertain(step)
-			if second := group[first+1:].firstCertain(step); second >= 0 && many.firstCertain(step) >= 0 {
-				return unanswerable("many-to-many matching is not allowed: %.200s and %.200s match the same series; "+
-					"match on more labels, or aggregate one side", group[first].Labels.String(),
-					group[first+1+second].Labels.String())
+		if a, b := group.twoBeside(many, steps); a != nil {
+			return unanswerable("many-to-many matching is not allowed: %.200s and %.200s match the same series; "+
+				"match on more labels, or aggregate one side", a.Labels.String(), b.Labels.String())
+		}
+	}
+	return nil
+}
+
+// checkManySide refuses two series that certainly have a partner, where the match allows one of them. A filter that drops
+// either would hide that from the result, as would their different names.
+func (m matching) checkManySide(many, one vector, steps int) error {
+	if !m.keepsName {
+		return nil
+	}
+	by := joiningBy(m.VectorMatching)
+	groups, _ := by.split(many)
+	if len(groups) == len(many) {
+		return nil
+	}
+	partners, index := by.split(one)
+	for _, group := range groups {
+		k, found := index[string(by.keyOf(nil, group[0]))]
+		rivals := []vector{group}
+		if m.Card != parser.CardOneToOne {
+			rivals, _ = grouping{slices.Sorted(slices.Values(m.Include)), true}.split(group)
+		}
+		for i := 0; found && i < len(rivals); i++ {
+			if a, b := rivals[i].twoBeside(partners[k], steps); a != nil {
+				return unanswerable("%.200s and %.200s match the same series: keep a label that tells them apart, "+
+					"or match with group_left or group_right", a.Labels.String(), b.Labels.String())
 			}
 		}
 	}
 	return nil
 }
 
+// twoBeside returns two series that certainly have a point at a step at which one of some others has, or nil.
+func (v vector) twoBeside(others vector, steps int) (a, b *Series) {
+	for step := 0; len(v) > 1 && step < steps; step++ {
+		first := v.firstCertain(step)
+		if second := v[first+1:].firstCertain(step); second >= 0 && others.firstCertain(step) >= 0 {
+			return &v[first], &v[first+1+second]
+		}
+	}
+	return nil, nil
+}
+
 func (m matching) labels(b *labels.Builder, many, one labels.Labels) labels.Labels {
 	if b.Reset(many); !m.keepsName {
-		b.Del(NameLabel)
+		b.Del(namingLabels...)
 	}
 	if m.Card == parser.CardOneToOne && m.On {
 		b.Keep(m.MatchingLabels...)
@@ -188,7 +226,7 @@ func (m matching) labels(b *labels.Builder, many, one labels.Labels) labels.Labe
 
 // setOperator is "and", "unless" or "or", which is the left side and the right unless the left.
 func (c *compiler) setOperator(e *parser.BinaryExpr, s scope) node {
-	by := newGrouping(e.VectorMatching.MatchingLabels, !e.VectorMatching.On)
+	by := joiningBy(e.VectorMatching)
 	return both(c.node(e.LHS, s), c.node(e.RHS, s), func(left, right vector, steps int) (vector, error) {
 		switch e.Op {
 		case parser.LAND:
@@ -196,6 +234,8 @@ func (c *compiler) setOperator(e *parser.BinaryExpr, s scope) node {
 		case parser.LUNLESS:
 			return left, c.depend(left, right, by, steps, bounds.Point.Unless)
 		}
+		c.markPassing(left, e.LHS)
+		c.markPassing(right, e.RHS)
 		return c.union(left, right, by, steps)
 	})
 }

@@ -34,6 +34,8 @@ type program struct {
 	isLeaf bool
 	// atEdge tells that some part is pinned to start() or end().
 	atEdge bool
+	// judges tells that a filter or a top-k goes by a variant that a selector names.
+	judges bool
 	// assumed is what the inventory had a say in. Two programs of one expression that agree in it are the same.
 	assumed []string
 }
@@ -124,9 +126,9 @@ func (e *evaluation) compile(holes holeRule) (*program, error) {
 	return &c.program, c.err
 }
 
-// runAt is run for one instant, which may be another than was asked about. That is then start() and end() too.
+// runAt is run, where one instant may have been moved back. That is then start() and end() too.
 func (e *evaluation) runAt(p *program, at Instants) (_ vector, err error) {
-	if asked := e.Request; p.atEdge && at.First != asked.At.First {
+	if asked := e.Request; p.atEdge && at.First < asked.At.First {
 		e.At, e.End = at, 0
 		p, err = e.compile(p.holes)
 		if e.Request = asked; err != nil {

@@ -7,13 +7,11 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/catalog"
-	"github.com/lacuna-archive/lacuna/internal/query"
-	"github.com/lacuna-archive/lacuna/internal/query/expr/bounds"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
-// This file fits an evaluation to the two ends of the archive's time: the oldest day, and the present.
+// This file fits an evaluation to the beginning of the archive's time.
 
 // oldest returns from when a plan's sources are known up to some time: they have not expired by their horizon, and no
 // restore leaves them in doubt.
@@ -89,92 +87,6 @@ func (e *evaluation) keepAfter1970(p *plan, ends Instants) (*plan, Instants, err
 	shortened := *p
 	shortened.window = ends.First + 1
 	return &shortened, ends, nil
-}
-
-const (
-	// longestAwaited is the longest interval that the present waits for. A slower source would make
-	// every answer as old as its own last reading.
-	longestAwaited = int64(5 * wire.Minute)
-	// clockSlack is how far ahead of this node's clock an asker's "now" may be.
-	clockSlack = int64(wire.Minute)
-)
-
-// Interval returns the longest time that a source may take from one reading to the next.
-func Interval(source *catalog.Source) int64 { return max(source.Period, source.Hold) }
-
-// due is [query.Due] for the sources that the present waits for.
-func due(source *catalog.Source, now int64) int64 {
-	if Interval(source) > longestAwaited || source.End <= now-2*longestAwaited {
-		return now + 1
-	}
-	return query.Due(source, now)
-}
-
-// settled returns the newest instant whose windows hold only readings that are due. A selector that looks
-// at a fixed time, far back, or into the future has no say. If none has, it returns [model.Forever].
-func (e *evaluation) settled(p *program, at Instants) (settled int64, _ error) {
-	settled = model.Forever
-	offset := func(l *leaf) int64 { return l.plan.offset + l.scope.shift.offset }
-	nearNow := func(l *leaf) bool {
-		return l.plan != nil && !l.plan.pinned && !l.scope.shift.pinned &&
-			at.last()-offset(l) >= e.now-longestAwaited-query.MostDelivery && at.First-offset(l) <= e.now+clockSlack
-	}
-	if e.Settling == AsAsked || !slices.ContainsFunc(p.leaves, nearNow) {
-		return settled, nil
-	}
-	err := e.eachSurvey(p, func(l *leaf) {
-		if nearNow(l) {
-			settled = min(settled, l.survey.due-1+offset(l))
-		}
-	})
-	return settled, err
-}
-
-// runSettled is run for instants that may reach the present. There, readings that are not yet due leave a
-// healthy site with a lower bound near zero, which would fire every "below" alert.
-func (e *evaluation) runSettled(p *program, at Instants) (vector, Instants, error) {
-	settled, err := e.settled(p, at)
-	if err != nil {
-		return nil, at, err
-	}
-	if e.Settling == Present {
-		at.First = min(at.First, settled)
-		v, err := e.runAt(p, at)
-		return v, at, err
-	}
-	before := e.held
-	v, err := e.run(p, at)
-	keep := at.upTo(settled)
-	if err != nil || !e.mayChange(v, keep, at.Count) {
-		return v, at, err
-	}
-	when := time.UnixMilli(settled).UTC().Format(time.RFC3339Nano)
-	switch {
-	case e.Settling == MoveBack:
-		e.inform("later readings are not all due yet, so this is the answer for %s", when)
-		at.First = settled
-		if err = e.hold(before); err == nil {
-			v, err = e.runAt(p, at)
-		}
-	case keep > 0:
-		e.inform("steps left out at the end: %d. Readings after %s are not all due yet", at.Count-keep, when)
-		at.Count = keep
-		for i := range v {
-			v[i].Points = v[i].Points[:keep]
-		}
-		v = v.withoutAbsent()
-	}
-	return v, at, err
-}
-
-// mayChange reports whether a late reading could change what the asker sees of a result, at some of its instants.
-func (e *evaluation) mayChange(v vector, from, to int) bool {
-	seesMissing := from < to && slices.Contains(Variants(e.Expr), Missing)
-	return e.ruledOnDoubt(from, to) || slices.ContainsFunc(v, func(s Series) bool {
-		return slices.ContainsFunc(s.Points[from:to], func(p bounds.Point) bool {
-			return !p.Settled() || seesMissing && p.Presence != bounds.Absent && p.Missing > 0
-		})
-	})
 }
 
 // warnOfHolds names the remedy if some sources of a level declare no hold.

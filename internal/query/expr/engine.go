@@ -77,9 +77,9 @@ type Settling int
 const (
 	// AsAsked answers for them, with wide bounds.
 	AsAsked Settling = iota
-	// LeaveOut ends a range before them, unless they are exact anyway.
+	// LeaveOut ends a range before them, unless they are exact anyway and no rule asks.
 	LeaveOut
-	// MoveBack answers for the newest settled instant instead of the one instant, unless that is exact anyway.
+	// MoveBack answers for the newest settled instant instead of the one instant, with the same exception.
 	MoveBack
 	// Present always does so.
 	Present
@@ -115,6 +115,8 @@ type Series struct {
 	Points []bounds.Point
 	// unseen is nil for a listed series. In a result, a label takes its place.
 	unseen *unseen
+	// passing is the bound that a certain or a possible line shows; see [evaluation.markPassing].
+	passing Variant
 }
 
 // Exact reports whether no missing reading can change any point.

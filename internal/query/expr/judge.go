@@ -18,10 +18,12 @@ type judge Variant
 // judgeOf returns the one bound, or the missing count, that an operand's selector names. If it names none, the
 // operand whose series come out is seen by the request's bound.
 func (c *compiler) judgeOf(operand parser.Expr, s scope, comesOut bool) judge {
+	named := c.namedJudge(operand)
+	c.judges = c.judges || named != judge(Plain)
 	if s.inner {
 		return judge(Plain)
 	}
-	if named := c.namedJudge(operand); named != judge(Plain) || !comesOut {
+	if named != judge(Plain) || !comesOut {
 		return named
 	}
 	return judge(c.Bound)

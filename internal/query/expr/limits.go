@@ -67,8 +67,8 @@ type survey struct {
 	density float64
 	// kept is the earliest beginning of a window that rests on kept days alone.
 	kept int64
-	// due is the time before which every reading should have arrived.
-	due int64
+	// due is the time before which every reading should have arrived, and lag the most that this trails the present.
+	due, lag int64
 	// withoutHold counts those whose level is unknown between readings.
 	withoutHold int
 }
@@ -140,7 +140,9 @@ func (e *evaluation) takeSurvey(p *plan, selection []catalog.Selected, span mode
 			}
 			if source.Period != seen.Period || source.Hold != seen.Hold || source.End != seen.End { // most are alike
 				seen.Period, seen.Hold, seen.End = source.Period, source.Hold, source.End
-				s.due = min(s.due, due(source, e.now))
+				if isAwaited(source, e.now) {
+					s.due, s.lag = min(s.due, query.Due(source, e.now)), max(s.lag, query.Lag(source))
+				}
 			}
 			if p.then != "" {
 				s.kept = max(s.kept, source.LevelKeptFrom(oldest))
@@ -284,8 +286,9 @@ func (e *evaluation) run(p *program, at Instants) (all vector, _ error) {
 				if err := e.reserve(len(all), 1, at.Count); err != nil {
 					return nil, err
 				}
-				index[key], all = len(all), append(all, Series{s.Labels, make([]bounds.Point, at.Count), opening(s.open(), nil)})
+				index[key], all = len(all), append(all, Series{s.Labels, make([]bounds.Point, at.Count), opening(s.open(), nil), s.passing})
 			}
+			all[index[key]].passAlso(s)
 			copy(all[index[key]].Points[first:], s.Points)
 		}
 		if err := e.hold(before + all.bytes() + hiddenBytes); err != nil {

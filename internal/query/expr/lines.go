@@ -73,49 +73,87 @@ func uncertaintyOf(result *Result) uncertainty {
 
 // keepPassing draws a certain or a possible line, and returns what has become of the uncertain points.
 func (e *evaluation) keepPassing(v vector) (meaning string) {
-	least, shown := bounds.Possible, passingBound(e.Expr, e.Line)
+	least, shown := bounds.Possible, map[Variant]bool{}
+	e.markPassing(v, e.Expr)
 	meaning = "all that may be in the result are kept"
 	if e.Line == CertainLine {
 		least, meaning = bounds.Certain, "only those that are certainly in the result are kept"
 	}
 	for _, s := range v {
+		shown[s.passing] = shown[s.passing] || !s.Exact()
 		for i, p := range s.Points {
 			switch {
 			case p.Settled():
 			case p.Presence < least:
 				s.Points[i] = bounds.Point{}
-			case shown == Lower || p.Known():
+			case s.passing == Lower || p.Known():
 				s.Points[i] = bounds.Exactly(p.Outer().Lower)
-			case shown == Upper:
+			case s.passing == Upper:
 				s.Points[i] = bounds.Exactly(p.Outer().Upper)
 			default:
 				s.Points[i] = bounds.Exactly(math.NaN())
 			}
 		}
 	}
-	if shown == Plain {
-		return meaning + ", and an unknown value is NaN"
+	switch {
+	case shown[Lower] && shown[Upper]:
+		meaning += ", each at the bound by which it passes"
+	case shown[Lower]:
+		meaning += ", at their lower bound"
+	case shown[Upper]:
+		meaning += ", at their upper bound"
 	}
-	return meaning + ", at their " + string(shown) + " bound"
+	if shown[Plain] {
+		meaning += ", and an unknown value is NaN"
+	}
+	return meaning
 }
 
-// passingBound returns the bound by which a point passes the outermost threshold of an expression, or Plain if
-// there is none.
-func passingBound(e parser.Expr, line Line) (bound Variant) {
-	parser.Inspect(e, func(node parser.Node, _ []parser.Node) error {
-		binary, ok := node.(*parser.BinaryExpr)
-		if !ok || binary.ReturnBool || bound != Plain {
-			return nil
-		}
-		if c, compares := comparisonOf(binary); compares && c.AsksAbove() != c.Flipped().AsksAbove() {
+// markPassing gives the series of an expression the bound by which they have passed its last threshold, or Plain if their
+// values are not those that passed one.
+func (e *evaluation) markPassing(v vector, of parser.Expr) {
+	bound := Plain
+	if binary, is := valuesOf(of).(*parser.BinaryExpr); is {
+		c, compares := comparisonOf(binary)
+		switch {
+		case binary.Op == parser.LOR: // which has marked both its sides
+			return
+		case !compares || binary.ReturnBool || c.AsksAbove() == c.Flipped().AsksAbove():
+		case c.AsksAbove() == (e.Line == CertainLine):
+			bound = Lower
+		default:
 			bound = Upper
-			if c.AsksAbove() == (line == CertainLine) {
-				bound = Lower
-			}
 		}
-		return nil
-	})
-	return bound
+	}
+	for i := range v {
+		v[i].passing = bound
+	}
+}
+
+// passAlso is for a series that takes on the points of another.
+func (s *Series) passAlso(other Series) {
+	if other.passing != s.passing {
+		s.passing = Plain
+	}
+}
+
+// valuesOf returns the innermost part of an expression whose values come out of it unchanged, or a threshold on the way.
+func valuesOf(e parser.Expr) parser.Expr {
+	switch e := Unwrap(e).(type) {
+	case *parser.BinaryExpr:
+		if series, _, _ := sides(e); e.Op == parser.LAND || e.Op == parser.LUNLESS || e.Op == parser.NEQ && !e.ReturnBool {
+			return valuesOf(series)
+		}
+	case *parser.AggregateExpr:
+		if slices.Contains([]parser.ItemType{parser.TOPK, parser.BOTTOMK, parser.MIN, parser.MAX}, e.Op) {
+			return valuesOf(e.Expr)
+		}
+	case *parser.Call:
+		if slices.Contains([]string{"sort", "sort_desc", "label_replace", "label_join"}, e.Func.Name) {
+			return valuesOf(e.Args[0])
+		}
+	}
+	return Unwrap(e)
 }
 
 // observe evaluates the expression again as if no reading were missing, and takes the uncertain points from that.

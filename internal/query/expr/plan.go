@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"strings"
 
 	"github.com/prometheus/prometheus/promql/parser"
 
@@ -81,7 +80,8 @@ func (c *compiler) planOf(e parser.Expr, lookback int64) *plan {
 		return c.planCall(e)
 	case *parser.AggregateExpr:
 		if !slices.Contains(acrosses, e.Op.String()) || len(e.Grouping) > maxGroupingNames ||
-			slices.Contains(e.Grouping, VariantLabel) && e.Without {
+			slices.Contains(e.Grouping, VariantLabel) && e.Without ||
+			slices.ContainsFunc(e.Grouping, func(name string) bool { return name != NameLabel && isNaming(name) }) {
 			return nil
 		}
 		return c.planOf(e.Expr, lookback).aggregated(e.Op.String(), e.Grouping, e.Without)
@@ -236,8 +236,10 @@ func (p *plan) keepsName() bool {
 	return named && len(p.scales) == 0 && (p.over == "last" || p.isBare() || p.isRangeSelector())
 }
 
-// question names the plan's native question, apart from its instants.
+// question names what a scan of the plan gives, apart from its instants. Every field counts that is not cleared here.
 func (p *plan) question() string {
-	return fmt.Sprintf("%q %s %d %s/%s/%s %q %t %t %v", p.Names, p.Machines, p.window, p.over, p.then, p.across,
-		strings.Join(p.grouping, "\x00"), p.without, p.keepsName(), p.pruning)
+	rest := *p
+	rest.Selector, rest.shift, rest.scales, rest.scaledInside = Selector{}, shift{}, nil, false
+	rest.grouping = append([]string(nil), p.grouping...)
+	return fmt.Sprintf("%q %q %t %#v", p.Names, p.Machines, p.keepsName(), rest)
 }

@@ -94,7 +94,7 @@ func (p *plan) keptLabels(named bool) points.Names {
 		kept = points.Only(p.needed...)
 	}
 	if !named {
-		return kept.Without(NameLabel)
+		return kept.Without(namingLabels...)
 	}
 	return kept
 }

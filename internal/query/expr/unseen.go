@@ -40,7 +40,7 @@ func (u *unseen) key(set labels.Labels) string {
 	if u.open.Has(NameLabel) {
 		return string(set.Bytes(nil))
 	}
-	return string(set.BytesWithoutLabels(nil, NameLabel))
+	return string(set.BytesWithoutLabels(nil, namingLabels...))
 }
 
 func (s Series) isUnseen() bool { return s.unseen != nil }

@@ -13,7 +13,7 @@ import (
 // joinSeries is [matching.joinListed] where late scrapes can make more partners known. A series of the many has one point
 // at each step, however many they are, so that no later answer counts it more often.
 func (m matching) joinSeries(many, one vector, steps int) (vector, error) {
-	by := newGrouping(m.MatchingLabels, !m.On)
+	by := joiningBy(m.VectorMatching)
 	listed, hidden := one.parted()
 	groups, index := by.split(listed)
 	if err := checkOneSide(groups, many, steps); err != nil {
@@ -150,7 +150,7 @@ func (v vector) with(head Series, steps int) (vector, int) {
 func (j *joiner) headOf(many *Series, partners []*Series) Series {
 	open := many.open()
 	if !j.keepsName {
-		open = open.Without(NameLabel)
+		open = open.Without(namingLabels...)
 	}
 	if j.Card == parser.CardOneToOne && j.On {
 		open = open.And(j.matched)

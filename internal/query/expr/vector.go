@@ -6,6 +6,7 @@ import (
 	"unsafe"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/lacuna-archive/lacuna/internal/memory"
 	"github.com/lacuna-archive/lacuna/internal/query/expr/bounds"
@@ -169,6 +170,7 @@ func (v vector) merged() (vector, error) {
 			v[i].unseen = &unseen{open: v[i].unseen.open, most: mostOf(group), besides: besidesAll(group)}
 		}
 		for _, other := range group[1:] {
+			v[i].passAlso(other)
 			for step, p := range other.Points {
 				into := &v[i].Points[step]
 				if into.Presence == bounds.Certain && p.Presence == bounds.Certain {
@@ -183,19 +185,33 @@ func (v vector) merged() (vector, error) {
 	return v, nil
 }
 
-func dropName(set labels.Labels) labels.Labels {
-	return set.DropReserved(func(name string) bool { return name == NameLabel })
+// namingLabels say what a value means. Prometheus drops them together, and joins series without regard to them.
+var namingLabels = []string{NameLabel, "__type__", "__unit__"}
+
+func isNaming(label string) bool { return slices.Contains(namingLabels, label) }
+
+// joiningBy returns the grouping of an operator between two vectors.
+func joiningBy(m *parser.VectorMatching) grouping {
+	if m.On {
+		return newGrouping(m.MatchingLabels, false)
+	}
+	return newGrouping(slices.Concat(m.MatchingLabels, namingLabels), true)
 }
 
 // withoutNames drops the metric's name, as every operator does that changes what a value means.
 func (v vector) withoutNames() (vector, error) {
 	mixed := slices.ContainsFunc(v, func(s Series) bool {
-		return s.Labels.Get(NameLabel) != v[0].Labels.Get(NameLabel)
+		return slices.ContainsFunc(namingLabels, func(name string) bool { return s.Labels.Get(name) != v[0].Labels.Get(name) })
 	})
 	for i := range v {
-		v[i].Labels = dropName(v[i].Labels)
+		v[i].Labels = v[i].Labels.DropReserved(isNaming)
 		if u := v[i].unseen; u != nil && u.open.Has(NameLabel) {
-			v[i].unseen, mixed = opening(u.open.Without(NameLabel), u.most), true
+			v[i].unseen, mixed = opening(u.open.Without(namingLabels...), u.most), true
+		} else if u != nil {
+			if v[i].unseen = opening(u.open.Without(namingLabels...), u.most); v[i].isUnseen() {
+				v[i].unseen.besides = u.besides
+			}
+			mixed = mixed || !v[i].isUnseen()
 		}
 	}
 	if mixed {

@@ -114,8 +114,8 @@ func (j *Job) divide(shard int, sources []catalog.Source, metricName func(uint32
 // streamsTogether is how many the store decodes at once.
 const streamsTogether = 64
 
-// chains returns the indexes of the sources that give the same series one after another: the terms of a stream or a target
-// that have the same labels, with its uncounted tails. Each chain is in time order.
+// chains returns the indexes of the sources that may give the same series one after another: the terms of a stream that have
+// the same labels, or those of a target at one site, with its uncounted tails. Each chain is in time order.
 func chains(sources []catalog.Source, metricName func(uint32) string) [][]int {
 	all, indexes := make([][]int, 0, len(sources)), make([]int, len(sources))
 	hasTerms := slices.ContainsFunc(sources, func(s catalog.Source) bool { return s.Machine.Term() > 1 })
@@ -140,14 +140,14 @@ func chains(sources []catalog.Source, metricName func(uint32) string) [][]int {
 
 func chainKey(s catalog.Source, name string) string {
 	name, _ = wire.CutUncounted(name)
+	if s.Target != nil {
+		return name + "\xff" + s.Machine.Site + "\xff" + s.Machine.Name
+	}
 	return string(appendKey(append([]byte(name), 0xff), fixedLabels(nil, s), Names{AllBut: true}, Names{}))
 }
 
-// fixedLabels returns those that all series of a source have, in order. It may use the memory of dst.
+// fixedLabels returns those of a stream, in order. It may use the memory of dst.
 func fixedLabels(dst []catalog.Label, s catalog.Source) []catalog.Label {
-	if s.Target != nil {
-		return s.Fixed()
-	}
 	dst = append(dst[:0], s.Machine.Labels...)
 	return withLabel(withLabel(dst, catalog.MachineLabel, s.Machine.Name), catalog.SiteLabel, s.Machine.Site)
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/query/expr/bounds"
+	"github.com/lacuna-archive/lacuna/internal/view"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/model/scrape"
 )
@@ -167,4 +168,12 @@ func (w *Worker) setUnseenLevels() hidden {
 		l := w.limitsOf(w.levels.stands[step].term)
 		return l.MaxSeries, l.TotalMax
 	}
+}
+
+// Reach says which time before its range the answer rests on.
+func (q *Question) Reach() view.Reach {
+	if q.Function == Level {
+		return view.AnySpan
+	}
+	return view.OwnSpan
 }

@@ -19,7 +19,7 @@ func (w *Worker) list(chain []int, metric string) error {
 			if w.hasAllOf(metric) {
 				return nil
 			}
-			if err := w.listDay(source, metric, w.Range().Intersect(model.Span{From: day, To: day + model.Day})); err != nil {
+			if err := w.listDay(source, metric, w.spanOf(source).Intersect(model.Span{From: day, To: day + model.Day})); err != nil {
 				return err
 			}
 		}
@@ -39,7 +39,7 @@ func (w *Worker) hasMetricsOf(chain []int) bool {
 		return false
 	}
 	for _, i := range chain {
-		if err := w.Reader.AddMetrics(w.named, i, w.Range(), w.memory); err != nil || len(w.named) > known {
+		if err := w.Reader.AddMetrics(w.named, i, w.spanOf(i), w.memory); err != nil || len(w.named) > known {
 			clear(w.named) // the long way finds which are new, or meets the error again
 			return false
 		}

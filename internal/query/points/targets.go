@@ -19,8 +19,11 @@ import (
 // targetWork is a worker's memory for targets.
 type targetWork struct {
 	terms []*term // for each source of the chain, and spare ones
-	fixed []catalog.Label
-	// These are the samples of the series in hand.
+	// fixed has the labels that all series of one source have.
+	fixed   []catalog.Label
+	fixedOf *catalog.Source
+	// These are the lanes and samples of the series in hand.
+	lanes  []lane
 	times  []int64
 	values []float64
 }
@@ -43,18 +46,28 @@ func (w *Worker) addTargets() error {
 		for _, t := range w.targets.terms {
 			t.reset("")
 		}
+		w.targets.fixedOf = nil
 	}()
 	candidates := catalog.CandidatesOf(w.Metrics)
-	for _, chain := range chains(w.Sources, w.MetricName) {
-		if w.hasMetricsOf(chain) {
-			continue
-		}
-		w.targets.fixed = w.Sources[chain[0]].Fixed()
-		if err := w.addTarget(chain, candidates); err != nil {
-			return err
+	for _, terms := range chains(w.Sources, w.MetricName) {
+		for _, chain := range w.sharingSeries(terms) {
+			if w.hasMetricsOf(chain) {
+				continue
+			}
+			w.fix(chain[0])
+			if err := w.addTarget(chain, candidates); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
+}
+
+// fix takes the fixed labels of a source in hand.
+func (w *Worker) fix(source int) {
+	if s := &w.Sources[source]; s != w.targets.fixedOf {
+		w.targets.fixed, w.targets.fixedOf = s.Fixed(), s
+	}
 }
 
 // addTarget adds each metric of a chain. Those that are not named have one unseen row together.
@@ -78,31 +91,33 @@ func (w *Worker) addTarget(chain []int, candidates func(catalog.Profile) catalog
 		if w.Lists() && w.hasAllOf(metric) || !w.Metrics.Pass(metric) {
 			continue
 		}
-		limits := func(t *catalog.Target) (scrape.Limits, bool) { return t.Limits(metric) }
-		if err := w.addMetric(chain, metric, limits, named[metric]); err != nil {
+		if err := w.addMetric(chain, metric, named[metric]); err != nil {
 			return err
 		}
 	}
-	return w.addMetric(open, catalog.AnyMetric, func(*catalog.Target) (scrape.Limits, bool) { return scrape.Unlimited, true }, true)
+	return w.addMetric(open, catalog.AnyMetric, true)
+}
+
+// limitsIn returns those of a metric in a source, and whether that answers for it.
+func (w *Worker) limitsIn(source int, metric string) (scrape.Limits, bool) {
+	if metric == catalog.AnyMetric {
+		return scrape.Unlimited, true
+	}
+	return w.Sources[source].Target.Limits(metric)
 }
 
 // addMetric adds the series of a metric, from the terms that answer for it, and perhaps its unseen row.
-func (w *Worker) addMetric(terms []int, metric string, limitsOf func(*catalog.Target) (scrape.Limits, bool), unseen bool) error {
+func (w *Worker) addMetric(terms []int, metric string, unseen bool) error {
+	terms = slices.DeleteFunc(slices.Clone(terms), func(i int) bool {
+		_, answers := w.limitsIn(i, metric)
+		return !answers
+	})
 	var chain []int
-	var limits []scrape.Limits
-	answers := func(i int) bool {
-		_, does := limitsOf(w.Sources[i].Target)
-		return does
-	}
 	for _, i := range terms {
-		switch l, does := limitsOf(w.Sources[i].Target); {
-		case !does:
-		case len(terms) > 1 && w.isTail(i) && slices.ContainsFunc(terms, func(k int) bool { return w.givesWay(i, k) && answers(k) }):
-			if err := w.addMetric([]int{i}, metric, limitsOf, unseen); err != nil {
-				return err
-			}
-		default:
-			chain, limits = append(chain, i), append(limits, l)
+		if len(terms) == 1 || !w.isTail(i) || !slices.ContainsFunc(terms, func(k int) bool { return w.givesWay(i, k) }) {
+			chain = append(chain, i)
+		} else if err := w.addMetric([]int{i}, metric, unseen); err != nil {
+			return err
 		}
 	}
 	if len(chain) == 0 {
@@ -111,24 +126,39 @@ func (w *Worker) addMetric(terms []int, metric string, limitsOf func(*catalog.Ta
 	if w.Lists() {
 		return w.list(chain, metric)
 	}
-	err := w.turnTo(chain)
-	copy(w.limits, limits)
-	for k := 0; k < len(chain) && err == nil; k++ {
-		err = w.open(k, chain[k], metric, w.spanOf(chain[k]))
-		before := len(w.times)
-		w.times, _ = w.standing(k, append(w.times, w.targets.terms[k].Times...), nil, before)
+	unseen = unseen && !w.Observed
+	if guises := w.guisesOf(chain); len(guises) > 1 {
+		return w.addRelabelled(relabelled{chain, guises, metric}, unseen)
 	}
-	if err != nil {
-		return err
-	}
-	w.prepare()
-	for next := w.nextSeries(); next != "" && err == nil; next = w.nextSeries() {
+	err := w.take(chain, metric)
+	for err == nil {
+		next := w.nextSeries()
+		if next == "" {
+			break
+		}
 		err = w.addLanes(next)
 	}
-	if err != nil || !unseen || w.Observed {
+	if err != nil || !unseen {
 		return err
 	}
 	return w.addUnseen(metric)
+}
+
+// take opens a metric in each term of a chain, and finds what its series have in common.
+func (w *Worker) take(chain []int, metric string) error {
+	if err := w.turnTo(chain); err != nil {
+		return err
+	}
+	for k, source := range chain {
+		w.limits[k], _ = w.limitsIn(source, metric)
+		if err := w.open(k, source, metric, w.spanOf(source)); err != nil {
+			return err
+		}
+		before := len(w.times)
+		w.times, _ = w.standing(k, append(w.times, w.targets.terms[k].Times...), nil, before)
+	}
+	w.prepare()
+	return nil
 }
 
 func (w *Worker) isTail(source int) bool {
@@ -155,6 +185,7 @@ func (w *Worker) open(k, source int, metric string, span model.Span) error {
 		t.metric, t.names = metric, 0
 	}
 	t.next, t.Memory = 0, w.memory
+	w.fix(source)
 	tests := slices.DeleteFunc(slices.Clone(w.Matchers), func(m *catalog.Matcher) bool { return valueOf(w.targets.fixed, m.Name) != "" })
 	var met time.Duration
 	err := w.Reader.Samples(&t.Samples, source, span, func(name int32) bool {
@@ -219,30 +250,40 @@ func (w *Worker) nextSeries() (first scrape.Series) {
 }
 
 // addLanes adds a series from the terms whose next it is.
-func (w *Worker) addLanes(s scrape.Series) (err error) {
-	times, values := w.targets.times[:0], w.targets.values[:0]
+func (w *Worker) addLanes(s scrape.Series) error {
+	lanes := w.targets.lanes[:0]
 	for k, t := range w.targets.terms[:len(w.chain)] {
-		if t.head() != s {
-			continue
+		if t.head() == s {
+			lanes, t.next = append(lanes, lane{k, t.next}), t.next+1
 		}
-		before := len(values)
-		values, err = t.Values(values, t.next, series.Stretch{To: len(t.Times)})
+	}
+	w.targets.lanes = lanes
+	w.setKey(s)
+	return w.addJoined(lanes)
+}
+
+// lane is one series of one term of the chain.
+type lane struct{ term, index int }
+
+// addJoined adds the series with the worker's key, from its lanes in successive terms.
+func (w *Worker) addJoined(lanes []lane) (err error) {
+	times, values := w.targets.times[:0], w.targets.values[:0]
+	for _, l := range lanes {
+		t, before := w.targets.terms[l.term], len(values)
+		values, err = t.Values(values, l.index, series.Stretch{To: len(t.Times)})
 		if err != nil {
 			return err
 		}
 		if len(values)-before == len(w.times) && len(t.Times) == len(w.times) && len(w.chain) == 1 { // as most are
-			t.next, w.targets.values = t.next+1, values
-			w.setKey(s)
+			w.targets.values = values
 			return w.addSeries(w.times, values)
 		}
-		for _, present := range t.Lanes[t.next].Present {
+		for _, present := range t.Lanes[l.index].Present {
 			times = append(times, t.Times[present.From:present.To]...)
 		}
-		times, values = w.standing(k, times, values, before)
-		t.next++
+		times, values = w.standing(l.term, times, values, before)
 	}
 	w.targets.times, w.targets.values = times, values
-	w.setKey(s)
 	return w.addSeries(times, values)
 }
 
@@ -252,22 +293,24 @@ func (w *Worker) setKey(s scrape.Series) {
 }
 
 // addUnseen adds the row for what the chain's holes may hide. A matcher for one value fixes its label too.
-func (w *Worker) addUnseen(metric string) (err error) {
-	var crowd hidden
-	switch w.Function {
-	case Samples:
-		w.setUnseenKey(metric)
+func (w *Worker) addUnseen(metric string) error {
+	w.setUnseenKey(metric)
+	if w.Function == Samples {
 		return w.writeSamples(nil, nil)
-	case Level, LastScrape:
-		crowd = w.setUnseenLevels()
-	default:
-		crowd, err = w.setUnseenWindows()
 	}
+	crowd, err := w.setUnseen()
 	if err != nil {
 		return err
 	}
-	w.setUnseenKey(metric)
 	return w.addPoints(crowd)
+}
+
+// setUnseen sets the worker's points to what the chain's holes may hide.
+func (w *Worker) setUnseen() (hidden, error) {
+	if w.Function == Level || w.Function == LastScrape {
+		return w.setUnseenLevels(), nil
+	}
+	return w.setUnseenWindows()
 }
 
 func (w *Worker) setUnseenKey(metric string) {

@@ -58,6 +58,7 @@ type Input struct {
 	// Levels has the same sources, in a question for their [Level].
 	Levels     []level.Source
 	MetricName func(uint32) string
+	HorizonOf  func(metric uint32) int64
 }
 
 // Run appends the rows that a task completes.
@@ -129,6 +130,9 @@ func (w *Worker) turnTo(chain []int) error {
 func (w *Worker) spanOf(source int) model.Span {
 	if w.Function == Level {
 		return w.Levels[source].Around(w.Reads).Intersect(w.Reader.Span())
+	}
+	if w.Lists() {
+		return w.Range().Intersect(model.Span{From: w.HorizonOf(w.Sources[source].Metric), To: model.Forever})
 	}
 	return w.Range()
 }

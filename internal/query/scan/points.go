@@ -26,7 +26,7 @@ func (sc *Scanner) ScanPoints(ctx context.Context, q *points.Question, in *Input
 		task := &job.Tasks[i]
 		run := func() error {
 			return pointWorkers.With(func(own *points.Worker) (err error) {
-				open := points.Input{Sources: task.Sources, Reader: &w.reader, Levels: w.levels.Sources, MetricName: in.Inventory.MetricName}
+				open := points.Input{Sources: task.Sources, Reader: &w.reader, Levels: w.levels.Sources, MetricName: in.Inventory.MetricName, HorizonOf: in.Inventory.HorizonOf}
 				w.out, err = own.Run(ctx, w.out, job, open)
 				return err
 			})

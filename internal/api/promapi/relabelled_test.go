@@ -1,0 +1,75 @@
+package promapi_test
+
+import (
+	"testing"
+
+	"github.com/lacuna-archive/lacuna/model/scrape"
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+// From minute 2 on, the machine has a label that one of its series had before.
+func TestASeriesGoesOnWhereATermFixesItsOwnLabel(t *testing.T) {
+	t.Parallel()
+	a, head := startArchive(t), slurm("head", "ayr", "slurm")
+	head.Term = 1
+	a.declareAll(t, head, wire.Machine{Name: "head", Term: 2, Since: minuteAt(2), Labels: map[string]string{"rack": "r1"}})
+	both, err := scrape.New(
+		scrape.Sample{Series: seriesOf("jobs", "account", "atlas", "rack", "r1"), Value: 45},
+		scrape.Sample{Series: seriesOf("jobs", "account", "cms"), Value: 5},
+	)
+	if err != nil {
+		t.Fatal(err)
+	}
+	a.scrapes(t, "head", "slurm", 1, both)
+	a.scrapes(t, "head", "slurm", 4, both)
+	a.expectMinutes(t, map[string]string{
+		"count_over_time(jobs[4m])": "r1unseen: - - 0..2? 0..2?; unseen: - 0..1? 0..2? 0..2?; " +
+			"atlasr1: 1 1..2 1..3 2..4; cmsr1: - 0..1? 0..2? 1..3; cms: 1 1..2 1..2 1..2",
+	})
+	a.scrapes(t, "head", "slurm", 2, both, both)
+	a.expectMinutes(t, map[string]string{
+		"count_over_time(jobs[4m])":    "atlasr1: 1 2 3 4; cmsr1: - - 1 2; cms: 1 2 2 2",
+		"sum(avg_over_time(jobs[4m]))": ": 50 50 55 55",
+		"sum(delta(jobs[2m]) + 1)":     ": - 2 1 2",
+		"jobs":                         "atlasr1: 45 45 45 45; cmsr1: - - 5 5; cms: 5 5 - -",
+	})
+}
+
+func TestTypeAndUnitCountAsPartOfTheName(t *testing.T) {
+	t.Parallel()
+	a := startArchive(t)
+	a.declareAll(t, slurm("head", "ayr", "slurm"))
+	for i := range 4 {
+		s, err := scrape.New(
+			scrape.Sample{Series: seriesOf("slurm_done", "__type__", "counter", "__unit__", "jobs"), Value: float64(480 * i)},
+			scrape.Sample{Series: seriesOf("slurm_slots", "__type__", "gauge"), Value: 4},
+		)
+		if err != nil {
+			t.Fatal(err)
+		}
+		a.scrapes(t, "head", "slurm", i+1, s)
+	}
+	typeOf := func(expr string) string { return `label_replace(` + expr + `, "rack", "$1", "__type__", "(.*)")` }
+	a.expectMinutes(t, map[string]string{
+		"irate(slurm_done[2m]) / slurm_slots":                        ": - 2 2 2",
+		"slurm_slots and slurm_done > 500":                           ": - - 4 4",
+		typeOf("slurm_done / slurm_slots"):                           ": 0 120 240 360",
+		typeOf("slurm_done > slurm_slots"):                           "counter: - 480 960 1440",
+		typeOf("-slurm_slots"):                                       ": -4 -4 -4 -4",
+		typeOf("sum by (__type__) (slurm_slots)"):                    "gauge: 4 4 4 4",
+		typeOf("sum by (__type__) (max_over_time(slurm_slots[1m]))"): ": 4 4 4 4",
+	})
+}
+
+func TestAFilterDoesNotHideAMatchOfManyToOne(t *testing.T) {
+	t.Parallel()
+	a := startArchive(t)
+	a.declareAll(t, slurm("head", "ayr", "slurm"))
+	a.scrapes(t, "head", "slurm", 1, accounts(t, "atlas=45", "cms=0"))
+	a.expectMinutes(t, map[string]string{
+		"jobs > on (machine) slurm_up":                           "…match the same series",
+		"sum(jobs > on (machine) group_left () slurm_up)":        "…: 45",
+		"jobs > on (machine) group_left (account) slurm_up":      "…match the same series",
+		`jobs > on (machine) slurm_up{version="1"} or vector(7)`: "…: 7",
+	})
+}

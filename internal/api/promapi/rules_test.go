@@ -1,0 +1,115 @@
+package promapi_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	v1 "github.com/prometheus/client_golang/api/prometheus/v1"
+	"github.com/prometheus/common/model"
+
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+// Readings come in bursts, so that the present is complete at some evaluations and not at others.
+func TestARuleTrailsItsEvaluationsByAConstantLag(t *testing.T) {
+	t.Parallel()
+	const lag, prompt = 6000, 5000 // a period, and the least time for delivery
+	a, start := startArchive(t), time.Now().Add(-time.Minute).Truncate(time.Second)
+	a.declareAll(t, wire.Machine{Name: "m", Site: "ayr", Start: new(start.UnixMilli()), Streams: map[string]wire.Stream{
+		"jobs": {Period: wire.Second, Hold: wire.Second, Min: new(wire.Float(1)), Max: new(wire.Float(9))},
+	}})
+	for sent, round := int64(0), 0; round < 4; round++ {
+		w := wire.Write{}
+		for ; sent < int64(time.Since(start).Seconds())-2+4*int64(round/2); sent++ {
+			w.Runs = append(w.Runs, wire.Run{Machine: "m", Metric: "jobs", Seq: sent + 1, Time: start.UnixMilli() + sent*1000, Values: []float64{5}})
+		}
+		a.write(t, w)
+		for address, rule := range map[string]string{"/certain": "jobs > 0", "/possible": "jobs > 0", "": `jobs{__lacuna__="upper"} > 0`} {
+			server, asked := connect(t, a.url+address), time.Now().Truncate(250*time.Millisecond)
+			value, _, _, err := server.Query(t.Context(), rule, asked)
+			if err != nil || len(value.(model.Vector)) != 1 {
+				t.Fatal(value, err)
+			}
+			trails := asked.UnixMilli() - int64(value.(model.Vector)[0].Timestamp)
+			if least := lag - max(time.Since(asked).Milliseconds()+100-prompt, 0); trails < least || trails > lag+100 {
+				t.Errorf("round %d: %s%s is judged %d ms back, want %d", round, address, rule, trails, lag)
+			}
+		}
+	}
+	value, _, _, err := connect(t, a.url+"/certain").QueryRange(t.Context(), "jobs > 0", v1.Range{Start: start, End: time.Now(), Step: time.Second})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if values := value.(model.Matrix)[0].Values; int64(values[len(values)-1].Timestamp) > time.Now().UnixMilli()+100-lag {
+		t.Errorf("a range ends at %v, which has not settled", values[len(values)-1])
+	}
+}
+
+func TestALineShowsTheBoundByWhichEachSeriesPasses(t *testing.T) {
+	t.Parallel()
+	a := startArchive(t)
+	for _, name := range []string{"heard", "silent"} {
+		limited := wire.Stream{Period: wire.Minute, Hold: wire.Minute, Min: new(wire.Float(0)), Max: new(wire.Float(64))}
+		a.declareAll(t, wire.Machine{Name: name, Site: "ayr", Start: minuteAt(0), Streams: map[string]wire.Stream{"free": limited}})
+	}
+	a.send(t, "heard", "free", 0, wire.Minute, 40)
+	for rule, want := range map[string]string{
+		"sum(free) < 1 or sum(free) > 30":                    "[40]",
+		"sort(sum by (site) (free) < 200 or sum(free) > 30)": "[40 104]",
+		"sum(free) > 30 and sum(free) < 200":                 "[40]",
+		"sum(free) unless sum(free) < 3":                     "[NaN]",
+		"-(sum(free) > 30)":                                  "[NaN]",
+	} {
+		value, _, _, err := connect(t, a.url+"/certain").Query(t.Context(), rule, time.UnixMilli(*minuteAt(0)))
+		if err != nil {
+			t.Fatal(err)
+		}
+		var got []model.SampleValue
+		for _, sample := range value.(model.Vector) {
+			got = append(got, sample.Value)
+		}
+		if fmt.Sprint(got) != want {
+			t.Errorf("%s gives %v, want %s", rule, got, want)
+		}
+	}
+}
+
+func TestNoWaitEndsWhileAMachineCanStillJoinItsRange(t *testing.T) {
+	t.Parallel()
+	a := startArchive(t)
+	a.declareAll(t, wire.Machine{Name: "m", Site: "ayr", Start: minuteAt(0), Streams: map[string]wire.Stream{
+		"jobs": {Period: wire.Second, Hold: wire.Second, Min: new(wire.Float(0)), Max: new(wire.Float(64))},
+	}})
+	for _, expr := range []string{"sum(jobs) > 100", "absent(undeclared)"} {
+		for ahead, want := range map[time.Duration]string{time.Hour: wire.WaitedTimeout, 300 * time.Millisecond: wire.WaitedExact} {
+			at, wait := time.Now().Add(ahead), map[string]wire.Duration{wire.WaitedTimeout: 50, wire.WaitedExact: wire.Minute}[want]
+			answer, err := a.native.Evaluate(t.Context(), wire.Expression{Expr: expr, Time: at.UnixMilli(), Wait: wait})
+			if err != nil || answer.Waited.Reason != want || want == wire.WaitedExact && time.Until(at) > 100*time.Millisecond {
+				t.Errorf("%s, %v ahead: got %+v and %v, want %s", expr, ahead, answer.Waited, err, want)
+			}
+		}
+	}
+	now := time.Now().UnixMilli()
+	answer, err := a.native.Query(t.Context(), wire.Query{Metric: "jobs", From: now, To: now + 3600_000, Tolerance: "100", Wait: 50})
+	if err != nil || answer.Waited.Reason != wire.WaitedTimeout {
+		t.Errorf("a level within its tolerance: got %+v and %v", answer.Waited, err)
+	}
+}
+
+func TestACellThatMayHaveNoValueIsNotGoodEnough(t *testing.T) {
+	t.Parallel()
+	a := startArchive(t)
+	a.declareAll(t, wire.Machine{Name: "pdu", Site: "ayr", Start: minuteAt(0), Streams: map[string]wire.Stream{
+		"volts": {Period: wire.Minute, Hold: wire.Minute, Min: new(wire.Float(225)), Max: new(wire.Float(235))},
+	}})
+	for _, want := range []bool{false, true} {
+		for _, over := range []string{"min", ""} {
+			q := wire.Query{Metric: "volts", From: *minuteAt(0), To: *minuteAt(60), Over: over, Across: "min", Tolerance: "5%"}
+			if answer, err := a.native.Query(t.Context(), q); err != nil || *answer.GoodEnough != want {
+				t.Errorf("over=%s: got %+v and %v, want good_enough=%t", over, answer, err, want)
+			}
+		}
+		a.send(t, "pdu", "volts", 0, wire.Minute, 230)
+	}
+}

@@ -1,0 +1,121 @@
+package expr
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/internal/catalog"
+	"github.com/lacuna-archive/lacuna/internal/query"
+	"github.com/lacuna-archive/lacuna/internal/query/expr/bounds"
+	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+// This file fits an evaluation to the present, whose readings are still on their way.
+
+const (
+	// longestAwaited is the longest interval that the present waits for. A slower source would make
+	// every answer as old as its own last reading.
+	longestAwaited = int64(5 * wire.Minute)
+	// clockSlack is how far ahead of this node's clock an asker's "now" may be.
+	clockSlack = int64(wire.Minute)
+	// prompt is how long after its instant a rule's request may come, and still be moved by exactly the lag.
+	prompt = int64(5 * wire.Second)
+)
+
+// Interval returns the longest time that a source may take from one reading to the next.
+func Interval(source *catalog.Source) int64 { return max(source.Period, source.Hold) }
+
+// isAwaited tells whether the present waits for a source.
+func isAwaited(source *catalog.Source, now int64) bool {
+	return Interval(source) <= longestAwaited && source.End > now-2*longestAwaited
+}
+
+// isRule tells whether the asker acts on what certainly or possibly passes, again and again as time goes on.
+func (e *evaluation) isRule(p *program) bool {
+	return e.Line == CertainLine || e.Line == PossibleLine || p.judges && e.Settling == MoveBack
+}
+
+// settled returns the newest instant whose windows hold only readings that are due. A selector that looks
+// at a fixed time, far back, or into the future has no say. If none has, it returns [model.Forever].
+//
+// That instant jumps a period at a time. A rule gets one that trails its own by a constant lag instead, so that its evaluations
+// neither pass over any time nor come back to it.
+func (e *evaluation) settled(p *program, at Instants) (settled int64, _ error) {
+	settled = model.Forever
+	offset := func(l *leaf) int64 { return l.plan.offset + l.scope.shift.offset }
+	nearNow := func(l *leaf) bool {
+		return l.plan != nil && !l.plan.pinned && !l.scope.shift.pinned &&
+			at.last()-offset(l) >= e.now-longestAwaited-query.MostDelivery && at.First-offset(l) <= e.now+clockSlack
+	}
+	if e.Settling == AsAsked || !slices.ContainsFunc(p.leaves, nearNow) {
+		return settled, nil
+	}
+	err := e.eachSurvey(p, func(l *leaf) {
+		newest := l.survey.due - 1
+		if e.isRule(p) {
+			newest = min(max(at.last(), e.now-prompt), e.now) - l.survey.lag
+		}
+		if nearNow(l) {
+			settled = min(settled, newest+offset(l))
+		}
+	})
+	return settled, err
+}
+
+// runSettled is run for instants that may reach the present. There, readings that are not yet due leave a
+// healthy site with a lower bound near zero, which would fire every "below" alert.
+func (e *evaluation) runSettled(p *program, at Instants) (vector, Instants, error) {
+	settled, err := e.settled(p, at)
+	if err != nil {
+		return nil, at, err
+	}
+	if e.Settling == Present || e.isRule(p) {
+		at = e.settle(at, settled)
+		v, err := e.runAt(p, at)
+		return v, at, err
+	}
+	before := e.held
+	v, err := e.run(p, at)
+	keep := at.upTo(settled)
+	if err != nil || !e.mayChange(v, keep, at.Count) {
+		return v, at, err
+	}
+	if at = e.settle(at, settled); e.Settling == MoveBack {
+		if err = e.hold(before); err == nil {
+			v, err = e.runAt(p, at)
+		}
+		return v, at, err
+	}
+	for i := range v {
+		v[i].Points = v[i].Points[:at.Count]
+	}
+	return v.withoutAbsent(), at, nil
+}
+
+// settle moves one instant back to the settled one, or ends a range there unless that leaves nothing.
+func (e *evaluation) settle(at Instants, settled int64) Instants {
+	keep, when := at.upTo(settled), time.UnixMilli(settled).UTC().Format(time.RFC3339Nano)
+	switch {
+	case keep == at.Count:
+	case e.Settling == Present:
+		at.First = settled
+	case e.Settling == MoveBack:
+		e.inform("later readings are not all due yet, so this is the answer for %s", when)
+		at.First = settled
+	case keep > 0:
+		e.inform("steps left out at the end: %d. Readings after %s are not all due yet", at.Count-keep, when)
+		at.Count = keep
+	}
+	return at
+}
+
+// mayChange reports whether a late reading could change what the asker sees of a result, at some of its instants.
+func (e *evaluation) mayChange(v vector, from, to int) bool {
+	seesMissing := from < to && slices.Contains(Variants(e.Expr), Missing)
+	return e.ruledOnDoubt(from, to) || slices.ContainsFunc(v, func(s Series) bool {
+		return slices.ContainsFunc(s.Points[from:to], func(p bounds.Point) bool {
+			return !p.Settled() || seesMissing && p.Presence != bounds.Absent && p.Missing > 0
+		})
+	})
+}
