@@ -25,6 +25,8 @@ type Cluster struct {
 	Break  int64  `json:"break,omitzero"`
 	// Waits has the sites whose producers wait for a restore.
 	Waits []Wait `json:"waits,omitempty"`
+	// Refused has the readings that producers could not declare.
+	Refused []Refused `json:"refused,omitempty"`
 	// FormerHolds says that the archive keeps [Stream.FormerHold] and [Machine.Unaware]. It does not while some node
 	// runs a release without them.
 	FormerHolds bool `json:"former_holds,omitzero"`

@@ -26,6 +26,8 @@ type Declaration struct {
 	Confirmed []Span `json:"confirmed,omitempty"`
 	// Waits adds to [Cluster.Waits]. A write token may name its own sites.
 	Waits []Wait `json:"waits,omitempty"`
+	// Refused changes [Cluster.Refused]. A write token may name its own sites.
+	Refused *Refused `json:"refused,omitempty"`
 	// NoRestoreOf has the ids of archives of which no backup will be restored, so that nobody waits for one. It needs Backdate.
 	NoRestoreOf []string `json:"no_restore_of,omitempty"`
 	// Spool records the first spool of a site's relays. A write token may name its own sites.

@@ -850,6 +850,7 @@ components:
           type: array
           description: Says that producers have fed another archive, and wait for a restore of it. A write token may name its own sites.
           items: {$ref: "#/components/schemas/Wait"}
+        refused: {$ref: "#/components/schemas/Refused"}
         spool:
           type: object
           additionalProperties: false
@@ -1040,6 +1041,21 @@ components:
       properties:
         archive: {type: string, description: The id of the archive that they fed.}
         site: {type: string}
+    Refused:
+      type: object
+      additionalProperties: false
+      description: Readings whose declaration was refused at a limit. It counts towards no quota. A write token may name its own sites.
+      required: [site]
+      properties:
+        site: {type: string}
+        by: {type: string, description: The producer's name for itself. Its next entry replaces this one.}
+        machine: {type: string, description: Set if the readings are all of one.}
+        metrics:
+          type: array
+          description: Up to 16 names. One that ends in * stands for all that begin like it. An entry without any ends the producer's last, or with backdate and no by, all those of the site.
+          items: {type: string}
+        from: {type: integer, format: int64}
+        to: {type: integer, format: int64, description: Left out while more are taken.}
     Write:
       type: object
       additionalProperties: false
@@ -1412,6 +1428,10 @@ components:
           type: array
           description: Sites whose producers wait for a restore. Questions that they could change get 422.
           items: {$ref: "#/components/schemas/Wait"}
+        refused:
+          type: array
+          description: What producers could not declare. Questions that it could change get 422.
+          items: {$ref: "#/components/schemas/Refused"}
         unconfirmed:
           type: array
           description: Restored time for which nobody has vouched. Questions about it get 422.

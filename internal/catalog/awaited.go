@@ -3,6 +3,7 @@ package catalog
 import (
 	"cmp"
 	"net/http"
+	"reflect"
 	"slices"
 
 	"github.com/lacuna-archive/lacuna/internal/placement"
@@ -25,6 +26,8 @@ type Waiting struct {
 	Waits []wire.Wait
 	// NoRestoreOf has the ids of the archives of which an administrator has said that no restore will come.
 	NoRestoreOf []string
+	// Refused is in the order of sites and producers; see refused.go.
+	Refused []wire.Refused
 }
 
 func compareWaits(a, b wire.Wait) int {
@@ -63,14 +66,14 @@ func (s *Catalog) WaitsAmong(matchers Matchers) []wire.Wait {
 
 // waitingAfter returns the draft's [Waiting] with what a declaration says of it, or nil if that is still the catalog's.
 func (d *Draft) waitingAfter(declaration *wire.Declaration) (*Waiting, error) {
-	if len(declaration.Waits)+len(declaration.NoRestoreOf) == 0 {
+	if len(declaration.Waits)+len(declaration.NoRestoreOf) == 0 && declaration.Refused == nil {
 		return d.waiting, nil
 	}
-	before := Waiting{d.base.Waits(), d.base.waitingNow().NoRestoreOf}
+	before := Waiting{d.base.Waits(), d.base.waitingNow().NoRestoreOf, d.base.Refused()}
 	if d.waiting != nil {
 		before = *d.waiting
 	}
-	w := Waiting{slices.Clone(before.Waits), slices.Clip(before.NoRestoreOf)}
+	w := Waiting{slices.Clone(before.Waits), slices.Clip(before.NoRestoreOf), withRefused(before.Refused, declaration.Refused)}
 	for _, id := range declaration.NoRestoreOf {
 		if !slices.Contains(w.NoRestoreOf, id) {
 			w.NoRestoreOf = append(w.NoRestoreOf, id)
@@ -81,7 +84,11 @@ func (d *Draft) waitingAfter(declaration *wire.Declaration) (*Waiting, error) {
 			w.add(wait)
 		}
 	}
-	if len(w.Waits) == len(before.Waits) && len(w.NoRestoreOf) == len(before.NoRestoreOf) {
+	if !slices.EqualFunc(w.Refused, before.Refused, func(a, b wire.Refused) bool { return reflect.DeepEqual(a, b) }) {
+		if err := d.base.cluster.Require(wire.RefusedFeatures, `"refused"`); err != nil {
+			return nil, err
+		}
+	} else if len(w.Waits) == len(before.Waits) && len(w.NoRestoreOf) == len(before.NoRestoreOf) {
 		return d.waiting, nil
 	}
 	if len(w.Waits) > maxWaits || len(w.NoRestoreOf) > maxAncestors {

@@ -366,7 +366,7 @@ func (e *entry) sourceAfter(at int, metric uint32) (Source, bool) {
 // CheckSites refuses a declaration by a token for some sites. The site of a machine's latest term
 // decides for all its terms, and a new term needs its own site too.
 func (d *Draft) CheckSites(declaration *wire.Declaration, sites []string) error {
-	if err := checkSpool(declaration.Spool, sites); err != nil {
+	if err := firstError(checkSpool(declaration.Spool, sites), checkRefused(declaration.Refused, sites)); err != nil {
 		return err
 	}
 	allowed := make(map[string]bool, len(sites))

@@ -44,7 +44,7 @@ func Validate(d *wire.Declaration) error {
 			return wire.Invalidf("machine %q: %v", m.Name, err)
 		}
 	}
-	return firstError(validateRestored(d), validateWaits(d), validateSpool(d.Spool))
+	return firstError(validateRestored(d), validateWaits(d), validateRefused(d), validateSpool(d.Spool))
 }
 
 // maxFeederBytes keeps a feeder within what [Machine.size] counts for a term.

@@ -1,11 +1,13 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
@@ -15,11 +17,15 @@ import (
 type machinesVouchCmd struct {
 	From        string   `placeholder:"TIME" help:"Vouch for all time since this one, also for days that no backup reached. 0 is all time, and now the present alone."`
 	NoRestoreOf []string `placeholder:"ARCHIVE" help:"Say instead that no backup of the archive with this id will be restored, so that its agents and relays stop waiting."`
+	RefusedAt   string   `placeholder:"SITE" help:"Say instead that totals need none of the readings whose declarations were refused at this site."`
 	Yes         bool     `help:"Make the change. Without this, it is only shown."`
 	Connection
 }
 
 func (c *machinesVouchCmd) Run(ctx context.Context, console *Console) error {
+	if c.RefusedAt != "" {
+		return c.endRefused(ctx, console)
+	}
 	if len(c.NoRestoreOf) > 0 {
 		return c.endWaits(ctx, console)
 	}
@@ -111,6 +117,40 @@ func (c *machinesVouchCmd) endWaits(ctx context.Context, console *Console) error
 	fmt.Fprintln(console.Out, "Nobody waits for that any more.")
 	writeDoubts(console.Out, cluster)
 	return nil
+}
+
+// endRefused lets questions be answered without the readings that a site's producers could not declare.
+func (c *machinesVouchCmd) endRefused(ctx context.Context, console *Console) error {
+	if c.From != "" || len(c.NoRestoreOf) > 0 {
+		return usageError(errors.New("--refused-at goes without --from and --no-restore-of: give them in two commands"))
+	}
+	archive, err := c.changer(ctx, changingPatience)
+	if err != nil {
+		return err
+	}
+	defer archive.Close()
+	cluster, err := archive.CurrentCluster(ctx)
+	if err != nil {
+		return err
+	}
+	refused := slices.DeleteFunc(cluster.Refused, func(r wire.Refused) bool { return r.Site != c.RefusedAt })
+	for _, r := range refused {
+		fmt.Fprintf(console.Out, "Refused: %s of %s, for %s.\n", printable(strings.Join(r.Metrics, " ")),
+			printable(cmp.Or(r.Machine, "several machines")), describeSpan(wire.Span{From: r.From, To: cmp.Or(r.To, wire.MaxTime)}))
+	}
+	switch {
+	case len(refused) == 0:
+		_, err := fmt.Fprintln(console.Out, "Nothing to vouch for: no producer of that site has told of a refusal.")
+		return err
+	case !c.Yes:
+		return usageError(errors.New("nothing is changed yet. Totals will be complete without those readings, " +
+			"until a producer that still has them says so again: add --yes to go ahead"))
+	}
+	if _, err := archive.Declare(ctx, client.Declaration{Backdate: true, Machines: []client.Machine{}, Refused: &wire.Refused{Site: c.RefusedAt}}); err != nil {
+		return err
+	}
+	_, err = fmt.Fprintln(console.Out, "Vouched for.")
+	return err
 }
 
 // writeWaits names the archives for whose restore producers wait.

@@ -43,14 +43,27 @@ func (r storedRecovery) load() catalog.Recovery {
 type storedWaiting struct {
 	Waits       []storedWait
 	NoRestoreOf []string
+	Refused     []storedRefused
+}
+
+type storedRefused struct {
+	Site, By, Machine string
+	Metrics           []string
+	From, To          int64
 }
 
 type storedWait struct{ Archive, Site string }
 
 func storeWaiting(w catalog.Waiting) storedWaiting {
-	return storedWaiting{Waits: each(w.Waits, func(w wire.Wait) storedWait { return storedWait(w) }), NoRestoreOf: w.NoRestoreOf}
+	return storedWaiting{
+		Waits: each(w.Waits, func(w wire.Wait) storedWait { return storedWait(w) }), NoRestoreOf: w.NoRestoreOf,
+		Refused: each(w.Refused, func(r wire.Refused) storedRefused { return storedRefused(r) }),
+	}
 }
 
 func (w storedWaiting) load() catalog.Waiting {
-	return catalog.Waiting{Waits: each(w.Waits, func(w storedWait) wire.Wait { return wire.Wait(w) }), NoRestoreOf: w.NoRestoreOf}
+	return catalog.Waiting{
+		Waits: each(w.Waits, func(w storedWait) wire.Wait { return wire.Wait(w) }), NoRestoreOf: w.NoRestoreOf,
+		Refused: each(w.Refused, func(r storedRefused) wire.Refused { return wire.Refused(r) }),
+	}
 }

@@ -26,5 +26,9 @@ func restoreWarnings(c *wire.Cluster) (warnings []string) {
 		warnings = append(warnings, fmt.Sprintf("producers of %s have fed archive %s, and wait, so totals with them are refused; %s",
 			where, archive, wire.Wait{Archive: archive}.Mend()))
 	}
+	if len(c.Refused) > 0 {
+		r := &c.Refused[0]
+		warnings = append(warnings, fmt.Sprintf("declarations were refused at a limit, as at site %q, so totals with them are refused too; %s", r.Site, r.Mend()))
+	}
 	return warnings
 }

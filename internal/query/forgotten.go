@@ -61,6 +61,10 @@ func (p *plan) checkKnown(ctx context.Context, s wire.Selection, matchers catalo
 	for _, m := range unlabelled {
 		p.doubtSite(m.Site)
 	}
+	refused := p.snapshot.RefusedAmong(s.Metric, visible, wire.Span{From: s.From, To: s.To})
+	for i := range refused {
+		p.doubtSite(refused[i].Site)
+	}
 	t, _ := ctx.Value(toleranceKey{}).(tolerance)
 	switch {
 	case t == copyDoubt:
@@ -73,6 +77,11 @@ func (p *plan) checkKnown(ctx context.Context, s wire.Selection, matchers catalo
 				"Until then, match other sites, or add partial=true", waits[0].Site, waits[0].Archive, waits[0].Mend())
 	case restored:
 		return errInDoubt(doubt)
+	case len(refused) > 0:
+		return wire.Errorf(http.StatusUnprocessableEntity, wire.CodeExpired,
+			"a producer of site %q has readings from %s on that the archive has refused to declare, at a limit: %s. "+
+				"Until then, match other sites, or add partial=true",
+			refused[0].Site, time.UnixMilli(refused[0].From).UTC().Format(time.RFC3339), refused[0].Mend())
 	case len(unlabelled) > 0:
 		return errUnlabelled(unlabelled[0])
 	}

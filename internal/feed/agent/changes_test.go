@@ -1,14 +1,20 @@
 package agent_test
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -388,3 +394,83 @@ func (s *scraper) backUpAnother(backUp func()) {
 }
 
 func TestARestoreGetsBackWhatCameAfterItsBackup(t *testing.T) { playScrapeStories(t, losses) }
+
+// fillQuota has the archive refuse every declaration that would grow the inventory, until the returned function is called.
+func (s *scraper) fillQuota() (free func()) {
+	var isFree atomic.Bool
+	via := s.Link.Via
+	s.spool.Stop()
+	s.Link.Via = transport(func(r *http.Request) (*http.Response, error) {
+		if r.Method != http.MethodPost || r.URL.Path != "/v1/machines" || isFree.Load() {
+			return via.RoundTrip(r)
+		}
+		body, err := io.ReadAll(r.Body)
+		if r.Body = io.NopCloser(bytes.NewReader(body)); !regexp.MustCompile(`"period"|"since"`).Match(body) {
+			return via.RoundTrip(r)
+		}
+		reply := httptest.NewRecorder()
+		reply.Header().Set("Content-Type", "application/json")
+		reply.WriteHeader(http.StatusRequestEntityTooLarge)
+		fmt.Fprintf(reply, `{"error": {"code": %q, "message": "the site has too many streams"}}`, client.CodeTooLarge)
+		return reply.Result(), err
+	})
+	return func() { isFree.Store(true) }
+}
+
+// expectRefused waits until the total of a metric at the last tick is refused, or is not.
+func (s *scraper) expectRefused(metric string, want bool) {
+	s.Helper()
+	from := model.Floor(s.times[len(s.times)-1], scrapePeriod)
+	for range 150 {
+		_, err := s.Admin.Query(s.Context(), client.Query{Metric: metric, From: from, To: from + scrapePeriod})
+		if want == (err != nil && strings.Contains(err.Error(), "refused to declare")) {
+			return
+		}
+		time.Sleep(time.Second)
+	}
+	s.Fatalf("the total of %s is refused: %v", metric, !want)
+}
+
+var refusals = map[string]func(*scraper){
+	"a stream": func(s *scraper) {
+		s.doomArchive()
+		s.start("load")
+		s.scrape("load 1")
+		free := s.fillQuota()
+		s.start("stream", "load")
+		s.scrape("load 2")
+		s.expectRefused("jobs", true)
+		s.expectTotals("load", "1", "2")
+		s.start("load")
+		s.expectRefused("jobs", true)
+		free()
+		s.expectRefused("jobs", false)
+		s.expectTotals("jobs", "-", "7")
+	},
+	"a selector": func(s *scraper) {
+		s.start("load")
+		s.scrape("load 1")
+		free := s.fillQuota()
+		s.start("load", "jobs")
+		s.scrape("load 2\njobs 2")
+		s.expectRefused("jobs", true)
+		s.expectTotals("load", "1", "2")
+		free()
+		s.expectRefused("jobs", false)
+		s.expectTotals("jobs", "-", "?")
+	},
+	"a label": func(s *scraper) {
+		s.doomArchive()
+		s.labelled("a100")
+		s.scrape("load 1")
+		free := s.fillQuota()
+		s.labelled("l4")
+		s.scrape("load 2")
+		s.expectRefused("load", true)
+		free()
+		s.expectRefused("load", false)
+		s.expectUnder("l4", "-2")
+	},
+}
+
+func TestNoTotalIsAnsweredWithoutWhatAQuotaKeepsOut(t *testing.T) { playScrapeStories(t, refusals) }

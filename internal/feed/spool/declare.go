@@ -45,6 +45,9 @@ type declarer struct {
 	retracted map[name][]client.Span
 	// refused holds the machines of which the archive has turned an entry down.
 	refused map[string]bool
+	// limited holds those of which that was at a limit, and refusedTails the tails among such entries.
+	limited      map[string]bool
+	refusedTails map[string][]*client.Target
 	// ran holds the time without readings that the copies have, by id.
 	ran map[uint64][]model.Span
 	// dueSince holds that of the copies, by id.
@@ -66,6 +69,7 @@ func (s *Spool) declare(ctx context.Context, archive *client.Client, sources []S
 	d.skew, d.tried, d.foreign = now-time.Now().UnixMilli(), map[string]bool{}, map[string]bool{}
 	d.holding, d.applied, d.retracted = map[uint64]bool{}, map[uint64]flags{}, map[name][]client.Span{}
 	d.now, d.refused, d.ran, d.dueSince = now, map[string]bool{}, map[uint64][]model.Span{}, map[uint64]int64{}
+	d.limited, d.refusedTails = map[string]bool{}, map[string][]*client.Target{}
 	// To declare a machine whose readings have all expired would bring it back from retirement.
 	d.copies = slices.DeleteFunc(sources, func(source Source) bool { return source.reach() <= d.expired })
 	d.postponeTargets()
@@ -211,6 +215,9 @@ func (d *declarer) adopt(source *Source) {
 	}
 	lives := livesOf(d.known[source.Machine], source.Metric)
 	source.ceded = source.cededIn(d.known[source.Machine])
+	if _, isCopied := d.dueSince[source.id]; isCopied {
+		d.notePlace(source)
+	}
 	if len(lives) == 0 && d.isDueAfterEnd(source) {
 		source.refused, source.first, source.dueSince, source.retry = false, 0, 0, time.Now().Add(retryAfter)
 		return

@@ -38,6 +38,7 @@ func (d *declarer) submit(ctx context.Context, machines []client.Machine) error 
 		}
 	}
 	d.refused[machines[0].Name] = true
+	d.noteLimit(&machines[0], refused)
 	d.warnRefused.Do(func() {
 		d.cfg.Log.Error("the archive refused to declare a machine, whose readings stay in the spool",
 			"machine", machines[0].Name, "error", err)

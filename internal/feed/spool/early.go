@@ -68,7 +68,7 @@ func (s *Spool) watch(ctx context.Context, archive *client.Client) error {
 		s.standInsSeen = false
 		for _, source := range s.sources {
 			if source.early != 0 || source.undecided || source.yields || source.holdsAdditions() || source.keptOverQuota ||
-				len(source.stranded)+len(source.overQuota) > 0 {
+				len(source.stranded)+len(source.overQuota)+len(source.unplaced.metrics) > 0 {
 				s.redeclare(source)
 			}
 			if s.isUndecidable(source) {

@@ -99,7 +99,7 @@ func encodeSource(s *Source) []byte {
 	if len(s.additions) > 0 {
 		owed = s.owedAdditions()
 	}
-	bits |= flag(s.localMetric != "")<<21 | flag(len(s.spells) > 0)<<22 | flag(len(owed) > 0)<<23
+	bits |= flag(s.localMetric != "")<<21 | flag(len(s.spells) > 0)<<22 | flag(len(owed) > 0)<<23 | flag(s.unplaced.metrics != nil)<<24
 	b = appendInts(b, bits, int64(s.term), s.recalled.since, s.periodFrom, s.misnumbered.from, s.misnumbered.until)
 	if s.recalled.labels != 0 {
 		b = appendInts(b, int64(s.recalled.labels))
@@ -157,6 +157,9 @@ func encodeSource(s *Source) []byte {
 	}
 	if len(owed) > 0 {
 		b = appendAdditions(b, owed)
+	}
+	if s.unplaced.metrics != nil {
+		b = appendUnplaced(b, s.unplaced)
 	}
 	return b
 }
@@ -284,7 +287,10 @@ func decodeSource(id uint64, value []byte) (*Source, error) {
 	if bits&(1<<23) != 0 {
 		s.additions = readAdditions(r)
 	}
-	if r.Err() != nil || len(r.B) > 0 || bits&^(511|31<<10|15<<15|7<<21) != 0 {
+	if bits&(1<<24) != 0 {
+		s.unplaced = readUnplaced(r)
+	}
+	if r.Err() != nil || len(r.B) > 0 || bits&^(511|31<<10|15<<15|15<<21) != 0 {
 		return nil, errMalformed
 	}
 	return s, nil

@@ -74,6 +74,9 @@ func (s *Spool) distrust(damaged bool, stamp []byte) error {
 	if isImage {
 		s.state.StandIns = nil
 	}
+	if otherCards || otherBoard { // only the original may end it
+		s.state.Refused = toldRefused{}
+	}
 	switch {
 	case damaged:
 		s.cfg.Log.Error("the spool is damaged, or a write to it was cut short: what it lost will show as a hole")
@@ -92,7 +95,7 @@ func (s *Spool) distrust(damaged bool, stamp []byte) error {
 		}
 		if moved && isImage && source.term != 0 { // what waits is the other machine's, which sends it itself
 			source.voids = append(source.voids, void{s.nextID, span{0, math.MaxInt64}})
-			source.retracted, source.told, source.ran, source.dueSince = nil, nil, nil, 0
+			source.retracted, source.told, source.ran, source.dueSince, source.additions = nil, nil, nil, 0, nil
 		}
 		if moved && copied { // it came with an image of another machine, which must stay where it is
 			source.site, source.applied.site, source.term, source.spells = s.cfg.Site, s.cfg.Site, 0, nil
@@ -113,7 +116,7 @@ func (s *Spool) distrust(damaged bool, stamp []byte) error {
 		}
 		// A source with nothing to send is left undeclared: its machine may be long gone.
 		if source.waiting > 0 || len(source.claims) > 0 || len(source.retracted) > 0 || source.isUnconfirmed() ||
-			source.lostTo() > source.first {
+			source.lostTo() > source.first || len(source.additions) > 0 {
 			s.unsettled[source] = true
 		}
 	}

@@ -36,6 +36,7 @@ func (s *Spool) settle(ctx context.Context, archive *client.Client) error {
 		if len(due.undeclared) > 0 {
 			err = errors.Join(err, s.declare(ctx, archive, due.undeclared))
 		}
+		err = errors.Join(err, s.tellRefused(ctx, archive))
 		if untold := s.tellFeeder(ctx, archive); untold != nil {
 			err = errors.Join(err, untold)
 		} else if len(due.unproved) > 0 {

@@ -86,7 +86,8 @@ type Source struct {
 	// applied is the flags for which no term is to be asked any more.
 	applied flags
 	// spells are the sites and labels that have yet to be applied, oldest first. It is only replaced.
-	spells []spell
+	spells   []spell
+	unplaced unplaced
 	// term is the machine's latest; zero until the archive has been asked.
 	term     int
 	recalled recalled

@@ -23,8 +23,9 @@ type state struct {
 	// Board is the hash of the last [Config.Board] that was known.
 	Board string `json:"board,omitempty"`
 	// Setbacks counts the signs that the archive has gone back, or that another has taken its place.
-	Setbacks int   `json:"setbacks,omitzero"`
-	Doubted  doubt `json:"doubted,omitzero"`
+	Setbacks int         `json:"setbacks,omitzero"`
+	Doubted  doubt       `json:"doubted,omitzero"`
+	Refused  toldRefused `json:"refused,omitzero"`
 }
 
 func (s *state) encode() []byte {

@@ -30,6 +30,7 @@ func (tx *Tx) Plain(s *Source) {
 func (s *Spool) noteFeatures(features int) {
 	took := s.takesPlain
 	s.takesPlain, s.takesTargets = features >= wire.SummedFeatures, features >= wire.TargetFeatures
+	s.takesRefused = features >= wire.RefusedFeatures
 	if took || !s.takesPlain {
 		return
 	}

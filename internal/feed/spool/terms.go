@@ -394,6 +394,7 @@ func (d *declarer) settleFlags(a *ask) {
 }
 
 func (d *declarer) termRefused(a *ask, refusal *client.Error) {
+	d.noteLimit(&a.entry, refusal)
 	d.warnTerm.Do(func() {
 		d.cfg.Log.Error("the archive refused a new term of a machine, which stays as it is declared",
 			"machine", a.entry.Name, "error", refusal)

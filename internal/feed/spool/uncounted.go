@@ -184,7 +184,7 @@ func (d *declarer) declareUncounted(ctx context.Context) error {
 		for shape, was := range additions {
 			if source := d.sources[id]; source != nil {
 				a := source.additions[shape]
-				if a.owed == was.owed && was.passes.To != model.MaxTime {
+				if a.owed == was.owed && was.passes.To != model.MaxTime && d.refusedTails[source.Machine] == nil {
 					a.owed = model.Span{}
 				}
 				a.passes, a.holds = was.passes, false
@@ -204,14 +204,21 @@ func (d *declarer) submitUncounted(ctx context.Context, machines []client.Machin
 	if err == nil {
 		return d.list(ctx) // the listing that is remembered must have them
 	}
-	if refusal, refused := lastingRefusal(err); !refused || refusal.Code == client.CodeBackdated && startsAhead(machines) {
+	refusal, refused := lastingRefusal(err)
+	if !refused || refusal.Code == client.CodeBackdated && startsAhead(machines) {
 		return err
 	}
 	if half := len(machines) / 2; half > 0 {
 		return cmp.Or(d.submitUncounted(ctx, machines[:half]), d.submitUncounted(ctx, machines[half:]))
 	}
-	d.cfg.Log.Error("the archive refused a tail for metrics that were scraped before their term, so earlier totals lack them",
-		"machine", machines[0].Name, "error", err)
+	if d.noteLimit(&machines[0], refusal); d.limited[machines[0].Name] {
+		for _, tail := range machines[0].Streams {
+			d.refusedTails[machines[0].Name] = append(d.refusedTails[machines[0].Name], tail.Target)
+		}
+	}
+	d.warnRefused.Do(func() {
+		d.cfg.Log.Error("the archive refused a tail for metrics that were scraped before their term", "machine", machines[0].Name, "error", err)
+	})
 	return nil
 }
 
