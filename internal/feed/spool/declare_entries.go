@@ -109,6 +109,9 @@ func (d *declarer) declaredLabels(source *Source, declared string) map[string]st
 // firstSlot returns the time from which to declare a source that the archive does not have.
 func (d *declarer) firstSlot(source *Source) int64 {
 	start := cmp.Or(source.first, source.Next)
+	if len(source.spells) > 0 && len(d.known[source.Machine]) > 0 { // it may have begun before a move
+		start = min(start, source.spells[0].from)
+	}
 	if start < d.expired { // the machine may have been away, and retired, for most of the time since
 		start = max(source.Epoch, d.expired)
 	}
@@ -187,10 +190,12 @@ func (s *Source) shorterInterval(l *life) client.Duration {
 	return 0
 }
 
-// addsNoStream tells whether an entry is other than one that adds a stream to an open term at this site.
+// addsNoStream tells whether an entry is other than one that adds a stream to an open term at this site, or in which it has readings.
 func (d *declarer) addsNoStream(entry client.Machine) bool {
 	latest, _ := d.latest(entry.Name)
 	isNew := func(s client.Stream) bool { return s.Period != 0 && (s.Target == nil || !s.Target.Aside) }
-	return latest.Site != d.cfg.Site || latest.End != nil ||
+	moves := latest.Site != d.cfg.Site &&
+		!slices.ContainsFunc(d.copies, func(s Source) bool { return s.Machine == entry.Name && s.term == 0 && d.hasOlderSpell(&s) })
+	return moves || latest.End != nil ||
 		!slices.ContainsFunc(slices.Collect(maps.Values(entry.Streams)), isNew)
 }

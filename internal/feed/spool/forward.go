@@ -149,6 +149,10 @@ func (s *Spool) sift(kept []entry, source *Source, e *entry) (_ []entry, sends b
 		return append(kept, s.setEntryAside(source, *e)...), false
 	case source.held(*e):
 		s.noteEarly(source, *e)
+		if e.scrape != nil && source.Start != 0 && (source.isEarly(*e) || source.isStranded(*e)) && !source.awaitsSpell(*e) &&
+			s.readList(source, e.scrape) == nil && source.misfits(*e) {
+			s.awaitsTail(source, *e) // it waits anyway, but its metrics need their tail meanwhile
+		}
 		return append(kept, *e), false
 	}
 	switch err := s.readList(source, e.scrape); {

@@ -88,6 +88,9 @@ func (d *declarer) planSpell(ctx context.Context, family []Source, isFirst bool)
 		d.endSpell(r, false)
 		return nil, nil
 	}
+	if last := spells[len(spells)-1]; !d.isPresent(last.description) { // the machine has been idle since the flags changed again
+		spells = append(spells, spell{d.firstUnderFlags(&family[0]), model.Forever, description{d.cfg.Site, d.labelText, last.own}})
+	}
 	if r.spell, r.old.own = spells[0], d.appliedOwn(&family[0]); len(spells) > 1 {
 		r.next = &spells[1]
 	}
@@ -136,8 +139,11 @@ func (d *declarer) changeOf(listed *client.Machine, r *respelling) client.Machin
 	return entry
 }
 
-func (d *declarer) isPrompt(r *respelling) bool {
-	return d.now+d.lead.Milliseconds() <= max(r.from, r.noted)+promptly
+func (d *declarer) isPrompt(r *respelling) bool { return d.isSoon(r, d.now+d.lead.Milliseconds()) }
+
+// isSoon tells whether a term from some time on follows a change promptly, with a link that has been up since.
+func (d *declarer) isSoon(r *respelling, since int64) bool {
+	return d.unreachedAt < r.noted && d.opened.UnixMilli() <= r.noted && since <= max(r.from, r.noted)+promptly || since <= r.from
 }
 
 // needsMoreOfTerm tells whether a source has other changes than those of its spells.
@@ -303,7 +309,7 @@ func (d *declarer) concludeSpell(r *respelling, hasTerm bool) {
 			p.End, d.displacedChanged = new(r.from), true
 		}
 	}
-	if r.standIn != nil && until > r.from && until != model.Forever && (r.next != nil || until > max(r.from, r.noted)+promptly) {
+	if r.standIn != nil && until > r.from && until != model.Forever && (r.next != nil || !d.isSoon(r, until)) {
 		r.standIn.Since, r.standIn.End = &r.from, &until
 		d.displaceTerm(r.standIn, r.family)
 	}

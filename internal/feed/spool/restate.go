@@ -152,6 +152,13 @@ func (d *declarer) restateTerms(ctx context.Context, machine string, l loss) err
 		if known {
 			entry.Term = latest.Term + 1 + i
 		}
+		for metric, s := range entry.Streams { // one that was added within a term would begin with that
+			if was := l.terms[i].Streams[metric]; s.Start == nil && *cmp.Or(was.History, was.Start) > timeOf(&entry).From && !isUncounted(metric, s) &&
+				len(livesOf(d.known[machine], metric)) == 0 {
+				s.Start, s.History = was.Start, was.History
+				entry.Streams[metric] = s
+			}
+		}
 		exact = append(exact, entry)
 	}
 	err := d.tell(ctx, d.archive, client.Declaration{Machines: exact})

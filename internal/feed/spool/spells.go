@@ -114,11 +114,25 @@ func (tx *Tx) noteSpells() {
 			next.from = source.firstSlotAfter(tx.began)
 		case len(source.ran) > 0 && source.reach() > max(source.Next, s.opened.UnixMilli()): // a hole needs the right labels too
 			next.from = source.Tick(source.reach() - 1)
+		case source.isLive() && (source.applied.site != s.cfg.Site || source.applied.labels != s.labels):
+			next.from = s.firstUnderFlags(source)
 		default:
 			continue
 		}
 		source.spells, s.unsettled[source] = append(slices.Clip(source.spells), *next), true
 	}
+}
+
+// hasOlderSpell tells whether a source has one from before the present flags.
+func (s *Spool) hasOlderSpell(source *Source) bool {
+	return slices.ContainsFunc(source.spells, func(p spell) bool { return !s.isPresent(p.description) })
+}
+
+func (s *Spool) isPresent(d description) bool { return d.site == s.cfg.Site && d.labels == s.labelText }
+
+// firstUnderFlags returns the first slot of a source that the present flags can describe.
+func (s *Spool) firstUnderFlags(source *Source) int64 {
+	return max(source.Next, model.Ceil(s.opened.UnixMilli(), int64(source.Period)))
 }
 
 // awaitsSpell tells whether an entry was taken under a description for which the archive may have no place.

@@ -92,6 +92,8 @@ type Spool struct {
 	measured  map[string]bool
 	// lead is how far ahead a term is asked for. Only the goroutine that settles uses it.
 	lead time.Duration
+	// unreachedAt is when that last could not reach the archive for a declaration.
+	unreachedAt int64
 	// feeders holds the feeder of each machine, as it was last listed or declared.
 	feeders map[string]string
 	// opened is when the spool was. isCopy says that it was new then, or not the one that was last written.

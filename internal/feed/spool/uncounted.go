@@ -306,6 +306,15 @@ func slotsOf(term *client.Machine, s client.Stream) model.Span {
 	return model.Span{From: from, To: model.Ceil(min(*cmp.Or(s.End, &of.To), model.MaxTime), period)}
 }
 
+// reachOf is slotsOf, with the time before the term's seam in which the stream's readings wait.
+func (d *declarer) reachOf(term *client.Machine, s client.Stream) model.Span {
+	slots, terms := slotsOf(term, s), d.known[term.Name]
+	if at := slices.IndexFunc(terms, func(m client.Machine) bool { return m.Term == term.Term-1 }); at >= 0 && s.Waiting != nil {
+		slots.From = min(slots.From, max(model.Floor(*s.Waiting, int64(s.Period)), model.Ceil(*terms[at].End, int64(s.Period))))
+	}
+	return slots
+}
+
 func heldTo(term *client.Machine, s client.Stream) int64 {
 	return slotsOf(term, s).To + int64(max(s.Hold-s.Period, 0))
 }
@@ -316,7 +325,10 @@ func (d *declarer) addUncounted(
 	wanted entries, name string, own client.Stream, term *client.Machine, span model.Span, labels map[string]string, rules []client.Rule,
 ) {
 	period, isOpen := int64(own.Period), span.To == model.MaxTime
-	span = model.Span{From: model.Ceil(max(span.From, d.expired), period), To: model.Ceil(span.To, period)}.Intersect(slotsOf(term, own))
+	span = model.Span{From: model.Ceil(max(span.From, d.expired), period), To: model.Ceil(span.To, period)}.Intersect(d.reachOf(term, own))
+	if !span.Empty() { // no stream ends before its term begins
+		span.To = max(span.To, model.Ceil(timeOf(term).From, period))
+	}
 	add := func(part model.Span, rules []client.Rule, leftOut ...string) {
 		tail := client.Stream{Period: own.Period, Hold: own.Period, Target: bare(&client.Target{Labels: labels, Profile: rules}), End: &part.To}
 		tail.Target.LeftOut = leftOut
@@ -330,7 +342,7 @@ func (d *declarer) addUncounted(
 	covered := map[string][]model.Span{} // by metric, in order
 	for _, other := range d.known[term.Name] {
 		for metric, s := range other.Streams {
-			if has := (model.Span{From: slotsOf(&other, s).From, To: heldTo(&other, s)}).Intersect(span); s.Target == nil && !has.Empty() {
+			if has := (model.Span{From: d.reachOf(&other, s).From, To: heldTo(&other, s)}).Intersect(span); s.Target == nil && !has.Empty() {
 				covered[metric] = append(covered[metric], has.Whole(period))
 			}
 		}
@@ -352,9 +364,9 @@ func (d *declarer) addUncounted(
 func (d *declarer) addTail(wanted entries, name string, term *client.Machine, span model.Span, tail client.Stream) {
 	shape := shapeOf(tail.Target)
 	for _, listed := range slices.SortedFunc(maps.Values(term.Streams), func(a, b client.Stream) int {
-		return cmp.Compare(slotsOf(term, a).From, slotsOf(term, b).From)
+		return cmp.Compare(d.reachOf(term, a).From, d.reachOf(term, b).From)
 	}) {
-		if has := slotsOf(term, listed); shapeOf(listed.Target) == shape && has.From <= span.From {
+		if has := d.reachOf(term, listed); shapeOf(listed.Target) == shape && has.From <= span.From {
 			span.From = max(span.From, has.To)
 		}
 	}
