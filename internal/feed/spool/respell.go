@@ -113,7 +113,8 @@ func (d *declarer) planSpell(ctx context.Context, family []Source, isFirst bool)
 	if has, err := d.hasName(ctx, r); !has {
 		return nil, err
 	}
-	if r.from = max(r.from, d.expired); r.next == nil && !r.adds && d.isPrompt(r) && slices.ContainsFunc(family, d.needsMoreOfTerm) {
+	hasBegun := slices.ContainsFunc(family, func(s Source) bool { return s.reach() > r.from })
+	if r.from = max(r.from, d.expired); r.next == nil && !r.adds && (!hasBegun || d.isPrompt(r)) && slices.ContainsFunc(family, d.needsMoreOfTerm) {
 		d.endSpell(r, false) // one term brings all the changes
 		return nil, nil
 	}
