@@ -149,9 +149,11 @@ func (d *declarer) isSoon(r *respelling, since int64) bool {
 
 // needsMoreOfTerm tells whether a source has other changes than those of its spells.
 func (d *declarer) needsMoreOfTerm(source Source) bool {
-	old := &source.applied
-	return source.wantedPeriod != 0 &&
-		(source.unheld || source.wantedPeriod != old.period || source.Interval != old.interval || source.target.sum() != old.target)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	old, now := source.applied, d.flagsFor(&source, source.wantedPeriod, source.Interval)
+	now.site, now.labels, now.own = old.site, old.labels, old.own
+	return source.wantedPeriod != 0 && (source.unheld || now != old)
 }
 
 // hasName tells whether a spool that may be a clone's has its machine's name to itself. Otherwise it must not change that machine.

@@ -111,7 +111,7 @@ func (tx *Tx) noteSpells() {
 				tx.Put(source, e.epoch, e.seq-1, next.from, math.NaN())
 			}
 		case s.cfg.OwnMachine || source.term == 0 && len(source.spells) == 0:
-			next.from = source.firstSlotAfter(tx.began)
+			next.from = max(source.firstSlotAfter(tx.began), tx.before[source].Next)
 		case len(source.ran) > 0 && source.reach() > max(source.Next, s.opened.UnixMilli()): // a hole needs the right labels too
 			next.from = source.Tick(source.reach() - 1)
 		case source.isLive() && (source.applied.site != s.cfg.Site || source.applied.labels != s.labels):
