@@ -19,7 +19,7 @@ The rule is that a part of a history declares what a copy of everything would, c
 
 - **Looking before `--from`.** A look of limited length fails at the next longer silence. A search backwards for each absent exporter would be cheaper, but it would be a second survey, with its own rules for labels. So the one survey reads everything.
 - **A machine of its own, or a term before the first.** Spools and backups go by terms' numbers, so nothing can be put before term 1. `NAME@TIME` has its machine's start and begins with term 2, by which
-  the archive already knows a term under another name, and refuses an `over` that would count both. The price is that `machine="NAME"` does not find it, and is complete without it. That is open.
+  the archive already knows a term under another name, and refuses an `over` that would count both. The price is that `machine="NAME"` does not find it. Such a question was at first complete without it, and is now refused with the matcher that takes both. A pattern that passes only `NAME` is taken at its word.
 - **Whose label is right.** A term that differs from the old archive stands if an earlier term agreed with that same sighting. Somebody has then changed it on purpose. Without this, each copy after a
   relabelling by hand would make a hole. The site is treated alike.
 - **Two names with a source for the same thing.** The copy writes to neither. A void of one lets the next copy fill the other, which is also the mend for labels that 0db567d4 got wrong.

@@ -28,3 +28,33 @@ func (s *Catalog) ownerOf(m *Machine) string {
 	}
 	return ""
 }
+
+// MissedHistory returns the terms with [wire.HistoryOf] that a question lacks only because it lists their machine's name, and not theirs.
+func (s *Catalog) MissedHistory(metric string, matchers Matchers, span wire.Span) (missed []*Machine) {
+	histories := cmp.Or(s.declared, s).correctedIndex().histories
+	if len(histories) == 0 {
+		return nil
+	}
+	asked := map[string]bool{}
+	for _, name := range matchers.only(MachineLabel) {
+		asked[name] = true
+	}
+	for owner := range asked {
+		for _, name := range histories[owner] {
+			for _, m := range s.Terms(name) {
+				own := *m
+				if own.Name = owner; !asked[name] && s.mayGive(m, metric, span) && mayMatch(matchers, &own) {
+					missed = append(missed, m)
+				}
+			}
+		}
+	}
+	slices.SortFunc(missed, byName)
+	return missed
+}
+
+// mayMatch tells whether some matchers pass a term, or could pass a series of one of its targets.
+func mayMatch(matchers Matchers, m *Machine) bool {
+	hasSeries := slices.ContainsFunc(m.Streams, func(s Stream) bool { return s.Target != nil })
+	return !slices.ContainsFunc(matchers, func(t *Matcher) bool { return !t.Matches(m.Label(t.Name)) && (m.Label(t.Name) != "" || !hasSeries) })
+}

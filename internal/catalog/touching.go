@@ -21,6 +21,8 @@ type correctedIndex struct {
 	voided map[string][]Correction
 	// owners is what [Catalog.Owners] returns.
 	owners map[string]string
+	// histories has the names with each value of [wire.HistoryOf].
+	histories map[string][]string
 
 	countOnce sync.Once
 	counted   *Catalog
@@ -50,7 +52,7 @@ func (s *Catalog) correctedIndex() *correctedIndex {
 		return &nothingCorrected
 	}
 	index.once.Do(func() {
-		index.voided, index.owners = map[string][]Correction{}, map[string]string{}
+		index.voided, index.owners, index.histories = map[string][]Correction{}, map[string]string{}, map[string][]string{}
 		for _, slice := range s.slices {
 			slice.corrected.once.Do(slice.findCorrected)
 			if len(slice.corrected.shaped) > 0 {
@@ -60,6 +62,9 @@ func (s *Catalog) correctedIndex() *correctedIndex {
 				index.voided[m.Name] = standingVoids(m.Corrections)
 			}
 			for _, m := range slice.corrected.aliases {
+				if of := m.Label(wire.HistoryOf); of != "" && !slices.Contains(index.histories[of], m.Name) {
+					index.histories[of] = append(index.histories[of], m.Name)
+				}
 				if owner := s.ownerOf(m); owner != "" {
 					index.owners[m.Name], index.owners[owner] = owner, cmp.Or(index.owners[owner], owner)
 				}

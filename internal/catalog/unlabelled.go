@@ -30,16 +30,20 @@ func (s *Catalog) Unlabelled(metric string, matchers Matchers, by []string, span
 		excludes := func(t *Matcher) bool {
 			return t.Name == SiteLabel && !t.Matches(m.Site) || t.Name == MachineLabel && !t.Matches(m.Label(wire.StandsFor))
 		}
-		counts := func(in Stream) bool {
-			has := in.Metric == s.metricIDs[metric] || metric == AnyMetric
-			if !has && in.Target != nil {
-				_, has = in.Target.Limits(metric)
-			}
-			return has && max(in.Start, span.From) < min(in.End, span.To)
-		}
-		if slices.ContainsFunc(m.Streams, counts) && !slices.ContainsFunc(matchers, excludes) {
+		if s.mayGive(m, metric, span) && !slices.ContainsFunc(matchers, excludes) {
 			found = append(found, m)
 		}
 	}
 	return found
+}
+
+// mayGive tells whether a term has a source of a metric in some time.
+func (s *Catalog) mayGive(m *Machine, metric string, span wire.Span) bool {
+	return slices.ContainsFunc(m.Streams, func(in Stream) bool {
+		has := in.Metric == s.metricIDs[metric] || metric == AnyMetric
+		if !has && in.Target != nil {
+			_, has = in.Target.Limits(metric)
+		}
+		return has && max(in.Start, span.From) < min(in.End, span.To)
+	})
 }

@@ -66,6 +66,13 @@ func (p *plan) checkKnown(ctx context.Context, s wire.Selection, matchers catalo
 		p.doubtSite(refused[i].Site)
 	}
 	t, _ := ctx.Value(toleranceKey{}).(tolerance)
+	var missed []*catalog.Machine
+	if t != copyDoubt && ctx.Value(asStored{}) == nil {
+		missed = p.snapshot.MissedHistory(s.Metric, visible, wire.Span{From: s.From, To: s.To})
+	}
+	for _, m := range missed {
+		p.doubtSite(m.Site)
+	}
 	switch {
 	case t == copyDoubt:
 		return checkCopy(s, matchers, p.snapshot)
@@ -84,6 +91,8 @@ func (p *plan) checkKnown(ctx context.Context, s wire.Selection, matchers catalo
 			refused[0].Site, time.UnixMilli(refused[0].From).UTC().Format(time.RFC3339), refused[0].Mend())
 	case len(unlabelled) > 0:
 		return errUnlabelled(unlabelled[0])
+	case len(missed) > 0:
+		return errMissedHistory(missed[0])
 	}
 	return nil
 }

@@ -3,6 +3,7 @@ package query
 import (
 	"bytes"
 	"net/http"
+	"regexp"
 	"slices"
 	"time"
 
@@ -76,4 +77,10 @@ func errTwoNames(machine, alias string, seam int64) error {
 		"a term of machine %q lies under the name %q, so over would count the machine twice in the bucket around %s: "+
 			"use then in place of over, ask about the times before and after that apart, group by machine, or add partial=true",
 		machine, alias, time.UnixMilli(seam).UTC().Format(time.RFC3339Nano))
+}
+
+func errMissedHistory(m *catalog.Machine) error {
+	owner := m.Label(wire.HistoryOf)
+	return wire.Errorf(http.StatusUnprocessableEntity, wire.CodeExpired,
+		"some of that time of machine %q lies under the name %q: match machine=~%q, or add partial=true", owner, m.Name, regexp.QuoteMeta(owner)+"(@.*)?")
 }

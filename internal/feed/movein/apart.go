@@ -17,9 +17,6 @@ import (
 // or other labels than its term is set apart: it becomes the machine NAME@TIME, which begins and ends with that time.
 // Where two names have a source for the same thing, the copy writes to neither.
 
-// partLabel holds the name of the machine of which one is a part.
-const partLabel = "history_of"
-
 // voidedIn returns the time in which a stream of some terms does not count.
 func voidedIn(terms []client.Machine, stream string) (spans []model.Span) {
 	var list wire.CorrectionList
@@ -41,7 +38,7 @@ func (j *job) listedParts(m *machine) (parts []*machine) {
 		hasRivals := func(o *outlet) bool { return len(j.rivals(o, terms)) > 0 }
 		if came := slices.IndexFunc(m.listed, j.isHere); came > 0 && part.name == j.nameAtSite(m) && slices.ContainsFunc(m.outlets, hasRivals) {
 			part.span = model.Span{To: model.Ceil(termSpan(m.listed[came]).From, j.period)}
-		} else if terms[0].Labels[partLabel] != m.name || terms[0].Since == nil {
+		} else if terms[0].Labels[wire.HistoryOf] != m.name || terms[0].Since == nil {
 			continue
 		}
 		if len(model.Subtract([]model.Span{part.span}, voidedIn(terms, ""))) > 0 {
@@ -161,7 +158,7 @@ func (j *job) addParts(m *machine, apart []model.Span) {
 			}
 			// With its machine's start and a later number, the archive knows it for a term of that. The empty term ends its holds.
 			term := client.Machine{Name: name, Term: 2, Since: &span.From, End: &span.To, Start: m.listed[0].Start, Site: j.Site, Labels: e.over(j.Labels)}
-			term.Labels[partLabel] = m.name
+			term.Labels[wire.HistoryOf] = m.name
 			add(&machine{name: name, planned: []client.Machine{term, {Name: name, Term: 3, Since: &span.To, End: &span.To, Start: term.Start}}}, span)
 		}
 	}

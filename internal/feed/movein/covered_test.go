@@ -215,6 +215,25 @@ var storiesOfLabels = map[string]func(*story){
 		s.copy()
 		s.shows("jobs", `rack="x"`, "????")
 	},
+	"history-under-another-name": func(s *story) {
+		s.Relay.PassLabels = []string{"rack"}
+		s.scraped(node+`,rack="x"`, "1111")
+		s.relayed(map[string]string{"job": "node"}, "    1111")
+		s.copy()
+		q := client.Query{Metric: "jobs", Match: client.MatchMachines(s.Site), From: begin, To: at(8)}
+		both := fmt.Sprintf(`machine=~"%s(@.*)?"`, s.Site)
+		_, errQuery := s.archive.Query(s.Context(), q)
+		_, errExpression := s.archive.Evaluate(s.Context(), client.Expression{Expr: "jobs" + q.Match, Time: at(2)})
+		for _, err := range []error{errQuery, errExpression} {
+			if err == nil || !strings.Contains(err.Error(), both) {
+				s.Errorf("a question by the machine's name got %v", err)
+			}
+		}
+		if q.From = at(4); !must(s.archive.Query(s.Context(), q)).Complete {
+			s.Error("its own time is not complete")
+		}
+		s.shows("jobs", both, "11111111")
+	},
 	"label-of-a-series": func(s *story) {
 		s.Relay.PassLabels = []string{"account"}
 		s.scraped(node, "2222")

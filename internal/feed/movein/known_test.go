@@ -37,12 +37,5 @@ func TestKnownIssuesOfTheCopy(t *testing.T) {
 			s.copy()
 			s.lacks(`rack="y"`, 6, "?")
 		},
-		"history-under-another-name": func(s *story) {
-			s.Relay.PassLabels = []string{"rack"}
-			s.scraped(node+`,rack="x"`, "1111")
-			s.relayed(map[string]string{"job": "node"}, "    1111")
-			s.copy()
-			s.lacks(fmt.Sprintf("machine=%q", s.Site), 8, "0")
-		},
 	})
 }

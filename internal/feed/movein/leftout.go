@@ -15,6 +15,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/feed/selection"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/model/scrape"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // What no source may give is certainly absent. So what the old archive has, and the copy leaves out, needs a tail.
@@ -215,7 +216,7 @@ func (j *job) addStandIns(m *machine, lacks []lack) {
 	for _, e := range m.eras {
 		standIn := &machine{name: m.name + "@left-out"}
 		labels := e.over(j.Labels)
-		labels[partLabel] = m.name
+		labels[wire.HistoryOf] = m.name
 		isTaken := func(name string) bool {
 			listed := m.namesake(name)
 			return slices.ContainsFunc(m.parts, func(part *machine) bool { return part.name == name }) ||
