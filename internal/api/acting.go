@@ -60,12 +60,13 @@ func toleranceOf(text string) (_ wire.Tolerance, given bool) {
 // or may turn out to have no value.
 func markAnswer(a *wire.Answer, tolerance wire.Tolerance) bool {
 	all := len(a.Unavailable) == 0
+	isTotal := a.Over == "" && (a.Across == "sum" || a.Across == "count") // whose level is 0 while nothing is there
 	for i := range a.Series {
 		s := &a.Series[i]
 		whole := !a.MayLack(s)
 		s.GoodEnough = make([]bool, len(s.Lower))
 		for j := range s.GoodEnough {
-			possible := s.Missing[j] > 0 && math.IsNaN(s.Observed[j])
+			possible := s.Missing[j] > 0 && math.IsNaN(s.Observed[j]) && !isTotal
 			s.GoodEnough[j] = whole && !possible && tolerance.Allows(s.Lower[j], s.Upper[j])
 		}
 		all = all && !slices.Contains(s.GoodEnough, false)

@@ -148,12 +148,16 @@ func writeSilentSources(out io.Writer, a *client.Availability, zone *time.Locati
 		_, err := fmt.Fprintf(out, "No machine has been silent for %s.\n", a.SilentFor)
 		return err
 	}
+	noun := "machine"
+	if slices.ContainsFunc(a.Silent, func(m client.SilentSource) bool { return m.Target != "" }) {
+		noun = "source"
+	}
 	fmt.Fprintf(out, "\n%s silent for %s or longer. Retiring one moves "+
 		"the bounds on its group's mean total by at least:\n\n",
-		plural(len(a.Silent), "machine"), a.SilentFor)
+		plural(len(a.Silent), noun), a.SilentFor)
 	s := newSheet(out, "", "machine", "site", "since", "lower_rises", "upper_falls")
 	for _, m := range a.Silent {
-		s.row(s.text(m.Machine), s.text(m.Site), clockIn(m.Since, zone),
+		s.row(s.text(strings.TrimSuffix(m.Machine+" "+m.Target, " ")), s.text(m.Site), clockIn(m.Since, zone),
 			figure(float64(m.LowerRises), roundDown), figure(float64(m.UpperFalls), roundDown))
 	}
 	if err := s.flush(); err != nil {

@@ -30,7 +30,7 @@ func (*band) Validate() error               { return nil }
 func (b *band) Render(r chartdraw.Renderer, area chartdraw.Box, xs, ys chartdraw.Range, _ chartdraw.Style) {
 	b.area = area
 	p := pen{
-		r: r, buckets: len(b.Series.Observed),
+		r: r, buckets: len(b.Series.Observed), values: ys, pixel: (ys.GetMax()/2 - ys.GetMin()/2) / float64(area.Height()) * 2,
 		x: func(edge int) int { return area.Left + xs.Translate(float64(b.edge(edge))) },
 		y: func(v float64) int { return area.Bottom - ys.Translate(min(max(v, ys.GetMin()), ys.GetMax())) },
 	}
@@ -81,12 +81,18 @@ func (p pen) shade(s series) {
 }
 
 func (p pen) bounds(s series) {
-	bounded := func(i int) bool { return !s.exact(i) && !math.IsNaN(s.Lower[i]) && !math.IsNaN(s.Upper[i]) }
-	p.fill("band", s.lower, s.upper, func(i int) bool { return bounded(i) && !s.possible(i) })
-	p.fill("possible", s.lower, s.upper, func(i int) bool { return bounded(i) && s.possible(i) })
-	p.stroke("unbounded", top, func(i int) bool { return math.IsInf(s.Upper[i], 1) })
-	p.stroke("unbounded", bottom, func(i int) bool { return math.IsInf(s.Lower[i], -1) })
+	bounded := func(i int) bool { return !s.exact(i) && !math.IsNaN(s.Upper[i]-s.Lower[i]) }
+	// The two edges of a narrower band would merge into what looks like an exact line.
+	lacking := func(i int) float64 { return max(narrowestBand*p.pixel-(s.Upper[i]-s.Lower[i]), 0) }
+	lower, upper := func(i int) float64 { return s.Lower[i] - lacking(i)/2 }, func(i int) float64 { return s.Upper[i] + lacking(i)/2 }
+	p.fill("band", lower, upper, func(i int) bool { return bounded(i) && !s.possible(i) })
+	p.fill("possible", lower, upper, func(i int) bool { return bounded(i) && s.possible(i) })
+	p.stroke("unbounded", top, func(i int) bool { return s.Upper[i] > p.values.GetMax() })
+	p.stroke("unbounded", bottom, func(i int) bool { return s.Lower[i] < p.values.GetMin() })
 }
+
+// narrowestBand is in pixels.
+const narrowestBand = 5
 
 func (p pen) line(s series) {
 	p.stroke("incomplete", s.observed, func(i int) bool { return !s.exact(i) && !math.IsNaN(s.Observed[i]) })
@@ -100,6 +106,9 @@ type pen struct {
 	hue     string // added to class names
 	x       func(edge int) int
 	y       func(v float64) int
+	// values are those that the chart shows, and pixel the difference between two of its rows.
+	values chartdraw.Range
+	pixel  float64
 }
 
 // point is a position in the picture.

@@ -3,8 +3,12 @@ package web_test
 import (
 	"encoding/json"
 	"encoding/xml"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"regexp"
+	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -58,6 +62,27 @@ func TestChartNeverDrawsAcrossAHole(t *testing.T) {
 		if got[class] != want {
 			t.Errorf("%d stretches of %s, want %d", got[class], class, want)
 		}
+	}
+}
+
+func TestABandNeitherCollapsesIntoALineNorEndsAtTheChartsEdge(t *testing.T) {
+	drawn := func(lower, upper float64) *httptest.ResponseRecorder {
+		return postChart(fmt.Sprintf(`{"from": 0, "to": 1000, "step": 1000, "width": 400, "height": 200, "scale": [0, 100],
+			"series": {"observed": ["NaN"], "lower": [%v], "upper": [%v], "presence": ["certain"]}}`, lower, upper))
+	}
+	if got := pieces(t, drawn(50, 5000)); got["unbounded"] != 1 {
+		t.Errorf("a band that leaves the chart is drawn as %v", got)
+	}
+	var rows []int
+	for _, path := range regexp.MustCompile(`u003cpath.*?u003e`).FindAllString(drawn(50, 50.01).Body.String(), -1) {
+		for _, corner := range regexp.MustCompile(`[ML] \d+ (\d+)`).FindAllStringSubmatch(path, -1) {
+			if row, _ := strconv.Atoi(corner[1]); strings.Contains(path, "band") {
+				rows = append(rows, row)
+			}
+		}
+	}
+	if len(rows) == 0 || slices.Max(rows)-slices.Min(rows) < 4 {
+		t.Errorf("a narrow band has corners in the rows %v", rows)
 	}
 }
 

@@ -64,7 +64,12 @@ function tablesOf(report, question) {
     `Silent for ${report.silent_for} or more, and how retiring each would narrow its group's mean total`,
     ["machine", "site", "silent since", "lower bound rises by", "upper bound falls by"],
     report.silent,
-    (s) => [s.machine, h("span", { className: "name" }, s.site), format.time(s.since), ...narrowing(s)],
+    (s) => [
+      s.target ? `${s.machine} ${s.target}` : s.machine,
+      h("span", { className: "name" }, s.site),
+      format.time(s.since),
+      ...narrowing(s),
+    ],
   );
   return [shares, legend, silent];
 }

@@ -21,7 +21,7 @@ const text = (value) => `"${value.replace(/^(?=\s*[=+\-@]|[\t\r\n])/, "'").repla
 function sheet(name, columns, groups) {
   const names = [...new Set(groups.flatMap(({ labels }) => Object.keys(labels)))];
   const parts = groups.map(({ labels, rows }) => {
-    const group = names.map((label) => text(labels[label] ?? ""));
+    const group = names.map((label) => text(Object.hasOwn(labels, label) ? labels[label] : ""));
     return rows.map((row) => `${[...group, ...row]}\r\n`).join("");
   });
   const header = [...names, ...columns];
@@ -72,11 +72,11 @@ export function evaluationsCsv(name, evaluations) {
   const groups = evaluations.flatMap(({ expr, times, series }) =>
     series.map((s) => ({
       labels: { ...(evaluations.length > 1 && { __expr__: expr }), ...s.labels },
-      rows: times.flatMap((t, i) =>
-        s.presence[i] === "absent"
-          ? []
-          : [[iso(t), s.presence[i], s.value[i] === "NaN" ? "" : s.value[i], ...figures.map((name) => s[name]?.[i])]],
-      ),
+      rows: times.flatMap((t, i) => {
+        if (s.presence[i] === "absent") return [];
+        const exact = s.presence[i] === "certain" && (s.value[i] !== "NaN" || s.lower[i] === "NaN");
+        return [[iso(t), s.presence[i], exact ? s.value[i] : "", ...figures.map((name) => s[name]?.[i])]];
+      }),
     })),
   );
   return sheet(name, ["time", "presence", "value", ...figures], groups);

@@ -106,10 +106,13 @@ export async function askHistory(view, signal) {
   await api.checkLabels(metrics, match, by, signal).catch(optional);
   const question = { match, by, then, over, across, ...range, tz, detail: "summary", partial: view.partial && "true" };
   const answers = await Promise.all(metrics.map((metric) => api.query({ ...question, metric, tolerance }, signal)));
+  notes.push(...new Set(answers.flatMap((a) => [...(a.warnings ?? []), ...format.confinement(a)])));
   if (answers.every(isEmpty)) {
     const totals =
       `There is no reading ${spell(view)}, and none is missing. ` +
-      "The range is before any data, or every machine was off or retired.";
+      (answers.some((a) => a.corrections?.length)
+        ? "A correction touches the range."
+        : "The range is before any data, or every machine was off or retired.");
     return { tone: "", verdict: "No data", totals, notes };
   }
   const lacksHolds = await Promise.all(
@@ -126,7 +129,7 @@ export async function askHistory(view, signal) {
   const edges = edgesOf(timeline);
   return {
     ...summarise(answers, nameOf),
-    notes: [...notes, ...answers.flatMap((a) => a.warnings ?? []), ...format.confinement(first)],
+    notes,
     lacksHolds: lacksHolds.includes(true),
     asked:
       `${format.range(first.from, first.to)}, ` +

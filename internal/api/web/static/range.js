@@ -65,8 +65,11 @@ export function buckets(view, period) {
   if (isCalendar(step, view.tz)) return { from, to, step, notes };
   const ms = parseDuration(step);
   const round = grain(to - from, ms);
-  if (view.from.startsWith("now")) from = Math.max(0, floorInZone(from, round));
-  if (view.to.startsWith("now")) to = Math.min(floorInZone(to + round - 1, round), latest);
+  // Rounding to less than a chosen step would only add a sliver of a bucket.
+  if (!view.step || round >= ms) {
+    if (view.from.startsWith("now")) from = Math.max(0, floorInZone(from, round));
+    if (view.to.startsWith("now")) to = Math.min(floorInZone(to + round - 1, round), latest);
+  }
   if ((to - from) / ms > mostBuckets) {
     throw new Error(`a chart has at most ${format.count(mostBuckets)} buckets; choose a longer step, or none`);
   }

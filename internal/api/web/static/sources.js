@@ -110,9 +110,10 @@ function holeList(report) {
       ),
   );
   const { machine } = report;
-  const chart = link("Chart this machine", () =>
-    showChart({ match: narrow("", "machine", machine), by: "machine", machine, ...rangeOf(currentView()) }),
-  );
+  const chart = link("Chart this machine", () => {
+    const view = currentView();
+    showChart({ match: narrow(view.match, "machine", machine), by: "machine", machine, ...rangeOf(view) });
+  });
   return h(
     "tr",
     {},

@@ -105,7 +105,7 @@ export interface Availability {
   total: Shares;
   groups: (Shares & Narrowing & { labels: Record<string, string>; silent: number })[];
   silent_for: string;
-  silent: (Narrowing & { machine: string; site: string; since: number })[];
+  silent: (Narrowing & { machine: string; target?: string; site: string; since: number })[];
 }
 
 export interface Cluster {
