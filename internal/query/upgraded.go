@@ -34,7 +34,7 @@ func (e *Service) serveExactScan(ctx context.Context, from string, payload []byt
 	})
 }
 
-// run has replicas answer a question. If some shard has no upgraded one, rounded bounds stay, and are true.
+// run has replicas answer a question. If it needs exact sums, a shard with no upgraded replica cannot be read.
 func (e *Service) run(
 	ctx context.Context, r *Request, q *scan.Question, p *plan, held *memory.Reservation,
 ) (*render.Answer, error) {
@@ -43,12 +43,7 @@ func (e *Service) run(
 		return answer, err
 	}
 	answer.Close()
-	whole := *r
-	whole.Partial = false
-	if answer, err := e.runBy(ctx, methodExactScan, &whole, q, p, held); err == nil {
-		return answer, nil
-	}
-	return e.runBy(ctx, methodScan, r, q, p, held)
+	return e.runBy(ctx, methodExactScan, r, q, p, held)
 }
 
 // hasSlack tells whether the bounds of some complete cell differ.

@@ -21,9 +21,12 @@ func TestUpgradedNodesSettleWhatRoundingLeavesOpen(t *testing.T) {
 	for old, n := range append(c.nodes, nil) {
 		for _, q := range []wire.Query{{Over: "sum"}, {Then: "avg"}, {Then: "max"}} {
 			q.Metric, q.From, q.To, q.Step = "load", start, start+5*minute, wire.Minute
-			s := c.nodes[4].answer(t, Request{Query: q}, Binary).Series[0]
-			lower, upper := s.Lower[0], s.Upper[0]
-			if lower > 0 || upper < 0 || old < placement.Replicas && lower != upper {
+			a, err := c.nodes[4].Answer(t.Context(), Request{Query: q})
+			if old >= placement.Replicas && wire.HasCode(err, wire.CodeUnavailable) {
+				continue
+			}
+			must(t, err)
+			if lower, upper := a.Series[0].Lower[0], a.Series[0].Upper[0]; lower != 0 || upper != 0 {
 				t.Errorf("with %d nodes of the last release, %+v gives %v to %v", old, q, lower, upper)
 			}
 		}
