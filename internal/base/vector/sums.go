@@ -261,11 +261,27 @@ func (s *Sums) Raise(i, j int, v float64) {
 func (s *Sums) RaiseUnits(i, j int, units float64, places int) {
 	if math.IsInf(units, 0) {
 		Raise(s.Units[i:j], units)
-	} else if scale, ok := s.Room(math.Abs(units), places); ok {
+	} else if scale, ok := s.roomIn(i, j, math.Abs(units), places); ok {
 		Raise(s.Units[i:j], units*scale)
 	} else {
 		s.raiseRest(i, j, SumOfUnits(units, places))
 	}
+}
+
+// roomIn is Room for the sums from i to j-1. It measures only those if it can, since a few large terms use up the reach.
+func (s *Sums) roomIn(i, j int, size float64, places int) (scale float64, ok bool) {
+	if places > s.places || i == j {
+		return s.Room(size, places)
+	}
+	scale = exact.Power(s.places - places)
+	if s.reach+size*scale > maxUnits {
+		if own := reachOf(s.Units[i:j]) + size*scale; own <= maxUnits {
+			s.reach = max(s.reach, own)
+			return scale, true
+		}
+		return 0, false
+	}
+	return s.Room(size, places)
 }
 
 // RaiseSum is Raise for any sum.

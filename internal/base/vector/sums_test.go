@@ -81,3 +81,17 @@ func BenchmarkTotalBinary(b *testing.B) {
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(means)), "ns/term")
 }
+
+// A look at the whole column would find the last sum, which is planted beyond the reach, and move all to the rest.
+func TestALargeRaiseLooksOnlyAtItsOwnSums(t *testing.T) {
+	var s Sums
+	s.Reset(make([]float64, 101))
+	s.Units[100] = maxUnits
+	for round := range 3 {
+		for i := range 100 {
+			if s.Raise(i, i+1, maxTerm-1); s.At(i).Float() != float64(round+1)*(maxTerm-1) || !s.Plain() {
+				t.Fatalf("round %d: sum %d is %v, and plain is %t", round, i, s.At(i).Float(), s.Plain())
+			}
+		}
+	}
+}
