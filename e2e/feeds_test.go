@@ -35,6 +35,8 @@ type feeds struct {
 	scrapedAt         map[int]int64
 	log               *os.File
 	relayFlags        []string // of the next start
+	// withSeries has the relay store one part of the sum as a series too.
+	withSeries bool
 }
 
 // taken lists values by metric.
@@ -54,6 +56,9 @@ func (f *feeds) start(program string, flags ...string) (stop func()) {
 		{"agent", "--machine", "a1", "--period", f.pace, "--running-jobs", "echo >>tally; wc -c <tally"},
 		append([]string{"relay", "--listen", f.listen, "--interval", f.pace, "--metric", "relayed,min=0", "--metric", "sum(part),as=summed"}, f.relayFlags...),
 	} {
+		if args[0] == "relay" && f.withSeries {
+			args = append(args, "--series", `part{queue="a"}`)
+		}
 		cmd := exec.Command(program, slices.Concat(args, flags, []string{"--site", "ayr", "--url", f.urls, "--spool", args[0]})...)
 		cmd.Dir, cmd.Stderr = f.dir, io.MultiWriter(f.t.Output(), f.log)
 		must(f.t, cmd.Start())
@@ -82,6 +87,9 @@ func (f *feeds) take(n int) taken {
 		got["running_jobs"] = append(got["running_jobs"], float64(i))
 		got["relayed"] = append(got["relayed"], float64(f.scraped))
 		got["summed"] = append(got["summed"], float64(2*f.scraped))
+		if f.withSeries {
+			got["part"] = got["relayed"]
+		}
 	}
 	return got
 }
@@ -119,15 +127,24 @@ func (f *feeds) awaitSaved(archive *client.Client, from int64, want taken) {
 }
 
 func (f *feeds) hasSaved(archive *client.Client, from int64, metric string, values []float64) bool {
-	found, err := archive.Readings(f.t.Context(), client.Selection{Metric: metric, From: from, To: from + model.Hour})
-	if err != nil {
-		return false
-	}
 	times := map[float64]int{}
-	for _, v := range storedValues(found) {
+	for _, v := range f.saved(archive, from, metric) {
 		times[v]++
 	}
 	return !slices.ContainsFunc(values, func(v float64) bool { return times[v] != 1 })
+}
+
+// saved returns the values of a stream or of a series in the hour from a time on, or none if the archive does not answer.
+func (f *feeds) saved(archive *client.Client, from int64, metric string) []float64 {
+	if metric == "part" {
+		q := client.Query{Metric: metric, From: from, To: from + model.Hour, Step: 400, Over: "sum"}
+		if found, err := archive.Query(f.t.Context(), q); err == nil && len(found.Series) > 0 {
+			return found.Series[0].Observed
+		}
+	} else if found, err := archive.Readings(f.t.Context(), client.Selection{Metric: metric, From: from, To: from + model.Hour}); err == nil {
+		return storedValues(found)
+	}
+	return nil
 }
 
 // unsavedSums returns the numbers of the scrapes whose sums the archive lacks. Each of those must lie in a hole, and each

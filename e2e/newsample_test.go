@@ -17,17 +17,18 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/base/waittest"
 	"github.com/lacuna-archive/lacuna/internal/lab/localcluster"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/model/scrape"
 )
 
 var newSample = flag.String("sample", "",
-	"write what the program of -upgrade-from leaves on disk to a zip file, such as testdata/release-4ed53717.zip")
+	"write what the program of -upgrade-from leaves on disk to a zip file, such as testdata/release-0db567d4.zip")
 
 func TestWriteASample(t *testing.T) {
 	if *newSample == "" {
 		t.Skip("runs only with -sample")
 	}
 	staged := t.TempDir()
-	program := needEarlierProgram(t)
+	program := needProgram(t, earlierProgram)
 	cluster, err := localcluster.Start(localcluster.Config{
 		Program: program, Nodes: 3, Dir: staged, Args: []string{"--retention", "forever"},
 	})
@@ -40,6 +41,8 @@ func TestWriteASample(t *testing.T) {
 	writes, distinct := declareScattered(t, c)
 	_, err = c.Write(t.Context(), &writes[0])
 	must(t, err)
+	scrapeAccounts(t, c, 0)
+	u.run("backup", filepath.Join(staged, "nights")+"/")
 	for _, n := range cluster.Nodes { // a clean stop moves the log into day files
 		u.restart(n, program)
 		must(t, cluster.WaitReady(t.Context()))
@@ -49,17 +52,23 @@ func TestWriteASample(t *testing.T) {
 	if stored := contentsOf(t, c, "m", sampleSpan).Readings.Stored; stored != int64(distinct) {
 		t.Fatalf("%d readings are stored, of %d", stored, distinct)
 	}
+	scrapeAccounts(t, c, 1)
+	_, err = c.Void(t.Context(), client.Void{Match: `{machine="head0"}`, From: sampleSpan.From + model.Hour, To: sampleSpan.From + 9*model.Hour, Reason: "a drill"})
+	must(t, err)
 	correct(t, c)
 	sample.Reset = resetAhead(t, c)
 
 	fed := newFeeds(t, staged, cluster.URLs())
+	fed.withSeries = true
 	for _, rack := range []string{"r1", "r2"} { // the second begins a term
 		stop := fed.start(program, "--label", "rack="+rack)
 		fed.awaitSaved(c, sample.Began, fed.take(12))
 		stop()
 	}
 	sample.Contents, sample.Levels = contentsOf(t, c, "m", sampleSpan), levelsOf(t, c)
+	sample.Accounts = accountsOf(t, c)
 	u.run("backup", filepath.Join(staged, "backup"))
+	u.run("backup", filepath.Join(staged, "nights")+"/")
 	for _, n := range cluster.Nodes {
 		n.Kill()
 		for _, ballast := range []string{n.Log, n.Dir + "/reserve", n.Dir + "/inventory/ledger.spare"} {
@@ -120,6 +129,37 @@ func declareScattered(t *testing.T, c *client.Client) (writes [2]client.Write, d
 		distinct += len(facttest.Readings(facts, model.Always))
 	}
 	return writes, distinct
+}
+
+// scrapeAccounts gives twelve targets a day of scrapes whose series come and go. Some scrapes are missing.
+func scrapeAccounts(t *testing.T, c *client.Client, day int64) {
+	rng := rand.New(rand.NewPCG(2, uint64(day)))
+	var w client.Write
+	for i := range 12 {
+		name := fmt.Sprint("head", i)
+		_, err := c.Declare(t.Context(), client.Declaration{Backdate: true, Machines: []client.Machine{{
+			Name: name, Site: "s0", Start: &sampleSpan.From, Streams: map[string]client.Stream{
+				slurm: {Period: client.Hour, Hold: client.Hour, Target: &client.Target{Profile: slurmProfile(100)}},
+			},
+		}}})
+		must(t, err)
+		for hour := 24 * day; hour < 24*(day+1); hour += 1 + int64(rng.IntN(9)/8) {
+			var samples []scrape.Sample
+			for _, account := range rng.Perm(5)[:3] {
+				series, err := scrape.NewSeries("slurm_jobs", scrape.Label{Name: "account", Value: fmt.Sprint("a", account)})
+				must(t, err)
+				samples = append(samples, scrape.Sample{Series: series, Value: float64(rng.IntN(30))})
+			}
+			whole, err := scrape.New(samples...)
+			must(t, err)
+			w.Runs = append(w.Runs, client.Run{
+				Machine: name, Metric: slurm, Seq: hour + 1, Time: sampleSpan.From + hour*model.Hour, Scrapes: []scrape.Scrape{whole},
+			})
+		}
+	}
+	result, err := c.Write(t.Context(), &w)
+	must(t, err)
+	must(t, result.Err())
 }
 
 // correct gives a machine of each kind of correction, and has the broken limits of the others noted.

@@ -23,6 +23,8 @@ type release struct {
 	// Levels and Reset are absent where the release had no levels, or only a reset that deleted all.
 	Levels []client.Series  `json:",omitempty"`
 	Reset  *client.Readings `json:",omitempty"`
+	// Accounts is absent where the release had no series, and so no nights and no relay that stores series.
+	Accounts []client.Series `json:",omitempty"`
 	// Unsent is what the spools took after the nodes had stopped.
 	Unsent taken
 }
@@ -30,6 +32,14 @@ type release struct {
 func levelsOf(t *testing.T, c *client.Client) []client.Series {
 	a, err := c.Query(t.Context(), client.Query{
 		Metric: "m", From: sampleSpan.From, To: sampleSpan.To, Step: sampleStep, By: []string{"machine"},
+	})
+	must(t, err)
+	return a.Series
+}
+
+func accountsOf(t *testing.T, c *client.Client) []client.Series {
+	a, err := c.Query(t.Context(), client.Query{
+		Metric: "slurm_jobs", From: sampleSpan.From, To: sampleSpan.To, Step: client.Hour, By: []string{"machine", "account"},
 	})
 	must(t, err)
 	return a.Series
@@ -74,6 +84,9 @@ func (r release) check(t *testing.T, c *client.Client) {
 	if r.Levels != nil && !slices.EqualFunc(levelsOf(t, c), r.Levels, sameSeries) {
 		t.Error("the levels differ")
 	}
+	if r.Accounts != nil && !slices.EqualFunc(accountsOf(t, c), r.Accounts, sameSeries) {
+		t.Error("the series differ")
+	}
 	if r.Reset == nil {
 		return
 	}
@@ -101,6 +114,7 @@ func TestEveryReleasesFoldersAndSpoolsOpenWhole(t *testing.T) {
 		self, err := os.Executable()
 		must(t, err)
 		fed := newFeeds(t, dir, cluster.URLs())
+		fed.withSeries = r.Accounts != nil
 		stop := fed.start(self, "--label", "rack=r2")
 		if r.Unsent["summed"] != nil {
 			// An unpacked spool is a copy, whose original may have taken more parts of the scrapes that were still open.
@@ -133,9 +147,15 @@ func TestEveryReleasesFoldersOpenBesideANodeThatStaysDown(t *testing.T) {
 
 func TestEveryReleasesBackupRestoresWhole(t *testing.T) {
 	eachRelease(t, func(t *testing.T, dir string, r release) {
-		restored := &upgrade{Cluster: startProcesses(t), t: t, program: os.Args[0]}
-		restored.run("restore", filepath.Join(dir, "backup"))
-		restored.run("machines", "vouch", "--yes")
-		r.check(t, restored.client())
+		backups := []string{"backup"}
+		if r.Accounts != nil {
+			backups = append(backups, "nights")
+		}
+		for _, backup := range backups {
+			restored := &upgrade{Cluster: startProcesses(t), t: t, program: os.Args[0]}
+			restored.run("restore", filepath.Join(dir, backup))
+			restored.run("machines", "vouch", "--yes")
+			r.check(t, restored.client())
+		}
 	})
 }

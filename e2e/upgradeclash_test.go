@@ -19,7 +19,7 @@ import (
 
 // An earlier agent does not wait for the restore, and declares its machine without what an administrator had changed.
 func TestChangedMachinesOfAnEarlierProgramsAgentsAreRestoredWhole(t *testing.T) {
-	earlier := needEarlierProgram(t)
+	earlier := needProgram(t, thirdProgram)
 	self, err := os.Executable()
 	must(t, err)
 	old := &upgrade{Cluster: startProcesses(t), t: t, program: self}

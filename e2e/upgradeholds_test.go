@@ -13,7 +13,7 @@ import (
 // At each step, a producer that states no hold writes at its old pace through every node, and every node is asked.
 // The earlier program's agent and relay shorten their holds before the upgrade and after it.
 func TestShortenedHoldsThroughAnUpgradeFromAnEarlierProgram(t *testing.T) {
-	earlier := needEarlierProgram(t)
+	earlier := needProgram(t, thirdProgram)
 	cluster, err := localcluster.Start(localcluster.Config{Program: earlier, Nodes: 3, Dir: t.TempDir()})
 	must(t, err)
 	t.Cleanup(func() { must(t, cluster.Stop()) })
