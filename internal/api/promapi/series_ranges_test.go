@@ -14,6 +14,14 @@ import (
 // checkInstants compares the points of every nth instant, asked for alone, with those of a range.
 func (a *archive) checkInstants(t *testing.T, x wire.Expression, nth int64) {
 	t.Helper()
+	if err := a.compareInstants(t, x, nth); err != nil {
+		t.Error(err)
+	}
+}
+
+// compareInstants returns the first difference that checkInstants finds.
+func (a *archive) compareInstants(t *testing.T, x wire.Expression, nth int64) error {
+	t.Helper()
 	all, refusal := a.evaluate(t, x)
 	if refusal != nil && !wire.HasCode(refusal, wire.CodeInvalid) {
 		t.Errorf("%s: %v", x.Expr, refusal)
@@ -25,11 +33,11 @@ func (a *archive) checkInstants(t *testing.T, x wire.Expression, nth int64) {
 		}
 		for at, p := range alone {
 			if fmt.Sprint(p) != fmt.Sprint(all[at]) {
-				t.Errorf("%s: %v is %v alone, and %v in a range", x.Expr, at, p, all[at])
-				return
+				return fmt.Errorf("%s: %v is %v alone, and %v in a range", x.Expr, at, p, all[at])
 			}
 		}
 	}
+	return nil
 }
 
 func TestAStepOfSeriesDoesNotDependOnTheRange(t *testing.T) {

@@ -1,0 +1,98 @@
+package promapi_test
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/lacuna-archive/lacuna/internal/base/knowntest"
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+// unless returns an error that tells what was got, unless that is right.
+func unless(right bool, got any) error {
+	if right {
+		return nil
+	}
+	return fmt.Errorf("got %+v", got)
+}
+
+// The number is one more than a square.
+func TestOpenARoundedRootPassesForExact(t *testing.T) {
+	t.Parallel()
+	got := startArchive(t).spelt(t, wire.Expression{Expr: "sqrt(vector(8100000180000002)) == bool 90000001", Time: *minuteAt(0)})
+	knowntest.Open(t, `^got : 1$`, unless(got == ": 0" || got == ": 0..1", got))
+}
+
+func TestOpenMissingInAJoinDependsOnTheRange(t *testing.T) {
+	t.Parallel()
+	a := startScraped(t, exporters(rand.New(rand.NewPCG(13, 14))))
+	a.fill(t)
+	expr := "sum without (gpu, rack, job) (max_over_time(load[2m])) and on () max by (gpu, rack, job) (max_over_time(load[2m]))"
+	knowntest.Open(t, `certain \d+} alone, and .* certain \d+} in a range`, a.compareInstants(t, over(acrossHoles, expr), 7))
+}
+
+// Readings are a millisecond late, but for one that is a millisecond early. Two true marks cut their gap in three.
+func TestOpenMarksInAGapOfJitteringTimesMakeMissingGrow(t *testing.T) {
+	t.Parallel()
+	a, due := startArchive(t), func(seq int64) int64 { return *minuteAt(0) + (seq-1)*30_000 }
+	a.declareAll(t, wire.Machine{Name: "app", Site: "ayr", Start: minuteAt(0), Streams: map[string]wire.Stream{
+		"jobs": {Period: 5 * wire.Second, Interval: 30 * wire.Second, Hold: 45 * wire.Second},
+	}})
+	missingAfter := func(w wire.Write) int64 {
+		a.write(t, w)
+		answer, err := a.native.Query(t.Context(), wire.Query{Metric: "jobs", From: due(41), To: due(51), Over: "sum"})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return answer.Missing
+	}
+	before := missingAfter(wire.Write{Runs: []wire.Run{
+		{Machine: "app", Metric: "jobs", Seq: 1, Time: due(1) + 1, Values: []float64{8}},
+		{Machine: "app", Metric: "jobs", Seq: 121, Time: due(121) + 1, Values: []float64{8}},
+	}})
+	after := missingAfter(wire.Write{Marks: []wire.Mark{
+		{Machine: "app", Metric: "jobs", Seq: 10, Through: due(11)}, {Machine: "app", Metric: "jobs", Seq: 101, Through: due(101)},
+	}})
+	knowntest.Open(t, `got \[10 60\]`, unless(after <= before, []int64{before, after}))
+}
+
+func TestOpenAVoidedReadingStillBreaksItsLimit(t *testing.T) {
+	t.Parallel()
+	a := startArchive(t)
+	a.declareAll(t, wire.Machine{Name: "m", Site: "ayr", Start: minuteAt(0), Streams: map[string]wire.Stream{
+		"jobs": {Period: wire.Minute, Hold: wire.Minute, Min: new(wire.Float(0)), Max: new(wire.Float(64))},
+	}})
+	a.send(t, "m", "jobs", 0, wire.Minute, 8, 9000, 8)
+	_, voiding := a.native.Void(t.Context(), wire.Void{Match: `{machine="m"}`, From: *minuteAt(1), To: *minuteAt(2), Reason: "a slip"})
+	answer, err := a.native.Query(t.Context(), wire.Query{Metric: "jobs", From: *minuteAt(3), To: *minuteAt(4)})
+	if err := cmp.Or(voiding, err); err != nil {
+		t.Fatal(err)
+	}
+	knowntest.Open(t, `got \[\+Inf\]`, unless(answer.Series[0].Upper[0] == 64, answer.Series[0].Upper))
+}
+
+func TestOpenADoubtedPauseCountsAsTimeThatMayFill(t *testing.T) {
+	t.Parallel()
+	a := startArchive(t)
+	a.declareAll(t,
+		wire.Machine{Name: "m", Term: 1, Site: "ayr", Start: minuteAt(0), Streams: map[string]wire.Stream{"jobs": {Period: wire.Minute, Hold: 4 * wire.Minute}}},
+		wire.Machine{Name: "m", Term: 2, Since: minuteAt(4), Streams: map[string]wire.Stream{"jobs": {Hold: wire.Minute, FormerHold: 4 * wire.Minute}}},
+	)
+	a.send(t, "m", "jobs", 0, 4*wire.Minute, 8, 8, 8, 8)
+	report, err := a.native.Availability(t.Context(), wire.AvailabilityQuery{Metric: "jobs", From: *minuteAt(4), To: *minuteAt(12)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	knowntest.Open(t, `got 0\.75`, unless(report.Total.MayFill == 0, report.Total.MayFill))
+}
+
+func TestOpenAMisspeltLabelOfSeriesGetsNoWarning(t *testing.T) {
+	t.Parallel()
+	a := startArchive(t)
+	a.declareAll(t, slurm("head", "ayr", "slurm"))
+	a.scrapes(t, "head", "slurm", 1, accounts(t, "atlas=45", "cms=15"))
+	got := a.spelt(t, wire.Expression{Expr: `sum(jobs{acount!="cms"})`, Time: *minuteAt(0)})
+	knowntest.Open(t, `^got : 60$`, unless(len(got) > len(": 60"), got))
+}

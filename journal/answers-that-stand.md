@@ -1,0 +1,43 @@
+# Answers that stand
+
+Thirteen scripts of an outside test got a wrong answer, or a wrong end of a wait, from a healthy cluster. Their files are in [bugs/](bugs). This has what they share, and what went wrong on the way.
+
+## Keys
+
+Two came from a key that left something out. The key of a shared scan is now made by clearing the fields that do not count, so forgetting one costs sharing and not truth.
+
+A test asks three archives the same 125 things in different orders. **Its first two versions passed on the broken program.** One sent every request to a wrong path, and compared
+the equal errors. The other had only targets with one profile. A smaller test passed as well through the Go client's `Evaluate`, and failed through the Prometheus API; we did not trace why. Each is now known to fail at 0db567d4.
+A script also passed a first fix of the lists that panicked on every replica, since it accepts any warning. The existing tests caught that.
+
+## Rules
+
+A rule has to judge each instant once and in order, and a node cannot know which evaluations belong together.
+
+| design | verdict |
+|---|---|
+| always the settled instant | It jumps by the slowest source's period. A breach of a faster source between two jumps is never seen |
+| the rule's instant less a lag, unless it has settled | Exact, but an evaluator whose own delay is about the lag would jump by the whole lag, both ways |
+| the node's time less a lag | In order, but the jitter of requests moves the instant. A rule that runs once a period could skip a slot |
+| hold the request until its instant has settled | Over a minute, which is past the timeouts of evaluators |
+| **the second for a request that is at most 5 s late, and the third beyond that** | Continuous, in order, and exact for a prompt evaluator |
+
+None but the last was built. **Alerts come later by the lag:** 10 s at a hold of 5 s, 60 s at one of 30 s, and 5.5 minutes at most. Before, they came at once if all readings happened to be there.
+Instants up to 5 s older than the lag are moved too, by less than 5 s. The lag changes when a slower source is declared, and the rule's time then steps back once.
+
+A rule at the plain address that names no bound cannot be told from a panel, and still jumps.
+
+## Series across a change of labels
+
+Joining all of a target's terms was the first idea. But a hole in a term with `rack="a"` cannot hide a sample of a series with `rack="b"`, and would have made it uncertain.
+So each series gets the terms whose fixed labels it has. That opens a term once for each such set, and only for targets whose labels changed without a conflict.
+Two targets that follow each other with equal series still both count in an aggregation, as the manual says.
+
+## `missing` under jitter: not fixed
+
+A gap with more readings than intervals is counted by its slots, so two true marks can take `missing` from 10 to 60. We let a gap have one reading more, which passes the script. That was undone:
+
+- Jitter at both ends of a gap gives two more, so it only moves the threshold.
+- A range that covers the whole gap still goes from 90 to 91, and the 90 was wrong.
+
+A true fix counts one more wherever a range cuts a hole of a source with an interval, tails included. That changes nearly every count of relayed sources, and would itself make `missing` grow at the upgrade. It has not been tried.
