@@ -115,11 +115,11 @@ func TestOnlyOpenBugsShow(t *testing.T) {
 	}
 }
 
-// expectFailure gives a steady bug three runs to show, and then fails. A racy one gets one, and is only reported.
+// expectFailure gives a steady bug three runs to show, and a racy one six.
 func (b bug) expectFailure(t *testing.T, program string, port int) {
-	runs, report := 1, t.Logf
+	runs := 6
 	if b.steady {
-		runs, report = 3, t.Errorf
+		runs = 3
 	}
 	var status int
 	var printed string
@@ -132,9 +132,9 @@ func (b bug) expectFailure(t *testing.T, program string, port int) {
 		}
 	}
 	if status == 0 {
-		report("UNEXPECTED PASS; if the bug is fixed, take it out of bugs.txt: %s", printed)
+		t.Errorf("UNEXPECTED PASS; if the bug is fixed, take it out of bugs.txt: %s", printed)
 	} else {
-		report("UNEXPECTED FAILURE with status %d, and not for the reason %q: %s", status, b.reason, printed)
+		t.Errorf("UNEXPECTED FAILURE with status %d, and not for the reason %q: %s", status, b.reason, printed)
 	}
 }
 
