@@ -55,8 +55,6 @@ func top(int) float64    { return math.Inf(1) }
 func bottom(int) float64 { return math.Inf(-1) }
 
 func (s series) observed(i int) float64 { return s.Observed[i] }
-func (s series) lower(i int) float64    { return s.Lower[i] }
-func (s series) upper(i int) float64    { return s.Upper[i] }
 
 // exact tells whether bucket i has one known value, or is known to have none.
 func (s series) exact(i int) bool {
