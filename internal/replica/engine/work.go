@@ -148,7 +148,7 @@ type pool struct {
 func (p *pool) add(job func()) {
 	p.mu.Lock()
 	p.jobs = append(p.jobs, job)
-	wake := p.running < p.workers()
+	wake := p.running < p.engine.cfg.Workers
 	if wake {
 		p.running++
 	}
@@ -158,34 +158,15 @@ func (p *pool) add(job func()) {
 	}
 }
 
-// workers returns how many jobs may run now. A checkpoint would take every core, and wide questions, at their low
-// priority, would get a tenth of one until it ended.
-func (p *pool) workers() int {
-	if e := p.engine; p == &e.flushes && e.questionsWait() && !e.headsFull() {
-		return max(e.cfg.Workers/3, 1)
-	}
-	return p.engine.cfg.Workers
-}
-
 func (p *pool) work() {
 	p.mu.Lock()
-	var job func()
-	if p.running <= p.workers() {
-		job = pop(&p.jobs)
-	}
+	job := pop(&p.jobs)
 	if job == nil || p.engine.closed.Load() {
 		p.running--
 		p.mu.Unlock()
 		return
 	}
-	more := len(p.jobs) > 0 && p.running < p.workers() // once it no longer gives way
-	if more {
-		p.running++
-	}
 	p.mu.Unlock()
-	if more {
-		p.engine.cfg.Go(p.work)
-	}
 	job()
 	p.engine.cfg.Go(p.work)
 }

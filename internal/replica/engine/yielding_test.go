@@ -27,22 +27,3 @@ func TestMergesWaitForQuestionsButNotForEver(t *testing.T) {
 		})
 	}
 }
-
-func TestFlushesLeaveCoresToQuestionsThatWait(t *testing.T) {
-	var ready []func()
-	e := &Engine{cfg: Config{Go: func(work func()) { ready = append(ready, work) }}}
-	e.cfg.Workers, e.flushes.engine = 6, e
-	var running []int
-	for i := range 12 {
-		e.flushes.add(func() {
-			running = append(running, e.flushes.running)
-			e.yielding.questions.Store(int64(max(5-i, 0)))
-		})
-	}
-	for len(ready) > 0 {
-		pop(&ready)()
-	}
-	if len(running) != 12 || running[0] != 6 || running[3] != 2 || running[10] != 6 {
-		t.Errorf("so many ran at once: %v", running)
-	}
-}
