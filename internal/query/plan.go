@@ -266,7 +266,7 @@ func (e *Service) plan(
 		if expired != nil && snapshot.LatestHorizon() == snapshot.Horizon {
 			return nil, expired
 		}
-		if err := awaitSlotToPlan(ctx, snapshot, matchers); err != nil {
+		if err := awaitSlotToPlan(ctx, snapshot, matchers, (s.To-s.From)/model.Day); err != nil {
 			return nil, err
 		}
 		narrowed, err := e.Narrow(ctx, asker, snapshot, matchers, nil)

@@ -26,7 +26,7 @@ func Lag(source *catalog.Source) int64 {
 // Settled returns the time before which all readings of some metrics and machines should have arrived by now.
 func (e *Service) Settled(ctx context.Context, asker string, names, matchers catalog.Matchers, now int64) (int64, error) {
 	snapshot := e.Inventory.Current().Counted()
-	if err := awaitSlotToPlan(ctx, snapshot, matchers); err != nil {
+	if err := awaitSlotToPlan(ctx, snapshot, matchers, 1); err != nil {
 		return 0, err
 	}
 	narrowed, err := e.Narrow(ctx, asker, snapshot, matchers, nil)

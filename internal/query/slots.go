@@ -11,8 +11,9 @@ import (
 	"github.com/lacuna-archive/lacuna/model"
 )
 
-// fewMachines is the most that a question about several sites selects before it has a wide slot.
-const fewMachines = 1024
+// fewMachines is the most that a question about several sites and one day selects before it has a wide slot. Over more
+// days it is as many times less, down to fewestMachines.
+const fewMachines, fewestMachines = 1024, 64
 
 // briefRange is the longest of a brief question; see [sched.SetBrief].
 const briefRange = 8 * model.Day
@@ -50,15 +51,16 @@ func awaitSlot(ctx context.Context, rank time.Duration) error {
 }
 
 // awaitSlotToPlan tells a wide question by its selection alone, since its plan would cost as much as a small one's answer.
-func awaitSlotToPlan(ctx context.Context, snapshot *inventory.Snapshot, matchers catalog.Matchers) error {
+func awaitSlotToPlan(ctx context.Context, snapshot *inventory.Snapshot, matchers catalog.Matchers, days int64) error {
 	if err := awaitSlot(ctx, 0); err != nil {
 		return err
 	}
-	if snapshot.MostMatched(matchers) <= fewMachines {
+	few := int(max(fewMachines/max(days, 1), fewestMachines))
+	if snapshot.MostMatched(matchers) <= few {
 		return nil
 	}
 	matchers, err := limitToSites(ctx, matchers)
-	if err != nil || !matchers.Costly() && !snapshot.IsWide(matchers, fewMachines) {
+	if err != nil || !matchers.Costly() && !snapshot.IsWide(matchers, few) {
 		return err
 	}
 	return awaitSlot(ctx, sched.LightCost+1)

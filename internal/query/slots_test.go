@@ -52,6 +52,9 @@ func TestOnlyWideQuestionsWaitForWideSlots(t *testing.T) {
 	for i := range fewMachines + 1 {
 		machines = append(machines, machine(fmt.Sprint("a", i), "ayr", minute, 0, 9))
 	}
+	for i := range fewMachines / 4 {
+		machines = append(machines, machine(fmt.Sprint("c", i), "cork", minute, 0, 9))
+	}
 	c.declare(machines...)
 	n := c.nodes[0]
 	go occupy(t, n.Service) //nolint:errcheck // it is cancelled
@@ -69,7 +72,9 @@ func TestOnlyWideQuestionsWaitForWideSlots(t *testing.T) {
 	unplanned.Metric = "unknown" // which a plan would find out
 	costly.Match, costly.Step = `{site="bude"}`, 1
 	small.Match = `{site="ayr"}`
-	for _, r := range []Request{unplanned, costly} {
+	week := hours(7 * 24)
+	week.Metric, week.Match = "unknown", `{site=~"bude|cork"}`
+	for _, r := range []Request{unplanned, costly, week} {
 		if _, err := n.Answer(within(time.Second/2), r); !wire.HasCode(err, wire.CodeOverloaded) {
 			t.Errorf("%+v got %v", r, err)
 		}
