@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -186,5 +188,32 @@ func TestSeriesAreReservedBeforeTheyAreRead(t *testing.T) {
 		}
 		must(t, r.Flush())
 		r.expectScrapes(all) // in several steps
+	}
+}
+
+func TestSeriesThatComeAndGoAreMergedAndReadInLittleMemory(t *testing.T) {
+	const perScrape, n = 1000, 2880
+	halves := []scrape.Scrape{longScrape(t, 0, perScrape, strconv.Itoa), longScrape(t, perScrape, perScrape, strconv.Itoa)}
+	scrapes := make([]scrape.Scrape, n)
+	for i := range scrapes {
+		scrapes[i] = scrape.Scrape{List: halves[i%2].List, Values: slices.Clone(halves[i%2].Values)}
+		scrapes[i].Values[i%perScrape]++
+	}
+	r, all := newReplica(t), runOf(0, 0, 30_000, scrapes...)
+	for _, half := range []model.Fact{all.Slice(0, n/2), all.Slice(n/2, n)} {
+		r.Apply([]model.Fact{half})
+		must(t, r.Flush())
+	}
+	for _, now := range []int64{origin, origin + 2*model.Day} {
+		_, err := r.Compact(now)
+		must(t, err)
+	}
+	if files, _ := r.Usage(); files != 1 {
+		t.Errorf("the day has %d files", files)
+	}
+	r.expectScrapes(all.Slice(0, 3), all.Slice(1430, 1450), all.Slice(n-3, n))
+	reader := r.readerOf(all)
+	if _, _, err := reader.FirstRuns(0, reader.Span(), 10*perScrape, &budget{most: 16 << 20}); err != nil {
+		t.Errorf("reading ten scrapes: %v", err)
 	}
 }

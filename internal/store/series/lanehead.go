@@ -72,6 +72,10 @@ func (s *Samples) gatherBand(i int, want func(name int32) bool) error {
 	}
 	return s.eachStrand(p, want, func(name int32, st *strand) error {
 		st.piece = int32(i)
+		if all := len(st.present); all > 2 && p.shown.Len() < p.scrapes {
+			st.present = p.condense(st.present)
+			s.stretches = s.stretches[:len(s.stretches)-all+len(st.present)]
+		}
 		return s.addStrand(name, st)
 	})
 }

@@ -171,9 +171,8 @@ func (s *Samples) gather(t *target, want func(name int32) bool) (err error) {
 
 // addStrand gives a lane a strand that has a sample in the span.
 func (s *Samples) addStrand(name int32, add *strand) error {
-	const stretchBytes, shownBytes = 24, 48
-	p := &s.target.pieces[add.piece]
-	s.stretchBytes += len(add.present) * (stretchBytes + shownBytes*p.shown.Len()/len(p.times))
+	const stretchBytes = 72
+	s.stretchBytes += stretchBytes * len(add.present)
 	if err := s.count(0); err != nil {
 		return err
 	}

@@ -45,6 +45,7 @@ type Writer struct {
 	headEnds              []int64
 	placeOf               []int32 // for each name of the samples: one more than its place in names
 	places                int32
+	lastPlace             int // of the member's lanes so far, or -1
 
 	// These are of a lane.
 	values      []float64
@@ -201,7 +202,8 @@ func (w *Writer) writeMetric(prefix string) error {
 	w.headEnds, w.placeOf, w.places = w.headEnds[:0], w.placeOf[:0], 0
 	w.levels.turnTo(prefix)
 	for i := range w.targets {
-		if err := cmp.Or(s.gather(&w.targets[i], nil), w.writeLanes(i)); err != nil {
+		w.lastPlace = -1
+		if err := s.gatherInTurn(&w.targets[i], func() error { return w.writeLanes(i) }); err != nil {
 			return err
 		}
 		w.headEnds = append(w.headEnds, int64(len(w.heads)))
@@ -222,14 +224,14 @@ func (w *Writer) writeMetric(prefix string) error {
 
 // writeLanes writes those that have been gathered.
 func (w *Writer) writeLanes(member int) error {
-	s, before := &w.samples, 0
-	if len(s.Lanes) > 0 {
+	s := &w.samples
+	if len(s.Lanes) > 0 && w.lastPlace < 0 {
 		w.heads = appendUvarints(w.heads, w.out.size-w.valuesAt, int64(len(w.figures)))
 	}
 	for i := range s.Lanes {
 		place := w.place(s.Lanes[i].Name)
 		w.lists[laneCounts][member] += int64(s.Series(s.Lanes[i].Name).Counts())
-		e := entry{nameChange: place - before, present: s.Lanes[i].Present}
+		e := entry{nameChange: place - max(w.lastPlace, 0), present: s.Lanes[i].Present}
 		var err error
 		if w.values, err = s.brief(w.values[:0], i); err != nil {
 			return err
@@ -239,7 +241,7 @@ func (w *Writer) writeLanes(member int) error {
 			w.writeVarying(&e)
 		}
 		w.levels.add(member, place, e.present, w.values)
-		w.heads, before = e.append(w.heads, len(s.Times)), place
+		w.heads, w.lastPlace = e.append(w.heads, len(s.Times)), place
 	}
 	return nil
 }
