@@ -32,6 +32,8 @@ type feeder struct {
 	kill func()
 	// spoolMade is when the spool was, and cutAt when the link went down, if it is down.
 	spoolMade, cutAt int64
+	// linked is when it last started, or got its link back.
+	linked int64
 	// replaced is set from the loss of a spool until the next healing.
 	replaced bool
 	// copied is the folder of an earlier copy of the spool, if one was made.
@@ -74,11 +76,14 @@ func (f *federation) start(p *feeder) {
 			f.beginScraping(p)
 		}
 		for _, m := range p.machines {
-			m.rack = p.rack()
+			for name, value := range p.labelsOf(m) {
+				m.relabel(name, value)
+			}
 			m.excuse(unclear, "the machine starts", model.Span{From: now(), To: now() + 2*step})
 		}
 	}
 	f.beginTargets(p)
+	p.linked = now()
 	process := f.network.Start(p.name)
 	log := &life{log: &f.log}
 	console := &cli.Console{Out: log, Err: prefixed{log, p.name}, Transport: f.transport(process)}
@@ -106,6 +111,11 @@ func (f *federation) start(p *feeder) {
 }
 
 func (p *feeder) rack() string { return strings.TrimPrefix(p.flags["label"], "rack=") }
+
+// labelsOf returns those that it now gives to a machine.
+func (p *feeder) labelsOf(*machine) map[string]string {
+	return map[string]string{"site": p.site, "rack": p.rack(), "zone": ""}
+}
 
 // stop kills it. A relay's sender keeps its samples meanwhile.
 func (f *federation) stop(p *feeder) {
@@ -174,8 +184,8 @@ func (f *federation) setFlag(p *feeder, flag, value string) {
 	f.whileStopped(p, func() { p.flags[flag] = value })
 	for _, m := range p.machines {
 		if m.changes = append(m.changes, from(now())); flag == "label" {
-			f.correcting = true // if their term begins late, the readings since wait to be admitted
-			f.relabelled(m, p.rack())
+			m.relabel("rack", p.rack()).From = p.awaited()
+			f.changed[m], f.correcting = true, true // if their term begins late, the readings since wait to be admitted
 		} else {
 			f.paceChanged(m)
 		}
@@ -188,9 +198,9 @@ func (f *federation) setLink(p *feeder, cut bool) {
 		f.network.SetLink(p.name, nodeName(i), memnet.Link{Cut: cut})
 		f.network.SetLink(nodeName(i), p.name, memnet.Link{Cut: cut})
 	}
-	if !cut {
-		p.cutAt = 0
-	} else if p.cutAt == 0 {
+	if !cut && p.cutAt != 0 {
+		p.cutAt, p.linked = 0, now()
+	} else if cut && p.cutAt == 0 {
 		p.cutAt = now()
 	}
 }
@@ -221,7 +231,8 @@ func (f *federation) replaceSpool(p *feeder, copied string) {
 			for _, s := range m.sources {
 				s.loseUnshown("the spool is lost", s.shown, model.Span{To: p.handedOver() + 1})
 			}
-			if m.rack, f.changed[m] = anyRack, true; !m.known || f.base != nil && !f.base.known[m] {
+			f.forgetLabels(p, m, copied == "")
+			if f.changed[m] = true; !m.known || f.base != nil && !f.base.known[m] {
 				m.excuse(unclear, forgotten, from(m.life.From))
 			}
 			m.source(slots).forgetStart(p)

@@ -41,9 +41,11 @@ func spell(s model.Span) string { return clock(s.From) + " to " + clock(s.To) }
 // dawn is before all history.
 var dawn = midnight.Add(-3 * time.Hour).UnixMilli()
 
+// recent is before any producer starts.
+var recent = midnight.Add(-8 * time.Minute).UnixMilli()
+
 // drawQuestions returns those that a run asks again and again. Each still needs its end.
 func (f *federation) drawQuestions() []client.Query {
-	recent := midnight.Add(-8 * time.Minute).UnixMilli()
 	questions := []client.Query{
 		{Metric: jobs, From: recent, Step: client.Duration(step), By: []string{"site"}, Then: "avg", Across: "sum"},
 		{Metric: jobs, From: dawn, Step: client.Hour, By: []string{"site"}, Then: "avg", Across: "sum"},
@@ -138,8 +140,8 @@ func (f *federation) ask(ctx context.Context, node *client.Client, q client.Quer
 	if client.HasCode(err, client.CodeNoMatch) {
 		a, err = &client.Answer{}, nil
 	}
-	if len(q.By) > 0 && isRefusedForNoRack(ctx, node, q.Metric, err) {
-		q.By = nil // which gives the same one group
+	if slices.Contains(q.By, "rack") && isRefusedForNoRack(ctx, node, q.Metric, err) {
+		q.By = slices.DeleteFunc(slices.Clone(q.By), func(name string) bool { return name == "rack" })
 		return f.ask(ctx, node, q, to)
 	}
 	if !slices.Contains(q.By, "machine") && f.isRefusedForTwoNames(err) {
@@ -153,6 +155,10 @@ func (f *federation) ask(ctx context.Context, node *client.Client, q client.Quer
 	for i := range a.Series {
 		series := &a.Series[i]
 		name := groupName(q, func(label string) string { return series.Labels[label] })
+		isStray := groups != nil && groups[name] == nil && !series.Unseen && !slices.Contains(q.By, "machine")
+		if isStray && slices.Max(series.Stored) > 0 {
+			return nil, breaks("no group is made up", "%s has readings in %q", describe(q), name)
+		}
 		if err := f.checkSeries(q, a.Inventory, series, name, groups[name]); err != nil {
 			return nil, err
 		}
@@ -171,13 +177,14 @@ func (f *federation) ask(ctx context.Context, node *client.Client, q client.Quer
 	return a, checkMarks(q, a)
 }
 
-func (f *federation) checkSeries(q client.Query, inventory uint64, series *client.Series, name string, group []strand) error {
+func (f *federation) checkSeries(q client.Query, inventory uint64, series *client.Series, name string, strands []strand) error {
+	g := newGroup(q, strands)
 	for i := range series.Stored {
 		begin := q.From + int64(i)*int64(q.Step)
 		key := cellKey{describe(q), name, model.Span{From: begin, To: min(begin+int64(q.Step), q.To)}}
 		c := cellOf(series, i)
 		c.inventory = inventory
-		if err := cmp.Or(f.checkTruth(q, group, key.bucket, c), f.checkProgress(key, c)); err != nil {
+		if err := cmp.Or(f.checkTruth(q, g, key.bucket, c), f.checkProgress(key, c)); err != nil {
 			return fmt.Errorf("%w, in %s, group %q (unseen: %v), %s", err, key.question, name, series.Unseen, spell(key.bucket))
 		}
 	}
@@ -211,11 +218,11 @@ func fitsUnseen(unseen map[string]string, label func(string) string) (fixed int,
 
 // mustBeListed tells whether an answer is wrong to have no series for it.
 func (s strand) mustBeListed(q client.Query) bool {
-	if s.metric != slots {
+	if s.metric != slots && s.while == nil {
 		return s.machine.known && !s.excused(unclear, stepOf(q.To-1))
 	}
 	for t := max(q.From, s.start()); t < q.To; t += step {
-		if s.isClear(stepOf(t)) && len(s.appendAt(nil, t)) > 0 {
+		if _, must := s.isLabelled(t); must && s.isClear(stepOf(t)) && len(s.appendAt(nil, t)) > 0 {
 			return true
 		}
 	}
@@ -230,11 +237,20 @@ func groupName(q client.Query, label func(string) string) string {
 	return strings.Join(values, "/")
 }
 
-// strands returns those of a metric that pass some matchers.
-func (f *federation) strands(metric string, matchers []*labels.Matcher) (all []strand) {
+// strands returns those of a metric that pass some matchers. They are split by site, and by some other labels.
+func (f *federation) strands(metric string, matchers []*labels.Matcher, by ...string) (all []strand) {
 	for _, m := range f.machines {
 		if s := m.source(metric); s != nil {
 			all = append(all, s.strands()...)
+		}
+	}
+	for _, name := range changingLabels {
+		if name == "site" || slices.Contains(by, name) {
+			var split []strand
+			for _, s := range all {
+				split = append(split, s.under(name)...)
+			}
+			all = split
 		}
 	}
 	return slices.DeleteFunc(all, func(s strand) bool {
@@ -244,15 +260,15 @@ func (f *federation) strands(metric string, matchers []*labels.Matcher) (all []s
 
 var promQL = parser.NewParser(parser.Options{})
 
-// groupsOf returns no groups for a question whose truth depends on terms, or on how many readings were taken.
+// groupsOf returns nil for a question whose truth depends on how many readings were taken.
 func (f *federation) groupsOf(q client.Query) map[string][]strand {
-	groups := map[string][]strand{}
-	if slices.Contains(q.By, "rack") || q.Over == "sum" || q.Over == "avg" {
-		return groups
+	if q.Over == "sum" || q.Over == "avg" {
+		return nil
 	}
+	groups := map[string][]strand{}
 	matchers, err := promQL.ParseMetricSelector(q.Metric + q.Match)
 	f.must(err)
-	for _, s := range f.strands(q.Metric, matchers) {
+	for _, s := range f.strands(q.Metric, matchers, q.By...) {
 		if !slices.Contains(q.By, "machine") || !s.machine.hasTwoNames() {
 			name := groupName(q, s.label)
 			groups[name] = append(groups[name], s)
@@ -263,30 +279,34 @@ func (f *federation) groupsOf(q client.Query) map[string][]strand {
 
 func near(a, b float64) bool { return a == b || math.Abs(a-b) <= 1e-9*math.Abs(b) }
 
-func (f *federation) checkTruth(q client.Query, group []strand, bucket model.Span, c cell) error {
-	truth, clear := truthOf(q, group, bucket)
+func (f *federation) checkTruth(q client.Query, g group, bucket model.Span, c cell) error {
+	truth := g.truthOf(q, bucket)
+	isEmpty := math.IsNaN(c.observed) || c.observed == 0
 	switch {
-	case len(group) == 0 || !clear:
+	case len(g.strands) == 0:
 		return nil
-	case c.missing > 0 && slices.ContainsFunc(group, func(s strand) bool { return s.hidesBreach(bucket) }):
+	case c.missing > 0 && slices.ContainsFunc(g.strands, func(s strand) bool { return s.hidesBreach(bucket) }):
 		return nil
-	case math.IsNaN(truth) && q.Metric == slots && !math.IsNaN(c.observed) && c.observed != 0 && c.missing == 0:
+	case truth.isNone() && !isEmpty && c.missing == 0:
 		return breaks("complete means equal", "there was no such series, and the cell is %+v", c)
-	case math.IsNaN(truth):
+	case truth.isNone(), truth.optional && isEmpty:
 		return nil
 	}
 	f.checked++
 	return c.holdAgainst(truth, near)
 }
 
-func (c cell) holdAgainst(truth float64, near func(a, b float64) bool) error {
-	if math.IsNaN(truth) {
+func (c cell) holdAgainst(truth figure, near func(a, b float64) bool) error {
+	if truth.isNone() {
 		return nil
 	}
-	if c.missing == 0 && !(near(c.observed, truth) && near(c.lower, truth) && near(c.upper, truth)) {
+	notAbove := func(v float64) bool { return v <= truth.most || near(v, truth.most) }
+	notBelow := func(v float64) bool { return v >= truth.least || near(v, truth.least) }
+	isWrong := func(v float64) bool { return !notAbove(v) || !notBelow(v) }
+	if c.missing == 0 && (isWrong(c.observed) || isWrong(c.lower) || isWrong(c.upper)) {
 		return breaks("complete means equal", "the truth is %v, and the cell %+v", truth, c)
 	}
-	if !(c.lower <= truth || near(c.lower, truth)) || !(truth <= c.upper || near(c.upper, truth)) {
+	if !notAbove(c.lower) || !notBelow(c.upper) {
 		return breaks("bounds contain the truth", "the truth is %v, and the cell %+v", truth, c)
 	}
 	return nil
@@ -455,16 +475,18 @@ func (f *federation) checkExact(ctx context.Context, until int64) error {
 			return breaks(exactlyTheLost, "%s is not listed", m.name)
 		}
 		m.excuseSeams(terms[m.name])
-		if rack := terms[m.name][len(terms[m.name])-1].Labels["rack"]; m.rack != anyRack && rack != m.rack {
-			return breaks("a change stands", "%s is in rack %q, and was put in %q", m.name, rack, m.rack)
+		rack := terms[m.name][len(terms[m.name])-1].Labels["rack"]
+		if may, _ := m.hasLabel("rack", rack, now()+model.Hour); !may && m.planned < now() {
+			return breaks("a change stands", "%s is still in rack %q", m.name, rack)
 		}
 	}
 	for s, h := range found {
-		elsewhere := aside[s]
+		var asSeries []int64
+		setAside := aside[s]
 		if target := s.machine.source(slots); s.metric == queue && s.machine.cedesQueue {
-			elsewhere = slices.Concat(elsewhere, aside[target], found[target].timesWith(queue))
+			asSeries, setAside = found[target].timesWith(queue), slices.Concat(setAside, aside[target])
 		}
-		if err := cmp.Or(s.checkProfiles(h, terms), s.checkWhole(h, elsewhere, terms[s.machine.name], until)); err != nil {
+		if err := cmp.Or(s.checkProfiles(h, terms), s.checkWhole(h, asSeries, setAside, terms[s.machine.name], until)); err != nil {
 			return err
 		}
 	}
@@ -489,8 +511,9 @@ func (m *machine) excuseSeams(terms []client.Machine) {
 	}
 }
 
-// checkWhole takes the times at which the archive has its readings in another source.
-func (s *source) checkWhole(h *held, elsewhere []int64, terms []client.Machine, until int64) error {
+// checkWhole takes the times at which the archive has its readings as series, and those at which it has set them aside.
+func (s *source) checkWhole(h *held, asSeries, aside []int64, terms []client.Machine, until int64) error {
+	s.uncounted = nil
 	for _, t := range s.takenSoFar() {
 		// A producer keeps one reading in a slot.
 		period := int64(1)
@@ -504,8 +527,12 @@ func (s *source) checkWhole(h *held, elsewhere []int64, terms []client.Machine, 
 		}
 		i, _ := slices.BinarySearch(h.times, model.Floor(t, period))
 		stored := i < len(h.times) && h.times[i] < model.Floor(t, period)+period
-		stored = stored || slices.ContainsFunc(elsewhere, func(at int64) bool { return max(at-t, t-at) <= twinLag+1 })
-		if t < until && !stored && !s.excused(lost, stepOf(t)) {
+		isNear := func(at int64) bool { return max(at-t, t-at) <= twinLag+1 }
+		switch {
+		case t >= until || stored || slices.ContainsFunc(asSeries, isNear) || s.excused(lost, stepOf(t)):
+		case slices.ContainsFunc(aside, isNear):
+			s.uncounted = breaks("a reading that came counts", "%v has that of %s only among those that are set aside", s, clock(t))
+		default:
 			return breaks(exactlyTheLost, "%v lacks the reading of %s; its holes are %v", s, clock(t), spellAll(h.holes))
 		}
 	}
@@ -533,7 +560,7 @@ const longestHold = 2 * step
 // checkLevels finds doubt that is no listed hole, such as that of pauses.
 func (f *federation) checkLevels(ctx context.Context, metric string, found map[*source]*held, until int64) error {
 	q := client.Query{
-		Metric: metric, From: midnight.Add(-8 * time.Minute).UnixMilli(), Step: client.Duration(step),
+		Metric: metric, From: recent, Step: client.Duration(step),
 		By: []string{"machine"}, Then: "avg", Across: "sum",
 	}
 	a, err := f.ask(ctx, f.admin, q, until)

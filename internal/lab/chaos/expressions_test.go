@@ -93,7 +93,11 @@ func (s strand) trueSeries(span model.Span) storage.Series {
 	}
 	series := promql.Series{Metric: all.Labels()}
 	for t := model.Floor(span.From, step); t <= span.To; t += step {
-		series.Floats = append(series.Floats, promql.FPoint{T: t, F: append(s.appendAt(nil, t), math.Float64frombits(value.StaleNaN))[0]})
+		var values []float64
+		if may, _ := s.isLabelled(t); may {
+			values = s.appendAt(nil, t)
+		}
+		series.Floats = append(series.Floats, promql.FPoint{T: t, F: append(values, math.Float64frombits(value.StaleNaN))[0]})
 	}
 	return promql.NewStorageSeries(series)
 }
@@ -127,7 +131,7 @@ func (f *federation) truePoints(x client.Expression) points {
 	clear := points{}
 	for t := x.From; t <= x.To; t += step {
 		window := model.Span{From: t + 1 - longestWindow, To: t + 1}
-		if !slices.ContainsFunc(used, func(s strand) bool { return !s.isClear(window) || s.hidesBreach(window) }) {
+		if !slices.ContainsFunc(used, func(s strand) bool { return !s.isClear(window) || !s.hasClearLabels(window) || s.hidesBreach(window) }) {
 			clear[t] = all[t]
 		}
 	}
@@ -212,7 +216,7 @@ func rulings(ctx context.Context, node *client.Client, address string, x client.
 }
 
 func (p point) allows(truth point) bool {
-	return cell{lower: p.lower, upper: p.upper, missing: 1}.holdAgainst(truth.lower, near) == nil
+	return cell{lower: p.lower, upper: p.upper, missing: 1}.holdAgainst(exactly(truth.lower), near) == nil
 }
 
 func (p point) String() string {

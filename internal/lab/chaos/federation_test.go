@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -39,6 +40,8 @@ type federation struct {
 	nodes []*client.Client
 	// faulty is set from a fault of a node until it is healed.
 	faulty bool
+	// sound is when the cluster last became whole, or was restored.
+	sound int64
 	// upgrading is set until a cluster that was founded by the release before is known to have the new features on.
 	upgrading bool
 	// lostExpired is set once a cluster in which days may have expired is lost.
@@ -77,6 +80,8 @@ type federation struct {
 	correcting bool
 	// checked counts the cells that were held against the truth.
 	checked int
+	// postponed is a broken promise past which the run can go on. It fails the run at the end, so that it hides no other.
+	postponed error
 }
 
 func newFederation(folder string) *federation {
@@ -118,6 +123,14 @@ func (f *federation) play(l list) {
 	f.background.Wait()
 	time.Sleep(2 * time.Second) // for the last writes to be decided
 	f.compareNodes(until)
+	for _, m := range f.machines {
+		for _, s := range m.sources {
+			f.postponed = cmp.Or(f.postponed, s.uncounted)
+		}
+	}
+	if f.postponed != nil {
+		f.fail(f.postponed)
+	}
 }
 
 func nodeName(i int) string { return fmt.Sprint("n", i+1) }
@@ -211,6 +224,7 @@ func (f *federation) newClient(host string, urls []string, patience time.Duratio
 // wait lets time pass, and keeps looking. The operator notices false readings before their time comes.
 func (f *federation) wait(d time.Duration) {
 	for end := time.Now().Add(d); time.Now().Before(end); {
+		f.hear()
 		f.noteStandIns()
 		f.look()
 		time.Sleep(min(3*time.Second, time.Until(end)))
@@ -245,7 +259,7 @@ func (f *federation) healNodes() {
 	if !f.awaitWhole() {
 		panic(errFailed)
 	}
-	f.undo, f.faulty = nil, false
+	f.undo, f.faulty, f.sound = nil, false, now()
 	if f.loser != nil && !f.loser.damaged.Load() {
 		f.loser = nil
 	}
@@ -289,28 +303,10 @@ func (f *federation) healAll() {
 	}
 	f.retireRestoredSpares(f.base)
 	f.base, f.restored, f.rolledBack = nil, nil, false
-	exact := func(ctx context.Context) error {
-		f.doubtPauses()
-		f.noteStandIns()
-		err := f.checkExact(ctx, until)
-		if err != nil {
-			f.raiseQuotas()
-		}
-		if err != nil && f.correcting {
-			f.applyLostTerms()
-			f.operate("machines", "admit", "--yes")
-		}
-		return err
-	}
-	f.eventually(within, exact)
-	if f.correcting && f.credentials != "" { // also those readings that had an excuse
-		f.operate("machines", "admit", "--yes")
-	}
-	if f.endRevivals() {
-		f.eventually(within, exact)
-	}
+	f.awaitNews(within) // before the operator lets anything in
+	f.settle(within, until)
+	f.eventually(within, f.checkTotals)
 	for _, m := range f.machines {
-		m.known = true
 		m.endExcuse(learning, now()+step)
 		m.endExcuse(reselected, now()+step)
 		m.endExcuse(forgotten, now())
@@ -328,6 +324,30 @@ func (f *federation) healAll() {
 	if clear(f.changed); f.correcting {
 		f.correcting = false
 		f.corrected()
+	}
+}
+
+// settle waits for all that was not lost up to some time. Only a write token's readings may need to be admitted.
+func (f *federation) settle(within time.Duration, until int64) {
+	admits, lastResort := f.correcting && f.credentials != "", time.Now().Add(within-time.Minute)
+	f.eventually(within, func(ctx context.Context) error {
+		f.doubtPauses()
+		f.noteStandIns()
+		err := f.checkExact(ctx, until)
+		if err == nil {
+			return nil
+		}
+		if f.raiseQuotas(); !admits && time.Now().After(lastResort) {
+			admits, f.postponed = true, breaks("only a write token needs an administrator", "%v", err)
+		}
+		if admits {
+			f.applyLostTerms()
+			f.operate("machines", "admit", "--yes")
+		}
+		return err
+	})
+	if admits { // also those readings that had an excuse
+		f.operate("machines", "admit", "--yes")
 	}
 }
 

@@ -247,7 +247,7 @@ func (h *history) checkCell(q client.Query, group []*lane, bucket model.Span, c 
 		} else {
 			truth = h.levelOf(q, group, bucket, guess)
 		}
-		if err := c.holdAgainst(truth, nearly); err != nil {
+		if err := c.holdAgainst(exactly(truth), nearly); err != nil {
 			return err
 		}
 	}

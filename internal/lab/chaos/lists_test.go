@@ -100,7 +100,9 @@ type outcome struct {
 	log              []byte
 }
 
-func run(t *testing.T, l list) outcome {
+func run(t *testing.T, l list) outcome { return runOn(t, l, *schedule) }
+
+func runOn(t *testing.T, l list, schedule uint64) outcome {
 	folder, err := os.MkdirTemp(t.TempDir(), "")
 	file := filepath.Join(folder, "list")
 	if err != nil || os.WriteFile(file, []byte(l.String()), 0o600) != nil {
@@ -114,7 +116,7 @@ func run(t *testing.T, l list) outcome {
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
 	defer cancel()
 	cmd := exec.CommandContext(ctx, program, "-test.run=^TestPlay$", "-play", file)
-	cmd.Env = []string{"GOMAXPROCS=1", "GOGC=off", fmt.Sprint("SCHEDULE=", *schedule), "TMPDIR=.", "TZ=UTC"}
+	cmd.Env = []string{"GOMAXPROCS=1", "GOGC=off", fmt.Sprint("SCHEDULE=", schedule), "TMPDIR=.", "TZ=UTC"}
 	cmd.Dir = folder // so that paths are the same in every run
 	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGQUIT) }
 	log, err := cmd.CombinedOutput()

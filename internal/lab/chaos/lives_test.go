@@ -45,19 +45,6 @@ func (f *federation) revive(m *machine) {
 	f.correcting, f.changed[m] = true, true
 }
 
-// endRevivals demands that the archive knows of every return and target, and tells whether any was in doubt.
-func (f *federation) endRevivals() (ended bool) {
-	for _, m := range f.machines {
-		for _, s := range m.sources {
-			before := len(s.excuses)
-			s.dropExcuses(reviving)
-			s.dropExcuses(undeclared)
-			ended = ended || len(s.excuses) < before
-		}
-	}
-	return ended
-}
-
 // forgetReturn excuses a return that only a lost spool knew of, until the next spool took over. An archive that has
 // shown a later reading knows of it.
 func (m *machine) forgetReturn(back int64, p *feeder, shown map[int64]bool) {
@@ -93,7 +80,13 @@ func (f *federation) clone(m *machine, withSpool bool) {
 	f.readAll()
 	f.install(p, m.name)
 	twin := p.machines[0]
-	m.clone, twin.clone, m.rack, f.correcting = twin, twin, anyRack, true
+	m.clone, twin.clone, f.correcting = twin, twin, true
+	for name, value := range p.labelsOf(twin) { // either may keep the name with its labels, or take another with those of the flags
+		m.relabel(name, value)
+		for _, value := range m.valuesEver(name) {
+			twin.relabel(name, value)
+		}
+	}
 	twin.excuse(unclear, "the machine starts", model.Span{From: now(), To: now() + 2*step})
 	twin.excuse(lost, "it is a clone", from(now()))
 	for _, s := range m.sources {
@@ -130,6 +123,7 @@ func (f *federation) endClones() {
 		twin.life.To = model.Ceil(now(), step)
 		twin.excuse(unclear, "the machine stops", model.Span{From: now() - step, To: now() + 2*step})
 		f.wait(30 * time.Second)
+		f.eventually(settleWithin, f.checkTotals)
 		f.admitDoubles()
 		f.wait(time.Minute)
 		name := strings.TrimPrefix(p.name, "c")

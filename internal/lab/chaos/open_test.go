@@ -7,6 +7,9 @@ import (
 	"testing"
 )
 
+// mostSchedules is how many are tried for a failure that takes a race.
+const mostSchedules = 30
+
 // TestOpenFailuresStillShow plays the lists that are known to fail. The first line of each names the promise.
 func TestOpenFailuresStillShow(t *testing.T) {
 	paths, _ := filepath.Glob("testdata/open/*.list")
@@ -17,7 +20,11 @@ func TestOpenFailuresStillShow(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			if o := run(t, readList(t, path)); !strings.HasPrefix(string(text), "# "+o.promise+"\n") {
+			o := run(t, readList(t, path))
+			for next := *schedule + 1; o.failure == "" && next < *schedule+mostSchedules; next++ {
+				o = runOn(t, readList(t, path), next)
+			}
+			if !strings.HasPrefix(string(text), "# "+o.promise+"\n") {
 				t.Errorf("it ends with %q. If it is mended, move it to testdata", o.failure)
 			}
 		})

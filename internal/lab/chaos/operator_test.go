@@ -91,17 +91,6 @@ func (f *federation) record(do func()) {
 	f.corrected()
 }
 
-// anyRack stands for a label that the documents leave open.
-const anyRack = "?"
-
-// relabelled notes a machine's new label. Of two changes between healings, either may come last.
-func (f *federation) relabelled(m *machine, rack string) {
-	if m.rack = rack; f.changed[m] || m.planned > now() || m.clone != nil {
-		m.rack = anyRack
-	}
-	f.changed[m] = true
-}
-
 const learning = "its producer has yet to learn of a new period or hold"
 
 func (f *federation) paceChanged(m *machine) {
@@ -126,11 +115,17 @@ func (f *federation) change(m *machine, flag, value string, more ...string) {
 		if f.isMistaken(m.sources...) { // no term can end before its facts do
 			f.reset(m)
 		}
+		if flag != "label" {
+			f.operate(args...)
+			return
+		}
+		l := m.relabelByHand("rack", strings.TrimPrefix(value, "rack="))
 		f.operate(args...)
+		l.To, l.heard = now()+step, true
 	}
 	switch flag {
 	case "label":
-		f.relabelled(m, strings.TrimPrefix(value, "rack="))
+		f.changed[m] = true
 	case "period":
 		args = append(args, "--hold="+value)
 		f.paceChanged(m)
@@ -164,7 +159,7 @@ func (f *federation) plan(m *machine, lead time.Duration) {
 	}
 	since := model.Floor(now()+lead.Milliseconds(), step)
 	f.operate("machines", "change", m.name, fmt.Sprint("--label=plan=", since), fmt.Sprint("--since=", since), "--yes")
-	m.planned, m.rack, m.changes = since, anyRack, append(m.changes, from(since))
+	m.planned, m.changes = since, append(m.changes, from(since))
 }
 
 const retractedByOperator = "the operator has retracted it"

@@ -91,6 +91,15 @@ func (f *federation) beginScraping(p *feeder) {
 	}
 }
 
+// awaited returns the time of the oldest reading that may have yet to reach it. That may get the labels of later flags.
+func (p *feeder) awaited() int64 {
+	oldest := now()
+	for _, sender := range p.senders {
+		oldest = min(oldest, sender.newest.Load())
+	}
+	return oldest
+}
+
 // deadJob has no part in any sum. Prometheus has a target of it only while that is down.
 const deadJob = "dead"
 

@@ -19,6 +19,7 @@ type backup struct {
 	began int64
 	shown map[*source]map[int64]bool
 	known map[*machine]bool
+	heard map[*labelling]bool
 	// healed is when the last healing before it ended.
 	healed int64
 }
@@ -26,8 +27,12 @@ type backup struct {
 func (f *federation) newBackup() *backup {
 	f.readAll()
 	b := &backup{began: now(), healed: f.healed, shown: map[*source]map[int64]bool{}, known: map[*machine]bool{}}
+	b.heard = map[*labelling]bool{}
 	for _, m := range f.machines {
 		b.known[m] = m.known
+		for _, l := range m.labellings {
+			b.heard[l] = l.heard
+		}
 		for _, s := range m.sources {
 			b.shown[s] = maps.Clone(s.shown)
 		}
@@ -97,7 +102,8 @@ func (f *federation) fallBack(b *backup) {
 	for _, p := range f.feeders {
 		p.replaced = p.replaced || p.spoolMade > b.began
 		for _, m := range p.machines {
-			m.rack, f.changed[m] = anyRack, true
+			f.changed[m] = true
+			m.loseLabels(b, p)
 			f.loseAcknowledged(p, m, b)
 			if !b.known[m] && p.spoolMade > m.life.From+step {
 				m.excuse(unclear, forgotten, from(m.life.From))
@@ -111,6 +117,7 @@ func (f *federation) fallBack(b *backup) {
 	}
 	for _, m := range f.machines {
 		m.dropped = false
+		m.loseLabels(b, nil)
 		for _, s := range m.sources {
 			clear(s.shown)
 		}
@@ -177,7 +184,7 @@ func (f *federation) restore(b *backup) {
 		m.renamed = true
 		f.operate("machines", "retire", found[2], "--yes")
 	}
-	f.restored, f.correcting = append(f.restored, b), true
+	f.restored, f.correcting, f.sound = append(f.restored, b), true, now()
 	f.corrected()
 	f.regain(b)
 }

@@ -24,6 +24,7 @@ const (
 	debris = "debris"
 	// Sound scrapes often reach these limits.
 	mostSlots, slotsInAll, slotsAtOnce = 60, 100, 5
+	belowLimits, aboveLimits           = -7, 5 * slotsInAll
 )
 
 // slotLabels has those of every series. The guests, which come after the first four, take turns by the minute.
@@ -94,7 +95,7 @@ func (s *source) slotsAt(t int64) []float64 {
 		most := min(mostSlots, slotsInAll/len(present))
 		values[i] = float64(min(max(random.IntN(200*most)-25*most, 0), 100*most)) / 100
 	}
-	if beyond, breaks := map[string]float64{"above": 5 * slotsInAll, "below": -7}[kind]; breaks {
+	if beyond, breaks := map[string]float64{"above": aboveLimits, "below": belowLimits}[kind]; breaks {
 		values[0] = beyond
 	}
 	return values

@@ -54,8 +54,8 @@ type machine struct {
 	// known is set once the archive must have heard of it. Until then, totals may leave it out.
 	known   bool
 	sources []*source
-	// rack is the label that it was last given.
-	rack string
+	// labellings is the history of its labels, in order.
+	labellings []*labelling
 	// planned is when the last term begins that was declared ahead of its time.
 	planned int64
 	// reselections lists when its target's metrics changed. cedesQueue is set once that has answered for its queue.
@@ -83,6 +83,8 @@ type source struct {
 	excuses []*excuse
 	// voids has those that stand, in the order in which they were made.
 	voids []*void
+	// uncounted is set if a reading was only set aside at the last healing.
+	uncounted error
 }
 
 // leeway is what an excuse allows. Each allows all that those before it do.
@@ -115,6 +117,9 @@ func (f *federation) newMachine(name, site string, parts uint64, metrics ...stri
 			s.begun.Store(model.MaxTime)
 		}
 		m.sources = append(m.sources, s)
+	}
+	if m.relabel("site", site); len(metrics) == 1 { // a producer gives the others theirs
+		m.relabel("rack", "")
 	}
 	f.machines, f.byName[name] = append(f.machines, m), m
 	return m
@@ -165,6 +170,8 @@ func (s *source) isClear(span model.Span) bool {
 type strand struct {
 	*source
 	series int
+	// while has names and values of labels. It counts only in the time in which it has those.
+	while [][2]string
 }
 
 func (s *source) strands() (all []strand) {
@@ -172,15 +179,20 @@ func (s *source) strands() (all []strand) {
 		return []strand{{source: s}}
 	}
 	for i := 0; i < len(slotLabels) && s.hasBegun(); i++ {
-		all = append(all, strand{s, i})
+		all = append(all, strand{source: s, series: i})
 	}
 	return all
 }
 
 func (s strand) label(name string) string {
+	for _, pair := range s.while {
+		if pair[0] == name {
+			return pair[1]
+		}
+	}
 	switch {
-	case name == "site":
-		return s.machine.site
+	case name == "site" || name == "rack" || name == "zone" && s.metric == slots:
+		return s.machine.valuesEver(name)[0]
 	case name == "machine":
 		return s.machine.name
 	case s.metric == slots:
@@ -272,73 +284,4 @@ func (s *source) excused(least leeway, span model.Span) bool {
 
 func (s *source) excusedAs(reason string, span model.Span) bool {
 	return slices.ContainsFunc(s.excuses, func(e *excuse) bool { return e.reason == reason && touch(e.Span, span) })
-}
-
-// truthOf works out a cell. It is NaN if there is no result, and not clear if there is more than one.
-func truthOf(q client.Query, group []strand, bucket model.Span) (truth float64, clear bool) {
-	earliest := int64(model.MaxTime)
-	for _, s := range group {
-		if !s.isClear(bucket) {
-			return 0, false
-		}
-		earliest = min(earliest, s.start())
-	}
-	var figures []float64
-	if q.Over != "" {
-		for _, s := range group {
-			var values []float64
-			// A bucket may have its readings under two names, or as a stream and as a series.
-			if s.machine.clone != nil || s.machine.renamed || s.metric == queue && s.machine.cedesQueue && s.excusedAs(reselected, bucket) {
-				return 0, false
-			}
-			for t := max(bucket.From, s.machine.life.From); t < bucket.To; t += step {
-				values = s.appendAt(values, t)
-			}
-			if len(values) > 0 {
-				figures = append(figures, reduce(q.Over, values))
-			}
-		}
-		return reduce(q.Across, figures), true
-	}
-	for t := max(bucket.From, earliest); t < bucket.To; t += step {
-		var values []float64
-		for _, s := range group {
-			values = s.appendAt(values, t)
-		}
-		if len(values) > 0 {
-			figures = append(figures, reduce(q.Across, values))
-		} else if q.Across == "sum" || q.Across == "count" {
-			figures = append(figures, 0)
-		}
-	}
-	return reduce(q.Then, figures), true
-}
-
-func reduce(how string, values []float64) float64 {
-	if len(values) == 0 {
-		return math.NaN()
-	}
-	var sum float64
-	for _, v := range values {
-		sum += v
-	}
-	switch how {
-	case "sum":
-		return sum
-	case "avg":
-		return sum / float64(len(values))
-	case "integral":
-		return sum * float64(step) / 1000
-	case "count":
-		return float64(len(values))
-	case "min":
-		return slices.Min(values)
-	case "max":
-		return slices.Max(values)
-	case "last":
-		return values[len(values)-1]
-	case "p50":
-		return slices.Sorted(slices.Values(values))[(len(values)-1)/2]
-	}
-	panic("no such reduction: " + how)
 }

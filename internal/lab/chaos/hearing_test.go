@@ -1,0 +1,82 @@
+package chaos
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// heardWithin is how long a producer may take to tell a sound archive of all that it knows to have run.
+const heardWithin = 4 * step
+
+// hasNews tells whether it knows of a machine, a return, a target or a label that answers may still leave out.
+func (p *feeder) hasNews() bool {
+	return slices.ContainsFunc(p.machines, func(m *machine) bool {
+		return !m.known || m.hasUnheardLabels() || m.source(jobs).excusedAs(reviving, model.Always) ||
+			slices.ContainsFunc(m.sources, func(s *source) bool { return s.excusedAs(undeclared, model.Always) })
+	})
+}
+
+// hear ends those excuses for each producer that has had its link for long enough. No operator's help is needed for that.
+func (f *federation) hear() {
+	for _, name := range slices.Sorted(maps.Keys(f.feeders)) {
+		p := f.feeders[name]
+		if p.kill == nil || p.cutAt != 0 || f.faulty || f.base != nil || now() < f.heardAt(p) || !p.hasNews() {
+			continue
+		}
+		f.log.note("the archive must have heard from %s", name)
+		p.endNews()
+	}
+}
+
+func (p *feeder) endNews() {
+	for _, m := range p.machines {
+		m.known = true
+		for _, l := range m.labellings {
+			l.heard = true
+		}
+		for _, s := range m.sources {
+			s.dropExcuses(reviving)
+			s.dropExcuses(undeclared)
+		}
+	}
+}
+
+func (f *federation) heardAt(p *feeder) int64 { return max(p.linked, f.sound) + heardWithin }
+
+// awaitNews ends them for the running producers, and demands right totals by the time at which hear would have.
+func (f *federation) awaitNews(within time.Duration) {
+	var due int64
+	for _, p := range f.feeders {
+		if p.kill != nil && p.hasNews() {
+			due = max(due, f.heardAt(p))
+			p.endNews()
+		}
+	}
+	f.eventually(within, func(ctx context.Context) error {
+		isEarly := now() < due
+		err := f.checkTotals(ctx)
+		if err != nil && isEarly {
+			return breaks(exactlyTheLost, "%v", err)
+		}
+		return err
+	})
+}
+
+// checkTotals holds every step of every total against the truth, by each label that may change.
+func (f *federation) checkTotals(ctx context.Context) error {
+	for _, metric := range f.metrics() {
+		q := client.Query{Metric: metric, From: recent, Step: client.Duration(step), By: []string{"site", "rack"}, Then: "avg", Across: "sum"}
+		if metric == slots {
+			q.By = changingLabels
+		}
+		if _, err := f.ask(ctx, f.admin, q, now()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
