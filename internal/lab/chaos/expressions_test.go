@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/storage"
 
 	"github.com/lacuna-archive/lacuna/client"
@@ -53,6 +54,9 @@ var expressions = []string{
 
 // longestWindow is how far any of them looks back.
 const longestWindow = 3 * step
+
+// longestLag is how much of the present /certain and /possible may leave out: a hold, and as long again for delivery.
+const longestLag = 2 * longestHold
 
 // expression is a question at the last instant of each step of some time.
 func expression(text string, span model.Span) client.Expression {
@@ -149,6 +153,7 @@ func (f *federation) evaluate(ctx context.Context, node *client.Client, x client
 	}
 	x.To = slices.Max(e.Times) // the last instants are left out if they have not settled
 	answers, truth := map[string]points{"/v1/eval": pointsOf(e)}, f.truePoints(x)
+	judged := now() - longestLag
 	for _, address := range []string{"/certain", "/possible"} {
 		answers[address], err = rulings(ctx, node, address, x)
 		if err != nil {
@@ -157,6 +162,9 @@ func (f *federation) evaluate(ctx context.Context, node *client.Client, x client
 	}
 	for address, answer := range answers {
 		for t, wanted := range truth {
+			if address != "/v1/eval" && t > judged && answer[t] == nil {
+				continue
+			}
 			f.checked++
 			err := checkCertain(answer[t], wanted)
 			if address != "/certain" {
@@ -185,6 +193,15 @@ func pointsOf(e *client.Evaluation) points {
 	return all
 }
 
+// thresholdOf returns the comparison that an expression makes last, if any.
+func thresholdOf(text string) string {
+	parsed, _ := promQL.ParseExpr(text) // it is one of the world's own
+	if last, ok := parsed.(*parser.BinaryExpr); ok && last.Op.IsComparisonOperator() {
+		return last.Op.String()
+	}
+	return ""
+}
+
 // rulings asks at /certain or /possible. After a threshold, each value is one bound.
 func rulings(ctx context.Context, node *client.Client, address string, x client.Expression) (points, error) {
 	seconds := func(t int64) []string { return []string{common.Time(t).String()} }
@@ -195,7 +212,7 @@ func rulings(ctx context.Context, node *client.Client, address string, x client.
 		} `json:"data"`
 	}
 	err := node.Call(ctx, http.MethodGet, address+"/api/v1/query_range", params, nil, &reply)
-	words, all := strings.Fields(x.Expr), points{}
+	all := points{}
 	for _, series := range reply.Data.Result {
 		own := labels.NewBuilder(labels.EmptyLabels())
 		for name, value := range series.Metric {
@@ -203,7 +220,7 @@ func rulings(ctx context.Context, node *client.Client, address string, x client.
 		}
 		for _, sample := range series.Values {
 			p := point{own.Labels(), math.Inf(-1), math.Inf(1), address == "/certain"}
-			switch address + words[max(0, len(words)-2)] {
+			switch address + thresholdOf(x.Expr) {
 			case "/certain>", "/possible<":
 				p.lower = float64(sample.Value)
 			case "/certain<", "/possible>":

@@ -218,15 +218,15 @@ func isWithin(tolerance string, lower, upper float64) bool {
 	return math.IsNaN(lower) || lower == upper || upper-lower <= width
 }
 
-// checkMarks demands the mark on just the cells whose bounds are within a question's tolerance.
+// checkMarks demands the mark on just the cells whose bounds are within a question's tolerance, and that are complete or are sure to have a value.
 func checkMarks(q client.Query, a *client.Answer) error {
 	if q.Tolerance == "" || len(a.Series) == 0 {
 		return nil
 	}
-	all := true
+	all, isTotal := true, q.Over == "" && (q.Across == "sum" || q.Across == "count")
 	for _, s := range a.Series {
 		for i := range s.Lower {
-			good := isWithin(q.Tolerance, s.Lower[i], s.Upper[i])
+			good := isWithin(q.Tolerance, s.Lower[i], s.Upper[i]) && (isTotal || s.Missing[i] == 0 || !math.IsNaN(s.Observed[i]))
 			all = all && good
 			if s.GoodEnough[i] != good || s.Missing[i] == 0 && !good {
 				return breaks("good enough means within the tolerance", "%s marks %+v as %v", q.Tolerance, cellOf(&s, i), s.GoodEnough[i])
@@ -240,9 +240,7 @@ func checkMarks(q client.Query, a *client.Answer) error {
 }
 
 func waitForEvaluation(node *client.Client, x client.Expression) waitingQuestion {
-	words := strings.Fields(x.Expr)
-	chooses := len(words) > 2 && strings.Contains("<>", words[len(words)-2]) && !strings.HasSuffix(x.Expr, ")") ||
-		strings.HasPrefix(x.Expr, "absent") || slices.Contains(words, "unless")
+	chooses := thresholdOf(x.Expr) != "" || strings.HasPrefix(x.Expr, "absent") || strings.Contains(x.Expr, " unless ")
 	return func(ctx context.Context, wait client.Duration) (verdict, error) {
 		waiting := x
 		waiting.Wait = wait
