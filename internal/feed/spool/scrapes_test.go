@@ -1,6 +1,7 @@
 package spool
 
 import (
+	"crypto/sha3"
 	"fmt"
 	"log/slog"
 	"reflect"
@@ -118,7 +119,7 @@ func TestALostListCostsOnlyItsScrapes(t *testing.T) {
 func TestAFullSpoolCountsTheListsThatItFrees(t *testing.T) {
 	s := openForScrapes(t, t.TempDir())
 	for first := 0; s.dropped == 0; first++ {
-		series, err := scrape.NewSeries("jobs", scrape.Label{Name: "id", Value: fmt.Sprintf("%01000d", first)})
+		series, err := scrape.NewSeries("jobs", scrape.Label{Name: "id", Value: fmt.Sprintf("%x", sha3.SumSHAKE128(fmt.Append(nil, first), 500))})
 		must(t, err)
 		taken, err := scrape.New(scrape.Sample{Series: series, Value: 1})
 		must(t, err)
