@@ -35,7 +35,7 @@ func TestOpenTheUnnamedMachineCountsAsOne(t *testing.T) {
 func TestOpenAPassedLabelChangesLate(t *testing.T) {
 	t.Parallel()
 	s := newPastSite(t, func(cfg *Config) { cfg.PassLabels = []string{"gpu"} })
-	s.send(s.series(0, "1", label("gpu", "a100")))
+	s.send(s.series(0, "1", label("gpu", "a100")), later(-1000, s.series(1, "s", label("gpu", "a100"))))
 	s.send(s.series(1, "88", label("gpu", "l4")))
 	s.Drained()
 	a, err := s.cluster.Client().Query(t.Context(),
