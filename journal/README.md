@@ -22,6 +22,7 @@ Then find your question: [answers](#what-an-answer-means), [machines and time](#
 | question | start with | then |
 |---|---|---|
 | How does the archive know that a reading is missing? | [the model](model.md) | [data that comes without sequence numbers](unnumbered-data.md) |
+| Which wrong answers have no fix? | [two truths, one input](two-truths.md) | [what was fixed in expressions, rules and waits](answers-that-stand.md) |
 | When does silence mean that a machine was off? | [a pause must be true](true-pauses.md) | [after a hold is shortened](shortened-holds.md); [the first release's agent](first-agents-pauses.md) |
 | What happens where the archive cannot know? | [being told, in place of guessing](being-told.md) | [readings that wait](waiting-readings.md); [the conditions that remain](last-wrong-totals.md) |
 | How is a false reading taken back? | [one list of corrections](corrections.md) | [one view that applies them](view.md); [voids and replacements](voids.md); [testing them, and nights](voids-and-nights-tested.md) |

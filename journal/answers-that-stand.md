@@ -33,6 +33,18 @@ Joining all of a target's terms was the first idea. But a hole in a term with `r
 So each series gets the terms whose fixed labels it has. That opens a term once for each such set, and only for targets whose labels changed without a conflict.
 Two targets that follow each other with equal series still both count in an aggregation, as the manual says.
 
+## Cost
+
+`BenchmarkExpressionsOfSeries` and `BenchmarkOddLevels`, with `-cpu 4` on an idle host of 32 cores. 0db567d4 and 254df066 ran in turn. The later one also has the accounting of series' memory. Times are in ms.
+
+| question | before | after |
+|---|---|---|
+| a sum of 10,000 rates | 8.5, 7.6, 7.2 | 8.0, 7.9, 8.8 |
+| the same, where every machine got a label within the window | 7.8, 8.9, 8.6 | **23.3, 21.5, 22.5** |
+| a sum by a pattern of names, which lost its memo | 9.1, 10.5, 10.2 | 7.7, 6.9, 7.0 |
+| a level of plain streams | 1.8, 1.7, 1.5 | 1.8, 1.5, 1.6 |
+| a level of relayed streams | 7.3, 6.8, 6.5 | 6.6, 5.4, 6.1 |
+
 ## `missing` under jitter: not fixed
 
 A gap with more readings than intervals is counted by its slots, so two true marks can take `missing` from 10 to 60. We let a gap have one reading more, which passes the script. That was undone:

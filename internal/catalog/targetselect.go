@@ -53,10 +53,16 @@ func fixedIn(labels []Label, name string) string {
 func SeriesLabels(dst, fixed []Label, series scrape.Series) []Label {
 	dst = append(dst[:0], fixed...)
 	for name, value := range series.Labels() {
+		if name == VariantLabel {
+			name = Exported + name
+		}
 		dst = withLabel(dst, Label{name, value})
 	}
 	return dst
 }
+
+// VariantLabel tells a bound from a value in the Prometheus API, so no series keeps a label of that name.
+const VariantLabel = "__lacuna__"
 
 // Exported comes before the name of a label that disagrees with an earlier one.
 const Exported = "exported_"

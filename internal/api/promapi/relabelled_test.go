@@ -1,6 +1,8 @@
 package promapi_test
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/lacuna-archive/lacuna/model/scrape"
@@ -72,4 +74,21 @@ func TestAFilterDoesNotHideAMatchOfManyToOne(t *testing.T) {
 		"jobs > on (machine) group_left (account) slurm_up":      "…match the same series",
 		`jobs > on (machine) slurm_up{version="1"} or vector(7)`: "…: 7",
 	})
+}
+
+func TestASeriesOwnLabelDoesNotPassForABound(t *testing.T) {
+	t.Parallel()
+	a := startArchive(t)
+	a.declareAll(t, slurm("head", "ayr", "slurm"))
+	s, err := scrape.New(scrape.Sample{Series: seriesOf("jobs", "__lacuna__", "lower"), Value: 45})
+	if err != nil {
+		t.Fatal(err)
+	}
+	a.scrapes(t, "head", "slurm", 1, s)
+	for _, expr := range []string{"max_over_time(jobs[2m])", "sum by (exported___lacuna__) (max_over_time(jobs[2m]))"} {
+		_, body := a.post(t, "query", fmt.Sprintf("time=%d&query=%s", *minuteAt(1)/1000, expr))
+		if !strings.Contains(body, `{"__lacuna__":"upper","exported___lacuna__":"lower"`) {
+			t.Errorf("%s gives %s", expr, body)
+		}
+	}
 }

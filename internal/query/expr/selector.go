@@ -15,7 +15,7 @@ import (
 const (
 	NameLabel = points.NameLabel
 	// VariantLabel marks a companion series. Its values are the variants other than Plain.
-	VariantLabel = "__lacuna__"
+	VariantLabel = catalog.VariantLabel
 )
 
 // Variant is one of the figures of a point. To Prometheus's clients each is a series of its own.
