@@ -114,7 +114,7 @@ func (d *declarer) planSpell(ctx context.Context, family []Source, isFirst bool)
 		return nil, err
 	}
 	hasBegun := slices.ContainsFunc(family, func(s Source) bool { return s.reach() > r.from })
-	if r.from = max(r.from, d.expired); r.next == nil && !r.adds && (!hasBegun || d.isPrompt(r)) && slices.ContainsFunc(family, d.needsMoreOfTerm) {
+	if r.from = max(r.from, d.expired); r.next == nil && !r.adds && (!hasBegun && d.skew < promptly || d.isPrompt(r)) && slices.ContainsFunc(family, d.needsMoreOfTerm) {
 		d.endSpell(r, false) // one term brings all the changes
 		return nil, nil
 	}
@@ -144,7 +144,7 @@ func (d *declarer) isPrompt(r *respelling) bool { return d.isSoon(r, d.now+d.lea
 
 // isSoon tells whether a term from some time on follows a change promptly, with a link that has been up since.
 func (d *declarer) isSoon(r *respelling, since int64) bool {
-	return d.unreachedAt < r.noted && d.opened.UnixMilli() <= r.noted && since <= max(r.from, r.noted)+promptly || since <= r.from
+	return d.unreachedAt < r.noted && d.opened.UnixMilli() <= r.noted && since <= r.from+promptly || since <= r.from
 }
 
 // needsMoreOfTerm tells whether a source has other changes than those of its spells.
@@ -152,8 +152,10 @@ func (d *declarer) needsMoreOfTerm(source Source) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	old, now := source.applied, d.flagsFor(&source, source.wantedPeriod, source.Interval)
-	now.site, now.labels, now.own = old.site, old.labels, old.own
-	return source.wantedPeriod != 0 && (source.unheld || now != old)
+	latest, _ := d.latest(source.Machine)
+	listed, has := latest.Streams[source.Metric]
+	return has && source.wantedPeriod != 0 &&
+		(changedStream(listed, old, now) != client.Stream{} || source.changedTarget(listed.Target, old, now) != nil)
 }
 
 // hasName tells whether a spool that may be a clone's has its machine's name to itself. Otherwise it must not change that machine.

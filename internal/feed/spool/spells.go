@@ -99,7 +99,7 @@ func (tx *Tx) noteSpells() {
 		}
 		// Flags say nothing of the samples from before they were given.
 		ofFlags := source.term == 0 && len(source.spells) == 0 || source.applied.site != s.cfg.Site || source.applied.labels != s.labels
-		if known, has := first[e.source]; (!has || e.time < known.time) && (!ofFlags || e.time >= s.opened.UnixMilli()) {
+		if known, has := first[e.source]; (!has || e.time < known.time) && (!ofFlags || e.time >= s.flagsSince) {
 			first[e.source] = e
 		}
 	}
@@ -110,9 +110,11 @@ func (tx *Tx) noteSpells() {
 			if next.from = source.Tick(e.time); e.seq > 1 && !s.cfg.OwnMachine { // or the term before would end in a tail
 				tx.Put(source, e.epoch, e.seq-1, next.from, math.NaN())
 			}
+		case !s.cfg.OwnMachine && source.term == 0 && len(source.spells) == 0 && source.first != 0: // its samples may wait for their sum
+			next.from = max(source.first, model.Ceil(s.flagsSince, int64(source.Period)))
 		case s.cfg.OwnMachine || source.term == 0 && len(source.spells) == 0:
 			next.from = max(source.firstSlotAfter(tx.began), tx.before[source].Next)
-		case len(source.ran) > 0 && source.reach() > max(source.Next, s.opened.UnixMilli()): // a hole needs the right labels too
+		case len(source.ran) > 0 && source.reach() > max(source.Next, s.flagsSince): // a hole needs the right labels too
 			next.from = source.Tick(source.reach() - 1)
 		case source.isLive() && (source.applied.site != s.cfg.Site || source.applied.labels != s.labels):
 			next.from = s.firstUnderFlags(source)
@@ -120,6 +122,22 @@ func (tx *Tx) noteSpells() {
 			continue
 		}
 		source.spells, s.unsettled[source] = append(slices.Clip(source.spells), *next), true
+	}
+}
+
+// dateFlags finds out since when the spool has had its site and labels. A relay may restart before it takes a sample under them, so
+// that is stored if they could change any machine.
+func (s *Spool) dateFlags() {
+	sum := labelSum(map[string]string{s.cfg.Site: s.labelText})
+	if s.flagsSince = s.opened.UnixMilli(); sum == s.state.Flags {
+		s.flagsSince = min(s.flagsSince, s.state.FlagsSince)
+	}
+	matters := s.labels != 0 || s.state.Flags != 0
+	for _, source := range s.sources {
+		matters = matters || source.applied.site != s.cfg.Site || source.applied.labels != 0
+	}
+	if matters {
+		s.state.Flags, s.state.FlagsSince = sum, s.flagsSince
 	}
 }
 
@@ -132,7 +150,7 @@ func (s *Spool) isPresent(d description) bool { return d.site == s.cfg.Site && d
 
 // firstUnderFlags returns the first slot of a source that the present flags can describe.
 func (s *Spool) firstUnderFlags(source *Source) int64 {
-	return max(source.Next, model.Ceil(s.opened.UnixMilli(), int64(source.Period)))
+	return max(source.Next, model.Ceil(s.flagsSince, int64(source.Period)))
 }
 
 // awaitsSpell tells whether an entry was taken under a description for which the archive may have no place.

@@ -101,7 +101,9 @@ type Spool struct {
 	isCopy bool
 	// mayLackWrites says that it was a copy or damaged then.
 	mayLackWrites bool
-	// reached is how far the sources had come then.
+	// flagsSince is since when it has had its site and labels.
+	flagsSince int64
+	// reached is how far the sources had come when it was opened.
 	reached int64
 	// stampIsBroken says that a write was missed. The stamp is not mended before mendStampAt.
 	stampIsBroken bool

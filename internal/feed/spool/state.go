@@ -23,9 +23,12 @@ type state struct {
 	// Board is the hash of the last [Config.Board] that was known.
 	Board string `json:"board,omitempty"`
 	// Setbacks counts the signs that the archive has gone back, or that another has taken its place.
-	Setbacks int         `json:"setbacks,omitzero"`
-	Doubted  doubt       `json:"doubted,omitzero"`
-	Refused  toldRefused `json:"refused,omitzero"`
+	Setbacks int   `json:"setbacks,omitzero"`
+	Doubted  doubt `json:"doubted,omitzero"`
+	// Flags is a checksum of the site and the labels, which it has had since FlagsSince.
+	Flags      uint64      `json:"flags,omitzero,string"`
+	FlagsSince int64       `json:"flags_since,omitzero"`
+	Refused    toldRefused `json:"refused,omitzero"`
 }
 
 func (s *state) encode() []byte {

@@ -34,9 +34,6 @@ var exclusions = []exclusion{
 		p := cmp.Or(feederOf[words[1][0]], words[1])
 		return before.sinceCut(p).has("series " + p)
 	}},
-	{"restarted-relay-forgets-when-its-labels-changed", func(before list, words []string) bool {
-		return (words[0] == "flag-label" || words[0] == "flag-site") && words[1] == "r1" && before.sinceCut("r1").has("start r1", "lose-spool r1")
-	}},
 }
 
 // sinceCut returns the lines for which a feeder has had no link.
