@@ -8,4 +8,4 @@
 
 **Fix.** That fallback is gone. The node gives 503 for such a question until each of its shards has an upgraded replica, and clients turn to another node.
 
-**Test.** `TestUpgradedNodesSettleWhatRoundingLeavesOpen`, which used to allow the rounded bounds. It fails at 0db567d4.
+**Test.** `TestUpgradedNodesSettleWhatRoundingLeavesOpen`, which used to allow the rounded bounds. It fails at 0db567d4. `TestRoundedSharesGiveBoundsThatHold` got its rounded figures through the fallback, and now takes them from the first scan.
