@@ -18,7 +18,7 @@ func (r *Replica) Choice() (c Choice) {
 	return c
 }
 
-// bestPeers returns those that serve, except one that is known to be slower or has just been outrun.
+// bestPeers returns those that serve, except one that is behind with the inventory, is known to be slower, or has just been outrun.
 func (r *Replica) bestPeers() []*peer {
 	both := r.peers[:]
 	if !r.serves(both[0]) && !r.serves(both[1]) {
@@ -26,6 +26,7 @@ func (r *Replica) bestPeers() []*peer {
 	}
 	for _, better := range [...]func(p, other *peer) bool{
 		func(_, other *peer) bool { return !r.serves(other) },
+		func(p, other *peer) bool { return other.revision < p.revision && other.revision < r.env.Revision() },
 		func(p, other *peer) bool { return r.cfg.Quicker != nil && r.cfg.Quicker(p.Node, other.Node) },
 		func(_, other *peer) bool { return r.now < other.outrunUntil },
 	} {

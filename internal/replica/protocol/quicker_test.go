@@ -24,3 +24,19 @@ func TestOnlyWhatBothPeersLackIsTheQuickerOnesLag(t *testing.T) {
 		t.Errorf("the slower peer lags by %d ticks, and the quicker by %d", st.Lag, st.QuickerLag)
 	}
 }
+
+type atRevision struct {
+	world
+	revision uint64
+}
+
+func (w atRevision) Revision() uint64 { return w.revision }
+
+func TestABarrierPassesOverAPeerThatCannotSaveTheInventory(t *testing.T) {
+	s, a, _, c := newStage(t)
+	a.env, c.env = atRevision{world{a}, 2}, atRevision{world{c}, 2}
+	s.run(2)
+	if a.Barrier(func(Passed, error) {}); len(s.letters) != 1 || s.letters[0].to != c.name {
+		t.Errorf("the barrier sent %+v", s.letters)
+	}
+}
