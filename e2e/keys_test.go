@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"net"
 	"net/http"
 	"os"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/api/auth"
+	"github.com/lacuna-archive/lacuna/internal/base/knowntest"
 	"github.com/lacuna-archive/lacuna/internal/base/vfs"
 	"github.com/lacuna-archive/lacuna/internal/base/waittest"
 	"github.com/lacuna-archive/lacuna/internal/lab/memnet"
@@ -232,5 +234,23 @@ func TestASharedKeyAloneIsNoMembersOnceANodeHasLeftWithIt(t *testing.T) {
 		k.issue("n2")
 		k.handOut("n2")
 		k.WaitReady()
+	})
+}
+
+func TestKnownIssueOfClientsThatTrustARemovedKey(t *testing.T) {
+	t.Parallel()
+	waittest.InVirtualTime(t, func(t *testing.T) {
+		k := startKeyed(t, "n1", "n2", "n3", "n4")
+		file := k.read(k.folders["n4"], auth.NodeFile)
+		k.remove("n4")
+		time.Sleep(revokedGrace)
+		kept, err := tls.X509KeyPair(file, file)
+		must(t, err)
+		trust := x509.VerifyOptions{Roots: k.Transport.(*http.Transport).TLSClientConfig.RootCAs, DNSName: "127.0.0.1"}
+		var found error
+		if _, err := kept.Leaf.Verify(trust); err == nil {
+			found = errors.New("clients trust the removed node's certificate")
+		}
+		knowntest.Open(t, "clients trust", found)
 	})
 }

@@ -37,3 +37,32 @@ Peaks of anonymous memory on the worst of three nodes, in one run each. All but 
 | three backups of a day of long series | 551 |
 | 1,000 waiting questions with large patterns | 287 |
 | folders that 0db567d4 left with 1 GiB of series in their logs: a start, a question and two backups | 726 |
+
+`e2e/known/scripts/limits/largest-inputs-spare-nodes.py` sends the largest scrapes and days, asks about them in every way, and makes backups. With `SIZE=10` the peaks were 1,190 MiB of 2 GiB, and 3,450 MiB of 8 GiB.
+None of another site's 4,130 requests failed. That script and one trial beside it found three bugs that the outside tests had not: [a deadlock](bugs/huge-scrapes-deadlock-a-shard.md),
+[a stall](bugs/many-metric-names-stall-lists.md) and [a merge that killed](bugs/flapping-series-kill-a-merge.md). We had taken the bytes of series for the whole problem.
+
+## What it costs
+
+0db567d4 and the new program took turns on a machine with nothing else to do. The headline ran at a fifth of its machines, and not at full size:
+`lacuna bench headline --nodes 3 --cpus 0-11 --machines 4000 --days 7 --runs kill --mix levels --rate 560 --duration 20s --warmup 3s --questions 1`.
+The other rows are Go benchmarks, in ms. The 44 further cases of those three benchmarks varied about as much between runs as between the programs.
+
+| | 0db567d4 | new |
+|---|---|---|
+| headline: failed questions | 90, 0, 0 | 0, 0, 0 |
+| median wait, ms | 2.99, 2.22, 2.36 | 2.69, 2.32, 2.10 |
+| cores | 3.3, 1.7, 2.3 | 2.6, 1.8, 1.6 |
+| `Scrapes/jobs/one-hour` | 3.4, 3.1, 2.8 | **17.7, 16.3, 24.3** |
+| `Scrapes/jobs/one-whole-hour` | 27, 21, 20 | **40, 43, 59** |
+| `Scrapes/jobs/levels` | 199, 171, 148 | 223, 194, 234 |
+| `Scrapes/jobs/figures` | 153, 141, 118 | 149, 166, 154 |
+| `Scrapes/single/samples` | 2.2, 2.4, 2.1 | 2.3, 3.1, 3.6 |
+| `Scrapes/accounts/samples` | 25, 32, 25 | 25, 25, 26 |
+| `LoneSeries/week/jobs` | 6.4, 6.5, 6.1 | 7.1, 5.8, 6.7 |
+| `LoneSeries/week/load` | 2.3, 2.8, 2.4 | 3.1, 2.9, 2.8 |
+| `LoneSeries/panel/load` | 1.0, 1.1, 1.1 | 1.2, 1.2, 1.3 |
+| `Accounts/week/jobs` | 82, 80, 105 | 81, 77, 79 |
+| `Accounts/panel/jobs` | 6.1, 6.7, 6.6 | 4.9, 6.9, 6.0 |
+
+Reading the same hour of a target with a series for each job again takes five times as long. The likely reason is that a reader no longer keeps megabytes of names, which nobody has reserved, for the next question.

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lacuna-archive/lacuna/internal/base/knowntest"
 	"github.com/lacuna-archive/lacuna/internal/base/vfs"
 	"github.com/lacuna-archive/lacuna/internal/base/waittest"
 	"github.com/lacuna-archive/lacuna/internal/inventory/steady"
@@ -268,4 +269,19 @@ func TestNothingBeginsBeforeATimeThatAClockAndAReadingHaveShown(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestKnownIssueOfClocksThatAreAllSlow(t *testing.T) {
+	t.Parallel()
+	waittest.InVirtualTime(t, func(t *testing.T) {
+		c := formed(t, 3, func(cfg *Config) { cfg.Now = func() time.Time { return time.Now().Add(-2 * time.Minute) } })
+		now := time.Now().UnixMilli()
+		c.node("n1").NoteReading(now)
+		c.declare("n1", "m")
+		var found error
+		if c.node("n1").Current().Machine("m").Streams[0].Start < now {
+			found = errors.New("a machine begins before a saved reading")
+		}
+		knowntest.Open(t, "begins before", found)
+	})
 }

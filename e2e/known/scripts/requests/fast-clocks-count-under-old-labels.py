@@ -1,5 +1,5 @@
 """Two nodes' clocks are a minute fast. An agent with a right clock is restarted with another label. Its term begins by the nodes' time,
-so a minute of its readings counts under the old one. CONTROL=1 leaves the clocks alone. This needs Linux on x86-64."""
+and none of its readings may count under the old label meanwhile. CONTROL=1 leaves the clocks alone. This needs Linux on x86-64."""
 from lib import *
 
 c = Cluster()
