@@ -67,7 +67,11 @@ func fixedBugs(t *testing.T) (fixed []bug) {
 	for _, path := range paths {
 		script := strings.TrimSuffix(strings.TrimPrefix(path, "scripts/"), ".py")
 		if filepath.Base(script) != "lib" && !slices.ContainsFunc(open, func(b bug) bool { return b.script == script }) {
-			fixed = append(fixed, bug{script: script, weight: 1})
+			weight := int64(1)
+			if filepath.Dir(script) == "limits" { // each fills three nodes
+				weight = 4
+			}
+			fixed = append(fixed, bug{script: script, weight: weight})
 		}
 	}
 	return fixed
