@@ -213,6 +213,9 @@ func (a *assembly) conclude(v *view, samples []gathered) (done bool) {
 		s.scraped = true
 	}
 	failed := a.said(v, selection.Up) == 0
+	if a.settled && !failed && a.WholeAfter == 0 && !v.implied && !a.isCountedWhole(v, samples) {
+		a.noteShort(v)
+	}
 	if v.target == nil { // until all has come, a series may still show that it is selected
 		done = a.expired || failed || a.isCountedWhole(v, samples) || a.WholeAfter != 0 && a.settled || !v.gathers
 		if done {

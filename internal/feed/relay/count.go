@@ -107,6 +107,40 @@ func (a *assembly) tellSums(v *view, samples []gathered) {
 	}
 }
 
+// noteShort sees to it that a machine's sums begin no later than a scrape which may lack all their parts. If the machine
+// has none yet, those are due that others of its job have, once the rest is overdue.
+func (a *assembly) noteShort(v *view) {
+	up := a.upOf(a.of, v)
+	isOverdue := a.of.closedTo > a.time || a.hasWaited(a.arrived, longestPause.Milliseconds())
+	for _, rule := range a.sums {
+		k := key{a.machineOfUp(&up), rule}
+		if k.machine == "" || !a.mayFeed(rule, up.labels) || slices.Contains(a.dueFor, rule) {
+			continue
+		}
+		if a.tx.Interval(k.machine, rule.As) != 0 || isOverdue && a.targets.hasGiven(a.of.job, rule) && !slices.ContainsFunc(v.closed, func(t int64) bool { return t < a.time }) {
+			d := a.deliveryFor(k)
+			d.downSince, a.dueFor = earlier(d.downSince, a.time), append(slices.Clip(a.dueFor), rule)
+		}
+	}
+}
+
+// shortSince returns the time of a target's first scrape that still lacks samples, or zero.
+func (j *judge) shortSince(target *series) int64 {
+	for _, g := range cmp.Or(j.instanceOf(target), &instance{}).open {
+		if j.WholeAfter == 0 && j.isShort(g, target) {
+			return g.time
+		}
+	}
+	return 0
+}
+
+func (r *Relay) isShort(g *gathering, target *series) bool {
+	return slices.ContainsFunc(g.reports, func(one reported) bool {
+		up := r.upOf(g.of, one.view)
+		return up.series == target.series && up.replica == target.replica && !slices.Contains(g.told, one.view) && !slices.Contains(one.closed, g.time)
+	})
+}
+
 // instanceOf returns the exporter of a book's series, or nil.
 func (r *Relay) instanceOf(s *series) *instance {
 	return r.instances[r.exporterOf(s.address, s.labels)]
@@ -127,11 +161,8 @@ func (j *judge) readCounts(s *addition) {
 			continue
 		}
 		for _, g := range j.gatheringsOf(target, s) {
-			for _, r := range g.reports {
-				up := j.upOf(g.of, r.view)
-				if up.series == target.series && up.replica == target.replica && !slices.Contains(g.told, r.view) && !slices.Contains(r.closed, g.time) {
-					s.verdicts[target] = short
-				}
+			if j.isShort(g, target) {
+				s.verdicts[target] = short
 			}
 		}
 	}

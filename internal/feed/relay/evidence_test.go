@@ -6,15 +6,21 @@ import (
 	"math"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/klauspost/compress/snappy"
 	"github.com/prometheus/prometheus/prompb"
+	writev2 "github.com/prometheus/prometheus/prompb/io/prometheus/write/v2"
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/base/waittest"
 	"github.com/lacuna-archive/lacuna/internal/feed/feedtest"
+	"github.com/lacuna-archive/lacuna/internal/feed/selection"
+	"github.com/lacuna-archive/lacuna/internal/feed/spool"
 	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
+	"github.com/lacuna-archive/lacuna/model/scrape"
 )
 
 // without takes a label off some series.
@@ -97,7 +103,7 @@ var storiesOfEvidence = map[string]func(selector){
 		s.pass(time.Minute)
 		s.expectSums(120)
 	},
-	"so does one that is widened, also without counts": func(s selector) {
+	"a sum that is widened within a scrape gets the earlier parts, also without counts": func(s selector) {
 		s.rule, s.dir = `sum(jobs{a="2"})`, s.t.TempDir()
 		s.trustDelivery()
 		s.send(s.samples(s.at(0), "", `jobs{a="2"} 20`, "up 1")...)
@@ -117,7 +123,7 @@ var storiesOfEvidence = map[string]func(selector){
 		s.pass(time.Minute)
 		s.expectSums(none, 120)
 	},
-	"nor one of which an exporter was done with": func(s selector) {
+	"a new sum takes no scrape of which an exporter was done with": func(s selector) {
 		s.send(s.scrape(s.at(0), `job="gpu"`, "jobs 100")...)
 		s.restart("sum(jobs)")
 		s.send(s.scrape(s.at(0), "", "jobs 20")...)
@@ -158,6 +164,108 @@ var storiesOfEvidence = map[string]func(selector){
 		s.pass(time.Minute)
 		s.expectSums(43)
 	},
+	"a sum begins with its machine's first scrape, though all parts of that are lost": func(s selector) {
+		s.dir = s.t.TempDir()
+		s.restart("sum(jobs)")
+		s.send(slices.Concat(s.scrape(s.at(0), "", "jobs 40")[1:], s.scrape(s.at(3), "", "jobs 40"))...)
+		s.send(s.scrape(s.at(3), `instance="`+s.machine+`-new"`, "jobs 40")[1:]...)
+		s.pass(2 * time.Minute)
+		s.awaitUnknown("load", 0)
+		s.machine += "-new"
+		s.awaitUnknown("load", 3)
+	},
+	"no time settles a scrape while the relay is frozen": func(s selector) {
+		s.lateSeries(func([]prompb.TimeSeries) {
+			s.handler.clock.looked = s.handler.Now().UnixMilli() // as Run does
+			s.wait(20 * time.Second)
+			s.pass(5 * time.Second)
+			s.handler.clock.looked = 0
+		})
+	},
+	"a queue that is far ahead is held back, and the others get in": func(s selector) {
+		s.spool.Limit = 8192
+		s.with("jobs")
+		s.handler.leastRoom = 0
+		s.origin -= 40 * interval
+		part := func(slot int) []prompb.TimeSeries { return s.scrape(s.at(slot), "", "jobs 5", `jobs{a="1"} 3`) }
+		ahead := 0
+		for ; ahead < 40 && s.offer(part(ahead)[0]); ahead++ {
+			s.wait(time.Second)
+		}
+		s.pass(10 * time.Minute)
+		expectReply(s.t, s.handler, post(part(ahead)[0]), http.StatusServiceUnavailable, "raise --spool-size")
+		for slot := ahead - 1; slot >= 0; slot-- {
+			s.send(part(slot)[1:]...)
+			s.Drained()
+		}
+		s.wait(time.Second)
+		s.send(part(ahead)...)
+		s.expect("target/node", slices.Repeat([]string{`jobs{} 5; jobs{a="1"} 3`}, ahead+1)...)
+	},
+	"one short target keeps only its own samples, and holds up no other": func(s selector) {
+		s.spool.Limit = 64 << 10
+		s.with("jobs")
+		s.handler.leastRoom = 0
+		var many []string
+		for i := range 500 {
+			many = append(many, fmt.Sprintf(`other{id="%x"} 1`, hashOf("", fmt.Sprint(i))))
+		}
+		for slot := range 16 {
+			s.send(slices.Concat(s.scrape(s.at(slot), "", "other 1", "jobs 8")[1:], s.scrape(s.at(slot), `job="large"`, many...))...)
+			s.pass(interval * time.Millisecond)
+		}
+		s.restart("")
+		for slot := range 16 {
+			s.send(s.samples(s.at(slot), "", "other 1")...)
+		}
+		s.expect("target/node", slices.Repeat([]string{"jobs{} 8"}, 16)...)
+	},
+	"series of no scrape that nobody wants never fill the room": func(s selector) {
+		s.spool.Limit = 8192
+		s.with("jobs")
+		s.handler.leastRoom = 16 << 10
+		for slot := range 19 {
+			s.send(s.scrape(s.at(slot), "", "jobs 8")...)
+			for late := range int64(5) {
+				s.send(s.samples(s.at(slot)+7000+late, "", "rule 1")...)
+			}
+			s.pass(interval * time.Millisecond)
+			s.Drained()
+		}
+	},
+	"a sender's backlog retracts none of the relay's own scrapes": func(s selector) {
+		set, _ := selection.ParseAll([]string{"jobs"})
+		labels := map[string]string{"job": "node", "instance": s.machine + ":9100"}
+		series, _ := scrape.NewSeries("jobs")
+		own, _ := scrape.New(scrape.Sample{Series: series, Value: 8})
+		s.must(s.Offer(func(tx *spool.Tx) { // as its agent does
+			source := tx.SourceBeyondLimit(s.machine, "target/node", interval)
+			source.Interval, source.Memo = interval, []byte("{}")
+			tx.Define(source, spool.NewTarget(labels, set.Profile(labels)))
+			tx.Restart(source, s.at(0))
+			for slot := range 4 {
+				s.must(tx.TakeScrape(source, s.at(slot), own))
+			}
+		}))
+		s.Drained()
+		s.with("jobs")
+		for slot := range 6 {
+			s.send(s.scrape(s.at(slot)+9000, `env="prod"`, "jobs 9")...)
+		}
+		s.expect("target/node", "jobs{} 8", "jobs{} 8", "jobs{} 8", "jobs{} 8", `jobs{env="prod"} 9`, `jobs{env="prod"} 9`)
+		s.send(s.scrape(s.at(5)+9000, `env="prod"`, "jobs 1")...) // one retraction shows that any before it have arrived
+		waittest.Eventually(s.t, "a retraction", func() bool { return len(s.terms(s.machine)[0].Retracted) > 0 })
+		s.expectComplete(0, 3)
+	},
+	"a long label that many series share is refused at once": func(s selector) {
+		request := writev2.Request{Symbols: []string{"", nameLabel, "other", "text", strings.Repeat("a", 60_000)}}
+		request.Timeseries = slices.Repeat([]writev2.TimeSeries{{LabelsRefs: []uint32{1, 2, 3, 4}, Samples: []writev2.Sample{{Timestamp: s.at(0)}}}}, 2000)
+		body, err := request.Marshal()
+		s.must(err)
+		long := rawRequest(snappy.Encode(nil, body))
+		long.Header.Set("Content-Type", "application/x-protobuf;proto="+protoV2)
+		expectReply(s.t, s.handler, long, http.StatusRequestEntityTooLarge, "written out")
+	},
 	"no time settles a scrape while the relay is down": func(s selector) {
 		s.lateSeries(func([]prompb.TimeSeries) {
 			s.Stop()
@@ -166,7 +274,7 @@ var storiesOfEvidence = map[string]func(selector){
 			s.pass(15 * time.Second)
 		})
 	},
-	"or until a sender that pauses for long has tried again": func(s selector) {
+	"no time settles a scrape until a sender that pauses for long has tried again": func(s selector) {
 		s.lateSeries(func([]prompb.TimeSeries) {
 			s.Stop()
 			s.ahead += time.Hour
@@ -177,7 +285,7 @@ var storiesOfEvidence = map[string]func(selector){
 			s.pass(time.Minute)
 		})
 	},
-	"or while its spool is full": func(s selector) {
+	"no time settles a scrape while the spool is full": func(s selector) {
 		s.spool.Limit = 1024
 		s.lateSeries(func(late []prompb.TimeSeries) {
 			s.link.Down.Store(true)
@@ -236,7 +344,7 @@ var storiesOfEvidence = map[string]func(selector){
 		s.expectSums(8, 8)
 		s.awaitUnknown("jobs", 5, `owner=""`)
 	},
-	"one that may be of two targets keeps both from being whole": func(s selector) {
+	"a series that may be of two targets keeps both from being whole": func(s selector) {
 		s.trustDelivery()
 		for slot := range 2 {
 			s.send(s.samples(s.at(slot), "", `up{module="a"} 1`, `up{module="b"} 1`, "jobs 8")...)

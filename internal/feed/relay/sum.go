@@ -79,7 +79,8 @@ func (f *feed) addUp() {
 	}
 	j := f.newJudge()
 	j.declareLabels(news)
-	for i := 0; i < len(j.targets) && f.source.Epoch == 0; i++ { // a new source begins with the time in which they were down
+	for i := 0; i < len(j.targets) && f.source.Epoch == 0; i++ { // a new source begins with the time in which they were down or short
+		f.downSince = earlier(f.downSince, j.shortSince(j.targets[i]))
 		if at := slices.IndexFunc(j.targets[i].history, func(r run) bool { return r.state == down }); at >= 0 {
 			f.downSince = earlier(f.downSince, j.targets[i].history[at].first)
 		}

@@ -314,6 +314,7 @@ var storiesOfSums = map[string]func(*site){
 		}))
 		s.restartWithLog(sumRule)
 		s.expectHole("???")
+		s.send(s.series(0, "5", a), s.series(0, "3", b)) // a retry
 		s.send(s.series(1, "222", b), s.series(2, "55", a), s.up(1, "111"), named(countName, s.series(1, "222")))
 		s.expectHole("???7?")
 		mend := s.restartWithLog(sumRule)
