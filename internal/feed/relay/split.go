@@ -45,7 +45,7 @@ func (r *Relay) split(books map[name]*book) {
 			if books[to] != nil || !b.suits(rule) {
 				continue
 			}
-			if err := r.Spool.Offer(func(tx *spool.Tx) { copyBook(tx, b, from, to) }); err != nil {
+			if err := r.Spool.Remark(func(tx *spool.Tx) { copyBook(tx, b, from, to) }); err != nil {
 				r.Log.Error("a new sum does not get the parts that waited for another", "metric", to.metric, "machine", to.machine, "error", err)
 				continue
 			}
