@@ -42,7 +42,7 @@ func (f *feed) doubtSamplesAhead() {
 			f.tx.RetractIfBefore(f.source, rounded, s.time-ordinarySkew.Milliseconds())
 			continue
 		}
-		f.warn("ahead", spool.SenderIsAhead, "machine", f.machine, "by", time.Duration(s.time-now)*time.Millisecond)
+		f.warn("ahead", spool.SenderIsAhead, "machine", f.machine, "metric", f.source.Metric, "by", time.Duration(s.time-now)*time.Millisecond)
 		f.noteRan(instant(now))
 		if !f.source.HasRetracted(wrong) {
 			f.tx.Retract(f.source, rounded)

@@ -71,6 +71,11 @@ func (a *assembly) hasWaited(from, length int64) bool {
 	return a.now >= a.clock.after(a.of.address, a.time, from, length)
 }
 
+// isHeldUp tells whether it has been open for so long that its time must show as a hole, even if it has not settled.
+func (a *assembly) isHeldUp() bool {
+	return !a.stuck && a.fresh == 0 && a.now-a.opened > 2*a.settling()
+}
+
 func (a *assembly) hasExpired() bool {
 	patience := patienceAt(a.gathering.interval, mendWithin) + a.Series.LongestEndsAfter()
 	if _, isFull := a.horizons[a.of.address]; a.passed == 0 && !isFull {
@@ -79,10 +84,9 @@ func (a *assembly) hasExpired() bool {
 	return a.evicted && !a.isWanted() || a.hasWaited(max(a.passed, a.arrived), patience+1)
 }
 
-// isWanted tells whether it has anything that is stored, or the report of a target that is.
+// isWanted tells whether it has any sample that is stored.
 func (g *gathering) isWanted() bool {
-	return slices.ContainsFunc(g.reports, func(r reported) bool { return r.target != nil }) ||
-		slices.ContainsFunc(g.samples, func(s gathered) bool { return len(s.names)+len(s.sums) > 0 })
+	return slices.ContainsFunc(g.samples, func(s gathered) bool { return len(s.names)+len(s.sums) > 0 })
 }
 
 func hasSelected(samples []gathered) bool {
@@ -93,27 +97,31 @@ func (a *assembly) assemble() {
 	a.storeReports()
 	a.bringParts()
 	var views []*view
-	for i, r := range a.reports {
+	var lookalikes []gathered
+	for _, r := range a.reports {
 		switch {
-		case r.isLookalike && !r.counted && r.gathers:
-			a.reports[i].counted, a.samples = true, append(a.samples, gathered{member: a.lookalikeOf(r)})
+		case r.isLookalike && r.gathers:
+			if m := a.lookalikeOf(r); a.settled || m.layout != nil { // or its up may still come
+				lookalikes = append(lookalikes, gathered{member: m})
+			}
 		case !r.isLookalike && !slices.Contains(views, r.view):
 			views = append(views, r.view)
 		}
 	}
 	mayBeDone := func(v *view) bool {
-		return !v.gathers || slices.Contains(v.closed, a.time) || a.said(v, countName) <= float64(len(a.samples))
+		return !v.gathers || slices.Contains(v.closed, a.time) || a.said(v, countName) <= float64(len(a.samples)+len(lookalikes))
 	}
-	if !a.settled && !slices.ContainsFunc(views, mayBeDone) {
+	if !a.settled && !a.isHeldUp() && !slices.ContainsFunc(views, mayBeDone) {
 		a.waits = true
 		return
 	}
 	a.stamp++
+	a.samples = append(a.samples, lookalikes...)
 	views, byView := a.attribute(views, a.withoutRetries())
 	a.samples, a.hasLooseParts = nil, false
 	for _, v := range views {
 		if !a.conclude(v, byView[v]) {
-			a.samples, a.waits = append(a.samples, byView[v]...), true
+			a.samples, a.waits = append(a.samples, slices.DeleteFunc(byView[v], func(s gathered) bool { return s.isLookalike })...), true
 		}
 	}
 }
@@ -122,7 +130,7 @@ func (a *assembly) assemble() {
 func (a *assembly) lookalikeOf(r reported) *member {
 	series, _ := scrape.NewSeries(r.metric, slices.Clone(r.own)...) // it has been one
 	if a.of.members[series] == nil {
-		a.of.members[series] = &member{series: series}
+		a.of.members[series] = &member{series: series, isLookalike: true}
 	}
 	a.of.members[series].heard = a.now
 	return a.of.members[series]
@@ -231,7 +239,7 @@ func (a *assembly) conclude(v *view, samples []gathered) (done bool) {
 	case a.expired || failed && placed && (a.settled || len(samples) == 0) || v.machine == a.Unnamed && a.settled:
 		a.showHole(v, samples)
 		a.giveUp(v, samples, false)
-	case lack != nil && lack.kind == othersMayBegin:
+	case lack != nil && lack.kind == othersMayBegin, !a.settled && a.isHeldUp():
 		if a.isEarly = true; placed && !a.stuck {
 			a.showHole(v, samples)
 		}

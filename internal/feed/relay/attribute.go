@@ -14,7 +14,7 @@ import (
 
 // Most series have all the labels of their up. But relabelling may take one off, and an exporter's own value may take its
 // place. Such a series is of the nearest target that its exporter had scraped at that time. Its label is then overridden:
-// the value that an up of that job has for it rules no selector out, and the archive gets it with each series, not with the target.
+// the value that an up of that job has for it rules no selector out, and a new target leaves it on its series.
 
 // attribute sorts samples by their views, which it adds to those that have reports. nil stands for none.
 func (a *assembly) attribute(views []*view, samples []gathered) (_ []*view, byView map[*view][]gathered) {
@@ -45,7 +45,7 @@ func (a *assembly) attribute(views []*view, samples []gathered) (_ []*view, byVi
 		candidates := slices.DeleteFunc(slices.Clone(scraped), func(v *view) bool { return !a.mayHaveGiven(v, s.member) })
 		v := nearestView(candidates, s.series.Label, true)
 		give(cmp.Or(v, s.fit), s)
-		if v != nil {
+		if v != nil && !a.mayBeTwins(v, s.member) { // or only a count can tell
 			a.noteOverridden(v, s.member)
 			continue
 		}
@@ -89,7 +89,15 @@ func (a *assembly) mayHaveGiven(v *view, m *member) bool {
 	if m.fit != nil && (m.fit.replica != v.replica || m.fit.last >= min(v.first, a.time-cadence.Hold(a.gathering.interval))) {
 		return false
 	}
-	return !slices.ContainsFunc(v.own, func(l scrape.Label) bool { return a.isReplicaLabel(l.Name) && m.series.Label(l.Name) == "" })
+	return !slices.ContainsFunc(v.own, func(l scrape.Label) bool { return a.isReplicaLabel(l.Name) && m.series.Label(l.Name) == "" }) &&
+		(!a.mayBeTwins(v, m) || !slices.Contains(v.closed, a.time))
+}
+
+// mayBeTwins tells whether a series has another value for a replica label of a view, and so may be another sender's.
+func (r *Relay) mayBeTwins(v *view, m *member) bool {
+	return slices.ContainsFunc(v.own, func(l scrape.Label) bool {
+		return r.isReplicaLabel(l.Name) && cmp.Or(m.series.Label(l.Name), l.Value) != l.Value
+	})
 }
 
 // mayBeOf tells whether a view's scrape must account for a member.
@@ -121,7 +129,7 @@ func nearestView(views []*view, label func(name string) string, loosely bool) (f
 		for _, l := range v.own {
 			agreeing += int(one(label(l.Name) == l.Value))
 		}
-		switch fits := !v.isLookalike && (loosely || agreeing == len(v.own)); {
+		switch fits := (!v.isLookalike || len(v.closed) > 0) && (loosely || agreeing == len(v.own)); {
 		case fits && agreeing > most:
 			found, most = v, agreeing
 		case fits && agreeing == most:
@@ -194,7 +202,16 @@ func (r *request) adopts(of *instance, v *view, o *outlet) bool {
 		r.addOverridden(lacking)
 		r.selectorsChanged = true
 	}
-	return o.identity == identityOf(r.sharedLabels(v.labels))
+	return r.serves(o.labels, v)
+}
+
+// serves tells whether a target's labels are those of a view, but for some that are overridden.
+func (r *Relay) serves(declared map[string]string, v *view) bool {
+	kept := maps.Clone(v.labels)
+	maps.DeleteFunc(kept, func(name, _ string) bool {
+		return declared[name] == "" && r.isOverridden(v.labels["job"], v.labels["instance"], name)
+	})
+	return maps.Equal(kept, declared)
 }
 
 // selectsBy tells whether any selector or sum has a matcher for a label.

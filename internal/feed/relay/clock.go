@@ -75,8 +75,11 @@ func (c *clock) look(now int64) {
 	if c.looked == 0 {
 		return
 	}
-	if now < c.looked || now-c.looked > frozenAfter.Milliseconds() {
+	switch frozen := now - c.looked; {
+	case frozen < 0 || frozen > stallLimit.Milliseconds():
 		c.stop(min(c.looked, now), now)
+	case frozen > frozenAfter.Milliseconds(): // requests have only waited, and none has failed
+		c.stops = append(c.stops[max(len(c.stops)+1-maxStops, 0):], stop{c.looked, now, now})
 	}
 	c.looked = now
 }
@@ -136,7 +139,11 @@ func (c *clock) after(address string, t, from, length int64) int64 {
 		sender = *known
 	}
 	pass := func(s stop, resumed int64) {
-		if s.since < end && from < resumed {
+		switch {
+		case s.since >= end || from >= resumed:
+		case s.back == s.until:
+			end += s.until - max(s.since, from)
+		default:
 			end = max(end, resumed+max(min(end-s.since, length), min(length, c.settling)))
 		}
 	}

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -15,6 +16,7 @@ import (
 	writev2 "github.com/prometheus/prometheus/prompb/io/prometheus/write/v2"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/base/knowntest"
 	"github.com/lacuna-archive/lacuna/internal/base/waittest"
 	"github.com/lacuna-archive/lacuna/internal/feed/feedtest"
 	"github.com/lacuna-archive/lacuna/internal/feed/selection"
@@ -257,6 +259,86 @@ var storiesOfEvidence = map[string]func(selector){
 		waittest.Eventually(s.t, "a retraction", func() bool { return len(s.terms(s.machine)[0].Retracted) > 0 })
 		s.expectComplete(0, 3)
 	},
+	"an exporter that is always short, and has nothing selected, holds up no other": func(s selector) {
+		s.spool.Limit = 8192
+		s.with("jobs")
+		s.handler.leastRoom = 16 << 10
+		for slot := range 19 {
+			all := slices.Concat(s.scrape(s.at(slot), "", "jobs 8"), s.scrape(s.at(slot), `job="own"`, "other 1")[1:])
+			for late := range int64(5) {
+				all = append(all, s.samples(s.at(slot)-7000+late, `job="own"`, "other 1")...)
+			}
+			s.send(all...)
+			s.wait(time.Second)
+			s.Drained()
+		}
+	},
+	"siblings both leave a dropped label off": func(s selector) {
+		for i, module := range []string{"a", "b"} {
+			all := s.scrape(s.at(0)+int64(i), `env="prod",module="`+module+`"`, "jobs 8")
+			without("env", all[:1]...)
+			s.send(append(all, s.samples(s.at(1)+int64(i), `env="prod",module="`+module+`"`, "up 1")...)...)
+		}
+		s.pass(time.Minute)
+		s.expect("target/node-2", "jobs{} 8")
+		if labels := s.terms(s.machine)[0].Streams["target/node-2"].Target.Labels; labels["env"] != "" {
+			s.t.Errorf("the second has %v", labels)
+		}
+	},
+	"a series that lacks a label of a declared target costs no scrape": func(s selector) {
+		s.send(s.scrape(s.at(0), `env="prod"`, "jobs 8")...)
+		s.Drained()
+		all := s.scrape(s.at(1), `env="prod"`, `jobs{a="1"} 9`)
+		without("env", all[:1]...)
+		s.send(all...)
+		s.pass(time.Minute)
+		s.restart("")
+		s.send(s.scrape(s.at(2), `env="prod"`, "jobs 7")...)
+		s.expect("target/node", "jobs{} 8", `jobs{a="1"} 9`, "jobs{} 7")
+	},
+	"a sibling's report that comes before its up is no sample": func(s selector) {
+		s.send(s.scrape(s.at(0), "", `jobs{a="1"} 4`, "jobs 4")[1:]...)
+		s.send(s.samples(s.at(0), `module="b"`, "scrape_duration_seconds 1")...)
+		s.send(s.scrape(s.at(0), `module="b"`, "jobs 1")...)
+		s.send(s.samples(s.at(0), "", `jobs{a="1"} 4`)...)
+		s.pass(time.Minute)
+		s.expect("target/node", `jobs{} 4; jobs{a="1"} 4`)
+		s.expect("target/node-2", "jobs{} 1")
+	},
+	"a twin's series whose up is late count for no other, and make no tail": func(s selector) {
+		s.trustDelivery()
+		for slot := range 3 {
+			s.send(s.samples(s.at(slot), `replica="a"`, "jobs 8", "up 1")...)
+		}
+		s.send(slices.Concat(s.samples(s.at(0)+7000, `replica="b"`, `jobs{a="1"} 8`), s.samples(s.at(2), `replica="b"`, "jobs 8"))...)
+		s.pass(time.Minute)
+		if s.Drained(); strings.Contains(s.stored("target/node", 3)[2], ";") {
+			s.t.Error("both count")
+		}
+		s.expectSources("[target/node target/node/up]")
+	},
+	"short freezes only put the settling off": func(s selector) {
+		s.dir = s.t.TempDir()
+		s.trustDelivery()
+		s.send(slices.Concat(s.samples(s.at(0), "", "jobs 8", "up 1"), s.samples(s.at(1), "", "jobs 8", "up 1"))...)
+		s.handler.clock.looked = s.handler.Now().UnixMilli() // as Run does
+		for range 4 {
+			s.wait(3 * time.Second)
+			s.pass(4 * time.Second)
+		}
+		s.expect("target/node", "jobs{} 8", "jobs{} 8")
+	},
+	"a series that begins in a spool's first seconds retracts no counted sum": func(s selector) {
+		s.backlog, s.dir = true, s.t.TempDir()
+		s.restart("sum(jobs)")
+		s.send(s.scrape(s.at(20), "", "jobs 8")...)
+		s.pass(80 * time.Second)
+		s.send(s.scrape(s.at(21), "", "jobs 8", `jobs{a="1"} 1`)...)
+		s.pass(time.Minute)
+		if strings.Contains(s.metrics(), `outcome="refused"} 1`) {
+			s.t.Error("the first sum is retracted")
+		}
+	},
 	"a long label that many series share is refused at once": func(s selector) {
 		request := writev2.Request{Symbols: []string{"", nameLabel, "other", "text", strings.Repeat("a", 60_000)}}
 		request.Timeseries = slices.Repeat([]writev2.TimeSeries{{LabelsRefs: []uint32{1, 2, 3, 4}, Samples: []writev2.Sample{{Timestamp: s.at(0)}}}}, 2000)
@@ -404,4 +486,20 @@ func TestEvidence(t *testing.T) {
 			storiesOfEvidence[name](newSelector(t, cluster, fmt.Sprint("m", i), "jobs", "up"))
 		})
 	}
+}
+
+func TestASeriesKeepsItsLabelsOnADeclaredTarget(t *testing.T) {
+	t.Parallel()
+	s := newSelector(t, nodetest.Start(t, 3), "n1", "jobs")
+	s.send(s.scrape(s.at(0), `env="prod"`, "jobs 8")...)
+	all := s.scrape(s.at(1), `env="prod"`, `jobs{a="1"} 9`)
+	without("env", all[:1]...)
+	s.send(append(all, s.scrape(s.at(2), `env="prod"`, "jobs 8")...)...)
+	s.pass(time.Minute)
+	s.Drained()
+	var found error
+	if got := s.total("jobs", 1, 1, `env=""`); got.Complete && got.Stored == 0 {
+		found = errors.New("the total without that label is complete, and lacks the series")
+	}
+	knowntest.Open(t, "lacks the series", found)
 }

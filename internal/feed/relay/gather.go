@@ -53,6 +53,8 @@ type instance struct {
 	newest, closedTo int64
 	// size is how many samples its latest whole scrape had.
 	size int
+	// isWanted says that it has given a series that is stored, since the start.
+	isWanted bool
 	// born and heard are when it first and last came, by the relay's clock.
 	born, heard int64
 	// unscraped has a rule for each metric whose samples belong to no scrape.
@@ -82,6 +84,8 @@ type member struct {
 	layout *layout
 	// scraped says that it has come with an up, and resumed that it may have, before a restart.
 	scraped, resumed bool
+	// isLookalike says that it stands for a series which is named like a report.
+	isLookalike bool
 }
 
 // gathering is what has come of an instance for one time, and is not done with.
@@ -121,8 +125,7 @@ type reported struct {
 	*view
 	metric string
 	value  float64
-	// counted says that it has been added to the samples.
-	stored, counted bool
+	stored bool
 }
 
 // incoming is a series of a request.
@@ -249,7 +252,7 @@ func (r *Relay) member(of *instance, series scrape.Series) *member {
 		if !strings.HasPrefix(string(series), shortenedPrefix) {
 			m.names = r.selectorsOf(of.instanceKey).Names(series, of.labels())
 		}
-		of.members[series] = m
+		of.members[series], of.isWanted = m, of.isWanted || len(m.names)+len(m.sums) > 0
 	}
 	return m
 }

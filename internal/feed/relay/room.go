@@ -127,23 +127,20 @@ func (g *gathering) weight() int64 {
 	return size
 }
 
-// isSpare tells whether a gathering seems to be no part of a scrape that is stored. Nothing of it is wanted, and no count can
-// need it: its series have been in no scrape, though later ones have come. Recording rules leave many such, and so do
-// samples with times of their own.
-func (r *Relay) isSpare(g *gathering, closedTo, now int64) bool {
-	if now <= r.clock.after(g.of.address, g.time, g.arrived, time.Minute.Milliseconds()) || g.isWanted() {
+// isSpare tells whether a gathering seems to be no part of a scrape with a wanted series, though its sender has gone on. Recording
+// rules leave many such, and so do exporters whose counts are never met. closedTo is the sender's latest scrape that is done with.
+func (r *Relay) isSpare(g *gathering, closedTo int64) bool {
+	switch {
+	case g.isWanted():
 		return false
+	case !g.of.isWanted && g.of.size == 0:
+		return r.WholeAfter != 0 || closedTo > g.time
+	case len(g.reports) > 0:
+		return !slices.ContainsFunc(g.reports, func(one reported) bool { return one.target != nil })
 	}
-	if len(g.of.views) > 0 {
-		closedTo = g.of.closedTo
-	}
-	return r.WholeAfter != 0 || len(g.reports) > 0 ||
-		closedTo > g.time && !slices.ContainsFunc(g.samples, func(s gathered) bool { return s.scraped }) && !g.isOnBeat()
-}
-
-// isOnBeat tells whether its time is a whole number of intervals from a scrape that is done with.
-func (g *gathering) isOnBeat() bool {
-	return g.of.closedTo != 0 && (g.of.closedTo-g.time)%g.interval == 0
+	isPassed := slices.ContainsFunc(g.of.views, func(v *view) bool { return v.last > g.time })
+	isOnBeat := slices.ContainsFunc(g.of.views, func(v *view) bool { return (v.last-g.time)%g.interval == 0 })
+	return r.WholeAfter != 0 || isPassed && !isOnBeat && !slices.ContainsFunc(g.samples, func(s gathered) bool { return s.view != nil && s.scraped && g.of.size != 0 })
 }
 
 // measureRoom has the spare gatherings keep to half the least room, and sets the horizons if the others fill theirs.
@@ -157,9 +154,12 @@ func (r *Relay) measureRoom(all []*gathering, now int64) {
 	var spare, total int64
 	weights := make([]int64, len(all))
 	for i, g := range slices.Backward(all) {
-		if r.isSpare(g, closedTo[g.of.address], now) {
-			spare += g.weight()
-			g.evicted = spare > r.leastRoom/2
+		if r.isSpare(g, closedTo[g.of.address]) {
+			patience := time.Minute.Milliseconds()
+			if spare += g.weight(); spare > r.room() {
+				patience = r.settling()
+			}
+			g.evicted = spare > r.leastRoom/2 && now > r.clock.after(g.of.address, g.time, g.arrived, patience)
 		} else {
 			weights[i], taken[g.of.address], g.evicted = g.weight(), 0, false
 			total += weights[i]

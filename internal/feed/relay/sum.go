@@ -220,7 +220,7 @@ func (j *judge) retractContradicted(n news) {
 	}
 	wrong := model.Span{From: n.time - j.together(), To: n.time + j.nearlyInterval()}
 	switch {
-	case n.before == nil && j.mayHaveLostParts(s, j.stretches[0].first) && (!s.isTarget || n.state == down):
+	case n.before == nil && j.mayHaveLostParts(s, j.stretches[0].first) && (!s.isTarget || n.state == down) && !j.wasCounted(s):
 		wrong.From = 0
 		if n.state == ended {
 			wrong.To = n.time - j.markerSlack()
@@ -241,6 +241,13 @@ func (j *judge) retractContradicted(n news) {
 		j.retractAround(t)
 		j.refuse("the sum of %s for %s was stored before it was known to lack a part, and is retracted", j.rule.Name, j.machine)
 	}
+}
+
+// wasCounted tells whether every stored sum has had the count of a series' exporter, and so lacks nothing of that.
+func (j *judge) wasCounted(of *series) bool {
+	return j.WholeAfter == 0 && !of.isTarget && slices.ContainsFunc(j.targets, func(t *series) bool {
+		return t == j.targetOf(of, of.sender, of.history[0].first) && t.history.begunBy(j.stretches[0].first+j.together()) > 0
+	})
 }
 
 // isOfSender tells whether a sum that was taken is from the sender of a series.

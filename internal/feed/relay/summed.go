@@ -40,6 +40,9 @@ func (f *feed) declareKind() {
 	case f.rule.view != nil && !f.rule.view.isPlaced() && f.source.Target() != nil: // its labels are of the past
 	case f.rule.target != nil:
 		f.tx.Define(f.source, f.rule.target)
+		if v := f.rule.view; v != nil && f.rule == v.rule {
+			v.outlet.declared = f.rule.target.Labels
+		}
 	case f.rule.Sum:
 	case slices.ContainsFunc(f.former.members, func(m formerMember) bool { return m.series != 0 }):
 		f.tx.Sum(f.source, &wire.Summed{Labels: []string{wire.AnyLabel}})

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"maps"
 	"slices"
 	"strings"
 
@@ -64,6 +65,8 @@ type outlet struct {
 	last     int64
 	// hasUp says that a sender's up may have given it those labels.
 	hasUp bool
+	// declared has the labels that the spool has for its series, if it has any.
+	declared map[string]string
 }
 
 const (
@@ -130,8 +133,12 @@ func (r *Relay) resolveView(of *instance, v *view) {
 func (r *Relay) defineTarget(v *view) {
 	shared := r.sharedLabels(v.labels)
 	if profile := v.selectors.Profile(shared); len(profile) > 0 {
-		if v.outlet != nil && slices.ContainsFunc(r.outlets[v.machine], v.outlet.follows) {
-			shared = v.labels // or nothing might tell it from its sibling
+		switch {
+		case v.outlet == nil:
+		case v.outlet.declared != nil && r.serves(v.outlet.declared, v): // a new term would cost scrapes
+			shared = v.outlet.declared
+		case slices.ContainsFunc(r.outlets[v.machine], func(o *outlet) bool { return v.outlet.follows(o) && maps.Equal(r.sharedLabels(o.labels), shared) }):
+			shared = v.labels // or nothing would tell it from its sibling
 		}
 		v.target, v.sums, v.layout = spool.NewTarget(shared, profile), r.sumsOf(profile), nil
 	}
@@ -327,6 +334,9 @@ func (r *Relay) resumeOutlet(machine string, source *spool.Source) {
 		return
 	}
 	o := r.addOutlet(machine, source.Metric, target.Labels)
+	if source.Metric == o.name {
+		o.declared = target.Labels
+	}
 	if last := loadMemo(source).newest; last > o.last && !r.scraped[[2]string{o.job, o.instance}] {
 		o.job, o.instance, o.last = target.Labels["job"], target.Labels["instance"], last
 		o.identity, o.labels, o.hasUp = identityOf(target.Labels), target.Labels, true

@@ -12,7 +12,8 @@ import (
 // Until it has answered, the spool keeps how far behind the clock would have to be, and sends nothing of the source.
 
 // SenderIsAhead is what is logged of such samples.
-const SenderIsAhead = "a sender's clock is ahead, so the time of its samples is retracted: set that clock right"
+const SenderIsAhead = "a sender's clock is ahead, so the time of its samples is retracted: set that clock right. " +
+	`If the relay's was wrong instead, undo that: echo '{"machines": [{"name": "MACHINE", "take_back": ["METRIC"]}]}' | lacuna machines apply - --backdate`
 
 // premature is the time of samples that came too early by this machine's clock.
 type premature struct {
@@ -56,7 +57,7 @@ func (s *Spool) settlePremature(source *Source) {
 	if source.premature = (premature{}); len(p.spans) == 0 || p.lead <= behind {
 		return
 	}
-	s.warnClock.Do(func() { s.cfg.Log.Warn(SenderIsAhead, "machine", source.Machine) })
+	s.warnClock.Do(func() { s.cfg.Log.Warn(SenderIsAhead, "machine", source.Machine, "metric", source.Metric) })
 	s.noteRan(source, source.slotAt(p.arrived+max(behind, 0)))
 	s.retract(source, p.spans...)
 }
