@@ -107,17 +107,19 @@ func (a *assembly) tellSums(v *view, samples []gathered) {
 	}
 }
 
-// noteShort sees to it that a machine's sums begin no later than a scrape which may lack all their parts. If the machine
+// noteShort sees to it that a machine's streams begin no later than a scrape which may lack all their samples. If the machine
 // has none yet, those are due that others of its job have, once the rest is overdue.
 func (a *assembly) noteShort(v *view) {
 	up := a.upOf(a.of, v)
 	isOverdue := a.of.closedTo > a.time || a.hasWaited(a.arrived, longestPause.Milliseconds())
-	for _, rule := range a.sums {
-		k := key{a.machineOfUp(&up), rule}
-		if k.machine == "" || !a.mayFeed(rule, up.labels) || slices.Contains(a.dueFor, rule) {
+	isFirst := !slices.ContainsFunc(v.closed, func(t int64) bool { return t < a.time })
+	for i := range a.Rules {
+		rule := &a.Rules[i]
+		k, isOfJob := key{a.machineOfUp(&up), rule}, a.targets.hasGiven(a.of.job, rule)
+		if k.machine == "" || !rule.Sum && !isOfJob || !a.mayFeed(rule, up.labels) || slices.Contains(a.dueFor, rule) {
 			continue
 		}
-		if a.tx.Interval(k.machine, rule.As) != 0 || isOverdue && a.targets.hasGiven(a.of.job, rule) && !slices.ContainsFunc(v.closed, func(t int64) bool { return t < a.time }) {
+		if a.tx.Interval(k.machine, rule.As) != 0 || isOverdue && isOfJob && isFirst {
 			d := a.deliveryFor(k)
 			d.downSince, a.dueFor = earlier(d.downSince, a.time), append(slices.Clip(a.dueFor), rule)
 		}

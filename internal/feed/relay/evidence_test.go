@@ -176,6 +176,12 @@ var storiesOfEvidence = map[string]func(selector){
 		s.machine += "-new"
 		s.awaitUnknown("load", 3)
 	},
+	"a plain stream begins with its machine's first scrape, though its sample of that is lost": func(s selector) {
+		s.restart("other")
+		s.send(slices.Concat(s.scrape(s.at(0), "", "other 40")[1:], s.scrape(s.at(3), "", "other 40"))...)
+		s.pass(2 * time.Minute)
+		s.awaitUnknown("load", 0)
+	},
 	"no time settles a scrape while the relay is frozen": func(s selector) {
 		s.lateSeries(func([]prompb.TimeSeries) {
 			s.handler.clock.looked = s.handler.Now().UnixMilli() // as Run does
@@ -502,4 +508,35 @@ func TestASeriesKeepsItsLabelsOnADeclaredTarget(t *testing.T) {
 		found = errors.New("the total without that label is complete, and lacks the series")
 	}
 	knowntest.Open(t, "lacks the series", found)
+}
+
+func TestAStreamOfAnExporterThatIsNotGatheredBeginsWithItsFirstScrape(t *testing.T) {
+	t.Parallel()
+	s := newSelector(t, nodetest.Start(t, 3), "n1")
+	s.restart("jobs")
+	s.send(slices.Concat(s.scrape(s.at(0), "", "jobs 40")[1:], s.scrape(s.at(3), "", "jobs 40"))...)
+	s.pass(2 * time.Minute)
+	s.Drained()
+	var found error
+	if s.total("load", 0, 0).Complete {
+		found = errors.New("the total is complete without the machine")
+	}
+	knowntest.Open(t, "without the machine", found)
+}
+
+func TestAnExporterWhoseScrapesAreNeverWholeHoldsUpNoOther(t *testing.T) {
+	t.Parallel()
+	s := newSelector(t, nodetest.Start(t, 3), "n1")
+	s.spool.Limit = 8192
+	s.with("jobs")
+	s.handler.leastRoom = 0
+	var found error
+	for slot := 0; slot < 19 && found == nil; slot++ {
+		if !s.offer(slices.Concat(s.scrape(s.at(slot), "", "jobs 8"), s.scrape(s.at(slot), `job="filtered"`, "other 1", "jobs 1")[1:])...) {
+			found = errors.New("the sound exporter's scrape is refused")
+		}
+		s.wait(time.Second)
+		s.Drained()
+	}
+	knowntest.Open(t, "is refused", found)
 }

@@ -106,7 +106,7 @@ type gathering struct {
 	hasLooseParts bool
 	// told has the views of which the sums know that their scrapes are whole.
 	told []*view
-	// dueFor has the sums that are known to reach back to it.
+	// dueFor has the streams that are known to reach back to it.
 	dueFor []*Rule
 	// parcels are the requests that brought it. fresh is how many samples it has had since the last.
 	parcels []share

@@ -54,15 +54,6 @@ func (r *Relay) identifyAt(address string, labels labelSet) identity {
 	return id
 }
 
-// targetHash is the same for all that a sender says of one target.
-func (id *identity) targetHash() int64 {
-	hash := id.instance
-	for _, label := range id.others {
-		hash += int64(label)
-	}
-	return hash
-}
-
 func (r *Relay) isReplicaLabel(name string) bool {
 	patterns := r.ReplicaLabels
 	if patterns == nil {
