@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/base/waittest"
@@ -121,9 +122,15 @@ func TestEveryReleasesFoldersAndSpoolsOpenWhole(t *testing.T) {
 			whole := maps.Clone(r.Unsent)
 			delete(whole, "summed")
 			fed.awaitSaved(c, r.Began, whole)
-			fed.relayFlags = fed.awaitMend()
-			stop()
-			fed.start(self, "--label", "rack=r2")
+			// Its sums wait until a sender has had its turn. Counts may then show them whole, or else the log names a mend.
+			waittest.Within(t, 3*time.Minute, "the sums, or a mend", func() bool {
+				fed.relayFlags = fed.mend()
+				return fed.relayFlags != nil || fed.hasSaved(c, r.Began, "summed", r.Unsent["summed"])
+			})
+			if fed.relayFlags != nil {
+				stop()
+				fed.start(self, "--label", "rack=r2")
+			}
 		}
 		fed.awaitSaved(c, r.Began, r.Unsent)
 	})
