@@ -540,3 +540,33 @@ func TestAnExporterWhoseScrapesAreNeverWholeHoldsUpNoOther(t *testing.T) {
 	}
 	knowntest.Open(t, "is refused", found)
 }
+
+func TestSamplesThatWaitForAnAdministratorHoldUpNoOthers(t *testing.T) {
+	t.Parallel()
+	secured, settings := nodetest.Secured(t)
+	settings.URLs = nodetest.Start(t, 3, secured).URLs()
+	s := &site{t: t, origin: time.Now().UnixMilli() - 1000*interval}
+	admin, err := client.New(settings)
+	s.must(err)
+	settings.Token, err = admin.CreateToken(t.Context(), client.Token{Name: "ayr", Role: "write", Sites: []string{"ayr"}})
+	s.must(err)
+	writer, err := client.New(settings)
+	s.must(err)
+	s.Forwarder = feedtest.Forward(t, spool.Config{Dir: t.TempDir(), Limit: 256}, writer)
+	s.handler = New(config(t, s.Spool))
+	s.send(s.series(0, strings.Repeat("123", 300)))
+	held := func() *client.SourceReadings {
+		return feedtest.Held(t, admin, t.Name(), "load", s.origin, s.origin+1010*interval)
+	}
+	waittest.Eventually(t, "the declaration", func() bool { return held() != nil })
+	var found error
+	if !s.offer(s.series(1002, "1")) {
+		found = errors.New("a live sample is refused")
+	}
+	_, err = admin.Declare(t.Context(), client.Declaration{Backdate: true, Machines: []client.Machine{
+		{Name: t.Name(), Streams: map[string]client.Stream{"load": {History: &s.origin}}},
+	}})
+	s.must(err)
+	waittest.Eventually(t, "all that was acknowledged", func() bool { return held().Stored >= 900 })
+	knowntest.Open(t, "is refused", found)
+}
