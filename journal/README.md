@@ -59,7 +59,7 @@ Then find your question: [answers](#what-an-answer-means), [machines and time](#
 | question | start with | then |
 |---|---|---|
 | How can series come and go, and answers still be complete? | [a scrape is one fact](series-storage.md) | [how a target is declared](targets-are-streams.md) |
-| How does a scrape reach the archive? | [gathering it from remote write](gathering-scrapes.md) | [scrapes in the spool](spooling-scrapes.md) |
+| How does a scrape reach the archive? | [gathering it from remote write](gathering-scrapes.md) | [scrapes in the spool](spooling-scrapes.md), [one record and one clock](one-record-one-clock.md) |
 | Where do its samples lie? | [in the head and the files](series-files.md) | |
 | How are series asked about? | [a group is a sum of rows](series-questions.md) | [making them lighter](lighter-series.md); [in PromQL](series-expressions.md); [testing that](series-expressions-tested.md); [their speed in wide federations](wide-federations.md) |
 | Do the parts work together? | [series in use](series-in-use.md) | [in the seeded world](series-in-the-world.md); [repeated steps, and metrics before their term](repeats-and-uncounted-metrics.md); [checking those tails](uncounted-tails-checked.md) |
