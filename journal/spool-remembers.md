@@ -56,6 +56,9 @@ None of the four was tried on real programs.
 **A clock that is steadily off.** I made no new attempt. Retracting what is over a period ahead would cost true readings wherever clocks differ by seconds, and
 [the earlier attempt](bugs/steadily-fast-clock-shifts-readings.md) failed on nodes that are themselves behind.
 
+**`unnamed@SITE` after a quota.** It keeps a total incomplete after the refused sum has been declared. I tried leaving it out where the archive has been told what it
+refused. The world then found bounds of 0 to 64 for 87, so its tail covers something that the later declaration does not. I undid that, and did not find the cause.
+
 ## Cost
 
 `BenchmarkUpdate`, in milliseconds, on 32 cores with nothing else running:

@@ -80,7 +80,7 @@ func (d *declarer) planSpell(ctx context.Context, family []Source, isFirst bool)
 	slices.SortFunc(family, func(a, b Source) int { // the first knows best what has been applied
 		return cmp.Or(cmp.Compare(flag(a.isAside()), flag(b.isAside())), cmp.Compare(b.term, a.term), cmp.Compare(b.Next, a.Next), cmp.Compare(a.id, b.id))
 	})
-	spells, terms := spellsOf(family), d.known[family[0].Machine]
+	spells, terms := d.spellsOf(family), d.known[family[0].Machine]
 	latest := &terms[len(terms)-1]
 	r := &respelling{ask: ask{family: family}, old: family[0].applied}
 	r.adds = isFirst && family[0].term == 0 && !family[0].siteUnknown || r.old.labels == unknownLabels

@@ -159,7 +159,7 @@ func (s *Source) awaitsSpell(e entry) bool {
 }
 
 // spellsOf returns those of all a machine's sources, in order, and none like the one before it.
-func spellsOf(family []Source) (spells []spell) {
+func (s *Spool) spellsOf(family []Source) (spells []spell) {
 	var own *string // a new source has yet to be shown its machine's labels
 	for i := range family {
 		if family[i].term != 0 && !family[i].isAside() {
@@ -173,7 +173,9 @@ func spellsOf(family []Source) (spells []spell) {
 			}
 		}
 	}
-	slices.SortFunc(spells, func(a, b spell) int { return cmp.Or(cmp.Compare(a.noted, b.noted), cmp.Compare(a.from, b.from)) })
+	slices.SortFunc(spells, func(a, b spell) int {
+		return cmp.Or(cmp.Compare(a.noted, b.noted), cmp.Compare(flag(s.isPresent(a.description)), flag(s.isPresent(b.description))), cmp.Compare(a.from, b.from))
+	})
 	for i := len(spells) - 1; i > 0; i-- {
 		spells[i-1].from = min(spells[i-1].from, spells[i].from)
 	}
