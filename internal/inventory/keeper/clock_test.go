@@ -285,3 +285,23 @@ func TestKnownIssueOfClocksThatAreAllSlow(t *testing.T) {
 		knowntest.Open(t, "begins before", found)
 	})
 }
+
+func TestKnownIssueOfAFastNodeWithItsOwnProducer(t *testing.T) {
+	t.Parallel()
+	waittest.InVirtualTime(t, func(t *testing.T) {
+		fast := func() time.Time { return time.Now().Add(2 * time.Minute) }
+		c := formed(t, 3, func(cfg *Config) {
+			if cfg.Name == "n1" {
+				cfg.Now = fast
+			}
+		})
+		time.Sleep(5 * time.Second)
+		c.node("n1").NoteReading(fast().UnixMilli())
+		c.declare("n2", "m")
+		var found error
+		if c.node("n2").Current().Machine("m").Streams[0].Start > time.Now().Add(time.Minute).UnixMilli() {
+			found = errors.New("a machine begins late")
+		}
+		knowntest.Open(t, "begins late", found)
+	})
+}
