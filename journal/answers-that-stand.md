@@ -23,7 +23,7 @@ A rule has to judge each instant once and in order, and a node cannot know which
 | **the second for a request that is at most 5 s late, and the third beyond that** | Continuous, in order, and exact for a prompt evaluator |
 
 None but the last was built. **Alerts come later by the lag:** 10 s at a hold of 5 s, 60 s at one of 30 s, and 5.5 minutes at most. Before, they came at once if all readings happened to be there.
-Instants up to 5 s older than the lag are moved too, by less than 5 s. The lag changes when a slower source is declared, and the rule's time then steps back once.
+Instants up to 5 s older than the lag are moved too, by less than 5 s. A tester then showed that [vmalert is not prompt](bugs/slow-request-makes-rule-skip-breach.md), and that [the lag jumped](bugs/rule-jumps-when-its-lag-changes.md).
 
 A rule at the plain address that names no bound cannot be told from a panel, and still jumps.
 

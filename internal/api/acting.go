@@ -2,9 +2,11 @@ package api
 
 import (
 	"context"
+	"fmt"
 	"math"
 	"net/http"
 	"slices"
+	"sync"
 
 	"github.com/lacuna-archive/lacuna/internal/query"
 	"github.com/lacuna-archive/lacuna/internal/query/expr"
@@ -27,8 +29,14 @@ func (s *server) queryAsDocument(w http.ResponseWriter, r *http.Request, q wire.
 			a.Waited = waited
 			return s.writeLargeJSON(w, r, a, itemsOf(a))
 		}
-		if tolerance, given := toleranceOf(q.Tolerance); given && markAnswer(a, tolerance) {
-			found.reason = wire.WaitedGoodEnough
+		if tolerance, given := toleranceOf(q.Tolerance); given {
+			count := sync.OnceValues(func() (leastCounts, error) { return s.leastCountsOf(ctx, asker(r), q) })
+			if err := markAnswer(a, tolerance, count); err != nil {
+				return finding{}, err
+			}
+			if *a.GoodEnough {
+				found.reason = wire.WaitedGoodEnough
+			}
 		}
 		if a.Complete {
 			found.reason = wire.WaitedComplete
@@ -56,23 +64,51 @@ func toleranceOf(text string) (_ wire.Tolerance, given bool) {
 	return tolerance, err == nil
 }
 
-// markAnswer marks the cells that are good enough, and tells whether all are. None is of a series that may lack sources,
+// leastCounts has, for each cell, the fewest readings or sources that can give it a value. Its keys are from [keyOf].
+type leastCounts map[string]wire.Floats
+
+func keyOf(s *wire.Series) string { return fmt.Sprintf("%t%q", s.Unseen, s.Labels) }
+
+func (s *server) leastCountsOf(ctx context.Context, asker string, q wire.Query) (leastCounts, error) {
+	if q.Detail = wire.DetailSummary; q.Over != "" {
+		q.Over, q.Across = "count", "sum"
+	} else {
+		q.Across, q.Then = "count", "max"
+	}
+	a, err := s.Queries.Answer(ctx, query.Request{Query: q, Asker: asker, CouldBePartial: true})
+	if err != nil {
+		return nil, err
+	}
+	counts := leastCounts{}
+	for i := range a.Series {
+		counts[keyOf(&a.Series[i])] = a.Series[i].Lower
+	}
+	return counts, nil
+}
+
+// markAnswer marks the cells that are good enough, and the answer if all are. None is of a series that may lack sources,
 // or may turn out to have no value.
-func markAnswer(a *wire.Answer, tolerance wire.Tolerance) bool {
+func markAnswer(a *wire.Answer, tolerance wire.Tolerance, count func() (leastCounts, error)) error {
 	all := len(a.Unavailable) == 0
 	isTotal := a.Over == "" && (a.Across == "sum" || a.Across == "count") // whose level is 0 while nothing is there
 	for i := range a.Series {
 		s := &a.Series[i]
-		whole := !a.MayLack(s)
+		whole, key := !a.MayLack(s), keyOf(s)
 		s.GoodEnough = make([]bool, len(s.Lower))
 		for j := range s.GoodEnough {
-			possible := s.Missing[j] > 0 && math.IsNaN(s.Observed[j]) && !isTotal
-			s.GoodEnough[j] = whole && !possible && tolerance.Allows(s.Lower[j], s.Upper[j])
+			s.GoodEnough[j] = whole && tolerance.Allows(s.Lower[j], s.Upper[j])
+			if s.GoodEnough[j] && s.Missing[j] > 0 && math.IsNaN(s.Observed[j]) && !isTotal {
+				counts, err := count()
+				if err != nil {
+					return err
+				}
+				s.GoodEnough[j] = counts[key] != nil && counts[key][j] > 0
+			}
 		}
 		all = all && !slices.Contains(s.GoodEnough, false)
 	}
 	a.GoodEnough = &all
-	return all
+	return nil
 }
 
 func goodEnough(p bounds.Point, tolerance wire.Tolerance) bool {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/base/knowntest"
 	"github.com/lacuna-archive/lacuna/wire"
@@ -30,7 +31,7 @@ func TestOpenMissingInAJoinDependsOnTheRange(t *testing.T) {
 	a := startScraped(t, exporters(rand.New(rand.NewPCG(13, 14))))
 	a.fill(t)
 	expr := "sum without (gpu, rack, job) (max_over_time(load[2m])) and on () max by (gpu, rack, job) (max_over_time(load[2m]))"
-	knowntest.Open(t, `certain \d+} alone, and .* certain \d+} in a range`, a.compareInstants(t, over(acrossHoles, expr), 7))
+	knowntest.Open(t, `(certain|possible) \d+} alone, and .* \d+} in a range`, a.compareInstants(t, over(acrossHoles, expr), 7))
 }
 
 // Readings are a millisecond late, but for one that is a millisecond early. Two true marks cut their gap in three.
@@ -56,6 +57,13 @@ func TestOpenMarksInAGapOfJitteringTimesMakeMissingGrow(t *testing.T) {
 		{Machine: "app", Metric: "jobs", Seq: 10, Through: due(11)}, {Machine: "app", Metric: "jobs", Seq: 101, Through: due(101)},
 	}})
 	knowntest.Open(t, `got \[10 60\]`, unless(after <= before, []int64{before, after}))
+}
+
+func TestOpenARuleStandsStillWhenASlowerSourceBegins(t *testing.T) {
+	t.Parallel()
+	a := startBesideASlowSource(t, time.Now().Add(-time.Minute), nil)
+	first, second := a.judgedAt(t, time.Now().Add(-time.Second)), a.judgedAt(t, time.Now())
+	knowntest.Open(t, `^got 0s$`, unless(second.After(first), second.Sub(first)))
 }
 
 func TestOpenAVoidedReadingStillBreaksItsLimit(t *testing.T) {

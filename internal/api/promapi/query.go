@@ -19,7 +19,7 @@ import (
 func (s *server) instant(r *http.Request) (reply, error) {
 	f := &form{Values: r.Form}
 	at := expr.Instant(f.time("time", s.Now().UnixMilli()))
-	return s.evaluate(r, f, expr.Request{At: at, Settling: expr.MoveBack}, parser.ValueTypeVector)
+	return s.evaluate(r, f, expr.Request{At: at, Settling: expr.MoveBack, Every: f.duration("step", 0)}, parser.ValueTypeVector)
 }
 
 func (s *server) ranged(r *http.Request) (reply, error) {

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/lacuna-archive/lacuna/internal/base/knowntest"
 	"github.com/lacuna-archive/lacuna/model/scrape"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -28,6 +29,7 @@ func TestASeriesGoesOnWhereATermFixesItsOwnLabel(t *testing.T) {
 		"count_over_time(jobs[4m])": "r1unseen: - - 0..2? 0..2?; unseen: - 0..1? 0..2? 0..2?; " +
 			"atlasr1: 1 1..2 1..3 2..4; cmsr1: - 0..1? 0..2? 1..3; cms: 1 1..2 1..2 1..2",
 	})
+	a.expectMinutes(t, map[string]string{`count(delta(jobs{account="new"}[2m])) > bool 99`: ": - - 0? 0?"})
 	a.scrapes(t, "head", "slurm", 2, both, both)
 	a.expectMinutes(t, map[string]string{
 		"count_over_time(jobs[4m])":    "atlasr1: 1 2 3 4; cmsr1: - - 1 2; cms: 1 2 2 2",
@@ -35,6 +37,23 @@ func TestASeriesGoesOnWhereATermFixesItsOwnLabel(t *testing.T) {
 		"sum(delta(jobs[2m]) + 1)":     ": - 2 1 2",
 		"jobs":                         "atlasr1: 45 45 45 45; cmsr1: - - 5 5; cms: 5 5 - -",
 	})
+}
+
+func TestASeriesGoesOnWhereItsExporterDropsAFixedLabel(t *testing.T) {
+	t.Parallel()
+	a, head := startArchive(t), slurm("head", "ayr", "slurm")
+	head.Labels = map[string]string{"rack": "r1"}
+	a.declareAll(t, head)
+	for i := range 4 {
+		s, err := scrape.New(scrape.Sample{Series: seriesOf("jobs", []string{"rack", "r1"}[:i%2*2]...), Value: float64(i)})
+		if err != nil {
+			t.Fatal(err)
+		}
+		a.scrapes(t, "head", "slurm", i+1, s)
+	}
+	a.expectMinutes(t, map[string]string{"avg_over_time(jobs[4m])": "r1: 0 0.5 1 1.5", "idelta(jobs[4m])": "r1: - 1 1 1", "jobs": "r1: 0 1 2 3"})
+	total := a.spelt(t, wire.Expression{Expr: "sum(avg_over_time(jobs[4m]))", Time: *minuteAt(3)})
+	knowntest.Open(t, `^got : 3$`, unless(total == ": 1.5", total))
 }
 
 func TestTypeAndUnitCountAsPartOfTheName(t *testing.T) {

@@ -1,6 +1,7 @@
 package promapi_test
 
 import (
+	"encoding/json"
 	"fmt"
 	"testing"
 	"time"
@@ -43,6 +44,55 @@ func TestARuleTrailsItsEvaluationsByAConstantLag(t *testing.T) {
 	}
 	if values := value.(model.Matrix)[0].Values; int64(values[len(values)-1].Timestamp) > time.Now().UnixMilli()+100-lag {
 		t.Errorf("a range ends at %v, which has not settled", values[len(values)-1])
+	}
+}
+
+// startBesideASlowSource returns an archive with a source whose lag is 6 s, and for some time one whose lag is 330 s.
+func startBesideASlowSource(t *testing.T, from time.Time, to *int64) *archive {
+	a := startArchive(t)
+	a.declareAll(t,
+		wire.Machine{Name: "quick", Site: "ayr", Start: minuteAt(0), Streams: map[string]wire.Stream{"jobs": {Period: wire.Second, Hold: wire.Second}}},
+		wire.Machine{Name: "slow", Site: "ayr", Start: new(from.Unix() * 1000), End: to, Streams: map[string]wire.Stream{
+			"jobs": {Period: wire.Second, Hold: 5 * wire.Minute},
+		}},
+	)
+	return a
+}
+
+// judgedAt returns the instant that is answered to an evaluator which asks once a minute.
+func (a *archive) judgedAt(t *testing.T, at time.Time) time.Time {
+	var reply struct{ Data struct{ Result model.Vector } }
+	_, body := a.post(t, "query", fmt.Sprint("lacuna=possible&step=60s&query=count(jobs)&time=", at.Unix()))
+	if err := json.Unmarshal([]byte(body), &reply); err != nil || len(reply.Data.Result) != 1 {
+		t.Fatal(body, err)
+	}
+	return reply.Data.Result[0].Timestamp.Time()
+}
+
+func TestARulesTimeDoesNotJump(t *testing.T) {
+	t.Parallel()
+	a, late := startBesideASlowSource(t, time.Now(), nil), time.Now().Add(-50*time.Second).Truncate(time.Second)
+	if lag := late.Sub(a.judgedAt(t, late)); lag != 6*time.Second {
+		t.Errorf("before the slow source begins, a request late in its interval has a lag of %v", lag)
+	}
+	a = startBesideASlowSource(t, begin, new(time.Now().Add(-11*time.Minute).Unix()*1000))
+	if lag := time.Since(a.judgedAt(t, time.Now())); lag < 4*time.Minute || lag > 325*time.Second {
+		t.Errorf("eleven minutes after the slow source has ended, the lag is %v", lag)
+	}
+}
+
+func TestACellWhoseReadingsAreKnownToExistCanBeGoodEnough(t *testing.T) {
+	t.Parallel()
+	a := startArchive(t)
+	a.declareAll(t, wire.Machine{Name: "pdu", Site: "ayr", Start: minuteAt(0), Streams: map[string]wire.Stream{
+		"volts": {Period: wire.Minute, Hold: wire.Minute, Min: new(wire.Float(225)), Max: new(wire.Float(235))},
+	}})
+	a.write(t, wire.Write{Marks: []wire.Mark{{Machine: "pdu", Metric: "volts", Seq: 10, Through: *minuteAt(10)}}})
+	for _, over := range []string{"min", ""} {
+		q := wire.Query{Metric: "volts", From: *minuteAt(0), To: *minuteAt(20), Step: 10 * wire.Minute, Over: over, Across: "min", Tolerance: "5%"}
+		if answer, err := a.native.Query(t.Context(), q); err != nil || fmt.Sprint(answer.Series[0].GoodEnough) != "[true false]" {
+			t.Errorf("over=%s: got %+v and %v", over, answer, err)
+		}
 	}
 }
 

@@ -93,7 +93,9 @@ type Request struct {
 	// End is where a range was asked to end, which may lie after its last instant.
 	End      int64
 	Settling Settling
-	Asker    string
+	// Every, unless 0, is the interval of the evaluator that asks. It may ask at any time within that.
+	Every int64
+	Asker string
 	// Lookback, unless 0, makes a bare selector the last reading in so many milliseconds, and not the level.
 	Lookback int64
 	// Bound, unless Plain, is the variant by which the outer filters and top-k judge a series.

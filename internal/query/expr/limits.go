@@ -67,8 +67,8 @@ type survey struct {
 	density float64
 	// kept is the earliest beginning of a window that rests on kept days alone.
 	kept int64
-	// due is the time before which every reading should have arrived, and lag the most that this trails the present.
-	due, lag int64
+	// due is the time before which every reading should have arrived, and trailing the newest instant for a rule.
+	due, trailing int64
 	// withoutHold counts those whose level is unknown between readings.
 	withoutHold int
 }
@@ -121,7 +121,7 @@ func (e *evaluation) eachSurvey(p *program, visit func(*leaf)) error {
 func (e *evaluation) takeSurvey(p *plan, selection []catalog.Selected, span model.Span) *survey {
 	horizon := e.Inventory.Current().HorizonOfAll(selection)
 	oldest := e.oldest(p, span.To, horizon)
-	s := &survey{due: e.now + 1, kept: oldest, horizon: horizon}
+	s := &survey{due: e.now + 1, trailing: e.now, kept: oldest, horizon: horizon}
 	var seen catalog.Stream
 	var slotBefore int64 // which gives the level until a scrape
 	for _, selected := range selection {
@@ -138,10 +138,11 @@ func (e *evaluation) takeSurvey(p *plan, selection []catalog.Selected, span mode
 			if source.Hold == 0 && p.then != "" {
 				s.withoutHold++
 			}
+			s.trailing = min(s.trailing, e.trailing(source))
 			if source.Period != seen.Period || source.Hold != seen.Hold || source.End != seen.End { // most are alike
 				seen.Period, seen.Hold, seen.End = source.Period, source.Hold, source.End
 				if isAwaited(source, e.now) {
-					s.due, s.lag = min(s.due, query.Due(source, e.now)), max(s.lag, query.Lag(source))
+					s.due = min(s.due, query.Due(source, e.now))
 				}
 			}
 			if p.then != "" {

@@ -19,8 +19,10 @@ const (
 	longestAwaited = int64(5 * wire.Minute)
 	// clockSlack is how far ahead of this node's clock an asker's "now" may be.
 	clockSlack = int64(wire.Minute)
-	// prompt is how long after its instant a rule's request may come, and still be moved by exactly the lag.
-	prompt = int64(5 * wire.Second)
+	// prompt is how long a request takes at most, and evaluatorDelay how far an evaluator may set its instants back.
+	prompt, evaluatorDelay = int64(5 * wire.Second), int64(wire.Minute)
+	// Once a source has ended, a rule makes up for its lag by one part in so many.
+	catchingUp = 16
 )
 
 // Interval returns the longest time that a source may take from one reading to the next.
@@ -29,6 +31,23 @@ func Interval(source *catalog.Source) int64 { return max(source.Period, source.H
 // isAwaited tells whether the present waits for a source.
 func isAwaited(source *catalog.Source, now int64) bool {
 	return Interval(source) <= longestAwaited && source.End > now-2*longestAwaited
+}
+
+// patience returns how long after its instant a rule's request may come, and still be moved by exactly the lag.
+func (e *evaluation) patience() int64 {
+	if e.Every > 0 {
+		return min(e.Every, model.Hour) + evaluatorDelay
+	}
+	return prompt
+}
+
+// trailing returns the newest instant that a source lets a rule judge. That never jumps, also where the source begins or ends.
+func (e *evaluation) trailing(source *catalog.Source) int64 {
+	if Interval(source) > longestAwaited {
+		return e.now
+	}
+	newest := min(max(e.At.last(), e.now-e.patience()), e.now) - query.Lag(source)
+	return max(newest+max(newest-source.End, 0)/catchingUp, source.Start-1)
 }
 
 // isRule tells whether the asker acts on what certainly or possibly passes, again and again as time goes on.
@@ -46,7 +65,7 @@ func (e *evaluation) settled(p *program, at Instants) (settled int64, _ error) {
 	offset := func(l *leaf) int64 { return l.plan.offset + l.scope.shift.offset }
 	nearNow := func(l *leaf) bool {
 		return l.plan != nil && !l.plan.pinned && !l.scope.shift.pinned &&
-			at.last()-offset(l) >= e.now-longestAwaited-query.MostDelivery && at.First-offset(l) <= e.now+clockSlack
+			at.last()-offset(l) >= e.now-e.patience()-longestAwaited-query.MostDelivery && at.First-offset(l) <= e.now+clockSlack
 	}
 	if e.Settling == AsAsked || !slices.ContainsFunc(p.leaves, nearNow) {
 		return settled, nil
@@ -54,7 +73,7 @@ func (e *evaluation) settled(p *program, at Instants) (settled int64, _ error) {
 	err := e.eachSurvey(p, func(l *leaf) {
 		newest := l.survey.due - 1
 		if e.isRule(p) {
-			newest = min(max(at.last(), e.now-prompt), e.now) - l.survey.lag
+			newest = l.survey.trailing
 		}
 		if nearNow(l) {
 			settled = min(settled, newest+offset(l))

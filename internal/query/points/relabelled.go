@@ -6,10 +6,11 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/query/expr/bounds"
+	"github.com/lacuna-archive/lacuna/model/scrape"
 )
 
 // This file has the targets whose fixed labels change from one term to another. A series is its labels, wherever they come
-// from. So one that has a label of its own goes on unchanged in a term that fixes that label.
+// from. So one that has a label of its own goes on unchanged in a term that fixes that label, and once its exporter drops it there.
 
 // guise is the terms of a target that have the same fixed labels.
 type guise struct {
@@ -17,9 +18,9 @@ type guise struct {
 	terms []int
 }
 
-// guisesOf returns those of a chain, or nil for a single term.
+// guisesOf returns those of a chain.
 func (w *Worker) guisesOf(chain []int) (all []guise) {
-	for i := 0; i < len(chain) && len(chain) > 1; i++ {
+	for i := range chain {
 		fixed := w.Sources[chain[i]].Fixed()
 		k := slices.IndexFunc(all, func(g guise) bool { return slices.Equal(g.fixed, fixed) })
 		if k < 0 {
@@ -45,15 +46,15 @@ func (g guise) agreesWith(other guise) bool {
 
 // sharingSeries cuts a chain into its guises, unless a series may go on from one to another. A list needs no such joint.
 func (w *Worker) sharingSeries(chain []int) (parts [][]int) {
+	if len(chain) == 1 {
+		return [][]int{chain}
+	}
 	guises := w.guisesOf(chain)
 	for k, g := range guises {
 		if !w.Lists() && slices.ContainsFunc(guises[:k], g.agreesWith) {
 			return [][]int{chain}
 		}
 		parts = append(parts, g.terms)
-	}
-	if len(parts) == 0 {
-		return [][]int{chain}
 	}
 	return parts
 }
@@ -130,6 +131,44 @@ func (w *Worker) describe(l lane) {
 	w.setKey(t.Series(t.Lanes[l.index].Name))
 }
 
+func (w *Worker) shareAScrape(a, b lane) bool {
+	if a.term != b.term {
+		return false
+	}
+	lanes := w.targets.terms[a.term].Lanes
+	for x, y := lanes[a.index].Present, lanes[b.index].Present; len(x) > 0 && len(y) > 0; x = x[1:] {
+		if x[0].From > y[0].From {
+			x, y = y, x
+		}
+		if x[0].To > y[0].From {
+			return true
+		}
+	}
+	return false
+}
+
+// repeatsFixed tells whether a series has a label that its target fixes too. It may then be the same as one without that.
+func (w *Worker) repeatsFixed(s scrape.Series) bool {
+	for name := range s.Labels() {
+		if valueOf(w.targets.fixed, name) != "" {
+			return true
+		}
+	}
+	return false
+}
+
+// byTime sorts samples.
+type byTime struct {
+	times  []int64
+	values []float64
+}
+
+func (s byTime) Len() int           { return len(s.times) }
+func (s byTime) Less(i, j int) bool { return s.times[i] < s.times[j] }
+func (s byTime) Swap(i, j int) {
+	s.times[i], s.times[j], s.values[i], s.values[j] = s.times[j], s.times[i], s.values[j], s.values[i]
+}
+
 func (w *Worker) addKind(r relabelled, kind string, terms []int) error {
 	if err := w.take(terms, r.metric); err != nil {
 		return err
@@ -143,7 +182,7 @@ func (w *Worker) addKind(r relabelled, kind string, terms []int) error {
 		}
 		key := string(appendKey(nil, w.labels, Names{AllBut: true}, Names{}))
 		at, known := places[key]
-		if !known || joined[at][len(joined[at])-1].term == l.term { // two of one scrape both count
+		if !known || slices.ContainsFunc(joined[at], func(other lane) bool { return w.shareAScrape(l, other) }) { // two of one scrape both count
 			at, joined, text = len(joined), append(joined, nil), text+RowBytes+int64(len(key))
 			if err := w.pay(&w.paidLanes, text); err != nil {
 				return err
@@ -175,7 +214,7 @@ func (w *Worker) addUnseenOf(r relabelled, g guise) error {
 	}
 	most, total := make([]float64, w.Buckets), make([]float64, w.Buckets)
 	for i, p := range w.points {
-		if p.Presence != bounds.Absent {
+		if p.Presence != bounds.Absent || w.Function != LastScrape { // one sample makes no rate, but two guises' may
 			most[i], total[i] = crowd(i)
 		}
 	}

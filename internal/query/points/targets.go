@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -22,6 +23,8 @@ type targetWork struct {
 	// fixed has the labels that all series of one source have.
 	fixed   []catalog.Label
 	fixedOf *catalog.Source
+	// repeats tells that a series of the metric in hand has one of them too.
+	repeats bool
 	// These are the lanes and samples of the series in hand.
 	lanes  []lane
 	times  []int64
@@ -127,10 +130,13 @@ func (w *Worker) addMetric(terms []int, metric string, unseen bool) error {
 		return w.list(chain, metric)
 	}
 	unseen = unseen && !w.Observed
-	if guises := w.guisesOf(chain); len(guises) > 1 {
-		return w.addRelabelled(relabelled{chain, guises, metric}, unseen)
-	}
+	w.targets.repeats = false
 	err := w.take(chain, metric)
+	if err == nil && (len(chain) > 1 || w.targets.repeats) {
+		if guises := w.guisesOf(chain); len(guises) > 1 || w.targets.repeats {
+			return w.addRelabelled(relabelled{chain, guises, metric}, unseen)
+		}
+	}
 	for err == nil {
 		next := w.nextSeries()
 		if next == "" {
@@ -189,6 +195,7 @@ func (w *Worker) open(k, source int, metric string, span model.Span) error {
 	tests := slices.DeleteFunc(slices.Clone(w.Matchers), func(m *catalog.Matcher) bool { return valueOf(w.targets.fixed, m.Name) != "" })
 	var met time.Duration
 	err := w.Reader.Samples(&t.Samples, source, span, func(name int32) bool {
+		w.targets.repeats = w.targets.repeats || w.repeatsFixed(t.Series(name))
 		met, t.names = met+1, max(t.names, name+1)
 		return (len(tests) == 0 || w.ctx.Err() == nil) && w.passes(t.Series(name), tests)
 	})
@@ -265,7 +272,7 @@ func (w *Worker) addLanes(s scrape.Series) error {
 // lane is one series of one term of the chain.
 type lane struct{ term, index int }
 
-// addJoined adds the series with the worker's key, from its lanes in successive terms.
+// addJoined adds the series with the worker's key, from lanes that share no scrape.
 func (w *Worker) addJoined(lanes []lane) (err error) {
 	times, values := w.targets.times[:0], w.targets.values[:0]
 	for _, l := range lanes {
@@ -282,6 +289,9 @@ func (w *Worker) addJoined(lanes []lane) (err error) {
 			times = append(times, t.Times[present.From:present.To]...)
 		}
 		times, values = w.standing(l.term, times, values, before)
+	}
+	if len(lanes) > 1 && !slices.IsSorted(times) {
+		sort.Sort(byTime{times, values})
 	}
 	w.targets.times, w.targets.values = times, values
 	return w.addSeries(times, values)

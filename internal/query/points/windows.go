@@ -147,6 +147,7 @@ func (w *Worker) setUnseenWindows() (hidden, error) {
 	f, each := &w.windows, w.limitsOf(anyTerm).MaxSeries
 	w.setHistory(nil, nil)
 	f.most = buffers.Sized(f.most, w.Buckets)
+	clear(f.most)
 	clear(w.points)
 	for i, holes := 0, f.history.holes; i < w.Buckets; i++ {
 		bucket := w.Bucket(i)
@@ -156,7 +157,6 @@ func (w *Worker) setUnseenWindows() (hidden, error) {
 		if len(holes) == 0 || holes[0].First >= bucket.To {
 			continue
 		}
-		f.most[i] = 0
 		for _, d := range w.cut(i).Doubts {
 			f.most[i] += float64(d.Count) * each
 		}

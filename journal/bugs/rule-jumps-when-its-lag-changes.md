@@ -1,0 +1,11 @@
+# A rule's time jumped when a slower source began or ended
+
+**Found by** a test of the fixes to answers, at ab7575e5.
+
+**Showed as** a false alert when a machine joined, and a missed one ten minutes after a retirement. Both came with the constant lag.
+
+**Cause.** The lag was the longest of any source that was declared, and had not ended ten minutes ago.
+
+**Fix.** A source holds back only the instants from its start on, and lets go gradually after its end. **Part stays open:** a longer lag has to be taken up somehow, so the rule stands still at that start. It no longer goes back.
+
+**Test.** `TestARulesTimeDoesNotJump`, which fails without the fix.
