@@ -8,4 +8,4 @@
 
 **Fix.** A source holds back only the instants from its start on, and lets go gradually after its end. **Part stays open:** a longer lag has to be taken up somehow, so the rule stands still at that start. It no longer goes back.
 
-**Test.** `TestARulesTimeDoesNotJump`, which fails without the fix.
+**Test.** `TestARulesTimeDoesNotJump`, which fails without the fix. The tester's script about the retirement now fails in its set-up, since the rule has caught up past the breach before it begins.

@@ -80,7 +80,10 @@ func lostOfTerm(term *wire.Machine, now [][]wire.Machine, corrections []wire.Cor
 	if len(then) == 0 && began < known.From("") { // it may have been given an end since, and have expired
 		return nil
 	}
-	then = slices.DeleteFunc(then, func(t *wire.Machine) bool { return t.Site != term.Site || !maps.Equal(t.Labels, term.Labels) })
+	then = slices.DeleteFunc(then, func(t *wire.Machine) bool {
+		endedBefore := sinceOf(t) < sinceOf(term) && endOf(t.End) <= sinceOf(term)
+		return endedBefore || t.Site != term.Site || !maps.Equal(t.Labels, term.Labels)
+	})
 	if len(now) == 0 {
 		return []string{"the machine " + term.Name}
 	} else if len(then) == 0 {
@@ -114,7 +117,7 @@ func lostOfStream(was, now wire.Stream, takenBack bool, horizon int64) string {
 		return "the hold of"
 	case !now.Target.SelectsAs(was.Target):
 		return "the profile of"
-	case was.Summed != nil && len(was.Summed.Labels) > 0 && now.Summed == nil:
+	case lacksSummed(was.Summed, now.Summed):
 		return "the summed labels of"
 	case origin > max(horizon, endOf(was.History, was.Start)):
 		return "the history of"
@@ -126,6 +129,14 @@ func lostOfStream(was, now wire.Stream, takenBack bool, horizon int64) string {
 		return "the interval of"
 	}
 	return ""
+}
+
+func lacksSummed(was, now *wire.Summed) bool {
+	if was == nil {
+		return false
+	}
+	_, more := now.With(&wire.Summed{Labels: was.Labels, Mixed: was.Mixed})
+	return more
 }
 
 func limit[F ~float64](l *F, sign int) F { return *cmp.Or(l, new(F(math.Inf(sign)))) }

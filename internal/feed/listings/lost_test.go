@@ -33,6 +33,8 @@ func TestWhatCountsAsLost(t *testing.T) {
 		{[]string{"ayr", "troon"}, 0, "the term of n1 from 1970-01-01T00:00:10Z"},
 		{[]string{`"2s"`, `"3s"`}, 0, "the interval of jobs of n1"},
 		{[]string{`{"labels": ["cpu"]}`, "null"}, 0, "the summed labels of jobs of n1"},
+		{[]string{`["cpu"]`, `["mode"]`}, 0, "the summed labels of jobs of n1"},
+		{[]string{`["cpu"]`, `["cpu", "mode"]`}, 0, ""},
 		{[]string{"heat", "cold"}, 0, "the profile of target/node of n1"},
 		{[]string{"99", "98"}, 0, "the limits of target/node of n1"},
 	} {
@@ -41,5 +43,17 @@ func TestWhatCountsAsLost(t *testing.T) {
 		if got := strings.Join(lost, ", "); got != c.want {
 			t.Errorf("after %q, got %q, want %q", c.changes, got, c.want)
 		}
+	}
+}
+
+func TestARevivalIsNotTheTermThatEndedBeforeIt(t *testing.T) {
+	retired := wire.Machine{Name: "n1", Term: 1, Site: "ayr", End: new(int64(20000))}
+	revived := wire.Machine{Name: "n1", Term: 2, Site: "ayr", Since: new(int64(30000))}
+	was, known := []wire.Machine{retired, revived}, Known{From: func(string) int64 { return 0 }, To: 90000}
+	if lost := Lost(was, [][]wire.Machine{{retired}}, known); len(lost) != 1 {
+		t.Errorf("without the revival, got %q", lost)
+	}
+	if lost := Lost(was, [][]wire.Machine{was}, known); len(lost) != 0 {
+		t.Errorf("with it, got %q", lost)
 	}
 }
