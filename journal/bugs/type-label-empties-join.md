@@ -6,6 +6,6 @@
 
 **Cause.** `__type__` and `__unit__` were ordinary labels.
 
-**Fix.** They are dropped wherever the name is, and joins ignore them, as in Prometheus's engine.
+**Fix.** They are dropped wherever the name is, and joins ignore them, as in Prometheus's engine. At first `sum without (i) (x) * 2` dropped them before it added up, which a tester noticed.
 
 **Test.** `TestTypeAndUnitCountAsPartOfTheName`. It fails at 0db567d4.

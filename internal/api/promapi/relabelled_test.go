@@ -63,6 +63,8 @@ func TestTypeAndUnitCountAsPartOfTheName(t *testing.T) {
 	for i := range 4 {
 		s, err := scrape.New(
 			scrape.Sample{Series: seriesOf("slurm_done", "__type__", "counter", "__unit__", "jobs"), Value: float64(480 * i)},
+			scrape.Sample{Series: seriesOf("slurm_used", "__unit__", "bytes"), Value: 1},
+			scrape.Sample{Series: seriesOf("slurm_used", "__unit__", "pages"), Value: 2},
 			scrape.Sample{Series: seriesOf("slurm_slots", "__type__", "gauge"), Value: 4},
 		)
 		if err != nil {
@@ -73,6 +75,7 @@ func TestTypeAndUnitCountAsPartOfTheName(t *testing.T) {
 	typeOf := func(expr string) string { return `label_replace(` + expr + `, "rack", "$1", "__type__", "(.*)")` }
 	a.expectMinutes(t, map[string]string{
 		"irate(slurm_done[2m]) / slurm_slots":                        ": - 2 2 2",
+		"sum without (rack) (slurm_used) * 2":                        "…two series of a result have the labels",
 		"slurm_slots and slurm_done > 500":                           ": - - 4 4",
 		typeOf("slurm_done / slurm_slots"):                           ": 0 120 240 360",
 		typeOf("slurm_done > slurm_slots"):                           "counter: - 480 960 1440",

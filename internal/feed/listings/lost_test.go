@@ -2,9 +2,11 @@ package listings
 
 import (
 	"encoding/json"
+	"errors"
 	"strings"
 	"testing"
 
+	"github.com/lacuna-archive/lacuna/internal/base/knowntest"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
@@ -56,4 +58,15 @@ func TestARevivalIsNotTheTermThatEndedBeforeIt(t *testing.T) {
 	if lost := Lost(was, [][]wire.Machine{was}, known); len(lost) != 0 {
 		t.Errorf("with it, got %q", lost)
 	}
+}
+
+func TestOpenARetirementDoesNotCountAsLost(t *testing.T) {
+	running := wire.Machine{Name: "n1", Term: 1, Site: "ayr"}
+	retired := running
+	retired.End = new(int64(20000))
+	var found error
+	if len(Lost([]wire.Machine{retired}, [][]wire.Machine{{running}}, Known{From: func(string) int64 { return 0 }, To: 90000})) == 0 {
+		found = errors.New("nothing counts as lost")
+	}
+	knowntest.Open(t, "nothing counts as lost", found)
 }

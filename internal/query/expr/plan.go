@@ -92,7 +92,8 @@ func (c *compiler) planOf(e parser.Expr, lookback int64) *plan {
 		}
 		by, ok := Unwrap(number).(*parser.NumberLiteral)
 		if ok && by.Val > 0 && !math.IsInf(by.Val, 0) && (e.Op == parser.MUL || e.Op == parser.DIV) {
-			if p := c.planOf(series, lookback); p != nil && p.Metric() != "" { // else names tell its series apart
+			// Names, types or units may tell the series of others apart, and the product drops those.
+			if p := c.planOf(series, lookback); p != nil && p.Metric() != "" && (!p.without || !p.hasSeries()) {
 				p.scales = append(p.scales, scale{e.Op, by.Val})
 				return p
 			}
