@@ -49,11 +49,17 @@ var actions = []action{
 		f.setExporter(f.exporter(a[0], a[1]), a[2] == "down")
 	}},
 	{"dead-job", 1, "e1|e2", func(f *federation, a []string) { f.exporter(a[0], deadJob).down.Store(true) }},
-	{"twins", 0, "", func(f *federation, _ []string) {
-		if p := f.feeder("r1"); p.senders == nil {
-			p.senders = []*prometheus{{replica: "a"}, {replica: "b"}}
-		}
-	}},
+	{"lose-samples", 0, "e1|e2 node|gpu", func(f *federation, a []string) { f.loseSamples(f.exporter(a[0], a[1])) }},
+	{"zone", 0, "e1|e2 east|west", func(f *federation, a []string) { f.setZone(a[0], a[1]) }},
+	{"queues", 0, "2|3|5", beforeRelay(func(p *feeder, a []string) { p.queueCount = number(a[0]) })},
+	{"bare-series", 0, "", beforeRelay(func(p *feeder, _ []string) { p.hasBareSeries = true })},
+	{"stall", 0, "8s|25s|90s", func(f *federation, a []string) { f.stall(f.feeder("r1"), duration(a[0])) }},
+	{"setting", 0, "whole-after|whole-after|ends-after|pass-label", func(f *federation, a []string) { f.setting(f.feeder("r1"), a[0]) }},
+	{"second", 0, anyFeeder, onFeeder((*federation).addSecond)},
+	{"small-spool", 0, anyFeeder + " 1KiB|1KiB|4KiB", func(f *federation, a []string) { f.shrinkSpool(f.feeder(a[0]), a[1]) }},
+	{"flag-site", 0, anyFeeder + " ayr|bute|troon", func(f *federation, a []string) { f.moveSite(f.feeder(a[0]), a[1]) }},
+	{"fill-quota", 0, "", func(f *federation, _ []string) { f.fillQuota() }},
+	{"twins", 0, "", beforeRelay(func(p *feeder, _ []string) { p.senders = []*prometheus{{replica: "a"}, {replica: "b"}} })},
 	{"rest-twin", 2, "a|b|none", func(f *federation, a []string) { f.feeder("r1").restTwin(a[0]) }},
 	{"series", 2, anyFeeder + " narrow|narrow|wide|pattern|both|queue|queue", func(f *federation, a []string) { f.reselect(f.feeder(a[0]), a[1]) }},
 	{"mood", 4, anyTarget + " fails|fails|empty|nan|nan|inf|above|above|below|many|flood 10s|30s", func(f *federation, a []string) {
@@ -153,6 +159,7 @@ var actions = []action{
 	})},
 	{"broken-night", 0, "30ms|200ms", func(f *federation, a []string) { f.breakNight(duration(a[0])) }},
 	{"prune", 0, "1|2", func(f *federation, a []string) { f.prune(number(a[0])) }},
+	{"keep-last", 0, "1|1|2", byOperator(func(f *federation, a []string) { f.keepLast(a[0]) })},
 	{"lose-cluster", 2, "", func(f *federation, _ []string) {
 		if len(f.backups) > 0 {
 			f.loseCluster()
@@ -222,6 +229,15 @@ func actionNamed(name string) action {
 
 func onFeeder(do func(*federation, *feeder)) func(*federation, []string) {
 	return func(f *federation, args []string) { do(f, f.feeder(args[0])) }
+}
+
+// beforeRelay is for what its senders keep from their start on.
+func beforeRelay(do func(*feeder, []string)) func(*federation, []string) {
+	return func(f *federation, args []string) {
+		if p := f.feeder("r1"); p.machines == nil {
+			do(p, args)
+		}
+	}
 }
 
 // onNode gives a fault the members, from the named one on.

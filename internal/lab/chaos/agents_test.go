@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -32,7 +33,7 @@ type feeder struct {
 	kill func()
 	// spoolMade is when the spool was, and cutAt when the link went down, if it is down.
 	spoolMade, cutAt int64
-	// linked is when it last started, or got its link back.
+	// linked is when it last started, got its link back, or had news from its sender.
 	linked int64
 	// replaced is set from the loss of a spool until the next healing.
 	replaced bool
@@ -40,9 +41,13 @@ type feeder struct {
 	copied string
 	// booted is when an agent's machine did.
 	booted int64
-	// selector narrows a relay's sum, and senders feed it.
-	selector string
-	senders  []*prometheus
+	// token names its write token, if that is not its site's.
+	token string
+	// keepsSince is when its spool last had too little room for saved readings.
+	keepsSince int64
+	// hasSecond is set if it reads held jobs.
+	hasSecond bool
+	relaying
 }
 
 var sites = map[string]string{"a1": "ayr", "a2": "ayr", "a3": "bute", "r1": "troon"}
@@ -87,7 +92,7 @@ func (f *federation) start(p *feeder) {
 	process := f.network.Start(p.name)
 	log := &life{log: &f.log}
 	console := &cli.Console{Out: log, Err: prefixed{log, p.name}, Transport: f.transport(process)}
-	args := slices.Concat(p.prepare(console, process), f.connection(p.site), []string{"--site", p.site, "--spool", p.spool})
+	args := slices.Concat(p.prepare(console, process), f.connection(cmp.Or(p.token, p.site)), []string{"--site", p.site, "--spool", p.spool})
 	for flag, value := range p.flags {
 		args = append(args, "--"+flag+"="+value)
 	}
@@ -113,8 +118,8 @@ func (f *federation) start(p *feeder) {
 func (p *feeder) rack() string { return strings.TrimPrefix(p.flags["label"], "rack=") }
 
 // labelsOf returns those that it now gives to a machine.
-func (p *feeder) labelsOf(*machine) map[string]string {
-	return map[string]string{"site": p.site, "rack": p.rack(), "zone": ""}
+func (p *feeder) labelsOf(m *machine) map[string]string {
+	return map[string]string{"site": p.site, "rack": p.rack(), "zone": p.zoneOf(m.name)}
 }
 
 // stop kills it. A relay's sender keeps its samples meanwhile.
@@ -143,7 +148,7 @@ func (f *federation) whileStopped(p *feeder, change func()) {
 
 // install gives an agent its machine, and the name by which it calls that.
 func (f *federation) install(p *feeder, name string) {
-	m := f.newMachine(p.name, p.site, 100, jobs, queue, slots)
+	m := f.newMachine(p.name, p.site, 100, jobs, queue, slots, heldJobs)
 	p.machines, p.booted, p.handedOver = []*machine{m}, now()-model.Hour, now
 	if p.flags["period"] == "" {
 		p.flags["period"] = "10s"
@@ -152,7 +157,7 @@ func (f *federation) install(p *feeder, name string) {
 		host := kernel{id: fmt.Sprint(p.name, p.booted), booted: p.booted}
 		console.Machine = &cli.Machine{
 			Host: host, Kernel: host.id, Hardware: []string{p.name}, HasTwin: func() bool { return false },
-			Exporters: &http.Client{Transport: m.source(slots)},
+			Exporters: &http.Client{Transport: m},
 			Command: func(metric, command string, most *client.Float) agent.Collector {
 				collector := agent.Command(metric, command, most)
 				collector.Read = func(context.Context) (float64, error) { return m.source(metric).take(now()), nil }
@@ -183,10 +188,10 @@ func (f *federation) setFlag(p *feeder, flag, value string) {
 	}
 	f.whileStopped(p, func() { p.flags[flag] = value })
 	for _, m := range p.machines {
-		if m.changes = append(m.changes, from(now())); flag == "label" {
-			m.relabel("rack", p.rack()).From = p.awaited()
-			f.changed[m], f.correcting = true, true // if their term begins late, the readings since wait to be admitted
+		if flag == "label" {
+			f.relabelled(p, m, "rack", p.rack())
 		} else {
+			m.changes = append(m.changes, from(now()))
 			f.paceChanged(m)
 		}
 	}
@@ -217,7 +222,7 @@ func (f *federation) copySpool(p *feeder) {
 
 // replaceSpool loses the spool, or puts a copy in its place. All that the archive has not shown may go with it.
 func (f *federation) replaceSpool(p *feeder, copied string) {
-	if p.machines == nil || p.machines[0].clone != nil { // it would forget which name it has taken
+	if p.machines == nil || p.machines[0].clone != nil || p.hasMoved() { // it would forget which name it has taken
 		return
 	}
 	f.whileStopped(p, func() {
@@ -236,6 +241,7 @@ func (f *federation) replaceSpool(p *feeder, copied string) {
 				m.excuse(unclear, forgotten, from(m.life.From))
 			}
 			m.source(slots).forgetStart(p)
+			m.source(heldJobs).forgetStart(p)
 			for _, e := range m.sources[0].excuses {
 				if e.reason == reviving {
 					m.forgetReturn(e.From, p, m.source(jobs).shown)

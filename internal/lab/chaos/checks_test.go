@@ -140,8 +140,8 @@ func (f *federation) ask(ctx context.Context, node *client.Client, q client.Quer
 	if client.HasCode(err, client.CodeNoMatch) {
 		a, err = &client.Answer{}, nil
 	}
-	if slices.Contains(q.By, "rack") && isRefusedForNoRack(ctx, node, q.Metric, err) {
-		q.By = slices.DeleteFunc(slices.Clone(q.By), func(name string) bool { return name == "rack" })
+	if lacking := refusedLabel(ctx, node, q.Metric, err); slices.Contains(q.By, lacking) {
+		q.By = slices.DeleteFunc(slices.Clone(q.By), func(name string) bool { return name == lacking })
 		return f.ask(ctx, node, q, to)
 	}
 	if !slices.Contains(q.By, "machine") && f.isRefusedForTwoNames(err) {
@@ -237,7 +237,7 @@ func groupName(q client.Query, label func(string) string) string {
 	return strings.Join(values, "/")
 }
 
-// strands returns those of a metric that pass some matchers. They are split by site, and by some other labels.
+// strands returns those of a metric that pass some matchers. They are split by the labels of those, and by some others.
 func (f *federation) strands(metric string, matchers []*labels.Matcher, by ...string) (all []strand) {
 	for _, m := range f.machines {
 		if s := m.source(metric); s != nil {
@@ -245,7 +245,7 @@ func (f *federation) strands(metric string, matchers []*labels.Matcher, by ...st
 		}
 	}
 	for _, name := range changingLabels {
-		if name == "site" || slices.Contains(by, name) {
+		if slices.Contains(by, name) || slices.ContainsFunc(matchers, func(m *labels.Matcher) bool { return m.Name == name }) {
 			var split []strand
 			for _, s := range all {
 				split = append(split, s.under(name)...)
@@ -366,10 +366,12 @@ func (f *federation) read(ctx context.Context, node *client.Client, metric, matc
 	}
 	for _, r := range all {
 		s := f.sourceOf(r.Machine, metric)
-		if s == nil {
+		if s == nil && isUnnamed(r.Machine) && len(r.Runs) == 0 {
+			continue
+		} else if s == nil {
 			return nil, breaks("no reading is made up", "there is no machine %s", r.Machine)
 		}
-		if !s.hasBegun() || r.Target != "" && metric != slots { // the parts of a sum, or a queue that is read with its scrapes
+		if !s.hasBegun() || r.Target != "" && metric != slots && metric != heldJobs { // the parts of a sum, or a queue that is read with its scrapes
 			continue
 		}
 		if err := f.gather(found[s], s, &r); err != nil {
@@ -406,6 +408,9 @@ func (f *federation) gather(h *held, s *source, r *client.SourceReadings) error 
 	}
 	taken := s.takenSoFar()
 	for _, run := range r.Runs {
+		for i := 0; s.metric == heldJobs && i < len(run.Scrapes); i++ {
+			run.Values = append(run.Values, append(slices.Clip(run.Scrapes[i].Values), math.NaN())[0])
+		}
 		for i, t := range run.Times {
 			at := model.Span{From: t, To: t + 1}
 			_, wasTaken := slices.BinarySearch(taken, t)
@@ -418,6 +423,8 @@ func (f *federation) gather(h *held, s *source, r *client.SourceReadings) error 
 					h.scrapes = append(h.scrapes, storedScrape{r.Machine, r.Term, t, metrics})
 				} else {
 					_, isOfClone = clone.gave(t, run.Scrapes[i]) // or a relay's, from before it had slots
+					series, _ := run.Scrapes[i].List.Series()    // only for the message
+					value = fmt.Sprintf("%v for %q", value, series[:min(12, len(series))])
 				}
 			} else {
 				value, isFalse = run.Values[i], run.Values[i] == falseValue
@@ -519,7 +526,7 @@ func (s *source) checkWhole(h *held, asSeries, aside []int64, terms []client.Mac
 		period := int64(1)
 		for _, term := range terms {
 			if term.Since == nil || *term.Since <= t {
-				period = max(1, int64(term.Streams[stream(s.metric)].Period))
+				period = max(1, int64(term.Streams[s.listedAs()].Period))
 			}
 		}
 		if s.excused(vague, stepOf(t)) { // it may not know of a shorter period yet
@@ -529,7 +536,7 @@ func (s *source) checkWhole(h *held, asSeries, aside []int64, terms []client.Mac
 		stored := i < len(h.times) && h.times[i] < model.Floor(t, period)+period
 		isNear := func(at int64) bool { return max(at-t, t-at) <= twinLag+1 }
 		switch {
-		case t >= until || stored || slices.ContainsFunc(asSeries, isNear) || s.excused(lost, stepOf(t)):
+		case t >= until || t < s.begun.Load() || stored || slices.ContainsFunc(asSeries, isNear) || s.excused(lost, stepOf(t)):
 		case slices.ContainsFunc(aside, isNear):
 			s.uncounted = breaks("a reading that came counts", "%v has that of %s only among those that are set aside", s, clock(t))
 		default:
@@ -572,6 +579,11 @@ func (f *federation) checkLevels(ctx context.Context, metric string, found map[*
 		for i, missing := range series.Missing {
 			t := q.From + int64(i)*step
 			around := model.Span{From: t - longestHold, To: t + 2*step}
+			if s == nil && missing > 0 {
+				return breaks(exactlyTheLost, "%s keeps %s incomplete at %s", series.Labels["machine"], metric, clock(t))
+			} else if s == nil {
+				continue
+			}
 			ceded := metric == queue && s.machine.cedesQueue && s.machine.source(slots).excused(vague, around)
 			if missing > 0 && !s.excused(vague, around) && !s.hasUnknown(around) && !ceded {
 				return breaks(exactlyTheLost, "the level of %s of %s is incomplete at %s; its holes are %v",

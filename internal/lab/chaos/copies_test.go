@@ -13,6 +13,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/feed/movein/origin"
 	"github.com/lacuna-archive/lacuna/internal/feed/relay"
 	"github.com/lacuna-archive/lacuna/internal/feed/selection"
+	"github.com/lacuna-archive/lacuna/model"
 )
 
 // keep stores a request in the Prometheus itself.
@@ -29,6 +30,9 @@ func (f *federation) copyHistory(p *feeder, patience time.Duration) {
 		return
 	}
 	cfg := relay.Config{MachineLabel: "instance", Interval: client.Duration(step)}
+	if label := p.flags["pass-label"]; label != "" {
+		cfg.PassLabels = []string{label}
+	}
 	var selectors []string
 	args := p.prepare(&cli.Console{}, nil)
 	for flag := range slices.Chunk(args[slices.Index(args, "--metric"):], 2) {
@@ -43,6 +47,11 @@ func (f *federation) copyHistory(p *feeder, patience time.Duration) {
 	selected, err := selection.ParseAll(selectors)
 	f.must(err)
 	cfg.Series, f.correcting = append(selected, relay.Parts(cfg.Rules)...), true
+	for _, m := range p.machines {
+		if s := m.source(heldJobs); s.hasBegun() {
+			s.excuse(unclear, "a copy may bring the time before its sum was added", model.Span{From: m.life.From, To: s.begun.Load()})
+		}
+	}
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
 	summary, err := movein.Copy(ctx, &p.senders[0].kept, f.admin, movein.Options{

@@ -130,6 +130,9 @@ func drawList(seed uint64) list {
 	if seed%3 == 0 {
 		d.addVoids()
 	}
+	if seed%4 >= 2 {
+		d.addSettings()
+	}
 	if seed%5 == 0 && !old {
 		d.expireApart()
 	}

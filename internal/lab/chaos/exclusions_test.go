@@ -34,6 +34,53 @@ var exclusions = []exclusion{
 		p := cmp.Or(feederOf[words[1][0]], words[1])
 		return before.sinceCut(p).has("series " + p)
 	}},
+	{"new-target-hides-a-change-of-labels", func(before list, words []string) bool {
+		if len(words) < 2 || !before.has("start "+words[1]) {
+			return false
+		}
+		adds, relabels := []string{"second " + words[1], "series " + words[1]}, []string{"flag-label " + words[1], "flag-site " + words[1]}
+		since := append(slices.Clip(before[max(before.lastIndex("heal"), slices.Index(before, "start "+words[1])):]), strings.Join(words, " "))
+		return since.has(adds...) && since.has(relabels...)
+	}},
+	{"relabelled-target-sets-scrapes-aside", func(before list, words []string) bool {
+		return words[0] == "zone" && before.has("start r1") && before.has("series r1")
+	}},
+	{"relabelled-target-strands-a-first-sum", func(before list, words []string) bool {
+		since := before[max(before.lastIndex("lose-spool r1", "old-spool r1"), slices.Index(before, "start r1"))+1:]
+		return words[0] == "zone" && before.has("start r1") && !since.has("wait 45s")
+	}},
+	{"passed-label-changes-late", func(before list, words []string) bool {
+		return words[0] == "zone" && before.has("start r1") && before.has("setting pass-label")
+	}},
+	{"new-spool-sets-a-stream-aside", func(before list, words []string) bool {
+		return before.cutsOffNewRelay(words) && before.last("series r1") == "both"
+	}},
+	{"new-spool-sets-a-labelled-target-aside", func(before list, words []string) bool {
+		return before.cutsOffNewRelay(words) && before.has("series r1") && before.has("zone", "bare-series")
+	}},
+	{"quota-leaves-unnamed-for-good", func(before list, words []string) bool {
+		since := before.sinceHealing(words)
+		return since.has("fill-quota") && (since.has("second r1", "series r1") || since.has("start r1") && !before.hasHealed("r1"))
+	}},
+	{"admit-fails-after-a-quota-and-a-restore", func(before list, words []string) bool {
+		since := before.sinceHealing(words)
+		return since.has("fill-quota") && since.has("lose-cluster", "roll-back")
+	}},
+}
+
+// cutsOffNewRelay tells whether one more line may leave the relay with a new spool and no link.
+func (l list) cutsOffNewRelay(words []string) bool {
+	since := l.sinceHealing(words)
+	return since[len(since)-1:].has("unlink r1", "lose-spool r1", "start r1") && since.has("unlink r1") &&
+		(since.has("lose-spool r1") || since.has("start r1") && !l.hasHealed("r1"))
+}
+
+// hasHealed tells whether a healing has come since a feeder's first start.
+func (l list) hasHealed(feeder string) bool { return l[:l.lastIndex("heal")+1].has("start " + feeder) }
+
+// sinceHealing returns the lines since the last, and one more.
+func (l list) sinceHealing(words []string) list {
+	return append(slices.Clip(l[l.lastIndex("heal")+1:]), strings.Join(words, " "))
 }
 
 // sinceCut returns the lines for which a feeder has had no link.

@@ -113,7 +113,7 @@ func (f *federation) truePoints(x client.Expression) points {
 		SelectMockFunction: func(_ bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
 			set := &seriesSet{storage.EmptySeriesSet(), []storage.Series{nil}}
 			name := matchers[slices.IndexFunc(matchers, func(m *labels.Matcher) bool { return m.Name == "__name__" })]
-			for _, s := range f.strands(name.Value, matchers) {
+			for _, s := range f.strands(name.Value, matchers, "site") {
 				used, set.rest = append(used, s), append(set.rest, s.trueSeries(model.Span{From: hints.Start, To: hints.End}))
 			}
 			return set

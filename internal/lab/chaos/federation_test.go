@@ -40,6 +40,8 @@ type federation struct {
 	nodes []*client.Client
 	// faulty is set from a fault of a node until it is healed.
 	faulty bool
+	// refusedSince is when a quota was first full, if one has been since the last healing.
+	refusedSince int64
 	// sound is when the cluster last became whole, or was restored.
 	sound int64
 	// upgrading is set until a cluster that was founded by the release before is known to have the new features on.
@@ -70,6 +72,8 @@ type federation struct {
 	backups, restored []*backup
 	// shelf is the folder that gets nights.
 	shelf string
+	// nights has all that were made, by their shelf and name.
+	nights map[string]*backup
 	// snapshot is the last copy of all disks. base is all that is left of a cluster, from its loss until the healing.
 	snapshot, base *backup
 
@@ -88,6 +92,7 @@ func newFederation(folder string) *federation {
 	return &federation{
 		world: newWorld(1, folder), founders: 3, byName: map[string]*machine{}, feeders: map[string]*feeder{},
 		exporters: map[string]*exporter{}, changed: map[*machine]bool{}, cells: map[cellKey]cell{}, histories: map[string]*history{},
+		nights: map[string]*backup{},
 	}
 }
 
@@ -162,10 +167,15 @@ func (f *federation) found() {
 	if f.credentials == "" {
 		return
 	}
-	for _, site := range slices.Compact(slices.Sorted(maps.Values(sites))) {
-		token := f.operate("token", "create", site, "--role=write", "--site", site)
-		f.must(os.WriteFile(f.tokenFile(site), []byte(token), 0o600))
+	create := func(name string, sites ...string) {
+		token := f.operate("token", "create", name, "--role=write", "--site", strings.Join(sites, ","))
+		f.must(os.WriteFile(f.tokenFile(name), []byte(token), 0o600))
 	}
+	all := slices.Compact(slices.Sorted(maps.Values(sites)))
+	for _, site := range all {
+		create(site, site)
+	}
+	create(roaming, all...)
 }
 
 func (f *federation) secure() {
@@ -234,15 +244,18 @@ func (f *federation) wait(d time.Duration) {
 	}
 }
 
-// readAll learns which readings are saved, if the cluster tells.
-func (f *federation) readAll() {
+// readAll learns which readings are saved, and reports whether the cluster has told of all.
+func (f *federation) readAll() bool {
 	ctx, cancel := context.WithTimeout(context.Background(), 2*time.Second)
 	defer cancel()
+	all := true
 	for _, metric := range f.metrics() {
-		if _, err := f.read(ctx, f.admin, metric, ""); errors.As(err, new(broken)) {
+		_, err := f.read(ctx, f.admin, metric, "")
+		if all = all && err == nil; errors.As(err, new(broken)) {
 			f.fail(err)
 		}
 	}
+	return all
 }
 
 // healNodes ends the faults of the nodes, and leaves those of the sites.
@@ -272,8 +285,13 @@ const settleWithin, searchWithin = 5 * time.Minute, 30 * time.Minute
 // healAll ends every fault, does what the manual asks of an operator, and demands exactly what was not lost.
 func (f *federation) healAll() {
 	f.healNodes()
+	f.freeQuota()
 	for _, name := range slices.Sorted(maps.Keys(f.feeders)) {
 		p := f.feeders[name]
+		f.enlargeSpool(p)
+		for _, q := range p.queues() {
+			q.stalled.Store(0)
+		}
 		if f.setLink(p, false); p.machines != nil && !p.isOff() {
 			f.mendRelay(p)
 			f.start(p)
@@ -302,6 +320,7 @@ func (f *federation) healAll() {
 		f.operate("machines", "vouch", "--yes")
 	}
 	f.retireRestoredSpares(f.base)
+	f.endLostRefusals()
 	f.base, f.restored, f.rolledBack = nil, nil, false
 	f.awaitNews(within) // before the operator lets anything in
 	f.settle(within, until)

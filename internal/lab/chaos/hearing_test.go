@@ -25,6 +25,9 @@ func (p *feeder) hasNews() bool {
 func (f *federation) hear() {
 	for _, name := range slices.Sorted(maps.Keys(f.feeders)) {
 		p := f.feeders[name]
+		if p.awaited() < now()-step { // it has yet to be told
+			p.linked = now()
+		}
 		if p.kill == nil || p.cutAt != 0 || f.faulty || f.base != nil || now() < f.heardAt(p) || !p.hasNews() {
 			continue
 		}
@@ -71,7 +74,7 @@ func (f *federation) awaitNews(within time.Duration) {
 func (f *federation) checkTotals(ctx context.Context) error {
 	for _, metric := range f.metrics() {
 		q := client.Query{Metric: metric, From: recent, Step: client.Duration(step), By: []string{"site", "rack"}, Then: "avg", Across: "sum"}
-		if metric == slots {
+		if relayed := f.byName["e1"]; metric == slots || metric == jobs && relayed != nil && relayed.hasZone {
 			q.By = changingLabels
 		}
 		if _, err := f.ask(ctx, f.admin, q, now()); err != nil {

@@ -85,10 +85,12 @@ func (m *machine) loseLabels(b *backup, p *feeder) {
 // changingLabels are those that have a history.
 var changingLabels = []string{"site", "rack", "zone"}
 
+func (s *source) hasZone() bool { return s.metric == slots || s.machine.hasZone }
+
 // under splits a strand into one for each value that a label has had.
 func (s strand) under(name string) []strand {
 	values := s.machine.valuesEver(name)
-	if len(values) < 2 || name == "zone" && s.metric != slots {
+	if len(values) < 2 || name == "zone" && !s.hasZone() {
 		return []strand{s}
 	}
 	all := make([]strand, len(values))

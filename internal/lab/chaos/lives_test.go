@@ -69,12 +69,12 @@ const cloned = "two machines have one name"
 // Once that has had time to reach the archive, the site's totals must allow for both.
 func (f *federation) clone(m *machine, withSpool bool) {
 	original := f.feeder(m.name)
-	if original.kill == nil || len(f.backups) > 0 || f.snapshot != nil || f.isMistaken(m.sources...) || len(m.off) > 0 {
+	if original.kill == nil || len(f.backups) > 0 || f.snapshot != nil || f.isMistaken(m.sources...) || len(m.off) > 0 || original.hasMoved() {
 		return
 	}
 	f.healNodes()
 	p := &feeder{name: "c" + m.name, site: m.site, spool: f.newFolder(), flags: maps.Clone(original.flags), selection: original.selection}
-	if withSpool {
+	if p.hasSecond = original.hasSecond; withSpool {
 		f.whileStopped(original, func() { f.must(os.CopyFS(p.spool, os.DirFS(original.spool))) })
 	}
 	f.readAll()

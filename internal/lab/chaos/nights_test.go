@@ -26,7 +26,9 @@ func withNights(drawn list, seed uint64) (changed list) {
 		changed = append(changed, line)
 		switch {
 		case line == "night" && random.IntN(4) == 0:
-			changed = append(changed, "prune "+[]string{"1", "2"}[random.IntN(2)])
+			changed = append(changed, []string{"prune 1", "prune 2", "keep-last 1", "keep-last 2"}[random.IntN(4)])
+		case line == "roll-back" && random.IntN(2) == 0: // the night before it may be all that has some readings
+			changed = append(changed[:len(changed)-1], "night", "lose-spool a1", "lose-spool r1", line, "heal", "night", "keep-last 1")
 		case i > 4 && random.IntN(12) == 0:
 			changed = append(changed, []string{"night", "night", "broken-night 30ms", "broken-night 200ms"}[random.IntN(4)])
 		}
@@ -58,9 +60,19 @@ func (f *federation) addNight() {
 	default:
 		f.operate("backup", f.shelf)
 	}
-	nights := backedUp.FindAllStringSubmatch(f.onShelf("list", "--format", "csv"), -1)
-	b.file, b.night = f.shelf, nights[len(nights)-1][1]
-	f.backups = append(f.backups, b)
+	nights := f.listNights()
+	b.file, b.night = f.shelf, nights[len(nights)-1]
+	f.backups, f.nights[f.shelf+b.night] = append(f.backups, b), b
+	if after := f.newBackup(); after.isExact {
+		b.atMost = after.shown
+	}
+}
+
+func (f *federation) listNights() (names []string) {
+	for _, found := range backedUp.FindAllStringSubmatch(f.onShelf("list", "--format", "csv"), -1) {
+		names = append(names, found[1])
+	}
+	return names
 }
 
 // breakNight interrupts a backup. If that was quick enough to finish, nobody knows of it.
@@ -87,6 +99,36 @@ func (f *federation) prune(keep int) {
 	}
 	f.onShelf("prune", append(args, "--keep-last", "100")...)
 	f.onShelf("verify")
+}
+
+// keepLast lets a prune choose. Each reading of a night that it removes must be in one that it keeps.
+func (f *federation) keepLast(count string) {
+	if f.shelf == "" {
+		return
+	}
+	before := f.listNights()
+	f.onShelf("prune", "--yes", "--keep-last", count)
+	f.onShelf("verify")
+	kept := f.listNights()
+	for _, name := range before {
+		gone := f.nights[f.shelf+name]
+		if gone == nil || slices.Contains(kept, name) {
+			continue
+		}
+		f.backups = slices.DeleteFunc(f.backups, func(b *backup) bool { return b == gone })
+		for s, shown := range gone.shown {
+			for t := range shown {
+				if !slices.ContainsFunc(kept, func(name string) bool { return f.nights[f.shelf+name].mayHave(s, t) }) {
+					f.fail(breaks("a prune loses no reading", "only the night %s had that of %v at %s", name, s, clock(t)))
+				}
+			}
+		}
+	}
+}
+
+// mayHave tells whether a night may have a reading. The operator knows nothing of one that was to be interrupted.
+func (b *backup) mayHave(s *source, t int64) bool {
+	return b == nil || b.atMost == nil || isAmong(b.atMost[s], t)
 }
 
 // onShelf runs a command that needs no archive, and so must succeed.

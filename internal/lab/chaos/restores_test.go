@@ -18,16 +18,19 @@ type backup struct {
 	disks map[*host]*image
 	began int64
 	shown map[*source]map[int64]bool
-	known map[*machine]bool
-	heard map[*labelling]bool
+	// isExact says that shown is all that the archive had. atMost is all that it had after a night, if it told.
+	isExact bool
+	atMost  map[*source]map[int64]bool
+	known   map[*machine]bool
+	heard   map[*labelling]bool
 	// healed is when the last healing before it ended.
 	healed int64
 }
 
 func (f *federation) newBackup() *backup {
-	f.readAll()
+	isExact := f.readAll()
 	b := &backup{began: now(), healed: f.healed, shown: map[*source]map[int64]bool{}, known: map[*machine]bool{}}
-	b.heard = map[*labelling]bool{}
+	b.heard, b.isExact = map[*labelling]bool{}, isExact
 	for _, m := range f.machines {
 		b.known[m] = m.known
 		for _, l := range m.labellings {
@@ -109,9 +112,11 @@ func (f *federation) fallBack(b *backup) {
 				m.excuse(unclear, forgotten, from(m.life.From))
 			}
 			m.excuseReselections(b.healed - 2*step)
-			if s := m.source(slots); s.begun.Load() > b.healed-step {
-				s.doubtStart()
-				s.forgetStart(p)
+			for _, s := range m.sources {
+				if s.begun.Load() > b.healed-step {
+					s.doubtStart()
+					s.forgetStart(p)
+				}
 			}
 		}
 	}
@@ -147,7 +152,7 @@ func (f *federation) loseAcknowledged(p *feeder, m *machine, b *backup) {
 		through = max(p.cutAt, p.spoolMade)
 	}
 	for _, s := range m.sources {
-		s.loseUnshown("it came after the backup", b.shown[s], model.Span{To: p.spoolMade + 1})
+		s.loseUnshown("it came after the backup", b.shown[s], model.Span{To: max(p.spoolMade+1, p.keepsSince)})
 		if p.isOff() || !b.known[m] && len(m.changes) > 0 {
 			s.loseUnshown("it came after the backup", b.shown[s], model.Span{To: through + 1})
 		}
@@ -171,7 +176,7 @@ func (f *federation) restore(b *backup) {
 		// only just been declared leaves no time for the backup's term.
 		m := f.byName[found[1]]
 		if m != nil && m.dropped && f.isFed(m) && !f.isTooLate(f.backups[len(f.backups)-1]) {
-			f.restored = append(f.restored, b)
+			f.restored, f.postponed = append(f.restored, b), breaks("dropping false readings splits no machine", "%s", found[0])
 			f.regain(b)
 			f.readAll()     // the split must have lost nothing
 			f.loseCluster() // the operator starts over, as for any backup that a producer has overtaken

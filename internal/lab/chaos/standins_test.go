@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -13,8 +14,8 @@ import (
 	"github.com/lacuna-archive/lacuna/model"
 )
 
-// noteStandIns allows for the lost terms that could not come back, and have got another name. Their readings must all be
-// stored, but their time, with the holds at its ends, is a hole under one of the two names.
+// noteStandIns finds the terms that have got another name, which fails a run at its end. Until then their readings must all be
+// stored, but their time, with the holds at its ends, may be a hole under one of the two names.
 func (f *federation) noteStandIns() {
 	const reason = "its lost term has a stand-in"
 	if !slices.ContainsFunc(f.machines, func(m *machine) bool { return m.lostTerm }) {
@@ -33,11 +34,14 @@ func (f *federation) noteStandIns() {
 			for _, s := range in.Streams {
 				before = max(before, int64(s.Hold-s.Period))
 			}
-			m.stoodIn = true
+			m.stoodIn, f.postponed = true, breaks("a term keeps its machine's name", "%s has one of %s", in.Name, m.name)
 			m.excuse(vague, reason, model.Span{From: *in.Start - before, To: *in.End + step})
 		}
 	}
 }
+
+// isUnnamed tells whether a machine only stands for readings that have no place. It must leave no hole once they all have one.
+func isUnnamed(name string) bool { return strings.HasPrefix(name, "unnamed@") }
 
 func (f *federation) isRefusedForTwoNames(refusal error) bool {
 	return refusal != nil && slices.ContainsFunc(f.machines, func(m *machine) bool {
@@ -45,8 +49,8 @@ func (f *federation) isRefusedForTwoNames(refusal error) bool {
 	})
 }
 
-// retireRestoredSpares does as lacuna status asks with the spare names that were in doubt at a backup, and whose ends are lost.
-// No backup is made beside a clone, so only false readings can have caused them.
+// retireRestoredSpares does as lacuna status asks with the spare names that were in doubt at a backup, and whose ends are lost
+// with their spool. No backup is made beside a clone, so only false readings can have caused them.
 func (f *federation) retireRestoredSpares(b *backup) {
 	if b == nil || len(f.mistakes) == 0 {
 		return
@@ -55,7 +59,8 @@ func (f *federation) retireRestoredSpares(b *backup) {
 	f.must(json.Unmarshal([]byte(f.operate("machines", "--format=json")), &listing))
 	for _, m := range listing.Machines {
 		caused := func(wrong *mistake) bool {
-			return wrong.source.machine.name == m.Labels[spool.SharedNameLabel] && wrong.written <= b.began
+			name := wrong.source.machine.name
+			return name == m.Labels[spool.SharedNameLabel] && wrong.written <= b.began && f.feeder(cmp.Or(feederOf[name[0]], name)).replaced
 		}
 		if m.Labels[spool.MaybeDoubleLabel] != "" && m.End == nil && *m.Start <= b.began+step && slices.ContainsFunc(f.mistakes, caused) {
 			if !strings.Contains(f.operate("status"), m.Name) {

@@ -2,8 +2,10 @@ package chaos
 
 import (
 	"context"
+	"maps"
 	"math"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/lacuna-archive/lacuna/client"
@@ -60,6 +62,14 @@ func (s *source) gave(t int64, stored scrapes.Scrape) (metrics []string, ok bool
 		metrics = append(metrics, family.Metric)
 	}
 	given := append(s.exposed(t), client.Sample{Metric: jobs + "_parts", Value: client.Float(s.machine.source(jobs).nodePart(t))})
+	given = append(given, s.machine.heldParts(heldJobs+"_parts", t)...)
+	for _, zone := range s.machine.valuesEver("zone") { // a relay may keep that with the series, in place of their target
+		for i := 0; i < len(given) && len(series) > 0 && strings.Contains(series[0].String(), `zone="`+zone+`"`); i++ {
+			own := map[string]string{"zone": zone}
+			maps.Copy(own, given[i].Labels)
+			given[i].Labels = own
+		}
+	}
 	wanted, err := client.NewScrape(slices.DeleteFunc(given, func(s client.Sample) bool { return !slices.Contains(metrics, s.Metric) })...)
 	ok = err == nil && wanted.Digest() == key.digest
 	if ok {

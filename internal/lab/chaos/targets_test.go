@@ -121,8 +121,8 @@ func (s *source) exposed(t int64) []client.Sample {
 		client.Sample{Metric: queue, Value: client.Float(s.machine.source(queue).valueAt(t))})
 }
 
-// RoundTrip is the exporter that an agent scrapes.
-func (s *source) RoundTrip(*http.Request) (*http.Response, error) {
+// expose is the first exporter that an agent scrapes.
+func (s *source) expose() (*http.Response, error) {
 	if s.moodAt(now()) == "fails" {
 		return nil, io.ErrUnexpectedEOF
 	}
@@ -135,10 +135,14 @@ func (s *source) RoundTrip(*http.Request) (*http.Response, error) {
 		}
 		fmt.Fprintln(&text, "}", float64(sample.Value))
 	}
+	return exposition(text.String()), nil
+}
+
+func exposition(text string) *http.Response {
 	return &http.Response{
 		StatusCode: http.StatusOK, Header: http.Header{"Content-Type": {"text/plain; version=0.0.4"}},
-		Body: io.NopCloser(strings.NewReader(text.String())),
-	}, nil
+		Body: io.NopCloser(strings.NewReader(text)),
+	}
 }
 
 var (
@@ -164,7 +168,7 @@ func (p *feeder) seriesFlags(ofQueue ...string) (flags []string) {
 	if p.selection != "" && p.isAgent() {
 		flags = append(flags, "--scrape", "node=http://127.0.0.1:9100")
 	}
-	if p.selection == "queue" {
+	if flags = append(flags, p.secondFlags()...); p.selection == "queue" {
 		return flags
 	}
 	return append(flags, ofQueue...)
@@ -187,7 +191,10 @@ func (f *federation) reselect(p *feeder, selection string) {
 	for _, m := range p.machines {
 		m.changes, f.correcting = append(m.changes, from(now())), true
 		if !onlyLimits {
-			at := min(p.handedOver(), m.undeclaredSince())
+			at := min(p.handedOver(), p.awaited(), m.undeclaredSince())
+			if s := m.source(slots); s.added == 0 {
+				s.added = at
+			}
 			m.reselections = append(m.reselections, reselection{at, before == "queue" || selection == "queue"})
 			m.excuseReselections(at)
 		}
@@ -270,24 +277,24 @@ func (m *machine) excuseReselections(since int64) {
 func (f *federation) beginTargets(p *feeder) {
 	for _, m := range p.machines {
 		m.cedesQueue = m.cedesQueue || p.selection == "queue"
-		s := m.source(slots)
-		if p.selection == "" || s.hasBegun() {
-			continue
+		for metric, isRead := range map[string]bool{slots: p.selection != "", heldJobs: p.hasSecond} {
+			if s := m.source(metric); isRead && !s.hasBegun() {
+				s.begun.Store(model.Floor(now(), step))
+				s.excuse(unclear, "the target starts", model.Span{From: p.awaited(), To: now() + 2*step})
+				s.doubtStart()
+			}
 		}
-		s.begun.Store(model.Floor(now(), step))
-		s.excuse(unclear, "the target starts", model.Span{From: now(), To: now() + 2*step})
-		s.doubtStart()
 	}
 }
 
-// doubtStart lets the archive lack a target that has begun after its machine, until the next healing.
+// doubtStart lets the archive lack a source that has begun after its machine, until it must have heard of that.
 func (s *source) doubtStart() {
-	if !s.hasBegun() || len(s.machine.reselections) == 0 {
+	if !s.hasBegun() || s.added == 0 {
 		return
 	}
 	begun := s.begun.Load()
 	if s.machine.site == sites["r1"] {
-		begun = min(begun, s.machine.reselections[0].at)
+		begun = min(begun, s.added)
 	}
 	s.excuse(unclear, undeclared, from(begun))
 }
@@ -311,10 +318,13 @@ func (f *federation) targets() (all []*source) {
 
 // metrics returns those that are worth asking about.
 func (f *federation) metrics() []string {
-	if len(f.targets()) == 0 {
-		return []string{jobs, queue}
+	metrics := []string{jobs, queue}
+	for _, metric := range []string{slots, heldJobs} {
+		if slices.ContainsFunc(f.machines, func(m *machine) bool { return m.source(metric) != nil && m.source(metric).hasBegun() }) {
+			metrics = append(metrics, metric)
+		}
 	}
-	return []string{jobs, queue, slots}
+	return metrics
 }
 
 // raiseQuotas lets in the floods that wait, as their refusals say to. It may be too early for that.

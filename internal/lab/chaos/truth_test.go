@@ -20,6 +20,8 @@ const (
 	step = int64(10 * client.Second)
 
 	jobs, queue = "running_jobs", "queue_length"
+	// heldJobs is the only series of an agent's second exporter, and a relay's second sum.
+	heldJobs = "held_jobs"
 	// True values lie from 1 to 60, within limits of 0 and 64. Only a wrong clock's readings have falseValue.
 	falseValue = 63.5
 )
@@ -56,6 +58,8 @@ type machine struct {
 	sources []*source
 	// labellings is the history of its labels, in order.
 	labellings []*labelling
+	// hasZone is set if a relay passes that label on from its targets.
+	hasZone bool
 	// planned is when the last term begins that was declared ahead of its time.
 	planned int64
 	// reselections lists when its target's metrics changed. cedesQueue is set once that has answered for its queue.
@@ -72,6 +76,8 @@ type source struct {
 	parts uint64
 	// begun is when a target was first scraped, or MaxTime.
 	begun atomic.Int64
+	// added is the earliest time that it may get readings of, if it was added to a machine that ran.
+	added int64
 	// genuine has the metrics of the stored scrapes that have been found true.
 	genuine map[scrapeKey][]string
 
@@ -112,7 +118,7 @@ func (f *federation) newMachine(name, site string, parts uint64, metrics ...stri
 		seed := fnv.New64a()
 		_, _ = seed.Write([]byte(name + metric)) // cannot fail
 		s := &source{machine: m, metric: metric, seed: seed.Sum64(), parts: parts, shown: map[int64]bool{}}
-		if metric == slots {
+		if metric == slots || metric == heldJobs {
 			s.genuine = map[scrapeKey][]string{}
 			s.begun.Store(model.MaxTime)
 		}
@@ -157,6 +163,14 @@ func stream(metric string) string {
 	return metric
 }
 
+// listedAs returns its name among its machine's streams.
+func (s *source) listedAs() string {
+	if s.metric == heldJobs && s.machine.site != sites["r1"] {
+		return client.TargetPrefix + "batch"
+	}
+	return stream(s.metric)
+}
+
 func (s *source) hasBegun() bool { return s.begun.Load() < model.MaxTime }
 
 func (s *source) start() int64 { return max(s.machine.life.From, s.begun.Load()) }
@@ -175,7 +189,7 @@ type strand struct {
 }
 
 func (s *source) strands() (all []strand) {
-	if s.metric != slots {
+	if s.metric != slots && s.hasBegun() {
 		return []strand{{source: s}}
 	}
 	for i := 0; i < len(slotLabels) && s.hasBegun(); i++ {
@@ -191,7 +205,7 @@ func (s strand) label(name string) string {
 		}
 	}
 	switch {
-	case name == "site" || name == "rack" || name == "zone" && s.metric == slots:
+	case name == "site" || name == "rack" || name == "zone" && s.hasZone():
 		return s.machine.valuesEver(name)[0]
 	case name == "machine":
 		return s.machine.name
