@@ -44,10 +44,11 @@ Half the seeds now vary the settings and senders that [Faults](../docs/internals
 |---|---|
 | `restarted-relay-forgets-when-its-labels-changed` | a wrong, complete total |
 | `new-target-hides-a-change-of-labels` | the same |
-| `short-first-scrapes-hide-a-stream` | the same |
+| `short-first-scrapes-hide-a-stream`, `short-first-scrapes-beside-a-sound-machine` | the same |
+| `added-sum-begins-late-after-a-restore` | bounds miss the truth |
 | `new-spool-sets-a-stream-aside`, `new-spool-sets-a-labelled-target-aside` | a backlog counts in no answer |
 | `relabelled-target-strands-a-first-sum`, `new-target-waits-after-a-term-by-hand` | readings wait for a needless step |
-| `quota-leaves-unnamed-for-good` | totals stay incomplete |
+| `quota-leaves-unnamed-for-good`, `refused-term-leaves-a-hole` | totals stay incomplete |
 | `admit-fails-after-a-quota-and-a-restore` | `machines admit` always fails |
 
 Each open bug has one exclusion in the generator. They are wider than their bugs, since a list's text does not tell what will happen.

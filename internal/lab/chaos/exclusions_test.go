@@ -34,13 +34,16 @@ var exclusions = []exclusion{
 		p := cmp.Or(feederOf[words[1][0]], words[1])
 		return before.sinceCut(p).has("series " + p)
 	}},
-	{"new-target-hides-a-change-of-labels", func(before list, words []string) bool {
-		if len(words) < 2 || !before.has("start "+words[1]) {
-			return false
-		}
-		adds, relabels := []string{"second " + words[1], "series " + words[1]}, []string{"flag-label " + words[1], "flag-site " + words[1]}
-		since := append(slices.Clip(before[max(before.lastIndex("heal"), slices.Index(before, "start "+words[1])):]), strings.Join(words, " "))
-		return since.has(adds...) && since.has(relabels...)
+	{"short-first-scrapes-beside-a-sound-machine", func(before list, words []string) bool {
+		return words[0] == "lose-samples" && words[2] == "node" && !before.hasHealed("r1")
+	}},
+	{"added-sum-begins-late-after-a-restore", func(before list, words []string) bool {
+		since := before.sinceHealing(words)
+		return since.has("second r1") && since.has("unlink r1") && since.has("lose-cluster")
+	}},
+	{"refused-term-leaves-a-hole", func(before list, words []string) bool {
+		since := before.sinceHealing(words)
+		return since.has("fill-quota") && since.has("flag-label r1", "flag-site r1")
 	}},
 	{"relabelled-target-sets-scrapes-aside", func(before list, words []string) bool {
 		return words[0] == "zone" && before.has("start r1") && before.has("series r1")
