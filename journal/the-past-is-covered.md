@@ -25,7 +25,7 @@ The rule is that a part of a history declares what a copy of everything would, c
 - **Two names with a source for the same thing.** The copy writes to neither. A void of one lets the next copy fill the other, which is also the mend for labels that 0db567d4 got wrong.
 - **A retraction without `seen`.** A late copy and a new request have the same bytes. One that lies within a take-back is refused, with the mend. Wider limits cannot be treated so, since every agent declares its limits
   without a version. They are guarded only by `seen`. Neither is an entry without `term` told from one that is meant for the latest, nor a void that was refused from its late copy.
-- **Comments.** A list of harmless words refused nearly every comment. A list of suspect words can miss a zone. No list does both, so headings keep the strict one.
+- **Comments.** A list of harmless words refused nearly every comment. A list of suspect words can miss a zone. No list does both. The second [did miss some](bugs/title-names-zone-read-as-utc.md), so the first is back, and longer.
 
 ## Wrong guesses
 

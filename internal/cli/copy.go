@@ -171,7 +171,7 @@ func (c *copyCmd) report(out io.Writer, s *movein.Summary) {
 		fmt.Fprintf(out, "  %s, from %s to %s\n", printable(part.Machine), utc(part.From), utc(part.To))
 	}
 	if len(s.Tails) > 0 {
-		fmt.Fprintln(out, "These targets stand for what the others leave out. Each is unknown where it has no scrapes:")
+		fmt.Fprintln(out, "What is left out, and no other source stands for, is unknown in these tails:")
 	}
 	for _, tail := range s.Tails {
 		fmt.Fprintf(out, "  %s of %s, from %s to %s\n", printable(tail.Name), printable(tail.Machine), utc(tail.From), utc(tail.To))

@@ -6,6 +6,7 @@
 
 **Cause.** Their tail was no outlet of the copy.
 
-**Fix.** The copy fills that tail with those metrics alone. It stays a hold away from its end and from any other target that has one of them. Tails for outdated labels are still not filled, since the target under the old labels may be.
+**Still open.** Filling that tail was tried and undone. It put one target's scrapes into two sources, and an outside test got wrong, complete answers where there had been a hole:
+[for a recording rule](added-rule-metric-is-complete-zero.md), [after a void](void-of-target-misses-added-metrics.md) and [beside a silent machine](added-metric-hides-silent-machine.md).
 
-**Tests.** `TestAllThatACopySeesIsCovered`, in `selectors-widen-twice`.
+**Test.** `TestKnownIssuesOfTheCopy`, in `wider-selectors`, is expected to fail.

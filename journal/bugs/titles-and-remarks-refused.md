@@ -6,6 +6,6 @@
 
 **Cause.** A line passed only if each of its words was on a short list.
 
-**Fix.** A line now stops the import only if something in it may name a zone: a word for clocks in some twenty languages, an abbreviation, an offset, a place, or letters that are not Latin. Headings keep the strict rule. A zone that is named in none of these ways is read as UTC, which the summary states.
+**Fix.** That list is longer. A comment in other words is still refused, which is open. A list of suspect words in its place [read local times as UTC](title-names-zone-read-as-utc.md).
 
 **Tests.** `TestOnlyALineThatMayNameAZoneStopsAnImport` and `TestUnitsInCapitalsHeadMeasurements`.

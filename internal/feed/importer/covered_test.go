@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/base/knowntest"
 	"github.com/lacuna-archive/lacuna/internal/base/waittest"
 	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
 	"github.com/lacuna-archive/lacuna/wire"
@@ -122,8 +123,10 @@ func TestOnlyALineThatMayNameAZoneStopsAnImport(t *testing.T) {
 	const first, second = "2024-01-31 14:30,1\n", "2024-01-31 14:35,2\n"
 	for line, stops := range map[string]bool{
 		"# a remark": false, "Load of the batch farm": false, "# exported 2025-03-05 10:00 step 300": false, "24 rows in set (0.00 sec)": false,
-		"# CPU time per node, as a time series": false, "# DO NOT EDIT": false, "# Auslastung der Knoten": false, "----------": false,
-		"# made by Anna with collectd 5.12 on 2025-03-05 10:00 UTC": false,
+		"# DO NOT EDIT": false, "----------": false,
+
+		"# Fri Jan  8 10:00:00 AM -03 2027": true, "# exported 20270108T100000+0100": true, "# Load report, São Paulo": true, "# LOAD REPORT NEW YORK": true,
+		"# site: berlin": true, "# Israel": true, "# Časové pásmo: Praha": true, "# all stamps are wall time": true, "# E.S.T.": true, "# a remark, -3": true,
 
 		"# local time": true, "# Ortszeit": true, "# heure de Paris": true, "# Europe/Berlin": true, "# New York": true, "# cest": true, "# NPT": true,
 		"# UTC+2": true, "# not UTC": true, "# +0530": true, "# Eastern": true, "# as in Lyon": true, "# время московское": true, "# 2 hours ahead": true,
@@ -136,6 +139,11 @@ func TestOnlyALineThatMayNameAZoneStopsAnImport(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestOpenACommentInUnknownWordsStopsAnImport(t *testing.T) {
+	_, err := newHistory(t).try("# made by Anna with collectd\ntime,value\n2024-01-31 14:30,1\n2024-01-31 14:35,2\n")
+	knowntest.Open(t, "--timezone", err)
 }
 
 func TestUnitsInCapitalsHeadMeasurements(t *testing.T) {

@@ -169,7 +169,7 @@ func (r *remarks) note(text string) {
 		r.statesUTC = true
 	case m != nil:
 		r.lasting = cmp.Or(r.lasting, text)
-	case !consistsOf(text, isKnown) && mayNameZone(text) || signedClock.MatchString(text):
+	case !consistsOf(text, isKnown) && !namesNoZone(text, isKnown) || signedClock.MatchString(text):
 		r.unread, r.sinceRow = cmp.Or(r.unread, text), text
 	}
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/feed/cadence"
 	"github.com/lacuna-archive/lacuna/internal/feed/movein/origin"
-	"github.com/lacuna-archive/lacuna/internal/feed/spool"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/model/scrape"
 )
@@ -228,17 +227,14 @@ func (w *window) placeTargets(ctx context.Context, presumes bool) error {
 	w.facts, w.tallies = client.Write{}, nil
 	for _, o := range w.outlets {
 		var events []event
-		allows := spool.NewTarget(nil, o.stream.Target.Profile).Allows()
 		for _, v := range views {
 			switch {
 			case v.Identity != o.life.Identity || o.span.Intersect(w.wide).Empty():
 			case o.report != "":
 				events = append(events, w.reported(v, o.report)...)
-			case o.fills:
-				events = append(events, v.scrapes(allows)...)
 			default:
-				v.noteBeyond(allows)
-				events = append(events, v.scrapes(allows)...)
+				v.keepTo(o.stream.Target)
+				events = append(events, v.scrapes()...)
 				if err := w.declareUnscraped(ctx, o, v.unscraped); err != nil {
 					return err
 				}

@@ -171,6 +171,14 @@ var storiesOfTerms = map[string]func(*story){
 }
 
 var storiesOfLabels = map[string]func(*story){
+	"label-that-only-the-up-has": func(s *story) {
+		s.Relay.PassLabels = []string{"rack"}
+		s.series(`up{`+node+`,rack="x"}`, "1111")
+		s.series(selection.Count+`{`+node+`,rack="x"}`, "1111")
+		s.series(`jobs{`+node+`}`, "2222")
+		s.copy()
+		s.shows("jobs", `rack="x"`, "2222")
+	},
 	"label-comes-and-goes": func(s *story) {
 		s.rules("jobs")
 		s.Relay.PassLabels = []string{"rack"}
@@ -267,20 +275,6 @@ var storiesOfLabels = map[string]func(*story){
 }
 
 var storiesOfSeries = map[string]func(*story){
-	"selectors-widen-twice": func(s *story) {
-		s.KeptAll = true
-		s.scraped(node, strings.Repeat("2", 12))
-		s.series(`third{`+node+`}`, strings.Repeat("3", 12))
-		s.copy()
-		for _, selectors := range []string{"jobs other", "jobs other", "jobs other third"} {
-			s.Relay.Series = must(selection.ParseAll(strings.Fields(selectors)))
-			s.copy()
-			s.shows("jobs", "", "22222222")
-			s.shows("other", "", "11111111")
-			s.never("other", 12, "02")
-		}
-		s.shows("third", "", "33333333")
-	},
 	"first-samples-are-lost": func(s *story) {
 		s.rules("jobs")
 		s.scraped(neighbour, "11111111")

@@ -29,8 +29,8 @@ type outlet struct {
 	life    *life
 	report  string
 	plain   *stream
-	// isTallied says that it stands for its life or stream in the summary. One that fills a tail has only some of the selected metrics.
-	isTallied, fills bool
+	// isTallied says that it stands for its life or stream in the summary.
+	isTallied bool
 	// name and stream are what it is declared as, if the archive has nothing for it.
 	name   string
 	stream client.Stream
@@ -223,10 +223,21 @@ func (m *machine) nameTarget(o *outlet, span model.Span) string {
 // settle gives an outlet its homes, once the machine's plan is whole.
 func (j *job) settle(o *outlet) error {
 	kin, err := j.kin(o, o.machine.terms)
+	listed := homesIn(o.machine.declared)
 	o.homes = nil
 	for _, h := range kin {
 		if !o.owns(h) || h.span.Intersect(j.withRunUp(o.span)).Empty() {
 			continue
+		}
+		h.interval, h.declared = j.interval, h.span
+		if h.Hold != 0 && h.Hold != relay.StreamFor(j.interval).Hold { // a relay has been told its own
+			h.interval = cmp.Or(int64(h.Interval), cadence.IntervalOf(int64(h.Hold)))
+		}
+		if j.DryRun {
+			h.declared = model.Span{}
+			if at := slices.IndexFunc(listed, func(l *home) bool { return l.name == h.name && l.term == h.term }); at >= 0 {
+				h.declared = listed[at].span
+			}
 		}
 		for _, next := range kin {
 			if next.name != h.name && h.span.To != model.Forever && h.slot(next.span.From)+int64(h.Period) == h.span.To {
@@ -236,22 +247,7 @@ func (j *job) settle(o *outlet) error {
 		if o.until != model.Forever && h.slot(o.until) == h.takes().To {
 			h.closes = o.until
 		}
-		j.moveInto(o, h)
+		o.name, o.homes = h.name, append(o.homes, h)
 	}
 	return err
-}
-
-func (j *job) moveInto(o *outlet, h *home) {
-	h.interval, h.declared = j.interval, h.span
-	if h.Hold != 0 && h.Hold != relay.StreamFor(j.interval).Hold { // a relay has been told its own
-		h.interval = cmp.Or(int64(h.Interval), cadence.IntervalOf(int64(h.Hold)))
-	}
-	if j.DryRun {
-		listed := homesIn(o.machine.declared)
-		h.declared = model.Span{}
-		if at := slices.IndexFunc(listed, func(l *home) bool { return l.name == h.name && l.term == h.term }); at >= 0 {
-			h.declared = listed[at].span
-		}
-	}
-	o.name, o.homes = h.name, append(o.homes, h)
 }

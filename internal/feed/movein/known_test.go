@@ -7,6 +7,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/base/knowntest"
+	"github.com/lacuna-archive/lacuna/internal/feed/selection"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -26,6 +27,15 @@ func TestKnownIssuesOfTheCopy(t *testing.T) {
 		"slots-beside-a-relays-scrapes": func(s *story) {
 			s.outageOfARelay(22_000)
 			s.lacks("", 12, "?")
+		},
+		"wider-selectors": func(s *story) {
+			s.scraped(node, "22222222")
+			wider := s.Relay.Series
+			s.Relay.Series = must(selection.ParseAll([]string{"other"}))
+			s.copy()
+			s.Relay.Series = append(s.Relay.Series, wider...)
+			s.copy()
+			s.lacks("", 6, "?")
 		},
 		"outdated-labels": func(s *story) {
 			s.scraped(node+`,rack="x"`, "111")

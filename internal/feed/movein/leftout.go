@@ -33,8 +33,6 @@ type lack struct {
 	of     string
 	like   client.Stream
 	target client.Target
-	// filler is set if an outlet may fill that tail, since it has only metrics that the exporter's other target lacks.
-	filler *outlet
 }
 
 // uncovered compares all that the survey has seen of a machine with the sources of its plan, and returns the rest.
@@ -94,74 +92,26 @@ func (j *job) lackedBy(ctx context.Context, o *outlet, h *home, spans []model.Sp
 		if span = span.Intersect(h.span); span.Length() <= int64(h.Period) {
 			continue
 		}
-		isOutdated := func(l *life) bool { return l.identity != o.life.identity && maps.Equal(l.Labels, h.Target.Labels) }
-		if slices.ContainsFunc(o.life.of.lives, isOutdated) {
-			if cadence.Silent(span.Length(), j.interval) { // or a twin has met the change at its own turn
-				lacks = append(lacks, lack{span, h.name, h.Stream, *o.stream.Target, nil})
-			}
-			continue
-		}
 		rules, err := j.rulesLackedBy(ctx, o, h, span)
 		if err != nil {
 			return nil, err
 		}
-		for _, some := range o.inProfiles(rules, span) {
-			lacks = append(lacks, lack{span, h.name, h.Stream, client.Target{Labels: o.life.Labels, Profile: some}, o})
+		for some := range slices.Chunk(rules, scrape.MaxRules) {
+			lacks = append(lacks, lack{span, h.name, h.Stream, client.Target{Labels: o.life.Labels, Profile: some}})
 		}
 	}
 	return lacks, nil
 }
 
-// inProfiles divides some rules among tails, first as the tails of earlier copies have them in a span.
-func (o *outlet) inProfiles(rules []client.Rule, span model.Span) (profiles [][]client.Rule) {
-	for _, h := range homesIn(o.machine.terms) {
-		if !h.isLeftOut() || !maps.Equal(h.Target.Labels, o.life.Labels) || h.span.Intersect(span).Empty() {
-			continue
-		}
-		rest := slices.DeleteFunc(slices.Clone(rules), func(r client.Rule) bool { return answers(h.Target, r.Metric) })
-		if len(rules)-len(rest) == len(h.Target.Profile) {
-			profiles, rules = append(profiles, h.Target.Profile), rest
-		}
-	}
-	return slices.AppendSeq(profiles, slices.Chunk(rules, scrape.MaxRules))
-}
-
-func (h *home) isLeftOut() bool {
-	_, report := split(h.name)
-	return h.Target != nil && strings.HasPrefix(report, leftOutReport)
-}
-
-func (l lack) isIn(h *home) bool {
-	return h.isLeftOut() && l.target.SelectsAs(h.Target) && !h.span.Intersect(l.Span).Empty()
-}
-
-// fillerOf returns the outlet that fills the tails of a lack. Nothing ends its holds, so it stays a hold away from the end of each,
-// and from any other target of its exporter that has one of its metrics.
-func (j *job) fillerOf(l lack) *outlet {
-	o := l.filler.of(l.filler.machine)
-	o.stream.Target, o.homes, o.fills = &l.target, nil, true
-	o.narrow(l.Span)
-	all := homesIn(o.machine.terms)
-	for _, h := range all {
-		if !l.isIn(h) {
-			continue
-		}
-		j.moveInto(o, h)
-		hold := int64(h.Hold)
-		h.barred = []model.Span{{From: h.span.To - hold, To: h.span.To}}
-		for _, other := range all {
-			has := func(r client.Rule) bool { return answers(other.Target, r.Metric) }
-			if other != h && slices.ContainsFunc(l.target.Profile, has) && portOf(other.Target.Labels["instance"]) == portOf(o.life.of.instance) {
-				near := model.Span{From: other.span.From - hold, To: min(other.span.To, j.now) + int64(other.Hold)}
-				h.barred = append(h.barred, near.Whole(int64(h.Period)))
-			}
-		}
-	}
-	return o
-}
-
 func (j *job) rulesLackedBy(ctx context.Context, o *outlet, h *home, span model.Span) ([]client.Rule, error) {
 	own := o.stream.Target
+	isOutdated := func(l *life) bool { return l.identity != o.life.identity && maps.Equal(l.Labels, h.Target.Labels) }
+	if slices.ContainsFunc(o.life.of.lives, isOutdated) {
+		if !cadence.Silent(span.Length(), j.interval) { // a twin has met the change at its own turn
+			return nil, nil
+		}
+		return own.Profile, nil
+	}
 	if own.SelectsAs(&client.Target{Labels: own.Labels, Profile: h.Target.Profile}) {
 		return nil, nil
 	}
@@ -181,7 +131,7 @@ func (j *job) rulesLackedBy(ctx context.Context, o *outlet, h *home, span model.
 func (m *machine) addTail(l lack) (homeless []model.Span) {
 	rest := []model.Span{l.Span}
 	for _, h := range homesIn(m.terms) {
-		if l.isIn(h) {
+		if _, report := split(h.name); strings.HasPrefix(report, leftOutReport) && l.target.SelectsAs(h.Target) && !h.span.Intersect(l.Span).Empty() {
 			rest, m.tails = model.Subtract(rest, []model.Span{h.span}), append(m.tails, Stretch{m.name, h.name, h.span})
 		}
 	}

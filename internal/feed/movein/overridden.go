@@ -8,10 +8,13 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/prompb"
 
+	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/feed/movein/origin"
 	"github.com/lacuna-archive/lacuna/internal/feed/relay"
 	"github.com/lacuna-archive/lacuna/internal/feed/selection"
+	"github.com/lacuna-archive/lacuna/internal/feed/spool"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/model/scrape"
 )
 
 // Relabelling may take a label of an up off its series, and an exporter's own value may take its place. As in a relay, such a
@@ -97,13 +100,15 @@ func valuesSpan(s *origin.Series) (span model.Span) {
 	return span
 }
 
-// noteBeyond gives a tail to the metrics that a profile does not allow, as when a series that overrides a label was in no probe.
-func (v *view) noteBeyond(allows func(metric string) bool) {
+// keepTo leaves out the metrics that a target's profile lacks, as when a series that overrides a label was in no probe. They get a tail.
+func (v *view) keepTo(t *client.Target) {
+	allows := spool.NewTarget(nil, t.Profile).Allows()
 	for _, m := range v.members {
-		for _, s := range m.stored {
+		m.stored = slices.DeleteFunc(m.stored, func(s scrape.Series) bool {
 			if !allows(s.Metric()) {
 				v.unscraped[s.Metric()] = true
 			}
-		}
+			return !allows(s.Metric())
+		})
 	}
 }

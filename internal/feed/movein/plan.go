@@ -40,9 +40,6 @@ func (j *job) plan(ctx context.Context, m *machine) error {
 			if member.refusal == nil {
 				rest = member.addTail(l)
 			}
-			if l.filler != nil {
-				member.outlets = append(member.outlets, j.fillerOf(l))
-			}
 			for _, l.Span = range rest {
 				homeless = append(homeless, l)
 			}

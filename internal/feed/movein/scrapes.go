@@ -280,8 +280,8 @@ func (j *job) owed(v *view, t int64, next batch) {
 	}
 }
 
-// scrapes returns the view's events, with the selected samples of some metrics in those that are whole.
-func (v *view) scrapes(allows func(metric string) bool) []event {
+// scrapes returns the view's events, with the selected samples of those that are whole.
+func (v *view) scrapes() []event {
 	type column struct {
 		name scrape.Series
 		*member
@@ -290,9 +290,6 @@ func (v *view) scrapes(allows func(metric string) bool) []event {
 	sizes := make([]int, len(v.events))
 	for _, m := range v.members {
 		for _, name := range m.stored {
-			if !allows(name.Metric()) {
-				continue
-			}
 			columns = append(columns, column{name, m})
 			v.each(m.Series, func(i int, _ origin.Sample) {
 				if i >= 0 {

@@ -171,6 +171,11 @@ func (j *job) surveyDay(ctx context.Context, day model.Span) error {
 		if len(s.Samples) == 0 || !j.wants(target) {
 			return nil
 		}
+		for _, name := range j.Relay.PassLabels { // its target may have lost one that still describes the machine
+			if value := s.Label(name); value != "" && target.Labels[name] == "" {
+				j.witness(target.Machine, address{}).sight(name, value, j.presences(s))
+			}
+		}
 		return j.see(target.Machine, s, func() *pace {
 			firstUp[a] = min(cmp.Or(firstUp[a], day.To), s.Samples[0].Time)
 			j.exporter(a).sight(target, s, j.interval)

@@ -1,0 +1,9 @@
+# A third copy made an added metric unknown again
+
+**Found by** an outside test of the mends to copy and import.
+
+**Showed as.** A complete 20 lost both its bounds.
+
+**Cause.** Two tails with other labels barred each other.
+
+@
