@@ -6,4 +6,4 @@
 
 **Cause.** No probe had the series, so no source stood for it.
 
-@
+**Still open.** The script of this name, in `e2e/known/scripts/history`, is expected to fail.

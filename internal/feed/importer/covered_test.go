@@ -123,7 +123,7 @@ func TestOnlyALineThatMayNameAZoneStopsAnImport(t *testing.T) {
 	const first, second = "2024-01-31 14:30,1\n", "2024-01-31 14:35,2\n"
 	for line, stops := range map[string]bool{
 		"# a remark": false, "Load of the batch farm": false, "# exported 2025-03-05 10:00 step 300": false, "24 rows in set (0.00 sec)": false,
-		"# DO NOT EDIT": false, "----------": false,
+		"# DO NOT EDIT": false, "----------": false, "+-----+---+": false,
 
 		"# Fri Jan  8 10:00:00 AM -03 2027": true, "# exported 20270108T100000+0100": true, "# Load report, São Paulo": true, "# LOAD REPORT NEW YORK": true,
 		"# site: berlin": true, "# Israel": true, "# Časové pásmo: Praha": true, "# all stamps are wall time": true, "# E.S.T.": true, "# a remark, -3": true,
@@ -142,8 +142,8 @@ func TestOnlyALineThatMayNameAZoneStopsAnImport(t *testing.T) {
 }
 
 func TestOpenACommentInUnknownWordsStopsAnImport(t *testing.T) {
-	_, err := newHistory(t).try("# made by Anna with collectd\ntime,value\n2024-01-31 14:30,1\n2024-01-31 14:35,2\n")
-	knowntest.Open(t, "--timezone", err)
+	_, err := readText(t, "# made by Anna with collectd\ntime,value\n2024-01-31 14:30,1\n2024-01-31 14:35,2\n", Options{})
+	knowntest.Open(t, "may name", err)
 }
 
 func TestUnitsInCapitalsHeadMeasurements(t *testing.T) {

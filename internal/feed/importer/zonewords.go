@@ -1,6 +1,9 @@
 package importer
 
-import "regexp"
+import (
+	"regexp"
+	"strings"
+)
 
 var (
 	// harmlessWord is about neither clocks nor places. In capitals, some could be a zone's abbreviation.
@@ -13,6 +16,9 @@ var (
 
 // namesNoZone tells whether a title, a comment or a remark surely does not. A zone can be named in any words, so each must be known.
 func namesNoZone(text string, isKnown func(word string) bool) bool {
+	if strings.Trim(text, "+-=| ") == "" { // a table's rule
+		return true
+	}
 	return consistsOf(text, func(w string) bool { return isKnown(w) || harmlessWord.MatchString(w) }) &&
 		!negative.MatchString(plainDate.ReplaceAllString(text, " "))
 }

@@ -172,7 +172,7 @@ var storiesOfTerms = map[string]func(*story){
 
 var storiesOfLabels = map[string]func(*story){
 	"label-that-only-the-up-has": func(s *story) {
-		s.Relay.PassLabels = []string{"rack"}
+		s.Relay.PassLabels, s.Relay.Series = []string{"rack"}, must(selection.ParseAll([]string{"jobs"}))
 		s.series(`up{`+node+`,rack="x"}`, "1111")
 		s.series(selection.Count+`{`+node+`,rack="x"}`, "1111")
 		s.series(`jobs{`+node+`}`, "2222")

@@ -29,7 +29,8 @@ func TestKnownIssuesOfTheCopy(t *testing.T) {
 			s.lacks("", 12, "?")
 		},
 		"wider-selectors": func(s *story) {
-			s.scraped(node, "22222222")
+			s.KeptAll = true
+			s.scraped(node, strings.Repeat("2", 12))
 			wider := s.Relay.Series
 			s.Relay.Series = must(selection.ParseAll([]string{"other"}))
 			s.copy()
