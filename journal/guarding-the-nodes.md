@@ -9,7 +9,7 @@ This is the rest of the work on nodes after the outside tests of 0db567d4. Memor
 - The first mend of [the stopped replacement](bugs/lost-disk-in-replacement-stops-shard.md) passed its test, and real nodes stopped as before. Their peers fence a new holder out before they first hear it,
   so they do know a ticket of its generation. The rule and the test now tell that ticket from a life's.
 - For [slow clocks](bugs/slow-clocks-reopen-past.md), treating the later time as a step back would have refused declarations for as long as two clocks were two seconds slow.
-  If all clocks are slow, the nodes get the same bytes as from a fast producer, so that case stays open.
+  The fix that was built instead has been [undone](bugs/one-fast-machine-delays-all-terms.md).
 
 ## Small questions in an overload
 

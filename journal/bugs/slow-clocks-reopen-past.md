@@ -8,9 +8,8 @@ declaration turned a complete 5 into 5 to 14.
 **Cause.** Default starts came from the steady time, which follows most clocks. Readings from a producer with a right clock
 made answers complete beyond it.
 
-**Fix.** If a member's clock and a reading both show a later time, starts go after it, and the members hear of that before
-the reading is saved. Either witness alone would let one fast clock, or one site, put off every start.
+**Tried, and undone.** If a member's clock and a reading both showed a later time, starts went after it. Both scripts passed.
+But [one fast machine](one-fast-machine-delays-all-terms.md) is both witnesses. Letting the other producers outvote it is left to try,
+and so is keeping the later time for that reading's site alone. If every clock is slow, the readings look like those of a fast producer.
 
-**Test.** `TestNothingBeginsBeforeATimeThatAClockAndAReadingHaveShown`.
-
-**Tried, and cost.** If every clock in sight is slow, the readings look like those of a fast producer, and nothing changes.
+**Open.** `TestKnownIssueOfClocksThatAreMostlySlow` is expected to fail.

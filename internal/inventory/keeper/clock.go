@@ -98,22 +98,7 @@ func (k *Keeper) unanswered() int64 {
 	defer k.clock.mu.Unlock()
 	uptime := k.uptime()
 	shown, _ := k.clock.Known(uptime)
-	now := k.clock.State(uptime).Time
-	return max(min(shown, now+steady.Of(longestBriefRepeat)), now+k.clock.Lead()).Millis()
-}
-
-// NoteReading takes the time of one that is ahead of the steady time, before it is saved. If that is news, the members hear it first.
-func (k *Keeper) NoteReading(at int64) {
-	k.clock.mu.Lock()
-	before := k.clock.Lead()
-	k.clock.NoteReading(steady.Micros(1000*at), k.uptime())
-	news := k.clock.Lead() > before+steady.Of(time.Second)
-	k.clock.mu.Unlock()
-	if news {
-		ctx, cancel := context.WithTimeout(k.ctx, helloTimeout)
-		defer cancel()
-		callAll[struct{}](ctx, k, k.healthyPeers(), peer.Live, methodCompareClocks, struct{}{})
-	}
+	return min(shown, k.clock.State(uptime).Time+steady.Of(longestBriefRepeat)).Millis()
 }
 
 // expiryTime returns the time that this node is sure has passed.

@@ -246,62 +246,37 @@ func TestAFreezeInAWriteIsNoSlowDisk(t *testing.T) {
 	}
 }
 
-func TestNothingBeginsBeforeATimeThatAClockAndAReadingHaveShown(t *testing.T) {
-	t.Parallel()
-	for name, c := range map[string]struct{ n1, others, reading time.Duration }{
-		"two slow clocks": {others: -time.Minute},
-		"one fast clock":  {n1: time.Minute},
-		"a fast producer": {reading: 2 * time.Minute},
-	} {
-		waittest.InVirtualTime(t, func(t *testing.T) {
-			cluster := formed(t, 3, func(cfg *Config) {
-				off := map[bool]time.Duration{true: c.n1, false: c.others}[cfg.Name == "n1"]
-				cfg.Now = func() time.Time { return time.Now().Add(off) }
-			})
-			cluster.declare("n1", "first")
-			time.Sleep(5 * time.Second)
-			now := time.Now()
-			cluster.node("n3").NoteReading(now.Add(c.reading).UnixMilli())
-			cluster.declare("n2", "second")
-			start := time.UnixMilli(cluster.node("n2").Current().Machine("second").Streams[0].Start)
-			if lead := start.Sub(now); lead < -time.Second || lead > 40*time.Second {
-				t.Errorf("with %s, a machine begins %v from now", name, lead)
-			}
+// startUnder returns how far from the true time a machine begins, where the clocks of one node and of the other two are off.
+func startUnder(t *testing.T, n1, others time.Duration) (lead time.Duration) {
+	waittest.InVirtualTime(t, func(t *testing.T) {
+		cluster := formed(t, 3, func(cfg *Config) {
+			off := map[bool]time.Duration{true: n1, false: others}[cfg.Name == "n1"]
+			cfg.Now = func() time.Time { return time.Now().Add(off) }
 		})
+		cluster.declare("n1", "first")
+		time.Sleep(5 * time.Second)
+		now := time.Now()
+		cluster.declare("n2", "second")
+		lead = time.UnixMilli(cluster.node("n2").Current().Machine("second").Streams[0].Start).Sub(now)
+	})
+	return lead
+}
+
+func TestOneFastClockPutsOffNoStart(t *testing.T) {
+	t.Parallel()
+	if lead := startUnder(t, time.Minute, 0); lead < -time.Second || lead > 40*time.Second {
+		t.Errorf("a machine begins %v from now", lead)
 	}
 }
 
-func TestKnownIssueOfClocksThatAreAllSlow(t *testing.T) {
+// Producers with right clocks have made answers complete up to the true time.
+func TestKnownIssueOfClocksThatAreMostlySlow(t *testing.T) {
 	t.Parallel()
-	waittest.InVirtualTime(t, func(t *testing.T) {
-		c := formed(t, 3, func(cfg *Config) { cfg.Now = func() time.Time { return time.Now().Add(-2 * time.Minute) } })
-		now := time.Now().UnixMilli()
-		c.node("n1").NoteReading(now)
-		c.declare("n1", "m")
+	for _, n1 := range []time.Duration{0, -2 * time.Minute} {
 		var found error
-		if c.node("n1").Current().Machine("m").Streams[0].Start < now {
-			found = errors.New("a machine begins before a saved reading")
+		if startUnder(t, n1, -2*time.Minute) < -time.Second {
+			found = errors.New("a machine begins in the past")
 		}
-		knowntest.Open(t, "begins before", found)
-	})
-}
-
-func TestKnownIssueOfAFastNodeWithItsOwnProducer(t *testing.T) {
-	t.Parallel()
-	waittest.InVirtualTime(t, func(t *testing.T) {
-		fast := func() time.Time { return time.Now().Add(2 * time.Minute) }
-		c := formed(t, 3, func(cfg *Config) {
-			if cfg.Name == "n1" {
-				cfg.Now = fast
-			}
-		})
-		time.Sleep(5 * time.Second)
-		c.node("n1").NoteReading(fast().UnixMilli())
-		c.declare("n2", "m")
-		var found error
-		if c.node("n2").Current().Machine("m").Streams[0].Start > time.Now().Add(time.Minute).UnixMilli() {
-			found = errors.New("a machine begins late")
-		}
-		knowntest.Open(t, "begins late", found)
-	})
+		knowntest.Open(t, "begins in the past", found)
+	}
 }

@@ -90,8 +90,6 @@ type Report struct {
 	// Shown is the latest that its steady time has been, and Recorded the lease on its disk. Neither runs, and a
 	// confirmation voids both.
 	Shown, Recorded Micros `json:",omitempty"`
-	// Lead is how far the sender has seen the true time to be ahead of its steady time: see [Clock.NoteReading].
-	Lead Micros `json:",omitempty"`
 	// Bound is the sender's [Clock.BoundBy] the receiver.
 	Bound *Micros `json:",omitempty"`
 }
@@ -120,8 +118,6 @@ type Clock struct {
 	wall     Micros // this node's own clock
 	// shown and recorded are those of this node's [Report], the first as of the last Step.
 	shown, recorded Micros
-	// attested is a time that both a member's clock and a reading have shown, or 0.
-	attested Micros
 }
 
 type heard struct {
@@ -150,7 +146,7 @@ func (c *Clock) State(uptime Micros) State {
 // Report returns what the node tells its peers.
 func (c *Clock) Report(uptime, wall Micros) Report {
 	s := c.State(uptime)
-	return Report{Wall: wall, State: s, Shown: max(c.shown, s.Time), Recorded: c.recorded, Lead: c.leadOf(c.attested)}
+	return Report{Wall: wall, State: s, Shown: max(c.shown, s.Time), Recorded: c.recorded}
 }
 
 // NoteRecord takes a state that has reached the disk.
@@ -169,36 +165,6 @@ func (c *Clock) Known(uptime Micros) (shown, recorded Micros) {
 		}
 	}
 	return shown, recorded
-}
-
-// NoteReading takes the time of one that has arrived at an uptime. Most clocks may be slow by less than a jump, and answers
-// then call complete what the steady time has yet to reach. A faster clock and a producer together show that. Neither
-// does alone, so one wrong clock changes nothing.
-func (c *Clock) NoteReading(at, uptime Micros) {
-	if lead := c.leadOf(max(at-uptime, c.attested)); lead > 0 {
-		c.attested = c.state.Time + lead
-	}
-}
-
-// leadOf returns how far a time is ahead of the steady one, as far as some clock bears that out.
-func (c *Clock) leadOf(t Micros) (lead Micros) {
-	for _, wall := range c.walls {
-		if near(wall, c.state.Time) && wall-c.state.Time > second { // less is the noise of comparing clocks
-			lead = max(lead, min(t, wall)-c.state.Time)
-		}
-	}
-	return lead
-}
-
-// Lead returns the greatest that this node or a peer has seen.
-func (c *Clock) Lead() Micros {
-	attested := c.attested
-	for _, h := range c.peers {
-		if h.Lead > 0 {
-			attested = max(attested, h.Time+h.Lead)
-		}
-	}
-	return c.leadOf(attested)
 }
 
 // Jump returns how far most clocks are ahead of the steady time, or 0 if they agree with it.
