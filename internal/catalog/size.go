@@ -31,7 +31,8 @@ var (
 	WriteQuota = Quota{All: 1 << 30, Site: 256 << 20, Metrics: maxMetrics / 10 * 9, Patterns: true}
 )
 
-const streamBytes = 192
+// streamBytes allows for the eighth by which the allocator may round a machine's streams up.
+const streamBytes = 200
 
 // StreamsWithin returns for how many streams each node has room in so many bytes. A replica keeps about a kilobyte for a
 // source that is written to, beside the inventory's share.
