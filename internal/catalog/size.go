@@ -31,8 +31,8 @@ var (
 	WriteQuota = Quota{All: 1 << 30, Site: 256 << 20, Metrics: maxMetrics / 10 * 9, Patterns: true}
 )
 
-// streamBytes allows for the eighth by which the allocator may round a machine's streams up.
-const streamBytes = 200
+// streamSlack allows for the allocator, which rounds a machine's streams up.
+const streamBytes, streamSlack = 192, 8
 
 // StreamsWithin returns for how many streams each node has room in so many bytes. A replica keeps about a kilobyte for a
 // source that is written to, beside the inventory's share.
@@ -44,7 +44,7 @@ func (s *Catalog) StreamsWithin(bytes int64) int64 {
 // size estimates the memory that a term takes at a node, with its entries in the indexes.
 func (m *Machine) size() int64 {
 	const machineBytes, labelBytes, spanBytes, correctionBytes = 288, 64, 16, 120
-	n := machineBytes + len(m.Name) + len(m.Site) + len(m.Identities) + streamBytes*len(m.Streams)
+	n := machineBytes + len(m.Name) + len(m.Site) + len(m.Identities) + (streamBytes+streamSlack)*len(m.Streams)
 	for i := range m.Streams {
 		n += spanBytes*m.Streams[i].Corrected.spans() + len(m.Streams[i].Summed) + m.Streams[i].Target.size()
 	}
