@@ -61,3 +61,10 @@ That grows with the old archive's length. These were not measured:
 - A retraction through the Go client takes one more listing.
 
 A hole of a copy begins half a step after the last scrape, where it began after nine tenths. A machine that went away before `--from` is a tail until it is retired.
+
+## Leads from a tester
+
+Each was seen once, at 7526294f, and probably comes from the survey of the whole past.
+
+- An exporter that changed its port before `--from` leaves a tail on a machine that still runs: 30 to 130 for a complete 30.
+- A host's name that was used only before `--from`, such as `wn2` before `wn2.example.org`, stops the whole copy until a flag is given.
