@@ -121,6 +121,9 @@ func (tx *Tx) noteSpells() {
 		default:
 			continue
 		}
+		if len(source.spells) == 1 && source.term == 0 && source.spells[0].from >= next.from { // a machine's first term cannot be empty
+			source.spells = nil
+		}
 		source.spells, s.unsettled[source] = append(slices.Clip(source.spells), *next), true
 	}
 }

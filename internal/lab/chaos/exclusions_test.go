@@ -65,10 +65,6 @@ var exclusions = []exclusion{
 		since := before.sinceHealing(words)
 		return since.has("fill-quota") && (since.has("second r1", "series r1") || since.has("start r1") && !before.hasHealed("r1"))
 	}},
-	{"admit-fails-after-a-quota-and-a-restore", func(before list, words []string) bool {
-		since := before.sinceHealing(words)
-		return since.has("fill-quota") && since.has("lose-cluster", "roll-back")
-	}},
 }
 
 // cutsOffNewRelay tells whether one more line may leave the relay with a new spool and no link.
