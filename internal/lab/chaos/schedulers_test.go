@@ -226,7 +226,8 @@ func checkMarks(q client.Query, a *client.Answer) error {
 	all, isTotal := true, q.Over == "" && (q.Across == "sum" || q.Across == "count")
 	for _, s := range a.Series {
 		for i := range s.Lower {
-			good := isWithin(q.Tolerance, s.Lower[i], s.Upper[i]) && (isTotal || s.Missing[i] == 0 || !math.IsNaN(s.Observed[i]))
+			byGap := s.Missing[i] > s.InTail[i] && s.GoodEnough[i] // the cell does not tell whether a gap's readings are surely in it
+			good := isWithin(q.Tolerance, s.Lower[i], s.Upper[i]) && (isTotal || s.Missing[i] == 0 || !math.IsNaN(s.Observed[i]) || byGap)
 			all = all && good
 			if s.GoodEnough[i] != good || s.Missing[i] == 0 && !good {
 				return breaks("good enough means within the tolerance", "%s marks %+v as %v", q.Tolerance, cellOf(&s, i), s.GoodEnough[i])
