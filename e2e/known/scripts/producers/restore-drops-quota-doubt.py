@@ -17,7 +17,7 @@ need(not ask_or_refusal(c, "running_jobs", begin, begin + 3000), "the doubt has 
 print(c.do("backup", path("b")))
 if CONTROL: c.stop(); c.start()
 else:
-    lose(c); c.name += "2"; c.start()
+    c.stop(); c.name += "2"; c.start()
     print(c.do("restore", path("b")))
     print("before the vouch:", ask_or_refusal(c, "running_jobs", begin, begin + 3000))
     print(c.do("machines", "vouch", "--yes"))
