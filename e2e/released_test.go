@@ -122,10 +122,10 @@ func TestEveryReleasesFoldersAndSpoolsOpenWhole(t *testing.T) {
 			whole := maps.Clone(r.Unsent)
 			delete(whole, "summed")
 			fed.awaitSaved(c, r.Began, whole)
-			// Its sums wait until a sender has had its turn. Counts may then show them whole, or else the log names a mend.
+			// Its sums wait until a sender has had its turn. Counts, which came with series, may then show them whole, or else the log names a mend.
 			waittest.Within(t, 3*time.Minute, "the sums, or a mend", func() bool {
 				fed.relayFlags = fed.mend()
-				return fed.relayFlags != nil || fed.hasSaved(c, r.Began, "summed", r.Unsent["summed"])
+				return fed.relayFlags != nil || fed.withSeries && fed.hasSaved(c, r.Began, "summed", r.Unsent["summed"])
 			})
 			if fed.relayFlags != nil {
 				stop()

@@ -6,6 +6,6 @@
 
 **Cause.** Its samples were judged by the other twin's scrapes.
 
-**Fix.** A series with another replica label is not.
+**Tried, and undone.** A series with another replica label was not. But [a rule's series can have one](rule-with-own-replica-label-is-absent.md), and then got no hole. The bug is open.
 
-**Test.** `a twin's series whose up is late count for no other, and make no tail`, in `TestEvidence`.
+**Test.** `a twin's series whose up is late count for no other, and make no tail`, in `TestEvidence`, whose second half is expected to fail.

@@ -66,6 +66,15 @@ func TestOpenARuleStandsStillWhenASlowerSourceBegins(t *testing.T) {
 	knowntest.Open(t, `^got 0s$`, unless(second.After(first), second.Sub(first)))
 }
 
+func TestOpenARuleJumpsWhenItsSlowestSourceIsRetiredInThePast(t *testing.T) {
+	t.Parallel()
+	a, now := startBesideASlowSource(t, begin, nil), time.Now()
+	before := a.judgedAt(t, now)
+	a.declareAll(t, wire.Machine{Name: "slow", End: minuteAt(1)})
+	jump := a.judgedAt(t, now).Sub(before)
+	knowntest.Open(t, `^got 5m2\d`, unless(jump == 0, jump))
+}
+
 func TestOpenAVoidedReadingStillBreaksItsLimit(t *testing.T) {
 	t.Parallel()
 	a := startArchive(t)

@@ -19,7 +19,8 @@ import (
 func (s *server) instant(r *http.Request) (reply, error) {
 	f := &form{Values: r.Form}
 	at := expr.Instant(f.time("time", s.Now().UnixMilli()))
-	return s.evaluate(r, f, expr.Request{At: at, Settling: expr.MoveBack, Every: f.duration("step", 0)}, parser.ValueTypeVector)
+	every := (&form{Values: r.Form}).duration("step", 0) // which is only a hint, so any text will do
+	return s.evaluate(r, f, expr.Request{At: at, Settling: expr.MoveBack, Every: every}, parser.ValueTypeVector)
 }
 
 func (s *server) ranged(r *http.Request) (reply, error) {

@@ -75,6 +75,9 @@ func TestARulesTimeDoesNotJump(t *testing.T) {
 	if lag := late.Sub(a.judgedAt(t, late)); lag != 6*time.Second {
 		t.Errorf("before the slow source begins, a request late in its interval has a lag of %v", lag)
 	}
+	if status, body := a.post(t, "query", "query=jobs&step=0"); status != 200 {
+		t.Errorf("a step of 0 gives %s", body)
+	}
 	a = startBesideASlowSource(t, begin, new(time.Now().Add(-11*time.Minute).Unix()*1000))
 	if lag := time.Since(a.judgedAt(t, time.Now())); lag < 4*time.Minute || lag > 325*time.Second {
 		t.Errorf("eleven minutes after the slow source has ended, the lag is %v", lag)

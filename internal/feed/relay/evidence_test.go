@@ -321,7 +321,7 @@ var storiesOfEvidence = map[string]func(selector){
 		if s.Drained(); strings.Contains(s.stored("target/node", 3)[2], ";") {
 			s.t.Error("both count")
 		}
-		s.expectSources("[target/node target/node/up]")
+		knowntest.Open(s.t, "target/node/jobs", s.compareSources("[target/node target/node/up]"))
 	},
 	"short freezes only put the settling off": func(s selector) {
 		s.dir = s.t.TempDir()

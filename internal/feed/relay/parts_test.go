@@ -22,12 +22,19 @@ func (s selector) storeParts() {
 
 func (s selector) expectSources(want string) {
 	s.t.Helper()
+	if err := s.compareSources(want); err != nil {
+		s.t.Error(err)
+	}
+}
+
+func (s selector) compareSources(want string) error {
 	var names []string
 	s.Each(func(_ string, source *spool.Source) { names = append(names, source.Metric) })
 	slices.Sort(names)
 	if got := fmt.Sprint(names); got != want {
-		s.t.Errorf("the spool has %s, want %s", got, want)
+		return fmt.Errorf("the spool has %s, want %s", got, want)
 	}
+	return nil
 }
 
 func TestThePartsOfASumDeclareNoMoreMachinesThanTheSum(t *testing.T) {

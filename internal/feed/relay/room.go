@@ -133,7 +133,7 @@ func (r *Relay) isSpare(g *gathering, closedTo int64) bool {
 	switch {
 	case g.isWanted():
 		return false
-	case !g.of.isWanted && g.of.size == 0:
+	case !g.of.isWanted:
 		return r.WholeAfter != 0 || closedTo > g.time
 	case len(g.reports) > 0:
 		return !slices.ContainsFunc(g.reports, func(one reported) bool { return one.target != nil })

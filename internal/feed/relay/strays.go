@@ -55,15 +55,12 @@ func (a *assembly) concludeStrays(v *view, samples []gathered) (done bool) {
 	return a.expired
 }
 
-// hostOf returns the view that is nearest to a stray, or nil if its exporter has none, or its own sender has yet to give one.
+// hostOf returns the view that is nearest to a stray, or nil if its exporter has none.
 func (a *assembly) hostOf(fit *view, m *member) *view {
 	if len(a.of.views) == 0 {
 		return nil
 	}
-	if host := cmp.Or(m.view, fit, a.of.bestView(m.series.Label, true), a.of.views[len(a.of.views)-1]); host == m.view || !a.mayBeTwins(host, m) {
-		return host
-	}
-	return nil
+	return cmp.Or(m.view, fit, a.of.bestView(m.series.Label, true), a.of.views[len(a.of.views)-1])
 }
 
 // isUnscraped tells whether the scrapes of a view leave no room for one at the gathering's time.
