@@ -16,6 +16,7 @@ paths:
       operationId: declare
       summary: Declare machines and their streams, all or nothing
       parameters:
+        - {name: Date, in: header, description: "The sender's time. It decides on default starts where the nodes' clocks differ.", schema: {type: string}}
         - $ref: "#/components/parameters/receipt"
       requestBody:
         required: true

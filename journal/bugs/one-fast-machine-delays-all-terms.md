@@ -7,6 +7,6 @@ late, and their first readings waited for `lacuna machines admit`. Meanwhile a t
 
 **Cause.** That fix takes a member's clock and a reading for two witnesses, though they may be one clock.
 
-**Fix.** That fix is undone. It took one wrong clock to give a wrong figure at any site, and the old bug takes two, or an outage too.
+**Fix.** That fix was undone. The one in its place refuses nothing, and lets the sender's clock outvote the two.
 
-**Test.** The tester's script holds again. The code that it showed is gone, so no test of ours can fail for it.
+**Test.** `TestAMachineBeginsAtTheTrueTime`, with a fast node and its own producer.

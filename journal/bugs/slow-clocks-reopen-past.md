@@ -9,7 +9,15 @@ declaration turned a complete 5 into 5 to 14.
 made answers complete beyond it.
 
 **Tried, and undone.** If a member's clock and a reading both showed a later time, starts went after it. Both scripts passed.
-But [one fast machine](one-fast-machine-delays-all-terms.md) is both witnesses. Letting the other producers outvote it is left to try,
-and so is keeping the later time for that reading's site alone. If every clock is slow, the readings look like those of a fast producer.
+But [one fast machine](one-fast-machine-delays-all-terms.md) is both witnesses.
 
-**Open.** `TestKnownIssueOfClocksThatAreMostlySlow` is expected to fail.
+**Fix.** A second try changed two things. Only a start or `since` that is left out moves, so nothing is ever refused for it. And the second witness is the
+sender of the declaration, by its `Date` header. Readings count only for a sender that tells no time. So one fast machine delays no agent but its own.
+A witness counts if it shows half of the member's lead, since readings are some seconds old when they come.
+
+**Cost.** Beside one fast machine that runs a node and a producer, a default start over plain HTTP lies that much later.
+
+**Test.** `TestAMachineBeginsAtTheTrueTime`.
+
+**Open.** `TestKnownIssueOfSlowClocksThatPassForRight`. If all nodes are slow, they get the same bytes as right ones with fast producers. And a start that is given, and lies between the two
+times, is in the future if the other clock is the wrong one. To move or refuse either would make totals complete without a machine that runs. That is worse than a `missing` that grows, whose bounds hold.

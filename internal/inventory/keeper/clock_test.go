@@ -12,7 +12,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lacuna-archive/lacuna/internal/base/knowntest"
 	"github.com/lacuna-archive/lacuna/internal/base/vfs"
 	"github.com/lacuna-archive/lacuna/internal/base/waittest"
 	"github.com/lacuna-archive/lacuna/internal/inventory/steady"
@@ -243,40 +242,5 @@ func TestAFreezeInAWriteIsNoSlowDisk(t *testing.T) {
 	record.noteWrite(2)
 	if record.slow != 3*checkRecordEvery {
 		t.Errorf("two ticks count as %v", record.slow)
-	}
-}
-
-// startUnder returns how far from the true time a machine begins, where the clocks of one node and of the other two are off.
-func startUnder(t *testing.T, n1, others time.Duration) (lead time.Duration) {
-	waittest.InVirtualTime(t, func(t *testing.T) {
-		cluster := formed(t, 3, func(cfg *Config) {
-			off := map[bool]time.Duration{true: n1, false: others}[cfg.Name == "n1"]
-			cfg.Now = func() time.Time { return time.Now().Add(off) }
-		})
-		cluster.declare("n1", "first")
-		time.Sleep(5 * time.Second)
-		now := time.Now()
-		cluster.declare("n2", "second")
-		lead = time.UnixMilli(cluster.node("n2").Current().Machine("second").Streams[0].Start).Sub(now)
-	})
-	return lead
-}
-
-func TestOneFastClockPutsOffNoStart(t *testing.T) {
-	t.Parallel()
-	if lead := startUnder(t, time.Minute, 0); lead < -time.Second || lead > 40*time.Second {
-		t.Errorf("a machine begins %v from now", lead)
-	}
-}
-
-// Producers with right clocks have made answers complete up to the true time.
-func TestKnownIssueOfClocksThatAreMostlySlow(t *testing.T) {
-	t.Parallel()
-	for _, n1 := range []time.Duration{0, -2 * time.Minute} {
-		var found error
-		if startUnder(t, n1, -2*time.Minute) < -time.Second {
-			found = errors.New("a machine begins in the past")
-		}
-		knowntest.Open(t, "begins in the past", found)
 	}
 }

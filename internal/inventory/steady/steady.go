@@ -90,6 +90,8 @@ type Report struct {
 	// Shown is the latest that its steady time has been, and Recorded the lease on its disk. Neither runs, and a
 	// confirmation voids both.
 	Shown, Recorded Micros `json:",omitempty"`
+	// ReadingLead is what the sender has taken in [Clock.NoteReading].
+	ReadingLead Micros `json:",omitempty"`
 	// Bound is the sender's [Clock.BoundBy] the receiver.
 	Bound *Micros `json:",omitempty"`
 }
@@ -118,6 +120,7 @@ type Clock struct {
 	wall     Micros // this node's own clock
 	// shown and recorded are those of this node's [Report], the first as of the last Step.
 	shown, recorded Micros
+	readingLead     Micros
 }
 
 type heard struct {
@@ -146,7 +149,7 @@ func (c *Clock) State(uptime Micros) State {
 // Report returns what the node tells its peers.
 func (c *Clock) Report(uptime, wall Micros) Report {
 	s := c.State(uptime)
-	return Report{Wall: wall, State: s, Shown: max(c.shown, s.Time), Recorded: c.recorded}
+	return Report{Wall: wall, State: s, Shown: max(c.shown, s.Time), Recorded: c.recorded, ReadingLead: c.readingLead}
 }
 
 // NoteRecord takes a state that has reached the disk.
@@ -276,6 +279,7 @@ func (c *Clock) Step(e Evidence) {
 		c.shedLag(peers, e.Uptime)
 	}
 	c.keepReached(before, peers, e.Uptime)
+	c.readingLead = c.borneOut(c.readingLead)
 	agrees := func(wall Micros) bool { return near(wall, c.state.Time) }
 	if c.backed = c.state.Basis == Checked && slices.ContainsFunc(walls, agrees); c.backed {
 		c.backedAt = e.Uptime
