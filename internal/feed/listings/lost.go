@@ -1,4 +1,4 @@
-// Package listings compares what was once declared of a machine with what an archive lists now.
+// Package listings compares what a feeder has seen of a machine, or what was once declared of it, with what an archive lists now.
 package listings
 
 import (
