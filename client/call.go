@@ -340,7 +340,7 @@ func jitter(d time.Duration) time.Duration { return d + rand.N(d/4+1) }
 // untrusted reports whether err is a TLS failure that asking again cannot mend.
 func untrusted(err error) bool {
 	var certificate *tls.CertificateVerificationError
-	return errors.As(err, &certificate) || errors.Is(err, http.ErrSchemeMismatch)
+	return errors.As(err, &certificate) || errors.Is(err, http.ErrSchemeMismatch) || errors.Is(err, errRevoked)
 }
 
 // abandon cancels the attempts that lost, which also closes their connections.

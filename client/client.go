@@ -65,6 +65,7 @@ type Client struct {
 	producer bool
 	token    func() string
 	roots    func() *x509.CertPool
+	revoked  revocations
 	patience time.Duration
 	// format is the media type of writes, answers and readings.
 	format string

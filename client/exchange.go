@@ -141,11 +141,13 @@ func (c *Client) send(ctx context.Context, n *node, req *request) (*http.Respons
 		r.Header.Set("Accept", wire.AcceptLatest+wire.WholeListings+wire.ToldListings)
 		r.Header.Set("Accept-Encoding", "identity")
 	}
-	resp, err := c.http.Do(r)
+	resp, err := c.roundTrip(r)
 	if wrapped := (*url.Error)(nil); errors.As(err, &wrapped) {
 		remedy := "check the address, and that the node is running"
 		if certificate := (*tls.CertificateVerificationError)(nil); errors.As(err, &certificate) {
 			remedy = "check the address, and give the cluster's CA certificate"
+		} else if errors.Is(err, errRevoked) {
+			remedy = "take its address out of the list"
 		}
 		return nil, fmt.Errorf("cannot reach %s: %w: %s", n.base, wrapped.Err, remedy)
 	}

@@ -93,7 +93,11 @@ func dialTLS(ctx context.Context, t *http.Transport, network, address string) (n
 		}
 	}}
 	conn := tls.Client(raw, config)
-	if err := conn.HandshakeContext(ctx); err != nil {
+	err = conn.HandshakeContext(ctx)
+	if revoked, known := ctx.Value(revocationsKey{}).(*revocations); known && err == nil && revoked.cover(new(conn.ConnectionState())) {
+		err = errRevoked
+	}
+	if err != nil {
 		raw.Close()
 		return nil, &net.OpError{Op: "dial", Net: network, Addr: raw.RemoteAddr(), Err: cmp.Or(context.Cause(ctx), err)}
 	}

@@ -5,12 +5,14 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
+	"fmt"
 	"net"
 	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -221,7 +223,7 @@ func TestASharedKeyAloneIsNoMembersOnceANodeHasLeftWithIt(t *testing.T) {
 		k.remove("n4")
 		k.Stop(3)
 		k.Stop(1)
-		k.expectRefusal(shared, "n2", "lacks the data folder")
+		k.expectRefusal(shared, "n2", "nodes/n2/node.pem")
 		k.Start(1)
 		k.WaitReady()
 
@@ -237,7 +239,81 @@ func TestASharedKeyAloneIsNoMembersOnceANodeHasLeftWithIt(t *testing.T) {
 	})
 }
 
-func TestKnownIssueOfClientsThatTrustARemovedKey(t *testing.T) {
+func TestAMemberWithADamagedSecretReturnsByTheStepThatItNames(t *testing.T) {
+	t.Parallel()
+	waittest.InVirtualTime(t, func(t *testing.T) {
+		k := startKeyed(t)
+		k.remove("n4")
+		k.Stop(3)
+		k.Stop(1)
+		must(t, vfs.WriteFile(vfs.OS, filepath.Join(k.Config(1).Dir, "inventory", "secret"), []byte("x")))
+		k.Start(1)
+		waittest.Eventually(t, "n2 names the step", func() bool {
+			return strings.Contains(fmt.Sprint(k.Node(1).Ready()), "lacuna init --node n2")
+		})
+		k.issue("n2")
+		k.handOut("n2")
+		k.WaitReady()
+	})
+}
+
+// pose serves with a node's key, and counts the requests that it gets.
+func (k *keyed) pose(key *auth.Credentials, got *atomic.Int64) func(context.Context, string) (net.Conn, error) {
+	network := memnet.New(0)
+	listener, err := network.Start("impostor").Listen("127.0.0.1:1")
+	must(k.t, err)
+	server := &http.Server{ReadHeaderTimeout: time.Second, Handler: http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		got.Add(1)
+		_, _ = w.Write([]byte("{}"))
+	})}
+	go server.Serve(tls.NewListener(listener, key.ServerTLS())) //nolint:errcheck // it ends with Close
+	k.t.Cleanup(func() { server.Close() })
+	dialer := network.Start("client")
+	return func(ctx context.Context, _ string) (net.Conn, error) {
+		return dialer.Dial(ctx, "127.0.0.1:1")
+	}
+}
+
+func TestAClientThatHasHeardOfARemovalSendsNothingToThatKey(t *testing.T) {
+	t.Parallel()
+	for _, holders := range [][]string{{"n1", "n2", "n3", "n4"}, nil} {
+		waittest.InVirtualTime(t, func(t *testing.T) {
+			k := startKeyed(t, holders...)
+			var got atomic.Int64
+			var posing atomic.Bool
+			impostor, plain := k.pose(k.keep("n4"), &got), k.Transport.(*http.Transport)
+			transport := client.NewTransport(plain.TLSClientConfig)
+			transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+				if posing.Load() && address == k.Config(3).Listen {
+					return impostor(ctx, address)
+				}
+				return plain.DialContext(ctx, network, address)
+			}
+			token := strings.TrimSpace(string(k.read(k.operator, auth.AdminTokenFile)))
+			asker, err := client.New(client.Config{URLs: k.URLs(), Transport: transport, Token: token})
+			must(t, err)
+			defer asker.Close()
+			k.remove("n4")
+			k.Stop(3)
+			k.issue("n1", "n2", "n3")
+			for _, name := range []string{"n1", "n2", "n3"} {
+				k.handOut(name)
+			}
+			time.Sleep(10 * time.Second)
+			for range 40 {
+				_, err := asker.Cluster(t.Context())
+				must(t, err)
+				posing.Store(true)
+				time.Sleep(time.Second)
+			}
+			if got.Load() > 0 {
+				t.Errorf("the removed key got %d requests", got.Load())
+			}
+		})
+	}
+}
+
+func TestKnownIssueOfUntoldClientsThatTrustARemovedKey(t *testing.T) {
 	t.Parallel()
 	waittest.InVirtualTime(t, func(t *testing.T) {
 		k := startKeyed(t, "n1", "n2", "n3", "n4")

@@ -42,6 +42,9 @@ func (s *server) handler(path string, m methods) http.Handler {
 		if err == nil {
 			r, err = s.authorize(r, found.need)
 		}
+		if err == nil && s.Tokens && found.need < probe {
+			s.tellRevoked(w)
+		}
 		if err == nil && found.need == reader {
 			w.question = s.Ledger.Begin(asker(r))
 		}

@@ -92,6 +92,9 @@ func (c *nodeChange) run(ctx context.Context, console *Console, state placement.
 		i := slices.IndexFunc(members, func(m client.Member) bool { return m.Name == c.Name })
 		if i < 0 {
 			fmt.Fprintf(console.Err, "%s has been removed. Its data folder is no longer needed.\n", name)
+			if c.CA != "" {
+				fmt.Fprintln(console.Err, "Delete its node.pem. If somebody may have a copy, change the CA, beginning with lacuna init --change-ca add.")
+			}
 			return nil
 		}
 		switch m := members[i]; {

@@ -22,8 +22,8 @@ func (n *Node) warnings() (found []string) {
 	if n.cfg.Credentials != nil {
 		troubles = append(troubles, n.cfg.Credentials.Trouble(time.Now()))
 		if n.keeper.Current().SharedKeyLeft && n.cfg.Credentials.Key() == placement.SharedKey {
-			troubles = append(troubles, fmt.Errorf("a removed node may have the shared node.pem, so this node could not return on an empty disk; "+
-				"run lacuna init --node %s, and give this node the new file", n.cfg.Name))
+			troubles = append(troubles, fmt.Errorf("a removed node may have the shared node.pem, so this node could not return on an empty, old or damaged disk; %s",
+				placement.OwnKeyStep(n.cfg.Name)))
 		}
 	}
 	for _, err := range troubles {

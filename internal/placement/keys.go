@@ -65,23 +65,27 @@ func (c *Cluster) DoubtSharedKey() {
 // ErrRevoked is wrapped by the refusal of a key that a removed node had.
 var ErrRevoked = errors.New("its certificate was revoked")
 
+// OwnKeyStep tells how a node gets a key of its own.
+func OwnKeyStep(name string) string {
+	return fmt.Sprintf("run lacuna init --node %s on the folder that has ca.key, and give the node that folder's nodes/%[1]s/node.pem", name)
+}
+
 // CheckKey returns why no peer may go by a name with some kind of key, or nil.
 func (c *Cluster) CheckKey(name string, key Key) error {
-	const mend = "run lacuna init --node %s, and give the node the node.pem that this makes"
 	n, member := c.Node(name)
 	switch {
 	case slices.Contains(c.Revoked, name):
-		return fmt.Errorf("node %s is refused, since %w when it was removed; to add its machine again, choose a new name, "+mend,
-			name, ErrRevoked, "NAME")
+		return fmt.Errorf("node %s is refused, since %w when it was removed; to add its machine again, choose a new name, %s",
+			name, ErrRevoked, OwnKeyStep("NAME"))
 	case key == OwnKey:
 		return nil
 	case !member && c.SharedKeyLeft:
-		return fmt.Errorf("node %s is refused, since %w when a node that shared it was removed; "+mend, name, ErrRevoked, name)
+		return fmt.Errorf("node %s is refused, since %w when a node that shared it was removed; %s", name, ErrRevoked, OwnKeyStep(name))
 	case n.Key == OwnKey, len(c.Nodes) > 0 && len(c.Sharers()) == 0:
-		return fmt.Errorf("node %s is refused, since it shows a shared certificate and needs its own; "+mend, name, name)
+		return fmt.Errorf("node %s is refused, since it shows a shared certificate and needs its own; %s", name, OwnKeyStep(name))
 	case c.SharedKeyLeft && n.Key != "" && !n.Key.Covers(key):
-		return fmt.Errorf("node %s is refused, since it lacks the data folder of that member, and shows a certificate "+
-			"that a removed node may have; "+mend, name, name)
+		return fmt.Errorf("node %s is refused, since a removed node may have its certificate too, and its disk has lost the secret "+
+			"that tells them apart; %s", name, OwnKeyStep(name))
 	}
 	return nil
 }

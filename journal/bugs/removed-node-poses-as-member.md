@@ -15,4 +15,5 @@ must show that signature too.
 
 **Tried, and cost.** Refusing the removal until all nodes have keys of their own would have held up the removal of a dead
 node. Now a member that loses its disk after a removal needs such a key, since it sends the same bytes as an impostor.
-Clients still check no revocations.
+So does one whose secret is damaged, or whose disk is from before the upgrade. Its refusal said to hand out "the node.pem that this makes",
+but that command makes two, and the shared one does not help. It now names the file: `TestAMemberWithADamagedSecretReturnsByTheStepThatItNames`.

@@ -17,6 +17,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/base/reread"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/placement"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // The files that Init writes.
@@ -31,8 +32,6 @@ const (
 const (
 	// peerName is the name by which nodes verify each other, whatever their addresses.
 	peerName = "node.lacuna.invalid"
-	// sharedSubject is the common name of a certificate that any node may show. One of its own has the node's name after that.
-	sharedSubject = "Lacuna node"
 	// adminBlock is the PEM block of NodeFile that holds the hash of the first admin token.
 	adminBlock = "LACUNA ADMIN TOKEN HASH"
 	// While the CA is being changed, one of these blocks holds the one that is trusted but does not sign.
@@ -104,7 +103,7 @@ func (c *Credentials) DroppedCAs() uint64 { return c.dropped.Load() }
 func (*Credentials) Holder(leaf *x509.Certificate) string { return holderOf(leaf) }
 
 func holderOf(leaf *x509.Certificate) string {
-	return strings.TrimSpace(strings.TrimPrefix(leaf.Subject.CommonName, sharedSubject))
+	return strings.TrimSpace(strings.TrimPrefix(leaf.Subject.CommonName, wire.NodeSubject("")))
 }
 
 func (i *issued) holder() string { return holderOf(i.certificate.Leaf) }

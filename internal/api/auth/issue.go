@@ -21,6 +21,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/base/vfs"
 	"github.com/lacuna-archive/lacuna/internal/placement"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 const (
@@ -117,7 +118,7 @@ func Holders(dir string) (nodes []string) {
 
 func nodeTemplate(node string, hosts []string) *x509.Certificate {
 	template := &x509.Certificate{
-		Subject:     pkix.Name{CommonName: strings.TrimSpace(sharedSubject + " " + node)},
+		Subject:     pkix.Name{CommonName: wire.NodeSubject(node)},
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
 		DNSNames:    []string{peerName},
