@@ -253,6 +253,9 @@ func (d *Draft) Change() *Change {
 	if d.restored != nil {
 		c.Reborn = d.base.rebirth(d.now)
 	}
+	for _, m := range c.Machines {
+		d.notice(m)
+	}
 	d.base.place(c)
 	return c
 }

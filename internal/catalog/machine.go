@@ -85,6 +85,8 @@ type Stream struct {
 	Target *Target // nil unless its readings are scrapes
 
 	Vouched int64 // the [Extent.Kept] of the reset that ended it: no pause before this rests on a fact beyond End; mostly 0
+
+	StartSaid, EndSaid uint32 // the Unix second in which each was declared, if it had passed by then; mostly 0
 }
 
 // Origin returns the beginning of the stream's history, or else its start. All its terms share that.

@@ -43,7 +43,7 @@ func (s *Catalog) StreamsWithin(bytes int64) int64 {
 
 // size estimates the memory that a term takes at a node, with its entries in the indexes.
 func (m *Machine) size() int64 {
-	const machineBytes, labelBytes, spanBytes, correctionBytes = 288, 64, 16, 120
+	const machineBytes, labelBytes, spanBytes, correctionBytes = 304, 64, 16, 120
 	n := machineBytes + len(m.Name) + len(m.Site) + len(m.Identities) + (streamBytes+streamSlack)*len(m.Streams)
 	for i := range m.Streams {
 		n += spanBytes*m.Streams[i].Corrected.spans() + len(m.Streams[i].Summed) + m.Streams[i].Target.size()

@@ -22,6 +22,7 @@ type storedStream struct {
 	GivenUp                  int64
 	Losses                   *storedSpans
 	Vouched                  int64
+	StartSaid, EndSaid       uint32
 	Summed                   string
 	Target                   *storedTarget
 }
@@ -71,6 +72,7 @@ func storeStream(s catalog.Stream) storedStream {
 		Period: s.Period, Hold: s.Hold, FormerHold: s.FormerHold, Interval: s.Interval,
 		Start: s.Start, FirstEpoch: s.FirstEpoch, End: s.End, Age: s.Age, Resumes: s.Resumes,
 		Waiting: s.Waiting, Stranded: s.Stranded, GivenUp: s.GivenUp, Vouched: s.Vouched, Min: s.Min, Max: s.Max,
+		StartSaid: s.StartSaid, EndSaid: s.EndSaid,
 		Summed:   string(s.Summed),
 		Target:   optional(s.Target, storeTarget),
 		Outliers: optional(s.Outliers, func(o catalog.Outliers) storedOutliers { return storedOutliers(o) }),
@@ -107,6 +109,7 @@ func (s storedStream) load() catalog.Stream {
 		Period: s.Period, Hold: s.Hold, FormerHold: s.FormerHold, Interval: s.Interval,
 		Start: s.Start, FirstEpoch: s.FirstEpoch, End: s.End, Age: s.Age, Resumes: s.Resumes,
 		Waiting: s.Waiting, Stranded: s.Stranded, GivenUp: s.GivenUp, Vouched: s.Vouched, Min: s.Min, Max: s.Max,
+		StartSaid: s.StartSaid, EndSaid: s.EndSaid,
 		Outliers:  optional(s.Outliers, func(o storedOutliers) catalog.Outliers { return catalog.Outliers(o) }),
 		Summed:    catalog.Summed(s.Summed),
 		Target:    optional(s.Target, storedTarget.load),

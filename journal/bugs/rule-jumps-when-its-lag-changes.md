@@ -6,6 +6,8 @@
 
 **Cause.** The lag was the longest of any source that was declared, and had not ended ten minutes ago.
 
-**Fix.** A source holds back only the instants from its start on, and lets go gradually after its end. **Part stays open:** a longer lag has to be taken up somehow, so the rule stands still at that start. A second tester showed that it still jumps if the start or the end is declared in the past, as by `retire --at last`. A node keeps nothing between evaluations, so a ramp would need the time of the declaration.
+**First fix.** A source held back only the instants from its start on, and let go at a sixteenth after its end. A second tester showed that the time still jumped if the start or the end was declared in the past, as by `retire --at last`. And while it stood still, `for` went on counting.
 
-**Test.** `TestARulesTimeDoesNotJump`, which fails without the fix. The tester's script about the retirement now fails in its set-up, since the rule has caught up past the breach before it begins.
+**Fix.** The inventory notes when a past start or end was declared, and the lag goes by that. History that never ran has no say. The lag shrinks by one part in 2,000. A longer lag has to be taken up somehow, so the rule still stands, but nothing is certain meanwhile.
+
+**Tests.** `TestNoDeclarationMakesARulesTimeJump` and `TestNothingIsCertainWhileARuleWaitsForASlowerSource`, which fail without the fix.

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"testing"
-	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/base/knowntest"
 	"github.com/lacuna-archive/lacuna/wire"
@@ -57,22 +56,6 @@ func TestOpenMarksInAGapOfJitteringTimesMakeMissingGrow(t *testing.T) {
 		{Machine: "app", Metric: "jobs", Seq: 10, Through: due(11)}, {Machine: "app", Metric: "jobs", Seq: 101, Through: due(101)},
 	}})
 	knowntest.Open(t, `got \[10 60\]`, unless(after <= before, []int64{before, after}))
-}
-
-func TestOpenARuleStandsStillWhenASlowerSourceBegins(t *testing.T) {
-	t.Parallel()
-	a := startBesideASlowSource(t, time.Now().Add(-time.Minute), nil)
-	first, second := a.judgedAt(t, time.Now().Add(-time.Second)), a.judgedAt(t, time.Now())
-	knowntest.Open(t, `^got 0s$`, unless(second.After(first), second.Sub(first)))
-}
-
-func TestOpenARuleJumpsWhenItsSlowestSourceIsRetiredInThePast(t *testing.T) {
-	t.Parallel()
-	a, now := startBesideASlowSource(t, begin, nil), time.Now()
-	before := a.judgedAt(t, now)
-	a.declareAll(t, wire.Machine{Name: "slow", End: minuteAt(1)})
-	jump := a.judgedAt(t, now).Sub(before)
-	knowntest.Open(t, `^got 5m2\d`, unless(jump == 0, jump))
 }
 
 func TestOpenAVoidedReadingStillBreaksItsLimit(t *testing.T) {

@@ -3,6 +3,8 @@ package promapi_test
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -47,16 +49,9 @@ func TestARuleTrailsItsEvaluationsByAConstantLag(t *testing.T) {
 	}
 }
 
-// startBesideASlowSource returns an archive with a source whose lag is 6 s, and for some time one whose lag is 330 s.
-func startBesideASlowSource(t *testing.T, from time.Time, to *int64) *archive {
-	a := startArchive(t)
-	a.declareAll(t,
-		wire.Machine{Name: "quick", Site: "ayr", Start: minuteAt(0), Streams: map[string]wire.Stream{"jobs": {Period: wire.Second, Hold: wire.Second}}},
-		wire.Machine{Name: "slow", Site: "ayr", Start: new(from.Unix() * 1000), End: to, Streams: map[string]wire.Stream{
-			"jobs": {Period: wire.Second, Hold: 5 * wire.Minute},
-		}},
-	)
-	return a
+// holding returns a machine whose lag is its hold, and 5 to 30 s more.
+func holding(name string, hold wire.Duration, start *int64) wire.Machine {
+	return wire.Machine{Name: name, Site: "ayr", Start: start, Streams: map[string]wire.Stream{"jobs": {Period: wire.Second, Hold: hold}}}
 }
 
 // judgedAt returns the instant that is answered to an evaluator which asks once a minute.
@@ -69,18 +64,49 @@ func (a *archive) judgedAt(t *testing.T, at time.Time) time.Time {
 	return reply.Data.Result[0].Timestamp.Time()
 }
 
-func TestARulesTimeDoesNotJump(t *testing.T) {
+func TestNoDeclarationMakesARulesTimeJump(t *testing.T) {
 	t.Parallel()
-	a, late := startBesideASlowSource(t, time.Now(), nil), time.Now().Add(-50*time.Second).Truncate(time.Second)
-	if lag := late.Sub(a.judgedAt(t, late)); lag != 6*time.Second {
-		t.Errorf("before the slow source begins, a request late in its interval has a lag of %v", lag)
+	a := startArchive(t)
+	a.declareAll(t, holding("quick", wire.Second, minuteAt(0)), holding("dead", 20*wire.Second, minuteAt(0)))
+	time.Sleep(2 * time.Second) // declarations of one second count as one
+	late, imported := time.Now().Add(-20*time.Second).Truncate(time.Second), holding("imported", 5*wire.Minute, minuteAt(0))
+	imported.End = new(late.UnixMilli())
+	for _, m := range []wire.Machine{
+		{Name: "dead", End: minuteAt(1)}, imported, holding("new", 4*wire.Minute, nil), holding("backdated", 5*wire.Minute, minuteAt(0)),
+		{Name: "new", Streams: map[string]wire.Stream{"jobs": {History: minuteAt(0)}}},
+		{Name: "quick", Term: 2, Since: minuteAt(9), Labels: map[string]string{"rack": "r1"}},
+	} {
+		a.declareAll(t, m)
+		if lag := late.Sub(a.judgedAt(t, late)); lag != 40*time.Second {
+			t.Errorf("after the declaration of %s, a request late in its interval has a lag of %v", m.Name, lag)
+		}
 	}
 	if status, body := a.post(t, "query", "query=jobs&step=0"); status != 200 {
 		t.Errorf("a step of 0 gives %s", body)
 	}
-	a = startBesideASlowSource(t, begin, new(time.Now().Add(-11*time.Minute).Unix()*1000))
-	if lag := time.Since(a.judgedAt(t, time.Now())); lag < 4*time.Minute || lag > 325*time.Second {
-		t.Errorf("eleven minutes after the slow source has ended, the lag is %v", lag)
+}
+
+func TestNothingIsCertainWhileARuleWaitsForASlowerSource(t *testing.T) {
+	t.Parallel()
+	a, start := startArchive(t), time.Now().Add(-time.Minute).Truncate(time.Second).UnixMilli()
+	a.declareAll(t, holding("quick", wire.Second, &start))
+	a.write(t, wire.Write{Runs: []wire.Run{{
+		Machine: "quick", Metric: "jobs", Seq: 1, Time: start, Step: wire.Second, Values: slices.Repeat([]float64{5}, 180),
+	}}})
+	for _, isCertain := range []bool{true, false} {
+		for rule, want := range map[string]bool{
+			"jobs > 0&lacuna=certain": isCertain, `jobs{__lacuna__="lower"} > 0`: isCertain, "jobs > 0&lacuna=possible": true,
+			`jobs{machine="quick"} > 0&lacuna=certain`: true, fmt.Sprint("jobs > 0&lacuna=certain&time=", start/1000): true,
+		} {
+			if _, body := a.post(t, "query", "query="+rule); strings.Contains(body, `"quick"`) != want {
+				t.Errorf("%s gives %s, want the machine: %t", rule, body, want)
+			}
+		}
+		if isCertain {
+			time.Sleep(2 * time.Second) // declarations of one second count as one
+			a.declareAll(t, holding("slow", 5*wire.Minute, &start))
+			time.Sleep(9 * time.Second) // the rule goes on for its old lag, up to the second of that declaration
+		}
 	}
 }
 

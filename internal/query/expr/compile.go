@@ -36,6 +36,8 @@ type program struct {
 	atEdge bool
 	// judges tells that a filter or a top-k goes by a variant that a selector names.
 	judges bool
+	// isCertain tells that they all ask for what certainly holds.
+	isCertain bool
 	// assumed is what the inventory had a say in. Two programs of one expression that agree in it are the same.
 	assumed []string
 }
@@ -118,7 +120,7 @@ func (e *evaluation) compile(holes holeRule) (*program, error) {
 	c.checkSummed()
 	whole := scope{when: func(at Instants) (Instants, float64) { return at, 0 }}
 	if c.root = c.node(e.Expr, whole); c.moodOf(e.Expr, whole) == certainly {
-		c.root = c.root.then(c.certainOnly)
+		c.root, c.isCertain = c.root.then(c.certainOnly), true
 	}
 	all := c.pushDown(Unwrap(e.Expr))
 	c.isLeaf = all != nil

@@ -67,8 +67,9 @@ type survey struct {
 	density float64
 	// kept is the earliest beginning of a window that rests on kept days alone.
 	kept int64
-	// due is the time before which every reading should have arrived, and trailing the newest instant for a rule.
-	due, trailing int64
+	// due is the time before which every reading should have arrived.
+	due   int64
+	trail trail
 	// withoutHold counts those whose level is unknown between readings.
 	withoutHold int
 }
@@ -121,7 +122,7 @@ func (e *evaluation) eachSurvey(p *program, visit func(*leaf)) error {
 func (e *evaluation) takeSurvey(p *plan, selection []catalog.Selected, span model.Span) *survey {
 	horizon := e.Inventory.Current().HorizonOfAll(selection)
 	oldest := e.oldest(p, span.To, horizon)
-	s := &survey{due: e.now + 1, trailing: e.now, kept: oldest, horizon: horizon}
+	s := &survey{due: e.now + 1, trail: e.newTrail(), kept: oldest, horizon: horizon}
 	var seen catalog.Stream
 	var slotBefore int64 // which gives the level until a scrape
 	for _, selected := range selection {
@@ -138,7 +139,7 @@ func (e *evaluation) takeSurvey(p *plan, selection []catalog.Selected, span mode
 			if source.Hold == 0 && p.then != "" {
 				s.withoutHold++
 			}
-			s.trailing = min(s.trailing, e.trailing(source))
+			s.trail.join(e.trailOf(source), 0)
 			if source.Period != seen.Period || source.Hold != seen.Hold || source.End != seen.End { // most are alike
 				seen.Period, seen.Hold, seen.End = source.Period, source.Hold, source.End
 				if isAwaited(source, e.now) {

@@ -19,10 +19,6 @@ const (
 	longestAwaited = int64(5 * wire.Minute)
 	// clockSlack is how far ahead of this node's clock an asker's "now" may be.
 	clockSlack = int64(wire.Minute)
-	// prompt is how long a request takes at most, and evaluatorDelay how far an evaluator may set its instants back.
-	prompt, evaluatorDelay = int64(5 * wire.Second), int64(wire.Minute)
-	// Once a source has ended, a rule makes up for its lag by one part in so many.
-	catchingUp = 16
 )
 
 // Interval returns the longest time that a source may take from one reading to the next.
@@ -33,63 +29,36 @@ func isAwaited(source *catalog.Source, now int64) bool {
 	return Interval(source) <= longestAwaited && source.End > now-2*longestAwaited
 }
 
-// patience returns how long after its instant a rule's request may come, and still be moved by exactly the lag.
-func (e *evaluation) patience() int64 {
-	if e.Every > 0 {
-		return min(e.Every, model.Hour) + evaluatorDelay
-	}
-	return prompt
-}
-
-// trailing returns the newest instant that a source lets a rule judge. That never jumps, also where the source begins or ends.
-func (e *evaluation) trailing(source *catalog.Source) int64 {
-	if Interval(source) > longestAwaited {
-		return e.now
-	}
-	newest := min(max(e.At.last(), e.now-e.patience()), e.now) - query.Lag(source)
-	return max(newest+max(newest-source.End, 0)/catchingUp, source.Start-1)
-}
-
-// isRule tells whether the asker acts on what certainly or possibly passes, again and again as time goes on.
-func (e *evaluation) isRule(p *program) bool {
-	return e.Line == CertainLine || e.Line == PossibleLine || p.judges && e.Settling == MoveBack
-}
-
-// settled returns the newest instant whose windows hold only readings that are due. A selector that looks
-// at a fixed time, far back, or into the future has no say. If none has, it returns [model.Forever].
-//
-// That instant jumps a period at a time. A rule gets one that trails its own by a constant lag instead, so that its evaluations
-// neither pass over any time nor come back to it.
-func (e *evaluation) settled(p *program, at Instants) (settled int64, _ error) {
-	settled = model.Forever
+// eachNearNow visits the selectors that have a say in which instant is answered, with how far each looks back. One that looks
+// at a fixed time, far back, or into the future has none.
+func (e *evaluation) eachNearNow(p *program, at Instants, visit func(s *survey, offset int64)) error {
 	offset := func(l *leaf) int64 { return l.plan.offset + l.scope.shift.offset }
 	nearNow := func(l *leaf) bool {
 		return l.plan != nil && !l.plan.pinned && !l.scope.shift.pinned &&
 			at.last()-offset(l) >= e.now-e.patience()-longestAwaited-query.MostDelivery && at.First-offset(l) <= e.now+clockSlack
 	}
 	if e.Settling == AsAsked || !slices.ContainsFunc(p.leaves, nearNow) {
-		return settled, nil
+		return nil
 	}
-	err := e.eachSurvey(p, func(l *leaf) {
-		newest := l.survey.due - 1
-		if e.isRule(p) {
-			newest = l.survey.trailing
-		}
+	return e.eachSurvey(p, func(l *leaf) {
 		if nearNow(l) {
-			settled = min(settled, newest+offset(l))
+			visit(l.survey, offset(l))
 		}
 	})
-	return settled, err
 }
 
 // runSettled is run for instants that may reach the present. There, readings that are not yet due leave a
 // healthy site with a lower bound near zero, which would fire every "below" alert.
 func (e *evaluation) runSettled(p *program, at Instants) (vector, Instants, error) {
-	settled, err := e.settled(p, at)
+	if e.isRule(p) {
+		return e.runRule(p, at)
+	}
+	settled := int64(model.Forever) // the newest instant whose windows hold only readings that are due
+	err := e.eachNearNow(p, at, func(s *survey, offset int64) { settled = min(settled, s.due-1+offset) })
 	if err != nil {
 		return nil, at, err
 	}
-	if e.Settling == Present || e.isRule(p) {
+	if e.Settling == Present {
 		at = e.settle(at, settled)
 		v, err := e.runAt(p, at)
 		return v, at, err

@@ -1,0 +1,84 @@
+package expr
+
+import (
+	"github.com/lacuna-archive/lacuna/internal/catalog"
+	"github.com/lacuna-archive/lacuna/internal/query"
+	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+// A rule trails its evaluator by the lag of its slowest source, so that it neither passes over any time nor comes back to it.
+// Nodes keep nothing between evaluations. So that instant follows from the inventory alone, and no declaration makes it jump.
+
+const (
+	// prompt is how long a request takes at most, and evaluatorDelay how far an evaluator may set its instants back.
+	prompt, evaluatorDelay = int64(5 * wire.Second), int64(wire.Minute)
+	// Once a source has ended, a rule makes up for its lag by one part in so many. NTP may slew the evaluator's clock as much.
+	catchingUp = 2000
+)
+
+// isRule tells whether the asker acts on what certainly or possibly passes, again and again as time goes on.
+func (e *evaluation) isRule(p *program) bool {
+	return e.Line == CertainLine || e.Line == PossibleLine || p.judges && e.Settling == MoveBack
+}
+
+// patience returns how long after its instant a rule's request may come, and still be moved by exactly the lag.
+func (e *evaluation) patience() int64 {
+	if e.Every > 0 {
+		return min(e.Every, model.Hour) + evaluatorDelay
+	}
+	return prompt
+}
+
+// trail has the newest instants that some sources let a rule judge.
+type trail struct {
+	// moving goes on with the evaluator. standing is just before a source was first expected, until its lag has passed.
+	moving, standing int64
+	// first is when any was first expected. Those that were backdated then hold up nothing, and allow ofFirst.
+	first, ofFirst int64
+}
+
+func (e *evaluation) newTrail() trail { return trail{e.now, model.Forever, model.Forever, e.now} }
+
+func (e *evaluation) trailOf(source *catalog.Source) trail {
+	t, expected := e.newTrail(), source.Expected()
+	if Interval(source) > longestAwaited || expected.Empty() {
+		return t
+	}
+	newest := min(max(e.At.last(), e.now-e.patience()), e.now) - query.Lag(source)
+	if newest += max(newest-expected.To, 0) / catchingUp; newest < expected.From {
+		t.standing = expected.From
+	} else {
+		t.moving = newest
+	}
+	if t.first = expected.From; source.Start < t.first {
+		t.ofFirst = newest
+	}
+	return t
+}
+
+// join adds the sources of a selector that looks so far back.
+func (t *trail) join(other trail, offset int64) {
+	t.moving, t.standing = min(t.moving, other.moving+offset), min(t.standing, min(other.standing, wire.MaxTime)+offset)
+	if other.first < t.first || other.first == t.first && other.ofFirst+offset < t.ofFirst {
+		t.first, t.ofFirst = other.first, other.ofFirst+offset
+	}
+}
+
+// runRule is run for a rule. While its instant stands still, nothing is certain: the evaluator would count that time towards
+// its "for".
+func (e *evaluation) runRule(p *program, at Instants) (vector, Instants, error) {
+	t := trail{model.Forever, model.Forever, model.Forever, model.Forever}
+	if err := e.eachNearNow(p, at, func(s *survey, offset int64) { t.join(s.trail, offset) }); err != nil {
+		return nil, at, err
+	}
+	moving := min(t.moving, t.ofFirst)
+	stands := e.Settling == MoveBack && t.standing <= min(moving, at.First)
+	at = e.settle(at, min(moving, t.standing-1))
+	v, err := e.runAt(p, at)
+	if stands && len(v) > 0 && !isScalar(e.Expr) && (e.Line == CertainLine || p.isCertain) {
+		e.Warn("a slower source has begun, so nothing is certain until its first readings are due")
+		v = nil
+	}
+	return v, at, err
+}
