@@ -6,6 +6,6 @@
 
 **Cause.** Series were joined by their final labels only across terms.
 
-**Fix.** A metric with any series that repeats a fixed label goes the same way. Lanes that share no scrape are joined. **Part stays open:** `/v1/query` with `over`, and the aggregations that it answers, tell series apart in `query/targets`, where no fix has been tried yet.
+**Fix.** A metric with any series that repeats a fixed label goes the same way. Lanes that share no scrape are joined. `/v1/query` with `over`, and the aggregations that it answers, tell series apart by their stored names. There the tallies of such twins are now joined in each bucket.
 
-**Test.** `TestASeriesGoesOnWhereItsExporterDropsAFixedLabel`, which fails without the fix.
+**Tests.** `TestASeriesGoesOnWhereItsExporterDropsAFixedLabel` and `TestASeriesGoesOnWhereItsLabelPassesToItsMachine`, which fail without the fix.

@@ -5,7 +5,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/lacuna-archive/lacuna/internal/base/knowntest"
 	"github.com/lacuna-archive/lacuna/model/scrape"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -52,8 +51,35 @@ func TestASeriesGoesOnWhereItsExporterDropsAFixedLabel(t *testing.T) {
 		a.scrapes(t, "head", "slurm", i+1, s)
 	}
 	a.expectMinutes(t, map[string]string{"avg_over_time(jobs[4m])": "r1: 0 0.5 1 1.5", "idelta(jobs[4m])": "r1: - 1 1 1", "jobs": "r1: 0 1 2 3"})
-	total := a.spelt(t, wire.Expression{Expr: "sum(avg_over_time(jobs[4m]))", Time: *minuteAt(3)})
-	knowntest.Open(t, `^got : 3$`, unless(total == ": 1.5", total))
+	a.expectMinutes(t, map[string]string{
+		"sum(avg_over_time(jobs[4m]))": ": 0 0.5 1 1.5", "count(max_over_time(jobs[4m]))": ": 1 1 1 1", "sum(last_over_time(jobs[4m]))": ": 0 1 2 3",
+	})
+	if total := a.spelt(t, wire.Expression{Expr: "sum(avg_over_time(jobs[4m]))", Time: *minuteAt(3)}); total != ": 1.5" {
+		t.Errorf("the last instant alone gives %s", total)
+	}
+}
+
+// The exporter ceases to give a label at midnight, or just as its machine gets it.
+func TestASeriesGoesOnWhereItsLabelPassesToItsMachine(t *testing.T) {
+	t.Parallel()
+	a, rack := startArchive(t), map[string]string{"rack": "r1"}
+	fixed, later := slurm("fixed", "ayr", "slurm"), slurm("later", "ayr", "slurm")
+	fixed.Labels, later.Term, fixed.Start, later.Start = rack, 1, minuteAt(59), minuteAt(59)
+	a.declareAll(t, fixed, later, wire.Machine{Name: "later", Term: 2, Since: minuteAt(60), Labels: rack})
+	own, err := scrape.New(scrape.Sample{Series: seriesOf("jobs", "rack", "r1"), Value: 10})
+	bare, bareErr := scrape.New(scrape.Sample{Series: seriesOf("jobs"), Value: 20})
+	if err != nil || bareErr != nil {
+		t.Fatal(err, bareErr)
+	}
+	for _, name := range []string{"fixed", "later"} {
+		a.write(t, wire.Write{Runs: []wire.Run{{
+			Machine: name, Metric: "target/slurm", Seq: 1, Time: *minuteAt(59), Step: wire.Minute, Scrapes: []scrape.Scrape{own, bare},
+		}}})
+	}
+	answer, err := a.native.Query(t.Context(), wire.Query{Metric: "jobs", From: *minuteAt(59), To: *minuteAt(61), Over: "avg", Across: "sum"})
+	if err != nil || !answer.Complete || answer.Series[0].Observed[0] != 30 {
+		t.Errorf("got %+v and %v, want a complete 30", answer.Series, err)
+	}
 }
 
 func TestTypeAndUnitCountAsPartOfTheName(t *testing.T) {

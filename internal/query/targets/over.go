@@ -24,8 +24,9 @@ type overWork struct {
 		hiding
 		cell model.Cell
 	}
-	// unfinished has the series' buckets that reach beyond a window.
-	unfinished map[seriesBucket]*tally
+	// unfinished has the series' buckets that reach beyond a window, and those of twins.
+	unfinished   map[seriesBucket]*tally
+	mayHaveTwins bool
 }
 
 // absence is what the holes of a term hide in a bucket: the most scrapes, and where the last hole begins.
@@ -40,7 +41,9 @@ type seriesBucket struct {
 // tally sums up some samples of a series.
 type tally struct {
 	model.SeriesBucket
-	last int64 // the time of the last
+	last       int64 // the time of the last
+	source     int   // likewise
+	besideTwin bool  // in one scrape
 }
 
 var overStats = [...]series.Stats{
@@ -52,6 +55,9 @@ var overStats = [...]series.Stats{
 func (w *Worker) passOver(terms []int) error {
 	o := &w.over
 	o.terms, o.Reduction, o.unfinished = terms, w.Reduction, nil
+	o.mayHaveTwins = slices.ContainsFunc(terms[1:], func(i int) bool {
+		return !slices.Equal(w.task.Sources[i].Fixed(), w.task.Sources[terms[0]].Fixed())
+	})
 	if w.Across == model.AcrossCount { // no value makes a difference
 		o.Over = model.OverCount
 	}
@@ -179,10 +185,11 @@ func (w *Worker) addOver(source int, span model.Span) error {
 	if len(standing) > 1 && !w.grid.Partitions() {
 		slices.SortStableFunc(o.cuts.all, func(a, b cut) int { return a.bucket - b.bucket })
 	}
+	twins := w.twinsAmong(source, len(win.Lanes), func(i int) int32 { return win.Lanes[i].Name })
 	for _, g := range groups {
 		o.unknown = o.unknown[:0]
 		for _, lane := range g.lanes {
-			w.addLane(g, lane, span)
+			w.addLane(g, source, lane, twins[lane], span)
 			if len(o.unfinished) > mostUnfinished {
 				return wire.TooLargef("a target's series of %.100q have over %d windows open at once: match fewer series, or lengthen the step",
 					w.Metric, mostUnfinished)
@@ -230,7 +237,7 @@ func firstFrom(times []int64, time int64, least, guess int) int {
 }
 
 // addLane adds the samples that a series has in the open window.
-func (w *Worker) addLane(g *group, lane int, span model.Span) {
+func (w *Worker) addLane(g *group, source, lane int, twins []int, span model.Span) {
 	o, win := &w.over, &w.window
 	win.turnTo(lane, o.cuts.figured, overStats[o.Over])
 	o.unknown = win.appendUnknown(o.unknown)
@@ -242,11 +249,13 @@ func (w *Worker) addLane(g *group, lane int, span model.Span) {
 		}
 		var own tally
 		i, t := rest[0].bucket, &own
-		if bucket := w.grid.Bucket(i); bucket.Intersect(span) != bucket {
+		if bucket := w.grid.Bucket(i); bucket.Intersect(span) != bucket || twins != nil {
 			t = o.unfinishedTally(seriesBucket{g, win.Lanes[lane].Name, i})
 		}
 		for ; len(rest) > 0 && rest[0].bucket == i; rest = rest[1:] {
-			t.add(win, &rest[0], o.Over)
+			if t.add(win, &rest[0], o.Over) {
+				t.source, t.besideTwin = source, t.besideTwin || twins != nil && win.sharesAScrape(lane, twins, rest[0].scrapes)
+			}
 		}
 		if own.Known+own.Unknown == 0 {
 			continue
@@ -273,6 +282,9 @@ const mostUnfinished = 1 << 20
 
 // finishTallies adds those of the buckets that end by some time.
 func (w *Worker) finishTallies(by int64) {
+	if w.over.mayHaveTwins {
+		w.joinTwins(by)
+	}
 	for of, t := range w.over.unfinished {
 		if w.grid.Bucket(of.bucket).To > by {
 			continue
@@ -289,11 +301,11 @@ func (w *Worker) addTally(r *overRow, g *group, bucket int, t *tally) {
 	w.over.AddSeries(r.cell(bucket), &t.SeriesBucket, limits)
 }
 
-// add adds the samples that the window's lane has in a cut, which are later than any so far.
-func (t *tally) add(w *window, c *cut, over model.Over) {
+// add adds the samples that the window's lane has in a cut, which are later than any so far, and tells whether it has any.
+func (t *tally) add(w *window, c *cut, over model.Over) bool {
 	last := w.last(c.scrapes)
 	if last < 0 {
-		return
+		return false
 	}
 	t.last = w.Times[last]
 	if f := w.hours[c.hour].figure; f != nil && c.scrapes == w.Hours[c.hour] && f.Unknown == 0 {
@@ -303,7 +315,7 @@ func (t *tally) add(w *window, c *cut, over model.Over) {
 		}
 		t.addKnown(over, figure, f.Count)
 		t.OpenEnd = false
-		return
+		return true
 	}
 	unknown := w.count(c)
 	for _, values := range w.known(c.scrapes) {
@@ -311,6 +323,7 @@ func (t *tally) add(w *window, c *cut, over model.Over) {
 		unknown -= int64(len(values))
 	}
 	t.Unknown, t.OpenEnd = t.Unknown+unknown, !scrape.IsKnown(w.values[last])
+	return true
 }
 
 func figureOf(over model.Over, values []float64) exact.Sum {
