@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/feed/listings"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -17,11 +18,6 @@ import (
 // handover is the streams that end or begin with a term.
 type handover struct {
 	ending, beginning []string
-}
-
-// answers tells whether a listed target, which may be nil, is what counts for a metric.
-func answers(t *client.Target, metric string) bool {
-	return t != nil && !t.Aside && !slices.Contains(t.LeftOut, metric) && allowedBy(t)(metric)
 }
 
 // cededIn returns the time from when a target answers for a plain source's metric until its stream does.
@@ -37,7 +33,7 @@ func (s *Source) cededIn(terms []client.Machine) (ceded []model.Span) {
 			continue
 		}
 		for _, other := range terms[i].Streams {
-			open = open || answers(other.Target, s.Metric)
+			open = open || listings.Answers(other.Target, s.Metric)
 		}
 		if open {
 			ceded = append(ceded, model.Span{From: *cmp.Or(own.End, &since), To: model.Forever})
@@ -102,7 +98,7 @@ func (d *declarer) mayAbandon(source *Source, latest *client.Machine) bool {
 	}
 	for metric := range d.limits {
 		stream := d.byName[name{source.local, metric}]
-		isLeft := answers(latest.Streams[source.Metric].Target, metric) && !answers(&source.target.Target, metric)
+		isLeft := listings.Answers(latest.Streams[source.Metric].Target, metric) && !listings.Answers(&source.target.Target, metric)
 		if isLeft && (stream == nil || !d.runsNow(stream)) {
 			return true
 		}
@@ -116,7 +112,7 @@ func (d *declarer) planHandover(latest *client.Machine, a *ask) {
 		source := &a.family[i]
 		listed, has := latest.Streams[source.Metric]
 		allows := func(other Source) bool {
-			return other.target != nil && other.wantedPeriod != 0 && answers(&other.target.Target, source.Metric) &&
+			return other.target != nil && other.wantedPeriod != 0 && listings.Answers(&other.target.Target, source.Metric) &&
 				latest.Streams[other.Metric].Target != nil && latest.Streams[other.Metric].End == nil
 		}
 		switch {
@@ -186,7 +182,7 @@ func (d *declarer) leaveOutStreams(entry *client.Machine) {
 			}
 		}
 		for metric, other := range others {
-			if other.Target != nil || other.End != nil || !answers(stream.Target, metric) {
+			if other.Target != nil || other.End != nil || !listings.Answers(stream.Target, metric) {
 				continue
 			}
 			stream.Target.LeftOut = append(stream.Target.LeftOut, metric)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/feed/listings"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/model/scrape"
 )
@@ -285,7 +286,7 @@ func (s *Spool) isContained(ctx context.Context, archive *client.Client, q *inqu
 		return false, nil
 	}
 	declared, _ := source.declaredAt(e.time)
-	allowed, _ := partition(e.scrape.samples(), allowedBy(cmp.Or(declared, &source.target.Target)))
+	allowed, _ := partition(e.scrape.samples(), listings.Allows(cmp.Or(declared, &source.target.Target).Profile...))
 	return !slices.ContainsFunc(allowed, func(sample scrape.Sample) bool {
 		value, has := stored[sample.Series]
 		return !has || cmp.Compare(value, sample.Value) != 0

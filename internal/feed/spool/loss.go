@@ -3,12 +3,11 @@ package spool
 import (
 	"cmp"
 	"math"
-	"reflect"
 	"slices"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/feed/listings"
 	"github.com/lacuna-archive/lacuna/model"
-	"github.com/lacuna-archive/lacuna/model/scrape"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
@@ -53,7 +52,7 @@ func (e entries) splitEnds() (ends, rest entries) {
 	return ends, rest
 }
 
-// continues tells// continues tells whether some listed terms are those of a remembered machine, and not a namesake's.
+// continues tells whether some listed terms are those of a remembered machine, and not a namesake's.
 func continues(listed, remembered []client.Machine) bool {
 	return len(listed) > 0 && len(remembered) > 0 && *cmp.Or(listed[0].Start, new(int64)) == *cmp.Or(remembered[0].Start, new(int64))
 }
@@ -68,27 +67,18 @@ func (d *declarer) lostOf(machine string) (l loss) {
 	l.amendments, l.retracted, l.overtaken = entries{}, map[string][]model.Span{}, len(d.overtaken(was, listed)) > 0
 	l.tails = d.lostTails(was, listed)
 	latest, known := d.latest(machine)
-	for i := range was {
-		m := &was[i]
-		if m.Term > latest.Term && timeOf(m).To > d.expired && (!known || timeOf(m).From > timeOf(&latest).From) {
+	for i := range was { // also one that changed nothing, since the readings name its number
+		if m := &was[i]; m.Term > latest.Term && timeOf(m).To > d.expired && (!known || timeOf(m).From > timeOf(&latest).From) {
 			l.terms = append(l.terms, *m)
 		}
-		for metric, spans := range m.Retracted {
-			undone := undoneOf(was, listed, metric)
-			for _, span := range spans {
-				if lost := without(model.Span{From: max(span.From, d.expired), To: span.To}, undone); len(lost) > 0 {
-					l.retracted[metric] = append(l.retracted[metric], lost...)
-				}
-			}
-		}
 	}
-	for k := range listed {
-		now := &listed[k]
-		i := slices.IndexFunc(was, func(m client.Machine) bool {
-			return timeOf(&m).From <= timeOf(now).From && timeOf(now).From < timeOf(&m).To && m.Term == now.Term && fits(&m, now)
-		})
-		if i >= 0 && timeOf(&was[i]).To > d.expired {
-			d.compareTerms(l, &was[i], now, beforeSetback || len(l.terms) > 0)
+	all := listings.Known{From: func(string) int64 { return d.expired }, To: model.Forever}
+	for _, lost := range listings.Compare(withRetractions(was), [][]client.Machine{withRetractions(listed)}, all) {
+		switch c := lost.Correction; {
+		case c.Kind == wire.Retracted:
+			l.retracted[c.Metric] = append(l.retracted[c.Metric], lost.Spans...)
+		case lost.Now != nil && lost.Now.Term == lost.Was.Term && timeOf(lost.Was).Contains(timeOf(lost.Now).From) && fits(lost.Was, lost.Now):
+			d.addAmendment(l, &lost, beforeSetback || len(l.terms) > 0)
 		}
 	}
 	// An archive that gives no receipts lists no take-backs either, and is not known to have lost anything.
@@ -98,79 +88,54 @@ func (d *declarer) lostOf(machine string) (l loss) {
 	return l
 }
 
-// compareTerms adds to a loss what a term is no longer listed with. Unless the archive has gone back, only a whole stream can be
+// withRetractions returns a listing with a correction for each retracted span, as a stored one has none. They have outlasted its take-backs.
+func withRetractions(terms []client.Machine) []client.Machine {
+	terms, made := slices.Clone(terms), int64(0)
+	for i := range terms {
+		for _, c := range terms[i].Corrections {
+			made = max(made, c.Made)
+		}
+	}
+	for i := range terms {
+		terms[i].Corrections = slices.Clip(terms[i].Corrections)
+		for metric, spans := range terms[i].Retracted {
+			for _, s := range spans {
+				terms[i].Corrections = append(terms[i].Corrections, wire.Correction{Kind: wire.Retracted, Metric: metric, From: s.From, To: s.To, Made: made})
+			}
+		}
+	}
+	return terms
+}
+
+// addAmendment adds to a loss what a term is no longer listed with. Unless the archive has gone back, only a whole stream can be
 // lost: any other difference is an administrator's doing.
-func (d *declarer) compareTerms(l loss, was, now *client.Machine, wentBack bool) {
-	corrected := map[string]bool{}
-	for _, c := range now.Corrections {
-		if takesAway(c) && !slices.Contains(was.Corrections, c) {
-			corrected[c.Metric] = true
+func (d *declarer) addAmendment(l loss, lost *listings.Loss, wentBack bool) {
+	was, now, metric := lost.Was, lost.Now, lost.Metric
+	corrected := slices.ContainsFunc(now.Corrections, func(c wire.Correction) bool {
+		return takesAway(c) && cmp.Or(metric, c.Metric) == c.Metric && !slices.Contains(was.Corrections, c)
+	})
+	var lacks client.Stream
+	switch s := was.Streams[metric]; {
+	case lost.Part == listings.End:
+		if wentBack && (len(l.terms) > 0 || !corrected) {
+			l.amendments.of(now.Name, now.Term).End = was.End
 		}
-	}
-	if wentBack && now.End == nil && was.End != nil && (len(l.terms) > 0 || len(corrected) == 0) {
-		l.amendments.of(now.Name, now.Term).End = was.End
-	}
-	for metric, s := range was.Streams {
-		var lacks client.Stream
-		switch listed, has := now.Streams[metric]; {
-		case slotsOf(was, s).To <= max(d.expired, d.horizons[metric]) && !has:
-		case !has && !isUncounted(metric, s): // see restateTails
+	case lost.Part == listings.Stream:
+		if slotsOf(was, s).To > max(d.expired, d.horizons[metric]) && !isUncounted(metric, s) { // see restateTails
 			lacks = d.streamAsListed(was, s, true)
-		case has && wentBack && !corrected[metric]:
-			lacks = d.compareStreams(s, listed)
-		case has && len(l.terms) > 0 && listed.End == nil: // or it would carry over
-			lacks.End = s.End
 		}
-		if lacks != (client.Stream{}) {
-			l.amendments.of(now.Name, now.Term).Streams[metric] = lacks
-		}
+	case wentBack && !corrected:
+		lacks = lost.Lacks
+	case len(l.terms) > 0: // or it would carry over
+		lacks.End = lost.Lacks.End
+	}
+	if lacks != (client.Stream{}) {
+		l.amendments.of(now.Name, now.Term).Streams[metric] = lacks
 	}
 }
 
 // takesAway tells whether a correction may leave a listing with less than it had.
 func takesAway(c wire.Correction) bool { return c.Kind == wire.TakenBack || c.Kind == wire.ResetAway }
-
-// compareStreams returns what a stream was listed with, and is no more.
-func (d *declarer) compareStreams(was, now client.Stream) (lacks client.Stream) {
-	from := func(times ...*int64) int64 { return max(*cmp.Or(times...), d.expired) }
-	if origin := from(was.History, was.Start); origin < from(now.History, now.Start) {
-		lacks.History = &origin
-	}
-	if was.Waiting != nil && from(was.Waiting) < from(now.Waiting, now.History, now.Start) {
-		lacks.Waiting = new(from(was.Waiting))
-	}
-	if now.End == nil {
-		lacks.End = was.End
-	}
-	if now.Hold == 0 {
-		lacks.Hold = was.Hold
-	}
-	if interval := cmp.Or(was.Interval, was.Period); interval < now.Interval {
-		lacks.Interval = interval
-	}
-	if least := figure(was.Min, -1); least < figure(now.Min, -1) {
-		lacks.Min = new(client.Float(least))
-	}
-	if most := figure(was.Max, +1); most > figure(now.Max, +1) {
-		lacks.Max = new(client.Float(most))
-	}
-	if figure(was.Lowest, +1) < figure(now.Lowest, +1) {
-		lacks.Lowest = was.Lowest
-	}
-	if figure(was.Highest, -1) > figure(now.Highest, -1) {
-		lacks.Highest = was.Highest
-	}
-	if _, more := now.Summed.With(was.Summed); more {
-		lacks.Summed = was.Summed
-	}
-	if was.Target != nil && now.Target != nil {
-		widest := scrape.Widest(now.Target.Profile, was.Target.Profile)
-		if !reflect.DeepEqual(widest, now.Target.Profile) || len(was.Target.Broken) > len(now.Target.Broken) {
-			lacks.Target = &client.Target{Profile: widest, Broken: was.Target.Broken}
-		}
-	}
-	return lacks
-}
 
 // undoneOf returns the time of a metric that need not be retracted again: it is listed as retracted, or has been taken back since an earlier listing.
 func undoneOf(was, listed []client.Machine, metric string) (spans []model.Span) {

@@ -1,18 +1,17 @@
 package spool
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"reflect"
 	"slices"
 
 	"github.com/go-json-experiment/json"
-	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/zeebo/xxh3"
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
+	"github.com/lacuna-archive/lacuna/internal/feed/listings"
 	"github.com/lacuna-archive/lacuna/model/scrape"
 )
 
@@ -192,7 +191,7 @@ func (s *Spool) refit(source *Source, e entry) []entry {
 		s.unsaved[source] = true
 		return s.setAside(source, e.time, taken.Labels, samples)
 	}
-	allowed, rest := partition(samples, allowedBy(declared))
+	allowed, rest := partition(samples, listings.Allows(declared.Profile...))
 	trimmed, _ := scrape.New(allowed...) // they are part of one
 	e.value, e.scrape = trimmed.Digest(), source.pack(newTarget(declared), trimmed)
 	return append(s.setAside(source, e.time, taken.Labels, rest), e)
@@ -209,20 +208,5 @@ func partition(samples []scrape.Sample, allows func(metric string) bool) (allowe
 	return allowed, rest
 }
 
-var profiles, _ = lru.New[uint64, *scrape.Profile](256) // it fails only for a size below one
-
 // Allows returns the test of whether its profile allows a metric.
-func (t *Target) Allows() func(metric string) bool { return allowedBy(&t.Target) }
-
-func allowedBy(t *client.Target) func(metric string) bool {
-	shape := shapeOf(&client.Target{Profile: t.Profile})
-	profile, known := profiles.Get(shape)
-	if !known {
-		profile, _ = scrape.NewProfile(t.Profile) // it has been checked
-		profiles.Add(shape, profile)
-	}
-	return func(metric string) bool {
-		_, allowed := cmp.Or(profile, new(scrape.Profile)).Limits(metric)
-		return allowed
-	}
-}
+func (t *Target) Allows() func(metric string) bool { return listings.Allows(t.Profile...) }

@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"maps"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -14,6 +13,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
+	"github.com/lacuna-archive/lacuna/internal/feed/listings"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -63,7 +63,7 @@ type addition struct {
 func (s *Spool) awaitsTail(source *Source, e entry) bool {
 	declared, _ := source.declaredAt(e.time)
 	taken := e.scrape.list.target
-	if len(taken.beyond(declared)) == 0 {
+	if len(listings.Beyond(&taken.Target, declared)) == 0 {
 		return false
 	}
 	s.noteAddition(source, taken, e.time)
@@ -89,14 +89,6 @@ func (s *Spool) noteAddition(source *Source, taken *Target, t int64) {
 	slot.To = max(slot.To, slot.From+int64(source.meantHold(t)))
 	a.target, a.owed = taken, hull(a.owed, slot)
 	source.additions[taken.shape], s.unsaved[source] = a, true
-}
-
-// beyond returns the rules for what a target's scrapes have, and a listed one does not answer for.
-func (t *Target) beyond(listed *client.Target) []client.Rule {
-	if !maps.Equal(t.Labels, listed.Labels) {
-		return t.Profile
-	}
-	return rulesBeyond(t.Profile, listed.Profile)
 }
 
 // owedAdditions returns those that the archive has yet to be told of, in an order that lasts.
@@ -140,29 +132,6 @@ func hull(a, b model.Span) model.Span {
 		return b
 	}
 	return model.Span{From: min(a.From, b.From), To: max(a.To, b.To)}
-}
-
-// rulesBeyond returns rules for what some allow and others do not. They still overlap a pattern with exceptions.
-func rulesBeyond(rules, others []client.Rule) (beyond []client.Rule) {
-	allowed := allowedBy(&client.Target{Profile: others})
-	for _, rule := range rules {
-		if slices.ContainsFunc(others, rule.AllowsAs) || rule.Metric != "" && allowed(rule.Metric) {
-			continue
-		}
-		if rule.Pattern != "" {
-			allows, except := allowedBy(&client.Target{Profile: []client.Rule{rule}}), []string{rule.Except}
-			for _, other := range others {
-				if other.Metric != "" && allows(other.Metric) {
-					except = append(except, regexp.QuoteMeta(other.Metric))
-				} else if other.Pattern != "" && (other.Except == "" || other.Except == rule.Except) {
-					except = append(except, other.Pattern)
-				}
-			}
-			rule.Except = "(?:" + strings.Join(except, ")|(?:") + ")"
-		}
-		beyond = append(beyond, rule)
-	}
-	return beyond
 }
 
 // declareUncounted declares such targets for the copies. One that is refused holds up nothing.
@@ -247,7 +216,7 @@ func (d *declarer) addAdditions(wanted entries, source *Source) map[uint64]addit
 		for i := range terms {
 			own := terms[i].Streams[source.Metric]
 			if own.Target != nil {
-				d.addUncounted(wanted, source.Metric, own, &terms[i], a.passes, a.target.Labels, a.target.beyond(own.Target))
+				d.addUncounted(wanted, source.Metric, own, &terms[i], a.passes, a.target.Labels, listings.Beyond(&a.target.Target, own.Target))
 			}
 		}
 		told[shape] = a
@@ -291,7 +260,7 @@ func (d *declarer) restateTails(ctx context.Context, losses map[string]loss) err
 // rulesOf narrows rules to one metric.
 func rulesOf(metric string, rules []client.Rule) (own []client.Rule) {
 	for _, rule := range rules {
-		if allowedBy(&client.Target{Profile: []client.Rule{rule}})(metric) {
+		if listings.Allows(rule)(metric) {
 			rule.Metric, rule.Pattern, rule.Except = metric, "", ""
 			own = append(own, rule)
 		}
@@ -357,7 +326,7 @@ func (d *declarer) addUncounted(
 			add(covered[metric][len(covered[metric])-1], rulesOf(metric, rules), metric)
 		}
 	}
-	add(span, rulesBeyond(rules, streams))
+	add(span, listings.RulesBeyond(rules, streams))
 }
 
 // addTail declares one, for as much of some whole slots as the term has none like it.
