@@ -1,9 +1,11 @@
-# Declaring a refused machine ends its doubt too early
+# Declaring a refused machine left a complete total without it
 
-**Found by** a test of the mends to the relay and the spool, at 0c447e9f.
+**Found by** an outside test of the first mend for what a quota keeps out.
 
-**Showed as** a complete 8 for 16, for some seconds.
+**Showed as.** An administrator declared the machine, as the 422 said. For some seconds the refused time was a complete 8 for 16.
 
-**Cause,** by reading. `notePlace` ends the doubt once the stream has any life, before its earlier time has been told.
+**Cause.** The doubt ended once the stream was listed, whatever its start.
 
-**Open.** No fix has been tried. Its script in `e2e/known` is expected to fail.
+**Fix.** A refusal leaves a sighting at the source's first slot. The doubt ends only when the listing covers that.
+
+**Test.** `TestNoTotalIsAnsweredWithoutWhatAQuotaKeepsOut`, "a stream that an administrator declares from now".

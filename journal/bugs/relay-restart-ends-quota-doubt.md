@@ -1,9 +1,11 @@
-# A relay's restart ends the doubt of a refused declaration
+# A restart ended the doubt about a refused machine
 
-**Found by** a test of the mends to the relay and the spool, at 0c447e9f.
+**Found by** an outside test of the first mend for what a quota keeps out.
 
-**Showed as** a complete 8 for 16, for a minute.
+**Showed as.** After a relay had been off for a minute, totals were a complete 8 for 16, for another minute.
 
-**Cause,** by reading. `allUnplaced` gives the doubt an end once its source is not live, and new samples do not reset `tellRefusedAt`.
+**Cause.** At its start no source was live, so it told the archive that the refused readings had ended.
 
-**Open.** No fix has been tried. Its script in `e2e/known` is expected to fail.
+**Fix.** As for [silence](silence-ends-quota-doubt.md). What was refused is stored as a sighting, with its end or none.
+
+**Test.** `TestNoTotalIsAnsweredWithoutWhatAQuotaKeepsOut`, "silence and a restart end no doubt".

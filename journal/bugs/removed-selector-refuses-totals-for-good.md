@@ -1,9 +1,11 @@
-# A refused selector keeps totals refused after it is gone
+# A refused selector kept totals refused after it was removed
 
-**Found by** a test of the mends to the relay and the spool, at 19aa9cf0.
+**Found by** an outside test of the first mend for what a quota keeps out.
 
-**Showed as** 422 again a minute after the vouch.
+**Showed as.** Totals of the present got 422 again a minute after each vouch.
 
-**Cause.** By reading, the doubt has no end while its target is live, and is told again every minute.
+**Cause.** The doubt had no end while the target was live, whatever it selected by then, and was told again every minute.
 
-**Open.** No fix has been tried. Its script in `e2e/known` is expected to fail.
+**Fix.** The doubt is what `listings.Uncovered` leaves of the time in which that selector was scraped. One that has an end is told again only if it changes, or the archive has gone back.
+
+**Test.** `TestNoTotalIsAnsweredWithoutWhatAQuotaKeepsOut`, "a selector that is taken out again".

@@ -1,9 +1,11 @@
-# A refused machine's silence ends its doubt
+# Silence ended the doubt about a refused machine
 
-**Found by** a test of the mends to the relay and the spool, at 19aa9cf0.
+**Found by** an outside test of the first mend for what a quota keeps out.
 
-**Showed as** complete totals without the machine, where a declared one would have a tail.
+**Showed as.** A quota kept a relayed machine out, and totals got 422. Two minutes after its samples stopped, totals were complete without it.
 
-**Cause.** That of [the relay's restart](relay-restart-ends-quota-doubt.md).
+**Cause.** The spool gave the doubt an end as soon as the source was not live. A declared machine would have had a tail.
 
-**Open.** The script of that bug stands for both.
+**Fix.** The doubt stays open until the machine has a place, the caller is started without the source, or an administrator vouches.
+
+**Test.** `TestNoTotalIsAnsweredWithoutWhatAQuotaKeepsOut`, "silence and a restart end no doubt".

@@ -56,6 +56,16 @@ func (s *scraper) startTwo() {
 }
 
 var changes = map[string]func(*scraper){
+	"a failed scrape leaves a tail for an added metric": func(s *scraper) {
+		s.start("load")
+		s.scrape("load 1")
+		s.Link.Down.Store(true)
+		s.start("load", "jobs")
+		s.scrape("")
+		s.Link.Down.Store(false)
+		time.Sleep(30 * time.Second)
+		s.expectTotals("jobs", "-", "?")
+	},
 	"an exporter that is left out stays a tail, and takes its name back": func(s *scraper) {
 		s.startTwo()
 		s.start("jobs", "up")
@@ -395,8 +405,9 @@ func (s *scraper) backUpAnother(backUp func()) {
 
 func TestARestoreGetsBackWhatCameAfterItsBackup(t *testing.T) { playScrapeStories(t, losses) }
 
-// fillQuota has the archive refuse every declaration that would grow the inventory, until the returned function is called.
-func (s *scraper) fillQuota() (free func()) {
+// fillQuota has the archive refuse every declaration that would grow the inventory, or has some more fields, until the returned
+// function is called.
+func (s *scraper) fillQuota(fields ...string) (free func()) {
 	var isFree atomic.Bool
 	via := s.Link.Via
 	s.spool.Stop()
@@ -405,7 +416,7 @@ func (s *scraper) fillQuota() (free func()) {
 			return via.RoundTrip(r)
 		}
 		body, err := io.ReadAll(r.Body)
-		if r.Body = io.NopCloser(bytes.NewReader(body)); !regexp.MustCompile(`"period"|"since"`).Match(body) {
+		if r.Body = io.NopCloser(bytes.NewReader(body)); !regexp.MustCompile(strings.Join(append(slices.Clip(fields), `"period"|"since"`), "|")).Match(body) {
 			return via.RoundTrip(r)
 		}
 		reply := httptest.NewRecorder()
@@ -432,6 +443,42 @@ func (s *scraper) expectRefused(metric string, want bool) {
 }
 
 var refusals = map[string]func(*scraper){
+	"silence and a restart end no doubt": func(s *scraper) {
+		s.start("load")
+		s.scrape("load 1")
+		s.fillQuota()
+		s.start("stream", "load")
+		s.scrape("load 2")
+		for range 2 {
+			time.Sleep(3 * time.Minute)
+			s.times = append(s.times, time.Now().UnixMilli()-2*scrapePeriod)
+			s.expectRefused("jobs", true)
+			s.start("stream", "load")
+		}
+	},
+	"a selector that is taken out again": func(s *scraper) {
+		s.start("load")
+		s.scrape("load 1")
+		s.fillQuota()
+		s.start("load", "jobs")
+		s.scrape("load 2\njobs 2")
+		s.start("load")
+		time.Sleep(time.Minute)
+		s.expectRefused("jobs", true)
+		s.scrape("load 3")
+		s.expectRefused("jobs", false)
+	},
+	"a stream that an administrator declares from now": func(s *scraper) {
+		s.start("load")
+		s.scrape("load 1")
+		s.fillQuota(`"waiting"`)
+		s.start("stream", "load")
+		s.scrape("load 2", "load 3")
+		s.expectRefused("jobs", true)
+		s.amend(client.Machine{Streams: map[string]client.Stream{"jobs": {Period: scrapePeriod, Hold: scrapePeriod}}})
+		time.Sleep(3 * time.Minute)
+		s.expectRefused("jobs", true)
+	},
 	"a stream": func(s *scraper) {
 		s.doomArchive()
 		s.start("load")

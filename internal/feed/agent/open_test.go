@@ -18,22 +18,6 @@ func (s *scraper) lastTotal(metric, match string) (*client.Answer, error) {
 	return s.Admin.Query(s.Context(), client.Query{Metric: metric, Match: match, From: from, To: from + scrapePeriod})
 }
 
-func TestOpenAFailedScrapeLeavesNoTailForAnAddedMetric(t *testing.T) {
-	playScrapeStories(t, map[string]func(*scraper){"": func(s *scraper) {
-		s.start("load")
-		s.scrape("load 1")
-		s.Link.Down.Store(true)
-		s.start("load", "jobs")
-		s.scrape("")
-		s.Link.Down.Store(false)
-		a, err := s.lastTotal("jobs", "")
-		if err == nil && a.Complete {
-			err = errors.New("it is complete")
-		}
-		knowntest.Open(s, "it is complete", err)
-	}})
-}
-
 func TestOpenAWriteTokensFirstReadingCanCountUnderOldLabels(t *testing.T) {
 	playScrapeStories(t, map[string]func(*scraper){"": func(s *scraper) {
 		s.labelled("a100")

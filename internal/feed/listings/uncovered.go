@@ -176,7 +176,7 @@ func (l Lack) others(terms []wire.Machine) (found []other) {
 func (l Lack) cede(terms []wire.Machine) (lacks []Lack) {
 	var ceded []model.Span
 	for _, o := range l.others(terms) {
-		if Answers(o.target, l.Name) {
+		if !wire.IsTarget(l.Name) && Answers(o.target, l.Name) {
 			ceded = append(ceded, o.Span)
 		}
 	}

@@ -108,7 +108,7 @@ func (s *Spool) enterArchive() {
 	s.doubtDisplaced()
 	clear(s.feeders)
 	for _, source := range s.sources {
-		source.contest = contest{}
+		source.contest, source.passes = contest{}, nil
 		if source.Start != 0 {
 			source.Start, s.unsettled[source] = 0, true
 		}

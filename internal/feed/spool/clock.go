@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
-	"github.com/lacuna-archive/lacuna/model"
 )
 
 // Rewind takes a source back from the future, where a wrong clock took it. Its unsent readings from
@@ -31,9 +30,13 @@ func (s *Spool) rewind(source *Source, wrongFrom, t int64) {
 	isWrong := func(a anchor) bool { return a.through > wrongFrom }
 	source.claims = slices.DeleteFunc(slices.Clone(source.claims), isWrong)
 	source.shifts = slices.DeleteFunc(slices.Clone(source.shifts), isWrong)
-	source.ran = slices.DeleteFunc(slices.Clone(source.ran), func(ran model.Span) bool { return ran.To > wrongFrom })
-	if source.dueSince >= wrongFrom {
-		source.dueSince = 0
+	source.unsee(func(seen sighting) bool {
+		return seen.From >= wrongFrom || seen.grade == unsaved && seen.To > wrongFrom
+	})
+	for i, seen := range source.seen {
+		if seen.grade != refused {
+			source.seen[i].To = min(seen.To, wrongFrom)
+		}
 	}
 	source.Next = source.Tick(t)
 	source.Epoch, source.Seq, source.Broken, source.Memo = source.Next, 0, true, nil

@@ -45,13 +45,10 @@ type declarer struct {
 	retracted map[name][]client.Span
 	// refused holds the machines of which the archive has turned an entry down.
 	refused map[string]bool
-	// limited holds those of which that was at a limit, and refusedTails the tails among such entries.
-	limited      map[string]bool
-	refusedTails map[string][]*client.Target
-	// ran holds the time without readings that the copies have, by id.
-	ran map[uint64][]model.Span
-	// dueSince holds that of the copies, by id.
-	dueSince map[uint64]int64
+	// limited holds those of which it has refused anything at a limit, and refusedTails those of which it has refused a tail.
+	limited, refusedTails map[string]bool
+	// sighted holds the sightings of the copies, by id.
+	sighted map[uint64][]sighting
 	// awaited holds the machines that turned out to wait for terms; see [Spool.lostTerms].
 	awaited map[string][]client.Machine
 }
@@ -69,8 +66,8 @@ func (s *Spool) declare(ctx context.Context, archive *client.Client, sources []S
 	s.mu.Unlock()
 	d.skew, d.tried, d.foreign = now-time.Now().UnixMilli(), map[string]bool{}, map[string]bool{}
 	d.holding, d.applied, d.retracted = map[uint64]bool{}, map[uint64]flags{}, map[name][]client.Span{}
-	d.now, d.refused, d.ran, d.dueSince = now, map[string]bool{}, map[uint64][]model.Span{}, map[uint64]int64{}
-	d.limited, d.refusedTails = map[string]bool{}, map[string][]*client.Target{}
+	d.now, d.refused, d.sighted = now, map[string]bool{}, map[uint64][]sighting{}
+	d.limited, d.refusedTails = map[string]bool{}, map[string]bool{}
 	// To declare a machine whose readings have all expired would bring it back from retirement.
 	d.copies = slices.DeleteFunc(sources, func(source Source) bool { return source.reach() <= d.expired })
 	d.postponeTargets()
@@ -133,8 +130,7 @@ func (s *Spool) declare(ctx context.Context, archive *client.Client, sources []S
 	s.mu.Unlock()
 	checked := map[uint64]int64{}
 	for i := range d.copies {
-		checked[d.copies[i].id], d.ran[d.copies[i].id] = d.copies[i].doubted, d.copies[i].ran
-		d.dueSince[d.copies[i].id] = d.copies[i].dueSince
+		checked[d.copies[i].id], d.sighted[d.copies[i].id] = d.copies[i].doubted, d.copies[i].seen
 	}
 	changed := d.copies
 	for _, id := range slices.Concat(slices.Collect(maps.Keys(d.holding)), slices.Collect(maps.Keys(d.applied))) {
@@ -216,11 +212,11 @@ func (d *declarer) adopt(source *Source) {
 	}
 	lives := livesOf(d.known[source.Machine], source.Metric)
 	source.ceded = source.cededIn(d.known[source.Machine])
-	if _, isCopied := d.dueSince[source.id]; isCopied {
+	if _, isCopied := d.sighted[source.id]; isCopied {
 		d.notePlace(source)
 	}
 	if len(lives) == 0 && d.isDueAfterEnd(source) {
-		source.refused, source.first, source.dueSince, source.retry = false, 0, 0, time.Now().Add(retryAfter)
+		source.refused, source.first, source.seen, source.retry = false, 0, nil, time.Now().Add(retryAfter)
 		return
 	}
 	again := source.refused
@@ -262,7 +258,7 @@ func (d *declarer) adopt(source *Source) {
 	}
 	// The limits, or the early readings, may have changed since the copy was made.
 	amended := source.isAmendedIn(lives)
-	if source.outdated = !amended || source.holdsAdditions() || d.reachBack(source, lives) != (client.Stream{}); source.outdated {
+	if source.outdated = !amended || source.lacksTail || source.owesTail() || d.reachBack(source) != (client.Stream{}); source.outdated {
 		source.retry = time.Now().Add(retryAfter / 10)
 	}
 	if d.refused[source.Machine] {
@@ -272,7 +268,7 @@ func (d *declarer) adopt(source *Source) {
 		source.settleLimits(lives[len(lives)-1].term)
 	}
 	d.noteForeignStreams(source, &machine)
-	d.confirmRan(source)
+	d.confirmSightings(source)
 	d.settleParts(source)
 	d.settlePremature(source)
 	d.dropRetracted(source)

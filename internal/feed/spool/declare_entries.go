@@ -124,7 +124,7 @@ func (d *declarer) firstSlot(source *Source) int64 {
 		}
 		start = max(min(start, source.Tick(d.now)+2*int64(source.Period)), d.expired)
 	}
-	return earliest(source.firstOwed(model.Span{From: max(d.expired, 1), To: start}), start)
+	return earliest(d.firstOwed(source, model.Span{To: start}), start)
 }
 
 func (d *declarer) newStream(source *Source) client.Stream {
@@ -143,14 +143,14 @@ func (d *declarer) newStream(source *Source) client.Stream {
 
 // amendments returns what a source's stream lacks, by term.
 func (d *declarer) amendments(source *Source, lives []life) map[int]client.Stream {
-	byTerm, stranded := map[int]client.Stream{}, d.strandings(source, lives)
+	byTerm, stranded := map[int]client.Stream{}, d.strandings(source)
 	for i := range lives {
 		stream := source.widening(lives, i)
 		if lives[i].Summed == nil && lives[i].of.Site == d.cfg.Site { // the token may be for this site alone
 			stream.Summed = cmp.Or(stream.Summed, d.noSum(source))
 		}
 		if stream.Waiting = stranded[lives[i].term]; i == 0 {
-			early := d.reachBack(source, lives)
+			early := d.reachBack(source)
 			stream.History, stream.Waiting = early.History, cmp.Or(early.Waiting, stream.Waiting)
 		}
 		if stream != (client.Stream{}) {

@@ -67,8 +67,8 @@ func (s *Spool) watch(ctx context.Context, archive *client.Client) error {
 		s.mu.Lock()
 		s.standInsSeen = false
 		for _, source := range s.sources {
-			if source.early != 0 || source.undecided || source.yields || source.holdsAdditions() || source.keptOverQuota ||
-				len(source.stranded)+len(source.overQuota)+len(source.unplaced.metrics) > 0 {
+			if source.early != 0 || source.undecided || source.yields || source.lacksTail || source.keptOverQuota ||
+				len(source.stranded)+len(source.overQuota) > 0 || source.has(refused) {
 				s.redeclare(source)
 			}
 			if s.isUndecidable(source) {

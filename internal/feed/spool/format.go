@@ -91,15 +91,11 @@ func encodeSource(s *Source) []byte {
 	)
 	bits := flag(s.double) | flag(s.startIsGuess)<<1 | flag(s.unheld)<<2 | flag(s.spare.name != "")<<3
 	bits |= flag(len(s.Labels) > 0)<<4 | flag(s.TwinUntil != 0 || f.own != "" || len(s.told)+len(s.lost) > 0)<<5
-	bits |= flag(s.dueSince != 0)<<12 | flag(s.stranger)<<13 | flag(s.left != 0)<<14 | flag(s.asked.since != 0)<<18
+	bits |= flag(s.stranger)<<13 | flag(s.left != 0)<<14 | flag(s.asked.since != 0)<<18
 	bits |= flag(len(s.mayLackParts) > 0)<<15 | flag(len(s.premature.spans) > 0)<<16 | flag(s.summed != nil)<<20
-	bits |= flag(len(s.ran) > 0)<<6 | flag(s.least != limit{} || s.most != limit{})<<7 | flag(s.siteUnknown)<<8
+	bits |= flag(s.least != limit{} || s.most != limit{})<<7 | flag(s.siteUnknown)<<8
 	bits |= flag(s.recalled.labels != 0)<<10 | flag(s.recalled.born != 0)<<11 | flag(s.target != nil)<<17
-	var owed []addition
-	if len(s.additions) > 0 {
-		owed = s.owedAdditions()
-	}
-	bits |= flag(s.localMetric != "")<<21 | flag(len(s.spells) > 0)<<22 | flag(len(owed) > 0)<<23 | flag(s.unplaced.metrics != nil)<<24
+	bits |= flag(s.localMetric != "")<<21 | flag(len(s.spells) > 0)<<22 | flag(len(s.seen) > 0)<<25
 	b = appendInts(b, bits, int64(s.term), s.recalled.since, s.periodFrom, s.misnumbered.from, s.misnumbered.until)
 	if s.recalled.labels != 0 {
 		b = appendInts(b, int64(s.recalled.labels))
@@ -117,16 +113,10 @@ func encodeSource(s *Source) []byte {
 	if bits&32 != 0 {
 		b = appendSpans(appendSpans(appendTexts(appendInts(b, s.TwinUntil), f.own), s.told), s.lost)
 	}
-	if bits&64 != 0 {
-		b = appendSpans(b, s.ran)
-	}
 	if bits&128 != 0 {
 		for _, l := range []limit{s.least, s.most} {
 			b = appendInts(b, int64(l.through), floatInt(l.value), l.from)
 		}
-	}
-	if s.dueSince != 0 {
-		b = appendInts(b, s.dueSince)
 	}
 	if len(s.mayLackParts) > 0 {
 		b = appendSpans(b, s.mayLackParts)
@@ -155,11 +145,8 @@ func encodeSource(s *Source) []byte {
 	if len(s.spells) > 0 {
 		b = appendSpells(b, s.spells)
 	}
-	if len(owed) > 0 {
-		b = appendAdditions(b, owed)
-	}
-	if s.unplaced.metrics != nil {
-		b = appendUnplaced(b, s.unplaced)
+	if len(s.seen) > 0 {
+		b = appendSightings(b, s)
 	}
 	return b
 }
@@ -246,8 +233,10 @@ func decodeSource(id uint64, value []byte) (*Source, error) {
 	if bits&32 != 0 {
 		s.TwinUntil, s.applied.own, s.told, s.lost = r.Varint(), string(r.Sized()), readSpans(r), readSpans(r)
 	}
-	if s.siteUnknown = bits&256 != 0; bits&64 != 0 {
-		s.ran = readSpans(r)
+	if s.siteUnknown = bits&256 != 0; bits&64 != 0 { // only earlier releases set this bit, and bit 12
+		for _, ran := range readSpans(r) {
+			s.see(sighting{Span: ran, grade: unsaved})
+		}
 	}
 	if bits&128 != 0 {
 		for _, l := range []*limit{&s.least, &s.most} {
@@ -255,7 +244,8 @@ func decodeSource(id uint64, value []byte) (*Source, error) {
 		}
 	}
 	if bits&4096 != 0 {
-		s.dueSince = r.Varint()
+		since := r.Varint()
+		s.see(sighting{Span: model.Span{From: since, To: since + 1}, grade: due})
 	}
 	if bits&(1<<15) != 0 {
 		s.mayLackParts = readSpans(r)
@@ -284,13 +274,10 @@ func decodeSource(id uint64, value []byte) (*Source, error) {
 	if bits&(1<<22) != 0 {
 		s.spells = readSpells(r)
 	}
-	if bits&(1<<23) != 0 {
-		s.additions = readAdditions(r)
+	if bits&(1<<25) != 0 {
+		s.seen = readSightings(r, s.target)
 	}
-	if bits&(1<<24) != 0 {
-		s.unplaced = readUnplaced(r)
-	}
-	if r.Err() != nil || len(r.B) > 0 || bits&^(511|31<<10|15<<15|15<<21) != 0 {
+	if r.Err() != nil || len(r.B) > 0 || bits&^(511|31<<10|15<<15|3<<21|1<<25) != 0 {
 		return nil, errMalformed
 	}
 	return s, nil

@@ -96,7 +96,7 @@ func (s *Spool) distrust(damaged bool, stamp []byte) error {
 		}
 		if moved && isImage && source.term != 0 { // what waits is the other machine's, which sends it itself
 			source.voids = append(source.voids, void{s.nextID, span{0, math.MaxInt64}})
-			source.retracted, source.told, source.ran, source.dueSince, source.additions = nil, nil, nil, 0, nil
+			source.retracted, source.told, source.seen = nil, nil, nil
 		}
 		if moved && copied { // it came with an image of another machine, which must stay where it is
 			source.site, source.applied.site, source.term, source.spells = s.cfg.Site, s.cfg.Site, 0, nil
@@ -116,8 +116,7 @@ func (s *Spool) distrust(damaged bool, stamp []byte) error {
 			changes = append(changes, sourceChange(source))
 		}
 		// A source with nothing to send is left undeclared: its machine may be long gone.
-		if source.waiting > 0 || len(source.claims) > 0 || len(source.retracted) > 0 || source.isUnconfirmed() ||
-			source.lostTo() > source.first || len(source.additions) > 0 {
+		if source.waiting > 0 || len(source.claims) > 0 || len(source.retracted) > 0 || len(source.seen) > 0 || source.lostTo() > source.first {
 			s.unsettled[source] = true
 		}
 	}

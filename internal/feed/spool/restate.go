@@ -128,7 +128,7 @@ func (d *declarer) noteRanInLost(losses map[string]loss) {
 	}
 	for i := range d.copies {
 		if source := d.sources[d.copies[i].id]; source != nil {
-			d.copies[i].retracted, d.copies[i].ran = source.retracted, source.ran
+			d.copies[i].retracted, d.copies[i].seen = source.retracted, source.seen
 		}
 	}
 }

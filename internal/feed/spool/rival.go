@@ -178,9 +178,9 @@ func (s *Spool) dropDouble(source *Source) {
 	source.voids = append(slices.Clip(source.voids), void{s.nextID, span{0, math.MaxInt64}})
 	source.Machine, source.Start, source.first, source.Broken = source.local, 0, 0, true
 	source.undecided, source.double, source.early, source.term = false, false, 0, 0
-	source.ran, source.dueSince, s.suffix = nil, 0, "" // another dispute must not come to the retired name
-	if source.Seq > 0 {                                // its own name may have been retired too
-		source.addRan(model.Span{From: source.Epoch, To: source.Next - int64(source.Period) + 1})
+	source.seen, s.suffix = nil, "" // another dispute must not come to the retired name
+	if source.Seq > 0 {             // its own name may have been retired too
+		source.see(sighting{Span: model.Span{From: source.Epoch, To: source.Next - int64(source.Period) + 1}, grade: unsaved})
 	}
 }
 

@@ -73,7 +73,7 @@ func (s *Spool) chores() (due chores, changed <-chan struct{}) {
 		case source.hasArrived() && source.reach() > s.horizon:
 			list = &due.undeclared
 		case source.reach() <= s.horizon:
-			source.outdated, source.retracted, source.ran, source.dueSince, source.spells = false, nil, nil, 0, nil
+			source.outdated, source.retracted, source.seen, source.spells = false, nil, nil, nil
 		case source.first == 0 && source.waiting+len(source.retracted) == 0 && !source.isUnconfirmed() && !source.unlisted:
 			source.outdated = false
 		case source.Start == 0,
@@ -175,7 +175,7 @@ func (s *Spool) change(copies []Source, alter func(*Source)) {
 		old := *source
 		if alter(source); !slices.Equal(encodeSource(&old), encodeSource(source)) {
 			s.unsaved[source] = true
-			old.ran, old.dueSince = source.ran, source.dueSince // which hold no entry back
+			old.seen = source.seen // which holds no entry back
 			freed = freed || !slices.Equal(encodeSource(&old), encodeSource(source))
 		}
 		freed = freed || source.Start != old.Start || source.undecided != old.undecided ||

@@ -86,8 +86,7 @@ type Source struct {
 	// applied is the flags for which no term is to be asked any more.
 	applied flags
 	// spells are the sites and labels that have yet to be applied, oldest first. It is only replaced.
-	spells   []spell
-	unplaced unplaced
+	spells []spell
 	// term is the machine's latest; zero until the archive has been asked.
 	term     int
 	recalled recalled
@@ -100,11 +99,8 @@ type Source struct {
 	retracted, told []model.Span
 	// lost is the time whose holes will stay, until the archive has been told of it. It too is only replaced.
 	lost []model.Span
-	// ran is time in which the machine ran, and for which no entry speaks, until the archive is known to count the
-	// source then. It too is only replaced.
-	ran []model.Span
-	// dueSince is when readings were first due, likewise, or zero. It does not say that the machine ran.
-	dueSince int64
+	// seen is what the listing is not known to cover; see seen.go. It too is only replaced.
+	seen []sighting
 	// least and most are the limits that the spool has declared, or is to.
 	least, most limit
 	// siteUnknown says that the source comes from format 1, which kept no site, and has not been seen in a listing.
@@ -127,8 +123,12 @@ type Source struct {
 	spareDeclared, spareOutdated bool
 	// early is when the entries from before Start begin, if any have been seen.
 	early int64
-	// additions are by the shape of their targets.
-	additions map[uint64]addition
+	// passes has, by the shape of a target, the time for which tails have been asked. It is only replaced. Scrapes outside
+	// that set lacksTail, which holds all entries.
+	passes    map[uint64]model.Span
+	lacksTail bool
+	// wasRefused says that the archive turned down some of its machine's last declaration.
+	wasRefused bool
 	// yields says that a target leaves a metric to a stream which somebody else feeds, or to an open tail.
 	yields bool
 	// outdated says that the source's declaration must be looked at again.
@@ -267,7 +267,7 @@ func (s *Source) held(e entry) bool { return e.isInquiry() || s.waits(e) }
 // of a dispute. Whatever ends such a wait calls [Spool.resweep].
 func (s *Source) waits(e entry) bool {
 	switch {
-	case s.Start == 0, s.awaitsAdministrator(e), s.quickened, s.isBeingRetracted(e), s.holdsAdditions(), s.awaitsSpell(e):
+	case s.Start == 0, s.awaitsAdministrator(e), s.quickened, s.isBeingRetracted(e), s.lacksTail, s.awaitsSpell(e):
 		return true
 	case s.heldFrom != 0 && e.last() >= s.heldFrom, s.hasArrived() && e.last() >= earliest(s.left, s.arrived):
 		return true

@@ -114,7 +114,7 @@ func (tx *Tx) noteSpells() {
 			next.from = max(source.first, model.Ceil(s.flagsSince, int64(source.Period)))
 		case s.cfg.OwnMachine || source.term == 0 && len(source.spells) == 0:
 			next.from = max(source.firstSlotAfter(tx.began), tx.before[source].Next)
-		case len(source.ran) > 0 && source.reach() > max(source.Next, s.flagsSince): // a hole needs the right labels too
+		case source.has(unsaved) && source.reach() > max(source.Next, s.flagsSince): // a hole needs the right labels too
 			next.from = source.Tick(source.reach() - 1)
 		case source.isLive() && (source.applied.site != s.cfg.Site || source.applied.labels != s.labels):
 			next.from = s.firstUnderFlags(source)

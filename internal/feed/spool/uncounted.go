@@ -3,7 +3,6 @@ package spool
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"fmt"
 	"maps"
 	"slices"
@@ -12,7 +11,6 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/lacuna-archive/lacuna/client"
-	"github.com/lacuna-archive/lacuna/internal/base/codec"
 	"github.com/lacuna-archive/lacuna/internal/feed/listings"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
@@ -50,97 +48,28 @@ func openTails(term *client.Machine, target string) (names []string) {
 	return names
 }
 
-// addition is the scrapes of a source that were taken for one target, with metrics or labels that their term may lack.
-type addition struct {
-	target *Target
-	// owed is their time, as far as the archive has yet to be told. Those within passes do not wait for that, so a term
-	// that is refused holds up nothing. Holds says that others do.
-	owed, passes model.Span
-	holds        bool
-}
-
-// awaitsTail tells whether an entry that misfits must wait until the archive knows of its added metrics.
+// awaitsTail tells whether an entry that misfits must wait until the archive knows of its added metrics. The listing may have
+// changed since it was taken.
 func (s *Spool) awaitsTail(source *Source, e entry) bool {
-	declared, _ := source.declaredAt(e.time)
-	taken := e.scrape.list.target
-	if len(listings.Beyond(&taken.Target, declared)) == 0 {
-		return false
-	}
-	s.noteAddition(source, taken, e.time)
-	a := source.additions[taken.shape]
-	waits := e.time < a.passes.From || a.passes.To <= e.time
-	if waits {
-		a.holds = true
-		source.additions[taken.shape] = a
-		s.redeclare(source)
-	}
+	waits := s.noteScraped(source, e.scrape.list.target, e.time)
+	source.lacksTail, s.unsaved[source] = source.lacksTail || waits, true
 	return waits
 }
 
-// noteAddition takes note of a scrape of time t that does not count as it was taken.
-func (s *Spool) noteAddition(source *Source, taken *Target, t int64) {
-	if taken == nil || taken.Aside {
-		return
-	}
-	if source.additions == nil {
-		source.additions = map[uint64]addition{}
-	}
-	a, slot := source.additions[taken.shape], source.slotAt(t)
-	slot.To = max(slot.To, slot.From+int64(source.meantHold(t)))
-	a.target, a.owed = taken, hull(a.owed, slot)
-	source.additions[taken.shape], s.unsaved[source] = a, true
-}
-
-// owedAdditions returns those that the archive has yet to be told of, in an order that lasts.
-func (s *Source) owedAdditions() (owed []addition) {
-	for _, shape := range slices.Sorted(maps.Keys(s.additions)) {
-		if a := s.additions[shape]; !a.owed.Empty() {
-			owed = append(owed, a)
-		}
-	}
-	return owed
-}
-
-func appendAdditions(b []byte, owed []addition) []byte {
-	b = binary.AppendUvarint(b, uint64(len(owed)))
-	for _, a := range owed {
-		b = appendInts(appendTexts(b, a.target.text), a.owed.From, a.owed.To)
-	}
-	return b
-}
-
-func readAdditions(r *codec.Reader) map[uint64]addition {
-	additions := map[uint64]addition{}
-	for range r.Int(len(r.B)) {
-		a := addition{target: readTarget(r), owed: model.Span{From: r.Varint(), To: r.Varint()}}
-		additions[a.target.shape] = a
-	}
-	return additions
-}
-
-func (s *Source) holdsAdditions() bool {
-	for _, a := range s.additions {
-		if a.holds {
-			return true
-		}
-	}
-	return false
-}
-
-func hull(a, b model.Span) model.Span {
-	if a.Empty() {
-		return b
-	}
-	return model.Span{From: min(a.From, b.From), To: max(a.To, b.To)}
+// owesTail tells whether the source has been scraped for a target since tails were last asked for, which its term does not have.
+func (s *Source) owesTail() bool {
+	return slices.ContainsFunc(s.seen, func(seen sighting) bool {
+		return seen.grade == scraped && !s.passes[seen.target.shape].Contains(seen.From) && termAt(s.holds, seen.From).shape != seen.target.shape
+	})
 }
 
 // declareUncounted declares such targets for the copies. One that is refused holds up nothing.
 func (d *declarer) declareUncounted(ctx context.Context) error {
-	wanted, told := entries{}, map[uint64]map[uint64]addition{}
+	wanted, asked, passes := entries{}, map[*Source][]sighting{}, map[*Source]map[uint64]model.Span{}
 	d.mu.Lock()
 	for i := range d.copies {
-		if source := d.sources[d.copies[i].id]; source != nil && source.target != nil {
-			told[source.id] = d.addAdditions(wanted, source)
+		if source := d.sources[d.copies[i].id]; source != nil && (source.has(scraped) || source.lacksTail) {
+			asked[source], passes[source] = source.seen, d.addTails(wanted, source)
 		}
 	}
 	d.mu.Unlock()
@@ -149,18 +78,17 @@ func (d *declarer) declareUncounted(ctx context.Context) error {
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	for id, additions := range told {
-		for shape, was := range additions {
-			if source := d.sources[id]; source != nil {
-				a := source.additions[shape]
-				if a.owed == was.owed && was.passes.To != model.MaxTime && d.refusedTails[source.Machine] == nil {
-					a.owed = model.Span{}
-				}
-				a.passes, a.holds = was.passes, false
-				source.additions[shape], d.unsaved[source] = a, true
-				d.resweep()
-			}
+	for source, seen := range asked {
+		source.passes, source.lacksTail = passes[source], false
+		if !d.refusedTails[source.Machine] && len(livesOf(d.known[source.Machine], source.Metric)) > 0 {
+			source.unsee(func(s sighting) bool {
+				return s.grade == scraped && slices.Contains(seen, s) && source.passes[s.target.shape].To != model.MaxTime
+			})
+			d.unsaved[source] = true
 		}
+	}
+	if len(asked) > 0 {
+		d.resweep()
 	}
 	return nil
 }
@@ -180,11 +108,8 @@ func (d *declarer) submitUncounted(ctx context.Context, machines []client.Machin
 	if half := len(machines) / 2; half > 0 {
 		return cmp.Or(d.submitUncounted(ctx, machines[:half]), d.submitUncounted(ctx, machines[half:]))
 	}
-	if d.noteLimit(&machines[0], refusal); d.limited[machines[0].Name] {
-		for _, tail := range machines[0].Streams {
-			d.refusedTails[machines[0].Name] = append(d.refusedTails[machines[0].Name], tail.Target)
-		}
-	}
+	d.noteLimit(&machines[0], refusal)
+	d.refusedTails[machines[0].Name] = true
 	d.warnRefused.Do(func() {
 		d.cfg.Log.Error("the archive refused a tail for metrics that were scraped before their term", "machine", machines[0].Name, "error", err)
 	})
@@ -198,30 +123,36 @@ func startsAhead(machines []client.Machine) bool {
 	})
 }
 
-// addAdditions declares the additions that are owed, and returns them with what may pass then.
-func (d *declarer) addAdditions(wanted entries, source *Source) map[uint64]addition {
-	told, terms := map[uint64]addition{}, d.known[source.Machine]
+// addTails declares the tails that a source's sightings need, and returns the time that each shape of target then needs none for.
+func (d *declarer) addTails(wanted entries, source *Source) map[uint64]model.Span {
+	passes, terms := map[uint64]model.Span{}, d.known[source.Machine]
+	maps.Copy(passes, source.passes)
+	holds := termHolds(livesOf(terms, source.Metric), source.Metric)
 	latest, _ := d.latest(source.Machine)
-	for shape, a := range source.additions {
-		if a.owed.Empty() {
+	for _, seen := range source.seen {
+		if seen.grade != scraped {
 			continue
 		}
-		switch a.passes = a.owed; {
-		case shape != source.target.shape:
-		case shape == shapeOf(latest.Streams[source.Metric].Target):
-			a.passes.To = max(a.passes.To, timeOf(&latest).From)
+		if last := termAt(holds, seen.To-1); last.shape != seen.target.shape { // that scrape would have stood for a while
+			seen.To = source.Tick(seen.To-1) + int64(cmp.Or(last.hold, source.meantHold(seen.To-1)))
+		}
+		switch {
+		case seen.target.shape != source.target.shape, latest.Streams[source.Metric].Target == nil:
+		case seen.target.shape == shapeOf(latest.Streams[source.Metric].Target):
+			seen.To = max(seen.To, timeOf(&latest).From)
 		default:
-			a.passes.To = model.MaxTime
+			seen.To = model.MaxTime
 		}
 		for i := range terms {
-			own := terms[i].Streams[source.Metric]
-			if own.Target != nil {
-				d.addUncounted(wanted, source.Metric, own, &terms[i], a.passes, a.target.Labels, listings.Beyond(&a.target.Target, own.Target))
+			if own := terms[i].Streams[source.Metric]; own.Target != nil {
+				passes[seen.target.shape] = seen.Span
+				if rules := listings.Beyond(&seen.target.Target, own.Target); len(rules) > 0 {
+					d.addUncounted(wanted, source.Metric, own, &terms[i], seen.Span, seen.target.Labels, rules)
+				}
 			}
 		}
-		told[shape] = a
 	}
-	return told
+	return passes
 }
 
 // lostTails returns such targets as a machine's terms had, and have no more.

@@ -4,31 +4,30 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"encoding/binary"
-	"reflect"
+	"fmt"
+	"maps"
 	"regexp"
 	"slices"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/lacuna-archive/lacuna/client"
-	"github.com/lacuna-archive/lacuna/internal/base/codec"
+	"github.com/lacuna-archive/lacuna/internal/feed/listings"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
-// At one of its limits, the archive may refuse a machine, a stream, a term or a tail. Nothing then shows that totals lack some
+// The archive may refuse a machine, a stream, a term or a tail, mostly at one of its limits. Nothing then shows that totals lack some
 // readings. So the spool tells it their site, metrics and time, as one [wire.Refused], until all of them have a place.
 
-// unplaced is those readings of one source. It has no metrics if there are none.
-type unplaced struct {
-	from    int64
-	metrics []string
-}
-
-// toldRefused is the last that the archive may have been told.
+// toldRefused is where the archive may have been told of those. The spool keeps its name By for good, since a restore may bring
+// an entry back.
 type toldRefused struct {
 	Site string `json:"site"`
 	By   string `json:"by"`
+	// Sum is a checksum of the last entry that the archive has taken, or zero if it must be told again.
+	Sum uint64 `json:"sum,omitzero,string"`
 }
 
 // noteLimit takes note of the refusal of a machine's entry. [Config.Unnamed] stands for a new machine that is invalid.
@@ -38,41 +37,54 @@ func (d *declarer) noteLimit(entry *client.Machine, refusal *client.Error) {
 	}
 }
 
-// notePlace finds out what a source has that the listing has no place for, since it was refused at a limit.
+// notePlace finds out what a source has seen that the listing has no place for, since the archive has refused it.
 func (d *declarer) notePlace(source *Source) {
-	if source.isAside() || !d.limited[source.Machine] && source.unplaced.metrics == nil {
+	machine := source.Machine
+	isRefused := d.refused[machine] || d.refusedTails[machine]
+	// Somebody may just have changed the machine, so another refusal counts when it has come twice.
+	persists := isRefused && source.wasRefused && len(livesOf(d.known[machine], source.Metric)) > 0
+	if source.wasRefused = isRefused; source.isAside() || !d.limited[machine] && !persists && !source.has(refused) {
 		return
 	}
-	var now unplaced
-	add := func(from int64, rules []client.Rule) {
-		for _, rule := range rules {
-			now.from, now.metrics = earliest(now.from, from), append(now.metrics, namesOf(rule))
+	source.unsee(func(seen sighting) bool { return seen.grade == refused })
+	d.tellRefusedAt = time.Time{}
+	// A declared source has a tail until it is retired, so silence ends nothing.
+	until := int64(model.Forever)
+	if d.isGivenUp(source) {
+		until = source.reach()
+	}
+	add := func(from, to int64, target *Target) {
+		if from != 0 && from < to {
+			source.see(sighting{model.Span{From: from, To: to}, refused, target})
 		}
 	}
-	own := []client.Rule{{Metric: source.Metric}}
-	if source.target != nil {
-		own = source.target.Profile
+	if len(livesOf(d.known[machine], source.Metric)) == 0 && !d.isDueAfterEnd(source) && !d.isHandedOver(source) {
+		first := d.firstSlot(source)
+		source.see(sighting{Span: source.slotAt(first), grade: due}) // whoever declares it may give it a later start
+		add(first, until, source.target)
 	}
-	if len(livesOf(d.known[source.Machine], source.Metric)) == 0 && !d.isDueAfterEnd(source) && !d.isHandedOver(source) {
-		add(d.firstSlot(source), own)
+	add(d.ranAfterEnd(source), until, source.target)
+	if len(source.spells) > 0 {
+		add(source.spells[0].from, until, source.target)
 	}
-	if returned := d.ranAfterEnd(source); returned != 0 {
-		add(returned, own)
-	}
-	if len(source.spells) > 0 && !source.spells[0].isContested() {
-		add(source.spells[0].from, own)
-	}
-	for _, a := range source.owedAdditions() {
-		for _, tail := range d.refusedTails[source.Machine] {
-			add(a.owed.From, tail.Profile)
+	for _, l := range d.lacks(source, due|unsaved) {
+		if l.Kind == listings.BeforeStart || l.Kind == listings.BeforeTerm && l.Lived && isRefused {
+			add(l.From, slotsOf(l.Term, l.Term.Streams[l.Name]).From, source.target)
 		}
 	}
-	if now.metrics != nil {
-		now.metrics = slices.Compact(slices.Sorted(slices.Values(now.metrics)))
+	for _, l := range d.lacks(source, scraped) {
+		if l.Kind == listings.OtherRules && shapeOf(l.Target) == source.target.shape {
+			l.To = max(l.To, min(until, timeOf(l.Term).To))
+		}
+		if l.Kind == listings.Undeclared || l.Kind == listings.OtherRules && d.refusedTails[machine] {
+			add(l.From, l.To, NewTarget(nil, l.Rules))
+		}
 	}
-	if !reflect.DeepEqual(now, source.unplaced) {
-		source.unplaced, d.tellRefusedAt = now, time.Time{}
-	}
+}
+
+// isGivenUp tells whether the caller has been started without a source. A relay cannot know that of a target.
+func (d *declarer) isGivenUp(source *Source) bool {
+	return d.isDropped(source) || d.cfg.OwnMachine && source.target != nil && source.wantedPeriod == 0
 }
 
 // namesOf returns what stands for the metrics of a rule in a [wire.Refused].
@@ -85,20 +97,27 @@ func namesOf(rule client.Rule) string {
 	return prefix + "*"
 }
 
-// allUnplaced sums up those of all the sources.
-func (s *Spool) allUnplaced() wire.Refused {
-	all, machines := wire.Refused{Site: s.cfg.Site}, map[string]bool{}
+// allUnplaced sums up what has been refused of all the sources.
+func (s *Spool) allUnplaced() (all wire.Refused, isLive bool) {
+	all.Site = s.cfg.Site
+	machines, metrics := map[string]bool{}, map[string]bool{}
 	for _, source := range s.sources {
-		if source.unplaced.metrics == nil || source.reach() <= s.horizon {
-			continue
-		}
-		all.Metrics, all.From = append(all.Metrics, source.unplaced.metrics...), earliest(all.From, source.unplaced.from)
-		all.Machine, machines[source.Machine] = source.Machine, true
-		if all.To = max(all.To, max(source.reach(), source.unplaced.from)+source.step().Milliseconds()); source.isLive() {
-			all.To = model.Forever
+		for _, seen := range source.seen {
+			if seen.grade != refused || min(source.reach(), seen.To) <= s.horizon {
+				continue
+			}
+			if seen.target == nil {
+				metrics[source.Metric] = true
+			}
+			for _, rule := range cmp.Or(seen.target, new(Target)).Profile {
+				metrics[namesOf(rule)] = true
+			}
+			all.From, all.To = earliest(all.From, seen.From), max(all.To, seen.To)
+			all.Machine, machines[source.Machine] = source.Machine, true
+			isLive = isLive || seen.To == model.Forever && source.isLive()
 		}
 	}
-	if all.Metrics = slices.Compact(slices.Sorted(slices.Values(all.Metrics))); len(all.Metrics) > wire.MaxRefusedMetrics {
+	if all.Metrics = slices.Sorted(maps.Keys(metrics)); len(all.Metrics) > wire.MaxRefusedMetrics {
 		all.Metrics = []string{"*"}
 	}
 	if len(machines) > 1 {
@@ -107,53 +126,54 @@ func (s *Spool) allUnplaced() wire.Refused {
 	if all.To == model.Forever {
 		all.To = 0
 	}
-	return all
+	return all, isLive
 }
 
-// tellRefused tells the archive of a change in those, and every minute while there are any: it may have lost them.
+// tellRefused tells the archive of a change in that, and again if it may have lost it. An administrator's word that the producer is
+// gone holds unless more of those readings come.
 func (s *Spool) tellRefused(ctx context.Context, archive *client.Client) error {
 	s.mu.Lock()
-	told := s.state.Refused
+	told, setbacks := s.state.Refused, s.state.Setbacks
 	if !s.takesRefused || time.Now().Before(s.tellRefusedAt) || !s.tellRefusedAt.IsZero() && told.By == "" {
 		s.mu.Unlock()
 		return nil
 	}
-	all := s.allUnplaced()
+	all, isLive := s.allUnplaced()
 	if told.By == "" && len(all.Metrics) > 0 {
-		told = toldRefused{all.Site, rand.Text()}
-		s.state.Refused = told
+		told = toldRefused{Site: all.Site, By: rand.Text()}
+	}
+	all.By = told.By
+	sum := xxh3.HashString(fmt.Sprint(all))
+	isDue := told.By != "" && (sum != told.Sum || isLive)
+	if isDue && sum != told.Sum { // the reply may be lost
+		s.state.Refused = toldRefused{Site: told.Site, By: told.By}
 		_ = s.commit(nil, nil) // the archive must know even if the spool may forget
 	}
 	s.mu.Unlock()
-	moved := told.By != "" && told.Site != all.Site
-	if all.By = told.By; moved {
-		all = wire.Refused{Site: told.Site, By: told.By}
-	}
-	if told.By != "" {
-		err := s.tell(ctx, archive, client.Declaration{Machines: []client.Machine{}, Refused: &all})
-		if _, refused := lastingRefusal(err); err != nil && (!refused || !moved) { // the token may be for the new site alone
+	if isDue {
+		if err := s.replaceRefused(ctx, archive, all, told.Site); err != nil {
 			return err
 		}
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.tellRefusedAt = time.Now().Add(time.Minute); moved {
-		s.tellRefusedAt = time.Time{}
-	}
-	if len(all.Metrics) == 0 {
-		s.state.Refused = toldRefused{}
+	if setbacks == s.state.Setbacks {
+		if s.tellRefusedAt = time.Now().Add(retryAfter); isDue {
+			s.state.Refused = toldRefused{all.Site, all.By, sum}
+		}
 	}
 	return nil
 }
 
-func appendUnplaced(b []byte, u unplaced) []byte {
-	return appendTexts(binary.AppendUvarint(appendInts(b, u.from), uint64(len(u.metrics))), u.metrics...)
-}
-
-func readUnplaced(r *codec.Reader) unplaced {
-	u := unplaced{from: r.Varint()}
-	for range r.Int(len(r.B)) {
-		u.metrics = append(u.metrics, string(r.Sized()))
+// replaceRefused declares an entry in place of the spool's last, which was of some site.
+func (s *Spool) replaceRefused(ctx context.Context, archive *client.Client, entry wire.Refused, site string) error {
+	err := s.tell(ctx, archive, client.Declaration{Machines: []client.Machine{}, Refused: &entry})
+	if err != nil || site == entry.Site {
+		return err
 	}
-	return u
+	err = s.replaceRefused(ctx, archive, wire.Refused{Site: site, By: entry.By}, site)
+	if _, isRefused := lastingRefusal(err); isRefused { // the token may be for the new site alone
+		return nil
+	}
+	return err
 }

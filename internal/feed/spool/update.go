@@ -85,6 +85,7 @@ func (s *Spool) update(take func(*Tx)) (err error) {
 	if tx.err != nil {
 		return tx.err
 	}
+	tx.noteSightings()
 	tx.noteSpells()
 	for source := range tx.before {
 		s.noteFlags(source)
@@ -196,7 +197,7 @@ func (tx *Tx) Pause(s *Source, t int64) {
 func (tx *Tx) Lose(s *Source, t int64) {
 	if slots := (s.Tick(t) - s.Next) / int64(s.Period); slots > 0 {
 		if s.Next+2*s.step().Milliseconds() > tx.spool.reached { // or else the caller ran without it, and it may be retired
-			tx.Ran(s, model.Span{From: s.Next, To: s.Tick(t)})
+			tx.spool.noteRan(s, model.Span{From: s.Next, To: s.Tick(t)})
 		}
 		s.Seq, s.Next = s.Seq+slots, s.Tick(t)
 		tx.Put(s, s.Epoch, s.Seq, s.Next, math.NaN())
@@ -221,6 +222,7 @@ func (tx *Tx) Take(s *Source, t int64, value float64) error {
 		return err
 	}
 	if lost {
+		tx.spool.noteScraped(s, s.target, t)
 		t, value = mark.Through, math.NaN()
 		tx.GiveUp(s, s.Epoch, t)
 	}

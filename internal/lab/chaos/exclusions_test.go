@@ -37,10 +37,6 @@ var exclusions = []exclusion{
 	{"short-first-scrapes-beside-a-sound-machine", func(before list, words []string) bool {
 		return words[0] == "lose-samples" && words[2] == "node" && !before.hasHealed("r1")
 	}},
-	{"added-sum-begins-late-after-a-restore", func(before list, words []string) bool {
-		since := before.sinceHealing(words)
-		return since.has("second r1") && since.has("unlink r1") && since.has("lose-cluster")
-	}},
 	{"refused-term-leaves-a-hole", func(before list, words []string) bool {
 		since := before.sinceHealing(words)
 		return since.has("fill-quota") && since.has("flag-label r1", "flag-site r1")
@@ -60,10 +56,6 @@ var exclusions = []exclusion{
 	}},
 	{"new-spool-sets-a-labelled-target-aside", func(before list, words []string) bool {
 		return before.cutsOffNewRelay(words) && before.has("series r1") && before.has("zone", "bare-series")
-	}},
-	{"quota-leaves-unnamed-for-good", func(before list, words []string) bool {
-		since := before.sinceHealing(words)
-		return since.has("fill-quota") && (since.has("second r1", "series r1") || since.has("start r1") && !before.hasHealed("r1"))
 	}},
 }
 

@@ -1,0 +1,197 @@
+package spool
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/lacuna-archive/lacuna/internal/base/codec"
+	"github.com/lacuna-archive/lacuna/internal/feed/listings"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// A reading that does not count leaves a hole only within a source that is declared as it was taken. So each source keeps what
+// it has seen, until the listing is known to cover that. lacks.go compares the two.
+
+// sighting is some time of a source.
+type sighting struct {
+	model.Span
+	grade grade
+	// target is what was scraped then, or nil if any listed one will do.
+	target *Target
+}
+
+// grade is what is known of a sighting's time. Grades are bits, so that one value can name several.
+type grade int64
+
+const (
+	// due means that readings should have come. It does not say that the machine ran.
+	due grade = 1 << iota
+	// unsaved means that the machine ran, and that no entry says so.
+	unsaved
+	// scraped means that scrapes were taken or tried, for a target that their term may not have.
+	scraped
+	// refused means that the archive has declined to cover it. Its target has only the rules that are lacking.
+	refused
+)
+
+// maxSightings is the most that a source keeps apart of those that are unsaved. Beyond that the nearest are joined.
+const maxSightings = 32
+
+func (s sighting) isLike(other sighting) bool {
+	return s.grade == other.grade && (s.target == other.target || s.target != nil && other.target != nil && s.target.shape == other.target.shape)
+}
+
+// see adds a sighting to those like it.
+func (s *Source) see(next sighting) {
+	spans, most := []model.Span{next.Span}, 1
+	for _, old := range s.seen {
+		if old.isLike(next) {
+			spans = append(spans, old.Span)
+		}
+	}
+	if next.grade == unsaved { // a retirement may lie between them
+		most = maxSightings
+	}
+	s.unsee(next.isLike)
+	for _, next.Span = range model.Union(spans, most) {
+		s.seen = append(s.seen, next)
+	}
+}
+
+func (s *Source) unsee(isOver func(sighting) bool) {
+	s.seen = slices.DeleteFunc(slices.Clone(s.seen), isOver)
+}
+
+// has tells whether the source has a sighting of any of some grades.
+func (s *Source) has(grades grade) bool {
+	return slices.ContainsFunc(s.seen, func(seen sighting) bool { return seen.grade&grades != 0 })
+}
+
+// isUnconfirmed tells whether the source has time without readings that the archive is not known to count.
+func (s *Source) isUnconfirmed() bool { return s.has(due | unsaved) }
+
+// reach returns the end of the time of which the source has anything to say.
+func (s *Source) reach() int64 {
+	reach := s.Next
+	for _, seen := range s.seen {
+		if seen.grade&(due|unsaved) != 0 {
+			reach = max(reach, seen.To)
+		}
+	}
+	return reach
+}
+
+// noteSightings takes note of a transaction's scrapes, so that it matters no more what becomes of their entries.
+func (tx *Tx) noteSightings() {
+	for _, e := range tx.entries {
+		if e.scrape != nil && e.scrape.list != nil && !e.isInquiry() {
+			tx.spool.noteScraped(tx.spool.sources[e.source], e.scrape.list.target, e.time)
+		}
+	}
+}
+
+// noteScraped takes note of a scrape that was taken or tried at time t, and tells whether the archive has yet to be asked for its place.
+func (s *Spool) noteScraped(source *Source, taken *Target, t int64) (isNews bool) {
+	if taken == nil || taken.Aside {
+		return false
+	}
+	declared, shape := source.declaredAt(t)
+	if source.Start != 0 && (shape == taken.shape || declared != nil && len(listings.Beyond(&taken.Target, declared)) == 0) {
+		return false
+	}
+	source.see(sighting{source.slotAt(t), scraped, taken})
+	if isNews = !source.passes[taken.shape].Contains(t); isNews && source.Start != 0 {
+		s.redeclare(source)
+	}
+	return isNews
+}
+
+// Ran says that a source's machine ran in some time, for which the caller has no reading.
+func (tx *Tx) Ran(s *Source, ran model.Span) {
+	tx.spool.noteRan(s, model.Span{From: s.Tick(ran.From), To: ran.To})
+	if ran.To > max(s.scrapedAt, tx.spool.opened.UnixMilli()) { // an earlier scrape may have been for another target
+		tx.spool.noteScraped(s, s.target, ran.To-1)
+	}
+}
+
+// Saw says that the caller has taken a reading at time t, for which the spool had no room.
+func (tx *Tx) Saw(s *Source, t int64) {
+	tx.spool.noteRan(s, s.slotAt(t))
+	tx.spool.noteScraped(s, s.target, t)
+}
+
+// noteUnsaved is [Tx.Saw] for a reading that leaves the spool, and counts nowhere.
+func (s *Spool) noteUnsaved(source *Source, e entry) {
+	s.noteRan(source, source.slotAt(e.time))
+	if e.scrape != nil && s.readList(source, e.scrape) == nil { // its term may have been lost since
+		s.noteScraped(source, e.scrape.list.target, e.time)
+	}
+}
+
+// Due says that a source should have had readings since time t. It is declared from then on, and again if the
+// archive loses it. Unlike Ran, it brings no retired machine back.
+func (tx *Tx) Due(s *Source, t int64) {
+	s.see(sighting{Span: s.slotAt(earliest(s.Start, t)), grade: due})
+	if tx.spool.unsettled[s] = true; t < s.Start {
+		tx.spool.redeclare(s)
+	}
+	if t > s.scrapedAt {
+		tx.spool.noteScraped(s, s.target, max(t, tx.spool.opened.UnixMilli()))
+	}
+}
+
+func (s *Spool) noteRan(source *Source, ran model.Span) {
+	source.see(sighting{Span: ran, grade: unsaved})
+	s.unsettled[source] = true
+	if ran.From < source.Start || source.isStranded(entry{time: ran.To - 1}) {
+		s.redeclare(source)
+	}
+}
+
+// slotAt returns the slot of time t, up to t: it says nothing of an end or a seam later in the slot.
+func (s *Source) slotAt(t int64) model.Span { return model.Span{From: s.Tick(t), To: t + 1} }
+
+// noteDamage says that any source may have lost readings of its present epoch.
+func (s *Spool) noteDamage() {
+	for _, source := range s.byName {
+		if source.Seq > 0 {
+			s.noteRan(source, model.Span{From: source.Epoch, To: source.Next - int64(source.Period) + 1})
+		}
+	}
+}
+
+// The ways in which a sighting's target is stored.
+const (
+	noTarget = iota
+	ownTarget
+	otherTarget
+)
+
+func appendSightings(b []byte, s *Source) []byte {
+	b = binary.AppendUvarint(b, uint64(len(s.seen)))
+	for _, seen := range s.seen {
+		switch b = appendInts(b, seen.From, seen.To, int64(seen.grade)); {
+		case seen.target == nil:
+			b = appendInts(b, noTarget)
+		case s.target != nil && seen.target.text == s.target.text:
+			b = appendInts(b, ownTarget)
+		default:
+			b = appendTexts(appendInts(b, otherTarget), seen.target.text)
+		}
+	}
+	return b
+}
+
+func readSightings(r *codec.Reader, own *Target) (all []sighting) {
+	for range r.Int(len(r.B)) {
+		seen := sighting{Span: model.Span{From: r.Varint(), To: r.Varint()}, grade: grade(r.Varint())}
+		switch r.Varint() {
+		case ownTarget:
+			seen.target = own
+		case otherTarget:
+			seen.target = readTarget(r)
+		}
+		all = append(all, seen)
+	}
+	return all
+}
