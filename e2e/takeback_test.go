@@ -29,11 +29,11 @@ func TestAnAdministratorTakesBackLimitsAndIntervals(t *testing.T) {
 	takeBack.TakeBack = []string{"jobs"}
 	for _, misuse := range []client.Stream{{Max: new(client.Float(1e6))}, {Interval: client.Minute}, {Highest: new(client.Float(65))}} {
 		g.declare(writer, false, jobsAt("n2.ayr", "", misuse))
-		if upper, missing := ask(); upper == 64 && missing == 24 {
+		if upper, missing := ask(); upper == 64 && missing == 25 {
 			t.Errorf("%+v changes nothing", misuse)
 		}
 		g.declare(g.admin, true, takeBack)
-		if upper, missing := ask(); upper != 64 || missing != 24 {
+		if upper, missing := ask(); upper != 64 || missing != 25 {
 			t.Errorf("after %+v: the upper bound is %v, and %d are missing", misuse, upper, missing)
 		}
 	}

@@ -16,7 +16,7 @@ import (
 // narrow as facts arrive.
 type Amendments struct {
 	// Interval, unless zero, is a whole number of periods. It cuts time as the period does, and the holes
-	// together hide at most one reading in each piece.
+	// together hide at most one reading of each piece. That may be taken a slot early, since times jitter.
 	Interval int64
 	// Retracted are whole slots, in order and apart, whose facts turned out to be false. They count as tails.
 	Retracted []Span
@@ -208,7 +208,7 @@ func (a *Amendments) Counts(holes []Hole, period int64, window Span) (total Coun
 		return total
 	}
 	var room [8]Span
-	unknown := a.unknownIntervals(room[:0], holes, interval, window)
+	unknown := a.unknownIntervals(room[:0], holes, period, window)
 	total.InGaps, total.InTail, total.AtLeast = 0, 0, 0
 	for _, span := range unknown {
 		total.InTail += (span.To - span.From) / interval
@@ -221,11 +221,11 @@ func (a *Amendments) Counts(holes []Hole, period int64, window Span) (total Coun
 		}
 		fewest, most := h.Hide((h.To-h.From)/period, a.gapSlots(h, period, window))
 		total.AtLeast += fewest
-		if whole := h.Span().Whole(interval); h.Count > (whole.To-whole.From)/interval { // the interval was not kept
+		if whole := a.intervalsOf(h.Span(), period); h.Count > (whole.To-whole.From)/interval { // the interval was not kept
 			total.InGaps += most
 			continue
 		}
-		free := h.Span().Intersect(window).Whole(interval)
+		free := a.intervalsOf(h.Span().Intersect(window), period)
 		free.From = max(free.From, next)
 		for left := h.Count; left > 0 && !free.Empty(); {
 			if len(unknown) > 0 && unknown[0].From <= free.From {
@@ -242,7 +242,21 @@ func (a *Amendments) Counts(holes []Hole, period int64, window Span) (total Coun
 		}
 	}
 	total.InGaps = max(total.InGaps, total.AtLeast-total.InTail)
+	if interval > period { // a hole of few slots may reach more intervals
+		bySlot := (&Amendments{Retracted: a.Retracted}).Counts(holes, period, window)
+		missing := min(total.Missing(), bySlot.Missing())
+		total.InTail = min(total.InTail, bySlot.InTail)
+		total.InGaps = missing - total.InTail
+	}
 	return total
+}
+
+// intervalsOf returns those whose readings may lie in a span.
+func (a *Amendments) intervalsOf(span Span, period int64) Span {
+	if a.Interval > period {
+		span.To += period
+	}
+	return span.Whole(max(a.Interval, period))
 }
 
 // AddAbsent adds to a bucket what some holes, as Holes gives them, may hide in its window.
@@ -256,13 +270,13 @@ func (a *Amendments) AddAbsent(b *Bucket, holes []Hole, period int64, window Spa
 
 // unknownIntervals appends the intervals that a tail or a retracted part of a gap touches in a window, as spans
 // in order and apart.
-func (a *Amendments) unknownIntervals(dst []Span, holes []Hole, interval int64, window Span) []Span {
+func (a *Amendments) unknownIntervals(dst []Span, holes []Hole, period int64, window Span) []Span {
 	for _, h := range holes {
 		for part, tail := range a.Parts(h, window) {
 			if !tail {
 				continue
 			}
-			if part = part.Whole(interval); len(dst) > 0 && part.From <= dst[len(dst)-1].To {
+			if part = a.intervalsOf(part, period); len(dst) > 0 && part.From <= dst[len(dst)-1].To {
 				dst[len(dst)-1].To = part.To
 			} else {
 				dst = append(dst, part)

@@ -45,12 +45,19 @@ func TestAmendedCountsNeverGrowAndCoverWhatIsAbsent(t *testing.T) {
 		a.Retracted = []Span{{from, from + period*(1+rng.Int64N(9))}, {from + 120, from + 130}}[:rng.IntN(3)]
 		var facts []Fact
 		var taken int64
+		jitters := every > 1 && rng.IntN(2) == 0 // across the edges of its intervals
 		for first := int64(0); first < slots; first += every {
-			facts = append(facts, Fact{Kind: Mark, Period: period, Seq: taken, Time: first * period})
-			if at := (first + rng.Int64N(every)) * period; rng.IntN(3) > 0 {
-				taken++
+			mark, at := Fact{Kind: Mark, Period: period, Seq: taken, Time: first * period}, (first+rng.Int64N(every))*period
+			if jitters {
+				at = max(first-rng.Int64N(2), 0) * period
+			}
+			if rng.IntN(3) > 0 {
+				if taken++; at < mark.Time {
+					mark.Seq++
+				}
 				facts = append(facts, Fact{Period: period, Seq: taken, Time: at, Step: period, Values: []float64{1}})
 			}
+			facts = append(facts, mark)
 		}
 		rng.Shuffle(len(facts), func(i, j int) { facts[i], facts[j] = facts[j], facts[i] })
 		window := Span{rng.Int64N(300), 301 + rng.Int64N(300)}
@@ -79,7 +86,7 @@ func TestAmendedCountsNeverGrowAndCoverWhatIsAbsent(t *testing.T) {
 func TestAGapThatBreaksTheIntervalCountsInFull(t *testing.T) {
 	a := Amendments{Interval: 100}
 	holes := []Hole{{From: 0, To: 200, Count: 7}, {From: 210, To: 400}}
-	if c := a.Counts(holes, 10, Span{100, 400}); c.InGaps != 7 || c.InTail != 2 {
+	if c := a.Counts(holes, 10, Span{100, 400}); c.InGaps != 7 || c.InTail != 3 {
 		t.Errorf("got %+v", c)
 	}
 }

@@ -45,6 +45,7 @@ func (s *twinSource) correctionBy(interval int64, w model.Span) (c model.Counts)
 		return c
 	}
 	interval = max(interval, s.Period)
+	early := min(interval-s.Period, s.Period) // how long before its interval a reading may be taken
 	// eachSlot visits the slots of a hole that touch the window.
 	eachSlot := func(h model.Hole, visit func(slot int64)) {
 		for slot := max(h.From, model.Floor(w.From, s.Period)); slot < min(h.To, w.To); slot += s.Period {
@@ -57,7 +58,7 @@ func (s *twinSource) correctionBy(interval int64, w model.Span) (c model.Counts)
 		plain.Add(h.Counts(s.Period, w))
 		eachSlot(h, func(slot int64) {
 			if h.IsTail() || s.isRetracted(slot) {
-				hiding[slot/interval] = true
+				hiding[slot/interval], hiding[(slot+early)/interval] = true, true
 			}
 		})
 	}
@@ -75,19 +76,26 @@ func (s *twinSource) correctionBy(interval int64, w model.Span) (c model.Counts)
 		if !h.IsTail() {
 			c.AtLeast += max(0, h.Count-((h.To-h.From)/s.Period-inside))
 		}
-		if left > (h.To-1)/interval-h.From/interval+1 {
+		if left > (h.To-1+early)/interval-h.From/interval+1 {
 			c.InGaps, left = c.InGaps+min(h.Count, touch), 0
 		}
 		eachSlot(h, func(slot int64) {
-			if left > 0 && !hiding[slot/interval] {
-				hiding[slot/interval], left, c.InGaps = true, left-1, c.InGaps+1
+			for _, due := range [...]int64{slot / interval, (slot + early) / interval} {
+				if left > 0 && !hiding[due] {
+					hiding[due], left, c.InGaps = true, left-1, c.InGaps+1
+				}
 			}
 		})
 	}
-	return model.Counts{
+	c = model.Counts{
 		InGaps: max(c.InGaps, c.AtLeast-c.InTail) - plain.InGaps, InTail: c.InTail - plain.InTail,
 		AtLeast: c.AtLeast - plain.AtLeast,
 	}
+	if early > 0 { // no slot hides two
+		most := s.correctionBy(0, w)
+		c.InGaps, c.InTail = min(c.Missing(), most.Missing())-min(c.InTail, most.InTail), min(c.InTail, most.InTail)
+	}
+	return c
 }
 
 // amend shortens the interval of some terms, and retracts a little of some machines.

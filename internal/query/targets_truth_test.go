@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math"
@@ -88,9 +89,9 @@ func truthOf(r Request, sources []takings) *truth {
 	t := &truth{r, map[targets.Key][]float64{}, map[targets.Key]int64{}}
 	matchers, _ := new(catalog.MatcherSet).Parse(r.Match)
 	type sample struct {
-		time  int64
-		value float64
-		of    string
+		time   int64
+		value  float64
+		of, as string // the stored series, and all its labels
 	}
 	groups := map[targets.Key][]sample{}
 	for _, h := range sources {
@@ -123,8 +124,9 @@ func truthOf(r Request, sources []takings) *truth {
 					continue
 				}
 				key, name := targets.NewKey(r.By, all.Label), fmt.Sprint(h.Machine.Name, "/", h.Metric, string(s.Series))
+				labelled := fmt.Sprint(h.Machine.Name, "/", h.Metric, all.Labels)
 				for at := lasts.From; at < lasts.To; at += instant {
-					groups[key] = append(groups[key], sample{at, s.Value, name})
+					groups[key] = append(groups[key], sample{at, s.Value, name, labelled})
 				}
 			}
 		}
@@ -133,11 +135,18 @@ func truthOf(r Request, sources []takings) *truth {
 		sort.SliceStable(samples, func(i, j int) bool { return samples[i].time < samples[j].time })
 		for _, bucket := range bucketsOf(r) {
 			byTime, bySeries := map[int64][]float64{}, map[string][]float64{}
-			for _, s := range samples[sort.Search(len(samples), func(i int) bool { return samples[i].time >= bucket.From }):] {
-				if s.time >= bucket.To {
-					break
+			from := func(t int64) int { return sort.Search(len(samples), func(i int) bool { return samples[i].time >= t }) }
+			within, as, first, apart := samples[from(bucket.From):from(bucket.To)], map[string]string{}, map[sample]string{}, map[string]string{}
+			for i := 0; i < len(within) && r.Over != ""; i++ { // a series is its labels, unless one scrape has them twice
+				s, scraped := within[i], sample{time: within[i].time, as: within[i].as}
+				if other := first[scraped]; other != "" {
+					apart[other], apart[s.of] = other, s.of
 				}
-				byTime[s.time], bySeries[s.of] = append(byTime[s.time], s.value), append(bySeries[s.of], s.value)
+				as[s.of], first[scraped] = s.as, s.of
+			}
+			for _, s := range within {
+				name := cmp.Or(apart[s.of], as[s.of])
+				byTime[s.time], bySeries[name] = append(byTime[s.time], s.value), append(bySeries[name], s.value)
 			}
 			t.results[key] = append(t.results[key], t.reduce(key, bucket, byTime, bySeries))
 		}

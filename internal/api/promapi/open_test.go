@@ -33,31 +33,6 @@ func TestOpenMissingInAJoinDependsOnTheRange(t *testing.T) {
 	knowntest.Open(t, `(certain|possible) \d+} alone, and .* \d+} in a range`, a.compareInstants(t, over(acrossHoles, expr), 7))
 }
 
-// Readings are a millisecond late, but for one that is a millisecond early. Two true marks cut their gap in three.
-func TestOpenMarksInAGapOfJitteringTimesMakeMissingGrow(t *testing.T) {
-	t.Parallel()
-	a, due := startArchive(t), func(seq int64) int64 { return *minuteAt(0) + (seq-1)*30_000 }
-	a.declareAll(t, wire.Machine{Name: "app", Site: "ayr", Start: minuteAt(0), Streams: map[string]wire.Stream{
-		"jobs": {Period: 5 * wire.Second, Interval: 30 * wire.Second, Hold: 45 * wire.Second},
-	}})
-	missingAfter := func(w wire.Write) int64 {
-		a.write(t, w)
-		answer, err := a.native.Query(t.Context(), wire.Query{Metric: "jobs", From: due(41), To: due(51), Over: "sum"})
-		if err != nil {
-			t.Fatal(err)
-		}
-		return answer.Missing
-	}
-	before := missingAfter(wire.Write{Runs: []wire.Run{
-		{Machine: "app", Metric: "jobs", Seq: 1, Time: due(1) + 1, Values: []float64{8}},
-		{Machine: "app", Metric: "jobs", Seq: 121, Time: due(121) + 1, Values: []float64{8}},
-	}})
-	after := missingAfter(wire.Write{Marks: []wire.Mark{
-		{Machine: "app", Metric: "jobs", Seq: 10, Through: due(11)}, {Machine: "app", Metric: "jobs", Seq: 101, Through: due(101)},
-	}})
-	knowntest.Open(t, `got \[10 60\]`, unless(after <= before, []int64{before, after}))
-}
-
 func TestOpenAVoidedReadingStillBreaksItsLimit(t *testing.T) {
 	t.Parallel()
 	a := startArchive(t)

@@ -68,10 +68,37 @@ func TestAWindowCountsAGapByTheIntervalAsItDoesATail(t *testing.T) {
 	for range 2 {
 		for _, expr := range []string{"rate(jobs[1m])", "stddev_over_time(jobs[1m])"} {
 			answer, err := a.native.Evaluate(t.Context(), wire.Expression{Expr: expr, Time: *minuteAt(10) - 1})
-			if err != nil || answer.Series[0].Missing[0] != 2 {
-				t.Errorf("%s: got %+v, %v, want 2 missing", expr, answer, err)
+			if err != nil || answer.Series[0].Missing[0] != 3 {
+				t.Errorf("%s: got %+v, %v, want 3 missing", expr, answer, err)
 			}
 		}
 		a.write(t, wire.Write{Runs: []wire.Run{{Machine: "m", Metric: "jobs", Seq: 31, Time: *minuteAt(15), Values: []float64{8}}}})
+	}
+}
+
+// Readings are a millisecond late, but for one that is a millisecond early. Two true marks cut their gap in three.
+func TestMarksInAGapOfJitteringTimesMakeNoCountGrow(t *testing.T) {
+	t.Parallel()
+	a, due := startArchive(t), func(seq int64) int64 { return *minuteAt(0) + (seq-1)*30_000 }
+	a.declareAll(t, wire.Machine{Name: "app", Site: "ayr", Start: minuteAt(0), Streams: map[string]wire.Stream{
+		"jobs": {Period: 5 * wire.Second, Interval: 30 * wire.Second, Hold: 45 * wire.Second},
+	}})
+	missingAfter := func(w wire.Write) int64 {
+		a.write(t, w)
+		answer, err := a.native.Query(t.Context(), wire.Query{Metric: "jobs", From: due(41), To: due(51), Over: "sum"})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return answer.Missing
+	}
+	before := missingAfter(wire.Write{Runs: []wire.Run{
+		{Machine: "app", Metric: "jobs", Seq: 1, Time: due(1) + 1, Values: []float64{8}},
+		{Machine: "app", Metric: "jobs", Seq: 121, Time: due(121) + 1, Values: []float64{8}},
+	}})
+	after := missingAfter(wire.Write{Marks: []wire.Mark{
+		{Machine: "app", Metric: "jobs", Seq: 10, Through: due(11)}, {Machine: "app", Metric: "jobs", Seq: 101, Through: due(101)},
+	}})
+	if after > before {
+		t.Errorf("missing has grown from %d to %d", before, after)
 	}
 }

@@ -256,11 +256,11 @@ var stories = map[string]func(*site){
 	},
 	"a missed scrape counts as the intervals that it touches, also once the sender is faster": func(s *site) {
 		s.send(later(-4000, s.series(0, "12345   6")))
-		if missing := s.held(8).Missing; missing != 3+1 {
+		if missing := s.held(8).Missing; missing != 3+2 {
 			s.t.Errorf("%d may be missing", missing)
 		}
 		s.send(later(-4000, s.series(9, "777")), later(interval/2-4000, s.series(9, "777")))
-		waittest.Eventually(s.t, "a shorter interval", func() bool { return s.held(8).Missing == 6+1 })
+		waittest.Eventually(s.t, "a shorter interval", func() bool { return s.held(8).Missing == 6+2 })
 	},
 	"a sender that speeds up is followed": func(s *site) {
 		fast := s.series(4, "")

@@ -191,10 +191,10 @@ type silence struct {
 }
 
 func (s silence) addTo(share *Share, sources int64) {
-	each := max(s.interval, s.period)
+	rules, tail := model.Amendments{Interval: s.interval}, []model.Hole{{To: model.Ceil(share.To, s.period)}}
 	for i := s.bucket; i < share.Buckets; i++ {
 		b, c := share.Bucket(i), &share.Cells[i]
-		n := sources * model.SlotsOf(model.Span{From: max(b.From-s.hold+s.period, 0), To: b.To}, each).Touch
+		n := sources * rules.Counts(tail, s.period, model.Span{From: max(b.From-s.hold+s.period, 0), To: b.To}).InTail
 		c.Missing, c.InTail = c.Missing+n, c.InTail+n
 	}
 }
