@@ -78,10 +78,10 @@ func (a *assembly) isHeldUp() bool {
 
 func (a *assembly) hasExpired() bool {
 	patience := patienceAt(a.gathering.interval, mendWithin) + a.Series.LongestEndsAfter()
-	if _, isFull := a.horizons[a.of.address]; a.passed == 0 && !isFull {
+	if _, isFull := a.horizons[a.of.address]; a.passed == 0 && !isFull || !a.clock.hasLeft(a.gathering, a.now, longestStall.Milliseconds()) {
 		patience += longMemory.Milliseconds()
 	}
-	return a.evicted && !a.isWanted() || a.hasWaited(max(a.passed, a.arrived), patience+1)
+	return a.evicted || a.hasWaited(max(a.passed, a.arrived), patience+1)
 }
 
 // isWanted tells whether it has any sample that is stored.
@@ -204,6 +204,7 @@ func (a *assembly) deliver(v *view, rule *Rule, s sample) *delivery {
 func (a *assembly) conclude(v *view, samples []gathered) (done bool) {
 	if v != nil && a.isCountedWhole(v, samples) {
 		a.tellSums(v, samples)
+		a.noteSoundScrape()
 	}
 	switch {
 	case v != nil && v.target == nil && slices.Contains(v.closed, a.time):
@@ -236,6 +237,7 @@ func (a *assembly) conclude(v *view, samples []gathered) (done bool) {
 	switch {
 	case lack == nil && placed && a.storeScrape(v, samples):
 		a.noteWhole(v)
+		a.noteSoundScrape()
 	case a.expired || failed && placed && (a.settled || len(samples) == 0) || v.machine == a.Unnamed && a.settled:
 		a.showHole(v, samples)
 		a.giveUp(v, samples, false)

@@ -3,9 +3,11 @@ package relay
 import (
 	"cmp"
 	"slices"
+	"sort"
 	"strings"
 	"time"
 
+	"github.com/lacuna-archive/lacuna/internal/feed/cadence"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -21,6 +23,7 @@ const (
 	// It is stored so often while samples wait.
 	saveClockEvery = 3 * time.Second
 	maxStops       = 32
+	maxPositions   = 1024
 )
 
 // stop is a time in which requests were not taken, by the relay's clock.
@@ -54,9 +57,16 @@ type caller struct {
 	owed map[uint64]debt
 	// back is when they first came after the latest stop, and last when they last did.
 	back, last int64
+	// returned is by when all their queues are back from their own latest silence.
+	returned int64
 	// patient says that one queue may still pause long after another is back.
 	patient bool
+	// slowest has the requests that no later one has been behind, at most one of each second. So both their fields rise.
+	slowest []position
 }
+
+// position is the time of a request's latest sample, and when it came.
+type position struct{ time, came int64 }
 
 // debt is when a request was last refused, and the time of the earliest samples that may queue behind it.
 type debt struct{ refused, from int64 }
@@ -92,8 +102,11 @@ func (c *clock) caller(address string, now int64) *caller {
 	return c.callers[address]
 }
 
-// hear notes a request, and the name of the program that has sent it.
-func (c *clock) hear(address, program string, now int64) {
+// hear notes a request, the name of the program that has sent it, and the interval of that.
+func (c *clock) hear(address, program string, now, interval int64) {
+	if from := c.callers[address]; from != nil && now-from.last > cadence.Hold(interval)+c.settling {
+		from.returned = now + min((now-from.last)/2, longestPause.Milliseconds())
+	}
 	from := c.caller(address, now)
 	if n := len(c.stops); n > 0 && from.back < c.stops[n-1].until {
 		from.back, from.patient = now, false
@@ -114,10 +127,35 @@ func (c *clock) refuse(address string, request uint64, began int64, d debt) {
 }
 
 // accept notes that a request has been taken.
-func (c *clock) accept(address string, request uint64, now int64) {
-	from := c.caller(address, now)
+func (c *clock) accept(address string, request uint64, at position) {
+	from := c.caller(address, at.came)
 	delete(from.owed, request)
-	from.reckon(now - c.settling)
+	from.reckon(at.came - c.settling)
+	if at.time == 0 {
+		return
+	}
+	n := from.upTo(at.time - 1)
+	if from.slowest = from.slowest[:n]; n == 0 || from.slowest[n-1].came/1000 != at.came/1000 {
+		from.slowest = append(from.slowest[max(n+1-maxPositions, 0):], at)
+	}
+}
+
+// upTo returns how many of the slowest requests had not got beyond time t.
+func (from *caller) upTo(t int64) int {
+	return sort.Search(len(from.slowest), func(i int) bool { return from.slowest[i].time > t })
+}
+
+// hasLeft tells whether a sender has gone on for some length of time, and no queue of it has been
+// heard that had yet to get to a gathering. One that is silent may be cut off, with the rest in its queues.
+func (c *clock) hasLeft(g *gathering, now, length int64) bool {
+	from, since := c.callers[g.of.address], g.arrived
+	if from == nil {
+		return false
+	}
+	if n := from.upTo(g.time + g.interval); n > 0 { // a slow scrape is queued after later ones
+		since = max(since, from.slowest[n-1].came)
+	}
+	return now > from.returned && from.last > c.after(g.of.address, g.time, since, length)
 }
 
 // reckon works out heldFrom, without the requests that would have come again by some time.

@@ -93,6 +93,13 @@ func (s selector) lateSeries(trouble func(late []prompb.TimeSeries)) {
 	s.expectSums(3, 43)
 }
 
+// cramp gives the relay a small spool, half of which is all its room, and the sender a backlog of 100 scrapes.
+func (s selector) cramp(limit int64) {
+	s.spool.Limit, s.origin, s.ahead = limit, s.origin-80*interval, s.ahead+80*interval*time.Millisecond
+	s.with("jobs")
+	s.handler.leastRoom = 0
+}
+
 var none = math.NaN()
 
 var storiesOfEvidence = map[string]func(selector){
@@ -209,6 +216,51 @@ var storiesOfEvidence = map[string]func(selector){
 		s.wait(time.Second)
 		s.send(part(ahead)...)
 		s.expect("target/node", slices.Repeat([]string{`jobs{} 5; jobs{a="1"} 3`}, ahead+1)...)
+	},
+	"an exporter is still wanted after a restart, though its selected series are late": func(s selector) {
+		s.cramp(8192)
+		s.send(s.scrape(s.at(0), "", "jobs 8", "other 1")...)
+		s.restart("")
+		s.handler.leastRoom = 0
+		for slot := 1; slot < 7; slot++ {
+			s.send(slices.Concat(s.scrape(s.at(slot), "", "jobs 8", "other 1")[1:], s.scrape(s.at(slot), `job="small"`, "other 1"))...)
+		}
+		for slot := 7; slot < 13; slot++ {
+			s.offer(s.scrape(s.at(slot), `job="small"`, "other 1")...)
+			s.wait(interval * time.Millisecond)
+		}
+		for slot := 1; slot < 7; slot++ {
+			s.send(s.samples(s.at(slot), "", "jobs 8")...)
+		}
+		s.expect("target/node", slices.Repeat([]string{"jobs{} 8"}, 7)...)
+	},
+	"no scrape makes room while a queue is heard that is behind it": func(s selector) {
+		s.cramp(8192)
+		for slot := 30; slot < 36; slot++ {
+			s.send(slices.Concat(s.scrape(s.at(slot), "", "jobs 8", "other 1")[1:], s.scrape(s.at(slot), `job="small"`, "other 1"))...)
+		}
+		for slot := range 20 {
+			s.send(s.scrape(s.at(slot), `job="slow"`, "other 1")...)
+			s.wait(20 * time.Second)
+			s.Drained()
+		}
+		for slot := 30; slot < 36; slot++ {
+			s.send(s.samples(s.at(slot), "", "jobs 8")...)
+		}
+		s.origin += 30 * interval
+		s.expect("target/node", slices.Repeat([]string{"jobs{} 8"}, 6)...)
+	},
+	"a scrape waits for a sender that is cut off with its queues out of step": func(s selector) {
+		for slot := range 4 {
+			s.send(s.scrape(s.at(slot), "", "other 1", "jobs 8")[1:]...)
+		}
+		s.pass(2 * mendWithin)
+		s.send(s.scrape(s.at(4), "", "jobs 8")...)
+		s.wait(10 * time.Second)
+		for slot := range 4 {
+			s.send(s.samples(s.at(slot), "", "other 1")...)
+		}
+		s.expect("target/node", slices.Repeat([]string{"jobs{} 8"}, 5)...)
 	},
 	"one short target keeps only its own samples, and holds up no other": func(s selector) {
 		s.spool.Limit = 64 << 10
@@ -527,18 +579,26 @@ func TestAStreamOfAnExporterThatIsNotGatheredBeginsWithItsFirstScrape(t *testing
 func TestAnExporterWhoseScrapesAreNeverWholeHoldsUpNoOther(t *testing.T) {
 	t.Parallel()
 	s := newSelector(t, nodetest.Start(t, 3), "n1")
-	s.spool.Limit = 8192
-	s.with("jobs")
-	s.handler.leastRoom = 0
-	var found error
-	for slot := 0; slot < 19 && found == nil; slot++ {
-		if !s.offer(slices.Concat(s.scrape(s.at(slot), "", "jobs 8"), s.scrape(s.at(slot), `job="filtered"`, "other 1", "jobs 1")[1:])...) {
-			found = errors.New("the sound exporter's scrape is refused")
+	s.cramp(32 << 10)
+	const slots = 60
+	for slot := range slots {
+		s.send(slices.Concat(s.scrape(s.at(slot), "", "jobs 8"), s.scrape(s.at(slot), `job="filtered"`, "other 1", "jobs 1")[1:])...)
+		s.wait(interval * time.Millisecond)
+		if s.Drained(); slot == 40 {
+			s.restart("")
+			s.handler.leastRoom = 0
 		}
-		s.wait(time.Second)
-		s.Drained()
 	}
-	knowntest.Open(t, "is refused", found)
+	s.expect("target/node", slices.Repeat([]string{"jobs{} 8"}, slots)...)
+	s.trustDelivery()
+	s.pass(2 * time.Minute)
+	s.Drained()
+	counted, kept := s.stored("target/filtered", slots), s.stored("target/filtered/aside", slots)
+	for slot := range slots {
+		if counted[slot] == "-" && (kept[slot] == "-" || slot > slots-10) {
+			t.Errorf("the samples of %d are lost, or did not wait for the flag", slot)
+		}
+	}
 }
 
 func TestSamplesThatWaitForAnAdministratorHoldUpNoOthers(t *testing.T) {

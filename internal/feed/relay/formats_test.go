@@ -90,6 +90,7 @@ func TestNoteFormats(t *testing.T) {
 		"instance": {kind: instanceNote, gathered: gatheredNote{time: 1, views: []view{
 			{own: []scrape.Label{{Name: "rack", Value: "7"}}, implied: true, first: 2, last: 3, closed: []int64{4, 3}, gathers: true},
 		}}},
+		"exporter":  {kind: exporterNote, gathered: gatheredNote{time: 1, standing: standing{isWanted: true}, superseded: []string{"{}"}}},
 		"known":     {kind: knownNote, gathered: gatheredNote{time: 1, known: []knownSeries{{"list", []history{{{5, 6, present}, {7, 7, ended}}}}}}},
 		"selectors": {kind: selectorsNote, gathered: gatheredNote{number: -1, time: 2}},
 	} {

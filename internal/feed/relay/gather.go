@@ -51,10 +51,10 @@ type instance struct {
 	open []*gathering
 	// newest is the time of its latest sample, and closedTo that of the latest scrape which is done with.
 	newest, closedTo int64
-	// size is how many samples its latest whole scrape had.
-	size int
-	// isWanted says that it has given a series that is stored, since the start.
-	isWanted bool
+	// size is how many samples its latest whole scrape had, and wholeTo the time of that, since the start.
+	size    int
+	wholeTo int64
+	standing
 	// born and heard are when it first and last came, by the relay's clock.
 	born, heard int64
 	// unscraped has a rule for each metric whose samples belong to no scrape.
@@ -96,7 +96,7 @@ type gathering struct {
 	reports        []reported
 	// By the relay's clock: when it began, when it last grew, when its sender was seen to have gone on, and when to look again.
 	opened, arrived, passed, wake int64
-	// stuck says that it has had its time, and is not whole. evicted says that it is spare, and is to make room.
+	// stuck says that it has had its time, and is not whole. evicted says that it is to make room.
 	stuck, evicted, closed bool
 	// between says that its time lies between two consecutive scrapes.
 	between bool
@@ -252,7 +252,9 @@ func (r *Relay) member(of *instance, series scrape.Series) *member {
 		if !strings.HasPrefix(string(series), shortenedPrefix) {
 			m.names = r.selectorsOf(of.instanceKey).Names(series, of.labels())
 		}
-		of.members[series], of.isWanted = m, of.isWanted || len(m.names)+len(m.sums) > 0
+		if of.members[series] = m; !of.isWanted && len(m.names)+len(m.sums) > 0 {
+			of.standing = standing{isWanted: true}
+		}
 	}
 	return m
 }
@@ -338,7 +340,7 @@ func (r *request) gathering(of *instance, t int64) *gathering {
 	if n := len(r.due); n == 0 || r.due[n-1] != g {
 		r.due = append(r.due, g)
 	}
-	g.arrived, g.interval, g.fresh, of.newest = r.now, r.interval, g.fresh+1, max(of.newest, t)
+	g.arrived, g.interval, g.fresh, g.evicted, of.newest = r.now, r.interval, g.fresh+1, false, max(of.newest, t)
 	return g
 }
 

@@ -70,10 +70,10 @@ func (r *Relay) reasonFor(kind obstacleKind) (why, mend string) {
 		return "a series has fallen silent, and nothing says that it has ended. If it has, say when silence means that", ""
 	case countShort:
 		return "fewer samples of a scrape have come than its " + countName + " says. If the sender leaves some out " +
-			"(write_relabel_configs, honor_labels, native histograms, or samples with their own times), say how soon it delivers the rest", "--whole-after 6s"
+			"(write_relabel_configs, honor_labels, native histograms, or samples with their own times), say how soon it delivers the rest", wholeAfter
 	case countLacking:
 		return "a scrape has come without its up or its " + countName + ", so it may lack a series. Have the sender pass on " +
-			"all series of the target. Or, if it loses no part of a scrape, say how soon it delivers all", "--whole-after 6s"
+			"all series of the target. Or, if it loses no part of a scrape, say how soon it delivers all", wholeAfter
 	case spoolLost:
 		return "these scrapes began before this spool was made, copied or damaged, so a spool that is lost may have taken some of their parts. " +
 			"If none did, say so", wholeBefore(r.doubtsUntil())
@@ -82,6 +82,8 @@ func (r *Relay) reasonFor(kind obstacleKind) (why, mend string) {
 	}
 	return "a series lacks its sample of a scrape", ""
 }
+
+const wholeAfter = "--whole-after 6s"
 
 func wholeBefore(t int64) string {
 	return "--whole-before " + time.UnixMilli(t+999).UTC().Format(time.RFC3339)

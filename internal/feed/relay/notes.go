@@ -83,6 +83,7 @@ func (r *request) dropBook(k key) {
 func (r *request) forgetIdle() {
 	maps.DeleteFunc(r.clock.callers, func(_ string, c *caller) bool { return c.last < r.now-mendWithin.Milliseconds() })
 	before := r.now - keepIdle.Milliseconds()
+	maps.DeleteFunc(r.soundTo, func(_ string, t int64) bool { return t < before })
 	for k, b := range r.books {
 		if len(b.pages) == 0 && max(b.newest, b.opened) < before {
 			r.dropBook(k)
@@ -264,6 +265,8 @@ const (
 	summingNote
 	clockNote
 	overriddenNote
+	// exporterNote is an instanceNote with a [standing], and takes its place.
+	exporterNote
 )
 
 // name names a source in the spool.
@@ -339,7 +342,7 @@ func (n *note) code(c *coder) {
 		c.texts(&e.id)
 		c.ints(&e.made)
 		c.flags(&e.answered, &e.first)
-	case parcelNote, gatheringNote, instanceNote, knownNote, selectorsNote:
+	case parcelNote, gatheringNote, instanceNote, exporterNote, knownNote, selectorsNote:
 		n.gathered.code(c, n.kind)
 	case summingNote:
 		codeList(c, &n.summing, func(s *summing) {

@@ -16,7 +16,7 @@ import (
 // reads the parcels again, under the flags that it has. These notes go with them:
 //
 //	of each open gathering    its first parcel. Samples of any other were done with
-//	of each instance          its views, and under --whole-after the histories of its series
+//	of each instance          its views and standing, and under --whole-after the histories of its series
 //	of the selectors          their hash, and since when the relay has had them
 
 // parcel is a stored request.
@@ -44,6 +44,7 @@ type gatheredNote struct {
 	packet                 packet
 	views                  []view
 	superseded             []string
+	standing               standing
 	known                  []knownSeries
 }
 
@@ -60,6 +61,9 @@ func (n *gatheredNote) code(c *coder, kind noteKind) {
 	case parcelNote:
 		c.ints(&n.interval)
 		c.texts(&n.packet.proto, &n.packet.body)
+	case exporterNote:
+		c.flags(&n.standing.isWanted, &n.standing.isShort)
+		fallthrough
 	case instanceNote:
 		codeList(c, &n.superseded, func(identity *string) { c.texts(identity) })
 		codeList(c, &n.views, func(v *view) {
@@ -129,11 +133,11 @@ func (r *request) saveGatherings() {
 }
 
 func (r *request) saveInstance(of *instance) {
-	n := gatheredNote{key: of.instanceKey, time: of.closedTo, superseded: of.superseded}
+	n := gatheredNote{key: of.instanceKey, time: of.closedTo, superseded: of.superseded, standing: of.standing}
 	for _, v := range of.views {
 		n.views = append(n.views, *v)
 	}
-	r.saveGathered(instanceNote, of.noteID(instanceNote, 0), n)
+	r.saveGathered(exporterNote, of.noteID(instanceNote, 0), n)
 	if !of.knownChanged {
 		return
 	}
@@ -191,6 +195,9 @@ func (r *Relay) need(p *parcel, more int) {
 type stored map[noteKind][]gatheredNote
 
 func (s stored) add(n *note) {
+	if n.kind == instanceNote { // nothing says that it is not wanted
+		n.kind, n.gathered.standing.isWanted = exporterNote, true
+	}
 	n.gathered.packet = packet{}
 	s[n.kind] = append(s[n.kind], n.gathered)
 }
@@ -210,9 +217,12 @@ func (r *Relay) resumeGatherings(s stored, now int64) error {
 	if len(r.Series)+len(r.sums) == 0 {
 		return nil
 	}
-	for _, n := range s[instanceNote] {
+	for _, n := range s[exporterNote] {
 		of := r.instance(n.key, now)
 		of.closedTo, of.newest, of.heard, of.born, of.superseded = n.time, n.time, min(n.time, now), 0, n.superseded
+		if of.standing = n.standing; !of.isShort {
+			r.noteSound(of.address, of.closedTo)
+		}
 		for _, v := range n.views {
 			r.resolveView(of, &v)
 			of.views = append(of.views, &v)

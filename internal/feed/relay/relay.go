@@ -130,6 +130,8 @@ type Relay struct {
 	namesakes map[instanceKey][]*instance
 	// horizons has the senders that have used up their room, and the latest time of which each may begin scrapes.
 	horizons map[string]int64
+	// soundTo has the latest time of which each sender has had a whole scrape, or a sample for a plain stream.
+	soundTo map[string]int64
 	// selectors and summing say since when those of series and of sums have been the same. They are stored with the next
 	// transaction if selectorsChanged is set, and so is overridden.
 	selectors        gatheredNote
@@ -162,7 +164,7 @@ func New(cfg Config) *Relay {
 	if cfg.Spool != nil {
 		exporter.KeepNames(cfg.Exporters, cfg.Spool)
 	}
-	r.namesakes, r.leastRoom = map[instanceKey][]*instance{}, leastRoom
+	r.namesakes, r.soundTo, r.leastRoom = map[instanceKey][]*instance{}, map[string]int64{}, leastRoom
 	r.clock = clock{settling: r.settling(), callers: map[string]*caller{}}
 	for _, e := range cfg.Exporters {
 		r.scraped[[2]string{e.Job, e.Instance}] = true

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -16,7 +17,7 @@ import (
 
 // The samples that wait in books get half the spool's size, and so do the gatherings. Beyond that, a sender must keep what
 // would begin later scrapes. What belongs to earlier ones still gets in, since only that can make room.
-// Parts that no flag could make a reading of are set aside, so a dead exporter never stops its sender.
+// Parts that no flag could make a reading of are set aside, so a dead exporter never stops its sender. See also forlorn.go.
 
 // load is the size of what waits.
 type load struct{ bytes, samples int64 }
@@ -39,10 +40,12 @@ func (b *book) mendAfter(t int64) string {
 	return ""
 }
 
-// isFutile tells whether no flag would have a page's samples stored, and what they lack has had its time to come.
+// isFutile tells whether what a page's samples lack has had its time to come. They stay while a flag would have them stored,
+// unless they are of scrapes that are never whole, and hold up sound ones.
 func (r *request) isFutile(rule *Rule, p *page) bool {
 	isRelayed := rule.Name != ""
-	return !isRelayed || p.wake == 0 && p.mend == "" && r.hasHadItsTime(p.arrived+int64(rule.EndsAfter))
+	holdsUp := p.mend == wholeAfter && slices.ContainsFunc(slices.Collect(maps.Values(r.soundTo)), func(t int64) bool { return t > p.last })
+	return !isRelayed || p.wake == 0 && (p.mend == "" || holdsUp) && r.hasHadItsTime(p.arrived+int64(rule.EndsAfter))
 }
 
 // hasHadItsTime tells whether the rest of a scrape can no longer be expected, of which something came at some moment.
@@ -127,14 +130,11 @@ func (g *gathering) weight() int64 {
 	return size
 }
 
-// isSpare tells whether a gathering seems to be no part of a scrape with a wanted series, though its sender has gone on. Recording
-// rules leave many such, and so do exporters whose counts are never met. closedTo is the sender's latest scrape that is done with.
-func (r *Relay) isSpare(g *gathering, closedTo int64) bool {
+// isSpare tells whether a gathering seems to be no part of a scrape that is stored. Recording rules leave many such.
+func (r *Relay) isSpare(g *gathering) bool {
 	switch {
 	case g.isWanted():
 		return false
-	case !g.of.isWanted:
-		return r.WholeAfter != 0 || closedTo > g.time
 	case len(g.reports) > 0:
 		return !slices.ContainsFunc(g.reports, func(one reported) bool { return one.target != nil })
 	}
@@ -143,36 +143,43 @@ func (r *Relay) isSpare(g *gathering, closedTo int64) bool {
 	return r.WholeAfter != 0 || isPassed && !isOnBeat && !slices.ContainsFunc(g.samples, func(s gathered) bool { return s.view != nil && s.scraped && g.of.size != 0 })
 }
 
-// measureRoom has the spare gatherings keep to half the least room, and sets the horizons if the others fill theirs.
-// Senders share that equally.
+// measureRoom chooses the gatherings that make room, and sets the horizons if the others still fill it. Senders share it equally.
 func (r *Relay) measureRoom(all []*gathering, now int64) {
 	slices.SortFunc(all, func(a, b *gathering) int { return cmp.Compare(a.time, b.time) })
-	closedTo, taken := map[string]int64{}, map[string]int64{}
-	for _, of := range r.instances {
-		closedTo[of.address] = max(closedTo[of.address], of.closedTo)
-	}
-	var spare, total int64
-	weights := make([]int64, len(all))
-	for i, g := range slices.Backward(all) {
-		if r.isSpare(g, closedTo[g.of.address]) {
-			patience := time.Minute.Milliseconds()
-			if spare += g.weight(); spare > r.room() {
-				patience = r.settling()
-			}
-			g.evicted = spare > r.leastRoom/2 && now > r.clock.after(g.of.address, g.time, g.arrived, patience)
-		} else {
-			weights[i], taken[g.of.address], g.evicted = g.weight(), 0, false
-			total += weights[i]
-		}
-	}
+	all = r.evictSpare(all, now)
 	r.horizons = map[string]int64{}
-	for i := 0; i < len(all) && total > r.room(); i++ {
-		g := all[i]
-		if taken[g.of.address] += weights[i]; taken[g.of.address] > r.room()/int64(len(taken)) && r.horizons[g.of.address] == 0 {
+	if r.evictForlorn(all, now) <= r.room() {
+		return
+	}
+	all = slices.DeleteFunc(all, func(g *gathering) bool { return g.evicted })
+	taken := map[string]int64{}
+	for _, g := range all {
+		taken[g.of.address] = 0
+	}
+	for _, g := range all {
+		if taken[g.of.address] += g.weight(); taken[g.of.address] > r.room()/int64(len(taken)) && r.horizons[g.of.address] == 0 {
 			// It takes some later scrapes to show that labels have changed, or that a series has ended.
 			r.horizons[g.of.address] = g.time + 2*cadence.Hold(g.interval) + r.Series.LongestEndsAfter()
 		}
 	}
+}
+
+// evictSpare has the spare ones among some gatherings, which are by time, keep to half the least room. It returns the others.
+func (r *Relay) evictSpare(all []*gathering, now int64) (others []*gathering) {
+	var spare int64
+	for _, g := range slices.Backward(all) {
+		if g.evicted = false; !r.isSpare(g) {
+			others = append(others, g)
+			continue
+		}
+		patience := time.Minute.Milliseconds()
+		if spare += g.weight(); spare > r.room() {
+			patience = r.settling()
+		}
+		g.evicted = spare > r.leastRoom/2 && now > r.clock.after(g.of.address, g.time, g.arrived, patience)
+	}
+	slices.Reverse(others)
+	return others
 }
 
 // admit returns an error if a sender must keep its request for now.
@@ -180,37 +187,41 @@ func (r *request) admit() error {
 	if r.packet.body == "" {
 		return nil
 	}
-	r.clock.hear(r.sender, r.program, r.now)
-	hash, err := xxh3.HashString(r.packet.body), cmp.Or(r.checkRoomOfBooks(), r.checkRoomOfGatherings())
+	r.clock.hear(r.sender, r.program, r.now, r.interval)
+	first, last := r.times()
+	if slices.ContainsFunc(r.deliveries, func(d *delivery) bool { return !d.rule.Sum && len(d.samples) > 0 }) {
+		r.noteSound(r.sender, last)
+	}
+	hash, err := xxh3.HashString(r.packet.body), cmp.Or(r.checkRoomOfBooks(), r.checkRoomOfGatherings(first))
 	if err != nil {
-		r.clock.refuse(r.sender, hash, r.now, debt{r.now, r.earliest() - r.interval}) // a slow scrape is queued after later ones
+		r.clock.refuse(r.sender, hash, r.now, debt{r.now, first - r.interval}) // a slow scrape is queued after later ones
 	} else {
-		r.clock.accept(r.sender, hash, r.now)
+		r.clock.accept(r.sender, hash, position{last, r.now})
 	}
 	return err
 }
 
-// earliest returns the time of the first of the request's samples that matter.
-func (r *request) earliest() int64 {
-	first := int64(model.Forever)
+// times returns those of the first and the last of the request's samples that matter. Without any, last is zero.
+func (r *request) times() (first, last int64) {
+	first = model.Forever
 	for i := range r.incoming {
 		for _, s := range r.incoming[i].samples {
 			if r.isPlausible(s.Timestamp) {
-				first = min(first, s.Timestamp)
+				first, last = min(first, s.Timestamp), max(last, s.Timestamp)
 			}
 		}
 	}
 	for _, d := range r.deliveries {
-		if len(d.samples) > 0 {
-			first = min(first, d.samples[0].time)
+		if n := len(d.samples); n > 0 {
+			first, last = min(first, d.samples[0].time), max(last, d.samples[n-1].time)
 		}
 	}
-	return first
+	return first, last
 }
 
 // checkRoomOfGatherings refuses a request that lies beyond its sender's horizon, and would begin a scrape.
-func (r *request) checkRoomOfGatherings() error {
-	if horizon, isFull := r.horizons[r.sender]; !isFull || r.earliest() <= horizon {
+func (r *request) checkRoomOfGatherings(first int64) error {
+	if horizon, isFull := r.horizons[r.sender]; !isFull || first <= horizon {
 		return nil
 	}
 	for i := range r.incoming {
