@@ -36,6 +36,8 @@ type assembly struct {
 	waits, isEarly bool
 	// homeless has a selected series that is given to no target, for each view whose it may be.
 	homeless map[*view]*member
+	// scrapedMetrics says of those of its strays whether their exporter's scrapes have them.
+	scrapedMetrics map[string]bool
 }
 
 // assembleDue looks at the gatherings that have grown, or whose time has come.
@@ -71,6 +73,12 @@ func (a *assembly) hasWaited(from, length int64) bool {
 	return a.now >= a.clock.after(a.of.address, a.time, from, length)
 }
 
+func (a *assembly) hasLeft(length int64) bool { return a.clock.hasLeft(a.awaited(), a.now, length) }
+
+func (g *gathering) awaited() awaited {
+	return awaited{g.of.instanceKey, g.time, g.interval, g.arrived}
+}
+
 // isHeldUp tells whether it has been open for so long that its time must show as a hole, even if it has not settled.
 func (a *assembly) isHeldUp() bool {
 	return !a.stuck && a.fresh == 0 && a.now-a.opened > 2*a.settling()
@@ -78,7 +86,7 @@ func (a *assembly) isHeldUp() bool {
 
 func (a *assembly) hasExpired() bool {
 	patience := patienceAt(a.gathering.interval, mendWithin) + a.Series.LongestEndsAfter()
-	if _, isFull := a.horizons[a.of.address]; a.passed == 0 && !isFull || !a.clock.hasLeft(a.gathering, a.now, longestStall.Milliseconds()) {
+	if _, isFull := a.horizons[a.of.address]; a.passed == 0 && !isFull || !a.hasLeft(longestStall.Milliseconds()) {
 		patience += longMemory.Milliseconds()
 	}
 	return a.evicted || a.hasWaited(max(a.passed, a.arrived), patience+1)
@@ -204,6 +212,7 @@ func (a *assembly) deliver(v *view, rule *Rule, s sample) *delivery {
 func (a *assembly) conclude(v *view, samples []gathered) (done bool) {
 	if v != nil && a.isCountedWhole(v, samples) {
 		a.tellSums(v, samples)
+		a.noteUnfiltered(a.of.instanceKey, func() arrival { return a.upOf(a.of, v) }, a.time)
 		a.noteSoundScrape()
 	}
 	switch {
@@ -223,7 +232,8 @@ func (a *assembly) conclude(v *view, samples []gathered) (done bool) {
 	}
 	failed := a.said(v, selection.Up) == 0
 	if a.settled && !failed && a.WholeAfter == 0 && !v.implied && !a.isCountedWhole(v, samples) {
-		a.noteShort(v)
+		isFirst := !slices.ContainsFunc(v.closed, func(t int64) bool { return t < a.time })
+		a.dueFor = a.noteShort(shortScrape{a.awaited(), a.upOf(a.of, v), isFirst, a.of.wholeTo > a.time}, a.dueFor)
 	}
 	if v.target == nil { // until all has come, a series may still show that it is selected
 		done = a.expired || failed || a.isCountedWhole(v, samples) || a.WholeAfter != 0 && a.settled || !v.gathers

@@ -188,7 +188,7 @@ func (a *assembly) noteOverridden(v *view, m *member) {
 // adopts tells whether a view takes over an outlet as it is declared, so that no term is needed. One that was made before
 // any up had come lacks the labels of that, which then stay on the series.
 func (r *request) adopts(of *instance, v *view, o *outlet) bool {
-	if o.job != of.job || o.instance != of.instance || slices.ContainsFunc(of.views, func(other *view) bool { return other.identity == o.identity }) {
+	if o.job != of.job || o.instance != of.instance || slices.ContainsFunc(r.viewsAs(of, o.identity), func(other *view) bool { return !other.implied || v.implied }) {
 		return false
 	}
 	implied := &view{own: r.impliedBy(slices.Clone(v.own))}

@@ -198,6 +198,9 @@ func (f *feed) record(s *series, t int64, st state) (isNews bool) {
 	} else if s.founder {
 		from = 0
 	}
+	if s.isTarget && st == ended && s.founder && f.mayBeShared(from) { // see [judge.followsCounted]
+		from = 0
+	}
 	if s.isTarget || st == ended {
 		to = model.Forever
 	}

@@ -145,17 +145,23 @@ func (from *caller) upTo(t int64) int {
 	return sort.Search(len(from.slowest), func(i int) bool { return from.slowest[i].time > t })
 }
 
+// awaited is a scrape of which more may come. arrived is when something last did.
+type awaited struct {
+	instanceKey
+	time, interval, arrived int64
+}
+
 // hasLeft tells whether a sender has gone on for some length of time, and no queue of it has been
-// heard that had yet to get to a gathering. One that is silent may be cut off, with the rest in its queues.
-func (c *clock) hasLeft(g *gathering, now, length int64) bool {
-	from, since := c.callers[g.of.address], g.arrived
+// heard that had yet to get to a scrape. One that is silent may be cut off, with the rest in its queues.
+func (c *clock) hasLeft(s awaited, now, length int64) bool {
+	from, since := c.callers[s.address], s.arrived
 	if from == nil {
 		return false
 	}
-	if n := from.upTo(g.time + g.interval); n > 0 { // a slow scrape is queued after later ones
+	if n := from.upTo(s.time + s.interval); n > 0 { // a slow scrape is queued after later ones
 		since = max(since, from.slowest[n-1].came)
 	}
-	return now > from.returned && from.last > c.after(g.of.address, g.time, since, length)
+	return now > from.returned && from.last > c.after(s.address, s.time, since, length)
 }
 
 // reckon works out heldFrom, without the requests that would have come again by some time.

@@ -107,25 +107,6 @@ func (a *assembly) tellSums(v *view, samples []gathered) {
 	}
 }
 
-// noteShort sees to it that a machine's streams begin no later than a scrape which may lack all their samples. If the machine
-// has none yet, those are due that others of its job have, once the rest is overdue.
-func (a *assembly) noteShort(v *view) {
-	up := a.upOf(a.of, v)
-	isOverdue := a.of.closedTo > a.time || a.hasWaited(a.arrived, longestPause.Milliseconds())
-	isFirst := !slices.ContainsFunc(v.closed, func(t int64) bool { return t < a.time })
-	for i := range a.Rules {
-		rule := &a.Rules[i]
-		k, isOfJob := key{a.machineOfUp(&up), rule}, a.targets.hasGiven(a.of.job, rule)
-		if k.machine == "" || !rule.Sum && !isOfJob || !a.mayFeed(rule, up.labels) || slices.Contains(a.dueFor, rule) {
-			continue
-		}
-		if a.tx.Interval(k.machine, rule.As) != 0 || isOverdue && isOfJob && isFirst {
-			d := a.deliveryFor(k)
-			d.downSince, a.dueFor = earlier(d.downSince, a.time), append(slices.Clip(a.dueFor), rule)
-		}
-	}
-}
-
 // shortSince returns the time of a target's first scrape that still lacks samples, or zero.
 func (j *judge) shortSince(target *series) int64 {
 	for _, g := range cmp.Or(j.instanceOf(target), &instance{}).open {

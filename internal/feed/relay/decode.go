@@ -58,6 +58,14 @@ type sent struct {
 	exemplars  int
 }
 
+// at returns one of its samples, or of the histograms that follow them.
+func (s *sent) at(i int) prompb.Sample {
+	if i < len(s.samples) {
+		return s.samples[i]
+	}
+	return s.histograms[i-len(s.samples)]
+}
+
 // decoder visits the series of a message one at a time, so that memory goes only to those wanted.
 type decoder func(message []byte, visit func(*sent)) error
 
@@ -188,17 +196,11 @@ func decodeV2(message []byte, visit func(*sent)) error {
 		for i := range ts.Histograms {
 			s.histograms = append(s.histograms, prompb.Sample{Timestamp: ts.Histograms[i].Timestamp, Value: ts.Histograms[i].Sum})
 		}
-		size := 0
 		for refs := ts.LabelsRefs; len(refs) > 0; refs = refs[2:] {
 			if len(refs) == 1 || int64(max(refs[0], refs[1])) >= int64(len(symbols)) {
 				return errors.New("a label refers to a symbol that is not there")
 			}
 			s.labels = append(s.labels, prompb.Label{Name: symbols[refs[0]], Value: symbols[refs[1]]})
-			size += len(symbols[refs[0]]) + len(symbols[refs[1]])
-		}
-		// A few bytes can refer to a long symbol again and again, and each would be hashed.
-		if size > 64<<10 {
-			return errors.New("the labels of a series are over 64 KiB")
 		}
 		for _, sample := range ts.Samples {
 			s.samples = append(s.samples, prompb.Sample{Timestamp: sample.Timestamp, Value: sample.Value})

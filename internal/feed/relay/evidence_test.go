@@ -373,7 +373,55 @@ var storiesOfEvidence = map[string]func(selector){
 		if s.Drained(); strings.Contains(s.stored("target/node", 3)[2], ";") {
 			s.t.Error("both count")
 		}
-		knowntest.Open(s.t, "target/node/jobs", s.compareSources("[target/node target/node/up]"))
+		s.expectSources("[target/node target/node/up]")
+	},
+	"a sender that was away while another began is a target of its own": func(s selector) {
+		east := func(slot int) {
+			request := post(s.scrape(s.at(slot), `probe="east"`, "jobs 5")...)
+			request.RemoteAddr = "192.0.2.2:1234"
+			expectReply(s.t, s.handler, request, http.StatusNoContent, "")
+		}
+		east(0)
+		s.send(slices.Concat(s.scrape(s.at(2), `probe="west"`, "jobs 3"), s.scrape(s.at(3), `probe="west"`, "jobs 3"))...)
+		for slot := 1; slot < 4; slot++ {
+			east(slot)
+		}
+		s.expect("target/node-2", "-", "-", "jobs{} 5", "jobs{} 5")
+	},
+	"siblings that differ in a label which no target may have both count, also after a restart": func(s selector) {
+		for slot, order := range []string{"ab", "ab", "ba"} {
+			for _, service := range order {
+				s.send(s.scrape(s.at(slot)+int64(service-'a')*interval/2, `"service.name"="`+string(service)+`"`, "jobs 1")...)
+			}
+			s.wait(settling)
+			s.restart("")
+		}
+		s.expect("target/node", slices.Repeat([]string{`jobs{service.name="a"} 1`}, 3)...)
+		s.expect("target/node-2", slices.Repeat([]string{`jobs{service.name="b"} 1`}, 3)...)
+	},
+	"a label that says whether a database is a replica marks no sender": func(s selector) {
+		s.send(s.scrape(s.at(0), `is_replica="true"`, "jobs 1")...)
+		if s.Drained(); s.total("jobs", 0, 0, `is_replica!="true"`).Stored != 0 {
+			s.t.Error("the label is dropped")
+		}
+	},
+	"one long label costs no other series of a request": func(s selector) {
+		expectReply(s.t, s.handler, inVersion2(s.samples(s.at(0), "", `other{a="`+strings.Repeat("x", 70_000)+`"} 1`)[0]), http.StatusNoContent, "")
+		s.send(s.scrape(s.at(0), "", "other 1", "jobs 1")[1:]...)
+		s.expect("target/node", "jobs{} 1")
+	},
+	"a target that gets another label in a spool's first seconds strands no counted sum": func(s selector) {
+		s.backlog, s.dir = true, s.t.TempDir()
+		s.restart("sum(jobs)")
+		first := s.at(20) - 10_000
+		s.send(s.scrape(first, "", "jobs 8")...)
+		s.pass(20 * time.Second)
+		s.send(s.scrape(first+interval, `zone="west"`, "jobs 9")...)
+		s.pass(time.Minute)
+		s.send(s.samples(first+interval, "", "jobs stale", "up stale")...)
+		s.pass(2 * time.Minute)
+		s.origin += 19 * interval
+		s.expectSums(8, 9)
 	},
 	"short freezes only put the settling off": func(s selector) {
 		s.dir = s.t.TempDir()
@@ -568,12 +616,7 @@ func TestAStreamOfAnExporterThatIsNotGatheredBeginsWithItsFirstScrape(t *testing
 	s.restart("jobs")
 	s.send(slices.Concat(s.scrape(s.at(0), "", "jobs 40")[1:], s.scrape(s.at(3), "", "jobs 40"))...)
 	s.pass(2 * time.Minute)
-	s.Drained()
-	var found error
-	if s.total("load", 0, 0).Complete {
-		found = errors.New("the total is complete without the machine")
-	}
-	knowntest.Open(t, "without the machine", found)
+	s.awaitUnknown("load", 0)
 }
 
 func TestAnExporterWhoseScrapesAreNeverWholeHoldsUpNoOther(t *testing.T) {

@@ -36,7 +36,7 @@ func (r *Relay) isForlorn(g *gathering, now int64, isCramped bool) bool {
 	case isCramped && !g.of.isWanted:
 		patience = usualStall.Milliseconds()
 	}
-	return r.soundTo[g.of.address] > g.time && r.clock.hasLeft(g, now, max(patience, r.settling()))
+	return r.soundTo[g.of.address] > g.time && r.clock.hasLeft(g.awaited(), now, max(patience, r.settling()))
 }
 
 // evictForlorn frees a quarter of the room, if it can, and has exporters that are not wanted keep to half the least. It takes

@@ -51,7 +51,7 @@ type instance struct {
 	open []*gathering
 	// newest is the time of its latest sample, and closedTo that of the latest scrape which is done with.
 	newest, closedTo int64
-	// size is how many samples its latest whole scrape had, and wholeTo the time of that, since the start.
+	// size is how many samples its latest whole scrape had, and wholeTo the time of that. A start takes closedTo for it.
 	size    int
 	wholeTo int64
 	standing

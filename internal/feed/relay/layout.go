@@ -24,7 +24,6 @@ func (a *assembly) storeScrape(v *view, samples []gathered) bool {
 	}
 	a.of.size = len(samples)
 	if a.isBystander(v, samples, true) {
-		v.wholeAt = max(v.wholeAt, a.time)
 		return true
 	}
 	selected, fits := 0, v.layout != nil
@@ -47,7 +46,6 @@ func (a *assembly) storeScrape(v *view, samples []gathered) bool {
 		whole.Values[i] = m.value
 	}
 	a.deliver(v, v.rule, sample{value: whole.Digest(), scrape: &whole})
-	v.wholeAt = max(v.wholeAt, a.time)
 	return true
 }
 

@@ -50,7 +50,7 @@ func (n Namer) Implied(series []prompb.Label) *Target {
 func (n Namer) target(all labelSet, own []scrape.Label) *Target {
 	of, v := &instance{instanceKey: instanceKey{job: all.get("job"), instance: all.get("instance")}}, &view{own: own}
 	n.r.resolveView(of, v)
-	return &Target{v.machine, v.identity, v.labels, v.replica, own, of, v}
+	return &Target{v.machine, identityOf(v.labels), v.labels, v.replica, own, of, v}
 }
 
 // Fit is the greater, the likelier it is that the target has given a series, among those of its job and instance.

@@ -164,6 +164,9 @@ func (r *Relay) loadNotes(hasSources bool) error {
 		case n.kind == overriddenNote:
 			r.addOverridden(n.overridden)
 			return nil
+		case n.kind == censusNote:
+			r.resumeCensus(&n, now)
+			return nil
 		case n.kind >= parcelNote:
 			gathered.add(&n)
 			return nil
@@ -267,6 +270,8 @@ const (
 	overriddenNote
 	// exporterNote is an instanceNote with a [standing], and takes its place.
 	exporterNote
+	// censusNote has the count of a short scrape as its series.
+	censusNote
 )
 
 // name names a source in the spool.
@@ -287,6 +292,7 @@ type note struct {
 	series     series
 	entries    []entry
 	instance   int64
+	shortAt    int64
 	origin     origin
 	enrolment  enrolment
 	gathered   gatheredNote
@@ -351,6 +357,10 @@ func (n *note) code(c *coder) {
 		})
 	case clockNote:
 		codeList(c, &n.stops, func(s *stop) { c.ints(&s.since, &s.until, &s.back) })
+	case censusNote:
+		c.ints(&n.shortAt)
+		c.texts(&n.series.address)
+		codeList(c, (*[]prompb.Label)(&n.series.labels), func(l *prompb.Label) { c.texts(&l.Name, &l.Value) })
 	case overriddenNote:
 		codeList(c, &n.overridden, func(l *jobLabel) { c.texts(&l.job, &l.instance, &l.name) })
 	default:

@@ -68,6 +68,9 @@ func (n *gatheredNote) code(c *coder, kind noteKind) {
 		codeList(c, &n.superseded, func(identity *string) { c.texts(identity) })
 		codeList(c, &n.views, func(v *view) {
 			codeList(c, &v.own, func(l *scrape.Label) { c.texts(&l.Name, &l.Value) })
+			if kind == exporterNote {
+				c.texts(&v.feeds)
+			}
 			c.flags(&v.implied, &v.gathers)
 			c.ints(&v.first, &v.last)
 			t := v.first
@@ -135,6 +138,11 @@ func (r *request) saveGatherings() {
 func (r *request) saveInstance(of *instance) {
 	n := gatheredNote{key: of.instanceKey, time: of.closedTo, superseded: of.superseded, standing: of.standing}
 	for _, v := range of.views {
+		if v.isPlaced() {
+			v.feeds = v.outlet.name
+		} else if v.outlet != nil {
+			v.feeds = ""
+		}
 		n.views = append(n.views, *v)
 	}
 	r.saveGathered(exporterNote, of.noteID(instanceNote, 0), n)
@@ -221,11 +229,15 @@ func (r *Relay) resumeGatherings(s stored, now int64) error {
 		of := r.instance(n.key, now)
 		of.closedTo, of.newest, of.heard, of.born, of.superseded = n.time, n.time, min(n.time, now), 0, n.superseded
 		if of.standing = n.standing; !of.isShort {
+			of.wholeTo = of.closedTo
 			r.noteSound(of.address, of.closedTo)
 		}
 		for _, v := range n.views {
 			r.resolveView(of, &v)
 			of.views = append(of.views, &v)
+			if o := r.outletNamed(v.machine, v.feeds); o != nil && r.serves(o.labels, &v) { // siblings may be declared alike
+				o.identity = v.identity
+			}
 		}
 	}
 	for _, n := range s[knownNote] {

@@ -132,6 +132,9 @@ type Relay struct {
 	horizons map[string]int64
 	// soundTo has the latest time of which each sender has had a whole scrape, or a sample for a plain stream.
 	soundTo map[string]int64
+	// unfiltered has the latest scrapes that were whole by their counts, among the machines that feed the rule.
+	unfiltered map[jobRule]run
+	censuses   map[instanceKey]*census
 	// selectors and summing say since when those of series and of sums have been the same. They are stored with the next
 	// transaction if selectorsChanged is set, and so is overridden.
 	selectors        gatheredNote
@@ -165,6 +168,7 @@ func New(cfg Config) *Relay {
 		exporter.KeepNames(cfg.Exporters, cfg.Spool)
 	}
 	r.namesakes, r.soundTo, r.leastRoom = map[instanceKey][]*instance{}, map[string]int64{}, leastRoom
+	r.unfiltered, r.censuses = map[jobRule]run{}, map[instanceKey]*census{}
 	r.clock = clock{settling: r.settling(), callers: map[string]*caller{}}
 	for _, e := range cfg.Exporters {
 		r.scraped[[2]string{e.Job, e.Instance}] = true
@@ -283,7 +287,8 @@ func (r *Relay) tick() {
 	if distance(now, r.forgotAt) > time.Hour.Milliseconds() {
 		requests, r.forgotAt = append(requests, &request{Relay: r, now: now, forgets: true}), now
 	}
-	requests = append(requests, &request{Relay: r, now: now, makesRoom: true})
+	requests = append(requests, &request{Relay: r, now: now, makesRoom: true},
+		&request{Relay: r, now: now, interval: int64(r.Interval), bySource: map[key]*delivery{}, reviews: true})
 	for _, req := range requests {
 		if err := req.store(); err != nil {
 			r.warn("spool", "sums and scrapes wait, because the spool takes nothing", "error", err)
@@ -420,6 +425,10 @@ func (r *request) store() error {
 		if r.makesRoom {
 			r.setFutilePagesAside()
 		}
+		if r.reviews {
+			r.reviewCensuses()
+		}
+		r.takeCensus()
 		r.addProofs()
 		r.gather()
 		r.assembleDue()

@@ -115,6 +115,8 @@ type request struct {
 	packet    packet
 	incoming  []incoming
 	interests map[instanceKey]interest
+	// counted has nil for an exporter without a census.
+	counted map[instanceKey]*countedPart
 	// wasOpen is set if it is a parcel that is read again.
 	wasOpen func(instanceKey, int64) bool
 	// due has the gatherings to look at, which then stay open or close. changed has the instances to store.
@@ -129,8 +131,8 @@ type request struct {
 	tx         *spool.Tx
 	newBooks   map[key]*book
 	newOrigins map[originKey]*origin
-	// forgets says that it is to look for idle ones, and makesRoom for futile pages.
-	forgets, makesRoom bool
+	// forgets says that it is to look for idle ones, makesRoom for futile pages, and reviews for short scrapes in censuses.
+	forgets, makesRoom, reviews bool
 }
 
 // takenSeries is a series whose target is settled once the whole request is read.
@@ -153,7 +155,7 @@ func (r *request) deliveryFor(k key) *delivery {
 
 // read sorts the samples of the relayed metrics into deliveries.
 func (r *request) read(message []byte, decode decoder) error {
-	r.bySource, r.interests = map[key]*delivery{}, map[instanceKey]interest{}
+	r.bySource, r.interests, r.counted = map[key]*delivery{}, map[instanceKey]interest{}, map[instanceKey]*countedPart{}
 	var reports []report
 	var ups []arrival
 	size := 0
@@ -176,6 +178,7 @@ func (r *request) read(message []byte, decode decoder) error {
 			}
 		}
 		r.bring(name, s, wanted)
+		r.countSeries(name, s)
 		if wanted {
 			r.unwritten.samples += unwritten
 			r.unwritten.histograms += len(s.histograms)

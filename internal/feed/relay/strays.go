@@ -25,7 +25,7 @@ func (a *assembly) concludeStrays(v *view, samples []gathered) (done bool) {
 	if !a.settled || !hasSelected(samples) {
 		return a.expired
 	}
-	a.stuck = true
+	a.stuck, a.scrapedMetrics = true, map[string]bool{}
 	var hosts []*view
 	byHost := map[*view][]gathered{}
 	for _, s := range samples {
@@ -33,7 +33,7 @@ func (a *assembly) concludeStrays(v *view, samples []gathered) (done bool) {
 			continue
 		}
 		host := a.hostOf(v, s.member)
-		if host != nil && !s.scraped && a.isUnscraped(host) {
+		if host != nil && !s.scraped && a.isUnscraped(host) && !a.awaitsUp(host, s.member) {
 			s.resumed = false
 			a.showUnscraped(host, s.member)
 			host = nil
@@ -61,6 +61,19 @@ func (a *assembly) hostOf(fit *view, m *member) *view {
 		return nil
 	}
 	return cmp.Or(m.view, fit, a.of.bestView(m.series.Label, true), a.of.views[len(a.of.views)-1])
+}
+
+// awaitsUp tells whether a stray is likelier to be of a twin or a new target, whose first up is late, than of a rule: it has
+// other labels than a view's up, and a metric that the view's scrapes have.
+func (a *assembly) awaitsUp(v *view, m *member) bool {
+	if m.fit == v || v.layout == nil || a.expired || a.hasLeft(longestPause.Milliseconds()) {
+		return false
+	}
+	metric := m.series.Metric()
+	if _, known := a.scrapedMetrics[metric]; !known {
+		a.scrapedMetrics[metric] = slices.ContainsFunc(v.layout.members, func(other *member) bool { return other.series.Metric() == metric })
+	}
+	return a.scrapedMetrics[metric]
 }
 
 // isUnscraped tells whether the scrapes of a view leave no room for one at the gathering's time.
@@ -106,7 +119,8 @@ func (a *assembly) showUnscraped(v *view, m *member) {
 			a.of.unscraped[metric] = targetRule(name, spool.NewTarget(labels, profile))
 		}
 		a.warn("unscraped", "a selected series comes between its target's scrapes, as that of a recording rule does, so its metric is unknown: "+
-			"leave it out of --series or relay it with --metric, and end the stream that stands for it",
+			"leave it out of --series or relay it with --metric, and end the stream that stands for it. "+
+			"If its exporter stamps it, as cAdvisor does, give the sender honor_timestamps: false",
 			"machine", v.machine, "series", m.series, "stream", name)
 		a.deliveryFor(key{v.machine, a.of.unscraped[metric]}).noteRan(model.Span{From: max(a.time-2*a.gathering.interval, min(v.first, a.time)), To: a.time + 1})
 	}

@@ -56,7 +56,7 @@ func (r *Relay) identifyAt(address string, labels labelSet) identity {
 
 func (r *Relay) isReplicaLabel(name string) bool {
 	patterns := r.ReplicaLabels
-	if patterns == nil {
+	if patterns == nil && !strings.Contains("_"+name, "_is_") && !strings.HasSuffix(name, "read_replica") { // those describe databases
 		patterns = usualReplicaLabels
 	}
 	return slices.ContainsFunc(patterns, func(pattern string) bool {

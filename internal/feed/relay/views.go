@@ -27,10 +27,12 @@ type view struct {
 	closed      []int64
 	// gathers says that its series were gathered, and not only its reports.
 	gathers bool
+	// feeds is the name of its outlet, in a note.
+	feeds string
 	// Since the start, it hasReport of any kind, and hasUp or a count. It isLookalike if it has only others, beside a view that does.
 	hasReport, hasUp, isLookalike bool
 
-	// The rest follows from the flags. labels are the target's, and identity is a text for them.
+	// The rest follows from the flags. labels are the target's. identity is a text for them, and for those that no target may have.
 	machine, identity string
 	labels            map[string]string
 	replica           int64
@@ -45,8 +47,6 @@ type view struct {
 	layout  *layout
 	// sums is set if its target has nothing but their parts.
 	sums []*Rule
-	// wholeAt is the time of its latest whole scrape.
-	wholeAt int64
 }
 
 // reportTarget is the target of one of a view's reports, or nil if that is not selected.
@@ -106,14 +106,18 @@ func (r *Relay) resolveView(of *instance, v *view) {
 		all = append(all, prompb.Label{Name: l.Name, Value: l.Value})
 	}
 	v.labels, v.replica, v.reports = map[string]string{}, r.identifyAt(of.address, all).replica, map[string]*reportTarget{}
+	telling := map[string]string{}
 	for _, l := range all {
+		if l.Value == "" || r.isReplicaLabel(l.Name) {
+			continue
+		}
 		isValid := model.LegacyValidation.IsValidLabelName(l.Name) && !strings.HasPrefix(l.Name, "__") && len(l.Name) <= wire.MaxNameBytes &&
-			l.Value != "" && wire.CheckText("its value", l.Value, maxLabelBytes) == nil
-		if isValid && !r.isReplicaLabel(l.Name) && len(v.labels) < maxTargetLabels {
+			wire.CheckText("its value", l.Value, maxLabelBytes) == nil
+		if telling[l.Name] = l.Value; isValid && len(v.labels) < maxTargetLabels {
 			v.labels[l.Name] = l.Value
 		}
 	}
-	v.identity, v.machine = identityOf(v.labels), r.Unnamed
+	v.identity, v.machine = identityOf(telling), r.Unnamed
 	host, _ := r.Names.Name(of.instance) // for an exporter whose series alone have the machine's label
 	for _, name := range []string{host, r.machineIn(all)} {
 		if wire.CheckName("machine", name) == nil {
@@ -233,6 +237,9 @@ func (r *request) findOutlet(of *instance, v *view, t int64) *outlet {
 	if at := slices.IndexFunc(outlets, func(o *outlet) bool { return o.identity == v.identity }); at >= 0 {
 		return outlets[at]
 	}
+	if v.outlet != nil && t < r.firstOf(of, v.outlet.identity) { // another sender has taken it while this one was away
+		return v.outlet
+	}
 	for _, o := range outlets {
 		if r.adopts(of, v, o) {
 			o.identity, o.labels = v.identity, v.labels
@@ -242,7 +249,10 @@ func (r *request) findOutlet(of *instance, v *view, t int64) *outlet {
 	for _, o := range r.forerunners(of, v) {
 		switch {
 		case t > o.last && v.last-o.last > cadence.Hold(r.interval):
-			of.superseded = append(of.superseded[max(len(of.superseded)+1-maxSuperseded, 0):], o.identity)
+			// Labels that only another sender has had may be of a target that goes on once that is back.
+			if had := r.viewsAs(of, o.identity); len(had) == 0 || slices.ContainsFunc(had, func(old *view) bool { return old.replica == v.replica }) {
+				of.superseded = append(of.superseded[max(len(of.superseded)+1-maxSuperseded, 0):], o.identity)
+			}
 			o.identity, o.labels, r.changed = v.identity, v.labels, append(r.changed, of)
 			return o
 		case r.isSuperseded(of, v) && t < r.firstOf(of, o.identity): // it is late, and belongs to an earlier term
@@ -295,12 +305,22 @@ func (r *Relay) isSuperseded(of *instance, v *view) bool {
 	return slices.ContainsFunc(r.namesakes[of.anywhere()], func(other *instance) bool { return slices.Contains(other.superseded, v.identity) })
 }
 
-// firstOf returns since when any sender has scraped an exporter under some identity, or zero.
-func (r *Relay) firstOf(of *instance, identity string) (first int64) {
+// viewsAs returns the views that any sender has of an exporter under some identity.
+func (r *Relay) viewsAs(of *instance, identity string) (all []*view) {
 	for _, other := range r.namesakes[of.anywhere()] {
 		for _, v := range other.views {
-			first = earlier(first, v.first*one(v.identity == identity))
+			if v.identity == identity {
+				all = append(all, v)
+			}
 		}
+	}
+	return all
+}
+
+// firstOf returns since when any of those has been scraped, or zero.
+func (r *Relay) firstOf(of *instance, identity string) (first int64) {
+	for _, v := range r.viewsAs(of, identity) {
+		first = earlier(first, v.first)
 	}
 	return first
 }

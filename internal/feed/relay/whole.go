@@ -223,7 +223,7 @@ func (j *judge) objectionOfSeries(w *series, s *addition) *obstacle {
 		return o
 	case next != nil && next.state == present && next.first-s.time <= j.reachBack(w, next.first, slices.ContainsFunc(s.parts, sharesInstance)):
 		return &obstacle{kind: ownTimes, series: w, other: s.parts[0].series}
-	case at == nil && j.mayHaveLostParts(w, s.time):
+	case at == nil && j.mayHaveLostParts(w, s.time) && !j.followsCounted(w, s):
 		return &obstacle{kind: spoolLost, series: w}
 	case at == nil || w.labels == nil:
 		return nil
@@ -238,6 +238,16 @@ func (j *judge) objectionOfSeries(w *series, s *addition) *obstacle {
 		return j.untilNextScrape(s)
 	}
 	return nil
+}
+
+// followsCounted tells whether a series begins only as a target of its exporter ends whose count shows a scrape to be whole.
+// That target has then got other labels.
+func (j *judge) followsCounted(w *series, s *addition) bool {
+	return slices.ContainsFunc(j.targets, func(old *series) bool { return s.verdicts[old] == whole && w.follows(old) })
+}
+
+func (s *series) follows(target *series) bool {
+	return s.instance == target.instance && !target.history.goesOn() && !target.history.overlaps(s.history)
 }
 
 // missing is the objection of a series that has samples around a scrape, and none in it.

@@ -34,19 +34,12 @@ var exclusions = []exclusion{
 		p := cmp.Or(feederOf[words[1][0]], words[1])
 		return before.sinceCut(p).has("series " + p)
 	}},
-	{"short-first-scrapes-beside-a-sound-machine", func(before list, words []string) bool {
-		return words[0] == "lose-samples" && words[2] == "node" && !before.hasHealed("r1")
-	}},
 	{"refused-term-leaves-a-hole", func(before list, words []string) bool {
 		since := before.sinceHealing(words)
 		return since.has("fill-quota") && since.has("flag-label r1", "flag-site r1")
 	}},
 	{"relabelled-target-sets-scrapes-aside", func(before list, words []string) bool {
 		return words[0] == "zone" && before.has("start r1") && before.has("series r1")
-	}},
-	{"relabelled-target-strands-a-first-sum", func(before list, words []string) bool {
-		since := before[max(before.lastIndex("lose-spool r1", "old-spool r1"), slices.Index(before, "start r1"))+1:]
-		return words[0] == "zone" && before.has("start r1") && !since.has("wait 45s")
 	}},
 	{"passed-label-changes-late", func(before list, words []string) bool {
 		return words[0] == "zone" && before.has("start r1") && before.has("setting pass-label")

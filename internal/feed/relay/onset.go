@@ -1,0 +1,70 @@
+package relay
+
+import (
+	"slices"
+
+	"github.com/lacuna-archive/lacuna/internal/feed/cadence"
+)
+
+// A stream whose first samples are lost would seem to have begun later, or not at all. Only a scrape that is short of its
+// count tells. But a sender's filter makes scrapes short too, so that counts only in a job whose other scrapes are whole.
+
+// shortScrape is one that has settled with fewer samples than its count says.
+type shortScrape struct {
+	awaited
+	up arrival
+	// isFirst says that its exporter has had no earlier one that is done with, and isOvertaken that it has a later one that is whole.
+	isFirst, isOvertaken bool
+}
+
+// jobRule names what the senders at one address have of a job for a rule.
+type jobRule struct {
+	address, job string
+	rule         *Rule
+}
+
+// noteUnfiltered notes that an exporter's scrape of time t is whole by its count.
+func (r *request) noteUnfiltered(of instanceKey, up func() arrival, t int64) {
+	for i := range r.Rules {
+		k := jobRule{of.address, of.job, &r.Rules[i]}
+		whole := r.unfiltered[k]
+		if t <= whole.last || !r.targets.hasGiven(of.job, k.rule) || !r.targets.feeds(key{r.machineOfUp(new(up())), k.rule}) {
+			continue
+		}
+		if t-whole.last > patienceAt(r.interval, slowestTarget) {
+			whole.first = t
+		}
+		r.unfiltered[k] = run{first: whole.first, last: t}
+	}
+}
+
+// noteShort sees to it that a machine's streams begin no later than a scrape which may lack all their samples. If the machine
+// has none yet, those are due that others of its job have, once the rest is overdue. It adds to the rules that are done with.
+func (r *request) noteShort(s shortScrape, done []*Rule) []*Rule {
+	hold := cadence.Hold(s.interval)
+	for i := range r.Rules {
+		rule := &r.Rules[i]
+		k := key{r.machineOfUp(&s.up), rule}
+		if k.machine == "" || slices.Contains(done, rule) || !r.mayFeed(rule, s.up.labels) {
+			continue
+		}
+		others := r.unfiltered[jobRule{s.address, s.job, rule}]
+		isLoss, exists := others.last >= s.time, r.tx.Interval(k.machine, rule.As) != 0
+		// If a filter has just been taken away, this exporter's next scrape must have had its turn.
+		isOverdue := others.last > max(s.time, others.first+r.settling())+hold && r.clock.hasLeft(s.awaited, r.now, 2*r.settling()) ||
+			others.first <= s.time+hold && r.now >= r.clock.after(s.address, s.time, s.arrived, longestPause.Milliseconds()+hold)
+		switch {
+		case !exists && s.isOvertaken: // the machine has no such series
+		case exists && (isLoss || rule.Sum), isLoss && s.isFirst && isOverdue:
+			d := r.deliveryFor(k)
+			if d.downSince = earlier(d.downSince, s.time); !exists {
+				r.warn("onset", "a machine's scrapes are short of their count, and may lack a metric that others of its job have, so that is a tail. "+
+					"If it has none, retire the stream", "machine", k.machine, "metric", rule.As)
+			}
+		default:
+			continue
+		}
+		done = append(slices.Clip(done), rule)
+	}
+	return done
+}

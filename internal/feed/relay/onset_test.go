@@ -1,0 +1,73 @@
+package relay
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/internal/feed/spool"
+	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
+)
+
+// beside sends scrapes of a machine that has the metric, and of this one. Each lacks some of its first samples.
+func (s selector) beside(from, to, otherLacks, lacks int, lines ...string) {
+	for slot := from; slot < to; slot++ {
+		s.send(s.scrape(s.at(slot), `instance="`+s.machine+`-other"`, "go 1", "watts 8")[otherLacks:]...)
+		s.send(s.scrape(s.at(slot), "", lines...)[lacks:]...)
+		s.pass(interval * time.Millisecond / 2)
+	}
+}
+
+func (s selector) expectNoStream() {
+	s.t.Helper()
+	s.Each(func(machine string, source *spool.Source) {
+		if machine == s.machine && source.Metric == "load" {
+			s.t.Error("the machine has got the stream")
+		}
+	})
+}
+
+var storiesOfOnsets = map[string]func(selector){
+	"a machine of which only reports come has the stream of its job": func(s selector) {
+		s.beside(0, 4, 0, 1, "watts 8")
+		s.awaitUnknown("load", 0)
+	},
+	"a filter makes no stream due, nor as it is taken away": func(s selector) {
+		s.beside(0, 12, 1, 1, "go 1", "other 1")
+		s.beside(12, 13, 0, 1, "go 1", "other 1")
+		s.beside(13, 17, 0, 0, "go 1", "other 1")
+		s.expectNoStream()
+	},
+	"a first scrape of which the relay has missed a part makes no stream due": func(s selector) {
+		s.beside(0, 1, 0, 1, "go 1", "other 1")
+		s.beside(1, 12, 0, 0, "go 1", "other 1")
+		s.expectNoStream()
+	},
+	"lost first samples are remembered over a restart, and a retry makes up for none": func(s selector) {
+		for range 2 {
+			s.send(s.scrape(s.at(0), "", "watts 8", "other 1")[1:]...)
+		}
+		s.pass(time.Minute)
+		s.restart(s.rule)
+		s.send(s.scrape(s.at(3), "", "watts 8")...)
+		s.pass(2 * time.Minute)
+		s.awaitUnknown("load", 0)
+	},
+}
+
+func TestOnsets(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.Start(t, 3)
+	for i, name := range slices.Sorted(maps.Keys(storiesOfOnsets)) {
+		for how, selectors := range map[string][]string{"counted": nil, "gathered": {"jobs"}} {
+			t.Run(name+", "+how, func(t *testing.T) {
+				t.Parallel()
+				s := newSelector(t, cluster, fmt.Sprint(how, i), selectors...)
+				s.restart("watts")
+				storiesOfOnsets[name](s)
+			})
+		}
+	}
+}
