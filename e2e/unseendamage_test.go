@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -19,6 +20,7 @@ func TestKnownIssueOfUnseenDamageBesideALostDisk(t *testing.T) {
 	c := nodetest.Start(t, 3, func(cfg *node.Config) { cfg.FS = memfs.New() })
 	midnight, disk := model.Floor(time.Now().UnixMilli(), model.Day)-200*model.Day, c.Config(0).FS.(*memfs.FS)
 	writeGroup(t, c.Client(), midnight, dayfile.Rows)
+	want := askEveryWay(t, c.Client(), midnight)
 	solePart(t, c, 1, c.Config(1).FS.(*memfs.FS))
 	path, content := solePart(t, c, 0, disk)
 	content[placeOf(t, content, midnight, dayfile.Rows, "tile")] ^= 1
@@ -33,7 +35,13 @@ func TestKnownIssueOfUnseenDamageBesideALostDisk(t *testing.T) {
 			return trouble == nil || strings.Contains(trouble.Error(), "is stopped")
 		})
 		if trouble != nil || lost == 1 {
-			knowntest.Open(t, "is stopped", trouble)
+			knowntest.Open(t, "is stopped.*restart this node once with --trust-disk", trouble)
+			c.Stop(lost)
+			c.Config(lost).TrustDisk = true
+			c.Start(lost)
+			if c.WaitReady(); !slices.Equal(askEveryWay(t, c.Client(), midnight), want) {
+				t.Error("the step has changed an answer")
+			}
 			return
 		}
 	}

@@ -362,7 +362,7 @@ func (b *resolvedWrite) result() wire.WriteResult {
 			if b.foreign[p.facts[i].Source] {
 				verdict = errForeignConflict
 			}
-			b.refuse(int(p.index[i]), wire.CodeConflict, "%v", verdict)
+			b.refuse(int(p.index[i]), wire.CodeConflict, "%v, and one with facts in the future needs lacuna machines reset", verdict)
 		}
 	}
 	b.refuseVoided()

@@ -45,7 +45,7 @@ func (r *room) note(now time.Time, free, stored int64) {
 	const remedy = "make room, add nodes, or shorten the retention"
 	switch {
 	case free < leastRoom(stored):
-		r.warning = errors.New("the disk is nearly full; " + remedy)
+		r.warning = errors.New("the disk is nearly full; " + remedy + ", and free 2 MiB on each disk if that deletes nothing")
 	case free < warnDays*daily:
 		r.warning = fmt.Errorf("the disk will be full within %d days at the last day's rate; %s", free/daily+1, remedy)
 	default:

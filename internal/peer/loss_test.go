@@ -108,6 +108,19 @@ func TestAResentHeartbeatLeavesNoNodeAloneOnALossyNetwork(t *testing.T) {
 	}
 }
 
+func TestALateHeartbeatOfTheLastPeerLeavesNoNodeAlone(t *testing.T) {
+	for silent, want := range map[time.Duration]bool{time.Second: false, 2 * time.Second: true} {
+		synctest.Test(t, func(t *testing.T) {
+			transport := withLosses([]lossyPeer{{0, true, silent}, {0, true, time.Minute}})
+			busy, dead := (*transport.links.Load())["a"], (*transport.links.Load())["b"]
+			dead.down.Store(new(ErrUnreachable))
+			if busy.suspectAt.Store(busy.echoed.Load()); transport.Alone() != want {
+				t.Errorf("after %v, alone is not %v", silent, want)
+			}
+		})
+	}
+}
+
 func TestEachProcessOfAPeerIsStartingUntilItHasBeenReady(t *testing.T) {
 	inMemory(t, func(t *testing.T, nw network) {
 		a := nw.start(t, Config{Name: "a"})

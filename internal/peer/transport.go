@@ -259,11 +259,21 @@ func (t *Transport) Quicker(node, other string) bool {
 	return better && t.Healthy(node) && !slow(node)
 }
 
-// Alone reports whether this node has peers, and has suspected all of them for a while.
+// Alone reports whether this node has peers, and has suspected all of them for a while. The last of several gets longer:
+// it needs this node to serve, so clients would gain nothing by leaving.
 func (t *Transport) Alone() bool {
-	links := *t.links.Load()
+	links, connected := *t.links.Load(), 0
 	for _, l := range links {
-		if t.uptime() < l.suspectAt.Load()+int64(l.aloneAfter()) {
+		if l.down.Load() == nil {
+			connected++
+		}
+	}
+	for _, l := range links {
+		patience := l.aloneAfter()
+		if connected == 1 && len(links) > 1 {
+			patience = resendsTake
+		}
+		if t.uptime() < l.suspectAt.Load()+int64(patience) {
 			return false
 		}
 	}

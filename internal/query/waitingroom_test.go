@@ -1,11 +1,13 @@
 package query
 
 import (
+	"fmt"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/lacuna-archive/lacuna/internal/base/knowntest"
 	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/memory"
 	"github.com/lacuna-archive/lacuna/internal/query/sched"
@@ -33,6 +35,30 @@ func TestLooksAtYearsWaitForCores(t *testing.T) {
 		if took := time.Since(began); took < looks/cores*time.Millisecond {
 			t.Errorf("they ran beside each other, in %v", took)
 		}
+	})
+}
+
+func TestKnownIssueOfAWaitBehindThousandsThatWakeInVain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		service := &Service{waiting: newWaitingRoom(&Config{Account: memory.NewAccount(1 << 40), Cores: 4})}
+		wake := func() {
+			w := service.NewWaiter(Awaited{})
+			w.party, _ = service.waiting.enter(w.Token)
+			w.last = &try{cost: time.Millisecond}
+			w.awaitTurn(t.Context(), tryPause)
+		}
+		var inVain sync.WaitGroup
+		defer inVain.Wait()
+		for range 2000 {
+			inVain.Go(wake)
+		}
+		time.Sleep(time.Second)
+		began := time.Now()
+		var found error
+		if wake(); time.Since(began) > time.Second {
+			found = fmt.Errorf("its turn came after %v", time.Since(began))
+		}
+		knowntest.Open(t, "its turn came after", found)
 	})
 }
 

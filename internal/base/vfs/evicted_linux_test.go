@@ -9,7 +9,27 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/lacuna-archive/lacuna/internal/base/knowntest"
+	"github.com/lacuna-archive/lacuna/internal/base/waittest"
 )
+
+func TestNothingIsReadFromAMappingWhileTheDiskHangs(t *testing.T) {
+	fs, pipe, b := newOS(10), filepath.Join(t.TempDir(), "pipe"), make([]byte, 10)
+	f, m, _ := mappedFile(t, fs, 2)
+	isTrusted := func() bool {
+		f.Load(func(int64) bool { return true })
+		return m.Fill(b, 0)
+	}
+	errPipe := unix.Mkfifo(pipe, 0o600)
+	hung, err := fs.Create(pipe)
+	if err := errors.Join(errPipe, err); err != nil {
+		t.Fatal(err)
+	}
+	waittest.Eventually(t, "the page is trusted", isTrusted)
+	go hung.Write(make([]byte, 4<<20)) //nolint:errcheck // Close ends it
+	waittest.Eventually(t, "the page is not trusted", func() bool { return !isTrusted() })
+	hung.Close()
+	waittest.Eventually(t, "the page is trusted again", isTrusted)
+}
 
 // A fault on such a page freezes the whole process for as long as the disk hangs. No test can make a disk hang without
 // a device of its own, so this one shows the fault alone.

@@ -19,6 +19,8 @@ const (
 	// brought so many bytes, which push others out of the cache.
 	ageLength = 20 * time.Second
 	ageBytes  = 512 << 20
+	// No page is trusted while some call has waited for the disk this long.
+	hungAfter = time.Second
 	// A file loses its mapping after so many ages without a read.
 	idleAges = 30
 	// mostMapped is a quarter of the mappings that Linux allows by default.
@@ -31,6 +33,7 @@ type mappings struct {
 	_       [64]byte // all cores read the age
 	brought atomic.Int64
 	full    atomic.Bool
+	hung    atomic.Int32 // calls that have lasted over hungAfter
 
 	mu    sync.Mutex
 	files map[*readFile]bool
@@ -130,6 +133,29 @@ func (f *readFile) Mapping() *Mapping {
 	return f.mapping.Load()
 }
 
+// trust notes that the cache has just given some bytes.
+func (f *readFile) trust(offset, size int64) {
+	if m := f.mapping.Load(); m != nil && f.fs.mapped.hung.Load() == 0 {
+		m.touch(offset, size, true)
+	}
+}
+
+// newFile is one that is being written. A node syncs one every two seconds, so it soon finds out that its disk hangs.
+type newFile struct {
+	osFile
+	mapped *mappings
+}
+
+func (f newFile) Write(b []byte) (int, error) {
+	defer f.mapped.watch()()
+	return f.osFile.Write(b)
+}
+
+func (f newFile) Sync() error {
+	defer f.mapped.watch()()
+	return f.osFile.Sync()
+}
+
 func (osFile) Mapping() *Mapping { return nil }
 
 func (f *readFile) Load(goOn func(int64) bool) {
@@ -139,7 +165,7 @@ func (f *readFile) Load(goOn func(int64) bool) {
 	for at := int64(0); at < size && err == nil && goOn(min(size-at, hugePage)); at += hugePage {
 		n := min(size-at, hugePage)
 		if b := m.Place(at, n); b != nil && m.Lasts() && (cached(b) || populate(b)) {
-			m.touch(at, n, true)
+			f.trust(at, n)
 			continue
 		}
 		f.Expect(at, n)
@@ -183,6 +209,19 @@ func (all *mappings) remove(f *readFile) {
 	delete(all.files, f)
 	all.mu.Unlock()
 	f.mapping.Swap(nil).close()
+}
+
+// watch notes a call that may wait for the disk, until end is called.
+func (all *mappings) watch() (end func()) {
+	timer := time.AfterFunc(hungAfter, func() {
+		all.hung.Add(1)
+		all.age.Add(2)
+	})
+	return func() {
+		if !timer.Stop() {
+			all.hung.Add(-1)
+		}
+	}
 }
 
 // noteBrought counts bytes that the disk may have to bring.

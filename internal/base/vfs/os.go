@@ -39,12 +39,13 @@ func DescriptorLimit() int64 {
 
 type osFile struct{ *os.File }
 
-func (*osFS) Create(name string) (File, error) {
+func (fs *osFS) Create(name string) (File, error) {
+	defer fs.mapped.watch()()
 	f, err := os.OpenFile(name, os.O_RDWR|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return nil, err
 	}
-	return osFile{f}, nil
+	return newFile{osFile{f}, &fs.mapped}, nil
 }
 
 func (fs *osFS) Rename(from, to string) error {

@@ -147,14 +147,15 @@ func (f *readFile) use(do func(osFile) error) (err error) {
 }
 
 func (f *readFile) ReadAt(b []byte, offset int64) (n int, err error) {
+	defer f.fs.mapped.watch()()
 	err = f.use(func(o osFile) error { n, err = o.ReadAt(b, offset); return err })
 	return n, err
 }
 
 func (f *readFile) ReadCached(b []byte, offset int64) (filled, waits bool) {
 	filled, waits = f.askCache(b, offset)
-	if m := f.mapping.Load(); filled && m != nil {
-		m.touch(offset, int64(len(b)), true)
+	if filled {
+		f.trust(offset, int64(len(b)))
 	} else if waits {
 		f.fs.mapped.noteBrought(int64(len(b)))
 	}

@@ -158,3 +158,20 @@ func TestDamageThatStopsTheOpeningLeavesNoLock(t *testing.T) {
 		}
 	}
 }
+
+func TestADiskThatTakesNoFileHasDamagedNothing(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "raft")
+	s := mustOpen(t, dir)
+	entries := fill(t, s)
+	obstacle := filepath.Join(dir, "snapshots", "permTest") // the name of the library's trial file
+	check(t, errors.Join(s.log.Close(), os.Mkdir(obstacle, 0o700)))
+	if _, err := openStores(dir, slog.New(slog.DiscardHandler)); !errors.Is(err, errUnwritable) {
+		t.Fatalf("the start gives %v", err)
+	}
+	check(t, os.Remove(obstacle))
+	s = mustOpen(t, dir)
+	defer s.log.Close()
+	if last := s.position().Last.Index; last != uint64(len(entries)) {
+		t.Errorf("the log ends at %d", last)
+	}
+}

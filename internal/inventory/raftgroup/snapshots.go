@@ -37,8 +37,8 @@ type savedSnapshot struct {
 
 func openSnapshots(dir string, log *slog.Logger) (*snapshotStore, error) {
 	files, err := raft.NewFileSnapshotStoreWithLogger(dir, 1, newLogger(log))
-	if err != nil {
-		return nil, err
+	if err != nil { // it only makes its folder and a trial file, and keeps no more of the cause than its text
+		return nil, fmt.Errorf("%w: %w", errUnwritable, err)
 	}
 	s := &snapshotStore{files: files, dir: filepath.Join(dir, "snapshots"), log: log}
 	found, err := files.List()

@@ -23,6 +23,8 @@ type stores struct {
 	configuration raft.Configuration // as found at opening
 }
 
+var errUnwritable = errors.New("the disk takes no new file; make room on it, or check its permissions and health")
+
 // openStores sets a damaged folder aside and begins an empty one, which recovery makes safe.
 func openStores(dir string, log *slog.Logger) (*stores, error) {
 	var err error
@@ -32,7 +34,8 @@ func openStores(dir string, log *slog.Logger) (*stores, error) {
 		if err = s.open(dir, log); err == nil {
 			return s, nil
 		}
-		if errors.Is(err, bolterrors.ErrTimeout) || errors.As(err, new(syscall.Errno)) && !errors.Is(err, fs.ErrNotExist) {
+		if errors.Is(err, bolterrors.ErrTimeout) || errors.Is(err, errUnwritable) ||
+			errors.As(err, new(syscall.Errno)) && !errors.Is(err, fs.ErrNotExist) {
 			return nil, fmt.Errorf("opening %s: %w", dir, err)
 		}
 		if err := readAll(dir); err != nil {

@@ -139,7 +139,8 @@ func (r *Replica) waiting() string {
 			"bring %[1]s back, on an empty disk if its own is gone for good", r.placement.Former)
 	case len(absent)+len(stalled) > 0 && r.start.pardons == nil && r.start.reading != inquiry{}:
 		return fmt.Sprintf("waiting for the inventory to confirm that it may start without %s; "+
-			"bring that back, or most of the inventory's voters", strings.Join(append(absent, stalled...), " and "))
+			"bring that back, or most of the inventory's voters; if those have rebooted, and their disks are certainly current, "+
+			"restart one of them once with --trust-disk", strings.Join(append(absent, stalled...), " and "))
 	case len(absent) > 0 && (r.state.blank() || r.state.rebuilding() || r.state.isNewHolder()):
 		return fmt.Sprintf(
 			"waiting for %s to return, since this disk may lack facts that are saved there",

@@ -11,4 +11,5 @@ end()
 crashing = [1] if CONTROL else [1, 2, 3]
 c.kill(*crashing); c.start(*crashing); need(c.wait([1, 2, 3], 30), "the nodes did not return")
 status, reply = c.try_declare(1)
+need(until(c.declarable, 40, 0.5), "the stop has not ended by itself")
 finish(status == 200, "a declaration to be saved", "%d %s" % (status, short(reply)))

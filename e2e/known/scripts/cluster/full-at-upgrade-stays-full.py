@@ -13,4 +13,9 @@ for i in c.founders:
 days = lambda: sum(name.endswith(".part") for _, _, names in os.walk(c.data(1)) for name in names)
 before = days(); c.start(*c.founders); need(until(lambda: c.call(1, "/v1/ready")[0], 10), "n1 did not start"); time.sleep(3)
 c.cli(1, "retention", "set", "2d", "--yes", timeout=15)
-finish(until(lambda: days() < before, 15), "that days are deleted", f"{days()} of {before} files")
+deleted, got = until(lambda: days() < before, 15), f"{days()} of {before} files"
+if not deleted:
+    need("free 2 MiB" in c.cli(1, "status")[1], "lacuna status names no step")
+    for i in c.founders: os.truncate(filler := c.data(i) + "/filler", os.path.getsize(filler) - (2 << 20))
+    need(c.cli(1, "retention", "set", "2d", "--yes")[0] == 0 and until(lambda: days() < before, 30) and c.wait(c.founders, 30), "2 MiB did not help")
+finish(deleted, "that days are deleted", got)

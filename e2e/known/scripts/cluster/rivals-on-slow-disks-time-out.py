@@ -7,4 +7,7 @@ if not CONTROL:
 def write(i, m): return c.call(i, "/v1/write", {"runs": [{"machine": m, "metric": "jobs", "seq": 1, "time": c.t0, "values": [i]}]}, timeout=30)[0]
 got = together(*[lambda i=i, m=m: write(i, m) for m in names for i in (1, 2)])
 need(set(got) <= {200, 422, 503} and got.count(200) <= len(names), f"the writes got {got}")
+for m in names:
+    again = [write(i, m) for i in (1, 2)]
+    need(sorted(again) == [200, 422], f"sent again, the rivals of {m} got {again}")
 finish(503 not in got, "a verdict on each rival", "503 for %d of %d" % (got.count(503), len(got)))

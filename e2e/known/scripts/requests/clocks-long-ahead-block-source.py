@@ -19,4 +19,11 @@ def write():
 
 
 saved = until(write, 20 if CONTROL or not taken else 3, 0.5)
-finish(not saved, "that a true reading is saved", f"{last[0]} {str(last[1])[:170]}; tomorrow's was {'taken' if taken else 'not taken'}")
+got = f"{last[0]} {str(last[1])[:170]}; tomorrow's was {'taken' if taken else 'not taken'}"
+if not saved:
+    need("lacuna machines reset" in str(last[1]), f"the refusal names no step: {last}")
+    for step in ("clock", "confirm"), ("machines", "reset", "m1"): need((done := c.cli(*step, "--yes"))[0] == 0, done)
+    t = now() // 1000 * 1000 + 2000
+    need(until(write, 20, 0.5) and len(c.times("m1", "jobs", start, wrong + HOUR)) == 3001, f"the reset did not help: {last}")
+    c.must(0, "/v1/machines", {"machines": [{"name": "m2", "site": "ayr", "streams": {"jobs": {"period": "1s"}}}]})
+finish(not saved, "that a true reading is saved", got)
