@@ -94,8 +94,11 @@ func (all *cursors) readNames(c *cursor, most int64, m *meter) error {
 
 // holdNames undoes appendNames.
 func (c *cursor) holdNames() error {
-	n := &c.names
-	b, err := c.ofTable.read(c.band, n.at, c.size)
+	n, from := &c.names, &c.ofTable
+	if n.at.end() > c.tableAt+tableHead { // that window must not move
+		from = &c.ofNames
+	}
+	b, err := from.read(c.band, n.at, 0)
 	switch {
 	case err != nil:
 		return err

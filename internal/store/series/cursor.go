@@ -41,11 +41,11 @@ type cursor struct {
 	hasMetric                     bool
 	valuesAt, figuresAt           int64
 	headsAt, levelsAt, tableAt    int64
-	headEnds                      codec.List
+	headEnds                      codec.List // lies in ofTable
 	names                         bandNames
 	ofDirectory, ofTable, ofTimes window
 	ofHeads, ofValues, ofFigures  window
-	ofJitter                      window
+	ofJitter, ofNames             window
 }
 
 func (c *cursor) open(b *band, mapped bool) error {
@@ -54,7 +54,7 @@ func (c *cursor) open(b *band, mapped bool) error {
 		mapping = from.Mapping()
 	}
 	c.band, c.numbered, c.longest, c.allLanes = b, 0, 0, 0
-	for _, w := range [...]*window{&c.ofDirectory, &c.ofTable, &c.ofTimes, &c.ofHeads, &c.ofValues, &c.ofFigures, &c.ofJitter} {
+	for _, w := range [...]*window{&c.ofDirectory, &c.ofTable, &c.ofTimes, &c.ofHeads, &c.ofValues, &c.ofFigures, &c.ofJitter, &c.ofNames} {
 		w.bytes, w.mapping = w.bytes[:0], mapping
 	}
 	bytes, err := c.ofDirectory.read(b, extent{b.size - b.directory, b.directory}, 0)

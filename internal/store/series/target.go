@@ -61,7 +61,7 @@ func (all *cursors) nextTurn(kept int) {
 				c.band, all.spare = nil, append(all.spare, c)
 				if n := &c.names; len(n.text) > meterStep {
 					all.texts -= int64(len(n.text))
-					n.packed, n.text, n.labels, c.ofTable = nil, nil, nil, window{}
+					n.packed, n.text, n.labels, c.ofNames = nil, nil, nil, window{}
 				}
 			}
 		}
