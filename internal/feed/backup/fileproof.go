@@ -10,6 +10,7 @@ import (
 	"math"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // CheckReplaces returns a [Lack] unless a later file has all that an earlier one has, as far as that can be read.
@@ -51,16 +52,17 @@ func (s succession) checkFrame(packed []byte, later io.ReaderAt, frames map[sour
 	}
 	left, places, gathered := sought{}, map[framePlace]bool{}, int64(0)
 	search := func() error {
-		for place := range places {
-			packed := make([]byte, place.size)
-			if _, err := later.ReadAt(packed, place.offset); err != nil {
-				return err
-			}
-			if _, err := eachSource(packed, func(_ string, source *client.SourceReadings) { left.find(source.Machine, source.Runs) }); err != nil {
-				return err
+		err := searchFrames(later, places, left.find)
+		clear(places)
+		for machine := range left {
+			for _, place := range frames[sourceName{machine: machine, metric: wire.AsideOf(metric)}] {
+				places[place] = true
 			}
 		}
-		err := s.checkFound(metric, left)
+		if err := cmp.Or(err, searchFrames(later, places, left.finderAside(metric))); err != nil {
+			return err
+		}
+		err = s.checkFound(metric, left)
 		left, places, gathered = sought{}, map[framePlace]bool{}, 0
 		return err
 	}
@@ -75,6 +77,19 @@ func (s succession) checkFrame(packed []byte, later io.ReaderAt, frames map[sour
 		return search()
 	})
 	return cmp.Or(err, search())
+}
+
+func searchFrames(file io.ReaderAt, places map[framePlace]bool, find finder) error {
+	for place := range places {
+		packed := make([]byte, place.size)
+		if _, err := file.ReadAt(packed, place.offset); err != nil {
+			return err
+		}
+		if _, err := eachSource(packed, func(_ string, source *client.SourceReadings) { find(source.Machine, source.Runs) }); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // framePlace is where a file has the contents of a frame.

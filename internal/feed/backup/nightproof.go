@@ -110,17 +110,17 @@ func (p *prover) checkHasAll(ctx context.Context, earlier, later Night) error {
 			return err
 		}
 	}
-	holders := map[sourceName][]*group{}
+	c.holders = map[sourceName][]*group{}
 	for _, g := range is.groups {
 		for _, source := range g.Sources {
 			name := sourceName{machine: givenName(source.Machine), metric: g.Metric}
-			holders[name] = append(holders[name], g)
+			c.holders[name] = append(c.holders[name], g)
 		}
 	}
 	err = inParallel(ctx, len(was.groups), func(ctx context.Context, i int) error {
 		g, others := was.groups[i], map[*group]bool{}
 		for _, source := range g.Sources {
-			for _, other := range holders[sourceName{machine: givenName(source.Machine), metric: g.Metric}] {
+			for _, other := range c.holders[sourceName{machine: givenName(source.Machine), metric: g.Metric}] {
 				others[other] = true
 			}
 		}
@@ -175,6 +175,8 @@ type comparison struct {
 	// replaced is the later night's [Night.Damaged].
 	replaced []string
 	unbroken bool
+	// holders has the later night's groups with each metric of each [givenName].
+	holders map[sourceName][]*group
 }
 
 // checkGroup looks for a group's readings in some of the later night. It begins with the newest, which are the first to be lost.
@@ -231,13 +233,42 @@ func (c comparison) checkDay(ctx context.Context, g *group, d dayRef, from int64
 		return c.checkCount(err, own.readingsOf(d.Day), readings, what)
 	}
 	for other, m := range theirs {
-		for _, their := range m.daysFrom(other.Horizon) {
-			if their.Day == d.Day && !their.Scrapes && len(left) > 0 {
-				err = cmp.Or(err, c.shelf.readDay(ctx, other, their, left.find))
-			}
+		err = cmp.Or(err, c.searchDay(ctx, other, m, d.Day, left, left.find))
+	}
+	return cmp.Or(err, c.searchAside(ctx, g.Metric, d.Day, left), c.checkFound(g.Metric, left))
+}
+
+// searchAside looks for some readings of a day among those that the later night has set aside.
+func (c comparison) searchAside(ctx context.Context, metric string, day int64, left sought) error {
+	groups := map[*group]bool{}
+	for machine := range left {
+		for _, g := range c.holders[sourceName{machine: machine, metric: wire.AsideOf(metric)}] {
+			groups[g] = true
 		}
 	}
-	return cmp.Or(err, c.checkFound(g.Metric, left))
+	for g := range groups {
+		r := g.monthAt(model.Floor(day, monthLength))
+		if r.Name == "" {
+			continue
+		}
+		m, err := getJSON[month](ctx, c.shelf, r.ref)
+		if err == nil {
+			err = c.searchDay(ctx, g, m, day, left, left.finderAside(metric))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c comparison) searchDay(ctx context.Context, g *group, m *month, day int64, left sought, find finder) (err error) {
+	for _, d := range m.daysFrom(g.Horizon) {
+		if d.Day == day && !d.Scrapes && len(left) > 0 {
+			err = cmp.Or(err, c.shelf.readDay(ctx, g, d, find))
+		}
+	}
+	return err
 }
 
 // Unsurpassed returns the nights before the last that have something which no later one has, the newest first.

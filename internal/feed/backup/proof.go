@@ -105,6 +105,10 @@ type reading struct {
 	value float64
 }
 
+func (r reading) equals(other reading) bool {
+	return r.time == other.time && (r.value == other.value || math.IsNaN(r.value) && math.IsNaN(other.value))
+}
+
 func (s sought) add(machine string, runs []client.StoredRun, from int64) {
 	name := givenName(machine)
 	all := s[name]
@@ -121,6 +125,9 @@ func (s sought) add(machine string, runs []client.StoredRun, from int64) {
 	}
 }
 
+// finder strikes out what is sought among some runs of a machine.
+type finder func(machine string, runs []client.StoredRun)
+
 // find strikes out the readings of some runs, which are in order.
 func (s sought) find(machine string, runs []client.StoredRun) {
 	name, i := givenName(machine), 0
@@ -131,8 +138,7 @@ func (s sought) find(machine string, runs []client.StoredRun) {
 			} else if runs[0].Times[i] < r.time {
 				i++
 			} else {
-				value := runs[0].Values[i]
-				return runs[0].Times[i] == r.time && (value == r.value || math.IsNaN(value) && math.IsNaN(r.value))
+				return r.equals(reading{runs[0].Times[i], runs[0].Values[i]})
 			}
 		}
 		return false

@@ -67,8 +67,32 @@ func (r *restorer) lifeAt(ctx context.Context, mark client.Mark) (_ life, found 
 	return life{}, false, nil
 }
 
+// disputed is a pause that the archive has refused as a conflict.
+type disputed struct {
+	pause
+	reason error
+}
+
+// rejoinAll comes last, when the archive has all else that the backup knows of the sources.
+func (r *restorer) rejoinAll(ctx context.Context) error {
+	return inParallel(ctx, len(r.disputed), func(ctx context.Context, i int) error {
+		for _, d := range r.disputed[i] {
+			err := r.restoreFrame(ctx, func(ctx context.Context, p *pass) error {
+				return r.rejoin(ctx, d.pause, p.HorizonOf(d.Metric), d.reason)
+			})
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
 // rejoin restates a pause of a source that the archive has refused, for the reason given.
 func (r *restorer) rejoin(ctx context.Context, p pause, horizon int64, reason error) error {
+	if p.Through < horizon {
+		return nil
+	}
 	l, found, err := r.lifeAt(ctx, p.Mark)
 	if err != nil {
 		return err

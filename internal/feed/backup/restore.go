@@ -32,8 +32,10 @@ type Restored struct {
 	Held Totals
 	// Saved counts the readings that the archive now has. Expired ones are older than its retention.
 	Saved, Expired int64
-	Renamed        []Renamed
-	Superseded     []Superseded
+	// SetAside counts those for which their sources had no room.
+	SetAside   int64
+	Renamed    []Renamed
+	Superseded []Superseded
 	// Revived has the machines that the backup's own archive lacked, which may have been retired and have expired since.
 	Revived []string
 	Tokens  RestoredTokens
@@ -90,6 +92,9 @@ type restorer struct {
 	mu      sync.Mutex
 	done    func(sources int64)
 	saved   int64
+	aside   int64
+	// disputed has the marks of each write that were refused as conflicts.
+	disputed [][]disputed
 	// reach has the time up to which each source's facts are restored.
 	reach map[sourceName]int64
 	// awaited has the runs of each target, in time order, which frames of scrapes are to fill.
@@ -159,7 +164,10 @@ func (o Options) newRestorer(c *client.Client, header *Header, done func(sources
 
 // outcome returns that of a restore that has ended, of a backup with some totals.
 func (r *restorer) outcome(ctx context.Context, totals *Totals, err error) (Restored, error) {
-	restored := Restored{Saved: r.saved, Renamed: r.renamed, Superseded: r.superseded, Revived: r.revived, Tokens: r.tokens}
+	if err == nil {
+		err = r.rejoinAll(ctx)
+	}
+	restored := Restored{Saved: r.saved, SetAside: r.aside, Renamed: r.renamed, Superseded: r.superseded, Revived: r.revived, Tokens: r.tokens}
 	if err != nil {
 		return restored, err
 	}
@@ -169,7 +177,7 @@ func (r *restorer) outcome(ctx context.Context, totals *Totals, err error) (Rest
 			"%d readings are restored, but the archive refused %d machines, runs or marks; the first is %w",
 			r.saved, r.refused.count, r.refused.first())
 	}
-	restored.Expired = restored.Held.Readings - r.saved - r.dropped
+	restored.Expired = restored.Held.Readings - r.saved - r.aside - r.dropped
 	return restored, r.checkNothingLeftOver(ctx)
 }
 
@@ -278,7 +286,7 @@ func (r *restorer) restoreFrame(ctx context.Context, try passFunc) error {
 		if again {
 			r.done(-p.sources)
 		} else {
-			r.saved, r.dropped = r.saved+p.saved, r.dropped+p.dropped
+			r.saved, r.aside, r.dropped = r.saved+p.saved, r.aside+p.aside, r.dropped+p.dropped
 		}
 		r.mu.Unlock()
 		if !again {
@@ -290,7 +298,7 @@ func (r *restorer) restoreFrame(ctx context.Context, try passFunc) error {
 // pass is one attempt at a frame: the horizons by which it goes, and what it has done.
 type pass struct {
 	*client.Cluster
-	sources, saved, dropped int64
+	sources, saved, aside, dropped int64
 }
 
 type passFunc func(ctx context.Context, p *pass) error
@@ -451,17 +459,21 @@ func (r *restorer) declareOutliers(ctx context.Context, entries []client.Machine
 	return err
 }
 
-// send writes w in requests of a size that lets other work pass between them. Marks that conflict
-// are restated last, when the archive has all else that the backup knows of their sources.
+// requestOf returns a write of the first runs, of a size that lets other work pass between two.
+func (r *restorer) requestOf(runs []client.Run) *client.Write {
+	n := 0
+	for readings := 0; n < min(len(runs), writeFacts) && readings < 2*writeReadings; n++ {
+		readings += len(runs[n].Values) + scrape.Weight(runs[n].Scrapes)
+	}
+	return &client.Write{FirstSent: r.firstSent, NoQuota: len(runs) > 0 && runs[0].Scrapes != nil, Runs: runs[:n]}
+}
+
+// send writes w, and notes the marks that conflict.
 func (r *restorer) send(ctx context.Context, w *facts, attempt *pass) error {
-	var rejoins []func() error
+	var marks []disputed
 	rivals := rivals{}
 	for runs, pauses := w.runs, w.pauses; len(runs)+len(pauses) > 0; {
-		n := 0
-		for readings := 0; n < min(len(runs), writeFacts) && readings < 2*writeReadings; n++ {
-			readings += len(runs[n].Values) + scrape.Weight(runs[n].Scrapes)
-		}
-		request := &client.Write{FirstSent: r.firstSent, NoQuota: len(runs) > 0 && runs[0].Scrapes != nil, Runs: runs[:n]}
+		request := r.requestOf(runs)
 		for _, p := range pauses[:min(len(pauses), writeFacts)] {
 			request.Marks = append(request.Marks, p.Mark)
 		}
@@ -482,22 +494,22 @@ func (r *restorer) send(ctx context.Context, w *facts, attempt *pass) error {
 			}
 			p := pauses[*refusal.Mark]
 			if refusal.Code == client.CodeConflict {
-				rejoins = append(rejoins, func() error {
-					return r.rejoin(ctx, p, attempt.HorizonOf(p.Metric), reasonOf(refusal, p.Metric, p.Machine))
-				})
+				marks = append(marks, disputed{p, reasonOf(refusal, p.Metric, p.Machine)})
 			} else {
 				r.giveUp(refusal, p.Metric, p.Machine, p.Through-1)
 			}
 		}
-		runs, pauses = append(runs[n:], again...), pauses[len(request.Marks):]
+		runs, pauses = append(runs[len(request.Runs):], again...), pauses[len(request.Marks):]
 	}
-	if err := r.settleRivals(ctx, rivals, attempt); err != nil {
-		return err
-	}
-	for _, rejoin := range rejoins {
-		if err := rejoin(); err != nil {
+	for name, refused := range rivals {
+		if err := r.settleRivals(ctx, name, refused, attempt); err != nil {
 			return err
 		}
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if len(marks) > 0 {
+		r.disputed = append(r.disputed, marks)
 	}
 	return nil
 }

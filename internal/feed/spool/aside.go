@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
@@ -12,17 +11,12 @@ import (
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
-// Samples that cannot count are not dropped. They go, with all their labels, to a target that no question matches.
-// Each of its readings has an epoch of its own, so they may come in any order.
+// Samples that cannot count are not dropped. They go, with all their labels, to a target that no question matches: see [wire.AsideOf].
 
-const (
-	// AsideSuffix ends the name of such a target.
-	AsideSuffix = "/aside"
-	// asideAtOnce is so many samples as always fit one scrape.
-	asideAtOnce = scrape.MaxListBytes / (scrape.MaxSeriesBytes + 1)
-)
+// asideAtOnce is so many samples as always fit one scrape.
+const asideAtOnce = scrape.MaxListBytes / (scrape.MaxSeriesBytes + 1)
 
-var asideTarget = newTarget(&client.Target{Profile: []client.Rule{{Pattern: ".+"}}, Aside: true})
+var asideTarget = newTarget(wire.AsideTarget())
 
 func (s *Source) isAside() bool { return s.target != nil && s.target.Aside }
 
@@ -34,8 +28,7 @@ func (tx *Tx) SetAside(machine, metric string, t int64, labels map[string]string
 }
 
 func (s *Spool) asideOf(source *Source) *Source {
-	metric := client.TargetPrefix + strings.TrimPrefix(source.Metric, client.TargetPrefix)
-	metric = strings.ToValidUTF8(metric[:min(len(metric), wire.MaxNameBytes-len(AsideSuffix))], "") + AsideSuffix
+	metric := wire.AsideOf(source.Metric)
 	aside := s.byName[name{source.local, metric}]
 	if aside == nil {
 		aside = s.newSource(source.local, metric, client.Millisecond)

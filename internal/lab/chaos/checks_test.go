@@ -384,8 +384,8 @@ func (f *federation) read(ctx context.Context, node *client.Client, metric, matc
 			return nil, breaks("a reading is stored once", "%v has one twice", s)
 		}
 		for t := range s.shown {
-			if _, stored := slices.BinarySearch(h.times, t); !stored {
-				return nil, breaks("a reading that was shown stays", "%v has lost that of %s", s, clock(t))
+			if err := f.checkStays(ctx, s, h, t); err != nil {
+				return nil, err
 			}
 		}
 		for _, t := range h.times {
@@ -393,6 +393,21 @@ func (f *federation) read(ctx context.Context, node *client.Client, metric, matc
 		}
 	}
 	return found, nil
+}
+
+// checkStays looks for a reading that was shown. A lost archive and its successor may each have had another twin's in one slot.
+// Only one can count then, and a restore must have set the other aside.
+func (f *federation) checkStays(ctx context.Context, s *source, h *held, t int64) error {
+	if _, stored := slices.BinarySearch(h.times, t); stored {
+		return nil
+	}
+	hasTwin := slices.ContainsFunc(h.times, func(other int64) bool { return max(other-t, t-other) == twinLag && stepOf(other) == stepOf(t) })
+	if hasTwin && slices.ContainsFunc(f.backups, func(b *backup) bool { return b.wasRestored && b.shown[s][t] }) {
+		if aside, err := f.readAside(ctx, s.metric); err != nil || slices.Contains(aside[s], t) {
+			return err
+		}
+	}
+	return breaks("a reading that was shown stays", "%v has lost that of %s", s, clock(t))
 }
 
 func (f *federation) gather(h *held, s *source, r *client.SourceReadings) error {
@@ -459,7 +474,7 @@ func (f *federation) checkExact(ctx context.Context, until int64) error {
 		}
 		maps.Copy(found, some)
 	}
-	aside, err := f.readAside(ctx)
+	aside, err := f.readAside(ctx, slots, queue)
 	if err != nil {
 		return err
 	}

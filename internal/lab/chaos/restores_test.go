@@ -24,7 +24,8 @@ type backup struct {
 	known   map[*machine]bool
 	heard   map[*labelling]bool
 	// healed is when the last healing before it ended.
-	healed int64
+	healed      int64
+	wasRestored bool
 }
 
 func (f *federation) newBackup() *backup {
@@ -235,6 +236,7 @@ func (f *federation) judgeClashes(refusal string) (flags []string) {
 }
 
 func (f *federation) regain(b *backup) {
+	b.wasRestored = true
 	for s, shown := range b.shown {
 		maps.Copy(s.shown, shown)
 	}

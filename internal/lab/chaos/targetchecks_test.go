@@ -9,9 +9,9 @@ import (
 	"sync"
 
 	"github.com/lacuna-archive/lacuna/client"
-	"github.com/lacuna-archive/lacuna/internal/feed/spool"
 	"github.com/lacuna-archive/lacuna/model"
 	scrapes "github.com/lacuna-archive/lacuna/model/scrape"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // isShown tells whether the archive has shown all that was taken in a step, and that is something.
@@ -141,10 +141,10 @@ func (s *source) checkProfile(stored storedScrape, target *client.Target) error 
 }
 
 // readAside returns the times of the samples of each source that count in no question.
-func (f *federation) readAside(ctx context.Context) (map[*source][]int64, error) {
+func (f *federation) readAside(ctx context.Context, metrics ...string) (map[*source][]int64, error) {
 	times := map[*source][]int64{}
-	for metric, name := range map[string]string{slots: nodeTarget, queue: client.TargetPrefix + queue} {
-		all, err := readings(ctx, f.admin, client.Selection{Metric: name + spool.AsideSuffix})
+	for _, metric := range metrics {
+		all, err := readings(ctx, f.admin, client.Selection{Metric: wire.AsideOf(stream(metric))})
 		if err != nil {
 			return nil, err
 		}
