@@ -3,7 +3,6 @@ package promapi_test
 import (
 	"cmp"
 	"fmt"
-	"math/rand/v2"
 	"testing"
 
 	"github.com/lacuna-archive/lacuna/internal/base/knowntest"
@@ -23,14 +22,6 @@ func TestOpenARoundedRootPassesForExact(t *testing.T) {
 	t.Parallel()
 	got := startArchive(t).spelt(t, wire.Expression{Expr: "sqrt(vector(8100000180000002)) == bool 90000001", Time: *minuteAt(0)})
 	knowntest.Open(t, `^got : 1$`, unless(got == ": 0" || got == ": 0..1", got))
-}
-
-func TestOpenMissingInAJoinDependsOnTheRange(t *testing.T) {
-	t.Parallel()
-	a := startScraped(t, exporters(rand.New(rand.NewPCG(13, 14))))
-	a.fill(t)
-	expr := "sum without (gpu, rack, job) (max_over_time(load[2m])) and on () max by (gpu, rack, job) (max_over_time(load[2m]))"
-	knowntest.Open(t, `(certain|possible) \d+} alone, and .* \d+} in a range`, a.compareInstants(t, over(acrossHoles, expr), 7))
 }
 
 func TestOpenAVoidedReadingStillBreaksItsLimit(t *testing.T) {

@@ -97,3 +97,11 @@ func TestASumOfInstantRatesSeesAReset(t *testing.T) {
 		t.Errorf("got %s, want %s", got, want)
 	}
 }
+
+func TestMissingInAJoinDoesNotDependOnTheRange(t *testing.T) {
+	t.Parallel()
+	a := startScraped(t, exporters(rand.New(rand.NewPCG(13, 14))))
+	a.fill(t)
+	expr := "sum without (gpu, rack, job) (max_over_time(load[2m])) and on () max by (gpu, rack, job) (max_over_time(load[2m]))"
+	a.checkInstants(t, over(acrossHoles, expr), 1)
+}

@@ -55,9 +55,28 @@ func (e *evaluation) readSeriesGroups(p *plan, request query.Request, f filler) 
 		})
 		v[i].Labels, v[i].unseen = p.labelsOf(new(labels.ScratchBuilder), nil, cells.Labels), opening(points.Only(open...), countless)
 	})
+	if err == nil {
+		err = e.leaveToUnseen(v)
+	}
 	v = v.withoutAbsent()
 	e.noteFound(p, v)
 	return v, err
+}
+
+// leaveToUnseen drops the points of listed groups that an unseen series has too. Whether such a group is listed depends on the range.
+func (e *evaluation) leaveToUnseen(v vector) error {
+	listed, hidden := v.parted()
+	met, err := e.meeting(listed, hidden, everyLabel.set())
+	if err != nil || len(hidden) == 0 {
+		return err
+	}
+	return e.each(len(listed), len(hidden[0].Points), func(i int) {
+		for step, p := range listed[i].Points {
+			if p.Presence == bounds.Possible && slices.ContainsFunc(met[i], func(j int) bool { return hidden[j].Points[step] == p }) {
+				listed[i].Points[step] = bounds.Point{}
+			}
+		}
+	})
 }
 
 func hasZeroOrHole(cells wire.Series) bool {
