@@ -272,6 +272,14 @@ func TestUnknownLabelsAreRefused(t *testing.T) {
 	}
 }
 
+func TestARoundedFigureDoesNotPassForAWholeNumber(t *testing.T) {
+	for f, want := range map[float64]string{0.9999996: "1.00000", -64.00001: "-64.0000", 64: "64", 0.1 + 1e-9: "0.1"} {
+		if got := figure(f, 0); got != want {
+			t.Errorf("%v is printed as %s, want %s", f, got, want)
+		}
+	}
+}
+
 func TestPrintedBoundsContainTheExactOnes(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	for range 50000 {

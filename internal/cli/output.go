@@ -144,5 +144,8 @@ func figure(f float64, direction int) string {
 	if (rounded-f)*float64(direction) < 0 {
 		rounded, _ = strconv.ParseFloat(strconv.FormatFloat(rounded+float64(direction)*math.Pow10(-places), 'f', places, 64), 64)
 	}
+	if direction == 0 && places > 0 && rounded == math.Trunc(rounded) { // it would pass for a whole number
+		return strconv.FormatFloat(rounded, 'f', max(0, 6-len(strconv.Itoa(int(math.Abs(rounded))))), 64)
+	}
 	return client.Float(rounded).String()
 }

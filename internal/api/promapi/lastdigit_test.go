@@ -143,3 +143,27 @@ func TestTheLastDigitOfATinyMeanIsAllThatItsBoundsAllow(t *testing.T) {
 		t.Errorf("got %+v", s)
 	}
 }
+
+func TestARoundResultIsExactOnlyByProof(t *testing.T) {
+	t.Parallel()
+	a := startArchive(t)
+	pair := func(v string) string { return `(vector(0) or label_replace(vector(` + v + `), "rack", "r1", "", ""))` }
+	for want, all := range map[string][]string{
+		": 0..1": {
+			"sqrt(vector(8100000180000002)) == bool 90000001",
+			"exp(vector(-1000)) > bool 0", "tanh(vector(100)) < bool 1", "vector(0.5) ^ 2000 > bool 0",
+			"log2(vector(1125899906842623)) < bool 50", "log10(vector(999999999999999)) < bool 15",
+		},
+		": 1": {
+			"sqrt(vector(16)) == bool 4", "vector(3) ^ 4 == bool 81", "vector(-2) ^ -3 == bool -0.125", "vector(16) ^ 0.75 == bool 8",
+			"log2(vector(1024)) == bool 10", "log10(vector(100)) == bool 2", "exp(vector(0)) == bool 1", "ln(vector(1)) == bool 0",
+			"stddev" + pair("6") + " == bool 3", "stdvar" + pair("1") + " == bool 0.25", "tanh(vector(100)) <= bool 1",
+		},
+	} {
+		for _, expr := range all {
+			if got := a.spelt(t, wire.Expression{Expr: expr, Time: *minuteAt(0)}); got != want {
+				t.Errorf("%s gives %s, want %s", expr, got, want)
+			}
+		}
+	}
+}

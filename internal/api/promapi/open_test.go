@@ -17,13 +17,6 @@ func unless(right bool, got any) error {
 	return fmt.Errorf("got %+v", got)
 }
 
-// The number is one more than a square.
-func TestOpenARoundedRootPassesForExact(t *testing.T) {
-	t.Parallel()
-	got := startArchive(t).spelt(t, wire.Expression{Expr: "sqrt(vector(8100000180000002)) == bool 90000001", Time: *minuteAt(0)})
-	knowntest.Open(t, `^got : 1$`, unless(got == ": 0" || got == ": 0..1", got))
-}
-
 func TestOpenAVoidedReadingStillBreaksItsLimit(t *testing.T) {
 	t.Parallel()
 	a := startArchive(t)

@@ -9,6 +9,7 @@ import { instantsOf, wallTime } from "./zone.js";
 const digits = { maximumSignificantDigits: 6, maximumFractionDigits: 0, roundingPriority: "morePrecision" };
 const whole = new Intl.NumberFormat("en");
 const significant = new Intl.NumberFormat("en", digits);
+const padded = new Intl.NumberFormat("en", { minimumSignificantDigits: 6, maximumSignificantDigits: 6 });
 // Bounds round outward, so that what is shown still contains the true value.
 const downward = new Intl.NumberFormat("en", { ...digits, roundingMode: "floor" });
 const upward = new Intl.NumberFormat("en", { ...digits, roundingMode: "ceil" });
@@ -16,8 +17,15 @@ const rough = new Intl.NumberFormat("en", { maximumSignificantDigits: 3 });
 const hundredths = new Intl.NumberFormat("en", { minimumFractionDigits: 2, maximumFractionDigits: 2, roundingMode: "halfEven" });
 const percent = new Intl.NumberFormat("en", { style: "percent", maximumFractionDigits: 2, roundingMode: "floor" });
 
-/** @param {Figure} v */
-export const figure = (v) => significant.format(Number(v));
+/**
+ * Writes a figure. One that only rounds to a whole number keeps its zeros.
+ * @param {Figure} v
+ */
+export function figure(v) {
+  const n = Number(v);
+  const text = significant.format(n);
+  return Number.isInteger(n) || text.includes(".") || !(Math.abs(n) < 1e5) ? text : padded.format(n);
+}
 
 /**
  * @param {Figure} lower

@@ -198,28 +198,11 @@ func isRound(v float64) bool {
 
 func (p Point) isRound() bool { return isRound(p.Lower) && isRound(p.Upper) }
 
-// approximate gives the result of a function such as sqrt the loss of its last digits. A round result of round operands has none.
-func (p Point) approximate(ofRound bool) Point {
+// approximate gives a result the loss of its last digits.
+func (p Point) approximate() Point {
 	below, _ := lastDigits(p.Lower)
 	_, above := lastDigits(p.Upper)
-	if p.Lower == 0 || ofRound && isRound(p.Lower) {
-		below = 0
-	}
-	if ofRound && isRound(p.Upper) {
-		above = 0
-	}
 	return p.losingMore(below, above)
-}
-
-// binary returns a point whose bounds, as plain floats, contain the decimals that p's count as.
-func (p Point) binary() Point {
-	if !exact.IsBinary(p.Lower) {
-		p.Lower = math.Nextafter(p.Lower, -inf)
-	}
-	if !exact.IsBinary(p.Upper) {
-		p.Upper = math.Nextafter(p.Upper, inf)
-	}
-	return p
 }
 
 // reaching returns the point with losses that reach as far as another's bounds and losses do.
@@ -242,9 +225,9 @@ func Carrying(name string, f function) function {
 	case "minute", "hour", "day_of_week", "day_of_month", "day_of_year", "month", "year", "days_in_month":
 		return stepping(f, func(a, b, c Point) Point { return f(truncated(a), b, c) })
 	case "sin", "cos", "tan", "atan2", "^":
-		return smooth(f, atEnds(f))
+		return smooth(name, f, atEnds(f))
 	}
-	return smooth(f, f)
+	return smooth(name, f, f)
 }
 
 func carrying(name string, op Operator) Operator {
@@ -305,58 +288,5 @@ func remainder(a, b Point) Point {
 		return a.Needing(b)
 	default:
 		return minus(a, times(Exactly(count.Lower), b))
-	}
-}
-
-// smooth is for a function that floats only approximate, given its bounds for operands that are all but known.
-func smooth(f, near function) function {
-	return func(a, b, c Point) Point {
-		r := f(a, b, c)
-		if !a.lost && !b.lost && a.isRound() && b.isRound() {
-			return r.approximate(true)
-		}
-		of := f
-		if a.Known() && b.Known() {
-			of = near
-		}
-		wide := of(a.widest().binary(), b.widest().binary(), c).approximate(false).widest()
-		if math.Ceil(wide.Lower*1024) <= wide.Upper*1024 { // wider operands may have given that round figure as exact
-			for _, a := range [...]Point{a.roundedOutwards(), a.within(-inf, inf, false)} {
-				round := f(a, b.roundedOutwards(), c).approximate(true).widest()
-				wide.Lower, wide.Upper = max(wide.Lower, round.Lower), min(wide.Upper, round.Upper)
-			}
-		}
-		return r.reaching(wide)
-	}
-}
-
-// roundedOutwards returns the point with the nearest round bounds that allow for all that it has lost.
-func (p Point) roundedOutwards() Point {
-	down := func(v float64) float64 {
-		if math.Abs(v) < 0x1p23 {
-			return math.Floor(v*1024) / 1024
-		}
-		return math.Floor(v)
-	}
-	p = p.widest()
-	p.Lower, p.Upper = down(p.Lower), -down(-p.Upper)
-	return p
-}
-
-// atEnds is for a function whose bounds are far apart for any operand that is not known. If it is nearly the same at the ends
-// of narrow operands, it has no jump and no more than a flat peak between them.
-func atEnds(f function) function {
-	const narrow = 1e-8 // whose square is less than a last digit
-	return func(a, b, c Point) Point {
-		var all Point
-		for _, x := range [2]float64{a.Lower, a.Upper} {
-			for _, y := range [2]float64{b.Lower, b.Upper} {
-				all = either(all, f(Exactly(x), Exactly(y), c))
-			}
-		}
-		if a.Upper-a.Lower < narrow && b.Upper-b.Lower < narrow && !a.holdsZero() && all.Upper-all.Lower < 1 && !all.MayBeNaN {
-			return all
-		}
-		return f(a, b, c)
 	}
 }

@@ -44,7 +44,7 @@ func (w *Window) allPoints(f WindowFunction) []Point {
 // corrected returns the point with the bounds and the losses of another, if those are finite.
 func (p Point) corrected(by Point) Point {
 	if !finite(by.magnitude()) {
-		return p.approximate(false)
+		return p.approximate()
 	}
 	return p.within(by.Lower, by.Upper, false).reaching(by)
 }

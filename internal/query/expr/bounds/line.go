@@ -25,6 +25,9 @@ func fit(d *gist.Gist) line {
 		size := math.Abs(d.First) + max(d.Greatest-d.First, d.First-d.Least)
 		l.slope = (float64(n*d.XY) - float64(d.X*d.Y)) * 1000 / squares
 		l.lost = 8*(float64(size*fewRoundings)+tiniestNormal)*(n-1)/seconds(d.LastAt-d.FirstAt) + float64(math.Abs(l.slope)*fewRoundings)
+		// That covers even times. For any others: each sum is off by under n + 4 roundings of its terms' sizes, and each value by one.
+		sums := float64(1000*(d.Greatest-d.Least)*d.X) + float64(math.Abs(l.slope)*d.XX)
+		l.lost = max(l.lost, (float64(3*(n+4)*sums)+float64(2000*size*math.Sqrt(squares)))*0x1p-53*n/squares)
 	}
 	return l
 }

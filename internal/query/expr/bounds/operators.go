@@ -114,7 +114,7 @@ func pow(a, b Point) Point {
 		return r.unknown()
 	case whole && math.Mod(b.Lower, 2) == 0:
 		return r.corners(abs(a), b, math.Pow)
-	case whole && b.Lower > 0 || !math.Signbit(a.Lower):
+	case whole && (b.Lower > 0 || math.Signbit(a.Upper)) || !math.Signbit(a.Lower):
 		return r.corners(a, b, math.Pow)
 	}
 	return r.unknown()
@@ -183,6 +183,8 @@ func (c Comparison) filter(a, b Point) Point {
 	if !c.equal {
 		least, most = math.Nextafter(least, inf), math.Nextafter(most, -inf)
 	}
+	r.MayBeNaN = false
+	lower, upper := r.Lower, r.Upper
 	if !c.less && least > r.Lower {
 		if r.Lower = least; least == 0 {
 			r.Lower = minusZero
@@ -191,8 +193,14 @@ func (c Comparison) filter(a, b Point) Point {
 	if !c.greater && most < r.Upper {
 		r.Upper = most + 0 // which makes 0 of −0
 	}
-	r.MayBeNaN = false
-	return r
+	// The truth may lie between a threshold and the next float64.
+	if lower = max(lower, b.Lower); c.less || c.equal || b.Lower == 0 {
+		lower = r.Lower
+	}
+	if upper = min(upper, b.Upper); c.greater || c.equal || b.Upper == 0 {
+		upper = r.Upper
+	}
+	return r.between(lower, upper)
 }
 
 // Bool is the comparison with bool: 1 where it passes, and 0 where it fails.

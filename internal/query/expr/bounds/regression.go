@@ -59,7 +59,7 @@ func (w *doubtful) regression(points []Point, predicts bool) Point {
 	}
 	// A reading may meet a bound, so each leaves room for the rounding of the answer that has it.
 	room := 16 * answersLeft(w.Missing, int(c.all.count)) * (float64(w.all.magnitude()*fewRoundings) + tiniestNormal)
-	tilt := room * (c.known + c.all.count) / seconds(w.Samples[len(w.Samples)-1].T-w.Samples[0].T)
+	tilt := max(room*(c.known+c.all.count)/seconds(w.Samples[len(w.Samples)-1].T-w.Samples[0].T), line.lost)
 	least := c.leastSlope()
 	c.flip()
 	slope := w.all.within(least-tilt, tilt-c.leastSlope(), false)
@@ -67,6 +67,7 @@ func (w *doubtful) regression(points []Point, predicts bool) Point {
 		return slope
 	}
 	c.flip()
+	room += float64((c.known + c.all.count) * (w.all.Upper - w.all.Lower) * 0x1p-52) // what the sum for the mean loses
 	mean := Add(w.all.within(line.mean-below-room, line.mean+above+room, false), moved(c.all.lower+below, c.all.upper-above))
 	way := Add(Sub(Exactly(since(w.To)), moved(c.all.from, c.all.to)), w.parameter)
 	return Add(mean, Mul(slope, way))

@@ -1,7 +1,10 @@
 package bounds
 
 import (
+	"math/big"
 	"testing"
+
+	"github.com/prometheus/prometheus/promql"
 
 	"github.com/lacuna-archive/lacuna/model"
 )
@@ -101,5 +104,47 @@ func TestALossOfAllOfABoundMattersBesideAnyOther(t *testing.T) {
 	}
 	if got := Neg(p).Outer(); got.Upper != 0 {
 		t.Errorf("the upper bound is %v", got.Upper)
+	}
+}
+
+func TestAStrictFilterAllowsForWhatLiesJustBeyondItsThreshold(t *testing.T) {
+	passed := Comparisons[">"].Filter(Exactly(0).within(0, 9, false), Exactly(5))
+	if rest := minus(passed, Exactly(5)).Outer(); passed.Outer().Lower <= 5 || rest.Lower != 0 {
+		t.Errorf("%+v passes, and is %+v more than 5", passed, rest)
+	}
+}
+
+// The operands are those on which floats do worst: high powers, long sums, and times that are far from even.
+func TestTheWidestBoundsContainTheRationalResult(t *testing.T) {
+	check := func(what any, p Point, truth *big.Rat) {
+		t.Helper()
+		if p = p.widest(); rational(p.Lower).Cmp(truth) > 0 || rational(p.Upper).Cmp(truth) < 0 {
+			t.Errorf("%v is from %v to %v, and truly %s", what, p.Lower, p.Upper, truth.FloatString(25))
+		}
+	}
+	for _, n := range []int64{3, 40, 700, 5000} {
+		raised := func(base int64) *big.Int { return new(big.Int).Exp(big.NewInt(base), big.NewInt(n), nil) }
+		check(n, Operators["^"](Exactly(1027.0/1024), Exactly(float64(n))), new(big.Rat).SetFrac(raised(1027), raised(1024)))
+	}
+	for _, n := range []int64{3, 300, 30_000} {
+		w, points := &Window{To: 1 << 40, Samples: []promql.FPoint{{T: 1}}}, []Point{Exactly(0)}
+		var x, y, xx, xy, yy big.Rat
+		for i := range n - 1 {
+			s := promql.FPoint{T: 1<<33 + 7*i, F: 0.1 + float64(i%2)*1e-9}
+			w.Samples, points = append(w.Samples, s), append(points, Exactly(s.F))
+			at, v := big.NewRat(s.T-1, 1000), rational(s.F)
+			for sum, term := range map[*big.Rat]*big.Rat{
+				&x: at, &y: v, &xx: new(big.Rat).Mul(at, at), &xy: new(big.Rat).Mul(at, v), &yy: new(big.Rat).Mul(v, v),
+			} {
+				sum.Add(sum, term)
+			}
+		}
+		covariance := func(ab, a, b *big.Rat) *big.Rat {
+			c, count := new(big.Rat).Mul(a, b), big.NewRat(n, 1)
+			return c.Quo(c.Sub(ab, c.Quo(c, count)), count)
+		}
+		deriv, _ := WindowFunctionNamed("deriv")
+		check("a variance", Aggregations["stdvar"](points), covariance(&yy, &y, &y))
+		check("a slope", NewCaller().Call(deriv, w, Point{}), new(big.Rat).Quo(covariance(&xy, &x, &y), covariance(&xx, &x, &x)))
 	}
 }

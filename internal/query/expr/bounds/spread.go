@@ -3,8 +3,11 @@ package bounds
 import (
 	"cmp"
 	"math"
+	"math/big"
 	"slices"
 	"sort"
+
+	"github.com/lacuna-archive/lacuna/model/exact"
 )
 
 // A variance is the least mean of squares about any centre. So its bounds are the least with each point at the nearer and at
@@ -25,13 +28,15 @@ func variance(points []Point) Point {
 			s.others = append(s.others, p)
 		}
 	}
-	slices.Sort(values) // so that the rounding does not depend on the order of the series
 	slices.SortFunc(s.others, func(a, b Point) int { return cmp.Or(cmp.Compare(a.Lower, b.Lower), cmp.Compare(a.Upper, b.Upper)) })
-	for _, v := range values {
-		s.count++
-		off := v - s.mean
-		s.mean += off / s.count
-		s.squares += float64(off * (v - s.mean))
+	if s.count = float64(len(values)); slices.ContainsFunc(values, func(v float64) bool { return !finite(v) }) {
+		s.squares = nan
+	} else if s.count > 0 { // both sums are exact, so the error does not grow with the count
+		s.mean, _ = exact.Total(values).Over(int64(len(values)))
+		for i, v := range values {
+			values[i] = (v - s.mean) * (v - s.mean)
+		}
+		s.squares = exact.Total(values).Float()
 	}
 	all, n := hull(points), float64(len(points))
 	if len(s.others) == 0 || s.squares != s.squares {
@@ -105,7 +110,7 @@ func (s *scatter) about(centre float64, place placing) (squares, pull float64) {
 	return squares, pull / max(n, 1)
 }
 
-// carrySpread gives a variance, or else a deviation, what it loses by its running mean, and what its points have lost.
+// carrySpread gives a variance, or else a deviation, what it loses by itself, and what its points have lost.
 func carrySpread(squared bool) carrier {
 	return func(r Point, points []Point) Point {
 		all := Aggregation(hull).ofWidest(points)
@@ -119,7 +124,7 @@ func carrySpread(squared bool) carrier {
 			}
 			isRound = isRound && !p.lost && p.isRound()
 		}
-		if isRound && doubts == 0 {
+		if isRound && doubts == 0 && (!finite(r.Lower) || isSpreadOf(points, r.Lower, squared)) {
 			return r
 		}
 		wide, root := Aggregation(deviation).ofWidest(points), math.Sqrt(float64(len(points)))
@@ -133,4 +138,24 @@ func carrySpread(squared bool) carrier {
 		}
 		return r.confinedTo(wide)
 	}
+}
+
+// isSpreadOf tells whether a figure is just the variance, or else the deviation, of some known points.
+func isSpreadOf(points []Point, spread float64, squared bool) bool {
+	var sum, squares big.Rat
+	n := 0.0
+	for _, p := range points {
+		if p.Presence != Absent {
+			v := rational(p.Lower)
+			sum.Add(&sum, v)
+			squares.Add(&squares, v.Mul(v, v))
+			n++
+		}
+	}
+	count, want := rational(n), rational(spread)
+	if !squared {
+		want.Mul(want, want)
+	}
+	squares.Sub(squares.Mul(&squares, count), sum.Mul(&sum, &sum))
+	return squares.Cmp(want.Mul(want, count.Mul(count, count))) == 0
 }
