@@ -77,13 +77,14 @@ func (f *Spooling) spoolWhile(ctx context.Context, role string, limits map[strin
 	}
 	defer archive.Close()
 	var unnamed string
+	var reserve int64
 	if role != agentRole {
-		unnamed = f.unnamed()
+		unnamed, reserve = f.unnamed(), int64(min(size/64, 256<<20)) // for the requests of open scrapes
 	}
 	readings, err := spool.Open(spool.Config{
 		Dir: dir, Limit: int64(size), Site: f.Site, Labels: f.Label, Limits: limits, OwnMachine: role == agentRole, Log: log,
 		Kernel: f.kernel, HasTwin: f.hasTwin, Hardware: f.hardware, Copyable: f.copyable, Board: f.board,
-		Replaces: f.replaces, Unnamed: unnamed, Names: f.names,
+		Replaces: f.replaces, Unnamed: unnamed, Reserve: reserve, Names: f.names,
 	})
 	if err != nil {
 		return err

@@ -1,9 +1,11 @@
-# A full disk stops a relay whose link is up
+# A full disk stopped a relay whose link was up
 
 **Found by** a test of the clients at 0db567d4.
 
-**Showed as** 503 until the disk had room. The relay's spool lay on a small tmpfs that was then filled, and scrapes came in several requests each. Behind a real Prometheus nothing was lost afterwards.
+**Showed as.** 503 until the disk had room, where scrapes came in several requests each. Nothing was lost.
 
-**Cause,** by reading. The parcels of open scrapes fill the one MiB that the spool's log can use again, and the requests that would free them no longer fit.
+**Cause.** The requests of open scrapes filled the one MiB that the spool's log can use again, and those that would free them no longer fitted.
 
-**Open.** No fix has been tried, and it has no test yet.
+**Fix.** A relay takes a 64th of `--spool-size` from the disk at its start, as files that the log draws on and gives back. A file that is deleted for room would go to whatever has filled the disk.
+
+**Test.** `TestALogGrowsByItsReserveOnAFullDisk`.

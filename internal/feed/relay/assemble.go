@@ -231,6 +231,9 @@ func (a *assembly) conclude(v *view, samples []gathered) (done bool) {
 		s.scraped = true
 	}
 	failed := a.said(v, selection.Up) == 0
+	if failed && a.of.wholeTo != 0 { // its next scrapes must get through
+		a.noteSound(a.of.address, a.time)
+	}
 	if a.settled && !failed && a.WholeAfter == 0 && !v.implied && !a.isCountedWhole(v, samples) {
 		isFirst := !slices.ContainsFunc(v.closed, func(t int64) bool { return t < a.time })
 		a.dueFor = a.noteShort(shortScrape{a.awaited(), a.upOf(a.of, v), isFirst, a.of.wholeTo > a.time}, a.dueFor)

@@ -19,6 +19,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/base/knowntest"
 	"github.com/lacuna-archive/lacuna/internal/base/waittest"
 	"github.com/lacuna-archive/lacuna/internal/feed/feedtest"
+	"github.com/lacuna-archive/lacuna/internal/feed/naming"
 	"github.com/lacuna-archive/lacuna/internal/feed/selection"
 	"github.com/lacuna-archive/lacuna/internal/feed/spool"
 	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
@@ -91,6 +92,12 @@ func (s selector) lateSeries(trouble func(late []prompb.TimeSeries)) {
 	s.pass(3 * time.Minute)
 	s.expect("target/node", "jobs{} 3", `jobs{} 3; jobs{a="1"} 40`)
 	s.expectSums(3, 43)
+}
+
+func (s *site) sendAsOther(series ...prompb.TimeSeries) {
+	request := post(series...)
+	request.RemoteAddr = "192.0.2.2:1234"
+	expectReply(s.t, s.handler, request, http.StatusNoContent, "")
 }
 
 // cramp gives the relay a small spool, half of which is all its room, and the sender a backlog of 100 scrapes.
@@ -376,11 +383,7 @@ var storiesOfEvidence = map[string]func(selector){
 		s.expectSources("[target/node target/node/up]")
 	},
 	"a sender that was away while another began is a target of its own": func(s selector) {
-		east := func(slot int) {
-			request := post(s.scrape(s.at(slot), `probe="east"`, "jobs 5")...)
-			request.RemoteAddr = "192.0.2.2:1234"
-			expectReply(s.t, s.handler, request, http.StatusNoContent, "")
-		}
+		east := func(slot int) { s.sendAsOther(s.scrape(s.at(slot), `probe="east"`, "jobs 5")...) }
 		east(0)
 		s.send(slices.Concat(s.scrape(s.at(2), `probe="west"`, "jobs 3"), s.scrape(s.at(3), `probe="west"`, "jobs 3"))...)
 		for slot := 1; slot < 4; slot++ {
@@ -422,6 +425,28 @@ var storiesOfEvidence = map[string]func(selector){
 		s.pass(2 * time.Minute)
 		s.origin += 19 * interval
 		s.expectSums(8, 9)
+	},
+	"two spellings of one machine make one sum": func(s selector) {
+		flags := s.flags
+		s.flags, s.dir = func(cfg *Config) { flags(cfg); cfg.Names.Alike = naming.Same }, s.t.TempDir()
+		short, long := `instance="`+s.machine+`"`, `job="gpu",instance="`+s.machine+`.example.org"`
+		for slot := range 2 {
+			s.restart("sum(jobs)")
+			s.send(slices.Concat(s.scrape(s.at(slot), short, "jobs 4"), s.scrape(s.at(slot), long, "jobs 4"))...)
+			s.pass(2 * time.Minute)
+			short, long = long, short
+		}
+		s.expectSums(8, 8)
+	},
+	"a count does not speak for the series of a sender that is no twin": func(s selector) {
+		s.dir = s.t.TempDir()
+		s.restart("sum(jobs)")
+		for slot := range 3 {
+			s.sendAsOther(s.scrape(s.at(slot), `probe="west"`, "jobs 3")...)
+			s.send(s.scrape(s.at(slot)+1000, "", "jobs 5")...)
+		}
+		s.pass(2 * time.Minute)
+		s.expectSums(none, none, none)
 	},
 	"short freezes only put the settling off": func(s selector) {
 		s.dir = s.t.TempDir()
@@ -610,6 +635,36 @@ func TestASeriesKeepsItsLabelsOnADeclaredTarget(t *testing.T) {
 	knowntest.Open(t, "lacks the series", found)
 }
 
+func TestOpenSamplesWithTimesOfTheirOwnCountInNoAnswer(t *testing.T) {
+	t.Parallel()
+	s := newSelector(t, nodetest.Start(t, 3), "n1", "jobs")
+	s.trustDelivery()
+	for slot := 1; slot < 6; slot++ {
+		s.send(slices.Concat(s.samples(s.at(slot)-7000, "", "jobs 8"), s.scrape(s.at(slot), "", "jobs 8")[1:])...)
+		s.pass(interval * time.Millisecond)
+	}
+	s.pass(2 * time.Minute)
+	s.Drained()
+	var found error
+	if got := s.total("jobs", 2, 3); !got.Complete {
+		found = errors.New("their time is a hole")
+	} else if len(got.Series) == 0 || got.Series[0].Lower[0] != 8 {
+		t.Errorf("the total is complete, and wrong: %+v", got.Series)
+	}
+	knowntest.Open(t, "is a hole", found)
+}
+
+func TestOpenATargetsOwnReplicaLabelIsLeftOff(t *testing.T) {
+	t.Parallel()
+	s := newSelector(t, nodetest.Start(t, 3), "n1", "jobs")
+	s.send(s.scrape(s.at(0), `replica="1"`, "jobs 8")...)
+	var found error
+	if s.Drained(); s.total("jobs", 0, 0, `replica!="1"`).Stored != 0 {
+		found = errors.New("it counts as if it lacked the label")
+	}
+	knowntest.Open(t, "lacked the label", found)
+}
+
 func TestAStreamOfAnExporterThatIsNotGatheredBeginsWithItsFirstScrape(t *testing.T) {
 	t.Parallel()
 	s := newSelector(t, nodetest.Start(t, 3), "n1")
@@ -662,9 +717,12 @@ func TestSamplesThatWaitForAnAdministratorHoldUpNoOthers(t *testing.T) {
 		return feedtest.Held(t, admin, t.Name(), "load", s.origin, s.origin+1010*interval)
 	}
 	waittest.Eventually(t, "the declaration", func() bool { return held() != nil })
+	waittest.Eventually(t, "a live sample to be taken", func() bool { return s.offer(s.series(1002, "1")) })
+	waittest.Eventually(t, "and stored", func() bool { return held().Stored == 1 })
+	expectReply(t, s.handler, post(s.series(900, "1")), http.StatusServiceUnavailable, "lacuna machines admit")
 	var found error
-	if !s.offer(s.series(1002, "1")) {
-		found = errors.New("a live sample is refused")
+	if !s.offer(s.series(900, "1"), s.series(1003, "1")) {
+		found = errors.New("a live sample is refused with one that must wait")
 	}
 	_, err = admin.Declare(t.Context(), client.Declaration{Backdate: true, Machines: []client.Machine{
 		{Name: t.Name(), Streams: map[string]client.Stream{"load": {History: &s.origin}}},

@@ -36,7 +36,9 @@ func (r *Relay) isForlorn(g *gathering, now int64, isCramped bool) bool {
 	case isCramped && !g.of.isWanted:
 		patience = usualStall.Milliseconds()
 	}
-	return r.soundTo[g.of.address] > g.time && r.clock.hasLeft(g.awaited(), now, max(patience, r.settling()))
+	// If nothing else of its sender counts, that had better keep the samples until a flag is given.
+	isHeldBack := g.of.isWanted && !g.of.isShort && r.soundTo[g.of.address] <= g.time
+	return !isHeldBack && r.clock.hasLeft(g.awaited(), now, max(patience, r.settling()))
 }
 
 // evictForlorn frees a quarter of the room, if it can, and has exporters that are not wanted keep to half the least. It takes

@@ -111,7 +111,7 @@ func (r *Relay) isStreamElsewhere(v *view, m *member, metric string) bool {
 	if given == "" {
 		return false
 	}
-	machine, _ := r.Names.Name(given)
+	machine := r.machineNamed(given)
 	rule := r.ruleAs(metric)
 	return machine != v.machine && rule != nil && selection.Renaming(rule.Name, metric, rule.Matchers, 0).Selects(m.series, v.labels)
 }

@@ -95,6 +95,7 @@ type Relay struct {
 	outcomes    *prometheus.CounterVec
 	targets     targets
 	siblings    siblings
+	spellings   spellings
 	watch       watch
 	labels      map[string]*machineLabels
 	// scraped has the job and the instance of each of the Exporters.
@@ -166,6 +167,7 @@ func New(cfg Config) *Relay {
 	r.instances, r.outlets, r.scraped = map[instanceKey]*instance{}, map[string][]*outlet{}, map[[2]string]bool{}
 	if cfg.Spool != nil {
 		exporter.KeepNames(cfg.Exporters, cfg.Spool)
+		r.resumeSpellings()
 	}
 	r.namesakes, r.soundTo, r.leastRoom = map[instanceKey][]*instance{}, map[string]int64{}, leastRoom
 	r.unfiltered, r.censuses = map[jobRule]run{}, map[instanceKey]*census{}

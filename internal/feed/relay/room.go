@@ -189,10 +189,10 @@ func (r *request) admit() error {
 	}
 	r.clock.hear(r.sender, r.program, r.now, r.interval)
 	first, last := r.times()
-	if slices.ContainsFunc(r.deliveries, func(d *delivery) bool { return !d.rule.Sum && len(d.samples) > 0 }) {
+	if slices.ContainsFunc(r.deliveries, func(d *delivery) bool { return !d.rule.Sum && len(d.samples)+len(d.reports) > 0 }) {
 		r.noteSound(r.sender, last)
 	}
-	hash, err := xxh3.HashString(r.packet.body), cmp.Or(r.checkRoomOfBooks(), r.checkRoomOfGatherings(first))
+	hash, err := xxh3.HashString(r.packet.body), cmp.Or(r.checkRoomOfBooks(), r.checkRoomOfGatherings(first), r.Spool.CheckStalled(r.machines))
 	if err != nil {
 		r.clock.refuse(r.sender, hash, r.now, debt{r.now, first - r.interval}) // a slow scrape is queued after later ones
 	} else {
@@ -217,6 +217,22 @@ func (r *request) times() (first, last int64) {
 		}
 	}
 	return first, last
+}
+
+// machines yields those for which the request has samples, as far as they are known, each with the time of a first one.
+func (r *request) machines(yield func(string, int64) bool) {
+	for _, d := range r.deliveries {
+		if len(d.samples) > 0 && !yield(d.machine, d.samples[0].time) {
+			return
+		}
+	}
+	for i := range r.incoming {
+		for _, v := range cmp.Or(r.instances[r.incoming[i].key], &instance{}).views {
+			if !yield(v.machine, r.incoming[i].samples[0].Timestamp) {
+				return
+			}
+		}
+	}
 }
 
 // checkRoomOfGatherings refuses a request that lies beyond its sender's horizon, and would begin a scrape.

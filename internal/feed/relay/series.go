@@ -326,8 +326,7 @@ func (r *request) take(s *sent, rule *Rule) (refused int) {
 
 // machineIn returns the name of the machine that some labels name.
 func (r *Relay) machineIn(labels labelSet) string {
-	name, _ := r.Names.Name(labels.get(r.MachineLabel))
-	return name
+	return r.machineNamed(labels.get(r.MachineLabel))
 }
 
 // namedIn is machineIn, but returns no name that the archive would refuse.

@@ -258,10 +258,14 @@ func (j *judge) isOfSender(replica int64, of *series) bool {
 
 // isStranger tells whether the sender of a series has nothing in common with the others, so that it is no twin of theirs.
 func (j *judge) isStranger(of *series) bool {
-	return !slices.ContainsFunc(j.views, func(views []*series) bool {
+	if is, known := j.strangers[of.sender]; known {
+		return is
+	}
+	j.strangers[of.sender] = !slices.ContainsFunc(j.views, func(views []*series) bool {
 		isOwn := func(s *series) bool { return s.sender == of.sender }
 		return slices.ContainsFunc(views, isOwn) && slices.ContainsFunc(views, func(s *series) bool { return !isOwn(s) })
 	})
+	return j.strangers[of.sender]
 }
 
 // hasOthers tells whether another series of the book has the job and the instance of one.

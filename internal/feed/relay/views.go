@@ -118,10 +118,11 @@ func (r *Relay) resolveView(of *instance, v *view) {
 		}
 	}
 	v.identity, v.machine = identityOf(telling), r.Unnamed
-	host, _ := r.Names.Name(of.instance) // for an exporter whose series alone have the machine's label
-	for _, name := range []string{host, r.machineIn(all)} {
-		if wire.CheckName("machine", name) == nil {
+	// The second is for an exporter whose series alone have the machine's label.
+	for _, given := range []string{all.get(r.MachineLabel), of.instance} {
+		if name := r.machineNamed(given); wire.CheckName("machine", name) == nil {
 			v.machine = name
+			break
 		}
 	}
 	v.selectors = r.selectorsOf(of.instanceKey)

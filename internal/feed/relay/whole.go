@@ -53,12 +53,15 @@ type judge struct {
 	doubtful  bool
 	explained map[obstacle]string
 	newestOf  map[int64]int64
+	// strangers has what is known so far of [judge.isStranger], by sender.
+	strangers map[int64]bool
 	// declared are the parts whose labels were last declared.
 	declared []*series
 }
 
 func (f *feed) newJudge() *judge {
 	j, places := &judge{feed: f, explained: map[obstacle]string{}, newestOf: f.book.newestBySender()}, map[seriesKey]int{}
+	j.strangers = map[int64]bool{}
 	for i := range f.book.series {
 		s := &f.book.series[i]
 		if s.excluded {
@@ -207,7 +210,7 @@ func (j *judge) objectionOfSeries(w *series, s *addition) *obstacle {
 	if next != nil && next.state == ended && next.first <= s.time+j.markerSlack() {
 		at, next = w.history.around(next.first)
 	}
-	if s.verdicts[j.targetOf(w, s.sender, s.time)] == whole {
+	if s.verdicts[j.targetOf(w, s.sender, s.time)] == whole && !j.isBesideScrape(w, s) {
 		if w.sender == s.sender && at != nil && at.state == present {
 			j.record(w, s.time, ended)
 		}
@@ -238,6 +241,14 @@ func (j *judge) objectionOfSeries(w *series, s *addition) *obstacle {
 		return j.untilNextScrape(s)
 	}
 	return nil
+}
+
+// isBesideScrape tells whether a series is of another sender that is no twin, and has a sample within an interval of a scrape.
+func (j *judge) isBesideScrape(w *series, s *addition) bool {
+	isNear := func(r run) bool {
+		return r.state == present && r.first-j.nearlyInterval() < s.time && s.time < r.last+j.nearlyInterval()
+	}
+	return w.sender != s.sender && slices.ContainsFunc(w.history, isNear) && j.isStranger(w)
 }
 
 // followsCounted tells whether a series begins only as a target of its exporter ends whose count shows a scrape to be whole.

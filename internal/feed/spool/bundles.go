@@ -190,6 +190,7 @@ func (s *Spool) account(edits []edit) {
 		if s.count(e.entries, -1); len(e.kept) == 0 {
 			removed[e.id], from = true, min(from, s.position(e.id))
 			delete(s.parked, e.id)
+			s.stalled.remove(e.id)
 			delete(s.inquiring, e.id)
 		}
 	}

@@ -29,7 +29,9 @@ type Config struct {
 	Dir string
 	// Limit is the most bytes of readings to keep. See [Spool.Update] and [Spool.Offer] for what happens beyond it.
 	Limit int64
-	Site  string
+	// Reserve is how many bytes it takes of the disk in advance, by which it can still grow once that is full.
+	Reserve int64
+	Site    string
 	// Labels go to each machine that the spool declares. A change of them, of the site or of the limits
 	// begins a new term of each.
 	Labels map[string]string
@@ -70,6 +72,8 @@ var errInUse = errors.New("another process is using it: stop that, or give this 
 type Spool struct {
 	cfg  Config
 	lock *flock.Flock
+
+	stalled stalled
 
 	// client is that of Forward, once forwarding is closed.
 	client      *client.Client
@@ -230,6 +234,7 @@ func Open(cfg Config) (*Spool, error) {
 	if err != nil {
 		return nil, fmt.Errorf("opening the spool in %s: %w", cfg.Dir, errors.Join(err, s.Close()))
 	}
+	s.log.Reserve(cfg.Reserve)
 	return s, nil
 }
 

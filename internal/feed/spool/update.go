@@ -52,7 +52,7 @@ func (s *Spool) Update(take func(*Tx)) error {
 func (s *Spool) Offer(take func(*Tx)) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.size >= s.cfg.Limit {
+	if s.isFull() {
 		return ErrFull
 	}
 	return s.update(take)

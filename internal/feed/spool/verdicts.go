@@ -76,6 +76,7 @@ func (s *Spool) savedOf(l *loan) *acknowledged {
 func (s *Spool) takeBack(e edit) {
 	delete(s.lent, e.id)
 	s.noteInquiries(e.id, e.kept)
+	s.noteStalled(e)
 	held := 0
 	for _, kept := range e.kept {
 		switch source := s.sources[kept.source]; {

@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 	"time"
 )
 
@@ -46,6 +47,8 @@ type Log struct {
 	lostCommits bool
 	// crampedAt is when cleaning last failed to make room on a full disk.
 	crampedAt time.Time
+	// reserve is how many files that should have, and reserved how many it has.
+	reserve, reserved int
 }
 
 type place struct {
@@ -181,7 +184,11 @@ func (l *Log) Commit(changes []Change) error {
 	if err := l.makeRoom(len(data)); err != nil {
 		return errors.Join(l.checkHead(), err)
 	}
-	if err := l.write(changes, data); err != nil {
+	err := l.write(changes, data)
+	if errors.Is(err, syscall.ENOSPC) && l.release(1+len(data)/segmentSize) { // it is larger than a file
+		err = l.write(changes, data)
+	}
+	if err != nil {
 		return err
 	}
 	// The changes are safe. If cleaning fails, the next commit tries again.

@@ -193,6 +193,14 @@ func (l *Log) ensureSpare() error {
 	if l.spareIsClear {
 		return nil
 	}
+	err := l.clearSpare()
+	if err != nil && l.drawSpare() {
+		return l.clearSpare()
+	}
+	return err
+}
+
+func (l *Log) clearSpare() error {
 	file, err := openSpare(filepath.Join(l.dir, spareName), os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
@@ -240,10 +248,14 @@ func (l *Log) emptyOldest() error {
 		return err
 	}
 	var err error
-	if l.spareIsClear {
-		err = os.Remove(oldest.path)
-	} else {
+	switch {
+	case !l.spareIsClear:
 		err = os.Rename(oldest.path, filepath.Join(l.dir, spareName))
+	case l.reserved < l.reserve:
+		err = os.Rename(oldest.path, l.reservePath(l.reserved))
+		l.reserved++
+	default:
+		err = os.Remove(oldest.path)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
