@@ -127,11 +127,16 @@ func (c *census) scrapeAt(t int64) *counted {
 	return &c.scrapes[at]
 }
 
-// trim forgets the oldest scrapes, but for the first that is short.
+// trim forgets the oldest scrapes, and all up to a whole one, but for the first that is short.
 func (c *census) trim() {
 	excess := len(c.scrapes) - maxCounted
 	if c.count == nil {
 		excess = len(c.scrapes) - maxUncounted
+	}
+	for i, one := range c.scrapes {
+		if one.time == c.wholeTo {
+			excess = max(excess, i+1)
+		}
 	}
 	if excess <= 0 {
 		return
@@ -181,7 +186,8 @@ func (r *request) reviewCensus(k instanceKey, c *census) int64 {
 	if r.now < r.clock.after(k.address, first.time, first.arrived, r.settling()) {
 		return c.stored
 	}
-	s := shortScrape{awaited{k, first.time, first.interval, first.arrived}, r.upOfCensus(k, c), c.wholeTo == 0, c.wholeTo > first.time}
+	isBare := c.wholeTo == 0 && len(c.scrapes) > 1 && !slices.ContainsFunc(c.scrapes, func(one counted) bool { return one.got > 0 })
+	s := shortScrape{awaited{k, first.time, first.interval, first.arrived}, r.upOfCensus(k, c), isBare, c.wholeTo > first.time}
 	c.scrapes = slices.Clone(c.scrapes)
 	if c.scrapes[at].done = r.noteShort(s, first.done); s.isOvertaken {
 		c.scrapes = slices.DeleteFunc(c.scrapes, func(one counted) bool { return one.time < c.wholeTo })

@@ -13,8 +13,8 @@ import (
 type shortScrape struct {
 	awaited
 	up arrival
-	// isFirst says that its exporter has had no earlier one that is done with, and isOvertaken that it has a later one that is whole.
-	isFirst, isOvertaken bool
+	// isBare says that it is its exporter's first, and has only reports. isOvertaken says that a later one is whole.
+	isBare, isOvertaken bool
 }
 
 // jobRule names what the senders at one address have of a job for a rule.
@@ -39,7 +39,8 @@ func (r *request) noteUnfiltered(of instanceKey, up func() arrival, t int64) {
 }
 
 // noteShort sees to it that a machine's streams begin no later than a scrape which may lack all their samples. If the machine
-// has none yet, those are due that others of its job have, once the rest is overdue. It adds to the rules that are done with.
+// has none yet, a bare scrape makes those due that others of its job have. Any other may have met a filter that spares
+// those others. It adds to the rules that are done with.
 func (r *request) noteShort(s shortScrape, done []*Rule) []*Rule {
 	hold := cadence.Hold(s.interval)
 	for i := range r.Rules {
@@ -55,10 +56,10 @@ func (r *request) noteShort(s shortScrape, done []*Rule) []*Rule {
 			others.first <= s.time+hold && r.now >= r.clock.after(s.address, s.time, s.arrived, longestPause.Milliseconds()+hold)
 		switch {
 		case !exists && s.isOvertaken: // the machine has no such series
-		case exists && (isLoss || rule.Sum), isLoss && s.isFirst && isOverdue:
+		case exists && (isLoss || rule.Sum), isLoss && s.isBare && isOverdue:
 			d := r.deliveryFor(k)
 			if d.downSince = earlier(d.downSince, s.time); !exists {
-				r.warn("onset", "a machine's scrapes are short of their count, and may lack a metric that others of its job have, so that is a tail. "+
+				r.warn("onset", "only the up and the count of a machine's scrapes have come. They may lack a metric that others of its job have, so that is a tail. "+
 					"If it has none, retire the stream", "machine", k.machine, "metric", rule.As)
 			}
 		default:

@@ -40,6 +40,10 @@ var storiesOfOnsets = map[string]func(selector){
 		s.beside(13, 17, 0, 0, "go 1", "other 1")
 		s.expectNoStream()
 	},
+	"a filter that spares the machines with the metric makes no stream due": func(s selector) {
+		s.beside(0, 12, 0, 1, "zfs 1", "other 1")
+		s.expectNoStream()
+	},
 	"a first scrape of which the relay has missed a part makes no stream due": func(s selector) {
 		s.beside(0, 1, 0, 1, "go 1", "other 1")
 		s.beside(1, 12, 0, 0, "go 1", "other 1")
