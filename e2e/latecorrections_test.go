@@ -147,3 +147,23 @@ func TestAReversedReplacementHoldsUpNoRetirement(t *testing.T) {
 		h.expect(0, "machines retire wn2 --at last --yes")
 	})
 }
+
+func TestAnAdditionHoldsUpNoRetirement(t *testing.T) {
+	withLateHour(t, 3, false, func(t *testing.T, h *lateHour) {
+		target := func(metric string, end *int64) client.Stream {
+			return client.Stream{Period: client.Minute, Hold: client.Minute, End: end, Target: &client.Target{Profile: []client.Rule{{Metric: metric}}}}
+		}
+		streams := map[string]client.Stream{"target/node": target("first", nil), "target/node" + wire.AddedInfix + "x": target("second", new(h.minute(50)))}
+		h.declare(client.Machine{Name: "m", Site: "bude", Start: &h.from, Streams: streams})
+		empty, err := client.NewScrape()
+		must(t, err)
+		for name := range streams {
+			h.write(client.Run{Machine: "m", Metric: name, Seq: 1, Time: h.from, Scrapes: client.Scrapes{empty, empty}})
+		}
+		h.expect(0, "machines retire m --at last --yes")
+		answer, err := h.archive.Query(t.Context(), client.Query{Metric: "second", From: h.from, To: h.minute(60)})
+		if must(t, err); !answer.Complete {
+			t.Errorf("got %+v", answer)
+		}
+	})
+}

@@ -122,3 +122,19 @@ func DescribeCorrections(named []Correction) (notes []string) {
 	}
 	return notes
 }
+
+// AddedInfix follows a target's name in those of the targets that have the metrics which a later copy has added to its scrapes.
+const AddedInfix = "/added@"
+
+// AddedTo returns the name of the target to which a named one is such an addition, or else "".
+func AddedTo(name string) string {
+	if target, _, is := strings.Cut(name, AddedInfix); is && IsTarget(target) {
+		return target
+	}
+	return ""
+}
+
+// Covers tells whether a void or a retirement for a metric, which may be empty, applies to the stream with some name.
+func Covers(metric, stream string) bool {
+	return metric == "" || metric == stream || metric == AddedTo(stream)
+}

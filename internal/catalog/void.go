@@ -41,7 +41,7 @@ func standingVoids(list []Correction) (voids []Correction) {
 	return voids
 }
 
-func (c *Correction) isOf(metric string) bool { return c.Metric == "" || c.Metric == metric }
+func (c *Correction) isOf(metric string) bool { return wire.Covers(c.Metric, metric) }
 
 // slots returns those of a period that a void hides: all that it touches.
 func (c *Correction) slots(period int64) model.Span {

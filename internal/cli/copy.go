@@ -129,6 +129,7 @@ func (c *copyCmd) report(out io.Writer, s *movein.Summary) {
 		what string
 	}{
 		{all.Copied, fmt.Sprintf("scrapes %s, with %s samples", copied, humanize.Comma(all.Samples))},
+		{all.Added, "more samples " + copied + ", of metrics that their targets here lack"},
 		{all.Had, "scrapes that the archive had already"},
 		{all.LeftOut, "scrapes left out: in their time the archive has the target with other labels or selectors, or has ended it"},
 		{all.Yielded, "scrapes left to the relay, which may still send them: copy again if they stay a hole after it has sent later ones"},

@@ -158,6 +158,11 @@ func (c *machinesRetireCmd) plan(ctx context.Context, archive *client.Client, at
 			}
 		}
 		began := earliestEnd(&m)
+		for name, s := range m.Streams { // a copy has ended these with its range, not knowing of the death
+			if c.At == "last" && c.Metric == "" && wire.AddedTo(name) != "" && s.End != nil {
+				began = max(began, *s.End)
+			}
+		}
 		switch outlasting := lastToEnd(&m, max(end, began)); {
 		case m.End != nil && *m.End <= times.Now:
 			unchanged("it is retired already")
@@ -230,7 +235,9 @@ func (r *retirement) add(terms []client.Machine, metric string, died, end int64,
 		for name, stream := range term.Streams {
 			period, began := int64(stream.Period), max(*cmp.Or(stream.History, stream.Start), *cmp.Or(term.Since, new(int64)))
 			from, through := model.Ceil(max(died, began, horizonOf(name)), period), model.Ceil(min(end, endOf(&term, stream)), period)
-			if last, runs := m.Streams[name]; runs && last.End == nil && cmp.Or(metric, name) == name && from < through {
+			last, runs := m.Streams[name]
+			isOpen := runs && last.End == nil || wire.AddedTo(name) != "" && through-from > int64(stream.Hold)
+			if isOpen && wire.Covers(metric, name) && from < through {
 				r.marks = append(r.marks, client.Mark{Machine: m.Name, Metric: name, Epoch: from, Through: through, Belief: wire.AnyHold})
 			}
 		}

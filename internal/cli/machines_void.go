@@ -145,7 +145,7 @@ func hiddenSlots(terms []client.Machine, entry client.Correction) map[string]mod
 	spans := map[string]model.Span{}
 	for _, m := range terms {
 		for metric, s := range m.Streams {
-			if cmp.Or(entry.Metric, metric) != metric {
+			if !wire.Covers(entry.Metric, metric) {
 				continue
 			}
 			span, period := cmp.Or(spans[metric], model.Span{From: entry.From, To: entry.To}), int64(s.Period)

@@ -6,6 +6,6 @@
 
 **Cause.** The added metric's tail ends at the machine's last scrape, and not with the range.
 
-**Fix.** A copy [fills no such tail](copy-leaves-tails-unfilled.md) any more, so the total is a hole. That tail still ends too early, so the silent machine alone has a complete 0, which has no test yet.
+**Fix.** The filling was undone at first. It is [back](../targets-fit-their-series.md), and an addition lasts until the range ends.
 
-**Test.** `wider-selectors`, in `TestKnownIssuesOfTheCopy`, fails if the tail is filled. Only the script has shown this very case.
+**Test.** `wider-selectors`, in `TestALaterCopyAddsMetrics`.

@@ -4,6 +4,8 @@
 
 **Showed as** a complete 0 where a hole is due. 0db567d4 has it too.
 
-**Cause.** By reading, the tail for the added metric ends at the machine's last scrape.
+**Cause.** The check of what is covered ended at each source's last scrape.
 
-**Open.** No fix has been tried. Its script in `e2e/known` is expected to fail.
+**Fix.** A source is due until the range ends, silent or not.
+
+**Test.** `wider-selectors`, in `TestALaterCopyAddsMetrics`. The varied histories of `TestRandomHistoriesOfRealTwins` failed so before.

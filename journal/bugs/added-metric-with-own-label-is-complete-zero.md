@@ -6,4 +6,6 @@
 
 **Cause.** No probe had the series, so no source stood for it.
 
-**Still open.** The script of this name, in `e2e/known/scripts/history`, is expected to fail.
+**Fix.** There are no probes any more: [every such series is found](../targets-fit-their-series.md).
+
+**Test.** `own-label-against-that-of-the-up`. The varied histories of `TestRandomHistoriesOfRealTwins` failed so before.

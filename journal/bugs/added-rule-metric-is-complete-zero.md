@@ -6,6 +6,6 @@
 
 **Cause.** The outlet that filled the tail did not look for series between the scrapes.
 
-**Fix.** A copy [fills no such tail](copy-leaves-tails-unfilled.md) any more, so that time is a hole.
+**Fix.** The filling was undone at first. It is [back](../targets-fit-their-series.md), with no outlet of its own, so such series get their tail as anywhere.
 
-**Test.** `wider-selectors`, in `TestKnownIssuesOfTheCopy`, fails if the tail is filled. Only the script has shown this very case.
+**Test.** `recording-rule`, in `TestALaterCopyAddsMetrics`.

@@ -6,4 +6,6 @@
 
 **Cause.** One scrape a day is probed for such labels.
 
-**Still open.** The script of this name, in `e2e/known/scripts/history`, is expected to fail.
+**Fix.** The old archive's index names every exporter whose series may lack a label, and those are read. Each scrape is also checked against the target that it goes into.
+
+**Test.** The varied histories of `TestRandomHistoriesOfRealTwins` failed so before. So does the story `series-lose-a-label-between-copies`.

@@ -6,7 +6,7 @@
 
 **Cause.** Their tail was no outlet of the copy.
 
-**Still open.** Filling that tail was tried and undone. It put one target's scrapes into two sources, and an outside test got wrong, complete answers where there had been a hole:
+**Fix.** They go into an addition, which is one more home of the target's outlet. A first attempt was undone, since it gave wrong, complete answers
 [for a recording rule](added-rule-metric-is-complete-zero.md), [after a void](void-of-target-misses-added-metrics.md) and [beside a silent machine](added-metric-hides-silent-machine.md).
 
-**Test.** `TestKnownIssuesOfTheCopy`, in `wider-selectors`, is expected to fail.
+**Test.** `TestALaterCopyAddsMetrics`, and `TestAnAdditionHoldsUpNoRetirement`.

@@ -6,4 +6,6 @@
 
 **Cause.** The label that tells the two apart is taken off every target of the job.
 
-**Still open.** The script of this name, in `e2e/known/scripts/history`, is expected to fail.
+**Fix.** A label in which two targets of one exporter differ stays on both.
+
+**Test.** The varied histories of `TestRandomHistoriesOfRealTwins` failed so before.

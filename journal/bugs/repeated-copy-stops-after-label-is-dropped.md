@@ -6,4 +6,6 @@
 
 **Cause.** Each run finds anew which labels the series lack, so its targets differ from the declared ones.
 
-**Still open.** The script of this name, in `e2e/known/scripts/history`, is expected to fail.
+**Fix.** A listed target with that label is still the same one, and takes the scrapes that fit it. Where they no longer do, the copy begins a term.
+
+**Test.** `series-lose-a-label-between-copies`. The varied histories of `TestRandomHistoriesOfRealTwins` failed so before.

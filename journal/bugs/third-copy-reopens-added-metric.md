@@ -6,4 +6,6 @@
 
 **Cause.** Two tails with other labels barred each other.
 
-**Still open.** The script of this name, in `e2e/known/scripts/history`, is expected to fail. No copy fills such a tail now, but the third still makes `missing` grow.
+**Fix.** A listed target is the same one if it differs only in labels that some series override.
+
+**Test.** The varied histories of `TestRandomHistoriesOfRealTwins` failed so before.

@@ -6,6 +6,6 @@
 
 **Cause.** They lay in another source.
 
-**Fix.** A copy [fills no such tail](copy-leaves-tails-unfilled.md) any more, so that time is a hole.
+**Fix.** The filling was undone at first. It is [back](../targets-fit-their-series.md), and a void of a target covers its additions, whichever came first.
 
-**Test.** `wider-selectors`, in `TestKnownIssuesOfTheCopy`, fails if the tail is filled. Only the script has shown this very case.
+**Test.** `voids`, in `TestALaterCopyAddsMetrics`.

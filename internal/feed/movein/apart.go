@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/feed/cadence"
+	"github.com/lacuna-archive/lacuna/internal/feed/listings"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -24,7 +24,7 @@ func voidedIn(terms []client.Machine, stream string) (spans []model.Span) {
 		list.Corrections = append(list.Corrections, term.Corrections...)
 	}
 	for _, void := range list.Standing() {
-		if void.By == "" && (void.Metric == "" || void.Metric == stream) {
+		if void.By == "" && wire.Covers(void.Metric, stream) {
 			spans = append(spans, model.Span{From: void.From, To: void.To})
 		}
 	}
@@ -81,11 +81,15 @@ func (j *job) setApart(ctx context.Context, m *machine) error {
 			lead.To = min(span.To, began)
 		}
 	}
+	known := j.To
+	if m.listed[len(m.listed)-1].End == nil && cadence.Silent(j.To-m.ever.To, j.interval) { // its labels may have changed since
+		known = m.ever.To
+	}
 	for _, span := range j.misfits(m) {
 		if span.From < began {
 			lead.To = max(lead.To, min(span.To, began))
 		}
-		span = span.Intersect(model.Span{From: began, To: model.Ceil(min(m.ever.To, j.To), j.period)})
+		span = span.Intersect(model.Span{From: began, To: model.Ceil(known, j.period)})
 		if lags, err := j.isLag(ctx, m, span); err != nil {
 			return err
 		} else if !lags {
@@ -111,7 +115,7 @@ func (j *job) isLag(ctx context.Context, m *machine, span model.Span) (bool, err
 	switch {
 	case !cadence.Silent(span.Length(), j.interval):
 		return true, nil
-	case span.Length() > 2*time.Minute.Milliseconds()+6*j.interval:
+	case span.Length() > j.labelLag()+2*j.interval:
 		return false, nil
 	}
 	return j.hasReadings(ctx, m, span)
@@ -152,7 +156,7 @@ func (j *job) addParts(m *machine, apart []model.Span) {
 				room := model.Subtract([]model.Span{{From: min(span.From, max(j.horizon, model.Floor(m.ever.From-model.Day, j.period))), To: span.To}}, others)
 				span.From = room[len(room)-1].From
 			}
-			name := m.name + "@" + time.UnixMilli(span.To).UTC().Format(timeInName)
+			name := timedName(m.name+"@", span.To)
 			for m.namesake(name) != nil || slices.ContainsFunc(m.parts, func(part *machine) bool { return part.name == name }) {
 				name += "+"
 			}
@@ -177,7 +181,7 @@ func (m *machine) namesake(name string) []client.Machine {
 func (j *job) rivals(o *outlet, terms []client.Machine) []*home {
 	rivals, _ := j.kin(o, terms) // the plan reports that
 	for _, h := range homesIn(terms) {
-		if o.plain != nil && answers(h.Target, o.name) || h.Target == nil && answers(o.stream.Target, h.name) {
+		if o.plain != nil && listings.Answers(h.Target, o.name) || h.Target == nil && listings.Answers(o.stream.Target, h.name) {
 			rivals = append(rivals, h)
 		}
 	}

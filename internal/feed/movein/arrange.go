@@ -31,6 +31,10 @@ type machine struct {
 	// declared are its terms at any site, and listed also has those that a dry run has begun. namesakes are the terms of each NAME@… at the site.
 	declared, listed []client.Machine
 	namesakes        [][]client.Machine
+	// elsewhere are the terms of the machine at other sites that has its given name.
+	elsewhere []client.Machine
+	// outgrown has the times from which targets of the latest listed term need a new one, by name.
+	outgrown map[string]int64
 	// refusal is why the archive takes no change of it.
 	refusal error
 
@@ -104,12 +108,29 @@ func (j *job) statedNames() map[string]string {
 func (j *job) targetOutlets(reaches map[string]int64) (outlets []*outlet) {
 	for _, a := range slices.SortedFunc(maps.Keys(j.exporters), compareAddresses) {
 		for _, l := range j.exporters[a].lives {
-			if l.until >= j.From && (l.first < j.To || l.follows() && l.of.lives[0].first < j.To && l.first < reaches[l.Machine]) {
+			if l.until >= j.From && !j.hasMovedOn(l) && (l.first < j.To || l.follows() && l.of.lives[0].first < j.To && l.first < reaches[l.Machine]) {
 				outlets = append(outlets, j.outletsOf(l, max(reaches[l.Machine], j.To))...)
 			}
 		}
 	}
 	return outlets
+}
+
+// hasMovedOn tells whether an exporter had changed its port, or the spelling of its host, before the range: it ended as such another began.
+func (j *job) hasMovedOn(l *life) bool {
+	if l.last >= j.From {
+		return false
+	}
+	for _, e := range j.exporters {
+		if e == l.of || e.job != l.of.job || len(e.lives) == 0 {
+			continue
+		}
+		next := e.lives[0]
+		if naming.AreAlike(next.Machine, l.Machine) && next.first > max(l.first, l.last-j.labelLag()) && next.first < min(l.last+model.Day, j.From) {
+			return true
+		}
+	}
+	return false
 }
 
 // outletsOf returns that of a life's series, if any are selected, and then those of its reports.

@@ -26,8 +26,8 @@ func (w *window) yield(ctx context.Context, h *home, held *client.SourceReadings
 		switch claimed := *cmp.Or(h.GivenUp, new(int64)); {
 		case tail.Retracted():
 			continue
-		case cmp.Or(tail.To, model.Forever) < h.span.To || h.End != nil || wentOn:
-		case tail.From > model.Ceil(claimed, int64(h.Period)):
+		case !h.isLast(tail) || wentOn:
+		case !h.hasClaimed(tail) && h.addedTo == nil:
 			tail.To = max(tail.From, h.fedFrom)
 			theirs = append(theirs, model.Span{From: tail.To, To: h.span.To})
 		case claimed < min(w.Options.To, h.span.To):
@@ -38,6 +38,14 @@ func (w *window) yield(ctx context.Context, h *home, held *client.SourceReadings
 	}
 	held.Tails = withoutTime(tails, h.waits)
 	return theirs, err
+}
+
+// isLast tells whether a producer may go on in a tail.
+func (h *home) isLast(tail client.Tail) bool { return tailSpan(tail).To >= h.span.To && h.End == nil }
+
+// hasClaimed tells whether the fact before a tail is a copy's.
+func (h *home) hasClaimed(tail client.Tail) bool {
+	return tail.From <= model.Ceil(*cmp.Or(h.GivenUp, new(int64)), int64(h.Period))
 }
 
 func tailSpan(t client.Tail) model.Span {

@@ -148,19 +148,14 @@ func (w *window) lookUp(ctx context.Context) (begun bool, _ error) {
 			if h.span.Intersect(w.wide).Empty() {
 				continue
 			}
-			w.held[h] = &client.SourceReadings{}
-			if !h.declared.Intersect(w.wide).Empty() {
-				all, err := w.archive.Readings(ctx, client.Selection{
-					Metric: h.name, Match: client.MatchMachines(o.machine.name), From: max(w.wide.From, w.horizon), To: w.wide.To,
-				})
-				if err != nil {
-					return false, err
-				}
-				if at := slices.IndexFunc(all.Sources, func(s client.SourceReadings) bool { return max(s.Term, 1) == h.term }); at >= 0 {
-					w.held[h] = &all.Sources[at]
-				}
-			}
 			var err error
+			if w.held[h], err = w.read(ctx, h); err != nil {
+				return false, err
+			}
+			withheld, err := w.withheld(ctx, h)
+			if err != nil {
+				return false, err
+			}
 			w.theirs[h], err = w.yield(ctx, h, w.held[h])
 			if err != nil {
 				return false, err
@@ -168,13 +163,27 @@ func (w *window) lookUp(ctx context.Context) (begun bool, _ error) {
 			if undeclared := (client.Tail{From: h.span.From, To: cmp.Or(h.declared.From, h.span.To)}); undeclared.From < undeclared.To {
 				w.held[h].Tails = append(w.held[h].Tails, undeclared) // in a dry run
 			}
-			for _, span := range h.barred {
+			for _, span := range append(withheld, h.barred...) {
 				w.held[h].Tails = withoutTime(w.held[h].Tails, span)
 			}
 			begun = begun || slices.ContainsFunc(w.held[h].Runs, func(r client.StoredRun) bool { return slices.ContainsFunc(r.Times, w.Contains) })
 		}
 	}
 	return begun, nil
+}
+
+// read returns what a source has of the window.
+func (w *window) read(ctx context.Context, h *home) (*client.SourceReadings, error) {
+	if !h.declared.Intersect(w.wide).Empty() {
+		all, err := w.archive.Readings(ctx, client.Selection{Metric: h.name, Match: client.MatchMachines(h.machine), From: max(w.wide.From, w.horizon), To: w.wide.To})
+		if err != nil {
+			return nil, err
+		}
+		if at := slices.IndexFunc(all.Sources, func(s client.SourceReadings) bool { return max(s.Term, 1) == h.term }); at >= 0 {
+			return &all.Sources[at], nil
+		}
+	}
+	return &client.SourceReadings{}, nil
 }
 
 // viewsOf reads all that an exporter has in the window.
@@ -226,26 +235,19 @@ func (w *window) placeTargets(ctx context.Context, presumes bool) error {
 	}
 	w.facts, w.tallies = client.Write{}, nil
 	for _, o := range w.outlets {
-		var events []event
-		for _, v := range views {
-			switch {
-			case v.Identity != o.life.Identity || o.span.Intersect(w.wide).Empty():
-			case o.report != "":
-				events = append(events, w.reported(v, o.report)...)
-			default:
-				v.keepTo(o.stream.Target)
-				events = append(events, v.scrapes()...)
-				if err := w.declareUnscraped(ctx, o, v.unscraped); err != nil {
-					return err
-				}
+		own := slices.DeleteFunc(slices.Clone(views), func(v *view) bool { return v.Identity != o.life.Identity || o.span.Intersect(w.wide).Empty() })
+		for i := 0; i < len(own) && o.report == ""; i++ {
+			if err := w.declareUnscraped(ctx, o, own[i].unscraped); err != nil {
+				return err
 			}
 		}
-		w.place(o, events)
+		w.place(o, func(t *client.Target) []event { return w.eventsFor(o, own, t) })
 	}
 	return nil
 }
 
-func (w *window) placeStream(ctx context.Context) error {
+// streamEvents returns those of the window's stream, and what a sum must declare of its parts.
+func (w *window) streamEvents(ctx context.Context) (events []event, summed *client.Summed, _ error) {
 	b := batch{}
 	var views []*view
 	for _, a := range slices.SortedFunc(maps.Keys(w.stream.from), compareAddresses) {
@@ -257,20 +259,26 @@ func (w *window) placeStream(ctx context.Context) error {
 			err = b.read(ctx, w.old, w.at(a, named(w.stream.rule.Name)), w.wide, &w.room)
 		}
 		if err != nil {
-			return err
+			return nil, nil, err
 		}
 		views = append(views, more...)
 	}
-	var events []event
-	var summed *client.Summed
 	if !w.stream.rule.Sum {
 		maps.DeleteFunc(b, func(_ string, s *origin.Series) bool { return !w.feeds(s, w.stream) })
 		events = w.single(b)
 	} else {
 		events, summed = w.sums(w.stream, views)
 	}
+	return events, summed, nil
+}
+
+func (w *window) placeStream(ctx context.Context) error {
+	events, summed, err := w.streamEvents(ctx)
+	if err != nil {
+		return err
+	}
 	for _, o := range w.outlets {
-		w.place(o, slices.Clone(events))
+		w.place(o, func(*client.Target) []event { return slices.Clone(events) })
 		if err := w.declareSummed(ctx, o, summed); err != nil {
 			return err
 		}
@@ -278,29 +286,50 @@ func (w *window) placeStream(ctx context.Context) error {
 	return nil
 }
 
-// place adds the facts and the tally of the next outlet.
-func (w *window) place(o *outlet, events []event) {
-	sortEvents(events)
-	events = within(events, model.Span{From: o.span.From, To: o.until})
-	for i, e := range events {
-		if e.isWhole() && o.overQuota(e) {
-			events[i].verdict = stray
-			w.passOver(e.time, fmt.Errorf("one has %d samples: allow that with lacuna machines quota %s --target %s --samples %[1]d",
-				len(e.scrape.Values), o.machine.name, strings.TrimPrefix(o.name, client.TargetPrefix)))
+// eventsIn returns an outlet's events as each of its homes takes them, and under nil as the old archive has them.
+func (w *window) eventsIn(o *outlet, eventsFor func(*client.Target) []event) map[*home][]event {
+	sorted := func(t *client.Target) []event {
+		events := eventsFor(t)
+		sortEvents(events)
+		return within(events, model.Span{From: o.span.From, To: o.until})
+	}
+	all := map[*home][]event{nil: sorted(o.stream.Target)}
+	for _, h := range o.homes {
+		if w.held[h] == nil {
+			continue
+		} else if all[h] = slices.Clone(all[nil]); !h.Target.SelectsAs(o.stream.Target) {
+			all[h] = sorted(h.Target)
+		}
+		for i, e := range all[h] {
+			switch {
+			case !e.isWhole() || !h.span.Contains(e.time):
+			case e.isUnfit:
+				all[h][i].verdict = stray
+			case len(e.scrape.Values) > client.DefaultQuota && len(e.scrape.Values) > h.Target.Quota:
+				all[h][i].verdict = stray // or it would take its run with it
+				w.passOver(e.time, fmt.Errorf("one has %d samples: allow that with lacuna machines quota %s --target %s --samples %[1]d",
+					len(e.scrape.Values), o.machine.name, strings.TrimPrefix(h.name, client.TargetPrefix)))
+			}
 		}
 	}
+	return all
+}
+
+// place adds the facts and the tally of the next outlet.
+func (w *window) place(o *outlet, eventsFor func(*client.Target) []event) {
+	eventsIn := w.eventsIn(o, eventsFor)
 	var tally Tally
 	counts := map[verdict]*int64{whole: &tally.LeftOut, failed: &tally.Failed, short: &tally.Short, uncounted: &tally.Uncounted, doubtful: &tally.Doubtful}
-	for _, e := range within(events, w.Intersect(o.span)) {
+	for i, e := range eventsIn[nil] {
 		hasHome := slices.ContainsFunc(o.homes, func(h *home) bool {
-			return h.takes().Contains(e.time) && (!o.machine.isPart || !containsTime(h.barred, e.time))
+			return w.held[h] != nil && !eventsIn[h][i].isUnfit && h.takes().Contains(e.time) && (!o.machine.isPart || !containsTime(h.barred, e.time))
 		})
-		if e.verdict != stray && (!e.isWhole() || !hasHome) {
+		if w.Intersect(o.span).Contains(e.time) && e.verdict != stray && (!e.isWhole() || !hasHome) {
 			*counts[e.verdict]++
 		}
 	}
 	for _, h := range o.homes {
-		own := model.Span{From: h.slot(w.From), To: h.slot(w.To)}
+		events, own := eventsIn[h], model.Span{From: h.slot(w.From), To: h.slot(w.To)}
 		if w.held[h] == nil {
 			continue
 		}
@@ -308,7 +337,9 @@ func (w *window) place(o *outlet, events []event) {
 			own.To = w.lastSlotEnd(h)
 		}
 		taken := within(events, model.Span{To: cmp.Or(h.closes, model.Forever)})
-		if w.wide.Contains(h.closes) {
+		// An addition that ends in a hole is left so, for a retirement to close.
+		endsInHole := h.addedTo != nil && !slices.ContainsFunc(within(taken, model.Span{From: h.closes - int64(h.Hold), To: h.closes}), event.isWhole)
+		if w.wide.Contains(h.closes) && !endsInHole {
 			empty, _ := scrape.New() // no samples have no fault
 			taken = slices.Clone(taken)
 			for i := len(taken) - 1; i >= 0 && taken[i].time >= h.slot(h.closes); i-- { // that slot is its successor's
@@ -316,11 +347,14 @@ func (w *window) place(o *outlet, events []event) {
 			}
 			taken = append(taken, event{time: h.closes, scrape: empty})
 		}
-		p := placing{home: h, own: own.Intersect(h.span), held: w.held[h], tally: &tally, facts: &w.facts}
+		p := placing{home: h, own: own.Intersect(h.span), held: w.held[h], tally: new(Tally), facts: &w.facts}
 		if !slices.ContainsFunc(o.homes, func(before *home) bool { return before.name == h.name && before.span.To == h.span.From }) {
 			taken = within(taken, model.Span{From: h.span.From, To: model.Forever}) // nothing is held into it
 		}
-		p.place(taken, o.due, w.DryRun)
+		if p.place(taken, o.due, w.DryRun); h.addedTo != nil { // its scrapes are counted already
+			p.tally = &Tally{Added: p.tally.Samples}
+		}
+		tally.Add(*p.tally)
 		w.paces[h] = fastestPace(within(taken, h.span), h.interval)
 		for _, span := range w.theirs[h] {
 			tally.Yielded += int64(len(wholeOnes(within(events, span.Intersect(p.own)))))
@@ -369,12 +403,6 @@ func (w *window) send(ctx context.Context, facts *client.Write) (result client.W
 		}
 	}
 	return result, err
-}
-
-// overQuota tells whether a scrape has more samples than the target of its time takes. It would take its run with it.
-func (o *outlet) overQuota(e event) bool {
-	return len(e.scrape.Values) > client.DefaultQuota &&
-		slices.ContainsFunc(o.homes, func(h *home) bool { return h.span.Contains(e.time) && len(e.scrape.Values) > h.Target.Quota })
 }
 
 // passOver notes why some scrapes are not copied, and lets the copy go on.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/client"
 	scraper "github.com/lacuna-archive/lacuna/internal/feed/exporter"
+	"github.com/lacuna-archive/lacuna/internal/feed/naming"
 	"github.com/lacuna-archive/lacuna/internal/feed/selection"
 	"github.com/lacuna-archive/lacuna/model"
 )
@@ -103,6 +104,29 @@ var storiesOfTerms = map[string]func(*story){
 		s.change(client.Machine{Term: 2, Since: new(at(12)), Site: s.Site})
 		s.copy()
 		s.shows("jobs", "", "22222222")
+	},
+	"move-of-which-the-archive-has-not-heard": func(s *story) {
+		s.scraped(node, "12345678")
+		s.relayed(map[string]string{"job": "node"}, "1234")
+		s.Site += "-new"
+		s.refused("lacuna machines change")
+		s.Relay.Names.Alike = naming.Distinct
+		s.copy()
+	},
+	"namesake-that-is-scraped-at-the-same-times": func(s *story) {
+		s.scraped(node, "12245678")
+		s.relayed(map[string]string{"job": "node"}, "1234")
+		s.Site += "-new"
+		s.copy()
+		s.shows("jobs", "", "12245678")
+	},
+	"port-and-name-changed-before-the-range": func(s *story) {
+		s.scraped(`job="node",instance="HOST:9101"`, "11")
+		s.scraped(node, "  11")
+		s.scraped(`job="node",instance="HOST.example.org:9100"`, "    222222")
+		s.From = at(6)
+		s.copy()
+		s.shows("jobs", "", "0000002222")
 	},
 	"moved-away": func(s *story) {
 		s.scraped(neighbour, "11111111")
@@ -248,6 +272,12 @@ var storiesOfLabels = map[string]func(*story){
 		s.copy()
 		s.shows("up", `account="a"`, "1111")
 	},
+	"label-of-a-series-goes": func(s *story) {
+		s.Relay.PassLabels = []string{"account"}
+		s.scraped(node, "2202FFFFFFFFFF22000000000000")
+		s.copy()
+		s.shows("up", `account="a"`, "1111000000000011000000000000")
+	},
 	"wrong-label-is-mended": func(s *story) {
 		s.rules("jobs")
 		s.scraped(node+`,rack="x"`, "1111")
@@ -275,6 +305,29 @@ var storiesOfLabels = map[string]func(*story){
 }
 
 var storiesOfSeries = map[string]func(*story){
+	"series-lose-a-label-between-copies": func(s *story) {
+		s.KeptAll = true
+		s.series(`up{rack="x",`+node+`}`, "11111111")
+		s.series(`jobs{rack="x",`+node+`}`, "1111x")
+		s.To = at(2)
+		s.copy()
+		s.series(`jobs{`+node+`}`, "    2222")
+		s.To = model.MaxTime
+		s.copy()
+		s.shows("jobs", `rack="x"`, "11110000")
+		s.shows("jobs", `rack=""`, "00002222")
+	},
+	"series-lack-a-label-of-the-relays-target": func(s *story) {
+		s.KeptAll = true
+		s.relayed(map[string]string{"job": "node", "rack": "x"}, "11")
+		must(s.archive.Write(s.Context(), &client.Write{Marks: []client.Mark{{Machine: s.Site, Metric: "target/node", Epoch: at(20), Through: at(21)}}}))
+		s.series(`up{rack="x",`+node+`}`, "11111111")
+		s.series(`jobs{rack="x",`+node+`}`, "1111x")
+		s.series(`jobs{`+node+`}`, "    2222")
+		s.copy()
+		s.shows("jobs", `rack="x"`, "1111????")
+		s.shows("jobs", `rack=""`, "0000????")
+	},
 	"first-samples-are-lost": func(s *story) {
 		s.rules("jobs")
 		s.scraped(neighbour, "11111111")
@@ -315,7 +368,7 @@ var storiesOfSeries = map[string]func(*story){
 		s.series(`rare{cluster="hpc",queue="long",`+node+`}`, "  11")
 		s.copy()
 		s.shows("jobs", "", "1234")
-		s.shows("rare", "", "????")
+		s.shows("rare", `queue="long"`, "0011")
 	},
 	"buckets-of-a-relay-that-scrapes": func(s *story) {
 		s.KeptAll, s.Relay.Series = true, must(selection.ParseAll([]string{`wait_bucket{le="1.0"}`, "share"}))

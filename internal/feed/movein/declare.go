@@ -13,6 +13,7 @@ import (
 	"strings"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/feed/listings"
 	"github.com/lacuna-archive/lacuna/internal/feed/selection"
 	"github.com/lacuna-archive/lacuna/internal/feed/spool"
 	"github.com/lacuna-archive/lacuna/model"
@@ -27,8 +28,10 @@ func (j *job) declare(ctx context.Context, machines []*machine) error {
 		if err := j.lookUpMachines(ctx, some...); err != nil {
 			return err
 		}
-		for _, m := range some {
-			if err := j.plan(ctx, m); err != nil {
+	}
+	for _, step := range []func(context.Context, *machine) error{j.checkNotMoved, j.plan} {
+		for _, m := range machines {
+			if err := step(ctx, m); err != nil {
 				return err
 			}
 		}
@@ -98,7 +101,7 @@ func (j *job) lookUpMachines(ctx context.Context, machines ...*machine) error {
 	for _, m := range machines {
 		m.name, m.namesakes = m.given, nil
 		if other := j.nameAtSite(m); !slices.Contains(names, m.given) && (terms[m.given] != nil || slices.Contains(names, other)) {
-			m.name = other
+			m.name, m.elsewhere = other, terms[m.given]
 		}
 		m.declared, m.listed = terms[m.name], terms[m.name]
 		for _, name := range names {
@@ -140,16 +143,25 @@ func (j *job) declareUnscraped(ctx context.Context, o *outlet, metrics map[strin
 	}
 	j.declaring.Lock()
 	defer j.declaring.Unlock()
+	address := maps.Clone(o.life.Labels) // such a series may lack any other label
+	maps.DeleteFunc(address, func(name, _ string) bool { return name != "job" && name != "instance" })
 	for metric := range metrics {
-		name, span := selection.ReportName(o.name, metric), model.Span{From: o.homes[0].span.From, To: o.homes[len(o.homes)-1].span.To}
-		if slices.Contains(o.unscraped, name) {
-			continue
+		spans := map[string]model.Span{}
+		for _, h := range o.homes {
+			if listings.Allows(h.Target.Profile...)(metric) || h.addedTo == nil && !listings.Answers(o.stream.Target, metric) {
+				spans[h.name] = hull(spans[h.name], h.span)
+			}
 		}
-		stream := o.stream
-		stream.Target = &client.Target{Labels: o.life.Labels, Profile: []client.Rule{{Metric: metric}}}
-		stream.Period, stream.Hold, stream.Interval = o.homes[0].Period, o.homes[0].Hold, o.homes[0].Interval
-		o.machine.cover(name, stream, span, span.To != model.Forever)
-		o.unscraped = append(o.unscraped, name)
+		for of, span := range spans {
+			name, stream := selection.ReportName(of, metric), o.stream
+			if slices.Contains(o.unscraped, name) {
+				continue
+			}
+			stream.Target = &client.Target{Labels: address, Profile: []client.Rule{{Metric: metric}}}
+			stream.Period, stream.Hold, stream.Interval = o.homes[0].Period, o.homes[0].Hold, o.homes[0].Interval
+			o.machine.cover(name, stream, span, span.To != model.Forever)
+			o.unscraped = append(o.unscraped, name)
+		}
 	}
 	return j.submit(ctx, o.machine)
 }

@@ -2,6 +2,7 @@ package movein
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"maps"
 	"slices"
@@ -10,14 +11,15 @@ import (
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/feed/cadence"
+	"github.com/lacuna-archive/lacuna/internal/feed/listings"
 	"github.com/lacuna-archive/lacuna/internal/feed/naming"
 	"github.com/lacuna-archive/lacuna/internal/feed/relay"
 	"github.com/lacuna-archive/lacuna/internal/feed/selection"
-	"github.com/lacuna-archive/lacuna/internal/feed/spool"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
-// At any time an exporter has one target in the archive. Where that has other labels or selectors, the time is not the
+// At any time an exporter has one target in the archive. Where that has other labels, the time is not the
 // copy's. Nothing can go before a machine's first term, so earlier labels get a target of their own, which ends with an
 // empty scrape where the next begins. Its last samples would otherwise stand beside the next one's first.
 
@@ -39,6 +41,8 @@ type outlet struct {
 	span, due, lost model.Span
 	step, until     int64
 	homes           []*home
+	// metrics has a rule for each of its own, if one of its targets lacks any.
+	metrics []client.Rule
 
 	tally     Tally
 	unscraped []string
@@ -72,6 +76,8 @@ type home struct {
 	closes int64
 	// epoch is the last that the copy has begun.
 	epoch int64
+	// addedTo has the sources of the target to which it is an addition.
+	addedTo []*home
 }
 
 func (h *home) takes() model.Span {
@@ -108,8 +114,6 @@ func split(name string) (target, report string) {
 	return client.TargetPrefix + target, report
 }
 
-func (o *outlet) owns(h *home) bool { return o.stream.Target.SelectsAs(h.Target) }
-
 // kin returns the sources among some terms that stand for the outlet's exporter, whatever their labels, by time.
 func (j *job) kin(o *outlet, terms []client.Machine) (kin []*home, _ error) {
 	for _, h := range homesIn(terms) {
@@ -134,7 +138,7 @@ func (j *job) isSameExporter(o *outlet, h *home) (bool, error) {
 	}
 	labels := h.Target.Labels
 	for _, l := range slices.Concat(o.machine.lives, o.life.of.lives) {
-		if maps.Equal(l.Labels, labels) { // the old archive tells
+		if j.describes(h, l.Labels) { // the old archive tells
 			return l.of == o.life.of && !o.life.beside[l.Identity], nil
 		}
 	}
@@ -152,7 +156,7 @@ func (j *job) isSameExporter(o *outlet, h *home) (bool, error) {
 }
 
 // provide adds to a machine's plan what an outlet lacks: a source for the time before any of its kin.
-func (j *job) provide(o *outlet) error {
+func (j *job) provide(ctx context.Context, o *outlet) error {
 	m := o.machine
 	kin, err := j.kin(o, m.terms)
 	if err != nil {
@@ -163,8 +167,10 @@ func (j *job) provide(o *outlet) error {
 		span.To = model.Forever
 	}
 	for _, h := range homesIn(m.listed) {
-		if o.life == nil && answers(h.Target, o.name) { // that target has the metric's history
-			span.From = max(span.From, h.span.To)
+		if o.life == nil && listings.Answers(h.Target, o.name) { // that target has the metric's history
+			if span.From = max(span.From, h.span.To); isAddition(h.name) && h.End != nil {
+				span.From = max(span.From, h.span.To+int64(h.Hold))
+			}
 		}
 	}
 	switch {
@@ -173,10 +179,18 @@ func (j *job) provide(o *outlet) error {
 	case len(kin) > 0 && kin[0].slot(span.From) >= kin[0].span.From:
 		o.name = kin[0].name
 		return nil
-	case len(kin) > 0 && o.owns(kin[0]) && span.To >= kin[0].span.From:
+	}
+	reachesBack := false
+	if len(kin) > 0 && span.To >= kin[0].span.From {
+		reachesBack, err = j.mayReachBack(ctx, o, kin[0], span.From)
+	}
+	switch {
+	case err != nil:
+		return err
+	case reachesBack:
 		o.name, span.To = kin[0].name, kin[0].span.From
 		stream.Period, stream.Hold, stream.Interval = kin[0].Period, kin[0].Hold, kin[0].Interval
-		stream.GivenUp = new(min(j.To, span.To))
+		stream.GivenUp, stream.Target = new(min(j.To, span.To)), like(kin[0].Target)
 		m.cover(o.name, stream, span, false)
 		return nil
 	case cadence.Silent(o.step, j.interval) && !j.Thinned:
@@ -195,10 +209,6 @@ func (j *job) provide(o *outlet) error {
 	}
 	m.cover(o.name, stream, span, ends)
 	return nil
-}
-
-func answers(t *client.Target, metric string) bool {
-	return t != nil && !t.Aside && !slices.Contains(t.LeftOut, metric) && spool.NewTarget(nil, t.Profile).Allows()(metric)
 }
 
 // nameTarget returns the relay's name for a target that goes on. One that ends gets a name that no relay will want.
@@ -220,34 +230,53 @@ func (m *machine) nameTarget(o *outlet, span model.Span) string {
 	return selection.ReportName(name, o.report)
 }
 
+// markClosings finds the empty scrapes of an exporter's targets, and of their additions.
+func markClosings(homes []*home) {
+	for _, h := range homes {
+		last := h.span.To - int64(h.Period)
+		if isAddition(h.name) {
+			if h.End != nil && strings.TrimRight(h.name, "+") == timedName(wire.AddedTo(h.name)+wire.AddedInfix, last) {
+				h.closes = last
+			}
+			continue
+		}
+		for _, next := range homes {
+			if next.name != h.name && !isAddition(next.name) && h.span.To != model.Forever && h.slot(next.span.From) == last {
+				h.closes = next.span.From
+			}
+		}
+	}
+}
+
 // settle gives an outlet its homes, once the machine's plan is whole.
 func (j *job) settle(o *outlet) error {
 	kin, err := j.kin(o, o.machine.terms)
-	listed := homesIn(o.machine.declared)
+	listed, additions := homesIn(o.machine.declared), additionsTo(kin, o.machine.terms)
+	all := slices.Concat(kin, additions)
+	markClosings(all)
 	o.homes = nil
-	for _, h := range kin {
-		if !o.owns(h) || h.span.Intersect(j.withRunUp(o.span)).Empty() {
-			continue
-		}
-		h.interval, h.declared = j.interval, h.span
-		if h.Hold != 0 && h.Hold != relay.StreamFor(j.interval).Hold { // a relay has been told its own
-			h.interval = cmp.Or(int64(h.Interval), cadence.IntervalOf(int64(h.Hold)))
-		}
-		if j.DryRun {
+	for _, h := range all {
+		if h.interval, h.declared = j.interval, h.span; j.DryRun {
 			h.declared = model.Span{}
 			if at := slices.IndexFunc(listed, func(l *home) bool { return l.name == h.name && l.term == h.term }); at >= 0 {
 				h.declared = listed[at].span
 			}
 		}
-		for _, next := range kin {
-			if next.name != h.name && h.span.To != model.Forever && h.slot(next.span.From)+int64(h.Period) == h.span.To {
-				h.closes = next.span.From
-			}
+		if !j.owns(o, h) || h.span.Intersect(j.withRunUp(o.span)).Empty() {
+			continue
+		}
+		if h.Hold != 0 && h.Hold != relay.StreamFor(j.interval).Hold { // a relay has been told its own
+			h.interval = cmp.Or(int64(h.Interval), cadence.IntervalOf(int64(h.Hold)))
 		}
 		if o.until != model.Forever && h.slot(o.until) == h.takes().To {
 			h.closes = o.until
 		}
-		o.name, o.homes = h.name, append(o.homes, h)
+		if o.homes = append(o.homes, h); isAddition(h.name) {
+			h.addedTo = slices.DeleteFunc(slices.Clone(kin), func(main *home) bool { return main.name != wire.AddedTo(h.name) })
+			h.barHolds(additions)
+		} else {
+			o.name = h.name
+		}
 	}
 	return err
 }

@@ -7,7 +7,6 @@ import (
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/base/knowntest"
-	"github.com/lacuna-archive/lacuna/internal/feed/selection"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -27,16 +26,6 @@ func TestKnownIssuesOfTheCopy(t *testing.T) {
 		"slots-beside-a-relays-scrapes": func(s *story) {
 			s.outageOfARelay(22_000)
 			s.lacks("", 12, "?")
-		},
-		"wider-selectors": func(s *story) {
-			s.KeptAll = true
-			s.scraped(node, strings.Repeat("2", 12))
-			wider := s.Relay.Series
-			s.Relay.Series = must(selection.ParseAll([]string{"other"}))
-			s.copy()
-			s.Relay.Series = append(s.Relay.Series, wider...)
-			s.copy()
-			s.lacks("", 6, "?")
 		},
 		"outdated-labels": func(s *story) {
 			s.scraped(node+`,rack="x"`, "111")

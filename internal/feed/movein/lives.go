@@ -19,6 +19,12 @@ type exporter struct {
 	// runs are by their beginning, and fresh are those of the day that is being surveyed.
 	runs, fresh []run
 	lives       []*life
+	// own has each --pass-label that only its series have.
+	own witness
+}
+
+func newExporter(a address) *exporter {
+	return &exporter{address: a, identities: map[string]*identity{}, own: witness{}}
 }
 
 // identity is a target under one set of labels, whichever twin scraped it.

@@ -102,16 +102,9 @@ func (j *job) expectLost(ctx context.Context, key streamKey, lives []*life) erro
 
 // judgeAll calls visit with each scrape of some lives of an exporter in a span, by time.
 func (j *job) judgeAll(ctx context.Context, lives []*life, span model.Span, visit func(event)) error {
-	for from, width := span.From, 16*j.interval; from < span.To; {
-		b, room, window := batch{}, excess*usualWindow, model.Span{From: from, To: min(from+width, span.To)}
-		if err := b.read(ctx, j.old, j.at(lives[0].of.address), window, &room); errors.Is(err, errTooMany) && width > j.interval {
-			width = max(width/excess, j.interval)
-			continue
-		} else if err != nil {
-			return err
-		}
+	return j.viewAll(ctx, lives[0].of, span, func(views []*view) bool {
 		var events []event
-		for _, v := range j.views(lives[0].of, b, window) {
+		for _, v := range views {
 			if slices.ContainsFunc(lives, func(l *life) bool { return l.Identity == v.Identity }) {
 				events = append(events, v.events...)
 			}
@@ -119,6 +112,20 @@ func (j *job) judgeAll(ctx context.Context, lives []*life, span model.Span, visi
 		sortEvents(events)
 		for _, e := range events {
 			visit(e)
+		}
+		return true
+	})
+}
+
+// viewAll calls visit with an exporter's views of each window of a span, for as long as that returns true.
+func (j *job) viewAll(ctx context.Context, e *exporter, span model.Span, visit func([]*view) bool) error {
+	for from, width := span.From, 16*j.interval; from < span.To; {
+		b, room, window := batch{}, excess*usualWindow, model.Span{From: from, To: min(from+width, span.To)}
+		if err := b.read(ctx, j.old, j.at(e.address), window, &room); errors.Is(err, errTooMany) && width > j.interval {
+			width = max(width/excess, j.interval)
+			continue
+		} else if err != nil || !visit(j.views(e, b, window)) {
+			return err
 		}
 		if from = window.To; room > (excess-1)*usualWindow {
 			width = min(2*width, widest*j.interval)

@@ -1,7 +1,7 @@
 // Package movein copies history from a Prometheus or a VictoriaMetrics, under the names that a relay gives it.
 //
 // It finds out which targets there were, and when (survey.go, lives.go), and declares them all (plan.go, declare.go), so that
-// no total is complete too soon. What no source stands for gets a tail (leftout.go).
+// no total is complete too soon. What no source stands for gets an addition or a tail (added.go, leftout.go).
 // It then goes through each exporter's time in windows (copy.go), judges which scrapes are whole
 // (scrapes.go, streams.go), and numbers them into the archive's tails (number.go). It keeps no state of its own: what is still
 // a tail is still to do. See journal/moving-in.md.
@@ -62,13 +62,15 @@ type Tally struct {
 	Copied, Samples, Had, Crowded, LeftOut, Yielded, InGaps int64
 	// The rest have an up of 0, another number of samples than their count, no count, or are in doubt otherwise.
 	Failed, Short, Uncounted, Doubtful int64
+	// Added is how many samples have gone into additions.
+	Added int64
 }
 
 // Add adds another tally.
 func (t *Tally) Add(o Tally) {
 	*t = Tally{
 		t.Due + o.Due, t.Known + o.Known, t.Copied + o.Copied, t.Samples + o.Samples, t.Had + o.Had, t.Crowded + o.Crowded, t.LeftOut + o.LeftOut,
-		t.Yielded + o.Yielded, t.InGaps + o.InGaps, t.Failed + o.Failed, t.Short + o.Short, t.Uncounted + o.Uncounted, t.Doubtful + o.Doubtful,
+		t.Yielded + o.Yielded, t.InGaps + o.InGaps, t.Failed + o.Failed, t.Short + o.Short, t.Uncounted + o.Uncounted, t.Doubtful + o.Doubtful, t.Added + o.Added,
 	}
 }
 
@@ -123,9 +125,12 @@ type job struct {
 	exporters map[address]*exporter
 	streams   map[streamKey]*stream
 
-	// probed has the identities that were looked at for overridden labels.
-	overridden map[jobLabel]bool
-	probed     map[string]bool
+	// began is a time before which the old archive has nothing, and ups has its targets under all their labels.
+	began                  int64
+	ups                    map[address]*exporter
+	overridden, tellsApart map[jobLabel]bool
+	// metrics has the selected ones of some jobs.
+	metrics map[string][]string
 
 	// declaring is held to change a machine, once the copy runs.
 	declaring sync.Mutex
@@ -141,7 +146,7 @@ func Copy(ctx context.Context, old Origin, archive *client.Client, o Options) (*
 	j := &job{
 		Options: o, old: old, archive: archive, namer: relay.NewNamer(o.Relay), interval: int64(o.Relay.Interval), horizon: cluster.Horizon,
 		horizons: cluster.Horizons, now: time.Now().UnixMilli(),
-		lived: map[string]model.Span{}, overridden: map[jobLabel]bool{}, probed: map[string]bool{},
+		lived: map[string]model.Span{}, overridden: map[jobLabel]bool{}, tellsApart: map[jobLabel]bool{}, metrics: map[string][]string{},
 	}
 	j.period = int64(relay.StreamFor(j.interval).Period)
 	j.windowSamples = cmp.Or(j.windowSamples, usualWindow)

@@ -451,9 +451,9 @@ var stories = map[string]func(*story){
 		for range 2 {
 			s.copy()
 			s.shows("jobs", "", "444444")
-			s.shows("other", "", "222??")
+			s.shows("other", "", "22222")
 		}
-		if streams := must(s.archive.Machines(s.Context(), client.MatchMachines(s.Site))).Machines[0].Streams; len(streams) != 3 {
+		if streams := must(s.archive.Machines(s.Context(), client.MatchMachines(s.Site))).Machines[0].Streams; len(streams) != 2 {
 			s.Errorf("got %+v", streams)
 		}
 	},

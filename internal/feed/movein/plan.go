@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/feed/listings"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -28,7 +29,7 @@ func (j *job) plan(ctx context.Context, m *machine) error {
 	}
 	var homeless []lack
 	for _, member := range m.family() {
-		if err := j.planSources(member); err != nil {
+		if err := j.planSources(ctx, member); err != nil {
 			return err
 		}
 		lacks, err := j.uncovered(ctx, member)
@@ -36,12 +37,10 @@ func (j *job) plan(ctx context.Context, m *machine) error {
 			return err
 		}
 		for _, l := range lacks {
-			rest := []model.Span{l.Span}
-			if member.refusal == nil {
-				rest = member.addTail(l)
-			}
-			for _, l.Span = range rest {
+			if member.refusal != nil {
 				homeless = append(homeless, l)
+			} else {
+				homeless = append(homeless, j.addTail(member, l)...)
 			}
 		}
 	}
@@ -69,14 +68,19 @@ func (m *machine) beginPlan() {
 	}
 }
 
-func (j *job) planSources(m *machine) error {
+func (j *job) planSources(ctx context.Context, m *machine) error {
 	m.beginPlan()
 	for _, o := range slices.Backward(m.outlets) { // so that each finds its successor
 		if m.refusal != nil {
 			clear(m.changes)
 			break
 		}
-		if err := j.provide(o); err != nil {
+		if err := j.provide(ctx, o); err != nil {
+			return err
+		}
+	}
+	for i := len(m.outlets) - 1; i >= 0 && m.refusal == nil; i-- {
+		if err := j.planAdditions(ctx, m.outlets[i]); err != nil {
 			return err
 		}
 	}
@@ -145,7 +149,7 @@ func (m *machine) keepApart() {
 				continue
 			}
 			for _, s := range homes {
-				if s.Target == nil && s.span.To >= t.span.To && answers(change.Target, s.name) {
+				if s.Target == nil && s.span.To >= t.span.To && listings.Answers(change.Target, s.name) {
 					change.Target.LeftOut = append(change.Target.LeftOut, s.name)
 				}
 				isCopied := slices.ContainsFunc(m.streams, func(other *stream) bool { return other.rule.As == s.name })

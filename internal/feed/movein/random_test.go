@@ -2,8 +2,10 @@ package movein
 
 import (
 	"bytes"
+	"context"
 	"flag"
 	"fmt"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"net/http"
@@ -30,7 +32,10 @@ import (
 	"github.com/lacuna-archive/lacuna/model"
 )
 
-var histories = flag.Int("histories", 60, "how many random histories are copied")
+var (
+	histories = flag.Int("histories", 60, "how many random histories are copied")
+	varied    = flag.Int("varied", 24, "how many more are, in which series differ from their up and copies add metrics")
+)
 
 const (
 	historySteps = 64
@@ -51,6 +56,11 @@ type host struct {
 	// An administrator tries to say that it moved at some time, and has done so if hasMoved.
 	moves    int64
 	hasMoved bool
+	// Its up has the label pool, which its series lack while it is bare. If it has several pools, each is a target with a share of its value.
+	pools []string
+	bare  model.Span
+	// rareFrom is when its metric rare begins, which has a cluster of its own.
+	rareFrom int64
 }
 
 func (h *host) runs(t int64) bool { return t >= h.born && !h.off.Contains(t) }
@@ -63,12 +73,33 @@ type past struct {
 	site                    string
 	isWhole, isAdministered bool
 	hosts                   []*host
+	// If it isVaried, series differ from their up in their labels, and later copies add metrics. They may all lackRack.
+	// If it grows, its parts come in order, and the old archive has nothing after each.
+	isVaried, lacksRack, grows bool
+}
+
+// newVariedPast returns one whose seed is negative.
+func newVariedPast(seed int) *past {
+	p := newPast(seed)
+	p.isVaried, p.lacksRack, p.grows = true, p.IntN(4) == 0, p.IntN(2) == 0
+	for i, h := range p.hosts {
+		h.pools, h.rareFrom = []string{"p"}, max(at(8*p.IntN(6)), p.hosts[0].rareFrom)
+		if step := 8 * p.IntN(7); i > 0 && p.IntN(2) == 0 {
+			h.bare = model.Span{From: at(step), To: at(step + 8 + 8*p.IntN(8))}
+			for _, picture := range h.pictures { // both twins see it
+				copy(picture[step:], "11")
+			}
+		} else if i == 0 && p.IntN(3) == 0 {
+			h.pools, h.racks = []string{"p", "q"}, slices.Repeat(h.racks[:1], historySteps)
+		}
+	}
+	return p
 }
 
 func newPast(seed int) *past {
 	p := &past{Rand: rand.New(rand.NewPCG(uint64(seed), 56)), site: fmt.Sprint("past", seed), isWhole: seed%4 == 0}
 	for i := range 3 {
-		h := &host{name: fmt.Sprint(p.site, "-", i), value: float64(int(1) << i), born: begin}
+		h := &host{name: fmt.Sprint(p.site, "-", i), value: float64(int(1) << i), born: begin, pools: []string{""}}
 		rack := "x"
 		for step := range historySteps { // changes come in every eighth step, and both twins see the next two
 			if step%8 == 0 && p.IntN(4) == 0 {
@@ -113,33 +144,88 @@ func (p *past) labelsOf(h *host, t int64) map[string]string {
 	if all["rack"] == "" {
 		delete(all, "rack")
 	}
+	if p.isVaried {
+		all["pool"], all["cluster"] = "p", "all"
+	}
 	return all
 }
 
 // scrapeInto adds a twin's scrapes to an archive. The first twin's env and replica are external labels.
 func (p *past) scrapeInto(old *origintest.Archive, twin int) {
 	for _, h := range p.hosts {
-		offset := p.Int64N(interval)
-		for step, kept := range h.pictures[twin] {
-			t := at(step) + offset
-			if t < h.born || kept == ' ' {
-				continue
-			}
-			samples := map[string]float64{"up": 1, selection.Count: 2, "jobs": h.value, "load": h.value}
-			if kept == 'F' || !h.runs(t) {
-				samples = map[string]float64{"up": 0, selection.Count: 0}
-			} else if kept == 'S' {
-				samples = map[string]float64{"up": 1, selection.Count: 2}
-			}
-			for name, value := range samples {
-				series := labels.NewBuilder(labels.FromMap(p.labelsOf(h, t))).Set(selection.NameLabel, name).Set("replica", "b")
-				if twin == 0 {
-					series.Del("env", "replica")
+		for _, pool := range h.pools {
+			offset := p.Int64N(interval)
+			for step, kept := range h.pictures[twin] {
+				t := at(step) + offset
+				if t < h.born || kept == ' ' {
+					continue
 				}
-				old.Add(series.Labels(), origin.Sample{Time: t, Value: value})
+				for name, value := range p.samplesOf(h, pool, t, kept) {
+					series := p.seriesOf(h, pool, t, name).Set("replica", "b")
+					if twin == 0 {
+						series.Del("env", "replica")
+					}
+					old.Add(series.Labels(), origin.Sample{Time: t, Value: value})
+				}
 			}
 		}
 	}
+}
+
+func (p *past) samplesOf(h *host, pool string, t int64, kept byte) map[string]float64 {
+	if kept == 'F' || !h.runs(t) {
+		return map[string]float64{"up": 0, selection.Count: 0}
+	}
+	share := h.value / float64(len(h.pools))
+	samples := map[string]float64{"jobs": share}
+	if pool == h.pools[0] {
+		samples["load"] = h.value
+	}
+	if p.isVaried {
+		samples["slots"] = share
+	}
+	if p.isVaried && t >= h.rareFrom {
+		samples["rare"] = share
+	}
+	reports := map[string]float64{"up": 1, selection.Count: float64(len(samples))}
+	if kept != 'S' {
+		maps.Copy(reports, samples)
+	}
+	return reports
+}
+
+func (p *past) seriesOf(h *host, pool string, t int64, name string) *labels.Builder {
+	series := labels.NewBuilder(labels.FromMap(p.labelsOf(h, t))).Set(selection.NameLabel, name).Set("pool", pool)
+	if name == "rare" {
+		series.Set("cluster", "own")
+	}
+	if h.bare.Contains(t) && !selection.IsReport(name) {
+		series.Del("pool")
+	}
+	if p.lacksRack && !selection.IsReport(name) {
+		series.Del("rack")
+	}
+	return series
+}
+
+// upTo is an old archive as it was at some time.
+type upTo struct {
+	Origin
+	end int64
+}
+
+func (u upTo) Values(ctx context.Context, label string, span model.Span, selectors ...origin.Selector) ([]string, error) {
+	if span.To = min(span.To, u.end); span.Empty() {
+		return nil, nil
+	}
+	return u.Origin.Values(ctx, label, span, selectors...)
+}
+
+func (u upTo) Read(ctx context.Context, selector origin.Selector, span model.Span, visit func(*origin.Series) error) error {
+	if span.To = min(span.To, u.end); span.Empty() {
+		return nil
+	}
+	return u.Origin.Read(ctx, selector, span, visit)
 }
 
 // relay stores a host's last steps as a relay would that scrapes by its own clock, with an outage in between.
@@ -199,8 +285,8 @@ func (p *past) copyInParts(s *story, twins [2]Origin) {
 	s.Relay.PassLabels, s.windowSamples = []string{"rack"}, []int{1, usualWindow}[p.IntN(2)]
 	for _, h := range p.hosts {
 		switch draw := p.IntN(6); {
-		case p.isWhole:
-		case draw < 2 && h.runs(at(historySteps-1)):
+		case p.isWhole || p.grows:
+		case draw < 2 && h.runs(at(historySteps-1)) && h.bare.Empty() && len(h.pools) == 1:
 			p.relay(s, h)
 		case draw == 2: // it is first declared at another site, and later
 			must(s.archive.Declare(s.Context(), client.Declaration{Backdate: true, Machines: []client.Machine{
@@ -214,26 +300,43 @@ func (p *past) copyInParts(s *story, twins [2]Origin) {
 		cuts = append(cuts, at(4+4*k)+p.Int64N(2)*p.Int64N(interval))
 	}
 	slices.Sort(cuts)
-	var copied []model.Span
-	twin, latest := p.IntN(2), int64(0)
+	copied, selectors := map[string][]model.Span{}, []string{"jobs" + matchers}
+	if p.isVaried {
+		selectors = append(selectors, fmt.Sprintf(`{__name__=~"slo.*",job=%q},min=0`, p.site), fmt.Sprintf(`rare{job=%q,cluster="own"},min=0`, p.site))
+	}
+	twin, latest, selected := p.IntN(2), int64(0), 1
 	run := func(span model.Span) {
-		s.From, s.To = span.From, span.To
-		s.Logf("copying twin %d from %d to %d", twin, span.From-begin, span.To-begin)
+		s.From, s.To, s.Relay.Series = span.From, span.To, must(selection.ParseAll(selectors[:selected]))
+		s.Logf("copying %d metrics of twin %d from %d to %d", selected, twin, span.From-begin, span.To-begin)
+		old := twins[twin]
+		if p.grows {
+			old = upTo{old, span.To + 2*interval}
+		}
 		// No term can begin within one that an administrator has ended, so a change of labels there is a hole.
-		if _, err := Copy(s.Context(), twins[twin], s.archive, s.Options); err != nil && (!p.isAdministered || !strings.Contains(err.Error(), "that time is a hole")) {
+		if _, err := Copy(s.Context(), old, s.archive, s.Options); err != nil && (!p.isAdministered || !strings.Contains(err.Error(), "that time is a hole")) {
 			s.Fatal(err)
 		}
-		copied = append(copied, span)
+		for _, metric := range []string{"load", "jobs", "slots", "rare"}[:1+selected] {
+			copied[metric] = append(copied[metric], span)
+		}
 		p.check(s, copied, false)
 	}
-	for _, i := range p.Perm(len(cuts) - 1) {
+	order := p.Perm(len(cuts) - 1)
+	if p.grows {
+		slices.Sort(order)
+	}
+	for _, i := range order {
+		if p.isVaried {
+			selected = max(selected, 1+p.IntN(3))
+		}
 		if run(model.Span{From: cuts[i], To: cuts[i+1]}); !p.isWhole {
 			latest = max(latest, s.To)
 			s.To, twin = latest, p.IntN(2)
 			p.administer(s)
 		}
 	}
-	p.check(s, copied, p.isWhole)
+	p.check(s, map[string][]model.Span{"load": copied["load"], "jobs": copied["jobs"]}, p.isWhole)
+	selected = len(selectors)
 	for twin = range twins {
 		run(model.Span{From: begin, To: at(historySteps)})
 	}
@@ -241,7 +344,7 @@ func (p *past) copyInParts(s *story, twins [2]Origin) {
 }
 
 // check demands that the bounds of each slot in the copied time hold the truth, for each site and rack and for all.
-func (p *past) check(s *story, copied []model.Span, isComplete bool) {
+func (p *past) check(s *story, copied map[string][]model.Span, isComplete bool) {
 	s.Helper()
 	both := fmt.Sprintf(`site=~"%s(-new)?"`, p.site)
 	groups := map[string]func(*host, int64) bool{
@@ -251,8 +354,24 @@ func (p *past) check(s *story, copied []model.Span, isComplete bool) {
 	for _, rack := range []string{"", "x", "y", "z"} {
 		groups[fmt.Sprintf("%s,rack=%q", both, rack)] = func(h *host, t int64) bool { return h.rackAt(t) == rack }
 	}
-	for match, has := range groups {
-		for _, metric := range []string{"jobs", "load"} {
+	if p.isVaried {
+		groups[both+`,pool=""`] = func(h *host, t int64) bool { return h.bare.Contains(t) }
+		groups[both+`,pool!=""`] = func(h *host, t int64) bool { return !h.bare.Contains(t) }
+	}
+	var seams []model.Span // a level is unknown from a seam to each source's first reading, and here sources have turns of their own
+	for _, term := range must(s.archive.Machines(s.Context(), "{"+both+"}")).Machines {
+		if p.isVaried && term.Since != nil {
+			seams = append(seams, model.Span{From: *term.Since, To: *term.Since + interval*3/2})
+		}
+	}
+	for match, isIn := range groups {
+		for metric, copied := range copied {
+			match, has := match, isIn
+			if metric == "load" && strings.Contains(match, "pool") { // a stream has only its machine's labels
+				continue
+			} else if metric == "rare" {
+				match, has = match+`,cluster="own"`, func(h *host, t int64) bool { return isIn(h, t) && t >= h.rareFrom }
+			}
 			answer, err := s.archive.Query(s.Context(), client.Query{Metric: metric, Match: "{" + match + "}", From: begin, To: at(historySteps), Step: period})
 			if err != nil && !client.HasCode(err, client.CodeNoMatch) {
 				s.Fatal(err)
@@ -264,7 +383,7 @@ func (p *past) check(s *story, copied []model.Span, isComplete bool) {
 					lower, upper = answer.Series[0].Lower[i], answer.Series[0].Upper[i]
 				}
 				least, most := p.truth(t, has)
-				isOpen := isComplete && lower < upper && at(1) <= t && t < at(historySteps-1)
+				isOpen := isComplete && lower < upper && at(1) <= t && t < at(historySteps-1) && !containsTime(seams, t)
 				if containsTime(copied, t) && (!(least <= upper && lower <= most) || isOpen) {
 					p.describe(s, t)
 					s.Fatalf("%s{%s} is from %v to %v at %d, and the truth from %v to %v", metric, match, lower, upper, t-begin, least, most)
@@ -278,7 +397,8 @@ func (p *past) check(s *story, copied []model.Span, isComplete bool) {
 func (p *past) describe(s *story, t int64) {
 	for _, term := range must(s.archive.Machines(s.Context(), fmt.Sprintf(`{machine=~"%s-.*"}`, p.site))).Machines {
 		for _, h := range homesIn([]client.Machine{term}) {
-			s.Logf("%s %d at %s %v: %s from %d to %d", term.Name, term.Term, term.Site, term.Labels, h.name, h.span.From-begin, min(h.span.To-begin, model.Day))
+			s.Logf("%s %d at %s %v: %s %v from %d to %d",
+				term.Name, term.Term, term.Site, term.Labels, h.name, h.Target, h.span.From-begin, min(h.span.To-begin, model.Day))
 			if h.span.Contains(t) {
 				for _, held := range must(s.archive.Readings(s.Context(), client.Selection{
 					Metric: h.name, Match: client.MatchMachines(term.Name), From: t - blur, To: t + blur,
@@ -356,8 +476,13 @@ func TestRandomHistoriesOfRealTwins(t *testing.T) {
 	var old [2]origintest.Archive
 	for seed := range *histories {
 		pasts = append(pasts, newPast(seed))
+	}
+	for seed := range *varied {
+		pasts = append(pasts, newVariedPast(-1-seed))
+	}
+	for _, p := range pasts {
 		for twin := range old {
-			pasts[seed].scrapeInto(&old[twin], twin)
+			p.scrapeInto(&old[twin], twin)
 		}
 	}
 	twins := [2]Origin{

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/feed/listings"
 	"github.com/lacuna-archive/lacuna/internal/feed/movein/origin"
 	"github.com/lacuna-archive/lacuna/internal/feed/relay"
 	"github.com/lacuna-archive/lacuna/internal/feed/selection"
@@ -39,6 +41,8 @@ type event struct {
 	verdict       verdict
 	value         float64
 	scrape        scrape.Scrape
+	// isUnfit says that one of its series lacks a label of the target.
+	isUnfit bool
 }
 
 // batch is a window of an exporter's series, by their labels.
@@ -157,6 +161,23 @@ func (j *job) views(e *exporter, b batch, span model.Span) (views []*view) {
 	return views
 }
 
+// addReport gives a view a report. Two that differ only in open labels follow each other.
+func (v *view) addReport(name string, s *origin.Series) {
+	if before := v.reports[name]; before != nil {
+		v.reports[name] = &origin.Series{Labels: s.Labels, Samples: withoutRepeats(slices.Concat(before.Samples, s.Samples))}
+	} else {
+		v.reports[name] = s
+	}
+	v.reported = append(v.reported, s)
+}
+
+func valuesSpan(s *origin.Series) (span model.Span) {
+	if values := slices.DeleteFunc(slices.Clone(s.Samples), origin.Sample.IsMarker); len(values) > 0 {
+		return spanOf(values)
+	}
+	return span
+}
+
 // times returns those of a view's scrapes. Without an up, only its series tell.
 func (v *view) times(span model.Span, hasUp bool) []int64 {
 	times := map[int64]bool{}
@@ -206,7 +227,7 @@ func (j *job) judge(v *view, times []int64, span model.Span) {
 		switch {
 		case hasUp && up.Samples[upAt].Value != 1:
 			e.verdict = failed
-		case flawed[i], v.isAmbiguous:
+		case flawed[i]:
 			e.verdict = doubtful
 		case hasCount && count.Samples[countAt].Value == float64(counts[i]):
 			v.counted = e.time
@@ -280,26 +301,30 @@ func (j *job) owed(v *view, t int64, next batch) {
 	}
 }
 
-// scrapes returns the view's events, with the selected samples of those that are whole.
-func (v *view) scrapes() []event {
+// scrapes returns a view's events, with the samples that a target takes of those that are whole.
+func (j *job) scrapes(v *view, t *client.Target) []event {
 	type column struct {
 		name scrape.Series
 		*member
 	}
 	var columns []column
-	sizes := make([]int, len(v.events))
+	events, sizes, allows := slices.Clone(v.events), make([]int, len(v.events)), listings.Allows(t.Profile...)
 	for _, m := range v.members {
 		for _, name := range m.stored {
+			if !allows(name.Metric()) {
+				continue
+			}
+			name, fits := j.under(t, v, m, name)
 			columns = append(columns, column{name, m})
 			v.each(m.Series, func(i int, _ origin.Sample) {
 				if i >= 0 {
-					sizes[i]++
+					sizes[i], events[i].isUnfit = sizes[i]+1, events[i].isUnfit || !fits
 				}
 			})
 		}
 	}
 	slices.SortFunc(columns, func(a, b column) int { return cmp.Compare(a.name, b.name) })
-	events, present := slices.Clone(v.events), make([][]int32, len(v.events))
+	present := make([][]int32, len(v.events))
 	for i, size := range sizes {
 		events[i].scrape.Values, present[i] = make([]float64, 0, size), make([]int32, 0, size)
 	}
@@ -340,16 +365,18 @@ func (v *view) lost() (events []event) {
 }
 
 // reported returns the events of one of a view's reports. Each is whole by itself.
-func (j *job) reported(v *view, report string) (events []event) {
+func (j *job) reported(v *view, report string, t *client.Target) (events []event) {
 	for _, s := range v.reported {
 		stored, err := j.namer.Stored(v.Target, s.Labels)
-		if s.Label(selection.NameLabel) != report || err != nil || len(stored) != 1 || v.isAmbiguous {
+		if s.Label(selection.NameLabel) != report || err != nil || len(stored) != 1 {
 			continue
 		}
-		list, _ := scrape.NewList(stored) // one series is always in order
+		name, fits := j.under(t, v, &member{Series: s}, stored[0])
+		list, _ := scrape.NewList([]scrape.Series{name}) // one series is always in order
 		for _, sample := range s.Samples {
 			if !sample.IsMarker() {
-				events = append(events, event{time: sample.Time, replica: v.Replica, scrape: scrape.Scrape{List: list, Values: []float64{sample.Value}}})
+				taken := scrape.Scrape{List: list, Values: []float64{sample.Value}}
+				events = append(events, event{time: sample.Time, replica: v.Replica, scrape: taken, isUnfit: !fits})
 			}
 		}
 	}

@@ -100,8 +100,12 @@ func (j *job) survey(ctx context.Context, until int64) error {
 			}
 		}
 	}
-	err := errOverridden
-	for errors.Is(err, errOverridden) {
+	err := j.surveyDays(ctx, days)
+	if err == nil && len(days) > 0 {
+		j.began = days[0].From
+		err = j.findOverridden(ctx)
+	}
+	if err == nil && len(j.overridden) > 0 { // the targets have other labels now
 		err = j.surveyDays(ctx, days)
 	}
 	if err != nil {
@@ -116,7 +120,14 @@ func (j *job) survey(ctx context.Context, until int64) error {
 		for _, l := range e.lives {
 			span := model.Span{From: l.first, To: min(l.last+1, l.until)}
 			j.lived[l.Machine] = hull(j.lived[l.Machine], span)
-			j.sightLabels(j.witness(l.Machine, e.address), func(name string) string { return l.Labels[name] }, span)
+			for _, name := range j.Relay.PassLabels {
+				if !j.isOpen(e.job, e.instance, name) {
+					j.witness(l.Machine, e.address).sight(name, l.Labels[name], []model.Span{span})
+				}
+			}
+		}
+		if err := j.sightOwnLabelsGone(ctx, e); err != nil {
+			return err
 		}
 	}
 	return j.expectStreams(ctx)
@@ -124,6 +135,7 @@ func (j *job) survey(ctx context.Context, until int64) error {
 
 func (j *job) surveyDays(ctx context.Context, days []model.Span) error {
 	j.exporters, j.streams, j.witnesses = map[address]*exporter{}, map[streamKey]*stream{}, map[string]map[address]witness{}
+	j.ups = map[address]*exporter{}
 	advance := j.Progress("finding targets", int64(len(days)))
 	for _, day := range days {
 		if err := j.surveyDay(ctx, day); err != nil {
@@ -161,19 +173,15 @@ func (j *job) checkBeginning() error {
 
 func (j *job) surveyDay(ctx context.Context, day model.Span) error {
 	firstUp := map[address]int64{}
-	var probes []*origin.Series
 	err := j.old.Read(ctx, origin.Selector{j.reports()}, day, func(s *origin.Series) error {
 		target, a := j.targetOf(s), j.addressOf(s)
 		s.Samples = slices.DeleteFunc(s.Samples, origin.Sample.IsMarker)
-		if probe := j.probeOf(s); probe != nil && len(target.Labels) > 2 && (!j.probed[target.Identity] || j.From <= day.From && day.To <= j.To) {
-			probes, j.probed[target.Identity] = append(probes, probe...), true
-		}
-		if len(s.Samples) == 0 || !j.wants(target) {
+		if j.sightUp(s); len(s.Samples) == 0 || !j.wants(target) {
 			return nil
 		}
-		for _, name := range j.Relay.PassLabels { // its target may have lost one that still describes the machine
-			if value := s.Label(name); value != "" && target.Labels[name] == "" {
-				j.witness(target.Machine, address{}).sight(name, value, j.presences(s))
+		for _, name := range j.Relay.PassLabels { // an open one still describes the machine
+			if j.isOpen(a.job, a.instance, name) {
+				j.witness(target.Machine, a).sight(name, s.Label(name), j.presences(s))
 			}
 		}
 		return j.see(target.Machine, s, func() *pace {
@@ -182,11 +190,11 @@ func (j *job) surveyDay(ctx context.Context, day model.Span) error {
 			return &j.exporter(a).identity(target).pace
 		})
 	})
-	if err == nil {
-		err = j.findOverridden(ctx, probes)
-	}
 	if err != nil {
 		return err
+	}
+	for _, e := range j.ups {
+		e.joinRuns()
 	}
 	for a := range firstUp {
 		j.exporters[a].joinRuns()
@@ -203,25 +211,6 @@ func (j *job) surveyDay(ctx context.Context, day model.Span) error {
 	return j.surveyWithoutUp(ctx, day, firstUp)
 }
 
-// surveyOwnLabels finds each --pass-label that an exporter's selected series have, and its target has not.
-func (j *job) surveyOwnLabels(ctx context.Context, e *exporter, day model.Span) error {
-	for _, name := range j.Relay.PassLabels {
-		if len(j.Relay.Series) == 0 || slices.ContainsFunc(e.runs, func(r run) bool { return r.Labels[name] != "" }) {
-			continue
-		}
-		err := j.old.Read(ctx, j.at(e.address, labels.MustNewMatcher(labels.MatchNotEqual, name, "")), day, func(s *origin.Series) error {
-			if s.Samples = slices.DeleteFunc(s.Samples, origin.Sample.IsMarker); j.isSelected(s) {
-				j.witness(j.namer.Machine(s.Labels), address{}).sight(name, s.Label(name), j.presences(s))
-			}
-			return nil
-		})
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 func (j *job) wants(t *relay.Target) bool {
 	return len(j.Relay.Series.For(t.Labels)) > 0 || slices.ContainsFunc(j.Relay.Rules, func(r relay.Rule) bool { return mayFeed(t, &r) })
 }
@@ -232,7 +221,7 @@ func mayFeed(t *relay.Target, rule *relay.Rule) bool {
 
 func (j *job) exporter(a address) *exporter {
 	if j.exporters[a] == nil {
-		j.exporters[a] = &exporter{address: a, identities: map[string]*identity{}}
+		j.exporters[a] = newExporter(a)
 	}
 	return j.exporters[a]
 }

@@ -35,13 +35,16 @@ func (j *job) newTerms(m *machine) (terms []client.Machine) {
 
 // follow begins the terms of a listed machine that a relay would have begun: where it ran again after its retirement, and
 // where its labels or a target's have changed. The archive refuses one before saved facts, and [job.setApart] then has that time.
-func (j *job) follow(ctx context.Context, m *machine) error {
+func (j *job) follow(ctx context.Context, m *machine) (err error) {
 	for i := range m.listed {
 		if err := j.revive(ctx, m, i); err != nil {
 			return err
 		}
 	}
-	var changes []int64
+	if m.outgrown, err = j.outgrown(ctx, m); err != nil {
+		return err
+	}
+	changes := slices.Collect(maps.Values(m.outgrown))
 	for _, e := range m.eras {
 		changes = append(changes, max(e.From, m.ever.From))
 	}
@@ -93,13 +96,15 @@ func (j *job) nextTerm(m *machine, t int64) (next client.Machine, differs bool) 
 		kin, _ := j.kin(o, latest) // the plan reports that
 		for _, h := range kin {
 			l := o.lifeAt(h.slot(t) + int64(h.Period) - 1)
-			if l == nil || h.End != nil || maps.Equal(h.Target.Labels, l.Labels) {
+			if l == nil || h.End != nil {
 				continue
 			}
-			wasListed := func(former *life) bool { return former.until <= l.first && maps.Equal(h.Target.Labels, former.Labels) }
-			if slices.ContainsFunc(l.of.lives, wasListed) || h.GivenUp != nil && max(*h.GivenUp, h.span.From) <= l.first {
-				target := j.targetFor(l.Labels, o.report)
-				if !j.targetFor(h.Target.Labels, o.report).SelectsAs(h.Target) { // its selectors are somebody else's
+			target := j.targetFor(l.Labels, o.report)
+			isOutgrown := m.outgrown[h.name] != 0 && !target.SelectsAs(h.Target) // any term will do
+			wasListed := func(former *life) bool { return former.until <= l.first && j.describes(h, former.Labels) }
+			isOutdated := !j.describes(h, l.Labels) && (slices.ContainsFunc(l.of.lives, wasListed) || h.GivenUp != nil && max(*h.GivenUp, h.span.From) <= l.first)
+			if isOutgrown || isOutdated {
+				if !isOutgrown && !j.targetFor(h.Target.Labels, o.report).SelectsAs(h.Target) { // its selectors are somebody else's
 					target.Profile = nil
 				}
 				next.Streams[h.name] = client.Stream{Target: target, GivenUp: &j.To}

@@ -87,6 +87,9 @@ func spellingOf(name string) (s spelling) {
 	return s
 }
 
+// AreAlike tells whether two names may be one machine's.
+func AreAlike(a, b string) bool { return spellingOf(a).mayBe(spellingOf(b)) }
+
 // mayBe tells whether two names agree in every part that both have.
 func (s spelling) mayBe(other spelling) bool {
 	agree := func(a, b string) bool { return a == b || a == "" || b == "" }

@@ -1,0 +1,103 @@
+package movein
+
+import (
+	"testing"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/feed/selection"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+func (s *story) copyOf(selectors ...string) Tally {
+	s.Helper()
+	s.Relay.Series = must(selection.ParseAll(selectors))
+	return s.copy()
+}
+
+func (s *story) voidTarget(from, to int) string {
+	void := client.Void{Match: client.MatchMachines(s.Site), Metric: "target/node", From: at(from), To: at(to), Reason: "x"}
+	return must(s.archive.Void(s.Context(), void)).Corrections[0].ID
+}
+
+func TestALaterCopyAddsMetrics(t *testing.T) {
+	t.Parallel()
+	tellAll(t, map[string]func(*story){
+		"wider-selectors": func(s *story) {
+			s.scraped(node, "1234F678")
+			s.copyOf("other")
+			s.DryRun = true
+			dry := s.copyOf("other", "jobs")
+			s.DryRun = false
+			if got := s.copy(); got != dry || got.Added != 7 {
+				s.Errorf("got %+v, and in the dry run %+v", got, dry)
+			}
+			s.shows("jobs", "", "1234?678??")
+			if again := s.copy(); again.Added != 0 {
+				s.Errorf("the third copy has %+v", again)
+			}
+		},
+		"only-the-new-metric": func(s *story) {
+			s.scraped(node, "12345678")
+			s.copyOf("other")
+			s.To = at(4)
+			s.copyOf("jobs")
+			s.From, s.To = at(4), model.MaxTime
+			s.copy()
+			s.never("jobs", 7, "0?")
+			s.shows("jobs", "", "12345678")
+		},
+		"recording-rule": func(s *story) {
+			s.scraped(node, "111111")
+			s.offset = 700
+			s.series(`jobs:sum{`+node+"}", "111111")
+			s.copyOf("jobs")
+			s.copyOf("jobs", "jobs:sum")
+			s.shows("jobs:sum", "", "??????")
+			s.shows("jobs", "", "111111")
+		},
+		"voids": func(s *story) {
+			s.scraped(node, "12345678")
+			s.copyOf("other")
+			earlier := s.voidTarget(2, 4)
+			s.Relay.Series = must(selection.ParseAll([]string{"jobs"}))
+			s.refused("kept aside")
+			s.voidTarget(6, 7)
+			s.shows("jobs", "", "12005608")
+			must(s.archive.Reverse(s.Context(), client.Reversal{ID: earlier}))
+			s.shows("jobs", "", "12345608")
+		},
+		"retraction": func(s *story) {
+			s.scraped(node, "12345678")
+			s.copyOf("other")
+			s.change(client.Machine{Retracted: map[string][]client.Span{"target/node": {{From: at(2), To: at(4)}}}})
+			s.copyOf("other", "jobs")
+			s.shows("jobs", "", "12??5678")
+		},
+		"after-the-relays-last-scrape": func(s *story) {
+			s.scraped(node, "11111111")
+			s.relayed(map[string]string{"job": "node"}, "1111")
+			s.copyOf("other")
+			s.shows("other", "", "1111????")
+		},
+		"retired-too-soon": func(s *story) {
+			s.scraped(node, "11111111")
+			s.To = at(3) + period
+			s.copyOf("other")
+			s.change(client.Machine{End: &s.To})
+			s.copyOf("jobs")
+			s.To = model.MaxTime
+			s.copy()
+			s.never("jobs", 8, "2")
+		},
+		"as-a-stream-afterwards": func(s *story) {
+			s.scraped(node, "11111111")
+			s.To = at(2)
+			s.copyOf("other")
+			s.copyOf("jobs")
+			s.rules("jobs")
+			s.To = model.MaxTime
+			s.copy()
+			s.never("jobs", 8, "02")
+		},
+	})
+}

@@ -1,0 +1,11 @@
+# A copy with a new site counted a moved machine twice
+
+**Found by** the seeded world.
+
+**Showed as.** Readings from before the move counted at the new site too.
+
+**Cause.** A name that the archive has only at another site passed for another machine's.
+
+**Fix.** The copy compares that machine's last readings with the old archive. If all that share a time are the same, it stops and names the mend. A relay that scrapes by its own clock leaves no such proof, and `--site` is then taken at its word.
+
+**Test.** The list of this name, and the story `move-of-which-the-archive-has-not-heard`.

@@ -1,0 +1,45 @@
+# Targets that fit their series
+
+After [the first mends](the-past-is-covered.md), seven bugs of the copy were open, and each patch for one had broken another.
+
+## The common cause
+
+A target's labels and profile are a claim about all its series. The copy guessed that claim from one scrape a day and from today's selectors, and then also used it as the
+target's identity. So a wrong guess stored wrong labels, and a better guess in a later copy no longer knew its own targets.
+
+| | before | now |
+|---|---|---|
+| which labels series override | one probe a day, within the range | the old archive's index names suspects in all its time, and only those are read |
+| which listed target is this one | that with equal labels and profile | that whose labels are equal but for overridden ones |
+| what it is given | the whole scrape, or nothing | the scrape cut to its profile, if those series have its labels |
+| the other metrics | a tail for good | an addition, `target/JOB/added@TIME` |
+| scrapes that no longer fit | stored with the label given back | a new term, or else a tail without the label |
+| what is left over | the copy's own comparison | `listings.Uncovered`, once for additions and once for tails |
+
+An addition names each of its metrics, even if a pattern selected them. Two patterns cannot be shown to be disjoint, and an overlap would count twice.
+
+## The test came first
+
+`TestRandomHistoriesOfRealTwins` got varied histories: series lose and regain a label of their `up`, a passed label is on the `up` alone, a late metric has its own value for a label, one exporter has two targets,
+copies select more and more, and the old archive grows between them. Of 60, 37 failed before the change. The first version of the change still failed 10, and 13 of 200 after the next mends:
+
+| fault | class | mend |
+|---|---|---|
+| the other twin saw a change of labels a slot apart, so an addition ended off its target's seam, and was held into the next machine | wrong | additions take the seams of their target |
+| a term that an administrator had begun passed for a relay's, so scrapes that did not fit got no tail | wrong | they get one wherever they leave a hole |
+| a machine's time under other labels ended at its last scrape, some seconds before its term | wrong, and older | it ends with the range or the term |
+| each cut between two sources cost up to an interval | hole | listed targets reach back, also narrower ones, and no metric's time is cut where another's is |
+| each outgrown target began a term of its own | hole | the first term takes them all |
+
+Two failures were the test's. An old archive that has yet to show a label or a metric cannot be blamed for it. And a level is unknown from a seam to each source's first reading, so varied histories need not be complete for one hold after a seam.
+
+## Dropped on paper
+
+- **Targets with only `job` and `instance`** need no survey of labels at all. But one machine's hole then makes every rack's total incomplete, and each relay begins a term at its start.
+- **Additions without an end** behave just like a first copy. But they stay a tail for good once a relay takes the wider selectors. With an end, they held up `retire --at last`, which now closes them.
+- **Additions for series that lack a label.** A relay may have stored those very series under the label, so they could count twice.
+
+## Costs
+
+Each job and label takes two questions to the index for each month, and one more for each value of a label that a selector names. The daily probe is gone.
+A job whose recording rules are selected, and lack a label, has those series read twice. None of this was timed.
