@@ -214,6 +214,24 @@ func (s *scraper) expectUnder(gpu, want string) {
 }
 
 var relabellings = map[string]func(*scraper){
+	"a reading that is taken before its term can begin waits to be admitted": func(s *scraper) {
+		s.labelled("a100")
+		s.scrape("load 1")
+		s.spool.Drained()
+		s.spool.Stop()
+		via := s.Link.Via
+		s.Link.Via = transport(func(r *http.Request) (*http.Response, error) {
+			time.Sleep(200 * time.Millisecond)
+			return via.RoundTrip(r)
+		})
+		time.Sleep(time.Until(time.UnixMilli(s.nextTick() - 150)))
+		s.labelled("l4")
+		s.scrape("load 2")
+		s.expectUnder("l4", "-?")
+		s.expectUnder("a100", "1-")
+		s.admit()
+		s.expectUnder("l4", "-2")
+	},
 	"a new spool gives the labels of its flags, and leaves the others": func(s *scraper) {
 		s.flags = func(cfg *spool.Config) { cfg.Labels = map[string]string{"gpu": "a100", "rack": "r1"} }
 		s.start("stream", "load")

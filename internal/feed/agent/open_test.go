@@ -2,7 +2,6 @@ package agent_test
 
 import (
 	"errors"
-	"net/http"
 	"testing"
 	"time"
 
@@ -16,28 +15,6 @@ func (s *scraper) lastTotal(metric, match string) (*client.Answer, error) {
 	time.Sleep(30 * time.Second)
 	from := model.Floor(s.times[len(s.times)-1], scrapePeriod)
 	return s.Admin.Query(s.Context(), client.Query{Metric: metric, Match: match, From: from, To: from + scrapePeriod})
-}
-
-func TestOpenAWriteTokensFirstReadingCanCountUnderOldLabels(t *testing.T) {
-	playScrapeStories(t, map[string]func(*scraper){"": func(s *scraper) {
-		s.labelled("a100")
-		s.scrape("load 1")
-		s.spool.Drained()
-		s.spool.Stop()
-		via := s.Link.Via
-		s.Link.Via = transport(func(r *http.Request) (*http.Response, error) {
-			time.Sleep(200 * time.Millisecond)
-			return via.RoundTrip(r)
-		})
-		time.Sleep(time.Until(time.UnixMilli(s.nextTick() - 150)))
-		s.labelled("l4")
-		s.scrape("load 2")
-		a, err := s.lastTotal("load", `{gpu="a100"}`)
-		if err == nil && a.Stored > 0 {
-			err = errors.New("it counts under the old label")
-		}
-		knowntest.Open(s, "under the old label", err)
-	}})
 }
 
 func TestOpenTheFirstScrapeOfAReturningTargetIsSetAside(t *testing.T) {

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -11,6 +12,7 @@ import (
 	"github.com/prometheus/prometheus/prompb"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/base/knowntest"
 	"github.com/lacuna-archive/lacuna/internal/base/waittest"
 	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
 	"github.com/lacuna-archive/lacuna/model"
@@ -77,6 +79,43 @@ func TestPassedLabelsChangeOnlyOnceNoSeriesShowsTheOldValue(t *testing.T) {
 		s.send(s.series(slot, "1", own...), up(slot, label("rack", "8")))
 	}
 	expectTerms("map[gpu:a100 rack:7]; map[gpu:h100 owner:bio rack:7]; map[gpu:h100 owner:bio rack:8]")
+}
+
+// relabelBetweenSamples returns an error unless a sample counts under the value that it has for a passed label.
+func relabelBetweenSamples(t *testing.T, value string, restarts bool) error {
+	t.Parallel()
+	s := &site{t: t, cluster: nodetest.Start(t, 3), dir: t.TempDir(), flags: func(cfg *Config) { cfg.PassLabels = []string{"gpu"} }}
+	s.origin = model.Floor(time.Now().UnixMilli(), interval) - 4*interval
+	s.start()
+	s.send(s.series(0, "1", label("gpu", "a100")))
+	if s.Drained(); restarts {
+		s.Stop()
+		s.start()
+	}
+	s.send(later(-1000, s.series(1, "s", label("gpu", "a100"))))
+	s.send(s.series(1, "88", label("gpu", value)))
+	s.Drained()
+	a, err := s.cluster.Client().Query(t.Context(),
+		client.Query{Metric: "load", Over: "sum", Match: fmt.Sprintf("{gpu=%q}", value), From: s.origin + interval, To: s.origin + 2*interval})
+	if err != nil || !a.Complete || a.Stored != 1 {
+		return errors.Join(fmt.Errorf("its value lacks the sample: %+v", a), err)
+	}
+	return nil
+}
+
+func TestAPassedLabelChangesWithItsFirstSample(t *testing.T) {
+	t.Parallel()
+	for name, value := range map[string]string{"another value": "l4", "none": "", "over a restart": "l4"} {
+		t.Run(name, func(t *testing.T) {
+			if err := relabelBetweenSamples(t, value, name == "over a restart"); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
+func TestOpenAPassedLabelThatGoesOverARestartGoesLate(t *testing.T) {
+	knowntest.Open(t, "lacks the sample", relabelBetweenSamples(t, "", true))
 }
 
 func BenchmarkPassedLabels(b *testing.B) {

@@ -31,17 +31,3 @@ func TestOpenTheUnnamedMachineCountsAsOne(t *testing.T) {
 	}
 	knowntest.Open(t, "count as at most 1", err)
 }
-
-func TestOpenAPassedLabelChangesLate(t *testing.T) {
-	t.Parallel()
-	s := newPastSite(t, func(cfg *Config) { cfg.PassLabels = []string{"gpu"} })
-	s.send(s.series(0, "1", label("gpu", "a100")), later(-1000, s.series(1, "s", label("gpu", "a100"))))
-	s.send(s.series(1, "88", label("gpu", "l4")))
-	s.Drained()
-	a, err := s.cluster.Client().Query(t.Context(),
-		client.Query{Metric: "load", Over: "sum", Match: `{gpu="a100"}`, From: s.origin + interval, To: s.origin + 2*interval})
-	if err == nil && a.Stored > 0 {
-		err = fmt.Errorf("the old label has %v", a.Series[0].Observed[0])
-	}
-	knowntest.Open(t, "the old label has 8", err)
-}

@@ -57,7 +57,6 @@ type declarer struct {
 func (s *Spool) declare(ctx context.Context, archive *client.Client, sources []Source) error {
 	now, err := s.askTime(ctx, archive)
 	if err != nil {
-		s.unreachedAt = time.Now().UnixMilli()
 		return err
 	}
 	s.mu.Lock()

@@ -17,11 +17,6 @@ import (
 //  2. A term from now, with the one before ended where the spell begins. The readings between wait to be admitted.
 //  3. A term from now, and a stand-in for the time before that; see displaced.go. That is all that a spell can get which is
 //     over, or in whose time somebody else has fed the machine or begun a term.
-//
-// A change that the archive hears of at once takes effect a few seconds later instead of 2 and 3, and needs no administrator.
-
-// promptly is how soon after a change its term must begin for that.
-const promptly = int64(10 * client.Second)
 
 // unknownLabels stands for the checksum of those last applied, once a source is declared without having applied any.
 const unknownLabels = 1
@@ -114,11 +109,27 @@ func (d *declarer) planSpell(ctx context.Context, family []Source, isFirst bool)
 		return nil, err
 	}
 	hasBegun := slices.ContainsFunc(family, func(s Source) bool { return s.reach() > r.from })
-	if r.from = max(r.from, d.expired); r.next == nil && !r.adds && (!hasBegun && d.skew < promptly || d.isPrompt(r)) && slices.ContainsFunc(family, d.needsMoreOfTerm) {
-		d.endSpell(r, false) // one term brings all the changes
-		return nil, nil
+	if r.from = max(r.from, d.expired); r.next == nil && !r.adds && !hasBegun && r.changes() {
+		r.entry.Streams = d.otherChanges(latest, family)
 	}
 	return r, nil
+}
+
+// otherChanges returns what else a term that is yet to begin can bring. A new period may put a term off, so that gets its own.
+func (d *declarer) otherChanges(latest *client.Machine, family []Source) map[string]client.Stream {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	streams := map[string]client.Stream{}
+	for i := range family {
+		source := &family[i]
+		if listed, has := latest.Streams[source.Metric]; has && listed.End == nil && source.wantedPeriod != 0 {
+			change := source.changeIn(listed, source.applied, d.flagsFor(source, source.wantedPeriod, source.Interval), source.Pace)
+			if change != (client.Stream{}) && change.Period == 0 && (change.Target == nil || !d.mayAbandon(source, latest)) {
+				streams[source.Metric] = change
+			}
+		}
+	}
+	return streams
 }
 
 // changeOf returns the entry of the term that a spell needs after a listed one. It has neither a site nor labels if that will do.
@@ -138,24 +149,6 @@ func (d *declarer) changeOf(listed *client.Machine, r *respelling) client.Machin
 		entry.Labels = labels
 	}
 	return entry
-}
-
-func (d *declarer) isPrompt(r *respelling) bool { return d.isSoon(r, d.now+d.lead.Milliseconds()) }
-
-// isSoon tells whether a term from some time on follows a change promptly, with a link that has been up since.
-func (d *declarer) isSoon(r *respelling, since int64) bool {
-	return d.unreachedAt < r.noted && d.opened.UnixMilli() <= r.noted && since <= r.from+promptly || since <= r.from
-}
-
-// needsMoreOfTerm tells whether a source has other changes than those of its spells.
-func (d *declarer) needsMoreOfTerm(source Source) bool {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	old, now := source.applied, d.flagsFor(&source, source.wantedPeriod, source.Interval)
-	latest, _ := d.latest(source.Machine)
-	listed, has := latest.Streams[source.Metric]
-	return has && source.wantedPeriod != 0 &&
-		(changedStream(listed, old, now) != client.Stream{} || source.changedTarget(listed.Target, old, now) != nil)
 }
 
 // hasName tells whether a spool that may be a clone's has its machine's name to itself. Otherwise it must not change that machine.
@@ -250,7 +243,7 @@ func (d *declarer) followsLatest(r *respelling) bool {
 
 // endsAtSpell readies an ask for the second kind of place, if that is the one to try.
 func (d *declarer) endsAtSpell(r *respelling) bool {
-	if r.next != nil || d.isPrompt(r) || !d.followsLatest(r) {
+	if r.next != nil || !d.followsLatest(r) {
 		return false
 	}
 	latest, _ := d.latest(r.entry.Name)
@@ -314,7 +307,7 @@ func (d *declarer) concludeSpell(r *respelling, hasTerm bool) {
 			p.End, d.displacedChanged = new(r.from), true
 		}
 	}
-	if r.standIn != nil && until > r.from && until != model.Forever && (r.next != nil || !d.isSoon(r, until)) {
+	if r.standIn != nil && until > r.from && until != model.Forever {
 		r.standIn.Since, r.standIn.End = &r.from, &until
 		d.displaceTerm(r.standIn, r.family)
 	}

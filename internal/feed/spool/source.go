@@ -20,8 +20,10 @@ type Source struct {
 	// Memo is kept for the caller, who replaces it and never changes it in place.
 	Memo []byte
 	// Labels are the machine's own, which take precedence over those of the spool. The caller sets them alike on
-	// all the machine's sources, and never changes them in place. A change begins a term.
-	Labels map[string]string
+	// all the machine's sources, and never changes them in place. A change begins a term, at LabelsSince
+	// if the caller knows that, and otherwise at the next reading. LabelsSince is not stored.
+	Labels      map[string]string
+	LabelsSince int64
 	// Interval is how long a reading stands. The caller sets it, and a new stream is declared with
 	// that hold, rounded up to whole periods. Zero means one period.
 	Interval client.Duration

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"sync"
 
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
 	"github.com/lacuna-archive/lacuna/model"
@@ -103,28 +104,101 @@ func (tx *Tx) noteSpells() {
 			first[e.source] = e
 		}
 	}
+	used := sync.OnceValue(tx.slotsUsed)
 	for _, id := range slices.Sorted(maps.Keys(begun)) {
 		source, next := s.sources[id], begun[id]
-		switch e, has := first[id]; {
+		e, has := first[id]
+		isFirst := source.term == 0 && len(source.spells) == 0
+		switch {
+		case !isFirst && source.LabelsSince != 0 && next.own != source.latestOwn():
+			next.from = max(source.Tick(source.LabelsSince), tx.before[source].Next)
 		case has:
-			if next.from = source.Tick(e.time); e.seq > 1 && !s.cfg.OwnMachine { // or the term before would end in a tail
-				tx.Put(source, e.epoch, e.seq-1, next.from, math.NaN())
-			}
-		case !s.cfg.OwnMachine && source.term == 0 && len(source.spells) == 0 && source.first != 0: // its samples may wait for their sum
+			next.from = source.Tick(e.time)
+		case !s.cfg.OwnMachine && isFirst && source.first != 0: // its samples may wait for their sum
 			next.from = max(source.first, model.Ceil(s.flagsSince, int64(source.Period)))
-		case s.cfg.OwnMachine || source.term == 0 && len(source.spells) == 0:
+		case s.cfg.OwnMachine || isFirst:
 			next.from = max(source.firstSlotAfter(tx.began), tx.before[source].Next)
 		case source.has(unsaved) && source.reach() > max(source.Next, s.flagsSince): // a hole needs the right labels too
 			next.from = source.Tick(source.reach() - 1)
 		case source.isLive() && (source.applied.site != s.cfg.Site || source.applied.labels != s.labels):
-			next.from = s.firstUnderFlags(source)
+			next.from = max(source.Next, source.Tick(s.flagsSince)) // its next sample may lie in that slot
 		default:
 			continue
+		}
+		if !isFirst && !s.cfg.OwnMachine {
+			s.joinChange(source, next, used)
 		}
 		if len(source.spells) == 1 && source.term == 0 && source.spells[0].from >= next.from { // a machine's first term cannot be empty
 			source.spells = nil
 		}
 		source.spells, s.unsettled[source] = append(slices.Clip(source.spells), *next), true
+	}
+}
+
+// slotsUsed returns how far each machine's sources had come before the transaction, by the caller's name.
+func (tx *Tx) slotsUsed() map[string]int64 {
+	used := map[string]int64{}
+	for _, source := range tx.spool.byName {
+		next := source.Next
+		if before, has := tx.before[source]; has {
+			next = before.Next
+		}
+		used[source.local] = max(used[source.local], next)
+	}
+	return used
+}
+
+// joinChange fits a relayed source's new spell to those of its machine's others. No slot lies in two terms, so one that any of
+// them has used before the change stays with the old labels.
+func (s *Spool) joinChange(source *Source, next *spell, used func() map[string]int64) {
+	c := s.changes[source.local]
+	if c.description != next.description {
+		c = change{spell{model.Forever, next.noted, next.description}, used()[source.local]}
+	}
+	if c.used == next.from+int64(source.Period) {
+		next.from = c.used
+	}
+	c.from = min(c.from, next.from)
+	s.changes[source.local] = c
+}
+
+// change is a spell of a whole machine, and how far its sources had come before that.
+type change struct {
+	spell
+	used int64
+}
+
+// latestOwn returns the machine's own labels as the source last had them.
+func (s *Source) latestOwn() string {
+	if n := len(s.spells); n > 0 {
+		return s.spells[n-1].own
+	}
+	return s.applied.own
+}
+
+// crossChanges does what [Tx.Cross] does, where the caller could not know of the seam: a machine's term begins with the first of
+// its sources to change, between two readings of the others.
+func (tx *Tx) crossChanges() {
+	if len(tx.spool.changes) == 0 {
+		return
+	}
+	reached := map[*Source]anchor{}
+	for _, e := range tx.entries {
+		source := tx.spool.sources[e.source]
+		change, has := tx.spool.changes[source.local]
+		if !has || e.attempt != inRun {
+			continue
+		}
+		before, seam := tx.before[source].Counter, model.Ceil(change.from, int64(source.Period))
+		last := cmp.Or(reached[source], anchor{before.Epoch, before.Seq, before.Next})
+		isNext := e.epoch == last.epoch && e.seq == last.seq+flag(!e.isMark())
+		if isNext && e.epoch < seam && last.through <= seam && seam <= e.last() {
+			tx.Put(source, last.epoch, last.seq, seam, math.NaN())
+			source.shifts = append(slices.Clip(source.shifts), anchor{last.epoch, last.seq, seam})
+		}
+		if e.last() >= last.through {
+			reached[source] = anchor{e.epoch, e.seq, e.last() + 1}
+		}
 	}
 }
 

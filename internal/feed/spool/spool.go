@@ -96,8 +96,8 @@ type Spool struct {
 	measured  map[string]bool
 	// lead is how far ahead a term is asked for. Only the goroutine that settles uses it.
 	lead time.Duration
-	// unreachedAt is when that last could not reach the archive for a declaration.
-	unreachedAt int64
+	// changes has the latest spell that this process has begun for each relayed machine, by the caller's name, unless it was the first.
+	changes map[string]change
 	// feeders holds the feeder of each machine, as it was last listed or declared.
 	feeders map[string]string
 	// opened is when the spool was. isCopy says that it was new then, or not the one that was last written.
@@ -211,6 +211,7 @@ func Open(cfg Config) (*Spool, error) {
 		losses: map[uint64][]model.Span{}, giveUpAt: time.Now().Add(lookForLosses),
 		inquiring: map[uint64]time.Time{}, newInquiry: make(chan struct{}, 1),
 		unsaved: map[*Source]bool{}, feeders: map[string]string{}, opened: time.Now(),
+		changes:         map[string]change{},
 		unsavedListings: map[recordlog.Key][]byte{},
 		lists:           map[uint64]*listUse{},
 		lostTerms:       map[string][]client.Machine{},

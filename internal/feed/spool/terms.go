@@ -107,6 +107,12 @@ func (d *declarer) planTerms() ([]*ask, error) {
 	defer d.mu.Unlock()
 	d.planned = time.Now()
 	families := d.families(func(machine string) bool { return inUse[machine] != nil })
+	for name, family := range families { // a spell that has begun meanwhile goes first, or its labels would come too late
+		if slices.ContainsFunc(family, func(s Source) bool { return len(s.spells) > 0 && s.term != 0 }) {
+			delete(families, name)
+			delete(d.tried, name)
+		}
+	}
 	returns, err := d.firstAfterEnd(families)
 	var asks []*ask
 	for _, name := range slices.Sorted(maps.Keys(families)) {
@@ -276,15 +282,11 @@ func (d *declarer) planTerm(latest *client.Machine, inUse *Source, family []Sour
 			labels = d.descriptionOf(source).relabel(labels, old.own)
 		}
 		if listed, has := latest.Streams[source.Metric]; has && listed.End == nil && now.period != 0 {
-			change := changedStream(listed, old, now)
-			change.Target = source.changedTarget(listed.Target, old, now)
+			change := source.changeIn(listed, old, now, pace)
 			if change.Target != nil && d.mayAbandon(source, latest) {
 				change.Target, a.wanted[i].target = nil, old.target
 			}
 			if change != (client.Stream{}) {
-				if change.Hold != 0 {
-					change.Interval = intervalFor(pace, cmp.Or(change.Period, listed.Period))
-				}
 				a.entry.Streams[source.Metric] = change
 			}
 		}
@@ -296,13 +298,22 @@ func (d *declarer) planTerm(latest *client.Machine, inUse *Source, family []Sour
 	return a
 }
 
+// changeIn returns what a new term must say of a source's listed stream, for a change of flags.
+func (s *Source) changeIn(listed client.Stream, old, now flags, pace client.Duration) client.Stream {
+	change := changedStream(listed, old, now)
+	if change.Target = s.changedTarget(listed.Target, old, now); change.Hold != 0 {
+		change.Interval = intervalFor(pace, cmp.Or(change.Period, listed.Period))
+	}
+	return change
+}
+
 // holdBack gives each ask its since, and holds back what its sources take from then on.
 func (d *declarer) holdBack(asks []*ask) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for _, a := range asks {
 		latest, _ := d.latest(a.entry.Name)
-		since := max(time.Now().Add(d.lead).UnixMilli()+d.skew, *cmp.Or(latest.Since, latest.Start)+1)
+		since := max(time.Now().Add(d.lead).UnixMilli()+d.skew, *cmp.Or(latest.Since, latest.Start)+1, a.ends)
 		var sources []*Source
 		for i := range a.family {
 			if source := d.sources[a.family[i].id]; source != nil {

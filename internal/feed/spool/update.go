@@ -87,6 +87,7 @@ func (s *Spool) update(take func(*Tx)) (err error) {
 	}
 	tx.noteSightings()
 	tx.noteSpells()
+	tx.crossChanges()
 	for source := range tx.before {
 		s.noteFlags(source)
 	}

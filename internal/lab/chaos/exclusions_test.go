@@ -34,15 +34,8 @@ var exclusions = []exclusion{
 		p := cmp.Or(feederOf[words[1][0]], words[1])
 		return before.sinceCut(p).has("series " + p)
 	}},
-	{"refused-term-leaves-a-hole", func(before list, words []string) bool {
-		since := before.sinceHealing(words)
-		return since.has("fill-quota") && since.has("flag-label r1", "flag-site r1")
-	}},
 	{"relabelled-target-sets-scrapes-aside", func(before list, words []string) bool {
 		return words[0] == "zone" && before.has("start r1") && before.has("series r1")
-	}},
-	{"passed-label-changes-late", func(before list, words []string) bool {
-		return words[0] == "zone" && before.has("start r1") && before.has("setting pass-label")
 	}},
 	{"new-spool-sets-a-stream-aside", func(before list, words []string) bool {
 		return before.cutsOffNewRelay(words) && before.last("series r1") == "both"
