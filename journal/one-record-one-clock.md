@@ -26,6 +26,33 @@ A test that shuffles, repeats and delays one log's requests failed 12 of 12 seed
 
 An outside test found the first three, and the shuffled log the last two.
 
+## A queue that is behind, or a scrape that is never whole
+
+Three rules met here: no acknowledged sample is dropped, one exporter's trouble stops no other, and a sample that is set aside counts in no answer.
+The first design kept only the first and the last, and gave 503 to the whole sender. But a Prometheus that is refused for two hours loses everything, so that was no safer.
+
+For one scrape, a filter and a slow queue look alike. For the sender they do not: a slow queue is heard all the time, with old samples.
+So the clock keeps the time of each request's latest sample, and a scrape is *forlorn* once the sender has gone on for five minutes and no request has been behind it. Only those make room.
+
+| thought of | why not |
+|---|---|
+| Go by a request's earliest sample | One exporter with old times of its own would make every request look slow |
+| Go by the exporter's known series that have yet to come | A filter that is added later looks just like that, and a restart forgets them |
+| Let silence count | A sender that is cut off has the rest in its queues. The hour of an open scrape had that fault too |
+| Keep a count in place of unselected samples | A retry could count twice, and that is a wrong answer |
+| Fetch parts back from the archive when the rest comes | It needs a second path for every scrape, to gain only after a stall of over five minutes in a full room |
+
+What it costs: a queue that is silent for five minutes while the others go on, in a room that is three quarters full, has scrapes set aside. For an exporter that has yet to give a selected series, 36 seconds do.
+The first time, its sender can get 503 for up to five minutes.
+
+## Lost first samples, or a filter
+
+A stream whose first samples are lost seems to begin later, and only a short scrape tells. To believe every short scrape gave tails to machines that never had the metric.
+A short scrape now moves a stream's start back only while the machines of its job that have the metric give whole ones. It declares a stream only if nothing but reports has come.
+A stand-in target for the metric would have been narrower, since later scrapes could fill it. It was dropped on paper: when the real stream came, it would have needed a term.
+
+Exporters of plain streams are counted, and not gathered, which would cost 350 bytes for every series that the sender has.
+
 ## Cost
 
 `BenchmarkAMillionSeries`, three rounds, on an idle host of 32 cores, alternating with 0db567d4:
@@ -38,14 +65,16 @@ An outside test found the first three, and the shuffled log the last two.
 The medians differ by 7%, which is within the spread. The changes were not measured one by one, and nor was a relay with sums.
 First sums come about 36 s later. After a restart, what waits may take a minute longer if its sender is silent.
 
-Once, 20 machines sent a backlog of two hours, 4.3 million samples, through six queues of different speeds. The spool had 64 MiB, `GOMEMLIMIT` was 400 MiB, and the relay was killed four times.
-It gave 503 73 times, and its resident memory peaked at 178 MiB. Sums and series ended complete and exact.
+In `TestABacklogOfTwoHoursOutlastsFourKillsOfItsRelay`, 20 machines send 3.9 million samples through six queues, of which one begins late. The spool has 64 MiB, and `GOMEMLIMIT` is 300 MiB.
+In one run the relay gave 503 35 times, and its resident memory peaked at 207 MiB.
 
 ## What stays open
 
-- A selected exporter whose scrapes are never whole fills the room, and its sender gets 503. From the relay's side, that looks like a queue that is behind. Its oldest scrapes make room after their hour.
-- A series that lacks a label of a declared target is answered with that label. To change the target's labels cost scrapes, which was worse.
+- **Samples with times of their own** count in no answer. Prometheus drops a sample whose time has not changed, and sends no stale marker for such a series. So a scrape that had the series and one that lacked it send the same samples. To hold the last value would be a guess, and to give a sample its scrape's time would change it.
+- A machine that only ever loses some of its samples, among them all of a plain stream's, is not declared. A filter sends the same bytes.
+- A target's own label `replica` is [left off](bugs/target-label-named-replica-is-dropped.md).
 - A sender that repeats each request until it is taken, and sends in no order of time, can be held up until the hour ends.
-- Samples that wait for an administrator can fill the spool. That is 503, and loses nothing.
-- A relay of the third version retracts what it sends again into a void. That is in the old program.
+- A request with [samples that wait for an administrator](bugs/waiting-samples-stop-all-senders.md) gets 503 once those fill the spool. That loses nothing.
+- A relay of the third version retracts what it sends into voided or copied time. That is in the old program, which the archive cannot tell from a producer that means it. The take-back mends it.
+- vmagent leaves a line that it cannot parse out of its count too, so nothing tells of it. Its `series_limit` shows in the count, unless `--whole-after` overrules that.
 - Of 400 seeds of `TestSumsAreWhatExportersHeld`, 279, 294 and 382 each leave one sum a hole. They fail at 0db567d4 too, and were not traced.

@@ -646,11 +646,13 @@ func TestOpenSamplesWithTimesOfTheirOwnCountInNoAnswer(t *testing.T) {
 	s.pass(2 * time.Minute)
 	s.Drained()
 	var found error
-	if got := s.total("jobs", 2, 3); !got.Complete {
-		found = errors.New("their time is a hole")
-	} else if len(got.Series) == 0 || got.Series[0].Lower[0] != 8 {
-		t.Errorf("the total is complete, and wrong: %+v", got.Series)
-	}
+	waittest.Eventually(t, "a hole, or the right total", func() bool {
+		got := s.total("jobs", 2, 3)
+		if !got.Complete {
+			found = errors.New("their time is a hole")
+		}
+		return found != nil || len(got.Series) > 0 && got.Series[0].Lower[0] == 8
+	})
 	knowntest.Open(t, "is a hole", found)
 }
 
