@@ -68,6 +68,8 @@ type Availability struct {
 	Sites []string `json:"sites,omitempty"`
 	// Corrections are the voids and retractions that touch it: at most [MaxNamedCorrections], the voids first.
 	Corrections []Correction `json:"corrections,omitempty"`
+	// Warnings name the labels of the question that no machine and no matched target has.
+	Warnings []string `json:"warnings,omitempty"`
 	// Total is about all the matched sources.
 	Total Shares `json:"total"`
 	// Groups has those with a source in service in the range, in the order of their labels.

@@ -5,9 +5,7 @@ import (
 	"math"
 	"net/http"
 	"slices"
-	"strings"
 
-	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/lacuna-archive/lacuna/internal/memory"
@@ -89,7 +87,10 @@ func (s *server) evaluate(w http.ResponseWriter, r *http.Request, x wire.Express
 		if x.Wait != 0 {
 			found.reason, now = reasonFor(x, expr.Chooses(parsed), result), s.Keeper.Now().UnixMilli()
 		}
-		found.send = func(r *http.Request, waited *wire.Waited) error { return sendEvaluation(w, r, x, result, now, waited) }
+		found.send = func(r *http.Request, waited *wire.Waited) error {
+			s.warnOfMatchers(r, parsed, result)
+			return sendEvaluation(w, r, x, result, now, waited)
+		}
 		return found, nil
 	})
 }
@@ -114,55 +115,6 @@ func sendEvaluation(w http.ResponseWriter, r *http.Request, x wire.Expression, r
 		return err
 	}
 	return text.send(w)
-}
-
-// openLabels returns those that an expression groups or matches by, and that no machine has. Unless it selects series,
-// any such label is refused.
-func (s *server) openLabels(r *http.Request, parsed parser.Expr) ([]string, error) {
-	selecting, grouping := labelsIn(parsed)
-	if len(selecting)+len(grouping) == 0 {
-		return nil, nil
-	}
-	known, err := s.knownLabels(r, slices.Concat(selecting, grouping))
-	if err == nil || !s.selectsSeries(r, parsed) {
-		return nil, err
-	}
-	return slices.DeleteFunc(grouping, func(name string) bool { return slices.Contains(known, name) }), nil
-}
-
-// selectsSeries tells whether an expression has a metric that targets may give, with any labels.
-func (s *server) selectsSeries(r *http.Request, parsed parser.Expr) bool {
-	return slices.ContainsFunc(parser.ExtractSelectors(parsed), func(matchers []*labels.Matcher) bool {
-		targets, _ := s.Queries.Targets(r.Context(), asker(r), s.Keeper.Current(), expr.NewSelector(matchers).Names, nil)
-		return len(targets) > 0
-	})
-}
-
-// labelsIn returns the machines' labels that an expression selects by, and those that it groups or matches by. It returns
-// none if the expression makes labels of its own.
-func labelsIn(parsed parser.Expr) (selecting, grouping []string) {
-	relabels := false
-	parser.Inspect(parsed, func(node parser.Node, _ []parser.Node) error {
-		switch node := node.(type) {
-		case *parser.VectorSelector:
-			for _, m := range node.LabelMatchers {
-				selecting = append(selecting, m.Name)
-			}
-		case *parser.AggregateExpr:
-			if !node.Without {
-				grouping = append(grouping, node.Grouping...)
-			}
-		case *parser.BinaryExpr:
-			if m := node.VectorMatching; m != nil && m.On {
-				grouping = append(grouping, m.MatchingLabels...)
-			}
-		case *parser.Call:
-			relabels = relabels || strings.HasPrefix(node.Func.Name, "label_")
-		}
-		return nil
-	})
-	isNoMachines := func(name string) bool { return relabels || name == expr.NameLabel || name == expr.VariantLabel }
-	return slices.DeleteFunc(selecting, isNoMachines), slices.DeleteFunc(grouping, isNoMachines)
 }
 
 // asksForAbsence reports whether an expression has a use for a selector that matches nothing. In any other,

@@ -1342,6 +1342,7 @@ components:
         complete: {type: boolean}
         sites: {$ref: "#/components/schemas/Names"}
         corrections: {$ref: "#/components/schemas/NamedCorrections"}
+        warnings: {type: array, items: {type: string}, description: The labels of the question that no machine and no matched target has.}
         total: {$ref: "#/components/schemas/Shares"}
         groups:
           type: array

@@ -79,6 +79,7 @@ func (c *availabilityCmd) Run(ctx context.Context, console *Console) error {
 	if err != nil {
 		return err
 	}
+	defer writeWarnings(console.Err, report.Warnings)
 	defer writeSites(console.Err, report.Sites)
 	defer writeCorrections(console.Err, report.Corrections)
 	switch c.Format {

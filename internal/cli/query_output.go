@@ -129,7 +129,11 @@ func writeSeriesNotes(out io.Writer, a *client.Answer) {
 	if slices.ContainsFunc(a.Series, func(s client.Series) bool { return s.Unseen }) {
 		fmt.Fprintf(out, "%s stands for each value of its label that only a missing scrape can have.\n", wire.Unseen)
 	}
-	for _, warning := range a.Warnings {
+	writeWarnings(out, a.Warnings)
+}
+
+func writeWarnings(out io.Writer, warnings []string) {
+	for _, warning := range warnings {
 		fmt.Fprintln(out, "WARNING:", printable(warning))
 	}
 }

@@ -93,6 +93,8 @@ type serviceTimes struct {
 	// each stand for exactly their own slot. mixed tells that there are others.
 	slotsLeast, slotsMost float64
 	mixed                 bool
+	doubtsPauses          bool
+	listed                float64 // the time in listed holes, if it does
 	silent                int64
 	narrowing             wire.Narrowing
 }
@@ -121,7 +123,7 @@ func (a *availability) report(ctx context.Context, now int64) (*wire.Availabilit
 		return nil, err
 	}
 	report := &wire.Availability{
-		Metric: a.Metric, From: a.From, To: a.To, Inventory: answer.Inventory, Complete: answer.Complete,
+		Metric: a.Metric, From: a.From, To: a.To, Inventory: answer.Inventory, Complete: answer.Complete, Warnings: answer.Warnings,
 		Sites: answer.Sites, Corrections: nameOnce(a.plan.corrections), SilentFor: a.SilentFor, Groups: []wire.AvailabilityGroup{},
 	}
 	if report.Silent, err = a.findSilent(ctx, now); err != nil {
@@ -169,6 +171,7 @@ func (a *availability) addLife(s servedSource) {
 	}
 	g := a.groups[key]
 	s.group, g.start = g, min(g.start, s.Start)
+	g.doubtsPauses = g.doubtsPauses || s.Doubted() != nil
 	a.sources[termName{s.Machine.Name, s.Machine.ReportedTerm(), s.target}] = s
 	if life := a.timeIn(s.Start, s.End); life > 0 {
 		g.sources, g.life = g.sources+1, g.life+life
@@ -204,6 +207,9 @@ func (g *serviceTimes) addLevel(s *wire.Series) {
 		g.most = min(g.most, g.reporting+g.slotsMost)
 	}
 	g.inHoles = math.Round((1 - s.Coverage[0]) * g.life)
+	if g.doubtsPauses { // which only a level takes for holes, and no reading fills
+		g.givenUp += max(g.inHoles-g.listed, 0)
+	}
 }
 
 func (g *serviceTimes) add(o *serviceTimes) {

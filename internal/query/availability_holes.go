@@ -29,7 +29,7 @@ func (a *availability) addGivenUp(ctx context.Context, reports []wire.Report) er
 		s := a.sources[nameIn(&reports[i])]
 		losses := view.LossesOf(a.plan.snapshot, s.Source)
 		s.group.givenUp += float64(losses.Retracted(a.span()))
-		if losses.MayBeGivenUp(a.span()) {
+		if s.group.doubtsPauses || losses.MayBeGivenUp(a.span()) {
 			names = append(names, s.Machine.Name)
 		}
 	}
@@ -41,18 +41,19 @@ func (a *availability) addGivenUp(ctx context.Context, reports []wire.Report) er
 		for i := range answer.Sources {
 			r := &answer.Sources[i]
 			if s, matched := a.sources[nameIn(r)]; matched {
-				s.group.givenUp += a.holesGivenUp(s, r)
+				a.addHoles(s, r)
 			}
 		}
 	}
 	return nil
 }
 
-// holesGivenUp returns a source's time in holes that its producer has given up, less what is retracted.
-func (a *availability) holesGivenUp(s servedSource, r *wire.Report) (time float64) {
+// addHoles adds a source's time in listed holes to its group, and what its producer has given up of that and not retracted.
+func (a *availability) addHoles(s servedSource, r *wire.Report) {
 	losses := view.LossesOf(a.plan.snapshot, s.Source)
 	add := func(from, to int64) {
-		time += float64(losses.GivenUp(a.span().Intersect(model.Span{From: from, To: to})))
+		s.group.listed += a.timeIn(from, min(to, s.End))
+		s.group.givenUp += float64(losses.GivenUp(a.span().Intersect(model.Span{From: from, To: to})))
 	}
 	for _, gap := range r.Gaps {
 		add(gap.From, gap.To)
@@ -63,5 +64,4 @@ func (a *availability) holesGivenUp(s servedSource, r *wire.Report) (time float6
 		}
 		add(tail.From, tail.To)
 	}
-	return time
 }

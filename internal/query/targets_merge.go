@@ -36,7 +36,7 @@ func (m *merger) mergeTargets(
 	if err == nil {
 		err = t.addSeries(ctx, answer)
 	}
-	if !m.CellsOnly && !about.Scrapes && len(got.failed) == 0 {
+	if !m.CellsOnly && len(got.failed) == 0 {
 		answer.Head.Warnings = t.warnings(ctx)
 	}
 	answer.Notes.Warnings = answer.Head.Warnings
@@ -161,17 +161,20 @@ func valueOf(inKey string) string {
 // warnings names the metric and the labels of the question, where nothing has them.
 func (t *targetMerger) warnings(ctx context.Context) (warnings []string) {
 	sites, limited := SitesOf(ctx)
+	lack := "no machine, no matched target and no series that they have stored in the range has the label %.100q: check its spelling"
+	if t.rows.Scrapes {
+		lack = "no machine and no matched target has the label %.100q, and those of series do not count here: check its spelling"
+	}
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(t.rows.Labels()))) {
 		fixes := func(s catalog.Source) bool { return s.FixedLabel(name) != "" }
 		if !slices.Contains(t.rows.Labelled, name) &&
 			!slices.ContainsFunc(t.plan.targets, func(s catalog.Selected) bool { return slices.ContainsFunc(s.Sources, fixes) }) &&
 			!slices.Contains(t.snapshot.LabelNames(func(site string) bool { return !limited || slices.Contains(sites, site) }), name) {
-			warnings = append(warnings, fmt.Sprintf("no machine, no matched target and no series that they have stored in the range "+
-				"has the label %.100q: check its spelling", name))
+			warnings = append(warnings, fmt.Sprintf(lack, name))
 		}
 	}
 	// A pattern allows a misspelt name too, whose total is a complete 0.
-	if t.rows.Set.Stored > 0 && len(t.plan.selected) == 0 && !slices.Contains(t.rows.Labelled, targets.NameLabel) {
+	if !t.rows.Scrapes && t.rows.Set.Stored > 0 && len(t.plan.selected) == 0 && !slices.Contains(t.rows.Labelled, targets.NameLabel) {
 		warnings = append(warnings, fmt.Sprintf("no scrape in the range has a series of %.100q: check its spelling", t.rows.Metric))
 	}
 	return warnings

@@ -160,6 +160,7 @@ def holes(answer: Document, tz: str | None) -> pd.DataFrame:
 
 
 def shares(report: Document, by: Sequence[str]) -> pd.DataFrame:
+    _warn_of_spelling(report)
     groups = report["groups"]
     columns = {
         "sources": pd.Series([g["sources"] for g in groups], dtype="int64"),

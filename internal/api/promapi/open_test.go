@@ -3,6 +3,7 @@ package promapi_test
 import (
 	"cmp"
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/lacuna-archive/lacuna/internal/base/knowntest"
@@ -32,26 +33,11 @@ func TestOpenAVoidedReadingStillBreaksItsLimit(t *testing.T) {
 	knowntest.Open(t, `got \[\+Inf\]`, unless(answer.Series[0].Upper[0] == 64, answer.Series[0].Upper))
 }
 
-func TestOpenADoubtedPauseCountsAsTimeThatMayFill(t *testing.T) {
-	t.Parallel()
-	a := startArchive(t)
-	a.declareAll(t,
-		wire.Machine{Name: "m", Term: 1, Site: "ayr", Start: minuteAt(0), Streams: map[string]wire.Stream{"jobs": {Period: wire.Minute, Hold: 4 * wire.Minute}}},
-		wire.Machine{Name: "m", Term: 2, Since: minuteAt(4), Streams: map[string]wire.Stream{"jobs": {Hold: wire.Minute, FormerHold: 4 * wire.Minute}}},
-	)
-	a.send(t, "m", "jobs", 0, 4*wire.Minute, 8, 8, 8, 8)
-	report, err := a.native.Availability(t.Context(), wire.AvailabilityQuery{Metric: "jobs", From: *minuteAt(4), To: *minuteAt(12)})
-	if err != nil {
-		t.Fatal(err)
-	}
-	knowntest.Open(t, `got 0\.75`, unless(report.Total.MayFill == 0, report.Total.MayFill))
-}
-
-func TestOpenAMisspeltLabelOfSeriesGetsNoWarning(t *testing.T) {
+func TestOpenAMisspeltLabelOfSeriesGetsNoWarningWithReadings(t *testing.T) {
 	t.Parallel()
 	a := startArchive(t)
 	a.declareAll(t, slurm("head", "ayr", "slurm"))
 	a.scrapes(t, "head", "slurm", 1, accounts(t, "atlas=45", "cms=15"))
-	got := a.spelt(t, wire.Expression{Expr: `sum(jobs{acount!="cms"})`, Time: *minuteAt(0)})
-	knowntest.Open(t, `^got : 60$`, unless(len(got) > len(": 60"), got))
+	_, body := a.post(t, "../../v1/readings", fmt.Sprintf(`metric=jobs&match={acount!="cms"}&from=%d&to=%d`, *minuteAt(0), *minuteAt(1)))
+	knowntest.Open(t, `"account":"cms"`, unless(strings.Contains(body, "spelling"), body))
 }

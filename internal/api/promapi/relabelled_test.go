@@ -140,3 +140,21 @@ func TestASeriesOwnLabelDoesNotPassForABound(t *testing.T) {
 		}
 	}
 }
+
+func TestAMisspeltLabelThatAllSeriesPassGetsAWarning(t *testing.T) {
+	t.Parallel()
+	a := startArchive(t)
+	a.declareAll(t, slurm("head", "ayr", "slurm"))
+	a.scrapes(t, "head", "slurm", 1, accounts(t, "atlas=45", "cms=15"))
+	for label, want := range map[string][2]int{"acount": {1, 1}, "account": {0, 1}, "site": {}} {
+		match := "{" + label + `!="cms"}`
+		answer, err := a.native.Evaluate(t.Context(), wire.Expression{Expr: "sum(jobs" + match + ")", From: *minuteAt(0), To: *minuteAt(9), Step: wire.Minute})
+		if err != nil || len(answer.Warnings) != want[0] {
+			t.Errorf("%s gives %+v and %v", match, answer, err)
+		}
+		report, err := a.native.Availability(t.Context(), wire.AvailabilityQuery{Metric: "jobs", Match: match, From: *minuteAt(0), To: *minuteAt(9)})
+		if err != nil || len(report.Warnings) != want[1] {
+			t.Errorf("%s gives the report %+v and %v", match, report, err)
+		}
+	}
+}

@@ -102,3 +102,20 @@ func TestMarksInAGapOfJitteringTimesMakeNoCountGrow(t *testing.T) {
 		t.Errorf("missing has grown from %d to %d", before, after)
 	}
 }
+
+func TestADoubtedPauseIsNoTimeThatMayFill(t *testing.T) {
+	t.Parallel()
+	a := startArchive(t)
+	a.declareAll(t,
+		wire.Machine{Name: "m", Term: 1, Site: "ayr", Start: minuteAt(0), Streams: map[string]wire.Stream{"jobs": {Period: wire.Minute, Hold: 4 * wire.Minute}}},
+		wire.Machine{Name: "m", Term: 2, Since: minuteAt(4), Streams: map[string]wire.Stream{"jobs": {Hold: wire.Minute, FormerHold: 4 * wire.Minute}}},
+	)
+	a.send(t, "m", "jobs", 0, 4*wire.Minute, 8, 8, 8, 8)
+	report, err := a.native.Availability(t.Context(), wire.AvailabilityQuery{Metric: "jobs", From: *minuteAt(4), To: *minuteAt(20)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if report.Total.MayFill != 7.0/16 || report.Total.GivenUp != 6.0/16 {
+		t.Errorf("of 16 minutes, 7 are in the tail and 6 in doubt, but the shares are %+v", report.Total)
+	}
+}

@@ -211,3 +211,22 @@ func TestPageSaysNothingFalse(t *testing.T) {
 		b.shows("#totals", "420 readings stored")
 	})
 }
+
+func TestNeitherAPartialTotalNorARoundedOnePassesForExact(t *testing.T) {
+	t.Parallel()
+	b, cluster := openBrowser(t), nodetest.Start(t, 3)
+	sites(t, cluster.Client(), "jobs", "a", "b")
+	cells := `"observed":[0.9999996],"lower":[0.9999996],"upper":[0.9999996],"stored":[4],"missing":[0],"in_tail":[0],"coverage":[1]`
+	from, to := begin.UnixMilli(), begin.Add(time.Hour).UnixMilli()
+	node := standIn(t, cluster.URL(0), map[string]string{"/v1/query": fmt.Sprintf(`{"metric":"jobs","from":%d,"to":%d,"step":"1h",
+		"then":"avg","across":"sum","complete":false,"source_count":2,"unavailable":[{"labels":{"site":"a"}}],
+		"series":[{"labels":{"site":"a"},%s},{"labels":{"site":"b"},%[3]s}]}`, from, to, cells)})
+	b.open(fmt.Sprintf("%s/?live=&metric=jobs&partial=on&step=1h&from=%d&to=%d", node, from, to))
+	b.shows("#verdict", "Partial")
+	b.shows("#charts", "other machines may have run")
+	if rows := fmt.Sprint(b.download("jobs.csv")); !strings.Contains(rows, "partial  0.9999996") || strings.Count(rows, "complete") != 1 {
+		t.Errorf("the sheet is %s", rows)
+	}
+	b.until(`(import(new URL("format.js", document.querySelector("script[type=module]").src))
+		.then((format) => window.shown = format.figure(0.9999996)), window.shown === "1.00000")`)
+}

@@ -54,8 +54,21 @@ const encode = (parameters) =>
     Object.entries(parameters).flatMap(([name, value]) => (value === "" ? [] : [[name, String(value)]])),
   );
 
-/** @type {(parameters: Asked, signal: AbortSignal) => Promise<Answer>} */
-export const query = (parameters, signal) => request(`v1/query?${encode(parameters)}`, { signal });
+/**
+ * Asks for figures, and marks the series that may lack machines.
+ * @param {Asked} parameters
+ * @param {AbortSignal} signal
+ */
+export async function query(parameters, signal) {
+  /** @type {Answer} */
+  const answer = await request(`v1/query?${encode(parameters)}`, { signal });
+  for (const s of answer.series) {
+    s.partial = answer.unavailable?.some(({ labels }) =>
+      Object.entries(labels).every(([name, value]) => [undefined, value, "__unseen__"].includes(s.labels[name])),
+    );
+  }
+  return answer;
+}
 
 /** @type {(parameters: Asked, signal: AbortSignal) => Promise<Evaluation>} */
 export const evaluate = (parameters, signal) =>

@@ -48,7 +48,8 @@ export function answersCsv(answers) {
       ...a.series.map((s) => ({
         labels: { ...metric, ...s.labels },
         rows: s.observed.map((observed, i) => {
-          const state = s.missing[i] > 0 ? ["incomplete", ""] : ["complete", observed === "NaN" ? "" : observed];
+          const lack = s.partial ? "partial" : s.missing[i] > 0 && "incomplete";
+          const state = lack ? [lack, ""] : ["complete", observed === "NaN" ? "" : observed];
           return [edges[i], edges[i + 1], ...state, ...figures.map((name) => s[name]?.[i])];
         }),
       })),

@@ -155,6 +155,8 @@ export function absent(missing, inTail) {
  */
 export const goodEnough = (s, i) => (s.missing[i] > 0 && s.good_enough?.[i] ? ", good enough" : "");
 
+export const partial = "partial: other machines may have run";
+
 /**
  * Describes one cell. An incomplete one leads with its bounds.
  * @param {import("./types.js").Series} s
@@ -164,6 +166,7 @@ export function cell(s, i) {
   const isObserved = s.observed[i] !== "NaN";
   const observed = isObserved ? figure(s.observed[i]) : "none";
   const counts = `${count(s.stored[i])} stored, ${absent(s.missing[i], s.in_tail[i])}`;
+  if (s.partial) return [partial, `from stored readings only: ${observed}`];
   const valueless = s.stored[i] > 0 ? "no value, complete" : "no reading was taken";
   if (s.missing[i] === 0) return [isObserved ? `${observed}, complete` : valueless, counts];
   const coverage = s.coverage ? [`coverage ${percent.format(s.coverage[i])}`] : [];

@@ -147,9 +147,9 @@ export function paintHeatMap() {
   const [whole, gaps, tails] = [".whole", ".gaps", ".tails"].map(colour);
   rows.forEach((s, row) => {
     for (let i = 0; i < columns; i++) {
-      const [stored, missing] = [s.stored[i], s.missing[i]];
+      const [stored, missing] = s.partial ? [0, 1] : [s.stored[i], s.missing[i]];
       if (stored + missing === 0) continue;
-      context.fillStyle = missing === 0 ? whole : 2 * s.in_tail[i] > missing ? tails : gaps;
+      context.fillStyle = missing === 0 ? whole : s.partial || 2 * s.in_tail[i] > missing ? tails : gaps;
       // Most cells lack a fraction of a percent, so the scale is logarithmic, from 0.1% to all.
       const strength = Math.max(0, 1 + Math.log10(missing / (stored + missing)) / 3);
       context.globalAlpha = missing === 0 ? 1 : 0.16 + 0.84 * strength ** 2;
@@ -192,7 +192,7 @@ const reader = new Reader(canvas, {
     return [
       s.labels.site,
       format.range(edges[i], edges[i + 1]),
-      `${format.count(s.stored[i])} stored, ${format.absent(s.missing[i], s.in_tail[i])}`,
+      `${format.count(s.stored[i])} stored, ${s.partial ? format.partial : format.absent(s.missing[i], s.in_tail[i])}`,
     ];
   },
   mark({ column, row }) {

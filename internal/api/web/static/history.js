@@ -36,16 +36,21 @@ function lineOf(metric, s, name, rank) {
   // Counts of missing readings do not add up: a hole counts in every bucket in which it may lie.
   const incomplete = missing.filter((n) => n > 0).length;
   const tolerable = missing.filter((n, i) => n > 0 && s.good_enough?.[i]).length;
+  /** @type {<const T>(value: T) => T[]} */
+  const all = (value) => missing.map(() => value);
+  const note = incomplete
+    ? `${format.count(incomplete)} of ${format.counted(missing.length, "bucket")} incomplete` +
+      (s.good_enough ? `, ${format.count(tolerable)} of those good enough` : "")
+    : "complete";
   return {
     key: metric + keyOf(s.labels),
     rank,
     metric,
     name,
-    note: incomplete
-      ? `${format.count(incomplete)} of ${format.counted(missing.length, "bucket")} incomplete` +
-        (s.good_enough ? `, ${format.count(tolerable)} of those good enough` : "")
-      : "complete",
-    drawn: { observed, lower, upper, stored, missing, in_tail },
+    note: s.partial ? format.partial : note,
+    drawn: s.partial
+      ? { observed, lower: all("-Infinity"), upper: all("Infinity"), stored, missing: all(1), in_tail: all(1) }
+      : { observed, lower, upper, stored, missing, in_tail },
     cell: (i) => format.cell(s, i),
   };
 }

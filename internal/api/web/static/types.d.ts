@@ -24,6 +24,8 @@ export interface Series {
   /** Only a level has one. */
   coverage?: number[];
   good_enough?: boolean[];
+  /** The page's own mark: the figures are those of the declared machines, and others may have run. */
+  partial?: boolean;
 }
 
 export interface Counts {

@@ -148,3 +148,17 @@ func TestTheWidestBoundsContainTheRationalResult(t *testing.T) {
 		check("a slope", NewCaller().Call(deriv, w, Point{}), new(big.Rat).Quo(covariance(&xy, &x, &y), covariance(&xx, &x, &x)))
 	}
 }
+
+func TestALateSampleLeavesAChangeWithinTheBoundsThatWereShown(t *testing.T) {
+	delta, _ := WindowFunctionNamed("delta")
+	for i := range int64(500) {
+		first, last := promql.FPoint{T: 30_000, F: 0.07}, promql.FPoint{T: 150_000, F: float64(37*i-9000) / 100}
+		w := &Window{From: 13 * i, To: 180_000 + 13*i, Samples: []promql.FPoint{first, last}, Missing: 1}
+		w.Doubts = []Doubt{{Exactly(0).within(-99, 99, false), 90_000, 90_000, 1}}
+		before := NewCaller().Call(delta, w, Point{}).Outer()
+		w.Samples, w.Doubts, w.Missing = []promql.FPoint{first, {T: 90_000}, last}, nil, 0
+		if got := NewCaller().Call(delta, w, Point{}).Value(); got < before.Lower || got > before.Upper {
+			t.Fatalf("%v is not from %v to %v", got, before.Lower, before.Upper)
+		}
+	}
+}

@@ -354,15 +354,27 @@ func (w *doubtful) steps(name string, kind gist.Kind, each float64) Point {
 // stretch bounds what Prometheus makes of a change from the first sample to the last, and divides it. That goes no further than
 // the window, nor than 1.1 mean intervals to each side. The result needs [Point.withRoom].
 func (w *doubtful) stretch(change *Point, per float64) Point {
-	by := 1 + 2.2/float64(max(w.count()-1, 1))
-	if n := len(w.Samples); n > 1 {
-		by = min(by, float64(w.To-w.From)/float64(w.Samples[n-1].T-w.Samples[0].T))
+	length := 10 * float64(max(w.count()-1, 1))
+	stretched := length + 22
+	if n := len(w.Samples); n > 1 && float64(w.To-w.From)*length < stretched*float64(w.Samples[n-1].T-w.Samples[0].T) {
+		stretched, length = float64(w.To-w.From), float64(w.Samples[n-1].T-w.Samples[0].T)
 	}
-	wide := by * (1 + float64(fewRoundings*answersLeft(w.Missing, int(w.doubted))))
+	wide := stretched / length * (1 + float64(fewRoundings*answersLeft(w.Missing, int(w.doubted))))
 	least, most := change.widestBounds()
+	least, most = min(least, least*wide)/per, max(most, most*wide)/per+min(max(most, 0), tiniest)
+	// A later answer may meet a stretched bound by other arithmetic, so one that is rounded is shown at its widest.
+	upper := func(change, widest float64) float64 {
+		if !(change > 0) {
+			return change / per
+		}
+		if p := over(times(Exactly(change), Exactly(stretched)), times(Exactly(per), Exactly(length))); !p.lost && finite(p.Upper) {
+			return p.Upper
+		}
+		return widest
+	}
 	return Point{
-		Lower: min(change.Lower, change.Lower*by) / per, Upper: max(change.Upper, change.Upper*by) / per,
-		Flags: Flags{Certain, change.MayBeNaN, true}, least: min(least, least*wide) / per, most: max(most, most*wide)/per + min(max(most, 0), tiniest),
+		Lower: -upper(-change.Lower, -least), Upper: upper(change.Upper, most),
+		Flags: Flags{Certain, change.MayBeNaN, true}, least: least, most: most,
 	}
 }
 

@@ -1,0 +1,94 @@
+package api
+
+import (
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"github.com/lacuna-archive/lacuna/internal/catalog"
+	"github.com/lacuna-archive/lacuna/internal/query"
+	"github.com/lacuna-archive/lacuna/internal/query/expr"
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+// This file looks for misspelt labels in an expression.
+
+// openLabels returns those that an expression groups or matches by, and that no machine has. Unless it selects series,
+// any such label is refused.
+func (s *server) openLabels(r *http.Request, parsed parser.Expr) ([]string, error) {
+	selecting, grouping := labelsIn(parsed)
+	if len(selecting)+len(grouping) == 0 {
+		return nil, nil
+	}
+	known, err := s.knownLabels(r, slices.Concat(selecting, grouping))
+	if err == nil || !s.selectsSeries(r, parsed) {
+		return nil, err
+	}
+	return slices.DeleteFunc(grouping, func(name string) bool { return slices.Contains(known, name) }), nil
+}
+
+// selectsSeries tells whether an expression has a metric that targets may give, with any labels.
+func (s *server) selectsSeries(r *http.Request, parsed parser.Expr) bool {
+	return slices.ContainsFunc(parser.ExtractSelectors(parsed), func(matchers []*labels.Matcher) bool {
+		targets, _ := s.Queries.Targets(r.Context(), asker(r), s.Keeper.Current(), expr.NewSelector(matchers).Names, nil)
+		return len(targets) > 0
+	})
+}
+
+// labelsIn returns the machines' labels that an expression selects by, and those that it groups or matches by. It returns
+// none if the expression makes labels of its own.
+func labelsIn(parsed parser.Expr) (selecting, grouping []string) {
+	relabels := false
+	parser.Inspect(parsed, func(node parser.Node, _ []parser.Node) error {
+		switch node := node.(type) {
+		case *parser.VectorSelector:
+			for _, m := range node.LabelMatchers {
+				selecting = append(selecting, m.Name)
+			}
+		case *parser.AggregateExpr:
+			if !node.Without {
+				grouping = append(grouping, node.Grouping...)
+			}
+		case *parser.BinaryExpr:
+			if m := node.VectorMatching; m != nil && m.On {
+				grouping = append(grouping, m.MatchingLabels...)
+			}
+		case *parser.Call:
+			relabels = relabels || strings.HasPrefix(node.Func.Name, "label_")
+		}
+		return nil
+	})
+	isNoMachines := func(name string) bool { return relabels || name == expr.NameLabel || name == expr.VariantLabel }
+	return slices.DeleteFunc(selecting, isNoMachines), slices.DeleteFunc(grouping, isNoMachines)
+}
+
+// warnOfMatchers names a label that nothing has, where its matcher passes all series for that. The result cannot tell,
+// so this takes a query. Most labels are found in the last instant.
+func (s *server) warnOfMatchers(r *http.Request, parsed parser.Expr, result *expr.Result) {
+	known := s.Keeper.Current().LabelNames(callerOf(r).CanRead)
+	isUnknown := func(name string) bool { return name != expr.NameLabel && !slices.Contains(known, name) }
+	for _, matchers := range parser.ExtractSelectors(parsed) {
+		if !slices.ContainsFunc(matchers, func(m *labels.Matcher) bool { return isUnknown(m.Name) }) {
+			continue
+		}
+		selector, last := expr.NewSelector(matchers), result.At.At(result.At.Count-1)
+		if selector.Metric() == "" || !slices.ContainsFunc(selector.Machines, func(m *catalog.Matcher) bool { return isUnknown(m.Name) && m.Matches("") }) {
+			continue
+		}
+		var warnings []string
+		for _, from := range slices.Compact([]int64{last, result.At.First}) {
+			q := wire.Query{Metric: selector.Metric(), Match: selector.Machines.String(), From: from, To: last + 1, Across: "count", Detail: wire.DetailSummary}
+			answer, err := s.Queries.Answer(r.Context(), query.Request{Query: q, Asker: asker(r)})
+			if warnings = nil; err != nil || len(answer.Warnings) == 0 { // an answer is not lost for a warning
+				break
+			}
+			warnings = answer.Warnings
+		}
+		for _, warning := range warnings {
+			result.Warn("%s", warning)
+		}
+	}
+}
