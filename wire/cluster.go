@@ -27,6 +27,8 @@ type Cluster struct {
 	Waits []Wait `json:"waits,omitempty"`
 	// Refused has the readings that producers could not declare.
 	Refused []Refused `json:"refused,omitempty"`
+	// Unheard counts the machines with [Machine.Unheard].
+	Unheard int `json:"unheard,omitzero"`
 	// FormerHolds says that the archive keeps [Stream.FormerHold] and [Machine.Unaware]. It does not while some node
 	// runs a release without them.
 	FormerHolds bool `json:"former_holds,omitzero"`

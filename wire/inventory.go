@@ -59,9 +59,12 @@ type Machine struct {
 	Start *int64 `json:"start,omitempty"`
 	// End retires the machine. It can be set once in each term.
 	End *int64 `json:"end,omitempty"`
-	// Feeder is what the machine's agent last said of itself, by which another agent tells whether it runs elsewhere.
+	// Feeder is what the machine's agent or relay last said of itself, by which another agent tells whether it runs elsewhere.
 	// The archive only keeps it. It carries over into a new term.
 	Feeder string `json:"feeder,omitempty"`
+	// Unheard is the time of the backup from which it was restored, until its agent or relay has connected. Questions by labels
+	// about later time are refused. Only a restore sets it. Declaring 0, or else a Feeder, ends it in all terms.
+	Unheard *int64 `json:"unheard,omitzero"`
 	// Streams holds the machine's sources by metric.
 	Streams map[string]Stream `json:"streams,omitempty"`
 	// Retracted holds, by metric, spans in which what was written turned out to be false. Their readings
@@ -82,6 +85,9 @@ type Machine struct {
 	// The archive sets them, and only a restore takes them all. Voids and reversals need just [Declaration.Backdate].
 	Corrections []Correction `json:"corrections,omitempty"`
 }
+
+// UnheardFeatures is the least [Times.Features] with which an archive takes [Machine.Unheard].
+const UnheardFeatures = 4
 
 // AnyFormerHold is the longest former hold, for a stream whose true one is not known.
 const AnyFormerHold = 366 * Day

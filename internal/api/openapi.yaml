@@ -930,7 +930,8 @@ components:
           type: array
           description: The entries of the machine's list of corrections that touch this term. The archive sets them, and only a restore takes them all. Voids and reversals need just `backdate`.
           items: {$ref: "#/components/schemas/Correction"}
-        feeder: {type: string, maxLength: 64, description: "What the machine's agent last said of itself. The archive only keeps it."}
+        feeder: {type: string, maxLength: 64, description: "What the machine's agent or relay last said of itself. The archive only keeps it."}
+        unheard: {type: integer, format: int64, description: "The time of the backup from which it was restored, until its agent or relay has connected. Questions by labels about later time are refused. Declaring 0, or else a `feeder`, ends that."}
         given_up:
           type: object
           description: By metric, the spans from which the producer has nothing more to send.
@@ -1434,6 +1435,7 @@ components:
           type: array
           description: What producers could not declare. Questions that it could change get 422.
           items: {$ref: "#/components/schemas/Refused"}
+        unheard: {type: integer, description: "How many machines have `unheard`."}
         unconfirmed:
           type: array
           description: Restored time for which nobody has vouched. Questions about it get 422.

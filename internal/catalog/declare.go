@@ -48,6 +48,7 @@ func (d *Draft) declareMachine(old []*Machine, in *wire.Machine, backdate bool) 
 	if in.Feeder != "" {
 		m.Feeder = in.Feeder
 	}
+	e.noteHeard()
 	for _, metric := range slices.Sorted(maps.Keys(in.Streams)) {
 		if err := e.declareStream(at, metric, isNew); err != nil {
 			return nil, aboutStream(err, in.Name, metric)
@@ -454,7 +455,9 @@ func (e *entry) retire(m *Machine, end int64) error {
 	if !lived {
 		return wire.Invalidf("machine %q: end %s is before its start %s; give a later end", m.Name, spell(end), spell(max(m.Start, m.Since)))
 	}
-	m.End = end
+	if m.End = end; end <= m.Unheard {
+		m.Unheard = 0
+	}
 	return nil
 }
 
@@ -491,5 +494,5 @@ func (e *entry) keepUnchanged() {
 // sameTerm tells whether a copy of a term shows what the original does.
 func sameTerm(m, was *Machine) bool {
 	return m == was || m.End == was.End && m.Since == was.Since && m.Feeder == was.Feeder && m.Identities == was.Identities &&
-		slices.Equal(m.Labels, was.Labels) && slices.EqualFunc(m.Streams, was.Streams, sameStream)
+		m.Unheard == was.Unheard && slices.Equal(m.Labels, was.Labels) && slices.EqualFunc(m.Streams, was.Streams, sameStream)
 }

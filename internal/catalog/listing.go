@@ -29,6 +29,9 @@ func (s *Catalog) Describe(m *Machine) wire.Machine {
 	if m.Term() > 1 {
 		out.Since = new(m.Since)
 	}
+	if m.Unheard != 0 {
+		out.Unheard = new(m.Unheard)
+	}
 	if m.End != NoEnd {
 		out.End = new(m.End)
 	}

@@ -35,7 +35,8 @@ type Machine struct {
 
 	Identities string // see [Catalog.Identities]; separated by spaces, and mostly empty
 
-	Feeder string // see [wire.Machine.Feeder]
+	Feeder  string // see [wire.Machine.Feeder]
+	Unheard int64  // see [wire.Machine.Unheard]; mostly 0
 
 	Corrections []Correction // those of all its terms, if it is the latest; mostly nil
 

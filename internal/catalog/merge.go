@@ -130,7 +130,7 @@ func (e *entry) mergeMachine(entries []wire.Machine, identities []string) error 
 	for at := range e.terms {
 		e.edit(at).Identities = all
 	}
-	return firstError(e.keepApart(), e.checkReplacements())
+	return firstError(e.mergeUnheard(entries), e.keepApart(), e.checkReplacements())
 }
 
 // termIndex returns where the term with some number is, or would go. A restore may leave numbers out.

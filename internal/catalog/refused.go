@@ -39,12 +39,14 @@ func withRefused(all []wire.Refused, in *wire.Refused) []wire.Refused {
 		return all
 	}
 	r := *in
-	all = slices.DeleteFunc(slices.Clone(all), func(old wire.Refused) bool { return old.Site == r.Site && (old.By == r.By || r.By == "") })
+	all = slices.DeleteFunc(slices.Clone(all), func(old wire.Refused) bool {
+		return old.Site == r.Site && (r.By != "" && old.By == r.By || r.By == "" && len(r.Metrics) == 0)
+	})
 	if len(r.Metrics) == 0 {
 		return all
 	}
 	first, hasRest := slices.BinarySearchFunc(all, wire.Refused{Site: r.Site}, compareRefused)
-	if last := first + maxSiteRefused - 1; last < len(all) && all[last].Site == r.Site {
+	if last := first + maxSiteRefused - 1; r.By == "" || last < len(all) && all[last].Site == r.Site {
 		if r = (wire.Refused{Site: r.Site, Metrics: []string{"*"}, From: r.From}); hasRest {
 			all[first].From = min(all[first].From, r.From)
 			return all
@@ -66,7 +68,7 @@ func validateRefused(d *wire.Declaration) error {
 	switch {
 	case r == nil:
 		return nil
-	case r.By == "" && len(r.Metrics) > 0:
+	case r.By == "" && len(r.Metrics) > 0 && !d.Backdate:
 		return wire.Invalidf(`"refused" lacks "by"; give a name by which this producer can end it`)
 	case r.By == "" && !d.Backdate:
 		return backdatedf(`"refused" without "by" ends what other producers have said; %s`, askToBackdate)

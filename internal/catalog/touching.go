@@ -14,8 +14,9 @@ import (
 // correctedIndex finds the machines whose corrections shape answers. The snapshots that have the same machines share it,
 // and it is built when it is first needed.
 type correctedIndex struct {
-	once   sync.Once
-	slices []*Slice
+	unheard [][]*Machine // by slice
+	once    sync.Once
+	slices  []*Slice
 	// voided has the standing voids of each machine that has had any. A stand-in also has those of the machine
 	// for which it stands, whose readings it holds.
 	voided map[string][]Correction
@@ -33,6 +34,7 @@ type correctedMachines struct {
 	once             sync.Once
 	shaped           []*Machine // terms with retracted time, or with a list that has voids
 	voided, standIns []*Machine
+	unheard          []*Machine
 	aliases          []*Machine // those whose names have an @
 	span             model.Span // covers all that their corrections shape in these terms
 	// moved tells that one of them has voids and other terms, which may have other sites and holds.
@@ -57,6 +59,9 @@ func (s *Catalog) correctedIndex() *correctedIndex {
 			slice.corrected.once.Do(slice.findCorrected)
 			if len(slice.corrected.shaped) > 0 {
 				index.slices = append(index.slices, slice)
+			}
+			if len(slice.corrected.unheard) > 0 {
+				index.unheard = append(index.unheard, slice.corrected.unheard)
 			}
 			for _, m := range slice.corrected.voided {
 				index.voided[m.Name] = standingVoids(m.Corrections)
@@ -89,6 +94,9 @@ func (s *Slice) findCorrected() {
 			reach := reachIn(m)
 			found.span = model.Span{From: min(found.span.From, span.From-reach), To: max(found.span.To, span.To+reach)}
 			found.shaped, found.moved = append(found.shaped, m), found.moved || m.Term() > 1 && m.hasVoids()
+		}
+		if m.Unheard != 0 {
+			found.unheard = append(found.unheard, m)
 		}
 		if m.Label(wire.LostTerm) != "" {
 			found.standIns = append(found.standIns, m)

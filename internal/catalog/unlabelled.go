@@ -9,9 +9,7 @@ import (
 // Unlabelled returns the machines with [wire.LabelsUnknown] whose true labels could change an answer about a metric in some time,
 // given the question's matchers and the labels by which it groups.
 func (s *Catalog) Unlabelled(metric string, matchers Matchers, by []string, span wire.Span) (found []*Machine) {
-	byLabels := slices.ContainsFunc(by, func(name string) bool { return name != SiteLabel }) ||
-		slices.ContainsFunc(matchers, func(m *Matcher) bool { return m.Name != SiteLabel && m.Name != MachineLabel })
-	if !byLabels || s.regions == nil {
+	if !GoesByLabels(matchers, by) && !slices.Contains(by, MachineLabel) || s.regions == nil {
 		return nil
 	}
 	s.regions.unlabelledOnce.Do(func() {

@@ -59,6 +59,7 @@ func validateMachine(m *wire.Machine) error {
 		wire.CheckText("feeder", m.Feeder, maxFeederBytes),
 		checkTime("start", m.Start),
 		checkTime("end", m.End),
+		checkTime("unheard", m.Unheard),
 	); err != nil {
 		return err
 	}

@@ -18,11 +18,15 @@ type machinesVouchCmd struct {
 	From        string   `placeholder:"TIME" help:"Vouch for all time since this one, also for days that no backup reached. 0 is all time, and now the present alone."`
 	NoRestoreOf []string `placeholder:"ARCHIVE" help:"Say instead that no backup of the archive with this id will be restored, so that its agents and relays stop waiting."`
 	RefusedAt   string   `placeholder:"SITE" help:"Say instead that totals need none of the readings whose declarations were refused at this site."`
+	Unheard     []string `placeholder:"NAME" sep:"none" help:"Say instead that this restored machine has the right labels, although its agent or relay has not connected. '*' stands for all such."`
 	Yes         bool     `help:"Make the change. Without this, it is only shown."`
 	Connection
 }
 
 func (c *machinesVouchCmd) Run(ctx context.Context, console *Console) error {
+	if len(c.Unheard) > 0 {
+		return c.endUnheard(ctx, console)
+	}
 	if c.RefusedAt != "" {
 		return c.endRefused(ctx, console)
 	}
@@ -148,6 +152,46 @@ func (c *machinesVouchCmd) endRefused(ctx context.Context, console *Console) err
 	}
 	if _, err := archive.Declare(ctx, client.Declaration{Backdate: true, Machines: []client.Machine{}, Refused: &wire.Refused{Site: c.RefusedAt}}); err != nil {
 		return err
+	}
+	_, err = fmt.Fprintln(console.Out, "Vouched for.")
+	return err
+}
+
+// endUnheard lets questions go by the labels that machines had in a restored backup.
+func (c *machinesVouchCmd) endUnheard(ctx context.Context, console *Console) error {
+	if c.From != "" || len(c.NoRestoreOf) > 0 || c.RefusedAt != "" {
+		return usageError(errors.New("--unheard goes without --from, --no-restore-of and --refused-at: give them in two commands"))
+	}
+	archive, err := c.changer(ctx, changingPatience)
+	if err != nil {
+		return err
+	}
+	defer archive.Close()
+	listing, err := archive.Machines(ctx, "")
+	if err != nil {
+		return err
+	}
+	var heard []client.Machine
+	for _, m := range listing.Machines {
+		isNamed := slices.Contains(c.Unheard, m.Name) || slices.Contains(c.Unheard, "*")
+		if m.Unheard != nil && isNamed && (heard == nil || heard[len(heard)-1].Name != m.Name) {
+			fmt.Fprintf(console.Out, "Not heard since %s: %s at %s.\n", clock(*m.Unheard), printable(m.Name), printable(m.Site))
+			heard = append(heard, client.Machine{Name: m.Name, Unheard: new(int64)})
+		}
+	}
+	switch {
+	case heard == nil:
+		_, err := fmt.Fprintln(console.Out, "Nothing to vouch for: no such machine waits for its agent or relay.")
+		return err
+	case !c.Yes:
+		return usageError(errors.New("nothing is changed yet. Answers will go by the labels that these machines have here: " +
+			"repeat any lacuna machines change since the backup, and add --yes to go ahead"))
+	}
+	const atOnce = 10_000
+	for some := range slices.Chunk(heard, atOnce) {
+		if _, err := archive.Declare(ctx, client.Declaration{Machines: some}); err != nil {
+			return err
+		}
 	}
 	_, err = fmt.Fprintln(console.Out, "Vouched for.")
 	return err

@@ -284,6 +284,10 @@ func writeDoubts(out io.Writer, cluster *client.Cluster) {
 			"Restore an older backup too, or see lacuna machines vouch --from.\n", describeSpan(span))
 	}
 	writeWaits(out, cluster)
+	if cluster.Unheard > 0 && len(cluster.Unconfirmed) == 0 {
+		fmt.Fprintf(out, "Questions by labels about the time since the backup are REFUSED until the agents and relays of %s have connected. "+
+			"To list those, or go on without them, run: lacuna machines vouch --unheard '*'\n", plural(cluster.Unheard, "machine"))
+	}
 	if n := len(cluster.Unconfirmed); n > 0 {
 		fmt.Fprintf(out, `Questions about %s are REFUSED until you vouch for it. Only what a backup has is declared yet.
   1. Restore any other backups.

@@ -28,6 +28,7 @@ type storedMachine struct {
 	HoldsCut              int64  // unused
 	Site, Labels, Streams uint32 // indexes into storedMachines
 	Feeder                string
+	Unheard               int64
 	Amended               uint64
 	Corrections           []storedCorrection
 }
@@ -60,7 +61,7 @@ func storeMachines(machines []*catalog.Machine) storedMachines {
 			Name: m.Name, ID: m.ID, Slice: m.Slice, Shard: m.Shard, Start: m.Start, End: m.End,
 			TermsBefore: m.TermsBefore, Since: m.Since, Identities: m.Identities, Feeder: m.Feeder, Amended: m.Amended,
 			Site: sites.of(m.Site), Labels: labels.of(m.Labels), Streams: streams.of(m.Streams),
-			Corrections: each(m.Corrections, storeCorrection),
+			Corrections: each(m.Corrections, storeCorrection), Unheard: m.Unheard,
 		}
 		if int(out.Site) == len(all.Sites) {
 			all.Sites = append(all.Sites, m.Site)
@@ -90,7 +91,7 @@ func (all *storedMachines) load() ([]*catalog.Machine, error) {
 			Name: m.Name, ID: m.ID, Slice: m.Slice, Shard: m.Shard, Start: m.Start, End: m.End,
 			TermsBefore: m.TermsBefore, Since: m.Since, Identities: m.Identities, Feeder: m.Feeder, Amended: m.Amended,
 			Site: all.Sites[m.Site], Labels: labels[m.Labels], Streams: streams[m.Streams],
-			Corrections: each(m.Corrections, storedCorrection.load),
+			Corrections: each(m.Corrections, storedCorrection.load), Unheard: m.Unheard,
 		})
 	}
 	return machines, nil

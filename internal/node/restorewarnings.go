@@ -13,6 +13,9 @@ func restoreWarnings(c *wire.Cluster) (warnings []string) {
 	if len(c.Unconfirmed) > 0 {
 		warnings = append(warnings, "questions are refused since this archive has taken the place of another; finish any restore, "+
 			"declare again what no backup has, and run lacuna machines vouch")
+	} else if c.Unheard > 0 {
+		warnings = append(warnings, fmt.Sprintf("the agents or relays of %d restored machines have not connected, so questions by labels "+
+			"about the time since the backup are refused; see lacuna machines vouch --unheard '*'", c.Unheard))
 	}
 	sites := map[string][]string{}
 	for _, w := range c.Waits {

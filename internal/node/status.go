@@ -164,7 +164,7 @@ func (n *Node) Cluster(ctx context.Context) *wire.Cluster {
 			c.Retentions[r.Name] = placement.SpellRetention(r.KeptFor)
 		}
 	}
-	c.Refused = snapshot.Refused()
+	c.Refused, c.Unheard = snapshot.Refused(), snapshot.Unheard()
 	c.Waits, c.Corrections = snapshot.Waits(), snapshot.Features >= placement.ToldFeatures
 	c.Warnings = append(n.keeper.Warnings(), restoreWarnings(c)...)
 	reports := make([]report, len(members))

@@ -33,9 +33,18 @@ func tolerating(ctx context.Context, t tolerance) context.Context {
 	return context.WithValue(ctx, toleranceKey{}, t)
 }
 
+type showsLabels struct{}
+
+// showingLabels marks a question of PromQL whose rows have all their machines' labels.
+func showingLabels(ctx context.Context) context.Context {
+	return context.WithValue(ctx, showsLabels{}, true)
+}
+
 // context marks the context of a request that takes a partial answer.
 func (r *Request) context(ctx context.Context) context.Context {
-	ctx = takingTargets(groupingBy(ctx, r.By))
+	if ctx = takingTargets(groupingBy(ctx, r.By)); r.Window != 0 && slices.Contains(r.By, catalog.MachineLabel) {
+		ctx = showingLabels(ctx)
+	}
 	if r.Partial {
 		return tolerating(ctx, markDoubt)
 	}
@@ -65,6 +74,13 @@ func (p *plan) checkKnown(ctx context.Context, s wire.Selection, matchers catalo
 	for i := range refused {
 		p.doubtSite(refused[i].Site)
 	}
+	var unheard []*catalog.Machine
+	if catalog.GoesByLabels(matchers, by) || ctx.Value(showsLabels{}) != nil {
+		unheard = p.snapshot.UnheardAmong(s.Metric, visible, wire.Span{From: s.From, To: s.To})
+	}
+	for _, m := range unheard {
+		p.doubtSite(m.Site)
+	}
 	t, _ := ctx.Value(toleranceKey{}).(tolerance)
 	var missed []*catalog.Machine
 	if t != copyDoubt && ctx.Value(asStored{}) == nil {
@@ -91,6 +107,8 @@ func (p *plan) checkKnown(ctx context.Context, s wire.Selection, matchers catalo
 			refused[0].Site, time.UnixMilli(refused[0].From).UTC().Format(time.RFC3339), refused[0].Mend())
 	case len(unlabelled) > 0:
 		return errUnlabelled(unlabelled[0])
+	case len(unheard) > 0:
+		return errUnheard(unheard[0])
 	case len(missed) > 0:
 		return errMissedHistory(missed[0])
 	}
@@ -122,6 +140,13 @@ func errUnlabelled(standIn *catalog.Machine) error {
 	return wire.Errorf(http.StatusUnprocessableEntity, wire.CodeExpired,
 		"the archive has lost labels that an administrator gave machine %q of site %q, so it is not known where that counts: %s. "+
 			"Or select and group by site alone, match other sites, or add partial=true", machine, standIn.Site, mend)
+}
+
+func errUnheard(m *catalog.Machine) error {
+	return wire.Errorf(http.StatusUnprocessableEntity, wire.CodeExpired,
+		"machine %q of site %q may have got other labels since the restored backup of %s, and its agent or relay has not connected to tell: "+
+			"start that, or see lacuna machines vouch --unheard '*'. Until then, go by site and machine alone, match other sites, or add partial=true",
+		m.Name, m.Site, time.UnixMilli(m.Unheard).UTC().Format(time.RFC3339))
 }
 
 func errInDoubt(doubt catalog.Doubt) error {

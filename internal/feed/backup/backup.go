@@ -56,7 +56,7 @@ func (o Copier) Write(ctx context.Context, c *client.Client, out io.Writer, prog
 	ctx = client.AsStored(ctx)
 	header := Header{Began: time.Now().UnixMilli()}
 	// The time that is known is read first, so that no restore can add to it what the listing lacks.
-	before, err := c.CurrentCluster(ctx)
+	before, err := stateToCopy(ctx, c)
 	if err != nil {
 		return Totals{}, err
 	}

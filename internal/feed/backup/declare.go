@@ -84,6 +84,9 @@ func (r *restorer) declare(ctx context.Context, entries []client.Machine) error 
 	if err != nil {
 		return err
 	}
+	if r.takesUnheard, err = hasFeatures(ctx, r.client, wire.UnheardFeatures); err != nil {
+		return err
+	}
 	r.horizon, r.lineage = cluster.Horizon, cluster.Lineage
 	r.latest.Store(cluster)
 	if err := r.list(ctx); err != nil {
@@ -128,6 +131,9 @@ func (r *restorer) declare(ctx context.Context, entries []client.Machine) error 
 		return err
 	}
 	if err := r.declareAll(ctx, others); err != nil {
+		return err
+	}
+	if err := r.restoreUndeclared(ctx); err != nil {
 		return err
 	}
 	if err := r.step(ctx, wire.Restore{Finished: true}); err != nil {
@@ -235,6 +241,7 @@ func (r *restorer) entries(m placed) []client.Machine {
 	for i := range entries {
 		e := &entries[i]
 		e.Name = m.as
+		r.doubtLabels(e, r.listed[m.name()])
 		// An earlier start would become a history, which is how a person admits a machine that may be a double.
 		undecided := e.Labels[spool.MaybeDoubleLabel] != "" && r.target.machines[m.as] != nil
 		for metric, s := range e.Streams {

@@ -36,7 +36,7 @@ func amended(listed, later []client.Machine) (machines []client.Machine) {
 		if !ok || *was.Start != *m.Start {
 			return false
 		}
-		m.Feeder, m.Streams = was.Feeder, maps.Clone(m.Streams)
+		m.Feeder, m.Unheard, m.Streams = was.Feeder, was.Unheard, maps.Clone(m.Streams)
 		maps.DeleteFunc(m.Streams, func(metric string, _ client.Stream) bool { return was.Streams[metric].Period == 0 })
 		return !reflect.DeepEqual(was, m)
 	}

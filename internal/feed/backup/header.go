@@ -36,6 +36,9 @@ type Header struct {
 	// Corrections says that the machines have their lists of corrections, and so every reset and take-back since the
 	// first backup that says so.
 	Corrections bool `json:"corrections,omitempty"`
+	// Refused and Waits are those of [wire.Cluster].
+	Refused []wire.Refused `json:"refused,omitempty"`
+	Waits   []wire.Wait    `json:"waits,omitempty"`
 	// Tokens have their hashes. Those that were revoked expire at [revokedAt].
 	Tokens []client.Token `json:"tokens,omitempty"`
 }
@@ -96,7 +99,7 @@ func (h *Header) coverage() []wire.Coverage {
 // describe fills in whose history a cluster holds, and for which time from the horizons of a later state on.
 func (h *Header) describe(cluster, later *client.Cluster) error {
 	lineage, horizon := cluster.Lineage, later.Horizon
-	h.Horizons = later.Horizons
+	h.Horizons, h.Refused, h.Waits = later.Horizons, cluster.Refused, cluster.Waits
 	if lineage.ID != "" {
 		h.Archives = append([]string{lineage.ID}, lineage.RestoredFrom...)
 	}

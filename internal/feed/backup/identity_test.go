@@ -261,7 +261,9 @@ func TestARetractionInALongSlotRestores(t *testing.T) {
 	m.Feeder = "agent"
 	m.Retracted = map[string][]client.Span{"a": today, "b": today}
 	old.declare(m)
-	got, err := newStory(t).restore(backUp(t, old.Client)).Machines(t.Context(), "")
+	fresh := newStory(t).restore(backUp(t, old.Client))
+	fresh.declare(client.Machine{Name: m.Name, Feeder: m.Feeder}) // its agent connects
+	got, err := fresh.Machines(t.Context(), "")
 	want, wantErr := old.Machines(t.Context(), "")
 	if check(t, errors.Join(err, wantErr)); !reflect.DeepEqual(got.Machines, want.Machines) {
 		t.Errorf("got %+v, want %+v", got.Machines, want.Machines)

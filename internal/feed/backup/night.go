@@ -64,7 +64,7 @@ func (o Copier) WriteNight(ctx context.Context, c *client.Client, shelf Shelf, p
 	w := &nightWriter{Copier: o, client: c, shelf: shelf, progress: progress, turns: make(chan struct{}, workers), damaged: map[string]bool{}}
 	w.night = Night{Format: nightFormat, Name: began.UTC().Format(nameLayout) + "-" + strings.ToLower(rand.Text()[:8]), Began: began.UnixMilli()}
 	w.packer, _ = zstd.NewWriter(nil, zstd.WithEncoderConcurrency(workers), zstd.WithWindowSize(1<<20)) // the options are valid
-	before, err := c.CurrentCluster(ctx)
+	before, err := stateToCopy(ctx, c)
 	if err != nil {
 		return Night{}, err
 	}

@@ -56,6 +56,7 @@ type restorer struct {
 	horizon      int64
 	lineage      wire.Lineage
 	own, foreign bool
+	takesUnheard bool
 
 	// The following change only while no reading is being written.
 	target target

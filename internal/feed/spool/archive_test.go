@@ -94,3 +94,39 @@ func TestASpoolDeclaresNothingInAnotherArchiveUntilItIsTold(t *testing.T) {
 		})
 	}
 }
+
+func TestLabelsAreInDoubtAfterARestoreUntilTheSpoolHasSpoken(t *testing.T) {
+	t.Parallel()
+	for name, isAgent := range map[string]bool{"an agent": true, "a relay": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			lost, next, cfg := newSite(t), newSite(t), config(t.TempDir(), isAgent)
+			f := feedtest.Forward(t, cfg, lost.archive)
+			lost.take(f, "n1", lost.began-8*period)
+			f.Drained()
+			f.Stop()
+			next.restore(lost.backUp())
+			all := []client.Span{{To: client.MaxTime}}
+			if _, err := next.archive.Declare(t.Context(), client.Declaration{Backdate: true, Machines: []client.Machine{}, Confirmed: all}); err != nil {
+				t.Fatal(err)
+			}
+			isRefused := func(to int64, match string, by ...string) bool {
+				_, err := next.archive.Query(t.Context(), client.Query{Metric: "jobs", Over: "sum", From: to - period, To: to, Match: match, By: by})
+				return client.HasCode(err, client.CodeExpired)
+			}
+			soon := time.Now().UnixMilli() + period
+			if !isRefused(soon, `gpu="l4"`) || !isRefused(soon, "", "gpu") {
+				t.Error("labels are trusted")
+			}
+			if isRefused(soon, "", "site", "machine") || isRefused(soon, `site!="ayr"`, "gpu") || isRefused(lost.began, "", "gpu") {
+				t.Error("the doubt is too wide")
+			}
+			next.take(feedtest.Forward(t, cfg, next.archive), map[bool]string{true: "n1", false: "another"}[isAgent], lost.began-period)
+			waittest.Eventually(t, "the doubt ends", func() bool { return !isRefused(soon, "", "gpu") })
+			next.restore(lost.backUp())
+			if cluster, err := next.archive.CurrentCluster(t.Context()); err != nil || cluster.Unheard != 0 {
+				t.Errorf("a later backup leaves %+v, %v", cluster, err)
+			}
+		})
+	}
+}

@@ -120,6 +120,9 @@ func (s *Spool) declare(ctx context.Context, archive *client.Client, sources []S
 	if err := d.declareUncounted(ctx); err != nil {
 		return err
 	}
+	if err := d.tellHeard(ctx); err != nil {
+		return err
+	}
 	shared, err := d.sharedSlots()
 	if err != nil {
 		return err

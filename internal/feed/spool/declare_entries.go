@@ -60,7 +60,7 @@ func (d *declarer) termBeforePlans(source *Source) int {
 
 // describe fills in the entry of a machine that the archive does not have, for a source that begins at start.
 func (d *declarer) describe(machine *client.Machine, source *Source, start *int64) {
-	machine.Site = d.cfg.Site
+	machine.Site, machine.Feeder = d.cfg.Site, relayFeeder
 	if d.cfg.OwnMachine { // with no epoch as yet, but a successor finds that an agent runs, and where
 		machine.Feeder = d.feederText(&Source{Counter: client.Counter{Metric: source.Metric}})
 	}

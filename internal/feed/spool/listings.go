@@ -34,7 +34,7 @@ func listingKey(machine string) recordlog.Key {
 func encodeListing(terms []client.Machine) []byte {
 	terms = slices.Clone(terms)
 	for i := range terms { // these change often, and are not declared again
-		terms[i].Feeder, terms[i].GivenUp = "", nil
+		terms[i].Feeder, terms[i].Unheard, terms[i].GivenUp = "", nil, nil
 		terms[i].Corrections = slices.DeleteFunc(slices.Clone(terms[i].Corrections),
 			func(c wire.Correction) bool { return !takesAway(c) })
 	}
@@ -186,10 +186,12 @@ func (d *declarer) listedAsBefore() (intact []*Source) {
 		if slices.Equal(source.told, d.copies[i].told) { // what is told meanwhile may be newer than the listing
 			d.retell(source, terms)
 		}
-		if lost[source.Machine] || len(livesOf(terms, source.Metric)) == 0 {
+		isLost := lost[source.Machine] || len(livesOf(terms, source.Metric)) == 0
+		if isLost || isUnheard(terms) {
 			source.unlisted = true
 			d.redeclare(source)
-		} else {
+		}
+		if !isLost {
 			intact = append(intact, &d.copies[i])
 		}
 	}

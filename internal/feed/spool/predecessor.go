@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
@@ -158,12 +159,12 @@ func (d *declarer) wasFed(ctx context.Context, terms []client.Machine, family []
 	for i := range family {
 		left = max(left, family[i].left)
 	}
-	switch {
+	switch feeder := strings.TrimSuffix(latest.Feeder, relayFeeder); {
 	case left != 0:
 	case slices.ContainsFunc(family, func(s Source) bool { return s.term != 0 }): // by the original of this spool
 		return true, nil
-	case latest.Feeder != "":
-		return latest.Feeder != wire.ImportFeeder, nil
+	case feeder != "":
+		return feeder != wire.ImportFeeder, nil
 	}
 	found, to := errors.New("it has readings"), d.now+2*client.MaxAhead
 	from := min(max(left, d.expired), to-1) // the clock may have been far ahead

@@ -445,6 +445,7 @@ func (f *federation) compareNodes(until int64) {
 	f.found()
 	f.restore(f.backups[len(f.backups)-1])
 	f.operate("machines", "vouch", "--yes")
+	f.operate("machines", "vouch", "--unheard", "*", "--yes") // no producer runs any more
 	f.readAll()
 	compare("restored")
 }

@@ -16,5 +16,5 @@ if CONTROL: c.do(*change)
 c.do("machines", "vouch", "--yes")
 begin = floor(now()) + 7000  # a new term begins a few seconds after its change
 sleep_to(begin + 3000)
-a = c.ask("running_jobs", begin, begin + 2000, match='{gpu="l4"}')
-finish(a.holds(8), "bounds around 8", a)
+a = ask_or_refusal(c, "running_jobs", begin, begin + 2000, match='{gpu="l4"}')
+finish(a.holds(8) if a else not CONTROL, "bounds around 8, or without the change a refusal", a or "a refusal")
