@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/lacuna-archive/lacuna/wire"
@@ -17,13 +18,22 @@ import (
 func (c *Client) Declare(ctx context.Context, d Declaration) (uint64, error) {
 	// A take-back and what it can cancel must not undo each other by coming late.
 	isDated := func(m Machine) bool { return len(m.TakeBack)+len(m.Retracted)+len(m.GivenUp)+len(m.Unaware) > 0 }
-	if i := slices.IndexFunc(d.Machines, isDated); i >= 0 && d.Seen == 0 && d.Restore == nil {
-		listing, err := c.Machines(ctx, MatchMachines(d.Machines[i].Name))
-		if err != nil {
-			return 0, err
+	mayDate := len(d.Machines) > 0 && d.Seen == 0 && d.Restore == nil
+	if !mayDate || !slices.ContainsFunc(d.Machines, isDated) {
+		version, err := c.declare(ctx, d)
+		if !mayDate || !HasCode(err, CodeConflict) || !strings.Contains(err.Error(), wire.MayBeOlder) { // it is not, since its caller still waits
+			return version, err
 		}
-		d.Seen = listing.Inventory
 	}
+	listing, err := c.Machines(ctx, MatchMachines(d.Machines[max(slices.IndexFunc(d.Machines, isDated), 0)].Name))
+	if err != nil {
+		return 0, err
+	}
+	d.Seen = listing.Inventory
+	return c.declare(ctx, d)
+}
+
+func (c *Client) declare(ctx context.Context, d Declaration) (uint64, error) {
 	var out Declared
 	req := &request{method: http.MethodPost, target: "/v1/machines", receipt: c.Receipt()}
 	err := c.callJSON(ctx, req, d, &out)

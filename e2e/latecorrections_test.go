@@ -2,17 +2,16 @@ package e2e
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"net/http"
 	"regexp"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/go-json-experiment/json"
 
 	"github.com/lacuna-archive/lacuna/client"
-	"github.com/lacuna-archive/lacuna/internal/base/knowntest"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -30,9 +29,6 @@ func TestALateCopyUndoesNoTakeBack(t *testing.T) {
 		g.declare(g.admin, false, entry)
 		g.declare(g.admin, true, takeBack)
 		for _, seen := range []uint64{listing.Inventory, 0} {
-			if seen == 0 && entry.Streams != nil {
-				continue
-			}
 			late := client.Declaration{Seen: seen, Machines: []client.Machine{entry}}
 			if err := g.admin.Call(t.Context(), http.MethodPost, "/v1/machines", nil, late, nil); !client.HasCode(err, client.CodeConflict) {
 				t.Errorf("a copy of %+v that has seen %d: %v", entry, seen, err)
@@ -46,14 +42,18 @@ func TestALateCopyWithoutAVersionWidensNoLimit(t *testing.T) {
 	g := newGuarded(t)
 	wider, takeBack := jobsAt("n1.ayr", "", client.Stream{Max: new(client.Float(1e6))}), jobsAt("n1.ayr", "", client.Stream{Max: new(client.Float(64))})
 	takeBack.TakeBack = []string{"jobs"}
-	g.declare(g.admin, false, wider)
-	g.declare(g.admin, true, takeBack)
-	_ = g.admin.Call(t.Context(), http.MethodPost, "/v1/machines", nil, client.Declaration{Machines: []client.Machine{wider}}, nil) // the listing tells
-	listing, err := g.admin.Machines(t.Context(), client.MatchMachines("n1.ayr"))
-	if must(t, err); *listing.Machines[0].Streams["jobs"].Max != 64 {
-		err = errors.New("the limit is wide again")
+	narrower := jobsAt("n1.ayr", "", client.Stream{Max: new(client.Float(64))})
+	narrower.Term = 2
+	for _, undoing := range []client.Machine{takeBack, narrower} {
+		g.declare(g.admin, false, wider)
+		g.declare(g.admin, true, undoing)
+		_ = g.admin.Call(t.Context(), http.MethodPost, "/v1/machines", nil, client.Declaration{Machines: []client.Machine{wider}}, nil) // the listing tells
+		listing, err := g.admin.Machines(t.Context(), client.MatchMachines("n1.ayr"))
+		if must(t, err); *listing.Machines[len(listing.Machines)-1].Streams["jobs"].Max != 64 {
+			t.Errorf("the limit is wide again after %+v", undoing)
+		}
 	}
-	knowntest.Open(t, "wide again", err)
+	g.declare(g.admin, false, wider) // a new request may say it again
 }
 
 func TestAProducerMayRetractAgainWithoutAListing(t *testing.T) {
@@ -160,10 +160,67 @@ func TestAnAdditionHoldsUpNoRetirement(t *testing.T) {
 		for name := range streams {
 			h.write(client.Run{Machine: "m", Metric: name, Seq: 1, Time: h.from, Scrapes: client.Scrapes{empty, empty}})
 		}
+		if _, out := h.command("holes", "first", "--from", fmt.Sprint(h.from), "--to", fmt.Sprint(h.minute(60)), "--format", "csv"); !strings.Contains(out, ",target/node\n") {
+			t.Errorf("the holes name no target:\n%s", out)
+		}
 		h.expect(0, "machines retire m --at last --yes")
 		answer, err := h.archive.Query(t.Context(), client.Query{Metric: "second", From: h.from, To: h.minute(60)})
 		if must(t, err); !answer.Complete {
 			t.Errorf("got %+v", answer)
+		}
+	})
+}
+
+func TestAVoidBySiteEndsWhereItsMachineLeaves(t *testing.T) {
+	withLateHour(t, 3, false, func(t *testing.T, h *lateHour) {
+		h.declare(client.Machine{Name: "m", Site: "trial", Start: &h.from, Streams: map[string]client.Stream{"fast": {Period: client.Minute}}})
+		h.write(client.Run{Machine: "m", Metric: "fast", Seq: 1, Time: h.from, Values: make([]float64, 10)})
+		void, err := h.archive.Void(t.Context(), client.Void{Match: `{site="trial"}`, Reason: "x"})
+		must(t, err)
+		h.declare(client.Machine{Name: "m", Term: 2, Since: new(h.minute(10)), Site: "wick"})
+		h.write(client.Run{Machine: "m", Metric: "fast", Seq: 11, Time: h.minute(10), Values: make([]float64, 7)})
+		h.expectStored("fast", 7)
+		h.expect(0, "corrections reverse --yes "+void.Corrections[0].ID)
+		h.expectStored("fast", 17)
+		if _, err := h.archive.Void(t.Context(), client.Void{Match: "{}", Reason: "x"}); !client.HasCode(err, client.CodeInvalid) {
+			t.Errorf("a void of everything got %v", err)
+		}
+	})
+}
+
+func TestAReplacementStandsForItsStreamAlone(t *testing.T) {
+	withLateHour(t, 3, false, func(t *testing.T, h *lateHour) {
+		h.expect(0, "import "+h.loadFile("", 0, 20, 1)+importLoad)
+		sum := client.Stream{End: new(h.minute(20)), Summed: &client.Summed{Labels: []string{"account"}, Mixed: []string{"account"}}}
+		target := client.Stream{Period: client.Minute, Hold: client.Minute, Target: &client.Target{Profile: []client.Rule{{Metric: "load"}}}}
+		h.declare(client.Machine{Name: "wn2", Streams: map[string]client.Stream{"load": sum}})
+		h.declare(client.Machine{Name: "wn2", Term: 2, Since: sum.End, Streams: map[string]client.Stream{"target/node": target}})
+		two, err := client.NewScrape(client.Sample{Metric: "load", Value: 2})
+		must(t, err)
+		h.write(client.Run{Machine: "wn2", Metric: "target/node", Epoch: *sum.End, Seq: 1, Time: *sum.End, Scrapes: client.Scrapes{two, two}})
+		h.expect(0, "import "+h.loadFile("", 0, 20, 2)+importLoad+" --replace --reason x")
+		q := client.Query{Metric: "load", Match: `{machine="wn2"}`, From: *sum.End, To: h.minute(22), Then: "max"}
+		answer, err := h.archive.Query(t.Context(), q)
+		if must(t, err); answer.Series[0].Lower[0] != 2 {
+			t.Errorf("the peak is at least %v", answer.Series[0].Lower[0])
+		}
+		q.Match, q.From = `{account="atlas"}`, h.from
+		if _, err := h.archive.Query(t.Context(), q); !client.HasCode(err, client.CodeInvalid) {
+			t.Errorf("a question by a label that is summed away got %v", err)
+		}
+	})
+}
+
+func TestClosingLeavesTheTimeInWhichAMachineRan(t *testing.T) {
+	withLateHour(t, 3, false, func(t *testing.T, h *lateHour) {
+		stream := client.Stream{Period: client.Minute, Hold: client.Minute}
+		h.declare(client.Machine{Name: "m", Site: "bude", Start: &h.from, Streams: map[string]client.Stream{"early": stream, "fast": stream}})
+		h.write(client.Run{Machine: "m", Metric: "early", Seq: 1, Time: h.from, Values: make([]float64, 5)},
+			client.Run{Machine: "m", Metric: "fast", Seq: 1, Time: h.from, Values: make([]float64, 40)})
+		h.expect(0, "machines close m --yes")
+		answer, err := h.archive.Query(t.Context(), client.Query{Metric: "early", From: h.from, To: h.minute(60), Over: "count"})
+		if must(t, err); answer.Missing != 35 {
+			t.Errorf("%d readings may be missing, want 35", answer.Missing)
 		}
 	})
 }

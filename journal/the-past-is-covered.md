@@ -25,7 +25,7 @@ The rule is that a part of a history declares what a copy of everything would, c
 - **Two names with a source for the same thing.** The copy writes to neither. A void of one lets the next copy fill the other, which is also the mend for labels that 0db567d4 got wrong.
 - **A retraction without `seen`.** A late copy and a new request have the same bytes. One that lies within a take-back is refused, with the mend. Wider limits cannot be treated so, since every agent declares its limits
   without a version. They are guarded only by `seen`. Neither is an entry without `term` told from one that is meant for the latest, nor a void that was refused from its late copy.
-- **Comments.** A list of harmless words refused nearly every comment. A list of suspect words can miss a zone. No list does both. The second [did miss some](bugs/title-names-zone-read-as-utc.md), so the first is back, and longer.
+- **Comments.** A list of harmless words refused nearly every comment. A list of suspect words can miss a zone. No list does both. The second [did miss some](bugs/title-names-zone-read-as-utc.md), and was [made thorough](bugs/titles-and-remarks-refused.md) later.
 
 ## Wrong guesses
 
@@ -64,7 +64,7 @@ A hole of a copy begins half a step after the last scrape, where it began after 
 
 ## Leads from a tester
 
-Each was seen once, at 7526294f, and probably comes from the survey of the whole past.
+Each was seen once, at 7526294f, and has been [mended](bugs/changed-port-leaves-a-tail.md).
 
 - An exporter that changed its port before `--from` leaves a tail on a machine that still runs: 30 to 130 for a complete 30.
 - A host's name that was used only before `--from`, such as `wn2` before `wn2.example.org`, stops the whole copy until a flag is given.

@@ -66,6 +66,9 @@ const CodeVoided = "voided"
 // AsStoredHeader, on a query or a request for readings, has it pay no heed to voids. Programs that copy or complete facts need that.
 const AsStoredHeader = "Lacuna-As-Stored"
 
+// MayBeOlder ends the message of a conflict that a declaration gets only for lack of a recent [Declaration.Seen].
+const MayBeOlder = `and this request may be older; to say it anew, give as "seen" the "inventory" of a new listing`
+
 const correctionIDLength = 16
 
 // NewCorrectionID returns a random [Void.ID].

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"net/http"
+	"strings"
 
 	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
@@ -56,7 +57,7 @@ func (s *server) void(w http.ResponseWriter, r *http.Request) error {
 	if err := readSmallJSON(w, r, &v); err != nil {
 		return err
 	}
-	if v.Match == "" {
+	if strings.Trim(v.Match, "{}, \t\r\n") == "" {
 		return wire.Invalidf(`the void has no "match": name its machines, such as {site="ayr"}`)
 	}
 	snapshot, machines, err := s.matchMachines(r, v.Match)

@@ -24,20 +24,20 @@ type Correction struct {
 	Metric   string
 	model.Span
 	Made int64
-	// Void is the id of a void or its reversal. Only those have the other two.
-	Void, Reason, By string
+	// Void is the id of a void or its reversal. Only those have the others.
+	Void, Reason, By, Match string
 }
 
 func correctionFrom(in wire.Correction) Correction {
 	c := Correction{Kind: in.Kind, Of: in.Of, Metric: in.Metric, Span: model.Span{From: in.From, To: in.To}, Made: in.Made}
 	if isVoidKind(c.Kind) {
-		c.Void, c.Reason, c.By = in.ID, in.Reason, in.By
+		c.Void, c.Reason, c.By, c.Match = in.ID, in.Reason, in.By, in.Match
 	}
 	return c
 }
 
 func (c *Correction) describe() wire.Correction {
-	return wire.Correction{ID: c.ID(), Kind: c.Kind, Of: c.Of, Metric: c.Metric, From: c.From, To: c.To, Made: c.Made, Reason: c.Reason, By: c.By}
+	return wire.Correction{ID: c.ID(), Kind: c.Kind, Of: c.Of, Metric: c.Metric, From: c.From, To: c.To, Made: c.Made, Reason: c.Reason, By: c.By, Match: c.Match}
 }
 
 // ID names the correction among those of its machine.
@@ -52,7 +52,7 @@ func (c Correction) ID() string {
 func compareCorrections(a, b Correction) int {
 	return cmp.Or(cmp.Compare(a.Metric, b.Metric), cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Of, b.Of),
 		cmp.Compare(a.From, b.From), cmp.Compare(b.To, a.To), cmp.Compare(b.Made, a.Made),
-		cmp.Compare(a.Void, b.Void), cmp.Compare(a.By, b.By), cmp.Compare(a.Reason, b.Reason))
+		cmp.Compare(a.Void, b.Void), cmp.Compare(a.By, b.By), cmp.Compare(a.Reason, b.Reason), cmp.Compare(a.Match, b.Match))
 }
 
 // Corrections returns the list of a machine, which must not be modified.

@@ -167,9 +167,26 @@ func (s *Catalog) partsOf(m *Machine, in *Stream, voids []Correction) (parts []p
 	}
 	for metric, own := range spans {
 		whole.Metric, whole.isPart = s.metricIDs[metric], true
-		parts = append(parts, whole.within(model.Union(own, math.MaxInt))...)
+		if replaced, has := m.Source(whole.Metric); has && replaced.Summed.isSum() { // it stands for the same parts
+			whole.Summed = replaced.Summed
+		}
+		for _, p := range whole.within(model.Union(own, math.MaxInt)) {
+			s.yieldToTargets(&p, metric)
+			parts = append(parts, p)
+		}
 	}
 	return parts
+}
+
+// yieldToTargets ends the last hold of a replacement where a target begins to give its metric.
+func (s *Catalog) yieldToTargets(p *part, metric string) {
+	for _, m := range s.Terms(p.term.Name) {
+		for i := range m.Streams {
+			if target := &m.Streams[i]; target.gives(metric) && !target.life().Intersect(model.Span{From: p.End, To: p.HeldTo()}).Empty() {
+				p.Resumes = max(target.Start, p.End)
+			}
+		}
+	}
 }
 
 // unvoided returns, in order, the slots of a span that none of some voids touches for a metric.

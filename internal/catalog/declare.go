@@ -175,8 +175,8 @@ func (e *entry) declareStream(at int, metric string, newTerm bool) *wire.Error {
 		source, _ = m.Source(id)
 	}
 	s := source.Stream
-	if exists && e.seen != 0 && s.isLessSureBy(in) {
-		if err := e.checkNotTakenBack(Correction{Kind: wire.Figures, Metric: metric, Span: s.life()}); err != nil {
+	if exists && s.isLessSureBy(in) {
+		if err := e.checkFiguresAreNew(at, metric, s, in); err != nil {
 			return err
 		}
 	}

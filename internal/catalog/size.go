@@ -49,7 +49,7 @@ func (m *Machine) size() int64 {
 		n += spanBytes*m.Streams[i].Corrected.spans() + len(m.Streams[i].Summed) + m.Streams[i].Target.size()
 	}
 	for _, c := range m.Corrections {
-		n += correctionBytes + len(c.Metric) + len(c.Void) + len(c.Reason) + len(c.By)
+		n += correctionBytes + len(c.Metric) + len(c.Void) + len(c.Reason) + len(c.By) + len(c.Match)
 	}
 	for _, l := range m.Labels {
 		n += labelBytes + len(l.Name) + len(l.Value)

@@ -118,13 +118,33 @@ func (e *entry) stamp(old []*Machine) error {
 func (e *entry) checkNotTakenBack(c Correction) *wire.Error {
 	undoes := func(back Correction) bool {
 		within := back.Intersect(c.Span)
-		return back.Kind == wire.TakenBack && back.Of == c.Kind && back.Metric == c.Metric && (within == c.Span || e.seen != 0 && !within.Empty())
+		return back.Kind == wire.TakenBack && back.Of == c.Kind && back.Metric == c.Metric && (within == c.Span || (e.seen != 0 || c.Kind == wire.Figures) && !within.Empty())
 	}
 	isNodes := c.Kind == wire.Doubted && e.seen == 0 // which doubts pauses by itself, for a write at hand
 	if e.restoring || isNodes || slices.Contains(e.in.TakeBack, c.Metric) || !e.isLate() || !slices.ContainsFunc(e.corrections(), undoes) {
 		return nil
 	}
-	return conflictf(`an administrator has taken that back, and this request may be older; to say it anew, give as "seen" the "inventory" of a new listing`)
+	return conflictf("an administrator has taken that back, %s", wire.MayBeOlder)
+}
+
+// checkFiguresAreNew refuses those that would make a stream less sure, if they may be a late copy: from before a take-back, or meant
+// for an earlier term. An agent speaks for the present.
+func (e *entry) checkFiguresAreNew(at int, metric string, s *Stream, in wire.Stream) *wire.Error {
+	if e.restoring || e.seen == 0 && (e.in.Feeder != "" || !s.isLessSureBy(wire.Stream{Min: in.Min, Max: in.Max, Interval: in.Interval})) {
+		return nil
+	}
+	saidSo := func(m *Machine) bool {
+		former, had := m.Source(s.Metric)
+		if !had {
+			return false
+		}
+		lo, hi := limits(in, former.Min, former.Max)
+		return lo == former.Min && hi == former.Max && (in.Interval == 0 || int64(in.Interval) == former.Interval)
+	}
+	if e.in.Term == 0 && e.seen == 0 && slices.ContainsFunc(e.terms[:at], saidSo) {
+		return conflictf("a later term has changed that, %s", wire.MayBeOlder)
+	}
+	return e.checkNotTakenBack(Correction{Kind: wire.Figures, Metric: metric, Span: s.life()})
 }
 
 // isLate tells whether the machine has been amended since the sender looked. Only the declaration's own entries are exempt,

@@ -3,10 +3,13 @@ package catalog
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"maps"
 	"net/http"
 	"slices"
 	"strings"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/lacuna-archive/lacuna/internal/placement"
 	"github.com/lacuna-archive/lacuna/model"
@@ -69,6 +72,9 @@ func (s *Catalog) VoidOf(source Source, span model.Span) (Correction, bool) {
 func (e *entry) addVoids() error {
 	for _, in := range e.in.Corrections {
 		c := correctionFrom(in)
+		if e.base.cluster.Features < placement.ProvedFeatures {
+			c.Match = ""
+		}
 		same := func(known Correction) bool {
 			if c.Made == 0 {
 				known.Made, known.Reason = 0, c.Reason
@@ -95,8 +101,35 @@ func (e *entry) addVoids() error {
 		}
 		e.correct(c)
 	}
+	e.endUnmatchedVoids()
 	return nil
 }
+
+// endUnmatchedVoids ends those whose match a new term does not pass. Entries never change, so each is reversed, and made again with an end.
+func (e *entry) endUnmatchedVoids() {
+	n := len(e.terms)
+	if n < 2 || e.restoring || len(e.old) == 0 || e.old[len(e.old)-1].Term() == e.terms[n-1].Term() {
+		return
+	}
+	standing, ended := standingVoids(slices.Concat(e.corrections(), e.added)), map[string]bool{}
+	for _, c := range standing {
+		if matchers, err := ParseMatchers(c.Match); c.Match != "" && err == nil && !matchers.Match(e.terms[n-1]) {
+			ended[c.Void] = true
+		}
+	}
+	for _, c := range standing {
+		if !ended[c.Void] {
+			continue
+		}
+		e.correct(Correction{Kind: wire.Reversed, Metric: c.Metric, Span: c.Span, Made: e.date(), Void: c.Void, Reason: "a new term does not match"})
+		if c.Void, c.Match, c.To = endedID(c.Void), "", min(c.To, e.terms[n-2].End); !c.Empty() {
+			e.correct(c)
+		}
+	}
+}
+
+// endedID returns the id under which a void goes on for the machines on which a term has ended it.
+func endedID(id string) string { return fmt.Sprintf("%016x", xxh3.HashString(id)) }
 
 func validateVoid(c wire.Correction) error {
 	switch {
@@ -106,6 +139,8 @@ func validateVoid(c wire.Correction) error {
 		return errors.New("it has no reason; say why nothing was due")
 	case c.By != "" && (!wire.IsReplacement(c.By) || c.Metric == "" || wire.IsTarget(c.Metric)):
 		return errors.New(`"by" must name a replacement, for one metric that is no target`)
+	case len(c.Match) > wire.MaxReasonBytes:
+		return fmt.Errorf("its match for sites and labels has over %d bytes; shorten that, or give the void an end", wire.MaxReasonBytes)
 	case wire.IsReplacement(c.Metric):
 		return errors.New("a replacement cannot be voided; reverse its correction, or void the metric that it replaces")
 	}
@@ -151,6 +186,13 @@ func (s *Catalog) PlanVoid(v *wire.Void, matched []*Machine) ([]wire.Correction,
 		return nil, wire.Errorf(http.StatusNotFound, wire.CodeNoMatch,
 			"no machine that matches %.200q has %.100s in that time, so there is nothing to void; see lacuna machines",
 			v.Match, cmp.Or(v.Metric, "a stream"))
+	}
+	matchers, _ := ParseMatchers(v.Match) // it has selected the terms
+	isByLabel := slices.ContainsFunc(matchers, func(m *Matcher) bool { return m.Name != MachineLabel })
+	for i := range cut {
+		if cut[i].To == wire.MaxTime && isByLabel && s.cluster.Features >= placement.ProvedFeatures {
+			cut[i].Match = slices.DeleteFunc(slices.Clone(matchers), func(m *Matcher) bool { return m.Name == MachineLabel }).String()
+		}
 	}
 	return cut, nil
 }
@@ -274,13 +316,13 @@ func (s *Catalog) PlanReversal(r *wire.Reversal) (entries []wire.Correction, _ e
 	for _, m := range s.SelectMachines(nil) {
 		for _, c := range m.Corrections {
 			switch {
-			case c.Kind == wire.Reversed || c.ID() != r.ID:
+			case c.Kind == wire.Reversed || c.ID() != r.ID && c.ID() != endedID(r.ID):
 			case c.Kind != wire.Voided:
 				return nil, wire.Invalidf(`correction %s is of the kind %q, and only a void is reversed; `+
 					`to cancel a retraction, declare "take_back"`, r.ID, c.Kind)
 			default:
 				entries = append(entries, wire.Correction{
-					ID: r.ID, Kind: wire.Reversed, Machine: m.Name, Metric: c.Metric, From: c.From, To: c.To, Reason: r.Reason,
+					ID: c.ID(), Kind: wire.Reversed, Machine: m.Name, Metric: c.Metric, From: c.From, To: c.To, Reason: r.Reason,
 				})
 			}
 		}

@@ -75,17 +75,17 @@ func writeHolesTable(out io.Writer, a *client.Answer) error {
 }
 
 func writeHolesCSV(out io.Writer, a *client.Answer) error {
-	s := newSheet(out, formatCSV, "machine", "hole", "from", "to", "readings", "first", "last", "epoch")
+	s := newSheet(out, formatCSV, "machine", "hole", "from", "to", "readings", "first", "last", "epoch", "target")
 	for _, r := range a.Sources {
-		machine := s.text(r.Machine)
+		machine, target := s.text(r.Machine), s.text(r.Target)
 		for _, h := range holesOf(&r) {
 			switch {
 			case !h.isTail():
-				s.row(machine, "gap", itoa(h.From), itoa(h.To), itoa(h.Last-h.First+1), itoa(h.First), itoa(h.Last), itoa(h.Epoch))
+				s.row(machine, "gap", itoa(h.From), itoa(h.To), itoa(h.Last-h.First+1), itoa(h.First), itoa(h.Last), itoa(h.Epoch), target)
 			case h.To == 0:
-				s.row(machine, "tail", itoa(h.From), "", "", "", "", "")
+				s.row(machine, "tail", itoa(h.From), "", "", "", "", "", target)
 			default:
-				s.row(machine, "tail", itoa(h.From), itoa(h.To), "", "", "", "")
+				s.row(machine, "tail", itoa(h.From), itoa(h.To), "", "", "", "", target)
 			}
 		}
 	}

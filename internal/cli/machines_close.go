@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"path"
 	"slices"
 	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/feed/selection"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -105,6 +107,11 @@ func (c *machinesCloseCmd) plan(ctx context.Context, archive *client.Client) (cl
 	if len(machinesWith) == 0 && c.Metric != "" {
 		return nil, fmt.Errorf("no selected machine has the metric %s: see lacuna machines", c.Metric)
 	}
+	if c.Metric == "" {
+		if job.ranUntil, err = lastReadings(ctx, archive, selected, terms, times); err != nil {
+			return nil, err
+		}
+	}
 	for metric, names := range machinesWith {
 		for some := range slices.Chunk(slices.Compact(names), namesAtOnce) {
 			job.tailFinder = newTailFinder(archive, metric, some, terms, times.HorizonOf(metric))
@@ -124,6 +131,33 @@ func (c *machinesCloseCmd) plan(ctx context.Context, archive *client.Client) (cl
 	return slices.Compact(closings), nil
 }
 
+// lastReadings returns when each of some machines was last heard of, if its sources fell silent far apart. A report on an
+// exporter goes on while the machine is off, and a pause may be an earlier closing.
+func lastReadings(
+	ctx context.Context, archive *client.Client, selected []client.Machine, terms map[string][]client.Machine, times wire.Times,
+) (map[string]int64, error) {
+	silent, err := findSilent(ctx, archive, selected, terms, "", times, 0)
+	first, ran := map[string]int64{}, map[string]int64{}
+	for _, s := range silent {
+		first[s.Machine] = min(s.Since, cmp.Or(first[s.Machine], s.Since))
+	}
+	for _, s := range silent {
+		stream := terms[s.Machine][len(terms[s.Machine])-1].Streams[s.Metric]
+		step := int64(max(stream.Hold, stream.Period))
+		last := model.Span{From: max(s.Since-step, times.HorizonOf(s.Metric)), To: s.Since}
+		if last.Empty() || last.From <= max(first[s.Machine], ran[s.Machine]) || wire.IsTarget(s.Metric) && selection.IsReport(path.Base(s.Metric)) {
+			continue
+		}
+		answer, err := askHoles(client.AsStored(ctx), archive, client.Selection{Metric: s.Metric, Match: client.MatchMachines(s.Machine), From: last.From, To: last.To})
+		if err != nil && !client.HasCode(err, client.CodeExpired) {
+			return nil, err
+		} else if err == nil && answer.Stored > 0 {
+			ran[s.Machine] = last.To
+		}
+	}
+	return ran, err
+}
+
 type termName struct {
 	machine string
 	number  int
@@ -136,6 +170,8 @@ type closer struct {
 	from                    *int64
 	through, silentFor, now int64
 	selected                map[termName]bool
+	// ranUntil has the times before which the last silences of some machines are no pause.
+	ranUntil map[string]int64
 }
 
 // span returns the time that a machine's tails must touch. Its last silence touches its last instant: the present
@@ -166,6 +202,10 @@ func (c *closer) closingsOf(ctx context.Context, machine string) (closings []clo
 		if min(cmp.Or(tails[len(tails)-1].To, c.now), c.now)-tails[0].From < c.silentFor {
 			continue
 		}
+		if last := tails[len(tails)-1]; last.To == 0 && c.ranUntil[machine] > tails[0].From+int64(max(last.term.Streams[c.metric].Hold, closeSlack)) {
+			closings = append(closings, c.closeFrom(tails, c.ranUntil[machine])...)
+			continue
+		}
 		sequel, err := c.sequelOf(ctx, tails)
 		if err != nil {
 			return nil, err
@@ -176,6 +216,19 @@ func (c *closer) closingsOf(ctx context.Context, machine string) (closings []clo
 		}
 	}
 	return closings, nil
+}
+
+// closeSlack is how far apart a machine's sources may fall silent as it shuts down.
+const closeSlack = 5 * client.Minute
+
+// closeFrom returns the marks for what lies after time t of some tails.
+func (c *closer) closeFrom(tails []termTail, t int64) (closings []closing) {
+	for _, tail := range tails {
+		tail.From = max(tail.From, model.Ceil(t, c.period(tail.term)))
+		tail.Epoch, tail.Seq = tail.From, 0
+		closings = append(closings, c.close(tail, tail, false)...)
+	}
+	return closings
 }
 
 // close returns the marks for one of some joined tails, given the first. carriesOn tells that the first's epoch may

@@ -38,16 +38,17 @@ type storedCorrection struct {
 	Metric           string
 	From, To, Made   int64
 	Void, Reason, By string
+	Match            string
 }
 
 func storeCorrection(c catalog.Correction) storedCorrection {
-	return storedCorrection{Kind: c.Kind, Of: c.Of, Metric: c.Metric, From: c.From, To: c.To, Made: c.Made, Void: c.Void, Reason: c.Reason, By: c.By}
+	return storedCorrection{Kind: c.Kind, Of: c.Of, Metric: c.Metric, From: c.From, To: c.To, Made: c.Made, Void: c.Void, Reason: c.Reason, By: c.By, Match: c.Match}
 }
 
 func (c storedCorrection) load() catalog.Correction {
 	return catalog.Correction{
 		Kind: c.Kind, Of: c.Of, Metric: c.Metric, Span: model.Span{From: c.From, To: c.To}, Made: c.Made,
-		Void: c.Void, Reason: c.Reason, By: c.By,
+		Void: c.Void, Reason: c.Reason, By: c.By, Match: c.Match,
 	}
 }
 

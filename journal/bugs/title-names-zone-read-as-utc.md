@@ -6,6 +6,6 @@
 
 **Cause.** A line was refused only if it had a word from a list of suspects.
 
-**Fix.** It passes only if each word is known to be harmless, and it has no offset.
+**Fix.** At first a line passed only if each word was known to be harmless, which refused most comments. The suspects are [back](titles-and-remarks-refused.md), whatever their case and accents.
 
 **Test.** `TestOnlyALineThatMayNameAZoneStopsAnImport` failed before.

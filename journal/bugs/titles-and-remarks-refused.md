@@ -6,6 +6,6 @@
 
 **Cause.** A line passed only if each of its words was on a short list.
 
-**Fix.** That list is longer. A comment in other words is still refused, which is open. A list of suspect words in its place [read local times as UTC](title-names-zone-read-as-utc.md).
+**Fix.** A line passes unless it has an offset, an abbreviation, a place or a word for clocks. A first such list [read local times as UTC](title-names-zone-read-as-utc.md), since it needed exact spellings. This one folds case and accents, and takes its places from the tz database and from the names of all countries in twelve languages. A zone that is named only by a small town, or in a language that the list lacks, is still missed.
 
-**Tests.** `TestOnlyALineThatMayNameAZoneStopsAnImport` and `TestUnitsInCapitalsHeadMeasurements`.
+**Test.** `TestOnlyALineThatMayNameAZoneStopsAnImport` and `TestUnitsInCapitalsHeadMeasurements`.

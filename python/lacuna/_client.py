@@ -214,7 +214,7 @@ class Client:
     def _milliseconds(self, time: Time) -> int:
         if not isinstance(time, str | date):  # which pandas would take for nanoseconds
             return operator.index(time)
-        if isinstance(time, str) and time.isdecimal():
+        if isinstance(time, str) and time.isdecimal() and len(time) not in (4, 8):  # those are a year and a date
             return int(time)
         stamp = pd.Timestamp(time)
         return int((stamp if stamp.tzinfo else stamp.tz_localize(self._tz or "UTC")).value) // 1_000_000

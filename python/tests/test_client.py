@@ -96,6 +96,9 @@ class ClientTest(unittest.TestCase):
         self.assert_column(preview, "end", [START + timedelta(minutes=20)])
         for milliseconds in pd.Series([int(START.timestamp()) * 1000]).iloc[0], str(int(START.timestamp()) * 1000):
             self.assert_column(paris.void(AYR, "a drill", metric="jobs", start=milliseconds, preview=True), "start", [START])
+        for day in "2026", "20260101":
+            self.assert_column(self.archive.void(AYR, "a drill", metric="jobs", start=day, preview=True), "start", [START])
+        self.assertRaisesRegex(Exception, "name its machines", paris.void, {}, "a drill", preview=True)
         self.assertRaises(ValueError, paris.void, AYR, "a drill", end=0, preview=True)
         self.assertRaises(TypeError, paris.void, AYR, "a drill", start=START.timestamp(), preview=True)
         self.assert_column(first_hour(), "stored", [3])

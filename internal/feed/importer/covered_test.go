@@ -1,13 +1,13 @@
 package importer
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
-	"github.com/lacuna-archive/lacuna/internal/base/knowntest"
 	"github.com/lacuna-archive/lacuna/internal/base/waittest"
 	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
 	"github.com/lacuna-archive/lacuna/wire"
@@ -61,6 +61,50 @@ func TestAMachineHasASourceFromItsFirstRowOn(t *testing.T) {
 			h.change(client.Machine{Streams: map[string]client.Stream{"load": {End: new(int64(begin + 3*interval))}}})
 			h.options.Replace, h.options.Reason = true, "x"
 			h.refuse(rows(5, "456"), "after the end")
+		},
+		"history before a target": func(h *history) {
+			target := client.Stream{Period: interval, Target: &client.Target{Profile: []client.Rule{{Metric: "load"}}}}
+			h.change(client.Machine{Site: "ayr", Start: new(int64(begin + 12*interval)), Streams: map[string]client.Stream{"target/node": target}})
+			h.load(rows(0, "123"))
+			h.expectHole(7)
+		},
+		"rows between the terms of two sites": func(h *history) {
+			h.change(client.Machine{Site: "troon", Start: new(int64(begin)), End: new(int64(begin + interval)), Streams: map[string]client.Stream{"load": {Period: interval}}})
+			h.change(client.Machine{Term: 2, Since: new(int64(begin + 4*interval)), Site: "ayr"})
+			h.options.OnConflict = Skip
+			h.refuse(rows(2, "12345"), "after the end")
+		},
+		"a replacement before a coarser stream": func(h *history) {
+			h.change(client.Machine{Site: "ayr", Start: new(int64(begin + 16*interval)), Streams: map[string]client.Stream{"load": {Period: 8 * interval}}})
+			h.options.Replace, h.options.Reason = true, "x"
+			h.load(rows(0, "456"))
+			h.expectHole(7)
+		},
+		"a replacement from a move within a slot": func(h *history) {
+			h.change(client.Machine{Site: "troon", Start: new(int64(begin)), Streams: map[string]client.Stream{"load": {Period: 8 * interval}}})
+			h.change(client.Machine{Term: 2, Since: new(int64(begin + 4*interval)), Site: "ayr"})
+			h.options.Replace, h.options.Reason, h.options.OnConflict = true, "x", KeepFirst
+			h.load(rows(4, "12345678"))
+			h.expectHole(1)
+		},
+		"a replacement up to a move within a slot": func(h *history) {
+			h.change(client.Machine{Site: "ayr", Start: new(int64(begin)), Streams: map[string]client.Stream{"load": {Period: 8 * interval}}})
+			h.change(client.Machine{Term: 2, Since: new(int64(begin + 12*interval)), Site: "troon"})
+			h.options.Replace, h.options.Reason = true, "x"
+			h.refuse(rows(4, "12345678"), "after the end")
+		},
+		"a replacement again, after its reversal and a term": func(h *history) {
+			h.load(rows(0, "12"))
+			h.options.Replace, h.options.Reason = true, "x"
+			summary, err := h.try(rows(0, "12345678"))
+			if err == nil {
+				_, err = h.archive.Reverse(h.t.Context(), client.Reversal{ID: summary.Correction})
+			}
+			if err != nil {
+				h.t.Fatal(err)
+			}
+			h.change(client.Machine{Term: 2, Since: new(int64(begin + 4*interval)), Labels: map[string]string{"gpu": "l4"}})
+			h.load(rows(0, "12345678"))
 		},
 		"a new metric before a move": func(h *history) {
 			h.move("ayr", "troon")
@@ -117,13 +161,25 @@ func TestRowsBeyondTheRetentionOfTheirName(t *testing.T) {
 	if _, err := h.try(rows(0, "123")); err == nil || !strings.Contains(err.Error(), "every row is older") {
 		t.Errorf("got %v", err)
 	}
+	h.load(rows(0, "123") + fmt.Sprintf("%d,2\n", time.Now().UnixMilli()-9*interval))
+	listing, err := h.archive.Machines(t.Context(), "")
+	if err != nil || *cmp.Or(listing.Machines[0].Streams["load"].History, new(int64)) != begin {
+		t.Errorf("a restore would not know since when the machine ran: %+v, %v", listing, err)
+	}
 }
 
 func TestOnlyALineThatMayNameAZoneStopsAnImport(t *testing.T) {
 	const first, second = "2024-01-31 14:30,1\n", "2024-01-31 14:35,2\n"
+	expectRows(t, "# columns: time, value\ntime,value\n"+first+second, Options{}, bothRows)
 	for line, stops := range map[string]bool{
 		"# a remark": false, "Load of the batch farm": false, "# exported 2025-03-05 10:00 step 300": false, "24 rows in set (0.00 sec)": false,
-		"# DO NOT EDIT": false, "----------": false, "+-----+---+": false,
+		"# DO NOT EDIT": false, "----------": false, "+-----+---+": false, "# made by Anna with collectd": false, "# Exportiert für Müller": false,
+		"# CPU time per job, in March": false, "# sysstat 12.5.2 on wn-01 (x86_64), rack 3 - row 7": false,
+		"# written 2025-03-05T10:00:00Z by dump.py --all": false, "# отчёт о нагрузке": false, "# 負荷レポート": false, "# TODO: ask IT why it's flat": false,
+		"Monthly utilisation 2024-01-01 - 2024-01-31": false, "# (c) 2024 Example Ltd., MIT licence": false,
+
+		"# Load report, Zürich": true, "# US/Michigan": true, "# 8. 1. 2027 10:00 SEČ": true, "# 北京时间": true, "# Česko": true, "# server time": true,
+		"# TZ=EST5EDT": true, "# שעון קיץ": true, "# (+5:30)": true, "# minus 3 hours": true,
 
 		"# Fri Jan  8 10:00:00 AM -03 2027": true, "# exported 20270108T100000+0100": true, "# Load report, São Paulo": true, "# LOAD REPORT NEW YORK": true,
 		"# site: berlin": true, "# Israel": true, "# Časové pásmo: Praha": true, "# all stamps are wall time": true, "# E.S.T.": true, "# a remark, -3": true,
@@ -139,11 +195,6 @@ func TestOnlyALineThatMayNameAZoneStopsAnImport(t *testing.T) {
 			}
 		}
 	}
-}
-
-func TestOpenACommentInUnknownWordsStopsAnImport(t *testing.T) {
-	_, err := readText(t, "# made by Anna with collectd\ntime,value\n2024-01-31 14:30,1\n2024-01-31 14:35,2\n", Options{})
-	knowntest.Open(t, "may name", err)
 }
 
 func TestUnitsInCapitalsHeadMeasurements(t *testing.T) {

@@ -94,13 +94,15 @@ func (j *job) lookUp(ctx context.Context) error {
 			if stream, has := term.Streams[j.Metric]; has {
 				ended = stream.End
 			}
-			terms[i].metricEnd = ended
+			if terms[i].metricEnd = ended; s.replaces() {
+				j.spareOtherSites(terms[i], term)
+			}
 		}
 		isNew := true // a term that lacks the stream of an earlier one was meant to
 		for _, s := range terms {
 			isNew = isNew && s.stream == nil
-			reachesBack := s.stream != nil && max(s.begins(), s.seam) < s.start
-			s.isImplied = max(s.begins(), j.horizonOf(s.metric)) < min(s.end, s.own.To) && (isNew || reachesBack)
+			reachesBack := s.stream != nil && max(s.existed(), s.seam) < s.start
+			s.isImplied = max(s.existed(), j.horizonOf("")) < min(s.end, s.own.To) && (isNew || reachesBack)
 		}
 	}
 	return nil
@@ -197,7 +199,7 @@ func (j *job) declare(ctx context.Context) error {
 			spans := append(machine.Retracted[s.metric], client.Span(span))
 			machine.Retracted = map[string][]client.Span{s.metric: spans}
 		}
-		if begins := max(s.begins(), s.seam); begins < s.start {
+		if begins := max(s.existed(), s.seam); begins < s.start {
 			s.start, backdate = model.Floor(begins, s.period), true
 			if hasStart[s.machine] {
 				stream.History = &s.start
@@ -207,6 +209,14 @@ func (j *job) declare(ctx context.Context) error {
 		}
 		if s.replaces() && s.end == model.Forever { // so that no later term has it, and nobody waits for more
 			stream.End = new(s.replacesTo())
+		}
+		if s.stream == nil && !s.replaces() {
+			if stream.End = j.endBeforeTarget(s.machine, s.term, stream); stream.End != nil && *stream.End <= s.start && !s.hasRows {
+				hasStart[s.machine] = stream.Start == nil
+				continue
+			} else if stream.End != nil && s.hasRows && *stream.End < min(s.reach, s.end) { // the archive says why it refuses that
+				stream.End = nil
+			}
 		}
 		if !s.machineKnown {
 			machine.Start, machine.Feeder = &s.start, wire.ImportFeeder

@@ -133,6 +133,8 @@ type job struct {
 	// voids has the standing ones, by machine. replacement names the stream of [Options.Replace], and correction its void.
 	voids                   map[string][]client.Correction
 	replacement, correction string
+	// reversed has the replacements that no longer count.
+	reversed map[string]bool
 }
 
 // Import loads the files into the archive.

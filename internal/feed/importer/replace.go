@@ -13,6 +13,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/feed/listings"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -31,8 +32,12 @@ func (j *job) listVoids(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	j.voids = map[string][]client.Correction{}
+	j.voids, j.reversed = map[string][]client.Correction{}, map[string]bool{}
+	for _, c := range list.Corrections {
+		j.reversed[c.By] = true
+	}
 	for _, c := range list.Standing() {
+		delete(j.reversed, c.By)
 		if c.Metric == "" || c.Metric == j.Metric {
 			j.voids[c.Machine] = append(j.voids[c.Machine], c)
 		}
@@ -60,7 +65,9 @@ func (j *job) nameReplacement(ctx context.Context) error {
 		}
 		sum += hash.Sum64()
 	}
-	j.replacement = fmt.Sprintf("%s%016x", wire.ReplacementPrefix, sum)
+	for ; j.replacement == "" || j.reversed[j.replacement]; sum++ { // terms may have begun within a reversed one
+		j.replacement = fmt.Sprintf("%s%016x", wire.ReplacementPrefix, sum)
+	}
 	return nil
 }
 
@@ -82,6 +89,9 @@ func (j *job) fitSlots(s *source, terms []client.Machine) {
 		for name, stream := range term.Streams {
 			counts := name == j.Metric || slices.ContainsFunc(j.voids[s.machine], func(c client.Correction) bool { return c.By == name })
 			life := model.Span{From: *cmp.Or(stream.Waiting, stream.History, stream.Start, term.Start), To: *cmp.Or(stream.End, term.End, new(int64(model.MaxTime)))}
+			if name == j.Metric { // it will reach back to the first row
+				life.From = listings.TimeOf(&term).From
+			}
 			if period := int64(stream.Period); counts && !life.Whole(period).Intersect(model.Span{From: s.first, To: s.last + s.interval}).Empty() {
 				s.grid = commonMultiple(s.grid, period)
 			}
@@ -91,6 +101,20 @@ func (j *job) fitSlots(s *source, terms []client.Machine) {
 		s.period = s.grid
 	}
 	s.grid = commonMultiple(s.grid, s.period)
+}
+
+// spareOtherSites keeps a replacement out of the slots that its term shares with one at another site. A void would hide all of such a slot.
+func (j *job) spareOtherSites(s *source, term client.Machine) {
+	own := listings.TimeOf(&term)
+	for _, other := range j.terms[s.machine] {
+		switch span := listings.TimeOf(&other); {
+		case other.Site == term.Site:
+		case other.Term < term.Term && model.Ceil(span.To, s.grid) > s.seam:
+			s.seam = model.Ceil(own.From, s.grid)
+		case other.Term > term.Term && span.From < model.Ceil(own.To, s.grid):
+			s.end = min(s.end, model.Floor(own.To, s.grid))
+		}
+	}
 }
 
 func commonMultiple(a, b int64) int64 {

@@ -86,6 +86,8 @@ type findings struct {
 	conflicts                                    complaints
 	// lastExpired are the times of the latest readings that the archive would not keep.
 	lastExpired []int64
+	// firstExpired is the time of the first such row, blank or not.
+	firstExpired int64
 }
 
 // distinct visits one row for each of a source's times that the archive would keep.
@@ -127,6 +129,7 @@ func (j *job) distinct(ctx context.Context, s *source, advance func(int64), visi
 		}
 		switch {
 		case r.time < horizon:
+			f.firstExpired = cmp.Or(f.firstExpired, r.time)
 			if f.expired++; !r.blank() && !slices.Contains(f.lastExpired, r.time) {
 				f.lastExpired = append(f.lastExpired[max(len(f.lastExpired)-2*stepsNeeded, 0):], r.time)
 			}
@@ -231,6 +234,7 @@ func (j *job) surveySource(ctx context.Context, s *source, advance func(int64)) 
 	if s.expired > 0 { // the machine existed before, so it is unknown until its first row that is kept
 		horizon := j.horizonOf(j.Metric)
 		s.first, s.last, s.firstReading = horizon, max(s.last, horizon), 0
+		s.firstExpired = max(s.firstExpired, j.horizonOf("")) // a name's own horizon does not outlast a restore
 	}
 	if len(s.steps) < stepsNeeded {
 		for i := 1; i < len(s.lastExpired); i++ {
@@ -255,6 +259,9 @@ func (s *source) begins() int64 {
 	}
 	return model.Floor(first, s.grid)
 }
+
+// existed returns from when the source must be declared.
+func (s *source) existed() int64 { return model.Floor(cmp.Or(s.firstExpired, s.begins()), s.grid) }
 
 // finestPeriod returns the period for a new source. It can never be made finer, so it leaves room
 // for later files with rows a second apart. Only for readings rarer than hourly is it wider.

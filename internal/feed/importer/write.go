@@ -10,6 +10,8 @@ import (
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/feed/cadence"
+	"github.com/lacuna-archive/lacuna/internal/feed/listings"
+	"github.com/lacuna-archive/lacuna/model"
 )
 
 const (
@@ -137,6 +139,11 @@ func (j *job) chunks(ctx context.Context, s *source, advance func(int64), visit 
 			return nil
 		case r.blank() && (r.time < s.seam || r.time >= end):
 			return nil
+		case r.time < s.seam && !j.hasTermIn(s.machine, s.slot(r.time)):
+			s.afterEnd.add(func() string {
+				return fmt.Sprintf("%s, %s at %s: it has no term then", j.place(r), s.machine, formatTime(r.time))
+			})
+			return nil
 		case r.time < s.seam:
 			j.misfit(s, r, func() string { return "the machine came to this site at " + formatTime(s.seam) })
 			return nil
@@ -169,6 +176,10 @@ func (j *job) chunks(ctx context.Context, s *source, advance func(int64), visit 
 	}
 	c.rows = append(c.rows, later...)
 	return visit(&c)
+}
+
+func (j *job) hasTermIn(machine string, span model.Span) bool {
+	return slices.ContainsFunc(j.terms[machine], func(m client.Machine) bool { return !listings.TimeOf(&m).Intersect(span).Empty() })
 }
 
 // fetch returns what the archive holds of a source in and around a chunk.

@@ -32,9 +32,6 @@ var (
 		`reading|event|taken|seen|` +
 		`(uhr)?zeit(stempel|punkt)?|datum|heure|horodatage|fecha|hora|` +
 		`y+|m+|d+|h+|s+|f+|j+|t+|yyyymmdd|hhmm(ss)?|[mnu]s|(milli)?sec(onds?)?|am|pm|iso|8601|rfc|3339)$`)
-	// reportWord is one of a title or a footer that says nothing of the times.
-	reportWord = regexp.MustCompile(`(?i)^(\d+|report|export(ed)?|generated|created|printed|data|table|sheet|page|rows?|records?|set|sep|csv|` +
-		`(grand|sub)?totals?|grand|sum|summary|average|mean|count|(dai|week|month)ly|end|the|of|on|at|in|for|from|to)$`)
 	statedOffset = regexp.MustCompile(`(?i)(?:^|UTC ?|GMT ?|[ (\[])([-+−])(\d\d?)(?::?(\d\d))?(?:$|[)\]])`)
 	statedUTC    = regexp.MustCompile(`(?i)(^|[^\pL])(utc|gmt|z|zulu)($|[^\pL])`)
 	// mentionOfUTC has a denial, a slash before another name, or a sign and hours.
@@ -161,15 +158,12 @@ type remarks struct {
 
 func (r *remarks) note(text string) {
 	text = strings.TrimSpace(text)
-	isKnown := func(w string) bool {
-		return reportWord.MatchString(w) || slices.ContainsFunc(r.known, func(known string) bool { return strings.EqualFold(known, w) })
-	}
 	switch m := zoneStatement.FindStringSubmatch(text); {
 	case m != nil && slices.Contains([]string{"UTC", "GMT", "ETC/UTC"}, strings.ToUpper(m[1])):
 		r.statesUTC = true
 	case m != nil:
 		r.lasting = cmp.Or(r.lasting, text)
-	case !consistsOf(text, isKnown) && !namesNoZone(text, isKnown) || signedClock.MatchString(text):
+	case mayNameZone(text, r.known):
 		r.unread, r.sinceRow = cmp.Or(r.unread, text), text
 	}
 }

@@ -370,6 +370,22 @@ var storiesOfSeries = map[string]func(*story){
 		s.shows("jobs", "", "1234")
 		s.shows("rare", `queue="long"`, "0011")
 	},
+	"own-label-that-no-selector-names": func(s *story) {
+		s.KeptAll = true
+		s.series(`up{owner="ops",`+node+`}`, "1111")
+		s.series(`jobs{owner="users",`+node+`}`, "1234")
+		s.copy()
+		s.shows("jobs", `owner="users"`, "1234")
+	},
+	"targets-that-only-an-odd-label-tells-apart": func(s *story) {
+		s.scraped(node+`,"service.name"="a"`, "111111")
+		s.offset = 11_000
+		s.scraped(node+`,"service.name"="b"`, "222222")
+		for range 2 {
+			s.copy()
+			s.never("jobs", 5, "012456")
+		}
+	},
 	"buckets-of-a-relay-that-scrapes": func(s *story) {
 		s.KeptAll, s.Relay.Series = true, must(selection.ParseAll([]string{`wait_bucket{le="1.0"}`, "share"}))
 		s.Relay.Exporters = []*scraper.Exporter{{Machine: s.Site, Address: scraper.Address{Job: "node", Instance: s.Site + ":9100"}}}

@@ -46,14 +46,7 @@ func (j *job) describes(h *home, labels map[string]string) bool {
 
 // overrides tells whether a selected series must not be stored under a target that has some value for a label.
 func (j *job) overrides(s *origin.Series, name, value string) bool {
-	own := s.Label(name)
-	return own != value && name != j.Relay.MachineLabel && (own == "" || j.overridden[jobLabel{s.Label("job"), "", name}] || j.selectsBy(name))
-}
-
-func (j *job) selectsBy(name string) bool {
-	return slices.ContainsFunc(j.Relay.Series, func(selector *selection.Selector) bool {
-		return slices.ContainsFunc(selector.Matchers(), func(m *labels.Matcher) bool { return m.Name == name })
-	})
+	return s.Label(name) != value && name != j.Relay.MachineLabel
 }
 
 // sightUp notes a day of a report with all its labels, if its job and instance do not rule all selectors out.
@@ -131,10 +124,7 @@ func (j *job) suspects(ctx context.Context, l jobLabel, byValue map[string][]add
 		}
 	}
 	for value, addresses := range byValue {
-		var differing map[string]bool
-		if j.selectsBy(l.name) {
-			differing = instances(j.selected(job, unequal(l.name, ""), unequal(l.name, value))...)
-		}
+		differing := instances(j.selected(job, unequal(l.name, ""), unequal(l.name, value))...)
 		for _, a := range addresses {
 			if differing[a.instance] || a.instance == "" {
 				found = append(found, a)

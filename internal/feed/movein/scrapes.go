@@ -137,7 +137,7 @@ func (j *job) views(e *exporter, b batch, span model.Span) (views []*view) {
 	metrics := map[string]bool{}
 	for _, key := range slices.Sorted(maps.Keys(b)) {
 		if name := b[key].Label(selection.NameLabel); selection.IsReport(name) {
-			viewOf(j.targetOf(b[key])).addReport(name, b[key])
+			j.addReport(viewOf(j.targetOf(b[key])), name, b[key])
 		} else {
 			members, metrics[name] = append(members, &member{Series: b[key], key: key}), true
 		}
@@ -161,14 +161,21 @@ func (j *job) views(e *exporter, b batch, span model.Span) (views []*view) {
 	return views
 }
 
-// addReport gives a view a report. Two that differ only in open labels follow each other.
-func (v *view) addReport(name string, s *origin.Series) {
+// addReport gives a view a report. Two under the same labels of a target follow each other, or nothing tells their series apart.
+func (j *job) addReport(v *view, name string, s *origin.Series) {
 	if before := v.reports[name]; before != nil {
+		v.isAmbiguous = v.isAmbiguous || j.takeTurns(before, s)
 		v.reports[name] = &origin.Series{Labels: s.Labels, Samples: withoutRepeats(slices.Concat(before.Samples, s.Samples))}
 	} else {
 		v.reports[name] = s
 	}
 	v.reported = append(v.reported, s)
+}
+
+// takeTurns tells whether two series were scraped side by side.
+func (j *job) takeTurns(a, b *origin.Series) bool {
+	present := j.presences(&origin.Series{Samples: slices.DeleteFunc(slices.Clone(a.Samples), origin.Sample.IsMarker)})
+	return slices.ContainsFunc(b.Samples, func(s origin.Sample) bool { return !s.IsMarker() && containsTime(present, s.Time) })
 }
 
 func valuesSpan(s *origin.Series) (span model.Span) {
@@ -227,7 +234,7 @@ func (j *job) judge(v *view, times []int64, span model.Span) {
 		switch {
 		case hasUp && up.Samples[upAt].Value != 1:
 			e.verdict = failed
-		case flawed[i]:
+		case flawed[i], v.isAmbiguous:
 			e.verdict = doubtful
 		case hasCount && count.Samples[countAt].Value == float64(counts[i]):
 			v.counted = e.time
@@ -368,7 +375,7 @@ func (v *view) lost() (events []event) {
 func (j *job) reported(v *view, report string, t *client.Target) (events []event) {
 	for _, s := range v.reported {
 		stored, err := j.namer.Stored(v.Target, s.Labels)
-		if s.Label(selection.NameLabel) != report || err != nil || len(stored) != 1 {
+		if s.Label(selection.NameLabel) != report || err != nil || len(stored) != 1 || v.isAmbiguous {
 			continue
 		}
 		name, fits := j.under(t, v, &member{Series: s}, stored[0])
