@@ -14,6 +14,9 @@ const UnknownArchive = "unknown"
 // StandsFor is the label of a stand-in that holds the name of the machine for which it stands.
 const StandsFor = "stands_for"
 
+// Unnamed returns the machine that stands for all those of a site whose names a relay cannot tell.
+func Unnamed(site string) string { return "unnamed@" + site }
+
 // LostTerm is the label of a stand-in that has the readings of a lost term. Others take none.
 const LostTerm = "lost_term"
 

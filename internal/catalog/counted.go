@@ -18,14 +18,23 @@ import (
 // partIDs rounds the first id of such a term up, so that new machines seldom move it.
 const partIDs = 1 << 16
 
-// Counted returns the catalog with its voids applied. It is only for questions, and is s itself if there are none.
+// Counted returns the catalog with its voids applied, and with targets for unnamed machines. It is only for questions, and is s itself
+// if there are neither.
 func (s *Catalog) Counted() *Catalog {
 	index := s.correctedIndex()
-	if s.declared != nil || len(index.voided) == 0 && !s.hasReplacements || s.cluster.Features < placement.ToldFeatures {
+	unnames := index.hasUnnamed && s.cluster.Features >= placement.ProvedFeatures
+	if s.declared != nil || len(index.voided) == 0 && !s.hasReplacements && !unnames || s.cluster.Features < placement.ToldFeatures {
 		return s
 	}
 	index.countOnce.Do(func() { index.counted = s.Apply(s.countingChange(index.voided)) })
 	from, c := index.counted, *s // which has the same machines, but may be of an earlier revision
+	if unnames {
+		index.unnameOnce.Do(func() {
+			change := from.unnamingChange()
+			index.unnamed, index.unnamedMetrics = from.Apply(change), slices.Concat(s.metrics, change.Metrics)
+		})
+		from, c.metrics, c.hasTargets = index.unnamed, index.unnamedMetrics, true
+	}
 	c.metricIDs, c.keptMetrics, c.summed = from.metricIDs, from.keptMetrics, from.summed
 	c.byName, c.byID, c.slices, c.sites, c.regions = from.byName, from.byID, from.slices, from.sites, from.regions
 	c.declared, c.naming = s, s.naming+1

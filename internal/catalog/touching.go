@@ -27,6 +27,11 @@ type correctedIndex struct {
 
 	countOnce sync.Once
 	counted   *Catalog
+
+	hasUnnamed     bool
+	unnameOnce     sync.Once
+	unnamed        *Catalog
+	unnamedMetrics []string
 }
 
 // correctedMachines is a slice's share of that.
@@ -55,6 +60,7 @@ func (s *Catalog) correctedIndex() *correctedIndex {
 	}
 	index.once.Do(func() {
 		index.voided, index.owners, index.histories = map[string][]Correction{}, map[string]string{}, map[string][]string{}
+		index.hasUnnamed = len(s.unnamedTerms()) > 0
 		for _, slice := range s.slices {
 			slice.corrected.once.Do(slice.findCorrected)
 			if len(slice.corrected.shaped) > 0 {

@@ -16,6 +16,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/feed/naming"
 	"github.com/lacuna-archive/lacuna/internal/feed/selection"
 	"github.com/lacuna-archive/lacuna/internal/feed/spool"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // Spooling holds the flags that the agent and the relay share.
@@ -99,7 +100,7 @@ func (f *Spooling) spoolWhile(ctx context.Context, role string, limits map[strin
 }
 
 // unnamed returns the machine that stands for a relay's samples whose own is not known.
-func (f *Spooling) unnamed() string { return "unnamed@" + f.Site }
+func (f *Spooling) unnamed() string { return wire.Unnamed(f.Site) }
 
 func (f *Spooling) folder(role string) (string, error) {
 	if f.Spool != "" {

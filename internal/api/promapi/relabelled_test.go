@@ -158,3 +158,25 @@ func TestAMisspeltLabelThatAllSeriesPassGetsAWarning(t *testing.T) {
 		}
 	}
 }
+
+func TestTheUnnamedMachineStandsForAnyNumberWithAnyLabels(t *testing.T) {
+	t.Parallel()
+	a, streams := startArchive(t), map[string]wire.Stream{"jobs": {Period: wire.Minute, Hold: wire.Minute, Min: new(wire.Float(0))}}
+	a.declareAll(t,
+		wire.Machine{Name: "m", Site: "ayr", Labels: map[string]string{"rack": "r1"}, Start: minuteAt(0), Streams: streams},
+		wire.Machine{Name: wire.Unnamed("ayr"), Site: "ayr", Start: minuteAt(1), End: minuteAt(3), Streams: streams},
+	)
+	a.send(t, "m", "jobs", 0, wire.Minute, 8, 8, 8, 8)
+	a.expectMinutes(t, map[string]string{
+		"count(jobs)": ": 1 1..+Inf 1..+Inf 1", "count(jobs > 5)": ": 1 1..+Inf 1..+Inf 1", "avg(jobs)": ": 8 0..+Inf 0..+Inf 8",
+		`sum(jobs{rack="r1"})`: ": 8 8..+Inf 8..+Inf 8", `sum(jobs{machine="m"})`: ": 8 8 8 8",
+	})
+	_, err := a.native.Void(t.Context(), wire.Void{Match: `{machine="unnamed@ayr"}`, From: *minuteAt(2), To: *minuteAt(3), Reason: "a test"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	answer, err := a.native.Query(t.Context(), wire.Query{Metric: "jobs", From: *minuteAt(0), To: *minuteAt(3), Step: wire.Minute, Across: "count"})
+	if err != nil || fmt.Sprint(answer.Series[0].Upper) != "[1 +Inf 1]" {
+		t.Errorf("got %+v and %v", answer, err)
+	}
+}

@@ -1,0 +1,57 @@
+package catalog
+
+import (
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+// The machine [wire.Unnamed] stands for any number of others, with any labels. That is what a target's tail hides. So for questions,
+// each of its streams is a target that allows only that metric. That has an id which nothing stores, so all its time is a tail.
+
+// unnamedTerms returns those that have a stream.
+func (s *Catalog) unnamedTerms() (terms []*Machine) {
+	for _, site := range slices.Sorted(maps.Keys(s.sites)) {
+		for _, m := range s.Terms(wire.Unnamed(site)) {
+			if slices.ContainsFunc(m.Streams, func(in Stream) bool { return in.Target == nil }) {
+				terms = append(terms, m)
+			}
+		}
+	}
+	return terms
+}
+
+// unnamingChange makes targets of their streams.
+func (s *Catalog) unnamingChange() *Change {
+	c := s.Next()
+	for _, term := range s.unnamedTerms() {
+		m := new(*term)
+		m.Streams, m.storedAs, c.Machines = slices.Clone(m.Streams), nil, append(c.Machines, m)
+		for i := range m.Streams {
+			in := &m.Streams[i]
+			rule := wire.Rule{Metric: s.MetricName(in.Metric), Min: finiteLimit(in.Min), Max: finiteLimit(in.Max)}
+			profile, err := newProfile([]wire.Rule{rule})
+			if in.Target != nil || err != nil {
+				continue
+			}
+			name := wire.TargetPrefix + "unnamed/" + rule.Metric
+			if in.Metric = s.metricIDs[name]; in.Metric == 0 {
+				if !slices.Contains(c.Metrics, name) {
+					c.Metrics = append(c.Metrics, name)
+				}
+				in.Metric = uint32(len(s.metrics) + 1 + slices.Index(c.Metrics, name))
+			}
+			in.Target, in.Summed, in.isPart = &Target{Profile: profile}, "", false
+		}
+	}
+	return c
+}
+
+func finiteLimit(limit float64) *float64 {
+	if math.IsInf(limit, 0) {
+		return nil
+	}
+	return &limit
+}
