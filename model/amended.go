@@ -207,9 +207,23 @@ func (a *Amendments) Counts(holes []Hole, period int64, window Span) (total Coun
 	if interval == period && len(a.Retracted) == 0 {
 		return total
 	}
+	own := a.byInterval(holes, period, window, 0)
+	if interval > period {
+		// An early reading takes the place of a later one, so one more does for all holes. No slot hides two.
+		early, bySlot := a.byInterval(holes, period, window, period), (&Amendments{Retracted: a.Retracted}).Counts(holes, period, window)
+		missing := min(own.Missing()+1, early.Missing(), bySlot.Missing())
+		own.InTail = min(own.InTail+1, early.InTail, bySlot.InTail)
+		own.InGaps = missing - own.InTail
+	}
+	total.InGaps, total.InTail, total.AtLeast = max(own.InGaps, own.AtLeast-own.InTail), own.InTail, own.AtLeast
+	return total
+}
+
+// byInterval counts a reading for each interval, which may be taken so much before that.
+func (a *Amendments) byInterval(holes []Hole, period int64, window Span, early int64) (total Counts) {
 	var room [8]Span
-	unknown := a.unknownIntervals(room[:0], holes, period, window)
-	total.InGaps, total.InTail, total.AtLeast = 0, 0, 0
+	interval := max(a.Interval, period)
+	unknown := a.unknownIntervals(room[:0], holes, interval, window, early)
 	for _, span := range unknown {
 		total.InTail += (span.To - span.From) / interval
 	}
@@ -221,11 +235,11 @@ func (a *Amendments) Counts(holes []Hole, period int64, window Span) (total Coun
 		}
 		fewest, most := h.Hide((h.To-h.From)/period, a.gapSlots(h, period, window))
 		total.AtLeast += fewest
-		if whole := a.intervalsOf(h.Span(), period); h.Count > (whole.To-whole.From)/interval { // the interval was not kept
+		if whole := (Span{h.From, h.To + period}).Whole(interval); h.Count > (whole.To-whole.From)/interval { // the interval was not kept
 			total.InGaps += most
 			continue
 		}
-		free := a.intervalsOf(h.Span().Intersect(window), period)
+		free := Span{max(h.From, window.From), min(h.To, window.To) + early}.Whole(interval)
 		free.From = max(free.From, next)
 		for left := h.Count; left > 0 && !free.Empty(); {
 			if len(unknown) > 0 && unknown[0].From <= free.From {
@@ -241,22 +255,7 @@ func (a *Amendments) Counts(holes []Hole, period int64, window Span) (total Coun
 			total.InGaps, left, next = total.InGaps+n, left-n, free.From
 		}
 	}
-	total.InGaps = max(total.InGaps, total.AtLeast-total.InTail)
-	if interval > period { // a hole of few slots may reach more intervals
-		bySlot := (&Amendments{Retracted: a.Retracted}).Counts(holes, period, window)
-		missing := min(total.Missing(), bySlot.Missing())
-		total.InTail = min(total.InTail, bySlot.InTail)
-		total.InGaps = missing - total.InTail
-	}
 	return total
-}
-
-// intervalsOf returns those whose readings may lie in a span.
-func (a *Amendments) intervalsOf(span Span, period int64) Span {
-	if a.Interval > period {
-		span.To += period
-	}
-	return span.Whole(max(a.Interval, period))
 }
 
 // AddAbsent adds to a bucket what some holes, as Holes gives them, may hide in its window.
@@ -270,13 +269,13 @@ func (a *Amendments) AddAbsent(b *Bucket, holes []Hole, period int64, window Spa
 
 // unknownIntervals appends the intervals that a tail or a retracted part of a gap touches in a window, as spans
 // in order and apart.
-func (a *Amendments) unknownIntervals(dst []Span, holes []Hole, period int64, window Span) []Span {
+func (a *Amendments) unknownIntervals(dst []Span, holes []Hole, interval int64, window Span, early int64) []Span {
 	for _, h := range holes {
 		for part, tail := range a.Parts(h, window) {
 			if !tail {
 				continue
 			}
-			if part = a.intervalsOf(part, period); len(dst) > 0 && part.From <= dst[len(dst)-1].To {
+			if part = (Span{part.From, part.To + early}).Whole(interval); len(dst) > 0 && part.From <= dst[len(dst)-1].To {
 				dst[len(dst)-1].To = part.To
 			} else {
 				dst = append(dst, part)

@@ -45,11 +45,13 @@ func TestAmendedCountsNeverGrowAndCoverWhatIsAbsent(t *testing.T) {
 		a.Retracted = []Span{{from, from + period*(1+rng.Int64N(9))}, {from + 120, from + 130}}[:rng.IntN(3)]
 		var facts []Fact
 		var taken int64
-		jitters := every > 1 && rng.IntN(2) == 0 // across the edges of its intervals
+		jitters, early := every > 1 && rng.IntN(2) == 0, Span{rng.Int64N(slots), rng.Int64N(slots)} // across the edges of its intervals
 		for first := int64(0); first < slots; first += every {
 			mark, at := Fact{Kind: Mark, Period: period, Seq: taken, Time: first * period}, (first+rng.Int64N(every))*period
-			if jitters {
-				at = max(first-rng.Int64N(2), 0) * period
+			if jitters && early.From < first && first <= early.To {
+				at = (first - 1) * period
+			} else if jitters {
+				at = first * period
 			}
 			if rng.IntN(3) > 0 {
 				if taken++; at < mark.Time {

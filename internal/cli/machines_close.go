@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"path"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
@@ -38,6 +39,11 @@ func (c *machinesCloseCmd) Run(ctx context.Context, console *Console) error {
 	closings, err := c.plan(ctx, archive)
 	if err != nil {
 		return err
+	}
+	isUnnamed := func(c closing) bool { return strings.HasPrefix(c.Machine, wire.Unnamed("")) }
+	if i := slices.IndexFunc(closings, isUnnamed); i >= 0 {
+		fmt.Fprintf(console.Err, "%s stands for other machines, so its tail cannot be closed: retire it, or void that time.\n", printable(closings[i].Machine))
+		closings = slices.DeleteFunc(closings, isUnnamed)
 	}
 	if len(closings) == 0 {
 		_, err := fmt.Fprintln(console.Out, "Nothing to close: the selected sources have no such tail.")

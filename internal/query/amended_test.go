@@ -44,18 +44,31 @@ func (s *twinSource) correctionBy(interval int64, w model.Span) (c model.Counts)
 	if !s.Amended() || w.Empty() {
 		return c
 	}
-	interval = max(interval, s.Period)
-	early := min(interval-s.Period, s.Period) // how long before its interval a reading may be taken
+	if c = s.byInterval(max(interval, s.Period), 0, w); interval > s.Period {
+		early, most := s.byInterval(interval, s.Period, w), s.byInterval(s.Period, 0, w)
+		inTail := min(c.InTail+1, early.InTail, most.InTail)
+		c.InGaps, c.InTail = min(c.Missing()+1, early.Missing(), most.Missing())-inTail, inTail
+	}
+	var plain model.Counts
+	for _, h := range s.holes {
+		plain.Add(h.Counts(s.Period, w))
+	}
+	return model.Counts{
+		InGaps: max(c.InGaps, c.AtLeast-c.InTail) - plain.InGaps, InTail: c.InTail - plain.InTail,
+		AtLeast: c.AtLeast - plain.AtLeast,
+	}
+}
+
+// byInterval counts a reading for each interval, which may be taken so much before that.
+func (s *twinSource) byInterval(interval, early int64, w model.Span) (c model.Counts) {
 	// eachSlot visits the slots of a hole that touch the window.
 	eachSlot := func(h model.Hole, visit func(slot int64)) {
 		for slot := max(h.From, model.Floor(w.From, s.Period)); slot < min(h.To, w.To); slot += s.Period {
 			visit(slot)
 		}
 	}
-	var plain model.Counts
 	hiding := map[int64]bool{} // the intervals that hide a reading
 	for _, h := range s.holes {
-		plain.Add(h.Counts(s.Period, w))
 		eachSlot(h, func(slot int64) {
 			if h.IsTail() || s.isRetracted(slot) {
 				hiding[slot/interval], hiding[(slot+early)/interval] = true, true
@@ -76,7 +89,7 @@ func (s *twinSource) correctionBy(interval int64, w model.Span) (c model.Counts)
 		if !h.IsTail() {
 			c.AtLeast += max(0, h.Count-((h.To-h.From)/s.Period-inside))
 		}
-		if left > (h.To-1+early)/interval-h.From/interval+1 {
+		if left > (h.To-1+s.Period)/interval-h.From/interval+1 {
 			c.InGaps, left = c.InGaps+min(h.Count, touch), 0
 		}
 		eachSlot(h, func(slot int64) {
@@ -86,14 +99,6 @@ func (s *twinSource) correctionBy(interval int64, w model.Span) (c model.Counts)
 				}
 			}
 		})
-	}
-	c = model.Counts{
-		InGaps: max(c.InGaps, c.AtLeast-c.InTail) - plain.InGaps, InTail: c.InTail - plain.InTail,
-		AtLeast: c.AtLeast - plain.AtLeast,
-	}
-	if early > 0 { // no slot hides two
-		most := s.correctionBy(0, w)
-		c.InGaps, c.InTail = min(c.Missing(), most.Missing())-min(c.InTail, most.InTail), min(c.InTail, most.InTail)
 	}
 	return c
 }

@@ -8,4 +8,7 @@
 
 **Fix.** An interval's reading may lie in the slot before it. So a hole that reaches an interval's last slot counts the next interval too, and never more than its slots.
 
+**Part stays open:** a range counts one such reading, however many holes it has. Counting one for each hole was built first, and is never too low. But an imported file's holes all end at such an edge, so one with every other value empty had 8 missing for 4.
+Two attempts to tell those apart by the readings stored between holes each let `missing` grow. The timeline does not keep whether a hole ends at a reading or at a mark.
+
 **Tests.** `TestMarksInAGapOfJitteringTimesMakeNoCountGrow`, and `TestAmendedCountsNeverGrowAndCoverWhatIsAbsent`, which now draws such times. Both fail without the fix.

@@ -41,3 +41,18 @@ func TestOpenAMisspeltLabelOfSeriesGetsNoWarningWithReadings(t *testing.T) {
 	_, body := a.post(t, "../../v1/readings", fmt.Sprintf(`metric=jobs&match={acount!="cms"}&from=%d&to=%d`, *minuteAt(0), *minuteAt(1)))
 	knowntest.Open(t, `"account":"cms"`, unless(strings.Contains(body, "spelling"), body))
 }
+
+// Each of two tails has one interval. It may hold that one's reading, and the next one's if that was a millisecond early.
+func TestOpenSeveralHolesCanEachHideAnEarlyReading(t *testing.T) {
+	t.Parallel()
+	a := startArchive(t)
+	a.declareAll(t, wire.Machine{Name: "app", Site: "ayr", Start: minuteAt(0), Streams: map[string]wire.Stream{
+		"jobs": {Period: 5 * wire.Second, Interval: wire.Minute},
+	}})
+	a.write(t, wire.Write{Marks: []wire.Mark{{Machine: "app", Metric: "jobs", Epoch: *minuteAt(1), Through: *minuteAt(5)}}})
+	answer, err := a.native.Query(t.Context(), wire.Query{Metric: "jobs", From: *minuteAt(0), To: *minuteAt(6), Over: "sum"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	knowntest.Open(t, `^got 3$`, unless(answer.Missing >= 4, answer.Missing))
+}

@@ -4,11 +4,15 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
 	"net/url"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
 	"github.com/lacuna-archive/lacuna/model/scrape"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -77,7 +81,36 @@ func TestALookbackIsNoWindowOfTheSameLength(t *testing.T) {
 	}
 }
 
-// Archives with the same facts are asked the same things, each in an order of its own.
+// startWithTokens returns an archive as each of some tokens sees it: one for all sites, and two for some.
+func startWithTokens(t *testing.T) (views []*archive) {
+	secured, admin := nodetest.Secured(t)
+	admin.URLs = nodetest.Start(t, 3, secured).URLs()
+	native, err := client.New(admin)
+	node, parseErr := url.Parse(admin.URLs[0])
+	if err != nil || parseErr != nil {
+		t.Fatal(err, parseErr)
+	}
+	t.Cleanup(native.Close)
+	scrapedAt(t, node.String(), native, exporters(rand.New(rand.NewPCG(7, 8)))).withTwoExporters(t, acrossHoles.Start.Truncate(time.Minute).UnixMilli())
+	for i, sites := range [][]string{nil, {"ayr"}, {"bern", "cork"}} {
+		token, err := native.CreateToken(t.Context(), client.Token{Name: fmt.Sprint("reader", i), Role: "read", Sites: sites})
+		if err != nil {
+			t.Fatal(err)
+		}
+		server := httptest.NewServer(&httputil.ReverseProxy{
+			Transport: &http.Transport{TLSClientConfig: admin.TLS},
+			Rewrite: func(r *httputil.ProxyRequest) {
+				r.SetURL(node)
+				r.Out.Header.Set("Authorization", "Bearer "+token)
+			},
+		})
+		t.Cleanup(server.Close)
+		views = append(views, &archive{url: server.URL})
+	}
+	return views
+}
+
+// Archives with the same facts are asked the same things by three tokens, each in an order of its own.
 func TestNoReplyDependsOnWhatWasAskedBefore(t *testing.T) {
 	t.Parallel()
 	random := rand.New(rand.NewPCG(3, 4))
@@ -93,19 +126,19 @@ func TestNoReplyDependsOnWhatWasAskedBefore(t *testing.T) {
 		}
 		requests = append(requests, [2]string{"query_range", span + "step=97&query=" + url.QueryEscape(selector)})
 	}
-	first := map[[2]string]string{}
+	first := map[int]string{}
 	for range 3 {
-		a := startScraped(t, exporters(rand.New(rand.NewPCG(7, 8))))
-		a.withTwoExporters(t, acrossHoles.Start.Truncate(time.Minute).UnixMilli())
-		for _, i := range random.Perm(len(requests)) {
-			status, body := a.post(t, requests[i][0], requests[i][1])
-			if status != http.StatusOK && status != http.StatusUnprocessableEntity {
-				t.Fatalf("%v gives %d: %s", requests[i], status, body)
+		views := startWithTokens(t)
+		for _, i := range random.Perm(len(requests) * len(views)) {
+			request, token := requests[i/len(views)], i%len(views)
+			status, body := views[token].post(t, request[0], request[1])
+			if status != http.StatusOK && status != http.StatusUnprocessableEntity && (token == 0 || status != http.StatusForbidden) {
+				t.Fatalf("%v gives token %d the status %d: %s", request, token, status, body)
 			}
-			if want, asked := first[requests[i]]; asked && body != want {
-				t.Fatalf("%v gives %.500s, and in another order %.500s", requests[i], body, want)
+			if want, asked := first[i]; asked && body != want {
+				t.Fatalf("%v gives token %d %.500s, and in another order %.500s", request, token, body, want)
 			}
-			first[requests[i]] = body
+			first[i] = body
 		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/promql"
 
+	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
 	"github.com/lacuna-archive/lacuna/model/scrape"
 	"github.com/lacuna-archive/lacuna/wire"
@@ -212,7 +213,12 @@ type scraped struct {
 func startScraped(t *testing.T, all []*exporter, options ...nodetest.Option) *scraped {
 	t.Helper()
 	cluster := nodetest.Start(t, 3, options...)
-	a := &scraped{&archive{url: cluster.URL(0), native: cluster.Client(), sources: history()[4:]}, all}
+	return scrapedAt(t, cluster.URL(0), cluster.Client(), all)
+}
+
+func scrapedAt(t *testing.T, url string, native *client.Client, all []*exporter) *scraped {
+	t.Helper()
+	a := &scraped{&archive{url: url, native: native, sources: history()[4:]}, all}
 	a.API = connect(t, a.url)
 	machines := []wire.Machine{a.sources[0].machine, a.sources[1].machine}
 	for _, x := range all {

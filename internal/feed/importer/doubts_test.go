@@ -142,7 +142,7 @@ var storiesOfDoubts = map[string]func(*history){
 	"a file that has only another metric": func(h *history) {
 		other := with("metric", "mem", rows(3, "999"))
 		h.load(with("metric", "load", rows(0, "123")), other, with("metric", "load", rows(6, "789")))
-		h.expect("123???789", 3)
+		h.expect("123???789", 3+1)
 		h.failsWith("--where", other)
 	},
 	"the pace of a new source, and a slower one, must be stated": func(h *history) {
