@@ -276,7 +276,7 @@ func (a *assembly) close(v *view) {
 	for _, t := range closed {
 		if distance(t, a.time) <= cadence.Hold(a.gathering.interval) {
 			for _, g := range a.of.openIn(min(t, a.time)+1, max(t, a.time)) {
-				g.between, g.wake = true, 0
+				g.between, g.wake = append(slices.Clip(g.between), v.replica), 0
 			}
 		}
 	}

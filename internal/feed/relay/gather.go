@@ -98,8 +98,8 @@ type gathering struct {
 	opened, arrived, passed, wake int64
 	// stuck says that it has had its time, and is not whole. evicted says that it is to make room.
 	stuck, evicted, closed bool
-	// between says that its time lies between two consecutive scrapes.
-	between bool
+	// between has the replicas that have consecutive scrapes on both sides of it.
+	between []int64
 	// The sums may lack parts of one that isResumed after a restart, or that wasUndone by a failed transaction.
 	isResumed, wasUndone bool
 	// hasLooseParts says that it has some of no known target.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/lacuna-archive/lacuna/internal/feed/cadence"
+	"github.com/lacuna-archive/lacuna/model"
 )
 
 // A stream whose first samples are lost would seem to have begun later, or not at all. Only a scrape that is short of its
@@ -52,7 +53,8 @@ func (r *request) noteShort(s shortScrape, done []*Rule) []*Rule {
 		others := r.unfiltered[jobRule{s.address, s.job, rule}]
 		isLoss, exists := others.last >= s.time, r.tx.Interval(k.machine, rule.As) != 0
 		// If a filter has just been taken away, this exporter's next scrape must have had its turn.
-		isOverdue := others.last > max(s.time, others.first+r.settling())+hold && r.clock.hasLeft(s.awaited, r.now, 2*r.settling()) ||
+		lastFiltered := s.time + model.Floor(max(others.first+r.settling()-s.time, 0), s.interval)
+		isOverdue := others.last > lastFiltered+hold && r.clock.hasLeft(s.awaited, r.now, r.settling()) ||
 			others.first <= s.time+hold && r.now >= r.clock.after(s.address, s.time, s.arrived, longestPause.Milliseconds()+hold)
 		switch {
 		case !exists && s.isOvertaken: // the machine has no such series

@@ -300,7 +300,11 @@ func (r *request) take(s *sent, rule *Rule) (refused int) {
 	d := r.deliveryFor(key{machine, rule})
 	a := arrival{address: r.sender, labels: slices.Clone(s.labels), identity: r.identify(s.labels), unusable: len(s.histograms) > 0}
 	one, from := sample{series: a.series, replica: a.replica, target: a.instance}, len(d.samples)
-	r.targets.gives(machine, s.labels.get("job"), a.instance, rule)
+	job := s.labels.get("job")
+	if len(s.samples) > 0 {
+		d.downSince = earlier(d.downSince, r.targets.downBefore(d.key, job, s.samples[0].Timestamp))
+	}
+	r.targets.gives(machine, job, a.instance, rule)
 	if a.unusable {
 		r.reject(len(s.histograms), "%s is a histogram: relay a recording rule that makes one number of it", rule.Name)
 	}

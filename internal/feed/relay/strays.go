@@ -33,7 +33,7 @@ func (a *assembly) concludeStrays(v *view, samples []gathered) (done bool) {
 			continue
 		}
 		host := a.hostOf(v, s.member)
-		if host != nil && !s.scraped && a.isUnscraped(host) && !a.awaitsUp(host, s.member) {
+		if host != nil && !s.scraped && a.isUnscraped(host, s.member) && !a.awaitsUp(host, s.member) {
 			s.resumed = false
 			a.showUnscraped(host, s.member)
 			host = nil
@@ -76,8 +76,9 @@ func (a *assembly) awaitsUp(v *view, m *member) bool {
 	return a.scrapedMetrics[metric]
 }
 
-// isUnscraped tells whether the scrapes of a view leave no room for one at the gathering's time.
-func (a *assembly) isUnscraped(v *view) bool {
+// isUnscraped tells whether the scrapes of a view leave no room for one at the gathering's time. A twin has its own times, so
+// its scrapes say nothing of a series with this view's labels.
+func (a *assembly) isUnscraped(v *view, m *member) bool {
 	if slices.ContainsFunc(a.of.views, func(other *view) bool { return slices.Contains(other.closed, a.time) }) {
 		return false
 	}
@@ -93,8 +94,9 @@ func (a *assembly) isUnscraped(v *view) bool {
 			after = min(after, t)
 		}
 	}
+	isBetween := slices.Contains(a.between, v.replica) || len(a.between) > 0 && m.fit != v
 	// Of time before the scrapes that it remembers, only their rhythm tells.
-	return a.between || after-before <= cadence.Hold(interval) || before == 0 && len(v.closed) == maxClosed && !inStep
+	return isBetween || after-before <= cadence.Hold(interval) || before == 0 && len(v.closed) == maxClosed && !inStep
 }
 
 // showUnscraped makes a hole for a series that belongs to no scrape. Those that are stored would show it as certainly absent.

@@ -75,6 +75,16 @@ func (t *targets) gives(machine, job string, target int64, rule *Rule) {
 	}
 }
 
+// downBefore returns since when a machine's target had been down, if that lasted from its start until a source's first sample. Or zero.
+func (t *targets) downBefore(k key, job string, first int64) int64 {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if one := t.machines[k.machine][job]; one != nil && one.downSince < first && first <= one.upSince && !t.fed[k] {
+		return one.downSince
+	}
+	return 0
+}
+
 func (t *targets) noteFed(k key) {
 	if t.fed == nil || len(t.fed) > 2*spool.MaxSources {
 		t.fed = map[key]bool{}
