@@ -87,10 +87,9 @@ func TestASpoolDeclaresNothingInAnotherArchiveUntilItIsTold(t *testing.T) {
 					t.Errorf("got %+v", held)
 				}
 			}
-			waittest.Eventually(t, "n1 has its first start again", func() bool {
-				listing, err := next.archive.Machines(t.Context(), client.MatchMachines("n1"))
-				return err == nil && *listing.Machines[0].Start == from
-			})
+			if listing, err := next.archive.Machines(t.Context(), client.MatchMachines("n1")); err != nil || *listing.Machines[0].Start != from {
+				t.Errorf("got %+v, %v", listing, err)
+			}
 		})
 	}
 }
