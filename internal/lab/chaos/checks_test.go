@@ -151,6 +151,9 @@ func (f *federation) ask(ctx context.Context, node *client.Client, q client.Quer
 	if err != nil {
 		return nil, err
 	}
+	if err := f.learnSeams(ctx, node, a); err != nil {
+		return nil, err
+	}
 	groups := f.groupsOf(q)
 	for i := range a.Series {
 		series := &a.Series[i]
@@ -174,7 +177,7 @@ func (f *federation) ask(ctx context.Context, node *client.Client, q client.Quer
 			return nil, err
 		}
 	}
-	return a, checkMarks(q, a)
+	return a, f.checkMarks(ctx, node, q, a)
 }
 
 func (f *federation) checkSeries(q client.Query, inventory uint64, series *client.Series, name string, strands []strand) error {
@@ -520,9 +523,24 @@ func (f *federation) checkExact(ctx context.Context, until int64) error {
 	return nil
 }
 
+// learnSeams looks up those that an answer has shown of a target which breaks a limit, since their tails may hide that.
+func (f *federation) learnSeams(ctx context.Context, node *client.Client, a *client.Answer) error {
+	for _, r := range a.Sources {
+		if m := f.byName[r.Machine]; m != nil && r.Target == nodeTarget && r.Term > m.termsSeen && m.source(slots).everBreaksLimit() {
+			listing, err := node.Machines(ctx, client.MatchMachines(m.name))
+			if err != nil {
+				return err
+			}
+			m.excuseSeams(listing.Machines)
+		}
+	}
+	return nil
+}
+
 // excuseSeams allows for producers that do not read in every slot. A term does not see what the one before it held.
 func (m *machine) excuseSeams(terms []client.Machine) {
 	const reason = "a pause crosses a seam"
+	m.termsSeen = len(terms)
 	for _, s := range m.sources {
 		s.dropExcuses(reason)
 		for _, term := range terms {
@@ -549,7 +567,9 @@ func (s *source) checkWhole(h *held, asSeries, aside []int64, terms []client.Mac
 		}
 		i, _ := slices.BinarySearch(h.times, model.Floor(t, period))
 		stored := i < len(h.times) && h.times[i] < model.Floor(t, period)+period
-		isNear := func(at int64) bool { return max(at-t, t-at) <= twinLag+1 }
+		isNear := func(at int64) bool {
+			return max(at-t, t-at) <= twinLag+1 || model.Floor(at, period) == model.Floor(t, period)
+		}
 		switch {
 		case t >= until || t < s.begun.Load() || stored || slices.ContainsFunc(asSeries, isNear) || s.excused(lost, stepOf(t)):
 		case slices.ContainsFunc(aside, isNear):

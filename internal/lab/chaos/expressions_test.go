@@ -7,6 +7,7 @@ import (
 	"math"
 	"net/http"
 	"net/url"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -55,7 +56,7 @@ var expressions = []string{
 // longestWindow is how far any of them looks back.
 const longestWindow = 3 * step
 
-// longestLag is how much of the present /certain and /possible may leave out: a hold, and as long again for delivery.
+// longestLag is the most that /certain and /possible may say that they leave out: a hold, and as long again for delivery.
 const longestLag = 2 * longestHold
 
 // expression is a question at the last instant of each step of some time.
@@ -153,16 +154,19 @@ func (f *federation) evaluate(ctx context.Context, node *client.Client, x client
 	}
 	x.To = slices.Max(e.Times) // the last instants are left out if they have not settled
 	answers, truth := map[string]points{"/v1/eval": pointsOf(e)}, f.truePoints(x)
-	judged := now() - longestLag
+	due, judged := now()-longestLag, map[string]int64{"/v1/eval": x.To}
 	for _, address := range []string{"/certain", "/possible"} {
-		answers[address], err = rulings(ctx, node, address, x)
+		answers[address], judged[address], err = rulings(ctx, node, address, x)
 		if err != nil {
 			return nil, err
+		}
+		if next := judged[address] + step; next <= min(due, x.To) {
+			return nil, breaks("a rule lags no more than it must", "%s of %s leaves out %s", address, x.Expr, clock(next))
 		}
 	}
 	for address, answer := range answers {
 		for t, wanted := range truth {
-			if address != "/v1/eval" && t > judged && answer[t] == nil {
+			if t > judged[address] && answer[t] == nil {
 				continue
 			}
 			f.checked++
@@ -202,14 +206,17 @@ func thresholdOf(text string) string {
 	return ""
 }
 
-// rulings asks at /certain or /possible. After a threshold, each value is one bound.
-func rulings(ctx context.Context, node *client.Client, address string, x client.Expression) (points, error) {
+var stepsLeftOut = regexp.MustCompile(`steps left out at the end: (\d+)`)
+
+// rulings asks at /certain or /possible, and returns the last instant that is answered too. After a threshold, each value is one bound.
+func rulings(ctx context.Context, node *client.Client, address string, x client.Expression) (_ points, last int64, _ error) {
 	seconds := func(t int64) []string { return []string{common.Time(t).String()} }
 	params := url.Values{"query": {x.Expr}, "start": seconds(x.From), "end": seconds(x.To), "step": seconds(step)}
 	var reply struct {
 		Data struct {
 			Result common.Matrix `json:"result"`
 		} `json:"data"`
+		Infos []string `json:"infos"`
 	}
 	err := node.Call(ctx, http.MethodGet, address+"/api/v1/query_range", params, nil, &reply)
 	all := points{}
@@ -229,7 +236,10 @@ func rulings(ctx context.Context, node *client.Client, address string, x client.
 			all[int64(sample.Timestamp)] = append(all[int64(sample.Timestamp)], p)
 		}
 	}
-	return all, err
+	if found := stepsLeftOut.FindStringSubmatch(strings.Join(reply.Infos, "\n")); found != nil {
+		x.To -= int64(number(found[1])) * step
+	}
+	return all, x.To, err
 }
 
 func (p point) allows(truth point) bool {

@@ -29,7 +29,7 @@ func (g figure) String() string {
 
 // anyValue is what a source may count for in unclear time.
 func (s *source) anyValue() figure {
-	if slices.ContainsFunc(s.moods, func(m mood) bool { return breaksLimit(m.kind) }) {
+	if s.everBreaksLimit() {
 		return figure{belowLimits, aboveLimits, true}
 	}
 	return figure{0, 64, true}
@@ -110,7 +110,11 @@ func (g group) truthOf(q client.Query, bucket model.Span) figure {
 			figures = append(figures, level)
 		}
 	}
-	return reduceFigures(q.Then, figures)
+	all := reduceFigures(q.Then, figures)
+	if q.Then == "integral" && all.optional { // a term may begin or end in the middle of a step
+		all.least = min(all.least, all.least/2)
+	}
+	return all
 }
 
 // orZero lets it count as 0 where it is absent.

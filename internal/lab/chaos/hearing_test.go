@@ -33,7 +33,17 @@ func (f *federation) hear() {
 		}
 		f.log.note("the archive must have heard from %s", name)
 		p.endNews()
+		for i := 0; i < len(p.machines) && f.hidesQueue(p); i++ {
+			p.machines[i].source(queue).excuse(unclear, undeclared, from(p.machines[i].life.From))
+		}
 	}
+}
+
+// hidesQueue tells whether a relay has had reports of scrapes that succeeded, and no queue of any machine yet. A sender's filter
+// would give it the same for machines that have none.
+func (f *federation) hidesQueue(p *feeder) bool {
+	return !p.isAgent() && slices.ContainsFunc(p.machines, func(m *machine) bool { return f.exporter(m.name, "node").isCutShort.Load() }) &&
+		!slices.ContainsFunc(p.machines, func(m *machine) bool { return len(m.source(queue).takenSoFar()) > 0 })
 }
 
 func (p *feeder) endNews() {

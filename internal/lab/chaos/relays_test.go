@@ -47,6 +47,9 @@ func (f *federation) exporter(machine, job string) *exporter {
 
 // setExporter takes one down, while its machine runs on, or brings it back.
 func (f *federation) setExporter(e *exporter, down bool) {
+	if p := f.feeders["r1"]; p != nil && f.hidesQueue(p) {
+		p.linked = now()
+	}
 	e.isCutShort.Store(false)
 	if m := f.byName[e.machine]; e.down.Swap(down) != down && m != nil {
 		e.excuse(m)

@@ -4,10 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"math"
 	"math/rand/v2"
 	"slices"
-	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -66,7 +64,7 @@ func (f *federation) schedule() {
 	if q.Match == "" {
 		q.Match = pick(s, "", `{site="ayr"}`, `{site!="ayr",site!="big"}`)
 	}
-	what, ask := q.Values().Encode(), waitForAnswer(node, q)
+	what, ask := q.Values().Encode(), f.waitForAnswer(node, q)
 	if texts := f.usefulExpressions(); len(texts) > 0 && s.random.IntN(3) == 0 {
 		x := expression(pick(s, texts...), model.Span{From: q.From, To: q.To})
 		x.Tolerance = q.Tolerance
@@ -129,7 +127,7 @@ func wouldHaveDone(ctx context.Context, ask waitingQuestion, wait client.Duratio
 	return true
 }
 
-func waitForAnswer(node *client.Client, q client.Query) waitingQuestion {
+func (f *federation) waitForAnswer(node *client.Client, q client.Query) waitingQuestion {
 	return func(ctx context.Context, wait client.Duration) (verdict, error) {
 		waiting := q
 		waiting.Wait = wait
@@ -146,7 +144,7 @@ func waitForAnswer(node *client.Client, q client.Query) waitingQuestion {
 		case wait != 0 && a.Waited.Reason == client.WaitedGivenUp:
 			err = checkGivenUp(ctx, node, q, a.Inventory)
 		}
-		return v, errors.Join(err, checkMarks(q, a))
+		return v, errors.Join(err, f.checkMarks(ctx, node, q, a))
 	}
 }
 
@@ -205,39 +203,6 @@ func lostTime(listing *client.Listing, machine, metric string) (lost []model.Spa
 		}
 	}
 	return model.Union(lost, len(lost))
-}
-
-func isWithin(tolerance string, lower, upper float64) bool {
-	number, relative := strings.CutSuffix(tolerance, "%")
-	width, _ := strconv.ParseFloat(number, 64) // it is one of the world's own
-	if relative && lower < 0 && upper > 0 {
-		return false
-	} else if relative {
-		width = min(math.Abs(lower), math.Abs(upper)) * width / 100
-	}
-	return math.IsNaN(lower) || lower == upper || upper-lower <= width
-}
-
-// checkMarks demands the mark on just the cells whose bounds are within a question's tolerance, and that are complete or are sure to have a value.
-func checkMarks(q client.Query, a *client.Answer) error {
-	if q.Tolerance == "" || len(a.Series) == 0 {
-		return nil
-	}
-	all, isTotal := true, q.Over == "" && (q.Across == "sum" || q.Across == "count")
-	for _, s := range a.Series {
-		for i := range s.Lower {
-			byGap := s.Missing[i] > s.InTail[i] && s.GoodEnough[i] // the cell does not tell whether a gap's readings are surely in it
-			good := isWithin(q.Tolerance, s.Lower[i], s.Upper[i]) && (isTotal || s.Missing[i] == 0 || !math.IsNaN(s.Observed[i]) || byGap)
-			all = all && good
-			if s.GoodEnough[i] != good || s.Missing[i] == 0 && !good {
-				return breaks("good enough means within the tolerance", "%s marks %+v as %v", q.Tolerance, cellOf(&s, i), s.GoodEnough[i])
-			}
-		}
-	}
-	if *a.GoodEnough != all || a.Complete != (a.Missing == 0) {
-		return breaks("good enough means within the tolerance", "with %d missing, the answer is complete: %v, and good enough: %v", a.Missing, a.Complete, *a.GoodEnough)
-	}
-	return nil
 }
 
 func waitForEvaluation(node *client.Client, x client.Expression) waitingQuestion {

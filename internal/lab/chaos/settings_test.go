@@ -169,11 +169,16 @@ func (f *federation) freeQuota() {
 	}
 }
 
-// endLostRefusals does as the refused questions ask, where the spool that met the quota is gone.
+// endLostRefusals does as the refused questions ask, where the spool that met the quota is gone. That gives up the labels which only it knew of.
 func (f *federation) endLostRefusals() {
 	for _, name := range slices.Sorted(maps.Keys(f.feeders)) {
 		if p := f.feeders[name]; f.refusedSince != 0 && p.replaced && p.spoolMade > f.refusedSince {
 			_, _ = f.command(healWithin, "machines", "vouch", "--refused-at", p.site, "--yes") // it may have met none
+			for _, m := range p.machines {
+				for _, l := range m.labellings {
+					l.optional = l.optional || !l.byOperator && l.To > f.refusedSince && l.To < p.spoolMade+2*step
+				}
+			}
 		}
 	}
 	f.refusedSince = 0

@@ -43,6 +43,10 @@ type mood struct {
 
 func breaksLimit(kind string) bool { return kind == "above" || kind == "below" || kind == "many" }
 
+func (s *source) everBreaksLimit() bool {
+	return slices.ContainsFunc(s.moods, func(m mood) bool { return breaksLimit(m.kind) })
+}
+
 func (s *source) moodAt(t int64) string {
 	s.mu.Lock()
 	defer s.mu.Unlock()

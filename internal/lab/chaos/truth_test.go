@@ -44,6 +44,8 @@ type machine struct {
 	off []*model.Span
 	// changes lists when terms may have begun.
 	changes []model.Span
+	// termsSeen is how many were last listed.
+	termsSeen int
 	// clone, if set, is another machine that has run under its name.
 	clone *machine
 	// renamed is set once a restore has given a part of its life another name, lostTerm once an archive may have lost a term
