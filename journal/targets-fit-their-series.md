@@ -39,7 +39,15 @@ Two failures were the test's. An old archive that has yet to show a label or a m
 - **Additions without an end** behave just like a first copy. But they stay a tail for good once a relay takes the wider selectors. With an end, they held up `retire --at last`, which now closes them.
 - **Additions for series that lack a label.** A relay may have stored those very series under the label, so they could count twice.
 
+## What stays unknown
+
+`TestKnownIssuesOfTheCopy` expects these three to fail.
+
+- **Beside a relay that scraped at other times.** The relay has vouched that nothing was taken for most of the step after its last scrape, and the old archive's next scrape comes after that one's hold. Only a false time or a false pause could fill the slots between.
+- **Labels that changed within a term that has ended.** An addition could take those scrapes, if the outdated target were given a pause. But a relay's backlog may still fill that target, and would count twice. It was not built.
+- **Two additions with different metrics** cannot be one source, and a source is unknown until its first scrape. Two of 260 varied histories ended so, and the other 258 passed.
+
 ## Costs
 
-Each job and label takes two questions to the index for each month, and one more for each value of a label that a selector names. The daily probe is gone.
+Each job and label takes two questions to the index for each month, and one more for each of its values. The daily probe is gone.
 A job whose recording rules are selected, and lack a label, has those series read twice. None of this was timed.

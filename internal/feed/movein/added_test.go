@@ -36,6 +36,16 @@ func TestALaterCopyAddsMetrics(t *testing.T) {
 				s.Errorf("the third copy has %+v", again)
 			}
 		},
+		"again-in-a-silence": func(s *story) {
+			s.scraped(node, "1234")
+			s.copyOf("other")
+			for _, end := range []int{10, 20} {
+				s.To = at(end)
+				s.copyOf("other", "jobs")
+			}
+			s.change(client.Machine{End: new(at(6))})
+			s.shows("jobs", "", "1234????00")
+		},
 		"only-the-new-metric": func(s *story) {
 			s.scraped(node, "12345678")
 			s.copyOf("other")

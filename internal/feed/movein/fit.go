@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/feed/cadence"
 	"github.com/lacuna-archive/lacuna/internal/feed/listings"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/model/scrape"
@@ -131,7 +132,9 @@ func (j *job) outgrown(ctx context.Context, m *machine) (map[string]int64, error
 				switch rest := (model.Span{From: tail.From, To: j.To}); {
 				case tail.Retracted() || !h.hasClaimed(tail):
 				case len(listings.RulesBeyond(o.stream.Target.Profile, h.Target.Profile)) > 0:
-					first, err = j.firstRan(ctx, o, rest)
+					if first, err = j.firstRan(ctx, o, rest); first == 0 && cadence.Silent(rest.Length(), j.interval) {
+						first = tail.From // or each copy would make one more addition for the silence
+					}
 				default:
 					first, err = j.firstUnfit(ctx, o, h, rest)
 				}

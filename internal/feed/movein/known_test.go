@@ -1,6 +1,7 @@
 package movein
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -26,6 +27,16 @@ func TestKnownIssuesOfTheCopy(t *testing.T) {
 		"slots-beside-a-relays-scrapes": func(s *story) {
 			s.outageOfARelay(22_000)
 			s.lacks("", 12, "?")
+		},
+		"additions-that-meet": func(s *story) {
+			s.offset = 20_000
+			s.scraped(node, strings.Repeat("2", 12))
+			s.copyOf("first")
+			s.From = at(4)
+			s.copyOf("jobs", "other")
+			s.From, s.To = 0, at(4)
+			s.copyOf("jobs")
+			knowntest.Open(s, "unknown", map[bool]error{true: errors.New("their seam is unknown")}[s.slots("jobs", "", 6)[4*interval/period] == '?'])
 		},
 		"outdated-labels": func(s *story) {
 			s.scraped(node+`,rack="x"`, "111")

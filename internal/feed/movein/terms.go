@@ -45,6 +45,7 @@ func (j *job) follow(ctx context.Context, m *machine) (err error) {
 		return err
 	}
 	changes := slices.Collect(maps.Values(m.outgrown))
+	known := slices.Max(append(changes, m.ever.To-1)) + 1
 	for _, e := range m.eras {
 		changes = append(changes, max(e.From, m.ever.From))
 	}
@@ -58,7 +59,7 @@ func (j *job) follow(ctx context.Context, m *machine) (err error) {
 			break
 		}
 		t = max(t, j.horizon, beginning(homesIn(m.listed[len(m.listed)-1:]))+j.period)
-		for last := min(t+cadence.Hold(j.interval), j.To, m.ever.To); t < last; t += j.period { // a twin's facts may reach to its own turn
+		for last := min(t+cadence.Hold(j.interval), j.To, known); t < last; t += j.period { // a twin's facts may reach to its own turn
 			next, differs := j.nextTerm(m, t)
 			if !differs {
 				break
