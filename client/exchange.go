@@ -147,7 +147,7 @@ func (c *Client) send(ctx context.Context, n *node, req *request) (*http.Respons
 		if certificate := (*tls.CertificateVerificationError)(nil); errors.As(err, &certificate) {
 			remedy = "check the address, and give the cluster's CA certificate"
 		} else if errors.Is(err, errRevoked) {
-			remedy = "take its address out of the list"
+			remedy = "take its address out of the list or, if it is a node of a new cluster, restart this program"
 		}
 		return nil, fmt.Errorf("cannot reach %s: %w: %s", n.base, wrapped.Err, remedy)
 	}

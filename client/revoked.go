@@ -12,20 +12,24 @@ import (
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
-// revocations holds the common names of the certificates that nodes have called revoked.
-type revocations struct{ subjects sync.Map }
+// revocations holds the certificates that nodes have called revoked.
+type revocations struct{ certificates sync.Map }
+
+// certificateName has the common names of a certificate and of its CA. Another cluster's nodes may have the same names.
+type certificateName struct{ subject, issuer string }
 
 // revocationsKey carries them to the dial.
 type revocationsKey struct{}
 
 var errRevoked = errors.New("it shows the certificate of a removed node")
 
-func subjectOf(state *tls.ConnectionState) string {
-	return state.PeerCertificates[0].Subject.CommonName
+func shownIn(state *tls.ConnectionState) certificateName {
+	leaf := state.PeerCertificates[0]
+	return certificateName{leaf.Subject.CommonName, leaf.Issuer.CommonName}
 }
 
 func (r *revocations) cover(state *tls.ConnectionState) bool {
-	_, revoked := r.subjects.Load(subjectOf(state))
+	_, revoked := r.certificates.Load(shownIn(state))
 	return revoked
 }
 
@@ -35,9 +39,10 @@ func (r *revocations) learn(resp *http.Response) (news bool) {
 	if told == "" || resp.TLS == nil {
 		return false
 	}
+	teller := shownIn(resp.TLS)
 	for subject := range strings.SplitSeq(told, ",") {
-		if subject != subjectOf(resp.TLS) {
-			_, known := r.subjects.LoadOrStore(subject, nil)
+		if subject != teller.subject {
+			_, known := r.certificates.LoadOrStore(certificateName{subject, teller.issuer}, nil)
 			news = news || !known
 		}
 	}

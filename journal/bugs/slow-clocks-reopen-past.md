@@ -15,7 +15,9 @@ But [one fast machine](one-fast-machine-delays-all-terms.md) is both witnesses.
 sender of the declaration, by its `Date` header. Readings count only for a sender that tells no time. So one fast machine delays no agent but its own.
 A witness counts if it shows half of the member's lead, since readings are some seconds old when they come.
 
-**Cost.** Beside one fast machine that runs a node and a producer, a default start over plain HTTP lies that much later.
+**Found in that fix.** An outside test declared a machine over plain HTTP, beside one fast machine with a node and an agent. It began four minutes late, and a complete answer lacked it.
+We had seen that, and called it a cost. Now such a start moves only as far as a range that was really asked about. If the fast machine asks too, the bytes are those of two slow nodes:
+`TestKnownIssueOfAFastMachineThatPassesForTheRightOne`.
 
 **Test.** `TestAMachineBeginsAtTheTrueTime`.
 

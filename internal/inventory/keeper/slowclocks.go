@@ -25,7 +25,8 @@ func (k *Keeper) NoteReading(at int64) {
 func (k *Keeper) leadOf(t int64) steady.Micros { return steady.Micros(1000 * (t - k.now())) }
 
 // slowBy returns by how many milliseconds a declaration's default starts are put off, since most clocks are slow. Where a
-// member's clock says so, the sender's decides. Readings decide only if that is not told, since they may be from that member's machine.
+// member's clock says so, the sender's decides. If that is not told, it takes both a reading and a question, since either may be
+// from that member's machine.
 func (k *Keeper) slowBy(ctx context.Context) int64 {
 	witness, told := ctx.Value(senderLeadKey{}).(steady.Micros)
 	k.clock.mu.Lock()
@@ -37,7 +38,7 @@ func (k *Keeper) slowBy(ctx context.Context) int64 {
 	k.clock.mu.Lock()
 	defer k.clock.mu.Unlock()
 	if !told {
-		witness = k.clock.ReadingLead()
+		return k.clock.AnsweredAhead(k.uptime()).Millis()
 	}
 	return k.clock.SlowBy(witness).Millis()
 }

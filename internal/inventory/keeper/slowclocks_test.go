@@ -12,8 +12,8 @@ import (
 
 // skews says how far each clock is off. The sender's is not told if it is nil, and start, from the true time, is left out.
 type skews struct {
-	n1, others, producer time.Duration
-	sender, start        *time.Duration
+	n1, others, producer, asker time.Duration
+	sender, start               *time.Duration
 }
 
 // begins returns how far from the true time a machine begins.
@@ -27,6 +27,9 @@ func (s skews) begins(t *testing.T) (lead time.Duration) {
 		time.Sleep(5 * time.Second)
 		now, ctx, asked := time.Now(), t.Context(), cluster.node("n2")
 		cluster.node("n3").NoteReading(now.Add(s.producer - 3*time.Second).UnixMilli())
+		if err := cluster.node("n1").Recorded(ctx, now.Add(s.asker).UnixMilli()); err != nil {
+			t.Fatal(err)
+		}
 		if s.sender != nil {
 			ctx = asked.WithSenderTime(ctx, now.Add(*s.sender))
 		}
@@ -46,12 +49,15 @@ func TestAMachineBeginsAtTheTrueTime(t *testing.T) {
 	t.Parallel()
 	right := new(time.Duration)
 	for name, s := range map[string]skews{
-		"two slow nodes":                        {others: -time.Minute},
-		"two slow nodes and a slow producer":    {others: -time.Minute, producer: -time.Minute, sender: right},
-		"a fast node":                           {n1: time.Minute},
-		"a fast producer and a fast sender":     {producer: time.Minute, sender: new(time.Minute)},
-		"a fast node with its own producer":     {n1: time.Minute, producer: time.Minute, sender: right},
-		"a node and a producer that have leapt": {n1: 8 * time.Minute, producer: 8 * time.Minute},
+		"two slow nodes":                          {others: -time.Minute},
+		"two slow nodes and a slow producer":      {others: -time.Minute, producer: -time.Minute, sender: right},
+		"a fast node":                             {n1: time.Minute},
+		"a fast producer and a fast sender":       {producer: time.Minute, sender: new(time.Minute)},
+		"a fast node with its own producer":       {n1: time.Minute, producer: time.Minute},
+		"that, and a question about all of today": {n1: time.Minute, producer: time.Minute, asker: time.Hour},
+		"a fast node with its own asker":          {n1: time.Minute, asker: time.Minute},
+		"a fast node with both":                   {n1: time.Minute, producer: time.Minute, asker: time.Minute, sender: right},
+		"a node and a producer that have leapt":   {n1: 8 * time.Minute, producer: 8 * time.Minute},
 	} {
 		if lead := s.begins(t); lead < 0 || lead > 5*time.Second {
 			t.Errorf("with %s, a machine begins %v from now", name, lead)
@@ -69,4 +75,13 @@ func TestKnownIssueOfSlowClocksThatPassForRight(t *testing.T) {
 		}
 		knowntest.Open(t, "begins in the past", found)
 	}
+}
+
+func TestKnownIssueOfAFastMachineThatPassesForTheRightOne(t *testing.T) {
+	t.Parallel()
+	var found error
+	if (skews{n1: time.Minute, producer: time.Minute, asker: time.Minute}).begins(t) > 5*time.Second {
+		found = errors.New("a machine begins late")
+	}
+	knowntest.Open(t, "begins late", found)
 }

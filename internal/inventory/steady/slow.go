@@ -8,13 +8,20 @@ func (c *Clock) NoteReading(lead Micros) {
 	c.readingLead = c.borneOut(max(c.readingLead, lead))
 }
 
-// ReadingLead returns the greatest that this node or a peer has noted.
-func (c *Clock) ReadingLead() Micros {
-	lead := c.readingLead
-	for _, h := range c.peers {
-		lead = max(lead, h.ReadingLead)
+// NoteQuestion takes the end of a range that is asked about at an uptime.
+func (c *Clock) NoteQuestion(end, uptime Micros) {
+	if lead := end - c.state.Time - uptime; c.borneOut(lead) > max(lead-second, 0) {
+		c.asked = max(c.asked, end)
 	}
-	return lead
+}
+
+// AnsweredAhead returns how far beyond the steady time a range may have been called complete that some member's clock has passed.
+func (c *Clock) AnsweredAhead(uptime Micros) Micros {
+	lead, asked := c.readingLead, c.asked
+	for _, h := range c.peers {
+		lead, asked = max(lead, h.ReadingLead), max(asked, h.Asked)
+	}
+	return max(0, min(c.SlowBy(lead), asked-c.state.Time-uptime))
 }
 
 // SlowBy returns how far the steady time is behind a member's clock, if a witness that is so far ahead sides with that clock.

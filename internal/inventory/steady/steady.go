@@ -90,8 +90,8 @@ type Report struct {
 	// Shown is the latest that its steady time has been, and Recorded the lease on its disk. Neither runs, and a
 	// confirmation voids both.
 	Shown, Recorded Micros `json:",omitempty"`
-	// ReadingLead is what the sender has taken in [Clock.NoteReading].
-	ReadingLead Micros `json:",omitempty"`
+	// ReadingLead and Asked are what the sender has taken in [Clock.NoteReading] and [Clock.NoteQuestion].
+	ReadingLead, Asked Micros `json:",omitempty"`
 	// Bound is the sender's [Clock.BoundBy] the receiver.
 	Bound *Micros `json:",omitempty"`
 }
@@ -119,8 +119,8 @@ type Clock struct {
 	backedAt Micros
 	wall     Micros // this node's own clock
 	// shown and recorded are those of this node's [Report], the first as of the last Step.
-	shown, recorded Micros
-	readingLead     Micros
+	shown, recorded    Micros
+	readingLead, asked Micros
 }
 
 type heard struct {
@@ -149,7 +149,7 @@ func (c *Clock) State(uptime Micros) State {
 // Report returns what the node tells its peers.
 func (c *Clock) Report(uptime, wall Micros) Report {
 	s := c.State(uptime)
-	return Report{Wall: wall, State: s, Shown: max(c.shown, s.Time), Recorded: c.recorded, ReadingLead: c.readingLead}
+	return Report{Wall: wall, State: s, Shown: max(c.shown, s.Time), Recorded: c.recorded, ReadingLead: c.readingLead, Asked: c.asked}
 }
 
 // NoteRecord takes a state that has reached the disk.

@@ -18,6 +18,9 @@ import (
 
 const packWindow = 128 << 10
 
+// A reader holds so many bytes of texts, unless it sets its own limit. It streams any further ones that are long.
+const usualTexts, longText = 12 << 20, 64 << 10
+
 var (
 	packer      = newPacker()
 	unpacker, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(0)) // the options of both are valid
@@ -54,6 +57,7 @@ type bandNames struct {
 	at       extent
 	size     int64 // of the text
 	streamed bool
+	taken    int // from streams so far
 	// packed is what the text was made of. A target's days mostly have the same.
 	packed, text []byte
 	labels       [][]byte
@@ -73,8 +77,8 @@ func (all *cursors) readNames(c *cursor, most int64, m *meter) error {
 	all.texts -= int64(len(n.text))
 	defer func() { all.texts += int64(len(n.text)) }()
 	var err error
-	if n.streamed = n.size > meterStep && (all.texts+n.size > most || n.size > 2*mostNameBytes); n.streamed {
-		n.packed, n.text, n.labels = nil, nil, nil
+	if n.streamed = n.size > longText && all.texts+n.size > most; n.streamed {
+		n.packed, n.text, n.labels, n.taken = nil, nil, nil, 0
 		err = c.streamNames(math.MaxInt, func(int, []byte) error { count++; return nil })
 		err = cmp.Or(err, m.raise(&n.counted, numberBytes*count))
 	} else if err = m.raise(&n.counted, int(2*n.at.size+n.size)); err == nil {
@@ -150,15 +154,20 @@ func (c *cursor) streamNames(end int, visit func(place int, labels []byte) error
 
 func (n *bandNames) await(place int) { n.numbers[place] = max(n.numbers[place], awaited) }
 
-// numberAwaited must come before number, if the names are streamed.
+// numberAwaited must come before number, if the names are streamed. It takes as many of the following ones as earlier
+// calls have taken, so all the members of a band need only a few streams.
 func (c *cursor) numberAwaited(in *numbering) error {
-	numbers := c.names.numbers
-	for len(numbers) > 0 && numbers[len(numbers)-1] != awaited {
-		numbers = numbers[:len(numbers)-1]
+	n, end := &c.names, len(c.names.numbers)
+	for end > 0 && n.numbers[end-1] != awaited {
+		end--
 	}
-	return c.streamNames(len(numbers), func(place int, labels []byte) error {
-		if numbers[place] == awaited {
-			numbers[place] = in.ofLabels(labels)
+	if end == 0 {
+		return nil
+	}
+	return c.streamNames(min(end+n.taken, len(n.numbers)), func(place int, labels []byte) error {
+		if n.numbers[place] == awaited || place >= end && n.numbers[place] == unnumbered {
+			n.numbers[place] = in.ofLabels(labels)
+			n.taken++
 		}
 		return in.meter.refusal
 	})

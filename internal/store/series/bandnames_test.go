@@ -67,3 +67,45 @@ func TestNamesOfAnySizeComeBackFromAMerge(t *testing.T) {
 		}
 	}
 }
+
+type heldMemory struct{ bytes int64 }
+
+func (m *heldMemory) TryGrow(bytes int64) error { m.bytes += bytes; return nil }
+func (m *heldMemory) Shrink(bytes int64)        { m.bytes -= bytes }
+
+func TestAQuestionHoldsItsNeighboursNamesOfOnlyAFewFiles(t *testing.T) {
+	const targets, ids, files = 32, 400, 60
+	rng, dictionary, cohort := rand.New(rand.NewPCG(1, 1)), new(Dictionary), make([]Stored, targets)
+	var scrapes []scrape.Scrape
+	for range targets {
+		scrapes = append(scrapes, scrapeOfIDs(t, rng, 1, ids))
+	}
+	var all []*File
+	for slot := range int64(files) {
+		for i := range cohort {
+			run := model.Fact{Period: 60_000, Step: 60_000, Time: slot * 60_000, Values: []float64{0}, Scrapes: scrapes[i : i+1]}
+			head, _ := (*Head)(nil).With(dictionary, &run)
+			cohort[i] = Stored{ID: model.SourceID(i), Head: head}
+		}
+		all = append(all, fileOf(t, cohort))
+	}
+	var s Samples
+	held := new(heldMemory)
+	s.Memory = held
+	s.Reset("m0")
+	for _, i := range []int{3, 4, 5, 6, 20, 2, 31} {
+		if err := s.Open(Stored{ID: model.SourceID(i), Files: all}, model.Always, nil); err != nil {
+			t.Fatal(err)
+		}
+		want, _ := scrapes[i].List.Series()
+		isRight := func(l Lane, series scrape.Series) bool {
+			return s.Series(l.Name) == series && l.Present[0].Len() == files
+		}
+		if !slices.EqualFunc(s.Lanes, want, isRight) {
+			t.Fatalf("target %d has other series", i)
+		}
+	}
+	if held.bytes > 4*usualTexts {
+		t.Errorf("it holds %d MiB", held.bytes>>20)
+	}
+}

@@ -3,7 +3,6 @@ package series
 import (
 	"cmp"
 	"encoding/binary"
-	"math"
 
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
 )
@@ -56,7 +55,7 @@ func (s *Samples) turn(c *cursor) error {
 	}
 	err := c.turnTo(s.names.prefix)
 	if err == nil && c.hasMetric {
-		err = s.cursors.readNames(c, cmp.Or(s.mostTexts, math.MaxInt64), &s.meter)
+		err = s.cursors.readNames(c, cmp.Or(s.mostTexts, usualTexts), &s.meter)
 	}
 	if err == nil {
 		c.numbered = s.generation
