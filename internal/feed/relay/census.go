@@ -2,6 +2,7 @@ package relay
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -14,8 +15,8 @@ import (
 // the next whole one overtakes it.
 
 const (
-	// A census has so many scrapes, or fewer until it has had a count.
-	maxCounted, maxUncounted = 32, 2
+	// A census has up to so many scrapes.
+	maxCounted = 32
 	// Beyond maxCensuses, only a count begins one.
 	maxCensuses = 10_000
 )
@@ -83,7 +84,7 @@ func (r *request) countSeries(name string, s *sent) {
 	}
 }
 
-// takeCensus adds what the request has counted. To do so again changes nothing, so it need not be undone.
+// takeCensus adds what the request has counted. To do so again changes nothing, so only its notes are undone.
 func (r *request) takeCensus() {
 	if len(r.counted) == 0 {
 		return
@@ -101,6 +102,7 @@ func (r *request) takeCensus() {
 		if c.heard, c.wake = r.now, min(c.wake, r.now+r.settling()); part.count != nil {
 			c.count = part.count
 		}
+		isYoung := c.wholeTo == 0
 		for t, more := range part.scrapes {
 			one := c.scrapeAt(t)
 			if one == nil || slices.Contains(one.requests, hash) {
@@ -113,6 +115,9 @@ func (r *request) takeCensus() {
 			}
 		}
 		c.trim()
+		if at := slices.IndexFunc(c.scrapes, counted.isShort); at >= 0 && isYoung && c.stored == 0 {
+			r.saveCensus(k, c, c.scrapes[at].time) // later ones mostly only wait for their next request
+		}
 	}
 }
 
@@ -127,12 +132,9 @@ func (c *census) scrapeAt(t int64) *counted {
 	return &c.scrapes[at]
 }
 
-// trim forgets the oldest scrapes, and all up to a whole one, but for the first that is short.
+// trim forgets the oldest scrapes, and all up to a whole one, but for the first that may be short.
 func (c *census) trim() {
 	excess := len(c.scrapes) - maxCounted
-	if c.count == nil {
-		excess = len(c.scrapes) - maxUncounted
-	}
 	for i, one := range c.scrapes {
 		if one.time == c.wholeTo {
 			excess = max(excess, i+1)
@@ -142,11 +144,12 @@ func (c *census) trim() {
 		return
 	}
 	c.forgotten = max(c.forgotten, c.scrapes[excess-1].time)
-	if at := slices.IndexFunc(c.scrapes[:excess], counted.isShort); at >= 0 {
+	mayBeShort := func(one counted) bool { return one.isShort() || c.count == nil }
+	if at := slices.IndexFunc(c.scrapes[:excess], mayBeShort); at >= 0 {
 		excess--
 		c.scrapes[excess] = c.scrapes[at]
 	}
-	c.scrapes = slices.Clone(c.scrapes[excess:])
+	c.scrapes = slices.Delete(c.scrapes, 0, excess)
 }
 
 func (r *Relay) upOfCensus(k instanceKey, c *census) arrival {
@@ -167,13 +170,20 @@ func (r *request) reviewCensuses() {
 			delete(r.censuses, k)
 		}
 		if first := r.reviewCensus(k, c); first != c.stored {
-			var value []byte
-			if c.stored = first; first != 0 {
-				value = (&note{kind: censusNote, series: series{address: k.address, labels: c.count}, shortAt: first}).encode()
-			}
-			r.tx.SetNote(k.noteID(censusNote, 0), value)
+			r.saveCensus(k, c, first)
 		}
 	}
+}
+
+// saveCensus stores the time of a short scrape, or that there is none.
+func (r *request) saveCensus(k instanceKey, c *census, first int64) {
+	before := c.stored
+	r.undo = append(r.undo, func() { c.stored = before })
+	var value []byte
+	if c.stored = first; first != 0 {
+		value = (&note{kind: censusNote, series: series{address: k.address, labels: c.count}, shortAt: first}).encode()
+	}
+	r.tx.SetNote(k.noteID(censusNote, 0), value)
 }
 
 // reviewCensus returns the time of the first short scrape that still matters, or zero.
@@ -204,6 +214,6 @@ func (r *Relay) resumeCensus(n *note, now int64) {
 		r.spentNotes = append(r.spentNotes, k.noteID(censusNote, 0))
 		return
 	}
-	first := counted{time: n.shortAt, interval: int64(r.Interval), arrived: now, said: 1}
+	first := counted{time: n.shortAt, interval: int64(r.Interval), arrived: now, said: math.Inf(1)}
 	r.censuses[k] = &census{count: n.series.labels, scrapes: []counted{first}, stored: first.time, heard: now}
 }

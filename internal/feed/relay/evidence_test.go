@@ -94,9 +94,9 @@ func (s selector) lateSeries(trouble func(late []prompb.TimeSeries)) {
 	s.expectSums(3, 43)
 }
 
-func (s *site) sendAsOther(series ...prompb.TimeSeries) {
+func (s *site) sendFrom(address string, series ...prompb.TimeSeries) {
 	request := post(series...)
-	request.RemoteAddr = "192.0.2.2:1234"
+	request.RemoteAddr = address + ":1234"
 	expectReply(s.t, s.handler, request, http.StatusNoContent, "")
 }
 
@@ -382,8 +382,32 @@ var storiesOfEvidence = map[string]func(selector){
 		}
 		s.expectSources("[target/node target/node/up]")
 	},
+	"a twin's backlog counts once, though the other has new labels and a new address": func(s selector) {
+		s.send(s.scrape(s.at(0), `replica="a"`, "jobs 5")...)
+		s.sendFrom("192.0.2.2", s.scrape(s.at(0), `replica="b"`, "jobs 5")...)
+		s.sendFrom("192.0.2.3", slices.Concat(s.scrape(s.at(2), `rack="r",replica="b"`, "jobs 5"), s.scrape(s.at(3), `rack="r",replica="b"`, "jobs 5"))...)
+		for slot := 1; slot < 4; slot++ {
+			s.send(s.scrape(s.at(slot), `replica="a"`, "jobs 5")...)
+		}
+		s.expect("target/node-2", "-", "-", "-", "-")
+	},
+	"a pair may differ in a label with a dot": func(s selector) {
+		for slot := range 2 {
+			s.send(s.scrape(s.at(slot), `"prometheus.replica"="a"`, "jobs 5")...)
+			s.sendFrom("192.0.2.2", s.scrape(s.at(slot), `"prometheus.replica"="b"`, "jobs 5")...)
+		}
+		s.expect("target/node-2", "-", "-")
+	},
+	"a new sender counts, though it has labels that another has given up": func(s selector) {
+		s.send(slices.Concat(s.scrape(s.at(0), "", "jobs 5"), s.scrape(s.at(1), `probe="east"`, "jobs 5"))...)
+		for slot := 2; slot < 5; slot++ {
+			s.send(s.scrape(s.at(slot), `probe="east"`, "jobs 5")...)
+			s.sendFrom("192.0.2.2", s.scrape(s.at(slot), "", "jobs 3")...)
+		}
+		s.expect("target/node-2", "-", "-", "jobs{} 3", "jobs{} 3", "jobs{} 3")
+	},
 	"a sender that was away while another began is a target of its own": func(s selector) {
-		east := func(slot int) { s.sendAsOther(s.scrape(s.at(slot), `probe="east"`, "jobs 5")...) }
+		east := func(slot int) { s.sendFrom("192.0.2.2", s.scrape(s.at(slot), `probe="east"`, "jobs 5")...) }
 		east(0)
 		s.send(slices.Concat(s.scrape(s.at(2), `probe="west"`, "jobs 3"), s.scrape(s.at(3), `probe="west"`, "jobs 3"))...)
 		for slot := 1; slot < 4; slot++ {
@@ -442,7 +466,7 @@ var storiesOfEvidence = map[string]func(selector){
 		s.dir = s.t.TempDir()
 		s.restart("sum(jobs)")
 		for slot := range 3 {
-			s.sendAsOther(s.scrape(s.at(slot), `probe="west"`, "jobs 3")...)
+			s.sendFrom("192.0.2.2", s.scrape(s.at(slot), `probe="west"`, "jobs 3")...)
 			s.send(s.scrape(s.at(slot)+1000, "", "jobs 5")...)
 		}
 		s.pass(2 * time.Minute)

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/prometheus/prompb"
+
 	"github.com/lacuna-archive/lacuna/internal/feed/spool"
 	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
 )
@@ -43,6 +45,19 @@ var storiesOfOnsets = map[string]func(selector){
 	"a filter that spares the machines with the metric makes no stream due": func(s selector) {
 		s.beside(0, 12, 0, 1, "zfs 1", "other 1")
 		s.expectNoStream()
+	},
+	"lost first samples show, though their counts are late and the relay is restarted at once": func(s selector) {
+		var reports []prompb.TimeSeries
+		for slot := range 9 {
+			all := s.scrape(s.at(slot), "", "watts 8", "other 1")
+			s.send(all[one(slot < 3):2]...)
+			reports = append(reports, all[2:]...)
+		}
+		s.send(reports...)
+		s.restart(s.rule)
+		s.send(s.scrape(s.at(9), "", "watts 8")...)
+		s.pass(2 * time.Minute)
+		s.awaitUnknown("load", 0)
 	},
 	"a first scrape of which the relay has missed a part makes no stream due": func(s selector) {
 		s.beside(0, 1, 0, 1, "go 1", "other 1")

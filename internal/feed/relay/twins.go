@@ -14,7 +14,7 @@ import (
 // --replica-label names always marks them. One with a usual name may as well be an exporter's, so it does only if its
 // target's up has it too, as a sender puts its own on everything. Until then, series that differ in one wait.
 
-var usualReplicaLabels = []string{"replica", "*_replica", "__replica__", "replica_id"}
+var usualReplicaLabels = []string{"replica", "*_replica", "*.replica", "__replica__", "replica_id"}
 
 // identity is the hashes of a series' labels.
 type identity struct {

@@ -250,13 +250,13 @@ func (r *request) findOutlet(of *instance, v *view, t int64) *outlet {
 	for _, o := range r.forerunners(of, v) {
 		switch {
 		case t > o.last && v.last-o.last > cadence.Hold(r.interval):
-			// Labels that only another sender has had may be of a target that goes on once that is back.
-			if had := r.viewsAs(of, o.identity); len(had) == 0 || slices.ContainsFunc(had, func(old *view) bool { return old.replica == v.replica }) {
+			// Labels that only one other sender has had may be of a target that goes on once that is back.
+			if had := r.viewsAs(of, o.identity); len(had) != 1 || had[0].replica == v.replica {
 				of.superseded = append(of.superseded[max(len(of.superseded)+1-maxSuperseded, 0):], o.identity)
 			}
 			o.identity, o.labels, r.changed = v.identity, v.labels, append(r.changed, of)
 			return o
-		case r.isSuperseded(of, v) && t < r.firstOf(of, o.identity): // it is late, and belongs to an earlier term
+		case r.isSuperseded(of, v, o) && t < r.firstOf(of, o.identity): // it is late, and belongs to an earlier term
 			return o
 		}
 		waits = true
@@ -298,12 +298,15 @@ func (r *Relay) isBeside(of *instance, v *view, o *outlet) bool {
 			return other.last >= v.first && v.last >= other.first
 		}
 	}
-	return o.last >= v.first && !r.isSuperseded(of, v)
+	return o.last >= v.first && !r.isSuperseded(of, v, o)
 }
 
-// isSuperseded tells whether some sender has gone from a view's labels to others.
-func (r *Relay) isSuperseded(of *instance, v *view) bool {
-	return slices.ContainsFunc(r.namesakes[of.anywhere()], func(other *instance) bool { return slices.Contains(other.superseded, v.identity) })
+// isSuperseded tells whether a twin has gone from a view's labels to those of an outlet. A sender that only began after
+// that, and has no replica label, is no twin.
+func (r *Relay) isSuperseded(of *instance, v *view, o *outlet) bool {
+	isTwin := v.outlet != nil || len(v.closed) > 0 || v.first < r.firstOf(of, o.identity) ||
+		slices.ContainsFunc(v.own, func(l scrape.Label) bool { return r.isReplicaLabel(l.Name) })
+	return isTwin && slices.ContainsFunc(r.namesakes[of.anywhere()], func(other *instance) bool { return slices.Contains(other.superseded, v.identity) })
 }
 
 // viewsAs returns the views that any sender has of an exporter under some identity.
