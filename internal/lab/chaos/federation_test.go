@@ -316,6 +316,9 @@ func (f *federation) healAll() {
 	f.finishHandovers()
 	until := model.Ceil(now(), step) + 2*step
 	time.Sleep(time.Duration(until-now()+2000) * time.Millisecond)
+	if f.rolledBack && f.lacking() != nil { // only the fleet had a receipt
+		f.healNodes()
+	}
 	if len(f.restored) > 0 {
 		f.operate("machines", "vouch", "--yes")
 	}
