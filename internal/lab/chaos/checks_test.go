@@ -488,10 +488,7 @@ func (f *federation) checkExact(ctx context.Context, until int64) error {
 	if err != nil {
 		return err
 	}
-	terms := map[string][]client.Machine{}
-	for _, term := range listing.Machines {
-		terms[term.Name] = append(terms[term.Name], term)
-	}
+	terms := termsByName(listing)
 	for _, m := range f.machines {
 		if m.clone == m {
 			continue
@@ -521,6 +518,14 @@ func (f *federation) checkExact(ctx context.Context, until int64) error {
 		}
 	}
 	return nil
+}
+
+func termsByName(listing *client.Listing) map[string][]client.Machine {
+	terms := map[string][]client.Machine{}
+	for _, term := range listing.Machines {
+		terms[term.Name] = append(terms[term.Name], term)
+	}
+	return terms
 }
 
 // learnSeams looks up those that an answer has shown of a target which breaks a limit, since their tails may hide that.

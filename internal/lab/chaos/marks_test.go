@@ -80,6 +80,7 @@ func (f *federation) checkMarksInGaps(ctx context.Context, node *client.Client, 
 	if err != nil || listing.Inventory != a.Inventory {
 		return err
 	}
+	terms := termsByName(listing)
 	for _, s := range a.Series {
 		for i, marked := range s.GoodEnough {
 			if !dependsOnGaps(q, &s, i) {
@@ -89,8 +90,10 @@ func (f *federation) checkMarksInGaps(ctx context.Context, node *client.Client, 
 			bucket := model.Span{From: begin, To: min(begin+int64(q.Step), q.To)}
 			var may, must bool
 			for _, r := range a.Sources {
-				isSure, isPromised := f.assures(q, r, termOf(listing, r), s, bucket)
-				may, must = may || isSure, must || isPromised
+				for _, term := range terms[r.Machine] { // voids change the numbers that reports give them
+					isSure, isPromised := f.assures(q, r, term, s, bucket)
+					may, must = may || isSure, must || isPromised
+				}
 			}
 			if marked && !may || !marked && must {
 				return breaks(rightMarks, "%s marks %+v as %v, in %s, %s", q.Tolerance, cellOf(&s, i), marked, describe(q), spell(bucket))
@@ -100,15 +103,12 @@ func (f *federation) checkMarksInGaps(ctx context.Context, node *client.Client, 
 	return nil
 }
 
-func termOf(listing *client.Listing, r client.Report) client.Machine {
-	return listing.Machines[slices.IndexFunc(listing.Machines, func(m client.Machine) bool {
-		return m.Name == r.Machine && max(m.Term, 1) == max(r.Term, 1)
-	})]
-}
-
-// assures tells whether a source is sure to give a group a value in a bucket, and whether the promised bounds show that.
+// assures tells whether a term of a source is sure to give a group a value in a bucket, and whether the promised bounds show that.
 func (f *federation) assures(q client.Query, r client.Report, term client.Machine, s client.Series, bucket model.Span) (isSure, isPromised bool) {
-	stream := term.Streams[cmp.Or(r.Target, q.Metric)]
+	stream, has := term.Streams[cmp.Or(r.Target, q.Metric)]
+	if !has {
+		return false, false
+	}
 	for name, own := range map[string]string{"site": term.Site, "machine": term.Name, "rack": term.Labels["rack"]} {
 		if slices.Contains(q.By, name) && s.Labels[name] != own {
 			return false, false
@@ -118,6 +118,9 @@ func (f *federation) assures(q client.Query, r client.Report, term client.Machin
 	if r.Target != "" { // a missing scrape may be empty, but a stored value that is not finite counts as a gap too
 		return !s.Unseen && f.sourceOf(r.Machine, slots).hasUnknown(model.Span{From: bucket.From - reach, To: bucket.To}), false
 	}
+	r.Gaps = slices.DeleteFunc(slices.Clone(r.Gaps), func(gap client.Gap) bool {
+		return term.Since != nil && gap.From < *term.Since || term.End != nil && gap.From >= *term.End
+	})
 	if q.Over != "" {
 		isSure = hidesReading(r, period, bucket)
 		return isSure, isSure
