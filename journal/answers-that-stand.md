@@ -25,6 +25,8 @@ A rule has to judge each instant once and in order, and a node cannot know which
 None but the last was built. **Alerts come later by the lag:** 10 s at a hold of 5 s, 60 s at one of 30 s, and 5.5 minutes at most. Before, they came at once if all readings happened to be there.
 Instants up to 5 s older than the lag are moved too, by less than 5 s. A tester then showed that [vmalert is not prompt](bugs/slow-request-makes-rule-skip-breach.md), and that [the lag jumped](bugs/rule-jumps-when-its-lag-changes.md).
 
+A lag that ignores the inventory would have no such trouble. But it would have to be 5.5 minutes for everybody. A lag that never shrinks was the other simple way, and one import of slow history would then have delayed all alerts for a year.
+
 A rule at the plain address that names no bound cannot be told from a panel, and still jumps.
 
 ## Series across a change of labels
@@ -45,11 +47,25 @@ Two targets that follow each other with equal series still both count in an aggr
 | a level of plain streams | 1.8, 1.7, 1.5 | 1.8, 1.5, 1.6 |
 | a level of relayed streams | 7.3, 6.8, 6.5 | 6.6, 5.4, 6.1 |
 
-## `missing` under jitter: not fixed
+## `missing` under jitter
 
-A gap with more readings than intervals is counted by its slots, so two true marks can take `missing` from 10 to 60. We let a gap have one reading more, which passes the script. That was undone:
+Five ways were built. [The bug's file](bugs/mark-in-jittered-gap-grows-missing.md) has what is left.
 
-- Jitter at both ends of a gap gives two more, so it only moves the threshold.
-- A range that covers the whole gap still goes from 90 to 91, and the 90 was wrong.
+| way | verdict |
+|---|---|
+| a gap may have one reading more than intervals | passes the script, but a range over the whole gap still goes from 90 to 91 |
+| each hole counts the next interval if it reaches the edge | never too low, and never grows. It landed, and broke the importer's tests, which we had not run: 9 missing for 5 |
+| only a hole that the range cuts, or a gap with a surplus | keeps imports exact, and grew within a few random histories |
+| each hole, unless stored readings fill the intervals up to the next | the same, in both forms that we tried |
+| **one more for a range** | kept. An import that lacks one row now says "up to 2" |
 
-A true fix counts one more wherever a range cuts a hole of a source with an interval, tails included. That changes nearly every count of relayed sources, and would itself make `missing` grow at the upgrade. It has not been tried.
+## What the later fixes to answers cost
+
+`BenchmarkOddLevels` as above, with d8c128c0 and b176bf8e in turn. Sources with an interval now have their holes counted three times.
+
+| question | before | after |
+|---|---|---|
+| `over` by machine, of relayed streams | 24.2, 24.0, 31.7 | 30.0, 26.1, 30.1 |
+| a level of streams without a hold | 2.0, 1.7, 1.8 | 1.6, 2.0, 1.8 |
+| a level of passing machines | 5.6, 5.9, 6.2 | 6.2, 7.1, 8.2 |
+| `over` by machine, of those | 231, 236, 303 | 271, 234, 255 |

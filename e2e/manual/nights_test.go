@@ -99,7 +99,7 @@ func TestRecoveringFromALostCluster(t *testing.T) {
 	d.awaitMore(saved, producers...)
 	d.fails("lacuna machines --token-file leaked.token", "token")
 	d.fails(inBackup, "vouch") // it lacks i2
-	d.says(fmt.Sprintf("lacuna readings imported --from %d --to %d --format json | jq -c '[.stored, .missing]'", c.origin, c.origin+4*hour), "[2,2]")
+	d.says(fmt.Sprintf("lacuna readings imported --from %d --to %d --format json | jq -c '[.stored, .missing]'", c.origin, c.origin+4*hour), "[2,3]")
 
 	importBoth()
 	d.step("lacuna machines vouch --yes --url https://new:7700", here...)

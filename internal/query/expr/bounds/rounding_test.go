@@ -126,6 +126,7 @@ func TestTheWidestBoundsContainTheRationalResult(t *testing.T) {
 		raised := func(base int64) *big.Int { return new(big.Int).Exp(big.NewInt(base), big.NewInt(n), nil) }
 		check(n, Operators["^"](Exactly(1027.0/1024), Exactly(float64(n))), new(big.Rat).SetFrac(raised(1027), raised(1024)))
 	}
+	check("a tiny deviation", Aggregations["stddev"]([]Point{Exactly(0), Exactly(0x1p-999)}), rational(0x1p-1000))
 	for _, n := range []int64{3, 300, 30_000} {
 		w, points := &Window{To: 1 << 40, Samples: []promql.FPoint{{T: 1}}}, []Point{Exactly(0)}
 		var x, y, xx, xy, yy big.Rat

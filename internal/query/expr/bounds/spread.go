@@ -129,7 +129,8 @@ func carrySpread(squared bool) carrier {
 		}
 		wide, root := Aggregation(deviation).ofWidest(points), math.Sqrt(float64(len(points)))
 		room := func(bound float64) float64 {
-			return (size + float64(root*bound)) * root * fewRoundings * answersLeft(r.Missing, doubts)
+			const underflow = 0x1p-530 // the root of what the squares can lose by that
+			return (float64((size+float64(root*bound))*root*fewRoundings) + underflow) * answersLeft(r.Missing, doubts)
 		}
 		wide = wide.losingAboveZero(room(wide.Lower), room(wide.Upper)).widest()
 		wide.Upper = min(wide.Upper, over(minus(Exactly(all.Upper), Exactly(all.Lower)), Exactly(2)).widest().Upper)
