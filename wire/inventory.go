@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/go-json-experiment/json"
@@ -89,6 +90,12 @@ type Machine struct {
 // UnheardFeatures is the least [Times.Features] with which an archive takes [Machine.Unheard].
 const UnheardFeatures = 4
 
+// SinceFeatures is the least [Times.Features] with which an archive takes a [Stream.Since].
+const SinceFeatures = 4
+
+// SinceOf returns from when a listed term has the readings of one of its streams. That is 0 in the first term.
+func (m *Machine) SinceOf(s Stream) int64 { return *cmp.Or(s.Since, m.Since, new(int64)) }
+
 // AnyFormerHold is the longest former hold, for a stream whose true one is not known.
 const AnyFormerHold = 366 * Day
 
@@ -121,6 +128,9 @@ type Stream struct {
 	Highest *Float `json:"highest,omitempty"`
 	// Start defaults to a new machine's start, and later to the next slot.
 	Start *int64 `json:"start,omitempty"`
+	// Since lets a stream that has ended in an earlier term resume before this one begins, from the slot of that time on. The terms
+	// since then must have this one's site and labels. Once it has passed, it needs Backdate. It only moves earlier.
+	Since *int64 `json:"since,omitempty"`
 	// End retires this stream alone, which then does not carry over into a new term. It can be set once.
 	End *int64 `json:"end,omitempty"`
 	// History lets the source have readings from this time on, before its start, in epochs

@@ -958,6 +958,7 @@ components:
               lowest: {type: number, description: The least value below min that the archive remembers.}
               highest: {type: number, description: The greatest value above max that the archive remembers.}
               start: {allOf: [{$ref: "#/components/schemas/Time"}], description: "When this stream begins, if that is not the machine's start."}
+              since: {allOf: [{$ref: "#/components/schemas/Time"}], description: "When a stream that has ended in an earlier term resumes, if that is before this term. Once it has passed, it needs backdate."}
               end: {allOf: [{$ref: "#/components/schemas/Time"}], description: "Retires this stream alone."}
               history: {allOf: [{$ref: "#/components/schemas/Time"}], description: "An earlier time from which the stream also takes readings, as for an import. Needs backdate."}
               waiting: {allOf: [{$ref: "#/components/schemas/Time"}], description: "The producer holds readings from this time on, which lie before the start or between terms, up to the entry's term. That time becomes a tail, and takes no readings until `history` or `since` covers it. Any write token may say so."}

@@ -212,6 +212,11 @@ func (e *entry) declareStream(at int, metric string, newTerm bool) *wire.Error {
 	s.remember(figure(in.Lowest, noOutliers.Lowest), figure(in.Highest, noOutliers.Highest))
 	now := s.outliers()
 	s.Told = s.Outliers != nil && (s.Told || now.Lowest < known.Lowest || now.Highest > known.Highest)
+	if in.Since != nil {
+		if err := e.declareResumed(at, s, *in.Since); err != nil {
+			return err
+		}
+	}
 	if in.Waiting != nil {
 		if err := e.declareWaiting(at, id, *in.Waiting); err != nil {
 			return err
@@ -417,7 +422,7 @@ func (m *Machine) roundStart(t, period int64) int64 {
 
 // setOrigin sets the origin of one of the term's streams, and all that follows from it.
 func (m *Machine) setOrigin(s *Stream, origin int64) {
-	seam := m.Seam(s.Period)
+	seam := m.seamOf(s)
 	s.Start = max(model.Floor(origin-s.Waiting, s.Period), min(seam, cmp.Or(s.Stranded, seam)))
 	s.Age = s.Start - origin
 	if m.End != NoEnd && !s.Ended {

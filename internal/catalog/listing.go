@@ -65,6 +65,9 @@ func (s *Catalog) Describe(m *Machine) wire.Machine {
 		if in.GivenUp != 0 {
 			stream.GivenUp = new(in.GivenUp)
 		}
+		if seam := m.seamOf(&in); seam < m.Seam(in.Period) {
+			stream.Since = &seam
+		}
 		if in.Ended {
 			stream.End = new(in.End)
 		}
@@ -76,7 +79,7 @@ func (s *Catalog) Describe(m *Machine) wire.Machine {
 // describeWaiting returns when the readings begin that wait before a term's seam, or else before the stream's start.
 // The stream's first term has both in one time.
 func (s *Catalog) describeWaiting(m *Machine, in *Stream) *int64 {
-	seam, early := m.Seam(in.Period), in.Origin()-in.Waiting
+	seam, early := m.seamOf(in), in.Origin()-in.Waiting
 	stranded := in.Stranded != 0 && in.Stranded < seam && seam > s.Horizon
 	switch {
 	case in.Waiting > 0 && in.Origin() > s.Horizon && (!stranded || in.Stranded <= early):

@@ -77,6 +77,7 @@ type Stream struct {
 	Age      int64 // at Start, since Origin; negative if readings wait before that
 	Resumes  int64 // the seam at which a later term takes the metric up, or 0
 	Stranded int64 // when unsaved readings begin that lie before the seam and in no term; mostly 0
+	Resumed  int64 // its own seam, if that lies before the term's; mostly 0
 
 	Interval  int64      // a whole number of periods, or 0 if none was declared; see [model.Amendments]
 	Corrected *Corrected // mostly nil

@@ -256,8 +256,11 @@ func (e *entry) mergeStream(at int, metric string) *wire.Error {
 		e.reachBack(id, *origin)
 	}
 	source, _ := m.Source(id)
+	if in.Since != nil && *in.Since < m.seamOf(source.Stream) { // link ends the source before it there
+		m.resume(source.Stream, model.Floor(*in.Since, source.Period))
+	}
 	rest := in
-	rest.Start, rest.History, rest.End, rest.Waiting = nil, nil, nil, nil
+	rest.Start, rest.Since, rest.History, rest.End, rest.Waiting = nil, nil, nil, nil, nil
 	rest.Min, rest.Max = new(wire.Float(min(lo, source.Min))), new(wire.Float(max(hi, source.Max)))
 	if source.Target != nil {
 		if err := checkLeftOut(source.Stream, in.Target, start); err != nil {
@@ -326,7 +329,7 @@ func (e *entry) link(at int) error {
 		index, _ := termIndex(e.terms, later.Machine.Term())
 		later, _ = e.edit(index).Source(s.Metric)
 		later.Carried = !s.Ended
-		seam := later.Machine.Seam(later.Period)
+		seam := later.Machine.seamOf(later.Stream)
 		if s.End > max(seam, s.Start) { // no slot may lie in both terms, so the rest of that one is a tail of the later
 			s.End, s.Ended = max(model.Floor(seam, s.Period), s.Start), true
 			later.Stranded = s.End

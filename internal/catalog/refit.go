@@ -234,7 +234,9 @@ func (r *Refit) follow(terms []*Machine, step *wire.Declaration, read map[model.
 	first.Since = max(first.Since, since)
 	for i := range first.Streams {
 		s := &first.Streams[i]
-		s.Stranded = 0
+		if s.Stranded = 0; s.Resumed != 0 {
+			s.Resumed = max(s.Resumed, model.Ceil(since, s.Period))
+		}
 		first.setOrigin(s, s.Origin())
 		s.End = max(s.End, s.Start)
 	}

@@ -255,7 +255,7 @@ func (e *entry) cut(m *Machine, extents map[model.SourceID]Extent) *Machine {
 		carried, seam := *s, next.Seam(s.Period)
 		extent := extents[model.NewSourceID(s.Metric, m.ID)]
 		carried.Carried, carried.Stranded, carried.Outliers = true, 0, s.outliersAfter(extent, e.base.HorizonOf(s.Metric))
-		carried.Told, carried.Corrected, carried.Vouched = carried.Outliers != nil, nil, 0
+		carried.Told, carried.Corrected, carried.Vouched, carried.Resumed = carried.Outliers != nil, nil, 0, 0
 		next.setOrigin(&carried, s.Origin())
 		if s.HoldShortened() && !s.RequiresHold() {
 			e.doubt(&carried, carried.onward(0))

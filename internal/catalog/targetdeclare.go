@@ -198,7 +198,13 @@ func (e *entry) keepTargetApart(at, i int) error {
 	})
 	// Any token may backdate one that is all tail, so that must not cut a stream's last hold short.
 	mayTakeOver := e.backdate || !target.Ended || target.Origin() < target.End
-	for other := max(at-1, 0); other < min(at+2, len(e.terms)); other++ {
+	others := []int{at} // what it leaves out is settled first
+	for other := range e.terms[:min(at+2, len(e.terms))] {
+		if other != at && (other >= at-1 || e.terms[other+1].End > target.Start) {
+			others = append(others, other)
+		}
+	}
+	for _, other := range others {
 		for k, s := range e.terms[other].Streams {
 			both := s.counts().Intersect(target.counts())
 			if s.Target != nil || both.Empty() {
@@ -216,7 +222,7 @@ func (e *entry) keepTargetApart(at, i int) error {
 				target.Resumes, e.edit(at).Streams[i].Resumes = s.Start, s.Start
 				continue
 			}
-			if other != at || !begins || s.Start >= target.Start+max(s.Period, target.Period) || s.Ended && s.End < target.End {
+			if other != at || !begins || e.runsSince(at, &s) >= target.Start+max(s.Period, target.Period) || s.Ended && s.End < target.End {
 				return conflictf("machine %q would count %s twice from %s, as a stream and in %s; begin a new term with both, in which "+
 					"the stream answers, or end one of them a hold before the other begins", e.terms[at].Name, metric, spell(both.From), e.metricName(target.Metric))
 			}

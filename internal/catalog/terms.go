@@ -191,7 +191,7 @@ func (e *entry) handOn(at int, s *Stream) *wire.Error {
 	if !ok {
 		return nil
 	}
-	if s.Resumes = later.Machine.Seam(later.Period); s.End > max(s.Resumes, s.Start) {
+	if s.Resumes = later.Machine.seamOf(later.Stream); s.End > max(s.Resumes, s.Start) {
 		return conflictf("machine %q, stream %q: a slot would lie in terms %d and %d; give an earlier end",
 			later.Machine.Name, e.metricName(s.Metric), e.terms[at].Term(), later.Machine.Term())
 	}
@@ -209,7 +209,7 @@ func carryOver(before *Stream, in wire.Stream) (Stream, *wire.Error) {
 	s := *before
 	s.Period, s.Hold = cmp.Or(int64(in.Period), s.Period), 0
 	s.Min, s.Max = limits(in, s.Min, s.Max)
-	s.End, s.Outliers, s.Carried, s.Stranded, s.Vouched = NoEnd, nil, true, 0, 0
+	s.End, s.Outliers, s.Carried, s.Stranded, s.Resumed, s.Vouched = NoEnd, nil, true, 0, 0, 0
 	if s.Min > s.Max {
 		return s, wire.Invalidf("min %v is above max %v; give both", wire.Float(s.Min), wire.Float(s.Max))
 	}

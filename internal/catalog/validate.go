@@ -138,6 +138,7 @@ func validateStream(s wire.Stream) error {
 		),
 		checkTime("end", s.End),
 		checkTime("history", s.History),
+		checkTime("since", s.Since),
 		checkTime("waiting", s.Waiting),
 		checkTime("given_up", s.GivenUp),
 	)

@@ -284,8 +284,16 @@ func (s *Catalog) timeOf(m *Machine) model.Span {
 
 // livesIn tells whether a term has a source of a metric in a span, or any if that is empty.
 func (s *Catalog) livesIn(m *Machine, metric string, span model.Span) (lives bool, _ error) {
-	for i := range m.Streams {
-		in, name := &m.Streams[i], s.MetricName(m.Streams[i].Metric)
+	streams := slices.Clip(m.Streams)
+	for _, later := range s.Terms(m.Name) {
+		for i := 0; i < len(later.Streams) && later.Term() > m.Term() && !span.Empty(); i++ {
+			if later.Streams[i].Resumed != 0 {
+				streams = append(streams, later.Streams[i])
+			}
+		}
+	}
+	for i := range streams {
+		in, name := &streams[i], s.MetricName(streams[i].Metric)
 		replaces := func(c Correction) bool { return c.By == name && c.Metric == metric }
 		switch {
 		case in.life().Intersect(span).Empty():

@@ -29,7 +29,7 @@ func (s Source) Admitted() int64 {
 	if !s.Waits() {
 		return 0
 	}
-	return max(model.Floor(s.Origin(), s.Period), s.Machine.Seam(s.Period))
+	return max(model.Floor(s.Origin(), s.Period), s.Machine.seamOf(s.Stream))
 }
 
 // isAllTail tells whether a declaration is of a new target that only waits, and ends where it starts. It can take no
@@ -52,7 +52,7 @@ func (e *entry) declareWaiting(named int, metric uint32, waiting int64) *wire.Er
 			spell(last.End))
 	}
 	end, listed := named+1, e.in.Term != 0 && waiting < s.Origin() && waiting >= s.Origin()-s.Waiting
-	if e.in.Term == 0 || waiting >= max(s.Origin(), s.Machine.Seam(s.Period)) {
+	if e.in.Term == 0 || waiting >= max(s.Origin(), s.Machine.seamOf(s.Stream)) {
 		end = len(e.terms)
 	}
 	for at, m := range e.terms[:end] {
@@ -73,7 +73,7 @@ func (e *entry) declareStranded(at int, s *Stream, waiting int64) {
 	if before, ok := e.sourceBefore(at, s.Metric); ok {
 		from = max(from, model.Ceil(before.End, s.Period))
 	}
-	if seam := e.terms[at].Seam(s.Period); from < min(seam, cmp.Or(s.Stranded, seam)) {
+	if seam := e.terms[at].seamOf(s); from < min(seam, cmp.Or(s.Stranded, seam)) {
 		source, _ := e.edit(at).Source(s.Metric)
 		source.Machine.strand(source.Stream, from)
 		e.handOver(at, source.Stream)
@@ -81,7 +81,7 @@ func (e *entry) declareStranded(at int, s *Stream, waiting int64) {
 }
 
 func (m *Machine) strand(s *Stream, from int64) {
-	if s.Stranded = from; from >= m.Seam(s.Period) {
+	if s.Stranded = from; from >= m.seamOf(s) {
 		s.Stranded = 0
 	}
 	m.setOrigin(s, s.Origin())

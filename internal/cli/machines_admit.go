@@ -13,6 +13,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/catalog"
+	"github.com/lacuna-archive/lacuna/internal/feed/listings"
 	"github.com/lacuna-archive/lacuna/internal/feed/spool"
 )
 
@@ -51,7 +52,7 @@ func (c *machinesAdmitCmd) Run(ctx context.Context, console *Console) error {
 	for _, m := range admitted {
 		from := *cmp.Or(m.Since, new(int64(math.MaxInt64)))
 		for _, stream := range m.Streams {
-			from = min(from, *cmp.Or(stream.History, &from))
+			from = min(from, *cmp.Or(stream.History, stream.Since, &from))
 		}
 		if from == math.MaxInt64 { // the readings go to an earlier term, and move nothing back
 			from = waiting[m.Name]
@@ -138,12 +139,20 @@ func admissions(machines []client.Machine) []client.Machine {
 		*entry = client.Machine{Name: m.Name, Term: m.Term, Streams: map[string]client.Stream{}}
 		first := i == 0 || machines[i-1].Name != m.Name
 		for metric, stream := range m.Streams {
-			if end := cmp.Or(stream.End, m.End); stream.Waiting == nil || end != nil && *end <= *stream.Waiting || precedesReturn(machines[:i+1], metric) {
+			if end := cmp.Or(stream.End, m.End); stream.Waiting == nil || end != nil && *end <= *stream.Waiting {
 				continue
 			}
 			early := *stream.Waiting < *cmp.Or(stream.History, stream.Start)
 			if entry.Streams[metric] = (client.Stream{}); early {
 				entry.Streams[metric] = client.Stream{History: stream.Waiting}
+			}
+			if resumes, ended := listings.ResumesFrom(machines, i, metric); ended != 0 && ended <= *stream.Waiting {
+				own := entry.Streams[metric]
+				own.Since = new(max(resumes, *stream.Waiting))
+				if entry.Streams[metric] = own; *own.Since >= m.SinceOf(stream) { // the machine had other labels then
+					delete(entry.Streams, metric)
+				}
+				continue
 			}
 			from := *stream.Waiting
 			for k := i - 1; k >= 0 && machines[k].Name == m.Name && *cmp.Or(machines[k].End, &from) > *stream.Waiting; k-- {
@@ -165,21 +174,6 @@ func admissions(machines []client.Machine) []client.Machine {
 		}
 	}
 	return slices.DeleteFunc(admitted, func(entry client.Machine) bool { return len(entry.Streams) == 0 })
-}
-
-// precedesReturn tells whether a stream's tail before the last of some terms lies after an end of its own, in time that an
-// earlier term has. Nothing can be admitted there.
-func precedesReturn(machines []client.Machine, metric string) bool {
-	last := &machines[len(machines)-1]
-	for k := len(machines) - 2; k >= 0 && machines[k].Name == last.Name; k-- {
-		if *cmp.Or(machines[k].End, last.Since) < *machines[k+1].Since {
-			return false
-		}
-		if before, has := machines[k].Streams[metric]; has {
-			return before.End != nil && *before.End <= *last.Streams[metric].Waiting
-		}
-	}
-	return false
 }
 
 // admitLost admits the machines that were declared again before a restore, and that its backup does not

@@ -21,3 +21,29 @@ func TestReadingsThatWaitBeforeAPlannedTermAreAdmittedFromTheirTime(t *testing.T
 	}
 	f.says(0, clock(hourOf(2)), "machines admit --yes")
 }
+
+func TestAStreamIsAdmittedFromItsReturnIfTheMachineKeptItsLabels(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.Start(t, 3)
+	f := farm{operator{t, cluster}, cluster.Client()}
+	for name, labels := range map[string]map[string]string{"same": nil, "other": {"rack": "r9"}} {
+		f.declare(hourly(name, client.Hour, "jobs", "load"))
+		f.declare(client.Machine{Name: name, Streams: map[string]client.Stream{"load": {End: new(hourOf(1))}}})
+		returned := map[string]client.Stream{"load": {Period: client.Hour, Waiting: new(hourOf(2))}}
+		f.declare(client.Machine{Name: name, Term: 2, Since: new(hourOf(4)), Labels: labels, Streams: returned})
+	}
+	f.says(0, "Admitted 1 machine", "machines admit --yes")
+	f.says(0, "Nothing to admit", "machines admit --yes")
+	for name, saved := range map[string]int64{"same": 1, "other": 0} {
+		run := client.Run{Machine: name, Metric: "load", Epoch: hourOf(2), Seq: 1, Time: hourOf(2), Values: []float64{1}}
+		if result, err := f.archive.Write(t.Context(), &client.Write{Runs: []client.Run{run}}); err != nil || int64(result.Saved) != saved {
+			t.Errorf("%s: got %+v, %v", name, result, err)
+		}
+	}
+	for name, since := range map[string]int64{"same": hourOf(0), "other": hourOf(2)} {
+		entry := client.Machine{Name: name, Streams: map[string]client.Stream{"load": {Since: &since}}}
+		if _, err := f.archive.Declare(t.Context(), client.Declaration{Backdate: true, Machines: []client.Machine{entry}}); !client.HasCode(err, client.CodeConflict) {
+			t.Errorf("%s: got %v", name, err)
+		}
+	}
+}

@@ -233,7 +233,7 @@ func (r *retirement) add(terms []client.Machine, metric string, died, end int64,
 	r.sheet.row(r.sheet.text(m.Name), r.sheet.text(m.Site), clock(died))
 	for _, term := range terms {
 		for name, stream := range term.Streams {
-			period, began := int64(stream.Period), max(*cmp.Or(stream.History, stream.Start), *cmp.Or(term.Since, new(int64)))
+			period, began := int64(stream.Period), max(*cmp.Or(stream.History, stream.Start), term.SinceOf(stream))
 			from, through := model.Ceil(max(died, began, horizonOf(name)), period), model.Ceil(min(end, endOf(&term, stream)), period)
 			last, runs := m.Streams[name]
 			isOpen := runs && last.End == nil || wire.AddedTo(name) != "" && through-from > int64(stream.Hold)

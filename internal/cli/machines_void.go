@@ -149,7 +149,7 @@ func hiddenSlots(terms []client.Machine, entry client.Correction) map[string]mod
 				continue
 			}
 			span, period := cmp.Or(spans[metric], model.Span{From: entry.From, To: entry.To}), int64(s.Period)
-			life := model.Span{From: model.Ceil(*cmp.Or(m.Since, new(int64)), period), To: model.Ceil(min(endOf(&m, s), model.MaxTime), period)}
+			life := model.Span{From: model.Ceil(m.SinceOf(s), period), To: model.Ceil(min(endOf(&m, s), model.MaxTime), period)}
 			if slots := (model.Span{From: entry.From, To: entry.To}).Whole(period).Intersect(life); !slots.Empty() {
 				span = model.Span{From: min(span.From, slots.From), To: max(span.To, slots.To)}
 			}

@@ -25,6 +25,7 @@ type storedStream struct {
 	StartSaid, EndSaid       uint32
 	Summed                   string
 	Target                   *storedTarget
+	Resumed                  int64
 }
 
 type storedTarget struct {
@@ -70,7 +71,7 @@ func storeStream(s catalog.Stream) storedStream {
 	out := storedStream{
 		Metric: s.Metric, Carried: s.Carried, Ended: s.Ended, Told: s.Told,
 		Period: s.Period, Hold: s.Hold, FormerHold: s.FormerHold, Interval: s.Interval,
-		Start: s.Start, FirstEpoch: s.FirstEpoch, End: s.End, Age: s.Age, Resumes: s.Resumes,
+		Start: s.Start, FirstEpoch: s.FirstEpoch, End: s.End, Age: s.Age, Resumes: s.Resumes, Resumed: s.Resumed,
 		Waiting: s.Waiting, Stranded: s.Stranded, GivenUp: s.GivenUp, Vouched: s.Vouched, Min: s.Min, Max: s.Max,
 		StartSaid: s.StartSaid, EndSaid: s.EndSaid,
 		Summed:   string(s.Summed),
@@ -107,7 +108,7 @@ func (s storedStream) load() catalog.Stream {
 	return catalog.Stream{
 		Metric: s.Metric, Carried: s.Carried, Ended: s.Ended, Told: s.Told,
 		Period: s.Period, Hold: s.Hold, FormerHold: s.FormerHold, Interval: s.Interval,
-		Start: s.Start, FirstEpoch: s.FirstEpoch, End: s.End, Age: s.Age, Resumes: s.Resumes,
+		Start: s.Start, FirstEpoch: s.FirstEpoch, End: s.End, Age: s.Age, Resumes: s.Resumes, Resumed: s.Resumed,
 		Waiting: s.Waiting, Stranded: s.Stranded, GivenUp: s.GivenUp, Vouched: s.Vouched, Min: s.Min, Max: s.Max,
 		StartSaid: s.StartSaid, EndSaid: s.EndSaid,
 		Outliers:  optional(s.Outliers, func(o storedOutliers) catalog.Outliers { return catalog.Outliers(o) }),

@@ -163,7 +163,45 @@ var changes = map[string]func(*scraper){
 		s.retire("target/node")
 		s.scrape("", "", "jobs 5", "jobs 6", "jobs 7")
 		s.expectTotals("jobs", "1", "?", "-", "-", "?", "6", "7")
-		s.expect("target/node/aside", "-", "-", "-", "-", `jobs{instance="n1:9100",job="node"} 5`, "-", "-")
+		s.admitResumed()
+		s.expectTotals("jobs", "1", "?", "-", "-", "5", "6", "7")
+	},
+	"a target returns from its first scrape beside a stream that has gone on": func(s *scraper) {
+		s.doomArchive()
+		s.start("stream", "load", "jobs")
+		s.scrape("load 1", "")
+		s.retire("target/node")
+		s.scrape("load 3\njobs 3")
+		s.expectTotals("load", "1", "?", "3")
+		s.expectTotals("jobs", "7", "7", "7")
+	},
+	"selectors that came and went without a link count, also after each kind of restore": func(s *scraper) {
+		for _, isInBackup := range []bool{false, true} {
+			backUp, restore := s.doomArchive()
+			s.dir, s.times = s.TempDir(), nil
+			s.start("stream", "load", "free")
+			s.scrape("load 1\nfree 1")
+			if !isInBackup {
+				backUp()
+			}
+			s.Link.Down.Store(true)
+			for _, specs := range []string{"stream load", "stream load free", "stream free used"} {
+				s.start(strings.Fields(specs)...)
+				s.scrape("load 2\nfree 2\nused 2")
+			}
+			s.Link.Down.Store(false)
+			if s.spool.Drained(); isInBackup {
+				backUp()
+			}
+			restore()
+			s.Link.Down.Store(isInBackup)
+			s.start("stream", "free", "used")
+			s.expect("target/node", "free{} 1; load{} 1", "load{} 2", "free{} 2; load{} 2", "free{} 2; used{} 2")
+			s.vouch()
+			s.expectTotals("load", "1", "2", "2", "-")
+			s.expectTotals("free", "1", "-", "2", "2")
+			s.expectTotals("used", "-", "-", "-", "2")
+		}
 	},
 	"with an administrator's token, it returns from its first scrape": func(s *scraper) {
 		s.doomArchive()
@@ -194,6 +232,13 @@ func (s *scraper) admit() {
 		}
 		s.amend(entry)
 	}
+}
+
+// admitResumed admits the scrapes that wait before the latest term.
+func (s *scraper) admitResumed() {
+	terms := s.terms()
+	since := terms[len(terms)-1].Streams["target/node"].Waiting
+	s.amend(client.Machine{Streams: map[string]client.Stream{"target/node": {Since: since}}})
 }
 
 // relabelOffline gives the agent each label in turn for four ticks, with no link. It then has two ticks with the link.
@@ -426,6 +471,7 @@ func TestARestoreGetsBackWhatCameAfterItsBackup(t *testing.T) { playScrapeStorie
 // fillQuota has the archive refuse every declaration that would grow the inventory, or has some more fields, until the returned
 // function is called.
 func (s *scraper) fillQuota(fields ...string) (free func()) {
+	pattern := strings.Join(append(fields, `"period"|"since"`), "|")
 	var isFree atomic.Bool
 	via := s.Link.Via
 	s.spool.Stop()
@@ -434,7 +480,7 @@ func (s *scraper) fillQuota(fields ...string) (free func()) {
 			return via.RoundTrip(r)
 		}
 		body, err := io.ReadAll(r.Body)
-		if r.Body = io.NopCloser(bytes.NewReader(body)); !regexp.MustCompile(strings.Join(append(slices.Clip(fields), `"period"|"since"`), "|")).Match(body) {
+		if r.Body = io.NopCloser(bytes.NewReader(body)); !regexp.MustCompile(pattern).Match(body) {
 			return via.RoundTrip(r)
 		}
 		reply := httptest.NewRecorder()

@@ -431,21 +431,20 @@ var scrapeStories = map[string]func(*scraper){
 		s.expectTotals("free", "-", "?", "?", "?")
 		s.expectTotals("jobs", "7", "?", "?", "?")
 	},
-	"before the term of a narrower profile, a scrape is a hole": func(s *scraper) {
+	"before the term of a narrower profile, a scrape waits to be admitted": func(s *scraper) {
 		s.start("jobs", "load")
 		s.scrape("jobs 1\nload 1")
 		s.Link.Down.Store(true)
 		s.start("jobs")
 		s.scrape("jobs 2\nload 2")
 		s.Link.Down.Store(false)
-		s.spool.Drained()
-		time.Sleep(4 * time.Second)
+		time.Sleep(time.Minute)
 		s.scrape("jobs 3\nload 3")
 		s.expect("target/node", "jobs{} 1; load{} 1", "-", "jobs{} 3")
-		s.expect("target/node/aside", "-", `jobs{instance="n1:9100",job="node"} 2`, "-")
-		if s.holes("target/node", 1, 1) == 0 {
-			s.Error("load counts as absent")
-		}
+		s.expectTotals("jobs", "1", "?", "3")
+		s.admitResumed()
+		s.expectTotals("jobs", "1", "2", "3")
+		s.expectTotals("load", "1", "-", "-")
 	},
 	"other labels and narrower limits begin a term, and wider limits do not": func(s *scraper) {
 		s.start("jobs,max=5")
@@ -652,6 +651,8 @@ func (s *scraper) addLoadWithoutLink(step func()) {
 	s.scrape("jobs 1\nload 1")
 	s.spool.Drained()
 	step()
+	s.Link.RefusesBackdating.Store(true)
+	defer s.Link.RefusesBackdating.Store(false)
 	s.Link.Down.Store(true)
 	s.start("jobs", "load")
 	s.scrape("jobs 2\nload 2")

@@ -39,7 +39,7 @@ func lifeOf(m *client.Machine, s client.Stream) (life, bool) {
 	l.origin = model.Floor(*begin, l.period)
 	l.begin = l.origin
 	if l.term = m.Term; m.Since != nil {
-		l.since, l.seam = *m.Since, model.Ceil(*m.Since, l.period)
+		l.since, l.seam = *m.Since, model.Ceil(m.SinceOf(s), l.period)
 		l.begin = max(l.begin, l.seam)
 	}
 	if end := cmp.Or(s.End, m.End); end != nil {

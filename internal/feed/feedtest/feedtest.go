@@ -11,6 +11,7 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
+	"net/http/httptest"
 	"os/exec"
 	"strings"
 	"sync"
@@ -35,6 +36,8 @@ type Link struct {
 	Down atomic.Bool
 	// DropsDeclaration takes the link down once the archive has accepted a declaration, whose reply is lost.
 	DropsDeclaration atomic.Bool
+	// RefusesBackdating has the archive take a token for a write token.
+	RefusesBackdating atomic.Bool
 	// Conflicts counts the declarations that the archive has refused as such.
 	Conflicts atomic.Int64
 	host      atomic.Pointer[string]
@@ -51,6 +54,16 @@ func (l *Link) RoundTrip(r *http.Request) (*http.Response, error) {
 	if host := l.host.Load(); host != nil {
 		r = r.Clone(r.Context())
 		r.URL.Host = *host
+	}
+	if l.RefusesBackdating.Load() && r.Method == http.MethodPost && r.URL.Path == "/v1/machines" {
+		body, err := io.ReadAll(r.Body)
+		if r.Body = io.NopCloser(bytes.NewReader(body)); bytes.Contains(body, []byte(`"backdate"`)) {
+			reply := httptest.NewRecorder()
+			reply.Header().Set("Content-Type", "application/json")
+			reply.WriteHeader(http.StatusForbidden)
+			fmt.Fprintf(reply, `{"error": {"code": %q, "message": "this token may not backdate"}}`, client.CodeForbidden)
+			return reply.Result(), err
+		}
 	}
 	reply, err := cmp.Or(l.Via, http.DefaultTransport).RoundTrip(r)
 	if err == nil && reply.StatusCode == http.StatusConflict && r.URL.Path == "/v1/machines" {

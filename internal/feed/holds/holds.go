@@ -56,7 +56,7 @@ func Lacking(machines []client.Machine, metrics []string, hold client.Duration) 
 			streams = append(streams, &Stream{
 				Machine: m.Name, Metric: metric, Term: max(m.Term, 1), Period: stream.Period, Hold: hold,
 				OldAgent: oldAgents[m.Name] && LooksLikeOldAgents(&m),
-				start:    max(*cmp.Or(stream.History, stream.Start, m.Start), *cmp.Or(m.Since, new(int64))),
+				start:    max(*cmp.Or(stream.History, stream.Start, m.Start), m.SinceOf(stream)),
 				end:      *cmp.Or(stream.End, m.End, new(client.MaxTime)),
 			})
 		}

@@ -120,6 +120,9 @@ func (c *comparison) compareStream(was, now *wire.Machine, metric string) Loss {
 	l := Loss{Part: Stream, Was: was, Now: now, Metric: metric, IsOfKnownTime: min(endOf(had.End, was.End), endOf(s.End, now.End)) > horizon}
 	if has {
 		l.Part, l.Lacks = Fields, compareStreams(had, s, horizon)
+		if had.Since != nil && max(*had.Since, horizon) < now.SinceOf(s) {
+			l.Lacks.Since = had.Since
+		}
 		l.IsTakenBack = slices.ContainsFunc(c.corrections, func(c wire.Correction) bool { return c.Of == wire.Figures && c.Metric == metric })
 	}
 	return l
@@ -197,7 +200,7 @@ func (c *comparison) lacksCorrection(l *Loss) bool {
 	l.Spans = model.Subtract([]model.Span{{From: made.From, To: made.To}}, model.Union(settled, len(settled)))
 	for _, term := range slices.Concat(c.now...) {
 		if s, has := term.Streams[made.Metric]; has {
-			life := model.Span{From: max(model.Ceil(sinceOf(&term), int64(s.Period)), *cmp.Or(s.History, s.Start, term.Start)), To: endOf(s.End, term.End)}
+			life := model.Span{From: max(model.Ceil(term.SinceOf(s), int64(s.Period)), *cmp.Or(s.History, s.Start, term.Start)), To: endOf(s.End, term.End)}
 			l.IsOfKnownTime = l.IsOfKnownTime || slices.ContainsFunc(l.Spans, func(lost model.Span) bool { return !lost.Intersect(life).Empty() })
 		}
 	}

@@ -87,7 +87,7 @@ func Reach(terms []wire.Machine, at int, name string) model.Span {
 	term := &terms[at]
 	s := term.Streams[name]
 	period := int64(s.Period)
-	reach := model.Span{From: max(firstSlot(term, s), model.Ceil(sinceOf(term), period)), To: lastSlotEnd(term, s)}
+	reach := model.Span{From: max(firstSlot(term, s), model.Ceil(term.SinceOf(s), period)), To: lastSlotEnd(term, s)}
 	if s.Waiting == nil {
 		return reach
 	}
@@ -101,6 +101,23 @@ func Reach(terms []wire.Machine, at int, name string) model.Span {
 	}
 	reach.From = min(reach.From, model.Floor(*s.Waiting, period))
 	return reach
+}
+
+// ResumesFrom returns the earliest [wire.Stream.Since] that a stream can have in the term with some index, and the end of its own
+// that it had before that term. Both are zero if it had none. Other machines' terms may come first.
+func ResumesFrom(terms []wire.Machine, at int, name string) (from, ended int64) {
+	term := &terms[at]
+	for i := at - 1; i >= 0 && terms[i].Name == term.Name; i-- {
+		if terms[i].Site != term.Site || !maps.Equal(terms[i].Labels, term.Labels) {
+			from = max(from, *cmp.Or(terms[i].End, term.Since))
+		}
+		if before, has := terms[i].Streams[name]; has && before.End != nil {
+			return max(model.Ceil(from, int64(before.Period)), *before.End), *before.End
+		} else if has {
+			break
+		}
+	}
+	return 0, 0
 }
 
 func firstSlot(term *wire.Machine, s wire.Stream) int64 {

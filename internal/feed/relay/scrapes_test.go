@@ -308,7 +308,7 @@ var storiesOfScrapes = map[string]func(selector){
 		waittest.Eventually(s.t, "a term", func() bool { return len(s.terms(s.machine)) == 2 })
 		got := fmt.Sprint(s.stored("target/node", 20)[17:], s.stored("target/node/aside", 20)[17:],
 			s.terms(s.machine)[1].Streams["target/node"].Target.Labels["rack"])
-		if got != `[jobs{} 1 - -] [- jobs{…,rack="b"} 2 jobs{…,rack="b"} 3]b` {
+		if got != `[jobs{} 1 jobs{} 2 jobs{} 3] [- - -]b` {
 			s.t.Errorf("got %s", got)
 		}
 	},
@@ -333,7 +333,7 @@ var storiesOfScrapes = map[string]func(selector){
 		for slot := range 4 {
 			s.send(s.scrape(s.at(slot)+1000, `rack="a",replica="2"`, fmt.Sprint("jobs ", slot))...)
 		}
-		s.expect("target/node", "jobs{} 0", "jobs{} 1", "-", "-")
+		s.expect("target/node", "jobs{} 0", "jobs{} 1", "jobs{} 2", "jobs{} 3")
 		s.expect("target/node-2", "-", "-", "-", "-")
 	},
 	"a recording rule's series is not taken to be absent": func(s selector) {

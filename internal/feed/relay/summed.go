@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/lacuna-archive/lacuna/wire"
@@ -39,7 +40,7 @@ func (f *feed) declareKind() {
 	switch {
 	case f.rule.view != nil && !f.rule.view.isPlaced() && f.source.Target() != nil: // its labels are of the past
 	case f.rule.target != nil:
-		f.tx.Define(f.source, f.rule.target)
+		f.tx.DefineSince(f.source, f.rule.target, cmp.Or(f.rule.view, new(view)).first)
 		if v := f.rule.view; v != nil && f.rule == v.rule {
 			v.outlet.declared = f.rule.target.Labels
 		}

@@ -458,6 +458,20 @@ func (a *audit) fits(f *keptFact) bool {
 	return false
 }
 
+// inOwnEpochs returns a run for each reading of one, which rests on no other's number.
+func inOwnEpochs(run client.Run) (apart []client.Run) {
+	for i, t := range run.Times {
+		one := client.Run{Machine: run.Machine, Metric: run.Metric, Belief: run.Belief, Epoch: t, Seq: 1, Times: []int64{t}}
+		if run.Scrapes != nil {
+			one.Scrapes = run.Scrapes[i : i+1]
+		} else {
+			one.Values = run.Values[i : i+1]
+		}
+		apart = append(apart, one)
+	}
+	return apart
+}
+
 // send writes the facts of some earlier writes as one. A reset drops only what was sent before it, so if it refuses any, they go in halves.
 func (a *audit) send(ctx context.Context, batch []acknowledged) error {
 	write := a.compose(batch)
@@ -466,18 +480,29 @@ func (a *audit) send(ctx context.Context, batch []acknowledged) error {
 		return err
 	}
 	a.saved, a.found = a.saved+result.Saved, a.found || result.Saved > 0
-	dropped := false
+	dropped, apart := false, client.Write{Archive: write.Archive, FirstSent: write.FirstSent}
 	for _, refusal := range result.Refused {
 		switch refusal.Code {
 		case wire.CodeDropped:
 			dropped = true
-		case client.CodeConflict, client.CodeExpired:
+		case client.CodeConflict:
+			if refusal.Run != nil {
+				apart.Runs = append(apart.Runs, inOwnEpochs(write.Runs[*refusal.Run])...)
+			}
+		case client.CodeExpired:
 		case client.CodeQuota:
 			a.found = true
 			a.awaitQuota(&write, refusal)
 		default:
 			a.found = true
 		}
+	}
+	if len(apart.Runs) > 0 { // a restore may have put another epoch where theirs began
+		again, err := a.archive.Write(ctx, &apart)
+		if err != nil {
+			return err
+		}
+		a.saved += again.Saved
 	}
 	if half := len(batch) / 2; dropped && half > 0 {
 		a.saved -= result.Saved

@@ -51,7 +51,7 @@ func TestAFastClockPutsOffNoStartAndNoTerm(t *testing.T) {
 	s.sources[0].wantsTerm, d.known["n0"][0].End = true, new(now-model.Hour)
 	d.copies = []Source{*s.sources[0]}
 	s.sources[0].voids = []void{{s.nextID, span{0, now + client.MaxAhead}}} // which leaves the reading of an hour ahead
-	if asks, err := d.planTerms(); err != nil || len(asks) != 1 || asks[0].returned > now {
+	if asks, err := d.planTerms(d.needsTerm); err != nil || len(asks) != 1 || asks[0].returned > now {
 		t.Errorf("a retired machine would not return by now: %v, %v", asks, err)
 	}
 }

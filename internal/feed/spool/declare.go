@@ -39,6 +39,8 @@ type declarer struct {
 	begun map[string]client.Machine
 	// spelt holds the machines whose spells have been looked at, and unspelt those of them that have some left.
 	spelt, unspelt map[string]bool
+	// unresumed holds the machines whose streams get no seams of their own this time.
+	unresumed map[string]bool
 	// taken holds the names that turned out to be another site's.
 	taken map[string]bool
 	// retracted holds the spans that the archive has accepted, by its names for the sources.
@@ -94,20 +96,19 @@ func (s *Spool) declare(ctx context.Context, archive *client.Client, sources []S
 	before := d.known
 	// A term takes no reading from before its seam, so a stream that is new with it must be in the term before too.
 	if added := slices.DeleteFunc(d.lacking(), d.addsNoStream); len(added) > 0 {
+		if err := d.declareInEarlierTerms(ctx, added); err != nil {
+			return err
+		}
 		if err := d.submitAndList(ctx, added); err != nil {
 			return err
 		}
 	}
-	d.spelt, d.unspelt = map[string]bool{}, map[string]bool{}
+	d.spelt, d.unspelt, d.unresumed = map[string]bool{}, map[string]bool{}, map[string]bool{}
 	if err := d.respell(ctx); err != nil {
 		return err
 	}
-	if asked, err := d.beginTerms(ctx); err != nil {
+	if _, err := d.beginTerms(ctx, d.needsTerm); err != nil {
 		return err
-	} else if asked {
-		if err := d.list(ctx); err != nil {
-			return err
-		}
 	}
 	if wanted := d.lacking(); len(wanted) > 0 {
 		if err := d.submitAndList(ctx, wanted); err != nil {
@@ -116,6 +117,11 @@ func (s *Spool) declare(ctx context.Context, archive *client.Client, sources []S
 	}
 	if err := d.respell(ctx); err != nil { // of the machines that are new
 		return err
+	}
+	for i, asked := 0, true; asked && i < mostResumptions; i++ {
+		if asked, err = d.beginTerms(ctx, d.mayResume); err != nil {
+			return err
+		}
 	}
 	if err := d.declareUncounted(ctx); err != nil {
 		return err
@@ -269,6 +275,7 @@ func (d *declarer) adopt(source *Source) {
 	if source.quickened = source.quickened && !amended && !d.refused[source.Machine]; amended {
 		source.settleLimits(lives[len(lives)-1].term)
 	}
+	d.noteAwaitedTerm(source, &lives[len(lives)-1])
 	d.noteForeignStreams(source, &machine)
 	d.confirmSightings(source)
 	d.settleParts(source)

@@ -27,6 +27,7 @@ func (d *declarer) lacking() []client.Machine {
 			continue
 		} else if !d.isDueAfterEnd(source) {
 			stream := d.newStream(source)
+			stream.Target = source.firstTarget().declaration()
 			term := cmp.Or(d.termBeforePlans(source), latest.Term)
 			machine := wanted.of(source.Machine, term)
 			if machine.Streams[source.Metric] = stream; !known {
@@ -125,6 +126,17 @@ func (d *declarer) firstSlot(source *Source) int64 {
 		start = max(min(start, source.Tick(d.now)+2*int64(source.Period)), d.expired)
 	}
 	return earliest(d.firstOwed(source, model.Span{To: start}), start)
+}
+
+// firstTarget returns that of the earliest scrape which has no place yet, or else the present one.
+func (s *Source) firstTarget() *Target {
+	first := sighting{Span: model.Span{From: model.Forever}, target: s.target}
+	for _, seen := range s.seen {
+		if seen.grade == scraped && seen.From < first.From {
+			first = seen
+		}
+	}
+	return first.target
 }
 
 func (d *declarer) newStream(source *Source) client.Stream {

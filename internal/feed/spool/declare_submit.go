@@ -107,10 +107,35 @@ func startingNow(machines []client.Machine) []client.Machine {
 			if since := machines[i].Since; since != nil && stream.Waiting != nil && *stream.Waiting < *since {
 				stream.Waiting = since // admitting them must leave room for the terms before, which a backup has
 			}
-			stream.Start, stream.History = nil, nil
+			stream.Start, stream.History, stream.Since, stream.Waiting = nil, nil, nil, cmp.Or(stream.Waiting, stream.Since)
 			streams[metric] = stream
 		}
 		machines[i].Start, machines[i].Since, machines[i].Streams = nil, nil, streams
 	}
 	return machines
+}
+
+// declareInEarlierTerms gives the new streams of some entries to the earlier terms in which they have readings, if the token allows.
+func (d *declarer) declareInEarlierTerms(ctx context.Context, added []client.Machine) error {
+	wanted := entries{}
+	for _, entry := range added {
+		terms := d.known[entry.Name]
+		for metric, stream := range entry.Streams {
+			isNew := stream.Period != 0 && stream.Start != nil && (stream.Target == nil || !stream.Target.Aside)
+			for i := 0; isNew && i < len(terms) && terms[i].Term < entry.Term; i++ {
+				if term := &terms[i]; term.Site == d.cfg.Site && *term.End > *stream.Start && *term.End <= d.now {
+					wanted.of(entry.Name, term.Term).Streams[metric] = stream
+					wanted.of(entry.Name, entry.Term).Streams[metric] = stream
+				}
+			}
+		}
+	}
+	if len(wanted) == 0 {
+		return nil
+	}
+	err := d.tell(ctx, d.archive, client.Declaration{Machines: wanted.inOrder(), Backdate: true, Seen: d.seen})
+	if _, refused := lastingRefusal(err); refused { // the readings wait for an administrator then
+		return nil
+	}
+	return err
 }

@@ -158,14 +158,14 @@ func (a *ask) entries() []client.Machine {
 	if a.ends != 0 {
 		return []client.Machine{{Name: next.Name, Term: next.Term - 1, End: &a.ends}, next}
 	}
-	if len(a.ending) == 0 {
+	if len(a.ending)+len(a.resumes) == 0 {
 		return []client.Machine{next}
 	}
 	last := client.Machine{Name: next.Name, Term: next.Term - 1, Streams: map[string]client.Stream{}}
 	for _, metric := range a.ending {
 		last.Streams[metric] = client.Stream{End: &since}
 	}
-	return []client.Machine{last, next}
+	return a.resumingEntries(last, next)
 }
 
 // leaveOutStreams has the new targets of an entry leave out the metrics of its machine's streams. One that begins later

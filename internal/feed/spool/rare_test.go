@@ -163,7 +163,7 @@ func TestAnAdmittedDoubleIsAMachineLikeAnyOther(t *testing.T) {
 	d.adopt(source)
 	known[source.Machine][0].End = new(int64(origin))
 	d.copies = []Source{*source}
-	if asks, err := d.planTerms(); err != nil || len(asks) != 1 || asks[0].returned != origin {
+	if asks, err := d.planTerms(d.needsTerm); err != nil || len(asks) != 1 || asks[0].returned != origin {
 		t.Errorf("after its retirement, the asks are %v, %v", asks, err)
 	}
 }

@@ -266,7 +266,7 @@ func (d *declarer) beginAnew(ctx context.Context, machine string, l loss) error 
 	maps.DeleteFunc(present.Streams, func(_ string, s client.Stream) bool { return s.End != nil && *s.End <= d.now })
 	if known && *present.Since <= d.now {
 		for metric, s := range present.Streams {
-			s.Waiting = waiting
+			s.Waiting, s.Since = new(min(*waiting, *cmp.Or(s.Since, waiting))), nil
 			present.Streams[metric] = s
 		}
 		present.Since = nil

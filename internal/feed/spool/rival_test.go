@@ -311,11 +311,13 @@ func TestNamesAndStarts(t *testing.T) {
 			if err != nil {
 				s.Fatal(err)
 			}
-			f := s.spool(false)
+			var link feedtest.Link
+			link.RefusesBackdating.Store(true)
+			f := feedtest.Forward(s, config(s.TempDir(), false), link.Client(s, s.cluster.URLs()))
 			for slot := range int64(4) {
 				s.take(f, "termed", from+(1+slot)*period)
 			}
-			s.expectSoon("termed", from+period, 4, 3)
+			s.expectSoon("termed", from+period, 4, 4)
 			s.command("Admitted 1 machine", "machines", "admit", "--match", `{machine="termed"}`, "--yes")
 			f.Drained()
 			s.expectSoon("termed", from+period, 4, 0)

@@ -1,8 +1,10 @@
 package spool
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
+	"math"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -61,6 +63,12 @@ func (tx *Tx) PutScrape(s *Source, epoch, seq, t int64, of *Target, taken scrape
 func (tx *Tx) attach(s *Source, of *Target, taken scrape.Scrape) {
 	e := &tx.entries[len(tx.entries)-1]
 	e.scrape, s.scrapedAt = s.pack(of, taken), max(s.scrapedAt, e.time)
+	// The stream may end at this slot, and a relay's last reading before it lies slots away.
+	isAnother := of.sum() != cmp.Or(s.scrapedFor, s.applied.target) || s.beginsTarget(s.Tick(e.time))
+	if isAnother && e.seq > 1 && !tx.spool.cfg.OwnMachine {
+		tx.Put(s, e.epoch, e.seq-1, s.Tick(e.time), math.NaN())
+	}
+	s.scrapedFor = of.sum()
 }
 
 func (s *Source) pack(target *Target, taken scrape.Scrape) *packed {

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/feed/listings"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -35,15 +36,15 @@ func livesOf(terms []client.Machine, metric string) (lives []life) {
 		if stream, ok := m.Streams[metric]; ok {
 			l := life{Stream: stream, of: m, term: max(m.Term, 1), end: model.Forever}
 			if l.Start = cmp.Or(l.Start, m.Start); m.Since != nil {
-				l.seam = model.Ceil(*m.Since, int64(stream.Period))
+				l.seam = model.Ceil(m.SinceOf(stream), int64(stream.Period))
 			}
 			if m.End != nil {
 				l.end = model.Ceil(*m.End, int64(stream.Period))
 			}
 			if n := len(lives); n > 0 {
 				l.after = lives[n-1].end
-				if lives[n-1].End != nil && terms[i-1].End != nil {
-					l.after = model.Ceil(*terms[i-1].End, int64(lives[n-1].Period))
+				if resumes, ended := listings.ResumesFrom(terms, i, metric); ended != 0 {
+					l.after = resumes
 				}
 			}
 			lives = append(lives, l)
@@ -94,7 +95,8 @@ func (s *Source) isStranded(e entry) bool {
 	return !e.isMark() && slices.ContainsFunc(s.between, func(between span) bool { return between.contains(e.time) })
 }
 
-// precedesReturn tells whether an entry lies after an end of its stream, and before the term that has brought that back.
+// precedesReturn tells whether an entry lies after an end of its stream, where the machine had other labels than
+// in the term that has brought that back.
 func (s *Source) precedesReturn(e entry) bool {
 	return !s.isAside() && s.displacedAt(e.last()) == nil &&
 		slices.ContainsFunc(s.unwanted, func(after span) bool { return after.contains(e.last()) && after.until != model.Forever })

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
-	"github.com/lacuna-archive/lacuna/internal/feed/listings"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -34,7 +33,7 @@ const (
 	refused
 )
 
-// maxSightings is the most that a source keeps apart of those that are unsaved. Beyond that the nearest are joined.
+// maxSightings is the most that a source keeps apart of one grade and target. Beyond that the nearest are joined.
 const maxSightings = 32
 
 func (s sighting) isLike(other sighting) bool {
@@ -43,19 +42,30 @@ func (s sighting) isLike(other sighting) bool {
 
 // see adds a sighting to those like it.
 func (s *Source) see(next sighting) {
-	spans, most := []model.Span{next.Span}, 1
+	var spans []model.Span
 	for _, old := range s.seen {
-		if old.isLike(next) {
+		if old.isLike(next) && s.mayJoin(old, next) {
+			next.Span = hull(old.Span, next.Span)
+		} else if old.isLike(next) {
 			spans = append(spans, old.Span)
 		}
 	}
-	if next.grade == unsaved { // a retirement may lie between them
-		most = maxSightings
-	}
 	s.unsee(next.isLike)
-	for _, next.Span = range model.Union(spans, most) {
+	for _, next.Span = range model.Union(append(spans, next.Span), maxSightings) {
 		s.seen = append(s.seen, next)
 	}
+}
+
+// mayJoin tells whether the time between two like sightings may pass for theirs. It may not if a retirement could lie in it, or
+// another target does.
+func (s *Source) mayJoin(a, b sighting) bool {
+	return a.grade != unsaved && !slices.ContainsFunc(s.seen, func(other sighting) bool {
+		return other.grade == a.grade && !other.isLike(a) && min(a.To, b.To) <= other.From && other.From < max(a.From, b.From)
+	})
+}
+
+func hull(a, b model.Span) model.Span {
+	return model.Span{From: min(a.From, b.From), To: max(a.To, b.To)}
 }
 
 func (s *Source) unsee(isOver func(sighting) bool) {
@@ -90,20 +100,20 @@ func (tx *Tx) noteSightings() {
 	}
 }
 
-// noteScraped takes note of a scrape that was taken or tried at time t, and tells whether the archive has yet to be asked for its place.
-func (s *Spool) noteScraped(source *Source, taken *Target, t int64) (isNews bool) {
+// noteScraped takes note of a scrape that was taken or tried at time t. If its term has another target, the source's entries
+// wait until the archive has been asked for a place.
+func (s *Spool) noteScraped(source *Source, taken *Target, t int64) {
 	if taken == nil || taken.Aside {
-		return false
+		return
 	}
 	declared, shape := source.declaredAt(t)
-	if source.Start != 0 && (shape == taken.shape || declared != nil && len(listings.Beyond(&taken.Target, declared)) == 0) {
-		return false
+	if shape != taken.shape || source.Start == 0 || source.has(scraped) {
+		source.see(sighting{source.slotAt(t), scraped, taken})
 	}
-	source.see(sighting{source.slotAt(t), scraped, taken})
-	if isNews = !source.passes[taken.shape].Contains(t); isNews && source.Start != 0 {
+	if shape != taken.shape && declared != nil && source.Start != 0 && !source.passes[taken.shape].Contains(t) {
+		source.lacksTail = true
 		s.redeclare(source)
 	}
-	return isNews
 }
 
 // Ran says that a source's machine ran in some time, for which the caller has no reading.

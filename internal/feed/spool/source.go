@@ -129,6 +129,8 @@ type Source struct {
 	// that set lacksTail, which holds all entries.
 	passes    map[uint64]model.Span
 	lacksTail bool
+	// awaitsTermFrom holds back the entries from a time on, until a term has the present target.
+	awaitsTermFrom int64
 	// wasRefused says that the archive turned down some of its machine's last declaration.
 	wasRefused bool
 	// yields says that a target leaves a metric to a stream which somebody else feeds, or to an open tail.
@@ -168,8 +170,9 @@ type Source struct {
 	unwanted []span
 	// ceded is the time in which a target answers for its metric; see handover.go.
 	ceded []model.Span
-	// scrapedAt is the time of the latest scrape that this process has numbered.
-	scrapedAt int64
+	// scrapedAt is the time of the latest scrape that this process has numbered, and scrapedFor the sum of the last one's target.
+	scrapedAt  int64
+	scrapedFor uint64
 	// list is the last that was used. overQuota has the keys of those whose scrapes wait for another quota than it has.
 	list          *list
 	overQuota     map[uint64]bool
@@ -289,7 +292,7 @@ func (s *Source) awaitsAdministrator(e entry) bool {
 	if p := s.displacedAt(e.last()); p != nil {
 		return !p.admitted
 	}
-	return s.refused || s.Start != 0 && (s.isEarly(e) || s.undecided || s.isStranded(e))
+	return s.refused || s.Start != 0 && (s.isEarly(e) || s.undecided || s.isStranded(e) || s.awaitsTermFrom != 0 && e.last() >= s.awaitsTermFrom)
 }
 
 // isBeingRetracted tells whether an entry would make time complete that the archive has yet to be told is false.

@@ -30,7 +30,7 @@ func (tx *Tx) Plain(s *Source) {
 func (s *Spool) noteFeatures(features int) {
 	took := s.takesPlain
 	s.takesPlain, s.takesTargets = features >= wire.SummedFeatures, features >= wire.TargetFeatures
-	s.takesRefused = features >= wire.RefusedFeatures
+	s.takesRefused, s.takesSince = features >= wire.RefusedFeatures, features >= wire.SinceFeatures
 	if took || !s.takesPlain {
 		return
 	}

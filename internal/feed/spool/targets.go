@@ -1,6 +1,7 @@
 package spool
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"reflect"
@@ -104,6 +105,14 @@ func (tx *Tx) Define(s *Source, t *Target) {
 	}
 }
 
+// DefineSince is Define for a caller that has seen the target's labels from some time on, and may have yet to give those scrapes.
+func (tx *Tx) DefineSince(s *Source, t *Target, since int64) {
+	if s.target != nil && s.target.shape != t.shape && !maps.Equal(s.target.Labels, t.Labels) && since > cmp.Or(s.scrapedAt, s.Next) {
+		tx.spool.noteScraped(s, t, since)
+	}
+	tx.Define(s, t)
+}
+
 // Target returns nil for a plain stream.
 func (s *Source) Target() *Target { return s.target }
 
@@ -177,16 +186,16 @@ func (s *Source) misfits(e entry) bool {
 	return declared != nil && !s.isAside() && shape != e.scrape.list.target.shape
 }
 
+// countsIn tells whether a scrape for the target has all that a listed one allows, under the same labels.
+func (t *Target) countsIn(listed *client.Target) bool {
+	return len(listings.Beyond(listed, &t.Target)) == 0
+}
+
 // refit returns what takes the place of such an entry: as much as counts in its term, and the rest set aside.
 func (s *Spool) refit(source *Source, e entry) []entry {
 	declared, _ := source.declaredAt(e.time)
 	taken, samples := e.scrape.list.target, e.scrape.samples()
-	unselected := func(rule client.Rule) bool {
-		return !slices.ContainsFunc(taken.Profile, func(r client.Rule) bool {
-			return r.Metric == rule.Metric && r.Pattern == rule.Pattern && r.Except == rule.Except
-		}) && (rule.Metric == "" || !taken.Allows()(rule.Metric))
-	}
-	if !maps.Equal(declared.Labels, taken.Labels) || slices.ContainsFunc(declared.Profile, unselected) {
+	if !taken.countsIn(declared) {
 		s.noteDropped(source, e)
 		s.unsaved[source] = true
 		return s.setAside(source, e.time, taken.Labels, samples)

@@ -44,11 +44,22 @@ type ask struct {
 	// ends is the end of the term before, if there is to be time between the two.
 	ends int64
 	handover
+	// resuming has the streams that are to get seams of their own, and awaiting those that may wait for that. The request
+	// at hand has one of the two as resumes, and waits if that is the second; see resume.go.
+	resuming, awaiting, resumes resumptions
+	waits                       bool
 }
 
-// beginTerms asks for the terms that the machines of the copies need, and tells whether it has asked.
-func (d *declarer) beginTerms(ctx context.Context) (asked bool, _ error) {
-	asks, err := d.planTerms()
+// beginTerms asks for a term for the machines of those copies that need one, lists them again, and tells whether it has asked.
+func (d *declarer) beginTerms(ctx context.Context, needsOne func(*Source) bool) (asked bool, err error) {
+	if asked, err = d.askForTerms(ctx, needsOne); asked && err == nil {
+		err = d.list(ctx)
+	}
+	return asked, err
+}
+
+func (d *declarer) askForTerms(ctx context.Context, needsOne func(*Source) bool) (asked bool, _ error) {
+	asks, err := d.planTerms(needsOne)
 	if err != nil {
 		return false, err
 	}
@@ -57,7 +68,7 @@ func (d *declarer) beginTerms(ctx context.Context) (asked bool, _ error) {
 		switch {
 		case a.returned != 0 || a.resumed != 0:
 			returning = append(returning, a)
-		case a.changes():
+		case a.changes() || len(a.resuming) > 0:
 			due = append(due, a)
 		default:
 			d.settleFlags(a)
@@ -75,6 +86,16 @@ func (d *declarer) beginTerms(ctx context.Context) (asked bool, _ error) {
 			return false, err
 		}
 	}
+	if due, err = d.resume(ctx, due); err != nil {
+		return false, err
+	}
+	due = slices.DeleteFunc(due, func(a *ask) bool {
+		isNeedless := a.returned == 0 && !a.changes()
+		if isNeedless {
+			d.settleFlags(a)
+		}
+		return isNeedless
+	})
 	d.holdBack(due)
 	d.noteAsks(due)
 	return asked, d.submitTerms(ctx, due, false, d.termRefused)
@@ -84,19 +105,23 @@ func (a *ask) changes() bool {
 	return a.entry.Site != "" || a.entry.Labels != nil || len(a.entry.Streams)+len(a.ending) > 0
 }
 
+// needsTerm tells whether a source of a listed machine may need one.
+func (d *declarer) needsTerm(source *Source) bool {
+	latest, _ := d.latest(source.Machine)
+	stream, has := latest.Streams[source.Metric]
+	lacksHold := has && stream.Hold == 0 && stream.End == nil && d.runsNow(source)
+	end, _ := d.endOf(source)
+	return source.wantsTerm || lacksHold || end != 0 && source.Next > end || d.runsAgain(source) || d.isWantedAgain(source) ||
+		d.ranAfterEnd(source) != 0 || d.takesOver(source) || d.needsTermFor(source) || d.mayResume(source)
+}
+
 // planTerms returns an ask for each machine that may need a term.
-func (d *declarer) planTerms() ([]*ask, error) {
+func (d *declarer) planTerms(needsOne func(*Source) bool) ([]*ask, error) {
 	inUse := map[string]*Source{} // a source of each such machine
 	for i := range d.copies {
 		source := &d.copies[i]
-		latest, known := d.latest(source.Machine)
-		stream, has := latest.Streams[source.Metric]
-		lacksHold := has && stream.Hold == 0 && stream.End == nil && d.runsNow(source)
-		end, _ := d.endOf(source)
-		switch {
-		case !known || source.double || source.successor != 0 || d.unspelt[source.Machine] || time.Now().Before(source.askAgain):
-		case source.wantsTerm || lacksHold || end != 0 && source.Next > end || d.runsAgain(source) || d.isWantedAgain(source),
-			d.ranAfterEnd(source) != 0, d.takesOver(source), d.needsTermFor(source):
+		mayAsk := len(d.known[source.Machine]) > 0 && !source.double && source.successor == 0 && !d.unspelt[source.Machine]
+		if mayAsk && !time.Now().Before(source.askAgain) && needsOne(source) {
 			inUse[source.Machine], d.tried[source.Machine] = source, true
 		}
 	}
@@ -131,13 +156,13 @@ func (d *declarer) planTerms() ([]*ask, error) {
 		}
 		if latest.End == nil || returned != 0 {
 			a := d.planTerm(&latest, source, families[name], returned)
-			d.planResumption(a, returns)
+			d.planReturns(a, returns)
 			asks = append(asks, a)
 		} else {
 			d.dropReports(families[name], *latest.End)
 		}
 	}
-	return asks, err
+	return asks, errors.Join(err, d.planResumptions(asks))
 }
 
 // isReport tells whether a source has what a relay or its sender says of their scrapes of another machine. Those go on when it is dead.
@@ -179,8 +204,8 @@ func (d *declarer) isWantedAgain(source *Source) bool {
 		(source.Next <= end || source.term == 0)
 }
 
-// planResumption adds to an ask the streams that have run since their own ends.
-func (d *declarer) planResumption(a *ask, returns map[uint64]int64) {
+// planReturns adds to an ask the streams that have run since their own ends.
+func (d *declarer) planReturns(a *ask, returns map[uint64]int64) {
 	isAlone := !a.changes()
 	for i := range a.family {
 		source := &a.family[i]
@@ -190,6 +215,9 @@ func (d *declarer) planResumption(a *ask, returns map[uint64]int64) {
 		stream := d.newStream(source)
 		stream.Start, stream.Waiting = nil, nil
 		a.entry.Streams[source.Metric], a.wanted[i].period = stream, source.Period
+		if r := (resumption{returns[source.id], stream}); d.takesSince && a.returned == 0 {
+			a.resuming[source.Metric], a.awaiting[source.Metric] = r, r
+		}
 		if isAlone {
 			a.resumed = earliest(a.resumed, returns[source.id])
 		}
@@ -240,7 +268,7 @@ func (d *declarer) firstAfterEnd(families map[string][]Source) (map[uint64]int64
 
 // planTerm returns the ask that applies the flags of a source in use to all its machine's sources.
 func (d *declarer) planTerm(latest *client.Machine, inUse *Source, family []Source, returned int64) *ask {
-	a := &ask{family: family, returned: returned}
+	a := &ask{family: family, returned: returned, resuming: resumptions{}, awaiting: resumptions{}}
 	a.entry = client.Machine{Name: latest.Name, Term: latest.Term + 1, Streams: map[string]client.Stream{}}
 	// A source that has not been heard from lately may have the machine's old labels.
 	newest := slices.MaxFunc(family, func(a, b Source) int {

@@ -51,9 +51,9 @@ func openTails(term *client.Machine, target string) (names []string) {
 // awaitsTail tells whether an entry that misfits must wait until the archive knows of its added metrics. The listing may have
 // changed since it was taken.
 func (s *Spool) awaitsTail(source *Source, e entry) bool {
-	waits := s.noteScraped(source, e.scrape.list.target, e.time)
-	source.lacksTail, s.unsaved[source] = source.lacksTail || waits, true
-	return waits
+	s.noteScraped(source, e.scrape.list.target, e.time)
+	s.unsaved[source] = true
+	return source.lacksTail
 }
 
 // owesTail tells whether the source has been scraped for a target since tails were last asked for, which its term does not have.
@@ -126,7 +126,6 @@ func startsAhead(machines []client.Machine) bool {
 // addTails declares the tails that a source's sightings need, and returns the time that each shape of target then needs none for.
 func (d *declarer) addTails(wanted entries, source *Source) map[uint64]model.Span {
 	passes, terms := map[uint64]model.Span{}, d.known[source.Machine]
-	maps.Copy(passes, source.passes)
 	holds := termHolds(livesOf(terms, source.Metric), source.Metric)
 	latest, _ := d.latest(source.Machine)
 	for _, seen := range source.seen {
@@ -145,12 +144,15 @@ func (d *declarer) addTails(wanted entries, source *Source) map[uint64]model.Spa
 		}
 		for i := range terms {
 			if own := terms[i].Streams[source.Metric]; own.Target != nil {
-				passes[seen.target.shape] = seen.Span
+				passes[seen.target.shape] = hull(cmp.Or(passes[seen.target.shape], seen.Span), seen.Span)
 				if rules := listings.Beyond(&seen.target.Target, own.Target); len(rules) > 0 {
 					d.addUncounted(wanted, source.Metric, own, &terms[i], seen.Span, seen.target.Labels, rules)
 				}
 			}
 		}
+	}
+	for shape, span := range source.passes {
+		passes[shape] = cmp.Or(passes[shape], span)
 	}
 	return passes
 }
@@ -202,7 +204,7 @@ func rulesOf(metric string, rules []client.Rule) (own []client.Rule) {
 // slotsOf returns the time of a listed stream's slots.
 func slotsOf(term *client.Machine, s client.Stream) model.Span {
 	period, of := int64(s.Period), timeOf(term)
-	from := max(model.Floor(*cmp.Or(s.Waiting, s.History, s.Start, term.Start), period), model.Ceil(of.From, period))
+	from := max(model.Floor(*cmp.Or(s.Waiting, s.History, s.Start, term.Start), period), model.Ceil(term.SinceOf(s), period))
 	return model.Span{From: from, To: model.Ceil(min(*cmp.Or(s.End, &of.To), model.MaxTime), period)}
 }
 

@@ -1,7 +1,6 @@
 package chaos
 
 import (
-	"cmp"
 	"flag"
 	"os"
 	"slices"
@@ -20,28 +19,8 @@ type exclusion struct {
 }
 
 var exclusions = []exclusion{
-	{"dropped-selector-sets-readings-aside", func(before list, words []string) bool {
-		if words[0] != "series" || !before.has("start "+words[1]) {
-			return false
-		}
-		was := before.last("series " + words[1])
-		return was != words[2] && (was == "pattern" || was == "both" || was == "queue" || words[2] == "queue")
-	}},
-	{"new-target-waits-after-a-term-by-hand", func(before list, words []string) bool {
-		if !slices.Contains([]string{"label", "period", "plan"}, words[0]) {
-			return false
-		}
-		p := cmp.Or(feederOf[words[1][0]], words[1])
-		return before.sinceCut(p).has("series " + p)
-	}},
-	{"relabelled-target-sets-scrapes-aside", func(before list, words []string) bool {
-		return words[0] == "zone" && before.has("start r1") && before.has("series r1")
-	}},
 	{"new-spool-sets-a-stream-aside", func(before list, words []string) bool {
 		return before.cutsOffNewRelay(words) && before.last("series r1") == "both"
-	}},
-	{"new-spool-sets-a-labelled-target-aside", func(before list, words []string) bool {
-		return before.cutsOffNewRelay(words) && before.has("series r1") && before.has("zone", "bare-series")
 	}},
 }
 

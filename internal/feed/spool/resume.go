@@ -1,0 +1,179 @@
+package spool
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/feed/listings"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// A target gets other labels or selectors in a new term, and a retired stream returns in one. The readings since the change lie before
+// that term. So the stream ends at the change, and resumes there in the new term, in the first of these ways that the archive allows:
+//
+//  1. With a since of its own. Once that has passed, it takes an administrator's token.
+//  2. With readings that wait to be admitted. Scrapes that only have more metrics do not wait, so that the others go on counting.
+//  3. Not at all. What does not count is then set aside, under a tail; see uncounted.go.
+
+// mostResumptions is how many changes of one machine's targets get their terms at a time.
+const mostResumptions = 8
+
+// resumption is a stream as it is declared from a slot on.
+type resumption struct {
+	from   int64
+	stream client.Stream
+}
+
+// resumptions holds them by metric.
+type resumptions map[string]resumption
+
+// mayResume tells whether a source may have scrapes for another target than its machine's latest term has for their time.
+func (d *declarer) mayResume(source *Source) bool {
+	terms := d.known[source.Machine]
+	latest, _ := d.latest(source.Machine)
+	listed := latest.Streams[source.Metric]
+	return listed.Target != nil && listed.End == nil && latest.End == nil && !d.unresumed[source.Machine] &&
+		slices.ContainsFunc(source.seen, func(seen sighting) bool {
+			return seen.grade == scraped && seen.target.shape != shapeOf(listed.Target) && seen.To > listings.Reach(terms, len(terms)-1, source.Metric).From
+		})
+}
+
+// planResumptions adds to some asks the targets that are to resume, each at its first scrape for another than is listed.
+func (d *declarer) planResumptions(asks []*ask) error {
+	byID := map[uint64]*ask{}
+	for _, a := range asks {
+		latest, _ := d.latest(a.entry.Name)
+		for i := 0; i < len(a.family) && latest.End == nil && !d.unresumed[latest.Name] && d.takesSince; i++ {
+			source := &a.family[i]
+			change := a.entry.Streams[source.Metric]
+			if change.Period != 0 || change.Target == nil && !d.mayResume(source) || d.mayAbandon(source, &latest) {
+				continue
+			}
+			// An agent's next scrape may come before the term does.
+			next := max(source.Next, source.firstSlotAfter(source.touched))
+			if byID[source.id] = a; change.Target != nil && d.cfg.OwnMachine && next < time.Now().Add(2*d.lead).UnixMilli() {
+				d.offerResumption(a, source, next, source.target)
+			}
+			for _, seen := range source.seen {
+				if seen.grade == scraped && source.displacedAt(seen.From) == nil {
+					d.offerResumption(a, source, seen.From, seen.target)
+				}
+			}
+		}
+	}
+	for i := 0; i < len(d.bundles) && len(byID) > 0; i++ {
+		stored, err := d.read(d.bundles[i])
+		if err != nil {
+			return err
+		}
+		for _, e := range stored.entries {
+			a, source := byID[e.source], d.sources[e.source]
+			if a != nil && e.scrape != nil && !e.isInquiry() && !source.isVoid(stored.id, e) && source.displacedAt(e.time) == nil &&
+				d.readList(source, e.scrape) == nil {
+				d.offerResumption(a, source, e.time, e.scrape.list.target)
+			}
+		}
+	}
+	return nil
+}
+
+// offerResumption has a source resume with the target of a scrape at time t, if that differs from the listed one, and is the first to.
+func (d *declarer) offerResumption(a *ask, source *Source, t int64, taken *Target) {
+	terms := d.known[source.Machine]
+	latest := &terms[len(terms)-1]
+	listed, change := latest.Streams[source.Metric], a.entry.Streams[source.Metric]
+	if taken.shape == shapeOf(listed.Target) || t < max(listings.Reach(terms, len(terms)-1, source.Metric).From, d.expired) {
+		return
+	}
+	isLeft := func(metric string) bool {
+		return listings.Answers(listed.Target, metric) && !listings.Answers(&taken.Target, metric)
+	}
+	if slices.ContainsFunc(slices.Collect(maps.Keys(d.limits)), isLeft) ||
+		slices.ContainsFunc(a.family, func(s Source) bool { return s.target == nil && isLeft(s.Metric) }) {
+		return // a stream takes that metric over only at the term's seam
+	}
+	r := resumption{model.Floor(t, int64(listed.Period)), change}
+	r.stream.Period, r.stream.Hold, r.stream.Interval = listed.Period, cmp.Or(change.Hold, listed.Hold), cmp.Or(change.Interval, listed.Interval)
+	r.stream.Target = taken.declaration()
+	r.stream.Target.Quota = listed.Target.Quota
+	a.resuming.add(source.Metric, r)
+	if waitsAnyway := t < max(*cmp.Or(listed.History, listed.Start), latest.SinceOf(listed)); waitsAnyway || !taken.countsIn(listed.Target) {
+		a.awaiting.add(source.Metric, r)
+	}
+}
+
+func (all resumptions) add(metric string, r resumption) {
+	if known, has := all[metric]; !has || r.from < known.from {
+		all[metric] = r
+	}
+}
+
+// resume makes those of some asks that have resumptions, and returns the others, with those that the archive has refused.
+func (d *declarer) resume(ctx context.Context, asks []*ask) (left []*ask, _ error) {
+	for _, way := range []struct{ backdate, waits bool }{{}, {backdate: true}, {waits: true}} {
+		var some []*ask
+		left = nil
+		for _, a := range asks {
+			if a.resumes, a.waits = a.resuming, way.waits; way.waits {
+				a.resumes = a.awaiting
+			}
+			isPast := slices.ContainsFunc(slices.Collect(maps.Values(a.resumes)), func(r resumption) bool { return r.from <= d.now })
+			if len(a.resumes) > 0 && (way.backdate || way.waits || !isPast) {
+				some = append(some, a)
+			} else {
+				left = append(left, a)
+			}
+		}
+		d.holdBack(some)
+		d.noteAsks(some)
+		if err := d.submitTerms(ctx, some, way.backdate, func(a *ask, _ *client.Error) { left = append(left, a) }); err != nil {
+			return nil, err
+		}
+		asks = left
+	}
+	for _, a := range left {
+		a.resumes, d.unresumed[a.entry.Name] = nil, a.returned == 0
+	}
+	return left, nil
+}
+
+// resumingEntries returns the entries of an ask with resumptions, given those without.
+func (a *ask) resumingEntries(last, next client.Machine) []client.Machine {
+	next.Streams = maps.Clone(next.Streams)
+	for metric, r := range a.resumes {
+		if next.Streams[metric].Period == 0 { // it has not ended yet
+			last.Streams[metric] = client.Stream{End: &r.from}
+		}
+		if r.stream.Since = &r.from; a.waits {
+			r.stream.Since, r.stream.Waiting = nil, &r.from
+		}
+		next.Streams[metric] = r.stream
+	}
+	return []client.Machine{last, next}
+}
+
+// beginsTarget tells whether a slot is the first of one of the source's targets.
+func (s *Source) beginsTarget(slot int64) bool {
+	term := termAt(s.holds, slot)
+	return term.seam == slot && termAt(s.holds, slot-1).shape != term.shape || slices.ContainsFunc(s.seen, func(seen sighting) bool {
+		return seen.grade == scraped && seen.From == slot && seen.target.shape != term.shape
+	})
+}
+
+// noteAwaitedTerm holds a source's scrapes back if they count only in a term that it has yet to get.
+func (d *declarer) noteAwaitedTerm(source *Source, latest *life) {
+	source.awaitsTermFrom = 0
+	if latest.Target == nil || latest.End != nil || !d.takesSince || source.double || !d.runsNow(source) || source.target.countsIn(latest.Target) {
+		return
+	}
+	source.awaitsTermFrom, source.wantsTerm, d.unsettled[source] = source.Next, true, true
+	for _, seen := range source.seen {
+		if seen.grade == scraped && seen.target.shape == source.target.shape && seen.To > latest.seam {
+			source.awaitsTermFrom = min(source.awaitsTermFrom, seen.From)
+		}
+	}
+}
