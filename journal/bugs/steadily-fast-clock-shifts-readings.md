@@ -19,7 +19,7 @@ behind, and nodes that all are. With real processes and a sender 35 s ahead, all
 | the clock is | it looks just like |
 |---|---|
 | behind, at a sender | a right clock and a slow queue |
-| ahead by up to 30 s, as in the script | ordinary skew, which must cost nothing |
+| ahead by up to an interval or 3 s, or by up to 30 s without a link | ordinary skew, which must cost nothing |
 | ahead, but the samples come later than that, as in a backlog | a right clock and a shorter wait |
 | wrong at an agent, a `Producer`, or a relay and its sender together | a right clock, and nodes that are wrong the other way |
 
@@ -28,3 +28,7 @@ A relay that has yet to reach the archive [keeps its doubt until then](cut-off-r
 **Tried, and failed.** Taking the archive's time alone for the truth would cover a fast clock in the last row. I tried it at the relay, and the test with nodes that are 4 minutes behind failed:
 a true sample was retracted, as those of all producers would be.
 Giving the readings the archive's time instead would shift the true readings of every producer in that case, so I did not build it.
+
+**A second attempt** lowered the threshold from 30 s to one interval, but no less than 3 s. A sample that is further ahead takes another's place, so it is no true reading.
+That ends the first script, and "over an interval ahead" failed without it. It costs true samples only where the relay's clock and the archive's are both that far behind.
+The script that stays open has a slow sender, which no witness can tell from a slow queue.

@@ -97,8 +97,9 @@ func (m memo) keep(source *spool.Source) {
 
 func (m memo) sameBoot(now Moment) bool { return m.Boot != "" && m.Boot == now.Boot }
 
-// resume makes a source ready for its reading at time t. It returns false if that slot is used.
-func (a *Agent) resume(tx *spool.Tx, source *spool.Source, t int64, now Moment) bool {
+// resume makes a source ready for its reading at time t. It returns false if that slot is used. With pauses, the
+// source took nothing while the machine was off.
+func (a *Agent) resume(tx *spool.Tx, source *spool.Source, t int64, now Moment, pauses bool) bool {
 	last, period := recall(source), int64(a.pace())
 	// Up to the seam, readings were due at the pace of the term that ends there.
 	before := min(period, cmp.Or(int64(source.HoldAt(source.Next)), period))
@@ -131,10 +132,10 @@ func (a *Agent) resume(tx *spool.Tx, source *spool.Source, t int64, now Moment) 
 	if isRight { // and so was any jump that it took, which no later step back may undo
 		next.Jump = jump{}
 	}
-	if source.Broken || t-source.Next >= period && !a.explain(tx, source, t, last, now) {
+	if source.Broken || t-source.Next >= period && !a.explain(tx, source, t, last, now, pauses) {
 		tx.Restart(source, t)
 	}
-	if !last.sameBoot(now) && a.TrustShutdowns && last.ShutDown {
+	if !last.sameBoot(now) && pauses && last.ShutDown {
 		next.OffUntil = now.bootTime()
 	}
 	next.keep(source)
@@ -165,7 +166,7 @@ func retractAhead(tx *spool.Tx, source *spool.Source, wrong model.Span, t int64)
 
 // explain numbers the slots before t in which a reading was due and none was taken: as a gap where the
 // machine was up, and as a pause where it was off. It returns false if some of that time is unknown.
-func (a *Agent) explain(tx *spool.Tx, source *spool.Source, t int64, last memo, now Moment) bool {
+func (a *Agent) explain(tx *spool.Tx, source *spool.Source, t int64, last memo, now Moment, pauses bool) bool {
 	period := int64(a.pace())
 	// With another period declared, the slots do not tell how many readings were due.
 	countable := source.Period == a.pace()
@@ -178,11 +179,11 @@ func (a *Agent) explain(tx *spool.Tx, source *spool.Source, t int64, last memo, 
 		case suspended <= period/4 && countable:
 			tx.Lose(source, t)
 			return true
-		case a.TrustShutdowns && suspended > period/4 && awake <= period+2*a.glance().Milliseconds():
+		case pauses && suspended > period/4 && awake <= period+2*a.glance().Milliseconds():
 			tx.Pause(source, t) // it was awake no longer than between any two readings
 			return true
 		}
-	case a.TrustShutdowns && last.ShutDown && now.Boot != "" && now.bootTime() > last.Wall && countable &&
+	case pauses && last.ShutDown && now.Boot != "" && now.bootTime() > last.Wall && countable &&
 		a.Host.BootsSince(last.Wall) == 1:
 		tx.Lose(source, min(model.Ceil(last.Wall, period), t))
 		if tx.Pause(source, now.bootTime()); now.Up-now.Awake <= period/4 {

@@ -140,7 +140,7 @@ func (a *Agent) Tick(ctx context.Context, t int64) {
 				tx.Saw(source, a.unstored)
 				tx.Saw(source, max(a.unstored, t-int64(a.pace())))
 			}
-			if err == nil && a.resume(tx, source, t, now) {
+			if err == nil && a.resume(tx, source, t, now, a.TrustShutdowns && !collector.isRemote) {
 				err = take(tx, i, source)
 			} else if err == nil {
 				behind = max(behind, source.Next-t-int64(source.Period-min(a.Period, source.Period)))

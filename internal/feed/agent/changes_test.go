@@ -373,9 +373,46 @@ func TestReadingsCountUnderTheLabelsWithWhichTheyWereTaken(t *testing.T) {
 	playScrapeStories(t, relabellings)
 }
 
+func TestAMachineThatWasOffSaysNothingOfAnotherHostsExporter(t *testing.T) {
+	stories := map[string]func(*scraper){}
+	for host, want := range map[string]string{"127.0.0.1": "-", "n1": "-", "batch.example": "?"} {
+		stories[host] = func(s *scraper) {
+			s.url = "http://" + host + ":9100/metrics"
+			s.start("stream", "load")
+			s.agent.TrustShutdowns = true
+			s.scrape("load 1")
+			s.times, s.suspended = append(s.times, s.nextTick()), 3*scrapePeriod
+			time.Sleep(3 * scrapePeriod * time.Millisecond)
+			s.scrape("load 2")
+			s.expectTotals("jobs", "7", "-", "7")
+			s.expectTotals("load", "1", want, "2")
+		}
+	}
+	playScrapeStories(t, stories)
+}
+
 func TestChangesLeaveNoTotalWrong(t *testing.T) { playScrapeStories(t, changes) }
 
 var losses = map[string]func(*scraper){
+	"the time of a void is unknown until that is repeated": func(s *scraper) {
+		backUp, restore := s.doomArchive()
+		s.start("stream", "load")
+		s.scrape("load 1", "load 2")
+		backUp()
+		void := func() {
+			_, err := s.Admin.Void(s.Context(), client.Void{Match: client.MatchMachines("n1"), From: s.times[0], To: s.times[0] + 1, Reason: "a test"})
+			s.must(err)
+		}
+		void()
+		s.start("stream", "load")
+		s.scrape("load 3")
+		restore()
+		s.scrape("load 4")
+		s.vouch()
+		s.expectTotals("jobs", "?", "7", "7", "7")
+		void()
+		s.expectTotals("load", "-", "2", "3", "4")
+	},
 	"a machine that was declared by hand": func(s *scraper) {
 		backUp, restore := s.doomArchive()
 		s.backUpAnother(backUp)

@@ -15,7 +15,7 @@ func (a *Agent) streams() []Collector {
 	all := slices.Clip(a.Collectors)
 	for _, e := range a.Exporters {
 		for _, target := range e.Targets {
-			all = append(all, Collector{Metric: target.Name, target: target.Target})
+			all = append(all, Collector{Metric: target.Name, target: target.Target, isRemote: !e.IsOn(a.Machine)})
 		}
 	}
 	return all

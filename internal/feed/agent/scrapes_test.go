@@ -54,11 +54,13 @@ type scraper struct {
 	page string
 	// times has that of each tick.
 	times []int64
+	// suspended is for how long the machine has been.
+	suspended int64
 }
 
 func (s *scraper) Now() agent.Moment {
 	now := time.Now().UnixMilli()
-	return agent.Moment{Wall: now, Boot: "1", Up: now, Awake: now}
+	return agent.Moment{Wall: now, Boot: "1", Up: now, Awake: now - s.suspended}
 }
 
 func (s *scraper) must(err error) {

@@ -35,6 +35,8 @@ type Collector struct {
 	Capacity func() *client.Float
 
 	target *spool.Target
+	// isRemote says that it may go on while the machine is off.
+	isRemote bool
 }
 
 // upTo returns the limits of a metric that cannot be negative.

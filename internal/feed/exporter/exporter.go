@@ -12,6 +12,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"os"
 	"strings"
 	"time"
 
@@ -64,6 +65,13 @@ func ParseAddress(spec, machine string) (Address, error) {
 
 // String leaves out any password.
 func (a Address) String() string { return a.Job + "=" + a.URL.Redacted() }
+
+// IsOn tells whether the exporter is known to run on the machine for which its address was read.
+func (a Address) IsOn(machine string) bool {
+	host, _, _ := net.SplitHostPort(a.Instance) // it was joined from those
+	own, _ := os.Hostname()                     // if that fails, it matches nothing
+	return strings.EqualFold(host, machine) || strings.EqualFold(host, own)
+}
 
 // Labels returns those of its targets.
 func (a Address) Labels() map[string]string {

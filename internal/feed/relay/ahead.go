@@ -16,6 +16,8 @@ import (
 const (
 	// ordinarySkew is how far clocks may differ before their samples are doubted.
 	ordinarySkew = 30 * time.Second
+	// leastSkew is how far they may always differ.
+	leastSkew = 3 * time.Second
 	// retractionStep is how far a retraction is rounded up, so that not every scrape changes the inventory.
 	retractionStep = time.Minute
 )
@@ -24,12 +26,12 @@ const (
 func (f *feed) doubtSamplesAhead() {
 	f.tx.FollowClock(f.source)
 	archive, known := f.tx.ArchiveTime()
-	now, hold := f.now, cadence.Hold(f.interval)
-	if known {
-		now = max(now, archive)
+	now, hold, skew := f.now, cadence.Hold(f.interval), ordinarySkew.Milliseconds()
+	if known { // a sample that is over an interval ahead takes the place of another
+		now, skew = max(now, archive), min(skew, max(f.interval, leastSkew.Milliseconds()))
 	}
 	for _, s := range slices.Backward(f.samples) {
-		if s.time <= now+ordinarySkew.Milliseconds() {
+		if s.time <= now+skew {
 			return
 		}
 		if s.isStale() {

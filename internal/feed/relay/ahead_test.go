@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -18,10 +19,11 @@ import (
 func TestSamplesFromAFastClockAreKeptAndDoNotCount(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
-		sender, relay, nodes time.Duration
-		retracted, cutOff    bool
+		sender, relay, nodes, interval time.Duration
+		retracted, cutOff              bool
 	}{
 		"a sender that is minutes ahead": {sender: 5 * time.Minute, retracted: true},
+		"over an interval ahead":         {sender: 25 * time.Second, interval: 5 * time.Second, retracted: true},
 		"ordinary skew":                  {sender: 20 * time.Second},
 		"a relay that is behind":         {relay: -4 * time.Minute},
 		"nodes that are behind":          {nodes: -4 * time.Minute},
@@ -35,6 +37,7 @@ func TestSamplesFromAFastClockAreKeptAndDoNotCount(t *testing.T) {
 			t.Parallel()
 			cluster := nodetest.Start(t, 3, func(cfg *node.Config) { cfg.Now = func() time.Time { return time.Now().Add(c.nodes) } })
 			s := &site{t: t, cluster: cluster, dir: t.TempDir(), spool: spool.Config{Site: "ayr"}, ahead: c.relay}
+			s.flags = func(cfg *Config) { cfg.Interval = cmp.Or(client.Duration(c.interval.Milliseconds()), cfg.Interval) }
 			s.link.Down.Store(c.cutOff)
 			s.start()
 			waittest.Eventually(t, "the archive's time", func() (known bool) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/feed/listings"
@@ -77,6 +78,8 @@ func (d *declarer) lostOf(machine string) (l loss) {
 		switch c := lost.Correction; {
 		case c.Kind == wire.Retracted:
 			l.retracted[c.Metric] = append(l.retracted[c.Metric], lost.Spans...)
+		case c.Kind == wire.Voided:
+			d.doubtVoided(l, c, was, listed)
 		case lost.Now != nil && lost.Now.Term == lost.Was.Term && timeOf(lost.Was).Contains(timeOf(lost.Now).From) && fits(lost.Was, lost.Now):
 			d.addAmendment(l, &lost, beforeSetback || len(l.terms) > 0)
 		}
@@ -86,6 +89,43 @@ func (d *declarer) lostOf(machine string) (l loss) {
 		l.retracted = nil
 	}
 	return l
+}
+
+// doubtVoided adds the time of a lost void to a loss, as retracted. The void itself is not declared again: it may have been
+// reversed since it was listed, and would then hide true readings.
+func (d *declarer) doubtVoided(l loss, void wire.Correction, was, listed []client.Machine) {
+	reversed := map[string]bool{}
+	for _, c := range slices.Concat(correctionsOf(was), correctionsOf(listed)) {
+		reversed[c.ID] = reversed[c.ID] || c.Kind == wire.Reversed
+	}
+	for i := 0; i < len(was) && !reversed[void.ID]; i++ {
+		for metric, s := range was[i].Streams {
+			if cmp.Or(void.Metric, metric) != metric || wire.IsReplacement(metric) {
+				continue
+			}
+			settled := undoneOf(was, listed, metric)
+			for _, c := range correctionsOf(listed) {
+				if c.Kind == wire.Voided && cmp.Or(c.Metric, metric) == metric && !reversed[c.ID] {
+					settled = append(settled, model.Span{From: c.From, To: c.To})
+				}
+			}
+			voided := model.Span{From: max(void.From, d.expired), To: min(void.To, d.now)}.Intersect(slotsOf(&was[i], s))
+			if spans := without(voided, model.Union(settled, math.MaxInt)); len(spans) > 0 {
+				l.retracted[metric] = append(l.retracted[metric], spans...)
+				d.warnRetracted.Do(func() {
+					d.cfg.Log.Error("the archive has lost a void, whose time is unknown until you repeat it with lacuna machines void",
+						"machine", was[i].Name, "from", time.UnixMilli(void.From).UTC(), "reason", void.Reason)
+				})
+			}
+		}
+	}
+}
+
+func correctionsOf(terms []client.Machine) (all []wire.Correction) {
+	for i := range terms {
+		all = append(all, terms[i].Corrections...)
+	}
+	return all
 }
 
 // withRetractions returns a listing with a correction for each retracted span, as a stored one has none. They have outlasted its take-backs.
