@@ -268,7 +268,7 @@ func checkFollows(before *Machine, since int64) error {
 		}
 	}
 	switch {
-	case since <= began:
+	case since < began, since == began && (before.Term() > 1 || before.End != since): // the first may have ended as it began
 		return conflictf("machine %q: since %s is not after term %d began, at %s; give a later since",
 			before.Name, spell(since), before.Term(), spell(began))
 	case before.End != NoEnd && since < before.End:

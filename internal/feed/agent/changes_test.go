@@ -259,6 +259,21 @@ func (s *scraper) expectUnder(gpu, want string) {
 }
 
 var relabellings = map[string]func(*scraper){
+	"labels that change before the first reading leave the first term empty": func(s *scraper) {
+		backUp, restore := s.doomArchive()
+		time.Sleep(time.Until(time.UnixMilli(s.nextTick())))
+		s.labelled("a100")
+		time.Sleep(time.Second)
+		s.relabelOffline("l4")
+		s.expectUnder("l4", "222233")
+		backUp()
+		restore()
+		s.scrape("load 4")
+		s.spool.Drained()
+		time.Sleep(time.Minute)
+		s.vouch()
+		s.expectUnder("l4", "2222334")
+	},
 	"a reading that is taken before its term can begin waits to be admitted": func(s *scraper) {
 		s.labelled("a100")
 		s.scrape("load 1")

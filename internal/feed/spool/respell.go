@@ -209,7 +209,9 @@ func (d *declarer) placeSpells(ctx context.Context, all []*respelling) error {
 	goOn := func(*ask, *client.Error) {}
 	for _, isPast := range []bool{false, true} {
 		err := try(isPast, func(r *respelling) bool {
-			r.entry.Since = &r.from
+			if r.entry.Since = &r.from; r.entry.Term == 2 && *d.known[r.entry.Name][0].Start == r.from { // the first term stays empty
+				r.ends = r.from
+			}
 			return d.followsLatest(r) && (isPast || r.from > d.now)
 		}, func([]*ask) {}, goOn)
 		if err != nil {

@@ -155,7 +155,11 @@ func (s *Spool) joinChange(source *Source, next *spell, used func() map[string]i
 	if c.description != next.description {
 		c = change{spell{model.Forever, next.noted, next.description}, used()[source.local]}
 	}
-	if c.used == next.from+int64(source.Period) {
+	slack := int64(source.Period)
+	if next.own == source.latestOwn() { // flags change by this machine's clock, and the sender's may be ahead
+		slack += mostLead.Milliseconds()
+	}
+	if next.from < c.used && c.used <= next.from+slack {
 		next.from = c.used
 	}
 	c.from = min(c.from, next.from)
