@@ -58,7 +58,7 @@ func (e *entry) declareWaiting(named int, metric uint32, waiting int64) *wire.Er
 	for at, m := range e.terms[:end] {
 		if s, ok := m.Source(metric); ok {
 			e.declareStranded(at, s.Stream, waiting)
-			if listed { // each term lists the readings that wait before the start, and means no more
+			if listed && waiting < s.End { // each term lists the readings that wait before the start, and means only the first with time for them
 				break
 			}
 		}

@@ -92,6 +92,9 @@ func (d *declarer) planSpell(ctx context.Context, family []Source, isFirst bool)
 	if r.adds {
 		r.old.site = d.cfg.Site
 	}
+	if r.adds && !d.cfg.OwnMachine && r.next == nil && d.isPresent(r.description) { // a lost spool may have used the slot in which this one began
+		r.from = max(r.from, d.flagsSince)
+	}
 	r.entry, r.differs = d.changeOf(latest, r), r.site != r.old.site || r.own != r.old.own || labelSum(readOwn(r.labels)) != r.old.labels
 	base := &terms[slices.IndexFunc(terms, func(m client.Machine) bool { return m.End == nil || *m.End > r.from })]
 	change := d.changeOf(base, r)
