@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/e2e/e2etest"
 	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
 )
 
@@ -23,13 +24,13 @@ func TestMachinesThatABackupLacksCountFromTheirStart(t *testing.T) {
 	}
 	declare(lost, "old", client.Stream{})
 	file := filepath.Join(t.TempDir(), "backup")
-	expectOutput(t, "backup "+file+" --url "+lost.URL(0), ``)
+	e2etest.ExpectOutput(t, "backup "+file+" --url "+lost.URL(0), ``)
 	began := time.Now().UnixMilli()
 
 	declare(fresh, "quick", client.Stream{Waiting: &began})
-	expectOutput(t, "restore --merge "+file+" --url "+fresh.URL(0), `Admitted the earlier readings of 1 machine`)
+	e2etest.ExpectOutput(t, "restore --merge "+file+" --url "+fresh.URL(0), `Admitted the earlier readings of 1 machine`)
 	declare(fresh, "slow", client.Stream{Start: &began})
-	expectOutput(t, "machines vouch --yes --url "+fresh.URL(0), `Vouched for`)
+	e2etest.ExpectOutput(t, "machines vouch --yes --url "+fresh.URL(0), `Vouched for`)
 	a, err := fresh.Client().Query(t.Context(), client.Query{Metric: "jobs", Over: "avg", From: began, To: began + 1})
 	if err != nil || len(a.Sources) < 2 || a.Sources[len(a.Sources)-2].Machine != "quick" {
 		t.Errorf("got %+v, %v", a, err)

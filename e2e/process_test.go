@@ -4,13 +4,10 @@ import (
 	"bufio"
 	"bytes"
 	"compress/gzip"
-	"context"
 	"io"
 	"net/http"
 	"os"
 	"os/exec"
-	"os/signal"
-	"path/filepath"
 	"regexp"
 	"slices"
 	"strconv"
@@ -23,27 +20,14 @@ import (
 	"github.com/shirou/gopsutil/v4/process"
 
 	"github.com/lacuna-archive/lacuna/client"
-	"github.com/lacuna-archive/lacuna/internal/base/marker"
+	"github.com/lacuna-archive/lacuna/e2e/e2etest"
 	"github.com/lacuna-archive/lacuna/internal/base/waittest"
 	"github.com/lacuna-archive/lacuna/internal/cli"
 	"github.com/lacuna-archive/lacuna/internal/lab/localcluster"
 	"github.com/lacuna-archive/lacuna/internal/lab/ports"
-	"github.com/lacuna-archive/lacuna/internal/placement"
 )
 
-// TestMain lets the test binary stand in for the lacuna program.
-func TestMain(m *testing.M) {
-	if len(os.Args) > 1 && !strings.HasPrefix(os.Args[1], "-") {
-		if filepath.Base(os.Args[0]) == nextRelease {
-			placement.NewestFeatures++
-		}
-		ctx, _ := signal.NotifyContext(context.Background(), syscall.SIGTERM)
-		os.Exit(cli.Main(ctx, os.Args[1:], &cli.Console{In: os.Stdin, Out: os.Stdout, Err: os.Stderr}))
-	}
-	os.Unsetenv("GOGC") // so that the nodes that are processes pace their collections as they do for users
-	defer marker.UsersFolder().Sweep()
-	m.Run()
-}
+func TestMain(m *testing.M) { e2etest.Main(m) }
 
 func must(t *testing.T, err error) {
 	t.Helper()

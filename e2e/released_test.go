@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -52,9 +53,12 @@ func eachRelease(t *testing.T, test func(t *testing.T, dir string, r release)) {
 	if len(samples) == 0 {
 		t.Fatal("there is no sample")
 	}
+	// They mostly wait, so together they take the place of one parallel test.
+	t.Parallel()
+	var all sync.WaitGroup
+	defer all.Wait()
 	for _, path := range samples {
-		t.Run(filepath.Base(path), func(t *testing.T) {
-			t.Parallel()
+		one := func(t *testing.T) {
 			sample, err := zip.OpenReader(path)
 			must(t, err)
 			defer sample.Close()
@@ -68,7 +72,8 @@ func eachRelease(t *testing.T, test func(t *testing.T, dir string, r release)) {
 				r.Contents.leaveOutRetracted()
 			}
 			test(t, dir, r)
-		})
+		}
+		all.Go(func() { t.Run(filepath.Base(path), one) })
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/e2e/e2etest"
 	"github.com/lacuna-archive/lacuna/internal/base/waittest"
 	"github.com/lacuna-archive/lacuna/internal/lab/localcluster"
 	"github.com/lacuna-archive/lacuna/internal/store/dayfile"
@@ -24,9 +25,6 @@ var (
 	earlierProgram = flag.String("upgrade-from", "", "the program of the last release")
 	thirdProgram   = flag.String("third", "", "the program of the third version")
 )
-
-// nextRelease is the name under which the test binary claims one more set of features.
-const nextRelease = "lacuna-next"
 
 func needProgram(t *testing.T, program *string) string {
 	if *program == "" {
@@ -126,7 +124,7 @@ func upgradeFrom(t *testing.T, earlier string, isThird bool) {
 func TestAnUpgradeRollsAndThenSwitchesFeaturesOn(t *testing.T) {
 	self, err := os.Executable()
 	must(t, err)
-	next := filepath.Join(t.TempDir(), nextRelease)
+	next := filepath.Join(t.TempDir(), e2etest.NextRelease)
 	must(t, os.Symlink(self, next))
 	u := beginUpgrade(t, self)
 	u.roll(u.Nodes[0], next)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/e2e/e2etest"
 	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
 	"github.com/lacuna-archive/lacuna/model"
 )
@@ -60,7 +61,7 @@ func TestReadingsThatWaitAreUnknownUntilAnAdministratorDecides(t *testing.T) {
 			t.Errorf("%s: a reading was saved before it was admitted", site)
 		}
 		expect(8, 72)
-		expectOutput(t, remedy.command+url, ``)
+		e2etest.ExpectOutput(t, remedy.command+url, ``)
 		_ = write(".late", 40) // the total shows whether it was taken
 		expect(remedy.total, remedy.total)
 	}

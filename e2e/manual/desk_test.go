@@ -1,38 +1,19 @@
 package manual
 
 import (
-	"context"
 	"errors"
 	"os"
 	"os/exec"
-	"os/signal"
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 	"testing"
 
-	"github.com/lacuna-archive/lacuna/internal/base/marker"
+	"github.com/lacuna-archive/lacuna/e2e/e2etest"
 	"github.com/lacuna-archive/lacuna/internal/base/waittest"
-	"github.com/lacuna-archive/lacuna/internal/cli"
-	"github.com/lacuna-archive/lacuna/internal/placement"
 )
 
-// nextRelease is the name under which the test binary claims one more set of features.
-const nextRelease = "lacuna-next"
-
-// TestMain lets the test binary stand in for the lacuna program.
-func TestMain(m *testing.M) {
-	if len(os.Args) > 1 && !strings.HasPrefix(os.Args[1], "-") {
-		if filepath.Base(os.Args[0]) == nextRelease {
-			placement.NewestFeatures++
-		}
-		ctx, _ := signal.NotifyContext(context.Background(), syscall.SIGTERM)
-		os.Exit(cli.Main(ctx, os.Args[1:], &cli.Console{In: os.Stdin, Out: os.Stdout, Err: os.Stderr}))
-	}
-	defer marker.UsersFolder().Sweep()
-	m.Run()
-}
+func TestMain(m *testing.M) { e2etest.Main(m) }
 
 // desk is an operator's folder and shell, with some pages of the manual at hand.
 type desk struct {
@@ -52,7 +33,7 @@ func open(t *testing.T, pages ...string) *desk {
 	d := &desk{T: t, dir: t.TempDir(), pages: pages}
 	d.env = map[string]string{"PATH": d.path("bin") + ":" + os.Getenv("PATH")}
 	self, err := os.Executable()
-	d.must(errors.Join(err, os.Mkdir(d.path("bin"), 0o700), os.Symlink(self, d.path("bin/lacuna")), os.Symlink(self, d.path("bin/"+nextRelease))))
+	d.must(errors.Join(err, os.Mkdir(d.path("bin"), 0o700), os.Symlink(self, d.path("bin/lacuna")), os.Symlink(self, d.path("bin/"+e2etest.NextRelease))))
 	return d
 }
 

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/e2e/e2etest"
 	"github.com/lacuna-archive/lacuna/internal/lab/ports"
 )
 
@@ -66,7 +67,7 @@ func TestUpgradingBesideADeadMember(t *testing.T) {
 	stop := c.traffic()
 	for _, n := range c.running() {
 		c.stop(n)
-		n.program = nextRelease
+		n.program = e2etest.NextRelease
 		c.start(n)
 		c.ready(n)
 	}

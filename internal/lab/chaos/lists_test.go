@@ -159,7 +159,7 @@ func TestWorlds(t *testing.T) {
 }
 
 func TestFixedBugsStayAway(t *testing.T) {
-	paths, _ := filepath.Glob("testdata/*.list")
+	paths := keptLists("testdata/*.list")
 	if len(paths) == 0 {
 		t.Fatal("there is no list")
 	}

@@ -12,8 +12,7 @@ const mostSchedules = 30
 
 // TestOpenFailuresStillShow plays the lists that are known to fail. The first line of each names the promise.
 func TestOpenFailuresStillShow(t *testing.T) {
-	paths, _ := filepath.Glob("testdata/open/*.list")
-	for _, path := range paths {
+	for _, path := range keptLists("testdata/open/*.list") {
 		t.Run(filepath.Base(path), func(t *testing.T) {
 			t.Parallel()
 			text, err := os.ReadFile(path)

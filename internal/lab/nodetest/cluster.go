@@ -21,6 +21,7 @@ import (
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/api/auth"
 	"github.com/lacuna-archive/lacuna/internal/base/marker"
+	_ "github.com/lacuna-archive/lacuna/internal/base/temptest"
 	"github.com/lacuna-archive/lacuna/internal/lab/memnet"
 	"github.com/lacuna-archive/lacuna/internal/node"
 )

@@ -1,4 +1,4 @@
-package e2e
+package bench
 
 import (
 	"encoding/json"
@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/e2e/e2etest"
 	"github.com/lacuna-archive/lacuna/internal/cli"
 	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
 	"github.com/lacuna-archive/lacuna/internal/lab/sim"
@@ -66,7 +67,7 @@ func TestReadingsThatALoadHasSavedAreNeverTakenForUnsent(t *testing.T) {
 	t.Parallel()
 	archive := nodetest.Start(t, 3).URLs()[0]
 	lossy := forgetful(t, archive, func(machine string, _ time.Duration) bool { return machine == "n0000.site000" })
-	expectOutput(t, "sim load --json --to now-2h --url "+lossy+smallFederation, `^saved`)
+	e2etest.ExpectOutput(t, "sim load --json --to now-2h --url "+lossy+smallFederation, `^saved`)
 	for _, command := range []string{
 		"sim verify load", "bench single --each 1", "bench growth --count 1 --duration 1s", "bench --mix over --duration 1s --warmup 0s",
 	} {
@@ -86,7 +87,7 @@ func TestABenchmarkCountsWhatItsOwnRunHasSaved(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			archive := nodetest.Start(t, 3).URLs()[0]
-			expectOutput(t, "sim load --to now-3h --url "+archive+smallFederation, `^saved`)
+			e2etest.ExpectOutput(t, "sim load --to now-3h --url "+archive+smallFederation, `^saved`)
 			expectFailure(t, "bench --json --rate 0 --mix over --duration 5s --warmup 0s --runs "+c.flags+
 				" --url "+forgetful(t, archive, c.forgets), `sources lack readings that were acknowledged in this run`)
 		})
@@ -97,12 +98,12 @@ func TestALoadThatWasCutShortIsNotBlamedOnTheArchive(t *testing.T) {
 	t.Parallel()
 	url := " --url " + nodetest.Start(t, 3).URLs()[0]
 	load := "sim load --hosts 2" + smallFederation + url
-	expectOutput(t, load+" --host 0", `^saved`)
-	expectOutput(t, load+" --host 1 --to now-5h", `^saved`)
+	e2etest.ExpectOutput(t, load+" --host 0", `^saved`)
+	e2etest.ExpectOutput(t, load+" --host 1 --to now-5h", `^saved`)
 	for _, command := range []string{"sim verify load", "bench single --each 1", "bench growth --count 1 --duration 1s"} {
 		expectFailure(t, command+url, `which no finished load has sent`)
 	}
-	expectOutput(t, load+" --host 1 --from now-6h --to now-20m", `^saved`)
-	expectOutput(t, "sim verify load"+url, `200 sources agree with the truth`)
-	expectOutput(t, "bench single --each 1"+url, ` wrong=0 `)
+	e2etest.ExpectOutput(t, load+" --host 1 --from now-6h --to now-20m", `^saved`)
+	e2etest.ExpectOutput(t, "sim verify load"+url, `200 sources agree with the truth`)
+	e2etest.ExpectOutput(t, "bench single --each 1"+url, ` wrong=0 `)
 }

@@ -1,47 +1,47 @@
-package e2e
+package bench
 
 import (
 	"fmt"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/lacuna-archive/lacuna/e2e/e2etest"
 	"github.com/lacuna-archive/lacuna/internal/cli"
 	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
 )
 
 // expectOutput runs a command, which must succeed and print something that matches want.
 // These tests check that the benchmarks work and find no wrong answer, never how fast.
-func expectOutput(t *testing.T, command, want string) {
+func TestMain(m *testing.M) { e2etest.Main(m) }
+
+func must(t *testing.T, err error) {
 	t.Helper()
-	var out, notes strings.Builder
-	code := cli.Main(t.Context(), strings.Fields(command), &cli.Console{Out: &out, Err: &notes})
-	if code != 0 || !regexp.MustCompile(want).MatchString(out.String()) {
-		t.Errorf("%s exited with %d, and should print %s:\n%s%s", command, code, want, &out, &notes)
+	if err != nil {
+		t.Fatal(err)
 	}
 }
 
 func TestBenchOnItsOwnCluster(t *testing.T) {
 	t.Parallel()
 	flags := " --nodes 3 --port 0 --machines 200 --days 2 --other-days 1 --data " + t.TempDir()
-	expectOutput(t, "bench --runs kill,unpaced --mix over --duration 2s --warmup 0s --rate 50"+flags,
+	e2etest.ExpectOutput(t, "bench --runs kill,unpaced --mix over --duration 2s --warmup 0s --rate 50"+flags,
 		`(?s)kill of one node in 3.*to ready.* wrong=0 .*unpaced backlog: \d{6} readings.*checked \d+ answers: \d{3,} cells.*\np99 light=\S+ .*saved=.* wrong=0 score=\S+\n$`)
 	const single = `.*one node killed.*all restarted.*checked 36 answers.*failed=0 wrong=0.*`
-	expectOutput(t, "bench single --each 2"+flags, `(?s)the over mix`+single+`the levels mix`+single)
-	expectOutput(t, "bench growth --count 50 --duration 1s --churn 5"+flags, `(?s)\nidle .*\neverything .*\nbacklog .*\nlight-in-churn .*checked 40 answers[^\n]*\n$`)
+	e2etest.ExpectOutput(t, "bench single --each 2"+flags, `(?s)the over mix`+single+`the levels mix`+single)
+	e2etest.ExpectOutput(t, "bench growth --count 50 --duration 1s --churn 5"+flags, `(?s)\nidle .*\neverything .*\nbacklog .*\nlight-in-churn .*checked 40 answers[^\n]*\n$`)
 }
 
 func TestSimAndBenchFromSeveralHosts(t *testing.T) {
 	t.Parallel()
 	url := " --url " + strings.Join(nodetest.Start(t, 3).URLs(), ",")
 	for _, host := range []string{"1", "0"} {
-		expectOutput(t, "sim load --machines 200 --days 1 --to now-2h --hosts 2 --host "+host+url, `^saved \d{7} readings`)
+		e2etest.ExpectOutput(t, "sim load --machines 200 --days 1 --to now-2h --hosts 2 --host "+host+url, `^saved \d{7} readings`)
 	}
 	for _, reduction := range []string{"", "--then p95", "--over avg"} {
-		expectOutput(t, "sim verify load --by site --step 17m "+reduction+url, `200 sources agree with the truth`)
+		e2etest.ExpectOutput(t, "sim verify load --by site --step 17m "+reduction+url, `200 sources agree with the truth`)
 	}
 
 	dir, begin := t.TempDir(), time.Now().Add(8*time.Second).Format(time.RFC3339)
@@ -51,29 +51,29 @@ func TestSimAndBenchFromSeveralHosts(t *testing.T) {
 		record := filepath.Join(dir, name)
 		merge += " " + record
 		go func() {
-			expectOutput(t, "bench --duration 3s --warmup 0s --begin "+begin+" --record "+record+" "+role+url, ` wrong=0 `)
+			e2etest.ExpectOutput(t, "bench --duration 3s --warmup 0s --begin "+begin+" --record "+record+" "+role+url, ` wrong=0 `)
 			done <- struct{}{}
 		}()
 	}
 	for range roles {
 		<-done
 	}
-	expectOutput(t, merge, `(?s)\n50 questions a second of the levels mix.*\np99 light=.* saved=.* wrong=0 `)
+	e2etest.ExpectOutput(t, merge, `(?s)\n50 questions a second of the levels mix.*\np99 light=.* saved=.* wrong=0 `)
 }
 
 func TestAFederationWithoutHoldsGetsThemWhenItIsLoadedAgain(t *testing.T) {
 	t.Parallel()
 	url := " --url " + strings.Join(nodetest.Start(t, 3).URLs(), ",")
 	const load = "sim load --machines 20 --days 1 --metrics load"
-	expectOutput(t, load+" --no-holds"+url, `^saved`)
-	expectOutput(t, "sim verify load --over avg"+url, `20 sources agree with the truth`)
+	e2etest.ExpectOutput(t, load+" --no-holds"+url, `^saved`)
+	e2etest.ExpectOutput(t, "sim verify load --over avg"+url, `20 sources agree with the truth`)
 	var notes strings.Builder
 	cli.Main(t.Context(), strings.Fields("sim verify load"+url), &cli.Console{Out: &notes, Err: &notes})
 	if !strings.Contains(notes.String(), "has no holds") {
 		t.Errorf("a level question without holds gave: %s", &notes)
 	}
-	expectOutput(t, load+url, `^saved`)
-	expectOutput(t, "sim verify load"+url, `20 sources agree with the truth`)
+	e2etest.ExpectOutput(t, load+url, `^saved`)
+	e2etest.ExpectOutput(t, "sim verify load"+url, `20 sources agree with the truth`)
 }
 
 // Peers that are not installed are left out; Lacuna through JSON is always there to agree with.
@@ -90,12 +90,12 @@ func TestPeersAgreeOnCompleteCells(t *testing.T) {
 		}
 		flags, peers = flags+" "+flag+" "+program, peers+1
 	}
-	expectOutput(t, "bench peers --port 0 --machines 5 --live-for 200ms --mix-for 200ms --metrics load"+flags,
+	e2etest.ExpectOutput(t, "bench peers --port 0 --machines 5 --live-for 200ms --mix-for 200ms --metrics load"+flags,
 		fmt.Sprintf(`(?s)questions/s( +\d\S*){%d}\n.*figures that agree +-( +\d{5}){%d}\n`, 1+peers, peers))
 }
 
 // Lacuna's answers are also checked against the simulator's truth.
 func TestPeersAgreeOnSeries(t *testing.T) {
 	t.Parallel()
-	expectOutput(t, "bench peers --port 0 --machines 2 --sites 1 --wide 5 --promql", `(?s)by account and site.*figures that agree +- +\d{5}`)
+	e2etest.ExpectOutput(t, "bench peers --port 0 --machines 2 --sites 1 --wide 5 --promql", `(?s)by account and site.*figures that agree +- +\d{5}`)
 }
