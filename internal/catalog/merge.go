@@ -50,7 +50,7 @@ func (d *Draft) merge(declaration *wire.Declaration) (changed map[string][]*Mach
 		}
 		e.keepUnchanged()
 		if !slices.Equal(d.terms(name), e.terms) {
-			if changed[name] = e.terms; e.stamp(old) != nil {
+			if changed[name] = e.terms; e.stamp(slices.DeleteFunc(slices.Clone(old), (*Machine).isAsRestored)) != nil {
 				return nil, nil, wire.Invalidf(`machine %q: a restore takes nothing back; leave "take_back" out`, name)
 			}
 		}
@@ -259,6 +259,9 @@ func (e *entry) mergeStream(at int, metric string) *wire.Error {
 	if in.Since != nil && *in.Since < m.seamOf(source.Stream) { // link ends the source before it there
 		m.resume(source.Stream, model.Floor(*in.Since, source.Period))
 	}
+	if m.isAsRestored() && e.base.cluster.Features >= wire.UnheardFeatures && source.Target == nil && e.bringsTakeBack(source) {
+		source.Min, source.Max, source.Interval = lo, hi, max(source.Interval, int64(in.Interval))
+	}
 	rest := in
 	rest.Start, rest.Since, rest.History, rest.End, rest.Waiting = nil, nil, nil, nil, nil
 	rest.Min, rest.Max = new(wire.Float(min(lo, source.Min))), new(wire.Float(max(hi, source.Max)))
@@ -290,6 +293,18 @@ func (e *entry) mergeStream(at int, metric string) *wire.Error {
 		source.End, source.Ended = max(model.Ceil(*in.End, source.Period), source.Start), true
 	}
 	return nil
+}
+
+// isAsRestored tells whether only restores have made the term. Otherwise somebody may have meant its figures, later than any backup.
+func (m *Machine) isAsRestored() bool { return m.Identities != "" && m.Amended == 0 }
+
+// bringsTakeBack tells whether the entry has a take-back of a source's figures that is later than all of the archive's.
+func (e *entry) bringsTakeBack(s Source) bool {
+	metric := e.metricName(s.Metric)
+	return slices.ContainsFunc(e.in.Corrections, func(c wire.Correction) bool {
+		return c.Of == wire.Figures && c.Metric == metric &&
+			!slices.ContainsFunc(e.corrections(), func(has Correction) bool { return has.Of == c.Of && has.Metric == metric && has.Made >= c.Made })
+	})
 }
 
 // reachBack moves the origin of a metric's streams back to a time.

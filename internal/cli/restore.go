@@ -197,6 +197,10 @@ func (c *restoreCmd) restore(ctx context.Context, archive *client.Client, file b
 	for _, name := range restored.Revived {
 		fmt.Fprintf(console.Out, "DECLARED %s again, since the archive may have lost it. If it was retired after the backup, retire it again.\n", printable(name))
 	}
+	for _, stream := range restored.Wider {
+		fmt.Fprintf(console.Out, "KEPT the archive's limits of %s, which the backup had taken back. Unless they were widened again since, "+
+			"repeat the take_back with lacuna machines apply --backdate.\n", printable(stream))
+	}
 	if restored.SetAside > 0 {
 		fmt.Fprintf(console.Out, "SET ASIDE %s, since the archive has other facts in the same slots. No query uses them, "+
 			"and lacuna readings target/NAME/aside prints those of a metric or a target.\n", plural(restored.SetAside, "reading"))

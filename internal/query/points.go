@@ -122,6 +122,9 @@ func (e *Service) Points(ctx context.Context, asker string, q *points.Question, 
 }
 
 func (e *Service) gatherPoints(ctx context.Context, asker string, q *points.Question, p *plan, held *memory.Reservation) (outcome, error) {
+	if err := p.checkSeams(&q.Grid, false, isOneSeries); err != nil && !q.Lists() {
+		return outcome{}, err
+	}
 	call := e.newCall(p, asker, methodPoints)
 	for _, selected := range p.selected {
 		if err := p.checkIsMetric(p.snapshot.MetricName(selected.Sources[0].Metric)); err != nil {

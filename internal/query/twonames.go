@@ -24,12 +24,33 @@ var splittable = []model.Reduction{
 	{Over: model.OverMax, Across: model.AcrossMax},
 }
 
-// checkOneName refuses a question with such a bucket, or makes its answer partial. To PromQL's windows, two names are two series.
+// checkOneName refuses a question with such a bucket, or makes its answer partial.
 func (p *plan) checkOneName(r *Request, q *scan.Question) error {
-	if q.Level || r.Window != 0 || q.ByMachine() || slices.Contains(splittable, q.Reduction) || len(p.snapshot.Owners()) == 0 {
+	switch {
+	case r.Window != 0 && q.ByMachine():
+	case q.Level || q.ByMachine() || slices.Contains(splittable, q.Reduction):
+		return nil
+	case r.Window == 0:
+		return p.checkSeams(&q.Grid, r.Partial, func(a, b *catalog.Machine) bool { return bytes.Equal(q.AppendKey(nil, a), q.AppendKey(nil, b)) })
+	}
+	return p.checkSeams(&q.Grid, r.Partial, isOneSeries)
+}
+
+// isOneSeries tells whether only their names keep two terms apart in PromQL.
+func isOneSeries(a, b *catalog.Machine) bool {
+	own := func(m *catalog.Machine) []catalog.Label {
+		return slices.DeleteFunc(slices.Clone(m.Labels), func(l catalog.Label) bool { return l.Name == wire.StandsFor || l.Name == wire.LostTerm })
+	}
+	return a.Site == b.Site && slices.Equal(own(a), own(b))
+}
+
+// checkSeams is checkOneName for the terms that a question should take together.
+func (p *plan) checkSeams(grid *model.Grid, partial bool, together func(a, b *catalog.Machine) bool) error {
+	owners := p.snapshot.Owners()
+	if len(owners) == 0 {
 		return nil
 	}
-	owners, families := p.snapshot.Owners(), map[string][]catalog.Source{}
+	families := map[string][]catalog.Source{}
 	var parts []catalog.Source
 	for _, selected := range slices.Concat(p.selected, p.targets) {
 		for _, s := range selected.Sources {
@@ -43,10 +64,10 @@ func (p *plan) checkOneName(r *Request, q *scan.Question) error {
 	}
 	for _, part := range parts {
 		for _, other := range families[owners[part.Machine.Name]] {
-			seam, shared := seamInBucket(q, part, other)
+			seam, shared := seamInBucket(grid, part, other)
 			switch {
-			case !shared:
-			case !r.Partial:
+			case !shared || !together(part.Machine, other.Machine):
+			case !partial:
 				return errTwoNames(owners[part.Machine.Name], part.Machine.Name, seam)
 			default:
 				p.doubtSite(part.Machine.Site)
@@ -57,8 +78,8 @@ func (p *plan) checkOneName(r *Request, q *scan.Question) error {
 }
 
 // seamInBucket returns an end of a part's life, if one cell has both the part and another name's source beyond that.
-func seamInBucket(q *scan.Question, part, other catalog.Source) (seam int64, _ bool) {
-	if part.Machine.Name == other.Machine.Name || !bytes.Equal(q.AppendKey(nil, part.Machine), q.AppendKey(nil, other.Machine)) {
+func seamInBucket(q *model.Grid, part, other catalog.Source) (seam int64, _ bool) {
+	if part.Machine.Name == other.Machine.Name {
 		return 0, false
 	}
 	first, end := q.Overlapping(model.Span{From: part.Start, To: part.End})
@@ -74,8 +95,8 @@ func seamInBucket(q *scan.Question, part, other catalog.Source) (seam int64, _ b
 
 func errTwoNames(machine, alias string, seam int64) error {
 	return wire.Errorf(http.StatusUnprocessableEntity, wire.CodeExpired,
-		"a term of machine %q lies under the name %q, so over would count the machine twice in the bucket around %s: "+
-			"use then in place of over, ask about the times before and after that apart, group by machine, or add partial=true",
+		"a term of machine %q lies under the name %q, so a bucket or a window around %s would count the machine twice: "+
+			"ask about the times before and after that apart. Outside PromQL, you can also use then in place of over, group by machine, or add partial=true",
 		machine, alias, time.UnixMilli(seam).UTC().Format(time.RFC3339Nano))
 }
 

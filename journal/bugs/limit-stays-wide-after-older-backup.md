@@ -6,6 +6,7 @@
 
 **Cause.** A merge takes the wider limit.
 
-**Fix.** None. A widening has no date, so the restore cannot tell the older backup's from one that a producer has relied on since. That the machine was not amended proves nothing, since a producer that finds a limit wide enough declares none. Narrowing could thus make bounds wrong. Give both backups to one restore, or repeat the take-back.
+**Fix.** A merge repeats a take-back that is new to the archive, if only restores have made the term. At first that proved nothing, since a spool that finds a limit wide
+enough declares none. But a spool now [says that it has connected](early-vouch-lacks-labels.md), which amends the term. A widening has no date, so an amended term keeps the wider limit, and the restore names it.
 
-**Tests.** `TestOpenALimitStaysWideIfTheOlderBackupComesFirst`.
+**Test.** `TestALimitIsTakenBackAgainUnlessSomebodyHasWidenedIt`.

@@ -6,6 +6,7 @@
 
 **Cause.** The known machine kept the name that it had in the archive, so the other got an alias.
 
-**Fix.** The known machine is renamed as in the newer backup. **This stays open if it is not retired.** A producer may be writing to it, and would send its kept readings again to the machine that takes the name, so that they count twice.
+**Fix.** The known machine is renamed as in the newer backup. Only an end fences out writes under the old name, so one that runs is retired, renamed, and goes on in a new term.
+If its agent or relay has connected, it keeps the name, and the restore says so: that producer would send its kept readings to the other machine too.
 
-**Tests.** `TestAnOlderBackupSwapsNoNames`, and the list of the same name. `TestOpenAnOlderBackupSwapsTheNameOfAMachineThatIsNotRetired` shows the rest.
+**Tests.** `TestAnOlderBackupSwapsNoNames`, `TestAnOlderBackupSwapsNoNamesOfMachinesThatRun`, and the list of the same name.

@@ -6,6 +6,9 @@
 
 **Cause.** A term that a producer has written past is restored as `NAME@START`, and the name is a label.
 
-**Fix.** None yet. Readings are stored by term, and nothing can move them to a term that is put before them. A query cannot simply drop the suffix, since `--two-machines` gives it to machines that really are two.
+**Fix.** Readings are stored by term, and the two names may be on different shards, so no node can make one window of them. Such a window is now refused, as a bucket of `over` already was.
+Terms with other labels are two series anyway, and stay answered.
 
-**Tests.** `TestOpenPromQLSeesTwoSeriesOfAMachineThatWasSplit`.
+The new test also found `count(jobs)` to be a certain 2 just after the backup's time. The split term's last reading was held beyond what the restore had retracted under the name. The retraction now covers that hold.
+
+**Test.** `TestPromQLCountsNoSplitMachineTwice`.

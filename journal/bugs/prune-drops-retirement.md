@@ -6,4 +6,6 @@
 
 **Cause.** `listings.Lost` looks only for what makes answers surer than they were, and an end can be lifted without a trace.
 
-**Open.** No fix has been tried. `TestOpenARetirementDoesNotCountAsLost` shows it.
+**Fix.** It now counts the end of a machine's last term, and of that term's streams, if it had passed at the backup. Only ends that lie ahead are ever lifted. Take-backs count too.
+
+**Test.** `TestALostRetirementOrTakeBackCounts`.

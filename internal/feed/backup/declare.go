@@ -118,6 +118,7 @@ func (r *restorer) declare(ctx context.Context, entries []client.Machine) error 
 	if err := r.settleClashes(ctx, known, others); err != nil {
 		return err
 	}
+	takeBacks := r.newTakeBacks(known)
 	if err := r.step(ctx, wire.Restore{}); err != nil {
 		return err
 	}
@@ -139,7 +140,9 @@ func (r *restorer) declare(ctx context.Context, entries []client.Machine) error 
 	if err := r.step(ctx, wire.Restore{Finished: true}); err != nil {
 		return err
 	}
-	return r.list(ctx)
+	err = r.list(ctx)
+	r.noteWider(takeBacks)
+	return err
 }
 
 func (r *restorer) declareAll(ctx context.Context, machines []terms) error {

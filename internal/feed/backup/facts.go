@@ -227,6 +227,16 @@ func (w *facts) add(metric string, s *client.SourceReadings, l life, from int64)
 	}
 }
 
+// addDeath marks where a source fell silent for good, if that was in time which the archive keeps and the backup does not.
+// It would otherwise seem silent from its start.
+func (w *facts) addDeath(metric string, s *client.SourceReadings, l life, expired model.Span) {
+	if n := len(s.Tails); n > 0 && len(s.Runs) == 0 {
+		if t := s.Tails[n-1]; t.From > max(l.begin, expired.From) && t.From < expired.To && cmp.Or(t.To, model.Forever) >= l.end {
+			w.pauses = append(w.pauses, pause{anchor{min(t.Epoch, t.From), t.Seq, t.From}.mark(s.Machine, metric), t.From})
+		}
+	}
+}
+
 func (w *facts) addRun(machine, metric string, run *client.StoredRun) {
 	for i := 0; i < len(run.Values); i += runReadings {
 		j := min(i+runReadings, len(run.Values))

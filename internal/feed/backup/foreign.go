@@ -15,12 +15,13 @@ import (
 // ErrForeign refuses a restore into an archive that is not known to be the right one. Nothing has been changed.
 var ErrForeign = errors.New("this may be the wrong archive")
 
-// checkKin finds out how the backup is related to the archive. Without Merge, that must be its own, one that it was
-// restored into before, or one without machines. Names and times prove nothing, since they may be alike anywhere.
+// checkKin finds out how the backup is related to the archive. Without Merge, that must be its own, one that has had
+// some of its history restored, or one without machines. Names and times prove nothing, since they may be alike anywhere.
 func (r *restorer) checkKin(backup []terms) error {
 	origin := r.header.archive()
 	r.own = origin == r.lineage.ID || origin == "" && r.sameMachines(backup)
-	r.foreign = !r.own && !slices.Contains(r.lineage.RestoredFrom, origin) && !r.sharesMachine(backup)
+	isAncestor := func(id string) bool { return slices.Contains(r.lineage.RestoredFrom, id) }
+	r.foreign = !r.own && !slices.ContainsFunc(r.header.Archives, isAncestor) && !r.sharesMachine(backup)
 	switch {
 	case !r.foreign || r.Merge:
 		return nil

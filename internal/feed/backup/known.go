@@ -201,7 +201,8 @@ func (r *restorer) yield(ctx context.Context, m terms, term *client.Machine) err
 			if !ok || cmp.Or(replaced[metric], metric) != cmp.Or(replaced[source.metric], source.metric) {
 				continue
 			}
-			if both := (client.Span{From: max(l.begin, has.begin), To: min(has.end, l.end, r.header.Began)}); both.From < both.To {
+			held := r.header.Began + max(l.hold-l.period, 0)
+			if both := (client.Span{From: max(l.begin, has.begin), To: min(has.end, l.end, held)}); both.From < both.To {
 				both.From = max(both.From-max(has.hold-has.period, 0), has.begin) // earlier readings would be held into it
 				entry.Retracted[source.metric] = append(entry.Retracted[source.metric], both)
 			}

@@ -1,11 +1,14 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/feed/spool"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -127,7 +130,6 @@ func (r *restorer) takeName(ctx context.Context, m, retired terms) error {
 }
 
 // followRenames gives the machines of an older backup the aliases that they have in this one, where another has their name.
-// The archive renames none that is not retired, since a producer may be writing to it.
 func (r *restorer) followRenames(ctx context.Context, known []terms) error {
 	for _, m := range known {
 		home := r.names[termName{m.name(), m.last().Term}]
@@ -135,8 +137,10 @@ func (r *restorer) followRenames(ctx context.Context, known []terms) error {
 			continue
 		}
 		err := r.list(ctx, home)
-		if err == nil {
-			err = r.moveAside(ctx, r.target.machines[home], m.name())
+		if has := r.target.machines[home]; err == nil && has.last().End == nil && spool.Remembers(has.last()) && has.unheard() == nil {
+			continue // its producer is connected, and would send its kept readings to the other too
+		} else if err == nil {
+			err = r.rename(ctx, r.target.machines[home], m.name())
 		}
 		if err == nil {
 			delete(r.taken, home)
@@ -146,6 +150,26 @@ func (r *restorer) followRenames(ctx context.Context, known []terms) error {
 		}
 	}
 	return nil
+}
+
+// rename is moveAside for any machine. Only an end keeps writes under the old name out of it, so one that runs goes on in a new term.
+func (r *restorer) rename(ctx context.Context, m terms, to string) error {
+	if m.last().End != nil {
+		return r.moveAside(ctx, m, to)
+	}
+	declare := func(entry client.Machine) error {
+		_, err := r.client.Declare(ctx, client.Declaration{Backdate: true, Machines: []client.Machine{entry}})
+		return err
+	}
+	seam := max(time.Now().UnixMilli(), r.header.Began)
+	if err := declare(client.Machine{Name: m.name(), Term: m.last().Term, End: &seam}); err != nil {
+		return err
+	}
+	err := r.moveAside(ctx, m, to)
+	if err != nil {
+		to = m.name()
+	}
+	return cmp.Or(err, declare(client.Machine{Name: to, Term: m.last().Term + 1, Since: &seam}), r.list(ctx, to))
 }
 
 // isApart tells whether a machine must not be joined with its namesake, even if their declarations agree.

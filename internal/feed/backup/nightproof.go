@@ -148,7 +148,11 @@ func (o *openNight) reaches() map[sourceName]model.Span {
 	for _, g := range o.groups {
 		for _, source := range g.Sources {
 			name, l := sourceName{machine: givenName(source.Machine), metric: g.Metric}, lives[g.nameOf(&source)]
-			all[name] = model.Span{From: max(all[name].From, l.begin, min(source.Last.From, l.end)), To: max(all[name].To, l.end)}
+			reach := model.Span{From: all[name].From, To: max(all[name].To, l.end)}
+			if source.Last.From > l.begin {
+				reach.From = max(reach.From, min(source.Last.From, l.end))
+			}
+			all[name] = reach
 		}
 	}
 	return all

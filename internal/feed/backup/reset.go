@@ -65,6 +65,32 @@ func (r *restorer) withoutUndone(m placed) terms {
 	return left
 }
 
+// newTakeBacks returns the sources whose figures were taken back in the backup, and not in the archive.
+func (r *restorer) newTakeBacks(known []terms) (sources []sourceName) {
+	for _, m := range known {
+		for _, c := range m.beyond(r.target.machines[cmp.Or(r.homes(m)...)], wire.TakenBack) {
+			if term := m.at(c.From); c.Of == wire.Figures && term != nil {
+				sources = append(sources, sourceName{m.name(), c.Metric, term.Term})
+			}
+		}
+	}
+	return sources
+}
+
+// noteWider notes those of them whose limits the archive has not narrowed, since somebody may have meant them.
+func (r *restorer) noteWider(sources []sourceName) {
+	for _, source := range sources {
+		l, name := r.lives[source], r.names[termName{source.machine, source.term}]
+		term := r.target.machines[name].at(l.since)
+		if term == nil {
+			continue
+		}
+		if s := term.Streams[source.metric]; l.min != nil && (s.Min == nil || *s.Min < *l.min) || l.max != nil && (s.Max == nil || *s.Max > *l.max) {
+			r.wider = slices.Compact(append(r.wider, source.metric+" of "+name))
+		}
+	}
+}
+
 // retractDropped retracts the facts that an earlier backup has brought to a machine of the archive, and that a reset of this
 // one has dropped, with the time that rests on them. That is for an archive that cannot repeat the reset, since a producer
 // has written there meanwhile. It tells whether there are any.

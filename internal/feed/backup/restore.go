@@ -38,7 +38,9 @@ type Restored struct {
 	Superseded []Superseded
 	// Revived has the machines that the backup's own archive lacked, which may have been retired and have expired since.
 	Revived []string
-	Tokens  RestoredTokens
+	// Wider has the streams, as in "jobs of n1", whose limits the backup has taken back, and that keep the archive's.
+	Wider  []string
+	Tokens RestoredTokens
 }
 
 type sourceName struct {
@@ -72,6 +74,7 @@ type restorer struct {
 	// vanished has the ends that machines were given for being absent from a later state of their archive.
 	vanished map[string]int64
 	revived  []string
+	wider    []string
 	// listed has the backup's machines.
 	listed map[string]terms
 	// known has those that are one with a machine of the archive, and apart those that are not with their namesakes.
@@ -168,7 +171,7 @@ func (r *restorer) outcome(ctx context.Context, totals *Totals, err error) (Rest
 	if err == nil {
 		err = r.rejoinAll(ctx)
 	}
-	restored := Restored{Saved: r.saved, SetAside: r.aside, Renamed: r.renamed, Superseded: r.superseded, Revived: r.revived, Tokens: r.tokens}
+	restored := Restored{Saved: r.saved, SetAside: r.aside, Renamed: r.renamed, Superseded: r.superseded, Revived: r.revived, Wider: r.wider, Tokens: r.tokens}
 	if err != nil {
 		return restored, err
 	}
@@ -422,6 +425,7 @@ func (r *restorer) restorePieces(ctx context.Context, metric string, whole int64
 			all.addPiece(metric, &s, l, from, piece.continues)
 			p.dropped += w.addSifted(&all, sieve)
 		}
+		w.addDeath(metric, &s, l, model.Span{From: p.HorizonOf(metric), To: min(from, sieve.from)})
 		if l.target != nil {
 			r.await(s.Machine, name, &w, planned)
 		}

@@ -4,13 +4,14 @@ import (
 	"bytes"
 	"fmt"
 	"net/url"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
-	"github.com/lacuna-archive/lacuna/internal/base/knowntest"
 	"github.com/lacuna-archive/lacuna/internal/base/waittest"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 func (f *fragile) jobsOn(s story, day int64, over string) *client.Answer {
@@ -134,7 +135,8 @@ func (f *fragile) swappedNames(retired bool) error {
 	if retired {
 		second.declare(client.Machine{Name: second.names()[1], End: new(f.start + model.Day)})
 	}
-	if got := inMemory(f.T).restore(older, backUp(f.T, second.Client), older).machines(); len(got) != 2 || got[0].Site != "troon" {
+	if got := inMemory(f.T).restore(older, backUp(f.T, second.Client), older).machines(); len(byMachine(got)) != 2 || got[0].Site != "troon" ||
+		retired != (got[len(got)-1].End != nil) {
 		return fmt.Errorf("%d machines, and n1 is at %s", len(got), got[0].Site)
 	}
 	return nil
@@ -144,24 +146,69 @@ func TestAnOlderBackupSwapsNoNames(t *testing.T) {
 	withFragile(t, func(f *fragile) { check(f, f.swappedNames(true)) })
 }
 
-func TestOpenAnOlderBackupSwapsTheNameOfAMachineThatIsNotRetired(t *testing.T) {
-	withFragile(t, func(f *fragile) { knowntest.Open(f.T, "^2 machines, and n1 is at ayr$", f.swappedNames(false)) })
+func TestAnOlderBackupSwapsNoNamesOfMachinesThatRun(t *testing.T) {
+	withFragile(t, func(f *fragile) { check(f, f.swappedNames(false)) })
 }
 
-func TestOpenALimitStaysWideIfTheOlderBackupComesFirst(t *testing.T) {
+func TestALimitIsTakenBackAgainUnlessSomebodyHasWidenedIt(t *testing.T) {
 	withFragile(t, func(f *fragile) {
 		f.declare(hourly("n1", "ayr", &f.start, 1000))
+		first := backUp(f.T, f.Client)
+		f.declare(hourly("n1", "ayr", &f.start, 1500))
 		older := backUp(f.T, f.Client)
 		f.declare(client.Machine{Name: "n1", TakeBack: []string{"jobs"}, Streams: jobsAs(client.Stream{Max: new(client.Float(64))})})
-		var found error
-		if limit := *inMemory(f.T).restore(older, backUp(f.T, f.Client)).machines()[0].Streams["jobs"].Max; limit != 64 {
-			found = fmt.Errorf("the limit is %v", limit)
+		newer := backUp(f.T, f.Client)
+		if limit := *inMemory(f.T).restore(first, older, newer, older).machines()[0].Streams["jobs"].Max; limit != 64 {
+			f.Errorf("the limit is %v", limit)
 		}
-		knowntest.Open(f.T, "^the limit is 1000$", found)
+		widened := inMemory(f.T).restore(older)
+		widened.declare(hourly("n1", "ayr", &f.start, 2000))
+		restored := restore(f.T, widened.Client, newer)
+		if limit := *widened.machines()[0].Streams["jobs"].Max; limit != 2000 || !slices.Equal(restored.Wider, []string{"jobs of n1"}) {
+			f.Errorf("the limit is %v after %+v", limit, restored)
+		}
 	})
 }
 
-func TestOpenPromQLSeesTwoSeriesOfAMachineThatWasSplit(t *testing.T) {
+func TestASuccessorsBackupFollowsThatOfItsOriginal(t *testing.T) {
+	withFragile(t, func(f *fragile) {
+		f.load("n1", 0, 8)
+		first := backUp(f.T, f.Client)
+		inMemory(f.T).restore(first).told(Options{}, backUp(f.T, inMemory(f.T).restore(first).Client))
+	})
+}
+
+func TestAnEarlierHistoryIsNoLostPause(t *testing.T) {
+	withFragile(t, func(f *fragile) {
+		shelf := newMemory()
+		f.declare(hourly("n1", "ayr", &f.start, 64))
+		f.night(shelf)
+		f.declare(client.Machine{Name: "n1", Streams: jobsAs(client.Stream{History: new(f.start - 9*model.Day)})})
+		f.night(shelf)
+		f.expectPrune(shelf)
+	})
+}
+
+func TestASourceThatDiedBeforeItsNamesHorizonIsSilentFromThen(t *testing.T) {
+	withFragile(t, func(f *fragile) {
+		f.load("n1", 0, 8)
+		older, shelf := backUp(f.T, f.Client), newMemory()
+		check(f, f.SetRetention(f.Context(), wire.RetentionChange{Retention: "7d", Metric: new("jobs"), Confirm: true}))
+		waittest.Eventually(f.T, "the days expire", func() bool { return f.status().HorizonOf("jobs") > 0 })
+		time.Sleep(time.Minute) // of virtual time, in which the nodes delete them
+		for i, s := range []story{inMemory(f.T).restore(backUp(f.T, f.Client)), inMemory(f.T).restoreNight(shelf, f.night(shelf))} {
+			held, err := s.Readings(f.Context(), client.Selection{Metric: "jobs", From: f.start + 2*model.Day, To: f.start + 3*model.Day})
+			if err != nil || held.Sources[0].Tails[0].From != f.start+model.Day {
+				f.Errorf("archive %d has %+v, %v", i, held, err)
+			}
+			if a := f.jobsOn(s.restore(older), 0, "sum"); !a.Complete || a.Stored != 24 {
+				f.Errorf("archive %d has %+v with the older backup", i, a)
+			}
+		}
+	})
+}
+
+func TestPromQLCountsNoSplitMachineTwice(t *testing.T) {
 	withFragile(t, func(f *fragile) {
 		f.load("n1", 0, 8)
 		fresh := &fragile{story: inMemory(f.T).restore(f.backUpAfter(1)), start: f.start}
@@ -176,15 +223,16 @@ func TestOpenPromQLSeesTwoSeriesOfAMachineThatWasSplit(t *testing.T) {
 				} `json:"result"`
 			} `json:"data"`
 		}
-		question := url.Values{"query": {"count(last_over_time(jobs[2d]))"}, "time": {fmt.Sprint((f.start + 2*model.Day) / 1000)}}
-		check(f, fresh.Call(f.Context(), "GET", "/api/v1/query", question, nil, &reply))
-		var found error
-		for _, bound := range reply.Data.Result {
-			if bound.Value[1] != "1" {
-				found = fmt.Errorf("%v series", bound.Value[1])
+		for query, isRefused := range map[string]bool{
+			"count(last_over_time(jobs[2d]))": true, "sum(avg_over_time(jobs[2d])) / 8": true, "count(delta(jobs[2d]))": true,
+			"count(last_over_time(jobs[2h]))": false, "count(jobs)": false,
+		} {
+			question := url.Values{"query": {query}, "time": {fmt.Sprint((f.start + 2*model.Day + 3*model.Hour) / 1000)}}
+			err := fresh.Call(f.Context(), "GET", "/api/v1/query", question, nil, &reply)
+			if isRefused != client.HasCode(err, "http_422") || !isRefused && (err != nil || reply.Data.Result[0].Value[1] == "2") {
+				f.Errorf("%s gives %+v, %v", query, reply, err)
 			}
 		}
-		knowntest.Open(f.T, "^2 series$", found)
 	})
 }
 

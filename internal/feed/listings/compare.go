@@ -57,6 +57,9 @@ func Compare(was []wire.Machine, now [][]wire.Machine, known Known) (lost []Loss
 	for _, term := range slices.Concat(now...) {
 		c.corrections = append(c.corrections, term.Corrections...)
 	}
+	if len(was) > 0 && endOf(was[len(was)-1].End) <= known.From("") { // any machine of that name is another
+		return nil
+	}
 	for i := range was {
 		lost = append(lost, c.compareTerm(&was[i])...)
 		for _, made := range was[i].Corrections {
@@ -187,6 +190,11 @@ func (c *comparison) lacksCorrection(l *Loss) bool {
 	if made.Kind == wire.Voided || made.Kind == wire.Reversed || made.Kind == wire.ResetAway {
 		l.IsOfKnownTime = len(c.now) > 0
 		return !slices.ContainsFunc(c.corrections, func(has wire.Correction) bool { return has.Kind == made.Kind && has.ID == made.ID })
+	} else if made.Kind == wire.TakenBack {
+		l.IsOfKnownTime = slices.ContainsFunc(termsAt(c.now, sinceOf(l.Was)), func(t *wire.Machine) bool { return t.Streams[made.Metric].Period != 0 })
+		return !slices.ContainsFunc(c.corrections, func(has wire.Correction) bool {
+			return has.Of == made.Of && has.Metric == made.Metric && has.Made >= made.Made
+		})
 	} else if made.Kind != wire.Retracted && made.Kind != wire.Doubted {
 		return false
 	}

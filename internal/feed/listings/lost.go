@@ -11,7 +11,7 @@ import (
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
-// Lost describes those of the losses that [Compare] finds by which an answer may now be surer than it was.
+// Lost describes those of the losses that [Compare] finds by which an answer may now be surer than it was, or that undo a decision.
 func Lost(was []wire.Machine, now [][]wire.Machine, known Known) (lost []string) {
 	for _, l := range Compare(was, now, known) {
 		switch c, name := l.Correction, l.Was.Name; {
@@ -24,6 +24,10 @@ func Lost(was []wire.Machine, now [][]wire.Machine, known Known) (lost []string)
 			lost = append(lost, fmt.Sprintf("the stream %s of %s", l.Metric, name))
 		case l.Part == Fields && l.surerBy() != "":
 			lost = append(lost, fmt.Sprintf("the %s of %s of %s", l.surerBy(), l.Metric, name))
+		case l.Part == End && l.Was == &was[len(was)-1] && *l.Was.End <= known.To:
+			lost = append(lost, "the retirement of "+name)
+		case l.Part == Fields && l.Was == &was[len(was)-1] && endOf(l.Lacks.End) <= known.To && l.Now.End == nil:
+			lost = append(lost, fmt.Sprintf("the retirement of %s of %s", l.Metric, name))
 		case l.Part == Correction:
 			lost = append(lost, fmt.Sprintf("the %s of %s from %s", cmp.Or(kindNames[c.Kind], string(c.Kind)), name, spell(c.From)))
 		}
@@ -31,7 +35,7 @@ func Lost(was []wire.Machine, now [][]wire.Machine, known Known) (lost []string)
 	return slices.Compact(lost)
 }
 
-var kindNames = map[wire.CorrectionKind]string{wire.Retracted: "retraction", wire.Doubted: "doubt"}
+var kindNames = map[wire.CorrectionKind]string{wire.Retracted: "retraction", wire.Doubted: "doubt", wire.TakenBack: "take-back"}
 
 func spell(t int64) string { return time.UnixMilli(t).UTC().Format(time.RFC3339) }
 

@@ -2,11 +2,9 @@ package listings
 
 import (
 	"encoding/json"
-	"errors"
 	"strings"
 	"testing"
 
-	"github.com/lacuna-archive/lacuna/internal/base/knowntest"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
@@ -60,13 +58,27 @@ func TestARevivalIsNotTheTermThatEndedBeforeIt(t *testing.T) {
 	}
 }
 
-func TestOpenARetirementDoesNotCountAsLost(t *testing.T) {
-	running := wire.Machine{Name: "n1", Term: 1, Site: "ayr"}
-	retired := running
-	retired.End = new(int64(20000))
-	var found error
-	if len(Lost([]wire.Machine{retired}, [][]wire.Machine{{running}}, Known{From: func(string) int64 { return 0 }, To: 90000})) == 0 {
-		found = errors.New("nothing counts as lost")
+func TestALostRetirementOrTakeBackCounts(t *testing.T) {
+	jobs := wire.Stream{Period: wire.Second, Start: new(int64(10000))}
+	running := wire.Machine{Name: "n1", Term: 1, Site: "ayr", Streams: map[string]wire.Stream{"jobs": jobs}}
+	retired, planned, ended, trusted := running, running, running, running
+	retired.End, planned.End, jobs.End = new(int64(20000)), new(int64(99000)), new(int64(20000))
+	ended.Streams = map[string]wire.Stream{"jobs": jobs}
+	trusted.Corrections = []wire.Correction{{Kind: wire.TakenBack, Of: wire.Retracted, Metric: "jobs", From: 10000, To: 20000, Made: 1}}
+	for want, was := range map[string]wire.Machine{
+		"the retirement of n1": retired, "": planned, "the retirement of jobs of n1": ended, "the take-back of n1 from 1970-01-01T00:00:10Z": trusted,
+	} {
+		lost := Lost([]wire.Machine{was}, [][]wire.Machine{{running}}, Known{From: func(string) int64 { return 0 }, To: 90000})
+		if got := strings.Join(lost, ", "); got != want {
+			t.Errorf("got %q, want %q", got, want)
+		}
 	}
-	knowntest.Open(t, "nothing counts as lost", found)
+}
+
+func TestAnExpiredMachinesVoidIsNotAskedOfItsNamesake(t *testing.T) {
+	expired := wire.Machine{Name: "n1", Term: 1, Site: "ayr", End: new(int64(20000)), Corrections: []wire.Correction{{Kind: wire.Voided, To: wire.MaxTime}}}
+	namesake := wire.Machine{Name: "n1", Term: 1, Site: "ayr", Start: new(int64(50000))}
+	if lost := Lost([]wire.Machine{expired}, [][]wire.Machine{{namesake}}, Known{From: func(string) int64 { return 30000 }, To: 25000}); len(lost) > 0 {
+		t.Errorf("got %q", lost)
+	}
 }
