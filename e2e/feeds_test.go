@@ -22,6 +22,7 @@ import (
 	"github.com/prometheus/prometheus/prompb"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/e2e/e2etest"
 	"github.com/lacuna-archive/lacuna/internal/base/waittest"
 	"github.com/lacuna-archive/lacuna/model"
 )
@@ -46,7 +47,7 @@ func newFeeds(t *testing.T, dir string, urls []string) *feeds {
 	log, err := os.Create(filepath.Join(t.TempDir(), "log"))
 	must(t, err)
 	t.Cleanup(func() { must(t, log.Close()) })
-	return &feeds{t: t, log: log, scrapedAt: map[int]int64{}, pace: "1s", dir: dir, urls: strings.Join(urls, ","), listen: fmt.Sprint("127.0.0.1:", freePorts(t, 1))}
+	return &feeds{t: t, log: log, scrapedAt: map[int]int64{}, pace: "1s", dir: dir, urls: strings.Join(urls, ","), listen: fmt.Sprint("127.0.0.1:", e2etest.FreePorts(t, 1))}
 }
 
 // start runs both on the spools in the folder, until stop is called or the test ends.

@@ -23,30 +23,15 @@ import (
 	"github.com/lacuna-archive/lacuna/e2e/e2etest"
 	"github.com/lacuna-archive/lacuna/internal/base/waittest"
 	"github.com/lacuna-archive/lacuna/internal/cli"
-	"github.com/lacuna-archive/lacuna/internal/lab/localcluster"
-	"github.com/lacuna-archive/lacuna/internal/lab/ports"
 )
 
 func TestMain(m *testing.M) { e2etest.Main(m) }
 
-func must(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func startProcesses(t *testing.T) *localcluster.Cluster {
-	c, err := localcluster.Start(localcluster.Config{Nodes: 3, Dir: t.TempDir(), Args: []string{"--retention", "forever"}})
-	must(t, err)
-	t.Cleanup(func() { must(t, c.Stop()) })
-	must(t, c.WaitReady(t.Context()))
-	return c
-}
+var must = e2etest.Must
 
 // One client asks only n1, without retrying, while n2 and n3 are restarted, killed and frozen in turn.
 func TestNoRequestIsRefusedWhileOtherNodesComeAndGo(t *testing.T) {
-	c := startProcesses(t)
+	c := e2etest.StartProcesses(t)
 	once, err := client.New(client.Config{URLs: c.URLs()[:1], Patience: -1})
 	must(t, err)
 	defer once.Close()
@@ -93,7 +78,7 @@ func TestNoRequestIsRefusedWhileOtherNodesComeAndGo(t *testing.T) {
 }
 
 func TestOversizedBodiesAreRefused(t *testing.T) {
-	c := startProcesses(t)
+	c := e2etest.StartProcesses(t)
 	huge := bytes.Repeat([]byte(" "), 64<<20+1)
 	var packed bytes.Buffer
 	zip := gzip.NewWriter(&packed)
@@ -121,7 +106,7 @@ func TestOversizedBodiesAreRefused(t *testing.T) {
 }
 
 func TestServeRefusesAnUnsafeStart(t *testing.T) {
-	c := startProcesses(t)
+	c := e2etest.StartProcesses(t)
 	c.Nodes[1].Kill()
 	for want, flags := range map[string][]string{
 		"another process is using the data folder": {"--data", c.Nodes[0].Dir},
@@ -145,7 +130,7 @@ func TestServeRefusesAnUnsafeStart(t *testing.T) {
 }
 
 func TestUpOutlivesANodeAndLeavesNoOrphans(t *testing.T) {
-	up := exec.Command(os.Args[0], "up", "--data", t.TempDir(), "--port", strconv.Itoa(freePorts(t, 6)))
+	up := exec.Command(os.Args[0], "up", "--data", t.TempDir(), "--port", strconv.Itoa(e2etest.FreePorts(t, 6)))
 	pipe, err := up.StdoutPipe()
 	must(t, err)
 	up.Stderr = up.Stdout
@@ -180,12 +165,4 @@ func TestUpOutlivesANodeAndLeavesNoOrphans(t *testing.T) {
 			return err != nil || slices.Contains(state, process.Zombie)
 		})
 	}
-}
-
-// freePorts returns the first of n consecutive free ports.
-func freePorts(t *testing.T, n int) int {
-	reserved, err := ports.Reserve(n)
-	must(t, err)
-	t.Cleanup(func() { reserved.Close() })
-	return reserved.First
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/e2e/e2etest"
 	"github.com/lacuna-archive/lacuna/internal/base/waittest"
 	"github.com/lacuna-archive/lacuna/internal/lab/localcluster"
 )
@@ -164,7 +165,7 @@ func TestEveryReleasesBackupRestoresWhole(t *testing.T) {
 			backups = append(backups, "nights")
 		}
 		for _, backup := range backups {
-			restored := &upgrade{Cluster: startProcesses(t), t: t, program: os.Args[0]}
+			restored := &upgrade{Cluster: e2etest.StartProcesses(t), t: t, program: os.Args[0]}
 			restored.run("restore", filepath.Join(dir, backup))
 			restored.run("machines", "vouch", "--yes")
 			r.check(t, restored.client())

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/base/waittest"
 	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
@@ -173,6 +174,8 @@ func TestResetsLoseNothingOfAProducerThatRunsOn(t *testing.T) {
 	for range resets {
 		c.take("m1", "stuck", c.now+ahead, 1, c.now+ahead, c.now+ahead+1000)
 		must(t, c.Client(1).ResetMachine(t.Context(), "m1"))
+		terms := c.terms("m1") // the next reset would replace one that has not begun
+		waittest.Eventually(t, "the term begins", func() bool { return time.Now().UnixMilli() > *terms[len(terms)-1].Since })
 	}
 	close(done)
 	group.Wait()

@@ -6,11 +6,12 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/e2e/e2etest"
 	"github.com/lacuna-archive/lacuna/internal/base/waittest"
 )
 
 func TestDeclarationsGoOnAfterAStopBesideAFrozenNode(t *testing.T) {
-	c := startProcesses(t)
+	c := e2etest.StartProcesses(t)
 	frozen, stopped := c.Nodes[1], c.Nodes[2]
 	once, err := client.New(client.Config{URLs: c.URLs()[:1], Patience: -1})
 	must(t, err)

@@ -7,13 +7,15 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+
+	"github.com/lacuna-archive/lacuna/e2e/e2etest"
 )
 
 // Each service gets SIGHUP, and loses the reader of its log. It must then still be there to stop
 // cleanly, although it has more to log.
 func TestServicesOutliveTheirTerminal(t *testing.T) {
 	t.Parallel()
-	c := startProcesses(t)
+	c := e2etest.StartProcesses(t)
 	must(t, c.Nodes[0].Stop())
 	feed := " --site ayr --url " + c.Nodes[1].URL + " --spool "
 	for _, args := range [][]string{

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/e2e/e2etest"
 	"github.com/lacuna-archive/lacuna/internal/base/waittest"
 	"github.com/lacuna-archive/lacuna/model"
 )
@@ -22,8 +23,8 @@ func TestChangedMachinesOfAnEarlierProgramsAgentsAreRestoredWhole(t *testing.T) 
 	earlier := needProgram(t, thirdProgram)
 	self, err := os.Executable()
 	must(t, err)
-	old := &upgrade{Cluster: startProcesses(t), t: t, program: self}
-	fresh := &upgrade{Cluster: startProcesses(t), t: t, program: self}
+	old := &upgrade{Cluster: e2etest.StartProcesses(t), t: t, program: self}
+	fresh := &upgrade{Cluster: e2etest.StartProcesses(t), t: t, program: self}
 	dir, names := t.TempDir(), []string{"held", "moved", "reduced"}
 	feed := func(u *upgrade) (stop func()) {
 		var agents []*exec.Cmd

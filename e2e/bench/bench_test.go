@@ -17,12 +17,7 @@ import (
 // These tests check that the benchmarks work and find no wrong answer, never how fast.
 func TestMain(m *testing.M) { e2etest.Main(m) }
 
-func must(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+var must = e2etest.Must
 
 func TestBenchOnItsOwnCluster(t *testing.T) {
 	t.Parallel()

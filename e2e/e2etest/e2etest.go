@@ -14,6 +14,8 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/base/marker"
 	_ "github.com/lacuna-archive/lacuna/internal/base/temptest"
 	"github.com/lacuna-archive/lacuna/internal/cli"
+	"github.com/lacuna-archive/lacuna/internal/lab/localcluster"
+	"github.com/lacuna-archive/lacuna/internal/lab/ports"
 	"github.com/lacuna-archive/lacuna/internal/placement"
 )
 
@@ -42,4 +44,29 @@ func ExpectOutput(t *testing.T, command, want string) {
 	if code != 0 || !regexp.MustCompile(want).MatchString(out.String()) {
 		t.Errorf("%s exited with %d, and should print %s:\n%s%s", command, code, want, &out, &notes)
 	}
+}
+
+// Must ends the test at an error.
+func Must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// StartProcesses starts three nodes, and waits until they are ready.
+func StartProcesses(t *testing.T) *localcluster.Cluster {
+	c, err := localcluster.Start(localcluster.Config{Nodes: 3, Dir: t.TempDir(), Args: []string{"--retention", "forever"}})
+	Must(t, err)
+	t.Cleanup(func() { Must(t, c.Stop()) })
+	Must(t, c.WaitReady(t.Context()))
+	return c
+}
+
+// FreePorts returns the first of n consecutive free ports.
+func FreePorts(t *testing.T, n int) int {
+	reserved, err := ports.Reserve(n)
+	Must(t, err)
+	t.Cleanup(func() { reserved.Close() })
+	return reserved.First
 }

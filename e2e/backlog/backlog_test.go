@@ -1,4 +1,4 @@
-package e2e
+package backlog
 
 import (
 	"bytes"
@@ -17,10 +17,15 @@ import (
 	"github.com/prometheus/prometheus/prompb"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/e2e/e2etest"
 	"github.com/lacuna-archive/lacuna/internal/base/sleep"
 	"github.com/lacuna-archive/lacuna/internal/base/waittest"
 	"github.com/lacuna-archive/lacuna/model"
 )
+
+func TestMain(m *testing.M) { e2etest.Main(m) }
+
+var must = e2etest.Must
 
 var backlogMachines = flag.Int("backlog-machines", 20, "how many machines a relay's backlog of two hours has")
 
@@ -111,7 +116,7 @@ func startCappedRelay(t *testing.T, args ...string) (kill func() int) {
 // One queue begins only once the others have filled the relay's room.
 func TestABacklogOfTwoHoursOutlastsFourKillsOfItsRelay(t *testing.T) {
 	t.Parallel()
-	cluster, listen := startProcesses(t), fmt.Sprint("127.0.0.1:", freePorts(t, 1))
+	cluster, listen := e2etest.StartProcesses(t), fmt.Sprint("127.0.0.1:", e2etest.FreePorts(t, 1))
 	args := []string{
 		"--url", strings.Join(cluster.URLs(), ","), "--site", "ayr", "--listen", listen, "--spool", t.TempDir(), "--spool-size", "64MiB",
 		"--interval", "15s", "--series", "jobs", "--metric", "sum(jobs),as=summed", "--whole-before", time.Now().Add(time.Hour).Format(time.RFC3339),
