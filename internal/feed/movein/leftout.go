@@ -56,7 +56,11 @@ func (j *job) lacks(o *outlet, stands func(*home) bool, spans ...model.Span) []l
 	for _, seen.Span = range spans {
 		all = append(all, seen)
 	}
-	return listings.Uncovered(all, terms, j.horizon)
+	// Once the old archive has ended, a later --to brings no news for an addition.
+	return slices.DeleteFunc(listings.Uncovered(all, terms, j.horizon), func(l listings.Lack) bool {
+		endsThere := func(h *home) bool { return isAddition(h.name) && h.closes == l.From }
+		return l.From > j.ever.To+cadence.Hold(j.interval) && slices.ContainsFunc(j.targetsOf(o), endsThere)
+	})
 }
 
 // termsOf returns the planned terms with only the targets that stand for an outlet: under its labels, and without their empty scrapes.

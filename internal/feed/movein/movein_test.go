@@ -448,7 +448,7 @@ var stories = map[string]func(*story){
 		s.scraped(`job="node",instance="new-HOST:9100"`, "222222")
 		s.relayed(map[string]string{"job": "node"}, "   222")
 		s.Relay.Series = must(selection.ParseAll([]string{`{__name__=~"jobs|oth.*"}`}))
-		for range 2 {
+		for _, s.To = range []int64{at(20), model.MaxTime} {
 			s.copy()
 			s.shows("jobs", "", "444444")
 			s.shows("other", "", "22222")

@@ -96,6 +96,7 @@ func (j *job) findOverridden(ctx context.Context) error {
 		}
 		advance(1)
 	}
+	maps.DeleteFunc(j.overridden, func(_ jobLabel, is bool) bool { return !is })
 	return nil
 }
 
@@ -164,8 +165,10 @@ func (j *job) isOverriddenAt(ctx context.Context, a address, name string, span m
 	}
 	for value, life := range lives {
 		for from := life.From; from < life.To && !found; from += model.Day {
-			if err := j.old.Read(ctx, j.at(a, unequal(name, value), unequal(selection.NameLabel, "")), model.Span{From: from, To: min(from+model.Day, life.To)}, look); err != nil {
-				return false, err
+			for _, selector := range j.selected(j.at(a, unequal(name, value))...) {
+				if err := j.old.Read(ctx, selector, model.Span{From: from, To: min(from+model.Day, life.To)}, look); err != nil {
+					return false, err
+				}
 			}
 		}
 	}
