@@ -69,3 +69,6 @@ Five ways were built. [The bug's file](bugs/mark-in-jittered-gap-grows-missing.m
 | a level of streams without a hold | 2.0, 1.7, 1.8 | 1.6, 2.0, 1.8 |
 | a level of passing machines | 5.6, 5.9, 6.2 | 6.2, 7.1, 8.2 |
 | `over` by machine, of those | 231, 236, 303 | 271, 234, 255 |
+| `BenchmarkLoneSeries`: `over=avg` of series, which now looks for twins | 16.4, 16.9, 17.3 | 17.9, 18.8, 22.8 |
+| `BenchmarkExpressionsOfSeries`: a sum of rates | 9.1, 8.9, 7.5 | 8.9, 7.6, 8.5 |
+| the same, where every machine got a label | 25.1, 24.3, 22.5 | 29.7, 25.1, 28.2 |
