@@ -105,3 +105,12 @@ func TestMissingInAJoinDoesNotDependOnTheRange(t *testing.T) {
 	expr := "sum without (gpu, rack, job) (max_over_time(load[2m])) and on () max by (gpu, rack, job) (max_over_time(load[2m]))"
 	a.checkInstants(t, over(acrossHoles, expr), 1)
 }
+
+func TestAHoleHidesAsManySeriesAsItsOwnTermAllows(t *testing.T) {
+	t.Parallel()
+	a, first, second := startArchive(t), slurm("head", "ayr", "slurm"), slurm("head", "ayr", "slurm")
+	first.Term, second.Term, second.Since = 1, 2, minuteAt(5)
+	second.Streams["target/slurm"].Target.Profile[0].MaxSeries = 50
+	a.declareAll(t, first, second)
+	a.checkInstants(t, wire.Expression{Expr: "count(max_over_time(jobs[2m]) >= 0)", From: *minuteAt(1), To: *minuteAt(9), Step: wire.Minute}, 1)
+}

@@ -144,7 +144,7 @@ func (w *Worker) pointAt(step int) bounds.Point {
 
 // setUnseenWindows sets the worker's points to those of series that have samples only in a target's holes.
 func (w *Worker) setUnseenWindows() (hidden, error) {
-	f, each := &w.windows, w.limitsOf(anyTerm).MaxSeries
+	f := &w.windows
 	w.setHistory(nil, nil)
 	f.most = buffers.Sized(f.most, w.Buckets)
 	clear(f.most)
@@ -158,6 +158,10 @@ func (w *Worker) setUnseenWindows() (hidden, error) {
 			continue
 		}
 		for _, d := range w.cut(i).Doubts {
+			each := 0.0 // an uncounted tail may lie beside a term
+			for k := w.termAt(d.First); k < len(w.chain) && (each == 0 || w.Sources[w.chain[k]].Start <= d.Last); k++ {
+				each = max(each, w.limits[k].MaxSeries)
+			}
 			f.most[i] += float64(d.Count) * each
 		}
 		if f.most[i] == 0 {
