@@ -1,131 +1,84 @@
 # What a feeder has seen, and what is declared
 
-A design. Its first section is built, and the steps after that are not.
-
 A dropped sample leaves a hole by itself only within a declared source. Most wrong totals came from time for which no source was
 declared, or one with other labels. Two rules end that kind:
 
 1. Whatever a feeder has seen lies in a listed source with the same site, labels and metrics, or its time shows as unknown.
 2. All that a spool or a backup remembers is listed again, was undone by a later correction, or is reported and shows as unknown.
 
-## What exists
+[The first mends](spool-remembers.md) built them in pieces, each with its own record and its own comparison. What still went wrong fell between those.
 
-[The mends](spool-remembers.md) built rule 2 for spools, and rule 1 in five pieces, all in `internal/feed/spool`:
+## One comparison for each rule
 
-| a source's field | says | becomes |
+Both are pure functions in `internal/feed/listings`.
+
+| function | returns | used for |
 |---|---|---|
-| `ran`, `dueSince` | time without a saved reading | a history, a wait, or a return (`ran.go`) |
-| `additions` | time and target of scrapes that do not count as taken | an uncounted tail (`uncounted.go`) |
-| `spells` | from when the site or labels were others | a term, a wait, or a stand-in (`respell.go`) |
-| `unplaced` | what a limit has kept out | `wire.Refused` (`unplaced.go`) |
+| `Uncovered` | the parts of some sightings that a listing has no place for, each with its reason | a spool's histories, waits, returns and refusals, and the check that ends a copy or an import |
+| `Compare` | what an earlier listing had and a later one lacks, field by field | a spool's declarations after a loss, and the sentences of a restore or a prune |
 
-Each has its own comparison with the listing. Copy and import have two more. What still goes wrong is what falls between them:
+## One record of sightings
 
-| open bug | test | step |
-|---|---|---|
-| A failed scrape under new selectors leaves no tail | `TestOpenAFailedScrapeLeavesNoTailForAnAddedMetric` | 2 |
-| Scrapes before a return, new selectors or new target labels are set aside | `TestOpenTheFirstScrapeOfAReturningTargetIsSetAside` | 4 |
-| A write token's first reading can have the old labels | `TestOpenAWriteTokensFirstReadingCanCountUnderOldLabels` | 3 |
-| A passed label changes two minutes late | `TestOpenAPassedLabelChangesLate` | 3 |
-| `unnamed@SITE` counts as one machine | `TestOpenTheUnnamedMachineCountsAsOne` | 5 |
-| Totals stay incomplete beside a stand-in | `TestOpenTotalsStayIncompleteBesideTheStandInOfALostTerm` | 6 |
-| An early vouch lacks labels | `early-vouch-lacks-labels.py` | 7 |
+A source's `seen` replaces `ran`, `dueSince`, `additions` and `unplaced`. A sighting has a span, a target and one of four grades: due, unsaved, scraped or refused.
+Scrapes are noted in the commit that takes them, so it no longer matters which code drops one. The doubt about a refused declaration is what `Uncovered` leaves.
+That ended four gaps at once, which all came from working the doubt out of whether a source was live.
 
-Run `go test ./internal/feed/agent -run 'EveryTotalHolds|LostOneDid' -sites 60` after each step. First teach those two tests
-failed scrapes, periods, retirements, small spools and remote write, which they lack.
+The design went further than I built:
 
-## 1. One comparison for what was seen
+- **Spells stay a record of their own.** A spell is a request with an order and a contest, and no span. Its time becomes a refused sighting when its term is refused.
+- **Entries leave no sighting of their start.** Voided, handed-over and dead machines' entries would each have needed an exception.
+- **Tails are still planned by `uncounted.go`,** since some take over from a stream that covers the time now. `Uncovered` checks what is left after a refusal.
 
-Put it in `internal/feed/listings`, with no client and no spool:
+## Labels at their true time
 
-    type Sighting struct {
-        Site   string
-        Labels map[string]string // the machine's; nil if any will do
-        Name   string            // the metric, or the target's name
-        Target *wire.Target      // nil for a stream
-        Span   model.Span
-        Lived  bool              // false if readings were only due, which brings nothing back from retirement
-    }
-    func Uncovered(seen []Sighting, terms []wire.Machine, horizon int64) []Lack
+I deleted the rule that let a prompt change begin up to 10 seconds late. It had hidden three other faults, which the world then showed as holes or stand-ins:
 
-It cuts each span at the seams, and gives each part the first of these that applies. A wait and an uncounted tail cover their time.
+- a machine's sources chose different first slots, and one saved a reading beyond the end that another asked for;
+- the other sources knew of no seam, and left a tail on each side of it;
+- a new spool asked for a slot that the lost one had used.
 
-| lack | remedy | today in |
-|---|---|---|
-| no such machine or stream | declare it from the span's start | `lacking` |
-| before the start, or between terms | `history` or `waiting` | `reachBack`, `strandings` |
-| after an end, and `Lived` | a term | `ranAfterEnd`, `firstAfterEnd` |
-| another site or other labels | the three places of `respell.go` | `planSpell` |
-| a target answers for the stream's metric | a handover | `cededIn` |
-| the target lacks rules or labels | a tail with those | `Target.beyond`, `addUncounted` |
+For a passed label, the design was to hold the machine's readings until the old value had been silent for an interval. But totals by the new value would be complete without the machine meanwhile.
+The relay now tells a change from a disagreement at once: it is a change if a series that had the value shows another.
 
-`declare` applies the remedies, lists again, and calls it once more. Whatever is left becomes `wire.Refused`, for any refusal that
-has come twice. Today only refusals at a limit do. Copy and import call it after planning, and fail on a remainder. That replaces
-`planLeftOut`.
+## A seam for one stream
 
-## 2. One record of sightings
+A term is the whole machine's, so it cannot be backdated once any other stream has a later fact. A stream that has ended can now resume in a later term before that begins.
+The inventory nearly had this, for tails. The new field only lets that time take readings.
 
-`Spool.update` extends it for every source that a transaction touches, from its entries, its marks, `Ran` and `Due`. So no caller has to
-remember a hole, and `drop`, `refit`, `fits` and `handleRefusal` note nothing.
+The spool ends a target at its first scrape with another description, and asks for one term for each change. A write token's scrapes wait for an admission, unless they only have more metrics.
+Those are trimmed as before, so that the old metrics go on counting.
 
-A source's record gets bit 25: a count, and for each sighting `from`, `to`, `Lived`, and the 8-byte hash of its description. The
-description is a record of the new kind 7: site, the spool's labels, the machine's own, and the target's JSON. A relay's machines share
-it, as scrapes share lists. Sightings with one description join if they are less than a hold apart. Beyond 32, join the nearest of one description.
-Keep only what the listing is not known to cover: when a source is adopted, cut off what `Uncovered` did not return. After that the
-remembered listing speaks for it.
+I weighed two ways that need no new field:
 
-Read `ran` and `dueSince` of the fourth version as sightings with the applied flags. Bits 22 to 24 were never released, so drop them.
-`waits` holds an entry back if it lies in a sighting that has not been compared. That replaces `awaitsSpell`, `awaitsTail` and `holdsAdditions`.
+| way | why not |
+|---|---|
+| Fill the uncounted tails with the scrapes | Holds are cut and carried over only between sources of one name. A relayed target would count twice at one end, and as off at the other |
+| Hold all the machine's readings, and backdate its term | It fails when a sibling has been sent, which is the usual case at a relay |
 
-An administrator's later change outranks unchanged flags. So `Labels` is nil unless the description differs from the applied one.
+What went wrong on the way:
 
-## 3. Labels at their true time
+- **A target gave up a metric before a stream took it over,** and the total was a complete 0 between the two. `TestTheTruthOutlastsChangesOfFlags` found it. Such a target does not resume.
+- **The relay gives the second scrape with new labels before the first.** So it now tells the spool since when it has seen them.
 
-Delete `promptly`. A write token then needs `machines admit` after a change whose first slot had passed, which is every change at a
-relay. I kept it only to spare operators that step.
+## A wrong guess
 
-For a passed label, the relay begins a contested spell at the first sample with another value, and the machine's readings wait. A later
-sample with the old value withdraws it. After one interval and the settling time without one, it stands from its first sample.
+Two lists had bounds that missed a sum just after a seam. I put both down to the spool, and an earlier fix was undone for one of them. Every declaration was right.
+[The fault](bugs/added-sum-begins-late-after-a-restore.md) was one condition in the code for levels. Printing each declaration with its reply showed that in minutes, after reading had not.
 
-## 4. A seam for one stream
+## Not built
 
-A term is the whole machine's, so it cannot be backdated once any sibling has a later fact. That is why returns and changes of targets set scrapes aside.
+| what | why |
+|---|---|
+| Complete totals beside a stand-in | Voiding the name's slots is not enough. Holds would not carry between the two names, a stand-in's readings have an epoch each, and a matcher on `machine` would get a complete 0. Each of those turns a hole into a wrong answer if it is missed. I did not try it |
+| Labels that the third version's spool forgot | They need a way to name a stand-in's labels, and so the row above |
+| A resumption behind somebody else's term | The stream's end would have to move, and an end never does |
+| A doubt about a lost stream that the spool has never fed, and may not declare | Nothing would end it when the import is repeated. It is logged |
+| Comparing a machine that is listed with another start | It still passes for a namesake. The spool's own streams and retractions are declared again anyway |
 
-Let a stream end at T in one term, and resume at T in the next, before that term's `since`. The inventory nearly has this:
-`Stream.Stranded` moves a source's start back before its seam, as a tail, down to the end of the source before.
+One lead was no bug: a token of a machine's new site can retract its time at the old one. The same producer sends that time's backlog, and must be able to take back what it wrote.
+A retraction only makes time unknown, and an administrator can take it back.
 
-- Add `Resumed int64` to `catalog.Stream` and `storedStream`, and `since` to `wire.Stream`, under the fourth set of features.
-- `Source.Admitted` returns `Resumed` in place of the seam. Check that `ingest` routes by the source's start; I have not.
-- It needs `backdate`, the same site and machine labels in both terms, and `Resumed >= before.End`. A write token declares `waiting`, and `machines admit` gives `since`. Delete `precedesReturn` in both packages.
-- The merge of a restore takes the earlier of two.
+## Cost
 
-The spool then ends the stream at the first scrape with another description, and holds only that source. `refit` and the uncounted
-tails remain for dropped scrapes, and for two changes under a write token.
-
-## 5. Any number of machines
-
-In `checkKnown`, refuse `count`, `avg` and quantiles across machines, and questions by machine labels, where `unnamed@SITE` lives. `Catalog.Unlabelled`
-does the second for another label already. Sums stay answered.
-
-## 6. Stand-ins
-
-A stand-in's slots are retracted under the machine's name, which leaves a tail for good. With an administrator's token, void them instead, where the
-name has no reading of another producer. `machines admit` can do so for a write token. A matcher on `machine` must then also select
-`stands_for`, or the name has a complete 0. For labels that the third version's spool forgot, `machines change --backdate` needs a way to name a stand-in's.
-
-## 7. Rule 2: what is left
-
-- There are two comparisons. `lostOf` returns declarations, and `listings.Lost` sentences. Move the first into `listings`, add voids, reversals
-  and resets to it, and derive the sentences from its result.
-- What the archive refuses to take again is logged, and the listing is then replaced. Keep it, and tell the remainder as `wire.Refused`.
-  That goes for a void that the listing had, too, so store those corrections with it.
-- A machine that is listed with another start passes for a namesake. Compare it all the same if the spool has fed it.
-- For an early vouch: a restore stores `Heard int64` with each machine that has a `feeder`, the backup's time. Its producer's review clears it.
-  Until then, or a vouch by name, `Unlabelled` returns the machine for later time. Relays must first set a feeder. Every dead machine
-  then stops questions by label until it is retired, so the vouch must list them.
-
-## Tried on paper, and dropped
-
-- **A new name for a returning target** is exact with no change of format. But a source has one name for all its entries and kept facts,
-  and it does not help a plain stream.
-- **Stand-in machines beyond the quota,** in place of `wire.Refused`. Any overdraft can be used up too, and then totals are silently wrong again.
+A relay with a write token needs `lacuna machines admit` after each change of labels. Inventory records have one more field, and a backup program of the fourth version misses the readings
+from before a resumed stream's term.

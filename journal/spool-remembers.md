@@ -1,7 +1,7 @@
 # A spool remembers every listing, and what it has seen
 
 Outside tests of the fourth version found 21 ways in which an agent or relay lost saved readings, or let a total be complete without
-what it had seen. Each has a file in `bugs/`. This is what the mends share. [What is left](seen-and-declared.md) is a design.
+what it had seen. Each has a file in `bugs/`. This is what the mends share. [A later entry](seen-and-declared.md) has what came next, and mends some of what is open here.
 
 ## What changed
 

@@ -6,6 +6,6 @@
 
 **Cause.** Only a machine's end was followed by a new term. A reading after a stream's own end was beyond mending.
 
-**Fix.** Such a reading waits, and a term brings the stream back. If that cannot begin at the reading, those before its seam are set aside under a tail. That rest is open; see [the design](../seen-and-declared.md).
+**Fix.** Such a reading waits, and a term brings the stream back. If that cannot begin at the reading, the stream gets [a seam of its own](../seen-and-declared.md#a-seam-for-one-stream).
 
 **Test.** `a retired target returns when its exporter does`, in `TestChangesLeaveNoTotalWrong`. It failed before. So did the two stories beside it.

@@ -27,6 +27,8 @@ type logged struct {
 	site, gpu      string
 	ports, metrics []string
 	hasStream      bool
+	// fails has the exporters fail at every third tick.
+	fails bool
 	// log has, for each tick, the total of each metric that was sampled, under each of the matchers.
 	log []map[[2]string]float64
 }
@@ -107,6 +109,10 @@ func (l *logged) tick() {
 		add("jobs", "", 7)
 	}
 	l.log = append(l.log, totals)
+	if l.fails && len(l.log)%3 == 0 {
+		l.scrape("")
+		return
+	}
 	l.scrape(fmt.Sprintf("load %v\nqueued %[1]v", value))
 }
 
@@ -173,6 +179,7 @@ func TestEveryTotalHoldsWhatWasSampledBeforeAnythingIsAdmitted(t *testing.T) {
 		}
 		s.Link.Down.Store(seed%5 == 3)
 		l := newLogged(s, seed, seed%4 >= 2, sites...)
+		l.fails = seed%8 > 4
 		l.live(20)
 		l.awaitEachTotal(func(metric, match string) error {
 			for i, b := range l.bounds(metric, match) {
