@@ -8,6 +8,4 @@
 
 **Fix.** The relay remembers what each series has shown. If one that had the value shows another, that is a change and no disagreement, and the term begins at that sample. The first version still failed one run in five: a declaration that was under way asked for the new labels from now. It leaves a machine with a spell alone now.
 
-A label that goes while the relay is off still lapses. The relay does not store which series had it, and one that lacks it says nothing by itself.
-
-**Test.** `TestAPassedLabelChangesWithItsFirstSample`, and the list of this name. `TestOpenAPassedLabelThatGoesOverARestartGoesLate` has the rest.
+**Test.** `TestAPassedLabelChangesWithItsFirstSample`, and the list of this name.

@@ -21,29 +21,14 @@ const (
 	// A value lapses once it has not been seen for leastLapse and for lapseIntervals.
 	leastLapse, lapseIntervals = int64(2 * wire.Minute), 4
 	maxLabelBytes              = 1024
-	// maxWitnesses is how many of one machine are remembered.
-	maxWitnesses = 4096
 )
 
 // sighting is the passed labels of one series, in the order of PassLabels, and the times of its oldest and newest samples.
 type sighting struct {
 	values      []string
 	first, time int64
-	// series is a hash of its metric, exporter and sender.
+	// series is a hash of its sender and its other labels. One that has no time has ended.
 	series uint64
-}
-
-// witness is a series, for the label with some index.
-type witness struct {
-	series uint64
-	label  int
-}
-
-// testimony is the newest value that one has shown. It is torn if it has shown two at one time, as it may stand for several series.
-type testimony struct {
-	value  string
-	time   int64
-	isTorn bool
 }
 
 // machineLabels is what a machine's series have shown. It is used only within [spool.Spool.Update].
@@ -53,11 +38,9 @@ type machineLabels struct {
 	lapses map[string]int64
 	// mixed has the time of samples up to which a label is not passed on.
 	mixed map[string]int64
-	shown map[witness]testimony
-	// since is the time of the sample that last changed them. unheard has, for those that no series has shown since the start, the
-	// time from which another value is news.
-	since   int64
-	unheard map[string]int64
+	// since is the time of the sample that last changed them.
+	since int64
+	witnesses
 }
 
 // sight notes the labels of a series that is relayed, or tells of a target.
@@ -71,7 +54,7 @@ func (r *request) sight(s *sent) {
 			seen.first, seen.time = earlier(seen.first, given.Timestamp), max(seen.time, given.Timestamp)
 		}
 	}
-	if seen.time == 0 {
+	if len(s.samples) == 0 {
 		return
 	}
 	for _, name := range r.PassLabels {
@@ -83,10 +66,10 @@ func (r *request) sight(s *sent) {
 		}
 		seen.values = append(seen.values, value)
 	}
+	seen.series = xxh3.HashString(r.sender)
 	for _, l := range s.labels {
-		isOwn := l.Name == nameLabel || l.Name == "job" || l.Name == "instance" || r.isReplicaLabel(l.Name)
-		if isOwn && !slices.Contains(r.PassLabels, l.Name) {
-			seen.series = xxh3.HashStringSeed(l.Value, seen.series)
+		if !slices.Contains(r.PassLabels, l.Name) {
+			seen.series += hashOf(l.Name, l.Value)
 		}
 	}
 	if r.sightings == nil {
@@ -107,11 +90,11 @@ func (r *request) passLabels(machine string, source *spool.Source) {
 	for _, name := range r.PassLabels {
 		if _, seen := m.lapses[name]; !seen && source.Labels[name] != "" {
 			m.set(name, source.Labels[name], r.lapseAfter(r.now))
-			m.unheard[name] = source.Next
+			m.recall(source.Witnesses, name, source.Labels[name], source.Next-int64(source.Period))
 		}
 	}
 	r.applySightings(machine, m)
-	source.Labels, source.LabelsSince = m.labels, m.since
+	source.Labels, source.LabelsSince, source.Witnesses = m.labels, m.since, m.encode(m.labels)
 }
 
 func (r *Relay) labelsOf(machine string) *machineLabels {
@@ -122,7 +105,7 @@ func (r *Relay) labelsOf(machine string) *machineLabels {
 		}
 		m = &machineLabels{
 			labels: map[string]string{}, lapses: map[string]int64{}, mixed: map[string]int64{},
-			shown: map[witness]testimony{}, unheard: map[string]int64{},
+			witnesses: witnesses{shown: map[witness]testimony{}},
 		}
 		r.labels[strings.Clone(machine)] = m
 	}
@@ -150,42 +133,16 @@ func (r *request) applySightings(machine string, m *machineLabels) {
 		})
 		for _, seen := range all {
 			value, lapses := seen.values[i], r.lapseAfter(seen.time)
-			switch isChange := m.hear(name, witness{seen.series, i}, value, seen.time); {
+			switch isChange := m.hear(witness{seen.series, name}, m.labels[name], value, seen); {
+			case seen.time == 0:
 			case value == m.labels[name] && value != "":
 				m.lapses[name] = max(m.lapses[name], lapses)
-				delete(m.unheard, name)
 			case value != m.labels[name] && seen.time >= m.mixed[name] && (isChange || seen.time >= m.lapses[name]):
 				m.replace(name, value, seen.first, lapses)
 			}
 		}
 	}
 	delete(r.sightings, machine)
-}
-
-// hear takes note of what a series shows at time t, and tells whether that changes the machine's label at once.
-func (m *machineLabels) hear(name string, by witness, value string, t int64) (isChange bool) {
-	last, held := m.shown[by], m.labels[name]
-	if t <= last.time {
-		last.isTorn = last.isTorn || t == last.time && value != last.value
-		m.shown[by] = last
-		return false
-	}
-	if len(m.shown) >= maxWitnesses {
-		clear(m.shown)
-	}
-	m.shown[by] = testimony{value, t, last.isTorn}
-	if from, isUnheard := m.unheard[name]; isUnheard {
-		return value != "" && t >= from
-	}
-	if last.isTorn || last.value != held || held == "" || value == held {
-		return false
-	}
-	for other, shown := range m.shown {
-		if value == "" && other.label == by.label && shown.value == held && t < shown.time+leastLapse {
-			return false
-		}
-	}
-	return true
 }
 
 func (r *request) lapseAfter(t int64) int64 { return t + max(leastLapse, lapseIntervals*r.interval) }
@@ -201,7 +158,7 @@ func (m *machineLabels) replace(name, value string, at, lapses int64) {
 
 func (m *machineLabels) set(name, value string, lapses int64) {
 	m.labels, m.lapses[name], m.since = maps.Clone(m.labels), lapses, 0
-	delete(m.unheard, name)
+	m.stored = nil
 	if m.labels[name] = value; value == "" {
 		delete(m.labels, name)
 	}

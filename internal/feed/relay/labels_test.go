@@ -12,7 +12,6 @@ import (
 	"github.com/prometheus/prometheus/prompb"
 
 	"github.com/lacuna-archive/lacuna/client"
-	"github.com/lacuna-archive/lacuna/internal/base/knowntest"
 	"github.com/lacuna-archive/lacuna/internal/base/waittest"
 	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
 	"github.com/lacuna-archive/lacuna/model"
@@ -87,7 +86,7 @@ func relabelBetweenSamples(t *testing.T, value string, restarts bool) error {
 	s := &site{t: t, cluster: nodetest.Start(t, 3), dir: t.TempDir(), flags: func(cfg *Config) { cfg.PassLabels = []string{"gpu"} }}
 	s.origin = model.Floor(time.Now().UnixMilli(), interval) - 4*interval
 	s.start()
-	s.send(s.series(0, "1", label("gpu", "a100")))
+	s.send(s.series(-1, "11", label("gpu", "a100")))
 	if s.Drained(); restarts {
 		s.Stop()
 		s.start()
@@ -105,17 +104,43 @@ func relabelBetweenSamples(t *testing.T, value string, restarts bool) error {
 
 func TestAPassedLabelChangesWithItsFirstSample(t *testing.T) {
 	t.Parallel()
-	for name, value := range map[string]string{"another value": "l4", "none": "", "over a restart": "l4"} {
+	for name, value := range map[string]string{"another value": "l4", "none": "", "over a restart": "l4", "none over a restart": ""} {
 		t.Run(name, func(t *testing.T) {
-			if err := relabelBetweenSamples(t, value, name == "over a restart"); err != nil {
+			if err := relabelBetweenSamples(t, value, strings.HasSuffix(name, "restart")); err != nil {
 				t.Error(err)
 			}
 		})
 	}
 }
 
-func TestOpenAPassedLabelThatGoesOverARestartGoesLate(t *testing.T) {
-	knowntest.Open(t, "lacks the sample", relabelBetweenSamples(t, "", true))
+func TestSeriesThatDisagreeChangeNoPassedLabel(t *testing.T) {
+	t.Parallel()
+	s := &site{t: t, cluster: nodetest.Start(t, 3), dir: t.TempDir(), flags: func(cfg *Config) { cfg.PassLabels = []string{"gpu", "rack"} }}
+	s.origin = model.Floor(time.Now().UnixMilli(), interval) - 8*interval
+	up := func(slot, after int64, labels ...prompb.Label) prompb.TimeSeries {
+		ts := later(after, s.series(slot, "1", labels...))
+		ts.Labels[0].Value = "up"
+		return ts
+	}
+	for slot := range int64(6) {
+		if slot%3 == 0 {
+			s.start()
+		}
+		// Another job has another gpu, and two targets differ in the rack alone.
+		if own := s.series(slot, "1", label("gpu", "a100")); slot == 0 {
+			s.send(own, up(slot, 0, label("rack", "1")))
+		} else {
+			s.send(up(slot, -2000, label("gpu", "l4"), label("job", "other")), own, up(slot, 0, label("rack", "1")))
+		}
+		if s.send(up(slot, 9000)); slot%3 == 2 {
+			s.Drained()
+			s.Stop()
+		}
+	}
+	listing, err := s.cluster.Client().Machines(t.Context(), "")
+	if err != nil || len(listing.Machines) != 1 || fmt.Sprint(listing.Machines[0].Labels) != "map[gpu:a100 rack:1]" {
+		t.Errorf("got %+v, %v", listing, err)
+	}
 }
 
 func BenchmarkPassedLabels(b *testing.B) {

@@ -24,6 +24,8 @@ type Source struct {
 	// if the caller knows that, and otherwise at the next reading. LabelsSince is not stored.
 	Labels      map[string]string
 	LabelsSince int64
+	// Witnesses is kept for the caller, like Memo: it has what those labels rest on.
+	Witnesses []byte
 	// Interval is how long a reading stands. The caller sets it, and a new stream is declared with
 	// that hold, rounded up to whole periods. Zero means one period.
 	Interval client.Duration
