@@ -9,7 +9,7 @@ This is the rest of the work on nodes after the outside tests of 0db567d4. Memor
 - The first mend of [the stopped replacement](bugs/lost-disk-in-replacement-stops-shard.md) passed its test, and real nodes stopped as before. Their peers fence a new holder out before they first hear it,
   so they do know a ticket of its generation. The rule and the test now tell that ticket from a life's.
 - For [slow clocks](bugs/slow-clocks-reopen-past.md), treating the later time as a step back would have refused declarations for as long as two clocks were two seconds slow.
-  The fix that was built instead has been [undone](bugs/one-fast-machine-delays-all-terms.md).
+  The fix that was built instead was [undone](bugs/one-fast-machine-delays-all-terms.md), and the second needed a mend too. Each time, two witnesses were one machine.
 
 ## Small questions in an overload
 
@@ -30,7 +30,7 @@ In the last two rows the small ones alone are a third more than the nodes can an
 
 They failed again in two short runs of `lacuna bench headline` with 4,000 machines, just after the load. Where we kept the failures, they were 429 from the queue of wide questions. In the worse run the nodes used 11.4 of
 their 12 cores. In a trace on a shared host, that queue grew before any flush had begun, and emptied as soon as the checkpoint had ended. So the nodes were busy, most likely because questions cost several times
-as much while a large backlog is unflushed. We did not run this at full size.
+as much while a large backlog is unflushed.
 
 Our first guess was that the flushes, at the ordinary priority, starved the wide questions. So they gave up two thirds of their workers while questions waited. That was undone:
 
@@ -39,7 +39,48 @@ Our first guess was that the flushes, at the ordinary priority, starved the wide
 | flushes take all cores | 368, 587, 3,618, 4,493, and one run with 324 failures |
 | flushes give way | 870, 1,100, 1,425, 4,549, 5,158 |
 
-The opposite is left to try: begin a checkpoint early when questions wait. Nodes that lose sight of each other as agents return were not looked into.
+The opposite is left to try: begin a checkpoint early when questions wait.
+
+### At full size
+
+0db567d4 and 2b95c1bd took turns on an idle machine, on copies of one archive: `lacuna bench full --nodes 3 --steps storm --mix levels --program PROGRAM`.
+The second has all fixes of the nodes but the last ones to long series, which this run does not use.
+
+| 560 level questions a second | 0db567d4 | with the fixes |
+|---|---|---|
+| failed | 355, 0, 0 | 0, 0, 0 |
+| cores, on average | 8.5, 8.1, 8.3 | 8.2, 8.0, 7.8 |
+| median wait, ms | 6.0, 5.5, 5.7 | 5.5, 5.4, 5.1 |
+| p99 of small questions | 23, 22, 23 | 20, 19, 18 |
+| of every site's week | failed, 1,832, 1,250 | 2,432, 1,903, 678 |
+| of 90 days | failed, 3,177, 1,845 | 6,654, 2,770, 1,108 |
+| of a live write | 38, 45, 39 | 26, 40, 25 |
+| a node's own memory, GiB | 1.62, 1.68, 1.64 | 1.68, 1.67, 1.63 |
+
+**The fixes cost the headline nothing that these runs can show.** Nor do they explain the failure's absence, since none is aimed at it.
+
+**The failures are honest.** The three that were printed were 429, from nine seconds after the kill, and no small question failed. The load takes about 8.2 cores, and the two nodes that are left have 8.
+So the wide questions queue until the third is back, and in some runs that passes the mark of a flood. Only cheaper questions would end it.
+
+That [nodes lost sight of each other](bugs/busy-survivors-lose-sight.md) was a bug. The wait that returns 30 s late is one too, and has a test in virtual time: within a token, turns go in order, and nothing tells beforehand which try is in vain.
+
+## The stops after two faults
+
+Each script now goes on after it has shown its stop. It takes the step that the messages name, and checks the result. All steps worked, but [three were not named](bugs/stops-name-no-step.md).
+No stop was removed: in most, the disk that would have to be believed cannot be told from an old one.
+
+| stop | what ended it |
+|---|---|
+| a reboot beside a silent node, a lost disk or a lost zone; unseen damage beside a lost disk | `--trust-disk` on one node. An absent one then returned unaided |
+| a reboot beside an unreadable file | removing the file, and then `--trust-disk` |
+| a fenced-out node beside a dead one; three stops in turn | the dead node, on an empty disk |
+| a reboot in a move; a half-done declaration | the return of the others |
+| a crash of all on slow disks; rivals on slow disks | time; sending again |
+| a declaration that the voters lost | the manual's rescue of a folder, which gave back every reading that was on a disk |
+| clocks that were long ahead | `lacuna clock confirm` and a reset |
+
+**A file for each sparse day** stays, since only a new format could end it. We tried the worst case, a reading on each of 20,000 days in all 48 shards, with the files in memory.
+Nodes of 2 GiB wrote 960,000 files each, and peaked at 1,053 MiB. Live writes and small questions all succeeded, and a restart took 2 s. A question about all of it took 3 to 12 s.
 
 ## Three old reports
 
@@ -49,4 +90,5 @@ Nothing was lost if each node got ready before the next was replaced, nor at 0.3
 
 **Two writes that got 503 in [a rolling upgrade](mends-reviewed.md)** were rivals with a node down, on a host with a load of over 200. That fits the known issue of rivals on slow disks. Without its logs it cannot be confirmed.
 
-**One write that met a closed connection** while another node was frozen stays unexplained. We did not try to reproduce it.
+**One write that met a closed connection** while another node was frozen stays unexplained. On 0db567d4, none of 84,712 writes failed during 53 freezes of up to 12 s, with and without TLS, on new and kept connections.
+A node closes a connection that sends no first request for 10 s, so a client that connected and then waited for the frozen node would see just that.

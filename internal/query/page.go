@@ -289,7 +289,7 @@ func (p *pageEntry) readRuns(reader *view.Reader, i int, span model.Span) (err e
 
 const (
 	// pageListBytes ends a page, by the lists of its scrapes.
-	pageListBytes = 16 << 20
+	pageListBytes = 4 << 20
 	// listCopies is how many of each a node makes while it passes them on.
 	listCopies = 3
 )

@@ -188,10 +188,9 @@ type readingsStream struct {
 	// outline, if set, takes each source in place of each. The selection's range then says where the digests begin.
 	outline func(*catalog.Source, *pageEntry) error
 
-	// spellsSeries says that each unpacks the lists of scrapes. forLists is what held has for those.
+	// spellsSeries says that each unpacks the lists of scrapes.
 	spellsSeries bool
 	held         *memory.Reservation
-	forLists     int64
 
 	stored int64
 	counts model.Counts
@@ -411,11 +410,13 @@ func (r *readingsStream) report(sources []*catalog.Source, entries map[model.Sou
 // write passes on one source, and fetches the rest of its readings if a page could not hold them.
 func (r *readingsStream) write(ctx context.Context, s *catalog.Source, first *pageEntry) error {
 	for entry := first; ; {
-		if err := r.reserveLists(entry); err != nil {
+		forLists, err := r.reserveLists(entry)
+		if err != nil {
 			return err
 		}
 		r.setRuns(outside(entry.runs, first.holes))
-		err := r.each(&r.out)
+		err = r.each(&r.out)
+		r.held.Shrink(forLists)
 		r.out.Report = wire.Report{Machine: r.out.Machine, Term: r.out.Term, Target: r.out.Target}
 		if err != nil || entry.until >= r.span.To {
 			return err
@@ -429,17 +430,16 @@ func (r *readingsStream) write(ctx context.Context, s *catalog.Source, first *pa
 }
 
 // reserveLists does not wait, since the entry is here already.
-func (r *readingsStream) reserveLists(entry *pageEntry) error {
+func (r *readingsStream) reserveLists(entry *pageEntry) (int64, error) {
 	bytes, largest := entry.listBytes()
 	if r.spellsSeries {
 		bytes += largest
 	}
-	more := max(listCopies*bytes-r.forLists, 0)
-	if more == 0 {
-		return nil
+	bytes *= listCopies
+	if r.held.TryGrow(bytes) != nil { // a hedge at this node may still hold some of the request's memory
+		return 0, cmp.Or(r.Account.Check(bytes), error(overloaded()))
 	}
-	r.forLists += more
-	return r.held.TryGrow(more)
+	return bytes, nil
 }
 
 // outside returns the readings that lie in none of some holes. Readings arrive only in holes, so

@@ -2,8 +2,10 @@ package query
 
 import (
 	"context"
+	"encoding/base64"
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -11,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lacuna-archive/lacuna/internal/base/waittest"
 	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/memory"
 	"github.com/lacuna-archive/lacuna/model"
@@ -206,6 +209,30 @@ func TestSeriesThatComeAndGoCountAgainstTheAccount(t *testing.T) {
 	}
 	if _, err := c.nodes[0].Answer(t.Context(), jobsByMinute(8)); !wire.HasCode(err, wire.CodeTooLarge) {
 		t.Errorf("16 MB of names give %v", err)
+	}
+}
+
+func TestABackupPaysForOneLargeScrapeAtATime(t *testing.T) {
+	c, noise, id := newCluster(t, 3), rand.NewChaCha8([32]byte{}), make([]byte, 750)
+	c.declareTarget("a", "ayr", wire.Rule{}, nil)
+	for n := range int64(2) {
+		var samples []scrape.Sample
+		for range 12_000 {
+			_, _ = noise.Read(id)
+			samples = append(samples, job(1, "id", base64.StdEncoding.EncodeToString(id)))
+		}
+		c.scrape("a", n+1, samples...)
+	}
+	for _, n := range c.nodes {
+		n.Account = memory.NewAccount(64 << 20)
+	}
+	for _, n := range c.nodes {
+		waittest.Eventually(t, "a backup succeeds", func() bool { // a hedge may take the memory of one try
+			ctx, request := n.Account.Begin(t.Context(), "", nil)
+			defer request.Release()
+			selection := wire.Selection{Metric: slurm, From: start, To: start + model.Hour, Scrapes: true}
+			return n.WriteBackupReadings(ctx, "", selection, Binary, io.Discard) == nil
+		})
 	}
 }
 

@@ -165,6 +165,7 @@ func (r *Reader) FirstRuns(i int, span model.Span, burden int, memory series.Mem
 	if span.To = until; found {
 		scrapes, until, err = r.scrapes.First(burden)
 		span.To = min(span.To, until)
+		r.scrapes.Release()
 	}
 	if err != nil {
 		return nil, 0, r.shard.note(err)

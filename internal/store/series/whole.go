@@ -24,6 +24,13 @@ func (w *Scrapes) Close() {
 	w.from, w.samples.Memory = Stored{}, nil
 }
 
+// Release gives back any memory that it has reserved. It must be opened again afterwards.
+func (w *Scrapes) Release() {
+	if w.samples.paid > 0 {
+		w.samples.Reset("")
+	}
+}
+
 // Open finds the scrapes of a target in a span. It reads no series yet.
 func (w *Scrapes) Open(from Stored, span model.Span, memory Memory) error {
 	s := &w.samples
