@@ -25,3 +25,14 @@ A tester who had written none of the code recorded 382,176 requests to 0db567d4,
 | limits and overload | 5 limits; 150 and 900 wide askers | held at 150. At 900 small questions got 429, but all shared three busy cores |
 
 Not tried: hourly merges, the conversion of large files, and a failed sync before a power cut. One lead: a node that starts on a disk where it cannot create files calls its sound Raft state damaged, and sets it aside.
+
+## Again, at d8c128c0
+
+Another tester recorded 183,831 requests in six runs on 3 to 6 nodes, with the same faults. It also compared 19,440 queries and 6,100 expressions with an exact model of the manual's bounds, on 168 random archives.
+
+| promises | result |
+|---|---|
+| saved; once; bounds; series; one fault; backups | **broken** by [labels that hardly compress](bugs/container-ids-give-wrong-complete-total.md), with no fault. That came with our accounting of memory, and no load had such labels |
+| narrowing | **broken** [in the last digit](bugs/late-reading-leaves-delta-bounds.md) of `delta` and `rate`. Tightness held in 17,000 cells |
+| limits and overload | not judged, since clients and five nodes shared three cores |
+| all others | held. Clock jumps, clones, quotas, full spools, S3, prunes and nodes' keys were not in this load |

@@ -9,13 +9,14 @@ import (
 )
 
 // The machine [wire.Unnamed] stands for any number of others, with any labels. That is what a target's tail hides. So for questions,
-// each of its streams is a target that allows only that metric. That has an id which nothing stores, so all its time is a tail.
+// it has no labels, and each of its streams is a target that allows only that metric.
+// That has an id which nothing stores, so all its time is a tail.
 
-// unnamedTerms returns those that have a stream.
+// unnamedTerms returns those that have a stream or a label.
 func (s *Catalog) unnamedTerms() (terms []*Machine) {
 	for _, site := range slices.Sorted(maps.Keys(s.sites)) {
 		for _, m := range s.Terms(wire.Unnamed(site)) {
-			if slices.ContainsFunc(m.Streams, func(in Stream) bool { return in.Target == nil }) {
+			if len(m.Labels) > 0 || slices.ContainsFunc(m.Streams, func(in Stream) bool { return in.Target == nil }) {
 				terms = append(terms, m)
 			}
 		}
@@ -28,7 +29,7 @@ func (s *Catalog) unnamingChange() *Change {
 	c := s.Next()
 	for _, term := range s.unnamedTerms() {
 		m := new(*term)
-		m.Streams, m.storedAs, c.Machines = slices.Clone(m.Streams), nil, append(c.Machines, m)
+		m.Streams, m.Labels, c.Machines = slices.Clone(m.Streams), nil, append(c.Machines, m)
 		for i := range m.Streams {
 			in := &m.Streams[i]
 			rule := wire.Rule{Metric: s.MetricName(in.Metric), Min: finiteLimit(in.Min), Max: finiteLimit(in.Max)}

@@ -61,7 +61,13 @@ func (r *Rules) Absent(holes []model.Hole, window model.Span) model.Counts {
 	return r.amendments.Counts(holes, r.period, window)
 }
 
-// AddAbsent adds that to the window's bucket.
+// InSilence returns what a tail that covers a window may hide there, if nothing is retracted.
+func InSilence(period, interval int64, window model.Span) int64 {
+	a := model.Amendments{Interval: interval}
+	return a.Counts([]model.Hole{{To: model.Ceil(window.To, period)}}, period, window).InTail
+}
+
+// AddAbsent adds what [Rules.Absent] returns to the window's bucket.
 func (r *Rules) AddAbsent(b *model.Bucket, holes []model.Hole, window model.Span) {
 	r.amendments.AddAbsent(b, holes, r.period, window)
 }

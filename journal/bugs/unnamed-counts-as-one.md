@@ -6,7 +6,7 @@
 
 **Cause.** A stream's tail hides the readings of one machine with known labels.
 
-**Fix.** For questions, each stream of `unnamed@SITE` is a target, whose tail hides any number of series with any labels. That holds for what earlier relays declare too.
+**Fix.** For questions, each stream of `unnamed@SITE` is a target, whose tail hides any number of series with any labels. That holds for what earlier relays declare too. A test of that fix found that it still had its relay's `--label`, which a passed label can overrule. Questions now ignore those.
 
 **Tried and dropped.** Refusing such questions would let one site stop all sites' alerts. Letting the target read its stream's facts kept `machines close` working, but a reading under that name then passed for an empty scrape.
 

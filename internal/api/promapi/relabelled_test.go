@@ -164,7 +164,7 @@ func TestTheUnnamedMachineStandsForAnyNumberWithAnyLabels(t *testing.T) {
 	a, streams := startArchive(t), map[string]wire.Stream{"jobs": {Period: wire.Minute, Hold: wire.Minute, Min: new(wire.Float(0))}}
 	a.declareAll(t,
 		wire.Machine{Name: "m", Site: "ayr", Labels: map[string]string{"rack": "r1"}, Start: minuteAt(0), Streams: streams},
-		wire.Machine{Name: wire.Unnamed("ayr"), Site: "ayr", Start: minuteAt(1), End: minuteAt(3), Streams: streams},
+		wire.Machine{Name: wire.Unnamed("ayr"), Site: "ayr", Labels: map[string]string{"rack": "r0"}, Start: minuteAt(1), End: minuteAt(3), Streams: streams},
 	)
 	a.send(t, "m", "jobs", 0, wire.Minute, 8, 8, 8, 8)
 	a.expectMinutes(t, map[string]string{

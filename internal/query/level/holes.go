@@ -6,6 +6,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/internal/store/tile"
+	"github.com/lacuna-archive/lacuna/internal/view"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/model/exact"
 )
@@ -191,10 +192,9 @@ type silence struct {
 }
 
 func (s silence) addTo(share *Share, sources int64) {
-	rules, tail := model.Amendments{Interval: s.interval}, []model.Hole{{To: model.Ceil(share.To, s.period)}}
 	for i := s.bucket; i < share.Buckets; i++ {
 		b, c := share.Bucket(i), &share.Cells[i]
-		n := sources * rules.Counts(tail, s.period, model.Span{From: max(b.From-s.hold+s.period, 0), To: b.To}).InTail
+		n := sources * view.InSilence(s.period, s.interval, model.Span{From: max(b.From-s.hold+s.period, 0), To: b.To})
 		c.Missing, c.InTail = c.Missing+n, c.InTail+n
 	}
 }
