@@ -391,6 +391,26 @@ var storiesOfEvidence = map[string]func(selector){
 		}
 		s.expect("target/node-2", "-", "-", "-", "-")
 	},
+	"a pair counts once while it is restarted in turn, with new addresses and labels": func(s selector) {
+		s.sendFrom("192.0.2.2", s.scrape(s.at(0), `replica="b"`, "jobs 5")...)
+		for slot := 1; slot < 5; slot++ {
+			s.send(s.scrape(s.at(slot), `replica="a"`, "jobs 5")...)
+			s.sendFrom("192.0.2.3", s.scrape(s.at(slot), `rack="r",replica="b"`, "jobs 5")...)
+		}
+		s.expect("target/node-2", "-", "-", "-", "-", "-")
+	},
+	"an exporter that is whole now and then holds up no other": func(s selector) {
+		s.cramp(8192)
+		for slot, refusals := 0, 0; slot < 70; s.Drained() {
+			filtered := s.scrape(s.at(slot), `job="filtered"`, "other 1", "jobs 1")[one(slot%5 > 0):]
+			if s.offer(slices.Concat(s.scrape(s.at(slot), "", "jobs 8"), filtered)...) {
+				slot++
+			} else if refusals++; refusals > 60 { // the first five minutes
+				s.t.Fatal("the sender is held back again")
+			}
+			s.wait(5 * time.Second)
+		}
+	},
 	"a pair may differ in a label with a dot": func(s selector) {
 		for slot := range 2 {
 			s.send(s.scrape(s.at(slot), `"prometheus.replica"="a"`, "jobs 5")...)

@@ -16,7 +16,7 @@ const (
 type standing struct {
 	// isWanted says that it has given a series that is stored.
 	isWanted bool
-	// isShort says that it has had no whole scrape since one that was forlorn.
+	// isShort says that a scrape was forlorn while many of its latest were not whole, and that some have been open ever since.
 	isShort bool
 }
 
@@ -24,8 +24,17 @@ func (r *Relay) noteSound(address string, t int64) { r.soundTo[address] = max(r.
 
 // noteSoundScrape notes that a scrape of the gathering is whole.
 func (a *assembly) noteSoundScrape() {
-	a.of.wholeTo, a.of.isShort = max(a.of.wholeTo, a.time), false
+	a.of.wholeTo = max(a.of.wholeTo, a.time)
+	a.of.isShort = a.of.isShort && a.of.scrapesOpenIn(0, a.time) > 0
 	a.noteSound(a.of.address, a.time)
+}
+
+// scrapesOpenIn counts the open gatherings with reports, from one time up to another.
+func (of *instance) scrapesOpenIn(from, to int64) (n int64) {
+	for _, g := range of.openIn(from, to) {
+		n += one(len(g.reports) > 0)
+	}
+	return n
 }
 
 func (r *Relay) isForlorn(g *gathering, now int64, isCramped bool) bool {
@@ -55,7 +64,7 @@ func (r *Relay) evictForlorn(all []*gathering, now int64) (total int64) {
 			if g.of.isWanted != wanted || !isCramped && (wanted || unwanted <= r.leastRoom/2) || !r.isForlorn(g, now, isCramped) {
 				continue
 			}
-			g.evicted, g.of.isShort = true, g.time > g.of.wholeTo
+			g.evicted, g.of.isShort = true, g.of.isShort || g.time > g.of.wholeTo || g.of.scrapesOpenIn(g.of.wholeTo-maxClosed*g.interval, g.of.wholeTo) > maxClosed/4
 			total, unwanted = total-g.weight(), unwanted-g.weight()
 		}
 	}

@@ -61,13 +61,20 @@ type tapped struct {
 	prompb.Sample
 }
 
-func (p *tap) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	packed, _ := io.ReadAll(r.Body) // the relay refuses what is cut off or malformed
+// seriesOf returns those of a request, which can then be read again.
+func seriesOf(r *http.Request) []prompb.TimeSeries {
+	packed, _ := io.ReadAll(r.Body) // its sender repeats what is cut off
 	body, _ := snappy.Decode(nil, packed)
 	var request prompb.WriteRequest
 	_ = request.Unmarshal(body)
+	r.Body = io.NopCloser(bytes.NewReader(packed))
+	return request.Timeseries
+}
+
+func (p *tap) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	all := seriesOf(r)
 	p.Lock()
-	for _, ts := range request.Timeseries {
+	for _, ts := range all {
 		labels := map[string]string{}
 		for _, l := range ts.Labels {
 			labels[l.Name] = l.Value
@@ -77,7 +84,6 @@ func (p *tap) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		}
 	}
 	p.Unlock()
-	r.Body = io.NopCloser(bytes.NewReader(packed))
 	p.next.ServeHTTP(w, r)
 }
 

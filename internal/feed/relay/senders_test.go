@@ -7,6 +7,8 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"maps"
+	"math"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -15,9 +17,12 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/prometheus/prometheus/prompb"
 
 	"github.com/lacuna-archive/lacuna/internal/base/waittest"
 	"github.com/lacuna-archive/lacuna/internal/cli"
@@ -37,6 +42,8 @@ remote_write:
     authorization: {credentials_file: secret}
     tls_config: {ca_file: relay.crt}
     queue_config: {batch_send_deadline: 100ms, max_backoff: 200ms}
+  - url: WITNESS
+    queue_config: {batch_send_deadline: 100ms, max_backoff: 200ms}
 `
 )
 
@@ -50,7 +57,7 @@ func TestRealVmagent(t *testing.T) {
 		t,
 		scrapeConfig,
 		"vmagent -promscrape.config=config.yml -httpListenAddr=127.0.0.1:0 -loggerLevel=ERROR -remoteWrite.tmpDataPath=data"+
-			" -remoteWrite.url=https://RELAY/api/v1/write -remoteWrite.bearerTokenFile=secret -remoteWrite.tlsCAFile=relay.crt",
+			" -remoteWrite.url=https://RELAY/api/v1/write -remoteWrite.bearerTokenFile=secret -remoteWrite.tlsCAFile=relay.crt -remoteWrite.url=WITNESS",
 	)
 }
 
@@ -69,6 +76,39 @@ func writeCredentials(t *testing.T, dir string) {
 	if err != nil {
 		t.Fatal(err)
 	}
+}
+
+// witness is a sender's second receiver. On a busy machine a scrape that was served may still time out, so only the sender
+// knows which were good.
+type witness struct {
+	sync.Mutex
+	times map[int]int64
+}
+
+func (w *witness) ServeHTTP(_ http.ResponseWriter, r *http.Request) {
+	all := seriesOf(r)
+	w.Lock()
+	defer w.Unlock()
+	for _, ts := range all {
+		for _, s := range ts.Samples {
+			if slices.ContainsFunc(ts.Labels, func(l prompb.Label) bool { return l.Value == "scrapes" }) && !math.IsNaN(s.Value) {
+				w.times[int(s.Value)] = s.Timestamp
+			}
+		}
+	}
+}
+
+// good returns the times of the scrapes by their numbers, without any that came so late that they are too near for their slots.
+func (w *witness) good() map[int]int64 {
+	w.Lock()
+	defer w.Unlock()
+	times := maps.Clone(w.times)
+	for n, t := range w.times {
+		if t-w.times[n-1] < 250 {
+			maps.DeleteFunc(times, func(near int, _ int64) bool { return n-1 <= near && near <= n+1 })
+		}
+	}
+	return times
 }
 
 // testSender has a real program scrape a target that fails for a while, and send to a relay that
@@ -92,6 +132,9 @@ func testSender(t *testing.T, config, command string) {
 		}
 	}))
 	defer target.Close()
+	sent := &witness{times: map[int]int64{}}
+	second := httptest.NewServer(sent)
+	defer second.Close()
 
 	reserved, err := ports.Reserve(1)
 	if err != nil {
@@ -120,7 +163,7 @@ func testSender(t *testing.T, config, command string) {
 	defer func() { stopRelay() }()
 
 	fill := strings.NewReplacer("TARGET", strconv.Quote(target.Listener.Addr().String()), "RELAY",
-		reserved.Address(0)).Replace
+		reserved.Address(0), "WITNESS", second.URL).Replace
 	if err := os.WriteFile(filepath.Join(dir, "config.yml"), []byte(fill(config)), 0o600); err != nil {
 		t.Fatal(err)
 	}
@@ -138,23 +181,29 @@ func testSender(t *testing.T, config, command string) {
 	waittest.Eventually(t, "scrapes", func() bool { return scrapes.Load() >= 16 })
 	stopRelay = startRelay()
 
-	times := map[int]int64{}
+	var times map[int]int64
+	waittest.Eventually(t, "fifteen good scrapes, and some since the relay is back", func() bool {
+		times = sent.good()
+		return len(times) >= 15 && slices.Max(slices.Collect(maps.Keys(times))) >= 18
+	})
+	numbers := slices.Sorted(maps.Keys(times))
 	waittest.Eventually(t, "every good scrape", func() bool {
+		stored := map[int]int64{}
 		if held := feedtest.Held(t, archive, "127.0.0.1", "jobs", began, time.Now().UnixMilli()); held != nil {
 			for _, run := range held.Runs {
 				for i, value := range run.Values {
-					times[int(value)] = run.Times[i]
+					stored[int(value)] = run.Times[i]
 				}
 			}
 		}
-		// vmagent's queues deliver them in any order.
-		return !slices.ContainsFunc([]int{1, 2, 3, 4, 5, 6, 7, 11, 12, 13, 14, 15, 16, 17, 18},
-			func(n int) bool { return times[n] == 0 })
+		if stored[8]+stored[9]+stored[10] != 0 {
+			t.Fatalf("a failed scrape is among %v", stored)
+		}
+		return !slices.ContainsFunc(numbers, func(n int) bool { return stored[n] != times[n] })
 	})
-	for n, last := 2, 1; n <= 18; n++ {
-		if failed := n >= 8 && n <= 10; failed != (times[n] == 0) {
-			t.Fatalf("scrape %d: got the times %v", n, times)
-		} else if failed {
+	for i, n := range numbers[1:] {
+		last := numbers[i]
+		if n != last+1 && (last > 7 || n < 11) { // vmagent's queues deliver in any order, so the witness may lack one between
 			continue
 		}
 		// On a busy machine a scrape may be late, and then a hole is right.
@@ -163,7 +212,6 @@ func testSender(t *testing.T, config, command string) {
 			!silent && times[n]-times[last] >= 250 && between.Missing > 0 {
 			t.Errorf("between scrapes %d and %d, %d ms apart: %+v", last, n, times[n]-times[last], between.Report)
 		}
-		last = n
 	}
 	waittest.Eventually(t, "the sum of every good scrape", func() bool {
 		sums := map[int64]float64{}

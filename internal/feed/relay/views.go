@@ -298,14 +298,22 @@ func (r *Relay) isBeside(of *instance, v *view, o *outlet) bool {
 			return other.last >= v.first && v.last >= other.first
 		}
 	}
+	own := r.replicaLabelsOf(v)
+	former := slices.DeleteFunc(r.viewsAs(of, o.identity), func(other *view) bool { return !slices.Equal(r.replicaLabelsOf(other), own) })
+	if len(own) > 0 && len(former) > 0 && !slices.ContainsFunc(former, func(other *view) bool { return other.last >= v.first }) {
+		return false // it has had them at another address
+	}
 	return o.last >= v.first && !r.isSuperseded(of, v, o)
+}
+
+func (r *Relay) replicaLabelsOf(v *view) []scrape.Label {
+	return slices.DeleteFunc(slices.Clone(v.own), func(l scrape.Label) bool { return !r.isReplicaLabel(l.Name) })
 }
 
 // isSuperseded tells whether a twin has gone from a view's labels to those of an outlet. A sender that only began after
 // that, and has no replica label, is no twin.
 func (r *Relay) isSuperseded(of *instance, v *view, o *outlet) bool {
-	isTwin := v.outlet != nil || len(v.closed) > 0 || v.first < r.firstOf(of, o.identity) ||
-		slices.ContainsFunc(v.own, func(l scrape.Label) bool { return r.isReplicaLabel(l.Name) })
+	isTwin := v.outlet != nil || len(v.closed) > 0 || v.first < r.firstOf(of, o.identity) || len(r.replicaLabelsOf(v)) > 0
 	return isTwin && slices.ContainsFunc(r.namesakes[of.anywhere()], func(other *instance) bool { return slices.Contains(other.superseded, v.identity) })
 }
 
