@@ -77,4 +77,4 @@ In one run the relay gave 503 35 times, and its resident memory peaked at 207 Mi
 - A request with [samples that wait for an administrator](bugs/waiting-samples-stop-all-senders.md) gets 503 once those fill the spool. That loses nothing.
 - A relay of the third version retracts what it sends into voided or copied time. That is in the old program, which the archive cannot tell from a producer that means it. The take-back mends it.
 - vmagent leaves a line that it cannot parse out of its count too, so nothing tells of it. Its `series_limit` shows in the count, unless `--whole-after` overrules that.
-- Of 400 seeds of `TestSumsAreWhatExportersHeld`, 279, 294 and 382 each leave one sum a hole. They fail at 0db567d4 too, and were not traced.
+- Of 400 seeds of `TestSumsAreWhatExportersHeld`, 279, 294 and 382 each demand a sum that stays a hole. In each, a sender without counts loses a whole scrape, and a series begins in the next. A sender that was killed within the scrape before sends the same.

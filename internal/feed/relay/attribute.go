@@ -5,8 +5,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/prometheus/prometheus/model/labels"
-
 	"github.com/lacuna-archive/lacuna/internal/feed/cadence"
 	"github.com/lacuna-archive/lacuna/internal/feed/selection"
 	"github.com/lacuna-archive/lacuna/model/scrape"
@@ -14,7 +12,7 @@ import (
 
 // Most series have all the labels of their up. But relabelling may take one off, and an exporter's own value may take its
 // place. Such a series is of the nearest target that its exporter had scraped at that time. Its label is then overridden:
-// the value that an up of that job has for it rules no selector out, and a new target leaves it on its series.
+// the value that an up of that job has for it rules no selector out, and its target and all new ones leave it on their series.
 
 // attribute sorts samples by their views, which it adds to those that have reports. nil stands for none.
 func (a *assembly) attribute(views []*view, samples []gathered) (_ []*view, byView map[*view][]gathered) {
@@ -165,20 +163,27 @@ func (r *Relay) mayFeed(rule *Rule, up labelSet) bool {
 }
 
 // noteOverridden notes the labels in which a series that is stored differs from its view, and widens the profiles of its job.
+// Only its own target loses those labels, since that takes a term.
 func (a *assembly) noteOverridden(v *view, m *member) {
 	var found []jobLabel
+	var changed []*instance
 	for _, l := range v.own {
-		value := m.series.Label(l.Name)
-		if len(m.names)+len(m.sums) > 0 && value != l.Value && !a.isOverridden(a.of.job, "", l.Name) && (value == "" || a.selectsBy(l.Name)) {
+		if len(m.names)+len(m.sums) == 0 || m.series.Label(l.Name) == l.Value || v.labels[l.Name] == "" {
+			continue
+		}
+		if !a.isOverridden(a.of.job, "", l.Name) {
 			found = append(found, jobLabel{a.of.job, "", l.Name})
 		}
+		if len(m.names) > 0 && v.isPlaced() && v.outlet.declared[l.Name] != "" {
+			v.outlet.declared, changed = maps.Clone(v.outlet.declared), a.namesakes[a.of.anywhere()]
+			delete(v.outlet.declared, l.Name)
+		}
 	}
-	if len(found) == 0 {
-		return
+	if len(found) > 0 {
+		a.addOverridden(found)
+		a.selectorsChanged, changed = true, slices.Collect(maps.Values(a.instances))
 	}
-	a.addOverridden(found)
-	a.selectorsChanged = true
-	for _, of := range a.instances {
+	for _, of := range changed {
 		for i := 0; i < len(of.views) && of.job == a.of.job; i++ {
 			a.defineTarget(of.views[i])
 		}
@@ -212,15 +217,6 @@ func (r *Relay) serves(declared map[string]string, v *view) bool {
 		return declared[name] == "" && r.isOverridden(v.labels["job"], v.labels["instance"], name)
 	})
 	return maps.Equal(kept, declared)
-}
-
-// selectsBy tells whether any selector or sum has a matcher for a label.
-func (r *Relay) selectsBy(name string) bool {
-	has := func(matchers []*labels.Matcher) bool {
-		return slices.ContainsFunc(matchers, func(m *labels.Matcher) bool { return m.Name == name })
-	}
-	return slices.ContainsFunc(r.Series, func(s *selection.Selector) bool { return has(s.Matchers()) }) ||
-		slices.ContainsFunc(r.sums, func(sum *Rule) bool { return has(sum.Matchers) })
 }
 
 func (r *Relay) addOverridden(labels []jobLabel) {

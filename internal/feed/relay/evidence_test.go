@@ -359,7 +359,7 @@ var storiesOfEvidence = map[string]func(selector){
 		s.pass(time.Minute)
 		s.restart("")
 		s.send(s.scrape(s.at(2), `env="prod"`, "jobs 7")...)
-		s.expect("target/node", "jobs{} 8", `jobs{a="1"} 9`, "jobs{} 7")
+		s.expect("target/node", "jobs{} 8", `jobs{a="1"} 9`, `jobs{env="prod"} 7`)
 	},
 	"a sibling's report that comes before its up is no sample": func(s selector) {
 		s.send(s.scrape(s.at(0), "", `jobs{a="1"} 4`, "jobs 4")[1:]...)
@@ -491,6 +491,29 @@ var storiesOfEvidence = map[string]func(selector){
 		}
 		s.pass(2 * time.Minute)
 		s.expectSums(none, none, none)
+	},
+	"a series keeps its own value of a label, though no selector names that": func(s selector) {
+		s.send(s.scrape(s.at(0), `cluster="prod"`, `jobs{cluster="hpc"} 8`)...)
+		s.pass(time.Minute)
+		if s.Drained(); s.total("jobs", 0, 0, `cluster="hpc"`).Stored != 1 {
+			s.t.Error("the total by that value lacks the series")
+		}
+	},
+	"siblings both leave off the only label that tells them apart": func(s selector) {
+		for slot, order := range []string{"ab", "ab", "ba", "ab"} {
+			for _, module := range order {
+				all := s.scrape(s.at(slot)+int64(module-'a')*5000, `module="`+string(module)+`"`, fmt.Sprint("jobs ", module-'a'))
+				without("module", all[:1]...)
+				s.send(all...)
+			}
+			s.pass(time.Minute)
+			s.restart("")
+		}
+		s.expect("target/node", slices.Repeat([]string{"jobs{} 0"}, 4)...)
+		s.expect("target/node-2", slices.Repeat([]string{"jobs{} 1"}, 4)...)
+		if labels := s.terms(s.machine)[0].Streams["target/node-2"].Target.Labels; labels["module"] != "" {
+			s.t.Errorf("the second has %v", labels)
+		}
 	},
 	"short freezes only put the settling off": func(s selector) {
 		s.dir = s.t.TempDir()
@@ -672,11 +695,9 @@ func TestASeriesKeepsItsLabelsOnADeclaredTarget(t *testing.T) {
 	s.send(append(all, s.scrape(s.at(2), `env="prod"`, "jobs 8")...)...)
 	s.pass(time.Minute)
 	s.Drained()
-	var found error
-	if got := s.total("jobs", 1, 1, `env=""`); got.Complete && got.Stored == 0 {
-		found = errors.New("the total without that label is complete, and lacks the series")
+	if got := s.total("jobs", 1, 1, `env=""`); !got.Complete || len(got.Series) == 0 || got.Series[0].Lower[0] != 9 {
+		t.Errorf("the total without that label is %+v", got)
 	}
-	knowntest.Open(t, "lacks the series", found)
 }
 
 func TestOpenSamplesWithTimesOfTheirOwnCountInNoAnswer(t *testing.T) {
@@ -743,6 +764,20 @@ func TestAnExporterWhoseScrapesAreNeverWholeHoldsUpNoOther(t *testing.T) {
 			t.Errorf("the samples of %d are lost, or did not wait for the flag", slot)
 		}
 	}
+}
+
+func TestOpenASenderInNoOrderOfTimeIsHeldUp(t *testing.T) {
+	t.Parallel()
+	s := newSelector(t, nodetest.Start(t, 3), "n1")
+	s.cramp(8192)
+	var found error
+	for n := 0; n < 3*20 && found == nil; n++ { // one series after the other
+		if !s.offer(s.scrape(s.at(n%20), "", "jobs 8")[n/20]) {
+			found = errors.New("the request that is next in its only queue is refused")
+		}
+		s.wait(time.Second)
+	}
+	knowntest.Open(t, "is refused", found)
 }
 
 func TestSamplesThatWaitForAnAdministratorHoldUpNoOthers(t *testing.T) {

@@ -158,6 +158,9 @@ func testRelabelling(t *testing.T, cluster *nodetest.Cluster, n uint64) {
 	expect("summed", "jobs", "", "")
 	expect("jobs", "jobs", "rack", "r1")
 	expect("jobs", "jobs", "rack", "")
+	expect("jobs", "jobs", "cluster", "hpc")
+	expect("jobs", "jobs", "cluster", "prod")
+	expect("jobs", "jobs", "owner", "users")
 	expect("rule:jobs", "rule:jobs", "", "")
 	expect("rule:jobs", "rule:jobs", "rack", "")
 }

@@ -288,7 +288,7 @@ var storiesOfScrapes = map[string]func(selector){
 	"an exporter's own label stays, also in place of its sender's": func(s selector) {
 		s.send(s.scrape(s.at(0), `cluster="x"`, `jobs{replica="1"} 1`, `jobs{replica="2"} 2`, `jobs{cluster="y"} 3`)...)
 		s.wait(settling)
-		s.expect("target/node", `jobs{cluster="y"} 3; jobs{replica="1"} 1; jobs{replica="2"} 2`)
+		s.expect("target/node", `jobs{cluster="x",replica="1"} 1; jobs{cluster="x",replica="2"} 2; jobs{cluster="y"} 3`)
 	},
 	"targets that share a job and an instance both count": func(s selector) {
 		for slot := range 2 {

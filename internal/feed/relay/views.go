@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"maps"
 	"slices"
 	"strings"
 
@@ -138,23 +137,14 @@ func (r *Relay) resolveView(of *instance, v *view) {
 func (r *Relay) defineTarget(v *view) {
 	shared := r.sharedLabels(v.labels)
 	if profile := v.selectors.Profile(shared); len(profile) > 0 {
-		switch {
-		case v.outlet == nil:
-		case v.outlet.declared != nil && r.serves(v.outlet.declared, v): // a new term would cost scrapes
+		if v.outlet != nil && v.outlet.declared != nil && r.serves(v.outlet.declared, v) { // so it needs no term
 			shared = v.outlet.declared
-		case slices.ContainsFunc(r.outlets[v.machine], func(o *outlet) bool { return v.outlet.follows(o) && maps.Equal(r.sharedLabels(o.labels), shared) }):
-			shared = v.labels // or nothing would tell it from its sibling
 		}
 		v.target, v.sums, v.layout = spool.NewTarget(shared, profile), r.sumsOf(profile), nil
 	}
 	if v.outlet != nil {
 		v.rule = v.ruleFor(v.outlet.name, v.target)
 	}
-}
-
-// follows tells whether another outlet of the same exporter comes before it, by name.
-func (o *outlet) follows(other *outlet) bool {
-	return other.job == o.job && other.instance == o.instance && other.name < o.name
 }
 
 // noteReport notes which of an instance's views are only series of its exporter, named like a sender's reports.
