@@ -6,6 +6,6 @@
 
 **Cause.** To take the label off needs a term, and a term cost scrapes. The first try also began one [on every machine of the job](one-series-sets-whole-job-aside.md).
 
-**Fix.** Only that target loses the label, now that a term begins at its first scrape. Siblings may then be declared alike.
+**Fix.** Only that target loses the label, now that a term begins at its first scrape. Later scrapes wait until that one is stored. Siblings may then be declared alike.
 
 **Test.** `TestASeriesKeepsItsLabelsOnADeclaredTarget`, `TestTotalsAreTheSendersWhateverItsLabels`, and three stories of `TestEvidence`.

@@ -126,7 +126,7 @@ func (a *assembly) assemble() {
 	a.stamp++
 	a.samples = append(a.samples, lookalikes...)
 	views, byView := a.attribute(views, a.withoutRetries())
-	a.samples, a.hasLooseParts = nil, false
+	a.samples, a.hasLooseParts, a.hasLooseSeries = nil, false, false
 	for _, v := range views {
 		if !a.conclude(v, byView[v]) {
 			a.samples, a.waits = append(a.samples, slices.DeleteFunc(byView[v], func(s gathered) bool { return s.isLookalike })...), true
@@ -248,6 +248,9 @@ func (a *assembly) conclude(v *view, samples []gathered) (done bool) {
 	}
 	placed, lack := a.place(a.of, v, a.time), a.lackOf(v, samples)
 	switch {
+	case lack == nil && placed && a.followsLooseSeries(v):
+		a.isEarly = true
+		return false
 	case lack == nil && placed && a.storeScrape(v, samples):
 		a.noteWhole(v)
 		a.noteSoundScrape()

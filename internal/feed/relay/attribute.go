@@ -190,6 +190,12 @@ func (a *assembly) noteOverridden(v *view, m *member) {
 	}
 }
 
+// followsLooseSeries tells whether an earlier scrape of a view may be about to take a label off its target. That term could
+// not begin before a scrape which is stored with the label.
+func (a *assembly) followsLooseSeries(v *view) bool {
+	return slices.ContainsFunc(a.of.openIn(0, a.time), func(g *gathering) bool { return g.hasLooseSeries && g.hasReportOf(v) })
+}
+
 // adopts tells whether a view takes over an outlet as it is declared, so that no term is needed. One that was made before
 // any up had come lacks the labels of that, which then stay on the series.
 func (r *request) adopts(of *instance, v *view, o *outlet) bool {

@@ -102,8 +102,8 @@ type gathering struct {
 	between []int64
 	// The sums may lack parts of one that isResumed after a restart, or that wasUndone by a failed transaction.
 	isResumed, wasUndone bool
-	// hasLooseParts says that it has some of no known target.
-	hasLooseParts bool
+	// hasLooseParts says that it has some of no known target, and hasLooseSeries that selected ones have yet to be given to one.
+	hasLooseParts, hasLooseSeries bool
 	// told has the views of which the sums know that their scrapes are whole.
 	told []*view
 	// dueFor has the streams that are known to reach back to it.

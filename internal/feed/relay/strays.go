@@ -22,6 +22,7 @@ const maxUnscraped = 256
 // concludeStrays is conclude for those. v is the view whose labels they have, or nil.
 func (a *assembly) concludeStrays(v *view, samples []gathered) (done bool) {
 	a.hasLooseParts = a.hasLooseParts || v == nil && slices.ContainsFunc(samples, func(s gathered) bool { return len(s.sums) > 0 && s.view == nil })
+	a.hasLooseSeries = a.hasLooseSeries || v == nil && !a.settled && hasSelected(samples)
 	if !a.settled || !hasSelected(samples) {
 		return a.expired
 	}
