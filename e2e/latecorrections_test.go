@@ -149,6 +149,11 @@ func TestAReversedReplacementHoldsUpNoRetirement(t *testing.T) {
 }
 
 func TestAnAdditionHoldsUpNoRetirement(t *testing.T) {
+	t.Run("last", func(t *testing.T) { retireBesideAddition(t, func(*lateHour) any { return "last" }) })
+	t.Run("time", func(t *testing.T) { retireBesideAddition(t, func(h *lateHour) any { return h.minute(2) }) })
+}
+
+func retireBesideAddition(t *testing.T, at func(*lateHour) any) {
 	withLateHour(t, 3, false, func(t *testing.T, h *lateHour) {
 		target := func(metric string, end *int64) client.Stream {
 			return client.Stream{Period: client.Minute, Hold: client.Minute, End: end, Target: &client.Target{Profile: []client.Rule{{Metric: metric}}}}
@@ -163,7 +168,7 @@ func TestAnAdditionHoldsUpNoRetirement(t *testing.T) {
 		if _, out := h.command("holes", "first", "--from", fmt.Sprint(h.from), "--to", fmt.Sprint(h.minute(60)), "--format", "csv"); !strings.Contains(out, ",target/node\n") {
 			t.Errorf("the holes name no target:\n%s", out)
 		}
-		h.expect(0, "machines retire m --at last --yes")
+		h.expect(0, fmt.Sprint("machines retire m --yes --at ", at(h)))
 		answer, err := h.archive.Query(t.Context(), client.Query{Metric: "second", From: h.from, To: h.minute(60)})
 		if must(t, err); !answer.Complete {
 			t.Errorf("got %+v", answer)
@@ -217,6 +222,8 @@ func TestClosingLeavesTheTimeInWhichAMachineRan(t *testing.T) {
 		h.declare(client.Machine{Name: "m", Site: "bude", Start: &h.from, Streams: map[string]client.Stream{"early": stream, "fast": stream}})
 		h.write(client.Run{Machine: "m", Metric: "early", Seq: 1, Time: h.from, Values: make([]float64, 5)},
 			client.Run{Machine: "m", Metric: "fast", Seq: 1, Time: h.from, Values: make([]float64, 40)})
+		h.expect(0, "machines retire m --metric fast --at last --yes")
+		h.expect(0, "machines retire m --yes")
 		h.expect(0, "machines close m --yes")
 		answer, err := h.archive.Query(t.Context(), client.Query{Metric: "early", From: h.from, To: h.minute(60), Over: "count"})
 		if must(t, err); answer.Missing != 35 {

@@ -137,6 +137,15 @@ func AddedTo(name string) string {
 	return ""
 }
 
+// SeriesOf returns the name of the target whose series a named one has: its own, unless it is an addition or an uncounted tail.
+func SeriesOf(name string) string {
+	if target := AddedTo(name); target != "" && !strings.Contains(name[len(target)+1:], "/") {
+		return target
+	}
+	target, _ := CutUncounted(name)
+	return target
+}
+
 // Covers tells whether a void or a retirement for a metric, which may be empty, applies to the stream with some name.
 func Covers(metric, stream string) bool {
 	return metric == "" || metric == stream || metric == AddedTo(stream)

@@ -124,6 +124,7 @@ func (e *entry) mergeMachine(entries []wire.Machine, identities []string) error 
 			return err
 		}
 	}
+	e.endUnmatchedVoids()
 	e.applyCorrections()
 	e.decideRestoredPauses(entries)
 	all := strings.Join(identitiesOf(e.terms, identities...), " ")

@@ -142,7 +142,7 @@ func selectTargets(slice *Slice, among []Source, passes func(Source) bool) Selec
 	for _, target := range among {
 		if passes(target) {
 			selected.Sources = append(selected.Sources, target)
-			selected.Terms = selected.Terms || target.Machine.Term() > 1 || target.Resumes != 0
+			selected.Terms = selected.Terms || target.Machine.Term() > 1 || target.Resumes != 0 || target.Ended
 		}
 	}
 	if len(selected.Sources) == len(among) {

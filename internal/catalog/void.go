@@ -107,22 +107,29 @@ func (e *entry) addVoids() error {
 
 // endUnmatchedVoids ends those whose match a new term does not pass. Entries never change, so each is reversed, and made again with an end.
 func (e *entry) endUnmatchedVoids() {
-	n := len(e.terms)
-	if n < 2 || e.restoring || len(e.old) == 0 || e.old[len(e.old)-1].Term() == e.terms[n-1].Term() {
+	hasMatch := func(c Correction) bool { return c.Match != "" }
+	if len(e.terms) < 2 || !slices.ContainsFunc(e.added, hasMatch) && !slices.ContainsFunc(e.corrections(), hasMatch) {
 		return
 	}
-	standing, ended := standingVoids(slices.Concat(e.corrections(), e.added)), map[string]bool{}
+	standing, ends := standingVoids(slices.Concat(e.corrections(), e.added)), map[string]int64{}
 	for _, c := range standing {
-		if matchers, err := ParseMatchers(c.Match); c.Match != "" && err == nil && !matchers.Match(e.terms[n-1]) {
-			ended[c.Void] = true
+		matchers, err := ParseMatchers(c.Match)
+		if c.Match == "" || err != nil {
+			continue
+		}
+		for i, m := range slices.Backward(e.terms[1:]) {
+			if m.Since > c.From && !matchers.Match(m) {
+				ends[c.Void] = e.terms[i].End
+			}
 		}
 	}
 	for _, c := range standing {
-		if !ended[c.Void] {
+		end, has := ends[c.Void]
+		if !has {
 			continue
 		}
 		e.correct(Correction{Kind: wire.Reversed, Metric: c.Metric, Span: c.Span, Made: e.date(), Void: c.Void, Reason: "a new term does not match"})
-		if c.Void, c.Match, c.To = endedID(c.Void), "", min(c.To, e.terms[n-2].End); !c.Empty() {
+		if c.Void, c.Match, c.To = endedID(c.Void), "", min(c.To, end); !c.Empty() && !slices.Contains(e.corrections(), c) {
 			e.correct(c)
 		}
 	}

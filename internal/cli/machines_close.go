@@ -83,7 +83,7 @@ func (c *machinesCloseCmd) plan(ctx context.Context, archive *client.Client) (cl
 	if err != nil {
 		return nil, err
 	}
-	job := closer{silentFor: int64(c.SilentFor), now: times.Now, selected: map[termName]bool{}}
+	job := closer{silentFor: int64(c.SilentFor), now: times.Now, horizonOf: times.HorizonOf, selected: map[termName]bool{}}
 	if job.through, err = parseTime(c.Through, time.UnixMilli(times.Now)); err != nil {
 		return nil, usageError(fmt.Errorf("--through: %w", err))
 	}
@@ -114,9 +114,7 @@ func (c *machinesCloseCmd) plan(ctx context.Context, archive *client.Client) (cl
 		return nil, fmt.Errorf("no selected machine has the metric %s: see lacuna machines", c.Metric)
 	}
 	if c.Metric == "" {
-		if job.ranUntil, err = lastReadings(ctx, archive, selected, terms, times); err != nil {
-			return nil, err
-		}
+		job.heard = map[string]model.Span{}
 	}
 	for metric, names := range machinesWith {
 		for some := range slices.Chunk(slices.Compact(names), namesAtOnce) {
@@ -137,31 +135,40 @@ func (c *machinesCloseCmd) plan(ctx context.Context, archive *client.Client) (cl
 	return slices.Compact(closings), nil
 }
 
-// lastReadings returns when each of some machines was last heard of, if its sources fell silent far apart. A report on an
-// exporter goes on while the machine is off, and a pause may be an earlier closing.
-func lastReadings(
-	ctx context.Context, archive *client.Client, selected []client.Machine, terms map[string][]client.Machine, times wire.Times,
-) (map[string]int64, error) {
-	silent, err := findSilent(ctx, archive, selected, terms, "", times, 0)
-	first, ran := map[string]int64{}, map[string]int64{}
-	for _, s := range silent {
-		first[s.Machine] = min(s.Since, cmp.Or(first[s.Machine], s.Since))
+// ranUntil returns the end of the slot of a machine's last reading, or time t if it has none after that. A report on an
+// exporter does not count, since it goes on while the machine is off.
+func (c *closer) ranUntil(ctx context.Context, machine string, t int64) (int64, error) {
+	if heard, known := c.heard[machine]; c.heard == nil || known && heard.From <= t {
+		return max(t, heard.To), nil
 	}
-	for _, s := range silent {
-		stream := terms[s.Machine][len(terms[s.Machine])-1].Streams[s.Metric]
-		step := int64(max(stream.Hold, stream.Period))
-		last := model.Span{From: max(s.Since-step, times.HorizonOf(s.Metric)), To: s.Since}
-		if last.Empty() || last.From <= max(first[s.Machine], ran[s.Machine]) || wire.IsTarget(s.Metric) && selection.IsReport(path.Base(s.Metric)) {
-			continue
-		}
-		answer, err := askHoles(client.AsStored(ctx), archive, client.Selection{Metric: s.Metric, Match: client.MatchMachines(s.Machine), From: last.From, To: last.To})
-		if err != nil && !client.HasCode(err, client.CodeExpired) {
-			return nil, err
-		} else if err == nil && answer.Stored > 0 {
-			ran[s.Machine] = last.To
+	heard, periods := model.Span{From: t, To: t}, map[string]int64{}
+	for _, term := range c.terms[machine] {
+		for metric, stream := range term.Streams {
+			if isChosen("", metric, stream) && (stream.Target == nil || !selection.IsReport(path.Base(metric))) {
+				periods[metric] = int64(stream.Period)
+			}
 		}
 	}
-	return ran, err
+	for metric, period := range periods {
+		open := model.Span{From: model.Ceil(max(heard.To, c.horizonOf(metric)), period), To: model.Ceil(c.now, period)}
+		for from := open.From; !open.Empty(); from = model.Floor(open.From+open.Length()/2, period) {
+			answer, err := c.archive.Query(client.AsStored(ctx), client.Query{
+				Metric: metric, Match: client.MatchMachines(machine), From: from, To: open.To, Over: "count", Detail: client.DetailSummary,
+			})
+			switch {
+			case client.HasCode(err, client.CodeExpired):
+				open.From = from + period
+			case err != nil:
+				return 0, err
+			case answer.Stored > 0:
+				open.From, heard.To = from+period, from+period
+			default:
+				open.To = from
+			}
+		}
+	}
+	c.heard[machine] = heard
+	return heard.To, nil
 }
 
 type termName struct {
@@ -176,8 +183,9 @@ type closer struct {
 	from                    *int64
 	through, silentFor, now int64
 	selected                map[termName]bool
-	// ranUntil has the times before which the last silences of some machines are no pause.
-	ranUntil map[string]int64
+	// heard has, by machine, from when ranUntil has looked, and what it found. It is nil if only one metric is closed.
+	heard     map[string]model.Span
+	horizonOf func(metric string) int64
 }
 
 // span returns the time that a machine's tails must touch. Its last silence touches its last instant: the present
@@ -208,9 +216,14 @@ func (c *closer) closingsOf(ctx context.Context, machine string) (closings []clo
 		if min(cmp.Or(tails[len(tails)-1].To, c.now), c.now)-tails[0].From < c.silentFor {
 			continue
 		}
-		if last := tails[len(tails)-1]; last.To == 0 && c.ranUntil[machine] > tails[0].From+int64(max(last.term.Streams[c.metric].Hold, closeSlack)) {
-			closings = append(closings, c.closeFrom(tails, c.ranUntil[machine])...)
-			continue
+		if last := tails[len(tails)-1]; cmp.Or(last.To, model.Forever) >= endOf(last.term, last.term.Streams[c.metric]) {
+			off := tails[0].From + int64(max(last.term.Streams[c.metric].Hold, closeSlack))
+			if ran, err := c.ranUntil(ctx, machine, off); err != nil {
+				return nil, err
+			} else if ran > off {
+				closings = append(closings, c.closeFrom(tails, ran)...)
+				continue
+			}
 		}
 		sequel, err := c.sequelOf(ctx, tails)
 		if err != nil {

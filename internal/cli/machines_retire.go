@@ -131,7 +131,7 @@ func (c *machinesRetireCmd) plan(ctx context.Context, archive *client.Client, at
 	}
 	isSilent, lastHeard := map[[2]string]bool{}, map[string]int64{}
 	needSilence := c.SilentFor != 0 || c.At == "last"
-	if needSilence {
+	if needSilence || slices.ContainsFunc(selected, func(m client.Machine) bool { return endOfAdditions(&m) > at }) {
 		silent, err := findSilent(ctx, archive, selected, terms, c.Metric, times, c.SilentFor)
 		if err != nil {
 			return err
@@ -158,12 +158,11 @@ func (c *machinesRetireCmd) plan(ctx context.Context, archive *client.Client, at
 			}
 		}
 		began := earliestEnd(&m)
-		for name, s := range m.Streams { // a copy has ended these with its range, not knowing of the death
-			if c.At == "last" && c.Metric == "" && wire.AddedTo(name) != "" && s.End != nil {
-				began = max(began, *s.End)
-			}
+		ends := max(end, began)
+		if c.Metric == "" && !heard && lastHeard[m.Name] <= ends {
+			ends = max(ends, endOfAdditions(&m))
 		}
-		switch outlasting := lastToEnd(&m, max(end, began)); {
+		switch outlasting := lastToEnd(&m, ends); {
 		case m.End != nil && *m.End <= times.Now:
 			unchanged("it is retired already")
 		case running == 0 && (needSilence || c.Metric != ""):
@@ -183,10 +182,20 @@ func (c *machinesRetireCmd) plan(ctx context.Context, archive *client.Client, at
 		case isLeftOut(&m, c.Metric):
 			r.handOver(&m, c.Metric, max(end, began+1, soon))
 		default:
-			r.add(terms[m.Name], c.Metric, end, max(end, began), times.HorizonOf)
+			r.add(terms[m.Name], c.Metric, end, ends, times.HorizonOf)
 		}
 	}
 	return nil
+}
+
+// endOfAdditions returns that of a term's last, or zero. A copy has ended them with its range, not knowing of a death.
+func endOfAdditions(m *client.Machine) (end int64) {
+	for name, s := range m.Streams {
+		if wire.AddedTo(name) != "" && s.End != nil {
+			end = max(end, *s.End)
+		}
+	}
+	return end
 }
 
 // earliestEnd returns the first time at which a term may end.

@@ -6,6 +6,7 @@
 
 **Cause.** A line passed only if each of its words was on a short list.
 
-**Fix.** A line passes unless it has an offset, an abbreviation, a place or a word for clocks. A first such list [read local times as UTC](title-names-zone-read-as-utc.md), since it needed exact spellings. This one folds case and accents, and takes its places from the tz database and from the names of all countries in twelve languages. A zone that is named only by a small town, or in a language that the list lacks, is still missed.
+**Fix.** Words in lower case pass, unless they name a zone, a country or a city of the tz database, or speak of clocks. Words with a capital must be known. Two lists of suspects alone read local times as UTC ([1](title-names-zone-read-as-utc.md), [2](title-with-city-or-offset-is-read-as-utc.md)).
+So a comment with an unknown name still asks for the zone, which is open. A small town in lower case is missed.
 
-**Test.** `TestOnlyALineThatMayNameAZoneStopsAnImport` and `TestUnitsInCapitalsHeadMeasurements`.
+**Test.** `TestOnlyALineThatMayNameAZoneStopsAnImport` and `TestUnitsInCapitalsHeadMeasurements`. `TestOpenACommentWithAnUnknownNameStopsAnImport` is expected to fail.

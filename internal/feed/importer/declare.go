@@ -120,7 +120,7 @@ func (s *source) adopt(machine client.Machine) {
 		s.retractedBefore = append(s.retractedBefore, model.Span(span))
 	}
 	if machine.Since != nil {
-		s.seam = model.Ceil(*machine.Since, s.period)
+		s.seam = model.Ceil(machine.SinceOf(stream), s.period)
 	}
 	for _, end := range []*int64{machine.End, stream.End} {
 		if end != nil {

@@ -1,6 +1,7 @@
 package movein
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/lacuna-archive/lacuna/client"
@@ -35,6 +36,32 @@ func TestALaterCopyAddsMetrics(t *testing.T) {
 			if again := s.copy(); again.Added != 0 {
 				s.Errorf("the third copy has %+v", again)
 			}
+		},
+		"one-series-over-each-seam": func(s *story) {
+			s.scraped(node, "123456789")
+			s.To = at(4)
+			s.copyOf("other")
+			for _, end := range []int{2, 3, 9} {
+				s.To = at(end)
+				s.copyOf("other", "jobs")
+				got := must(s.archive.Evaluate(s.Context(), client.Expression{Expr: fmt.Sprintf("sum(max_over_time(jobs{site=%q}[1h]))", s.Site), Time: at(end-1) + period}))
+				answer := must(s.archive.Query(s.Context(), client.Query{Metric: "jobs", Match: client.MatchMachines(s.Site), From: begin, To: at(end-1) + period, Over: "max"}))
+				if want := float64(end); got.Series[0].Lower[0] != want || got.Series[0].Upper[0] != want || answer.Series[0].Lower[0] != want {
+					s.Errorf("the peak is %v, and not %+v or %+v", want, got.Series, answer.Series)
+				}
+			}
+			levels := must(s.archive.Evaluate(s.Context(), client.Expression{Expr: fmt.Sprintf("sum(jobs{site=%q})", s.Site), From: begin + period, To: at(9), Step: interval}))
+			if got := fmt.Sprint(levels.Series[0].Lower); got != "[1 2 3 4 5 6 7 8 9]" {
+				s.Errorf("the levels are %s", got)
+			}
+		},
+		"more-series-of-a-metric": func(s *story) {
+			s.KeptAll = true
+			s.scraped(node, "1111")
+			s.series(`jobs{account="b",`+node+"}", "2222")
+			s.copyOf(`jobs{account="a"}`)
+			s.Relay.Series = must(selection.ParseAll([]string{"jobs"}))
+			s.refused(`lack jobs{account="b"}`)
 		},
 		"again-in-a-silence": func(s *story) {
 			s.scraped(node, "1234")

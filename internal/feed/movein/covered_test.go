@@ -113,6 +113,24 @@ var storiesOfTerms = map[string]func(*story){
 		s.Relay.Names.Alike = naming.Distinct
 		s.copy()
 	},
+	"move-with-an-unknown-value-and-fewer-metrics": func(s *story) {
+		s.KeptAll = true
+		s.scraped(node, "1234")
+		s.series(`other{`+node+`}`, "2222") // two values for a time make it unknown
+		s.copyOf("jobs", "other")
+		s.Site += "-new"
+		s.refused("lacuna machines change")
+		s.Relay.Series = s.Relay.Series[:1]
+		s.refused("lacuna machines change")
+	},
+	"voided-copy-at-a-wrong-site": func(s *story) {
+		s.scraped(node, "1234")
+		s.copy()
+		s.voidTarget(0, 9)
+		s.Site += "-new"
+		s.copy()
+		s.shows("jobs", "", "1234")
+	},
 	"namesake-that-is-scraped-at-the-same-times": func(s *story) {
 		s.scraped(node, "12245678")
 		s.relayed(map[string]string{"job": "node"}, "1234")
@@ -369,6 +387,14 @@ var storiesOfSeries = map[string]func(*story){
 		s.copy()
 		s.shows("jobs", "", "1234")
 		s.shows("rare", `queue="long"`, "0011")
+	},
+	"own-label-that-the-up-gains": func(s *story) {
+		s.KeptAll = true
+		s.series(`up{`+node+`}`, "1111")
+		s.series(`up{cluster="prod",`+node+`}`, "    1111")
+		s.series(`jobs{cluster="hpc",`+node+`}`, "12345678")
+		s.copy()
+		s.shows("jobs", `cluster="hpc"`, "12345678")
 	},
 	"own-label-that-no-selector-names": func(s *story) {
 		s.KeptAll = true

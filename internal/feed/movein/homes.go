@@ -90,7 +90,7 @@ func homesIn(terms []client.Machine) (homes []*home) {
 		for _, name := range slices.Sorted(maps.Keys(term.Streams)) {
 			s := term.Streams[name]
 			period, span := int64(s.Period), termSpan(term)
-			span.From = max(model.Ceil(span.From, period), model.Floor(*cmp.Or(s.History, s.Start, term.Start), period))
+			span.From = max(model.Ceil(term.SinceOf(s), period), model.Floor(*cmp.Or(s.History, s.Start, term.Start), period))
 			if end := cmp.Or(s.End, term.End); end != nil {
 				span.To = model.Ceil(*end, period)
 			}

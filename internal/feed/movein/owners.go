@@ -24,7 +24,7 @@ func (j *job) share(views []*view, s *origin.Series) map[*view]*member {
 	for _, sample := range s.Samples {
 		hasNoScrape := func(v *view) bool {
 			_, has := find(v.reports[selection.Up], sample.Time)
-			return !has || v.Contradicts(s.Labels) && !slices.Contains(likeliest, v)
+			return !has || v.Contradicts(s.Labels) && !slices.ContainsFunc(likeliest, func(l *view) bool { return l.Replica == v.Replica })
 		}
 		switch {
 		case sample.IsMarker(): // it goes with the sample before

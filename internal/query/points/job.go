@@ -115,10 +115,10 @@ func (j *Job) divide(shard int, sources []catalog.Source, metricName func(uint32
 const streamsTogether = 64
 
 // chains returns the indexes of the sources that may give the same series one after another: the terms of a stream that have
-// the same labels, or those of a target at one site, with its uncounted tails. Each chain is in time order.
+// the same labels, or those of a target at one site, with its additions and uncounted tails. Each chain is in time order.
 func chains(sources []catalog.Source, metricName func(uint32) string) [][]int {
 	all, indexes := make([][]int, 0, len(sources)), make([]int, len(sources))
-	hasTerms := slices.ContainsFunc(sources, func(s catalog.Source) bool { return s.Machine.Term() > 1 })
+	hasTerms := slices.ContainsFunc(sources, func(s catalog.Source) bool { return s.Machine.Term() > 1 || s.Target != nil && s.Ended })
 	found := map[string]int{}
 	for i, s := range sources {
 		indexes[i] = i
@@ -133,13 +133,15 @@ func chains(sources []catalog.Source, metricName func(uint32) string) [][]int {
 		all = append(all, indexes[i:i+1:i+1])
 	}
 	for _, k := range found {
-		slices.SortStableFunc(all[k], func(a, b int) int { return cmp.Compare(sources[a].Start, sources[b].Start) })
+		slices.SortStableFunc(all[k], func(a, b int) int {
+			return cmp.Or(cmp.Compare(sources[a].Start, sources[b].Start), cmp.Compare(sources[a].End, sources[b].End))
+		})
 	}
 	return all
 }
 
 func chainKey(s catalog.Source, name string) string {
-	name, _ = wire.CutUncounted(name)
+	name = wire.SeriesOf(name)
 	if s.Target != nil {
 		return name + "\xff" + s.Machine.Site + "\xff" + s.Machine.Name
 	}

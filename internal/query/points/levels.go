@@ -37,7 +37,7 @@ func (w *Worker) findStands() {
 	l, stands, times := &w.levels, w.clearStands(), w.times
 	for k, source := range w.chain {
 		s := &w.Levels[source]
-		n, _ := slices.BinarySearch(times, s.Life.To)
+		n, _ := slices.BinarySearch(times, min(s.Life.To, w.takenOver(k)))
 		l.holes = s.Holes(l.holes[:0], w.spanOf(source))
 		l.stretches = s.Rules.Stretches(l.stretches[:0], &s.LevelSource, l.runsAt(times[:n]), l.holes, w.Reads.Whole(s.Period))
 		times = times[n:]
@@ -62,7 +62,7 @@ func (w *Worker) standAt(k, j int, instant int64) stand {
 		return w.standInSlot(k, &all[j], before)
 	case j > 0 && before < all[j-1].To:
 		return w.standInSlot(k, &all[j-1], before)
-	case before < source.Start && source.Machine.Term() > 1:
+	case before < source.Start && (k > 0 || source.Machine.Term() > 1):
 		return own
 	}
 	return stand{}

@@ -162,6 +162,8 @@ func (w *Worker) take(chain []int, metric string) error {
 		}
 		before := len(w.times)
 		w.times, _ = w.standing(k, append(w.times, w.targets.terms[k].Times...), nil, before)
+		own, _ := slices.BinarySearch(w.times[before:], w.takenOver(k))
+		w.times = w.times[:before+own]
 	}
 	w.prepare()
 	return nil

@@ -152,10 +152,18 @@ func (w *Worker) prepare() {
 
 // termAt returns the index in the chain of the source that has a reading at some time.
 func (w *Worker) termAt(time int64) (k int) {
-	for k+1 < len(w.chain) && w.Sources[w.chain[k]].End <= time {
+	for k+1 < len(w.chain) && min(w.Sources[w.chain[k]].End, w.takenOver(k)) <= time {
 		k++
 	}
 	return k
+}
+
+// takenOver returns when the source after that with index k in the chain begins. An addition has its empty last scrape only then.
+func (w *Worker) takenOver(k int) int64 {
+	if k+1 == len(w.chain) || !w.isTarget() || w.Sources[w.chain[k+1]].End < w.Sources[w.chain[k]].End {
+		return model.Forever
+	}
+	return w.Sources[w.chain[k+1]].Start
 }
 
 func (w *Worker) isTarget() bool { return w.Sources[0].Target != nil }

@@ -109,7 +109,7 @@ func (t *Table) members(of *catalog.Catalog, selected []catalog.Selected, whole 
 			}
 			m := member{s, in.Slice.ID, e, &in.Sources[i]}
 			if in.Terms && !t.Level {
-				target, _ := wire.CutUncounted(of.MetricName(s.Metric))
+				target := wire.SeriesOf(of.MetricName(s.Metric))
 				n := name{s.Machine.Name, target, e.block}
 				firsts[n] = cmp.Or(firsts[n], m.first)
 				m.first = firsts[n]

@@ -1,0 +1,153 @@
+package movein
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/feed/naming"
+	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/model/scrape"
+)
+
+// compared is how many intervals of a source's readings are compared with the old archive, at each end.
+const compared = 16
+
+// checkNotMoved refuses to give a machine a name of its own, if the one with its name at another site has the very readings of the
+// old archive. That is then the same machine, and the archive has yet to hear that it has moved.
+func (j *job) checkNotMoved(ctx context.Context, m *machine) error {
+	if len(m.listed) > 0 || j.Relay.Names.Alike == naming.Distinct {
+		return nil
+	}
+	var same, different int
+	for _, o := range m.wanted {
+		kin, _ := j.kin(o.of(m), m.elsewhere) // one in another job is another machine's
+		for i := 0; i < len(kin) && o.report == ""; i++ {
+			voided := voidedIn(m.elsewhere, kin[i].name)
+			err := j.compare(ctx, o, kin[i], func(c comparison) {
+				if !containsTime(voided, c.time) {
+					same, different = same+c.same, different+c.different
+				}
+			})
+			if err != nil {
+				return err
+			}
+		}
+	}
+	if same == 0 || different > 0 {
+		return nil
+	}
+	return fmt.Errorf("%s is at the site %s here, with the readings of the old archive, so totals would count it twice: give --site %[2]s for "+
+		"the time before it moved, or first move it with lacuna machines change %[1]s --site %[3]s; if they are two machines, give --alike distinct",
+		m.given, m.elsewhere[len(m.elsewhere)-1].Site, j.Site)
+}
+
+// checkNoSeriesAreAdded notes the targets whose saved scrapes lack series that are now selected. A profile names only metrics, so it cannot tell.
+func (j *job) checkNoSeriesAreAdded(ctx context.Context, m *machine) error {
+	for _, o := range m.wanted {
+		kin, _ := j.kin(o.of(m), m.declared) // the plan reports that
+		for _, h := range slices.Concat(kin, additionsTo(kin, m.declared)) {
+			if o.life == nil || o.report != "" || !j.describes(h, o.life.Labels) {
+				continue
+			}
+			var lacking scrape.Series
+			voided := voidedIn(m.declared, h.name)
+			err := j.compare(ctx, o, h, func(c comparison) {
+				if !containsTime(voided, c.time) {
+					lacking = cmp.Or(lacking, c.lacking)
+				}
+			})
+			if lacking != "" {
+				m.trouble = append(m.trouble, fmt.Errorf("the saved scrapes of %s on %s lack %.200s, and take no more series of a metric, so totals are without them\n"+
+					"  void that target, and copy the machine under another name with --machine-name, or narrow the selectors again", h.name, m.name, lacking.String()))
+			}
+			if lacking != "" || err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// comparison is that of a saved reading with the old archive's of the very same time. It counts the samples that both have.
+type comparison struct {
+	time            int64
+	same, different int
+	// lacking is a series that only the old archive has, if that has more.
+	lacking scrape.Series
+}
+
+func (c *comparison) count(saved, old float64) {
+	if saved == old || !scrape.IsKnown(saved) && !scrape.IsKnown(old) {
+		c.same++
+	} else {
+		c.different++
+	}
+}
+
+func (c *comparison) countAll(saved, old scrape.Scrape) {
+	values := map[scrape.Series]float64{}
+	savedNames, _ := saved.List.Series() // both lists have been checked
+	oldNames, _ := old.List.Series()
+	for i, name := range savedNames {
+		values[name] = saved.Values[i]
+	}
+	for i, name := range oldNames {
+		if value, has := values[name]; has {
+			c.count(value, old.Values[i])
+		} else if len(old.Values) > len(saved.Values) && len(saved.Values) > 0 {
+			c.lacking = name
+		}
+	}
+}
+
+// compare goes through the first and the last readings that a source has in an outlet's time.
+func (j *job) compare(ctx context.Context, o *outlet, h *home, tell func(comparison)) error {
+	all := h.span.Intersect(o.due).Intersect(model.Span{From: max(j.horizon, j.horizons[h.name]), To: j.now})
+	holes, err := j.holesOf(ctx, h, model.Span{From: max(all.From, all.To-1), To: all.To})
+	for _, tail := range holes.Tails {
+		all.To = min(all.To, tail.From)
+	}
+	if h.End != nil { // it may close with an empty scrape
+		all.To = min(all.To, h.span.To-int64(h.Period))
+	}
+	early := all.From + compared*j.interval
+	for _, span := range []model.Span{{From: all.From, To: min(early, all.To)}, {From: max(early, all.To-compared*j.interval), To: all.To}} {
+		if err == nil && !span.Empty() {
+			err = j.compareIn(ctx, o, h, span, tell)
+		}
+	}
+	return err
+}
+
+func (j *job) compareIn(ctx context.Context, o *outlet, h *home, span model.Span, tell func(comparison)) error {
+	held, err := j.archive.Readings(ctx, client.Selection{Metric: h.name, Match: client.MatchMachines(h.machine), From: span.From, To: span.To, Scrapes: h.Target != nil})
+	if err != nil {
+		return err
+	}
+	var events []event
+	if o.life == nil {
+		events, _, err = (&window{task: &task{job: j, stream: o.plain}, wide: span, room: excess * usualWindow}).streamEvents(ctx)
+	} else {
+		err = j.viewAll(ctx, o.life.of, span, func(views []*view) bool {
+			events = append(events, j.eventsFor(o, views, h.Target)...)
+			return true
+		})
+	}
+	for _, source := range held.Sources {
+		for _, run := range source.Runs {
+			for _, e := range wholeOnes(events) {
+				c := comparison{time: e.time}
+				if i := slices.Index(run.Times, e.time); i >= 0 && h.Target != nil {
+					c.countAll(run.Scrapes[i], e.scrape)
+				} else if i >= 0 {
+					c.count(run.Values[i], e.value)
+				}
+				tell(c)
+			}
+		}
+	}
+	return err
+}
