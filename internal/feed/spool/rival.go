@@ -1,6 +1,7 @@
 package spool
 
 import (
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -128,7 +129,8 @@ func (s *Spool) giveWay(loser *Source) (changed []*Source) {
 		}
 	}
 	turned := slices.ContainsFunc(changed, func(s *Source) bool { return max(s.periodFrom, s.misnumbered.until) > from })
-	if loser.spare.name != "" && loser.spare.double == double && !loser.spareOutdated && !turned {
+	earlier, relabelled := s.describedBefore(loser, from)
+	if loser.spare.name != "" && loser.spare.double == double && !loser.spareOutdated && !turned && !relabelled {
 		renamed = loser.spare.name
 	}
 	s.leaveName(loser.local, from)
@@ -142,7 +144,10 @@ func (s *Spool) giveWay(loser *Source) (changed []*Source) {
 			Broken:  true, Interval: old.Interval, id: s.nextSource, local: old.local, site: old.site, first: old.Tick(from),
 			double: double, applied: old.applied, Pace: old.Pace, Labels: old.Labels, target: old.target, localMetric: old.localMetric,
 		}
-		successor.beginsAtItsPeriod()
+		if successor.beginsAtItsPeriod(); relabelled {
+			changed := model.Ceil(s.flagsSince, int64(old.Period))
+			successor.spells = []spell{{successor.first, from, earlier}, {changed, s.flagsSince, s.descriptionOf(old)}}
+		}
 		if old.spare.name == renamed { // the name may have been declared from a later reading than the first
 			old.spare, successor.startIsGuess = spare{}, !double
 		}
@@ -153,6 +158,17 @@ func (s *Spool) giveWay(loser *Source) (changed []*Source) {
 	}
 	s.resweep()
 	return changed
+}
+
+// describedBefore returns what a source's machine was listed as before some time, if the flags have changed that since.
+func (s *Spool) describedBefore(source *Source, t int64) (_ description, differs bool) {
+	terms, present := s.remembered(source.Machine), s.descriptionOf(source)
+	at := slices.IndexFunc(terms, func(m client.Machine) bool { return timeOf(&m).To >= t })
+	if s.state.Flags == 0 || s.flagsSince <= t || at < 0 {
+		return present, false
+	}
+	earlier := description{terms[at].Site, ownFlag(terms[at].Labels), present.own}
+	return earlier, earlier.site != present.site || !maps.Equal(earlier.all(), present.all())
 }
 
 // finestPeriodSince returns a period that has a slot for each reading which the source has taken from a time on.

@@ -101,6 +101,9 @@ var errFailed = errors.New("the run has failed")
 
 func (f *federation) fail(err error) {
 	f.failf("%v", err)
+	if listing, err := f.command(time.Second, "machines", "--format=json", "--match", `{site=~"ayr|bute|troon"}`); err == nil {
+		f.log.note("the whole listing is %s", strings.Join(strings.Fields(listing), ""))
+	}
 	panic(errFailed)
 }
 
