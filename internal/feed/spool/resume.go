@@ -78,6 +78,14 @@ func (d *declarer) planResumptions(asks []*ask) error {
 			}
 		}
 	}
+	for id, a := range byID { // a relay's first scrape may still be on its way, in several requests
+		source := &a.family[slices.IndexFunc(a.family, func(s Source) bool { return s.id == id })]
+		_, hasScrape := a.resuming[source.Metric]
+		due := source.Next + max(int64(source.Pace-source.Period), 0)
+		if !hasScrape && !d.cfg.OwnMachine && a.entry.Streams[source.Metric].Target != nil && due <= source.touched.UnixMilli() {
+			d.offerResumption(a, source, due, source.target)
+		}
+	}
 	return nil
 }
 

@@ -234,9 +234,14 @@ func (s *Spool) firstUnderFlags(source *Source) int64 {
 	return max(source.Next, model.Ceil(s.flagsSince, int64(source.Period)))
 }
 
-// awaitsSpell tells whether an entry was taken under a description for which the archive may have no place.
+// awaitsSpell tells whether an entry was taken under a description for which the archive may have no place. Another source
+// of its machine may have begun that a slot earlier.
 func (s *Source) awaitsSpell(e entry) bool {
-	return slices.ContainsFunc(s.spells, func(p spell) bool { return p.from <= e.last() })
+	reach := e.last()
+	if s.term != 0 {
+		reach += int64(s.Period)
+	}
+	return slices.ContainsFunc(s.spells, func(p spell) bool { return p.from <= reach })
 }
 
 // spellsOf returns those of all a machine's sources, in order, and none like the one before it.
