@@ -507,6 +507,8 @@ func (f *federation) checkExact(ctx context.Context, until int64) error {
 		setAside := aside[s]
 		if target := s.machine.source(slots); s.metric == queue && s.machine.cedesQueue {
 			asSeries, setAside = found[target].timesWith(queue), slices.Concat(setAside, aside[target])
+		} else if s.metric == queue && found[target] != nil { // its flags may name it both ways
+			asSeries = slices.DeleteFunc(found[target].timesWith(queue), func(t int64) bool { return !hasQueueAsSeries(termAt(terms[s.machine.name], t)) })
 		}
 		if err := cmp.Or(s.checkProfiles(h, terms), s.checkWhole(h, asSeries, setAside, terms[s.machine.name], until)); err != nil {
 			return err
@@ -578,7 +580,12 @@ func (s *source) checkWhole(h *held, asSeries, aside []int64, terms []client.Mac
 		switch {
 		case t >= until || t < s.begun.Load() || stored || slices.ContainsFunc(asSeries, isNear) || s.excused(lost, stepOf(t)):
 		case slices.ContainsFunc(aside, isNear):
-			s.uncounted = breaks("a reading that came counts", "%v has that of %s only among those that are set aside", s, clock(t))
+			const detail = "%v has that of %s only among those that are set aside"
+			if s.machine.awaitedHandover(terms, t) {
+				s.uncounted = cmp.Or(s.uncounted, breaks(wholeHandover, detail, s, clock(t)))
+			} else {
+				s.uncounted = breaks("a reading that came counts", detail, s, clock(t))
+			}
 		default:
 			return breaks(exactlyTheLost, "%v lacks the reading of %s; its holes are %v", s, clock(t), spellAll(h.holes))
 		}
@@ -586,8 +593,13 @@ func (s *source) checkWhole(h *held, asSeries, aside []int64, terms []client.Mac
 	for _, hole := range h.holes {
 		// A hole may begin where the slot of the last reading ends, which is within that reading's step.
 		for t := model.Ceil(max(hole.From, dawn, s.begun.Load()), step); t < min(hole.To, until); t += step {
-			if !s.excused(vague, stepOf(t)) {
-				return breaks(exactlyTheLost, "%v has a hole from %s, and nothing was lost at %s", s, spell(hole), clock(t))
+			const detail = "%v has a hole from %s, and nothing was lost at %s"
+			switch {
+			case s.excused(vague, stepOf(t)):
+			case !slices.ContainsFunc(s.everVoided[:s.lostVoids], func(v model.Span) bool { return v.Contains(t) }):
+				return breaks(exactlyTheLost, detail, s, spell(hole), clock(t))
+			case s.voidAt(t) == nil: // or no answer has it, as checkLevels demands
+				s.uncounted = cmp.Or(s.uncounted, breaks(wholeReversal, detail, s, spell(hole), clock(t)))
 			}
 		}
 	}

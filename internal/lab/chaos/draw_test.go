@@ -136,7 +136,7 @@ func drawList(seed uint64) list {
 	if seed%5 == 0 && !old {
 		d.expireApart()
 	}
-	return withoutOpenBugs(withNights(d.list, seed))
+	return withNights(d.list, seed)
 }
 
 // expireApart has only the histories' metric and target expire where all would. It draws nothing.

@@ -133,7 +133,9 @@ func (f *federation) play(l list) {
 	f.compareNodes(until)
 	for _, m := range f.machines {
 		for _, s := range m.sources {
-			f.postponed = cmp.Or(f.postponed, s.uncounted)
+			if f.postponed == nil || anySeedMayBreak(f.postponed) {
+				f.postponed = cmp.Or(s.uncounted, f.postponed)
+			}
 		}
 	}
 	if f.postponed != nil {
@@ -324,6 +326,7 @@ func (f *federation) healAll() {
 	}
 	if len(f.restored) > 0 {
 		f.operate("machines", "vouch", "--yes")
+		f.vouchForRetired()
 	}
 	f.retireRestoredSpares(f.base)
 	f.endLostRefusals()

@@ -138,6 +138,10 @@ func expectSound(t *testing.T, l list) {
 	if o.failure == "" {
 		return
 	}
+	if bug := openBugOf(t, o); bug != "" {
+		t.Logf("it fails as expected, like %s: %s", bug, o.failure)
+		return
+	}
 	folder, err := os.MkdirTemp("", "lacuna-world-"+filepath.Base(t.Name())+"-")
 	if err == nil {
 		err = os.WriteFile(filepath.Join(folder, "list"), []byte(l.String()), 0o600)

@@ -126,6 +126,7 @@ func (f *federation) fallBack(b *backup) {
 		m.loseLabels(b, nil)
 		for _, s := range m.sources {
 			clear(s.shown)
+			s.lostVoids = len(s.everVoided)
 		}
 		for _, off := range m.off {
 			if off.From >= b.began-step || off.To >= b.began-3*step && off.To < now()+step {
@@ -243,6 +244,15 @@ func (f *federation) regain(b *backup) {
 	for _, wrong := range f.mistakes {
 		if wrong.reset != 0 && wrong.reset <= b.began {
 			wrong.setStanding(false)
+		}
+	}
+}
+
+// vouchForRetired answers for the labels of the machines whose agents will not connect.
+func (f *federation) vouchForRetired() {
+	for _, name := range slices.Sorted(maps.Keys(f.feeders)) {
+		if f.feeders[name].isOff() {
+			_, _ = f.command(healWithin, "machines", "vouch", "--unheard", name, "--yes") // the backup may have it as retired
 		}
 	}
 }

@@ -210,7 +210,11 @@ var settingPlots = []string{
 func (d *drawing) addSettings() {
 	lines := d.list
 	first := slices.IndexFunc(lines, func(line string) bool { return strings.HasPrefix(line, "start ") })
-	first = max(first, lines.lastIndex("upgrade")+1, 2)
+	for i, line := range lines {
+		if i < 2 || strings.HasPrefix(line, "upgrade ") {
+			first = max(first, i+1)
+		}
+	}
 	d.list, d.last = slices.Clone(lines[:first]), "r1"
 	for _, name := range []string{"queues", "bare-series", "lose-samples", "setting", "setting", "zone", "second"} {
 		if d.IntN(3) == 0 {

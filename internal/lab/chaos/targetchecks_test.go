@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/feed/listings"
 	"github.com/lacuna-archive/lacuna/model"
 	scrapes "github.com/lacuna-archive/lacuna/model/scrape"
 	"github.com/lacuna-archive/lacuna/wire"
@@ -94,6 +95,27 @@ func (h *held) timesWith(metric string) (times []int64) {
 		}
 	}
 	return times
+}
+
+func termAt(terms []client.Machine, t int64) client.Machine {
+	for len(terms) > 1 && *terms[1].Since <= t {
+		terms = terms[1:]
+	}
+	return terms[0]
+}
+
+func hasQueueAsSeries(term client.Machine) bool { return listings.Answers(term.Streams[nodeTarget].Target, queue) }
+
+// awaitedHandover tells whether a time lies between new selectors and a term in which the queue goes from a stream to a series, or back.
+func (m *machine) awaitedHandover(terms []client.Machine, t int64) bool {
+	if m.source(queue).excusedAs(reselected, stepOf(t)) { // the flags ask for that. Its term may be lost
+		return true
+	}
+	return slices.ContainsFunc(m.source(slots).excuses, func(e *excuse) bool {
+		return e.reason == reselected && e.Contains(t) && slices.ContainsFunc(terms[1:], func(later client.Machine) bool {
+			return t < *later.Since+step && *later.Since < e.To && hasQueueAsSeries(later) != hasQueueAsSeries(termAt(terms, *later.Since-1))
+		})
+	})
 }
 
 // checkProfiles holds each stored scrape against what is listed of its term.

@@ -91,7 +91,10 @@ type source struct {
 	excuses []*excuse
 	// voids has those that stand, in the order in which they were made.
 	voids []*void
-	// uncounted is set if a reading was only set aside at the last healing.
+	// everVoided has the times of all, and the first lostVoids were made before an archive was lost.
+	everVoided []model.Span
+	lostVoids  int
+	// uncounted is set if a stored reading counted in no answer at the last healing.
 	uncounted error
 }
 

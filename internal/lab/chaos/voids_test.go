@@ -64,7 +64,7 @@ func (f *federation) void(m *machine, only *source, ago, length time.Duration) {
 }
 
 func (s *source) addVoid(v *void) {
-	s.voids = append(s.voids, v)
+	s.voids, s.everVoided = append(s.voids, v), append(s.everVoided, v.Span)
 	for _, edge := range []int64{v.From, v.To} {
 		s.excuse(vague, "a void begins or ends", model.Span{From: edge - 1, To: edge + 1})
 	}
