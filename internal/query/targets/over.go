@@ -27,6 +27,8 @@ type overWork struct {
 	// unfinished has the series' buckets that reach beyond a window, and those of twins.
 	unfinished   map[seriesBucket]*tally
 	mayHaveTwins bool
+	// nextBegins is when the term after the one in hand does. An addition shares its last slot with that.
+	nextBegins int64
 }
 
 // absence is what the holes of a term hide in a bucket: the most scrapes, and where the last hole begins.
@@ -69,10 +71,18 @@ func (w *Worker) passOver(terms []int) error {
 			return err
 		}
 	}
-	for _, source := range terms {
-		for span := range level.Windows(w.grid.Intersect(w.life(source)), w.reader.Days()) {
-			if err := w.addOver(source, span); err != nil {
-				return err
+	for k, source := range terms {
+		if o.nextBegins = model.Forever; k+1 < len(terms) {
+			o.nextBegins = w.life(terms[k+1]).From
+		}
+		for _, part := range [...]model.Span{{To: o.nextBegins}, {From: o.nextBegins, To: model.Forever}} {
+			if part = part.Intersect(w.grid.Intersect(w.life(source))); part.Empty() {
+				continue
+			}
+			for span := range level.Windows(part, w.reader.Days()) {
+				if err := w.addOver(source, span); err != nil {
+					return err
+				}
 			}
 		}
 		w.countUnknown(source, func(r row, bucket int, missing int64) { r.(*overRow).allCounts()[bucket].missing += missing })
@@ -202,7 +212,7 @@ func (w *Worker) addOver(source int, span model.Span) error {
 			}
 		}
 	}
-	w.finishTallies(span.To)
+	w.finishTallies(min(span.To, o.nextBegins))
 	return win.takeFailure()
 }
 
