@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/go-json-experiment/json"
+
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
@@ -138,7 +139,7 @@ func (c *Client) send(ctx context.Context, n *node, req *request) (*http.Respons
 		r.Header.Set("Accept", req.accept)
 	}
 	if req.accept == MediaType {
-		r.Header.Set("Accept", wire.AcceptLatest+wire.WholeListings+wire.ToldListings)
+		r.Header.Set("Accept", wire.AcceptLatest+wire.WholeListings+wire.SinceListings+wire.ToldListings)
 		r.Header.Set("Accept-Encoding", "identity")
 	}
 	resp, err := c.roundTrip(r)

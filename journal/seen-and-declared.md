@@ -39,6 +39,7 @@ I deleted the rule that let a prompt change begin up to 10 seconds late. It had 
 
 For a passed label, the design was to hold the machine's readings until the old value had been silent for an interval. But totals by the new value would be complete without the machine meanwhile.
 The relay now tells a change from a disagreement at once: it is a change if a series that had the value shows another.
+My first version of that had three regressions, which an outside test found within the hour. Each took a disagreement for a change: after a restart, between series that look alike, and from a late twin.
 
 ## A seam for one stream
 
@@ -80,5 +81,13 @@ A retraction only makes time unknown, and an administrator can take it back.
 
 ## Cost
 
-A relay with a write token needs `lacuna machines admit` after each change of labels. Inventory records have one more field, and a backup program of the fourth version misses the readings
-from before a resumed stream's term.
+A relay with a write token needs `lacuna machines admit` after each change of labels. Inventory records have one more field, and a backup program of the fourth version is refused
+once a stream has resumed, since it would miss the readings from before the term.
+
+Three runs of each, in turn, on 32 cores with nothing else running. They include others' changes of the same days, and I did not measure the mends one by one.
+
+| | before | after |
+|---|---|---|
+| `BenchmarkUpdate`, ms | 2.43, 2.60, 2.39 | 2.22, 2.19, 2.13 |
+| `BenchmarkPassedLabels` with none, ms | 7.23, 5.37, 5.56 | 5.63, 5.59, 5.70 |
+| with two | 8.86, 6.96, 8.02 | 7.97, 7.56, 7.50 |

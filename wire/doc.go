@@ -13,6 +13,9 @@ const AcceptLatest = MediaType + "; version=2"
 // WholeListings, after [AcceptLatest], says that the client knows [Stream.FormerHold], [Stream.NoHold] and [Machine.Unaware].
 const WholeListings = "; listing=2"
 
+// SinceListings, after [WholeListings], says that the client also knows [Stream.Since].
+const SinceListings = "; since=1"
+
 // ToldListings, after [WholeListings], says that the client also knows all that listings have gained with [Machine.Corrections],
 // and [AnswerNotes].
 const ToldListings = "; corrections=1"

@@ -392,7 +392,7 @@ func (e *entry) addStream(at int, metric uint32, in wire.Stream, newTerm bool) *
 		return conflictf("term %d ends at %s, before the stream's first slot; add it to a later term", m.Term(), spell(m.End))
 	case resumed && (m.Seam(period) < before.End && before.End > before.Start):
 		return conflictf("it ends at %s in term %d, after this term begins; begin a new term", spell(before.End), before.Machine.Term())
-	case s.Start >= e.now || e.backdate, !resumed && e.base.lostSinceBackup(s.Start, period):
+	case s.Start >= e.now || e.backdate, !resumed && e.base.lostSinceBackup(s.Start, period), resumed && e.base.lostSinceBackup(before.End, period):
 	case resumed:
 		return backdatedf("it would return at the beginning of term %d, in the past; begin a new term, or %s", m.Term(), askToBackdate)
 	default:

@@ -76,7 +76,7 @@ func (e *Service) readings(ctx context.Context, s wire.Selection, like *readings
 	totals := &wire.Readings{Metric: s.Metric, From: s.From, To: s.To}
 	err := e.withPlan(ctx, like.asker, s, view.OwnSpan, func(p *plan) error {
 		leftOut, err := p.settleTargets(ctx, s.Metric, like.plain)
-		if err := cmp.Or(err, checkOldBackup(ctx, p), checkUntoldBackup(ctx, p)); err != nil {
+		if err := cmp.Or(err, checkOldBackup(ctx, p), checkUntoldBackup(ctx, p), checkBackupByTerms(ctx, p)); err != nil {
 			return err
 		}
 		if err := p.checkIsMetric(s.Metric); err != nil && like.awaited {
@@ -106,10 +106,11 @@ func (e *Service) readings(ctx context.Context, s wire.Selection, like *readings
 }
 
 type (
-	backup       struct{}
-	oldBackup    struct{}
-	untoldBackup struct{}
-	noNotes      struct{}
+	backup        struct{}
+	oldBackup     struct{}
+	untoldBackup  struct{}
+	backupByTerms struct{}
+	noNotes       struct{}
 )
 
 // WithoutNotes marks a request for readings as that of a client whose binary encoding has no corrections.
@@ -128,6 +129,24 @@ func ForOldBackup(ctx context.Context) context.Context {
 // ForUntoldBackup marks a request for readings as that of a backup without [wire.ToldListings].
 func ForUntoldBackup(ctx context.Context) context.Context {
 	return context.WithValue(ctx, untoldBackup{}, true)
+}
+
+// ForBackupByTerms marks a request for readings as that of a backup without [wire.SinceListings].
+func ForBackupByTerms(ctx context.Context) context.Context {
+	return context.WithValue(ctx, backupByTerms{}, true)
+}
+
+// checkBackupByTerms refuses such a backup the sources that begin before their terms.
+func checkBackupByTerms(ctx context.Context, p *plan) error {
+	for i := 0; i < len(p.selected) && ctx.Value(backupByTerms{}) != nil; i++ {
+		for _, source := range p.selected[i].Sources {
+			if source.Resumed != 0 && source.Resumed < source.Machine.Seam(source.Period) {
+				return wire.Invalidf("machine %q has readings from before their term, which this client's backup would leave out: "+
+					"run the backup with the lacuna that the nodes have", source.Machine.Name)
+			}
+		}
+	}
+	return nil
 }
 
 // checkUntoldBackup refuses such a backup the sources of which it would leave something out.

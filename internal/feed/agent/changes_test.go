@@ -21,9 +21,11 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/feed/backup"
 	"github.com/lacuna-archive/lacuna/internal/feed/feedtest"
 	"github.com/lacuna-archive/lacuna/internal/feed/spool"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 func (s *scraper) amend(entry client.Machine) {
@@ -56,6 +58,24 @@ func (s *scraper) startTwo() {
 }
 
 var changes = map[string]func(*scraper){
+	"selectors that came and went count after a declaration that has stalled": func(s *scraper) {
+		s.doomArchive()
+		s.start("load", "free")
+		s.scrape("free 1")
+		s.Link.Down.Store(true)
+		s.start("load")
+		s.scrape("free 2")
+		s.spool.Stop()
+		via, until := s.Link.Via, time.UnixMilli(s.nextTick()+500)
+		s.Link.Via = transport(func(r *http.Request) (*http.Response, error) {
+			time.Sleep(time.Until(until))
+			return via.RoundTrip(r)
+		})
+		s.Link.Down.Store(false)
+		s.start("load", "free")
+		s.scrape("free 3")
+		s.expectTotals("free", "1", "-", "3")
+	},
 	"a failed scrape leaves a tail for an added metric": func(s *scraper) {
 		s.start("load")
 		s.scrape("load 1")
@@ -174,6 +194,16 @@ var changes = map[string]func(*scraper){
 		s.scrape("load 3\njobs 3")
 		s.expectTotals("load", "1", "?", "3")
 		s.expectTotals("jobs", "7", "7", "7")
+
+		s.spool.Stop()
+		via := s.Link.Via
+		s.Link.Via = transport(func(r *http.Request) (*http.Response, error) {
+			r.Header.Set("Accept", strings.ReplaceAll(r.Header.Get("Accept"), wire.SinceListings, ""))
+			return via.RoundTrip(r)
+		})
+		if _, err := backup.Write(s.Context(), s.Writer, io.Discard, func(_, _ int64) {}); err == nil || !strings.Contains(err.Error(), "would leave out") {
+			s.Errorf("an earlier version's backup ends with %v", err)
+		}
 	},
 	"selectors that came and went without a link count, also after each kind of restore": func(s *scraper) {
 		for _, isInBackup := range []bool{false, true} {
@@ -259,6 +289,27 @@ func (s *scraper) expectUnder(gpu, want string) {
 }
 
 var relabellings = map[string]func(*scraper){
+	"labels that change before a planned end get a stand-in": func(s *scraper) {
+		s.doomArchive()
+		s.labelled("a100")
+		s.scrape("load 1")
+		s.amend(client.Machine{End: new(s.origin + 7*model.Day)})
+		s.labelled("l4")
+		s.scrape("load 2", "load 3")
+		s.expectUnder("l4", "-23")
+		s.expectUnder("a100", "1??")
+	},
+	"a machine returns under the labels that it had then": func(s *scraper) {
+		s.doomArchive()
+		s.labelled("a100")
+		s.scrape("load 1")
+		s.spool.Drained()
+		s.spool.Stop()
+		s.amend(client.Machine{End: new(model.Ceil(s.times[0], scrapePeriod))})
+		s.relabelOffline("a100", "l4")
+		s.expectUnder("a100", "12222------")
+		s.expectUnder("l4", "-----222233")
+	},
 	"labels that change before the first reading leave the first term empty": func(s *scraper) {
 		backUp, restore := s.doomArchive()
 		time.Sleep(time.Until(time.UnixMilli(s.nextTick())))
@@ -409,6 +460,23 @@ func TestAMachineThatWasOffSaysNothingOfAnotherHostsExporter(t *testing.T) {
 func TestChangesLeaveNoTotalWrong(t *testing.T) { playScrapeStories(t, changes) }
 
 var losses = map[string]func(*scraper){
+	"a write token gives back the terms in which a target resumed": func(s *scraper) {
+		backUp, restore := s.doomArchive()
+		s.start("stream", "load", "free", "used")
+		s.scrape("load 1")
+		backUp()
+		for _, specs := range []string{"stream load free", "stream load"} {
+			s.Link.Down.Store(true)
+			s.start(strings.Fields(specs)...)
+			s.scrape("load 2")
+			s.Link.Down.Store(false)
+			s.scrape("load 3", "load 4")
+		}
+		s.Link.RefusesBackdating.Store(true)
+		restore()
+		s.scrape("load 5")
+		s.expect("target/node", "load{} 1", "load{} 2", "load{} 3", "load{} 4", "load{} 2", "load{} 3", "load{} 4", "load{} 5")
+	},
 	"the time of a void is unknown until that is repeated": func(s *scraper) {
 		backUp, restore := s.doomArchive()
 		s.start("stream", "load")
@@ -559,6 +627,32 @@ func (s *scraper) expectRefused(metric string, want bool) {
 }
 
 var refusals = map[string]func(*scraper){
+	"labels that are taken back": func(s *scraper) {
+		s.labelled("a100")
+		s.scrape("load 1")
+		s.fillQuota()
+		s.labelled("l4")
+		s.scrape("load 2", "load 3")
+		s.labelled("a100")
+		time.Sleep(time.Minute)
+		s.expectRefused("load", true)
+	},
+	"a site that has been left since": func(s *scraper) {
+		s.doomArchive()
+		s.start("load")
+		s.scrape("load 1")
+		s.fillQuota()
+		s.flags = func(cfg *spool.Config) { cfg.Site = "troon" }
+		s.start("load")
+		s.scrape("load 2", "load 3")
+		s.flags = nil
+		s.start("load")
+		time.Sleep(time.Minute)
+		cluster, err := s.Admin.CurrentCluster(s.Context())
+		if s.must(err); !slices.ContainsFunc(cluster.Refused, func(r wire.Refused) bool { return r.Site == "troon" }) {
+			s.Errorf("got %+v", cluster.Refused)
+		}
+	},
 	"silence and a restart end no doubt": func(s *scraper) {
 		s.start("load")
 		s.scrape("load 1")

@@ -21,13 +21,15 @@ const (
 	// A value lapses once it has not been seen for leastLapse and for lapseIntervals.
 	leastLapse, lapseIntervals = int64(2 * wire.Minute), 4
 	maxLabelBytes              = 1024
+	// A request may be overtaken by those of mostOvertaken later. A machine's last maxHistory changes are remembered.
+	mostOvertaken, maxHistory = int64(15 * wire.Minute), 16
 )
 
 // sighting is the passed labels of one series, in the order of PassLabels, and the times of its oldest and newest samples.
 type sighting struct {
 	values      []string
 	first, time int64
-	// series is a hash of its sender and its other labels. One that has no time has ended.
+	// series is a hash of its sender and its other labels. One that has only a first time has ended then.
 	series uint64
 }
 
@@ -38,9 +40,17 @@ type machineLabels struct {
 	lapses map[string]int64
 	// mixed has the time of samples up to which a label is not passed on.
 	mixed map[string]int64
-	// since is the time of the sample that last changed them.
-	since int64
+	// since is the time of the sample that last changed them, and after that of a marker which had just ended the old value.
+	since, after int64
+	// history has the latest changes, and source is one of the machine's.
+	history []labelsSince
+	source  *spool.Source
 	witnesses
+}
+
+type labelsSince struct {
+	labels map[string]string
+	since  int64
 }
 
 // sight notes the labels of a series that is relayed, or tells of a target.
@@ -57,6 +67,7 @@ func (r *request) sight(s *sent) {
 	if len(s.samples) == 0 {
 		return
 	}
+	seen.first = cmp.Or(seen.first, s.samples[0].Timestamp)
 	for _, name := range r.PassLabels {
 		value := strings.Clone(strings.TrimSpace(s.labels.get(name)))
 		// The archive would refuse the whole machine for such a value.
@@ -85,6 +96,13 @@ func (r *request) passLabels(machine string, source *spool.Source) {
 		source.Labels = nil
 		return
 	}
+	if machine == r.Unnamed { // it stands for machines with any values, whatever the --label of that name
+		source.Labels = map[string]string{}
+		for _, name := range r.PassLabels {
+			source.Labels[name] = ""
+		}
+		return
+	}
 	m := r.labelsOf(machine)
 	// After a start, the series that had a label gets its time to show it again.
 	for _, name := range r.PassLabels {
@@ -94,7 +112,17 @@ func (r *request) passLabels(machine string, source *spool.Source) {
 		}
 	}
 	r.applySightings(machine, m)
-	source.Labels, source.LabelsSince, source.Witnesses = m.labels, m.since, m.encode(m.labels)
+	r.giveLabels(m, source)
+}
+
+func (r *request) giveLabels(m *machineLabels, source *spool.Source) {
+	for _, past := range m.history { // one request may have several changes
+		if r.tx != nil && source.LabelsSince < past.since && source.Next <= past.since && past.since < m.since {
+			r.tx.Relabel(source, past.labels, past.since)
+		}
+	}
+	source.Labels, source.Witnesses, m.source = m.labels, m.encode(m.labels), source
+	source.LabelsSince, source.LabelsAfter = m.since, m.after
 }
 
 func (r *Relay) labelsOf(machine string) *machineLabels {
@@ -116,7 +144,10 @@ func (r *Relay) labelsOf(machine string) *machineLabels {
 func (r *request) applyOtherSightings() {
 	for machine := range r.sightings {
 		if m := r.labels[machine]; m != nil {
-			r.applySightings(machine, m)
+			since := m.since
+			if r.applySightings(machine, m); m.since != since && r.tx.Again(m.source) != nil { // or a restart would forget the change
+				r.giveLabels(m, m.source)
+			}
 		}
 	}
 }
@@ -132,13 +163,16 @@ func (r *request) applySightings(machine string, m *machineLabels) {
 			return cmp.Compare(a.time, b.time)
 		})
 		for _, seen := range all {
-			value, lapses := seen.values[i], r.lapseAfter(seen.time)
+			value, lapses, ended := seen.values[i], r.lapseAfter(seen.time), m.shown[witness{seen.series, name}].ended
 			switch isChange := m.hear(witness{seen.series, name}, m.labels[name], value, seen); {
 			case seen.time == 0:
 			case value == m.labels[name] && value != "":
 				m.lapses[name] = max(m.lapses[name], lapses)
-			case value != m.labels[name] && seen.time >= m.mixed[name] && (isChange || seen.time >= m.lapses[name]):
+			case value != m.labels[name] && seen.time >= m.mixed[name] && (isChange && seen.time >= m.since || seen.time >= m.lapses[name]):
 				m.replace(name, value, seen.first, lapses)
+				if isChange && seen.first-ended <= mostOvertaken {
+					m.after = ended
+				}
 			}
 		}
 	}
@@ -153,12 +187,12 @@ func (m *machineLabels) replace(name, value string, at, lapses int64) {
 		lapses = at
 	}
 	m.set(name, value, lapses)
-	m.since = at
+	m.since, m.history = at, append(m.history[max(len(m.history)-maxHistory, 0):], labelsSince{m.labels, at})
 }
 
 func (m *machineLabels) set(name, value string, lapses int64) {
 	m.labels, m.lapses[name], m.since = maps.Clone(m.labels), lapses, 0
-	m.stored = nil
+	m.stored, m.after = nil, 0
 	if m.labels[name] = value; value == "" {
 		delete(m.labels, name)
 	}

@@ -143,6 +143,72 @@ func TestSeriesThatDisagreeChangeNoPassedLabel(t *testing.T) {
 	}
 }
 
+func TestPassedLabelsOfSamplesThatComeOutOfTurn(t *testing.T) {
+	t.Parallel()
+	a, b, twin := label("gpu", "a"), label("gpu", "b"), label("replica", "2")
+	up := func(ts prompb.TimeSeries) prompb.TimeSeries { ts.Labels[0].Value = "up"; return ts }
+	end := func(s *site, slot int64, l prompb.Label) prompb.TimeSeries {
+		return later(-5000, s.series(slot, "s", l))
+	}
+	for name, c := range map[string]struct {
+		story func(*site)
+		// underB is the sum of the values that count under that label.
+		underB float64
+	}{
+		"two changes in one request": {func(s *site) { s.send(end(s, 2, a), s.series(2, "22", b), end(s, 4, b), s.series(4, "11", a)) }, 4},
+		"swapped requests": {func(s *site) {
+			s.send(end(s, 2, a))
+			s.send(s.series(4, "33", b))
+			s.Drained()
+			s.send(s.series(2, "22", b))
+		}, 10},
+		"a twin that catches up": {func(s *site) {
+			s.send(end(s, 2, a), s.series(2, "22", b))
+			s.send(end(s, 4, b), s.series(4, "11", a))
+			s.send(up(s.series(0, "11", a, twin)))
+			s.send(up(s.series(2, "11", b, twin)))
+			s.send(s.series(6, "1", a))
+		}, 4},
+		"a restart after the first up": {func(s *site) {
+			s.send(end(s, 2, a))
+			s.send(up(s.series(2, "1", b)))
+			s.Stop()
+			s.start()
+			s.send(s.series(3, "3", b))
+			s.Drained()
+			s.send(s.series(2, "2", b))
+		}, 5},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := &site{t: t, cluster: nodetest.Start(t, 3), dir: t.TempDir(), flags: func(cfg *Config) { cfg.PassLabels = []string{"gpu"} }}
+			s.origin = model.Floor(time.Now().UnixMilli(), interval) - 8*interval
+			s.start()
+			s.send(s.series(0, "11", a), up(s.series(0, "11", a)))
+			s.Drained()
+			c.story(s)
+			s.Drained()
+			got, err := s.cluster.Client().Query(t.Context(), client.Query{Metric: "load", Over: "sum", Match: `{gpu="b"}`, From: s.origin, To: s.origin + 8*interval})
+			if err != nil || float64(got.Series[0].Observed[0]) != c.underB {
+				t.Errorf("got %+v, %v", got, err)
+			}
+		})
+	}
+}
+
+func TestTheUnnamedMachineHasNoValueForAPassedLabel(t *testing.T) {
+	t.Parallel()
+	s := &site{t: t, cluster: nodetest.Start(t, 3), dir: t.TempDir(), origin: model.Floor(time.Now().UnixMilli(), interval) - interval}
+	s.spool.Unnamed, s.spool.Labels = "unnamed", map[string]string{"gpu": "none", "rack": "1"}
+	s.flags = func(cfg *Config) { cfg.MachineLabel, cfg.Unnamed, cfg.PassLabels = "host", "unnamed", []string{"gpu"} }
+	s.start()
+	expectReply(t, s.handler, post(s.series(0, "5")), http.StatusBadRequest, "must name the machine")
+	s.awaitDeclaration("unnamed")
+	if listing, err := s.cluster.Client().Machines(t.Context(), ""); err != nil || fmt.Sprint(listing.Machines[0].Labels) != "map[rack:1]" {
+		t.Errorf("got %+v, %v", listing, err)
+	}
+}
+
 func BenchmarkPassedLabels(b *testing.B) {
 	const machines, perRequest = 40_000, 500
 	for _, passed := range [][]string{nil, {"gpu", "rack"}} {

@@ -22,10 +22,10 @@ type witness struct {
 type testimony struct {
 	value string
 	time  int64
-	// changed is when it last showed another value than before.
-	changed int64
+	// changed is when it last showed another value than before, and ended when a marker has ended it since, or zero.
+	changed, ended int64
 	// isSteady says that it has shown the value twice in a row, and isTorn that it has shown two at once, or changed twice in a short time.
-	isSteady, isTorn, hasEnded bool
+	isSteady, isTorn bool
 }
 
 type witnesses struct {
@@ -40,16 +40,18 @@ func (w *witnesses) hear(by witness, held, value string, seen sighting) (isChang
 	next, t := last, seen.time
 	switch differs := isKnown && value != last.value; {
 	case t == 0:
-		next.hasEnded = last.hasEnded || !differs
+		if !differs && seen.first >= last.time {
+			next.ended = seen.first
+		}
 	case t <= last.time:
 		if differs && t == last.time {
 			next.isTorn, next.changed = true, t
 		}
 	case differs:
-		next = testimony{value: value, time: t, changed: t, isTorn: last.isTorn || !last.isSteady && t < last.changed+leastLapse}
+		next = testimony{value: value, time: t, changed: t, isSteady: seen.first < t, isTorn: last.isTorn || !last.isSteady && t < last.changed+leastLapse}
 		isChange = last.isSteady && !last.isTorn && last.value == held && (value != "" || !w.isShownByAnother(by, held, t))
 	default:
-		next.value, next.time, next.hasEnded, next.isSteady = value, t, false, isKnown || seen.first < t
+		next.value, next.time, next.ended, next.isSteady = value, t, 0, isKnown || seen.first < t
 		next.isTorn = last.isTorn && t < last.changed+leastLapse
 	}
 	if !isKnown && len(w.shown) >= maxWitnesses {
@@ -58,7 +60,7 @@ func (w *witnesses) hear(by witness, held, value string, seen sighting) (isChang
 	if isKnown || t != 0 && len(w.shown) < maxWitnesses {
 		w.shown[by] = next
 	}
-	if next.isSteady != last.isSteady || next.isTorn != last.isTorn || next.hasEnded != last.hasEnded {
+	if next.isSteady != last.isSteady || next.isTorn != last.isTorn || next.ended != last.ended {
 		w.stored = nil
 	}
 	return isChange
@@ -66,7 +68,7 @@ func (w *witnesses) hear(by witness, held, value string, seen sighting) (isChang
 
 func (w *witnesses) isShownByAnother(than witness, value string, t int64) bool {
 	for other, shown := range w.shown {
-		if other != than && other.label == than.label && shown.value == value && !shown.hasEnded && t < shown.time+leastLapse {
+		if other != than && other.label == than.label && shown.value == value && shown.ended == 0 && t < shown.time+leastLapse {
 			return true
 		}
 	}
@@ -81,7 +83,7 @@ func (w *witnesses) encode(labels map[string]string) []byte {
 	w.stored = []byte{}
 	counts := map[string]int{}
 	for by, shown := range w.shown {
-		if shown.value != "" && shown.value == labels[by.label] && shown.isSteady && !shown.isTorn && !shown.hasEnded && counts[by.label] < storedWitnesses {
+		if shown.value != "" && shown.value == labels[by.label] && shown.isSteady && !shown.isTorn && shown.ended == 0 && counts[by.label] < storedWitnesses {
 			w.stored = binary.AppendUvarint(codec.AppendSized(w.stored, []byte(by.label)), by.series)
 			counts[by.label]++
 		}

@@ -18,8 +18,8 @@ type declarer struct {
 	copies  []Source
 	limits  map[string]Limits
 	expired int64
-	// tellsPlain is a copy of [Spool.takesPlain].
-	tellsPlain bool
+	// tellsPlain and tellsSince are copies of [Spool.takesPlain] and [Spool.takesSince].
+	tellsPlain, tellsSince bool
 	// now is the archive's time, and skew how far that is ahead of this machine's clock.
 	now, skew int64
 	// known holds the terms of the site's machines, or at least of those of the copies.
@@ -39,6 +39,8 @@ type declarer struct {
 	begun map[string]client.Machine
 	// spelt holds the machines whose spells have been looked at, and unspelt those of them that have some left.
 	spelt, unspelt map[string]bool
+	// returning holds the retired machines whose spells wait for their return.
+	returning map[string]bool
 	// unresumed holds the machines whose streams get no seams of their own this time.
 	unresumed map[string]bool
 	// taken holds the names that turned out to be another site's.
@@ -64,6 +66,7 @@ func (s *Spool) declare(ctx context.Context, archive *client.Client, sources []S
 	s.mu.Lock()
 	s.enterArchive()
 	d := &declarer{Spool: s, archive: archive, limits: s.cfg.Limits, expired: s.horizon, tellsPlain: s.takesPlain, taken: map[string]bool{}}
+	d.tellsSince = s.takesSince
 	s.mu.Unlock()
 	d.skew, d.tried, d.foreign = now-time.Now().UnixMilli(), map[string]bool{}, map[string]bool{}
 	d.holding, d.applied, d.retracted = map[uint64]bool{}, map[uint64]flags{}, map[name][]client.Span{}
@@ -103,6 +106,7 @@ func (s *Spool) declare(ctx context.Context, archive *client.Client, sources []S
 			return err
 		}
 	}
+	d.returning = map[string]bool{}
 	d.spelt, d.unspelt, d.unresumed = map[string]bool{}, map[string]bool{}, map[string]bool{}
 	if err := d.respell(ctx); err != nil {
 		return err

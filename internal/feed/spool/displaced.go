@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/go-json-experiment/json"
 
@@ -32,6 +33,8 @@ type displacement struct {
 	client.Machine
 	// admitted says that the archive is known to have all of that declaration, and to take readings for it.
 	admitted bool
+	// isRefused says that it may have turned that declaration down.
+	isRefused bool
 }
 
 func (p *displacement) span(metric string) model.Span {
@@ -139,7 +142,7 @@ func (d *declarer) displaceTerm(part *client.Machine, family []Source) {
 	machine := part.Name
 	p := &displacement{Machine: d.describeStandIn(part, *part.Since)}
 	p.Name, p.End = fmt.Sprintf("%s-%d", siteName(machine, part.Site), *part.Since), part.End
-	p.Labels[LostTermLabel] = "true"
+	p.Labels[LostTermLabel], p.isRefused = "true", slices.ContainsFunc(family, func(s Source) bool { return s.has(refused) })
 	for metric, s := range p.Streams {
 		s.Start = new(model.Ceil(*part.Since, int64(s.Period)))
 		p.Streams[metric] = s
@@ -212,6 +215,7 @@ func (s *Spool) divert(source *Source, p *displacement, e *entry) bool {
 	if slot < now-lead || stands.To < now+lead { // or else each live reading would need a declaration, until a planned term begins
 		stands.To = min(stands.To, slot+int64(max(stream.Hold, stream.Period)))
 	}
+	stands.To = min(stands.To, model.Ceil(max(now, slot)+model.Hour, model.Hour)) // the archive takes none that reaches days ahead
 	if p.admitted && !source.nameHasRetracted(stands) {
 		s.retractUnderName(source, stands)
 		s.unsaved[source] = true
@@ -308,10 +312,14 @@ func (d *declarer) offerDisplaced(ctx context.Context, due map[string]client.Mac
 		half := len(names) / 2
 		return errors.Join(d.offerDisplaced(ctx, due, names[:half], mends), d.offerDisplaced(ctx, due, names[half:], mends))
 	case refused:
+		d.noteDisplaced(due[names[0]], true)
 		mends[fmt.Sprintf("lets this program declare a stand-in at site %s: %v", due[names[0]].Site, refusal)] = true
 		return nil
 	case err != nil:
 		return err
+	}
+	for _, name := range names {
+		d.noteDisplaced(due[name], false)
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -330,6 +338,17 @@ func (d *declarer) offerDisplaced(ctx context.Context, due map[string]client.Mac
 		}
 	}
 	return nil
+}
+
+// noteDisplaced takes note of the archive's reply to the declaration of a stand-in.
+func (s *Spool) noteDisplaced(m client.Machine, isRefused bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, p := range s.displaced[m.Labels[StandsForLabel]] {
+		if p.Name == m.Name && p.isRefused != isRefused {
+			p.isRefused, s.tellRefusedAt = isRefused, time.Time{}
+		}
+	}
 }
 
 func isAdmitted(m *client.Machine, listed []client.Machine) bool {

@@ -30,6 +30,9 @@ func (s *Spool) load() error {
 		return err
 	}
 	s.state, s.storedState = found.state, found.state.encode()
+	for _, p := range slices.Concat(slices.Collect(maps.Values(s.displaced))...) {
+		p.isRefused = s.state.Refused.By != ""
+	}
 	s.archive, s.answering = s.state.Archive, s.state.Archive
 	for _, id := range slices.Sorted(maps.Keys(found.sources)) {
 		source := found.sources[id]

@@ -32,6 +32,8 @@ type respelling struct {
 	adds bool
 	// differs says that the spell is a change of those.
 	differs bool
+	// isRetiring says that the machine has an end, before which no spell is applied.
+	isRetiring bool
 	// standIn is the term that the spell's readings need, if the listed one of their time will not do.
 	standIn *client.Machine
 }
@@ -52,7 +54,7 @@ func (d *declarer) respell(ctx context.Context) error {
 		var due []*respelling
 		for _, machine := range slices.Sorted(maps.Keys(families)) {
 			r, err := d.planSpell(ctx, families[machine], isFirst)
-			if d.spelt[machine] = true; err != nil {
+			if d.spelt[machine] = !d.returning[machine]; err != nil {
 				return err
 			} else if r != nil {
 				due = append(due, r)
@@ -79,27 +81,32 @@ func (d *declarer) planSpell(ctx context.Context, family []Source, isFirst bool)
 	latest := &terms[len(terms)-1]
 	r := &respelling{ask: ask{family: family}, old: family[0].applied}
 	r.adds = isFirst && family[0].term == 0 && !family[0].siteUnknown || r.old.labels == unknownLabels
-	if len(spells) == 0 || latest.End != nil { // a machine returns under the present flags
+	if len(spells) == 0 || latest.End != nil && *latest.End <= d.now && r.adds && len(spells) == 1 { // it returns under the present flags
 		d.endSpell(r, false)
 		return nil, nil
 	}
 	if last := spells[len(spells)-1]; !d.isPresent(last.description) { // the machine has been idle since the flags changed again
 		spells = append(spells, spell{d.firstUnderFlags(&family[0]), model.Forever, description{d.cfg.Site, d.labelText, last.own}})
 	}
+	r.isRetiring = latest.End != nil && !r.adds
 	if r.spell, r.old.own = spells[0], d.appliedOwn(&family[0]); len(spells) > 1 {
 		r.next = &spells[1]
 	}
 	if r.adds {
 		r.old.site = d.cfg.Site
 	}
-	if r.adds && !d.cfg.OwnMachine && r.next == nil && d.isPresent(r.description) { // a lost spool may have used the slot in which this one began
+	if r.adds && !d.cfg.OwnMachine && r.next == nil && r.from == family[0].Tick(d.flagsSince) { // a lost spool may have used the slot in which this one began
 		r.from = max(r.from, d.flagsSince)
 	}
 	r.entry, r.differs = d.changeOf(latest, r), r.site != r.old.site || r.own != r.old.own || labelSum(readOwn(r.labels)) != r.old.labels
+	if latest.End != nil && r.from >= *latest.End {
+		d.awaitReturn(r, *latest.End)
+		return nil, nil
+	}
 	base := &terms[slices.IndexFunc(terms, func(m client.Machine) bool { return m.End == nil || *m.End > r.from })]
 	change := d.changeOf(base, r)
 	if change.Site == "" && change.Labels == nil {
-		if r.adds || r.next != nil {
+		if r.adds || r.next != nil || latest.End != nil {
 			r.entry.Site, r.entry.Labels = "", nil
 		}
 		return r, nil
@@ -110,6 +117,10 @@ func (d *declarer) planSpell(ctx context.Context, family []Source, isFirst bool)
 	}
 	if has, err := d.hasName(ctx, r); !has {
 		return nil, err
+	}
+	if latest.End != nil {
+		d.standInUntilEnd(r, *latest.End)
+		return nil, nil
 	}
 	hasBegun := slices.ContainsFunc(family, func(s Source) bool { return s.reach() > r.from })
 	if r.from = max(r.from, d.expired); r.next == nil && !r.adds && !hasBegun && r.changes() {
@@ -214,7 +225,7 @@ func (d *declarer) placeSpells(ctx context.Context, all []*respelling) error {
 			if r.entry.Since = &r.from; r.entry.Term == 2 && *d.known[r.entry.Name][0].Start == r.from { // the first term stays empty
 				r.ends = r.from
 			}
-			return d.followsLatest(r) && (isPast || r.from > d.now)
+			return (d.followsLatest(r) || d.replacesLatest(r)) && (isPast || r.from > d.now)
 		}, func([]*ask) {}, goOn)
 		if err != nil {
 			return err
@@ -243,6 +254,24 @@ func (d *declarer) placeSpells(ctx context.Context, all []*respelling) error {
 func (d *declarer) followsLatest(r *respelling) bool {
 	latest, _ := d.latest(r.entry.Name)
 	return timeOf(&latest).From < r.from && r.from <= d.now+r.family[0].step().Milliseconds()+client.MaxAhead
+}
+
+// replacesLatest readies the ask of a spell that begins just as its machine's latest term does. No two terms begin together, so
+// that one is left empty, and the streams resume before the next.
+func (d *declarer) replacesLatest(r *respelling) bool {
+	latest, _ := d.latest(r.entry.Name)
+	if timeOf(&latest).From != r.from {
+		return false
+	}
+	streams := map[string]client.Stream{}
+	for metric, s := range latest.Streams {
+		if change := r.entry.Streams[metric]; s.End == nil {
+			change.Since = new(model.Ceil(r.from, int64(s.Period)))
+			streams[metric] = change
+		}
+	}
+	r.ends, r.entry.Since, r.entry.Streams = r.from, new(r.from+1), streams
+	return d.tellsSince
 }
 
 // endsAtSpell readies an ask for the second kind of place, if that is the one to try.
@@ -306,17 +335,22 @@ func (d *declarer) concludeSpell(r *respelling, hasTerm bool) {
 		}
 	}
 	d.mu.Lock()
-	for _, p := range d.displaced[r.entry.Name] { // that of the spell before may reach up to a planned term
-		if *p.Start < r.from && r.from < *p.End && r.differs {
-			p.End, d.displacedChanged = new(r.from), true
-		}
-	}
+	d.cutStandIns(r)
 	if r.standIn != nil && until > r.from && until != model.Forever {
 		r.standIn.Since, r.standIn.End = &r.from, &until
 		d.displaceTerm(r.standIn, r.family)
 	}
 	d.mu.Unlock()
 	d.endSpell(r, hasTerm)
+}
+
+// cutStandIns ends that of the spell before, which may reach up to a planned term or end.
+func (d *declarer) cutStandIns(r *respelling) {
+	for _, p := range d.displaced[r.entry.Name] {
+		if *p.Start < r.from && r.from < *p.End && (r.differs || r.isRetiring) {
+			p.End, d.displacedChanged = new(r.from), true
+		}
+	}
 }
 
 // endSpell takes a spell from the sources that had it when they were copied.

@@ -21,9 +21,10 @@ type Source struct {
 	Memo []byte
 	// Labels are the machine's own, which take precedence over those of the spool. The caller sets them alike on
 	// all the machine's sources, and never changes them in place. A change begins a term, at LabelsSince
-	// if the caller knows that, and otherwise at the next reading. LabelsSince is not stored.
-	Labels      map[string]string
-	LabelsSince int64
+	// if the caller knows that, and otherwise at the next reading. LabelsAfter, if set, is when the old ones are known
+	// to have ended. Neither time is stored.
+	Labels                   map[string]string
+	LabelsSince, LabelsAfter int64
 	// Witnesses is kept for the caller, like Memo: it has what those labels rest on.
 	Witnesses []byte
 	// Interval is how long a reading stands. The caller sets it, and a new stream is declared with

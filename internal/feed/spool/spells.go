@@ -121,7 +121,7 @@ func (tx *Tx) noteSpells() {
 		case source.has(unsaved) && source.reach() > max(source.Next, s.flagsSince): // a hole needs the right labels too
 			next.from = source.Tick(source.reach() - 1)
 		case source.isLive() && (source.applied.site != s.cfg.Site || source.applied.labels != s.labels):
-			next.from = max(source.Next, source.Tick(s.flagsSince)) // its next sample may lie in that slot
+			next.from = max(tx.before[source].Next, source.Tick(s.flagsSince)) // its next sample may lie in that slot
 		default:
 			continue
 		}
@@ -129,9 +129,20 @@ func (tx *Tx) noteSpells() {
 			s.joinChange(source, next, used)
 		}
 		if len(source.spells) == 1 && source.term == 0 && source.spells[0].from >= next.from { // a machine's first term cannot be empty
-			source.spells = nil
+			first := source.spells[0]
+			if source.spells = nil; first.own != next.own && source.LabelsSince != 0 && first.own != "" && source.first != 0 && source.first < next.from {
+				source.spells = []spell{{source.first, first.noted, first.description}} // unlike flags, its own labels describe a backlog too
+			}
 		}
 		source.spells, s.unsettled[source] = append(slices.Clip(source.spells), *next), true
+	}
+}
+
+// Relabel says that a source's machine had some own labels from a time on, until those that the caller sets next.
+func (tx *Tx) Relabel(s *Source, labels map[string]string, since int64) {
+	past := spell{s.Tick(since), tx.began.UnixMilli(), description{tx.spool.cfg.Site, tx.spool.labelText, ownFlag(labels)}}
+	if (s.term != 0 || len(s.spells) > 0) && len(s.spells) < maxSpells-1 && !s.double {
+		s.spells, tx.spool.unsettled[s] = append(slices.Clip(s.spells), past), true
 	}
 }
 
@@ -154,6 +165,9 @@ func (s *Spool) joinChange(source *Source, next *spell, used func() map[string]i
 	c := s.changes[source.local]
 	if c.description != next.description {
 		c = change{spell{model.Forever, next.noted, next.description}, used()[source.local]}
+	}
+	if source.LabelsAfter != 0 && next.own != source.latestOwn() { // the first samples under the new ones may yet come
+		next.from = min(next.from, max(model.Ceil(source.LabelsAfter, int64(source.Period)), c.used))
 	}
 	slack := int64(source.Period)
 	if next.own == source.latestOwn() { // flags change by this machine's clock, and the sender's may be ahead

@@ -52,6 +52,14 @@ type ask struct {
 
 // beginTerms asks for a term for the machines of those copies that need one, lists them again, and tells whether it has asked.
 func (d *declarer) beginTerms(ctx context.Context, needsOne func(*Source) bool) (asked bool, err error) {
+	d.mu.Lock()
+	for i := range d.copies { // the first request may have stalled for many scrapes
+		if source := d.sources[d.copies[i].id]; source != nil && source.has(scraped) {
+			d.copies[i].unsee(func(seen sighting) bool { return seen.grade == scraped })
+			d.copies[i].seen = append(d.copies[i].seen, slices.DeleteFunc(slices.Clone(source.seen), func(seen sighting) bool { return seen.grade != scraped })...)
+		}
+	}
+	d.mu.Unlock()
 	if asked, err = d.askForTerms(ctx, needsOne); asked && err == nil {
 		err = d.list(ctx)
 	}
@@ -133,7 +141,7 @@ func (d *declarer) planTerms(needsOne func(*Source) bool) ([]*ask, error) {
 	d.planned = time.Now()
 	families := d.families(func(machine string) bool { return inUse[machine] != nil })
 	for name, family := range families { // a spell that has begun meanwhile goes first, or its labels would come too late
-		if slices.ContainsFunc(family, func(s Source) bool { return len(s.spells) > 0 && s.term != 0 }) {
+		if !d.returning[name] && slices.ContainsFunc(family, func(s Source) bool { return len(s.spells) > 0 && s.term != 0 }) {
 			delete(families, name)
 			delete(d.tried, name)
 		}
@@ -156,6 +164,7 @@ func (d *declarer) planTerms(needsOne func(*Source) bool) ([]*ask, error) {
 		}
 		if latest.End == nil || returned != 0 {
 			a := d.planTerm(&latest, source, families[name], returned)
+			d.returnAsThen(a, &latest)
 			d.planReturns(a, returns)
 			asks = append(asks, a)
 		} else {

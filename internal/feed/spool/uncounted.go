@@ -135,8 +135,9 @@ func (d *declarer) addTails(wanted entries, source *Source) map[uint64]model.Spa
 		if last := termAt(holds, seen.To-1); last.shape != seen.target.shape { // that scrape would have stood for a while
 			seen.To = source.Tick(seen.To-1) + int64(cmp.Or(last.hold, source.meantHold(seen.To-1)))
 		}
+		isOver := slices.ContainsFunc(source.seen, func(later sighting) bool { return later.grade == scraped && later.From > seen.From })
 		switch {
-		case seen.target.shape != source.target.shape, latest.Streams[source.Metric].Target == nil:
+		case isOver, seen.target.shape != source.target.shape, latest.Streams[source.Metric].Target == nil:
 		case seen.target.shape == shapeOf(latest.Streams[source.Metric].Target):
 			seen.To = max(seen.To, timeOf(&latest).From)
 		default:

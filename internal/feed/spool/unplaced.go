@@ -24,8 +24,8 @@ import (
 // toldRefused is where the archive may have been told of those. The spool keeps its name By for good, since a restore may bring
 // an entry back.
 type toldRefused struct {
-	Site string `json:"site"`
-	By   string `json:"by"`
+	Sites []string `json:"sites"`
+	By    string   `json:"by"`
 	// Sum is a checksum of the last entry that the archive has taken, or zero if it must be told again.
 	Sum uint64 `json:"sum,omitzero,string"`
 }
@@ -97,34 +97,54 @@ func namesOf(rule client.Rule) string {
 	return prefix + "*"
 }
 
-// allUnplaced sums up what has been refused of all the sources.
-func (s *Spool) allUnplaced() (all wire.Refused, isLive bool) {
-	all.Site = s.cfg.Site
-	machines, metrics := map[string]bool{}, map[string]bool{}
-	for _, source := range s.sources {
-		for _, seen := range source.seen {
-			if seen.grade != refused || min(source.reach(), seen.To) <= s.horizon {
-				continue
-			}
-			if seen.target == nil {
-				metrics[source.Metric] = true
-			}
-			for _, rule := range cmp.Or(seen.target, new(Target)).Profile {
-				metrics[namesOf(rule)] = true
-			}
-			all.From, all.To = earliest(all.From, seen.From), max(all.To, seen.To)
-			all.Machine, machines[source.Machine] = source.Machine, true
-			isLive = isLive || seen.To == model.Forever && source.isLive()
+// unplaced sums up refused readings, by site.
+type unplaced map[string]*wire.Refused
+
+func (u unplaced) add(site, machine, name string, target *client.Target, span model.Span) {
+	r := cmp.Or(u[site], &wire.Refused{Machine: machine})
+	if u[site], r.From, r.To = r, earliest(r.From, span.From), max(r.To, span.To); r.Machine != machine {
+		r.Machine = ""
+	}
+	for _, rule := range cmp.Or(target, &client.Target{Profile: []client.Rule{{Metric: name}}}).Profile {
+		if at, has := slices.BinarySearch(r.Metrics, namesOf(rule)); !has && len(r.Metrics) <= wire.MaxRefusedMetrics {
+			r.Metrics = slices.Insert(r.Metrics, at, namesOf(rule))
 		}
 	}
-	if all.Metrics = slices.Sorted(maps.Keys(metrics)); len(all.Metrics) > wire.MaxRefusedMetrics {
-		all.Metrics = []string{"*"}
+}
+
+// entry returns what a spool of some name says of a site, which may be that nothing is refused there.
+func (u unplaced) entry(site, by string) wire.Refused {
+	r := *cmp.Or(u[site], new(wire.Refused))
+	if r.Site, r.By = site, by; len(r.Metrics) > wire.MaxRefusedMetrics {
+		r.Metrics = []string{"*"}
 	}
-	if len(machines) > 1 {
-		all.Machine = ""
+	if r.To == model.Forever {
+		r.To = 0
 	}
-	if all.To == model.Forever {
-		all.To = 0
+	return r
+}
+
+// allUnplaced returns what has been refused of all the sources and stand-ins, and whether more of that is being taken.
+func (s *Spool) allUnplaced() (all unplaced, isLive bool) {
+	all = unplaced{}
+	for _, source := range s.sources {
+		for _, seen := range source.seen {
+			if seen.grade == refused && min(source.reach(), seen.To) > s.horizon {
+				all.add(s.cfg.Site, source.Machine, source.Metric, seen.target.declaration(), seen.Span)
+				isLive = isLive || seen.To == model.Forever && source.isLive()
+			}
+		}
+		for i := 1; i < len(source.spells) && !source.spells[0].isContested() && source.has(refused); i++ { // it may have moved since
+			p := source.spells[i-1]
+			all.add(p.site, source.Machine, source.Metric, source.target.declaration(), model.Span{From: p.from, To: max(source.spells[i].from, p.from+1)})
+		}
+	}
+	for _, p := range slices.Concat(slices.Collect(maps.Values(s.displaced))...) {
+		for metric, stream := range p.Streams {
+			if span := p.span(metric); p.isRefused && span.To > max(s.horizon, span.From) && (stream.Target == nil || !stream.Target.Aside) {
+				all.add(p.Site, p.Labels[StandsForLabel], metric, stream.Target, span)
+			}
+		}
 	}
 	return all, isLive
 }
@@ -139,41 +159,32 @@ func (s *Spool) tellRefused(ctx context.Context, archive *client.Client) error {
 		return nil
 	}
 	all, isLive := s.allUnplaced()
-	if told.By == "" && len(all.Metrics) > 0 {
-		told = toldRefused{Site: all.Site, By: rand.Text()}
+	var entries []wire.Refused
+	told.Sites = slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(slices.Clip(told.Sites), maps.Keys(all)))))
+	for _, site := range told.Sites {
+		told.By = cmp.Or(told.By, rand.Text())
+		entries = append(entries, all.entry(site, told.By))
 	}
-	all.By = told.By
-	sum := xxh3.HashString(fmt.Sprint(all))
-	isDue := told.By != "" && (sum != told.Sum || isLive)
-	if isDue && sum != told.Sum { // the reply may be lost
-		s.state.Refused = toldRefused{Site: told.Site, By: told.By}
+	sum := xxh3.HashString(fmt.Sprint(entries))
+	if len(entries) > 0 && sum != told.Sum { // the reply may be lost
+		s.state.Refused = toldRefused{Sites: told.Sites, By: told.By}
 		_ = s.commit(nil, nil) // the archive must know even if the spool may forget
+	} else if !isLive {
+		entries = nil
 	}
 	s.mu.Unlock()
-	if isDue {
-		if err := s.replaceRefused(ctx, archive, all, told.Site); err != nil {
+	for _, entry := range entries {
+		err := s.tell(ctx, archive, client.Declaration{Machines: []client.Machine{}, Refused: &entry})
+		if _, lasts := lastingRefusal(err); err != nil && (!lasts || entry.Site == s.cfg.Site) { // the token may be for this site alone
 			return err
 		}
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if setbacks == s.state.Setbacks {
-		if s.tellRefusedAt = time.Now().Add(retryAfter); isDue {
-			s.state.Refused = toldRefused{all.Site, all.By, sum}
+		if s.tellRefusedAt = time.Now().Add(retryAfter); len(entries) > 0 {
+			s.state.Refused.Sum = sum
 		}
 	}
 	return nil
-}
-
-// replaceRefused declares an entry in place of the spool's last, which was of some site.
-func (s *Spool) replaceRefused(ctx context.Context, archive *client.Client, entry wire.Refused, site string) error {
-	err := s.tell(ctx, archive, client.Declaration{Machines: []client.Machine{}, Refused: &entry})
-	if err != nil || site == entry.Site {
-		return err
-	}
-	err = s.replaceRefused(ctx, archive, wire.Refused{Site: site, By: entry.By}, site)
-	if _, isRefused := lastingRefusal(err); isRefused { // the token may be for the new site alone
-		return nil
-	}
-	return err
 }

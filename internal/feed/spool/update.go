@@ -131,6 +131,15 @@ func (tx *Tx) Interval(machine, metric string) client.Duration {
 	return 0
 }
 
+// Again returns a source that an earlier transaction had, to be changed, or nil if the spool numbers it no more.
+func (tx *Tx) Again(source *Source) *Source {
+	if source == nil || tx.spool.byName[source.name()] != source {
+		return nil
+	}
+	tx.touch(source)
+	return source
+}
+
 // SourceBeyondLimit is Source for the few that must have room, to show that others have none.
 func (tx *Tx) SourceBeyondLimit(machine, metric string, period client.Duration) *Source {
 	s := tx.spool
