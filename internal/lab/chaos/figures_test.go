@@ -111,7 +111,7 @@ func (g group) truthOf(q client.Query, bucket model.Span) figure {
 		}
 	}
 	all := reduceFigures(q.Then, figures)
-	if q.Then == "integral" && all.optional { // a term may begin or end in the middle of a step
+	if q.Then == "integral" && all.optional { // the least is then that of a single step, in whose middle a term may begin or end
 		all.least = min(all.least, all.least/2)
 	}
 	return all

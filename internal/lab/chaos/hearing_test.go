@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
@@ -33,7 +34,7 @@ func (f *federation) hear() {
 		}
 		f.log.note("the archive must have heard from %s", name)
 		p.endNews()
-		for i := 0; i < len(p.machines) && f.hidesQueue(p); i++ {
+		for i := 0; i < len(p.machines) && (f.hidesQueue(p) || now() < p.hidQueue+heardWithin); i++ {
 			p.machines[i].source(queue).excuse(unclear, undeclared, from(p.machines[i].life.From))
 		}
 	}
@@ -63,17 +64,17 @@ func (f *federation) heardAt(p *feeder) int64 { return max(p.linked, f.sound) + 
 
 // awaitNews ends them for the running producers, and demands right totals by the time at which hear would have.
 func (f *federation) awaitNews(within time.Duration) {
-	var due int64
+	var due, queueDue int64
 	for _, p := range f.feeders {
 		if p.kill != nil && p.hasNews() {
-			due = max(due, f.heardAt(p))
+			due, queueDue = max(due, f.heardAt(p)), max(queueDue, p.hidQueue+heardWithin)
 			p.endNews()
 		}
 	}
 	f.eventually(within, func(ctx context.Context) error {
-		isEarly := now() < due
+		asked := now()
 		err := f.checkTotals(ctx)
-		if err != nil && isEarly {
+		if err != nil && (asked < due || asked < queueDue && strings.Contains(err.Error(), queue)) {
 			return breaks(exactlyTheLost, "%v", err)
 		}
 		return err

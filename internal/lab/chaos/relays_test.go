@@ -25,6 +25,8 @@ type relaying struct {
 	isUnreliable bool
 	// hasBareSeries is set if series lack a label of their up.
 	hasBareSeries bool
+	// hidQueue is when its sender last ceased to lose every sample of that metric.
+	hidQueue int64
 	// zones has that label of each machine's targets.
 	zones sync.Map
 }
@@ -48,7 +50,7 @@ func (f *federation) exporter(machine, job string) *exporter {
 // setExporter takes one down, while its machine runs on, or brings it back.
 func (f *federation) setExporter(e *exporter, down bool) {
 	if p := f.feeders["r1"]; p != nil && f.hidesQueue(p) {
-		p.linked = now()
+		p.hidQueue = now()
 	}
 	e.isCutShort.Store(false)
 	if m := f.byName[e.machine]; e.down.Swap(down) != down && m != nil {
