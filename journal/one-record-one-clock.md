@@ -53,6 +53,12 @@ A stand-in target for the metric would have been narrower, since later scrapes c
 
 Exporters of plain streams are counted, and not gathered, which would cost 350 bytes for every series that the sender has.
 
+## Twins, or two senders
+
+Nothing in a request names its sender. Two with one target and different labels may be a pair in the middle of a change, or two probes that both count.
+The relay took all such for twins, and dropped the second probe. Each of two fixes for that then counted some pair twice, and outside tests found both.
+It now goes by what has been seen: a replica label, the same labels scraped from two addresses at once, or an address that had yet to follow.
+
 ## Cost
 
 `BenchmarkAMillionSeries`, three rounds, on an idle host of 32 cores, alternating with 0db567d4:
@@ -62,8 +68,18 @@ Exporters of plain streams are counted, and not gathered, which would cost 350 b
 | 0db567d4 | 458,000, 537,000 and 542,000 | 321 |
 | now | 558,000, 501,000 and 496,000 | 353 |
 
-The medians differ by 7%, which is within the spread. The changes were not measured one by one, and nor was a relay with sums.
+The medians differ by 7%, which is within the spread. The changes were not measured one by one.
 First sums come about 36 s later. After a restart, what waits may take a minute longer if its sender is silent.
+
+The room and the census came later. The same benchmark, with four scrapes a run, alternating between d8c128c0 and 94ec836a. For the last two rows its selector was replaced by one `--metric`:
+
+| | thousand samples a second, before | after | heap, bytes a series, before | after |
+|---|---|---|---|---|
+| series | 505, 578 and 617 | 628, 662 and 641 | 353 | 354 |
+| a sum | 743, 693 and 761 | 869, 918 and 868 | 332 | 332 |
+| a plain stream | 3,172, 2,865 and 2,897 | 4,614, 4,264 and 4,261 | 16 | 18 |
+
+Nothing here should make it faster. The spool changed between those commits too, and the gain was not traced, so it may hide a cost.
 
 In `TestABacklogOfTwoHoursOutlastsFourKillsOfItsRelay`, 20 machines send 3.9 million samples through six queues, of which one begins late. The spool has 64 MiB, and `GOMEMLIMIT` is 300 MiB.
 In one run the relay gave 503 35 times, and its resident memory peaked at 207 MiB.

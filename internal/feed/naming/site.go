@@ -53,6 +53,15 @@ func (s *Site) Resolve(given, metric string) (string, error) {
 	return name, nil
 }
 
+// Spelling returns the site's only name that a given one may be, or what the rule makes of that. It adds none.
+func (s *Site) Spelling(given string) string {
+	name, stated := s.told.Name(given)
+	if others, known := s.otherSpellings(given, name, ""); !stated && !known && len(others) == 1 {
+		return others[0]
+	}
+	return name
+}
+
 // otherSpellings returns the other names under which the readings may belong, and whether the site has this one.
 func (s *Site) otherSpellings(given, name, metric string) (others []string, known bool) {
 	own := spellingOf(name)

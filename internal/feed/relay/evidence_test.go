@@ -411,6 +411,24 @@ var storiesOfEvidence = map[string]func(selector){
 			s.wait(5 * time.Second)
 		}
 	},
+	"a twin without a replica label may move before it follows the other's labels": func(s selector) {
+		s.send(s.scrape(s.at(0), "", "jobs 5")...)
+		for slot := range 7 {
+			s.sendFrom(fmt.Sprint("192.0.2.", 2+slot/3), s.scrape(s.at(slot)+int64(slot/3)*2*interval, "", "jobs 5")...)
+			s.send(slices.Concat(s.scrape(s.at(2*slot+1), `rack="r"`, "jobs 5"), s.scrape(s.at(2*slot+2), `rack="r"`, "jobs 5"))...)
+		}
+		s.expect("target/node-2", slices.Repeat([]string{"-"}, 12)...)
+	},
+	"a name that feeds nothing joins no two machines": func(s selector) {
+		s.flags = func(cfg *Config) { cfg.Names.Alike = naming.Same }
+		s.restart("jobs")
+		s.send(s.scrape(s.at(0), `job="probe"`, "other 1")...)
+		for _, domain := range []string{".a", ".b"} {
+			s.send(s.samples(s.at(0), `instance="`+s.machine+domain+`"`, "jobs 4")...)
+		}
+		s.machine += ".b"
+		s.expectSums(4)
+	},
 	"a pair may differ in a label with a dot": func(s selector) {
 		for slot := range 2 {
 			s.send(s.scrape(s.at(slot), `"prometheus.replica"="a"`, "jobs 5")...)
@@ -428,6 +446,7 @@ var storiesOfEvidence = map[string]func(selector){
 	},
 	"a sender that was away while another began is a target of its own": func(s selector) {
 		east := func(slot int) { s.sendFrom("192.0.2.2", s.scrape(s.at(slot), `probe="east"`, "jobs 5")...) }
+		s.sendFrom("192.0.2.9", s.scrape(s.at(-1), `probe="east"`, "jobs 5")...) // its former address
 		east(0)
 		s.send(slices.Concat(s.scrape(s.at(2), `probe="west"`, "jobs 3"), s.scrape(s.at(3), `probe="west"`, "jobs 3"))...)
 		for slot := 1; slot < 4; slot++ {

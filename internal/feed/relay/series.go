@@ -292,6 +292,7 @@ func one(set bool) int64 {
 // take adds a series that a rule matches. It returns how many of its samples it refuses.
 func (r *request) take(s *sent, rule *Rule) (refused int) {
 	r.watch.sawWanted(rule)
+	r.spellings.add(s.labels.get(r.MachineLabel))
 	machine := r.machineIn(s.labels)
 	if err := wire.CheckName("machine", machine); err != nil {
 		r.takeUnnamed(s, rule, err)

@@ -11,28 +11,28 @@ import (
 // spellings gives all that senders call one machine under --alike same the first of those names, so that it has one sum and
 // one stream. The spool then finds the archive's spelling for that.
 type spellings struct {
-	mu   sync.Mutex
+	mu   sync.RWMutex
 	site *naming.Site
-	// names holds the outcome for each name that has been given.
-	names sync.Map
 }
 
 // machineNamed returns the name of the machine that the value of a label stands for.
 func (r *Relay) machineNamed(given string) string {
-	name, _ := r.Names.Name(given)
-	if r.spellings.site == nil || name == "" {
+	if r.spellings.site == nil {
+		name, _ := r.Names.Name(given)
 		return name
 	}
-	if known, ok := r.spellings.names.Load(given); ok {
-		return known.(string)
+	r.spellings.mu.RLock()
+	defer r.spellings.mu.RUnlock()
+	return r.spellings.site.Spelling(given)
+}
+
+// add takes in the name that a stream's series has. Any other, such as a probe's, might join two machines.
+func (s *spellings) add(given string) {
+	if s.site != nil {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		_, _ = s.site.Resolve(given, "") // the spool reports a clash
 	}
-	r.spellings.mu.Lock()
-	defer r.spellings.mu.Unlock()
-	if first, clash := r.spellings.site.Resolve(given, ""); clash == nil { // or the spool reports that
-		name = first
-	}
-	r.spellings.names.Store(given, name)
-	return name
 }
 
 // resumeSpellings takes up the names in the spool. If that has several for a machine, the archive's comes first.

@@ -241,7 +241,7 @@ func (r *request) findOutlet(of *instance, v *view, t int64) *outlet {
 		switch {
 		case t > o.last && v.last-o.last > cadence.Hold(r.interval):
 			// Labels that only one other sender has had may be of a target that goes on once that is back.
-			if had := r.viewsAs(of, o.identity); len(had) != 1 || had[0].replica == v.replica {
+			if had := r.viewsAs(of, o.identity); !areOneOther(had, v) {
 				of.superseded = append(of.superseded[max(len(of.superseded)+1-maxSuperseded, 0):], o.identity)
 			}
 			o.identity, o.labels, r.changed = v.identity, v.labels, append(r.changed, of)
@@ -256,6 +256,13 @@ func (r *request) findOutlet(of *instance, v *view, t int64) *outlet {
 	}
 	name := selection.TargetName(of.job, func(name string) bool { return r.outletNamed(v.machine, name) != nil })
 	return r.addOutlet(v.machine, name, v.labels)
+}
+
+// areOneOther tells whether some views are of one sender, at one address after the other, and not that of v.
+func areOneOther(views []*view, v *view) bool {
+	return len(views) > 0 && !slices.ContainsFunc(views, func(a *view) bool {
+		return a.replica == v.replica || slices.ContainsFunc(views, func(b *view) bool { return a != b && a.first <= b.last && b.first <= a.last })
+	})
 }
 
 // forerunners returns the outlets that a view may follow. Of several, as when the modules of one exporter all get a new
@@ -301,9 +308,11 @@ func (r *Relay) replicaLabelsOf(v *view) []scrape.Label {
 }
 
 // isSuperseded tells whether a twin has gone from a view's labels to those of an outlet. A sender that only began after
-// that, and has no replica label, is no twin.
+// that is no twin, unless it has a replica label, or may have moved from an address that had yet to follow.
 func (r *Relay) isSuperseded(of *instance, v *view, o *outlet) bool {
-	isTwin := v.outlet != nil || len(v.closed) > 0 || v.first < r.firstOf(of, o.identity) || len(r.replicaLabelsOf(v)) > 0
+	changed := r.firstOf(of, o.identity)
+	isTwin := v.outlet != nil || len(v.closed) > 0 || v.first < changed || len(r.replicaLabelsOf(v)) > 0 ||
+		slices.ContainsFunc(r.viewsAs(of, v.identity), func(former *view) bool { return former != v && former.last >= changed })
 	return isTwin && slices.ContainsFunc(r.namesakes[of.anywhere()], func(other *instance) bool { return slices.Contains(other.superseded, v.identity) })
 }
 
