@@ -36,7 +36,7 @@ func TestAStreamIsAdmittedFromItsReturnIfTheMachineKeptItsLabels(t *testing.T) {
 	f.says(0, "Nothing to admit", "machines admit --yes")
 	for name, saved := range map[string]int64{"same": 1, "other": 0} {
 		run := client.Run{Machine: name, Metric: "load", Epoch: hourOf(2), Seq: 1, Time: hourOf(2), Values: []float64{1}}
-		if result, err := f.archive.Write(t.Context(), &client.Write{Runs: []client.Run{run}}); err != nil || int64(result.Saved) != saved {
+		if result, err := f.archive.Write(t.Context(), &client.Write{Runs: []client.Run{run}}); err != nil || result.Saved != saved {
 			t.Errorf("%s: got %+v, %v", name, result, err)
 		}
 	}
