@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/prometheus/prometheus/prompb"
 
+	"github.com/lacuna-archive/lacuna/internal/base/knowntest"
 	"github.com/lacuna-archive/lacuna/internal/feed/spool"
 	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
 )
@@ -74,6 +76,23 @@ var storiesOfOnsets = map[string]func(selector){
 		s.pass(2 * time.Minute)
 		s.awaitUnknown("load", 0)
 	},
+}
+
+func TestOpenFirstScrapesWithOnlyAnUpDeclareNoStream(t *testing.T) {
+	t.Parallel()
+	s := newSelector(t, nodetest.Start(t, 3), "n1")
+	s.restart("watts")
+	for slot := range 8 {
+		s.send(slices.Concat(s.scrape(s.at(slot), `instance="n2"`, "watts 8"), s.samples(s.at(slot), "", "up 1"))...)
+		s.pass(interval * time.Millisecond)
+	}
+	found := errors.New("the machine has no stream")
+	s.Each(func(machine string, _ *spool.Source) {
+		if machine == s.machine {
+			found = nil
+		}
+	})
+	knowntest.Open(t, "has no stream", found)
 }
 
 func TestOnsets(t *testing.T) {

@@ -187,7 +187,7 @@ func testSender(t *testing.T, config, command string) {
 		return len(times) >= 15 && slices.Max(slices.Collect(maps.Keys(times))) >= 18
 	})
 	numbers := slices.Sorted(maps.Keys(times))
-	waittest.Eventually(t, "every good scrape", func() bool {
+	hasAll := func() bool {
 		stored := map[int]int64{}
 		if held := feedtest.Held(t, archive, "127.0.0.1", "jobs", began, time.Now().UnixMilli()); held != nil {
 			for _, run := range held.Runs {
@@ -199,8 +199,11 @@ func testSender(t *testing.T, config, command string) {
 		if stored[8]+stored[9]+stored[10] != 0 {
 			t.Fatalf("a failed scrape is among %v", stored)
 		}
-		return !slices.ContainsFunc(numbers, func(n int) bool { return stored[n] != times[n] })
-	})
+		lacking := sent.good()
+		maps.DeleteFunc(lacking, func(n int, at int64) bool { return n > slices.Max(numbers) || stored[n] == at })
+		return len(lacking) == 0
+	}
+	waittest.Eventually(t, "every good scrape", hasAll)
 	for i, n := range numbers[1:] {
 		last := numbers[i]
 		if n != last+1 && (last > 7 || n < 11) { // vmagent's queues deliver in any order, so the witness may lack one between
@@ -238,6 +241,7 @@ func testSender(t *testing.T, config, command string) {
 		}
 		return true
 	})
+	waittest.Eventually(t, "those that the witness got late", hasAll)
 	if feedtest.Held(t, archive, "127.0.0.1", "unwanted", began, began+1) != nil {
 		t.Error("a metric that was not asked for was declared")
 	}
