@@ -174,7 +174,9 @@ func TestASuccessorsBackupFollowsThatOfItsOriginal(t *testing.T) {
 	withFragile(t, func(f *fragile) {
 		f.load("n1", 0, 8)
 		first := backUp(f.T, f.Client)
-		inMemory(f.T).restore(first).told(Options{}, backUp(f.T, inMemory(f.T).restore(first).Client))
+		second := backUp(f.T, inMemory(f.T).restore(first).Client)
+		_, err := Options{}.Restore(f.Context(), inMemory(f.T).restore(first).Client, bytes.NewReader(second), quietly)
+		check(f, err)
 	})
 }
 
