@@ -11,7 +11,8 @@ import (
 // Outlines returns the holes of the selected sources: a digest of those that end in the range, and the later ones.
 func (c *Client) Outlines(ctx context.Context, s Selection) (*wire.Outlines, error) {
 	var out wire.Outlines
-	return &out, c.Call(ctx, http.MethodGet, "/v1/backup/outlines", s.Values(), nil, &out)
+	req := &request{method: http.MethodGet, target: withParams("/v1/backup/outlines", s.Values()), accept: jsonType + wire.ResumedListings}
+	return &out, c.callJSON(ctx, req, nil, &out)
 }
 
 // StreamBackupReadings is [Client.StreamReadings] as background work, and without the series of targets.

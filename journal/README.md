@@ -83,7 +83,7 @@ Then find your question: [answers](#what-an-answer-means), [machines and time](#
 |---|---|---|
 | Why is a backup no copy of the files? | [backups through the API](backup.md) | [resets travel in them](resets-in-backups.md) |
 | How does a night cost only what has changed? | [the difference of its holes](nightly-backups.md) | |
-| When may a backup be deleted? | [only on proof](deleting-on-proof.md) | |
+| When may a backup be deleted? | [only on proof](deleting-on-proof.md) | [restores that leave nothing out](restores-that-leave-nothing-out.md) |
 | What stops a restore into the wrong cluster? | [the options](wrong-cluster.md) | |
 | What do agents do until a lost cluster is restored? | [they wait](waiting-for-a-restore.md) | [testing restores and waits](restores-tested.md) |
 | What of the readings since the last backup? | [producers send them again](kept-facts.md) | [where a later term has taken their time](kept-facts-under-a-later-term.md) |

@@ -28,7 +28,7 @@ compared instead, and only days that differ are written.
 
 ## What is not compared
 
-Ends, take-backs, given-up time, labels added to a `summed`, and pauses before a stream's last fact; for files, the last pause too. A night that differs from a later one only in those can be removed.
+Given-up time, ends that lay ahead, and pauses before a stream's last fact; for files, the last pause too. A night that differs from a later one only in those can be removed.
 A rollback that leaves no break, as from snapshots with memory, shows only in a changed name or in the one object of each group that a night compares. `--repair` compares all.
 
 ## Cost

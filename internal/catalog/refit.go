@@ -227,7 +227,7 @@ func (r *Refit) follow(terms []*Machine, step *wire.Declaration, read map[model.
 	since = model.Floor(since, r.handoverPeriod(last, terms[0]))
 	r.bequeath(terms, step.Machines, since)
 	terms = slices.DeleteFunc(slices.Clone(terms), func(m *Machine) bool { return m.End <= since })
-	if len(terms) == 0 || since <= sinceOf(last) {
+	if len(terms) == 0 || since <= max(sinceOf(last), beginningOf(last)) {
 		return nil, conflictf("machine %q cannot follow term %d of the backup, since it has ended, or has earlier readings", r.name, last.Term)
 	}
 	first := terms[0].clone()
@@ -245,6 +245,15 @@ func (r *Refit) follow(terms []*Machine, step *wire.Declaration, read map[model.
 		terms[at] = m.numbered(max(m.Term(), last.Term+1+at))
 	}
 	return terms, nil
+}
+
+// beginningOf returns the earliest origin of an entry's streams.
+func beginningOf(in *wire.Machine) int64 {
+	first := int64(model.Forever)
+	for _, s := range in.Streams {
+		first = min(first, *cmp.Or(s.History, s.Start, in.Start, new(int64)))
+	}
+	return first
 }
 
 // handoverPeriod returns the period on whose slots a backup's term must end before the next one of the archive. That is

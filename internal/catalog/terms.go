@@ -96,6 +96,9 @@ func (e *entry) beginTerm() error {
 	if in.Labels != nil {
 		m.Labels = sortedLabels(in.Labels)
 	}
+	if len(e.base.Unconfirmed()) == 0 || slices.Equal(m.Labels, last.Labels) { // new labels before a vouch repeat a lost change
+		m.Unheard = last.Unheard
+	}
 	e.add(m)
 	for _, before := range last.Streams {
 		if before.Ended {

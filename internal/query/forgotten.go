@@ -33,18 +33,14 @@ func tolerating(ctx context.Context, t tolerance) context.Context {
 	return context.WithValue(ctx, toleranceKey{}, t)
 }
 
-type showsLabels struct{}
+type byLabels struct{}
 
-// showingLabels marks a question of PromQL whose rows have all their machines' labels.
-func showingLabels(ctx context.Context) context.Context {
-	return context.WithValue(ctx, showsLabels{}, true)
-}
+// ByLabels marks the questions of an expression that groups or joins their rows by labels other than site and machine.
+func ByLabels(ctx context.Context) context.Context { return context.WithValue(ctx, byLabels{}, true) }
 
 // context marks the context of a request that takes a partial answer.
 func (r *Request) context(ctx context.Context) context.Context {
-	if ctx = takingTargets(groupingBy(ctx, r.By)); r.Window != 0 && slices.Contains(r.By, catalog.MachineLabel) {
-		ctx = showingLabels(ctx)
-	}
+	ctx = takingTargets(groupingBy(ctx, r.By))
 	if r.Partial {
 		return tolerating(ctx, markDoubt)
 	}
@@ -75,7 +71,7 @@ func (p *plan) checkKnown(ctx context.Context, s wire.Selection, matchers catalo
 		p.doubtSite(refused[i].Site)
 	}
 	var unheard []*catalog.Machine
-	if catalog.GoesByLabels(matchers, by) || ctx.Value(showsLabels{}) != nil {
+	if catalog.GoesByLabels(matchers, nil) || catalog.GoesByLabels(nil, by) && !slices.Contains(by, catalog.MachineLabel) || ctx.Value(byLabels{}) != nil {
 		unheard = p.snapshot.UnheardAmong(s.Metric, visible, wire.Span{From: s.From, To: s.To})
 	}
 	for _, m := range unheard {

@@ -97,7 +97,7 @@ func (e *Service) Points(ctx context.Context, asker string, q *points.Question, 
 	} else if !q.By.AllBut {
 		planning = groupingBy(planning, q.By.Without(points.NameLabel).Listed)
 	} else {
-		planning = showingLabels(groupingBy(planning, []string{catalog.MachineLabel}))
+		planning = groupingBy(planning, []string{catalog.MachineLabel})
 	}
 	held := e.Account.Open(ctx, asker)
 	defer held.Release()

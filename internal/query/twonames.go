@@ -38,10 +38,7 @@ func (p *plan) checkOneName(r *Request, q *scan.Question) error {
 
 // isOneSeries tells whether only their names keep two terms apart in PromQL.
 func isOneSeries(a, b *catalog.Machine) bool {
-	own := func(m *catalog.Machine) []catalog.Label {
-		return slices.DeleteFunc(slices.Clone(m.Labels), func(l catalog.Label) bool { return l.Name == wire.StandsFor || l.Name == wire.LostTerm })
-	}
-	return a.Site == b.Site && slices.Equal(own(a), own(b))
+	return a.Site == b.Site && slices.Equal(a.Labels, b.Labels)
 }
 
 // checkSeams is checkOneName for the terms that a question should take together.

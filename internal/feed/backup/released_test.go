@@ -1,15 +1,21 @@
 package backup
 
 import (
+	"bytes"
 	"encoding/json"
+	"fmt"
+	"net/http"
 	"os"
 	"reflect"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/base/waittest"
 	"github.com/lacuna-archive/lacuna/internal/feed/backup/objects"
+	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // That program wrote a file and two nights of an archive with series, terms, gaps and corrections, and said what it had.
@@ -58,4 +64,28 @@ func TestAHeaderHasOnlyTheFieldsOfRelease0db567d4(t *testing.T) {
 	if n := reflect.TypeFor[Header]().NumField(); n != 12+2 {
 		t.Errorf("it has %d", n)
 	}
+}
+
+func TestABackupOfRelease0db567d4IsRefusedAStreamThatHasResumed(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.Start(t, 3)
+	s := story{t, cluster.Client()}
+	earlier := through(t, func(r *http.Request) string {
+		r.Header.Set("Accept", strings.TrimSuffix(r.Header.Get("Accept"), wire.ResumedListings))
+		return cluster.URL(0)
+	}, bytes.Clone)
+	m := hourly("n1", "ayr", new(day(0)), 64)
+	m.Streams["load"] = client.Stream{Period: client.Hour, End: new(day(1))}
+	s.declare(m)
+	backUp(t, earlier)
+	s.declare(client.Machine{Name: "n1", Term: 2, Since: new(day(3)), Streams: map[string]client.Stream{"load": {Period: client.Hour, Since: new(day(2))}}})
+	_, ofFile := Write(t.Context(), earlier, new(bytes.Buffer), quietly)
+	_, ofNight := Copier{}.WriteNight(t.Context(), earlier, Shelf{newMemory()}, quietly)
+	for _, err := range []error{ofFile, ofNight} {
+		if !strings.Contains(fmt.Sprint(err), "the lacuna that the nodes have") {
+			t.Errorf("got %v", err)
+		}
+	}
+	backUp(t, s.Client)
+	s.night(newMemory())
 }

@@ -2,8 +2,11 @@ package backup
 
 import (
 	"fmt"
+	"net/url"
 	"reflect"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/wire"
@@ -59,6 +62,25 @@ func TestAMachineStaysUnheardFromItsFirstBackupOn(t *testing.T) {
 		}
 		if all := inMemory(f.T).restore(backUp(f.T, second.Client)).machines(); *all[0].Unheard != *since || *all[1].Unheard <= *since {
 			f.Errorf("unheard since %d and %d, after %d", *all[0].Unheard, *all[1].Unheard, *since)
+		}
+	})
+}
+
+func TestPromQLWaitsForAnUnheardMachineOnlyIfItGoesByLabels(t *testing.T) {
+	withFragile(t, func(f *fragile) {
+		f.load("n1", 0, 8)
+		f.declare(client.Machine{Name: "n1", Feeder: "agent"})
+		next := inMemory(f.T).restore(backUp(f.T, f.Client))
+		next.declare(client.Machine{Name: "n1", Term: 2, Labels: map[string]string{"rack": "r7"}})
+		for query, isRefused := range map[string]bool{
+			"count by (gpu) (jobs > 1)": true, "count without (machine) (jobs > 1)": true, "jobs and on (gpu) jobs": true, `sum(jobs{rack="r7"})`: true,
+			"count(jobs > 1)": false, "sum by (machine) (jobs)": false, "quantile(0.5, jobs)": false,
+		} {
+			question := url.Values{"query": {query}, "time": {fmt.Sprint(time.Now().Add(2 * time.Hour).Unix())}}
+			if err := next.Call(f.Context(), "GET", "/api/v1/query", question, nil, new(any)); isRefused != (err != nil) ||
+				isRefused && !strings.Contains(err.Error(), "has not connected") {
+				f.Errorf("%s gives %v", query, err)
+			}
 		}
 	})
 }

@@ -199,6 +199,9 @@ func (g *Engine) begin(ctx context.Context, r Request) *evaluation {
 	if r.Settling == LeaveOut && g.Later != nil {
 		now = g.Later
 	}
+	if r.Expr != nil && goesByLabels(r.Expr) {
+		ctx = query.ByLabels(ctx)
+	}
 	touching := new(query.Corrections)
 	return &evaluation{
 		Engine: g, Request: r, ctx: touching.In(ctx), touching: touching, now: now().UnixMilli(),

@@ -78,6 +78,21 @@ func useOf(path []parser.Node) (use catalog.Use) {
 	return use
 }
 
+// goesByLabels tells whether a value may depend on machines' labels, apart from those that selectors name.
+func goesByLabels(e parser.Expr) (does bool) {
+	parser.Inspect(e, func(node parser.Node, path []parser.Node) error {
+		switch e := node.(type) {
+		case *parser.VectorSelector:
+			use := useOf(path)
+			does = does || catalog.GoesByLabels(nil, use.Labels) || slices.Contains(use.Merged, catalog.MachineLabel)
+		case *parser.AggregateExpr:
+			does = does || e.Without && slices.Contains(e.Grouping, catalog.MachineLabel)
+		}
+		return nil
+	})
+	return does
+}
+
 func textOf(e parser.Expr) string {
 	if text, ok := Unwrap(e).(*parser.StringLiteral); ok {
 		return text.Val
