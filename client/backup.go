@@ -11,7 +11,7 @@ import (
 // Outlines returns the holes of the selected sources: a digest of those that end in the range, and the later ones.
 func (c *Client) Outlines(ctx context.Context, s Selection) (*wire.Outlines, error) {
 	var out wire.Outlines
-	req := &request{method: http.MethodGet, target: withParams("/v1/backup/outlines", s.Values()), accept: jsonType + wire.ResumedListings}
+	req := &request{method: http.MethodGet, target: withParams("/v1/backup/outlines", s.Values()), accept: jsonType + wire.SinceListings}
 	return &out, c.callJSON(ctx, req, nil, &out)
 }
 

@@ -52,9 +52,10 @@ Seconds on two cores of a shared host with 32. Before, each package had both cor
 |---|---|---|
 | `e2e` | 703 | 468, and 168 and 67 for `bench` and `backlog` |
 | `e2e/manual` | 320 | 286 |
-| `internal/feed/backup` | 396 | BACKUP |
-| `internal/feed/agent` | 322 | AGENT |
+| `internal/feed/backup` | 396 | 578 |
+| `internal/feed/agent` | 322 | 462 |
 | `internal/feed/relay` | 284 | 266 |
 | `internal/lab/chaos` | 403 | 448, and 320 for `secondhalf` |
 
-Every other package took under 280 s before.
+Every other package took under 280 s before. The loads differ too much for a ratio, so here is processor time: the backup tests went from 487 s to 289, the agent's from 332 to 232, and the manual's from 390 to 296.
+The backup tests have the least margin. Their profile is flat, so the next step would be fewer clusters.

@@ -1,8 +1,10 @@
 package api
 
 import (
+	"context"
 	"net/http"
 	"strconv"
+	"strings"
 
 	"github.com/lacuna-archive/lacuna/internal/query"
 	"github.com/lacuna-archive/lacuna/wire"
@@ -25,12 +27,19 @@ func backupSelection(r *http.Request) (wire.Selection, error) {
 	return wire.Selection{Metric: v.Get("metric"), Match: v.Get("match"), From: from, To: to, Scrapes: v.Get("scrapes") == "true"}, nil
 }
 
+func markByTerms(ctx context.Context, r *http.Request) context.Context {
+	if strings.Contains(r.Header.Get("Accept"), wire.SinceListings) {
+		return ctx
+	}
+	return query.ForBackupByTerms(ctx)
+}
+
 func (s *server) outlines(w http.ResponseWriter, r *http.Request) error {
 	selection, err := backupSelection(r)
 	if err != nil {
 		return err
 	}
-	outlines, err := s.Queries.Outlines(query.AsStored(r.Context()), asker(r), selection)
+	outlines, err := s.Queries.Outlines(markByTerms(query.AsStored(r.Context()), r), asker(r), selection)
 	if err != nil {
 		return err
 	}

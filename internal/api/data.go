@@ -85,9 +85,7 @@ func (s *server) readings(w http.ResponseWriter, r *http.Request) error {
 		} else {
 			ctx = query.ForOldBackup(ctx)
 		}
-		if !strings.Contains(r.Header.Get("Accept"), wire.SinceListings) {
-			ctx = query.ForBackupByTerms(ctx)
-		}
+		ctx = markByTerms(ctx, r)
 		if !strings.Contains(r.Header.Get("Accept"), wire.ToldListings) {
 			ctx = query.ForUntoldBackup(query.AsStored(ctx)) // or a void could hide its machine from the check
 		}

@@ -57,6 +57,9 @@ func (e *Service) Outlines(ctx context.Context, asker string, s wire.Selection) 
 		} else if len(p.targets) > 0 {
 			return wire.Invalidf("only targets have %.100q: give the name of a target, as in metric=%snode", s.Metric, wire.TargetPrefix)
 		}
+		if err := checkBackupByTerms(ctx, p); err != nil {
+			return err
+		}
 		all = wire.Outlines{Series: p.snapshot.ReceiptSeries()}
 		stream := readingsStream{Service: e, plan: p, asker: asker, span: listed, selection: s, bulk: true, outline: add}
 		return stream.run(ctx)

@@ -71,7 +71,7 @@ func TestABackupOfRelease0db567d4IsRefusedAStreamThatHasResumed(t *testing.T) {
 	cluster := nodetest.Start(t, 3)
 	s := story{t, cluster.Client()}
 	earlier := through(t, func(r *http.Request) string {
-		r.Header.Set("Accept", strings.TrimSuffix(r.Header.Get("Accept"), wire.ResumedListings))
+		r.Header.Set("Accept", strings.ReplaceAll(r.Header.Get("Accept"), wire.SinceListings, ""))
 		return cluster.URL(0)
 	}, bytes.Clone)
 	m := hourly("n1", "ayr", new(day(0)), 64)

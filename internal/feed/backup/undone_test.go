@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/url"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -225,14 +226,27 @@ func TestPromQLCountsNoSplitMachineTwice(t *testing.T) {
 				} `json:"result"`
 			} `json:"data"`
 		}
-		for query, isRefused := range map[string]bool{
-			"count(last_over_time(jobs[2d]))": true, "sum(avg_over_time(jobs[2d])) / 8": true, "count(delta(jobs[2d]))": true,
-			"count(last_over_time(jobs[2h]))": false, "count(jobs)": false,
-		} {
-			question := url.Values{"query": {query}, "time": {fmt.Sprint((f.start + 2*model.Day + 3*model.Hour) / 1000)}}
+		ask := func(query string, hour int64) (bounds []string, _ error) {
+			question := url.Values{"query": {query}, "time": {fmt.Sprint((f.start + 2*model.Day + hour*model.Hour) / 1000)}}
+			reply.Data.Result = nil
 			err := fresh.Call(f.Context(), "GET", "/api/v1/query", question, nil, &reply)
-			if isRefused != client.HasCode(err, "http_422") || !isRefused && (err != nil || reply.Data.Result[0].Value[1] == "2") {
-				f.Errorf("%s gives %+v, %v", query, reply, err)
+			for _, bound := range reply.Data.Result {
+				bounds = append(bounds, fmt.Sprint(bound.Value[1]))
+			}
+			return bounds, err
+		}
+		if bounds, err := ask("count(jobs)", 3); !slices.Equal(bounds, []string{"1", "2"}) {
+			f.Errorf("while the other name's last reading is held, got %q, %v", bounds, err)
+		}
+		fresh.declare(client.Machine{Name: fresh.names()[1], End: new(f.start + 2*model.Day)})
+		for _, query := range []string{"count(last_over_time(jobs[2d]))", "sum(avg_over_time(jobs[2d]))", "count(delta(jobs[2d]))"} {
+			if bounds, err := ask(query, 20); !strings.Contains(fmt.Sprint(err), "count the machine twice") {
+				f.Errorf("%s gives %q, %v", query, bounds, err)
+			}
+		}
+		for _, query := range []string{"count(last_over_time(jobs[2h]))", "count(jobs)"} {
+			if bounds, err := ask(query, 20); !slices.Equal(bounds, []string{"1"}) {
+				f.Errorf("%s gives %q, %v", query, bounds, err)
 			}
 		}
 	})
