@@ -63,6 +63,16 @@ func TestAMachineHasASourceFromItsFirstRowOn(t *testing.T) {
 			h.options.Replace, h.options.Reason = true, "x"
 			h.refuse(rows(5, "456"), "after the end")
 		},
+		"a stream that resumes before its term": func(h *history) {
+			h.move("ayr", "ayr")
+			h.load(rows(4, "12"))
+			h.change(client.Machine{Streams: map[string]client.Stream{"load": {End: new(int64(begin + 6*interval))}}})
+			resumed := client.Stream{Period: 1000, Hold: 2 * interval, Interval: interval, Since: new(int64(begin + 8*interval))}
+			h.change(client.Machine{Term: 3, Since: new(int64(begin + 12*interval)), Streams: map[string]client.Stream{"load": resumed}})
+			h.load(rows(8, "345"))
+			h.options.Replace, h.options.Reason = true, "x"
+			h.load(rows(8, "678"))
+		},
 		"history before a target": func(h *history) {
 			target := client.Stream{Period: interval, Target: &client.Target{Profile: []client.Rule{{Metric: "load"}}}}
 			h.change(client.Machine{Site: "ayr", Start: new(int64(begin + 12*interval)), Streams: map[string]client.Stream{"target/node": target}})

@@ -81,11 +81,11 @@ func (j *job) lookUp(ctx context.Context) error {
 		undeclared, terms := *s, []*source{s}
 		for i, term := range declared[s.machine] {
 			if i == 0 {
-				s.adopt(term)
+				s.adopt(term, j.Metric)
 				continue
 			}
 			next := undeclared
-			next.adopt(term)
+			next.adopt(term, j.Metric)
 			s.own.To, next.own.From, next.isLaterTerm = next.seam, next.seam, true
 			s, j.sources, terms = &next, append(j.sources, &next), append(terms, &next)
 		}
@@ -108,8 +108,8 @@ func (j *job) lookUp(ctx context.Context) error {
 	return nil
 }
 
-// adopt gives a source what one term of its machine declares.
-func (s *source) adopt(machine client.Machine) {
+// adopt gives a source what one term of its machine declares. A replacement has the seam of its metric.
+func (s *source) adopt(machine client.Machine, metric string) {
 	s.machineKnown, s.term = true, machine.Term
 	stream, ok := machine.Streams[s.metric]
 	if ok {
@@ -120,7 +120,8 @@ func (s *source) adopt(machine client.Machine) {
 		s.retractedBefore = append(s.retractedBefore, model.Span(span))
 	}
 	if machine.Since != nil {
-		s.seam = model.Ceil(machine.SinceOf(stream), s.period)
+		s.seam = model.Ceil(machine.SinceOf(machine.Streams[metric]), s.period)
+		s.resumes = s.seam < *machine.Since
 	}
 	for _, end := range []*int64{machine.End, stream.End} {
 		if end != nil {
@@ -207,7 +208,12 @@ func (j *job) declare(ctx context.Context) error {
 				stream.Start, hasStart[s.machine] = &s.start, true
 			}
 		}
-		if s.replaces() && s.end == model.Forever { // so that no later term has it, and nobody waits for more
+		if s.replaces() && s.resumes {
+			stream.Since = &s.seam
+		}
+		if s.replaces() && s.own.To < s.end && s.stream == nil { // the next term resumes there
+			stream.End = new(min(s.own.To, s.replacesTo()))
+		} else if s.replaces() && s.end == model.Forever { // so that no later term has it, and nobody waits for more
 			stream.End = new(s.replacesTo())
 		}
 		if s.stream == nil && !s.replaces() {

@@ -49,6 +49,8 @@ type source struct {
 	seam        int64
 	own         model.Span
 	isLaterTerm bool
+	// resumes says that its seam lies before its term begins.
+	resumes bool
 
 	// These are filled in as rows are placed.
 	saved, known, silences int64

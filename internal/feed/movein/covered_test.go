@@ -146,6 +146,20 @@ var storiesOfTerms = map[string]func(*story){
 		s.copy()
 		s.shows("jobs", "", "0000002222")
 	},
+	"target-that-resumes-before-its-term": func(s *story) {
+		s.scraped(node+`,rack="x"`, "111")
+		s.To = at(3)
+		s.copyOf("jobs")
+		s.scraped(node+`,rack="y"`, "   222222")
+		relabelled := &client.Target{Labels: map[string]string{"job": "node", "instance": s.Site + ":9100", "rack": "y"}, Profile: s.Relay.Series.Profile(nil)}
+		s.change(client.Machine{Streams: map[string]client.Stream{"target/node": {End: new(at(3))}}})
+		resumed := client.Stream{Period: period, Hold: interval * 3 / 2, Since: new(at(3)), GivenUp: new(at(9)), Target: relabelled}
+		s.change(client.Machine{Term: 2, Since: new(at(6)), Streams: map[string]client.Stream{"target/node": resumed}})
+		s.To = model.MaxTime
+		s.copyOf("jobs", "other")
+		s.shows("jobs", "", "111222222")
+		s.shows("other", `rack="y"`, "000111111")
+	},
 	"moved-away": func(s *story) {
 		s.scraped(neighbour, "11111111")
 		s.scraped(node, "222222")
