@@ -51,3 +51,11 @@ Two failures were the test's. An old archive that has yet to show a label or a m
 
 Each job and label takes two questions to the index for each month, and one more for each of its values. The daily probe is gone.
 A job whose recording rules are selected, and lack a label, has those series read twice. None of this was timed.
+
+## What a tester found
+
+Nine bugs, of which four were new: [an addition was a second series](bugs/added-metric-is-two-series.md), [comments hid zones](bugs/title-with-city-or-offset-is-read-as-utc.md), and two refusals.
+The random histories have constant values and ask only for levels, so they cannot see what joins sources into series.
+
+One lead is open. Beside a live relay whose target was relabelled without a link, 2 of 14 copies ended with a conflict at the time of that change: a run's epoch "would overlap another".
+The slot may be listed as a tail though it lies within the relay's epoch. That was not confirmed, and the answers after it were not checked.
