@@ -66,11 +66,12 @@ func (d *declarer) reachBack(source *Source) (stream client.Stream) {
 	return stream
 }
 
-// strandings returns when the machine first ran in the stretch before each term, by term.
+// strandings returns when the machine first ran in the stretch before each term, by term. Before a stream's first term, it is
+// enough that readings were due.
 func (d *declarer) strandings(source *Source) map[int]*int64 {
 	byTerm := map[int]*int64{}
-	for _, l := range d.lacks(source, unsaved) {
-		if l.Kind != listings.BeforeTerm {
+	for _, l := range d.lacks(source, due|unsaved) {
+		if l.Kind != listings.BeforeTerm || !l.Lived && l.Term.Term != livesOf(d.known[source.Machine], source.Metric)[0].term {
 			continue
 		}
 		for _, ceded := range source.ceded { // a tail there would count the metric twice
