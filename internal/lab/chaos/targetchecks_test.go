@@ -104,7 +104,9 @@ func termAt(terms []client.Machine, t int64) client.Machine {
 	return terms[0]
 }
 
-func hasQueueAsSeries(term client.Machine) bool { return listings.Answers(term.Streams[nodeTarget].Target, queue) }
+func hasQueueAsSeries(term client.Machine) bool {
+	return listings.Answers(term.Streams[nodeTarget].Target, queue)
+}
 
 // awaitedHandover tells whether a time lies between new selectors and a term in which the queue goes from a stream to a series, or back.
 func (m *machine) awaitedHandover(terms []client.Machine, t int64) bool {
