@@ -9,3 +9,5 @@
 **Fix.** The relay remembers what each series has shown. If one that had the value shows another, that is a change and no disagreement, and the term begins at that sample. The first version still failed one run in five: a declaration that was under way asked for the new labels from now. It leaves a machine with a spell alone now.
 
 **Test.** `TestAPassedLabelChangesWithItsFirstSample`, and the list of this name.
+
+**Open.** If another label changes too, the series is new, and passes for one that disagrees. A looser match made [labels flip](passed-label-flips-at-each-scrape.md). `TestOpenAPassedLabelChangesLateTogetherWithAnother` shows it.

@@ -58,6 +58,20 @@ func (s *scraper) startTwo() {
 }
 
 var changes = map[string]func(*scraper){
+	"a relayed scrape that fails": func(s *scraper) {
+		s.doomArchive()
+		for i, page := range []string{"load 1", "load 2", ""} {
+			s.flags = func(cfg *spool.Config) {
+				cfg.Labels, cfg.OwnMachine, s.agent.Relayed = map[string]string{"gpu": fmt.Sprint(i % 2)}, false, func(*spool.Source) {}
+			}
+			s.start("load")
+			s.scrape(page)
+			s.Link.Down.Store(true)
+		}
+		s.scrape("load 3")
+		s.Link.Down.Store(false)
+		s.expectUnder("0", "1-?3")
+	},
 	"selectors that came and went count after a declaration that has stalled": func(s *scraper) {
 		s.doomArchive()
 		s.start("load", "free")

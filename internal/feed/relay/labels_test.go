@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/prometheus/prompb"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/base/knowntest"
 	"github.com/lacuna-archive/lacuna/internal/base/waittest"
 	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
 	"github.com/lacuna-archive/lacuna/model"
@@ -81,7 +82,7 @@ func TestPassedLabelsChangeOnlyOnceNoSeriesShowsTheOldValue(t *testing.T) {
 }
 
 // relabelBetweenSamples returns an error unless a sample counts under the value that it has for a passed label.
-func relabelBetweenSamples(t *testing.T, value string, restarts bool) error {
+func relabelBetweenSamples(t *testing.T, value string, restarts bool, more ...prompb.Label) error {
 	t.Parallel()
 	s := &site{t: t, cluster: nodetest.Start(t, 3), dir: t.TempDir(), flags: func(cfg *Config) { cfg.PassLabels = []string{"gpu"} }}
 	s.origin = model.Floor(time.Now().UnixMilli(), interval) - 4*interval
@@ -92,7 +93,7 @@ func relabelBetweenSamples(t *testing.T, value string, restarts bool) error {
 		s.start()
 	}
 	s.send(later(-1000, s.series(1, "s", label("gpu", "a100"))))
-	s.send(s.series(1, "88", label("gpu", value)))
+	s.send(s.series(1, "88", append(more, label("gpu", value))...))
 	s.Drained()
 	a, err := s.cluster.Client().Query(t.Context(),
 		client.Query{Metric: "load", Over: "sum", Match: fmt.Sprintf("{gpu=%q}", value), From: s.origin + interval, To: s.origin + 2*interval})
@@ -111,6 +112,10 @@ func TestAPassedLabelChangesWithItsFirstSample(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestOpenAPassedLabelChangesLateTogetherWithAnother(t *testing.T) {
+	knowntest.Open(t, "lacks the sample", relabelBetweenSamples(t, "l4", false, label("env", "new")))
 }
 
 func TestSeriesThatDisagreeChangeNoPassedLabel(t *testing.T) {

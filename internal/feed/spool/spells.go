@@ -120,7 +120,7 @@ func (tx *Tx) noteSpells() {
 			next.from = max(source.firstSlotAfter(tx.began), tx.before[source].Next)
 		case source.has(unsaved) && source.reach() > max(source.Next, s.flagsSince): // a hole needs the right labels too
 			next.from = source.Tick(source.reach() - 1)
-		case source.isLive() && (source.applied.site != s.cfg.Site || source.applied.labels != s.labels):
+		case source.isLive() && (source.applied.site != s.cfg.Site || source.applied.labels != s.labels || s.hasOlderSpell(source)):
 			next.from = max(tx.before[source].Next, source.Tick(s.flagsSince)) // its next sample may lie in that slot
 		default:
 			continue
