@@ -81,5 +81,4 @@ Somebody who had not written [them](rare-worlds.md#faults-of-the-world) went thr
 ## Fresh seeds
 
 We ran 478 of the seeds from 920001 to 921000, on the commit that added the settings, and 14 failed. Three exclusions came later, which probably cover some.
-920674, 920754 and 920763 are shrunk and kept in `testdata/open`. They have no exclusions, and their causes were not traced. The second may be the fault of the world's operator.
-These are not shrunk yet, and are kept whole: 920442, 920471, 920543, 920595, 920599, 920694, 920715, 920746, 920819, 920847, 920930.
+[Their causes](what-fresh-seeds-found.md) were traced later, and the exclusions were then removed.

@@ -31,4 +31,4 @@ Tests that only gained cases, arguments or helpers are left out. The world's rew
 | `e2e/known/bugs.txt` | Lines are added, and no pattern is changed. | As strict. |
 
 Since then the third version's sample must wait for its mend again. `checkMarks` now believes the mark of a cell that has a gap and no observed value, which the same reader calls slightly weaker.
-The exclusions and the 40 s stay, and are owed a replacement.
+That, the exclusions and the 40 s have [since been replaced](what-fresh-seeds-found.md#checks-that-were-replaced).

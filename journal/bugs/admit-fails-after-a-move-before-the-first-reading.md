@@ -8,4 +8,4 @@
 
 **Fix.** A first term that has ended as it began may be followed at once.
 
-**Test.** `TestReadingsCountUnderTheLabelsWithWhichTheyWereTaken`, "labels that change before the first reading leave the first term empty".
+**Test.** `TestReadingsCountUnderTheLabelsWithWhichTheyWereTaken`, "labels that change before the first reading leave the first term empty". The world has the list of this name, and `move-before-the-first-reading-gets-a-stand-in`.

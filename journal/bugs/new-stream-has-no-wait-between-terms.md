@@ -8,4 +8,4 @@
 
 **Fix.** The wait goes on to the first term that has time for them.
 
-**Test.** The list of this name in `internal/lab/chaos/testdata`.
+**Test.** The list of this name in `internal/lab/chaos/testdata`, and `new-sum-has-no-tail-between-terms` for a relay.

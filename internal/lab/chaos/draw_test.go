@@ -133,6 +133,9 @@ func drawList(seed uint64) list {
 	if seed%4 >= 2 {
 		d.addSettings()
 	}
+	if seed%3 == 1 && seed >= firstWithChanges {
+		d.addChanges()
+	}
 	if seed%5 == 0 && !old {
 		d.expireApart()
 	}

@@ -233,3 +233,22 @@ func (d *drawing) addSettings() {
 		}
 	}
 }
+
+// changePlots have one change meet another, or a restart.
+var changePlots = []string{
+	"retire wait unlink start wait flag-label wait link wait",
+	"unlink series wait series wait link wait",
+	"unlink second flag-label wait link wait",
+	"flag-label wait flag-label wait",
+	"zone wait stop start wait",
+	"backup series wait second wait" + disaster,
+}
+
+// firstWithChanges spares the lower seeds, whose lists must stay as they are.
+const firstWithChanges = 1000
+
+// addChanges ends a list with one of those.
+func (d *drawing) addChanges() {
+	d.last = ""
+	d.addPlot(changePlots[d.IntN(len(changePlots))])
+}

@@ -1,0 +1,64 @@
+# What fresh seeds found
+
+Of 478 fresh seeds, 14 failed under [the stricter checker](a-world-that-can-fail.md). Somebody who had not written the world traced the eleven that were left, and ran more.
+
+## Bugs of the product
+
+| seeds | bug | state |
+|---|---|---|
+| 920746 | [A target that was down at first began late](bugs/target-down-at-first-begins-late.md) | fixed |
+| 920599 | [A new sum had no tail in earlier terms](bugs/late-sum-has-no-tail-in-earlier-terms.md) | fixed |
+| 920847 | [Bare scrapes showed too late](bugs/bare-scrapes-show-too-late.md) | fixed |
+| 930007 | [A new name took later labels](bugs/new-name-takes-later-labels.md) | fixed |
+| 930026 | [A new stream was a complete 0](bugs/new-stream-has-no-wait-between-terms.md) | fixed |
+| 920442 | [A twin's series passed for a rule's](bugs/twins-late-up-passes-for-a-rule.md) | fixed |
+| 920595, 920715 | [A hole before new labels](bugs/new-labels-leave-a-hole-before-their-term.md) | fixed |
+| 930178, 78, 219 | Needless stand-ins: [1](bugs/new-spools-labels-get-a-stand-in.md), [2](bugs/sibling-writes-into-the-slot-of-new-labels.md), [3](bugs/two-labels-in-one-slot.md) | fixed |
+| 154, 194 | [A term overtook a split scrape](bugs/term-overtakes-a-split-scrape.md) | fixed |
+| 920471, 920694, 920819, 920930, 930038 | [Labels that cannot get their term](bugs/labels-before-a-planned-term-get-a-stand-in.md) | open |
+| 9 of the first 320 | [A handover sets readings aside](bugs/handover-sets-readings-aside.md) | open |
+| 54 | [A lost void leaves a hole](bugs/lost-void-leaves-a-hole-after-its-reversal.md) | open |
+| 235 | [An added sum waits](bugs/new-spools-added-sum-waits.md) | open |
+
+The first five gave wrong answers. Only the first was also shown on the real programs.
+
+Seed 930153 is a lead. An agent got a label while a clone of which it knew nothing wrote to its name, and one reading of the clone counted under that label. It passed a few commits later, probably by its timing, and no list shows it.
+
+## Faults of the world
+
+| seed | why the product is right | the check now |
+|---|---|---|
+| 6118 | A hold stops at a seam, so the next slot is a tail. No bound allows for a value beyond its limits in a hole. The world knew that, but learnt of seams only when it healed | It looks up a seam that an answer shows |
+| 910198 | A producer keeps one reading in a slot. The world allowed that only for readings that count | It goes by the slot for all. The list still fails, for its handover |
+| 920543 | A relay's term can begin in the middle of a step, so an integral can have half of one | The least may be half of a single step, if no step is certain |
+| 920746 | Until a job gives one whole scrape, [a loss looks like a filter](bugs/lost-first-samples-pass-for-filter.md). The real programs show that | Only that metric may be lacking, until 40 s after such a scrape. A bug lay behind this one |
+| 11 | Only a lost spool knew of a label, and the operator vouched for its time | The label is optional from that vouch on |
+| 46 | A retired machine's agent never tells a restored archive of its labels | The operator vouches for those machines, as the refusal says |
+| 930042 | The nodes stopped at a late receipt, and asked for `--trust-disk` | The operator looks once more |
+| `new-spool-sets-a-stream-aside` | The stream's samples counted as series | It accepts them where the term's target answers for the metric |
+
+## Checks that were replaced
+
+| it used to | it now |
+|---|---|
+| let `/certain` and `/possible` lack any instant of the last 40 s | excuses just the steps that the reply says it left out, and fails if one of those is over 40 s old |
+| believe the mark `good_enough` of a cell with a gap and no value | works out from the listed gaps whether a reading must lie in the cell. In about 60 seeds it judged 64 such cells, and 4 were good enough. Beside a sample that is not finite, either mark still passes |
+| drop the triggers of open bugs from seeds | draws them all. An open list names the seeds that are expected to break its promise |
+
+Any seed may break two promises, those of the handover and the lost void. Each has one cause and is reported last, so every other check of that seed still runs.
+
+`TestASpoolDeclaresNothingInAnotherArchiveUntilItIsTold` had been made to wait for a machine's first start, after one failure. That was weaker, since a total can lack the machine meanwhile.
+It demands the start at once again: a spool now declares its remembered listing before anything else, and 25 runs on a loaded host passed. So did 30 of the older code, so the first failure's cause is not proved.
+
+## Lessons
+
+- **Play the whole list again after a fix.** We shrank 920599 on a later commit, where it broke another promise. A reviewer played the original, and found wrong bounds.
+- A guess at a short list showed four of eight failures, in seconds. Shrinking took two to four minutes each.
+- The new check of marks first looked terms up by a report's number, and crashed in three seeds. Voids renumber those.
+- Testers' finds were mostly of two changes that meet, so a third of the seeds from 1000 on now end with such a pair. The world has no senders with other addresses or odd label names.
+
+## Fresh seeds
+
+| seeds | commit | failed |
+|---|---|---|
+| 930001 to 930200 | 4eb59545, with the first fixes here and five exclusions | 9: five of the product, one of the world's operator, and those three crashes |
