@@ -474,6 +474,38 @@ func TestAMachineThatWasOffSaysNothingOfAnotherHostsExporter(t *testing.T) {
 func TestChangesLeaveNoTotalWrong(t *testing.T) { playScrapeStories(t, changes) }
 
 var losses = map[string]func(*scraper){
+	"a term that was begun just before the loss": func(s *scraper) {
+		backUp, restore := s.doomArchive()
+		s.labelled("a100")
+		s.scrape("load 1")
+		backUp()
+		s.Link.Down.Store(true)
+		s.labelled("l4")
+		s.scrape("load 2")
+		s.start("stream", "load", "free")
+		s.scrape("load 3")
+		s.spool.Stop()
+		s.Link.Down.Store(false)
+		via, isLost := s.Link.Via, new(atomic.Bool)
+		s.Link.Via = transport(func(r *http.Request) (*http.Response, error) {
+			if r.Method == http.MethodPost && !isLost.Load() && len(s.terms()) > 1 {
+				return nil, errors.New("the archive is being lost")
+			}
+			return via.RoundTrip(r)
+		})
+		s.start("stream", "load", "free")
+		time.Sleep(time.Second)
+		s.spool.Stop()
+		s.spool = feedtest.Forward(s, spool.Config{Dir: s.TempDir()}, s.Writer) // a restore waits for one that is empty
+		restore()
+		isLost.Store(true)
+		s.start("stream", "load", "free")
+		s.scrape("load 4")
+		s.spool.Drained()
+		time.Sleep(time.Minute)
+		s.vouch()
+		s.expectUnder("l4", "-234")
+	},
 	"a write token gives back the terms in which a target resumed": func(s *scraper) {
 		backUp, restore := s.doomArchive()
 		s.start("stream", "load", "free", "used")

@@ -244,6 +244,11 @@ func (d *declarer) placeSpells(ctx context.Context, all []*respelling) error {
 	if err == nil {
 		err = d.showWaiting(ctx, all)
 	}
+	if err == nil && asked { // once a spell has ended, only the listing knows of it
+		d.mu.Lock()
+		d.rememberListings(func(string) bool { return true })
+		d.mu.Unlock()
+	}
 	for i := 0; i < len(all) && err == nil; i++ {
 		d.concludeSpell(all[i], !slices.Contains(left, all[i]))
 	}
