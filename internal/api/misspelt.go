@@ -4,8 +4,10 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/lacuna-archive/lacuna/internal/catalog"
@@ -79,8 +81,13 @@ func (s *server) warnOfMatchers(r *http.Request, parsed parser.Expr, result *exp
 			continue
 		}
 		var warnings []string
-		for _, from := range slices.Compact([]int64{last, result.At.First}) {
-			q := wire.Query{Metric: selector.Metric(), Match: selector.Machines.String(), From: from, To: last + 1, Across: "count", Detail: wire.DetailSummary}
+		first, end := promql.FindMinMaxTime(&parser.EvalStmt{
+			Expr: parsed, Start: time.UnixMilli(result.At.First), End: time.UnixMilli(last), LookbackDelta: time.Millisecond,
+		})
+		for _, span := range slices.Compact([]wire.Span{{From: end, To: end + 1}, {From: first, To: end + 1}}) {
+			q := wire.Query{
+				Metric: selector.Metric(), Match: selector.Machines.String(), From: span.From, To: span.To, Across: "count", Detail: wire.DetailSummary,
+			}
 			answer, err := s.Queries.Answer(r.Context(), query.Request{Query: q, Asker: asker(r)})
 			if warnings = nil; err != nil || len(answer.Warnings) == 0 { // an answer is not lost for a warning
 				break

@@ -41,6 +41,9 @@ func (s *Catalog) Counted() *Catalog {
 	return &c
 }
 
+// Uncounted returns the catalog that this one is the [Catalog.Counted] of.
+func (s *Catalog) Uncounted() *Catalog { return cmp.Or(s.declared, s) }
+
 // IsCounted tells whether the catalog is another's [Catalog.Counted].
 func (s *Catalog) IsCounted() bool { return s.declared != nil }
 

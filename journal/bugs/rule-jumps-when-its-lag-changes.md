@@ -10,4 +10,6 @@
 
 **Fix.** The inventory notes when a past start or end was declared, and the lag goes by that. History that never ran has no say. The lag shrinks by one part in 2,000. A longer lag has to be taken up somehow, so the rule still stands, but nothing is certain meanwhile.
 
+A test of that fix found that a void still made the lag fall at once. It now goes by the declared sources. **Part stays open:** an import that leaves a slower machine unretired counts as its start, so certain alerts resolve for its lag.
+
 **Tests.** `TestNoDeclarationMakesARulesTimeJump` and `TestNothingIsCertainWhileARuleWaitsForASlowerSource`, which fail without the fix.

@@ -152,6 +152,11 @@ func TestAMisspeltLabelThatAllSeriesPassGetsAWarning(t *testing.T) {
 		if err != nil || len(answer.Warnings) != want[0] {
 			t.Errorf("%s gives %+v and %v", match, answer, err)
 		}
+		for _, expr := range []string{"sum(max_over_time(jobs" + match + "[1h]))", "sum(jobs" + match + " offset 30m)"} {
+			if answer, err := a.native.Evaluate(t.Context(), wire.Expression{Expr: expr, Time: *minuteAt(30)}); err != nil || len(answer.Warnings) != want[0] {
+				t.Errorf("%s gives %+v and %v", expr, answer, err)
+			}
+		}
 		report, err := a.native.Availability(t.Context(), wire.AvailabilityQuery{Metric: "jobs", Match: match, From: *minuteAt(0), To: *minuteAt(9)})
 		if err != nil || len(report.Warnings) != want[1] {
 			t.Errorf("%s gives the report %+v and %v", match, report, err)

@@ -81,6 +81,12 @@ func TestNoDeclarationMakesARulesTimeJump(t *testing.T) {
 			t.Errorf("after the declaration of %s, a request late in its interval has a lag of %v", m.Name, lag)
 		}
 	}
+	if _, err := a.native.Void(t.Context(), wire.Void{Match: `{machine="dead"}`, Reason: "a trial"}); err != nil {
+		t.Fatal(err)
+	}
+	if lag := late.Sub(a.judgedAt(t, late)); lag != 40*time.Second {
+		t.Errorf("after a void, the lag is %v", lag)
+	}
 	if status, body := a.post(t, "query", "query=jobs&step=0"); status != 200 {
 		t.Errorf("a step of 0 gives %s", body)
 	}

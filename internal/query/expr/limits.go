@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/lacuna-archive/lacuna/internal/catalog"
+	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/query"
 	"github.com/lacuna-archive/lacuna/internal/query/expr/bounds"
 	"github.com/lacuna-archive/lacuna/model"
@@ -68,8 +69,7 @@ type survey struct {
 	// kept is the earliest beginning of a window that rests on kept days alone.
 	kept int64
 	// due is the time before which every reading should have arrived.
-	due   int64
-	trail trail
+	due int64
 	// withoutHold counts those whose level is unknown between readings.
 	withoutHold int
 }
@@ -86,7 +86,10 @@ func (e *evaluation) eachSource(s Selector, visit func(*catalog.Source)) error {
 }
 
 func (e *evaluation) selection(s Selector) ([]catalog.Selected, error) {
-	snapshot := e.Inventory.Current()
+	return e.selectionIn(e.Inventory.Current(), s)
+}
+
+func (e *evaluation) selectionIn(snapshot *inventory.Snapshot, s Selector) ([]catalog.Selected, error) {
 	machines, err := e.Archive.Narrow(e.ctx, e.Asker, snapshot, s.Machines, nil)
 	if err != nil {
 		return nil, err
@@ -122,7 +125,7 @@ func (e *evaluation) eachSurvey(p *program, visit func(*leaf)) error {
 func (e *evaluation) takeSurvey(p *plan, selection []catalog.Selected, span model.Span) *survey {
 	horizon := e.Inventory.Current().HorizonOfAll(selection)
 	oldest := e.oldest(p, span.To, horizon)
-	s := &survey{due: e.now + 1, trail: e.newTrail(), kept: oldest, horizon: horizon}
+	s := &survey{due: e.now + 1, kept: oldest, horizon: horizon}
 	var seen catalog.Stream
 	var slotBefore int64 // which gives the level until a scrape
 	for _, selected := range selection {
@@ -139,7 +142,6 @@ func (e *evaluation) takeSurvey(p *plan, selection []catalog.Selected, span mode
 			if source.Hold == 0 && p.then != "" {
 				s.withoutHold++
 			}
-			s.trail.join(e.trailOf(source), 0)
 			if source.Period != seen.Period || source.Hold != seen.Hold || source.End != seen.End { // most are alike
 				seen.Period, seen.Hold, seen.End = source.Period, source.Hold, source.End
 				if isAwaited(source, e.now) {

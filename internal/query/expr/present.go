@@ -31,7 +31,7 @@ func isAwaited(source *catalog.Source, now int64) bool {
 
 // eachNearNow visits the selectors that have a say in which instant is answered, with how far each looks back. One that looks
 // at a fixed time, far back, or into the future has none.
-func (e *evaluation) eachNearNow(p *program, at Instants, visit func(s *survey, offset int64)) error {
+func (e *evaluation) eachNearNow(p *program, at Instants, visit func(l *leaf, offset int64)) error {
 	offset := func(l *leaf) int64 { return l.plan.offset + l.scope.shift.offset }
 	nearNow := func(l *leaf) bool {
 		return l.plan != nil && !l.plan.pinned && !l.scope.shift.pinned &&
@@ -42,7 +42,7 @@ func (e *evaluation) eachNearNow(p *program, at Instants, visit func(s *survey, 
 	}
 	return e.eachSurvey(p, func(l *leaf) {
 		if nearNow(l) {
-			visit(l.survey, offset(l))
+			visit(l, offset(l))
 		}
 	})
 }
@@ -54,7 +54,7 @@ func (e *evaluation) runSettled(p *program, at Instants) (vector, Instants, erro
 		return e.runRule(p, at)
 	}
 	settled := int64(model.Forever) // the newest instant whose windows hold only readings that are due
-	err := e.eachNearNow(p, at, func(s *survey, offset int64) { settled = min(settled, s.due-1+offset) })
+	err := e.eachNearNow(p, at, func(l *leaf, offset int64) { settled = min(settled, l.survey.due-1+offset) })
 	if err != nil {
 		return nil, at, err
 	}

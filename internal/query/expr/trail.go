@@ -1,6 +1,8 @@
 package expr
 
 import (
+	"cmp"
+
 	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/query"
 	"github.com/lacuna-archive/lacuna/model"
@@ -57,6 +59,22 @@ func (e *evaluation) trailOf(source *catalog.Source) trail {
 	return t
 }
 
+// trailOfAll goes by the declared sources, so that no void makes a rule jump.
+func (e *evaluation) trailOfAll(s Selector) (trail, error) {
+	t, declared := e.newTrail(), e.Inventory.Current()
+	if declared.IsCounted() {
+		declared = new(*declared)
+		declared.Catalog = *declared.Uncounted()
+	}
+	selection, err := e.selectionIn(declared, s)
+	for _, selected := range selection {
+		for i := range selected.Sources {
+			t.join(e.trailOf(&selected.Sources[i]), 0)
+		}
+	}
+	return t, err
+}
+
 // join adds the sources of a selector that looks so far back.
 func (t *trail) join(other trail, offset int64) {
 	t.moving, t.standing = min(t.moving, other.moving+offset), min(t.standing, min(other.standing, wire.MaxTime)+offset)
@@ -69,7 +87,13 @@ func (t *trail) join(other trail, offset int64) {
 // its "for".
 func (e *evaluation) runRule(p *program, at Instants) (vector, Instants, error) {
 	t := trail{model.Forever, model.Forever, model.Forever, model.Forever}
-	if err := e.eachNearNow(p, at, func(s *survey, offset int64) { t.join(s.trail, offset) }); err != nil {
+	var failure error
+	err := e.eachNearNow(p, at, func(l *leaf, offset int64) {
+		own, err := e.trailOfAll(l.plan.Selector)
+		t.join(own, offset)
+		failure = cmp.Or(failure, err)
+	})
+	if err = cmp.Or(err, failure); err != nil {
 		return nil, at, err
 	}
 	moving := min(t.moving, t.ofFirst)
