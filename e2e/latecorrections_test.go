@@ -231,3 +231,15 @@ func TestClosingLeavesTheTimeInWhichAMachineRan(t *testing.T) {
 		}
 	})
 }
+
+func TestAVoidBySiteEndsWithATermThatIsShorterThanASlot(t *testing.T) {
+	withLateHour(t, 3, false, func(_ *testing.T, h *lateHour) {
+		streams := map[string]client.Stream{"slow": {Period: 10 * client.Minute}, "fast": {Period: client.Minute}}
+		h.declare(client.Machine{Name: "m", Site: "wick", Start: &h.from, Streams: streams})
+		h.declare(client.Machine{Name: "m", Term: 2, Since: new(h.minute(2)), Site: "trial"})
+		h.expect(0, `machines void --match {site="trial"} --reason x --yes`)
+		h.declare(client.Machine{Name: "m", Term: 3, Since: new(h.minute(5)), Site: "wick"})
+		h.write(client.Run{Machine: "m", Metric: "fast", Epoch: h.minute(5), Seq: 1, Time: h.minute(5), Values: make([]float64, 20)})
+		h.expectStored("fast", 20)
+	})
+}

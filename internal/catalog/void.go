@@ -118,7 +118,7 @@ func (e *entry) endUnmatchedVoids() {
 			continue
 		}
 		for i, m := range slices.Backward(e.terms[1:]) {
-			if m.Since > c.From && !matchers.Match(m) {
+			if m.End > c.From && !matchers.Match(m) {
 				ends[c.Void] = e.terms[i].End
 			}
 		}

@@ -54,6 +54,9 @@ func TestALaterCopyAddsMetrics(t *testing.T) {
 			if got := fmt.Sprint(levels.Series[0].Lower); got != "[1 2 3 4 5 6 7 8 9]" {
 				s.Errorf("the levels are %s", got)
 			}
+			if got := must(s.archive.Evaluate(s.Context(), client.Expression{Expr: fmt.Sprintf("jobs{site=%q}", s.Site), Time: at(4)})); len(got.Series) != 1 {
+				s.Errorf("the term begins with %+v", got.Series)
+			}
 		},
 		"more-series-of-a-metric": func(s *story) {
 			s.KeptAll = true
@@ -62,6 +65,30 @@ func TestALaterCopyAddsMetrics(t *testing.T) {
 			s.copyOf(`jobs{account="a"}`)
 			s.Relay.Series = must(selection.ParseAll([]string{"jobs"}))
 			s.refused(`lack jobs{account="b"}`)
+			s.Relay.Series = must(selection.ParseAll([]string{`jobs{account="b"}`}))
+			s.refused(`lack jobs{account="b"}`)
+		},
+		"one-level-in-the-slot-of-a-new-label": func(s *story) {
+			s.scraped(node, "1234")
+			s.scraped(node+`,rack="y"`, "    56")
+			s.copy()
+			got := must(s.archive.Evaluate(s.Context(), client.Expression{Expr: fmt.Sprintf("sum(jobs{site=%q})", s.Site), Time: at(4)}))
+			if got.Series[0].Lower[0] != 4 {
+				s.Errorf("got %+v", got.Series)
+			}
+		},
+		"one-series-after-an-earlier-target": func(s *story) {
+			s.scraped(node, "123456789")
+			s.From = at(4)
+			s.copyOf("other", "jobs")
+			s.From = 0
+			s.copyOf("jobs")
+			got := must(s.archive.Evaluate(s.Context(), client.Expression{Expr: fmt.Sprintf("sum(max_over_time(jobs{site=%q}[1h]))", s.Site), Time: at(8) + period}))
+			answer := must(s.archive.Query(s.Context(), client.Query{Metric: "jobs", Match: client.MatchMachines(s.Site), From: begin, To: at(8) + period, Over: "max"}))
+			levels := must(s.archive.Evaluate(s.Context(), client.Expression{Expr: fmt.Sprintf("jobs{site=%q}", s.Site), From: begin + period, To: at(9), Step: interval}))
+			if all := fmt.Sprint(got.Series[0].Lower, answer.Series[0].Lower, levels.Series[0].Lower); all != "[9] [9] [1 2 3 4 5 6 7 8 9]" {
+				s.Errorf("the peaks and the levels are %s", all)
+			}
 		},
 		"again-in-a-silence": func(s *story) {
 			s.scraped(node, "1234")

@@ -75,7 +75,7 @@ func (j *job) checkNoSeriesAreAdded(ctx context.Context, m *machine) error {
 type comparison struct {
 	time            int64
 	same, different int
-	// lacking is a series that only the old archive has, if that has more.
+	// lacking is a series that only the old archive has.
 	lacking scrape.Series
 }
 
@@ -97,7 +97,7 @@ func (c *comparison) countAll(saved, old scrape.Scrape) {
 	for i, name := range oldNames {
 		if value, has := values[name]; has {
 			c.count(value, old.Values[i])
-		} else if len(old.Values) > len(saved.Values) && len(saved.Values) > 0 {
+		} else if scrape.IsKnown(old.Values[i]) && len(saved.Values) > 0 {
 			c.lacking = name
 		}
 	}

@@ -354,7 +354,7 @@ var storiesOfSeries = map[string]func(*story){
 		s.relayed(map[string]string{"job": "node", "rack": "x"}, "11")
 		must(s.archive.Write(s.Context(), &client.Write{Marks: []client.Mark{{Machine: s.Site, Metric: "target/node", Epoch: at(20), Through: at(21)}}}))
 		s.series(`up{rack="x",`+node+`}`, "11111111")
-		s.series(`jobs{rack="x",`+node+`}`, "1111x")
+		s.series(`jobs{account="a",rack="x",`+node+`}`, "1111x")
 		s.series(`jobs{`+node+`}`, "    2222")
 		s.copy()
 		s.shows("jobs", `rack="x"`, "1111????")

@@ -119,11 +119,11 @@ const streamsTogether = 64
 func chains(sources []catalog.Source, metricName func(uint32) string) [][]int {
 	all, indexes := make([][]int, 0, len(sources)), make([]int, len(sources))
 	hasTerms := slices.ContainsFunc(sources, func(s catalog.Source) bool { return s.Machine.Term() > 1 || s.Target != nil && s.Ended })
-	found := map[string]int{}
+	found, nameOf := map[string]int{}, catalog.SeriesNames(sources, metricName)
 	for i, s := range sources {
 		indexes[i] = i
 		if hasTerms {
-			key := chainKey(s, metricName(s.Metric))
+			key := chainKey(s, nameOf(s))
 			if k, has := found[key]; has {
 				all[k] = append(all[k], i)
 				continue
@@ -141,7 +141,6 @@ func chains(sources []catalog.Source, metricName func(uint32) string) [][]int {
 }
 
 func chainKey(s catalog.Source, name string) string {
-	name = wire.SeriesOf(name)
 	if s.Target != nil {
 		return name + "\xff" + s.Machine.Site + "\xff" + s.Machine.Name
 	}

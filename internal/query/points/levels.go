@@ -43,7 +43,12 @@ func (w *Worker) findStands() {
 		times = times[n:]
 		for j := range l.stretches {
 			for i, end := w.Overlapping(l.stretches[j].Span); i < end; i++ {
-				stands[i] = w.standAt(k, j, w.Bucket(i).From)
+				instant := w.Bucket(i).From
+				// A source before that still lives stands until this one's first scrape.
+				isTaken := stands[i].term == k-1 && instant < w.Sources[w.chain[k-1]].End && (stands[i].held || stands[i].doubtful)
+				if found := w.standAt(k, j, instant); found.time <= instant || !isTaken {
+					stands[i] = found
+				}
 			}
 		}
 	}

@@ -6,7 +6,6 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/query/subanswer"
-	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // Task is some targets of one shard.
@@ -99,6 +98,10 @@ func (t *Table) members(of *catalog.Catalog, selected []catalog.Selected, whole 
 	var e *entry
 	for _, in := range selected {
 		members := slices.Grow(byShard[in.Slice.Shard], len(in.Sources))
+		var nameOf func(catalog.Source) string
+		if in.Terms && !t.Level {
+			nameOf = catalog.SeriesNames(in.Sources, of.MetricName)
+		}
 		for i, s := range in.Sources {
 			if key = t.appendKeyOf(key[:0], s); e == nil || string(key) != string(e.key) {
 				b, isNew := t.Block(Key(key))
@@ -108,9 +111,8 @@ func (t *Table) members(of *catalog.Catalog, selected []catalog.Selected, whole 
 				}
 			}
 			m := member{s, in.Slice.ID, e, &in.Sources[i]}
-			if in.Terms && !t.Level {
-				target := wire.SeriesOf(of.MetricName(s.Metric))
-				n := name{s.Machine.Name, target, e.block}
+			if nameOf != nil {
+				n := name{s.Machine.Name, nameOf(s), e.block}
 				firsts[n] = cmp.Or(firsts[n], m.first)
 				m.first = firsts[n]
 			}
