@@ -59,6 +59,18 @@ The second has all fixes of the nodes but the last ones to long series, which th
 
 **The fixes cost the headline nothing that these runs can show.** Nor do they explain the failure's absence, since none is aimed at it.
 
+Later fixes were timed only in [the short run](weighed-series.md#what-it-costs), where nothing failed. Its p99 has two modes:
+
+| program | median wait, ms | p99 of every site's week |
+|---|---|---|
+| 0db567d4 | 2.4, 2.1, 2.7 | 52, 9, 14 |
+| a095f809, in turn with it | 2.5, 2.3, 2.6 | **1,917, 882, 1,104** |
+| d8c128c0 | 2.1, 2.3, 2.3 | 684, 752, 823 |
+| a095f809 without the watch for hung disks, in turn with that | 2.2, 2.3, 2.1 | 14, 11, 505 |
+
+That first looked like a regression. But of the last six runs, just those were slow in which the benchmark wrote one more slot after its load. That would put off the checkpoint that follows five quiet seconds.
+We did not keep that line of the first six, so a regression is unlikely, but not ruled out.
+
 **The failures are honest.** The three that were printed were 429, from nine seconds after the kill, and no small question failed. The load takes about 8.2 cores, and the two nodes that are left have 8.
 So the wide questions queue until the third is back, and in some runs that passes the mark of a flood. Only cheaper questions would end it.
 

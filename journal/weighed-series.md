@@ -42,6 +42,21 @@ Peaks of anonymous memory on the worst of three nodes, in one run each. All but 
 None of another site's 4,130 requests failed. That script and one trial beside it found three bugs that the outside tests had not: [a deadlock](bugs/huge-scrapes-deadlock-a-shard.md),
 [a stall](bugs/many-metric-names-stall-lists.md) and [a merge that killed](bugs/flapping-series-kill-a-merge.md). We had taken the bytes of series for the whole problem.
 
+## After the mends
+
+Outside tests then found that this work had caused [wrong totals](bugs/container-ids-give-wrong-complete-total.md), and refused [small questions](bugs/one-machines-months-are-too-large.md) and
+[backups](bugs/saved-scrapes-stop-all-backups.md). These runs came after the first two were mended.
+
+| case | peak, in MiB |
+|---|---|
+| `SIZE=10` on an idle machine, with 2 GiB and with 8. Both passed | 1,505 and 4,997 |
+| the same on a host with a load of 130 to 220. With 8 GiB, two of the huge questions outlasted the script's 60 s | 1,513 and 5,104 |
+| 450 days of churn, the names of metrics, a wiped node and a night | 552 |
+| folders on which 0db567d4 died at three starts, after one small write. All nodes had every scrape, and a backup succeeded | 520 |
+| the same after a node's return | 288 |
+
+Since names are streamed, two huge questions that got 413 or 422 are answered. A third still gets 413, after 38 s of processor time where it took 16.
+
 ## What it costs
 
 0db567d4 and the new program took turns on a machine with nothing else to do. The headline ran at a fifth of its machines, and not at full size:
