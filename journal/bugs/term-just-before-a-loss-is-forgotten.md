@@ -6,6 +6,6 @@
 
 **Cause.** The spool dropped the spell when it had the term, but stored the listing only at the end of the declaration. A request between the two failed.
 
-**Fix.** It stores the listing first.
+**Fix.** It stores the listing first. That alone did not mend the world's case, where the listing came from the next archive. So it also checks who has answered; only that run of the world has shown this half.
 
 **Test.** `TestARestoreGetsBackWhatCameAfterItsBackup`, "a term that was begun just before the loss".

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"sort"
 	"strings"
 
 	"github.com/zeebo/xxh3"
@@ -116,6 +117,9 @@ func (r *request) passLabels(machine string, source *spool.Source) {
 }
 
 func (r *request) giveLabels(m *machineLabels, source *spool.Source) {
+	if m.source == nil && source.Next == 0 { // a machine's first labels are no change
+		m.since = 0
+	}
 	for _, past := range m.history { // one request may have several changes
 		if r.tx != nil && source.LabelsSince < past.since && source.Next <= past.since && past.since < m.since {
 			r.tx.Relabel(source, past.labels, past.since)
@@ -153,30 +157,51 @@ func (r *request) applyOtherSightings() {
 }
 
 func (r *request) applySightings(machine string, m *machineLabels) {
-	// Of those of one time, any that confirm a value go first, so that the order of series in a request does not matter.
-	all := r.sightings[machine]
-	for i, name := range r.PassLabels {
-		slices.SortStableFunc(all, func(a, b sighting) int {
-			if confirms := a.values[i] == m.labels[name]; a.time == b.time && confirms != (b.values[i] == m.labels[name]) {
-				return map[bool]int{true: -1, false: 1}[confirms]
-			}
-			return cmp.Compare(a.time, b.time)
-		})
-		for _, seen := range all {
-			value, lapses, ended := seen.values[i], r.lapseAfter(seen.time), m.shown[witness{seen.series, name}].ended
-			switch isChange := m.hear(witness{seen.series, name}, m.labels[name], value, seen); {
-			case seen.time == 0:
-			case value == m.labels[name] && value != "":
-				m.lapses[name] = max(m.lapses[name], lapses)
-			case value != m.labels[name] && seen.time >= m.mixed[name] && (isChange && seen.time >= m.since || seen.time >= m.lapses[name]):
-				m.replace(name, value, seen.first, lapses)
-				if isChange && seen.first-ended <= mostOvertaken {
-					m.after = ended
+	rest := r.sightings[machine]
+	slices.SortStableFunc(rest, func(a, b sighting) int { return cmp.Compare(a.time, b.time) })
+	for len(rest) > 0 {
+		n := sort.Search(len(rest), func(i int) bool { return rest[i].time > rest[0].time })
+		for i, name := range r.PassLabels {
+			// Of those of one time, any that confirm a value go first, so that the order of series in a request does not matter.
+			held := m.labels[name]
+			for _, confirming := range [...]bool{true, false} {
+				for _, seen := range rest[:n] {
+					if confirming == (seen.values[i] == held) {
+						m.apply(name, seen.values[i], seen, r.lapseAfter(seen.time))
+					}
 				}
 			}
 		}
+		rest = rest[n:]
 	}
 	delete(r.sightings, machine)
+}
+
+// apply takes in the value that a series shows for one label.
+func (m *machineLabels) apply(name, value string, seen sighting, lapses int64) {
+	by, held := witness{seen.series, name}, m.labels[name]
+	ended := m.shown[by].ended
+	switch isChange := m.hear(by, held, value, seen) && seen.time >= m.heldSince(name); {
+	case seen.time == 0:
+	case value == held && value != "":
+		m.lapses[name] = max(m.lapses[name], lapses)
+	case value != held && seen.time >= m.mixed[name] && (isChange || seen.time >= m.lapses[name]):
+		lastShown := m.lapses[name] - (lapses - seen.time) // as by the up of an exporter that was down
+		if m.replace(name, value, max(seen.first, m.since), lapses); isChange && lastShown < ended && seen.first-ended <= mostOvertaken {
+			m.after = ended
+		}
+	}
+}
+
+// heldSince returns when a label got its present value, as far as that is remembered.
+func (m *machineLabels) heldSince(name string) (since int64) {
+	for _, past := range slices.Backward(m.history) {
+		if past.labels[name] != m.labels[name] {
+			break
+		}
+		since = past.since
+	}
+	return since
 }
 
 func (r *request) lapseAfter(t int64) int64 { return t + max(leastLapse, lapseIntervals*r.interval) }

@@ -14,6 +14,7 @@ import (
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/base/knowntest"
 	"github.com/lacuna-archive/lacuna/internal/base/waittest"
+	"github.com/lacuna-archive/lacuna/internal/feed/feedtest"
 	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
 	"github.com/lacuna-archive/lacuna/model"
 )
@@ -161,6 +162,14 @@ func TestPassedLabelsOfSamplesThatComeOutOfTurn(t *testing.T) {
 		underB float64
 	}{
 		"two changes in one request": {func(s *site) { s.send(end(s, 2, a), s.series(2, "22", b), end(s, 4, b), s.series(4, "11", a)) }, 4},
+		"after another label's later change": {func(s *site) {
+			rack := func(slot int64, values, value string) prompb.TimeSeries {
+				return up(later(1000, s.series(slot, values, label("job", "other"), label("rack", value))))
+			}
+			s.send(rack(0, "11", "1"))
+			s.Drained()
+			s.send(end(s, 2, a), s.series(2, "2", b), rack(2, "1", "2"))
+		}, 2},
 		"swapped requests": {func(s *site) {
 			s.send(end(s, 2, a))
 			s.send(s.series(4, "33", b))
@@ -186,7 +195,7 @@ func TestPassedLabelsOfSamplesThatComeOutOfTurn(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			s := &site{t: t, cluster: nodetest.Start(t, 3), dir: t.TempDir(), flags: func(cfg *Config) { cfg.PassLabels = []string{"gpu"} }}
+			s := &site{t: t, cluster: nodetest.Start(t, 3), dir: t.TempDir(), flags: func(cfg *Config) { cfg.PassLabels = []string{"rack", "gpu"} }}
 			s.origin = model.Floor(time.Now().UnixMilli(), interval) - 8*interval
 			s.start()
 			s.send(s.series(0, "11", a), up(s.series(0, "11", a)))
@@ -199,6 +208,70 @@ func TestPassedLabelsOfSamplesThatComeOutOfTurn(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestWhereAPassedLabelsTermBegins(t *testing.T) {
+	t.Parallel()
+	a, b := label("gpu", "a"), label("gpu", "b")
+	named := func(name string, ts prompb.TimeSeries) prompb.TimeSeries { ts.Labels[0].Value = name; return ts }
+	for name, story := range map[string]func(*site) (since int64){
+		"after the last up with the old value": func(s *site) int64 {
+			s.send(s.series(0, "11", a), named("up", s.series(0, "11", a)))
+			s.Drained()
+			s.send(s.series(2, "s", a), named("up", s.series(2, "000", a)))
+			s.send(s.series(5, "1", b))
+			return 5 * interval
+		},
+		"after the slot that another job has used": func(s *site) int64 {
+			s.send(s.series(0, "1"))
+			s.Drained()
+			s.send(named("jobs", later(500, s.series(0, "1", b, label("job", "other")))))
+			return periodFor(interval)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			jobs, err := ParseRule("jobs")
+			s := &site{t: t, cluster: nodetest.Start(t, 3), dir: t.TempDir(), ahead: 5 * time.Minute}
+			s.flags = func(cfg *Config) { cfg.PassLabels, cfg.Rules = []string{"gpu"}, append(cfg.Rules, jobs) }
+			s.origin = model.Ceil(time.Now().UnixMilli(), interval) + interval
+			s.start()
+			since := s.origin + story(s)
+			s.Drained()
+			listing, unlisted := s.cluster.Client().Machines(t.Context(), "")
+			if err != nil || unlisted != nil || len(listing.Machines) != 2 || *listing.Machines[1].Since != since {
+				t.Errorf("got %+v, %v, %v", listing, err, unlisted)
+			}
+		})
+	}
+}
+
+func TestOpenALevelIsUnknownFromASeamToTheNextSample(t *testing.T) {
+	t.Parallel()
+	s := &site{t: t, cluster: nodetest.Start(t, 3), dir: t.TempDir(), flags: func(cfg *Config) { cfg.PassLabels = []string{"gpu", "rack"} }}
+	s.origin = model.Floor(time.Now().UnixMilli(), interval) - 8*interval
+	up := func(slot, after int64, values, name, value string) prompb.TimeSeries {
+		ts := later(after, s.series(slot, values, label("job", name), label(name, value)))
+		ts.Labels[0].Value = "up"
+		return ts
+	}
+	s.start()
+	s.send(s.series(0, "111"), up(0, 10_000, "11", "gpu", "a"), up(0, 15_000, "11", "rack", "1"))
+	s.Drained()
+	s.link.Down.Store(true)
+	s.send(up(2, 10_000, "1", "gpu", "b"))
+	s.send(up(2, 15_000, "1", "rack", "2"))
+	s.send(s.series(3, "11"))
+	s.link.Down.Store(false)
+	s.Drained()
+	if held := feedtest.Held(t, s.cluster.Client(), t.Name(), "load", s.origin, s.origin+4*interval); held.Missing != 0 {
+		t.Errorf("got %+v", held.Report)
+	}
+	a, err := s.cluster.Client().Query(t.Context(), client.Query{Metric: "load", From: s.origin, To: s.origin + 4*interval})
+	if err == nil && !a.Complete {
+		err = errors.New("the level is incomplete")
+	}
+	knowntest.Open(t, "is incomplete", err)
 }
 
 func TestTheUnnamedMachineHasNoValueForAPassedLabel(t *testing.T) {

@@ -120,6 +120,15 @@ var errOtherArchive = errors.New("another archive answers now")
 // tell makes a declaration, unless the archive is no longer the one for which it was meant. Only the goroutine that
 // settles calls it.
 func (s *Spool) tell(ctx context.Context, archive *client.Client, d client.Declaration) error {
+	if err := s.confirmArchive(ctx, archive); err != nil {
+		return err
+	}
+	_, err := archive.Declare(ctx, d)
+	return err
+}
+
+// confirmArchive fails unless the archive that answers is the one in which the sources are declared.
+func (s *Spool) confirmArchive(ctx context.Context, archive *client.Client) error {
 	if _, err := s.askTime(ctx, archive); err != nil {
 		return fmt.Errorf("nothing is declared: %s", err.Error()) // which is no refusal of this declaration
 	}
@@ -129,8 +138,7 @@ func (s *Spool) tell(ctx context.Context, archive *client.Client, d client.Decla
 	if !same {
 		return errOtherArchive
 	}
-	_, err := archive.Declare(ctx, d)
-	return err
+	return nil
 }
 
 // redeclareAll has the declaration of every source compared with the archive's again.

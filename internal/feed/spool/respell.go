@@ -3,6 +3,7 @@ package spool
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -239,7 +240,7 @@ func (d *declarer) placeSpells(ctx context.Context, all []*respelling) error {
 		}, d.holdBack, d.termRefused)
 	}
 	if err == nil && asked {
-		err = d.list(ctx)
+		err = errors.Join(d.list(ctx), d.confirmArchive(ctx, d.archive)) // another one's listing would end the spells
 	}
 	if err == nil {
 		err = d.showWaiting(ctx, all)

@@ -125,7 +125,7 @@ func (tx *Tx) noteSpells() {
 		default:
 			continue
 		}
-		if !isFirst && !s.cfg.OwnMachine {
+		if (!isFirst || source.LabelsSince != 0) && !s.cfg.OwnMachine {
 			s.joinChange(source, next, used)
 		}
 		if len(source.spells) == 1 && source.term == 0 && source.spells[0].from >= next.from { // a machine's first term cannot be empty
@@ -164,7 +164,7 @@ func (tx *Tx) slotsUsed() map[string]int64 {
 func (s *Spool) joinChange(source *Source, next *spell, used func() map[string]int64) {
 	c := s.changes[source.local]
 	if c.description != next.description {
-		c = change{spell{model.Forever, next.noted, next.description}, used()[source.local]}
+		c = change{spell{model.Forever, next.noted, next.description}, used()[source.local], c.from}
 	}
 	if source.LabelsAfter != 0 && next.own != source.latestOwn() { // the first samples under the new ones may yet come
 		next.from = min(next.from, max(model.Ceil(source.LabelsAfter, int64(source.Period)), c.used))
@@ -184,6 +184,8 @@ func (s *Spool) joinChange(source *Source, next *spell, used func() map[string]i
 type change struct {
 	spell
 	used int64
+	// earlier is when the change before it began, or zero.
+	earlier int64
 }
 
 // latestOwn returns the machine's own labels as the source last had them.
@@ -207,12 +209,17 @@ func (tx *Tx) crossChanges() {
 		if !has || e.attempt != inRun {
 			continue
 		}
-		before, seam := tx.before[source].Counter, model.Ceil(change.from, int64(source.Period))
+		before := tx.before[source].Counter
 		last := cmp.Or(reached[source], anchor{before.Epoch, before.Seq, before.Next})
+		if e.epoch == model.Ceil(change.earlier, int64(source.Period)) && e.epoch > last.epoch { // the caller has crossed that seam
+			last = anchor{e.epoch, 0, e.epoch}
+		}
 		isNext := e.epoch == last.epoch && e.seq == last.seq+flag(!e.isMark())
-		if isNext && e.epoch < seam && last.through <= seam && seam <= e.last() {
-			tx.Put(source, last.epoch, last.seq, seam, math.NaN())
-			source.shifts = append(slices.Clip(source.shifts), anchor{last.epoch, last.seq, seam})
+		for _, from := range [...]int64{change.earlier, change.from} {
+			if seam := model.Ceil(from, int64(source.Period)); isNext && e.epoch < seam && last.through <= seam && seam <= e.last() {
+				tx.Put(source, last.epoch, last.seq, seam, math.NaN())
+				source.shifts, last.through = append(slices.Clip(source.shifts), anchor{last.epoch, last.seq, seam}), seam+1
+			}
 		}
 		if e.last() >= last.through {
 			reached[source] = anchor{e.epoch, e.seq, e.last() + 1}
