@@ -32,3 +32,41 @@ Tests that only gained cases, arguments or helpers are left out. The world's rew
 
 Since then the third version's sample must wait for its mend again. `checkMarks` now believes the mark of a cell that has a gap and no observed value, which the same reader calls slightly weaker.
 That, the exclusions and the 40 s have [since been replaced](what-fresh-seeds-found.md#checks-that-were-replaced).
+
+## A second review
+
+This covers each existing test, script and list that was changed, moved or deleted from d8c128c0 to 94ec836a. The reviewer wrote none of them.
+The deleted scripts and lists were run again on 75abe080, and the failing lists on 94ec836a too. All else was read.
+
+### Weaker
+
+| test | change | verdict, and what would mend it |
+|---|---|---|
+| Eleven `open/seed-920*.list` | Deleted after shrinking | WEAKER. Six pass now. **920599 still fails "bounds contain the truth"** (68.25 against 0 to 64), and no open list shows that. Keep it until it is explained. 920471, 920694, 920819 and 920930 still fail too, in a way that fits the two open lists on stand-ins |
+| The world's `truthOf` | Halves the least integral of a whole bucket whose steps are all optional | WEAKER, slightly. Only the step in which a term begins or ends can be partial. Halve that step alone |
+| The world's `setExporter` | While `hidesQueue` holds, it starts the relay's time to be heard again | WEAKER, slightly. That delays the demands on all its machines and metrics. Excuse only the queue, as `hear` does |
+| `TestAHeaderHasOnlyTheFieldsOfRelease0db567d4` | 14 fields for 12 | WEAKER. Only a comment says that the two are empty during an upgrade. Take a backup then, with a waiting spool, and check its keys |
+| `TestPromQLCountsNoSplitMachineTwice` | Was expected to fail. Now a refusal passes, and so does any first value but 2 | WEAKER. Demand 1 of every bound of the two answered queries |
+| `testSender` | A second receiver tells which scrapes were good | WEAKER, slightly. Times must now be equal, but a scrape that this receiver gets late is never demanded, even one from the relay's outage. Demand some from the outage, and compare again at the end |
+
+### As strict
+
+| test | change |
+|---|---|
+| Twelve scripts of fixed bugs, in `history` and `producers` | Deleted in favour of Go tests. All twelve now give the right answer |
+| `bugs.txt`, `early-vouch-lacks-labels`, `restore-drops-quota-doubt` | Both must now pass, and do. The first takes a refusal, but not in its control |
+| Scripts of stops, `unseendamage_test.go` | Also end the stop, and check the answers |
+| `e2e/bench`, `e2etest`, `eachRelease`, `keptLists`, `.ci/run` | Moved or split. Every list is still played |
+| Lists moved out of `open`, eleven exclusions | Must now pass, and seeds draw those faults again |
+| Other `TestOpen…` and `knowntest.Open` | Now demand the right result, or show the narrower bug that is left |
+| `missing` in the importer, relay, PromQL, query, model and e2e tests | One more, by the changelog's rule. Exact figures stay exact, and the model's test gains jitter |
+| Agent's and relay's stories, `rival_test.go`, `movein` stories | Readings that were set aside must now count or wait. Some now need a link that refuses backdating, to reach the same state |
+| "a short scrape is a hole" | Gains a scrape, since a silent sender is now waited for. A new story checks that |
+| `TestAnExporterWhoseScrapesAreNeverWholeHoldsUpNoOther` | Four times the room, but three times the scrapes, a restart, and a check of each sample |
+| `TestResetsLoseNothingOfAProducerThatRunsOn` | Waits for each term to begin. That changes its timing, but no check |
+| Keeper's slow and fast clocks | Moved. 5 s for 40 s, and more cases |
+| The world's `checkMarks` and rule lag | Worked out, where they were excused |
+| The world's `checkStays` | Excuses only a restored twin's reading that is found set aside |
+| The world's `checkWhole`, `scrape-in-a-used-slot…` | One reading in a slot, as for stored ones. The list still fails, under another promise |
+| The world's `learnSeams`, `hear`, `endLostRefusals`, `healAll`, `vouch --unheard` | Narrow allowances for documented behaviour. That of `hear` is a known issue with a script |
+| Random copies, order of questions, late corrections, keys, `identity_test.go`, `archive_test.go`, `targets_truth_test.go` | More cases, or a new message, step or definition. The copies' allowance for seams holds only in the added histories |
