@@ -92,7 +92,14 @@ func afterOwnEnds(lives []life) (spans []span) {
 
 // isStranded tells whether an entry is a reading that lies in no term.
 func (s *Source) isStranded(e entry) bool {
-	return !e.isMark() && slices.ContainsFunc(s.between, func(between span) bool { return between.contains(e.time) })
+	return slices.ContainsFunc(s.between, func(between span) bool {
+		if !e.isMark() {
+			return between.contains(e.time)
+		}
+		// A mark waits only behind such readings, which it joins to the term.
+		return between.contains(e.last()) && between.until != model.Forever &&
+			slices.ContainsFunc(s.stranded, func(first model.Span) bool { return between.contains(first.To - 1) })
+	})
 }
 
 // precedesReturn tells whether an entry lies after an end of its stream, where the machine had other labels than
