@@ -18,6 +18,7 @@ Of 478 fresh seeds, 14 failed under [the stricter checker](a-world-that-can-fail
 | 920471, 920694, 920819, 920930, 930038 | [Labels that cannot get their term](bugs/labels-before-a-planned-term-get-a-stand-in.md) | open |
 | 9 of the first 320 | [A handover sets readings aside](bugs/handover-sets-readings-aside.md) | open |
 | 54 | [A lost void leaves a hole](bugs/lost-void-leaves-a-hole-after-its-reversal.md) | open |
+| 77006 | [An added sum begins too early](bugs/added-sum-begins-at-an-old-short-scrape.md) | open |
 | 235 | [An added sum waits](bugs/new-spools-added-sum-waits.md) | open |
 
 The first five gave wrong answers. Only the first was also shown on the real programs.
@@ -62,3 +63,5 @@ It demands the start at once again: a spool now declares its remembered listing 
 | seeds | commit | failed |
 |---|---|---|
 | 930001 to 930200 | 4eb59545, with the first fixes here and five exclusions | 9: five of the product, one of the world's operator, and those three crashes |
+
+A thousand were planned. The loaded host ran about 25 a minute, and the first 320 needed three runs once their exclusions were gone. No seed that ends with a pair of changes has been run yet.
