@@ -587,6 +587,7 @@ var storiesOfEvidence = map[string]func(selector){
 	"no time settles a scrape while the spool is full": func(s selector) {
 		s.spool.Limit = 1024
 		s.lateSeries(func(late []prompb.TimeSeries) {
+			s.Drained() // or a write that is under way would make room again
 			s.link.Down.Store(true)
 			for n := 0; s.offer(s.samples(s.at(0), fmt.Sprintf(`instance="%s-%d"`, s.machine, n), "up 1")...); {
 				n++
