@@ -2,6 +2,7 @@ package importer
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -213,6 +214,14 @@ func TestOnlyALineThatMayNameAZoneStopsAnImport(t *testing.T) {
 func TestOpenACommentWithAnUnknownNameStopsAnImport(t *testing.T) {
 	_, err := readText(t, "# Load of Mercury\ntime,value\n2024-01-31 14:30,1\n2024-01-31 14:35,2\n", Options{})
 	knowntest.Open(t, "may name", err)
+}
+
+func TestOpenASmallTownInLowerCaseIsReadAsUTC(t *testing.T) {
+	var found error
+	if _, err := readText(t, "# as in ayr\ntime,value\n2024-07-31 14:30,1\n2024-07-31 14:35,2\n", Options{}); err == nil {
+		found = errors.New("it is read as UTC")
+	}
+	knowntest.Open(t, "as UTC", found)
 }
 
 func TestUnitsInCapitalsHeadMeasurements(t *testing.T) {
