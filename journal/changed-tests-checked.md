@@ -70,3 +70,31 @@ The deleted scripts and lists were run again on 75abe080, and the failing lists 
 | The world's `checkWhole`, `scrape-in-a-used-slot…` | One reading in a slot, as for stored ones. The list still fails, under another promise |
 | The world's `learnSeams`, `hear`, `endLostRefusals`, `healAll`, `vouch --unheard` | Narrow allowances for documented behaviour. That of `hear` is a known issue with a script |
 | Random copies, order of questions, late corrections, keys, `identity_test.go`, `archive_test.go`, `targets_truth_test.go` | More cases, or a new message, step or definition. The copies' allowance for seams holds only in the added histories |
+
+The weaker ones have been mended since, but for `truthOf`, which its author holds to be as strict. Seed 920599 was a real bug.
+
+## A third review
+
+`94ec836a..687d4b27`, read by someone who wrote none of the changes. The verdicts come from reading; the tests were not run. Cases that were only added are left out.
+
+| test | change | verdict |
+|---|---|---|
+| World: exclusions, `addChanges` | Seeds draw every trigger, and some from 1000 on draw more. The excluded list is now an ordinary one | as strict |
+| World: a handover's readings that are set aside | Expected of any seed | **WEAKER**. The first clause of `awaitedHandover` holds until the next healing, so it also excuses readings after the new term has begun. End it at that term, unless a restore lost it |
+| World: holes in a reversed void | Expected of any seed after a restore | **WEAKER**. `lostVoids` counts every earlier void, also those that the backup has. Count only those that it may lack |
+| World: seeds 54 and 235 | Expected to break a named promise | **WEAKER**, slightly. Any breach of that promise passes, and only one postponed failure is kept, so it can hide another. Keep all, and match the detail |
+| World: a queue that is named both ways | A series counts for it, if that term answers it | as strict |
+| World: `hidQueue` | Only the queue may be late, not all of a relay's news | as strict |
+| World: `vouchForRetired` | The operator's new step, only for feeders that are off | as strict |
+| `scrape-in-a-used-slot-is-not-set-aside.list` | Names the narrower promise | as strict |
+| `TestClosingLeavesTheTimeInWhichAMachineRan` | Retires before it closes | **WEAKER**. It no longer closes a running machine. Run both ways |
+| `TestPromQLCountsNoSplitMachineTwice` | Exact values and message, but 17 hours later, with one half retired | **WEAKER** in part. Also demand the three refusals before that retirement |
+| `TestOnlyALineThatMayNameAZoneStopsAnImport` | Five harmless comments are dropped or reworded | **WEAKER**, on purpose, and a known issue. Put the five into its open test |
+| "a sender that was away while another began" | The sender first has another address | **WEAKER**, slightly. Keep the sender that never moved too |
+| A copy's story of a series that loses `rack` | Its series gets the relayed one's `account` | as strict. A mismatch is now refused, which `more-series-of-a-metric` demands |
+| `TestASuccessorsBackupFollowsThatOfItsOriginal` | Without `--merge` | as strict |
+| `testSender` | Also demands scrapes that the witness got late | as strict |
+| `TestAnAdditionHoldsUpNoRetirement` | Runs two ways | as strict |
+| "no time settles a scrape while the spool is full" | Drains before it fills the spool, with the same checks | as strict |
+
+These seven are not mended yet.
