@@ -6,7 +6,6 @@ import (
 	"math"
 	"net/http"
 	"slices"
-	"sync"
 
 	"github.com/lacuna-archive/lacuna/internal/query"
 	"github.com/lacuna-archive/lacuna/internal/query/expr"
@@ -20,7 +19,9 @@ import (
 func (s *server) queryAsDocument(w http.ResponseWriter, r *http.Request, q wire.Query) error {
 	goal := goal{wait: q.Wait, anyChange: q.Tolerance != ""}
 	return s.answer(w, r, goal, func(ctx context.Context) (finding, error) {
-		a, err := s.Queries.Answer(ctx, query.Request{Query: q, Asker: asker(r), CouldBePartial: true})
+		a, err := markedAnswer(q, func(q wire.Query) (*wire.Answer, error) {
+			return s.Queries.Answer(ctx, query.Request{Query: q, Asker: asker(r), CouldBePartial: true})
+		})
 		if err != nil {
 			return finding{}, err
 		}
@@ -29,14 +30,8 @@ func (s *server) queryAsDocument(w http.ResponseWriter, r *http.Request, q wire.
 			a.Waited = waited
 			return s.writeLargeJSON(w, r, a, itemsOf(a))
 		}
-		if tolerance, given := toleranceOf(q.Tolerance); given {
-			count := sync.OnceValues(func() (leastCounts, error) { return s.leastCountsOf(ctx, asker(r), q) })
-			if err := markAnswer(a, tolerance, count); err != nil {
-				return finding{}, err
-			}
-			if *a.GoodEnough {
-				found.reason = wire.WaitedGoodEnough
-			}
+		if a.GoodEnough != nil && *a.GoodEnough {
+			found.reason = wire.WaitedGoodEnough
 		}
 		if a.Complete {
 			found.reason = wire.WaitedComplete
@@ -64,32 +59,66 @@ func toleranceOf(text string) (_ wire.Tolerance, given bool) {
 	return tolerance, err == nil
 }
 
-// leastCounts has, for each cell, the fewest readings or sources that can give it a value. Its keys are from [keyOf].
-type leastCounts map[string]wire.Floats
+// mostMarkings is how often an answer is marked anew because readings came meanwhile.
+const mostMarkings = 3
+
+// markedAnswer answers a query, with the marks for its tolerance. A cell without a value is good enough only if a count shows that it
+// will have one. That is another query, so the cell must be the same after it.
+func markedAnswer(q wire.Query, ask func(wire.Query) (*wire.Answer, error)) (*wire.Answer, error) {
+	a, err := ask(q)
+	tolerance, given := toleranceOf(q.Tolerance)
+	if err != nil || !given {
+		return a, err
+	}
+	for tries := 1; ; tries++ {
+		sure, err := sureOfValue(markCells(a, tolerance), q, ask)
+		if err != nil {
+			return nil, err
+		} else if len(sure) == 0 {
+			break
+		}
+		later, err := ask(q)
+		if err != nil {
+			return nil, err
+		}
+		series, isSame := seriesByKey(later), true
+		for _, c := range sure {
+			c.GoodEnough[c.at] = c.isAsIn(series[c.key])
+			isSame = isSame && c.GoodEnough[c.at]
+		}
+		if isSame || tries == mostMarkings {
+			break
+		}
+		a = later
+	}
+	a.GoodEnough = new(len(a.Unavailable) == 0 && !slices.ContainsFunc(a.Series, func(s wire.Series) bool { return slices.Contains(s.GoodEnough, false) }))
+	return a, nil
+}
+
+// cell is one of a series, which has a key in [seriesByKey].
+type cell struct {
+	*wire.Series
+	key string
+	at  int
+}
+
+func (c cell) isAsIn(s *wire.Series) bool {
+	return s != nil && s.Stored[c.at] == c.Stored[c.at] && s.Missing[c.at] == c.Missing[c.at] && s.InTail[c.at] == c.InTail[c.at]
+}
 
 func keyOf(s *wire.Series) string { return fmt.Sprintf("%t%q", s.Unseen, s.Labels) }
 
-func (s *server) leastCountsOf(ctx context.Context, asker string, q wire.Query) (leastCounts, error) {
-	if q.Detail = wire.DetailSummary; q.Over != "" {
-		q.Over, q.Across = "count", "sum"
-	} else {
-		q.Across, q.Then = "count", "max"
-	}
-	a, err := s.Queries.Answer(ctx, query.Request{Query: q, Asker: asker, CouldBePartial: true})
-	if err != nil {
-		return nil, err
-	}
-	counts := leastCounts{}
+func seriesByKey(a *wire.Answer) map[string]*wire.Series {
+	series := map[string]*wire.Series{}
 	for i := range a.Series {
-		counts[keyOf(&a.Series[i])] = a.Series[i].Lower
+		series[keyOf(&a.Series[i])] = &a.Series[i]
 	}
-	return counts, nil
+	return series
 }
 
-// markAnswer marks the cells that are good enough, and the answer if all are. None is of a series that may lack sources,
-// or may turn out to have no value.
-func markAnswer(a *wire.Answer, tolerance wire.Tolerance, count func() (leastCounts, error)) error {
-	all := len(a.Unavailable) == 0
+// markCells marks those that are within a tolerance, unless their series may lack sources. It returns the ones that
+// it has left out because they may turn out to have no value.
+func markCells(a *wire.Answer, tolerance wire.Tolerance) (empty []cell) {
 	isTotal := a.Over == "" && (a.Across == "sum" || a.Across == "count") // whose level is 0 while nothing is there
 	for i := range a.Series {
 		s := &a.Series[i]
@@ -98,17 +127,29 @@ func markAnswer(a *wire.Answer, tolerance wire.Tolerance, count func() (leastCou
 		for j := range s.GoodEnough {
 			s.GoodEnough[j] = whole && tolerance.Allows(s.Lower[j], s.Upper[j])
 			if s.GoodEnough[j] && s.Missing[j] > 0 && math.IsNaN(s.Observed[j]) && !isTotal {
-				counts, err := count()
-				if err != nil {
-					return err
-				}
-				s.GoodEnough[j] = counts[key] != nil && counts[key][j] > 0
+				s.GoodEnough[j], empty = false, append(empty, cell{s, key, j})
 			}
 		}
-		all = all && !slices.Contains(s.GoodEnough, false)
 	}
-	a.GoodEnough = &all
-	return nil
+	return empty
+}
+
+// sureOfValue returns those of some cells to which at least one reading or source must give a value.
+func sureOfValue(cells []cell, q wire.Query, ask func(wire.Query) (*wire.Answer, error)) ([]cell, error) {
+	if len(cells) == 0 {
+		return nil, nil
+	}
+	if q.Detail = wire.DetailSummary; q.Over != "" {
+		q.Over, q.Across = "count", "sum"
+	} else {
+		q.Across, q.Then = "count", "max"
+	}
+	a, err := ask(q)
+	if err != nil {
+		return nil, err
+	}
+	counts := seriesByKey(a)
+	return slices.DeleteFunc(cells, func(c cell) bool { return counts[c.key] == nil || !(counts[c.key].Lower[c.at] > 0) }), nil
 }
 
 func goodEnough(p bounds.Point, tolerance wire.Tolerance) bool {
