@@ -217,13 +217,21 @@ func TestAReplacementStandsForItsStreamAlone(t *testing.T) {
 }
 
 func TestClosingLeavesTheTimeInWhichAMachineRan(t *testing.T) {
+	t.Run("running", func(t *testing.T) { closeAfter(t) })
+	t.Run("retired", func(t *testing.T) {
+		closeAfter(t, "machines retire m --metric fast --at last --yes", "machines retire m --yes")
+	})
+}
+
+func closeAfter(t *testing.T, commands ...string) {
 	withLateHour(t, 3, false, func(t *testing.T, h *lateHour) {
 		stream := client.Stream{Period: client.Minute, Hold: client.Minute}
 		h.declare(client.Machine{Name: "m", Site: "bude", Start: &h.from, Streams: map[string]client.Stream{"early": stream, "fast": stream}})
 		h.write(client.Run{Machine: "m", Metric: "early", Seq: 1, Time: h.from, Values: make([]float64, 5)},
 			client.Run{Machine: "m", Metric: "fast", Seq: 1, Time: h.from, Values: make([]float64, 40)})
-		h.expect(0, "machines retire m --metric fast --at last --yes")
-		h.expect(0, "machines retire m --yes")
+		for _, command := range commands {
+			h.expect(0, command)
+		}
 		h.expect(0, "machines close m --yes")
 		answer, err := h.archive.Query(t.Context(), client.Query{Metric: "early", From: h.from, To: h.minute(60), Over: "count"})
 		if must(t, err); answer.Missing != 35 {

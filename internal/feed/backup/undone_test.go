@@ -238,12 +238,16 @@ func TestPromQLCountsNoSplitMachineTwice(t *testing.T) {
 		if bounds, err := ask("count(jobs)", 3); !slices.Equal(bounds, []string{"1", "2"}) {
 			f.Errorf("while the other name's last reading is held, got %q, %v", bounds, err)
 		}
-		fresh.declare(client.Machine{Name: fresh.names()[1], End: new(f.start + 2*model.Day)})
-		for _, query := range []string{"count(last_over_time(jobs[2d]))", "sum(avg_over_time(jobs[2d]))", "count(delta(jobs[2d]))"} {
-			if bounds, err := ask(query, 20); !strings.Contains(fmt.Sprint(err), "count the machine twice") {
-				f.Errorf("%s gives %q, %v", query, bounds, err)
+		refusesAt := func(hour int64) {
+			for _, query := range []string{"count(last_over_time(jobs[2d]))", "sum(avg_over_time(jobs[2d]))", "count(delta(jobs[2d]))"} {
+				if bounds, err := ask(query, hour); !strings.Contains(fmt.Sprint(err), "count the machine twice") {
+					f.Errorf("at hour %d, %s gives %q, %v", hour, query, bounds, err)
+				}
 			}
 		}
+		refusesAt(3)
+		fresh.declare(client.Machine{Name: fresh.names()[1], End: new(f.start + 2*model.Day)})
+		refusesAt(20)
 		for _, query := range []string{"count(last_over_time(jobs[2h]))", "count(jobs)"} {
 			if bounds, err := ask(query, 20); !slices.Equal(bounds, []string{"1"}) {
 				f.Errorf("%s gives %q, %v", query, bounds, err)
