@@ -19,10 +19,11 @@ const dialTimeout = 10 * time.Second
 
 // NewTransport returns the transport that a client uses by default, for programs that want to wrap
 // it in [Config.Transport]. Change its fields in place: a clone goes on dialling by the original's.
+// Name a proxy in HTTPS_PROXY: through one in the field Proxy, net/http heeds no renewed CA, and sends requests to a removed node.
 func NewTransport(config *tls.Config) *http.Transport {
 	// HTTP/1.1 gives each call a connection, so a backlog never queues ahead of a live reading.
 	t := &http.Transport{
-		Proxy:               http.ProxyFromEnvironment,
+		Proxy:               proxyFromEnvironment(),
 		DialContext:         dial,
 		TLSClientConfig:     config,
 		TLSHandshakeTimeout: dialTimeout,
@@ -59,27 +60,31 @@ func dial(ctx context.Context, network, address string) (net.Conn, error) {
 	return (&net.Dialer{Timeout: dialTimeout, KeepAlive: keepAlive}).DialContext(ctx, network, address)
 }
 
+func configFor(ctx context.Context, t *http.Transport, host string) *tls.Config {
+	config := cmp.Or(t.TLSClientConfig, new(tls.Config)).Clone()
+	if roots, renewed := ctx.Value(rootsKey{}).(func() *x509.CertPool); renewed {
+		config.RootCAs = roots()
+	}
+	config.ServerName = cmp.Or(config.ServerName, host)
+	if len(config.NextProtos) == 0 {
+		config.NextProtos = []string{"http/1.1"}
+	}
+	return config
+}
+
 // dialTLS says in the handshake whether it dials for a producer. By that sign, a node lets askers pass
 // a crowd of producers. A producer waits for as long as the node says that it is queued, and hangs up
 // as soon as its request has ended.
 func dialTLS(ctx context.Context, t *http.Transport, network, address string) (net.Conn, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	config := cmp.Or(t.TLSClientConfig, new(tls.Config)).Clone()
-	if roots, renewed := ctx.Value(rootsKey{}).(func() *x509.CertPool); renewed {
-		config.RootCAs = roots()
-	}
-	if host, _, err := net.SplitHostPort(address); err == nil {
-		config.ServerName = cmp.Or(config.ServerName, host)
-	}
-	if len(config.NextProtos) == 0 {
-		config.NextProtos = []string{"http/1.1"}
-	}
+	host, _, _ := net.SplitHostPort(address) // the dial refuses a bad one
+	config := configFor(ctx, t, host)
 	if request, producing := ctx.Value(producerKey{}).(context.Context); producing {
 		config.NextProtos = append(slices.Clip(config.NextProtos), wire.ProducerProtocol)
 		defer context.AfterFunc(request, func() { cancel(context.Canceled) })()
 	}
-	raw, err := t.DialContext(ctx, network, address)
+	raw, err := connect(ctx, t, network, address)
 	if err != nil {
 		return nil, err
 	}
