@@ -34,7 +34,11 @@ func (c *content) writeScrapes(to io.Writer, room *series.Room) (dayfile.Annex, 
 	if !c.hasScrapes() {
 		return dayfile.Annex{}, nil
 	}
-	w := series.NewWriter(to, c.day*model.Day, c.goOn, room)
+	memory := room.Turn()
+	if c.heads == nil {
+		memory = room.LongTurn()
+	}
+	w := series.NewWriter(to, c.day*model.Day, c.goOn, memory)
 	defer w.Close()
 	var cohort []series.Stored
 	for places := range c.cohorts() {

@@ -8,7 +8,10 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"github.com/lacuna-archive/lacuna/internal/base/facttest"
 	"github.com/lacuna-archive/lacuna/internal/store"
@@ -130,6 +133,51 @@ func TestAMergeOfManyLongSeriesKeepsThemAll(t *testing.T) {
 		t.Errorf("the day has %d files", files)
 	}
 	r.expectScrapes(facts...)
+}
+
+// A merge may take minutes, and a flush that waited for it would let the heads of all shards fill up.
+func TestAFlushAndARepairWaitForNoMerge(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, taker := newReplicaWithRoom(t, 0), newReplica(t)
+		var facts []model.Fact
+		apply := func(machine, hour int) {
+			samples := make([]scrape.Sample, 1200)
+			for i := range samples { // the merge stops between the two metrics
+				s, err := scrape.NewSeries(fmt.Sprint("x", i/1199), scrape.Label{Name: "k", Value: fmt.Sprint(hour, i, plainPadding(i))})
+				must(t, err)
+				samples[i].Series = s
+			}
+			s, err := scrape.New(samples...)
+			must(t, err)
+			facts = append(facts, runOf(machine, int64(hour), model.Hour, s))
+			r.Apply(facts[len(facts)-1:])
+		}
+		for hour := range 2 {
+			apply(0, hour)
+			must(t, r.Flush())
+		}
+		_, err := r.Compact(origin)
+		must(t, err)
+		var others sync.WaitGroup
+		merged, err := r.CompactWhile(origin+2*model.Day, func() error {
+			var done atomic.Bool
+			others.Go(func() {
+				apply(1, len(facts))
+				taker.pull(r)
+				done.Store(r.Flush() == nil)
+			})
+			if synctest.Wait(); !done.Load() {
+				return errors.New("they wait for the merge")
+			}
+			return nil
+		})
+		others.Wait()
+		if !merged {
+			t.Fatal(err)
+		}
+		r.expectScrapes(facts...)
+		taker.expectScrapes(facts...)
+	})
 }
 
 func TestRepairWeighsListsThatChange(t *testing.T) {

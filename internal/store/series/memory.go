@@ -1,6 +1,7 @@
 package series
 
 import (
+	"cmp"
 	"errors"
 	"sync/atomic"
 )
@@ -11,13 +12,13 @@ import (
 // Room is what the shards of a node share for unpacked series, outside requests. Nil has no limits.
 type Room struct {
 	free atomic.Int64 // for dictionaries
-	// Each is held by one job at a time: the check of a long list, and any other work on many series.
-	check, work chan struct{}
+	// Each is held by one job at a time: the check of a long list, the rewriting of files, and any other work on many series.
+	check, rewrite, work chan struct{}
 }
 
 // NewRoom returns one in which the dictionaries of heads may take so many bytes.
 func NewRoom(bytes int64) *Room {
-	r := &Room{check: make(chan struct{}, 1), work: make(chan struct{}, 1)}
+	r := &Room{check: make(chan struct{}, 1), rewrite: make(chan struct{}, 1), work: make(chan struct{}, 1)}
 	r.free.Store(bytes)
 	return r
 }
@@ -42,12 +43,17 @@ type Memory interface {
 	Shrink(bytes int64)
 }
 
-// Turn returns the memory of a job that may not be refused, such as a flush, a merge or a repair. Such a job waits for
+// Turn returns the memory of a job that may not be refused, such as a flush or a repair. Such a job waits for
 // any other that holds much, before it does so itself.
-func (r *Room) Turn() Memory { return &turn{room: r} }
+func (r *Room) Turn() Memory { return &turn{lock: cmp.Or(r, &noRoom).work} }
+
+// LongTurn is Turn for a job that rewrites files, such as a merge. That may take minutes, so only its like wait for it.
+func (r *Room) LongTurn() Memory { return &turn{lock: cmp.Or(r, &noRoom).rewrite} }
+
+var noRoom Room
 
 type turn struct {
-	room *Room
+	lock chan struct{}
 	held int64
 }
 
@@ -62,11 +68,11 @@ func (t *turn) Shrink(bytes int64) {
 	had := t.held > muchHeld
 	t.held -= bytes
 	switch needs := t.held > muchHeld; {
-	case t.room == nil || needs == had:
+	case t.lock == nil || needs == had:
 	case needs:
-		t.room.work <- struct{}{}
+		t.lock <- struct{}{}
 	default:
-		<-t.room.work
+		<-t.lock
 	}
 }
 

@@ -55,9 +55,9 @@ type Writer struct {
 }
 
 // NewWriter begins the annex of the day that begins at some time. It gives up when goOn fails, unless that is nil.
-func NewWriter(to io.Writer, day int64, goOn func() error, room *Room) *Writer {
+func NewWriter(to io.Writer, day int64, goOn func() error, memory Memory) *Writer {
 	w := &Writer{out: sheetWriter{to: to}, day: model.Span{From: day, To: day + model.Day}, goOn: goOn}
-	w.samples.Memory, w.samples.mostTexts = room.Turn(), 2*mostNameBytes
+	w.samples.Memory, w.samples.mostTexts = memory, 2*mostNameBytes
 	return w
 }
 
