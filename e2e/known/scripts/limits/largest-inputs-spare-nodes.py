@@ -19,10 +19,7 @@ c.declare([dict(name='m%d' % m, site='ayr', start=T, streams={'target/a': target
 healthy(c, 'n1.troon', 'troon', T, T + HOUR)
 ayr, troon = c.new_token('ayr', 'write', 'ayr'), c.new_token('troon', 'write', 'troon')
 
-def usual(i, node):
-    if i % 4 < 2: return c.form('/v1/query', i % 2, token=troon, metric='running_jobs', from_=T, to=T + HOUR)
-    return c.req('POST', '/v1/write', {'runs': [dict(machine='n1.troon', metric='running_jobs', seq=121, time=T + HOUR, values=[8])]}, node=i % 2, token=troon)
-other, faults = Bystander(c, usual), []
+other, faults = neighbour(c, T, troon), []
 def check(what, ok, got):
     print(what, short(got, 120), c.peak, flush=True)
     if not ok: faults.append('%s: %s' % (what, short(got, 120)))
