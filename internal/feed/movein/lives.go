@@ -54,6 +54,8 @@ type life struct {
 	*identity
 	of                 *exporter
 	first, last, until int64
+	// eldest is the first of the lives that took each other's place up to this one.
+	eldest *life
 }
 
 // follows tells whether it took the place of another.
@@ -140,7 +142,7 @@ func (e *exporter) findLives() {
 		for _, l := range open {
 			if l.identity == r.identity {
 				same = l
-			} else if !r.beside[l.Identity] && l.Machine == r.Machine && (former == nil || l.last > former.last) {
+			} else if !r.beside[l.Identity] && l.Machine == r.Machine && (former == nil || r.isNearer(l, former)) {
 				former = l
 			}
 		}
@@ -154,8 +156,12 @@ func (e *exporter) findLives() {
 			former.until, open = r.first, slices.DeleteFunc(open, func(l *life) bool { return l == former })
 		}
 		l := &life{identity: r.identity, of: e, first: r.first, last: r.last, until: model.Forever}
+		if l.eldest = l; former != nil {
+			l.eldest = former.eldest
+		}
 		open, e.lives = append(open, l), append(e.lives, l)
 	}
+	e.keepLinesApart()
 	e.lives = slices.DeleteFunc(e.lives, func(l *life) bool { return l.until == l.first })
 	for _, name := range slices.Sorted(maps.Keys(e.identities)) {
 		switch id := e.identities[name]; {
@@ -164,6 +170,50 @@ func (e *exporter) findLives() {
 			e.lives[0].first = min(e.lives[0].first, id.withoutUp.From)
 		default:
 			e.lives = append(e.lives, &life{identity: id, of: e, first: id.withoutUp.From, last: id.withoutUp.To - 1, until: model.Forever})
+		}
+	}
+}
+
+// isNearer tells whether a run rather takes the place of one life than of another: it has more of its labels, or else that ran later.
+func (r run) isNearer(l, other *life) bool {
+	shared := func(l *life) (n int) {
+		for name, value := range l.Labels {
+			if r.Labels[name] == value {
+				n++
+			}
+		}
+		return n
+	}
+	return cmp.Or(cmp.Compare(shared(l), shared(other)), cmp.Compare(l.last, other.last)) > 0
+}
+
+// keepLinesApart puts a target beside the forerunners and successors of those that it was scraped beside, unless they are its own too.
+func (e *exporter) keepLinesApart() {
+	lines := map[*life]map[string]*identity{}
+	for _, l := range e.lives {
+		if lines[l.eldest] == nil {
+			lines[l.eldest] = map[string]*identity{}
+		}
+		lines[l.eldest][l.Identity] = l.identity
+	}
+	all := slices.Collect(maps.Values(lines))
+	var apart [][2]*identity
+	for i, line := range all {
+		for _, other := range all[:i] {
+			var pairs [][2]*identity
+			for _, a := range line {
+				for _, b := range other {
+					pairs = append(pairs, [2]*identity{a, b})
+				}
+			}
+			if slices.ContainsFunc(pairs, func(p [2]*identity) bool { return p[0].beside[p[1].Identity] }) {
+				apart = append(apart, pairs...)
+			}
+		}
+	}
+	for _, p := range apart {
+		if !slices.ContainsFunc(all, func(line map[string]*identity) bool { return line[p[0].Identity] != nil && line[p[1].Identity] != nil }) {
+			p[0].beside[p[1].Identity], p[1].beside[p[0].Identity] = true, true
 		}
 	}
 }

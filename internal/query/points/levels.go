@@ -67,10 +67,19 @@ func (w *Worker) standAt(k, j int, instant int64) stand {
 		return w.standInSlot(k, &all[j], before)
 	case j > 0 && before < all[j-1].To:
 		return w.standInSlot(k, &all[j-1], before)
-	case before < source.Start && (k > 0 || source.Machine.Term() > 1):
+	case before < source.Start && w.goesOn(k):
 		return own
 	}
 	return stand{}
+}
+
+// goesOn tells whether term k takes over from another at its start. One that begins within its machine's term does not.
+func (w *Worker) goesOn(k int) bool {
+	source := &w.Sources[w.chain[k]]
+	if source.Machine.Term() > 1 && (source.Carried || source.Start <= source.Machine.Seam(source.Period)) {
+		return true
+	}
+	return k > 0 && (w.Sources[w.chain[k-1]].Metric == source.Metric || w.Sources[w.chain[k-1]].End >= source.Start)
 }
 
 func (w *Worker) standInSlot(k int, st *model.Stretch, instant int64) stand {
