@@ -2,8 +2,8 @@ package importer
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -188,7 +188,10 @@ func TestOnlyALineThatMayNameAZoneStopsAnImport(t *testing.T) {
 		"# DO NOT EDIT": false, "----------": false, "+-----+---+": false, "# made by Anna with collectd": false, "# Exportiert aus Grafana": false,
 		"# CPU time per job, in March": false, "# sysstat 12.5.2 on wn-01 (x86_64), rack 3 - row 7": false,
 		"# written 2025-03-05T10:00:00Z by dump.py --all": false, "# TODO: ask why it's flat": false,
-		"Monthly utilisation 2024-01-01 - 2024-01-31": false,
+		"Monthly utilisation 2024-01-01 - 2024-01-31": false, "# CPU time per node, as a time series": false, "# Auslastung der Knoten": false,
+		"# made by Anna with collectd 5.12 on 2025-03-05 10:00 UTC": false,
+
+		"# as in ayr": true, "# ayr": true, "# recorded by Leeds": true, "# e.s.t.": true, "# ayr-01": true, "# add 2 hours": true,
 
 		"# Load report, Zürich": true, "# US/Michigan": true, "# 8. 1. 2027 10:00 SEČ": true, "# 北京时间": true, "# Česko": true, "# server time": true,
 		"# Load report, Houston": true, "# Korea": true, "# по Москве": true, "# All dates are +02:00.": true, "# exported 2027-01-08-05:00": true,
@@ -212,16 +215,32 @@ func TestOnlyALineThatMayNameAZoneStopsAnImport(t *testing.T) {
 }
 
 func TestOpenACommentWithAnUnknownNameStopsAnImport(t *testing.T) {
-	_, err := readText(t, "# Load of Mercury\ntime,value\n2024-01-31 14:30,1\n2024-01-31 14:35,2\n", Options{})
-	knowntest.Open(t, "may name", err)
+	for _, line := range []string{
+		"# Load of Mercury", "# load of mercury", "# Exportiert für Müller", "# отчёт о нагрузке", "# 負荷レポート", "# TODO: ask IT why it's flat",
+		"# (c) 2024 Example Ltd., MIT licence",
+	} {
+		t.Run(line, func(t *testing.T) {
+			_, err := readText(t, line+"\ntime,value\n2024-01-31 14:30,1\n2024-01-31 14:35,2\n", Options{})
+			knowntest.Open(t, "may name", err)
+		})
+	}
 }
 
-func TestOpenASmallTownInLowerCaseIsReadAsUTC(t *testing.T) {
-	var found error
-	if _, err := readText(t, "# as in ayr\ntime,value\n2024-07-31 14:30,1\n2024-07-31 14:35,2\n", Options{}); err == nil {
-		found = errors.New("it is read as UTC")
+// The names are the last parts of those in the tz database.
+func TestNoPlaceOrAbbreviationIsAPlainWord(t *testing.T) {
+	places, err := os.ReadFile("testdata/zoneplaces.txt")
+	if err != nil {
+		t.Fatal(err)
 	}
-	knowntest.Open(t, "as UTC", found)
+	const abbreviations = ` acst adt aest akst art ast bot brt bst cat cdt cest cet cot cst ct eat edt eest eet est et get gst hkt hst ict idt ist jst kst
+		mdt mesz met mez msk mst mt npt nst nzst pdt pet pht pkt pst pt sast sgt trt uk us wat west wet wib wit wita z`
+	for name := range strings.FieldsSeq(string(places) + abbreviations) {
+		for _, spelled := range []string{name, strings.ToUpper(name), strings.ToUpper(name[:1]) + name[1:]} {
+			if !mayNameZone("# made by " + spelled) {
+				t.Errorf("%s names no zone", spelled)
+			}
+		}
+	}
 }
 
 func TestUnitsInCapitalsHeadMeasurements(t *testing.T) {

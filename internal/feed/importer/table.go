@@ -125,7 +125,6 @@ func openTable(ctx context.Context, name string, o *Options, all *input, advance
 	if t.layout, err = sniff(top, o); err != nil {
 		return nil, err
 	}
-	t.remarked.known = word.FindAllString(o.Metric+" "+field(t.header, t.value), -1)
 	for _, title := range t.titles {
 		t.remarked.note(title)
 	}

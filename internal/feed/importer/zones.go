@@ -145,8 +145,6 @@ func (z headedZone) check(clock time.Time, zone *time.Location) error {
 
 // remarks follows the lines of a file that are neither rows nor headers.
 type remarks struct {
-	// known are the words that name the values.
-	known []string
 	// unread is a line above or under the rows that may name a zone, which matters unless another statesUTC.
 	// lasting is one that matters even then: it names another zone, or the zone may change there.
 	unread, lasting string
@@ -163,7 +161,7 @@ func (r *remarks) note(text string) {
 		r.statesUTC = true
 	case m != nil:
 		r.lasting = cmp.Or(r.lasting, text)
-	case mayNameZone(text, r.known):
+	case mayNameZone(text):
 		r.unread, r.sinceRow = cmp.Or(r.unread, text), text
 	}
 }
