@@ -2,6 +2,7 @@ package movein
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/lacuna-archive/lacuna/client"
@@ -67,6 +68,30 @@ func TestALaterCopyAddsMetrics(t *testing.T) {
 			s.refused(`lack jobs{account="b"}`)
 			s.Relay.Series = must(selection.ParseAll([]string{`jobs{account="b"}`}))
 			s.refused(`lack jobs{account="b"}`)
+			s.shows("jobs", "", "????")
+			s.shows("jobs", `account="b"`, "????")
+			s.shows("jobs", `account="a"`, "1111")
+		},
+		"more-series-in-between": func(s *story) {
+			s.KeptAll = true
+			s.scraped(node, strings.Repeat("1", 20)+"00"+strings.Repeat("1", 20))
+			s.series(`jobs{account="b",`+node+"}", strings.Repeat(" ", 20)+"22x")
+			s.copyOf(`jobs{account="a"}`)
+			s.Relay.Series = must(selection.ParseAll([]string{"jobs"}))
+			s.refused(`lack jobs{account="b"}`)
+			s.shows("jobs", "", strings.Repeat("1", 20)+"???"+strings.Repeat("1", 19))
+		},
+		"more-series-than-a-relay-scraped": func(s *story) {
+			s.KeptAll = true
+			s.relayed(map[string]string{"job": "node"}, "11111111")
+			s.offset = 7000
+			s.scraped(node, "11111111")
+			s.series(`jobs{account="passing",`+node+"}", "  22x")
+			s.copy()
+			s.shows("jobs", "", "11111111")
+			s.series(`jobs{account="b",`+node+"}", "22222222")
+			s.refused(`lack jobs{account="b"}`)
+			s.shows("jobs", "", "1???????")
 		},
 		"one-level-in-the-slot-of-a-new-label": func(s *story) {
 			s.scraped(node, "1234")

@@ -1,7 +1,6 @@
 package movein
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -44,39 +43,10 @@ func (j *job) checkNotMoved(ctx context.Context, m *machine) error {
 		m.given, m.elsewhere[len(m.elsewhere)-1].Site, j.Site)
 }
 
-// checkNoSeriesAreAdded notes the targets whose saved scrapes lack series that are now selected. A profile names only metrics, so it cannot tell.
-func (j *job) checkNoSeriesAreAdded(ctx context.Context, m *machine) error {
-	for _, o := range m.wanted {
-		kin, _ := j.kin(o.of(m), m.declared) // the plan reports that
-		for _, h := range slices.Concat(kin, additionsTo(kin, m.declared)) {
-			if o.life == nil || o.report != "" || !j.describes(h, o.life.Labels) {
-				continue
-			}
-			var lacking scrape.Series
-			voided := voidedIn(m.declared, h.name)
-			err := j.compare(ctx, o, h, func(c comparison) {
-				if !containsTime(voided, c.time) {
-					lacking = cmp.Or(lacking, c.lacking)
-				}
-			})
-			if lacking != "" {
-				m.trouble = append(m.trouble, fmt.Errorf("the saved scrapes of %s on %s lack %.200s, and take no more series of a metric, so totals are without them\n"+
-					"  void that target, and copy the machine under another name with --machine-name, or narrow the selectors again", h.name, m.name, lacking.String()))
-			}
-			if lacking != "" || err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
 // comparison is that of a saved reading with the old archive's of the very same time. It counts the samples that both have.
 type comparison struct {
 	time            int64
 	same, different int
-	// lacking is a series that only the old archive has.
-	lacking scrape.Series
 }
 
 func (c *comparison) count(saved, old float64) {
@@ -97,8 +67,6 @@ func (c *comparison) countAll(saved, old scrape.Scrape) {
 	for i, name := range oldNames {
 		if value, has := values[name]; has {
 			c.count(value, old.Values[i])
-		} else if scrape.IsKnown(old.Values[i]) && len(saved.Values) > 0 {
-			c.lacking = name
 		}
 	}
 }

@@ -101,23 +101,16 @@ func (t *task) run(ctx context.Context, advance func(int64)) error {
 }
 
 func (w *window) copy(ctx context.Context) error {
-	begun, err := w.lookUp(ctx)
+	err := w.lookUp(ctx)
 	if end := w.endOfGaps(); err == nil && end > w.To && w.widened != w.From {
 		w.To, w.widened = end, w.From
-		begun, err = w.lookUp(ctx)
+		err = w.lookUp(ctx)
 	}
 	if err != nil {
 		return err
 	}
-	if begun && w.exporter != nil && w.exporter.hasUp() { // its reports alone may show that there is nothing to do
-		if err := w.placeTargets(ctx, true); err != nil {
-			return err
-		} else if len(w.facts.Runs)+len(w.facts.Marks) == 0 {
-			return w.declarePaces(ctx)
-		}
-	}
 	if w.exporter != nil {
-		err = w.placeTargets(ctx, false)
+		err = w.placeTargets(ctx)
 	} else {
 		err = w.placeStream(ctx)
 	}
@@ -139,8 +132,8 @@ func (w *window) endOfGaps() (end int64) {
 	return min(end, w.span.To)
 }
 
-// lookUp finds what the archive has of the window, and tells whether that is any reading.
-func (w *window) lookUp(ctx context.Context) (begun bool, _ error) {
+// lookUp finds what the archive has of the window.
+func (w *window) lookUp(ctx context.Context) error {
 	w.wide = model.Span{From: w.From - w.margin, To: min(w.To+w.margin, w.now-w.interval)}
 	w.held, w.theirs, w.paces = map[*home]*client.SourceReadings{}, map[*home][]model.Span{}, map[*home]int64{}
 	for _, o := range w.outlets {
@@ -150,15 +143,15 @@ func (w *window) lookUp(ctx context.Context) (begun bool, _ error) {
 			}
 			var err error
 			if w.held[h], err = w.read(ctx, h); err != nil {
-				return false, err
+				return err
 			}
 			withheld, err := w.withheld(ctx, h)
 			if err != nil {
-				return false, err
+				return err
 			}
 			w.theirs[h], err = w.yield(ctx, h, w.held[h])
 			if err != nil {
-				return false, err
+				return err
 			}
 			if undeclared := (client.Tail{From: h.span.From, To: cmp.Or(h.declared.From, h.span.To)}); undeclared.From < undeclared.To {
 				w.held[h].Tails = append(w.held[h].Tails, undeclared) // in a dry run
@@ -166,10 +159,9 @@ func (w *window) lookUp(ctx context.Context) (begun bool, _ error) {
 			for _, span := range append(withheld, h.barred...) {
 				w.held[h].Tails = withoutTime(w.held[h].Tails, span)
 			}
-			begun = begun || slices.ContainsFunc(w.held[h].Runs, func(r client.StoredRun) bool { return slices.ContainsFunc(r.Times, w.Contains) })
 		}
 	}
-	return begun, nil
+	return nil
 }
 
 // read returns what a source has of the window.
@@ -209,31 +201,11 @@ func (w *window) viewsOf(ctx context.Context, e *exporter) ([]*view, error) {
 	return views, nil
 }
 
-// presumedViews reads only the reports, and takes every scrape for whole that did not fail.
-func (w *window) presumedViews(ctx context.Context, e *exporter) ([]*view, error) {
-	b := batch{}
-	err := b.read(ctx, w.old, w.at(e.address, w.reports()), w.wide, &w.room)
-	views := w.views(e, b, w.wide)
-	for _, v := range views {
-		for i := range v.events {
-			if v.events[i].verdict != failed {
-				v.events[i].verdict = whole
-			}
-		}
-	}
-	return views, err
-}
-
-func (w *window) placeTargets(ctx context.Context, presumes bool) error {
-	read := w.viewsOf
-	if presumes {
-		read = w.presumedViews
-	}
-	views, err := read(ctx, w.exporter)
+func (w *window) placeTargets(ctx context.Context) error {
+	views, err := w.viewsOf(ctx, w.exporter)
 	if err != nil {
 		return err
 	}
-	w.facts, w.tallies = client.Write{}, nil
 	for _, o := range w.outlets {
 		own := slices.DeleteFunc(slices.Clone(views), func(v *view) bool { return v.Identity != o.life.Identity || o.span.Intersect(w.wide).Empty() })
 		for i := 0; i < len(own) && o.report == ""; i++ {
@@ -241,7 +213,13 @@ func (w *window) placeTargets(ctx context.Context, presumes bool) error {
 				return err
 			}
 		}
-		w.place(o, func(t *client.Target) []event { return w.eventsFor(o, own, t) })
+		eventsIn := w.eventsIn(o, func(t *client.Target) []event { return w.eventsFor(o, own, t) })
+		if o.report == "" {
+			if err := w.auditSaved(ctx, o, eventsIn); err != nil {
+				return err
+			}
+		}
+		w.place(o, eventsIn)
 	}
 	return nil
 }
@@ -278,7 +256,7 @@ func (w *window) placeStream(ctx context.Context) error {
 		return err
 	}
 	for _, o := range w.outlets {
-		w.place(o, func(*client.Target) []event { return slices.Clone(events) })
+		w.place(o, w.eventsIn(o, func(*client.Target) []event { return slices.Clone(events) }))
 		if err := w.declareSummed(ctx, o, summed); err != nil {
 			return err
 		}
@@ -316,8 +294,7 @@ func (w *window) eventsIn(o *outlet, eventsFor func(*client.Target) []event) map
 }
 
 // place adds the facts and the tally of the next outlet.
-func (w *window) place(o *outlet, eventsFor func(*client.Target) []event) {
-	eventsIn := w.eventsIn(o, eventsFor)
+func (w *window) place(o *outlet, eventsIn map[*home][]event) {
 	var tally Tally
 	counts := map[verdict]*int64{whole: &tally.LeftOut, failed: &tally.Failed, short: &tally.Short, uncounted: &tally.Uncounted, doubtful: &tally.Doubtful}
 	for i, e := range eventsIn[nil] {

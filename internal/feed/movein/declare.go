@@ -29,7 +29,7 @@ func (j *job) declare(ctx context.Context, machines []*machine) error {
 			return err
 		}
 	}
-	for _, step := range []func(context.Context, *machine) error{j.checkNotMoved, j.plan, j.checkNoSeriesAreAdded} {
+	for _, step := range []func(context.Context, *machine) error{j.checkNotMoved, j.plan} {
 		for _, m := range machines {
 			if err := step(ctx, m); err != nil {
 				return err

@@ -45,14 +45,18 @@ func (j *job) under(t *client.Target, v *view, m *member, stored scrape.Series) 
 	if len(t.Labels) == len(v.Labels) {
 		return stored, true
 	}
+	return withoutLabels(stored, t.Labels), true
+}
+
+func withoutLabels(series scrape.Series, fixed map[string]string) scrape.Series {
 	var open []scrape.Label
-	for name, value := range stored.Labels() {
-		if t.Labels[name] != value {
+	for name, value := range series.Labels() {
+		if fixed[name] != value {
 			open = append(open, scrape.Label{Name: name, Value: value})
 		}
 	}
-	stored, _ = scrape.NewSeries(stored.Metric(), open...) // it was valid with more
-	return stored, true
+	series, _ = scrape.NewSeries(series.Metric(), open...) // it was valid with more
+	return series
 }
 
 // holesOf returns a source's report on those that touch a span.

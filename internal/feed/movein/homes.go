@@ -77,7 +77,8 @@ type home struct {
 	// epoch is the last that the copy has begun.
 	epoch int64
 	// addedTo has the sources of the target to which it is an addition.
-	addedTo []*home
+	addedTo   []*home
+	shortfall shortfall
 }
 
 func (h *home) takes() model.Span {

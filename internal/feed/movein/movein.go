@@ -172,7 +172,10 @@ func Copy(ctx context.Context, old Origin, archive *client.Client, o Options) (*
 		return nil, aboutToken(err)
 	}
 	tasks := j.tasksOf(machines)
-	if err := j.runAll(ctx, tasks); err != nil {
+	if err = j.runAll(ctx, tasks); err == nil {
+		err = j.declareShortfalls(ctx, machines)
+	}
+	if err != nil {
 		return nil, fmt.Errorf("%w\nrun the command again to go on from here", err)
 	}
 	return j.summary(machines, tasks)

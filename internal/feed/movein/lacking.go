@@ -1,0 +1,205 @@
+package movein
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"regexp"
+	"slices"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/feed/listings"
+	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/model/scrape"
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+// A saved scrape says that it has all the series of its metrics, and a profile does not tell which were selected then. So each
+// is compared with the old archive. The series that they lack get a tail, since no second source may give a part of a metric.
+
+const (
+	// comparedAtOnce is how many saved scrapes are read at a time.
+	comparedAtOnce = 256
+	// fewestMisses is how many scrapes by another clock must lack a series, since it may be gone for a moment.
+	fewestMisses = 3
+	// mostLabels is the archive's limit on those of a target.
+	mostLabels = 64
+)
+
+// shortfall is what a source's saved scrapes lack: series of some metrics, which all have some labels.
+type shortfall struct {
+	model.Span
+	example scrape.Series
+	metrics map[string]bool
+	labels  map[string]string
+}
+
+func (f *shortfall) add(series scrape.Series, span model.Span) {
+	if f.example == "" {
+		f.example, f.metrics, f.labels = series, map[string]bool{}, maps.Collect(series.Labels())
+	}
+	f.Span, f.example, f.metrics[series.Metric()] = hull(f.Span, span), min(f.example, series), true
+	maps.DeleteFunc(f.labels, func(name, value string) bool { return series.Label(name) != value })
+}
+
+// contents is the series of a scrape without the labels that its target fixes, and how many each metric has.
+type contents struct {
+	list   scrape.List
+	names  []scrape.Series
+	has    map[scrape.Series]bool
+	counts map[string]int
+}
+
+// turnTo tells whether the list is another than before.
+func (c *contents) turnTo(list scrape.List, t *client.Target) bool {
+	if c.has != nil && c.list == list {
+		return false
+	}
+	*c = contents{list: list, has: map[scrape.Series]bool{}, counts: map[string]int{}}
+	c.names, _ = list.Series() // it has been checked
+	for i, name := range c.names {
+		c.names[i] = withoutLabels(name, t.Labels)
+		c.has[c.names[i]] = true
+		c.counts[name.Metric()]++
+	}
+	return true
+}
+
+// audit compares a window of a source's saved scrapes with the whole ones of the old archive.
+type audit struct {
+	*home
+	old                  []event
+	saved, before, after contents
+	// absent has the indexes of the series of before that saved lacks.
+	absent []int
+	// misses has the slots between two of the old archive's scrapes that lack a series of both. seen has all the saved ones.
+	misses map[scrape.Series][]model.Span
+	seen   map[scrape.Series]bool
+}
+
+func (a *audit) take(t int64, saved scrape.Scrape) {
+	earlier := within(a.old, model.Span{From: t - 2*a.interval, To: t + 1})
+	later := within(a.old, model.Span{From: t, To: t + 2*a.interval})
+	if len(earlier) == 0 || len(later) == 0 {
+		return
+	}
+	before, slot := earlier[len(earlier)-1], model.Span{From: t, To: t + 1}.Whole(int64(a.Period))
+	isNew := a.saved.turnTo(saved.List, a.Target)
+	if isNew {
+		maps.Copy(a.seen, a.saved.has)
+	}
+	if a.before.turnTo(before.scrape.List, a.Target) || isNew {
+		a.absent = a.absent[:0]
+		for i, name := range a.before.names {
+			if !a.saved.has[name] {
+				a.absent = append(a.absent, i)
+			}
+		}
+	}
+	for _, i := range a.absent {
+		a.after.turnTo(later[0].scrape.List, a.Target)
+		switch name := a.before.names[i]; {
+		case !scrape.IsKnown(before.scrape.Values[i]): // a VictoriaMetrics drops those
+		case before.time == t:
+			a.shortfall.add(name, slot)
+		case a.after.has[name] && a.saved.counts[name.Metric()] < a.before.counts[name.Metric()]: // or it was only relabelled
+			known := a.misses[name]
+			a.misses[name] = append(known[:min(len(known), fewestMisses-1)], slot)
+		}
+	}
+}
+
+// auditSaved notes what the window's saved scrapes of an outlet lack.
+func (w *window) auditSaved(ctx context.Context, o *outlet, eventsIn map[*home][]event) error {
+	for _, h := range o.homes {
+		a := audit{home: h, old: wholeOnes(eventsIn[h]), misses: map[scrape.Series][]model.Span{}, seen: map[scrape.Series]bool{}}
+		if len(a.old) == 0 {
+			continue
+		}
+		for times := range slices.Chunk(w.auditedTimes(o, h), comparedAtOnce) {
+			held, err := w.archive.Readings(ctx,
+				client.Selection{Metric: h.name, Match: client.MatchMachines(h.machine), From: times[0], To: times[len(times)-1] + 1, Scrapes: true})
+			if err != nil {
+				return err
+			}
+			for _, source := range held.Sources {
+				for _, run := range source.Runs {
+					for i, t := range run.Times {
+						if _, is := slices.BinarySearch(times, t); is {
+							a.take(t, run.Scrapes[i])
+						}
+					}
+				}
+			}
+		}
+		for name, slots := range a.misses {
+			if len(slots) == fewestMisses && !a.seen[name] {
+				h.shortfall.add(name, hull(slots[0], slots[fewestMisses-1]))
+			}
+		}
+	}
+	return nil
+}
+
+// auditedTimes returns those of a source's saved scrapes that count. One that ends may close with an empty scrape.
+func (w *window) auditedTimes(o *outlet, h *home) (times []int64) {
+	exempt := voidedIn(o.machine.declared, h.name)
+	if h.End != nil {
+		exempt = append(exempt, model.Span{From: h.span.To - int64(h.Period), To: h.span.To})
+	}
+	for _, run := range w.held[h].Runs {
+		times = append(times, run.Times...)
+	}
+	slices.Sort(times)
+	return slices.DeleteFunc(times, func(t int64) bool { return containsTime(exempt, t) || !o.span.Contains(t) || t >= w.Options.To })
+}
+
+// declareShortfalls gives each a tail.
+func (j *job) declareShortfalls(ctx context.Context, machines []*machine) error {
+	for _, m := range machines {
+		for _, member := range m.family() {
+			for _, o := range member.outlets {
+				for _, h := range o.homes {
+					if !h.shortfall.Empty() {
+						m.trouble = append(m.trouble, j.planShortfall(o, h))
+					}
+				}
+			}
+		}
+		if err := j.submit(ctx, m); isRefusal(err) {
+			m.trouble = append(m.trouble, fmt.Errorf("the archive refuses that tail of %s, so totals are without those series: %w", m.name, err))
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+var fixableLabel = regexp.MustCompile(`^[a-zA-Z]\w{0,63}$`)
+
+// planShortfall plans the tail of a source's, and returns the error that tells of it.
+func (j *job) planShortfall(o *outlet, h *home) error {
+	f, tail := h.shortfall, client.Target{Labels: maps.Collect(maps.All(o.life.Labels))}
+	for _, name := range slices.Sorted(maps.Keys(f.labels)) {
+		isFree := tail.Labels[name] == "" && name != "site" && name != "machine" && !j.isOpen(o.life.of.job, o.life.of.instance, name)
+		if isFree && len(tail.Labels) < mostLabels && fixableLabel.MatchString(name) && wire.CheckText("its value", f.labels[name], maxLabelBytes) == nil {
+			tail.Labels[name] = f.labels[name]
+		}
+	}
+	var rules []client.Rule
+	for _, metric := range slices.Sorted(maps.Keys(f.metrics)) {
+		rule, profile := client.Rule{}, o.stream.Target.Profile
+		if at := slices.IndexFunc(profile, func(r client.Rule) bool { return listings.Allows(r)(metric) }); at >= 0 {
+			rule = profile[at]
+		}
+		rule.Metric, rule.Pattern, rule.Except = metric, "", ""
+		rules = append(rules, rule)
+	}
+	for tail.Profile = range slices.Chunk(rules, scrape.MaxRules) {
+		j.addTail(o.machine, lack{f.Span, h.name, h.Stream, tail})
+	}
+	target, _ := split(h.name)
+	return fmt.Errorf("the saved scrapes of %s on %s lack %.200s, and take no more series of a metric, so such series are unknown from %s to %s\n"+
+		"  to do without them, void that tail, %s/%s…; to get them, also void that target, and copy the machine under another name with --machine-name",
+		h.name, h.machine, f.example.String(), spell(f.From), spell(f.To), target, leftOutReport)
+}
