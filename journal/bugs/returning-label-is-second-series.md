@@ -4,8 +4,8 @@
 
 **Showed as** an exact 5,940 for 3,270. 0db567d4 has it too.
 
-**Cause.** Probably that each stretch is a target of its own, and only neighbours are joined.
+**Cause.** Each stretch is a target of its own, and questions joined only neighbours of which one had all the other's labels. They joined none if the question took `up` too.
 
-**Fix.** None has been tried yet.
+**Fix.** They join all of an exporter's targets that do not overlap, those with the most alike labels first. So `over` also gives the same, whether the copy has made targets or terms.
 
-**Test.** `e2e/known/scripts/history/returning-label-is-second-series.py`, which is expected to fail.
+**Test.** `TestRandomChangesOfLabelsLeaveEachSeriesOne`. It found [two](new-label-counts-twice-in-its-slot.md) [more](later-copy-mixes-up-sibling-targets.md) bugs.

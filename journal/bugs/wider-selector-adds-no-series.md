@@ -6,6 +6,13 @@
 
 **Cause.** A profile names only metrics, so nothing showed that more was selected.
 
-**Fix.** The copy compares each target's first and last saved scrapes with the old archive, and ends with an error that names a lacking series and the mend. Totals stay those of what was selected at first. A series that is only in between goes unnoticed.
+**First fix.** The copy compared each target's first and last saved scrapes with the old archive, and ended with an error. Totals stayed wrong, and a series that was only in between went unnoticed.
 
-**Test.** `more-series-of-a-metric`.
+**Fix.** Each window compares all its saved scrapes, and the series that they lack get a tail with the labels that they share. A shortcut is gone that skipped windows with nothing to fill.
+Scrapes by another clock have no twin to compare with. There a series counts as lacking if three scrapes lack it, the old archive has it on both sides of each and has more series of its metric, and no scrape of the window has it.
+
+**Not built.** Storing those series. Two sources would give one metric at once, and nothing could show that their series are disjoint, since a profile names only metrics.
+
+**Cost.** A repeated or resumed copy reads the old archive again, and the saved scrapes too.
+
+**Test.** `more-series-of-a-metric`, `more-series-in-between` and `more-series-than-a-relay-scraped`. The story `outage-before-a-term` had saved an empty scrape where its old archive has a sample, and now saves that sample.

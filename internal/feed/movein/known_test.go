@@ -8,6 +8,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/base/knowntest"
+	"github.com/lacuna-archive/lacuna/internal/feed/selection"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -37,6 +38,15 @@ func TestKnownIssuesOfTheCopy(t *testing.T) {
 			s.From, s.To = 0, at(4)
 			s.copyOf("jobs")
 			knowntest.Open(s, "unknown", map[bool]error{true: errors.New("their seam is unknown")}[s.slots("jobs", "", 6)[4*interval/period] == '?'])
+		},
+		"more-series-of-a-metric": func(s *story) {
+			s.KeptAll = true
+			s.scraped(node, "1111")
+			s.series(`jobs{account="b",`+node+"}", "2222")
+			s.copyOf(`jobs{account="a"}`)
+			s.Relay.Series = must(selection.ParseAll([]string{"jobs"}))
+			_, err := Copy(s.Context(), &s.old, s.archive, s.Options)
+			knowntest.Open(s, "take no more series", err)
 		},
 		"outdated-labels": func(s *story) {
 			s.scraped(node+`,rack="x"`, "111")

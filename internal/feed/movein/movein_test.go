@@ -367,7 +367,8 @@ var stories = map[string]func(*story){
 		s.change(client.Machine{Term: 2, Since: new(at(6))})
 		s.copy()
 		s.shows("jobs", "", "123?????")
-		later := client.Run{Machine: s.Site, Metric: "target/node", Epoch: at(7), Seq: 1, Time: at(7) + s.offset, Scrapes: client.Scrapes{must(client.NewScrape())}}
+		last := must(client.NewScrape(client.Sample{Metric: "jobs", Labels: map[string]string{"account": "a"}, Value: 8}))
+		later := client.Run{Machine: s.Site, Metric: "target/node", Epoch: at(7), Seq: 1, Time: at(7) + s.offset, Scrapes: client.Scrapes{last}}
 		must(s.archive.Write(s.Context(), &client.Write{Runs: []client.Run{later}}))
 		s.copy()
 		s.shows("jobs", "", "1234567")
