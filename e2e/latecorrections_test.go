@@ -176,16 +176,40 @@ func retireBesideAddition(t *testing.T, at func(*lateHour) any) {
 	})
 }
 
+// voidAndMove voids a machine's site until some time, and then moves the machine.
+func (h *lateHour) voidAndMove(t *testing.T, to int64) client.Correction {
+	h.declare(client.Machine{Name: "m", Site: "trial", Start: &h.from, Streams: map[string]client.Stream{"fast": {Period: client.Minute}}})
+	h.write(client.Run{Machine: "m", Metric: "fast", Seq: 1, Time: h.from, Values: make([]float64, 10)})
+	void, err := h.archive.Void(t.Context(), client.Void{Match: `{site="trial"}`, To: to, Reason: "x"})
+	must(t, err)
+	h.declare(client.Machine{Name: "m", Term: 2, Since: new(h.minute(10)), Site: "wick"})
+	h.write(client.Run{Machine: "m", Metric: "fast", Seq: 11, Time: h.minute(10), Values: make([]float64, 7)})
+	h.expectStored("fast", 7)
+	return void.Corrections[0]
+}
+
+func TestAVoidWithAnEndEndsWhereItsMachineLeavesToo(t *testing.T) {
+	for _, minute := range []int{10, 15, 24 * 60} {
+		t.Run(fmt.Sprint(minute), func(t *testing.T) {
+			withLateHour(t, 3, false, func(t *testing.T, h *lateHour) {
+				h.expect(0, "corrections reverse --yes "+h.voidAndMove(t, h.minute(minute)).ID)
+				h.expectStored("fast", 17)
+			})
+		})
+	}
+}
+
+func TestAReversalThatWasPlannedBeforeAMoveHoldsAfterIt(t *testing.T) {
+	withLateHour(t, 3, false, func(t *testing.T, h *lateHour) {
+		void := h.voidAndMove(t, 0)
+		h.declare(client.Machine{Name: "m", Corrections: []client.Correction{{ID: void.ID, Kind: wire.Reversed, From: void.From, To: void.To}}})
+		h.expectStored("fast", 17)
+	})
+}
+
 func TestAVoidBySiteEndsWhereItsMachineLeaves(t *testing.T) {
 	withLateHour(t, 3, false, func(t *testing.T, h *lateHour) {
-		h.declare(client.Machine{Name: "m", Site: "trial", Start: &h.from, Streams: map[string]client.Stream{"fast": {Period: client.Minute}}})
-		h.write(client.Run{Machine: "m", Metric: "fast", Seq: 1, Time: h.from, Values: make([]float64, 10)})
-		void, err := h.archive.Void(t.Context(), client.Void{Match: `{site="trial"}`, Reason: "x"})
-		must(t, err)
-		h.declare(client.Machine{Name: "m", Term: 2, Since: new(h.minute(10)), Site: "wick"})
-		h.write(client.Run{Machine: "m", Metric: "fast", Seq: 11, Time: h.minute(10), Values: make([]float64, 7)})
-		h.expectStored("fast", 7)
-		h.expect(0, "corrections reverse --yes "+void.Corrections[0].ID)
+		h.expect(0, "corrections reverse --yes "+h.voidAndMove(t, 0).ID)
 		h.expectStored("fast", 17)
 		if _, err := h.archive.Void(t.Context(), client.Void{Match: "{}", Reason: "x"}); !client.HasCode(err, client.CodeInvalid) {
 			t.Errorf("a void of everything got %v", err)

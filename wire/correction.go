@@ -22,7 +22,7 @@ type Correction struct {
 	Reason string `json:"reason,omitempty"`
 	// By names the machine's stream that counts in place of the voided one. See [ReplacementPrefix].
 	By string `json:"by,omitempty"`
-	// Match is that of a void without an end, if it names a site or a label. The void ends at a new term that does not pass it.
+	// Match is that of a void, if it names a site or a label. The void ends at a new term that does not pass it.
 	Match string `json:"match,omitempty"`
 }
 

@@ -76,7 +76,7 @@ func (e *entry) addVoids() error {
 			c.Match = ""
 		}
 		same := func(known Correction) bool {
-			if c.Made == 0 {
+			if c.Made == 0 && known.endsVoid() == c.endsVoid() {
 				known.Made, known.Reason = 0, c.Reason
 			}
 			return known == c
@@ -105,20 +105,38 @@ func (e *entry) addVoids() error {
 	return nil
 }
 
+const unmatchedReason = "a new term does not match"
+
+// endsVoid tells whether a correction is a reversal that nobody has asked for. See [entry.endUnmatchedVoids].
+func (c *Correction) endsVoid() bool { return c.Kind == wire.Reversed && c.Reason == unmatchedReason }
+
 // endUnmatchedVoids ends those whose match a new term does not pass. Entries never change, so each is reversed, and made again with an end.
+// Any other reversal of the first holds for the second too, in whichever order they come.
 func (e *entry) endUnmatchedVoids() {
 	hasMatch := func(c Correction) bool { return c.Match != "" }
 	if len(e.terms) < 2 || !slices.ContainsFunc(e.added, hasMatch) && !slices.ContainsFunc(e.corrections(), hasMatch) {
 		return
 	}
-	standing, ends := standingVoids(slices.Concat(e.corrections(), e.added)), map[string]int64{}
+	list, reversals := slices.Concat(e.corrections(), e.added), map[string]Correction{}
+	for _, c := range list {
+		if c.Kind == wire.Reversed && !c.endsVoid() {
+			reversals[endedID(c.Void)] = c
+		}
+	}
+	reverse := func(c Correction, reason string) {
+		e.correct(Correction{Kind: wire.Reversed, Metric: c.Metric, Span: c.Span, Made: e.date(), Void: c.Void, Reason: reason})
+	}
+	standing, ends := standingVoids(list), map[string]int64{}
 	for _, c := range standing {
+		if reversal, has := reversals[c.Void]; has {
+			reverse(c, reversal.Reason)
+		}
 		matchers, err := ParseMatchers(c.Match)
 		if c.Match == "" || err != nil {
 			continue
 		}
 		for i, m := range slices.Backward(e.terms[1:]) {
-			if m.End > c.From && !matchers.Match(m) {
+			if m.End > c.From && m.Since < c.To && !matchers.Match(m) {
 				ends[c.Void] = e.terms[i].End
 			}
 		}
@@ -128,7 +146,7 @@ func (e *entry) endUnmatchedVoids() {
 		if !has {
 			continue
 		}
-		e.correct(Correction{Kind: wire.Reversed, Metric: c.Metric, Span: c.Span, Made: e.date(), Void: c.Void, Reason: "a new term does not match"})
+		reverse(c, unmatchedReason)
 		if c.Void, c.Match, c.To = endedID(c.Void), "", min(c.To, end); !c.Empty() && !slices.Contains(e.corrections(), c) {
 			e.correct(c)
 		}
@@ -147,7 +165,7 @@ func validateVoid(c wire.Correction) error {
 	case c.By != "" && (!wire.IsReplacement(c.By) || c.Metric == "" || wire.IsTarget(c.Metric)):
 		return errors.New(`"by" must name a replacement, for one metric that is no target`)
 	case len(c.Match) > wire.MaxReasonBytes:
-		return fmt.Errorf("its match for sites and labels has over %d bytes; shorten that, or give the void an end", wire.MaxReasonBytes)
+		return fmt.Errorf("its match for sites and labels has over %d bytes; shorten that, or void in several parts", wire.MaxReasonBytes)
 	case wire.IsReplacement(c.Metric):
 		return errors.New("a replacement cannot be voided; reverse its correction, or void the metric that it replaces")
 	}
@@ -197,7 +215,7 @@ func (s *Catalog) PlanVoid(v *wire.Void, matched []*Machine) ([]wire.Correction,
 	matchers, _ := ParseMatchers(v.Match) // it has selected the terms
 	isByLabel := slices.ContainsFunc(matchers, func(m *Matcher) bool { return m.Name != MachineLabel })
 	for i := range cut {
-		if cut[i].To == wire.MaxTime && isByLabel && s.cluster.Features >= placement.ProvedFeatures {
+		if isByLabel && s.cluster.Features >= placement.ProvedFeatures {
 			cut[i].Match = slices.DeleteFunc(slices.Clone(matchers), func(m *Matcher) bool { return m.Name == MachineLabel }).String()
 		}
 	}

@@ -216,6 +216,8 @@ class Client:
             return operator.index(time)
         if isinstance(time, str) and time.isdecimal() and len(time) not in (4, 8):  # those are a year and a date
             return int(time)
+        if isinstance(time, str) and not time[:4].isdecimal():  # pandas would guess a day, or the host's zone
+            raise ValueError(f'{time!r} is no absolute time: give one such as "2027-01-05T12:00"')
         stamp = pd.Timestamp(time)
         return int((stamp if stamp.tzinfo else stamp.tz_localize(self._tz or "UTC")).value) // 1_000_000
 

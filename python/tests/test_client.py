@@ -100,6 +100,8 @@ class ClientTest(unittest.TestCase):
             self.assert_column(self.archive.void(AYR, "a drill", metric="jobs", start=day, preview=True), "start", [START])
         self.assertRaisesRegex(Exception, "name its machines", paris.void, {}, "a drill", preview=True)
         self.assertRaises(ValueError, paris.void, AYR, "a drill", end=0, preview=True)
+        for vague in "now", "today", "12:00", "03/04/2026":
+            self.assertRaisesRegex(ValueError, "no absolute time", paris.void, AYR, "a drill", end=vague, preview=True)
         self.assertRaises(TypeError, paris.void, AYR, "a drill", start=START.timestamp(), preview=True)
         self.assert_column(first_hour(), "stored", [3])
         made = paris.void(AYR, "a drill", metric="jobs", start=START + timedelta(minutes=20))
