@@ -236,7 +236,7 @@ func (a *assembly) conclude(v *view, samples []gathered) (done bool) {
 	}
 	if a.settled && !failed && a.WholeAfter == 0 && !v.implied && !a.isCountedWhole(v, samples) {
 		isBare := len(samples) == 0 && !slices.ContainsFunc(v.closed, func(t int64) bool { return t < a.time })
-		a.dueFor = a.noteShort(shortScrape{a.awaited(), a.upOf(a.of, v), isBare, a.of.wholeTo > a.time}, a.dueFor)
+		a.dueFor = a.noteShort(shortScrape{a.awaited(), a.upOf(a.of, v), a.opened, isBare, a.of.wholeTo > a.time}, a.dueFor)
 	}
 	if v.target == nil { // until all has come, a series may still show that it is selected
 		done = a.expired || failed || a.isCountedWhole(v, samples) || a.WholeAfter != 0 && a.settled || !v.gathers

@@ -110,7 +110,7 @@ func (a *assembly) tellSums(v *view, samples []gathered) {
 // shortSince returns the time of a target's first scrape that still lacks samples, or zero.
 func (j *judge) shortSince(target *series) int64 {
 	for _, g := range cmp.Or(j.instanceOf(target), &instance{}).open {
-		if j.WholeAfter == 0 && j.isShort(g, target) {
+		if j.WholeAfter == 0 && j.isShort(g, target) && !j.precedesSum(j.key, g.opened) {
 			return g.time
 		}
 	}

@@ -14,6 +14,8 @@ import (
 type shortScrape struct {
 	awaited
 	up arrival
+	// opened is when it began to come, by the relay's clock.
+	opened int64
 	// isBare says that it is its exporter's first, and has only reports. isOvertaken says that a later one is whole.
 	isBare, isOvertaken bool
 }
@@ -39,6 +41,12 @@ func (r *request) noteUnfiltered(of instanceKey, up func() arrival, t int64) {
 	}
 }
 
+// precedesSum tells whether something came before the relay had a sum for its machine, under any selector.
+func (r *request) precedesSum(k key, arrived int64) bool {
+	b := r.books[k]
+	return k.rule.Sum && arrived < r.summedSince(k.rule) && (b == nil || b.opened >= r.summedSince(k.rule))
+}
+
 // noteShort sees to it that a machine's streams begin no later than a scrape which may lack all their samples. If the machine
 // has none yet, a bare scrape makes those due that others of its job have. Any other may have met a filter that spares
 // those others. It adds to the rules that are done with.
@@ -47,7 +55,7 @@ func (r *request) noteShort(s shortScrape, done []*Rule) []*Rule {
 	for i := range r.Rules {
 		rule := &r.Rules[i]
 		k := key{r.machineOfUp(&s.up), rule}
-		if k.machine == "" || slices.Contains(done, rule) || !r.mayFeed(rule, s.up.labels) {
+		if k.machine == "" || slices.Contains(done, rule) || !r.mayFeed(rule, s.up.labels) || r.precedesSum(k, s.opened) {
 			continue
 		}
 		others := r.unfiltered[jobRule{s.address, s.job, rule}]
