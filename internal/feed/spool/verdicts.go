@@ -51,7 +51,7 @@ func (s *Spool) endLoan(l *loan, result client.WriteResult) {
 	// A NaN is unequal to itself, so entries are compared by where and how they are to be sent.
 	s.shrink(changed, slices.DeleteFunc(l.edits, func(e edit) bool {
 		return len(e.kept) > 0 && slices.EqualFunc(e.entries, e.kept, func(a, b entry) bool {
-			return a.source == b.source && a.time == b.time && a.attempt == b.attempt && a.scrape == b.scrape
+			return a.source == b.source && a.time == b.time && a.attempt == b.attempt && a.ownEpoch == b.ownEpoch && a.scrape == b.scrape
 		})
 	}))
 }
@@ -206,6 +206,9 @@ func (s *Spool) handleRefusal(
 			if refusal.Code == client.CodeConflict && source.spare.name != "" {
 				source.spare.until = max(source.spare.until, source.Tick(e.time)+int64(source.Period))
 			}
+		case e.attempt == inOwnEpoch && !s.cfg.OwnMachine && e.ownEpoch < source.slotOf(e.time):
+			e.ownEpoch = source.slotOf(e.time) // the pause before it may be all that has met another's facts
+			*kept = append(*kept, e.entry)
 		default:
 			fate = "they are sent again one by one"
 			e.attempt++
