@@ -84,10 +84,16 @@ func (d *declarer) needsTermFor(source *Source) bool {
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return shapeOf(listed.Target) != source.target.shape || slices.ContainsFunc(listed.Target.LeftOut, func(metric string) bool {
+	return shapeOf(listed.Target) != source.target.shape || d.leavesDropped(source, &latest) || len(openTails(&latest, source.Metric)) > 0
+}
+
+// leavesDropped tells whether a target is listed as leaving a metric to a stream that is dropped, and has no end yet.
+func (d *declarer) leavesDropped(source *Source, latest *client.Machine) bool {
+	listed := latest.Streams[source.Metric]
+	return listed.Target != nil && listed.End == nil && slices.ContainsFunc(listed.Target.LeftOut, func(metric string) bool {
 		stream := d.byName[name{source.local, metric}]
 		return stream != nil && d.isDropped(stream) && latest.Streams[metric].End == nil
-	}) || len(openTails(&latest, source.Metric)) > 0
+	})
 }
 
 // mayAbandon tells whether a target's new profile would give up a metric that a stream may be about to take over. Until a

@@ -137,7 +137,8 @@ type Source struct {
 	// wasRefused says that the archive turned down some of its machine's last declaration.
 	wasRefused bool
 	// yields says that a target leaves a metric to a stream which somebody else feeds, or to an open tail.
-	yields bool
+	// leavesDropped says that it leaves one to a stream which the caller no longer has.
+	yields, leavesDropped bool
 	// outdated says that the source's declaration must be looked at again.
 	// unlisted says that the archive has lost some of it, or of its machine's.
 	outdated, unlisted bool

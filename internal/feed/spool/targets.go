@@ -119,7 +119,7 @@ func (s *Source) Target() *Target { return s.target }
 // isMisdeclared tells whether a source's readings have no place in its machine's latest term.
 func (s *Source) isMisdeclared() bool {
 	n := len(s.holds)
-	return s.awaitsHandover() || s.target != nil && n > 0 && s.holds[n-1].shape != s.target.shape && !s.hasEnded()
+	return s.awaitsHandover() || s.leavesDropped || s.target != nil && n > 0 && s.holds[n-1].shape != s.target.shape && !s.hasEnded()
 }
 
 // changedTarget returns what a new term must say of a listed target, or nil.

@@ -306,6 +306,7 @@ func (d *declarer) carriesOver(wanted entries, term *client.Machine, shape uint6
 // noteForeignStreams finds out whether a target leaves a metric to a stream that this spool has never fed, or to an open tail.
 func (d *declarer) noteForeignStreams(source *Source, latest *client.Machine) {
 	known := source.yields
+	source.leavesDropped = d.leavesDropped(source, latest)
 	source.yields = source.target != nil && len(openTails(latest, source.Metric)) > 0
 	for _, metric := range cmp.Or(latest.Streams[source.Metric].Target, new(client.Target)).LeftOut {
 		_, wanted := d.limits[metric]
