@@ -130,6 +130,21 @@ func TestLabelsThatNoListHasAreRefusedUntilItIsComplete(t *testing.T) {
 	g.expectRefusal(g.settings.Token, "", "/api/v1/query", "query", `rate(jobs{site="oban"}[2h])`)
 }
 
+func TestALabelThatChangesRefusesNoExpressionThatDoesNotNameIt(t *testing.T) {
+	g := newGuarded(t)
+	g.declare(g.admin, false, client.Machine{Name: "n1.ayr", Streams: map[string]client.Stream{"jobs": {Summed: &client.Summed{Labels: []string{"zone"}}}}})
+	moved := jobsAt("n1.oban", "oban", hourly(0, 64))
+	moved.Start = &g.yesterday
+	g.declare(g.admin, true, moved)
+	g.declare(g.admin, false, client.Machine{Name: moved.Name, Term: 2, Labels: map[string]string{"zone": "east"}})
+	for query, refusal := range map[string]string{
+		"jobs": "", "max_over_time(jobs[2h])": "", "count(jobs > 3)": "", "sum without (rack) (jobs)": "",
+		"count by (zone) (jobs > 3)": "zone", `jobs{zone="east"}`: "zone", "jobs / on (machine, zone) jobs": "zone", "sum without (machine) (jobs)": "zone",
+	} {
+		g.expectRefusal(g.settings.Token, refusal, "/api/v1/query", "query", query)
+	}
+}
+
 func TestOnlyASitesFirstSpoolIsRecorded(t *testing.T) {
 	g := newGuarded(t)
 	writer := g.with(g.token("write", "ayr"))

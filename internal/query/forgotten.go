@@ -41,6 +41,9 @@ func ByLabels(ctx context.Context) context.Context { return context.WithValue(ct
 // context marks the context of a request that takes a partial answer.
 func (r *Request) context(ctx context.Context) context.Context {
 	ctx = takingTargets(groupingBy(ctx, r.By))
+	if r.PerMachine {
+		ctx = context.WithValue(ctx, perMachineKey{}, true)
+	}
 	if r.Partial {
 		return tolerating(ctx, markDoubt)
 	}

@@ -36,6 +36,8 @@ type Request struct {
 	CellsOnly bool
 	// OmitEnded waives the series of groups whose sources had all ended before the range.
 	OmitEnded bool
+	// PerMachine says that By only tells the terms of single machines apart, so that a sum need not have kept those labels.
+	PerMachine bool
 	// WithinLives is that of [scan.Input].
 	WithinLives bool
 	// Scrapes has each target count as one source, whose readings are its scrapes. It is only for counting them.

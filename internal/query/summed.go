@@ -8,7 +8,10 @@ import (
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
-type groupingKey struct{}
+type (
+	groupingKey   struct{}
+	perMachineKey struct{}
+)
 
 // groupingBy tells the plans of a context which labels their question groups by.
 func groupingBy(ctx context.Context, labels []string) context.Context {
@@ -18,6 +21,9 @@ func groupingBy(ctx context.Context, labels []string) context.Context {
 // checkSummed refuses a question that selects or groups by a label which a sum among its sources has lost.
 func (e *Service) checkSummed(ctx context.Context, asker string, s wire.Selection, matchers catalog.Matchers, snapshot *inventory.Snapshot) error {
 	by, _ := ctx.Value(groupingKey{}).([]string)
+	if ctx.Value(perMachineKey{}) != nil {
+		by = nil
+	}
 	narrow := func(m catalog.Matchers) (catalog.Matchers, error) { return e.Narrow(ctx, asker, snapshot, m, nil) }
 	if ctx.Value(toleranceKey{}) == listDoubt {
 		return nil

@@ -249,7 +249,7 @@ func (e *evaluation) ask(p *plan, ends Instants, run func(query.Request) error) 
 	by, err := e.by(p)
 	for err == nil {
 		q.By = by
-		request := query.Request{Query: q, Window: wire.Duration(p.window), CellsOnly: true, Asker: e.Asker}
+		request := query.Request{Query: q, Window: wire.Duration(p.window), CellsOnly: true, Asker: e.Asker, PerMachine: p.perMachine()}
 		request.OmitEnded = p.then == "" || p.across == "" || p.isBare() // they have no point, but in a subquery's sum
 		if err := run(request); err != nil {
 			return err
