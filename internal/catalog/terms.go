@@ -263,7 +263,7 @@ func (e *entry) roundSince(at int, since int64) (int64, error) {
 func checkFollows(before *Machine, since int64) error {
 	began := before.Since
 	if before.Term() == 1 {
-		began = before.Start
+		began = min(before.Start, before.End)
 		for _, s := range before.Streams {
 			if s.Origin() < max(s.FirstEpoch, model.Floor(before.Start, s.Period)) { // a history, or a stream that only a backup had
 				began = min(began, s.Origin())

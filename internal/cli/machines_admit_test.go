@@ -47,3 +47,25 @@ func TestAStreamIsAdmittedFromItsReturnIfTheMachineKeptItsLabels(t *testing.T) {
 		}
 	}
 }
+
+func TestReadingsAreAdmittedPastAFirstTermThatEndedWhereTheyBegin(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.Start(t, 3)
+	f := farm{operator{t, cluster}, cluster.Client()}
+	m, waiting := hourly("new", client.Hour, "jobs"), map[string]client.Stream{"jobs": {Waiting: new(hourOf(1))}}
+	m.Start = new(hourOf(2))
+	f.declare(m)
+	f.declare(client.Machine{Name: m.Name, Streams: waiting})
+	f.declare(client.Machine{Name: m.Name, End: new(hourOf(1))})
+	f.declare(client.Machine{Name: m.Name, Term: 2, Since: new(hourOf(3)), Labels: map[string]string{"rack": "r9"}, Streams: waiting})
+	f.says(0, "Admitted 1 machine", "machines admit --yes")
+	f.says(0, "Nothing to admit", "machines admit --yes")
+	run := client.Run{Machine: m.Name, Metric: "jobs", Epoch: hourOf(1), Seq: 1, Time: hourOf(1), Step: client.Hour, Values: []float64{1, 2, 4}}
+	if result, err := f.archive.Write(t.Context(), &client.Write{Runs: []client.Run{run}}); err != nil || result.Saved != 3 {
+		t.Fatalf("got %+v, %v", result, err)
+	}
+	a, err := f.archive.Query(t.Context(), client.Query{Metric: "jobs", From: hourOf(0), To: hourOf(4), By: []string{"rack"}, Over: "sum"})
+	if err != nil || !a.Complete || len(a.Series) == 0 || a.Series[len(a.Series)-1].Observed[0] != 7 {
+		t.Errorf("got %+v, %v", a, err)
+	}
+}
