@@ -97,4 +97,12 @@ The weaker ones have been mended since, but for `truthOf`, which its author hold
 | `TestAnAdditionHoldsUpNoRetirement` | Runs two ways | as strict |
 | "no time settles a scrape while the spool is full" | Drains before it fills the spool, with the same checks | as strict |
 
-These seven are not mended yet.
+These seven were not mended at first.
+
+The three on the world have been mended since:
+
+| check | now |
+|---|---|
+| A handover | It excuses a reading only if the term of its time has the metric the other way than the flags of that time. So that ends with the new term. If the flags changed after a backup, it lasts until the archive was lost, as seed 122 needs |
+| A lost void | Only a void counts that was made after a backup to which an archive fell back. Seed 54 showed that this includes an older backup which is restored first |
+| Seeds 54 and 235 | A run reports every postponed failure, and each must be expected. Those of the two seeds must match word for word, with their source and number of readings, but for times of day. An open list may break no other promise than its own and those two |

@@ -137,7 +137,7 @@ type cellKey struct {
 func (f *federation) ask(ctx context.Context, node *client.Client, q client.Query, to int64) (*client.Answer, error) {
 	q.To, q.Detail = model.Floor(to, step), "holes"
 	a, err := node.Query(ctx, q)
-	if client.HasCode(err, client.CodeNoMatch) {
+	if client.HasCode(err, client.CodeNoMatch) && (q.Metric != slots || !f.upgrading) { // old nodes take no targets
 		a, err = &client.Answer{}, nil
 	}
 	if lacking := refusedLabel(ctx, node, q.Metric, err); slices.Contains(q.By, lacking) {
@@ -155,6 +155,7 @@ func (f *federation) ask(ctx context.Context, node *client.Client, q client.Quer
 		return nil, err
 	}
 	groups := f.groupsOf(q)
+	all := maps.Clone(groups)
 	for i := range a.Series {
 		series := &a.Series[i]
 		name := groupName(q, func(label string) string { return series.Labels[label] })
@@ -162,14 +163,14 @@ func (f *federation) ask(ctx context.Context, node *client.Client, q client.Quer
 		if isStray && slices.Max(series.Stored) > 0 {
 			return nil, breaks("no group is made up", "%s has readings in %q", describe(q), name)
 		}
-		if err := f.checkSeries(q, a.Inventory, series, name, groups[name]); err != nil {
+		if err := f.checkSeries(q, a.Inventory, series, name, groupAmong(q, all, name, groups[name])); err != nil {
 			return nil, err
 		}
 		delete(groups, name)
 	}
 	for name, group := range groups {
 		if unseen := unseenFor(a, group[0]); unseen != nil {
-			err = f.checkSeries(q, a.Inventory, unseen, name, group)
+			err = f.checkSeries(q, a.Inventory, unseen, name, groupAmong(q, all, name, group))
 		} else if slices.ContainsFunc(group, func(s strand) bool { return s.mustBeListed(q) }) {
 			err = breaks("every group is answered", "%s lacks %q", describe(q), name)
 		}
@@ -180,8 +181,7 @@ func (f *federation) ask(ctx context.Context, node *client.Client, q client.Quer
 	return a, f.checkMarks(ctx, node, q, a)
 }
 
-func (f *federation) checkSeries(q client.Query, inventory uint64, series *client.Series, name string, strands []strand) error {
-	g := newGroup(q, strands)
+func (f *federation) checkSeries(q client.Query, inventory uint64, series *client.Series, name string, g group) error {
 	for i := range series.Stored {
 		begin := q.From + int64(i)*int64(q.Step)
 		key := cellKey{describe(q), name, model.Span{From: begin, To: min(begin+int64(q.Step), q.To)}}
@@ -465,7 +465,7 @@ func (f *federation) gather(h *held, s *source, r *client.SourceReadings) error 
 	return nil
 }
 
-const exactlyTheLost = "exactly the lost readings are missing"
+const exactlyTheLost, allCount = "exactly the lost readings are missing", "a reading that came counts"
 
 // checkExact demands every reading and a complete level, in all time up to a moment that has no excuse.
 func (f *federation) checkExact(ctx context.Context, until int64) error {
@@ -560,7 +560,7 @@ func (m *machine) excuseSeams(terms []client.Machine) {
 
 // checkWhole takes the times at which the archive has its readings as series, and those at which it has set them aside.
 func (s *source) checkWhole(h *held, asSeries, aside []int64, terms []client.Machine, until int64) error {
-	s.uncounted = nil
+	uncounted := map[string][]int64{} // by promise
 	for _, t := range s.takenSoFar() {
 		// A producer keeps one reading in a slot.
 		period := int64(1)
@@ -579,13 +579,10 @@ func (s *source) checkWhole(h *held, asSeries, aside []int64, terms []client.Mac
 		}
 		switch {
 		case t >= until || t < s.begun.Load() || stored || slices.ContainsFunc(asSeries, isNear) || s.excused(lost, stepOf(t)):
+		case slices.ContainsFunc(aside, isNear) && s.machine.awaitedHandover(terms, t):
+			uncounted[wholeHandover] = append(uncounted[wholeHandover], t)
 		case slices.ContainsFunc(aside, isNear):
-			const detail = "%v has that of %s only among those that are set aside"
-			if s.machine.awaitedHandover(terms, t) {
-				s.uncounted = cmp.Or(s.uncounted, breaks(wholeHandover, detail, s, clock(t)))
-			} else {
-				s.uncounted = breaks("a reading that came counts", detail, s, clock(t))
-			}
+			uncounted[allCount] = append(uncounted[allCount], t)
 		default:
 			return breaks(exactlyTheLost, "%v lacks the reading of %s; its holes are %v", s, clock(t), spellAll(h.holes))
 		}
@@ -593,15 +590,19 @@ func (s *source) checkWhole(h *held, asSeries, aside []int64, terms []client.Mac
 	for _, hole := range h.holes {
 		// A hole may begin where the slot of the last reading ends, which is within that reading's step.
 		for t := model.Ceil(max(hole.From, dawn, s.begun.Load()), step); t < min(hole.To, until); t += step {
-			const detail = "%v has a hole from %s, and nothing was lost at %s"
 			switch {
 			case s.excused(vague, stepOf(t)):
-			case !slices.ContainsFunc(s.everVoided[:s.lostVoids], func(v model.Span) bool { return v.Contains(t) }):
-				return breaks(exactlyTheLost, detail, s, spell(hole), clock(t))
+			case !slices.ContainsFunc(s.everVoided, func(v *void) bool { return v.wasLost && v.Contains(t) }):
+				return breaks(exactlyTheLost, "%v has a hole from %s, and nothing was lost at %s", s, spell(hole), clock(t))
 			case s.voidAt(t) == nil: // or no answer has it, as checkLevels demands
-				s.uncounted = cmp.Or(s.uncounted, breaks(wholeReversal, detail, s, spell(hole), clock(t)))
+				uncounted[wholeReversal] = append(uncounted[wholeReversal], t)
 			}
 		}
+	}
+	s.uncounted = nil
+	for _, promise := range slices.Sorted(maps.Keys(uncounted)) {
+		times := uncounted[promise]
+		s.uncounted = append(s.uncounted, breaks(promise, "%v has %d from %s on that count in no answer", s, len(times), clock(times[0])))
 	}
 	return nil
 }

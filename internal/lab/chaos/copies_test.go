@@ -55,7 +55,7 @@ func (f *federation) copyHistory(p *feeder, patience time.Duration) {
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
 	summary, err := movein.Copy(ctx, &p.senders[0].kept, f.admin, movein.Options{
-		Relay: cfg, Site: p.site, Labels: map[string]string{"rack": p.rack()}, To: now(),
+		Relay: cfg, Site: p.site, Labels: map[string]string{"rack": p.rack()}, From: p.moved, To: now(),
 		Progress: func(string, int64) func(int64) { return func(int64) {} },
 	})
 	f.log.note("copy: %+v, %v", summary, err)

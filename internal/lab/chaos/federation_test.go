@@ -1,7 +1,6 @@
 package chaos
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -84,8 +83,8 @@ type federation struct {
 	correcting bool
 	// checked counts the cells that were held against the truth.
 	checked int
-	// postponed is a broken promise past which the run can go on. It fails the run at the end, so that it hides no other.
-	postponed error
+	// postponed has the broken promises past which the run can go on. They all fail it at the end, so that none hides another.
+	postponed []error
 }
 
 func newFederation(folder string) *federation {
@@ -99,8 +98,12 @@ func newFederation(folder string) *federation {
 // errFailed ends a run by a panic, once its failure is noted.
 var errFailed = errors.New("the run has failed")
 
-func (f *federation) fail(err error) {
-	f.failf("%v", err)
+func (f *federation) fail(all ...error) {
+	for i, err := range all {
+		if slices.Index(all, err) == i {
+			f.failf("%v", err)
+		}
+	}
 	if listing, err := f.command(time.Second, "machines", "--format=json", "--match", `{site=~"ayr|bute|troon"}`); err == nil {
 		f.log.note("the whole listing is %s", strings.Join(strings.Fields(listing), ""))
 	}
@@ -133,13 +136,11 @@ func (f *federation) play(l list) {
 	f.compareNodes(until)
 	for _, m := range f.machines {
 		for _, s := range m.sources {
-			if f.postponed == nil || anySeedMayBreak(f.postponed) {
-				f.postponed = cmp.Or(s.uncounted, f.postponed)
-			}
+			f.postponed = append(f.postponed, s.uncounted...)
 		}
 	}
-	if f.postponed != nil {
-		f.fail(f.postponed)
+	if len(f.postponed) > 0 {
+		f.fail(f.postponed...)
 	}
 }
 
@@ -366,7 +367,7 @@ func (f *federation) settle(within time.Duration, until int64) {
 			return nil
 		}
 		if f.raiseQuotas(); !admits && time.Now().After(lastResort) {
-			admits, f.postponed = true, breaks("only a write token needs an administrator", "%v", err)
+			admits, f.postponed = true, append(f.postponed, breaks("only a write token needs an administrator", "%v", err))
 		}
 		if admits {
 			f.applyLostTerms()

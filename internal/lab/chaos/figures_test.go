@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/lacuna-archive/lacuna/client"
@@ -55,6 +56,31 @@ func (s strand) appendFigure(figures []figure, t int64) []figure {
 type group struct {
 	strands []strand
 	start   model.Span
+}
+
+// groupAmong is newGroup for one of several. A target that has no rack or zone could give series with any, so it is a source of
+// those groups too, and their levels may begin with it.
+func groupAmong(q client.Query, all map[string][]strand, name string, strands []strand) group {
+	g, values := newGroup(q, strands), strings.Split(name, "/")
+	if !slices.Contains(q.By, "rack") && !slices.Contains(q.By, "zone") {
+		return g
+	}
+	for _, others := range all {
+		reached := groupName(q, func(label string) string {
+			if value := others[0].label(label); value != "" || label != "rack" && label != "zone" {
+				return value
+			}
+			return values[slices.Index(q.By, label)]
+		})
+		if reached == name {
+			g.start.From = min(g.start.From, newGroup(q, slices.DeleteFunc(slices.Clone(others), strand.isAlwaysStream)).start.From)
+		}
+	}
+	return g
+}
+
+func (s strand) isAlwaysStream() bool {
+	return s.listedAs() == s.metric && (s.metric != queue || !s.machine.cedesQueue)
 }
 
 func newGroup(q client.Query, strands []strand) group {

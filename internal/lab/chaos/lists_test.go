@@ -62,8 +62,8 @@ func TestPlay(t *testing.T) {
 	if os.Getenv("SCHEDULE") == "" {
 		o := run(t, readList(t, *playFile))
 		fmt.Printf("%s", o.log)
-		if o.failure != "" {
-			t.Error(o.failure)
+		if !o.isSound() {
+			t.Error(o)
 		}
 		return
 	}
@@ -92,12 +92,26 @@ func collectGarbage() {
 	}
 }
 
-var failureLine = regexp.MustCompile(`(?m)==== FAILED: (([^:\n]*).*)$|^((?:panic|fatal error): .*)$`)
+var failureLine = regexp.MustCompile(`(?m)==== FAILED: (.*)$|^((?:panic|fatal error): .*)$`)
 
 // outcome is how a run ended. A sound one has no failure.
 type outcome struct {
-	promise, failure string
-	log              []byte
+	failures []string
+	log      []byte
+}
+
+func (o outcome) String() string { return strings.Join(o.failures, "; ") }
+
+func (o outcome) isSound() bool { return len(o.failures) == 0 }
+
+func promiseOf(failure string) string {
+	promise, _, _ := strings.Cut(failure, ":")
+	return promise
+}
+
+// promise returns the first that it breaks, and for choice one that no seed may.
+func (o outcome) promise() string {
+	return promiseOf(o.failures[max(0, slices.IndexFunc(o.failures, func(failure string) bool { return !anySeedMayEndWith(failure) }))])
 }
 
 func run(t *testing.T, l list) outcome { return runOn(t, l, *schedule) }
@@ -106,12 +120,12 @@ func runOn(t *testing.T, l list, schedule uint64) outcome {
 	folder, err := os.MkdirTemp(t.TempDir(), "")
 	file := filepath.Join(folder, "list")
 	if err != nil || os.WriteFile(file, []byte(l.String()), 0o600) != nil {
-		return outcome{"", "cannot write " + file, nil}
+		return outcome{failures: []string{"cannot write " + file}}
 	}
 	defer os.RemoveAll(folder)
 	program, err := os.Executable()
 	if err != nil {
-		return outcome{"", err.Error(), nil}
+		return outcome{failures: []string{err.Error()}}
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
 	defer cancel()
@@ -121,13 +135,14 @@ func runOn(t *testing.T, l list, schedule uint64) outcome {
 	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGQUIT) }
 	log, err := cmd.CombinedOutput()
 	log = bytes.ReplaceAll(log, []byte(folder), []byte("."))
-	if found := failureLine.FindSubmatch(log); found != nil {
-		return outcome{string(found[2]), string(bytes.Join([][]byte{found[1], found[3]}, nil)), log}
+	o := outcome{log: log}
+	for _, found := range failureLine.FindAllSubmatch(log, -1) {
+		o.failures = append(o.failures, string(found[1])+string(found[2]))
 	}
-	if err != nil {
-		return outcome{"", err.Error(), log}
+	if err != nil && o.isSound() {
+		o.failures = []string{err.Error()}
 	}
-	return outcome{log: log}
+	return o
 }
 
 // expectSound keeps the list and the log of a run that fails.
@@ -135,11 +150,14 @@ func expectSound(t *testing.T, l list) {
 	t.Parallel()
 	o := run(t, l)
 	t.Logf("the log's hash is %016x", xxh3.Hash(o.log))
-	if o.failure == "" {
-		return
-	}
-	if bug := openBugOf(t, o); bug != "" {
-		t.Logf("it fails as expected, like %s: %s", bug, o.failure)
+	o.failures = slices.DeleteFunc(o.failures, func(failure string) bool {
+		bug := openBugOf(t, failure)
+		if bug != "" {
+			t.Logf("it fails as expected, like %s: %s", bug, failure)
+		}
+		return bug != ""
+	})
+	if o.isSound() {
 		return
 	}
 	folder, err := os.MkdirTemp("", "lacuna-world-"+filepath.Base(t.Name())+"-")
@@ -153,7 +171,7 @@ func expectSound(t *testing.T, l list) {
 		t.Error(err)
 	}
 	t.Errorf("%s\nthe log is beside the list: .ci/repeatable test ./internal/lab/chaos -run Shrink -schedule %d -shrink %s/list",
-		o.failure, *schedule, folder)
+		o, *schedule, folder)
 }
 
 func TestWorlds(t *testing.T) {
@@ -178,8 +196,8 @@ func TestShrink(t *testing.T) {
 		t.Skip("runs only with -shrink")
 	}
 	l := readList(t, *shrinkFile)
-	_, last := firstFailing(t, slices.Repeat([]list{l}, 3), nil)
-	if last.failure == "" {
+	_, last := firstFailing(t, slices.Repeat([]list{l}, 3), "")
+	if last.isSound() {
 		t.Fatal("the list does not fail")
 	}
 	for length := (len(l) + 3) / 4; length > 0; length /= 2 {
@@ -188,24 +206,24 @@ func TestShrink(t *testing.T) {
 			for i := at; i < len(l) && len(shorter) < shrinkAtOnce; i += length {
 				shorter = append(shorter, slices.Concat(l[:i], l[min(i+length, len(l)):]))
 			}
-			i, o := firstFailing(t, shorter, &last.promise)
+			i, o := firstFailing(t, shorter, last.promise())
 			if at += i * length; i < len(shorter) {
 				l, last = shorter[i], o
 			}
 		}
 	}
-	for suffix, text := range map[string]string{".shrunk": "# " + last.failure + "\n" + l.String(), ".log": string(last.log)} {
+	for suffix, text := range map[string]string{".shrunk": "# " + last.String() + "\n" + l.String(), ".log": string(last.log)} {
 		if err := os.WriteFile(*shrinkFile+suffix, []byte(text), 0o600); err != nil {
 			t.Fatal(err)
 		}
 	}
-	fmt.Printf("# %s\n%s", last.failure, l)
+	fmt.Printf("# %s\n%s", last, l)
 }
 
 const shrinkAtOnce = 4
 
 // firstFailing runs lists side by side. It returns their number if none fails, or none by the given promise.
-func firstFailing(t *testing.T, lists []list, promise *string) (int, outcome) {
+func firstFailing(t *testing.T, lists []list, promise string) (int, outcome) {
 	outcomes := make([]outcome, len(lists))
 	var all sync.WaitGroup
 	for i, l := range lists {
@@ -213,7 +231,7 @@ func firstFailing(t *testing.T, lists []list, promise *string) (int, outcome) {
 	}
 	all.Wait()
 	for i, o := range outcomes {
-		if o.failure != "" && (promise == nil || o.promise == *promise) {
+		if !o.isSound() && (promise == "" || o.promise() == promise) {
 			return i, o
 		}
 	}

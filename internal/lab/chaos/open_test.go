@@ -1,7 +1,6 @@
 package chaos
 
 import (
-	"errors"
 	"flag"
 	"os"
 	"path/filepath"
@@ -24,33 +23,32 @@ func TestOpenFailuresStillShow(t *testing.T) {
 				t.Fatal(err)
 			}
 			o := run(t, readList(t, path))
-			for next := *schedule + 1; o.failure == "" && next < *schedule+mostSchedules; next++ {
+			for next := *schedule + 1; o.isSound() && next < *schedule+mostSchedules; next++ {
 				o = runOn(t, readList(t, path), next)
 			}
-			if !strings.HasPrefix(string(text), "# "+o.promise+"\n") {
-				t.Errorf("it ends with %q. If it is mended, move it to testdata", o.failure)
+			isNamed := func(failure string) bool { return strings.HasPrefix(string(text), "# "+promiseOf(failure)+"\n") }
+			isOther := func(failure string) bool { return !isNamed(failure) && !anySeedMayEndWith(failure) }
+			if !slices.ContainsFunc(o.failures, isNamed) || slices.ContainsFunc(o.failures, isOther) {
+				t.Errorf("it ends with %q. If it is mended, move it to testdata", o)
 			}
 		})
 	}
 }
 
-var (
-	strict = flag.Bool("strict", false, "fail the seeds that meet an open bug too")
-	// metBy is the line in which an open list names the seeds that meet its bug. With "any", no other bug may break its promise, and
-	// that must be the last that a run checks.
-	metBy = regexp.MustCompile(`(?m)^# Seeds: (.*)$`)
-)
+var strict = flag.Bool("strict", false, "fail the seeds that meet an open bug too")
 
-// These are such promises.
+// Each of these promises has one cause, and a run goes on past it.
 const wholeHandover, wholeReversal = "a handover sets nothing aside", "a lost void leaves no hole"
 
-func anySeedMayBreak(err error) bool {
-	b, _ := errors.AsType[broken](err)
-	return b.promise == wholeHandover || b.promise == wholeReversal
+func anySeedMayEndWith(failure string) bool {
+	return promiseOf(failure) == wholeHandover || promiseOf(failure) == wholeReversal
 }
 
-// openBugOf returns the open list that expects a seed to fail as it has, if any does.
-func openBugOf(t *testing.T, o outcome) string {
+var timeOfDay = regexp.MustCompile(`\d\d:\d\d:\d\d(\.\d+)?`)
+
+// openBugOf returns the open list that expects a failure of a seed, if any does. Such a list has the line "# Seeds: any", or
+// "# Seed N: " and the whole failure, with T for each time of day.
+func openBugOf(t *testing.T, failure string) string {
 	seed, isSeed := strings.CutPrefix(t.Name(), "TestWorlds/")
 	paths, _ := filepath.Glob("testdata/open/*.list")
 	for i := 0; i < len(paths) && isSeed && !*strict; i++ {
@@ -58,10 +56,10 @@ func openBugOf(t *testing.T, o outcome) string {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if found := metBy.FindSubmatch(text); found != nil && strings.HasPrefix(string(text), "# "+o.promise+"\n") {
-			if seeds := strings.Fields(string(found[1])); slices.Contains(seeds, seed) || slices.Contains(seeds, "any") {
-				return paths[i]
-			}
+		lines := strings.Split(string(text), "\n")
+		isExpected := slices.Contains(lines, "# Seeds: any") || slices.Contains(lines, "# Seed "+seed+": "+timeOfDay.ReplaceAllString(failure, "T"))
+		if isExpected && lines[0] == "# "+promiseOf(failure) {
+			return paths[i]
 		}
 	}
 	return ""

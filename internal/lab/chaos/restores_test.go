@@ -103,6 +103,7 @@ func (f *federation) fallBack(b *backup) {
 	f.base, f.restored, f.correcting = b, nil, true
 	f.forgetExpired()
 	f.corrected()
+	f.loseVoids(b)
 	for _, p := range f.feeders {
 		p.replaced = p.replaced || p.spoolMade > b.began
 		for _, m := range p.machines {
@@ -113,6 +114,11 @@ func (f *federation) fallBack(b *backup) {
 				m.excuse(unclear, forgotten, from(m.life.From))
 			}
 			m.excuseReselections(b.healed - 2*step)
+			for i, r := range m.reselections {
+				if r.made > b.began {
+					m.reselections[i].lost = now()
+				}
+			}
 			for _, s := range m.sources {
 				if s.begun.Load() > b.healed-step {
 					s.doubtStart()
@@ -126,7 +132,6 @@ func (f *federation) fallBack(b *backup) {
 		m.loseLabels(b, nil)
 		for _, s := range m.sources {
 			clear(s.shown)
-			s.lostVoids = len(s.everVoided)
 		}
 		for _, off := range m.off {
 			if off.From >= b.began-step || off.To >= b.began-3*step && off.To < now()+step {
@@ -173,12 +178,16 @@ var renamed = regexp.MustCompile(`RENAMED (\S+) to (\S+): .*|RENAMED.*`)
 
 // restore loads a backup, which may have been loaded before or be of this very cluster.
 func (f *federation) restore(b *backup) {
+	if f.base != nil && len(f.restored) == 0 { // it may be older than the base
+		f.loseVoids(b)
+	}
 	for _, found := range renamed.FindAllStringSubmatch(f.operate(b.restoring()...), -1) {
 		// With another spool, a machine that is back from retirement looks like a later one of that name. And one that had
 		// only just been declared leaves no time for the backup's term.
 		m := f.byName[found[1]]
 		if m != nil && m.dropped && f.isFed(m) && !f.isTooLate(f.backups[len(f.backups)-1]) {
-			f.restored, f.postponed = append(f.restored, b), breaks("dropping false readings splits no machine", "%s", found[0])
+			f.restored = append(f.restored, b)
+			f.postponed = append(f.postponed, breaks("dropping false readings splits no machine", "%s", found[0]))
 			f.regain(b)
 			f.readAll()     // the split must have lost nothing
 			f.loseCluster() // the operator starts over, as for any backup that a producer has overtaken
@@ -190,6 +199,7 @@ func (f *federation) restore(b *backup) {
 		}
 		m.renamed = true
 		f.operate("machines", "retire", found[2], "--yes")
+		f.operate("machines", "vouch", "--unheard", found[2], "--yes") // its spool is gone
 	}
 	f.restored, f.correcting, f.sound = append(f.restored, b), true, now()
 	f.corrected()

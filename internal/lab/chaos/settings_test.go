@@ -83,7 +83,7 @@ func (f *federation) moveSite(p *feeder, site string) {
 	if p.kill == nil || p.site == site || p.replaced || p.machines[0].clone != nil {
 		return
 	}
-	f.whileStopped(p, func() { p.site, p.token = site, roaming })
+	f.whileStopped(p, func() { p.site, p.token, p.moved = site, roaming, now() })
 	for _, m := range p.machines {
 		f.relabelled(p, m, "site", site)
 	}

@@ -34,7 +34,7 @@ func (f *federation) noteStandIns() {
 			for _, s := range in.Streams {
 				before = max(before, int64(s.Hold-s.Period))
 			}
-			m.stoodIn, f.postponed = true, breaks("a term keeps its machine's name", "%s has one of %s", in.Name, m.name)
+			m.stoodIn, f.postponed = true, append(f.postponed, breaks("a term keeps its machine's name", "%s has one of %s", in.Name, m.name))
 			m.excuse(vague, reason, model.Span{From: *in.Start - before, To: *in.End + step})
 		}
 	}

@@ -108,16 +108,19 @@ func hasQueueAsSeries(term client.Machine) bool {
 	return listings.Answers(term.Streams[nodeTarget].Target, queue)
 }
 
-// awaitedHandover tells whether a time lies between new selectors and a term in which the queue goes from a stream to a series, or back.
+// awaitedHandover tells whether the flags of some time had just handed the queue over, and its term has it as before, or was lost.
 func (m *machine) awaitedHandover(terms []client.Machine, t int64) bool {
-	if m.source(queue).excusedAs(reselected, stepOf(t)) { // the flags ask for that. Its term may be lost
-		return true
+	// A term's streams begin with the next slot.
+	asSeries := hasQueueAsSeries(termAt(terms, model.Floor(t, max(1, int64(termAt(terms, t).Streams[jobs].Period)))))
+	for _, r := range slices.Backward(m.reselections) {
+		if r.handsOver && (r.toSeries != asSeries || t < r.lost) && r.at < stepOf(t).To {
+			return m.source(queue).excusedAs(reselected, stepOf(t))
+		}
+		if r.handsOver && r.made < stepOf(t).From {
+			break
+		}
 	}
-	return slices.ContainsFunc(m.source(slots).excuses, func(e *excuse) bool {
-		return e.reason == reselected && e.Contains(t) && slices.ContainsFunc(terms[1:], func(later client.Machine) bool {
-			return t < *later.Since+step && *later.Since < e.To && hasQueueAsSeries(later) != hasQueueAsSeries(termAt(terms, *later.Since-1))
-		})
-	})
+	return false
 }
 
 // checkProfiles holds each stored scrape against what is listed of its term.
