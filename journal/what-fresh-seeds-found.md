@@ -19,7 +19,7 @@ Of 478 fresh seeds, 14 failed under [the stricter checker](a-world-that-can-fail
 | 9 of the first 320 | [A handover sets readings aside](bugs/handover-sets-readings-aside.md) | open |
 | 54 | [A lost void leaves a hole](bugs/lost-void-leaves-a-hole-after-its-reversal.md) | open |
 | 77006 | [An added sum begins too early](bugs/added-sum-begins-at-an-old-short-scrape.md) | fixed |
-| 235 | [An added sum waits](bugs/new-spools-added-sum-waits.md) | open |
+| 235 | [An added sum waits](bugs/new-spools-added-sum-waits.md) | fixed |
 
 The first five gave wrong answers. Only the first was also shown on the real programs.
 

@@ -123,7 +123,7 @@ func (d *declarer) declareInEarlierTerms(ctx context.Context, added []client.Mac
 		for metric, stream := range entry.Streams {
 			isNew := stream.Period != 0 && stream.Start != nil && (stream.Target == nil || !stream.Target.Aside)
 			for i := 0; isNew && i < len(terms) && terms[i].Term < entry.Term; i++ {
-				if term := &terms[i]; term.Site == d.cfg.Site && *term.End > *stream.Start && *term.End <= d.now {
+				if term := &terms[i]; term.Site == d.cfg.Site && *term.End > *stream.Start {
 					wanted.of(entry.Name, term.Term).Streams[metric] = stream
 					wanted.of(entry.Name, entry.Term).Streams[metric] = stream
 				}
