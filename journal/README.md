@@ -49,6 +49,7 @@ Then find your question: [answers](#what-an-answer-means), [machines and time](#
 | How is it encoded? | [a binary encoding](binary-encoding.md) | [parsing JSON](json-parsing.md) |
 | How does a client number and deliver readings? | [the producer](producer.md) | [leaving a frozen node](client-failover.md) |
 | Where do readings wait while a link is down? | [the spool](spool.md) | [its log](spool-log.md); [testing it](testing-spools.md); [what it remembers](spool-remembers.md); [what it has seen](seen-and-declared.md) |
+| Under which labels does a relayed sample count? | [passed labels](passed-labels.md) | |
 | How does the relay know that a sum of series is whole? | [sums that are told](told-sums.md) | [what broke in them](sums-tested.md); [sums without a count](untold-sums.md). Earlier: [which series feeds a source](relay-series.md) |
 | How does an import know a file's zone and columns? | [proof, or a flag](imports-by-proof.md) | |
 | How is history copied from a Prometheus? | [moving in](moving-in.md) | [trying it beside real relays](moving-in-tested.md); [covering all of the past](the-past-is-covered.md); [targets that fit their series](targets-fit-their-series.md) |

@@ -6,6 +6,6 @@
 
 **Cause.** A term is the whole machine's, and cannot begin in a slot in which another stream has a reading under the old labels.
 
-**Fix.** None has been tried yet.
+**Fix.** That sample goes to [a stand-in](../passed-labels.md) with its own labels. The slot stays incomplete.
 
-**Test.** `e2e/known/scripts/producers/change-in-a-used-slot-keeps-old-label.py`, which is expected to fail.
+**Test.** `TestTotalsByPassedLabelsHoldWhatWasScraped`.

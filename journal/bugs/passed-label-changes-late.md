@@ -10,4 +10,4 @@
 
 **Test.** `TestAPassedLabelChangesWithItsFirstSample`, and the list of this name.
 
-**Open.** If another label changes too, the series is new, and passes for one that disagrees. A looser match made [labels flip](passed-label-flips-at-each-scrape.md). `TestOpenAPassedLabelChangesLateTogetherWithAnother` shows it.
+**Later.** If another label changed too, the series was new, and passed for one that disagrees. [A new design](../passed-labels.md) ended that. `TestAPassedLabelChangesTogetherWithAnother` shows it.

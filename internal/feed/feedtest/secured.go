@@ -10,9 +10,12 @@ import (
 
 // Secured is an archive with tokens, for a test in virtual time.
 type Secured struct {
-	// Writer has a write token for the site "ayr", and uses the Link.
-	Admin, Writer *client.Client
-	Link          *Link
+	// Writer has a write token for the site "ayr", and uses the Link. So does LinkedAdmin, with an administrator's.
+	Admin, Writer, LinkedAdmin *client.Client
+	Link                       *Link
+
+	cfg   client.Config
+	token string
 }
 
 // StartSecured starts one in memory.
@@ -23,12 +26,22 @@ func StartSecured(t testing.TB) Secured {
 	transport := cluster.Transport.(*http.Transport).Clone()
 	transport.TLSClientConfig = cfg.TLS
 	cfg.URLs, cfg.Transport = cluster.URLs(), transport
-	s := Secured{Admin: newClient(t, cfg), Link: &Link{Via: transport}}
-	token, err := s.Admin.CreateToken(t.Context(), client.Token{Name: "ayr", Role: "write", Sites: []string{"ayr"}})
-	if err != nil {
+	s := Secured{Admin: newClient(t, cfg), cfg: cfg}
+	var err error
+	if s.token, err = s.Admin.CreateToken(t.Context(), client.Token{Name: "ayr", Role: "write", Sites: []string{"ayr"}}); err != nil {
 		t.Fatal(err)
 	}
-	cfg.Token, cfg.Transport, cfg.Patience = token, s.Link, -1
+	return s.Relinked(t)
+}
+
+// Relinked returns the same archive over a link of its own.
+func (s Secured) Relinked(t testing.TB) Secured {
+	t.Helper()
+	cfg := s.cfg
+	s.Link = &Link{Via: cfg.Transport}
+	cfg.Transport, cfg.Patience = s.Link, -1
+	s.LinkedAdmin = newClient(t, cfg)
+	cfg.Token = s.token
 	s.Writer = newClient(t, cfg)
 	return s
 }

@@ -270,6 +270,9 @@ func (r *request) gatherReports(of *instance, in *incoming) {
 		if g := r.gathering(of, given.Timestamp); g != nil {
 			v := r.viewOf(of, labelsOf(in.series), false)
 			v.saw(given.Timestamp, r.interval)
+			if v.outlet == nil { // the scrapes that wait for one go first
+				r.due = append(r.due, of.openIn(g.time-3*r.interval, g.time)...)
+			}
 			of.noteReport(v, in.series.Metric())
 			if in.series.Metric() == countName {
 				r.noteCounted(of, v, given.Timestamp)

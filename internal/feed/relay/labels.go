@@ -4,221 +4,235 @@ import (
 	"cmp"
 	"maps"
 	"slices"
-	"sort"
 	"strings"
 
-	"github.com/zeebo/xxh3"
+	"github.com/prometheus/prometheus/prompb"
 
 	"github.com/lacuna-archive/lacuna/internal/feed/spool"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
-// Labels belong to series at the sender, and to machines in the archive, where each change takes a term. A
-// machine's series may disagree, as when only one job has a label. So a value changes at once only when a series
-// that has shown it, a witness, shows another. It goes when the last witness shows none. Otherwise it stays until it lapses. See journal/site-tokens.md.
-// A label in which the parts of a sum differ describes no machine, and is not passed on.
+// Labels belong to series at the sender, and to machines in the archive. The relay keeps what each machine's series have shown
+// (shown.go) and what it has told the spool (timeline.go). Each transaction ends by making the two agree (relabel.go).
+// See journal/passed-labels.md.
 
-const (
-	// A value lapses once it has not been seen for leastLapse and for lapseIntervals.
-	leastLapse, lapseIntervals = int64(2 * wire.Minute), 4
-	maxLabelBytes              = 1024
-	// A request may be overtaken by those of mostOvertaken later. A machine's last maxHistory changes are remembered.
-	mostOvertaken, maxHistory = int64(15 * wire.Minute), 16
-)
+const maxLabelBytes = 1024
 
-// sighting is the passed labels of one series, in the order of PassLabels, and the times of its oldest and newest samples.
-type sighting struct {
-	values      []string
-	first, time int64
-	// series is a hash of its sender and its other labels. One that has only a first time has ended then.
-	series uint64
-}
-
-// machineLabels is what a machine's series have shown. It is used only within [spool.Spool.Update].
+// machineLabels is those two. A transaction works on a copy.
 type machineLabels struct {
-	// labels is replaced, never changed. lapses has the time of samples from which each may change.
-	labels map[string]string
-	lapses map[string]int64
-	// mixed has the time of samples up to which a label is not passed on.
-	mixed map[string]int64
-	// since is the time of the sample that last changed them, and after that of a marker which had just ended the old value.
-	since, after int64
-	// history has the latest changes, and source is one of the machine's.
-	history []labelsSince
-	source  *spool.Source
-	witnesses
+	// passed has an entry for each of PassLabels.
+	passed []passedLabel
+	// given is empty until the machine has a source.
+	given timeline
+	// newest is the time of the latest sample, and forgotten the latest time of which something has been dropped.
+	newest, forgotten int64
 }
 
-type labelsSince struct {
-	labels map[string]string
-	since  int64
+type passedLabel struct {
+	name string
+	shown
+	// mixed is the time of samples up to which it is not passed on, since the parts of a sum differ in it.
+	mixed int64
+	// missed is since when samples have come without the machine's value, by the relay's clock. It is not stored.
+	missed int64
+}
+
+// sighting is a series of a request, with its values in the order of PassLabels.
+type sighting struct {
+	witness
+	values  []string
+	samples []prompb.Sample
 }
 
 // sight notes the labels of a series that is relayed, or tells of a target.
-func (r *request) sight(s *sent) {
+func (r *request) sight(s *sent, by witness) {
 	if len(r.PassLabels) == 0 {
 		return
 	}
-	var seen sighting
-	for _, given := range s.samples {
-		if isReal(given) && r.isPlausible(given.Timestamp) {
-			seen.first, seen.time = earlier(seen.first, given.Timestamp), max(seen.time, given.Timestamp)
-		}
-	}
-	if len(s.samples) == 0 {
+	seen := sighting{witness: by, samples: slices.DeleteFunc(slices.Clone(s.samples), func(s prompb.Sample) bool { return !r.isPlausible(s.Timestamp) })}
+	machine := r.namedIn(s.labels)
+	if machine == "" || len(seen.samples) == 0 {
 		return
 	}
-	seen.first = cmp.Or(seen.first, s.samples[0].Timestamp)
 	for _, name := range r.PassLabels {
-		value := strings.Clone(strings.TrimSpace(s.labels.get(name)))
-		// The archive would refuse the whole machine for such a value.
-		if err := wire.CheckText("its value", value, maxLabelBytes); err != nil {
+		value, err := passedValue(s.labels.get(name))
+		if err != nil {
 			r.warn("label", "a label is not passed on", "label", name, "error", err)
-			value = ""
 		}
-		seen.values = append(seen.values, value)
-	}
-	seen.series = xxh3.HashString(r.sender)
-	for _, l := range s.labels {
-		if !slices.Contains(r.PassLabels, l.Name) {
-			seen.series += hashOf(l.Name, l.Value)
-		}
+		seen.values = append(seen.values, strings.Clone(value))
 	}
 	if r.sightings == nil {
 		r.sightings = map[string][]sighting{}
 	}
-	machine := r.machineIn(s.labels)
 	r.sightings[machine] = append(r.sightings[machine], seen)
 }
 
-// passLabels gives a source the labels of its machine.
-func (r *request) passLabels(machine string, source *spool.Source) {
-	if len(r.PassLabels) == 0 {
-		source.Labels = nil
-		return
+// passedValue returns none in place of a value for which the archive would refuse the whole machine.
+func passedValue(given string) (string, error) {
+	value := strings.TrimSpace(given)
+	if err := wire.CheckText("its value", value, maxLabelBytes); err != nil {
+		return "", err
 	}
-	if machine == r.Unnamed { // it stands for machines with any values, whatever the --label of that name
-		source.Labels = map[string]string{}
-		for _, name := range r.PassLabels {
-			source.Labels[name] = ""
-		}
-		return
-	}
-	m := r.labelsOf(machine)
-	// After a start, the series that had a label gets its time to show it again.
-	for _, name := range r.PassLabels {
-		if _, seen := m.lapses[name]; !seen && source.Labels[name] != "" {
-			m.set(name, source.Labels[name], r.lapseAfter(r.now))
-			m.recall(source.Witnesses, name, source.Labels[name], source.Next-int64(source.Period))
-		}
-	}
-	r.applySightings(machine, m)
-	r.giveLabels(m, source)
+	return value, nil
 }
 
-func (r *request) giveLabels(m *machineLabels, source *spool.Source) {
-	if m.source == nil && source.Next == 0 { // a machine's first labels are no change
-		m.since = 0
-	}
-	for _, past := range m.history { // one request may have several changes
-		if r.tx != nil && source.LabelsSince < past.since && source.Next <= past.since && past.since < m.since {
-			r.tx.Relabel(source, past.labels, past.since)
-		}
-	}
-	source.Labels, source.Witnesses, m.source = m.labels, m.encode(m.labels), source
-	source.LabelsSince, source.LabelsAfter = m.since, m.after
+func exporterWitness(job, instance string) witness {
+	return witness{job: strings.Clone(job), instance: strings.Clone(instance)}
 }
 
+// witnessOf returns the one that has the labels of a source's own samples.
+func witnessOf(source *spool.Source) witness {
+	if target := source.Target(); target != nil {
+		return exporterWitness(target.Labels["job"], target.Labels["instance"])
+	}
+	return witness{metric: source.Metric}
+}
+
+// labelsOf returns a machine's, which are not to be changed.
 func (r *Relay) labelsOf(machine string) *machineLabels {
-	m := r.labels[machine]
-	if m == nil {
-		if len(r.labels) >= spool.MaxSources { // the spool has them too
-			clear(r.labels)
-		}
-		m = &machineLabels{
-			labels: map[string]string{}, lapses: map[string]int64{}, mixed: map[string]int64{},
-			witnesses: witnesses{shown: map[witness]testimony{}},
-		}
-		r.labels[strings.Clone(machine)] = m
+	if m, has := r.labels.Load(machine); has {
+		return m.(*machineLabels)
+	}
+	m := &machineLabels{}
+	for _, name := range r.PassLabels {
+		m.passed = append(m.passed, passedLabel{name: name})
 	}
 	return m
 }
 
-// applyOtherSightings applies those of machines for which the request has nothing else, such as targets that are down.
-func (r *request) applyOtherSightings() {
+func (m *machineLabels) clone() *machineLabels {
+	next := *m
+	next.passed, next.given = slices.Clone(m.passed), slices.Clip(m.given)
+	for i := range next.passed {
+		next.passed[i].shown = slices.Clone(next.passed[i].shown)
+	}
+	return &next
+}
+
+// label returns nil for one that is not passed on.
+func (m *machineLabels) label(name string) *passedLabel {
+	if i := slices.IndexFunc(m.passed, func(l passedLabel) bool { return l.name == name }); i >= 0 {
+		return &m.passed[i]
+	}
+	return nil
+}
+
+// passLabels gives a source the labels that its machine has so far.
+func (r *Relay) passLabels(machine string, source *spool.Source) {
+	switch {
+	case len(r.PassLabels) == 0:
+		source.Labels = nil
+	case machine == r.Unnamed: // it stands for machines with any values, whatever the --label of that name
+		source.Labels = r.withEveryLabel(nil)
+	default:
+		latest := r.labelsOf(machine).given.latest()
+		source.Labels, source.LabelsSince = latest.labels, latest.from
+	}
+}
+
+// withEveryLabel adds empty values for those that are lacking.
+func (r *Relay) withEveryLabel(labels map[string]string) map[string]string {
+	all := map[string]string{}
+	for _, name := range r.PassLabels {
+		all[name] = labels[name]
+	}
+	return all
+}
+
+// resumeLabels takes those of a source for its machine's, unless a later one or a note has them.
+func (r *Relay) resumeLabels(machine string, source *spool.Source) {
+	m, last := r.labelsOf(machine), source.Next-int64(source.Period)
+	if len(r.PassLabels) == 0 || machine == r.Unnamed || len(m.given) > 0 && last <= m.newest || source.Target() != nil && source.Target().Aside {
+		return
+	}
+	m.given, m.newest = timeline{{}}, last
+	for i := range m.passed {
+		l := &m.passed[i]
+		if l.shown = nil; source.Labels[l.name] != "" {
+			l.shown = l.with(byRelay, source.Labels[l.name], last, 0)
+			m.given[0].labels = withLabel(m.given[0].labels, l.name, source.Labels[l.name])
+		}
+	}
+	r.labels.Store(machine, m)
+}
+
+// resumeLabelsNote takes up a note, unless other labels were passed on then.
+func (r *Relay) resumeLabelsNote(n *note) {
+	m := n.labels
+	if m.passed = nil; len(n.labels.passed) == len(r.PassLabels) {
+		for _, name := range r.PassLabels {
+			if l := n.labels.label(name); l != nil {
+				m.passed = append(m.passed, *l)
+			}
+		}
+	}
+	if len(m.passed) == len(n.labels.passed) {
+		r.labels.Store(n.name.machine, &m)
+	} else {
+		r.spentNotes = append(r.spentNotes, noteID(n.kind, n.name, 0))
+	}
+}
+
+// forgetLabels removes those of the machines that have long been idle, and have no source.
+func (r *request) forgetLabels() {
+	for machine, m := range r.labels.Range {
+		if m.(*machineLabels).newest < r.now-longMemory.Milliseconds() && len(r.tx.Family(machine.(string))) == 0 {
+			r.labels.Delete(machine)
+			r.tx.SetNote(noteID(labelsNote, name{machine: machine.(string)}, 0), nil)
+		}
+	}
+}
+
+func (m *machineLabels) code(c *coder) {
+	c.ints(&m.newest, &m.forgotten)
+	codeList(c, &m.passed, func(l *passedLabel) {
+		c.texts(&l.name)
+		c.ints(&l.mixed)
+		codeList(c, (*[]showing)(&l.shown), func(s *showing) {
+			c.texts(&s.metric, &s.job, &s.instance, &s.value)
+			c.ints(&s.first, &s.last, &s.ended)
+		})
+	})
+	codeList(c, (*[]labelsFrom)(&m.given), func(g *labelsFrom) {
+		c.ints(&g.from, &g.since)
+		for _, l := range m.passed {
+			value := g.labels[l.name]
+			if c.texts(&value); c.reading {
+				g.labels = withLabel(g.labels, l.name, value)
+			}
+		}
+	})
+}
+
+// relabellingOf returns the transaction's work on a machine's labels.
+func (r *request) relabellingOf(machine string) *relabelling {
+	if r.relabellings == nil {
+		r.relabellings = map[string]*relabelling{}
+	}
+	if r.relabellings[machine] == nil {
+		r.relabellings[machine] = &relabelling{request: r, machineLabels: r.labelsOf(machine).clone(), machine: strings.Clone(machine)}
+	}
+	return r.relabellings[machine]
+}
+
+// settleLabels does that work, once all the deliveries are numbered.
+func (r *request) settleLabels() {
 	for machine := range r.sightings {
-		if m := r.labels[machine]; m != nil {
-			since := m.since
-			if r.applySightings(machine, m); m.since != since && r.tx.Again(m.source) != nil { // or a restart would forget the change
-				r.giveLabels(m, m.source)
-			}
+		r.relabellingOf(machine)
+	}
+	all := slices.SortedFunc(maps.Values(r.relabellings), func(a, b *relabelling) int { return cmp.Compare(a.machine, b.machine) })
+	for _, m := range all {
+		m.hear()
+		m.begin()
+	}
+	for _, m := range all {
+		if len(m.given) > 0 {
+			m.agree()
 		}
-	}
-}
-
-func (r *request) applySightings(machine string, m *machineLabels) {
-	rest := r.sightings[machine]
-	slices.SortStableFunc(rest, func(a, b sighting) int { return cmp.Compare(a.time, b.time) })
-	for len(rest) > 0 {
-		n := sort.Search(len(rest), func(i int) bool { return rest[i].time > rest[0].time })
-		for i, name := range r.PassLabels {
-			// Of those of one time, any that confirm a value go first, so that the order of series in a request does not matter.
-			held := m.labels[name]
-			for _, confirming := range [...]bool{true, false} {
-				for _, seen := range rest[:n] {
-					if confirming == (seen.values[i] == held) {
-						m.apply(name, seen.values[i], seen, r.lapseAfter(seen.time))
-					}
-				}
-			}
-		}
-		rest = rest[n:]
-	}
-	delete(r.sightings, machine)
-}
-
-// apply takes in the value that a series shows for one label.
-func (m *machineLabels) apply(name, value string, seen sighting, lapses int64) {
-	by, held := witness{seen.series, name}, m.labels[name]
-	ended := m.shown[by].ended
-	switch isChange := m.hear(by, held, value, seen) && seen.time >= m.heldSince(name); {
-	case seen.time == 0:
-	case value == held && value != "":
-		m.lapses[name] = max(m.lapses[name], lapses)
-	case value != held && seen.time >= m.mixed[name] && (isChange || seen.time >= m.lapses[name]):
-		lastShown := m.lapses[name] - (lapses - seen.time) // as by the up of an exporter that was down
-		if m.replace(name, value, max(seen.first, m.since), lapses); isChange && lastShown < ended && seen.first-ended <= mostOvertaken {
-			m.after = ended
-		}
-	}
-}
-
-// heldSince returns when a label got its present value, as far as that is remembered.
-func (m *machineLabels) heldSince(name string) (since int64) {
-	for _, past := range slices.Backward(m.history) {
-		if past.labels[name] != m.labels[name] {
-			break
-		}
-		since = past.since
-	}
-	return since
-}
-
-func (r *request) lapseAfter(t int64) int64 { return t + max(leastLapse, lapseIntervals*r.interval) }
-
-// replace gives a label the value of a sample at some time. Having none holds off no newer value.
-func (m *machineLabels) replace(name, value string, at, lapses int64) {
-	if value == "" {
-		lapses = at
-	}
-	m.set(name, value, lapses)
-	m.since, m.history = at, append(m.history[max(len(m.history)-maxHistory, 0):], labelsSince{m.labels, at})
-}
-
-func (m *machineLabels) set(name, value string, lapses int64) {
-	m.labels, m.lapses[name], m.since = maps.Clone(m.labels), lapses, 0
-	m.stored, m.after = nil, 0
-	if m.labels[name] = value; value == "" {
-		delete(m.labels, name)
+		m.prune()
+		r.save(0, &note{kind: labelsNote, name: name{machine: m.machine}, labels: *m.machineLabels})
+		old := r.labelsOf(m.machine)
+		r.labels.Store(m.machine, m.machineLabels)
+		r.undo = append(r.undo, func() { r.labels.Store(m.machine, old) })
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/base/knowntest"
 	"github.com/lacuna-archive/lacuna/internal/base/waittest"
 	"github.com/lacuna-archive/lacuna/internal/feed/feedtest"
+	"github.com/lacuna-archive/lacuna/internal/feed/spool"
 	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
 	"github.com/lacuna-archive/lacuna/model"
 )
@@ -23,10 +25,7 @@ func TestPassedLabelsChangeOnlyOnceNoSeriesShowsTheOldValue(t *testing.T) {
 	t.Parallel()
 	s := &site{t: t, cluster: nodetest.Start(t, 3), dir: t.TempDir(), ahead: 5 * time.Minute}
 	s.origin = model.Floor(time.Now().UnixMilli(), interval) - 2*interval
-	start := func() {
-		s.start()
-		s.handler.PassLabels = []string{"gpu", "rack", "note"}
-	}
+	s.flags = func(cfg *Config) { cfg.PassLabels = []string{"gpu", "rack", "note"} }
 	up := func(slot int64, labels ...prompb.Label) prompb.TimeSeries {
 		ts := s.series(slot, "1", labels...)
 		ts.Labels[0].Value = "up"
@@ -51,12 +50,12 @@ func TestPassedLabelsChangeOnlyOnceNoSeriesShowsTheOldValue(t *testing.T) {
 
 	// The labels come from two jobs, and outlast a restart before the machine could be declared.
 	s.link.Down.Store(true)
-	start()
+	s.start()
 	s.send(s.series(0, "1", own...), up(0, label("rack", "7")))
 	s.Stop()
 	s.link.Down.Store(false)
 	s.ahead = 0
-	start()
+	s.start()
 	expectTerms("map[gpu:a100 rack:7]")
 
 	// Neither a series that lacks a label nor one that disagrees changes it, while another still shows it.
@@ -115,8 +114,10 @@ func TestAPassedLabelChangesWithItsFirstSample(t *testing.T) {
 	}
 }
 
-func TestOpenAPassedLabelChangesLateTogetherWithAnother(t *testing.T) {
-	knowntest.Open(t, "lacks the sample", relabelBetweenSamples(t, "l4", false, label("env", "new")))
+func TestAPassedLabelChangesTogetherWithAnother(t *testing.T) {
+	if err := relabelBetweenSamples(t, "l4", false, label("env", "new")); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestSeriesThatDisagreeChangeNoPassedLabel(t *testing.T) {
@@ -239,10 +240,43 @@ func TestWhereAPassedLabelsTermBegins(t *testing.T) {
 			since := s.origin + story(s)
 			s.Drained()
 			listing, unlisted := s.cluster.Client().Machines(t.Context(), "")
+			if unlisted == nil && strings.Contains(name, "has used") { // only the sample with the label has a stand-in, for its slot
+				listing.Machines = slices.DeleteFunc(listing.Machines, func(m client.Machine) bool {
+					return m.Labels[spool.StandsForLabel] != "" && len(m.Streams) == 1 && *m.Start == s.origin && *m.End == since
+				})
+			}
 			if err != nil || unlisted != nil || len(listing.Machines) != 2 || *listing.Machines[1].Since != since {
 				t.Errorf("got %+v, %v, %v", listing, err, unlisted)
 			}
 		})
+	}
+}
+
+func TestAPassedLabelLapsesOnlyWhileTheRelayHearsOthers(t *testing.T) {
+	t.Parallel()
+	s := &site{t: t, cluster: nodetest.Start(t, 3), dir: t.TempDir(), flags: func(cfg *Config) { cfg.PassLabels = []string{"gpu"} }}
+	s.origin = model.Floor(time.Now().UnixMilli(), interval) - 20*interval
+	s.start()
+	s.send(s.series(0, "11"), s.up(0, "11", label("job", "other"), label("gpu", "a")))
+	for slot := int64(2); slot < 16; slot++ {
+		s.ahead += time.Duration(one(slot > 10)) * 30 * time.Second // until then, the other job's queue may only be behind
+		s.send(s.series(slot, "1"))
+		if gpu := s.handler.labelsOf(t.Name()).given.latest().labels["gpu"]; (gpu == "") != (slot >= 13) {
+			t.Fatalf("in slot %d, the label is %q", slot, gpu)
+		}
+	}
+}
+
+func TestABacklogCountsUnderLabelsThatItsTargetHasNoMore(t *testing.T) {
+	t.Parallel()
+	s := newSelector(t, nodetest.Start(t, 3), "former", "jobs")
+	for _, slot := range []int{16, 17, 18, 0, 1, 2, 3, 4, 5} {
+		s.send(s.scrape(s.at(slot), fmt.Sprintf(`rack="%d"`, slot/10), "jobs 2")...)
+		s.Drained()
+	}
+	a, err := s.cluster.Client().Query(t.Context(), client.Query{Metric: "jobs", Over: "sum", Match: `{rack="0"}`, From: s.origin, To: s.at(10)})
+	if err != nil || len(a.Series) != 1 || a.Series[0].Observed[0] != 12 {
+		t.Errorf("got %+v, %v", a, err)
 	}
 }
 

@@ -82,6 +82,7 @@ func (r *request) dropBook(k key) {
 // forgetIdle removes the books and origins that have long been idle.
 func (r *request) forgetIdle() {
 	maps.DeleteFunc(r.clock.callers, func(_ string, c *caller) bool { return c.last < r.now-mendWithin.Milliseconds() })
+	r.forgetLabels()
 	before := r.now - keepIdle.Milliseconds()
 	maps.DeleteFunc(r.soundTo, func(_ string, t int64) bool { return t < before })
 	for k, b := range r.books {
@@ -163,6 +164,9 @@ func (r *Relay) loadNotes(hasSources bool) error {
 			return nil
 		case n.kind == overriddenNote:
 			r.addOverridden(n.overridden)
+			return nil
+		case n.kind == labelsNote:
+			r.resumeLabelsNote(&n)
 			return nil
 		case n.kind == censusNote:
 			r.resumeCensus(&n, now)
@@ -272,6 +276,7 @@ const (
 	exporterNote
 	// censusNote has the count of a short scrape as its series.
 	censusNote
+	labelsNote
 )
 
 // name names a source in the spool.
@@ -299,6 +304,7 @@ type note struct {
 	stops      []stop
 	overridden []jobLabel
 	summing    []summing
+	labels     machineLabels
 }
 
 func (n *note) encode() []byte {
@@ -361,6 +367,8 @@ func (n *note) code(c *coder) {
 		c.ints(&n.shortAt)
 		c.texts(&n.series.address)
 		codeList(c, (*[]prompb.Label)(&n.series.labels), func(l *prompb.Label) { c.texts(&l.Name, &l.Value) })
+	case labelsNote:
+		n.labels.code(c)
 	case overriddenNote:
 		codeList(c, &n.overridden, func(l *jobLabel) { c.texts(&l.job, &l.instance, &l.name) })
 	default:

@@ -66,7 +66,7 @@ func (r *request) spoolDelivery(d *delivery) (wake int64) {
 		d = d.withoutSamples(r.Unnamed)
 		source = tx.SourceBeyondLimit(d.machine, d.rule.As, period)
 	}
-	r.passLabels(d.machine, source)
+	r.noteFed(d, source)
 	f := &feed{request: r, delivery: d, memo: loadMemo(source), source: source}
 	if wasScraped(source) { // the relay has been this sender's twin
 		source.TwinUntil = max(source.TwinUntil, source.Next)
@@ -207,7 +207,11 @@ func (f *feed) standsIn(t, other int64) int64 {
 // put numbers a sample, wherever in time it lies. crowded is set if another is known to share its slot.
 func (f *feed) put(s sample, crowded bool) {
 	at, left, right := f.around(s.time)
-	f.cross(left, s.time)
+	if left != nil {
+		f.cross(left, s.time)
+	}
+	f.tx.Turn(f.source, s.time)
+	f.period = int64(f.source.Period)
 	slot := f.slot(s.time)
 	switch {
 	case f.covers(s.time, 0) && f.isAmongOwn(s):
@@ -249,6 +253,7 @@ func (f *feed) put(s sample, crowded bool) {
 	}
 	f.extend(this, s)
 	if at < len(f.stretches) && f.joins(s.time, f.stretches[at].first) {
+		f.cross(this, f.stretches[at].first)
 		f.mark(this, f.slot(f.stretches[at].first))
 		f.stretches[at].first, f.stretches[at].touched = this.first, f.now
 		f.stretches = slices.Delete(f.stretches, at-1, at)
@@ -264,19 +269,16 @@ func (f *feed) isSpare(s sample) bool {
 		f.twinGave(s) && f.isSettled(s.time)
 }
 
-// cross prepares for a sample that may be the first in a new term, given the stretch before it. Neither
-// term sees the other's facts, so a pause over the seam takes a mark in one and an epoch in the other.
+// cross takes a stretch over the seams up to its next sample. Neither term sees the other's facts, so a pause over a seam
+// takes a mark in one and an epoch in the other.
 func (f *feed) cross(left *stretch, t int64) {
-	seam := f.source.Seam
-	if left != nil && left.last < seam && seam <= t && left.next <= seam {
+	for _, seam := range f.tx.Seams(f.source, max(left.last+1, left.next), t) {
 		unbroken := !f.lostIn(left.next, t) && !left.sealed && !cadence.Silent(t-left.last, f.pace.Pace(f.interval))
 		if left.sealed = !unbroken || seam > f.standsUntil(left.last); !left.sealed {
 			f.mark(left, seam)
 			left.epoch, left.seq = seam, 0
 		}
 	}
-	f.tx.Turn(f.source, t)
-	f.period = int64(f.source.Period)
 }
 
 // follow learns the pace from a sample, and returns its step from the one before, if that is known.

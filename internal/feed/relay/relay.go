@@ -97,7 +97,8 @@ type Relay struct {
 	siblings    siblings
 	spellings   spellings
 	watch       watch
-	labels      map[string]*machineLabels
+	// labels holds the [machineLabels] of each machine. Once the relay runs, it changes only with a transaction.
+	labels sync.Map
 	// scraped has the job and the instance of each of the Exporters.
 	scraped map[[2]string]bool
 	// warnings holds a [rate.Sometimes] for each kind of warning.
@@ -163,7 +164,7 @@ func New(cfg Config) *Relay {
 	cfg.Adviser = cmp.Or(cfg.Adviser, selection.NewAdviser(cfg.Series))
 	cfg.Unnamed = cmp.Or(cfg.Unnamed, "unnamed")
 	r := &Relay{Config: cfg, rulesByName: map[string][]*Rule{}, turns: make(chan struct{}, maxRequests)}
-	r.labels, r.books, r.origins = map[string]*machineLabels{}, map[key]*book{}, map[originKey]*origin{}
+	r.books, r.origins = map[key]*book{}, map[originKey]*origin{}
 	r.instances, r.outlets, r.scraped = map[instanceKey]*instance{}, map[string][]*outlet{}, map[[2]string]bool{}
 	if cfg.Spool != nil {
 		exporter.KeepNames(cfg.Exporters, cfg.Spool)
@@ -232,6 +233,7 @@ func (r *Relay) ruleAs(metric string) *Rule {
 // resume takes up a source of the spool, with the strays that it holds.
 func (r *Relay) resume(machine string, source *spool.Source) {
 	r.resumeOutlet(machine, source)
+	r.resumeLabels(machine, source)
 	k, m := key{machine, r.ruleAs(source.Metric)}, loadMemo(source)
 	if k.rule == nil || machine == r.Unnamed {
 		return
@@ -445,7 +447,7 @@ func (r *request) store() error {
 			alarms[d.key] = alarm{r.spoolDelivery(d), r.interval}
 		}
 		r.interval = asked
-		r.applyOtherSightings()
+		r.settleLabels()
 		r.saveCopies()
 		r.saveClock()
 	})
@@ -456,7 +458,7 @@ func (r *request) store() error {
 	for i := len(r.undo) - 1; i >= 0 && err != nil; i-- {
 		r.undo[i]()
 	}
-	if err != nil && len(r.deliveries)+len(r.proofs)+len(r.repacked)+len(r.incoming)+len(r.due) > 0 {
+	if err != nil && len(r.deliveries)+len(r.sightings)+len(r.proofs)+len(r.repacked)+len(r.incoming)+len(r.due) > 0 {
 		return err
 	} else if err == nil {
 		r.keepCopies()

@@ -13,7 +13,10 @@ func (r *Relay) keepScraping(ctx context.Context, e *exporter.Exporter) {
 	a := &agent.Agent{
 		Machine: e.Machine, Period: r.Interval, Exporters: []*exporter.Exporter{e}, Host: agent.Linux{}, Spool: r.Spool, Log: r.Log,
 		Relayed: func(source *spool.Source) {
-			(&request{Relay: r, now: r.Now().UnixMilli(), interval: int64(r.Interval)}).passLabels(e.Machine, source)
+			if m := r.labelsOf(e.Machine); len(m.given) == 0 && len(r.PassLabels) > 0 { // any that a sender shows are a change
+				r.labels.Store(e.Machine, &machineLabels{passed: m.passed, given: timeline{{}}, newest: m.newest})
+			}
+			r.passLabels(e.Machine, source)
 		},
 	}
 	a.Run(ctx)

@@ -106,8 +106,9 @@ type request struct {
 	deliveries      []*delivery
 	bySource        map[key]*delivery
 	// sightings holds what series say of the labels that are passed on, by machine.
-	sightings map[string][]sighting
-	taken     []takenSeries
+	sightings    map[string][]sighting
+	relabellings map[string]*relabelling
+	taken        []takenSeries
 	// proofs are the ups that have replica labels.
 	proofs []identity
 
@@ -175,6 +176,7 @@ func (r *request) read(message []byte, decode decoder) error {
 		for _, rule := range r.rulesByName[name] {
 			if rule.matches(s.labels) {
 				wanted, unwritten = true, r.take(s, rule)
+				r.sight(s, witness{metric: rule.As})
 			}
 		}
 		r.bring(name, s, wanted)
@@ -186,10 +188,8 @@ func (r *request) read(message []byte, decode decoder) error {
 			r.counts[ignored] += len(s.samples) + len(s.histograms)
 			r.watch.sawUnwanted(name, s.samples)
 		}
-		if wanted || name == "up" {
-			r.sight(s)
-		}
 		if name == "up" {
+			r.sight(s, exporterWitness(s.labels.get("job"), s.labels.get("instance")))
 			reports = append(reports, r.reportsIn(s)...)
 			ups = append(ups, r.upIn(s))
 		}

@@ -287,13 +287,13 @@ var storiesOfSums = map[string]func(*site){
 		s.expectHole("88?")
 		s.restart(sumRule)
 		s.send(s.up(2, "1", rack, label("model", "H100")))
-		if got := s.handler.labels[s.t.Name()].labels; len(got) != 1 {
+		if got := s.handler.labelsOf(s.t.Name()).given.latest().labels; len(got) != 1 {
 			s.t.Errorf("the machine is to have %v", got)
 		}
 		listing, err := s.cluster.Client().Machines(s.t.Context(), client.MatchMachines(s.t.Name()))
 		s.must(err)
 		m := listing.Machines[0]
-		if got := fmt.Sprint(m.Labels, *m.Streams["load"].Summed); got != "map[rack:7] {[disk instance model rack] [disk model] false}" {
+		if got := fmt.Sprint(m.Labels, *m.Streams["load"].Summed); got != "map[rack:7] {[disk instance model] [disk model] false}" {
 			s.t.Errorf("got %s", got)
 		}
 	},

@@ -19,7 +19,7 @@ func (j *judge) declareLabels(all []news) {
 		}
 	}
 	if len(parts) > 0 {
-		j.declareSummed(&wire.Summed{Labels: j.namesOf(parts), Mixed: j.latestDifferences(j.book)})
+		j.declareSummed(parts, j.latestDifferences(j.book))
 	}
 }
 
@@ -31,7 +31,7 @@ func (j *judge) declareParts(s *addition) {
 	}
 	if !slices.Equal(parts, j.declared) {
 		j.declared = parts
-		j.declareSummed(&wire.Summed{Labels: j.namesOf(parts), Mixed: j.differences(parts)})
+		j.declareSummed(parts, j.differences(parts))
 	}
 }
 
@@ -39,6 +39,9 @@ func (j *judge) declareParts(s *addition) {
 func (f *feed) declareKind() {
 	switch {
 	case f.rule.view != nil && !f.rule.view.isPlaced() && f.source.Target() != nil: // its labels are of the past
+		if _, _, next := f.around(f.begins()); next != nil && f.begins() != 0 {
+			f.tx.Outdate(f.source, next.first)
+		}
 	case f.rule.target != nil:
 		f.tx.DefineSince(f.source, f.rule.target, cmp.Or(f.rule.view, new(view)).first)
 		if v := f.rule.view; v != nil && f.rule == v.rule {
@@ -52,16 +55,24 @@ func (f *feed) declareKind() {
 	}
 }
 
-func (f *feed) declareSummed(summed *wire.Summed) {
-	f.tx.Sum(f.source, summed)
-	for _, name := range summed.Mixed {
-		if slices.Contains(f.PassLabels, name) {
-			f.warn("mixed "+name, "a label is not passed on, because the parts of a sum differ in it", "label", name, "machine", f.machine)
-			m := f.labelsOf(f.machine)
-			m.set(name, "", 0)
-			m.mixed[name], f.source.Labels = f.lapseAfter(f.book.newest), m.labels
+// declareSummed declares the labels of some parts. One that their machine has is not summed away, in whichever terms that lacks it.
+func (f *feed) declareSummed(parts []*series, mixed []string) {
+	names := f.namesOf(parts)
+	for i := 0; i < len(f.PassLabels) && f.machine != f.Unnamed; i++ {
+		l := &f.relabellingOf(f.machine).passed[i]
+		if slices.Contains(mixed, l.name) {
+			f.warn("mixed "+l.name, "a label is not passed on, because the parts of a sum differ in it", "label", l.name, "machine", f.machine)
+			l.shown, l.mixed = nil, f.book.newest+f.relabellingOf(f.machine).lapse()
+		}
+		isKeptBack := func(s *series) bool {
+			_, err := passedValue(s.labels.get(l.name))
+			return err != nil || l.mixed != 0
+		}
+		if !slices.ContainsFunc(parts, isKeptBack) {
+			names = slices.DeleteFunc(names, func(name string) bool { return name == l.name })
 		}
 	}
+	f.tx.Sum(f.source, &wire.Summed{Labels: names, Mixed: mixed})
 }
 
 // resumeMixed keeps other series from giving such a label back after a start, before the parts have come again.
@@ -70,7 +81,9 @@ func (r *Relay) resumeMixed(k key, b *book, now int64) {
 		return
 	}
 	for _, name := range r.latestDifferences(b) {
-		r.labelsOf(k.machine).mixed[name] = now + patienceAt(int64(r.Interval), succession)
+		if l := r.labelsOf(k.machine).label(name); l != nil {
+			l.mixed = now + patienceAt(int64(r.Interval), succession)
+		}
 	}
 }
 

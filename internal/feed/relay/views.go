@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"maps"
 	"slices"
 	"strings"
 
@@ -240,13 +241,10 @@ func (r *request) findOutlet(of *instance, v *view, t int64) *outlet {
 	for _, o := range r.forerunners(of, v) {
 		switch {
 		case t > o.last && v.last-o.last > cadence.Hold(r.interval):
-			// Labels that only one other sender has had may be of a target that goes on once that is back.
-			if had := r.viewsAs(of, o.identity); !areOneOther(had, v) {
-				of.superseded = append(of.superseded[max(len(of.superseded)+1-maxSuperseded, 0):], o.identity)
-			}
-			o.identity, o.labels, r.changed = v.identity, v.labels, append(r.changed, of)
+			r.followAlike(of, v, o.labels)
+			r.succeed(of, v, o)
 			return o
-		case r.isSuperseded(of, v, o) && t < r.firstOf(of, o.identity): // it is late, and belongs to an earlier term
+		case t < r.firstOf(of, o.identity): // it is late, and belongs to an earlier term
 			return o
 		}
 		waits = true
@@ -256,6 +254,44 @@ func (r *request) findOutlet(of *instance, v *view, t int64) *outlet {
 	}
 	name := selection.TargetName(of.job, func(name string) bool { return r.outletNamed(v.machine, name) != nil })
 	return r.addOutlet(v.machine, name, v.labels)
+}
+
+// succeed gives an outlet the labels of a view.
+func (r *request) succeed(of *instance, v *view, o *outlet) {
+	// Labels that only one other sender has had may be of a target that goes on once that is back.
+	if had := r.viewsAs(of, o.identity); !areOneOther(had, v) {
+		of.superseded = append(of.superseded[max(len(of.superseded)+1-maxSuperseded, 0):], o.identity)
+	}
+	o.identity, o.labels, r.changed = v.identity, v.labels, append(r.changed, of)
+}
+
+// followAlike has a machine's other exporters change with a view, if their sender has changed the same labels alike. A target
+// can resume only in the latest term, so one that came an interval later would lose its first scrapes.
+func (r *request) followAlike(of *instance, v *view, old map[string]string) {
+	for _, o := range r.outlets[v.machine] {
+		other := r.instances[instanceKey{of.address, o.job, o.instance, of.machine}]
+		for i := 0; other != nil && other != of && i < len(other.views); i++ {
+			next := other.views[i]
+			if !next.isPlaced() && next.machine == v.machine && next.first > o.last && !r.isBeside(other, next, o) &&
+				maps.Equal(changesOf(o.labels, next.labels), changesOf(old, v.labels)) {
+				r.succeed(other, next, o)
+				r.giveOutlet(next, o)
+			}
+		}
+	}
+}
+
+// changesOf returns the old and the new value of each label that differs.
+func changesOf(old, next map[string]string) map[string][2]string {
+	changes := map[string][2]string{}
+	for _, labels := range []map[string]string{old, next} {
+		for name := range labels {
+			if old[name] != next[name] {
+				changes[name] = [2]string{old[name], next[name]}
+			}
+		}
+	}
+	return changes
 }
 
 // areOneOther tells whether some views are of one sender, at one address after the other, and not that of v.

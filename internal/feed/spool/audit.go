@@ -450,6 +450,12 @@ func (a *audit) fits(f *keptFact) bool {
 	defer a.mu.Unlock()
 	if source := a.sources[f.source]; source != nil {
 		err := a.update(func(tx *Tx) {
+			if source.displacedAt(f.time) != nil && source.misfits(f.entry) {
+				tx.touch(source)
+				tx.touch(a.asideOf(source))
+				tx.entries = append(tx.entries, a.refit(source, f.entry)...)
+				return
+			}
 			a.noteUnsaved(source, f.entry)
 			tx.SetAside(source.local, source.name().metric, f.time, f.scrape.list.target.Labels, f.scrape.samples())
 		})

@@ -39,6 +39,8 @@ type declarer struct {
 	begun map[string]client.Machine
 	// spelt holds the machines whose spells have been looked at, and unspelt those of them that have some left.
 	spelt, unspelt map[string]bool
+	// firstSpells holds the earliest of each machine, once one has been asked for.
+	firstSpells map[string]spell
 	// returning holds the retired machines whose spells wait for their return.
 	returning map[string]bool
 	// unresumed holds the machines whose streams get no seams of their own this time.
@@ -127,6 +129,7 @@ func (s *Spool) declare(ctx context.Context, archive *client.Client, sources []S
 			return err
 		}
 	}
+	d.settlePlacings()
 	if err := d.declareUncounted(ctx); err != nil {
 		return err
 	}

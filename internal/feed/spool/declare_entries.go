@@ -68,7 +68,9 @@ func (d *declarer) describe(machine *client.Machine, source *Source, start *int6
 	if machine.Start == nil || start != nil && *start < *machine.Start {
 		machine.Labels, machine.Start = d.declaredLabels(source, source.Machine), start
 		if at := slices.IndexFunc(source.spells, func(p spell) bool { return p.site == machine.Site }); at >= 0 {
-			machine.Labels = source.spells[at].declared(source.local, source.Machine)
+			first := source.spells[at]
+			first.own = d.firstOwn(source, first)
+			machine.Labels = first.declared(source.local, source.Machine)
 		}
 	}
 	if source.double {

@@ -45,17 +45,22 @@ func (p *displacement) span(metric string) model.Span {
 	return model.Span{From: *stream.Start, To: model.Ceil(*p.End, int64(stream.Period))}
 }
 
-// checksum is that of the lost term's life; see [life.checksum].
-func (p *displacement) checksum(metric string) uint32 {
+// lostTerm returns the name, the site and the labels of the term for which it stands.
+func (p *displacement) lostTerm() client.Machine {
 	lost := client.Machine{Name: p.Labels[StandsForLabel], Site: p.Site, Labels: maps.Clone(p.Labels)}
 	delete(lost.Labels, StandsForLabel)
 	delete(lost.Labels, LostTermLabel)
-	return (&life{Stream: p.Streams[metric], of: &lost}).checksum(metric)
+	return lost
 }
 
-// displacedAt returns the stand-in that takes a source's readings of time t, if any does.
+// checksum is that of the lost term's life; see [life.checksum].
+func (p *displacement) checksum(metric string) uint32 {
+	return (&life{Stream: p.Streams[metric], of: new(p.lostTerm())}).checksum(metric)
+}
+
+// displacedAt returns the stand-in that takes a source's readings of time t, if any does. Of several, that is the latest.
 func (s *Source) displacedAt(t int64) *displacement {
-	for _, p := range s.displaced {
+	for _, p := range slices.Backward(s.displaced) {
 		if in := p.span(s.Metric); in.From <= t && t < in.To && p.Labels[StandsForLabel] == s.Machine {
 			return p
 		}
@@ -133,12 +138,13 @@ func (d *declarer) displace(machine string, family []Source) {
 	was, listed := d.remembered(machine), d.known[machine]
 	recognizeLabels(was, listed)
 	for _, part := range d.overtaken(was, listed) {
-		d.displaceTerm(&part, family)
+		d.displaceTerm(&part, family, false)
 	}
 }
 
-// displaceTerm gives a stand-in to the time of a term, which has a since and an end.
-func (d *declarer) displaceTerm(part *client.Machine, family []Source) {
+// displaceTerm gives a stand-in to the time of a term, which has a since and an end. One that overrides has that time retracted
+// wherever else it counts. Otherwise nothing is done if the term has one already.
+func (d *declarer) displaceTerm(part *client.Machine, family []Source, overrides bool) {
 	machine := part.Name
 	p := &displacement{Machine: d.describeStandIn(part, *part.Since)}
 	p.Name, p.End = fmt.Sprintf("%s-%d", siteName(machine, part.Site), *part.Since), part.End
@@ -148,8 +154,11 @@ func (d *declarer) displaceTerm(part *client.Machine, family []Source) {
 		p.Streams[metric] = s
 	}
 	maps.DeleteFunc(p.Streams, func(metric string, _ client.Stream) bool { return p.span(metric).Empty() })
-	if len(p.Streams) == 0 || slices.ContainsFunc(d.displaced[machine], func(old *displacement) bool { return old.Name == p.Name }) {
+	isTaken := slices.ContainsFunc(d.displaced[machine], func(old *displacement) bool { return old.Name == p.Name })
+	if len(p.Streams) == 0 || isTaken && !overrides {
 		return
+	} else if isTaken {
+		p.Name += fmt.Sprint("-", len(d.displaced[machine]))
 	}
 	for metric, s := range p.Streams { // or its last readings would be held into time in which the name counts
 		end := p.span(metric).To
@@ -164,6 +173,10 @@ func (d *declarer) displaceTerm(part *client.Machine, family []Source) {
 	for i := range family {
 		p.retract(family[i].Metric, slices.Concat(family[i].told, family[i].retracted)...)
 		if source := d.sources[family[i].id]; source != nil {
+			if span := p.span(source.Metric); overrides && !span.Empty() {
+				span.From -= int64(max(source.Hold-source.Period, 0)) // or an earlier reading would be held into it
+				d.retract(source, span)
+			}
 			source.displaced = d.displaced[machine]
 		}
 	}

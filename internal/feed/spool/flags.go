@@ -97,7 +97,7 @@ func (d *declarer) askedTerm(source *Source) (*client.Machine, map[string]string
 	for i := range terms {
 		_, hasStream := terms[i].Streams[source.Metric]
 		switch {
-		case source.asked.since == 0 && hasStream && source.term == 0 && source.startIsGuess:
+		case source.asked.since == 0 && hasStream && source.term == 0 && source.startIsGuess && i == len(terms)-1:
 			return &terms[i], source.Labels
 		case source.asked.since != 0 && terms[i].Since != nil && *terms[i].Since >= source.asked.since:
 			return &terms[i], readOwn(source.asked.own)

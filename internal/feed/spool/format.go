@@ -95,7 +95,7 @@ func encodeSource(s *Source) []byte {
 	bits |= flag(len(s.mayLackParts) > 0)<<15 | flag(len(s.premature.spans) > 0)<<16 | flag(s.summed != nil)<<20
 	bits |= flag(s.least != limit{} || s.most != limit{})<<7 | flag(s.siteUnknown)<<8
 	bits |= flag(s.recalled.labels != 0)<<10 | flag(s.recalled.born != 0)<<11 | flag(s.target != nil)<<17
-	bits |= flag(s.localMetric != "")<<21 | flag(len(s.spells) > 0)<<22 | flag(len(s.seen) > 0)<<25 | flag(len(s.Witnesses) > 0)<<26
+	bits |= flag(s.localMetric != "")<<21 | flag(len(s.spells) > 0)<<22 | flag(len(s.seen) > 0)<<25 | flag(len(s.placings) > 0)<<26
 	b = appendInts(b, bits, int64(s.term), s.recalled.since, s.periodFrom, s.misnumbered.from, s.misnumbered.until)
 	if s.recalled.labels != 0 {
 		b = appendInts(b, int64(s.recalled.labels))
@@ -148,8 +148,8 @@ func encodeSource(s *Source) []byte {
 	if len(s.seen) > 0 {
 		b = appendSightings(b, s)
 	}
-	if len(s.Witnesses) > 0 {
-		b = codec.AppendSized(b, s.Witnesses)
+	if len(s.placings) > 0 {
+		b = appendPlacings(b, s.placings)
 	}
 	return b
 }
@@ -281,7 +281,7 @@ func decodeSource(id uint64, value []byte) (*Source, error) {
 		s.seen = readSightings(r, s.target)
 	}
 	if bits&(1<<26) != 0 {
-		s.Witnesses = bytes.Clone(r.Sized())
+		s.placings = readPlacings(r)
 	}
 	if r.Err() != nil || len(r.B) > 0 || bits&^(511|31<<10|15<<15|3<<21|3<<25) != 0 {
 		return nil, errMalformed

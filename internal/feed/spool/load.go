@@ -119,7 +119,7 @@ func (s *Spool) distrust(damaged bool, stamp []byte) error {
 			changes = append(changes, sourceChange(source))
 		}
 		// A source with nothing to send is left undeclared: its machine may be long gone.
-		if source.waiting > 0 || len(source.claims) > 0 || len(source.retracted) > 0 || len(source.seen) > 0 || source.lostTo() > source.first {
+		if source.waiting > 0 || len(source.claims) > 0 || len(source.retracted) > 0 || len(source.seen)+len(source.placings) > 0 || source.lostTo() > source.first {
 			s.unsettled[source] = true
 		}
 	}

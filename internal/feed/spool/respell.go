@@ -126,6 +126,8 @@ func (d *declarer) planSpell(ctx context.Context, family []Source, isFirst bool)
 	hasBegun := slices.ContainsFunc(family, func(s Source) bool { return s.reach() > r.from })
 	if r.from = max(r.from, d.expired); r.next == nil && !r.adds && !hasBegun && r.changes() {
 		r.entry.Streams = d.otherChanges(latest, family)
+	} else if r.own != r.old.own && r.next != nil && r.changes() {
+		r.entry.Streams = targetsIn(latest, family, model.Span{From: r.from, To: r.next.from})
 	}
 	return r, nil
 }
@@ -331,6 +333,10 @@ func (d *declarer) concludeSpell(r *respelling, hasTerm bool) {
 		d.postponeSpell(r, retryAfter)
 		return
 	}
+	if r.isPlaced() {
+		d.endSpell(r, hasTerm)
+		return
+	}
 	until := int64(model.Forever)
 	if r.next != nil {
 		until = r.next.from
@@ -344,7 +350,7 @@ func (d *declarer) concludeSpell(r *respelling, hasTerm bool) {
 	d.cutStandIns(r)
 	if r.standIn != nil && until > r.from && until != model.Forever {
 		r.standIn.Since, r.standIn.End = &r.from, &until
-		d.displaceTerm(r.standIn, r.family)
+		d.displaceTerm(r.standIn, r.family, false)
 	}
 	d.mu.Unlock()
 	d.endSpell(r, hasTerm)
@@ -374,6 +380,10 @@ func (d *declarer) endSpell(r *respelling, isApplied bool) {
 		if d.unsaved[source] = true; isApplied {
 			r.applyTo(&source.applied)
 			source.asked = askedLabels{}
+			if planned, has := d.applied[source.id]; has { // for an earlier term of this declaration
+				r.applyTo(&planned)
+				d.applied[source.id] = planned
+			}
 		}
 	}
 	d.resweep()

@@ -17,7 +17,7 @@ func (d *declarer) standInUntilEnd(r *respelling, end int64) {
 	d.mu.Lock()
 	d.cutStandIns(r)
 	r.standIn.Since, r.standIn.End = new(max(r.from, d.expired)), &until
-	d.displaceTerm(r.standIn, r.family)
+	d.displaceTerm(r.standIn, r.family, false)
 	d.mu.Unlock()
 	if until < end {
 		d.endSpell(r, false)

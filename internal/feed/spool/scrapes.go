@@ -65,7 +65,7 @@ func (tx *Tx) attach(s *Source, of *Target, taken scrape.Scrape) {
 	e.scrape, s.scrapedAt = s.pack(of, taken), max(s.scrapedAt, e.time)
 	// The stream may end at this slot, and a relay's last reading before it lies slots away.
 	isAnother := of.sum() != cmp.Or(s.scrapedFor, s.applied.target) || s.beginsTarget(s.Tick(e.time))
-	if isAnother && e.seq > 1 && !tx.spool.cfg.OwnMachine {
+	if isAnother && e.epoch < s.Tick(e.time) && !tx.spool.cfg.OwnMachine {
 		tx.Put(s, e.epoch, e.seq-1, s.Tick(e.time), math.NaN())
 	}
 	s.scrapedFor = of.sum()

@@ -171,6 +171,25 @@ func (tx *Tx) Turn(s *Source, t int64) {
 	}
 }
 
+// Seams returns those of a source from one time up to another, in order, with any that have yet to be confirmed.
+func (tx *Tx) Seams(s *Source, from, to int64) (seams []int64) {
+	add := func(seam int64) {
+		if at, has := slices.BinarySearch(seams, seam); !has && from <= seam && seam <= to {
+			seams = slices.Insert(seams, at, seam)
+		}
+	}
+	add(s.Seam)
+	for _, term := range s.holds {
+		add(term.seam)
+	}
+	if c, has := tx.spool.changes[s.local]; has {
+		for _, since := range append(slices.Clip(c.earlier), min(c.from, model.MaxTime)) {
+			add(model.Ceil(since, int64(s.Period)))
+		}
+	}
+	return seams
+}
+
 // Cross says that a source took nothing from its last reading to its Seam, and begins an epoch there.
 // Neither term sees the other's facts, so each would otherwise have a tail at the seam.
 func (tx *Tx) Cross(s *Source) {

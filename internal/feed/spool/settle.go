@@ -73,13 +73,13 @@ func (s *Spool) chores() (due chores, changed <-chan struct{}) {
 		case source.hasArrived() && source.reach() > s.horizon:
 			list = &due.undeclared
 		case source.reach() <= s.horizon:
-			source.outdated, source.retracted, source.seen, source.spells = false, nil, nil, nil
+			source.outdated, source.retracted, source.seen, source.spells, source.placings = false, nil, nil, nil, nil
 		case source.first == 0 && source.waiting+len(source.retracted) == 0 && !source.isUnconfirmed() && !source.unlisted:
 			source.outdated = false
 		case source.Start == 0,
 			source.outdated,
 			source.heldFrom != 0,
-			len(source.spells) > 0 && !time.Now().Before(source.respellAt),
+			len(source.spells)+len(source.placings) > 0 && !time.Now().Before(source.respellAt),
 			source.isUnconfirmed() && time.Now().After(source.confirmAt),
 			source.wantsTerm && time.Now().After(source.askAgain) && len(source.spells) == 0:
 			list = &due.undeclared
@@ -88,7 +88,7 @@ func (s *Spool) chores() (due chores, changed <-chan struct{}) {
 		case len(source.claims) > 0:
 			list = &due.unproved
 		}
-		if list == nil && !source.wantsTerm && !source.isUnconfirmed() && len(source.spells) == 0 {
+		if list == nil && !source.wantsTerm && !source.isUnconfirmed() && len(source.spells)+len(source.placings) == 0 {
 			delete(s.unsettled, source)
 		} else if list != nil && source.due() && len(*list) < settleAtOnce {
 			*list = append(*list, *source)

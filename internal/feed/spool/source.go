@@ -20,13 +20,10 @@ type Source struct {
 	// Memo is kept for the caller, who replaces it and never changes it in place.
 	Memo []byte
 	// Labels are the machine's own, which take precedence over those of the spool. The caller sets them alike on
-	// all the machine's sources, and never changes them in place. A change begins a term, at LabelsSince
-	// if the caller knows that, and otherwise at the next reading. LabelsAfter, if set, is when the old ones are known
-	// to have ended. Neither time is stored.
-	Labels                   map[string]string
-	LabelsSince, LabelsAfter int64
-	// Witnesses is kept for the caller, like Memo: it has what those labels rest on.
-	Witnesses []byte
+	// all the machine's sources, and never changes them in place. A change begins a term at the next reading, unless
+	// [Tx.Relabel] makes it. LabelsSince is when the latest of those began, and is not stored.
+	Labels      map[string]string
+	LabelsSince int64
 	// Interval is how long a reading stands. The caller sets it, and a new stream is declared with
 	// that hold, rounded up to whole periods. Zero means one period.
 	Interval client.Duration
@@ -92,6 +89,8 @@ type Source struct {
 	applied flags
 	// spells are the sites and labels that have yet to be applied, oldest first. It is only replaced.
 	spells []spell
+	// placings have yet to be compared with the listing; see relabel.go. It too is only replaced.
+	placings []placing
 	// term is the machine's latest; zero until the archive has been asked.
 	term     int
 	recalled recalled
@@ -177,6 +176,8 @@ type Source struct {
 	// scrapedAt is the time of the latest scrape that this process has numbered, and scrapedFor the sum of the last one's target.
 	scrapedAt  int64
 	scrapedFor uint64
+	// outdatedTo is up to when scrapes may come for other labels than those of the present target; see [Tx.Outdate].
+	outdatedTo int64
 	// list is the last that was used. overQuota has the keys of those whose scrapes wait for another quota than it has.
 	list          *list
 	overQuota     map[uint64]bool
@@ -276,7 +277,7 @@ func (s *Source) held(e entry) bool { return e.isInquiry() || s.waits(e) }
 // of a dispute. Whatever ends such a wait calls [Spool.resweep].
 func (s *Source) waits(e entry) bool {
 	switch {
-	case s.Start == 0, s.awaitsAdministrator(e), s.quickened, s.isBeingRetracted(e), s.lacksTail, s.awaitsSpell(e):
+	case s.Start == 0, s.awaitsAdministrator(e), s.quickened, s.isBeingRetracted(e), s.lacksTail, s.awaitsSpell(e), s.awaitsPlace(e):
 		return true
 	case s.heldFrom != 0 && e.last() >= s.heldFrom, s.hasArrived() && e.last() >= earliest(s.left, s.arrived):
 		return true

@@ -86,7 +86,7 @@ func (tx *Tx) noteSpells() {
 			if begun == nil {
 				begun = map[uint64]*spell{}
 			}
-			begun[source.id] = &spell{0, now, present}
+			begun[source.id] = &spell{0, max(now, s.changes[source.local].noted), present}
 		}
 	}
 	if begun == nil {
@@ -110,8 +110,6 @@ func (tx *Tx) noteSpells() {
 		e, has := first[id]
 		isFirst := source.term == 0 && len(source.spells) == 0
 		switch {
-		case !isFirst && source.LabelsSince != 0 && next.own != source.latestOwn():
-			next.from = max(source.Tick(source.LabelsSince), tx.before[source].Next)
 		case has:
 			next.from = source.Tick(e.time)
 		case !s.cfg.OwnMachine && isFirst && source.first != 0: // its samples may wait for their sum
@@ -125,24 +123,13 @@ func (tx *Tx) noteSpells() {
 		default:
 			continue
 		}
-		if (!isFirst || source.LabelsSince != 0) && !s.cfg.OwnMachine {
+		if next.from = max(next.from, source.LabelsSince); !isFirst && !s.cfg.OwnMachine {
 			s.joinChange(source, next, used)
 		}
 		if len(source.spells) == 1 && source.term == 0 && source.spells[0].from >= next.from { // a machine's first term cannot be empty
-			first := source.spells[0]
-			if source.spells = nil; first.own != next.own && source.LabelsSince != 0 && first.own != "" && source.first != 0 && source.first < next.from {
-				source.spells = []spell{{source.first, first.noted, first.description}} // unlike flags, its own labels describe a backlog too
-			}
+			source.spells = nil
 		}
 		source.spells, s.unsettled[source] = append(slices.Clip(source.spells), *next), true
-	}
-}
-
-// Relabel says that a source's machine had some own labels from a time on, until those that the caller sets next.
-func (tx *Tx) Relabel(s *Source, labels map[string]string, since int64) {
-	past := spell{s.Tick(since), tx.began.UnixMilli(), description{tx.spool.cfg.Site, tx.spool.labelText, ownFlag(labels)}}
-	if (s.term != 0 || len(s.spells) > 0) && len(s.spells) < maxSpells-1 && !s.double {
-		s.spells, tx.spool.unsettled[s] = append(slices.Clip(s.spells), past), true
 	}
 }
 
@@ -164,10 +151,7 @@ func (tx *Tx) slotsUsed() map[string]int64 {
 func (s *Spool) joinChange(source *Source, next *spell, used func() map[string]int64) {
 	c := s.changes[source.local]
 	if c.description != next.description {
-		c = change{spell{model.Forever, next.noted, next.description}, used()[source.local], c.from}
-	}
-	if source.LabelsAfter != 0 && next.own != source.latestOwn() { // the first samples under the new ones may yet come
-		next.from = min(next.from, max(model.Ceil(source.LabelsAfter, int64(source.Period)), c.used))
+		c = c.followedBy(spell{model.Forever, next.noted, next.description}, used()[source.local])
 	}
 	slack := int64(source.Period)
 	if next.own == source.latestOwn() { // flags change by this machine's clock, and the sender's may be ahead
@@ -184,8 +168,15 @@ func (s *Spool) joinChange(source *Source, next *spell, used func() map[string]i
 type change struct {
 	spell
 	used int64
-	// earlier is when the change before it began, or zero.
-	earlier int64
+	// earlier has the times at which the last changes before it began.
+	earlier []int64
+}
+
+// mostCrossed is how many of those are kept.
+const mostCrossed = 16
+
+func (c change) followedBy(next spell, used int64) change {
+	return change{next, used, append(slices.Clip(c.earlier[max(len(c.earlier)-mostCrossed, 0):]), c.from)}
 }
 
 // latestOwn returns the machine's own labels as the source last had them.
@@ -211,11 +202,12 @@ func (tx *Tx) crossChanges() {
 		}
 		before := tx.before[source].Counter
 		last := cmp.Or(reached[source], anchor{before.Epoch, before.Seq, before.Next})
-		if e.epoch == model.Ceil(change.earlier, int64(source.Period)) && e.epoch > last.epoch { // the caller has crossed that seam
+		isEpoch := func(from int64) bool { return e.epoch == model.Ceil(from, int64(source.Period)) }
+		if e.epoch > last.epoch && slices.ContainsFunc(change.earlier, isEpoch) { // the caller has crossed that seam
 			last = anchor{e.epoch, 0, e.epoch}
 		}
 		isNext := e.epoch == last.epoch && e.seq == last.seq+flag(!e.isMark())
-		for _, from := range [...]int64{change.earlier, change.from} {
+		for _, from := range append(slices.Clip(change.earlier), change.from) {
 			if seam := model.Ceil(from, int64(source.Period)); isNext && e.epoch < seam && last.through <= seam && seam <= e.last() {
 				tx.Put(source, last.epoch, last.seq, seam, math.NaN())
 				source.shifts, last.through = append(slices.Clip(source.shifts), anchor{last.epoch, last.seq, seam}), seam+1

@@ -195,6 +195,9 @@ func (t *Target) countsIn(listed *client.Target) bool {
 func (s *Spool) refit(source *Source, e entry) []entry {
 	declared, _ := source.declaredAt(e.time)
 	taken, samples := e.scrape.list.target, e.scrape.samples()
+	if source.displacedAt(e.time) != nil && len(labelsBeyond(declared.Labels, taken.Labels)) == 0 {
+		taken, samples = NewTarget(declared.Labels, taken.Profile), withLabels(samples, labelsBeyond(taken.Labels, declared.Labels))
+	}
 	if !taken.countsIn(declared) {
 		s.noteDropped(source, e)
 		s.unsaved[source] = true
@@ -204,6 +207,13 @@ func (s *Spool) refit(source *Source, e entry) []entry {
 	trimmed, _ := scrape.New(allowed...) // they are part of one
 	e.value, e.scrape = trimmed.Digest(), source.pack(newTarget(declared), trimmed)
 	return append(s.setAside(source, e.time, taken.Labels, rest), e)
+}
+
+// labelsBeyond returns those of some labels that others lack, or have another value for.
+func labelsBeyond(labels, others map[string]string) map[string]string {
+	beyond := maps.Clone(labels)
+	maps.DeleteFunc(beyond, func(name, value string) bool { return others[name] == value })
+	return beyond
 }
 
 func partition(samples []scrape.Sample, allows func(metric string) bool) (allowed, rest []scrape.Sample) {

@@ -26,6 +26,8 @@ type Tx struct {
 	began   time.Time
 	before  map[*Source]Source
 	entries []entry
+	// families is set once a caller has asked for one.
+	families map[string][]*Source
 	// err, if set, keeps it from being stored.
 	err error
 }
