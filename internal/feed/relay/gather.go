@@ -254,6 +254,7 @@ func (r *Relay) member(of *instance, series scrape.Series) *member {
 		}
 		if of.members[series] = m; !of.isWanted && len(m.names)+len(m.sums) > 0 {
 			of.standing = standing{isWanted: true}
+			r.respell(of)
 		}
 	}
 	return m

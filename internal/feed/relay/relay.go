@@ -439,11 +439,7 @@ func (r *request) store() error {
 		r.saveGatherings()
 		asked := r.interval
 		for _, d := range r.deliveries {
-			// The up of another job may come with another interval. Only its own samples change that of a source.
-			r.interval = asked
-			if hold := tx.Interval(d.machine, d.rule.As); hold != 0 && len(d.samples) == 0 {
-				r.interval = cadence.IntervalOf(int64(hold))
-			}
+			r.interval = r.intervalFor(d, asked)
 			alarms[d.key] = alarm{r.spoolDelivery(d), r.interval}
 		}
 		r.interval = asked
@@ -480,6 +476,20 @@ func (r *request) store() error {
 		r.outcomes.WithLabelValues(outcomeNames[outcome]).Add(float64(n))
 	}
 	return nil
+}
+
+// intervalFor returns that of a delivery's source, which only its newest samples change. The up of another job may come with
+// another, and so may a scrape that has waited.
+func (r *request) intervalFor(d *delivery, asked int64) int64 {
+	hold := int64(r.tx.Interval(d.machine, d.rule.As))
+	if hold == 0 || hold == cadence.Hold(asked) {
+		return asked
+	}
+	newest := loadMemo(r.tx.Peek(d.machine, d.rule.As)).newest
+	if slices.ContainsFunc(d.samples, func(s sample) bool { return s.time > newest && !s.isStale() }) {
+		return asked
+	}
+	return cadence.IntervalOf(hold)
 }
 
 func (r *Relay) intervalOf(req *http.Request) (client.Duration, error) {

@@ -1,9 +1,11 @@
 package relay
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/lacuna-archive/lacuna/internal/feed/naming"
+	"github.com/lacuna-archive/lacuna/internal/feed/selection"
 	"github.com/lacuna-archive/lacuna/internal/feed/spool"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -26,12 +28,29 @@ func (r *Relay) machineNamed(given string) string {
 	return r.spellings.site.Spelling(given)
 }
 
-// add takes in the name that a stream's series has. Any other, such as a probe's, might join two machines.
+// add takes in the name that a stream's series or a stored target has. Any other, such as a probe's, might join two machines.
 func (s *spellings) add(given string) {
 	if s.site != nil {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		_, _ = s.site.Resolve(given, "") // the spool reports a clash
+	}
+}
+
+// isAlwaysStored tells whether a view feeds a source, whichever series it has.
+func (v *view) isAlwaysStored() bool {
+	return v.target != nil && v.sums == nil || slices.ContainsFunc(v.selectors, func(s *selection.Selector) bool {
+		return selection.IsReport(s.Rule.Metric) && len(v.selectors.ReportProfile(s.Rule.Metric, v.labels)) > 0
+	})
+}
+
+// respell gives an exporter's views the name that its machine has got since they came.
+func (r *Relay) respell(of *instance) {
+	for _, v := range of.views {
+		if v.machine != r.Unnamed && v.machine != r.machineNamed(v.spelling) {
+			v.outlet = nil
+			r.resolveView(of, v)
+		}
 	}
 }
 

@@ -33,9 +33,9 @@ type view struct {
 	hasReport, hasUp, isLookalike bool
 
 	// The rest follows from the flags. labels are the target's. identity is a text for them, and for those that no target may have.
-	machine, identity string
-	labels            map[string]string
-	replica           int64
+	machine, spelling, identity string
+	labels                      map[string]string
+	replica                     int64
 	// up is set once a sum has needed it. selectors are those of its exporter.
 	up        *arrival
 	selectors selection.Set
@@ -121,12 +121,15 @@ func (r *Relay) resolveView(of *instance, v *view) {
 	// The second is for an exporter whose series alone have the machine's label.
 	for _, given := range []string{all.get(r.MachineLabel), of.instance} {
 		if name := r.machineNamed(given); wire.CheckName("machine", name) == nil {
-			v.machine = name
+			v.machine, v.spelling = name, given
 			break
 		}
 	}
 	v.selectors = r.selectorsOf(of.instanceKey)
 	r.defineTarget(v)
+	if r.spellings.site != nil && v.isAlwaysStored() {
+		r.spellings.add(v.spelling)
+	}
 	gathers := r.interestOf(of.instanceKey).inSeries
 	if gathers && !v.gathers { // its series begin anew
 		v.first, v.last = 0, 0

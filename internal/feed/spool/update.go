@@ -125,9 +125,12 @@ func (tx *Tx) Source(machine, metric string, period client.Duration) (*Source, e
 	return tx.SourceBeyondLimit(machine, metric, period), nil
 }
 
+// Peek returns a source, only to be read, or nil.
+func (tx *Tx) Peek(machine, metric string) *Source { return tx.spool.byName[name{machine, metric}] }
+
 // Interval returns that of a source, or zero if the spool has none.
 func (tx *Tx) Interval(machine, metric string) client.Duration {
-	if source := tx.spool.byName[name{machine, metric}]; source != nil {
+	if source := tx.Peek(machine, metric); source != nil {
 		return source.Interval
 	}
 	return 0
