@@ -14,3 +14,4 @@ The argument ends as soon as any program has been told: each is then an ordinary
 | undeclared-sum-passes-for-series | A stream is a recording rule's sum, and is asked by a label that it lost | It is one series that never had the label | A declaration. To refuse every label that a stream lacks would end `by (gpu)` wherever one machine has no GPU |
 | step-beyond-hold-passes-for-pause | A producer reads less often than the hold that was declared for it | Its machine is off between the readings | The producer stating its hold, as the agent and the relay do |
 | whole-vm-copy-passes-for-cut-off-original | A virtual machine is copied whole, and its original is cut off | It was rebooted | The original's link |
+| early-vouch-lacks-move | A machine moves after the last backup, and the restore is vouched for before its agent connects | It died at its old site | That agent's link, or repeating the move before the vouch |

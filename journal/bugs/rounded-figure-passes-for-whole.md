@@ -8,4 +8,4 @@
 
 **Fix.** A figure that only rounds to a whole number keeps them.
 
-**Tests.** `TestARoundedFigureDoesNotPassForAWholeNumber` and `TestNeitherAPartialTotalNorARoundedOnePassesForExact`.
+**Tests.** `TestARoundedFigureDoesNotPassForAWholeNumber` and `TestNeitherAPartialTotalNorARoundedOnePassesForExact`. Both fail with the fixes taken out.
