@@ -444,15 +444,10 @@ var storiesOfEvidence = map[string]func(selector){
 		}
 		s.expect("target/node-2", "-", "-", "jobs{} 3", "jobs{} 3", "jobs{} 3")
 	},
-	"a sender that was away while another began is a target of its own": func(s selector) {
-		east := func(slot int) { s.sendFrom("192.0.2.2", s.scrape(s.at(slot), `probe="east"`, "jobs 5")...) }
-		s.sendFrom("192.0.2.9", s.scrape(s.at(-1), `probe="east"`, "jobs 5")...) // its former address
-		east(0)
-		s.send(slices.Concat(s.scrape(s.at(2), `probe="west"`, "jobs 3"), s.scrape(s.at(3), `probe="west"`, "jobs 3"))...)
-		for slot := 1; slot < 4; slot++ {
-			east(slot)
-		}
-		s.expect("target/node-2", "-", "-", "jobs{} 5", "jobs{} 5")
+	"a sender that was away while another began is a target of its own": returnBesideAnother,
+	"so is one that had another address before": func(s selector) {
+		s.sendFrom("192.0.2.9", s.scrape(s.at(-1), `probe="east"`, "jobs 5")...)
+		returnBesideAnother(s)
 	},
 	"siblings that differ in a label which no target may have both count, also after a restart": func(s selector) {
 		for slot, order := range []string{"ab", "ab", "ba"} {
@@ -831,4 +826,14 @@ func TestSamplesThatWaitForAnAdministratorHoldUpNoOthers(t *testing.T) {
 	s.must(err)
 	waittest.Eventually(t, "all that was acknowledged", func() bool { return held().Stored >= 900 })
 	knowntest.Open(t, "is refused", found)
+}
+
+func returnBesideAnother(s selector) {
+	east := func(slot int) { s.sendFrom("192.0.2.2", s.scrape(s.at(slot), `probe="east"`, "jobs 5")...) }
+	east(0)
+	s.send(slices.Concat(s.scrape(s.at(2), `probe="west"`, "jobs 3"), s.scrape(s.at(3), `probe="west"`, "jobs 3"))...)
+	for slot := 1; slot < 4; slot++ {
+		east(slot)
+	}
+	s.expect("target/node-2", "-", "-", "jobs{} 5", "jobs{} 5")
 }

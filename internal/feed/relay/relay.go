@@ -143,7 +143,8 @@ type Relay struct {
 	summing          []summing
 	selectorsChanged bool
 	// outlets are by machine.
-	outlets map[string][]*outlet
+	outlets   map[string][]*outlet
+	absentees absentees
 	// stamp numbers the looks at gatherings.
 	stamp int64
 	// spentNotes are removed with the next transaction.
@@ -211,6 +212,7 @@ func New(cfg Config) *Relay {
 	}
 	if cfg.Spool != nil {
 		hasSources := false
+		r.absentees = absentees{targets: map[name]*spool.Target{}, hadRule: map[*Rule]bool{}, began: cfg.Now().UnixMilli()}
 		cfg.Spool.Each(func(machine string, source *spool.Source) { hasSources = true; r.resume(machine, source) })
 		r.unreadable = r.loadNotes(hasSources)
 		r.prepareEnrolment(hasSources)
@@ -238,6 +240,7 @@ func (r *Relay) resume(machine string, source *spool.Source) {
 	if k.rule == nil || machine == r.Unnamed {
 		return
 	}
+	r.absentees.hadRule[k.rule] = true
 	r.targets.resume(k, m.ownerTarget)
 	for _, member := range m.former.members {
 		r.targets.resume(k, member.target)
@@ -431,6 +434,7 @@ func (r *request) store() error {
 		}
 		if r.reviews {
 			r.reviewCensuses()
+			r.declareSilent()
 		}
 		r.takeCensus()
 		r.addProofs()

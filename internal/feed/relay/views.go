@@ -65,6 +65,8 @@ type outlet struct {
 	last     int64
 	// hasUp says that a sender's up may have given it those labels.
 	hasUp bool
+	// isSilent says that it comes from the spool, and no sender has had it since.
+	isSilent bool
 	// declared has the labels that the spool has for its series, if it has any.
 	declared map[string]string
 }
@@ -216,7 +218,7 @@ func (r *request) place(of *instance, v *view, t int64) bool {
 }
 
 func (r *request) giveOutlet(v *view, o *outlet) {
-	if v.outlet != o {
+	if o.isSilent = false; v.outlet != o {
 		v.outlet = o
 		r.defineTarget(v)
 		clear(v.reports)
@@ -404,6 +406,7 @@ func (r *Relay) resumeOutlet(machine string, source *spool.Source) {
 		return
 	}
 	o := r.addOutlet(machine, source.Metric, target.Labels)
+	o.isSilent, r.absentees.targets[name{machine, source.Metric}] = !r.scraped[[2]string{o.job, o.instance}] && !wasScraped(source), target
 	if source.Metric == o.name {
 		o.declared = target.Labels
 	}

@@ -141,7 +141,7 @@ func (d *declarer) planTerms(needsOne func(*Source) bool) ([]*ask, error) {
 	d.planned = time.Now()
 	families := d.families(func(machine string) bool { return inUse[machine] != nil })
 	for name, family := range families { // a spell that has begun meanwhile goes first, or its labels would come too late
-		if !d.returning[name] && slices.ContainsFunc(family, func(s Source) bool { return len(s.spells) > 0 && s.term != 0 }) {
+		if !d.returning[name] && slices.ContainsFunc(family, func(s Source) bool { return len(s.spells) > 0 && (s.term != 0 || s.LabelsSince != 0) }) {
 			delete(families, name)
 			delete(d.tried, name)
 		}
