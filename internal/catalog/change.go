@@ -92,7 +92,7 @@ func (s *Catalog) Apply(c *Change) *Catalog {
 	if len(c.Slices)+len(c.Machines)+len(c.Dropped)+len(c.Metrics)+len(c.DroppedMetrics) > 0 {
 		next.corrected = new(correctedIndex)
 	}
-	if s.movesParts(c) {
+	if s.movesParts(c) || s.touchesDoubles(c, s) || next.touchesDoubles(c, s) {
 		next.naming = newNaming()
 	}
 	return &next

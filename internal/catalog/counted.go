@@ -112,6 +112,7 @@ func (s *Catalog) countedTerms(name string, voids []Correction) (counted []*Mach
 			}
 		}
 	}
+	s.yieldToLaterAdditions(byMetric)
 	// A part's place is how far it lies from the last one of the term's own stream.
 	places := map[*Machine]map[int]*Machine{}
 	for _, metric := range slices.Sorted(maps.Keys(byMetric)) {

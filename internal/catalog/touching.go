@@ -18,7 +18,7 @@ type correctedIndex struct {
 	once    sync.Once
 	slices  []*Slice
 	// voided has the standing voids of each machine that has had any. A stand-in also has those of the machine
-	// for which it stands, whose readings it holds.
+	// for which it stands, whose readings it holds. A machine whose additions overlap has an entry too.
 	voided map[string][]Correction
 	// owners is what [Catalog.Owners] returns.
 	owners map[string]string
@@ -39,7 +39,7 @@ type correctedMachines struct {
 	once             sync.Once
 	shaped           []*Machine // terms with retracted time, or with a list that has voids
 	voided, standIns []*Machine
-	unheard          []*Machine
+	unheard, doubled []*Machine
 	aliases          []*Machine // those whose names have an @
 	span             model.Span // covers all that their corrections shape in these terms
 	// moved tells that one of them has voids and other terms, which may have other sites and holds.
@@ -62,7 +62,7 @@ func (s *Catalog) correctedIndex() *correctedIndex {
 		index.voided, index.owners, index.histories = map[string][]Correction{}, map[string]string{}, map[string][]string{}
 		index.hasUnnamed = len(s.unnamedTerms()) > 0
 		for _, slice := range s.slices {
-			slice.corrected.once.Do(slice.findCorrected)
+			slice.corrected.once.Do(func() { slice.findCorrected(s) })
 			if len(slice.corrected.shaped) > 0 {
 				index.slices = append(index.slices, slice)
 			}
@@ -71,6 +71,9 @@ func (s *Catalog) correctedIndex() *correctedIndex {
 			}
 			for _, m := range slice.corrected.voided {
 				index.voided[m.Name] = standingVoids(m.Corrections)
+			}
+			for _, m := range slice.corrected.doubled {
+				index.voided[m.Name] = standingVoids(s.Machine(m.Name).Corrections)
 			}
 			for _, m := range slice.corrected.aliases {
 				if of := m.Label(wire.HistoryOf); of != "" && !slices.Contains(index.histories[of], m.Name) {
@@ -92,7 +95,7 @@ func (s *Catalog) correctedIndex() *correctedIndex {
 	return index
 }
 
-func (s *Slice) findCorrected() {
+func (s *Slice) findCorrected(in *Catalog) {
 	found := &s.corrected
 	found.span.From = model.Forever
 	for _, m := range s.Machines {
@@ -109,6 +112,9 @@ func (s *Slice) findCorrected() {
 		}
 		if strings.Contains(m.Name, "@") {
 			found.aliases = append(found.aliases, m)
+		}
+		if in.additionsOverlap(m) {
+			found.doubled = append(found.doubled, m)
 		}
 		if m.hasVoids() {
 			found.voided = append(found.voided, m)
