@@ -11,7 +11,7 @@ import (
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
-// A copy gives second names to things: an addition has some metrics of a target, and NAME@TIME some time of a machine.
+// A copy gives second names to things: an addition has some metrics of a target, JOB@DATE some of its time, and NAME@TIME some of a machine's.
 // Whoever declares next may not know of those, so the inventory sees to it that nothing counts under two names.
 
 // sharedMetrics returns those of an addition that another addition to its target gives too.
@@ -179,12 +179,46 @@ func (d *Draft) gained(terms []*Machine, list []Correction) (gained []share) {
 	return gained
 }
 
-// checkHistories refuses to let a machine count where its history under another name does, and to reverse a void of that history
-// where the machine counts. A copy may still declare such history beside the machine's own sources, and then leaves it a hole.
-func (d *Draft) checkHistories(declaration *wire.Declaration, changed map[string][]*Machine) error {
+// checkDoubles refuses a declaration about the past by which something would count under two names.
+func (d *Draft) checkDoubles(declaration *wire.Declaration, changed map[string][]*Machine) error {
 	if !declaration.Backdate || d.restoring {
 		return nil
 	}
+	for _, name := range slices.Sorted(maps.Keys(changed)) {
+		if err := d.checkEarlierTargets(changed[name]); err != nil {
+			return err
+		}
+	}
+	return d.checkHistories(changed)
+}
+
+// checkEarlierTargets refuses to let a target count beside one named JOB@DATE that has its labels, but for the slot in which that closes.
+func (d *Draft) checkEarlierTargets(terms []*Machine) error {
+	hasEarlier := func(m *Machine) bool {
+		return slices.ContainsFunc(m.Streams, func(s Stream) bool { return s.Target != nil && s.Ended && isEarlier(d.metricName(s.Metric)) })
+	}
+	if len(d.terms(terms[0].Name)) == 0 || !slices.ContainsFunc(terms, hasEarlier) {
+		return nil
+	}
+	list := terms[len(terms)-1].Corrections
+	all := d.sharesOf(terms, list)
+	for _, s := range d.gained(terms, list) {
+		for _, other := range all {
+			if s.Target == nil || other.Target == nil || s.span.Intersect(other.span).Empty() || s.span.Intersect(other.span).Length() <= max(s.Period, other.Period) {
+				continue
+			}
+			isPair := wire.SeriesOf(s.metric) != wire.SeriesOf(other.metric) && (isEarlier(s.metric) || isEarlier(other.metric))
+			if isPair && slices.Equal(s.Target.Labels, other.Target.Labels) && s.isLike(&other) {
+				return errDoubled(&s, &other)
+			}
+		}
+	}
+	return nil
+}
+
+// checkHistories refuses to let a machine count where its history under another name does, and to reverse a void of that history
+// where the machine counts. A copy may still declare such history beside the machine's own sources, and then leaves it a hole.
+func (d *Draft) checkHistories(changed map[string][]*Machine) error {
 	histories := d.base.correctedIndex().histories
 	if len(histories) == 0 {
 		return nil
@@ -218,13 +252,18 @@ func (d *Draft) checkHistories(declaration *wire.Declaration, changed map[string
 func checkDisjoint(gained, others []share) error {
 	for _, s := range gained {
 		for _, other := range others {
-			if both := s.span.Intersect(other.span); !both.Empty() && s.isLike(&other) {
-				return conflictf("machine %[1]q: %[2]s would count twice from %[3]s to %[4]s, since %[5]q is the same machine, and has that time. "+
-					"Import such rows under that name, or first void the one that is not to count: "+
-					"lacuna machines void %[5]s --metric %[6]s --from %[3]s --to %[4]s --reason doubled --yes",
-					s.machine, s.metric, spell(both.From), spell(both.To), other.machine, other.metric)
+			if !s.span.Intersect(other.span).Empty() && s.isLike(&other) {
+				return errDoubled(&s, &other)
 			}
 		}
 	}
 	return nil
+}
+
+func errDoubled(s, other *share) error {
+	both := s.span.Intersect(other.span)
+	return conflictf("machine %[1]q: %[2]s would count twice from %[3]s to %[4]s, since %[6]s of %[5]q is the same, and has that time. "+
+		"Import such rows under that machine's name, or first void the one that is not to count, as in: "+
+		"lacuna machines void %[5]s --metric %[6]s --from %[7]d --to %[8]d --reason doubled --yes",
+		s.machine, s.metric, spell(both.From), spell(both.To), other.machine, other.metric, both.From, both.To)
 }

@@ -128,7 +128,7 @@ func (d *Draft) resolve(
 			return nil, nil, err
 		}
 	}
-	return changed, sites, firstError(d.checkVoidsUnmade(declaration, changed), d.checkHandovers(changed, 0), d.checkHistories(declaration, changed))
+	return changed, sites, firstError(d.checkVoidsUnmade(declaration, changed), d.checkHandovers(changed, 0), d.checkDoubles(declaration, changed))
 }
 
 // inOrder returns a declaration's entries in the order in which they apply. Terms before a machine's

@@ -56,7 +56,15 @@ func TestAdditionsThatOverlapCountOnce(t *testing.T) {
 
 func TestAMachineDoesNotCountBesideItsHistory(t *testing.T) {
 	t.Parallel()
-	all := map[string]func(*story){}
+	all := map[string]func(*story){"label-that-came-back": func(s *story) {
+		s.scraped(node+`,rack="x"`, "111   333")
+		s.scraped(node+`,rack="y"`, "   222")
+		s.copy()
+		reachBack := client.Machine{Name: s.Site, Streams: map[string]client.Stream{"target/node": {History: new(at(0))}}}
+		if _, err := s.archive.Declare(s.Context(), client.Declaration{Backdate: true, Machines: []client.Machine{reachBack}}); !client.HasCode(err, client.CodeConflict) {
+			s.Fatalf("reaching back gave %v", err)
+		}
+	}}
 	for kind, source := range map[string]string{"stream": "jobs", "target": "target/node"} {
 		all[kind] = func(s *story) {
 			if s.Relay.PassLabels = []string{"rack"}; kind == "stream" {

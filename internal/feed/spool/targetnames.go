@@ -114,6 +114,11 @@ func (d *declarer) adoptTargetNames() {
 	}
 }
 
+// isCopiedPast tells whether a target is named JOB@DATE, for the earlier labels of an exporter that goes on under another name.
+func isCopiedPast(t NamedTarget) bool {
+	return strings.Count(t.Name, "@") > strings.Count(t.Labels["job"], "@")
+}
+
 // namesIn returns, by id, the names under which some terms are to have a machine's new targets, where those are not their present ones.
 func namesIn(terms []client.Machine, family []Source) map[uint64]string {
 	var listed, targets []NamedTarget
@@ -136,7 +141,7 @@ func namesIn(terms []client.Machine, family []Source) map[uint64]string {
 			}
 		}
 	}
-	pair(targets, listed)
+	pair(targets, slices.DeleteFunc(slices.Clone(listed), isCopiedPast))
 	isTaken := func(name string) bool { return hasName(targets, name) || hasName(listed, name) }
 	for i := range targets {
 		if t := &targets[i]; t.Name == "" && !isTaken(callers[i]) {
