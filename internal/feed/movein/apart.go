@@ -69,6 +69,9 @@ func (j *job) misfits(m *machine) (spans []model.Span) {
 
 // setApart gives a listed machine its parts, and takes the time before its own sources out of its outlets.
 func (j *job) setApart(ctx context.Context, m *machine) error {
+	if len(model.Subtract([]model.Span{{To: model.MaxTime}}, voidedIn(m.listed, ""))) == 0 { // none of it is to count
+		return nil
+	}
 	began := int64(model.MaxTime)
 	for _, o := range m.outlets {
 		began = min(began, model.Floor(beginning(j.rivals(o, m.listed)), j.period))

@@ -65,6 +65,18 @@ func TestAMachineDoesNotCountBesideItsHistory(t *testing.T) {
 			s.Fatalf("reaching back gave %v", err)
 		}
 	}}
+	all["voided-for-all-time"] = func(s *story) {
+		s.Relay.PassLabels = []string{"rack"}
+		s.scraped(node+`,rack="x"`, "1111")
+		s.scraped(node+`,rack="y"`, "    22222222")
+		s.scraped(`job="node",instance="other-HOST:9100"`, "444444444444")
+		s.From = at(8)
+		s.copy()
+		must(s.archive.Void(s.Context(), client.Void{Match: client.MatchMachines(s.Site), Reason: "a test machine"}))
+		s.From = 0
+		s.refused("kept aside")
+		s.shows("jobs", "", "444444444444")
+	}
 	for kind, source := range map[string]string{"stream": "jobs", "target": "target/node"} {
 		all[kind] = func(s *story) {
 			if s.Relay.PassLabels = []string{"rack"}; kind == "stream" {

@@ -35,6 +35,7 @@ import (
 var (
 	histories = flag.Int("histories", 60, "how many random histories are copied")
 	varied    = flag.Int("varied", 24, "how many more are, in which series differ from their up and copies add metrics")
+	firstSeed = flag.Int("first", 0, "the seed of the first of each")
 )
 
 const (
@@ -475,10 +476,10 @@ func TestRandomHistoriesOfRealTwins(t *testing.T) {
 	var pasts []*past
 	var old [2]origintest.Archive
 	for seed := range *histories {
-		pasts = append(pasts, newPast(seed))
+		pasts = append(pasts, newPast(*firstSeed+seed))
 	}
 	for seed := range *varied {
-		pasts = append(pasts, newVariedPast(-1-seed))
+		pasts = append(pasts, newVariedPast(-1-*firstSeed-seed))
 	}
 	for _, p := range pasts {
 		for twin := range old {

@@ -5,10 +5,6 @@ import struct
 from lib import *
 
 
-def varint(n): return bytes([n]) if n < 128 else bytes([n & 127 | 128]) + varint(n >> 7)
-def field(number, data): return bytes([number << 3 | 2]) + varint(len(data)) + data
-
-
 def send(port, times):
     labels = b''.join(field(1, field(1, k) + field(2, v)) for k, v in [(b'__name__', b'node_load1'), (b'instance', b'wn1:9100'), (b'job', b'node')])
     body = field(1, labels + b''.join(field(2, b'\x09' + struct.pack('<d', 8) + b'\x10' + varint(t)) for t in times))
