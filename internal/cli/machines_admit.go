@@ -161,6 +161,7 @@ func admissions(machines []client.Machine) []client.Machine {
 				}
 				admitted[k].Streams[metric] = client.Stream{
 					Period: stream.Period, Hold: stream.Hold, Interval: stream.Interval, Min: stream.Min, Max: stream.Max, Target: stream.Target,
+					History: stream.Waiting, // or a term without a slot would not take it
 				}
 				from = max(from, *machines[k].End)
 			}

@@ -69,3 +69,15 @@ func TestReadingsAreAdmittedPastAFirstTermThatEndedWhereTheyBegin(t *testing.T) 
 		t.Errorf("got %+v, %v", a, err)
 	}
 }
+
+func TestAStreamIsAdmittedThroughATermThatHasNoSlot(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.Start(t, 3)
+	f := farm{operator{t, cluster}, cluster.Client()}
+	f.declare(hourly("m", client.Hour, "jobs"))
+	f.declare(client.Machine{Name: "m", Term: 2, Since: new(hourOf(3) - 1)})
+	added := map[string]client.Stream{"load": {Period: client.Hour, Start: new(hourOf(1)), Waiting: new(hourOf(1))}}
+	f.declare(client.Machine{Name: "m", Term: 3, Since: new(hourOf(3)), Streams: added})
+	f.says(0, "Admitted 1 machine", "machines admit --yes")
+	f.says(0, "Nothing to admit", "machines admit --yes")
+}

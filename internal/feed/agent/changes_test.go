@@ -313,6 +313,21 @@ var relabellings = map[string]func(*scraper){
 		s.expectUnder("l4", "-23")
 		s.expectUnder("a100", "1??")
 	},
+	"so do the metrics that are added in its time": func(s *scraper) {
+		s.doomArchive()
+		s.flags = func(cfg *spool.Config) { cfg.Labels = map[string]string{"gpu": "a100"} }
+		s.start("load")
+		s.scrape("load 1")
+		s.amend(client.Machine{End: new(s.origin + 7*model.Day)})
+		s.flags = func(cfg *spool.Config) { cfg.Labels = map[string]string{"gpu": "l4"} }
+		s.start("load")
+		s.scrape("load 2")
+		s.start("stream", "load", "free")
+		s.scrape("load 3\nfree 4")
+		s.expectUnder("l4", "-23")
+		s.expectTotalsOf("jobs", `{gpu="l4"}`, "-", "-", "7")
+		s.expectTotalsOf("free", `{gpu="l4"}`, "-", "-", "?")
+	},
 	"a machine returns under the labels that it had then": func(s *scraper) {
 		s.doomArchive()
 		s.labelled("a100")
@@ -682,6 +697,25 @@ var refusals = map[string]func(*scraper){
 		s.labelled("a100")
 		time.Sleep(time.Minute)
 		s.expectRefused("load", true)
+	},
+	"a clone's spare name": func(s *scraper) {
+		s.start("load")
+		s.scrape("load 1", "load 1")
+		free := s.fillQuota()
+		s.start("load")
+		clone := &scraper{T: s.T, Secured: s.Secured, dir: s.TempDir(), url: s.url, flags: func(cfg *spool.Config) { cfg.Replaces = true }}
+		clone.start("load")
+		scrapeBoth := func(ticks int) {
+			var both sync.WaitGroup
+			both.Go(func() { clone.scrape(slices.Repeat([]string{"load 2"}, ticks)...) })
+			s.scrape(slices.Repeat([]string{"load 1"}, ticks)...)
+			both.Wait()
+		}
+		scrapeBoth(1)
+		s.expectRefused("load", true)
+		free()
+		s.expectRefused("load", false)
+		s.expectTotals("load", "1", "1", "?")
 	},
 	"a site that has been left since": func(s *scraper) {
 		s.doomArchive()

@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/go-json-experiment/json"
+
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/feed/spool"
 	"github.com/lacuna-archive/lacuna/model"
@@ -29,6 +31,8 @@ type logged struct {
 	hasStream      bool
 	// fails has the exporters fail at every third tick.
 	fails bool
+	// hasLimit gives the stream one. isWide raises all limits, and the values with them.
+	hasLimit, isWide bool
 	// log has, for each tick, the total of each metric that was sampled, under each of the matchers.
 	log []map[[2]string]float64
 }
@@ -46,8 +50,18 @@ func newLogged(s *scraper, seed uint64, relayed bool, sites ...string) *logged {
 	return l
 }
 
+func (l *logged) most() float64 {
+	if l.isWide {
+		return 500
+	}
+	return 64
+}
+
 func (l *logged) restart() {
 	l.flags = func(cfg *spool.Config) {
+		if l.hasLimit && l.hasStream {
+			cfg.Limits["jobs"] = spool.Limits{Min: new(client.Float(0)), Max: new(client.Float(l.most()))}
+		}
 		if cfg.Site, cfg.Labels = l.site, map[string]string{"gpu": l.gpu}; l.relayed {
 			cfg.OwnMachine, l.agent.Relayed = false, func(*spool.Source) {}
 		}
@@ -60,15 +74,17 @@ func (l *logged) restart() {
 		specs = []string{"stream"}
 	}
 	for _, metric := range l.metrics {
-		specs = append(specs, metric+",min=0,total_max=64")
+		specs = append(specs, fmt.Sprint(metric, ",min=0,total_max=", l.most()))
 	}
 	l.start(specs...)
 }
 
 func pick[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
 
-func (l *logged) change() {
-	switch l.random.IntN(9) {
+func (l *logged) change() { l.changeFlag(l.random.IntN(9)) }
+
+func (l *logged) changeFlag(which int) {
+	switch which {
 	case 0, 1:
 		l.Link.Down.Store(!l.Link.Down.Load())
 		l.Log("before tick", len(l.log), "the link is down:", l.Link.Down.Load())
@@ -90,8 +106,9 @@ func (l *logged) change() {
 	l.restart()
 }
 
-func (l *logged) tick() {
-	value, totals := float64(1+len(l.log)%9), map[[2]string]float64{}
+// note logs the true totals of a tick, and returns the value of its series.
+func (l *logged) note(jobs float64) float64 {
+	value, totals := float64(1+len(l.log)%9)+l.most()-64, map[[2]string]float64{}
 	add := func(metric, instance string, value float64) {
 		for _, match := range loggedMatchers {
 			totals[[2]string{metric, match}] += 0
@@ -106,9 +123,14 @@ func (l *logged) tick() {
 		}
 	}
 	if l.hasStream {
-		add("jobs", "", 7)
+		add("jobs", "", jobs)
 	}
 	l.log = append(l.log, totals)
+	return value
+}
+
+func (l *logged) tick() {
+	value := l.note(7)
 	if l.fails && len(l.log)%3 == 0 {
 		l.scrape("")
 		return
@@ -159,7 +181,15 @@ func (l *logged) awaitEachTotal(check func(metric, match string) error) {
 		}
 		time.Sleep(10 * time.Second)
 	}
-	l.Fatal(err)
+	l.Fatal(err, l.listing())
+}
+
+func (s *scraper) listing() string {
+	listing, err := s.Admin.Machines(s.Context(), "")
+	s.must(err)
+	text, err := json.Marshal(listing)
+	s.must(err)
+	return "\nthe whole listing is " + string(text)
 }
 
 func playSeeds(t *testing.T, story func(s *scraper, seed uint64)) {
@@ -181,14 +211,7 @@ func TestEveryTotalHoldsWhatWasSampledBeforeAnythingIsAdmitted(t *testing.T) {
 		l := newLogged(s, seed, seed%4 >= 2, sites...)
 		l.fails = seed%8 > 4
 		l.live(20)
-		l.awaitEachTotal(func(metric, match string) error {
-			for i, b := range l.bounds(metric, match) {
-				if truth, sampled := l.log[i][[2]string{metric, match}]; sampled && (truth < b[0] || truth > b[1]) {
-					return fmt.Errorf("%s%s was %v at tick %d, and has the bounds %v", metric, match, truth, i, b)
-				}
-			}
-			return nil
-		})
+		l.awaitBounds()
 	})
 }
 

@@ -206,7 +206,7 @@ func (s *scraper) expectTotalsOf(metric, match string, want ...string) {
 		}
 		time.Sleep(time.Second)
 	}
-	s.Fatalf("the totals of %s are %q, want %q", metric, got, want)
+	s.Fatalf("the totals of %s are %q, want %q%s", metric, got, want, s.listing())
 }
 
 var scrapeStories = map[string]func(*scraper){

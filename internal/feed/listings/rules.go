@@ -47,6 +47,28 @@ func Beyond(taken, listed *wire.Target) []wire.Rule {
 	return RulesBeyond(taken.Profile, listed.Profile)
 }
 
+// Widened returns some rules, with any wider limits that others give to their metrics.
+func Widened(rules, others []wire.Rule) []wire.Rule {
+	rules = slices.Clone(rules)
+	for i, rule := range rules {
+		hasSame := slices.ContainsFunc(others, rule.AllowsAs)
+		for _, other := range others {
+			if rule.AllowsAs(other) || !hasSame && mayOverlap(rule, other) {
+				other.Metric, other.Pattern, other.Except = rule.Metric, rule.Pattern, rule.Except
+				rules[i] = scrape.Widest(rules[i:i+1], []wire.Rule{other})[0]
+			}
+		}
+	}
+	return rules
+}
+
+func mayOverlap(a, b wire.Rule) bool {
+	if a.Metric != "" {
+		return Allows(b)(a.Metric)
+	}
+	return b.Metric == "" || Allows(a)(b.Metric)
+}
+
 // RulesBeyond returns rules for what some allow and others do not. They still overlap a pattern with exceptions.
 func RulesBeyond(rules, others []wire.Rule) (beyond []wire.Rule) {
 	allowed := Allows(others...)

@@ -292,7 +292,7 @@ func (a *audit) declaredAsBefore(reaches map[uint64]reach) (ready []*Source) {
 			continue
 		}
 		begins := max(lives[0].seam, originOf(lives))
-		if first := reaches[source.id].firstReading; a.expired <= first && first != 0 && first < begins {
+		if first := reaches[source.id].firstReading; a.expired <= first && first != 0 && first < begins && !a.isLeftBehind(source, first) {
 			a.noteRan(source, source.slotAt(first)) // they wait for an administrator, as unsaved ones would
 			a.found = true
 		}

@@ -99,18 +99,15 @@ func (s *Spool) declare(ctx context.Context, archive *client.Client, sources []S
 	d.noteGuesses()
 	d.endContests()
 	before := d.known
-	// A term takes no reading from before its seam, so a stream that is new with it must be in the term before too.
-	if added := slices.DeleteFunc(d.lacking(), d.addsNoStream); len(added) > 0 {
-		if err := d.declareInEarlierTerms(ctx, added); err != nil {
-			return err
-		}
-		if err := d.submitAndList(ctx, added); err != nil {
-			return err
-		}
+	if err := d.addStreams(ctx); err != nil {
+		return err
 	}
 	d.returning = map[string]bool{}
 	d.spelt, d.unspelt, d.unresumed = map[string]bool{}, map[string]bool{}, map[string]bool{}
 	if err := d.respell(ctx); err != nil {
+		return err
+	}
+	if err := d.addStreams(ctx); err != nil { // of the machines that have moved
 		return err
 	}
 	if _, err := d.beginTerms(ctx, d.needsTerm); err != nil {
@@ -130,6 +127,10 @@ func (s *Spool) declare(ctx context.Context, archive *client.Client, sources []S
 		}
 	}
 	d.settlePlacings()
+	d.completeDisplaced()
+	if err := d.widenTargets(ctx); err != nil {
+		return err
+	}
 	if err := d.declareUncounted(ctx); err != nil {
 		return err
 	}
@@ -140,7 +141,11 @@ func (s *Spool) declare(ctx context.Context, archive *client.Client, sources []S
 	if err != nil {
 		return err
 	}
+	if err := d.leaveUnsentAtTheirSite(); err != nil {
+		return err
+	}
 	s.mu.Lock()
+	s.state.ForbiddenSite = ""
 	d.rememberListings(func(string) bool { return true })
 	s.mu.Unlock()
 	checked := map[uint64]int64{}
@@ -166,6 +171,19 @@ func (s *Spool) declare(ctx context.Context, archive *client.Client, sources []S
 		d.adopt(source)
 	})
 	return nil
+}
+
+// addStreams declares the new ones of listed machines. A term takes no reading from before its seam, so a stream that is new with it
+// must be in the term before too.
+func (d *declarer) addStreams(ctx context.Context) error {
+	added := slices.DeleteFunc(d.lacking(), func(entry client.Machine) bool { return d.refused[entry.Name] || d.addsNoStream(entry) })
+	if len(added) == 0 {
+		return nil
+	}
+	if err := d.declareInEarlierTerms(ctx, added); err != nil {
+		return err
+	}
+	return d.submitAndList(ctx, added)
 }
 
 // noteGuesses saves which sources are about to be declared from a guess. After a restart or a lost reply, the
@@ -280,7 +298,7 @@ func (d *declarer) adopt(source *Source) {
 		source.retry = time.Now().Add(retryAfter / 2)
 	}
 	if source.quickened = source.quickened && !amended && !d.refused[source.Machine]; amended {
-		source.settleLimits(lives[len(lives)-1].term)
+		d.settleLimits(source, lives[len(lives)-1].term)
 	}
 	d.noteAwaitedTerm(source, &lives[len(lives)-1])
 	d.noteForeignStreams(source, &machine)

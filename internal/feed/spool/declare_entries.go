@@ -112,7 +112,7 @@ func (d *declarer) declaredLabels(source *Source, declared string) map[string]st
 // firstSlot returns the time from which to declare a source that the archive does not have.
 func (d *declarer) firstSlot(source *Source) int64 {
 	start := cmp.Or(source.first, source.Next)
-	if len(source.spells) > 0 && len(d.known[source.Machine]) > 0 { // it may have begun before a move
+	if len(source.spells) > 0 { // it may have begun before a move
 		start = min(start, source.spells[0].from)
 	}
 	if start < d.expired { // the machine may have been away, and retired, for most of the time since

@@ -28,7 +28,8 @@ func (d *declarer) list(ctx context.Context) error {
 }
 
 func (d *declarer) listOwn(ctx context.Context) (err error) {
-	if d.known, err = d.lookUpCopies(ctx); err != nil {
+	d.known, err = d.lookUpCopies(ctx)
+	if d.noteForbiddenSite(err); err != nil {
 		return err
 	}
 	elsewhere := map[string]bool{} // these may have other terms at other sites

@@ -31,6 +31,8 @@ var displacedKey = recordlog.Key{Kind: kindListing}
 type displacement struct {
 	// Machine has a start and an end. Its Retracted is only replaced.
 	client.Machine
+	// IsWhole says that it is for all its machine's sources.
+	IsWhole bool `json:"whole,omitzero"`
 	// admitted says that the archive is known to have all of that declaration, and to take readings for it.
 	admitted bool
 	// isRefused says that it may have turned that declaration down.
@@ -142,12 +144,23 @@ func (d *declarer) displace(machine string, family []Source) {
 	}
 }
 
+// isDisplaced tells whether all the time of a term has a stand-in with its site and labels.
+func (s *Spool) isDisplaced(part *client.Machine) bool {
+	return slices.ContainsFunc(s.displaced[part.Name], func(p *displacement) bool {
+		return p.IsWhole && fits(new(p.lostTerm()), part) && *p.Start <= *part.Since && *p.End >= *part.End
+	})
+}
+
 // displaceTerm gives a stand-in to the time of a term, which has a since and an end. One that overrides has that time retracted
 // wherever else it counts. Otherwise nothing is done if the term has one already.
 func (d *declarer) displaceTerm(part *client.Machine, family []Source, overrides bool) {
+	d.displaceTermAs(fmt.Sprintf("%s-%d", siteName(part.Name, part.Site), *part.Since), part, family, overrides)
+}
+
+func (d *declarer) displaceTermAs(name string, part *client.Machine, family []Source, overrides bool) {
 	machine := part.Name
 	p := &displacement{Machine: d.describeStandIn(part, *part.Since)}
-	p.Name, p.End = fmt.Sprintf("%s-%d", siteName(machine, part.Site), *part.Since), part.End
+	p.Name, p.End, p.IsWhole = name, part.End, !overrides
 	p.Labels[LostTermLabel], p.isRefused = "true", slices.ContainsFunc(family, func(s Source) bool { return s.has(refused) })
 	for metric, s := range p.Streams {
 		s.Start = new(model.Ceil(*part.Since, int64(s.Period)))
@@ -241,11 +254,11 @@ func (s *Spool) displacedChanges() []recordlog.Change {
 	if !s.displacedChanged {
 		return nil
 	}
-	var all []client.Machine
+	var all []*displacement
 	for _, machine := range slices.Sorted(maps.Keys(s.displaced)) {
 		for _, p := range s.displaced[machine] {
 			if *p.End > s.horizon {
-				all = append(all, p.Machine)
+				all = append(all, p)
 			}
 		}
 	}
@@ -257,14 +270,14 @@ func (s *Spool) loadDisplaced() error {
 	if s.log.Size(displacedKey) == 0 {
 		return nil
 	}
-	var all []client.Machine
+	var all []*displacement
 	value, err := s.log.Get(displacedKey)
 	if err == nil {
 		err = json.Unmarshal(value, &all)
 	}
-	for _, m := range all {
-		machine := m.Labels[StandsForLabel]
-		s.displaced[machine] = append(s.displaced[machine], &displacement{Machine: m})
+	for _, p := range all {
+		machine := p.Labels[StandsForLabel]
+		s.displaced[machine] = append(s.displaced[machine], p)
 	}
 	return err
 }
@@ -388,8 +401,8 @@ func (d *declarer) declareDisplaced(
 	for _, name := range names {
 		if m := due[name]; listed[name] == nil {
 			lacking = append(lacking, m)
-		} else if m.Retracted != nil {
-			lacking = append(lacking, client.Machine{Name: name, Retracted: m.Retracted})
+		} else if wider := widerLimits(&m, &listed[name][0]); len(m.Retracted)+len(wider) > 0 {
+			lacking = append(lacking, client.Machine{Name: name, Retracted: m.Retracted, Streams: wider})
 		}
 	}
 	if len(lacking) == 0 {

@@ -20,7 +20,7 @@ func (s *Source) isEarly(e entry) bool {
 
 // noteEarly has the archive told of an entry that waits for an administrator, if it is the earliest.
 func (s *Spool) noteEarly(source *Source, e entry) {
-	if source.displacedAt(e.last()) != nil {
+	if source.displacedAt(e.last()) != nil || s.wasElsewhere(source, e) {
 		return
 	}
 	if !source.isEarly(e) {

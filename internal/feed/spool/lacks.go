@@ -29,6 +29,9 @@ func (d *declarer) lacks(source *Source, grades grade) []listings.Lack {
 	if source.early != 0 {
 		all = append(all, sighting{Span: model.Span{From: source.early, To: source.early + 1}, grade: unsaved})
 	}
+	if source.term == 0 && source.Seq > 0 && source.first != 0 { // its first readings may all have failed
+		all = append(all, sighting{Span: source.slotAt(source.first), grade: due})
+	}
 	var asked []listings.Sighting
 	for _, seen := range all {
 		if seen.grade&grades == 0 {

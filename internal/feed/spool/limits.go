@@ -2,10 +2,14 @@ package spool
 
 import (
 	"cmp"
+	"context"
 	"maps"
 	"math"
+	"reflect"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/feed/listings"
+	"github.com/lacuna-archive/lacuna/model"
 )
 
 // A limit that has grown is widened in every term from then on, planned ones too. One that has not is left alone
@@ -25,8 +29,8 @@ const noTerm, everyTerm = -1, math.MaxInt32
 func (l *limit) follow(given *client.Float, sign int, from int64) {
 	switch value := figure(given, sign); {
 	case l.through == 0 && given == nil, l.through != 0 && value == l.value:
-	case l.through == everyTerm:
-		l.value = value
+	case l.through == everyTerm: // a wider one is still owed
+		l.value = float64(sign) * max(float64(sign)*value, float64(sign)*l.value)
 	case l.through == 0 || float64(sign)*value > float64(sign)*l.value:
 		*l = limit{value, from, everyTerm}
 	default:
@@ -81,13 +85,51 @@ func (l limit) widened(source *Source, in *life, listed *client.Float, sign int)
 	return new(client.Float(l.value))
 }
 
-// settleLimits takes note that the limits stand in all terms up to one.
-func (s *Source) settleLimits(term int) {
-	for _, l := range []*limit{&s.least, &s.most} {
+// settleLimits takes note that a source's limits stand in all terms up to one. If they have narrowed since, that takes a term.
+func (s *Spool) settleLimits(source *Source, term int) {
+	for _, l := range []*limit{&source.least, &source.most} {
 		if l.through == everyTerm {
 			l.through = term
 		}
 	}
+	least, most := source.least.value, source.most.value
+	if s.noteLimits(source); source.least.through == noTerm && source.least.value != least {
+		source.applied.min = least
+	}
+	if source.most.through == noTerm && source.most.value != most {
+		source.applied.max = most
+	}
+}
+
+// widenTargets gives each term of the copies' targets the limits under which they were scraped in its time.
+func (d *declarer) widenTargets(ctx context.Context) error {
+	wanted := entries{}
+	for i := range d.copies {
+		source, terms := &d.copies[i], d.known[d.copies[i].Machine]
+		for k := 0; k < len(terms) && source.has(scraped); k++ {
+			listed := terms[k].Streams[source.Metric].Target
+			if listed == nil {
+				continue
+			}
+			if widest := source.widestIn(listings.Reach(terms, k, source.Metric), listed.Profile); !reflect.DeepEqual(widest, listed.Profile) {
+				wanted.of(source.Machine, terms[k].Term).Streams[source.Metric] = client.Stream{Target: &client.Target{Profile: widest}}
+			}
+		}
+	}
+	if len(wanted) == 0 {
+		return nil
+	}
+	return d.submitAndList(ctx, wanted.inOrder())
+}
+
+// widestIn returns a target's rules, with the widest limits under which the source was scraped in some time.
+func (s *Source) widestIn(span model.Span, rules []client.Rule) []client.Rule {
+	for _, seen := range s.seen {
+		if seen.To = max(seen.To, s.nextTargetAfter(seen)); seen.grade == scraped && !seen.Intersect(span).Empty() {
+			rules = listings.Widened(rules, seen.target.Profile)
+		}
+	}
+	return rules
 }
 
 // Widen raises the greatest value of a metric, if it has a lower one. The archive is told.

@@ -93,6 +93,7 @@ func (s *Spool) distrust(damaged bool, stamp []byte) error {
 	for _, source := range s.sources {
 		s.noteLimits(source)
 		s.audits.step = min(s.audits.step, source.step())
+		s.correctSite(source)
 		moved := source.applied.site != s.cfg.Site
 		if moved { // should it be declared anew, that must not be from a time that it spent at the old site
 			source.first = 0

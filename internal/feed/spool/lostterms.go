@@ -16,6 +16,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/base/vfs"
+	"github.com/lacuna-archive/lacuna/model"
 )
 
 // No term can be put between two others. So if one is lost that only an administrator can give back, its machine must not begin a
@@ -103,7 +104,13 @@ func (d *declarer) awaitTerms(ctx context.Context, machine string, l loss, decla
 }
 
 func (d *declarer) standInUntilListed(ctx context.Context, lost *client.Machine) error {
-	from := max(*cmp.Or(lost.Since, lost.Start), d.expired)
+	from, common := *cmp.Or(lost.Since, lost.Start), int64(1)
+	for _, s := range lost.Streams {
+		from, common = min(from, *cmp.Or(s.Waiting, &from)), model.CommonMultiple(common, int64(s.Period))
+	}
+	if from <= d.now { // an end within a slot would leave that a tail
+		from = max(model.Floor(from, common), d.expired)
+	}
 	in := standIn{Machine: d.describeStandIn(lost, from), Term: lost.Term}
 	if from > d.now || len(in.Machine.Streams) == 0 {
 		return nil
@@ -115,6 +122,8 @@ func (d *declarer) standInUntilListed(ctx context.Context, lost *client.Machine)
 		}
 		if _, refused := lastingRefusal(err); !refused {
 			return err
+		} else if !client.HasCode(err, client.CodeForbidden) { // the archive is told of the refusal
+			return nil
 		}
 		if err := d.forgetStandIn(noted.Machine.Name); err != nil {
 			return err
@@ -124,8 +133,8 @@ func (d *declarer) standInUntilListed(ctx context.Context, lost *client.Machine)
 }
 
 // termReturned returns the start of a lost term's stand-in if its machine no longer waits for it, or else zero.
-func (d *declarer) termReturned(ctx context.Context, in standIn) (_ int64, err error) {
-	machine := in.Machine.Labels[StandsForLabel]
+func (s *Spool) termReturned(ctx context.Context, archive *client.Client, in standIn) (_ int64, err error) {
+	d, machine := &declarer{Spool: s, archive: archive}, in.Machine.Labels[StandsForLabel]
 	if d.known, err = d.listTerms(ctx, client.MatchMachines(machine)); err != nil {
 		return 0, err
 	}

@@ -39,6 +39,8 @@ type standIn struct {
 	Until int64 `json:"until,omitzero"`
 	// Term is set if it stands for a lost term of this very machine instead; see lostterms.go.
 	Term int `json:"term,omitzero"`
+	// Refused says that the archive has turned its declaration down; see unplaced.go.
+	Refused bool `json:"refused,omitzero"`
 }
 
 // isNewName tells whether the spool has yet to find out who fed a machine's name before it.
@@ -283,9 +285,13 @@ func (d *declarer) settleStandIn(ctx context.Context, in standIn) error {
 		return d.forgetStandIn(name)
 	}
 	if len(terms) == 0 {
-		if err := d.declareFromFirst(ctx, []client.Machine{in.Machine}); err != nil {
-			return err
-		}
+		err = d.declareFromFirst(ctx, []client.Machine{in.Machine})
+	}
+	if _, refused := lastingRefusal(err); refused || err == nil {
+		d.noteRefusedStandIn(name, refused)
+	}
+	if err != nil {
+		return err
 	}
 	if end == 0 && in.Term != 0 {
 		return nil
@@ -307,10 +313,21 @@ func (d *declarer) settleStandIn(ctx context.Context, in standIn) error {
 	return d.forgetStandIn(name)
 }
 
+func (s *Spool) noteRefusedStandIn(name string, isRefused bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.state.StandIns = slices.Clone(s.state.StandIns)
+	for i := range s.state.StandIns {
+		if in := &s.state.StandIns[i]; in.Machine.Name == name && in.Refused != isRefused {
+			in.Refused, s.tellRefusedAt = isRefused, time.Time{}
+		}
+	}
+}
+
 // predecessorReturned returns from when the machine of a stand-in counts under a name that it has taken, or zero.
 func (d *declarer) predecessorReturned(ctx context.Context, in standIn) (int64, error) {
 	if in.Term != 0 {
-		return d.termReturned(ctx, in)
+		return d.termReturned(ctx, d.archive, in)
 	}
 	was, ok := parseFeeder(in.Machine.Feeder)
 	if !ok {

@@ -61,11 +61,12 @@ func (d *declarer) respell(ctx context.Context) error {
 				due = append(due, r)
 			}
 		}
+		d.rememberMoving(due)
 		if err := d.placeSpells(ctx, due); err != nil {
 			return err
 		}
 		for _, r := range due {
-			if r.next != nil && !d.unspelt[r.entry.Name] {
+			if r.next != nil && !d.unspelt[r.entry.Name] && len(d.known[r.entry.Name]) > 0 {
 				machines[r.entry.Name] = true
 			}
 		}
@@ -156,9 +157,9 @@ func (d *declarer) changeOf(listed *client.Machine, r *respelling) client.Machin
 		entry.Site = r.site
 	}
 	labels := r.relabel(listed.Labels, r.old.own)
-	if r.adds {
+	if r.adds && entry.Site == "" {
 		maps.Copy(labels, r.all())
-	} else if labelSum(readOwn(r.labels)) != r.old.labels {
+	} else if r.adds || labelSum(readOwn(r.labels)) != r.old.labels {
 		labels = r.declared(source.local, source.Machine)
 	}
 	maps.DeleteFunc(labels, func(_, value string) bool { return value == "" })
@@ -377,6 +378,9 @@ func (d *declarer) endSpell(r *respelling, isApplied bool) {
 		source.spells = slices.DeleteFunc(slices.Clone(source.spells), func(p spell) bool {
 			return slices.Contains(r.family[i].spells, p) && (r.next == nil || p.noted < r.next.noted || p.noted == r.next.noted && p.description == r.description)
 		})
+		if r.adds && r.next != nil { // the flags of a source that is new say nothing of the listing
+			source.applied.labels = unknownLabels
+		}
 		if d.unsaved[source] = true; isApplied {
 			r.applyTo(&source.applied)
 			source.asked = askedLabels{}

@@ -191,7 +191,12 @@ func (d *declarer) restateTerms(ctx context.Context, machine string, l loss) err
 			return d.awaitTerms(ctx, machine, l, exact)
 		}
 	}
-	return d.beginAnew(ctx, machine, l)
+	err = d.beginAnew(ctx, machine, l)
+	isUnlike := func(m client.Machine) bool { return timeOf(&m).Contains(d.now) && !fits(&m, &latest) }
+	if _, refused := lastingRefusal(err); refused && known && slices.ContainsFunc(l.terms, isUnlike) {
+		return d.awaitTerms(ctx, machine, l, exact)
+	}
+	return err
 }
 
 // restateEntries declares as much as the archive takes of some entries, which begin no later term. What cannot begin in the past

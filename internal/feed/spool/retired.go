@@ -15,9 +15,10 @@ import (
 func (d *declarer) standInUntilEnd(r *respelling, end int64) {
 	until := min(end, cmp.Or(r.next, &spell{from: end}).from)
 	d.mu.Lock()
-	d.cutStandIns(r)
-	r.standIn.Since, r.standIn.End = new(max(r.from, d.expired)), &until
-	d.displaceTerm(r.standIn, r.family, false)
+	if r.standIn.Since, r.standIn.End = new(max(r.from, d.expired)), &until; !d.isDisplaced(r.standIn) {
+		d.cutStandIns(r)
+		d.displaceTerm(r.standIn, r.family, false)
+	}
 	d.mu.Unlock()
 	if until < end {
 		d.endSpell(r, false)

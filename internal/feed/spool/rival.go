@@ -148,6 +148,9 @@ func (s *Spool) giveWay(loser *Source) (changed []*Source) {
 			changed := model.Ceil(s.flagsSince, int64(old.Period))
 			successor.spells = []spell{{successor.first, from, earlier}, {changed, s.flagsSince, s.descriptionOf(old)}}
 		}
+		if _, isRefused := s.refusedSpares[old.spare.name]; isRefused {
+			successor.see(sighting{model.Span{From: successor.first, To: model.Forever}, refused, old.target})
+		}
 		if old.spare.name == renamed { // the name may have been declared from a later reading than the first
 			old.spare, successor.startIsGuess = spare{}, !double
 		}

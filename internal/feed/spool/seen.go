@@ -37,7 +37,7 @@ const (
 const maxSightings = 32
 
 func (s sighting) isLike(other sighting) bool {
-	return s.grade == other.grade && (s.target == other.target || s.target != nil && other.target != nil && s.target.shape == other.target.shape)
+	return s.grade == other.grade && (s.target == other.target || s.target != nil && other.target != nil && s.target.text == other.target.text)
 }
 
 // see adds a sighting to those like it.
@@ -62,6 +62,16 @@ func (s *Source) mayJoin(a, b sighting) bool {
 	return a.grade != unsaved && !slices.ContainsFunc(s.seen, func(other sighting) bool {
 		return other.grade == a.grade && !other.isLike(a) && min(a.To, b.To) <= other.From && other.From < max(a.From, b.From)
 	})
+}
+
+// nextTargetAfter returns when the source was first scraped for another target than a sighting's, or zero. Until then that one was wanted.
+func (s *Source) nextTargetAfter(seen sighting) (next int64) {
+	for _, later := range s.seen {
+		if later.grade == scraped && later.From > seen.From {
+			next = earliest(next, later.From)
+		}
+	}
+	return next
 }
 
 func hull(a, b model.Span) model.Span {

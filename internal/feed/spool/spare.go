@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
 )
@@ -64,6 +65,8 @@ func (s *Spool) settleSpares(ctx context.Context, archive *client.Client) (err e
 			families[name] = append(families[name], *source)
 		}
 	}
+	maps.DeleteFunc(s.refusedSpares, func(name string, _ time.Time) bool { return families[name] == nil })
+	maps.DeleteFunc(families, func(name string, _ []Source) bool { return time.Now().Before(s.refusedSpares[name]) })
 	s.mu.Unlock()
 	for _, family := range families {
 		err = errors.Join(err, d.settleSpare(ctx, family))
@@ -107,6 +110,9 @@ func (d *declarer) settleSpare(ctx context.Context, family []Source) error {
 	} else if err != nil {
 		return err
 	}
+	if d.noteRefusedSpare(name, client.HasCode(err, client.CodeTooLarge)) {
+		return nil
+	}
 	d.change(family, func(source *Source) {
 		if !slices.ContainsFunc(family, func(s Source) bool { return s.id == source.id && s.spare == source.spare }) {
 			return // it has changed meanwhile, and is looked at again
@@ -117,6 +123,19 @@ func (d *declarer) settleSpare(ctx context.Context, family []Source) error {
 		}
 	})
 	return nil
+}
+
+// noteRefusedSpare returns its argument. Until the archive has room for the name, unplaced.go stands in for that.
+func (s *Spool) noteRefusedSpare(name string, isRefused bool) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if _, was := s.refusedSpares[name]; was != isRefused {
+		s.tellRefusedAt = time.Time{}
+	}
+	if delete(s.refusedSpares, name); isRefused {
+		s.refusedSpares[name] = time.Now().Add(retryAfter / 2)
+	}
+	return isRefused
 }
 
 // differs tells whether a spare name was declared under other flags than the present ones.

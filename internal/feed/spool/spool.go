@@ -121,6 +121,8 @@ type Spool struct {
 	askedAt     time.Time
 	// suffix ends the name that was last made up because of a rival.
 	suffix string
+	// refusedSpares has the spare names that the archive has turned down, and when to try each again.
+	refusedSpares map[string]time.Time
 	// unsettled holds the sources that may need a word with the archive, apart from their readings.
 	unsettled map[*Source]bool
 	// unsaved holds sources that are stored with the next commit, whatever that is for.
@@ -213,6 +215,7 @@ func Open(cfg Config) (*Spool, error) {
 		unsaved: map[*Source]bool{}, feeders: map[string]string{}, opened: time.Now(),
 		changes:         map[string]change{},
 		unsavedListings: map[recordlog.Key][]byte{},
+		refusedSpares:   map[string]time.Time{},
 		lists:           map[uint64]*listUse{},
 		lostTerms:       map[string][]client.Machine{},
 		displaced:       map[string][]*displacement{},

@@ -141,7 +141,7 @@ func (d *declarer) planTerms(needsOne func(*Source) bool) ([]*ask, error) {
 	d.planned = time.Now()
 	families := d.families(func(machine string) bool { return inUse[machine] != nil })
 	for name, family := range families { // a spell that has begun meanwhile goes first, or its labels would come too late
-		if !d.returning[name] && slices.ContainsFunc(family, func(s Source) bool { return len(s.spells) > 0 && (s.term != 0 || s.LabelsSince != 0) }) {
+		if !d.returning[name] && d.hasSpell(family) {
 			delete(families, name)
 			delete(d.tried, name)
 		}
@@ -172,6 +172,26 @@ func (d *declarer) planTerms(needsOne func(*Source) bool) ([]*ask, error) {
 		}
 	}
 	return asks, errors.Join(err, d.planResumptions(asks))
+}
+
+// hasSpell tells whether a declared machine has one. It begins one if the flags have changed, and no source has had a reading under
+// them yet: those may come in a backlog.
+func (d *declarer) hasSpell(family []Source) (has bool) {
+	if slices.ContainsFunc(family, func(s Source) bool { return len(s.spells) > 0 && (s.term != 0 || s.LabelsSince != 0) }) {
+		return true
+	}
+	latest, _ := d.latest(family[0].Machine)
+	newest := slices.MaxFunc(family, func(a, b Source) int { return cmp.Compare(a.Next, b.Next) })
+	for i := 0; i < len(family) && latest.End == nil; i++ {
+		source := d.sources[family[i].id]
+		if f := &source.applied; source.term != 0 && !source.isAside() && (f.site != d.cfg.Site || f.labels != d.labels) {
+			from := max(d.firstUnderFlags(source), newest.Next)
+			source.spells = []spell{{from, time.Now().UnixMilli(), description{d.cfg.Site, d.labelText, f.own}}}
+			d.unsaved[source], d.unsettled[source], has = true, true, true
+			d.wake()
+		}
+	}
+	return has
 }
 
 // isReport tells whether a source has what a relay or its sender says of their scrapes of another machine. Those go on when it is dead.

@@ -135,9 +135,10 @@ func (d *declarer) addTails(wanted entries, source *Source) map[uint64]model.Spa
 		if last := termAt(holds, seen.To-1); last.shape != seen.target.shape { // that scrape would have stood for a while
 			seen.To = source.Tick(seen.To-1) + int64(cmp.Or(last.hold, source.meantHold(seen.To-1)))
 		}
-		isOver := slices.ContainsFunc(source.seen, func(later sighting) bool { return later.grade == scraped && later.From > seen.From })
-		switch {
-		case isOver, seen.target.shape != source.target.shape, latest.Streams[source.Metric].Target == nil:
+		switch next := source.nextTargetAfter(seen); {
+		case next != 0:
+			seen.To = max(seen.To, next)
+		case seen.target.shape != source.target.shape, latest.Streams[source.Metric].Target == nil:
 		case seen.target.shape == shapeOf(latest.Streams[source.Metric].Target):
 			seen.To = max(seen.To, timeOf(&latest).From)
 		default:
@@ -210,10 +211,10 @@ func slotsOf(term *client.Machine, s client.Stream) model.Span {
 }
 
 // reachOf is slotsOf, with the time before the term's seam in which the stream's readings wait.
-func (d *declarer) reachOf(term *client.Machine, s client.Stream) model.Span {
+func (d *declarer) reachOf(term *client.Machine, name string, s client.Stream) model.Span {
 	slots, terms := slotsOf(term, s), d.known[term.Name]
-	if at := slices.IndexFunc(terms, func(m client.Machine) bool { return m.Term == term.Term-1 }); at >= 0 && s.Waiting != nil {
-		slots.From = min(slots.From, max(model.Floor(*s.Waiting, int64(s.Period)), model.Ceil(*terms[at].End, int64(s.Period))))
+	if at := slices.IndexFunc(terms, func(m client.Machine) bool { return m.Term == term.Term }); at >= 0 && s.Waiting != nil {
+		slots.From = min(slots.From, listings.Reach(terms, at, name).From)
 	}
 	return slots
 }
@@ -228,7 +229,7 @@ func (d *declarer) addUncounted(
 	wanted entries, name string, own client.Stream, term *client.Machine, span model.Span, labels map[string]string, rules []client.Rule,
 ) {
 	period, isOpen := int64(own.Period), span.To == model.MaxTime
-	span = model.Span{From: model.Ceil(max(span.From, d.expired), period), To: model.Ceil(span.To, period)}.Intersect(d.reachOf(term, own))
+	span = model.Span{From: model.Ceil(max(span.From, d.expired), period), To: model.Ceil(span.To, period)}.Intersect(d.reachOf(term, name, own))
 	if !span.Empty() { // no stream ends before its term begins
 		span.To = max(span.To, model.Ceil(timeOf(term).From, period))
 	}
@@ -245,7 +246,7 @@ func (d *declarer) addUncounted(
 	covered := map[string][]model.Span{} // by metric, in order
 	for _, other := range d.known[term.Name] {
 		for metric, s := range other.Streams {
-			if has := (model.Span{From: d.reachOf(&other, s).From, To: heldTo(&other, s)}).Intersect(span); s.Target == nil && !has.Empty() {
+			if has := (model.Span{From: d.reachOf(&other, metric, s).From, To: heldTo(&other, s)}).Intersect(span); s.Target == nil && !has.Empty() {
 				covered[metric] = append(covered[metric], has.Whole(period))
 			}
 		}
@@ -266,10 +267,9 @@ func (d *declarer) addUncounted(
 // addTail declares one, for as much of some whole slots as the term has none like it.
 func (d *declarer) addTail(wanted entries, name string, term *client.Machine, span model.Span, tail client.Stream) {
 	shape := shapeOf(tail.Target)
-	for _, listed := range slices.SortedFunc(maps.Values(term.Streams), func(a, b client.Stream) int {
-		return cmp.Compare(d.reachOf(term, a).From, d.reachOf(term, b).From)
-	}) {
-		if has := d.reachOf(term, listed); shapeOf(listed.Target) == shape && has.From <= span.From {
+	reach := func(listed string) model.Span { return d.reachOf(term, listed, term.Streams[listed]) }
+	for _, listed := range slices.SortedFunc(maps.Keys(term.Streams), func(a, b string) int { return cmp.Compare(reach(a).From, reach(b).From) }) {
+		if has := reach(listed); shapeOf(term.Streams[listed].Target) == shape && has.From <= span.From {
 			span.From = max(span.From, has.To)
 		}
 	}

@@ -101,6 +101,9 @@ func namesOf(rule client.Rule) string {
 type unplaced map[string]*wire.Refused
 
 func (u unplaced) add(site, machine, name string, target *client.Target, span model.Span) {
+	if span.Empty() || target != nil && target.Aside {
+		return
+	}
 	r := cmp.Or(u[site], &wire.Refused{Machine: machine})
 	if u[site], r.From, r.To = r, earliest(r.From, span.From), max(r.To, span.To); r.Machine != machine {
 		r.Machine = ""
@@ -138,10 +141,27 @@ func (s *Spool) allUnplaced() (all unplaced, isLive bool) {
 			p := source.spells[i-1]
 			all.add(p.site, source.Machine, source.Metric, source.target.declaration(), model.Span{From: p.from, To: max(source.spells[i].from, p.from+1)})
 		}
+		if _, isRefused := s.refusedSpares[source.spare.name]; isRefused {
+			all.add(s.cfg.Site, source.Machine, source.Metric, source.target.declaration(), model.Span{From: source.spare.from, To: model.Forever})
+			isLive = true
+		}
+	}
+	for _, in := range s.state.StandIns {
+		if !in.Refused {
+			continue
+		}
+		machine, span := in.Machine.Labels[StandsForLabel], model.Span{From: *in.Machine.Start, To: cmp.Or(in.Until, model.Forever)}
+		for metric, stream := range in.Machine.Streams {
+			all.add(in.Machine.Site, machine, metric, stream.Target, span)
+		}
+		for _, source := range s.families(func(name string) bool { return name == machine })[machine] { // their declaration waits for it
+			all.add(s.cfg.Site, machine, source.Metric, source.target.declaration(), span)
+		}
+		isLive = true
 	}
 	for _, p := range slices.Concat(slices.Collect(maps.Values(s.displaced))...) {
 		for metric, stream := range p.Streams {
-			if span := p.span(metric); p.isRefused && span.To > max(s.horizon, span.From) && (stream.Target == nil || !stream.Target.Aside) {
+			if span := p.span(metric); p.isRefused && span.To > s.horizon {
 				all.add(p.Site, p.Labels[StandsForLabel], metric, stream.Target, span)
 			}
 		}

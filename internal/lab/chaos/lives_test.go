@@ -118,6 +118,9 @@ func (f *federation) admitDoubles() {
 // endClones switches them off, lets the originals find a name, and retires the names that are then silent.
 func (f *federation) endClones() {
 	for _, p := range f.clones {
+		if f.refusedSince != 0 { // it could declare nothing until the quota was freed
+			f.wait(time.Duration(heardWithin) * time.Millisecond)
+		}
 		p.kill()
 		twin := p.machines[0]
 		twin.life.To = model.Ceil(now(), step)

@@ -1,0 +1,131 @@
+package agent_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/internal/feed/spool"
+)
+
+// changeMore is change with more kinds, and with the link mostly down.
+func (l *logged) changeMore() {
+	switch l.random.IntN(10) {
+	case 0:
+		l.Link.Down.Store(l.random.IntN(3) > 0)
+		l.Log("before tick", len(l.log), "the link is down:", l.Link.Down.Load())
+	case 1, 2:
+		l.isWide = !l.isWide
+		l.Log("before tick", len(l.log), "the limits are wide:", l.isWide)
+		l.restart()
+	case 3:
+		l.Log("before tick", len(l.log), "it stops for two ticks")
+		l.spool.Stop()
+		for range 2 {
+			l.note(l.most())
+			l.times = append(l.times, l.nextTick())
+			time.Sleep(time.Until(time.UnixMilli(l.nextTick())) + time.Second)
+		}
+		clear(l.log[len(l.log)-1]) // the flags change in that slot
+		l.changeFlag(2 + l.random.IntN(5))
+	default:
+		l.changeFlag(2 + l.random.IntN(6))
+	}
+}
+
+func (l *logged) awaitBounds() {
+	l.awaitEachTotal(func(metric, match string) error {
+		for i, b := range l.bounds(metric, match) {
+			if truth, sampled := l.log[i][[2]string{metric, match}]; sampled && (truth < b[0] || truth > b[1]) {
+				return fmt.Errorf("%s%s was %v at tick %d, and has the bounds %v", metric, match, truth, i, b)
+			}
+		}
+		return nil
+	})
+}
+
+func TestEveryTotalHoldsAfterManyChangesWithoutALink(t *testing.T) {
+	playSeeds(t, func(s *scraper, seed uint64) {
+		sites := []string{"ayr"}
+		if seed%2 == 0 {
+			s.doomArchive()
+			sites = append(sites, "troon", "bute")
+		}
+		s.Link.Down.Store(seed%3 == 2)
+		l := newLogged(s, seed+1000, seed%4 == 3 || seed%8 == 4, sites...)
+		l.fails, l.hasLimit = true, true
+		s.Link.Down.Store(true)
+		for range 12 {
+			l.changeMore()
+			l.tick()
+		}
+		l.live(0)
+		time.Sleep(10 * time.Second)
+		l.awaitBounds()
+	})
+}
+
+// startAt starts the agent at a site.
+func (s *scraper) startAt(site string) {
+	s.flags = func(cfg *spool.Config) { cfg.Site = site }
+	s.start("load")
+}
+
+// expectAt takes a character for each tick.
+func (s *scraper) expectAt(site, want string) {
+	s.Helper()
+	s.expectTotalsOf("load", fmt.Sprintf("{site=%q}", site), strings.Split(want, "")...)
+}
+
+// roam has a tick at each site with no link, and one more at the last with the link.
+func (s *scraper) roam(sites ...string) {
+	s.Link.Down.Store(true)
+	for i, site := range sites {
+		s.startAt(site)
+		s.scrape(fmt.Sprint("load ", i+1))
+	}
+	s.Link.Down.Store(false)
+	s.scrape("load 9")
+}
+
+func TestReadingsCountAtTheSiteWhereTheyWereTaken(t *testing.T) {
+	playScrapeStories(t, map[string]func(*scraper){
+		"a site that comes and goes before the first link": func(s *scraper) {
+			s.doomArchive()
+			s.roam("ayr", "troon", "ayr")
+			s.expectAt("ayr", "1-39")
+			s.expectAt("troon", "-2--")
+		},
+		"three sites before the first link": func(s *scraper) {
+			s.doomArchive()
+			s.roam("bute", "troon", "ayr")
+			s.expectAt("ayr", "--39")
+			s.expectAt("troon", "-2--")
+			s.expectAt("bute", "1---")
+		},
+		"a mistyped site": func(s *scraper) {
+			s.startAt("air")
+			s.scrape("load 1", "load 2")
+			s.startAt("ayr")
+			s.scrape("load 3")
+			s.expectAt("ayr", "??3")
+			s.admit()
+			s.expectAt("ayr", "123")
+		},
+		"a machine that cannot move": func(s *scraper) {
+			writer := s.Writer
+			s.Writer = s.Admin
+			s.startAt("troon")
+			s.scrape("load 1")
+			s.spool.Drained()
+			s.Writer = writer
+			s.roam("troon", "ayr")
+			time.Sleep(time.Minute)
+			s.times = slices.Delete(s.times, 2, 3) // which waits to be admitted
+			s.expectAt("ayr", "--9")
+			s.expectAt("troon", "1??")
+		},
+	})
+}
