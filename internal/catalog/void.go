@@ -294,15 +294,15 @@ func (d *Draft) checkVoidsUnmade(declaration *wire.Declaration, changed map[stri
 	return nil
 }
 
-// timeOf divides all time among the kept terms of a machine.
+// timeOf divides all time among the kept terms of a machine. That between two is the later one's, which may be moved back.
 func (s *Catalog) timeOf(m *Machine) model.Span {
 	terms, span := s.Terms(m.Name), model.Always
 	at, _ := termIndex(terms, m.Term())
 	if at > 0 {
-		span.From = m.Since
+		span.From = terms[at-1].End
 	}
 	if at+1 < len(terms) {
-		span.To = terms[at+1].Since
+		span.To = m.End
 	}
 	return span
 }
