@@ -62,6 +62,9 @@ func (f *federation) operate(args ...string) string {
 		if p := f.feeders["r1"]; p != nil && p.replaced && len(p.senders) > 1 && twinsCopy.MatchString(err.Error()) {
 			return "" // a new spool has saved the other twin's scrape in that slot, and all else is restored
 		}
+		if f.keptByAll != 0 && strings.Contains(err.Error(), "but was shorter before") {
+			return err.Error() // a node's flag has lengthened the retention again, and all that is kept is restored
+		}
 		if tries == 4 {
 			f.fail(breaks("the operator's "+args[0]+" succeeds", "lacuna %s: %v", strings.Join(args, " "), err))
 		}
