@@ -201,7 +201,11 @@ func (e *entry) declareStream(at int, metric string, newTerm bool) *wire.Error {
 	if err := e.declareSummed(s, in.Summed); err != nil {
 		return err
 	}
+	target := s.Target
 	if err := e.declareTarget(s, metric, in, !exists); err != nil {
+		return err
+	}
+	if err := e.checkProfileIsNew(at, s, target); err != nil {
 		return err
 	}
 	s.Min, s.Max = lo, hi

@@ -1,7 +1,11 @@
 package catalog
 
 import (
+	"strings"
 	"testing"
+
+	"github.com/lacuna-archive/lacuna/internal/placement"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 func TestARepeatedEndSparesTheNextTerm(t *testing.T) {
@@ -16,6 +20,21 @@ func TestARepeatedEndSparesTheNextTerm(t *testing.T) {
 		}
 		if s := backdated(t, returned, `"end": @600`); s.Machine("a").End == NoEnd {
 			t.Errorf("after %s, another end does not mean the latest term", c.end)
+		}
+	}
+}
+
+func TestARepeatedDeclarationSparesTheNextTermsProfile(t *testing.T) {
+	target := func(most string) string {
+		return `"streams": {"target/t": {"period": "1s", "target": {"profile": [{"metric": "jobs", "min": 0, "max": ` + most + `}]}}}`
+	}
+	s := backdated(t, withFeatures(placement.ToldFeatures), `"site": "ayr", "start": @-60, `+target("100"))
+	s = backdated(t, s, `"term": 2, "since": @-30, `+target("10"))
+	for entry, want := range map[string]string{
+		`"site": "ayr", ` + target("100"): wire.CodeConflict, `"term": 2, ` + target("100"): "", target("50"): "", target("10"): "",
+	} {
+		if _, err := declareJSON(t, s, entries(false, entry)); codeOf(err) != want || err != nil && !strings.Contains(err.Error(), wire.MayBeOlder) {
+			t.Errorf("%s: got %v, want %q", entry, err, want)
 		}
 	}
 }

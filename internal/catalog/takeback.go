@@ -142,9 +142,26 @@ func (e *entry) checkFiguresAreNew(at int, metric string, s *Stream, in wire.Str
 		return lo == former.Min && hi == former.Max && (in.Interval == 0 || int64(in.Interval) == former.Interval)
 	}
 	if e.in.Term == 0 && e.seen == 0 && slices.ContainsFunc(e.terms[:at], saidSo) {
-		return conflictf("a later term has changed that, %s", wire.MayBeOlder)
+		return errLaterTerm()
 	}
 	return e.checkNotTakenBack(Correction{Kind: wire.Figures, Metric: metric, Span: s.life()})
+}
+
+// checkProfileIsNew is checkFiguresAreNew for the wider limits of a target.
+func (e *entry) checkProfileIsNew(at int, s *Stream, was *Target) *wire.Error {
+	if was == nil || was.Profile == s.Target.Profile || e.restoring || e.seen != 0 || e.in.Term != 0 || e.in.Feeder != "" {
+		return nil
+	}
+	for _, m := range e.terms[:at] {
+		if former, had := m.Source(s.Metric); had && former.Target != nil && former.Target.Profile == s.Target.Profile {
+			return errLaterTerm()
+		}
+	}
+	return nil
+}
+
+func errLaterTerm() *wire.Error {
+	return conflictf("a later term has changed that, %s", wire.MayBeOlder)
 }
 
 // isLate tells whether the machine has been amended since the sender looked. Only the declaration's own entries are exempt,
