@@ -48,6 +48,7 @@ const linesSniffed = 100
 
 var (
 	timeHeading = regexp.MustCompile(`(?i)time|date|^(ts|t|ds|epoch|when|zeit|datum)$`)
+	dateHeading = regexp.MustCompile(`(?i)^(date|day|datum|tag|jour|fecha)$`)
 	// freeText heads a last column whose fields may have spaces and quotes in them.
 	freeText = regexp.MustCompile(`(?im)(^| )(command|cmd|args|message|comment)\s*$`)
 	// annotation begins a line above a header of InfluxDB's.
@@ -357,6 +358,9 @@ func (l *layout) align(rows []line) {
 	tooFew := len(widest.fields) > l.width && l.separator == ' ' && !l.endsInFreeText()
 	if tooMany || tooFew {
 		l.misaligned = fmt.Sprintf("the header has %d names for rows of %d fields", l.width, len(widest.fields))
+		if tooFew {
+			l.misaligned += " (a value with a space in it must be quoted)"
+		}
 	} else if l.separator == ' ' && !standsOver(l.header, widest) {
 		l.misaligned = "the header's names do not stand one over each field"
 	}
@@ -403,8 +407,17 @@ func spreadOverTime(header []string, row line) []string {
 		}
 	}
 	at := row.timeAt + fields - lacking
-	if lacking <= 0 || lacking > fields || at > len(header) {
+	if lacking <= 0 || lacking > fields || at > len(header) || headsPartOfTime(header, row.timeAt, at) {
 		return header
 	}
 	return slices.Insert(header, at, make([]string, lacking)...)
+}
+
+// headsPartOfTime tells whether the name with some index belongs over a time that begins at another, and so must not move.
+func headsPartOfTime(header []string, timeAt, i int) bool {
+	name := field(header, i)
+	if i == timeAt {
+		return plainlyTime.MatchString(name) || dateHeading.MatchString(name) || timeHeading.FindString(name) == name && name != ""
+	}
+	return dateHeading.MatchString(header[i-1]) && clockHeading.MatchString(name)
 }

@@ -144,7 +144,7 @@ func (f *fileReader) read(ctx context.Context, advance func(int64)) (err error) 
 		return splitErr
 	}
 	if f.times.assumedUTC {
-		if err := f.table.remarked.allowUTC(); err != nil {
+		if err := f.table.remarked.allowUTC(f.times.mixed.example()); err != nil {
 			return err
 		}
 	}
@@ -195,6 +195,9 @@ func (f *fileReader) add(c fields) (err error) {
 
 // follow goes on to the rows under another header or title.
 func (f *fileReader) follow(l *layout) {
+	if f.under != nil && !slices.Equal(f.under.header, l.header) && f.times.mixed.example() == "" {
+		f.times.mixed = mixedZones{}
+	}
 	f.under, f.lastTimeText = l, ""
 	f.times.headed, f.times.checkedHour = l.zone, 0
 	f.times.takesOffsets = len(l.times) > 1 && headsZone(field(l.header, l.times[len(l.times)-1]))

@@ -190,15 +190,14 @@ func (t *table) isHashedRow(record []string, number int) (bool, error) {
 // isTotalRow tells whether a line with a time and a value is marked as a total.
 func (t *table) isTotalRow(record []string, number int) (bool, error) {
 	for _, i := range slices.Concat(t.machines, t.hosts) {
-		name := field(record, i)
-		if !isTotal(name) || slices.ContainsFunc(t.filters, func(f filter) bool { return f.column == i }) {
+		if slices.ContainsFunc(t.filters, func(f filter) bool { return f.column == i }) {
 			continue
 		}
-		if name == strings.ToLower(name) && !strings.Contains(name, "total") {
-			return false, fmt.Errorf("line %d: %q may be a machine or a total: "+
-				"take such rows out, and if it is a machine import them with --where", number, name)
+		if total, err := t.namesTotal(field(record, i)); err != nil {
+			return false, fmt.Errorf("line %d: %w", number, err)
+		} else if total {
+			return true, nil
 		}
-		return true, nil
 	}
 	for _, i := range t.remarks {
 		remark := field(record, i)
@@ -226,15 +225,10 @@ func (t *table) isPlainRow(record []string) bool {
 }
 
 var (
-	totalLabel  = regexp.MustCompile(`(?i)^_?(grand |sub)?(totals?|sum|average|mean):?$`)
 	sumLabel    = regexp.MustCompile(`(?i)total|sum`)
 	summaryWord = regexp.MustCompile(`(?i)\b((sub)?totals?|sum(mary)?|average|avg|mean|median|max(imum)?|min(imum)?|peak|daily)\b`)
 	twoWords    = regexp.MustCompile(`\pL{2} \pL{2}`)
 )
-
-func isTotal(field string) bool {
-	return len(field) >= len("sum") && strings.IndexByte("_gstamGSTAM", field[0]) >= 0 && totalLabel.MatchString(field)
-}
 
 // isNote tells whether a line among the rows is plainly none: it is blank, a comment, a title, a
 // header, units, a total, or a remark.
@@ -362,7 +356,9 @@ func (t *table) followHeadings(record []string) error {
 // hasStrayFields tells whether a row has more fields than the header, and one may have been parted by a separator in it.
 func (t *table) hasStrayFields(record []string) bool {
 	switch {
-	case len(record) <= t.width || t.endsInFreeText():
+	case t.endsInFreeText():
+		return t.value == t.width-2 && len(record) >= t.width && isNumber(field(record, t.value)+" "+field(record, t.value+1))
+	case len(record) <= t.width:
 		return false
 	case strings.TrimSpace(strings.Join(record[t.width:], "")) != "":
 		return true
@@ -378,7 +374,10 @@ func (t *table) hasStrayFields(record []string) bool {
 
 // isWhole tells whether a row has all its fields, or is to be taken as if it had.
 func (t *table) isWhole(record []string, number int) (bool, error) {
-	if t.hasStrayFields(record) {
+	if stray := t.hasStrayFields(record); stray && t.endsInFreeText() {
+		return false, fmt.Errorf("line %d: the value may go on with %.40q: if so, take the space out of it; "+
+			"if not, put a quote or another sign before that text", number, field(record, t.value+1))
+	} else if stray {
 		return false, fmt.Errorf("line %d has %d fields where %d are expected: a value with a %q in it must be quoted; "+
 			"if every row ends with a separator, give --decimal point, or end the header with one too", number, len(record), t.width, t.separator)
 	}

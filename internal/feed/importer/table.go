@@ -41,6 +41,8 @@ type table struct {
 	// firstFields counts the fields of the first row.
 	firstFields int
 	input       *input
+	// named has the machines of the rows so far.
+	named map[string]bool
 }
 
 // lineGuard passes text on, and stops at a line that is too long.
@@ -83,7 +85,7 @@ func (m *meter) Read(b []byte) (int, error) {
 }
 
 func openTable(ctx context.Context, name string, o *Options, all *input, advance func(int64)) (_ *table, err error) {
-	t := &table{Options: o, input: all}
+	t := &table{Options: o, input: all, named: map[string]bool{}}
 	if t.file, err = os.Open(name); err != nil {
 		return nil, err
 	}

@@ -112,6 +112,7 @@ type timeReader struct {
 	takesOffsets bool
 	// assumedUTC is set once a time was read whose zone nothing had named.
 	assumedUTC bool
+	mixed      mixedZones
 	// used holds the spellings met so far.
 	used []spelling
 	// Clock times in [steadyFrom, steadyTo) are far from any change of the zone's offset.
@@ -308,6 +309,9 @@ func (r *timeReader) locate(field string, t time.Time, s spelling, name string) 
 			return instant{}, err
 		}
 	}
+	if _, offset := t.Zone(); offset != 0 && r.mixed.withOffset == "" {
+		r.mixed.withOffset = strings.Clone(field)
+	}
 	t = t.Add(time.Duration(r.days) * 24 * time.Hour)
 	clock := t.UnixMilli()
 	if !zoned && name == "" && r.headed.text != "" {
@@ -325,7 +329,7 @@ func (r *timeReader) locate(field string, t time.Time, s spelling, name string) 
 	case zoned || name == "UTC" || name == "GMT":
 		return instant{at: clock}, nil
 	case r.zone == time.UTC && name == "":
-		r.assumedUTC = true
+		r.assumedUTC, r.mixed.hasBare = true, true
 		return instant{at: clock}, nil
 	case name == "" && r.steadyFrom <= clock && clock < r.steadyTo:
 		return instant{at: clock - r.offset}, nil

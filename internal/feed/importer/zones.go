@@ -191,10 +191,25 @@ func (r *remarks) noteRow(isFirst bool) {
 	r.sinceRow = ""
 }
 
-// allowUTC tells whether the times may be read as UTC.
-func (r *remarks) allowUTC() error {
-	if r.lasting != "" || r.unread != "" && !r.statesUTC {
-		return askZone(cmp.Or(r.lasting, r.unread))
+// mixedZones follows the times of one table.
+type mixedZones struct {
+	// withOffset is the first that is not in UTC, and hasBare tells that nothing has named the zone of some other.
+	withOffset string
+	hasBare    bool
+}
+
+// example returns a time with an offset, if the table has both kinds.
+func (m mixedZones) example() string {
+	if !m.hasBare {
+		return ""
+	}
+	return m.withOffset
+}
+
+// allowUTC tells whether times without a zone may be read as UTC. It is given any time beside them that is not in UTC.
+func (r *remarks) allowUTC(notInUTC string) error {
+	if unread := cmp.Or(r.unread, notInUTC); r.lasting != "" || unread != "" && !r.statesUTC {
+		return askZone(cmp.Or(r.lasting, unread))
 	}
 	return nil
 }
