@@ -17,7 +17,7 @@ func (w *Worker) fold(source int) (done bool, _ error) {
 	if err = cmp.Or(err, w.ctx.Err(), w.claim()); err != nil || folded == nil {
 		return false, err
 	}
-	if len(w.twinsAmong(source, len(folded.Rows), func(i int) int32 { return folded.Rows[i].Name })) > 0 {
+	if len(w.twinsAmong(w.over.terms, len(folded.Rows), func(i int) int32 { return folded.Rows[i].Name })) > 0 {
 		return false, nil
 	}
 	if w.stretches() == 1 {

@@ -27,6 +27,8 @@ type overWork struct {
 	// unfinished has the series' buckets that reach beyond a window, and those of twins.
 	unfinished   map[seriesBucket]*tally
 	mayHaveTwins bool
+	// relabelled tells that the terms do not all fix the same labels.
+	relabelled bool
 	// nextBegins is when the term after the one in hand does. An addition shares its last slot with that.
 	nextBegins int64
 }
@@ -44,7 +46,6 @@ type seriesBucket struct {
 type tally struct {
 	model.SeriesBucket
 	last       int64 // the time of the last
-	source     int   // likewise
 	besideTwin bool  // in one scrape
 }
 
@@ -57,9 +58,10 @@ var overStats = [...]series.Stats{
 func (w *Worker) passOver(terms []int) error {
 	o := &w.over
 	o.terms, o.Reduction, o.unfinished = terms, w.Reduction, nil
-	o.mayHaveTwins = slices.ContainsFunc(terms[1:], func(i int) bool {
+	o.relabelled = slices.ContainsFunc(terms[1:], func(i int) bool {
 		return !slices.Equal(w.task.Sources[i].Fixed(), w.task.Sources[terms[0]].Fixed())
 	})
+	o.mayHaveTwins = o.relabelled
 	if w.Across == model.AcrossCount { // no value makes a difference
 		o.Over = model.OverCount
 	}
@@ -195,11 +197,11 @@ func (w *Worker) addOver(source int, span model.Span) error {
 	if len(standing) > 1 && !w.grid.Partitions() {
 		slices.SortStableFunc(o.cuts.all, func(a, b cut) int { return a.bucket - b.bucket })
 	}
-	twins := w.twinsAmong(source, len(win.Lanes), func(i int) int32 { return win.Lanes[i].Name })
+	twinsIn := w.twinLanes()
 	for _, g := range groups {
 		o.unknown = o.unknown[:0]
 		for _, lane := range g.lanes {
-			w.addLane(g, source, lane, twins[lane], span)
+			w.addLane(g, lane, twinsIn, span)
 			if len(o.unfinished) > mostUnfinished {
 				return wire.TooLargef("a target's series of %.100q have over %d windows open at once: match fewer series, or lengthen the step",
 					w.Metric, mostUnfinished)
@@ -247,7 +249,7 @@ func firstFrom(times []int64, time int64, least, guess int) int {
 }
 
 // addLane adds the samples that a series has in the open window.
-func (w *Worker) addLane(g *group, source, lane int, twins []int, span model.Span) {
+func (w *Worker) addLane(g *group, lane int, twinsIn func(bucket int) twins, span model.Span) {
 	o, win := &w.over, &w.window
 	win.turnTo(lane, o.cuts.figured, overStats[o.Over])
 	o.unknown = win.appendUnknown(o.unknown)
@@ -259,12 +261,13 @@ func (w *Worker) addLane(g *group, source, lane int, twins []int, span model.Spa
 		}
 		var own tally
 		i, t := rest[0].bucket, &own
+		twins := twinsIn(i)[lane]
 		if bucket := w.grid.Bucket(i); bucket.Intersect(span) != bucket || twins != nil {
 			t = o.unfinishedTally(seriesBucket{g, win.Lanes[lane].Name, i})
 		}
 		for ; len(rest) > 0 && rest[0].bucket == i; rest = rest[1:] {
 			if t.add(win, &rest[0], o.Over) {
-				t.source, t.besideTwin = source, t.besideTwin || twins != nil && win.sharesAScrape(lane, twins, rest[0].scrapes)
+				t.besideTwin = t.besideTwin || twins != nil && win.sharesAScrape(lane, twins, rest[0].scrapes)
 			}
 		}
 		if own.Known+own.Unknown == 0 {

@@ -4,51 +4,107 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
-// A series is its labels, wherever they come from. So two stored names are twins if they differ only in labels that their
-// target fixes, as when an exporter begins or ceases to give one. Twins reduce as one series, unless a scrape has both.
+// A series is its labels, wherever they come from. So two stored names of a group are twins if they differ only in labels that
+// their target fixes, as when an exporter begins or ceases to give one. Twins reduce as one series, unless a scrape has both.
+// All terms that live in a bucket count for that. If only those with a sample did, a late scrape could join or part two series.
 
-// repeatsFixed tells whether a series has a label that the source in hand fixes too. Only then can it have a twin there.
-func (g *grouper) repeatsFixed(name int32) bool {
-	for label := range g.samples.Series(name).Labels() {
-		if g.source.FixedLabel(label) != "" {
-			return true
+// mayBeTwin tells whether a series has a label that one of some terms fixes too. One of any two twins has.
+func (w *Worker) mayBeTwin(terms []int, name int32) bool {
+	for label := range w.names.samples.Series(name).Labels() {
+		for _, source := range terms {
+			if w.task.Sources[source].FixedLabel(label) != "" {
+				return true
+			}
 		}
 	}
 	return false
 }
 
-// identity returns all the labels of a source's series.
-func (w *Worker) identity(source int, name int32) string {
-	return fmt.Sprintf("%q", catalog.SeriesLabels(nil, w.task.Sources[source].Fixed(), w.names.samples.Series(name)))
+// identity is what twins have in common.
+type identity struct {
+	group  *group
+	labels string
 }
 
-// twinsAmong returns, for those of some series of the source in hand that have twins, the indexes of all that are alike.
-func (w *Worker) twinsAmong(source, n int, name func(int) int32) (twins map[int][]int) {
+func (w *Worker) identity(terms []int, g *group, name int32) identity {
+	own := w.names.samples.Series(name)
+	all := catalog.SeriesLabels(nil, w.task.Sources[terms[len(terms)-1]].Fixed(), own)
+	all = slices.DeleteFunc(all, func(l catalog.Label) bool {
+		if given := strings.TrimPrefix(l.Name, catalog.Exported); own.Label(given) == l.Value {
+			l.Name = given
+		}
+		return slices.ContainsFunc(terms, func(source int) bool { return w.task.Sources[source].FixedLabel(l.Name) == l.Value })
+	})
+	return identity{g, fmt.Sprintf("%q", all)}
+}
+
+// termsIn returns those of the target in hand that live in a bucket.
+func (w *Worker) termsIn(bucket int) (terms []int) {
+	if len(w.over.terms) == 1 {
+		return w.over.terms
+	}
+	for _, source := range w.over.terms {
+		if !w.life(source).Intersect(w.grid.Bucket(bucket)).Empty() {
+			terms = append(terms, source)
+		}
+	}
+	return terms
+}
+
+// twins has, for the index of each series that has any, the indexes of all that are alike.
+type twins map[int][]int
+
+// twinsAmong returns those of some series of the source in hand, in a bucket with some terms.
+func (w *Worker) twinsAmong(terms []int, n int, name func(int) int32) twins {
 	repeats := false
 	for i := 0; i < n && !repeats; i++ {
-		repeats = w.names.repeatsFixed(name(i))
+		repeats = w.mayBeTwin(terms, name(i))
 	}
 	if !repeats {
 		return nil
 	}
-	w.over.mayHaveTwins, twins = true, map[int][]int{}
-	alike := map[string][]int{}
+	w.over.mayHaveTwins = true
+	alike, found := map[identity][]int{}, twins{}
 	for i := range n {
-		identity := w.identity(source, name(i))
-		alike[identity] = append(alike[identity], i)
+		id := w.identity(terms, w.names.of(name(i)), name(i))
+		alike[id] = append(alike[id], i)
 	}
-	maps.DeleteFunc(alike, func(_ string, all []int) bool { return len(all) == 1 })
+	maps.DeleteFunc(alike, func(_ identity, all []int) bool { return len(all) == 1 })
 	for _, all := range alike {
 		for _, i := range all {
-			twins[i] = all
+			found[i] = all
 		}
 	}
-	return twins
+	return found
+}
+
+// twinLanes returns those of the open window in each bucket of its cuts.
+func (w *Worker) twinLanes() func(bucket int) twins {
+	among := func(terms []int) twins {
+		return w.twinsAmong(terms, len(w.window.Lanes), func(i int) int32 { return w.window.Lanes[i].Name })
+	}
+	if !w.over.relabelled {
+		always := among(w.over.terms[:1])
+		return func(int) twins { return always }
+	}
+	var before []int
+	var found twins
+	byBucket := map[int]twins{}
+	for _, c := range w.over.cuts.all {
+		if terms := w.termsIn(c.bucket); !slices.Equal(terms, before) {
+			before, found = terms, among(terms)
+		}
+		if len(found) > 0 {
+			byBucket[c.bucket] = found
+		}
+	}
+	return func(bucket int) twins { return byBucket[bucket] }
 }
 
 // sharesAScrape tells whether a lane and any other of some have a sample in the same one of some scrapes.
@@ -64,15 +120,18 @@ func (w *window) sharesAScrape(lane int, others []int, in scrapes) bool {
 // joinTwins makes one of their tallies, in the buckets that end by some time.
 func (w *Worker) joinTwins(by int64) {
 	type key struct {
-		identity string
+		identity identity
 		bucket   int
 	}
-	firsts := map[key]*tally{}
+	firsts, terms := map[key]*tally{}, map[int][]int{}
 	for of, t := range w.over.unfinished {
 		if w.grid.Bucket(of.bucket).To > by || t.besideTwin || t.Known+t.Unknown == 0 {
 			continue
 		}
-		k := key{w.identity(t.source, of.name), of.bucket}
+		if terms[of.bucket] == nil {
+			terms[of.bucket] = w.termsIn(of.bucket)
+		}
+		k := key{w.identity(terms[of.bucket], of.group, of.name), of.bucket}
 		if first := firsts[k]; first != nil {
 			first.join(t, w.over.Over)
 			delete(w.over.unfinished, of)
