@@ -78,11 +78,26 @@ func (c *compiler) tallied(e *parser.AggregateExpr, s scope) node {
 	if !isSelector {
 		return nil
 	}
-	// Streams have the scan for some functions. Their means are tighter where each machine's limits are at hand.
-	if !c.planRange(selector).hasSeries() && (overs[call.Func.Name] != "" || e.Op == parser.AVG) {
+	// Streams have the scan for some functions.
+	if p := c.planRange(selector); !p.hasSeries() && overs[call.Func.Name] != "" || e.Op == parser.AVG && c.readsOnlyStreams(p, s) {
 		return nil
 	}
 	return c.windowed(call.Func.Name, call.Args, s, e)
+}
+
+// readsOnlyStreams tells whether any targets of a plan begin after its time. A mean is then not tallied, since it is tighter
+// where each machine's limits are at hand, and a new target must not widen it.
+func (c *compiler) readsOnlyStreams(p *plan, s scope) bool {
+	if len(p.targets) == 0 || p.Metric() == "" {
+		return !p.hasSeries()
+	}
+	end := (&leaf{plan: p, scope: s}).span(c.At).To
+	hasBegun := func(source catalog.Source) bool { return source.Start < end }
+	if slices.ContainsFunc(p.targets, func(in catalog.Selected) bool { return slices.ContainsFunc(in.Sources, hasBegun) }) {
+		return false
+	}
+	c.assumed = append(c.assumed, "only streams")
+	return true
 }
 
 // keptLabels returns those that the series of a plan have, given whether its function keeps the metric's name.

@@ -83,6 +83,20 @@ func (h *History) CutHoles(w *bounds.Window, from, to int64) {
 	}
 }
 
+// countSure notes how many readings each doubt of a stream's window certainly has. Any scrape of a target may lack a series.
+func (h *History) countSure(w *bounds.Window) {
+	for i := range w.Doubts {
+		d := &w.Doubts[i]
+		k := sort.Search(len(h.terms), func(k int) bool { return h.terms[k].end() > d.First })
+		if k == len(h.terms) || d.Presence == bounds.Certain {
+			continue
+		}
+		holes := h.terms[k].holes
+		at := sort.Search(len(holes), func(at int) bool { return holes[at].To > d.First })
+		d.Sure = min(int(h.terms[k].Absent(holes[at:at+1], model.Span{From: d.First, To: d.Last + 1}).AtLeast), d.Count)
+	}
+}
+
 // upTo counts the points at or before a time.
 func (h *History) upTo(time int64) int {
 	if time < h.first {

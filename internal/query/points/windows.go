@@ -139,8 +139,15 @@ func (w *Worker) pointAt(step int) bounds.Point {
 	if len(window.Samples) == 0 && w.isTarget() && !slices.ContainsFunc(window.Doubts, isStored) {
 		return bounds.Point{}
 	}
+	if len(window.Doubts) > 0 && !w.isTarget() && slices.Contains(scanned, w.Function) {
+		w.windows.history.countSure(window)
+	}
 	return w.call(step)
 }
+
+// scanned are the functions that a native question answers for streams, until a target allows their metric. That counts the
+// readings which a gap certainly has, and its answers must not widen.
+var scanned = []string{"avg_over_time", "sum_over_time", "count_over_time", "min_over_time", "max_over_time", "last_over_time"}
 
 // setUnseenWindows sets the worker's points to those of series that have samples only in a target's holes.
 func (w *Worker) setUnseenWindows() (hidden, error) {

@@ -167,6 +167,25 @@ func TestEveryWorldOfAWindowLiesWithinTheBounds(t *testing.T) {
 	}
 }
 
+func TestWindowsAllowAnyWorldThatHasTheirSureSamples(t *testing.T) {
+	d, caller := dice{rand.New(rand.NewPCG(5, 6))}, NewCaller()
+	for _, over := range []string{"avg", "sum", "count", "min", "max", "last"} {
+		f, _ := WindowFunctionNamed(over + "_over_time")
+		for i := range 2000 {
+			w := d.window(i%2 == 0)
+			for k, doubt := range w.Doubts {
+				if doubt.Presence == Possible {
+					w.Doubts[k].Sure = d.IntN(doubt.Count + 1)
+				}
+			}
+			got, world := caller.Call(f, &w, Exactly(0)), d.worldOf(w)
+			if truth := caller.Call(f, &world, Exactly(0)); !allows(got, truth) {
+				t.Fatalf("the %s of %+v is %v, but its world %v gives %v", over, w, got, world.Samples, truth)
+			}
+		}
+	}
+}
+
 // window draws eight seconds, each with nothing, a sample or a doubt. Unless it is wild, values are from 0 to 9.
 func (d dice) window(wild bool) Window {
 	w := Window{From: -1, To: 8000}
@@ -177,10 +196,10 @@ func (d dice) window(wild bool) Window {
 		}
 		switch d.IntN(8) {
 		case 0:
-			w.Doubts = append(w.Doubts, Doubt{p, t, t, 1})
+			w.Doubts = append(w.Doubts, Doubt{p, t, t, 1, 0})
 		case 1:
 			p.Presence = Possible
-			w.Doubts = append(w.Doubts, Doubt{p, t, t + 999, 2})
+			w.Doubts = append(w.Doubts, Doubt{p, t, t + 999, 2, 0})
 		case 2, 3, 4, 5:
 			p.Presence = Certain
 			w.Samples = append(w.Samples, promql.FPoint{T: t + d.Int64N(1000), F: d.world(p).Lower})
@@ -192,8 +211,16 @@ func (d dice) window(wild bool) Window {
 func (d dice) worldOf(w Window) Window {
 	world := Window{From: w.From, To: w.To, Samples: slices.Clone(w.Samples)}
 	for _, doubt := range w.Doubts {
-		for _, t := range []int64{doubt.First, doubt.Last}[:doubt.Count] {
-			if p := d.world(doubt.Point); p.Presence != Absent {
+		times := []int64{doubt.First, doubt.Last}[:doubt.Count]
+		if doubt.Sure > 0 && d.IntN(2) == 0 {
+			slices.Reverse(times)
+		}
+		for i, t := range times {
+			each := doubt.Point
+			if i < doubt.Sure {
+				each.Presence = Certain
+			}
+			if p := d.world(each); p.Presence != Absent {
 				world.Samples = append(world.Samples, promql.FPoint{T: t, F: p.Lower})
 			}
 		}
@@ -211,7 +238,7 @@ func TestBoundsAreAsTightAsTheirInputs(t *testing.T) {
 	Top(Exactly(2), ranked, cmp.Compare)
 	counter := Window{
 		From: 0, To: 4000, Samples: []promql.FPoint{{T: 1, F: 2}, {T: 3000, F: 5}, {T: 4000, F: 6}},
-		Doubts: []Doubt{{maybe(between(0, 10)), 1000, 1999, 1}},
+		Doubts: []Doubt{{maybe(between(0, 10)), 1000, 1999, 1, 0}},
 	}
 	of := func(name string) Point {
 		f, _ := WindowFunctionNamed(name)

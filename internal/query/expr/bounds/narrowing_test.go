@@ -18,7 +18,7 @@ func TestTheBoundsOfAWindowOnlyNarrow(t *testing.T) {
 			for range 2000 {
 				w := Window{From: -1, To: 1000*(3+random.Int64N(12)) - 1}
 				for at := int64(0); at < w.To; at += 1000 {
-					w.Doubts = append(w.Doubts, Doubt{Point{Upper: 9, Flags: Flags{Presence: Possible}}, at, at + 999, 1})
+					w.Doubts = append(w.Doubts, Doubt{Point{Upper: 9, Flags: Flags{Presence: Possible}}, at, at + 999, 1, 0})
 				}
 				for before := caller.Call(f, &w, Exactly(0.75)); len(w.Doubts) > 0; {
 					w.resolveOne(random)

@@ -150,7 +150,7 @@ func subquery(points []Point) *Window {
 		if at := int64(i+1) * 1000; p.exact() {
 			w.Samples = append(w.Samples, promql.FPoint{T: at, F: p.Lower})
 		} else if p.Presence != Absent {
-			w.Doubts = append(w.Doubts, Doubt{p, at, at, 1})
+			w.Doubts = append(w.Doubts, Doubt{p, at, at, 1, 0})
 		}
 		if p.HasLost() {
 			w.Points = points

@@ -155,7 +155,7 @@ func TestALateSampleLeavesAChangeWithinTheBoundsThatWereShown(t *testing.T) {
 	for i := range int64(500) {
 		first, last := promql.FPoint{T: 30_000, F: 0.07}, promql.FPoint{T: 150_000, F: float64(37*i-9000) / 100}
 		w := &Window{From: 13 * i, To: 180_000 + 13*i, Samples: []promql.FPoint{first, last}, Missing: 1}
-		w.Doubts = []Doubt{{Exactly(0).within(-99, 99, false), 90_000, 90_000, 1}}
+		w.Doubts = []Doubt{{Exactly(0).within(-99, 99, false), 90_000, 90_000, 1, 0}}
 		before := NewCaller().Call(delta, w, Point{}).Outer()
 		w.Samples, w.Doubts, w.Missing = []promql.FPoint{first, {T: 90_000}, last}, nil, 0
 		if got := NewCaller().Call(delta, w, Point{}).Value(); got < before.Lower || got > before.Upper {

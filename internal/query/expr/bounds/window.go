@@ -34,6 +34,23 @@ type Doubt struct {
 	Point
 	First, Last int64
 	Count       int
+	// Sure is how many of a gap's samples are certainly there, though each by itself is only possible.
+	Sure int
+}
+
+// certain counts its samples that are certainly there.
+func (d *Doubt) certain() int {
+	if d.Presence == Certain {
+		return 1
+	}
+	return d.Sure
+}
+
+// sure returns one of those.
+func (d *Doubt) sure() Point {
+	p := d.Point
+	p.Presence = Certain
+	return p
 }
 
 // WindowFunction is one of PromQL's functions of a range vector.
@@ -237,7 +254,10 @@ func (w *doubtful) points() []Point {
 		points = append(points, Exactly(s.F))
 	}
 	for _, d := range w.Doubts {
-		for range d.Count {
+		for range d.Sure {
+			points = append(points, d.sure())
+		}
+		for range d.Count - d.Sure {
 			points = append(points, d.Point)
 		}
 	}
@@ -251,10 +271,16 @@ func (w *doubtful) total() Point {
 		points = append(points, Exactly(s.F))
 	}
 	for _, d := range w.Doubts {
-		if d.Count > 1 {
-			d.Point = Crowd{d.Point, float64(d.Count)}.total().widest()
+		if d.Sure > 0 {
+			all := times(d.sure(), Exactly(float64(d.Sure))).widest()
+			all.MayBeNaN = all.MayBeNaN || d.Sure > 1 && d.isUnbounded()
+			points = append(points, all)
 		}
-		points = append(points, d.Point)
+		if rest := d.Count - d.Sure; rest > 1 {
+			points = append(points, Crowd{d.Point, float64(rest)}.total().widest())
+		} else if rest == 1 {
+			points = append(points, d.Point)
+		}
 	}
 	return sum(points)
 }
@@ -267,10 +293,8 @@ func (w *doubtful) number() Point {
 // certain counts the samples that are certainly there.
 func (w *Window) certain() int {
 	n := w.count()
-	for _, doubt := range w.Doubts {
-		if doubt.Presence == Certain {
-			n++
-		}
+	for i := range w.Doubts {
+		n += w.Doubts[i].certain()
 	}
 	return n
 }
@@ -282,7 +306,7 @@ func (w *doubtful) first() (r Point) {
 		r, until = Exactly(w.Samples[0].F), w.Samples[0].T
 	}
 	for _, d := range w.Doubts {
-		if d.Presence == Certain && d.Last < until {
+		if d.certain() > 0 && d.Last < until {
 			r, until = Point{}, d.Last
 		}
 	}
@@ -300,7 +324,7 @@ func (w *doubtful) last() (r Point) {
 		r, since = Exactly(w.Samples[n-1].F), w.Samples[n-1].T
 	}
 	for _, d := range w.Doubts {
-		if d.Presence == Certain && d.First > since {
+		if d.certain() > 0 && d.First > since {
 			r, since = Point{}, d.First
 		}
 	}
