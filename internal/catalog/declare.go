@@ -172,6 +172,9 @@ func (e *entry) declareStream(at int, metric string, newTerm bool) *wire.Error {
 		if err := e.addStream(at, id, in, newTerm); err != nil {
 			return err
 		}
+		if !newTerm && e.mayRepeatFirstTerm(at, id) {
+			return errLaterTerm()
+		}
 		source, _ = m.Source(id)
 	}
 	s := source.Stream

@@ -38,3 +38,16 @@ func TestARepeatedDeclarationSparesTheNextTermsProfile(t *testing.T) {
 		}
 	}
 }
+
+func TestARepeatedFirstDeclarationRevivesNoStream(t *testing.T) {
+	const load = `"load": {"period": "30s"}`
+	const initial = `"site": "ayr", "start": @-3600, "streams": {"jobs": {"period": "30s"}, ` + load + `}`
+	s := backdated(t, founded("", "", ""), initial)
+	s = backdated(t, s, `"streams": {"load": {"end": @-1200}}`)
+	s = backdated(t, s, `"term": 2, "since": @-600`)
+	if _, err := declareJSON(t, s, entries(true, initial)); err == nil || !strings.Contains(err.Error(), wire.MayBeOlder) {
+		t.Errorf("the copy gets %v", err)
+	}
+	backdated(t, s, `"streams": {`+load+`}`)
+	backdated(t, s, `"term": 2, `+initial)
+}

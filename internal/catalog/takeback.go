@@ -149,7 +149,7 @@ func (e *entry) checkFiguresAreNew(at int, metric string, s *Stream, in wire.Str
 
 // checkProfileIsNew is checkFiguresAreNew for the wider limits of a target.
 func (e *entry) checkProfileIsNew(at int, s *Stream, was *Target) *wire.Error {
-	if was == nil || was.Profile == s.Target.Profile || e.restoring || e.seen != 0 || e.in.Term != 0 || e.in.Feeder != "" {
+	if was == nil || was.Profile == s.Target.Profile || !e.mayMeanEarlierTerm() {
 		return nil
 	}
 	for _, m := range e.terms[:at] {
@@ -158,6 +158,16 @@ func (e *entry) checkProfileIsNew(at int, s *Stream, was *Target) *wire.Error {
 		}
 	}
 	return nil
+}
+
+func (e *entry) mayMeanEarlierTerm() bool {
+	return !e.restoring && e.seen == 0 && e.in.Term == 0 && e.in.Feeder == ""
+}
+
+// mayRepeatFirstTerm tells whether an entry that adds a stream to a later term may be a copy of the one that began the machine.
+func (e *entry) mayRepeatFirstTerm(at int, metric uint32) bool {
+	_, had := e.terms[0].Source(metric)
+	return at > 0 && had && e.in.Start != nil && e.mayMeanEarlierTerm()
 }
 
 func errLaterTerm() *wire.Error {

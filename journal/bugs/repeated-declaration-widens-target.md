@@ -11,3 +11,5 @@
 **Tests.** `TestARepeatedDeclarationSparesTheNextTermsProfile`, which failed without the fix.
 
 **Cost.** A script that means to go back to those limits must give `term` or `seen`.
+
+**The same mistake elsewhere.** That test also saw a late copy of a backdated first declaration bring a retired stream back in term 2, so that a complete answer became incomplete. An entry with the machine's `start` now gets the same 409 for that. `TestARepeatedFirstDeclarationRevivesNoStream` failed without it.
