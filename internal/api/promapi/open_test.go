@@ -56,3 +56,20 @@ func TestOpenSeveralHolesCanEachHideAnEarlyReading(t *testing.T) {
 	}
 	knowntest.Open(t, `^got 3$`, unless(answer.Missing >= 4, answer.Missing))
 }
+
+func TestOpenEachSeriesCountsItsTargetsMissingScrapesAgain(t *testing.T) {
+	t.Parallel()
+	a := startArchive(t)
+	a.declareAll(t, slurm("head", "ayr", "slurm"))
+	missing := func() int64 {
+		answer, err := a.native.Evaluate(t.Context(), wire.Expression{Expr: "sum(rate(jobs[5m]))", Time: *minuteAt(5) - 1})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return answer.Series[0].Missing[0]
+	}
+	before := missing()
+	a.scrapes(t, "head", "slurm", 1, accounts(t, "atlas=45", "cms=15", "lhcb=5"))
+	after := missing()
+	knowntest.Open(t, `^got \[5 16\]$`, unless(after <= before, []int64{before, after}))
+}

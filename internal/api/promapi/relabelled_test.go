@@ -185,3 +185,26 @@ func TestTheUnnamedMachineStandsForAnyNumberWithAnyLabels(t *testing.T) {
 		t.Errorf("got %+v and %v", answer, err)
 	}
 }
+
+// A machine with a stream changes its rack long after the instant in question.
+func TestALaterChangeOfLabelsWidensNoPointOfALongerRange(t *testing.T) {
+	t.Parallel()
+	a := startArchive(t)
+	a.declareAll(t, slurm("head", "ayr", "slurm"), wire.Machine{
+		Name: "wn", Term: 1, Site: "ayr", Start: minuteAt(0), Labels: map[string]string{"rack": "r1"}, Streams: map[string]wire.Stream{
+			"jobs": {Period: wire.Minute, Hold: wire.Minute, Min: new(wire.Float(0)), Max: new(wire.Float(8))},
+		},
+	}, wire.Machine{Name: "wn", Term: 2, Since: minuteAt(30), Labels: map[string]string{"rack": "r2"}})
+	firstUpper := func(last int) float64 {
+		answer, err := a.native.Evaluate(t.Context(), wire.Expression{
+			Expr: "sum(max_over_time(jobs[1m]))", From: *minuteAt(1), To: *minuteAt(last), Step: wire.Minute,
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return answer.Series[0].Upper[0]
+	}
+	if short, long := firstUpper(2), firstUpper(40); short != long {
+		t.Errorf("the upper bound is %v, but %v in a longer range", short, long)
+	}
+}

@@ -200,6 +200,9 @@ func (c *compiler) operator(e parser.Expr, s scope) node {
 	case *parser.BinaryExpr:
 		return c.binary(e, s)
 	case *parser.AggregateExpr:
+		if len(seams) > 0 && p.hasSeries() && bounds.Tallies(p.across) {
+			seams = nil // a tally tells series apart, and a hole could hide any number of groups by a further label
+		}
 		return c.aggregation(keepingApart(e, seams), s)
 	case *parser.Call:
 		return c.call(e, s)
