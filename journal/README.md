@@ -148,7 +148,7 @@ A storm is the backlog of many sites that reconnect at once.
 | How are rare orders of events found? | [one seeded world](seeded-world.md) | [repeating one exactly](repeatable-worlds.md); [what thousands found](rare-worlds.md); [making it able to fail](a-world-that-can-fail.md); [what fresh seeds then found](what-fresh-seeds-found.md); [with day files](world-and-day-files.md); [the replicas alone](simulation.md); [whole nodes](whole-nodes.md) |
 | Is the manual true? | [its procedures as tests](procedures-as-tests.md) | [its caveats, against the promises](promises-audited.md) |
 | What bugs were found, and how were they mended? | [their causes](bug-causes.md) | the mending, in order: [first](mending-the-second-version.md), [second](mending-the-rest.md), [third](mending-what-was-left.md), [last](mending-the-last.md); [what the fixes cost](cost-of-the-fixes.md) |
-| What can kill, stall or enter a node? | [series are weighed](weighed-series.md) | [keys, clocks, overloads and unexplained failures](guarding-the-nodes.md) |
+| What can kill, stall or enter a node? | [series are weighed](weighed-series.md) | [keys, clocks, overloads and unexplained failures](guarding-the-nodes.md), [the stops that stay](stops-that-stay.md) |
 | Who checks a fix? | [a review of the testers' own](mends-reviewed.md) | [changed tests](second-readings.md); [answers before and after the speed work](speed-work-compared.md); [holds, time and imports](checking-holds-time-and-imports.md); [the last known losses](testing-known-losses.md) |
 | How do the checks stay quick and steady? | [15 minutes on two cores](ci.md) | [tests that failed by chance](tests-that-fail-by-chance.md) |
 

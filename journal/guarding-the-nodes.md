@@ -59,27 +59,38 @@ The second has all fixes of the nodes but the last ones to long series, which th
 
 **The fixes cost the headline nothing that these runs can show.** Nor do they explain the failure's absence, since none is aimed at it.
 
-Later fixes were timed only in [the short run](weighed-series.md#what-it-costs), where nothing failed. Its p99 has two modes:
-
-| program | median wait, ms | p99 of every site's week |
-|---|---|---|
-| 0db567d4 | 2.4, 2.1, 2.7 | 52, 9, 14 |
-| a095f809, in turn with it | 2.5, 2.3, 2.6 | **1,917, 882, 1,104** |
-| d8c128c0 | 2.1, 2.3, 2.3 | 684, 752, 823 |
-| a095f809 without the watch for hung disks, in turn with that | 2.2, 2.3, 2.1 | 14, 11, 505 |
-
-That first looked like a regression. But of the last six runs, just those were slow in which the benchmark wrote one more slot after its load. That would put off the checkpoint that follows five quiet seconds.
-We did not keep that line of the first six, so a regression is unlikely, but not ruled out.
-
 **The failures are honest.** The three that were printed were 429, from nine seconds after the kill, and no small question failed. The load takes about 8.2 cores, and the two nodes that are left have 8.
 So the wide questions queue until the third is back, and in some runs that passes the mark of a flood. Only cheaper questions would end it.
 
 That [nodes lost sight of each other](bugs/busy-survivors-lose-sight.md) was a bug. The wait that returns 30 s late is one too, and has a test in virtual time: within a token, turns go in order, and nothing tells beforehand which try is in vain.
 
+### The short run has two modes
+
+Later fixes were timed only in [the short run](weighed-series.md#what-it-costs). There the p99 of every site's week was 1,917, 882 and 1,104 ms at a095f809, and 52, 9 and 14 at 0db567d4, in turn with it.
+**That was the benchmark, and no regression.** It is slow when the checkpoint of the whole load is still running as the measuring begins, which takes two things:
+
+1. The load grows with the time of day. With 431 million readings a checkpoint begins as the load ends, and the benchmark waits for it. With 420 million it begins only after five quiet seconds.
+2. If a slot ends during the load, the benchmark writes that one too, and so puts those five seconds off by two.
+
+The first guess had only the second. Tested in an afternoon, it gave 24 quick runs of 24, six of them of a095f809. With `--backlog-age 5h` for the smaller load, both programs have both modes.
+They took turns on an idle machine, and each run began 8 or 22 s into a slot:
+
+| | 0db567d4 | dff199ea |
+|---|---|---|
+| **without the further slot:** the checkpoint ends, in s from the beginning | -1.6, -1.9, -1.6 | -2.1, -1.4, -1.6 |
+| p99 of every site's week, ms | 16, 12, 12 | 10, 12, 14 |
+| p99 of a live write | 9.5, 9.5, 9.0 | 7.8, 8.8, 7.6 |
+| median wait | 2.45, 2.30, 2.63 | 2.07, 2.69, 2.38 |
+| cores | 1.9, 1.8, 2.1 | 1.6, 2.1, 1.9 |
+| **with it:** the checkpoint ends | 1.0, 0.4, 1.0 | 0.1, 0.8, 0.7 |
+| p99 of every site's week | **1,420, 727, 1,085** | **522, 1,234, 1,038** |
+
+**So the fixes up to dff199ea cost the short headline nothing that these runs can show.** Give it the default warm-up of 10 s, which should outlast that checkpoint.
+
 ## The stops after two faults
 
 Each script now goes on after it has shown its stop. It takes the step that the messages name, and checks the result. All steps worked, but [three were not named](bugs/stops-name-no-step.md).
-No stop was removed: in most, the disk that would have to be believed cannot be told from an old one.
+[No stop was removed](stops-that-stay.md): in most, the disk that would have to be believed cannot be told from an old one.
 
 | stop | what ended it |
 |---|---|

@@ -57,6 +57,21 @@ Outside tests then found that this work had caused [wrong totals](bugs/container
 
 Since names are streamed, two huge questions that got 413 or 422 are answered. A third still gets 413, after 38 s of processor time where it took 16.
 
+## The other limits
+
+That script covers only series. `largest-requests-spare-nodes.py` beside it sends what the other limits allow: names, labels, streams, terms, profiles, a site's patterns, streams and inventory, 250,000 samples,
+256 MiB of series, a body of 64 MiB, a million machines, the largest queries and expressions, and the most waits. A write or question that gets 413 for a node's memory is halved until it is served. It found no bug.
+It does not reach the archive's totals of sites, metrics, tokens and inventory, a site's 10 million series a day, or an answer of 512 MiB.
+
+| case, after [merges got a turn of their own](bugs/long-merge-stalls-flushes.md) | peak, in MiB |
+|---|---|
+| the largest requests, with 2 GiB and with 8 | 717 and 1,835 |
+| the largest series with `SIZE=10`, with 2 GiB and with 8 | 1,348 and 5,008 |
+| `folders-of-a-crash-loop-open.py`, with 1 GiB: after a small write, a node's return, and large profiles | 463, 221 and 58 |
+
+In the first two rows no request of the other site failed, the absent node caught up, and both kinds of backup succeeded. CI runs them with 2 GiB and `SIZE=1`, since the larger runs take minutes each.
+Three questions of 20 billion sources × buckets at once outlasted two minutes on nodes of two cores, so the script asks one.
+
 ## What it costs
 
 0db567d4 and the new program took turns on a machine with nothing else to do. The headline ran at a fifth of its machines, and not at full size:

@@ -10,5 +10,6 @@ A checkpoint waits for every flush, so the heads could fill meanwhile, and then 
 **Fix.** Jobs that rewrite files have a turn of their own.
 
 **Test.** `TestAFlushAndARepairWaitForNoMerge` stops a merge at each of its steps. It failed before.
+One trial on processes, with 2,400 scrapes of series that come and go beside long ones, did not show the stall: no write took over 1.2 s, before or after.
 
-**Cost.** Two jobs may now hold many series at once. [The peaks](../weighed-series.md#after-the-mends) were measured again.
+**Cost.** Two jobs may now hold many series at once. [The peaks](../weighed-series.md#the-other-limits) were measured again. In that trial they were 1,178 MiB before and 1,298 after.
