@@ -17,6 +17,9 @@ But old and new labels are different series, so they come through different queu
 4. **One check.** For all time that a change or a late sample touches, the spool is told under which labels each source must count. It compares that with the
    listing. What would count otherwise is retracted, and goes to a stand-in (`spool/relabel.go`). A later stand-in overrides an earlier one.
 
+At first a pair of senders shared their runs. Twelve of 67 pairs then kept an old value, since twins that are reloaded apart overlap like series that disagree.
+Each sender now has its own, and one that is new takes over those of any other.
+
 A stand-in's targets fix only `job` and `instance`, so they take scrapes with any other labels.
 
 ## What the test then found outside the relay
@@ -38,6 +41,7 @@ A stand-in's targets fix only `job` and `instance`, so they take scrapes with an
 
 ## Cost
 
-A request rewrites one note for each machine that it names. A change in a used slot leaves a stand-in, also at a new machine whose first job lacks the label.
+A request rewrites one note for each machine that it names. `BenchmarkPassedLabels` with two labels went from 10.8, 10.1 and 10.6 ms to 12.9, 14.2 and 16.4. With none it stayed at about 6.4.
+ A change in a used slot leaves a stand-in, also at a new machine whose first job lacks the label.
 A value lapses only after two minutes of the relay's own time, so it outlasts its job in a backlog that has no marker.
 Samples that are overtaken by more than a day of their machine's, or by 64 changes, no longer change its labels.

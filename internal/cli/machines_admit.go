@@ -15,6 +15,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/catalog"
 	"github.com/lacuna-archive/lacuna/internal/feed/listings"
 	"github.com/lacuna-archive/lacuna/internal/feed/spool"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 type machinesAdmitCmd struct {
@@ -155,8 +156,9 @@ func admissions(machines []client.Machine) []client.Machine {
 				continue
 			}
 			from := *stream.Waiting
+			_, isTail := wire.CutUncounted(metric)
 			for k := i - 1; k >= 0 && machines[k].Name == m.Name && *cmp.Or(machines[k].End, &from) > *stream.Waiting; k-- {
-				if _, has := machines[k].Streams[metric]; has || catalog.HasTargetFor(&machines[k], metric) {
+				if _, has := machines[k].Streams[metric]; has || isTail || catalog.HasTargetFor(&machines[k], metric) {
 					break
 				}
 				admitted[k].Streams[metric] = client.Stream{

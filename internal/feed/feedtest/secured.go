@@ -2,6 +2,7 @@ package feedtest
 
 import (
 	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/lacuna-archive/lacuna/client"
@@ -44,6 +45,14 @@ func (s Secured) Relinked(t testing.TB) Secured {
 	cfg.Token = s.token
 	s.Writer = newClient(t, cfg)
 	return s
+}
+
+// RoundTrip takes a request for any address to the archive, as an administrator's.
+func (s Secured) RoundTrip(r *http.Request) (*http.Response, error) {
+	r = r.Clone(r.Context())
+	r.URL.Scheme, r.URL.Host, _ = strings.Cut(s.cfg.URLs[0], "://")
+	r.Header.Set("Authorization", "Bearer "+s.cfg.Token)
+	return s.cfg.Transport.RoundTrip(r)
 }
 
 func newClient(t testing.TB, cfg client.Config) *client.Client {

@@ -172,13 +172,14 @@ func (g *gathering) said(v *view, metric string) float64 {
 
 // storeReports stores those that are selected, each as a scrape of its own target.
 func (a *assembly) storeReports() {
-	a.reports = slices.Clone(a.reports)
+	a.reports, a.lackedOutlet = slices.Clone(a.reports), false
 	for i := range a.reports {
 		r := &a.reports[i]
 		if r.stored {
 			continue
 		}
 		placed, of := a.place(a.of, r.view, a.time), a.reportOf(r.view, r.metric)
+		a.lackedOutlet = a.lackedOutlet || !placed
 		if of.target == nil || !placed && !a.expired {
 			a.waits = a.waits || of.target != nil
 			continue

@@ -837,3 +837,27 @@ func returnBesideAnother(s selector) {
 	}
 	s.expect("target/node-2", "-", "-", "jobs{} 5", "jobs{} 5")
 }
+
+// Two targets of one job and instance come from one address, and one begins while the other is away.
+func TestOpenATargetThatIsAwayPassesForRelabelled(t *testing.T) {
+	t.Parallel()
+	s := newSelector(t, nodetest.Start(t, 3), "probed", "jobs")
+	s.send(s.scrape(s.at(0), `probe="east"`, "jobs 5")...)
+	for slot := 2; slot < 6; slot++ {
+		s.send(s.scrape(s.at(slot)+9000, `probe="west"`, "jobs 3")...)
+	}
+	s.Drained()
+	meanwhile := s.total("jobs", 3, 4)
+	for slot := 1; slot < 6; slot++ {
+		s.send(s.scrape(s.at(slot), `probe="east"`, "jobs 5")...)
+	}
+	s.Drained()
+	if after := s.total("jobs", 3, 4); !after.Complete || after.Series[0].Lower[0] != 8 {
+		t.Errorf("after the backlog: %+v", after)
+	}
+	var err error
+	if meanwhile.Series[0].Upper[0] < 8 && !s.total("jobs", 1, 2).Complete {
+		err = errors.New("the total lacked one target, which now has a hole")
+	}
+	knowntest.Open(t, "lacked one target", err)
+}

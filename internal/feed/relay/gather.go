@@ -98,6 +98,8 @@ type gathering struct {
 	opened, arrived, passed, wake int64
 	// stuck says that it has had its time, and is not whole. evicted says that it is to make room.
 	stuck, evicted, closed bool
+	// lackedOutlet says that one of its views had none at the last look.
+	lackedOutlet bool
 	// between has the replicas that have consecutive scrapes on both sides of it.
 	between []int64
 	// The sums may lack parts of one that isResumed after a restart, or that wasUndone by a failed transaction.
@@ -271,8 +273,10 @@ func (r *request) gatherReports(of *instance, in *incoming) {
 		if g := r.gathering(of, given.Timestamp); g != nil {
 			v := r.viewOf(of, labelsOf(in.series), false)
 			v.saw(given.Timestamp, r.interval)
-			if v.outlet == nil { // the scrapes that wait for one go first
-				r.due = append(r.due, of.openIn(g.time-3*r.interval, g.time)...)
+			for _, before := range of.openIn(g.time-3*r.interval, g.time) {
+				if before.lackedOutlet { // it may get one now, and must go first
+					r.due = append(r.due, before)
+				}
 			}
 			of.noteReport(v, in.series.Metric())
 			if in.series.Metric() == countName {

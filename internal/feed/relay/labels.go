@@ -54,6 +54,7 @@ func (r *request) sight(s *sent, by witness) {
 	if machine == "" || len(seen.samples) == 0 {
 		return
 	}
+	seen.sender = r.identify(s.labels).replica
 	for _, name := range r.PassLabels {
 		value, err := passedValue(s.labels.get(name))
 		if err != nil {
@@ -190,7 +191,7 @@ func (m *machineLabels) code(c *coder) {
 		c.ints(&l.mixed)
 		codeList(c, (*[]showing)(&l.shown), func(s *showing) {
 			c.texts(&s.metric, &s.job, &s.instance, &s.value)
-			c.ints(&s.first, &s.last, &s.ended)
+			c.ints(&s.sender, &s.first, &s.last, &s.ended)
 		})
 	})
 	codeList(c, (*[]labelsFrom)(&m.given), func(g *labelsFrom) {

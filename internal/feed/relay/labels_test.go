@@ -267,6 +267,23 @@ func TestAPassedLabelLapsesOnlyWhileTheRelayHearsOthers(t *testing.T) {
 	}
 }
 
+func TestAStandInGetsTheReadingsThatWereSavedUnderOldLabels(t *testing.T) {
+	t.Parallel()
+	waittest.InVirtualTime(t, func(t *testing.T) {
+		s := &site{t: t, cluster: nodetest.StartInMemory(t, 3), dir: t.TempDir(), flags: func(cfg *Config) { cfg.PassLabels = []string{"gpu"} }}
+		s.origin, s.link.Via = model.Floor(time.Now().UnixMilli(), interval)-20*interval, s.cluster.Transport
+		s.start()
+		s.send(s.series(0, "1111111111"), s.up(0, "11", label("job", "other"), label("gpu", "a")))
+		s.Drained()
+		s.send(s.up(2, "11111111", label("job", "other"), label("gpu", "b")))
+		time.Sleep(310 * time.Second) // for the spool's audit
+		a, err := s.cluster.Client().Query(t.Context(), client.Query{Metric: "load", Over: "sum", Match: `{gpu="b"}`, From: s.origin, To: s.origin + 7*interval})
+		if err != nil || a.Series[0].Observed[0] != 5 {
+			t.Errorf("got %+v, %v", a, err)
+		}
+	})
+}
+
 func TestABacklogCountsUnderLabelsThatItsTargetHasNoMore(t *testing.T) {
 	t.Parallel()
 	s := newSelector(t, nodetest.Start(t, 3), "former", "jobs")

@@ -28,9 +28,12 @@ import (
 )
 
 var (
-	passings     = flag.Uint64("passings", 24, "how many random senders change labels that are passed on")
+	passings     = flag.Uint64("passings", 12, "how many random senders change labels that are passed on")
 	firstPassing = flag.Uint64("first-passing", 0, "the number of the first of those")
 )
+
+// Admit runs that command, which only the tests outside this package can import.
+var Admit func(t *testing.T, archive http.RoundTripper, match string) (exitCode int)
 
 const passingSlot = 5000
 
@@ -43,6 +46,8 @@ type passing struct {
 	*rand.Rand
 	archive *client.Client
 	length  int64
+	// twin is set for a pair, and says how much later the second sender is reloaded.
+	twin    *int64
 	jobs    []passingJob
 	reloads []reload
 	log     []loggedSample
@@ -186,19 +191,27 @@ func (j *passingJob) target(r *reload) string {
 func (p *passing) scrapeAll(job *passingJob) {
 	names := []string{job.name + `{id="1"}`, job.name + `{id="2"}`}[:2-one(job.kind == "stream")]
 	for t := p.origin + job.offset; t < p.origin+p.length; t += interval {
-		before, now := p.reloadAt(t-interval), p.reloadAt(t)
-		if job.target(before) != job.target(now) && now.marks {
-			for _, name := range append(slices.Clip(names), "up", countName) {
-				p.unsent = append(p.unsent, posted{p.origin + now.at, before.address, p.samples(p.origin+now.at, job.target(before), name+" stale")})
-			}
-		}
 		var lines []string
 		logged := loggedSample{job: job, time: t}
 		for _, name := range names {
 			value := 1 + p.IntN(9)
 			lines, logged.value = append(lines, fmt.Sprint(name, " ", value)), logged.value+float64(value)
 		}
-		p.log, p.unsent = append(p.log, logged), append(p.unsent, posted{t, now.address, p.scrape(t, job.target(now), lines...)})
+		send := func(lag int64, replica, digit string) {
+			before, now := p.reloadAt(t-lag-interval), p.reloadAt(t-lag)
+			if at := p.origin + now.at + lag; job.target(before) != job.target(now) && now.marks {
+				for _, name := range append(slices.Clip(names), "up", countName) {
+					p.unsent = append(p.unsent, posted{at, before.address + digit, p.samples(at, job.target(before)+replica, name+" stale")})
+				}
+			}
+			p.unsent = append(p.unsent, posted{t, now.address + digit, p.scrape(t, job.target(now)+replica, lines...)})
+		}
+		if p.log = append(p.log, logged); p.twin == nil {
+			send(0, "", "")
+		} else {
+			send(0, `,replica="a"`, "")
+			send(*p.twin, `,replica="b"`, "0")
+		}
 	}
 }
 
@@ -259,8 +272,9 @@ func (p *passing) deliver() {
 // counts tells whether a sample must count under a label's value, and whether it may. One that lacks the label has its machine's,
 // and no scrape tells just when that changed.
 func (p *passing) counts(s loggedSample, name, value string) (must, may bool) {
-	if own := p.reloadAt(s.time).labels[name]; own != "" && (name == "env" || slices.Contains(s.job.has, name)) {
-		return own == value, own == value
+	lag := *cmp.Or(p.twin, new(int64))
+	if own, twins := p.reloadAt(s.time).labels[name], p.reloadAt(s.time - lag).labels[name]; own != "" && twins != "" && (name == "env" || slices.Contains(s.job.has, name)) {
+		return own == value && twins == value, own == value || twins == value
 	}
 	if !slices.ContainsFunc(p.jobs, func(j passingJob) bool { return slices.Contains(j.has, name) }) {
 		return value == "", value == ""
@@ -268,7 +282,7 @@ func (p *passing) counts(s loggedSample, name, value string) (must, may bool) {
 	const reach = interval + passingSlot
 	may = value == "" && s.time < p.origin+reach
 	must = may || s.time >= p.origin+reach
-	for t := s.time - reach; t <= s.time+reach; t += passingSlot {
+	for t := s.time - lag - reach; t <= s.time+reach; t += passingSlot {
 		has := p.reloadAt(t).labels[name] == value
 		must, may = must && has, may || has
 	}
@@ -350,6 +364,9 @@ func playPassing(t *testing.T, archive feedtest.Secured, n uint64) error {
 	p.length = 24 * interval
 	p.drawJobs(n, isCalm)
 	p.drawReloads(isCalm)
+	if !isCalm && n%5 < 2 {
+		p.twin = new(pick[int64](p.Rand, 0, 10_000, 2*interval))
+	}
 	p.prepare()
 	switch {
 	case isCalm && isBacklog:
@@ -367,7 +384,20 @@ func playPassing(t *testing.T, archive feedtest.Secured, n uint64) error {
 	p.deliver()
 	// A target's own terms may stand in the way of its machine's; see TestOpenSomeChangesOfAPassedLabelLeaveAHole.
 	hasTarget := slices.ContainsFunc(p.jobs, func(job passingJob) bool { return job.kind == "series" })
-	return p.awaitTotals(isCalm && isAdmin && (!hasTarget || !isBacklog && len(p.reloads) <= 2))
+	isExact := isCalm && (!hasTarget || !isBacklog && len(p.reloads) <= 2)
+	if err := p.awaitTotals(isExact && isAdmin); err != nil || isAdmin {
+		return err
+	}
+	for range 2 { // a target can resume only once its machine's term has moved back
+		if Admit(t, archive, fmt.Sprintf(`{machine=~"%s(@.*)?"}`, p.machine)) != 0 {
+			return errors.New("the admission has failed")
+		}
+		p.pass(20 * time.Second)
+	}
+	if err := p.awaitTotals(isExact && !isBacklog && len(p.reloads) <= 2); err != nil {
+		return fmt.Errorf("once admitted: %w", err)
+	}
+	return nil
 }
 
 func TestTotalsByPassedLabelsHoldWhatWasScraped(t *testing.T) {
@@ -375,7 +405,11 @@ func TestTotalsByPassedLabelsHoldWhatWasScraped(t *testing.T) {
 	waittest.InVirtualTime(t, func(t *testing.T) {
 		archive := feedtest.StartSecured(t)
 		var senders sync.WaitGroup
-		for n := *firstPassing; n < *firstPassing+*passings; n++ {
+		numbers := []uint64{20, 30, 58, 67, 78, 240, 247, 400, 457, 484} // these have failed
+		for n := range *passings {
+			numbers = append(numbers, *firstPassing+n)
+		}
+		for _, n := range slices.Compact(slices.Sorted(slices.Values(numbers))) {
 			senders.Go(func() {
 				if err := playPassing(t, archive, n); err != nil {
 					t.Errorf("sender %d: %v", n, err)

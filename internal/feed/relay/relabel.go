@@ -281,7 +281,7 @@ func (m *relabelling) placeOwn(by witness, span model.Span, labels map[string]st
 		}
 	}
 	for _, source := range m.tx.Family(m.machine) {
-		if witnessOf(source) == by {
+		if by.isKin(witnessOf(source)) {
 			m.tx.Place(source, span.Whole(int64(source.Period)), labels)
 		}
 	}

@@ -10,8 +10,18 @@ import (
 // What a machine's series have shown of a passed label is kept as facts, so the order in which they come does not matter. The label's
 // values over time are worked out from those, each time anew.
 
-// witness is what keeps its identity while labels change: a stream, by its metric, or the up of a job and an instance.
-type witness struct{ metric, job, instance string }
+// witness is what keeps its identity while labels change: a stream, by its metric, or the up of a job and an instance. Each of a
+// pair of senders has its own, since they are reloaded apart.
+type witness struct {
+	metric, job, instance string
+	sender                int64
+}
+
+// isKin tells whether two differ in their sender at most.
+func (w witness) isKin(other witness) bool {
+	other.sender = w.sender
+	return w == other
+}
 
 // byRelay stands for the relay's own word: that a value has lapsed, or that the spool had it.
 var byRelay = witness{metric: " "}
@@ -57,19 +67,25 @@ func (all shown) with(by witness, value string, t, hold int64) shown {
 
 // end takes a stale marker.
 func (all shown) end(by witness, value string, t int64) {
-	if s := all.before(by, value, t); s != nil && s.last < t {
+	if s := all.before(by, value, t); s != nil && s.witness == by && s.last < t {
 		s.ended = earlier(s.ended, t)
 	}
 }
 
-// before returns a witness's latest showing of a value that began before time t, or nil.
+// before returns a witness's latest showing of a value that began before time t, or nil. One that is new by then may be its kin
+// at another address.
 func (all shown) before(by witness, value string, t int64) *showing {
+	isNew := all.isNew(by, t)
 	for i := range slices.Backward(all) {
-		if s := &all[i]; s.first < t && s.value == value && s.witness == by {
+		if s := &all[i]; s.first < t && s.value == value && (s.witness == by || isNew && s.isKin(by)) {
 			return s
 		}
 	}
 	return nil
+}
+
+func (all shown) isNew(by witness, t int64) bool {
+	return !slices.ContainsFunc(all, func(s showing) bool { return s.first < t && s.witness == by })
 }
 
 // lastOf returns the last sample and the last marker of the showings of a value that began before time t.
@@ -87,7 +103,8 @@ func (all shown) mayGoOn(value string, t, lapse int64) bool {
 	last, _ := all.lastOf(value, t+1)
 	return slices.ContainsFunc(all, func(s showing) bool {
 		isFollowed := func(next showing) bool {
-			return s.last < next.last && next.first <= t && (next.witness == s.witness || s.witness == byRelay && next.value == value)
+			return s.last < next.last && next.first <= t && (next.witness == s.witness ||
+				next.isKin(s.witness) && all.isNew(next.witness, s.last) || s.witness == byRelay && next.value == value)
 		}
 		return s.value == value && s.first <= t && (t <= s.last || s.ended == 0 && last < s.last+lapse && !slices.ContainsFunc(all, isFollowed))
 	})
@@ -99,8 +116,8 @@ func (all shown) replaces(s *showing, held string, lapse int64) bool {
 	// Several series may pass for one witness. Theirs take turns, so two values that were each shown once prove nothing.
 	follows := old != nil && old.last < s.first && (old.first < old.last || s.first < s.last || old.ended != 0)
 	hasDisagreed := func(earlier showing) bool {
-		return earlier.witness == s.witness && earlier.value == s.value && earlier.first < s.first &&
-			(old == nil || earlier.last >= old.first) && all.mayGoOn(held, earlier.last, lapse)
+		return earlier.isKin(s.witness) && earlier.value == s.value && earlier.first < s.first &&
+			(old == nil || earlier.witness == old.witness && earlier.last >= old.first) && all.mayGoOn(held, earlier.last, lapse)
 	}
 	switch last, _ := all.lastOf(held, s.first+1); {
 	case held == "":
@@ -108,7 +125,7 @@ func (all shown) replaces(s *showing, held string, lapse int64) bool {
 	case s.witness == byRelay:
 		return last < s.first
 	case last == 0: // the samples with that value came first, but are later
-		return all.before(s.witness, held, model.Forever) != nil
+		return slices.ContainsFunc(all, func(later showing) bool { return later.value == held && later.isKin(s.witness) })
 	case s.value == "":
 		return follows && !all.mayGoOn(held, s.first, lapse)
 	case slices.ContainsFunc(all, hasDisagreed):

@@ -249,7 +249,7 @@ func (r *request) findOutlet(of *instance, v *view, t int64) *outlet {
 			r.followAlike(of, v, o.labels)
 			r.succeed(of, v, o)
 			return o
-		case t < r.firstOf(of, o.identity): // it is late, and belongs to an earlier term
+		case t < r.firstOf(of, o.identity) && (r.isSuperseded(of, v, o) || !r.wasScrapedAt(of, v.machine, o, t)): // it is late, and belongs to an earlier term
 			return o
 		}
 		waits = true
@@ -331,17 +331,28 @@ func (r *Relay) forerunners(of *instance, v *view) (nearest []*outlet) {
 // isBeside tells whether an outlet's labels have been scraped since a view began. Twins change theirs at different times, so
 // the view's own sender decides, if it has had them.
 func (r *Relay) isBeside(of *instance, v *view, o *outlet) bool {
-	for _, other := range of.views {
-		if other.identity == o.identity && other.replica == v.replica {
-			return other.last >= v.first && v.last >= other.first
-		}
-	}
-	own := r.replicaLabelsOf(v)
-	former := slices.DeleteFunc(r.viewsAs(of, o.identity), func(other *view) bool { return !slices.Equal(r.replicaLabelsOf(other), own) })
-	if len(own) > 0 && len(former) > 0 && !slices.ContainsFunc(former, func(other *view) bool { return other.last >= v.first }) {
-		return false // it has had them at another address
+	own := slices.DeleteFunc(r.viewsAs(of, o.identity), func(other *view) bool { return !r.shareSender(v, other) })
+	if len(own) > 0 {
+		return slices.ContainsFunc(own, v.overlaps)
 	}
 	return o.last >= v.first && !r.isSuperseded(of, v, o)
+}
+
+func (v *view) overlaps(other *view) bool { return other.last >= v.first && v.last >= other.first }
+
+// shareSender tells whether two views are of one. A sender with a replica label is the same at any address.
+func (r *Relay) shareSender(a, b *view) bool {
+	own := r.replicaLabelsOf(a)
+	return a.replica == b.replica || len(own) > 0 && slices.Equal(own, r.replicaLabelsOf(b))
+}
+
+// wasScrapedAt tells whether an outlet is known to have had its present labels around time t.
+func (r *request) wasScrapedAt(of *instance, machine string, o *outlet, t int64) bool {
+	hasReport := func(g *gathering) bool {
+		return slices.ContainsFunc(g.reports, func(one reported) bool { return one.identity == o.identity })
+	}
+	numbered := &feed{memo: loadMemo(&spool.Source{Memo: r.tx.Memo(machine, o.name)})}
+	return numbered.covers(t, 0) || slices.ContainsFunc(of.openIn(t-r.interval, t+1), hasReport) && slices.ContainsFunc(of.openIn(t, t+r.interval), hasReport)
 }
 
 func (r *Relay) replicaLabelsOf(v *view) []scrape.Label {
@@ -354,7 +365,15 @@ func (r *Relay) isSuperseded(of *instance, v *view, o *outlet) bool {
 	changed := r.firstOf(of, o.identity)
 	isTwin := v.outlet != nil || len(v.closed) > 0 || v.first < changed || len(r.replicaLabelsOf(v)) > 0 ||
 		slices.ContainsFunc(r.viewsAs(of, v.identity), func(former *view) bool { return former != v && former.last >= changed })
-	return isTwin && slices.ContainsFunc(r.namesakes[of.anywhere()], func(other *instance) bool { return slices.Contains(other.superseded, v.identity) })
+	hasLeft := func(other *instance) bool { return slices.Contains(other.superseded, v.identity) }
+	return isTwin && (slices.ContainsFunc(r.namesakes[of.anywhere()], hasLeft) || r.hadInTurn(of, v, o))
+}
+
+// hadInTurn tells whether another sender has had the labels of both, and never at once. The view's may have been too brief to get an outlet.
+func (r *Relay) hadInTurn(of *instance, v *view, o *outlet) bool {
+	return slices.ContainsFunc(r.viewsAs(of, v.identity), func(a *view) bool {
+		return a != v && slices.ContainsFunc(r.viewsAs(of, o.identity), func(b *view) bool { return r.shareSender(a, b) && !a.overlaps(b) })
+	})
 }
 
 // viewsAs returns the views that any sender has of an exporter under some identity.

@@ -376,6 +376,9 @@ func (a *audit) readies(f *keptFact, isDoubted bool) bool {
 		a.doubted += flag(!f.isMark())
 		return false
 	}
+	if to.standIn != nil && a.diverted[f.source].hasListed(f) { // it was saved under labels that have turned out wrong
+		f.filed = l.terms[0].checksum
+	}
 	if !l.isFilledBy(f) {
 		a.misfiled += flag(!f.isMark() && termAt(l.terms, f.time).checksum != f.filed)
 		return false

@@ -195,6 +195,14 @@ func (d *declarer) misplaced(source *Source, p placing, isOutdated bool) (parts 
 	return parts
 }
 
+// hasListed tells whether the archive still has the term or the stand-in under which a fact was filed.
+func (s *Source) hasListed(f *keptFact) bool {
+	return termAt(s.holds, f.last()).checksum == f.filed ||
+		slices.ContainsFunc(s.displaced, func(p *displacement) bool {
+			return p.span(s.Metric).Contains(f.last()) && p.checksum(s.Metric) == f.filed
+		})
+}
+
 // withOwn returns listed labels with some own ones. The spool's label takes the place of an empty one. A value that the
 // machine still has in place of its own was set by hand, and stands.
 func (d *declarer) withOwn(source *Source, listed, own map[string]string) map[string]string {

@@ -179,6 +179,7 @@ func (tx *Tx) Seams(s *Source, from, to int64) (seams []int64) {
 		}
 	}
 	add(s.Seam)
+	add(s.Start) // the archive takes no epoch from before that
 	add(model.Ceil(s.LabelsSince, int64(s.Period)))
 	for _, term := range s.holds {
 		add(term.seam)

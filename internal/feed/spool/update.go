@@ -136,13 +136,9 @@ func (tx *Tx) Interval(machine, metric string) client.Duration {
 	return 0
 }
 
-// Again returns a source that an earlier transaction had, to be changed, or nil if the spool numbers it no more.
-func (tx *Tx) Again(source *Source) *Source {
-	if source == nil || tx.spool.byName[source.name()] != source {
-		return nil
-	}
-	tx.touch(source)
-	return source
+// Memo returns that of a source, or nil if the spool has none.
+func (tx *Tx) Memo(machine, metric string) []byte {
+	return cmp.Or(tx.spool.byName[name{machine, metric}], new(Source)).Memo
 }
 
 // SourceBeyondLimit is Source for the few that must have room, to show that others have none.
