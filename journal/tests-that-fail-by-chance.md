@@ -49,3 +49,8 @@ The restore renames the earlier one, or asks for `--one-machine`, as the manual 
 
 The excuse for starting over is narrower but still needed. A spool saves readings in a cluster that lacks a term. If that cluster is given
 up for one that has the term, the spool does not send them again, and they are a hole.
+
+## A lost spool that had time to declare
+
+On two busy cores, "a series may have begun and ended in a lost spool" failed once. Its first spool raced with its own loss, and had declared the sum.
+The second then has to backdate that, and the story waited only for any declaration. It now runs both ways on purpose, waits for the hole, and demands the same picture.

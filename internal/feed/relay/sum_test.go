@@ -108,6 +108,22 @@ func (s *site) expectHole(picture string) {
 	s.expect(picture)
 }
 
+func (s *site) loseAWholeSeries(isDeclared bool) {
+	s.listen(sumRule)
+	s.link.Down.Store(!isDeclared)
+	if s.send(s.series(1, "33s", b)); isDeclared {
+		s.awaitDeclaration(s.t.Name())
+	}
+	s.dir = s.t.TempDir()
+	s.Stop()
+	s.link.Down.Store(false)
+	s.listen(sumRule)
+	s.send(s.series(0, "5555", a), s.up(0, "1111"))
+	s.rest()
+	s.awaitTail(s.t.Name(), 0)
+	s.expect("?????")
+}
+
 // loseSpool has a site's first spool take six parts, and a second the rest of eight scrapes.
 func (s *site) loseSpool(more ...prompb.TimeSeries) (mend func() string) {
 	s.listen(sumRule)
@@ -437,14 +453,8 @@ var storiesOfSums = map[string]func(*site){
 		s.send(ofJob("gpu", s.series(3, "3", b)))
 		s.expectRetracted("xxxx")
 	},
-	"a series may have begun and ended in a lost spool": func(s *site) {
-		s.listen(sumRule)
-		s.send(s.series(1, "33s", b))
-		s.dir = s.t.TempDir()
-		s.listen(sumRule)
-		s.send(s.series(0, "5555", a), s.up(0, "1111"))
-		s.expectHole("?????")
-	},
+	"a series may have begun and ended in a lost spool": func(s *site) { s.loseAWholeSeries(false) },
+	"it may also if that spool had declared the sum":    func(s *site) { s.loseAWholeSeries(true) },
 	"a spool that is rolled back is a later one": func(s *site) {
 		mend, copied := s.listen(sumRule), s.t.TempDir()
 		s.send(s.series(0, "55", a))
