@@ -20,7 +20,7 @@ func Unnamed(site string) string { return "unnamed@" + site }
 // LostTerm is the label of a stand-in that has the readings of a lost term. Others take none.
 const LostTerm = "lost_term"
 
-// LabelsUnknown is the label of a stand-in for a machine whose labels were lost. Its value is their checksum. Questions that go by
+// LabelsUnknown is the label of a term or a stand-in whose labels were lost. Its value is their checksum. Questions that go by
 // labels are refused at its site, for as long as it lives.
 const LabelsUnknown = "lacuna_labels_unknown"
 

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/lacuna-archive/lacuna/wire"
@@ -26,7 +27,7 @@ func (s *Catalog) Unlabelled(metric string, matchers Matchers, by []string, span
 	})
 	for _, m := range s.regions.unlabelled {
 		excludes := func(t *Matcher) bool {
-			return t.Name == SiteLabel && !t.Matches(m.Site) || t.Name == MachineLabel && !t.Matches(m.Label(wire.StandsFor))
+			return t.Name == SiteLabel && !t.Matches(m.Site) || t.Name == MachineLabel && !t.Matches(cmp.Or(m.Label(wire.StandsFor), m.Name))
 		}
 		if s.mayGive(m, metric, span) && !slices.ContainsFunc(matchers, excludes) {
 			found = append(found, m)

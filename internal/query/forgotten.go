@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"slices"
@@ -131,13 +132,13 @@ func checkCopy(s wire.Selection, matchers catalog.Matchers, snapshot *inventory.
 }
 
 func errUnlabelled(standIn *catalog.Machine) error {
-	machine := standIn.Label(wire.StandsFor)
+	machine := cmp.Or(standIn.Label(wire.StandsFor), standIn.Name)
 	mend := "repeat the lacuna machines change " + machine + " that the log of its agent or relay gives"
 	if standIn.End != catalog.NoEnd {
 		mend = "ask about the time after " + time.UnixMilli(standIn.End).UTC().Format(time.RFC3339Nano)
 	}
 	return wire.Errorf(http.StatusUnprocessableEntity, wire.CodeExpired,
-		"the archive has lost labels that an administrator gave machine %q of site %q, so it is not known where that counts: %s. "+
+		"the archive has lost labels of machine %q of site %q, so it is not known where that counts: %s. "+
 			"Or select and group by site alone, match other sites, or add partial=true", machine, standIn.Site, mend)
 }
 

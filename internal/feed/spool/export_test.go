@@ -55,3 +55,17 @@ func (s *Spool) Inquiries() (n int) {
 	s.Each(func(_ string, source *Source) { n += source.inquiring })
 	return n
 }
+
+// ForgetSpells takes from a closed spool what an earlier release did not store of its flags.
+func ForgetSpells(cfg Config) error {
+	s, err := Open(cfg)
+	if err != nil {
+		return err
+	}
+	defer s.Close()
+	s.state.Flags, s.state.FlagsSince = 0, 0
+	for _, source := range s.sources {
+		source.spells, s.unsaved[source] = nil, true
+	}
+	return s.commit(nil, nil)
+}

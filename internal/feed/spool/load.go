@@ -42,6 +42,7 @@ func (s *Spool) load() error {
 		}
 	}
 	s.reached, s.mayRefill = s.latest, s.state.Setbacks > 0
+	isUndated := s.state.Flags == 0
 	s.dateFlags()
 	s.noteUnknownArchive()
 	if err := s.saveLostTerms(); err != nil { // the next listing tells whether any are still lost
@@ -59,6 +60,11 @@ func (s *Spool) load() error {
 		}
 		s.size += stored.size
 		s.count(stored.entries, 1)
+	}
+	if isUndated && s.state.Flags != 0 {
+		if err := s.recallFlags(); err != nil {
+			return err
+		}
 	}
 	return s.distrust(damaged, found.stamp)
 }
@@ -117,6 +123,8 @@ func (s *Spool) distrust(damaged bool, stamp []byte) error {
 		}
 		if damaged || copied || moved {
 			source.Broken = true
+		}
+		if damaged || copied || moved || s.unsaved[source] {
 			changes = append(changes, sourceChange(source))
 		}
 		// A source with nothing to send is left undeclared: its machine may be long gone.

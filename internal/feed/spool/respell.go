@@ -10,6 +10,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // A spell gets the first of these places that the archive allows:
@@ -158,6 +159,7 @@ func (d *declarer) changeOf(listed *client.Machine, r *respelling) client.Machin
 	}
 	labels := r.relabel(listed.Labels, r.old.own)
 	if r.adds && entry.Site == "" {
+		delete(labels, wire.LabelsUnknown)
 		maps.Copy(labels, r.all())
 	} else if r.adds || labelSum(readOwn(r.labels)) != r.old.labels {
 		labels = r.declared(source.local, source.Machine)
