@@ -74,7 +74,7 @@ Two lists had bounds that missed a sum just after a seam. I put both down to the
 | Labels that the third version's spool forgot | They need a way to name a stand-in's labels, and so the row above |
 | A resumption behind somebody else's term | The stream's end would have to move, and an end never does |
 | A doubt about a lost stream that the spool has never fed, and may not declare | Nothing would end it when the import is repeated. It is logged |
-| Comparing a machine that is listed with another start | It still passes for a namesake. The spool's own streams and retractions are declared again anyway |
+| Comparing a machine that is listed with another start | It passed for a namesake, [until later](bugs/redeclared-machine-passes-for-namesake.md) |
 
 One lead was no bug: a token of a machine's new site can retract its time at the old one. The same producer sends that time's backlog, and must be able to take back what it wrote.
 A retraction only makes time unknown, and an administrator can take it back.

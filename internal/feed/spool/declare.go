@@ -55,6 +55,8 @@ type declarer struct {
 	limited, refusedTails map[string]bool
 	// sighted holds the sightings of the copies, by id.
 	sighted map[uint64][]sighting
+	// unsent is nil until [declarer.firstUnsent] is asked.
+	unsent map[name]int64
 	// awaited holds the machines that turned out to wait for terms; see [Spool.lostTerms].
 	awaited map[string][]client.Machine
 }

@@ -99,6 +99,9 @@ func timeOf(m *client.Machine) model.Span {
 // overtaken returns the parts of some remembered terms whose readings would now go to a term that they do not fit. A listed term
 // also takes those that are admitted from the stretch before it. What was declared since the remembered listing stands.
 func (d *declarer) overtaken(was, listed []client.Machine) (parts []client.Machine) {
+	if isDeclaredOtherwise(listed, was) {
+		return d.unsentBefore(&listed[0], was)
+	}
 	among := func(terms []client.Machine, m *client.Machine) bool {
 		from := timeOf(m).From
 		return slices.ContainsFunc(terms, func(other client.Machine) bool {

@@ -53,7 +53,7 @@ func (e entries) splitEnds() (ends, rest entries) {
 	return ends, rest
 }
 
-// continues tells whether some listed terms are those of a remembered machine, and not a namesake's.
+// continues tells whether some listed terms have the start of a remembered machine. At another site, only that tells it from a namesake.
 func continues(listed, remembered []client.Machine) bool {
 	return len(listed) > 0 && len(remembered) > 0 && *cmp.Or(listed[0].Start, new(int64)) == *cmp.Or(remembered[0].Start, new(int64))
 }
@@ -62,13 +62,14 @@ func continues(listed, remembered []client.Machine) bool {
 func (d *declarer) lostOf(machine string) (l loss) {
 	was, beforeSetback := d.storedListing(machine)
 	listed := d.known[machine]
-	if len(was) == 0 || len(listed) > 0 && !continues(listed, was) {
+	if len(was) == 0 {
 		return l
 	}
 	l.amendments, l.retracted, l.overtaken = entries{}, map[string][]model.Span{}, len(d.overtaken(was, listed)) > 0
 	l.tails = d.lostTails(was, listed)
 	latest, known := d.latest(machine)
-	for i := range was { // also one that changed nothing, since the readings name its number
+	isAnew := isDeclaredOtherwise(listed, was)
+	for i := 0; i < len(was) && !isAnew; i++ { // also one that changed nothing, since the readings name its number
 		if m := &was[i]; m.Term > latest.Term && timeOf(m).To > d.expired && (!known || timeOf(m).From > timeOf(&latest).From) {
 			l.terms = append(l.terms, *m)
 		}
@@ -80,6 +81,7 @@ func (d *declarer) lostOf(machine string) (l loss) {
 			l.retracted[c.Metric] = append(l.retracted[c.Metric], lost.Spans...)
 		case c.Kind == wire.Voided:
 			d.doubtVoided(l, c, was, listed)
+		case isAnew:
 		case lost.Now != nil && lost.Now.Term == lost.Was.Term && timeOf(lost.Was).Contains(timeOf(lost.Now).From) && fits(lost.Was, lost.Now):
 			d.addAmendment(l, &lost, beforeSetback || len(l.terms) > 0)
 		}

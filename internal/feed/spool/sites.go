@@ -77,20 +77,12 @@ func (d *declarer) leaveUnsentAtTheirSite() error {
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	unsent := map[string]int64{}
-	for _, id := range d.bundles {
-		stored, err := d.read(id)
-		if err != nil {
-			return err
-		}
-		for _, e := range stored.entries {
-			if source := d.sources[e.source]; source != nil && d.taken[source.Machine] && !e.isMark() && !source.isVoid(id, e) {
-				unsent[source.Machine] = earliest(unsent[source.Machine], source.Tick(e.time))
-			}
-		}
+	unsent, err := d.unsentSlots()
+	if err != nil {
+		return err
 	}
 	for _, source := range d.byName {
-		from, spells := unsent[source.Machine], source.spells
+		from, spells := unsent[name{source.Machine, ""}], source.spells
 		if !d.taken[source.Machine] || source.term == 0 || source.site == d.cfg.Site {
 			continue
 		}
