@@ -8,4 +8,4 @@
 
 **Fix.** None yet.
 
-**Test.** The list of this name in `internal/lab/chaos/testdata/open`, which is expected to fail. `scrape-in-a-used-slot-is-not-set-aside` shows the same for a new period and a handover.
+**Test.** The list of this name in `internal/lab/chaos/testdata/open`, which is expected to fail.

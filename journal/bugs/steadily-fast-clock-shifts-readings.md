@@ -32,3 +32,8 @@ Giving the readings the archive's time instead would shift the true readings of 
 **A second attempt** lowered the threshold from 30 s to one interval, but no less than 3 s. A sample that is further ahead takes another's place, so it is no true reading.
 That ends the first script, and "over an interval ahead" failed without it. It costs true samples only where the relay's clock and the archive's are both that far behind.
 The script that stays open has a slow sender, which no witness can tell from a slow queue.
+
+**A third attempt, at the agent, failed.** It retracted each slot in which its clock was over a period from the archive's. That ends the wrong answer of
+`TestOpenAnAgentsSteadilyFastClockShiftsItsReadings`. But the difference proves only that one of the two is wrong. I ran a real agent with a right clock and a period of 1 s, behind a proxy
+that gave the archive's time 3 s behind. Before, its 20 readings were a complete 8. With the change none counted, and the inventory changed 27 times in 28 s. So nodes that drift would cost
+every agent all its readings. I undid it. The agent still logs the difference.

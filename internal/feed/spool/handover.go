@@ -13,7 +13,10 @@ import (
 // A machine's metric counts either from a stream or from its targets. It goes from one to the other at a seam:
 //
 //	a stream is dropped, and a target allows its metric    the stream ends, and a term begins
-//	a stream is wanted, for which a target has answered    it begins with a term; its earlier readings are set aside
+//	a stream is wanted, for which a target has answered    it begins with a term
+//
+// That seam is where the flags changed, if the target can resume there; see resume.go. Otherwise it is the term's, and what was
+// taken before that is set aside.
 
 // handover is the streams that end or begin with a term.
 type handover struct {
@@ -27,7 +30,7 @@ func (s *Source) cededIn(terms []client.Machine) (ceded []model.Span) {
 		own, has := terms[i].Streams[s.Metric]
 		since := *cmp.Or(terms[i].Since, new(int64))
 		if has && open {
-			ceded[len(ceded)-1].To, open = model.Ceil(since, int64(own.Period)), false
+			ceded[len(ceded)-1].To, open = min(model.Ceil(since, int64(own.Period)), listings.Reach(terms, i, s.Metric).From), false
 		}
 		if open || has && own.End == nil {
 			continue
@@ -137,6 +140,72 @@ func (d *declarer) planHandover(latest *client.Machine, a *ask) {
 	}
 }
 
+// advanceHandover has the streams of a handover end or begin where their targets resume.
+func (d *declarer) advanceHandover(a *ask) {
+	latest, _ := d.latest(a.entry.Name)
+	for i := range a.family {
+		stream := &a.family[i]
+		if a.returned == 0 && d.takesSince && !d.unresumed[latest.Name] && slices.Contains(slices.Concat(a.ending, a.beginning), stream.Metric) {
+			d.advanceStream(a, stream, &latest)
+		}
+	}
+	streams := slices.Collect(maps.Keys(d.limits))
+	for i := range a.family {
+		if a.family[i].target == nil {
+			streams = append(streams, a.family[i].Metric)
+		}
+	}
+	for _, all := range []resumptions{a.resuming, a.awaiting} {
+		maps.DeleteFunc(all, func(name string, r resumption) bool { // no metric may be left before its stream takes over
+			return slices.ContainsFunc(streams, func(metric string) bool {
+				isLeft := listings.Answers(latest.Streams[name].Target, metric) && !listings.Answers(r.stream.Target, metric)
+				return isLeft && all[metric].from != r.from
+			})
+		})
+	}
+}
+
+// advanceStream does so for one, if it changes hands with a single target, and both have a slot boundary there.
+func (d *declarer) advanceStream(a *ask, stream *Source, latest *client.Machine) {
+	begins, terms := slices.Contains(a.beginning, stream.Metric), d.known[latest.Name]
+	others := slices.DeleteFunc(slices.Clone(a.family), func(s Source) bool {
+		return !listings.Answers(latest.Streams[s.Metric].Target, stream.Metric) && !listings.Answers(s.target.declaration(), stream.Metric)
+	})
+	if len(others) != 1 {
+		return
+	}
+	target := &others[0]
+	listed, change := latest.Streams[target.Metric], a.entry.Streams[target.Metric]
+	if listed.Target == nil || listed.End != nil || change.Period != 0 {
+		return
+	}
+	changed, first := model.Ceil(stream.reach(), int64(listed.Period)), d.firstUnsent(stream.Machine, stream.Metric)
+	if begins {
+		changed = min(first, max(stream.Next, stream.firstSlotAfter(stream.touched)))
+	}
+	r, resumes := a.resuming[target.Metric]
+	if !resumes {
+		if r = resumptionOf(listed, change, changed, target.target); shapeOf(listed.Target) != target.target.shape {
+			return
+		}
+	}
+	answers := listings.Answers(r.stream.Target, stream.Metric)
+	own := resumption{r.from, a.entry.Streams[stream.Metric]}
+	switch {
+	case begins && own.stream.Hold > own.stream.Period && first != r.from: // the machine would seem off until its first reading
+	case r.from%int64(stream.Period) != 0, r.from < max(listings.Reach(terms, len(terms)-1, target.Metric).From, d.expired):
+	case begins && answers && changed >= r.from+target.step().Milliseconds(), !begins && (!answers || changed > r.from):
+	default:
+		if len(livesOf(terms, stream.Metric)) == 0 {
+			own.stream.Start = &r.from
+		}
+		a.resuming[target.Metric], a.resuming[stream.Metric] = r, own
+		if a.awaiting[target.Metric].from == r.from {
+			a.awaiting[stream.Metric] = own
+		}
+	}
+}
+
 // commonSeam returns a multiple of a period, at which the streams of a handover and the targets all have a slot boundary.
 func (a *ask) commonSeam(latest *client.Machine, common int64) int64 {
 	for metric, stream := range latest.Streams {
@@ -156,7 +225,7 @@ func (a *ask) entries() []client.Machine {
 	retracted := map[string][]client.Span{}
 	for _, metric := range a.beginning {
 		// It cannot see what the target held, so the machine would seem off until its first reading.
-		if stream := next.Streams[metric]; stream.Hold > stream.Period {
+		if stream := next.Streams[metric]; stream.Hold > stream.Period && a.resumes[metric].from == 0 {
 			seam := model.Ceil(since, int64(stream.Period))
 			retracted[metric], next.Retracted = []client.Span{{From: seam, To: seam + int64(stream.Period)}}, retracted
 		}

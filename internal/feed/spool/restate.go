@@ -152,9 +152,10 @@ func (d *declarer) restateTerms(ctx context.Context, machine string, l loss) err
 		if known {
 			entry.Term = latest.Term + 1 + i
 		}
-		for metric, s := range entry.Streams { // one that was added within a term would begin with that
-			if was := l.terms[i].Streams[metric]; s.Start == nil && *cmp.Or(was.History, was.Start) > timeOf(&entry).From && !isUncounted(metric, s) &&
-				len(livesOf(d.known[machine], metric)) == 0 {
+		for metric, s := range entry.Streams { // one that was added within a term, or before it, would begin with that
+			was := l.terms[i].Streams[metric]
+			beginsApart := was.Since != nil || *cmp.Or(was.History, was.Start) > timeOf(&entry).From
+			if s.Start == nil && beginsApart && !isUncounted(metric, s) && len(livesOf(d.known[machine], metric)) == 0 {
 				s.Start, s.History = was.Start, was.History
 				entry.Streams[metric] = s
 			}
@@ -324,7 +325,7 @@ func (d *declarer) streamAsListed(term *client.Machine, s client.Stream, isFirst
 	s.NoHold, s.Interval = s.Hold == 0 && !isFirst, cmp.Or(s.Interval, s.Period)
 	if listed := s.Target; listed != nil {
 		s.Min, s.Max, s.Target = nil, nil, bare(listed)
-		if isFirst { // a later term finds them itself
+		if isFirst || s.Since != nil && s.End != nil { // a later term finds them itself, but only from its own seam on
 			s.Target.LeftOut = listed.LeftOut
 		}
 	}

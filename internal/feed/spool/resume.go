@@ -22,7 +22,7 @@ import (
 // mostResumptions is how many changes of one machine's targets get their terms at a time.
 const mostResumptions = 8
 
-// resumption is a stream as it is declared from a slot on.
+// resumption is a stream as it is declared from a slot on. One that a handover ends has only the slot.
 type resumption struct {
 	from   int64
 	stream client.Stream
@@ -49,6 +49,9 @@ func (d *declarer) planResumptions(asks []*ask) error {
 		latest, _ := d.latest(a.entry.Name)
 		for i := 0; i < len(a.family) && latest.End == nil && !d.unresumed[latest.Name] && d.takesSince; i++ {
 			source := &a.family[i]
+			if d.mayResume(source) {
+				a.putOffPeriods(&latest)
+			}
 			change := a.entry.Streams[source.Metric]
 			if change.Period != 0 || change.Target == nil && !d.mayResume(source) || d.mayAbandon(source, &latest) {
 				continue
@@ -86,7 +89,26 @@ func (d *declarer) planResumptions(asks []*ask) error {
 			d.offerResumption(a, source, due, source.target)
 		}
 	}
+	for _, a := range asks {
+		d.advanceHandover(a)
+	}
 	return nil
+}
+
+// putOffPeriods leaves new periods to the next term, since the scrapes that wait were numbered at the old ones.
+func (a *ask) putOffPeriods(latest *client.Machine) {
+	for i := range a.family {
+		source := &a.family[i]
+		listed, change := latest.Streams[source.Metric], a.entry.Streams[source.Metric]
+		if change.Period == 0 || listed.Period == 0 || listed.End != nil {
+			continue
+		}
+		a.wanted[i].period, a.wanted[i].interval = source.applied.period, source.applied.interval
+		change.Period, change.Hold, change.Interval, change.RequireHold = 0, 0, 0, nil
+		if a.entry.Streams[source.Metric] = change; change == (client.Stream{}) {
+			delete(a.entry.Streams, source.Metric)
+		}
+	}
 }
 
 // offerResumption has a source resume with the target of a scrape at time t, if that differs from the listed one, and is the first to.
@@ -97,21 +119,20 @@ func (d *declarer) offerResumption(a *ask, source *Source, t int64, taken *Targe
 	if taken.shape == shapeOf(listed.Target) || t < max(listings.Reach(terms, len(terms)-1, source.Metric).From, d.expired) {
 		return
 	}
-	isLeft := func(metric string) bool {
-		return listings.Answers(listed.Target, metric) && !listings.Answers(&taken.Target, metric)
-	}
-	if slices.ContainsFunc(slices.Collect(maps.Keys(d.limits)), isLeft) ||
-		slices.ContainsFunc(a.family, func(s Source) bool { return s.target == nil && isLeft(s.Metric) }) {
-		return // a stream takes that metric over only at the term's seam
-	}
-	r := resumption{model.Floor(t, int64(listed.Period)), change}
-	r.stream.Period, r.stream.Hold, r.stream.Interval = listed.Period, cmp.Or(change.Hold, listed.Hold), cmp.Or(change.Interval, listed.Interval)
-	r.stream.Target = taken.declaration()
-	r.stream.Target.Quota = listed.Target.Quota
+	r := resumptionOf(listed, change, t, taken)
 	a.resuming.add(source.Metric, r)
 	if waitsAnyway := t < max(*cmp.Or(listed.History, listed.Start), latest.SinceOf(listed)); waitsAnyway || !taken.countsIn(listed.Target) {
 		a.awaiting.add(source.Metric, r)
 	}
+}
+
+// resumptionOf returns that of a listed target at the slot of time t, with a term's change and what was scraped.
+func resumptionOf(listed, change client.Stream, t int64, taken *Target) resumption {
+	r := resumption{from: model.Floor(t, int64(listed.Period)), stream: change}
+	r.stream.Period, r.stream.Hold, r.stream.Interval = listed.Period, cmp.Or(change.Hold, listed.Hold), cmp.Or(change.Interval, listed.Interval)
+	r.stream.Target = taken.declaration()
+	r.stream.Target.Quota = listed.Target.Quota
+	return r
 }
 
 func (all resumptions) add(metric string, r resumption) {
@@ -156,8 +177,11 @@ func (a *ask) resumingEntries(last, next client.Machine) []client.Machine {
 		if next.Streams[metric].Period == 0 { // it has not ended yet
 			last.Streams[metric] = client.Stream{End: &r.from}
 		}
+		if slices.Contains(a.ending, metric) {
+			continue
+		}
 		if r.stream.Since = &r.from; a.waits {
-			r.stream.Since, r.stream.Waiting = nil, &r.from
+			r.stream.Start, r.stream.Since, r.stream.Waiting = nil, nil, &r.from
 		}
 		next.Streams[metric] = r.stream
 	}
