@@ -13,3 +13,5 @@
 **Tests.** `TestLateScrapesOfTwinsOnlyNarrowAnswers` draws labels, seams and orders of arrival, and failed without the fix.
 
 **Cost.** None is known. Only targets whose labels change, or whose series repeat a fixed label, do more work.
+
+On paper, that hull needs no new kind of cell. For `min` and `max`, each twin counts as certain, with the hull of its bounds alone and joined. For `avg`, one source is certain and the other twin is optional. Its lower bound is the lesser of the joined one, and the sum of the parted ones less the least that an optional source adds. Three or more twins take every subset. This has not been built.
